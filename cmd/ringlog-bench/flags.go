@@ -33,6 +33,7 @@ func addRunFlags(set *pflag.FlagSet) *runFlags {
 	f.addLoadFlags()
 	f.addTargetFlags()
 	set.IntVar(&f.config.VerifiedLineCount, "verify-lines", 200_000, "lines that each verification compares byte for byte; -1 for all")
+	set.BoolVar(&f.config.VerifiesTotals, "verify-totals", false, "with several generators, count each tenant once for all of them, not by service")
 	set.BoolVar(&f.config.VerifiesEachStage, "verify-each-stage", true, "verify after the load and the flush, as well as after compaction")
 	set.BoolVar(&f.config.SkipsCompaction, "skip-compaction", false, "end after the flush; cost and stored bytes then exclude compaction")
 	set.BoolVar(&f.config.RunsSuite, "suite", false, "run the search suite after compaction")

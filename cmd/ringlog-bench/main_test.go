@@ -72,29 +72,32 @@ func TestRunsAgainstCluster(t *testing.T) {
 			"incident histogram burst", "freshness neighbor", "heavy query heavy", "copies per entry", "checker 0 violations")
 	})
 
-	t.Run("two generators", func(t *testing.T) {
-		t.Parallel()
-		cluster, directory := startCluster(t), t.TempDir()
-		startTime := strconv.FormatInt(time.Now().Unix()+1, 10)
-		var group errgroup.Group
-		for _, index := range []string{"0", "1"} {
-			group.Go(func() error {
-				_, err := runBench(t, slices.Concat(smallWorkload, []string{"--urls", strings.Join(cluster.GetNodeURLs(), ","),
-					"--objstore-urls", cluster.Objstore.HTTPURL, "--generator-count", "2", "--generator-index", index,
-					"--start-at", startTime, "--rate", "2000", "--duration", "1s", "--incident-rate", "8",
-					"--report", filepath.Join(directory, index)})...)
-				return err
-			})
-		}
-		if err := group.Wait(); err != nil {
-			t.Fatal(err)
-		}
-		output, err := runBench(t, "report", filepath.Join(directory, "0"), filepath.Join(directory, "1"))
-		if err != nil {
-			t.Error(err)
-		}
-		expectOutput(t, output, "2 of 2 generators", "acknowledged 2,000 lines", "stored bytes per line", "checker 0 violations")
-	})
+	for _, verification := range []string{"--verify-totals=false", "--verify-totals"} {
+		t.Run("two generators with "+verification, func(t *testing.T) {
+			t.Parallel()
+			cluster, directory := startCluster(t), t.TempDir()
+			startTime := strconv.FormatInt(time.Now().Unix()+1, 10)
+			var group errgroup.Group
+			for _, index := range []string{"0", "1"} {
+				group.Go(func() error {
+					_, err := runBench(t, slices.Concat(smallWorkload, []string{"--urls", strings.Join(cluster.GetNodeURLs(), ","),
+						"--objstore-urls", cluster.Objstore.HTTPURL, "--generator-count", "2", "--generator-index", index,
+						"--start-at", startTime, "--rate", "2000", "--duration", "1s", "--incident-rate", "8",
+						verification, "--report", filepath.Join(directory, index)})...)
+					return err
+				})
+			}
+			if err := group.Wait(); err != nil {
+				t.Fatal(err)
+			}
+			output, err := runBench(t, "report", filepath.Join(directory, "0"), filepath.Join(directory, "1"))
+			if err != nil {
+				t.Error(err)
+			}
+			expectOutput(t, output, "2 of 2 generators", "acknowledged 2,000 lines", "stored bytes per line",
+				"after load counts of 4 tenants checked", "checker 0 violations")
+		})
+	}
 
 	t.Run("lost push", func(t *testing.T) {
 		t.Parallel()

@@ -38,6 +38,8 @@ type Config struct {
 	VerifiedLineCount int `json:"verified_line_count"`
 	// VerifiesEachStage adds verifications after the load and after the flush to the one after compaction.
 	VerifiesEachStage bool `json:"verifies_each_stage"`
+	// VerifiesTotals makes one generator count each tenant's lines for all generators, instead of each its own by service.
+	VerifiesTotals bool `json:"verifies_totals"`
 	// SkipsCompaction ends the run after the flush, so that cost and size exclude compaction.
 	SkipsCompaction bool `json:"skips_compaction"`
 	// RunsSuite adds the search suite.
@@ -132,6 +134,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("burst tenant count %d must be from 1 to %d", noise.BurstTenantCount, c.Workload.TenantCount)
 	case noise.HeavyQueryCount > 0 && (noise.HeavyTenant < 0 || noise.HeavyTenant >= c.Workload.TenantCount):
 		return fmt.Errorf("heavy tenant %d must be from 0 to %d", noise.HeavyTenant, c.Workload.TenantCount-1)
+	case c.VerifiesTotals && (c.Workload.GeneratorCount < 2 || load.StartTime.IsZero() || target.System != SystemRinglog):
+		return errors.New("verifying totals needs Ringlog, at least two generators and a start time")
 	case c.hasSearches() && target.System == SystemVictoriaLogs:
 		return errors.New("searches during the load need Ringlog: VictoriaLogs acknowledges lines before they are searchable")
 	}

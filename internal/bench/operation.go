@@ -108,7 +108,14 @@ func (r *run) recordOperation(o *operation, acknowledged Volume) {
 }
 
 // executeSearch sends search as the operation o, and checks the answer against the history.
-func (r *run) executeSearch(ctx context.Context, o *operation, search checker.Search) (result client.Result, err error) {
+func (r *run) executeSearch(ctx context.Context, o *operation, search checker.Search) (client.Result, error) {
+	return r.executeCheckedSearch(ctx, o, search, r.history.CheckAnswer)
+}
+
+// executeCheckedSearch sends search as the operation o, and reports the violation that checkAnswer finds.
+func (r *run) executeCheckedSearch(ctx context.Context, o *operation, search checker.Search,
+	checkAnswer func(checker.Search, checker.Mark, client.Result) *checker.Violation,
+) (result client.Result, err error) {
 	var mark checker.Mark
 	err = r.executeOperation(ctx, o, func(ctx context.Context, node *client.Client) (err error) {
 		mark = r.history.GetMark()
@@ -118,7 +125,7 @@ func (r *run) executeSearch(ctx context.Context, o *operation, search checker.Se
 	if err != nil {
 		return result, err
 	}
-	violation := r.history.CheckAnswer(search, mark, result)
+	violation := checkAnswer(search, mark, result)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.report.CheckedAnswerCount++

@@ -177,8 +177,12 @@ func (r *Report) printSummary(table io.Writer) {
 		}
 	}
 	for _, verification := range r.Verifications {
+		tenantCount := r.Config.Workload.TenantCount
+		if r.Config.VerifiesTotals {
+			tenantCount = verification.TotalCount
+		}
 		fmt.Fprintf(table, "after %s\tcounts of %d tenants checked, %s lines compared in %.1f s\n", verification.AfterStage,
-			r.Config.Workload.TenantCount, formatCount(float64(verification.ComparedLineCount)), verification.Duration.Seconds())
+			tenantCount, formatCount(float64(verification.ComparedLineCount)), verification.Duration.Seconds())
 	}
 	fmt.Fprintf(table, "checker\t%d violations in %d answers\n", r.ViolationCount, r.CheckedAnswerCount)
 }

@@ -79,9 +79,11 @@ type Stage struct {
 	CPUSeconds map[string]float64 `json:"cpu_seconds"`
 }
 
-// Verification is one completed check of all tenants.
+// Verification is one completed check of the stored lines.
 type Verification struct {
-	AfterStage        string        `json:"after_stage"`
+	AfterStage string `json:"after_stage"`
+	// TotalCount is the number of tenants whose totals were checked; see Config.VerifiesTotals.
+	TotalCount        int           `json:"total_count"`
 	ComparedLineCount int64         `json:"compared_line_count"`
 	Duration          time.Duration `json:"duration"`
 }
@@ -235,6 +237,7 @@ func (r *Report) addVerifications(verifications []Verification) {
 			r.Verifications = append(r.Verifications, added)
 			continue
 		}
+		r.Verifications[index].TotalCount += added.TotalCount
 		r.Verifications[index].ComparedLineCount += added.ComparedLineCount
 		r.Verifications[index].Duration = max(r.Verifications[index].Duration, added.Duration)
 	}

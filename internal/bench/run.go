@@ -33,6 +33,8 @@ type run struct {
 	// groups holds the group under which each tenant's operations are reported.
 	groups []string
 	probes probeSchedule
+	// totals is the result of exchangeTotals, or nil before the first verification with VerifiesTotals.
+	totals []generatorTotals
 
 	mutex  sync.Mutex // guards report and cells
 	report *Report

@@ -21,21 +21,29 @@ const (
 	verificationLimit      = 10_000
 )
 
-// verifyData checks the line count of every service of every tenant, and compares a sample of the lines. The name
-// of the preceding stage goes into the report.
-func (r *run) verifyData(ctx context.Context, stage string) error {
+// verifyData checks the line counts of the tenants, and compares a sample of the lines. The name of the preceding stage
+// goes into the report.
+func (r *run) verifyData(ctx context.Context, stage string) (err error) {
 	r.Logger.Info("verifying", "after", stage)
+	if r.VerifiesTotals && r.totals == nil {
+		if r.totals, err = r.exchangeTotals(ctx); err != nil {
+			return err
+		}
+	}
 	startTime := time.Now()
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(min(max(len(r.urls), minVerificationConcurrency), maxVerificationConcurrency))
 	kind := "verification after " + stage
-	for tenant := range r.load.TenantCount {
-		group.Go(func() error {
-			search := r.newSearchUntilNow(tenant).WithStep(0)
-			search.IsOwnClusterOnly, search.GroupBy = true, model.ServiceNameLabel
-			_, err := r.executeSearch(ctx, r.newOperation(kind, tenant, time.Now()), search)
-			return err
-		})
+	totalCount := 0
+	if r.VerifiesTotals {
+		for _, tenant := range r.listCheckedTenants(r.load.GeneratorIndex) {
+			totalCount++
+			group.Go(func() error { return r.checkTotals(ctx, kind, tenant) })
+		}
+	} else {
+		for tenant := range r.load.TenantCount {
+			group.Go(func() error { return r.checkServiceCounts(ctx, kind, tenant) })
+		}
 	}
 	var comparedCount atomic.Int64
 	for _, search := range r.chooseSample() {
@@ -48,8 +56,16 @@ func (r *run) verifyData(ctx context.Context, stage string) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	r.report.Verifications = append(r.report.Verifications, Verification{stage, comparedCount.Load(), time.Since(startTime)})
+	r.report.Verifications = append(r.report.Verifications, Verification{stage, totalCount, comparedCount.Load(), time.Since(startTime)})
 	return nil
+}
+
+// checkServiceCounts counts this generator's lines in each service of tenant.
+func (r *run) checkServiceCounts(ctx context.Context, kind string, tenant int) error {
+	search := r.newSearchUntilNow(tenant).WithStep(0)
+	search.IsOwnClusterOnly, search.GroupBy = true, model.ServiceNameLabel
+	_, err := r.executeSearch(ctx, r.newOperation(kind, tenant, time.Now()), search)
+	return err
 }
 
 // chooseSample splits the time of each tenant into disjoint ranges, and returns searches for random ones that
