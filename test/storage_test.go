@@ -205,6 +205,11 @@ func TestCorruptWALIsRepairedFromPeers(t *testing.T) {
 				return cluster.getMetric(t, nodeIndex, "ringlog_ingester_repaired_records_total") > 0
 			}
 			waitUntil(t, "the records are copied", func() bool { return hasCopied(0) || !isIndexed && hasCopied(2) })
+			if !isIndexed {
+				// Nothing is flushed yet, so only a copy of every dropped record can replace node 1.
+				cluster.Nodes[1].Kill()
+				load.requireExactResults(t, 0, 2)
+			}
 			cluster.runAdmin(t, "flush").requireExit(0)
 			cluster.Nodes[1].Kill()
 			load.requireExactResults(t, 0, 2)

@@ -40,6 +40,9 @@ func TestRecordsAndNoticesSurviveRestartOfAllNodes(t *testing.T) {
 	c := newTestCluster(t, 0)
 	c.appendRecords(5)
 	c.waitForAllRecords(0)
+	if actual, expected := c.nodes[0].ingester.GetStatuses()[0].BacklogBytes, int64(5*len(c.expected[0])); actual != expected {
+		t.Errorf("BacklogBytes = %d, expected %d", actual, expected)
+	}
 	c.check(c.nodes[0].ingester.Flush(t.Context()))
 	c.appendRecords(5)
 	for _, node := range c.nodes {
