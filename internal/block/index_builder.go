@@ -42,17 +42,6 @@ type indexBuilder struct {
 	blockNames     []uint32
 }
 
-// The columns that describe the blocks of a section.
-const (
-	columnMinTimestamp = iota
-	columnTimeSpan
-	columnEntryCount
-	columnRawBytes
-	columnHeadLength
-	columnBodyLength
-	blockColumnCount
-)
-
 type indexName struct {
 	name string
 	// streamCount is the number of streams of the current block that have the name.

@@ -1,10 +1,5 @@
 package split
 
-import (
-	"encoding/binary"
-	"math/bits"
-)
-
 // The classes of a byte.
 const (
 	classDigit = 1 << iota
@@ -31,22 +26,6 @@ var byteClasses = func() (classes [256]uint8) {
 type variable struct {
 	start, end int
 	kind       kind
-}
-
-// findDigit returns the index of the first digit of line from start on, or len(line).
-func findDigit(line []byte, start int) int {
-	const ones = 0x0101010101010101
-	for ; start+8 <= len(line); start += 8 {
-		// After the XOR, the digits are the bytes below 10, and the addition carries all others into their top bit.
-		word := binary.LittleEndian.Uint64(line[start:]) ^ '0'*ones
-		if digits := ^(word | (word&(0x7F*ones) + (0x80-10)*ones)) & (0x80 * ones); digits != 0 {
-			return start + bits.TrailingZeros64(digits)/8
-		}
-	}
-	for start < len(line) && byteClasses[line[start]] != classDigit {
-		start++
-	}
-	return start
 }
 
 // appendNextVariables appends the variables of the first alphanumeric word of line, from offset on, that has any. It

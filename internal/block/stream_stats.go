@@ -1,0 +1,55 @@
+package block
+
+import (
+	"sort"
+
+	"ringlog/internal/model"
+)
+
+// StreamStats summarizes the selected entries of one stream in one block.
+type StreamStats struct {
+	Key                  model.StreamKey
+	TimeRange            model.TimeRange
+	EntryCount, RawBytes int64
+}
+
+// Intervals divides the time from Start on into intervals of Length nanoseconds. The zero value is one interval.
+type Intervals struct {
+	Start, Length int64
+}
+
+// GetIndex returns the index of the interval that holds timestamp, which must not be before Start.
+func (i Intervals) GetIndex(timestamp int64) uint64 {
+	if i.Length <= 0 {
+		return 0
+	}
+	return uint64(timestamp-i.Start) / uint64(i.Length)
+}
+
+// VisitStreams calls visit for each stream of each block of source that has an entry selected by the selector, the
+// key range and the time range of options, until visit returns an error. It reads only heads. A stream that spans
+// blocks or intervals is visited once for each, and the key is valid only during the call.
+func VisitStreams(source Source, options ScanOptions, intervals Intervals, visit func(StreamStats) error) error {
+	s := newScanner(options)
+	defer s.release()
+	return s.visitBlocks(source, func(b *decodedBlock) error { return visitBlockStreams(b, intervals, visit) })
+}
+
+func visitBlockStreams(b *decodedBlock, intervals Intervals, visit func(StreamStats) error) error {
+	for _, stream := range b.spans {
+		for rows := stream; rows.from < stream.to; rows.from, rows.to = rows.to, stream.to {
+			if first := intervals.GetIndex(b.timestamps[rows.from]); first != intervals.GetIndex(b.timestamps[rows.to-1]) {
+				timestamps := b.timestamps[rows.from:rows.to]
+				rows.to = rows.from + uint32(sort.Search(len(timestamps), func(row int) bool { return intervals.GetIndex(timestamps[row]) > first }))
+			}
+			err := visit(StreamStats{
+				Key: b.keys.Get(int(rows.stream)), TimeRange: model.TimeRange{Min: b.timestamps[rows.from], Max: b.timestamps[rows.to-1]},
+				EntryCount: int64(rows.to - rows.from), RawBytes: b.countRawBytes(rows),
+			})
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

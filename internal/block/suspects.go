@@ -1,0 +1,84 @@
+package block
+
+import (
+	"math/bits"
+
+	"github.com/zeebo/xxh3"
+
+	"ringlog/internal/block/frame"
+)
+
+// appendHashes appends, for each of rows, a hash that is equal for all copies of the entry. Origin and occurrence are
+// decoded only for whole milliseconds, since finer timestamps and the line length rarely collide.
+func (h *HeadScanner) appendHashes(b *decodedBlock, rows span) error {
+	const nanosecondsPerMillisecond, lengthMultiplier = 1_000_000, 0xC2B2AE3D27D4EB4F
+	keyHash := xxh3.Hash(b.keys.Get(int(rows.stream)))
+	for row := rows.from; row < rows.to; row++ {
+		timestamp := b.timestamps[row]
+		hash := keyHash + uint64(timestamp) + uint64(b.lineOffsets[row+1]-b.lineOffsets[row])*lengthMultiplier
+		if timestamp%nanosecondsPerMillisecond == 0 {
+			if err := h.scanner.loadParts(b, partIdentity); err != nil {
+				return err
+			}
+			hash += bits.RotateLeft64(b.pushes[b.pushIndexes[row]].origin*lengthMultiplier, 32) + uint64(b.occurrences[row])<<40
+		}
+		h.hashes = append(h.hashes, hash*mixMultiplier)
+	}
+	return nil
+}
+
+// FindSuspects returns, in order, the blocks with an entry that may have a copy in another source. Every copy of such
+// an entry is in one of them.
+func (h *HeadScanner) FindSuspects() []ScannedBlock {
+	// About 5% of the hashes pass the first filter, and 5% of those the second.
+	candidates := h.findRepeated(h.hashes)
+	remixed := make([]uint64, len(candidates))
+	for position, candidate := range candidates {
+		remixed[position] = bits.RotateLeft64(h.hashes[candidate], 32) * mixMultiplier
+	}
+	positions := h.findRepeated(remixed)
+
+	// A source has no duplicates of its own, but a hash that two sources share may be in several blocks of each.
+	type occurrence struct {
+		source   int
+		isShared bool
+	}
+	occurrences, blockIndexes, blockIndex := map[uint64]occurrence{}, make([]int, len(positions)), 0
+	for index, position := range positions {
+		for int(candidates[position]) >= h.blockEnds[blockIndex] {
+			blockIndex++
+		}
+		hash, source := remixed[position], h.blocks[blockIndex].Source
+		previous, isKnown := occurrences[hash]
+		occurrences[hash], blockIndexes[index] = occurrence{source, isKnown && (previous.isShared || previous.source != source)}, blockIndex
+	}
+	var suspects []ScannedBlock
+	lastIndex := -1
+	for index, position := range positions {
+		if blockIndexes[index] != lastIndex && occurrences[remixed[position]].isShared {
+			lastIndex = blockIndexes[index]
+			suspects = append(suspects, h.blocks[lastIndex])
+		}
+	}
+	return suspects
+}
+
+// findRepeated returns the ascending indexes of the hashes whose leading bits equal those of another one.
+func (h *HeadScanner) findRepeated(hashes []uint64) (indexes []uint32) {
+	const bitsPerHash, wordShift = 12, 6
+	indexBits := max(bits.Len(uint(len(hashes)*bitsPerHash)), wordShift)
+	h.bitmap = frame.Resize(h.bitmap, 1<<(indexBits-wordShift))
+	clear(h.bitmap)
+	bitmap, shift := h.bitmap, uint(64-indexBits)&63
+	for _, hash := range hashes {
+		word, bit := &bitmap[hash>>shift>>wordShift], uint64(1)<<(hash>>shift&63)
+		word.isRepeated |= word.isSeen & bit
+		word.isSeen |= bit
+	}
+	for index, hash := range hashes {
+		if bitmap[hash>>shift>>wordShift].isRepeated>>(hash>>shift&63)&1 != 0 {
+			indexes = append(indexes, uint32(index))
+		}
+	}
+	return indexes
+}
