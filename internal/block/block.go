@@ -104,3 +104,6 @@ const (
 	nanosecondsPerMicrosecond = 1000
 	maxTimestampUnit          = 1_000_000_000
 )
+
+// mixMultiplier is odd, so it maps distinct values to distinct hashes, and it spreads them over the leading bits.
+const mixMultiplier = 0x9E3779B97F4A7C15

@@ -22,6 +22,7 @@ const (
 
 // bodyEncoder holds the temporary buffers for encoding bodies.
 type bodyEncoder struct {
+	// trial compresses into plain only to measure the size.
 	output, trial     frame.Encoder
 	plain, splitFrame []byte
 }
@@ -36,12 +37,8 @@ func (b *builder) appendBody(dst []byte) []byte {
 
 func (e *bodyEncoder) writePart(part split.Lines, codec Codec) {
 	if size := len(part.Data); codec == CodecSplit && size >= minSplitBytes && size <= split.MaxBytes {
-		// Split lines are slower to scan, so they must be clearly smaller. A sample with the fast codec overstates
-		// the plain size, but decides most blocks without compressing all of them a second time.
 		e.splitFrame = split.Encode(e.splitFrame[:0], part)
-		sample := part.Data[:min(size, splitSampleBytes)]
-		splitBytes, estimate := float64(len(e.splitFrame)), e.measurePlain(sample, frame.CodecMinLZ)*float64(size)/float64(len(sample))
-		if splitBytes < 0.6*estimate || splitBytes < 0.95*e.measurePlain(part.Data, frame.CodecZstd) {
+		if e.isSplitSmaller(part.Data) {
 			e.output.WriteCount(layoutSplit)
 			e.output.WriteSlice(e.splitFrame)
 			return
@@ -49,6 +46,17 @@ func (e *bodyEncoder) writePart(part split.Lines, codec Codec) {
 	}
 	e.output.WriteCount(layoutPlain)
 	e.output.WriteBytes(part.Data)
+}
+
+// isSplitSmaller reports whether e.splitFrame is clearly smaller than the plain form of data, which is faster to scan.
+func (e *bodyEncoder) isSplitSmaller(data []byte) bool {
+	// A sample with the fast codec overstates the plain size, but decides most blocks without compressing all of
+	// them a second time.
+	const maxRatioToEstimate, maxRatioToPlain = 0.6, 0.95
+	sample := data[:min(len(data), splitSampleBytes)]
+	estimate := e.measurePlain(sample, frame.CodecMinLZ) * float64(len(data)) / float64(len(sample))
+	splitBytes := float64(len(e.splitFrame))
+	return splitBytes < maxRatioToEstimate*estimate || splitBytes < maxRatioToPlain*e.measurePlain(data, frame.CodecZstd)
 }
 
 func (e *bodyEncoder) measurePlain(data []byte, codec frame.Codec) float64 {

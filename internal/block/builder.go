@@ -24,13 +24,14 @@ type builder struct {
 	lineOffsets, metadataOffsets               []uint32
 	timeRange                                  model.TimeRange
 
+	// pushes, arrivalLags and origins are parallel. pushReferences has an element for each entry.
 	pushes                               []push
 	currentPush                          push
 	pushReferences, arrivalLags, origins []int64
 	// pushCache maps the hash of a push to a probable index in pushes. A miss only stores a push twice.
 	pushCache [1 << pushCacheBits]uint16
 
-	// lastKey and lastTimestamp belong to the last entry of the previous block.
+	// lastKey is the last key of the previous block. lastTimestamp is a lower bound on the next entry of the last stream.
 	lastKey       []byte
 	lastTimestamp int64
 
@@ -69,6 +70,9 @@ func (b *builder) reset() {
 
 func (b *builder) isEmpty() bool { return len(b.timestamps) == 0 }
 
+// getLastKey returns the key of the last stream of the block, which must not be empty.
+func (b *builder) getLastKey() []byte { return b.keys.Get(b.keys.Len() - 1) }
+
 func (b *builder) getSize() int { return len(b.lines) + len(b.metadata) + b.keys.Size() }
 
 func (b *builder) isFull() bool {
@@ -78,19 +82,21 @@ func (b *builder) isFull() bool {
 // addRun adds the entries of run, and calls flush, which must encode the block, whenever the block is full.
 func (b *builder) addRun(run model.Run, flush func()) error {
 	// A nearly full block ends with its stream. A query can then cut its work there without scanning a block twice.
-	if b.getSize() > b.blockBytes-b.blockBytes/8 && !bytes.Equal(run.Key, b.keys.Get(b.keys.Len()-1)) {
+	if b.getSize() > b.blockBytes-b.blockBytes/8 && !bytes.Equal(run.Key, b.getLastKey()) {
 		flush()
 	}
 	for entries := run.Entries; len(entries) > 0; {
 		if err := b.beginStream(run.Key); err != nil {
 			return err
 		}
-		for isFull := false; !isFull && len(entries) > 0; entries = entries[1:] {
+		for len(entries) > 0 {
 			if err := b.addEntry(len(run.Key), &entries[0]); err != nil {
 				return fmt.Errorf("stream %s: %w", run.Key.Labels(), err)
 			}
-			if isFull = b.isFull(); isFull {
+			entries = entries[1:]
+			if b.isFull() {
 				flush()
+				break
 			}
 		}
 	}
@@ -100,7 +106,7 @@ func (b *builder) addRun(run model.Run, flush func()) error {
 func (b *builder) beginStream(key model.StreamKey) error {
 	previous := b.lastKey
 	if !b.isEmpty() {
-		previous = b.keys.Get(b.keys.Len() - 1)
+		previous = b.getLastKey()
 	}
 	order := bytes.Compare(key, previous)
 	if order < 0 || len(key) == 0 {
@@ -144,8 +150,7 @@ func (b *builder) referencePush(entry *model.Entry) int64 {
 		return referenceSamePush
 	}
 	b.currentPush = current
-	const fibonacciMultiplier = 0x9E3779B97F4A7C15
-	slot := &b.pushCache[(uint64(current.arrival)^current.origin)*fibonacciMultiplier>>(64-pushCacheBits)]
+	slot := &b.pushCache[(uint64(current.arrival)^current.origin)*mixMultiplier>>(64-pushCacheBits)]
 	if int(*slot) < len(b.pushes) && b.pushes[*slot] == current {
 		return referenceFirstPush + int64(*slot)
 	}
@@ -162,7 +167,7 @@ func (b *builder) referencePush(entry *model.Entry) int64 {
 // getInfo summarizes the block, without its extents. The keys alias b.
 func (b *builder) getInfo() Info {
 	return Info{
-		FirstKey: b.keys.Get(0), LastKey: b.keys.Get(b.keys.Len() - 1), TimeRange: b.timeRange,
+		FirstKey: b.keys.Get(0), LastKey: b.getLastKey(), TimeRange: b.timeRange,
 		EntryCount: int64(len(b.timestamps)), RawBytes: int64(len(b.lines) + len(b.metadata)),
 	}
 }
@@ -214,6 +219,6 @@ func (b *builder) writeTimestamps(streamOffsets []uint32) {
 
 // startNextBlock empties the builder after its block was encoded.
 func (b *builder) startNextBlock() {
-	b.lastKey = append(b.lastKey[:0], b.keys.Get(b.keys.Len()-1)...)
+	b.lastKey = append(b.lastKey[:0], b.getLastKey()...)
 	b.reset()
 }

@@ -43,6 +43,6 @@ func (c *cursor) startSpan() bool {
 		return false
 	}
 	c.rows, c.spans = c.spans[0], c.spans[1:]
-	c.key, c.timestamp = c.block.keys.Get(int(c.rows.stream)), c.block.timestamps[c.rows.from]
+	c.key, c.timestamp = c.block.getKey(c.rows), c.block.timestamps[c.rows.from]
 	return true
 }

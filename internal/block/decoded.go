@@ -56,7 +56,8 @@ func newDecodedBlock(source Source, index int) *decodedBlock {
 }
 
 func (b *decodedBlock) release() {
-	if b.source = nil; cap(b.lines)+cap(b.metadata) <= maxPooledBytes {
+	b.source = nil
+	if cap(b.lines)+cap(b.metadata) <= maxPooledBytes {
 		decodedBlocks.Put(b)
 	}
 }
@@ -74,8 +75,7 @@ func (b *decodedBlock) getStoredParts() (parts entryParts) {
 
 // markRows returns, in the memory of buffer, whether each row is in b.spans.
 func (b *decodedBlock) markRows(buffer []bool) []bool {
-	marks := frame.Resize(buffer, len(b.timestamps))
-	clear(marks)
+	marks := frame.ResizeZeroed(buffer, len(b.timestamps))
 	for _, rows := range b.spans {
 		for row := rows.from; row < rows.to; row++ {
 			marks[row] = true
@@ -119,4 +119,15 @@ func slicePart(data []byte, offsets []uint32, row int, isNeeded bool) []byte {
 func (b *decodedBlock) findRow(rows span, timestamp int64) uint32 {
 	index, _ := slices.BinarySearch(b.timestamps[rows.from:rows.to], timestamp)
 	return rows.from + uint32(index)
+}
+
+// getKey returns the stream key of rows. It aliases b.
+func (b *decodedBlock) getKey(rows span) model.StreamKey { return b.keys.Get(int(rows.stream)) }
+
+func (b *decodedBlock) getTimeRange(rows span) model.TimeRange {
+	return model.TimeRange{Min: b.timestamps[rows.from], Max: b.timestamps[rows.to-1]}
+}
+
+func (b *decodedBlock) hasMetadata(rows span) bool {
+	return b.metadataOffsets[rows.from] != b.metadataOffsets[rows.to]
 }

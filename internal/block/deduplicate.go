@@ -51,19 +51,7 @@ func (it *Iterator) mergeTies(timestamp int64) error {
 	}
 	entries := it.run.Entries[start:]
 	slices.SortFunc(entries, compareEntries)
-	options := &it.scanner.options
-	for i := range entries {
-		entry := &entries[i]
-		if options.SkipLines {
-			entry.Line = nil
-		}
-		if options.SkipMetadata {
-			entry.Metadata = nil
-		}
-		if options.SkipIdentity {
-			entry.Arrival, entry.Origin, entry.Position, entry.Occurrence = 0, 0, 0, 0
-		}
-	}
+	it.scanner.options.clearSkippedFields(entries)
 	return nil
 }
 

@@ -32,11 +32,9 @@ type HeadScanner struct {
 	hashes    []uint64
 	blocks    []ScannedBlock
 	blockEnds []int
-	bitmap    []struct{ isSeen, isRepeated uint64 }
+	// bitmap is the scratch buffer of findRepeated.
+	bitmap []struct{ isSeen, isRepeated uint64 }
 }
-
-// mixMultiplier is odd, so it maps distinct values to distinct hashes, and it spreads them over the leading bits.
-const mixMultiplier = 0x9E3779B97F4A7C15
 
 var headScanners = sync.Pool{New: func() any { return new(HeadScanner) }}
 
@@ -67,10 +65,10 @@ func (h *HeadScanner) Scan(source Source, visit func(Columns) error) error {
 	return h.scanner.visitBlocks(source, func(b *decodedBlock) error {
 		timeRange := model.EmptyTimeRange
 		for _, rows := range b.spans {
-			timeRange = timeRange.Union(model.TimeRange{Min: b.timestamps[rows.from], Max: b.timestamps[rows.to-1]})
+			timeRange = timeRange.Union(b.getTimeRange(rows))
 			err := visit(Columns{
-				Key: b.keys.Get(int(rows.stream)), Timestamps: b.timestamps[rows.from:rows.to], Levels: b.levels[rows.from:rows.to],
-				HasMetadata: b.metadataOffsets[rows.from] != b.metadataOffsets[rows.to],
+				Key: b.getKey(rows), Timestamps: b.timestamps[rows.from:rows.to], Levels: b.levels[rows.from:rows.to],
+				HasMetadata: b.hasMetadata(rows),
 			})
 			if err == nil && h.tracksCopies {
 				err = h.appendHashes(b, rows)
@@ -80,7 +78,8 @@ func (h *HeadScanner) Scan(source Source, visit func(Columns) error) error {
 			}
 		}
 		if h.tracksCopies {
-			h.blocks, h.blockEnds = append(h.blocks, ScannedBlock{h.sourceCount - 1, b.index, timeRange}), append(h.blockEnds, len(h.hashes))
+			h.blocks = append(h.blocks, ScannedBlock{Source: h.sourceCount - 1, Block: b.index, TimeRange: timeRange})
+			h.blockEnds = append(h.blockEnds, len(h.hashes))
 		}
 		return nil
 	})

@@ -146,7 +146,8 @@ func (x *Index) getPostings(term int) iter.Seq[int] {
 				yield(len(x.blocks))
 				return
 			}
-			if next, data = next+int(gap), data[size:]; !yield(next) {
+			next, data = next+int(gap), data[size:]
+			if !yield(next) {
 				return
 			}
 		}

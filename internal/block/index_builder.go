@@ -71,7 +71,7 @@ func (x *indexBuilder) reset() {
 		x.blockColumns[i] = x.blockColumns[i][:0]
 	}
 	x.names, x.terms, x.postings = x.names[:0], x.terms[:0], x.postings[:0]
-	x.nameIDs, x.termTable = map[string]uint32{}, append(x.termTable[:0], make([]uint64, minTermTableLength)...)
+	x.nameIDs, x.termTable = map[string]uint32{}, frame.ResizeZeroed(x.termTable, minTermTableLength)
 }
 
 func (x *indexBuilder) release() {
@@ -158,7 +158,7 @@ func (x *indexBuilder) internTerm(nameID uint32, value []byte) uint32 {
 
 func (x *indexBuilder) growTermTable() {
 	elements := slices.DeleteFunc(slices.Clone(x.termTable), func(element uint64) bool { return element == 0 })
-	x.termTable = append(x.termTable[:0], make([]uint64, 4*len(x.termTable))...)
+	x.termTable = frame.ResizeZeroed(x.termTable, 4*len(x.termTable))
 	mask := uint32(len(x.termTable) - 1)
 	for _, element := range elements {
 		slot := uint32(element>>32) & mask

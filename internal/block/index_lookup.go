@@ -2,6 +2,7 @@ package block
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"sort"
 
@@ -113,7 +114,7 @@ func (x *Index) markBlocks(blocks []Info) []bool {
 	isIncluded := make([]bool, len(x.blocks))
 	for _, info := range blocks {
 		index, isFound := slices.BinarySearchFunc(x.blocks, info.Body.Offset, func(b Info, offset int64) int {
-			return int(b.Body.Offset - offset)
+			return cmp.Compare(b.Body.Offset, offset)
 		})
 		if isFound {
 			isIncluded[index] = true

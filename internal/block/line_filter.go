@@ -3,14 +3,14 @@ package block
 import (
 	"slices"
 
+	"ringlog/internal/block/frame"
 	"ringlog/internal/block/split"
-	"ringlog/internal/model"
 )
 
 // chooseLineFilter returns the strictest filter that holds for the selected rows of b, or nil.
 func (s *scanner) chooseLineFilter(b *decodedBlock) LineFilter {
 	mayStoreLabel := func(rows span) bool {
-		return b.metadataOffsets[rows.from] != b.metadataOffsets[rows.to] || len(model.StreamKey(b.keys.Get(int(rows.stream))).Get(s.options.ParsedLabel)) > 0
+		return b.hasMetadata(rows) || len(b.getKey(rows).Get(s.options.ParsedLabel)) > 0
 	}
 	if s.options.ParsedLabelFilter == nil || slices.ContainsFunc(b.spans, mayStoreLabel) {
 		return s.options.LineFilter
@@ -26,34 +26,42 @@ func (s *scanner) filterRows(b *decodedBlock) error {
 	}
 	s.keep, s.proven = b.markRows(s.keep), s.proven[:0]
 	if s.options.SkipLines {
-		s.proven = append(s.proven, make([]bool, len(s.keep))...)
+		s.proven = frame.ResizeZeroed(s.proven, len(s.keep))
 	}
 	if b.getStoredParts()&partLines != 0 {
-		if err := s.loadBody(b, partLines, split.Selection{Keep: s.keep, Requirement: filter.Requirement(), Proven: s.proven}); err != nil {
+		selection := split.Selection{Keep: s.keep, Requirement: filter.Requirement(), Proven: s.proven}
+		if err := s.loadBody(b, partLines, selection); err != nil {
 			return err
 		}
 	}
 	if slices.Contains(s.keep, true) {
 		filter.FilterLines(b.lines[:b.lineOffsets[len(s.keep)]], b.lineOffsets, s.keep)
 	}
-	// Proven lines are not decoded, so a comparison of duplicates has to load the lines again.
 	b.loaded |= partLines
 	for row, isProven := range s.proven {
 		if isProven {
-			s.keep[row], b.loaded = true, b.loaded&^partLines
+			s.keep[row] = true
+			// Proven lines are not decoded, so a comparison of duplicates has to load the lines again.
+			b.loaded &^= partLines
 		}
 	}
-	s.spans, b.spans = append(s.spans[:0], b.spans...), b.spans[:0]
-	for _, rows := range s.spans {
+	s.spans = append(s.spans[:0], b.spans...)
+	b.spans = appendKeptSpans(b.spans[:0], s.spans, s.keep)
+	return nil
+}
+
+// appendKeptSpans appends to dst each maximal range of rows of spans for which keep is true.
+func appendKeptSpans(dst, spans []span, keep []bool) []span {
+	for _, rows := range spans {
 		for row := rows.from; row < rows.to; row++ {
 			from := row
-			for row < rows.to && s.keep[row] {
+			for row < rows.to && keep[row] {
 				row++
 			}
 			if from < row {
-				b.spans = append(b.spans, span{rows.stream, from, row})
+				dst = append(dst, span{rows.stream, from, row})
 			}
 		}
 	}
-	return nil
+	return dst
 }

@@ -23,8 +23,9 @@ type Iterator struct {
 	// consumed holds blocks that no cursor is in, but to which run may still refer.
 	consumed []*decodedBlock
 	ties     []tie
-	stats    Stats
-	err      error
+	// stats is set by Close, which releases scanner.
+	stats Stats
+	err   error
 }
 
 // Merge returns an iterator over the entries of sources that options select. Of several entries with one identity
@@ -230,8 +231,10 @@ func (it *Iterator) emitRows(c *cursor) error {
 	}
 	from, to := c.rows.from, min(c.rows.to, c.rows.from+targetRunEntries)
 	if len(it.active) > 1 {
-		end, bound := to, it.active.getSecondRank()
-		for to = from + 1; to < end && c.block.timestamps[to] < bound; to++ {
+		end, nextTimestamp := to, it.active.getSecondRank()
+		to = from + 1
+		for to < end && c.block.timestamps[to] < nextTimestamp {
+			to++
 		}
 	}
 	c.block.fillEntries(it.growRun(int(to-from)), from, parts)

@@ -85,12 +85,14 @@ func (w *ObjectWriter) WriteFrom(it *Iterator, targetBytes int64) (hasMore bool,
 		} else if len(it.run.Entries) > 0 {
 			w.err = w.builder.addRun(it.run, w.flushBlock)
 		}
-		if w.err = cmp.Or(w.err, it.err); w.err != nil || len(it.active)+len(it.waiting) == 0 {
+		w.err = cmp.Or(w.err, it.err)
+		if isExhausted := len(it.active)+len(it.waiting) == 0; isExhausted || w.err != nil {
 			break
 		}
 		if size := w.Size(); targetBytes > 0 && size >= targetBytes {
 			// Size grows by whole blocks, so the limit is relative to the size that passed the target.
-			if limitBytes = min(limitBytes, size+targetBytes/2); len(it.active) == 0 || size >= limitBytes {
+			limitBytes = min(limitBytes, size+targetBytes/2)
+			if isAtStreamBoundary := len(it.active) == 0; isAtStreamBoundary || size >= limitBytes {
 				return true, nil
 			}
 		}
@@ -109,22 +111,12 @@ func (w *ObjectWriter) flushBlock() {
 	w.builder.startNextBlock()
 }
 
-// copyBlock appends the unopened block of c. It verifies both checksums, but decompresses only the keys.
+// copyBlock appends the unopened block of c.
 func (w *ObjectWriter) copyBlock(s *scanner, c *cursor) error {
 	w.flushBlock()
 	info, b := c.source.getInfo(c.index), newDecodedBlock(c.source, c.index)
 	defer b.release()
-	head, err := c.source.readHead(c.index)
-	if err == nil {
-		w.heads, err = append(w.heads, head...), s.decoder.decodeKeys(b, head)
-	}
-	var body []byte
-	if err == nil {
-		body, err = c.source.readBody(c.index, true)
-	}
-	if err == nil {
-		w.object, err = append(w.object, body...), frame.Verify(body)
-	}
+	err := w.copyFrames(&s.decoder, b)
 	if err == nil && bytes.Compare(info.FirstKey, w.builder.lastKey) < 0 {
 		err = fmt.Errorf("stream key %q precedes the previous key %q", info.FirstKey, w.builder.lastKey)
 	}
@@ -137,6 +129,24 @@ func (w *ObjectWriter) copyBlock(s *scanner, c *cursor) error {
 	s.stats.LinesProcessed += info.EntryCount
 	s.stats.BytesProcessed += info.RawBytes
 	return nil
+}
+
+// copyFrames appends the head and the body of b. It verifies both checksums, but decompresses only b.keys.
+func (w *ObjectWriter) copyFrames(decoder *blockDecoder, b *decodedBlock) error {
+	head, err := b.source.readHead(b.index)
+	if err != nil {
+		return err
+	}
+	w.heads = append(w.heads, head...)
+	if err := decoder.decodeKeys(b, head); err != nil {
+		return err
+	}
+	body, err := b.source.readBody(b.index, true)
+	if err != nil {
+		return err
+	}
+	w.object = append(w.object, body...)
+	return frame.Verify(body)
 }
 
 func (w *ObjectWriter) addBlock(info Info, keys *frame.Strings) {
@@ -155,7 +165,8 @@ func (w *ObjectWriter) EndSection(tenant string) (SectionInfo, error) {
 	if w.err != nil {
 		return SectionInfo{}, w.err
 	}
-	if w.flushBlock(); w.section.EntryCount == 0 {
+	w.flushBlock()
+	if w.section.EntryCount == 0 {
 		return SectionInfo{}, nil
 	}
 	w.object = append(w.object, w.heads...)

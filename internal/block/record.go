@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"ringlog/internal/block/frame"
+	"ringlog/internal/envelope"
 	"ringlog/internal/model"
 )
 
@@ -59,8 +60,8 @@ func splitRecord(blocks []recordBlock, record []byte) ([]recordBlock, error) {
 	if len(record) == 0 {
 		return nil, fmt.Errorf("%w: record is empty", ErrCorrupt)
 	}
-	if record[0] != frame.Version {
-		return nil, fmt.Errorf("record version %d is not supported; this build reads version %d", record[0], frame.Version)
+	if err := envelope.CheckVersion(int(record[0]), frame.Version); err != nil {
+		return nil, fmt.Errorf("record: %w", err)
 	}
 	for rest := record[1:]; len(rest) != 1 || rest[0] != recordEnd; {
 		var b recordBlock
@@ -119,7 +120,7 @@ func (s *recordSource) readBody(index int, _ bool) ([]byte, error) {
 // it returns dst unchanged. It decompresses no body.
 func ReduceRecord(dst, record []byte, options ScanOptions) ([]byte, error) {
 	start := len(dst)
-	err := visitSelectedBlocks(record, options, func(b recordBlock) bool {
+	err := visitSelectedBlocks(record, options, func(b recordBlock) {
 		if len(dst) == start {
 			dst = append(dst, frame.Version)
 		}
@@ -127,7 +128,6 @@ func ReduceRecord(dst, record []byte, options ScanOptions) ([]byte, error) {
 			b.body = nil
 		}
 		dst = appendRecordBlock(dst, b)
-		return true
 	})
 	if err != nil || len(dst) == start {
 		return dst[:start], err
@@ -135,8 +135,8 @@ func ReduceRecord(dst, record []byte, options ScanOptions) ([]byte, error) {
 	return append(dst, recordEnd), nil
 }
 
-// visitSelectedBlocks calls visit for each block that has a selected entry, until visit returns false.
-func visitSelectedBlocks(record []byte, options ScanOptions, visit func(recordBlock) bool) error {
+// visitSelectedBlocks calls visit for each block that has a selected entry.
+func visitSelectedBlocks(record []byte, options ScanOptions, visit func(recordBlock)) error {
 	s, source := newScanner(options), &recordSource{record: record}
 	defer s.release()
 	if _, err := source.open(); err != nil {
@@ -149,8 +149,8 @@ func visitSelectedBlocks(record []byte, options ScanOptions, visit func(recordBl
 		}
 		isSelected := len(b.spans) > 0
 		b.release()
-		if isSelected && !visit(frames) {
-			break
+		if isSelected {
+			visit(frames)
 		}
 	}
 	return nil

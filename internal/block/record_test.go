@@ -75,9 +75,6 @@ func TestReduceRecordRemovesUnneededBlocksAndBodies(t *testing.T) {
 // matchRecord reports whether record has an entry selected by the selector, the key range and the time range of
 // options. It decompresses no body.
 func matchRecord(record []byte, options ScanOptions) (isMatch bool, err error) {
-	err = visitSelectedBlocks(record, options, func(recordBlock) bool {
-		isMatch = true
-		return false
-	})
+	err = visitSelectedBlocks(record, options, func(recordBlock) { isMatch = true })
 	return isMatch, err
 }

@@ -74,3 +74,19 @@ type Stats struct {
 	// copied without decompressing their bodies.
 	HeadsDecoded, BodiesDecoded, BlocksCopied int64
 }
+
+// clearSkippedFields resets the fields that the options skip, but that were decoded to compare entries.
+func (o *ScanOptions) clearSkippedFields(entries []model.Entry) {
+	for i := range entries {
+		entry := &entries[i]
+		if o.SkipLines {
+			entry.Line = nil
+		}
+		if o.SkipMetadata {
+			entry.Metadata = nil
+		}
+		if o.SkipIdentity {
+			entry.Arrival, entry.Origin, entry.Position, entry.Occurrence = 0, 0, 0, 0
+		}
+	}
+}

@@ -16,7 +16,8 @@ type scanner struct {
 	stats   Stats
 	decoder blockDecoder
 	// lastMatches holds the last result of each matcher. Adjacent streams share most label values.
-	lastMatches  []matchResult
+	lastMatches []matchResult
+	// keep and proven back the fields of a split.Selection. spans is a scratch buffer.
 	keep, proven []bool
 	spans        []span
 }
@@ -154,7 +155,8 @@ func (s *scanner) visitBlocks(source Source, visit func(*decodedBlock) error) er
 			return err
 		}
 		err = visit(b)
-		if b.release(); err != nil {
+		b.release()
+		if err != nil {
 			return err
 		}
 	}

@@ -90,22 +90,33 @@ func (s *SectionSource) readHead(index int) ([]byte, error) {
 	if head := s.bodies.get(s.blocks[index].Head); head != nil {
 		return head, nil
 	}
-	return s.readExtent(&s.heads, s.blocks[index].Head, func(extent *Extent) {
-		for i := index + 1; i < len(s.blocks) && s.extend(extent, s.blocks[i].Head); i++ {
-		}
-	})
+	return s.readExtent(&s.heads, s.blocks[index].Head, func(extent *Extent) { s.extendOverHeads(extent, index+1) })
 }
 
 func (s *SectionSource) readBody(index int, readAhead bool) ([]byte, error) {
 	return s.readExtent(&s.bodies, s.blocks[index].Body, func(extent *Extent) {
-		for i := index + 1; readAhead && i < len(s.blocks); i++ {
-			readAhead = s.extend(extent, s.blocks[i].Body)
+		if !readAhead {
+			return
+		}
+		for i := index + 1; i < len(s.blocks); i++ {
+			if !s.extend(extent, s.blocks[i].Body) {
+				return
+			}
 		}
 		// The heads follow the bodies, so a small section needs only one read.
-		for i := 0; readAhead && len(s.heads.data) == 0 && i < len(s.blocks); i++ {
-			readAhead = s.extend(extent, s.blocks[i].Head)
+		if len(s.heads.data) == 0 {
+			s.extendOverHeads(extent, 0)
 		}
 	})
+}
+
+// extendOverHeads grows extent over as many heads as it can, starting with that of the block firstIndex.
+func (s *SectionSource) extendOverHeads(extent *Extent, firstIndex int) {
+	for i := firstIndex; i < len(s.blocks); i++ {
+		if !s.extend(extent, s.blocks[i].Head) {
+			return
+		}
+	}
 }
 
 // extend grows extent to the end of next, unless the gap or the result would be too large.

@@ -36,20 +36,28 @@ func VisitStreams(source Source, options ScanOptions, intervals Intervals, visit
 }
 
 func visitBlockStreams(b *decodedBlock, intervals Intervals, visit func(StreamStats) error) error {
-	for _, stream := range b.spans {
-		for rows := stream; rows.from < stream.to; rows.from, rows.to = rows.to, stream.to {
-			if first := intervals.GetIndex(b.timestamps[rows.from]); first != intervals.GetIndex(b.timestamps[rows.to-1]) {
-				timestamps := b.timestamps[rows.from:rows.to]
-				rows.to = rows.from + uint32(sort.Search(len(timestamps), func(row int) bool { return intervals.GetIndex(timestamps[row]) > first }))
-			}
+	for _, remaining := range b.spans {
+		for remaining.from < remaining.to {
+			rows := remaining
+			rows.to = rows.from + uint32(intervals.countFirstInterval(b.timestamps[rows.from:rows.to]))
 			err := visit(StreamStats{
-				Key: b.keys.Get(int(rows.stream)), TimeRange: model.TimeRange{Min: b.timestamps[rows.from], Max: b.timestamps[rows.to-1]},
+				Key: b.getKey(rows), TimeRange: b.getTimeRange(rows),
 				EntryCount: int64(rows.to - rows.from), RawBytes: b.countRawBytes(rows),
 			})
 			if err != nil {
 				return err
 			}
+			remaining.from = rows.to
 		}
 	}
 	return nil
+}
+
+// countFirstInterval returns how many of the sorted, non-empty timestamps lie in the interval of the first one.
+func (i Intervals) countFirstInterval(timestamps []int64) int {
+	first := i.GetIndex(timestamps[0])
+	if first == i.GetIndex(timestamps[len(timestamps)-1]) {
+		return len(timestamps)
+	}
+	return sort.Search(len(timestamps), func(row int) bool { return i.GetIndex(timestamps[row]) > first })
 }

@@ -12,7 +12,7 @@ import (
 // decoded only for whole milliseconds, since finer timestamps and the line length rarely collide.
 func (h *HeadScanner) appendHashes(b *decodedBlock, rows span) error {
 	const nanosecondsPerMillisecond, lengthMultiplier = 1_000_000, 0xC2B2AE3D27D4EB4F
-	keyHash := xxh3.Hash(b.keys.Get(int(rows.stream)))
+	keyHash := xxh3.Hash(b.getKey(rows))
 	for row := rows.from; row < rows.to; row++ {
 		timestamp := b.timestamps[row]
 		hash := keyHash + uint64(timestamp) + uint64(b.lineOffsets[row+1]-b.lineOffsets[row])*lengthMultiplier
@@ -30,45 +30,58 @@ func (h *HeadScanner) appendHashes(b *decodedBlock, rows span) error {
 // FindSuspects returns, in order, the blocks with an entry that may have a copy in another source. Every copy of such
 // an entry is in one of them.
 func (h *HeadScanner) FindSuspects() []ScannedBlock {
-	// About 5% of the hashes pass the first filter, and 5% of those the second.
-	candidates := h.findRepeated(h.hashes)
-	remixed := make([]uint64, len(candidates))
-	for position, candidate := range candidates {
-		remixed[position] = bits.RotateLeft64(h.hashes[candidate], 32) * mixMultiplier
-	}
-	positions := h.findRepeated(remixed)
-
+	candidates := h.findCandidates()
 	// A source has no duplicates of its own, but a hash that two sources share may be in several blocks of each.
-	type occurrence struct {
-		source   int
-		isShared bool
-	}
-	occurrences, blockIndexes, blockIndex := map[uint64]occurrence{}, make([]int, len(positions)), 0
-	for index, position := range positions {
-		for int(candidates[position]) >= h.blockEnds[blockIndex] {
-			blockIndex++
+	const severalSources = -1
+	sourcesByHash := map[uint64]int{}
+	for _, current := range candidates {
+		source := h.blocks[current.blockIndex].Source
+		if previous, isKnown := sourcesByHash[current.hash]; isKnown && previous != source {
+			source = severalSources
 		}
-		hash, source := remixed[position], h.blocks[blockIndex].Source
-		previous, isKnown := occurrences[hash]
-		occurrences[hash], blockIndexes[index] = occurrence{source, isKnown && (previous.isShared || previous.source != source)}, blockIndex
+		sourcesByHash[current.hash] = source
 	}
 	var suspects []ScannedBlock
-	lastIndex := -1
-	for index, position := range positions {
-		if blockIndexes[index] != lastIndex && occurrences[remixed[position]].isShared {
-			lastIndex = blockIndexes[index]
-			suspects = append(suspects, h.blocks[lastIndex])
+	lastBlockIndex := -1
+	for _, current := range candidates {
+		if current.blockIndex != lastBlockIndex && sourcesByHash[current.hash] == severalSources {
+			lastBlockIndex = current.blockIndex
+			suspects = append(suspects, h.blocks[lastBlockIndex])
 		}
 	}
 	return suspects
+}
+
+// copyCandidate is an entry of HeadScanner.blocks[blockIndex] whose hash may equal that of another entry.
+type copyCandidate struct {
+	hash       uint64
+	blockIndex int
+}
+
+// findCandidates returns, in the order of the scan, every entry whose hash repeats, and a few others.
+func (h *HeadScanner) findCandidates() []copyCandidate {
+	// About 5% of the hashes pass the first filter, and 5% of those the second.
+	entryIndexes := h.findRepeated(h.hashes)
+	remixed := make([]uint64, len(entryIndexes))
+	for position, entryIndex := range entryIndexes {
+		remixed[position] = bits.RotateLeft64(h.hashes[entryIndex], 32) * mixMultiplier
+	}
+	positions := h.findRepeated(remixed)
+	candidates, blockIndex := make([]copyCandidate, len(positions)), 0
+	for index, position := range positions {
+		for int(entryIndexes[position]) >= h.blockEnds[blockIndex] {
+			blockIndex++
+		}
+		candidates[index] = copyCandidate{remixed[position], blockIndex}
+	}
+	return candidates
 }
 
 // findRepeated returns the ascending indexes of the hashes whose leading bits equal those of another one.
 func (h *HeadScanner) findRepeated(hashes []uint64) (indexes []uint32) {
 	const bitsPerHash, wordShift = 12, 6
 	indexBits := max(bits.Len(uint(len(hashes)*bitsPerHash)), wordShift)
-	h.bitmap = frame.Resize(h.bitmap, 1<<(indexBits-wordShift))
-	clear(h.bitmap)
+	h.bitmap = frame.ResizeZeroed(h.bitmap, 1<<(indexBits-wordShift))
 	bitmap, shift := h.bitmap, uint(64-indexBits)&63
 	for _, hash := range hashes {
 		word, bit := &bitmap[hash>>shift>>wordShift], uint64(1)<<(hash>>shift&63)

@@ -8,7 +8,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
+
+	"ringlog/internal/envelope"
 )
 
 const (
@@ -24,8 +25,6 @@ const (
 
 // ErrCorrupt is wrapped by every error that reports invalid stored data.
 var ErrCorrupt = errors.New("corrupt data")
-
-var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
 // Encoder appends frames to a buffer. The zero value is ready for use, and reuse avoids allocation.
 type Encoder struct {
@@ -48,7 +47,7 @@ func (e *Encoder) Begin(dst []byte, codec Codec) {
 func (e *Encoder) End() []byte {
 	buffer := e.buffer
 	e.buffer = nil
-	return binary.LittleEndian.AppendUint32(buffer, crc32.Checksum(buffer[e.start:], castagnoliTable))
+	return binary.LittleEndian.AppendUint32(buffer, envelope.Checksum(buffer[e.start:]))
 }
 
 // WriteCount appends a non-negative integer.
@@ -74,14 +73,11 @@ func Verify(data []byte) error {
 		return fmt.Errorf("%w: frame has %d bytes, expected at least %d", ErrCorrupt, len(data), MinBytes)
 	}
 	end := len(data) - checksumBytes
-	stored, computed := binary.LittleEndian.Uint32(data[end:]), crc32.Checksum(data[:end], castagnoliTable)
+	stored, computed := binary.LittleEndian.Uint32(data[end:]), envelope.Checksum(data[:end])
 	if stored != computed {
 		return fmt.Errorf("%w: frame checksum is %08x, expected %08x", ErrCorrupt, computed, stored)
 	}
-	if data[0] != Version {
-		return fmt.Errorf("format version %d is not supported; this build reads version %d", data[0], Version)
-	}
-	return nil
+	return envelope.CheckVersion(int(data[0]), Version)
 }
 
 // Begin verifies the frame data and positions d at its first field.
@@ -146,18 +142,6 @@ func (d *Decoder) ReadSlice() []byte {
 func (e *Encoder) WriteSlice(slice []byte) {
 	e.WriteCount(len(slice))
 	e.buffer = append(e.buffer, slice...)
-}
-
-// Resize returns a slice of the given length with unspecified content. It reuses the memory of buffer if possible.
-func Resize[Element any](buffer []Element, length int) []Element {
-	if length <= cap(buffer) {
-		return buffer[:length]
-	}
-	if buffer == nil {
-		return make([]Element, length)
-	}
-	// A buffer that is reused gets spare capacity, so that slightly larger inputs do not reallocate it.
-	return make([]Element, length, length+length/8)
 }
 
 // Suspend appends the unread fields to dst, and drops the reference to the frame.

@@ -45,15 +45,18 @@ func (e *planeEncoder) compress(plane []byte, codec Codec) []byte {
 
 func isConstant(plane []byte) bool { return bytes.Equal(plane[1:], plane[:len(plane)-1]) }
 
-// findMajority returns the value that more than half of a sample of plane has, or else any value.
+// findMajority returns the value that more than half of a sample of plane has, or else any value. It is the
+// Boyer-Moore majority vote.
 func findMajority(plane []byte) (candidate byte) {
 	const sampleLength = 32
 	for i, lead := 0, 0; i < len(plane); i += len(plane)/sampleLength + 1 {
 		if lead == 0 {
 			candidate = plane[i]
 		}
-		if lead--; plane[i] == candidate {
-			lead += 2
+		if plane[i] == candidate {
+			lead++
+		} else {
+			lead--
 		}
 	}
 	return candidate
@@ -163,15 +166,4 @@ func (d *planeDecoder) decompressDense(buffer *[]byte, stored []byte, count int)
 		err = errInvalidPlane
 	}
 	return plane, err
-}
-
-// fill sets all values by copying, which is vectorized.
-func fill[Value any](values []Value, value Value) {
-	const initialCount = 16
-	for i := range values[:min(len(values), initialCount)] {
-		values[i] = value
-	}
-	for count := initialCount; count < len(values); count *= 2 {
-		copy(values[count:], values[:count])
-	}
 }

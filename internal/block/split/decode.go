@@ -34,6 +34,7 @@ type decoder struct {
 	paths
 	filter
 
+	// kinds, targets and textOffsets are the columns from which edges is built. ranks is the buffer of readChoices.
 	textOffsets, ranks []uint32
 	kinds, targets     []int64
 }
@@ -120,7 +121,8 @@ func (d *decoder) open(data []byte, lines Lines) {
 	}
 	d.encodedIDs = d.input.DeferBytes()
 	d.locateColumns(nodeCount)
-	if d.buildEdges(); d.input.End() == nil {
+	d.buildEdges()
+	if d.input.End() == nil {
 		d.fuseEdges()
 	}
 }

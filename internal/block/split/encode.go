@@ -22,7 +22,8 @@ type encoder struct {
 	rows                   []uint32
 	edgeOrder, textOffsets []uint32
 	text                   []byte
-	values, widths         []int64
+	// values and widths are the buffers of the columns that are being written.
+	values, widths []int64
 }
 
 var encoders = sync.Pool{New: func() any { return new(encoder) }}
@@ -47,17 +48,11 @@ func Encode(dst []byte, lines Lines) []byte {
 	return e.output.End()
 }
 
-func resizeZeroed[Element any](buffer []Element, length int) []Element {
-	buffer = frame.Resize(buffer, length)
-	clear(buffer)
-	return buffer
-}
-
 // layOutColumns turns each constant number into text, and computes the offsets of the columns of each node.
 func (e *encoder) layOutColumns() {
 	count := len(e.nodes) + 1
-	e.edgeOffsets = resizeZeroed(e.edgeOffsets, count)
-	e.choiceOffsets, e.numberOffsets = resizeZeroed(e.choiceOffsets, count), resizeZeroed(e.numberOffsets, count)
+	e.edgeOffsets = frame.ResizeZeroed(e.edgeOffsets, count)
+	e.choiceOffsets, e.numberOffsets = frame.ResizeZeroed(e.choiceOffsets, count), frame.ResizeZeroed(e.numberOffsets, count)
 	for i := range e.edges {
 		edge := &e.edges[i]
 		if edge.isConstant {
@@ -84,7 +79,7 @@ func (e *encoder) fillColumns() {
 	nodeCount := len(e.nodes)
 	e.choices = frame.Resize(e.choices, int(e.choiceOffsets[nodeCount]))
 	e.numbers = frame.Resize(e.numbers, int(e.numberOffsets[nodeCount]))
-	e.rows, e.seenCounts = frame.Resize(e.rows, len(e.numbers)), resizeZeroed(e.seenCounts, nodeCount)
+	e.rows, e.seenCounts = frame.Resize(e.rows, len(e.numbers)), frame.ResizeZeroed(e.seenCounts, nodeCount)
 	e.choiceCursors = append(e.choiceCursors[:0], e.choiceOffsets...)
 	e.numberCursors = append(e.numberCursors[:0], e.numberOffsets...)
 	row := uint32(0)
@@ -150,24 +145,32 @@ func (e *encoder) writeNumbers(numbers []number, rows []uint32, timestamps []int
 	}
 	e.widths = frame.Resize(e.widths, len(numbers))
 	for i, n := range numbers {
-		if e.widths[i] = int64(commonWidth); n.getValue() < powersOfTen[n.getWidth()] {
+		e.widths[i] = int64(commonWidth)
+		if hasLeadingZero := n.getValue() < powersOfTen[n.getWidth()]; hasLeadingZero {
 			e.widths[i] = int64(n.getWidth())
 		}
 	}
+	best := e.choosePredictor(numbers[:min(len(numbers), predictorSampleCount)], rows, timestamps, commonWidth)
+	e.computeResiduals(numbers, rows, timestamps, best)
+	e.output.WriteCount(int(best))
+	e.output.WriteColumn(e.values)
+	e.output.WriteColumn(e.widths)
+}
+
+// choosePredictor returns the predictor that codes sample in the fewest bits. A later one must save an eighth.
+// commonWidth is the width of all numbers of the column, or 0 if they differ.
+func (e *encoder) choosePredictor(sample []number, rows []uint32, timestamps []int64, commonWidth uint8) predictor {
 	best, bestBits := predictZero, 0
 	for p := range predictorCount {
 		if p >= predictClock && clockDigitCounts[p-predictClock] != commonWidth {
 			continue
 		}
-		e.computeResiduals(numbers[:min(len(numbers), predictorSampleCount)], rows, timestamps, p)
+		e.computeResiduals(sample, rows, timestamps, p)
 		if bitCount := estimateBits(e.values); p == predictZero || bitCount < bestBits-bestBits/8 {
 			best, bestBits = p, bitCount
 		}
 	}
-	e.computeResiduals(numbers, rows, timestamps, best)
-	e.output.WriteCount(int(best))
-	e.output.WriteColumn(e.values)
-	e.output.WriteColumn(e.widths)
+	return best
 }
 
 // computeResiduals sets e.values to the stored form of numbers under the predictor p.

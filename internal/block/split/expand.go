@@ -26,7 +26,9 @@ func (d *decoder) expandRows(keep []bool) {
 			continue
 		}
 		d.setRow(row)
-		if edges, variables := d.getSteps(row); !expandSteps(d, edges, variables, d.lines.Data[d.lines.Offsets[row]:], getLength(d.lines.Offsets, row)) {
+		edges, variables := d.getSteps(row)
+		output := d.lines.Data[d.lines.Offsets[row]:]
+		if !expandSteps(d, edges, variables, output, getLength(d.lines.Offsets, row)) {
 			d.input.Failf("split line %d does not decode to its length", row)
 			return
 		}
@@ -71,7 +73,7 @@ var digitGroups = func() (groups [1e4]uint32) {
 func formatNumber(value uint32, width uint8) (digits uint64, digitCount int) {
 	word := uint64(digitGroups[min(value/1e4, 9999)]) | uint64(digitGroups[value%1e4])<<32
 	skippedCount := min(uint(bits.TrailingZeros64(word|1<<56))/8, maxNumberDigits-uint(width))
-	return (word | 0x3030303030303030) >> (8 * skippedCount & 63), maxNumberDigits - int(skippedCount)
+	return (word | '0'*lowBits) >> (8 * skippedCount & 63), maxNumberDigits - int(skippedCount)
 }
 
 // formatHex writes digitCount digits of id, rounded up to a multiple of 8.
@@ -81,8 +83,8 @@ func formatHex(dst, id []byte, digitCount int) {
 		word = (word | word<<16) & 0x0000FFFF0000FFFF
 		word = (word | word<<8) & 0x00FF00FF00FF00FF
 		word = (word | word<<4) & 0x0F0F0F0F0F0F0F0F
-		isLetter := (word + 0x0606060606060606) >> 4 & 0x0101010101010101
-		binary.BigEndian.PutUint64(dst[i:], word+0x3030303030303030+('a'-'0'-10)*isLetter)
+		isLetter := (word + 6*lowBits) >> 4 & lowBits
+		binary.BigEndian.PutUint64(dst[i:], word+'0'*lowBits+('a'-'0'-10)*isLetter)
 	}
 }
 

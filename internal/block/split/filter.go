@@ -34,7 +34,7 @@ type marks struct {
 }
 
 func (m *marks) reset(rowCount, edgeCount int) {
-	m.isRowMarked, m.isEdgeMarked = resizeZeroed(m.isRowMarked, rowCount), resizeZeroed(m.isEdgeMarked, edgeCount)
+	m.isRowMarked, m.isEdgeMarked = frame.ResizeZeroed(m.isRowMarked, rowCount), frame.ResizeZeroed(m.isEdgeMarked, edgeCount)
 }
 
 // filterRows updates selection. It selects lines only by the first, most selective clause, and uses the others to
@@ -50,8 +50,11 @@ func (d *decoder) filterRows(selection Selection) {
 	}
 	canProve := len(otherClauses) == 0 && len(selection.Proven) > 0
 	for row, isKept := range keep {
-		isCertain := isKept && d.certain.isRowMarked[row]
-		if keep[row] = isCertain || isKept && d.possible.isRowMarked[row]; isCertain && canProve {
+		switch {
+		case !isKept:
+		case !d.certain.isRowMarked[row]:
+			keep[row] = d.possible.isRowMarked[row]
+		case canProve:
 			keep[row], selection.Proven[row] = false, true
 		}
 	}
@@ -110,7 +113,8 @@ func (d *decoder) analyzeLiteral(literal *textsearch.Literal) bool {
 	if digits := d.pattern.findProbe(); digits.end > 0 && d.dependsOnPath() {
 		// Each match either has these digits within one ID, which the search finds, or ends in a remaining edge.
 		edgeCount := len(d.matchEdges)
-		if d.findMatchEdges(digits); len(d.matchEdges) < edgeCount {
+		d.findMatchEdges(digits)
+		if len(d.matchEdges) < edgeCount {
 			d.searchIDs(d.pattern.literal.Text()[digits.start:digits.end])
 		} else {
 			d.findMatchEdges(probe{}) // The search would only add candidates.
@@ -137,7 +141,7 @@ func (d *decoder) findMatchEdges(excluded probe) {
 		}
 	}
 	// Every edge advances a partial match by a byte or more, so there are at most maxPatternBytes+1 rounds.
-	d.reachableStates = resizeZeroed(d.reachableStates, len(d.columns))
+	d.reachableStates = frame.ResizeZeroed(d.reachableStates, len(d.columns))
 	for d.propagateStates() {
 	}
 }

@@ -85,7 +85,8 @@ func (g *graph) addLine(start, end int) {
 		wordEnd += start
 		for _, v := range g.variables {
 			v.start, v.end = v.start+start, v.end+start
-			if node, textStart = g.addStep(node, textStart, v), v.end; v.kind == kindEnd {
+			node, textStart = g.addStep(node, textStart, v), v.end
+			if v.kind == kindEnd {
 				return
 			}
 		}

@@ -12,7 +12,7 @@ type pathTransition struct {
 // pruneTransitions sets pathTransitions.
 func (d *decoder) pruneTransitions() {
 	// Every edge advances a partial match by a byte or more, so there are at most maxPatternBytes+1 rounds.
-	d.liveStates, d.pathTransitions = resizeZeroed(d.liveStates, len(d.columns)), frame.Resize(d.pathTransitions, len(d.edges))
+	d.liveStates, d.pathTransitions = frame.ResizeZeroed(d.liveStates, len(d.columns)), frame.Resize(d.pathTransitions, len(d.edges))
 	for d.propagateLiveStates() {
 	}
 }

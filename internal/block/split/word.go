@@ -5,6 +5,7 @@ import (
 	"math/bits"
 )
 
+// The functions in this file process a word of 8 bytes at a time, with the first byte in the lowest bits.
 const (
 	wordBytes = 8
 	lowBits   = 0x0101010101010101
@@ -41,11 +42,10 @@ func parseNumber(word uint64, length int) number {
 
 // findDigit returns the index of the first digit of line from start on, or len(line).
 func findDigit(line []byte, start int) int {
-	const ones = 0x0101010101010101
-	for ; start+8 <= len(line); start += 8 {
+	for ; start+wordBytes <= len(line); start += wordBytes {
 		// After the XOR, the digits are the bytes below 10, and the addition carries all others into their top bit.
-		word := binary.LittleEndian.Uint64(line[start:]) ^ '0'*ones
-		if digits := ^(word | (word&(0x7F*ones) + (0x80-10)*ones)) & (0x80 * ones); digits != 0 {
+		word := binary.LittleEndian.Uint64(line[start:]) ^ '0'*lowBits
+		if digits := ^(word | (word&(0x7F*lowBits) + (0x80-10)*lowBits)) & highBits; digits != 0 {
 			return start + bits.TrailingZeros64(digits)/8
 		}
 	}
