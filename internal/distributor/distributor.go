@@ -259,7 +259,10 @@ func (d *Distributor) encode(ctx context.Context, j *job, sizeLimit int) (encode
 	}
 	decoder := push.AcquireDecoder()
 	defer decoder.Release()
-	batch, err := decoder.Decode(&j.request, j.limits, sizeLimit)
+	batch, err := decoder.Decode(&j.request, push.Limits{
+		Retention: j.limits.Retention, MaxLineBytes: j.limits.MaxLineBytes,
+		MaxMetadataBytes: j.limits.MaxMetadataBytes, MaxMetadataPairs: j.limits.MaxMetadataPairs,
+	}, sizeLimit)
 	if err != nil || batch.EntryCount == 0 {
 		return encodedPush{rejection: batch.Rejection}, err
 	}

@@ -5,9 +5,10 @@ import (
 	"slices"
 	"time"
 
+	prometheusmodel "github.com/prometheus/common/model"
+
 	"ringlog/internal/model"
 	"ringlog/internal/status"
-	"ringlog/internal/tenant"
 )
 
 // levelRejected marks an invalid entry. It stays in its run until the content hash is computed, because validity
@@ -18,7 +19,7 @@ const levelRejected model.Level = 0xFF
 // decoder calls addLabel for each label and then beginStream; for each of its entries, addMetadata for each pair and
 // then addEntry.
 type builder struct {
-	limits     tenant.Limits
+	limits     Limits
 	sizeLimit  int
 	arrival    int64
 	validRange model.TimeRange
@@ -61,7 +62,7 @@ type streamObject struct {
 	start, end int32
 }
 
-func (b *builder) reset(request *Request, limits tenant.Limits, sizeLimit int) {
+func (b *builder) reset(request *Request, limits Limits, sizeLimit int) {
 	now := request.Arrival * int64(time.Microsecond)
 	*b = builder{
 		limits: limits, sizeLimit: sizeLimit, arrival: request.Arrival,
@@ -153,7 +154,7 @@ func (b *builder) validateEntry(timestamp int64, line []byte) {
 		b.invalidate("line has %d bytes; the limit (max_line_bytes) is %d", len(line), b.limits.MaxLineBytes)
 	case timestamp < b.validRange.Min:
 		b.invalidate("timestamp %s is too old; the oldest accepted timestamp is %s (retention %s)",
-			formatTimestamp(timestamp), formatTimestamp(b.validRange.Min), tenant.Duration(b.limits.Retention))
+			formatTimestamp(timestamp), formatTimestamp(b.validRange.Min), prometheusmodel.Duration(b.limits.Retention))
 	default:
 		b.invalidate("timestamp %s is too new; the newest accepted timestamp is %s",
 			formatTimestamp(timestamp), formatTimestamp(b.validRange.Max))

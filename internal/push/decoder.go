@@ -8,7 +8,6 @@ import (
 
 	"ringlog/internal/model"
 	"ringlog/internal/status"
-	"ringlog/internal/tenant"
 )
 
 // maxRetainedBytes is the most memory that a pooled Decoder keeps.
@@ -64,7 +63,7 @@ func EstimateMemory(sizeLimit int) int64 {
 
 // Decode decodes request, which it does not modify. An error rejects the whole push. sizeLimit, at most MaxBodyBytes,
 // bounds the size of each buffer; if a smaller one does not suffice, the error is ErrSizeUnderestimated.
-func (d *Decoder) Decode(request *Request, limits tenant.Limits, sizeLimit int) (Batch, error) {
+func (d *Decoder) Decode(request *Request, limits Limits, sizeLimit int) (Batch, error) {
 	d.reset(request, limits, sizeLimit)
 	message, err := d.decompress(request, sizeLimit)
 	if err != nil {

@@ -114,15 +114,20 @@ func gzipRequest(request *Request) *Request {
 	return compressRequest(request, Gzip, func(writer io.Writer) io.WriteCloser { return gzip.NewWriter(writer) })
 }
 
+var defaultLimits = Limits{
+	Retention: tenant.DefaultLimits.Retention, MaxLineBytes: tenant.DefaultLimits.MaxLineBytes,
+	MaxMetadataBytes: tenant.DefaultLimits.MaxMetadataBytes, MaxMetadataPairs: tenant.DefaultLimits.MaxMetadataPairs,
+}
+
 // decodeBatch decodes as the distributor does.
 func decodeBatch(decoder *Decoder, request *Request) (Batch, error) {
 	sizeLimit, err := EstimateSize(request)
 	if err != nil {
 		return Batch{}, err
 	}
-	batch, err := decoder.Decode(request, tenant.DefaultLimits, sizeLimit)
+	batch, err := decoder.Decode(request, defaultLimits, sizeLimit)
 	if errors.Is(err, ErrSizeUnderestimated) {
-		return decoder.Decode(request, tenant.DefaultLimits, MaxBodyBytes)
+		return decoder.Decode(request, defaultLimits, MaxBodyBytes)
 	}
 	return batch, err
 }

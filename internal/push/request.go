@@ -31,6 +31,15 @@ const (
 	maxNestingDepth = 128
 )
 
+// Limits holds the limits that differ by tenant.
+type Limits struct {
+	// Retention is how far a timestamp may lie before the arrival time.
+	Retention    time.Duration
+	MaxLineBytes int
+	// MaxMetadataBytes and MaxMetadataPairs limit the structured metadata of one entry.
+	MaxMetadataBytes, MaxMetadataPairs int
+}
+
 // Format is the message format of a body. The numbers are sent between nodes.
 type Format uint8
 
