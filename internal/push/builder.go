@@ -25,7 +25,8 @@ type builder struct {
 	validRange model.TimeRange
 
 	// err rejects the whole push. Decoders stop once it is set.
-	err        error
+	err error
+	// firstCause is the problem of the first invalid stream or entry, or "".
 	firstCause string
 	// batch holds the counts.
 	batch Batch
@@ -86,7 +87,7 @@ func (b *builder) invalidate(format string, arguments ...any) {
 	case b.firstCause == "":
 		b.problem = fmt.Sprintf(format, arguments...)
 	default:
-		b.problem = format
+		b.problem = format // Only has to be non-empty.
 	}
 }
 
@@ -109,7 +110,8 @@ func (b *builder) checkSize() {
 	if storedBytes > b.sizeLimit || len(b.scratch) > b.sizeLimit {
 		b.fail(getSizeError(b.sizeLimit))
 	} else if len(b.storage) > cap(b.storage)*7/8 {
-		b.retiredBytes, b.storage = storedBytes, make([]byte, 0, min(2*storedBytes, b.sizeLimit-storedBytes+storedBytes/8))
+		remainingBytes, marginBytes := b.sizeLimit-storedBytes, storedBytes/8
+		b.retiredBytes, b.storage = storedBytes, make([]byte, 0, min(2*storedBytes, remainingBytes+marginBytes))
 	}
 }
 
@@ -149,6 +151,7 @@ func (b *builder) validateEntry(timestamp int64, line []byte) {
 	switch {
 	case len(line) <= b.limits.MaxLineBytes && b.validRange.Contains(timestamp):
 	case b.firstCause != "":
+		// This text is never shown, and saves formatting the timestamps.
 		b.invalidate("invalid line or timestamp")
 	case len(line) > b.limits.MaxLineBytes:
 		b.invalidate("line has %d bytes; the limit (max_line_bytes) is %d", len(line), b.limits.MaxLineBytes)
@@ -159,4 +162,8 @@ func (b *builder) validateEntry(timestamp int64, line []byte) {
 		b.invalidate("timestamp %s is too new; the newest accepted timestamp is %s",
 			formatTimestamp(timestamp), formatTimestamp(b.validRange.Max))
 	}
+}
+
+func formatTimestamp(timestamp int64) string {
+	return fmt.Sprintf("%s (%d)", time.Unix(0, timestamp).UTC().Format(time.RFC3339Nano), timestamp)
 }

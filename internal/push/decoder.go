@@ -3,7 +3,6 @@ package push
 import (
 	"fmt"
 	"sync"
-	"time"
 	"unsafe"
 
 	"ringlog/internal/model"
@@ -46,7 +45,7 @@ func AcquireDecoder() *Decoder { return decoderPool.Get().(*Decoder) }
 
 // Release invalidates the last Batch and returns d to the pool.
 func (d *Decoder) Release() {
-	retainedBytes := cap(d.inflated) + cap(d.unsnapped) + cap(d.json.unescaped) + cap(d.otlp.transcoded) + cap(d.storage) +
+	retainedBytes := cap(d.inflated) + cap(d.snappyOutput) + cap(d.json.unescaped) + cap(d.otlp.transcoded) + cap(d.storage) +
 		cap(d.scratch) + (cap(d.entries)+cap(d.regrouped))*entryBytes
 	if retainedBytes <= maxRetainedBytes && d.sizeLimit <= maxRetainedBytes {
 		decoderPool.Put(d)
@@ -94,10 +93,6 @@ func (d *Decoder) Decode(request *Request, limits Limits, sizeLimit int) (Batch,
 }
 
 var errNoStreams = status.Errorf(status.InvalidArgument, `the push has no streams; expected a non-empty "streams" list`)
-
-func formatTimestamp(timestamp int64) string {
-	return fmt.Sprintf("%s (%d)", time.Unix(0, timestamp).UTC().Format(time.RFC3339Nano), timestamp)
-}
 
 // viewString returns a string that aliases data. It is used only until Decode returns, and data does not change
 // before then.

@@ -35,11 +35,8 @@ func EstimateSize(request *Request) (int, error) {
 	hasSnappyLayer := request.Format == LokiProtobuf
 	switch {
 	case request.Encoding == Gzip && size >= 4:
-		size = uint64(binary.LittleEndian.Uint32(request.Body[size-4:]))
-		if size > MaxBodyBytes {
-			// The trailer of a truncated stream is arbitrary, so only decompression tells 413 from 400.
-			size = MaxBodyBytes
-		}
+		// The trailer of a truncated stream is arbitrary, so only decompression tells 413 from 400.
+		size = min(uint64(binary.LittleEndian.Uint32(request.Body[size-4:])), MaxBodyBytes)
 	case request.Encoding == Deflate:
 		size *= assumedDeflateRatio
 	case request.Encoding == Snappy, hasSnappyLayer:
@@ -60,9 +57,9 @@ func EstimateSize(request *Request) (int, error) {
 
 // decompressor removes the compression layers of a body. Its buffers and readers are reused.
 type decompressor struct {
-	inflated, unsnapped []byte
-	source              bytes.Reader
-	gzipReader          gzip.Reader
+	inflated, snappyOutput []byte
+	source                 bytes.Reader
+	gzipReader             gzip.Reader
 }
 
 // getSizeError returns the error for output that exceeds sizeLimit.
@@ -135,14 +132,14 @@ func (d *decompressor) decodeSnappy(body []byte, sizeLimit int) ([]byte, error) 
 	case length > maxSnappyRatio*len(body):
 		err = s2.ErrCorrupt
 	default:
-		d.unsnapped = resizeBuffer(d.unsnapped, length)
-		_, err = s2.Decode(d.unsnapped, body)
+		d.snappyOutput = resizeBuffer(d.snappyOutput, length)
+		_, err = s2.Decode(d.snappyOutput, body)
 	}
 	if err != nil {
 		return nil, status.Errorf(status.InvalidArgument,
 			"the body is not in the snappy block format (JSON needs Content-Type: application/json): %w", err)
 	}
-	return d.unsnapped, nil
+	return d.snappyOutput, nil
 }
 
 // resizeBuffer returns a buffer of length bytes with arbitrary content, reusing buffer if it is large enough.

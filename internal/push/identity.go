@@ -17,39 +17,48 @@ type runBuffers struct {
 	runs []model.Run
 	// regrouped holds the entries of streams that the client sent as several stream objects.
 	regrouped []model.Entry
-	indexes   []int32
-	digests   []byte
+	// indexes is the buffer of numberOccurrences, and digests that of hashContent.
+	indexes []int32
+	digests []byte
 }
 
 // buildRuns groups the entries by stream, sorts them, assigns their identity and removes the rejected ones.
 func (b *builder) buildRuns(request *Request) []model.Run {
 	b.groupStreams()
-	needsContentHash := false
 	for _, run := range b.runs {
 		sortByTimestamp(run.Entries)
 		b.numberEqualTimestamps(run.Entries)
-		needsContentHash = needsContentHash || request.KeyHash == 0 && slices.ContainsFunc(run.Entries, hasCoarseTimestamp)
 	}
-	origin := request.KeyHash
-	if needsContentHash {
+	b.assignOrigins(request.KeyHash)
+	if b.batch.Rejection.EntryCount > 0 {
+		b.removeRejectedEntries()
+	}
+	return b.runs
+}
+
+// assignOrigins sets model.Entry.Origin. keyHash is 0 for a push without an idempotency key.
+func (b *builder) assignOrigins(keyHash uint64) {
+	hasKey, origin := keyHash != 0, keyHash
+	if !hasKey {
+		if !slices.ContainsFunc(b.runs, func(run model.Run) bool { return slices.ContainsFunc(run.Entries, hasCoarseTimestamp) }) {
+			return
+		}
 		origin = b.hashContent()
 	}
-	if origin != 0 {
-		for _, run := range b.runs {
-			for i := range run.Entries {
-				if request.KeyHash != 0 || hasCoarseTimestamp(run.Entries[i]) {
-					run.Entries[i].Origin = origin
-				}
+	for _, run := range b.runs {
+		for i := range run.Entries {
+			if hasKey || hasCoarseTimestamp(run.Entries[i]) {
+				run.Entries[i].Origin = origin
 			}
 		}
 	}
-	if b.batch.Rejection.EntryCount > 0 {
-		for i := range b.runs {
-			b.runs[i].Entries = slices.DeleteFunc(b.runs[i].Entries, func(entry model.Entry) bool { return entry.Level == levelRejected })
-		}
-		b.runs = slices.DeleteFunc(b.runs, func(run model.Run) bool { return len(run.Entries) == 0 })
+}
+
+func (b *builder) removeRejectedEntries() {
+	for i := range b.runs {
+		b.runs[i].Entries = slices.DeleteFunc(b.runs[i].Entries, func(entry model.Entry) bool { return entry.Level == levelRejected })
 	}
-	return b.runs
+	b.runs = slices.DeleteFunc(b.runs, func(run model.Run) bool { return len(run.Entries) == 0 })
 }
 
 func hasCoarseTimestamp(entry model.Entry) bool { return entry.Timestamp%int64(time.Millisecond) == 0 }

@@ -66,7 +66,8 @@ func (s *jsonScanner) expect(token byte) bool {
 }
 
 func (s *jsonScanner) expectEnd() {
-	if s.peek(); s.offset < len(s.data) {
+	s.peek() // Skips white space.
+	if s.offset < len(s.data) {
 		s.failExpecting("the end of the body")
 	}
 }
@@ -181,7 +182,8 @@ func (s *jsonScanner) readEscapedString() []byte {
 			word := binary.LittleEndian.Uint64(input[read:])
 			binary.LittleEndian.PutUint64(output[written:], word)
 			plainCount := jsonescape.CountPlainBytes(jsonescape.MarkDelimiters(word))
-			if read, written = read+plainCount, written+plainCount; plainCount == jsonescape.WordBytes {
+			read, written = read+plainCount, written+plainCount
+			if plainCount == jsonescape.WordBytes {
 				continue
 			}
 		}

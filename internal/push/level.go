@@ -27,6 +27,19 @@ func selectLevel(stream *currentStream, metadata *metadataSummary, line []byte) 
 	return detectLineLevel(viewString(line))
 }
 
+// findLabelLevels returns the level of the label detected_level, and that of the first level field that names one.
+func findLabelLevels(labels model.Labels) (clientLevel, fieldLevel model.Level) {
+	clientLevel, fieldLevel = noLevel, noLevel
+	for _, label := range labels {
+		if label.Name == model.DetectedLevelLabel {
+			clientLevel = parseClientLevel(label.Value)
+		} else if fieldLevel == noLevel && isLevelField(label.Name) {
+			fieldLevel = parseLevel(label.Value)
+		}
+	}
+	return clientLevel, fieldLevel
+}
+
 // detectLineLevel returns the level field of a JSON or logfmt line, or else the earliest level word.
 func detectLineLevel(line string) model.Level {
 	if level := findLevelField(line); level != noLevel {
@@ -74,9 +87,6 @@ func parseLevel(word string) model.Level {
 	return noLevel
 }
 
-// caseBit is set in a lowercase ASCII letter and clear in its uppercase form.
-const caseBit = 'a' - 'A'
-
 // parseClientLevel parses a detected_level that the client sent.
 func parseClientLevel(value string) model.Level {
 	if strings.EqualFold(value, model.LevelUnknown.String()) {
@@ -102,59 +112,4 @@ func getLevelWord(text string) string {
 		length++
 	}
 	return text[:length]
-}
-
-// levelPrefixMismatches drives a shift-or search for a non-word byte followed by the first three letters of a level
-// word. Bit p of byte k of an element is set if that character cannot stand k bytes before the end of prefix p.
-var levelPrefixMismatches = func() (table [256]uint32) {
-	prefixes := [][3]string{{"t", "r", "ac"}, {"d", "eb", "bg"}, {"i", "n", "f"}, {"w", "ar", "rn"}, {"e", "r", "r"}, {"c", "r", "i"}, {"f", "a", "t"}}
-	for character := range table {
-		table[character] = ^uint32(0)
-		for bit, prefix := range prefixes {
-			for index, letters := range prefix {
-				if strings.IndexByte(letters, byte(character)|caseBit) >= 0 {
-					table[character] &^= 1 << (8*(2-index) + bit)
-				}
-			}
-			if !isWordByte[character] {
-				table[character] &^= 1 << (8*3 + bit)
-			}
-		}
-	}
-	return table
-}()
-
-// findLevelWord returns the level of the earliest whole level word. It tests four positions per step.
-func findLevelWord(line string) model.Level {
-	table := &levelPrefixMismatches
-	// The start of the line counts as white space.
-	space := uint64(table[' '])
-	state := space>>8 | space>>16 | space>>24
-	offset := 0
-	for ; offset+4 <= len(line); offset += 4 {
-		chunk := line[offset : offset+4]
-		state |= uint64(table[chunk[0]]) | uint64(table[chunk[1]])<<8 | uint64(table[chunk[2]])<<16 | uint64(table[chunk[3]])<<24
-		if uint32(state) != ^uint32(0) {
-			if level := findLevelWordStart(line, offset-2, offset+2); level != noLevel {
-				return level
-			}
-		}
-		state >>= 32
-	}
-	if level := findLevelWordStart(line, offset-2, len(line)-2); level != noLevel {
-		return level
-	}
-	return model.LevelUnknown
-}
-
-// findLevelWordStart returns the level of the first level word that starts in line[from:to].
-func findLevelWordStart(line string, from, to int) model.Level {
-	for start := max(from, 0); start < to; start++ {
-		if isWordByte[line[start]] && (start == 0 || !isWordByte[line[start-1]]) {
-			if level := parseLevel(getLevelWord(line[start:])); level != noLevel {
-				return level
-			}
-		}
-	}
-	return noLevel
 }

@@ -18,7 +18,7 @@ const (
 // The line is not parsed. Every field name contains "eve" or "lvl", so a vectorized search for the rare letter v
 // finds the candidates, and only the text before a candidate is checked for nesting and quoting.
 func findLevelField(line string) model.Level {
-	line = trimLeadingSpace(line)
+	line = skipSpace(line)
 	isJSON := len(line) > 0 && line[0] == '{'
 	nestedLevel := noLevel
 	for _, letter := range [...]byte{'v', 'V'} {
@@ -29,7 +29,7 @@ func findLevelField(line string) model.Level {
 				break
 			}
 			offset += distance
-			if neighbor := line[offset-1] | caseBit; neighbor != line[offset+1]|caseBit || neighbor != 'e' && neighbor != 'l' {
+			if !isLevelFieldCenter(line[offset-1], line[offset+1]) {
 				continue
 			}
 			start, end := findNameBounds(line, offset)
@@ -37,20 +37,30 @@ func findLevelField(line string) model.Level {
 				continue
 			}
 			if !isJSON {
-				if level := parseLogfmtLevel(line, start, end); level != noLevel && !syntax.advance(line, start).isInString {
+				if level := parseLogfmtLevel(line, start, end); level != noLevel && !syntax.advanceTo(line, start) {
 					return level
 				}
-			} else if level := parseJSONLevel(line, start, end); level != noLevel && !syntax.advance(line, start-1).isInString {
-				if syntax.depth == 1 {
-					return level
-				}
-				if syntax.depth <= maxLevelFieldDepth && nestedLevel == noLevel {
-					nestedLevel = level
-				}
+				continue
+			}
+			level := parseJSONLevel(line, start, end)
+			if level == noLevel || syntax.advanceTo(line, start-1) {
+				continue
+			}
+			if syntax.depth == 1 {
+				return level
+			}
+			if syntax.depth <= maxLevelFieldDepth && nestedLevel == noLevel {
+				nestedLevel = level
 			}
 		}
 	}
 	return nestedLevel
+}
+
+// isLevelFieldCenter reports whether the neighbors of a letter v make it "eve" or "lvl", in any case.
+func isLevelFieldCenter(before, after byte) bool {
+	neighbor := before | caseBit
+	return neighbor == after|caseBit && (neighbor == 'e' || neighbor == 'l')
 }
 
 // findNameBounds returns the field name around offset, cut one byte beyond the longest level field on each side.
@@ -72,11 +82,11 @@ func parseJSONLevel(line string, start, end int) model.Level {
 	if !isQuoted || line[start-1] != '"' {
 		return noLevel
 	}
-	rest, hasColon := strings.CutPrefix(trimLeadingSpace(rest), ":")
+	rest, hasColon := strings.CutPrefix(skipSpace(rest), ":")
 	if !hasColon {
 		return noLevel
 	}
-	return parseQuotedLevel(trimLeadingSpace(rest))
+	return parseQuotedLevel(skipSpace(rest))
 }
 
 // parseLogfmtLevel parses `name=level` or `name="level"`, where the name is line[start:end].
@@ -100,13 +110,6 @@ func parseQuotedLevel(text string) model.Level {
 	return parseLevel(word)
 }
 
-func trimLeadingSpace(text string) string {
-	for len(text) > 0 && isSpace(text[0]) {
-		text = text[1:]
-	}
-	return text
-}
-
 // syntaxCursor tracks quoting and bracket depth up to offset. It only moves forward, so a line is read once.
 type syntaxCursor struct {
 	offset     int
@@ -114,8 +117,8 @@ type syntaxCursor struct {
 	isInString bool
 }
 
-// advance moves c to end and returns it.
-func (c *syntaxCursor) advance(line string, end int) *syntaxCursor {
+// advanceTo moves c to end, and reports whether that offset lies in a string.
+func (c *syntaxCursor) advanceTo(line string, end int) (isInString bool) {
 	for c.offset < end {
 		if c.isInString {
 			c.skipString(line, end)
@@ -131,7 +134,7 @@ func (c *syntaxCursor) advance(line string, end int) *syntaxCursor {
 		}
 		c.offset++
 	}
-	return c
+	return c.isInString
 }
 
 // skipString moves c past the next quote before end, which closes the string unless it is escaped.

@@ -83,21 +83,26 @@ func (b *builder) mergePairs() {
 	b.pairs = merged
 }
 
+// takeClientLevel returns the level of the last pending detected_level pair, or noLevel. It removes each such pair that
+// names a level, and renames the others.
+func (b *builder) takeClientLevel() model.Level {
+	level, kept := noLevel, b.pairs[:0]
+	for _, pair := range b.pairs {
+		if string(pair.name) == model.DetectedLevelLabel {
+			if level = parseClientLevel(viewString(pair.value)); level != noLevel {
+				continue
+			}
+			pair.name = unrecognizedLevelName
+		}
+		kept = append(kept, pair)
+	}
+	b.pairs = kept
+	return level
+}
+
 // takeMetadata encodes the pairs added since the last entry.
 func (b *builder) takeMetadata() metadataSummary {
-	summary := metadataSummary{hasPairs: true, clientLevel: noLevel, fieldLevel: noLevel, numberLevel: noLevel}
-	b.pairs = slices.DeleteFunc(b.pairs, func(pair metadataPair) bool {
-		if string(pair.name) != model.DetectedLevelLabel {
-			return false
-		}
-		summary.clientLevel = parseClientLevel(viewString(pair.value))
-		return summary.clientLevel != noLevel
-	})
-	for i := range b.pairs {
-		if string(b.pairs[i].name) == model.DetectedLevelLabel {
-			b.pairs[i].name = unrecognizedLevelName
-		}
-	}
+	summary := metadataSummary{hasPairs: true, clientLevel: b.takeClientLevel(), fieldLevel: noLevel, numberLevel: noLevel}
 	b.mergePairs()
 	start, pairCount := len(b.storage), len(b.pairs)
 	for _, pair := range b.pairs {

@@ -54,7 +54,8 @@ type otlpDecoder struct {
 	// path is the flattened name of the attribute being read.
 	path []byte
 	// members is a stack of the members of the maps being formatted.
-	members    []metadataPair
+	members []metadataPair
+	// transcoded holds the protobuf form of a JSON body.
 	transcoded []byte
 }
 

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"unsafe"
 )
 
 // The fields of AnyValue, and the one field of both ArrayValue and KeyValueList.
@@ -136,8 +137,7 @@ func (d *otlpDecoder) appendJSONObject(dst, message []byte, depth int) []byte {
 	return append(dst, '}')
 }
 
-// memberBytes is the size of a metadataPair.
-const memberBytes = 48
+const memberBytes = int(unsafe.Sizeof(metadataPair{}))
 
 // appendJSONString quotes text. It keeps bytes that are not valid UTF-8, as storage does for any line.
 func (d *otlpDecoder) appendJSONString(dst, text []byte) []byte {
