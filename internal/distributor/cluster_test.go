@@ -29,7 +29,10 @@ import (
 	"ringlog/internal/wait/waittest"
 )
 
-const testTenant = "acme"
+const (
+	testTenant        = "acme"
+	testPartitionRate = 8 << 20
+)
 
 // testCluster is distributors with real sockets, over an Appender that keeps records in memory.
 type testCluster struct {
@@ -88,7 +91,7 @@ func startCluster(t *testing.T, nodeCount int) *testCluster {
 		node := &testNode{server: server, registry: prometheus.NewPedanticRegistry()}
 		node.Distributor = New(Config{NodeID: member.ID, Rings: c.rings, Server: server, Client: client, Appender: testAppender{c, member.ID},
 			GetLimits: func(string) tenant.Limits { return c.limits }, GetLoad: func() float64 { return float64(node.loadPercent.Load()) / 100 },
-			MemoryBytes: 48 << 20, Registerer: node.registry})
+			PartitionBytesPerSecond: testPartitionRate, MemoryBytes: 48 << 20, Registerer: node.registry})
 		c.nodes[member.ID] = node
 		running.Go(func() { _ = node.Run(t.Context()) })
 	}

@@ -50,6 +50,8 @@ type Config struct {
 	GetLimits func(tenant string) tenant.Limits
 	// GetLoad returns this node's CPU utilization, from 0 to 1. The default measures the process.
 	GetLoad func() float64
+	// PartitionBytesPerSecond is the raw rate of one tenant for which one partition of its shard is used.
+	PartitionBytesPerSecond int64
 	// MemoryBytes is divided equally between the bodies and records of pushes in progress, and decoding.
 	MemoryBytes int64
 	Registerer  prometheus.Registerer

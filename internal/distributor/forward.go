@@ -5,24 +5,17 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math/rand/v2"
-	"slices"
 	"sync/atomic"
 	"time"
 
 	"ringlog/internal/admission"
 	"ringlog/internal/model"
 	"ringlog/internal/push"
-	"ringlog/internal/ring"
 	"ringlog/internal/status"
-	"ringlog/internal/tenant"
 	"ringlog/internal/transport"
 )
 
 const (
-	// maxForwardedBytes is the largest body that is forwarded. A larger one is a batch by itself, and would occupy
-	// the memory of two nodes and delay the records on the same connection.
-	maxForwardedBytes = 4 << 20
 	// minHedgeDelay is the least time that a forwarded push gets before this node processes it too.
 	minHedgeDelay = 35 * time.Millisecond
 	// connectHedgeDelay replaces it if the push needs a new connection, as most do in a large cluster. A hedge would
@@ -32,10 +25,6 @@ const (
 	// more bodies of that tenant to be refused. The refusal told the client to wait for longer than that.
 	saturationLoad  = 0.85
 	refusalLifetime = 500 * time.Millisecond
-	// A distributor passes pushes on once its load exceeds both minOffloadLoad and the mean load of the tenant's
-	// other distributors times maxLoadRatio.
-	minOffloadLoad = 0.2
-	maxLoadRatio   = 1.25
 )
 
 var forwardMethod = transport.Method{ID: 300, Class: transport.ClassWrite}
@@ -63,8 +52,9 @@ type forwardResponse struct {
 	IsDeclined bool `cbor:"7,keyasint,omitempty"`
 	// ReplicaLoad is the highest load of the replicas that stored the push.
 	ReplicaLoad float64 `cbor:"8,keyasint,omitempty"`
-	// Burst is nil unless the tenant is bursting.
-	Burst *admission.Burst `cbor:"9,keyasint,omitempty"`
+	// Burst is nil, and Balance the zero value, unless the tenant is bursting.
+	Burst   *admission.Burst  `cbor:"9,keyasint,omitempty"`
+	Balance admission.Balance `cbor:"10,keyasint,omitzero"`
 }
 
 // isFinal reports whether processing the push on another node could not give a better result.
@@ -83,48 +73,6 @@ func (r *forwardResponse) getResult() (push.Rejection, error) {
 type remoteRefusal struct {
 	err    error
 	expiry time.Time
-}
-
-// selectDistributor returns the node that should process a push. It prefers this node if it is one of the tenant's
-// distributors, and otherwise the first available one, which keeps a small tenant's traffic together. If the
-// preferred node is busier than the others, one of those is chosen by load.
-func (d *Distributor) selectDistributor(r *ring.Ring, j *job) (target model.Peer, isRemote bool) {
-	if j.bodyBytes > maxForwardedBytes {
-		return model.Peer{}, false
-	}
-	now, distributors := time.Now(), j.state.getDistributors(r)
-	getLoad := func(candidate model.Peer) (load float64, isAvailable bool) {
-		if candidate.ID == d.config.NodeID {
-			return d.config.GetLoad(), true
-		}
-		health := d.nodes.get(candidate.ID, now)
-		return health.load, !health.isAvoided && d.config.Client.IsHealthy(candidate)
-	}
-	preferred := slices.IndexFunc(distributors, func(candidate model.Peer) bool { return candidate.ID == d.config.NodeID })
-	if preferred < 0 {
-		preferred = slices.IndexFunc(distributors, func(candidate model.Peer) bool { _, isAvailable := getLoad(candidate); return isAvailable })
-	}
-	if preferred < 0 {
-		return model.Peer{}, false
-	}
-	target = distributors[preferred]
-	if preferredLoad, _ := getLoad(target); preferredLoad > minOffloadLoad && j.limits.Spreading != tenant.SpreadOff {
-		var sampler loadSampler
-		var alternative model.Peer
-		var loadSum, count float64
-		for index, candidate := range distributors {
-			if load, isAvailable := getLoad(candidate); isAvailable && index != preferred {
-				loadSum, count = loadSum+load, count+1
-				if sampler.offer(load, rand.Uint64()) {
-					alternative = candidate
-				}
-			}
-		}
-		if count > 0 && preferredLoad > maxLoadRatio*loadSum/count {
-			target = alternative
-		}
-	}
-	return target, target.ID != d.config.NodeID
 }
 
 // forward sends a push to target. If target fails or is late, this node processes the push too, and the first
@@ -158,6 +106,7 @@ func (d *Distributor) forward(ctx context.Context, target model.Peer, j *job) (p
 		if response.Burst != nil {
 			j.state.remoteBurst.Store(&remoteBurst{*response.Burst, time.Now()})
 		}
+		j.state.updateDelegation(response.Burst != nil, response.Balance)
 		responses <- response
 		if response.isFinal() && response.Code == 0 {
 			cancelLocal()
@@ -256,8 +205,9 @@ func (d *Distributor) serveForward(ctx context.Context, message []byte) ([]byte,
 	}
 	response := forwardResponse{Load: d.config.GetLoad(), Message: rejection.Message, RejectedCount: rejection.EntryCount, RejectedBytes: rejection.RawBytes}
 	response.ReplicaLoad = j.load
-	if burst := d.lockAccount(j.state, time.Now()).GetBurst(); burst.IsActive {
-		response.Burst = &burst
+	account := d.lockAccount(j.state, time.Now())
+	if burst := account.GetBurst(); burst.IsActive {
+		response.Burst, response.Balance = &burst, account.GetBalance()
 	}
 	j.state.mutex.Unlock()
 	if err != nil {

@@ -83,7 +83,8 @@ func (d *Distributor) admit(j *job, rawBytes int64) (rate, excessUsage float64, 
 	}
 	j.offer(rawBytes)
 	d.queueRenewalIfDue(j.state, maxUsage)
-	return account.GetBalance().Rate, account.GetExcessUsage(), err
+	// The rate of an account decays between the few pushes that a delegate sees.
+	return max(account.GetBalance().Rate, j.state.getDelegation(now).Rate), account.GetExcessUsage(), err
 }
 
 // refund reverses this node's charge for a push that another node, or the client's resend, is charged for.
@@ -129,7 +130,12 @@ func (d *Distributor) renewLeases(first *tenantState) {
 		state.isRenewing = isRemote
 		state.mutex.Unlock()
 		if isRemote {
-			batches[coordinator] = append(batches[coordinator], renewal{state, report, len(distributors)})
+			distributorCount := len(distributors)
+			if d.findSelf(distributors) < 0 {
+				// Every node may be a delegate.
+				distributorCount = len(r.Nodes)
+			}
+			batches[coordinator] = append(batches[coordinator], renewal{state, report, distributorCount})
 		}
 	}
 	for coordinator, batch := range batches {
@@ -165,6 +171,9 @@ func (d *Distributor) sendRenewals(coordinator model.Peer, batch []renewal) {
 		account := d.lockAccount(item.state, now)
 		if balance, exists := response.Balances[item.state.id]; exists {
 			account.CompleteRenewal(balance, item.distributorCount)
+			if item.state.delegation.Load() != nil {
+				item.state.updateDelegation(account.GetBurst().IsActive, balance)
+			}
 		}
 		item.state.isRenewing = false
 		d.queueRenewalIfDue(item.state, maxUsage)

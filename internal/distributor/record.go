@@ -5,6 +5,7 @@ import (
 	"ringlog/internal/ingester"
 	"ringlog/internal/model"
 	"ringlog/internal/push"
+	"ringlog/internal/tenant"
 )
 
 const (
@@ -45,8 +46,12 @@ func sumRawBytes(entries []model.Entry) (byteCount int64) {
 
 // encodeRecords encodes batch for a tenant that sends rate bytes per second.
 func (d *Distributor) encodeRecords(j *job, batch push.Batch, rate float64) (records []record) {
-	groups := d.assignRuns(d.config.Rings.Current(), j, batch.Runs, rate)
+	r := d.config.Rings.Current()
+	groups := d.assignRuns(r, j, batch.Runs, rate)
 	for index, runs := range groups {
+		if len(runs) > 0 && rate >= minDivertedRate && j.limits.Spreading == tenant.SpreadLeastLoaded {
+			index = d.divertFromBusyPartition(r, j, index)
+		}
 		for len(runs) > 0 {
 			encoded := record{preferredIndex: index, isSpread: len(groups) > 1, followsPrevious: runs[0].Entries[0].Position > 0}
 			encoded.Tenant = j.state.id

@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// partitionTargetRate is the raw bytes per second of one tenant for which one partition is used.
-	partitionTargetRate = 8 << 20
 	// A tenant above both burstUsage times its baseline and minBurstRate uses its whole shard.
 	burstUsage   = 2.5
 	minBurstRate = 2 << 20
@@ -42,13 +40,13 @@ type spreader struct {
 	turn int
 }
 
-// updateWidth sets the width for the tenant's cluster-wide rate.
-func (s *spreader) updateWidth(rate float64, limits tenant.Limits, shardSize int) {
+// updateWidth sets the width for the tenant's cluster-wide rate, with one partition for each partitionRate.
+func (s *spreader) updateWidth(rate, partitionRate float64, limits tenant.Limits, shardSize int) {
 	getWidth := func(rate float64) int {
 		if rate > max(burstUsage*float64(limits.BaselineBytesPerSecond), minBurstRate) {
 			return shardSize
 		}
-		return min(max(int(math.Ceil(rate/partitionTargetRate)), 1), shardSize)
+		return min(max(int(math.Ceil(rate/partitionRate)), 1), shardSize)
 	}
 	s.width = max(getWidth(rate), min(s.width, getWidth(rate*narrowingMargin)))
 	if s.width == 1 || limits.Spreading == tenant.SpreadOff {
@@ -92,7 +90,7 @@ func (d *Distributor) assignRuns(r *ring.Ring, j *job, runs []model.Run, rate fl
 	now, s := time.Now(), &j.state.spreader
 	j.state.mutex.Lock()
 	defer j.state.mutex.Unlock()
-	if s.updateWidth(rate, j.limits, len(shard)); s.width == 1 {
+	if s.updateWidth(rate, float64(d.config.PartitionBytesPerSecond), j.limits, len(shard)); s.width == 1 {
 		return [][]model.Run{runs}
 	}
 	hashes, byteCounts := make([]uint64, len(runs)), make([]int64, len(runs))

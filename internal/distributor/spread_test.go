@@ -16,7 +16,7 @@ func TestWidthFollowsTheRate(t *testing.T) {
 		mebibytesPerSecond float64
 		expectedWidth      int
 	}{{1, 1}, {10, 2}, {7, 2}, {5, 1}, {26, 12}, {20, 12}, {10, 2}, {0, 1}} {
-		if s.updateWidth(step.mebibytesPerSecond*(1<<20), limits, 12); s.width != step.expectedWidth {
+		if s.updateWidth(step.mebibytesPerSecond*(1<<20), testPartitionRate, limits, 12); s.width != step.expectedWidth {
 			t.Fatalf("at %v MiB/s, the width is %d; expected %d", step.mebibytesPerSecond, s.width, step.expectedWidth)
 		}
 	}

@@ -30,6 +30,7 @@ type tenantState struct {
 	group            atomic.Pointer[distributorGroup]
 	refusal          atomic.Pointer[remoteRefusal]
 	remoteBurst      atomic.Pointer[remoteBurst]
+	delegation       atomic.Pointer[delegation]
 
 	mutex   sync.Mutex
 	account admission.Account

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/tls"
@@ -158,6 +159,7 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 	s.distributor = distributor.New(distributor.Config{
 		NodeID: s.identity.ID, Rings: s.rings, Server: s.server, Client: s.client, Appender: replicas,
 		GetLimits: s.tenants.GetLimits, MemoryBytes: budgets.distributor, Registerer: n.registry,
+		PartitionBytesPerSecond: cmp.Or(n.config.Controller.PartitionBytesPerSecond, controller.DefaultPartitionBytesPerSecond),
 	})
 	querierConfig := querier.Config{
 		NodeID: s.identity.ID, Server: s.server, Client: s.client, Rings: s.rings, Lister: replicas, Catalog: s.catalog,
