@@ -82,23 +82,3 @@ func wasSynced(content []byte, segment uint64, offset int) bool {
 	}
 	return false
 }
-
-// appendIndexEntry appends the index entry of a frame: the frame's length, the key's length, and the key.
-func appendIndexEntry(index []byte, f frame) []byte {
-	index = littleEndian.AppendUint32(index, uint32(f.length()))
-	return append(littleEndian.AppendUint16(index, uint16(len(f.key()))), f.key()...)
-}
-
-const indexEntryHeaderBytes = 6
-
-// cutIndexEntry decodes the first entry of index. ok is false if index is too short.
-func cutIndexEntry(index []byte) (frameLength uint32, key, rest []byte, ok bool) {
-	if len(index) < indexEntryHeaderBytes {
-		return 0, nil, nil, false
-	}
-	end := indexEntryHeaderBytes + int(littleEndian.Uint16(index[4:]))
-	if len(index) < end {
-		return 0, nil, nil, false
-	}
-	return littleEndian.Uint32(index), index[indexEntryHeaderBytes:end], index[end:], true
-}

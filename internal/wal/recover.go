@@ -3,7 +3,6 @@ package wal
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"path/filepath"
 	"slices"
@@ -38,7 +37,6 @@ func (l *Log) recoverSegments(visit func([]byte, Location) error) (isIntact bool
 	if err != nil {
 		return false, err
 	}
-	isIntact = true
 	for _, number := range numbers {
 		file, err := l.config.FS.Open(l.getPath(number, segmentSuffix))
 		if err != nil {
@@ -46,38 +44,44 @@ func (l *Log) recoverSegments(visit func([]byte, Location) error) (isIntact bool
 		}
 		l.segments[number] = &segment{number: number, file: file, isSealed: true}
 	}
-	var indexFiles []indexFile
-	for i, number := range numbers {
-		if i%parallelIndexReads == 0 {
-			indexFiles = l.readIndexFiles(numbers[i:min(i+parallelIndexReads, len(numbers))])
-		}
-		recovered := l.segments[number]
-		l.position = number
-		index, isComplete, err := l.recoverIndex(recovered, indexFiles[i%parallelIndexReads], i == len(numbers)-1)
-		if err != nil {
-			return false, err
-		}
-		isIntact = isIntact && isComplete
-		for {
-			length, key, rest, ok := cutIndexEntry(index)
-			if !ok {
-				break
-			}
-			if err := visit(key, Location{number, recovered.length, length}); err != nil {
+	isIntact = true
+	for group := range slices.Chunk(numbers, parallelIndexReads) {
+		for i, stored := range l.readIndexFiles(group) {
+			recovered, isLast := l.segments[group[i]], group[i] == numbers[len(numbers)-1]
+			index, isComplete, err := l.recoverIndex(recovered, stored, isLast)
+			if err != nil {
 				return false, err
 			}
-			recovered.liveCount++
-			recovered.length += length
-			l.position++
-			index = rest
+			if err := l.restoreEntries(recovered, index, visit); err != nil {
+				return false, err
+			}
+			isIntact = isIntact && isComplete
 		}
-		l.totalBytes += int64(recovered.length)
 	}
 	// The name of the new segment preserves the position when the recovered segments are removed.
 	if empty := l.segments[l.position]; empty != nil {
 		l.writer.active, l.writer.hasFailed = empty, true
 	}
 	return isIntact, l.prepareSegment()
+}
+
+// restoreEntries visits each entry of the valid index, and counts it as a live entry of recovered.
+func (l *Log) restoreEntries(recovered *segment, index []byte, visit func([]byte, Location) error) error {
+	for {
+		length, key, rest, ok := cutIndexEntry(index)
+		if !ok {
+			break
+		}
+		if err := visit(key, Location{recovered.number, recovered.length, length}); err != nil {
+			return err
+		}
+		recovered.liveCount++
+		recovered.length += length
+		index = rest
+	}
+	l.position = recovered.number + uint64(recovered.liveCount)
+	l.totalBytes += int64(recovered.length)
+	return nil
 }
 
 // listSegments returns the segment numbers in order, and removes every file that belongs to no segment.
@@ -145,13 +149,9 @@ func (l *Log) recoverIndex(recovered *segment, stored indexFile, isLast bool) (i
 	if err != nil {
 		return nil, false, err
 	}
-	index, offset := nil, 0
-	for entry := frame(content); entry.isValid(recovered.number); entry = content[offset:] {
-		if err := envelope.CheckVersion(int(entry[versionField]), formatVersion); err != nil {
-			return nil, false, fmt.Errorf("%s: %w", path, err)
-		}
-		index = appendIndexEntry(index, entry)
-		offset += entry.length()
+	index, offset, err := buildIndex(content, recovered.number)
+	if err != nil {
+		return nil, false, fmt.Errorf("%s: %w", path, err)
 	}
 	isComplete = isLast && isMissing && !wasSynced(content, recovered.number, offset)
 	if !isComplete {
@@ -169,24 +169,4 @@ func (l *Log) recoverIndex(recovered *segment, stored indexFile, isLast bool) (i
 		return nil, false, err
 	}
 	return index, isComplete, vfs.WriteChecked(l.config.FS, indexPath, formatVersion, index)
-}
-
-// checkIndex returns envelope.ErrCorrupt if index is malformed, or describes more bytes than file has.
-func checkIndex(index []byte, file vfs.File) error {
-	var totalBytes int64
-	for len(index) > 0 {
-		length, key, rest, ok := cutIndexEntry(index)
-		if !ok || int64(length) < int64(frameHeaderBytes+len(key)) {
-			return envelope.ErrCorrupt
-		}
-		totalBytes, index = totalBytes+int64(length), rest
-	}
-	if totalBytes == 0 {
-		return envelope.ErrCorrupt
-	}
-	_, err := file.ReadAt(make([]byte, 1), totalBytes-1)
-	if errors.Is(err, io.EOF) {
-		return envelope.ErrCorrupt
-	}
-	return err
 }

@@ -48,9 +48,11 @@ type Location struct {
 
 // segment is one file. Its number is the position of its first entry.
 type segment struct {
-	number    uint64
-	file      vfs.File
-	length    uint32
+	number uint64
+	file   vfs.File
+	// Log.mutex guards the other fields. Only the writer goroutine changes length, so it reads that without the lock.
+	length uint32
+	// liveCount is the number of entries that are not released. A sealed segment is removed when it reaches 0.
 	liveCount int
 	isSealed  bool
 }
@@ -68,6 +70,8 @@ type Log struct {
 	writerSignal wait.Signal
 	stopped      chan struct{}
 
+	// mutex guards the fields up to isClosed. Only the writer goroutine changes position and freeFiles, so it reads
+	// them without the lock.
 	mutex    sync.Mutex
 	pending  batch
 	segments map[uint64]*segment
@@ -85,7 +89,7 @@ func (l *Log) getPath(number uint64, suffix string) string {
 }
 
 // Append queues an entry and returns without I/O; the caller bounds the queued bytes. It copies key and value.
-// Unless it returns an error, the log's goroutine calls done once the entry is durable or has failed.
+// Unless it returns an error, the writer goroutine calls done once the entry is durable or has failed.
 func (l *Log) Append(key, value []byte, done func(Location, error)) error {
 	if len(key) > math.MaxUint16 || len(value) > maxValueBytes {
 		return fmt.Errorf("WAL entry with a key of %d bytes and a value of %d bytes is too large", len(key), len(value))
@@ -132,7 +136,8 @@ func (l *Log) Release(location Location) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	owner := l.segments[location.Segment]
-	if owner.liveCount--; owner.liveCount == 0 {
+	owner.liveCount--
+	if owner.liveCount == 0 {
 		l.writerSignal.Notify()
 	}
 }

@@ -262,9 +262,10 @@ func FuzzOpen(f *testing.F) {
 			}
 		}
 		// An intact index of another format version comes from another release, and must be refused.
-		if _, err := (envelope.Format{Version: formatVersion}).Unwrap(index); len(content) > 0 && err != nil && !errors.Is(err, envelope.ErrCorrupt) {
-			if _, _, actual := Open(Config{FS: fs, Directory: "wal"}, nil); !strings.Contains(fmt.Sprint(actual), err.Error()) {
-				t.Fatalf("Open: error = %v, expected %v", actual, err)
+		_, indexErr := envelope.Format{Version: formatVersion}.Unwrap(index)
+		if hasOtherVersion := indexErr != nil && !errors.Is(indexErr, envelope.ErrCorrupt); hasOtherVersion && len(content) > 0 {
+			if _, _, actual := Open(Config{FS: fs, Directory: "wal"}, nil); !strings.Contains(fmt.Sprint(actual), indexErr.Error()) {
+				t.Fatalf("Open: error = %v, expected %v", actual, indexErr)
 			}
 			return
 		}

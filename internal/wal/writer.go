@@ -20,11 +20,12 @@ const (
 	largeBufferLifetime = 2 * time.Second
 )
 
-// writer is the state that only the log's goroutine uses.
+// writer is the state that only the writer goroutine uses.
 type writer struct {
 	// active receives the next commit. It is nil before the first commit and after sealing.
 	active *segment
-	index  []byte
+	// index describes the entries of active.
+	index []byte
 	// hasFailed is set when the bytes after active.length are unknown, so that the segment takes no more entries.
 	hasFailed bool
 }
@@ -35,7 +36,6 @@ type freeFile struct {
 	length uint32
 }
 
-// setFreeFiles may be called only by the log's goroutine, which therefore reads freeFiles without the lock.
 func (l *Log) setFreeFiles(files []freeFile) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -135,7 +135,7 @@ func (l *Log) prepareSegment() error {
 	if err != nil {
 		return err
 	}
-	l.writer.active, l.writer.index, l.writer.hasFailed = &segment{number: l.position, file: file}, l.writer.index[:0], false
+	l.writer = writer{active: &segment{number: l.position, file: file}, index: l.writer.index[:0]}
 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
