@@ -26,7 +26,8 @@ func (d Disk) AddStart(start GenerationPosition, isSame bool, newEpoch string) D
 	if !isSame {
 		d = Disk{Epoch: newEpoch}
 	}
-	d.StartPositions = append(slices.Clip(d.StartPositions[max(0, len(d.StartPositions)+1-maxStartPositions):]), start)
+	droppedCount := max(0, len(d.StartPositions)+1-maxStartPositions)
+	d.StartPositions = append(slices.Clip(d.StartPositions[droppedCount:]), start)
 	return d
 }
 

@@ -40,7 +40,8 @@ func joinCallbacks(count int, done func(successCount int)) func(isSuccess bool) 
 		if isSuccess {
 			successCount++
 		}
-		if count--; count == 0 {
+		count--
+		if count == 0 {
 			done(successCount)
 		}
 	}

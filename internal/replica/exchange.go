@@ -42,30 +42,6 @@ type Summary struct {
 	Flush, Publish JobSummary
 }
 
-// peer is what a replica knows about one of its peers.
-type peer struct {
-	rank   int
-	isLost bool
-	// summary is nil until the first one arrives. liveIDs is the union of its Records, Notices and Covered.
-	summary     *Summary
-	liveIDs     model.IDSet
-	receiveTime time.Time
-	// readyPosition is from the last summary in which the peer was ready. It is sent back, so that the peer can
-	// detect a rollback of its disk (T6).
-	readyPosition GenerationPosition
-	peerRepair
-	peerCatchUp
-}
-
-func (p *peer) isReachable(now time.Time) bool {
-	return p.summary != nil && now.Sub(p.receiveTime) < peerTimeout
-}
-
-// isConnected reports whether summaries flow in both directions.
-func (p *peer) isConnected(now time.Time) bool {
-	return p.isReachable(now) && p.summary.IsReceiverReachable
-}
-
 // exchange is the state of sending summaries.
 type exchange struct {
 	summarySequence uint64
@@ -129,11 +105,4 @@ func (r *Replica) sendSummaries(now time.Time) {
 			r.environment.SendSummary(p.rank, summary)
 		}
 	}
-}
-
-func (r *Replica) getOtherPeer(p *peer) *peer {
-	if r.peers[0] == p {
-		return r.peers[1]
-	}
-	return r.peers[0]
 }

@@ -35,7 +35,8 @@ func (r *Replica) advanceFlush(now time.Time) {
 	if len(r.recordIDs) == 0 || !r.flusher.canStart(now, r.config.Policy.FlushConcurrency) || !r.hasPeerInformation(now) {
 		return
 	}
-	owned, requested := r.state.selectUnpublished(r.recordIDs).Subtract(r.flusher.running), r.flusher.summarize(now).Requested
+	owned := r.state.selectUnpublished(r.recordIDs).Subtract(r.flusher.running)
+	requested := r.flusher.summarize(now).Requested
 	var precedingPeers []*peer
 	for _, p := range r.peers {
 		if !p.isConnected(now) {
@@ -67,11 +68,12 @@ func (r *Replica) selectFlushBatch(now time.Time, owned, requested model.IDSet, 
 		return nil
 	}
 	for record := range r.iterateRecords(owned) {
-		if slices.ContainsFunc(precedingPeers, func(p *peer) bool { return p.receiveTime.Sub(record.storeTime) < deliveryGrace }) {
+		if slices.ContainsFunc(precedingPeers, func(p *peer) bool { return p.receiveTime.Sub(record.storeTime) < deliveryTimeout }) {
 			continue // The record may still be on its way to that peer.
 		}
 		batch = append(batch, record)
-		if remainingBytes -= record.estimateFlushBytes(); remainingBytes <= 0 {
+		remainingBytes -= record.estimateFlushBytes()
+		if remainingBytes <= 0 {
 			return batch
 		}
 		isDue = isDue || record.Placement < r.fence || now.Sub(record.storeTime) >= r.config.Policy.FlushAge

@@ -55,7 +55,8 @@ func newHoldings() holdings {
 }
 
 func (h *holdings) countPlacement(placement uint64, delta int) {
-	if h.placementCounts[placement] += delta; h.placementCounts[placement] == 0 {
+	h.placementCounts[placement] += delta
+	if h.placementCounts[placement] == 0 {
 		delete(h.placementCounts, placement)
 	}
 }
@@ -79,6 +80,7 @@ func (h *holdings) addRecord(record *Record) {
 	h.countPlacement(record.Placement, 1)
 }
 
+// dropRecords releases those of the records ids that the replica holds, intact or damaged.
 func (r *Replica) dropRecords(ids model.IDSet) {
 	ids = r.recordIDs.Union(r.damagedIDs).Intersect(ids)
 	dropped := map[*Record]bool{}
@@ -96,7 +98,8 @@ func (r *Replica) dropRecords(ids model.IDSet) {
 	r.recordIDs, r.damagedIDs = r.recordIDs.Subtract(ids), r.damagedIDs.Subtract(ids)
 	r.recordQueue = removeRecords(r.recordQueue, dropped, len(dropped))
 	for tenant, count := range tenantCounts {
-		if r.tenantRecords[tenant] = removeRecords(r.tenantRecords[tenant], dropped, count); r.tenantRecords[tenant] == nil {
+		r.tenantRecords[tenant] = removeRecords(r.tenantRecords[tenant], dropped, count)
+		if r.tenantRecords[tenant] == nil {
 			delete(r.tenantRecords, tenant)
 		}
 	}
@@ -170,3 +173,6 @@ func (r *Replica) MarkDamaged(record *Record) {
 		r.hasNewRecords = true
 	}
 }
+
+// GetRecordIDs returns the IDs of the intact records of all tenants.
+func (r *Replica) GetRecordIDs() model.IDSet { return slices.Clone(r.recordIDs) }

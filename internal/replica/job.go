@@ -10,8 +10,6 @@ import (
 const (
 	minJobBackoff = 500 * time.Millisecond
 	maxJobBackoff = 4 * time.Second
-	// isolationTimeout is how long a replica without a connected peer leaves the work to them.
-	isolationTimeout = 15 * time.Second
 )
 
 // JobSummary tells peers about a replica's flushing or publishing.
@@ -27,8 +25,9 @@ type JobSummary struct {
 // job is the state of flushing or of publishing.
 type job struct {
 	// attempts holds the running attempts, oldest first. running is the union of their IDs.
-	attempts  []*attempt
-	running   model.IDSet
+	attempts []*attempt
+	running  model.IDSet
+	// backoff is 0 unless the last attempt that finished has failed.
 	backoff   time.Duration
 	retryTime time.Time
 	requests  []*jobRequest
@@ -47,7 +46,10 @@ type jobRequest struct {
 
 // canStart reports whether another attempt may start. After a failure, only one runs at a time.
 func (j *job) canStart(now time.Time, maxAttempts int) bool {
-	return (len(j.attempts) == 0 || len(j.attempts) < maxAttempts && !j.hasFailed()) && !now.Before(j.retryTime)
+	if now.Before(j.retryTime) {
+		return false
+	}
+	return len(j.attempts) == 0 || len(j.attempts) < maxAttempts && !j.hasFailed()
 }
 
 func (j *job) hasFailed() bool { return j.backoff > 0 }
@@ -90,20 +92,10 @@ func (j *job) completeRequests(held ...model.IDSet) {
 }
 
 func (j *job) summarize(now time.Time) JobSummary {
-	summary := JobSummary{Running: j.running, IsFailing: j.hasFailed() || len(j.attempts) > 0 && now.After(j.attempts[0].deadline)}
+	isOverdue := len(j.attempts) > 0 && now.After(j.attempts[0].deadline)
+	summary := JobSummary{Running: j.running, IsFailing: j.hasFailed() || isOverdue}
 	for _, request := range j.requests {
 		summary.Requested = summary.Requested.Union(request.ids)
 	}
 	return summary
-}
-
-// hasPeerInformation reports whether the replica can tell which work is its own: after a start or a pause, its peers
-// may have done the work already, and while it is cut off from both, they are probably doing it.
-func (r *Replica) hasPeerInformation(now time.Time) bool {
-	if !r.isRetired() && !slices.ContainsFunc(r.peers, func(p *peer) bool { return p.isConnected(now) }) {
-		return now.Sub(r.connectedTime) >= isolationTimeout
-	}
-	return now.Sub(r.resumeTime) >= peerTimeout || !slices.ContainsFunc(r.peers, func(p *peer) bool {
-		return !p.isConnected(now) || p.receiveTime.Before(r.resumeTime)
-	})
 }

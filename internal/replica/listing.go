@@ -27,9 +27,6 @@ type Listing struct {
 	PublishMark uint64
 }
 
-// GetRecordIDs returns the IDs of the intact records of all tenants.
-func (r *Replica) GetRecordIDs() model.IDSet { return slices.Clone(r.recordIDs) }
-
 // List returns the records and level-0 sections of tenant that overlap timeRange.
 func (r *Replica) List(tenant string, timeRange model.TimeRange) Listing {
 	listing := Listing{

@@ -39,12 +39,20 @@ func (r *Replica) advancePublish(now time.Time) {
 			continue
 		}
 		publish := p.summary.Publish
-		if !publish.IsFailing && (p.rank < r.config.Rank && len(p.summary.Notices) > 0 || len(publish.Running) > 0) {
+		isResponsible := p.rank < r.config.Rank && len(p.summary.Notices) > 0
+		if !publish.IsFailing && (isResponsible || len(publish.Running) > 0) {
 			return
 		}
 		requested = requested.Union(publish.Requested)
 	}
+	if batch := r.selectPublishBatch(now, requested); batch != nil {
+		r.startPublish(now, batch)
+	}
+}
 
+// selectPublishBatch returns the oldest unpublished notices if they are due, and otherwise nil.
+func (r *Replica) selectPublishBatch(now time.Time, requested model.IDSet) []*Notice {
+	policy := &r.config.Policy
 	var batch []*Notice
 	var batchBytes int64
 	isDue := false
@@ -56,16 +64,18 @@ func (r *Replica) advancePublish(now time.Time) {
 		for _, section := range notice.Object.Sections {
 			batchBytes += section.Length
 		}
-		isFull := batchBytes >= r.config.Policy.PublishBytes || len(batch) >= maxPublishObjects
-		isDue = isDue || isFull || requested.Contains(notice.Object.ID) || now.Sub(notice.storeTime) >= r.config.Policy.PublishAge ||
-			notice.Placement < r.fence && len(r.flusher.running) == 0
-		if batchBytes/backlogFactor >= r.config.Policy.PublishBytes || len(batch)/backlogFactor >= maxPublishObjects {
+		isFull := batchBytes >= policy.PublishBytes || len(batch) >= maxPublishObjects
+		isOld := now.Sub(notice.storeTime) >= policy.PublishAge
+		isDraining := notice.Placement < r.fence && len(r.flusher.running) == 0
+		isDue = isDue || isFull || isOld || isDraining || requested.Contains(notice.Object.ID)
+		if batchBytes/backlogFactor >= policy.PublishBytes || len(batch)/backlogFactor >= maxPublishObjects {
 			break
 		}
 	}
-	if isDue {
-		r.startPublish(now, batch)
+	if !isDue {
+		return nil
 	}
+	return batch
 }
 
 func (r *Replica) startPublish(now time.Time, batch []*Notice) {

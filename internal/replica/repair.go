@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// deliveryGrace is how long a record may be on its way to a replica before it counts as missing there.
-	deliveryGrace = time.Second
+	// deliveryTimeout is how long a record may be on its way to a replica before it counts as missing there.
+	deliveryTimeout = time.Second
 	// maxFetchIDs bounds the records and notices of one fetch.
 	maxFetchIDs = 256
 )
@@ -29,7 +29,7 @@ type FetchedRecord struct {
 type peerRepair struct {
 	isFetching     bool
 	fetchRetryTime time.Time
-	// suspectIDs were on this peer alone at suspectTime. overdueIDs were so a deliveryGrace earlier too.
+	// suspectIDs were on this peer alone at suspectTime. overdueIDs were so a deliveryTimeout earlier too.
 	suspectIDs, overdueIDs model.IDSet
 	suspectTime            time.Time
 }
@@ -52,11 +52,14 @@ func (r *Replica) advanceRepair(now time.Time) {
 		} else if now.Sub(r.resumeTime) < peerTimeout {
 			missing = nil // The other peer has not had time to answer.
 		}
-		if now.Sub(source.suspectTime) >= deliveryGrace {
+		if now.Sub(source.suspectTime) >= deliveryTimeout {
 			source.overdueIDs, source.suspectIDs, source.suspectTime = source.suspectIDs, missing, now
 		}
-		r.fetch(source, r.selectUnknown(source.summary.Notices).Subtract(r.noticesInProgress),
-			r.damagedIDs.Intersect(source.summary.Records), missing.Intersect(source.overdueIDs.Union(source.target)))
+		missingNotices := r.selectUnknown(source.summary.Notices).Subtract(r.noticesInProgress)
+		repairableRecords := r.damagedIDs.Intersect(source.summary.Records)
+		// The records of a catch-up target need not wait for deliveryTimeout.
+		missingRecords := missing.Intersect(source.overdueIDs.Union(source.target))
+		r.fetch(source, missingNotices, repairableRecords, missingRecords)
 	}
 	r.dropAbortedDamage()
 }
@@ -99,7 +102,8 @@ func (r *Replica) fetch(source *peer, idSets ...model.IDSet) {
 
 // abortUnknown promises never to vote for those of a peer's damaged records that this replica has not voted for.
 func (r *Replica) abortUnknown(damagedIDs model.IDSet) {
-	if unknown := r.selectUnknown(damagedIDs).Subtract(r.damagedIDs).Subtract(r.state.Aborted); r.isReady && len(unknown) > 0 {
+	unknown := r.selectUnknown(damagedIDs).Subtract(r.damagedIDs).Subtract(r.state.Aborted)
+	if r.isReady && len(unknown) > 0 {
 		r.state.Aborted, r.isStateDirty = r.state.Aborted.Union(unknown), true
 	}
 }

@@ -6,13 +6,13 @@ import (
 	"time"
 )
 
-// repairTime covers the two periods of deliveryGrace after which a record is overdue.
-const repairTime = 2*deliveryGrace + time.Second
+// repairTime covers the two periods of deliveryTimeout after which a record is overdue.
+const repairTime = 2*deliveryTimeout + time.Second
 
 func TestRecordOnOneReplicaIsCopied(t *testing.T) {
 	p := newTestPartition(t)
 	p.appendRecord(2)
-	p.runFor(deliveryGrace / 2)
+	p.runFor(deliveryTimeout / 2)
 	p.requireHoldings([]int{0, 1}, 0, 0)
 	p.runFor(repairTime)
 	p.requireHoldings(allRanks, 1, 0)

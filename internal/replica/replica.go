@@ -63,6 +63,7 @@ type Replica struct {
 	// connectedTime is when a summary last showed that a peer hears this replica.
 	connectedTime time.Time
 
+	// peers holds the two other replicas, in the order of rank.
 	peers []*peer
 	exchange
 	catchUp

@@ -1,0 +1,55 @@
+package replica
+
+import (
+	"time"
+
+	"ringlog/internal/model"
+)
+
+// peer is what a replica knows about one of its peers.
+type peer struct {
+	rank   int
+	isLost bool
+	// summary is nil until the first one arrives. liveIDs is the union of its Records, Notices and Covered.
+	summary     *Summary
+	liveIDs     model.IDSet
+	receiveTime time.Time
+	// readyPosition is from the last summary in which the peer was ready. It is sent back, so that the peer can
+	// detect a rollback of its disk (T6).
+	readyPosition GenerationPosition
+	peerRepair
+	peerCatchUp
+}
+
+func (p *peer) isReachable(now time.Time) bool {
+	return p.summary != nil && now.Sub(p.receiveTime) < peerTimeout
+}
+
+// isConnected reports whether summaries flow in both directions.
+func (p *peer) isConnected(now time.Time) bool {
+	return p.isReachable(now) && p.summary.IsReceiverReachable
+}
+
+func (r *Replica) getOtherPeer(p *peer) *peer {
+	if r.peers[0] == p {
+		return r.peers[1]
+	}
+	return r.peers[0]
+}
+
+// isolationTimeout is how long a replica without a connected peer leaves flushing and publishing to its peers.
+const isolationTimeout = 15 * time.Second
+
+// hasPeerInformation reports whether the replica can tell which work is its own: after a start or a pause, its peers
+// may have done the work already, and while it is cut off from both, they are probably doing it.
+func (r *Replica) hasPeerInformation(now time.Time) bool {
+	hasConnectedPeer, hasCurrentSummaries := false, true
+	for _, p := range r.peers {
+		hasConnectedPeer = hasConnectedPeer || p.isConnected(now)
+		hasCurrentSummaries = hasCurrentSummaries && p.isConnected(now) && !p.receiveTime.Before(r.resumeTime)
+	}
+	if !hasConnectedPeer && !r.isRetired() {
+		return now.Sub(r.connectedTime) >= isolationTimeout
+	}
+	return hasCurrentSummaries || now.Sub(r.resumeTime) >= peerTimeout
+}
