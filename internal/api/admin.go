@@ -9,38 +9,8 @@ import (
 
 	"ringlog/internal/admin"
 	"ringlog/internal/model"
-	"ringlog/internal/ring/membership"
 	"ringlog/internal/status"
 )
-
-// Membership is what the operator endpoints need of the ring. *membership.Service implements it.
-type Membership interface {
-	GetStatus(ctx context.Context) (membership.ClusterStatus, error)
-	RemoveNode(ctx context.Context, id model.NodeID) error
-	DeclareLost(ctx context.Context, id model.NodeID) error
-	DeclarePartitionLost(ctx context.Context, id model.PartitionID) error
-}
-
-func (s *server) registerAdminRoutes() {
-	s.handleOperator("GET /admin/ring", s.serveRing)
-	s.handleOperator("POST /admin/nodes/{id}/remove", s.serveNodeRemoval)
-	s.handleOperator("POST /admin/nodes/{id}/lost", s.serveNodeLoss)
-	s.handleOperator("POST /admin/partitions/{id}/lost", s.servePartitionLoss)
-
-	s.handleOperator("POST /admin/flush", s.serveFlush)
-	s.handleOperator("POST /admin/cluster/flush", s.serveClusterFlush)
-	s.handleOperator("POST /admin/compact", s.serveCompact)
-	s.handleOperator("POST /admin/verify", s.serveVerify)
-	s.handleOperator("POST /admin/objects/abandon", s.serveObjectAbandonment)
-
-	s.handleOperator("GET /admin/tenants", s.serveTenantList)
-	s.handleOperator("GET /admin/tenants/{id}", s.serveTenant)
-	s.handleOperator("PATCH /admin/tenants/{id}", s.serveOverridesUpdate)
-	s.handleOperator("DELETE /admin/tenants/{id}", s.serveOverridesDeletion)
-	s.handleOperator("GET /admin/tokens", s.serveTokenList)
-	s.handleOperator("POST /admin/tokens", s.serveTokenCreation)
-	s.handleOperator("DELETE /admin/tokens/{id}", s.serveTokenRevocation)
-}
 
 func isConfirmed(request *http.Request) bool {
 	return request.URL.Query().Get(admin.ConfirmParameter) == "true"

@@ -99,14 +99,15 @@ func (s *server) updateOverrides(writer http.ResponseWriter, request *http.Reque
 		return err
 	}
 	inherited := s.Tenants.GetInherited(described.ID)
-	if err := s.Tenants.UpdateOverrides(request.Context(), described.ID, func(current tenant.Overrides) (tenant.Overrides, error) {
+	modifyAndCheckRetention := func(current tenant.Overrides) (tenant.Overrides, error) {
 		next, err := modify(current)
 		before, after := inherited.Merge(current).Retention, inherited.Merge(next).Retention
 		if err == nil && after < before && !isConfirmed(request) {
 			err = newUnconfirmedError("this shortens the retention of tenant %q from %s to %s, which deletes its older lines", described.ID, before, after)
 		}
 		return next, err
-	}); err != nil {
+	}
+	if err := s.Tenants.UpdateOverrides(request.Context(), described.ID, modifyAndCheckRetention); err != nil {
 		return err
 	}
 	s.Logger.Info("an operator changed a tenant's limits", "tenant", described.ID)

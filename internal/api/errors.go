@@ -36,3 +36,10 @@ type errorWriter func(writer http.ResponseWriter, request *http.Request, err err
 func writeTextError(writer http.ResponseWriter, _ *http.Request, err error) {
 	http.Error(writer, strings.ToValidUTF8(err.Error(), "\uFFFD"), prepareErrorResponse(writer.Header(), err))
 }
+
+// NewUnavailableHandler returns a handler that answers every request with 503 and reason, for a node that is starting.
+func NewUnavailableHandler(reason string) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writeTextError(writer, request, status.Errorf(status.Unavailable, "%s", reason))
+	})
+}

@@ -103,7 +103,8 @@ func (p *parameters) getVolumeGrouping(selector model.Selector) querier.VolumeGr
 		LabelNames:    getParameter(p, "targetLabels", nil, parseLabelNames),
 		IgnoresValues: getParameter(p, "aggregateBy", false, parseAggregateBy),
 	}
-	if grouping.RequiresLabels = len(grouping.LabelNames) > 0; !grouping.RequiresLabels {
+	grouping.RequiresLabels = len(grouping.LabelNames) > 0
+	if !grouping.RequiresLabels {
 		for _, matcher := range selector {
 			grouping.LabelNames = append(grouping.LabelNames, matcher.Name)
 		}

@@ -48,8 +48,8 @@ var isPlainJSONByte = func() (table [256]bool) {
 }()
 
 // appendJSONString appends text as a JSON string, with U+FFFD in place of each byte that is not valid UTF-8. Unlike
-// encoding/json, it allocates nothing and accepts bytes.
-func appendJSONString[Text ~string | ~[]byte](dst []byte, text Text) []byte {
+// encoding/json, it allocates nothing.
+func appendJSONString(dst []byte, text string) []byte {
 	const hexDigits = "0123456789abcdef"
 	dst = append(dst, '"')
 	copied := 0
@@ -59,7 +59,7 @@ func appendJSONString[Text ~string | ~[]byte](dst []byte, text Text) []byte {
 			continue
 		}
 		if character >= utf8.RuneSelf {
-			if _, size := utf8.DecodeRuneInString(string(text[index:min(len(text), index+utf8.UTFMax)])); size > 1 {
+			if _, size := utf8.DecodeRuneInString(text[index:]); size > 1 {
 				index += size - 1
 				continue
 			}

@@ -27,15 +27,6 @@ func (p *parameters) getStreamRequest(tenantID string, defaultSince time.Duratio
 	return request
 }
 
-// writeList sends a successful response whose data is an array.
-func writeList[Element any](writer http.ResponseWriter, request *http.Request, elements []Element, writeElement func(*jsonStream, Element)) {
-	streamJSON(writer, request, func(stream *jsonStream) {
-		stream.writeRaw(`{"status":"success","data":`)
-		writeArray(stream, elements, func(element Element) { writeElement(stream, element) })
-		stream.writeRaw("}")
-	})
-}
-
 // serveLabels lists the values of the label in the path, or the label names if the path has none.
 func (s *server) serveLabels(writer http.ResponseWriter, request *http.Request, tenantID string) (err error) {
 	parameters := parseParameters(writer, request)

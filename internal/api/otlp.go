@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"encoding/json"
 	"net/http"
 	"strconv"
@@ -27,19 +28,34 @@ func (s *server) serveOTLPPush(writer http.ResponseWriter, request *http.Request
 	return nil
 }
 
-// grpcCodes maps error classes to the codes of google.rpc.Status.
+// The codes of google.rpc.Status.
+const (
+	grpcCanceled          = 1
+	grpcInvalidArgument   = 3
+	grpcDeadlineExceeded  = 4
+	grpcPermissionDenied  = 7
+	grpcResourceExhausted = 8
+	grpcInternal          = 13
+	grpcUnavailable       = 14
+	grpcUnauthenticated   = 16
+)
+
+// grpcCodes holds the code of each error class that is not grpcInternal.
 var grpcCodes = map[status.Code]int{
-	status.Canceled: 1, status.InvalidArgument: 3, status.TooLarge: 3, status.UnsupportedMediaType: 3, status.Timeout: 4,
-	status.PermissionDenied: 7, status.RateLimited: 8, status.Unavailable: 14, status.Unauthenticated: 16,
+	status.Canceled:             grpcCanceled,
+	status.InvalidArgument:      grpcInvalidArgument,
+	status.TooLarge:             grpcInvalidArgument,
+	status.UnsupportedMediaType: grpcInvalidArgument,
+	status.Timeout:              grpcDeadlineExceeded,
+	status.PermissionDenied:     grpcPermissionDenied,
+	status.RateLimited:          grpcResourceExhausted,
+	status.Unavailable:          grpcUnavailable,
+	status.Unauthenticated:      grpcUnauthenticated,
 }
 
 // writeOTLPError writes err as a google.rpc.Status.
 func writeOTLPError(writer http.ResponseWriter, request *http.Request, err error) {
-	const grpcInternal = 13
-	code, isMapped := grpcCodes[status.GetCode(err)]
-	if !isMapped {
-		code = grpcInternal
-	}
+	code := cmp.Or(grpcCodes[status.GetCode(err)], grpcInternal)
 	message := strings.ToValidUTF8(err.Error(), "\uFFFD")
 	writeOTLPResponse(writer, request, prepareErrorResponse(writer.Header(), err),
 		map[string]any{"code": code, "message": message}, encodeNumberAndText(code, message))

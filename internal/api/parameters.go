@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"strings"
 	"time"
 
 	"ringlog/internal/status"
@@ -88,4 +89,15 @@ func (p *parameters) getRange(defaultSince time.Duration) (start, end int64) {
 // getTimeBefore returns the time that precedes end by the parameter since.
 func (p *parameters) getTimeBefore(end int64, defaultSince time.Duration) int64 {
 	return convertToNanoseconds(time.Unix(0, end).Add(-p.getDuration("since", defaultSince)))
+}
+
+// splitHeaderValues returns the comma-separated elements of all values of the header name, without white space.
+func splitHeaderValues(header http.Header, name string) []string {
+	var elements []string
+	for _, value := range header.Values(name) {
+		for element := range strings.SplitSeq(value, ",") {
+			elements = append(elements, strings.TrimSpace(element))
+		}
+	}
+	return elements
 }

@@ -24,8 +24,11 @@ func (s *server) serveLokiPush(writer http.ResponseWriter, request *http.Request
 	return nil
 }
 
+// headerParser is push.ParseLokiHeaders or push.ParseOTLPHeaders.
+type headerParser func(contentType, contentEncoding string) (push.Format, push.Encoding, error)
+
 // pushBody passes the body of request to the distributor, in the format that parseHeaders selects.
-func (s *server) pushBody(request *http.Request, tenantID string, parseHeaders func(contentType, contentEncoding string) (push.Format, push.Encoding, error)) (push.Rejection, error) {
+func (s *server) pushBody(request *http.Request, tenantID string, parseHeaders headerParser) (push.Rejection, error) {
 	var rejection push.Rejection
 	format, encoding, err := parseHeaders(request.Header.Get("Content-Type"), request.Header.Get("Content-Encoding"))
 	if err == nil {
@@ -33,7 +36,7 @@ func (s *server) pushBody(request *http.Request, tenantID string, parseHeaders f
 			IdempotencyKey: request.Header.Get("Idempotency-Key"), ContentLength: request.ContentLength, Body: request.Body})
 	}
 	if err != nil && request.Header.Get("Expect") == "" {
-		// A client that is still sending would see a reset connection instead of the status. After a read error, it does.
+		// Unless the body is read, a client that is still sending sees a reset connection instead of the status.
 		_, _ = io.CopyN(io.Discard, request.Body, maxDiscardedBytes)
 	}
 	return rejection, err

@@ -74,3 +74,12 @@ func acceptsGzip(request *http.Request) bool {
 	}
 	return false
 }
+
+// writeList sends a successful response whose data is an array.
+func writeList[Element any](writer http.ResponseWriter, request *http.Request, elements []Element, writeElement func(*jsonStream, Element)) {
+	streamJSON(writer, request, func(stream *jsonStream) {
+		stream.writeRaw(`{"status":"success","data":`)
+		writeArray(stream, elements, func(element Element) { writeElement(stream, element) })
+		stream.writeRaw("}")
+	})
+}

@@ -21,7 +21,7 @@ func TestJSONStringReplacesExactlyTheInvalidBytes(t *testing.T) {
 	fragment := rapid.OneOf(rapid.SliceOf(rapid.Byte()), rapid.Map(rapid.String(), func(text string) []byte { return []byte(text) }))
 	rapid.Check(t, func(t *rapid.T) {
 		text := slices.Concat(rapid.SliceOf(fragment).Draw(t, "fragments")...)
-		encoded := appendJSONString(nil, text)
+		encoded := appendJSONString(nil, string(text))
 		var actual string
 		if err := json.Unmarshal(encoded, &actual); err != nil || !utf8.Valid(encoded) {
 			t.Fatalf("%q is not valid UTF-8 JSON: %v", encoded, err)

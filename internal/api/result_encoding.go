@@ -1,6 +1,8 @@
 package api
 
 import (
+	"ringlog/internal/tail"
+
 	"bytes"
 	"fmt"
 	"net/http"
@@ -22,14 +24,7 @@ const (
 )
 
 func requestsCategorizedLabels(request *http.Request) bool {
-	for _, value := range request.Header.Values(encodingFlagsHeader) {
-		for flag := range strings.SplitSeq(value, ",") {
-			if strings.TrimSpace(flag) == categorizeLabelsFlag {
-				return true
-			}
-		}
-	}
-	return false
+	return slices.Contains(splitHeaderValues(request.Header, encodingFlagsHeader), categorizeLabelsFlag)
 }
 
 func appendLabels(dst []byte, labels model.Labels) []byte {
@@ -173,4 +168,32 @@ func (s *jsonStream) finishResult(statistics querier.Statistics, returnedCount i
 		float64(statistics.ProcessedBytes)/seconds, float64(statistics.ProcessedLines)/seconds,
 		statistics.ProcessedBytes, statistics.ProcessedLines, returnedCount, seconds, statistics.QueueTime.Seconds(),
 		statistics.BucketRequests, statistics.BucketBytes)
+}
+
+func (s *jsonStream) writeTailMessage(message tail.Message, isCategorized bool) {
+	s.writeRaw("{")
+	s.writeEncodingFlags(isCategorized)
+	s.writeRaw(`"streams":`)
+	s.writeStreams(message.Entries, isCategorized)
+	if len(message.Dropped) > 0 {
+		s.writeRaw(`,"dropped_entries":`)
+		s.writeDroppedEntries(message.Dropped)
+	}
+	s.writeRaw("}")
+}
+
+// writeDroppedEntries writes one array with an element for each timestamp of each stream.
+func (s *jsonStream) writeDroppedEntries(streams []tail.DroppedStream) {
+	s.writeRaw("[")
+	separator := ""
+	for _, dropped := range streams {
+		for _, timestamp := range dropped.Timestamps {
+			s.writeRaw(separator + `{"labels":`)
+			s.writeLabels(dropped.Labels)
+			s.writeRaw(`,"timestamp":"` + strconv.FormatInt(timestamp, 10) + `"}`)
+			s.flushFullChunk()
+			separator = ","
+		}
+	}
+	s.writeRaw("]")
 }

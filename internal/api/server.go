@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
-	"net/http/pprof"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -16,13 +15,13 @@ import (
 	"ringlog/internal/admin"
 	"ringlog/internal/compactor"
 	"ringlog/internal/distributor"
-	"ringlog/internal/logql"
+	"ringlog/internal/model"
 	"ringlog/internal/querier"
 	"ringlog/internal/ring"
+	"ringlog/internal/ring/membership"
 	"ringlog/internal/status"
 	"ringlog/internal/tail"
 	"ringlog/internal/tenant"
-	"ringlog/internal/ui"
 )
 
 const (
@@ -49,6 +48,14 @@ type Node interface {
 	Compact(ctx context.Context, deletionDelay time.Duration) error
 }
 
+// Membership is what the operator endpoints need of the ring. *membership.Service implements it.
+type Membership interface {
+	GetStatus(ctx context.Context) (membership.ClusterStatus, error)
+	RemoveNode(ctx context.Context, id model.NodeID) error
+	DeclareLost(ctx context.Context, id model.NodeID) error
+	DeclarePartitionLost(ctx context.Context, id model.PartitionID) error
+}
+
 // Config configures the handler.
 type Config struct {
 	Access      Access
@@ -68,9 +75,9 @@ type Config struct {
 
 type server struct {
 	Config
-	mux      *http.ServeMux
-	duration *prometheus.HistogramVec
-	routes   []string
+	mux             *http.ServeMux
+	requestDuration *prometheus.HistogramVec
+	routes          []string
 }
 
 // A handler either writes a response and returns nil, or returns an error and writes nothing.
@@ -89,7 +96,7 @@ func newServer(config Config) *server {
 	s := &server{
 		Config: config,
 		mux:    http.NewServeMux(),
-		duration: promauto.With(config.Registry).NewHistogramVec(prometheus.HistogramOpts{
+		requestDuration: promauto.With(config.Registry).NewHistogramVec(prometheus.HistogramOpts{
 			Name:    "ringlog_http_request_duration_seconds",
 			Help:    "Duration of HTTP requests.",
 			Buckets: []float64{0.005, 0.025, 0.1, 0.25, 1, 5, 30},
@@ -97,44 +104,6 @@ func newServer(config Config) *server {
 	}
 	s.registerRoutes()
 	return s
-}
-
-func (s *server) registerRoutes() {
-	s.handlePublic(ui.PagePattern, adaptHandler(ui.ServeFile))
-	s.handlePublic(ui.AssetPattern, adaptHandler(ui.ServeFile))
-	s.handlePublic("GET /ready", s.serveReadiness)
-	s.handlePublic("GET "+lokiPrefix+"/status/buildinfo", serveBuildInfo)
-
-	s.handleTenant("POST "+lokiPrefix+"/push", tenant.ScopeWrite, writeTextError, s.serveLokiPush)
-	s.handleTenant("POST /otlp/v1/logs", tenant.ScopeWrite, writeOTLPError, s.serveOTLPPush)
-	for _, method := range []string{http.MethodGet, http.MethodPost, http.MethodPut, http.MethodDelete} {
-		s.handleTenant(method+" "+lokiPrefix+"/delete", tenant.ScopeWrite, writeTextError, serveDelete)
-	}
-
-	s.handleRead("/query_range", s.serveQueryRange)
-	s.handleRead("/query", s.serveInstantQuery)
-	s.handleRead("/labels", s.serveLabels)
-	s.handleRead("/label", s.serveLabels)
-	s.handleRead("/label/{name}/values", s.serveLabels)
-	s.handleRead("/series", s.serveSeries)
-	s.handleRead("/index/stats", s.serveIndexStats)
-	s.handleRead("/index/volume", s.newVolumeHandler(logql.ResultVector))
-	s.handleRead("/index/volume_range", s.newVolumeHandler(logql.ResultMatrix))
-	s.handleRead("/detected_labels", s.serveDetectedLabels)
-	s.handleRead("/detected_fields", s.serveDetectedFields)
-	s.handleRead("/detected_field/{name}/values", s.serveDetectedFields)
-	s.handleRead("/patterns", servePatterns)
-	s.handleRead("/format_query", serveFormatQuery)
-	s.handleRead("/drilldown-limits", s.serveDrilldownLimits)
-	// serveTail authorizes the request itself, since a browser sends its credentials as subprotocols.
-	s.handle("GET "+lokiPrefix+"/tail", writeTextError, s.serveTail)
-
-	s.registerAdminRoutes()
-	// The metrics name tenants.
-	s.handleOperator("GET /metrics", adaptHandler(promhttp.HandlerFor(s.Registry, promhttp.HandlerOpts{}).ServeHTTP))
-	s.handleOperator("GET /debug/pprof/", adaptHandler(pprof.Index))
-	s.handleOperator("GET /debug/pprof/profile", adaptHandler(pprof.Profile))
-	s.handleOperator("GET /debug/pprof/trace", adaptHandler(pprof.Trace))
 }
 
 func adaptHandler(serve http.HandlerFunc) handler {
@@ -182,7 +151,7 @@ func (s *server) handleTenant(pattern string, scope tenant.Scope, writeError err
 
 func (s *server) handle(pattern string, writeError errorWriter, serve handler) {
 	s.routes = append(s.routes, pattern)
-	duration := s.duration.MustCurryWith(prometheus.Labels{"route": pattern})
+	duration := s.requestDuration.MustCurryWith(prometheus.Labels{"route": pattern})
 	s.mux.Handle(pattern, promhttp.InstrumentHandlerDuration(duration, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.ContentLength != 0 {
 			// net/http clears the deadline at the end of the body. An error means that the connection is closed.
@@ -195,13 +164,6 @@ func (s *server) handle(pattern string, writeError errorWriter, serve handler) {
 			writeError(writer, request, err)
 		}
 	})))
-}
-
-// NewUnavailableHandler returns a handler that answers every request with 503 and reason, for a node that is starting.
-func NewUnavailableHandler(reason string) http.Handler {
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		writeTextError(writer, request, status.Errorf(status.Unavailable, "%s", reason))
-	})
 }
 
 func (s *server) serveReadiness(writer http.ResponseWriter, _ *http.Request) error {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/base64"
 	"net/http"
-	"strconv"
 	"strings"
 	"time"
 
@@ -33,29 +32,36 @@ const (
 
 // applySubprotocols sets the headers that the subprotocols of a handshake stand for.
 func applySubprotocols(header http.Header) error {
-	for protocol := range strings.SplitSeq(strings.Join(header.Values(webSocketSubprotocolField), ","), ",") {
-		protocol = strings.TrimSpace(protocol)
-		if protocol == categorizeSubprotocol {
+	for _, protocol := range splitHeaderValues(header, webSocketSubprotocolField) {
+		switch {
+		case protocol == categorizeSubprotocol:
 			header.Add(encodingFlagsHeader, categorizeLabelsFlag)
-		}
-		for _, prefix := range []string{tenantSubprotocolPrefix, tokenSubprotocolPrefix} {
-			encoded, hasPrefix := strings.CutPrefix(protocol, prefix)
-			if !hasPrefix {
-				continue
+		case strings.HasPrefix(protocol, tokenSubprotocolPrefix):
+			token, err := decodeSubprotocolValue(protocol, tokenSubprotocolPrefix)
+			if err != nil {
+				return err
 			}
-			value, err := base64.RawURLEncoding.DecodeString(encoded)
-			switch {
-			case err != nil:
-				return status.Errorf(status.InvalidArgument, "the subprotocol %sVALUE needs VALUE in base64url without padding", prefix)
-			case prefix == tokenSubprotocolPrefix:
-				header.Set("Authorization", "Bearer "+string(value))
-			case header.Get(tenantHeader) != string(value):
-				// The value is added, not set, so that a client cannot replace the tenant that a gateway has set.
-				header.Add(tenantHeader, string(value))
+			header.Set("Authorization", "Bearer "+token)
+		case strings.HasPrefix(protocol, tenantSubprotocolPrefix):
+			tenantID, err := decodeSubprotocolValue(protocol, tenantSubprotocolPrefix)
+			if err != nil {
+				return err
+			}
+			// The value is added, not set, so that a client cannot replace the tenant that a gateway has set.
+			if header.Get(tenantHeader) != tenantID {
+				header.Add(tenantHeader, tenantID)
 			}
 		}
 	}
 	return nil
+}
+
+func decodeSubprotocolValue(protocol, prefix string) (string, error) {
+	value, err := base64.RawURLEncoding.DecodeString(protocol[len(prefix):])
+	if err != nil {
+		return "", status.Errorf(status.InvalidArgument, "the subprotocol %sVALUE needs VALUE in base64url without padding", prefix)
+	}
+	return string(value), nil
 }
 
 func (s *server) serveTail(writer http.ResponseWriter, request *http.Request) error {
@@ -136,25 +142,4 @@ func (s *server) monitorTail(ctx context.Context, request *http.Request, connect
 		_ = connection.Ping(pingContext)
 		cancel()
 	}
-}
-
-func (s *jsonStream) writeTailMessage(message tail.Message, isCategorized bool) {
-	s.writeRaw("{")
-	s.writeEncodingFlags(isCategorized)
-	s.writeRaw(`"streams":`)
-	s.writeStreams(message.Entries, isCategorized)
-	separator := `,"dropped_entries":[`
-	for _, dropped := range message.Dropped {
-		for _, timestamp := range dropped.Timestamps {
-			s.writeRaw(separator + `{"labels":`)
-			s.writeLabels(dropped.Labels)
-			s.writeRaw(`,"timestamp":"` + strconv.FormatInt(timestamp, 10) + `"}`)
-			s.flushFullChunk()
-			separator = ","
-		}
-	}
-	if len(message.Dropped) > 0 {
-		s.writeRaw("]")
-	}
-	s.writeRaw("}")
 }

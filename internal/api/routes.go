@@ -1,0 +1,71 @@
+package api
+
+import (
+	"net/http"
+	"net/http/pprof"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"ringlog/internal/logql"
+	"ringlog/internal/tenant"
+	"ringlog/internal/ui"
+)
+
+func (s *server) registerRoutes() {
+	s.handlePublic(ui.PagePattern, adaptHandler(ui.ServeFile))
+	s.handlePublic(ui.AssetPattern, adaptHandler(ui.ServeFile))
+	s.handlePublic("GET /ready", s.serveReadiness)
+	s.handlePublic("GET "+lokiPrefix+"/status/buildinfo", serveBuildInfo)
+
+	s.handleTenant("POST "+lokiPrefix+"/push", tenant.ScopeWrite, writeTextError, s.serveLokiPush)
+	s.handleTenant("POST /otlp/v1/logs", tenant.ScopeWrite, writeOTLPError, s.serveOTLPPush)
+	for _, method := range []string{http.MethodGet, http.MethodPost, http.MethodPut, http.MethodDelete} {
+		s.handleTenant(method+" "+lokiPrefix+"/delete", tenant.ScopeWrite, writeTextError, serveDelete)
+	}
+
+	s.handleRead("/query_range", s.serveQueryRange)
+	s.handleRead("/query", s.serveInstantQuery)
+	s.handleRead("/labels", s.serveLabels)
+	s.handleRead("/label", s.serveLabels)
+	s.handleRead("/label/{name}/values", s.serveLabels)
+	s.handleRead("/series", s.serveSeries)
+	s.handleRead("/index/stats", s.serveIndexStats)
+	s.handleRead("/index/volume", s.newVolumeHandler(logql.ResultVector))
+	s.handleRead("/index/volume_range", s.newVolumeHandler(logql.ResultMatrix))
+	s.handleRead("/detected_labels", s.serveDetectedLabels)
+	s.handleRead("/detected_fields", s.serveDetectedFields)
+	s.handleRead("/detected_field/{name}/values", s.serveDetectedFields)
+	s.handleRead("/patterns", servePatterns)
+	s.handleRead("/format_query", serveFormatQuery)
+	s.handleRead("/drilldown-limits", s.serveDrilldownLimits)
+	// serveTail authorizes the request itself, since a browser sends its credentials as subprotocols.
+	s.handle("GET "+lokiPrefix+"/tail", writeTextError, s.serveTail)
+
+	s.registerAdminRoutes()
+	// The metrics name tenants.
+	s.handleOperator("GET /metrics", adaptHandler(promhttp.HandlerFor(s.Registry, promhttp.HandlerOpts{}).ServeHTTP))
+	s.handleOperator("GET /debug/pprof/", adaptHandler(pprof.Index))
+	s.handleOperator("GET /debug/pprof/profile", adaptHandler(pprof.Profile))
+	s.handleOperator("GET /debug/pprof/trace", adaptHandler(pprof.Trace))
+}
+
+func (s *server) registerAdminRoutes() {
+	s.handleOperator("GET /admin/ring", s.serveRing)
+	s.handleOperator("POST /admin/nodes/{id}/remove", s.serveNodeRemoval)
+	s.handleOperator("POST /admin/nodes/{id}/lost", s.serveNodeLoss)
+	s.handleOperator("POST /admin/partitions/{id}/lost", s.servePartitionLoss)
+
+	s.handleOperator("POST /admin/flush", s.serveFlush)
+	s.handleOperator("POST /admin/cluster/flush", s.serveClusterFlush)
+	s.handleOperator("POST /admin/compact", s.serveCompact)
+	s.handleOperator("POST /admin/verify", s.serveVerify)
+	s.handleOperator("POST /admin/objects/abandon", s.serveObjectAbandonment)
+
+	s.handleOperator("GET /admin/tenants", s.serveTenantList)
+	s.handleOperator("GET /admin/tenants/{id}", s.serveTenant)
+	s.handleOperator("PATCH /admin/tenants/{id}", s.serveOverridesUpdate)
+	s.handleOperator("DELETE /admin/tenants/{id}", s.serveOverridesDeletion)
+	s.handleOperator("GET /admin/tokens", s.serveTokenList)
+	s.handleOperator("POST /admin/tokens", s.serveTokenCreation)
+	s.handleOperator("DELETE /admin/tokens/{id}", s.serveTokenRevocation)
+}
