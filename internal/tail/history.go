@@ -34,11 +34,11 @@ type generation struct {
 	ranges     *timeRanges
 }
 
-// novelty is what a history knows about an entry.
-type novelty uint8
+// entryStatus is what a history knows about an entry.
+type entryStatus uint8
 
 const (
-	entryIsNew novelty = iota
+	entryIsNew entryStatus = iota
 	entryIsRepeated
 	// entryIsUndecided means that the entry is either new or a copy of one that the history has evicted.
 	entryIsUndecided
@@ -55,7 +55,7 @@ type history struct {
 func newHistory() *history { return &history{evicted: newTimeRanges()} }
 
 // add records entry, and returns what was known about it before.
-func (h *history) add(entry querier.StoredEntry) novelty {
+func (h *history) add(entry querier.StoredEntry) entryStatus {
 	keyHash := xxh3.Hash(entry.Key)
 	bucket, identity := keyHash%streamBucketCount, hashIdentity(keyHash, entry.Entry)
 	for _, remembered := range h.generations {

@@ -51,9 +51,10 @@ type queuedEntry struct {
 type queue struct {
 	// delay is how long an entry waits for others with earlier timestamps, while the queue is not full.
 	delay time.Duration
-	// isReadable wakes the sender of messages, and isWritable the goroutine that waits for space.
-	isReadable, isWritable wait.Signal
+	// readSignal wakes the sender of messages, and writeSignal the goroutine that waits for space.
+	readSignal, writeSignal wait.Signal
 
+	// mutex guards the remaining fields.
 	mutex      sync.Mutex
 	entries    []queuedEntry
 	entryBytes int
@@ -63,7 +64,7 @@ type queue struct {
 }
 
 func newQueue(delay time.Duration) *queue {
-	return &queue{delay: delay, isReadable: wait.NewSignal(), isWritable: wait.NewSignal(), dropped: map[string][]int64{}}
+	return &queue{delay: delay, readSignal: wait.NewSignal(), writeSignal: wait.NewSignal(), dropped: map[string][]int64{}}
 }
 
 func estimateEntryBytes(entry *logql.Entry) int {
@@ -85,9 +86,9 @@ func (q *queue) waitForSpace(ctx context.Context) bool {
 		if !isFull {
 			return true
 		}
-		q.isReadable.Notify()
+		q.readSignal.Notify()
 		select {
-		case <-q.isWritable:
+		case <-q.writeSignal:
 		case <-ctx.Done():
 			return false
 		}
@@ -120,31 +121,42 @@ func (q *queue) addDropped(entry querier.StoredEntry) error {
 func (q *queue) takeMessage() (message Message, isEmpty bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	message = Message{Entries: q.takeDueEntries(), Dropped: q.takeDropped()}
+	q.writeSignal.Notify()
+	return message, len(message.Entries) == 0 && len(message.Dropped) == 0
+}
+
+// takeDueEntries requires q.mutex. In a full queue, every entry is due.
+func (q *queue) takeDueEntries() (entries []logql.Entry) {
 	slices.SortStableFunc(q.entries, func(a, b queuedEntry) int { return cmp.Compare(a.Timestamp, b.Timestamp) })
 	dueCount, now := len(q.entries), time.Now()
 	for q.entryBytes < maxQueueBytes && dueCount > 0 && q.entries[dueCount-1].dueTime.After(now) {
 		dueCount--
 	}
 	for _, due := range q.entries[:dueCount] {
-		message.Entries = append(message.Entries, due.Entry)
+		entries = append(entries, due.Entry)
 		q.entryBytes -= estimateEntryBytes(&due.Entry)
 	}
 	q.entries = slices.Clone(q.entries[dueCount:])
-	q.isWritable.Notify()
+	return entries
+}
 
+// takeDropped requires q.mutex. It removes the reports of up to maxDroppedPerMessage entries.
+func (q *queue) takeDropped() (streams []DroppedStream) {
 	remainingCount := maxDroppedPerMessage
 	for key, timestamps := range q.dropped {
 		count := min(len(timestamps), remainingCount)
-		message.Dropped = append(message.Dropped, DroppedStream{model.StreamKey(key).Labels(), timestamps[:count]})
+		streams = append(streams, DroppedStream{model.StreamKey(key).Labels(), timestamps[:count]})
 		q.dropped[key] = timestamps[count:]
 		q.droppedBytes -= count * timestampBytes
 		if count == len(timestamps) {
 			delete(q.dropped, key)
 			q.droppedBytes -= entryOverheadBytes + len(key)
 		}
-		if remainingCount -= count; remainingCount == 0 {
+		remainingCount -= count
+		if remainingCount == 0 {
 			break
 		}
 	}
-	return message, len(message.Entries) == 0 && len(message.Dropped) == 0
+	return streams
 }

@@ -42,6 +42,7 @@ type Service struct {
 	openTails                   prometheus.Gauge
 	sentEntries, droppedEntries prometheus.Counter
 
+	// mutex guards the counts. tailCount is the sum of tenantTailCounts, which has no zero values.
 	mutex            sync.Mutex
 	tailCount        int
 	tenantTailCounts map[string]int
@@ -116,7 +117,8 @@ func (s *Service) acquireSlot(tenant string) error {
 func (s *Service) releaseSlot(tenant string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.tenantTailCounts[tenant]--; s.tenantTailCounts[tenant] == 0 {
+	s.tenantTailCounts[tenant]--
+	if s.tenantTailCounts[tenant] == 0 {
 		delete(s.tenantTailCounts, tenant)
 	}
 	s.tailCount--

@@ -35,7 +35,7 @@ type Tail struct {
 	backlog []querier.StoredEntry
 	queue   *queue
 
-	// mutex guards the remaining fields, and makes the writers of queue take turns.
+	// mutex guards the remaining fields, and serializes the writers of queue.
 	mutex     sync.Mutex
 	history   *history
 	processor *logql.Processor
@@ -63,7 +63,7 @@ func (t *Tail) Run(ctx context.Context, send func(Message) error) error {
 			return err
 		}
 		t.backlog = nil
-		t.queue.isReadable.Notify()
+		t.queue.readSignal.Notify()
 		return t.pollSource(ctx, func(visit func([]querier.StoredEntry)) error {
 			progress, err := t.source.ReadRecords(ctx, visit)
 			if err == nil {
@@ -111,7 +111,7 @@ func (t *Tail) pollSource(ctx context.Context, read func(visit func([]querier.St
 				remainingWait -= time.Since(start)
 			}
 		})
-		t.queue.isReadable.Notify()
+		t.queue.readSignal.Notify()
 		switch {
 		case enqueueError != nil:
 			return enqueueError
@@ -146,7 +146,7 @@ func (t *Tail) enqueueEntries(waitContext context.Context, entries []querier.Sto
 func (t *Tail) sendMessages(ctx context.Context, send func(Message) error) error {
 	for {
 		select {
-		case <-t.queue.isReadable:
+		case <-t.queue.readSignal:
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
@@ -160,7 +160,7 @@ func (t *Tail) sendMessages(ctx context.Context, send func(Message) error) error
 		t.service.sentEntries.Add(float64(len(message.Entries)))
 		if len(message.Dropped) > 0 {
 			// One message may not hold all the reports.
-			t.queue.isReadable.Notify()
+			t.queue.readSignal.Notify()
 		}
 	}
 }

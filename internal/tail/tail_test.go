@@ -133,7 +133,7 @@ func TestHistoryTellsApartWhatTheStoreDoes(t *testing.T) {
 	known := newHistory()
 	for index, testCase := range []struct {
 		entry    model.Entry
-		expected novelty
+		expected entryStatus
 	}{
 		{model.Entry{}, entryIsNew},
 		{model.Entry{Arrival: 1, Position: 1}, entryIsRepeated},
