@@ -50,23 +50,28 @@ func newRemoveNodeCommand(f *adminFlags) *cobra.Command {
 			if !shouldWait {
 				return nil
 			}
-			var lastProgress string
-			for _, id := range ids {
-				if err := client.WaitForRemoval(command.Context(), model.NodeID(id), func(progress string) {
-					if progress != lastProgress {
-						command.PrintErrf("waiting: %s\n", progress)
-					}
-					lastProgress = progress
-				}); err != nil {
-					return err
-				}
-				fmt.Fprintf(command.OutOrStdout(), "%s is removed and may be stopped.\n", id)
-			}
-			return nil
+			return waitForRemovals(command, client, ids)
 		}),
 	}
 	command.Flags().BoolVar(&shouldWait, "wait", false, "return only when the nodes may be stopped")
 	return command
+}
+
+func waitForRemovals(command *cobra.Command, client *admin.Client, ids []string) error {
+	var lastProgress string
+	printProgress := func(progress string) {
+		if progress != lastProgress {
+			command.PrintErrf("waiting: %s\n", progress)
+		}
+		lastProgress = progress
+	}
+	for _, id := range ids {
+		if err := client.WaitForRemoval(command.Context(), model.NodeID(id), printProgress); err != nil {
+			return err
+		}
+		fmt.Fprintf(command.OutOrStdout(), "%s is removed and may be stopped.\n", id)
+	}
+	return nil
 }
 
 func newDeclareLostCommand(f *adminFlags) *cobra.Command {

@@ -36,13 +36,7 @@ func newRootCommand() *cobra.Command {
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see '%s --help'", err, command.CommandPath())
 	})
-	root.AddCommand(newAdminCommand())
-	root.AddCommand(newClusterCommand())
-	root.AddCommand(newObjstoreCommand())
-	root.AddCommand(newPushCommand())
-	root.AddCommand(newQueryCommand())
-	root.AddCommand(newServeCommand())
-	root.AddCommand(newTailCommand())
-	root.AddCommand(newVersionCommand())
+	root.AddCommand(newAdminCommand(), newClusterCommand(), newObjstoreCommand(), newPushCommand(), newQueryCommand(),
+		newServeCommand(), newTailCommand(), newVersionCommand())
 	return root
 }

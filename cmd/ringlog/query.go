@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	prometheus "github.com/prometheus/common/model"
 	"github.com/spf13/cobra"
 
 	"ringlog/internal/client"
@@ -93,23 +92,6 @@ func (f *queryFlags) buildQuery(expression string, now time.Time) (client.Query,
 	epoch := time.Unix(0, 0)
 	return client.Query{Expression: expression, Start: max(0, int64(start.Sub(epoch))), End: max(0, int64(end.Sub(epoch))),
 		Step: f.step, Limit: f.limit, Forward: f.direction == "forward"}, nil
-}
-
-var timeFlagLayouts = []string{time.RFC3339, "2006-01-02T15:04:05", time.DateTime, "2006-01-02T15:04", "2006-01-02 15:04", time.DateOnly}
-
-func parseTimeFlag(name, value string, now, defaultTime time.Time) (time.Time, error) {
-	if value == "" {
-		return defaultTime, nil
-	}
-	if age, err := prometheus.ParseDuration(value); err == nil {
-		return now.Add(-time.Duration(age)), nil
-	}
-	for _, layout := range timeFlagLayouts {
-		if parsed, err := time.ParseInLocation(layout, value, now.Location()); err == nil {
-			return parsed, nil
-		}
-	}
-	return time.Time{}, fmt.Errorf("invalid --%s %q: expected a time such as 2027-01-07T13:04:05Z, 2027-01-07 or 90m", name, value)
 }
 
 func printPages(command *cobra.Command, server *client.Client, query client.Query, printer *client.Printer) error {

@@ -10,7 +10,7 @@ import (
 	"ringlog/internal/client"
 )
 
-// This file holds what the commands query and tail share.
+// This file holds the arguments and flags of the commands query and tail.
 
 func requireOneQuery(_ *cobra.Command, arguments []string) error {
 	if len(arguments) != 1 {
@@ -40,4 +40,21 @@ func parseSinceFlag(value string) (time.Duration, error) {
 		return 0, fmt.Errorf("invalid --since %q: expected a duration such as 90s, 15m, 1h30m or 7d", value)
 	}
 	return time.Duration(since), nil
+}
+
+var timeFlagLayouts = []string{time.RFC3339, "2006-01-02T15:04:05", time.DateTime, "2006-01-02T15:04", "2006-01-02 15:04", time.DateOnly}
+
+func parseTimeFlag(name, value string, now, defaultTime time.Time) (time.Time, error) {
+	if value == "" {
+		return defaultTime, nil
+	}
+	if age, err := prometheus.ParseDuration(value); err == nil {
+		return now.Add(-time.Duration(age)), nil
+	}
+	for _, layout := range timeFlagLayouts {
+		if parsed, err := time.ParseInLocation(layout, value, now.Location()); err == nil {
+			return parsed, nil
+		}
+	}
+	return time.Time{}, fmt.Errorf("invalid --%s %q: expected a time such as 2027-01-07T13:04:05Z, 2027-01-07 or 90m", name, value)
 }

@@ -1,13 +1,11 @@
 package main
 
 import (
-	"fmt"
 	"log/slog"
-	"math"
 	"os"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"ringlog/internal/cpuload"
 	"ringlog/internal/node"
@@ -34,10 +32,16 @@ func newServeCommand() *cobra.Command {
 			return node.Run(command.Context(), config)
 		},
 	}
-	// Without a host name, validation asks for a node ID.
-	hostname, _ := os.Hostname()
 	flags := command.Flags()
 	flags.SortFlags = false
+	addNodeFlags(flags, &config)
+	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
+	return command
+}
+
+func addNodeFlags(flags *pflag.FlagSet, config *node.Config) {
+	// Without a host name, validation asks for a node ID.
+	hostname, _ := os.Hostname()
 	flags.StringVar((*string)(&config.NodeID), "node-id", hostname, "unique name of the node, the same at every start")
 	flags.StringVar(&config.Zone, "zone", "default", "failure domain; the replicas of a partition are spread over zones")
 	flags.TextVar(&config.Roles, "roles", ring.AllRoles, "`roles` of the node: all, or a list of distributor, ingester, querier and compactor")
@@ -63,27 +67,4 @@ func newServeCommand() *cobra.Command {
 	flags.Var((*byteSize)(&config.Controller.PartitionBytesPerSecond), "partition-rate", "raw bytes per second that one partition takes; sizes the tenants' shards")
 	flags.DurationVar(&config.QueryTimeout, "query-timeout", querier.DefaultTimeout, "time limit of a query")
 	flags.IntVar(&config.MaxQuerySeries, "max-query-series", querier.DefaultMaxSeries, "limit on the series of a metric query")
-	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
-	return command
-}
-
-// byteSize is a flag value such as 512MiB or 2GB.
-type byteSize int64
-
-func (s *byteSize) Type() string { return "size" }
-
-func (s *byteSize) String() string {
-	if *s%humanize.MByte == 0 {
-		return humanize.Bytes(uint64(*s))
-	}
-	return humanize.IBytes(uint64(*s))
-}
-
-func (s *byteSize) Set(text string) error {
-	value, err := humanize.ParseBytes(text)
-	if err != nil || value > math.MaxInt64 {
-		return fmt.Errorf("%q is not a size such as 512MiB or 2GB", text)
-	}
-	*s = byteSize(value)
-	return nil
 }

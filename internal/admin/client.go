@@ -117,7 +117,7 @@ func (c *Client) FlushCluster(ctx context.Context) (FlushResult, error) {
 
 // Compact returns when all flushed data has its final form.
 func (c *Client) Compact(ctx context.Context, deletionDelay time.Duration) error {
-	parameters := url.Values{"deletion_delay": {strconv.FormatFloat(deletionDelay.Seconds(), 'f', -1, 64)}}
+	parameters := url.Values{"deletion_delay": {client.FormatDuration(deletionDelay)}}
 	_, err := c.send(ctx, http.MethodPost, "/compact", parameters, nil)
 	return err
 }

@@ -91,17 +91,17 @@ func (c *Client) sendRequest(ctx context.Context, request Request) ([]byte, erro
 	c.setIdentity(httpRequest.Header)
 	response, err := c.config.HTTPClient.Do(httpRequest)
 	if err != nil {
-		return nil, c.explainNoResponse(err)
+		return nil, c.newNoResponseError(err)
 	}
 	defer response.Body.Close()
 	if response.StatusCode/100 != 2 {
 		return nil, readResponseError(response)
 	}
-	var body bytes.Buffer
-	if _, err := body.ReadFrom(response.Body); err != nil {
+	body, err := io.ReadAll(response.Body)
+	if err != nil {
 		return nil, fmt.Errorf("read response from %s: %w", c.config.URL, err)
 	}
-	return body.Bytes(), nil
+	return body, nil
 }
 
 func (c *Client) setIdentity(header http.Header) {
@@ -113,7 +113,7 @@ func (c *Client) setIdentity(header http.Header) {
 	}
 }
 
-func (c *Client) explainNoResponse(err error) error {
+func (c *Client) newNoResponseError(err error) error {
 	if urlError, ok := errors.AsType[*url.Error](err); ok {
 		err = urlError.Err
 	}

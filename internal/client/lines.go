@@ -28,8 +28,8 @@ const (
 // strictly increase, so queries return the lines in input order. onAcknowledged is called after each push.
 func (c *Client) PushLines(ctx context.Context, input io.Reader, labels model.Labels,
 	onAcknowledged func(lineCount, byteCount int)) error {
-	queue := &lineQueue{labels: []byte(labels.String()), isFull: wait.NewSignal()}
-	queue.hasSpace.L = &queue.mutex
+	queue := &lineQueue{labels: []byte(labels.String()), fullSignal: wait.NewSignal()}
+	queue.spaceCondition.L = &queue.mutex
 	defer queue.close()
 	readResult := make(chan error, 1)
 	go func() { readResult <- queue.readLines(input) }()
@@ -42,7 +42,7 @@ func (c *Client) PushLines(ctx context.Context, input io.Reader, labels model.La
 			return context.Cause(ctx)
 		case readError = <-readResult:
 			isAtEnd = true
-		case <-queue.isFull:
+		case <-queue.fullSignal:
 		case <-ticker.C:
 		}
 		body, lineCount, byteCount := queue.takeBatch()
@@ -60,11 +60,12 @@ func (c *Client) PushLines(ctx context.Context, input io.Reader, labels model.La
 
 // lineQueue passes lines from the goroutine that reads them to the one that pushes them.
 type lineQueue struct {
-	labels []byte
-	isFull wait.Signal
+	labels     []byte
+	fullSignal wait.Signal
 
+	// mutex guards the remaining fields.
 	mutex                sync.Mutex
-	hasSpace             sync.Cond
+	spaceCondition       sync.Cond
 	batch                Batch
 	lineCount, byteCount int
 	isClosed             bool
@@ -102,8 +103,8 @@ func (q *lineQueue) addLine(timestamp int64, line []byte) bool {
 	q.lineCount++
 	q.byteCount += len(line)
 	for q.byteCount+q.lineCount*entryOverheadBytes >= batchBytes && !q.isClosed {
-		q.isFull.Notify()
-		q.hasSpace.Wait()
+		q.fullSignal.Notify()
+		q.spaceCondition.Wait()
 	}
 	return !q.isClosed
 }
@@ -113,7 +114,7 @@ func (q *lineQueue) takeBatch() (body []byte, lineCount, byteCount int) {
 	defer q.mutex.Unlock()
 	body, lineCount, byteCount = q.batch.Encode(), q.lineCount, q.byteCount
 	q.lineCount, q.byteCount = 0, 0
-	q.hasSpace.Signal()
+	q.spaceCondition.Signal()
 	return body, lineCount, byteCount
 }
 
@@ -121,5 +122,5 @@ func (q *lineQueue) close() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.isClosed = true
-	q.hasSpace.Signal()
+	q.spaceCondition.Signal()
 }

@@ -38,7 +38,7 @@ func (c *Client) QueryRange(ctx context.Context, query Query) (Result, error) {
 		"end":   {formatTimestamp(query.End)},
 	}
 	if query.Step > 0 {
-		parameters.Set("step", strconv.FormatFloat(query.Step.Seconds(), 'f', -1, 64))
+		parameters.Set("step", FormatDuration(query.Step))
 	}
 	if query.Limit > 0 {
 		parameters.Set("limit", strconv.Itoa(query.Limit))
@@ -76,4 +76,9 @@ func (c *Client) sendQuery(ctx context.Context, path string, parameters url.Valu
 // formatTimestamp uses RFC 3339, since the API reads a short integer as seconds.
 func formatTimestamp(timestamp int64) string {
 	return time.Unix(0, timestamp).UTC().Format(time.RFC3339Nano)
+}
+
+// FormatDuration returns duration as the value of a parameter of the API, in seconds.
+func FormatDuration(duration time.Duration) string {
+	return strconv.FormatFloat(duration.Seconds(), 'f', -1, 64)
 }

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/coder/websocket"
-	"github.com/zeebo/xxh3"
 
 	"ringlog/internal/status"
 	"ringlog/internal/wait"
@@ -70,25 +69,26 @@ func (c *Client) Tail(ctx context.Context, request TailRequest, visit func(TailM
 	}
 }
 
-// readTail reads one connection to its end. It returns either why it ended, or an error that a new one would not cure.
+// readTail reads one connection to its end. It returns either why it ended, or an error that a new one would repeat.
 func (c *Client) readTail(ctx context.Context, request TailRequest, visit func(TailMessage) error) (interruption, err error) {
 	readContext, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	silence := time.AfterFunc(tailSilenceTimeout, func() { cancel(fmt.Errorf("the server was silent for %s", tailSilenceTimeout)) })
-	silence.Stop()
-	defer silence.Stop()
+	// silenceTimer runs only during a read, so that a slow dial or visit does not end the connection.
+	silenceTimer := time.AfterFunc(tailSilenceTimeout, func() { cancel(fmt.Errorf("the server was silent for %s", tailSilenceTimeout)) })
+	silenceTimer.Stop()
+	defer silenceTimer.Stop()
 	var connection *websocket.Conn
 	if err := c.config.Retry.Do(ctx, func(ctx context.Context, _ int) (err error) {
-		connection, err = c.dialTail(ctx, request, func() { silence.Reset(tailSilenceTimeout) })
+		connection, err = c.dialTail(ctx, request, func() { silenceTimer.Reset(tailSilenceTimeout) })
 		return err
 	}); err != nil {
 		return nil, err
 	}
 	defer func() { _ = connection.CloseNow() }() // An error means that it is already closed.
 	for {
-		silence.Reset(tailSilenceTimeout)
+		silenceTimer.Reset(tailSilenceTimeout)
 		_, data, err := connection.Read(readContext)
-		silence.Stop()
+		silenceTimer.Stop()
 		if closing, isClosed := errors.AsType[websocket.CloseError](err); isClosed {
 			return fmt.Errorf("the server closed the connection: %s", AppendEscaped(nil, closing.Reason)), nil
 		} else if err != nil {
@@ -107,7 +107,7 @@ func (c *Client) readTail(ctx context.Context, request TailRequest, visit func(T
 func (c *Client) dialTail(ctx context.Context, request TailRequest, onPing func()) (*websocket.Conn, error) {
 	parameters := url.Values{
 		"query": {request.Expression}, "start": {formatTimestamp(request.Start)}, "limit": {strconv.Itoa(request.Limit)},
-		"delay_for": {strconv.FormatFloat(request.Delay.Seconds(), 'f', -1, 64)},
+		"delay_for": {FormatDuration(request.Delay)},
 	}
 	header := http.Header{encodingFlagsHeader: {categorizeLabelsFlag}}
 	c.setIdentity(header)
@@ -121,7 +121,7 @@ func (c *Client) dialTail(ctx context.Context, request TailRequest, onPing func(
 		connection.SetReadLimit(maxTailMessageBytes)
 		return connection, nil
 	case response == nil:
-		return nil, c.explainNoResponse(err)
+		return nil, c.newNoResponseError(err)
 	case response.StatusCode < http.StatusBadRequest:
 		return nil, status.Errorf(status.InvalidArgument, "%s does not accept WebSocket connections: %w", c.config.URL, err)
 	}
@@ -138,55 +138,4 @@ func decodeTailMessage(data []byte) (TailMessage, error) {
 	}
 	sortEntries(result.Entries, true)
 	return TailMessage{Entries: result.Entries, DroppedCount: len(dropped.Entries)}, nil
-}
-
-// tailPosition remembers the last ResumeLimit delivered entries, which a new connection sends again.
-type tailPosition struct {
-	// start is where a new connection starts. It is after the delivered entries that recent no longer holds.
-	start  int64
-	recent []deliveredEntry
-	// resent counts, by hash, the delivered entries that the current connection has yet to send again.
-	resent map[uint64]int
-}
-
-type deliveredEntry struct {
-	timestamp int64
-	hash      uint64
-}
-
-func (p *tailPosition) removeDelivered(entries []Entry) []Entry {
-	if len(p.recent) == 0 && len(entries) > 0 {
-		// What precedes the first entry was beyond the request's limit.
-		p.advanceStart(entries[0].Timestamp)
-	}
-	remaining := entries[:0]
-	for _, entry := range entries {
-		hash := xxh3.HashStringSeed(entry.Labels.String()+string(entry.Fields)+entry.Line, uint64(entry.Timestamp))
-		if p.resent[hash] > 0 {
-			p.resent[hash]--
-			continue
-		}
-		if len(p.recent) == ResumeLimit {
-			p.advanceStart(p.recent[0].timestamp + 1)
-			p.recent = p.recent[1:]
-		}
-		p.recent, remaining = append(p.recent, deliveredEntry{entry.Timestamp, hash}), append(remaining, entry)
-	}
-	return remaining
-}
-
-// advanceStart does not go past the present, so that one entry from the future does not hide the others.
-func (p *tailPosition) advanceStart(timestamp int64) {
-	p.start = max(p.start, min(timestamp, time.Now().UnixNano()))
-}
-
-// prepareResume returns the start of the next connection.
-func (p *tailPosition) prepareResume() int64 {
-	p.resent = map[uint64]int{}
-	for _, delivered := range p.recent {
-		if delivered.timestamp >= p.start {
-			p.resent[delivered.hash]++
-		}
-	}
-	return p.start
 }
