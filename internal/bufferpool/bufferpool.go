@@ -40,7 +40,8 @@ func (p *Pool) Put(buffer []byte) {
 	if cap(buffer) <= cap(p.buffer) {
 		return
 	}
-	if p.buffer = buffer[:0]; p.expiry == nil {
+	p.buffer = buffer[:0]
+	if p.expiry == nil {
 		p.expiry = time.AfterFunc(idleTimeout, func() { p.takeBuffer() })
 	} else {
 		p.expiry.Reset(idleTimeout)

@@ -51,7 +51,8 @@ func (h *History) CheckAnswer(search Search, mark Mark, result client.Result) *V
 	}
 	if len(result.Entries) == search.Limit {
 		// Lines at and beyond the last returned timestamp may have been cut off by the limit.
-		if last := GetLastTimestamp(result.Entries, search.Forward); search.Forward {
+		last := GetLastTimestamp(result.Entries, search.Forward)
+		if search.Forward {
 			search.End = last
 		} else {
 			search.Start = last + 1
@@ -77,16 +78,16 @@ type logCheck struct {
 	search         *Search
 	returnedIDs    map[workload.LineID]bool
 	lastTimestamps map[string]int64 // by stream
-	previous       client.Entry
-	stream         string // the labels of previous
+	current        client.Entry
+	stream         string // the labels of current
 	buffer         []byte
 }
 
 func (c *logCheck) checkEntry(entry client.Entry) *Violation {
-	if !slices.Equal(entry.Labels, c.previous.Labels) {
+	if !slices.Equal(entry.Labels, c.current.Labels) {
 		c.stream = entry.Labels.String()
 	}
-	c.previous = entry
+	c.current = entry
 	load := c.history.workload
 	id, ok := load.ParseLineID(entry.Line)
 	if !ok {
@@ -133,7 +134,7 @@ func (c *logCheck) compareLine(entry client.Entry, line workload.Line) *Violatio
 }
 
 func (c *logCheck) describeEntry() string {
-	return fmt.Sprintf("%q at %d in %s", c.previous.Line, c.previous.Timestamp, c.stream)
+	return fmt.Sprintf("%q at %d in %s", c.current.Line, c.current.Timestamp, c.stream)
 }
 
 func (c *logCheck) checkCompleteness(mark Mark) *Violation {

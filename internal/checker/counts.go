@@ -30,7 +30,8 @@ func (e *expectedCounts) addLines(group string, timestamp int64, lineCount int32
 		e.groups[group] = intervals
 	}
 	bounds := &intervals[e.getInterval(timestamp)]
-	if bounds.sent += lineCount; isAcknowledged {
+	bounds.sent += lineCount
+	if isAcknowledged {
 		bounds.acknowledged += lineCount
 	}
 }

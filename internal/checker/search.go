@@ -38,7 +38,8 @@ type Search struct {
 // selects a single interval.
 func (s Search) WithStep(step time.Duration) Search {
 	length := time.Duration(s.End - s.Start)
-	if s.Step = step; step == 0 {
+	s.Step = step
+	if step == 0 {
 		s.Step = length.Truncate(time.Second) + time.Second
 	}
 	s.End = s.Start + int64((length+s.Step-1)/s.Step*s.Step)

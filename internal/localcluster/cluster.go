@@ -10,19 +10,10 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"strconv"
 	"sync"
 	"time"
 
 	"ringlog/internal/atomicfile"
-	"ringlog/internal/bucket"
-	"ringlog/internal/model"
-	"ringlog/internal/objstore"
-)
-
-const (
-	descriptionFileName = "cluster.json"
-	zoneCount           = 3
 )
 
 // Config describes a local cluster.
@@ -78,8 +69,6 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 	return cluster, nil
 }
 
-func formatNodeID(index int) string { return fmt.Sprintf("node-%d", index) }
-
 // warnOfUnstartedNodes reports a data directory that a cluster with more nodes has used.
 func warnOfUnstartedNodes(config Config) {
 	count := config.NodeCount
@@ -92,56 +81,6 @@ func warnOfUnstartedNodes(config Config) {
 		cmp.Or(config.Logger, slog.Default()).Warn(fmt.Sprintf("the data directory has %d nodes, but --nodes is %d; "+
 			"pass --nodes %[1]d unless 'ringlog admin remove-node' removed the others, or partitions may lack a quorum", count, config.NodeCount))
 	}
-}
-
-func planCluster(config Config) (*Cluster, error) {
-	if config.NodeCount < model.ReplicaCount {
-		return nil, fmt.Errorf("--nodes is %d; a cluster needs at least %d, one for each replica", config.NodeCount, model.ReplicaCount)
-	}
-	// Each argv must work from any working directory.
-	for _, path := range []*string{&config.Executable, &config.DataDirectory, &config.ConfigFile} {
-		if *path == "" {
-			continue
-		}
-		absolutePath, err := filepath.Abs(*path)
-		if err != nil {
-			return nil, err
-		}
-		*path = absolutePath
-	}
-	planProcess := func(id, subcommand string, httpPort int, arguments ...string) *Process {
-		directory, address := filepath.Join(config.DataDirectory, id), formatAddress(httpPort)
-		argv := append([]string{config.Executable, subcommand, "--data-dir", directory, "--http-addr", address}, arguments...)
-		return &Process{ID: id, Argv: argv, HTTPURL: "http://" + address, DataDirectory: directory, logger: config.Logger}
-	}
-	cluster := &Cluster{descriptionPath: filepath.Join(config.DataDirectory, descriptionFileName)}
-	if external := config.ExternalBucket; external != nil {
-		cluster.BucketURL, cluster.CredentialsFile = external.URL, external.CredentialsFile
-	} else {
-		cluster.CredentialsFile = filepath.Join(config.DataDirectory, "credentials")
-		cluster.Objstore = planProcess("objstore", "objstore", config.BasePort+2*config.NodeCount,
-			"--credentials-file", cluster.CredentialsFile, "--latency", config.ObjstoreLatency.String())
-		cluster.BucketURL = bucket.FormatURL(objstore.DefaultBucketName, cluster.Objstore.HTTPURL)
-	}
-	for index := range config.NodeCount {
-		id := formatNodeID(index)
-		arguments := []string{
-			"--node-id", id,
-			"--zone", fmt.Sprintf("zone-%c", 'a'+index%zoneCount),
-			"--rpc-addr", formatAddress(config.BasePort + config.NodeCount + index),
-			"--expected-nodes", strconv.Itoa(config.NodeCount),
-			"--bucket", cluster.BucketURL,
-			"--bucket-credentials-file", cluster.CredentialsFile,
-		}
-		if config.ConfigFile != "" {
-			arguments = append(arguments, "--config", config.ConfigFile)
-		}
-		if config.MemoryLimit != "" {
-			arguments = append(arguments, "--memory-limit", config.MemoryLimit)
-		}
-		cluster.Nodes = append(cluster.Nodes, planProcess(id, "serve", config.BasePort+index, append(arguments, config.ServeArguments...)...))
-	}
-	return cluster, nil
 }
 
 func (c *Cluster) startProcesses(ctx context.Context) error {

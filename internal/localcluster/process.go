@@ -83,7 +83,8 @@ func (p *Process) start() error {
 		runtime.LockOSThread()
 		defer close(exited)
 		err := command.Start()
-		if started <- err; err != nil {
+		started <- err
+		if err != nil {
 			return
 		}
 		_ = command.Wait()
