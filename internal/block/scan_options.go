@@ -59,7 +59,7 @@ func (o *ScanOptions) NeedsBodies() bool {
 // selectsAll reports whether the options select every field of every entry of a block.
 func (o *ScanOptions) selectsAll(info *Info) bool {
 	return len(o.Selector) == 0 && o.LineFilter == nil && o.getEntryParts() == bodyParts|partIdentity &&
-		o.TimeRange.Intersect(info.TimeRange) == info.TimeRange &&
+		o.TimeRange.ContainsRange(info.TimeRange) &&
 		o.KeyRange.Contains(info.FirstKey) && o.KeyRange.Contains(info.LastKey)
 }
 

@@ -26,6 +26,11 @@ func (r TimeRange) IsEmpty() bool { return r.Min > r.Max }
 // Contains reports whether timestamp lies in r.
 func (r TimeRange) Contains(timestamp int64) bool { return r.Min <= timestamp && timestamp <= r.Max }
 
+// ContainsRange reports whether every timestamp of the non-empty range other lies in r.
+func (r TimeRange) ContainsRange(other TimeRange) bool {
+	return r.Min <= other.Min && other.Max <= r.Max
+}
+
 // Overlaps reports whether a timestamp lies in both r and other.
 func (r TimeRange) Overlaps(other TimeRange) bool { return !r.Intersect(other).IsEmpty() }
 
