@@ -55,9 +55,9 @@ type Compactor struct {
 	deletions    deletionQueue
 	flushBuffers bufferpool.Pool
 	flushShare   cpuload.Share
-	// lastFlushEnd is in Unix nanoseconds.
-	lastFlushEnd  atomic.Int64
-	isFlushBehind atomic.Bool
+	// lastFlushEnd and lastPublishEnd are in Unix nanoseconds. Before the first publication, the latter is the start.
+	lastFlushEnd, lastPublishEnd atomic.Int64
+	isFlushBehind                atomic.Bool
 
 	// Publishing has its own shares of the budget, so that it never waits for a paced compaction. A goroutine takes
 	// groupMemory before publishMemory, and either memory before a processor.
@@ -92,6 +92,7 @@ func New(config Config) *Compactor {
 		compactionMemory: semaphore.NewWeighted(budget.mergeBytes),
 		processors:       semaphore.NewWeighted(int64(max(1, cpuload.GetCoreCount()/2))),
 	}
+	compactor.lastPublishEnd.Store(time.Now().UnixNano())
 	for index := range compactor.tenantLocks {
 		compactor.tenantLocks[index] = semaphore.NewWeighted(1)
 	}

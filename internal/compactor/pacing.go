@@ -11,8 +11,7 @@ const (
 	maxUnpacedLoad = 0.6
 	// A node takes writes until writeIdleTimeout after the last one.
 	writeIdleTimeout = time.Second
-	// maxPacedDuration ends the pacing of a publication, so that publishing keeps up on a node that is always busy, and
-	// ends before other replicas repeat it.
+	// maxPacedDuration ends the pacing of a publication before other replicas repeat it.
 	maxPacedDuration = 4 * time.Minute
 )
 
@@ -25,8 +24,10 @@ type publishPacer struct {
 	lastWriteTime time.Time
 }
 
-func newPublishPacer(start time.Time) publishPacer {
-	return publishPacer{deadline: start.Add(maxPacedDuration), writeCount: cpuload.GetWriteCount()}
+// newPublishPacer paces a publication for no longer than the node has been without one. Publishing therefore keeps up on
+// a node that is always busy: the less time it has to spare, the less it is paced.
+func newPublishPacer(start, previousEnd time.Time) publishPacer {
+	return publishPacer{deadline: start.Add(min(start.Sub(previousEnd), maxPacedDuration)), writeCount: cpuload.GetWriteCount()}
 }
 
 // shouldPause takes the current values of cpuload.GetWriteCount and of the node's load.

@@ -30,3 +30,12 @@ func TestPublicationPausesOnlyBesideWritesOnABusyNode(t *testing.T) {
 		t.Error("the zero value pauses")
 	}
 }
+
+func TestPublicationIsPacedNoLongerThanThePrecedingPause(t *testing.T) {
+	start := time.Unix(10_000, 0)
+	for pause, expected := range map[time.Duration]time.Duration{0: 0, time.Minute: time.Minute, time.Hour: maxPacedDuration} {
+		if actual := newPublishPacer(start, start.Add(-pause)).deadline.Sub(start); actual != expected {
+			t.Errorf("after a pause of %s, the pacing lasts %s; expected %s", pause, actual, expected)
+		}
+	}
+}

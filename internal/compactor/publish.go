@@ -28,6 +28,7 @@ const (
 // it returns nil, the ledgers list every object. After an error it may be called again, on any node and with any set
 // of objects: it skips the objects in a ledger, and the sections that a manifest already covers.
 func (c *Compactor) Publish(ctx context.Context, objects []model.Level0Object) error {
+	defer func() { c.lastPublishEnd.Store(time.Now().UnixNano()) }()
 	return c.publishUntilRecorded(ctx, objects, false, false)
 }
 
@@ -36,7 +37,7 @@ func (c *Compactor) publishUntilRecorded(ctx context.Context, objects []model.Le
 	for previousCount := -1; ; {
 		pass := publication{Compactor: c, isForced: isForced, isFinal: isFinal, published: idsByPartition{}, failed: idsByPartition{}}
 		if !isForced {
-			pass.pacer = newPublishPacer(time.Now())
+			pass.pacer = newPublishPacer(time.Now(), time.Unix(0, c.lastPublishEnd.Load()))
 		}
 		pending, err := pass.selectUnpublished(ctx, objects)
 		if err != nil || len(pending) == 0 {
