@@ -3,25 +3,32 @@ package catalog
 import (
 	"context"
 	"errors"
+	"hash/maphash"
+	"slices"
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/model"
 )
 
-// maxReferencesPerPass bounds the set of referenced IDs in memory. A larger manifest is compared with the bucket in
-// several passes, each for the IDs with one remainder of ObjectID.Sequence.
-const maxReferencesPerPass = 1 << 18
+// maxReferencesPerPass bounds the hashes of referenced IDs in memory to 16 MiB. A larger manifest is compared with the
+// bucket in several passes, each for the hashes with one remainder.
+const maxReferencesPerPass = 1 << 21
 
 // ListUnreferenced calls visit for each stored data object or page of the tenant that m does not refer to. This
 // includes the objects of transactions in progress, so the result is not safe to delete; see CollectGarbage.
+//
+// It compares 64-bit hashes with a new seed, so a collision can only omit an unreferenced object from one call.
 func (m *Manifest) ListUnreferenced(ctx context.Context, visit func(ObjectID, bucket.ObjectInfo) error) error {
-	tree := &m.document.value.Tree
-	passCount := uint64(tree.summarize().ObjectCount/maxReferencesPerPass + 1)
+	tree, seed := &m.document.value.Tree, maphash.MakeSeed()
+	objectCount := uint64(tree.summarize().ObjectCount)
+	passCount := objectCount/maxReferencesPerPass + 1
+	// The spare capacity is for pages, and for passes that are larger than the mean.
+	referenced := make([]uint64, 0, objectCount/passCount*33/32)
 	for pass := range passCount {
-		referenced := make(map[ObjectID]struct{})
+		referenced = referenced[:0]
 		addReference := func(id ObjectID) {
-			if id.Sequence%passCount == pass {
-				referenced[id] = struct{}{}
+			if hash := maphash.Comparable(seed, id); hash%passCount == pass {
+				referenced = append(referenced, hash)
 			}
 		}
 		_, err := m.walkPages(ctx, tree, Filter{TimeRange: model.AllTime}, func(visited *page) bool {
@@ -36,9 +43,11 @@ func (m *Manifest) ListUnreferenced(ctx context.Context, visit func(ObjectID, bu
 		if err != nil {
 			return err
 		}
+		slices.Sort(referenced)
 		err = m.store.bucket.List(ctx, formatTenantPrefix(m.tenant), func(info bucket.ObjectInfo) error {
 			id, isValid := parseObjectKey(m.tenant, info.Key)
-			if _, isReferenced := referenced[id]; !isValid || isReferenced || id.Sequence%passCount != pass {
+			hash := maphash.Comparable(seed, id)
+			if _, isReferenced := slices.BinarySearch(referenced, hash); !isValid || isReferenced || hash%passCount != pass {
 				return nil
 			}
 			return visit(id, info)

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -64,9 +65,31 @@ func (t *Transaction) NewObject() Object {
 	return Object{ID: t.store.allocateID(t.document.value.Epoch), Section: model.Section{Tenant: t.tenant}}
 }
 
+// Allocator is Transaction.NewObject for a writer in another process. It can be sent in an RPC, but only once.
+type Allocator struct {
+	Tenant string
+	NextID ObjectID
+}
+
+// NewAllocator returns an allocator whose sequences follow those of every lower partIndex. Its ObjectID.Writer is new,
+// so a paused writer cannot overwrite the objects of a later attempt at the same part.
+func (t *Transaction) NewAllocator(partIndex int) Allocator {
+	id := ObjectID{Epoch: t.document.value.Epoch, Sequence: uint64(partIndex) << 32}
+	binary.BigEndian.PutUint64(id.Writer[:8], t.store.environment.Random())
+	binary.BigEndian.PutUint64(id.Writer[8:], t.store.environment.Random())
+	return Allocator{Tenant: t.tenant, NextID: id}
+}
+
+// NewObject is Transaction.NewObject of the transaction that returned a.
+func (a *Allocator) NewObject() Object {
+	object := Object{ID: a.NextID, Section: model.Section{Tenant: a.Tenant}}
+	a.NextID.Sequence++
+	return object
+}
+
 // Change is the content of a transaction.
 type Change struct {
-	// Add holds uploaded objects that came from the transaction's NewObject.
+	// Add holds uploaded objects that came from the transaction's NewObject, or from its allocators.
 	Add []Object
 	// Remove holds objects of the manifest whose unexpired entries are all in Add.
 	Remove []Object

@@ -42,7 +42,7 @@ const (
 	mergeOverheadBytes = 256 << 10
 )
 
-// memoryBudget divides Config.MemoryBytes. One eighth is left for the codecs' pooled buffers.
+// memoryBudget divides Config.MemoryBytes. One eighth is left for samplingBytes and the codecs' pooled buffers.
 type memoryBudget struct {
 	// prefetchBytes is for the level-0 sections of small tenants, which are read in groups of groupBytes.
 	prefetchBytes, groupBytes int64
@@ -55,6 +55,13 @@ type memoryBudget struct {
 	sliceBytes int64
 	// flushBatchBytes is the size of the records that a flush decodes at once.
 	flushBatchBytes int64
+	// samplingBytes is for the indexes that are read to divide a merge.
+	samplingBytes int64
+	// A merge is divided into parts of at least this many input bytes. A paced part takes about 10 minutes.
+	forcedPartBytes, pacedPartBytes int64
+	// partBytesPerInput is the least mean size that a part reads from an input. Whatever its size, a part also reads the
+	// index of each input, and decodes a block that the next part decodes again.
+	partBytesPerInput int64
 }
 
 func newMemoryBudget(totalBytes int64) memoryBudget {
@@ -66,7 +73,17 @@ func newMemoryBudget(totalBytes int64) memoryBudget {
 		objectBytes:     min(mergeBytes/6, maxObjectBytes),
 		sliceBytes:      maxSliceBytes,
 		flushBatchBytes: totalBytes / 16,
+		samplingBytes:   totalBytes / 32,
+
+		forcedPartBytes:   maxObjectBytes,
+		pacedPartBytes:    sealedRunBytes,
+		partBytesPerInput: 256 << 10,
 	}
+}
+
+// countMergeSlots returns how many parts of large merges a node with processorCount processors runs at once.
+func (b memoryBudget) countMergeSlots(processorCount int) int {
+	return max(1, min(processorCount, int(b.mergeBytes/(4*b.objectBytes))))
 }
 
 func estimateDecodedBytes(section model.Section) int64 {
@@ -101,8 +118,9 @@ type mergeAllocation struct {
 }
 
 // allocateMerge gives inputs the largest read-ahead that leaves room for a second merge. A merge with many inputs
-// gives up that room rather than read less than efficientReadBytes at a time.
-func (b memoryBudget) allocateMerge(inputs []mergeInput, options block.WriterOptions) mergeAllocation {
+// gives up that room rather than read less than efficientReadBytes at a time. It reads even less if that lets up to
+// concurrency merges of its size run at once.
+func (b memoryBudget) allocateMerge(inputs []mergeInput, options block.WriterOptions, concurrency int) mergeAllocation {
 	sumInputMemory := func(readAheadBytes int64) (size int64) {
 		for _, input := range inputs {
 			size += estimateInputMemory(input, readAheadBytes)
@@ -113,17 +131,18 @@ func (b memoryBudget) allocateMerge(inputs []mergeInput, options block.WriterOpt
 	var decodedBytes int64
 	for _, input := range inputs {
 		for _, stored := range input {
-			allocation.outputBytes += stored.section.Length
 			decodedBytes += estimateDecodedBytes(stored.section)
 		}
 	}
 	// An object ends inside a stream at 1.5 times objectBytes. Its heads and index need room too.
-	allocation.outputBytes = min(allocation.outputBytes, b.objectBytes*13/8)
+	allocation.outputBytes = min(sumInputBytes(inputs), b.objectBytes*13/8)
 	encoderBytes := encoderBlockCount * min(decodedBytes, int64(options.BlockBytes))
 	writerBytes := mergeOverheadBytes + encoderBytes + allocation.outputBytes*5/4
+	fittingCount := b.mergeBytes / (writerBytes + sumInputMemory(2*minReadAheadBytes))
+	shareBytes := b.mergeBytes / max(1, min(int64(concurrency), fittingCount))
 	for allocation.readAheadBytes = maxReadAheadBytes; allocation.readAheadBytes > minReadAheadBytes; {
 		inputBytes := sumInputMemory(allocation.readAheadBytes)
-		if inputBytes <= b.mergeBytes/4 || allocation.readAheadBytes <= efficientReadBytes && writerBytes+inputBytes <= b.mergeBytes {
+		if inputBytes <= shareBytes/4 || allocation.readAheadBytes <= efficientReadBytes && writerBytes+inputBytes <= shareBytes {
 			break
 		}
 		allocation.readAheadBytes = max(allocation.readAheadBytes*7/8, minReadAheadBytes)

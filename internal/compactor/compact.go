@@ -9,34 +9,14 @@ import (
 	"slices"
 	"time"
 
-	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/semaphore"
 
-	"ringlog/internal/bucket"
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
 )
 
-const (
-	// maxAttempts bounds the retries of a step that other writers or garbage collection invalidate.
-	maxAttempts = 8
-	// maxPlannedObjects bounds the objects that one background step or one expiry holds in memory.
-	maxPlannedObjects = 1 << 14
-)
-
-// isConflict reports whether another process may have caused err, so that a retry on the current state may succeed.
-func isConflict(err error) bool {
-	return errors.Is(err, catalog.ErrSuperseded) || errors.Is(err, catalog.ErrUploadAgain) ||
-		errors.Is(err, bucket.ErrNotFound)
-}
-
-// retryConflicts calls step until it returns something other than a conflict, at most maxAttempts times.
-func retryConflicts(step func() error) error {
-	for attempt := 1; ; attempt++ {
-		if err := step(); !isConflict(err) || attempt == maxAttempts {
-			return err
-		}
-	}
-}
+// maxPlannedObjects bounds the objects that one background round or one expiry holds in memory.
+const maxPlannedObjects = 1 << 14
 
 // getRetainedRange returns the timestamps that the tenant's retention keeps.
 func (c *Compactor) getRetainedRange(tenant string) model.TimeRange {
@@ -48,33 +28,46 @@ func (c *Compactor) getRetainedRange(tenant string) model.TimeRange {
 	return model.AllTime
 }
 
-// tenantCompaction is one pass of retention and compaction over a tenant. Each of its steps is one transaction, so
+// passMode selects the policy and the speed of a pass over a tenant.
+type passMode int
+
+const (
+	// backgroundPass merges full tiers and settled days, with pacing.
+	backgroundPass passMode = iota
+	// forcedPass gives every day its final form, at full speed.
+	forcedPass
+)
+
+// tenantCompaction is one pass of retention and compaction over a tenant. Each of its changes is one transaction, so
 // passes on several nodes can only waste each other's work.
 type tenantCompaction struct {
 	*Compactor
 	tenant        string
+	startTime     time.Time
 	retained      model.TimeRange
 	deletionDelay time.Duration
-	shard         compactionShard
 	isForced      bool
 }
 
-// compactTenant applies retention to the tenant, and merges the sorted runs of each day as far as the policy asks.
-func (c *Compactor) compactTenant(ctx context.Context, tenant string, shard compactionShard, deletionDelay time.Duration) error {
-	lock := c.tenantLocks[xxh3.HashStringSeed(tenant, uint64(shard.index))%uint64(len(c.tenantLocks))]
-	if err := lock.Acquire(ctx, 1); err != nil {
+// compactTenant applies retention to the tenant, and merges the sorted runs of each day as far as mode asks.
+func (c *Compactor) compactTenant(ctx context.Context, tenant string, mode passMode, deletionDelay time.Duration) error {
+	ctx, unlock, err := c.tenantLocks.lockTenant(ctx, tenant, mode)
+	if err != nil {
 		return err
 	}
-	defer lock.Release(1)
-	pass := tenantCompaction{c, tenant, c.getRetainedRange(tenant), deletionDelay, shard, shard == forcedPass}
+	defer unlock()
+	pass := tenantCompaction{
+		Compactor: c, tenant: tenant, startTime: c.environment.Now(), retained: c.getRetainedRange(tenant),
+		deletionDelay: deletionDelay, isForced: mode == forcedPass,
+	}
 
 	var hasExpiredObjects bool
 	var days []int64
-	err := retryConflicts(func() (err error) {
+	err = retryConflicts(func() (err error) {
 		hasExpiredObjects, days, err = pass.findWork(ctx)
 		return err
 	})
-	if err == nil && hasExpiredObjects && shard.index == 0 {
+	if err == nil && hasExpiredObjects {
 		err = pass.repeatStep(ctx, pass.expireObjects)
 	}
 	// A day with a corrupt object must not stop the other days.
@@ -85,7 +78,7 @@ func (c *Compactor) compactTenant(ctx context.Context, tenant string, shard comp
 			return pass.mergeDay(ctx, transaction, day)
 		}))
 	}
-	if err := failures.get(); err != nil {
+	if err := failures.get(); err != nil && !errors.Is(context.Cause(ctx), errPreempted) {
 		return fmt.Errorf("compact tenant %q: %w", tenant, err)
 	}
 	return nil
@@ -132,16 +125,7 @@ func (p *tenantCompaction) selectRuns(objects []catalog.Object, day int64) (sele
 	if p.isForced {
 		return selectFinalRuns(groupSortedRuns(objects), p.retained), true
 	}
-	runs, activeCount := p.shard.selectOwnRuns(groupSortedRuns(objects))
-	selected, isFinal = selectBackgroundRuns(runs, day, p.environment.Now())
-	if activeCount == 1 {
-		return selected, isFinal
-	}
-	// Each shard reduces its part of a settled day to one run, until so few remain that shard 0 has them all.
-	if len(selected) < 2 {
-		return nil, false
-	}
-	return selected, false
+	return selectBackgroundRuns(groupSortedRuns(objects), day, p.startTime)
 }
 
 // repeatStep runs step in new transactions until it reports that nothing remains.
@@ -200,7 +184,7 @@ func (p *tenantCompaction) expireObjects(ctx context.Context, transaction *catal
 	return len(expired) == maxPlannedObjects, nil
 }
 
-// mergeDay replaces some sorted runs of a day with one.
+// mergeDay runs one round of merges, each of which replaces some sorted runs of a day with one.
 func (p *tenantCompaction) mergeDay(ctx context.Context, transaction *catalog.Transaction, day int64,
 ) (hasMore bool, err error) {
 	var objects []catalog.Object
@@ -215,46 +199,14 @@ func (p *tenantCompaction) mergeDay(ctx context.Context, transaction *catalog.Tr
 		}
 	}
 	selected, isFinal := p.selectRuns(objects, day)
-	if len(selected) == 0 {
+	merges := planMerges(selected, isFinal, p.budget)
+	if len(merges) == 0 {
 		return false, nil
 	}
-	runs := limitFanIn(selected, p.budget.getMaxFanIn(newMergeInputs(selected)))
-	var replaced []catalog.Object
-	var inputBytes int64
-	for _, run := range runs {
-		replaced, inputBytes = append(replaced, run.objects...), inputBytes+run.size
+	round := mergeRound{
+		tenantCompaction: p, timeRange: filter.TimeRange, isLast: isFinal && len(merges[0]) == len(selected),
+		workers: p.newWorkerPool(p.tenant, sumRunBytes(slices.Concat(merges...)), !p.isForced), commitLock: semaphore.NewWeighted(1),
 	}
-	job := mergeJob{
-		transaction: transaction, inputs: newMergeInputs(runs), timeRange: filter.TimeRange,
-		memory: p.compactionMemory, isPaced: !p.isForced, isSealed: inputBytes >= sealedRunBytes,
-	}
-	job.isDense = job.isSealed || isFinal && len(runs) == len(selected)
-	err = p.mergeAndCommit(ctx, job, catalog.Change{Remove: replaced}, p.metrics.compacted, p.deletionDelay)
 	// A forced pass ends with the merge of everything that it listed, even if new objects keep arriving.
-	return !p.isForced || len(runs) < len(selected), err
-}
-
-// commitChange commits change, and deletes what it makes obsolete after deletionDelay.
-func (c *Compactor) commitChange(ctx context.Context, transaction *catalog.Transaction, change catalog.Change,
-	deletionDelay time.Duration,
-) error {
-	obsoleteKeys, err := transaction.Commit(ctx, change)
-	if errors.Is(err, catalog.ErrSuperseded) {
-		c.discardObjects(ctx, change.Add)
-	}
-	if err != nil {
-		return err
-	}
-	return c.deleteAfter(ctx, obsoleteKeys, deletionDelay)
-}
-
-// discardObjects deletes uploaded objects that are known never to be committed.
-func (c *Compactor) discardObjects(ctx context.Context, objects []catalog.Object) {
-	keys := make([]string, len(objects))
-	for index := range objects {
-		keys[index] = objects[index].Key()
-	}
-	if err := c.deleteAfter(ctx, keys, 0); err != nil {
-		c.config.Logger.Debug("uncommitted objects are left to garbage collection", "error", err)
-	}
+	return !p.isForced || !round.isLast, round.runMerges(ctx, transaction, merges)
 }

@@ -176,7 +176,7 @@ func TestBackgroundCompactionRewritesADayAboutTwice(t *testing.T) {
 		for range 48 {
 			time.Sleep(maintenanceInterval - time.Second)
 			f.publishRecords(f.newRecord(push{"acme", 20, 80, time.Minute}))
-			requireNoError(t, compactor.maintainOwnedJobs(t.Context(), false))
+			requireNoError(t, compactor.maintainOwnedJobs(t.Context()))
 		}
 		f.runInBackground(3*time.Hour, compactor)
 		f.requireFinalForm()
@@ -188,7 +188,7 @@ func TestBackgroundCompactionRewritesADayAboutTwice(t *testing.T) {
 }
 
 func TestOnlyBackgroundCompactionIsPaced(t *testing.T) {
-	for isForced, shard := range map[bool]compactionShard{false: {count: 1}, true: forcedPass} {
+	for isForced, mode := range map[bool]passMode{false: backgroundPass, true: forcedPass} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			for range tierFanIn {
 				f.publishRecords(f.newRecord(push{"acme", 10, 50, time.Hour}))
@@ -198,7 +198,7 @@ func TestOnlyBackgroundCompactionIsPaced(t *testing.T) {
 				pauseCount++
 				return nil
 			}
-			requireNoError(t, compactor.compactTenant(t.Context(), "acme", shard, 0))
+			requireNoError(t, compactor.compactTenant(t.Context(), "acme", mode, 0))
 			if runCount := len(groupSortedRuns(f.listObjects("acme"))); runCount != 1 || (pauseCount == 0) != isForced {
 				t.Errorf("isForced %v: %d pauses and %d sorted runs, expected 1 run", isForced, pauseCount, runCount)
 			}
@@ -213,7 +213,7 @@ func TestIdleTenantCostsOneRequestPerPassAndOnlyOnItsOwner(t *testing.T) {
 		compactor := f.newCompactor()
 		compactor.config.IsOwner = func(job string) bool { return strings.HasSuffix(job, "7") }
 		counter := f.countRequests(0)
-		requireNoError(t, compactor.maintainOwnedJobs(t.Context(), false))
+		requireNoError(t, compactor.maintainOwnedJobs(t.Context()))
 		if len(counter.counts) != 2 || counter.counts[bucket.OperationGet] != 2 || counter.counts[bucket.OperationList] != 1 {
 			t.Errorf("sent %v, expected 1 LIST and 2 GETs", counter.counts)
 		}
@@ -339,4 +339,56 @@ func TestSelectBackgroundRuns(t *testing.T) {
 			t.Errorf("%s: selected %d sorted runs, expected %d", test.name, len(actual), test.expectedCount)
 		}
 	}
+}
+
+func TestPlanMerges(t *testing.T) {
+	const small, large = 1 << 10, 100 << 20
+	for _, test := range []struct {
+		name           string
+		sizes          []int64
+		isFinal        bool
+		expectedCounts []int
+	}{
+		{"one final merge", []int64{small, large}, true, []int{2}},
+		{"only the excess is merged twice", slices.Repeat([]int64{small}, 2*maxMergeInputs), true, []int{maxMergeInputs, 2}},
+		{"a remainder waits for its tier", slices.Repeat([]int64{small}, 2*maxMergeInputs+7), false, []int{maxMergeInputs, maxMergeInputs}},
+		{"tiers do not mix", append(slices.Repeat([]int64{small}, 9), slices.Repeat([]int64{large}, 8)...), false, []int{9, 8}},
+	} {
+		var objects []catalog.Object
+		for index, size := range test.sizes {
+			timestamp := int64(index * 7919 % 1000)
+			section := model.Section{TimeRange: model.TimeRange{Min: timestamp, Max: timestamp}}
+			objects = append(objects, catalog.Object{SortedRun: uint64(index), Size: size, Section: section})
+		}
+		var counts []int
+		for _, runs := range planMerges(groupSortedRuns(objects), test.isFinal, newMemoryBudget(MinMemoryBytes)) {
+			counts = append(counts, len(runs))
+			if !slices.IsSortedFunc(runs, func(a, b sortedRun) int { return int(a.timeRange.Min - b.timeRange.Min) }) {
+				t.Errorf("%s: the runs of a merge are not in time order", test.name)
+			}
+		}
+		if !slices.Equal(counts, test.expectedCounts) {
+			t.Errorf("%s: the merges have %v runs, expected %v", test.name, counts, test.expectedCounts)
+		}
+	}
+}
+
+func TestBackgroundPassEndsWhileRunsKeepArriving(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		publishTier := func() {
+			for range tierFanIn {
+				f.publishRecords(f.newRecord(push{"acme", 2, 2, time.Minute}))
+			}
+		}
+		publishTier()
+		f.interceptOnce(bucket.OperationPut, "tenants/", func(apply func() error) error {
+			time.Sleep(time.Second)
+			publishTier()
+			return apply()
+		})
+		requireNoError(t, f.newCompactor().compactTenant(t.Context(), "acme", backgroundPass, 0))
+		if runCount := len(groupSortedRuns(f.listObjects("acme"))); runCount != 1+tierFanIn {
+			t.Errorf("%d sorted runs remain, expected the merged one and the %d that arrived during the pass", runCount, tierFanIn)
+		}
+	})
 }

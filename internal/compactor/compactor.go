@@ -18,6 +18,7 @@ import (
 	"ringlog/internal/bufferpool"
 	"ringlog/internal/catalog"
 	"ringlog/internal/cpuload"
+	"ringlog/internal/model"
 )
 
 // DefaultDeletionDelay is how long an obsolete object stays readable for the queries that planned with it.
@@ -33,10 +34,9 @@ type Config struct {
 	MemoryBytes int64
 	// GetRetention returns how long a tenant's entries are kept after their timestamps. 0 means forever.
 	GetRetention func(tenant string) time.Duration
-	// GetBaseline returns a tenant's ordinary raw bytes per second, which sets the number of its background jobs.
-	GetBaseline func(tenant string) int64
-	// Cluster, if not nil, spreads CompactAll over the nodes.
+	// Cluster, if not nil, spreads work over the nodes, of which this one is NodeID.
 	Cluster Cluster
+	NodeID  model.NodeID
 	// IsOwner reports whether this node is the first of the ring's owners of a background job.
 	IsOwner func(job string) bool
 	// DeletionDelay defaults to DefaultDeletionDelay.
@@ -60,17 +60,22 @@ type Compactor struct {
 	isFlushBehind                atomic.Bool
 
 	// Publishing has its own shares of the budget, so that it never waits for a paced compaction. A goroutine takes
-	// groupMemory before publishMemory, and either memory before a processor.
-	budget                                       memoryBudget
-	groupMemory, publishMemory, compactionMemory *semaphore.Weighted
+	// groupMemory before the other memories, pacedMerges before compactionMemory, and any memory before a processor.
+	budget                                                       memoryBudget
+	groupMemory, publishMemory, compactionMemory, samplingMemory *semaphore.Weighted
+	// pacedMerges admits one paced merge for each core, so that all together take a quarter of the node.
+	pacedMerges *semaphore.Weighted
 	// processors bounds the merges that compute at once, so that the Go scheduler always has room for requests.
-	processors     *semaphore.Weighted
+	processors *semaphore.Weighted
+	// slotCount is the number of parts of large merges that this node runs at once. It assumes the same of its peers.
+	slotCount      int
 	computingCount atomic.Int64
 	loadMeter      cpuload.Meter
 
-	// tenantLocks, indexed by hash, keep passes on this node from merging the same objects twice.
-	tenantLocks [1024]*semaphore.Weighted
-	// forcedPassCount is the number of running RunTask calls. They suspend pacing, since they may wait for a paced job.
+	tenantLocks tenantLocks
+	tenantIndex tenantIndex
+	// forcedPassCount is the number of running tasks and parts of forced compactions. They suspend pacing, since they
+	// may wait for the memory of a paced merge.
 	forcedPassCount atomic.Int32
 }
 
@@ -79,6 +84,7 @@ func New(config Config) *Compactor {
 	config.DeletionDelay = cmp.Or(config.DeletionDelay, DefaultDeletionDelay)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	budget := newMemoryBudget(max(config.MemoryBytes, MinMemoryBytes))
+	processorCount := max(1, cpuload.GetCoreCount()/2)
 	compactor := &Compactor{
 		config:           config,
 		store:            config.Catalog.Store,
@@ -90,11 +96,12 @@ func New(config Config) *Compactor {
 		groupMemory:      semaphore.NewWeighted(budget.prefetchBytes),
 		publishMemory:    semaphore.NewWeighted(budget.mergeBytes),
 		compactionMemory: semaphore.NewWeighted(budget.mergeBytes),
-		processors:       semaphore.NewWeighted(int64(max(1, cpuload.GetCoreCount()/2))),
+		samplingMemory:   semaphore.NewWeighted(budget.samplingBytes),
+		pacedMerges:      semaphore.NewWeighted(int64(cpuload.GetCoreCount())),
+		processors:       semaphore.NewWeighted(int64(processorCount)),
+		slotCount:        budget.countMergeSlots(processorCount),
+		tenantIndex:      tenantIndex{lock: semaphore.NewWeighted(1)},
 	}
 	compactor.lastPublishEnd.Store(time.Now().UnixNano())
-	for index := range compactor.tenantLocks {
-		compactor.tenantLocks[index] = semaphore.NewWeighted(1)
-	}
 	return compactor
 }

@@ -15,21 +15,12 @@ import (
 // maxParallelTasks bounds the nodes that one CompactAll calls at once.
 const maxParallelTasks = 256
 
-// Cluster connects CompactAll to the other nodes.
-type Cluster interface {
-	// GetOwner returns the reachable node that should run job.
-	GetOwner(job string) model.NodeID
-	// RunTask calls Compactor.RunTask on node.
-	RunTask(ctx context.Context, node model.NodeID, task Task) error
-	// DropNotices makes the reachable replicas drop their notices of published objects, so that queries stop reading
-	// those objects.
-	DropNotices(ctx context.Context)
-}
-
 // Task is one node's part of a CompactAll.
 type Task struct {
 	// Groups holds level-0 objects to publish. The objects of one group have only the sections of a range of tenants.
 	Groups [][]model.Level0Object
+	// PartialGroups is like Groups, but each has only some of the sections of one tenant. IsFinal does not apply to them.
+	PartialGroups [][]model.Level0Object
 	// Published holds subsets of the ledgers of the objects' partitions.
 	Published map[model.PartitionID]model.IDSet
 	// IsFinal asks for the final form, for each tenant that has no other objects in the same days.
@@ -55,21 +46,21 @@ func (c *Compactor) CompactAll(ctx context.Context, deletionDelay time.Duration)
 	tenants, err := c.store.ListTenants(ctx)
 	failures.add(err)
 	newTask := func(tenants []string) Task { return Task{Tenants: tenants, DeletionDelay: deletionDelay} }
-	tenants = delegateItems(ctx, c, tenants, func(tenant string) string { return tenant }, newTask)
+	if c.config.Cluster != nil {
+		getOwner := func(tenant string) model.NodeID { return c.getReachableOwner(formatTenantJob(tenant)) }
+		tenants = delegateItems(ctx, c, tenants, getOwner, newTask)
+	}
 	failures.add(c.RunTask(ctx, newTask(tenants)))
 	return failures.get()
 }
 
-// delegateItems runs a task on each node that owns the tenant of an item, and returns the items that remain to be done.
-func delegateItems[Item any](ctx context.Context, c *Compactor, items []Item, getTenant func(Item) string,
+// delegateItems runs a task on each node that owns an item, and returns the items that remain to be done.
+func delegateItems[Item any](ctx context.Context, c *Compactor, items []Item, getOwner func(Item) model.NodeID,
 	newTask func([]Item) Task,
 ) (remaining []Item) {
-	if c.config.Cluster == nil {
-		return items
-	}
 	itemsByOwner := map[model.NodeID][]Item{}
 	for _, item := range items {
-		owner := c.config.Cluster.GetOwner(formatTenantJob(getTenant(item), 0))
+		owner := getOwner(item)
 		itemsByOwner[owner] = append(itemsByOwner[owner], item)
 	}
 	owners := slices.Sorted(maps.Keys(itemsByOwner))
@@ -95,13 +86,10 @@ func delegateItems[Item any](ctx context.Context, c *Compactor, items []Item, ge
 func (c *Compactor) RunTask(ctx context.Context, task Task) error {
 	c.forcedPassCount.Add(1)
 	defer c.forcedPassCount.Add(-1)
-	pass := publication{Compactor: c, isForced: true, isFinal: task.IsFinal, published: task.Published, failed: idsByPartition{}}
-	var groups []tenantGroup
-	for _, objects := range task.Groups {
-		groups = append(groups, groupTenants(objects, c.budget.groupBytes)...)
-	}
-	pass.failures.add(pass.publishGroups(ctx, groups))
-	pass.failures.runTasks(len(task.Tenants), maxParallelTenants, func(index int) error {
+	var failures errorSummary
+	failures.add(c.publishTaskGroups(ctx, task.PartialGroups, task.Published, false))
+	failures.add(c.publishTaskGroups(ctx, task.Groups, task.Published, task.IsFinal))
+	failures.runTasks(len(task.Tenants), maxParallelTenants, func(index int) error {
 		err := c.compactTenant(ctx, task.Tenants[index], forcedPass, task.DeletionDelay)
 		if task.DeletionDelay > 0 {
 			// This pass's obsolete objects are queued, and older garbage can wait for the janitor.
@@ -109,21 +97,79 @@ func (c *Compactor) RunTask(ctx context.Context, task Task) error {
 		}
 		return errors.Join(err, c.collectGarbage(ctx, task.Tenants[index], catalog.CollectAllEpochs, 0))
 	})
+	return failures.get()
+}
+
+func (c *Compactor) publishTaskGroups(ctx context.Context, taskGroups [][]model.Level0Object, published idsByPartition, isFinal bool) error {
+	pass := publication{Compactor: c, isForced: true, isFinal: isFinal, published: published, failed: idsByPartition{}}
+	var groups []tenantGroup
+	for _, objects := range taskGroups {
+		groups = append(groups, groupTenants(objects, c.budget.groupBytes)...)
+	}
+	pass.failures.add(pass.publishGroups(ctx, groups))
 	return pass.failures.get()
 }
 
-// delegateGroups has the owner of each group's first tenant publish the group, and returns the groups that remain.
-func (p *publication) delegateGroups(ctx context.Context, groups []tenantGroup) []tenantGroup {
-	getTenant := func(group tenantGroup) string { return group.tenants[0][0].section.Tenant }
-	return delegateItems(ctx, p.Compactor, groups, getTenant, func(owned []tenantGroup) Task {
-		task := Task{Published: p.published, IsFinal: p.isFinal}
-		for _, group := range owned {
-			var objects []model.Level0Object
-			for _, source := range slices.Concat(group.tenants...) {
-				objects = append(objects, model.Level0Object{Partition: source.partition, ID: source.id, Sections: []model.Section{source.section}})
-			}
+// assignedGroup is a group and the node that publishes it.
+type assignedGroup struct {
+	tenantGroup
+	owner     model.NodeID
+	isPartial bool
+}
+
+// delegateGroups has other nodes publish groups, and returns the groups that remain.
+func (p *publication) delegateGroups(ctx context.Context, groups []tenantGroup) (remaining []tenantGroup) {
+	if p.config.Cluster == nil {
+		return groups
+	}
+	var assigned []assignedGroup
+	for _, group := range groups {
+		assigned = append(assigned, p.assignGroup(group)...)
+	}
+	for _, group := range delegateItems(ctx, p.Compactor, assigned, func(group assignedGroup) model.NodeID { return group.owner }, p.newTask) {
+		remaining = append(remaining, group.tenantGroup)
+	}
+	return remaining
+}
+
+// assignGroup gives group to the owner of its first tenant. If it is a large tenant whose entries a later merge will
+// rewrite anyway, it divides the sections among nodes instead, which unlike key ranges reads no byte twice.
+func (p *publication) assignGroup(group tenantGroup) (assigned []assignedGroup) {
+	sections := group.tenants[0]
+	job := formatTenantJob(sections[0].section.Tenant)
+	inputs := make([]mergeInput, len(sections))
+	for index, source := range sections {
+		inputs[index] = mergeInput{source.storedSection}
+	}
+	fanIn := p.budget.getMaxFanIn(inputs)
+	if len(group.tenants) > 1 || group.size < 2*p.budget.forcedPartBytes || p.isFinal && fanIn >= len(sections) {
+		return []assignedGroup{{tenantGroup: group, owner: p.getReachableOwner(job)}}
+	}
+	// At the largest fan-in, reads are so small that a merge mostly waits for the bucket.
+	const fanInDivisor = 4
+	partCount := (len(sections)*fanInDivisor + fanIn - 1) / fanIn
+	partCount = min(partCount, (len(sections)+1)/2, int(group.size/p.budget.forcedPartBytes))
+	owners := p.listReachableOwners(job, partCount)
+	for index := range partCount {
+		start, end := index*len(sections)/partCount, (index+1)*len(sections)/partCount
+		part := tenantGroup{tenants: [][]*level0Section{sections[start:end]}, size: sumInputBytes(inputs[start:end])}
+		assigned = append(assigned, assignedGroup{tenantGroup: part, owner: owners[index%len(owners)], isPartial: true})
+	}
+	return assigned
+}
+
+func (p *publication) newTask(groups []assignedGroup) Task {
+	task := Task{Published: p.published, IsFinal: p.isFinal}
+	for _, group := range groups {
+		var objects []model.Level0Object
+		for _, source := range slices.Concat(group.tenants...) {
+			objects = append(objects, model.Level0Object{Partition: source.partition, ID: source.id, Sections: []model.Section{source.section}})
+		}
+		if group.isPartial {
+			task.PartialGroups = append(task.PartialGroups, objects)
+		} else {
 			task.Groups = append(task.Groups, objects)
 		}
-		return task
-	})
+	}
+	return task
 }

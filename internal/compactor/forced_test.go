@@ -1,10 +1,6 @@
 package compactor
 
 import (
-	"context"
-	"errors"
-	"strconv"
-	"strings"
 	"testing"
 	"time"
 
@@ -13,28 +9,13 @@ import (
 	"ringlog/internal/model"
 )
 
-// testCluster assigns a job to the node whose ID is the job's last character. A node that is not in nodes is dead.
-type testCluster struct {
-	nodes map[model.NodeID]*Compactor
-}
-
-func (testCluster) GetOwner(job string) model.NodeID { return model.NodeID(job[len(job)-1:]) }
-func (testCluster) DropNotices(context.Context)      {}
-
-func (c testCluster) RunTask(ctx context.Context, node model.NodeID, task Task) error {
-	if c.nodes[node] == nil {
-		return errors.New("the node is dead")
-	}
-	return c.nodes[node].RunTask(ctx, task)
-}
-
 func TestCompactAllRunsOnTheOwnersAndRepeatsTheTasksOfADeadOne(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		for partition := range model.PartitionID(2) {
 			f.flushRecords(partition, f.newRecord(push{"a1", 5, 2, time.Hour}), f.newRecord(push{"a2", 5, 3, time.Hour}),
 				f.newRecord(push{"a3", 5, 4, time.Hour}))
 		}
-		cluster := testCluster{map[model.NodeID]*Compactor{"1": f.newCompactor(), "3": f.newCompactor()}}
+		cluster := &testCluster{nodes: map[model.NodeID]*Compactor{"1": f.newCompactor(), "3": f.newCompactor()}}
 		coordinator := f.newCompactor()
 		coordinator.config.Cluster, coordinator.budget.groupBytes = cluster, 1
 		requireNoError(t, coordinator.CompactAll(t.Context(), 0))
@@ -48,31 +29,25 @@ func TestCompactAllRunsOnTheOwnersAndRepeatsTheTasksOfADeadOne(t *testing.T) {
 	})
 }
 
-func TestShardsOfALargeTenantMergeDisjointRunsAndReachTheFinalForm(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		const shardCount, runCount = 3, 6 * tierFanIn
-		time.Sleep(12 * time.Hour)
-		for range runCount {
-			f.publishRecords(f.newRecord(push{"acme", 2, 5, time.Minute}))
-		}
-		runs := groupSortedRuns(f.listObjects("acme"))
-		ownedCount := 0
-		nodes := make([]*Compactor, shardCount)
-		for index := range nodes {
-			owned, activeCount := compactionShard{index, shardCount}.selectOwnRuns(append([]sortedRun(nil), runs...))
-			if ownedCount += len(owned); activeCount != shardCount {
-				t.Errorf("%d shards are active, expected %d", activeCount, shardCount)
+func TestCompactAllDividesTheLevel0SectionsOfALargeTenant(t *testing.T) {
+	for _, deadNode := range []model.NodeID{"", "3"} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			const sectionCount = 24
+			for index := range sectionCount {
+				f.flushRecords(model.PartitionID(index%3), f.newRecord(push{"a1", 20, 10, time.Hour}))
 			}
-			nodes[index] = f.newCompactor()
-			nodes[index].config.GetBaseline = func(string) int64 { return shardCount * shardBytesPerSecond }
-			nodes[index].config.IsOwner = func(job string) bool { return strings.Contains(job, "/"+strconv.Itoa(index)+"/") }
-		}
-		if ownedCount != runCount {
-			t.Errorf("the shards own %d runs, expected %d", ownedCount, runCount)
-		}
-		// The flusher only deletes the level-0 objects that it published.
-		f.flusher.config.IsOwner = func(string) bool { return false }
-		f.runInBackground(2*day, append(nodes, f.flusher)...)
-		f.requireFinalForm()
-	})
+			cluster := f.newCluster(4)
+			for _, node := range cluster.nodes {
+				node.budget.mergeBytes, node.budget.groupBytes = 4<<20, 1
+			}
+			delete(cluster.nodes, deadNode)
+			requireNoError(t, cluster.nodes["1"].CompactAll(t.Context(), 0))
+			f.requireFinalForm()
+			for id, node := range cluster.nodes {
+				if testutil.ToFloat64(node.metrics.published.entries) == 0 {
+					t.Errorf("node %s published no entry", id)
+				}
+			}
+		})
+	}
 }

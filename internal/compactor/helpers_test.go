@@ -69,6 +69,13 @@ func (f *fixture) newCompactor() *Compactor {
 	return compactor
 }
 
+// useSmallBlocks gives the fast encoding blocks of a few entries until the test ends.
+func useSmallBlocks(t *testing.T) {
+	original := fastOptions
+	fastOptions.BlockBytes, fastOptions.MinCopyBytes = 4<<10, 2<<10
+	t.Cleanup(func() { fastOptions = original })
+}
+
 func describeEntry(key model.StreamKey, entry model.Entry) string {
 	return fmt.Sprintf("%q %d %s", key, entry.Timestamp, entry.Line)
 }
@@ -244,6 +251,13 @@ func (f *fixture) countRequests(latency time.Duration) *requestCounter {
 		return apply()
 	})
 	return counter
+}
+
+func requireRequests(t *testing.T, counter *requestCounter, expected map[bucket.Operation]int) {
+	t.Helper()
+	if !maps.Equal(counter.counts, expected) {
+		t.Fatalf("sent %v, expected %v", counter.counts, expected)
+	}
 }
 
 // failRequests fails each request of the operation whose key starts with prefix.

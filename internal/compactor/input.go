@@ -18,6 +18,8 @@ type storedSection struct {
 	key     string
 	section model.Section
 	isDense bool
+	// minKey and maxKey bound the stream keys of a tenant object. They are nil for a level-0 section.
+	minKey, maxKey []byte
 	// data holds the whole section if it has been prefetched.
 	data []byte
 }
@@ -25,10 +27,38 @@ type storedSection struct {
 // mergeInput is one or more sections that together are sorted and have no duplicates.
 type mergeInput []storedSection
 
+// sumInputBytes returns the stored size of inputs.
+func sumInputBytes(inputs []mergeInput) (size int64) {
+	for _, input := range inputs {
+		for _, stored := range input {
+			size += stored.section.Length
+		}
+	}
+	return size
+}
+
+// selectInputs returns the sections of inputs that may have an entry in both ranges, and omits inputs without one.
+func selectInputs(inputs []mergeInput, keyRange block.KeyRange, timeRange model.TimeRange) (selected []mergeInput) {
+	for _, input := range inputs {
+		var sections mergeInput
+		for _, stored := range input {
+			if stored.section.TimeRange.Overlaps(timeRange) && (stored.maxKey == nil || keyRange.Overlaps(stored.minKey, stored.maxKey)) {
+				sections = append(sections, stored)
+			}
+		}
+		if len(sections) > 0 {
+			selected = append(selected, sections)
+		}
+	}
+	return selected
+}
+
 // sectionReader opens stored sections as sources of a merge.
 type sectionReader struct {
 	bucket         bucket.Bucket
 	readAheadBytes int64
+	// keyRange excludes the blocks that lie outside it.
+	keyRange block.KeyRange
 	// runRead runs each bucket request that the merge makes after openInputs.
 	runRead func(read func() error) error
 }
@@ -51,15 +81,7 @@ func readFooter(ctx context.Context, source bucket.Bucket, key string, size int6
 // openInputs returns a source for each input that overlaps timeRange. It makes their first requests in parallel.
 func (r *sectionReader) openInputs(ctx context.Context, inputs []mergeInput, timeRange model.TimeRange,
 ) ([]block.Source, error) {
-	var selected []mergeInput
-	for _, input := range inputs {
-		input = slices.DeleteFunc(slices.Clone(input), func(stored storedSection) bool {
-			return !stored.section.TimeRange.Overlaps(timeRange)
-		})
-		if len(input) > 0 {
-			selected = append(selected, input)
-		}
-	}
+	selected := selectInputs(inputs, r.keyRange, timeRange)
 	sources := make([]block.Source, len(selected))
 	var group errgroup.Group
 	group.SetLimit(maxParallelReads)
@@ -101,7 +123,9 @@ func (r *sectionReader) openInput(ctx context.Context, input mergeInput, timeRan
 	if err != nil {
 		return nil, fmt.Errorf("object %s: %w", stored.key, err)
 	}
-	blocks = slices.DeleteFunc(blocks, func(info block.Info) bool { return !timeRange.Overlaps(info.TimeRange) })
+	blocks = slices.DeleteFunc(blocks, func(info block.Info) bool {
+		return !timeRange.Overlaps(info.TimeRange) || !r.keyRange.Overlaps(info.FirstKey, info.LastKey)
+	})
 	source := block.NewSectionSource(blocks, readBlocks, int(readAheadBytes))
 	source.Name = stored.key
 	if len(input) > 1 {

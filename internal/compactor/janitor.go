@@ -3,7 +3,6 @@ package compactor
 import (
 	"context"
 	"errors"
-	"strconv"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,23 +17,22 @@ const (
 	// collectionInterval is the time between garbage collections of a tenant. They only find what a crash left.
 	collectionInterval = 6 * time.Hour
 	deletionInterval   = 5 * time.Second
-
-	level0Job = "level0"
 )
 
 // Run deletes obsolete objects, and maintains the tenants that this node owns, until ctx ends.
 func (c *Compactor) Run(ctx context.Context) error {
 	var loops errgroup.Group
 	loops.Go(func() error { return c.runPeriodically(ctx, deletionInterval, c.deleteDueObjects) })
+	loops.Go(func() error { return c.runPeriodically(ctx, maintenanceInterval, c.maintainOwnedJobs) })
+	// Collection has its own loop, because listing a very large tenant takes longer than maintenanceInterval.
 	loops.Go(func() error {
 		var lastCollection time.Time
 		return c.runPeriodically(ctx, maintenanceInterval, func(ctx context.Context) error {
-			now := c.environment.Now()
-			isCollecting := now.Sub(lastCollection) >= collectionInterval
-			if isCollecting {
-				lastCollection = now
+			if c.environment.Now().Sub(lastCollection) < collectionInterval {
+				return nil
 			}
-			return c.maintainOwnedJobs(ctx, isCollecting)
+			lastCollection = c.environment.Now()
+			return c.collectOwnedTenants(ctx)
 		})
 	})
 	return loops.Wait()
@@ -51,50 +49,31 @@ func (c *Compactor) runPeriodically(ctx context.Context, interval time.Duration,
 	return nil
 }
 
-func (c *Compactor) maintainOwnedJobs(ctx context.Context, isCollecting bool) error {
+func (c *Compactor) maintainOwnedJobs(ctx context.Context) error {
 	var failures errorSummary
 	if c.config.IsOwner(level0Job) {
 		failures.add(c.adoptLevel0(ctx, adoptionAge))
 		failures.add(c.deletePublishedLevel0(ctx, c.config.DeletionDelay))
 	}
-	tenants, err := c.store.ListTenants(ctx)
-	failures.add(err)
-	// Each paced merge takes a quarter of a core, so that all together take a quarter of the node.
-	jobs := c.listOwnedJobs(tenants)
-	failures.runTasks(len(jobs), cpuload.GetCoreCount(), func(index int) (err error) {
-		job := jobs[index]
-		// Collection comes first, so that it does not take this pass's replaced objects for garbage.
-		if isCollecting && job.shard.index == 0 {
-			err = c.collectGarbage(ctx, job.tenant, catalog.CollectPreviousEpochs, c.config.DeletionDelay)
-		}
-		return errors.Join(err, c.compactTenant(ctx, job.tenant, job.shard, c.config.DeletionDelay))
-	})
+	failures.add(c.visitOwnedTenants(ctx, func(tenant string) error {
+		return c.compactTenant(ctx, tenant, backgroundPass, c.config.DeletionDelay)
+	}))
 	return failures.get()
 }
 
-// tenantJob is the background work on one shard of a tenant.
-type tenantJob struct {
-	tenant string
-	shard  compactionShard
+func (c *Compactor) collectOwnedTenants(ctx context.Context) error {
+	return c.visitOwnedTenants(ctx, func(tenant string) error {
+		return c.collectGarbage(ctx, tenant, catalog.CollectPreviousEpochs, c.config.DeletionDelay)
+	})
 }
 
-func formatTenantJob(tenant string, shardIndex int) string {
-	return "tenant/" + strconv.Itoa(shardIndex) + "/" + tenant
-}
-
-func (c *Compactor) listOwnedJobs(tenants []string) (jobs []tenantJob) {
-	for _, tenant := range tenants {
-		shardCount := 1
-		if c.config.GetBaseline != nil {
-			shardCount = countShards(c.config.GetBaseline(tenant))
-		}
-		for index := range shardCount {
-			if c.config.IsOwner(formatTenantJob(tenant, index)) {
-				jobs = append(jobs, tenantJob{tenant, compactionShard{index, shardCount}})
-			}
-		}
-	}
-	return jobs
+// visitOwnedTenants calls visit with each tenant that this node owns, on one goroutine for each core.
+func (c *Compactor) visitOwnedTenants(ctx context.Context, visit func(tenant string) error) error {
+	var failures errorSummary
+	tenants, err := c.listOwnedTenants(ctx)
+	failures.add(err)
+	failures.runTasks(len(tenants), cpuload.GetCoreCount(), func(index int) error { return visit(tenants[index]) })
+	return failures.get()
 }
 
 func (c *Compactor) collectGarbage(ctx context.Context, tenant string, mode catalog.CollectionMode,

@@ -21,60 +21,67 @@ const pacingFactor = 3
 type mergeJob struct {
 	transaction *catalog.Transaction
 	inputs      []mergeInput
-	// timeRange selects the entries to keep.
+	// keyRange and timeRange select the entries to keep.
+	keyRange  block.KeyRange
 	timeRange model.TimeRange
 	// isDense and isSealed become the fields of catalog.Object with these names.
 	isDense, isSealed bool
 	memory            *semaphore.Weighted
-	isPaced           bool
-	publishPacer      publishPacer
+	// concurrency is the number of such merges that should fit in memory together. 0 means 1.
+	concurrency  int
+	isPaced      bool
+	publishPacer publishPacer
+	// workers, if not nil, runs the merge in parts. Otherwise it runs on the calling goroutine.
+	workers *workerPool
 }
 
-// merger is the state of a running mergeJob.
+// MergeOutput is the result of a merge, or of a part of one.
+type MergeOutput struct {
+	// Objects holds every object whose upload was attempted. Those of one day are in sorted order.
+	Objects        []catalog.Object
+	DuplicateCount int64
+}
+
+// merger is the state of a mergeJob that runs on this node.
 type merger struct {
 	*Compactor
 	mergeJob
-	reader sectionReader
-	buffer []byte
+	newObject func() catalog.Object
+	reader    sectionReader
+	buffer    []byte
 	// computingSince is when the merger last acquired a processor.
 	computingSince time.Time
-
-	// outputs holds every object whose upload was attempted.
-	outputs        []catalog.Object
-	duplicateCount int64
+	output         MergeOutput
 }
 
-// mergeAndCommit runs job, and commits change with the job's output as its additions.
-func (c *Compactor) mergeAndCommit(ctx context.Context, job mergeJob, change catalog.Change, stage stageMetrics,
-	deletionDelay time.Duration,
-) error {
-	m := merger{Compactor: c, mergeJob: job}
+// writeMerge runs job on this node, and uploads objects from newObject. After an error it deletes them.
+func (c *Compactor) writeMerge(ctx context.Context, job mergeJob, newObject func() catalog.Object) (MergeOutput, error) {
+	m := merger{Compactor: c, mergeJob: job, newObject: newObject}
 	if err := m.writeOutputs(ctx); err != nil {
-		c.discardObjects(ctx, m.outputs)
-		return err
+		c.discardObjects(ctx, m.output.Objects)
+		return MergeOutput{}, err
 	}
-	change.Add = m.outputs
-	if err := c.commitChange(ctx, job.transaction, change, deletionDelay); err != nil {
-		return err
-	}
-	for _, object := range m.outputs {
-		stage.addObject(object.Section.EntryCount, object.Size)
-	}
-	c.metrics.duplicates.Add(float64(m.duplicateCount))
-	return nil
+	return m.output, nil
 }
 
 func (m *merger) writeOutputs(ctx context.Context) error {
-	allocation := m.budget.allocateMerge(m.inputs, getWriterOptions(m.isDense))
+	if m.isPaced {
+		if err := m.pacedMerges.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer m.pacedMerges.Release(1)
+	}
+	allocation := m.budget.allocateMerge(m.inputs, getWriterOptions(m.isDense), m.concurrency)
 	if err := m.memory.Acquire(ctx, allocation.totalBytes); err != nil {
 		return err
 	}
 	defer m.memory.Release(allocation.totalBytes)
 	m.buffer = make([]byte, 0, allocation.outputBytes)
 	defer func() { m.buffer = nil }()
-	m.reader = sectionReader{bucket: m.bucket, readAheadBytes: allocation.readAheadBytes, runRead: func(read func() error) error {
-		return m.runBlocking(ctx, read)
-	}}
+	m.reader = sectionReader{
+		bucket: m.bucket, readAheadBytes: allocation.readAheadBytes, keyRange: m.keyRange,
+		runRead: func(read func() error) error { return m.runBlocking(ctx, read) },
+	}
 	m.acquireProcessor(ctx)
 	defer m.releaseProcessor()
 
@@ -148,7 +155,7 @@ func (m *merger) findDays(ctx context.Context) ([]int64, error) {
 		if err != nil {
 			return nil, err
 		}
-		entries := block.Merge(sources, block.ScanOptions{TimeRange: m.timeRange, SkipLines: true, SkipMetadata: true})
+		entries := block.Merge(sources, block.ScanOptions{KeyRange: m.keyRange, TimeRange: m.timeRange, SkipLines: true, SkipMetadata: true})
 		defer entries.Close()
 		for entries.Next() {
 			for _, entry := range entries.Run().Entries {
@@ -168,21 +175,14 @@ func (m *merger) writeSortedRun(ctx context.Context, timeRange model.TimeRange) 
 	if err != nil {
 		return err
 	}
-	entries := block.Merge(sources, block.ScanOptions{TimeRange: timeRange})
+	entries := block.Merge(sources, block.ScanOptions{KeyRange: m.keyRange, TimeRange: timeRange})
 	defer entries.Close()
-	start := len(m.outputs)
 	for hasMore := true; hasMore; {
 		if hasMore, err = m.writeObject(ctx, entries); err != nil {
 			return err
 		}
 	}
-	m.duplicateCount += entries.Stats().Duplicates
-
-	run, runID, createdAt := m.outputs[start:], m.environment.Random(), m.environment.Now().Unix()
-	for index := range run {
-		run[index].SortedRun, run[index].CreatedAt = runID, createdAt
-		run[index].IsDense, run[index].IsSealed = m.isDense, m.isSealed
-	}
+	m.output.DuplicateCount += entries.Stats().Duplicates
 	return nil
 }
 
@@ -210,7 +210,7 @@ func (m *merger) writeObject(ctx context.Context, entries *block.Iterator) (hasM
 	if err != nil {
 		return false, err
 	}
-	object := m.transaction.NewObject()
+	object := m.newObject()
 	info, err := writer.EndSection(object.Section.Tenant)
 	if err != nil {
 		return false, err
@@ -220,6 +220,6 @@ func (m *merger) writeObject(ctx context.Context, entries *block.Iterator) (hasM
 	}
 	object.Section, object.Size = info.Section, int64(len(m.buffer))
 	object.SetKeyBounds(info.FirstKey, info.LastKey)
-	m.outputs = append(m.outputs, object)
+	m.output.Objects = append(m.output.Objects, object)
 	return hasMore, m.runBlocking(ctx, func() error { return m.bucket.Put(ctx, object.Key(), m.buffer) })
 }

@@ -20,6 +20,7 @@ type metrics struct {
 	level0, published, compacted stageMetrics
 
 	duplicates, expiredObjects, adoptedObjects, deletedObjects, maintenanceErrors prometheus.Counter
+	mergeParts, repeatedMergeParts                                                prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) metrics {
@@ -36,13 +37,15 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 		}
 	}
 	return metrics{
-		level0:            newStage("level0", "uploaded by flushes"),
-		published:         newStage("published", "committed by publishing"),
-		compacted:         newStage("compacted", "committed by compaction"),
-		duplicates:        newCounter("duplicates_removed", "Copies of entries removed from storage by a merge."),
-		expiredObjects:    newCounter("expired_objects", "Objects removed from manifests by retention."),
-		adoptedObjects:    newCounter("adopted_objects", "Level-0 objects published from their footers, without a notice."),
-		deletedObjects:    newCounter("deleted_objects", "Objects deleted from the bucket."),
-		maintenanceErrors: newCounter("maintenance_errors", "Failed runs of background compaction, collection or deletion."),
+		level0:             newStage("level0", "uploaded by flushes"),
+		published:          newStage("published", "committed by publishing"),
+		compacted:          newStage("compacted", "committed by compaction"),
+		duplicates:         newCounter("duplicates_removed", "Copies of entries removed from storage by a merge."),
+		expiredObjects:     newCounter("expired_objects", "Objects removed from manifests by retention."),
+		adoptedObjects:     newCounter("adopted_objects", "Level-0 objects published from their footers, without a notice."),
+		deletedObjects:     newCounter("deleted_objects", "Objects deleted from the bucket."),
+		mergeParts:         newCounter("merge_parts", "Parts of large merges that this node wrote."),
+		repeatedMergeParts: newCounter("repeated_merge_parts", "Parts of large merges that failed on a peer and were repeated."),
+		maintenanceErrors:  newCounter("maintenance_errors", "Failed runs of background compaction, collection or deletion."),
 	}
 }

@@ -86,12 +86,20 @@ func groupSortedRuns(objects []catalog.Object) []sortedRun {
 	return runs
 }
 
+func sumRunBytes(runs []sortedRun) (size int64) {
+	for _, run := range runs {
+		size += run.size
+	}
+	return size
+}
+
 func newMergeInputs(runs []sortedRun) []mergeInput {
 	inputs := make([]mergeInput, len(runs))
 	for index, run := range runs {
 		for _, object := range run.objects {
-			inputs[index] = append(inputs[index],
-				storedSection{key: object.Key(), section: object.Section, isDense: object.IsDense})
+			inputs[index] = append(inputs[index], storedSection{
+				key: object.Key(), section: object.Section, isDense: object.IsDense, minKey: object.MinKey, maxKey: object.MaxKey,
+			})
 		}
 	}
 	return inputs
@@ -102,38 +110,45 @@ func getSizeTier(size int64) int {
 }
 
 // selectBackgroundRuns returns the sorted runs of one day that are worth merging now, if any, and whether that gives
-// the final form. runs is ordered by size.
+// the final form. runs is ordered by size. A run that was created after now joins no tier, so that a pass with a
+// constant now ends even if runs keep arriving.
 func selectBackgroundRuns(runs []sortedRun, day int64, now time.Time) (selected []sortedRun, isFinal bool) {
 	if isFinalForm(runs) {
 		return nil, false
 	}
 	lastChange := time.Unix(0, getDayRange(day).Max)
-	var totalSize int64
 	for _, run := range runs {
-		totalSize += run.size
 		if run.createdAt.After(lastChange) {
 			lastChange = run.createdAt
 		}
 	}
 	delay := settleDelay
-	if largest := runs[len(runs)-1]; largest.isDense && totalSize-largest.size < largest.size/tierFanIn {
+	if largest := runs[len(runs)-1]; largest.isDense && sumRunBytes(runs)-largest.size < largest.size/tierFanIn {
 		delay = lateDataDelay
 	}
 	if now.Sub(lastChange) >= delay {
 		return runs, true
 	}
 	runs = slices.DeleteFunc(runs, func(run sortedRun) bool {
-		return run.size >= minSliceBytes && run.timeRange.Max > now.Add(-sliceLifetime).UnixNano()
+		return run.createdAt.After(now) || run.size >= minSliceBytes && run.timeRange.Max > now.Add(-sliceLifetime).UnixNano()
 	})
+	for _, tier := range splitByTier(runs) {
+		if len(tier) >= tierFanIn {
+			selected = append(selected, tier...)
+		}
+	}
+	return selected, false
+}
+
+// splitByTier cuts runs, which is ordered by size, into one slice for each size tier.
+func splitByTier(runs []sortedRun) (tiers [][]sortedRun) {
 	for start, end := 0, 0; start < len(runs); start = end {
 		for end < len(runs) && getSizeTier(runs[end].size) == getSizeTier(runs[start].size) {
 			end++
 		}
-		if end-start >= tierFanIn {
-			return runs[start:end], false
-		}
+		tiers = append(tiers, runs[start:end])
 	}
-	return nil, false
+	return tiers
 }
 
 // isFinalForm reports whether the sorted runs of one day are at most one, in the dense encoding.
@@ -148,11 +163,35 @@ func selectFinalRuns(runs []sortedRun, retained model.TimeRange) []sortedRun {
 	return runs
 }
 
-// limitFanIn returns the smallest of runs for the first step of a merge of at most maxFanIn inputs a step. It takes
-// only as many as let every later step be full, which minimizes the bytes that are merged more than once.
-func limitFanIn(runs []sortedRun, maxFanIn int) []sortedRun {
-	if len(runs) <= maxFanIn {
-		return runs
+// planMerges returns disjoint sets of runs that one merge each can take. runs is ordered by size, and is reordered.
+//
+// With isFinal, the goal is one run: if a merge cannot take all runs, it merges only as many of the smallest as let the
+// next round do that. Otherwise each merge stays within a tier.
+func planMerges(runs []sortedRun, isFinal bool, budget memoryBudget) (merges [][]sortedRun) {
+	getFanIn := func(runs []sortedRun) int {
+		return min(len(runs), budget.getMaxFanIn(newMergeInputs(runs[:min(len(runs), maxMergeInputs)])))
 	}
-	return runs[:(len(runs)-2)%(maxFanIn-1)+2]
+	tiers := splitByTier(runs)
+	for _, tier := range tiers {
+		// Merging neighbors in time gives runs that few queries overlap.
+		slices.SortStableFunc(tier, func(a, b sortedRun) int { return cmp.Compare(a.timeRange.Min, b.timeRange.Min) })
+	}
+	if !isFinal {
+		for _, tier := range tiers {
+			for len(tier) >= tierFanIn {
+				count := getFanIn(tier)
+				merges, tier = append(merges, tier[:count]), tier[count:]
+			}
+		}
+		return merges
+	}
+	excessCount := len(runs) - getFanIn(runs)
+	if excessCount == 0 && len(runs) > 0 {
+		return [][]sortedRun{runs}
+	}
+	for excessCount > 0 && len(runs) > 1 {
+		count := min(getFanIn(runs), excessCount+1)
+		merges, runs, excessCount = append(merges, runs[:count]), runs[count:], excessCount-(count-1)
+	}
+	return merges
 }

@@ -311,6 +311,9 @@ func (p *publication) commitSections(ctx context.Context, transaction *catalog.T
 		}
 		job.isDense = !hasObjects
 	}
+	if p.isForced {
+		job.workers = p.newWorkerPool(sections[0].section.Tenant, sumInputBytes(job.inputs), false)
+	}
 	sources := idsByPartition{}
 	for _, source := range sections[:len(job.inputs)] {
 		sources.addID(source.partition, source.id)

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 
 	"ringlog/internal/compactor"
 	"ringlog/internal/model"
@@ -11,34 +12,66 @@ import (
 
 // This file implements compactor.Cluster.
 
-// compactionTaskMethod takes a compactor.Task, and has no response.
-var compactionTaskMethod = transport.Method{ID: 610, Class: transport.ClassBulk}
+var (
+	// compactionTaskMethod takes a compactor.Task, and has no response.
+	compactionTaskMethod = transport.Method{ID: 610, Class: transport.ClassBulk}
+	// mergePartMethod takes a compactor.MergePart, and returns a compactor.MergeOutput.
+	mergePartMethod = transport.Method{ID: 611, Class: transport.ClassBulk}
+	// ownedTenantsMethod takes a node ID, and returns the tenants that it owns.
+	ownedTenantsMethod = transport.Method{ID: 612, Class: transport.ClassBulk}
+)
 
-// maxOwnerCandidates is how many of a job's owners may be tried before this node takes the job.
-const maxOwnerCandidates = 3
+func (s *services) registerCompactorHandlers() {
+	transport.HandleTyped(s.server, compactionTaskMethod, func(ctx context.Context, task compactor.Task) (struct{}, error) {
+		return struct{}{}, s.compactor.RunTask(ctx, task)
+	})
+	transport.HandleTyped(s.server, mergePartMethod, s.compactor.RunMergePart)
+	transport.HandleTyped(s.server, ownedTenantsMethod, s.compactor.ListTenantsOfOwner)
+}
 
-func (s *services) GetOwner(job string) model.NodeID {
-	for _, owner := range s.rings.Current().GetFirstOwners(job, maxOwnerCandidates) {
-		if s.client.IsHealthy(owner.GetPeer()) {
-			return owner.ID
+func (s *services) GetOwners(job string, count int) (ids []model.NodeID) {
+	if current := s.rings.Current(); current != nil {
+		for _, owner := range current.GetFirstOwners(job, count) {
+			ids = append(ids, owner.ID)
 		}
 	}
-	return s.identity.ID
+	return ids
+}
+
+func (s *services) isJobOwner(job string) bool {
+	return slices.Contains(s.GetOwners(job, 1), s.identity.ID)
+}
+
+func (s *services) IsReachable(node model.NodeID) bool {
+	member, isListed := s.rings.Current().GetNode(node)
+	return isListed && s.client.IsHealthy(member.GetPeer())
 }
 
 func (s *services) RunTask(ctx context.Context, node model.NodeID, task compactor.Task) error {
-	owner, isListed := s.rings.Current().GetNode(node)
-	if !isListed {
-		return status.Errorf(status.Unavailable, "the ring does not list node %s", node)
-	}
-	return s.callWhileHealthy(ctx, owner.GetPeer(), func(ctx context.Context) error {
-		_, err := transport.CallTyped[compactor.Task, struct{}](ctx, s.client, owner.GetPeer(), compactionTaskMethod, task)
-		return err
-	})
+	_, err := callNode[struct{}](ctx, s, node, compactionTaskMethod, task)
+	return err
 }
 
-func (s *services) serveCompactionTask(ctx context.Context, task compactor.Task) (struct{}, error) {
-	return struct{}{}, s.compactor.RunTask(ctx, task)
+func (s *services) RunMergePart(ctx context.Context, node model.NodeID, part compactor.MergePart) (compactor.MergeOutput, error) {
+	return callNode[compactor.MergeOutput](ctx, s, node, mergePartMethod, part)
+}
+
+func (s *services) ListTenantsOfOwner(ctx context.Context, node, owner model.NodeID) ([]string, error) {
+	return callNode[[]string](ctx, s, node, ownedTenantsMethod, owner)
+}
+
+// callNode calls method on node, without a timeout for as long as node responds to the transport.
+func callNode[Response, Request any](ctx context.Context, s *services, node model.NodeID, method transport.Method, request Request,
+) (response Response, err error) {
+	member, isListed := s.rings.Current().GetNode(node)
+	if !isListed {
+		return response, status.Errorf(status.Unavailable, "the ring does not list node %s", node)
+	}
+	err = s.callWhileHealthy(ctx, member.GetPeer(), func(ctx context.Context) (err error) {
+		response, err = transport.CallTyped[Request, Response](ctx, s.client, member.GetPeer(), method, request)
+		return err
+	})
+	return response, err
 }
 
 // DropNotices asks every ingester to publish, which for an object that a ledger lists only drops the notice. The

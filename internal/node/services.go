@@ -151,9 +151,9 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 	s.catalog = catalog.New(catalog.Config{Bucket: s.bucket, CacheBytes: budgets.catalog})
 	s.compactor = compactor.New(compactor.Config{
 		Catalog: s.catalog, MemoryBytes: budgets.compactor, GetRetention: s.getRetention, IsOwner: s.isJobOwner,
-		GetBaseline: s.getBaseline, Cluster: s, Logger: s.logger, Registerer: n.registry,
+		Cluster: s, NodeID: s.identity.ID, Logger: s.logger, Registerer: n.registry,
 	})
-	transport.HandleTyped(s.server, compactionTaskMethod, s.serveCompactionTask)
+	s.registerCompactorHandlers()
 	s.server.Handle(settingsMethod, s.serveSettings)
 	replicas := ingester.NewClient(s.client, s.rings)
 	s.distributor = distributor.New(distributor.Config{
@@ -210,21 +210,8 @@ func (s *services) getBaselines() controller.Baselines {
 	return baselines
 }
 
-func (s *services) getBaseline(tenantID string) int64 {
-	return s.tenants.GetLimits(tenantID).BaselineBytesPerSecond
-}
-
 func (s *services) getRetention(tenantID string) time.Duration {
 	return s.tenants.GetLimits(tenantID).Retention
-}
-
-func (s *services) isJobOwner(job string) bool {
-	current := s.rings.Current()
-	if current == nil {
-		return false
-	}
-	owners := current.GetFirstOwners(job, 1)
-	return len(owners) == 1 && owners[0].ID == s.identity.ID
 }
 
 // logReadiness returns when the node is ready or ctx ends, and logs periodically what it waits for.

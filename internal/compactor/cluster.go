@@ -1,0 +1,98 @@
+package compactor
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"ringlog/internal/model"
+)
+
+// Cluster connects a Compactor to those of the other nodes. A call to a node fails once that node is unreachable, and
+// is never repeated.
+type Cluster interface {
+	// GetOwners returns the ring's first count owners of job.
+	GetOwners(job string, count int) []model.NodeID
+	// IsReachable takes a result of GetOwners.
+	IsReachable(node model.NodeID) bool
+	// RunTask, RunMergePart and ListTenantsOfOwner call the method of that name on the Compactor of node.
+	RunTask(ctx context.Context, node model.NodeID, task Task) error
+	RunMergePart(ctx context.Context, node model.NodeID, part MergePart) (MergeOutput, error)
+	ListTenantsOfOwner(ctx context.Context, node, owner model.NodeID) ([]string, error)
+	// DropNotices makes the reachable replicas drop their notices of published objects, so that queries stop reading
+	// those objects.
+	DropNotices(ctx context.Context)
+}
+
+const (
+	// level0Job adopts and deletes level-0 objects, and tenantIndexJob lists the tenants for all nodes.
+	level0Job      = "level0"
+	tenantIndexJob = "tenants"
+
+	// maxOwnerCandidates is how many of a job's owners may be unreachable before this node takes the job.
+	maxOwnerCandidates = 3
+	tenantIndexTTL     = maintenanceInterval / 3
+)
+
+// formatTenantJob returns the job of retention, compaction and garbage collection of a tenant.
+func formatTenantJob(tenant string) string { return "tenant/0/" + tenant }
+
+// listReachableOwners returns the reachable ones of the first count owners of job, or else this node.
+func (c *Compactor) listReachableOwners(job string, count int) (owners []model.NodeID) {
+	if cluster := c.config.Cluster; cluster != nil {
+		owners = slices.DeleteFunc(cluster.GetOwners(job, count), func(node model.NodeID) bool { return !cluster.IsReachable(node) })
+	}
+	if len(owners) == 0 {
+		return []model.NodeID{c.config.NodeID}
+	}
+	return owners
+}
+
+// getReachableOwner returns the node that should run job.
+func (c *Compactor) getReachableOwner(job string) model.NodeID {
+	return c.listReachableOwners(job, maxOwnerCandidates)[0]
+}
+
+// tenantIndex caches the bucket's tenants by owner, so that one node lists them instead of every node.
+type tenantIndex struct {
+	// lock guards the other fields, and is held while they are refreshed.
+	lock           *semaphore.Weighted
+	tenantsByOwner map[model.NodeID][]string
+	listedAt       time.Time
+}
+
+// ListTenantsOfOwner returns the tenants that owner owned at most tenantIndexTTL ago. Config.Cluster must be set.
+func (c *Compactor) ListTenantsOfOwner(ctx context.Context, owner model.NodeID) ([]string, error) {
+	index := &c.tenantIndex
+	if err := index.lock.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer index.lock.Release(1)
+	if now := c.environment.Now(); now.Sub(index.listedAt) >= tenantIndexTTL {
+		tenants, err := c.store.ListTenants(ctx)
+		if err != nil {
+			return nil, err
+		}
+		index.tenantsByOwner, index.listedAt = map[model.NodeID][]string{}, now
+		for _, tenant := range tenants {
+			for _, first := range c.config.Cluster.GetOwners(formatTenantJob(tenant), 1) {
+				index.tenantsByOwner[first] = append(index.tenantsByOwner[first], tenant)
+			}
+		}
+	}
+	return slices.Clone(index.tenantsByOwner[owner]), nil
+}
+
+// listOwnedTenants asks the owner of tenantIndexJob for this node's tenants, and lists the bucket only if that fails.
+func (c *Compactor) listOwnedTenants(ctx context.Context) (tenants []string, err error) {
+	cluster := c.config.Cluster
+	if cluster != nil {
+		tenants, err = cluster.ListTenantsOfOwner(ctx, c.getReachableOwner(tenantIndexJob), c.config.NodeID)
+	}
+	if cluster == nil || err != nil {
+		tenants, err = c.store.ListTenants(ctx)
+	}
+	return slices.DeleteFunc(tenants, func(tenant string) bool { return !c.config.IsOwner(formatTenantJob(tenant)) }), err
+}

@@ -1,0 +1,144 @@
+package compactor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"ringlog/internal/bucket"
+	"ringlog/internal/model"
+	"ringlog/internal/transport"
+)
+
+var errDeadNode = errors.New("the node is dead")
+
+// testCluster assigns a job first to the node whose ID is the job's last character, and then to ids in order. A node
+// that is not in nodes is dead, but seems reachable.
+type testCluster struct {
+	ids   []model.NodeID
+	nodes map[model.NodeID]*Compactor
+	// interceptPart, if not nil, replaces each call of RunMergePart. run makes the call.
+	interceptPart func(ctx context.Context, node model.NodeID, run func(context.Context) (MergeOutput, error)) (MergeOutput, error)
+	lookupCount   atomic.Int64
+}
+
+// newCluster returns nodes with IDs from "0" that have one slot each, and divide merges of a few KiB.
+func (f *fixture) newCluster(nodeCount int) *testCluster {
+	cluster := &testCluster{nodes: map[model.NodeID]*Compactor{}}
+	for index := range nodeCount {
+		id, node := model.NodeID(strconv.Itoa(index)), f.newCompactor()
+		node.config.Cluster, node.config.NodeID, node.slotCount = cluster, id, 1
+		node.config.IsOwner = func(job string) bool { return cluster.GetOwners(job, 1)[0] == id }
+		node.budget.forcedPartBytes, node.budget.pacedPartBytes, node.budget.partBytesPerInput = 4<<10, 4<<10, 0
+		cluster.ids, cluster.nodes[id] = append(cluster.ids, id), node
+	}
+	return cluster
+}
+
+func (c *testCluster) GetOwners(job string, count int) []model.NodeID {
+	c.lookupCount.Add(1)
+	first := model.NodeID(job[len(job)-1:])
+	if first > "9" {
+		first = "0"
+	}
+	owners := slices.DeleteFunc(slices.Clone(c.ids), func(id model.NodeID) bool { return id == first })
+	return slices.Insert(owners, 0, first)[:min(count, len(owners)+1)]
+}
+
+func (*testCluster) IsReachable(model.NodeID) bool { return true }
+func (*testCluster) DropNotices(context.Context)   {}
+
+// copyThroughRPC returns value as the receiver of an RPC decodes it.
+func copyThroughRPC[Value any](value Value) (copied Value) {
+	data, err := transport.Marshal(value)
+	if err = errors.Join(err, transport.Unmarshal(data, &copied)); err != nil {
+		panic(err)
+	}
+	return copied
+}
+
+func (c *testCluster) RunTask(ctx context.Context, node model.NodeID, task Task) error {
+	if c.nodes[node] == nil {
+		return errDeadNode
+	}
+	return c.nodes[node].RunTask(ctx, copyThroughRPC(task))
+}
+
+func (c *testCluster) RunMergePart(ctx context.Context, node model.NodeID, part MergePart) (MergeOutput, error) {
+	if c.nodes[node] == nil {
+		return MergeOutput{}, errDeadNode
+	}
+	run := func(ctx context.Context) (MergeOutput, error) {
+		output, err := c.nodes[node].RunMergePart(ctx, copyThroughRPC(part))
+		if err != nil {
+			return MergeOutput{}, errors.New(err.Error())
+		}
+		return copyThroughRPC(output), nil
+	}
+	if c.interceptPart != nil {
+		return c.interceptPart(ctx, node, run)
+	}
+	return run(ctx)
+}
+
+func (c *testCluster) ListTenantsOfOwner(ctx context.Context, node, owner model.NodeID) ([]string, error) {
+	if c.nodes[node] == nil {
+		return nil, errDeadNode
+	}
+	return c.nodes[node].ListTenantsOfOwner(ctx, owner)
+}
+
+func TestMaintenanceOfANodeIsProportionalToItsOwnTenants(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const tenantCount, nodeCount = 30_000, 10
+		for index := range tenantCount {
+			_, err := f.flusher.store.Begin(t.Context(), fmt.Sprintf("tenant-%d", index))
+			requireNoError(t, err)
+		}
+		cluster, counter := f.newCluster(nodeCount), f.countRequests(0)
+		for _, node := range cluster.nodes {
+			requireNoError(t, node.maintainOwnedJobs(t.Context()))
+		}
+		// One LIST is of the tenants, and two are of the level-0 objects.
+		requireRequests(t, counter, map[bucket.Operation]int{bucket.OperationList: 3, bucket.OperationGet: tenantCount})
+		if actual, expected := cluster.lookupCount.Load(), int64(2*tenantCount+2*nodeCount); actual != expected {
+			t.Errorf("a pass of all nodes looked up %d owners, expected %d", actual, expected)
+		}
+	})
+}
+
+func TestNodeFindsNewTenantsEvenIfTheTenantIndexIsDown(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		cluster := f.newCluster(2)
+		var expected []string
+		addTenantAndCompare := func(tenant string) {
+			t.Helper()
+			f.publishRecords(f.newRecord(push{tenant, 1, 1, time.Minute}), f.newRecord(push{tenant + "0", 1, 1, time.Minute}))
+			time.Sleep(tenantIndexTTL)
+			actual, err := cluster.nodes["1"].listOwnedTenants(t.Context())
+			if expected = append(expected, tenant); err != nil || !slices.Equal(actual, expected) {
+				t.Errorf("listOwnedTenants returned %v, %v; expected %v", actual, err, expected)
+			}
+		}
+		addTenantAndCompare("a1")
+		addTenantAndCompare("b1")
+		delete(cluster.nodes, "0")
+		addTenantAndCompare("c1")
+	})
+}
+
+func TestGarbageCollectionOfANodeReadsOnlyItsOwnTenants(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		requireNoError(t, f.flusher.Publish(t.Context(), f.flushTenants(1, 30)))
+		cluster, counter := f.newCluster(10), f.countRequests(0)
+		for _, node := range cluster.nodes {
+			requireNoError(t, node.collectOwnedTenants(t.Context()))
+		}
+		requireRequests(t, counter, map[bucket.Operation]int{bucket.OperationList: 1 + 30, bucket.OperationGet: 30})
+	})
+}
