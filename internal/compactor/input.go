@@ -113,11 +113,13 @@ func (r *sectionReader) openInput(ctx context.Context, input mergeInput, timeRan
 			return nil, err
 		}
 	}
-	readBlocks := func(offset int64, dst []byte) error { return r.runRead(func() error { return read(offset, dst) }) }
+	// The caller of openInput already waits for the bucket, so only later reads need r.runRead.
+	runRead := runDirectly
+	readBlocks := func(offset int64, dst []byte) error { return runRead(func() error { return read(offset, dst) }) }
 	readAheadBytes := r.readAheadBytes
 	if stored.data != nil {
 		read = block.NewBytesReader(stored.data, stored.section.Offset)
-		readBlocks, readAheadBytes = read, 0
+		readAheadBytes = 0
 	}
 	blocks, err := block.ReadBlockList(stored.section, read)
 	if err != nil {
@@ -128,6 +130,13 @@ func (r *sectionReader) openInput(ctx context.Context, input mergeInput, timeRan
 	})
 	source := block.NewSectionSource(blocks, readBlocks, int(readAheadBytes))
 	source.Name = stored.key
+	if stored.data == nil {
+		// The merge would make the first reads of its inputs one after another.
+		if err := source.Prefetch(true); err != nil {
+			return nil, fmt.Errorf("object %s: %w", stored.key, err)
+		}
+		runRead = r.runRead
+	}
 	if len(input) > 1 {
 		source.Next = func() (next *block.SectionSource, err error) {
 			err = r.runRead(func() (err error) {
