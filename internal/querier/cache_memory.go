@@ -7,7 +7,7 @@ import (
 
 // The sums of the shares of the caches, and of the pools other than that of large results and that of listings.
 const (
-	cachePercent = indexCachePercent + selectionCachePercent + densityCachePercent + blockCachePercent
+	cachePercent = indexCachePercent + selectionCachePercent + densityCachePercent + recordHeadCachePercent + blockCachePercent
 	poolPercent  = scanPercent + recordPercent + logResultsPercent + smallResultsPercent
 )
 
@@ -18,9 +18,10 @@ type cacheMemory struct {
 	totalBytes atomic.Int64
 }
 
-// GetCacheBytes returns the size of the index, selection, timeline and block caches.
+// GetCacheBytes returns the size of the caches.
 func (q *Querier) GetCacheBytes() int64 {
-	return q.indexes.GetSize() + q.extents.GetSize() + int64(q.selections.WeightedSize()+q.densities.WeightedSize()) + q.timelines.getSize()
+	return q.indexes.GetSize() + q.extents.GetSize() + q.timelines.getSize() +
+		int64(q.selections.WeightedSize()+q.densities.WeightedSize()+q.recordHeads.WeightedSize())
 }
 
 // resizeCaches fits the caches into the memory that the large results leave. It follows each change of those.
@@ -35,6 +36,7 @@ func (q *Querier) resizeCaches() {
 	q.indexes.SetCapacity(q.getCacheShare(indexCachePercent))
 	q.selections.SetMaximum(uint64(q.getCacheShare(selectionCachePercent)))
 	q.densities.SetMaximum(uint64(q.getCacheShare(densityCachePercent)))
+	q.recordHeads.SetMaximum(uint64(q.getCacheShare(recordHeadCachePercent)))
 	q.timelines.timelines.SetMaximum(uint64(q.getCacheShare(timelineCachePercent)))
 	q.resizeBlockCache(q.timelines.getSize())
 }

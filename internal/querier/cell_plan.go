@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/zeebo/xxh3"
+
 	"ringlog/internal/block"
 	"ringlog/internal/cpuload"
 	"ringlog/internal/ingester"
@@ -95,7 +97,7 @@ func (p *cellPlanner) listFootprints(
 // newCellParameters resolves a part of the footprints that listFootprints returned for taken.
 func (p *cellPlanner) newCellParameters(taken *snapshot, spans []*span, divided part, withBodies bool) *cellParameters {
 	slices.SortFunc(divided.footprints, func(a, b footprint) int { return cmp.Compare(a.index, b.index) })
-	planned := &cellParameters{Pipeline: p.pipeline, Cell: divided.cell, WithBodies: withBodies}
+	planned := &cellParameters{Pipeline: p.pipeline, Cell: divided.cell, WithBodies: withBodies, weight: divided.weight}
 	var records []*ingester.ListedRecord
 	for _, source := range divided.footprints {
 		if source.index < len(spans) {
@@ -153,7 +155,7 @@ func (p *cellPlanner) selectSpans(ctx context.Context, taken *snapshot, bounds c
 	var mutex sync.Mutex
 	var spans []*span
 	group, ctx := p.newTaskGroup(ctx)
-	for _, grouped := range p.batchSections(sections) {
+	for _, grouped := range p.batchSelections(sections, p.selector, withBodies) {
 		group.Go(func() error {
 			selected, err := p.callSelectBlocks(ctx, p.selector, bounds, grouped, withBodies)
 			mutex.Lock()
@@ -178,5 +180,9 @@ func (p *cellPlanner) chooseWorker(cells []*cellParameters, index int) int {
 		duration := uint64(bounds.TimeRange.Max - bounds.TimeRange.Min)
 		offset = (uint64(bounds.TimeRange.Min) + duration/2) >> bits.Len64(duration)
 	}
-	return p.getPreferredWorker(formatSelector(p.selector), 0) + int(offset%uint64(len(p.workers)))
+	workerCount := len(p.workers)
+	if len(cells) <= p.cachingCount {
+		workerCount = p.cachingCount
+	}
+	return int((xxh3.HashString(formatSelector(p.selector)) + offset) % uint64(workerCount))
 }

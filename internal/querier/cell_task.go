@@ -32,6 +32,9 @@ type cellParameters struct {
 	MemoryBytes int64
 	// Slice, if not nil, makes the worker cache the timeline of the cell, which has all selected entries of that slice.
 	Slice *sliceKey
+
+	// weight is the scan weight, which only the coordinator knows.
+	weight int64
 }
 
 // cellScan holds the fetched sources of a cell.
@@ -115,9 +118,12 @@ func (s *cellScan) fetchSources(
 	var reducedBytes atomic.Int64
 	for index, records := range batches {
 		group.Go(func() (err error) {
-			reduced[index], err = reduceRecordsProcedure.call(ctx, s, records.Holders, &reductionParameters{
-				Pipeline: s.parameters.Pipeline, Cell: bounds, Records: records, Reduction: mode,
-			})
+			parameters := reductionParameters{Pipeline: s.parameters.Pipeline, Cell: bounds, Records: records, Reduction: mode}
+			if mode == reduceToHeads && s.parameters.Slice != nil {
+				reduced[index], err = s.loadRecordHeads(ctx, parameters)
+			} else {
+				reduced[index], err = reduceRecordsProcedure.call(ctx, s, records.Holders, &parameters)
+			}
 			for _, record := range reduced[index] {
 				isDivisible := bounds.TimeRange.Min < bounds.TimeRange.Max
 				if reducedBytes.Add(int64(len(record.Data))) > 2*s.sizes.maxScanBytes && isDivisible {

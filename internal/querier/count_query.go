@@ -14,8 +14,6 @@ const (
 	maxSliceOverweight = 3
 	// slicesPerPlan bounds the slices whose spans are in memory at once.
 	slicesPerPlan = 64
-	// adjacentSlicesPerWorker lets a worker reuse the heads that it read for a slice.
-	adjacentSlicesPerWorker = 2
 )
 
 // countSlices counts the entries of scope by time slice. A worker keeps the timeline of each slice whose sources it had
@@ -35,13 +33,17 @@ func (s *leafScan) countSlices(ctx context.Context, scope cell) error {
 	parts := newTimeSlice(alignTimeRange(scope.TimeRange), sources).divide(nil, scope.TimeRange, maxWeight)
 
 	// Adjacent slices that are not cached form one range, so that its cells can be cut by key.
-	var cacheable []timeSlice
+	var flushed, unflushed []timeSlice
 	var uncacheable [][]timeSlice
 	isAdjacent := false
 	for _, slice := range parts {
 		switch {
 		case slice.isWithin(scope.TimeRange) && slice.weight <= maxSliceOverweight*maxWeight && slice.mayHaveCopies():
-			cacheable, isAdjacent = append(cacheable, slice), false
+			if isAdjacent = false; slice.hasRecords() {
+				unflushed = append(unflushed, slice)
+			} else {
+				flushed = append(flushed, slice)
+			}
 		case isAdjacent:
 			uncacheable[len(uncacheable)-1] = append(uncacheable[len(uncacheable)-1], slice)
 		default:
@@ -49,8 +51,10 @@ func (s *leafScan) countSlices(ctx context.Context, scope cell) error {
 		}
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(1 + maxConcurrentRegions)
-	group.Go(func() error { return s.countCacheableSlices(ctx, taken, scope, cacheable) })
+	group.SetLimit(2 + maxConcurrentRegions)
+	// Each flush changes the sources of the slices that have records, so looking them up first would only add a round.
+	group.Go(func() error { return s.scanSlices(ctx, taken, scope, unflushed) })
+	group.Go(func() error { return s.countCacheableSlices(ctx, taken, scope, flushed) })
 	for _, adjacent := range uncacheable {
 		group.Go(func() error { return s.aggregateRegions(ctx, coverSlices(scope, adjacent), false) })
 	}
@@ -87,12 +91,7 @@ func (s *leafScan) listSliceSources(ctx context.Context, taken *snapshot, scope 
 }
 
 func (s *leafScan) getSliceWorker(slice timeSlice) int {
-	if len(s.workers) == 0 {
-		return localWorker
-	}
-	workerCount := uint64(len(s.workers))
-	offset := uint64(s.getPreferredWorker(formatSelector(s.selector), 0)) + slice.getSequence()/adjacentSlicesPerWorker
-	return int(offset % workerCount)
+	return s.getPreferredWorker(formatSelector(s.selector), slice.getAffinityKey())
 }
 
 // countCacheableSlices asks each worker once for all of its slices, and then scans the slices that are missing.
@@ -121,17 +120,20 @@ func (s *leafScan) countCacheableSlices(ctx context.Context, taken *snapshot, sc
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	group, ctx = errgroup.WithContext(ctx)
+	return s.scanSlices(ctx, taken, scope, slices.DeleteFunc(parts, func(slice timeSlice) bool { return isCounted[slice.timeRange.Min] }))
+}
+
+// scanSlices runs one cell for each of parts, on the worker that keeps its timeline or is to build it.
+func (s *leafScan) scanSlices(ctx context.Context, taken *snapshot, scope cell, parts []timeSlice) error {
+	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentRegions)
-	missing := slices.DeleteFunc(parts, func(slice timeSlice) bool { return isCounted[slice.timeRange.Min] })
-	for chunk := range slices.Chunk(missing, slicesPerPlan) {
-		group.Go(func() error { return s.scanSlices(ctx, taken, scope, chunk) })
+	for chunk := range slices.Chunk(parts, slicesPerPlan) {
+		group.Go(func() error { return s.scanSliceChunk(ctx, taken, scope, chunk) })
 	}
 	return group.Wait()
 }
 
-// scanSlices runs one cell for each of parts, on the worker that is to keep its timeline.
-func (s *leafScan) scanSlices(ctx context.Context, taken *snapshot, scope cell, parts []timeSlice) error {
+func (s *leafScan) scanSliceChunk(ctx context.Context, taken *snapshot, scope cell, parts []timeSlice) error {
 	narrowed := narrowSnapshot(taken, parts)
 	spans, footprints, planError := s.listFootprints(ctx, narrowed, coverSlices(scope, parts), false)
 	if planError != nil {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -111,5 +112,28 @@ func TestCompactedCountsUseIndexAndNoTimeline(t *testing.T) {
 				t.Errorf("by %s: expected no timeline, actual %d bytes", grouping, actual)
 			}
 		}
+	}
+}
+
+func TestHistogramReadsEachRecordOnceAcrossFlushes(t *testing.T) {
+	w := &histogramWorld{testCluster: newTestCluster(t, 3), random: rand.New(rand.NewPCG(1, 0))}
+	var readCount atomic.Int64
+	for _, q := range w.queriers {
+		q.config.Records = recordReaderFunc(func(partition model.PartitionID, id model.ID, dst []byte) ([]byte, error) {
+			readCount.Add(1)
+			return w.ReadRecord(partition, id, dst)
+		})
+	}
+	sizes := smallSizes
+	sizes.sliceBytes = 400 * entryWeight
+	w.setSizes(sizes)
+	for index := range 200 {
+		w.pushRandomRun(10*time.Second+time.Duration(index)*300*time.Millisecond, time.Nanosecond)
+	}
+	w.checkHistogram(t)
+	firstCount := readCount.Swap(0)
+	w.flushPartition(0, 200)
+	if w.checkHistogram(t); readCount.Load() > firstCount/4 {
+		t.Errorf("the first histogram read %d records, and the one after a flush still %d", firstCount, readCount.Load())
 	}
 }

@@ -101,7 +101,7 @@ func (s *cellScan) mergeSuspects(ctx context.Context, suspects []suspect, divide
 	slices.SortFunc(divided.footprints, func(a, b footprint) int { return cmp.Compare(a.index, b.index) })
 	var blocks []selectedBlock
 	var reads []partRead
-	batches := map[int]*recordBatch{}
+	recordIDs := map[int][]model.ID{}
 	for _, source := range divided.footprints {
 		selected := suspects[source.index]
 		if selected.info != nil {
@@ -109,17 +109,16 @@ func (s *cellScan) mergeSuspects(ctx context.Context, suspects []suspect, divide
 			reads = append(reads, newPartRead(selected.objectKey, selected.info.Body, selected.info.Body))
 			continue
 		}
-		listed := s.parameters.Records[selected.batchIndex]
-		if batches[selected.batchIndex] == nil {
-			batches[selected.batchIndex] = &recordBatch{Partition: listed.Partition, Holders: listed.Holders, MaxStoredBytes: listed.MaxStoredBytes}
-		}
-		batch := batches[selected.batchIndex]
-		batch.IDs, batch.StoredBytes = append(batch.IDs, selected.recordID), min(batch.StoredBytes+source.weight, listed.StoredBytes)
+		recordIDs[selected.batchIndex] = append(recordIDs[selected.batchIndex], selected.recordID)
+	}
+	var batches []*recordBatch
+	for batchIndex, ids := range recordIDs {
+		batches = append(batches, s.parameters.Records[batchIndex].selectRecords(ids))
 	}
 	defer s.reader.releaseParts(reads)
 	var records [][]reducedRecord
 	if err := s.slot.RunBlocking(ctx, func() (err error) {
-		records, err = s.fetchSources(ctx, reads, slices.Collect(maps.Values(batches)), reduceToBlocks)
+		records, err = s.fetchSources(ctx, reads, batches, reduceToBlocks)
 		return err
 	}); err != nil {
 		return err

@@ -20,21 +20,10 @@ func (q *Querier) QueryLogs(ctx context.Context, request LogRequest) (LogResult,
 		return LogResult{}, err
 	}
 	var entries []logql.Entry
-	statistics, err := q.runQuery(ctx, logKind, request.Tenant, func(ctx context.Context, running *query) (err error) {
-		selector := request.Query.Log.Selector()
-		logs := &logQuery{
-			cellPlanner: cellPlanner{running, pipelineName{Query: request.Query.String()}, selector},
-			direction:   request.Direction,
-		}
-		scope := newScope(selector, q.clampToRetention(request.Tenant, request.TimeRange))
-		if logs.sources, err = running.trackSources(ctx, scope); err != nil {
-			return err
-		}
-		var found []*candidate
-		if request.Interval > 0 {
-			found, err = logs.findSpaced(ctx, scope, request.Limit, request.Interval)
-		} else {
-			found, err = logs.findAfter(ctx, scope, request.Skip, request.Limit)
+	statistics, err := q.runQuery(ctx, logKind, request.Tenant, func(ctx context.Context, running *query) error {
+		found, isForwarded, err := running.forwardLogQuery(ctx, &request)
+		if !isForwarded {
+			found, err = running.findEntries(ctx, &request)
 		}
 		if err == nil {
 			entries, err = running.materializeEntries(request.Query.Log, found)
@@ -42,6 +31,22 @@ func (q *Querier) QueryLogs(ctx context.Context, request LogRequest) (LogResult,
 		return err
 	})
 	return LogResult{entries, statistics}, err
+}
+
+// findEntries coordinates the search for the result of request.
+func (q *query) findEntries(ctx context.Context, request *LogRequest) (_ []*candidate, err error) {
+	selector := request.Query.Log.Selector()
+	logs := &logQuery{
+		cellPlanner: cellPlanner{q, pipelineName{Query: request.Query.String()}, selector}, direction: request.Direction,
+	}
+	scope := newScope(selector, q.clampToRetention(request.Tenant, request.TimeRange))
+	if logs.sources, err = q.trackSources(ctx, scope); err != nil {
+		return nil, err
+	}
+	if request.Interval > 0 {
+		return logs.findSpaced(ctx, scope, request.Limit, request.Interval)
+	}
+	return logs.findAfter(ctx, scope, request.Skip, request.Limit)
 }
 
 func (r *LogRequest) validate() error {

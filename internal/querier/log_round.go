@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-
-	"ringlog/internal/ring"
 )
 
 // minDirectScans is the number of scans in a round that may each return a whole result without a preview.
@@ -13,10 +11,10 @@ const minDirectScans = 2
 
 // plannedScan is one task of a logSearch, over either records or blocks.
 type plannedScan struct {
-	nodes   []ring.Node
+	// assignment has localWorker for records, whose holders the coordinator calls.
+	assignment
 	records *recordBatch
 	blocks  []selectedBlock
-	weight  int64
 	// preview holds the timestamps of a result that was too large to return, in result order.
 	preview []int64
 }
@@ -27,17 +25,13 @@ type plannedScan struct {
 // result exceeds its share therefore returns only a preview. The previews together show where the result ends, and the
 // scans that have entries before that point run again with it as their bound.
 func (s *logSearch) runScans(ctx context.Context, scans []*plannedScan) error {
-	var maxResultBytes int64
-	if len(scans) > minDirectScans {
-		maxResultBytes = s.sizes.roundResultBytes/int64(len(scans)) + 1
-	}
-	err := s.callScans(ctx, scans, s.bounds, maxResultBytes)
+	err := s.callScans(ctx, scans, s.bounds, len(scans) > minDirectScans)
 	if err == nil {
 		bounds := s.narrowByPreviews(scans)
 		repeated := slices.DeleteFunc(slices.Clone(scans), func(scan *plannedScan) bool {
 			return len(scan.preview) == 0 || !bounds.TimeRange.Contains(scan.preview[0])
 		})
-		err = s.callScans(ctx, repeated, bounds, 0)
+		err = s.callScans(ctx, repeated, bounds, false)
 	}
 	s.stateMutex.Lock()
 	defer s.stateMutex.Unlock()
@@ -74,35 +68,50 @@ func (s *logSearch) narrowByPreviews(scans []*plannedScan) cell {
 	return bounds
 }
 
-// callScans merges the results of scans within bounds, and sets their previews.
-func (s *logSearch) callScans(ctx context.Context, scans []*plannedScan, bounds cell, maxResultBytes int64) error {
-	group, ctx := s.newTaskGroup(ctx)
-	for _, scan := range scans {
-		group.Go(func() error {
-			s.stateMutex.Lock()
-			scan.blocks = s.removePastCutoff(scan.blocks)
-			parameters := &entryParameters{
-				Pipeline: s.pipeline, Cell: bounds, Direction: s.direction, Limit: s.collector.limit, Cutoff: s.collector.cutoff,
-				Records: scan.records, MaxResultBytes: maxResultBytes,
-			}
-			s.stateMutex.Unlock()
-			parameters.Objects = groupBlocks(slices.DeleteFunc(slices.Clone(scan.blocks), func(selected selectedBlock) bool {
-				return !bounds.TimeRange.Overlaps(selected.info.TimeRange)
-			}))
-			if scan.records == nil && len(parameters.Objects) == 0 {
-				return nil
-			}
-			s.addPlannedWeight(scan.weight)
-			result, err := collectEntriesProcedure.call(ctx, s, scan.nodes, parameters)
-			if err != nil {
-				return err
-			}
-			scan.preview = result.Preview
-			s.stateMutex.Lock()
-			defer s.stateMutex.Unlock()
-			s.collector.merge(result.Collection)
-			return s.reserveResultMemory(s.retainedBytes + s.collector.size)
-		})
+// callScans merges the results of scans within bounds. If allowsPreviews is set, each scan may return an equal share of
+// roundResultBytes plus a share by weight, and has its preview set otherwise.
+func (s *logSearch) callScans(ctx context.Context, scans []*plannedScan, bounds cell, allowsPreviews bool) error {
+	tasks, totalWeight := make([]assignment, len(scans)), int64(1)
+	for index, scan := range scans {
+		tasks[index], totalWeight = scan.assignment, totalWeight+scan.weight
 	}
-	return group.Wait()
+	return s.dispatchTasks(ctx, tasks, func(ctx context.Context, index, worker int) error {
+		scan := scans[index]
+		scan.worker = worker
+		var maxResultBytes int64
+		if allowsPreviews {
+			share := 1/float64(len(scans)) + float64(scan.weight)/float64(totalWeight)
+			maxResultBytes = int64(share*float64(s.sizes.roundResultBytes)) + 1
+		}
+		return s.callScan(ctx, scan, bounds, maxResultBytes)
+	})
+}
+
+func (s *logSearch) callScan(ctx context.Context, scan *plannedScan, bounds cell, maxResultBytes int64) error {
+	s.stateMutex.Lock()
+	scan.blocks = s.removePastCutoff(scan.blocks)
+	parameters := &entryParameters{
+		Pipeline: s.pipeline, Cell: bounds, Direction: s.direction, Limit: s.collector.limit, Cutoff: s.collector.cutoff,
+		Records: scan.records, MaxResultBytes: maxResultBytes,
+	}
+	s.stateMutex.Unlock()
+	parameters.Objects = groupBlocks(slices.DeleteFunc(slices.Clone(scan.blocks), func(selected selectedBlock) bool {
+		return !bounds.TimeRange.Overlaps(selected.info.TimeRange)
+	}))
+	nodes := s.getCandidates(scan.worker)
+	if scan.records != nil {
+		nodes = scan.records.Holders
+	} else if len(parameters.Objects) == 0 {
+		return nil
+	}
+	s.addPlannedWeight(scan.weight)
+	result, err := collectEntriesProcedure.call(ctx, s, nodes, parameters)
+	if err != nil {
+		return err
+	}
+	scan.preview = result.Preview
+	s.stateMutex.Lock()
+	defer s.stateMutex.Unlock()
+	s.collector.merge(result.Collection)
+	return s.reserveResultMemory(s.retainedBytes + s.collector.size)
 }

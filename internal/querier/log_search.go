@@ -4,7 +4,10 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sort"
 	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"ringlog/internal/ingester"
 	"ringlog/internal/model"
@@ -16,19 +19,25 @@ const (
 	sourceBytesPerEntry = 32 << 10
 	blockBytesPerEntry  = 4 << 10
 	// maxSectionCost caps what a section counts toward a round, since opening it reads only its index.
-	maxSectionCost  = 32 << 20
-	minRoundSources = 4
-	// A round is minRoundGrowth to maxRoundGrowth times as large as the previous one, and at most maxRoundBytes.
+	maxSectionCost = 32 << 20
+	// minSectionFraction is the least part of a level-0 section that counts toward a round.
+	minSectionFraction = 1.0 / 32
+	minRoundSources    = 4
+	// A round is at most maxRoundGrowth times as large as the previous one, and at most maxRoundBytes. After the second,
+	// it is at least minRoundGrowth times as large.
 	minRoundGrowth = 2
 	maxRoundGrowth = 16
 	maxRoundBytes  = 64 << 30
+	// The first two rounds together are sized for secondRoundMargin times the limit, and each later one for laterRoundMargin.
+	secondRoundMargin = 1.3
+	laterRoundMargin  = 1.5
 	// maxPendingBlocks is the number of selected blocks above which rounds stop opening more sources at a time.
 	maxPendingBlocks = 4096
 	// affinityBytes is the size of the parts of an object that have one preferred worker.
 	affinityBytes = 2 << 20
 )
 
-// logSearch finds the first entries of a cell in rounds of growing size. A round opens the sources, and then scans the
+// logSearch finds the first entries of a cell in rounds of growing size. A round opens the sources, and scans the
 // blocks, whose bounds come first in the result order. Whatever lies past the collector's cutoff is never read.
 type logSearch struct {
 	*logQuery
@@ -52,7 +61,6 @@ type pendingSource struct {
 	record         *ingester.ListedRecord
 	section        *section
 	firstTimestamp int64
-	cost           int64
 }
 
 func newLogSearch(logs *logQuery, bounds cell, limit int) *logSearch {
@@ -64,11 +72,9 @@ func newLogSearch(logs *logQuery, bounds cell, limit int) *logSearch {
 
 func (s *logSearch) run(ctx context.Context) (collection, error) {
 	limit := int64(s.collector.limit)
-	sourceBytes, blockBytes := min(limit*sourceBytesPerEntry, maxSectionCost), min(limit*blockBytesPerEntry, s.sizes.minScanBytes)
-	// The sources of a shard's partitions overlap in time, so a wider shard needs more of them for the same entries.
-	width := int64(max(len(s.workers)/minWorkerCount, 1))
-	sourceBytes, blockBytes = sourceBytes*width, blockBytes*width
-	for {
+	sourceBytes := min(limit*sourceBytesPerEntry, maxSectionCost)
+	blockBytes := min(limit*blockBytesPerEntry, s.sizes.minScanBytes) * s.getWidth()
+	for isFirstRound := true; ; {
 		if latest := s.sources.getSnapshot(); latest != s.taken {
 			s.useSnapshot(latest)
 		}
@@ -76,32 +82,41 @@ func (s *logSearch) run(ctx context.Context) (collection, error) {
 		if len(s.pendingSources) == 0 && len(s.pendingBlocks) == 0 {
 			return s.collector.collection, nil
 		}
-		mustOpenSources := len(s.pendingSources) > 0 && s.countLeadingBlockBytes() < blockBytes
-		var err error
-		if mustOpenSources {
-			err = s.openSources(ctx, sourceBytes)
+		var opened []pendingSource
+		if len(s.pendingSources) > 0 && s.countBlockBytesThrough(s.pendingSources[0].firstTimestamp) < blockBytes {
+			opened = s.takeSources(sourceBytes)
 		}
-		selectedCount := len(s.pendingBlocks)
-		if err == nil {
-			s.discardPastCutoff()
-			err = s.scanBlocks(ctx, blockBytes)
-		}
+		selectedCount, err := s.runRound(ctx, opened, sourceBytes, blockBytes)
 		if err != nil {
 			if err := s.sources.handleFailure(ctx, s.taken, err); err != nil {
 				return collection{}, err
 			}
 			continue
 		}
-		// The next round is sized to find the missing entries at the rate seen so far, with a margin.
-		growth := min(max(3*limit/int64(2*len(s.collector.Candidates)+1), minRoundGrowth), maxRoundGrowth)
-		if s.collector.cutoff != nil {
-			growth = maxRoundGrowth / 2
+		growth := s.computeGrowth(isFirstRound)
+		blockBytes = min(int64(float64(blockBytes)*growth), maxRoundBytes)
+		if len(opened) > 0 && selectedCount <= maxPendingBlocks {
+			sourceBytes = min(int64(float64(sourceBytes)*growth), maxRoundBytes)
 		}
-		blockBytes = min(blockBytes*growth, maxRoundBytes)
-		if mustOpenSources && selectedCount <= maxPendingBlocks {
-			sourceBytes = min(sourceBytes*growth, maxRoundBytes)
-		}
+		isFirstRound = false
 	}
+}
+
+// getWidth returns the factor by which a wide shard needs more sections for the same entries, since those of its
+// partitions overlap in time.
+func (s *logSearch) getWidth() int64 { return int64(max(len(s.workers)/minWorkerCount, 1)) }
+
+// computeGrowth returns the size of the next round over that of the last one. The next round is to find the missing
+// entries at the rate seen so far, with a margin.
+func (s *logSearch) computeGrowth(isFirstRound bool) float64 {
+	if s.collector.cutoff != nil {
+		return maxRoundGrowth / 2
+	}
+	factor := float64(s.collector.limit) / (float64(len(s.collector.Candidates)) + 0.5)
+	if isFirstRound {
+		return min(max(secondRoundMargin*factor-1, 1), maxRoundGrowth)
+	}
+	return min(max(laterRoundMargin*factor, minRoundGrowth), maxRoundGrowth)
 }
 
 // useSnapshot makes the unread sources of taken the pending ones. What was collected from other sources stays valid.
@@ -115,12 +130,12 @@ func (s *logSearch) useSnapshot(taken *snapshot) {
 	}
 	for _, record := range taken.records {
 		if !s.scannedRecords[getRecordKey(record)] {
-			addSource(pendingSource{record: record, cost: record.RawBytes}, record.TimeRange)
+			addSource(pendingSource{record: record}, record.TimeRange)
 		}
 	}
 	for key, listed := range taken.sections {
 		if !s.openedSections[key] {
-			addSource(pendingSource{section: listed, cost: min(listed.Summary.RawBytes, maxSectionCost)}, listed.Summary.TimeRange)
+			addSource(pendingSource{section: listed}, listed.Summary.TimeRange)
 		}
 	}
 	slices.SortFunc(s.pendingSources, func(a, b pendingSource) int {
@@ -158,10 +173,10 @@ func (s *logSearch) removePastCutoff(blocks []selectedBlock) []selectedBlock {
 	})
 }
 
-// countLeadingBlockBytes returns the size of the pending blocks that start no later than the first pending source.
-func (s *logSearch) countLeadingBlockBytes() (size int64) {
+// countBlockBytesThrough returns the size of the pending blocks that start no later than timestamp.
+func (s *logSearch) countBlockBytesThrough(timestamp int64) (size int64) {
 	for _, pending := range s.pendingBlocks {
-		if s.direction.orient(cmp.Compare(s.getBlockPosition(pending).Timestamp, s.pendingSources[0].firstTimestamp)) > 0 {
+		if s.direction.orient(cmp.Compare(s.getBlockPosition(pending).Timestamp, timestamp)) > 0 {
 			break
 		}
 		size += pending.info.RawBytes
@@ -169,21 +184,86 @@ func (s *logSearch) countLeadingBlockBytes() (size int64) {
 	return size
 }
 
-// openSources scans the records, and selects the blocks of the sections, among the first pending sources.
-func (s *logSearch) openSources(ctx context.Context, budgetBytes int64) error {
+// takeSources removes and returns the first pending sources that cost budgetBytes.
+func (s *logSearch) takeSources(budgetBytes int64) []pendingSource {
+	minCount := max(minRoundSources, len(s.workers)/workersPerPartition)
+	count := sort.Search(len(s.pendingSources), func(count int) bool {
+		return count >= minCount && s.estimateCost(s.pendingSources[:count], s.pendingSources[count].firstTimestamp) >= budgetBytes
+	})
+	taken := s.pendingSources[:count]
+	s.pendingSources = s.pendingSources[count:]
+	return taken
+}
+
+// estimateCost returns what sources count toward a round that ends at lastTimestamp. A level-0 section spans the whole
+// time between two flushes, so it counts only with its part before the end. It would otherwise displace the records
+// beside it, and add rounds.
+func (s *logSearch) estimateCost(sources []pendingSource, lastTimestamp int64) (cost int64) {
+	window := s.direction.truncate(s.bounds.TimeRange, lastTimestamp)
+	for _, source := range sources {
+		switch listed := source.section; {
+		case listed == nil:
+			cost += source.record.RawBytes
+		case listed.firstKey == nil:
+			fraction := getDuration(listed.Summary.TimeRange.Intersect(window)) / getDuration(listed.Summary.TimeRange)
+			cost += min(int64(max(fraction, minSectionFraction)*float64(listed.Summary.RawBytes)), maxSectionCost/s.getWidth())
+		default:
+			cost += min(listed.Summary.RawBytes, maxSectionCost) / s.getWidth()
+		}
+	}
+	return cost
+}
+
+// runRound scans the records among opened, selects the blocks of its sections, and scans the first pending blocks. It
+// returns the number of blocks that were pending after the selection.
+//
+// The blocks that lie among the records are scanned beside them, since a round waits for its slowest node. Later blocks
+// wait for the records, whose entries may put them past the cutoff.
+func (s *logSearch) runRound(
+	ctx context.Context, opened []pendingSource, sourceBytes, blockBytes int64,
+) (selectedCount int, err error) {
 	var records []*ingester.ListedRecord
 	var sections []*section
-	for len(s.pendingSources) > 0 && (budgetBytes > 0 || len(records)+len(sections) < max(minRoundSources, len(s.workers)/workersPerPartition)) {
-		source := s.pendingSources[0]
-		if s.pendingSources, budgetBytes = s.pendingSources[1:], budgetBytes-source.cost; source.record != nil {
-			records = append(records, source.record)
+	var lastRecordStart int64
+	for _, source := range opened {
+		if source.record != nil {
+			records, lastRecordStart = append(records, source.record), source.firstTimestamp
 		} else {
 			sections = append(sections, source.section)
 		}
 	}
 	bounds := cell{s.bounds.Keys, s.collector.narrow(s.bounds.TimeRange)}
+	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() error { return s.runScans(groupContext, s.planRecordScans(records)) })
+	group.Go(func() error {
+		if err := s.selectBlocks(groupContext, bounds, sections); err != nil {
+			return err
+		}
+		var scans []*plannedScan
+		s.stateMutex.Lock()
+		selectedCount = len(s.pendingBlocks)
+		if len(records) > 0 {
+			s.discardPastCutoff()
+			scans = s.planBlockScans(min(s.countBlockBytesThrough(lastRecordStart), sourceBytes))
+		}
+		s.stateMutex.Unlock()
+		return s.runScans(groupContext, scans)
+	})
+	if err := group.Wait(); err != nil {
+		return 0, err
+	}
+	s.discardPastCutoff()
+	if len(records) > 0 && len(s.pendingSources) > 0 && s.pendingSources[0].record != nil {
+		// The next round's records have further blocks among them.
+		return selectedCount, nil
+	}
+	return selectedCount, s.runScans(ctx, s.planBlockScans(blockBytes))
+}
+
+// selectBlocks makes the blocks of sections that overlap bounds pending.
+func (s *logSearch) selectBlocks(ctx context.Context, bounds cell, sections []*section) error {
 	group, ctx := s.newTaskGroup(ctx)
-	for _, grouped := range s.batchSections(sections) {
+	for _, grouped := range s.batchSelections(sections, s.selector, true) {
 		group.Go(func() error {
 			spans, err := s.callSelectBlocks(ctx, s.selector, bounds, grouped, true)
 			if err != nil {
@@ -202,16 +282,18 @@ func (s *logSearch) openSources(ctx context.Context, budgetBytes int64) error {
 			return nil
 		})
 	}
-	var scans []*plannedScan
-	for _, grouped := range s.batchRecords(s.taken, records) {
-		scans = append(scans, &plannedScan{nodes: grouped.Holders, records: grouped, weight: grouped.RawBytes})
-	}
-	group.Go(func() error { return s.runScans(ctx, scans) })
 	return group.Wait()
 }
 
-// scanBlocks scans the first pending blocks. They stay pending after an error.
-func (s *logSearch) scanBlocks(ctx context.Context, budgetBytes int64) error {
+func (s *logSearch) planRecordScans(records []*ingester.ListedRecord) (scans []*plannedScan) {
+	for _, grouped := range s.batchRecords(s.taken, records) {
+		scans = append(scans, &plannedScan{assignment: assignment{localWorker, grouped.RawBytes}, records: grouped})
+	}
+	return scans
+}
+
+// planBlockScans removes the first budgetBytes of pending blocks, and returns their scans.
+func (s *logSearch) planBlockScans(budgetBytes int64) (scans []*plannedScan) {
 	var count int
 	var size int64
 	for ; count < len(s.pendingBlocks) && size < budgetBytes; count++ {
@@ -223,12 +305,11 @@ func (s *logSearch) scanBlocks(ctx context.Context, budgetBytes int64) error {
 		if isLocal {
 			return localWorker, weight
 		}
-		return s.getPreferredWorker(pending.objectKey, int(pending.info.Body.Offset/affinityBytes)), weight
+		return s.getPreferredWorker(pending.objectKey, uint64(pending.info.Body.Offset/affinityBytes)), weight
 	})
 	s.pendingBlocks = s.pendingBlocks[count:]
-	var scans []*plannedScan
 	for _, grouped := range batches {
-		scans = append(scans, &plannedScan{nodes: s.getCandidates(grouped.group), blocks: grouped.items, weight: grouped.weight})
+		scans = append(scans, &plannedScan{assignment: assignment{grouped.group, grouped.weight}, blocks: grouped.items})
 	}
-	return s.runScans(ctx, scans)
+	return scans
 }

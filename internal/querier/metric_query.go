@@ -1,8 +1,10 @@
 package querier
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -28,16 +30,17 @@ func (q *Querier) QueryMetric(ctx context.Context, request MetricRequest) (Metri
 		return MetricResult{}, err
 	}
 	var result logql.Result
-	statistics, err := q.runQuery(ctx, "metric", request.Tenant, func(ctx context.Context, running *query) (err error) {
+	statistics, err := q.runQuery(ctx, metricKind, request.Tenant, func(ctx context.Context, running *query) (err error) {
 		var partials []*logql.Partial
 		var finishedBytes int64
 		for index, leaf := range plan.Leaves() {
-			scan := &leafScan{
-				cellPlanner: cellPlanner{running, pipelineName{request.Query.String(), index}, leaf.Pipeline.Selector()},
-				steps:       request.Steps, otherBytes: finishedBytes,
+			scan := running.newLeafScan(pipelineName{request.Query.String(), index}, leaf, request.Steps)
+			scan.otherBytes = finishedBytes
+			isForwarded, err := scan.forward(ctx, leaf)
+			if !isForwarded {
+				err = scan.run(ctx, leaf)
 			}
-			scan.partial = leaf.NewPartial(request.Steps, q.getLimits(func() error { return scan.mergeCheckpoint() }))
-			if err := scan.run(ctx, leaf); err != nil {
+			if err != nil {
 				return err
 			}
 			partials, finishedBytes = append(partials, scan.partial), finishedBytes+scan.partial.Size()
@@ -66,6 +69,12 @@ type leafScan struct {
 	partial      *logql.Partial
 	// mergeCheckpoint belongs to the CPU slot of the running merge.
 	mergeCheckpoint func() error
+}
+
+func (q *query) newLeafScan(name pipelineName, leaf *logql.Leaf, steps logql.Steps) *leafScan {
+	scan := &leafScan{cellPlanner: cellPlanner{q, name, leaf.Pipeline.Selector()}, steps: steps}
+	scan.partial = leaf.NewPartial(steps, q.getLimits(func() error { return scan.mergeCheckpoint() }))
+	return scan
 }
 
 func (s *leafScan) run(ctx context.Context, leaf *logql.Leaf) (err error) {
@@ -106,13 +115,25 @@ func (s *leafScan) aggregateRegion(ctx context.Context, bounds cell, withBodies 
 			}
 			continue
 		}
-		group, ctx := s.newTaskGroup(ctx)
-		for index, planned := range cells {
-			group.Go(func() error { return s.runCell(ctx, taken, planned, s.chooseWorker(cells, index)) })
-		}
-		return group.Wait()
+		return s.runCells(ctx, taken, cells)
 	}
 	return context.Cause(ctx)
+}
+
+// runCells starts the heaviest cells first, so that the workers finish at nearly the same time.
+func (s *leafScan) runCells(ctx context.Context, taken *snapshot, cells []*cellParameters) error {
+	order := make([]int, len(cells))
+	for index := range order {
+		order[index] = index
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(cells[b].weight, cells[a].weight) })
+	tasks := make([]assignment, len(cells))
+	for taskIndex, index := range order {
+		tasks[taskIndex] = assignment{s.chooseWorker(cells, index), cells[index].weight}
+	}
+	return s.dispatchTasks(ctx, tasks, func(ctx context.Context, taskIndex, worker int) error {
+		return s.runCell(ctx, taken, cells[order[taskIndex]], worker)
+	})
 }
 
 // runCell merges the cell's result or, if it has none, plans the cell again.
@@ -142,20 +163,22 @@ func (s *leafScan) runCell(ctx context.Context, taken *snapshot, planned *cellPa
 func (s *leafScan) mergePartial(ctx context.Context, encoded []byte) error {
 	s.partialMutex.Lock()
 	defer s.partialMutex.Unlock()
-	merge := func(checkpoint func() error) error {
-		s.mergeCheckpoint = checkpoint
-		return s.partial.MergeBinary(encoded)
-	}
-	var err error
-	if len(encoded) <= maxUnscheduledMergeBytes {
-		err = merge(ctx.Err)
-	} else {
-		err = s.runWithCPU(ctx, merge)
-	}
-	if err != nil {
+	if err := s.usePartial(ctx, int64(len(encoded)), func() error { return s.partial.MergeBinary(encoded) }); err != nil {
 		return err
 	}
 	return s.reserveResultMemory(s.otherBytes + s.partial.Size())
+}
+
+// usePartial runs step, which merges or encodes size bytes of s.partial, in a CPU slot unless size is small.
+func (s *leafScan) usePartial(ctx context.Context, size int64, step func() error) error {
+	runStep := func(checkpoint func() error) error {
+		s.mergeCheckpoint = checkpoint
+		return step()
+	}
+	if size <= maxUnscheduledMergeBytes {
+		return runStep(ctx.Err)
+	}
+	return s.runWithCPU(ctx, runStep)
 }
 
 type aggregationParameters struct {

@@ -22,7 +22,7 @@ func newMetrics(q *Querier) metrics {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help},
 			func() float64 { return float64(getValue()) })
 	}
-	registerGauge("cache_bytes", "Size of the index, selection, timeline and block caches.", q.GetCacheBytes)
+	registerGauge("cache_bytes", "Size of the index, selection, record head, timeline and block caches.", q.GetCacheBytes)
 	registerGauge("running_queries", "Queries that this node is coordinating.", func() int64 {
 		runningCount, _ := q.admission.GetLoad()
 		return runningCount

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"ringlog/internal/bucket"
@@ -64,6 +65,8 @@ type procedure[Parameters, Result any] struct {
 	run    func(task *task, ctx context.Context, parameters *Parameters) (Result, error)
 	// isShort is set if a task takes little more than its reads.
 	isShort bool
+	// isCacheLookup is set if only the first node has the answer, so that another node would be faster but useless.
+	isCacheLookup bool
 }
 
 func newProcedure[Parameters, Result any](
@@ -77,6 +80,11 @@ func (p procedure[Parameters, Result]) markShort() procedure[Parameters, Result]
 	return p
 }
 
+func (p procedure[Parameters, Result]) markCacheLookup() procedure[Parameters, Result] {
+	p.isCacheLookup = true
+	return p
+}
+
 var (
 	selectBlocksProcedure    = newProcedure(400, (*task).selectBlocks).markShort()
 	collectEntriesProcedure  = newProcedure(401, (*task).collectEntries).markShort()
@@ -85,7 +93,9 @@ var (
 	readWindowProcedure      = newProcedure(404, (*task).readWindow)
 	reduceRecordsProcedure   = newProcedure(405, (*task).reduceRecords)
 	measureSectionsProcedure = newProcedure(410, (*task).measureSections)
-	countTimelinesProcedure  = newProcedure(411, (*task).countTimelines)
+	countTimelinesProcedure  = newProcedure(411, (*task).countTimelines).markCacheLookup()
+	coordinateLogsProcedure  = newProcedure(412, (*task).coordinateLogs)
+	coordinateLeafProcedure  = newProcedure(413, (*task).coordinateLeaf)
 )
 
 func (p procedure[Parameters, Result]) register(q *Querier) {
@@ -120,6 +130,7 @@ type caller interface {
 	getQuerier() *Querier
 	getHeader() taskHeader
 	addStatistics(Statistics)
+	getCallTimes(methodID uint16) *callTimes
 }
 
 func (q *Querier) getQuerier() *Querier { return q }
@@ -130,33 +141,31 @@ func (p procedure[Parameters, Result]) call(
 	ctx context.Context, from caller, nodes []ring.Node, parameters *Parameters,
 ) (Result, error) {
 	q, request := from.getQuerier(), taskRequest[Parameters]{from.getHeader(), parameters}
-	nodes = q.sortByHealth(nodes)
-	hedgeDelay := smallQueryHedgeDelay
-	if request.Header.Priority > smallQueryWeight {
-		hedgeDelay = largeQueryHedgeDelay
-	} else if p.isShort {
-		hedgeDelay = min(max(shortTaskRoundTrips*q.reader.GetMeanLatency(), minShortTaskHedgeDelay), hedgeDelay)
-	}
-	q.hedgeBudget.AddRequest()
-	policy := hedge.Policy{
-		MaxAttempts:  len(nodes),
-		PollInterval: healthPollInterval,
-		ShouldHedge: func(attempt int, elapsed time.Duration) bool {
-			// While the bucket is saturated, it explains the delay, and another node would only repeat the reads.
-			return !q.isHealthy(nodes[attempt]) ||
-				attempt == 0 && elapsed > hedgeDelay && q.reader.CountSaturatedShards() == 0 && q.hedgeBudget.TrySpend()
-		},
-		IsRetryable: func(err error) bool { return ctx.Err() == nil && status.GetCode(err) != status.InvalidArgument },
-	}
-	reply, err := hedge.Run(ctx, policy, func(ctx context.Context, attempt int) (taskReply[Result], error) {
+	nodes = p.sortCandidates(q, nodes)
+	times, start := from.getCallTimes(p.method.ID), time.Now()
+	times.recordStart()
+	policy := p.newHedgePolicy(ctx, q, nodes, request.Header.Priority, times)
+	// runningAttempts has a bit for each attempt that has started and not returned.
+	var runningAttempts atomic.Uint64
+	reply, err := hedge.Run(ctx, policy, func(ctx context.Context, attempt int) (reply taskReply[Result], err error) {
 		if attempt > 0 {
 			q.metrics.redundantAttempts.Inc()
 		}
+		runningAttempts.Or(1 << attempt)
+		defer runningAttempts.And(^uint64(1 << attempt))
 		if nodes[attempt].ID == q.config.NodeID {
-			return p.serve(ctx, q, request)
+			reply, err = p.serve(ctx, q, request)
+		} else {
+			reply, err = p.callRemote(ctx, q, nodes[attempt], request)
 		}
-		return p.callRemote(ctx, q, nodes[attempt], request)
+		for earlier := range attempt {
+			if err == nil && !p.isCacheLookup && runningAttempts.Load()&(1<<earlier) != 0 {
+				q.slowNodes.markSlow(nodes[earlier].ID)
+			}
+		}
+		return reply, err
 	})
+	times.recordEnd(time.Since(start))
 	from.addStatistics(reply.Statistics)
 	if unreachable, isUnreachable := errors.AsType[*unreachableError](err); isUnreachable {
 		err = &staleError{Message: unreachable.Error()}
@@ -164,6 +173,29 @@ func (p procedure[Parameters, Result]) call(
 		err = reply.Stale
 	}
 	return reply.Result, err
+}
+
+// newHedgePolicy returns the policy of a call that tries nodes in order, and whose peers are recorded in times.
+func (p procedure[Parameters, Result]) newHedgePolicy(
+	ctx context.Context, q *Querier, nodes []ring.Node, priority int64, times *callTimes,
+) hedge.Policy {
+	delay, budget := smallQueryHedgeDelay, &q.smallQueryHedges
+	if priority > smallQueryWeight {
+		delay, budget = largeQueryHedgeDelay, &q.largeQueryHedges
+	} else if p.isShort {
+		delay = min(max(shortTaskRoundTrips*q.reader.GetMeanLatency(), minShortTaskHedgeDelay), delay)
+	}
+	budget.AddRequest()
+	return hedge.Policy{
+		MaxAttempts:  len(nodes),
+		PollInterval: healthPollInterval,
+		ShouldHedge: func(attempt int, elapsed time.Duration) bool {
+			isLate := attempt == 0 && elapsed > delay || !p.isCacheLookup && times.isStraggler(elapsed>>attempt)
+			// While the bucket is saturated, it explains the delay, and another node would only repeat the reads.
+			return !q.isHealthy(nodes[attempt]) || isLate && q.reader.CountSaturatedShards() == 0 && budget.TrySpend()
+		},
+		IsRetryable: func(err error) bool { return ctx.Err() == nil && status.GetCode(err) != status.InvalidArgument },
+	}
 }
 
 // unreachableError is a call that its node did not answer, or cannot answer until it has repaired a record.
@@ -198,15 +230,18 @@ func (q *Querier) isHealthy(node ring.Node) bool {
 	return node.ID == q.config.NodeID || q.config.Client.IsHealthy(node.GetPeer())
 }
 
-// sortByHealth returns a copy of nodes with the unhealthy ones last.
-func (q *Querier) sortByHealth(nodes []ring.Node) []ring.Node {
-	var healthy, unhealthy []ring.Node
+// sortCandidates returns a copy of nodes with the slow ones after the others, and the unhealthy ones last.
+func (p procedure[Parameters, Result]) sortCandidates(q *Querier, nodes []ring.Node) []ring.Node {
+	var fast, slow, unhealthy []ring.Node
 	for _, node := range nodes {
-		if q.isHealthy(node) {
-			healthy = append(healthy, node)
-		} else {
+		switch {
+		case !q.isHealthy(node):
 			unhealthy = append(unhealthy, node)
+		case !p.isCacheLookup && q.slowNodes.isSlow(node.ID):
+			slow = append(slow, node)
+		default:
+			fast = append(fast, node)
 		}
 	}
-	return slices.Concat(healthy, unhealthy)
+	return slices.Concat(fast, slow, unhealthy)
 }

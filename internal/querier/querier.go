@@ -1,6 +1,6 @@
 // Package querier answers queries over a tenant's unflushed records, level-0 objects and tenant objects.
 //
-// The node that receives a query coordinates it: it takes a snapshot of the tenant's sources, which may hold copies of
+// The node that receives a query coordinates it, unless it forwards it (see forwardQuery). The coordinator takes a snapshot of the tenant's sources, which may hold copies of
 // each other's entries, cuts the work into short tasks, and runs them on the tenant's workers and on the holders of
 // its records. Every task is idempotent, so it can be hedged, and exactly one of its results is used.
 //
@@ -45,9 +45,10 @@ const (
 // Shares of Config.MemoryBytes, in percent. A task that holds scan memory may wait for record memory on any node, and
 // nothing else waits for one pool while it holds another, so there is no deadlock.
 const (
-	indexCachePercent     = 7
-	selectionCachePercent = 3
-	densityCachePercent   = 1
+	indexCachePercent      = 7
+	selectionCachePercent  = 3
+	densityCachePercent    = 1
+	recordHeadCachePercent = 3
 	// blockCachePercent includes the timelines, which displace blocks up to timelineCachePercent.
 	blockCachePercent    = 26
 	timelineCachePercent = 14
@@ -115,7 +116,7 @@ type Querier struct {
 	sizes   taskSizes
 	metrics metrics
 
-	admission                              *fairqueue.Semaphore
+	admission, forwardedQueries            *fairqueue.Semaphore
 	scanMemory, smallScanMemory            *fairqueue.Semaphore
 	recordMemory, listingMemory            *fairqueue.Semaphore
 	logResults, smallResults, largeResults resultPool
@@ -126,11 +127,14 @@ type Querier struct {
 	extents     *objectcache.Cache[[]byte]
 	selections  *otter.Cache[selectionKey, selection]
 	densities   *otter.Cache[selectionKey, density]
+	recordHeads *otter.Cache[recordHeadKey, []byte]
 	timelines   *timelineCache
 	cacheMemory cacheMemory
 	// ledgers holds the ledgers that were read after a level-0 object was found deleted.
-	ledgers     *otter.Cache[model.PartitionID, model.IDSet]
-	hedgeBudget hedge.Budget
+	ledgers *otter.Cache[model.PartitionID, model.IDSet]
+	// Large queries have their own hedge budget, so that they cannot use up that of searches.
+	smallQueryHedges, largeQueryHedges hedge.Budget
+	slowNodes                          slowNodes
 }
 
 // taskSizes holds the sizes at which work is divided. No result depends on them.
@@ -172,6 +176,7 @@ func New(config Config) *Querier {
 		Capacity: maxRunningQueries, MaxWeightPerTenant: maxRunningQueriesPerTenant,
 		MaxWaitersPerTenant: maxWaitingQueriesPerTenant,
 	})
+	q.forwardedQueries = fairqueue.New(fairqueue.Config{Capacity: maxForwardedQueriesPerCore * int64(cpuload.GetCoreCount())})
 	q.scanMemory = newSharedMemory(q.getMemoryShare(scanPercent))
 	q.smallScanMemory = newSharedMemory(q.getMemoryShare(smallScanPercent))
 	q.recordMemory = newSharedMemory(q.getMemoryShare(recordPercent))
@@ -186,6 +191,7 @@ func New(config Config) *Querier {
 	q.extents = objectcache.NewCache[[]byte](q.reader, q.getMemoryShare(blockCachePercent))
 	q.selections = newSelectionCache(q.getMemoryShare(selectionCachePercent))
 	q.densities = newDensityCache(q.getMemoryShare(densityCachePercent))
+	q.recordHeads = newRecordHeadCache(q.getMemoryShare(recordHeadCachePercent))
 	q.timelines = newTimelineCache(q.getMemoryShare(timelineCachePercent), q.resizeBlockCache)
 	q.ledgers = otter.Must(&otter.Options[model.PartitionID, model.IDSet]{MaximumSize: maxCachedLedgers})
 	q.metrics = newMetrics(q)
@@ -198,6 +204,8 @@ func New(config Config) *Querier {
 	reduceRecordsProcedure.register(q)
 	measureSectionsProcedure.register(q)
 	countTimelinesProcedure.register(q)
+	coordinateLogsProcedure.register(q)
+	coordinateLeafProcedure.register(q)
 	return q
 }
 
@@ -207,6 +215,7 @@ func (q *Querier) Close() {
 	q.extents.Close()
 	q.selections.StopAllGoroutines()
 	q.densities.StopAllGoroutines()
+	q.recordHeads.StopAllGoroutines()
 	q.timelines.close()
 	q.ledgers.StopAllGoroutines()
 }

@@ -10,15 +10,15 @@ import (
 
 	"ringlog/internal/fairqueue"
 	"ringlog/internal/model"
-	"ringlog/internal/ring"
 	"ringlog/internal/status"
 )
 
 // query is the coordinator's state of one query. Its methods are safe for concurrent use.
 type query struct {
 	*Querier
-	tenant  string
-	workers []ring.Node
+	callHistory
+	tenant string
+	workerSet
 	// smallResults is the pool for the result until it outgrows that pool's limit.
 	smallResults resultPool
 
@@ -28,6 +28,9 @@ type query struct {
 	// within a tenant the smallest query goes first. Work counts when it is planned, not when it is done: otherwise each
 	// new heavy query would start at the head of every queue.
 	plannedWeight int64
+	// taskCount is added to the priority. A worker then finishes the query's tasks one after another, and reads for the
+	// next while it scans, instead of finishing all at once and idling during their successors' reads.
+	taskCount     int64
 	reservedBytes int64
 	reservations  []fairqueue.Permit
 
@@ -35,8 +38,13 @@ type query struct {
 	listing listingReservation
 }
 
-// logKind is the kind of a log query. Kinds label the metrics.
-const logKind = "log"
+// Kinds of queries, which label the metrics. A forwarded query counts once on each of its two nodes.
+const (
+	logKind             = "log"
+	metricKind          = "metric"
+	forwardedLogKind    = "forwarded_log"
+	forwardedMetricKind = "forwarded_metric"
+)
 
 // runQuery admits a query and calls execute under the timeout. It may call execute again from the start.
 func (q *Querier) runQuery(
@@ -73,8 +81,8 @@ func (q *Querier) runQuery(
 	defer admitted.Release()
 	queueTime := time.Since(start)
 
-	running := &query{Querier: q, tenant: tenant, workers: q.getWorkers(tenant), smallResults: q.smallResults}
-	if kind == logKind {
+	running := &query{Querier: q, tenant: tenant, workerSet: q.getWorkers(tenant), smallResults: q.smallResults}
+	if kind == logKind || kind == forwardedLogKind {
 		running.smallResults = q.logResults
 	}
 	defer running.releaseResultMemory()
@@ -110,12 +118,16 @@ func (q *query) addPlannedWeight(weight int64) {
 func (q *query) getHeader() taskHeader {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return taskHeader{Version: protocolVersion, Tenant: q.tenant, Priority: q.plannedWeight}
+	q.taskCount++
+	return taskHeader{Version: protocolVersion, Tenant: q.tenant, Priority: q.plannedWeight + q.taskCount}
 }
 
 // runWithCPU runs a step of the coordinator in a CPU slot, so that it takes turns with scans and follows pushes.
 func (q *query) runWithCPU(ctx context.Context, step func(checkpoint func() error) error) error {
-	slot, err := q.cpu.Acquire(ctx, q.tenant, q.getHeader().Priority)
+	q.mutex.Lock()
+	priority := q.plannedWeight // Without taskCount, the step precedes the query's own scans on this node.
+	q.mutex.Unlock()
+	slot, err := q.cpu.Acquire(ctx, q.tenant, priority)
 	if err != nil {
 		return err
 	}

@@ -20,6 +20,8 @@ type recordBatch struct {
 	IDs       []model.ID
 	// Holders is in the order in which to try them. Only their IDs and RPC addresses are set.
 	Holders []ring.Node
+	// UnlistedHolders are those of Holders that did not list the records. They usually have them too.
+	UnlistedHolders []model.NodeID
 	// StoredBytes and RawBytes are sums over the records, and MaxStoredBytes is the size of the largest.
 	StoredBytes, RawBytes, MaxStoredBytes int64
 
@@ -38,7 +40,8 @@ func (q *query) batchRecords(taken *snapshot, records []*ingester.ListedRecord) 
 		copy(set.holders[:], record.Holders)
 		return set, getScanWeight(record.EntryCount, record.RawBytes, true)
 	}
-	for sequence, grouped := range makeBatches(records, q.sizes.recordBatchBytes, describe) {
+	batchCounts := map[holderSet]int{}
+	for _, grouped := range makeBatches(records, q.sizes.recordBatchBytes, describe) {
 		created := &recordBatch{Partition: grouped.group.partition, records: grouped.items}
 		for _, record := range grouped.items {
 			created.IDs = append(created.IDs, record.ID)
@@ -46,17 +49,31 @@ func (q *query) batchRecords(taken *snapshot, records []*ingester.ListedRecord) 
 			created.RawBytes += record.RawBytes
 			created.MaxStoredBytes = max(created.MaxStoredBytes, record.Size)
 		}
-		// The first batches go to this node if it is a holder. Later ones rotate, to spread a large scan.
-		holders := grouped.items[0].Holders
-		first := max(slices.Index(holders, q.config.NodeID), 0) + sequence/model.ReplicaCount
-		for offset := range holders {
-			// The listing reached each holder through this ring.
-			node, _ := taken.ring.GetNode(holders[(first+offset)%len(holders)])
-			created.Holders = append(created.Holders, ring.Node{ID: node.ID, RPCAddress: node.RPCAddress})
-		}
-		batches = append(batches, created)
+		created.setHolders(taken.ring, q.config.NodeID, batchCounts[grouped.group])
+		batches, batchCounts[grouped.group] = append(batches, created), batchCounts[grouped.group]+1
 	}
 	return batches
+}
+
+// setHolders sets Holders and UnlistedHolders of the batch with the given sequence among those of its listed holders.
+//
+// The first batch goes to selfID if it is a listed holder, and else to the last-ranked one, because the first-ranked
+// replica also flushes and publishes. Later batches rotate, to spread a large scan.
+func (b *recordBatch) setHolders(listedRing *ring.Ring, selfID model.NodeID, sequence int) {
+	listed := b.records[0].Holders
+	first := slices.Index(listed, selfID)
+	if first < 0 {
+		first = len(listed) - 1
+	}
+	first = (first + sequence) % len(listed)
+	if partition, exists := listedRing.GetPartition(b.Partition); exists {
+		b.UnlistedHolders = slices.DeleteFunc(partition.Replicas[:], func(id model.NodeID) bool { return slices.Contains(listed, id) })
+	}
+	for _, id := range slices.Concat(listed[first:], listed[:first], b.UnlistedHolders) {
+		if node, exists := listedRing.GetNode(id); exists {
+			b.Holders = append(b.Holders, ring.Node{ID: node.ID, RPCAddress: node.RPCAddress})
+		}
+	}
 }
 
 var recordBuffers = sync.Pool{New: func() any { return new([]byte) }}
@@ -70,7 +87,7 @@ func (t *task) visitRecords(
 	ctx context.Context, records *recordBatch, extraBytes int64, visit func(record []byte) error,
 ) error {
 	if t.config.Records == nil {
-		return &staleError{Message: fmt.Sprintf("node %s holds no records", t.config.NodeID)}
+		return t.newMissingRecordError(records, records.IDs[0])
 	}
 	if err := t.reserveMemory(ctx, t.recordMemory, records.MaxStoredBytes+extraBytes); err != nil {
 		return err
@@ -87,8 +104,7 @@ func (t *task) visitRecords(
 	for index, id := range records.IDs {
 		record, err := t.config.Records.ReadRecord(records.Partition, id, (*buffer)[:0])
 		if err != nil && status.GetCode(err) == status.NotFound {
-			return &staleError{Message: fmt.Sprintf("node %s no longer holds record %s of partition %d",
-				t.config.NodeID, id, records.Partition)}
+			return t.newMissingRecordError(records, id)
 		}
 		if err != nil {
 			return t.handleUnreadableRecord(records, index, err)
@@ -105,6 +121,25 @@ func (t *task) visitRecords(
 		}
 	}
 	return nil
+}
+
+// newMissingRecordError returns an error that makes the coordinator replan, since the record was flushed. An unlisted
+// holder may never have had it, so its error leaves the other holders' attempts running.
+func (t *task) newMissingRecordError(records *recordBatch, id model.ID) error {
+	message := fmt.Sprintf("node %s does not hold record %s of partition %d", t.config.NodeID, id, records.Partition)
+	if slices.Contains(records.UnlistedHolders, t.config.NodeID) {
+		return &unreachableError{status.Errorf(status.Unavailable, "%s", message)}
+	}
+	return &staleError{Message: message}
+}
+
+// selectRecords returns a batch with the holders of b, and those of its records whose IDs are in ids. StoredBytes and
+// RawBytes are upper bounds.
+func (b *recordBatch) selectRecords(ids []model.ID) *recordBatch {
+	selected := *b
+	selected.IDs, selected.records = ids, nil
+	selected.StoredBytes = min(int64(len(ids))*b.MaxStoredBytes, b.StoredBytes)
+	return &selected
 }
 
 // handleUnreadableRecord returns an error that makes the coordinator try the other holders, and then replan while

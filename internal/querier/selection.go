@@ -49,6 +49,23 @@ func (q *query) batchSections(sections []*section) []*batch[int, *section] {
 	})
 }
 
+// batchSelections is batchSections for tasks that need only the selections of sections. Those that the coordinator has
+// cached stay with it, so a repeated search of recent data reads the few new indexes itself and asks no worker.
+func (q *query) batchSelections(sections []*section, selector model.Selector, withBodies bool) []*batch[int, *section] {
+	text := formatSelector(selector)
+	var cached, uncached []*section
+	for _, listed := range sections {
+		if _, isCached := q.selections.GetIfPresent(newSelectionKey(listed, text, withBodies)); isCached {
+			cached = append(cached, listed)
+		} else {
+			uncached = append(uncached, listed)
+		}
+	}
+	return append(makeBatches(cached, indexBatchBytes, func(listed *section) (int, int64) {
+		return localWorker, listed.Summary.IndexLength
+	}), q.batchSections(uncached)...)
+}
+
 // selectionParameters asks for the blocks of Sections that may hold entries of Selector in Cell.
 type selectionParameters struct {
 	Selector string

@@ -17,6 +17,7 @@ import (
 // and only then takes a CPU slot.
 type task struct {
 	*Querier
+	callHistory
 	header  taskHeader
 	account objectcache.Account
 	memory  fairqueue.Permit

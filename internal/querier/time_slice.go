@@ -1,9 +1,11 @@
 package querier
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"math/bits"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -38,6 +40,9 @@ type timeSlice struct {
 	timeRange model.TimeRange
 	sources   []*sliceSource
 	weight    float64
+	// affinityStart is the start of the longest slice that contains this one and is light enough to be scanned whole.
+	// The slices at the end of a moving range grow into that slice, so they need the same heads on the same worker.
+	affinityStart *int64
 }
 
 func newTimeSlice(timeRange model.TimeRange, candidates []*sliceSource) timeSlice {
@@ -69,6 +74,9 @@ func (s timeSlice) divide(result []timeSlice, queried model.TimeRange, maxWeight
 	if len(s.sources) == 0 || !s.timeRange.Overlaps(queried) {
 		return result
 	}
+	if s.affinityStart == nil && s.weight <= maxWeight {
+		s.affinityStart = new(s.timeRange.Min)
+	}
 	limit := maxWeight
 	if !s.isWithin(queried) {
 		limit /= edgeWeightDivisor
@@ -81,6 +89,7 @@ func (s timeSlice) divide(result []timeSlice, queried model.TimeRange, maxWeight
 	if (earlier.weight+later.weight-s.weight)*100 > s.weight*maxCutOverheadPercent {
 		return append(result, s)
 	}
+	earlier.affinityStart, later.affinityStart = s.affinityStart, s.affinityStart
 	return later.divide(earlier.divide(result, queried, maxWeight), queried, maxWeight)
 }
 
@@ -88,9 +97,11 @@ func (s timeSlice) isWithin(timeRange model.TimeRange) bool {
 	return s.timeRange.Intersect(timeRange) == s.timeRange
 }
 
-// getSequence returns the number of the slice among those of its length.
-func (s timeSlice) getSequence() uint64 {
-	return uint64(s.timeRange.Min) >> bits.Len64(uint64(s.timeRange.Max-s.timeRange.Min))
+// getAffinityKey returns a number that is equal for slices that should have the same worker.
+func (s timeSlice) getAffinityKey() uint64 { return uint64(*cmp.Or(s.affinityStart, &s.timeRange.Min)) }
+
+func (s timeSlice) hasRecords() bool {
+	return slices.ContainsFunc(s.sources, func(source *sliceSource) bool { return source.record != nil })
 }
 
 // narrowSnapshot returns the part of taken that overlaps any of parts.
@@ -127,11 +138,11 @@ func (s timeSlice) getKey() sliceKey {
 
 // mayHaveCopies reports whether two sources of s could hold the same entry.
 func (s timeSlice) mayHaveCopies() bool {
+	if s.hasRecords() {
+		return true
+	}
 	var sections []*section
 	for _, source := range s.sources {
-		if source.record != nil {
-			return true
-		}
 		sections = append(sections, source.section)
 	}
 	return mayShareEntries(sections)
