@@ -62,7 +62,11 @@ func (r *run) runLoad(ctx context.Context) error {
 	endLoad()
 	group.Wait()
 	r.probes.pending.Wait()
-	return cmp.Or(background.Wait(), ctx.Err())
+	err := cmp.Or(background.Wait(), ctx.Err())
+	if err == nil && r.VerifiesTotals {
+		r.totals, err = r.exchangeTotals(ctx)
+	}
+	return err
 }
 
 // recordWindows samples the CPU use of the servers at the end of each window.

@@ -33,7 +33,7 @@ type run struct {
 	// groups holds the group under which each tenant's operations are reported.
 	groups []string
 	probes probeSchedule
-	// totals is the result of exchangeTotals, or nil before the first verification with VerifiesTotals.
+	// totals is set at the end of the load, if VerifiesTotals is.
 	totals []generatorTotals
 
 	mutex  sync.Mutex // guards report and cells

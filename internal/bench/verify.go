@@ -23,13 +23,8 @@ const (
 
 // verifyData checks the line counts of the tenants, and compares a sample of the lines. The name of the preceding stage
 // goes into the report.
-func (r *run) verifyData(ctx context.Context, stage string) (err error) {
+func (r *run) verifyData(ctx context.Context, stage string) error {
 	r.Logger.Info("verifying", "after", stage)
-	if r.VerifiesTotals && r.totals == nil {
-		if r.totals, err = r.exchangeTotals(ctx); err != nil {
-			return err
-		}
-	}
 	startTime := time.Now()
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(min(max(len(r.urls), minVerificationConcurrency), maxVerificationConcurrency))
