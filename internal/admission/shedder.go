@@ -75,7 +75,8 @@ func (s *Shedder) Observe(now time.Time, sample Sample) {
 func (s *Shedder) GetMaxUsage(now time.Time) float64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.advance(now); s.maxUsage == 0 {
+	s.advance(now)
+	if s.maxUsage == 0 {
 		return math.Inf(1)
 	}
 	return s.maxUsage
@@ -88,7 +89,8 @@ func (s *Shedder) advance(now time.Time) {
 		return
 	}
 	isCongested := s.congestedCount >= minCongestedPushes && 2*s.congestedCount > s.pushCount
-	if s.congestedWindows++; !isCongested {
+	s.congestedWindows++
+	if !isCongested {
 		s.congestedWindows = 0
 	}
 	if s.congestedWindows >= minCongestedWindows || isCongested && s.maxUsage > 0 {

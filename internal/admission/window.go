@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// A Window holds the median latency at targetLatency while the load of a node on the path exceeds saturationLoad.
+	// SaturationLoad is the load above which a Window holds the median latency through a node at targetLatency.
 	// Saturation alone is no overload: queries and compaction use whatever CPU is left.
-	saturationLoad = 0.85
+	SaturationLoad = 0.85
 	// A Window is congested for congestionLifetime after a push that made it shrink.
 	congestionLifetime = 500 * time.Millisecond
 )
@@ -78,7 +78,7 @@ func (w *Window) Acquire(ctx context.Context, byteCount int64, usage float64) bo
 func (w *Window) Release(now time.Time, byteCount int64, latency time.Duration, load float64) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if latency > maxLatency || latency > targetLatency && load > saturationLoad {
+	if latency > maxLatency || latency > targetLatency && load > SaturationLoad {
 		w.limitBytes, w.lastCongestion = max(w.limitBytes-byteCount/2, w.minBytes), now
 	} else if len(w.waiters) > 0 {
 		w.limitBytes += byteCount / 2

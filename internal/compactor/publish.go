@@ -104,26 +104,6 @@ func (p *publication) selectUnpublished(ctx context.Context, objects []model.Lev
 	return pending, nil
 }
 
-// level0Section is one tenant's section of a level-0 object.
-type level0Section struct {
-	storedSection
-	partition model.PartitionID
-	id        model.ID
-}
-
-// tenantGroup holds the sections of consecutive tenants, by tenant. In each object, they are contiguous.
-type tenantGroup struct {
-	tenants [][]*level0Section
-	size    int64
-}
-
-// dropData releases the prefetched bytes, which must not outlive their share of the budget.
-func (g tenantGroup) dropData() {
-	for _, source := range slices.Concat(g.tenants...) {
-		source.data = nil
-	}
-}
-
 func (p *publication) publishGroups(ctx context.Context, groups []tenantGroup) error {
 	// The largest tenant takes longest, so it starts first.
 	slices.SortStableFunc(groups, func(a, b tenantGroup) int { return cmp.Compare(b.size, a.size) })
@@ -167,31 +147,6 @@ func (p *publication) finishSource(ctx context.Context, source catalog.Source) e
 	return p.deleteAfter(ctx, keys, p.config.DeletionDelay)
 }
 
-// groupTenants cuts the sections of objects into groups of at most maxBytes. A larger tenant is a group by itself.
-func groupTenants(objects []model.Level0Object, maxBytes int64) []tenantGroup {
-	sectionsByTenant := map[string][]*level0Section{}
-	for _, object := range objects {
-		key := catalog.Level0Key(object.Partition, object.ID)
-		for _, section := range object.Sections {
-			sectionsByTenant[section.Tenant] = append(sectionsByTenant[section.Tenant],
-				&level0Section{storedSection{key: key, section: section}, object.Partition, object.ID})
-		}
-	}
-	var groups []tenantGroup
-	for _, tenant := range slices.Sorted(maps.Keys(sectionsByTenant)) {
-		var size int64
-		for _, source := range sectionsByTenant[tenant] {
-			size += source.section.Length
-		}
-		if len(groups) == 0 || groups[len(groups)-1].size+size > maxBytes {
-			groups = append(groups, tenantGroup{})
-		}
-		group := &groups[len(groups)-1]
-		group.tenants, group.size = append(group.tenants, sectionsByTenant[tenant]), group.size+size
-	}
-	return groups
-}
-
 // publishGroup publishes each tenant of group, and records those that fail. It returns only errors of ctx.
 func (p *publication) publishGroup(ctx context.Context, group tenantGroup) error {
 	prefetch := func() {}
@@ -202,7 +157,8 @@ func (p *publication) publishGroup(ctx context.Context, group tenantGroup) error
 		defer p.groupMemory.Release(group.size)
 		defer group.dropData()
 		// A retry reads nothing for a group whose tenants are all committed.
-		// The first caller takes the only value of isPending, and the others wait for the channel to close.
+		// The first caller takes the only value of isPending, and the others wait for the channel to close. A sync.Once
+		// would stop the clock of testing/synctest, which does not count a wait for a mutex as blocked.
 		isPending := make(chan bool, 1)
 		isPending <- true
 		prefetch = func() {
@@ -223,35 +179,6 @@ func (p *publication) publishGroup(ctx context.Context, group tenantGroup) error
 		})
 	}
 	return tenants.Wait()
-}
-
-// prefetchGroup loads the sections of group, with one request for each object. It ignores errors: a section that is
-// not loaded is read by its tenant's merge, which reports the error.
-func (p *publication) prefetchGroup(ctx context.Context, group tenantGroup) {
-	sectionsByObject := map[string][]*level0Section{}
-	for _, sections := range group.tenants {
-		for _, source := range sections {
-			sectionsByObject[source.key] = append(sectionsByObject[source.key], source)
-		}
-	}
-	var reads errgroup.Group
-	reads.SetLimit(maxParallelReads)
-	for _, sections := range sectionsByObject {
-		reads.Go(func() error {
-			start, end := sections[0].section.Offset, int64(0)
-			for _, source := range sections {
-				start, end = min(start, source.section.Offset), max(end, source.section.Offset+source.section.Length)
-			}
-			data := make([]byte, end-start)
-			if p.bucket.ReadRange(ctx, sections[0].key, start, data) == nil {
-				for _, source := range sections {
-					source.data = data[source.section.Offset-start:][:source.section.Length]
-				}
-			}
-			return nil
-		})
-	}
-	_ = reads.Wait() // The tasks return no error.
 }
 
 func (p *publication) recordFailure(sections []*level0Section, err error) {
@@ -281,7 +208,10 @@ func (p *publication) publishTenant(ctx context.Context, sections []*level0Secti
 		committedCount, err := p.commitSections(ctx, transaction, pending)
 		if err == nil {
 			pending = pending[committedCount:]
-		} else if conflictCount++; !isConflict(err) || conflictCount == maxAttempts {
+			continue
+		}
+		conflictCount++
+		if !isConflict(err) || conflictCount == maxAttempts {
 			return err
 		}
 	}

@@ -114,7 +114,7 @@ var errNoQuorum = errors.New("no partition of the tenant's shard has two reachab
 // ends.
 func (d *Distributor) appendRecord(ctx context.Context, encoded record) (stats appendStats, err error) {
 	payloadBytes := int64(len(encoded.Payload))
-	minTimeout, retryDelay := minAppendTimeout, time.Duration(0)
+	minTimeout, backoff, hasFailed := minAppendTimeout, wait.Backoff{Min: minRetryDelay, Max: maxRetryDelay}, false
 	firstIndex, lastErr := encoded.preferredIndex, errNoQuorum
 	for fullCount := 0; ; {
 		waitStart := time.Now()
@@ -130,24 +130,28 @@ func (d *Distributor) appendRecord(ctx context.Context, encoded record) (stats a
 		index, best := d.selectPartition(r, shard, firstIndex, encoded.isSpread)
 		timeout := d.appendLatency.getTimeout(minTimeout, payloadBytes)
 		var isLate bool
-		if err = lastErr; best < conditionNoQuorum {
-			stats.load, isLate, err = d.appendToPartition(ctx, r, shard[index], encoded.Record, timeout)
+		if best < conditionNoQuorum {
+			stats.load, isLate, lastErr = d.appendToPartition(ctx, r, shard[index], encoded.Record, timeout)
 		}
 		permit.Release()
 
-		switch lastErr = err; {
-		case err == nil:
+		switch {
+		case lastErr == nil:
 			return stats, nil
-		case errors.Is(err, ingester.ErrFull):
-			if firstIndex, fullCount = index+1, fullCount+1; fullCount >= len(shard) {
-				return stats, newUnavailableError(fmt.Errorf("write not acknowledged: %w", err))
+		case errors.Is(lastErr, ingester.ErrFull):
+			firstIndex, fullCount = index+1, fullCount+1
+			if fullCount >= len(shard) {
+				return stats, newUnavailableError(fmt.Errorf("write not acknowledged: %w", lastErr))
 			}
 		case isLate:
 			firstIndex, minTimeout = index+1, 2*timeout
-		case errors.Is(err, ingester.ErrFenced) && d.config.Rings.Current() != r:
+		case errors.Is(lastErr, ingester.ErrFenced) && d.config.Rings.Current() != r:
+			// The next attempt uses the new ring, at the same index.
 		default:
-			wait.Sleep(ctx, retryDelay)
-			firstIndex, retryDelay = index+1, min(max(2*retryDelay, minRetryDelay), maxRetryDelay)
+			if hasFailed {
+				wait.Sleep(ctx, backoff.Next())
+			}
+			firstIndex, hasFailed = index+1, true
 		}
 		if ctx.Err() != nil {
 			if !errors.Is(lastErr, ctx.Err()) {

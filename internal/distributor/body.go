@@ -5,9 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
-	"math/bits"
 	"os"
-	"sync"
 	"time"
 
 	"ringlog/internal/admission"
@@ -16,9 +14,6 @@ import (
 )
 
 const (
-	// Buffers of up to 2^maxPooledSizeClass bytes are pooled by size class.
-	minSizeClass       = 12
-	maxPooledSizeClass = 22
 	// A body of unknown length is read into a buffer of initialBodyBytes that grows by bodyGrowthFactor.
 	initialBodyBytes = 64 << 10
 	bodyGrowthFactor = 4
@@ -28,26 +23,6 @@ const (
 	memoryWaitInterval = 250 * time.Millisecond
 	maxMemoryWait      = 5 * time.Second
 )
-
-var bufferPools [maxPooledSizeClass + 1]sync.Pool
-
-// acquireBuffer returns an empty buffer with at least the given capacity.
-func acquireBuffer(capacity int) *[]byte {
-	if class := max(bits.Len(uint(max(capacity, 1)-1)), minSizeClass); class <= maxPooledSizeClass {
-		if buffer, isPooled := bufferPools[class].Get().(*[]byte); isPooled {
-			return buffer
-		}
-		capacity = 1 << class
-	}
-	return new(make([]byte, 0, capacity))
-}
-
-func releaseBuffer(buffer *[]byte) {
-	if class := bits.Len(uint(cap(*buffer))) - 1; class <= maxPooledSizeClass {
-		*buffer = (*buffer)[:0]
-		bufferPools[class].Put(buffer)
-	}
-}
 
 // estimatePushMemory returns the memory of a body and of the records encoded from it, which are compressed less
 // densely than gzip compresses.
@@ -63,9 +38,9 @@ var errBodyTooLarge = status.Errorf(status.TooLarge, "the body exceeds the limit
 // reserveMemory raises reservation to byteCount, and adds the time that it waits to j.memoryWaitTime. It repeats the
 // admission check while it waits, so that a backlog is refused soon after the node becomes overloaded. A full
 // queue is overload too, and leaves a tenant only its baseline.
-func (d *Distributor) reserveMemory(ctx context.Context, j *job, reservation *admission.Reservation, byteCount int64) error {
+func (d *Distributor) reserveMemory(ctx context.Context, j *pushJob, reservation *admission.Reservation, byteCount int64) error {
 	for !reservation.TryGrow(byteCount) {
-		if err := d.checkUndecoded(j, d.shedder.GetMaxUsage(time.Now()), true); err != nil {
+		if err := d.checkWaiting(j, d.shedder.GetMaxUsage(time.Now())); err != nil {
 			return err
 		}
 		start := time.Now()
@@ -76,7 +51,7 @@ func (d *Distributor) reserveMemory(ctx context.Context, j *job, reservation *ad
 		cancel()
 		j.memoryWaitTime += time.Since(start)
 		if errors.Is(err, admission.ErrQueueFull) {
-			return cmp.Or(d.checkUndecoded(j, 1, true), err)
+			return cmp.Or(d.checkWaiting(j, baselineUsage), err)
 		}
 		if err == nil || ctx.Err() != nil || j.memoryWaitTime >= maxMemoryWait {
 			return err
@@ -115,14 +90,4 @@ func readBody(request Request, reserve func(byteCount int64) error) (body *[]byt
 			return nil, status.Errorf(status.InvalidArgument, "the body ended after %d bytes: %w", len(*body), err)
 		}
 	}
-}
-
-// growBuffer replaces buffer, which may be nil, with one of at least the given capacity and the same content.
-func growBuffer(buffer *[]byte, capacity int) *[]byte {
-	grown := acquireBuffer(capacity)
-	if buffer != nil {
-		*grown = append(*grown, *buffer...)
-		releaseBuffer(buffer)
-	}
-	return grown
 }

@@ -32,8 +32,8 @@ type remoteBurst struct {
 // getBurst combines this node's view of the tenant with the last one that a distributor reported.
 func (d *Distributor) getBurst(state *tenantState) admission.Burst {
 	now := time.Now()
-	burst := d.lockAccount(state, now).GetBurst()
-	state.mutex.Unlock()
+	var burst admission.Burst
+	d.withAccount(state, now, func(account *admission.Account) { burst = account.GetBurst() })
 	if remote := state.remoteBurst.Load(); remote != nil && now.Sub(remote.reportTime) < remoteBurstLifetime {
 		return burst.Merge(remote.Burst, now.Sub(remote.reportTime))
 	}
@@ -41,7 +41,7 @@ func (d *Distributor) getBurst(state *tenantState) admission.Burst {
 }
 
 // routeInWindow is route, within the burst window if the tenant is bursting.
-func (d *Distributor) routeInWindow(ctx context.Context, j *job) (push.Rejection, error) {
+func (d *Distributor) routeInWindow(ctx context.Context, j *pushJob) (push.Rejection, error) {
 	byteCount := j.bodyBytes + pushOverheadBytes
 	isHeld, err := d.acquireBurstWindow(ctx, j, byteCount)
 	if err != nil {
@@ -62,7 +62,7 @@ func (d *Distributor) routeInWindow(ctx context.Context, j *job) (push.Rejection
 }
 
 // acquireBurstWindow waits until the push holds byteCount bytes of the window, or its tenant is not bursting.
-func (d *Distributor) acquireBurstWindow(ctx context.Context, j *job, byteCount int64) (isHeld bool, err error) {
+func (d *Distributor) acquireBurstWindow(ctx context.Context, j *pushJob, byteCount int64) (isHeld bool, err error) {
 	for hasWaited := false; ; hasWaited = true {
 		burst := d.getBurst(j.state)
 		switch {
@@ -76,7 +76,7 @@ func (d *Distributor) acquireBurstWindow(ctx context.Context, j *job, byteCount 
 		case ctx.Err() != nil:
 			return false, newUnavailableError(fmt.Errorf("wait for the earlier pushes of bursting tenants: %w", ctx.Err()))
 		}
-		if err := d.checkUndecoded(j, d.shedder.GetMaxUsage(time.Now()), true); err != nil {
+		if err := d.checkWaiting(j, d.shedder.GetMaxUsage(time.Now())); err != nil {
 			return false, err
 		}
 		start := time.Now()
@@ -87,11 +87,4 @@ func (d *Distributor) acquireBurstWindow(ctx context.Context, j *job, byteCount 
 			return true, nil
 		}
 	}
-}
-
-// estimateRawBytes returns the size of the push's entries, as the tenant's previous push suggests it.
-func (j *job) estimateRawBytes() int64 {
-	j.state.mutex.Lock()
-	defer j.state.mutex.Unlock()
-	return int64(float64(j.bodyBytes) * j.state.expansion)
 }

@@ -145,7 +145,7 @@ func (d *Distributor) Push(ctx context.Context, request Request) (push.Rejection
 		return push.Rejection{}, status.Errorf(status.Unavailable, "this node has not joined a ring yet")
 	}
 	state := d.getTenant(request.Tenant)
-	j := &job{state: state, limits: d.config.GetLimits(request.Tenant), bodyBytes: max(request.ContentLength, 0), request: push.Request{
+	j := &pushJob{state: state, limits: d.config.GetLimits(request.Tenant), bodyBytes: max(request.ContentLength, 0), request: push.Request{
 		Format: request.Format, Encoding: request.Encoding, KeyHash: push.HashIdempotencyKey(request.IdempotencyKey),
 	}}
 	if err := d.checkAdmission(j); err != nil {
@@ -168,15 +168,15 @@ func (d *Distributor) Push(ctx context.Context, request Request) (push.Rejection
 }
 
 // route processes a push here or on one of the tenant's distributors.
-func (d *Distributor) route(ctx context.Context, j *job) (push.Rejection, error) {
+func (d *Distributor) route(ctx context.Context, j *pushJob) (push.Rejection, error) {
 	if target, isRemote := d.selectDistributor(d.config.Rings.Current(), j); isRemote {
 		return d.forward(ctx, target, j)
 	}
 	return d.process(ctx, j)
 }
 
-// job is one push on one node.
-type job struct {
+// pushJob is one push on one node.
+type pushJob struct {
 	state   *tenantState
 	limits  tenant.Limits
 	request push.Request
@@ -192,7 +192,7 @@ type job struct {
 }
 
 // process decodes, admits and stores a push on this node.
-func (d *Distributor) process(ctx context.Context, j *job) (push.Rejection, error) {
+func (d *Distributor) process(ctx context.Context, j *pushJob) (push.Rejection, error) {
 	sizeLimit, err := push.EstimateSize(&j.request)
 	var encoded encodedPush
 	if err == nil {
@@ -249,7 +249,7 @@ func (e *encodedPush) release() {
 }
 
 // encode is the part of a push that needs CPU. It waits for the tenant's turn, and holds no decoded data afterwards.
-func (d *Distributor) encode(ctx context.Context, j *job, sizeLimit int) (encodedPush, error) {
+func (d *Distributor) encode(ctx context.Context, j *pushJob, sizeLimit int) (encodedPush, error) {
 	permit, err := d.decodeQueue.Acquire(ctx, fairqueue.Request{Tenant: j.state.id, Weight: max(push.EstimateMemory(sizeLimit), d.minDecodeWeight)})
 	if err != nil {
 		return encodedPush{}, newUnavailableError(fmt.Errorf("wait for the decode queue: %w", err))

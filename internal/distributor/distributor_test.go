@@ -73,7 +73,7 @@ func TestForwardSurvivesADeadOrPausedDistributor(t *testing.T) {
 			fail(c, failed)
 			node.mustPush(t, encodeBody([]string{"a"}, "web"))
 			checkEqual(t, node.config.NodeID, c.getStored()[0].node)
-			target, _ := node.selectDistributor(c.rings.Current(), &job{state: node.getTenant(testTenant)})
+			target, _ := node.selectDistributor(c.rings.Current(), &pushJob{state: node.getTenant(testTenant)})
 			checkEqual(t, c.getMembers()[1].config.NodeID, target.ID)
 		})
 	}
@@ -100,8 +100,7 @@ func TestHedgedPushWithoutTimestampsIsStoredOnce(t *testing.T) {
 // exhaustRate takes the account of testTenant on node into a debt that outlasts any test.
 func exhaustRate(node *testNode) {
 	state := node.getTenant(testTenant)
-	node.lockAccount(state, time.Now()).Charge(1 << 40)
-	state.mutex.Unlock()
+	node.withAccount(state, time.Now(), func(account *admission.Account) { account.Charge(1 << 40) })
 }
 
 func TestRefusalStoresNothing(t *testing.T) {
@@ -130,7 +129,7 @@ func TestOnlyASaturatedNodeRepeatsARefusal(t *testing.T) {
 		if checkEqual(t, expected, refusal != nil); refusal == nil {
 			continue
 		}
-		j := &job{state: node.getTenant(testTenant)}
+		j := &pushJob{state: node.getTenant(testTenant)}
 		refusal.expiry = time.Now().Add(time.Hour)
 		checkCode(t, status.RateLimited, node.checkAdmission(j))
 		refusal.expiry = time.Now()

@@ -22,7 +22,7 @@ const (
 // replica is less busy. That replica flushes and publishes the partition, which is half of the cost of a line, and
 // hashing alone gives some partitions half as much again as the mean. Like selectHotPartition, the choice is seeded by
 // the arrival time.
-func (d *Distributor) divertFromBusyPartition(r *ring.Ring, j *job, index int) int {
+func (d *Distributor) divertFromBusyPartition(r *ring.Ring, j *pushJob, index int) int {
 	_, shard := r.GetWriteShard(j.state.id)
 	now := time.Now()
 	load := d.getNodeLoad(shard[index].Replicas[0], now)

@@ -8,7 +8,7 @@ import (
 func TestRecordsLeaveOnlyABusyPartitionForAKnownLessBusyOne(t *testing.T) {
 	c := startCluster(t, 12)
 	node := c.getNonMember()
-	j := &job{state: node.getTenant(testTenant), limits: c.limits}
+	j := &pushJob{state: node.getTenant(testTenant), limits: c.limits}
 	for name, testCase := range map[string]struct {
 		loads []float64
 		// expectedShares is the share of the records of index 0 that go to each index, to within 0.03.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -21,53 +20,10 @@ const (
 	// connectHedgeDelay replaces it if the push needs a new connection, as most do in a large cluster. A hedge would
 	// open three more, to the replicas.
 	connectHedgeDelay = 200 * time.Millisecond
-	// A node whose load exceeds saturationLoad repeats a distributor's refusal for refusalLifetime, instead of forwarding
-	// more bodies of that tenant to be refused. The refusal told the client to wait for longer than that.
-	saturationLoad  = 0.85
+	// A saturated node repeats a distributor's refusal for refusalLifetime, instead of forwarding more bodies of that
+	// tenant to be refused. The refusal told the client to wait for longer than that.
 	refusalLifetime = 500 * time.Millisecond
 )
-
-var forwardMethod = transport.Method{ID: 300, Class: transport.ClassWrite}
-
-// A forwarded push is the length of its header as a little-endian uint16, the header in CBOR, and the body.
-type forwardHeader struct {
-	Version  int           `cbor:"1,keyasint"`
-	Tenant   string        `cbor:"2,keyasint"`
-	Format   push.Format   `cbor:"3,keyasint"`
-	Encoding push.Encoding `cbor:"4,keyasint"`
-	KeyHash  uint64        `cbor:"5,keyasint,omitempty"`
-	Arrival  int64         `cbor:"6,keyasint"`
-}
-
-// forwardResponse carries errors itself, which separates them from the transport's and keeps Load with them.
-type forwardResponse struct {
-	Load float64 `cbor:"1,keyasint"`
-	// Code is 0 on success. Message is the text of the error, or else of the rejection.
-	Code          status.Code   `cbor:"2,keyasint,omitempty"`
-	Message       string        `cbor:"3,keyasint,omitempty"`
-	RetryAfter    time.Duration `cbor:"4,keyasint,omitempty"`
-	RejectedCount int           `cbor:"5,keyasint,omitempty"`
-	RejectedBytes int64         `cbor:"6,keyasint,omitempty"`
-	// IsDeclined means that the node had no memory for the push and did nothing with it.
-	IsDeclined bool `cbor:"7,keyasint,omitempty"`
-	// ReplicaLoad is the highest load of the replicas that stored the push.
-	ReplicaLoad float64 `cbor:"8,keyasint,omitempty"`
-	// Burst is nil, and Balance the zero value, unless the tenant is bursting.
-	Burst   *admission.Burst  `cbor:"9,keyasint,omitempty"`
-	Balance admission.Balance `cbor:"10,keyasint,omitzero"`
-}
-
-// isFinal reports whether processing the push on another node could not give a better result.
-func (r *forwardResponse) isFinal() bool {
-	return !r.IsDeclined && (r.Code == 0 || r.Code == status.RateLimited || isPermanent(r.Code))
-}
-
-func (r *forwardResponse) getResult() (push.Rejection, error) {
-	if r.Code != 0 {
-		return push.Rejection{}, &status.Error{Code: r.Code, RetryAfter: r.RetryAfter, Cause: errors.New(r.Message)}
-	}
-	return push.Rejection{EntryCount: r.RejectedCount, RawBytes: r.RejectedBytes, Message: r.Message}, nil
-}
 
 // remoteRefusal is a distributor's 429.
 type remoteRefusal struct {
@@ -77,7 +33,7 @@ type remoteRefusal struct {
 
 // forward sends a push to target. If target fails or is late, this node processes the push too, and the first
 // success is the result. Both attempts have the same arrival time, so they store identical entries.
-func (d *Distributor) forward(ctx context.Context, target model.Peer, j *job) (push.Rejection, error) {
+func (d *Distributor) forward(ctx context.Context, target model.Peer, j *pushJob) (push.Rejection, error) {
 	// The node that processes the push counts it as offered.
 	j.state.mutex.Lock()
 	j.offer(0)
@@ -99,14 +55,7 @@ func (d *Distributor) forward(ctx context.Context, target model.Peer, j *job) (p
 		}
 	}
 	d.sendForward(target, j, func(response forwardResponse) {
-		if response.Code == status.RateLimited && d.config.GetLoad() > saturationLoad {
-			_, err := response.getResult()
-			j.state.refusal.Store(&remoteRefusal{err, time.Now().Add(refusalLifetime)})
-		}
-		if response.Burst != nil {
-			j.state.remoteBurst.Store(&remoteBurst{*response.Burst, time.Now()})
-		}
-		j.state.updateDelegation(response.Burst != nil, response.Balance)
+		d.recordTenantReport(j.state, response)
 		responses <- response
 		if response.isFinal() && response.Code == 0 {
 			cancelLocal()
@@ -120,7 +69,8 @@ func (d *Distributor) forward(ctx context.Context, target model.Peer, j *job) (p
 	defer hedgeTimer.Stop()
 	select {
 	case response = <-responses:
-		if hasResponse = true; response.isFinal() {
+		hasResponse = true
+		if response.isFinal() {
 			j.load = max(response.Load, response.ReplicaLoad)
 			return response.getResult()
 		}
@@ -141,6 +91,11 @@ func (d *Distributor) forward(ctx context.Context, target model.Peer, j *job) (p
 			response = forwardResponse{Code: status.Unavailable, Message: ctx.Err().Error()}
 		}
 	}
+	return combineFailures(target, response, err)
+}
+
+// combineFailures returns the result of a push whose local attempt failed with the retryable err.
+func combineFailures(target model.Peer, response forwardResponse, err error) (push.Rejection, error) {
 	// A 429 promises that nothing was stored, so it needs that promise from both attempts.
 	isRefusedHere := status.GetCode(err) == status.RateLimited
 	switch {
@@ -152,8 +107,20 @@ func (d *Distributor) forward(ctx context.Context, target model.Peer, j *job) (p
 	return push.Rejection{}, status.Errorf(status.Unavailable, "distributor %s failed (%s), and the tenant's rate allows no second attempt", target.ID, response.Message)
 }
 
+// recordTenantReport keeps what a distributor's response says about the tenant.
+func (d *Distributor) recordTenantReport(state *tenantState, response forwardResponse) {
+	if response.Code == status.RateLimited && d.config.GetLoad() > admission.SaturationLoad {
+		_, err := response.getResult()
+		state.refusal.Store(&remoteRefusal{err, time.Now().Add(refusalLifetime)})
+	}
+	if response.Burst != nil {
+		state.remoteBurst.Store(&remoteBurst{*response.Burst, time.Now()})
+	}
+	state.updateDelegation(response.Burst != nil, response.Balance)
+}
+
 // sendForward calls done exactly once, by the deadline of the push. It does not retain the body.
-func (d *Distributor) sendForward(target model.Peer, j *job, done func(forwardResponse)) {
+func (d *Distributor) sendForward(target model.Peer, j *pushJob, done func(forwardResponse)) {
 	header, err := transport.Marshal(forwardHeader{Version: protocolVersion, Tenant: j.state.id, Format: j.request.Format,
 		Encoding: j.request.Encoding, KeyHash: j.request.KeyHash, Arrival: j.request.Arrival})
 	start := time.Now()
@@ -196,7 +163,7 @@ func (d *Distributor) serveForward(ctx context.Context, message []byte) ([]byte,
 	if d.config.Rings.Current() == nil || !reservation.TryGrow(estimatePushMemory(len(body), header.Encoding)) {
 		return transport.Marshal(forwardResponse{IsDeclined: true})
 	}
-	j := &job{state: d.getTenant(header.Tenant), limits: d.config.GetLimits(header.Tenant), bodyBytes: int64(len(body)), start: time.Now(), request: push.Request{
+	j := &pushJob{state: d.getTenant(header.Tenant), limits: d.config.GetLimits(header.Tenant), bodyBytes: int64(len(body)), start: time.Now(), request: push.Request{
 		Format: header.Format, Encoding: header.Encoding, KeyHash: header.KeyHash, Arrival: header.Arrival, Body: body,
 	}}
 	var rejection push.Rejection
@@ -205,11 +172,11 @@ func (d *Distributor) serveForward(ctx context.Context, message []byte) ([]byte,
 	}
 	response := forwardResponse{Load: d.config.GetLoad(), Message: rejection.Message, RejectedCount: rejection.EntryCount, RejectedBytes: rejection.RawBytes}
 	response.ReplicaLoad = j.load
-	account := d.lockAccount(j.state, time.Now())
-	if burst := account.GetBurst(); burst.IsActive {
-		response.Burst, response.Balance = &burst, account.GetBalance()
-	}
-	j.state.mutex.Unlock()
+	d.withAccount(j.state, time.Now(), func(account *admission.Account) {
+		if burst := account.GetBurst(); burst.IsActive {
+			response.Burst, response.Balance = &burst, account.GetBalance()
+		}
+	})
 	if err != nil {
 		response.Code, response.Message = status.GetCode(err), err.Error()
 		if classified, isClassified := errors.AsType[*status.Error](err); isClassified {
@@ -217,15 +184,4 @@ func (d *Distributor) serveForward(ctx context.Context, message []byte) ([]byte,
 		}
 	}
 	return transport.Marshal(response)
-}
-
-func decodeForward(message []byte) (header forwardHeader, body []byte, err error) {
-	if len(message) < 2 || len(message)-2 < int(binary.LittleEndian.Uint16(message)) {
-		return header, nil, fmt.Errorf("forwarded push of %d bytes is truncated", len(message))
-	}
-	bodyOffset := 2 + int(binary.LittleEndian.Uint16(message))
-	if err := transport.Unmarshal(message[2:bodyOffset], &header); err != nil {
-		return header, nil, fmt.Errorf("decode the header of a forwarded push: %w", err)
-	}
-	return header, message[bodyOffset:], checkProtocolVersion(header.Version)
 }

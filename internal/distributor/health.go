@@ -2,7 +2,6 @@ package distributor
 
 import (
 	"maps"
-	"math"
 	"sync"
 	"time"
 )
@@ -59,53 +58,4 @@ func (t *healthTable[ID]) removeExpired(now time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	maps.DeleteFunc(t.entries, func(_ ID, entry healthEntry) bool { return now.After(entry.expiry) })
-}
-
-// loadSensitivity makes a candidate e times less likely for each 1/loadSensitivity of load. Always taking the least
-// loaded one would send every distributor to the same candidate until the next report.
-const loadSensitivity = 6
-
-// loadSampler picks one of a sequence of candidates at random, preferring low loads.
-type loadSampler struct {
-	bestScore float64
-}
-
-// offer reports whether the candidate replaces the one picked so far. random is uniform. Samplers that get the same
-// random values and similar loads mostly pick the same candidate.
-func (s *loadSampler) offer(load float64, random uint64) bool {
-	exponential := -math.Log((float64(random>>12) + 0.5) / (1 << 52))
-	score := math.Exp(-loadSensitivity*load) / exponential
-	isBest := score > s.bestScore
-	s.bestScore = max(s.bestScore, score)
-	return isBest
-}
-
-// latencyEstimator derives a timeout from recent latencies, as TCP does. Timeouts therefore lengthen under overload,
-// where repeated requests would add to it. The zero value is ready for concurrent use.
-type latencyEstimator struct {
-	mutex           sync.Mutex
-	mean, deviation time.Duration
-}
-
-// observe records the latency of a successful request of byteCount bytes.
-func (e *latencyEstimator) observe(latency time.Duration, byteCount int64) {
-	const smoothingSamples = 16
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	difference := max(latency-getTransferTime(byteCount), 0) - e.mean
-	e.mean += difference / smoothingSamples
-	e.deviation += (difference.Abs() - e.deviation) / smoothingSamples
-}
-
-// getTimeout returns the time, at least minimum, after which a request of byteCount bytes is unusually late.
-func (e *latencyEstimator) getTimeout(minimum time.Duration, byteCount int64) time.Duration {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	return max(2*e.mean+6*e.deviation, minimum) + 2*getTransferTime(byteCount)
-}
-
-// getTransferTime returns the part of a request's latency that its size explains.
-func getTransferTime(byteCount int64) time.Duration {
-	const timePerByte = 20 * time.Nanosecond
-	return time.Duration(byteCount) * timePerByte
 }

@@ -30,71 +30,6 @@ type renewalResponse struct {
 	Balances map[string]admission.Balance `cbor:"1,keyasint"`
 }
 
-// checkAdmission refuses a push before any CPU is spent on it.
-func (d *Distributor) checkAdmission(j *job) error {
-	return d.checkUndecoded(j, d.shedder.GetMaxUsage(time.Now()), false)
-}
-
-// checkUndecoded is checkAdmission for maxUsage. With mustWait, the push is behind those of its tenant that wait for
-// memory.
-func (d *Distributor) checkUndecoded(j *job, maxUsage float64, mustWait bool) error {
-	now := time.Now()
-	account := d.lockAccount(j.state, now)
-	defer j.state.mutex.Unlock()
-	j.state.lastUsed = now
-	var backlogBytes float64
-	if mustWait {
-		backlogBytes = float64(j.state.waitingBodyBytes.Load()) * j.state.expansion
-	}
-	err := account.Check(maxUsage, backlogBytes)
-	if refusal := j.state.refusal.Load(); err == nil && refusal != nil && now.Before(refusal.expiry) {
-		err = refusal.err
-	}
-	if err == nil && !mustWait {
-		return nil
-	}
-	estimatedBytes := int64(float64(j.bodyBytes) * j.state.expansion)
-	j.offer(estimatedBytes)
-	if err != nil {
-		d.countBytes(j.state, outcomeRefused, estimatedBytes)
-	}
-	d.queueRenewalIfDue(j.state, maxUsage)
-	return err
-}
-
-// offer counts the push as rawBytes of offered load, replacing any earlier estimate. It requires state.mutex.
-func (j *job) offer(rawBytes int64) {
-	j.state.account.Offer(rawBytes - j.offeredBytes)
-	j.offeredBytes = rawBytes
-}
-
-// admit charges a decoded push, or refuses it. It returns the tenant's cluster-wide rate and its excess usage.
-func (d *Distributor) admit(j *job, rawBytes int64) (rate, excessUsage float64, err error) {
-	now := time.Now()
-	maxUsage := d.shedder.GetMaxUsage(now)
-	account := d.lockAccount(j.state, now)
-	defer j.state.mutex.Unlock()
-	j.state.expansion = float64(rawBytes) / float64(j.bodyBytes)
-	if err = account.Check(maxUsage, 0); err == nil {
-		account.Charge(rawBytes)
-		j.chargedBytes = rawBytes
-	} else {
-		d.countBytes(j.state, outcomeRefused, rawBytes)
-	}
-	j.offer(rawBytes)
-	d.queueRenewalIfDue(j.state, maxUsage)
-	// The rate of an account decays between the few pushes that a delegate sees.
-	return max(account.GetBalance().Rate, j.state.getDelegation(now).Rate), account.GetExcessUsage(), err
-}
-
-// refund reverses this node's charge for a push that another node, or the client's resend, is charged for.
-func (d *Distributor) refund(j *job) {
-	account := d.lockAccount(j.state, time.Now())
-	defer j.state.mutex.Unlock()
-	account.Refund(j.chargedBytes)
-	j.chargedBytes = 0
-}
-
 // queueRenewalIfDue requires state.mutex. If the queue is full, the tenant's next push tries again.
 func (d *Distributor) queueRenewalIfDue(state *tenantState, maxUsage float64) {
 	if state.isRenewing || !state.account.IsRenewalDue(!math.IsInf(maxUsage, 1)) {
@@ -168,16 +103,16 @@ func (d *Distributor) sendRenewals(coordinator model.Peer, batch []renewal) {
 	now := time.Now()
 	maxUsage := d.shedder.GetMaxUsage(now)
 	for _, item := range batch {
-		account := d.lockAccount(item.state, now)
-		if balance, exists := response.Balances[item.state.id]; exists {
-			account.CompleteRenewal(balance, item.distributorCount)
-			if item.state.delegation.Load() != nil {
-				item.state.updateDelegation(account.GetBurst().IsActive, balance)
+		d.withAccount(item.state, now, func(account *admission.Account) {
+			if balance, exists := response.Balances[item.state.id]; exists {
+				account.CompleteRenewal(balance, item.distributorCount)
+				if item.state.delegation.Load() != nil {
+					item.state.updateDelegation(account.GetBurst().IsActive, balance)
+				}
 			}
-		}
-		item.state.isRenewing = false
-		d.queueRenewalIfDue(item.state, maxUsage)
-		item.state.mutex.Unlock()
+			item.state.isRenewing = false
+			d.queueRenewalIfDue(item.state, maxUsage)
+		})
 	}
 }
 
@@ -189,9 +124,9 @@ func (d *Distributor) serveRenewal(_ context.Context, request renewalRequest) (r
 	response := renewalResponse{Balances: make(map[string]admission.Balance, len(request.Reports))}
 	for id, report := range request.Reports {
 		state := d.getTenant(id)
-		response.Balances[id] = d.lockAccount(state, now).ServeRenewal(report)
-		state.lastUsed = now
-		state.mutex.Unlock()
+		d.withAccount(state, now, func(account *admission.Account) {
+			response.Balances[id], state.lastUsed = account.ServeRenewal(report), now
+		})
 	}
 	return response, nil
 }

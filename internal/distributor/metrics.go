@@ -111,8 +111,9 @@ func (c tenantCollector) Collect(samples chan<- prometheus.Metric) {
 	var tenants []tenantUsage
 	now := time.Now()
 	for _, state := range c.distributor.listTenants() {
-		tenants = append(tenants, tenantUsage{state, c.distributor.lockAccount(state, now).GetUsage()})
-		state.mutex.Unlock()
+		c.distributor.withAccount(state, now, func(account *admission.Account) {
+			tenants = append(tenants, tenantUsage{state, account.GetUsage()})
+		})
 	}
 	slices.SortFunc(tenants, func(a, b tenantUsage) int { return cmp.Compare(b.usage, a.usage) })
 	for _, current := range tenants[:min(len(tenants), maxExportedTenants)] {

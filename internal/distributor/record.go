@@ -45,7 +45,7 @@ func sumRawBytes(entries []model.Entry) (byteCount int64) {
 }
 
 // encodeRecords encodes batch for a tenant that sends rate bytes per second.
-func (d *Distributor) encodeRecords(j *job, batch push.Batch, rate float64) (records []record) {
+func (d *Distributor) encodeRecords(j *pushJob, batch push.Batch, rate float64) (records []record) {
 	r := d.config.Rings.Current()
 	groups := d.assignRuns(r, j, batch.Runs, rate)
 	for index, runs := range groups {

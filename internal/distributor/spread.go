@@ -36,8 +36,8 @@ type spreader struct {
 	width int
 	// sketch is nil while width is 1.
 	sketch *streamSketch
-	// turn counts the choices of the round-robin policy.
-	turn int
+	// roundRobinCount counts the choices of the round-robin policy.
+	roundRobinCount int
 }
 
 // updateWidth sets the width for the tenant's cluster-wide rate, with one partition for each partitionRate.
@@ -85,7 +85,7 @@ func (s *streamSketch) isHot(streamHash uint64, width int) bool {
 
 // assignRuns divides runs among the partitions in use. The result is indexed like shard. All hot runs of a push go
 // to one partition, chosen by policy. The others go, in bundles of minRecordBytes, to the partition that their keys hash to.
-func (d *Distributor) assignRuns(r *ring.Ring, j *job, runs []model.Run, rate float64) [][]model.Run {
+func (d *Distributor) assignRuns(r *ring.Ring, j *pushJob, runs []model.Run, rate float64) [][]model.Run {
 	_, shard := r.GetWriteShard(j.state.id)
 	now, s := time.Now(), &j.state.spreader
 	j.state.mutex.Lock()
@@ -151,12 +151,12 @@ func (b *runBundle) assign(partitionIndexes []int, width int) {
 //
 // The random choice is seeded by the arrival time, which both attempts of a hedged push share. They therefore tend to
 // pick one partition, whose flush drops the copies that every query would otherwise have to compare.
-func (d *Distributor) selectHotPartition(r *ring.Ring, partitions []ring.Partition, j *job, now time.Time) (selected int) {
+func (d *Distributor) selectHotPartition(r *ring.Ring, partitions []ring.Partition, j *pushJob, now time.Time) (selected int) {
 	s, policy := &j.state.spreader, j.limits.Spreading
 	var sampler loadSampler
 	for range partitions {
-		s.turn++
-		index := s.turn % len(partitions)
+		s.roundRobinCount++
+		index := s.roundRobinCount % len(partitions)
 		switch {
 		case d.getCondition(r, partitions[index], now) >= conditionFailing:
 		case policy == tenant.SpreadRoundRobin:

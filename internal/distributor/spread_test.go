@@ -26,7 +26,7 @@ func TestWidthFollowsTheRate(t *testing.T) {
 // runs for each index of the shard, and fails if a cold stream changes its partition.
 func countAssignments(t *testing.T, c *testCluster, rate float64) []int {
 	node := c.getMembers()[0]
-	j := &job{state: node.getTenant(testTenant), limits: c.limits}
+	j := &pushJob{state: node.getTenant(testTenant), limits: c.limits}
 	counts, coldIndexes := make([]int, len(c.getShard())), map[string]int{}
 	for i := range 600 {
 		j.request.Arrival = int64(i)
@@ -71,7 +71,7 @@ func TestHotStreamIsSpreadAndReturns(t *testing.T) {
 func TestBusyDistributorPassesPushesOn(t *testing.T) {
 	c := startCluster(t, 12)
 	node := c.getMembers()[1]
-	j := &job{state: node.getTenant(testTenant), limits: c.limits}
+	j := &pushJob{state: node.getTenant(testTenant), limits: c.limits}
 	countTargets := func(ownLoadPercent int64, otherLoad float64) (localCount, remoteTargetCount int) {
 		node.loadPercent.Store(ownLoadPercent)
 		for _, member := range c.getMembers() {
@@ -100,7 +100,7 @@ func TestBusyDistributorPassesPushesOn(t *testing.T) {
 func TestPushIsDividedOnlyIntoLargeRecords(t *testing.T) {
 	c := startCluster(t, 12)
 	node := c.getMembers()[0]
-	j := &job{state: node.getTenant(testTenant), limits: c.limits}
+	j := &pushJob{state: node.getTenant(testTenant), limits: c.limits}
 	for lineBytes, expectedGroupCount := range map[int]int{100: 1, minRecordBytes: 3} {
 		runs := make([]model.Run, 300)
 		for i := range runs {

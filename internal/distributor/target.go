@@ -53,7 +53,7 @@ func (s *tenantState) getDelegation(now time.Time) admission.Balance {
 
 // isDelegated reports whether this node may process j although it is not one of the tenant's distributors. The tokens
 // must cover one such push on every node, since each may admit one before it hears from the coordinator.
-func (d *Distributor) isDelegated(r *ring.Ring, j *job, now time.Time) bool {
+func (d *Distributor) isDelegated(r *ring.Ring, j *pushJob, now time.Time) bool {
 	tokens := j.state.getDelegation(now).Tokens
 	return tokens > 0 && tokens > float64(len(r.Nodes))*float64(j.estimateRawBytes()) && d.config.GetLoad() < maxDelegateLoad
 }
@@ -76,14 +76,14 @@ func (d *Distributor) findSelf(nodes []model.Peer) int {
 
 // selectDistributor returns the node that should process a push. It prefers this node if it is one of the tenant's
 // distributors. If the preferred node is busier than the others, one of those is chosen by load.
-func (d *Distributor) selectDistributor(r *ring.Ring, j *job) (target model.Peer, isRemote bool) {
+func (d *Distributor) selectDistributor(r *ring.Ring, j *pushJob) (target model.Peer, isRemote bool) {
 	if j.bodyBytes > maxForwardedBytes {
 		return model.Peer{}, false
 	}
 	now, distributors := time.Now(), j.state.getDistributors(r)
 	canSpread := j.limits.Spreading != tenant.SpreadOff
 	preferred := d.findSelf(distributors)
-	if preferred < 0 && !(canSpread && d.isDelegated(r, j, now)) {
+	if preferred < 0 && (!canSpread || !d.isDelegated(r, j, now)) {
 		_, shard := r.GetWriteShard(j.state.id)
 		preferred = d.findForwardTarget(distributors, canSpread && len(shard) > ring.MinShardSize, now)
 	}

@@ -19,7 +19,7 @@ func TestNodesWithoutLoadReportsSpreadALargeTenant(t *testing.T) {
 		members := c.getMembers()
 		for _, node := range c.nodes {
 			if !slices.Contains(members, node) {
-				target, _ := node.selectDistributor(c.rings.Current(), &job{state: node.getTenant(testTenant), limits: c.limits})
+				target, _ := node.selectDistributor(c.rings.Current(), &pushJob{state: node.getTenant(testTenant), limits: c.limits})
 				targets[target] = true
 			}
 		}
@@ -61,7 +61,7 @@ func TestIdleNodeProcessesABurstWhileTheTokensCoverEveryNode(t *testing.T) {
 		c.limits.Spreading = testCase.spreading
 		node.loadPercent.Store(testCase.loadPercent)
 		state.updateDelegation(true, testCase.balance)
-		_, isRemote := node.selectDistributor(c.rings.Current(), &job{state: state, limits: c.limits, bodyBytes: bodyBytes})
+		_, isRemote := node.selectDistributor(c.rings.Current(), &pushJob{state: state, limits: c.limits, bodyBytes: bodyBytes})
 		if isRemote != testCase.isForwarded {
 			t.Errorf("%s: the push is forwarded: %t; expected %t", name, isRemote, testCase.isForwarded)
 		}
@@ -75,9 +75,9 @@ func TestDelegationFollowsTheCoordinatorsBalance(t *testing.T) {
 	node.forwardLatency.mean = time.Minute // No hedge on a slow machine.
 	// pushAfter sets the coordinator's balance, and returns the node that processes the next push.
 	pushAfter := func(balance admission.Balance) model.NodeID {
-		state := coordinator.getTenant(testTenant)
-		coordinator.lockAccount(state, time.Now()).CompleteRenewal(balance, 1)
-		state.mutex.Unlock()
+		coordinator.withAccount(coordinator.getTenant(testTenant), time.Now(), func(account *admission.Account) {
+			account.CompleteRenewal(balance, 1)
+		})
 		node.mustPush(t, encodeBody([]string{"a"}, "web"))
 		return c.getStored()[len(c.getStored())-1].node
 	}

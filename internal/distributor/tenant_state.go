@@ -32,6 +32,7 @@ type tenantState struct {
 	remoteBurst      atomic.Pointer[remoteBurst]
 	delegation       atomic.Pointer[delegation]
 
+	// mutex guards the fields below. It may be held while the locks of a healthTable or of the transport are taken.
 	mutex   sync.Mutex
 	account admission.Account
 	// lastUsed is when the account was last checked, or reported to.
@@ -65,18 +66,21 @@ func (d *Distributor) listTenants() []*tenantState {
 	return slices.Collect(maps.Values(d.tenants))
 }
 
-// lockAccount locks state and brings its account up to date. The caller unlocks state.mutex.
-func (d *Distributor) lockAccount(state *tenantState, now time.Time) *admission.Account {
+// withAccount brings the account of state up to now, and calls use with state.mutex held.
+func (d *Distributor) withAccount(state *tenantState, now time.Time, use func(*admission.Account)) {
 	baseline := d.config.GetLimits(state.id).BaselineBytesPerSecond
 	state.mutex.Lock()
+	defer state.mutex.Unlock()
 	state.account.Advance(now, baseline)
-	return &state.account
+	use(&state.account)
 }
 
 func (d *Distributor) removeIdleTenants(now time.Time) {
 	for _, state := range d.listTenants() {
-		isIdle := d.lockAccount(state, now).IsSettled() && now.Sub(state.lastUsed) > tenantIdleTimeout
-		state.mutex.Unlock()
+		var isIdle bool
+		d.withAccount(state, now, func(account *admission.Account) {
+			isIdle = account.IsSettled() && now.Sub(state.lastUsed) > tenantIdleTimeout
+		})
 		if isIdle {
 			d.tenantsMutex.Lock()
 			delete(d.tenants, state.id)

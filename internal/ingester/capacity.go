@@ -32,12 +32,16 @@ func (q *quota) add(tenant string, amount int64) {
 
 // check refuses more use by tenant. The last eighth of the limit is kept for tenants that use less than the mean.
 func (q *quota) check(tenant string) error {
-	if q.total < q.limit-q.limit/8 || q.total < q.limit && q.byTenant[tenant]*int64(len(q.byTenant)) < q.total {
+	isInReserve, isBelowMean := q.total >= q.limit-q.limit/8, q.byTenant[tenant]*int64(len(q.byTenant)) < q.total
+	if !isInReserve || q.total < q.limit && isBelowMean {
 		return nil
 	}
 	return status.Errorf(q.code, "the ingester's %s is full: %d of %d bytes are in use, %d by this tenant",
 		q.name, q.total, q.limit, q.byTenant[tenant])
 }
+
+// isNearlyFull reports whether three quarters of the limit are in use.
+func (q *quota) isNearlyFull() bool { return q.total >= q.limit-q.limit/4 }
 
 // capacity bounds the records that an ingester accepts (I4), fairly by tenant (I9).
 type capacity struct {
@@ -74,7 +78,7 @@ func (c *capacity) checkExcess() error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, resource := range [...]*quota{&c.disk, &c.index} {
-		if resource.total >= resource.limit-resource.limit/4 {
+		if resource.isNearlyFull() {
 			return status.Errorf(resource.code, "the ingester's %s is full for tenants above their baselines: %d of %d bytes are in use",
 				resource.name, resource.total, resource.limit)
 		}
@@ -113,11 +117,11 @@ func (c *capacity) addRestored(records []*replica.Record) {
 	}
 }
 
-// isNearlyFull reports whether three quarters of the disk limit or of the index limit are in use.
+// isNearlyFull reports whether records fill three quarters of the disk limit or of the index limit.
 func (c *capacity) isNearlyFull() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.disk.total > c.disk.limit-c.disk.limit/4 || c.index.total > c.index.limit-c.index.limit/4
+	return c.disk.total > 0 && (c.disk.isNearlyFull() || c.index.isNearlyFull())
 }
 
 // setDiskLimit lets the WAL grow by freeBytes less the reserve, up to maxBytes in all.

@@ -167,11 +167,11 @@ func (c *Client) Append(ctx context.Context, r *ring.Ring, p ring.Partition, rec
 		if replica.HasQuorum(votes) {
 			return ack, nil
 		}
-		if outcomes.failureCount > model.ReplicaCount-model.QuorumSize {
+		if outcomes.isQuorumImpossible() {
 			break
 		}
 	}
-	if outcomes.hasFullReplica() && outcomes.failureCount > model.ReplicaCount-model.QuorumSize {
+	if outcomes.hasFullReplica() && outcomes.isQuorumImpossible() {
 		c.deferRank(p.ID, slices.Index(outcomes.failures[:], nil))
 		return Ack{}, outcomes.newError("write", ErrFull)
 	}

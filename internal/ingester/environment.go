@@ -121,23 +121,19 @@ func (p *partition) Flush(id model.ID, records []*replica.Record, done func(mode
 
 // groupByTenant returns the input of a flush, and the buffer into which each tenant's records are read in turn.
 func (p *partition) groupByTenant(records []*replica.Record) (tenants []compactor.TenantRecords, buffer []byte) {
-	byTenant := map[string][]*replica.Record{}
+	byTenant, sizes := map[string][]*replica.Record{}, map[string]int{}
+	maxBytes := 0
 	for _, record := range records {
 		byTenant[record.Tenant] = append(byTenant[record.Tenant], record)
+		sizes[record.Tenant] += int(record.Location.Length)
+		maxBytes = max(maxBytes, sizes[record.Tenant])
 	}
-	maxBytes := 0
+	buffer = p.ingester.flushBuffers.Get(maxBytes)
 	for _, tenant := range slices.Sorted(maps.Keys(byTenant)) {
-		totalBytes := 0
-		for _, record := range byTenant[tenant] {
-			totalBytes += int(record.Location.Length)
-		}
-		maxBytes = max(maxBytes, totalBytes)
-		tenants = append(tenants, compactor.TenantRecords{Tenant: tenant, SizeHint: totalBytes, Read: func() ([][]byte, error) {
+		tenants = append(tenants, compactor.TenantRecords{Tenant: tenant, SizeHint: sizes[tenant], Read: func() ([][]byte, error) {
 			return p.readPayloads(byTenant[tenant], buffer)
 		}})
 	}
-	// The Read functions run after this assignment.
-	buffer = p.ingester.flushBuffers.Get(maxBytes)
 	return tenants, buffer
 }
 

@@ -80,6 +80,7 @@ func (i *Ingester) Run(ctx context.Context) error {
 		case <-i.background.Done():
 		}
 	}
+	// The lock orders the last call of tasks.Go in startTask before Wait.
 	i.taskMutex.Lock()
 	cause := context.Cause(i.background)
 	i.taskMutex.Unlock()

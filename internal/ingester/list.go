@@ -92,7 +92,10 @@ func (c *Client) listReadSet(ctx context.Context, r *ring.Ring, tenant string, t
 	group, groupCtx := errgroup.WithContext(ctx)
 	for index := range readSet {
 		group.Go(func() (err error) {
-			request := listRequest{readSet[index].ID, r.Version, tenant, timeRange, maxRecords / len(readSet), cursor != nil, cursor[readSet[index].ID]}
+			request := listRequest{
+				Partition: readSet[index].ID, RingVersion: r.Version, Tenant: tenant, TimeRange: timeRange,
+				MaxRecords: maxRecords / len(readSet), IsIncremental: cursor != nil, KnownIDs: cursor[readSet[index].ID],
+			}
 			responses[index], err = c.readPartition(groupCtx, r, &readSet[index], request)
 			return err
 		})

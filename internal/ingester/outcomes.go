@@ -32,6 +32,10 @@ func (o *quorumOutcomes) add(rank int, vote replica.Vote, err error) {
 	}
 }
 
+func (o *quorumOutcomes) isQuorumImpossible() bool {
+	return o.failureCount > model.ReplicaCount-model.QuorumSize
+}
+
 // hasFullReplica reports whether a replica refused for lack of disk or index space.
 func (o *quorumOutcomes) hasFullReplica() bool {
 	return slices.ContainsFunc(o.failures[:], func(err error) bool { return err != nil && status.GetCode(err) == status.InsufficientStorage })

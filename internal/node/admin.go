@@ -5,10 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"ringlog/internal/admin"
 	"ringlog/internal/compactor"
@@ -34,8 +31,6 @@ var (
 )
 
 const (
-	maxConcurrentCalls  = 64
-	healthPollInterval  = 200 * time.Millisecond
 	announcementTimeout = 2 * time.Second
 	loadSampleDuration  = 200 * time.Millisecond
 )
@@ -175,54 +170,4 @@ func (s *services) serveSettings(ctx context.Context, _ []byte) ([]byte, error) 
 // getReplicaNodes returns the nodes that are a replica of any partition.
 func getReplicaNodes(current *ring.Ring) []ring.Node {
 	return slices.DeleteFunc(slices.Clone(current.Nodes), func(node ring.Node) bool { return len(current.GetNodePartitions(node.ID)) == 0 })
-}
-
-// callNodes calls method on nodes. Each of them is in one of the results.
-func (s *services) callNodes(ctx context.Context, nodes []ring.Node, method transport.Method,
-) (responses map[model.NodeID][]byte, failures map[model.NodeID]error) {
-	responses, failures = map[model.NodeID][]byte{}, map[model.NodeID]error{}
-	var mutex sync.Mutex
-	var calls errgroup.Group
-	calls.SetLimit(maxConcurrentCalls)
-	for _, member := range nodes {
-		calls.Go(func() error {
-			var response []byte
-			err := s.callWhileHealthy(ctx, member.GetPeer(), func(ctx context.Context) (err error) {
-				response, err = s.client.Call(ctx, member.GetPeer(), method)
-				return err
-			})
-			mutex.Lock()
-			defer mutex.Unlock()
-			if err != nil {
-				failures[member.ID] = err
-			} else {
-				responses[member.ID] = response
-			}
-			return nil
-		})
-	}
-	_ = calls.Wait() // The errors are in failures.
-	return responses, failures
-}
-
-// callWhileHealthy cancels call once peer stops responding to the transport.
-func (s *services) callWhileHealthy(ctx context.Context, peer model.Peer, call func(context.Context) error) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	result := make(chan error, 1)
-	go func() { result <- call(ctx) }()
-	for {
-		select {
-		case err := <-result:
-			return err
-		case <-time.After(healthPollInterval):
-			if !s.client.IsHealthy(peer) {
-				cancel()
-				if err := <-result; err != nil {
-					return status.Errorf(status.Unavailable, "the node at %s does not respond", peer.Address)
-				}
-				return nil
-			}
-		}
-	}
 }

@@ -13,7 +13,7 @@ const ringElement = getElement("ring");
 function createSummary({ nodes, partitions, version, controller }) {
   const formatShare = (items, predicate) => `${items.filter(predicate).length} of ${items.length}`;
   const values = {
-    "Nodes ready": formatShare(nodes, (node) => node.ready),
+    "Nodes ready": formatShare(nodes.filter((node) => node.state !== "removed"), (node) => node.ready),
     "Partitions with a quorum": formatShare(partitions, (partition) => partition.has_quorum),
     "Partitions draining": formatNumber(partitions.filter((partition) => partition.draining).length),
     "Ring version": formatNumber(version),

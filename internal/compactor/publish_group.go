@@ -1,0 +1,86 @@
+package compactor
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"ringlog/internal/catalog"
+	"ringlog/internal/model"
+)
+
+// level0Section is one tenant's section of a level-0 object.
+type level0Section struct {
+	storedSection
+	partition model.PartitionID
+	id        model.ID
+}
+
+// tenantGroup holds the sections of consecutive tenants, by tenant. In each object, they are contiguous.
+type tenantGroup struct {
+	tenants [][]*level0Section
+	size    int64
+}
+
+// dropData releases the prefetched bytes, which must not outlive their share of the budget.
+func (g tenantGroup) dropData() {
+	for _, source := range slices.Concat(g.tenants...) {
+		source.data = nil
+	}
+}
+
+// groupTenants cuts the sections of objects into groups of at most maxBytes. A larger tenant is a group by itself.
+func groupTenants(objects []model.Level0Object, maxBytes int64) []tenantGroup {
+	sectionsByTenant := map[string][]*level0Section{}
+	for _, object := range objects {
+		key := catalog.Level0Key(object.Partition, object.ID)
+		for _, section := range object.Sections {
+			sectionsByTenant[section.Tenant] = append(sectionsByTenant[section.Tenant],
+				&level0Section{storedSection{key: key, section: section}, object.Partition, object.ID})
+		}
+	}
+	var groups []tenantGroup
+	for _, tenant := range slices.Sorted(maps.Keys(sectionsByTenant)) {
+		var size int64
+		for _, source := range sectionsByTenant[tenant] {
+			size += source.section.Length
+		}
+		if len(groups) == 0 || groups[len(groups)-1].size+size > maxBytes {
+			groups = append(groups, tenantGroup{})
+		}
+		group := &groups[len(groups)-1]
+		group.tenants, group.size = append(group.tenants, sectionsByTenant[tenant]), group.size+size
+	}
+	return groups
+}
+
+// prefetchGroup loads the sections of group, with one request for each object. It ignores errors: a section that is
+// not loaded is read by its tenant's merge, which reports the error.
+func (p *publication) prefetchGroup(ctx context.Context, group tenantGroup) {
+	sectionsByObject := map[string][]*level0Section{}
+	for _, sections := range group.tenants {
+		for _, source := range sections {
+			sectionsByObject[source.key] = append(sectionsByObject[source.key], source)
+		}
+	}
+	var reads errgroup.Group
+	reads.SetLimit(maxParallelReads)
+	for _, sections := range sectionsByObject {
+		reads.Go(func() error {
+			start, end := sections[0].section.Offset, int64(0)
+			for _, source := range sections {
+				start, end = min(start, source.section.Offset), max(end, source.section.Offset+source.section.Length)
+			}
+			data := make([]byte, end-start)
+			if p.bucket.ReadRange(ctx, sections[0].key, start, data) == nil {
+				for _, source := range sections {
+					source.data = data[source.section.Offset-start:][:source.section.Length]
+				}
+			}
+			return nil
+		})
+	}
+	_ = reads.Wait() // The tasks return no error.
+}
