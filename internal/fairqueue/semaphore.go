@@ -266,9 +266,25 @@ func (s *Semaphore) dequeue(tenant *tenantState, queued *waiter) {
 	}
 }
 
+// findNextTenant returns the first waiting tenant whose next waiter is within Config.MaxWeightPerTenant, or nil. A
+// tenant that waits for its own permits does not delay the others.
+func (s *Semaphore) findNextTenant() (next *tenantState) {
+	for index, tenant := range s.waitingTenants {
+		if tenant.heldWeight+tenant.waiters[0].weight > s.config.MaxWeightPerTenant && s.config.MaxWeightPerTenant < s.config.Capacity {
+			continue
+		}
+		if index == 0 {
+			return tenant
+		}
+		if next == nil || tenant.isBefore(next) {
+			next = tenant
+		}
+	}
+	return next
+}
+
 func (s *Semaphore) grantWaiters() {
-	for len(s.waitingTenants) > 0 {
-		tenant := s.waitingTenants[0]
+	for tenant := s.findNextTenant(); tenant != nil; tenant = s.findNextTenant() {
 		next := tenant.waiters[0]
 		if !s.hasRoom(tenant, next.weight) {
 			return

@@ -135,3 +135,22 @@ func TestTenantLimitLeavesReserve(t *testing.T) {
 		group.Wait()
 	})
 }
+
+func TestTenantAtItsOwnLimitDoesNotDelayOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		semaphore := New(Config{Capacity: 100, MaxWeightPerTenant: 66})
+		first := acquirePermit(t, semaphore, Request{Tenant: "a", Weight: 10})
+		acquirePermit(t, semaphore, Request{Tenant: "b", Weight: 15})
+		go acquirePermit(t, semaphore, Request{Tenant: "a", Weight: 60})
+		synctest.Wait()
+		go acquirePermit(t, semaphore, Request{Tenant: "b", Weight: 5})
+		synctest.Wait()
+		if heldWeight, waiterCount := semaphore.GetLoad(); heldWeight != 30 || waiterCount != 1 {
+			t.Errorf("expected weight 30 and 1 waiter, actual %d and %d", heldWeight, waiterCount)
+		}
+		first.Release()
+		if heldWeight, waiterCount := semaphore.GetLoad(); heldWeight != 80 || waiterCount != 0 {
+			t.Errorf("after the release: expected weight 80 and no waiter, actual %d and %d", heldWeight, waiterCount)
+		}
+	})
+}
