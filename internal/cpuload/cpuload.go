@@ -32,7 +32,7 @@ func (m *Meter) GetLoad() float64 {
 	if elapsed < minSampleInterval {
 		return m.load
 	}
-	cpuTime := getCPUTime()
+	cpuTime := GetCPUTime()
 	utilization := computeUtilization(cpuTime-m.cpuTime, elapsed)
 	utilization = max(utilization, min(1-host.getIdleCores()/float64(coreCount), 1))
 	m.load = utilization + (m.load-utilization)*math.Exp(-elapsed.Seconds()/smoothingTime.Seconds())
@@ -42,12 +42,13 @@ func (m *Meter) GetLoad() float64 {
 
 // MeasureLoad blocks for duration, and returns the utilization of GetCoreCount cores during that time, from 0 to 1.
 func MeasureLoad(duration time.Duration) float64 {
-	start, cpuTime := time.Now(), getCPUTime()
+	start, cpuTime := time.Now(), GetCPUTime()
 	time.Sleep(duration)
-	return computeUtilization(getCPUTime()-cpuTime, time.Since(start))
+	return computeUtilization(GetCPUTime()-cpuTime, time.Since(start))
 }
 
-func getCPUTime() time.Duration {
+// GetCPUTime returns the user and system time of the process.
+func GetCPUTime() time.Duration {
 	var usage unix.Rusage
 	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())

@@ -55,7 +55,7 @@ func AdaptProcessorCount(ctx context.Context) {
 		return
 	}
 	defer runtime.GOMAXPROCS(coreCount)
-	sampleTime, cpuTime := time.Now(), getCPUTime()
+	sampleTime, cpuTime := time.Now(), GetCPUTime()
 	policy := processorPolicy{coreCount: coreCount, count: minProcessors, periodStart: sampleTime}
 	timer := time.NewTimer(busySampleInterval)
 	defer timer.Stop()
@@ -75,7 +75,7 @@ func AdaptProcessorCount(ctx context.Context) {
 			policy.observeDemand(time.Now(), coreCount)
 		case <-timer.C:
 			previousTime, previousCPUTime := sampleTime, cpuTime
-			sampleTime, cpuTime = time.Now(), getCPUTime()
+			sampleTime, cpuTime = time.Now(), GetCPUTime()
 			usedCores := float64(cpuTime-previousCPUTime) / float64(sampleTime.Sub(previousTime))
 			policy.observeUsage(sampleTime, usedCores)
 			if len(coreRequests) > 0 {

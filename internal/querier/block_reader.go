@@ -77,7 +77,8 @@ func newPartRead(key string, part, entry block.Extent) partRead {
 func listPartReads(objects []objectBlocks, withBodies bool) (reads []partRead, size int64) {
 	for _, selected := range flattenBlocks(objects) {
 		head, body := selected.info.Head, selected.info.Body
-		if reads, size = append(reads, newPartRead(selected.objectKey, head, head)), size+head.Length; withBodies {
+		reads, size = append(reads, newPartRead(selected.objectKey, head, head)), size+head.Length
+		if withBodies {
 			reads, size = append(reads, newPartRead(selected.objectKey, body, body)), size+body.Length
 		}
 	}

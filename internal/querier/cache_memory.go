@@ -11,6 +11,9 @@ const (
 	poolPercent  = scanPercent + recordPercent + logResultsPercent + smallResultsPercent
 )
 
+// cacheEntryOverheadBytes approximates the memory of a cache entry beyond its variable fields.
+const cacheEntryOverheadBytes = 256
+
 // cacheMemory is the memory that the caches divide in proportion to their shares.
 type cacheMemory struct {
 	// mutex serializes resizeCaches.

@@ -127,7 +127,8 @@ func (c *cellParameters) estimateMemory() int64 {
 		if c.WithBodies {
 			storedBytes += summary.Body.Length
 		}
-		if size += storedBytes + selected.BlockCount*blockOverheadBytes; index == 0 || c.Spans[index-1].ObjectKey != selected.ObjectKey {
+		size += storedBytes + selected.BlockCount*blockOverheadBytes
+		if index == 0 || c.Spans[index-1].ObjectKey != selected.ObjectKey {
 			decodedBytes := headExpansion*summary.Head.Length + getScanWeight(summary.EntryCount, summary.RawBytes, c.WithBodies)
 			size += (storedBytes + decodedBytes) / selected.BlockCount
 		}

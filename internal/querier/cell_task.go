@@ -89,8 +89,10 @@ func (s *cellScan) listReads(omitBlock func(block.Info) bool) ([]partRead, error
 	if err != nil {
 		return nil, err
 	}
-	for index := 0; index < len(objects) && omitBlock != nil; index++ {
-		objects[index].Blocks = slices.DeleteFunc(objects[index].Blocks, omitBlock)
+	if omitBlock != nil {
+		for index := range objects {
+			objects[index].Blocks = slices.DeleteFunc(objects[index].Blocks, omitBlock)
+		}
 	}
 	s.objects = groupBlocks(flattenBlocks(objects))
 	var reads []partRead

@@ -46,55 +46,7 @@ func (c *candidate) getSize() int64 {
 	return int64(len(c.Key) + len(c.Entry.Line) + len(c.Entry.Metadata) + candidateOverheadBytes)
 }
 
-// position is the part of the result order that all copies of an entry share.
-type position struct {
-	_         struct{} `cbor:",toarray"`
-	Timestamp int64
-	Key       model.StreamKey
-}
-
-func comparePositions(a, b position) int {
-	if a.Timestamp != b.Timestamp {
-		return cmp.Compare(a.Timestamp, b.Timestamp)
-	}
-	return bytes.Compare(a.Key, b.Key)
-}
-
-// orient turns the result of an ascending comparison into one in direction d.
-func (d Direction) orient(order int) int {
-	if d == Backward {
-		return -order
-	}
-	return order
-}
-
-// getFirstTimestamp returns the end of timeRange at which d starts.
-func (d Direction) getFirstTimestamp(timeRange model.TimeRange) int64 {
-	if d == Backward {
-		return timeRange.Max
-	}
-	return timeRange.Min
-}
-
-// truncate returns the part of timeRange that does not follow lastTimestamp in direction d.
-func (d Direction) truncate(timeRange model.TimeRange, lastTimestamp int64) model.TimeRange {
-	if d == Backward {
-		timeRange.Min = max(timeRange.Min, lastTimestamp)
-	} else {
-		timeRange.Max = min(timeRange.Max, lastTimestamp)
-	}
-	return timeRange
-}
-
-// getBestPosition returns a position that no entry within the given bounds precedes in direction d.
-func (d Direction) getBestPosition(timeRange model.TimeRange, firstKey, lastKey []byte) position {
-	if d == Backward {
-		return position{Timestamp: timeRange.Max, Key: lastKey}
-	}
-	return position{Timestamp: timeRange.Min, Key: firstKey}
-}
-
-// collection is the state of a collector that travels between nodes.
+// collection is the state of a collector that is sent between nodes.
 type collection struct {
 	Candidates []*candidate
 	// InexactTimestamp, if not nil, is the first timestamp at which ties were discarded without knowing their order.

@@ -20,14 +20,14 @@ const (
 // to deduplicate, so that a query which follows a moving range scans only the slices whose sources have changed. See
 // journal/level-histogram.md.
 func (s *leafScan) countSlices(ctx context.Context, scope cell) error {
-	taken := s.sources.getSnapshot()
-	sources, err := s.listSliceSources(ctx, taken, scope)
-	for err != nil {
-		if err := s.sources.handleFailure(ctx, taken, err); err != nil {
-			return err
-		}
-		taken = s.sources.getSnapshot()
+	var taken *snapshot
+	var sources []*sliceSource
+	if err := s.sources.runWithReplans(ctx, func(latest *snapshot) (err error) {
+		taken = latest
 		sources, err = s.listSliceSources(ctx, taken, scope)
+		return err
+	}); err != nil {
+		return err
 	}
 	maxWeight := float64(s.sizes.sliceBytes)
 	parts := newTimeSlice(alignTimeRange(scope.TimeRange), sources).divide(nil, scope.TimeRange, maxWeight)
@@ -39,7 +39,8 @@ func (s *leafScan) countSlices(ctx context.Context, scope cell) error {
 	for _, slice := range parts {
 		switch {
 		case slice.isWithin(scope.TimeRange) && slice.weight <= maxSliceOverweight*maxWeight && slice.mayHaveCopies():
-			if isAdjacent = false; slice.hasRecords() {
+			isAdjacent = false
+			if slice.hasRecords() {
 				unflushed = append(unflushed, slice)
 			} else {
 				flushed = append(flushed, slice)

@@ -84,7 +84,7 @@ func (t *task) countCell(ctx context.Context, parameters *cellParameters, leaf *
 	}
 	var countError error
 	err := t.countHeads(ctx, parameters, leaf, partial, func(info block.Info) (isCounted bool) {
-		isWithin := parameters.Cell.TimeRange.Intersect(info.TimeRange) == info.TimeRange
+		isWithin := parameters.Cell.TimeRange.ContainsRange(info.TimeRange)
 		if countError == nil && isWithin && bytes.Equal(info.FirstKey, info.LastKey) && leaf.Pipeline.Selector().Matches(info.FirstKey) {
 			isCounted, countError = partial.AddStreamCount(info.FirstKey, info.TimeRange, info.EntryCount)
 		}

@@ -46,7 +46,7 @@ func newDensityCache(capacityBytes int64) *otter.Cache[selectionKey, density] {
 	return otter.Must(&otter.Options[selectionKey, density]{
 		MaximumWeight: uint64(capacityBytes),
 		Weigher: func(key selectionKey, _ density) uint32 {
-			return uint32(spanOverheadBytes + len(key.objectKey) + len(key.selector))
+			return uint32(cacheEntryOverheadBytes + len(key.objectKey) + len(key.selector))
 		},
 		ExpiryCalculator: otter.ExpiryAccessing[selectionKey, density](objectcache.IdleTTL),
 	})

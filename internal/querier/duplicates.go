@@ -89,7 +89,8 @@ func (s *cellScan) subtractDuplicates(ctx context.Context, scanned []block.Scann
 			}
 		}
 		err := s.mergeSuspects(ctx, suspects, divided, counter)
-		if permit.Release(); err != nil {
+		permit.Release()
+		if err != nil {
 			return err
 		}
 	}

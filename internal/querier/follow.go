@@ -2,7 +2,6 @@ package querier
 
 import (
 	"context"
-	"errors"
 	"math"
 	"slices"
 	"time"
@@ -144,7 +143,7 @@ func (f *Follower) ReadRecords(ctx context.Context, visit func([]StoredEntry)) (
 	}
 	for _, grouped := range makeBatches(unread, followBatchBytes, describe) {
 		err := f.readRecordBatch(ctx, &snapshot{ring: listing.Ring}, grouped.items, visit)
-		if _, isStale := errors.AsType[*staleError](err); isStale {
+		if isStaleError(err) {
 			// The next listing has these records again, or the object that replaced them.
 			isComplete = false
 		} else if err != nil {
@@ -166,7 +165,7 @@ func (f *Follower) readRecordBatch(
 			parameters := f.newParameters()
 			parameters.Records = grouped
 			collected, err := collectEntriesProcedure.call(ctx, running, grouped.Holders, parameters)
-			if _, isStale := errors.AsType[*staleError](err); isStale {
+			if isStaleError(err) {
 				// A flush is not a failure that the query metrics should count.
 				staleCause = err
 				continue
@@ -201,7 +200,7 @@ func (f *Follower) ReadObjects(ctx context.Context, progress FollowProgress, vis
 	for _, object := range progress.objects {
 		key := catalog.Level0Key(object.Partition, object.ID)
 		err := f.readSection(ctx, &section{Key: key, Summary: object.Section}, oldestArrival, visit)
-		if _, isDeleted := errors.AsType[*staleError](err); isDeleted {
+		if isStaleError(err) {
 			// A level-0 object is deleted only after it is published.
 			f.querier.config.Catalog.Invalidate(f.tenant)
 			mustReadManifest = true

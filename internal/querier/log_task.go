@@ -70,7 +70,7 @@ func (t *task) collectEntries(ctx context.Context, parameters *entryParameters) 
 	}
 	workingBytes := decodedBytes + min(int64(parameters.Limit)*expectedEntryBytes, t.sizes.minScanBytes)/2
 	if parameters.Records != nil {
-		err = t.visitRecords(ctx, parameters.Records, workingBytes, func(record []byte) error {
+		err = t.visitRecords(ctx, parameters.Records, workingBytes, true, func(record []byte) error {
 			return scan.scanSource(ctx, block.NewRecordSource(record))
 		})
 	} else {

@@ -10,18 +10,15 @@ import (
 
 // findTies returns up to limit of the entries at timestamp that follow the first skip, and the number of all entries at
 // timestamp. It counts the entries of disjoint cells and then reads the window, so its memory does not grow with skip.
-func (l *logQuery) findTies(ctx context.Context, bounds cell, timestamp int64, skip, limit int) ([]*candidate, int, error) {
+func (l *logQuery) findTies(
+	ctx context.Context, bounds cell, timestamp int64, skip, limit int,
+) (ties []*candidate, tieCount int, err error) {
 	bounds.TimeRange = model.TimeRange{Min: timestamp, Max: timestamp}
-	for {
-		taken := l.sources.getSnapshot()
-		ties, tieCount, err := l.readTies(ctx, taken, bounds, skip, limit)
-		if err == nil {
-			return ties, tieCount, nil
-		}
-		if err := l.sources.handleFailure(ctx, taken, err); err != nil {
-			return nil, 0, err
-		}
-	}
+	err = l.sources.runWithReplans(ctx, func(taken *snapshot) (err error) {
+		ties, tieCount, err = l.readTies(ctx, taken, bounds, skip, limit)
+		return err
+	})
+	return ties, tieCount, err
 }
 
 func (l *logQuery) readTies(

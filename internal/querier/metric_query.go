@@ -3,7 +3,6 @@ package querier
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"sync"
 
@@ -65,6 +64,7 @@ type leafScan struct {
 	// otherBytes is the memory of the query's earlier leaves.
 	otherBytes int64
 
+	// partialMutex guards the remaining fields.
 	partialMutex sync.Mutex
 	partial      *logql.Partial
 	// mergeCheckpoint belongs to the CPU slot of the running merge.
@@ -106,18 +106,19 @@ func getNeededColumns(pipeline *logql.Pipeline) (needsLines, needsMetadata bool)
 
 // aggregateRegion adds each entry of bounds to the partial aggregate exactly once.
 func (s *leafScan) aggregateRegion(ctx context.Context, bounds cell, withBodies bool) error {
-	for ctx.Err() == nil {
-		taken := s.sources.getSnapshot()
-		cells, err := s.planCells(ctx, taken, bounds, withBodies)
-		if err != nil {
-			if err := s.sources.handleFailure(ctx, taken, err); err != nil {
-				return err
-			}
-			continue
+	var taken *snapshot
+	var cells []*cellParameters
+	if err := s.sources.runWithReplans(ctx, func(latest *snapshot) (err error) {
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
 		}
-		return s.runCells(ctx, taken, cells)
+		taken = latest
+		cells, err = s.planCells(ctx, taken, bounds, withBodies)
+		return err
+	}); err != nil {
+		return err
 	}
-	return context.Cause(ctx)
+	return s.runCells(ctx, taken, cells)
 }
 
 // runCells starts the heaviest cells first, so that the workers finish at nearly the same time.
@@ -179,47 +180,4 @@ func (s *leafScan) usePartial(ctx context.Context, size int64, step func() error
 		return runStep(ctx.Err)
 	}
 	return s.runWithCPU(ctx, runStep)
-}
-
-type aggregationParameters struct {
-	Cell  *cellParameters
-	Steps logql.Steps
-}
-
-// aggregationResult has exactly one field set. See errNeedsBodies, errNeedsCells and errCellTooLarge.
-type aggregationResult struct {
-	Partial                             []byte
-	NeedsBodies, NeedsCells, IsTooLarge bool
-}
-
-func (t *task) aggregateCell(ctx context.Context, parameters *aggregationParameters) (aggregationResult, error) {
-	pipeline, leaf, err := parameters.Cell.Pipeline.parse()
-	if err != nil {
-		return aggregationResult{}, err
-	}
-	leaf = leaf.WithoutDecidedFilters() // A leaf with a line filter takes the default case, whose scan applies it.
-	partial := leaf.NewPartial(parameters.Steps, t.getLimits(t.newCheckpoint(ctx)))
-	switch {
-	case parameters.Cell.Slice != nil:
-		err = t.countSlice(ctx, parameters.Cell, leaf, partial)
-	case !parameters.Cell.WithBodies:
-		err = t.countCell(ctx, parameters.Cell, leaf, partial)
-	default:
-		options := newScanOptions(pipeline, parameters.Cell.Cell)
-		needsLines, needsMetadata := getNeededColumns(leaf.Pipeline)
-		options.SkipLines, options.SkipMetadata, options.SkipIdentity = !needsLines, !needsMetadata, true
-		err = t.scanCell(ctx, parameters.Cell, options, partial.Add)
-	}
-	var result aggregationResult
-	switch {
-	case errors.Is(err, errNeedsCells):
-		result.NeedsCells, err = true, nil
-	case errors.Is(err, errNeedsBodies):
-		result.NeedsBodies, err = true, nil
-	case errors.Is(err, errCellTooLarge):
-		result.IsTooLarge, err = true, nil
-	case err == nil:
-		result.Partial, err = partial.MarshalBinary()
-	}
-	return result, err
 }

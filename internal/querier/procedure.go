@@ -19,7 +19,7 @@ const protocolVersion = 1
 
 const (
 	healthPollInterval = 20 * time.Millisecond
-	// A task of a query that has planned less than smallQueryWeight overtakes most tasks in every queue, so a
+	// A task of a query that has planned less than smallQueryWeight precedes most tasks in every queue, so a
 	// late reply suggests a slow node. For a larger query it suggests a busy cluster, which hedging would load further.
 	smallQueryWeight     = 256 << 20
 	smallQueryHedgeDelay = 250 * time.Millisecond
@@ -58,6 +58,11 @@ type staleError struct {
 }
 
 func (e *staleError) Error() string { return e.Message }
+
+func isStaleError(err error) bool {
+	_, isStale := errors.AsType[*staleError](err)
+	return isStale
+}
 
 // procedure is a kind of task. run must not modify its parameters, which hedged attempts share.
 type procedure[Parameters, Result any] struct {
@@ -103,7 +108,7 @@ func (p procedure[Parameters, Result]) register(q *Querier) {
 		func(ctx context.Context, request taskRequest[Parameters]) (taskReply[Result], error) {
 			if request.Header.Version != protocolVersion || request.Parameters == nil {
 				return taskReply[Result]{}, status.Errorf(status.Unimplemented,
-					"node %s speaks query protocol version %d, not %d", q.config.NodeID, protocolVersion, request.Header.Version)
+					"node %s has query protocol version %d, not %d", q.config.NodeID, protocolVersion, request.Header.Version)
 			}
 			return p.serve(ctx, q, request)
 		})

@@ -69,7 +69,7 @@ const (
 
 const (
 	// maxRunningQueries bounds the queries that one node coordinates at once. It is high because their tasks queue
-	// separately, where a small query overtakes large ones.
+	// separately, where a small query precedes large ones.
 	maxRunningQueries          = 256
 	maxRunningQueriesPerTenant = 160
 	maxWaitingQueriesPerTenant = 4096

@@ -19,9 +19,10 @@ type query struct {
 	callHistory
 	tenant string
 	workerSet
-	// smallResults is the pool for the result until it outgrows that pool's limit.
-	smallResults resultPool
+	// resultPool is the pool for the result until it outgrows that pool's limit.
+	resultPool resultPool
 
+	// mutex guards the fields from statistics to reservations.
 	mutex      sync.Mutex
 	statistics Statistics
 	// plannedWeight is the scan weight of all work planned so far. It is the priority of the query's next tasks, so that
@@ -81,9 +82,9 @@ func (q *Querier) runQuery(
 	defer admitted.Release()
 	queueTime := time.Since(start)
 
-	running := &query{Querier: q, tenant: tenant, workerSet: q.getWorkers(tenant), smallResults: q.smallResults}
+	running := &query{Querier: q, tenant: tenant, workerSet: q.getWorkers(tenant), resultPool: q.smallResults}
 	if kind == logKind || kind == forwardedLogKind {
-		running.smallResults = q.logResults
+		running.resultPool = q.logResults
 	}
 	defer running.releaseResultMemory()
 	for {
@@ -122,7 +123,7 @@ func (q *query) getHeader() taskHeader {
 	return taskHeader{Version: protocolVersion, Tenant: q.tenant, Priority: q.plannedWeight + q.taskCount}
 }
 
-// runWithCPU runs a step of the coordinator in a CPU slot, so that it takes turns with scans and follows pushes.
+// runWithCPU runs a step of the coordinator in a CPU slot, so that it is scheduled with the scans, after pushes.
 func (q *query) runWithCPU(ctx context.Context, step func(checkpoint func() error) error) error {
 	q.mutex.Lock()
 	priority := q.plannedWeight // Without taskCount, the step precedes the query's own scans on this node.

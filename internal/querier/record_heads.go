@@ -24,7 +24,7 @@ func newRecordHeadCache(capacityBytes int64) *otter.Cache[recordHeadKey, []byte]
 	return otter.Must(&otter.Options[recordHeadKey, []byte]{
 		MaximumWeight: uint64(capacityBytes),
 		Weigher: func(key recordHeadKey, heads []byte) uint32 {
-			return uint32(spanOverheadBytes + len(key.pipeline.Query) + cap(heads))
+			return uint32(cacheEntryOverheadBytes + len(key.pipeline.Query) + cap(heads))
 		},
 		ExpiryCalculator: otter.ExpiryAccessing[recordHeadKey, []byte](recordHeadIdleTTL),
 	})

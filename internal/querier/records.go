@@ -1,13 +1,11 @@
 package querier
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"slices"
 	"sync"
 
-	"ringlog/internal/block"
 	"ringlog/internal/ingester"
 	"ringlog/internal/model"
 	"ringlog/internal/ring"
@@ -82,9 +80,9 @@ var recordBuffers = sync.Pool{New: func() any { return new([]byte) }}
 const maxPooledRecordBytes = 1 << 20
 
 // visitRecords reserves memory for one of the local records plus extraBytes, takes a CPU slot, and calls visit with
-// each record, which is valid only during the call.
+// each record, which is valid only during the call. See cpuslot.Scheduler.AcquireForSearch for isSearch.
 func (t *task) visitRecords(
-	ctx context.Context, records *recordBatch, extraBytes int64, visit func(record []byte) error,
+	ctx context.Context, records *recordBatch, extraBytes int64, isSearch bool, visit func(record []byte) error,
 ) error {
 	if t.config.Records == nil {
 		return t.newMissingRecordError(records, records.IDs[0])
@@ -92,7 +90,12 @@ func (t *task) visitRecords(
 	if err := t.reserveMemory(ctx, t.recordMemory, records.MaxStoredBytes+extraBytes); err != nil {
 		return err
 	}
-	if err := t.acquireCPU(ctx); err != nil {
+	acquireSlot := t.cpu.Acquire
+	if isSearch {
+		acquireSlot = t.cpu.AcquireForSearch
+	}
+	var err error
+	if t.slot, err = acquireSlot(ctx, t.header.Tenant, t.header.Priority); err != nil {
 		return err
 	}
 	buffer := recordBuffers.Get().(*[]byte)
@@ -151,95 +154,4 @@ func (t *task) handleUnreadableRecord(records *recordBatch, index int, cause err
 	}
 	return &unreachableError{status.Errorf(status.Unavailable, "record %s of partition %d on node %s: %w",
 		records.IDs[index], records.Partition, t.config.NodeID, cause)}
-}
-
-// reduction is how a holder reduces records.
-type reduction uint8
-
-const (
-	// reduceToHeads keeps the heads of the blocks that have a selected entry.
-	reduceToHeads reduction = iota
-	// reduceToBlocks keeps those blocks whole.
-	reduceToBlocks
-	// reduceToEntries merges the selected entries that pass the line filter into one record.
-	reduceToEntries
-)
-
-type reductionParameters struct {
-	Pipeline  pipelineName
-	Cell      cell
-	Records   *recordBatch
-	Reduction reduction
-}
-
-// reducedRecord is what remains of the record ID. With reduceToEntries it stands for the whole batch.
-type reducedRecord struct {
-	_    struct{} `cbor:",toarray"`
-	ID   model.ID
-	Data []byte
-}
-
-func (t *task) reduceRecords(ctx context.Context, parameters *reductionParameters) ([]reducedRecord, error) {
-	pipeline, _, err := parameters.Pipeline.parse()
-	if err != nil {
-		return nil, err
-	}
-	records, options, size := parameters.Records, newScanOptions(pipeline, parameters.Cell), parameters.Records.StoredBytes
-	switch parameters.Reduction {
-	case reduceToHeads:
-		options.LineFilter, options.SkipLines, options.SkipMetadata = nil, true, true
-	case reduceToEntries:
-		size += 2 * records.RawBytes
-	}
-	var reduced []reducedRecord
-	nextIDs := records.IDs
-	err = t.visitRecords(ctx, records, size, func(record []byte) error {
-		data, err := block.ReduceRecord(nil, record, options)
-		if len(data) > 0 {
-			reduced = append(reduced, reducedRecord{ID: nextIDs[0], Data: data})
-		}
-		nextIDs = nextIDs[1:]
-		return err
-	})
-	if err != nil || parameters.Reduction != reduceToEntries || len(reduced) == 0 {
-		return reduced, err
-	}
-	return t.mergeRecords(ctx, reduced, options)
-}
-
-// mergeRecords returns at most one record, with the entries of records that options select.
-func (t *task) mergeRecords(ctx context.Context, records []reducedRecord, options block.ScanOptions) ([]reducedRecord, error) {
-	sources := make([]block.Source, len(records))
-	for index, record := range records {
-		sources[index] = block.NewRecordSource(record.Data)
-	}
-	var runs []model.Run
-	var arena byteArena
-	err := t.scanRuns(ctx, sources, options, func(run model.Run) error {
-		if len(runs) == 0 || !bytes.Equal(runs[len(runs)-1].Key, run.Key) {
-			runs = append(runs, model.Run{Key: arena.clone(run.Key)})
-		}
-		last := &runs[len(runs)-1]
-		for _, entry := range run.Entries {
-			entry.Line, entry.Metadata = arena.clone(entry.Line), arena.clone(entry.Metadata)
-			last.Entries = append(last.Entries, entry)
-		}
-		return nil
-	})
-	if err != nil || len(runs) == 0 {
-		return nil, err
-	}
-	return []reducedRecord{{Data: block.AppendRecord(nil, runs)}}, nil
-}
-
-// byteArena copies many small slices with few allocations.
-type byteArena struct{ chunk []byte }
-
-func (a *byteArena) clone(data []byte) []byte {
-	const chunkBytes = 32 << 10
-	if len(data) > cap(a.chunk)-len(a.chunk) {
-		a.chunk = make([]byte, 0, max(chunkBytes, len(data)))
-	}
-	a.chunk = append(a.chunk, data...)
-	return slices.Clip(a.chunk[len(a.chunk)-len(data):])
 }

@@ -52,8 +52,8 @@ func (q *query) reserveResultMemory(size int64) error {
 	if size > q.largeResults.maxBytes {
 		return q.newResultTooLargeError()
 	}
-	pools := []resultPool{q.smallResults, q.largeResults}
-	if size > q.smallResults.maxBytes {
+	pools := []resultPool{q.resultPool, q.largeResults}
+	if size > q.resultPool.maxBytes {
 		pools = pools[1:]
 	}
 	for _, pool := range pools {

@@ -66,6 +66,7 @@ type sourceTracker struct {
 	query *query
 	scope cell
 
+	// mutex guards the remaining fields, and is held during a replan.
 	mutex       sync.Mutex
 	latest      *snapshot
 	replanCount int
@@ -85,6 +86,20 @@ func (t *sourceTracker) getSnapshot() *snapshot {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return t.latest
+}
+
+// runWithReplans calls work with the latest snapshot, and with a new one after each failure that a replan may fix.
+func (t *sourceTracker) runWithReplans(ctx context.Context, work func(*snapshot) error) error {
+	for {
+		taken := t.getSnapshot()
+		err := work(taken)
+		if err == nil {
+			return nil
+		}
+		if err := t.handleFailure(ctx, taken, err); err != nil {
+			return err
+		}
+	}
 }
 
 // handleFailure returns nil if the work that failed with cause on the snapshot used can be repeated on getSnapshot.
@@ -130,7 +145,7 @@ func (t *sourceTracker) handleFailure(ctx context.Context, used *snapshot, cause
 }
 
 // dropNewRecords removes the records that arrived since previous. They are not needed, and without them each replan
-// has fewer records that a flush could remove, so that a slow query cannot chase the flushes forever.
+// has fewer records that a flush could remove, so that a slow query does not replan at every flush.
 //
 // If a section of previous is gone, a record that previous lacks may be old: s may come from replicas that have not
 // yet heard that it was flushed to that section. Then every record is kept.

@@ -95,7 +95,8 @@ func (s *span) unpack(bounds cell) ([]block.Info, error) {
 			if length > 0 {
 				info.LastKey = data[size:][:length]
 			}
-			if data = data[size:][length:]; keyIndex == 0 {
+			data = data[size:][length:]
+			if keyIndex == 0 {
 				info.FirstKey = info.LastKey
 			}
 		}

@@ -13,7 +13,7 @@ const (
 	minStragglerDelay     = 60 * time.Millisecond
 	stragglerFactor       = 3
 	minFinishedPerRunning = 2
-	// slowNodeDuration is how long a node is tried after the others, once a hedge has overtaken it.
+	// slowNodeDuration is how long a node is tried after the others, once a hedge has finished before it.
 	slowNodeDuration = 2 * time.Second
 )
 
@@ -58,7 +58,7 @@ func (h *callHistory) getCallTimes(methodID uint16) *callTimes {
 	return times.(*callTimes)
 }
 
-// slowNodes remembers the nodes that hedges overtook recently. The zero value is ready for concurrent use.
+// slowNodes remembers the nodes that recently lost to a hedge. The zero value is ready for concurrent use.
 type slowNodes struct {
 	// expiryTimes maps a model.NodeID to a time.Time.
 	expiryTimes sync.Map

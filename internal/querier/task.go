@@ -25,6 +25,7 @@ type task struct {
 	// scanned counts this task's own scans.
 	scanned Statistics
 
+	// mutex guards delegated.
 	mutex sync.Mutex
 	// delegated counts the work of the tasks that this one started.
 	delegated Statistics
@@ -116,7 +117,8 @@ func (t *task) scanRuns(
 			if err := visit(model.Run{Key: run.Key, Entries: run.Entries[:count]}); err != nil {
 				return err
 			}
-			if run.Entries, uncheckedCount = run.Entries[count:], uncheckedCount+count; uncheckedCount >= checkpointEntries {
+			run.Entries, uncheckedCount = run.Entries[count:], uncheckedCount+count
+			if uncheckedCount >= checkpointEntries {
 				uncheckedCount = 0
 				if err := t.slot.Checkpoint(ctx); err != nil {
 					return err

@@ -94,7 +94,7 @@ func (s timeSlice) divide(result []timeSlice, queried model.TimeRange, maxWeight
 }
 
 func (s timeSlice) isWithin(timeRange model.TimeRange) bool {
-	return s.timeRange.Intersect(timeRange) == s.timeRange
+	return timeRange.ContainsRange(s.timeRange)
 }
 
 // getAffinityKey returns a number that is equal for slices that should have the same worker.

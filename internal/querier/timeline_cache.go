@@ -41,7 +41,7 @@ func newTimelineCache(capacityBytes int64, onResize func(size int64)) *timelineC
 	c.timelines = otter.Must(&otter.Options[timelineKey, cachedTimeline]{
 		MaximumWeight: uint64(capacityBytes),
 		Weigher: func(key timelineKey, cached cachedTimeline) uint32 {
-			return uint32(int64(spanOverheadBytes+len(key.pipeline.Query)) + cached.timeline.Size())
+			return uint32(int64(cacheEntryOverheadBytes+len(key.pipeline.Query)) + cached.timeline.Size())
 		},
 		ExpiryCalculator: otter.ExpiryAccessing[timelineKey, cachedTimeline](objectcache.IdleTTL),
 		OnDeletion:       func(otter.DeletionEvent[timelineKey, cachedTimeline]) { onResize(c.getSize()) },

@@ -22,7 +22,7 @@ type valueSet struct {
 
 const streamsSketchName = ""
 
-// valueResult is the form of a valueSet that travels between nodes.
+// valueResult is the form of a valueSet that is sent between nodes.
 type valueResult struct {
 	Values   map[string]int64
 	Sketches map[string][]uint64

@@ -40,7 +40,7 @@ type volumeParameters struct {
 }
 
 // A value of projectVolume is the names and values of its series, each terminated by model.KeySeparator, and then the
-// index of its interval in intervalIndexBytes.
+// index of its interval in intervalIndexBytes. That suffices because logql.Steps.Validate allows fewer than 65,536 steps.
 const intervalIndexBytes = 2
 
 // GetVolume returns the series, largest first, with a point at the end of each interval that has entries. It reads no
@@ -136,7 +136,8 @@ func (s *valueScan) addVolume(stream block.StreamStats) {
 		if len(grouping.LabelNames) > 0 && !slices.Contains(grouping.LabelNames, string(name)) {
 			continue
 		}
-		if s.buffer = append(append(s.buffer, name...), model.KeySeparator); grouping.IgnoresValues {
+		s.buffer = append(append(s.buffer, name...), model.KeySeparator)
+		if grouping.IgnoresValues {
 			s.buffer = append(s.buffer, model.KeySeparator)
 			finishValue()
 		} else {

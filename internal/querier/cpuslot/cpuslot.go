@@ -20,19 +20,17 @@ const (
 // Scheduler hands out a fixed number of slots.
 type Scheduler struct {
 	slots *fairqueue.Semaphore
-	pacer pacer
-	share cpuload.Share
+	// Each tenant has one allowance for the work of AcquireForSearch, and one for all other work.
+	scanPacer, searchPacer *pacer
+	share                  cpuload.Share
 }
 
 // NewScheduler returns a scheduler of slotCount slots.
 func NewScheduler(slotCount int) *Scheduler {
 	return &Scheduler{
-		slots: fairqueue.New(fairqueue.Config{Capacity: int64(slotCount)}),
-		share: cpuload.Share{Divisor: shareDivisor},
-		pacer: pacer{
-			slotCount: slotCount, getWriteCount: cpuload.GetWriteCount, getLoad: new(cpuload.Meter).GetLoad,
-			sampleTime: time.Now(), repaymentTimes: map[string]time.Time{},
-		},
+		slots:     fairqueue.New(fairqueue.Config{Capacity: int64(slotCount)}),
+		share:     cpuload.Share{Divisor: shareDivisor},
+		scanPacer: newPacer(slotCount, false), searchPacer: newPacer(slotCount, true),
 	}
 }
 
@@ -42,31 +40,31 @@ func (s *Scheduler) GetWaiterCount() int {
 	return waiterCount
 }
 
-// yieldToNetwork gives the guaranteed share only to a tenant that has scanned little.
-func (s *Scheduler) yieldToNetwork(tenant string) {
-	heldCount, _ := s.slots.GetLoad()
-	if cpuload.ReportParallelism(heldCount); heldCount < int64(cpuload.GetCoreCount()) {
-		return
-	}
-	if s.pacer.isHeavyUser(time.Now(), tenant) {
-		cpuload.Yield(heldCount)
-	} else {
-		s.share.YieldIfDue(heldCount)
-	}
-}
-
 // Slot is the right to use one core. It belongs to one goroutine.
 type Slot struct {
 	scheduler *Scheduler
+	pacer     *pacer
 	request   fairqueue.Request
 	permit    fairqueue.Permit
 	// sliceStart is zero while the slot is not held.
 	sliceStart time.Time
+	// sliceStartCPUTime is the CPU time of the process at sliceStart, if chargesCPUTime.
+	sliceStartCPUTime time.Duration
 }
 
 // Acquire waits for a slot. Within a tenant, the lowest priority value is served first.
 func (s *Scheduler) Acquire(ctx context.Context, tenant string, priority int64) (*Slot, error) {
-	slot := &Slot{scheduler: s, request: fairqueue.Request{Tenant: tenant, Priority: priority}}
+	return s.acquireSlot(ctx, s.scanPacer, tenant, priority)
+}
+
+// AcquireForSearch is Acquire for the part of a search that only a holder of unflushed records can do. That part is
+// small, so it is paced apart from the tenant's other scans, and less. See journal/incident-search.md.
+func (s *Scheduler) AcquireForSearch(ctx context.Context, tenant string, priority int64) (*Slot, error) {
+	return s.acquireSlot(ctx, s.searchPacer, tenant, priority)
+}
+
+func (s *Scheduler) acquireSlot(ctx context.Context, slotPacer *pacer, tenant string, priority int64) (*Slot, error) {
+	slot := &Slot{scheduler: s, pacer: slotPacer, request: fairqueue.Request{Tenant: tenant, Priority: priority}}
 	if err := slot.acquirePermit(ctx); err != nil {
 		return nil, err
 	}
@@ -78,10 +76,23 @@ func (s *Slot) acquirePermit(ctx context.Context) (err error) {
 		return context.Cause(ctx)
 	}
 	if s.permit, err = s.scheduler.slots.Acquire(ctx, s.request); err == nil {
-		s.scheduler.yieldToNetwork(s.request.Tenant)
-		s.sliceStart = time.Now()
+		s.yieldToNetwork()
+		s.startSlice()
 	}
 	return err
+}
+
+// yieldToNetwork gives the guaranteed share only to searches, and to a tenant that has scanned little.
+func (s *Slot) yieldToNetwork() {
+	heldCount, _ := s.scheduler.slots.GetLoad()
+	cpuload.ReportParallelism(heldCount)
+	switch {
+	case heldCount < int64(cpuload.GetCoreCount()):
+	case !s.pacer.isForSearches && s.pacer.isHeavyUser(time.Now(), s.request.Tenant):
+		cpuload.Yield(heldCount)
+	default:
+		s.scheduler.share.YieldIfDue(heldCount)
+	}
 }
 
 // Release returns the slot. Further calls do nothing.
@@ -90,14 +101,28 @@ func (s *Slot) Release() {
 	s.permit.Release()
 }
 
+// chargesCPUTime reports whether a slice counts only as long as the process ran. On a saturated machine the kernel gives
+// most of a slice to other processes. With one core, the CPU time of the process shows how much.
+func (s *Slot) chargesCPUTime() bool { return s.pacer.isForSearches && s.pacer.slotCount == 1 }
+
+func (s *Slot) startSlice() {
+	s.sliceStart = time.Now()
+	if s.chargesCPUTime() {
+		s.sliceStartCPUTime = cpuload.GetCPUTime()
+	}
+}
+
 // chargeSlice ends the current time slice, if there is one, and returns how long the tenant must pause.
 func (s *Slot) chargeSlice() time.Duration {
 	now, duration := time.Now(), time.Duration(0)
 	if !s.sliceStart.IsZero() {
 		duration, s.sliceStart = now.Sub(s.sliceStart), time.Time{}
+		if s.chargesCPUTime() {
+			duration = min(duration, cpuload.GetCPUTime()-s.sliceStartCPUTime)
+		}
 		s.scheduler.share.Charge(duration)
 	}
-	return s.scheduler.pacer.charge(now, s.request.Tenant, duration)
+	return s.pacer.charge(now, s.request.Tenant, duration)
 }
 
 // Checkpoint yields if the time slice has ended. A scan calls it several times per millisecond, and stops on an error.
@@ -115,15 +140,15 @@ func (s *Slot) Checkpoint(ctx context.Context) error {
 	if err := s.permit.Yield(ctx, s.request.Priority); err != nil {
 		return err
 	}
-	s.scheduler.yieldToNetwork(s.request.Tenant)
-	s.sliceStart = time.Now()
+	s.yieldToNetwork()
+	s.startSlice()
 	return nil
 }
 
-// RunBlocking releases the slot while wait runs. After an error the slot is not held.
-func (s *Slot) RunBlocking(ctx context.Context, wait func() error) error {
+// RunBlocking releases the slot while operation runs. After an error the slot is not held.
+func (s *Slot) RunBlocking(ctx context.Context, operation func() error) error {
 	s.Release()
-	if err := wait(); err != nil {
+	if err := operation(); err != nil {
 		return err
 	}
 	return s.acquirePermit(ctx)

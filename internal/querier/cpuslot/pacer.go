@@ -4,6 +4,8 @@ import (
 	"maps"
 	"sync"
 	"time"
+
+	"ringlog/internal/cpuload"
 )
 
 const (
@@ -25,7 +27,9 @@ const (
 // also causes network traffic, garbage and kernel work, and those delay pushes once the core is never idle.
 // See journal/burst-isolation.md.
 type pacer struct {
-	slotCount     int
+	slotCount int
+	// isForSearches turns busyMachineFactor off. With it, a few searches at once would slow each other into a backlog.
+	isForSearches bool
 	getWriteCount func() int64
 	getLoad       func() float64
 
@@ -35,6 +39,13 @@ type pacer struct {
 	isBusy     bool
 	// repaymentTimes holds when each tenant's past scanning is within its share again.
 	repaymentTimes map[string]time.Time
+}
+
+func newPacer(slotCount int, isForSearches bool) *pacer {
+	return &pacer{
+		slotCount: slotCount, isForSearches: isForSearches, getWriteCount: cpuload.GetWriteCount, getLoad: new(cpuload.Meter).GetLoad,
+		sampleTime: time.Now(), repaymentTimes: map[string]time.Time{},
+	}
 }
 
 // isHeavyUser reports whether tenant has used over a tenth of its burst.
@@ -61,7 +72,7 @@ func (p *pacer) charge(now time.Time, tenant string, duration time.Duration) tim
 	if repayment.Before(now) {
 		repayment = now
 	}
-	if repayment.Sub(now) > pacingDivisor*pacingBurst && p.getLoad() > busyMachineLoad {
+	if !p.isForSearches && repayment.Sub(now) > pacingDivisor*pacingBurst && p.getLoad() > busyMachineLoad {
 		duration *= busyMachineFactor
 	}
 	p.repaymentTimes[tenant] = repayment.Add(pacingDivisor * duration / time.Duration(p.slotCount))

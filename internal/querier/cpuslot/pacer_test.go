@@ -61,3 +61,13 @@ func TestPacerGrantsTheWholeBurstOnABusyMachine(t *testing.T) {
 		t.Errorf("the first slice after the burst causes a pause of %s; expected %s", actual, expected)
 	}
 }
+
+func TestPacerChargesNoBacklogToSearches(t *testing.T) {
+	now := time.Unix(0, 0)
+	p := newPacer(1, true)
+	p.sampleTime, p.isBusy, p.getLoad = now, true, func() float64 { return 1 }
+	firstPause := p.charge(now, "searching", 2*pacingBurst)
+	if actual, expected := p.charge(now, "searching", timeSlice)-firstPause, pacingDivisor*timeSlice; actual != expected {
+		t.Errorf("a second task's slice adds a pause of %s; expected %s", actual, expected)
+	}
+}
