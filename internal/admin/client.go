@@ -127,7 +127,7 @@ func (c *Client) Verify(ctx context.Context) (compactor.Report, error) {
 	return decodeResponse[compactor.Report](c.send(ctx, http.MethodPost, "/verify", nil, nil))
 }
 
-// AbandonObject gives up the lines of a missing or corrupt object. Without isConfirmed, it changes nothing, and its error
+// AbandonObject discards the lines of a missing or corrupt object. Without isConfirmed, it changes nothing, and its error
 // states the consequences.
 func (c *Client) AbandonObject(ctx context.Context, key string, isConfirmed bool) error {
 	parameters := encodeConfirmation(isConfirmed)

@@ -23,18 +23,10 @@ func findLevelField(line string) model.Level {
 	nestedLevel := noLevel
 	for _, letter := range [...]byte{'v', 'V'} {
 		var syntax syntaxCursor
-		for offset := 1; offset < len(line)-1; offset++ {
-			distance := strings.IndexByte(line[offset:len(line)-1], letter)
-			if distance < 0 {
+		for offset := 1; ; offset++ {
+			var start, end int
+			if offset, start, end = findLevelFieldName(line, letter, offset); offset < 0 {
 				break
-			}
-			offset += distance
-			if !isLevelFieldCenter(line[offset-1], line[offset+1]) {
-				continue
-			}
-			start, end := findNameBounds(line, offset)
-			if !isLevelField(line[start:end]) {
-				continue
 			}
 			if !isJSON {
 				if level := parseLogfmtLevel(line, start, end); level != noLevel && !syntax.advanceTo(line, start) {
@@ -55,6 +47,25 @@ func findLevelField(line string) model.Level {
 		}
 	}
 	return nestedLevel
+}
+
+// findLevelFieldName returns the offset of the first letter, from the positive firstOffset on, that lies in the name of
+// a level field, and the bounds of that name. offset is -1 if there is none.
+func findLevelFieldName(line string, letter byte, firstOffset int) (offset, start, end int) {
+	for offset = firstOffset; offset < len(line)-1; offset++ {
+		distance := strings.IndexByte(line[offset:len(line)-1], letter)
+		if distance < 0 {
+			break
+		}
+		offset += distance
+		if !isLevelFieldCenter(line[offset-1], line[offset+1]) {
+			continue
+		}
+		if start, end = findNameBounds(line, offset); isLevelField(line[start:end]) {
+			return offset, start, end
+		}
+	}
+	return -1, 0, 0
 }
 
 // isLevelFieldCenter reports whether the neighbors of a letter v make it "eve" or "lvl", in any case.

@@ -6,7 +6,7 @@ import (
 	"ringlog/internal/model"
 )
 
-// absentPeerTimeout is how long a restarted replica waits for both peers before it settles for one.
+// absentPeerTimeout is how long a restarted replica waits for both peers before one is enough.
 const absentPeerTimeout = 10 * time.Second
 
 // catchUp is the state of a replica that is not ready yet.

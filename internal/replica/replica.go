@@ -60,7 +60,7 @@ type Replica struct {
 	startTime, tickTime time.Time
 	// resumeTime is when this process started or last resumed from a pause.
 	resumeTime time.Time
-	// connectedTime is when a summary last showed that a peer hears this replica.
+	// connectedTime is when a summary last showed that a peer receives this replica's summaries.
 	connectedTime time.Time
 
 	// peers holds the two other replicas, in the order of rank.

@@ -141,7 +141,7 @@ func (f *faultInjector) degradeDisk() {
 	drawElement(&f.scheduler, []*[maxNodes]time.Duration{&f.slowDiskUntil, &f.fullDiskUntil})[f.drawHost()] = f.now + f.drawFaultDuration()
 }
 
-// destroyNode removes one node for good.
+// destroyNode removes one node permanently.
 func (f *faultInjector) destroyNode() {
 	if host := f.drawHost(); !slices.Contains(f.isDestroyed[:], true) && f.canLoseData(host) {
 		f.killNode(host)
