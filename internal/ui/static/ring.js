@@ -12,8 +12,9 @@ const ringElement = getElement("ring");
 
 function createSummary({ nodes, partitions, version, controller }) {
   const formatShare = (items, predicate) => `${items.filter(predicate).length} of ${items.length}`;
+  const members = nodes.filter((node) => node.state !== "removed");
   const values = {
-    "Nodes ready": formatShare(nodes.filter((node) => node.state !== "removed"), (node) => node.ready),
+    "Nodes ready": formatShare(members, (node) => node.ready),
     "Partitions with a quorum": formatShare(partitions, (partition) => partition.has_quorum),
     "Partitions draining": formatNumber(partitions.filter((partition) => partition.draining).length),
     "Ring version": formatNumber(version),
