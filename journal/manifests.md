@@ -49,7 +49,10 @@ lists the tenant, and writes nothing if there is no garbage, which is the usual 
 
 ## Known limits
 
-- One node compacts a tenant, at a quarter of a core. A tenant that writes faster than that keeps its published objects,
-  in the fast encoding, until they expire. Dividing a tenant's merges among nodes is the next step.
-- Collection holds 262,144 references in memory and lists the tenant once for each such group: 58 listings for 15
-  million objects. Keys that start with a hash would make each pass a listing of one prefix.
+- Collection holds the 64-bit hashes of 2 million references in memory, and lists the tenant once for each such group: 8
+  listings for 15 million objects. With 262,144 whole IDs in a map it was 58. A collision only spares garbage until the
+  next collection, which has another seed. Keys that start with a hash would make each pass a listing of one prefix.
+- Every commit of a tenant changes one root. The largest production tenant needs about 6 commits a second for publishing,
+  which is near the limit of a conditional PUT with 20 to 50 ms of latency. This is arithmetic, and was not measured.
+
+[Divided compaction](divided-compaction.md) describes how several nodes merge one tenant.

@@ -13,7 +13,7 @@ import (
 func TestI7PausedWriterCannotCommitACollectedObject(t *testing.T) {
 	for mode, collectionCount := range map[CollectionMode]int{CollectAllEpochs: 1, CollectPreviousEpochs: 2} {
 		memory := buckettest.NewMemory()
-		writer, janitor := newTestStore(memory, PageLimits{}), newTestStore(memory, PageLimits{})
+		writer, collector := newTestStore(memory, PageLimits{}), newTestStore(memory, PageLimits{})
 		live := replaceObjects(t, writer)
 		transaction := beginTransaction(t, writer)
 		object := uploadObject(t, transaction, model.TimeRange{Min: 1, Max: 2})
@@ -21,7 +21,7 @@ func TestI7PausedWriterCannotCommitACollectedObject(t *testing.T) {
 		// The writer pauses at the last possible moment: its conditional PUT is already sent.
 		interceptOnce(memory, bucket.OperationPutIf, func(apply func() error) error {
 			for range collectionCount {
-				deletedKeys = collectGarbage(t, janitor, mode)
+				deletedKeys = collectGarbage(t, collector, mode)
 			}
 			return apply()
 		})
@@ -36,7 +36,7 @@ func TestI7PausedWriterCannotCommitACollectedObject(t *testing.T) {
 
 func TestI7PausedCollectorSparesObjectsCommittedMeanwhile(t *testing.T) {
 	memory := buckettest.NewMemory()
-	writer, janitor := newTestStore(memory, smallPageLimits), newTestStore(memory, smallPageLimits)
+	writer, collector := newTestStore(memory, smallPageLimits), newTestStore(memory, smallPageLimits)
 	transaction := beginTransaction(t, writer)
 	expected := []Object{uploadObject(t, transaction, model.TimeRange{Min: 1, Max: 2})}
 	interceptOnce(memory, bucket.OperationPutIf, func(closeEpoch func() error) error {
@@ -50,10 +50,10 @@ func TestI7PausedCollectorSparesObjectsCommittedMeanwhile(t *testing.T) {
 		})
 		return closeEpoch()
 	})
-	if deletedKeys := collectGarbage(t, janitor, CollectAllEpochs); len(deletedKeys) > 0 || len(expected) != 21 {
+	if deletedKeys := collectGarbage(t, collector, CollectAllEpochs); len(deletedKeys) > 0 || len(expected) != 21 {
 		t.Errorf("deleted %v of %d objects; expected none of 21", deletedKeys, len(expected))
 	}
-	requireObjects(t, janitor, expected...)
+	requireObjects(t, collector, expected...)
 }
 
 func TestBackgroundCollectionSparesATransactionInProgress(t *testing.T) {

@@ -73,6 +73,11 @@ type Manifest struct {
 	document *document[root]
 }
 
+// withDocument returns another version of the same tenant's manifest.
+func (m *Manifest) withDocument(version *document[root]) *Manifest {
+	return &Manifest{store: m.store, tenant: m.tenant, document: version}
+}
+
 // ReadManifest reads a tenant's current manifest from the bucket. A tenant without one has an empty manifest.
 func (s *Store) ReadManifest(ctx context.Context, tenant string) (*Manifest, error) {
 	return s.readManifest(ctx, tenant, nil)
@@ -141,7 +146,7 @@ type Filter struct {
 
 func (f Filter) selectsObject(object *Object) bool {
 	timeRange := object.Section.TimeRange
-	return timeRange.Overlaps(f.TimeRange) && (!f.IsContained || timeRange.Intersect(f.TimeRange) == timeRange) &&
+	return timeRange.Overlaps(f.TimeRange) && (!f.IsContained || f.TimeRange.ContainsRange(timeRange)) &&
 		(!f.SkipSealed || !object.IsSealed)
 }
 

@@ -51,12 +51,12 @@ func (m *Manifest) update(ctx context.Context, modify func(current *Manifest, ma
 ) (*Manifest, error) {
 	updated, err := updateDocument(ctx, m.store, ManifestKey(m.tenant), m.document,
 		func(current *document[root], mayHaveApplied bool) (*root, error) {
-			return modify(&Manifest{store: m.store, tenant: m.tenant, document: current}, mayHaveApplied)
+			return modify(m.withDocument(current), mayHaveApplied)
 		})
 	if err != nil {
 		return nil, err
 	}
-	return &Manifest{store: m.store, tenant: m.tenant, document: updated}, nil
+	return m.withDocument(updated), nil
 }
 
 // NewObject returns an object with a new ID and with Section.Tenant set, which determine its key. Only this
@@ -118,6 +118,7 @@ func (t *Transaction) Commit(ctx context.Context, change Change) (obsoleteKeys [
 		}
 	}
 	_, err = base.update(ctx, func(current *Manifest, mayHaveApplied bool) (next *root, err error) {
+		// A change without additions is safe to apply again: if the first PUT applied, it fails with ErrSuperseded.
 		if mayHaveApplied && len(change.Add) > 0 {
 			obsoleteKeys = nil
 			return nil, current.confirmAddition(ctx, change.Add[0])

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"ringlog/internal/block"
@@ -137,8 +136,10 @@ func (o *DamagedObject) verifyContent(ctx context.Context, listed *catalog.Objec
 	if err != nil {
 		return err
 	}
-	if listed != nil && (size != listed.Size || !slices.Equal(sections, []model.Section{listed.Section})) {
-		return fmt.Errorf("object %s: %w: it differs from its entry in the manifest", o.key, block.ErrCorrupt)
+	if listed != nil {
+		if err := compareWithManifest(*listed, size, sections); err != nil {
+			return err
+		}
 	}
 	v := newVerifier(o.store)
 	for _, section := range sections {

@@ -26,6 +26,8 @@ const (
 	maxObjectBytes    = 32 << 20
 	minReadAheadBytes = 128 << 10
 	maxReadAheadBytes = 4 << 20
+	// readAheadStepDivisor sets the precision with which allocateMerge fits the read-ahead.
+	readAheadStepDivisor = 8
 	// efficientReadBytes is the size below which a request costs more CPU time than its bytes do.
 	efficientReadBytes = 1 << 20
 	// maxMergeInputs bounds the fan-in of a merge of small inputs.
@@ -117,36 +119,48 @@ type mergeAllocation struct {
 	readAheadBytes, outputBytes, totalBytes int64
 }
 
-// allocateMerge gives inputs the largest read-ahead that leaves room for a second merge. A merge with many inputs
-// gives up that room rather than read less than efficientReadBytes at a time. It reads even less if that lets up to
-// concurrency merges of its size run at once.
+// allocateMerge gives inputs the largest read-ahead that fits the merge's share of the memory. The share is that of one
+// of concurrency merges, or of as many as fit with small reads.
 func (b memoryBudget) allocateMerge(inputs []mergeInput, options block.WriterOptions, concurrency int) mergeAllocation {
-	sumInputMemory := func(readAheadBytes int64) (size int64) {
-		for _, input := range inputs {
-			size += estimateInputMemory(input, readAheadBytes)
+	outputBytes, writerBytes := b.estimateWriterMemory(inputs, options)
+	fittingCount := b.mergeBytes / (writerBytes + sumInputMemory(inputs, 2*minReadAheadBytes))
+	shareBytes := b.mergeBytes / max(1, min(int64(concurrency), fittingCount))
+	isWithinShare := func(readAheadBytes int64) bool {
+		if readAheadBytes > efficientReadBytes {
+			// Larger reads gain little, so they must leave room for other merges.
+			return sumInputMemory(inputs, readAheadBytes) <= shareBytes/4
 		}
-		return size
+		return sumInputMemory(inputs, readAheadBytes) <= max(shareBytes/4, shareBytes-writerBytes)
 	}
-	var allocation mergeAllocation
+	readAheadBytes := int64(maxReadAheadBytes)
+	for readAheadBytes > minReadAheadBytes && !isWithinShare(readAheadBytes) {
+		readAheadBytes = max(readAheadBytes-readAheadBytes/readAheadStepDivisor, minReadAheadBytes)
+	}
+	return mergeAllocation{
+		readAheadBytes: readAheadBytes, outputBytes: outputBytes,
+		totalBytes: min(b.mergeBytes, writerBytes+sumInputMemory(inputs, readAheadBytes)),
+	}
+}
+
+// estimateWriterMemory returns the size of the output buffer of a merge, and that of all its memory besides the inputs.
+func (b memoryBudget) estimateWriterMemory(inputs []mergeInput, options block.WriterOptions) (outputBytes, totalBytes int64) {
 	var decodedBytes int64
 	for _, input := range inputs {
 		for _, stored := range input {
 			decodedBytes += estimateDecodedBytes(stored.section)
 		}
 	}
-	// An object ends inside a stream at 1.5 times objectBytes. Its heads and index need room too.
-	allocation.outputBytes = min(sumInputBytes(inputs), b.objectBytes*13/8)
+	// An object ends inside a stream at 1.5 times objectBytes, and is then followed by its index.
+	largestObjectBytes := b.objectBytes*3/2 + b.objectBytes/8
+	outputBytes = min(sumInputBytes(inputs), largestObjectBytes)
+	headAndIndexBytes := outputBytes / 4
 	encoderBytes := encoderBlockCount * min(decodedBytes, int64(options.BlockBytes))
-	writerBytes := mergeOverheadBytes + encoderBytes + allocation.outputBytes*5/4
-	fittingCount := b.mergeBytes / (writerBytes + sumInputMemory(2*minReadAheadBytes))
-	shareBytes := b.mergeBytes / max(1, min(int64(concurrency), fittingCount))
-	for allocation.readAheadBytes = maxReadAheadBytes; allocation.readAheadBytes > minReadAheadBytes; {
-		inputBytes := sumInputMemory(allocation.readAheadBytes)
-		if inputBytes <= shareBytes/4 || allocation.readAheadBytes <= efficientReadBytes && writerBytes+inputBytes <= shareBytes {
-			break
-		}
-		allocation.readAheadBytes = max(allocation.readAheadBytes*7/8, minReadAheadBytes)
+	return outputBytes, mergeOverheadBytes + encoderBytes + outputBytes + headAndIndexBytes
+}
+
+func sumInputMemory(inputs []mergeInput, readAheadBytes int64) (size int64) {
+	for _, input := range inputs {
+		size += estimateInputMemory(input, readAheadBytes)
 	}
-	allocation.totalBytes = min(b.mergeBytes, writerBytes+sumInputMemory(allocation.readAheadBytes))
-	return allocation
+	return size
 }

@@ -165,7 +165,8 @@ func (p *tenantCompaction) listExpiredObjects(ctx context.Context, manifest *cat
 		if err != nil {
 			return nil, err
 		}
-		if expired = append(expired, object); len(expired) == maxPlannedObjects {
+		expired = append(expired, object)
+		if len(expired) == maxPlannedObjects {
 			break
 		}
 	}
@@ -194,7 +195,8 @@ func (p *tenantCompaction) mergeDay(ctx context.Context, transaction *catalog.Tr
 			return false, err
 		}
 		// Any subset of a sorted run is sorted too, so a partial listing is a valid input.
-		if objects = append(objects, object); !p.isForced && len(objects) == maxPlannedObjects {
+		objects = append(objects, object)
+		if !p.isForced && len(objects) == maxPlannedObjects {
 			break
 		}
 	}

@@ -8,13 +8,13 @@ import (
 )
 
 const (
-	// maxPendingDeletions bounds the deletion queue. Keys beyond it are found again by the janitor.
+	// maxPendingDeletions bounds the deletion queue. Keys beyond it are found again by garbage collection.
 	maxPendingDeletions = 1 << 15
 	maxParallelDeletes  = 16
 )
 
-// deletionQueue holds obsolete keys until their deletion delay has passed. It is only a shortcut: the janitor finds
-// every key that a restart or an error loses.
+// deletionQueue holds obsolete keys until their deletion delay has passed. It is only an optimization: garbage
+// collection finds every key that a restart or an error loses.
 type deletionQueue struct {
 	mutex   sync.Mutex
 	pending []pendingDeletion

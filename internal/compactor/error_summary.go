@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+
+	"golang.org/x/sync/errgroup"
 )
 
 const maxReportedErrors = 3
@@ -22,23 +24,23 @@ func (s *errorSummary) add(err error) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.count++; s.count <= maxReportedErrors {
+	s.count++
+	if s.count <= maxReportedErrors {
 		s.reported = append(s.reported, err)
 	}
 }
 
 // runTasks calls task for each index below count, at most maxParallel at once, and records the errors.
 func (s *errorSummary) runTasks(count, maxParallel int, task func(index int) error) {
-	var tasks sync.WaitGroup
-	slots := make(chan struct{}, maxParallel)
+	var tasks errgroup.Group
+	tasks.SetLimit(maxParallel)
 	for index := range count {
-		slots <- struct{}{}
-		tasks.Go(func() {
+		tasks.Go(func() error {
 			s.add(task(index))
-			<-slots
+			return nil
 		})
 	}
-	tasks.Wait()
+	_ = tasks.Wait() // The errors are in s.
 }
 
 // get returns nil if no task failed.

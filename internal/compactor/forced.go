@@ -92,7 +92,7 @@ func (c *Compactor) RunTask(ctx context.Context, task Task) error {
 	failures.runTasks(len(task.Tenants), maxParallelTenants, func(index int) error {
 		err := c.compactTenant(ctx, task.Tenants[index], forcedPass, task.DeletionDelay)
 		if task.DeletionDelay > 0 {
-			// This pass's obsolete objects are queued, and older garbage can wait for the janitor.
+			// This pass's obsolete objects are queued, and older garbage can wait for background collection.
 			return err
 		}
 		return errors.Join(err, c.collectGarbage(ctx, task.Tenants[index], catalog.CollectAllEpochs, 0))

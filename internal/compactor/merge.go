@@ -111,17 +111,17 @@ func (m *merger) releaseProcessor() {
 
 // runBlocking runs operation, which may wait for the bucket, without a processor. It also paces the merge.
 func (m *merger) runBlocking(ctx context.Context, operation func() error) error {
-	computeTime := time.Since(m.computingSince)
-	if m.forcedPassCount.Load() == 0 && m.publishPacer.shouldPause(time.Now(), cpuload.GetWriteCount(), m.loadMeter.GetLoad()) {
+	pause, mayPause := pacingFactor*time.Since(m.computingSince), m.forcedPassCount.Load() == 0
+	if mayPause && m.publishPacer.shouldPause(time.Now(), cpuload.GetWriteCount(), m.loadMeter.GetLoad()) {
 		// A publication runs many merges. Keeping the processor paces them together.
-		if err := m.environment.Sleep(ctx, pacingFactor*computeTime); err != nil {
+		if err := m.environment.Sleep(ctx, pause); err != nil {
 			return err
 		}
 	}
 	m.releaseProcessor()
 	defer m.acquireProcessor(ctx)
-	if m.isPaced && m.forcedPassCount.Load() == 0 {
-		if err := m.environment.Sleep(ctx, pacingFactor*computeTime); err != nil {
+	if mayPause && m.isPaced {
+		if err := m.environment.Sleep(ctx, pause); err != nil {
 			return err
 		}
 	}
@@ -195,7 +195,8 @@ func writeEntries(writer *block.ObjectWriter, entries *block.Iterator, targetByt
 			return false, err
 		}
 		if writer.Size() > size {
-			if size, err = writer.Size(), yield(); err != nil {
+			size = writer.Size()
+			if err := yield(); err != nil {
 				return false, err
 			}
 		}

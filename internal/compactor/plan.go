@@ -32,7 +32,7 @@ const (
 
 	// settleDelay is how long a past day must receive no data before it is merged to its final form.
 	settleDelay = time.Hour
-	// lateDataDelay replaces settleDelay if a large sorted run would be rewritten to absorb little late data.
+	// lateDataDelay replaces settleDelay if a large sorted run would be rewritten to add little late data.
 	lateDataDelay = 24 * time.Hour
 )
 

@@ -16,25 +16,19 @@ import (
 
 const verifyReadAheadBytes = 512 << 10
 
-// unpublishedSection is one tenant's section of a level-0 object that was unpublished when the verification began.
-type unpublishedSection struct {
-	partition model.PartitionID
-	id        model.ID
-	section   model.Section
-}
-
 type verifier struct {
-	store          *catalog.Store
-	reader         sectionReader
-	report         Report
-	level0Sections map[string][]unpublishedSection
+	store  *catalog.Store
+	reader sectionReader
+	report Report
+	// level0Sections holds, by tenant, the sections of the objects that were unpublished when the verification began.
+	level0Sections map[string][]level0Section
 }
 
 func newVerifier(store *catalog.Store) *verifier {
 	return &verifier{
 		store:          store,
 		reader:         sectionReader{bucket: store.Bucket(), readAheadBytes: verifyReadAheadBytes, runRead: runDirectly},
-		level0Sections: map[string][]unpublishedSection{},
+		level0Sections: map[string][]level0Section{},
 	}
 }
 
@@ -61,7 +55,10 @@ func Verify(ctx context.Context, store *catalog.Store, expectedLevel0 map[model.
 	if err != nil {
 		return Report{}, err
 	}
-	for _, tenant := range slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(tenants, maps.Keys(v.level0Sections))))) {
+	// A tenant whose data is all unpublished has no manifest yet.
+	tenants = slices.AppendSeq(tenants, maps.Keys(v.level0Sections))
+	slices.Sort(tenants)
+	for _, tenant := range slices.Compact(tenants) {
 		v.report.TenantCount++
 		if err := errors.Join(v.verifyTenant(ctx, tenant), v.listUnreferenced(ctx, tenant)); err != nil {
 			v.report.addProblem(fmt.Errorf("tenant %q: %w", tenant, err))
@@ -75,13 +72,13 @@ func Verify(ctx context.Context, store *catalog.Store, expectedLevel0 map[model.
 
 // verifyLevel0 reads the footers of the unpublished level-0 objects. Their entries are verified with their tenants.
 func (v *verifier) verifyLevel0(ctx context.Context, expected map[model.PartitionID]model.IDSet) error {
-	found := map[model.PartitionID]model.IDSet{}
+	found := idsByPartition{}
 	if err := visitLevel0(ctx, v.store, func(published, unpublished []catalog.Level0Info) error {
 		for _, info := range published {
 			v.report.addUnreferenced(info.ObjectInfo)
 		}
 		for _, info := range unpublished {
-			found[info.Partition] = found[info.Partition].Union(model.NewIDSet(info.ID))
+			found.addID(info.Partition, info.ID)
 			sections, err := readFooter(ctx, v.store.Bucket(), info.Key, info.Size)
 			if err != nil {
 				v.reportUnlessPublished(ctx, info.Partition, info.ID, err)
@@ -91,7 +88,8 @@ func (v *verifier) verifyLevel0(ctx context.Context, expected map[model.Partitio
 			v.report.ObjectCount++
 			v.report.StoredBytes += info.Size
 			for _, section := range sections {
-				v.level0Sections[section.Tenant] = append(v.level0Sections[section.Tenant], unpublishedSection{info.Partition, info.ID, section})
+				v.level0Sections[section.Tenant] = append(v.level0Sections[section.Tenant],
+					level0Section{storedSection{key: info.Key, section: section}, info.Partition, info.ID})
 			}
 		}
 		return nil
@@ -130,8 +128,7 @@ func (v *verifier) readSnapshot(ctx context.Context, tenant string) (snapshot te
 		snapshot = tenantSnapshot{manifestVersion: manifest.Version(), objectsByDay: map[int64][]catalog.Object{}}
 		for _, stored := range v.level0Sections[tenant] {
 			if !ledgers[stored.partition].Contains(stored.id) && !manifest.GetSourceIDs(stored.partition).Contains(stored.id) {
-				key := catalog.Level0Key(stored.partition, stored.id)
-				snapshot.level0Inputs = append(snapshot.level0Inputs, mergeInput{{key: key, section: stored.section}})
+				snapshot.level0Inputs = append(snapshot.level0Inputs, mergeInput{stored.storedSection})
 			}
 		}
 		for object, err := range manifest.ScanObjects(ctx, catalog.Filter{TimeRange: model.AllTime}) {
@@ -163,7 +160,7 @@ func (v *verifier) verifyTenant(ctx context.Context, tenant string) error {
 	if err != nil {
 		return err
 	}
-	for start, attempt := int64(math.MinInt64), 1; ; attempt++ {
+	for start, attempt := int64(math.MinInt64), 1; ; {
 		timeRange, objects := snapshot.getNextRange(start)
 		result := v.verifyRange(ctx, timeRange, objects, snapshot.level0Inputs)
 		if result.hasMissingObject() && attempt < maxAttempts {
@@ -172,6 +169,7 @@ func (v *verifier) verifyTenant(ctx context.Context, tenant string) error {
 				return err
 			}
 			if snapshot.manifestVersion != previous.manifestVersion || len(snapshot.level0Inputs) != len(previous.level0Inputs) {
+				attempt++
 				continue
 			}
 		}
@@ -179,7 +177,7 @@ func (v *verifier) verifyTenant(ctx context.Context, tenant string) error {
 		if timeRange.Max == math.MaxInt64 {
 			return nil
 		}
-		start, attempt = timeRange.Max+1, 0
+		start, attempt = timeRange.Max+1, 1
 	}
 }
 
@@ -191,8 +189,8 @@ func (v *verifier) verifyRange(ctx context.Context, timeRange model.TimeRange, o
 		result.objectCount++
 		result.storedBytes += object.Size
 		sections, err := readFooter(ctx, v.store.Bucket(), object.Key(), object.Size)
-		if err == nil && !slices.Equal(sections, []model.Section{object.Section}) {
-			err = fmt.Errorf("object %s: its footer differs from its entry in the manifest", object.Key())
+		if err == nil {
+			err = compareWithManifest(object, object.Size, sections)
 		}
 		if err != nil {
 			result.problems = append(result.problems, err)
@@ -215,6 +213,14 @@ func (v *verifier) verifyRange(ctx context.Context, timeRange model.TimeRange, o
 		result.problems = append(result.problems, mergeError)
 	}
 	return result
+}
+
+// compareWithManifest returns an error unless a stored object has the size and the one section of listed.
+func compareWithManifest(listed catalog.Object, size int64, sections []model.Section) error {
+	if size != listed.Size || !slices.Equal(sections, []model.Section{listed.Section}) {
+		return fmt.Errorf("object %s: %w: it differs from its entry in the manifest", listed.Key(), block.ErrCorrupt)
+	}
+	return nil
 }
 
 func (v *verifier) countEntries(ctx context.Context, inputs []mergeInput, timeRange model.TimeRange, result *rangeResult) error {

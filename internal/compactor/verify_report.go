@@ -32,14 +32,16 @@ type Report struct {
 }
 
 func (r *Report) addProblem(err error) {
-	if r.ProblemCount++; len(r.Problems) < maxReportedKeys {
+	r.ProblemCount++
+	if len(r.Problems) < maxReportedKeys {
 		r.Problems = append(r.Problems, err.Error())
 	}
 }
 
 func (r *Report) addUnreferenced(info bucket.ObjectInfo) {
 	r.UnreferencedBytes += info.Size
-	if r.UnreferencedCount++; len(r.UnreferencedKeys) < maxReportedKeys {
+	r.UnreferencedCount++
+	if len(r.UnreferencedKeys) < maxReportedKeys {
 		r.UnreferencedKeys = append(r.UnreferencedKeys, info.Key)
 	}
 }

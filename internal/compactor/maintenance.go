@@ -14,7 +14,7 @@ import (
 const (
 	// maintenanceInterval is the mean time between passes over a node's tenants. It equals the publish interval.
 	maintenanceInterval = 30 * time.Minute
-	// collectionInterval is the time between garbage collections of a tenant. They only find what a crash left.
+	// collectionInterval is the time between garbage collections of a tenant. They find only the objects of failed writers.
 	collectionInterval = 6 * time.Hour
 	deletionInterval   = 5 * time.Second
 )
@@ -38,7 +38,7 @@ func (c *Compactor) Run(ctx context.Context) error {
 	return loops.Wait()
 }
 
-// runPeriodically runs task at random intervals with the given mean, so that nodes that start together drift apart.
+// runPeriodically runs task at random intervals with the given mean, so that nodes that start together desynchronize.
 func (c *Compactor) runPeriodically(ctx context.Context, interval time.Duration, task func(context.Context) error) error {
 	for c.environment.Sleep(ctx, interval/2+time.Duration(c.environment.Random()%uint64(interval))) == nil {
 		if err := task(ctx); err != nil && ctx.Err() == nil {
