@@ -85,7 +85,7 @@ func (d *Distributor) admit(j *pushJob, rawBytes int64) (rate, excessUsage float
 		rate, excessUsage = account.GetBalance().Rate, account.GetExcessUsage()
 	})
 	// The rate of an account decays between the few pushes that a delegate sees.
-	return max(rate, j.state.getDelegation(now).Rate), excessUsage, err
+	return max(rate, j.state.getBurstBalance(now).Rate), excessUsage, err
 }
 
 // refund reverses this node's charge for a push that another node, or the client's resend, is charged for.

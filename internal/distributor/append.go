@@ -173,6 +173,10 @@ func (d *Distributor) appendToPartition(ctx context.Context, r *ring.Ring, parti
 		d.partitions.recordLoad(partition.ID, ack.Load)
 	} else if ctx.Err() == nil {
 		d.metrics.reroutedRecords.Inc()
+		if attemptCtx.Err() != nil {
+			// Under overload no attempt may finish in time, and each that is repeated adds to it.
+			d.appendLatency.observe(timeout, int64(len(encoded.Payload)))
+		}
 		if !errors.Is(err, ingester.ErrFenced) {
 			d.partitions.recordFailure(partition.ID)
 		}

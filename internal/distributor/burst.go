@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"ringlog/internal/admission"
 	"ringlog/internal/push"
 	"ringlog/internal/status"
 )
@@ -16,29 +15,10 @@ const (
 	minBurstWindowBytes = 256 << 10
 	// A push of a tenant above its baseline is refused after it has waited burstWaitInterval for a congested window.
 	burstWaitInterval = time.Second
-	// remoteBurstLifetime is how long a distributor's report of a burst is trusted.
-	remoteBurstLifetime = 3 * time.Second
 )
 
 var errOverloaded = &status.Error{Code: status.RateLimited, RetryAfter: time.Second, Cause: errors.New(
 	"the cluster is overloaded: the tenants furthest above their baselines are temporarily limited; nothing of this push was stored")}
-
-// remoteBurst is a distributor's view of a tenant. A node that only forwards the tenant's pushes has no other.
-type remoteBurst struct {
-	admission.Burst
-	reportTime time.Time
-}
-
-// getBurst combines this node's view of the tenant with the last one that a distributor reported.
-func (d *Distributor) getBurst(state *tenantState) admission.Burst {
-	now := time.Now()
-	var burst admission.Burst
-	d.withAccount(state, now, func(account *admission.Account) { burst = account.GetBurst() })
-	if remote := state.remoteBurst.Load(); remote != nil && now.Sub(remote.reportTime) < remoteBurstLifetime {
-		return burst.Merge(remote.Burst, now.Sub(remote.reportTime))
-	}
-	return burst
-}
 
 // routeInWindow is route, within the burst window if the tenant is bursting.
 func (d *Distributor) routeInWindow(ctx context.Context, j *pushJob) (push.Rejection, error) {
@@ -52,7 +32,7 @@ func (d *Distributor) routeInWindow(ctx context.Context, j *pushJob) (push.Rejec
 	if !isHeld {
 		return rejection, err
 	}
-	if now := time.Now(); err == nil || status.GetCode(err) == status.Unavailable {
+	if now := time.Now(); err == nil || status.GetCode(err) == status.Unavailable || status.GetCode(err) == status.Canceled {
 		transferTime := getTransferTime(j.estimateRawBytes())
 		d.burstWindow.Release(now, byteCount, now.Sub(start)-transferTime, max(j.load, d.config.GetLoad()))
 	} else {
@@ -64,7 +44,7 @@ func (d *Distributor) routeInWindow(ctx context.Context, j *pushJob) (push.Rejec
 // acquireBurstWindow waits until the push holds byteCount bytes of the window, or its tenant is not bursting.
 func (d *Distributor) acquireBurstWindow(ctx context.Context, j *pushJob, byteCount int64) (isHeld bool, err error) {
 	for hasWaited := false; ; hasWaited = true {
-		burst := d.getBurst(j.state)
+		burst := d.getBurst(j.state, time.Now())
 		switch {
 		case !burst.IsActive:
 			return false, nil

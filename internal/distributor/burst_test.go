@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"ringlog/internal/admission"
 	"ringlog/internal/status"
 )
 
@@ -33,4 +34,25 @@ func TestFullBurstWindowRefusesOnlyABurstUnderOverload(t *testing.T) {
 		_, err = node.Push(t.Context(), request)
 		checkNoError(t, err)
 	}
+}
+
+func TestOldReportOfABurstDelaysButDoesNotRefuse(t *testing.T) {
+	node := startCluster(t, 12).getNonMember()
+	state, now := node.getTenant(testTenant), time.Now()
+	for age, expected := range map[time.Duration][2]bool{
+		0: {true, true}, refusalReportLifetime: {true, false}, delayReportLifetime: {false, false},
+	} {
+		state.recordBurst(admission.Burst{IsActive: true, IsAboveBaseline: true}, admission.Balance{}, now.Add(-age))
+		burst := node.getBurst(state, now)
+		checkEqual(t, expected, [2]bool{burst.IsActive, burst.IsAboveBaseline})
+	}
+}
+
+func TestReplyWithoutABurstEndsTheReport(t *testing.T) {
+	node := startCluster(t, 12).getNonMember()
+	node.forwardLatency.mean = time.Minute
+	state := node.getTenant(testTenant)
+	state.recordBurst(admission.Burst{IsActive: true}, admission.Balance{}, time.Now())
+	node.mustPush(t, encodeBody([]string{"a"}, "web"))
+	checkEqual(t, false, node.getBurst(state, time.Now()).IsActive)
 }

@@ -114,9 +114,10 @@ func (d *Distributor) recordTenantReport(state *tenantState, response forwardRes
 		state.refusal.Store(&remoteRefusal{err, time.Now().Add(refusalLifetime)})
 	}
 	if response.Burst != nil {
-		state.remoteBurst.Store(&remoteBurst{*response.Burst, time.Now()})
+		state.recordBurst(*response.Burst, response.Balance, time.Now())
+	} else if response.isFinal() {
+		state.burstReport.Store(nil)
 	}
-	state.updateDelegation(response.Burst != nil, response.Balance)
 }
 
 // sendForward calls done exactly once, by the deadline of the push. It does not retain the body.

@@ -12,7 +12,7 @@ type latencyEstimator struct {
 	mean, deviation time.Duration
 }
 
-// observe records the latency of a successful request of byteCount bytes.
+// observe records the latency of a request of byteCount bytes, or its timeout if it did not finish.
 func (e *latencyEstimator) observe(latency time.Duration, byteCount int64) {
 	const smoothingSamples = 16
 	e.mutex.Lock()

@@ -106,9 +106,7 @@ func (d *Distributor) sendRenewals(coordinator model.Peer, batch []renewal) {
 		d.withAccount(item.state, now, func(account *admission.Account) {
 			if balance, exists := response.Balances[item.state.id]; exists {
 				account.CompleteRenewal(balance, item.distributorCount)
-				if item.state.delegation.Load() != nil {
-					item.state.updateDelegation(account.GetBurst().IsActive, balance)
-				}
+				item.state.recordBurst(account.GetBurst(), balance, now)
 			}
 			item.state.isRenewing = false
 			d.queueRenewalIfDue(item.state, maxUsage)

@@ -7,7 +7,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"ringlog/internal/admission"
 	"ringlog/internal/model"
 	"ringlog/internal/ring"
 	"ringlog/internal/tenant"
@@ -21,41 +20,17 @@ const (
 	// other distributors times maxLoadRatio.
 	minOffloadLoad = 0.2
 	maxLoadRatio   = 1.25
-	// delegationLifetime spans several pushes of a burst that is divided among 1,000 nodes.
-	delegationLifetime = 10 * time.Second
 	// maxDelegateLoad is the load above which a node does not take work off a tenant's distributors.
 	maxDelegateLoad = 0.5
 )
 
-// delegation is the balance of a bursting tenant, as a node outside its shard last heard it. While it lasts, the node
-// processes the tenant's pushes itself, which leaves the shard's nodes only the records; see journal/scaling.md.
-type delegation struct {
-	admission.Balance
-	expiry time.Time
-}
-
-// updateDelegation starts or extends the delegation if balance is that of a large burst, and otherwise ends it.
-func (s *tenantState) updateDelegation(isBursting bool, balance admission.Balance) {
-	if isBursting && balance.Rate > minBurstRate {
-		s.delegation.Store(&delegation{balance, time.Now().Add(delegationLifetime)})
-	} else {
-		s.delegation.Store(nil)
-	}
-}
-
-// getDelegation returns the balance of the current delegation, or the zero value.
-func (s *tenantState) getDelegation(now time.Time) admission.Balance {
-	if current := s.delegation.Load(); current != nil && now.Before(current.expiry) {
-		return current.Balance
-	}
-	return admission.Balance{}
-}
-
-// isDelegated reports whether this node may process j although it is not one of the tenant's distributors. The tokens
-// must cover one such push on every node, since each may admit one before it hears from the coordinator.
+// isDelegated reports whether this node may process j although it is not one of the tenant's distributors. That leaves
+// the shard's nodes only the records of a burst; see journal/scaling.md. The tokens must cover one such push on every
+// node, since each may admit one before it hears from the coordinator.
 func (d *Distributor) isDelegated(r *ring.Ring, j *pushJob, now time.Time) bool {
-	tokens := j.state.getDelegation(now).Tokens
-	return tokens > 0 && tokens > float64(len(r.Nodes))*float64(j.estimateRawBytes()) && d.config.GetLoad() < maxDelegateLoad
+	balance := j.state.getBurstBalance(now)
+	return balance.Rate > minBurstRate && balance.Tokens > float64(len(r.Nodes))*float64(j.estimateRawBytes()) &&
+		d.config.GetLoad() < maxDelegateLoad
 }
 
 // getNodeLoad returns the load of a node, or 0 if it is unknown.

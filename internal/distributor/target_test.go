@@ -60,7 +60,7 @@ func TestIdleNodeProcessesABurstWhileTheTokensCoverEveryNode(t *testing.T) {
 	} {
 		c.limits.Spreading = testCase.spreading
 		node.loadPercent.Store(testCase.loadPercent)
-		state.updateDelegation(true, testCase.balance)
+		state.recordBurst(admission.Burst{IsActive: true}, testCase.balance, time.Now())
 		_, isRemote := node.selectDistributor(c.rings.Current(), &pushJob{state: state, limits: c.limits, bodyBytes: bodyBytes})
 		if isRemote != testCase.isForwarded {
 			t.Errorf("%s: the push is forwarded: %t; expected %t", name, isRemote, testCase.isForwarded)
@@ -86,7 +86,7 @@ func TestDelegationFollowsTheCoordinatorsBalance(t *testing.T) {
 	checkEqual(t, node.config.NodeID, pushAfter(burst))
 	waitUntil(t, "a renewal to end the delegation", func() bool {
 		pushAfter(admission.Balance{Tokens: 40 << 20, BaselineTokens: 20 << 20})
-		return node.getTenant(testTenant).delegation.Load() == nil
+		return node.getTenant(testTenant).burstReport.Load() == nil
 	})
 	checkEqual(t, coordinator.config.NodeID, pushAfter(burst))
 }

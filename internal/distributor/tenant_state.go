@@ -29,8 +29,8 @@ type tenantState struct {
 	waitingBodyBytes atomic.Int64
 	group            atomic.Pointer[distributorGroup]
 	refusal          atomic.Pointer[remoteRefusal]
-	remoteBurst      atomic.Pointer[remoteBurst]
-	delegation       atomic.Pointer[delegation]
+	// burstReport is nil unless the last report was of a burst.
+	burstReport atomic.Pointer[burstReport]
 
 	// mutex guards the fields below. It may be held while the locks of a healthTable or of the transport are taken.
 	mutex   sync.Mutex

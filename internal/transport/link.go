@@ -135,7 +135,7 @@ func (l *link) maintainConnection(ctx context.Context, c *clientConnection) {
 			}
 		}
 		l.closeConnection(c, err)
-		if !wait.Sleep(ctx, backoff.Next()) {
+		if !wait.Sleep(ctx, backoff.NextWithJitter()) {
 			return
 		}
 		c = l.openConnection(ctx)
