@@ -128,7 +128,7 @@ func (d *Distributor) appendRecord(ctx context.Context, encoded record) (stats a
 		encoded.Placement, shard = r.GetWriteShard(encoded.Tenant)
 		// A spread tenant needs the capacity of degraded partitions. For another, three copies matter more.
 		index, best := d.selectPartition(r, shard, firstIndex, encoded.isSpread)
-		timeout := d.appendLatency.getTimeout(minTimeout, payloadBytes)
+		timeout := d.appendLatency.getTimeout(time.Now(), minTimeout, payloadBytes)
 		var isLate bool
 		if best < conditionNoQuorum {
 			stats.load, isLate, lastErr = d.appendToPartition(ctx, r, shard[index], encoded.Record, timeout)
@@ -169,13 +169,13 @@ func (d *Distributor) appendToPartition(ctx context.Context, r *ring.Ring, parti
 	start := time.Now()
 	ack, err := d.config.Appender.Append(attemptCtx, r, partition, encoded)
 	if err == nil {
-		d.appendLatency.observe(time.Since(start), int64(len(encoded.Payload)))
+		d.appendLatency.observe(time.Now(), time.Since(start), int64(len(encoded.Payload)))
 		d.partitions.recordLoad(partition.ID, ack.Load)
 	} else if ctx.Err() == nil {
 		d.metrics.reroutedRecords.Inc()
 		if attemptCtx.Err() != nil {
 			// Under overload no attempt may finish in time, and each that is repeated adds to it.
-			d.appendLatency.observe(timeout, int64(len(encoded.Payload)))
+			d.appendLatency.observe(time.Now(), timeout, int64(len(encoded.Payload)))
 		}
 		if !errors.Is(err, ingester.ErrFenced) {
 			d.partitions.recordFailure(partition.ID)

@@ -65,7 +65,7 @@ func (d *Distributor) forward(ctx context.Context, target model.Peer, j *pushJob
 
 	var response forwardResponse
 	hasResponse := false
-	hedgeTimer := time.NewTimer(d.forwardLatency.getTimeout(hedgeDelay, j.bodyBytes))
+	hedgeTimer := time.NewTimer(d.forwardLatency.getTimeout(time.Now(), hedgeDelay, j.bodyBytes))
 	defer hedgeTimer.Stop()
 	select {
 	case response = <-responses:
@@ -137,7 +137,9 @@ func (d *Distributor) sendForward(target model.Peer, j *pushJob, done func(forwa
 			d.nodes.recordLoad(target.ID, response.Load)
 			if response.Code == 0 {
 				// The late replies of a node that was paused say nothing about the others.
-				d.forwardLatency.observe(min(time.Since(start), 2*d.forwardLatency.getTimeout(minHedgeDelay, j.bodyBytes)), j.bodyBytes)
+				now := time.Now()
+				maxLatency := 2 * d.forwardLatency.getTimeout(now, minHedgeDelay, j.bodyBytes)
+				d.forwardLatency.observe(now, min(now.Sub(start), maxLatency), j.bodyBytes)
 			}
 		} else {
 			d.nodes.recordFailure(target.ID)
