@@ -87,3 +87,18 @@ func (s *State) DeclarePartitionLost(id model.PartitionID) error {
 func newUnknownNodeError(id model.NodeID) error {
 	return status.Errorf(status.NotFound, "the ring has no node %q", id)
 }
+
+// AddPlacement appends placement, numbered s.Version, with the given partitions. It assigns IDs to those with ID 0.
+func (s *State) AddPlacement(placement Placement, partitions []Partition) {
+	placement.Number = s.Version
+	placement.Partitions = make([]model.PartitionID, len(partitions))
+	for i, partition := range partitions {
+		if partition.ID == 0 {
+			partition.ID = max(s.NextPartitionID, 1)
+			s.NextPartitionID = partition.ID + 1
+			s.Partitions = append(s.Partitions, partition)
+		}
+		placement.Partitions[i] = partition.ID
+	}
+	s.Placements = append(s.Placements, placement)
+}

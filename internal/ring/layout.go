@@ -24,15 +24,13 @@ func PlanPartitions(nodes []Node, current []Partition, isReachable func(model.No
 	for _, d := range l.drafts {
 		l.fillReplicas(d)
 	}
-	// Moving a replica of a partition that is new anyway is free, so those are tried first.
-	for l.moveReplicas(true) || l.moveReplicas(false) {
-	}
+	l.balanceReplicas()
 	partitions := make([]Partition, len(l.drafts))
 	for i, d := range l.drafts {
 		if d.isNew() && d.countUnreachable() > model.ReplicaCount-model.QuorumSize {
 			return nil
 		}
-		partitions[i] = d.toPartition()
+		partitions[i] = d.buildPartition()
 	}
 	slices.SortFunc(partitions, func(a, b Partition) int { return cmp.Compare(a.Token, b.Token) })
 	return partitions
@@ -46,19 +44,19 @@ type layout struct {
 	byLoad []*layoutMember
 	// zoneLimit is the most replicas of one partition that a zone may hold.
 	zoneLimit int
-	drafts    []*draft
+	drafts    []*partitionDraft
 }
 
 type layoutMember struct {
 	Node
-	reachable    bool
+	isReachable  bool
 	replicaCount int
 	// hash orders members of equal load independently of how nodes are named.
 	hash uint64
 }
 
-// draft is a partition being planned. A nil replica is not assigned yet.
-type draft struct {
+// partitionDraft is a partition being planned. A nil replica is not assigned yet.
+type partitionDraft struct {
 	token       uint32
 	predecessor Partition
 	replicas    [model.ReplicaCount]*layoutMember
@@ -76,7 +74,7 @@ func newLayout(nodes []Node, isReachable func(model.NodeID) bool) *layout {
 	zones := map[string]bool{}
 	for _, node := range nodes {
 		if node.IsActiveIngester() {
-			l.members = append(l.members, &layoutMember{Node: node, reachable: isReachable(node.ID), hash: xxh3.HashString(string(node.ID))})
+			l.members = append(l.members, &layoutMember{Node: node, isReachable: isReachable(node.ID), hash: xxh3.HashString(string(node.ID))})
 			zones[node.Zone] = true
 		}
 	}
@@ -103,7 +101,7 @@ func (l *layout) assignTokens(current []Partition) {
 			continue
 		}
 		hasToken[first] = true
-		d := &draft{token: partition.Token, predecessor: partition}
+		d := &partitionDraft{token: partition.Token, predecessor: partition}
 		for rank, id := range partition.Replicas {
 			if member := members[id]; member != nil && l.canAssign(d, rank, member) {
 				l.assign(d, rank, member)
@@ -118,7 +116,7 @@ func (l *layout) assignTokens(current []Partition) {
 	}
 	for _, member := range l.members {
 		if !hasToken[member] {
-			d := &draft{token: freeTokens[0]}
+			d := &partitionDraft{token: freeTokens[0]}
 			freeTokens = freeTokens[1:]
 			l.assign(d, 0, member)
 			l.drafts = append(l.drafts, d)
@@ -127,15 +125,15 @@ func (l *layout) assignTokens(current []Partition) {
 }
 
 // fillReplicas completes a new partition, and replaces its unreachable lower-ranked replicas where possible.
-func (l *layout) fillReplicas(d *draft) {
+func (l *layout) fillReplicas(d *partitionDraft) {
 	if !d.isNew() {
 		return
 	}
 	for rank := 1; rank < model.ReplicaCount; rank++ {
-		if d.replicas[rank] != nil && d.replicas[rank].reachable {
+		if d.replicas[rank] != nil && d.replicas[rank].isReachable {
 			continue
 		}
-		index := slices.IndexFunc(l.byLoad, func(m *layoutMember) bool { return m.reachable && l.canAssign(d, rank, m) })
+		index := slices.IndexFunc(l.byLoad, func(m *layoutMember) bool { return m.isReachable && l.canAssign(d, rank, m) })
 		if index < 0 && d.replicas[rank] == nil {
 			// zoneLimit guarantees that some member fits.
 			index = slices.IndexFunc(l.byLoad, func(m *layoutMember) bool { return l.canAssign(d, rank, m) })
@@ -146,11 +144,20 @@ func (l *layout) fillReplicas(d *draft) {
 	}
 }
 
-// moveReplicas moves lower-ranked replicas to members that have at least two replicas fewer, and reports whether it
-// moved any. Each move lowers the sum of squared replica counts, so repeated calls terminate.
-func (l *layout) moveReplicas(onlyNew bool) (moved bool) {
+// balanceReplicas evens out the replica counts. Each move lowers the sum of their squares, so it terminates.
+func (l *layout) balanceReplicas() {
+	isNewOrReachable := func(d *partitionDraft) bool { return d.isNew() || d.countUnreachable() == 0 }
+	for hasMoved := true; hasMoved; {
+		// Moving a replica of a partition that is new anyway is free, so those are tried first.
+		hasMoved = l.moveReplicas((*partitionDraft).isNew) || l.moveReplicas(isNewOrReachable)
+	}
+}
+
+// moveReplicas moves lower-ranked replicas of the partitions that canChange accepts to members that have at least two
+// replicas fewer, and reports whether it moved any.
+func (l *layout) moveReplicas(canChange func(*partitionDraft) bool) (hasMoved bool) {
 	for _, d := range l.drafts {
-		if !d.isNew() && (onlyNew || d.countUnreachable() > 0) {
+		if !canChange(d) {
 			continue
 		}
 		for rank := 1; rank < model.ReplicaCount; rank++ {
@@ -158,19 +165,19 @@ func (l *layout) moveReplicas(onlyNew bool) (moved bool) {
 				if member.replicaCount+2 > d.replicas[rank].replicaCount {
 					break
 				}
-				if member.reachable && l.canAssign(d, rank, member) {
+				if member.isReachable && l.canAssign(d, rank, member) {
 					l.assign(d, rank, member)
-					moved = true
+					hasMoved = true
 					break
 				}
 			}
 		}
 	}
-	return moved
+	return hasMoved
 }
 
 // canAssign reports whether member may be the replica of d at rank, given the other replicas.
-func (l *layout) canAssign(d *draft, rank int, member *layoutMember) bool {
+func (l *layout) canAssign(d *partitionDraft, rank int, member *layoutMember) bool {
 	zoneCount := 0
 	for otherRank, other := range d.replicas {
 		if other == member {
@@ -183,7 +190,7 @@ func (l *layout) canAssign(d *draft, rank int, member *layoutMember) bool {
 	return zoneCount < l.zoneLimit
 }
 
-func (l *layout) assign(d *draft, rank int, member *layoutMember) {
+func (l *layout) assign(d *partitionDraft, rank int, member *layoutMember) {
 	if previous := d.replicas[rank]; previous != nil {
 		l.addLoad(previous, -1)
 	}
@@ -200,7 +207,7 @@ func (l *layout) addLoad(member *layoutMember, delta int) {
 }
 
 // isNew reports whether d cannot continue as its predecessor.
-func (d *draft) isNew() bool {
+func (d *partitionDraft) isNew() bool {
 	for rank, member := range d.replicas {
 		if member == nil || member.ID != d.predecessor.Replicas[rank] || d.predecessor.Lost[rank] {
 			return true
@@ -209,16 +216,16 @@ func (d *draft) isNew() bool {
 	return false
 }
 
-func (d *draft) countUnreachable() (count int) {
+func (d *partitionDraft) countUnreachable() (count int) {
 	for _, member := range d.replicas {
-		if !member.reachable {
+		if !member.isReachable {
 			count++
 		}
 	}
 	return count
 }
 
-func (d *draft) toPartition() Partition {
+func (d *partitionDraft) buildPartition() Partition {
 	if !d.isNew() {
 		return d.predecessor
 	}
@@ -227,19 +234,4 @@ func (d *draft) toPartition() Partition {
 		partition.Replicas[rank], partition.Generations[rank] = member.ID, member.Generation
 	}
 	return partition
-}
-
-// AddPlacement appends placement, numbered s.Version, with the given partitions. It assigns IDs to those with ID 0.
-func (s *State) AddPlacement(placement Placement, partitions []Partition) {
-	placement.Number = s.Version
-	placement.Partitions = make([]model.PartitionID, len(partitions))
-	for i, partition := range partitions {
-		if partition.ID == 0 {
-			partition.ID = max(s.NextPartitionID, 1)
-			s.NextPartitionID = partition.ID + 1
-			s.Partitions = append(s.Partitions, partition)
-		}
-		placement.Partitions[i] = partition.ID
-	}
-	s.Placements = append(s.Placements, placement)
 }

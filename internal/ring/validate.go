@@ -9,6 +9,16 @@ import (
 
 // validate checks the invariants on which the lookups depend.
 func (s *State) validate() error {
+	if err := s.validateNodes(); err != nil {
+		return err
+	}
+	if err := s.validatePartitions(); err != nil {
+		return err
+	}
+	return s.validatePlacements()
+}
+
+func (s *State) validateNodes() error {
 	for i, node := range s.Nodes {
 		if err := node.Validate(); err != nil {
 			return err
@@ -17,8 +27,13 @@ func (s *State) validate() error {
 			return fmt.Errorf("node %q is repeated or out of order", node.ID)
 		}
 	}
+	return nil
+}
+
+func (s *State) validatePartitions() error {
 	for i, partition := range s.Partitions {
-		if i > 0 && s.Partitions[i-1].ID >= partition.ID || partition.ID >= s.NextPartitionID {
+		isAscending := i == 0 || s.Partitions[i-1].ID < partition.ID
+		if !isAscending || partition.ID >= s.NextPartitionID {
 			return fmt.Errorf("partition %d is repeated, out of order or not below next_partition_id", partition.ID)
 		}
 		for rank, id := range partition.Replicas {
@@ -27,12 +42,17 @@ func (s *State) validate() error {
 			}
 		}
 	}
+	return nil
+}
+
+func (s *State) validatePlacements() error {
 	if len(s.Placements) == 0 || !s.Placements[0].Writable {
 		return errors.New("the oldest placement is missing or not writable")
 	}
 	for i := range s.Placements {
 		placement := &s.Placements[i]
-		if i > 0 && s.Placements[i-1].Number >= placement.Number || placement.Number > s.Version {
+		isAscending := i == 0 || s.Placements[i-1].Number < placement.Number
+		if !isAscending || placement.Number > s.Version {
 			return fmt.Errorf("placement %d is repeated, out of order or above the ring version", placement.Number)
 		}
 		if err := s.validatePlacement(placement); err != nil {

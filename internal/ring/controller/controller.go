@@ -80,8 +80,8 @@ type Controller struct {
 	unreachableSince map[model.NodeID]time.Time
 	// isolatedSince is zero while the controller reaches most nodes.
 	isolatedSince time.Time
-	pending       placementTimer
-	unfenced      placementTimer
+	pendingTimer  placementTimer
+	fenceTimer    placementTimer
 	lostDrains    map[model.PartitionID]drainProgress
 }
 
@@ -98,7 +98,8 @@ func (c *Controller) SelectTargets(now time.Time, r *ring.Ring) []ring.Node {
 	targets := map[model.NodeID]ring.Node{}
 	if r != nil {
 		for _, node := range r.Nodes {
-			if node.IsServing() || node.State == ring.StateDown && len(r.GetNodePartitions(node.ID)) > 0 {
+			isDownWithReplicas := node.State == ring.StateDown && len(r.GetNodePartitions(node.ID)) > 0
+			if node.IsServing() || isDownWithReplicas {
 				targets[node.ID] = node
 			}
 		}

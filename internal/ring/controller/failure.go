@@ -38,7 +38,7 @@ func (d *decision) replaceDeadNodes() {
 		return
 	}
 	reachableCount, zoneOutages := d.surveyIngesters()
-	isClusterOutage := !d.isolatedSince.IsZero() || d.countLaggingPartitions(0) > maxLaggingPartitions
+	isClusterOutage := !d.isolatedSince.IsZero() || d.countUnreachablePartitions() > maxLaggingPartitions
 	silences := d.getPeerSilences()
 	for i, node := range d.next.Nodes {
 		since, isUnreachable := d.unreachableSince[node.ID]
@@ -46,7 +46,8 @@ func (d *decision) replaceDeadNodes() {
 			continue
 		}
 		isIngester := node.Roles.Has(ring.RoleIngester)
-		if isClusterOutage || isIngester && zoneOutages[node.Zone] {
+		isZoneOutage := isIngester && zoneOutages[node.Zone]
+		if isClusterOutage || isZoneOutage {
 			// Nodes return from an outage one by one, and the last ones must not be replaced just before they do.
 			d.unreachableSince[node.ID] = d.now
 			continue

@@ -33,7 +33,8 @@ func NeedsAdmission(r *ring.Ring, node ring.Node) bool {
 		return true
 	}
 	known, found := r.GetNode(node.ID)
-	return !found || known.Generation < node.Generation || known.Generation == node.Generation && known.State == ring.StateDown
+	isMarkedDown := known.Generation == node.Generation && known.State == ring.StateDown
+	return !found || known.Generation < node.Generation || isMarkedDown
 }
 
 // HasSilentPeer reports whether a node with these replicas should report to the controller.
@@ -55,7 +56,8 @@ func (c *Controller) HandleReport(now time.Time, r *ring.Ring, node ring.Node) (
 	if !NeedsAdmission(r, node) || node.Generation < known.node.Generation {
 		return false
 	}
-	if isUrgent = node.Generation > known.node.Generation; isUrgent {
+	isUrgent = node.Generation > known.node.Generation
+	if isUrgent {
 		known.node, known.firstReport, c.lastChange = node, now, now
 	}
 	known.lastReport = now

@@ -35,7 +35,8 @@ func (w *LeaseWatcher) Observe(now time.Time, lease ring.Lease, self ring.Node, 
 	if hasChanged {
 		w.counter, w.unchangedSince = lease.Counter, now
 	}
-	isFree := lease.Holder.ID == "" || lease.Holder.ID == self.ID && lease.Holder.Generation <= self.Generation
+	isHeldBySelf := lease.Holder.ID == self.ID && lease.Holder.Generation <= self.Generation
+	isFree := lease.Holder.ID == "" || isHeldBySelf
 	w.isPausing = hasChanged && !isFirstOfPair && !isFree
 	if w.isPausing {
 		// The range starts at 0, so that nodes that started together do not all pause at the same time.

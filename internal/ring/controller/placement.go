@@ -47,7 +47,7 @@ func (d *decision) addPlacement() {
 		return
 	}
 	// With more partitions lagging, the placement could only be abandoned.
-	if d.countLaggingPartitions(0) <= maxLaggingPartitions {
+	if d.countUnreachablePartitions() <= maxLaggingPartitions {
 		d.next.AddPlacement(*placement, partitions)
 	}
 }
@@ -62,7 +62,7 @@ func (d *decision) resolvePendingPlacement() {
 	}
 	if d.countLaggingPartitions(newest.Number) <= maxLaggingPartitions && d.areNewPartitionsReady(newest) {
 		newest.Writable = true
-	} else if d.pending.getElapsed(d.now, newest.Number) >= pendingTimeout {
+	} else if d.pendingTimer.getElapsed(d.now, newest.Number) >= pendingTimeout {
 		d.next.Placements = d.next.Placements[:newestIndex]
 	}
 }
@@ -77,6 +77,9 @@ func (d *decision) countLaggingPartitions(version uint64) (count int) {
 	}
 	return count
 }
+
+// countUnreachablePartitions counts the live partitions, except lost ones, in which no quorum replied.
+func (d *decision) countUnreachablePartitions() int { return d.countLaggingPartitions(0) }
 
 // areNewPartitionsReady reports whether each partition that pending adds can accept writes.
 func (d *decision) areNewPartitionsReady(pending *ring.Placement) bool {
@@ -97,7 +100,7 @@ func (d *decision) raiseFence() {
 	hasStaleNode := slices.ContainsFunc(d.targets, func(node ring.Node) bool {
 		return d.replies.has(node.ID) && d.replies[node.ID].RingVersion < d.next.Version-1
 	})
-	if hasStaleNode && d.unfenced.getElapsed(d.now, number) < maxFenceDelay {
+	if hasStaleNode && d.fenceTimer.getElapsed(d.now, number) < maxFenceDelay {
 		return
 	}
 	d.next.Fence = number

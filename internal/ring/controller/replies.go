@@ -17,7 +17,8 @@ func newReplySet(r *ring.Ring, statuses []NodeStatus) replySet {
 		}
 		if r != nil {
 			known, _ := r.GetNode(status.Node.ID)
-			if status.Node.Generation < known.Generation || status.ClusterID != "" && status.ClusterID != r.ClusterID {
+			isOtherCluster := status.ClusterID != "" && status.ClusterID != r.ClusterID
+			if status.Node.Generation < known.Generation || isOtherCluster {
 				continue
 			}
 		}
