@@ -5,11 +5,9 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -113,12 +111,12 @@ func (c *Client) Call(ctx context.Context, peer model.Peer, method Method, parts
 		if deadline, ok := ctx.Deadline(); ok {
 			r.timeout = max(time.Until(deadline), 1)
 		}
-		// hasSpace is nil if the request was started.
-		hasSpace := c.startRequest(r, parts)
+		// spaceAvailable is nil if the request was started.
+		spaceAvailable := c.startRequest(r, parts)
 		select {
 		case outcome := <-results:
 			return outcome.response, outcome.err
-		case <-hasSpace:
+		case <-spaceAvailable:
 		case <-ctx.Done():
 			r.abort(ctx.Err())
 		}
@@ -131,7 +129,7 @@ func (c *Client) Call(ctx context.Context, peer model.Peer, method Method, parts
 // not block. It may retain the response, but must not modify it.
 func (c *Client) Send(peer model.Peer, method Method, timeout time.Duration, done func(response []byte, err error), parts ...[]byte) {
 	r := &request{peer: peer, method: method, timeout: max(timeout, 1), done: done}
-	if hasSpace := c.startRequest(r, parts); hasSpace != nil {
+	if spaceAvailable := c.startRequest(r, parts); spaceAvailable != nil {
 		c.queueRefusals.Inc()
 		r.fail(status.Unavailable, errQueueFull)
 		return
@@ -145,8 +143,8 @@ func (c *Client) IsHealthy(peer model.Peer) bool {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	for class := range classCount {
-		if l := c.links[linkKey{peer, class}]; l != nil && l.unhealthy.Load() {
-			l.used.Store(true) // Keep probing while callers avoid the peer.
+		if l := c.links[linkKey{peer, class}]; l != nil && l.isUnhealthy.Load() {
+			l.wasUsed.Store(true) // Keep probing while callers avoid the peer.
 			return false
 		}
 	}
@@ -163,7 +161,7 @@ func (c *Client) IsConnected(peer model.Peer, class Class) bool {
 
 // startRequest starts r or fails it, and returns nil. If the send queue is full, it does neither, and returns a
 // channel that is closed when there is space.
-func (c *Client) startRequest(r *request, parts [][]byte) (hasSpace <-chan struct{}) {
+func (c *Client) startRequest(r *request, parts [][]byte) (spaceAvailable <-chan struct{}) {
 	if err := checkMessageSize(sumLengths(parts)); err != nil {
 		r.fail(status.TooLarge, err)
 		return nil
@@ -174,12 +172,12 @@ func (c *Client) startRequest(r *request, parts [][]byte) (hasSpace <-chan struc
 	}
 	l, err := c.getLink(linkKey{r.peer, r.method.Class})
 	if err == nil {
-		hasSpace, err = l.send(r, parts)
+		spaceAvailable, err = l.send(r, parts)
 	}
 	if err != nil {
 		r.fail(status.Unavailable, err)
 	}
-	return hasSpace
+	return spaceAvailable
 }
 
 // getLink marks the link as used while it holds mutex, so removeIdleLinks keeps it for another IdleTimeout.
@@ -187,7 +185,7 @@ func (c *Client) getLink(key linkKey) (*link, error) {
 	c.mutex.RLock()
 	l := c.links[key]
 	if l != nil {
-		l.used.Store(true)
+		l.wasUsed.Store(true)
 		c.mutex.RUnlock()
 		return l, nil
 	}
@@ -201,7 +199,7 @@ func (c *Client) getLink(key linkKey) (*link, error) {
 		l = newLink(c, key)
 		c.links[key] = l
 	}
-	l.used.Store(true)
+	l.wasUsed.Store(true)
 	return l, nil
 }
 
@@ -212,64 +210,10 @@ func (c *Client) removeIdleLinks() {
 		return
 	}
 	for key, l := range c.links {
-		if !l.used.Swap(false) && !l.hasPendingRequests() {
+		if !l.wasUsed.Swap(false) && !l.hasPendingRequests() {
 			l.close()
 			delete(c.links, key)
 		}
 	}
 	c.idleTimer.Reset(c.config.IdleTimeout)
-}
-
-// request is one outstanding call.
-type request struct {
-	peer   model.Peer
-	method Method
-	// timeout is 0 if there is no deadline.
-	timeout time.Duration
-	done    func([]byte, error)
-
-	// A started remote request has link and id; a local one with a blocking handler has cancelLocal.
-	link        *link
-	id          uint64
-	cancelLocal context.CancelFunc
-
-	finished atomic.Bool
-	timer    atomic.Pointer[time.Timer]
-}
-
-// finish calls done, unless the request has already finished.
-func (r *request) finish(response []byte, err error) {
-	if r.finished.Swap(true) {
-		return
-	}
-	if timer := r.timer.Load(); timer != nil {
-		timer.Stop()
-	}
-	r.done(response, err)
-}
-
-func (r *request) fail(code status.Code, cause error) {
-	r.finish(nil, newRequestError(r.peer, r.method, code, cause))
-}
-
-// abort fails the request with a context error and cancels its handler.
-func (r *request) abort(cause error) {
-	r.fail(status.GetCode(cause), cause)
-	if r.link != nil {
-		r.link.cancelRequest(r.id)
-	} else if r.cancelLocal != nil {
-		r.cancelLocal()
-	}
-}
-
-func (r *request) startTimer() {
-	timer := time.AfterFunc(r.timeout, func() { r.abort(context.DeadlineExceeded) })
-	r.timer.Store(timer)
-	if r.finished.Load() {
-		timer.Stop()
-	}
-}
-
-func newRequestError(peer model.Peer, method Method, code status.Code, cause error) error {
-	return &status.Error{Code: code, Cause: fmt.Errorf("RPC method %d to %s: %w", method.ID, peer.Address, cause)}
 }

@@ -34,14 +34,15 @@ type link struct {
 	client *Client
 	key    linkKey
 	close  context.CancelFunc
-	// used is cleared by each idle check.
-	used      atomic.Bool
-	unhealthy atomic.Bool
+	// wasUsed is cleared by each idle check.
+	wasUsed     atomic.Bool
+	isUnhealthy atomic.Bool
 	// isEstablished is set from the end of a handshake until that connection fails.
 	isEstablished atomic.Bool
-	// received is cleared by each watchdog tick.
-	received atomic.Bool
+	// hasReceived is cleared by each watchdog tick.
+	hasReceived atomic.Bool
 
+	// mutex guards the fields below.
 	mutex sync.Mutex
 	// connection is nil between a failure and the next attempt. Requests then fail at once with lastErr.
 	connection    *clientConnection
@@ -72,7 +73,7 @@ func newLink(client *Client, key linkKey) *link {
 }
 
 // send queues r. If the queue is full, it instead returns a channel that is closed when there is space.
-func (l *link) send(r *request, parts [][]byte) (hasSpace <-chan struct{}, err error) {
+func (l *link) send(r *request, parts [][]byte) (spaceAvailable <-chan struct{}, err error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	c := l.connection
@@ -82,11 +83,11 @@ func (l *link) send(r *request, parts [][]byte) (hasSpace <-chan struct{}, err e
 	l.armWatchdog(c)
 	l.nextRequestID++
 	header := frameHeader{kind: kindRequest, method: r.method.ID, requestID: l.nextRequestID, timeout: r.timeout}
-	if hasSpace = c.queue.tryPush(header, parts...); hasSpace == nil {
+	if spaceAvailable = c.queue.tryPush(header, parts...); spaceAvailable == nil {
 		r.link, r.id = l, header.requestID
 		l.pending[r.id] = r
 	}
-	return hasSpace, nil
+	return spaceAvailable, nil
 }
 
 func (l *link) cancelRequest(id uint64) {
@@ -226,15 +227,15 @@ func (l *link) receiveFrame(reader *frameReader) error {
 }
 
 func (l *link) markReceived() {
-	l.received.Store(true)
-	if l.unhealthy.CompareAndSwap(true, false) {
+	l.hasReceived.Store(true)
+	if l.isUnhealthy.CompareAndSwap(true, false) {
 		l.client.config.Logger.Info("RPC peer is reachable again", "peer", l.key.peer.ID, "address", l.key.peer.Address, "class", l.key.class)
 	}
 }
 
 // markUnhealthy reports whether the link was healthy.
 func (l *link) markUnhealthy(cause error) bool {
-	changed := l.unhealthy.CompareAndSwap(false, true)
+	changed := l.isUnhealthy.CompareAndSwap(false, true)
 	if changed {
 		l.client.config.Logger.Warn("RPC peer is unreachable", "peer", l.key.peer.ID, "address", l.key.peer.Address, "class", l.key.class, "error", cause)
 	}
@@ -247,7 +248,7 @@ func (l *link) armWatchdog(c *clientConnection) {
 		return
 	}
 	c.isWatchdogArmed = true
-	l.received.Store(false)
+	l.hasReceived.Store(false)
 	if c.watchdog == nil {
 		c.watchdog = time.AfterFunc(watchdogInterval, func() { l.checkSilence(c) })
 	} else {
@@ -262,10 +263,10 @@ func (l *link) checkSilence(c *clientConnection) {
 	if l.connection != c {
 		return
 	}
-	if l.received.Swap(false) {
+	if l.hasReceived.Swap(false) {
 		c.silentTicks = 0
 		// A frame that raced with the previous tick may have left the link marked unhealthy.
-		l.unhealthy.Store(false)
+		l.isUnhealthy.Store(false)
 		if len(l.pending) == 0 && !c.hasAbandonedRequest {
 			c.isWatchdogArmed = false
 			return

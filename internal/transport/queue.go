@@ -22,21 +22,21 @@ var chunkPool = sync.Pool{New: func() any { return new([chunkBytes]byte) }}
 // sendQueue coalesces the frames of one connection. An idle queue holds no buffer.
 type sendQueue struct {
 	maxBytes int
-	// hasData wakes the writer goroutine.
-	hasData wait.Signal
+	// dataAvailable wakes the writer goroutine.
+	dataAvailable wait.Signal
 
 	mutex sync.Mutex
 	// chunks come from chunkPool. All but the last are full.
 	chunks [][]byte
 	// unsentBytes includes the chunks that are being written.
 	unsentBytes int
-	// hasSpace, if not nil, is closed when unsentBytes falls below maxBytes or the queue is closed.
-	hasSpace chan struct{}
-	closed   bool
+	// spaceAvailable, if not nil, is closed when unsentBytes falls below maxBytes or the queue is closed.
+	spaceAvailable chan struct{}
+	isClosed       bool
 }
 
 func newSendQueue(maxBytes int) *sendQueue {
-	return &sendQueue{maxBytes: maxBytes, hasData: wait.NewSignal()}
+	return &sendQueue{maxBytes: maxBytes, dataAvailable: wait.NewSignal()}
 }
 
 // push copies a frame into the queue even if it is full.
@@ -48,51 +48,51 @@ func (q *sendQueue) push(header frameHeader, parts ...[]byte) {
 
 // tryPush copies a frame into the queue and returns nil, so the queue may exceed its limit by one frame. If the
 // queue is full, it instead returns a channel that is closed when there is space.
-func (q *sendQueue) tryPush(header frameHeader, parts ...[]byte) (hasSpace <-chan struct{}) {
+func (q *sendQueue) tryPush(header frameHeader, parts ...[]byte) (spaceAvailable <-chan struct{}) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if hasSpace = q.getSpaceSignal(); hasSpace == nil {
+	if spaceAvailable = q.getSpaceSignal(); spaceAvailable == nil {
 		q.appendFrame(header, parts)
 	}
-	return hasSpace
+	return spaceAvailable
 }
 
 // waitForSpace returns when the queue is below its limit or closed.
 func (q *sendQueue) waitForSpace() {
 	q.mutex.Lock()
-	hasSpace := q.getSpaceSignal()
+	spaceAvailable := q.getSpaceSignal()
 	q.mutex.Unlock()
-	if hasSpace != nil {
-		<-hasSpace
+	if spaceAvailable != nil {
+		<-spaceAvailable
 	}
 }
 
 // getSpaceSignal requires mutex.
 func (q *sendQueue) getSpaceSignal() <-chan struct{} {
-	if q.closed || q.unsentBytes < q.maxBytes {
+	if q.isClosed || q.unsentBytes < q.maxBytes {
 		return nil
 	}
-	if q.hasSpace == nil {
-		q.hasSpace = make(chan struct{})
+	if q.spaceAvailable == nil {
+		q.spaceAvailable = make(chan struct{})
 	}
-	return q.hasSpace
+	return q.spaceAvailable
 }
 
 // signalSpace requires mutex.
 func (q *sendQueue) signalSpace() {
-	if q.hasSpace != nil && (q.closed || q.unsentBytes < q.maxBytes) {
-		close(q.hasSpace)
-		q.hasSpace = nil
+	if q.spaceAvailable != nil && (q.isClosed || q.unsentBytes < q.maxBytes) {
+		close(q.spaceAvailable)
+		q.spaceAvailable = nil
 	}
 }
 
 // appendFrame requires mutex. A closed queue discards the frame.
 func (q *sendQueue) appendFrame(header frameHeader, parts [][]byte) {
-	if q.closed {
+	if q.isClosed {
 		return
 	}
 	if len(q.chunks) == 0 {
-		q.hasData.Notify()
+		q.dataAvailable.Notify()
 	}
 	header.payloadSize = sumLengths(parts)
 	encoded := header.encode()
@@ -119,7 +119,7 @@ func (q *sendQueue) appendBytes(data []byte) {
 func (q *sendQueue) close() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.closed, q.chunks = true, nil
+	q.isClosed, q.chunks = true, nil
 	q.signalSpace()
 }
 
@@ -131,7 +131,7 @@ func (q *sendQueue) writeTo(ctx context.Context, socket net.Conn) error {
 	var buffers net.Buffers
 	for {
 		select {
-		case <-q.hasData:
+		case <-q.dataAvailable:
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
