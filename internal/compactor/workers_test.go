@@ -2,6 +2,8 @@ package compactor
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -85,6 +87,10 @@ func TestMergesOfOneRoundRunOnSeveralNodes(t *testing.T) {
 				t.Errorf("node %s ran no merge", id)
 			}
 		}
+		// The flusher only deletes the level-0 objects that it published.
+		f.flusher.config.IsOwner = func(string) bool { return false }
+		f.runInBackground(2*day, append(slices.Collect(maps.Values(cluster.nodes)), f.flusher)...)
+		f.requireFinalForm()
 	})
 }
 
