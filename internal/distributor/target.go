@@ -8,6 +8,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"ringlog/internal/model"
+	"ringlog/internal/push"
 	"ringlog/internal/ring"
 	"ringlog/internal/tenant"
 )
@@ -29,8 +30,11 @@ const (
 // node, since each may admit one before it hears from the coordinator.
 func (d *Distributor) isDelegated(r *ring.Ring, j *pushJob, now time.Time) bool {
 	balance := j.state.getBurstBalance(now)
-	return balance.Rate > minBurstRate && balance.Tokens > float64(len(r.Nodes))*float64(j.estimateRawBytes()) &&
-		d.config.GetLoad() < maxDelegateLoad
+	if balance.Rate <= minBurstRate || d.config.GetLoad() >= maxDelegateLoad {
+		return false
+	}
+	size, err := push.EstimateSize(&j.request)
+	return err == nil && balance.Tokens > float64(len(r.Nodes))*float64(size)
 }
 
 // getNodeLoad returns the load of a node, or 0 if it is unknown.

@@ -7,6 +7,7 @@ import (
 
 	"ringlog/internal/admission"
 	"ringlog/internal/model"
+	"ringlog/internal/push"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/ringtest"
 	"ringlog/internal/tenant"
@@ -41,7 +42,7 @@ func TestNodesWithoutLoadReportsSpreadALargeTenant(t *testing.T) {
 }
 
 func TestIdleNodeProcessesABurstWhileTheTokensCoverEveryNode(t *testing.T) {
-	const nodeCount, bodyBytes = 12, 1000
+	const nodeCount, bodyBytes = 12, 1 << 20
 	c := startCluster(t, nodeCount)
 	node := c.getNonMember()
 	state := node.getTenant(testTenant)
@@ -61,7 +62,8 @@ func TestIdleNodeProcessesABurstWhileTheTokensCoverEveryNode(t *testing.T) {
 		c.limits.Spreading = testCase.spreading
 		node.loadPercent.Store(testCase.loadPercent)
 		state.recordBurst(admission.Burst{IsActive: true}, testCase.balance, time.Now())
-		_, isRemote := node.selectDistributor(c.rings.Current(), &pushJob{state: state, limits: c.limits, bodyBytes: bodyBytes})
+		j := &pushJob{state: state, limits: c.limits, request: push.Request{Format: push.LokiJSON, Body: make([]byte, bodyBytes)}}
+		_, isRemote := node.selectDistributor(c.rings.Current(), j)
 		if isRemote != testCase.isForwarded {
 			t.Errorf("%s: the push is forwarded: %t; expected %t", name, isRemote, testCase.isForwarded)
 		}
