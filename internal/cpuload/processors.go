@@ -20,19 +20,19 @@ const (
 	targetUtilization = 0.45
 	// shrinkDelay is the period whose peak demand the processor count covers.
 	shrinkDelay = 2 * time.Second
-	// A process that uses less than idleCores is sampled less often.
+	// A process that uses less than maxIdleUsedCores is sampled less often.
 	busySampleInterval = 50 * time.Millisecond
 	idleSampleInterval = 200 * time.Millisecond
-	idleCores          = 0.1
+	maxIdleUsedCores   = 0.1
 )
 
 var (
 	coreCount = runtime.GOMAXPROCS(0)
 	// requestThreshold is the number of computing goroutines from which ReportParallelism requests all cores.
 	requestThreshold atomic.Int64
-	// holdsCoresBack is set while the processor count is below coreCount, which means that processors are idle.
-	holdsCoresBack atomic.Bool
-	coreRequests   = wait.NewSignal()
+	// isProcessorCountReduced is set while the processor count is below coreCount, which means that processors are idle.
+	isProcessorCountReduced atomic.Bool
+	coreRequests            = wait.NewSignal()
 )
 
 // GetCoreCount returns the number of cores that the process may use. Use it instead of runtime.GOMAXPROCS, which
@@ -66,7 +66,7 @@ func AdaptProcessorCount(ctx context.Context) {
 			requests = nil
 		}
 		runtime.GOMAXPROCS(policy.count)
-		holdsCoresBack.Store(policy.count < coreCount)
+		isProcessorCountReduced.Store(policy.count < coreCount)
 		requestThreshold.Store(int64(min(policy.count, coreCount/2) - 1))
 		select {
 		case <-ctx.Done():
@@ -82,7 +82,7 @@ func AdaptProcessorCount(ctx context.Context) {
 				<-coreRequests
 				policy.observeDemand(sampleTime, coreCount)
 			}
-			if usedCores < idleCores {
+			if usedCores < maxIdleUsedCores {
 				timer.Reset(idleSampleInterval)
 			} else {
 				timer.Reset(busySampleInterval)

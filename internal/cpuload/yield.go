@@ -21,7 +21,7 @@ var getYieldPipe = sync.OnceValues(func() (reader, writer *os.File) {
 // wait in socket buffers. A pipe read that starts before its write can be woken only by that poll.
 // See journal/query-scheduling.md.
 func Yield(computingCount int64) {
-	if holdsCoresBack.Load() && computingCount < requestThreshold.Load() {
+	if isProcessorCountReduced.Load() && computingCount < requestThreshold.Load() {
 		// With idle processors, a yield would only wake a thread and move the caller to a core with a cold cache.
 		return
 	}

@@ -131,7 +131,9 @@ func (j *join) applySetOperator(output *vectorBuilder) error {
 			switch left, right := j.splitSides(points); {
 			case j.node.Operator == syntax.Or && len(left) == 0:
 				selected.keep(right)
-			case j.node.Operator == syntax.Or || (j.node.Operator == syntax.And) == (len(right) > 0):
+			case j.node.Operator == syntax.Or,
+				j.node.Operator == syntax.And && len(right) > 0,
+				j.node.Operator == syntax.Unless && len(right) == 0:
 				selected.keep(left)
 			}
 		}
