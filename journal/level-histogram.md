@@ -67,6 +67,8 @@ The histogram is thus at the target, and the line search above it. A live burst 
 
 ## Limits
 
+[Incident searches](incident-search.md) has the later changes: which worker keeps a slice, and a cache of record heads.
+
 - Publishing or compaction changes the sources of every slice that it covers, so the next query costs as much as a first
   one for that part of the range. A partition publishes each GiB, which is about every ten minutes in such a burst.
 - A full window needs about 200 MB of timelines. A default node keeps 36 MB, so it takes six workers or more.
