@@ -22,8 +22,10 @@ import (
 )
 
 const (
-	// maxReplans bounds the snapshots of one scan, and replanBackoff is the added delay before each further one.
-	maxReplans    = 40
+	// maxIdleReplans bounds the replans of one scan that find no record or section moved. A tenant on many partitions has
+	// flushes all the time, so only the query's timeout bounds the others.
+	maxIdleReplans = 40
+	// replanBackoff is the added delay before each of the first maxIdleReplans replans.
 	replanBackoff = 5 * time.Millisecond
 	// maxConcurrentLedgerReads bounds the bucket requests of one replan.
 	maxConcurrentLedgerReads = 32
@@ -67,9 +69,9 @@ type sourceTracker struct {
 	scope cell
 
 	// mutex guards the remaining fields, and is held during a replan.
-	mutex       sync.Mutex
-	latest      *snapshot
-	replanCount int
+	mutex                        sync.Mutex
+	latest                       *snapshot
+	replanCount, idleReplanCount int
 }
 
 // trackSources takes the first snapshot of scope.
@@ -114,10 +116,10 @@ func (t *sourceTracker) handleFailure(ctx context.Context, used *snapshot, cause
 	if t.latest != used {
 		return nil
 	}
-	if t.replanCount == maxReplans {
-		return status.Errorf(status.Unavailable, "the query failed after %d replans: %s", maxReplans, stale.Message)
+	if t.idleReplanCount == maxIdleReplans {
+		return status.Errorf(status.Unavailable, "the query failed after %d replans: %s", t.replanCount, stale.Message)
 	}
-	if !wait.Sleep(ctx, time.Duration(t.replanCount)*replanBackoff) {
+	if !wait.Sleep(ctx, time.Duration(min(t.replanCount, maxIdleReplans))*replanBackoff) {
 		return context.Cause(ctx)
 	}
 	t.replanCount++
@@ -140,6 +142,9 @@ func (t *sourceTracker) handleFailure(ctx context.Context, used *snapshot, cause
 			stale.ObjectKey)
 	}
 	next.dropNewRecords(used)
+	if next.containsSources(used) {
+		t.idleReplanCount++
+	}
 	t.latest = next
 	return nil
 }
@@ -148,20 +153,43 @@ func (t *sourceTracker) handleFailure(ctx context.Context, used *snapshot, cause
 // has fewer records that a flush could remove, so that a slow query does not replan at every flush.
 //
 // If a section of previous is gone, a record that previous lacks may be old: s may come from replicas that have not
-// yet heard that it was flushed to that section. Then every record is kept.
+// yet heard that it was flushed to that section. Then every record of the section's partition is kept, or of all
+// partitions for a tenant object.
 func (s *snapshot) dropNewRecords(previous *snapshot) {
+	hasLostSection := map[model.PartitionID]bool{}
 	for key := range previous.sections {
-		if s.sections[key] == nil {
+		if s.sections[key] != nil {
+			continue
+		}
+		partition, isLevel0 := previous.level0Partitions[key]
+		if !isLevel0 {
 			return
 		}
+		hasLostSection[partition] = true
 	}
-	isNeeded := make(map[recordKey]bool, len(previous.records))
-	for _, record := range previous.records {
-		isNeeded[getRecordKey(record)] = true
-	}
+	isNeeded := previous.getRecordKeys()
 	s.records = slices.DeleteFunc(s.records, func(record *ingester.ListedRecord) bool {
-		return !isNeeded[getRecordKey(record)]
+		return !isNeeded[getRecordKey(record)] && !hasLostSection[record.Partition]
 	})
+}
+
+func (s *snapshot) getRecordKeys() map[recordKey]bool {
+	keys := make(map[recordKey]bool, len(s.records))
+	for _, record := range s.records {
+		keys[getRecordKey(record)] = true
+	}
+	return keys
+}
+
+// containsSources reports whether s has every record and section of other.
+func (s *snapshot) containsSources(other *snapshot) bool {
+	for key := range other.sections {
+		if s.sections[key] == nil {
+			return false
+		}
+	}
+	keys := s.getRecordKeys()
+	return !slices.ContainsFunc(other.records, func(record *ingester.ListedRecord) bool { return !keys[getRecordKey(record)] })
 }
 
 // readLedgers caches the ledgers of the level-0 sections of used.
