@@ -15,8 +15,8 @@ import (
 // File is the content of the configuration file.
 type File struct {
 	// Limits applies to every tenant.
-	Limits  Overrides        `yaml:"limits"`
-	Tenants map[ID]Overrides `yaml:"tenants"`
+	Limits  Overrides `yaml:"limits"`
+	Tenants Sections  `yaml:"tenants"`
 }
 
 // ID is a tenant ID that is validated when it is read from YAML.
