@@ -203,11 +203,7 @@ func (s *services) getReplicaStatuses() []ring.ReplicaStatus {
 }
 
 func (s *services) getBaselines() controller.Baselines {
-	baselines := controller.Baselines{Default: s.tenants.GetDefaultLimits().BaselineBytesPerSecond, Tenants: map[string]int64{}}
-	for id, limits := range s.tenants.ListLimits() {
-		baselines.Tenants[id] = limits.BaselineBytesPerSecond
-	}
-	return baselines
+	return controller.Baselines{Default: s.tenants.GetDefaultLimits().BaselineBytesPerSecond, Tenants: s.tenants.ListBaselines()}
 }
 
 func (s *services) getRetention(tenantID string) time.Duration {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
 	"ringlog/internal/bucket"
@@ -49,8 +50,10 @@ type Store struct {
 
 	file    atomic.Pointer[File]
 	content atomic.Pointer[registryContent]
-	// initialFileContent is what NewStore read from the file.
-	initialFileContent []byte
+	// baselines caches the result of ListBaselines.
+	baselines atomic.Pointer[baselineList]
+	// initialFileHash is the hash of what NewStore read from the file.
+	initialFileHash xxh3.Uint128
 
 	// nextRefresh is the refresh that has not started yet.
 	nextRefresh     atomic.Pointer[refresh]
@@ -73,13 +76,15 @@ func NewStore(config Config) (*Store, error) {
 	}, []string{"source"})
 	s.content.Store(&registryContent{})
 	s.nextRefresh.Store(&refresh{done: make(chan struct{})})
+	var content []byte
 	if config.FilePath != "" {
 		var err error
-		if s.initialFileContent, err = os.ReadFile(config.FilePath); err != nil {
+		if content, err = os.ReadFile(config.FilePath); err != nil {
 			return nil, fmt.Errorf("read configuration file: %w", err)
 		}
 	}
-	if err := s.applyFile(s.initialFileContent); err != nil {
+	s.initialFileHash = xxh3.Hash128(content)
+	if err := s.applyFile(content); err != nil {
 		return nil, err
 	}
 	return s, nil
@@ -121,27 +126,41 @@ func (s *Store) Run(ctx context.Context) error {
 // pollFile applies a changed file once two consecutive polls have read the same content: a partly written file may be
 // valid YAML that lacks a tenant's retention.
 func (s *Store) pollFile(ctx context.Context) {
-	handled, previous := s.initialFileContent, s.initialFileContent
+	handled, previous := s.initialFileHash, s.initialFileHash
+	// The buffer is reused, since the garbage of a large file would keep an idle node from releasing its memory.
+	var content bytes.Buffer
 	wasReadable := true
 	for wait.Sleep(ctx, filePollInterval) {
-		content, err := os.ReadFile(s.config.FilePath)
-		if err != nil {
+		if err := readFileInto(&content, s.config.FilePath); err != nil {
 			if wasReadable {
 				s.reportReloadError("file", err)
 			}
 			wasReadable = false
 			continue
 		}
-		if bytes.Equal(content, previous) && !bytes.Equal(content, handled) {
-			if err := s.applyFile(content); err != nil {
+		hash := xxh3.Hash128(content.Bytes())
+		if hash == previous && hash != handled {
+			if err := s.applyFile(content.Bytes()); err != nil {
 				s.reportReloadError("file", err)
 			} else {
 				s.config.Logger.Info("configuration file reloaded", "path", s.config.FilePath)
 			}
-			handled = content
+			handled = hash
 		}
-		previous, wasReadable = content, true
+		previous, wasReadable = hash, true
 	}
+}
+
+// readFileInto replaces the content of buffer with that of the file at path.
+func readFileInto(buffer *bytes.Buffer, path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	buffer.Reset()
+	_, err = buffer.ReadFrom(file)
+	return err
 }
 
 func (s *Store) pollBucket(ctx context.Context) {
@@ -182,6 +201,28 @@ func (s *Store) GetOverrides(tenant string) Overrides {
 
 // GetDefaultLimits returns the limits of a tenant that has no settings of its own.
 func (s *Store) GetDefaultLimits() Limits { return s.GetLimits("") }
+
+// baselineList holds the baselines of settings that are at least as new as file and content.
+type baselineList struct {
+	file     *File
+	content  *registryContent
+	byTenant map[string]int64
+}
+
+// ListBaselines returns the baselines of the tenants of ListLimits. The result is shared until a setting changes, and
+// must not be modified.
+func (s *Store) ListBaselines() map[string]int64 {
+	file, content := s.file.Load(), s.content.Load()
+	if cached := s.baselines.Load(); cached != nil && cached.file == file && cached.content == content {
+		return cached.byTenant
+	}
+	byTenant := map[string]int64{}
+	for id, limits := range s.ListLimits() {
+		byTenant[id] = limits.BaselineBytesPerSecond
+	}
+	s.baselines.Store(&baselineList{file, content, byTenant})
+	return byTenant
+}
 
 // ListLimits returns the limits of every tenant that is named in the file or has overrides.
 func (s *Store) ListLimits() map[string]Limits {

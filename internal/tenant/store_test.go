@@ -59,6 +59,7 @@ func TestLimitsFollowTheFileAndTheOverrides(t *testing.T) {
 			expected := DefaultLimits
 			expected.BaselineBytesPerSecond, expected.Retention = baseline, retention
 			checkEqual(t, map[string]Limits{"acme": expected}, store.ListLimits())
+			checkEqual(t, map[string]int64{"acme": expected.BaselineBytesPerSecond}, store.ListBaselines())
 		}
 		checkLimits(20, 48*time.Hour)
 		checkEqual(t, int64(10), store.GetLimits("other").BaselineBytesPerSecond)
