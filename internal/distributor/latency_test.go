@@ -10,6 +10,7 @@ func TestTimeoutFollowsTheLatencyAtAnySampleRate(t *testing.T) {
 	for _, interval := range []time.Duration{10 * time.Millisecond, time.Second, 10 * time.Second} {
 		var estimator latencyEstimator
 		now := time.Unix(1000, 0)
+		checkEqual(t, minimum, estimator.getTimeout(now, minimum, 0))
 		observeForOneMinute := func(latency time.Duration) time.Duration {
 			for range time.Minute / interval {
 				estimator.observe(now, latency, 0)
