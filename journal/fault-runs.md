@@ -24,3 +24,8 @@ because compacting the benchmark's 65 GB exceeded its timeout of 2 minutes.
 **The independent checker on 7b7ea78.** Six two-core machines, 4 minutes, and 20 faults: 9 power losses with an emptied
 disk, 6 without, 4 partitions and a pause. Every check passed over 15,545 answers, the liveness check included. The run
 provoked no 429, so it did not test that a 429 stores nothing.
+
+**The independent checker on b706df3.** Six one-core machines, 4 minutes, and 19 faults: 5 power losses with an emptied
+disk, 6 without, 6 partitions and 2 pauses. Every check passed over 12,506 answers, and none of the 1,464 pushes that got
+429 stored anything. A rolling upgrade from 4afb4fb to 8b8be0d under load, on 12 and on 33 processes, had no violation
+and no failed operation.
