@@ -63,6 +63,14 @@ func (s idsByPartition) addID(partition model.PartitionID, id model.ID) {
 	s[partition] = ids
 }
 
+// loadLedger reads the ledger of partition into s, unless s has that partition already.
+func (s idsByPartition) loadLedger(ctx context.Context, store *catalog.Store, partition model.PartitionID) (err error) {
+	if _, isLoaded := s[partition]; !isLoaded {
+		s[partition], err = store.ReadLedger(ctx, partition)
+	}
+	return err
+}
+
 func (s idsByPartition) listSources() (sources []catalog.Source) {
 	for _, partition := range slices.Sorted(maps.Keys(s)) {
 		sources = append(sources, catalog.Source{Partition: partition, IDs: s[partition]})
@@ -92,10 +100,8 @@ type publication struct {
 func (p *publication) selectUnpublished(ctx context.Context, objects []model.Level0Object,
 ) (pending []model.Level0Object, err error) {
 	for _, object := range objects {
-		if _, isRead := p.published[object.Partition]; !isRead {
-			if p.published[object.Partition], err = p.store.ReadLedger(ctx, object.Partition); err != nil {
-				return nil, err
-			}
+		if err := p.published.loadLedger(ctx, p.store, object.Partition); err != nil {
+			return nil, err
 		}
 		if !p.published[object.Partition].Contains(object.ID) {
 			pending = append(pending, object)

@@ -112,12 +112,10 @@ func (v *verifier) reportUnlessPublished(ctx context.Context, partition model.Pa
 
 // readSnapshot reads the ledgers before the manifest, which therefore covers every object that they list.
 func (v *verifier) readSnapshot(ctx context.Context, tenant string) (snapshot tenantSnapshot, err error) {
-	ledgers := map[model.PartitionID]model.IDSet{}
+	ledgers := idsByPartition{}
 	for _, stored := range v.level0Sections[tenant] {
-		if _, isRead := ledgers[stored.partition]; !isRead {
-			if ledgers[stored.partition], err = v.store.ReadLedger(ctx, stored.partition); err != nil {
-				return snapshot, err
-			}
+		if err := ledgers.loadLedger(ctx, v.store, stored.partition); err != nil {
+			return snapshot, err
 		}
 	}
 	err = retryConflicts(func() error {

@@ -39,7 +39,7 @@ type forwardResponse struct {
 	ReplicaLoad float64 `cbor:"8,keyasint,omitempty"`
 	// Burst is nil, and Balance the zero value, unless the tenant is bursting.
 	Burst   *admission.Burst  `cbor:"9,keyasint,omitempty"`
-	Balance admission.Balance `cbor:"10,keyasint,omitzero"`
+	Balance admission.Balance `cbor:"10,keyasint"`
 }
 
 // isFinal reports whether processing the push on another node could not give a better result.

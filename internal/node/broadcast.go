@@ -48,22 +48,11 @@ func (s *services) callNodes(ctx context.Context, nodes []ring.Node, method tran
 
 // callWhileHealthy cancels call once peer stops responding to the transport.
 func (s *services) callWhileHealthy(ctx context.Context, peer model.Peer, call func(context.Context) error) error {
-	ctx, cancel := context.WithCancel(ctx)
+	callContext, cancel := s.client.WithHealthCheck(ctx, peer, healthPollInterval)
 	defer cancel()
-	result := make(chan error, 1)
-	go func() { result <- call(ctx) }()
-	for {
-		select {
-		case err := <-result:
-			return err
-		case <-time.After(healthPollInterval):
-			if !s.client.IsHealthy(peer) {
-				cancel()
-				if err := <-result; err != nil {
-					return status.Errorf(status.Unavailable, "the node at %s does not respond", peer.Address)
-				}
-				return nil
-			}
-		}
+	err := call(callContext)
+	if err != nil && ctx.Err() == nil && callContext.Err() != nil {
+		return status.Errorf(status.Unavailable, "the node at %s does not respond", peer.Address)
 	}
+	return err
 }

@@ -212,17 +212,8 @@ const unhealthyTimeout = 250 * time.Millisecond
 func (p procedure[Parameters, Result]) callRemote(
 	ctx context.Context, q *Querier, node ring.Node, request taskRequest[Parameters],
 ) (taskReply[Result], error) {
-	callContext, cancel := context.WithCancel(ctx)
+	callContext, cancel := q.config.Client.WithHealthCheck(ctx, node.GetPeer(), unhealthyTimeout)
 	defer cancel()
-	var checkHealth func()
-	checkHealth = func() {
-		if !q.isHealthy(node) {
-			cancel()
-		} else if callContext.Err() == nil {
-			time.AfterFunc(unhealthyTimeout, checkHealth)
-		}
-	}
-	defer time.AfterFunc(unhealthyTimeout, checkHealth).Stop()
 	reply, err := transport.CallTyped[taskRequest[Parameters], taskReply[Result]](
 		callContext, q.config.Client, node.GetPeer(), p.method, request)
 	if err != nil && ctx.Err() == nil && (callContext.Err() != nil || status.GetCode(err) == status.Unavailable) {

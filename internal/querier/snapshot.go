@@ -141,8 +141,7 @@ func (t *sourceTracker) handleFailure(ctx context.Context, used *snapshot, cause
 		return status.Errorf(status.Internal, "object %s holds data in the query's range, but is missing from the bucket",
 			stale.ObjectKey)
 	}
-	next.dropNewRecords(used)
-	if next.containsSources(used) {
+	if hasMovedSource := next.dropNewRecords(used); !hasMovedSource {
 		t.idleReplanCount++
 	}
 	t.latest = next
@@ -154,8 +153,8 @@ func (t *sourceTracker) handleFailure(ctx context.Context, used *snapshot, cause
 //
 // If a section of previous is gone, a record that previous lacks may be old: s may come from replicas that have not
 // yet heard that it was flushed to that section. Then every record of the section's partition is kept, or of all
-// partitions for a tenant object.
-func (s *snapshot) dropNewRecords(previous *snapshot) {
+// partitions for a tenant object. hasMovedSource reports whether a record or a section of previous is gone.
+func (s *snapshot) dropNewRecords(previous *snapshot) (hasMovedSource bool) {
 	hasLostSection := map[model.PartitionID]bool{}
 	for key := range previous.sections {
 		if s.sections[key] != nil {
@@ -163,33 +162,19 @@ func (s *snapshot) dropNewRecords(previous *snapshot) {
 		}
 		partition, isLevel0 := previous.level0Partitions[key]
 		if !isLevel0 {
-			return
+			return true
 		}
 		hasLostSection[partition] = true
 	}
-	isNeeded := previous.getRecordKeys()
+	isNeeded := make(map[recordKey]bool, len(previous.records))
+	for _, record := range previous.records {
+		isNeeded[getRecordKey(record)] = true
+	}
 	s.records = slices.DeleteFunc(s.records, func(record *ingester.ListedRecord) bool {
 		return !isNeeded[getRecordKey(record)] && !hasLostSection[record.Partition]
 	})
-}
-
-func (s *snapshot) getRecordKeys() map[recordKey]bool {
-	keys := make(map[recordKey]bool, len(s.records))
-	for _, record := range s.records {
-		keys[getRecordKey(record)] = true
-	}
-	return keys
-}
-
-// containsSources reports whether s has every record and section of other.
-func (s *snapshot) containsSources(other *snapshot) bool {
-	for key := range other.sections {
-		if s.sections[key] == nil {
-			return false
-		}
-	}
-	keys := s.getRecordKeys()
-	return !slices.ContainsFunc(other.records, func(record *ingester.ListedRecord) bool { return !keys[getRecordKey(record)] })
+	// Without a lost section, the remaining records are a subset of those of previous.
+	return len(hasLostSection) > 0 || len(s.records) < len(previous.records)
 }
 
 // readLedgers caches the ledgers of the level-0 sections of used.

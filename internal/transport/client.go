@@ -151,6 +151,25 @@ func (c *Client) IsHealthy(peer model.Peer) bool {
 	return true
 }
 
+// WithHealthCheck returns a context for calls to peer that is canceled once peer is unhealthy, which it checks after
+// each interval. The caller must call cancel.
+func (c *Client) WithHealthCheck(parent context.Context, peer model.Peer, interval time.Duration) (ctx context.Context, cancel func()) {
+	ctx, cancelContext := context.WithCancel(parent)
+	var checkHealth func()
+	checkHealth = func() {
+		if !c.IsHealthy(peer) {
+			cancelContext()
+		} else if ctx.Err() == nil {
+			time.AfterFunc(interval, checkHealth)
+		}
+	}
+	firstCheck := time.AfterFunc(interval, checkHealth)
+	return ctx, func() {
+		firstCheck.Stop()
+		cancelContext()
+	}
+}
+
 // IsConnected reports whether a request of class would go to peer without first waiting for a new connection.
 func (c *Client) IsConnected(peer model.Peer, class Class) bool {
 	c.mutex.RLock()
