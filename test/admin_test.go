@@ -11,9 +11,9 @@ import (
 	"testing"
 	"time"
 
-	"ringlog/internal/compactor"
 	"ringlog/internal/localcluster"
 	"ringlog/internal/ring/membership"
+	"ringlog/internal/storage/compactor"
 )
 
 // adminResult is the outcome of one `ringlog admin` command.

@@ -11,10 +11,10 @@ import (
 	"testing"
 	"time"
 
+	"ringlog/internal/bench/objstore"
 	"ringlog/internal/bucket"
 	"ringlog/internal/localcluster"
 	"ringlog/internal/localcluster/clustertest"
-	"ringlog/internal/objstore"
 )
 
 // sequenceWriter pushes numbered lines to several streams of one tenant, and remembers what was acknowledged.

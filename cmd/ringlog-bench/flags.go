@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"ringlog/internal/bench"
-	"ringlog/internal/workload"
+	"ringlog/internal/bench/workload"
 )
 
 const defaultDuration = time.Minute

@@ -10,7 +10,7 @@ import (
 	"ringlog/internal/admin"
 	"ringlog/internal/bucket"
 	"ringlog/internal/catalog"
-	"ringlog/internal/compactor"
+	"ringlog/internal/storage/compactor"
 )
 
 func newFlushCommand(f *adminFlags) *cobra.Command {

@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"ringlog/internal/bench/workload"
 	"ringlog/internal/localcluster"
-	"ringlog/internal/workload"
 )
 
 func newClusterCommand() *cobra.Command {

@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ringlog/internal/cpuload"
+	"ringlog/internal/bench/objstore"
 	"ringlog/internal/httpserver"
-	"ringlog/internal/objstore"
+	"ringlog/internal/sched/cpuload"
 )
 
 func newObjstoreCommand() *cobra.Command {

@@ -7,11 +7,11 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"ringlog/internal/cpuload"
 	"ringlog/internal/node"
-	"ringlog/internal/querier"
+	"ringlog/internal/query/querier"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/controller"
+	"ringlog/internal/sched/cpuload"
 )
 
 func newServeCommand() *cobra.Command {

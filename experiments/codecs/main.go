@@ -17,9 +17,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"ringlog/internal/bench/workload"
 	"ringlog/internal/block"
 	"ringlog/internal/model"
-	"ringlog/internal/workload"
 )
 
 const (

@@ -11,8 +11,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"ringlog/internal/bench/workload"
 	"ringlog/internal/client"
-	"ringlog/internal/workload"
 )
 
 const (

@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"ringlog/internal/client"
-	"ringlog/internal/compactor"
 	"ringlog/internal/model"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/membership"
+	"ringlog/internal/storage/compactor"
 	"ringlog/internal/tenant"
 	"ringlog/internal/wait"
 )

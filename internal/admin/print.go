@@ -14,8 +14,8 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"ringlog/internal/client"
-	"ringlog/internal/compactor"
 	"ringlog/internal/ring/membership"
+	"ringlog/internal/storage/compactor"
 	"ringlog/internal/tenant"
 )
 

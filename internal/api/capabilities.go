@@ -6,7 +6,7 @@ import (
 
 	prometheusmodel "github.com/prometheus/common/model"
 
-	"ringlog/internal/querier"
+	"ringlog/internal/query/querier"
 	"ringlog/internal/status"
 	"ringlog/internal/version"
 )

@@ -11,7 +11,7 @@ import (
 
 	"ringlog/internal/logql"
 	"ringlog/internal/model"
-	"ringlog/internal/querier"
+	"ringlog/internal/query/querier"
 )
 
 // This file holds the endpoints that summarize streams without reading their lines.

@@ -6,7 +6,7 @@ import (
 
 	"ringlog/internal/logql"
 	"ringlog/internal/model"
-	"ringlog/internal/querier"
+	"ringlog/internal/query/querier"
 )
 
 const defaultLabelRange = 6 * time.Hour

@@ -4,9 +4,9 @@ import (
 	"io"
 	"net/http"
 
-	"ringlog/internal/distributor"
 	"ringlog/internal/push"
 	"ringlog/internal/status"
+	"ringlog/internal/write/distributor"
 )
 
 // maxDiscardedBytes bounds how much of a refused body is read and discarded.

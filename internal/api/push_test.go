@@ -16,13 +16,13 @@ import (
 	logs "go.opentelemetry.io/proto/otlp/logs/v1"
 	"google.golang.org/protobuf/proto"
 
-	"ringlog/internal/distributor"
-	"ringlog/internal/ingester"
 	"ringlog/internal/push"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/ringtest"
 	"ringlog/internal/tenant"
 	"ringlog/internal/transport/transporttest"
+	"ringlog/internal/write/distributor"
+	"ringlog/internal/write/ingester"
 )
 
 type entryCounter struct{ entryCounts chan int64 }

@@ -8,7 +8,7 @@ import (
 
 	"ringlog/internal/logql"
 	"ringlog/internal/model"
-	"ringlog/internal/querier"
+	"ringlog/internal/query/querier"
 	"ringlog/internal/status"
 )
 

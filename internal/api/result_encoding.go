@@ -1,7 +1,7 @@
 package api
 
 import (
-	"ringlog/internal/tail"
+	"ringlog/internal/query/tail"
 
 	"bytes"
 	"fmt"
@@ -13,7 +13,7 @@ import (
 
 	"ringlog/internal/logql"
 	"ringlog/internal/model"
-	"ringlog/internal/querier"
+	"ringlog/internal/query/querier"
 )
 
 // Grafana parses a response in one pass, so the members of each object keep the order in which they are written here.

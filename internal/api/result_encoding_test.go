@@ -8,7 +8,7 @@ import (
 
 	"ringlog/internal/logql"
 	"ringlog/internal/model"
-	"ringlog/internal/querier"
+	"ringlog/internal/query/querier"
 )
 
 // requireData compares the members of data that precede stats.

@@ -13,15 +13,15 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"ringlog/internal/admin"
-	"ringlog/internal/compactor"
-	"ringlog/internal/distributor"
 	"ringlog/internal/model"
-	"ringlog/internal/querier"
+	"ringlog/internal/query/querier"
+	"ringlog/internal/query/tail"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/membership"
 	"ringlog/internal/status"
-	"ringlog/internal/tail"
+	"ringlog/internal/storage/compactor"
 	"ringlog/internal/tenant"
+	"ringlog/internal/write/distributor"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 
 	"github.com/coder/websocket"
 
+	"ringlog/internal/query/tail"
 	"ringlog/internal/status"
-	"ringlog/internal/tail"
 	"ringlog/internal/tenant"
 )
 

@@ -11,7 +11,7 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
-	"ringlog/internal/workload"
+	"ringlog/internal/bench/workload"
 )
 
 // The systems under test.

@@ -8,10 +8,10 @@ import (
 	"slices"
 	"strings"
 
+	"ringlog/internal/bench/workload"
 	"ringlog/internal/client"
 	"ringlog/internal/model"
 	"ringlog/internal/ring"
-	"ringlog/internal/workload"
 )
 
 // assignGroups decides under which group each tenant is reported.

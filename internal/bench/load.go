@@ -11,9 +11,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"ringlog/internal/bench/workload"
 	"ringlog/internal/client"
 	"ringlog/internal/wait"
-	"ringlog/internal/workload"
 )
 
 const (

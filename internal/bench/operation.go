@@ -7,10 +7,10 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"ringlog/internal/checker"
+	"ringlog/internal/bench/checker"
+	"ringlog/internal/bench/workload"
 	"ringlog/internal/client"
 	"ringlog/internal/status"
-	"ringlog/internal/workload"
 )
 
 const (

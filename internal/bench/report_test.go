@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"ringlog/internal/workload"
+	"ringlog/internal/bench/workload"
 )
 
 func TestPercentilesAreUpperBoundsWithinTwoPercent(t *testing.T) {

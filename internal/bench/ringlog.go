@@ -10,9 +10,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"ringlog/internal/checker"
+	"ringlog/internal/bench/checker"
+	"ringlog/internal/bench/workload"
 	"ringlog/internal/client"
-	"ringlog/internal/workload"
 )
 
 // ringlogSystem is the API of a Ringlog cluster.

@@ -10,10 +10,10 @@ import (
 	"sync"
 	"time"
 
-	"ringlog/internal/checker"
+	"ringlog/internal/bench/checker"
+	"ringlog/internal/bench/workload"
 	"ringlog/internal/client"
 	"ringlog/internal/wait"
-	"ringlog/internal/workload"
 )
 
 // run is the state of one execution of a Config.

@@ -6,10 +6,10 @@ import (
 	"sync"
 	"time"
 
-	"ringlog/internal/checker"
+	"ringlog/internal/bench/checker"
+	"ringlog/internal/bench/workload"
 	"ringlog/internal/model"
 	"ringlog/internal/wait"
-	"ringlog/internal/workload"
 )
 
 const (

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"ringlog/internal/checker"
+	"ringlog/internal/bench/checker"
+	"ringlog/internal/bench/workload"
 	"ringlog/internal/model"
-	"ringlog/internal/workload"
 )
 
 // A warm search is repeated at least this often and this long, since CPU time is counted in ticks of 10 ms.

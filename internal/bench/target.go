@@ -8,10 +8,10 @@ import (
 	"path/filepath"
 	"time"
 
-	"ringlog/internal/checker"
+	"ringlog/internal/bench/checker"
+	"ringlog/internal/bench/workload"
 	"ringlog/internal/client"
 	"ringlog/internal/wait"
-	"ringlog/internal/workload"
 )
 
 const (

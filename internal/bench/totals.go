@@ -7,7 +7,7 @@ import (
 	"math"
 	"time"
 
-	"ringlog/internal/checker"
+	"ringlog/internal/bench/checker"
 	"ringlog/internal/client"
 	"ringlog/internal/wait"
 )

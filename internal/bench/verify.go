@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"ringlog/internal/checker"
+	"ringlog/internal/bench/checker"
 	"ringlog/internal/model"
 )
 

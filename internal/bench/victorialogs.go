@@ -12,10 +12,10 @@ import (
 	"strings"
 	"time"
 
-	"ringlog/internal/checker"
+	"ringlog/internal/bench/checker"
+	"ringlog/internal/bench/workload"
 	"ringlog/internal/client"
 	"ringlog/internal/model"
-	"ringlog/internal/workload"
 )
 
 // mergeQuietPeriod is how long VictoriaLogs must report no merge before its forced merge counts as finished.

@@ -16,9 +16,9 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"ringlog/internal/bench/objstore"
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/buckettest"
-	"ringlog/internal/objstore"
 	"ringlog/internal/status"
 )
 

@@ -5,9 +5,9 @@ import (
 	"path/filepath"
 	"strconv"
 
+	"ringlog/internal/bench/objstore"
 	"ringlog/internal/bucket"
 	"ringlog/internal/model"
-	"ringlog/internal/objstore"
 )
 
 const (

@@ -8,12 +8,12 @@ import (
 	"time"
 
 	"ringlog/internal/admin"
-	"ringlog/internal/compactor"
-	"ringlog/internal/cpuload"
 	"ringlog/internal/model"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/membership"
+	"ringlog/internal/sched/cpuload"
 	"ringlog/internal/status"
+	"ringlog/internal/storage/compactor"
 	"ringlog/internal/transport"
 )
 

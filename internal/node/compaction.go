@@ -4,9 +4,9 @@ import (
 	"context"
 	"slices"
 
-	"ringlog/internal/compactor"
 	"ringlog/internal/model"
 	"ringlog/internal/status"
+	"ringlog/internal/storage/compactor"
 	"ringlog/internal/transport"
 )
 

@@ -14,16 +14,16 @@ import (
 	"ringlog/internal/api"
 	"ringlog/internal/bucket"
 	"ringlog/internal/catalog"
-	"ringlog/internal/compactor"
-	"ringlog/internal/distributor"
-	"ringlog/internal/ingester"
-	"ringlog/internal/querier"
+	"ringlog/internal/query/querier"
+	"ringlog/internal/query/tail"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/controller"
 	"ringlog/internal/ring/membership"
-	"ringlog/internal/tail"
+	"ringlog/internal/storage/compactor"
 	"ringlog/internal/tenant"
 	"ringlog/internal/transport"
+	"ringlog/internal/write/distributor"
+	"ringlog/internal/write/ingester"
 )
 
 // services are the parts of a node. Every node has all of them except the ingester, because every node serves every

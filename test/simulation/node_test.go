@@ -9,12 +9,12 @@ import (
 	"time"
 
 	"ringlog/internal/catalog"
-	"ringlog/internal/ingester"
 	"ringlog/internal/model"
 	"ringlog/internal/replica"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/controller"
 	"ringlog/internal/wal"
+	"ringlog/internal/write/ingester"
 )
 
 func formatNodeID(host int) model.NodeID { return model.NodeID(fmt.Sprint("node-", host)) }

@@ -1,0 +1,318 @@
+package querier
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math"
+	"net"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"ringlog/internal/block"
+	"ringlog/internal/bucket"
+	"ringlog/internal/bucket/buckettest"
+	"ringlog/internal/catalog"
+	"ringlog/internal/logql"
+	"ringlog/internal/model"
+	"ringlog/internal/ring"
+	"ringlog/internal/ring/ringtest"
+	"ringlog/internal/status"
+	"ringlog/internal/storage/compactor"
+	"ringlog/internal/transport"
+	"ringlog/internal/write/ingester"
+)
+
+const (
+	testTenant     = "acme"
+	partitionCount = 3
+)
+
+// testCluster is real queriers, transport, catalog and compactor over an in-memory bucket, with fake ingesters.
+type testCluster struct {
+	t         testing.TB
+	store     *buckettest.Memory
+	compactor *compactor.Compactor
+	ring      *ring.Ring
+	queriers  []*Querier
+	servers   []*transport.Server
+	writer    model.Incarnation
+
+	mutex            sync.Mutex
+	sequence         uint64
+	records          map[recordKey]storedRecord
+	level0Objects    []model.Level0Object
+	publishedThrough int64
+	publishCount     uint64
+	// downNode is left out of listings. pausedAddress accepts bytes but never answers.
+	downNode      model.NodeID
+	pausedAddress string
+	// afterList runs once, after the next listing is taken.
+	afterList func()
+}
+
+type storedRecord struct {
+	listed  ingester.ListedRecord
+	payload []byte
+}
+
+func mustSucceed[Value any](value Value, err error) Value {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func newTestCluster(t testing.TB, nodeCount int, configure ...func(*Config)) *testCluster {
+	logger := slog.New(slog.DiscardHandler)
+	c := &testCluster{
+		t: t, store: buckettest.NewMemory(), writer: model.NewIncarnation(), records: map[recordKey]storedRecord{},
+		publishedThrough: math.MinInt64,
+	}
+	c.compactor = compactor.New(compactor.Config{Catalog: catalog.New(catalog.Config{Bucket: c.store}), Logger: logger})
+	nodes := ringtest.NewNodes(nodeCount)
+	for index := range nodes {
+		server := mustSucceed(transport.Listen(transport.ServerConfig{NodeID: nodes[index].ID, ListenAddress: "127.0.0.1:0", Logger: logger}))
+		go func() { _ = server.Run(t.Context()) }()
+		t.Cleanup(server.Close)
+		c.servers, nodes[index].RPCAddress = append(c.servers, server), server.GetAddress()
+	}
+	c.ring = ringtest.NewRing(t, nodes)
+	for index, server := range c.servers {
+		client := transport.NewClient(transport.ClientConfig{Local: server, Logger: logger, Dial: c.dialNode})
+		t.Cleanup(client.Close)
+		config := Config{
+			NodeID: nodes[index].ID, Server: server, Client: client, Rings: ring.NewStaticProvider(c.ring), Lister: c,
+			Records: c, Catalog: catalog.New(catalog.Config{Bucket: bucket.NewSharded(c.store)}), Bucket: bucket.NewSharded(c.store), Logger: logger,
+			GetRetention: func(string) time.Duration { return 0 },
+		}
+		for _, modify := range configure {
+			modify(&config)
+		}
+		q := New(config)
+		t.Cleanup(q.Close)
+		c.queriers = append(c.queriers, q)
+	}
+	return c
+}
+
+// silentConnection discards what is written to it.
+type silentConnection struct{ net.Conn }
+
+func (silentConnection) Write(data []byte) (int, error) { return len(data), nil }
+
+func (c *testCluster) dialNode(ctx context.Context, address string) (net.Conn, error) {
+	connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err == nil && address == c.pausedAddress {
+		return silentConnection{connection}, nil
+	}
+	return connection, err
+}
+
+func (c *testCluster) withLock(modify func()) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	modify()
+}
+
+func (c *testCluster) setSizes(sizes taskSizes) {
+	for _, q := range c.queriers {
+		q.sizes = sizes
+	}
+}
+
+func (c *testCluster) List(_ context.Context, _ string, timeRange model.TimeRange, maxRecords int, _ ingester.Cursor) (ingester.Listing, error) {
+	c.mutex.Lock()
+	listing := ingester.Listing{Ring: c.ring, PublishedThrough: c.publishedThrough, Marks: catalog.Marks{"test": c.publishCount}}
+	for _, record := range c.records {
+		if listed := record.listed; listed.TimeRange.Overlaps(timeRange) {
+			listed.Holders = slices.DeleteFunc(slices.Clone(listed.Holders), func(id model.NodeID) bool { return id == c.downNode })
+			listing.Records = append(listing.Records, listed)
+		}
+	}
+	slices.SortFunc(listing.Records, func(a, b ingester.ListedRecord) int { return model.CompareIDs(a.ID, b.ID) })
+	for _, object := range c.level0Objects {
+		if object.Sections[0].TimeRange.Overlaps(timeRange) {
+			listing.Objects = append(listing.Objects, ingester.ListedObject{Partition: object.Partition, ID: object.ID, Section: object.Sections[0]})
+		}
+	}
+	afterList := c.afterList
+	c.afterList = nil
+	c.mutex.Unlock()
+	if afterList != nil {
+		afterList()
+	}
+	if len(listing.Records) > maxRecords {
+		return ingester.Listing{}, ingester.TooManyRecordsError{RequiredLimit: len(listing.Records)}
+	}
+	return listing, nil
+}
+
+func (c *testCluster) ReadRecord(partition model.PartitionID, id model.ID, dst []byte) ([]byte, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if record, isHeld := c.records[recordKey{partition, id}]; isHeld {
+		return append(dst, record.payload...), nil
+	}
+	return dst, status.Errorf(status.NotFound, "no record %s", id)
+}
+
+func (c *testCluster) allocateID() model.ID {
+	c.sequence++
+	return model.ID{Writer: c.writer, Sequence: c.sequence}
+}
+
+// pushRuns stores one record, which the nodes with the indexes partition and partition+1 hold.
+func (c *testCluster) pushRuns(partition int, runs ...model.Run) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	slices.SortFunc(runs, func(a, b model.Run) int { return bytes.Compare(a.Key, b.Key) })
+	payload := block.AppendRecord(nil, runs)
+	listed := ingester.ListedRecord{
+		Partition: model.PartitionID(partition), ID: c.allocateID(), TimeRange: model.EmptyTimeRange, Size: int64(len(payload)),
+		Holders: []model.NodeID{c.ring.Nodes[partition].ID, c.ring.Nodes[(partition+1)%len(c.queriers)].ID},
+	}
+	for _, run := range runs {
+		for _, entry := range run.Entries {
+			listed.TimeRange = listed.TimeRange.Union(model.TimeRange{Min: entry.Timestamp, Max: entry.Timestamp})
+			listed.EntryCount++
+			listed.RawBytes += int64(len(entry.Line) + len(entry.Metadata))
+		}
+	}
+	c.records[getRecordKey(&listed)] = storedRecord{listed, payload}
+}
+
+// flushPartition moves the partition's records to a level-0 object, and returns its key.
+func (c *testCluster) flushPartition(partition, blockBytes int) string {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	var sources []block.Source
+	maps.DeleteFunc(c.records, func(key recordKey, record storedRecord) bool {
+		if key.partition == model.PartitionID(partition) {
+			sources = append(sources, block.NewRecordSource(record.payload))
+		}
+		return key.partition == model.PartitionID(partition)
+	})
+	if len(sources) == 0 {
+		return ""
+	}
+	iterator := block.Merge(sources, block.ScanOptions{TimeRange: model.AllTime})
+	defer iterator.Close()
+	writer := block.NewObjectWriter(nil, block.WriterOptions{Codec: block.CodecMinLZ, BlockBytes: blockBytes})
+	mustSucceed(writer.WriteFrom(iterator, 0))
+	mustSucceed(writer.EndSection(testTenant))
+	data, sections, err := writer.Finish()
+	object := model.Level0Object{Partition: model.PartitionID(partition), ID: c.allocateID(), Sections: sections}
+	key := catalog.Level0Key(object.Partition, object.ID)
+	mustSucceed(0, err)
+	mustSucceed(0, c.store.Put(c.t.Context(), key, data))
+	c.level0Objects = append(c.level0Objects, object)
+	return key
+}
+
+func (c *testCluster) flushAll(blockBytes int) {
+	for partition := range partitionCount {
+		c.flushPartition(partition, blockBytes)
+	}
+}
+
+// publishPartition publishes the partition's level-0 objects, and drops their notices.
+func (c *testCluster) publishPartition(partition int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	var published []model.Level0Object
+	c.level0Objects = slices.DeleteFunc(c.level0Objects, func(object model.Level0Object) bool {
+		if object.Partition == model.PartitionID(partition) {
+			published, c.publishedThrough = append(published, object), max(c.publishedThrough, object.Sections[0].TimeRange.Max)
+		}
+		return object.Partition == model.PartitionID(partition)
+	})
+	if c.publishCount++; len(published) > 0 {
+		mustSucceed(0, c.compactor.Publish(c.t.Context(), published))
+	}
+}
+
+// compactAll rewrites the bucket and deletes the replaced objects at once, without telling the ingesters.
+func (c *testCluster) compactAll() { mustSucceed(0, c.compactor.CompactAll(c.t.Context(), 0)) }
+
+func newKey(pairs ...string) model.StreamKey {
+	values := map[string]string{}
+	for pair := range slices.Chunk(pairs, 2) {
+		values[pair[0]] = pair[1]
+	}
+	return model.AppendStreamKey(nil, model.LabelsFromMap(values))
+}
+
+// testStart is recent, so that compaction does not treat the test data as expired.
+var testStart = time.Now().Add(-time.Hour).Truncate(time.Hour).UnixNano()
+
+// testRange contains all test data.
+var testRange = model.TimeRange{Min: testStart, Max: testStart + int64(time.Hour)}
+
+// pushNumberedLines stores recordCount records of streamCount streams each, with one entry per stream.
+func (c *testCluster) pushNumberedLines(recordCount, streamCount int) {
+	for record := range recordCount {
+		var runs []model.Run
+		for stream := range streamCount {
+			number := record*streamCount + stream
+			runs = append(runs, model.Run{Key: newKey("app", "web", "pod", fmt.Sprint(stream)), Entries: []model.Entry{
+				{Timestamp: testStart + 1 + int64(number), Line: fmt.Appendf(nil, "line %d", number)},
+			}})
+		}
+		c.pushRuns(record%partitionCount, runs...)
+	}
+}
+
+func newLogRequest(text string, direction Direction, limit int) LogRequest {
+	return LogRequest{Tenant: testTenant, Query: mustSucceed(logql.Parse(text)), TimeRange: testRange, Direction: direction, Limit: limit}
+}
+
+func newInstantRequest(text string) MetricRequest {
+	return MetricRequest{Tenant: testTenant, Query: mustSucceed(logql.Parse(text)), Steps: logql.Steps{Start: testRange.Max, End: testRange.Max}}
+}
+
+// checkQueryCounts asserts that a log, a metric and a series query through q each see the data of pushNumberedLines.
+func checkQueryCounts(t *testing.T, q *Querier, recordCount, streamCount int) {
+	t.Helper()
+	for _, check := range countChecks {
+		check(t, q, recordCount, streamCount)
+	}
+}
+
+// countChecks holds, by kind of query, an assertion that q sees exactly the data of pushNumberedLines.
+var countChecks = map[string]func(t *testing.T, q *Querier, recordCount, streamCount int){
+	"log": func(t *testing.T, q *Querier, recordCount, streamCount int) {
+		result, err := q.QueryLogs(t.Context(), newLogRequest(`{app="web"}`, Forward, MaxLogLimit))
+		if err != nil || len(result.Entries) != recordCount*streamCount {
+			t.Fatalf("log query: expected %d entries, actual %d and error %v", recordCount*streamCount, len(result.Entries), err)
+		}
+		for index, entry := range result.Entries {
+			if expected := fmt.Sprint("line ", index); entry.Line != expected {
+				t.Fatalf("log query: expected %q, actual %q", expected, entry.Line)
+			}
+		}
+	},
+	"metric": func(t *testing.T, q *Querier, recordCount, streamCount int) {
+		for _, filter := range []string{"", `|= "line"`} {
+			result, err := q.QueryMetric(t.Context(), newInstantRequest(`sum(count_over_time({app="web"}`+filter+`[1h]))`))
+			if err != nil || len(result.Series) != 1 || result.Series[0].Points[0].Value != float64(recordCount*streamCount) {
+				t.Fatalf("metric query: expected %d, actual %v and error %v", recordCount*streamCount, result.Series, err)
+			}
+		}
+	},
+	"series": func(t *testing.T, q *Querier, _, streamCount int) {
+		series, err := q.GetSeries(t.Context(), StreamRequest{Tenant: testTenant, TimeRange: testRange})
+		if err != nil || len(series) != streamCount {
+			t.Fatalf("series query: expected %d streams, actual %d and error %v", streamCount, len(series), err)
+		}
+	},
+}
+
+// smallSizes divides even a little data into many remote tasks.
+var smallSizes = taskSizes{minScanBytes: 2000, maxScanBytes: 1 << 20, sliceBytes: 8000, recordBatchBytes: 2000, regionBytes: 1 << 20, maxExtraTies: 2}

@@ -1,0 +1,54 @@
+package querier
+
+import (
+	"context"
+	"errors"
+
+	"ringlog/internal/model"
+	"ringlog/internal/sched/fairqueue"
+	"ringlog/internal/write/ingester"
+)
+
+const (
+	// listedRecordBytes approximates the memory that a query holds for each listed record.
+	listedRecordBytes = 256
+	// memoryBytesPerUnaccountedRecord sets, from Config.MemoryBytes, the records that a query lists without waiting.
+	memoryBytesPerUnaccountedRecord = 32 << 10
+)
+
+// listingReservation is the memory of a large listing. During an outage of the bucket, a tenant can have millions of
+// unflushed records. The zero value holds nothing. It is not safe for concurrent use.
+//
+// A holder never waits for more listing memory or for result memory, so there is no deadlock.
+type listingReservation struct {
+	permit      fairqueue.Permit
+	recordCount int
+}
+
+func (r *listingReservation) release() {
+	r.permit.Release()
+	*r = listingReservation{}
+}
+
+// listUnpublished lists the tenant's unpublished data, and first grows reservation if the listing needs it.
+func (q *Querier) listUnpublished(
+	ctx context.Context, tenant string, timeRange model.TimeRange, cursor ingester.Cursor, reservation *listingReservation,
+) (ingester.Listing, error) {
+	for {
+		maxRecords := max(reservation.recordCount, int(q.config.MemoryBytes/memoryBytesPerUnaccountedRecord))
+		listing, err := q.config.Lister.List(ctx, tenant, timeRange, maxRecords, cursor)
+		excess, isTooLarge := errors.AsType[ingester.TooManyRecordsError](err)
+		if !isTooLarge {
+			return listing, err
+		}
+		reservation.release()
+		// More records arrive during the wait.
+		recordCount := excess.RequiredLimit + excess.RequiredLimit/4
+		size := int64(recordCount) * listedRecordBytes
+		permit, err := q.listingMemory.Acquire(ctx, fairqueue.Request{Tenant: tenant, Weight: size, Priority: size})
+		if err != nil {
+			return ingester.Listing{}, err
+		}
+		*reservation = listingReservation{permit, recordCount}
+	}
+}

@@ -1,0 +1,162 @@
+package tail
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"ringlog/internal/logql"
+	"ringlog/internal/model"
+	"ringlog/internal/query/querier"
+	"ringlog/internal/status"
+	"ringlog/internal/wait"
+)
+
+const (
+	// maxQueueBytes bounds the entries that wait for the client, and maxDroppedBytes the unsent reports of drops.
+	maxQueueBytes   = 1 << 20
+	maxDroppedBytes = 2 << 20
+	// maxDroppedPerMessage bounds the entries that one message reports as dropped.
+	maxDroppedPerMessage = 1000
+	// entryOverheadBytes and labelOverheadBytes approximate the memory of an entry and a label beyond their text.
+	entryOverheadBytes = 128
+	labelOverheadBytes = 32
+	timestampBytes     = 8
+)
+
+var errTooManyDropped = status.Errorf(status.RateLimited,
+	"the client reads too slowly even for the reports of dropped entries; narrow the query")
+
+// Message is one unit of a tail's output.
+type Message struct {
+	// Entries is in timestamp order.
+	Entries []logql.Entry
+	Dropped []DroppedStream
+}
+
+// DroppedStream reports entries of one stream that were not sent.
+type DroppedStream struct {
+	Labels     model.Labels
+	Timestamps []int64
+}
+
+type queuedEntry struct {
+	logql.Entry
+	dueTime time.Time
+}
+
+// queue holds what waits for the client. It is safe for concurrent use.
+type queue struct {
+	// delay is how long an entry waits for others with earlier timestamps, while the queue is not full.
+	delay time.Duration
+	// readSignal wakes the sender of messages, and writeSignal the goroutine that waits for space.
+	readSignal, writeSignal wait.Signal
+
+	// mutex guards the remaining fields.
+	mutex      sync.Mutex
+	entries    []queuedEntry
+	entryBytes int
+	// dropped holds timestamps by stream key.
+	dropped      map[string][]int64
+	droppedBytes int
+}
+
+func newQueue(delay time.Duration) *queue {
+	return &queue{delay: delay, readSignal: wait.NewSignal(), writeSignal: wait.NewSignal(), dropped: map[string][]int64{}}
+}
+
+func estimateEntryBytes(entry *logql.Entry) int {
+	size := entryOverheadBytes + len(entry.Line)
+	for _, labels := range [...]model.Labels{entry.Stream, entry.Metadata, entry.Parsed} {
+		for _, label := range labels {
+			size += labelOverheadBytes + len(label.Name) + len(label.Value)
+		}
+	}
+	return size
+}
+
+// waitForSpace reports whether the queue had space before ctx ended.
+func (q *queue) waitForSpace(ctx context.Context) bool {
+	for {
+		q.mutex.Lock()
+		isFull := q.entryBytes >= maxQueueBytes
+		q.mutex.Unlock()
+		if !isFull {
+			return true
+		}
+		q.readSignal.Notify()
+		select {
+		case <-q.writeSignal:
+		case <-ctx.Done():
+			return false
+		}
+	}
+}
+
+func (q *queue) addEntry(entry logql.Entry) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.entries = append(q.entries, queuedEntry{entry, time.Now().Add(q.delay)})
+	q.entryBytes += estimateEntryBytes(&entry)
+}
+
+func (q *queue) addDropped(entry querier.StoredEntry) error {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.droppedBytes >= maxDroppedBytes {
+		return errTooManyDropped
+	}
+	timestamps, isPresent := q.dropped[string(entry.Key)]
+	if !isPresent {
+		q.droppedBytes += entryOverheadBytes + len(entry.Key)
+	}
+	q.dropped[string(entry.Key)] = append(timestamps, entry.Timestamp)
+	q.droppedBytes += timestampBytes
+	return nil
+}
+
+// takeMessage removes the entries that are due, those with earlier timestamps, and some reports of drops.
+func (q *queue) takeMessage() (message Message, isEmpty bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	message = Message{Entries: q.takeDueEntries(), Dropped: q.takeDropped()}
+	q.writeSignal.Notify()
+	return message, len(message.Entries) == 0 && len(message.Dropped) == 0
+}
+
+// takeDueEntries requires q.mutex. In a full queue, every entry is due.
+func (q *queue) takeDueEntries() (entries []logql.Entry) {
+	slices.SortStableFunc(q.entries, func(a, b queuedEntry) int { return cmp.Compare(a.Timestamp, b.Timestamp) })
+	dueCount, now := len(q.entries), time.Now()
+	for q.entryBytes < maxQueueBytes && dueCount > 0 && q.entries[dueCount-1].dueTime.After(now) {
+		dueCount--
+	}
+	for _, due := range q.entries[:dueCount] {
+		entries = append(entries, due.Entry)
+		q.entryBytes -= estimateEntryBytes(&due.Entry)
+	}
+	q.entries = slices.Clone(q.entries[dueCount:])
+	return entries
+}
+
+// takeDropped requires q.mutex. It removes the reports of up to maxDroppedPerMessage entries.
+func (q *queue) takeDropped() (streams []DroppedStream) {
+	remainingCount := maxDroppedPerMessage
+	for key, timestamps := range q.dropped {
+		count := min(len(timestamps), remainingCount)
+		streams = append(streams, DroppedStream{model.StreamKey(key).Labels(), timestamps[:count]})
+		q.dropped[key] = timestamps[count:]
+		q.droppedBytes -= count * timestampBytes
+		if count == len(timestamps) {
+			delete(q.dropped, key)
+			q.droppedBytes -= entryOverheadBytes + len(key)
+		}
+		remainingCount -= count
+		if remainingCount == 0 {
+			break
+		}
+	}
+	return streams
+}

@@ -1,0 +1,126 @@
+// Package tail turns the entries of a querier.Follower, which may repeat, into the messages of a live tail: each entry
+// is sent at most once, and one that is not sent is reported as dropped. The memory of a tail is bounded, however
+// slowly its client reads.
+package tail
+
+import (
+	"context"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"ringlog/internal/logql"
+	"ringlog/internal/model"
+	"ringlog/internal/query/querier"
+	"ringlog/internal/status"
+)
+
+const (
+	// MaxTailsPerTenant is the number of tails that one tenant may have open on one node.
+	MaxTailsPerTenant = 10
+	// MaxDelay is the largest Request.Delay.
+	MaxDelay = 5 * time.Second
+	// tailMemoryBytes is the memory of a tail whose history and queue are full. An idle tail needs under 100 KB.
+	tailMemoryBytes = 4 << 20
+)
+
+// Config configures a Service.
+type Config struct {
+	Querier *querier.Querier
+	// MemoryBytes determines how many tails the node serves at once, which is at least 2 * MaxTailsPerTenant.
+	MemoryBytes int64
+	Registerer  prometheus.Registerer
+}
+
+// Service opens the tails of one node. It is safe for concurrent use.
+type Service struct {
+	querier                     *querier.Querier
+	maxTailCount                int
+	openTails                   prometheus.Gauge
+	sentEntries, droppedEntries prometheus.Counter
+
+	// mutex guards the counts. tailCount is the sum of tenantTailCounts, which has no zero values.
+	mutex            sync.Mutex
+	tailCount        int
+	tenantTailCounts map[string]int
+}
+
+// New returns a service without tails.
+func New(config Config) *Service {
+	factory := promauto.With(config.Registerer)
+	return &Service{
+		querier: config.Querier, maxTailCount: max(int(config.MemoryBytes/tailMemoryBytes), 2*MaxTailsPerTenant),
+		tenantTailCounts: map[string]int{},
+		openTails:        factory.NewGauge(prometheus.GaugeOpts{Name: "ringlog_tail_open", Help: "Live tails that are open."}),
+		sentEntries: factory.NewCounter(prometheus.CounterOpts{
+			Name: "ringlog_tail_sent_entries_total", Help: "Entries that live tails sent.",
+		}),
+		droppedEntries: factory.NewCounter(prometheus.CounterOpts{
+			Name: "ringlog_tail_dropped_entries_total", Help: "Entries that live tails dropped.",
+		}),
+	}
+}
+
+// Request asks for the newest Limit entries since Start, and then for every entry that is pushed.
+type Request struct {
+	Tenant string
+	// Query must be a log query.
+	Query *logql.Query
+	// Start is in Unix nanoseconds.
+	Start int64
+	Limit int
+	// Delay is how long a new entry waits for others with earlier timestamps.
+	Delay time.Duration
+}
+
+// Open returns a tail that covers every push that begins after Open returns. The caller must Close it.
+func (s *Service) Open(ctx context.Context, request Request) (*Tail, error) {
+	if request.Delay < 0 || request.Delay > MaxDelay {
+		return nil, status.Errorf(status.InvalidArgument, "delay_for is %s; it must be from 0s to %s", request.Delay, MaxDelay)
+	}
+	if err := s.acquireSlot(request.Tenant); err != nil {
+		return nil, err
+	}
+	backlog, follower, err := s.querier.Follow(ctx, querier.LogRequest{
+		Tenant: request.Tenant, Query: request.Query, TimeRange: model.TimeRange{Min: request.Start, Max: math.MaxInt64},
+		Direction: querier.Backward, Limit: request.Limit,
+	})
+	if err != nil {
+		s.releaseSlot(request.Tenant)
+		return nil, err
+	}
+	return s.newTail(request, backlog, follower), nil
+}
+
+func (s *Service) acquireSlot(tenant string) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.tenantTailCounts[tenant] == MaxTailsPerTenant {
+		return status.Errorf(status.RateLimited, "tenant %s already has %d open tails on this node, which is the limit", tenant, MaxTailsPerTenant)
+	}
+	if s.tailCount == s.maxTailCount {
+		return status.Errorf(status.Unavailable, "this node has reached its limit of %d open tails", s.maxTailCount)
+	}
+	// A third of the slots is only for the first tail of a tenant, so that a few tenants cannot exclude all others.
+	if maxCount := s.maxTailCount * 2 / 3; s.tenantTailCounts[tenant] > 0 && s.tailCount-len(s.tenantTailCounts) >= maxCount {
+		return status.Errorf(status.Unavailable, "this node has reached its limit of %d open tails beyond the first of each tenant", maxCount)
+	}
+	s.tenantTailCounts[tenant]++
+	s.tailCount++
+	s.openTails.Inc()
+	return nil
+}
+
+func (s *Service) releaseSlot(tenant string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.tenantTailCounts[tenant]--
+	if s.tenantTailCounts[tenant] == 0 {
+		delete(s.tenantTailCounts, tenant)
+	}
+	s.tailCount--
+	s.openTails.Dec()
+}

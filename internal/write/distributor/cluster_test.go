@@ -1,0 +1,222 @@
+package distributor
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/google/go-cmp/cmp"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"ringlog/internal/block"
+	"ringlog/internal/model"
+	"ringlog/internal/push"
+	"ringlog/internal/ring"
+	"ringlog/internal/ring/ringtest"
+	"ringlog/internal/tenant"
+	"ringlog/internal/transport"
+	"ringlog/internal/transport/transporttest"
+	"ringlog/internal/wait/waittest"
+	"ringlog/internal/write/ingester"
+)
+
+const (
+	testTenant        = "acme"
+	testPartitionRate = 8 << 20
+)
+
+// testCluster is distributors with real sockets, over an Appender that keeps records in memory.
+type testCluster struct {
+	t     *testing.T
+	rings *ring.StaticProvider
+	nodes map[model.NodeID]*testNode
+	// limits and interceptAppend must not change while a push runs.
+	limits          tenant.Limits
+	interceptAppend func(ctx context.Context, attempt appendAttempt) (ingester.Ack, error)
+
+	mutex  sync.Mutex
+	stored []appendAttempt
+}
+
+type testNode struct {
+	*Distributor
+	server   *transport.Server
+	registry *prometheus.Registry
+	// loadPercent is what the node reports as its CPU utilization.
+	loadPercent atomic.Int64
+}
+
+type appendAttempt struct {
+	ingester.Record
+	node      model.NodeID
+	partition model.PartitionID
+}
+
+type testAppender struct {
+	cluster *testCluster
+	node    model.NodeID
+}
+
+func (a testAppender) Append(ctx context.Context, _ *ring.Ring, p ring.Partition, record ingester.Record) (ack ingester.Ack, err error) {
+	record.Payload = bytes.Clone(record.Payload)
+	attempt := appendAttempt{Record: record, node: a.node, partition: p.ID}
+	if a.cluster.interceptAppend != nil {
+		ack, err = a.cluster.interceptAppend(ctx, attempt)
+	}
+	if err == nil {
+		a.cluster.mutex.Lock()
+		defer a.cluster.mutex.Unlock()
+		a.cluster.stored = append(a.cluster.stored, attempt)
+	}
+	return ack, err
+}
+
+func startCluster(t *testing.T, nodeCount int) *testCluster {
+	c := &testCluster{t: t, rings: ring.NewStaticProvider(nil), nodes: map[model.NodeID]*testNode{}, limits: tenant.DefaultLimits}
+	members := ringtest.NewNodes(nodeCount)
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	for i, member := range members {
+		server, client := transporttest.Start(t, member.ID)
+		members[i].RPCAddress = server.GetAddress()
+		node := &testNode{server: server, registry: prometheus.NewPedanticRegistry()}
+		node.Distributor = New(Config{NodeID: member.ID, Rings: c.rings, Server: server, Client: client, Appender: testAppender{c, member.ID},
+			GetLimits: func(string) tenant.Limits { return c.limits }, GetLoad: func() float64 { return float64(node.loadPercent.Load()) / 100 },
+			PartitionBytesPerSecond: testPartitionRate, MemoryBytes: 48 << 20, Registerer: node.registry})
+		c.nodes[member.ID] = node
+		running.Go(func() { _ = node.Run(t.Context()) })
+	}
+	c.rings.Set(ringtest.NewRing(t, members))
+	return c
+}
+
+func (c *testCluster) getShard() []ring.Partition {
+	_, shard := c.rings.Current().GetWriteShard(testTenant)
+	return shard
+}
+
+// getMembers returns the distributors of testTenant, coordinator first.
+func (c *testCluster) getMembers() (members []*testNode) {
+	for _, member := range (&tenantState{id: testTenant}).getDistributors(c.rings.Current()) {
+		members = append(members, c.nodes[member.ID])
+	}
+	return members
+}
+
+// getNonMember returns a node that has to forward the pushes of testTenant.
+func (c *testCluster) getNonMember() *testNode {
+	for _, node := range c.rings.Current().Nodes {
+		if !slices.Contains(c.getMembers(), c.nodes[node.ID]) {
+			return c.nodes[node.ID]
+		}
+	}
+	c.t.Fatal("every node is a distributor of the tenant")
+	return nil
+}
+
+// pause gives node an address at which connections are accepted by the kernel and never answered.
+func (c *testCluster) pause(node *testNode) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	checkNoError(c.t, err)
+	c.t.Cleanup(func() { listener.Close() })
+	c.rings.Set(ringtest.Modify(c.t, c.rings.Current(), func(state *ring.State) {
+		index, _ := state.FindNode(node.config.NodeID)
+		state.Nodes[index].RPCAddress = listener.Addr().String()
+	}))
+}
+
+func (c *testCluster) getStored() []appendAttempt {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.Clone(c.stored)
+}
+
+// readLines merges the stored records as a query does, and checks each record's summary.
+func (c *testCluster) readLines() []string {
+	var sources []block.Source
+	for _, stored := range c.getStored() {
+		sources = append(sources, block.NewRecordSource(stored.Payload))
+		actual := ingester.Record{Tenant: stored.Tenant, Placement: stored.Placement, TimeRange: model.EmptyTimeRange}
+		c.visitEntries([]block.Source{block.NewRecordSource(stored.Payload)}, func(entry model.Entry) {
+			actual.EntryCount, actual.RawBytes = actual.EntryCount+1, actual.RawBytes+int64(len(entry.Line))
+			actual.TimeRange = actual.TimeRange.Union(model.TimeRange{Min: entry.Timestamp, Max: entry.Timestamp})
+		})
+		stored.Payload = nil
+		checkEqual(c.t, stored.Record, actual)
+	}
+	var lines []string
+	c.visitEntries(sources, func(entry model.Entry) { lines = append(lines, string(entry.Line)) })
+	return lines
+}
+
+func (c *testCluster) visitEntries(sources []block.Source, visit func(model.Entry)) {
+	iterator := block.Merge(sources, block.ScanOptions{TimeRange: model.AllTime})
+	defer iterator.Close()
+	for iterator.Next() {
+		for _, entry := range iterator.Run().Entries {
+			visit(entry)
+		}
+	}
+	checkNoError(c.t, iterator.Err())
+}
+
+// encodeBody returns a Loki JSON push in which each of the streams {app="NAME"} has the same lines, at one timestamp.
+func encodeBody(lines []string, apps ...string) []byte {
+	timestamp := strconv.FormatInt(push.NextArrival()*1000+1, 10)
+	var values, streams []any
+	for _, line := range lines {
+		values = append(values, []string{timestamp, line})
+	}
+	for _, app := range apps {
+		streams = append(streams, map[string]any{"stream": map[string]string{"app": app}, "values": values})
+	}
+	body, _ := json.Marshal(map[string]any{"streams": streams})
+	return body
+}
+
+func generateLines(count, lineBytes int) []string {
+	lines := make([]string, count)
+	for i := range lines {
+		lines[i] = fmt.Sprintf("%08d%s", i, strings.Repeat("x", lineBytes-8))
+	}
+	return lines
+}
+
+func newRequest(body []byte) Request {
+	return Request{Tenant: testTenant, Format: push.LokiJSON, ContentLength: int64(len(body)), Body: bytes.NewReader(body)}
+}
+
+func (n *testNode) mustPush(t *testing.T, body []byte) {
+	t.Helper()
+	if rejection, err := n.Push(t.Context(), newRequest(body)); err != nil || rejection != (push.Rejection{}) {
+		t.Fatalf("push through %s: error %v, rejection %+v; expected neither", n.config.NodeID, err, rejection)
+	}
+}
+
+func checkNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func checkEqual(t *testing.T, expected, actual any) {
+	t.Helper()
+	if !cmp.Equal(expected, actual) {
+		t.Fatalf("-expected +actual:\n%.2000s", cmp.Diff(expected, actual))
+	}
+}
+
+func waitUntil(t *testing.T, description string, condition func() bool) {
+	t.Helper()
+	waittest.WaitUntil(t, 20*time.Second, description, condition)
+}

@@ -1,0 +1,66 @@
+package distributor
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"ringlog/internal/push"
+	"ringlog/internal/status"
+	"ringlog/internal/transport"
+	"ringlog/internal/write/admission"
+)
+
+var forwardMethod = transport.Method{ID: 300, Class: transport.ClassWrite}
+
+// A forwarded push is the length of its header as a little-endian uint16, the header in CBOR, and the body.
+type forwardHeader struct {
+	Version  int           `cbor:"1,keyasint"`
+	Tenant   string        `cbor:"2,keyasint"`
+	Format   push.Format   `cbor:"3,keyasint"`
+	Encoding push.Encoding `cbor:"4,keyasint"`
+	KeyHash  uint64        `cbor:"5,keyasint,omitempty"`
+	Arrival  int64         `cbor:"6,keyasint"`
+}
+
+// forwardResponse carries errors itself, which separates them from the transport's and keeps Load with them.
+type forwardResponse struct {
+	Load float64 `cbor:"1,keyasint"`
+	// Code is 0 on success. Message is the text of the error, or else of the rejection.
+	Code          status.Code   `cbor:"2,keyasint,omitempty"`
+	Message       string        `cbor:"3,keyasint,omitempty"`
+	RetryAfter    time.Duration `cbor:"4,keyasint,omitempty"`
+	RejectedCount int           `cbor:"5,keyasint,omitempty"`
+	RejectedBytes int64         `cbor:"6,keyasint,omitempty"`
+	// IsDeclined means that the node had no memory for the push and did nothing with it.
+	IsDeclined bool `cbor:"7,keyasint,omitempty"`
+	// ReplicaLoad is the highest load of the replicas that stored the push.
+	ReplicaLoad float64 `cbor:"8,keyasint,omitempty"`
+	// Burst is nil, and Balance the zero value, unless the tenant is bursting.
+	Burst   *admission.Burst  `cbor:"9,keyasint,omitempty"`
+	Balance admission.Balance `cbor:"10,keyasint"`
+}
+
+// isFinal reports whether processing the push on another node could not give a better result.
+func (r *forwardResponse) isFinal() bool {
+	return !r.IsDeclined && (r.Code == 0 || r.Code == status.RateLimited || isPermanent(r.Code))
+}
+
+func (r *forwardResponse) getResult() (push.Rejection, error) {
+	if r.Code != 0 {
+		return push.Rejection{}, &status.Error{Code: r.Code, RetryAfter: r.RetryAfter, Cause: errors.New(r.Message)}
+	}
+	return push.Rejection{EntryCount: r.RejectedCount, RawBytes: r.RejectedBytes, Message: r.Message}, nil
+}
+
+func decodeForward(message []byte) (header forwardHeader, body []byte, err error) {
+	if len(message) < 2 || len(message)-2 < int(binary.LittleEndian.Uint16(message)) {
+		return header, nil, fmt.Errorf("forwarded push of %d bytes is truncated", len(message))
+	}
+	bodyOffset := 2 + int(binary.LittleEndian.Uint16(message))
+	if err := transport.Unmarshal(message[2:bodyOffset], &header); err != nil {
+		return header, nil, fmt.Errorf("decode the header of a forwarded push: %w", err)
+	}
+	return header, message[bodyOffset:], checkProtocolVersion(header.Version)
+}

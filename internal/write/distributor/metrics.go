@@ -1,0 +1,126 @@
+package distributor
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"ringlog/internal/write/admission"
+)
+
+// maxExportedTenants bounds the cardinality of the metrics by tenant.
+const maxExportedTenants = 500
+
+// outcome is what happened to the bytes of a push.
+type outcome int
+
+const (
+	outcomeAccepted outcome = iota
+	// outcomeRefused is a 429, outcomeRejected a 400 or 413, and outcomeFailed a 503 after admission.
+	outcomeRefused
+	outcomeRejected
+	outcomeFailed
+	outcomeCount
+)
+
+var outcomeNames = [outcomeCount]string{"accepted", "refused", "rejected", "failed"}
+
+type metrics struct {
+	bytes                                         [outcomeCount]prometheus.Counter
+	acceptedEntries, rejectedEntries              prometheus.Counter
+	forwards, hedges, reroutedRecords, spreadRuns prometheus.Counter
+	renewals                                      *prometheus.CounterVec
+}
+
+func newMetrics(d *Distributor) metrics {
+	const prefix = "ringlog_distributor_"
+	factory := promauto.With(d.config.Registerer)
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: prefix + name, Help: help})
+	}
+	newCounterVector := func(name, help, label string) *prometheus.CounterVec {
+		return factory.NewCounterVec(prometheus.CounterOpts{Name: prefix + name, Help: help}, []string{label})
+	}
+	registerGauge := func(name, help string, getValue func() float64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, getValue)
+	}
+	registerGauge("reserved_bytes", "Memory reserved for pushes in progress.", func() float64 { return float64(d.memory.GetHeldBytes()) })
+	registerGauge("decode_queue_length", "Pushes that wait to be decoded.", func() float64 {
+		_, waiterCount := d.decodeQueue.GetLoad()
+		return float64(waiterCount)
+	})
+	registerGauge("burst_factor", "Multiple of its baseline that a tenant may send now. It is below 10 under overload.", func() float64 {
+		return math.Min(d.shedder.GetMaxUsage(time.Now()), admission.BurstFactor)
+	})
+	if d.config.Registerer != nil {
+		d.config.Registerer.MustRegister(tenantCollector{d})
+	}
+	entries := newCounterVector("entries_total", "Entries of pushes that were answered with 2xx or 400.", "outcome")
+	m := metrics{
+		acceptedEntries: entries.WithLabelValues(outcomeNames[outcomeAccepted]),
+		rejectedEntries: entries.WithLabelValues(outcomeNames[outcomeRejected]),
+		forwards:        newCounter("forwarded_pushes_total", "Pushes sent on to another node."),
+		hedges:          newCounter("hedged_pushes_total", "Forwarded pushes that this node also processed, because the other node failed or was late."),
+		reroutedRecords: newCounter("rerouted_records_total", "Records that were sent again, after a failure, a timeout or a ring change."),
+		spreadRuns:      newCounter("spread_runs_total", "Runs of hot streams that were routed by policy instead of by hash."),
+		renewals:        newCounterVector("lease_renewals_total", "Renewal messages sent to tenants' coordinators.", "result"),
+	}
+	bytes := newCounterVector("bytes_total", "Line and structured metadata bytes of all tenants. Refused bytes are estimated.", "outcome")
+	for index, name := range outcomeNames {
+		m.bytes[index] = bytes.WithLabelValues(name)
+	}
+	return m
+}
+
+func describeResult(err error) string {
+	if err != nil {
+		return "failure"
+	}
+	return "success"
+}
+
+func (d *Distributor) countBytes(state *tenantState, result outcome, byteCount int64) {
+	state.byteCounts[result].Add(byteCount)
+	d.metrics.bytes[result].Add(float64(byteCount))
+}
+
+var (
+	tenantBytesDescription = prometheus.NewDesc("ringlog_tenant_bytes_total",
+		"Line and structured metadata bytes that this node processed. Refused bytes are estimated.", []string{"tenant", "outcome"}, nil)
+	tenantUsageDescription = prometheus.NewDesc("ringlog_tenant_baseline_usage_ratio",
+		"This node's estimate of the tenant's cluster-wide admitted rate, divided by its baseline.", []string{"tenant"}, nil)
+)
+
+// tenantCollector exports the maxExportedTenants tenants that use the most of their baselines.
+type tenantCollector struct{ distributor *Distributor }
+
+func (tenantCollector) Describe(descriptions chan<- *prometheus.Desc) {
+	descriptions <- tenantBytesDescription
+	descriptions <- tenantUsageDescription
+}
+
+func (c tenantCollector) Collect(samples chan<- prometheus.Metric) {
+	type tenantUsage struct {
+		state *tenantState
+		usage float64
+	}
+	var tenants []tenantUsage
+	now := time.Now()
+	for _, state := range c.distributor.listTenants() {
+		c.distributor.withAccount(state, now, func(account *admission.Account) {
+			tenants = append(tenants, tenantUsage{state, account.GetUsage()})
+		})
+	}
+	slices.SortFunc(tenants, func(a, b tenantUsage) int { return cmp.Compare(b.usage, a.usage) })
+	for _, current := range tenants[:min(len(tenants), maxExportedTenants)] {
+		samples <- prometheus.MustNewConstMetric(tenantUsageDescription, prometheus.GaugeValue, current.usage, current.state.id)
+		for index, name := range outcomeNames {
+			samples <- prometheus.MustNewConstMetric(tenantBytesDescription, prometheus.CounterValue,
+				float64(current.state.byteCounts[index].Load()), current.state.id, name)
+		}
+	}
+}

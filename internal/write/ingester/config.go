@@ -1,0 +1,65 @@
+package ingester
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"math"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"ringlog/internal/model"
+	"ringlog/internal/replica"
+	"ringlog/internal/ring"
+	"ringlog/internal/sched/cpuload"
+	"ringlog/internal/storage/compactor"
+	"ringlog/internal/transport"
+)
+
+// Storage moves a partition's data to the bucket. *compactor.Compactor implements it.
+type Storage interface {
+	Flush(ctx context.Context, partition model.PartitionID, id model.ID, tenants []compactor.TenantRecords) (model.Level0Object, error)
+	Publish(ctx context.Context, objects []model.Level0Object) error
+	ListUnpublished(ctx context.Context, partition model.PartitionID) ([]model.Level0Object, error)
+}
+
+// Config configures an Ingester. Zero limits and durations take defaults.
+type Config struct {
+	NodeID       model.NodeID
+	Disk         *Disk
+	Registration ring.Registration
+	Server       *transport.Server
+	Client       *transport.Client
+	Rings        ring.Provider
+	Storage      Storage
+
+	// MemoryBytes bounds the WAL queue, and sets the default size of a flush.
+	MemoryBytes int64
+	// IndexBytes bounds the index of the unflushed records, which is large only while the bucket is unreachable.
+	IndexBytes int64
+	// DiskBytes bounds the unflushed records. The default is the free space of the disk.
+	DiskBytes int64
+	Policy    replica.Policy
+	// CommitInterval is wal.Config.CommitInterval.
+	CommitInterval time.Duration
+
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+func (c *Config) applyDefaults() {
+	c.MemoryBytes = cmp.Or(c.MemoryBytes, 128<<20)
+	c.IndexBytes = cmp.Or(c.IndexBytes, c.MemoryBytes)
+	c.DiskBytes = cmp.Or(c.DiskBytes, math.MaxInt64)
+	c.CommitInterval = cmp.Or(c.CommitInterval, 4*time.Millisecond)
+	c.Policy.FlushAge = cmp.Or(c.Policy.FlushAge, time.Minute)
+	// A node has about three replicas, and each must flush before they fill the disk together. The size also follows
+	// the cores, because an upload delays the pushes of a small node; see journal/burst-isolation.md.
+	flushBytes := min(int64(cpuload.GetCoreCount())*(32<<20), 128<<20)
+	c.Policy.FlushBytes = cmp.Or(c.Policy.FlushBytes, min(c.MemoryBytes, flushBytes, c.DiskBytes/4+1))
+	c.Policy.FlushConcurrency = cmp.Or(c.Policy.FlushConcurrency, max(1, min(int(c.MemoryBytes/(2*c.Policy.FlushBytes)), cpuload.GetCoreCount())))
+	c.Policy.PublishAge = cmp.Or(c.Policy.PublishAge, 30*time.Minute)
+	c.Policy.PublishBytes = cmp.Or(c.Policy.PublishBytes, 1<<30)
+	c.Logger = cmp.Or(c.Logger, slog.Default())
+}

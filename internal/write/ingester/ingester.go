@@ -1,0 +1,165 @@
+package ingester
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"ringlog/internal/memory/bufferpool"
+	"ringlog/internal/model"
+	"ringlog/internal/replica"
+	"ringlog/internal/sched/cpuload"
+	"ringlog/internal/status"
+	"ringlog/internal/wal"
+)
+
+// Ingester runs the replicas of one node.
+type Ingester struct {
+	config       Config
+	incarnation  model.Incarnation
+	log          *wal.Log
+	capacity     *capacity
+	metrics      metrics
+	cpu          cpuload.Meter
+	flushSlots   *semaphore.Weighted
+	flushBuffers bufferpool.Pool
+
+	// background is the context of tasks, the goroutines that perform the replicas' I/O. stop cancels it.
+	background context.Context
+	stop       context.CancelCauseFunc
+	tasks      sync.WaitGroup
+	taskMutex  sync.Mutex
+
+	// viewMutex serializes changes of view, and guards stored: what the disk held, until the first ring arrives.
+	viewMutex sync.Mutex
+	view      atomic.Pointer[view]
+	stored    map[model.PartitionID]*storedReplica
+	wasReady  atomic.Bool
+}
+
+// New opens the WAL and registers the RPC handlers. The replicas start when config.Rings supplies a ring, which must
+// have been read from the bucket after config.Registration was made (T5). The caller must call Run.
+func New(config Config) (*Ingester, error) {
+	config.applyDefaults()
+	i := &Ingester{
+		config: config, incarnation: model.NewIncarnation(), capacity: newCapacity(config.MemoryBytes/4, config.IndexBytes),
+		flushSlots: semaphore.NewWeighted(max(1, config.MemoryBytes/(2*config.Policy.FlushBytes))),
+		stored:     map[model.PartitionID]*storedReplica{},
+	}
+	if err := i.loadDisk(); err != nil {
+		return nil, err
+	}
+	i.background, i.stop = context.WithCancelCause(context.Background())
+	i.metrics = newMetrics(i)
+	i.checkDiskSpace()
+	i.registerHandlers()
+	config.Rings.Subscribe(i.applyRing)
+	return i, nil
+}
+
+// Run drives the replicas until ctx ends, and then closes the WAL. It does not flush: the WAL is durable.
+func (i *Ingester) Run(ctx context.Context) error {
+	defer context.AfterFunc(ctx, func() { i.stop(nil) })()
+	ticker := time.NewTicker(replica.TickInterval)
+	defer ticker.Stop()
+	for i.background.Err() == nil {
+		select {
+		case <-ticker.C:
+			i.checkDiskSpace()
+			i.tickPartitions()
+			if i.capacity.isNearlyFull() {
+				for _, p := range i.getPartitions() {
+					p.requestEarlyFlush()
+				}
+			}
+		case <-i.background.Done():
+		}
+	}
+	// The lock orders the last call of tasks.Go in startTask before Wait.
+	i.taskMutex.Lock()
+	cause := context.Cause(i.background)
+	i.taskMutex.Unlock()
+	i.tasks.Wait()
+	if errors.Is(cause, context.Canceled) {
+		cause = nil
+	}
+	return errors.Join(cause, i.log.Close())
+}
+
+// startTask runs task on a goroutine that Run waits for, unless the ingester is stopping.
+func (i *Ingester) startTask(task func()) {
+	i.taskMutex.Lock()
+	defer i.taskMutex.Unlock()
+	if i.background.Err() == nil {
+		i.tasks.Go(task)
+	}
+}
+
+func (i *Ingester) checkDiskSpace() {
+	freeBytes, err := i.config.Disk.getFreeBytes()
+	if err == nil {
+		// Without the reusable space, an empty WAL could keep its own disk full forever.
+		i.capacity.setDiskLimit(freeBytes+i.log.GetStats().ReusableBytes, i.config.DiskBytes)
+		if freeBytes > minFreeDiskBytes {
+			err = i.config.Disk.createReserve()
+		}
+	}
+	if err != nil {
+		i.config.Logger.Warn("cannot check the free disk space", "error", err)
+	}
+}
+
+// Flush returns once every record that the node holds now is in the bucket.
+func (i *Ingester) Flush(ctx context.Context) error {
+	return i.waitForReplicas(ctx, "flush", (*replica.Replica).RequestFlush)
+}
+
+// Publish returns once every level-0 object for which the node holds a notice now is published.
+func (i *Ingester) Publish(ctx context.Context) error {
+	return i.waitForReplicas(ctx, "publish", (*replica.Replica).RequestPublish)
+}
+
+func (i *Ingester) waitForReplicas(ctx context.Context, jobName string, request func(*replica.Replica, func()) (cancel func())) error {
+	if i.view.Load() == nil {
+		return errNoRing
+	}
+	partitions := i.getPartitions()
+	completions := make(chan struct{}, len(partitions))
+	for _, p := range partitions {
+		var cancel func()
+		p.withLock(func() { cancel = request(p.replica, func() { completions <- struct{}{} }) })
+		defer p.withLock(cancel)
+	}
+	for range partitions {
+		select {
+		case <-completions:
+		case <-ctx.Done():
+			return status.Errorf(status.GetCode(ctx.Err()), "%s on node %s did not finish: %w", jobName, i.config.NodeID, ctx.Err())
+		case <-i.background.Done():
+			return status.Errorf(status.Unavailable, "node %s stopped before its %s finished", i.config.NodeID, jobName)
+		}
+	}
+	return nil
+}
+
+var errNoRing = status.Errorf(status.Unavailable, "the node has not read the ring yet")
+
+// ReadRecord appends the payload of a record to dst. The error has code status.NotFound if the node does not hold
+// the record, as from a few seconds after a flush.
+func (i *Ingester) ReadRecord(partitionID model.PartitionID, id model.ID, dst []byte) ([]byte, error) {
+	if p, _ := i.findPartition(partitionID); p != nil {
+		var record *replica.Record
+		p.withLock(func() { record = cmp.Or(p.replica.GetRecord(id), p.released.get(id)) })
+		if record != nil {
+			if extended, err := p.readPayload(record, dst); !errors.Is(err, wal.ErrReleased) {
+				return extended, err
+			}
+		}
+	}
+	return dst, status.Errorf(status.NotFound, "node %s does not hold record %s of partition %d", i.config.NodeID, id, partitionID)
+}
