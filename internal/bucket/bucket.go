@@ -8,14 +8,20 @@ import (
 	"time"
 )
 
-// Errors that callers test with errors.Is. After any other error from a write, the write may have applied, or may
-// still apply later.
+// Errors that callers test with errors.Is. After any error from a write, these included, the write may have applied,
+// or may still apply later.
 var (
 	ErrNotFound = errors.New("object not found")
-	// ErrConditionFailed means that this conditional PUT did not apply and never will.
+	// ErrConditionFailed means that the object does not have the expected ETag. The PUT itself may be the cause, if a
+	// proxy has repeated it.
 	ErrConditionFailed = errors.New("conditional PUT failed: the object changed")
 	ErrNotModified     = errors.New("object not modified")
+	// ErrThrottled means that the object store limits the rate of requests. A retry should wait for ThrottleDelay.
+	ErrThrottled = errors.New("the object store is throttling requests")
 )
+
+// ThrottleDelay is the interval between two writes to one key that every supported object store accepts.
+const ThrottleDelay = time.Second
 
 // ETag identifies the content of an object. Equal contents may have equal ETags.
 type ETag string
@@ -36,7 +42,7 @@ type Bucket interface {
 	// Put creates or replaces an object. It does not retain data.
 	Put(ctx context.Context, key string, data []byte) error
 	// PutIf replaces an object whose ETag is expected or, if expected is empty, creates an object that does not exist.
-	// It sends one request and never retries.
+	// Use it through package document, which resolves the outcome of a failure.
 	PutIf(ctx context.Context, key string, data []byte, expected ETag) (ETag, error)
 	// List calls visit for each object under prefix, in key order, until visit returns an error.
 	List(ctx context.Context, prefix string, visit func(ObjectInfo) error) error

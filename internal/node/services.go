@@ -14,6 +14,7 @@ import (
 	"ringlog/internal/api"
 	"ringlog/internal/bucket"
 	"ringlog/internal/catalog"
+	"ringlog/internal/clock"
 	"ringlog/internal/query/querier"
 	"ringlog/internal/query/tail"
 	"ringlog/internal/ring"
@@ -34,6 +35,7 @@ type services struct {
 	logger      *slog.Logger
 	memoryLimit int64
 
+	clock   *clock.Clock
 	bucket  *bucket.Sharded
 	tenants *tenant.Store
 	disk    *ingester.Disk // Nil without the ingester role.
@@ -51,7 +53,7 @@ type services struct {
 // runServices starts the services, and runs them until ctx ends or one fails. The order matters: the disk's start
 // token goes into the registration, and the ring is read after the registration and before any request is served (T5).
 func (n *node) runServices(ctx context.Context) (err error) {
-	s := &services{identity: n.identity, logger: n.config.Logger, memoryLimit: n.config.MemoryLimit}
+	s := &services{identity: n.identity, clock: clock.New(), logger: n.config.Logger, memoryLimit: n.config.MemoryLimit}
 	defer s.close()
 	if err := n.openResources(ctx, s); err != nil {
 		return err
