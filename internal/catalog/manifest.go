@@ -120,7 +120,7 @@ func (m *Manifest) ListObjects(ctx context.Context, timeRange model.TimeRange) (
 			}
 		}
 		level = make([]*page, len(children))
-		err := m.store.environment.RunTasks(len(children), func(index int) (err error) {
+		err := m.store.environment.RunTasks(len(children), maxParallelPageReads, func(index int) (err error) {
 			level[index], err = m.store.getPage(ctx, m.tenant, children[index])
 			return err
 		})

@@ -12,10 +12,10 @@ import (
 	"time"
 
 	"github.com/maypok86/otter/v2"
-	"golang.org/x/sync/errgroup"
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/model"
+	"ringlog/internal/parallel"
 	"ringlog/internal/wait"
 )
 
@@ -27,8 +27,7 @@ type Environment struct {
 	// Sleep returns after duration, or with the error of ctx.
 	Sleep  func(ctx context.Context, duration time.Duration) error
 	Random func() uint64
-	// RunTasks calls task for each index below count, possibly in parallel, and returns the first error.
-	RunTasks func(count int, task func(index int) error) error
+	parallel.Runner
 }
 
 // maxParallelPageReads bounds the page requests that one listing has in flight.
@@ -43,14 +42,6 @@ func NewSystemEnvironment() Environment {
 		Sleep: func(ctx context.Context, duration time.Duration) error {
 			wait.Sleep(ctx, duration)
 			return ctx.Err()
-		},
-		RunTasks: func(count int, task func(int) error) error {
-			var group errgroup.Group
-			group.SetLimit(maxParallelPageReads)
-			for index := range count {
-				group.Go(func() error { return task(index) })
-			}
-			return group.Wait()
 		},
 	}
 }

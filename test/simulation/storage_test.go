@@ -10,6 +10,7 @@ import (
 	"ringlog/internal/bucket"
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
+	"ringlog/internal/parallel"
 )
 
 // This file performs the compactor's steps on the real catalog. Payloads and objects are lists of entry indexes.
@@ -43,12 +44,7 @@ func (w *world) newCatalog(owner *process) *catalog.Store {
 				w.sleep(duration)
 				return nil
 			},
-			RunTasks: func(count int, task func(int) error) (err error) {
-				for index := 0; index < count && err == nil; index++ {
-					err = task(index)
-				}
-				return err
-			},
+			Runner: parallel.Runner{IsSequential: true},
 		},
 	})
 }
