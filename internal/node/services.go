@@ -64,7 +64,7 @@ func (n *node) runServices(ctx context.Context) (err error) {
 	}
 	var registration ring.Registration
 	if err := n.retryStartStep(ctx, "register", func(ctx context.Context) (err error) {
-		registration, err = ring.Register(ctx, s.bucket, s.identity, startToken)
+		registration, err = ring.Register(ctx, s.bucket, ring.Start{Node: s.identity, Token: startToken})
 		return err
 	}); err != nil {
 		return err

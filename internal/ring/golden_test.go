@@ -54,7 +54,7 @@ func TestVersion1Ring(t *testing.T) {
 func TestVersion1LeaseAndRegistration(t *testing.T) {
 	store, node := buckettest.NewMemory(), newGoldenNode("a", ring.StateActive)
 	for _, startToken := range []string{"first", "second"} {
-		if _, err := ring.Register(t.Context(), store, node, startToken); err != nil {
+		if _, err := ring.Register(t.Context(), store, ring.Start{Node: node, Token: startToken}); err != nil {
 			t.Fatal(err)
 		}
 	}

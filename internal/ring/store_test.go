@@ -36,7 +36,7 @@ func TestRegisterGivesEachStartItsOwnGeneration(t *testing.T) {
 	assertRegistration := func(token string, generation uint64, previousToken string) {
 		t.Helper()
 		expected := ring.Registration{Generation: generation, PreviousStartToken: previousToken}
-		if actual, err := ring.Register(t.Context(), store, node, token); actual != expected {
+		if actual, err := ring.Register(t.Context(), store, ring.Start{Node: node, Token: token}); actual != expected {
 			t.Fatalf("expected %v, actual %v, %v", expected, actual, err)
 		}
 	}
@@ -52,7 +52,7 @@ func TestRegisterGivesEachStartItsOwnGeneration(t *testing.T) {
 	assertRegistration("d", 5, "concurrent")
 
 	node.ID = "../ring"
-	if _, err := ring.Register(t.Context(), store, node, "e"); err == nil {
+	if _, err := ring.Register(t.Context(), store, ring.Start{Node: node, Token: "e"}); err == nil {
 		t.Fatal("expected a node ID with a slash to be refused")
 	}
 }

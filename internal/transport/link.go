@@ -144,7 +144,8 @@ func (l *link) maintainConnection(ctx context.Context, c *clientConnection) {
 }
 
 // closeConnection fails the requests that were sent on c.
-func (l *link) closeConnection(c *clientConnection, err error) {
+func (l *link) closeConnection(c *clientConnection, cause error) {
+	err := newConnectionError(cause)
 	l.mutex.Lock()
 	pending := l.pending
 	l.connection, l.lastErr, l.pending = nil, err, map[uint64]*request{}
@@ -152,8 +153,7 @@ func (l *link) closeConnection(c *clientConnection, err error) {
 	l.mutex.Unlock()
 	c.queue.close()
 	for _, r := range pending {
-		// %v, because a timeout of the dial is not a timeout of the request's context.
-		r.fail(status.Unavailable, fmt.Errorf("connection failed: %v", err)) //nolint:errorlint
+		r.fail(status.Unavailable, err)
 	}
 }
 

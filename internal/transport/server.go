@@ -46,6 +46,8 @@ type Server struct {
 	// stopMutex orders the start of tasks before the wait for them.
 	stopMutex sync.RWMutex
 	tasks     sync.WaitGroup
+
+	suspension suspension
 }
 
 // handler has exactly one function.
@@ -64,6 +66,7 @@ func Listen(config ServerConfig) (*Server, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	s := &Server{config: config, listener: listener}
 	s.lifetime, s.stop = context.WithCancel(context.Background())
+	s.SetSuspended(false)
 	return s, nil
 }
 
@@ -136,13 +139,13 @@ func (s *Server) newStoppedError() error {
 	return status.Errorf(status.Unavailable, "the RPC server at %s has stopped", s.GetAddress())
 }
 
-// getHandler returns the handler of a method, or one that fails.
+// getHandler returns the handler of a method, or one that fails: the node is starting, or lacks the role.
 func (s *Server) getHandler(methodID uint16) *handler {
 	if h, found := s.handlers.Load(methodID); found {
 		return h.(*handler)
 	}
 	return &handler{async: func(_ []byte, reply func([]byte, error)) {
-		reply(nil, status.Errorf(status.Unimplemented, "the node at %s does not serve RPC method %d", s.GetAddress(), methodID))
+		reply(nil, status.Errorf(status.Unavailable, "the node at %s does not serve RPC method %d", s.GetAddress(), methodID))
 	}}
 }
 

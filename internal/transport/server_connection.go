@@ -35,8 +35,12 @@ type serverConnection struct {
 }
 
 func (s *Server) serveSocket(socket net.Conn) {
-	ctx, cancel := context.WithCancel(s.lifetime)
+	ctx, cancel := context.WithCancel(s.getConnectionContext())
 	defer cancel()
+	if ctx.Err() != nil {
+		socket.Close()
+		return
+	}
 	c := &serverConnection{server: s, queue: newSendQueue(defaultMaxQueueBytes), running: map[uint64]context.CancelFunc{}}
 	context.AfterFunc(ctx, func() {
 		socket.Close()

@@ -125,7 +125,7 @@ func TestErrorsKeepCodeRetryDelayAndText(t *testing.T) {
 			t.Fatalf("expected the handler's error, actual %#v", err)
 		}
 		_, err = client.Call(t.Context(), server.GetPeer(), transport.Method{ID: 99}, make([]byte, 100_000))
-		assertCode(t, err, status.Unimplemented)
+		assertCode(t, err, status.Unavailable)
 	})
 }
 

@@ -69,8 +69,8 @@ func (w *world) startNode(host int) {
 	w.processes[host] = owner
 	w.startTask(owner, func() {
 		token := fmt.Sprint(w.random.Uint64())
-		registration, err := ring.Register(context.Background(), w.bucket, n.member, token)
-		for ; err != nil; registration, err = ring.Register(context.Background(), w.bucket, n.member, token) {
+		registration, err := ring.Register(context.Background(), w.bucket, ring.Start{Node: n.member, Token: token})
+		for ; err != nil; registration, err = ring.Register(context.Background(), w.bucket, ring.Start{Node: n.member, Token: token}) {
 			w.sleep(time.Second)
 		}
 		n.member.Generation = registration.Generation

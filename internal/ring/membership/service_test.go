@@ -69,7 +69,7 @@ func (c *testCluster) startNode(index int) *testNode {
 		ID: id, Zone: fmt.Sprintf("zone-%d", index%3),
 		RPCAddress: server.GetAddress(), Roles: ring.AllRoles,
 	}}
-	registration, err := ring.Register(c.t.Context(), c.bucket, n.node, server.GetAddress())
+	registration, err := ring.Register(c.t.Context(), c.bucket, ring.Start{Node: n.node, Token: server.GetAddress()})
 	if err != nil {
 		c.t.Fatal(err)
 	}
