@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
-	"github.com/google/go-cmp/cmp/cmpopts"
 
 	"ringlog/internal/logql"
 	"ringlog/internal/model"
@@ -66,11 +65,14 @@ var naiveFunctions = map[string]func(values []float64) float64{
 	"last_over_time($U %s) by ()":   func(values []float64) float64 { return values[len(values)-1] },
 	"stdvar_over_time($U %s) by ()": computeVarianceNaively,
 	"avg_over_time($U %s) by ()": func(values []float64) float64 {
-		return roundRational(sumExactly(values)) / float64(len(values))
+		return roundRational(new(big.Rat).Quo(sumExactly(values), big.NewRat(int64(len(values)), 1)))
 	},
 	"quantile_over_time(0.75, $U %s) by ()": func(values []float64) float64 {
 		slices.Sort(values)
 		rank := 0.75 * float64(len(values)-1)
+		if values[int(rank)] == values[int(math.Ceil(rank))] {
+			return values[int(rank)]
+		}
 		weight := rank - math.Floor(rank)
 		return float64(values[int(rank)]*(1-weight)) + float64(values[int(math.Ceil(rank))]*weight)
 	},
@@ -79,9 +81,10 @@ var naiveFunctions = map[string]func(values []float64) float64{
 // generateSamples returns runs in key order, and their values in time and stream order.
 func generateSamples(random *rand.Rand) (runs []model.Run, samples []logql.Point) {
 	for stream := range 3 {
+		scale := pickOne(random, 1, 1, 1, 1, 1e289, 1e-100)
 		run := model.Run{Key: makeKey(map[string]string{"app": "a", "host": fmt.Sprint(stream)})}
 		for timestamp := int64(-60); timestamp < 100; timestamp += random.Int64N(pickOne[int64](random, 2, 30)) {
-			value := float64(random.IntN(200)-100) * pickOne(random, 0.1, 1, 1e-9, 1e17)
+			value := float64(random.IntN(200)-100) * pickOne(random, 0.1, 1, 1e-9, 1e17) * scale
 			run.Entries = append(run.Entries, model.Entry{Timestamp: timestamp, Line: fmt.Append(nil, "v=", value)})
 			samples = append(samples, logql.Point{Timestamp: timestamp, Value: value})
 		}
@@ -121,11 +124,7 @@ func TestRangeFunctionsEqualNaiveEvaluation(t *testing.T) {
 			for _, series := range result.Series {
 				actual = append(actual, series.Points...)
 			}
-			tolerance := 0.0
-			if strings.HasPrefix(template, "stdvar") {
-				tolerance = 1e-15
-			}
-			if difference := cmp.Diff(expected, actual, cmpopts.EquateApprox(tolerance, 0)); err != nil || difference != "" {
+			if difference := cmp.Diff(expected, actual); err != nil || difference != "" {
 				t.Fatalf("%s at %+v: %v (-expected +actual):\n%s", text, steps, err, difference)
 			}
 		}

@@ -10,7 +10,7 @@ import (
 
 // The functions together use every field of a pane. Each partial has one series, since the order of series is random.
 // The samples are integers, since the exact sum of fractions has several equivalent encodings.
-func TestVersion1Partials(t *testing.T) {
+func TestPartialEncoding(t *testing.T) {
 	steps := logql.Steps{Start: 60 * second, End: 120 * second, Step: 60 * second}
 	run := model.Run{Key: makeKey(map[string]string{"app": "a"}), Entries: []model.Entry{
 		{Timestamp: 10 * second, Line: []byte("n=2")}, {Timestamp: 20 * second, Line: []byte("n=3")}, {Timestamp: 70 * second, Line: []byte("n=5")},
@@ -25,7 +25,7 @@ func TestVersion1Partials(t *testing.T) {
 			if err != nil {
 				t.Fatalf("%s: %v", function, err)
 			}
-			goldentest.RequireBytes(t, "v1-"+function+".partial", encoded)
+			goldentest.RequireBytes(t, "v2-"+function+".partial", encoded)
 			return encoded
 		}
 		computed, decoded := leaf.NewPartial(steps, logql.Limits{}), leaf.NewPartial(steps, logql.Limits{})

@@ -161,7 +161,7 @@ func replaceLabel(node *syntax.LabelReplace, pattern *regexp.Regexp, input []Ser
 				return status.Errorf(status.InvalidArgument,
 					"label_replace may give the label %s more than %d bytes", node.Target, maxReplacementBytes)
 			}
-			labels = setLabel(labels, node.Target, string(pattern.ExpandString(nil, node.Replacement, source, bounds)))
+			labels = setLabel(labels, node.Target, string(model.ReplaceInvalidUTF8(pattern.ExpandString(nil, node.Replacement, source, bounds))))
 		}
 		if err := output.add(labels, series.Points); err != nil {
 			return err

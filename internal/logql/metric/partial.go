@@ -176,7 +176,7 @@ func (p *Partial) mergeSeries(source *paneSeries) error {
 }
 
 // partialVersion is the first byte of an encoded partial. The rest is a CBOR sequence of one or more encodedPartial.
-const partialVersion = 1
+const partialVersion = 2
 
 // maxEncodedSeries bounds the series of one encodedPartial, and so the time between two checkpoints.
 const maxEncodedSeries = 512

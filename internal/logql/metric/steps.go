@@ -13,7 +13,9 @@ const MaxStepCount = 11000
 // Steps lists the evaluation times Start, Start+Step, ... up to End, in Unix nanoseconds. An instant query has
 // Start == End and Step == 0.
 type Steps struct {
-	Start, End, Step int64
+	Start int64 `cbor:"1,keyasint"`
+	End   int64 `cbor:"2,keyasint"`
+	Step  int64 `cbor:"3,keyasint"`
 }
 
 func (s Steps) isInstant() bool { return s.Step == 0 && s.Start == s.End }

@@ -59,19 +59,21 @@ type sample struct {
 
 // getDetailSize returns the approximate bytes of memory that s.Detail uses.
 func (s *summary) getDetailSize() int64 {
-	const structSize = 128
+	const structSize = 144
 	d := s.Detail
 	if d == nil {
 		return 0
 	}
-	return int64(structSize + cap(d.Stream) + 8*(cap(d.Sum)+cap(d.Squares)+cap(d.Values)+cap(d.Timestamps)))
+	return int64(structSize + cap(d.Stream) + 8*(d.Sum.countComponents()+d.Squares.countComponents()+cap(d.Values)+cap(d.Timestamps)))
 }
 
 // reset empties s, and keeps its buffers.
 func (s *summary) reset() {
 	s.Count, s.Value = 0, 0
 	if d := s.Detail; d != nil {
-		d.Sum, d.Squares, d.Values, d.Timestamps = d.Sum[:0], d.Squares[:0], d.Values[:0], d.Timestamps[:0]
+		d.Sum.reset()
+		d.Squares.reset()
+		d.Values, d.Timestamps = d.Values[:0], d.Timestamps[:0]
 	}
 }
 
@@ -85,7 +87,7 @@ func (s *summary) add(kind statistic, next sample) {
 	case statisticMin, statisticMax:
 		s.addExtreme(kind, next.value)
 	case statisticVariance, statisticDeviation:
-		s.Detail.Squares.addProduct(next.value, next.value)
+		s.Detail.Squares.addSquare(next.value)
 		s.Detail.Sum.add(next.value)
 	case statisticSum, statisticAverage:
 		s.Detail.Sum.add(next.value)
@@ -140,8 +142,8 @@ func (s *summary) merge(kind statistic, other *summary) {
 	case statisticFirst, statisticLast:
 		s.addEndpoint(kind, sample{other.Value, other.Detail.Timestamp, other.Detail.Stream})
 	default:
-		s.Detail.Sum.addSum(other.Detail.Sum)
-		s.Detail.Squares.addSum(other.Detail.Squares)
+		s.Detail.Sum.addSum(&other.Detail.Sum)
+		s.Detail.Squares.addSum(&other.Detail.Squares)
 		s.Detail.Values = append(s.Detail.Values, other.Detail.Values...)
 		s.Detail.Timestamps = append(s.Detail.Timestamps, other.Detail.Timestamps...)
 	}
@@ -154,13 +156,15 @@ func (s *summary) getValue(kind statistic) float64 {
 	case statisticCount:
 		return float64(s.Count)
 	case statisticSum:
-		return s.Detail.Sum.round()
+		return s.Detail.Sum.divide(1)
 	case statisticAverage:
-		return s.Detail.Sum.round() / float64(s.Count)
+		return s.Detail.Sum.divide(s.Count)
 	case statisticVariance:
-		return computeVariance(float64(s.Count), s.Detail.Sum, s.Detail.Squares)
+		mantissa, exponent := computeVariance(s.Count, &s.Detail.Sum, &s.Detail.Squares)
+		return math.Ldexp(mantissa, 2*exponent)
 	case statisticDeviation:
-		return math.Sqrt(s.getValue(statisticVariance))
+		mantissa, exponent := computeVariance(s.Count, &s.Detail.Sum, &s.Detail.Squares)
+		return math.Ldexp(math.Sqrt(mantissa), exponent)
 	default:
 		return s.Value
 	}

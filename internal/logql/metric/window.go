@@ -152,7 +152,7 @@ func interpolateQuantile(quantile float64, count int, getValue func(index int) f
 	rank, weight := math.Modf(quantile * float64(count-1))
 	// Adding 0 turns -0 into 0. The two sort as equal, so either may be at the rank.
 	lower := getValue(int(rank)) + 0
-	if weight == 0 {
+	if weight == 0 || lower == getValue(int(rank)+1) {
 		return lower
 	}
 	return float64(lower*(1-weight)) + float64(getValue(int(rank)+1)*weight)

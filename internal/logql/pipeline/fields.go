@@ -1,6 +1,9 @@
 package pipeline
 
-import "ringlog/internal/logql/syntax"
+import (
+	"ringlog/internal/logql/syntax"
+	"ringlog/internal/model"
+)
 
 // Field is a label that a parser extracts from a line.
 type Field struct {
@@ -27,7 +30,8 @@ func ExtractFields(line []byte) (parser string, fields []Field) {
 		(&logfmtParser{needed: flattener.needed}).run(s)
 	}
 	for _, extracted := range s.copyLabels(categoryParsed) {
-		fields = append(fields, Field{extracted.Name, extracted.Value, paths[extracted.Name]})
+		value := string(model.ReplaceInvalidUTF8([]byte(extracted.Value)))
+		fields = append(fields, Field{extracted.Name, value, paths[extracted.Name]})
 	}
 	if len(fields) == 0 {
 		return "", nil

@@ -11,8 +11,8 @@ import (
 // maxJSONDepth is the nesting depth above which a line is not valid JSON.
 const maxJSONDepth = 128
 
-// jsonScanner reads JSON without allocating. It accepts any bytes and escapes inside a string. After a syntax error,
-// hasFailed is true and the scanner is at the end of its input.
+// jsonScanner reads JSON without allocating. It accepts any bytes and escapes inside a string, and the numbers NaN,
+// Infinity and -Infinity, which Python writes. After a syntax error, hasFailed is true and the scanner is at the end of its input.
 type jsonScanner struct {
 	data      []byte
 	position  int
@@ -105,7 +105,9 @@ func (j *jsonScanner) readValue() token {
 	start := j.position
 	switch first {
 	case '"':
-		return j.readString()
+		text := j.readString()
+		j.requireScalarEnd()
+		return text
 	case '{', '[':
 		for hasMore := j.open(first); hasMore; hasMore = j.next(first) {
 			if first == '{' {
@@ -119,6 +121,8 @@ func (j *jsonScanner) readValue() token {
 		j.skipWord("false")
 	case 'n':
 		j.skipWord("null")
+	case 'N':
+		j.skipWord("NaN")
 	default:
 		j.skipNumber()
 	}
@@ -128,13 +132,29 @@ func (j *jsonScanner) readValue() token {
 func (j *jsonScanner) skipWord(word string) {
 	if end := j.position + len(word); end <= len(j.data) && string(j.data[j.position:end]) == word {
 		j.position = end
+		j.requireScalarEnd()
 	} else {
 		j.fail()
 	}
 }
 
+// requireScalarEnd fails if the text continues with anything but a separator. The scalar that was read is then only a
+// prefix of what the writer meant, as 0 is of 007.
+func (j *jsonScanner) requireScalarEnd() {
+	end := j.position
+	if next := j.peek(); next != ',' && next != '}' && next != ']' && j.position < len(j.data) {
+		j.fail()
+	} else {
+		j.position = end
+	}
+}
+
 func (j *jsonScanner) skipNumber() {
 	j.skipEither('-', '-')
+	if j.position < len(j.data) && j.data[j.position] == 'I' {
+		j.skipWord("Infinity")
+		return
+	}
 	if !j.skipEither('0', '0') {
 		j.skipDigits()
 	}
@@ -145,6 +165,10 @@ func (j *jsonScanner) skipNumber() {
 		j.skipEither('+', '-')
 		j.skipDigits()
 	}
+	if j.position == len(j.data) && j.depth > 0 {
+		j.fail() // The line is truncated, so the number may have had more digits.
+	}
+	j.requireScalarEnd()
 }
 
 func (j *jsonScanner) skipEither(a, b byte) bool {
@@ -243,7 +267,31 @@ func (t token) decode(s *state) []byte {
 	return s.commit(appendUnescaped(s.arena, t.text))
 }
 
-// appendUnescaped decodes the JSON escapes of text. It copies an invalid escape unchanged.
+// decodeEscape decodes the JSON escape, or the \' of logfmt, that starts text. length is 0 if the escape is invalid.
+func decodeEscape(text []byte) (character rune, length int) {
+	if text[1] == '\'' {
+		return '\'', 2
+	}
+	if short := jsonescape.DecodeShort(text[1]); short != 0 {
+		return rune(short), 2
+	}
+	return jsonescape.DecodeUnicode(text)
+}
+
+// hasInvalidEscape reports whether t, which cutQuoted returned, has an escape that decode leaves unchanged.
+func (t token) hasInvalidEscape() bool {
+	for index := 0; t.hasEscapes && index < len(t.text); index++ {
+		if t.text[index] == '\\' {
+			if _, length := decodeEscape(t.text[index:]); length == 0 {
+				return true
+			}
+			index++
+		}
+	}
+	return false
+}
+
+// appendUnescaped decodes the escapes of text. It copies an invalid escape unchanged.
 func appendUnescaped(dst, text []byte) []byte {
 	for {
 		index := bytes.IndexByte(text, '\\')
@@ -251,9 +299,7 @@ func appendUnescaped(dst, text []byte) []byte {
 			return append(dst, text...)
 		}
 		dst, text = append(dst, text[:index]...), text[index:]
-		if character := jsonescape.DecodeShort(text[1]); character != 0 {
-			dst, text = append(dst, character), text[2:]
-		} else if character, length := jsonescape.DecodeUnicode(text); length > 0 {
+		if character, length := decodeEscape(text); length > 0 {
 			dst, text = utf8.AppendRune(dst, character), text[length:]
 		} else {
 			dst, text = append(dst, text[:2]...), text[2:]

@@ -11,7 +11,8 @@ import (
 	"unicode/utf8"
 )
 
-// FuzzJSONScanner compares the scanner with encoding/json, which is stricter only about the contents of strings.
+// FuzzJSONScanner compares the scanner with encoding/json, which is stricter only about the contents of strings
+// and about NaN and Infinity.
 func FuzzJSONScanner(f *testing.F) {
 	for _, seed := range []string{
 		`{"a":[1,-0.5e+3,{"b":null}],"c":true} `, `"12345678\"\\\u00e9\ud83d\ude00\ud83d\n"`, `[01]`, `[1,]`, `[1 2]`, `[tru]`, `[1.]`, `[{]}`,
@@ -23,7 +24,7 @@ func FuzzJSONScanner(f *testing.F) {
 		value := scanner.readValue()
 		actual, expected := scanner.isValidAtEnd(), json.Valid(data)
 		hasLenientString := bytes.ContainsFunc(data, func(character rune) bool { return character < ' ' || character == '\\' })
-		if actual != expected && len(data) < maxJSONDepth && (expected || !hasLenientString) {
+		if actual != expected && len(data) < maxJSONDepth && (expected || !hasLenientString && !bytes.ContainsAny(data, "NI")) {
 			t.Fatalf("validity of %q is %v", data, actual)
 		}
 		var text *string

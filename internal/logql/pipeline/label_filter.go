@@ -2,6 +2,8 @@ package pipeline
 
 import (
 	"fmt"
+	"math"
+	"math/big"
 	"strings"
 	"unsafe"
 
@@ -74,15 +76,25 @@ func compileStringFilter(matcher model.Matcher) (stage, error) {
 
 func compileNumericFilter(node *syntax.NumericFilter) stage {
 	name, failure := []byte(node.Name), newConversionError("LabelFilterErr", node.Name, node.Type)
+	// From 2^53 on, different integers, such as IDs, round to the same float.
+	var exactValue *big.Rat
+	if node.Type == syntax.TypeNumber && math.Abs(node.Value) >= 1<<53 {
+		exactValue, _ = new(big.Rat).SetString(node.Literal)
+	}
 	return func(s *state) bool {
-		text, exists := s.get(name)
-		if !exists {
+		text, _ := s.get(name)
+		if len(text) == 0 {
 			return false
 		}
 		value, ok := parseValue(node.Type, text)
 		if !ok {
 			s.setError(failure)
 			return true
+		}
+		if value == node.Value && exactValue != nil && len(text) <= syntax.MaxQuantityBytes {
+			if parsed, isDecimal := new(big.Rat).SetString(string(text)); isDecimal {
+				return node.Operator.Compare(float64(parsed.Cmp(exactValue)), 0)
+			}
 		}
 		return node.Operator.Compare(value, node.Value)
 	}
@@ -120,7 +132,7 @@ func findValueGuard(stages []syntax.Stage) *valueGuard {
 		return nil
 	}
 	escape := `\u`
-	if strings.ContainsAny(matcher.Value, "\"\\/\b\f\n\r\t") {
+	if strings.ContainsAny(matcher.Value, "\"'\\/\b\f\n\r\t") {
 		escape = `\`
 	}
 	return &valueGuard{matcher.Name, textsearch.Clause{textsearch.NewLiteral(matcher.Value), textsearch.NewLiteral(escape)}}
@@ -150,7 +162,9 @@ func findGuardedMatcher(stages []syntax.Stage) (best model.Matcher, ok bool) {
 		followsParser = followsParser || isParser
 		if filter, isFilter := node.(syntax.LabelFilter); isFilter && followsParser {
 			for _, matcher := range listEqualities(filter) {
-				if len(matcher.Value) > len(best.Value) && !model.IsErrorLabel(matcher.Name) && matcher.Name != model.DetectedLevelLabel {
+				// The level is not in the line, and gets a suffix if a stream label has its name.
+				isLevel := strings.HasPrefix(matcher.Name, model.DetectedLevelLabel)
+				if len(matcher.Value) > len(best.Value) && !model.IsErrorLabel(matcher.Name) && !isLevel {
 					best, ok = matcher, true
 				}
 			}

@@ -27,18 +27,22 @@ func measureLogfmtWord(text []byte) int {
 	return index
 }
 
-// cutLogfmtPair reads the pair that starts text. If it is malformed, rest starts at the white space after it.
-func cutLogfmtPair(text []byte) (key []byte, value token, rest []byte, ok bool) {
+// cutLogfmtPair reads the pair that starts text. If it is malformed, rest starts at the white space after it. An
+// unquoted value may contain = and ", as a URL does, unless isStrict is set.
+func cutLogfmtPair(text []byte, isStrict bool) (key []byte, value token, rest []byte, ok bool) {
 	length := measureLogfmtWord(text)
 	key, rest = text[:length], text[length:]
 	if len(rest) > 1 && rest[0] == '=' && rest[1] == '"' {
 		if value, ok = cutQuoted(rest[2:]); !ok {
 			return nil, token{}, nil, false
 		}
-		return key, value, rest[len(value.text)+len(`=""`):], len(key) > 0
+		return key, value, rest[len(value.text)+len(`=""`):], len(key) > 0 && (!isStrict || !value.hasInvalidEscape())
 	}
 	if len(rest) > 0 && rest[0] == '=' {
 		length = measureLogfmtWord(rest[1:])
+		for !isStrict && 1+length < len(rest) && rest[1+length] > ' ' {
+			length += 1 + measureLogfmtWord(rest[2+length:])
+		}
 		value.text, rest = rest[1:][:length], rest[1:][length:]
 	}
 	ok = len(key) > 0
@@ -76,7 +80,7 @@ func (p *logfmtParser) run(s *state) bool {
 			rest = rest[1:]
 			continue
 		}
-		key, value, after, ok := cutLogfmtPair(rest)
+		key, value, after, ok := cutLogfmtPair(rest, p.strict)
 		if !ok && p.strict {
 			s.setError(errInvalidLogfmt)
 			break

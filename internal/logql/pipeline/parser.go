@@ -93,9 +93,14 @@ func compileRegexpParser(pattern string) (stageFactory, error) {
 			}
 			bounds := expression.FindSubmatchIndex(s.line)
 			for group := 1; 2*group < len(bounds); group++ {
-				if needed.includesExtracted(names[group]) {
-					// A group that took no part in the match has the bounds -1, and gives an empty value.
-					s.add(names[group], s.line[max(bounds[2*group], 0):max(bounds[2*group+1], 0)], categoryParsed)
+				if bounds[2*group] >= 0 && needed.includesExtracted(names[group]) {
+					s.add(names[group], s.line[bounds[2*group]:bounds[2*group+1]], categoryParsed)
+				}
+			}
+			// A group that took no part in the match gives an empty value, unless another group with its name did.
+			for group := 1; 2*group < len(bounds); group++ {
+				if bounds[2*group] < 0 && needed.includesExtracted(names[group]) {
+					s.add(names[group], nil, categoryParsed)
 				}
 			}
 			return true

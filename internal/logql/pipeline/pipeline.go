@@ -184,11 +184,29 @@ type program struct {
 func (p *Pipeline) newProgram(output demand) *program {
 	result := &program{lineFilters: p.lineFilters}
 	input := p.plan(output, func(compiled compiledStage, after *demand) {
-		result.stages = append(result.stages, compiled.newInstance(after.getProjection()))
+		needed := after.getProjection()
+		instance := compiled.newInstance(needed)
+		if compiled.onlyExtracts && !after.readsErrorLabels() {
+			instance = skipParserIfStored(instance, needed.names)
+		}
+		result.stages = append(result.stages, instance)
 	})
 	slices.Reverse(result.stages)
 	result.loader, result.variesByEntry = newLoader(input.getProjection()), input.variesByEntry
 	return result
+}
+
+// skipParserIfStored returns a stage that runs parser unless the entry was stored with all the labels names. The parser
+// could set none of them, so its errors do not fail a metric query, just as when the query reads no label at all.
+func skipParserIfStored(parser stage, names [][]byte) stage {
+	return func(s *state) bool {
+		for _, name := range names {
+			if found := s.find(name); found == nil || !found.isStored {
+				return parser(s)
+			}
+		}
+		return true
+	}
 }
 
 func (p *program) matchLine(line []byte) bool {

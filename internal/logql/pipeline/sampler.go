@@ -217,7 +217,7 @@ func (s *Sampler[Series]) encodeSeriesLabels() model.Metadata {
 	if !s.isWithout {
 		for _, name := range s.groupNames {
 			if value, _ := s.state.get(name); len(value) > 0 {
-				s.encoded = model.AppendMetadataPair(s.encoded, name, value)
+				s.encoded = model.AppendMetadataPair(s.encoded, name, model.ReplaceInvalidUTF8(value))
 			}
 		}
 		return s.encoded
@@ -232,7 +232,7 @@ func (s *Sampler[Series]) encodeSeriesLabels() model.Metadata {
 	}
 	slices.SortFunc(s.selected, func(a, b *label) int { return bytes.Compare(a.name, b.name) })
 	for _, current := range s.selected {
-		s.encoded = model.AppendMetadataPair(s.encoded, current.name, current.value)
+		s.encoded = model.AppendMetadataPair(s.encoded, current.name, model.ReplaceInvalidUTF8(current.value))
 	}
 	return s.encoded
 }

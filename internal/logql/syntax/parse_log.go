@@ -11,7 +11,11 @@ func (p *parser) parseLogQuery() *LogQuery {
 	if p.peek(0).is("(") {
 		return parseParenthesized(p, p.parseLogQuery)
 	}
-	return &LogQuery{Selector: p.parseSelector(), Stages: p.parseStages()}
+	query := &LogQuery{Selector: p.parseSelector(), Stages: p.parseStages()}
+	if p.isAtUnwrap() {
+		p.fail(p.peek(1), "unwrap is valid only in a range function such as sum_over_time")
+	}
+	return query
 }
 
 func (p *parser) parseSelector() model.Selector {

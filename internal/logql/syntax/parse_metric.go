@@ -89,7 +89,10 @@ func (p *parser) parseOperand() Expr {
 		return p.parseRangeAggregation()
 	case slices.Contains(vectorFunctions, VectorFunction(keyword)):
 		return p.parseVectorAggregation()
+	case start.is("variants"):
+		p.fail(start, "variants is not supported; send each variant as its own query")
 	case start.is("{"):
+		p.parseLogQuery() // A misplaced unwrap has a more specific error.
 		p.fail(start, "a log query is not valid here; apply a range function such as count_over_time to it")
 	}
 	p.failUnexpected("a selector, a function or a number")

@@ -183,8 +183,8 @@ func (p *parser) parseQuantity(description string) string {
 	if !p.accept("+") && p.accept("-") {
 		sign = "-"
 	}
-	if length := len(p.peek(0).text); length > maxQuantityBytes {
-		p.fail(p.peek(0), "literal has %d bytes; the limit is %d", length, maxQuantityBytes)
+	if length := len(p.peek(0).text); length > MaxQuantityBytes {
+		p.fail(p.peek(0), "literal has %d bytes; the limit is %d", length, MaxQuantityBytes)
 	}
 	return sign + p.expectKind(tokenQuantity, description)
 }

@@ -54,7 +54,7 @@ func TestParseErrors(t *testing.T) {
 		`{a="b"} | a > "1"`:                   "col 15: unexpected string",
 		`{a="b"} | a > 1x`:                    `"1x" is not a number, a duration or a size`,
 		`{a="b"} | label_format c=a, c="x"`:   "col 29: label_format sets the label c twice",
-		`{a="b"} | unwrap v`:                  `col 9: unexpected "|", expected end of query`,
+		`{a="b"} | unwrap v`:                  `col 11: unwrap is valid only in a range function`,
 		`rate({a="b"})`:                       "expected a range such as [5m]",
 		`rate({a="b"}[5])`:                    "col 14: invalid duration",
 		`rate({a="b"}[0s])`:                   "must be positive",

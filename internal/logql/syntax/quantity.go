@@ -15,8 +15,8 @@ const (
 	year = 365 * day
 	// maxDuration bounds ranges and offsets, so that their sum fits in an int64.
 	maxDuration = 100 * year
-	// maxQuantityBytes bounds the length of a number, duration or size literal.
-	maxQuantityBytes = 400
+	// MaxQuantityBytes bounds the length of a number, duration or size literal.
+	MaxQuantityBytes = 400
 )
 
 // durationUnits is in descending order.

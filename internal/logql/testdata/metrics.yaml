@@ -62,3 +62,30 @@
 - {query: '$C / on () sum($C)', error: '2 samples on the left'}
 - {query: 'label_replace($C, "host", "", "host", "x|xy")', expected: '{} 3, {host="y"} 1'}
 - {query: 'label_replace($C, "host", "z", "host", ".*")', error: 'several samples'}
+
+# A parser's error matters only if the parser could set a label that the query reads.
+- {query: 'sum by (app) (count_over_time($S | json [1m]))', expected: '{app="a"} 4'}
+- {query: 'sum by (host) (count_over_time($S | json | app="a" [1m]))', expected: '{host="x"} 3, {host="y"} 1'}
+- {query: 'sum by (host) (count_over_time($S | json | __error__="" [1m]))', expected: ''}
+- {query: 'sum by (host_extracted) (count_over_time($S | json [1m]))', error: 'JSONParserErr'}
+
+# Results are rounded once, and no intermediate value overflows or underflows.
+- {query: 'avg_over_time({host="x"} | label_format v="0.1" | unwrap v [1m]) by () == bool 0.1', expected: '{} 1'}
+- {query: 'avg_over_time($S | label_format v="1e308" | unwrap v [1m]) by () == bool 1e308', expected: '{} 1'}
+- {query: 'stddev_over_time({host="x"} | label_format v="1e155" | unwrap v [1m]) by ()', expected: '{} 0'}
+- {query: 'stddev(($C - 2) * 1e200) == bool 1e200', expected: '{} 1'}
+- {query: 'stddev(($C - 2) * 1e-200) == bool 1e-200', expected: '{} 1'}
+- {query: 'avg($C * 0 + 1e308) == bool 1e308', expected: '{} 1'}
+- {query: 'quantile_over_time(0.1, {host="x"} | label_format v="0.1" | unwrap v [1m]) by () == bool 0.1', expected: '{} 1'}
+- {query: 'sum(sum_over_time($S | label_format v="1e308" | unwrap v [1m]))', expected: '{} +Inf'}
+- {query: 'avg_over_time($S | label_format v="-Inf" | unwrap v [1m]) by ()', expected: '{} -Inf'}
+- {query: 'stdvar_over_time($S | label_format v="Inf" | unwrap v [1m]) by ()', expected: '{} NaN'}
+
+# Label values that a response cannot tell apart are one series.
+- query: 'sum by (a) (count_over_time($S | logfmt | label_format a=`{{if eq .v "1"}}{{"\xff"}}{{else if eq .v "3"}}{{"\xfe"}}{{else}}{{"\ufffd"}}{{end}}` [1m]))'
+  expected: "{a=\"\uFFFD\"} 4"
+
+# Errors name the construct.
+- {query: '$S | logfmt | unwrap duration(took)', error: 'unwrap is valid only in a range function such as sum_over_time'}
+- {query: 'sum($U)', error: 'unwrap is valid only in a range function'}
+- {query: 'variants(count_over_time($S[5m]), bytes_over_time($S[5m])) of ($S[5m])', error: 'variants is not supported'}

@@ -74,7 +74,7 @@
 - {line: '{"__error__":"x"}', stages: '| json', labels: {__error___extracted: x}}
 - {line: '{"t":"2"}', metadata: {t: "1", app: m}, stages: '| json | t_extracted="2"', labels: {t: "1", t_extracted: "2", app_extracted: m}}
 - {line: '{}', metadata: {t: "1"}, stages: '| json | t="1"', labels: {t: "1"}}
-- {line: 'a=b=c d="q\"" e= f="" g.h=1 i="open', stages: '| logfmt', labels: {d: 'q"', g_h: "1"}}
+- {line: 'a=b=c d="q\"" e= f="" g.h=1 i="open', stages: '| logfmt', labels: {a: b=c, d: 'q"', g_h: "1"}}
 - {line: '{"pod":"p"}', stages: '| unpack'}
 - {line: 'x', stages: '| unpack', labels: {__error__: JSONParserErr}}
 - {line: 'none', stages: '| regexp `(?P<n>\d+)`'}
@@ -95,3 +95,27 @@
 - {line: 'x', stages: '| line_format "{{div 1 0}}"', labels: {__error__: TemplateFormatErr}}
 - {line: 'x', stages: '| json | keep app="b"', labels: {__error__: JSONParserErr}, removes_app: true}
 - {line: 'x', stages: '| line_format "{{unixEpoch __timestamp__}} {{__line__}}"', output: 0 x}
+
+# A value is extracted whole or not at all, and is compared exactly.
+- {line: '{"msg":"up"}', stages: '| json status | status>=500 | drop __error__', dropped: true}
+- {line: '{"status":503}', stages: '| json status | status>=500 | drop __error__', labels: {status: "503"}}
+- {line: 'took=', stages: '| logfmt --keep-empty | took != 1s', dropped: true}
+- {line: '{"status":503,"ms":12', stages: '| json | drop __error__', labels: {status: "503"}}
+- {line: '{"status":503,"ms":12', stages: '| json status, ms | drop __error__', labels: {status: "503"}}
+- {line: '{"a":"whole"', stages: '| json | drop __error__', labels: {a: whole}}
+- {line: '{"code":007}', stages: '| json | drop __error__'}
+- {line: '{"a":1 ,"version":1.2.3}', stages: '| json | drop __error__', labels: {a: "1"}}
+- {line: '{"a":trueish}', stages: '| json | drop __error__'}
+- {line: '{"msg":"no "file" here"}', stages: '| json msg | drop __error__'}
+- {line: '{"a":Infinity,"b":-Infinity,"c":NaN,"d":[NaN],"s":200}', stages: '| json | s=200', labels: {a: Infinity, b: -Infinity, c: NaN, s: "200"}}
+- {line: '{"id":1234567890123456790}', stages: '| json | id=1234567890123456789', dropped: true}
+- {line: 'id=1234567890123456789', stages: '| logfmt | id=1234567890123456789', labels: {id: "1234567890123456789"}}
+- {line: 'id=-18446744073709551617', stages: '| logfmt | id < -18446744073709551616', labels: {id: "-18446744073709551617"}}
+- {line: 'id=9007199254740993', stages: '| logfmt | id <= 9007199254740992', dropped: true}
+- {line: 'a="it\''s"', stages: '| logfmt --strict | a="it''s"', labels: {a: "it's"}}
+- {line: 'a="\a"', stages: '| logfmt --strict', labels: {__error__: LogfmtParserErr}}
+- {line: 'a="\\a"', stages: '| logfmt --strict', labels: {a: '\a'}}
+- {line: 'a="C:\apps"', stages: '| logfmt', labels: {a: 'C:\apps'}}
+- {line: 'path=/items?page=2 key=YQ== size=5" status=200', stages: '| logfmt', labels: {path: '/items?page=2', key: YQ==, size: '5"', status: "200"}}
+- {line: 'path=/items?page=2', stages: '| logfmt --strict', labels: {__error__: LogfmtParserErr}}
+- {line: 'elapsed=7', stages: '| regexp `took=(?P<ms>\d+)|elapsed=(?P<ms>\d+)(?P<unit>s)?`', labels: {ms: "7", unit: ""}}
