@@ -113,18 +113,20 @@ func TestAdminManagesTokens(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, localcluster.Config{NodeCount: 3, ServeArguments: []string{"--auth=token"}})
 	operator := cluster.runAdmin(t, append([]string{"token", "create", "--scope", "operator"}, cluster.getBucketArguments()...)...).requireExit(0)
+	cluster.runAdmin(t, "token", "create", "--tenant", "acme", "--scope", "read").requireExit(1, "a token is required")
+	operatorFlag := "--token=" + strings.TrimSpace(operator.stdout)
 	created := decodeOutput[struct{ ID, Credential string }](
-		cluster.runAdmin(t, "token", "create", "--tenant", "acme", "--scope", "read,write", "--description", "agents", "--json"))
+		cluster.runAdmin(t, operatorFlag, "token", "create", "--tenant", "acme", "--scope", "read,write", "--description", "agents", "--json"))
 	client := cluster.getClient(t, 2, "").withHeader("Authorization", "Bearer "+created.Credential)
 	client.push(newStream(labels{"app": "a"}, baseTime, "line"))
 	client.withHeader("Authorization", "Bearer "+strings.TrimSpace(operator.stdout)).get("labels").requireStatus(http.StatusForbidden, "scope")
 
-	listed := cluster.runAdmin(t, "token", "list").requireExit(0, created.ID, "read,write", "agents", "operator")
+	listed := cluster.runAdmin(t, operatorFlag, "token", "list").requireExit(0, created.ID, "read,write", "agents", "operator")
 	requireEqual(t, false, strings.Contains(listed.stdout, created.Credential))
-	cluster.runAdmin(t, "token", "revoke", created.ID).requireExit(0)
+	cluster.runAdmin(t, operatorFlag, "token", "revoke", created.ID).requireExit(0)
 	client.get("labels").requireStatus(http.StatusUnauthorized, "revoked")
-	cluster.runAdmin(t, "token", "revoke", "0123456789abcdef").requireExit(1, "no token")
-	cluster.runAdmin(t, "token", "create", "--scope", "read").requireExit(1, "tenant")
+	cluster.runAdmin(t, operatorFlag, "token", "revoke", "0123456789abcdef").requireExit(1, "no token")
+	cluster.runAdmin(t, operatorFlag, "token", "create", "--scope", "read").requireExit(1, "tenant")
 }
 
 func TestDeclaringNodesLostRestoresSearches(t *testing.T) {

@@ -96,22 +96,25 @@ func (c apiClient) sendCase(method, path string, testCase isolationCase) respons
 	return c.withHeader("Content-Type", "application/json").send(method, path+"?"+encodeParameters(testCase.parameter), []byte(testCase.body))
 }
 
-// The operator routes are open on loopback. TestEveryRouteChecksAccessOffLoopback in package api covers them.
+// TestEveryRouteChecksAccess in package api covers the operator routes.
 func TestTenantsAreIsolatedOnEveryEndpoint(t *testing.T) {
 	t.Parallel()
 	limits := writeTemporaryFile(t, "limits.yaml", "tenants:\n  foreign:\n    retention: 48h\n")
-	cluster := startCluster(t, localcluster.Config{NodeCount: 3, ConfigFile: limits, ServeArguments: []string{"--auth=token"}})
+	const operatorCredential = "operator-token-from-file"
+	arguments := []string{"--auth=token", "--operator-token-file", writeTemporaryFile(t, "operator-token", operatorCredential)}
+	cluster := startCluster(t, localcluster.Config{NodeCount: 3, ConfigFile: limits, ServeArguments: arguments})
 	anonymous := cluster.getClient(t, 0, "")
-	tokens := map[string]testToken{"read": anonymous.createToken("own", "read"), "write": anonymous.createToken("own", "write")}
+	operator := anonymous.withToken(testToken{Credential: operatorCredential})
+	tokens := map[string]testToken{"read": operator.createToken("own", "read"), "write": operator.createToken("own", "write")}
 	otherScope := map[string]string{"read": "write", "write": "read"}
-	foreignToken, revokedToken := anonymous.createToken(foreignText, "read", "write"), anonymous.createToken("own", "read", "write")
-	operatorToken := anonymous.createToken("", "operator")
+	foreignToken, revokedToken := operator.createToken(foreignText, "read", "write"), operator.createToken("own", "read", "write")
+	operatorToken := operator.createToken("", "operator")
 
 	revokedTail := anonymous.withToken(revokedToken).openTail(`{app="none"}`)
 	ownTail, handshake := anonymous.dialTail(
 		[]string{"ringlog.v1", "ringlog.token." + base64.RawURLEncoding.EncodeToString([]byte(tokens["read"].Credential))}, allStreams)
 	requireEqual(t, "ringlog.v1", handshake.requireStatus(http.StatusSwitchingProtocols).header.Get("Sec-WebSocket-Protocol"))
-	revocation := anonymous.send(http.MethodDelete, "/admin/tokens/"+revokedToken.ID, nil)
+	revocation := operator.send(http.MethodDelete, "/admin/tokens/"+revokedToken.ID, nil)
 	requireEqual(t, 2, revocation.statusCode/100)
 	anonymous.withToken(foreignToken).push(
 		newStream(labels{"app": foreignText, "foreignlabel": foreignText}, baseTime.Add(time.Second), "foreignfield=foreign ownfield=foreign"))
@@ -151,9 +154,9 @@ func TestTenantsAreIsolatedOnEveryEndpoint(t *testing.T) {
 	}
 	t.Run("records", checkRoutes)
 	// The two tenants now share level-0 objects.
-	cluster.flush(t)
+	operator.send(http.MethodPost, "/admin/cluster/flush", nil).requireStatus(http.StatusOK)
 	t.Run("flushed", checkRoutes)
-	cluster.compact(t, 1)
+	operator.send(http.MethodPost, "/admin/compact?deletion_delay=0s", nil).requireStatus(http.StatusOK)
 	t.Run("compacted", checkRoutes)
 
 	// An error does not show whether a tenant exists.

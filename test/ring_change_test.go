@@ -21,7 +21,7 @@ func (c testCluster) addNodes(t *testing.T, count int, serveArguments ...string)
 		requireNoError(t, err)
 		id, directory, httpAddress := fmt.Sprint("node-", index), t.TempDir(), fmt.Sprint("127.0.0.1:", basePort)
 		argv := slices.Concat([]string{
-			getBinaryPath(t), "serve", "--node-id", id, "--zone", fmt.Sprintf("zone-%c", 'a'+index%3), "--data-dir", directory,
+			getBinaryPath(t), "serve", "--local-cluster", "--node-id", id, "--zone", fmt.Sprintf("zone-%c", 'a'+index%3), "--data-dir", directory,
 			"--http-addr", httpAddress, "--rpc-addr", fmt.Sprint("127.0.0.1:", basePort+1),
 		}, c.getBucketArguments(), serveArguments)
 		node := &localcluster.Process{ID: id, HTTPURL: "http://" + httpAddress, DataDirectory: directory, Argv: argv}

@@ -25,7 +25,7 @@ func newAdminCommand() *cobra.Command {
 		newRingCommand(f), newRemoveNodeCommand(f), newDeclareLostCommand(f), newFlushCommand(f), newCompactCommand(f),
 		newVerifyCommand(f), newAbandonObjectCommand(f), newTenantCommand(f), newTokenCommand(f))
 	command.Long = "Inspect and operate a cluster, through any of its nodes.\n" +
-		"A node that does not listen on loopback needs an operator token; see 'ringlog admin token create --help'."
+		"Except with 'ringlog cluster', that needs an operator token; see 'ringlog admin token create --help'."
 	command.Example = "  ringlog admin ring\n" +
 		"  ringlog admin tenant set acme baseline_bytes_per_second=10MB\n" +
 		"  RINGLOG_TOKEN=$(cat operator.token) ringlog admin flush --url https://logs.example.com"

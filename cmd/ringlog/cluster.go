@@ -21,6 +21,7 @@ func newClusterCommand() *cobra.Command {
 		Use:   "cluster",
 		Short: "Run an object store and several nodes on this machine",
 		Long: "Run one object store and several nodes as child processes, until SIGINT or SIGTERM.\n" +
+			"It is for trials and tests: it listens only on loopback, and needs no token.\n" +
 			"When every node is ready, DATA-DIR/cluster.json lists their process IDs, URLs and arguments.",
 		Example: "  ringlog cluster --demo\n" +
 			"  ringlog cluster --nodes 6 --data-dir six-nodes --base-port 4000 --memory-limit 512MiB",
@@ -59,6 +60,7 @@ func newClusterCommand() *cobra.Command {
 	flags.StringVar(&config.ConfigFile, "config", "", "YAML file with tenant limits")
 	flags.StringVar(&config.MemoryLimit, "memory-limit", "", "memory limit of each node, as a `size` such as 512MiB (default 1GiB)")
 	flags.DurationVar(&config.ObjstoreLatency, "objstore-latency", 0, "delay of every object store request")
+	flags.StringArrayVar(&config.ServeArguments, "serve-arg", nil, "`argument` for each node's 'ringlog serve', such as --flush-interval=10s; repeatable")
 	flags.BoolVar(&isDemo, "demo", false, "also generate sample traffic")
 	return command
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"ringlog/internal/httpserver"
 	"ringlog/internal/node"
 	"ringlog/internal/query/querier"
 	"ringlog/internal/ring"
@@ -28,6 +29,9 @@ func newServeCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			config.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: logLevel}))
+			if !command.Flags().Changed("zone") && httpserver.IsLoopback(config.RPCAddress) {
+				config.Zone = "default"
+			}
 			go cpuload.AdaptProcessorCount(command.Context())
 			return node.Run(command.Context(), config)
 		},
@@ -43,7 +47,7 @@ func addNodeFlags(flags *pflag.FlagSet, config *node.Config) {
 	// Without a host name, validation asks for a node ID.
 	hostname, _ := os.Hostname()
 	flags.StringVar((*string)(&config.NodeID), "node-id", hostname, "unique name of the node, the same at every start")
-	flags.StringVar(&config.Zone, "zone", "default", "failure domain; the replicas of a partition are spread over zones")
+	flags.StringVar(&config.Zone, "zone", "", "failure domain; the replicas of a partition are spread over zones (required unless --rpc-addr is on loopback)")
 	flags.TextVar(&config.Roles, "roles", ring.AllRoles, "`roles` of the node: all, or a list of distributor, ingester, querier and compactor")
 	flags.StringVar(&config.DataDirectory, "data-dir", "./data/node", "directory for the write-ahead log")
 	flags.StringVar(&config.BucketURL, "bucket", "", "`URL` of the bucket: s3://NAME?endpoint=URL[&region=REGION][&instance_metadata=true]")
@@ -55,9 +59,11 @@ func addNodeFlags(flags *pflag.FlagSet, config *node.Config) {
 	flags.BoolVar(&config.ForcesRPCTLS, "rpc-tls", false, "use mutual TLS between nodes on loopback too")
 	flags.StringVar(&config.TLSCertificateFile, "tls-cert-file", "", "PEM certificate chain; makes --http-addr serve HTTPS")
 	flags.StringVar(&config.TLSKeyFile, "tls-key-file", "", "PEM private key of --tls-cert-file")
-	flags.StringVar(&config.AuthMode, "auth", "", "token, or header to trust X-Scope-OrgID (default header on loopback, otherwise token)")
+	flags.StringVar(&config.AuthMode, "auth", "", "token, or header to trust X-Scope-OrgID behind a gateway (default token)")
+	flags.BoolVar(&config.IsLocalCluster, "local-cluster", false, "run as a child of 'ringlog cluster'")
+	cobra.CheckErr(flags.MarkHidden("local-cluster"))
 	flags.StringVar(&config.OperatorTokenFile, "operator-token-file", "", "file with a token that grants access to /admin, /metrics and /debug/pprof")
-	flags.StringSliceVar(&config.AllowedHosts, "allowed-hosts", nil, "further Host `names` that the tenant API accepts on loopback, for a local proxy")
+	flags.StringSliceVar(&config.AllowedHosts, "allowed-hosts", nil, "further Host `names` that --auth=header accepts on loopback, for a local gateway")
 	flags.Var((*byteSize)(&config.MemoryLimit), "memory-limit", "limit on the resident memory, at least 256MiB")
 	flags.Var((*byteSize)(&config.DiskLimit), "disk-limit", "limit on the unflushed data; 0 means the free disk space")
 	flags.DurationVar(&config.Policy.FlushAge, "flush-interval", 0, "age at which data is flushed to the bucket (default 1m)")

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/subtle"
-	"fmt"
 	"net/http"
 	"net/url"
 	"slices"
@@ -21,47 +20,31 @@ const (
 	defaultTenant = "default"
 )
 
-// AuthMode selects how a request's tenant is determined.
-type AuthMode string
-
-// The modes.
-const (
-	// AuthHeader trusts the X-Scope-OrgID header.
-	AuthHeader AuthMode = "header"
-	// AuthToken requires a tenant token.
-	AuthToken AuthMode = "token"
-)
-
-// ParseAuthMode returns the mode named text or, if text is empty, the safe default for the listener.
-func ParseAuthMode(text string, isLoopback bool) (AuthMode, error) {
-	switch mode := AuthMode(text); {
-	case mode == AuthHeader || mode == AuthToken:
-		return mode, nil
-	case mode != "":
-		return "", fmt.Errorf("--auth is %q; it must be %s or %s", text, AuthToken, AuthHeader)
-	case isLoopback:
-		return AuthHeader, nil
-	}
-	return AuthToken, nil
-}
-
-// Access decides who may use which endpoint.
+// Access decides who may use which endpoint. Authority never follows from the address of a listener or of a client,
+// or from Host: a proxy on the same machine makes every request look local.
 type Access struct {
-	Mode AuthMode
-	// IsLoopback reports whether the listener is bound to a loopback address.
+	// Mode is the node's own setting. The zero value requires tokens.
+	Mode tenant.AuthMode
+	// IsLoopback reports whether the listener is bound to a loopback address. It only adds restrictions.
 	IsLoopback bool
-	// AllowedHosts are further host names under which a loopback listener serves everything but the operator endpoints,
-	// for a proxy on the same machine.
+	// IsLocalCluster is set on the nodes of `ringlog cluster`. They serve the operator endpoints without a token, unless
+	// they require tenant tokens or have an OperatorToken.
+	IsLocalCluster bool
+	// AllowedHosts are further host names that checkSite accepts for a gateway on the same machine.
 	AllowedHosts []string
 	// OperatorToken, if not empty, is accepted besides the operator tokens that VerifyToken knows.
 	OperatorToken string
 	VerifyToken   func(ctx context.Context, credential string) (tenant.Token, error)
 }
 
-// checkSite stops a web page from using a loopback listener through the browser of someone on this machine: DNS
-// rebinding shows in Host, and a cross-site request in Origin.
+var errTokenRequired = status.Errorf(status.Unauthenticated, "a token is required: send 'Authorization: Bearer TOKEN', or Basic with TENANT:TOKEN")
+
+func (a *Access) trustsHeader() bool { return a.Mode == tenant.AuthHeader }
+
+// checkSite stops a web page from using a loopback listener that needs no token, through the browser of someone on
+// this machine: DNS rebinding shows in Host, and a cross-site request in Origin.
 func (a *Access) checkSite(request *http.Request, allowedHosts []string) error {
-	if !a.IsLoopback {
+	if !a.IsLoopback || !a.trustsHeader() {
 		return nil
 	}
 	hostname := (&url.URL{Host: request.Host}).Hostname()
@@ -78,17 +61,14 @@ func (a *Access) checkSite(request *http.Request, allowedHosts []string) error {
 	return nil
 }
 
-// authorizeOperator admits a request to /admin and to the profiles.
+// authorizeOperator admits a request to /admin, to /metrics and to the profiles.
 func (a *Access) authorizeOperator(request *http.Request) error {
-	if a.IsLoopback {
-		return a.checkSite(request, nil)
-	}
 	_, credential, err := getCredential(request)
 	if err != nil {
 		return err
 	}
-	if subtle.ConstantTimeCompare([]byte(credential), []byte(a.OperatorToken)) == 1 {
-		return nil
+	if credential == "" && a.IsLocalCluster && a.trustsHeader() && a.OperatorToken == "" {
+		return a.checkSite(request, nil)
 	}
 	_, err = a.verifyScope(request.Context(), credential, tenant.ScopeOperator)
 	return err
@@ -103,12 +83,12 @@ func (a *Access) authorizeTenant(request *http.Request, scope tenant.Scope) (str
 	if err != nil {
 		return "", err
 	}
-	if a.Mode == AuthHeader {
-		return cmp.Or(headerTenant, defaultTenant), nil
-	}
 	username, credential, err := getCredential(request)
 	if err != nil {
 		return "", err
+	}
+	if credential == "" && a.trustsHeader() {
+		return cmp.Or(headerTenant, defaultTenant), nil
 	}
 	token, err := a.verifyScope(request.Context(), credential, scope)
 	if err != nil {
@@ -123,6 +103,12 @@ func (a *Access) authorizeTenant(request *http.Request, scope tenant.Scope) (str
 }
 
 func (a *Access) verifyScope(ctx context.Context, credential string, scope tenant.Scope) (tenant.Token, error) {
+	if credential == "" {
+		return tenant.Token{}, errTokenRequired
+	}
+	if scope == tenant.ScopeOperator && subtle.ConstantTimeCompare([]byte(credential), []byte(a.OperatorToken)) == 1 {
+		return tenant.Token{}, nil
+	}
 	token, err := a.VerifyToken(ctx, credential)
 	if err == nil && !token.HasScope(scope) {
 		err = status.Errorf(status.PermissionDenied, "the token does not have the scope %s", scope)
@@ -148,14 +134,16 @@ func getHeaderTenant(request *http.Request) (string, error) {
 	return values[0], nil
 }
 
-// getCredential returns the non-empty token of the Authorization header, and the user name of the Basic scheme.
+// getCredential returns the token of the Authorization header, or "" if the header is absent or blank, and the user
+// name of the Basic scheme. A header in another form is an error, since ignoring it could select another tenant.
 func getCredential(request *http.Request) (username, credential string, err error) {
-	username, credential, _ = request.BasicAuth()
-	if scheme, value, _ := strings.Cut(request.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
-		credential = strings.TrimSpace(value)
+	scheme, value, _ := strings.Cut(request.Header.Get("Authorization"), " ")
+	if scheme == "" || strings.EqualFold(scheme, "Bearer") {
+		return "", strings.TrimSpace(value), nil
 	}
-	if credential == "" {
-		return "", "", status.Errorf(status.Unauthenticated, "a token is required: send 'Authorization: Bearer TOKEN', or Basic with TENANT:TOKEN")
+	username, credential, isBasic := request.BasicAuth()
+	if !isBasic || username != "" && credential == "" {
+		return "", "", errTokenRequired
 	}
 	return username, credential, nil
 }

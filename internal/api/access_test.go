@@ -34,9 +34,9 @@ func formatBasic(userAndPassword string) string {
 }
 
 func TestAccess(t *testing.T) {
-	loopback := Access{Mode: AuthHeader, IsLoopback: true, AllowedHosts: []string{"proxy.test"}}
-	gateway := Access{Mode: AuthHeader, VerifyToken: verifyTestToken}
-	public := Access{Mode: AuthToken, OperatorToken: "from-file", VerifyToken: verifyTestToken}
+	loopback := Access{Mode: tenant.AuthHeader, IsLoopback: true, IsLocalCluster: true, AllowedHosts: []string{"proxy.test"}}
+	gateway := Access{Mode: tenant.AuthHeader}
+	public := Access{Mode: tenant.AuthToken, OperatorToken: "from-file"}
 	for _, testCase := range []struct {
 		access  Access
 		headers string
@@ -56,7 +56,19 @@ func TestAccess(t *testing.T) {
 		{loopback, "Origin: null", "403", "403"},
 		{gateway, "Host: logs.test\nX-Scope-OrgID: acme", "acme", "401"},
 		{gateway, "Authorization: Bearer ", "default", "401"},
-		{gateway, "Authorization: Bearer operator", "default", "ok"},
+		{gateway, "Authorization: Bearer operator", "403", "ok"},
+		{gateway, "Authorization: Bearer acme-reader", "acme", "403"},
+		{gateway, "Authorization: Bearer acme-reader\nX-Scope-OrgID: other", "403", "403"},
+		{gateway, "Authorization: Bearer unknown\nX-Scope-OrgID: acme", "401", "401"},
+		{gateway, "Authorization: acme-reader", "401", "401"},
+		{gateway, formatBasic("acme-reader:"), "401", "401"},
+		{loopback, "Authorization: Bearer unknown", "401", "401"},
+		{loopback, "Authorization: Bearer acme-reader", "acme", "403"},
+		{Access{Mode: tenant.AuthHeader, IsLoopback: true}, "", "default", "401"},
+		{Access{Mode: tenant.AuthToken, IsLoopback: true}, "", "401", "401"},
+		{Access{Mode: tenant.AuthToken, IsLoopback: true}, "Host: logs.test\nAuthorization: Bearer acme-reader", "acme", "403"},
+		{Access{Mode: tenant.AuthToken, IsLoopback: true, IsLocalCluster: true}, "", "401", "401"},
+		{Access{Mode: tenant.AuthHeader, IsLoopback: true, IsLocalCluster: true, OperatorToken: "from-file"}, "", "default", "401"},
 		{public, "X-Scope-OrgID: acme", "401", "401"},
 		{public, "Authorization: Bearer unknown", "401", "401"},
 		{public, "Authorization: Bearer acme-reader", "acme", "403"},
@@ -67,6 +79,7 @@ func TestAccess(t *testing.T) {
 		{public, "Authorization: Bearer operator\nX-Scope-OrgID: acme", "403", "ok"},
 		{public, "Authorization: Bearer from-file", "401", "ok"},
 	} {
+		testCase.access.VerifyToken = verifyTestToken
 		request := httptest.NewRequest(http.MethodGet, "http://127.0.0.1:3100/", nil)
 		for line := range strings.SplitSeq(testCase.headers, "\n") {
 			if name, value, _ := strings.Cut(line, ": "); name == "Host" {
@@ -90,21 +103,10 @@ func TestAccess(t *testing.T) {
 	}
 }
 
-func TestDefaultAuthModeRequiresTokensOffLoopback(t *testing.T) {
-	for isLoopback, expected := range map[bool]AuthMode{true: AuthHeader, false: AuthToken} {
-		if actual, err := ParseAuthMode("", isLoopback); err != nil || actual != expected {
-			t.Errorf("loopback %t: expected %s, actual %s with error %v", isLoopback, expected, actual, err)
-		}
-	}
-	if _, err := ParseAuthMode("none", true); err == nil {
-		t.Error("an unknown mode was accepted")
-	}
-}
-
 // A request that passed the access check would reach a service that this handler does not have.
-func TestEveryRouteChecksAccessOffLoopback(t *testing.T) {
+func TestEveryRouteChecksAccess(t *testing.T) {
 	publicRoutes := []string{"GET /ready", "GET " + lokiPrefix + "/status/buildinfo", ui.PagePattern, ui.AssetPattern}
-	handler := NewHandler(Config{Access: Access{Mode: AuthToken, VerifyToken: verifyTestToken}, Registry: prometheus.NewRegistry()})
+	handler := NewHandler(Config{Access: Access{IsLoopback: true, VerifyToken: verifyTestToken}, Registry: prometheus.NewRegistry()})
 	for _, route := range ListRoutes() {
 		if slices.Contains(publicRoutes, route) {
 			continue
@@ -124,6 +126,9 @@ func TestEveryRouteChecksAccessOffLoopback(t *testing.T) {
 			request.Header.Set("Authorization", "Bearer "+token)
 			if handler.ServeHTTP(recorder, request); recorder.Code != expected {
 				t.Errorf("%s with the token %q: expected %d, actual %d", route, token, expected, recorder.Code)
+			}
+			if actual := recorder.Header().Get("Cache-Control"); actual != "no-store" {
+				t.Errorf("%s: expected Cache-Control no-store, actual %q", route, actual)
 			}
 		}
 	}

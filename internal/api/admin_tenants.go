@@ -139,7 +139,6 @@ func (s *server) serveTokenCreation(writer http.ResponseWriter, request *http.Re
 		return err
 	}
 	s.Logger.Info("an operator created a token", "id", token.ID, "tenant", token.Tenant, "scopes", token.Scopes)
-	writer.Header().Set("Cache-Control", "no-store")
 	return writeJSON(writer, request, admin.CreatedToken{Token: token, Credential: credential})
 }
 

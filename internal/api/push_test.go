@@ -40,7 +40,7 @@ func TestPushResponses(t *testing.T) {
 	}
 	limits.BaselineBytesPerSecond = 1
 	server := httptest.NewServer(NewHandler(Config{
-		Access: Access{Mode: AuthHeader, IsLoopback: true}, Logger: slog.New(slog.DiscardHandler), Registry: prometheus.NewRegistry(),
+		Access: Access{Mode: tenant.AuthHeader, IsLoopback: true}, Logger: slog.New(slog.DiscardHandler), Registry: prometheus.NewRegistry(),
 		Distributor: distributor.New(distributor.Config{NodeID: nodes[0].ID, Rings: ring.NewStaticProvider(ringtest.NewRing(t, nodes)),
 			Server: rpcServer, Client: rpcClient, Appender: appender, GetLimits: func(string) tenant.Limits { return limits },
 			GetLoad: func() float64 { return 0 }, MemoryBytes: 48 << 20}),

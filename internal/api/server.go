@@ -153,6 +153,8 @@ func (s *server) handle(pattern string, writeError errorWriter, serve handler) {
 	s.routes = append(s.routes, pattern)
 	duration := s.requestDuration.MustCurryWith(prometheus.Labels{"route": pattern})
 	s.mux.Handle(pattern, promhttp.InstrumentHandlerDuration(duration, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		// A shared cache does not know that the tenant and the token are part of a response's key.
+		writer.Header().Set("Cache-Control", "no-store")
 		if request.ContentLength != 0 {
 			// net/http clears the deadline at the end of the body. An error means that the connection is closed.
 			_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(requestBodyTimeout))

@@ -127,8 +127,6 @@ func (c *Cluster) Stop() error {
 
 func (c *Cluster) stopProcesses() {
 	if c.Objstore != nil {
-		// Ctrl-C signals the whole process group, so the object store can exit before the nodes.
-		c.Objstore.isExitExpected.Store(true)
 		defer c.Objstore.Stop()
 	}
 	var group sync.WaitGroup

@@ -59,6 +59,7 @@ func makePathsAbsolute(paths ...*string) error {
 func (c *Config) planNode(index int, bucketURL, credentialsFile string) *Process {
 	id := formatNodeID(index)
 	arguments := []string{
+		"--local-cluster",
 		"--node-id", id,
 		"--zone", fmt.Sprintf("zone-%c", 'a'+index%zoneCount),
 		"--rpc-addr", formatAddress(c.BasePort + c.NodeCount + index),

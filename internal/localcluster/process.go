@@ -23,8 +23,8 @@ const (
 	readinessPollInterval = 20 * time.Millisecond
 	// slowStartInterval is the time between reports of a process that is not ready yet.
 	slowStartInterval = 15 * time.Second
-	// stopTimeout is the time from SIGTERM to SIGKILL.
-	stopTimeout = 4 * time.Second
+	// stopTimeout is the time from SIGTERM to SIGKILL, as in Kubernetes. A node flushes meanwhile.
+	stopTimeout = 30 * time.Second
 )
 
 // Process is one child process of a cluster. Its methods must not be called concurrently.

@@ -20,6 +20,7 @@ import (
 	"ringlog/internal/replica"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/controller"
+	"ringlog/internal/tenant"
 )
 
 // minOperatorTokenLength keeps a token that an operator chose from being guessable.
@@ -42,7 +43,9 @@ type Config struct {
 
 	BucketURL, BucketCredentialsFile string
 
-	// AuthMode is an api.AuthMode, or empty for the default of HTTPAddress.
+	// IsLocalCluster is set on the nodes of `ringlog cluster`; see api.Access.
+	IsLocalCluster bool
+	// AuthMode is a tenant.AuthMode. If it is empty, it is header in a local cluster, and otherwise token.
 	AuthMode          string
 	OperatorTokenFile string
 	AllowedHosts      []string
@@ -69,7 +72,11 @@ func (c *Config) validate() error {
 	}
 	if c.Zone == "" {
 		// A deployment that fills the flag from an unset variable would silently put all replicas in one zone.
-		return errors.New("--zone must not be empty")
+		return errors.New("--zone is required unless --rpc-addr is a loopback address, and must not be empty: " +
+			"name the node's failure domain, such as its availability zone, rack or machine")
+	}
+	if c.IsLocalCluster && (!httpserver.IsLoopback(c.HTTPAddress) || !httpserver.IsLoopback(c.RPCAddress)) {
+		return fmt.Errorf("the nodes of `ringlog cluster` listen only on loopback, but --http-addr is %q and --rpc-addr is %q", c.HTTPAddress, c.RPCAddress)
 	}
 	if c.DataDirectory == "" {
 		return errors.New("--data-dir must not be empty")
@@ -132,9 +139,16 @@ func (c *Config) listenHTTP() (net.Listener, error) {
 
 // loadAccess returns the access rules of a listener, without VerifyToken.
 func (c *Config) loadAccess(listenAddress *net.TCPAddr) (access api.Access, err error) {
-	access = api.Access{IsLoopback: listenAddress.IP.IsLoopback(), AllowedHosts: c.AllowedHosts}
-	if access.Mode, err = api.ParseAuthMode(c.AuthMode, access.IsLoopback); err != nil || c.OperatorTokenFile == "" {
-		return access, err
+	access = api.Access{IsLoopback: listenAddress.IP.IsLoopback(), IsLocalCluster: c.IsLocalCluster, AllowedHosts: c.AllowedHosts}
+	defaultMode := tenant.AuthToken
+	if c.IsLocalCluster {
+		defaultMode = tenant.AuthHeader
+	}
+	if access.Mode, err = tenant.ParseAuthMode(cmp.Or(c.AuthMode, string(defaultMode))); err != nil {
+		return access, fmt.Errorf("--auth: %w", err)
+	}
+	if c.OperatorTokenFile == "" {
+		return access, nil
 	}
 	content, err := os.ReadFile(c.OperatorTokenFile)
 	if err != nil {

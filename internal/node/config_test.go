@@ -9,10 +9,12 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"ringlog/internal/api"
 	"ringlog/internal/httpserver"
+	"ringlog/internal/tenant"
 )
 
 func TestRPCAddressAndTLS(t *testing.T) {
@@ -45,10 +47,15 @@ func TestRPCAddressAndTLS(t *testing.T) {
 	}
 }
 
-func TestWildcardListenerRequiresTokens(t *testing.T) {
-	access, err := new(Config).loadAccess(&net.TCPAddr{IP: net.IPv4zero})
-	if err != nil || access.IsLoopback || access.Mode != api.AuthToken {
-		t.Errorf("expected token mode off loopback, actual %+v with error %v", access, err)
+func TestEveryListenerRequiresTokensByDefault(t *testing.T) {
+	for _, ip := range []net.IP{net.IPv4zero, net.IPv6loopback} {
+		access, err := new(Config).loadAccess(&net.TCPAddr{IP: ip})
+		if err != nil || access.IsLocalCluster || access.Mode != tenant.AuthToken {
+			t.Errorf("%s: expected token mode, actual %+v with error %v", ip, access, err)
+		}
+	}
+	if _, err := (&Config{AuthMode: "none"}).loadAccess(&net.TCPAddr{}); err == nil {
+		t.Error("an unknown mode was accepted")
 	}
 }
 
@@ -98,9 +105,14 @@ func TestHTTPListenerUsesTheCertificateFiles(t *testing.T) {
 	}
 }
 
-func TestEmptyZoneIsRefused(t *testing.T) {
-	config := Config{NodeID: "a", BucketURL: "s3://logs"}
-	if err, expected := config.validate(), "--zone must not be empty"; err == nil || err.Error() != expected {
-		t.Errorf("expected the error %q, actual %v", expected, err)
+func TestUnsafeFlagsAreRefused(t *testing.T) {
+	for expected, config := range map[string]Config{
+		"--zone is required": {RPCAddress: ":9095"},
+		"only on loopback":   {Zone: "a", IsLocalCluster: true, HTTPAddress: ":3100", RPCAddress: "127.0.0.1:9095"},
+	} {
+		config.BucketURL = "s3://logs"
+		if err := config.validate(); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("expected an error with %q, actual %v", expected, err)
+		}
 	}
 }
