@@ -11,7 +11,10 @@ import (
 var (
 	invalidNameCharacter = regexp.MustCompile(`[^a-zA-Z0-9_]`)
 	logfmtToken          = regexp.MustCompile(`(?:[^\x00- "]|"(?:[^"\\]|\\.)*")+`)
-	logfmtPair           = regexp.MustCompile(`^([^="]+)(?:=([^="]*|"(?:[^"\\]|\\.)*"))?$`)
+	// Without --strict, an unquoted value ends only at white space.
+	lenientLogfmtToken = regexp.MustCompile(`[^\x00- ="]*="(?:[^"\\]|\\.)*"?|[^\x00- ]+`)
+	lenientLogfmtPair  = regexp.MustCompile(`^([^="]+)(?:=([^"].*|"(?:[^"\\]|\\.)*"))?$`)
+	logfmtPair         = regexp.MustCompile(`^([^="]+)(?:=([^="]*|"(?:[^"\\]|\\.)*"))?$`)
 )
 
 func (e *entry) setError(name string) {
@@ -80,8 +83,12 @@ func (g *generator) unpackLine(e *entry) {
 }
 
 func (g *generator) parseLogfmt(e *entry, isStrict bool) {
-	for _, token := range logfmtToken.FindAllString(e.line, -1) {
-		pair := logfmtPair.FindStringSubmatch(token)
+	tokenPattern, pairPattern := lenientLogfmtToken, lenientLogfmtPair
+	if isStrict {
+		tokenPattern, pairPattern = logfmtToken, logfmtPair
+	}
+	for _, token := range tokenPattern.FindAllString(e.line, -1) {
+		pair := pairPattern.FindStringSubmatch(token)
 		if pair == nil && isStrict {
 			e.setError("LogfmtParserErr")
 			return
