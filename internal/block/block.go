@@ -56,7 +56,8 @@ func (c Codec) getFrameCodec() frame.Codec {
 
 // Extent is a byte range of an object or a record.
 type Extent struct {
-	Offset, Length int64
+	Offset int64 `cbor:"1,keyasint"`
+	Length int64 `cbor:"2,keyasint"`
 }
 
 func (e Extent) getEnd() int64 { return e.Offset + e.Length }
@@ -64,19 +65,22 @@ func (e Extent) getEnd() int64 { return e.Offset + e.Length }
 // Info locates and summarizes one block.
 type Info struct {
 	// FirstKey and LastKey are the smallest and the largest stream key.
-	FirstKey, LastKey model.StreamKey
-	TimeRange         model.TimeRange
-	EntryCount        int64
+	FirstKey   model.StreamKey `cbor:"1,keyasint"`
+	LastKey    model.StreamKey `cbor:"2,keyasint"`
+	TimeRange  model.TimeRange `cbor:"3,keyasint"`
+	EntryCount int64           `cbor:"4,keyasint"`
 	// RawBytes is the sum of the lengths of the lines and structured metadata.
-	RawBytes   int64
-	Head, Body Extent
+	RawBytes int64  `cbor:"5,keyasint"`
+	Head     Extent `cbor:"6,keyasint"`
+	Body     Extent `cbor:"7,keyasint"`
 	// Codec is the codec of the writer of the block.
-	Codec Codec
+	Codec Codec `cbor:"8,keyasint"`
 }
 
 // KeyRange holds the stream keys with From <= key < To. An empty To is unbounded, so the zero value holds all keys.
 type KeyRange struct {
-	From, To model.StreamKey
+	From model.StreamKey `cbor:"1,keyasint"`
+	To   model.StreamKey `cbor:"2,keyasint"`
 }
 
 // Overlaps reports whether r holds a key between first and last, both inclusive.

@@ -15,7 +15,8 @@ type StreamStats struct {
 
 // Intervals divides the time from Start on into intervals of Length nanoseconds. The zero value is one interval.
 type Intervals struct {
-	Start, Length int64
+	Start  int64 `cbor:"1,keyasint"`
+	Length int64 `cbor:"2,keyasint"`
 }
 
 // GetIndex returns the index of the interval that holds timestamp, which must not be before Start.

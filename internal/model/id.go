@@ -41,8 +41,8 @@ func (i Incarnation) String() string { return hex.EncodeToString(i[:]) }
 
 // ID names a record or a notice within one partition. A writer numbers its IDs consecutively in each partition.
 type ID struct {
-	Writer   Incarnation
-	Sequence uint64
+	Writer   Incarnation `cbor:"Writer"`
+	Sequence uint64      `cbor:"Sequence"`
 }
 
 func (id ID) String() string { return fmt.Sprintf("%s-%d", id.Writer, id.Sequence) }

@@ -10,7 +10,8 @@ const FutureTimestampBound = 24 * time.Hour
 
 // TimeRange holds the Unix nanosecond timestamps from Min to Max, both inclusive.
 type TimeRange struct {
-	Min, Max int64
+	Min int64 `cbor:"Min"`
+	Max int64 `cbor:"Max"`
 }
 
 var (

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"ringlog/internal/recovery"
+
 	"github.com/maypok86/otter/v2"
 )
 
@@ -172,7 +174,8 @@ func (c *Cache[Value]) completeFlights(ctx context.Context, account *Account, sp
 	}
 }
 
-func (c *Cache[Value]) insertValue(pending *flight[Value], data []byte) (Value, error) {
+func (c *Cache[Value]) insertValue(pending *flight[Value], data []byte) (_ Value, err error) {
+	defer recovery.RecoverTo(&err)
 	value, size, err := pending.decode(data)
 	if err != nil {
 		return value, &Error{pending.extent.Key, fmt.Errorf("object %s: %w", pending.extent.Key, err)}

@@ -66,16 +66,22 @@ type StreamRequest struct {
 
 // IndexStats estimates the data that a StreamRequest selects.
 type IndexStats struct {
-	StreamCount, BlockCount, EntryCount, RawBytes int64
+	StreamCount int64 `cbor:"1,keyasint"`
+	BlockCount  int64 `cbor:"2,keyasint"`
+	EntryCount  int64 `cbor:"3,keyasint"`
+	RawBytes    int64 `cbor:"4,keyasint"`
 }
 
 // Statistics describes the work of one query.
 type Statistics struct {
 	// ProcessedLines counts the entries of the selected streams and time range in the blocks that were scanned, and
 	// ProcessedBytes is the size of their lines and metadata, whether or not the query had to decompress those.
-	ProcessedBytes, ProcessedLines int64
+	ProcessedBytes int64 `cbor:"1,keyasint"`
+	ProcessedLines int64 `cbor:"2,keyasint"`
 	// BucketRequests and BucketBytes count the range reads that no cache answered.
-	BucketRequests, BucketBytes int64
+	BucketRequests int64 `cbor:"3,keyasint"`
+	BucketBytes    int64 `cbor:"4,keyasint"`
 	// QueueTime is the wait for admission, and ExecutionTime the time from admission to the result.
-	QueueTime, ExecutionTime time.Duration
+	QueueTime     time.Duration `cbor:"5,keyasint"`
+	ExecutionTime time.Duration `cbor:"6,keyasint"`
 }

@@ -11,8 +11,8 @@ import (
 
 // objectBlocks is some blocks of one section.
 type objectBlocks struct {
-	Key    string
-	Blocks []block.Info
+	Key    string       `cbor:"1,keyasint"`
+	Blocks []block.Info `cbor:"2,keyasint"`
 }
 
 // selectedBlock is a block and the key of its object.

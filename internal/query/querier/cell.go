@@ -9,8 +9,8 @@ import (
 
 // cell is a range of stream keys and a range of time. All copies of an entry lie in the same cells.
 type cell struct {
-	Keys      block.KeyRange
-	TimeRange model.TimeRange
+	Keys      block.KeyRange  `cbor:"1,keyasint"`
+	TimeRange model.TimeRange `cbor:"2,keyasint"`
 }
 
 // newScope returns a cell that contains every entry that selector matches in timeRange.

@@ -6,10 +6,9 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
-
 	"ringlog/internal/block"
 	"ringlog/internal/model"
+	"ringlog/internal/recovery"
 )
 
 // maxConcurrentReductions bounds the requests that one cell has in flight to record holders.
@@ -20,18 +19,18 @@ var errCellTooLarge = errors.New("the cell's records exceed the scan memory")
 
 // cellParameters lists every source that overlaps Cell.
 type cellParameters struct {
-	Pipeline pipelineName
-	Cell     cell
-	Spans    []*span
-	Records  []*recordBatch
+	Pipeline pipelineName   `cbor:"1,keyasint"`
+	Cell     cell           `cbor:"2,keyasint"`
+	Spans    []*span        `cbor:"3,keyasint"`
+	Records  []*recordBatch `cbor:"4,keyasint"`
 	// WithBodies is false if only the heads of the blocks are to be fetched, which suffices only for countCell.
-	WithBodies bool
+	WithBodies bool `cbor:"5,keyasint"`
 	// MayHaveCopies is false if no two sources can hold the same entry.
-	MayHaveCopies bool
+	MayHaveCopies bool `cbor:"6,keyasint"`
 	// MemoryBytes is the coordinator's estimate for the scan.
-	MemoryBytes int64
+	MemoryBytes int64 `cbor:"7,keyasint"`
 	// Slice, if not nil, makes the worker cache the timeline of the cell, which has all selected entries of that slice.
-	Slice *sliceKey
+	Slice *sliceKey `cbor:"8,keyasint"`
 
 	// weight is the scan weight, which only the coordinator knows.
 	weight int64
@@ -113,7 +112,7 @@ func (s *cellScan) fetchSources(
 	ctx context.Context, reads []partRead, batches []*recordBatch, mode reduction,
 ) ([][]reducedRecord, error) {
 	bounds := s.parameters.Cell
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := recovery.NewGroup(ctx)
 	group.SetLimit(1 + maxConcurrentReductions)
 	group.Go(func() error { return s.reader.fetchParts(ctx, reads) })
 	reduced := make([][]reducedRecord, len(batches))

@@ -48,9 +48,9 @@ func (c *candidate) getSize() int64 {
 
 // collection is the state of a collector that is sent between nodes.
 type collection struct {
-	Candidates []*candidate
+	Candidates []*candidate `cbor:"1,keyasint"`
 	// InexactTimestamp, if not nil, is the first timestamp at which ties were discarded without knowing their order.
-	InexactTimestamp *int64
+	InexactTimestamp *int64 `cbor:"2,keyasint"`
 }
 
 const maxExtraTieBytes = 4 << 20

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
+	"ringlog/internal/recovery"
 )
 
 const (
@@ -51,7 +51,7 @@ func (s *leafScan) countSlices(ctx context.Context, scope cell) error {
 			uncacheable, isAdjacent = append(uncacheable, []timeSlice{slice}), true
 		}
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := recovery.NewGroup(ctx)
 	group.SetLimit(2 + maxConcurrentRegions)
 	// Each flush changes the sources of the slices that have records, so looking them up first would only add a round.
 	group.Go(func() error { return s.scanSlices(ctx, taken, scope, unflushed) })
@@ -126,7 +126,7 @@ func (s *leafScan) countCacheableSlices(ctx context.Context, taken *snapshot, sc
 
 // scanSlices runs one cell for each of parts, on the worker that keeps its timeline or is to build it.
 func (s *leafScan) scanSlices(ctx context.Context, taken *snapshot, scope cell, parts []timeSlice) error {
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := recovery.NewGroup(ctx)
 	group.SetLimit(maxConcurrentRegions)
 	for chunk := range slices.Chunk(parts, slicesPerPlan) {
 		group.Go(func() error { return s.scanSliceChunk(ctx, taken, scope, chunk) })

@@ -22,15 +22,15 @@ const (
 var errNeedsCells = errors.New("the slice's timeline cannot be built")
 
 type timelineParameters struct {
-	Pipeline pipelineName
-	Steps    logql.Steps
-	Slices   []sliceKey
+	Pipeline pipelineName `cbor:"1,keyasint"`
+	Steps    logql.Steps  `cbor:"2,keyasint"`
+	Slices   []sliceKey   `cbor:"3,keyasint"`
 }
 
 // timelineResult is the partial aggregate of the slices that were cached, and their first timestamps.
 type timelineResult struct {
-	Partial     []byte
-	SliceStarts []int64
+	Partial     []byte  `cbor:"1,keyasint"`
+	SliceStarts []int64 `cbor:"2,keyasint"`
 }
 
 func (t *task) countTimelines(ctx context.Context, parameters *timelineParameters) (result timelineResult, err error) {

@@ -83,11 +83,12 @@ func (t *task) coordinateForwarded(
 
 // forwardedLogs is a LogRequest without its tenant.
 type forwardedLogs struct {
-	Pipeline    pipelineName
-	TimeRange   model.TimeRange
-	Direction   Direction
-	Limit, Skip int
-	Interval    time.Duration
+	Pipeline  pipelineName    `cbor:"1,keyasint"`
+	TimeRange model.TimeRange `cbor:"2,keyasint"`
+	Direction Direction       `cbor:"3,keyasint"`
+	Limit     int             `cbor:"4,keyasint"`
+	Skip      int             `cbor:"5,keyasint"`
+	Interval  time.Duration   `cbor:"6,keyasint"`
 }
 
 func (q *query) forwardLogQuery(ctx context.Context, request *LogRequest) (_ []*candidate, isSettled bool, _ error) {
@@ -118,8 +119,8 @@ func (t *task) coordinateLogs(ctx context.Context, parameters *forwardedLogs) (f
 }
 
 type forwardedLeaf struct {
-	Pipeline pipelineName
-	Steps    logql.Steps
+	Pipeline pipelineName `cbor:"1,keyasint"`
+	Steps    logql.Steps  `cbor:"2,keyasint"`
 }
 
 // forward merges the partial aggregate of leaf from its coordinator, if it is a count that needs no lines.

@@ -3,8 +3,7 @@ package querier
 import (
 	"context"
 
-	"golang.org/x/sync/errgroup"
-
+	"ringlog/internal/recovery"
 	"ringlog/internal/write/ingester"
 )
 
@@ -27,7 +26,7 @@ func (s *logSearch) runRound(
 		}
 	}
 	bounds := cell{s.bounds.Keys, s.collector.narrow(s.bounds.TimeRange)}
-	group, groupContext := errgroup.WithContext(ctx)
+	group, groupContext := recovery.NewGroup(ctx)
 	group.Go(func() error { return s.runScans(groupContext, s.planRecordScans(records)) })
 	group.Go(func() error {
 		if err := s.selectBlocks(groupContext, bounds, sections); err != nil {

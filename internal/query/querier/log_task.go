@@ -21,23 +21,23 @@ const (
 
 // entryParameters asks for the first Limit entries of Cell in either Objects or Records.
 type entryParameters struct {
-	Pipeline  pipelineName
-	Cell      cell
-	Direction Direction
-	Limit     int
+	Pipeline  pipelineName `cbor:"1,keyasint"`
+	Cell      cell         `cbor:"2,keyasint"`
+	Direction Direction    `cbor:"3,keyasint"`
+	Limit     int          `cbor:"4,keyasint"`
 	// Cutoff is that of the coordinator's collector.
-	Cutoff *position
+	Cutoff *position `cbor:"5,keyasint"`
 	// Objects lists blocks in the order in which to scan them.
-	Objects []objectBlocks
-	Records *recordBatch
+	Objects []objectBlocks `cbor:"6,keyasint"`
+	Records *recordBatch   `cbor:"7,keyasint"`
 	// MaxResultBytes, unless it is 0, is the size above which the result is a preview.
-	MaxResultBytes int64
+	MaxResultBytes int64 `cbor:"8,keyasint"`
 }
 
 // entryResult has either the entries, or only their timestamps in result order.
 type entryResult struct {
-	Collection collection
-	Preview    []int64
+	Collection collection `cbor:"1,keyasint"`
+	Preview    []int64    `cbor:"2,keyasint"`
 }
 
 // entryScan scans one source at a time into a collector, which removes the duplicates.

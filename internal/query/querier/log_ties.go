@@ -73,14 +73,15 @@ func (l *logQuery) readTies(
 
 // windowParameters asks for those matching entries of a cell whose index in ascending order is in [From, To).
 type windowParameters struct {
-	Cell     *cellParameters
-	From, To int
+	Cell *cellParameters `cbor:"1,keyasint"`
+	From int             `cbor:"2,keyasint"`
+	To   int             `cbor:"3,keyasint"`
 }
 
 type windowResult struct {
 	// MatchCount counts all matching entries of the cell.
-	MatchCount int
-	Candidates []*candidate
+	MatchCount int          `cbor:"1,keyasint"`
+	Candidates []*candidate `cbor:"2,keyasint"`
 }
 
 func (t *task) readWindow(ctx context.Context, parameters *windowParameters) (result windowResult, err error) {

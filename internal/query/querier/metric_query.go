@@ -6,9 +6,8 @@ import (
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	"ringlog/internal/logql"
+	"ringlog/internal/recovery"
 	"ringlog/internal/status"
 )
 
@@ -91,7 +90,7 @@ func (s *leafScan) run(ctx context.Context, leaf *logql.Leaf) (err error) {
 
 // aggregateRegions is aggregateRegion for bounds of any size.
 func (s *leafScan) aggregateRegions(ctx context.Context, bounds cell, withBodies bool) error {
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := recovery.NewGroup(ctx)
 	group.SetLimit(maxConcurrentRegions)
 	for _, region := range s.divideRegions(s.sources.getSnapshot(), bounds) {
 		group.Go(func() error { return s.aggregateRegion(ctx, region, withBodies) })

@@ -8,14 +8,16 @@ import (
 )
 
 type aggregationParameters struct {
-	Cell  *cellParameters
-	Steps logql.Steps
+	Cell  *cellParameters `cbor:"1,keyasint"`
+	Steps logql.Steps     `cbor:"2,keyasint"`
 }
 
 // aggregationResult has exactly one field set. See errNeedsBodies, errNeedsCells and errCellTooLarge.
 type aggregationResult struct {
-	Partial                             []byte
-	NeedsBodies, NeedsCells, IsTooLarge bool
+	Partial     []byte `cbor:"1,keyasint"`
+	NeedsBodies bool   `cbor:"2,keyasint"`
+	NeedsCells  bool   `cbor:"3,keyasint"`
+	IsTooLarge  bool   `cbor:"4,keyasint"`
 }
 
 func (t *task) aggregateCell(ctx context.Context, parameters *aggregationParameters) (aggregationResult, error) {

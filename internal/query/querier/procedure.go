@@ -10,12 +10,11 @@ import (
 	"ringlog/internal/bucket"
 	"ringlog/internal/peer/hedge"
 	"ringlog/internal/query/objectcache"
+	"ringlog/internal/recovery"
 	"ringlog/internal/ring"
 	"ringlog/internal/status"
 	"ringlog/internal/transport"
 )
-
-const protocolVersion = 1
 
 const (
 	healthPollInterval = 20 * time.Millisecond
@@ -32,29 +31,28 @@ const (
 
 // taskHeader is the part of a request that all procedures share.
 type taskHeader struct {
-	Version int
-	Tenant  string
+	Tenant string `cbor:"1,keyasint"`
 	// Priority orders the tasks of one tenant, lowest first.
-	Priority int64
+	Priority int64 `cbor:"2,keyasint"`
 }
 
 type taskRequest[Parameters any] struct {
-	Header     taskHeader
-	Parameters *Parameters
+	Header     taskHeader  `cbor:"1,keyasint"`
+	Parameters *Parameters `cbor:"2,keyasint"`
 }
 
 type taskReply[Result any] struct {
-	Result     Result
-	Statistics Statistics
+	Result     Result     `cbor:"1,keyasint"`
+	Statistics Statistics `cbor:"2,keyasint"`
 	// Stale is set instead of Result.
-	Stale *staleError
+	Stale *staleError `cbor:"3,keyasint"`
 }
 
 // staleError means that a source of the snapshot could not be read, and that a newer snapshot may not need it.
 type staleError struct {
 	// ObjectKey is the missing object, or empty if a record was flushed or its holders are unreachable.
-	ObjectKey string
-	Message   string
+	ObjectKey string `cbor:"1,keyasint"`
+	Message   string `cbor:"2,keyasint"`
 }
 
 func (e *staleError) Error() string { return e.Message }
@@ -103,12 +101,16 @@ var (
 	coordinateLeafProcedure  = newProcedure(413, (*task).coordinateLeaf)
 )
 
+var procedures = []interface{ register(*Querier) }{
+	selectBlocksProcedure, collectEntriesProcedure, collectValuesProcedure, aggregateCellProcedure, readWindowProcedure,
+	reduceRecordsProcedure, measureSectionsProcedure, countTimelinesProcedure, coordinateLogsProcedure, coordinateLeafProcedure,
+}
+
 func (p procedure[Parameters, Result]) register(q *Querier) {
 	transport.HandleTyped(q.config.Server, p.method,
 		func(ctx context.Context, request taskRequest[Parameters]) (taskReply[Result], error) {
-			if request.Header.Version != protocolVersion || request.Parameters == nil {
-				return taskReply[Result]{}, status.Errorf(status.Unimplemented,
-					"node %s has query protocol version %d, not %d", q.config.NodeID, protocolVersion, request.Header.Version)
+			if request.Parameters == nil {
+				return taskReply[Result]{}, status.Errorf(status.Internal, "the request for method %d has no parameters", p.method.ID)
 			}
 			return p.serve(ctx, q, request)
 		})
@@ -116,12 +118,13 @@ func (p procedure[Parameters, Result]) register(q *Querier) {
 
 func (p procedure[Parameters, Result]) serve(
 	ctx context.Context, q *Querier, request taskRequest[Parameters],
-) (taskReply[Result], error) {
+) (reply taskReply[Result], err error) {
+	defer recovery.RecoverTo(&err)
 	ctx, cancel := context.WithTimeout(ctx, q.config.Timeout)
 	defer cancel()
 	running := newTask(q, request.Header)
-	result, err := p.run(running, ctx, request.Parameters)
-	reply := taskReply[Result]{Result: result, Statistics: running.finish()}
+	defer func() { reply.Statistics = running.finish() }()
+	reply.Result, err = p.run(running, ctx, request.Parameters)
 	if stale, isStale := errors.AsType[*staleError](err); isStale {
 		reply.Stale, err = stale, nil
 	} else if failure, isRead := errors.AsType[*objectcache.Error](err); isRead && errors.Is(err, bucket.ErrNotFound) {
@@ -205,6 +208,9 @@ func (p procedure[Parameters, Result]) newHedgePolicy(
 
 // unreachableError is a call that its node did not answer, or cannot answer until it has repaired a record.
 type unreachableError struct{ error }
+
+// Unwrap exposes the code status.Unavailable, by which the caller of a remote task recognizes the error.
+func (e *unreachableError) Unwrap() error { return e.error }
 
 // unhealthyTimeout is how long a call outlasts the suspicion of its node, which a busy node recovers from.
 const unhealthyTimeout = 250 * time.Millisecond

@@ -196,16 +196,9 @@ func New(config Config) *Querier {
 	q.ledgers = otter.Must(&otter.Options[model.PartitionID, model.IDSet]{MaximumSize: maxCachedLedgers})
 	q.metrics = newMetrics(q)
 
-	selectBlocksProcedure.register(q)
-	collectEntriesProcedure.register(q)
-	collectValuesProcedure.register(q)
-	aggregateCellProcedure.register(q)
-	readWindowProcedure.register(q)
-	reduceRecordsProcedure.register(q)
-	measureSectionsProcedure.register(q)
-	countTimelinesProcedure.register(q)
-	coordinateLogsProcedure.register(q)
-	coordinateLeafProcedure.register(q)
+	for _, served := range procedures {
+		served.register(q)
+	}
 	return q
 }
 

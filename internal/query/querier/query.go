@@ -120,7 +120,7 @@ func (q *query) getHeader() taskHeader {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.taskCount++
-	return taskHeader{Version: protocolVersion, Tenant: q.tenant, Priority: q.plannedWeight + q.taskCount}
+	return taskHeader{Tenant: q.tenant, Priority: q.plannedWeight + q.taskCount}
 }
 
 // runWithCPU runs a step of the coordinator in a CPU slot, so that it is scheduled with the scans, after pushes.

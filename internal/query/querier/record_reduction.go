@@ -22,10 +22,10 @@ const (
 )
 
 type reductionParameters struct {
-	Pipeline  pipelineName
-	Cell      cell
-	Records   *recordBatch
-	Reduction reduction
+	Pipeline  pipelineName `cbor:"1,keyasint"`
+	Cell      cell         `cbor:"2,keyasint"`
+	Records   *recordBatch `cbor:"3,keyasint"`
+	Reduction reduction    `cbor:"4,keyasint"`
 }
 
 // reducedRecord is what remains of the record ID. With reduceToEntries it stands for the whole batch.

@@ -14,14 +14,16 @@ import (
 
 // recordBatch is records of one partition that the same nodes hold.
 type recordBatch struct {
-	Partition model.PartitionID
-	IDs       []model.ID
+	Partition model.PartitionID `cbor:"1,keyasint"`
+	IDs       []model.ID        `cbor:"2,keyasint"`
 	// Holders is in the order in which to try them. Only their IDs and RPC addresses are set.
-	Holders []ring.Node
+	Holders []ring.Node `cbor:"3,keyasint"`
 	// UnlistedHolders are those of Holders that did not list the records. They usually have them too.
-	UnlistedHolders []model.NodeID
+	UnlistedHolders []model.NodeID `cbor:"4,keyasint"`
 	// StoredBytes and RawBytes are sums over the records, and MaxStoredBytes is the size of the largest.
-	StoredBytes, RawBytes, MaxStoredBytes int64
+	StoredBytes    int64 `cbor:"5,keyasint"`
+	RawBytes       int64 `cbor:"6,keyasint"`
+	MaxStoredBytes int64 `cbor:"7,keyasint"`
 
 	records []*ingester.ListedRecord
 }

@@ -68,11 +68,11 @@ func (q *query) batchSelections(sections []*section, selector model.Selector, wi
 
 // selectionParameters asks for the blocks of Sections that may hold entries of Selector in Cell.
 type selectionParameters struct {
-	Selector string
-	Cell     cell
-	Sections []*section
+	Selector string     `cbor:"1,keyasint"`
+	Cell     cell       `cbor:"2,keyasint"`
+	Sections []*section `cbor:"3,keyasint"`
 	// WithBodies says how the spans will be scanned, which determines their size.
-	WithBodies bool
+	WithBodies bool `cbor:"4,keyasint"`
 }
 
 func (q *query) callSelectBlocks(

@@ -69,13 +69,13 @@ func (q *Querier) GetLabelCardinalities(ctx context.Context, request StreamReque
 
 // valueParameters asks for the projection of the streams of Selector in Cell, in either Sections or Records.
 type valueParameters struct {
-	Projection projection
-	LabelName  string
-	Volume     volumeParameters
-	Selector   string
-	Cell       cell
-	Sections   []*section
-	Records    *recordBatch
+	Projection projection       `cbor:"1,keyasint"`
+	LabelName  string           `cbor:"2,keyasint"`
+	Volume     volumeParameters `cbor:"3,keyasint"`
+	Selector   string           `cbor:"4,keyasint"`
+	Cell       cell             `cbor:"5,keyasint"`
+	Sections   []*section       `cbor:"6,keyasint"`
+	Records    *recordBatch     `cbor:"7,keyasint"`
 }
 
 func (q *Querier) queryStreams(

@@ -131,9 +131,9 @@ func (t *task) scanRuns(
 
 // pipelineName identifies a pipeline across nodes.
 type pipelineName struct {
-	Query string
+	Query string `cbor:"1,keyasint"`
 	// LeafIndex is an index into the leaves of a metric query.
-	LeafIndex int
+	LeafIndex int `cbor:"2,keyasint"`
 }
 
 // parse returns the pipeline, and its leaf if the query is a metric query.

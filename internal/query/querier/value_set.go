@@ -24,9 +24,9 @@ const streamsSketchName = ""
 
 // valueResult is the form of a valueSet that is sent between nodes.
 type valueResult struct {
-	Values   map[string]int64
-	Sketches map[string][]uint64
-	Stats    IndexStats
+	Values   map[string]int64    `cbor:"1,keyasint"`
+	Sketches map[string][]uint64 `cbor:"2,keyasint"`
+	Stats    IndexStats          `cbor:"3,keyasint"`
 }
 
 func newValueSet() valueSet {

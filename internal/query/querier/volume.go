@@ -15,11 +15,11 @@ import (
 // VolumeGrouping says which streams are summed into one series.
 type VolumeGrouping struct {
 	// LabelNames lists the labels that tell series apart. If it is empty, all labels do.
-	LabelNames []string
+	LabelNames []string `cbor:"1,keyasint"`
 	// RequiresLabels omits the streams that lack one of LabelNames.
-	RequiresLabels bool
+	RequiresLabels bool `cbor:"2,keyasint"`
 	// IgnoresValues gives one series for each label name, and not for each combination of values.
-	IgnoresValues bool
+	IgnoresValues bool `cbor:"3,keyasint"`
 }
 
 // VolumeRequest asks for the Limit largest series of bytes. The bytes are those of lines and structured metadata, and
@@ -35,8 +35,8 @@ type VolumeRequest struct {
 
 // volumeParameters completes the valueParameters of projectVolume.
 type volumeParameters struct {
-	Grouping  VolumeGrouping
-	Intervals block.Intervals
+	Grouping  VolumeGrouping  `cbor:"1,keyasint"`
+	Intervals block.Intervals `cbor:"2,keyasint"`
 }
 
 // A value of projectVolume is the names and values of its series, each terminated by model.KeySeparator, and then the

@@ -5,9 +5,9 @@ import (
 	"slices"
 
 	"github.com/zeebo/xxh3"
-	"golang.org/x/sync/errgroup"
 
 	"ringlog/internal/model"
+	"ringlog/internal/recovery"
 	"ringlog/internal/ring"
 	"ringlog/internal/sched/cpuload"
 )
@@ -101,8 +101,8 @@ func (q *query) getCandidates(worker int) []ring.Node {
 }
 
 // newTaskGroup returns a group whose Go method blocks while the query has enough tasks in flight.
-func (q *query) newTaskGroup(ctx context.Context) (*errgroup.Group, context.Context) {
-	group, groupContext := errgroup.WithContext(ctx)
+func (q *query) newTaskGroup(ctx context.Context) (recovery.Group, context.Context) {
+	group, groupContext := recovery.NewGroup(ctx)
 	group.SetLimit(q.getTaskLimit())
 	return group, groupContext
 }

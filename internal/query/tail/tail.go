@@ -5,10 +5,9 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"ringlog/internal/logql"
 	"ringlog/internal/query/querier"
+	"ringlog/internal/recovery"
 	"ringlog/internal/status"
 	"ringlog/internal/wait"
 )
@@ -54,7 +53,7 @@ func (t *Tail) Close() { t.service.releaseSlot(t.tenant) }
 // Run calls send with each message, until ctx ends, send fails, or the tail cannot keep its guarantee. It returns the
 // cause. It may be called once.
 func (t *Tail) Run(ctx context.Context, send func(Message) error) error {
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := recovery.NewGroup(ctx)
 	latestProgress := make(chan querier.FollowProgress, 1)
 	group.Go(func() error { return t.sendMessages(ctx, send) })
 	group.Go(func() error {
