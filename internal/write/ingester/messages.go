@@ -78,26 +78,26 @@ type fetchRequest struct {
 }
 
 type listRequest struct {
-	Partition   model.PartitionID
-	RingVersion uint64
-	Tenant      string
-	TimeRange   model.TimeRange
-	MaxRecords  int
+	Partition   model.PartitionID `cbor:"1,keyasint"`
+	RingVersion uint64            `cbor:"2,keyasint"`
+	Tenant      string            `cbor:"3,keyasint"`
+	TimeRange   model.TimeRange   `cbor:"4,keyasint"`
+	MaxRecords  int               `cbor:"5,keyasint"`
 	// IsIncremental asks for RecordIDs, and for only the records that are not in KnownIDs.
-	IsIncremental bool        `cbor:",omitempty"`
-	KnownIDs      model.IDSet `cbor:",omitempty"`
+	IsIncremental bool        `cbor:"6,keyasint,omitempty"`
+	KnownIDs      model.IDSet `cbor:"7,keyasint,omitempty"`
 }
 
 type listResponse struct {
 	// RingVersion is the replica's. If it is newer than the reader's, the other fields are empty.
-	RingVersion uint64
+	RingVersion uint64 `cbor:"1,keyasint"`
 	// Listing has no Records. RecordHeaders holds their headers, without the tenant, unless RecordCount exceeds the
 	// request's MaxRecords.
-	Listing       replica.Listing
-	RecordCount   int
-	RecordHeaders []byte
+	Listing       replica.Listing `cbor:"2,keyasint"`
+	RecordCount   int             `cbor:"3,keyasint"`
+	RecordHeaders []byte          `cbor:"4,keyasint"`
 	// RecordIDs holds the records of all tenants, because those form few ranges.
-	RecordIDs model.IDSet `cbor:",omitempty"`
+	RecordIDs model.IDSet `cbor:"5,keyasint,omitempty"`
 }
 
 // appendRecordKey appends the partition and header of a record: its WAL key, and the prefix of an append request.

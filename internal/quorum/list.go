@@ -1,4 +1,4 @@
-package ingester
+package quorum
 
 import (
 	"cmp"
@@ -7,13 +7,10 @@ import (
 	"fmt"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
 	"ringlog/internal/replica"
 	"ringlog/internal/ring"
-	"ringlog/internal/status"
 )
 
 // Listing holds everything that a tenant's replicas had acknowledged in a time range when List was called, except
@@ -44,17 +41,21 @@ type ListedRecord struct {
 	Holders []model.NodeID
 }
 
+// RecordKey identifies a record in the cluster.
+type RecordKey struct {
+	Partition model.PartitionID
+	ID        model.ID
+}
+
+// GetKey returns the identity of the record.
+func (r *ListedRecord) GetKey() RecordKey { return RecordKey{r.Partition, r.ID} }
+
 // ListedObject is a tenant's section of a level-0 object that is not published yet.
 type ListedObject struct {
 	Partition model.PartitionID
 	ID        model.ID
 	Section   model.Section
 }
-
-// newerRingError reports that a replica knows a ring version whose read set may differ (I2).
-type newerRingError struct{ version uint64 }
-
-func (e newerRingError) Error() string { return fmt.Sprintf("ring version %d exists", e.version) }
 
 // TooManyRecordsError reports that a listing exceeds the caller's limit.
 type TooManyRecordsError struct {
@@ -72,7 +73,7 @@ func (e TooManyRecordsError) Error() string {
 func (c *Client) List(ctx context.Context, tenant string, timeRange model.TimeRange, maxRecords int, cursor Cursor) (Listing, error) {
 	r := c.rings.Current()
 	if r == nil {
-		return Listing{}, errNoRing
+		return Listing{}, ErrNoRing
 	}
 	for {
 		listing, err := c.listReadSet(ctx, r, tenant, timeRange, maxRecords, cursor)
@@ -80,8 +81,8 @@ func (c *Client) List(ctx context.Context, tenant string, timeRange model.TimeRa
 		if !isOutdated {
 			return listing, err
 		}
-		if r, err = c.rings.WaitForVersion(ctx, newer.version); err != nil {
-			return Listing{}, status.Errorf(status.Unavailable, "read ring version %d: %w", newer.version, err)
+		if r, err = c.waitForRing(ctx, newer.version); err != nil {
+			return Listing{}, err
 		}
 	}
 }
@@ -89,18 +90,15 @@ func (c *Client) List(ctx context.Context, tenant string, timeRange model.TimeRa
 func (c *Client) listReadSet(ctx context.Context, r *ring.Ring, tenant string, timeRange model.TimeRange, maxRecords int, cursor Cursor) (Listing, error) {
 	readSet := r.GetReadSet(tenant)
 	responses := make([][]listResponse, len(readSet))
-	group, groupCtx := errgroup.WithContext(ctx)
-	for index := range readSet {
-		group.Go(func() (err error) {
-			request := listRequest{
-				Partition: readSet[index].ID, RingVersion: r.Version, Tenant: tenant, TimeRange: timeRange,
-				MaxRecords: maxRecords / len(readSet), IsIncremental: cursor != nil, KnownIDs: cursor[readSet[index].ID],
-			}
-			responses[index], err = c.readPartition(groupCtx, r, &readSet[index], request)
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
+	err := c.environment.RunTasks(ctx, len(readSet), func(ctx context.Context, index int) (err error) {
+		request := listRequest{
+			Partition: readSet[index].ID, RingVersion: r.Version, Tenant: tenant, TimeRange: timeRange,
+			MaxRecords: maxRecords / len(readSet), IsIncremental: cursor != nil, KnownIDs: cursor[readSet[index].ID],
+		}
+		responses[index], err = c.readPartition(ctx, r, &readSet[index], request)
+		return err
+	})
+	if err != nil {
 		return Listing{}, cmp.Or(ctx.Err(), err)
 	}
 	var largestCount, expectedCount int
@@ -109,7 +107,8 @@ func (c *Client) listReadSet(ctx context.Context, r *ring.Ring, tenant string, t
 		for _, response := range partitionResponses {
 			partitionCount = max(partitionCount, response.RecordCount)
 		}
-		largestCount, expectedCount = max(largestCount, partitionCount), expectedCount+partitionCount
+		largestCount = max(largestCount, partitionCount)
+		expectedCount += partitionCount
 	}
 	if largestCount > maxRecords/len(readSet) {
 		return Listing{}, TooManyRecordsError{largestCount * len(readSet)}
@@ -136,7 +135,8 @@ func (l *Listing) addPartition(p *ring.Partition, responses []listResponse) erro
 		held := &response.Listing
 		l.PublishedThrough = max(l.PublishedThrough, held.PublishedThrough)
 		l.Marks[fmt.Sprint(p.ID, "/", held.Vote.Rank)] = held.PublishMark
-		recordIDs, coveredIDs = recordIDs.Union(response.RecordIDs), coveredIDs.Union(held.Covered)
+		recordIDs = recordIDs.Union(response.RecordIDs)
+		coveredIDs = coveredIDs.Union(held.Covered)
 		for _, object := range held.Objects {
 			if !objectIDs.Contains(object.ID) {
 				objectIDs.Add(object.ID)
@@ -162,7 +162,8 @@ func (l *Listing) addPartition(p *ring.Partition, responses []listResponse) erro
 			if index, isListed := recordIndexes[header.ID]; isListed {
 				holderMasks[index] |= 1 << responseIndex
 			} else if !coveredIDs.Contains(header.ID) {
-				recordIndexes[header.ID], holderMasks = len(holderMasks), append(holderMasks, 1<<responseIndex)
+				recordIndexes[header.ID] = len(holderMasks)
+				holderMasks = append(holderMasks, 1<<responseIndex)
 				l.Records = append(l.Records, ListedRecord{
 					Partition: p.ID, ID: header.ID, TimeRange: header.TimeRange,
 					EntryCount: int64(header.EntryCount), RawBytes: int64(header.RawBytes), Size: int64(header.Size),

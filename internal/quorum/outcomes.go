@@ -1,4 +1,4 @@
-package ingester
+package quorum
 
 import (
 	"errors"
@@ -12,37 +12,45 @@ import (
 	"ringlog/internal/status"
 )
 
-// quorumOutcomes records how each replica answered, to explain a missing quorum.
-type quorumOutcomes struct {
-	partition    *ring.Partition
-	hasAnswered  [model.ReplicaCount]bool
-	failures     [model.ReplicaCount]error
-	failureCount int
+// outcomes records how each replica answered, to explain a missing quorum.
+type outcomes struct {
+	partition                 *ring.Partition
+	hasAnswered               [model.ReplicaCount]bool
+	failures                  [model.ReplicaCount]error
+	answerCount, failureCount int
 }
 
 var errCatchingUp = errors.New("catching up after a restart")
 
-func (o *quorumOutcomes) add(rank int, vote replica.Vote, err error) {
+func (o *outcomes) add(rank int, vote replica.Vote, err error) {
 	if err == nil && !vote.IsReady {
 		err = errCatchingUp
 	}
-	o.hasAnswered[rank], o.failures[rank] = true, err
+	if o.hasAnswered[rank] {
+		panic(fmt.Sprintf("rank %d of partition %d has answered one request twice", rank, o.partition.ID))
+	}
+	o.hasAnswered[rank] = true
+	o.answerCount++
+	o.failures[rank] = err
 	if err != nil {
 		o.failureCount++
 	}
 }
 
-func (o *quorumOutcomes) isQuorumImpossible() bool {
+func (o *outcomes) isQuorumImpossible() bool {
 	return o.failureCount > model.ReplicaCount-model.QuorumSize
 }
 
+// findUnfailedRank returns the first rank without a failure, or noRank.
+func (o *outcomes) findUnfailedRank() int { return slices.Index(o.failures[:], nil) }
+
 // hasFullReplica reports whether a replica refused for lack of disk or index space.
-func (o *quorumOutcomes) hasFullReplica() bool {
+func (o *outcomes) hasFullReplica() bool {
 	return slices.ContainsFunc(o.failures[:], func(err error) bool { return err != nil && status.GetCode(err) == status.InsufficientStorage })
 }
 
 // newError returns an Unavailable error that wraps cause, which may be nil.
-func (o *quorumOutcomes) newError(operation string, cause error) error {
+func (o *outcomes) newError(operation string, cause error) error {
 	descriptions := make([]string, model.ReplicaCount)
 	for rank, node := range o.partition.Replicas {
 		outcome := "no answer"

@@ -1,0 +1,149 @@
+package snapshot
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+
+	"github.com/maypok86/otter/v2"
+
+	"ringlog/internal/block"
+	"ringlog/internal/bucket"
+	"ringlog/internal/catalog"
+	"ringlog/internal/model"
+	"ringlog/internal/quorum"
+	"ringlog/internal/status"
+)
+
+const (
+	maxCachedLedgers = 1024
+	// maxConcurrentLedgerReads bounds the bucket requests of one replan.
+	maxConcurrentLedgerReads = 32
+)
+
+// Catalog reads manifests and ledgers. *catalog.Catalog and *catalog.Store implement it.
+type Catalog interface {
+	GetManifest(ctx context.Context, tenant string, marks catalog.Marks) (*catalog.Manifest, error)
+	Invalidate(tenant string)
+	ReadLedger(ctx context.Context, partition model.PartitionID) (model.IDSet, error)
+	Environment() catalog.Environment
+}
+
+// Config configures a Reader. All fields are required.
+type Config struct {
+	Catalog Catalog
+	Logger  *slog.Logger
+	// CountReplan is called for each snapshot that replaces another one.
+	CountReplan func()
+}
+
+// Request selects the entries that a snapshot covers.
+type Request struct {
+	Tenant    string
+	Keys      block.KeyRange
+	TimeRange model.TimeRange
+	// List returns the result of quorum.Client.List for Tenant and TimeRange.
+	List func(context.Context) (quorum.Listing, error)
+}
+
+// Reader takes the snapshots of one node's queries. It is safe for concurrent use.
+type Reader struct {
+	config Config
+	// ledgers holds the ledgers that were read after a level-0 object was found deleted.
+	ledgers *otter.Cache[model.PartitionID, model.IDSet]
+}
+
+// NewReader returns a Reader. It starts no goroutine.
+func NewReader(config Config) *Reader {
+	return &Reader{config: config, ledgers: otter.Must(&otter.Options[model.PartitionID, model.IDSet]{
+		MaximumSize: maxCachedLedgers, Executor: func(task func()) { task() },
+	})}
+}
+
+// readLedgers caches the ledgers of the level-0 sections of used.
+func (r *Reader) readLedgers(ctx context.Context, used *Snapshot) error {
+	partitions := slices.Compact(slices.Sorted(maps.Values(used.level0Partitions)))
+	return r.config.Catalog.Environment().RunUntilError(ctx, len(partitions), maxConcurrentLedgerReads, func(ctx context.Context, index int) error {
+		published, err := r.config.Catalog.ReadLedger(ctx, partitions[index])
+		if err == nil {
+			// The update is atomic, so that a concurrent query's older ledger cannot replace this one.
+			r.ledgers.Compute(partitions[index], func(known model.IDSet, _ bool) (model.IDSet, otter.ComputeOp) {
+				return known.Union(published), otter.WriteOp
+			})
+		}
+		return err
+	})
+}
+
+// takeSnapshot lists the replicas first and the manifest second, which is the direction in which data moves.
+func (r *Reader) takeSnapshot(ctx context.Context, request Request) (*Snapshot, error) {
+	listing, err := request.List(ctx)
+	if err != nil {
+		return nil, err
+	}
+	sources := &Snapshot{
+		Ring: listing.Ring, Records: make([]*quorum.ListedRecord, len(listing.Records)),
+		Sections: map[string]*Section{}, level0Partitions: map[string]model.PartitionID{},
+	}
+	for index := range listing.Records {
+		sources.Records[index] = &listing.Records[index]
+	}
+
+	// A published level-0 object is replaced by a manifest that is read after its ledger, which a mark ensures (T3).
+	marks := catalog.Marks{}
+	level0Objects := slices.DeleteFunc(listing.Objects, func(object quorum.ListedObject) bool {
+		published, _ := r.ledgers.GetIfPresent(object.Partition)
+		if !published.Contains(object.ID) {
+			return false
+		}
+		marks[fmt.Sprintf("ledger/%d", object.Partition)] = uint64(published.Len())
+		return true
+	})
+	var manifest *catalog.Manifest
+	if len(marks) > 0 || request.TimeRange.Min <= listing.PublishedThrough {
+		maps.Copy(marks, listing.Marks)
+		if manifest, err = r.addTenantObjects(ctx, request, sources, marks); err != nil {
+			return nil, err
+		}
+	}
+	for _, object := range level0Objects {
+		if manifest == nil || !manifest.GetSourceIDs(object.Partition).Contains(object.ID) {
+			key := catalog.Level0Key(object.Partition, object.ID)
+			sources.Sections[key] = &Section{Key: key, Summary: object.Section}
+			sources.level0Partitions[key] = object.Partition
+		}
+	}
+	return sources, nil
+}
+
+// addTenantObjects adds to sources the objects of a manifest that is fresh enough for marks, and returns that manifest.
+func (r *Reader) addTenantObjects(ctx context.Context, request Request, sources *Snapshot, marks catalog.Marks) (*catalog.Manifest, error) {
+	const maxAttempts = 3
+	for attempt := 1; ; attempt++ {
+		manifest, err := r.config.Catalog.GetManifest(ctx, request.Tenant, marks)
+		var objects []catalog.Object
+		if err == nil {
+			objects, err = manifest.ListObjects(ctx, request.TimeRange)
+		}
+		if errors.Is(err, bucket.ErrNotFound) && attempt < maxAttempts {
+			r.config.Catalog.Invalidate(request.Tenant)
+			continue
+		}
+		if err != nil {
+			return nil, status.Errorf(status.Unavailable, "reading the manifest of tenant %s: %w", request.Tenant, err)
+		}
+		for index := range objects {
+			// Empty keys are unknown bounds.
+			if object := &objects[index]; len(object.MaxKey) == 0 || request.Keys.Overlaps(object.MinKey, object.MaxKey) {
+				key := object.Key()
+				sources.Sections[key] = &Section{
+					Key: key, Summary: object.Section, FirstKey: object.MinKey, LastKey: object.MaxKey, SortedRun: object.SortedRun,
+				}
+			}
+		}
+		return manifest, nil
+	}
+}

@@ -1,0 +1,69 @@
+// Package snapshot finds the sources that hold a tenant's entries: records on replicas, sections of level-0 objects,
+// and the objects of the tenant's manifest. docs/guarantees.md defines the invariants (I) and the counterexamples (T)
+// that the comments name.
+//
+// An entry moves through those three forms in that order, and gains each form before it loses the previous one. A
+// Reader lists them in the same order, so it finds every entry at least once. A source may still disappear before the
+// query reads it. The query then reports a StaleError to its Tracker, which takes another snapshot (I8).
+//
+// The package waits only through its Catalog, that Catalog's Environment and a Request's List function, so the
+// simulation in test/simulation replays it exactly.
+package snapshot
+
+import (
+	"slices"
+
+	"ringlog/internal/model"
+	"ringlog/internal/quorum"
+	"ringlog/internal/ring"
+)
+
+// Section is a tenant's data in one object. Only Key and Summary are sent to workers.
+type Section struct {
+	Key     string        `cbor:"1,keyasint"`
+	Summary model.Section `cbor:"2,keyasint"`
+	// FirstKey and LastKey bound the stream keys. They are nil for a level-0 object.
+	FirstKey, LastKey []byte `cbor:"-"`
+	// SortedRun is that of a tenant object, or 0.
+	SortedRun uint64 `cbor:"-"`
+}
+
+// Snapshot is an immutable set of sources that covers every entry of a Request that was acknowledged before the query
+// began. The sources may hold copies of each other's entries.
+type Snapshot struct {
+	Ring    *ring.Ring
+	Records []*quorum.ListedRecord
+	// Sections is keyed by object key.
+	Sections map[string]*Section
+	// level0Partitions holds the partitions of the level-0 sections, by object key.
+	level0Partitions map[string]model.PartitionID
+}
+
+// dropNewRecords removes the records that arrived since previous. They are not needed, and without them each replan
+// has fewer records that a flush could remove, so that a slow query does not replan at every flush.
+//
+// If a section of previous is gone, a record that previous lacks may be old: s may come from replicas that have not
+// yet heard that it was flushed to that section. Then every record of the section's partition is kept, or of all
+// partitions for a tenant object. hasMovedSource reports whether a record or a section of previous is gone.
+func (s *Snapshot) dropNewRecords(previous *Snapshot) (hasMovedSource bool) {
+	hasLostSection := map[model.PartitionID]bool{}
+	for key := range previous.Sections {
+		if s.Sections[key] != nil {
+			continue
+		}
+		partition, isLevel0 := previous.level0Partitions[key]
+		if !isLevel0 {
+			return true
+		}
+		hasLostSection[partition] = true
+	}
+	isNeeded := make(map[quorum.RecordKey]bool, len(previous.Records))
+	for _, record := range previous.Records {
+		isNeeded[record.GetKey()] = true
+	}
+	s.Records = slices.DeleteFunc(s.Records, func(record *quorum.ListedRecord) bool {
+		return !isNeeded[record.GetKey()] && !hasLostSection[record.Partition]
+	})
+	// Without a lost section, the remaining records are a subset of those of previous.
+	return len(hasLostSection) > 0 || len(s.Records) < len(previous.Records)
+}

@@ -1,0 +1,219 @@
+package quorum
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"sync"
+	"time"
+
+	"ringlog/internal/model"
+	"ringlog/internal/replica"
+	"ringlog/internal/ring"
+	"ringlog/internal/status"
+	"ringlog/internal/transport"
+)
+
+// ErrNoRing means that the node cannot route a request yet.
+var ErrNoRing = status.Errorf(status.Unavailable, "the node has not read the ring yet")
+
+const (
+	// appendTimeout bounds the delivery of a record to one replica. It continues after the quorum has answered.
+	appendTimeout = 10 * time.Second
+	// deferralDuration is how long a rank stays deferred after the latest ErrFull.
+	deferralDuration = 10 * time.Second
+)
+
+// Client writes to and reads from quorums of replicas. It is safe for concurrent use.
+type Client struct {
+	environment Environment
+	rings       ring.Provider
+	incarnation model.Incarnation
+
+	mutex      sync.Mutex
+	partitions map[model.PartitionID]*partitionState
+	// evictedSequence is the largest sequence of the evicted elements of partitions. New elements start at it, so that
+	// a caller with an outdated ring cannot repeat a record ID.
+	evictedSequence uint64
+}
+
+// partitionState is what a Client remembers about a partition between requests.
+type partitionState struct {
+	// sequence is that of the latest record ID.
+	sequence uint64
+	// deferredRank is appendQuorum.deferredRank until deferralExpiry.
+	deferredRank   int
+	deferralExpiry time.Time
+	// readyGenerations holds what earlier reads have shown.
+	readyGenerations replica.ReadyGenerations
+}
+
+// NewClient returns the client of a production process, with a new writer incarnation.
+func NewClient(transportClient *transport.Client, rings ring.Provider) *Client {
+	return NewClientWithEnvironment(systemEnvironment{transportClient}, rings, model.NewIncarnation())
+}
+
+// NewClientWithEnvironment returns a client whose record IDs have incarnation, which no other client may have.
+func NewClientWithEnvironment(environment Environment, rings ring.Provider, incarnation model.Incarnation) *Client {
+	return &Client{
+		environment: environment, rings: rings, incarnation: incarnation, partitions: map[model.PartitionID]*partitionState{},
+	}
+}
+
+// updateState calls update with the state of p, and returns the result. A new state evicts those of the partitions
+// that r has retired.
+func (c *Client) updateState(r *ring.Ring, p *ring.Partition, update func(*partitionState)) partitionState {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	state := c.partitions[p.ID]
+	if state == nil {
+		maps.DeleteFunc(c.partitions, func(id model.PartitionID, other *partitionState) bool {
+			if _, isListed := r.GetPartition(id); isListed || id >= r.NextPartitionID {
+				return false
+			}
+			c.evictedSequence = max(c.evictedSequence, other.sequence)
+			return true
+		})
+		state = &partitionState{sequence: c.evictedSequence, readyGenerations: p.Generations}
+		c.partitions[p.ID] = state
+	}
+	update(state)
+	return *state
+}
+
+func getPeer(r *ring.Ring, p *ring.Partition, rank int) model.Peer {
+	node, _ := r.GetNode(p.Replicas[rank])
+	return node.GetPeer()
+}
+
+// newReplyCallback returns a callback of Environment.Send. replies must have room for the reply.
+func newReplyCallback(rank int, replies chan<- Reply) func([]byte, error) {
+	return func(response []byte, err error) { replies <- Reply{rank, response, err} }
+}
+
+func (c *Client) waitForRing(ctx context.Context, version uint64) (*ring.Ring, error) {
+	r, err := c.rings.WaitForVersion(ctx, version)
+	if err != nil {
+		return nil, status.Errorf(status.Unavailable, "read ring version %d: %w", version, err)
+	}
+	return r, nil
+}
+
+// Append sends record to the replicas of p, and returns once two have synced it (I3). It does not retain
+// record.Payload. After an error, the record may still be stored.
+func (c *Client) Append(ctx context.Context, r *ring.Ring, p ring.Partition, record Record) (Ack, error) {
+	state := c.updateState(r, &p, func(state *partitionState) { state.sequence++ })
+	prefix := encodeAppendPrefix(r.Version, p.ID, model.ID{Writer: c.incarnation, Sequence: state.sequence}, &record)
+	method := AppendMethod
+	if record.IsAboveBaseline {
+		method = AppendExcessMethod
+	}
+	machine := newAppendQuorum(&p)
+	if c.environment.Now().Before(state.deferralExpiry) {
+		machine.deferredRank = state.deferredRank
+	}
+	replies := make(chan Reply, model.ReplicaCount)
+	for !machine.isDone {
+		for rank := machine.popRank(); rank != noRank; rank = machine.popRank() {
+			c.environment.Send(getPeer(r, &p, rank), method, appendTimeout, newReplyCallback(rank, replies), prefix, record.Payload)
+		}
+		reply, isReceived := c.environment.Receive(ctx, replies, 0)
+		if !isReceived {
+			return Ack{}, machine.outcomes.newError("write", ctx.Err())
+		}
+		machine.addReply(reply)
+		if machine.ringVersion > r.Version {
+			c.rings.Observe(machine.ringVersion)
+		}
+	}
+	switch {
+	case machine.err == nil:
+		return machine.ack, nil
+	case errors.Is(machine.err, ErrFenced):
+		if _, err := c.waitForRing(ctx, machine.ringVersion); err != nil {
+			return Ack{}, err
+		}
+	case errors.Is(machine.err, ErrFull):
+		c.updateState(r, &p, func(state *partitionState) {
+			state.deferredRank = machine.outcomes.findUnfailedRank()
+			state.deferralExpiry = c.environment.Now().Add(deferralDuration)
+		})
+	}
+	return Ack{}, machine.err
+}
+
+const (
+	// hedgeDelay is how long a read waits for two replicas before it also asks the third.
+	hedgeDelay = 25 * time.Millisecond
+	// firstRoundTimeout bounds the first round of a read. Each later round may take twice as long.
+	firstRoundTimeout = time.Second
+	// quorumTimeout is how long a read keeps starting new rounds, to outlast a replica's restart.
+	quorumTimeout   = 5 * time.Second
+	roundRetryDelay = 50 * time.Millisecond
+)
+
+// readPartition returns the responses of a read quorum of p, in rank order.
+func (c *Client) readPartition(ctx context.Context, r *ring.Ring, p *ring.Partition, request listRequest) ([]listResponse, error) {
+	encoded, err := transport.Marshal(request)
+	if err != nil {
+		return nil, err
+	}
+	deadline := c.environment.Now().Add(quorumTimeout)
+	timeout := firstRoundTimeout
+	for {
+		known := c.updateState(r, p, func(*partitionState) {}).readyGenerations
+		machine := newReadQuorum(r.Version, p, known, func(rank int) bool { return c.environment.IsHealthy(getPeer(r, p, rank)) })
+		roundStart := c.environment.Now()
+		if err := c.runReadRound(ctx, r, &machine, encoded, timeout); err != nil {
+			return nil, err
+		}
+		state := c.updateState(r, p, func(state *partitionState) {
+			for _, vote := range machine.votes {
+				state.readyGenerations.Observe(vote)
+			}
+		})
+		if responses, isComplete := machine.getResponses(); isComplete {
+			return responses, nil
+		}
+		if state.readyGenerations != known {
+			continue
+		}
+		now := c.environment.Now()
+		if now.After(deadline) {
+			return nil, machine.outcomes.newError("read", nil)
+		}
+		if now.Sub(roundStart) >= timeout {
+			timeout *= 2
+		}
+		c.environment.Receive(ctx, nil, roundRetryDelay)
+		if ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (c *Client) runReadRound(ctx context.Context, r *ring.Ring, machine *readQuorum, request []byte, timeout time.Duration) error {
+	replies := make(chan Reply, model.ReplicaCount)
+	hedgeTime := c.environment.Now().Add(hedgeDelay)
+	for !machine.isDone() {
+		for rank := machine.popRank(); rank != noRank; rank = machine.popRank() {
+			c.environment.Send(getPeer(r, machine.outcomes.partition, rank), ListMethod, timeout, newReplyCallback(rank, replies), request)
+		}
+		var receiveTimeout time.Duration
+		if machine.canHedge() {
+			receiveTimeout = max(hedgeTime.Sub(c.environment.Now()), time.Nanosecond)
+		}
+		reply, isReceived := c.environment.Receive(ctx, replies, receiveTimeout)
+		switch {
+		case isReceived:
+			if err := machine.addReply(reply); err != nil {
+				return err
+			}
+		case ctx.Err() != nil:
+			return ctx.Err()
+		default:
+			machine.hedge()
+		}
+	}
+	return nil
+}

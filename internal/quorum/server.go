@@ -1,0 +1,131 @@
+package quorum
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"ringlog/internal/model"
+	"ringlog/internal/replica"
+	"ringlog/internal/ring"
+	"ringlog/internal/status"
+	"ringlog/internal/transport"
+)
+
+// ringWaitTimeout bounds the wait for the ring version that a request names.
+const ringWaitTimeout = time.Second
+
+// Server answers the requests of Clients from the replicas of one node.
+type Server struct {
+	NodeID model.NodeID
+	Rings  ring.Provider
+	// FindReplica returns the node's replica of a partition with the lock that serializes the calls on it, or nil, and
+	// the version of the latest ring that the node has applied to its replicas.
+	FindReplica func(model.PartitionID) (target *replica.Replica, lock sync.Locker, ringVersion uint64)
+	// GetLoad returns the node's part of Ack.Load.
+	GetLoad func() float64
+}
+
+// NewMissingPartitionError returns the error of a node that is asked for a partition that its ring does not give it.
+func NewMissingPartitionError(node model.NodeID, partition model.PartitionID, ringVersion uint64) error {
+	return status.Errorf(status.Unavailable, "node %s has no replica of partition %d in ring version %d", node, partition, ringVersion)
+}
+
+// HandleAppend handles AppendMethod and AppendExcessMethod. It does not block, and calls reply once.
+func (s *Server) HandleAppend(request []byte, reply func([]byte, error)) {
+	partition, header, payload, err := CutRecordKey(request[min(ringVersionBytes, len(request)):])
+	if err != nil || int(header.Size) != len(payload) {
+		reply(nil, status.Errorf(status.InvalidArgument, "append request of %d bytes is malformed", len(request)))
+		return
+	}
+	writerVersion := binary.LittleEndian.Uint64(request)
+	target, lock, ringVersion := s.FindReplica(partition)
+	if writerVersion > ringVersion {
+		s.Rings.Observe(writerVersion)
+	}
+	response := appendResponse{RingVersion: ringVersion, Load: s.GetLoad()}
+	switch {
+	case target != nil:
+		lock.Lock()
+		err = target.Append(header, payload, func(vote replica.Vote, err error) {
+			response.Vote = vote
+			reply(response.encode(), classifyAppendError(err))
+		})
+		lock.Unlock()
+	case ringVersion > writerVersion:
+		err = replica.ErrFenced
+	default:
+		err = NewMissingPartitionError(s.NodeID, partition, ringVersion)
+	}
+	if errors.Is(err, replica.ErrFenced) {
+		// A ring's fence is applied before FindReplica returns its version, so the fence may be newer than ringVersion.
+		response.RingVersion = max(ringVersion, writerVersion+1)
+		response.IsFenced = true
+		reply(response.encode(), nil)
+	} else if err != nil {
+		reply(nil, classifyAppendError(err))
+	}
+}
+
+func classifyAppendError(err error) error {
+	if err == nil || status.GetCode(err) == status.InsufficientStorage {
+		return err
+	}
+	return &status.Error{Code: status.Unavailable, Cause: err}
+}
+
+// HandleList handles ListMethod.
+func (s *Server) HandleList(ctx context.Context, encoded []byte) ([]byte, error) {
+	var request listRequest
+	if err := transport.Unmarshal(encoded, &request); err != nil {
+		return nil, status.Errorf(status.InvalidArgument, "decode a list request of %d bytes: %w", len(encoded), err)
+	}
+	response, err := s.listReplica(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return transport.Marshal(response)
+}
+
+func (s *Server) listReplica(ctx context.Context, request listRequest) (listResponse, error) {
+	target, lock, ringVersion := s.FindReplica(request.Partition)
+	if request.RingVersion > ringVersion {
+		s.Rings.Observe(request.RingVersion)
+		if target == nil {
+			ctx, cancel := context.WithTimeout(ctx, ringWaitTimeout)
+			defer cancel()
+			if _, err := s.Rings.WaitForVersion(ctx, request.RingVersion); err == nil {
+				target, lock, ringVersion = s.FindReplica(request.Partition)
+			}
+		}
+	}
+	response := listResponse{RingVersion: ringVersion}
+	if ringVersion > request.RingVersion {
+		return response, nil
+	}
+	if target == nil {
+		return response, NewMissingPartitionError(s.NodeID, request.Partition, ringVersion)
+	}
+	lock.Lock()
+	response.Listing = target.List(request.Tenant, request.TimeRange)
+	if request.IsIncremental {
+		response.RecordIDs = target.GetRecordIDs()
+	}
+	lock.Unlock()
+	records := slices.DeleteFunc(response.Listing.Records, func(record *replica.Record) bool { return request.KnownIDs.Contains(record.ID) })
+	response.Listing.Records = nil
+	response.RecordCount = len(records)
+	if len(records) > request.MaxRecords {
+		return response, nil
+	}
+	response.RecordHeaders = make([]byte, 0, len(records)*replica.HeaderFixedBytes)
+	for _, record := range records {
+		header := record.Header
+		header.Tenant = ""
+		response.RecordHeaders = replica.AppendHeader(response.RecordHeaders, &header)
+	}
+	return response, nil
+}
