@@ -3,32 +3,18 @@
 package atomicfile
 
 import (
-	"errors"
+	"crypto/rand"
 	"os"
 	"path/filepath"
+
+	"ringlog/internal/vfs"
 )
 
 // Write replaces the file path with content, readable only by its owner. A reader, also after a crash, finds the old
 // or the new content. Missing parent directories are created.
 func Write(path string, content []byte) error {
-	directoryPath := filepath.Dir(path)
-	if err := os.MkdirAll(directoryPath, 0o700); err != nil {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	file, err := os.CreateTemp(directoryPath, "."+filepath.Base(path)+"-")
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(content)
-	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
-		err = os.Rename(file.Name(), path)
-	}
-	if err != nil {
-		return errors.Join(err, os.Remove(file.Name()))
-	}
-	directory, err := os.Open(directoryPath)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return vfs.ReplaceFile(vfs.OS{}, path, path+"."+rand.Text()+vfs.TemporarySuffix, content)
 }

@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 )
@@ -24,6 +25,26 @@ func openFile(path string, flags int) (File, error) {
 }
 
 type osFile struct{ *os.File }
+
+// CheckFile implements FS.
+func (OS) CheckFile(path string, file File, minBytes int64) error {
+	named, err := os.Stat(path)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	isLost := err != nil || named.Size() < minBytes
+	if !isLost && file != nil {
+		opened, err := file.(interface{ Stat() (os.FileInfo, error) }).Stat()
+		if err != nil {
+			return err
+		}
+		isLost = !os.SameFile(opened, named)
+	}
+	if isLost {
+		return fmt.Errorf("%s: %w", path, ErrFileLost)
+	}
+	return nil
+}
 
 // ReadFile implements FS.
 func (OS) ReadFile(path string) ([]byte, error) { return os.ReadFile(path) }

@@ -3,8 +3,13 @@
 package vfs
 
 import (
+	"errors"
 	"io"
+	"path/filepath"
 )
+
+// ErrFileLost means that another program has deleted, replaced or truncated a file.
+var ErrFileLost = errors.New("the file was deleted, replaced or truncated")
 
 // File is an open file.
 type File interface {
@@ -21,6 +26,8 @@ type FS interface {
 	Create(path string) (File, error)
 	// Open opens an existing file for reading and writing.
 	Open(path string) (File, error)
+	// CheckFile returns ErrFileLost unless path names a file of at least minBytes, which is file if that is not nil.
+	CheckFile(path string, file File, minBytes int64) error
 	ReadFile(path string) ([]byte, error)
 	Rename(oldPath, newPath string) error
 	Remove(path string) error
@@ -29,4 +36,15 @@ type FS interface {
 	// MakeDirectory durably creates a directory, if it is missing, in an existing parent.
 	MakeDirectory(path string) error
 	SyncDirectory(path string) error
+}
+
+// RequireFiles returns ErrFileLost unless directory has a file for each of names. It does not list the directory,
+// since a listing may omit a file that is being replaced.
+func RequireFiles(fs FS, directory string, names ...string) error {
+	for _, name := range names {
+		if err := fs.CheckFile(filepath.Join(directory, name), nil, 0); err != nil {
+			return err
+		}
+	}
+	return nil
 }

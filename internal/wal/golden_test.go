@@ -19,7 +19,7 @@ func TestVersion1Directory(t *testing.T) {
 		}
 		closeLog(t, log)
 	}
-	expectedNames := []string{"0000000000000001.index", "0000000000000001.segment", "0000000000000003.segment"}
+	expectedNames := []string{"0000000000000001.index", "0000000000000001.segment", "0000000000000003.segment", "inventory", "position"}
 	if names, _ := fs.ListDirectory("wal"); !slices.Equal(names, expectedNames) {
 		t.Fatalf("the directory holds %q, expected %q", names, expectedNames)
 	}
@@ -27,6 +27,8 @@ func TestVersion1Directory(t *testing.T) {
 		content, _ := fs.ReadFile("wal/" + name)
 		goldentest.RequireBytes(t, "v1/"+name, content)
 	}
+	// The first release wrote neither of these.
+	removeFiles(t, fs, "inventory", "position")
 
 	log, locations, isIntact := openLog(t, fs)
 	defer closeLog(t, log)

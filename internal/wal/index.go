@@ -28,16 +28,18 @@ func cutIndexEntry(index []byte) (frameLength uint32, key, rest []byte, ok bool)
 	return littleEndian.Uint32(index), index[indexEntryHeaderBytes:end], index[end:], true
 }
 
-// buildIndex returns the index of the valid frames at the start of content, and the offset at which they end.
-func buildIndex(content []byte, segment uint64) (index []byte, endOffset int, err error) {
+// buildIndex returns the index of the valid frames at the start of content, the offset of their last commit, and the
+// offset at which they end.
+func buildIndex(content []byte, segment uint64) (index []byte, lastCommitOffset, endOffset int, err error) {
 	for entry := frame(content); entry.isValid(segment); entry = content[endOffset:] {
 		if err := envelope.CheckVersion(int(entry[versionField]), formatVersion); err != nil {
-			return nil, 0, err
+			return nil, 0, 0, err
 		}
 		index = appendIndexEntry(index, entry)
+		lastCommitOffset = min(endOffset, int(littleEndian.Uint32(entry[syncedOffsetField:])))
 		endOffset += entry.length()
 	}
-	return index, endOffset, nil
+	return index, lastCommitOffset, endOffset, nil
 }
 
 // checkIndex returns envelope.ErrCorrupt if index is malformed, or describes more bytes than file has.

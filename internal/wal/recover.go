@@ -17,15 +17,15 @@ import (
 
 // Open opens or creates a log, and calls visit for each entry, oldest first. key is valid only during the call.
 //
-// A torn tail is dropped. isIntact is false if entries that were durable may be missing. Corruption of a value in a
-// segment that has an index is reported by Read.
+// A torn tail is dropped. isIntact is false if entries that were durable may be missing, as in an empty directory.
+// Corruption of a value in a segment that has an index is reported by Read.
 func Open(config Config, visit func(key []byte, location Location) error) (log *Log, isIntact bool, err error) {
 	log = &Log{
 		config: config, writerSignal: wait.NewSignal(), stopped: make(chan struct{}),
 		segments: map[uint64]*segment{}, position: 1,
 	}
 	if isIntact, err = log.recoverSegments(visit); err != nil {
-		return nil, false, errors.Join(fmt.Errorf("open the WAL in %s: %w", config.Directory, err), log.closeSegments())
+		return nil, false, errors.Join(fmt.Errorf("open the WAL in %s: %w", config.Directory, err), log.closeFiles())
 	}
 	log.writerSignal.Notify()
 	go log.runWriter()
@@ -33,7 +33,18 @@ func Open(config Config, visit func(key []byte, location Location) error) (log *
 }
 
 func (l *Log) recoverSegments(visit func([]byte, Location) error) (isIntact bool, err error) {
-	numbers, err := l.listSegments()
+	if err := l.config.FS.MakeDirectory(l.config.Directory); err != nil {
+		return false, err
+	}
+	names, err := l.config.FS.ListDirectory(l.config.Directory)
+	if err != nil {
+		return false, err
+	}
+	minPosition, isIntact, err := l.checkInventory(names)
+	if err != nil {
+		return false, err
+	}
+	numbers, err := l.selectSegments(names)
 	if err != nil {
 		return false, err
 	}
@@ -44,7 +55,6 @@ func (l *Log) recoverSegments(visit func([]byte, Location) error) (isIntact bool
 		}
 		l.segments[number] = &segment{number: number, file: file, isSealed: true}
 	}
-	isIntact = true
 	for group := range slices.Chunk(numbers, parallelIndexReads) {
 		for i, stored := range l.readIndexFiles(group) {
 			recovered, isLast := l.segments[group[i]], group[i] == numbers[len(numbers)-1]
@@ -57,6 +67,13 @@ func (l *Log) recoverSegments(visit func([]byte, Location) error) (isIntact bool
 			}
 			isIntact = isIntact && isComplete
 		}
+	}
+	if l.position < minPosition {
+		l.config.Logger.Error("the end of the WAL is missing or corrupt", "position", l.position, "expected_position", minPosition)
+		isIntact = false
+	}
+	if err := l.createPositionFile(); err != nil {
+		return false, err
 	}
 	// The name of the new segment preserves the position when the recovered segments are removed.
 	if empty := l.segments[l.position]; empty != nil {
@@ -84,15 +101,8 @@ func (l *Log) restoreEntries(recovered *segment, index []byte, visit func([]byte
 	return nil
 }
 
-// listSegments returns the segment numbers in order, and removes every file that belongs to no segment.
-func (l *Log) listSegments() ([]uint64, error) {
-	if err := l.config.FS.MakeDirectory(l.config.Directory); err != nil {
-		return nil, err
-	}
-	names, err := l.config.FS.ListDirectory(l.config.Directory)
-	if err != nil {
-		return nil, err
-	}
+// selectSegments returns the numbers of the segments in names, and removes every numbered file that belongs to none.
+func (l *Log) selectSegments(names []string) ([]uint64, error) {
 	var numbers []uint64
 	for _, name := range names {
 		stem, suffix, _ := strings.Cut(name, ".")
@@ -100,10 +110,9 @@ func (l *Log) listSegments() ([]uint64, error) {
 		if err != nil {
 			continue
 		}
-		_, hasSegment := slices.BinarySearch(names, stem+segmentSuffix)
 		if "."+suffix == segmentSuffix {
 			numbers = append(numbers, number)
-		} else if "."+suffix != indexSuffix || !hasSegment {
+		} else if "."+suffix != indexSuffix || !containsName(names, stem+segmentSuffix) {
 			if err := l.config.FS.Remove(filepath.Join(l.config.Directory, name)); err != nil {
 				return nil, err
 			}
@@ -149,7 +158,7 @@ func (l *Log) recoverIndex(recovered *segment, stored indexFile, isLast bool) (i
 	if err != nil {
 		return nil, false, err
 	}
-	index, offset, err := buildIndex(content, recovered.number)
+	index, lastCommitOffset, offset, err := buildIndex(content, recovered.number)
 	if err != nil {
 		return nil, false, fmt.Errorf("%s: %w", path, err)
 	}
@@ -164,7 +173,11 @@ func (l *Log) recoverIndex(recovered *segment, stored indexFile, isLast bool) (i
 		// A new segment may get this number, and must not inherit the index.
 		return nil, false, l.config.FS.Remove(indexPath)
 	}
-	// After a process crash, the last frames may be only in the page cache.
+	// After a process crash, the last commit may be only in the page cache. If its sync failed, Linux has marked those
+	// pages as clean, and writes them only if they are written again.
+	if _, err := recovered.file.WriteAt(content[lastCommitOffset:offset], int64(lastCommitOffset)); err != nil {
+		return nil, false, err
+	}
 	if err := recovered.file.Sync(); err != nil {
 		return nil, false, err
 	}

@@ -37,7 +37,9 @@ type Config struct {
 	// CommitInterval is the least time between two syncs while appends are concurrent. A sync costs as much CPU as
 	// writing about 200 KB, so waiting lets more entries share one. A lone writer is not delayed.
 	CommitInterval time.Duration
-	Logger         *slog.Logger
+	// RequiresInventory is false for a directory that may come from the first release, which wrote no inventory.
+	RequiresInventory bool
+	Logger            *slog.Logger
 }
 
 // Location is the address of a durable entry.
@@ -78,14 +80,19 @@ type Log struct {
 	// position is 1 plus the number of entries that were ever made durable.
 	position   uint64
 	totalBytes int64
-	freeFiles  []freeFile
-	isClosed   bool
+	// freeFiles holds the released segments, oldest first.
+	freeFiles []freeFile
+	isClosed  bool
 
 	writer writer
 }
 
+func formatFileName(number uint64, suffix string) string {
+	return fmt.Sprintf("%016x%s", number, suffix)
+}
+
 func (l *Log) getPath(number uint64, suffix string) string {
-	return filepath.Join(l.config.Directory, fmt.Sprintf("%016x%s", number, suffix))
+	return filepath.Join(l.config.Directory, formatFileName(number, suffix))
 }
 
 // Append queues an entry and returns without I/O; the caller bounds the queued bytes. It copies key and value.
@@ -175,13 +182,20 @@ func (l *Log) Close() error {
 	l.mutex.Unlock()
 	l.writerSignal.Notify()
 	<-l.stopped
-	return l.closeSegments()
+	// Without the sync, the position remains a valid lower bound.
+	if err := l.writer.positionFile.Sync(); err != nil {
+		l.config.Logger.Warn("cannot sync the WAL position", "error", err)
+	}
+	return l.closeFiles()
 }
 
-func (l *Log) closeSegments() error {
+func (l *Log) closeFiles() error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	var err error
+	if l.writer.positionFile != nil {
+		err = l.writer.positionFile.Close()
+	}
 	for _, open := range l.segments {
 		err = errors.Join(err, open.file.Close())
 	}

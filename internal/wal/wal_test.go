@@ -82,7 +82,7 @@ func TestDurableEntriesSurviveErrorsAndPowerLoss(t *testing.T) {
 		var position uint64
 		for restart := range 5 {
 			log, locations, isIntact := openLog(t, fs)
-			if actual := log.GetStats().Position; !isIntact || actual < position {
+			if actual := log.GetStats().Position; isIntact != (restart > 0) || actual < position {
 				t.Fatalf("seed %d: isIntact = %v, position = %d, expected at least %d", seed, isIntact, actual, position)
 			}
 			for _, key := range liveKeys {
@@ -129,10 +129,14 @@ func TestOpenDistinguishesTornTailFromCorruption(t *testing.T) {
 	}{"c": {[]string{"a", "b"}, true}, "b": {[]string{"a"}, false}, "a": {nil, false}} {
 		fs := vfstest.NewMemory()
 		log, locations, _ := openLog(t, fs)
+		// A crash during the last commit leaves the position of the previous one.
+		var previousPosition []byte
 		for _, key := range []string{"a", "b", "c"} {
+			previousPosition, _ = fs.ReadFile("wal/position")
 			maps.Copy(locations, appendKeys(t, log, key))
 		}
 		closeLog(t, log)
+		writeFile(t, fs, "wal/position", previousPosition)
 		flipByte(t, fs, log.getPath(1, segmentSuffix), locations[corruptKey].Offset+frameHeaderBytes)
 
 		log, locations, isIntact := openLog(t, fs)
@@ -170,8 +174,13 @@ func TestReleasedSegmentsFreeTheirSpace(t *testing.T) {
 		log.Release(location)
 	}
 	closeLog(t, log)
-	if names, _ := fs.ListDirectory("wal"); len(names) != maxFreeFiles+1 {
-		t.Errorf("files = %v, expected the active segment and %d free files", names, maxFreeFiles)
+	names, _ := fs.ListDirectory("wal")
+	names = slices.DeleteFunc(names, func(name string) bool {
+		content, _ := fs.ReadFile("wal/" + name)
+		return len(content) == 0
+	})
+	if len(names) != maxFreeFiles+3 {
+		t.Errorf("files with content = %v, expected the inventory, the position, the active segment and %d free files", names, maxFreeFiles)
 	}
 	if expected, actual := int64(maxFreeFiles*log.config.SegmentBytes), log.GetStats().ReusableBytes; actual < expected {
 		t.Errorf("ReusableBytes = %d, expected at least %d", actual, expected)
@@ -264,7 +273,7 @@ func FuzzOpen(f *testing.F) {
 		// An intact index of another format version comes from another release, and must be refused.
 		_, indexErr := envelope.Format{Version: formatVersion}.Unwrap(index)
 		if hasOtherVersion := indexErr != nil && !errors.Is(indexErr, envelope.ErrCorrupt); hasOtherVersion && len(content) > 0 {
-			if _, _, actual := Open(Config{FS: fs, Directory: "wal"}, nil); !strings.Contains(fmt.Sprint(actual), indexErr.Error()) {
+			if _, _, actual := Open(Config{FS: fs, Directory: "wal", Logger: slog.New(slog.DiscardHandler)}, nil); !strings.Contains(fmt.Sprint(actual), indexErr.Error()) {
 				t.Fatalf("Open: error = %v, expected %v", actual, indexErr)
 			}
 			return

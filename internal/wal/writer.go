@@ -27,13 +27,16 @@ type writer struct {
 	// index describes the entries of active.
 	index []byte
 	// hasFailed is set when the bytes after active.length are unknown, so that the segment takes no more entries.
-	hasFailed bool
+	hasFailed    bool
+	positionFile vfs.File
 }
 
 // freeFile is a released segment that is kept for reuse. It has at least length bytes.
 type freeFile struct {
 	path   string
 	length uint32
+	// isInInventory is set while the durable inventory may name the segment. The file's name then records the release.
+	isInInventory bool
 }
 
 func (l *Log) setFreeFiles(files []freeFile) {
@@ -94,6 +97,7 @@ func (l *Log) commit(entries batch) {
 	l.position += uint64(len(entries.callbacks))
 	l.totalBytes += int64(len(entries.frames))
 	l.mutex.Unlock()
+	_ = l.writePosition() // The previous position remains a valid lower bound.
 
 	entry := frame(entries.frames)
 	for _, done := range entries.callbacks {
@@ -110,12 +114,25 @@ func (l *Log) writeFrames(frames []byte) error {
 	for entry := frame(frames); len(entry) > 0; entry = entry[entry.length():] {
 		entry.finishHeader(active.number, active.length)
 	}
-	_, err := active.file.WriteAt(frames, int64(active.length))
-	if err == nil {
-		err = active.file.Sync()
-	}
+	err := l.appendDurably(active, frames)
 	l.writer.hasFailed = err != nil
 	return err
+}
+
+// appendDurably returns nil only if a restart would find frames. The first check finds a truncation, which the write
+// would hide, and the second a deletion, after which writes still succeed.
+func (l *Log) appendDurably(active *segment, frames []byte) error {
+	path, offset := l.getPath(active.number, segmentSuffix), int64(active.length)
+	if err := l.config.FS.CheckFile(path, active.file, offset); err != nil {
+		return err
+	}
+	if _, err := active.file.WriteAt(frames, offset); err != nil {
+		return err
+	}
+	if err := active.file.Sync(); err != nil {
+		return err
+	}
+	return l.config.FS.CheckFile(path, active.file, offset+int64(len(frames)))
 }
 
 // prepareSegment makes l.writer.active a segment that can take a commit.
@@ -135,7 +152,12 @@ func (l *Log) prepareSegment() error {
 	if err != nil {
 		return err
 	}
-	l.writer = writer{active: &segment{number: l.position, file: file}, index: l.writer.index[:0]}
+	if err := l.writeInventory(); err != nil {
+		return errors.Join(err, file.Close())
+	}
+	l.writer.active = &segment{number: l.position, file: file}
+	l.writer.index = l.writer.index[:0]
+	l.writer.hasFailed = false
 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -153,11 +175,11 @@ func (l *Log) prepareSegment() error {
 
 func (l *Log) createSegmentFile(path string) (vfs.File, error) {
 	open := l.config.FS.Create
-	if last := len(l.freeFiles) - 1; last >= 0 {
-		if err := l.config.FS.Rename(l.freeFiles[last].path, path); err == nil {
+	if len(l.freeFiles) > 0 && !l.freeFiles[0].isInInventory {
+		if err := l.config.FS.Rename(l.freeFiles[0].path, path); err == nil {
 			open = l.config.FS.Open
 		}
-		l.setFreeFiles(l.freeFiles[:last])
+		l.setFreeFiles(l.freeFiles[1:])
 	}
 	file, err := open(path)
 	if err != nil {
@@ -187,15 +209,29 @@ func (l *Log) removeReleasedSegments() {
 	}
 }
 
+// removeSegmentFiles records the release by a rename, which also works on a full disk.
 func (l *Log) removeSegmentFiles(number uint64, length uint32) error {
-	path, freePath := l.getPath(number, segmentSuffix), l.getPath(number, freeSuffix)
-	if len(l.freeFiles) < maxFreeFiles {
-		if err := l.config.FS.Rename(path, freePath); err != nil {
-			return err
-		}
-		l.setFreeFiles(append(l.freeFiles, freeFile{freePath, length}))
-	} else if err := l.config.FS.Remove(path); err != nil {
+	free := freeFile{path: l.getPath(number, freeSuffix), length: length, isInInventory: true}
+	if err := l.config.FS.Rename(l.getPath(number, segmentSuffix), free.path); err != nil {
 		return err
 	}
-	return l.config.FS.Remove(l.getPath(number, indexSuffix))
+	var err error
+	if len(l.freeFiles) >= maxFreeFiles {
+		free.length = 0
+		err = l.truncateFreeFile(free.path)
+	}
+	l.setFreeFiles(append(l.freeFiles, free))
+	return errors.Join(err, l.config.FS.Remove(l.getPath(number, indexSuffix)))
+}
+
+func (l *Log) truncateFreeFile(path string) error {
+	// After a power loss, the file must not be empty under the name of a segment.
+	if err := l.config.FS.SyncDirectory(l.config.Directory); err != nil {
+		return err
+	}
+	file, err := l.config.FS.Create(path)
+	if err != nil {
+		return err
+	}
+	return file.Close()
 }

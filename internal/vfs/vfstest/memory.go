@@ -27,6 +27,8 @@ type Memory struct {
 type memoryFile struct {
 	memory               *Memory
 	content, syncContent []byte
+	// dirtyRanges holds the start and end offsets of the writes since the last call of Sync.
+	dirtyRanges [][2]int
 }
 
 // NewMemory returns an empty file system.
@@ -70,7 +72,7 @@ func (m *Memory) CloneAfterPowerLoss(random *rand.Rand) *Memory {
 				content = writeAt(content, file.content[offset:min(offset+sectorBytes, len(file.content))], offset)
 			}
 		}
-		clone.files[path] = &memoryFile{clone, content, slices.Clone(content)}
+		clone.files[path] = &memoryFile{memory: clone, content: content, syncContent: slices.Clone(content)}
 	}
 	clone.durableFiles = maps.Clone(clone.files)
 	return clone
@@ -99,6 +101,16 @@ func (m *Memory) Open(path string) (vfs.File, error) {
 		return file, nil
 	}
 	return nil, fs.ErrNotExist
+}
+
+// CheckFile implements vfs.FS.
+func (m *Memory) CheckFile(path string, file vfs.File, minBytes int64) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if named := m.files[path]; named == nil || file != nil && named != file || int64(len(named.content)) < minBytes {
+		return vfs.ErrFileLost
+	}
+	return nil
 }
 
 // ReadFile implements vfs.FS.
@@ -177,13 +189,21 @@ func (f *memoryFile) ReadAt(dst []byte, offset int64) (int, error) {
 func (f *memoryFile) WriteAt(data []byte, offset int64) (int, error) {
 	return len(data), f.memory.change(func() error {
 		f.content = writeAt(f.content, data, int(offset))
+		f.dirtyRanges = append(f.dirtyRanges, [2]int{int(offset), int(offset) + len(data)})
 		return nil
 	})
 }
 
+// Sync behaves as on Linux: after a failure, the writes stay readable, but no later Sync makes them durable.
 func (f *memoryFile) Sync() error {
+	f.memory.mutex.Lock()
+	dirtyRanges := f.dirtyRanges
+	f.dirtyRanges = nil
+	f.memory.mutex.Unlock()
 	return f.memory.change(func() error {
-		f.syncContent = slices.Clone(f.content)
+		for _, offsets := range dirtyRanges {
+			f.syncContent = writeAt(f.syncContent, f.content[offsets[0]:offsets[1]], offsets[0])
+		}
 		return nil
 	})
 }

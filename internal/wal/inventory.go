@@ -1,0 +1,157 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"ringlog/internal/envelope"
+	"ringlog/internal/vfs"
+)
+
+// Segments are released in any order, and the last one may end in a torn write. The segments alone therefore show
+// neither that one is missing nor that the last was cut. Two files do:
+//
+//   - The inventory names each segment before it takes an entry. A segment in it must exist, or have been renamed to
+//     a free file.
+//   - The position file is overwritten after each commit, without a sync. It is exact after a crash of the process,
+//     and a lower bound after a power loss.
+const (
+	inventoryName = "inventory"
+	positionName  = "position"
+	numberBytes   = 8
+)
+
+func containsName(sortedNames []string, name string) bool {
+	_, isFound := slices.BinarySearch(sortedNames, name)
+	return isFound
+}
+
+// writeInventory durably names the live segments and the new one at l.position, and makes the free files reusable.
+func (l *Log) writeInventory() error {
+	l.mutex.Lock()
+	numbers := slices.Sorted(maps.Keys(l.segments))
+	l.mutex.Unlock()
+	var data []byte
+	for _, number := range slices.Compact(append(numbers, l.position)) {
+		data = littleEndian.AppendUint64(data, number)
+	}
+	if err := vfs.WriteChecked(l.config.FS, filepath.Join(l.config.Directory, inventoryName), formatVersion, data); err != nil {
+		return err
+	}
+	var reusable []freeFile
+	for _, file := range l.freeFiles {
+		if file.length > 0 {
+			reusable = append(reusable, freeFile{path: file.path, length: file.length})
+		} else {
+			_ = l.config.FS.Remove(file.path) // The file is empty, and the next Open removes it too.
+		}
+	}
+	l.setFreeFiles(reusable)
+	return nil
+}
+
+func (l *Log) createPositionFile() error {
+	file, err := l.config.FS.Create(filepath.Join(l.config.Directory, positionName))
+	if err != nil {
+		return err
+	}
+	l.writer.positionFile = file
+	return errors.Join(l.writePosition(), file.Sync())
+}
+
+func (l *Log) writePosition() error {
+	content := envelope.Format{Version: formatVersion}.Wrap(littleEndian.AppendUint64(nil, l.position))
+	_, err := l.writer.positionFile.WriteAt(content, 0)
+	return err
+}
+
+// readNumbers returns the numbers, at least one, of the inventory or of the position file.
+func (l *Log) readNumbers(name string) ([]uint64, error) {
+	data, err := vfs.ReadChecked(l.config.FS, filepath.Join(l.config.Directory, name), formatVersion)
+	if err != nil {
+		return nil, err
+	}
+	if len(data) == 0 || len(data)%numberBytes != 0 {
+		return nil, fmt.Errorf("%s has %d bytes of data: %w", name, len(data), envelope.ErrCorrupt)
+	}
+	var numbers []uint64
+	for encoded := range slices.Chunk(data, numberBytes) {
+		numbers = append(numbers, littleEndian.Uint64(encoded))
+	}
+	return numbers, nil
+}
+
+// checkInventory reports whether names holds every file that the directory must have, and returns a position that
+// the log has reached.
+func (l *Log) checkInventory(names []string) (minPosition uint64, isComplete bool, err error) {
+	if !l.config.RequiresInventory && !containsName(names, inventoryName) {
+		return 0, hasNoEvidenceOfLoss(names), nil
+	}
+	numbers, inventoryErr := l.readNumbers(inventoryName)
+	positions, positionErr := l.readNumbers(positionName)
+	if err := errors.Join(inventoryErr, positionErr); errors.Is(err, fs.ErrNotExist) || errors.Is(err, envelope.ErrCorrupt) {
+		l.config.Logger.Error("a WAL file is missing or corrupt", "error", err)
+		return 0, false, nil
+	} else if err != nil {
+		return 0, false, err
+	}
+	for _, number := range numbers {
+		if !containsName(names, formatFileName(number, segmentSuffix)) && !containsName(names, formatFileName(number, freeSuffix)) {
+			l.config.Logger.Error("a WAL segment is missing", "path", l.getPath(number, segmentSuffix))
+			return 0, false, nil
+		}
+	}
+	return positions[0], true, nil
+}
+
+// hasNoEvidenceOfLoss checks a directory without an inventory: each index has its segment, and the last segment, which
+// has no index, exists.
+func hasNoEvidenceOfLoss(names []string) bool {
+	hasLastSegment := false
+	for _, name := range names {
+		if stem, isSegment := strings.CutSuffix(name, segmentSuffix); isSegment {
+			hasLastSegment = !containsName(names, stem+indexSuffix)
+		}
+		stem, isIndex := strings.CutSuffix(name, indexSuffix)
+		if isIndex && !containsName(names, stem+segmentSuffix) && !containsName(names, stem+freeSuffix) {
+			return false
+		}
+	}
+	return hasLastSegment
+}
+
+// CheckFiles returns vfs.ErrFileLost if the directory lacks a file that the next Open needs.
+func (l *Log) CheckFiles() error {
+	l.mutex.Lock()
+	segments := make([]segment, 0, len(l.segments))
+	for _, live := range l.segments {
+		segments = append(segments, *live)
+	}
+	l.mutex.Unlock()
+
+	for _, live := range segments {
+		err := l.checkSegmentFiles(live)
+		if isReleased := l.getSegment(live.number) == nil; err != nil && !isReleased {
+			return err
+		}
+	}
+	return vfs.RequireFiles(l.config.FS, l.config.Directory, inventoryName, positionName)
+}
+
+func (l *Log) checkSegmentFiles(live segment) error {
+	if live.length == 0 {
+		// The writer may replace the file of an empty segment.
+		return vfs.RequireFiles(l.config.FS, l.config.Directory, formatFileName(live.number, segmentSuffix))
+	}
+	if live.isSealed {
+		if err := vfs.RequireFiles(l.config.FS, l.config.Directory, formatFileName(live.number, indexSuffix)); err != nil {
+			return err
+		}
+	}
+	return l.config.FS.CheckFile(l.getPath(live.number, segmentSuffix), live.file, int64(live.length))
+}

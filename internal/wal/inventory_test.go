@@ -1,0 +1,151 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"syscall"
+	"testing"
+
+	"ringlog/internal/vfs"
+	"ringlog/internal/vfs/vfstest"
+)
+
+func removeFiles(t *testing.T, fs vfs.FS, names ...string) {
+	t.Helper()
+	for _, name := range names {
+		if err := fs.Remove("wal/" + name); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+// openFilledLog returns a log of several segments, and the location of its last entry.
+func openFilledLog(t *testing.T, fs vfs.FS) (log *Log, last Location) {
+	log, _, _ = openLog(t, fs)
+	for index := range 40 {
+		key := fmt.Sprint("key-", index)
+		last = appendKeys(t, log, key)[key]
+	}
+	return log, last
+}
+
+// checkReopenedLog reports whether the log is intact at its next start.
+func checkReopenedLog(t *testing.T, fs vfs.FS, requiresInventory bool) bool {
+	t.Helper()
+	config := Config{FS: fs, Directory: "wal", RequiresInventory: requiresInventory, Logger: slog.New(slog.DiscardHandler)}
+	log, isIntact, err := Open(config, func([]byte, Location) error { return nil })
+	if err != nil {
+		t.Fatal(err)
+	}
+	closeLog(t, log)
+	return isIntact
+}
+
+func TestEveryMissingFileIsReported(t *testing.T) {
+	for seed := range uint64(200) {
+		fs := vfstest.NewMemory()
+		log, _ := openFilledLog(t, fs)
+		names, _ := fs.ListDirectory("wal")
+		rand.New(rand.NewPCG(seed, 0)).Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
+		removed := names[:[]int{0, 1, 1, 2, 5, len(names)}[seed%6]]
+		removeFiles(t, fs, removed...)
+		if err := log.CheckFiles(); errors.Is(err, vfs.ErrFileLost) != (len(removed) > 0) {
+			t.Errorf("without %q, CheckFiles returns %v", removed, err)
+		}
+		closeLog(t, log)
+		if isIntact := checkReopenedLog(t, fs, true); isIntact != (len(removed) == 0) {
+			t.Errorf("without %q, isIntact is %t", removed, isIntact)
+		}
+		if !checkReopenedLog(t, fs, true) {
+			t.Errorf("without %q, the second start is not intact either", removed)
+		}
+	}
+}
+
+func TestMissingSegmentOfTheFirstReleaseIsReported(t *testing.T) {
+	for _, isLast := range []bool{false, true} {
+		fs := vfstest.NewMemory()
+		log, location := openFilledLog(t, fs)
+		closeLog(t, log)
+		if !isLast {
+			location.Segment = 1
+		}
+		removeFiles(t, fs, inventoryName, positionName, formatFileName(location.Segment, segmentSuffix))
+		if checkReopenedLog(t, fs, false) {
+			t.Errorf("the log is intact without segment %d", location.Segment)
+		}
+	}
+}
+
+func TestDamagedLastCommitIsReportedAfterCloseAndPowerLoss(t *testing.T) {
+	for seed := range uint64(20) {
+		fs := vfstest.NewMemory()
+		log, last := openFilledLog(t, fs)
+		closeLog(t, log)
+		fs = fs.CloneAfterPowerLoss(rand.New(rand.NewPCG(seed, 0)))
+		flipByte(t, fs, log.getPath(last.Segment, segmentSuffix), last.Offset+last.Length-1)
+		if checkReopenedLog(t, fs, true) {
+			t.Errorf("seed %d: the log is intact without its last entry", seed)
+		}
+	}
+}
+
+func TestNothingIsCommittedToALostSegment(t *testing.T) {
+	for name, damage := range map[string]func(path string, last Location) error{
+		"deleted":   func(path string, _ Location) error { return os.Remove(path) },
+		"truncated": func(path string, last Location) error { return os.Truncate(path, int64(last.Offset)) },
+		"replaced": func(path string, _ Location) error {
+			return errors.Join(os.Remove(path), os.WriteFile(path, make([]byte, 4096), 0o600))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Chdir(t.TempDir())
+			log, _, _ := openLog(t, vfs.OS{})
+			defer closeLog(t, log)
+			appendKeys(t, log, "first")
+			last := appendKeys(t, log, "last")["last"]
+			if err := damage(log.getPath(last.Segment, segmentSuffix), last); err != nil {
+				t.Fatal(err)
+			}
+			if err := log.CheckFiles(); !errors.Is(err, vfs.ErrFileLost) {
+				t.Errorf("CheckFiles: expected ErrFileLost, actual %v", err)
+			}
+			if locations := appendKeys(t, log, "later"); len(locations) > 0 {
+				t.Errorf("an entry was committed at %v", locations)
+			}
+			// The first log is not closed, as after SIGKILL.
+			if checkReopenedLog(t, vfs.OS{}, true) {
+				t.Error("the log is intact without its last entry")
+			}
+		})
+	}
+}
+
+func TestEntryRecoveredAfterAFailedSyncIsDurable(t *testing.T) {
+	for seed := range uint64(20) {
+		fs := vfstest.NewMemory()
+		log, _, _ := openLog(t, fs)
+		changeCount := 0
+		fs.SetHook(func() error {
+			changeCount++
+			if isSync := changeCount == 2; isSync {
+				return syscall.EIO
+			}
+			return nil
+		})
+		if len(appendKeys(t, log, "unsynced")) > 0 {
+			t.Fatal("the commit succeeded without its sync")
+		}
+		closeLog(t, log)
+		checkReopenedLog(t, fs, true)
+
+		log, locations, _ := openLog(t, fs.CloneAfterPowerLoss(rand.New(rand.NewPCG(seed, 0))))
+		if _, err := log.Read(locations["unsynced"], nil); err != nil {
+			t.Errorf("seed %d: the entry that the previous start recovered is unreadable: %v", seed, err)
+		}
+		closeLog(t, log)
+	}
+}
