@@ -33,6 +33,8 @@ type Config struct {
 	Client       *transport.Client
 	Rings        ring.Provider
 	Storage      Storage
+	// CheckNodeFault returns the node's local fault other than one of Disk, such as a wrong clock. It is optional.
+	CheckNodeFault func() error
 
 	// MemoryBytes bounds the WAL queue, and sets the default size of a flush.
 	MemoryBytes int64

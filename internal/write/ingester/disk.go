@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"github.com/fxamacker/cbor/v2"
 	"golang.org/x/sys/unix"
@@ -14,7 +15,6 @@ import (
 	"ringlog/internal/envelope"
 	"ringlog/internal/model"
 	"ringlog/internal/replica"
-	"ringlog/internal/ring"
 	"ringlog/internal/vfs"
 )
 
@@ -34,17 +34,21 @@ type Disk struct {
 	directory  string
 	lockFile   *os.File
 	startToken string
-	identity   diskIdentity
+	fault      diskFault
+
+	// removalMutex keeps a removal from overtaking the write of the same replica file. It precedes identityMutex.
+	removalMutex sync.RWMutex
+	removals     removalQueue
+	// identityMutex guards the changes of identity after the start, and the writes of its file.
+	identityMutex sync.Mutex
+	identity      diskIdentity
 }
 
 // diskIdentity is the content of the identity file.
 type diskIdentity struct {
-	ClusterID string
-	// StartToken is the token of the last start that used this disk. The bucket holds that of the node's last start.
-	StartToken string
-	// WALIdentity is the inode number and birth time of the WAL's directory.
-	WALIdentity string
-	Proof       replica.Disk
+	replica.DiskIdentity
+	// ReplicaFiles names the state and notice files. Invariant: each of them exists, unless another program deleted it.
+	ReplicaFiles []string `cbor:",omitempty"`
 }
 
 // stateFile is the content of a partition's state file.
@@ -53,13 +57,11 @@ type stateFile struct {
 	State     replica.State
 }
 
-// OpenDisk creates and locks the data directory.
+// OpenDisk creates and locks the data directory. It changes no existing file, since the start may yet be refused.
 func OpenDisk(directory string) (*Disk, error) {
 	disk := &Disk{directory: directory, startToken: rand.Text()}
-	for _, path := range []string{directory, disk.getWALDirectory(), disk.getReplicaDirectory()} {
-		if err := (vfs.OS{}).MakeDirectory(path); err != nil {
-			return nil, err
-		}
+	if err := (vfs.OS{}).MakeDirectory(directory); err != nil {
+		return nil, err
 	}
 	var err error
 	if disk.lockFile, err = os.OpenFile(filepath.Join(directory, "lock"), os.O_CREATE|os.O_RDWR, 0o600); err != nil {
@@ -68,15 +70,33 @@ func OpenDisk(directory string) (*Disk, error) {
 	if err := unix.Flock(int(disk.lockFile.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
 		return nil, errors.Join(fmt.Errorf("data directory %s is in use by another process: %w", directory, err), disk.Close())
 	}
-	// A start writes a few small files, even on a full disk. The reserve is created again when there is room.
-	if err := os.Remove(disk.getReservePath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, errors.Join(err, disk.Close())
-	}
-	err = disk.readFile(disk.getIdentityPath(), &disk.identity)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, envelope.ErrCorrupt) {
+	if err := disk.readIdentity(); err != nil {
 		return nil, errors.Join(err, disk.Close())
 	}
 	return disk, nil
+}
+
+// ReadDiskIdentity returns what directory records, without locking or creating it.
+func ReadDiskIdentity(directory string) (replica.DiskIdentity, error) {
+	disk := &Disk{directory: directory}
+	err := disk.readIdentity()
+	return disk.identity.DiskIdentity, err
+}
+
+// readIdentity treats a missing or corrupt file as that of a new directory.
+func (d *Disk) readIdentity() error {
+	err := d.readFile(d.getIdentityPath(), &d.identity)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, envelope.ErrCorrupt) {
+		return nil
+	}
+	return err
+}
+
+// GetIdentity returns what the directory records. Until New is called, that describes the previous start.
+func (d *Disk) GetIdentity() replica.DiskIdentity {
+	d.identityMutex.Lock()
+	defer d.identityMutex.Unlock()
+	return d.identity.DiskIdentity
 }
 
 // StartToken returns the random token of this start, for ring.Register.
@@ -90,6 +110,9 @@ func (d *Disk) getReplicaDirectory() string { return filepath.Join(d.directory, 
 func (d *Disk) getIdentityPath() string     { return filepath.Join(d.directory, "identity") }
 func (d *Disk) getReservePath() string      { return filepath.Join(d.directory, "reserve") }
 
+// getMarkerPath names an empty file that is never modified, so that its vfs.GetFileIdentity is constant.
+func (d *Disk) getMarkerPath() string { return filepath.Join(d.getWALDirectory(), "marker") }
+
 func (d *Disk) getStatePath(partition model.PartitionID) string {
 	return filepath.Join(d.getReplicaDirectory(), fmt.Sprint(partition, stateSuffix))
 }
@@ -98,31 +121,66 @@ func (d *Disk) getNoticePath(partition model.PartitionID, id model.ID) string {
 	return filepath.Join(d.getReplicaDirectory(), fmt.Sprintf("%d-%s%s", partition, id, noticeSuffix))
 }
 
-// recordStart stores the identity for this start, and reports whether the disk is provably the one, with all its
-// data, on which the node last ran. After a crash between registration and this call, the next start finds it is not.
-func (d *Disk) recordStart(registration ring.Registration, walPosition uint64, isIntact bool) (isSame bool, err error) {
-	walIdentity, err := vfs.GetFileIdentity(d.getWALDirectory())
+// prepareStart creates what a new directory lacks.
+func (d *Disk) prepareStart() error {
+	// A start writes a few small files, even on a full disk. The reserve is created again when there is room.
+	if err := removeIfPresent(d.getReservePath()); err != nil {
+		return err
+	}
+	for _, path := range []string{d.getWALDirectory(), d.getReplicaDirectory()} {
+		if err := (vfs.OS{}).MakeDirectory(path); err != nil {
+			return err
+		}
+	}
+	marker, err := os.OpenFile(d.getMarkerPath(), os.O_CREATE, 0o600)
 	if err != nil {
+		return err
+	}
+	return marker.Close()
+}
+
+func removeIfPresent(path string) error {
+	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// hasInventories is false for a new directory and for one of the first release, which did not record its files.
+func (d *Disk) hasInventories() bool { return d.identity.NodeID != "" }
+
+// recordStart completes start and stores it; see replica.DiskIdentity.RecordStart.
+func (d *Disk) recordStart(start replica.DiskStart) (isSame bool, err error) {
+	start.Token = d.startToken
+	if start.WALIdentity, err = vfs.GetFileIdentity(d.getMarkerPath()); err != nil {
 		return false, err
 	}
-	identity := &d.identity
-	isSame = isIntact && identity.WALIdentity == walIdentity && identity.StartToken == registration.PreviousStartToken
-	identity.Proof = identity.Proof.AddStart(replica.GenerationPosition{Generation: registration.Generation, Position: walPosition}, isSame, d.startToken)
-	identity.StartToken, identity.WALIdentity = d.startToken, walIdentity
-	return isSame, d.writeFile(d.getIdentityPath(), identity)
+	if !d.hasInventories() {
+		// The first release identified the WAL by its directory.
+		directoryIdentity, err := vfs.GetFileIdentity(d.getWALDirectory())
+		if err != nil {
+			return false, err
+		}
+		if d.identity.WALIdentity == directoryIdentity {
+			d.identity.WALIdentity = start.WALIdentity
+		}
+	}
+	isSame = d.identity.RecordStart(start)
+	return isSame, d.writeFile(d.getIdentityPath(), d.identity)
 }
 
 // bindCluster ties the disk to the first cluster that uses it.
 func (d *Disk) bindCluster(clusterID string) error {
-	switch d.identity.ClusterID {
-	case clusterID:
-		return nil
-	case "":
-		d.identity.ClusterID = clusterID
-		return d.writeFile(d.getIdentityPath(), d.identity)
+	if err := d.identity.CheckOwner(clusterID, ""); err != nil {
+		return fmt.Errorf("data directory %s %w", d.directory, err)
 	}
-	return fmt.Errorf("data directory %s belongs to cluster %s, but the bucket belongs to cluster %s",
-		d.directory, d.identity.ClusterID, clusterID)
+	if d.identity.ClusterID == clusterID {
+		return nil
+	}
+	d.identityMutex.Lock()
+	defer d.identityMutex.Unlock()
+	d.identity.ClusterID = clusterID
+	return d.writeFile(d.getIdentityPath(), d.identity)
 }
 
 func (d *Disk) getFreeBytes() (int64, error) {

@@ -38,7 +38,7 @@ func (p *partition) getPeer(rank int) (peer model.Peer, ringVersion uint64) {
 
 func (p *partition) SendSummary(rank int, summary replica.Summary) {
 	peer, ringVersion := p.getPeer(rank)
-	if peer.Address == "" {
+	if peer.Address == "" || p.ingester.checkFault() != nil {
 		return
 	}
 	request, err := transport.Marshal(exchangeRequest{p.members.ID, ringVersion, summary})
@@ -61,6 +61,9 @@ func (p *partition) Fetch(rank int, ids []model.ID, done func(replica.Fetched)) 
 
 func (p *partition) AppendRecord(header replica.Header, payload []byte, done func(wal.Location, error)) error {
 	i := p.ingester
+	if err := i.checkFault(); err != nil {
+		return err
+	}
 	if err := i.capacity.enqueue(&header); err != nil {
 		i.metrics.refusedRecords.Inc()
 		return err
@@ -73,6 +76,7 @@ func (p *partition) AppendRecord(header replica.Header, payload []byte, done fun
 			i.metrics.appendedBytes.Add(float64(location.Length))
 		} else {
 			i.metrics.failures.WithLabelValues("append_record").Inc()
+			i.config.Disk.reportError(err)
 		}
 		p.withLock(func() { done(location, err) })
 	})
@@ -84,21 +88,21 @@ func (p *partition) AppendRecord(header replica.Header, payload []byte, done fun
 
 func (p *partition) ReleaseRecord(record *replica.Record) {
 	p.ingester.capacity.addStored(&record.Header, -1)
-	p.ingester.log.Release(record.Location)
+	p.ingester.releaseEntry(record.Location)
 	p.released.add(record)
 }
 
 func (p *partition) SaveState(state replica.State, done func(error)) {
 	disk := p.ingester.config.Disk
 	runAction(p, "save_state", diskTimeout, func(context.Context) error {
-		return disk.writeFile(disk.getStatePath(p.members.ID), stateFile{p.members.ID, state})
+		return disk.saveReplicaFile(disk.getStatePath(p.members.ID), stateFile{p.members.ID, state})
 	}, done)
 }
 
 func (p *partition) SaveNotice(notice *replica.Notice, done func(error)) {
 	disk := p.ingester.config.Disk
 	runAction(p, "save_notice", diskTimeout, func(context.Context) error {
-		return disk.writeFile(disk.getNoticePath(p.members.ID, notice.Object.ID), notice)
+		return disk.saveReplicaFile(disk.getNoticePath(p.members.ID, notice.Object.ID), notice)
 	}, done)
 }
 

@@ -45,10 +45,13 @@ func requireFileFormat[Value any](t *testing.T, name string, value Value) {
 
 // The files are CBOR maps whose keys are the names of Go fields, so renaming one of those changes the format.
 func TestVersion1Files(t *testing.T) {
-	requireFileFormat(t, "v1.identity", diskIdentity{
+	identity := replica.DiskIdentity{
 		ClusterID: "cluster", StartToken: "token", WALIdentity: "12@34.000000056",
 		Proof: replica.Disk{Epoch: "epoch", StartPositions: []replica.GenerationPosition{{Generation: 5, Position: 100}}},
-	})
+	}
+	requireFileFormat(t, "v1.identity", diskIdentity{DiskIdentity: identity})
+	identity.NodeID = "node-0"
+	requireFileFormat(t, "v1.identity-with-node", diskIdentity{identity, []string{"2.state"}})
 	requireFileFormat(t, "v1.state", stateFile{Partition: 2, State: replica.State{
 		Seen: goldenVote.Seen, CaughtUpEpoch: "epoch", Published: newGoldenIDs(10), OlderPublished: newGoldenIDs(20),
 		Watermark: goldenWatermark, Aborted: newGoldenIDs(30),

@@ -65,6 +65,7 @@ func New(config Config) (*Ingester, error) {
 // Run drives the replicas until ctx ends, and then closes the WAL. It does not flush: the WAL is durable.
 func (i *Ingester) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() { i.stop(nil) })()
+	i.startTask(i.watchDisk)
 	ticker := time.NewTicker(replica.TickInterval)
 	defer ticker.Stop()
 	for i.background.Err() == nil {
@@ -72,7 +73,7 @@ func (i *Ingester) Run(ctx context.Context) error {
 		case <-ticker.C:
 			i.checkDiskSpace()
 			i.tickPartitions()
-			if i.capacity.isNearlyFull() {
+			if i.capacity.isNearlyFull() || i.config.Disk.GetFault() != nil {
 				for _, p := range i.getPartitions() {
 					p.requestEarlyFlush()
 				}
@@ -101,6 +102,9 @@ func (i *Ingester) startTask(task func()) {
 }
 
 func (i *Ingester) checkDiskSpace() {
+	if i.config.Disk.GetFault() != nil {
+		return
+	}
 	freeBytes, err := i.config.Disk.getFreeBytes()
 	if err == nil {
 		// Without the reusable space, an empty WAL could keep its own disk full forever.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"ringlog/internal/envelope"
 	"ringlog/internal/model"
@@ -31,13 +32,17 @@ func (i *Ingester) getStored(partition model.PartitionID) *storedReplica {
 
 // loadDisk opens the WAL and reads all replica files into i.stored.
 func (i *Ingester) loadDisk() error {
+	disk, registration := i.config.Disk, i.config.Registration
+	if err := disk.prepareStart(); err != nil {
+		return err
+	}
 	areFilesIntact, err := i.loadReplicaFiles()
 	if err != nil {
 		return err
 	}
 	config := wal.Config{
-		FS: vfs.OS{}, Directory: i.config.Disk.getWALDirectory(), SegmentBytes: segmentBytes,
-		CommitInterval: i.config.CommitInterval, Logger: i.config.Logger,
+		FS: vfs.OS{}, Directory: disk.getWALDirectory(), SegmentBytes: segmentBytes,
+		CommitInterval: i.config.CommitInterval, RequiresInventory: disk.hasInventories(), Logger: i.config.Logger,
 	}
 	var isWALIntact bool
 	i.log, isWALIntact, err = wal.Open(config, func(key []byte, location wal.Location) error {
@@ -52,11 +57,14 @@ func (i *Ingester) loadDisk() error {
 		return err
 	}
 	stats := i.log.GetStats()
-	isSame, err := i.config.Disk.recordStart(i.config.Registration, stats.Position, areFilesIntact && isWALIntact)
+	isSame, err := disk.recordStart(replica.DiskStart{
+		NodeID: i.config.NodeID, PreviousToken: registration.PreviousStartToken, IsIntact: areFilesIntact && isWALIntact,
+		Position: replica.GenerationPosition{Generation: registration.Generation, Position: stats.Position},
+	})
 	if err != nil {
 		return errors.Join(err, i.log.Close())
 	}
-	i.config.Logger.Info("opened the WAL", "bytes", stats.Bytes, "generation", i.config.Registration.Generation, "same_disk", isSame)
+	i.config.Logger.Info("opened the WAL", "bytes", stats.Bytes, "generation", registration.Generation, "same_disk", isSame)
 	return nil
 }
 
@@ -68,6 +76,7 @@ func (i *Ingester) loadReplicaFiles() (isIntact bool, err error) {
 		return false, err
 	}
 	isIntact = true
+	var loadedNames []string
 	for _, entry := range entries {
 		path := filepath.Join(disk.getReplicaDirectory(), entry.Name())
 		switch filepath.Ext(path) {
@@ -83,15 +92,30 @@ func (i *Ingester) loadReplicaFiles() (isIntact bool, err error) {
 				stored.notices = append(stored.notices, &notice)
 			}
 		case vfs.TemporarySuffix:
-			err = os.Remove(path)
+			if err := os.Remove(path); err != nil {
+				return false, err
+			}
+			continue
+		default:
+			continue
 		}
-		if errors.Is(err, envelope.ErrCorrupt) {
+		if err == nil {
+			loadedNames = append(loadedNames, entry.Name())
+		} else if errors.Is(err, envelope.ErrCorrupt) {
 			i.config.Logger.Error("removing a corrupt replica file", "path", path)
-			isIntact, err = false, os.Remove(path)
+			isIntact = false
+			err = os.Remove(path)
 		}
 		if err != nil {
 			return false, err
 		}
 	}
+	for _, name := range disk.identity.ReplicaFiles {
+		if _, isLoaded := slices.BinarySearch(loadedNames, name); !isLoaded {
+			i.config.Logger.Error("a replica file is missing", "path", filepath.Join(disk.getReplicaDirectory(), name))
+			isIntact = false
+		}
+	}
+	disk.identity.ReplicaFiles = loadedNames
 	return isIntact, nil
 }

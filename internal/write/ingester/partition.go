@@ -2,8 +2,6 @@ package ingester
 
 import (
 	"errors"
-	"io/fs"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -99,8 +97,8 @@ func (p *partition) tick(stats wal.Stats) (isRemoved bool) {
 // earlyFlushInterval is the least time between a partition's requests for an early flush.
 const earlyFlushInterval = 3 * time.Second
 
-// requestEarlyFlush asks for a flush because this node is nearly full. The replica that flushes may have more space, and
-// would otherwise wait until the records are old.
+// requestEarlyFlush asks for a flush because this node's disk is nearly full or faulty. The replica that flushes would
+// otherwise wait until the records are old.
 func (p *partition) requestEarlyFlush() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -115,7 +113,7 @@ func (p *partition) requestEarlyFlush() {
 
 func (p *partition) removeFile(path string) {
 	p.ingester.startTask(func() {
-		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := p.ingester.config.Disk.removeReplicaFile(path); err != nil {
 			p.ingester.config.Logger.Warn("cannot remove a replica file", "error", err)
 		}
 	})
