@@ -23,6 +23,8 @@ type builder struct {
 	sizeLimit  int
 	arrival    int64
 	validRange model.TimeRange
+	// acceptsMissingTimestamp is set by a format whose entries need no timestamp.
+	acceptsMissingTimestamp bool
 
 	// err rejects the whole push. Decoders stop once it is set.
 	err error
@@ -148,8 +150,9 @@ func (b *builder) addEntry(timestamp int64, line []byte) {
 }
 
 func (b *builder) validateEntry(timestamp int64, line []byte) {
+	isTimestampValid := b.validRange.Contains(timestamp) || timestamp == missingTimestamp && b.acceptsMissingTimestamp
 	switch {
-	case len(line) <= b.limits.MaxLineBytes && b.validRange.Contains(timestamp):
+	case len(line) <= b.limits.MaxLineBytes && isTimestampValid:
 	case b.firstCause != "":
 		// This text is never shown, and saves formatting the timestamps.
 		b.invalidate("invalid line or timestamp")

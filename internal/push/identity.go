@@ -33,23 +33,50 @@ func (b *builder) buildRuns(request *Request) []model.Run {
 	if b.batch.Rejection.EntryCount > 0 {
 		b.removeRejectedEntries()
 	}
+	b.fillMissingTimestamps()
 	return b.runs
 }
 
 // assignOrigins sets model.Entry.Origin. keyHash is 0 for a push without an idempotency key.
+//
+// The origin 0 makes equal entries of different pushes one entry. That is safe only if the client's clock tells its
+// events apart: it has sub-millisecond digits, and has not given this timestamp to another entry of the run. A key never
+// replaces the content, since some clients send the same key with every push.
 func (b *builder) assignOrigins(keyHash uint64) {
-	hasKey, origin := keyHash != 0, keyHash
-	if !hasKey {
-		if !slices.ContainsFunc(b.runs, func(run model.Run) bool { return slices.ContainsFunc(run.Entries, hasCoarseTimestamp) }) {
-			return
+	var origin uint64
+	for _, run := range b.runs {
+		entries := run.Entries
+		needsOrigin := keyHash != 0 || !slices.ContainsFunc(entries, hasSubMillisecondDigits)
+		for i := range entries {
+			isTimestampShared := entries[i].Position > 0 || i+1 < len(entries) && entries[i+1].Position > 0
+			if !needsOrigin && !isTimestampShared {
+				continue
+			}
+			if origin == 0 {
+				origin = b.hashContent(keyHash)
+			}
+			entries[i].Origin = origin
 		}
-		origin = b.hashContent()
+	}
+}
+
+// missingTimestamp stands for the arrival time until the origins are assigned. A resent push has another arrival time,
+// which must change neither the content hash nor the clock resolution of the other entries.
+const missingTimestamp = 0
+
+// fillMissingTimestamps replaces missingTimestamp with the arrival time.
+func (b *builder) fillMissingTimestamps() {
+	if !b.acceptsMissingTimestamp {
+		return
 	}
 	for _, run := range b.runs {
-		for i := range run.Entries {
-			if hasKey || hasCoarseTimestamp(run.Entries[i]) {
-				run.Entries[i].Origin = origin
-			}
+		missingCount := 0
+		for ; missingCount < len(run.Entries) && run.Entries[missingCount].Timestamp == missingTimestamp; missingCount++ {
+			run.Entries[missingCount].Timestamp = b.arrival * int64(time.Microsecond)
+		}
+		if missingCount > 0 {
+			sortByTimestamp(run.Entries)
+			b.numberEqualTimestamps(run.Entries)
 		}
 	}
 }
@@ -61,7 +88,9 @@ func (b *builder) removeRejectedEntries() {
 	b.runs = slices.DeleteFunc(b.runs, func(run model.Run) bool { return len(run.Entries) == 0 })
 }
 
-func hasCoarseTimestamp(entry model.Entry) bool { return entry.Timestamp%int64(time.Millisecond) == 0 }
+func hasSubMillisecondDigits(entry model.Entry) bool {
+	return entry.Timestamp%int64(time.Millisecond) != 0
+}
 
 // groupStreams fills b.runs in key order, concatenating stream objects with equal keys in request order.
 func (b *builder) groupStreams() {
@@ -148,9 +177,9 @@ func compareContent(x, y *model.Entry) int {
 	return cmp.Or(bytes.Compare(x.Line, y.Line), bytes.Compare(x.Metadata, y.Metadata))
 }
 
-// hashContent returns a non-zero hash of b.runs. Stored entries carry it, so changing this function would make a
-// push that is resent across an upgrade appear twice.
-func (b *builder) hashContent() uint64 {
+// hashContent returns a non-zero hash of b.runs and of keyHash, if that is not 0. Stored entries carry it, so changing
+// this function would make a push that is resent across an upgrade appear twice.
+func (b *builder) hashContent(keyHash uint64) uint64 {
 	const maxDigestBytes = 16 << 10
 	appendWord := binary.LittleEndian.AppendUint64
 	digests := b.digests[:0]
@@ -163,6 +192,9 @@ func (b *builder) hashContent() uint64 {
 				digests = appendWord(digests[:0], xxh3.Hash(digests))
 			}
 		}
+	}
+	if keyHash != 0 {
+		digests = appendWord(digests, keyHash)
 	}
 	b.digests = digests
 	return max(xxh3.Hash(digests), 1)

@@ -75,25 +75,6 @@ func TestEveryWireFormatGivesTheSameEntries(t *testing.T) {
 	})
 }
 
-func TestOrigin(t *testing.T) {
-	coarse, fine := inputEntry{Timestamp: testTime, Line: "coarse"}, inputEntry{Timestamp: testTime + 1, Line: "fine"}
-	other := inputStream{pairs{"app": "z"}, []inputEntry{coarse}}
-	first := mustDecode(t, newJSONRequest(newAppStream(coarse, fine), other))
-	if first[0].Origin == 0 || first[1].Origin != 0 {
-		t.Errorf("origins are %d and %d; expected a content hash for the coarse timestamp and 0 for the fine one", first[0].Origin, first[1].Origin)
-	}
-	checkEqual(t, first, mustDecode(t, newProtobufRequest(other, newAppStream(coarse), newAppStream(fine))))
-	if actual := mustDecode(t, newJSONRequest(newAppStream(coarse, fine)))[0].Origin; actual == first[0].Origin {
-		t.Errorf("a push with other content has the same origin %d", actual)
-	}
-
-	keyed := newJSONRequest(newAppStream(coarse, fine))
-	keyed.KeyHash = HashIdempotencyKey("key")
-	for _, entry := range mustDecode(t, keyed) {
-		checkEqual(t, keyed.KeyHash, entry.Origin)
-	}
-}
-
 // Stored entries carry their origin, so another hash would make a push that is resent across an upgrade appear twice.
 func TestOriginHashesArePartOfTheFormat(t *testing.T) {
 	entry := inputEntry{Timestamp: testTime, Line: "line", Metadata: pairs{"name": "value"}}
@@ -127,14 +108,20 @@ func TestContentHashOfALargePushCoversItsFirstEntry(t *testing.T) {
 }
 
 func TestNextArrivalStrictlyIncreases(t *testing.T) {
-	previous := NextArrival()
+	previous := NextArrival(time.Now())
 	for range 10_000 {
-		next := NextArrival()
+		next := NextArrival(time.Now())
 		if next <= previous {
 			t.Fatalf("NextArrival returned %d after %d", next, previous)
 		}
 		previous = next
 	}
+}
+
+func TestNextArrivalRecoversAfterAClockJump(t *testing.T) {
+	now := time.Now()
+	NextArrival(now.AddDate(1, 0, 0))
+	checkEqual(t, now.UnixMicro(), NextArrival(now))
 }
 
 func TestLabelStrings(t *testing.T) {

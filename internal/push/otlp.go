@@ -6,7 +6,6 @@ import (
 	"math"
 	"slices"
 	"strconv"
-	"time"
 
 	"ringlog/internal/model"
 )
@@ -61,6 +60,7 @@ type otlpDecoder struct {
 
 func (d *otlpDecoder) decodeProtobuf(builder *builder, message []byte) {
 	d.builder = builder
+	d.acceptsMissingTimestamp = true
 	fields := d.readFields(message)
 	for fields.next() {
 		if fields.tag == exportResourceLogsTag {
@@ -168,7 +168,7 @@ func (d *otlpDecoder) decodeRecord(message []byte) {
 	if eventTime != 0 {
 		d.addNumberField("observed_timestamp", observedTime)
 	}
-	timestamp := cmp.Or(eventTime, observedTime, uint64(d.arrival)*uint64(time.Microsecond))
+	timestamp := cmp.Or(eventTime, observedTime, missingTimestamp)
 	line := d.formatValue(&d.storage, d.readValue(body))
 	d.checkSize()
 	d.addEntry(int64(min(timestamp, math.MaxInt64)), line)

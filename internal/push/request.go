@@ -121,7 +121,7 @@ func parseEncoding(contentEncoding string) (Encoding, error) {
 		"unsupported Content-Encoding %.100q; expected gzip, deflate or snappy", contentEncoding)
 }
 
-// HashIdempotencyKey returns the origin of entries pushed with key. It is 0 only for the empty key.
+// HashIdempotencyKey returns the hash that key adds to the origin of its entries. It is 0 only for the empty key.
 func HashIdempotencyKey(key string) uint64 {
 	if key == "" {
 		return 0
@@ -129,14 +129,21 @@ func HashIdempotencyKey(key string) uint64 {
 	return max(xxh3.HashString(key), 1)
 }
 
+// maxArrivalLead is how far a result of NextArrival may lie after the clock.
+const maxArrivalLead = time.Second
+
 var lastArrival atomic.Int64
 
-// NextArrival returns the current time in Unix microseconds. Its results strictly increase within a process.
-func NextArrival() int64 {
-	now := time.Now().UnixMicro()
+// NextArrival returns now in Unix microseconds. Its results strictly increase within a process, unless now has stepped
+// back by more than maxArrivalLead: the arrival decides which timestamps are valid, so it must follow a corrected clock.
+func NextArrival(now time.Time) int64 {
 	for {
 		last := lastArrival.Load()
-		if next := max(now, last+1); lastArrival.CompareAndSwap(last, next) {
+		next := now.UnixMicro()
+		if last >= next && last-next < maxArrivalLead.Microseconds() {
+			next = last + 1
+		}
+		if lastArrival.CompareAndSwap(last, next) {
 			return next
 		}
 	}

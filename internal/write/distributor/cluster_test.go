@@ -171,7 +171,7 @@ func (c *testCluster) visitEntries(sources []block.Source, visit func(model.Entr
 
 // encodeBody returns a Loki JSON push in which each of the streams {app="NAME"} has the same lines, at one timestamp.
 func encodeBody(lines []string, apps ...string) []byte {
-	timestamp := strconv.FormatInt(push.NextArrival()*1000+1, 10)
+	timestamp := strconv.FormatInt(push.NextArrival(time.Now())*1000+1, 10)
 	var values, streams []any
 	for _, line := range lines {
 		values = append(values, []string{timestamp, line})

@@ -161,7 +161,7 @@ func (d *Distributor) Push(ctx context.Context, request Request) (push.Rejection
 	defer releaseBuffer(body)
 	j.request.Body, j.bodyBytes, j.start = *body, int64(len(*body)), time.Now().Add(-j.memoryWaitTime)
 	// Arrival excludes the upload, so that every entry is acknowledged within pushTimeout of it. Live tail needs that.
-	j.request.Arrival = push.NextArrival()
+	j.request.Arrival = push.NextArrival(time.Now())
 	ctx, cancel := context.WithDeadline(ctx, j.start.Add(pushTimeout))
 	defer cancel()
 	return d.routeInWindow(ctx, j)
