@@ -34,6 +34,9 @@ func (r *Replica) Append(header Header, payload []byte, done func(Vote, error)) 
 	if header.Placement < r.fence {
 		return ErrFenced
 	}
+	if r.isStopping() || r.isSealed {
+		return ErrStopping
+	}
 	// The vote is taken when the record becomes part of the summaries. A restarted peer therefore either finds the
 	// record in its catch-up target, or is shown as restarted by the vote (T1).
 	return r.storeRecord(header, payload, func(err error) {
@@ -47,6 +50,7 @@ func (r *Replica) Append(header Header, payload []byte, done func(Vote, error)) 
 func (r *Replica) storeRecord(header Header, payload []byte, done func(error)) error {
 	err := r.environment.AppendRecord(header, payload, func(location wal.Location, err error) {
 		r.countPlacement(header.Placement, -1)
+		r.storingRecordCount--
 		if err == nil {
 			r.finishStore(&Record{Header: header, Location: location, storeTime: r.environment.Now()})
 		}
@@ -54,6 +58,7 @@ func (r *Replica) storeRecord(header Header, payload []byte, done func(error)) e
 	})
 	if err == nil {
 		r.countPlacement(header.Placement, 1)
+		r.storingRecordCount++
 	}
 	return err
 }

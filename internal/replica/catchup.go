@@ -11,9 +11,16 @@ const absentPeerTimeout = 10 * time.Second
 
 // catchUp is the state of a replica that is not ready yet.
 type catchUp struct {
-	// needsBucketScan is set when two replicas have lost their disks, and with them perhaps every copy of a notice.
-	needsBucketScan, hasScannedBucket, isScanningBucket bool
-	scanRetryTime                                       time.Time
+	// isListedInRing reports that the ring lists this generation of the node.
+	isListedInRing bool
+	// hasLostTwoDisks means that every copy of a notice, and of the watermark, may be gone.
+	hasLostTwoDisks bool
+	hasReportedLoss bool
+	// requiredScanNumber increases with each reason to look for notices in the bucket. finishedScanNumber is its value
+	// at the start of the last successful scan.
+	requiredScanNumber, finishedScanNumber int
+	isScanningBucket                       bool
+	scanRetryTime                          time.Time
 }
 
 // peerCatchUp tracks the catch-up from one generation of a peer.
@@ -22,10 +29,14 @@ type peerCatchUp struct {
 	// the peer held then and has not since dropped as published.
 	hasSeenGeneration bool
 	target            model.IDSet
+	// hasStopMarker replaces both: what the peer held is in the bucket.
+	hasStopMarker bool
 }
 
 // hasCompleteDisk reports whether the disk holds everything that this replica has voted for.
 func (r *Replica) hasCompleteDisk() bool { return r.state.CaughtUpEpoch == r.config.Disk.Epoch }
+
+func (r *Replica) mayHaveLostRecords() bool { return !r.hasCompleteDisk() && !r.config.HadStopMarker }
 
 func (r *Replica) becomeReady() {
 	r.isReady, r.isSummaryDue, r.isStateDirty = true, true, true
@@ -35,17 +46,13 @@ func (r *Replica) becomeReady() {
 	}
 }
 
-// updateCatchUpTarget applies a new summary of p. It also finds out from it whether this disk was rolled back, and
-// whether a second disk was lost.
+// updateCatchUpTarget applies a new summary of p. It also finds out from it whether this disk was rolled back.
 func (r *Replica) updateCatchUpTarget(p *peer) {
 	if r.isReady {
 		return
 	}
 	if r.config.Disk.wasRolledBack(p.summary.ReceiverPosition) && r.hasCompleteDisk() {
 		r.state.CaughtUpEpoch, r.isStateDirty = "", true
-	}
-	if !r.hasCompleteDisk() && (!p.summary.HasCompleteDisk || r.getOtherPeer(p).isLost) {
-		r.needsBucketScan = true
 	}
 	if p.hasSeenGeneration {
 		p.target = p.target.Intersect(p.liveIDs)
@@ -54,12 +61,30 @@ func (r *Replica) updateCatchUpTarget(p *peer) {
 	}
 }
 
+// detectSecondLostDisk checks whether both this replica and p have lost their disks.
+func (r *Replica) detectSecondLostDisk(p *peer) {
+	hasLostDisk := p.isLost || p.summary != nil && !p.summary.HasCompleteDisk
+	if hasLostDisk && !r.hasCompleteDisk() && !r.hasLostTwoDisks {
+		r.hasLostTwoDisks = true
+		r.requiredScanNumber++
+	}
+	mayHaveLostRecords := p.isLost || p.summary != nil && p.summary.MayHaveLostRecords
+	if mayHaveLostRecords && r.mayHaveLostRecords() && !r.hasReportedLoss {
+		r.hasReportedLoss = true
+		r.environment.ReportPossibleLoss()
+	}
+}
+
 // advanceCatchUp makes a restarted replica ready once both peers have durably seen its generation, and everything
 // that either held then is on two replicas or is published (I6). With a complete disk, one peer is enough after
-// absentPeerTimeout.
+// absentPeerTimeout. A peer's stop marker counts as its answer.
 func (r *Replica) advanceCatchUp(now time.Time) {
 	if r.isReady || r.isRetired() {
 		return
+	}
+	for _, p := range r.peers {
+		r.detectSecondLostDisk(p)
+		r.readStopMarker(p, now)
 	}
 	syncedCount := 0
 	for _, p := range r.peers {
@@ -67,7 +92,7 @@ func (r *Replica) advanceCatchUp(now time.Time) {
 		if other := r.getOtherPeer(p); other.hasSeenGeneration {
 			remaining = remaining.Subtract(other.liveIDs)
 		}
-		if p.hasSeenGeneration && len(remaining) == 0 {
+		if p.hasStopMarker || p.hasSeenGeneration && len(remaining) == 0 {
 			syncedCount++
 		} else if !p.isLost && !r.canSkipPeer(p, now) {
 			return
@@ -76,7 +101,7 @@ func (r *Replica) advanceCatchUp(now time.Time) {
 	if syncedCount == 0 {
 		return
 	}
-	if r.needsBucketScan && !r.hasScannedBucket {
+	if r.finishedScanNumber < r.requiredScanNumber {
 		r.scanBucket(now)
 		return
 	}
@@ -95,18 +120,28 @@ func (r *Replica) SetLost(isLost [model.ReplicaCount]bool) {
 	}
 }
 
-// scanBucket replaces what two lost disks may have held: the watermark, and a notice for each unpublished level-0
-// object in the bucket.
+// scanBucket stores a notice for each unpublished level-0 object in the bucket. After the loss of two disks it also
+// replaces the watermark, by a bound on all timestamps that can have been accepted so far.
 func (r *Replica) scanBucket(now time.Time) {
 	if r.isScanningBucket || now.Before(r.scanRetryTime) {
 		return
 	}
+	if r.hasLostTwoDisks {
+		timeOfDay, err := r.environment.GetTimeOfDay()
+		if err != nil {
+			return
+		}
+		r.markPublished(nil, Watermark{Base: timeOfDay.Add(model.FutureTimestampBound).UnixNano()})
+	}
 	r.isScanningBucket = true
-	r.markPublished(nil, Watermark{Base: now.Add(model.FutureTimestampBound).UnixNano()})
+	scanNumber := r.requiredScanNumber
 	r.environment.ListUnpublished(func(objects []model.Level0Object, err error) {
 		stepCount := len(objects) + 1 // Storing each notice, and the listing itself.
 		finish := joinCallbacks(stepCount, func(successCount int) {
-			r.isScanningBucket, r.hasScannedBucket = false, successCount == stepCount
+			r.isScanningBucket = false
+			if successCount == stepCount {
+				r.finishedScanNumber = scanNumber
+			}
 			r.scanRetryTime = r.environment.Now().Add(retryInterval)
 			r.advance()
 		})

@@ -12,6 +12,8 @@ import (
 type Environment interface {
 	// Now returns a monotonic time. Safety does not depend on it.
 	Now() time.Time
+	// GetTimeOfDay returns the time on which the bucket and the peers agree (I11), or an error while there is none.
+	GetTimeOfDay() (time.Time, error)
 	// SendSummary sends a summary, which may be lost, delayed or duplicated, to the peer with the given rank.
 	SendSummary(rank int, summary Summary)
 	// Fetch asks a peer for records and notices. The result may hold any subset of them.
@@ -31,6 +33,10 @@ type Environment interface {
 	Publish(objects []model.Level0Object, done func(error))
 	// ListUnpublished finds the partition's unpublished level-0 objects in the bucket.
 	ListUnpublished(done func([]model.Level0Object, error))
+	// ReadStopMarker reads a peer's marker from the bucket. The result is nil if there is none, or if the read failed.
+	ReadStopMarker(rank int, done func(*StopMarker))
+	// ReportPossibleLoss tells the operator that two replicas have lost disks that may have held unflushed records.
+	ReportPossibleLoss()
 }
 
 // joinCallbacks returns a callback that calls done, with the number of successes, when it has been called count times.

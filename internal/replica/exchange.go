@@ -22,6 +22,8 @@ type Summary struct {
 	Sequence uint64
 	// HasCompleteDisk is false from the loss of a disk until catch-up ends.
 	HasCompleteDisk bool
+	// MayHaveLostRecords is set if the disk is not complete, and the previous incarnation left no stop marker.
+	MayHaveLostRecords bool `cbor:",omitempty"`
 	// Position is the sender's WAL position. ReceiverPosition is the receiver's, as of its last summary as a ready replica.
 	Position         uint64
 	ReceiverPosition GenerationPosition
@@ -36,7 +38,7 @@ type Summary struct {
 	// Published holds those IDs in the receiver's last summary that are published. Watermark bounds their timestamps.
 	Published model.IDSet
 	Watermark Watermark
-	// Aborted is the sender's durable State.Aborted.
+	// Aborted holds those IDs in the receiver's last Damaged for which the sender will never vote.
 	Aborted model.IDSet
 
 	Flush, Publish JobSummary
@@ -92,13 +94,16 @@ func (r *Replica) sendSummaries(now time.Time) {
 	summary := Summary{
 		Vote: r.GetVote(), Sequence: r.summarySequence, HasCompleteDisk: r.hasCompleteDisk(), Position: r.position,
 		Records: slices.Clone(r.recordIDs), Damaged: slices.Clone(r.damagedIDs), Notices: slices.Clone(r.noticeIDs),
-		Covered: r.coveredIDs, Watermark: r.savedState.Watermark, Aborted: r.savedState.Aborted,
-		Flush: r.flusher.summarize(now), Publish: r.publisher.summarize(now),
+		Covered: r.coveredIDs, Watermark: r.savedState.Watermark,
+		Flush: r.flusher.summarize(now), Publish: r.publisher.summarize(now), MayHaveLostRecords: r.mayHaveLostRecords(),
 	}
 	summary.Vote.Seen = r.savedState.Seen
 	for _, p := range r.peers {
-		summary.ReceiverPosition, summary.IsReceiverReachable, summary.Published = p.readyPosition, p.isReachable(now), nil
+		summary := summary
+		summary.ReceiverPosition = p.readyPosition
+		summary.IsReceiverReachable = p.isReachable(now)
 		if p.summary != nil {
+			summary.Aborted = r.selectAborted(p)
 			summary.Published = r.savedState.selectPublished(p.liveIDs.Union(p.summary.Damaged))
 		}
 		if !r.IsDrained() || p.isReachable(now) && len(summary.Published) > 0 {

@@ -33,6 +33,7 @@ type testPartition struct {
 	// flushingRanks and publishingRanks hold the rank of each successful call.
 	flushingRanks, publishingRanks []int
 	unpublished                    []model.Level0Object
+	isLossReported                 bool
 }
 
 // testNode is the Environment and the disk of one replica.
@@ -43,6 +44,10 @@ type testNode struct {
 	disk      testDisk
 
 	isStopped, isBucketDown, failsNoticeWrites bool
+
+	// marker is in the bucket until the next start.
+	marker   *StopMarker
+	clockErr error
 }
 
 type testDisk struct {
@@ -70,8 +75,9 @@ func (n *testNode) start(generation uint64, isSameDisk bool) {
 	n.isStopped = false
 	n.Replica = New(Config{
 		Rank: n.rank, Generation: generation, CreationGenerations: [...]uint64{1, 1, 1},
-		Writer: model.Incarnation{1, byte(n.rank), byte(generation)}, Disk: n.disk.proof, Policy: testPolicy,
+		Writer: model.Incarnation{1, byte(n.rank), byte(generation)}, Disk: n.disk.proof, Policy: testPolicy, HadStopMarker: n.marker != nil,
 	}, n, n.disk.state, slices.Collect(maps.Values(n.disk.notices)))
+	n.marker = nil
 	var records []*Record
 	for _, header := range n.disk.records {
 		records = append(records, &Record{Header: header})
@@ -230,3 +236,11 @@ func (n *testNode) Publish(_ []model.Level0Object, done func(error)) {
 func (n *testNode) ListUnpublished(done func([]model.Level0Object, error)) {
 	n.schedule(func() { done(n.partition.unpublished, nil) })
 }
+
+func (n *testNode) GetTimeOfDay() (time.Time, error) { return n.partition.now, n.clockErr }
+
+func (n *testNode) ReadStopMarker(rank int, done func(*StopMarker)) {
+	n.schedule(func() { done(n.partition.nodes[rank].marker) })
+}
+
+func (n *testNode) ReportPossibleLoss() { n.partition.isLossReported = true }

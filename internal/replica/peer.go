@@ -10,6 +10,11 @@ import (
 type peer struct {
 	rank   int
 	isLost bool
+	// isIgnored keeps a stopping replica from leaving work to the peer.
+	isIgnored bool
+	// isReadingMarker and markerRetryTime pace the reads of the peer's stop marker.
+	isReadingMarker bool
+	markerRetryTime time.Time
 	// summary is nil until the first one arrives. liveIDs is the union of its Records, Notices and Covered.
 	summary     *Summary
 	liveIDs     model.IDSet
@@ -25,9 +30,9 @@ func (p *peer) isReachable(now time.Time) bool {
 	return p.summary != nil && now.Sub(p.receiveTime) < peerTimeout
 }
 
-// isConnected reports whether summaries flow in both directions.
+// isConnected reports whether summaries flow in both directions, so that the replicas can share work.
 func (p *peer) isConnected(now time.Time) bool {
-	return p.isReachable(now) && p.summary.IsReceiverReachable
+	return !p.isIgnored && p.isReachable(now) && p.summary.IsReceiverReachable
 }
 
 func (r *Replica) getOtherPeer(p *peer) *peer {
@@ -43,6 +48,9 @@ const isolationTimeout = 15 * time.Second
 // hasPeerInformation reports whether the replica can tell which work is its own: after a start or a pause, its peers
 // may have done the work already, and while it is cut off from both, they are probably doing it.
 func (r *Replica) hasPeerInformation(now time.Time) bool {
+	if r.isStoppingAlone(now) {
+		return true
+	}
 	hasConnectedPeer, hasCurrentSummaries := false, true
 	for _, p := range r.peers {
 		hasConnectedPeer = hasConnectedPeer || p.isConnected(now)

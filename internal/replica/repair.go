@@ -59,6 +59,9 @@ func (r *Replica) advanceRepair(now time.Time) {
 		repairableRecords := r.damagedIDs.Intersect(source.summary.Records)
 		// The records of a catch-up target need not wait for deliveryTimeout.
 		missingRecords := missing.Intersect(source.overdueIDs.Union(source.target))
+		if r.isStopping() && r.isReady {
+			missingRecords = nil // They would only have to be flushed again.
+		}
 		r.fetch(source, missingNotices, repairableRecords, missingRecords)
 	}
 	r.dropAbortedDamage()
@@ -98,25 +101,4 @@ func (r *Replica) fetch(source *peer, idSets ...model.IDSet) {
 		}
 		finish(false)
 	})
-}
-
-// abortUnknown promises never to vote for those of a peer's damaged records that this replica has not voted for.
-func (r *Replica) abortUnknown(damagedIDs model.IDSet) {
-	unknown := r.selectUnknown(damagedIDs).Subtract(r.damagedIDs).Subtract(r.state.Aborted)
-	if r.isReady && len(unknown) > 0 {
-		r.state.Aborted, r.isStateDirty = r.state.Aborted.Union(unknown), true
-	}
-}
-
-// dropAbortedDamage drops the damaged records that both peers have aborted. They were not acknowledged and never will
-// be, and keeping them would fail queries forever.
-func (r *Replica) dropAbortedDamage() {
-	aborted := r.damagedIDs
-	for _, p := range r.peers {
-		if len(aborted) == 0 || p.summary == nil {
-			return
-		}
-		aborted = aborted.Intersect(p.summary.Aborted)
-	}
-	r.dropRecords(aborted)
 }

@@ -54,3 +54,16 @@ func TestDamagedOnlyCopyIsDroppedOnceNoPeerCanVoteForIt(t *testing.T) {
 		t.Fatalf("a late copy gave the error %v, expected errAborted", err)
 	}
 }
+
+func TestAbortIsForgottenOnceBothPeersHaveRestarted(t *testing.T) {
+	p := newTestPartition(t)
+	p.nodes[0].MarkDamaged(p.nodes[0].GetRecord(p.appendRecord(0).ID))
+	var abortedCounts []int
+	for _, rank := range []int{0, 2} {
+		p.runFor(2 * heartbeatInterval)
+		p.nodes[rank].restart(true)
+		p.runFor(2 * heartbeatInterval)
+		abortedCounts = append(abortedCounts, p.nodes[1].disk.state.Aborted.Len())
+	}
+	requireEqualSlices(t, "the aborted IDs after each restart", abortedCounts, 1, 0)
+}

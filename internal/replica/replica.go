@@ -34,7 +34,9 @@ type Config struct {
 	// Writer makes the IDs of this incarnation's notices unique.
 	Writer model.Incarnation
 	Disk   Disk
-	Policy Policy
+	// HadStopMarker reports that the node's previous start ended with a StopMarker for this partition.
+	HadStopMarker bool
+	Policy        Policy
 }
 
 // Replica is one replica of one partition.
@@ -49,6 +51,8 @@ type Replica struct {
 	stateRetryTime    time.Time
 
 	holdings
+	// storingRecordCount is the number of records that are being written to the WAL.
+	storingRecordCount int
 	// publishCount increases whenever data may have moved from this replica to a manifest.
 	publishCount uint32
 	// position is the position of the node's WAL at the last Tick.
@@ -67,6 +71,7 @@ type Replica struct {
 	peers []*peer
 	exchange
 	catchUp
+	stopState
 	flusher, publisher job
 	noticeSequence     uint64
 }
@@ -124,7 +129,11 @@ func (r *Replica) Tick(position uint64) {
 
 // advance starts whatever the current state calls for. Every event except a writer's append ends with it.
 func (r *Replica) advance() {
+	if r.isSealed {
+		return
+	}
 	now := r.environment.Now()
+	r.advanceStop(now)
 	r.advanceCatchUp(now)
 	r.advanceRepair(now)
 	r.advanceFlush(now)
@@ -135,5 +144,5 @@ func (r *Replica) advance() {
 
 // GetVote returns what a reply says about its sender.
 func (r *Replica) GetVote() Vote {
-	return Vote{Rank: r.config.Rank, IsReady: r.isReady, Generation: r.config.Generation, Seen: r.state.Seen}
+	return Vote{Rank: r.config.Rank, IsReady: r.isReady && !r.isSealed, Generation: r.config.Generation, Seen: r.state.Seen}
 }

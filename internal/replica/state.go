@@ -25,6 +25,8 @@ type State struct {
 	Watermark                 Watermark
 	// Aborted holds IDs of records for which the replica never votes, so that a peer may drop its damaged copy.
 	Aborted model.IDSet
+	// AbortedSeen is Seen at the last time that a peer needed Aborted.
+	AbortedSeen [model.ReplicaCount]uint64 `cbor:",omitzero"`
 }
 
 func (s *State) isPublished(id model.ID) bool {
@@ -44,7 +46,9 @@ func (s *State) selectPublished(ids model.IDSet) model.IDSet {
 func (r *Replica) mergeSeen(seen [model.ReplicaCount]uint64) {
 	for rank, generation := range seen {
 		if generation > r.state.Seen[rank] {
-			r.state.Seen[rank], r.isStateDirty = generation, true
+			r.state.Seen[rank] = generation
+			r.isStateDirty = true
+			r.forgetObsoleteAborts()
 		}
 	}
 }

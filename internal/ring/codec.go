@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 
+	"ringlog/internal/bucket/document"
 	"ringlog/internal/envelope"
 
 	"github.com/klauspost/compress/gzip"
@@ -50,4 +51,16 @@ func Decode(data []byte) (*Ring, error) {
 		return nil, fmt.Errorf("decode the ring: %w", err)
 	}
 	return New(stored.State)
+}
+
+// newJSONCodec returns the codec of an object whose value holds its own version.
+func newJSONCodec[Value any](getVersion func(Value) uint64) document.Codec[Value] {
+	return document.Codec[Value]{
+		Encode: func(value Value, _ uint64) ([]byte, error) { return json.Marshal(value) },
+		Decode: func(data []byte) (Value, uint64, error) {
+			var value Value
+			err := envelope.UnmarshalJSON(data, formatVersion, &value)
+			return value, getVersion(value), err
+		},
+	}
 }

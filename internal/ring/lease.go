@@ -2,12 +2,10 @@ package ring
 
 import (
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
 
 	"ringlog/internal/bucket"
-	"ringlog/internal/envelope"
+	"ringlog/internal/bucket/document"
 )
 
 // LeaseKey is the bucket key of the controller's lease.
@@ -21,7 +19,8 @@ type Lease struct {
 	Counter uint64 `json:"counter"`
 	// Holder is the zero Node if the lease is free.
 	Holder Node `json:"holder,omitzero"`
-	// RingVersion is the holder's ring version, so that a node that watches the lease need not poll the ring.
+	// RingVersion is the holder's ring version, so that a node that watches the lease need not poll the ring. It
+	// never decreases, so it also shows when the ring is missing or old.
 	RingVersion uint64      `json:"ring_version"`
 	ETag        bucket.ETag `json:"-"`
 }
@@ -31,36 +30,44 @@ func (l Lease) IsHeldBy(node Node) bool {
 	return l.Holder.ID == node.ID && l.Holder.Generation == node.Generation
 }
 
-// ReadLease returns the lease, or the zero Lease if it was never written.
+// MergeKnown returns l, which was read from the bucket, with the counter and the ring version of an earlier read if
+// those are greater. A write based on the result replaces a missing or old lease without repeating a content.
+func (l Lease) MergeKnown(known Lease) Lease {
+	l.Counter = max(l.Counter, known.Counter)
+	l.RingVersion = max(l.RingVersion, known.RingVersion)
+	return l
+}
+
+func newLeaseDocument(store bucket.Bucket) document.Document[Lease] {
+	return document.Document[Lease]{Bucket: store, Key: LeaseKey, Codec: newJSONCodec(func(lease Lease) uint64 { return lease.Counter })}
+}
+
+// ReadLease returns the lease, or the zero Lease if there is none.
 func ReadLease(ctx context.Context, store bucket.Bucket) (Lease, error) {
-	data, etag, err := store.Get(ctx, LeaseKey, "")
-	if errors.Is(err, bucket.ErrNotFound) {
-		return Lease{}, nil
-	}
-	lease := Lease{ETag: etag}
-	if err == nil {
-		err = envelope.UnmarshalJSON(data, formatVersion, &lease)
-	}
+	current, err := newLeaseDocument(store).Read(ctx, document.Snapshot[Lease]{})
 	if err != nil {
-		return Lease{}, fmt.Errorf("read the lease %s: %w", LeaseKey, err)
+		return Lease{}, fmt.Errorf("read the lease: %w", err)
 	}
-	return lease, nil
+	current.Value.ETag = current.ETag
+	return current.Value, nil
 }
 
 // WriteLease acquires, renews or, with the zero holder, releases the lease. It returns the lease that is in the bucket
 // afterwards, which another node holds if previous was out of date.
 func WriteLease(ctx context.Context, store bucket.Bucket, previous Lease, holder Node, ringVersion uint64) (Lease, error) {
-	lease := Lease{Format: formatVersion, Counter: previous.Counter + 1, Holder: holder, RingVersion: ringVersion}
-	data, err := json.Marshal(lease)
-	if err != nil {
-		return Lease{}, err
-	}
-	if lease.ETag, err = store.PutIf(ctx, LeaseKey, data, previous.ETag); err == nil {
+	lease := Lease{Format: formatVersion, Counter: previous.Counter + 1, Holder: holder, RingVersion: max(ringVersion, previous.RingVersion)}
+	written, err := newLeaseDocument(store).Write(ctx, document.Snapshot[Lease]{Version: previous.Counter, ETag: previous.ETag}, lease)
+	if err == nil {
+		lease.ETag = written.ETag
 		return lease, nil
 	}
 	stored, readErr := ReadLease(ctx, store)
-	if readErr != nil || stored.Counter == previous.Counter {
+	if readErr != nil || stored.ETag == previous.ETag {
 		return Lease{}, fmt.Errorf("write the lease: %w", err)
 	}
-	return stored, nil
+	if stored.Counter < previous.Counter {
+		// No node has taken the lease over. The caller's next write replaces the missing or old object.
+		stored.Holder = previous.Holder
+	}
+	return stored.MergeKnown(previous), nil
 }

@@ -11,16 +11,16 @@ import (
 
 // Node is a member of the cluster.
 type Node struct {
-	ID          model.NodeID `json:"id"`
-	Zone        string       `json:"zone"`
-	RPCAddress  string       `json:"rpc_address"`
-	HTTPAddress string       `json:"http_address"`
+	ID          model.NodeID `json:"id" cbor:"1,keyasint"`
+	Zone        string       `json:"zone" cbor:"2,keyasint"`
+	RPCAddress  string       `json:"rpc_address" cbor:"3,keyasint"`
+	HTTPAddress string       `json:"http_address" cbor:"4,keyasint"`
 	// Generation is incremented in the bucket at each start, so it orders the node's incarnations.
-	Generation uint64    `json:"generation"`
-	Roles      Roles     `json:"roles"`
-	State      NodeState `json:"state"`
+	Generation uint64    `json:"generation" cbor:"5,keyasint"`
+	Roles      Roles     `json:"roles" cbor:"6,keyasint"`
+	State      NodeState `json:"state" cbor:"7,keyasint"`
 	// StateVersion is the ring version that set State.
-	StateVersion uint64 `json:"state_version,omitzero"`
+	StateVersion uint64 `json:"state_version,omitzero" cbor:"8,keyasint"`
 }
 
 var nodeIDPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,252}$`)

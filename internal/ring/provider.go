@@ -70,7 +70,7 @@ func (p *StaticProvider) WaitForVersion(ctx context.Context, version uint64) (*R
 		select {
 		case <-snapshot.superseded:
 		case <-ctx.Done():
-			return nil, status.Errorf(status.Unavailable, "wait for ring version %d: %w", version, ctx.Err())
+			return nil, status.Errorf(status.Unavailable, "wait for version %d of object %s: %w", version, Key, ctx.Err())
 		}
 	}
 }

@@ -2,27 +2,26 @@ package ring
 
 import (
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"time"
 
 	"ringlog/internal/bucket"
-	"ringlog/internal/envelope"
+	"ringlog/internal/bucket/document"
 	"ringlog/internal/model"
 )
 
 // registrationPrefix is followed by the node ID.
 const registrationPrefix = "ring/nodes/"
 
-// maxWriteAttempts bounds the conditional PUTs of one read-modify-write operation.
-const maxWriteAttempts = 8
-
 // Registration identifies one start of a node.
 type Registration struct {
 	Generation uint64
-	// PreviousStartToken is the start token of generation Generation-1, or empty at the first start.
+	// PreviousStartToken is the token of the node's previous start, or empty if that is unknown or there was none.
 	PreviousStartToken string
+	// PreviousStop is the record that this start has withdrawn, or nil.
+	PreviousStop *Stop
+	// RingVersion is the version that the ring had before the registration. The node must use no older one.
+	RingVersion uint64
 }
 
 type storedRegistration struct {
@@ -30,6 +29,29 @@ type storedRegistration struct {
 	Node               Node   `json:"node"`
 	StartToken         string `json:"start_token"`
 	PreviousStartToken string `json:"previous_start_token"`
+	Stop               *Stop  `json:"stop,omitempty"`
+}
+
+type registrationSnapshot = document.Snapshot[storedRegistration]
+
+// getVersion orders the writes of a registration: each generation has a start, and then at most one stop.
+func (s storedRegistration) getVersion() uint64 {
+	if s.Stop == nil {
+		return 2 * s.Node.Generation
+	}
+	return 2*s.Node.Generation + 1
+}
+
+func (s storedRegistration) getHolder() Holder {
+	return Holder{Node: s.Node, StartToken: s.StartToken, Stop: s.Stop}
+}
+
+func getRegistrationKey(id model.NodeID) string { return registrationPrefix + string(id) }
+
+func newRegistrationDocument(store bucket.Bucket, id model.NodeID, environment document.Environment) document.Document[storedRegistration] {
+	return document.Document[storedRegistration]{
+		Bucket: store, Key: getRegistrationKey(id), Codec: newJSONCodec(storedRegistration.getVersion), Environment: environment,
+	}
 }
 
 // Start describes a process that asks for a node ID.
@@ -37,75 +59,110 @@ type Start struct {
 	Node Node
 	// Token is unique to the process. It identifies a write whose reply was lost.
 	Token string
-	// CheckHolder returns nil once holder has exited, or has answered no probe for HolderTimeout. If it is nil, the ID
-	// is taken over at once.
+	// CheckHolder returns nil once holder has exited, or has answered no probe for HolderTimeout. It is not called for a
+	// holder that has recorded its stop. If it is nil, the ID is taken over at once.
 	CheckHolder func(ctx context.Context, holder Holder) error
+	// Disk is what the data directory shows about the ring and the registration.
+	Disk        Evidence
+	Environment document.Environment
+}
+
+func (s *Start) updateRegistration(ctx context.Context, store bucket.Bucket, modify func(storedRegistration) (*storedRegistration, error),
+) (storedRegistration, error) {
+	updated, err := newRegistrationDocument(store, s.Node.ID, s.Environment).ReadAndUpdate(ctx, registrationSnapshot{},
+		func(current registrationSnapshot, _ bool) (*storedRegistration, error) { return modify(current.Value) })
+	return updated.Value, err
 }
 
 // Holder is the process that last registered a node ID.
 type Holder struct {
 	Node       Node
 	StartToken string
+	// Stop is nil unless the process has recorded its stop.
+	Stop *Stop
 }
 
 // HolderTimeout is the time for which the holder of an ID must answer no probe before a start takes the ID over. It
 // protects a running node from a duplicate. The safety of a takeover rests on the generations (T1), not on this time.
 const HolderTimeout = 10 * time.Second
 
-// Register increments the generation of start.Node.ID in the bucket. The PUT is conditional on the registration that
-// start.CheckHolder has accepted, so of two simultaneous starts, the second checks the first. The caller may retry
-// after an error.
+// Register increments the generation of start.Node.ID in the bucket, and thereby withdraws its stop markers. The PUT is
+// conditional on the registration that start.CheckHolder has accepted, so of two simultaneous starts, the second checks
+// the first. The caller may retry after an error.
+//
+// It writes nothing, and returns document.ErrDamaged, if the ring or the registration is missing or older than the data
+// directory or another object shows.
 func Register(ctx context.Context, store bucket.Bucket, start Start) (Registration, error) {
 	node := start.Node
 	if err := node.Validate(); err != nil {
 		return Registration{}, err
 	}
-	var writeErr error
-	for attempt := 0; ; attempt++ {
-		stored, etag, err := readRegistration(ctx, store, node.ID)
-		if err != nil {
-			return Registration{}, err
+	previous, err := ReadHolder(ctx, store, node.ID)
+	if err != nil {
+		return Registration{}, err
+	}
+	found, err := inspectRing(ctx, store, start.Disk, previous.getEvidence())
+	if err != nil {
+		return Registration{}, err
+	}
+	if found.ringDamage != nil {
+		return Registration{}, found.ringDamage
+	}
+	registration := Registration{RingVersion: found.GetVersion()}
+	written, err := start.updateRegistration(ctx, store, func(current storedRegistration) (*storedRegistration, error) {
+		if current.StartToken == start.Token {
+			return nil, nil
 		}
-		if stored.StartToken == start.Token {
-			return Registration{stored.Node.Generation, stored.PreviousStartToken}, nil
+		evidence := found.getRegistrationEvidence(node.ID, start.Disk)
+		damage := evidence.checkGeneration(node.ID, current.Node.Generation)
+		if damage != nil && evidence.Generation >= found.getGenerationFloor() {
+			return nil, damage
 		}
-		if attempt == maxWriteAttempts {
-			return Registration{}, fmt.Errorf("register node %q: %w", node.ID, writeErr)
+		if damage != nil {
+			// An old registration proves nothing about the disk or about the previous start.
+			current = storedRegistration{}
 		}
-		if etag != "" && start.CheckHolder != nil {
-			if err := start.CheckHolder(ctx, Holder{stored.Node, stored.StartToken}); err != nil {
-				return Registration{}, err
+		if current.StartToken != "" && current.Stop == nil && start.CheckHolder != nil {
+			if err := start.CheckHolder(ctx, current.getHolder()); err != nil {
+				return nil, err
 			}
 		}
-		node.Generation = stored.Node.Generation + 1
-		data, err := json.Marshal(storedRegistration{formatVersion, node, start.Token, stored.StartToken})
-		if err != nil {
-			return Registration{}, err
-		}
-		if _, writeErr = store.PutIf(ctx, registrationPrefix+string(node.ID), data, etag); writeErr == nil {
-			return Registration{node.Generation, stored.StartToken}, nil
-		}
+		registration.PreviousStop = current.Stop
+		node.Generation = max(current.Node.Generation, found.getGenerationFloor()) + 1
+		return &storedRegistration{Format: formatVersion, Node: node, StartToken: start.Token, PreviousStartToken: current.StartToken}, nil
+	})
+	if err != nil {
+		return Registration{}, err
 	}
+	registration.Generation = written.Node.Generation
+	registration.PreviousStartToken = written.PreviousStartToken
+	return registration, nil
 }
 
 // ReadHolder returns the process that last registered id, or the zero value.
 func ReadHolder(ctx context.Context, store bucket.Bucket, id model.NodeID) (Holder, error) {
-	stored, _, err := readRegistration(ctx, store, id)
-	return Holder{stored.Node, stored.StartToken}, err
+	current, err := newRegistrationDocument(store, id, document.Environment{}).Read(ctx, registrationSnapshot{})
+	if err != nil {
+		return Holder{}, fmt.Errorf("read the registration of node %q: %w", id, err)
+	}
+	return current.Value.getHolder(), nil
 }
 
-// readRegistration returns zero values if id is not registered.
-func readRegistration(ctx context.Context, store bucket.Bucket, id model.NodeID) (storedRegistration, bucket.ETag, error) {
-	var stored storedRegistration
-	data, etag, err := store.Get(ctx, registrationPrefix+string(id), "")
-	if errors.Is(err, bucket.ErrNotFound) {
-		return stored, "", nil
-	}
-	if err == nil {
-		err = envelope.UnmarshalJSON(data, formatVersion, &stored)
-	}
-	if err != nil {
-		return storedRegistration{}, "", fmt.Errorf("read the registration of node %q: %w", id, err)
-	}
-	return stored, etag, nil
+// AllowsRestoring reports whether a repair has taken place while node was the latest start of its ID.
+func (s *State) AllowsRestoring(node Node) bool {
+	listed, _ := s.GetNode(node.ID)
+	return listed.Generation == node.Generation && node.Generation < s.GenerationFloor
+}
+
+// RestoreRegistration writes the registration of a running node again, if it is missing or older. The node's ring must
+// allow that; see State.AllowsRestoring.
+func RestoreRegistration(ctx context.Context, store bucket.Bucket, start Start, registration Registration) error {
+	start.Node.Generation = registration.Generation
+	_, err := start.updateRegistration(ctx, store, func(current storedRegistration) (*storedRegistration, error) {
+		if current.Node.Generation >= registration.Generation {
+			return nil, nil
+		}
+		return &storedRegistration{Format: formatVersion, Node: start.Node, StartToken: start.Token, PreviousStartToken: registration.PreviousStartToken}, nil
+	})
+	return err
 }

@@ -8,21 +8,21 @@ import (
 
 // ReplicaStatus is one replica's report to the controller. Its arrays are indexed by rank.
 type ReplicaStatus struct {
-	Partition model.PartitionID `json:"partition"`
+	Partition model.PartitionID `json:"partition" cbor:"1,keyasint"`
 	// Ready means that the replica has caught up and counts toward quorums.
-	Ready      bool   `json:"ready"`
-	Generation uint64 `json:"generation"`
+	Ready      bool   `json:"ready" cbor:"2,keyasint"`
+	Generation uint64 `json:"generation" cbor:"3,keyasint"`
 	// SeenGenerations holds the highest generation of each replica that this one has durably seen.
-	SeenGenerations [model.ReplicaCount]uint64 `json:"seen_generations"`
+	SeenGenerations [model.ReplicaCount]uint64 `json:"seen_generations" cbor:"4,keyasint"`
 	// RingVersion is the version whose fence the replica enforced before it determined OldestPlacement.
-	RingVersion uint64 `json:"ring_version"`
+	RingVersion uint64 `json:"ring_version" cbor:"5,keyasint"`
 	// OldestPlacement is the lowest placement number of any unpublished data that the replica holds, or
 	// math.MaxUint64 if it holds none.
-	OldestPlacement uint64 `json:"oldest_placement"`
+	OldestPlacement uint64 `json:"oldest_placement" cbor:"6,keyasint"`
 	// PublishedThrough is the latest timestamp that the replica knows to be published.
-	PublishedThrough int64 `json:"published_through"`
+	PublishedThrough int64 `json:"published_through" cbor:"7,keyasint"`
 	// PeerSilence is the time since the last message from each peer.
-	PeerSilence [model.ReplicaCount]time.Duration `json:"peer_silence"`
+	PeerSilence [model.ReplicaCount]time.Duration `json:"peer_silence" cbor:"8,keyasint"`
 	// BacklogBytes is the size of the records that are not flushed yet.
-	BacklogBytes int64 `json:"backlog_bytes"`
+	BacklogBytes int64 `json:"backlog_bytes" cbor:"9,keyasint"`
 }

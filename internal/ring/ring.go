@@ -78,6 +78,11 @@ type State struct {
 	// PublishedThrough is the latest timestamp that the replicas of any retired placement had published.
 	PublishedThrough int64             `json:"published_through"`
 	NextPartitionID  model.PartitionID `json:"next_partition_id"`
+	// GenerationFloor is set by a repair. It exceeds every generation that was used before, so a node whose generation
+	// is below it may replace its missing or old registration.
+	GenerationFloor uint64 `json:"generation_floor,omitzero"`
+	// Recovering is set from Rebuild until the data of the forgotten partitions is published.
+	Recovering bool `json:"recovering,omitzero"`
 	// Nodes is sorted by ID. It includes nodes that are down or were removed.
 	Nodes []Node `json:"nodes"`
 	// Partitions is sorted by ID and holds the partitions of all Placements.
@@ -125,6 +130,15 @@ func (s *State) GetPartition(id model.PartitionID) (Partition, bool) {
 		return s.Partitions[index], true
 	}
 	return Partition{}, false
+}
+
+// GetGenerations returns the latest generation of the node of each replica of partition, by rank.
+func (s *State) GetGenerations(partition Partition) (generations [model.ReplicaCount]uint64) {
+	for rank, id := range partition.Replicas {
+		node, _ := s.GetNode(id)
+		generations[rank] = node.Generation
+	}
+	return generations
 }
 
 // GetPlacementPartitions returns the partitions of placement, in token order.

@@ -1,9 +1,12 @@
 // Package controller decides the next version of the ring. It is a deterministic state machine without I/O, goroutines
 // or a clock: equal sequences of calls give equal results.
 //
-// The lease holder repeats one round: it reads the ring, calls SelectTargets, polls those nodes, passes the replies to
-// Decide, writes the result by conditional PUT, and waits for GetRoundDelay. All polls of a round must end before the
-// next round starts. A decision stays safe however late it is written, because the PUT applies only to the version
+// The lease holder repeats one round: it reads the ring, calls SelectTargets, polls those nodes, passes the
+// registrations that SelectRegistrations names to ObserveHolder and the replies to Decide, writes the result by
+// conditional PUT, and waits for GetRoundDelay. It performs SelectPublications in the background. All polls and reads
+// of a round must end before the next round starts.
+//
+// A decision stays safe however late it is written, because the PUT applies only to the version
 // from which it was made. A new Controller needs no state from its predecessor.
 package controller
 
@@ -48,16 +51,21 @@ type Config struct {
 	// PartitionBytesPerSecond is the most raw bytes that a bursting tenant should send to one partition. There is one
 	// partition for each node, and the default takes about half of one core; see journal/burst-isolation.md.
 	PartitionBytesPerSecond int64
+	// GetTimeOfDay returns the time on which the bucket and the nodes agree (I11), or an error while there is none. If it
+	// is nil, the time of the round is used.
+	GetTimeOfDay func() (time.Time, error)
 }
 
 // NodeStatus is a node's reply to a poll.
 type NodeStatus struct {
 	// Node is the node's own description. Its state is ignored.
-	Node ring.Node
+	Node ring.Node `cbor:"1,keyasint"`
 	// ClusterID and RingVersion describe the node's current ring, and are zero if it has none.
-	ClusterID   string
-	RingVersion uint64
-	Replicas    []ring.ReplicaStatus
+	ClusterID   string               `cbor:"2,keyasint"`
+	RingVersion uint64               `cbor:"3,keyasint"`
+	Replicas    []ring.ReplicaStatus `cbor:"4,keyasint"`
+	// HasRetiredData reports unpublished data of partitions that the ring does not list.
+	HasRetiredData bool `cbor:"5,keyasint"`
 }
 
 // Controller holds what the lease holder remembers between rounds. It is not safe for concurrent use.
@@ -75,7 +83,10 @@ type Controller struct {
 	probeIndex   int
 	lastChange   time.Time
 
-	// previousReplies holds the replies of the previous full round.
+	// holders holds the registrations that were read in this round, by node ID.
+	holders map[model.NodeID]ring.Holder
+	publications
+	// previousReplies holds the replies and stop markers of the previous full round.
 	previousReplies  replySet
 	unreachableSince map[model.NodeID]time.Time
 	// isolatedSince is zero while the controller reaches most nodes.
@@ -89,7 +100,10 @@ type Controller struct {
 func New(config Config) *Controller {
 	config.DeadTimeout = cmp.Or(config.DeadTimeout, DefaultDeadTimeout)
 	config.PartitionBytesPerSecond = cmp.Or(config.PartitionBytesPerSecond, DefaultPartitionBytesPerSecond)
-	return &Controller{config: config, candidates: map[model.NodeID]candidate{}, lostDrains: map[model.PartitionID]drainProgress{}}
+	return &Controller{
+		config: config, candidates: map[model.NodeID]candidate{}, lostDrains: map[model.PartitionID]drainProgress{},
+		publications: publications{publishedNotices: map[model.PartitionID]model.IDSet{}},
+	}
 }
 
 // SelectTargets starts a round on r, which is nil before the first ring, and returns the nodes to poll.
@@ -98,8 +112,8 @@ func (c *Controller) SelectTargets(now time.Time, r *ring.Ring) []ring.Node {
 	targets := map[model.NodeID]ring.Node{}
 	if r != nil {
 		for _, node := range r.Nodes {
-			isDownWithReplicas := node.State == ring.StateDown && len(r.GetNodePartitions(node.ID)) > 0
-			if node.IsServing() || isDownWithReplicas {
+			mayHoldData := r.Recovering || len(r.GetNodePartitions(node.ID)) > 0
+			if node.IsServing() || node.State == ring.StateDown && mayHoldData {
 				targets[node.ID] = node
 			}
 		}
@@ -110,6 +124,7 @@ func (c *Controller) SelectTargets(now time.Time, r *ring.Ring) []ring.Node {
 	c.targets = slices.SortedFunc(maps.Values(targets), compareNodeIDs)
 	c.isFullRound = r == nil || r.Version != c.stableVersion || c.hasNewReport
 	c.hasNewReport = false
+	c.holders = map[model.NodeID]ring.Holder{}
 	if !c.isFullRound && len(c.targets) > probeCount {
 		probes := make([]ring.Node, probeCount)
 		for i := range probes {
@@ -127,13 +142,18 @@ func (c *Controller) Decide(now time.Time, r *ring.Ring, statuses []NodeStatus, 
 	replies := newReplySet(r, statuses)
 	if !c.isFullRound {
 		written := r.GetWritePlacement()
-		if !c.haveAllAcknowledged(r, replies) || !haveEqualShardSizes(written, c.sizeShards(baselines, len(written.Partitions))) {
+		needsResizing := !haveEqualShardSizes(written, c.sizeShards(baselines, len(written.Partitions)))
+		if !c.haveAllAcknowledged(r, replies) || needsResizing || c.hasDamagedRegistration(&r.State) {
 			c.stableVersion, c.lastChange = 0, now
 		}
 		return nil, nil
 	}
-	c.trackReachability(now, r, replies)
-	d := &decision{Controller: c, now: now, replies: replies, baselines: baselines}
+	if replies.hasNewerRing(r) {
+		return nil, nil // Either r is stale, or the bucket has lost the newer version, whose number must not be reused.
+	}
+	d := &decision{Controller: c, now: now, replies: replies, repliesAndMarkers: c.addStopMarkers(r, replies), baselines: baselines}
+	d.trackReachability(r)
+	c.duePublications = nil
 	var next *ring.Ring
 	var err error
 	if r == nil {
@@ -141,11 +161,11 @@ func (c *Controller) Decide(now time.Time, r *ring.Ring, statuses []NodeStatus, 
 	} else {
 		next, err = r.Edit(d.editRing)
 	}
-	c.previousReplies = replies
+	c.previousReplies = d.repliesAndMarkers
 	c.stableVersion = 0
 	if next != nil {
 		c.lastChange = now
-	} else if r != nil && len(r.Placements) == 1 && len(c.candidates) == 0 && c.haveAllAcknowledged(r, replies) {
+	} else if r != nil && len(r.Placements) == 1 && !r.Recovering && len(c.candidates) == 0 && c.haveAllAcknowledged(r, replies) {
 		c.stableVersion = r.Version
 	}
 	return next, err
@@ -178,9 +198,10 @@ func (c *Controller) haveAllAcknowledged(r *ring.Ring, replies replySet) bool {
 // decision is the working state of one full round.
 type decision struct {
 	*Controller
-	now       time.Time
-	replies   replySet
-	baselines Baselines
+	now time.Time
+	// repliesAndMarkers is replies, and a status for each node that has recorded its stop.
+	replies, repliesAndMarkers replySet
+	baselines                  Baselines
 	// next is the ring being edited. It already has its new version.
 	next *ring.State
 }
@@ -211,6 +232,8 @@ func (d *decision) editRing(next *ring.State) error {
 	d.dropUnusedPartitions()
 	d.addPlacement()
 	d.finishRemovals()
+	d.repairRegistrations()
+	d.finishRecovery()
 	return nil
 }
 

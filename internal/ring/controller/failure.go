@@ -8,27 +8,32 @@ import (
 	"ringlog/internal/ring"
 )
 
-// trackReachability updates the failure detector from a full round.
-func (c *Controller) trackReachability(now time.Time, r *ring.Ring, replies replySet) {
+// trackReachability updates the failure detector from a full round. A node that has recorded its stop is no sign of an
+// outage, so it counts toward neither side of a majority.
+func (d *decision) trackReachability(r *ring.Ring) {
 	if r == nil {
 		return
 	}
 	unreachableSince := map[model.NodeID]time.Time{}
-	activeCount := 0
+	var reachableCount, failedCount int
 	for _, node := range r.Nodes {
 		if node.State != ring.StateActive {
 			continue
 		}
-		activeCount++
-		if !replies.has(node.ID) {
-			unreachableSince[node.ID] = cmp.Or(c.unreachableSince[node.ID], now)
+		if d.replies.has(node.ID) {
+			reachableCount++
+			continue
+		}
+		unreachableSince[node.ID] = cmp.Or(d.unreachableSince[node.ID], d.now)
+		if !d.isStopped(node.ID) {
+			failedCount++
 		}
 	}
-	c.unreachableSince = unreachableSince
-	if 2*len(unreachableSince) <= activeCount {
-		c.isolatedSince = time.Time{}
-	} else if c.isolatedSince.IsZero() {
-		c.isolatedSince = now
+	d.unreachableSince = unreachableSince
+	if failedCount <= reachableCount {
+		d.isolatedSince = time.Time{}
+	} else if d.isolatedSince.IsZero() {
+		d.isolatedSince = d.now
 	}
 }
 
@@ -46,7 +51,7 @@ func (d *decision) replaceDeadNodes() {
 			continue
 		}
 		isIngester := node.Roles.Has(ring.RoleIngester)
-		isZoneOutage := isIngester && zoneOutages[node.Zone]
+		isZoneOutage := isIngester && zoneOutages[node.Zone] && !d.isStopped(node.ID)
 		if isClusterOutage || isZoneOutage {
 			// Nodes return from an outage one by one, and the last ones must not be replaced just before they do.
 			d.unreachableSince[node.ID] = d.now
@@ -73,7 +78,7 @@ func (d *decision) surveyIngesters() (reachableCount int, zoneOutages map[string
 	reachable, unreachable := map[string]int{}, map[string]int{}
 	zoneOutages = map[string]bool{}
 	for _, node := range d.next.Nodes {
-		if !node.IsActiveIngester() {
+		if !node.IsActiveIngester() || d.isStopped(node.ID) {
 			continue
 		}
 		if d.replies.has(node.ID) {

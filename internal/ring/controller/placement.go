@@ -71,20 +71,19 @@ func (d *decision) resolvePendingPlacement() {
 func (d *decision) countLaggingPartitions(version uint64) (count int) {
 	hasVersion := func(status *ring.ReplicaStatus) bool { return status.RingVersion >= version }
 	for _, partition := range d.next.Partitions {
-		if !partition.IsLost() && !d.replies.hasQuorum(partition, hasVersion) {
+		if !partition.IsLost() && !d.repliesAndMarkers.hasQuorum(partition, hasVersion) {
 			count++
 		}
 	}
 	return count
 }
 
-// countUnreachablePartitions counts the live partitions, except lost ones, in which no quorum replied.
+// countUnreachablePartitions counts the live partitions, except lost ones, in which no quorum has replied or stopped.
 func (d *decision) countUnreachablePartitions() int { return d.countLaggingPartitions(0) }
 
 // areNewPartitionsReady reports whether each partition that pending adds can accept writes.
 func (d *decision) areNewPartitionsReady(pending *ring.Placement) bool {
 	lastExistingID := slices.Max(d.next.GetWritePlacement().Partitions)
-	isReady := func(status *ring.ReplicaStatus) bool { return status.Ready }
 	return !slices.ContainsFunc(d.next.GetPlacementPartitions(pending), func(partition ring.Partition) bool {
 		return partition.ID > lastExistingID && !d.replies.hasQuorum(partition, isReady)
 	})
@@ -121,6 +120,7 @@ func (d *decision) dropUnusedPartitions() {
 	d.next.Partitions = slices.DeleteFunc(d.next.Partitions, func(partition ring.Partition) bool {
 		if !isUsed[partition.ID] {
 			delete(d.lostDrains, partition.ID)
+			delete(d.publishedNotices, partition.ID)
 		}
 		return !isUsed[partition.ID]
 	})

@@ -53,3 +53,14 @@ func (s replySet) hasQuorum(partition ring.Partition, accept func(*ring.ReplicaS
 	}
 	return count >= model.QuorumSize
 }
+
+// hasNewerRing reports whether a node has a later version than r, which may be nil.
+func (s replySet) hasNewerRing(r *ring.Ring) bool {
+	version := ring.Stored{Ring: r}.GetVersion()
+	for _, reply := range s {
+		if reply.RingVersion > version {
+			return true
+		}
+	}
+	return false
+}

@@ -26,17 +26,18 @@ func (d *decision) retirePlacements() {
 			live = append(live, placement)
 			continue
 		}
-		for _, partition := range partitions {
-			d.raisePublishedThrough(partition)
+		if err := d.raisePublishedThrough(partitions); err != nil {
+			live = append(live, placement)
 		}
 	}
 	d.next.Placements = live
 }
 
 func (d *decision) haveAllDrained(placement ring.Placement, partitions []ring.Partition) bool {
-	// The loop does not stop early, so that the timeouts of all lost partitions run concurrently.
+	// The loop does not stop early, so that the timeouts and publications of all partitions run concurrently.
 	allDrained := true
 	for _, partition := range partitions {
+		d.requestPublication(partition)
 		if partition.IsLost() {
 			allDrained = d.haveSurvivorsDrained(placement, partition) && allDrained
 		} else {
@@ -56,7 +57,7 @@ func hasDrained(status *ring.ReplicaStatus, placement ring.Placement) bool {
 func (d *decision) hasQuorumDrained(placement ring.Placement, partition ring.Partition) bool {
 	var drainedRanks []int
 	for rank := range partition.Replicas {
-		status, previous := d.replies.getReplica(partition, rank), d.previousReplies.getReplica(partition, rank)
+		status, previous := d.repliesAndMarkers.getReplica(partition, rank), d.previousReplies.getReplica(partition, rank)
 		if status == nil || previous == nil || partition.Lost[rank] || !hasDrained(status, placement) {
 			continue
 		}
@@ -64,7 +65,7 @@ func (d *decision) hasQuorumDrained(placement ring.Placement, partition ring.Par
 			continue
 		}
 		if slices.ContainsFunc(drainedRanks, func(otherRank int) bool {
-			other := d.replies.getReplica(partition, otherRank)
+			other := d.repliesAndMarkers.getReplica(partition, otherRank)
 			return other.SeenGenerations[rank] <= status.Generation && status.SeenGenerations[otherRank] <= other.Generation
 		}) {
 			return true
@@ -74,12 +75,13 @@ func (d *decision) hasQuorumDrained(placement ring.Placement, partition ring.Par
 	return false
 }
 
-// haveSurvivorsDrained lets the reachable replicas of a lost partition publish what they hold.
+// haveSurvivorsDrained lets the reachable replicas of a lost partition publish what they hold, and the controller
+// what the others have flushed.
 func (d *decision) haveSurvivorsDrained(placement ring.Placement, partition ring.Partition) bool {
-	allDrained := true
+	_, allDrained := d.publishedNotices[partition.ID]
 	var backlogBytes int64
 	for rank := range partition.Replicas {
-		if status := d.replies.getReplica(partition, rank); status != nil {
+		if status := d.repliesAndMarkers.getReplica(partition, rank); status != nil {
 			allDrained = allDrained && hasDrained(status, placement)
 			backlogBytes += status.BacklogBytes
 		} else if !partition.Lost[rank] {
@@ -94,15 +96,30 @@ func (d *decision) haveSurvivorsDrained(placement ring.Placement, partition ring
 	return allDrained || d.now.Sub(progress.changed) >= lostDrainTimeout
 }
 
-// raisePublishedThrough keeps queries reading the manifests for what partition published, after it leaves the read
-// sets (T3).
-func (d *decision) raisePublishedThrough(partition ring.Partition) {
-	if partition.IsLost() {
-		d.next.PublishedThrough = max(d.next.PublishedThrough, d.now.Add(model.FutureTimestampBound).UnixNano())
+// raisePublishedThrough keeps queries reading the manifests for what partitions published, after they leave the read
+// sets (T3). The bound of a lost partition is unknown, so it is replaced by one on all timestamps that can have been
+// accepted so far. That fails while the time of day is uncertain.
+func (d *decision) raisePublishedThrough(partitions []ring.Partition) error {
+	if slices.ContainsFunc(partitions, ring.Partition.IsLost) {
+		timeOfDay, err := d.getTimeOfDay()
+		if err != nil {
+			return err
+		}
+		d.next.PublishedThrough = max(d.next.PublishedThrough, timeOfDay.Add(model.FutureTimestampBound).UnixNano())
 	}
-	for rank := range partition.Replicas {
-		if status := d.replies.getReplica(partition, rank); status != nil {
-			d.next.PublishedThrough = max(d.next.PublishedThrough, status.PublishedThrough)
+	for _, partition := range partitions {
+		for rank := range partition.Replicas {
+			if status := d.repliesAndMarkers.getReplica(partition, rank); status != nil {
+				d.next.PublishedThrough = max(d.next.PublishedThrough, status.PublishedThrough)
+			}
 		}
 	}
+	return nil
+}
+
+func (d *decision) getTimeOfDay() (time.Time, error) {
+	if d.config.GetTimeOfDay == nil {
+		return d.now, nil
+	}
+	return d.config.GetTimeOfDay()
 }

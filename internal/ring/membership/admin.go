@@ -29,13 +29,13 @@ func (c *ClusterStatus) FindNode(id model.NodeID) (index int, found bool) {
 // NodeHealth is what a node measures about itself for an operator.
 type NodeHealth struct {
 	// Ready is the result of the node's readiness endpoint.
-	Ready          bool   `json:"ready"`
-	NotReadyReason string `json:"not_ready_reason,omitzero"`
+	Ready          bool   `json:"ready" cbor:"1,keyasint"`
+	NotReadyReason string `json:"not_ready_reason,omitzero" cbor:"2,keyasint"`
 	// CPULoad is the present utilization of CPUCount cores, from 0 to 1.
-	CPULoad          float64 `json:"cpu_load"`
-	CPUCount         int     `json:"cpu_count"`
-	MemoryBytes      int64   `json:"memory_bytes"`
-	MemoryLimitBytes int64   `json:"memory_limit_bytes"`
+	CPULoad          float64 `json:"cpu_load" cbor:"3,keyasint"`
+	CPUCount         int     `json:"cpu_count" cbor:"4,keyasint"`
+	MemoryBytes      int64   `json:"memory_bytes" cbor:"5,keyasint"`
+	MemoryLimitBytes int64   `json:"memory_limit_bytes" cbor:"6,keyasint"`
 }
 
 // NodeStatus is a node's ring entry, and what the node reported.
@@ -164,7 +164,16 @@ func (s *Service) DeclarePartitionLost(ctx context.Context, id model.PartitionID
 // editRing writes the ring directly, so it works on any node, with or without a controller. The controller finds the
 // new version in its next round.
 func (s *Service) editRing(ctx context.Context, edit func(*ring.State) error) error {
-	stored, err := ring.Update(ctx, s.config.Bucket, edit)
+	if err := s.Refresh(ctx); err != nil {
+		return &status.Error{Code: status.Unavailable, Cause: err}
+	}
+	evidence := s.getEvidence()
+	stored, err := ring.Update(ctx, s.config.Bucket, func(next *ring.State) error {
+		if err := evidence.CheckVersion(next.Version - 1); err != nil {
+			return err
+		}
+		return edit(next)
+	})
 	if err == nil {
 		s.installRing(stored)
 	}

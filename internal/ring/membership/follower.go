@@ -33,7 +33,7 @@ func (f *follower) run(ctx context.Context) {
 	admissionBackoff := wait.Backoff{Min: minAdmissionInterval, Max: maxAdmissionInterval}
 	for ctx.Err() == nil {
 		if !time.Now().Before(f.nextLeaseCheck) && f.checkLease(ctx) {
-			f.runTerm(ctx, f.lease)
+			f.lease = f.runTerm(ctx, f.lease)
 			f.ineligibleUntil = time.Now().Add(resignationPeriod)
 			f.nextLeaseCheck = time.Time{}
 			continue
@@ -63,8 +63,9 @@ func (f *follower) checkLease(ctx context.Context) bool {
 		f.logFailure(ctx, "cannot read the ring lease", err)
 		return false
 	}
+	lease = lease.MergeKnown(f.lease)
 	f.lease = lease
-	f.Observe(lease.RingVersion)
+	f.requireVersion(lease.RingVersion)
 	nodeCount := 1
 	if r := f.Current(); r != nil {
 		nodeCount = len(r.GetServingNodes())
@@ -83,8 +84,11 @@ func (f *follower) checkLease(ctx context.Context) bool {
 	return lease.IsHeldBy(f.config.Node)
 }
 
-// isEligible reports whether this node may run the controller: it is neither superseded nor about to be stopped.
+// isEligible reports whether this node may run the controller: it is not faulty, superseded or about to be stopped.
 func (s *Service) isEligible() bool {
+	if s.config.CheckFault() != nil {
+		return false
+	}
 	entry, found := s.getOwnEntry()
 	if !found || entry.Generation != s.config.Node.Generation {
 		return entry.Generation < s.config.Node.Generation

@@ -29,23 +29,30 @@ const (
 )
 
 type versionMessage struct {
-	RingVersion uint64
+	RingVersion uint64 `cbor:"1,keyasint"`
 }
 
 type reportRequest struct {
-	Node        ring.Node
-	RingVersion uint64
+	Node        ring.Node `cbor:"1,keyasint"`
+	RingVersion uint64    `cbor:"2,keyasint"`
 }
 
 func (s *Service) handlePoll(ctx context.Context, request versionMessage) (controller.NodeStatus, error) {
+	if err := s.config.CheckFault(); err != nil {
+		return controller.NodeStatus{}, err
+	}
 	if request.RingVersion > 0 {
+		s.requireVersion(request.RingVersion)
 		ctx, cancel := context.WithTimeout(ctx, pollRefreshTimeout)
 		defer cancel()
 		_, _ = s.WaitForVersion(ctx, request.RingVersion) // The reply shows whether the refresh succeeded.
 	}
 	reply := controller.NodeStatus{Node: s.config.Node}
 	if r := s.Current(); r != nil {
-		reply.ClusterID, reply.RingVersion, reply.Replicas = r.ClusterID, r.Version, s.config.GetStatuses()
+		reply.ClusterID = r.ClusterID
+		reply.RingVersion = r.Version
+		reply.Replicas = s.config.GetStatuses()
+		reply.HasRetiredData = s.config.HasRetiredData()
 	}
 	return reply, nil
 }
@@ -58,6 +65,7 @@ func (s *Service) pollNodes(ctx context.Context, nodes []ring.Node, ringVersion 
 			ctx, s.config.Client, nodes[i].GetPeer(), methodPoll, versionMessage{ringVersion})
 		if err == nil {
 			replies[i] = reply
+			s.requireVersion(reply.RingVersion)
 		}
 	})
 	return slices.DeleteFunc(replies, func(reply controller.NodeStatus) bool { return reply.Node.ID == "" })
@@ -98,6 +106,6 @@ func (s *Service) sendReport(ctx context.Context, holder ring.Node) error {
 	defer cancel()
 	reply, err := transport.CallTyped[reportRequest, versionMessage](
 		ctx, s.config.Client, holder.GetPeer(), methodReport, reportRequest{s.config.Node, s.getVersion()})
-	s.Observe(reply.RingVersion)
+	s.requireVersion(reply.RingVersion)
 	return err
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"ringlog/internal/bucket"
+	"ringlog/internal/model"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/controller"
 	"ringlog/internal/transport"
@@ -33,11 +34,21 @@ const (
 type Config struct {
 	Bucket bucket.Bucket
 	// Node describes this node, with the generation that ring.Register returned.
-	Node   ring.Node
-	Server *transport.Server
-	Client *transport.Client
+	Node ring.Node
+	// MinRingVersion is ring.Registration.RingVersion.
+	MinRingVersion uint64
+	Server         *transport.Server
+	Client         *transport.Client
 	// GetStatuses returns the status of each of the node's replicas. It may be nil on a node without the ingester role.
 	GetStatuses func() []ring.ReplicaStatus
+	// HasRetiredData supplies controller.NodeStatus.HasRetiredData. It may be nil too.
+	HasRetiredData func() bool
+	// CheckFault returns the node's local fault, during which it answers no poll and is not the controller. It may be nil.
+	CheckFault func() error
+	// Publish performs a publication for the controller. If it is nil, the bucket must hold no level-0 objects.
+	Publish func(context.Context, controller.Publication) error
+	// RestoreRegistration calls ring.RestoreRegistration for this start. It may be nil.
+	RestoreRegistration func(context.Context) error
 	// GetBaselines returns the baselines from which shards are sized. If it is nil, every shard has the minimum size.
 	GetBaselines func() controller.Baselines
 	// MeasureHealth serves GetStatus. If it is nil, the node reports the zero value.
@@ -55,12 +66,16 @@ type Service struct {
 	// stored can be ahead of provider while subscribers run.
 	stored atomic.Pointer[ring.Stored]
 
+	// minVersion is the highest version that the lease, the controller or a poll has shown to exist.
+	minVersion atomic.Uint64
 	// observedVersion is the highest version passed to Observe since the last refresh started.
 	observedVersion atomic.Uint64
 	refreshSignal   wait.Signal
 
 	// term is not nil while this node runs the controller.
 	term atomic.Pointer[term]
+
+	possibleLosses prometheus.Counter
 }
 
 var _ ring.Provider = (*Service)(nil)
@@ -72,6 +87,15 @@ func New(config Config) *Service {
 	if config.GetStatuses == nil {
 		config.GetStatuses = func() []ring.ReplicaStatus { return nil }
 	}
+	if config.HasRetiredData == nil {
+		config.HasRetiredData = func() bool { return false }
+	}
+	if config.CheckFault == nil {
+		config.CheckFault = func() error { return nil }
+	}
+	if config.Publish == nil {
+		config.Publish = func(context.Context, controller.Publication) error { return nil }
+	}
 	if config.GetBaselines == nil {
 		config.GetBaselines = func() controller.Baselines { return controller.Baselines{} }
 	}
@@ -80,6 +104,7 @@ func New(config Config) *Service {
 	}
 	s := &Service{config: config, provider: ring.NewStaticProvider(nil), refreshSignal: wait.NewSignal()}
 	s.stored.Store(&ring.Stored{})
+	s.minVersion.Store(config.MinRingVersion)
 	transport.HandleTyped(config.Server, methodPoll, s.handlePoll)
 	transport.HandleTyped(config.Server, methodReport, s.handleReport)
 	transport.HandleTyped(config.Server, methodHealth, func(context.Context, struct{}) (NodeHealth, error) { return config.MeasureHealth(), nil })
@@ -89,6 +114,8 @@ func New(config Config) *Service {
 
 func (s *Service) registerMetrics() {
 	metrics := promauto.With(s.config.Registerer)
+	s.possibleLosses = metrics.NewCounter(prometheus.CounterOpts{
+		Name: "ringlog_possible_losses_total", Help: "Partitions found to have lost two disks that may have held unflushed lines."})
 	version := metrics.NewGauge(prometheus.GaugeOpts{Name: "ringlog_ring_version", Help: "Version of this node's ring."})
 	placements := metrics.NewGauge(prometheus.GaugeOpts{
 		Name: "ringlog_ring_placements", Help: "Live placements. More than one means that a change is in progress."})
@@ -114,11 +141,20 @@ func (s *Service) registerMetrics() {
 	})
 }
 
+// ReportPossibleLoss logs and counts that partition may have lost acknowledged lines.
+func (s *Service) ReportPossibleLoss(partition model.PartitionID, cause string) {
+	s.possibleLosses.Inc()
+	s.config.Logger.Error("acknowledged lines that were not flushed may have been lost", "partition", partition, "cause", cause)
+}
+
 // Run performs the background work until ctx ends, then releases the lease if it holds it, and returns nil.
 func (s *Service) Run(ctx context.Context) error {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { s.runRefresher(ctx) })
 	tasks.Go(func() { (&follower{Service: s}).run(ctx) })
+	if s.config.RestoreRegistration != nil {
+		tasks.Go(func() { s.runRegistrationRestorer(ctx) })
+	}
 	tasks.Wait()
 	return nil
 }
@@ -131,21 +167,19 @@ func (s *Service) Subscribe(notify func(*ring.Ring)) { s.provider.Subscribe(noti
 
 // WaitForVersion implements ring.Provider.
 func (s *Service) WaitForVersion(ctx context.Context, version uint64) (*ring.Ring, error) {
+	if current := s.Current(); current != nil && current.Version >= version {
+		return current, nil
+	}
 	s.Observe(version)
+	ctx, cancel := context.WithTimeout(ctx, bucketTimeout)
+	defer cancel()
 	return s.provider.WaitForVersion(ctx, version)
 }
 
 // Observe implements ring.Provider.
 func (s *Service) Observe(version uint64) {
-	for version > s.getVersion() {
-		observed := s.observedVersion.Load()
-		if version <= observed {
-			return
-		}
-		if s.observedVersion.CompareAndSwap(observed, version) {
-			s.refreshSignal.Notify()
-			return
-		}
+	if version > s.getVersion() && raiseTo(&s.observedVersion, version) {
+		s.refreshSignal.Notify()
 	}
 }
 
@@ -155,15 +189,41 @@ func (s *Service) HasJoined() bool {
 	return found && node.RPCAddress == s.config.Node.RPCAddress && node.IsServing()
 }
 
-// Refresh reads the ring from the bucket. It succeeds if there is no ring yet.
+// Refresh reads the ring from the bucket. It succeeds if there is no ring yet. It returns document.ErrDamaged, and keeps
+// the current ring, if the bucket lacks a version that is known to have existed.
 func (s *Service) Refresh(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, bucketTimeout)
 	defer cancel()
+	evidence := s.getEvidence()
 	stored, err := ring.Read(ctx, s.config.Bucket, *s.stored.Load())
+	if err == nil {
+		err = evidence.CheckVersion(stored.GetVersion())
+	}
 	if err == nil {
 		s.installRing(stored)
 	}
 	return err
+}
+
+// getEvidence returns what a ring that is read from now on must satisfy.
+func (s *Service) getEvidence() ring.Evidence {
+	return ring.Evidence{Source: "a running node", RingVersion: max(s.minVersion.Load(), s.getVersion())}
+}
+
+// requireVersion is Observe for a version that the bucket must have from now on.
+func (s *Service) requireVersion(version uint64) {
+	raiseTo(&s.minVersion, version)
+	s.Observe(version)
+}
+
+// raiseTo sets variable to value if that is greater, and reports whether it did.
+func raiseTo(variable *atomic.Uint64, value uint64) bool {
+	for current := variable.Load(); current < value; current = variable.Load() {
+		if variable.CompareAndSwap(current, value) {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *Service) getVersion() uint64 { return s.stored.Load().GetVersion() }

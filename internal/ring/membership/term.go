@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"sync"
 	"time"
 
+	"ringlog/internal/bucket/document"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/controller"
 	"ringlog/internal/wait"
@@ -20,15 +22,18 @@ type term struct {
 	service *Service
 	// roundSignal starts the next round early.
 	roundSignal wait.Signal
-	mutex       sync.Mutex
-	controller  *controller.Controller
+	// publicationSignal follows each round.
+	publicationSignal wait.Signal
+	mutex             sync.Mutex
+	controller        *controller.Controller
 }
 
-// runTerm runs the controller until another node takes the lease, the controller resigns or ctx ends.
-func (s *Service) runTerm(ctx context.Context, lease ring.Lease) {
+// runTerm runs the controller until another node takes the lease, the controller resigns or ctx ends. It returns the
+// last known lease.
+func (s *Service) runTerm(ctx context.Context, lease ring.Lease) ring.Lease {
 	config := s.config.Controller
 	config.ClusterID = cmp.Or(config.ClusterID, rand.Text())
-	t := &term{service: s, roundSignal: wait.NewSignal(), controller: controller.New(config)}
+	t := &term{service: s, roundSignal: wait.NewSignal(), publicationSignal: wait.NewSignal(), controller: controller.New(config)}
 	s.term.Store(t)
 	s.config.Logger.Info("this node is now the ring controller")
 
@@ -38,6 +43,7 @@ func (s *Service) runTerm(ctx context.Context, lease ring.Lease) {
 		defer endTerm()
 		t.runRounds(termContext)
 	})
+	rounds.Go(func() { t.runPublications(termContext) })
 	lease = s.renewLease(termContext, lease)
 	endTerm()
 	rounds.Wait()
@@ -51,6 +57,7 @@ func (s *Service) runTerm(ctx context.Context, lease ring.Lease) {
 			s.config.Logger.Warn("cannot release the ring lease; it will expire", "error", err)
 		}
 	}
+	return lease
 }
 
 // renewLease returns the last known lease, when ctx ends or another node holds it.
@@ -83,6 +90,10 @@ func (t *term) handleReport(request reportRequest) {
 func (t *term) runRounds(ctx context.Context) {
 	for ctx.Err() == nil && t.service.isEligible() {
 		err := t.runRound(ctx)
+		if errors.Is(err, controller.ErrStaleRing) {
+			t.service.config.Logger.Warn("the ring controller resigns", "reason", err)
+			return
+		}
 		t.mutex.Lock()
 		now := time.Now()
 		shouldResign, delay, minDelay := t.controller.ShouldResign(now), t.controller.GetRoundDelay(now), t.controller.GetMinRoundDelay()
@@ -102,7 +113,9 @@ func (t *term) runRounds(ctx context.Context) {
 
 func (t *term) runRound(ctx context.Context) error {
 	s := t.service
-	if err := s.Refresh(ctx); err != nil {
+	if err := s.Refresh(ctx); errors.Is(err, document.ErrDamaged) {
+		return t.repairRing(ctx, err)
+	} else if err != nil {
 		return err
 	}
 	stored := *s.stored.Load()
@@ -115,6 +128,7 @@ func (t *term) runRound(ctx context.Context) error {
 	t.mutex.Unlock()
 
 	statuses := s.pollNodes(ctx, targets, stored.GetVersion())
+	t.readRegistrations(ctx, statuses)
 	baselines := s.config.GetBaselines()
 	if ctx.Err() != nil {
 		return ctx.Err() // Canceled polls are no evidence of failed nodes.
@@ -122,12 +136,15 @@ func (t *term) runRound(ctx context.Context) error {
 	t.mutex.Lock()
 	next, err := t.controller.Decide(time.Now(), stored.Ring, statuses, baselines)
 	t.mutex.Unlock()
+	t.publicationSignal.Notify()
 	if err != nil || next == nil {
 		return err
 	}
 
 	bucketContext, cancel := context.WithTimeout(ctx, bucketTimeout)
 	defer cancel()
+	// A failed write may have applied, and a loss is better reported twice than never.
+	s.reportRetiredLostPartitions(stored.Ring, next)
 	if stored, err = ring.Write(bucketContext, s.config.Bucket, stored, next); err != nil {
 		return err
 	}

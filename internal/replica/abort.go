@@ -1,0 +1,53 @@
+package replica
+
+import (
+	"slices"
+
+	"ringlog/internal/model"
+)
+
+// A damaged record that no peer holds was never acknowledged, and keeping it would fail queries forever. Its holder
+// may have voted for it, though, so it drops the record only once both peers have promised never to vote for it.
+//
+// The promise guards against the votes of the peers' generations in State.AbortedSeen. Once both peers have restarted,
+// every vote of this replica shows those votes to be superseded (T1), and the promise is forgotten.
+
+// abortUnknown promises never to vote for those of a peer's damaged records that this replica has not voted for.
+func (r *Replica) abortUnknown(damagedIDs model.IDSet) {
+	unknown := r.selectUnknown(damagedIDs).Subtract(r.damagedIDs)
+	isPromised := len(unknown.Subtract(r.state.Aborted)) == 0 && r.state.AbortedSeen == r.state.Seen
+	if !r.isReady || len(unknown) == 0 || isPromised {
+		return
+	}
+	r.state.Aborted = r.state.Aborted.Union(unknown)
+	r.state.AbortedSeen = r.state.Seen
+	r.isStateDirty = true
+}
+
+// forgetObsoleteAborts follows each change of State.Seen, so that both are saved together.
+func (r *Replica) forgetObsoleteAborts() {
+	if !slices.ContainsFunc(r.peers, func(p *peer) bool { return r.state.Seen[p.rank] == r.state.AbortedSeen[p.rank] }) {
+		r.state.Aborted = nil
+		r.state.AbortedSeen = [model.ReplicaCount]uint64{}
+	}
+}
+
+// selectAborted returns the damaged records of p about which its current generation has a durable promise.
+func (r *Replica) selectAborted(p *peer) model.IDSet {
+	if r.savedState.AbortedSeen[p.rank] != r.savedState.Seen[p.rank] {
+		return nil
+	}
+	return r.savedState.Aborted.Intersect(p.summary.Damaged)
+}
+
+// dropAbortedDamage drops the damaged records that both peers have aborted.
+func (r *Replica) dropAbortedDamage() {
+	aborted := r.damagedIDs
+	for _, p := range r.peers {
+		if len(aborted) == 0 || p.summary == nil || p.summary.Vote.Seen[r.config.Rank] != r.config.Generation {
+			return
+		}
+		aborted = aborted.Intersect(p.summary.Aborted)
+	}
+	r.dropRecords(aborted)
+}

@@ -1,0 +1,139 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"ringlog/internal/model"
+)
+
+// A node that is told to stop may never see its disk again, so its replicas move their records to the bucket:
+//
+//	Stop            refuses further records, and flushes those that the replica holds
+//	IsStopComplete  becomes true when nothing is left to do
+//	Seal            ends all voting, and returns the StopMarker if the replica qualifies
+//
+// Until Seal, a stopping replica is like one with a full disk: it refuses writes and answers reads, which needs no
+// new rule. From Seal on it is like a crashed one, whose last state is known. That state never changes, so a reader of
+// the marker learns what a summary or a status of the replica would say at the time of the read. Such a reader must
+// therefore follow the rules for those: Generation and Seen serve T1, and Generation serves T4. The node's next start
+// withdraws the marker before it reads the ring, so it obeys every ring that was written before the marker was read
+// (T5). Only a ready replica has a marker, so a marker never vouches for an old or empty disk (I6, T6).
+//
+// A marker is never a read vote: it cannot tell a querier of a newer ring (I2).
+
+// ErrStopping refuses a record that arrives after Stop.
+var ErrStopping = errors.New("the node is stopping")
+
+// stopCooperationTime is how long a stopping replica leaves flushing to the first-ranked replica, and waits for its
+// peers to copy its notices. Both only avoid duplicates in the bucket.
+const stopCooperationTime = 2 * time.Second
+
+// StopMarker states that an incarnation of a replica had caught up, will never vote again, and held no record: all
+// that it has voted for is in the level-0 objects Notices, or in manifests.
+type StopMarker struct {
+	Generation uint64                     `json:"generation"`
+	Seen       [model.ReplicaCount]uint64 `json:"seen"`
+	Notices    model.IDSet                `json:"notices,omitempty"`
+	// PublishedThrough bounds the timestamps for which queries need a manifest once Notices are published (T3).
+	PublishedThrough int64 `json:"published_through"`
+}
+
+// stopState is the state of a replica from Stop on.
+type stopState struct {
+	// stopTime is zero before Stop.
+	stopTime        time.Time
+	cancelStopFlush func()
+	isSealed        bool
+}
+
+func (s *stopState) isStopping() bool { return !s.stopTime.IsZero() }
+
+// isStoppingAlone reports whether the replica no longer waits for its peers.
+func (s *stopState) isStoppingAlone(now time.Time) bool {
+	return s.isStopping() && now.Sub(s.stopTime) >= stopCooperationTime
+}
+
+// Stop refuses further records, and flushes every record that the replica holds or is storing, with or without peers.
+func (r *Replica) Stop() {
+	if !r.isStopping() {
+		r.stopTime = r.environment.Now()
+		r.isSummaryDue = true
+		r.advance()
+	}
+}
+
+// advanceStop keeps all records requested, including those whose write was in progress at Stop.
+func (r *Replica) advanceStop(now time.Time) {
+	if !r.isStopping() {
+		return
+	}
+	if r.cancelStopFlush != nil {
+		r.cancelStopFlush()
+	}
+	r.cancelStopFlush = r.flusher.addRequest(slices.Clone(r.recordIDs), func() {})
+	for _, p := range r.peers {
+		p.isIgnored = r.isStoppingAlone(now)
+	}
+}
+
+func (r *Replica) hasRecords() bool { return len(r.records) > 0 || r.storingRecordCount > 0 }
+
+// IsStopComplete reports whether a stopping replica has flushed everything, and its peers have had time to learn so.
+func (r *Replica) IsStopComplete() bool {
+	now := r.environment.Now()
+	lacksNotices := func(p *peer) bool { return p.isConnected(now) && len(r.noticeIDs.Subtract(p.summary.Notices)) > 0 }
+	return r.isStopping() && !r.hasRecords() && !slices.ContainsFunc(r.peers, lacksNotices)
+}
+
+// Seal ends the replica's part in the protocol: it starts no I/O, and its votes no longer count. The result is nil
+// unless the replica has caught up and flushed everything. Seal must return before the marker is written.
+func (r *Replica) Seal() *StopMarker {
+	r.isSealed = true
+	if !r.isReady || r.hasRecords() {
+		return nil
+	}
+	marker := &StopMarker{
+		Generation: r.config.Generation, Seen: r.state.Seen, Notices: slices.Clone(r.noticeIDs),
+		PublishedThrough: r.state.Watermark.getMaximum(),
+	}
+	for _, notice := range r.notices {
+		for _, section := range notice.Object.Sections {
+			marker.PublishedThrough = max(marker.PublishedThrough, section.TimeRange.Max)
+		}
+	}
+	return marker
+}
+
+// ObserveGenerations passes the generation that the ring lists for each replica's node, by rank. The caller does so for
+// each ring, and for the first one before the replica votes.
+func (r *Replica) ObserveGenerations(generations [model.ReplicaCount]uint64) {
+	r.mergeSeen(generations)
+	r.isListedInRing = generations[r.config.Rank] == r.config.Generation
+}
+
+// readStopMarker lets the marker of a silent peer replace its summary in catch-up.
+//
+// A stopped peer cannot store this replica's generation, as T1 requires. The ring does so instead: the marker is read
+// only after the ring lists the generation, and the peer's next incarnation reads the ring after that read.
+func (r *Replica) readStopMarker(p *peer, now time.Time) {
+	if !r.isListedInRing || p.hasStopMarker || p.isReachable(now) || p.isReadingMarker || now.Before(p.markerRetryTime) {
+		return
+	}
+	p.isReadingMarker = true
+	r.environment.ReadStopMarker(p.rank, func(marker *StopMarker) {
+		p.isReadingMarker = false
+		p.markerRetryTime = r.environment.Now().Add(heartbeatInterval)
+		if marker == nil || r.isReady || marker.Generation < r.state.Seen[p.rank] {
+			return
+		}
+		p.hasStopMarker = true
+		r.mergeSeen(marker.Seen)
+		r.markPublished(nil, Watermark{Base: marker.PublishedThrough})
+		if len(r.selectUnknown(marker.Notices)) > 0 {
+			r.requiredScanNumber++
+		}
+		r.advance()
+	})
+}

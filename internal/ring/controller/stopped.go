@@ -1,0 +1,118 @@
+package controller
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	"ringlog/internal/model"
+	"ringlog/internal/ring"
+)
+
+// A node that has recorded its stop answers no poll, so the controller derives its status from its registration. That
+// status is valid for the round in which the registration was read, after the ring:
+//
+//   - It has the round's ring version, and so its fence. The stopped process answers nothing, and the next one replaces
+//     the registration before it reads the ring (T5). No querier gets an older version from this node, and no writer a
+//     vote under a fenced placement (I2).
+//   - A replica is ready only if it has a stop marker (I6), and drained only once the marker's level-0 objects are
+//     published. hasQuorumDrained applies T1 and T4 to it as to any other, since a start may withdraw one marker while
+//     the next is being read.
+
+// SelectRegistrations returns the nodes whose registrations the round needs: the targets that are not in statuses, and
+// all targets of a probe.
+func (c *Controller) SelectRegistrations(statuses []NodeStatus) (ids []model.NodeID) {
+	replies := newReplySet(nil, statuses)
+	for _, target := range c.targets {
+		if !c.isFullRound || !replies.has(target.ID) {
+			ids = append(ids, target.ID)
+		}
+	}
+	return ids
+}
+
+// ObserveHolder passes the result of a successful ring.ReadHolder that started after SelectTargets.
+func (c *Controller) ObserveHolder(id model.NodeID, holder ring.Holder) { c.holders[id] = holder }
+
+// addStopMarkers returns replies, with a status for each other node of r that has recorded its stop.
+func (c *Controller) addStopMarkers(r *ring.Ring, replies replySet) replySet {
+	if r == nil {
+		return replies
+	}
+	statuses := maps.Clone(replies)
+	for id, holder := range c.holders {
+		listed, _ := r.GetNode(id)
+		if holder.Stop == nil || replies.has(id) || holder.Node.Generation < listed.Generation {
+			continue
+		}
+		status := NodeStatus{Node: holder.Node, RingVersion: r.Version}
+		for _, partition := range r.GetNodePartitions(id) {
+			replica := ring.ReplicaStatus{Partition: partition.ID, Generation: holder.Node.Generation, RingVersion: r.Version}
+			if marker := holder.GetStopMarker(partition); marker != nil {
+				replica.Ready = true
+				replica.SeenGenerations = marker.Seen
+				replica.PublishedThrough = marker.PublishedThrough
+				if len(marker.Notices.Subtract(c.publishedNotices[partition.ID])) == 0 {
+					replica.OldestPlacement = math.MaxUint64
+				}
+			}
+			status.Replicas = append(status.Replicas, replica)
+		}
+		statuses[id] = status
+	}
+	return statuses
+}
+
+func (d *decision) isStopped(id model.NodeID) bool {
+	return d.repliesAndMarkers.has(id) && !d.replies.has(id)
+}
+
+// Publication asks the controller's node to publish level-0 objects of which no running replica may have a notice.
+type Publication struct {
+	// Partition owns the objects. AllPartitions selects every level-0 object of the bucket.
+	Partition model.PartitionID
+	// Notices holds objects that must be in the partition's ledger afterwards. If one is not, the publication has failed.
+	Notices model.IDSet
+}
+
+// AllPartitions is not the ID of any partition.
+const AllPartitions model.PartitionID = 0
+
+type publications struct {
+	// duePublications is the result of the last full round.
+	duePublications []Publication
+	// publishedNotices has a key for each partition with a finished publication.
+	publishedNotices map[model.PartitionID]model.IDSet
+}
+
+// SelectPublications returns the publications for which the ring is waiting.
+func (p *publications) SelectPublications() []Publication {
+	return slices.DeleteFunc(slices.Clone(p.duePublications), func(publication Publication) bool {
+		published, isFinished := p.publishedNotices[publication.Partition]
+		return isFinished && len(publication.Notices.Subtract(published)) == 0
+	})
+}
+
+// MarkPublished reports that a result of SelectPublications has succeeded. It may be called at any time.
+func (p *publications) MarkPublished(publication Publication) {
+	p.publishedNotices[publication.Partition] = p.publishedNotices[publication.Partition].Union(publication.Notices)
+}
+
+// requestPublication publishes for a partition of a fenced placement, if its running replicas cannot drain it.
+func (d *decision) requestPublication(partition ring.Partition) {
+	isRequested := slices.ContainsFunc(d.duePublications, func(due Publication) bool { return due.Partition == partition.ID })
+	if isRequested || d.replies.hasQuorum(partition, isReady) {
+		return
+	}
+	publication := Publication{Partition: partition.ID}
+	for _, id := range partition.Replicas {
+		if marker := d.holders[id].GetStopMarker(partition); marker != nil {
+			publication.Notices = publication.Notices.Union(marker.Notices)
+		}
+	}
+	if len(publication.Notices) > 0 || partition.IsLost() {
+		d.duePublications = append(d.duePublications, publication)
+	}
+}
+
+func isReady(status *ring.ReplicaStatus) bool { return status.Ready }

@@ -1,0 +1,15 @@
+package membership
+
+import (
+	"testing"
+
+	"ringlog/internal/goldentest"
+	"ringlog/internal/ring/controller"
+)
+
+func TestMessages(t *testing.T) {
+	goldentest.RequireMessage[versionMessage](t, "version.cbor")
+	goldentest.RequireMessage[reportRequest](t, "report-request.cbor")
+	goldentest.RequireMessage[controller.NodeStatus](t, "poll-response.cbor")
+	goldentest.RequireMessage[NodeHealth](t, "health-response.cbor")
+}

@@ -1,0 +1,116 @@
+package ring
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"ringlog/internal/bucket"
+	"ringlog/internal/model"
+	"ringlog/internal/status"
+)
+
+// repairGap is how far a repair skips ahead of every known version, generation and partition ID, so that it reuses none
+// that only a lost object and an unreachable node have held.
+const repairGap = 1_000_000
+
+// RaiseGenerationFloor allows every node to replace a missing or old registration, with an unused generation.
+func (s *State) RaiseGenerationFloor() {
+	for _, node := range s.Nodes {
+		s.GenerationFloor = max(s.GenerationFloor, node.Generation)
+	}
+	s.GenerationFloor += repairGap
+}
+
+// Restore replaces the bucket's ring by a successor of confirmed, unless the bucket has a later version than confirmed.
+// A quorum of every partition must have confirmed it; see controller.ConfirmRing.
+func Restore(ctx context.Context, store bucket.Bucket, confirmed *Ring) (Stored, error) {
+	current, err := Read(ctx, store, Stored{})
+	if err != nil {
+		return Stored{}, err
+	}
+	if current.GetVersion() > confirmed.Version {
+		return Stored{}, fmt.Errorf("object %s has version %d, which the nodes have not confirmed", Key, current.GetVersion())
+	}
+	state := confirmed.Clone()
+	state.Version += repairGap
+	state.NextPartitionID += repairGap
+	state.RaiseGenerationFloor()
+	return writeState(ctx, store, current, state)
+}
+
+func writeState(ctx context.Context, store bucket.Bucket, previous Stored, state State) (Stored, error) {
+	next, err := New(state)
+	if err != nil {
+		return Stored{}, err
+	}
+	return writeAnyVersion(ctx, store, previous, next)
+}
+
+// Rebuild is the operator's repair of a ring whose partitions are unknown. It forgets them all.
+//
+// The new ring has one placeholder partition, which is declared lost, and lists the known nodes as down. The usual
+// rules do the rest: running nodes rejoin and get new partitions, each node publishes what its disk holds of partitions
+// that the ring does not list, and the placeholder's retirement makes queries read the manifests. State.Recovering
+// refuses queries until that is done and all level-0 objects are published.
+func (s *Survey) Rebuild(ctx context.Context, clusterID string) (Stored, error) {
+	state := State{ClusterID: clusterID, Recovering: true}
+	nodes := map[model.NodeID]Node{}
+	if s.Ring != nil {
+		state.Version = s.Ring.Version
+		state.NextPartitionID = s.Ring.NextPartitionID
+		state.GenerationFloor = s.Ring.GenerationFloor
+		for _, node := range s.Ring.GetServingNodes() {
+			nodes[node.ID] = node
+		}
+	}
+	for id, holder := range s.holders {
+		if holder.Node.Generation > nodes[id].Generation {
+			nodes[id] = holder.Node
+		}
+	}
+	for _, evidence := range s.evidence {
+		state.Version = max(state.Version, evidence.RingVersion)
+		state.NextPartitionID = max(state.NextPartitionID, evidence.PartitionID)
+	}
+	// An earlier repair has advanced all three counters, and perhaps only one of them has left evidence.
+	base := max(state.Version, uint64(state.NextPartitionID), state.GenerationFloor, s.lease.Holder.Generation)
+	state.Version = base + repairGap
+	state.Fence = state.Version
+	state.NextPartitionID = model.PartitionID(state.Version)
+	state.GenerationFloor = base
+
+	for id, node := range nodes {
+		node.State = StateDown
+		node.StateVersion = state.Version
+		nodes[id] = node
+	}
+	var placeholder Partition
+	for rank := range placeholder.Replicas {
+		id := model.NodeID(fmt.Sprintf("placeholder-%d-%d", state.Version, rank))
+		nodes[id] = Node{ID: id, Roles: RoleIngester, State: StateLost}
+		placeholder.Replicas[rank] = id
+		placeholder.Lost[rank] = true
+	}
+	state.Nodes = slices.SortedFunc(maps.Values(nodes), func(a, b Node) int { return cmp.Compare(a.ID, b.ID) })
+	state.AddPlacement(Placement{Writable: true, DefaultShardSize: MinShardSize}, []Partition{placeholder})
+	state.RaiseGenerationFloor()
+	return writeState(ctx, s.store, s.Stored, state)
+}
+
+// FinishRecovery ends what Rebuild has started. The placeholder partition must be retired. Only its nodes have
+// generation 0.
+func (s *State) FinishRecovery() {
+	s.Recovering = false
+	s.Nodes = slices.DeleteFunc(s.Nodes, func(node Node) bool { return node.Generation == 0 })
+}
+
+// CheckReadable returns an error while the read sets of the ring may miss data.
+func (s *State) CheckReadable() error {
+	if s.Recovering {
+		return status.Errorf(status.Unavailable, "object %s was rebuilt, and the lines of its former partitions are still being published", Key)
+	}
+	return nil
+}

@@ -1,0 +1,82 @@
+package ring
+
+import (
+	"context"
+	"strings"
+
+	"ringlog/internal/bucket"
+	"ringlog/internal/bucket/document"
+	"ringlog/internal/model"
+)
+
+// Survey is what the bucket shows about all objects of the ring.
+type Survey struct {
+	inspection
+	store   bucket.Bucket
+	holders map[model.NodeID]Holder
+	// Problems holds an error for each missing or old object. Each wraps document.ErrDamaged and names the key.
+	Problems []error
+}
+
+// NewSurvey reads the ring, the lease and every registration. known is a ring that a node has read, or nil.
+func NewSurvey(ctx context.Context, store bucket.Bucket, known *Ring) (*Survey, error) {
+	s := &Survey{store: store, holders: map[model.NodeID]Holder{}}
+	evidence := []Evidence{{Source: "a running node", RingVersion: Stored{Ring: known}.GetVersion()}}
+	if err := store.List(ctx, registrationPrefix, func(info bucket.ObjectInfo) error {
+		holder, err := ReadHolder(ctx, store, model.NodeID(strings.TrimPrefix(info.Key, registrationPrefix)))
+		if holder.Node.ID != "" {
+			s.holders[holder.Node.ID] = holder
+			evidence = append(evidence, holder.getEvidence())
+		}
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	found, err := inspectRing(ctx, store, evidence...)
+	if err != nil {
+		return nil, err
+	}
+	s.inspection = *found
+	if s.ringDamage != nil {
+		s.Problems = append(s.Problems, s.ringDamage)
+	}
+	if s.Ring == nil {
+		return s, nil
+	}
+	if s.lease.ETag == "" {
+		s.Problems = append(s.Problems, document.NewDamageError(LeaseKey, "is missing, but object %s shows that it existed", Key))
+	}
+	return s, s.checkRegistrations(ctx)
+}
+
+// checkRegistrations skips the nodes that have departed and that a repair allows to register again.
+func (s *Survey) checkRegistrations(ctx context.Context) error {
+	for _, node := range s.Ring.Nodes {
+		evidence := s.getRegistrationEvidence(node.ID, Evidence{})
+		isRepaired := !node.IsServing() && evidence.Generation < s.Ring.GenerationFloor
+		if isRepaired || s.holders[node.ID].Node.Generation >= evidence.Generation {
+			continue
+		}
+		// The registration was read before the ring, and the node may have restarted in between.
+		holder, err := ReadHolder(ctx, s.store, node.ID)
+		if err != nil {
+			return err
+		}
+		if damage := evidence.checkGeneration(node.ID, holder.Node.Generation); damage != nil {
+			s.Problems = append(s.Problems, damage)
+		}
+	}
+	return nil
+}
+
+// IsRingDamaged reports whether the ring itself is missing or old.
+func (s *Survey) IsRingDamaged() bool { return s.ringDamage != nil }
+
+// Verify returns the Problems of a new Survey.
+func Verify(ctx context.Context, store bucket.Bucket, known *Ring) (problems []error, err error) {
+	survey, err := NewSurvey(ctx, store, known)
+	if err != nil {
+		return nil, err
+	}
+	return survey.Problems, nil
+}
