@@ -43,7 +43,7 @@ func addRunFlags(set *pflag.FlagSet) *runFlags {
 
 func (f *runFlags) addWorkloadFlags() {
 	set, shape := f.set, &f.config.Workload
-	set.StringVar(&f.presetName, "workload", "mixed", "mixed, long, bulk or test-scale; sets the defaults of the next 9 flags")
+	set.StringVar(&f.presetName, "workload", "mixed", "[varied-]mixed, [varied-]long, [varied-]bulk, wide, small or test-scale; sets the defaults of the next 9 flags")
 	set.IntVar(&shape.TenantCount, "tenants", 0, "number of tenants")
 	set.Float64Var(&shape.TenantSkew, "tenant-skew", 0, "Zipf exponent of the tenants' sizes")
 	set.IntVar(&shape.StreamCount, "streams", 0, "number of streams")
@@ -141,6 +141,7 @@ func (f *runFlags) buildConfig() (bench.Config, error) {
 
 func (f *runFlags) applyPreset(config *bench.Config, preset workload.Preset) {
 	shape, load := &config.Workload, &config.Load
+	shape.Content = preset.Content
 	setDefault(f.set, "tenants", &shape.TenantCount, preset.TenantCount)
 	setDefault(f.set, "tenant-skew", &shape.TenantSkew, preset.TenantSkew)
 	setDefault(f.set, "streams", &shape.StreamCount, preset.StreamCount)

@@ -151,7 +151,7 @@ func (r *run) runClosedLoop(ctx context.Context) {
 
 // sendPush sends the push with index in flow until it is acknowledged or fails, and records the outcome.
 func (r *run) sendPush(ctx context.Context, flow, index int, scheduledTime time.Time) {
-	push := workload.Push{Index: index*flowCount + flow, Timestamp: scheduledTime.UnixNano()}
+	push := workload.Push{Index: index*flowCount + flow, GeneratorIndex: r.load.GeneratorIndex, Timestamp: scheduledTime.UnixNano()}
 	if flow == burstFlow {
 		push.Tenant, push.HotStreamCount = r.load.ChooseTenant(push.Index, r.Noise.BurstTenantCount), r.Noise.HotStreamCount
 	} else {

@@ -7,6 +7,8 @@ import (
 
 	"github.com/klauspost/compress/s2"
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"ringlog/internal/model"
 )
 
 // The tags (field number and wire type) of the protobuf push request.
@@ -16,6 +18,9 @@ const (
 	streamEntryTag      = 2<<3 | byte(protowire.BytesType)
 	entryTimestampTag   = 1<<3 | byte(protowire.BytesType)
 	entryLineTag        = 2<<3 | byte(protowire.BytesType)
+	entryMetadataTag    = 3<<3 | byte(protowire.BytesType)
+	pairNameTag         = 1<<3 | byte(protowire.BytesType)
+	pairValueTag        = 2<<3 | byte(protowire.BytesType)
 	timestampSecondsTag = 1<<3 | byte(protowire.VarintType)
 	timestampNanosTag   = 2<<3 | byte(protowire.VarintType)
 )
@@ -34,14 +39,26 @@ func (b *Batch) StartStream(labels []byte) {
 }
 
 // AddEntry copies one line into the current stream. timestamp is in Unix nanoseconds and must not be negative.
-func (b *Batch) AddEntry(timestamp int64, line []byte) {
+func (b *Batch) AddEntry(timestamp int64, line []byte, metadata ...model.Label) {
 	var buffer [24]byte
 	encodedTime := protowire.AppendVarint(append(buffer[:0], timestampSecondsTag), uint64(timestamp/1e9))
 	encodedTime = protowire.AppendVarint(append(encodedTime, timestampNanosTag), uint64(timestamp%1e9))
 	entrySize := 2 + protowire.SizeBytes(len(encodedTime)) + protowire.SizeBytes(len(line))
+	for _, pair := range metadata {
+		entrySize += 1 + protowire.SizeBytes(getPairSize(pair))
+	}
 	b.stream = protowire.AppendVarint(append(b.stream, streamEntryTag), uint64(entrySize))
 	b.stream = protowire.AppendBytes(append(b.stream, entryTimestampTag), encodedTime)
 	b.stream = protowire.AppendBytes(append(b.stream, entryLineTag), line)
+	for _, pair := range metadata {
+		b.stream = protowire.AppendVarint(append(b.stream, entryMetadataTag), uint64(getPairSize(pair)))
+		b.stream = protowire.AppendString(append(b.stream, pairNameTag), pair.Name)
+		b.stream = protowire.AppendString(append(b.stream, pairValueTag), pair.Value)
+	}
+}
+
+func getPairSize(pair model.Label) int {
+	return 2 + protowire.SizeBytes(len(pair.Name)) + protowire.SizeBytes(len(pair.Value))
 }
 
 func (b *Batch) finishStream() {

@@ -41,7 +41,7 @@ func getPush(index int) workload.Push {
 }
 
 func newFixture(t *testing.T, generatorIndex, generatorCount int) fixture {
-	load, err := workload.New(workload.Config{TenantCount: 2, StreamCount: 8, LineBytes: 300, LinesPerPush: linesPerPush,
+	load, err := workload.New(workload.Config{Content: workload.ContentRegular, TenantCount: 2, StreamCount: 8, LineBytes: 300, LinesPerPush: linesPerPush,
 		GeneratorIndex: generatorIndex, GeneratorCount: generatorCount})
 	if err != nil {
 		t.Fatal(err)
@@ -63,7 +63,9 @@ var labelPattern = regexp.MustCompile(`(\w+)="([^"]*)"`)
 // listEntries returns the lines of the pushes with indexes, as a server would.
 func (f fixture) listEntries(indexes ...int) (entries []client.Entry) {
 	for _, index := range indexes {
-		for line := range f.load.GetLines(getPush(index)) {
+		push := getPush(index)
+		push.GeneratorIndex = f.load.GeneratorIndex
+		for line := range f.load.GetLines(push) {
 			entry := client.Entry{Timestamp: line.Timestamp, Line: string(f.load.AppendText(nil, line))}
 			for _, match := range labelPattern.FindAllStringSubmatch(string(f.load.AppendLabels(nil, line)), -1) {
 				entry.Labels = append(entry.Labels, model.Label{Name: match[1], Value: match[2]})

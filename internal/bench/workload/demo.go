@@ -22,7 +22,7 @@ const (
 // a second. It returns nil when ctx ends, or an error when a push has failed for a minute.
 func RunDemo(ctx context.Context, url string) error {
 	startTime := time.Now()
-	config := newConfig(1, 36, 300, 100)
+	config := newConfig(ContentRegular, 1, 36, 300, 100)
 	config.Seed = uint64(startTime.UnixNano())
 	demo, err := New(config)
 	if err != nil {

@@ -1,30 +1,117 @@
 package workload
 
+import (
+	"iter"
+	"strconv"
+	"strings"
+)
+
 // Filter is a condition on the text of a line. The zero value selects every line.
 type Filter struct {
 	// LogQL and LogsQL are the text that follows a stream selector, for Ringlog and for VictoriaLogs.
 	LogQL, LogsQL string
 
-	matches func(Line) bool
+	// A line matches if it passes each condition that is not nil. The first two are cheaper than Workload.GetLine.
+	matchesPush  func(Push) bool
+	matchesEvent func(*event) bool
+	matchesLine  func(Line) bool
 }
 
 // Matches reports whether f selects line, without generating its text.
-func (f Filter) Matches(line Line) bool { return f.matches == nil || f.matches(line) }
+func (f Filter) Matches(line Line) bool {
+	return (f.matchesEvent == nil || f.matchesEvent(line.event)) && (f.matchesLine == nil || f.matchesLine(line))
+}
+
+// MayMatchPush returns false only if f selects no line of push.
+func (f *Filter) MayMatchPush(push Push) bool { return f.matchesPush == nil || f.matchesPush(push) }
+
+// DependsOnlyOnEvent reports whether f selects either all lines with one Line.GetEventIndex or none of them.
+func (f Filter) DependsOnlyOnEvent() bool { return f.matchesLine == nil }
+
+// GetMatchingLines yields the lines of push that filter selects.
+func (w *Workload) GetMatchingLines(push Push, filter Filter) iter.Seq[Line] {
+	return func(yield func(Line) bool) {
+		firstID := push.GetFirstLineID()
+		for lineIndex := range w.LinesPerPush {
+			eventIndex := w.getEventIndex(w.getRequestID(firstID + LineID(lineIndex)))
+			if filter.matchesEvent != nil && !filter.matchesEvent(&w.tables.events[eventIndex]) {
+				continue
+			}
+			if line := w.GetLine(push, lineIndex); filter.Matches(line) && !yield(line) {
+				return
+			}
+		}
+	}
+}
 
 var (
 	// SubstringFilter selects 1% of the lines by a substring.
-	SubstringFilter = Filter{`|= "connection reset by peer"`, `*"connection reset by peer"*`,
-		func(line Line) bool { return line.event.message == resetMessage }}
+	SubstringFilter = newMessageFilter(resetMessage)
 	// RegexFilter selects 1.5% of the lines by a regular expression.
-	RegexFilter = Filter{`|~ "time(out|d out) after [0-9]+ms"`, `~"time(out|d out) after [0-9]+ms"`,
-		func(line Line) bool { return line.event.message == timeoutMessage }}
+	RegexFilter = Filter{LogQL: `|~ "time(out|d out) after [0-9]+ms"`, LogsQL: `~"time(out|d out) after [0-9]+ms"`,
+		matchesEvent: func(e *event) bool { return e.message == timeoutMessage }}
 	// JSONFieldFilter selects 2% of the JSON lines by the value of a field.
-	JSONFieldFilter = Filter{`| json | status="500"`, `| unpack_json fields (status) | filter status:="500"`,
-		func(line Line) bool { return line.event.status == 500 && line.getFormat() == formatJSON }}
+	JSONFieldFilter = Filter{LogQL: `| json | status="500"`, LogsQL: `| unpack_json fields (status) | filter status:="500"`,
+		matchesLine: func(line Line) bool { return line.event.status == 500 && line.format == formatJSON }}
+	// CommonFilters each select a different 1% of the lines of ContentVaried or ContentWide.
+	CommonFilters = func() (filters []Filter) {
+		for _, e := range variedEvents {
+			if e.weight == commonWeight {
+				filters = append(filters, newMessageFilter(e.message))
+			}
+		}
+		return filters
+	}()
 )
+
+func newMessageFilter(message string) Filter {
+	text := strconv.Quote(strings.TrimPrefix(message, "read failed: "))
+	return Filter{LogQL: "|= " + text, LogsQL: "*" + text + "*", matchesEvent: func(e *event) bool { return e.message == message }}
+}
+
+func newPhraseFilter(phrase string, matchesPush func(Push) bool, matchesLine func(Line) bool) Filter {
+	phrase = strconv.Quote(phrase)
+	return Filter{LogQL: "|= " + phrase, LogsQL: phrase, matchesPush: matchesPush, matchesLine: matchesLine}
+}
+
+func (l Line) belongsTo(push Push) bool { return push.GetFirstLineID() == l.ID.GetFirstOfPush() }
 
 // NewRequestFilter returns a filter that selects only line, by its request ID, which is a whole word.
 func NewRequestFilter(line Line) Filter {
-	word := `"` + string(appendHex(nil, line.requestID, requestIDLength)) + `"`
-	return Filter{"|= " + word, word, func(other Line) bool { return other.ID == line.ID }}
+	return newPhraseFilter(string(appendHex(nil, line.requestID, requestIDLength)), line.belongsTo,
+		func(other Line) bool { return other.ID == line.ID })
+}
+
+// NewTraceFilter returns a filter for the trace ID of line, which is of ContentVaried.
+func NewTraceFilter(line Line) Filter {
+	return newPhraseFilter(line.GetTraceID(), line.belongsTo,
+		func(other Line) bool { return other.getTraceSeed() == line.getTraceSeed() && other.HasTraceID() })
+}
+
+// NewOrderFilter returns a filter for the order ID of line, which is of ContentVaried. See Push.OrderCount.
+func (w *Workload) NewOrderFilter(line Line) Filter {
+	orderCount, orderIndex := line.orderKey>>32, line.orderKey%(1<<32)
+	return newPhraseFilter(string(line.appendOrderID(nil)),
+		func(push Push) bool {
+			firstKey := w.getOrderKey(push, 0)
+			return firstKey>>32 == orderCount && (orderIndex+orderCount-firstKey%(1<<32))%orderCount < uint64(w.LinesPerPush)
+		},
+		func(other Line) bool { return other.getOrderBits() == line.getOrderBits() && other.HasOrderID() })
+}
+
+// NewAbsentFilter returns a filter that selects no line. Each index gives a different text: an unknown word, a phrase
+// of known words, or an ID with a known prefix.
+func NewAbsentFilter(index int) Filter {
+	source := random(index)
+	var text string
+	switch index % 3 {
+	case 0:
+		// The digits become letters, so that the text is one word.
+		text = "OutOfMemory" + strings.Map(func(digit rune) rune { return digit - '0' + 'k' }, strconv.Itoa(index))
+	case 1:
+		text = source.drawText(words) + " not modified after " + strconv.Itoa(index)
+	default:
+		text = "ORD-" + strings.ToUpper(string(appendHex(nil, uint64(index)*goldenGamma, 9))) + "U" // no order ID has a U
+	}
+	return newPhraseFilter(text, func(Push) bool { return false }, func(Line) bool { return false })
 }

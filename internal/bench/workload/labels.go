@@ -26,10 +26,10 @@ const (
 func GetServiceName(service uint32) string { return serviceNames[service] }
 
 // GetClusterName returns the value of ClusterLabel in the streams of this generator.
-func (w *Workload) GetClusterName() string { return string(w.appendClusterName(nil)) }
+func (w *Workload) GetClusterName() string { return string(appendClusterName(nil, w.GeneratorIndex)) }
 
-func (w *Workload) appendClusterName(dst []byte) []byte {
-	return strconv.AppendInt(append(dst, "k8s-"...), int64(w.GeneratorIndex), 10)
+func appendClusterName(dst []byte, generatorIndex int) []byte {
+	return strconv.AppendInt(append(dst, "k8s-"...), int64(generatorIndex), 10)
 }
 
 // GetPodName returns the value of PodLabel in the stream of line.
@@ -49,16 +49,23 @@ func (w *Workload) appendPodName(dst []byte, line Line) []byte {
 }
 
 func (w *Workload) getServiceSeed(line Line) uint64 {
-	return mixBits(w.idMask + uint64(line.Tenant)*maxServiceCount + uint64(line.Service))
+	return mixBits(w.idMask + uint64(line.Tenant)*MaxServiceCount + uint64(line.Service))
 }
 
 // AppendLabels appends the labels of the stream of line, as model.Labels.String formats them.
 func (w *Workload) AppendLabels(dst []byte, line Line) []byte {
+	if line.format == formatOTLP {
+		return append(dst, normalizeNames(w.getResourceAttributes(line)[:otlpLabelCount]).String()...)
+	}
 	serviceSeed := w.getServiceSeed(line)
 	source := random(serviceSeed + uint64(line.Stream))
 	host := source.drawUniform(hostCount)
-	dst = w.appendClusterName(append(dst, `{`+ClusterLabel+`="`...))
-	dst = append(append(dst, `", container="`...), source.drawText(containerNames)...)
+	dst = appendClusterName(append(dst, `{`+ClusterLabel+`="`...), line.getGeneratorIndex())
+	container := source.drawText(containerNames)
+	if w.Content == ContentWide {
+		container = line.GetFormatName()
+	}
+	dst = append(append(dst, `", container="`...), container...)
 	dst = append(dst, `", `+AllStreamsMatcher+`, `+model.NamespaceLabel+`="`...)
 	dst = append(dst, namespaceNames[serviceSeed%uint64(len(namespaceNames))]...)
 	dst = appendNumber(append(dst, `", node="ip-10-`...), line.Tenant%256)

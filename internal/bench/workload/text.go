@@ -14,11 +14,11 @@ const (
 	formatJSON format = iota
 	formatLogfmt
 	formatAccessLog
+	formatJava
+	formatOTLP
 )
 
-var serviceFormats = [...]format{formatJSON, formatLogfmt, formatAccessLog, formatJSON, formatLogfmt, formatJSON}
-
-func (l Line) getFormat() format { return serviceFormats[l.Service%uint32(len(serviceFormats))] }
+var serviceFormats = []format{formatJSON, formatLogfmt, formatAccessLog, formatJSON, formatLogfmt, formatJSON}
 
 var upperCaseLevels = [model.LevelCount]string{
 	model.LevelDebug: "DEBUG", model.LevelInfo: "INFO", model.LevelWarn: "WARN", model.LevelError: "ERROR",
@@ -68,9 +68,9 @@ var (
 // accessLogFieldCount is the number of commonFields that an access log has in fixed positions.
 const accessLogFieldCount = 5
 
-// AppendText appends the text of line. Its length varies, and is LineBytes on average.
-func (w *Workload) AppendText(dst []byte, line Line) []byte {
-	writer := textWriter{text: dst, format: line.getFormat(), source: random(^line.requestID)}
+// appendRegularText appends the text of a line of ContentRegular. Its length varies, and is LineBytes on average.
+func (w *Workload) appendRegularText(dst []byte, line Line) []byte {
+	writer := textWriter{text: dst, format: line.format, source: random(^line.requestID)}
 	end := len(dst) + w.LineBytes - w.LineBytes/4 + writer.source.drawUniform(w.LineBytes/4*2+1)
 	fieldIndex := 0
 	if writer.format == formatAccessLog {
@@ -91,6 +91,9 @@ type textWriter struct {
 	text   []byte
 	format format
 	source random
+	// line and queryOffset, the offset in text of the placeholder <query>, are used by templates.
+	line        Line
+	queryOffset int
 }
 
 func (t *textWriter) writeText(text string) { t.text = append(t.text, text...) }
@@ -172,12 +175,20 @@ func (t *textWriter) writeFields(fieldIndex, end int) {
 		} else {
 			t.writeField(repeatedFields[index%len(repeatedFields)], 1+index/len(repeatedFields))
 		}
-		// The field that crosses end is kept with the probability that makes the mean length exact.
-		if len(t.text) > end && start+t.source.drawUniform(len(t.text)-start) >= end {
-			t.text = t.text[:start]
+		if !t.roundToLength(start, end) {
 			return
 		}
 	}
+}
+
+// roundToLength reports whether the text is shorter than end. If it is longer, the part from start on is kept with
+// the probability that makes end the mean length.
+func (t *textWriter) roundToLength(start, end int) bool {
+	length := len(t.text)
+	if length > end && start+t.source.drawUniform(length-start) >= end {
+		t.text = t.text[:start]
+	}
+	return length < end
 }
 
 func (t *textWriter) writeField(field field, repetition int) {
@@ -226,11 +237,7 @@ func (t *textWriter) writeValue(kind valueKind) {
 	case valueSpanID:
 		t.writeHex("", 16)
 	case valueUUID:
-		t.writeHex("", 8)
-		t.writeHex("-", 4)
-		t.writeHex("-4", 3)
-		t.writeHex("-a", 3)
-		t.writeHex("-", 12)
+		t.text = appendUUID(t.text, &t.source)
 	case valueRegion:
 		t.writeChoice("", regions)
 	case valueCaller:
@@ -264,6 +271,14 @@ func (t *textWriter) writeValue(kind valueKind) {
 			t.writeText(") ")
 		}
 	}
+}
+
+func appendUUID(dst []byte, source *random) []byte {
+	dst = appendHex(dst, source.drawBits(), 8)
+	dst = appendHex(append(dst, '-'), source.drawBits(), 4)
+	dst = appendHex(append(dst, "-4"...), source.drawBits(), 3)
+	dst = appendHex(append(dst, "-a"...), source.drawBits(), 3)
+	return appendHex(append(dst, '-'), source.drawBits(), 12)
 }
 
 func appendNumber(dst []byte, number int) []byte { return strconv.AppendInt(dst, int64(number), 10) }

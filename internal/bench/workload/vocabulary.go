@@ -8,7 +8,7 @@ import (
 
 // event is what a line reports.
 type event struct {
-	weight  int // out of len(eventTable)
+	weight  int // out of 1,024
 	level   model.Level
 	status  int
 	message string
@@ -41,17 +41,6 @@ const (
 	timeoutMessage = "upstream timeout after "
 	resetMessage   = "read failed: connection reset by peer"
 )
-
-// eventTable has each event as often as its weight.
-var eventTable = func() (table [1024]*event) {
-	rest := table[:0]
-	for index := range events {
-		for range events[index].weight {
-			rest = append(rest, &events[index])
-		}
-	}
-	return table
-}()
 
 // In each list, earlier values are more frequent.
 var (

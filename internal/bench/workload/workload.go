@@ -18,15 +18,16 @@ const (
 	MinLineBytes      = 256
 	MaxLinesPerPush   = 1 << lineIndexBits
 	MaxGeneratorCount = 1 << generatorBits
+	MaxServiceCount   = 40
 
 	maxStreamsPerTenant = 1 << (5 * podSuffixLength)
-	maxServiceCount     = 40
 )
 
 // Config is the shape of a workload.
 type Config struct {
-	Seed        uint64 `json:"seed"`
-	TenantCount int    `json:"tenant_count"`
+	Seed        uint64  `json:"seed"`
+	Content     Content `json:"content"`
+	TenantCount int     `json:"tenant_count"`
 	// TenantSkew is the exponent of the Zipf distribution of traffic and streams over tenants; 0 is uniform.
 	TenantSkew float64 `json:"tenant_skew"`
 	// StreamCount is the number of streams over all tenants and generators.
@@ -50,18 +51,24 @@ type Preset struct {
 }
 
 var presets = map[string]Preset{
-	"mixed":      {Config: newConfig(300, 230_000, 365, 120), LineCount: 3_000_000},
-	"long":       {Config: newConfig(300, 230_000, 1500, 120), LineCount: 750_000},
-	"bulk":       {Config: newConfig(1, 24, 375, 2500), LineCount: 3_000_000},
-	"test-scale": {Config: newConfig(300, 3_000_000, 1500, 120), LinesPerSecond: 40_000},
+	"mixed": {Config: newConfig(ContentRegular, 300, 230_000, 365, 120), LineCount: 3_000_000},
+	"long":  {Config: newConfig(ContentRegular, 300, 230_000, 1500, 120), LineCount: 750_000},
+	"bulk":  {Config: newConfig(ContentRegular, 1, 24, 375, 2500), LineCount: 3_000_000},
+
+	"varied-mixed": {Config: newConfig(ContentVaried, 300, 230_000, 365, 120), LineCount: 3_000_000},
+	"varied-long":  {Config: newConfig(ContentVaried, 300, 230_000, 1500, 120), LineCount: 750_000},
+	"varied-bulk":  {Config: newConfig(ContentVaried, 1, 24, 375, 2500), LineCount: 3_000_000},
+	"wide":         {Config: newConfig(ContentWide, 1, 1000, 650, 1000), LineCount: 4_000_000},
+	"small":        {Config: newConfig(ContentVaried, 30_000, 2_250_000, 365, 30), LinesPerSecond: 30_000},
+	"test-scale":   {Config: newConfig(ContentVaried, 300, 3_000_000, 1500, 120), LinesPerSecond: 40_000},
 }
 
-func newConfig(tenantCount, streamCount, lineBytes, linesPerPush int) Config {
-	return Config{Seed: 1, TenantCount: tenantCount, TenantSkew: 1, StreamCount: streamCount, ZipfFraction: 0.5,
+func newConfig(content Content, tenantCount, streamCount, lineBytes, linesPerPush int) Config {
+	return Config{Seed: 1, Content: content, TenantCount: tenantCount, TenantSkew: 1, StreamCount: streamCount, ZipfFraction: 0.5,
 		LineBytes: lineBytes, LinesPerPush: linesPerPush, GeneratorCount: 1}
 }
 
-// GetPreset returns the preset with name: mixed, long, bulk or test-scale.
+// GetPreset returns the preset with name, or an error that lists the names.
 func GetPreset(name string) (Preset, error) {
 	preset, ok := presets[name]
 	if !ok {
@@ -72,6 +79,8 @@ func GetPreset(name string) (Preset, error) {
 
 func (c Config) validate() error {
 	switch {
+	case contents[c.Content] == nil:
+		return fmt.Errorf("unknown content %q: expected one of %v", c.Content, slices.Sorted(maps.Keys(contents)))
 	case c.TenantCount < 1 || c.StreamCount < 1:
 		return fmt.Errorf("tenant count %d and stream count %d must be positive", c.TenantCount, c.StreamCount)
 	case !(c.TenantSkew >= 0):
@@ -93,6 +102,7 @@ func (c Config) validate() error {
 // Workload is one generator's part of a Config. It is immutable. Tenants are numbered from 0, largest first.
 type Workload struct {
 	Config
+	tables  *contentTables
 	tenants []tenant
 	idMask  uint64 // makes request IDs depend on Seed
 }
@@ -123,10 +133,15 @@ func New(config Config) (*Workload, error) {
 			return nil, fmt.Errorf("tenant %d would have %.0f streams for each generator; the limit is %d",
 				index, streamCount, maxStreamsPerTenant)
 		}
-		serviceCount := min(math.Ceil(math.Sqrt(totalStreamCount)), maxServiceCount)
+		serviceCount := min(math.Ceil(math.Sqrt(totalStreamCount)), MaxServiceCount)
+		if config.Content == ContentWide {
+			// The format of a service must follow from the index of any of its streams.
+			formatCount := float64(len(wideFormats))
+			serviceCount = math.Ceil(serviceCount/formatCount) * formatCount
+		}
 		tenants[index] = tenant{share, cumulativeShare, uint32(streamCount), uint32(max(1, serviceCount)), math.Log1p(streamCount)}
 	}
-	return &Workload{config, tenants, mixBits(config.Seed + goldenGamma)}, nil
+	return &Workload{config, contents[config.Content](), tenants, mixBits(config.Seed + goldenGamma)}, nil
 }
 
 // GetTenantName returns the ID under which tenant pushes.
@@ -134,6 +149,9 @@ func GetTenantName(tenant int) string { return "tenant-" + strconv.Itoa(tenant) 
 
 // GetShare returns the fraction of the ordinary traffic that belongs to tenant.
 func (w *Workload) GetShare(tenant int) float64 { return w.tenants[tenant].share }
+
+// GetServiceCount returns the number of services of tenant.
+func (w *Workload) GetServiceCount(tenant int) int { return int(w.tenants[tenant].serviceCount) }
 
 // ChooseTenant returns the tenant of the push with pushIndex: one of the largest tenantCount, by their shares.
 func (w *Workload) ChooseTenant(pushIndex, tenantCount int) int {

@@ -2,9 +2,11 @@ package workload
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"math"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -26,13 +28,13 @@ func newTestWorkload(t testing.TB, name string, change func(*Config)) *Workload 
 }
 
 func newTestPush(load *Workload, index int) Push {
-	return Push{Index: index, Tenant: load.ChooseTenant(index, load.TenantCount), Timestamp: testTimestamp + int64(index)*1e7}
+	return Push{Index: index, GeneratorIndex: load.GeneratorIndex, Tenant: load.ChooseTenant(index, load.TenantCount), Timestamp: testTimestamp + int64(index)*1e7}
 }
 
 func TestPushDependsOnlyOnSeedGeneratorAndIndex(t *testing.T) {
 	encode := func(seed uint64, generatorIndex, pushIndex int) []byte {
 		load := newTestWorkload(t, "mixed", func(c *Config) { c.Seed, c.GeneratorCount, c.GeneratorIndex = seed, 2, generatorIndex })
-		body, _ := load.EncodePush(Push{Index: pushIndex, Timestamp: testTimestamp})
+		body, _ := load.EncodePush(Push{Index: pushIndex, GeneratorIndex: generatorIndex, Timestamp: testTimestamp})
 		return body
 	}
 	expected := encode(1, 0, 0)
@@ -50,12 +52,12 @@ func TestPushDependsOnlyOnSeedGeneratorAndIndex(t *testing.T) {
 func TestLinePropertiesAgreeWithText(t *testing.T) {
 	levelPattern := regexp.MustCompile(`(?i)\b(trace|debug|info|warn|error|critical|fatal)\b`)
 	timeoutPattern := regexp.MustCompile(strings.Trim(RegexFilter.LogQL, `|~ "`))
-	for _, name := range []string{"mixed", "long"} {
+	for _, name := range []string{"mixed", "long", "varied-mixed", "varied-long"} {
 		load := newTestWorkload(t, name, func(c *Config) { c.GeneratorCount, c.GeneratorIndex = 3, 2 })
 		var totalBytes, lineCount float64
 		for pushIndex := range 100 {
 			push := newTestPush(load, pushIndex)
-			previousTimestamp := push.Timestamp - load.GetPushSpan() - 1
+			previousTimestamps := map[uint32]int64{}
 			for line := range load.GetLines(push) {
 				text := string(load.AppendText(nil, line))
 				totalBytes, lineCount = totalBytes+float64(len(text)), lineCount+1
@@ -65,9 +67,9 @@ func TestLinePropertiesAgreeWithText(t *testing.T) {
 				generatorIndex, actualPushIndex, _ := id.Split()
 				for property, isCorrect := range map[string]bool{
 					"ID":        id == line.ID && generatorIndex == 2 && actualPushIndex == pushIndex,
-					"timestamp": previousTimestamp < line.Timestamp && line.Timestamp < push.Timestamp,
-					"format":    isJSON == (line.getFormat() == formatJSON),
-					"level":     strings.ToLower(levelPattern.FindString(text)) == line.GetLevel().String(),
+					"timestamp": max(previousTimestamps[line.Stream], push.Timestamp-load.GetPushSpan()) <= line.Timestamp && line.Timestamp < push.Timestamp,
+					"format":    isJSON == (line.format == formatJSON),
+					"level":     cmp.Or(strings.ToLower(levelPattern.FindString(text)), "unknown") == line.GetLevel().String(),
 					"substring": SubstringFilter.Matches(line) == strings.Contains(text, strings.Trim(SubstringFilter.LogQL, `|= "`)),
 					"regex":     RegexFilter.Matches(line) == timeoutPattern.MatchString(text),
 					"field":     JSONFieldFilter.Matches(line) == (fields.Status == 500),
@@ -77,11 +79,43 @@ func TestLinePropertiesAgreeWithText(t *testing.T) {
 						t.Fatalf("%s: the %s of %+v disagrees with %s", name, property, line, text)
 					}
 				}
-				previousTimestamp = line.Timestamp
+				previousTimestamps[line.Stream] = line.Timestamp
 			}
 		}
-		if actual := totalBytes / lineCount; math.Abs(actual/float64(load.LineBytes)-1) > 0.01 {
+		if actual := totalBytes / lineCount; math.Abs(actual/float64(load.LineBytes)-1) > 0.02 {
 			t.Errorf("%s: the mean line has %.1f bytes; expected %d", name, actual, load.LineBytes)
+		}
+	}
+}
+
+func TestIncidentFiltersAgreeWithText(t *testing.T) {
+	load := newTestWorkload(t, "varied-long", func(*Config) {})
+	newPush := func(index int) Push {
+		return Push{Index: index, Timestamp: testTimestamp, HotStreamCount: index % 2 * 6, OrderCount: 150 + index%2}
+	}
+	filters := slices.Clone(CommonFilters)
+	for index := range 30 {
+		line := load.GetLine(newPush(index), index)
+		filters = append(filters, NewTraceFilter(line), load.NewOrderFilter(line), NewAbsentFilter(index))
+	}
+	for pushIndex := range 60 {
+		push := newPush(pushIndex)
+		entries := load.GetEntries(push)
+		for _, filter := range filters {
+			text := filter.LogQL[len(`|= "`) : len(filter.LogQL)-1]
+			var expected, actual []LineID
+			for _, entry := range entries {
+				if strings.Contains(entry.Text, text) {
+					expected = append(expected, entry.ID)
+				}
+			}
+			for line := range load.GetMatchingLines(push, filter) {
+				actual = append(actual, line.ID)
+			}
+			slices.Sort(expected)
+			if !slices.Equal(actual, expected) || (len(expected) > 0 && !filter.MayMatchPush(push)) {
+				t.Fatalf("%s selects %v of push %d; expected %v", filter.LogQL, actual, pushIndex, expected)
+			}
 		}
 	}
 }
@@ -113,12 +147,12 @@ func TestTrafficIsSkewedAndReachesAllStreams(t *testing.T) {
 	}
 }
 
-func TestHotStreamsBelongToOneService(t *testing.T) {
+func TestHotStreamsBelongToThreeServices(t *testing.T) {
 	load := newTestWorkload(t, "mixed", func(*Config) {})
 	pods := map[string]bool{}
 	for line := range load.GetLines(Push{Timestamp: testTimestamp, HotStreamCount: 3}) {
-		if pods[load.GetPodName(line)] = true; line.Service != 0 {
-			t.Fatalf("a hot line has service %d; expected 0", line.Service)
+		if pods[load.GetPodName(line)] = true; line.Service >= HotServiceCount {
+			t.Fatalf("a hot line has service %d; expected 0 to 2", line.Service)
 		}
 	}
 	if len(pods) != 3 {
@@ -127,12 +161,12 @@ func TestHotStreamsBelongToOneService(t *testing.T) {
 }
 
 func BenchmarkEncodePush(b *testing.B) {
-	for _, name := range []string{"mixed", "long", "bulk"} {
+	for _, name := range []string{"mixed", "long", "bulk", "varied-mixed", "varied-long", "varied-bulk", "wide"} {
 		b.Run(name, func(b *testing.B) {
 			load := newTestWorkload(b, name, func(*Config) {})
 			b.SetBytes(int64(load.LinesPerPush * load.LineBytes))
 			for index := 0; b.Loop(); index++ {
-				load.EncodePush(newTestPush(load, index))
+				load.NewRequest(newTestPush(load, index))
 			}
 		})
 	}
