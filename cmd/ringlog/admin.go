@@ -22,7 +22,7 @@ type adminFlags struct {
 func newAdminCommand() *cobra.Command {
 	f := &adminFlags{}
 	command := newCommandGroup("admin", "Inspect and operate a cluster",
-		newRingCommand(f), newRemoveNodeCommand(f), newDeclareLostCommand(f), newFlushCommand(f), newCompactCommand(f),
+		newRingCommand(f), newRemoveNodeCommand(f), newDeclareLostCommand(f), newRepairRingCommand(f), newFlushCommand(f), newCompactCommand(f),
 		newVerifyCommand(f), newAbandonObjectCommand(f), newTenantCommand(f), newTokenCommand(f))
 	command.Long = "Inspect and operate a cluster, through any of its nodes.\n" +
 		"Except with 'ringlog cluster', that needs an operator token; see 'ringlog admin token create --help'."

@@ -33,6 +33,7 @@ type Config struct {
 	Client       *transport.Client
 	Rings        ring.Provider
 	Storage      Storage
+	Membership   Membership
 	// CheckNodeFault returns the node's local fault other than one of Disk, such as a wrong clock. It is optional.
 	CheckNodeFault func() error
 
@@ -51,6 +52,7 @@ type Config struct {
 }
 
 func (c *Config) applyDefaults() {
+	c.Membership.applyDefaults()
 	c.MemoryBytes = cmp.Or(c.MemoryBytes, 128<<20)
 	c.IndexBytes = cmp.Or(c.IndexBytes, c.MemoryBytes)
 	c.DiskBytes = cmp.Or(c.DiskBytes, math.MaxInt64)

@@ -39,7 +39,9 @@ type Ingester struct {
 	viewMutex sync.Mutex
 	view      atomic.Pointer[view]
 	stored    map[model.PartitionID]*storedReplica
-	wasReady  atomic.Bool
+	// isSealed keeps a later ring from starting a replica that the recorded stop omits. viewMutex guards it.
+	isSealed bool
+	wasReady atomic.Bool
 }
 
 // New opens the WAL and registers the RPC handlers. The replicas start when config.Rings supplies a ring, which must
@@ -62,7 +64,7 @@ func New(config Config) (*Ingester, error) {
 	return i, nil
 }
 
-// Run drives the replicas until ctx ends, and then closes the WAL. It does not flush: the WAL is durable.
+// Run drives the replicas until ctx ends, and then closes the WAL. FlushAndSeal precedes a graceful end.
 func (i *Ingester) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() { i.stop(nil) })()
 	i.startTask(i.watchDisk)

@@ -2,6 +2,7 @@ package ingester
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"ringlog/internal/model"
@@ -9,24 +10,46 @@ import (
 	"ringlog/internal/ring"
 )
 
-// Membership is what catch-up needs from the node. *membership.Service implements it.
-type Membership interface {
-	ReadHolder(ctx context.Context, id model.NodeID) (ring.Holder, error)
-	ReportPossibleLoss(partition model.PartitionID, cause string)
+// Membership is what catch-up needs from the node. The zero value finds no stop markers and trusts the local clock.
+type Membership struct {
+	ReadHolder         func(ctx context.Context, id model.NodeID) (ring.Holder, error)
+	ReportPossibleLoss func(partition model.PartitionID, cause string)
+	GetTimeOfDay       func() (time.Time, error)
 }
 
-func (p *partition) GetTimeOfDay() (time.Time, error) { return time.Now(), nil }
+func (m *Membership) applyDefaults() {
+	if m.ReadHolder != nil {
+		return
+	}
+	m.ReadHolder = func(context.Context, model.NodeID) (ring.Holder, error) { return ring.Holder{}, nil }
+	m.ReportPossibleLoss = func(model.PartitionID, string) {}
+	m.GetTimeOfDay = func() (time.Time, error) { return time.Now(), nil }
+}
+
+func (p *partition) GetTimeOfDay() (time.Time, error) {
+	return p.ingester.config.Membership.GetTimeOfDay()
+}
 
 func (p *partition) ReadStopMarker(rank int, done func(*replica.StopMarker)) {
-	if membership, isPresent := p.ingester.config.Rings.(Membership); isPresent {
-		runOperation(p, "read_stop_marker", fetchTimeout, func(ctx context.Context) (ring.Holder, error) {
-			return membership.ReadHolder(ctx, p.members.Replicas[rank])
-		}, func(holder ring.Holder, _ error) { done(holder.GetStopMarker(p.members)) })
-	}
+	runOperation(p, "read_stop_marker", fetchTimeout, func(ctx context.Context) (ring.Holder, error) {
+		return p.ingester.config.Membership.ReadHolder(ctx, p.members.Replicas[rank])
+	}, func(holder ring.Holder, _ error) { done(holder.GetStopMarker(p.members)) })
 }
 
 func (p *partition) ReportPossibleLoss() {
-	if membership, isPresent := p.ingester.config.Rings.(Membership); isPresent {
-		membership.ReportPossibleLoss(p.members.ID, "two of its replicas have lost their disks without a graceful stop")
+	p.ingester.config.Membership.ReportPossibleLoss(p.members.ID, "two of its replicas have lost their disks without a recorded stop")
+}
+
+// HasRetiredData reports whether the node holds unpublished data of a partition that its ring does not list.
+func (i *Ingester) HasRetiredData() bool {
+	current := i.view.Load()
+	if current == nil {
+		return false
 	}
+	for id, p := range current.partitions {
+		if _, isListed := current.ring.GetPartition(id); !isListed && p.getStatus().OldestPlacement != math.MaxUint64 {
+			return true
+		}
+	}
+	return false
 }

@@ -36,6 +36,7 @@ func (p *partition) startReplica(stored *storedReplica) {
 		p.replica = replica.New(replica.Config{
 			Rank: max(0, members.GetRank(i.config.NodeID)), Generation: i.config.Registration.Generation,
 			CreationGenerations: members.Generations, Writer: i.incarnation, Disk: i.config.Disk.identity.Proof, Policy: policy,
+			HadStopMarker: i.config.Registration.PreviousStop.HasMarker(members.ID),
 		}, p, stored.state, stored.notices)
 		kept, unneeded := p.replica.Restore(stored.records)
 		i.capacity.addRestored(kept)
@@ -70,6 +71,7 @@ func (p *partition) applyRing(next *ring.Ring) {
 	if members, isListed := next.GetPartition(p.members.ID); isListed && members.GetRank(p.ingester.config.NodeID) >= 0 {
 		p.replica.SetFence(next.Fence)
 		p.replica.SetLost(members.Lost)
+		p.replica.ObserveGenerations(next.GetGenerations(members))
 	} else {
 		p.replica.Retire()
 	}

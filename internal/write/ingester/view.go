@@ -28,10 +28,14 @@ func (i *Ingester) getPartitions() []*partition {
 func (i *Ingester) applyRing(next *ring.Ring) {
 	i.viewMutex.Lock()
 	defer i.viewMutex.Unlock()
+	if i.isSealed {
+		return
+	}
 	if err := i.config.Disk.bindCluster(next.ClusterID); err != nil {
 		i.stop(err)
 		return
 	}
+	i.recordRingVersion(next.Version)
 	partitions := map[model.PartitionID]*partition{}
 	if current := i.view.Load(); current != nil {
 		maps.Copy(partitions, current.partitions)

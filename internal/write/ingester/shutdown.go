@@ -1,0 +1,54 @@
+package ingester
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"ringlog/internal/model"
+	"ringlog/internal/replica"
+	"ringlog/internal/ring"
+	"ringlog/internal/wait"
+)
+
+const stopPollInterval = 10 * time.Millisecond
+
+// FlushAndSeal refuses further records, flushes until all replicas are empty or ctx ends, and ends their voting. The
+// stop is valid also with an error, which says how many records remain. Run must not have returned.
+func (i *Ingester) FlushAndSeal(ctx context.Context) (ring.Stop, error) {
+	for !i.stopReplicas() && i.background.Err() == nil {
+		if !wait.Sleep(ctx, stopPollInterval) {
+			break
+		}
+	}
+	i.viewMutex.Lock()
+	defer i.viewMutex.Unlock()
+	i.isSealed = true
+	current := i.view.Load()
+	if current == nil {
+		return ring.Stop{}, nil
+	}
+	markers := map[model.PartitionID]*replica.StopMarker{}
+	recordCount := 0
+	for id, p := range current.partitions {
+		p.withLock(func() { markers[id] = p.replica.Seal() })
+		recordCount += p.getStatus().RecordCount
+	}
+	stop := ring.NewStop(current.ring, markers)
+	if recordCount > 0 {
+		return stop, fmt.Errorf("%d records were not flushed in time, and remain in the WAL", recordCount)
+	}
+	return stop, nil
+}
+
+// stopReplicas stops every replica, including those of a ring that has arrived since the last call.
+func (i *Ingester) stopReplicas() (isComplete bool) {
+	isComplete = true
+	for _, p := range i.getPartitions() {
+		p.withLock(func() {
+			p.replica.Stop()
+			isComplete = isComplete && p.replica.IsStopComplete()
+		})
+	}
+	return isComplete
+}
