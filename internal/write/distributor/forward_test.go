@@ -1,0 +1,37 @@
+package distributor
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"testing"
+
+	"ringlog/internal/quorum"
+)
+
+// Under overload, the push's context ends before the local attempt has noticed that the remote one succeeded.
+func TestRemoteSuccessIsReportedAfterTheContextEnds(t *testing.T) {
+	for range 12 {
+		c := startCluster(t, 12)
+		sender := c.getNonMember()
+		ctx, cancel := context.WithCancel(t.Context())
+		localStarted := make(chan struct{})
+		reportLocalStart := sync.OnceFunc(func() { close(localStarted) })
+		c.interceptAppend = func(attemptCtx context.Context, attempt appendAttempt) (quorum.Ack, error) {
+			if attempt.node != sender.config.NodeID {
+				<-localStarted
+				return quorum.Ack{}, nil
+			}
+			reportLocalStart()
+			<-attemptCtx.Done()
+			if errors.Is(attemptCtx.Err(), context.Canceled) {
+				cancel()
+			}
+			return quorum.Ack{}, attemptCtx.Err()
+		}
+		_, err := sender.Push(ctx, newRequest(encodeBody([]string{"a"}, "web")))
+		cancel()
+		checkNoError(t, err)
+		checkEqual(t, []string{"a"}, c.readLines())
+	}
+}
