@@ -13,7 +13,7 @@ import (
 
 	"ringlog/internal/localcluster"
 	"ringlog/internal/ring/membership"
-	"ringlog/internal/storage/compactor"
+	"ringlog/internal/storage/verify"
 )
 
 // adminResult is the outcome of one `ringlog admin` command.
@@ -56,9 +56,9 @@ func (c testCluster) getRing(t *testing.T) membership.ClusterStatus {
 	return decodeOutput[membership.ClusterStatus](c.runAdmin(t, "ring", "--json"))
 }
 
-func (c testCluster) verifyBucket(t *testing.T) compactor.Report {
+func (c testCluster) verifyBucket(t *testing.T) verify.Report {
 	t.Helper()
-	return decodeOutput[compactor.Report](c.runAdmin(t, "verify", "--json"))
+	return decodeOutput[verify.Report](c.runAdmin(t, "verify", "--json"))
 }
 
 func (c testCluster) getBucketArguments() []string {

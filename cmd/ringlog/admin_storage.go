@@ -11,6 +11,7 @@ import (
 	"ringlog/internal/bucket"
 	"ringlog/internal/catalog"
 	"ringlog/internal/storage/compactor"
+	"ringlog/internal/storage/verify"
 )
 
 func newFlushCommand(f *adminFlags) *cobra.Command {
@@ -80,19 +81,19 @@ func newVerifyCommand(f *adminFlags) *cobra.Command {
 	return command
 }
 
-func (f *adminFlags) verifyBucket(ctx context.Context) (compactor.Report, error) {
+func (f *adminFlags) verifyBucket(ctx context.Context) (verify.Report, error) {
 	if f.bucket.URL == "" {
 		client, err := f.newClient()
 		if err != nil {
-			return compactor.Report{}, err
+			return verify.Report{}, err
 		}
 		return client.Verify(ctx)
 	}
 	store, err := bucket.Open(f.bucket)
 	if err != nil {
-		return compactor.Report{}, err
+		return verify.Report{}, err
 	}
-	return compactor.Verify(ctx, catalog.NewStore(catalog.Config{Bucket: store}), nil)
+	return verify.Run(ctx, catalog.NewStore(catalog.Config{Bucket: store}), verify.Options{})
 }
 
 func newAbandonObjectCommand(f *adminFlags) *cobra.Command {

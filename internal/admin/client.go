@@ -13,7 +13,7 @@ import (
 	"ringlog/internal/model"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/membership"
-	"ringlog/internal/storage/compactor"
+	"ringlog/internal/storage/verify"
 	"ringlog/internal/tenant"
 	"ringlog/internal/wait"
 )
@@ -123,8 +123,8 @@ func (c *Client) Compact(ctx context.Context, deletionDelay time.Duration) error
 }
 
 // Verify makes the node read every live object of the bucket.
-func (c *Client) Verify(ctx context.Context) (compactor.Report, error) {
-	return decodeResponse[compactor.Report](c.send(ctx, http.MethodPost, "/verify", nil, nil))
+func (c *Client) Verify(ctx context.Context) (verify.Report, error) {
+	return decodeResponse[verify.Report](c.send(ctx, http.MethodPost, "/verify", nil, nil))
 }
 
 // AbandonObject discards the lines of a missing or corrupt object. Without isConfirmed, it changes nothing, and its error

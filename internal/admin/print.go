@@ -15,7 +15,7 @@ import (
 
 	"ringlog/internal/client"
 	"ringlog/internal/ring/membership"
-	"ringlog/internal/storage/compactor"
+	"ringlog/internal/storage/verify"
 	"ringlog/internal/tenant"
 )
 
@@ -117,7 +117,7 @@ func PrintFlushResult(output io.Writer, result FlushResult) {
 }
 
 // PrintReport prints the result of a verification.
-func PrintReport(output io.Writer, report compactor.Report) {
+func PrintReport(output io.Writer, report verify.Report) {
 	copies := emptyCell
 	if report.DistinctEntries > 0 {
 		copies = fmt.Sprintf("%.3f", float64(report.StoredEntries)/float64(report.DistinctEntries))

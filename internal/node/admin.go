@@ -13,7 +13,7 @@ import (
 	"ringlog/internal/ring/membership"
 	"ringlog/internal/sched/cpuload"
 	"ringlog/internal/status"
-	"ringlog/internal/storage/compactor"
+	"ringlog/internal/storage/verify"
 	"ringlog/internal/transport"
 )
 
@@ -119,21 +119,21 @@ func (s *services) Compact(ctx context.Context, deletionDelay time.Duration) err
 }
 
 // Verify implements api.Node.
-func (s *services) Verify(ctx context.Context) (compactor.Report, error) {
+func (s *services) Verify(ctx context.Context) (verify.Report, error) {
 	expected, err := s.listNotices(ctx)
 	if err != nil {
-		return compactor.Report{}, err
+		return verify.Report{}, err
 	}
-	return compactor.Verify(ctx, s.catalog.Store, expected)
+	return verify.Run(ctx, s.catalog.Store, verify.Options{ExpectedLevel0: expected})
 }
 
 // FindDamagedObject implements api.Node.
-func (s *services) FindDamagedObject(ctx context.Context, key string) (*compactor.DamagedObject, error) {
+func (s *services) FindDamagedObject(ctx context.Context, key string) (*verify.DamagedObject, error) {
 	expected, err := s.listNotices(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return compactor.FindDamagedObject(ctx, s.catalog.Store, key, expected)
+	return verify.FindDamagedObject(ctx, s.catalog.Store, key, expected)
 }
 
 // listNotices returns the level-0 objects that must exist, because a reachable replica has their notices.

@@ -1,12 +1,15 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"ringlog/internal/model"
 	"ringlog/internal/status"
 	"ringlog/internal/storage/compactor"
+	"ringlog/internal/storage/merge"
 	"ringlog/internal/transport"
 )
 
@@ -15,11 +18,24 @@ import (
 var (
 	// compactionTaskMethod takes a compactor.Task, and has no response.
 	compactionTaskMethod = transport.Method{ID: 610, Class: transport.ClassBulk}
-	// mergePartMethod takes a compactor.MergePart, and returns a compactor.MergeOutput.
+	// mergePartMethod takes a merge.Part, and returns a merge.Output.
 	mergePartMethod = transport.Method{ID: 611, Class: transport.ClassBulk}
 	// ownedTenantsMethod takes a node ID, and returns the tenants that it owns.
 	ownedTenantsMethod = transport.Method{ID: 612, Class: transport.ClassBulk}
 )
+
+func (n *node) newCompactor(s *services, memoryBytes int64) *compactor.Compactor {
+	return compactor.New(compactor.Config{
+		Store: s.catalog.Store, MemoryBytes: memoryBytes, ReadRetention: s.readRetention, ReadConfirmedTime: s.clock.ConfirmTime,
+		CompactionInterval: n.config.CompactionInterval, PublishInterval: cmp.Or(n.config.Policy.PublishAge, compactor.DefaultCompactionInterval),
+		DeletionDelay: max(n.config.DeletionDelay, time.Nanosecond), // 0 would select the default.
+		IsOwner:       s.isJobOwner, Cluster: s, NodeID: s.identity.ID, Logger: s.logger, Registerer: n.registry,
+	})
+}
+
+func (s *services) readRetention(_ context.Context, tenant string) (time.Duration, error) {
+	return s.getRetention(tenant), nil
+}
 
 func (s *services) registerCompactorHandlers() {
 	transport.HandleTyped(s.server, compactionTaskMethod, func(ctx context.Context, task compactor.Task) (struct{}, error) {
@@ -52,8 +68,8 @@ func (s *services) RunTask(ctx context.Context, node model.NodeID, task compacto
 	return err
 }
 
-func (s *services) RunMergePart(ctx context.Context, node model.NodeID, part compactor.MergePart) (compactor.MergeOutput, error) {
-	return callNode[compactor.MergeOutput](ctx, s, node, mergePartMethod, part)
+func (s *services) RunMergePart(ctx context.Context, node model.NodeID, part merge.Part) (merge.Output, error) {
+	return callNode[merge.Output](ctx, s, node, mergePartMethod, part)
 }
 
 func (s *services) ListTenantsOfOwner(ctx context.Context, node, owner model.NodeID) ([]string, error) {

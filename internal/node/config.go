@@ -57,6 +57,8 @@ type Config struct {
 	DiskLimit int64
 	// Policy sets when data is flushed and published. Zero fields take defaults.
 	Policy replica.Policy
+	// CompactionInterval takes its default if it is 0. DeletionDelay is how long replaced objects stay in the bucket.
+	CompactionInterval, DeletionDelay time.Duration
 	// Controller applies while this node changes the ring. Zero fields take defaults.
 	Controller controller.Config
 	// QueryTimeout and MaxQuerySeries take defaults if they are 0.
@@ -86,6 +88,7 @@ func (c *Config) validate() error {
 	}
 	for flag, isNegative := range map[string]bool{
 		"flush-interval": c.Policy.FlushAge < 0, "publish-interval": c.Policy.PublishAge < 0,
+		"compaction-interval": c.CompactionInterval < 0, "deletion-delay": c.DeletionDelay < 0,
 		"expected-nodes": c.Controller.ExpectedNodeCount < 0, "dead-node-timeout": c.Controller.DeadTimeout < 0,
 		"query-timeout": c.QueryTimeout < 0, "max-query-series": c.MaxQuerySeries < 0,
 	} {

@@ -90,7 +90,7 @@ func (n *node) runServices(ctx context.Context) (err error) {
 	n.setHandler(api.NewHandler(api.Config{
 		Access: access, Node: s, Rings: s.rings, Membership: s.rings, Tenants: s.tenants, Distributor: s.distributor, Querier: s.querier,
 		Tails:                tail.New(tail.Config{Querier: s.querier, MemoryBytes: splitMemoryLimit(n.config.MemoryLimit).tail, Registerer: n.registry}),
-		DefaultDeletionDelay: compactor.DefaultDeletionDelay, Logger: s.logger, Registry: n.registry,
+		DefaultDeletionDelay: n.config.DeletionDelay, Logger: s.logger, Registry: n.registry,
 	}))
 	s.logReadiness(ctx)
 	return group.Wait()
@@ -150,11 +150,10 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 		Bucket: s.bucket, Node: s.identity, Server: s.server, Client: s.client, GetStatuses: s.getReplicaStatuses,
 		GetBaselines: s.getBaselines, MeasureHealth: s.measureHealth, Controller: controllerConfig, Logger: s.logger, Registerer: n.registry,
 	})
-	s.catalog = catalog.New(catalog.Config{Bucket: s.bucket, CacheBytes: budgets.catalog})
-	s.compactor = compactor.New(compactor.Config{
-		Catalog: s.catalog, MemoryBytes: budgets.compactor, GetRetention: s.getRetention, IsOwner: s.isJobOwner,
-		Cluster: s, NodeID: s.identity.ID, Logger: s.logger, Registerer: n.registry,
-	})
+	environment := catalog.NewSystemEnvironment()
+	environment.Now = s.clock.Now
+	s.catalog = catalog.New(catalog.Config{Environment: &environment, Bucket: s.bucket, CacheBytes: budgets.catalog})
+	s.compactor = n.newCompactor(s, budgets.compactor)
 	s.registerCompactorHandlers()
 	s.server.Handle(settingsMethod, s.serveSettings)
 	replicas := ingester.NewClient(s.client, s.rings)

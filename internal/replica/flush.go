@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"iter"
 	"math"
 	"slices"
@@ -18,6 +19,16 @@ const (
 	// decodedEntryBytes estimates the memory of a decoded entry and its stream key, without the line.
 	decodedEntryBytes = 128
 )
+
+// UndecodableRecordsError is the result of a flush that uploaded nothing, because it can decode only some of its records.
+// The records in IDs need an object of their own.
+type UndecodableRecordsError struct {
+	IDs   model.IDSet
+	Cause error
+}
+
+func (e *UndecodableRecordsError) Error() string { return e.Cause.Error() }
+func (e *UndecodableRecordsError) Unwrap() error { return e.Cause }
 
 // RequestFlush calls done once every record that the replica holds now is in the bucket, whichever replica uploads it.
 // cancel withdraws the request. It counts as a method of the replica.
@@ -136,6 +147,13 @@ func (r *Replica) startFlush(now time.Time, batch []*Record) {
 	// Each attempt has its own ID, since an upload whose reply was lost may still apply.
 	r.noticeSequence++
 	r.environment.Flush(model.ID{Writer: r.config.Writer, Sequence: r.noticeSequence}, batch, func(object model.Level0Object, err error) {
+		if undecodable, isUndecodable := errors.AsType[*UndecodableRecordsError](err); isUndecodable {
+			r.flusher.finish(started, r.environment.Now(), false)
+			r.flushHeldRecords(undecodable.IDs)
+			r.flushHeldRecords(notice.Covers.Subtract(undecodable.IDs))
+			r.advance()
+			return
+		}
 		if err != nil {
 			finish(false)
 			return
@@ -143,4 +161,11 @@ func (r *Replica) startFlush(now time.Time, batch []*Record) {
 		notice.Object = object
 		r.storeNotice(notice, finish)
 	})
+}
+
+// flushHeldRecords starts one flush of those records in ids that no notice has replaced yet.
+func (r *Replica) flushHeldRecords(ids model.IDSet) {
+	if batch := slices.Collect(r.iterateRecords(ids.Intersect(r.recordIDs))); len(batch) > 0 {
+		r.startFlush(r.environment.Now(), batch)
+	}
 }

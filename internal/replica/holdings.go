@@ -26,6 +26,9 @@ type Notice struct {
 type storedNotice struct {
 	*Notice
 	storeTime time.Time
+	// After a failed publication of its object, the notice joins no batch until retryTime.
+	backoff   time.Duration
+	retryTime time.Time
 }
 
 // holdings indexes the durable records and notices of a replica.
@@ -125,7 +128,7 @@ func removeRecords(queue []*Record, dropped map[*Record]bool, count int) []*Reco
 
 // addNotice indexes a durable notice, and drops the records that it covers.
 func (r *Replica) addNotice(notice *Notice, now time.Time) {
-	r.notices = append(r.notices, storedNotice{notice, now})
+	r.notices = append(r.notices, storedNotice{Notice: notice, storeTime: now})
 	r.noticeIDs.Add(notice.Object.ID)
 	r.coveredIDs = r.coveredIDs.Union(notice.Covers)
 	r.countPlacement(notice.Placement, 1)

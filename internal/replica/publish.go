@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -15,11 +16,26 @@ const (
 	// backlogFactor is how much larger a publication may be once publishing has fallen behind. Most of its bucket
 	// requests are per tenant, so a larger one catches up.
 	backlogFactor = 4
+	// maxNoticeBackoff bounds the delay before an object that failed in a publication is tried again.
+	maxNoticeBackoff = 2 * time.Minute
 )
+
+// PartialPublishError is the result of a publication in which some objects failed, such as damaged ones.
+type PartialPublishError struct {
+	// PublishedIDs holds the other objects, which their ledgers list.
+	PublishedIDs map[model.PartitionID]model.IDSet
+	Cause        error
+}
+
+func (e *PartialPublishError) Error() string { return e.Cause.Error() }
+func (e *PartialPublishError) Unwrap() error { return e.Cause }
 
 // RequestPublish calls done once the object of every notice that the replica holds now is published.
 // cancel is as for RequestFlush.
 func (r *Replica) RequestPublish(done func()) (cancel func()) {
+	for index := range r.notices {
+		r.notices[index].retryTime = time.Time{}
+	}
 	cancel = r.publisher.addRequest(slices.Clone(r.noticeIDs), done)
 	r.isSummaryDue = true
 	r.advance()
@@ -50,14 +66,15 @@ func (r *Replica) advancePublish(now time.Time) {
 	}
 }
 
-// selectPublishBatch returns the oldest unpublished notices if they are due, and otherwise nil.
+// selectPublishBatch returns the oldest unpublished notices if they are due, and otherwise nil. It omits those that
+// wait for a retry, so that no number of damaged objects can fill the batch.
 func (r *Replica) selectPublishBatch(now time.Time, requested model.IDSet) []*Notice {
 	policy := &r.config.Policy
 	var batch []*Notice
 	var batchBytes int64
 	isDue := false
 	for _, notice := range r.notices {
-		if r.state.isPublished(notice.Object.ID) {
+		if r.state.isPublished(notice.Object.ID) || now.Before(notice.retryTime) {
 			continue
 		}
 		batch = append(batch, notice.Notice)
@@ -79,23 +96,46 @@ func (r *Replica) selectPublishBatch(now time.Time, requested model.IDSet) []*No
 }
 
 func (r *Replica) startPublish(now time.Time, batch []*Notice) {
-	var noticeIDs, coveredIDs model.IDSet
+	var noticeIDs model.IDSet
 	objects := make([]model.Level0Object, len(batch))
 	for i, notice := range batch {
 		objects[i] = notice.Object
 		noticeIDs.Add(notice.Object.ID)
-		coveredIDs = coveredIDs.Union(notice.Covers)
 	}
 	started := r.publisher.start(noticeIDs, now.Add(publishTimeout))
 	r.isSummaryDue = true
-	r.environment.Publish(objects, func(err error) {
-		now := r.environment.Now()
-		r.publisher.finish(started, now, err == nil)
-		if err == nil {
-			r.markPublished(noticeIDs.Union(coveredIDs), r.state.Watermark.includeObjects(objects, now))
-		} else {
-			r.isSummaryDue = true
+	r.environment.Publish(objects, func(err error) { r.finishPublish(started, batch, err) })
+}
+
+// finishPublish drops the notices of the published objects of batch. The attempt counts as failed if there are none.
+func (r *Replica) finishPublish(started *attempt, batch []*Notice, err error) {
+	now := r.environment.Now()
+	partial, isPartial := errors.AsType[*PartialPublishError](err)
+	var publishedIDs model.IDSet
+	var publishedObjects []model.Level0Object
+	for _, notice := range batch {
+		if err == nil || isPartial && partial.PublishedIDs[notice.Object.Partition].Contains(notice.Object.ID) {
+			publishedIDs = publishedIDs.Union(notice.Covers).Union(model.NewIDSet(notice.Object.ID))
+			publishedObjects = append(publishedObjects, notice.Object)
 		}
-		r.advance()
-	})
+	}
+	if isPartial {
+		r.deferNotices(started.ids.Subtract(publishedIDs), now)
+	}
+	r.publisher.finish(started, now, len(publishedObjects) > 0)
+	if len(publishedObjects) > 0 {
+		r.markPublished(publishedIDs, r.state.Watermark.includeObjects(publishedObjects, now))
+	}
+	r.isSummaryDue = r.isSummaryDue || err != nil
+	r.advance()
+}
+
+// deferNotices delays the next publication of the objects in ids, with an exponential backoff.
+func (r *Replica) deferNotices(ids model.IDSet, now time.Time) {
+	for index := range r.notices {
+		if notice := &r.notices[index]; ids.Contains(notice.Object.ID) {
+			notice.backoff = min(max(2*notice.backoff, minJobBackoff), maxNoticeBackoff)
+			notice.retryTime = now.Add(notice.backoff)
+		}
+	}
 }

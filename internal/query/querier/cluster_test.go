@@ -73,7 +73,7 @@ func newTestCluster(t testing.TB, nodeCount int, configure ...func(*Config)) *te
 		t: t, store: buckettest.NewMemory(), writer: model.NewIncarnation(), records: map[recordKey]storedRecord{},
 		publishedThrough: math.MinInt64,
 	}
-	c.compactor = compactor.New(compactor.Config{Catalog: catalog.New(catalog.Config{Bucket: c.store}), Logger: logger})
+	c.compactor = compactor.New(compactor.Config{Store: catalog.NewStore(catalog.Config{Bucket: c.store}), Logger: logger})
 	nodes := ringtest.NewNodes(nodeCount)
 	for index := range nodes {
 		server := mustSucceed(transport.Listen(transport.ServerConfig{NodeID: nodes[index].ID, ListenAddress: "127.0.0.1:0", Logger: logger}))

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"ringlog/internal/model"
+	"ringlog/internal/storage/merge"
 )
 
 // Cluster connects a Compactor to those of the other nodes. A call to a node fails once that node is unreachable, and
@@ -19,7 +20,7 @@ type Cluster interface {
 	IsReachable(node model.NodeID) bool
 	// RunTask, RunMergePart and ListTenantsOfOwner call the method of that name on the Compactor of node.
 	RunTask(ctx context.Context, node model.NodeID, task Task) error
-	RunMergePart(ctx context.Context, node model.NodeID, part MergePart) (MergeOutput, error)
+	RunMergePart(ctx context.Context, node model.NodeID, part merge.Part) (merge.Output, error)
 	ListTenantsOfOwner(ctx context.Context, node, owner model.NodeID) ([]string, error)
 	// DropNotices makes the reachable replicas drop their notices of published objects, so that queries stop reading
 	// those objects.
@@ -33,7 +34,8 @@ const (
 
 	// maxOwnerCandidates is how many of a job's owners may be unreachable before this node takes the job.
 	maxOwnerCandidates = 3
-	tenantIndexTTL     = maintenanceInterval / 3
+	// tenantIndexRefreshCount is how often the tenants are listed in one compaction interval.
+	tenantIndexRefreshCount = 3
 )
 
 // formatTenantJob returns the job of retention, compaction and garbage collection of a tenant.
@@ -55,6 +57,21 @@ func (c *Compactor) getReachableOwner(job string) model.NodeID {
 	return c.listReachableOwners(job, maxOwnerCandidates)[0]
 }
 
+// ListWorkers implements publish.Cluster.
+func (c *Compactor) ListWorkers(tenant string, count int) []model.NodeID {
+	owners := c.listReachableOwners(formatTenantJob(tenant), max(count, maxOwnerCandidates))
+	return owners[:min(count, len(owners))]
+}
+
+func (c *Compactor) runRemotePart(ctx context.Context, node model.NodeID, part merge.Part) (merge.Output, error) {
+	return c.config.Cluster.RunMergePart(ctx, node, part)
+}
+
+// RunMergePart runs a part of another node's merge.
+func (c *Compactor) RunMergePart(ctx context.Context, part merge.Part) (merge.Output, error) {
+	return c.merger.RunPart(ctx, part)
+}
+
 // tenantIndex caches the bucket's tenants by owner, so that one node lists them instead of every node.
 type tenantIndex struct {
 	// lock guards the other fields, and is held while they are refreshed.
@@ -63,14 +80,14 @@ type tenantIndex struct {
 	listedAt       time.Time
 }
 
-// ListTenantsOfOwner returns the tenants that owner owned at most tenantIndexTTL ago. Config.Cluster must be set.
+// ListTenantsOfOwner returns the tenants that owner owned at the last refresh of the index. Config.Cluster must be set.
 func (c *Compactor) ListTenantsOfOwner(ctx context.Context, owner model.NodeID) ([]string, error) {
 	index := &c.tenantIndex
 	if err := index.lock.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	defer index.lock.Release(1)
-	if now := c.environment.Now(); now.Sub(index.listedAt) >= tenantIndexTTL {
+	if now := c.environment.Now(); now.Sub(index.listedAt).Abs() >= c.config.CompactionInterval/tenantIndexRefreshCount {
 		tenants, err := c.store.ListTenants(ctx)
 		if err != nil {
 			return nil, err

@@ -12,6 +12,7 @@ import (
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/model"
+	"ringlog/internal/storage/merge"
 	"ringlog/internal/transport"
 )
 
@@ -23,7 +24,7 @@ type testCluster struct {
 	ids   []model.NodeID
 	nodes map[model.NodeID]*Compactor
 	// interceptPart, if not nil, replaces each call of RunMergePart. run makes the call.
-	interceptPart func(ctx context.Context, node model.NodeID, run func(context.Context) (MergeOutput, error)) (MergeOutput, error)
+	interceptPart func(ctx context.Context, node model.NodeID, run func(context.Context) (merge.Output, error)) (merge.Output, error)
 	lookupCount   atomic.Int64
 }
 
@@ -31,10 +32,11 @@ type testCluster struct {
 func (f *fixture) newCluster(nodeCount int) *testCluster {
 	cluster := &testCluster{nodes: map[model.NodeID]*Compactor{}}
 	for index := range nodeCount {
-		id, node := model.NodeID(strconv.Itoa(index)), f.newCompactor()
-		node.config.Cluster, node.config.NodeID, node.slotCount = cluster, id, 1
+		id := model.NodeID(strconv.Itoa(index))
+		node := f.newCompactorWithConfig(Config{Cluster: cluster, NodeID: id})
+		node.budget.SlotCount = 1
 		node.config.IsOwner = func(job string) bool { return cluster.GetOwners(job, 1)[0] == id }
-		node.budget.forcedPartBytes, node.budget.pacedPartBytes, node.budget.partBytesPerInput = 4<<10, 4<<10, 0
+		node.budget.ForcedPartBytes, node.budget.PacedPartBytes, node.budget.PartBytesPerInput = 4<<10, 4<<10, 0
 		cluster.ids, cluster.nodes[id] = append(cluster.ids, id), node
 	}
 	return cluster
@@ -69,14 +71,14 @@ func (c *testCluster) RunTask(ctx context.Context, node model.NodeID, task Task)
 	return c.nodes[node].RunTask(ctx, copyThroughRPC(task))
 }
 
-func (c *testCluster) RunMergePart(ctx context.Context, node model.NodeID, part MergePart) (MergeOutput, error) {
+func (c *testCluster) RunMergePart(ctx context.Context, node model.NodeID, part merge.Part) (merge.Output, error) {
 	if c.nodes[node] == nil {
-		return MergeOutput{}, errDeadNode
+		return merge.Output{}, errDeadNode
 	}
-	run := func(ctx context.Context) (MergeOutput, error) {
+	run := func(ctx context.Context) (merge.Output, error) {
 		output, err := c.nodes[node].RunMergePart(ctx, copyThroughRPC(part))
 		if err != nil {
-			return MergeOutput{}, errors.New(err.Error())
+			return merge.Output{}, errors.New(err.Error())
 		}
 		return copyThroughRPC(output), nil
 	}
@@ -102,7 +104,7 @@ func TestMaintenanceOfANodeIsProportionalToItsOwnTenants(t *testing.T) {
 		}
 		cluster, counter := f.newCluster(nodeCount), f.countRequests(0)
 		for _, node := range cluster.nodes {
-			requireNoError(t, node.maintainOwnedJobs(t.Context()))
+			requireNoError(t, node.Maintain(t.Context()))
 		}
 		// One LIST is of the tenants, and two are of the level-0 objects.
 		requireRequests(t, counter, map[bucket.Operation]int{bucket.OperationList: 3, bucket.OperationGet: tenantCount})
@@ -119,7 +121,7 @@ func TestNodeFindsNewTenantsEvenIfTheTenantIndexIsDown(t *testing.T) {
 		addTenantAndCompare := func(tenant string) {
 			t.Helper()
 			f.publishRecords(f.newRecord(push{tenant, 1, 1, time.Minute}), f.newRecord(push{tenant + "0", 1, 1, time.Minute}))
-			time.Sleep(tenantIndexTTL)
+			time.Sleep(DefaultCompactionInterval / tenantIndexRefreshCount)
 			actual, err := cluster.nodes["1"].listOwnedTenants(t.Context())
 			if expected = append(expected, tenant); err != nil || !slices.Equal(actual, expected) {
 				t.Errorf("listOwnedTenants returned %v, %v; expected %v", actual, err, expected)
@@ -137,7 +139,7 @@ func TestGarbageCollectionOfANodeReadsOnlyItsOwnTenants(t *testing.T) {
 		requireNoError(t, f.flusher.Publish(t.Context(), f.flushTenants(1, 30)))
 		cluster, counter := f.newCluster(10), f.countRequests(0)
 		for _, node := range cluster.nodes {
-			requireNoError(t, node.collectOwnedTenants(t.Context()))
+			requireNoError(t, node.CollectGarbage(t.Context()))
 		}
 		requireRequests(t, counter, map[bucket.Operation]int{bucket.OperationList: 1 + 30, bucket.OperationGet: 30})
 	})

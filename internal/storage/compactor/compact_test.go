@@ -15,9 +15,15 @@ import (
 	"ringlog/internal/bucket"
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
+	"ringlog/internal/storage/compact"
+	"ringlog/internal/storage/merge"
 )
 
-const day = 24 * time.Hour
+const (
+	day = 24 * time.Hour
+	// tierFanIn is the number of sorted runs that fill a size tier.
+	tierFanIn = 8
+)
 
 // runInBackground calls Run on each compactor while duration passes.
 func (f *fixture) runInBackground(duration time.Duration, compactors ...*Compactor) {
@@ -45,13 +51,13 @@ func TestCompactAllReachesTheFinalFormAndThenWritesNothing(t *testing.T) {
 			t.Errorf("report is %+v, expected 7000 duplicates and 1 level-0 object", report)
 		}
 		compactor := f.newCompactor()
-		compactor.budget.mergeBytes = 4 << 20
+		compactor.budget.MergeBytes = 4 << 20
 		requireNoError(t, compactor.CompactAll(t.Context(), 0))
 		f.requireFinalForm()
 		if duplicates := testutil.ToFloat64(compactor.metrics.duplicates); duplicates != 7000 {
 			t.Errorf("counted %v duplicates, expected 7000", duplicates)
 		}
-		objects := groupSortedRuns(f.listObjects("acme"))[0].objects
+		objects := merge.GroupSortedRuns(f.listObjects("acme"))[0].Objects
 		for index, object := range objects[1:] {
 			if string(object.MinKey) <= string(objects[index].MaxKey) {
 				t.Errorf("the key ranges of objects %d and %d overlap", index, index+1)
@@ -80,7 +86,7 @@ func TestCompactAllMergesTheLevel0ObjectsOfAllPartitionsInOnePass(t *testing.T) 
 		requireNoError(t, f.flusher.CompactAll(t.Context(), 0))
 		requireNoError(t, f.flusher.Publish(t.Context(), objects))
 		f.requireFinalForm()
-		published, compacted := f.flusher.metrics.published.entries, f.flusher.metrics.compacted.entries
+		published, compacted := f.flusher.metrics.published.Entries, f.flusher.metrics.compacted.Entries
 		if testutil.ToFloat64(published) != 75 || testutil.ToFloat64(compacted) != 0 {
 			t.Errorf("published %v entries and compacted %v, expected 75 and 0", testutil.ToFloat64(published), testutil.ToFloat64(compacted))
 		}
@@ -89,7 +95,7 @@ func TestCompactAllMergesTheLevel0ObjectsOfAllPartitionsInOnePass(t *testing.T) 
 
 func TestCompactionCopiesLargeBlocksThatDoNotOverlap(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		f.flusher.budget.objectBytes = maxObjectBytes
+		f.flusher.budget.ObjectBytes = 32 << 20
 		readObject := func() []byte {
 			data, _, err := f.bucket.Get(t.Context(), f.listObjects("acme")[0].Key(), "")
 			requireNoError(t, err)
@@ -120,18 +126,18 @@ func TestReplacedObjectsStayForTheDeletionDelay(t *testing.T) {
 		if report := f.verifyBucket(); report.UnreferencedCount != 4 {
 			t.Errorf("unreferenced objects are %v, expected 2 level-0 and 2 replaced objects", report.UnreferencedKeys)
 		}
-		f.runInBackground(2*deletionInterval, compactor)
+		f.runInBackground(2*maxDeletionInterval, compactor)
 		f.requireFinalForm()
 	})
 }
 
 func TestThirtyDaysOfBackdatedDataCompactAndExpire(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		f.retention = 30 * day
 		for range 4 {
 			f.publishRecords(f.newRecord(push{"acme", 20, 50, 33 * day}), f.newRecord(push{"small", 1, 5, 30 * day}))
 		}
 		f.requireEntries(1)
+		f.retention = 30 * day
 		for range 4 {
 			requireNoError(t, f.newCompactor().CompactAll(t.Context(), 0))
 			f.requireFinalForm()
@@ -155,7 +161,7 @@ func TestBackgroundMaintenanceAdoptsCompactsExpiresAndCollects(t *testing.T) {
 
 		// Both nodes believe that they own every job.
 		nodes := []*Compactor{f.newCompactor(), f.newCompactor()}
-		f.runInBackground(adoptionAge-time.Minute, nodes...)
+		f.runInBackground(adoptionAge*DefaultCompactionInterval-time.Minute, nodes...)
 		f.requirePublished(orphan, false)
 		f.runInBackground(day, nodes...)
 		f.requireFinalForm()
@@ -174,13 +180,13 @@ func TestBackgroundCompactionRewritesADayAboutTwice(t *testing.T) {
 		time.Sleep(12 * time.Hour)
 		compactor := f.flusher
 		for range 48 {
-			time.Sleep(maintenanceInterval - time.Second)
+			time.Sleep(DefaultCompactionInterval - time.Second)
 			f.publishRecords(f.newRecord(push{"acme", 20, 80, time.Minute}))
-			requireNoError(t, compactor.maintainOwnedJobs(t.Context()))
+			requireNoError(t, compactor.Maintain(t.Context()))
 		}
 		f.runInBackground(3*time.Hour, compactor)
 		f.requireFinalForm()
-		ratio := testutil.ToFloat64(compactor.metrics.compacted.entries) / testutil.ToFloat64(compactor.metrics.published.entries)
+		ratio := testutil.ToFloat64(compactor.metrics.compacted.Entries) / testutil.ToFloat64(compactor.metrics.published.Entries)
 		if t.Logf("each entry was rewritten %.2f times", ratio); ratio > 2.1 {
 			t.Errorf("each entry was rewritten %.2f times, expected at most 2.1", ratio)
 		}
@@ -188,18 +194,20 @@ func TestBackgroundCompactionRewritesADayAboutTwice(t *testing.T) {
 }
 
 func TestOnlyBackgroundCompactionIsPaced(t *testing.T) {
-	for isForced, mode := range map[bool]passMode{false: backgroundPass, true: forcedPass} {
+	for isForced, mode := range map[bool]compact.Mode{false: compact.Background, true: compact.Forced} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			for range tierFanIn {
 				f.publishRecords(f.newRecord(push{"acme", 10, 50, time.Hour}))
 			}
-			compactor, pauseCount := f.newCompactor(), 0
-			compactor.environment.Sleep = func(context.Context, time.Duration) error {
+			pauseCount := 0
+			environment := catalog.NewSystemEnvironment()
+			environment.Sleep = func(context.Context, time.Duration) error {
 				pauseCount++
 				return nil
 			}
-			requireNoError(t, compactor.compactTenant(t.Context(), "acme", mode, 0))
-			if runCount := len(groupSortedRuns(f.listObjects("acme"))); runCount != 1 || (pauseCount == 0) != isForced {
+			compactor := New(Config{Store: catalog.NewStore(catalog.Config{Bucket: f.bucket, Environment: &environment})})
+			requireNoError(t, compactor.tenants.CompactTenant(t.Context(), "acme", mode, 0))
+			if runCount := len(merge.GroupSortedRuns(f.listObjects("acme"))); runCount != 1 || (pauseCount == 0) != isForced {
 				t.Errorf("isForced %v: %d pauses and %d sorted runs, expected 1 run", isForced, pauseCount, runCount)
 			}
 		})
@@ -213,7 +221,7 @@ func TestIdleTenantCostsOneRequestPerPassAndOnlyOnItsOwner(t *testing.T) {
 		compactor := f.newCompactor()
 		compactor.config.IsOwner = func(job string) bool { return strings.HasSuffix(job, "7") }
 		counter := f.countRequests(0)
-		requireNoError(t, compactor.maintainOwnedJobs(t.Context()))
+		requireNoError(t, compactor.Maintain(t.Context()))
 		if len(counter.counts) != 2 || counter.counts[bucket.OperationGet] != 2 || counter.counts[bucket.OperationList] != 1 {
 			t.Errorf("sent %v, expected 1 LIST and 2 GETs", counter.counts)
 		}
@@ -312,67 +320,6 @@ func TestConcurrentPublishersAndCompactorsLoseNothing(t *testing.T) {
 	}
 }
 
-func TestSelectBackgroundRuns(t *testing.T) {
-	const mebibyte = 1 << 20
-	dayEnd := time.Unix(0, dayNanoseconds)
-	for _, test := range []struct {
-		name          string
-		sizes         []int64
-		afterDayEnd   time.Duration
-		expectedCount int
-	}{
-		{"tier not full", slices.Repeat([]int64{mebibyte}, 7), -time.Hour, 0},
-		{"tier full", append(slices.Repeat([]int64{mebibyte}, 8), 100*mebibyte), -time.Hour, 8},
-		{"day just ended", []int64{mebibyte, mebibyte}, time.Minute, 0},
-		{"day settled", []int64{mebibyte, mebibyte}, settleDelay, 2},
-		{"little late data", []int64{mebibyte, 100 * mebibyte}, settleDelay, 0},
-		{"late data settled", []int64{mebibyte, 100 * mebibyte}, lateDataDelay, 2},
-		{"final form", []int64{100 * mebibyte}, lateDataDelay, 0},
-		{"one run in the fast encoding", []int64{mebibyte}, settleDelay, 1},
-	} {
-		var objects []catalog.Object
-		for index, size := range test.sizes {
-			objects = append(objects, catalog.Object{SortedRun: uint64(index), Size: size, IsDense: size > mebibyte})
-		}
-		actual, _ := selectBackgroundRuns(groupSortedRuns(objects), 0, dayEnd.Add(test.afterDayEnd))
-		if len(actual) != test.expectedCount {
-			t.Errorf("%s: selected %d sorted runs, expected %d", test.name, len(actual), test.expectedCount)
-		}
-	}
-}
-
-func TestPlanMerges(t *testing.T) {
-	const small, large = 1 << 10, 100 << 20
-	for _, test := range []struct {
-		name           string
-		sizes          []int64
-		isFinal        bool
-		expectedCounts []int
-	}{
-		{"one final merge", []int64{small, large}, true, []int{2}},
-		{"only the excess is merged twice", slices.Repeat([]int64{small}, 2*maxMergeInputs), true, []int{maxMergeInputs, 2}},
-		{"a remainder waits for its tier", slices.Repeat([]int64{small}, 2*maxMergeInputs+7), false, []int{maxMergeInputs, maxMergeInputs}},
-		{"tiers do not mix", append(slices.Repeat([]int64{small}, 9), slices.Repeat([]int64{large}, 8)...), false, []int{9, 8}},
-	} {
-		var objects []catalog.Object
-		for index, size := range test.sizes {
-			timestamp := int64(index * 7919 % 1000)
-			section := model.Section{TimeRange: model.TimeRange{Min: timestamp, Max: timestamp}}
-			objects = append(objects, catalog.Object{SortedRun: uint64(index), Size: size, Section: section})
-		}
-		var counts []int
-		for _, runs := range planMerges(groupSortedRuns(objects), test.isFinal, newMemoryBudget(MinMemoryBytes)) {
-			counts = append(counts, len(runs))
-			if !slices.IsSortedFunc(runs, func(a, b sortedRun) int { return int(a.timeRange.Min - b.timeRange.Min) }) {
-				t.Errorf("%s: the runs of a merge are not in time order", test.name)
-			}
-		}
-		if !slices.Equal(counts, test.expectedCounts) {
-			t.Errorf("%s: the merges have %v runs, expected %v", test.name, counts, test.expectedCounts)
-		}
-	}
-}
-
 func TestBackgroundPassEndsWhileRunsKeepArriving(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		publishTier := func() {
@@ -386,8 +333,8 @@ func TestBackgroundPassEndsWhileRunsKeepArriving(t *testing.T) {
 			publishTier()
 			return apply()
 		})
-		requireNoError(t, f.newCompactor().compactTenant(t.Context(), "acme", backgroundPass, 0))
-		if runCount := len(groupSortedRuns(f.listObjects("acme"))); runCount != 1+tierFanIn {
+		requireNoError(t, f.newCompactor().tenants.CompactTenant(t.Context(), "acme", compact.Background, 0))
+		if runCount := len(merge.GroupSortedRuns(f.listObjects("acme"))); runCount != 1+tierFanIn {
 			t.Errorf("%d sorted runs remain, expected the merged one and the %d that arrived during the pass", runCount, tierFanIn)
 		}
 	})

@@ -1,5 +1,5 @@
-// Package compactor moves entries through the bucket: it flushes records to level-0 objects, publishes those as
-// tenant objects, compacts these to their final form, applies retention, and deletes what is no longer referenced.
+// Package compactor is the storage service of a node. It connects the stages that move entries through the bucket, which
+// are the packages flush, publish, compact and garbage. It runs their timers, and assigns their work to nodes.
 //
 // Every step is safe to repeat, to interrupt, and to run on several nodes at once: the catalog's conditional commits
 // decide what counts. Ownership of background work only avoids waste.
@@ -7,101 +7,105 @@ package compactor
 
 import (
 	"cmp"
+	"context"
 	"log/slog"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/semaphore"
 
-	"ringlog/internal/bucket"
 	"ringlog/internal/catalog"
-	"ringlog/internal/memory/bufferpool"
 	"ringlog/internal/model"
-	"ringlog/internal/sched/cpuload"
+	"ringlog/internal/storage/compact"
+	"ringlog/internal/storage/flush"
+	"ringlog/internal/storage/garbage"
+	"ringlog/internal/storage/merge"
+	"ringlog/internal/storage/publish"
 )
 
-// DefaultDeletionDelay is how long an obsolete object stays readable for the queries that planned with it.
-const DefaultDeletionDelay = 10 * time.Minute
+const (
+	// DefaultCompactionInterval is the mean time between passes over a node's tenants.
+	DefaultCompactionInterval = 30 * time.Minute
+	// DefaultDeletionDelay is how long an obsolete object stays readable for the queries that planned with it.
+	DefaultDeletionDelay = 10 * time.Minute
+	// MinMemoryBytes is the smallest memory budget. A smaller Config.MemoryBytes is raised to it.
+	MinMemoryBytes = 64 << 20
+	// memoryBytesPerQueuedKey gives a full deletion queue about a twelfth of the memory budget.
+	memoryBytesPerQueuedKey = 2 << 10
+)
 
-// MinMemoryBytes is the smallest memory budget. A smaller Config.MemoryBytes is raised to it.
-const MinMemoryBytes = 64 << 20
-
-// Config configures a Compactor. Only Catalog is required, and IsOwner if Run is called.
+// Config configures a Compactor. Only Store is required.
 type Config struct {
-	Catalog *catalog.Catalog
+	Store *catalog.Store
 	// MemoryBytes bounds the memory of publishing and compaction. The caller of Flush bounds that of flushes.
 	MemoryBytes int64
-	// GetRetention returns how long a tenant's entries are kept after their timestamps. 0 means forever.
-	GetRetention func(tenant string) time.Duration
+	// ReadRetention and ReadConfirmedTime are as in compact.Config. Without ReadRetention, nothing expires. Expiry and
+	// maintenance require ReadConfirmedTime.
+	ReadRetention     func(ctx context.Context, tenant string) (time.Duration, error)
+	ReadConfirmedTime func(ctx context.Context) (time.Time, error)
 	// Cluster, if not nil, spreads work over the nodes, of which this one is NodeID.
 	Cluster Cluster
 	NodeID  model.NodeID
-	// IsOwner reports whether this node is the first of the ring's owners of a background job.
+	// IsOwner reports whether this node is the first of the ring's owners of a background job. Maintenance requires it.
 	IsOwner func(job string) bool
-	// DeletionDelay defaults to DefaultDeletionDelay.
-	DeletionDelay time.Duration
-	Logger        *slog.Logger
-	Registerer    prometheus.Registerer
+	// CompactionInterval is the unit of all maintenance timers. It and DeletionDelay take their defaults if they are 0.
+	CompactionInterval, DeletionDelay time.Duration
+	// PublishInterval is the age at which replicas publish a level-0 object. Adoption waits for at least twice as long.
+	PublishInterval time.Duration
+	Logger          *slog.Logger
+	Registerer      prometheus.Registerer
 }
 
 // Compactor writes and maintains the data objects of a bucket. It is safe for concurrent use.
 type Compactor struct {
-	config       Config
-	store        *catalog.Store
-	bucket       bucket.Bucket
-	environment  catalog.Environment
-	metrics      metrics
-	deletions    deletionQueue
-	flushBuffers bufferpool.Pool
-	flushShare   cpuload.Share
-	// lastFlushEnd and lastPublishEnd are in Unix nanoseconds. Before the first publication, the latter is the start.
-	lastFlushEnd, lastPublishEnd atomic.Int64
-	isFlushBehind                atomic.Bool
+	*flush.Flusher
+	*publish.Publisher
+	merger    *merge.Merger
+	collector *garbage.Collector
+	tenants   *compact.Compactor
 
-	// Publishing has its own shares of the budget, so that it never waits for a paced compaction. A goroutine takes
-	// groupMemory before the other memories, pacedMerges before compactionMemory, and any memory before a processor.
-	budget                                                       memoryBudget
-	groupMemory, publishMemory, compactionMemory, samplingMemory *semaphore.Weighted
-	// pacedMerges admits one paced merge for each core, so that all together take a quarter of the node.
-	pacedMerges *semaphore.Weighted
-	// processors bounds the merges that compute at once, so that the Go scheduler always has room for requests.
-	processors *semaphore.Weighted
-	// slotCount is the number of parts of large merges that this node runs at once. It assumes the same of its peers.
-	slotCount      int
-	computingCount atomic.Int64
-	loadMeter      cpuload.Meter
-
-	tenantLocks tenantLocks
+	config      Config
+	store       *catalog.Store
+	environment catalog.Environment
+	budget      *merge.Budget
+	metrics     metrics
 	tenantIndex tenantIndex
-	// forcedPassCount is the number of running tasks and parts of forced compactions. They suspend pacing, since they
-	// may wait for the memory of a paced merge.
-	forcedPassCount atomic.Int32
 }
 
 // New returns a Compactor.
 func New(config Config) *Compactor {
+	config.CompactionInterval = cmp.Or(config.CompactionInterval, DefaultCompactionInterval)
 	config.DeletionDelay = cmp.Or(config.DeletionDelay, DefaultDeletionDelay)
+	config.MemoryBytes = max(config.MemoryBytes, MinMemoryBytes)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	budget := newMemoryBudget(max(config.MemoryBytes, MinMemoryBytes))
-	processorCount := max(1, cpuload.GetCoreCount()/2)
-	compactor := &Compactor{
-		config:           config,
-		store:            config.Catalog.Store,
-		bucket:           config.Catalog.Bucket(),
-		environment:      config.Catalog.Environment(),
-		metrics:          newMetrics(config.Registerer),
-		flushShare:       cpuload.Share{Divisor: flushShareDivisor},
-		budget:           budget,
-		groupMemory:      semaphore.NewWeighted(budget.prefetchBytes),
-		publishMemory:    semaphore.NewWeighted(budget.mergeBytes),
-		compactionMemory: semaphore.NewWeighted(budget.mergeBytes),
-		samplingMemory:   semaphore.NewWeighted(budget.samplingBytes),
-		pacedMerges:      semaphore.NewWeighted(int64(cpuload.GetCoreCount())),
-		processors:       semaphore.NewWeighted(int64(processorCount)),
-		slotCount:        budget.countMergeSlots(processorCount),
-		tenantIndex:      tenantIndex{lock: semaphore.NewWeighted(1)},
+	if config.ReadRetention == nil {
+		config.ReadRetention = func(context.Context, string) (time.Duration, error) { return 0, nil }
 	}
-	compactor.lastPublishEnd.Store(time.Now().UnixNano())
-	return compactor
+	c := &Compactor{
+		config: config, store: config.Store, environment: config.Store.Environment(),
+		budget: merge.NewBudget(config.MemoryBytes), metrics: newMetrics(config.Registerer),
+	}
+	c.tenantIndex.lock = c.environment.NewSemaphore(1)
+	c.collector = garbage.NewCollector(c.store, int(config.MemoryBytes/memoryBytesPerQueuedKey), c.metrics.deletedObjects)
+	c.merger = merge.New(merge.Config{
+		Store: c.store, Budget: c.budget, NodeID: config.NodeID, ListWorkers: c.ListWorkers, RunRemotePart: c.runRemotePart,
+		Logger: config.Logger, PartCounter: c.metrics.mergeParts, RepeatedPartCounter: c.metrics.repeatedMergeParts,
+	})
+	c.Flusher = flush.New(flush.Config{
+		Bucket: c.store.Bucket(), Budget: c.budget, Runner: c.environment.Runner, Logger: config.Logger,
+		Metrics: c.metrics.level0, QuarantineCounter: c.metrics.quarantinedRecords,
+	})
+	publishConfig := publish.Config{
+		Store: c.store, Merger: c.merger, Budget: c.budget, Collector: c.collector, DeletionDelay: config.DeletionDelay,
+		Metrics: c.metrics.published, AdoptionCounter: c.metrics.adoptedObjects,
+	}
+	if config.Cluster != nil {
+		publishConfig.Cluster = c
+	}
+	c.Publisher = publish.New(publishConfig)
+	c.tenants = compact.New(compact.Config{
+		Store: c.store, Merger: c.merger, Budget: c.budget, Collector: c.collector, Interval: config.CompactionInterval,
+		ReadRetention: config.ReadRetention, ReadConfirmedTime: config.ReadConfirmedTime, Logger: config.Logger,
+		Metrics: c.metrics.compacted, ExpiredObjectCounter: c.metrics.expiredObjects, ExpiredEntryCounter: c.metrics.expiredEntries,
+	})
+	return c
 }

@@ -16,12 +16,12 @@ func TestCompactAllRunsOnTheOwnersAndRepeatsTheTasksOfADeadOne(t *testing.T) {
 				f.newRecord(push{"a3", 5, 4, time.Hour}))
 		}
 		cluster := &testCluster{nodes: map[model.NodeID]*Compactor{"1": f.newCompactor(), "3": f.newCompactor()}}
-		coordinator := f.newCompactor()
-		coordinator.config.Cluster, coordinator.budget.groupBytes = cluster, 1
+		coordinator := f.newCompactorWithConfig(Config{Cluster: cluster})
+		coordinator.budget.GroupBytes = 1
 		requireNoError(t, coordinator.CompactAll(t.Context(), 0))
 		f.requireFinalForm()
 		for compactor, expected := range map[*Compactor]float64{cluster.nodes["1"]: 20, coordinator: 30, cluster.nodes["3"]: 40} {
-			published, compacted := testutil.ToFloat64(compactor.metrics.published.entries), testutil.ToFloat64(compactor.metrics.compacted.entries)
+			published, compacted := testutil.ToFloat64(compactor.metrics.published.Entries), testutil.ToFloat64(compactor.metrics.compacted.Entries)
 			if published != expected || compacted != 0 {
 				t.Errorf("a node published %v entries and compacted %v, expected %v and 0", published, compacted, expected)
 			}
@@ -38,13 +38,13 @@ func TestCompactAllDividesTheLevel0SectionsOfALargeTenant(t *testing.T) {
 			}
 			cluster := f.newCluster(4)
 			for _, node := range cluster.nodes {
-				node.budget.mergeBytes, node.budget.groupBytes = 4<<20, 1
+				node.budget.MergeBytes, node.budget.GroupBytes = 4<<20, 1
 			}
 			delete(cluster.nodes, deadNode)
 			requireNoError(t, cluster.nodes["1"].CompactAll(t.Context(), 0))
 			f.requireFinalForm()
 			for id, node := range cluster.nodes {
-				if testutil.ToFloat64(node.metrics.published.entries) == 0 {
+				if testutil.ToFloat64(node.metrics.published.Entries) == 0 {
 					t.Errorf("node %s published no entry", id)
 				}
 			}

@@ -2,9 +2,11 @@ package compactor
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -18,6 +20,9 @@ import (
 	"ringlog/internal/bucket/buckettest"
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
+	"ringlog/internal/storage/flush"
+	"ringlog/internal/storage/merge"
+	"ringlog/internal/storage/verify"
 )
 
 var errInjected = errors.New("injected fault")
@@ -57,23 +62,33 @@ func newFixture(t *testing.T) *fixture {
 }
 
 // newCompactor returns the compactor of another node. Its objects and pages are small, so that there are many.
-func (f *fixture) newCompactor() *Compactor {
-	compactor := New(Config{
-		Catalog: catalog.New(catalog.Config{
+func (f *fixture) newCompactor() *Compactor { return f.newCompactorWithConfig(Config{}) }
+
+// newCompactorWithConfig sets the fields of config that are nil.
+func (f *fixture) newCompactorWithConfig(config Config) *Compactor {
+	if config.Store == nil {
+		config.Store = catalog.NewStore(catalog.Config{
 			Bucket: f.bucket, PageLimits: catalog.PageLimits{RootObjects: 16, LeafObjects: 8, Children: 4},
-		}),
-		GetRetention: func(string) time.Duration { return f.retention },
-		IsOwner:      func(string) bool { return true },
-	})
-	compactor.budget.objectBytes = 32 << 10
+		})
+	}
+	if config.ReadRetention == nil {
+		config.ReadRetention = func(context.Context, string) (time.Duration, error) { return f.retention, nil }
+	}
+	if config.ReadConfirmedTime == nil {
+		config.ReadConfirmedTime = func(context.Context) (time.Time, error) { return time.Now(), nil }
+	}
+	config.IsOwner = func(string) bool { return true }
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	compactor := New(config)
+	compactor.budget.ObjectBytes = 32 << 10
 	return compactor
 }
 
 // useSmallBlocks gives the fast encoding blocks of a few entries until the test ends.
 func useSmallBlocks(t *testing.T) {
-	original := fastOptions
-	fastOptions.BlockBytes, fastOptions.MinCopyBytes = 4<<10, 2<<10
-	t.Cleanup(func() { fastOptions = original })
+	original := merge.FastOptions
+	merge.FastOptions.BlockBytes, merge.FastOptions.MinCopyBytes = 4<<10, 2<<10
+	t.Cleanup(func() { merge.FastOptions = original })
 }
 
 func describeEntry(key model.StreamKey, entry model.Entry) string {
@@ -113,13 +128,13 @@ func (f *fixture) newRecord(shape push) record {
 	return record{shape.tenant, block.AppendRecord(nil, runs)}
 }
 
-func groupRecords(records []record) (tenants []TenantRecords) {
+func groupRecords(records []record) (tenants []flush.TenantRecords) {
 	dataByTenant := map[string][][]byte{}
 	for _, record := range records {
 		dataByTenant[record.tenant] = append(dataByTenant[record.tenant], record.data)
 	}
 	for _, tenant := range slices.Sorted(maps.Keys(dataByTenant)) {
-		tenants = append(tenants, TenantRecords{Tenant: tenant, Read: func() ([][]byte, error) { return dataByTenant[tenant], nil }})
+		tenants = append(tenants, flush.TenantRecords{Tenant: tenant, Read: func() ([][]byte, error) { return dataByTenant[tenant], nil }})
 	}
 	return tenants
 }
@@ -163,11 +178,11 @@ func (f *fixture) readEntries(tenant string) map[string]int {
 	f.t.Helper()
 	copyCounts := map[string]int{}
 	for _, object := range f.listObjects(tenant) {
-		read := newBucketReader(f.t.Context(), f.bucket, object.Key())
+		read := merge.NewBucketReader(f.t.Context(), f.bucket, object.Key())
 		index, err := block.ReadIndex(object.Section, read)
 		requireNoError(f.t, err)
 		entries := block.Merge([]block.Source{block.NewSectionSource(index.GetBlocks(), read, 1<<20)},
-			block.ScanOptions{TimeRange: getDayRange(getDay(object.Section.TimeRange.Min))})
+			block.ScanOptions{TimeRange: merge.GetDayRange(merge.GetDay(object.Section.TimeRange.Min))})
 		for entries.Next() {
 			run := entries.Run()
 			if bytes.Compare(run.Key, object.MinKey) < 0 || bytes.Compare(run.Key, object.MaxKey) > 0 {
@@ -187,9 +202,9 @@ func (f *fixture) readEntries(tenant string) map[string]int {
 func (f *fixture) requireEntries(maxCopies int) {
 	f.t.Helper()
 	for tenant, expected := range f.entries {
-		actual, retained := f.readEntries(tenant), f.flusher.getRetainedRange(tenant)
+		actual := f.readEntries(tenant)
 		for description, timestamp := range expected {
-			if retained.Contains(timestamp) {
+			if f.retention == 0 || timestamp >= time.Now().Add(-f.retention).UnixNano() {
 				if count := actual[description]; count < 1 || count > maxCopies {
 					f.t.Fatalf("tenant %s has %d copies of %s, expected 1 to %d", tenant, count, description, maxCopies)
 				}
@@ -202,9 +217,9 @@ func (f *fixture) requireEntries(maxCopies int) {
 	}
 }
 
-func (f *fixture) verifyBucket() Report {
+func (f *fixture) verifyBucket() verify.Report {
 	f.t.Helper()
-	report, err := Verify(f.t.Context(), f.flusher.store, nil)
+	report, err := verify.Run(f.t.Context(), f.flusher.store, verify.Options{})
 	requireNoError(f.t, err)
 	return report
 }
@@ -217,7 +232,7 @@ func (f *fixture) requireFinalForm() {
 	for tenant := range f.entries {
 		runsByDay := map[int64]uint64{}
 		for _, object := range f.listObjects(tenant) {
-			day := getDay(object.Section.TimeRange.Min)
+			day := merge.GetDay(object.Section.TimeRange.Min)
 			if run, isKnown := runsByDay[day]; isKnown && run != object.SortedRun {
 				f.t.Fatalf("day %d of tenant %s has several sorted runs", day, tenant)
 			}

@@ -3,36 +3,47 @@ package compactor
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"ringlog/internal/catalog"
+	"ringlog/internal/parallel"
 	"ringlog/internal/sched/cpuload"
+	"ringlog/internal/storage/compact"
 )
 
+// These timers are in compaction intervals.
 const (
-	// maintenanceInterval is the mean time between passes over a node's tenants. It equals the publish interval.
-	maintenanceInterval = 30 * time.Minute
-	// collectionInterval is the time between garbage collections of a tenant. They find only the objects of failed writers.
-	collectionInterval = 6 * time.Hour
-	deletionInterval   = 5 * time.Second
+	// adoptionAge is the age from which an unpublished level-0 object is assumed to have lost its notice.
+	adoptionAge = 6
+	// collectionPeriod is the time between garbage collections of a tenant.
+	collectionPeriod = 12
+)
+
+// The deletion queue is checked twice within the deletion delay, as far as these bounds allow.
+const (
+	minDeletionInterval = 50 * time.Millisecond
+	maxDeletionInterval = 5 * time.Second
 )
 
 // Run deletes obsolete objects, and maintains the tenants that this node owns, until ctx ends.
 func (c *Compactor) Run(ctx context.Context) error {
 	var loops errgroup.Group
-	loops.Go(func() error { return c.runPeriodically(ctx, deletionInterval, c.deleteDueObjects) })
-	loops.Go(func() error { return c.runPeriodically(ctx, maintenanceInterval, c.maintainOwnedJobs) })
-	// Collection has its own loop, because listing a very large tenant takes longer than maintenanceInterval.
+	deletionInterval := min(max(c.config.DeletionDelay/2, minDeletionInterval), maxDeletionInterval)
+	loops.Go(func() error { return c.runPeriodically(ctx, deletionInterval, c.DeleteDueObjects) })
+	loops.Go(func() error { return c.runPeriodically(ctx, c.config.CompactionInterval, c.Maintain) })
+	// Collection has its own loop, because listing a very large tenant takes longer than a compaction interval.
 	loops.Go(func() error {
-		var lastCollection time.Time
-		return c.runPeriodically(ctx, maintenanceInterval, func(ctx context.Context) error {
-			if c.environment.Now().Sub(lastCollection) < collectionInterval {
+		intervalCount := 0
+		return c.runPeriodically(ctx, c.config.CompactionInterval, func(ctx context.Context) error {
+			intervalCount++
+			// A restart empties the deletion queue, and it takes two collections to find those keys again.
+			if intervalCount > 2 && intervalCount%collectionPeriod != 0 {
 				return nil
 			}
-			lastCollection = c.environment.Now()
-			return c.collectOwnedTenants(ctx)
+			return c.CollectGarbage(ctx)
 		})
 	})
 	return loops.Wait()
@@ -49,47 +60,45 @@ func (c *Compactor) runPeriodically(ctx context.Context, interval time.Duration,
 	return nil
 }
 
-func (c *Compactor) maintainOwnedJobs(ctx context.Context) error {
-	var failures errorSummary
-	if c.config.IsOwner(level0Job) {
-		failures.add(c.adoptLevel0(ctx, adoptionAge))
-		failures.add(c.deletePublishedLevel0(ctx, c.config.DeletionDelay))
-	}
-	failures.add(c.visitOwnedTenants(ctx, func(tenant string) error {
-		return c.compactTenant(ctx, tenant, backgroundPass, c.config.DeletionDelay)
-	}))
-	return failures.get()
+// DeleteDueObjects deletes the obsolete objects whose deletion delay has passed.
+func (c *Compactor) DeleteDueObjects(ctx context.Context) error {
+	return c.collector.DeleteDueObjects(ctx)
 }
 
-func (c *Compactor) collectOwnedTenants(ctx context.Context) error {
+// Maintain runs one pass of adoption, retention and background compaction over the jobs that this node owns.
+func (c *Compactor) Maintain(ctx context.Context) error {
+	var failures parallel.ErrorSummary
+	if c.config.IsOwner(level0Job) {
+		failures.Add(c.adoptOrphans(ctx))
+		failures.Add(c.DeletePublishedLevel0(ctx, c.config.DeletionDelay))
+	}
+	failures.Add(c.visitOwnedTenants(ctx, func(tenant string) error {
+		return c.tenants.CompactTenant(ctx, tenant, compact.Background, c.config.DeletionDelay)
+	}))
+	return failures.Err()
+}
+
+// adoptOrphans compares the bucket's modification times only with a time that the bucket has confirmed.
+func (c *Compactor) adoptOrphans(ctx context.Context) error {
+	now, err := c.config.ReadConfirmedTime(ctx)
+	if err != nil {
+		return fmt.Errorf("confirm the time for adoption: %w", err)
+	}
+	return c.AdoptLevel0(ctx, now.Add(-max(adoptionAge*c.config.CompactionInterval, 2*c.config.PublishInterval)))
+}
+
+// CollectGarbage runs one garbage collection of the tenants that this node owns.
+func (c *Compactor) CollectGarbage(ctx context.Context) error {
 	return c.visitOwnedTenants(ctx, func(tenant string) error {
-		return c.collectGarbage(ctx, tenant, catalog.CollectPreviousEpochs, c.config.DeletionDelay)
+		// Two collections during one long merge would close its epoch, and it would start again.
+		return c.tenants.RunExclusively(ctx, tenant, compact.Background, func(ctx context.Context) error {
+			return c.collector.CollectTenant(ctx, tenant, catalog.CollectPreviousEpochs, c.config.DeletionDelay)
+		})
 	})
 }
 
 // visitOwnedTenants calls visit with each tenant that this node owns, on one goroutine for each core.
 func (c *Compactor) visitOwnedTenants(ctx context.Context, visit func(tenant string) error) error {
-	var failures errorSummary
 	tenants, err := c.listOwnedTenants(ctx)
-	failures.add(err)
-	failures.runTasks(len(tenants), cpuload.GetCoreCount(), func(index int) error { return visit(tenants[index]) })
-	return failures.get()
-}
-
-func (c *Compactor) collectGarbage(ctx context.Context, tenant string, mode catalog.CollectionMode,
-	deletionDelay time.Duration,
-) error {
-	const batchSize = 1024
-	return retryConflicts(func() error {
-		var keys []string
-		err := c.store.CollectGarbage(ctx, tenant, mode, func(key string) error {
-			if keys = append(keys, key); len(keys) < batchSize {
-				return nil
-			}
-			batch := keys
-			keys = nil
-			return c.deleteAfter(ctx, batch, deletionDelay)
-		})
-		return errors.Join(err, c.deleteAfter(ctx, keys, deletionDelay))
-	})
+	return errors.Join(err, c.environment.RunTasks(len(tenants), cpuload.GetCoreCount(), func(index int) error { return visit(tenants[index]) }))
 }

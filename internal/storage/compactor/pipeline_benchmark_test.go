@@ -20,6 +20,7 @@ import (
 	"ringlog/internal/bucket/buckettest"
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
+	"ringlog/internal/storage/verify"
 )
 
 const benchmarkFlushBytes = 32 << 20
@@ -70,7 +71,7 @@ func measureCPUTime(b *testing.B, task func()) time.Duration {
 // runPipeline flushes records, publishes them, and compacts. It reports CPU time and bytes per line. With isRoutine it
 // publishes each half of the objects as an ingester does; otherwise it calls PublishAll.
 func runPipeline(b *testing.B, records []record, lineCount int, isRoutine bool) {
-	compactor := New(Config{Catalog: catalog.New(catalog.Config{Bucket: buckettest.NewMemory()}), MemoryBytes: 256 << 20})
+	compactor := New(Config{Store: catalog.NewStore(catalog.Config{Bucket: buckettest.NewMemory()}), MemoryBytes: 256 << 20})
 	var objects []model.Level0Object
 	flushTime := measureCPUTime(b, func() { objects = flushAll(b, compactor, records, benchmarkFlushBytes) })
 	publishTime := measureCPUTime(b, func() {
@@ -81,13 +82,13 @@ func runPipeline(b *testing.B, records []record, lineCount int, isRoutine bool) 
 		requireNoError(b, compactor.PublishAll(b.Context()))
 	})
 	compactTime := measureCPUTime(b, func() { requireNoError(b, compactor.CompactAll(b.Context(), 0)) })
-	report, err := Verify(b.Context(), compactor.store, nil)
+	report, err := verify.Run(b.Context(), compactor.store, verify.Options{})
 	if err != nil || report.StoredEntries != int64(lineCount) || report.DistinctEntries != int64(lineCount) {
 		b.Fatalf("Verify returned %+v, %v; expected %d entries", report, err, lineCount)
 	}
 	for unit, total := range map[string]float64{
 		"flush-ns/line": float64(flushTime), "publish-ns/line": float64(publishTime), "compact-ns/line": float64(compactTime),
-		"level0-B/line": testutil.ToFloat64(compactor.metrics.level0.bytes), "final-B/line": float64(report.StoredBytes),
+		"level0-B/line": testutil.ToFloat64(compactor.metrics.level0.Bytes), "final-B/line": float64(report.StoredBytes),
 	} {
 		b.ReportMetric(total/float64(lineCount), unit)
 	}
@@ -124,7 +125,7 @@ func BenchmarkLiveHeap(b *testing.B) {
 
 func measureLiveHeap(b *testing.B, records []record) {
 	memory := buckettest.NewMemory()
-	compactor := New(Config{Catalog: catalog.New(catalog.Config{Bucket: memory}), MemoryBytes: MinMemoryBytes})
+	compactor := New(Config{Store: catalog.NewStore(catalog.Config{Bucket: memory}), MemoryBytes: MinMemoryBytes})
 	getLiveHeap := func() (size int64) {
 		runtime.GC()
 		var statistics runtime.MemStats
@@ -164,10 +165,10 @@ func measureLiveHeap(b *testing.B, records []record) {
 	runtime.KeepAlive(records)
 }
 
-// flushAll flushes records to objects of about objectBytes.
-func flushAll(b *testing.B, compactor *Compactor, records []record, objectBytes int) (objects []model.Level0Object) {
+// flushAll flushes records to objects of about ObjectBytes.
+func flushAll(b *testing.B, compactor *Compactor, records []record, ObjectBytes int) (objects []model.Level0Object) {
 	for start, end := 0, 0; start < len(records); start = end {
-		for size := 0; end < len(records) && size < objectBytes; end++ {
+		for size := 0; end < len(records) && size < ObjectBytes; end++ {
 			size += len(records[end].data)
 		}
 		object, err := compactor.Flush(b.Context(), 1, model.ID{Sequence: uint64(start)}, groupRecords(records[start:end]))

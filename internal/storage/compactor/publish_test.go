@@ -17,6 +17,8 @@ import (
 	"ringlog/internal/bucket"
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
+	"ringlog/internal/storage/compact"
+	"ringlog/internal/storage/merge"
 )
 
 // runWithFixture runs test on a virtual clock, at noon.
@@ -38,14 +40,14 @@ func (f *fixture) requirePublished(object model.Level0Object, expected bool) {
 func TestFlushRemovesDuplicatesWithAnyBatchSize(t *testing.T) {
 	for _, batchBytes := range []int64{1, 10 << 10, 1 << 30} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
-			f.flusher.budget.flushBatchBytes = batchBytes
+			f.flusher.budget.FlushBatchBytes = batchBytes
 			records := []record{f.newRecord(push{"other", 1, 1, time.Minute})}
 			for range 20 {
 				records = append(records, f.newRecord(push{"acme", 10, 5, time.Minute}))
 			}
 			f.publishRecords(append(records, records[1], records[20])...)
 			f.requireEntries(1)
-			flushed, duplicates := testutil.ToFloat64(f.flusher.metrics.level0.entries), testutil.ToFloat64(f.flusher.metrics.duplicates)
+			flushed, duplicates := testutil.ToFloat64(f.flusher.metrics.level0.Entries), testutil.ToFloat64(f.flusher.metrics.duplicates)
 			if flushed != 1001 || duplicates != 100 {
 				t.Errorf("counted %v entries and %v duplicates, expected 1001 and 100", flushed, duplicates)
 			}
@@ -74,14 +76,14 @@ func TestPublishCoalescesReadsAndOverlapsTenants(t *testing.T) {
 
 func TestPublishWithinASmallBudget(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		f.flusher.budget.groupBytes, f.flusher.budget.mergeBytes = 20<<10, 1<<20
+		f.flusher.budget.GroupBytes, f.flusher.budget.MergeBytes = 20<<10, 1<<20
 		objects := f.flushTenants(9, 20)
 		for range 5 {
 			objects = append(objects, f.flushRecords(1, f.newRecord(push{"large", 50, 60, time.Minute})))
 		}
 		requireNoError(t, f.flusher.Publish(t.Context(), objects))
 		f.requireEntries(1)
-		if runCount := len(groupSortedRuns(f.listObjects("large"))); runCount != 3 {
+		if runCount := len(merge.GroupSortedRuns(f.listObjects("large"))); runCount != 3 {
 			t.Errorf("5 inputs at a fan-in of 2 gave %d sorted runs, expected 3", runCount)
 		}
 	})
@@ -128,6 +130,9 @@ func TestConcurrentPublishersStoreOneCopy(t *testing.T) {
 			})
 		}
 		publishers.Wait()
+		for tenant := range f.entries {
+			requireNoError(t, f.flusher.collector.CollectTenant(t.Context(), tenant, catalog.CollectAllEpochs, 0))
+		}
 		f.requireEntries(1)
 		if report := f.verifyBucket(); report.UnreferencedCount != int64(len(objects)) {
 			t.Errorf("unreferenced objects are %v, expected only the level-0 objects", report.UnreferencedKeys)
@@ -152,12 +157,12 @@ func TestT2PublishLosesItsReplyAndCompactionReplacesTheObject(t *testing.T) {
 		other := f.newCompactor()
 		f.interceptOnce(bucket.OperationPutIf, "manifests/", func(apply func() error) error {
 			requireNoError(t, apply())
-			requireNoError(t, other.compactTenant(t.Context(), "acme", forcedPass, time.Minute))
+			requireNoError(t, other.tenants.CompactTenant(t.Context(), "acme", compact.Forced, time.Minute))
 			return errInjected
 		})
 		f.publishRecords(f.newRecord(push{"acme", 3, 3, time.Minute}))
 		time.Sleep(time.Minute)
-		requireNoError(t, other.deleteDueObjects(t.Context()))
+		requireNoError(t, other.DeleteDueObjects(t.Context()))
 		if deletedCount := testutil.ToFloat64(other.metrics.deletedObjects); deletedCount != 2 {
 			t.Errorf("deleted %v replaced objects, expected 2", deletedCount)
 		}
@@ -170,7 +175,7 @@ func TestI7PausedPublisherUploadsAgainAfterGarbageCollection(t *testing.T) {
 		other := f.newCompactor()
 		f.interceptOnce(bucket.OperationPut, "tenants/", func(apply func() error) error {
 			requireNoError(t, apply())
-			return other.collectGarbage(t.Context(), "acme", catalog.CollectAllEpochs, 0)
+			return other.collector.CollectTenant(t.Context(), "acme", catalog.CollectAllEpochs, 0)
 		})
 		f.publishRecords(f.newRecord(push{"acme", 3, 3, time.Minute}))
 		if deletedCount := testutil.ToFloat64(other.metrics.deletedObjects); deletedCount != 1 {
@@ -197,7 +202,7 @@ func TestPublishOfADamagedObjectNamesIt(t *testing.T) {
 
 func TestPublishSplitsExtremeTimestampsByDay(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		timestamps := []int64{math.MinInt64, -dayNanoseconds, 0, dayNanoseconds, math.MaxInt64}
+		timestamps := []int64{math.MinInt64, -int64(day), 0, int64(day), math.MaxInt64}
 		var records []record
 		for _, timestamp := range timestamps {
 			run := model.Run{Key: model.StreamKey("a\xff\xff"), Entries: []model.Entry{{Timestamp: timestamp}}}
@@ -223,6 +228,26 @@ func TestListUnpublishedRebuildsNotices(t *testing.T) {
 		requireNoError(t, err)
 		if len(actual) != 1 || actual[0].ID != objects[1].ID || !slices.Equal(actual[0].Sections, objects[1].Sections) {
 			t.Errorf("ListUnpublished returned %v, expected %v", actual, objects[1:])
+		}
+	})
+}
+
+func TestPublishCutsALargeTenantIntoTimeSlices(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		time.Sleep(time.Hour)
+		var objects []model.Level0Object
+		for range 6 {
+			time.Sleep(time.Minute)
+			objects = append(objects, f.flushRecords(1, f.newRecord(push{"acme", 10, 10, time.Second})))
+		}
+		f.flusher.budget.SliceBytes = objects[0].Sections[0].Length * 5 / 2
+		requireNoError(t, f.flusher.Publish(t.Context(), objects))
+		f.requireEntries(1)
+		runs := merge.GroupSortedRuns(f.listObjects("acme"))
+		for _, run := range runs {
+			if span := time.Duration(run.TimeRange.Max - run.TimeRange.Min); len(runs) != 3 || span > time.Minute+time.Second {
+				t.Errorf("one of %d runs spans %v, expected 3 runs of two consecutive flushes", len(runs), span)
+			}
 		}
 	})
 }

@@ -15,12 +15,14 @@ import (
 	"ringlog/internal/bucket"
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
+	"ringlog/internal/storage/compact"
+	"ringlog/internal/storage/merge"
 )
 
 // largeTenant belongs to node "0" of a testCluster.
 const largeTenant = "large-0"
 
-type partRunner = func(context.Context) (MergeOutput, error)
+type partRunner = func(context.Context) (merge.Output, error)
 
 // runWithLargeTenant runs test on 4 nodes, with a full tier of sorted runs that have 20 duplicates each and a stream
 // that is larger than a part. Afterwards a healthy compaction must give the final form, without garbage.
@@ -44,15 +46,15 @@ func runWithLargeTenant(t *testing.T, test func(t *testing.T, f *fixture, cluste
 
 func (f *fixture) requireRunCount(expected int) {
 	f.t.Helper()
-	if actual := len(groupSortedRuns(f.listObjects(largeTenant))); actual != expected {
+	if actual := len(merge.GroupSortedRuns(f.listObjects(largeTenant))); actual != expected {
 		f.t.Fatalf("the tenant has %d sorted runs, expected %d", actual, expected)
 	}
 }
 
 func TestEveryNodeWritesPartsOfOneSortedRun(t *testing.T) {
-	for _, mode := range []passMode{backgroundPass, forcedPass} {
+	for _, mode := range []compact.Mode{compact.Background, compact.Forced} {
 		runWithLargeTenant(t, func(t *testing.T, f *fixture, cluster *testCluster, owner *Compactor) {
-			requireNoError(t, owner.compactTenant(t.Context(), largeTenant, mode, 0))
+			requireNoError(t, owner.tenants.CompactTenant(t.Context(), largeTenant, mode, 0))
 			f.requireRunCount(1)
 			f.requireEntries(1)
 			for id, node := range cluster.nodes {
@@ -65,7 +67,7 @@ func TestEveryNodeWritesPartsOfOneSortedRun(t *testing.T) {
 			}
 			// The next merge reads the parts as one input, and fails if they are out of order.
 			f.publishRecords(f.newRecord(push{largeTenant, 30, 2, time.Hour}))
-			requireNoError(t, owner.compactTenant(t.Context(), largeTenant, forcedPass, 0))
+			requireNoError(t, owner.tenants.CompactTenant(t.Context(), largeTenant, compact.Forced, 0))
 		})
 	}
 }
@@ -77,10 +79,10 @@ func TestMergesOfOneRoundRunOnSeveralNodes(t *testing.T) {
 		}
 		cluster := f.newCluster(4)
 		for _, node := range cluster.nodes {
-			node.budget.mergeBytes, node.budget.partBytesPerInput = 1<<20, 1<<30
+			node.budget.MergeBytes, node.budget.PartBytesPerInput = 1<<20, 1<<30
 		}
 		f.countRequests(time.Millisecond)
-		requireNoError(t, cluster.nodes["0"].compactTenant(t.Context(), largeTenant, backgroundPass, 0))
+		requireNoError(t, cluster.nodes["0"].tenants.CompactTenant(t.Context(), largeTenant, compact.Background, 0))
 		f.requireEntries(1)
 		for id, node := range cluster.nodes {
 			if testutil.ToFloat64(node.metrics.mergeParts) == 0 {
@@ -100,7 +102,7 @@ func TestSmallMergeStaysOnItsOwnerAndSendsNoFurtherRequest(t *testing.T) {
 			f.publishRecords(f.newRecord(push{"small-0", 2, 2, time.Hour}))
 		}
 		cluster, counter := f.newCluster(4), f.countRequests(0)
-		requireNoError(t, cluster.nodes["0"].compactTenant(t.Context(), "small-0", backgroundPass, time.Hour))
+		requireNoError(t, cluster.nodes["0"].tenants.CompactTenant(t.Context(), "small-0", compact.Background, time.Hour))
 		requireRequests(t, counter, map[bucket.Operation]int{
 			bucket.OperationGet: 3, bucket.OperationReadRange: tierFanIn, bucket.OperationPut: 1, bucket.OperationPutIf: 1,
 		})
@@ -114,31 +116,31 @@ func TestPartsOfFailedWorkersAreRepeated(t *testing.T) {
 	for name, fail := range map[string]func(*testCluster){
 		"all peers are dead": func(cluster *testCluster) { cluster.nodes = nil },
 		"replies are lost": func(cluster *testCluster) {
-			cluster.interceptPart = func(ctx context.Context, _ model.NodeID, run partRunner) (MergeOutput, error) {
+			cluster.interceptPart = func(ctx context.Context, _ model.NodeID, run partRunner) (merge.Output, error) {
 				_, _ = run(ctx)
-				return MergeOutput{}, errInjected
+				return merge.Output{}, errInjected
 			}
 		},
 		"a peer crashes during its part": func(cluster *testCluster) {
-			cluster.interceptPart = func(ctx context.Context, node model.NodeID, run partRunner) (MergeOutput, error) {
+			cluster.interceptPart = func(ctx context.Context, node model.NodeID, run partRunner) (merge.Output, error) {
 				if node == "2" {
 					ctx, cancel := context.WithTimeout(ctx, 1500*time.Microsecond)
 					defer cancel()
 					_, _ = run(ctx)
-					return MergeOutput{}, errDeadNode
+					return merge.Output{}, errDeadNode
 				}
 				return run(ctx)
 			}
 		},
 		"the peers have too little memory": func(cluster *testCluster) {
 			for _, id := range cluster.ids[1:] {
-				cluster.nodes[id].budget.mergeBytes = 1
+				cluster.nodes[id].budget.MergeBytes = 1
 			}
 		},
 	} {
 		runWithLargeTenant(t, func(t *testing.T, f *fixture, cluster *testCluster, owner *Compactor) {
 			fail(cluster)
-			requireNoError(t, owner.compactTenant(t.Context(), largeTenant, forcedPass, 0))
+			requireNoError(t, owner.tenants.CompactTenant(t.Context(), largeTenant, compact.Forced, 0))
 			f.requireRunCount(1)
 			f.requireEntries(1)
 			if count := testutil.ToFloat64(owner.metrics.repeatedMergeParts); count < 1 || count > 3 {
@@ -152,14 +154,14 @@ func TestI7PausedWorkerNeitherOverwritesNorDeletesCommittedObjects(t *testing.T)
 	for _, failsAfterResuming := range []bool{false, true} {
 		runWithLargeTenant(t, func(t *testing.T, f *fixture, cluster *testCluster, owner *Compactor) {
 			var pausedParts []partRunner
-			cluster.interceptPart = func(ctx context.Context, node model.NodeID, run partRunner) (MergeOutput, error) {
+			cluster.interceptPart = func(ctx context.Context, node model.NodeID, run partRunner) (merge.Output, error) {
 				if node != "1" {
 					return run(ctx)
 				}
 				pausedParts = append(pausedParts, run)
-				return MergeOutput{}, errInjected
+				return merge.Output{}, errInjected
 			}
-			requireNoError(t, owner.compactTenant(t.Context(), largeTenant, forcedPass, time.Hour))
+			requireNoError(t, owner.tenants.CompactTenant(t.Context(), largeTenant, compact.Forced, time.Hour))
 			committed := map[string]bool{}
 			for _, object := range f.listObjects(largeTenant) {
 				committed[object.Key()] = true
@@ -182,7 +184,7 @@ func TestI7PausedWorkerNeitherOverwritesNorDeletesCommittedObjects(t *testing.T)
 func (c *testCluster) interceptFirstReply(action func()) {
 	isPending := make(chan bool, 1)
 	isPending <- true
-	c.interceptPart = func(ctx context.Context, _ model.NodeID, run partRunner) (MergeOutput, error) {
+	c.interceptPart = func(ctx context.Context, _ model.NodeID, run partRunner) (merge.Output, error) {
 		output, err := run(ctx)
 		if len(output.Objects) == 0 {
 			return output, err
@@ -200,11 +202,11 @@ func TestI7PartsThatWereCollectedAreNeverCommitted(t *testing.T) {
 	runWithLargeTenant(t, func(t *testing.T, f *fixture, cluster *testCluster, owner *Compactor) {
 		collector := f.newCompactor()
 		cluster.interceptFirstReply(func() {
-			if err := collector.collectGarbage(t.Context(), largeTenant, catalog.CollectAllEpochs, 0); err != nil {
+			if err := collector.collector.CollectTenant(t.Context(), largeTenant, catalog.CollectAllEpochs, 0); err != nil {
 				t.Error(err)
 			}
 		})
-		requireNoError(t, owner.compactTenant(t.Context(), largeTenant, forcedPass, 0))
+		requireNoError(t, owner.tenants.CompactTenant(t.Context(), largeTenant, compact.Forced, 0))
 		if testutil.ToFloat64(collector.metrics.deletedObjects) == 0 {
 			t.Error("the collector deleted no part")
 		}
@@ -216,7 +218,7 @@ func TestCrashOfTheOwnerLeavesTheInputs(t *testing.T) {
 	runWithLargeTenant(t, func(t *testing.T, f *fixture, cluster *testCluster, owner *Compactor) {
 		ctx, crash := context.WithCancel(t.Context())
 		cluster.interceptFirstReply(crash)
-		if owner.compactTenant(ctx, largeTenant, forcedPass, 0) == nil {
+		if owner.tenants.CompactTenant(ctx, largeTenant, compact.Forced, 0) == nil {
 			t.Error("the canceled pass returned no error")
 		}
 		f.requireRunCount(tierFanIn)
@@ -226,12 +228,12 @@ func TestCrashOfTheOwnerLeavesTheInputs(t *testing.T) {
 func TestPausedOwnerLosesToASecondOwner(t *testing.T) {
 	runWithLargeTenant(t, func(t *testing.T, f *fixture, cluster *testCluster, owner *Compactor) {
 		cluster.interceptFirstReply(func() {
-			if err := cluster.nodes["1"].compactTenant(t.Context(), largeTenant, forcedPass, time.Hour); err != nil {
+			if err := cluster.nodes["1"].tenants.CompactTenant(t.Context(), largeTenant, compact.Forced, time.Hour); err != nil {
 				t.Error(err)
 			}
 		})
-		requireNoError(t, owner.compactTenant(t.Context(), largeTenant, forcedPass, 0))
-		if count := testutil.ToFloat64(owner.metrics.compacted.objects); count != 0 {
+		requireNoError(t, owner.tenants.CompactTenant(t.Context(), largeTenant, compact.Forced, 0))
+		if count := testutil.ToFloat64(owner.metrics.compacted.Objects); count != 0 {
 			t.Errorf("the paused owner committed %v objects, expected none", count)
 		}
 		f.requireEntries(1)
@@ -245,14 +247,14 @@ func TestT2CommitOfPartsLosesItsReplyAndCompactionReplacesThem(t *testing.T) {
 			if err := apply(); err != nil {
 				t.Error(err)
 			}
-			if err := other.compactTenant(t.Context(), largeTenant, forcedPass, time.Minute); err != nil {
+			if err := other.tenants.CompactTenant(t.Context(), largeTenant, compact.Forced, time.Minute); err != nil {
 				t.Error(err)
 			}
 			return errInjected
 		})
-		requireNoError(t, owner.compactTenant(t.Context(), largeTenant, backgroundPass, 0))
+		requireNoError(t, owner.tenants.CompactTenant(t.Context(), largeTenant, compact.Background, 0))
 		time.Sleep(time.Minute)
-		requireNoError(t, other.deleteDueObjects(t.Context()))
+		requireNoError(t, other.DeleteDueObjects(t.Context()))
 		f.requireEntries(1)
 	})
 }
@@ -261,7 +263,7 @@ func TestDamagedInputOfADividedMergeIsNamed(t *testing.T) {
 	runWithLargeTenant(t, func(t *testing.T, f *fixture, _ *testCluster, owner *Compactor) {
 		object := f.listObjects(largeTenant)[3]
 		defer f.corruptObject(object.Key(), object.Section.Length/2)()
-		requireErrorNaming(t, owner.compactTenant(t.Context(), largeTenant, forcedPass, 0), object.Key())
+		requireErrorNaming(t, owner.tenants.CompactTenant(t.Context(), largeTenant, compact.Forced, 0), object.Key())
 		f.requireRunCount(tierFanIn)
 	})
 }
@@ -275,11 +277,11 @@ func TestForcedPassPreemptsABackgroundPass(t *testing.T) {
 			return apply()
 		})
 		result := make(chan error)
-		go func() { result <- owner.compactTenant(t.Context(), largeTenant, backgroundPass, 0) }()
+		go func() { result <- owner.tenants.CompactTenant(t.Context(), largeTenant, compact.Background, 0) }()
 		time.Sleep(time.Minute)
 		synctest.Wait()
 		f.bucket.SetHook(nil)
-		requireNoError(t, owner.compactTenant(t.Context(), largeTenant, forcedPass, 0))
+		requireNoError(t, owner.tenants.CompactTenant(t.Context(), largeTenant, compact.Forced, 0))
 		requireNoError(t, <-result)
 		f.requireRunCount(1)
 	})
@@ -298,7 +300,7 @@ func TestConcurrentOwnersWithBucketFaultsLoseNothing(t *testing.T) {
 					if index == 0 {
 						_ = cluster.nodes[id].RunTask(t.Context(), Task{Tenants: []string{largeTenant}})
 					} else {
-						_ = cluster.nodes[id].compactTenant(t.Context(), largeTenant, passMode(index%2), 0)
+						_ = cluster.nodes[id].tenants.CompactTenant(t.Context(), largeTenant, compact.Mode(index%2), 0)
 					}
 				})
 			}

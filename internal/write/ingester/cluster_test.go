@@ -16,7 +16,7 @@ import (
 	"ringlog/internal/model"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/ringtest"
-	"ringlog/internal/storage/compactor"
+	"ringlog/internal/storage/flush"
 	"ringlog/internal/transport"
 	"ringlog/internal/wait/waittest"
 )
@@ -39,7 +39,7 @@ func (s *fakeStorage) setDown(isDown bool) {
 	s.isDown = isDown
 }
 
-func (s *fakeStorage) Flush(_ context.Context, partition model.PartitionID, id model.ID, tenants []compactor.TenantRecords) (model.Level0Object, error) {
+func (s *fakeStorage) Flush(_ context.Context, partition model.PartitionID, id model.ID, tenants []flush.TenantRecords) (model.Level0Object, error) {
 	object := model.Level0Object{Partition: partition, ID: id}
 	var uploaded []string
 	for _, tenant := range tenants {

@@ -8,7 +8,7 @@ import (
 
 	"ringlog/internal/model"
 	"ringlog/internal/replica"
-	"ringlog/internal/storage/compactor"
+	"ringlog/internal/storage/flush"
 	"ringlog/internal/transport"
 	"ringlog/internal/wal"
 )
@@ -124,7 +124,7 @@ func (p *partition) Flush(id model.ID, records []*replica.Record, done func(mode
 }
 
 // groupByTenant returns the input of a flush, and the buffer into which each tenant's records are read in turn.
-func (p *partition) groupByTenant(records []*replica.Record) (tenants []compactor.TenantRecords, buffer []byte) {
+func (p *partition) groupByTenant(records []*replica.Record) (tenants []flush.TenantRecords, buffer []byte) {
 	byTenant, sizes := map[string][]*replica.Record{}, map[string]int{}
 	maxBytes := 0
 	for _, record := range records {
@@ -134,7 +134,7 @@ func (p *partition) groupByTenant(records []*replica.Record) (tenants []compacto
 	}
 	buffer = p.ingester.flushBuffers.Get(maxBytes)
 	for _, tenant := range slices.Sorted(maps.Keys(byTenant)) {
-		tenants = append(tenants, compactor.TenantRecords{Tenant: tenant, SizeHint: sizes[tenant], Read: func() ([][]byte, error) {
+		tenants = append(tenants, flush.TenantRecords{Tenant: tenant, SizeHint: sizes[tenant], Records: byTenant[tenant], Read: func() ([][]byte, error) {
 			return p.readPayloads(byTenant[tenant], buffer)
 		}})
 	}

@@ -1,4 +1,4 @@
-package compactor
+package compact
 
 import (
 	"context"
@@ -15,19 +15,19 @@ type tenantLocks struct {
 }
 
 type lockHolder struct {
-	mode     passMode
+	mode     Mode
 	cancel   context.CancelCauseFunc
 	released chan struct{}
 }
 
 // lockTenant waits until no other pass holds tenant, and returns the context of the pass. A forced pass cancels that of
 // a background pass with errPreempted, because paced parts on other nodes could make it wait for many minutes.
-func (l *tenantLocks) lockTenant(ctx context.Context, tenant string, mode passMode,
+func (l *tenantLocks) lockTenant(ctx context.Context, tenant string, mode Mode,
 ) (passContext context.Context, unlock func(), err error) {
 	passContext, cancel := context.WithCancelCause(ctx)
 	own := &lockHolder{mode: mode, cancel: cancel, released: make(chan struct{})}
 	for holder := l.setHolderIfAbsent(tenant, own); holder != own; holder = l.setHolderIfAbsent(tenant, own) {
-		if mode == forcedPass && holder.mode == backgroundPass {
+		if mode == Forced && holder.mode == Background {
 			holder.cancel(errPreempted)
 		}
 		select {

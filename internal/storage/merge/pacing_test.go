@@ -1,4 +1,4 @@
-package compactor
+package merge
 
 import (
 	"testing"
@@ -7,7 +7,7 @@ import (
 
 func TestPublicationPausesOnlyBesideWritesOnABusyNode(t *testing.T) {
 	start := time.Unix(1000, 0)
-	pacer := publishPacer{deadline: start.Add(maxPacedDuration)}
+	pacer := PublishPacer{deadline: start.Add(maxPacedDuration)}
 	for _, step := range []struct {
 		name       string
 		elapsed    time.Duration
@@ -26,7 +26,7 @@ func TestPublicationPausesOnlyBesideWritesOnABusyNode(t *testing.T) {
 			t.Errorf("%s: shouldPause is %v; expected %v", step.name, actual, step.expected)
 		}
 	}
-	if new(publishPacer).shouldPause(start, 1, 1) {
+	if new(PublishPacer).shouldPause(start, 1, 1) {
 		t.Error("the zero value pauses")
 	}
 }
@@ -34,7 +34,7 @@ func TestPublicationPausesOnlyBesideWritesOnABusyNode(t *testing.T) {
 func TestPublicationIsPacedNoLongerThanThePrecedingPause(t *testing.T) {
 	start := time.Unix(10_000, 0)
 	for pause, expected := range map[time.Duration]time.Duration{0: 0, time.Minute: time.Minute, time.Hour: maxPacedDuration} {
-		if actual := newPublishPacer(start, start.Add(-pause)).deadline.Sub(start); actual != expected {
+		if actual := NewPublishPacer(start, start.Add(-pause)).deadline.Sub(start); actual != expected {
 			t.Errorf("after a pause of %s, the pacing lasts %s; expected %s", pause, actual, expected)
 		}
 	}

@@ -1,4 +1,4 @@
-package compactor
+package merge
 
 import (
 	"bytes"
@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-
-	"golang.org/x/sync/errgroup"
 
 	"ringlog/internal/block"
 	"ringlog/internal/model"
@@ -34,11 +32,11 @@ type mergeCell struct {
 }
 
 // divideMerge returns about partCount cells with equal shares of inputs.
-func (c *Compactor) divideMerge(ctx context.Context, inputs []mergeInput, partCount int) ([]mergeCell, error) {
+func (m *Merger) divideMerge(ctx context.Context, inputs []Input, partCount int) ([]mergeCell, error) {
 	if partCount < 2 {
 		return newCells(nil), nil
 	}
-	samples, err := c.samplePositions(ctx, inputs, partCount*samplesPerPart)
+	samples, err := m.samplePositions(ctx, inputs, partCount*samplesPerPart)
 	if err != nil {
 		return nil, err
 	}
@@ -52,41 +50,43 @@ func (c *Compactor) divideMerge(ctx context.Context, inputs []mergeInput, partCo
 
 // samplePositions returns the starts of about count blocks of inputs, each chosen in proportion to its size. It reads
 // the indexes of at most as many sections.
-func (c *Compactor) samplePositions(ctx context.Context, inputs []mergeInput, count int) ([]mergePosition, error) {
+func (m *Merger) samplePositions(ctx context.Context, inputs []Input, count int) ([]mergePosition, error) {
 	// The concatenated sections have one sample in each stride. Its offset is random, because sections of equal size
 	// would otherwise give equal samples.
-	strideBytes := sumInputBytes(inputs)/int64(count) + 1
+	strideBytes := SumInputBytes(inputs)/int64(count) + 1
 	chooseOffset := func(stride int) int64 {
-		return int64(stride)*strideBytes + int64(c.environment.Random()%uint64(strideBytes))
+		return int64(stride)*strideBytes + int64(m.environment.Random()%uint64(strideBytes))
 	}
 	samples := make([]mergePosition, count)
-	reads, ctx := errgroup.WithContext(ctx)
-	reads.SetLimit(maxParallelReads)
+	var reads []func(context.Context) error
 	sampleCount, offset, sectionStart := 0, chooseOffset(0), int64(0)
 	for _, stored := range slices.Concat(inputs...) {
 		var fractions []float64
-		for ; sampleCount < count && offset < sectionStart+stored.section.Length; offset = chooseOffset(sampleCount) {
-			fractions = append(fractions, float64(offset-sectionStart)/float64(stored.section.Length))
+		for ; sampleCount < count && offset < sectionStart+stored.Summary.Length; offset = chooseOffset(sampleCount) {
+			fractions = append(fractions, float64(offset-sectionStart)/float64(stored.Summary.Length))
 			sampleCount++
 		}
-		if sectionStart += stored.section.Length; len(fractions) > 0 {
+		sectionStart += stored.Summary.Length
+		if len(fractions) > 0 {
 			dst := samples[sampleCount-len(fractions) : sampleCount]
-			reads.Go(func() error { return c.sampleSection(ctx, stored, fractions, dst) })
+			reads = append(reads, func(ctx context.Context) error { return m.sampleSection(ctx, stored, fractions, dst) })
 		}
 	}
-	return samples[:sampleCount], reads.Wait()
+	return samples[:sampleCount], m.environment.RunUntilError(ctx, len(reads), MaxParallelReads, func(ctx context.Context, index int) error {
+		return reads[index](ctx)
+	})
 }
 
 // sampleSection sets dst[i] to the start of the block at fractions[i] of the section's blocks.
-func (c *Compactor) sampleSection(ctx context.Context, stored storedSection, fractions []float64, dst []mergePosition) error {
-	memoryBytes := min(stored.section.IndexLength+stored.section.Length/bytesPerSummaryByte, c.budget.samplingBytes)
-	if err := c.samplingMemory.Acquire(ctx, memoryBytes); err != nil {
+func (m *Merger) sampleSection(ctx context.Context, stored Section, fractions []float64, dst []mergePosition) error {
+	memoryBytes := min(stored.Summary.IndexLength+stored.Summary.Length/bytesPerSummaryByte, m.budget.SamplingBytes)
+	if err := m.samplingMemory.Acquire(ctx, memoryBytes); err != nil {
 		return err
 	}
-	defer c.samplingMemory.Release(memoryBytes)
-	blocks, err := block.ReadBlockList(stored.section, newBucketReader(ctx, c.bucket, stored.key))
+	defer m.samplingMemory.Release(memoryBytes)
+	blocks, err := block.ReadBlockList(stored.Summary, NewBucketReader(ctx, m.store.Bucket(), stored.Key))
 	if err != nil {
-		return fmt.Errorf("object %s: %w", stored.key, err)
+		return fmt.Errorf("object %s: %w", stored.Key, err)
 	}
 	for index := 0; index < len(dst) && len(blocks) > 0; index++ {
 		info := blocks[int(fractions[index]*float64(len(blocks)))]

@@ -1,4 +1,4 @@
-package compactor
+package verify
 
 import (
 	"context"
@@ -11,6 +11,7 @@ import (
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
 	"ringlog/internal/status"
+	"ringlog/internal/storage/merge"
 )
 
 // DamagedObject is a live data object that is missing or corrupt.
@@ -27,7 +28,7 @@ type DamagedObject struct {
 }
 
 // FindDamagedObject verifies the object key. It fails with status.NotFound if the object is not live, with
-// status.Conflict if it is intact, and with the bucket's error if that is unknown. expectedLevel0 is as for Verify.
+// status.Conflict if it is intact, and with the bucket's error if that is unknown. expectedLevel0 is as in Options.
 func FindDamagedObject(ctx context.Context, store *catalog.Store, key string, expectedLevel0 map[model.PartitionID]model.IDSet,
 ) (*DamagedObject, error) {
 	object := &DamagedObject{key: key, store: store}
@@ -132,7 +133,7 @@ func (o *DamagedObject) verifyContent(ctx context.Context, listed *catalog.Objec
 	if size < 0 {
 		return fmt.Errorf("object %s: %w", o.key, bucket.ErrNotFound)
 	}
-	sections, err := readFooter(ctx, o.store.Bucket(), o.key, size)
+	sections, err := merge.ReadFooter(ctx, o.store.Bucket(), o.key, size)
 	if err != nil {
 		return err
 	}
@@ -141,9 +142,8 @@ func (o *DamagedObject) verifyContent(ctx context.Context, listed *catalog.Objec
 			return err
 		}
 	}
-	v := newVerifier(o.store)
 	for _, section := range sections {
-		if err := v.countEntries(ctx, []mergeInput{{{key: o.key, section: section}}}, model.AllTime, &rangeResult{}); err != nil {
+		if _, err := merge.CountEntries(ctx, o.store, []merge.Input{{{Key: o.key, Summary: section}}}, model.AllTime); err != nil {
 			return err
 		}
 	}

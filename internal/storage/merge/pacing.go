@@ -1,4 +1,4 @@
-package compactor
+package merge
 
 import (
 	"time"
@@ -15,23 +15,23 @@ const (
 	maxPacedDuration = 4 * time.Minute
 )
 
-// publishPacer decides when a merge of a publication leaves its processor to searches and writes. It belongs to one
+// PublishPacer decides when a merge of a publication leaves its processor to searches and writes. It belongs to one
 // goroutine. The zero value never pauses.
-type publishPacer struct {
+type PublishPacer struct {
 	deadline time.Time
 	// lastWriteTime is when writeCount was last seen to change.
 	writeCount    int64
 	lastWriteTime time.Time
 }
 
-// newPublishPacer paces a publication for no longer than the node has been without one. Publishing therefore keeps up on
+// NewPublishPacer paces a publication for no longer than the node has been without one. Publishing therefore keeps up on
 // a node that is always busy: the less time it has to spare, the less it is paced.
-func newPublishPacer(start, previousEnd time.Time) publishPacer {
-	return publishPacer{deadline: start.Add(min(start.Sub(previousEnd), maxPacedDuration)), writeCount: cpuload.GetWriteCount()}
+func NewPublishPacer(start, previousEnd time.Time) PublishPacer {
+	return PublishPacer{deadline: start.Add(min(start.Sub(previousEnd), maxPacedDuration)), writeCount: cpuload.GetWriteCount()}
 }
 
 // shouldPause takes the current values of cpuload.GetWriteCount and of the node's load.
-func (p *publishPacer) shouldPause(now time.Time, writeCount int64, load float64) bool {
+func (p *PublishPacer) shouldPause(now time.Time, writeCount int64, load float64) bool {
 	if writeCount != p.writeCount {
 		p.writeCount, p.lastWriteTime = writeCount, now
 	}

@@ -1,4 +1,4 @@
-package compactor
+package compact
 
 import (
 	"context"
@@ -9,6 +9,7 @@ import (
 
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
+	"ringlog/internal/storage/merge"
 )
 
 // mergeRound is merges of disjoint sorted runs of one day. They run on as many nodes as their size justifies.
@@ -17,16 +18,15 @@ type mergeRound struct {
 	timeRange model.TimeRange
 	// isLast means that the only merge gives the day its final form.
 	isLast  bool
-	workers *workerPool
+	workers *merge.WorkerPool
 	// commitLock orders the commits, which would otherwise conflict, and delete manifest pages that the others read.
 	commitLock *semaphore.Weighted
 }
 
 // runMerges commits the first merge in transaction, and each other one in a new transaction.
-func (r *mergeRound) runMerges(ctx context.Context, transaction *catalog.Transaction, merges [][]sortedRun) error {
-	var failures errorSummary
+func (r *mergeRound) runMerges(ctx context.Context, transaction *catalog.Transaction, merges [][]merge.SortedRun) error {
 	var isSuperseded atomic.Bool
-	failures.runTasks(len(merges), r.workers.countSlots(), func(index int) (err error) {
+	return r.environment.RunTasks(len(merges), r.workers.CountSlots(), func(index int) (err error) {
 		if isSuperseded.Load() {
 			// Another node compacts the same runs, so the rest of the plan is probably obsolete.
 			return nil
@@ -42,26 +42,25 @@ func (r *mergeRound) runMerges(ctx context.Context, transaction *catalog.Transac
 		}
 		return err
 	})
-	return failures.get()
 }
 
 // replaceRuns merges runs to one, and commits that.
-func (r *mergeRound) replaceRuns(ctx context.Context, transaction *catalog.Transaction, runs []sortedRun) error {
-	isSealed := sumRunBytes(runs) >= sealedRunBytes && (r.isLast || !r.isForced)
-	output, err := r.runMerge(ctx, mergeJob{
-		transaction: transaction, inputs: newMergeInputs(runs), timeRange: r.timeRange, isDense: isSealed || r.isLast,
-		isSealed: isSealed, memory: r.compactionMemory, isPaced: !r.isForced, workers: r.workers,
+func (r *mergeRound) replaceRuns(ctx context.Context, transaction *catalog.Transaction, runs []merge.SortedRun) error {
+	isSealed := merge.SumRunBytes(runs) >= merge.SealedRunBytes && (r.isLast || !r.isForced)
+	output, err := r.config.Merger.Run(ctx, merge.Job{
+		Transaction: transaction, Inputs: merge.NewInputs(runs), TimeRange: r.timeRange, IsDense: isSealed || r.isLast,
+		IsSealed: isSealed, IsPaced: !r.isForced, Workers: r.workers,
 	})
 	if err != nil {
 		return err
 	}
-	var change catalog.Change
+	var removed []catalog.Object
 	for _, run := range runs {
-		change.Remove = append(change.Remove, run.objects...)
+		removed = append(removed, run.Objects...)
 	}
 	if err := r.commitLock.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer r.commitLock.Release(1)
-	return r.commitMerge(ctx, transaction, output, change, r.metrics.compacted, r.deletionDelay)
+	return r.commitChange(ctx, transaction, removed, output)
 }

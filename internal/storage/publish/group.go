@@ -1,19 +1,18 @@
-package compactor
+package publish
 
 import (
 	"context"
 	"maps"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
+	"ringlog/internal/storage/merge"
 )
 
 // level0Section is one tenant's section of a level-0 object.
 type level0Section struct {
-	storedSection
+	merge.Section
 	partition model.PartitionID
 	id        model.ID
 }
@@ -27,7 +26,7 @@ type tenantGroup struct {
 // dropData releases the prefetched bytes, which must not outlive their share of the budget.
 func (g tenantGroup) dropData() {
 	for _, source := range slices.Concat(g.tenants...) {
-		source.data = nil
+		source.Data = nil
 	}
 }
 
@@ -38,14 +37,14 @@ func groupTenants(objects []model.Level0Object, maxBytes int64) []tenantGroup {
 		key := catalog.Level0Key(object.Partition, object.ID)
 		for _, section := range object.Sections {
 			sectionsByTenant[section.Tenant] = append(sectionsByTenant[section.Tenant],
-				&level0Section{storedSection{key: key, section: section}, object.Partition, object.ID})
+				&level0Section{merge.Section{Key: key, Summary: section}, object.Partition, object.ID})
 		}
 	}
 	var groups []tenantGroup
 	for _, tenant := range slices.Sorted(maps.Keys(sectionsByTenant)) {
 		var size int64
 		for _, source := range sectionsByTenant[tenant] {
-			size += source.section.Length
+			size += source.Summary.Length
 		}
 		if len(groups) == 0 || groups[len(groups)-1].size+size > maxBytes {
 			groups = append(groups, tenantGroup{})
@@ -62,25 +61,22 @@ func (p *publication) prefetchGroup(ctx context.Context, group tenantGroup) {
 	sectionsByObject := map[string][]*level0Section{}
 	for _, sections := range group.tenants {
 		for _, source := range sections {
-			sectionsByObject[source.key] = append(sectionsByObject[source.key], source)
+			sectionsByObject[source.Key] = append(sectionsByObject[source.Key], source)
 		}
 	}
-	var reads errgroup.Group
-	reads.SetLimit(maxParallelReads)
-	for _, sections := range sectionsByObject {
-		reads.Go(func() error {
-			start, end := sections[0].section.Offset, int64(0)
+	keys := slices.Sorted(maps.Keys(sectionsByObject))
+	_ = p.environment.RunTasks(len(keys), merge.MaxParallelReads, func(index int) error {
+		sections := sectionsByObject[keys[index]]
+		start, end := sections[0].Summary.Offset, int64(0)
+		for _, source := range sections {
+			start, end = min(start, source.Summary.Offset), max(end, source.Summary.Offset+source.Summary.Length)
+		}
+		data := make([]byte, end-start)
+		if p.store.Bucket().ReadRange(ctx, sections[0].Key, start, data) == nil {
 			for _, source := range sections {
-				start, end = min(start, source.section.Offset), max(end, source.section.Offset+source.section.Length)
+				source.Data = data[source.Summary.Offset-start:][:source.Summary.Length]
 			}
-			data := make([]byte, end-start)
-			if p.bucket.ReadRange(ctx, sections[0].key, start, data) == nil {
-				for _, source := range sections {
-					source.data = data[source.section.Offset-start:][:source.section.Length]
-				}
-			}
-			return nil
-		})
-	}
-	_ = reads.Wait() // The tasks return no error.
+		}
+		return nil
+	})
 }

@@ -1,15 +1,16 @@
-package compactor
+package verify
 
 import (
 	"errors"
 
 	"ringlog/internal/bucket"
+	"ringlog/internal/storage/merge"
 )
 
 // maxReportedKeys bounds each list in a Report.
 const maxReportedKeys = 1000
 
-// Report is the result of Verify.
+// Report is the result of Run.
 type Report struct {
 	TenantCount int64 `json:"tenant_count"`
 	// ObjectCount and StoredBytes count the live data objects: those in a manifest, and unpublished level-0 objects.
@@ -33,23 +34,20 @@ type Report struct {
 
 func (r *Report) addProblem(err error) {
 	r.ProblemCount++
-	if len(r.Problems) < maxReportedKeys {
-		r.Problems = append(r.Problems, err.Error())
-	}
+	r.Problems = appendBounded(r.Problems, err.Error())
 }
 
 func (r *Report) addUnreferenced(info bucket.ObjectInfo) {
 	r.UnreferencedBytes += info.Size
 	r.UnreferencedCount++
-	if len(r.UnreferencedKeys) < maxReportedKeys {
-		r.UnreferencedKeys = append(r.UnreferencedKeys, info.Key)
-	}
+	r.UnreferencedKeys = appendBounded(r.UnreferencedKeys, info.Key)
 }
 
 // rangeResult is the outcome of verifying one time range of a tenant. It is discarded if the range is repeated.
 type rangeResult struct {
-	objectCount, storedBytes, storedEntries, distinctEntries, rawBytes int64
-	problems                                                           []error
+	objectCount, storedBytes int64
+	counts                   merge.Counts
+	problems                 []error
 }
 
 func (r *rangeResult) hasMissingObject() bool {
@@ -59,10 +57,29 @@ func (r *rangeResult) hasMissingObject() bool {
 func (r *Report) addRange(result *rangeResult) {
 	r.ObjectCount += result.objectCount
 	r.StoredBytes += result.storedBytes
-	r.StoredEntries += result.storedEntries
-	r.DistinctEntries += result.distinctEntries
-	r.RawBytes += result.rawBytes
+	r.StoredEntries += result.counts.StoredEntries
+	r.DistinctEntries += result.counts.DistinctEntries
+	r.RawBytes += result.counts.RawBytes
 	for _, err := range result.problems {
 		r.addProblem(err)
 	}
+}
+
+// addTenant adds the report of one tenant.
+func (r *Report) addTenant(tenant Report) {
+	r.TenantCount++
+	r.addRange(&rangeResult{
+		objectCount: tenant.ObjectCount, storedBytes: tenant.StoredBytes,
+		counts: merge.Counts{StoredEntries: tenant.StoredEntries, DistinctEntries: tenant.DistinctEntries, RawBytes: tenant.RawBytes},
+	})
+	r.UnreferencedCount += tenant.UnreferencedCount
+	r.UnreferencedBytes += tenant.UnreferencedBytes
+	r.UnreferencedKeys = appendBounded(r.UnreferencedKeys, tenant.UnreferencedKeys...)
+	r.ProblemCount += tenant.ProblemCount
+	r.Problems = appendBounded(r.Problems, tenant.Problems...)
+}
+
+// appendBounded appends items to list, up to a length of maxReportedKeys.
+func appendBounded(list []string, items ...string) []string {
+	return append(list, items[:min(len(items), maxReportedKeys-len(list))]...)
 }

@@ -1,15 +1,25 @@
-package compactor
+// Package flush merges the records of a partition into a level-0 object.
+package flush
 
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"math"
+	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"ringlog/internal/block"
+	"ringlog/internal/bucket"
 	"ringlog/internal/catalog"
+	"ringlog/internal/memory/bufferpool"
 	"ringlog/internal/model"
+	"ringlog/internal/parallel"
+	"ringlog/internal/replica"
 	"ringlog/internal/sched/cpuload"
+	"ringlog/internal/storage/merge"
 )
 
 // TenantRecords is the input of a flush for one tenant.
@@ -17,8 +27,10 @@ type TenantRecords struct {
 	Tenant string
 	// SizeHint is the approximate total length of the records, or 0.
 	SizeHint int
-	// Read returns the tenant's records. Flush calls it once, and stops using the result before it calls the next
-	// tenant's Read, so the caller may reuse one buffer.
+	// Records describes the results of Read, in the same order.
+	Records []*replica.Record
+	// Read returns the payloads of the tenant's records. Flush stops using the result before it calls any Read
+	// again, so the caller may reuse one buffer.
 	Read func() ([][]byte, error)
 }
 
@@ -33,26 +45,54 @@ const (
 // storedBlockBytes approximates the size of a full block in a record.
 const storedBlockBytes = block.DefaultBlockBytes / 3
 
+// Config configures a Flusher. All fields are required.
+type Config struct {
+	Bucket  bucket.Bucket
+	Budget  *merge.Budget
+	Runner  parallel.Runner
+	Logger  *slog.Logger
+	Metrics merge.StageMetrics
+	// QuarantineCounter counts the records that were uploaded without being decoded.
+	QuarantineCounter prometheus.Counter
+}
+
+// Flusher uploads level-0 objects. It is safe for concurrent use.
+type Flusher struct {
+	config       Config
+	flushBuffers bufferpool.Pool
+	flushShare   cpuload.Share
+	// lastFlushEnd is in Unix nanoseconds.
+	lastFlushEnd  atomic.Int64
+	isFlushBehind atomic.Bool
+}
+
+// New returns a Flusher.
+func New(config Config) *Flusher {
+	return &Flusher{config: config, flushShare: cpuload.Share{Divisor: flushShareDivisor}}
+}
+
 // Flush merges records into one level-0 object and uploads it. tenants must be sorted and unique. The caller never
-// passes an id twice, not even after an error, since the first upload may still apply.
+// passes an id twice, not even after an error, since the first upload may still apply. If only some of the records
+// can be decoded, it uploads nothing and returns a *replica.UndecodableRecordsError.
 //
 // Its memory is the records of one tenant, the object, which is about as large as all records, and at most a third
-// of Config.MemoryBytes for decoded records.
-func (c *Compactor) Flush(ctx context.Context, partition model.PartitionID, id model.ID, tenants []TenantRecords,
+// of the budget for decoded records.
+func (f *Flusher) Flush(ctx context.Context, partition model.PartitionID, id model.ID, tenants []TenantRecords,
 ) (model.Level0Object, error) {
-	c.isFlushBehind.Store(time.Since(time.Unix(0, c.lastFlushEnd.Load())) < flushBacklogGap)
-	defer func() { c.lastFlushEnd.Store(time.Now().UnixNano()) }()
+	f.isFlushBehind.Store(time.Since(time.Unix(0, f.lastFlushEnd.Load())) < flushBacklogGap)
+	defer func() { f.lastFlushEnd.Store(time.Now().UnixNano()) }()
 	key := catalog.Level0Key(partition, id)
 	sizeHint := 0
 	for _, tenant := range tenants {
 		sizeHint += tenant.SizeHint
 	}
-	writer := block.NewObjectWriter(c.flushBuffers.Get(sizeHint+sizeHint/8), fastOptions)
+	writer := block.NewObjectWriter(f.flushBuffers.Get(sizeHint+sizeHint/8), merge.FastOptions)
 	var duplicateCount int64
 	for _, tenant := range tenants {
-		count, err := c.flushTenant(ctx, writer, tenant)
+		count, err := f.flushTenant(ctx, writer, tenant)
 		if err != nil {
-			return model.Level0Object{}, fmt.Errorf("flush records of tenant %q to %s: %w", tenant.Tenant, key, err)
+			cause := fmt.Errorf("flush records of tenant %q to %s: %w", tenant.Tenant, key, err)
+			return f.quarantineRecords(ctx, partition, id, tenants, cause)
 		}
 		duplicateCount += count
 	}
@@ -60,16 +100,16 @@ func (c *Compactor) Flush(ctx context.Context, partition model.PartitionID, id m
 	if err != nil {
 		return model.Level0Object{}, fmt.Errorf("flush %s: %w", key, err)
 	}
-	defer c.flushBuffers.Put(data)
-	if err := c.bucket.Put(ctx, key, data); err != nil {
+	defer f.flushBuffers.Put(data)
+	if err := f.config.Bucket.Put(ctx, key, data); err != nil {
 		return model.Level0Object{}, err
 	}
 	var entryCount int64
 	for _, section := range sections {
 		entryCount += section.EntryCount
 	}
-	c.metrics.level0.addObject(entryCount, int64(len(data)))
-	c.metrics.duplicates.Add(float64(duplicateCount))
+	f.config.Metrics.AddObject(entryCount, int64(len(data)))
+	f.config.Metrics.Duplicates.Add(float64(duplicateCount))
 	return model.Level0Object{Partition: partition, ID: id, Sections: sections}, nil
 }
 
@@ -77,7 +117,7 @@ func (c *Compactor) Flush(ctx context.Context, partition model.PartitionID, id m
 //
 // A merge decodes a block of every source at once. Records beyond the budget are therefore merged in batches to
 // temporary sections, of which the final merge decodes only one block each.
-func (c *Compactor) flushTenant(ctx context.Context, writer *block.ObjectWriter, tenant TenantRecords) (int64, error) {
+func (f *Flusher) flushTenant(ctx context.Context, writer *block.ObjectWriter, tenant TenantRecords) (int64, error) {
 	records, err := tenant.Read()
 	if err != nil {
 		return 0, err
@@ -85,8 +125,8 @@ func (c *Compactor) flushTenant(ctx context.Context, writer *block.ObjectWriter,
 	var sources, batch []block.Source
 	var batchBytes, duplicateCount int64
 	for _, record := range records {
-		if batchBytes >= c.budget.flushBatchBytes {
-			source, count, err := c.mergeToMemory(ctx, tenant.Tenant, batch, batchBytes)
+		if batchBytes >= f.config.Budget.FlushBatchBytes {
+			source, count, err := f.mergeToMemory(ctx, tenant.Tenant, batch, batchBytes)
 			if err != nil {
 				return 0, err
 			}
@@ -94,17 +134,17 @@ func (c *Compactor) flushTenant(ctx context.Context, writer *block.ObjectWriter,
 			batch, batchBytes = nil, 0
 		}
 		batch = append(batch, block.NewRecordSource(record))
-		batchBytes += min(int64(len(record)), storedBlockBytes) + inputOverheadBytes/4
+		batchBytes += min(int64(len(record)), storedBlockBytes) + merge.InputOverheadBytes/4
 	}
-	_, count, err := c.writeSection(ctx, writer, tenant.Tenant, append(sources, batch...))
+	_, count, err := f.writeSection(ctx, writer, tenant.Tenant, append(sources, batch...))
 	return duplicateCount + count, err
 }
 
 // mergeToMemory merges sources to a temporary section of about sizeHint bytes, and returns a source that reads it.
-func (c *Compactor) mergeToMemory(ctx context.Context, tenant string, sources []block.Source, sizeHint int64,
+func (f *Flusher) mergeToMemory(ctx context.Context, tenant string, sources []block.Source, sizeHint int64,
 ) (source block.Source, duplicateCount int64, err error) {
-	writer := block.NewObjectWriter(make([]byte, 0, sizeHint), fastOptions)
-	section, duplicateCount, err := c.writeSection(ctx, writer, tenant, sources)
+	writer := block.NewObjectWriter(make([]byte, 0, sizeHint), merge.FastOptions)
+	section, duplicateCount, err := f.writeSection(ctx, writer, tenant, sources)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -121,15 +161,18 @@ func (c *Compactor) mergeToMemory(ctx context.Context, tenant string, sources []
 }
 
 // writeSection merges sources into one section of writer.
-func (c *Compactor) writeSection(ctx context.Context, writer *block.ObjectWriter, tenant string, sources []block.Source,
+func (f *Flusher) writeSection(ctx context.Context, writer *block.ObjectWriter, tenant string, sources []block.Source,
 ) (section model.Section, duplicateCount int64, err error) {
 	entries := block.Merge(sources, block.ScanOptions{TimeRange: model.AllTime})
 	defer entries.Close()
 	computingSince := time.Now()
-	_, err = writeEntries(writer, entries, math.MaxInt64, func() error {
-		c.flushShare.Charge(time.Since(computingSince))
-		if c.isFlushBehind.Load() {
-			c.flushShare.YieldIfDue(1)
+	_, err = merge.WriteEntries(writer, entries, math.MaxInt64, func() error {
+		if f.config.Runner.IsSequential {
+			return ctx.Err() // Yielding depends on the real clock and load.
+		}
+		f.flushShare.Charge(time.Since(computingSince))
+		if f.isFlushBehind.Load() {
+			f.flushShare.YieldIfDue(1)
 		} else {
 			cpuload.Yield(1)
 		}

@@ -1,0 +1,25 @@
+package catalog
+
+import (
+	"errors"
+
+	"ringlog/internal/bucket"
+)
+
+// MaxAttempts bounds the retries of a step that other writers or garbage collection invalidate.
+const MaxAttempts = 8
+
+// IsConflict reports whether another process may have caused err, so that a retry on the current state may succeed.
+func IsConflict(err error) bool {
+	return errors.Is(err, ErrSuperseded) || errors.Is(err, ErrUploadAgain) ||
+		errors.Is(err, bucket.ErrNotFound)
+}
+
+// RetryConflicts calls step until it returns something other than a conflict, at most MaxAttempts times.
+func RetryConflicts(step func() error) error {
+	for attempt := 1; ; attempt++ {
+		if err := step(); !IsConflict(err) || attempt == MaxAttempts {
+			return err
+		}
+	}
+}

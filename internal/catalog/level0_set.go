@@ -1,0 +1,33 @@
+package catalog
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"ringlog/internal/model"
+)
+
+// Level0Set is a set of level-0 objects.
+type Level0Set map[model.PartitionID]model.IDSet
+
+func (s Level0Set) AddID(partition model.PartitionID, id model.ID) {
+	ids := s[partition]
+	ids.Add(id)
+	s[partition] = ids
+}
+
+// LoadLedger reads the ledger of partition into s, unless s has that partition already.
+func (s Level0Set) LoadLedger(ctx context.Context, store *Store, partition model.PartitionID) (err error) {
+	if _, isLoaded := s[partition]; !isLoaded {
+		s[partition], err = store.ReadLedger(ctx, partition)
+	}
+	return err
+}
+
+func (s Level0Set) ListSources() (sources []Source) {
+	for _, partition := range slices.Sorted(maps.Keys(s)) {
+		sources = append(sources, Source{Partition: partition, IDs: s[partition]})
+	}
+	return sources
+}

@@ -1,0 +1,229 @@
+// Package compact merges the sorted runs of a tenant to their final form, and applies retention.
+package compact
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"ringlog/internal/catalog"
+	"ringlog/internal/model"
+	"ringlog/internal/parallel"
+	"ringlog/internal/storage/garbage"
+	"ringlog/internal/storage/merge"
+)
+
+// maxPlannedObjects bounds the objects that one background round or one expiry holds in memory.
+const maxPlannedObjects = 1 << 14
+
+// Config configures a Compactor. All fields are required.
+type Config struct {
+	Store     *catalog.Store
+	Merger    *merge.Merger
+	Budget    *merge.Budget
+	Collector *garbage.Collector
+	// Interval is the mean time between background passes. The delays of the merge policy are multiples of it.
+	Interval time.Duration
+	// ReadRetention reads from the bucket how long a tenant's entries are kept after their timestamps. 0 means forever.
+	ReadRetention func(ctx context.Context, tenant string) (time.Duration, error)
+	// ReadConfirmedTime returns a time that the bucket's clock has reached.
+	ReadConfirmedTime func(ctx context.Context) (time.Time, error)
+	Logger            *slog.Logger
+	Metrics           merge.StageMetrics
+	// ExpiredObjectCounter and ExpiredEntryCounter count what retention removes.
+	ExpiredObjectCounter, ExpiredEntryCounter prometheus.Counter
+}
+
+// Compactor rewrites the objects of tenants. It is safe for concurrent use.
+type Compactor struct {
+	config      Config
+	store       *catalog.Store
+	environment catalog.Environment
+	tenantLocks tenantLocks
+}
+
+// New returns a Compactor.
+func New(config Config) *Compactor {
+	return &Compactor{config: config, store: config.Store, environment: config.Store.Environment()}
+}
+
+// RunExclusively calls work while this node runs no other pass over tenant. A Forced call cancels the context of a
+// Background call, which then returns nil. The exclusion only avoids waste, so a sequential environment omits it.
+func (c *Compactor) RunExclusively(ctx context.Context, tenant string, mode Mode, work func(context.Context) error) error {
+	if c.environment.IsSequential {
+		return work(ctx)
+	}
+	ctx, unlock, err := c.tenantLocks.lockTenant(ctx, tenant, mode)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	if err := work(ctx); !errors.Is(context.Cause(ctx), errPreempted) {
+		return err
+	}
+	return nil
+}
+
+// Mode selects the policy and the speed of a pass over a tenant.
+type Mode int
+
+const (
+	// Background merges full tiers and settled days, with pacing.
+	Background Mode = iota
+	// Forced gives every day its final form, at full speed.
+	Forced
+)
+
+// tenantCompaction is one pass of retention and compaction over a tenant. Each of its changes is one transaction, so
+// passes on several nodes can only waste each other's work.
+type tenantCompaction struct {
+	*Compactor
+	tenant    string
+	startTime time.Time
+	// retained holds the timestamps that retention kept at the start of the pass.
+	retained      model.TimeRange
+	retention     time.Duration
+	deletionDelay time.Duration
+	isForced      bool
+}
+
+// CompactTenant applies retention to the tenant, and merges the sorted runs of each day as far as mode asks.
+func (c *Compactor) CompactTenant(ctx context.Context, tenant string, mode Mode, deletionDelay time.Duration) error {
+	pass := tenantCompaction{
+		Compactor: c, tenant: tenant, retained: model.AllTime, deletionDelay: deletionDelay, isForced: mode == Forced,
+	}
+	if err := c.RunExclusively(ctx, tenant, mode, pass.run); err != nil {
+		return fmt.Errorf("compact tenant %q: %w", tenant, err)
+	}
+	return nil
+}
+
+func (p *tenantCompaction) run(ctx context.Context) error {
+	p.startTime = p.environment.Now()
+	// Neither an unknown retention nor a day with a corrupt object stops the other work.
+	var failures parallel.ErrorSummary
+	failures.Add(p.loadRetention(ctx))
+
+	var hasExpiredObjects bool
+	var days []int64
+	err := catalog.RetryConflicts(func() (err error) {
+		hasExpiredObjects, days, err = p.findWork(ctx)
+		return err
+	})
+	if err == nil && hasExpiredObjects {
+		err = p.repeatStep(ctx, p.expireObjects)
+	}
+	failures.Add(err)
+	for _, day := range days {
+		failures.Add(p.repeatStep(ctx, func(ctx context.Context, transaction *catalog.Transaction) (bool, error) {
+			return p.mergeDay(ctx, transaction, day)
+		}))
+	}
+	return failures.Err()
+}
+
+// findWork reports whether objects have expired, and which days need a merge. For a small tenant with nothing to do,
+// its one request is the cost of the whole pass.
+func (p *tenantCompaction) findWork(ctx context.Context) (hasExpiredObjects bool, days []int64, err error) {
+	manifest, err := p.store.ReadManifest(ctx, p.tenant)
+	if err != nil {
+		return false, nil, err
+	}
+	expired, err := p.listExpiredObjects(ctx, manifest)
+	if err != nil {
+		return false, nil, err
+	}
+	// The policy needs only each sorted run's size, time range and age, so one object can stand for the run.
+	summaries := map[int64]map[uint64]catalog.Object{}
+	for object, err := range manifest.ScanObjects(ctx, catalog.Filter{TimeRange: p.retained, SkipSealed: !p.isForced}) {
+		if err != nil {
+			return false, nil, err
+		}
+		day := merge.GetDay(object.Section.TimeRange.Max)
+		if summaries[day] == nil {
+			summaries[day] = map[uint64]catalog.Object{}
+		}
+		if summary, isKnown := summaries[day][object.SortedRun]; isKnown {
+			object.Size += summary.Size
+			object.Section.TimeRange = object.Section.TimeRange.Union(summary.Section.TimeRange)
+		} else if len(summaries[day]) == maxPlannedObjects {
+			continue
+		}
+		summaries[day][object.SortedRun] = object
+	}
+	for _, day := range slices.Sorted(maps.Keys(summaries)) {
+		if selected, _ := p.selectRuns(slices.Collect(maps.Values(summaries[day])), day); len(selected) > 0 {
+			days = append(days, day)
+		}
+	}
+	return len(expired) > 0, days, nil
+}
+
+func (p *tenantCompaction) selectRuns(objects []catalog.Object, day int64) (selected []merge.SortedRun, isFinal bool) {
+	if p.isForced {
+		return selectFinalRuns(merge.GroupSortedRuns(objects), p.retained), true
+	}
+	return selectBackgroundRuns(merge.GroupSortedRuns(objects), day, p.startTime, p.config.Interval)
+}
+
+// repeatStep runs step in new transactions until it reports that nothing remains.
+func (p *tenantCompaction) repeatStep(ctx context.Context,
+	step func(context.Context, *catalog.Transaction) (hasMore bool, err error),
+) error {
+	for hasMore := true; hasMore; {
+		var previousError error
+		var previousVersion uint64
+		err := catalog.RetryConflicts(func() error {
+			transaction, err := p.store.Begin(ctx, p.tenant)
+			if err != nil {
+				return err
+			}
+			if previousError != nil && transaction.Version() == previousVersion {
+				// Nothing replaced the missing object, so it is lost, and merging again would only fail again.
+				return previousError
+			}
+			hasMore, err = step(ctx, transaction)
+			previousError, previousVersion = err, transaction.Version()
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// mergeDay runs one round of merges, each of which replaces some sorted runs of a day with one.
+func (p *tenantCompaction) mergeDay(ctx context.Context, transaction *catalog.Transaction, day int64,
+) (hasMore bool, err error) {
+	var objects []catalog.Object
+	filter := catalog.Filter{TimeRange: merge.GetDayRange(day).Intersect(p.retained), SkipSealed: !p.isForced}
+	for object, err := range transaction.ScanObjects(ctx, filter) {
+		if err != nil {
+			return false, err
+		}
+		// Any subset of a sorted run is sorted too, so a partial listing is a valid input.
+		objects = append(objects, object)
+		if !p.isForced && len(objects) == maxPlannedObjects {
+			break
+		}
+	}
+	selected, isFinal := p.selectRuns(objects, day)
+	merges := planMerges(selected, isFinal, p.config.Budget)
+	if len(merges) == 0 {
+		return false, nil
+	}
+	round := mergeRound{
+		tenantCompaction: p, timeRange: filter.TimeRange, isLast: isFinal && len(merges[0]) == len(selected),
+		workers:    p.config.Merger.NewWorkerPool(p.tenant, merge.SumRunBytes(slices.Concat(merges...)), !p.isForced),
+		commitLock: p.environment.NewSemaphore(1),
+	}
+	// A forced pass ends with the merge of everything that it listed, even if new objects keep arriving.
+	return !p.isForced || !round.isLast, round.runMerges(ctx, transaction, merges)
+}

@@ -1,0 +1,175 @@
+package merge
+
+import (
+	"ringlog/internal/block"
+	"ringlog/internal/model"
+)
+
+// The encodings of stored objects. journal/compaction-cost.md has the measured alternatives.
+var (
+	// FastOptions is for objects that a later merge will rewrite. They hold the newest data, so fast scans matter too.
+	FastOptions = block.WriterOptions{
+		Codec: block.CodecMinLZ, BlockBytes: block.DefaultBlockBytes, MinCopyBytes: block.DefaultBlockBytes / 2,
+	}
+	// denseOptions is for the last merge of an entry.
+	denseOptions = block.WriterOptions{Codec: block.CodecSplit, BlockBytes: 1 << 20, MinCopyBytes: 1 << 19}
+)
+
+func getWriterOptions(isDense bool) block.WriterOptions {
+	if isDense {
+		return denseOptions
+	}
+	return FastOptions
+}
+
+const (
+	// SealedRunBytes is the input size from which a merge is the last one that background compaction does. A very large
+	// tenant therefore keeps sorted runs that are short in time, and a query for one hour does not list a whole day.
+	SealedRunBytes = 4 << 30
+	// A query of all streams over a few seconds reads most of each sorted run that covers them. Publishing therefore cuts
+	// a large tenant into time slices of at most maxSliceBytes.
+	maxSliceBytes = 32 << 20
+	// MaxParallelReads bounds the concurrent bucket requests of one step.
+	MaxParallelReads = 16
+
+	maxObjectBytes    = 32 << 20
+	minReadAheadBytes = 128 << 10
+	maxReadAheadBytes = 4 << 20
+	// readAheadStepDivisor sets the precision with which allocateMerge fits the read-ahead.
+	readAheadStepDivisor = 8
+	// efficientReadBytes is the size below which a request costs more CPU time than its bytes do.
+	efficientReadBytes = 1 << 20
+	// MaxInputs bounds the fan-in of a merge of small inputs.
+	MaxInputs = 256
+
+	// decodedEntryBytes approximates the memory of an entry's decoded columns and of its stream key.
+	decodedEntryBytes = 256
+	// bytesPerSummaryByte is the stored data for each byte of the block summaries that a merge keeps from an index.
+	bytesPerSummaryByte = 64
+	// encoderBlockCount approximates the buffers of a writer, in blocks.
+	encoderBlockCount = 6
+	// InputOverheadBytes approximates the structures of a merge input, and mergeOverheadBytes those of a merge.
+	InputOverheadBytes = 2 << 10
+	mergeOverheadBytes = 256 << 10
+)
+
+// Budget divides a node's memory for storage work. One eighth is left for SamplingBytes and the codecs' pooled buffers.
+type Budget struct {
+	// PrefetchBytes is for the level-0 sections of small tenants, which are read in groups of GroupBytes.
+	PrefetchBytes, GroupBytes int64
+	// MergeBytes is for all merges of publishing, and again for all merges of compaction. A merge may use half of
+	// it for its inputs, and half for its output.
+	MergeBytes int64
+	// ObjectBytes is the size at which a tenant object ends at the next stream boundary.
+	ObjectBytes int64
+	// SliceBytes bounds the input of a routine publication's merge.
+	SliceBytes int64
+	// FlushBatchBytes is the size of the records that a flush decodes at once.
+	FlushBatchBytes int64
+	// SamplingBytes is for the indexes that are read to divide a merge.
+	SamplingBytes int64
+	// A merge is divided into parts of at least this many input bytes. A paced part takes about 10 minutes.
+	ForcedPartBytes, PacedPartBytes int64
+	// PartBytesPerInput is the least mean size that a part reads from an input. Whatever its size, a part also reads the
+	// index of each input, and decodes a block that the next part decodes again.
+	PartBytesPerInput int64
+	// SlotCount is the number of parts of large merges that this node runs at once. It assumes the same of its peers.
+	SlotCount int
+}
+
+// NewBudget divides totalBytes.
+func NewBudget(totalBytes int64) *Budget {
+	mergeBytes := totalBytes * 3 / 8
+	objectBytes := min(mergeBytes/6, maxObjectBytes)
+	return &Budget{
+		SlotCount:       max(1, min(countProcessors(), int(mergeBytes/(4*objectBytes)))),
+		PrefetchBytes:   totalBytes / 8,
+		GroupBytes:      totalBytes / 16,
+		MergeBytes:      mergeBytes,
+		ObjectBytes:     objectBytes,
+		SliceBytes:      maxSliceBytes,
+		FlushBatchBytes: totalBytes / 16,
+		SamplingBytes:   totalBytes / 32,
+
+		ForcedPartBytes:   maxObjectBytes,
+		PacedPartBytes:    SealedRunBytes,
+		PartBytesPerInput: 256 << 10,
+	}
+}
+
+func estimateDecodedBytes(section model.Section) int64 {
+	return section.RawBytes + section.EntryCount*decodedEntryBytes
+}
+
+// estimateInputMemory returns the memory of a merge input, which has one section open at a time.
+func estimateInputMemory(input Input, readAheadBytes int64) (size int64) {
+	for _, stored := range input {
+		section := stored.Summary
+		decodedBytes := min(estimateDecodedBytes(section), 2*int64(getWriterOptions(stored.IsDense).BlockBytes))
+		bufferBytes := 2 * min(section.Length, readAheadBytes)
+		size = max(size, InputOverheadBytes+decodedBytes+bufferBytes+section.Length/bytesPerSummaryByte)
+	}
+	return size
+}
+
+// GetMaxFanIn returns how many of the first inputs one merge can take. It is at least 2, so that merging progresses.
+func (b *Budget) GetMaxFanIn(inputs []Input) int {
+	count, remainingBytes := 0, b.MergeBytes/2
+	for ; count < min(len(inputs), MaxInputs); count++ {
+		if remainingBytes -= estimateInputMemory(inputs[count], minReadAheadBytes); remainingBytes < 0 {
+			break
+		}
+	}
+	return max(count, 2)
+}
+
+// mergeAllocation is the memory of one merge.
+type mergeAllocation struct {
+	readAheadBytes, outputBytes, totalBytes int64
+}
+
+// allocateMerge gives inputs the largest read-ahead that fits the merge's share of the memory. The share is that of one
+// of concurrency merges, or of as many as fit with small reads.
+func (b *Budget) allocateMerge(inputs []Input, options block.WriterOptions, concurrency int) mergeAllocation {
+	outputBytes, writerBytes := b.estimateWriterMemory(inputs, options)
+	fittingCount := b.MergeBytes / (writerBytes + sumInputMemory(inputs, 2*minReadAheadBytes))
+	shareBytes := b.MergeBytes / max(1, min(int64(concurrency), fittingCount))
+	isWithinShare := func(readAheadBytes int64) bool {
+		if readAheadBytes > efficientReadBytes {
+			// Larger reads gain little, so they must leave room for other merges.
+			return sumInputMemory(inputs, readAheadBytes) <= shareBytes/4
+		}
+		return sumInputMemory(inputs, readAheadBytes) <= max(shareBytes/4, shareBytes-writerBytes)
+	}
+	readAheadBytes := int64(maxReadAheadBytes)
+	for readAheadBytes > minReadAheadBytes && !isWithinShare(readAheadBytes) {
+		readAheadBytes = max(readAheadBytes-readAheadBytes/readAheadStepDivisor, minReadAheadBytes)
+	}
+	return mergeAllocation{
+		readAheadBytes: readAheadBytes, outputBytes: outputBytes,
+		totalBytes: min(b.MergeBytes, writerBytes+sumInputMemory(inputs, readAheadBytes)),
+	}
+}
+
+// estimateWriterMemory returns the size of the output buffer of a merge, and that of all its memory besides the inputs.
+func (b *Budget) estimateWriterMemory(inputs []Input, options block.WriterOptions) (outputBytes, totalBytes int64) {
+	var decodedBytes int64
+	for _, input := range inputs {
+		for _, stored := range input {
+			decodedBytes += estimateDecodedBytes(stored.Summary)
+		}
+	}
+	// An object ends inside a stream at 1.5 times ObjectBytes, and is then followed by its index.
+	largestObjectBytes := b.ObjectBytes*3/2 + b.ObjectBytes/8
+	outputBytes = min(SumInputBytes(inputs), largestObjectBytes)
+	headAndIndexBytes := outputBytes / 4
+	encoderBytes := encoderBlockCount * min(decodedBytes, int64(options.BlockBytes))
+	return outputBytes, mergeOverheadBytes + encoderBytes + outputBytes + headAndIndexBytes
+}
+
+func sumInputMemory(inputs []Input, readAheadBytes int64) (size int64) {
+	for _, input := range inputs {
+		size += estimateInputMemory(input, readAheadBytes)
+	}
+	return size
+}

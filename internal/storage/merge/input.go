@@ -1,0 +1,170 @@
+package merge
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"ringlog/internal/block"
+	"ringlog/internal/bucket"
+	"ringlog/internal/catalog"
+	"ringlog/internal/model"
+)
+
+// Section is a section of an object in the bucket.
+type Section struct {
+	Key     string        `cbor:"1,keyasint"`
+	Summary model.Section `cbor:"2,keyasint"`
+	IsDense bool          `cbor:"3,keyasint"`
+	// minKey and maxKey bound the stream keys of a tenant object. They are nil for a level-0 section.
+	minKey, maxKey []byte
+	// Data holds the whole section if it has been prefetched.
+	Data []byte `cbor:"-"`
+}
+
+// Input is one or more sections that together are sorted and have no duplicates.
+type Input []Section
+
+// SumInputBytes returns the stored size of inputs.
+func SumInputBytes(inputs []Input) (size int64) {
+	for _, input := range inputs {
+		for _, stored := range input {
+			size += stored.Summary.Length
+		}
+	}
+	return size
+}
+
+// selectInputs returns the sections of inputs that may have an entry in both ranges, and omits inputs without one.
+func selectInputs(inputs []Input, keyRange block.KeyRange, timeRange model.TimeRange) (selected []Input) {
+	for _, input := range inputs {
+		var sections Input
+		for _, stored := range input {
+			if stored.Summary.TimeRange.Overlaps(timeRange) && (stored.maxKey == nil || keyRange.Overlaps(stored.minKey, stored.maxKey)) {
+				sections = append(sections, stored)
+			}
+		}
+		if len(sections) > 0 {
+			selected = append(selected, sections)
+		}
+	}
+	return selected
+}
+
+// sectionReader opens stored sections as sources of a merge.
+type sectionReader struct {
+	store          *catalog.Store
+	readAheadBytes int64
+	// keyRange excludes the blocks that lie outside it.
+	keyRange block.KeyRange
+	// runRead runs each bucket request that the merge makes after openInputs.
+	runRead func(read func() error) error
+}
+
+func runDirectly(read func() error) error { return read() }
+
+func NewBucketReader(ctx context.Context, source bucket.Bucket, key string) block.ReadFunc {
+	return func(offset int64, dst []byte) error { return source.ReadRange(ctx, key, offset, dst) }
+}
+
+// ReadFooter returns the sections of a stored object.
+func ReadFooter(ctx context.Context, source bucket.Bucket, key string, size int64) ([]model.Section, error) {
+	sections, err := block.ReadSections(size, NewBucketReader(ctx, source, key))
+	if err != nil {
+		return nil, fmt.Errorf("object %s: %w", key, err)
+	}
+	return sections, nil
+}
+
+// openInputs returns a source for each input that overlaps timeRange. It makes their first requests in parallel.
+func (r *sectionReader) openInputs(ctx context.Context, inputs []Input, timeRange model.TimeRange,
+) ([]block.Source, error) {
+	selected := selectInputs(inputs, r.keyRange, timeRange)
+	sources := make([]block.Source, len(selected))
+	runner := r.store.Environment().Runner
+	if !slices.ContainsFunc(selected, func(input Input) bool { return input[0].Data == nil }) {
+		runner.IsSequential = true // No input waits for the bucket.
+	}
+	return sources, runner.RunTasks(len(selected), MaxParallelReads, func(index int) (err error) {
+		sources[index], err = r.openInput(ctx, selected[index], timeRange)
+		return err
+	})
+}
+
+// openInput opens the first section of input. The source opens the others when the merge reaches them.
+func (r *sectionReader) openInput(ctx context.Context, input Input, timeRange model.TimeRange,
+) (*block.SectionSource, error) {
+	stored := input[0]
+	read := NewBucketReader(ctx, r.store.Bucket(), stored.Key)
+	if stored.Data == nil && stored.Summary.Length <= r.readAheadBytes {
+		stored.Data = make([]byte, stored.Summary.Length)
+		if err := read(stored.Summary.Offset, stored.Data); err != nil {
+			return nil, err
+		}
+	}
+	// The caller of openInput already waits for the bucket, so only later reads need r.runRead.
+	runRead := runDirectly
+	readBlocks := func(offset int64, dst []byte) error { return runRead(func() error { return read(offset, dst) }) }
+	readAheadBytes := r.readAheadBytes
+	if stored.Data != nil {
+		read = block.NewBytesReader(stored.Data, stored.Summary.Offset)
+		readAheadBytes = 0
+	}
+	blocks, err := block.ReadBlockList(stored.Summary, read)
+	if err != nil {
+		return nil, fmt.Errorf("object %s: %w", stored.Key, err)
+	}
+	blocks = slices.DeleteFunc(blocks, func(info block.Info) bool {
+		return !timeRange.Overlaps(info.TimeRange) || !r.keyRange.Overlaps(info.FirstKey, info.LastKey)
+	})
+	source := block.NewSectionSource(blocks, readBlocks, int(readAheadBytes))
+	source.Name = stored.Key
+	if stored.Data == nil {
+		// The merge would make the first reads of its inputs one after another.
+		if err := source.Prefetch(true); err != nil {
+			return nil, fmt.Errorf("object %s: %w", stored.Key, err)
+		}
+		runRead = r.runRead
+	}
+	if len(input) > 1 {
+		source.Next = func() (next *block.SectionSource, err error) {
+			err = r.runRead(func() (err error) {
+				next, err = r.openInput(ctx, input[1:], timeRange)
+				return err
+			})
+			return next, err
+		}
+	}
+	return source, nil
+}
+
+// Counts describes the entries of a scan.
+type Counts struct {
+	// StoredEntries includes every copy. DistinctEntries and RawBytes count each identity once.
+	StoredEntries, DistinctEntries, RawBytes int64
+}
+
+const scanReadAheadBytes = 512 << 10
+
+// CountEntries decodes every entry of inputs in timeRange, and so finds any damage that a query would find.
+func CountEntries(ctx context.Context, store *catalog.Store, inputs []Input, timeRange model.TimeRange) (Counts, error) {
+	reader := sectionReader{store: store, readAheadBytes: scanReadAheadBytes, runRead: runDirectly}
+	sources, err := reader.openInputs(ctx, inputs, timeRange)
+	if err != nil {
+		return Counts{}, err
+	}
+	entries := block.Merge(sources, block.ScanOptions{TimeRange: timeRange})
+	defer entries.Close()
+	var counts Counts
+	for entries.Next() {
+		counts.DistinctEntries += int64(len(entries.Run().Entries))
+		for _, entry := range entries.Run().Entries {
+			counts.RawBytes += int64(len(entry.Line) + len(entry.Metadata))
+		}
+	}
+	counts.StoredEntries = entries.Stats().LinesProcessed
+	return counts, entries.Err()
+}
+
+// EstimateScanMemory returns the memory that CountEntries needs for inputs.
+func EstimateScanMemory(inputs []Input) int64 { return sumInputMemory(inputs, scanReadAheadBytes) }

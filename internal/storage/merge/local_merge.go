@@ -1,0 +1,196 @@
+package merge
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"ringlog/internal/block"
+	"ringlog/internal/catalog"
+	"ringlog/internal/model"
+	"ringlog/internal/sched/cpuload"
+)
+
+// pacingFactor is how much longer a paced merge sleeps than it computes, which limits it to a quarter of a core.
+const pacingFactor = 3
+
+// localMerge is the state of a Job that runs on this node.
+type localMerge struct {
+	*Merger
+	Job
+	newObject func() catalog.Object
+	reader    sectionReader
+	buffer    []byte
+	// computingSince is when the localMerge last acquired a processor.
+	computingSince time.Time
+	output         Output
+}
+
+func (m *localMerge) writeOutputs(ctx context.Context) error {
+	if m.IsPaced {
+		if err := m.pacedMerges.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer m.pacedMerges.Release(1)
+	}
+	allocation := m.budget.allocateMerge(m.Inputs, getWriterOptions(m.IsDense), m.concurrency)
+	memory := m.compactionMemory
+	if m.IsPublication {
+		memory = m.publishMemory
+	}
+	if err := memory.Acquire(ctx, allocation.totalBytes); err != nil {
+		return err
+	}
+	defer memory.Release(allocation.totalBytes)
+	m.buffer = make([]byte, 0, allocation.outputBytes)
+	defer func() { m.buffer = nil }()
+	m.reader = sectionReader{
+		store: m.store, readAheadBytes: allocation.readAheadBytes, keyRange: m.keyRange,
+		runRead: func(read func() error) error { return m.runBlocking(ctx, read) },
+	}
+	m.acquireProcessor(ctx)
+	defer m.releaseProcessor()
+
+	days, err := m.findDays(ctx)
+	if err != nil {
+		return err
+	}
+	for _, day := range days {
+		if err := m.writeSortedRun(ctx, GetDayRange(day).Intersect(m.TimeRange)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// acquireProcessor ignores cancellation, so that every release has an acquisition. No holder keeps one for long.
+func (m *localMerge) acquireProcessor(ctx context.Context) {
+	_ = m.processors.Acquire(context.WithoutCancel(ctx), 1)
+	m.computingSince = time.Now()
+	cpuload.ReportParallelism(m.computingCount.Add(1))
+}
+
+func (m *localMerge) releaseProcessor() {
+	m.computingCount.Add(-1)
+	m.processors.Release(1)
+}
+
+// runBlocking runs operation, which may wait for the bucket, without a processor. It also paces the merge.
+func (m *localMerge) runBlocking(ctx context.Context, operation func() error) error {
+	if m.environment.IsSequential {
+		return operation() // Pacing depends on the real clock and load.
+	}
+	pause, mayPause := pacingFactor*time.Since(m.computingSince), m.pacingSuspensionCount.Load() == 0
+	if mayPause && m.PublishPacer.shouldPause(time.Now(), cpuload.GetWriteCount(), m.loadMeter.GetLoad()) {
+		// A publication runs many merges. Keeping the processor paces them together.
+		if err := m.environment.Sleep(ctx, pause); err != nil {
+			return err
+		}
+	}
+	m.releaseProcessor()
+	defer m.acquireProcessor(ctx)
+	if mayPause && m.IsPaced {
+		if err := m.environment.Sleep(ctx, pause); err != nil {
+			return err
+		}
+	}
+	cpuload.Yield(m.computingCount.Load() + 1)
+	return operation()
+}
+
+func (m *localMerge) openInputs(ctx context.Context, timeRange model.TimeRange) (sources []block.Source, err error) {
+	err = m.runBlocking(ctx, func() (err error) {
+		sources, err = m.reader.openInputs(ctx, m.Inputs, timeRange)
+		return err
+	})
+	return sources, err
+}
+
+// findDays returns, in order, every day in which the inputs have an entry to keep, and perhaps a few more.
+func (m *localMerge) findDays(ctx context.Context) ([]int64, error) {
+	days := map[int64]bool{}
+	hasWideSection := false
+	for _, input := range m.Inputs {
+		for _, stored := range input {
+			if kept := stored.Summary.TimeRange.Intersect(m.TimeRange); !kept.IsEmpty() {
+				days[GetDay(kept.Min)], days[GetDay(kept.Max)] = true, true
+				hasWideSection = hasWideSection || GetDay(kept.Max)-GetDay(kept.Min) > 1
+			}
+		}
+	}
+	if hasWideSection {
+		// Each day costs a pass over the inputs, so the timestamps tell which of the days in between are needed.
+		sources, err := m.openInputs(ctx, m.TimeRange)
+		if err != nil {
+			return nil, err
+		}
+		entries := block.Merge(sources, block.ScanOptions{KeyRange: m.keyRange, TimeRange: m.TimeRange, SkipLines: true, SkipMetadata: true})
+		defer entries.Close()
+		for entries.Next() {
+			for _, entry := range entries.Run().Entries {
+				days[GetDay(entry.Timestamp)] = true
+			}
+		}
+		if err := entries.Err(); err != nil {
+			return nil, err
+		}
+	}
+	return slices.Sorted(maps.Keys(days)), nil
+}
+
+// writeSortedRun uploads the entries of timeRange as objects of bounded size.
+func (m *localMerge) writeSortedRun(ctx context.Context, timeRange model.TimeRange) error {
+	sources, err := m.openInputs(ctx, timeRange)
+	if err != nil {
+		return err
+	}
+	entries := block.Merge(sources, block.ScanOptions{KeyRange: m.keyRange, TimeRange: timeRange})
+	defer entries.Close()
+	for hasMore := true; hasMore; {
+		if hasMore, err = m.writeObject(ctx, entries); err != nil {
+			return err
+		}
+	}
+	m.output.DuplicateCount += entries.Stats().Duplicates
+	return nil
+}
+
+// WriteEntries is writer.WriteFrom(entries, targetBytes), with a call of yield after each block up to targetBytes.
+func WriteEntries(writer *block.ObjectWriter, entries *block.Iterator, targetBytes int64, yield func() error,
+) (hasMore bool, err error) {
+	for size := writer.Size(); size < targetBytes; {
+		// With a target that is already reached, WriteFrom returns after one run or one copied block.
+		if hasMore, err = writer.WriteFrom(entries, 1); !hasMore {
+			return false, err
+		}
+		if writer.Size() > size {
+			size = writer.Size()
+			if err := yield(); err != nil {
+				return false, err
+			}
+		}
+	}
+	return writer.WriteFrom(entries, targetBytes)
+}
+
+// writeObject uploads the next entries as one object, unless there are none.
+func (m *localMerge) writeObject(ctx context.Context, entries *block.Iterator) (hasMore bool, err error) {
+	writer := block.NewObjectWriter(m.buffer, getWriterOptions(m.IsDense))
+	hasMore, err = WriteEntries(writer, entries, m.budget.ObjectBytes, func() error { return m.runBlocking(ctx, ctx.Err) })
+	if err != nil {
+		return false, err
+	}
+	object := m.newObject()
+	info, err := writer.EndSection(object.Section.Tenant)
+	if err != nil {
+		return false, err
+	}
+	if m.buffer, _, err = writer.Finish(); err != nil || info.Section.EntryCount == 0 {
+		return hasMore, err
+	}
+	object.Section, object.Size = info.Section, int64(len(m.buffer))
+	object.SetKeyBounds(info.FirstKey, info.LastKey)
+	m.output.Objects = append(m.output.Objects, object)
+	return hasMore, m.runBlocking(ctx, func() error { return m.store.Bucket().Put(ctx, object.Key(), m.buffer) })
+}

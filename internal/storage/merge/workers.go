@@ -1,0 +1,161 @@
+package merge
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"ringlog/internal/block"
+	"ringlog/internal/catalog"
+	"ringlog/internal/model"
+)
+
+const (
+	// partsPerSlot lets a fast node take more parts than a slow one.
+	partsPerSlot = 4
+	// maxParts bounds the parts of one merge, and the slots of a WorkerPool.
+	maxParts = 512
+	// maxPeerAttempts is how often a part may fail on peers before this node runs it.
+	maxPeerAttempts = 2
+)
+
+// Part is a request to merge the entries of one key range and time range, and to upload them without a commit.
+type Part struct {
+	Inputs    []Input           `cbor:"1,keyasint"`
+	KeyRange  block.KeyRange    `cbor:"2,keyasint"`
+	TimeRange model.TimeRange   `cbor:"3,keyasint"`
+	IsDense   bool              `cbor:"4,keyasint"`
+	IsPaced   bool              `cbor:"5,keyasint"`
+	Allocator catalog.Allocator `cbor:"6,keyasint"`
+}
+
+func newPart(job Job, cell mergeCell) Part {
+	part := Part{KeyRange: cell.keyRange, TimeRange: cell.timeRange.Intersect(job.TimeRange), IsDense: job.IsDense, IsPaced: job.IsPaced}
+	part.Inputs = selectInputs(job.Inputs, part.KeyRange, part.TimeRange)
+	return part
+}
+
+// RunPart runs part on this node. Once it has returned an output, it never deletes those objects: the caller
+// commits or deletes them, and garbage collection finds them if the reply is lost.
+func (m *Merger) RunPart(ctx context.Context, part Part) (Output, error) {
+	job := Job{
+		Inputs: part.Inputs, TimeRange: part.TimeRange, IsDense: part.IsDense, IsPaced: part.IsPaced,
+		keyRange: part.KeyRange, concurrency: m.budget.SlotCount,
+	}
+	if maxFanIn := m.budget.GetMaxFanIn(job.Inputs); len(job.Inputs) > maxFanIn {
+		return Output{}, fmt.Errorf("the memory limit allows a merge of %d inputs, but the part has %d", maxFanIn, len(job.Inputs))
+	}
+	if !part.IsPaced {
+		defer m.SuspendPacing()()
+	}
+	output, err := m.writeMerge(ctx, job, part.Allocator.NewObject)
+	if err == nil {
+		m.config.PartCounter.Inc()
+	}
+	return output, err
+}
+
+// WorkerPool runs the merges of one tenant as parts, on this node and on its peers. Only its creator commits, so a
+// worker that crashes, pauses or loses its reply leaves nothing but unreferenced objects.
+type WorkerPool struct {
+	merger *Merger
+	// slots holds a node's ID once for each further part that the node may run. A peer's slot is dropped when a part
+	// fails in it. Those of this node never are, so a receive always succeeds eventually.
+	slots     chan model.NodeID
+	partBytes int64
+}
+
+// NewWorkerPool returns a pool for merges with totalBytes of input, or nil if one merge at a time on this node suffices.
+func (m *Merger) NewWorkerPool(tenant string, totalBytes int64, isPaced bool) *WorkerPool {
+	minPartBytes := m.budget.ForcedPartBytes
+	if isPaced {
+		minPartBytes = m.budget.PacedPartBytes
+	}
+	slotCount := int(min(totalBytes/minPartBytes, maxParts))
+	if slotCount < 2 || m.environment.IsSequential {
+		return nil
+	}
+	nodes := m.config.ListWorkers(tenant, slotCount)
+	nodes = slices.Insert(slices.DeleteFunc(nodes, func(node model.NodeID) bool { return node == m.config.NodeID }), 0, m.config.NodeID)
+	slotCount = min(slotCount, len(nodes)*m.budget.SlotCount)
+	if slotCount < 2 {
+		return nil
+	}
+	slots := make(chan model.NodeID, slotCount)
+	for index := range slotCount {
+		slots <- nodes[index%len(nodes)]
+	}
+	return &WorkerPool{merger: m, slots: slots, partBytes: max(minPartBytes, totalBytes/int64(slotCount*partsPerSlot))}
+}
+
+// CountSlots returns how many merges keep the pool busy. p may be nil.
+func (p *WorkerPool) CountSlots() int {
+	if p == nil {
+		return 1
+	}
+	return cap(p.slots)
+}
+
+// countParts returns 1 for a job that is small compared with the pool's other merges.
+func (p *WorkerPool) countParts(job Job) int {
+	partBytes := max(p.partBytes, int64(len(job.Inputs))*p.merger.budget.PartBytesPerInput)
+	count := int(min(SumInputBytes(job.Inputs)/partBytes, maxParts))
+	if count > p.CountSlots() {
+		// A remainder would run while most slots are idle.
+		count -= count % p.CountSlots()
+	}
+	return max(count, 1)
+}
+
+// writeParts is Merger.writeMerge on the pool.
+func (p *WorkerPool) writeParts(ctx context.Context, job Job) (Output, error) {
+	cells, err := p.merger.divideMerge(ctx, job.Inputs, p.countParts(job))
+	if err != nil {
+		return Output{}, err
+	}
+	outputs := make([]Output, len(cells))
+	err = p.merger.environment.RunUntilError(ctx, len(cells), p.CountSlots(), func(ctx context.Context, index int) (err error) {
+		if part := newPart(job, cells[index]); len(part.Inputs) > 0 {
+			outputs[index], err = p.writePart(ctx, part, job.Transaction, index)
+		}
+		return err
+	})
+	var total Output
+	for _, output := range outputs {
+		total.Objects = append(total.Objects, output.Objects...)
+		total.DuplicateCount += output.DuplicateCount
+	}
+	if err != nil {
+		p.merger.discardObjects(ctx, total.Objects)
+		return Output{}, err
+	}
+	return total, nil
+}
+
+// writePart runs part in a free slot. It returns only errors of this node, since an RPC loses the type of an error.
+func (p *WorkerPool) writePart(ctx context.Context, part Part, transaction *catalog.Transaction, partIndex int,
+) (Output, error) {
+	m := p.merger
+	for attempt := 0; attempt < maxPeerAttempts; attempt++ {
+		var node model.NodeID
+		select {
+		case node = <-p.slots:
+		case <-ctx.Done():
+			return Output{}, ctx.Err()
+		}
+		if node == m.config.NodeID {
+			defer func() { p.slots <- node }()
+			break
+		}
+		part.Allocator = transaction.NewAllocator(partIndex)
+		output, err := m.config.RunRemotePart(ctx, node, part)
+		if err == nil || ctx.Err() != nil {
+			p.slots <- node
+			return output, err
+		}
+		m.config.RepeatedPartCounter.Inc()
+		m.config.Logger.Warn("a part of a merge failed on a peer and will be repeated", "peer", node, "tenant", part.Allocator.Tenant, "error", err)
+	}
+	part.Allocator = transaction.NewAllocator(partIndex)
+	return m.RunPart(ctx, part)
+}

@@ -1,0 +1,97 @@
+package publish
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"ringlog/internal/bucket"
+	"ringlog/internal/catalog"
+	"ringlog/internal/model"
+	"ringlog/internal/parallel"
+	"ringlog/internal/storage/merge"
+)
+
+const (
+	// maxAdoptedSections bounds the footers in memory, at about 400 bytes for each section.
+	maxAdoptedSections = 1 << 15
+)
+
+// PublishAll publishes every level-0 object in the bucket from its footer. Before a forced compaction it is cheaper
+// than publishing each partition, because a tenant's sections of all partitions meet in one merge, which usually gives
+// the final form. It deletes nothing before the configured delay.
+func (p *Publisher) PublishAll(ctx context.Context) error { return p.AdoptLevel0(ctx, time.Time{}) }
+
+// DeletePublishedLevel0 deletes, after deletionDelay, every stored level-0 object that a ledger lists.
+func (p *Publisher) DeletePublishedLevel0(ctx context.Context, deletionDelay time.Duration) error {
+	return p.store.VisitLevel0(ctx, func(published, _ []catalog.Level0Info) error {
+		keys := make([]string, len(published))
+		for index, info := range published {
+			keys[index] = info.Key
+		}
+		return p.config.Collector.DeleteAfter(ctx, keys, deletionDelay)
+	})
+}
+
+// AdoptLevel0 publishes the unpublished level-0 objects that were stored up to cutoff. With the zero time, for
+// a forced compaction, it consults no clock and writes the final form where it can.
+func (p *Publisher) AdoptLevel0(ctx context.Context, cutoff time.Time) error {
+	isForced := cutoff.IsZero()
+	var failures parallel.ErrorSummary
+	var batch []model.Level0Object
+	var sectionCount int
+	publishBatch := func(isLast bool) {
+		err := p.publishUntilRecorded(ctx, batch, isForced, isForced && isLast)
+		if err == nil {
+			p.config.AdoptionCounter.Add(float64(len(batch)))
+		}
+		failures.Add(err)
+		batch, sectionCount = nil, 0
+	}
+	failures.Add(p.store.VisitLevel0(ctx, func(_, unpublished []catalog.Level0Info) error {
+		orphans := slices.DeleteFunc(unpublished, func(info catalog.Level0Info) bool {
+			return !isForced && info.Modified.After(cutoff)
+		})
+		for chunk := range slices.Chunk(orphans, merge.MaxParallelReads) {
+			objects, err := p.readLevel0Objects(ctx, chunk)
+			failures.Add(err)
+			for _, object := range objects {
+				batch, sectionCount = append(batch, object), sectionCount+len(object.Sections)
+			}
+			if sectionCount >= maxAdoptedSections || len(batch) >= merge.MaxInputs {
+				publishBatch(false)
+			}
+		}
+		return nil
+	}))
+	publishBatch(true)
+	return failures.Err()
+}
+
+// ListUnpublished returns the partition's level-0 objects that its ledger does not list, as their footers describe
+// them. It recovers the notices of a partition whose replicas have lost them.
+func (p *Publisher) ListUnpublished(ctx context.Context, partition model.PartitionID) ([]model.Level0Object, error) {
+	unpublished, err := p.store.ListUnpublished(ctx, partition)
+	if err != nil {
+		return nil, err
+	}
+	return p.readLevel0Objects(ctx, unpublished)
+}
+
+// readLevel0Objects returns the objects whose footers it can read, and an error for the others.
+func (p *Publisher) readLevel0Objects(ctx context.Context, stored []catalog.Level0Info) ([]model.Level0Object, error) {
+	objects := make([][]model.Level0Object, len(stored))
+	err := p.environment.RunTasks(len(stored), merge.MaxParallelReads, func(index int) error {
+		info := stored[index]
+		sections, err := merge.ReadFooter(ctx, p.store.Bucket(), info.Key, info.Size)
+		if err == nil {
+			objects[index] = []model.Level0Object{{Partition: info.Partition, ID: info.ID, Sections: sections}}
+		} else if errors.Is(err, bucket.ErrNotFound) {
+			// Another node has published and deleted the object since it was listed.
+			return nil
+		}
+		return err
+	})
+	return slices.Concat(objects...), err
+}

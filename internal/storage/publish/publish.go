@@ -1,0 +1,210 @@
+// Package publish merges level-0 objects into one sorted run for each tenant and day, commits those to the tenants'
+// manifests, and then records the level-0 objects in their ledgers. It keeps every entry: only package compact expires.
+package publish
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+
+	"ringlog/internal/bucket"
+	"ringlog/internal/catalog"
+	"ringlog/internal/model"
+	"ringlog/internal/parallel"
+	"ringlog/internal/replica"
+	"ringlog/internal/storage/garbage"
+	"ringlog/internal/storage/merge"
+)
+
+const (
+	// maxParallelTenants bounds the tenants whose bucket requests overlap in one group.
+	maxParallelTenants = 32
+	maxParallelGroups  = 4
+)
+
+// Config configures a Publisher. All fields but Cluster are required.
+type Config struct {
+	Store         *catalog.Store
+	Merger        *merge.Merger
+	Budget        *merge.Budget
+	Collector     *garbage.Collector
+	DeletionDelay time.Duration
+	// Cluster, if not nil, shares the work of PublishAll.
+	Cluster Cluster
+	Metrics merge.StageMetrics
+	// AdoptionCounter counts the objects that were published from their footers.
+	AdoptionCounter prometheus.Counter
+}
+
+// Publisher turns level-0 objects into tenant objects. It is safe for concurrent use.
+type Publisher struct {
+	config      Config
+	store       *catalog.Store
+	environment catalog.Environment
+	budget      *merge.Budget
+	// groupMemory is acquired before the memory of a merge.
+	groupMemory *semaphore.Weighted
+	// lastPublishEnd is in Unix nanoseconds. Before the first publication, it is the start of the process.
+	lastPublishEnd atomic.Int64
+}
+
+// New returns a Publisher.
+func New(config Config) *Publisher {
+	environment := config.Store.Environment()
+	publisher := &Publisher{
+		config: config, store: config.Store, environment: environment, budget: config.Budget,
+		groupMemory: environment.NewSemaphore(config.Budget.PrefetchBytes),
+	}
+	publisher.lastPublishEnd.Store(time.Now().UnixNano())
+	return publisher
+}
+
+// Publish merges level-0 objects, of any partitions, into tenant objects and adds those to the tenants' manifests. If
+// it returns nil, the ledgers list every object. After an error it may be called again, on any node and with any set
+// of objects: it skips the objects in a ledger, and the sections that a manifest already covers.
+//
+// A damaged object or manifest stops no other one. The error is then a *replica.PartialPublishError.
+func (p *Publisher) Publish(ctx context.Context, objects []model.Level0Object) error {
+	defer func() { p.lastPublishEnd.Store(time.Now().UnixNano()) }()
+	return p.publishUntilRecorded(ctx, objects, false, false)
+}
+
+func (p *Publisher) publishUntilRecorded(ctx context.Context, objects []model.Level0Object, isForced, isFinal bool) error {
+	var failure error
+	for previousCount := -1; ; {
+		pass := publication{Publisher: p, isForced: isForced, isFinal: isFinal, published: catalog.Level0Set{}, failed: catalog.Level0Set{}}
+		if !isForced {
+			pass.pacer = merge.NewPublishPacer(time.Now(), time.Unix(0, p.lastPublishEnd.Load()))
+		}
+		pending, publishedIDs, err := pass.divideByLedgers(ctx, objects)
+		if err != nil || len(pending) == 0 {
+			return err
+		}
+		// An object is missing if another node has just published and deleted it. The ledger then shows that.
+		if failure != nil && (len(pending) == previousCount || !errors.Is(failure, bucket.ErrNotFound)) {
+			return &replica.PartialPublishError{PublishedIDs: publishedIDs, Cause: failure}
+		}
+		failure = pass.publishObjects(ctx, pending)
+		if failure == nil {
+			return nil
+		}
+		previousCount = len(pending)
+	}
+}
+
+// publication is one attempt to publish level-0 objects.
+type publication struct {
+	*Publisher
+	// isForced spreads the work over the cluster, and makes no time slices.
+	// isFinal means that a forced compaction follows and no other
+	// publication, so the output should have the final form where it can.
+	isForced, isFinal bool
+	// pacer is copied to each merge.
+	pacer merge.PublishPacer
+	// published holds the ledgers at the start of the attempt.
+	published catalog.Level0Set
+
+	failures    parallel.ErrorSummary
+	failedMutex sync.Mutex
+	// failed holds the objects with a section that could not be committed.
+	failed catalog.Level0Set
+}
+
+// divideByLedgers reads the ledgers of objects, and returns the objects that they do not list, and the others.
+func (p *publication) divideByLedgers(ctx context.Context, objects []model.Level0Object,
+) (pending []model.Level0Object, publishedIDs catalog.Level0Set, err error) {
+	publishedIDs = catalog.Level0Set{}
+	for _, object := range objects {
+		if err := p.published.LoadLedger(ctx, p.store, object.Partition); err != nil {
+			return nil, nil, err
+		}
+		if p.published[object.Partition].Contains(object.ID) {
+			publishedIDs.AddID(object.Partition, object.ID)
+		} else {
+			pending = append(pending, object)
+		}
+	}
+	return pending, publishedIDs, nil
+}
+
+func (p *publication) publishGroups(ctx context.Context, groups []tenantGroup) error {
+	// The largest tenant takes longest, so it starts first.
+	slices.SortStableFunc(groups, func(a, b tenantGroup) int { return cmp.Compare(b.size, a.size) })
+	return p.environment.RunTasks(len(groups), maxParallelGroups, func(index int) error { return p.publishGroup(ctx, groups[index]) })
+}
+
+func (p *publication) publishObjects(ctx context.Context, objects []model.Level0Object) error {
+	groups := groupTenants(objects, p.budget.GroupBytes)
+	if p.isForced {
+		groups = p.delegateGroups(ctx, groups)
+	}
+	if err := p.publishGroups(ctx, groups); err != nil {
+		return err
+	}
+	complete := catalog.Level0Set{}
+	for _, object := range objects {
+		if !p.failed[object.Partition].Contains(object.ID) {
+			complete.AddID(object.Partition, object.ID)
+		}
+	}
+	for _, source := range complete.ListSources() {
+		p.failures.Add(p.finishSource(ctx, source))
+	}
+	return p.failures.Err()
+}
+
+// finishSource records level-0 objects whose sections are all committed, and schedules their deletion.
+func (p *publication) finishSource(ctx context.Context, source catalog.Source) error {
+	if err := p.store.MarkPublished(ctx, source.Partition, source.IDs); err != nil {
+		return err
+	}
+	var keys []string
+	for id := range source.IDs.All() {
+		keys = append(keys, catalog.Level0Key(source.Partition, id))
+	}
+	return p.config.Collector.DeleteAfter(ctx, keys, p.config.DeletionDelay)
+}
+
+// publishGroup publishes each tenant of group, and records those that fail. It returns only errors of ctx.
+func (p *publication) publishGroup(ctx context.Context, group tenantGroup) error {
+	prefetch := func() {}
+	if group.size <= p.budget.GroupBytes {
+		if err := p.groupMemory.Acquire(ctx, group.size); err != nil {
+			return err
+		}
+		defer p.groupMemory.Release(group.size)
+		defer group.dropData()
+		// A retry reads nothing for a group whose tenants are all committed.
+		// The first caller takes the only value of isPending, and the others wait for the channel to close. A sync.Once
+		// would stop the clock of testing/synctest, which does not count a wait for a mutex as blocked.
+		isPending := make(chan bool, 1)
+		isPending <- true
+		prefetch = func() {
+			if <-isPending {
+				p.prefetchGroup(ctx, group)
+				close(isPending)
+			}
+		}
+	}
+	return p.environment.RunTasks(len(group.tenants), maxParallelTenants, func(index int) error {
+		p.publishTenant(ctx, group.tenants[index], prefetch)
+		return ctx.Err()
+	})
+}
+
+func (p *publication) recordFailure(sections []*level0Section, err error) {
+	p.failures.Add(fmt.Errorf("publish tenant %q: %w", sections[0].Summary.Tenant, err))
+	p.failedMutex.Lock()
+	defer p.failedMutex.Unlock()
+	for _, source := range sections {
+		p.failed.AddID(source.partition, source.id)
+	}
+}

@@ -1,0 +1,102 @@
+// Package verify finds missing and corrupt objects in the bucket, and lets an operator abandon one.
+package verify
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	"ringlog/internal/catalog"
+	"ringlog/internal/model"
+	"ringlog/internal/storage/merge"
+)
+
+const (
+	maxParallelTenants = 16
+	// maxMemoryBytes bounds the concurrent scans. A scan that needs more runs alone.
+	maxMemoryBytes = 32 << 20
+)
+
+// Options extends a verification. The zero value is valid.
+type Options struct {
+	// ExpectedLevel0 holds the level-0 objects for which replicas had notices before the call. The bucket alone does not
+	// show their absence.
+	ExpectedLevel0 catalog.Level0Set
+	// CheckCluster returns one error for each damaged object that describes the cluster.
+	CheckCluster func(context.Context) []error
+	// ReportProgress is called after each tenant, never concurrently.
+	ReportProgress func(Progress)
+}
+
+// Progress describes a running verification.
+type Progress struct {
+	VerifiedTenantCount int64 `json:"verified_tenant_count"`
+	TenantCount         int64 `json:"tenant_count"`
+	VerifiedBytes       int64 `json:"verified_bytes"`
+}
+
+// verifier fills one report. Each tenant has its own.
+type verifier struct {
+	store  *catalog.Store
+	memory *semaphore.Weighted
+	report Report
+	// level0Sections holds, by tenant, the sections of the objects that were unpublished when the verification began.
+	level0Sections map[string][]level0Section
+}
+
+// level0Section is one tenant's section of a level-0 object.
+type level0Section struct {
+	merge.Section
+	partition model.PartitionID
+	id        model.ID
+}
+
+// Run reads and decodes every live object of the bucket, and changes nothing. It reports damage in Report.Problems,
+// and returns an error only if it cannot list the tenants or ctx ends.
+//
+// The cluster may be running. An object that is replaced and deleted meanwhile is not a problem: its day is verified
+// again from the new manifest.
+func Run(ctx context.Context, store *catalog.Store, options Options) (Report, error) {
+	environment := store.Environment()
+	total := verifier{store: store, memory: environment.NewSemaphore(maxMemoryBytes), level0Sections: map[string][]level0Section{}}
+	if options.CheckCluster != nil {
+		for _, err := range options.CheckCluster(ctx) {
+			total.report.addProblem(err)
+		}
+	}
+	if err := total.verifyLevel0(ctx, options.ExpectedLevel0); err != nil {
+		total.report.addProblem(err)
+	}
+	tenants, err := store.ListTenants(ctx)
+	if err != nil {
+		return Report{}, err
+	}
+	// A tenant whose data is all unpublished has no manifest yet.
+	tenants = slices.AppendSeq(tenants, maps.Keys(total.level0Sections))
+	slices.Sort(tenants)
+	tenants = slices.Compact(tenants)
+
+	var reportMutex sync.Mutex
+	err = environment.RunUntilError(ctx, len(tenants), maxParallelTenants, func(ctx context.Context, index int) error {
+		v := verifier{store: store, memory: total.memory, level0Sections: total.level0Sections}
+		err := v.verifyTenant(ctx, tenants[index])
+		if err == nil {
+			err = v.listUnreferenced(ctx, tenants[index])
+		}
+		if err != nil {
+			v.report.addProblem(fmt.Errorf("tenant %q: %w", tenants[index], err))
+		}
+		reportMutex.Lock()
+		defer reportMutex.Unlock()
+		total.report.addTenant(v.report)
+		if options.ReportProgress != nil {
+			options.ReportProgress(Progress{total.report.TenantCount, int64(len(tenants)), total.report.StoredBytes})
+		}
+		return nil
+	})
+	return total.report, err
+}
