@@ -88,6 +88,11 @@ func (c *Client) List(ctx context.Context, tenant string, timeRange model.TimeRa
 }
 
 func (c *Client) listReadSet(ctx context.Context, r *ring.Ring, tenant string, timeRange model.TimeRange, maxRecords int, cursor Cursor) (Listing, error) {
+	if err := r.CheckReadable(); err != nil {
+		// No reply would tell this client of the ring that ends the recovery.
+		c.rings.Observe(r.Version + 1)
+		return Listing{}, err
+	}
 	readSet := r.GetReadSet(tenant)
 	responses := make([][]listResponse, len(readSet))
 	err := c.environment.RunTasks(ctx, len(readSet), func(ctx context.Context, index int) (err error) {

@@ -12,8 +12,9 @@ import (
 
 	"ringlog/internal/block"
 	"ringlog/internal/model"
+	"ringlog/internal/query/snapshot"
+	"ringlog/internal/quorum"
 	"ringlog/internal/sched/cpuload"
-	"ringlog/internal/write/ingester"
 )
 
 const (
@@ -30,20 +31,20 @@ type cellPlanner struct {
 	selector model.Selector
 }
 
-func (s *section) getFootprint() footprint {
+func getSectionFootprint(s *snapshot.Section) footprint {
 	return footprint{
-		firstKey: s.firstKey, lastKey: s.lastKey, timeRange: s.Summary.TimeRange,
+		firstKey: s.FirstKey, lastKey: s.LastKey, timeRange: s.Summary.TimeRange,
 		weight: getScanWeight(s.Summary.EntryCount, s.Summary.RawBytes, true),
 	}
 }
 
 // divideRegions returns disjoint cells that cover the sources of bounds, each with few enough blocks to plan at once.
-func (p *cellPlanner) divideRegions(taken *snapshot, bounds cell) []cell {
+func (p *cellPlanner) divideRegions(taken *snapshot.Snapshot, bounds cell) []cell {
 	var footprints []footprint
-	for _, listed := range taken.sections {
-		footprints = append(footprints, listed.getFootprint())
+	for _, listed := range taken.Sections {
+		footprints = append(footprints, getSectionFootprint(listed))
 	}
-	for _, record := range taken.records {
+	for _, record := range taken.Records {
 		footprints = append(footprints, footprint{timeRange: record.TimeRange})
 	}
 	var regions []cell
@@ -54,7 +55,7 @@ func (p *cellPlanner) divideRegions(taken *snapshot, bounds cell) []cell {
 }
 
 // planCells returns disjoint cells that cover the selected entries of bounds, in key order if it has one timestamp.
-func (p *cellPlanner) planCells(ctx context.Context, taken *snapshot, bounds cell, withBodies bool) ([]*cellParameters, error) {
+func (p *cellPlanner) planCells(ctx context.Context, taken *snapshot.Snapshot, bounds cell, withBodies bool) ([]*cellParameters, error) {
 	spans, footprints, err := p.listFootprints(ctx, taken, bounds, withBodies)
 	if err != nil {
 		return nil, err
@@ -73,21 +74,21 @@ func (p *cellPlanner) planCells(ctx context.Context, taken *snapshot, bounds cel
 	return cells, nil
 }
 
-// listFootprints returns the selected spans of bounds, and footprints that index those spans and then taken.records.
+// listFootprints returns the selected spans of bounds, and footprints that index those spans and then taken.Records.
 func (p *cellPlanner) listFootprints(
-	ctx context.Context, taken *snapshot, bounds cell, withBodies bool,
+	ctx context.Context, taken *snapshot.Snapshot, bounds cell, withBodies bool,
 ) ([]*span, []footprint, error) {
 	spans, err := p.selectSpans(ctx, taken, bounds, withBodies)
 	if err != nil {
 		return nil, nil, err
 	}
-	footprints := make([]footprint, 0, len(spans)+len(taken.records))
+	footprints := make([]footprint, 0, len(spans)+len(taken.Records))
 	for index, selected := range spans {
 		summary := &selected.Summary
 		weight := getScanWeight(summary.EntryCount, summary.RawBytes, withBodies) + summary.Head.Length
 		footprints = append(footprints, footprint{summary.FirstKey, summary.LastKey, summary.TimeRange, weight, index})
 	}
-	for index, record := range taken.records {
+	for index, record := range taken.Records {
 		weight := getScanWeight(record.EntryCount, record.RawBytes, withBodies)
 		footprints = append(footprints, footprint{timeRange: record.TimeRange, weight: weight, index: len(spans) + index})
 	}
@@ -95,22 +96,22 @@ func (p *cellPlanner) listFootprints(
 }
 
 // newCellParameters resolves a part of the footprints that listFootprints returned for taken.
-func (p *cellPlanner) newCellParameters(taken *snapshot, spans []*span, divided part, withBodies bool) *cellParameters {
+func (p *cellPlanner) newCellParameters(taken *snapshot.Snapshot, spans []*span, divided part, withBodies bool) *cellParameters {
 	slices.SortFunc(divided.footprints, func(a, b footprint) int { return cmp.Compare(a.index, b.index) })
 	planned := &cellParameters{Pipeline: p.pipeline, Cell: divided.cell, WithBodies: withBodies, weight: divided.weight}
-	var records []*ingester.ListedRecord
+	var records []*quorum.ListedRecord
 	for _, source := range divided.footprints {
 		if source.index < len(spans) {
 			planned.Spans = append(planned.Spans, spans[source.index])
 		} else {
-			records = append(records, taken.records[source.index-len(spans)])
+			records = append(records, taken.Records[source.index-len(spans)])
 		}
 	}
 	planned.Records = p.batchRecords(taken, records)
-	var sections []*section
+	var sections []*snapshot.Section
 	for index, selected := range planned.Spans {
 		if index == 0 || planned.Spans[index-1].ObjectKey != selected.ObjectKey {
-			sections = append(sections, taken.sections[selected.ObjectKey])
+			sections = append(sections, taken.Sections[selected.ObjectKey])
 		}
 	}
 	planned.MayHaveCopies = len(records) > 0 || mayShareEntries(sections)
@@ -146,10 +147,10 @@ func (c *cellParameters) estimateMemory() int64 {
 }
 
 // selectSpans returns the blocks that may have a selected entry in bounds, each object's together and in order.
-func (p *cellPlanner) selectSpans(ctx context.Context, taken *snapshot, bounds cell, withBodies bool) ([]*span, error) {
-	var sections []*section
-	for _, listed := range taken.sections {
-		if listed.Summary.TimeRange.Overlaps(bounds.TimeRange) && bounds.overlapsKeys(listed.firstKey, listed.lastKey) {
+func (p *cellPlanner) selectSpans(ctx context.Context, taken *snapshot.Snapshot, bounds cell, withBodies bool) ([]*span, error) {
+	var sections []*snapshot.Section
+	for _, listed := range taken.Sections {
+		if listed.Summary.TimeRange.Overlaps(bounds.TimeRange) && bounds.overlapsKeys(listed.FirstKey, listed.LastKey) {
 			sections = append(sections, listed)
 		}
 	}

@@ -19,12 +19,12 @@ import (
 	"ringlog/internal/catalog"
 	"ringlog/internal/logql"
 	"ringlog/internal/model"
+	"ringlog/internal/quorum"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/ringtest"
 	"ringlog/internal/status"
 	"ringlog/internal/storage/compactor"
 	"ringlog/internal/transport"
-	"ringlog/internal/write/ingester"
 )
 
 const (
@@ -44,7 +44,7 @@ type testCluster struct {
 
 	mutex            sync.Mutex
 	sequence         uint64
-	records          map[recordKey]storedRecord
+	records          map[quorum.RecordKey]storedRecord
 	level0Objects    []model.Level0Object
 	publishedThrough int64
 	publishCount     uint64
@@ -56,7 +56,7 @@ type testCluster struct {
 }
 
 type storedRecord struct {
-	listed  ingester.ListedRecord
+	listed  quorum.ListedRecord
 	payload []byte
 }
 
@@ -70,7 +70,7 @@ func mustSucceed[Value any](value Value, err error) Value {
 func newTestCluster(t testing.TB, nodeCount int, configure ...func(*Config)) *testCluster {
 	logger := slog.New(slog.DiscardHandler)
 	c := &testCluster{
-		t: t, store: buckettest.NewMemory(), writer: model.NewIncarnation(), records: map[recordKey]storedRecord{},
+		t: t, store: buckettest.NewMemory(), writer: model.NewIncarnation(), records: map[quorum.RecordKey]storedRecord{},
 		publishedThrough: math.MinInt64,
 	}
 	c.compactor = compactor.New(compactor.Config{Store: catalog.NewStore(catalog.Config{Bucket: c.store}), Logger: logger})
@@ -127,19 +127,19 @@ func (c *testCluster) setSizes(sizes taskSizes) {
 	}
 }
 
-func (c *testCluster) List(_ context.Context, _ string, timeRange model.TimeRange, maxRecords int, _ ingester.Cursor) (ingester.Listing, error) {
+func (c *testCluster) List(_ context.Context, _ string, timeRange model.TimeRange, maxRecords int, _ quorum.Cursor) (quorum.Listing, error) {
 	c.mutex.Lock()
-	listing := ingester.Listing{Ring: c.ring, PublishedThrough: c.publishedThrough, Marks: catalog.Marks{"test": c.publishCount}}
+	listing := quorum.Listing{Ring: c.ring, PublishedThrough: c.publishedThrough, Marks: catalog.Marks{"test": c.publishCount}}
 	for _, record := range c.records {
 		if listed := record.listed; listed.TimeRange.Overlaps(timeRange) {
 			listed.Holders = slices.DeleteFunc(slices.Clone(listed.Holders), func(id model.NodeID) bool { return id == c.downNode })
 			listing.Records = append(listing.Records, listed)
 		}
 	}
-	slices.SortFunc(listing.Records, func(a, b ingester.ListedRecord) int { return model.CompareIDs(a.ID, b.ID) })
+	slices.SortFunc(listing.Records, func(a, b quorum.ListedRecord) int { return model.CompareIDs(a.ID, b.ID) })
 	for _, object := range c.level0Objects {
 		if object.Sections[0].TimeRange.Overlaps(timeRange) {
-			listing.Objects = append(listing.Objects, ingester.ListedObject{Partition: object.Partition, ID: object.ID, Section: object.Sections[0]})
+			listing.Objects = append(listing.Objects, quorum.ListedObject{Partition: object.Partition, ID: object.ID, Section: object.Sections[0]})
 		}
 	}
 	afterList := c.afterList
@@ -149,7 +149,7 @@ func (c *testCluster) List(_ context.Context, _ string, timeRange model.TimeRang
 		afterList()
 	}
 	if len(listing.Records) > maxRecords {
-		return ingester.Listing{}, ingester.TooManyRecordsError{RequiredLimit: len(listing.Records)}
+		return quorum.Listing{}, quorum.TooManyRecordsError{RequiredLimit: len(listing.Records)}
 	}
 	return listing, nil
 }
@@ -157,7 +157,7 @@ func (c *testCluster) List(_ context.Context, _ string, timeRange model.TimeRang
 func (c *testCluster) ReadRecord(partition model.PartitionID, id model.ID, dst []byte) ([]byte, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if record, isHeld := c.records[recordKey{partition, id}]; isHeld {
+	if record, isHeld := c.records[quorum.RecordKey{Partition: partition, ID: id}]; isHeld {
 		return append(dst, record.payload...), nil
 	}
 	return dst, status.Errorf(status.NotFound, "no record %s", id)
@@ -174,7 +174,7 @@ func (c *testCluster) pushRuns(partition int, runs ...model.Run) {
 	defer c.mutex.Unlock()
 	slices.SortFunc(runs, func(a, b model.Run) int { return bytes.Compare(a.Key, b.Key) })
 	payload := block.AppendRecord(nil, runs)
-	listed := ingester.ListedRecord{
+	listed := quorum.ListedRecord{
 		Partition: model.PartitionID(partition), ID: c.allocateID(), TimeRange: model.EmptyTimeRange, Size: int64(len(payload)),
 		Holders: []model.NodeID{c.ring.Nodes[partition].ID, c.ring.Nodes[(partition+1)%len(c.queriers)].ID},
 	}
@@ -185,7 +185,7 @@ func (c *testCluster) pushRuns(partition int, runs ...model.Run) {
 			listed.RawBytes += int64(len(entry.Line) + len(entry.Metadata))
 		}
 	}
-	c.records[getRecordKey(&listed)] = storedRecord{listed, payload}
+	c.records[listed.GetKey()] = storedRecord{listed, payload}
 }
 
 // flushPartition moves the partition's records to a level-0 object, and returns its key.
@@ -193,11 +193,11 @@ func (c *testCluster) flushPartition(partition, blockBytes int) string {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	var sources []block.Source
-	maps.DeleteFunc(c.records, func(key recordKey, record storedRecord) bool {
-		if key.partition == model.PartitionID(partition) {
+	maps.DeleteFunc(c.records, func(key quorum.RecordKey, record storedRecord) bool {
+		if key.Partition == model.PartitionID(partition) {
 			sources = append(sources, block.NewRecordSource(record.payload))
 		}
-		return key.partition == model.PartitionID(partition)
+		return key.Partition == model.PartitionID(partition)
 	})
 	if len(sources) == 0 {
 		return ""

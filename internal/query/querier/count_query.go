@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"ringlog/internal/query/snapshot"
 	"ringlog/internal/recovery"
 )
 
@@ -20,9 +21,9 @@ const (
 // to deduplicate, so that a query which follows a moving range scans only the slices whose sources have changed. See
 // journal/level-histogram.md.
 func (s *leafScan) countSlices(ctx context.Context, scope cell) error {
-	var taken *snapshot
+	var taken *snapshot.Snapshot
 	var sources []*sliceSource
-	if err := s.sources.runWithReplans(ctx, func(latest *snapshot) (err error) {
+	if err := s.sources.RunWithReplans(ctx, func(latest *snapshot.Snapshot) (err error) {
 		taken = latest
 		sources, err = s.listSliceSources(ctx, taken, scope)
 		return err
@@ -69,21 +70,21 @@ func coverSlices(scope cell, parts []timeSlice) cell {
 }
 
 // listSliceSources returns the records of taken that overlap scope, and those of its sections that also have a selected block.
-func (s *leafScan) listSliceSources(ctx context.Context, taken *snapshot, scope cell) ([]*sliceSource, error) {
-	sections := slices.DeleteFunc(slices.Collect(maps.Values(taken.sections)), func(listed *section) bool {
+func (s *leafScan) listSliceSources(ctx context.Context, taken *snapshot.Snapshot, scope cell) ([]*sliceSource, error) {
+	sections := slices.DeleteFunc(slices.Collect(maps.Values(taken.Sections)), func(listed *snapshot.Section) bool {
 		return !listed.Summary.TimeRange.Overlaps(scope.TimeRange)
 	})
 	densities, err := s.getDensities(ctx, s.selector, sections)
 	if err != nil {
 		return nil, err
 	}
-	sources := make([]*sliceSource, 0, len(sections)+len(taken.records))
+	sources := make([]*sliceSource, 0, len(sections)+len(taken.Records))
 	for index, listed := range sections {
 		if densities[index].EntryCount > 0 {
 			sources = append(sources, newSectionSliceSource(listed, densities[index]))
 		}
 	}
-	for _, record := range taken.records {
+	for _, record := range taken.Records {
 		if record.TimeRange.Overlaps(scope.TimeRange) {
 			sources = append(sources, newRecordSliceSource(record))
 		}
@@ -96,7 +97,7 @@ func (s *leafScan) getSliceWorker(slice timeSlice) int {
 }
 
 // countCacheableSlices asks each worker once for all of its slices, and then scans the slices that are missing.
-func (s *leafScan) countCacheableSlices(ctx context.Context, taken *snapshot, scope cell, parts []timeSlice) error {
+func (s *leafScan) countCacheableSlices(ctx context.Context, taken *snapshot.Snapshot, scope cell, parts []timeSlice) error {
 	var mutex sync.Mutex
 	isCounted := map[int64]bool{}
 	group, groupContext := s.newTaskGroup(ctx)
@@ -125,7 +126,7 @@ func (s *leafScan) countCacheableSlices(ctx context.Context, taken *snapshot, sc
 }
 
 // scanSlices runs one cell for each of parts, on the worker that keeps its timeline or is to build it.
-func (s *leafScan) scanSlices(ctx context.Context, taken *snapshot, scope cell, parts []timeSlice) error {
+func (s *leafScan) scanSlices(ctx context.Context, taken *snapshot.Snapshot, scope cell, parts []timeSlice) error {
 	group, ctx := recovery.NewGroup(ctx)
 	group.SetLimit(maxConcurrentRegions)
 	for chunk := range slices.Chunk(parts, slicesPerPlan) {
@@ -134,11 +135,11 @@ func (s *leafScan) scanSlices(ctx context.Context, taken *snapshot, scope cell, 
 	return group.Wait()
 }
 
-func (s *leafScan) scanSliceChunk(ctx context.Context, taken *snapshot, scope cell, parts []timeSlice) error {
+func (s *leafScan) scanSliceChunk(ctx context.Context, taken *snapshot.Snapshot, scope cell, parts []timeSlice) error {
 	narrowed := narrowSnapshot(taken, parts)
 	spans, footprints, planError := s.listFootprints(ctx, narrowed, coverSlices(scope, parts), false)
 	if planError != nil {
-		if err := s.sources.handleFailure(ctx, taken, planError); err != nil {
+		if err := s.sources.HandleFailure(ctx, taken, planError); err != nil {
 			return err
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"ringlog/internal/block"
 	"ringlog/internal/model"
 	"ringlog/internal/query/objectcache"
+	"ringlog/internal/query/snapshot"
 )
 
 // density summarizes the selected entries of a source, for estimating the cost of a part of its time range.
@@ -54,9 +55,9 @@ func newDensityCache(capacityBytes int64) *otter.Cache[selectionKey, density] {
 
 // getDensities returns the density of the blocks that selector selects in each of sections. The coordinator caches
 // them, so it asks the workers only about new sections.
-func (q *query) getDensities(ctx context.Context, selector model.Selector, sections []*section) ([]density, error) {
-	text, densities, indexes := formatSelector(selector), make([]density, len(sections)), map[*section]int{}
-	var uncached []*section
+func (q *query) getDensities(ctx context.Context, selector model.Selector, sections []*snapshot.Section) ([]density, error) {
+	text, densities, indexes := formatSelector(selector), make([]density, len(sections)), map[*snapshot.Section]int{}
+	var uncached []*snapshot.Section
 	for index, listed := range sections {
 		var isCached bool
 		if densities[index], isCached = q.densities.GetIfPresent(newSelectionKey(listed, text, false)); !isCached {

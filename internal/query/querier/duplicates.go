@@ -9,6 +9,7 @@ import (
 	"ringlog/internal/block"
 	"ringlog/internal/logql"
 	"ringlog/internal/model"
+	"ringlog/internal/query/snapshot"
 	"ringlog/internal/sched/fairqueue"
 )
 
@@ -16,12 +17,12 @@ import (
 const minSuspectBytes = 1 << 20
 
 // mayShareEntries reports whether two of sections overlap in time and are not of one sorted run. It sorts sections.
-func mayShareEntries(sections []*section) bool {
-	slices.SortFunc(sections, func(a, b *section) int { return cmp.Compare(a.Summary.TimeRange.Min, b.Summary.TimeRange.Min) })
-	var latest *section
+func mayShareEntries(sections []*snapshot.Section) bool {
+	slices.SortFunc(sections, func(a, b *snapshot.Section) int { return cmp.Compare(a.Summary.TimeRange.Min, b.Summary.TimeRange.Min) })
+	var latest *snapshot.Section
 	for _, next := range sections {
 		if latest != nil && next.Summary.TimeRange.Min <= latest.Summary.TimeRange.Max &&
-			(next.sortedRun == 0 || next.sortedRun != latest.sortedRun) {
+			(next.SortedRun == 0 || next.SortedRun != latest.SortedRun) {
 			return true
 		}
 		if latest == nil || next.Summary.TimeRange.Max > latest.Summary.TimeRange.Max {
@@ -32,8 +33,8 @@ func mayShareEntries(sections []*section) bool {
 }
 
 // mayHaveCopies reports whether two sources of s could hold the same entry.
-func (s *snapshot) mayHaveCopies() bool {
-	return len(s.records) > 0 || mayShareEntries(slices.Collect(maps.Values(s.sections)))
+func mayHaveCopies(s *snapshot.Snapshot) bool {
+	return len(s.Records) > 0 || mayShareEntries(slices.Collect(maps.Values(s.Sections)))
 }
 
 // suspect is a block of an object, or a record, that may hold a duplicate.

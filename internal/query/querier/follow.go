@@ -8,7 +8,8 @@ import (
 
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
-	"ringlog/internal/write/ingester"
+	"ringlog/internal/query/snapshot"
+	"ringlog/internal/quorum"
 )
 
 const (
@@ -42,8 +43,8 @@ type Follower struct {
 
 	// The next fields belong to ReadRecords. Every record that was acknowledged before recordsReadAt is either read or in
 	// an object. cursor is that of the last listing that was read completely; readRecords has those of the last listing.
-	cursor        ingester.Cursor
-	readRecords   map[recordKey]bool
+	cursor        quorum.Cursor
+	readRecords   map[quorum.RecordKey]bool
 	recordsReadAt time.Time
 
 	// The remaining fields belong to ReadObjects. Every entry that was acknowledged before objectsReadAt is read.
@@ -56,7 +57,7 @@ type Follower struct {
 // FollowProgress tells ReadObjects where the entries are that a call of ReadRecords did not read. A later value
 // replaces an earlier one.
 type FollowProgress struct {
-	objects       []ingester.ListedObject
+	objects       []quorum.ListedObject
 	marks         catalog.Marks
 	recordsReadAt time.Time
 }
@@ -70,18 +71,18 @@ func (q *Querier) Follow(ctx context.Context, request LogRequest) ([]StoredEntry
 	f := &Follower{
 		querier: q, tenant: request.Tenant, pipeline: pipelineName{Query: request.Query.String()},
 		selector: request.Query.Log.Selector(), startTime: now, historyEnd: request.TimeRange.Min - 1,
-		readRecords: map[recordKey]bool{}, recordsReadAt: now, readObjects: map[string]bool{}, objectsReadAt: now,
+		readRecords: map[quorum.RecordKey]bool{}, recordsReadAt: now, readObjects: map[string]bool{}, objectsReadAt: now,
 	}
 	// The listing precedes the search, so that an entry which arrives between them is read twice rather than never.
 	var reservation listingReservation
-	listing, err := q.listUnpublished(ctx, f.tenant, f.getScope().TimeRange, ingester.Cursor{}, &reservation)
+	listing, err := q.listUnpublished(ctx, f.tenant, f.getScope().TimeRange, quorum.Cursor{}, &reservation)
 	reservation.release()
 	if err != nil {
 		return nil, nil, err
 	}
 	f.marks, f.cursor = listing.Marks, listing.Cursor
 	for index := range listing.Records {
-		f.readRecords[getRecordKey(&listing.Records[index])] = true
+		f.readRecords[listing.Records[index].GetKey()] = true
 	}
 	for _, object := range listing.Objects {
 		f.readObjects[catalog.Level0Key(object.Partition, object.ID)] = true
@@ -127,22 +128,22 @@ func (f *Follower) ReadRecords(ctx context.Context, visit func([]StoredEntry)) (
 	if err != nil {
 		return FollowProgress{}, err
 	}
-	var unread []*ingester.ListedRecord
+	var unread []*quorum.ListedRecord
 	previouslyRead := f.readRecords
-	f.readRecords = make(map[recordKey]bool, len(listing.Records))
+	f.readRecords = make(map[quorum.RecordKey]bool, len(listing.Records))
 	for index := range listing.Records {
-		if record := &listing.Records[index]; previouslyRead[getRecordKey(record)] {
-			f.readRecords[getRecordKey(record)] = true
+		if record := &listing.Records[index]; previouslyRead[record.GetKey()] {
+			f.readRecords[record.GetKey()] = true
 		} else {
 			unread = append(unread, record)
 		}
 	}
 	isComplete := true
-	describe := func(record *ingester.ListedRecord) (model.PartitionID, int64) {
+	describe := func(record *quorum.ListedRecord) (model.PartitionID, int64) {
 		return record.Partition, getScanWeight(record.EntryCount, record.RawBytes, true)
 	}
 	for _, grouped := range makeBatches(unread, followBatchBytes, describe) {
-		err := f.readRecordBatch(ctx, &snapshot{ring: listing.Ring}, grouped.items, visit)
+		err := f.readRecordBatch(ctx, &snapshot.Snapshot{Ring: listing.Ring}, grouped.items, visit)
 		if isStaleError(err) {
 			// The next listing has these records again, or the object that replaced them.
 			isComplete = false
@@ -157,7 +158,7 @@ func (f *Follower) ReadRecords(ctx context.Context, visit func([]StoredEntry)) (
 }
 
 func (f *Follower) readRecordBatch(
-	ctx context.Context, taken *snapshot, records []*ingester.ListedRecord, visit func([]StoredEntry),
+	ctx context.Context, taken *snapshot.Snapshot, records []*quorum.ListedRecord, visit func([]StoredEntry),
 ) error {
 	var staleCause error
 	_, err := f.querier.runQuery(ctx, followQueryKind, f.tenant, func(ctx context.Context, running *query) error {
@@ -175,7 +176,7 @@ func (f *Follower) readRecordBatch(
 			}
 			visit(convertCandidates(collected.Collection.Candidates))
 			for _, record := range grouped.records {
-				f.readRecords[getRecordKey(record)] = true
+				f.readRecords[record.GetKey()] = true
 			}
 		}
 		return nil
@@ -199,7 +200,7 @@ func (f *Follower) ReadObjects(ctx context.Context, progress FollowProgress, vis
 	mustReadManifest := false
 	for _, object := range progress.objects {
 		key := catalog.Level0Key(object.Partition, object.ID)
-		err := f.readSection(ctx, &section{Key: key, Summary: object.Section}, oldestArrival, visit)
+		err := f.readSection(ctx, &snapshot.Section{Key: key, Summary: object.Section}, oldestArrival, visit)
 		if isStaleError(err) {
 			// A level-0 object is deleted only after it is published.
 			f.querier.config.Catalog.Invalidate(f.tenant)
@@ -236,7 +237,7 @@ func (f *Follower) readManifest(
 	for index := 0; err == nil && index < len(objects); index++ {
 		if object := &objects[index]; object.CreatedAt >= oldestArrival.Unix() && scope.overlapsKeys(object.MinKey, object.MaxKey) {
 			listedKeys[object.Key()] = true
-			err = f.readSection(ctx, &section{Key: object.Key(), Summary: object.Section}, oldestArrival, visit)
+			err = f.readSection(ctx, &snapshot.Section{Key: object.Key(), Summary: object.Section}, oldestArrival, visit)
 		}
 	}
 	if err != nil {
@@ -251,7 +252,7 @@ func (f *Follower) readManifest(
 }
 
 // readSection passes the entries that arrived since oldestArrival to visit, unless it has read the object before.
-func (f *Follower) readSection(ctx context.Context, listed *section, oldestArrival time.Time, visit func([]StoredEntry)) error {
+func (f *Follower) readSection(ctx context.Context, listed *snapshot.Section, oldestArrival time.Time, visit func([]StoredEntry)) error {
 	if f.readObjects[listed.Key] {
 		return nil
 	}
@@ -265,7 +266,7 @@ func (f *Follower) readSection(ctx context.Context, listed *section, oldestArriv
 	}
 	_, err := f.querier.runQuery(ctx, followQueryKind, f.tenant, func(ctx context.Context, running *query) error {
 		scope := f.getScope()
-		spans, err := running.callSelectBlocks(ctx, f.selector, scope, running.batchSections([]*section{listed})[0], true)
+		spans, err := running.callSelectBlocks(ctx, f.selector, scope, running.batchSections([]*snapshot.Section{listed})[0], true)
 		if err != nil {
 			return err
 		}

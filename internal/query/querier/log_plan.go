@@ -3,8 +3,9 @@ package querier
 import (
 	"context"
 
+	"ringlog/internal/query/snapshot"
+	"ringlog/internal/quorum"
 	"ringlog/internal/recovery"
-	"ringlog/internal/write/ingester"
 )
 
 // runRound scans the records among opened, selects the blocks of its sections, and scans the first pending blocks. It
@@ -15,8 +16,8 @@ import (
 func (s *logSearch) runRound(
 	ctx context.Context, opened []pendingSource, sourceBytes, blockBytes int64,
 ) (selectedCount int, err error) {
-	var records []*ingester.ListedRecord
-	var sections []*section
+	var records []*quorum.ListedRecord
+	var sections []*snapshot.Section
 	var lastRecordStart int64
 	for _, source := range opened {
 		if source.record != nil {
@@ -54,7 +55,7 @@ func (s *logSearch) runRound(
 }
 
 // selectBlocks makes the blocks of sections that overlap bounds pending.
-func (s *logSearch) selectBlocks(ctx context.Context, bounds cell, sections []*section) error {
+func (s *logSearch) selectBlocks(ctx context.Context, bounds cell, sections []*snapshot.Section) error {
 	group, ctx := s.newTaskGroup(ctx)
 	for _, grouped := range s.batchSelections(sections, s.selector, true) {
 		group.Go(func() error {
@@ -78,7 +79,7 @@ func (s *logSearch) selectBlocks(ctx context.Context, bounds cell, sections []*s
 	return group.Wait()
 }
 
-func (s *logSearch) planRecordScans(records []*ingester.ListedRecord) (scans []*plannedScan) {
+func (s *logSearch) planRecordScans(records []*quorum.ListedRecord) (scans []*plannedScan) {
 	for _, grouped := range s.batchRecords(s.taken, records) {
 		scans = append(scans, &plannedScan{assignment: assignment{localWorker, grouped.RawBytes}, records: grouped})
 	}

@@ -8,6 +8,7 @@ import (
 
 	"ringlog/internal/logql"
 	"ringlog/internal/model"
+	"ringlog/internal/query/snapshot"
 	"ringlog/internal/status"
 )
 
@@ -87,7 +88,7 @@ func (q *query) materializeEntries(pipeline *logql.Pipeline, candidates []*candi
 type logQuery struct {
 	cellPlanner
 	direction Direction
-	sources   *sourceTracker
+	sources   *snapshot.Tracker
 	// retainedBytes is the memory of the entries that earlier searches found.
 	retainedBytes int64
 }

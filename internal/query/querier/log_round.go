@@ -40,7 +40,7 @@ func (s *logSearch) runScans(ctx context.Context, scans []*plannedScan) error {
 			s.pendingBlocks = append(s.pendingBlocks, scan.blocks...)
 		} else if scan.records != nil {
 			for _, record := range scan.records.records {
-				s.scannedRecords[getRecordKey(record)] = true
+				s.scannedRecords[record.GetKey()] = true
 			}
 		}
 	}

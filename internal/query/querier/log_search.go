@@ -8,7 +8,8 @@ import (
 	"sync"
 
 	"ringlog/internal/model"
-	"ringlog/internal/write/ingester"
+	"ringlog/internal/query/snapshot"
+	"ringlog/internal/quorum"
 )
 
 const (
@@ -41,7 +42,7 @@ type logSearch struct {
 	*logQuery
 	bounds cell
 	// taken is the snapshot from which pendingSources was built.
-	taken *snapshot
+	taken *snapshot.Snapshot
 	// pendingSources is in the result order of the sources' first timestamps.
 	pendingSources []pendingSource
 
@@ -50,20 +51,20 @@ type logSearch struct {
 	collector  collector
 	// openedSections and scannedRecords hold the sources that need not be opened again.
 	openedSections map[string]bool
-	scannedRecords map[recordKey]bool
+	scannedRecords map[quorum.RecordKey]bool
 	pendingBlocks  []selectedBlock
 }
 
 // pendingSource is a record or a section.
 type pendingSource struct {
-	record         *ingester.ListedRecord
-	section        *section
+	record         *quorum.ListedRecord
+	section        *snapshot.Section
 	firstTimestamp int64
 }
 
 func newLogSearch(logs *logQuery, bounds cell, limit int) *logSearch {
 	return &logSearch{
-		logQuery: logs, bounds: bounds, openedSections: map[string]bool{}, scannedRecords: map[recordKey]bool{},
+		logQuery: logs, bounds: bounds, openedSections: map[string]bool{}, scannedRecords: map[quorum.RecordKey]bool{},
 		collector: collector{direction: logs.direction, limit: limit, maxExtraTies: logs.sizes.maxExtraTies},
 	}
 }
@@ -73,7 +74,7 @@ func (s *logSearch) run(ctx context.Context) (collection, error) {
 	sourceBytes := min(limit*sourceBytesPerEntry, maxSectionCost)
 	blockBytes := min(limit*blockBytesPerEntry, s.sizes.minScanBytes) * s.getWidth()
 	for isFirstRound := true; ; {
-		if latest := s.sources.getSnapshot(); latest != s.taken {
+		if latest := s.sources.GetSnapshot(); latest != s.taken {
 			s.useSnapshot(latest)
 		}
 		s.discardPastCutoff()
@@ -86,7 +87,7 @@ func (s *logSearch) run(ctx context.Context) (collection, error) {
 		}
 		selectedCount, err := s.runRound(ctx, opened, sourceBytes, blockBytes)
 		if err != nil {
-			if err := s.sources.handleFailure(ctx, s.taken, err); err != nil {
+			if err := s.sources.HandleFailure(ctx, s.taken, err); err != nil {
 				return collection{}, err
 			}
 			continue
@@ -118,7 +119,7 @@ func (s *logSearch) computeGrowth(isFirstRound bool) float64 {
 }
 
 // useSnapshot makes the unread sources of taken the pending ones. What was collected from other sources stays valid.
-func (s *logSearch) useSnapshot(taken *snapshot) {
+func (s *logSearch) useSnapshot(taken *snapshot.Snapshot) {
 	s.taken, s.pendingSources = taken, s.pendingSources[:0]
 	addSource := func(source pendingSource, timeRange model.TimeRange) {
 		if timeRange = timeRange.Intersect(s.bounds.TimeRange); !timeRange.IsEmpty() {
@@ -126,12 +127,12 @@ func (s *logSearch) useSnapshot(taken *snapshot) {
 			s.pendingSources = append(s.pendingSources, source)
 		}
 	}
-	for _, record := range taken.records {
-		if !s.scannedRecords[getRecordKey(record)] {
+	for _, record := range taken.Records {
+		if !s.scannedRecords[record.GetKey()] {
 			addSource(pendingSource{record: record}, record.TimeRange)
 		}
 	}
-	for key, listed := range taken.sections {
+	for key, listed := range taken.Sections {
 		if !s.openedSections[key] {
 			addSource(pendingSource{section: listed}, listed.Summary.TimeRange)
 		}
@@ -140,7 +141,7 @@ func (s *logSearch) useSnapshot(taken *snapshot) {
 		return s.direction.orient(cmp.Compare(a.firstTimestamp, b.firstTimestamp))
 	})
 	s.pendingBlocks = slices.DeleteFunc(s.pendingBlocks, func(pending selectedBlock) bool {
-		if taken.sections[pending.objectKey] != nil {
+		if taken.Sections[pending.objectKey] != nil {
 			return false
 		}
 		delete(s.openedSections, pending.objectKey)
@@ -202,7 +203,7 @@ func (s *logSearch) estimateCost(sources []pendingSource, lastTimestamp int64) (
 		switch listed := source.section; {
 		case listed == nil:
 			cost += source.record.RawBytes
-		case listed.firstKey == nil:
+		case listed.FirstKey == nil:
 			fraction := getDuration(listed.Summary.TimeRange.Intersect(window)) / getDuration(listed.Summary.TimeRange)
 			cost += min(int64(max(fraction, minSectionFraction)*float64(listed.Summary.RawBytes)), maxSectionCost/s.getWidth())
 		default:

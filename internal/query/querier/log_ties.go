@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"ringlog/internal/model"
+	"ringlog/internal/query/snapshot"
 )
 
 // findTies returns up to limit of the entries at timestamp that follow the first skip, and the number of all entries at
@@ -14,7 +15,7 @@ func (l *logQuery) findTies(
 	ctx context.Context, bounds cell, timestamp int64, skip, limit int,
 ) (ties []*candidate, tieCount int, err error) {
 	bounds.TimeRange = model.TimeRange{Min: timestamp, Max: timestamp}
-	err = l.sources.runWithReplans(ctx, func(taken *snapshot) (err error) {
+	err = l.sources.RunWithReplans(ctx, func(taken *snapshot.Snapshot) (err error) {
 		ties, tieCount, err = l.readTies(ctx, taken, bounds, skip, limit)
 		return err
 	})
@@ -22,7 +23,7 @@ func (l *logQuery) findTies(
 }
 
 func (l *logQuery) readTies(
-	ctx context.Context, taken *snapshot, bounds cell, skip, limit int,
+	ctx context.Context, taken *snapshot.Snapshot, bounds cell, skip, limit int,
 ) (ties []*candidate, tieCount int, err error) {
 	cells, err := l.planCells(ctx, taken, bounds, true)
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"ringlog/internal/logql"
+	"ringlog/internal/query/snapshot"
 	"ringlog/internal/recovery"
 	"ringlog/internal/status"
 )
@@ -59,7 +60,7 @@ func (q *Querier) getLimits(checkpoint func() error) logql.Limits {
 type leafScan struct {
 	cellPlanner
 	steps   logql.Steps
-	sources *sourceTracker
+	sources *snapshot.Tracker
 	// otherBytes is the memory of the query's earlier leaves.
 	otherBytes int64
 
@@ -82,7 +83,7 @@ func (s *leafScan) run(ctx context.Context, leaf *logql.Leaf) (err error) {
 		return err
 	}
 	// A count begins with the heads even if it reads metadata, since the entries may have none.
-	if leaf.CountsColumns() && s.sources.getSnapshot().mayHaveCopies() {
+	if leaf.CountsColumns() && mayHaveCopies(s.sources.GetSnapshot()) {
 		return s.countSlices(ctx, scope)
 	}
 	return s.aggregateRegions(ctx, scope, !leaf.CountsColumns())
@@ -92,7 +93,7 @@ func (s *leafScan) run(ctx context.Context, leaf *logql.Leaf) (err error) {
 func (s *leafScan) aggregateRegions(ctx context.Context, bounds cell, withBodies bool) error {
 	group, ctx := recovery.NewGroup(ctx)
 	group.SetLimit(maxConcurrentRegions)
-	for _, region := range s.divideRegions(s.sources.getSnapshot(), bounds) {
+	for _, region := range s.divideRegions(s.sources.GetSnapshot(), bounds) {
 		group.Go(func() error { return s.aggregateRegion(ctx, region, withBodies) })
 	}
 	return group.Wait()
@@ -105,9 +106,9 @@ func getNeededColumns(pipeline *logql.Pipeline) (needsLines, needsMetadata bool)
 
 // aggregateRegion adds each entry of bounds to the partial aggregate exactly once.
 func (s *leafScan) aggregateRegion(ctx context.Context, bounds cell, withBodies bool) error {
-	var taken *snapshot
+	var taken *snapshot.Snapshot
 	var cells []*cellParameters
-	if err := s.sources.runWithReplans(ctx, func(latest *snapshot) (err error) {
+	if err := s.sources.RunWithReplans(ctx, func(latest *snapshot.Snapshot) (err error) {
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
@@ -121,7 +122,7 @@ func (s *leafScan) aggregateRegion(ctx context.Context, bounds cell, withBodies 
 }
 
 // runCells starts the heaviest cells first, so that the workers finish at nearly the same time.
-func (s *leafScan) runCells(ctx context.Context, taken *snapshot, cells []*cellParameters) error {
+func (s *leafScan) runCells(ctx context.Context, taken *snapshot.Snapshot, cells []*cellParameters) error {
 	order := make([]int, len(cells))
 	for index := range order {
 		order[index] = index
@@ -137,11 +138,11 @@ func (s *leafScan) runCells(ctx context.Context, taken *snapshot, cells []*cellP
 }
 
 // runCell merges the cell's result or, if it has none, plans the cell again.
-func (s *leafScan) runCell(ctx context.Context, taken *snapshot, planned *cellParameters, worker int) error {
+func (s *leafScan) runCell(ctx context.Context, taken *snapshot.Snapshot, planned *cellParameters, worker int) error {
 	result, err := aggregateCellProcedure.call(ctx, s, s.getCandidates(worker), &aggregationParameters{planned, s.steps})
 	switch {
 	case err != nil:
-		if err := s.sources.handleFailure(ctx, taken, err); err != nil {
+		if err := s.sources.HandleFailure(ctx, taken, err); err != nil {
 			return err
 		}
 		if planned.Slice != nil {

@@ -10,6 +10,7 @@ import (
 	"ringlog/internal/bucket"
 	"ringlog/internal/peer/hedge"
 	"ringlog/internal/query/objectcache"
+	"ringlog/internal/query/snapshot"
 	"ringlog/internal/recovery"
 	"ringlog/internal/ring"
 	"ringlog/internal/status"
@@ -45,20 +46,11 @@ type taskReply[Result any] struct {
 	Result     Result     `cbor:"1,keyasint"`
 	Statistics Statistics `cbor:"2,keyasint"`
 	// Stale is set instead of Result.
-	Stale *staleError `cbor:"3,keyasint"`
+	Stale *snapshot.StaleError `cbor:"3,keyasint"`
 }
-
-// staleError means that a source of the snapshot could not be read, and that a newer snapshot may not need it.
-type staleError struct {
-	// ObjectKey is the missing object, or empty if a record was flushed or its holders are unreachable.
-	ObjectKey string `cbor:"1,keyasint"`
-	Message   string `cbor:"2,keyasint"`
-}
-
-func (e *staleError) Error() string { return e.Message }
 
 func isStaleError(err error) bool {
-	_, isStale := errors.AsType[*staleError](err)
+	_, isStale := errors.AsType[*snapshot.StaleError](err)
 	return isStale
 }
 
@@ -125,10 +117,10 @@ func (p procedure[Parameters, Result]) serve(
 	running := newTask(q, request.Header)
 	defer func() { reply.Statistics = running.finish() }()
 	reply.Result, err = p.run(running, ctx, request.Parameters)
-	if stale, isStale := errors.AsType[*staleError](err); isStale {
+	if stale, isStale := errors.AsType[*snapshot.StaleError](err); isStale {
 		reply.Stale, err = stale, nil
 	} else if failure, isRead := errors.AsType[*objectcache.Error](err); isRead && errors.Is(err, bucket.ErrNotFound) {
-		reply.Stale, err = &staleError{ObjectKey: failure.Key, Message: "object " + failure.Key + " is missing"}, nil
+		reply.Stale, err = &snapshot.StaleError{ObjectKey: failure.Key, Message: "object " + failure.Key + " is missing"}, nil
 	}
 	return reply, err
 }
@@ -144,7 +136,7 @@ type caller interface {
 func (q *Querier) getQuerier() *Querier { return q }
 
 // call runs one task on the first of nodes, and on the following ones if that fails, is unhealthy or is slow. If none
-// of them is reachable it returns a *staleError.
+// of them is reachable it returns a *snapshot.StaleError.
 func (p procedure[Parameters, Result]) call(
 	ctx context.Context, from caller, nodes []ring.Node, parameters *Parameters,
 ) (Result, error) {
@@ -176,7 +168,7 @@ func (p procedure[Parameters, Result]) call(
 	times.recordEnd(time.Since(start))
 	from.addStatistics(reply.Statistics)
 	if unreachable, isUnreachable := errors.AsType[*unreachableError](err); isUnreachable {
-		err = &staleError{Message: unreachable.Error()}
+		err = &snapshot.StaleError{Message: unreachable.Error()}
 	} else if reply.Stale != nil {
 		err = reply.Stale
 	}

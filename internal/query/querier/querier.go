@@ -27,12 +27,13 @@ import (
 	"ringlog/internal/model"
 	"ringlog/internal/peer/hedge"
 	"ringlog/internal/query/objectcache"
+	"ringlog/internal/query/snapshot"
+	"ringlog/internal/quorum"
 	"ringlog/internal/ring"
 	"ringlog/internal/sched/cpuload"
 	"ringlog/internal/sched/cpuslot"
 	"ringlog/internal/sched/fairqueue"
 	"ringlog/internal/transport"
-	"ringlog/internal/write/ingester"
 )
 
 // Defaults and limits of Config.
@@ -73,12 +74,11 @@ const (
 	maxRunningQueries          = 256
 	maxRunningQueriesPerTenant = 160
 	maxWaitingQueriesPerTenant = 4096
-	maxCachedLedgers           = 1024
 )
 
-// Lister lists a tenant's unpublished data. *ingester.Client implements it.
+// Lister lists a tenant's unpublished data. *quorum.Client implements it.
 type Lister interface {
-	List(ctx context.Context, tenant string, timeRange model.TimeRange, maxRecords int, cursor ingester.Cursor) (ingester.Listing, error)
+	List(ctx context.Context, tenant string, timeRange model.TimeRange, maxRecords int, cursor quorum.Cursor) (quorum.Listing, error)
 }
 
 // RecordReader reads this node's records. *ingester.Ingester implements it.
@@ -130,8 +130,7 @@ type Querier struct {
 	recordHeads *otter.Cache[recordHeadKey, []byte]
 	timelines   *timelineCache
 	cacheMemory cacheMemory
-	// ledgers holds the ledgers that were read after a level-0 object was found deleted.
-	ledgers *otter.Cache[model.PartitionID, model.IDSet]
+	snapshots   *snapshot.Reader
 	// Large queries have their own hedge budget, so that they cannot use up that of searches.
 	smallQueryHedges, largeQueryHedges hedge.Budget
 	slowNodes                          slowNodes
@@ -193,8 +192,8 @@ func New(config Config) *Querier {
 	q.densities = newDensityCache(q.getMemoryShare(densityCachePercent))
 	q.recordHeads = newRecordHeadCache(q.getMemoryShare(recordHeadCachePercent))
 	q.timelines = newTimelineCache(q.getMemoryShare(timelineCachePercent), q.resizeBlockCache)
-	q.ledgers = otter.Must(&otter.Options[model.PartitionID, model.IDSet]{MaximumSize: maxCachedLedgers})
 	q.metrics = newMetrics(q)
+	q.snapshots = snapshot.NewReader(snapshot.Config{Catalog: config.Catalog, Logger: config.Logger, CountReplan: q.metrics.replans.Inc})
 
 	for _, served := range procedures {
 		served.register(q)
@@ -210,7 +209,6 @@ func (q *Querier) Close() {
 	q.densities.StopAllGoroutines()
 	q.recordHeads.StopAllGoroutines()
 	q.timelines.close()
-	q.ledgers.StopAllGoroutines()
 }
 
 func (q *Querier) getMemoryShare(percent int64) int64 { return q.config.MemoryBytes * percent / 100 }

@@ -35,7 +35,7 @@ type query struct {
 	reservedBytes int64
 	reservations  []fairqueue.Permit
 
-	// listing belongs to the query's one sourceTracker that is in use.
+	// listing belongs to the query's one snapshot.Tracker that is in use.
 	listing listingReservation
 }
 

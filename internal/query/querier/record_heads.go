@@ -8,6 +8,7 @@ import (
 	"github.com/maypok86/otter/v2"
 
 	"ringlog/internal/model"
+	"ringlog/internal/quorum"
 )
 
 // recordHeadIdleTTL is short because a record is flushed within about a minute.
@@ -17,7 +18,7 @@ const recordHeadIdleTTL = 30 * time.Second
 type recordHeadKey struct {
 	tenant   string
 	pipeline pipelineName
-	record   recordKey
+	record   quorum.RecordKey
 }
 
 func newRecordHeadCache(capacityBytes int64) *otter.Cache[recordHeadKey, []byte] {
@@ -36,7 +37,7 @@ func newRecordHeadCache(capacityBytes int64) *otter.Cache[recordHeadKey, []byte]
 func (t *task) loadRecordHeads(ctx context.Context, parameters reductionParameters) ([]reducedRecord, error) {
 	records := parameters.Records
 	getKey := func(id model.ID) recordHeadKey {
-		return recordHeadKey{t.header.Tenant, parameters.Pipeline, recordKey{records.Partition, id}}
+		return recordHeadKey{t.header.Tenant, parameters.Pipeline, quorum.RecordKey{Partition: records.Partition, ID: id}}
 	}
 	var reduced []reducedRecord
 	var uncachedIDs []model.ID

@@ -7,9 +7,10 @@ import (
 	"sync"
 
 	"ringlog/internal/model"
+	"ringlog/internal/query/snapshot"
+	"ringlog/internal/quorum"
 	"ringlog/internal/ring"
 	"ringlog/internal/status"
-	"ringlog/internal/write/ingester"
 )
 
 // recordBatch is records of one partition that the same nodes hold.
@@ -25,17 +26,17 @@ type recordBatch struct {
 	RawBytes       int64 `cbor:"6,keyasint"`
 	MaxStoredBytes int64 `cbor:"7,keyasint"`
 
-	records []*ingester.ListedRecord
+	records []*quorum.ListedRecord
 }
 
 // batchRecords groups records for their holders, keeping their order.
-func (q *query) batchRecords(taken *snapshot, records []*ingester.ListedRecord) []*recordBatch {
+func (q *query) batchRecords(taken *snapshot.Snapshot, records []*quorum.ListedRecord) []*recordBatch {
 	type holderSet struct {
 		partition model.PartitionID
 		holders   [model.ReplicaCount]model.NodeID
 	}
 	var batches []*recordBatch
-	describe := func(record *ingester.ListedRecord) (holderSet, int64) {
+	describe := func(record *quorum.ListedRecord) (holderSet, int64) {
 		set := holderSet{partition: record.Partition}
 		copy(set.holders[:], record.Holders)
 		return set, getScanWeight(record.EntryCount, record.RawBytes, true)
@@ -49,7 +50,7 @@ func (q *query) batchRecords(taken *snapshot, records []*ingester.ListedRecord) 
 			created.RawBytes += record.RawBytes
 			created.MaxStoredBytes = max(created.MaxStoredBytes, record.Size)
 		}
-		created.setHolders(taken.ring, q.config.NodeID, batchCounts[grouped.group])
+		created.setHolders(taken.Ring, q.config.NodeID, batchCounts[grouped.group])
 		batches, batchCounts[grouped.group] = append(batches, created), batchCounts[grouped.group]+1
 	}
 	return batches
@@ -135,7 +136,7 @@ func (t *task) newMissingRecordError(records *recordBatch, id model.ID) error {
 	if slices.Contains(records.UnlistedHolders, t.config.NodeID) {
 		return &unreachableError{status.Errorf(status.Unavailable, "%s", message)}
 	}
-	return &staleError{Message: message}
+	return &snapshot.StaleError{Message: message}
 }
 
 // selectRecords returns a batch with the holders of b, and those of its records whose IDs are in ids. StoredBytes and

@@ -11,6 +11,7 @@ import (
 	"ringlog/internal/logql"
 	"ringlog/internal/model"
 	"ringlog/internal/query/objectcache"
+	"ringlog/internal/query/snapshot"
 )
 
 const (
@@ -34,14 +35,14 @@ func formatSelector(selector model.Selector) string {
 }
 
 // batchSections groups sections by the worker that caches their indexes. A few small ones stay on the coordinator.
-func (q *query) batchSections(sections []*section) []*batch[int, *section] {
+func (q *query) batchSections(sections []*snapshot.Section) []*batch[int, *snapshot.Section] {
 	var indexBytes int64
 	for _, listed := range sections {
 		indexBytes += listed.Summary.IndexLength
 	}
 	q.addPlannedWeight(indexBytes)
 	isLocal := len(sections) <= q.sizes.maxLocalSources && indexBytes <= indexBatchBytes/16
-	return makeBatches(sections, indexBatchBytes, func(listed *section) (int, int64) {
+	return makeBatches(sections, indexBatchBytes, func(listed *snapshot.Section) (int, int64) {
 		if isLocal {
 			return localWorker, listed.Summary.IndexLength
 		}
@@ -51,9 +52,9 @@ func (q *query) batchSections(sections []*section) []*batch[int, *section] {
 
 // batchSelections is batchSections for tasks that need only the selections of sections. Those that the coordinator has
 // cached stay with it, so a repeated search of recent data reads the few new indexes itself and asks no worker.
-func (q *query) batchSelections(sections []*section, selector model.Selector, withBodies bool) []*batch[int, *section] {
+func (q *query) batchSelections(sections []*snapshot.Section, selector model.Selector, withBodies bool) []*batch[int, *snapshot.Section] {
 	text := formatSelector(selector)
-	var cached, uncached []*section
+	var cached, uncached []*snapshot.Section
 	for _, listed := range sections {
 		if _, isCached := q.selections.GetIfPresent(newSelectionKey(listed, text, withBodies)); isCached {
 			cached = append(cached, listed)
@@ -61,22 +62,22 @@ func (q *query) batchSelections(sections []*section, selector model.Selector, wi
 			uncached = append(uncached, listed)
 		}
 	}
-	return append(makeBatches(cached, indexBatchBytes, func(listed *section) (int, int64) {
+	return append(makeBatches(cached, indexBatchBytes, func(listed *snapshot.Section) (int, int64) {
 		return localWorker, listed.Summary.IndexLength
 	}), q.batchSections(uncached)...)
 }
 
 // selectionParameters asks for the blocks of Sections that may hold entries of Selector in Cell.
 type selectionParameters struct {
-	Selector string     `cbor:"1,keyasint"`
-	Cell     cell       `cbor:"2,keyasint"`
-	Sections []*section `cbor:"3,keyasint"`
+	Selector string              `cbor:"1,keyasint"`
+	Cell     cell                `cbor:"2,keyasint"`
+	Sections []*snapshot.Section `cbor:"3,keyasint"`
 	// WithBodies says how the spans will be scanned, which determines their size.
 	WithBodies bool `cbor:"4,keyasint"`
 }
 
 func (q *query) callSelectBlocks(
-	ctx context.Context, selector model.Selector, bounds cell, sections *batch[int, *section], withBodies bool,
+	ctx context.Context, selector model.Selector, bounds cell, sections *batch[int, *snapshot.Section], withBodies bool,
 ) ([]*span, error) {
 	return selectBlocksProcedure.call(ctx, q, q.getCandidates(sections.group), &selectionParameters{
 		Selector: formatSelector(selector), Cell: bounds, Sections: sections.items, WithBodies: withBodies,
@@ -92,7 +93,7 @@ type selectionKey struct {
 	withBodies    bool
 }
 
-func newSelectionKey(listed *section, selector string, withBodies bool) selectionKey {
+func newSelectionKey(listed *snapshot.Section, selector string, withBodies bool) selectionKey {
 	return selectionKey{listed.Key, listed.Summary.Offset, selector, withBodies}
 }
 
@@ -126,11 +127,11 @@ func (t *task) selectBlocks(ctx context.Context, parameters *selectionParameters
 
 // getSelections returns the selection of each of parameters.Sections, at any time.
 func (t *task) getSelections(ctx context.Context, parameters *selectionParameters) ([]selection, error) {
-	getKey := func(listed *section) selectionKey {
+	getKey := func(listed *snapshot.Section) selectionKey {
 		return newSelectionKey(listed, parameters.Selector, parameters.WithBodies)
 	}
 	selections := make([]selection, len(parameters.Sections))
-	var uncached []*section
+	var uncached []*snapshot.Section
 	var positions []int
 	for position, listed := range parameters.Sections {
 		var isCached bool
@@ -164,7 +165,7 @@ func (t *task) getSelections(ctx context.Context, parameters *selectionParameter
 }
 
 // loadIndexes reserves memory for the indexes of sections plus extraBytes, reads them, and takes a CPU slot.
-func (t *task) loadIndexes(ctx context.Context, sections []*section, extraBytes int64) ([]*block.Index, error) {
+func (t *task) loadIndexes(ctx context.Context, sections []*snapshot.Section, extraBytes int64) ([]*block.Index, error) {
 	extents, size := make([]objectcache.Extent, len(sections)), extraBytes
 	for position, listed := range sections {
 		extents[position] = locateExtent(listed.Key, block.GetIndexExtent(listed.Summary))

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"ringlog/internal/model"
+	"ringlog/internal/quorum"
 	"ringlog/internal/status"
 )
 
@@ -42,10 +43,10 @@ func (f recordReaderFunc) ReadRecord(partition model.PartitionID, id model.ID, d
 // pushToPartitionOfThree stores records that nodes 0 and 1 list, in a partition whose third replica is node 2.
 func pushToPartitionOfThree(c *testCluster, recordCount, streamCount int) {
 	c.pushNumberedLines(recordCount, streamCount)
-	records := map[recordKey]storedRecord{}
+	records := map[quorum.RecordKey]storedRecord{}
 	for _, record := range c.records {
 		record.listed.Partition, record.listed.Holders = c.ring.Partitions[0].ID, []model.NodeID{c.ring.Nodes[0].ID, c.ring.Nodes[1].ID}
-		records[getRecordKey(&record.listed)] = record
+		records[record.listed.GetKey()] = record
 	}
 	c.records = records
 }

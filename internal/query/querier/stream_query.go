@@ -7,8 +7,9 @@ import (
 	"sync"
 
 	"ringlog/internal/model"
+	"ringlog/internal/query/snapshot"
+	"ringlog/internal/quorum"
 	"ringlog/internal/ring"
-	"ringlog/internal/write/ingester"
 )
 
 // projection is what a stream query collects from each selected stream.
@@ -69,13 +70,13 @@ func (q *Querier) GetLabelCardinalities(ctx context.Context, request StreamReque
 
 // valueParameters asks for the projection of the streams of Selector in Cell, in either Sections or Records.
 type valueParameters struct {
-	Projection projection       `cbor:"1,keyasint"`
-	LabelName  string           `cbor:"2,keyasint"`
-	Volume     volumeParameters `cbor:"3,keyasint"`
-	Selector   string           `cbor:"4,keyasint"`
-	Cell       cell             `cbor:"5,keyasint"`
-	Sections   []*section       `cbor:"6,keyasint"`
-	Records    *recordBatch     `cbor:"7,keyasint"`
+	Projection projection          `cbor:"1,keyasint"`
+	LabelName  string              `cbor:"2,keyasint"`
+	Volume     volumeParameters    `cbor:"3,keyasint"`
+	Selector   string              `cbor:"4,keyasint"`
+	Cell       cell                `cbor:"5,keyasint"`
+	Sections   []*snapshot.Section `cbor:"6,keyasint"`
+	Records    *recordBatch        `cbor:"7,keyasint"`
 }
 
 func (q *Querier) queryStreams(
@@ -107,14 +108,14 @@ func (q *query) collectAllValues(ctx context.Context, template valueParameters, 
 		return err
 	}
 	var mutex sync.Mutex
-	finishedSections, finishedRecords := map[string]bool{}, map[recordKey]bool{}
-	return sources.runWithReplans(ctx, func(taken *snapshot) error {
-		sections := slices.DeleteFunc(slices.Collect(maps.Values(taken.sections)),
-			func(listed *section) bool { return finishedSections[listed.Key] })
-		records := slices.DeleteFunc(slices.Clone(taken.records),
-			func(record *ingester.ListedRecord) bool { return finishedRecords[getRecordKey(record)] })
+	finishedSections, finishedRecords := map[string]bool{}, map[quorum.RecordKey]bool{}
+	return sources.RunWithReplans(ctx, func(taken *snapshot.Snapshot) error {
+		sections := slices.DeleteFunc(slices.Collect(maps.Values(taken.Sections)),
+			func(listed *snapshot.Section) bool { return finishedSections[listed.Key] })
+		records := slices.DeleteFunc(slices.Clone(taken.Records),
+			func(record *quorum.ListedRecord) bool { return finishedRecords[record.GetKey()] })
 		group, groupContext := q.newTaskGroup(ctx)
-		startTask := func(nodes []ring.Node, sections []*section, records *recordBatch) {
+		startTask := func(nodes []ring.Node, sections []*snapshot.Section, records *recordBatch) {
 			group.Go(func() error {
 				parameters := template
 				parameters.Sections, parameters.Records = sections, records
@@ -129,7 +130,7 @@ func (q *query) collectAllValues(ctx context.Context, template valueParameters, 
 				}
 				if records != nil {
 					for _, record := range records.records {
-						finishedRecords[getRecordKey(record)] = true
+						finishedRecords[record.GetKey()] = true
 					}
 				}
 				set.merge(result)

@@ -10,22 +10,23 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"ringlog/internal/model"
-	"ringlog/internal/write/ingester"
+	"ringlog/internal/query/snapshot"
+	"ringlog/internal/quorum"
 )
 
 // sliceSource is a section or a record.
 type sliceSource struct {
 	density
-	section *section
-	record  *ingester.ListedRecord
+	section *snapshot.Section
+	record  *quorum.ListedRecord
 	hash    xxh3.Uint128
 }
 
-func newSectionSliceSource(listed *section, selected density) *sliceSource {
+func newSectionSliceSource(listed *snapshot.Section, selected density) *sliceSource {
 	return &sliceSource{density: selected, section: listed, hash: xxh3.HashString128(listed.Key)}
 }
 
-func newRecordSliceSource(record *ingester.ListedRecord) *sliceSource {
+func newRecordSliceSource(record *quorum.ListedRecord) *sliceSource {
 	name := binary.BigEndian.AppendUint64(make([]byte, 0, 64), uint64(record.Partition))
 	name = binary.BigEndian.AppendUint64(append(name, record.ID.Writer[:]...), record.ID.Sequence)
 	return &sliceSource{
@@ -105,14 +106,14 @@ func (s timeSlice) hasRecords() bool {
 }
 
 // narrowSnapshot returns the part of taken that overlaps any of parts.
-func narrowSnapshot(taken *snapshot, parts []timeSlice) *snapshot {
-	narrowed, isAdded := &snapshot{ring: taken.ring, sections: map[string]*section{}}, map[*sliceSource]bool{}
+func narrowSnapshot(taken *snapshot.Snapshot, parts []timeSlice) *snapshot.Snapshot {
+	narrowed, isAdded := &snapshot.Snapshot{Ring: taken.Ring, Sections: map[string]*snapshot.Section{}}, map[*sliceSource]bool{}
 	for _, slice := range parts {
 		for _, source := range slice.sources {
 			if source.section != nil {
-				narrowed.sections[source.section.Key] = source.section
+				narrowed.Sections[source.section.Key] = source.section
 			} else if !isAdded[source] {
-				narrowed.records, isAdded[source] = append(narrowed.records, source.record), true
+				narrowed.Records, isAdded[source] = append(narrowed.Records, source.record), true
 			}
 		}
 	}
@@ -141,7 +142,7 @@ func (s timeSlice) mayHaveCopies() bool {
 	if s.hasRecords() {
 		return true
 	}
-	var sections []*section
+	var sections []*snapshot.Section
 	for _, source := range s.sources {
 		sections = append(sections, source.section)
 	}

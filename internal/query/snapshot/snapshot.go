@@ -20,8 +20,9 @@ import (
 
 // Section is a tenant's data in one object. Only Key and Summary are sent to workers.
 type Section struct {
-	Key     string        `cbor:"1,keyasint"`
-	Summary model.Section `cbor:"2,keyasint"`
+	_       struct{} `cbor:",toarray"`
+	Key     string
+	Summary model.Section
 	// FirstKey and LastKey bound the stream keys. They are nil for a level-0 object.
 	FirstKey, LastKey []byte `cbor:"-"`
 	// SortedRun is that of a tenant object, or 0.

@@ -5,8 +5,9 @@ import (
 	"errors"
 
 	"ringlog/internal/model"
+	"ringlog/internal/query/snapshot"
+	"ringlog/internal/quorum"
 	"ringlog/internal/sched/fairqueue"
-	"ringlog/internal/write/ingester"
 )
 
 const (
@@ -32,12 +33,12 @@ func (r *listingReservation) release() {
 
 // listUnpublished lists the tenant's unpublished data, and first grows reservation if the listing needs it.
 func (q *Querier) listUnpublished(
-	ctx context.Context, tenant string, timeRange model.TimeRange, cursor ingester.Cursor, reservation *listingReservation,
-) (ingester.Listing, error) {
+	ctx context.Context, tenant string, timeRange model.TimeRange, cursor quorum.Cursor, reservation *listingReservation,
+) (quorum.Listing, error) {
 	for {
 		maxRecords := max(reservation.recordCount, int(q.config.MemoryBytes/memoryBytesPerUnaccountedRecord))
 		listing, err := q.config.Lister.List(ctx, tenant, timeRange, maxRecords, cursor)
-		excess, isTooLarge := errors.AsType[ingester.TooManyRecordsError](err)
+		excess, isTooLarge := errors.AsType[quorum.TooManyRecordsError](err)
 		if !isTooLarge {
 			return listing, err
 		}
@@ -47,8 +48,18 @@ func (q *Querier) listUnpublished(
 		size := int64(recordCount) * listedRecordBytes
 		permit, err := q.listingMemory.Acquire(ctx, fairqueue.Request{Tenant: tenant, Weight: size, Priority: size})
 		if err != nil {
-			return ingester.Listing{}, err
+			return quorum.Listing{}, err
 		}
 		*reservation = listingReservation{permit, recordCount}
 	}
+}
+
+// trackSources takes the first snapshot of scope.
+func (q *query) trackSources(ctx context.Context, scope cell) (*snapshot.Tracker, error) {
+	return q.snapshots.TrackSources(ctx, snapshot.Request{
+		Tenant: q.tenant, Keys: scope.Keys, TimeRange: scope.TimeRange,
+		List: func(ctx context.Context) (quorum.Listing, error) {
+			return q.listUnpublished(ctx, q.tenant, scope.TimeRange, nil, &q.listing)
+		},
+	})
 }
