@@ -53,10 +53,21 @@ func newTenantCommand(f *adminFlags) *cobra.Command {
 			return printResult(f, command, admin.PrintTenant, described, err)
 		}),
 	}
-	for _, command := range []*cobra.Command{set, unset} {
+	applyRetention := &cobra.Command{
+		Use:   "apply-retention",
+		Short: "Apply the retentions of a node's configuration file, shorter ones included",
+		Long: "Replace the retentions that the bucket records by those of the configuration file of the node at --url.\n" +
+			"By itself, a file only lengthens a retention, or sets that of a tenant without data. Overrides keep their precedence.\n" +
+			"Update the file of every node first: a node that starts with a longer retention records it again.",
+		Args: cobra.NoArgs,
+		RunE: f.runWithClient(func(command *cobra.Command, client *admin.Client, _ []string) error {
+			return f.reportChange(command, "Applied the configured retentions.", client.ApplyRetentions(command.Context(), isConfirmed))
+		}),
+	}
+	for _, command := range []*cobra.Command{set, unset, applyRetention} {
 		command.Flags().BoolVar(&isConfirmed, "confirm", false, "allow a change that shortens the retention, and so deletes lines")
 	}
-	group := newCommandGroup("tenant", "Show and change tenants' limits", list, get, set, unset)
+	group := newCommandGroup("tenant", "Show and change tenants' limits", list, get, set, unset, applyRetention)
 	group.Aliases = []string{"tenants"}
 	f.addJSONFlag(group)
 	return group

@@ -25,6 +25,8 @@ const (
 type Access struct {
 	// Mode is the node's own setting. The zero value requires tokens.
 	Mode tenant.AuthMode
+	// GetClusterMode, unless it is nil, returns the mode in the bucket. The stricter of the two applies.
+	GetClusterMode func() tenant.AuthMode
 	// IsLoopback reports whether the listener is bound to a loopback address. It only adds restrictions.
 	IsLoopback bool
 	// IsLocalCluster is set on the nodes of `ringlog cluster`. They serve the operator endpoints without a token, unless
@@ -39,7 +41,9 @@ type Access struct {
 
 var errTokenRequired = status.Errorf(status.Unauthenticated, "a token is required: send 'Authorization: Bearer TOKEN', or Basic with TENANT:TOKEN")
 
-func (a *Access) trustsHeader() bool { return a.Mode == tenant.AuthHeader }
+func (a *Access) trustsHeader() bool {
+	return a.Mode == tenant.AuthHeader && (a.GetClusterMode == nil || a.GetClusterMode() != tenant.AuthToken)
+}
 
 // checkSite stops a web page from using a loopback listener that needs no token, through the browser of someone on
 // this machine: DNS rebinding shows in Host, and a cross-site request in Origin.

@@ -10,16 +10,11 @@ import (
 	"ringlog/internal/admin"
 	"ringlog/internal/model"
 	"ringlog/internal/status"
+	"ringlog/internal/tenant"
 )
 
 func isConfirmed(request *http.Request) bool {
 	return request.URL.Query().Get(admin.ConfirmParameter) == "true"
-}
-
-// newUnconfirmedError refuses a request that can lose data, and states its consequences.
-func newUnconfirmedError(format string, arguments ...any) error {
-	return status.Errorf(status.Conflict, "%s. Nothing was changed; to proceed, repeat with --confirm (HTTP: %s=true)",
-		fmt.Sprintf(format, arguments...), admin.ConfirmParameter)
 }
 
 func (s *server) serveRing(writer http.ResponseWriter, request *http.Request) error {
@@ -69,9 +64,9 @@ func (s *server) describeNodeLoss(ctx context.Context, id model.NodeID) error {
 		}
 	}
 	if len(affected) == 0 {
-		return newUnconfirmedError("every partition of node %q has a quorum, so the cluster replaces the node by itself if it is dead", id)
+		return tenant.NewUnconfirmedError("every partition of node %q has a quorum, so the cluster replaces the node by itself if it is dead", id)
 	}
-	return newUnconfirmedError("node %q is a replica of partitions without a quorum (%s). Once two replicas of a partition are "+
+	return tenant.NewUnconfirmedError("node %q is a replica of partitions without a quorum (%s). Once two replicas of a partition are "+
 		"declared lost, its searches answer without the acknowledged, unflushed lines that only those two held", id, strings.Join(affected, ", "))
 }
 
@@ -81,7 +76,7 @@ func (s *server) servePartitionLoss(writer http.ResponseWriter, request *http.Re
 		return status.Errorf(status.InvalidArgument, "partition ID %.100q is not a 32-bit unsigned integer", request.PathValue("id"))
 	}
 	if !isConfirmed(request) {
-		return newUnconfirmedError("once partition %d is declared lost, searches answer without the acknowledged, unflushed lines "+
+		return tenant.NewUnconfirmedError("once partition %d is declared lost, searches answer without the acknowledged, unflushed lines "+
 			"that only its unreachable replicas hold", id)
 	}
 	if err := s.Membership.DeclarePartitionLost(request.Context(), model.PartitionID(id)); err != nil {
@@ -126,6 +121,10 @@ func (s *server) serveVerify(writer http.ResponseWriter, request *http.Request) 
 	if err != nil {
 		return err
 	}
+	if err := s.Tenants.Verify(request.Context()); err != nil {
+		report.ProblemCount++
+		report.Problems = append(report.Problems, err.Error())
+	}
 	return writeJSON(writer, request, report)
 }
 
@@ -135,7 +134,7 @@ func (s *server) serveObjectAbandonment(writer http.ResponseWriter, request *htt
 		return err
 	}
 	if !isConfirmed(request) {
-		return newUnconfirmedError("%v. Once it is abandoned, it is deleted, and searches answer without %s", object.Damage, object.Content)
+		return tenant.NewUnconfirmedError("%v. Once it is abandoned, it is deleted, and searches answer without %s", object.Damage, object.Content)
 	}
 	if err := object.Abandon(request.Context()); err != nil {
 		return err

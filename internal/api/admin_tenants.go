@@ -24,28 +24,19 @@ func readAdminBody(writer http.ResponseWriter, request *http.Request) ([]byte, e
 	return body, nil
 }
 
-// refreshTenants makes a response show every change that was completed, on any node, before its request.
-func (s *server) refreshTenants(request *http.Request) error {
-	if err := s.Tenants.Refresh(request.Context()); err != nil {
-		return status.Errorf(status.Unavailable, "%w", err)
-	}
-	return nil
-}
-
 // loadTenant returns the current settings of the tenant in the request's path.
 func (s *server) loadTenant(request *http.Request) (admin.Tenant, error) {
 	id := request.PathValue("id")
 	if err := model.ValidateTenantID(id); err != nil {
 		return admin.Tenant{}, status.Errorf(status.InvalidArgument, "%w", err)
 	}
-	err := s.refreshTenants(request)
+	err := s.Tenants.Refresh(request.Context())
 	return s.describeTenant(id), err
 }
 
 // describeTenant describes the defaults if id is empty, since no tenant has that ID.
 func (s *server) describeTenant(id string) admin.Tenant {
-	overrides := s.Tenants.GetOverrides(id)
-	described := admin.Tenant{ID: id, Limits: s.Tenants.GetInherited(id).Merge(overrides), Overrides: overrides}
+	described := admin.Tenant{ID: id, Limits: s.Tenants.GetEffectiveValues(id), Overrides: s.Tenants.GetOverrides(id)}
 	if current := s.Rings.Current(); current != nil {
 		described.ShardSize = current.GetWritePlacement().GetShardSize(id)
 	}
@@ -53,7 +44,7 @@ func (s *server) describeTenant(id string) admin.Tenant {
 }
 
 func (s *server) serveTenantList(writer http.ResponseWriter, request *http.Request) error {
-	if err := s.refreshTenants(request); err != nil {
+	if err := s.Tenants.Refresh(request.Context()); err != nil {
 		return err
 	}
 	list := admin.TenantList{Default: s.describeTenant(""), Tenants: []admin.Tenant{}}
@@ -94,24 +85,14 @@ func (s *server) serveOverridesDeletion(writer http.ResponseWriter, request *htt
 
 // updateOverrides applies modify to the tenant in the request's path, and responds with its new settings.
 func (s *server) updateOverrides(writer http.ResponseWriter, request *http.Request, modify func(tenant.Overrides) (tenant.Overrides, error)) error {
-	described, err := s.loadTenant(request)
-	if err != nil {
+	id := request.PathValue("id")
+	if err := s.Tenants.UpdateOverrides(request.Context(), id, isConfirmed(request), modify); err != nil {
 		return err
 	}
-	inherited := s.Tenants.GetInherited(described.ID)
-	modifyAndCheckRetention := func(current tenant.Overrides) (tenant.Overrides, error) {
-		next, err := modify(current)
-		before, after := inherited.Merge(current).Retention, inherited.Merge(next).Retention
-		if err == nil && after < before && !isConfirmed(request) {
-			err = newUnconfirmedError("this shortens the retention of tenant %q from %s to %s, which deletes its older lines", described.ID, before, after)
-		}
-		return next, err
-	}
-	if err := s.Tenants.UpdateOverrides(request.Context(), described.ID, modifyAndCheckRetention); err != nil {
+	s.Logger.Info("an operator changed a tenant's limits", "tenant", id, "overrides", s.Tenants.GetOverrides(id).FormatValues())
+	if err := s.Node.AnnounceSettings(request.Context(), ""); err != nil {
 		return err
 	}
-	s.Logger.Info("an operator changed a tenant's limits", "tenant", described.ID)
-	s.Node.AnnounceSettings(request.Context())
 	return s.serveTenant(writer, request)
 }
 
@@ -148,7 +129,5 @@ func (s *server) serveTokenRevocation(writer http.ResponseWriter, request *http.
 		return err
 	}
 	s.Logger.Info("an operator revoked a token", "id", id)
-	s.Node.AnnounceSettings(request.Context())
-	writer.WriteHeader(http.StatusNoContent)
-	return nil
+	return s.announceChange(writer, request, id)
 }

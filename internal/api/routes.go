@@ -61,6 +61,10 @@ func (s *server) registerAdminRoutes() {
 	s.handleOperator("POST /admin/verify", s.serveVerify)
 	s.handleOperator("POST /admin/objects/abandon", s.serveObjectAbandonment)
 
+	s.handleOperator("GET /admin/auth", s.serveAuthMode)
+	s.handleOperator("PUT /admin/auth", s.serveAuthModeChange)
+	s.handleOperator("POST /admin/settings/apply-retention", s.serveRetentionChange)
+	s.handleOperator("POST /admin/settings/repair", s.serveSettingsRepair)
 	s.handleOperator("GET /admin/tenants", s.serveTenantList)
 	s.handleOperator("GET /admin/tenants/{id}", s.serveTenant)
 	s.handleOperator("PATCH /admin/tenants/{id}", s.serveOverridesUpdate)

@@ -38,8 +38,9 @@ type Node interface {
 	Flush(ctx context.Context) error
 	// FlushCluster returns when every line that was acknowledged before the call is in the bucket.
 	FlushCluster(ctx context.Context) (admin.FlushResult, error)
-	// AnnounceSettings makes the reachable nodes apply changed limits and tokens. The others do so at their next poll.
-	AnnounceSettings(ctx context.Context)
+	// AnnounceSettings makes the reachable nodes apply changed settings, and fails if one does not. The others do so at
+	// their next poll. revokedTokenID is empty unless the change is a revocation.
+	AnnounceSettings(ctx context.Context, revokedTokenID string) error
 	// Verify reads every live object of the bucket.
 	Verify(ctx context.Context) (compactor.Report, error)
 	// FindDamagedObject fails unless key names a live data object that is missing or corrupt.

@@ -1,6 +1,8 @@
 package tenant
 
 import (
+	"context"
+
 	"ringlog/internal/status"
 )
 
@@ -22,4 +24,32 @@ func ParseAuthMode(text string) (AuthMode, error) {
 		return "", status.Errorf(status.InvalidArgument, "the authentication mode is %.100q; it must be %s or %s", text, AuthToken, AuthHeader)
 	}
 	return mode, nil
+}
+
+// GetAuthMode returns the cluster's mode as last read, or "" if no node has recorded one. While it is AuthToken, no
+// node trusts the header, whatever its flags.
+func (r *Registry) GetAuthMode() AuthMode { return r.content.Load().root.Value.AuthMode }
+
+// ReadAuthMode is GetAuthMode after Refresh.
+func (r *Registry) ReadAuthMode(ctx context.Context) (AuthMode, error) {
+	err := r.Refresh(ctx)
+	return r.GetAuthMode(), err
+}
+
+// SetAuthMode changes the cluster's mode, which needs isConfirmed.
+func (r *Registry) SetAuthMode(ctx context.Context, mode AuthMode, isConfirmed bool) error {
+	if _, err := ParseAuthMode(string(mode)); err != nil {
+		return err
+	}
+	return r.update(ctx, func(t *transaction) error {
+		switch {
+		case isConfirmed || t.root.Value.AuthMode == mode:
+			t.root.Value.AuthMode = mode
+			return nil
+		case mode == AuthToken:
+			return NewUnconfirmedError("every node will refuse requests without a token, and agents drop the lines of a refused push")
+		default:
+			return NewUnconfirmedError("anyone who reaches a node with --auth=header will be able to read and push the lines of every tenant")
+		}
+	})
 }

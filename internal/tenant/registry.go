@@ -4,117 +4,199 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"time"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"ringlog/internal/bucket"
-	"ringlog/internal/model"
+	"ringlog/internal/bucket/document"
 	"ringlog/internal/status"
 )
 
-const (
-	formatVersion = 1
-	rootKey       = "settings/root.json"
-	// pageCount bounds what one change costs: with 30,000 tenants, each node reads a page of about 500.
-	pageCount           = 64
-	pageReadConcurrency = 16
-	maxUpdateAttempts   = 20
-	// updateBackoffStep is added to the longest delay after each failed attempt of an update.
-	updateBackoffStep = 50 * time.Millisecond
-)
+const maxConcurrentRequests = 16
 
-// Registry reads and changes the overrides and tokens in the bucket. It caches nothing; nodes use a Store.
+// errSuperseded means that a newer root was committed while the pages of an older one were read.
+var errSuperseded = errors.New("the settings changed during the read")
+
+// Registry reads and changes the settings in the bucket: overrides, tokens, retentions and the authentication mode.
+//
+// A change uploads new pages under new keys, and then replaces the root by conditional PUT. Since pages never change, a
+// root determines all settings: readers of one root agree, and an interrupted change has applied wholly or not at all.
+//
+// Missing settings would mean shorter retentions, and older ones would restore revoked tokens. So a root is refused if
+// it is older than the version marker, than the node's disk shows, or than one that this Registry has read. A missing
+// root counts as empty settings only if none of these, and no page, shows that one existed.
 type Registry struct {
 	bucket bucket.Bucket
+	root   document.Document[root]
+	marker document.Document[uint64]
+	// content is the newest version that was read or written.
+	content atomic.Pointer[registryContent]
+	// updateLock keeps the updates of one process from conflicting with each other.
+	updateLock *semaphore.Weighted
+}
+
+// registryContent is an immutable copy of one version of the settings.
+type registryContent struct {
+	root  document.Snapshot[root]
+	pages [pageCount]page
 }
 
 // NewRegistry returns the registry in store.
-func NewRegistry(store bucket.Bucket) *Registry { return &Registry{bucket: store} }
-
-// updatePage applies modify to the page of id, then announces the new page version in the root. If only the second write
-// fails, the change takes effect when the next change of that page is announced.
-func (r *Registry) updatePage(ctx context.Context, id string, modify func(*page) error) error {
-	index := getPageIndex(id)
-	createPage := func() *page { return &page{Overrides: map[string]Overrides{}, Tokens: map[string]storedToken{}} }
-	version, err := updateDocument(ctx, r.bucket, getPageKey(index), createPage, modify)
-	if err != nil {
-		return err
+func NewRegistry(store bucket.Bucket) *Registry {
+	r := &Registry{
+		bucket:     store,
+		root:       document.Document[root]{Bucket: store, Key: rootKey, Codec: rootCodec},
+		marker:     document.Document[uint64]{Bucket: store, Key: versionMarkerKey, Codec: versionMarkerCodec},
+		updateLock: semaphore.NewWeighted(1),
 	}
-	_, err = updateDocument(ctx, r.bucket, rootKey, func() *root { return new(root) }, func(current *root) error {
-		current.PageVersions[index] = max(current.PageVersions[index], version)
-		return nil
-	})
+	r.content.Store(&registryContent{})
+	return r
+}
+
+// Refresh reads the changes in the bucket. When it returns nil, lookups see every change committed before the call.
+func (r *Registry) Refresh(ctx context.Context) error {
+	content, err := r.readContent(ctx, r.content.Load())
+	if err == nil {
+		r.advanceContent(content)
+	}
 	return err
 }
 
-// UpdateOverrides replaces the overrides of tenant, which take precedence over the configuration file, with the result
-// of modify. modify may be called several times, and must be idempotent.
-func (r *Registry) UpdateOverrides(ctx context.Context, tenant string, modify func(Overrides) (Overrides, error)) error {
-	if err := model.ValidateTenantID(tenant); err != nil {
-		return status.Errorf(status.InvalidArgument, "%w", err)
-	}
-	return r.updatePage(ctx, tenant, func(current *page) error {
-		next, err := modify(current.Overrides[tenant])
-		if next == (Overrides{}) {
-			delete(current.Overrides, tenant)
-		} else {
-			current.Overrides[tenant] = next
-		}
-		return err
-	})
+// Verify reads every settings object from the bucket, and names one that is missing, corrupt or too old.
+func (r *Registry) Verify(ctx context.Context) error {
+	_, err := r.readContent(ctx, newVersionBound(r.content.Load().root.Version))
+	return err
 }
 
-// ListTokens returns every token, revoked ones included, oldest first.
-func (r *Registry) ListTokens(ctx context.Context) ([]Token, error) {
-	content, err := r.readChanges(ctx, &registryContent{})
+// newVersionBound returns the content of a reader that knows only that a root of version has existed.
+func newVersionBound(version uint64) *registryContent {
+	return &registryContent{root: document.Snapshot[root]{Version: version}}
+}
+
+// advanceContent replaces r.content by content, unless a concurrent call has stored a newer version.
+func (r *Registry) advanceContent(content *registryContent) {
+	for {
+		previous := r.content.Load()
+		if previous.root.Version > content.root.Version || r.content.CompareAndSwap(previous, content) {
+			return
+		}
+	}
+}
+
+// readContent returns the current content, which is previous itself if the root did not change.
+func (r *Registry) readContent(ctx context.Context, previous *registryContent) (content *registryContent, err error) {
+	for err = errSuperseded; errors.Is(err, errSuperseded); {
+		var current document.Snapshot[root]
+		if current, err = r.readRoot(ctx, previous.root); err == nil {
+			content, err = r.readPages(ctx, current, previous)
+		}
+	}
+	if errors.Is(err, document.ErrDamaged) {
+		err = fmt.Errorf("%w; restore the object, or see 'ringlog admin repair-settings --help'", err)
+	}
 	if err != nil {
-		return nil, err
+		return nil, status.Errorf(status.Unavailable, "read the settings: %w", err)
 	}
-	tokens := []Token{}
-	for _, current := range content.pages {
-		for _, stored := range current.Tokens {
-			tokens = append(tokens, stored.Token)
+	return content, nil
+}
+
+// readRoot reads the evidence of earlier roots before the root, so that a concurrent commit cannot look like damage.
+func (r *Registry) readRoot(ctx context.Context, known document.Snapshot[root]) (document.Snapshot[root], error) {
+	if !known.Exists() {
+		version, _, err := r.readVersionBound(ctx)
+		if err != nil {
+			return known, err
+		}
+		known.Version = max(known.Version, version)
+	}
+	return r.root.Read(ctx, known)
+}
+
+// readVersionBound returns the highest version of the root that other objects show, and the keys of all pages.
+func (r *Registry) readVersionBound(ctx context.Context) (version uint64, pageKeys []string, err error) {
+	marker, err := r.marker.Read(ctx, document.Snapshot[uint64]{})
+	if err != nil {
+		return 0, nil, err
+	}
+	version = marker.Value
+	pageKeys, err = r.listPageKeys(ctx)
+	for _, key := range pageKeys {
+		if _, pageVersion, _ := parsePageKey(key); pageVersion == 0 {
+			version = max(version, 1)
+		} else {
+			// The page may be uncommitted, but its writer has read the preceding root.
+			version = max(version, pageVersion-1)
 		}
 	}
-	slices.SortFunc(tokens, func(a, b Token) int { return a.Created.Compare(b.Created) })
-	return tokens, nil
+	return version, pageKeys, err
 }
 
-// registryContent is an immutable copy of the registry.
-type registryContent struct {
-	rootETag bucket.ETag
-	pages    [pageCount]page
+func (r *Registry) listPageKeys(ctx context.Context) (keys []string, err error) {
+	err = r.bucket.List(ctx, pagePrefix, func(object bucket.ObjectInfo) error {
+		if _, _, isValid := parsePageKey(object.Key); isValid {
+			keys = append(keys, object.Key)
+		}
+		return nil
+	})
+	return keys, err
 }
 
-// readChanges returns the current content. It reads only the pages that are newer than those of previous, and
-// returns previous itself if the root did not change.
-func (r *Registry) readChanges(ctx context.Context, previous *registryContent) (*registryContent, error) {
-	var current root
-	etag, err := readDocument(ctx, r.bucket, rootKey, previous.rootETag, &current)
-	if errors.Is(err, bucket.ErrNotModified) || err == nil && etag == previous.rootETag {
+// readPages returns the content of current. It reads only the pages that previous lacks.
+func (r *Registry) readPages(ctx context.Context, current document.Snapshot[root], previous *registryContent) (*registryContent, error) {
+	if current.ETag == previous.root.ETag {
 		return previous, nil
 	}
-	if err != nil {
-		return nil, err
-	}
-	content := &registryContent{rootETag: etag, pages: previous.pages}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(pageReadConcurrency)
-	for index, version := range current.PageVersions {
-		if version <= previous.pages[index].Version {
-			continue
+	content := &registryContent{root: current}
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentRequests)
+	for index, reference := range current.Value.Pages {
+		if reference == previous.root.Value.Pages[index] {
+			content.pages[index] = previous.pages[index]
+		} else if reference.Key != "" {
+			group.Go(func() error { return r.readPage(groupCtx, reference, &content.pages[index]) })
 		}
-		group.Go(func() error {
-			target := &content.pages[index]
-			*target = page{}
-			_, err := readDocument(ctx, r.bucket, getPageKey(index), "", target)
-			if err == nil && target.Version < version {
-				return fmt.Errorf("%s has version %d, but %s requires %d", getPageKey(index), target.Version, rootKey, version)
-			}
-			return err
-		})
 	}
-	return content, group.Wait()
+	err := group.Wait()
+	if errors.Is(err, document.ErrDamaged) {
+		// A page is deleted as soon as a newer root has replaced it.
+		latest, readErr := r.root.Read(ctx, current)
+		if readErr != nil {
+			return nil, readErr
+		}
+		if latest.ETag != current.ETag {
+			return nil, errSuperseded
+		}
+	}
+	return content, err
+}
+
+func (r *Registry) readPage(ctx context.Context, reference pageReference, target *page) error {
+	data, _, err := r.bucket.Get(ctx, reference.Key, "")
+	if errors.Is(err, bucket.ErrNotFound) {
+		return document.NewDamageError(reference.Key, "is missing, but %s refers to it", rootKey)
+	}
+	if err != nil {
+		return err
+	}
+	if err := decodeObject(data, target); err != nil {
+		return fmt.Errorf("decode object %s: %w", reference.Key, err)
+	}
+	if target.Version < reference.Version {
+		return document.NewDamageError(reference.Key, "has version %d, but %s requires %d", target.Version, rootKey, reference.Version)
+	}
+	return nil
+}
+
+// advanceMarker records in the version marker that the root of r.content has existed.
+func (r *Registry) advanceMarker(ctx context.Context) error {
+	version := r.content.Load().root.Version
+	_, err := r.marker.ReadAndUpdate(ctx, document.Snapshot[uint64]{}, func(current document.Snapshot[uint64], _ bool) (*uint64, error) {
+		if current.Value >= version {
+			return nil, nil
+		}
+		return &version, nil
+	})
+	return err
 }

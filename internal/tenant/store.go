@@ -4,19 +4,21 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/zeebo/xxh3"
-	"golang.org/x/sync/errgroup"
 
 	"ringlog/internal/bucket"
+	"ringlog/internal/bucket/document"
 	"ringlog/internal/status"
 	"ringlog/internal/wait"
 )
@@ -25,6 +27,8 @@ const (
 	filePollInterval = time.Second
 	// The bucket is polled after a random delay of minBucketPollInterval to twice that.
 	minBucketPollInterval = 2 * time.Second
+	// PropagationTime is how long a change that no node has announced takes to reach those that can read the bucket.
+	PropagationTime = 5 * time.Second
 	// minRefreshGap bounds the rate of bucket requests that unknown tokens can cause.
 	minRefreshGap  = 250 * time.Millisecond
 	refreshTimeout = 30 * time.Second
@@ -45,11 +49,16 @@ type Config struct {
 // values read while the file is invalid or the bucket is unreachable.
 type Store struct {
 	*Registry
-	config       Config
-	reloadErrors *prometheus.CounterVec
+	config              Config
+	reloadErrors        *prometheus.CounterVec
+	unappliedRetentions prometheus.Gauge
 
-	file    atomic.Pointer[File]
-	content atomic.Pointer[registryContent]
+	file atomic.Pointer[File]
+	// recordedFile is the last file whose retentions this node has recorded in the bucket.
+	recordedFile atomic.Pointer[File]
+	versionFile  versionFile
+	// revokedTokenIDs holds the arguments of RejectToken.
+	revokedTokenIDs sync.Map
 	// baselines caches the result of ListBaselines.
 	baselines atomic.Pointer[baselineList]
 	// initialFileHash is the hash of what NewStore read from the file.
@@ -66,7 +75,7 @@ type refresh struct {
 	err  error
 }
 
-// NewStore reads and validates the configuration file. Call Refresh once before the first lookup, then Run.
+// NewStore reads and validates the configuration file. Call Start before the first lookup, then Run.
 func NewStore(config Config) (*Store, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	s := &Store{Registry: NewRegistry(config.Bucket), config: config, refreshRequests: wait.NewSignal()}
@@ -74,7 +83,10 @@ func NewStore(config Config) (*Store, error) {
 		Name: "ringlog_settings_reload_errors_total",
 		Help: "Failed reloads of tenant settings, by source (file, bucket). The previous settings stay in effect.",
 	}, []string{"source"})
-	s.content.Store(&registryContent{})
+	s.unappliedRetentions = promauto.With(config.Registerer).NewGauge(prometheus.GaugeOpts{
+		Name: "ringlog_settings_unapplied_retentions",
+		Help: "Retentions that are shorter in this node's configuration than in the bucket, whose values apply.",
+	})
 	s.nextRefresh.Store(&refresh{done: make(chan struct{})})
 	var content []byte
 	if config.FilePath != "" {
@@ -99,32 +111,22 @@ func (s *Store) applyFile(content []byte) error {
 	return nil
 }
 
-// Refresh reads the changes of the registry. When it returns nil, lookups see every change completed before the call.
-func (s *Store) Refresh(ctx context.Context) error {
-	for {
-		previous := s.content.Load()
-		content, err := s.readChanges(ctx, previous)
-		if err != nil {
-			return fmt.Errorf("read tenant settings: %w", err)
-		}
-		if s.content.CompareAndSwap(previous, content) {
-			return nil
-		}
-	}
-}
-
 // Run reloads the configuration file and the registry until ctx is canceled.
-func (s *Store) Run(ctx context.Context) error {
-	var group errgroup.Group
+func (s *Store) Run(ctx context.Context, cluster Cluster) error {
+	var group sync.WaitGroup
+	defer group.Wait()
+	group.Go(func() { s.runRecorder(ctx, cluster) })
 	if s.config.FilePath != "" {
-		group.Go(func() error { s.pollFile(ctx); return nil })
+		group.Go(func() { s.pollFile(ctx) })
 	}
+	// Announcements did not reach the node during its start.
+	s.refreshRequests.Notify()
 	s.pollBucket(ctx)
-	return group.Wait()
+	return nil
 }
 
 // pollFile applies a changed file once two consecutive polls have read the same content: a partly written file may be
-// valid YAML that lacks a tenant's retention.
+// valid YAML that lacks a tenant's limits.
 func (s *Store) pollFile(ctx context.Context) {
 	handled, previous := s.initialFileHash, s.initialFileHash
 	// The buffer is reused, since the garbage of a large file would keep an idle node from releasing its memory.
@@ -140,7 +142,9 @@ func (s *Store) pollFile(ctx context.Context) {
 		}
 		hash := xxh3.Hash128(content.Bytes())
 		if hash == previous && hash != handled {
-			if err := s.applyFile(content.Bytes()); err != nil {
+			if content.Len() == 0 {
+				s.reportReloadError("file", fmt.Errorf("configuration file %s is empty; write {} to select the defaults", s.config.FilePath))
+			} else if err := s.applyFile(content.Bytes()); err != nil {
 				s.reportReloadError("file", err)
 			} else {
 				s.config.Logger.Info("configuration file reloaded", "path", s.config.FilePath)
@@ -168,8 +172,12 @@ func (s *Store) pollBucket(ctx context.Context) {
 		current := s.nextRefresh.Swap(&refresh{done: make(chan struct{})})
 		refreshCtx, cancel := context.WithTimeout(ctx, refreshTimeout)
 		current.err = s.Refresh(refreshCtx)
-		cancel()
 		close(current.done)
+		if errors.Is(current.err, document.ErrDamaged) {
+			// The marker may be lost too. It shows a starting node what this one knows. The next poll retries.
+			_ = s.advanceMarker(refreshCtx)
+		}
+		cancel()
 		if current.err != nil && ctx.Err() == nil {
 			s.reportReloadError("bucket", current.err)
 		}
@@ -183,21 +191,21 @@ func (s *Store) reportReloadError(source string, err error) {
 }
 
 // GetLimits returns the limits of tenant. In order of precedence, a value comes from the tenant's overrides in the
-// bucket, its section of the file, the file's limits section, and DefaultLimits.
+// bucket, its section of the file, the file's limits section, and DefaultLimits. The retention comes only from the bucket.
 func (s *Store) GetLimits(tenant string) Limits {
-	return s.GetInherited(tenant).Merge(s.GetOverrides(tenant)).convertToLimits()
+	return s.GetEffectiveValues(tenant).convertToLimits()
 }
 
-// GetInherited returns the value of every key that applies to tenant without an override.
-func (s *Store) GetInherited(tenant string) Overrides {
-	file := s.file.Load()
-	return defaultOverrides.Merge(file.Limits).Merge(file.Tenants[ID(tenant)])
+// GetEffectiveValues is GetLimits with the types of the configuration file.
+func (s *Store) GetEffectiveValues(tenant string) Overrides {
+	file, content := s.file.Load(), s.content.Load()
+	values := defaultOverrides.Merge(file.Limits).Merge(file.Tenants[ID(tenant)]).Merge(content.getOverrides(tenant))
+	values.Retention = content.getRetention(tenant)
+	return values
 }
 
 // GetOverrides returns the overrides of tenant in the bucket.
-func (s *Store) GetOverrides(tenant string) Overrides {
-	return s.content.Load().pages[getPageIndex(tenant)].Overrides[tenant]
-}
+func (s *Store) GetOverrides(tenant string) Overrides { return s.content.Load().getOverrides(tenant) }
 
 // GetDefaultLimits returns the limits of a tenant that has no settings of its own.
 func (s *Store) GetDefaultLimits() Limits { return s.GetLimits("") }
@@ -224,7 +232,7 @@ func (s *Store) ListBaselines() map[string]int64 {
 	return byTenant
 }
 
-// ListLimits returns the limits of every tenant that is named in the file or has overrides.
+// ListLimits returns the limits of every tenant that is named in the file or in the bucket.
 func (s *Store) ListLimits() map[string]Limits {
 	limits := map[string]Limits{}
 	for id := range s.file.Load().Tenants {
@@ -234,7 +242,11 @@ func (s *Store) ListLimits() map[string]Limits {
 		for tenant := range current.Overrides {
 			limits[tenant] = s.GetLimits(tenant)
 		}
+		for tenant := range current.Retentions {
+			limits[tenant] = s.GetLimits(tenant)
+		}
 	}
+	delete(limits, defaultTenantKey)
 	return limits
 }
 
@@ -246,15 +258,21 @@ func (s *Store) VerifyToken(ctx context.Context, credential string) (Token, erro
 	if !isWellFormed {
 		return Token{}, errInvalidToken
 	}
-	stored, exists := s.content.Load().pages[getPageIndex(id)].Tokens[id]
+	if _, isRevoked := s.revokedTokenIDs.Load(id); isRevoked {
+		return Token{}, newRevokedError(id)
+	}
+	stored, exists := s.content.Load().findToken(id)
 	if !exists {
 		if !s.waitForRefresh(ctx) {
-			return Token{}, status.Errorf(status.Unavailable, "token %s is unknown to this node, which cannot read the bucket", id)
+			return Token{}, status.Errorf(status.Unavailable, "token %s is unknown to this node, which cannot read %s or its pages from the bucket", id, rootKey)
 		}
-		stored = s.content.Load().pages[getPageIndex(id)].Tokens[id]
+		stored, _ = s.content.Load().findToken(id)
 	}
 	return stored.verify(credential)
 }
+
+// RejectToken applies a committed revocation of the token id, also while this node cannot read the bucket.
+func (s *Store) RejectToken(id string) { s.revokedTokenIDs.Store(id, struct{}{}) }
 
 // waitForRefresh reports whether a refresh that starts after the call succeeds within unknownTokenTimeout.
 func (s *Store) waitForRefresh(ctx context.Context) bool {

@@ -19,9 +19,6 @@ import (
 	"ringlog/internal/status"
 )
 
-// propagationTime is the longest time that a change takes to reach a node.
-const propagationTime = 5 * time.Second
-
 func requireNoError(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {
@@ -29,12 +26,36 @@ func requireNoError(t *testing.T, err error) {
 	}
 }
 
-// startStore must be called in a synctest bubble.
-func startStore(t *testing.T, objects bucket.Bucket, filePath string) *Store {
+// fakeCluster has data of the tenants whose ID does not start with "new".
+type fakeCluster struct{ isNodeMissing atomic.Bool }
+
+func (*fakeCluster) IsSettingsOwner() bool { return true }
+
+func (c *fakeCluster) CheckAllNodesStarted(context.Context) error {
+	if c.isNodeMissing.Load() {
+		return errors.New("a node is missing")
+	}
+	return nil
+}
+
+func (*fakeCluster) HasData(_ context.Context, tenant string) (bool, error) {
+	return !strings.HasPrefix(tenant, "new"), nil
+}
+
+func newTestStore(t *testing.T, objects bucket.Bucket, filePath string) *Store {
 	store, err := NewStore(Config{FilePath: filePath, Bucket: objects, Logger: slog.New(slog.DiscardHandler)})
 	requireNoError(t, err)
-	requireNoError(t, store.Refresh(t.Context()))
-	go func() { _ = store.Run(t.Context()) }()
+	return store
+}
+
+// startStore must be called in a synctest bubble.
+func startStore(t *testing.T, objects bucket.Bucket, filePath string) *Store {
+	return runStore(t, newTestStore(t, objects, filePath), new(fakeCluster))
+}
+
+func runStore(t *testing.T, store *Store, cluster Cluster) *Store {
+	requireNoError(t, store.Start(t.Context(), AuthToken))
+	go func() { _ = store.Run(t.Context(), cluster) }()
 	return store
 }
 
@@ -55,7 +76,7 @@ func TestLimitsFollowTheFileAndTheOverrides(t *testing.T) {
 		store, registry := startStore(t, objects, path), NewRegistry(objects)
 		checkLimits := func(baseline int64, retention time.Duration) {
 			t.Helper()
-			time.Sleep(propagationTime)
+			time.Sleep(PropagationTime)
 			expected := DefaultLimits
 			expected.BaselineBytesPerSecond, expected.Retention = baseline, retention
 			checkEqual(t, map[string]Limits{"acme": expected}, store.ListLimits())
@@ -67,7 +88,7 @@ func TestLimitsFollowTheFileAndTheOverrides(t *testing.T) {
 		requireNoError(t, setOverrides(t, registry, "acme", Overrides{BaselineBytesPerSecond: 30}))
 		requireNoError(t, setOverrides(t, registry, "acme", Overrides{Retention: Duration(time.Hour)}))
 		checkLimits(30, time.Hour)
-		requireNoError(t, registry.UpdateOverrides(t.Context(), "acme", func(Overrides) (Overrides, error) { return Overrides{}, nil }))
+		requireNoError(t, registry.UpdateOverrides(t.Context(), "acme", true, func(Overrides) (Overrides, error) { return Overrides{}, nil }))
 		writeFile("tenants: {acme: {baseline_bytes_per_second: 40, retention: 90d}}")
 		checkLimits(40, 90*24*time.Hour)
 
@@ -105,7 +126,7 @@ func TestConcurrentChangesSurviveLostReplies(t *testing.T) {
 			})
 		}
 		group.Wait()
-		time.Sleep(propagationTime)
+		time.Sleep(PropagationTime)
 		checkEqual(t, tenantCount, len(store.ListLimits()))
 		for i := range tenantCount {
 			checkEqual(t, int64(i+1), store.GetLimits(fmt.Sprint("tenant-", i)).BaselineBytesPerSecond)
@@ -134,7 +155,7 @@ func TestTokenLifecycle(t *testing.T) {
 		verified, err := store.VerifyToken(t.Context(), credential)
 		requireNoError(t, err)
 		checkEqual(t, []any{"acme", true, false}, []any{verified.Tenant, verified.HasScope(ScopeWrite), verified.HasScope(ScopeRead)})
-		stored, _, err := objects.Get(t.Context(), getPageKey(getPageIndex(token.ID)), "")
+		stored, _, err := objects.Get(t.Context(), getPageKey(registry, getPageIndex(token.ID)), "")
 		requireNoError(t, err)
 		if secret := credential[strings.LastIndexByte(credential, '_')+1:]; strings.Contains(string(stored), secret) {
 			t.Error("the bucket holds the secret")
@@ -152,7 +173,7 @@ func TestTokenLifecycle(t *testing.T) {
 		objects.SetHook(nil)
 
 		requireNoError(t, registry.RevokeToken(t.Context(), token.ID))
-		time.Sleep(propagationTime)
+		time.Sleep(PropagationTime)
 		checkRefused(credential, status.Unauthenticated)
 		tokens, err := registry.ListTokens(t.Context())
 		requireNoError(t, err)
@@ -205,5 +226,7 @@ func TestCreateTokenValidatesScopes(t *testing.T) {
 }
 
 func setOverrides(t *testing.T, registry *Registry, tenant string, changes Overrides) error {
-	return registry.UpdateOverrides(t.Context(), tenant, func(current Overrides) (Overrides, error) { return current.Merge(changes), nil })
+	return registry.UpdateOverrides(t.Context(), tenant, true, func(current Overrides) (Overrides, error) { return current.Merge(changes), nil })
 }
+
+func getPageKey(registry *Registry, index int) string { return registry.content.Load().root.Value.Pages[index].Key }

@@ -78,12 +78,21 @@ func (s storedToken) verify(credential string) (Token, error) {
 		return Token{}, errInvalidToken
 	}
 	if !s.Revoked.IsZero() {
-		return Token{}, status.Errorf(status.Unauthenticated, "token %s was revoked", s.ID)
+		return Token{}, newRevokedError(s.ID)
 	}
 	return s.Token, nil
 }
 
 var errInvalidToken = status.Errorf(status.Unauthenticated, "invalid token")
+
+func newRevokedError(id string) error {
+	return status.Errorf(status.Unauthenticated, "token %s was revoked", id)
+}
+
+func (c *registryContent) findToken(id string) (storedToken, bool) {
+	stored, exists := c.pages[getPageIndex(id)].Tokens[id]
+	return stored, exists
+}
 
 func parseTokenID(credential string) (id string, isWellFormed bool) {
 	rest, hasPrefix := strings.CutPrefix(credential, credentialPrefix)
@@ -103,9 +112,9 @@ func (r *Registry) CreateToken(ctx context.Context, tenant string, scopes []Scop
 	}
 	credential := credentialPrefix + token.ID + "_" + rand.Text()
 	hash := sha256.Sum256([]byte(credential))
-	err := r.updatePage(ctx, token.ID, func(current *page) error {
-		if _, exists := current.Tokens[token.ID]; !exists {
-			current.Tokens[token.ID] = storedToken{Token: token, Hash: hash[:]}
+	err := r.update(ctx, func(t *transaction) error {
+		if _, exists := t.findToken(token.ID); !exists {
+			t.editPage(getPageIndex(token.ID)).Tokens[token.ID] = storedToken{Token: token, Hash: hash[:]}
 		}
 		return nil
 	})
@@ -117,15 +126,30 @@ func (r *Registry) CreateToken(ctx context.Context, tenant string, scopes []Scop
 
 // RevokeToken invalidates the token id. Nodes refuse it after their next poll. Revoking a token again succeeds.
 func (r *Registry) RevokeToken(ctx context.Context, id string) error {
-	return r.updatePage(ctx, id, func(current *page) error {
-		stored, exists := current.Tokens[id]
+	return r.update(ctx, func(t *transaction) error {
+		stored, exists := t.findToken(id)
 		if !exists {
 			return status.Errorf(status.NotFound, "no token has the ID %q", id)
 		}
 		if stored.Revoked.IsZero() {
 			stored.Revoked = time.Now().UTC()
-			current.Tokens[id] = stored
+			t.editPage(getPageIndex(id)).Tokens[id] = stored
 		}
 		return nil
 	})
+}
+
+// ListTokens returns every token, revoked ones included, oldest first. It lists the copy that Store.VerifyToken uses.
+func (r *Registry) ListTokens(ctx context.Context) ([]Token, error) {
+	if err := r.Refresh(ctx); err != nil {
+		return nil, err
+	}
+	tokens := []Token{}
+	for _, current := range r.content.Load().pages {
+		for _, stored := range current.Tokens {
+			tokens = append(tokens, stored.Token)
+		}
+	}
+	slices.SortFunc(tokens, func(a, b Token) int { return a.Created.Compare(b.Created) })
+	return tokens, nil
 }

@@ -1,0 +1,98 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"ringlog/internal/admin"
+	"ringlog/internal/bucket"
+	"ringlog/internal/tenant"
+	"ringlog/internal/wait"
+)
+
+// settingsRegistry is implemented by *tenant.Registry on the bucket, and by *admin.Client through a node.
+type settingsRegistry interface {
+	CreateToken(ctx context.Context, tenantID string, scopes []tenant.Scope, description string) (tenant.Token, string, error)
+	ListTokens(ctx context.Context) ([]tenant.Token, error)
+	RevokeToken(ctx context.Context, id string) error
+	ReadAuthMode(ctx context.Context) (tenant.AuthMode, error)
+	SetAuthMode(ctx context.Context, mode tenant.AuthMode, isConfirmed bool) error
+	RepairSettings(ctx context.Context, isConfirmed bool) error
+}
+
+// runWithRegistry adapts run to cobra.Command.RunE.
+func (f *adminFlags) runWithRegistry(run func(*cobra.Command, settingsRegistry, []string) error) func(*cobra.Command, []string) error {
+	return f.runWithClient(func(command *cobra.Command, client *admin.Client, arguments []string) error {
+		if f.bucket.URL == "" {
+			return run(command, client, arguments)
+		}
+		store, err := bucket.Open(f.bucket)
+		if err != nil {
+			return err
+		}
+		return run(command, tenant.NewRegistry(store), arguments)
+	})
+}
+
+// reportChange prints message once the nodes have applied a change. With --bucket, they learn of it only by polling.
+func (f *adminFlags) reportChange(command *cobra.Command, message string, err error) error {
+	if err != nil {
+		return err
+	}
+	if f.bucket.URL != "" && !wait.Sleep(command.Context(), tenant.PropagationTime) {
+		return fmt.Errorf("the change is stored, and nodes apply it within %s: %w", tenant.PropagationTime, command.Context().Err())
+	}
+	command.PrintErrln(message)
+	return nil
+}
+
+func newAuthCommand(f *adminFlags) *cobra.Command {
+	get := &cobra.Command{
+		Use:   "get",
+		Short: "Print the cluster's authentication mode",
+		Args:  cobra.NoArgs,
+		RunE: f.runWithRegistry(func(command *cobra.Command, registry settingsRegistry, _ []string) error {
+			mode, err := registry.ReadAuthMode(command.Context())
+			return printResult(f, command, func(output io.Writer, auth admin.Auth) { fmt.Fprintln(output, auth.Mode) }, admin.Auth{Mode: mode}, err)
+		}),
+	}
+	var isConfirmed bool
+	set := &cobra.Command{
+		Use:   "set token|header --confirm",
+		Short: "Change the cluster's authentication mode",
+		Long: "Change the mode that the cluster's first node recorded in the bucket.\n" +
+			"With token, every node requires tokens at once, and a node with --auth=header does not start.\n" +
+			"With header, the nodes that have --auth=header trust X-Scope-OrgID.",
+		Args: cobra.ExactArgs(1),
+		RunE: f.runWithRegistry(func(command *cobra.Command, registry settingsRegistry, arguments []string) error {
+			err := registry.SetAuthMode(command.Context(), tenant.AuthMode(arguments[0]), isConfirmed)
+			return f.reportChange(command, fmt.Sprintf("The cluster's mode is %s. Start its nodes with --auth=%[1]s.", arguments[0]), err)
+		}),
+	}
+	set.Flags().BoolVar(&isConfirmed, "confirm", false, "make the change; without it, only its consequences are shown")
+	group := newCommandGroup("auth", "Show and change whether the cluster requires tokens", get, set)
+	f.addBucketFlags(group)
+	f.addJSONFlag(get)
+	return group
+}
+
+func newRepairSettingsCommand(f *adminFlags) *cobra.Command {
+	var isConfirmed bool
+	command := &cobra.Command{
+		Use:   "repair-settings",
+		Short: "Rewrite the tokens, overrides and retentions after an object under settings/ was lost",
+		Long: "Rewrite the settings after an object under settings/ was deleted or replaced by an older version.\n" +
+			"A node that has run since before the damage writes its own copy, and nothing is lost.\n" +
+			"If there is none, pass --bucket and --confirm to rebuild the settings from the objects that remain.",
+		Args: cobra.NoArgs,
+		RunE: f.runWithRegistry(func(command *cobra.Command, registry settingsRegistry, _ []string) error {
+			return f.reportChange(command, "Repaired the settings.", registry.RepairSettings(command.Context(), isConfirmed))
+		}),
+	}
+	command.Flags().BoolVar(&isConfirmed, "confirm", false, "allow a repair that may lose tokens, revocations and overrides")
+	f.addBucketFlags(command)
+	return command
+}

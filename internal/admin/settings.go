@@ -1,0 +1,39 @@
+package admin
+
+import (
+	"context"
+	"net/http"
+
+	"ringlog/internal/tenant"
+)
+
+// Auth describes the authentication of a cluster.
+type Auth struct {
+	Mode tenant.AuthMode `json:"mode"`
+}
+
+// ReadAuthMode is tenant.Registry.ReadAuthMode.
+func (c *Client) ReadAuthMode(ctx context.Context) (tenant.AuthMode, error) {
+	auth, err := decodeResponse[Auth](c.send(ctx, http.MethodGet, "/auth", nil, nil))
+	return auth.Mode, err
+}
+
+// SetAuthMode is tenant.Registry.SetAuthMode.
+func (c *Client) SetAuthMode(ctx context.Context, mode tenant.AuthMode, isConfirmed bool) error {
+	parameters := encodeConfirmation(isConfirmed)
+	parameters.Set("mode", string(mode))
+	_, err := c.send(ctx, http.MethodPut, "/auth", parameters, nil)
+	return err
+}
+
+// ApplyRetentions is tenant.Store.ApplyRetentions of the called node.
+func (c *Client) ApplyRetentions(ctx context.Context, isConfirmed bool) error {
+	_, err := c.send(ctx, http.MethodPost, "/settings/apply-retention", encodeConfirmation(isConfirmed), nil)
+	return err
+}
+
+// RepairSettings is tenant.Registry.RepairSettings of the called node.
+func (c *Client) RepairSettings(ctx context.Context, isConfirmed bool) error {
+	_, err := c.send(ctx, http.MethodPost, "/settings/repair", encodeConfirmation(isConfirmed), nil)
+	return err
+}

@@ -1,0 +1,50 @@
+package api
+
+import (
+	"net/http"
+
+	"ringlog/internal/admin"
+	"ringlog/internal/tenant"
+)
+
+// announceChange responds with 204 once every reachable node has applied a committed change of the settings.
+func (s *server) announceChange(writer http.ResponseWriter, request *http.Request, revokedTokenID string) error {
+	if err := s.Node.AnnounceSettings(request.Context(), revokedTokenID); err != nil {
+		return err
+	}
+	writer.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+func (s *server) serveAuthMode(writer http.ResponseWriter, request *http.Request) error {
+	mode, err := s.Tenants.ReadAuthMode(request.Context())
+	if err != nil {
+		return err
+	}
+	return writeJSON(writer, request, admin.Auth{Mode: mode})
+}
+
+func (s *server) serveAuthModeChange(writer http.ResponseWriter, request *http.Request) error {
+	mode := tenant.AuthMode(request.URL.Query().Get("mode"))
+	if err := s.Tenants.SetAuthMode(request.Context(), mode, isConfirmed(request)); err != nil {
+		return err
+	}
+	s.Logger.Warn("an operator set the cluster's authentication mode", "mode", mode)
+	return s.announceChange(writer, request, "")
+}
+
+func (s *server) serveRetentionChange(writer http.ResponseWriter, request *http.Request) error {
+	if err := s.Tenants.ApplyRetentions(request.Context(), isConfirmed(request)); err != nil {
+		return err
+	}
+	s.Logger.Warn("an operator applied the retentions of this node's configuration")
+	return s.announceChange(writer, request, "")
+}
+
+func (s *server) serveSettingsRepair(writer http.ResponseWriter, request *http.Request) error {
+	if err := s.Tenants.RepairSettings(request.Context(), isConfirmed(request)); err != nil {
+		return err
+	}
+	s.Logger.Warn("an operator repaired the settings")
+	return s.announceChange(writer, request, "")
+}

@@ -1,0 +1,135 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"ringlog/internal/model"
+	"ringlog/internal/query/querier"
+	"ringlog/internal/ring"
+	"ringlog/internal/status"
+	"ringlog/internal/tenant"
+	"ringlog/internal/transport"
+)
+
+const (
+	settingsVersionFileName = "settings-version.json"
+	// announcementTimeout exceeds both announcedRefreshTimeout and the time in which an unreachable node becomes unhealthy.
+	announcementTimeout     = 10 * time.Second
+	announcedRefreshTimeout = 2 * time.Second
+)
+
+// settingsMethod makes a node read the settings from the bucket. A node handles it only after it has recorded its file.
+var settingsMethod = transport.Method{ID: 603, Class: transport.ClassControl}
+
+type settingsRequest struct {
+	// RevokedTokenID is a token that the node must refuse even if it cannot read the bucket.
+	RevokedTokenID string `cbor:"1,keyasint,omitempty"`
+}
+
+type settingsResponse struct {
+	IsApplied bool `cbor:"1,keyasint"`
+}
+
+// loadSettings reads the settings, and refuses a start with an --auth weaker than the cluster's. It writes nothing.
+func (n *node) loadSettings(ctx context.Context, s *services) error {
+	if n.config.Roles.Has(ring.RoleIngester) {
+		s.tenants.UseVersionFile(filepath.Join(n.config.DataDirectory, settingsVersionFileName), s.clusterID)
+	}
+	if err := n.retryStartStep(ctx, "read the tenant settings", s.tenants.Refresh); err != nil {
+		return err
+	}
+	if n.config.AuthMode == string(tenant.AuthHeader) && s.tenants.GetAuthMode() == tenant.AuthToken {
+		return errors.New("--auth is header, but the cluster of this bucket has the mode token; " +
+			"remove the flag, or change the cluster's mode with 'ringlog admin auth set header'")
+	}
+	return nil
+}
+
+// recordSettings must follow the registration, so that a start that is refused changes no setting.
+func (n *node) recordSettings(ctx context.Context, s *services) error {
+	err := n.retryStartStep(ctx, "record the retentions", func(ctx context.Context) error { return s.tenants.Start(ctx, n.access.Mode) })
+	if err == nil && n.access.Mode == tenant.AuthToken && s.tenants.GetAuthMode() == tenant.AuthHeader {
+		s.logger.Warn("this node requires tokens, but the cluster admits nodes with --auth=header; 'ringlog admin auth set token' ends that")
+	}
+	return err
+}
+
+func (s *services) serveSettings(ctx context.Context, request settingsRequest) (settingsResponse, error) {
+	isRevocation := request.RevokedTokenID != ""
+	if isRevocation {
+		s.tenants.RejectToken(request.RevokedTokenID)
+	}
+	ctx, cancel := context.WithTimeout(ctx, announcedRefreshTimeout)
+	defer cancel()
+	err := s.tenants.Refresh(ctx)
+	return settingsResponse{IsApplied: err == nil || isRevocation}, nil
+}
+
+// sendSettingsRequest calls every node of the ring that is not removed, and returns the first error of checkResult.
+func (s *services) sendSettingsRequest(ctx context.Context, request settingsRequest, checkResult func(settingsResponse, error) error) error {
+	current := s.rings.Current()
+	if current == nil {
+		return ring.ErrNoRing
+	}
+	ctx, cancel := context.WithTimeout(ctx, announcementTimeout)
+	defer cancel()
+	var calls errgroup.Group
+	for _, member := range current.Nodes {
+		if member.State == ring.StateRemoved {
+			continue
+		}
+		calls.Go(func() error {
+			if err := checkResult(callNode[settingsResponse](ctx, s, member.ID, settingsMethod, request)); err != nil {
+				return fmt.Errorf("node %s: %w", member.ID, err)
+			}
+			return nil
+		})
+	}
+	return calls.Wait()
+}
+
+// AnnounceSettings implements api.Node.
+func (s *services) AnnounceSettings(ctx context.Context, revokedTokenID string) error {
+	// The change is committed, so a client that disconnects must not delay it.
+	err := s.sendSettingsRequest(context.WithoutCancel(ctx), settingsRequest{revokedTokenID}, func(response settingsResponse, err error) error {
+		if errors.Is(err, context.DeadlineExceeded) || err == nil && !response.IsApplied {
+			return errors.New("it is reachable, but has not applied the change yet")
+		}
+		return nil
+	})
+	if err != nil && !errors.Is(err, ring.ErrNoRing) {
+		return status.Errorf(status.Unavailable, "the change is stored; repeat the command to confirm it on %w", err)
+	}
+	return nil
+}
+
+// IsSettingsOwner implements tenant.Cluster.
+func (s *services) IsSettingsOwner() bool {
+	current := s.rings.Current()
+	if current == nil {
+		return false
+	}
+	for _, member := range current.Nodes {
+		if member.IsServing() && (member.ID == s.identity.ID || s.IsReachable(member.ID)) {
+			return member.ID == s.identity.ID
+		}
+	}
+	return false
+}
+
+// CheckAllNodesStarted implements tenant.Cluster.
+func (s *services) CheckAllNodesStarted(ctx context.Context) error {
+	return s.sendSettingsRequest(ctx, settingsRequest{}, func(_ settingsResponse, err error) error { return err })
+}
+
+// HasData implements tenant.Cluster.
+func (s *services) HasData(ctx context.Context, tenantID string) (bool, error) {
+	names, err := s.querier.GetLabelNames(ctx, querier.StreamRequest{Tenant: tenantID, TimeRange: model.AllTime})
+	return len(names) > 0, err
+}

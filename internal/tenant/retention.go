@@ -1,0 +1,170 @@
+package tenant
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"ringlog/internal/model"
+	"ringlog/internal/status"
+)
+
+// The retention that refuses, hides and deletes lines comes only from the bucket: it is the tenant's override, or else
+// its recorded retention. A node's file or default never applies directly. The node records it, which can only lengthen
+// a retention, or set that of a tenant without data (recorder.go). Lengthening is commutative and idempotent, so nodes
+// with different files converge on the longest, in any order of starts. Only the confirmed commands here shorten.
+
+// unlimitedRetention reaches back before the earliest valid timestamp.
+const unlimitedRetention = Duration(200 * 365 * 24 * time.Hour)
+
+// suspension is the reason why the recorded retentions may be too short, and therefore do not apply.
+type suspension string
+
+const (
+	// suspendedByUpgrade lasts until every node of a cluster that predates the record has recorded its file.
+	suspendedByUpgrade suspension = "upgrade"
+	// suspendedByRepair also covers the overrides, and lasts until ApplyRetentions.
+	suspendedByRepair suspension = "repair"
+)
+
+// defaultTenantKey is not a valid tenant ID.
+const defaultTenantKey = ""
+
+// retentionTable holds retentions by tenant. That of defaultTenantKey applies to all other tenants.
+type retentionTable map[string]Duration
+
+func (t retentionTable) get(tenant string) Duration {
+	return cmp.Or(t[tenant], t[defaultTenantKey], unlimitedRetention)
+}
+
+// getRetentions returns what the file and the default configure.
+func (f *File) getRetentions() retentionTable {
+	table := retentionTable{defaultTenantKey: defaultOverrides.Merge(f.Limits).Retention}
+	for id, section := range f.Tenants {
+		if section.Retention != 0 {
+			table[string(id)] = section.Retention
+		}
+	}
+	return table
+}
+
+// lengthen returns the table that gives each tenant the longer of its retentions in t and in configured. A tenant that t
+// does not name stays unnamed if configured would shorten its retention: whether it has data decides that.
+func (t retentionTable) lengthen(configured retentionTable) retentionTable {
+	result := make(retentionTable, len(t))
+	for tenant, retention := range t {
+		result[tenant] = max(retention, configured.get(tenant))
+	}
+	for tenant, retention := range configured {
+		if retention >= t.get(tenant) {
+			result[tenant] = retention
+		}
+	}
+	return result
+}
+
+func (c *registryContent) getRecordedRetentions() retentionTable {
+	return c.pages[retentionPageIndex].Retentions
+}
+
+func (c *registryContent) getOverrides(tenant string) Overrides {
+	return c.pages[getPageIndex(tenant)].Overrides[tenant]
+}
+
+// getRetention returns the retention that applies to tenant.
+func (c *registryContent) getRetention(tenant string) Duration {
+	override := c.getOverrides(tenant).Retention
+	switch c.root.Value.Suspension {
+	case "":
+		return cmp.Or(override, c.getRecordedRetentions().get(tenant))
+	case suspendedByUpgrade:
+		return cmp.Or(override, unlimitedRetention)
+	default:
+		return unlimitedRetention
+	}
+}
+
+// NewUnconfirmedError refuses a change that can delete or expose data. The formatted text states its consequences.
+func NewUnconfirmedError(format string, arguments ...any) error {
+	return status.Errorf(status.Conflict, "%s. Nothing was changed; to proceed, repeat with --confirm (HTTP: confirm=true)", fmt.Sprintf(format, arguments...))
+}
+
+// checkNotShortened returns an error that describes those of tenants whose retention is shorter in after than in before.
+func checkNotShortened(before, after *registryContent, tenants []string) error {
+	const maxDescribedTenants = 10
+	var changes []string
+	for _, tenant := range tenants {
+		name := fmt.Sprintf("tenant %q", tenant)
+		if tenant == defaultTenantKey {
+			name = "all tenants without their own"
+		}
+		if previous, next := before.getRetention(tenant), after.getRetention(tenant); next < previous {
+			changes = append(changes, fmt.Sprintf("of %s from %s to %s", name, previous, next))
+		}
+	}
+	if len(changes) == 0 {
+		return nil
+	}
+	if len(changes) > maxDescribedTenants {
+		changes = append(changes[:maxDescribedTenants], fmt.Sprintf("and of %d more tenants", len(changes)-maxDescribedTenants))
+	}
+	return NewUnconfirmedError("this shortens the retention %s, which deletes the older lines", strings.Join(changes, ", "))
+}
+
+// UpdateOverrides replaces the overrides of tenant, which take precedence over the configuration file, with the result
+// of modify. modify may be called several times, and must be idempotent. A shorter retention needs isConfirmed.
+func (r *Registry) UpdateOverrides(ctx context.Context, tenant string, isConfirmed bool, modify func(Overrides) (Overrides, error)) error {
+	if err := model.ValidateTenantID(tenant); err != nil {
+		return status.Errorf(status.InvalidArgument, "%w", err)
+	}
+	return r.update(ctx, func(t *transaction) error {
+		before := t.registryContent
+		next, err := modify(before.getOverrides(tenant))
+		if err != nil || next == before.getOverrides(tenant) {
+			return err
+		}
+		overrides := t.editPage(getPageIndex(tenant)).Overrides
+		if next == (Overrides{}) {
+			delete(overrides, tenant)
+		} else {
+			overrides[tenant] = next
+		}
+		if isConfirmed {
+			return nil
+		}
+		return checkNotShortened(&before, &t.registryContent, []string{tenant})
+	})
+}
+
+// ApplyRetentions replaces the recorded retentions by those of this node's file, and ends any suspension. If that
+// shortens a retention, it needs isConfirmed.
+func (s *Store) ApplyRetentions(ctx context.Context, isConfirmed bool) error {
+	configured := s.file.Load().getRetentions()
+	return s.update(ctx, func(t *transaction) error {
+		before := t.registryContent
+		t.editPage(retentionPageIndex).Retentions = configured
+		t.root.Value.Suspension = ""
+		if isConfirmed {
+			return nil
+		}
+		named := copyMap(before.getRecordedRetentions())
+		maps.Copy(named, configured)
+		return checkNotShortened(&before, &t.registryContent, slices.Sorted(maps.Keys(named)))
+	})
+}
+
+// ReadRetention reads the retention of tenant from the bucket. Call it before each expiry, and expire nothing after an
+// error: a node's copy may lack a change that lengthened the retention.
+func (s *Store) ReadRetention(ctx context.Context, tenant string) (time.Duration, error) {
+	if err := s.recordFile(ctx); err != nil {
+		return 0, err
+	}
+	if err := s.Refresh(ctx); err != nil {
+		return 0, err
+	}
+	return time.Duration(s.content.Load().getRetention(tenant)), nil
+}

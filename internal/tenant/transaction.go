@@ -1,0 +1,141 @@
+package tenant
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"maps"
+
+	"golang.org/x/sync/errgroup"
+
+	"ringlog/internal/bucket/document"
+	"ringlog/internal/status"
+)
+
+// transaction is one attempt to change the settings. Its content starts as a shallow copy of the current one.
+type transaction struct {
+	registryContent
+	isEdited [pageCount]bool
+}
+
+// editPage returns the page index for modification.
+func (t *transaction) editPage(index int) *page {
+	edited := &t.pages[index]
+	if !t.isEdited[index] {
+		t.isEdited[index] = true
+		*edited = page{Overrides: copyMap(edited.Overrides), Tokens: copyMap(edited.Tokens), Retentions: copyMap(edited.Retentions)}
+	}
+	return edited
+}
+
+// rewritePages makes the commit upload every page that is not empty.
+func (t *transaction) rewritePages() {
+	clear(t.root.Value.Pages[:])
+	for index, current := range t.pages {
+		if len(current.Overrides)+len(current.Tokens)+len(current.Retentions) > 0 {
+			t.editPage(index)
+		}
+	}
+}
+
+// copyMap is maps.Clone, but never returns nil.
+func copyMap[Value any](source map[string]Value) map[string]Value {
+	return maps.Collect(maps.All(source))
+}
+
+// update applies modify to the current settings and commits the result. modify may be called several times, and must
+// be idempotent. After an error, the change may have applied.
+func (r *Registry) update(ctx context.Context, modify func(*transaction) error) error {
+	if err := r.updateLock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer r.updateLock.Release(1)
+	var uploadedKeys []string
+	var last *transaction
+	runAttempt := func(current document.Snapshot[root], _ bool) (*root, error) {
+		content, err := r.readPages(ctx, current, r.content.Load())
+		if err != nil {
+			return nil, err
+		}
+		r.advanceContent(content)
+		last = &transaction{registryContent: *content}
+		if err := modify(last); err != nil {
+			return nil, err
+		}
+		if current.Value.Format == 1 {
+			last.rewritePages()
+		}
+		if last.isEdited == [pageCount]bool{} && last.root.Value == current.Value {
+			last = nil
+			return nil, nil
+		}
+		keys, err := r.uploadPages(ctx, last)
+		uploadedKeys = append(uploadedKeys, keys...)
+		return &last.root.Value, err
+	}
+	for {
+		if err := r.Refresh(ctx); err != nil {
+			return err
+		}
+		committed, err := r.root.Update(ctx, r.content.Load().root, runAttempt)
+		switch {
+		case errors.Is(err, errSuperseded):
+			continue
+		case err == nil && last != nil:
+			r.finishCommit(ctx, &registryContent{root: committed, pages: last.pages})
+		default:
+			r.deleteUnreferencedPages(ctx, uploadedKeys)
+		}
+		return err
+	}
+}
+
+// uploadPages stores the edited pages of t, and makes t.root.Value the next root, which refers to them.
+func (r *Registry) uploadPages(ctx context.Context, t *transaction) (keys []string, err error) {
+	next := &t.root.Value
+	next.header = header{Format: formatVersion, Version: t.root.Version + 1}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentRequests)
+	for index, isEdited := range t.isEdited {
+		if !isEdited {
+			continue
+		}
+		key := newPageKey(index, next.Version)
+		keys = append(keys, key)
+		next.Pages[index] = pageReference{Key: key, Version: next.Version}
+		t.pages[index].header = next.header
+		group.Go(func() error {
+			data, err := json.Marshal(t.pages[index])
+			if err != nil {
+				return err
+			}
+			return r.bucket.Put(ctx, key, data)
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return keys, status.Errorf(status.Unavailable, "write the settings: %w", err)
+	}
+	return keys, nil
+}
+
+// finishCommit ignores errors, since the change has applied, and the next commit repeats both steps.
+func (r *Registry) finishCommit(ctx context.Context, committed *registryContent) {
+	r.advanceContent(committed)
+	_ = r.advanceMarker(ctx)
+	keys, _ := r.listPageKeys(ctx)
+	r.deleteUnreferencedPages(ctx, keys)
+}
+
+// deleteUnreferencedPages collects the garbage among keys. Only the root of a page's own version can introduce it, so a
+// page that is absent from a root of at least that version is absent from all later ones. No clock is involved.
+func (r *Registry) deleteUnreferencedPages(ctx context.Context, keys []string) {
+	current := r.content.Load().root
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentRequests)
+	for _, key := range keys {
+		if index, version, _ := parsePageKey(key); version <= current.Version && key != current.Value.Pages[index].Key {
+			group.Go(func() error { return r.bucket.Delete(ctx, key) })
+		}
+	}
+	_ = group.Wait() // The next commit deletes what remains.
+}

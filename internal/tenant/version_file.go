@@ -1,0 +1,50 @@
+package tenant
+
+import (
+	"encoding/json"
+	"errors"
+	"os"
+
+	"ringlog/internal/atomicfile"
+	"ringlog/internal/envelope"
+)
+
+// versionFile records on a node's disk the newest version of the root that the node has read.
+type versionFile struct {
+	header
+	ClusterID string `json:"cluster_id"`
+	// path is empty on a node without a data directory.
+	path string
+}
+
+// UseVersionFile makes s refuse settings older than those that the file at path records for the cluster clusterID, and
+// makes Run keep that file up to date. Call it before the first Refresh.
+func (s *Store) UseVersionFile(path, clusterID string) {
+	s.versionFile = versionFile{ClusterID: clusterID, path: path}
+	var stored versionFile
+	data, err := os.ReadFile(path)
+	if err == nil {
+		err = envelope.UnmarshalJSON(data, formatVersion, &stored)
+	}
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		// As with an empty disk, the other evidence remains.
+		s.config.Logger.Warn("ignoring an unreadable file", "path", path, "error", err)
+	} else if stored.ClusterID == clusterID {
+		s.advanceContent(newVersionBound(stored.Version))
+	}
+}
+
+func (f *versionFile) advance(version uint64) error {
+	if f.path == "" || version <= f.Version {
+		return nil
+	}
+	data, err := json.Marshal(versionFile{header: header{formatVersion, version}, ClusterID: f.ClusterID})
+	if err != nil {
+		return err
+	}
+	if err := atomicfile.Write(f.path, data); err != nil {
+		return err
+	}
+	f.Version = version
+	return nil
+}
