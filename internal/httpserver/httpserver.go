@@ -1,4 +1,4 @@
-// Package httpserver runs an HTTP server with timeouts and graceful shutdown.
+// Package httpserver runs an HTTP server with timeouts, limits on connections and graceful shutdown.
 package httpserver
 
 import (
@@ -14,6 +14,9 @@ import (
 const (
 	readHeaderTimeout = 10 * time.Second
 	idleTimeout       = 2 * time.Minute
+	// HTTP/2 clients assume these values until they have the server's settings.
+	maxStreamCount    = 100
+	streamWindowBytes = 64 << 10
 	// shutdownTimeout is how long requests in progress may take once the server stops.
 	shutdownTimeout = 2 * time.Second
 )
@@ -22,11 +25,21 @@ const (
 // are the handler's responsibility.
 func Serve(ctx context.Context, listener net.Listener, handler http.Handler, logger *slog.Logger) error {
 	server := &http.Server{
-		Handler:           handler,
+		Handler:     trackRequests(handler),
+		ConnContext: addConnectionToContext,
+		Protocols:   new(http.Protocols),
+		// The connection's window covers all streams, so that requests that wait for memory do not block the others' bodies.
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams: maxStreamCount, MaxReadFrameSize: streamWindowBytes,
+			MaxReceiveBufferPerStream: streamWindowBytes, MaxReceiveBufferPerConnection: maxStreamCount * streamWindowBytes,
+		},
 		ReadHeaderTimeout: readHeaderTimeout,
 		IdleTimeout:       idleTimeout,
 		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 	}
+	server.Protocols.SetHTTP1(true)
+	server.Protocols.SetHTTP2(true)
+	server.Protocols.SetUnencryptedHTTP2(true)
 	result := make(chan error, 1)
 	go func() { result <- server.Serve(listener) }()
 	select {

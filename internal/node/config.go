@@ -2,7 +2,6 @@ package node
 
 import (
 	"cmp"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -130,14 +129,9 @@ func getAdvertisedHTTPAddress(listenAddress *net.TCPAddr, rpcAddress string) str
 func (c *Config) usesRPCTLS() bool { return c.ForcesRPCTLS || !httpserver.IsLoopback(c.RPCAddress) }
 
 func (c *Config) listenHTTP() (net.Listener, error) {
-	if c.TLSCertificateFile == "" && c.TLSKeyFile == "" {
-		return net.Listen("tcp", c.HTTPAddress)
-	}
-	certificate, err := tls.LoadX509KeyPair(c.TLSCertificateFile, c.TLSKeyFile)
-	if err != nil {
-		return nil, fmt.Errorf("load --tls-cert-file %q and --tls-key-file %q: %w", c.TLSCertificateFile, c.TLSKeyFile, err)
-	}
-	return tls.Listen("tcp", c.HTTPAddress, &tls.Config{Certificates: []tls.Certificate{certificate}})
+	return httpserver.Listen(httpserver.ListenConfig{
+		Address: c.HTTPAddress, CertificateFile: c.TLSCertificateFile, KeyFile: c.TLSKeyFile, MemoryLimit: c.MemoryLimit, Logger: c.Logger,
+	})
 }
 
 // loadAccess returns the access rules of a listener, without VerifyToken.

@@ -1,19 +1,12 @@
 package node
 
 import (
-	"crypto/x509"
-	"encoding/pem"
-	"log/slog"
 	"net"
-	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
-	"ringlog/internal/api"
-	"ringlog/internal/httpserver"
 	"ringlog/internal/tenant"
 )
 
@@ -69,39 +62,6 @@ func TestOperatorTokenFile(t *testing.T) {
 		if (err == nil) != (expected != "") || err == nil && access.OperatorToken != expected {
 			t.Errorf("%q: expected the token %q, actual %q with error %v", content, expected, access.OperatorToken, err)
 		}
-	}
-}
-
-func TestHTTPListenerUsesTheCertificateFiles(t *testing.T) {
-	// The test server supplies a certificate, and a client that trusts it.
-	reference := httptest.NewTLSServer(http.NotFoundHandler())
-	defer reference.Close()
-	key, err := x509.MarshalPKCS8PrivateKey(reference.TLS.Certificates[0].PrivateKey)
-	if err != nil {
-		t.Fatal(err)
-	}
-	path := filepath.Join(t.TempDir(), "tls.pem")
-	content := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: reference.Certificate().Raw})
-	if err := os.WriteFile(path, append(content, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...), 0o600); err != nil {
-		t.Fatal(err)
-	}
-	if _, err := (&Config{HTTPAddress: "127.0.0.1:0", TLSCertificateFile: path}).listenHTTP(); err == nil {
-		t.Fatal("a certificate without a key was accepted")
-	}
-	listener, err := (&Config{HTTPAddress: "127.0.0.1:0", TLSCertificateFile: path, TLSKeyFile: path}).listenHTTP()
-	if err != nil {
-		t.Fatal(err)
-	}
-	go func() {
-		_ = httpserver.Serve(t.Context(), listener, api.NewUnavailableHandler("starting"), slog.Default())
-	}()
-	response, err := reference.Client().Get("https://" + listener.Addr().String())
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusServiceUnavailable {
-		t.Errorf("expected 503, actual %d", response.StatusCode)
 	}
 }
 

@@ -1,0 +1,162 @@
+package httpserver
+
+import (
+	"cmp"
+	"crypto/tls"
+	"log/slog"
+	"math"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+const (
+	// memoryBytesPerConnection is the part of the memory limit that admits one connection, which uses far less.
+	memoryBytesPerConnection = 128 << 10
+	// stallTimeout is how long a client may keep the server waiting while another one needs its connection.
+	stallTimeout = 2 * time.Second
+	// majorityStallTimeout replaces stallTimeout while most connections have waited that long. The listen queue may then
+	// hold thousands more idle connections, ahead of an active one.
+	majorityStallTimeout = 50 * time.Millisecond
+	// evictionDivisor sets the fraction of the connections that one scan may close, which amortizes the scan.
+	evictionDivisor      = 8
+	capacityPollInterval = 5 * time.Millisecond
+	limitReportInterval  = time.Minute
+)
+
+// ListenConfig configures the listener of a node.
+type ListenConfig struct {
+	Address string
+	// CertificateFile and KeyFile, unless both are empty, make the listener use TLS. Changes of them apply within a second.
+	CertificateFile, KeyFile string
+	// MemoryLimit is that of the process, in bytes.
+	MemoryLimit int64
+	Logger      *slog.Logger
+}
+
+// limitedListener leaves half of the process's file descriptors to its own work, however many clients connect.
+//
+// At the limit, a new client replaces the ones that have kept the server waiting longest: for a request, for a body, or
+// to read a response. If the server is working for every connection, the new client waits in the listen queue, and
+// responses close their connections meanwhile. A WebSocket never ends by itself, so WebSockets get half of the limit.
+type limitedListener struct {
+	*net.TCPListener
+	logger *slog.Logger
+	// maxByMemory limits both the connections and the requests, of which an HTTP/2 connection has many.
+	maxByMemory  int64
+	getFileLimit func() int64
+
+	requestCount, webSocketCount atomic.Int64
+	isClientWaiting, isClosed    atomic.Bool
+
+	mutex       sync.Mutex
+	connections map[*connection]struct{}
+	lastReport  time.Time
+}
+
+// Listen returns a listener for Serve that limits its connections.
+func Listen(config ListenConfig) (net.Listener, error) {
+	logger := cmp.Or(config.Logger, slog.Default())
+	inner, err := net.Listen("tcp", config.Address)
+	if err != nil {
+		return nil, err
+	}
+	listener := &limitedListener{
+		TCPListener: inner.(*net.TCPListener), logger: logger, maxByMemory: config.MemoryLimit / memoryBytesPerConnection,
+		getFileLimit: getFileLimit, connections: map[*connection]struct{}{},
+	}
+	if config.CertificateFile == "" && config.KeyFile == "" {
+		return listener, nil
+	}
+	loader := &certificateLoader{certificateFile: config.CertificateFile, keyFile: config.KeyFile, logger: logger}
+	if err := loader.loadCertificate(); err != nil {
+		listener.Close()
+		return nil, err
+	}
+	return tls.NewListener(listener, &tls.Config{GetCertificate: loader.getCertificate, NextProtos: []string{"h2", "http/1.1"}}), nil
+}
+
+// getFileLimit returns the current limit on open files, which another process can change.
+func getFileLimit() int64 {
+	var limit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+		return math.MaxInt32
+	}
+	return int64(min(limit.Cur, math.MaxInt32))
+}
+
+func (l *limitedListener) getConnectionLimit() int {
+	return int(max(1, min(l.maxByMemory, l.getFileLimit()/2)))
+}
+
+// Accept implements net.Listener.
+func (l *limitedListener) Accept() (net.Conn, error) {
+	socket, err := l.AcceptTCP()
+	if err != nil {
+		// Without a free descriptor, as after the limit was lowered, the server calls again.
+		l.evictIfFull()
+		return nil, err
+	}
+	defer l.isClientWaiting.Store(false)
+	for !l.evictIfFull() {
+		if l.isClosed.Load() {
+			socket.Close()
+			return nil, net.ErrClosed
+		}
+		l.isClientWaiting.Store(true)
+		time.Sleep(capacityPollInterval)
+	}
+	accepted := &connection{TCPConn: socket, listener: l}
+	accepted.recordProgress()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.connections[accepted] = struct{}{}
+	return accepted, nil
+}
+
+// Close implements net.Listener.
+func (l *limitedListener) Close() error {
+	l.isClosed.Store(true)
+	return l.TCPListener.Close()
+}
+
+// evictIfFull closes stalled connections if the limit is reached, and reports whether another connection fits.
+func (l *limitedListener) evictIfFull() bool {
+	limit := l.getConnectionLimit()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.connections) < limit {
+		return true
+	}
+	if time.Since(l.lastReport) >= limitReportInterval {
+		l.lastReport = time.Now()
+		l.logger.Warn("the limit on HTTP connections is reached, so idle ones are closed; it follows from --memory-limit and the limit on open files",
+			"connections", limit, "open_files_limit", l.getFileLimit())
+	}
+	type stall struct {
+		connection *connection
+		duration   time.Duration
+	}
+	var stalls []stall
+	now := getUptime()
+	for candidate := range l.connections {
+		if duration := candidate.getStallDuration(now); duration >= majorityStallTimeout {
+			stalls = append(stalls, stall{candidate, duration})
+		}
+	}
+	slices.SortFunc(stalls, func(a, b stall) int { return cmp.Compare(b.duration, a.duration) })
+	for index, longest := range stalls {
+		isMajority := len(stalls)-index > (limit-int(l.webSocketCount.Load()))/2
+		if len(l.connections) < limit-limit/evictionDivisor || !isMajority && longest.duration < stallTimeout {
+			break
+		}
+		if !longest.connection.isWaitingForServer() {
+			delete(l.connections, longest.connection)
+			longest.connection.TCPConn.Close()
+		}
+	}
+	return len(l.connections) < limit
+}

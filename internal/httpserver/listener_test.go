@@ -1,0 +1,167 @@
+package httpserver
+
+import (
+	"crypto/ed25519"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/big"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/coder/websocket"
+	"golang.org/x/sync/errgroup"
+
+	"ringlog/internal/wait/waittest"
+)
+
+const testConnectionLimit = 8
+
+var discardLogger = slog.New(slog.DiscardHandler)
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func serveTestRequest(writer http.ResponseWriter, request *http.Request) {
+	switch request.URL.Path {
+	case "/websocket":
+		if socket, err := websocket.Accept(writer, request, nil); err == nil {
+			<-socket.CloseRead(request.Context()).Done()
+		}
+	case "/endless":
+		for err := error(nil); err == nil; {
+			_, err = writer.Write(make([]byte, 1<<20))
+		}
+	default:
+		_, _ = io.Copy(io.Discard, request.Body)
+		time.Sleep(2 * majorityStallTimeout)
+	}
+}
+
+func startServer(t *testing.T, certificateFile string) net.Listener {
+	listener, err := Listen(ListenConfig{Address: "127.0.0.1:0", CertificateFile: certificateFile, KeyFile: certificateFile, MemoryLimit: 1 << 30, Logger: discardLogger})
+	requireNoError(t, err)
+	if limited, isPlain := listener.(*limitedListener); isPlain {
+		limited.getFileLimit = func() int64 { return 2 * testConnectionLimit }
+	}
+	go func() { _ = Serve(t.Context(), listener, http.HandlerFunc(serveTestRequest), discardLogger) }()
+	return listener
+}
+
+func sendRequest(transport *http.Transport, url, expectedProtocol string) error {
+	response, err := (&http.Client{Transport: transport, Timeout: time.Minute}).Post(url, "text/plain", strings.NewReader("body"))
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK || response.Proto != expectedProtocol {
+		return fmt.Errorf("expected %s 200, actual %s %d", expectedProtocol, response.Proto, response.StatusCode)
+	}
+	return nil
+}
+
+func TestStalledClientsYieldToActiveOnes(t *testing.T) {
+	for name, sent := range map[string]string{
+		"no request":      "",
+		"partial header":  "GET / HTTP/1.1\r\n",
+		"idle":            "GET / HTTP/1.1\r\nHost: a\r\n\r\n",
+		"idle HTTP/2":     "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\x00\x00\x00\x04\x00\x00\x00\x00\x00",
+		"partial body":    "POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 9\r\n\r\nx",
+		"unread response": "GET /endless HTTP/1.1\r\nHost: a\r\n\r\n",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			listener := startServer(t, "").(*limitedListener)
+			for range 4 * testConnectionLimit {
+				socket, err := net.Dial("tcp", listener.Addr().String())
+				requireNoError(t, err)
+				defer socket.Close()
+				_, err = io.WriteString(socket, sent)
+				requireNoError(t, err)
+			}
+			requireNoError(t, sendRequest(new(http.Transport), "http://"+listener.Addr().String(), "HTTP/1.1"))
+			listener.mutex.Lock()
+			defer listener.mutex.Unlock()
+			if actual := len(listener.connections); actual > testConnectionLimit {
+				t.Errorf("expected at most %d connections, actual %d", testConnectionLimit, actual)
+			}
+		})
+	}
+}
+
+func TestActiveClientsBeyondTheLimitAreServedBesideWebSockets(t *testing.T) {
+	url := "http://" + startServer(t, "").Addr().String()
+	var sockets []*websocket.Conn
+	for index := range testConnectionLimit {
+		socket, response, err := websocket.Dial(t.Context(), url+"/websocket", nil)
+		if index < testConnectionLimit/2 {
+			requireNoError(t, err)
+			socket.CloseRead(t.Context())
+			sockets = append(sockets, socket)
+		} else if response == nil || response.StatusCode != http.StatusServiceUnavailable {
+			t.Fatalf("WebSocket %d: expected status 503, actual error %v", index, err)
+		}
+	}
+	var group errgroup.Group
+	for range 4 * testConnectionLimit {
+		group.Go(func() error { return sendRequest(new(http.Transport), url, "HTTP/1.1") })
+	}
+	requireNoError(t, group.Wait())
+	for _, socket := range sockets {
+		requireNoError(t, socket.Ping(t.Context()))
+	}
+}
+
+// writeCertificate writes a new certificate and its key to path, and returns a transport that trusts only it.
+func writeCertificate(t *testing.T, path string) *http.Transport {
+	publicKey, privateKey, err := ed25519.GenerateKey(nil)
+	requireNoError(t, err)
+	template := &x509.Certificate{SerialNumber: big.NewInt(1), IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}, NotAfter: time.Now().Add(time.Hour)}
+	certificate, err := x509.CreateCertificate(nil, template, template, publicKey, privateKey)
+	requireNoError(t, err)
+	key, err := x509.MarshalPKCS8PrivateKey(privateKey)
+	requireNoError(t, err)
+	content := append(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...)
+	requireNoError(t, os.WriteFile(path, content, 0o600))
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM(content)
+	return &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, ForceAttemptHTTP2: true}
+}
+
+func TestHTTP2InCleartext(t *testing.T) {
+	transport := &http.Transport{Protocols: new(http.Protocols)}
+	transport.Protocols.SetUnencryptedHTTP2(true)
+	requireNoError(t, sendRequest(transport, "http://"+startServer(t, "").Addr().String(), "HTTP/2.0"))
+}
+
+func TestTLSOffersHTTP2AndFollowsTheCertificateFiles(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "tls.pem")
+	transport := writeCertificate(t, path)
+	if _, err := Listen(ListenConfig{Address: "127.0.0.1:0", CertificateFile: path}); err == nil {
+		t.Fatal("a certificate without a key was accepted")
+	}
+	url := "https://" + startServer(t, path).Addr().String()
+	requireNoError(t, sendRequest(transport, url, "HTTP/2.0"))
+
+	// The WebSocket needs a new connection, with HTTP/1.1, while the file is incomplete.
+	requireNoError(t, os.Truncate(path, 100))
+	time.Sleep(certificateReloadInterval)
+	socket, _, err := websocket.Dial(t.Context(), url+"/websocket", &websocket.DialOptions{HTTPClient: &http.Client{Transport: transport}})
+	requireNoError(t, err)
+	requireNoError(t, socket.Close(websocket.StatusNormalClosure, ""))
+	renewed := writeCertificate(t, path)
+	waittest.WaitUntil(t, time.Minute, "the server has the new certificate", func() bool { return sendRequest(renewed, url, "HTTP/2.0") == nil })
+}
