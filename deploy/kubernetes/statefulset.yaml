@@ -19,6 +19,8 @@ spec:
     spec:
       automountServiceAccountToken: false
       enableServiceLinks: false
+      # The preStop delay, then up to 30 s in which the node flushes.
+      terminationGracePeriodSeconds: 40
       securityContext:
         runAsNonRoot: true
         runAsUser: 10001
@@ -83,6 +85,11 @@ spec:
             tcpSocket:
               port: http
             failureThreshold: 6
+          # Services and load balancers send requests to a pod for a few seconds after its deletion.
+          lifecycle:
+            preStop:
+              sleep:
+                seconds: 10
           resources:
             requests:
               cpu: "2"
