@@ -3,6 +3,8 @@ package main
 import (
 	"log/slog"
 	"os"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -33,6 +35,8 @@ func newServeCommand() *cobra.Command {
 			if !command.Flags().Changed("zone") && httpserver.IsLoopback(config.RPCAddress) {
 				config.Zone = "default"
 			}
+			// Operators send SIGHUP to reload files, which a node does by itself.
+			signal.Ignore(syscall.SIGHUP)
 			go cpuload.AdaptProcessorCount(command.Context())
 			return node.Run(command.Context(), config)
 		},

@@ -17,9 +17,6 @@ import (
 	"ringlog/internal/transport"
 )
 
-// settingsMethod makes a node read the tenant settings from the bucket. It has no request or response.
-var settingsMethod = transport.Method{ID: 603, Class: transport.ClassControl}
-
 // These methods have no request. Only nodes with the ingester role handle them.
 var (
 	// publishMethod makes a node publish the level-0 objects for which it holds notices.
@@ -31,8 +28,7 @@ var (
 )
 
 const (
-	announcementTimeout = 2 * time.Second
-	loadSampleDuration  = 200 * time.Millisecond
+	loadSampleDuration = 200 * time.Millisecond
 )
 
 var errCatchingUp = status.Errorf(status.Unavailable, "the node's replicas are catching up with their peers")
@@ -152,19 +148,6 @@ func (s *services) listNotices(ctx context.Context) (map[model.PartitionID]model
 		}
 	}
 	return expected, nil
-}
-
-// AnnounceSettings implements api.Node.
-func (s *services) AnnounceSettings(ctx context.Context) {
-	if current := s.rings.Current(); current != nil {
-		ctx, cancel := context.WithTimeout(ctx, announcementTimeout)
-		defer cancel()
-		s.callNodes(ctx, current.GetServingNodes(), settingsMethod)
-	}
-}
-
-func (s *services) serveSettings(ctx context.Context, _ []byte) ([]byte, error) {
-	return nil, s.tenants.Refresh(ctx)
 }
 
 // getReplicaNodes returns the nodes that are a replica of any partition.

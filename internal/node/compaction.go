@@ -26,15 +26,11 @@ var (
 
 func (n *node) newCompactor(s *services, memoryBytes int64) *compactor.Compactor {
 	return compactor.New(compactor.Config{
-		Store: s.catalog.Store, MemoryBytes: memoryBytes, ReadRetention: s.readRetention, ReadConfirmedTime: s.clock.ConfirmTime,
+		Store: s.catalog.Store, MemoryBytes: memoryBytes, ReadRetention: s.tenants.ReadRetention, ReadConfirmedTime: s.clock.ConfirmTime,
 		CompactionInterval: n.config.CompactionInterval, PublishInterval: cmp.Or(n.config.Policy.PublishAge, compactor.DefaultCompactionInterval),
 		DeletionDelay: max(n.config.DeletionDelay, time.Nanosecond), // 0 would select the default.
 		IsOwner:       s.isJobOwner, Cluster: s, NodeID: s.identity.ID, Logger: s.logger, Registerer: n.registry,
 	})
-}
-
-func (s *services) readRetention(_ context.Context, tenant string) (time.Duration, error) {
-	return s.getRetention(tenant), nil
 }
 
 func (s *services) registerCompactorHandlers() {

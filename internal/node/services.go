@@ -70,6 +70,9 @@ func (n *node) runServices(ctx context.Context) (err error) {
 		return err
 	}
 	s.identity.Generation = registration.Generation
+	if err := n.recordSettings(ctx, s); err != nil {
+		return err
+	}
 	if err := n.buildServices(s, registration); err != nil {
 		return err
 	}
@@ -78,15 +81,17 @@ func (n *node) runServices(ctx context.Context) (err error) {
 	}
 
 	group, ctx := errgroup.WithContext(ctx)
-	for _, run := range []func(context.Context) error{s.server.Run, s.rings.Run, s.tenants.Run, s.compactor.Run, s.distributor.Run} {
+	for _, run := range []func(context.Context) error{s.server.Run, s.rings.Run, s.compactor.Run, s.distributor.Run} {
 		group.Go(func() error { return run(ctx) })
 	}
+	group.Go(func() error { return s.tenants.Run(ctx, s) })
 	group.Go(func() error { return releaseIdleMemory(ctx, s.querier.GetCacheBytes) })
 	if s.ingester != nil {
 		group.Go(func() error { return s.ingester.Run(ctx) })
 	}
 	access := n.access
 	access.VerifyToken = s.tenants.VerifyToken
+	access.GetClusterMode = s.tenants.GetAuthMode
 	n.setHandler(api.NewHandler(api.Config{
 		Access: access, Node: s, Rings: s.rings, Membership: s.rings, Tenants: s.tenants, Distributor: s.distributor, Querier: s.querier,
 		Tails:                tail.New(tail.Config{Querier: s.querier, MemoryBytes: splitMemoryLimit(n.config.MemoryLimit).tail, Registerer: n.registry}),
@@ -113,13 +118,13 @@ func (n *node) openResources(ctx context.Context, s *services) (err error) {
 	if err := n.retryStartStep(ctx, "verify conditional PUT", s.bucket.Verify); err != nil {
 		return err
 	}
-	if err := n.retryStartStep(ctx, "read the tenant settings", s.tenants.Refresh); err != nil {
-		return err
-	}
 	if err := n.retryStartStep(ctx, "load the cluster ID", func(ctx context.Context) (err error) {
 		s.clusterID, err = transport.LoadClusterID(ctx, s.bucket)
 		return err
 	}); err != nil {
+		return err
+	}
+	if err := n.loadSettings(ctx, s); err != nil {
 		return err
 	}
 	var tlsConfig *tls.Config
@@ -155,7 +160,7 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 	s.catalog = catalog.New(catalog.Config{Environment: &environment, Bucket: s.bucket, CacheBytes: budgets.catalog})
 	s.compactor = n.newCompactor(s, budgets.compactor)
 	s.registerCompactorHandlers()
-	s.server.Handle(settingsMethod, s.serveSettings)
+	transport.HandleTyped(s.server, settingsMethod, s.serveSettings)
 	replicas := ingester.NewClient(s.client, s.rings)
 	s.distributor = distributor.New(distributor.Config{
 		NodeID: s.identity.ID, Rings: s.rings, Server: s.server, Client: s.client, Appender: replicas,
