@@ -84,7 +84,7 @@ func (t *freshnessTracker) getTime() uint64 {
 
 // cachedRoot is a root, and when the read that returned it started, on the logical clock and on the wall clock.
 type cachedRoot struct {
-	document  *document[root]
+	snapshot  rootSnapshot
 	startedAt uint64
 	readTime  time.Time
 }
@@ -106,22 +106,22 @@ func (s *Store) getCachedManifest(tenant string, required uint64) *Manifest {
 	if !ok || cached.startedAt < required || s.environment.Now().Sub(cached.readTime) >= ManifestTTL {
 		return nil
 	}
-	return &Manifest{store: s, tenant: tenant, document: cached.document}
+	return s.newManifest(tenant, cached.snapshot)
 }
 
 func (s *Store) refreshManifest(ctx context.Context, tenant string) (*Manifest, error) {
 	refreshed := &cachedRoot{startedAt: s.freshness.getTime(), readTime: s.environment.Now()}
-	var previous *document[root]
+	var previous rootSnapshot
 	if cached, ok := s.roots.GetIfPresent(tenant); ok {
-		previous = cached.document
+		previous = cached.snapshot
 	}
 	manifest, err := s.readManifest(ctx, tenant, previous)
 	if err != nil {
 		return nil, err
 	}
-	refreshed.document = manifest.document
+	refreshed.snapshot = manifest.snapshot
 	s.roots.Compute(tenant, func(cached *cachedRoot, isFound bool) (*cachedRoot, otter.ComputeOp) {
-		if isFound && (cached.startedAt > refreshed.startedAt || cached.document.version > manifest.Version()) {
+		if isFound && (cached.startedAt > refreshed.startedAt || cached.snapshot.Version > manifest.Version()) {
 			return cached, otter.CancelOp
 		}
 		return refreshed, otter.WriteOp

@@ -68,20 +68,21 @@ func TestSharedReadIsJoinedOnlyByCallersWithOlderMarks(t *testing.T) {
 			defer time.Sleep(time.Second)
 			return apply()
 		}
+		replaceObjects(t, writer)
 		var readers sync.WaitGroup
 		memory.SetHook(delayReply)
 		for range 10 {
-			readers.Go(func() { requireVersion(t, reader, Marks{"replica": 1}, 0) })
+			readers.Go(func() { requireVersion(t, reader, Marks{"replica": 1}, 2) })
 		}
 		synctest.Wait()
 		memory.SetHook(nil)
 		replaceObjects(t, writer)
 		memory.SetHook(delayReply)
-		requireVersion(t, reader, Marks{"replica": 2}, 2)
+		requireVersion(t, reader, Marks{"replica": 2}, 3)
 		readers.Wait()
-		requireVersion(t, reader, Marks{"replica": 2}, 2)
-		if actual := requestCount.Load(); actual != 2 {
-			t.Errorf("sent %d requests, expected 2", actual)
+		requireVersion(t, reader, Marks{"replica": 2}, 3)
+		if actual := requestCount.Load(); actual != 4 {
+			t.Errorf("sent %d requests, expected 2 for the root and 2 for its marker", actual)
 		}
 	})
 }

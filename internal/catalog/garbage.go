@@ -14,12 +14,22 @@ import (
 // bucket in several passes, each for the hashes with one remainder.
 const maxReferencesPerPass = 1 << 21
 
+// listTenantObjects calls visit for each stored data object or page of the tenant.
+func (s *Store) listTenantObjects(ctx context.Context, tenant string, visit func(ObjectID, bucket.ObjectInfo) error) error {
+	return s.bucket.List(ctx, formatTenantPrefix(tenant), func(info bucket.ObjectInfo) error {
+		if id, isValid := parseObjectKey(tenant, info.Key); isValid {
+			return visit(id, info)
+		}
+		return nil
+	})
+}
+
 // ListUnreferenced calls visit for each stored data object or page of the tenant that m does not refer to. This
 // includes the objects of transactions in progress, so the result is not safe to delete; see CollectGarbage.
 //
 // It compares 64-bit hashes with a new seed, so a collision can only omit an unreferenced object from one call.
 func (m *Manifest) ListUnreferenced(ctx context.Context, visit func(ObjectID, bucket.ObjectInfo) error) error {
-	tree, seed := &m.document.value.Tree, maphash.MakeSeed()
+	tree, seed := &m.snapshot.Value.Tree, maphash.MakeSeed()
 	objectCount := uint64(tree.summarize().ObjectCount)
 	passCount := objectCount/maxReferencesPerPass + 1
 	// The spare capacity is for pages, and for passes that are larger than the mean.
@@ -44,10 +54,9 @@ func (m *Manifest) ListUnreferenced(ctx context.Context, visit func(ObjectID, bu
 			return err
 		}
 		slices.Sort(referenced)
-		err = m.store.bucket.List(ctx, formatTenantPrefix(m.tenant), func(info bucket.ObjectInfo) error {
-			id, isValid := parseObjectKey(m.tenant, info.Key)
+		err = m.store.listTenantObjects(ctx, m.tenant, func(id ObjectID, info bucket.ObjectInfo) error {
 			hash := maphash.Comparable(seed, id)
-			if _, isReferenced := slices.BinarySearch(referenced, hash); !isValid || isReferenced || hash%passCount != pass {
+			if _, isReferenced := slices.BinarySearch(referenced, hash); isReferenced || hash%passCount != pass {
 				return nil
 			}
 			return visit(id, info)
@@ -70,7 +79,8 @@ const (
 	CollectAllEpochs
 )
 
-var errGarbageFound = errors.New("garbage found")
+// errObjectFound ends a listing at its first result.
+var errObjectFound = errors.New("object found")
 
 // CollectGarbage calls visit with keys of the tenant that no present or future manifest refers to. The caller may
 // delete them at any later time, and waits for the deletion delay only for the sake of running queries.
@@ -84,17 +94,17 @@ func (s *Store) CollectGarbage(ctx context.Context, tenant string, mode Collecti
 		return err
 	}
 	// Most tenants have no garbage, and then need no PUT.
-	err = manifest.ListUnreferenced(ctx, func(ObjectID, bucket.ObjectInfo) error { return errGarbageFound })
-	if !errors.Is(err, errGarbageFound) {
+	err = manifest.ListUnreferenced(ctx, func(ObjectID, bucket.ObjectInfo) error { return errObjectFound })
+	if !errors.Is(err, errObjectFound) {
 		return err
 	}
-	minEpoch := manifest.document.value.Epoch
+	minEpoch := manifest.snapshot.Value.Epoch
 	nextEpoch := minEpoch + 1
 	if mode == CollectAllEpochs {
 		minEpoch = nextEpoch
 	}
 	manifest, err = manifest.update(ctx, func(current *Manifest, _ bool) (*root, error) {
-		next := current.document.value
+		next := current.snapshot.Value
 		if next.Epoch >= nextEpoch && next.MinEpoch >= minEpoch {
 			return nil, nil
 		}
@@ -105,7 +115,7 @@ func (s *Store) CollectGarbage(ctx context.Context, tenant string, mode Collecti
 		return err
 	}
 	return manifest.ListUnreferenced(ctx, func(id ObjectID, info bucket.ObjectInfo) error {
-		if id.Epoch >= manifest.document.value.MinEpoch {
+		if id.Epoch >= manifest.snapshot.Value.MinEpoch {
 			return nil
 		}
 		return visit(info.Key)

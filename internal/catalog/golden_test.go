@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"reflect"
 	"testing"
 
 	"ringlog/internal/bucket/buckettest"
@@ -36,9 +37,22 @@ func TestVersion1Documents(t *testing.T) {
 	ids := model.IDSet{{Writer: goldenWriter, From: 1, To: 3}}
 	requireDocumentFormat(t, "v1.page", newGoldenPage())
 	requireDocumentFormat(t, "v1.ledger", versioned[model.IDSet]{Version: 6, Value: ids})
-	requireDocumentFormat(t, "v1.root", versioned[root]{
-		Version: 6, Value: root{Epoch: 2, MinEpoch: 1, Tree: newGoldenPage(), Sources: []Source{{Partition: 3, IDs: ids}}},
-	})
+	requireDocumentFormat(t, "v1.marker", uint64(6))
+}
+
+func TestRootFormats(t *testing.T) {
+	ids := model.IDSet{{Writer: goldenWriter, From: 1, To: 3}}
+	expected := root{Epoch: 2, MinEpoch: 1, Tree: newGoldenPage(), Sources: []Source{{Partition: 3, IDs: ids}}}
+	actual, version, err := rootCodec.Decode(goldentest.Read(t, "v1.root", nil))
+	if err != nil || version != 6 || !reflect.DeepEqual(actual, expected) {
+		t.Errorf("v1.root is %+v at version %d, with the error %v; expected %+v at version 6", actual, version, err, expected)
+	}
+	expected.RemovalCount = 4
+	goldentest.RequireCodec(t, "v2.root", expected, func(value root) ([]byte, error) { return rootCodec.Encode(value, 6) },
+		func(data []byte) (root, error) {
+			value, _, err := rootCodec.Decode(data)
+			return value, err
+		})
 }
 
 func TestVersion1Keys(t *testing.T) {

@@ -17,6 +17,8 @@ const (
 	ledgerPrefix   = "ledgers/"
 	manifestPrefix = "manifests/"
 	tenantPrefix   = "tenants/"
+	// markerPrefix precedes the key of a root or a ledger in the key of its version marker.
+	markerPrefix = "versions/"
 
 	dataSuffix = ".data"
 	pageSuffix = ".page"
@@ -80,6 +82,19 @@ func formatLedgerKey(partition model.PartitionID) string {
 
 // ManifestKey returns the bucket key of the root of a tenant's manifest.
 func ManifestKey(tenant string) string { return manifestPrefix + encodeTenant(tenant) }
+
+// ParseManifestKey inverts ManifestKey. It returns false for any other key.
+func ParseManifestKey(key string) (string, bool) {
+	component, hasPrefix := strings.CutPrefix(key, manifestPrefix)
+	tenant, isValid := decodeTenant(component)
+	return tenant, hasPrefix && isValid
+}
+
+// ParseLedgerKey returns the partition whose ledger is key. It returns false for any other key.
+func ParseLedgerKey(key string) (model.PartitionID, bool) {
+	partition, _ := strconv.ParseUint(strings.TrimPrefix(key, ledgerPrefix), 10, 32)
+	return model.PartitionID(partition), formatLedgerKey(model.PartitionID(partition)) == key
+}
 
 func formatTenantPrefix(tenant string) string { return tenantPrefix + encodeTenant(tenant) + "/" }
 

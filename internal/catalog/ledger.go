@@ -3,16 +3,19 @@ package catalog
 import (
 	"context"
 
+	"ringlog/internal/bucket/document"
 	"ringlog/internal/model"
 )
 
+type ledgerSnapshot = document.Snapshot[model.IDSet]
+
 // ReadLedger returns the IDs of the partition's published level-0 objects. The set only grows.
 func (s *Store) ReadLedger(ctx context.Context, partition model.PartitionID) (model.IDSet, error) {
-	ledger, err := readDocument[model.IDSet](ctx, s, formatLedgerKey(partition), nil)
+	ledger, err := s.getLedgerDocument(partition).readVerified(ctx, ledgerSnapshot{}, 0)
 	if err != nil {
 		return nil, err
 	}
-	return ledger.value, nil
+	return ledger.Value, nil
 }
 
 // IsPublished reports whether the level-0 object is in its partition's ledger. If it is, every manifest that is read
@@ -24,16 +27,16 @@ func (s *Store) IsPublished(ctx context.Context, partition model.PartitionID, id
 
 // MarkPublished adds ids to the partition's ledger. The caller must first commit every section of those objects.
 func (s *Store) MarkPublished(ctx context.Context, partition model.PartitionID, ids model.IDSet) error {
-	key := formatLedgerKey(partition)
-	ledger, err := readDocument[model.IDSet](ctx, s, key, nil)
+	ledgerDocument := s.getLedgerDocument(partition)
+	ledger, err := ledgerDocument.readVerified(ctx, ledgerSnapshot{}, 0)
 	if err != nil {
 		return err
 	}
-	_, err = updateDocument(ctx, s, key, ledger, func(current *document[model.IDSet], _ bool) (*model.IDSet, error) {
-		if len(ids.Subtract(current.value)) == 0 {
+	_, err = ledgerDocument.updateAndMark(ctx, ledger, func(current ledgerSnapshot, _ bool) (*model.IDSet, error) {
+		if len(ids.Subtract(current.Value)) == 0 {
 			return nil, nil
 		}
-		return new(current.value.Union(ids)), nil
+		return new(current.Value.Union(ids)), nil
 	})
 	return err
 }

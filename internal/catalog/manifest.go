@@ -2,9 +2,12 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"slices"
 
+	"ringlog/internal/bucket"
+	"ringlog/internal/bucket/document"
 	"ringlog/internal/model"
 )
 
@@ -19,7 +22,11 @@ type root struct {
 	// Sources lists recently committed level-0 objects, least recent partition first. It only prevents redundant
 	// copies, so it may omit any of them.
 	Sources []Source
+	// RemovalCount counts the commits that have removed an object.
+	RemovalCount uint64
 }
+
+type rootSnapshot = document.Snapshot[root]
 
 // Source names level-0 objects of one partition.
 type Source struct {
@@ -70,42 +77,57 @@ func (r *root) addSources(added []Source, published map[model.PartitionID]model.
 type Manifest struct {
 	store    *Store
 	tenant   string
-	document *document[root]
+	snapshot rootSnapshot
 }
 
-// withDocument returns another version of the same tenant's manifest.
-func (m *Manifest) withDocument(version *document[root]) *Manifest {
-	return &Manifest{store: m.store, tenant: m.tenant, document: version}
+func (s *Store) newManifest(tenant string, snapshot rootSnapshot) *Manifest {
+	return &Manifest{store: s, tenant: tenant, snapshot: snapshot}
 }
 
-// ReadManifest reads a tenant's current manifest from the bucket. A tenant without one has an empty manifest.
+// ReadManifest reads a tenant's current manifest from the bucket. A tenant that never had one has an empty manifest. A
+// root that is missing or older than it has been is document.ErrDamaged (I10).
 func (s *Store) ReadManifest(ctx context.Context, tenant string) (*Manifest, error) {
-	return s.readManifest(ctx, tenant, nil)
+	return s.readManifest(ctx, tenant, rootSnapshot{})
 }
 
-func (s *Store) readManifest(ctx context.Context, tenant string, previous *document[root]) (*Manifest, error) {
+// ReadUnverifiedManifest is ReadManifest with one request. It may return a damaged manifest, so it serves only to
+// decide whether a transaction is needed.
+func (s *Store) ReadUnverifiedManifest(ctx context.Context, tenant string) (*Manifest, error) {
+	current, err := s.getRootDocument(tenant).Read(ctx, rootSnapshot{})
+	return s.newManifest(tenant, current), err
+}
+
+func (s *Store) readManifest(ctx context.Context, tenant string, previous rootSnapshot) (*Manifest, error) {
 	if err := model.ValidateTenantID(tenant); err != nil {
 		return nil, err
 	}
-	current, err := readDocument(ctx, s, ManifestKey(tenant), previous)
+	rootDocument := s.getRootDocument(tenant)
+	current, err := rootDocument.readVerified(ctx, previous, 0)
+	if err == nil && !current.Exists() {
+		// Begin creates the root before the first upload, so any object proves that the root has existed.
+		err = s.listTenantObjects(ctx, tenant, func(ObjectID, bucket.ObjectInfo) error { return errObjectFound })
+		if errors.Is(err, errObjectFound) {
+			current, err = rootDocument.readVerified(ctx, previous, 1)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
-	return &Manifest{store: s, tenant: tenant, document: current}, nil
+	return s.newManifest(tenant, current), nil
 }
 
 // Version increases with each change of the manifest. It is 0 for a tenant without a stored manifest.
-func (m *Manifest) Version() uint64 { return m.document.version }
+func (m *Manifest) Version() uint64 { return m.snapshot.Version }
 
 // GetSourceIDs returns level-0 objects of the partition whose entries the manifest is known to cover.
 func (m *Manifest) GetSourceIDs(partition model.PartitionID) model.IDSet {
-	return m.document.value.getSourceIDs(partition)
+	return m.snapshot.Value.getSourceIDs(partition)
 }
 
 // ListObjects returns the objects whose time range overlaps timeRange. It reads each level of pages in parallel.
 func (m *Manifest) ListObjects(ctx context.Context, timeRange model.TimeRange) ([]Object, error) {
 	var objects []Object
-	for level := []*page{&m.document.value.Tree}; len(level) > 0; {
+	for level := []*page{&m.snapshot.Value.Tree}; len(level) > 0; {
 		var children []ObjectID
 		for _, parent := range level {
 			for index := range parent.Objects {
@@ -160,7 +182,7 @@ func (f Filter) maySelectFrom(reference *pageReference) bool {
 // in memory and bypasses the cache, which suits background work on large manifests.
 func (m *Manifest) ScanObjects(ctx context.Context, filter Filter) iter.Seq2[Object, error] {
 	return func(yield func(Object, error) bool) {
-		_, err := m.walkPages(ctx, &m.document.value.Tree, filter, func(visited *page) bool {
+		_, err := m.walkPages(ctx, &m.snapshot.Value.Tree, filter, func(visited *page) bool {
 			for _, object := range visited.Objects {
 				if filter.selectsObject(&object) && !yield(object, nil) {
 					return false

@@ -54,6 +54,7 @@ func newSyntheticObject(index int) Object {
 func newSyntheticBucket(t testing.TB) *syntheticBucket {
 	synthetic := &syntheticBucket{Memory: buckettest.NewMemory(), leaves: map[string]func() []byte{}}
 	store := newTestStore(synthetic, PageLimits{})
+	transaction := beginTransaction(t, store)
 	var leaves []pageReference
 	for start := 0; start < hugeObjectCount; start += hugeLeafObjects {
 		ends := page{Objects: []Object{newSyntheticObject(start), newSyntheticObject(start + hugeLeafObjects - 1)}}
@@ -76,7 +77,7 @@ func newSyntheticBucket(t testing.TB) *syntheticBucket {
 		requireNoError(t, err)
 		hugeRoot.Tree.Children = append(hugeRoot.Tree.Children, reference)
 	}
-	_, err := beginTransaction(t, store).update(t.Context(), func(*Manifest, bool) (*root, error) { return &hugeRoot, nil })
+	_, err := transaction.update(t.Context(), func(*Manifest, bool) (*root, error) { return &hugeRoot, nil })
 	requireNoError(t, err)
 	return synthetic
 }
@@ -132,8 +133,8 @@ func TestCommitToHugeManifestRarelyTouchesAPage(t *testing.T) {
 	for index := range commitCount {
 		commitToHugeManifest(t, store, index)
 	}
-	// Each commit reads the root twice and writes it. The last one also reads and writes a page at each level.
-	if actual, expected := requestCount.Load(), int64(3*commitCount+4); actual != expected {
+	// Each commit reads the root twice and its marker once, and writes both. The last one also reads and writes a page at each level.
+	if actual, expected := requestCount.Load(), int64(5*commitCount+4); actual != expected {
 		t.Errorf("%d commits sent %d requests, expected %d", commitCount, actual, expected)
 	}
 }

@@ -79,6 +79,7 @@ type Store struct {
 	limits       PageLimits
 	lastSequence atomic.Uint64
 	freshness    freshnessTracker
+	versions     versionTracker
 	roots        *otter.Cache[string, *cachedRoot]
 	pages        *otter.Cache[string, *page]
 }
@@ -99,7 +100,7 @@ func NewStore(config Config) *Store {
 		environment: *config.Environment,
 		limits:      config.PageLimits,
 		roots: newCache(config.CacheBytes/4, func(cached *cachedRoot) int {
-			return cached.document.value.estimateMemory()
+			return cached.snapshot.Value.estimateMemory()
 		}),
 		pages: newCache(config.CacheBytes/4*3, (*page).estimateMemory),
 	}
@@ -127,7 +128,7 @@ func (s *Store) allocateID(epoch uint64) ObjectID {
 func (s *Store) ListTenants(ctx context.Context) ([]string, error) {
 	var tenants []string
 	err := s.bucket.List(ctx, manifestPrefix, func(info bucket.ObjectInfo) error {
-		if tenant, ok := decodeTenant(info.Key[len(manifestPrefix):]); ok {
+		if tenant, ok := ParseManifestKey(info.Key); ok {
 			tenants = append(tenants, tenant)
 		}
 		return nil

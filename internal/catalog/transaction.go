@@ -13,7 +13,7 @@ import (
 // Errors of Commit. After either, the caller begins a new transaction and decides again what to write.
 var (
 	// ErrSuperseded means that another writer did the work first: an object to remove is no longer in the manifest,
-	// or the manifest already covers all its sources. The change did not apply and never will.
+	// or the manifest already covers all its sources.
 	ErrSuperseded = errors.New("change superseded by another writer")
 	// ErrUploadAgain means that the added objects can no longer be committed safely under their keys.
 	ErrUploadAgain = errors.New("objects must be uploaded again under new keys")
@@ -34,8 +34,9 @@ func (s *Store) Begin(ctx context.Context, tenant string) (*Transaction, error) 
 	if err != nil {
 		return nil, err
 	}
-	manifest, err = manifest.update(ctx, func(current *Manifest, _ bool) (*root, error) {
-		if current.Version() > 0 {
+	// An empty root needs no marker.
+	current, err := s.getRootDocument(tenant).Update(ctx, manifest.snapshot, func(current rootSnapshot, _ bool) (*root, error) {
+		if current.Exists() {
 			return nil, nil
 		}
 		return &root{}, nil
@@ -43,38 +44,37 @@ func (s *Store) Begin(ctx context.Context, tenant string) (*Transaction, error) 
 	if err != nil {
 		return nil, err
 	}
-	return &Transaction{Manifest: manifest}, nil
+	return &Transaction{Manifest: s.newManifest(tenant, current)}, nil
 }
 
-// update is updateDocument for the manifest's root, starting from m.
+// update changes the manifest's root, starting from m.
 func (m *Manifest) update(ctx context.Context, modify func(current *Manifest, mayHaveApplied bool) (*root, error),
 ) (*Manifest, error) {
-	updated, err := updateDocument(ctx, m.store, ManifestKey(m.tenant), m.document,
-		func(current *document[root], mayHaveApplied bool) (*root, error) {
-			return modify(m.withDocument(current), mayHaveApplied)
-		})
+	updated, err := m.store.getRootDocument(m.tenant).updateAndMark(ctx, m.snapshot, func(current rootSnapshot, mayHaveApplied bool) (*root, error) {
+		return modify(m.store.newManifest(m.tenant, current), mayHaveApplied)
+	})
 	if err != nil {
 		return nil, err
 	}
-	return m.withDocument(updated), nil
+	return m.store.newManifest(m.tenant, updated), nil
 }
 
 // NewObject returns an object with a new ID and with Section.Tenant set, which determine its key. Only this
 // transaction may add it.
 func (t *Transaction) NewObject() Object {
-	return Object{ID: t.store.allocateID(t.document.value.Epoch), Section: model.Section{Tenant: t.tenant}}
+	return Object{ID: t.store.allocateID(t.snapshot.Value.Epoch), Section: model.Section{Tenant: t.tenant}}
 }
 
 // Allocator is Transaction.NewObject for a writer in another process. It can be sent in an RPC, but only once.
 type Allocator struct {
-	Tenant string
-	NextID ObjectID
+	Tenant string   `cbor:"1,keyasint"`
+	NextID ObjectID `cbor:"2,keyasint"`
 }
 
 // NewAllocator returns an allocator whose sequences follow those of every lower partIndex. Its ObjectID.Writer is new,
 // so a paused writer cannot overwrite the objects of a later attempt at the same part.
 func (t *Transaction) NewAllocator(partIndex int) Allocator {
-	id := ObjectID{Epoch: t.document.value.Epoch, Sequence: uint64(partIndex) << 32}
+	id := ObjectID{Epoch: t.snapshot.Value.Epoch, Sequence: uint64(partIndex) << 32}
 	binary.BigEndian.PutUint64(id.Writer[:8], t.store.environment.Random())
 	binary.BigEndian.PutUint64(id.Writer[8:], t.store.environment.Random())
 	return Allocator{Tenant: t.tenant, NextID: id}
@@ -100,7 +100,7 @@ type Change struct {
 }
 
 // Commit applies change atomically. It returns the keys that became unreferenced, which the caller may delete after
-// the deletion delay. After an error other than ErrSuperseded the change may have applied, or may still apply, so the
+// the deletion delay. After any error the change may have applied, or may still apply, so the
 // added objects must be left to garbage collection.
 func (t *Transaction) Commit(ctx context.Context, change Change) (obsoleteKeys []string, err error) {
 	if t.isFinished {
@@ -111,18 +111,23 @@ func (t *Transaction) Commit(ctx context.Context, change Change) (obsoleteKeys [
 	change.Remove = slices.SortedFunc(slices.Values(change.Remove), compareObjects)
 
 	base := t.Manifest
-	if len(base.document.value.Tree.Children) > 0 {
+	if len(base.snapshot.Value.Tree.Children) > 0 {
 		// An attempt on a stale root would upload pages in vain, or find that its pages have been deleted.
-		if base, err = t.store.readManifest(ctx, t.tenant, base.document); err != nil {
+		current, err := t.store.getRootDocument(t.tenant).Read(ctx, base.snapshot)
+		if err != nil {
 			return nil, err
 		}
+		base = t.store.newManifest(t.tenant, current)
 	}
+	attemptedBase := base
 	_, err = base.update(ctx, func(current *Manifest, mayHaveApplied bool) (next *root, err error) {
 		// A change without additions is safe to apply again: if the first PUT applied, it fails with ErrSuperseded.
 		if mayHaveApplied && len(change.Add) > 0 {
-			obsoleteKeys = nil
-			return nil, current.confirmAddition(ctx, change.Add[0])
+			if hasApplied, err := current.resolveAttempt(ctx, attemptedBase, change); hasApplied || err != nil {
+				return nil, err
+			}
 		}
+		attemptedBase = current
 		next, obsoleteKeys, err = current.applyChange(ctx, change)
 		return next, err
 	})
@@ -135,19 +140,23 @@ func (t *Transaction) Commit(ctx context.Context, change Change) (obsoleteKeys [
 	return obsoleteKeys, nil
 }
 
-// confirmAddition resolves a commit whose PUT had no reply. If the object is absent, the PUT may still have applied,
-// and a compaction may have replaced the object and scheduled its deletion. Adding it again would lose data (T2).
-func (m *Manifest) confirmAddition(ctx context.Context, object Object) error {
-	isPresent, err := m.containsObject(ctx, &m.document.value.Tree, object.getSortKey())
-	if err == nil && !isPresent {
-		return fmt.Errorf("%w: the outcome of a conditional PUT is unknown", ErrUploadAgain)
+// resolveAttempt reports whether m descends from a failed PUT of change on the older version attemptedBase.
+//
+// If the added objects are absent, the PUT may still have applied, and a compaction may have replaced them and scheduled
+// their deletion. Adding them again would lose data (T2). That is excluded if no commit has removed an object since
+// attemptedBase, or if change removes objects itself, which applyChange would then find absent.
+func (m *Manifest) resolveAttempt(ctx context.Context, attemptedBase *Manifest, change Change) (hasApplied bool, err error) {
+	hasApplied, err = m.containsObject(ctx, &m.snapshot.Value.Tree, change.Add[0].getSortKey())
+	mayBeReplaced := m.snapshot.Value.RemovalCount != attemptedBase.snapshot.Value.RemovalCount
+	if err == nil && !hasApplied && mayBeReplaced && len(change.Remove) == 0 {
+		return false, fmt.Errorf("%w: the outcome of a conditional PUT is unknown", ErrUploadAgain)
 	}
-	return err
+	return hasApplied, err
 }
 
 // applyChange returns the root that results from change, and the keys of the pages that it replaces.
 func (m *Manifest) applyChange(ctx context.Context, change Change) (*root, []string, error) {
-	next := m.document.value
+	next := m.snapshot.Value
 	for index := range change.Add {
 		if epoch := change.Add[index].ID.Epoch; epoch < next.MinEpoch {
 			return nil, nil, fmt.Errorf("%w: garbage collection has closed epoch %d", ErrUploadAgain, epoch)
@@ -155,6 +164,9 @@ func (m *Manifest) applyChange(ctx context.Context, change Change) (*root, []str
 	}
 	if len(change.Sources) > 0 && !next.addSources(change.Sources, change.Published) {
 		return nil, nil, fmt.Errorf("%w: the level-0 objects are already committed", ErrSuperseded)
+	}
+	if len(change.Remove) > 0 {
+		next.RemovalCount++
 	}
 	editor := treeEditor{base: m}
 	var err error

@@ -17,7 +17,7 @@ type treeEditor struct {
 
 // editRoot returns the root page with added and without removed, which are both sorted.
 func (e *treeEditor) editRoot(ctx context.Context, added, removed []Object) (page, error) {
-	tree, limits := e.base.document.value.Tree, e.base.store.limits
+	tree, limits := e.base.snapshot.Value.Tree, e.base.store.limits
 	if len(tree.Children) > 0 && tree.summarize().ObjectCount <= int64(limits.RootObjects/2) {
 		var err error
 		if tree, err = e.flattenTree(ctx); err != nil {
@@ -41,7 +41,7 @@ func (e *treeEditor) editRoot(ctx context.Context, added, removed []Object) (pag
 // flattenTree returns a root page that lists all objects itself.
 func (e *treeEditor) flattenTree(ctx context.Context) (page, error) {
 	var flat page
-	_, err := e.base.walkPages(ctx, &e.base.document.value.Tree, Filter{TimeRange: model.AllTime}, func(visited *page) bool {
+	_, err := e.base.walkPages(ctx, &e.base.snapshot.Value.Tree, Filter{TimeRange: model.AllTime}, func(visited *page) bool {
 		flat.Objects = append(flat.Objects, visited.Objects...)
 		for _, child := range visited.Children {
 			e.replacedPages = append(e.replacedPages, child.ID.formatKey(e.base.tenant, pageSuffix))
@@ -106,7 +106,7 @@ func (e *treeEditor) storePages(ctx context.Context, dst []pageReference, conten
 		parts = append(parts, page{Children: children})
 	}
 	for index := range parts {
-		reference, err := store.putPage(ctx, e.base.tenant, e.base.document.value.Epoch, &parts[index])
+		reference, err := store.putPage(ctx, e.base.tenant, e.base.snapshot.Value.Epoch, &parts[index])
 		if err != nil {
 			return nil, err
 		}

@@ -15,9 +15,9 @@ type Section struct {
 
 // Level0Object is one flush of a partition. Its bucket key follows from Partition and ID.
 type Level0Object struct {
-	Partition PartitionID
+	Partition PartitionID `cbor:"Partition"`
 	// ID is also the ID of the notice that announces the object.
-	ID ID
+	ID ID `cbor:"ID"`
 	// Sections is sorted by tenant.
-	Sections []Section
+	Sections []Section `cbor:"Sections"`
 }

@@ -148,7 +148,7 @@ func (r *Replica) startFlush(now time.Time, batch []*Record) {
 	r.noticeSequence++
 	r.environment.Flush(model.ID{Writer: r.config.Writer, Sequence: r.noticeSequence}, batch, func(object model.Level0Object, err error) {
 		if undecodable, isUndecodable := errors.AsType[*UndecodableRecordsError](err); isUndecodable {
-			r.flusher.finish(started, r.environment.Now(), false)
+			r.flusher.finish(started, r.environment.Now(), true) // A peer would do no better.
 			r.flushHeldRecords(undecodable.IDs)
 			r.flushHeldRecords(notice.Covers.Subtract(undecodable.IDs))
 			r.advance()

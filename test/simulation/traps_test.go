@@ -102,7 +102,8 @@ func TestT1ReplyOfRestartedReplicaDoesNotCount(t *testing.T) {
 // A manifest PUT applies, its reply is lost, and compaction replaces the object before the publisher reads back.
 // Without the rule, the publisher takes the PUT for refused and adds the key again.
 func TestT2LostReplyDoesNotAddDeletedObject(t *testing.T) {
-	testTrap(t, 3, "manifest of tenant a is unreadable", func(s *trap, isRuleRemoved bool) {
+	for _, putError := range []error{errBucketTimeout, bucket.ErrConditionFailed} {
+		s := newTrap(t, 3)
 		s.omitsSources, s.deletionDelay = true, 10*time.Second
 		s.write(s.client, s.partition)
 		compactor, putCount := s.nodes[s.b], 0
@@ -116,16 +117,16 @@ func TestT2LostReplyDoesNotAddDeletedObject(t *testing.T) {
 			}
 			s.startTask(compactor.process, func() { s.require("compaction succeeds", compactor.compactTenant("a") == nil) })
 			s.sleep(2 * time.Second)
-			if isRuleRemoved {
-				return bucket.ErrConditionFailed
-			}
-			return errBucketTimeout
+			return putError
 		}
 		r := s.nodes[s.a].getReplica(s.partition.ID)
 		r.RequestFlush(func() { s.schedule(nil, 0, func() { r.RequestPublish(func() {}) }) })
 		s.runFor(time.Minute)
 		s.checkManifests(true)
-	})
+		if s.violation != nil {
+			t.Errorf("after %v: %v", putError, s.violation)
+		}
+	}
 }
 
 // A partition drains and leaves the read set, so no reply demands the manifest that holds its data.

@@ -129,9 +129,13 @@ func (p *tenantCompaction) run(ctx context.Context) error {
 }
 
 // findWork reports whether objects have expired, and which days need a merge. For a small tenant with nothing to do,
-// its one request is the cost of the whole pass.
+// its one request and the read of the retention are the whole pass.
 func (p *tenantCompaction) findWork(ctx context.Context) (hasExpiredObjects bool, days []int64, err error) {
-	manifest, err := p.store.ReadManifest(ctx, p.tenant)
+	readManifest := p.store.ReadUnverifiedManifest
+	if p.isForced {
+		readManifest = p.store.ReadManifest
+	}
+	manifest, err := readManifest(ctx, p.tenant)
 	if err != nil {
 		return false, nil, err
 	}

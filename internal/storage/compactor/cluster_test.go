@@ -141,6 +141,6 @@ func TestGarbageCollectionOfANodeReadsOnlyItsOwnTenants(t *testing.T) {
 		for _, node := range cluster.nodes {
 			requireNoError(t, node.CollectGarbage(t.Context()))
 		}
-		requireRequests(t, counter, map[bucket.Operation]int{bucket.OperationList: 1 + 30, bucket.OperationGet: 30})
+		requireRequests(t, counter, map[bucket.Operation]int{bucket.OperationList: 1 + 30, bucket.OperationGet: 2 * 30})
 	})
 }

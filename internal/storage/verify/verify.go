@@ -71,9 +71,14 @@ func Run(ctx context.Context, store *catalog.Store, options Options) (Report, er
 	if err := total.verifyLevel0(ctx, options.ExpectedLevel0); err != nil {
 		total.report.addProblem(err)
 	}
-	tenants, err := store.ListTenants(ctx)
+	tenants, partitions, err := store.ListDocuments(ctx)
 	if err != nil {
 		return Report{}, err
+	}
+	for _, partition := range partitions {
+		if _, err := store.ReadLedger(ctx, partition); err != nil {
+			total.report.addProblem(err)
+		}
 	}
 	// A tenant whose data is all unpublished has no manifest yet.
 	tenants = slices.AppendSeq(tenants, maps.Keys(total.level0Sections))

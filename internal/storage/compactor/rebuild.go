@@ -1,0 +1,66 @@
+package compactor
+
+import (
+	"context"
+	"fmt"
+
+	"ringlog/internal/block"
+	"ringlog/internal/catalog"
+	"ringlog/internal/status"
+	"ringlog/internal/storage/compact"
+	"ringlog/internal/storage/merge"
+)
+
+// DescribeRebuild returns the consequences of Rebuild for key, or an error if key cannot be rebuilt.
+func DescribeRebuild(key string) (string, error) {
+	if partition, isLedger := catalog.ParseLedgerKey(key); isLedger {
+		return fmt.Sprintf("a rebuild empties the ledger of partition %d, so that its stored level-0 objects are published again", partition), nil
+	}
+	if tenant, isRoot := catalog.ParseManifestKey(key); isRoot {
+		return fmt.Sprintf("a rebuild rewrites all stored objects of tenant %q, and searches then answer without the lines of any "+
+			"data object that is missing from the bucket", tenant), nil
+	}
+	return "", status.Errorf(status.InvalidArgument, "%.200q is neither manifests/TENANT nor ledgers/PARTITION", key)
+}
+
+// Rebuild replaces the missing, outdated or corrupt manifest or ledger key. It is safe to repeat, and to run beside
+// other writers. A manifest is rebuilt from all of the tenant's data objects, among which are replaced and uncommitted
+// ones, so they are then compacted to the final form, which has no duplicates.
+func (c *Compactor) Rebuild(ctx context.Context, key string) error {
+	if _, err := DescribeRebuild(key); err != nil {
+		return err
+	}
+	defer c.merger.SuspendPacing()()
+	return catalog.RetryConflicts(func() error {
+		if partition, isLedger := catalog.ParseLedgerKey(key); isLedger {
+			return c.store.ResetLedger(ctx, partition)
+		}
+		tenant, _ := catalog.ParseManifestKey(key)
+		if err := c.store.ReplaceManifest(ctx, tenant, c.describeObject); err != nil {
+			return err
+		}
+		return c.tenants.CompactTenant(ctx, tenant, compact.Forced, c.config.DeletionDelay)
+	})
+}
+
+// describeObject sets the section and the key bounds of object from its footer and its index.
+func (c *Compactor) describeObject(ctx context.Context, object *catalog.Object) error {
+	key := object.Key()
+	sections, err := merge.ReadFooter(ctx, c.store.Bucket(), key, object.Size)
+	if err != nil {
+		return err
+	}
+	if len(sections) != 1 || sections[0].Tenant != object.Section.Tenant {
+		return fmt.Errorf("object %s: %w: expected one section, of tenant %q", key, block.ErrCorrupt, object.Section.Tenant)
+	}
+	blocks, err := block.ReadBlockList(sections[0], merge.NewBucketReader(ctx, c.store.Bucket(), key))
+	if err != nil {
+		return fmt.Errorf("object %s: %w", key, err)
+	}
+	if len(blocks) == 0 {
+		return fmt.Errorf("object %s: %w: it has no blocks", key, block.ErrCorrupt)
+	}
+	object.Section = sections[0]
+	object.SetKeyBounds(blocks[0].FirstKey, blocks[len(blocks)-1].LastKey)
+	return nil
+}
