@@ -2,7 +2,6 @@ package main
 
 import (
 	"log/slog"
-	"os"
 	"os/signal"
 	"syscall"
 
@@ -49,9 +48,7 @@ func newServeCommand() *cobra.Command {
 }
 
 func addNodeFlags(flags *pflag.FlagSet, config *node.Config) {
-	// Without a host name, validation asks for a node ID.
-	hostname, _ := os.Hostname()
-	flags.StringVar((*string)(&config.NodeID), "node-id", hostname, "unique name of the node, the same at every start")
+	flags.StringVar((*string)(&config.NodeID), "node-id", "", "unique name of the node (default the one that --data-dir records, or else the host name)")
 	flags.StringVar(&config.Zone, "zone", "", "failure domain; the replicas of a partition are spread over zones (required unless --rpc-addr is on loopback)")
 	flags.TextVar(&config.Roles, "roles", ring.AllRoles, "`roles` of the node: all, or a list of distributor, ingester, querier and compactor")
 	flags.StringVar(&config.DataDirectory, "data-dir", "./data/node", "directory for the write-ahead log")

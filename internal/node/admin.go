@@ -23,39 +23,39 @@ var (
 	publishMethod = transport.Method{ID: 600, Class: transport.ClassControl}
 	// flushMethod makes a node that has caught up flush its records.
 	flushMethod = transport.Method{ID: 601, Class: transport.ClassControl}
-	// noticesMethod returns the IDs of a node's notices, by partition.
+	// noticesMethod returns a noticesResponse.
 	noticesMethod = transport.Method{ID: 602, Class: transport.ClassControl}
 )
 
-const (
-	loadSampleDuration = 200 * time.Millisecond
-)
+// noticesResponse holds the IDs of a node's notices.
+type noticesResponse struct {
+	IDs map[model.PartitionID]model.IDSet `cbor:"1,keyasint"`
+}
+
+const loadSampleDuration = 200 * time.Millisecond
 
 var errCatchingUp = status.Errorf(status.Unavailable, "the node's replicas are catching up with their peers")
 
 func (s *services) registerIngesterHandlers() {
-	s.server.Handle(publishMethod, func(ctx context.Context, _ []byte) ([]byte, error) { return nil, s.ingester.Publish(ctx) })
+	// A node with a local fault still gets its own calls.
+	s.server.Handle(publishMethod, func(ctx context.Context, _ []byte) ([]byte, error) {
+		if err := s.checkLocalFault(); err != nil {
+			return nil, err
+		}
+		return nil, s.ingester.Publish(ctx)
+	})
 	s.server.Handle(flushMethod, func(ctx context.Context, _ []byte) ([]byte, error) {
+		if err := s.checkLocalFault(); err != nil {
+			return nil, err
+		}
 		if !s.ingester.IsReady() {
 			return nil, errCatchingUp
 		}
 		return nil, s.ingester.Flush(ctx)
 	})
-	s.server.Handle(noticesMethod, func(context.Context, []byte) ([]byte, error) { return transport.Marshal(s.ingester.GetNoticeIDs()) })
-}
-
-// CheckReadiness implements api.Node.
-func (s *services) CheckReadiness() error {
-	if s.rings.Current() == nil {
-		return errors.New("there is no ring yet; it needs 3 running nodes with the ingester role")
-	}
-	if !s.rings.HasJoined() {
-		return errors.New("the ring does not list this node as serving")
-	}
-	if s.ingester != nil && !s.ingester.IsReady() {
-		return errCatchingUp
-	}
-	return nil
+	s.server.Handle(noticesMethod, func(context.Context, []byte) ([]byte, error) {
+		return transport.Marshal(noticesResponse{s.ingester.GetNoticeIDs()})
+	})
 }
 
 func (s *services) measureHealth() membership.NodeHealth {
@@ -87,7 +87,7 @@ func (s *services) FlushCluster(ctx context.Context) (admin.FlushResult, error) 
 	if current == nil {
 		return admin.FlushResult{}, ring.ErrNoRing
 	}
-	responses, failures := s.callNodes(ctx, getReplicaNodes(current), flushMethod)
+	responses, failures := s.callReplicas(ctx, current, flushMethod)
 	result := admin.FlushResult{FlushedNodeCount: len(responses), SkippedNodes: map[model.NodeID]string{}}
 	for id, err := range failures {
 		result.SkippedNodes[id] = err.Error()
@@ -138,11 +138,11 @@ func (s *services) listNotices(ctx context.Context) (map[model.PartitionID]model
 	if current := s.rings.Current(); current != nil {
 		responses, _ := s.callNodes(ctx, getReplicaNodes(current), noticesMethod)
 		for _, response := range responses {
-			var noticeIDs map[model.PartitionID]model.IDSet
-			if err := transport.Unmarshal(response, &noticeIDs); err != nil {
+			var notices noticesResponse
+			if err := transport.Unmarshal(response, &notices); err != nil {
 				return nil, fmt.Errorf("decode a node's notice IDs: %w", err)
 			}
-			for partition, ids := range noticeIDs {
+			for partition, ids := range notices.IDs {
 				expected[partition] = expected[partition].Union(ids)
 			}
 		}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -16,10 +17,41 @@ import (
 const (
 	maxConcurrentCalls = 64
 	healthPollInterval = 200 * time.Millisecond
+	// thirdReplicaTimeout is how long callReplicas waits for the other nodes once each partition has a quorum.
+	thirdReplicaTimeout = 10 * time.Second
 )
 
 // callNodes calls method on nodes. Each of them is in one of the results.
 func (s *services) callNodes(ctx context.Context, nodes []ring.Node, method transport.Method,
+) (responses map[model.NodeID][]byte, failures map[model.NodeID]error) {
+	return s.callEachNode(ctx, nodes, method, func(model.NodeID) {})
+}
+
+// callReplicas is callNodes for all replicas of current. A node that answers the transport but never finishes, as on a
+// stalled disk, does not block it.
+func (s *services) callReplicas(ctx context.Context, current *ring.Ring, method transport.Method,
+) (responses map[model.NodeID][]byte, failures map[model.NodeID]error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	successCounts := map[model.PartitionID]int{}
+	quorumCount := 0
+	return s.callEachNode(ctx, getReplicaNodes(current), method, func(id model.NodeID) {
+		for _, partition := range current.GetNodePartitions(id) {
+			successCounts[partition.ID]++
+			if successCounts[partition.ID] == model.QuorumSize {
+				quorumCount++
+			}
+		}
+		if quorumCount == len(current.Partitions) {
+			time.AfterFunc(thirdReplicaTimeout, func() {
+				cancel(status.Errorf(status.Unavailable, "the node did not finish within %s of its peers", thirdReplicaTimeout))
+			})
+		}
+	})
+}
+
+// callEachNode is callNodes that also calls reportSuccess, one call at a time.
+func (s *services) callEachNode(ctx context.Context, nodes []ring.Node, method transport.Method, reportSuccess func(model.NodeID),
 ) (responses map[model.NodeID][]byte, failures map[model.NodeID]error) {
 	responses, failures = map[model.NodeID][]byte{}, map[model.NodeID]error{}
 	var mutex sync.Mutex
@@ -35,9 +67,10 @@ func (s *services) callNodes(ctx context.Context, nodes []ring.Node, method tran
 			mutex.Lock()
 			defer mutex.Unlock()
 			if err != nil {
-				failures[member.ID] = err
+				failures[member.ID] = cmp.Or(context.Cause(ctx), err)
 			} else {
 				responses[member.ID] = response
+				reportSuccess(member.ID)
 			}
 			return nil
 		})

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"ringlog/internal/model"
+	"ringlog/internal/ring"
 	"ringlog/internal/status"
 	"ringlog/internal/storage/compactor"
 	"ringlog/internal/storage/merge"
@@ -54,8 +55,16 @@ func (s *services) isJobOwner(job string) bool {
 	return slices.Contains(s.GetOwners(job, 1), s.identity.ID)
 }
 
+// findNode finds no node before the first ring.
+func (s *services) findNode(id model.NodeID) (member ring.Node, isListed bool) {
+	if current := s.rings.Current(); current != nil {
+		return current.GetNode(id)
+	}
+	return ring.Node{}, false
+}
+
 func (s *services) IsReachable(node model.NodeID) bool {
-	member, isListed := s.rings.Current().GetNode(node)
+	member, isListed := s.findNode(node)
 	return isListed && s.client.IsHealthy(member.GetPeer())
 }
 
@@ -75,7 +84,7 @@ func (s *services) ListTenantsOfOwner(ctx context.Context, node, owner model.Nod
 // callNode calls method on node, without a timeout for as long as node responds to the transport.
 func callNode[Response, Request any](ctx context.Context, s *services, node model.NodeID, method transport.Method, request Request,
 ) (response Response, err error) {
-	member, isListed := s.rings.Current().GetNode(node)
+	member, isListed := s.findNode(node)
 	if !isListed {
 		return response, status.Errorf(status.Unavailable, "the ring does not list node %s", node)
 	}
@@ -89,7 +98,11 @@ func callNode[Response, Request any](ctx context.Context, s *services, node mode
 // DropNotices asks every ingester to publish, which for an object that a ledger lists only drops the notice. The
 // notices of an unreachable node are dropped when its peers next reach it.
 func (s *services) DropNotices(ctx context.Context) {
-	_, failures := s.callNodes(ctx, getReplicaNodes(s.rings.Current()), publishMethod)
+	current := s.rings.Current()
+	if current == nil {
+		return
+	}
+	_, failures := s.callReplicas(ctx, current, publishMethod)
 	for id, err := range failures {
 		s.logger.Warn("compacting although a node did not publish", "peer", id, "error", err)
 	}

@@ -33,10 +33,22 @@ type node struct {
 	access   api.Access
 	registry *prometheus.Registry
 	handler  atomic.Pointer[http.Handler]
+
+	// hasDefaultID is set if --node-id is absent.
+	hasDefaultID bool
+	// exitedHolderToken is the start token of the process from which this one may take the ID over.
+	exitedHolderToken string
+	// lifetime ends when the shutdown begins. stop begins it, and Run then returns the cause.
+	lifetime context.Context
+	stop     context.CancelCauseFunc
 }
 
 // Run runs a node until ctx ends or a service fails. It waits for an unreachable bucket, and answers 503 meanwhile.
 func Run(ctx context.Context, config Config) error {
+	hasDefaultID := config.NodeID == ""
+	if hasDefaultID {
+		config.NodeID = getDefaultNodeID(config.DataDirectory)
+	}
 	if err := config.validate(); err != nil {
 		return err
 	}
@@ -50,8 +62,10 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer listener.Close()
 	listenAddress := listener.Addr().(*net.TCPAddr)
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
 	n := &node{
-		config: config,
+		config: config, hasDefaultID: hasDefaultID, lifetime: ctx, stop: stop,
 		identity: ring.Node{
 			ID: config.NodeID, Zone: config.Zone, Roles: config.Roles,
 			RPCAddress: rpcAddress, HTTPAddress: getAdvertisedHTTPAddress(listenAddress, rpcAddress),
@@ -78,6 +92,9 @@ func Run(ctx context.Context, config Config) error {
 	if err := group.Wait(); err != nil && (ctx.Err() == nil || !errors.Is(err, context.Canceled)) {
 		return err
 	}
+	if cause := context.Cause(ctx); errors.Is(cause, errIDConflict) {
+		return cause
+	}
 	config.Logger.Info("stopped")
 	return nil
 }
@@ -98,6 +115,8 @@ func (n *node) retryStartStep(ctx context.Context, description string, step func
 			return nil
 		case ctx.Err() != nil:
 			return ctx.Err()
+		case errors.Is(err, errIDConflict):
+			return err
 		case errors.Is(err, bucket.ErrUnsafe), errors.Is(err, bucket.ErrRejected):
 			return fmt.Errorf("%s: %w", description, err)
 		}

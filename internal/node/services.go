@@ -32,6 +32,8 @@ import (
 type services struct {
 	identity    ring.Node
 	clusterID   string
+	startToken  string
+	readiness   readiness
 	logger      *slog.Logger
 	memoryLimit int64
 
@@ -53,18 +55,21 @@ type services struct {
 // runServices starts the services, and runs them until ctx ends or one fails. The order matters: the disk's start
 // token goes into the registration, and the ring is read after the registration and before any request is served (T5).
 func (n *node) runServices(ctx context.Context) (err error) {
-	s := &services{identity: n.identity, clock: clock.New(), logger: n.config.Logger, memoryLimit: n.config.MemoryLimit}
+	s := &services{identity: n.identity, startToken: rand.Text(), clock: clock.New(), logger: n.config.Logger, memoryLimit: n.config.MemoryLimit}
 	defer s.close()
 	if err := n.openResources(ctx, s); err != nil {
 		return err
 	}
-	startToken := rand.Text()
-	if s.disk != nil {
-		startToken = s.disk.StartToken()
-	}
+	// Another start of the same ID probes this process from the moment of its registration. s.close stops the server.
+	transport.HandleTyped(s.server, probeMethod, func(context.Context, struct{}) (probeResponse, error) {
+		return probeResponse{StartToken: s.startToken, IsStopping: n.lifetime.Err() != nil}, nil
+	})
+	s.server.SetExclusiveMethod(&probeMethod)
+	go s.server.Run(ctx) //nolint:errcheck // It returns nil.
 	var registration ring.Registration
 	if err := n.retryStartStep(ctx, "register", func(ctx context.Context) (err error) {
-		registration, err = ring.Register(ctx, s.bucket, ring.Start{Node: s.identity, Token: startToken})
+		registration, err = ring.Register(ctx, s.bucket, ring.Start{Node: s.identity, Token: s.startToken,
+			CheckHolder: func(ctx context.Context, holder ring.Holder) error { return n.waitForHolderExit(ctx, s, holder) }})
 		return err
 	}); err != nil {
 		return err
@@ -80,8 +85,10 @@ func (n *node) runServices(ctx context.Context) (err error) {
 		return err
 	}
 
+	s.server.SetExclusiveMethod(nil)
 	group, ctx := errgroup.WithContext(ctx)
-	for _, run := range []func(context.Context) error{s.server.Run, s.rings.Run, s.compactor.Run, s.distributor.Run} {
+	group.Go(func() error { return s.watchRegistration(ctx, n.stop) })
+	for _, run := range []func(context.Context) error{s.watchLocalFaults, s.waitUntilReady, s.rings.Run, s.compactor.Run, s.distributor.Run} {
 		group.Go(func() error { return run(ctx) })
 	}
 	group.Go(func() error { return s.tenants.Run(ctx, s) })
@@ -97,7 +104,6 @@ func (n *node) runServices(ctx context.Context) (err error) {
 		Tails:                tail.New(tail.Config{Querier: s.querier, MemoryBytes: splitMemoryLimit(n.config.MemoryLimit).tail, Registerer: n.registry}),
 		DefaultDeletionDelay: n.config.DeletionDelay, Logger: s.logger, Registry: n.registry,
 	}))
-	s.logReadiness(ctx)
 	return group.Wait()
 }
 
@@ -114,6 +120,10 @@ func (n *node) openResources(ctx context.Context, s *services) (err error) {
 		if s.disk, err = ingester.OpenDisk(config.DataDirectory); err != nil {
 			return err
 		}
+		s.startToken = s.disk.StartToken()
+	}
+	if err := n.retryStartStep(ctx, "check the node ID", func(ctx context.Context) error { return n.checkIDConflicts(ctx, s) }); err != nil {
+		return err
 	}
 	if err := n.retryStartStep(ctx, "verify conditional PUT", s.bucket.Verify); err != nil {
 		return err
@@ -130,7 +140,7 @@ func (n *node) openResources(ctx context.Context, s *services) (err error) {
 	var tlsConfig *tls.Config
 	if config.usesRPCTLS() {
 		if err := n.retryStartStep(ctx, "load the cluster's certificate authority", func(ctx context.Context) (err error) {
-			tlsConfig, err = transport.LoadTLSConfig(ctx, s.bucket, string(config.NodeID))
+			tlsConfig, err = transport.LoadTLSConfig(ctx, s.bucket, string(s.identity.ID))
 			return err
 		}); err != nil {
 			return err
@@ -153,6 +163,7 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 	controllerConfig.ClusterID = s.clusterID
 	s.rings = membership.New(membership.Config{
 		Bucket: s.bucket, Node: s.identity, Server: s.server, Client: s.client, GetStatuses: s.getReplicaStatuses,
+		CheckFault:   s.checkLocalFault,
 		GetBaselines: s.getBaselines, MeasureHealth: s.measureHealth, Controller: controllerConfig, Logger: s.logger, Registerer: n.registry,
 	})
 	environment := catalog.NewSystemEnvironment()
@@ -160,11 +171,12 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 	s.catalog = catalog.New(catalog.Config{Environment: &environment, Bucket: s.bucket, CacheBytes: budgets.catalog})
 	s.compactor = n.newCompactor(s, budgets.compactor)
 	s.registerCompactorHandlers()
+	transport.HandleTyped(s.server, probeBackMethod, s.serveProbeBack)
 	transport.HandleTyped(s.server, settingsMethod, s.serveSettings)
 	replicas := ingester.NewClient(s.client, s.rings)
 	s.distributor = distributor.New(distributor.Config{
 		NodeID: s.identity.ID, Rings: s.rings, Server: s.server, Client: s.client, Appender: replicas,
-		GetLimits: s.tenants.GetLimits, MemoryBytes: budgets.distributor, Registerer: n.registry,
+		GetLimits: s.tenants.GetLimits, Now: s.clock.Now, MemoryBytes: budgets.distributor, Registerer: n.registry,
 		PartitionBytesPerSecond: cmp.Or(n.config.Controller.PartitionBytesPerSecond, controller.DefaultPartitionBytesPerSecond),
 	})
 	querierConfig := querier.Config{
@@ -176,7 +188,7 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 		if s.ingester, err = ingester.New(ingester.Config{
 			NodeID: s.identity.ID, Disk: s.disk, Registration: registration, Server: s.server, Client: s.client,
 			Rings: s.rings, Storage: s.compactor, MemoryBytes: budgets.ingester, IndexBytes: budgets.recordIndex, DiskBytes: n.config.DiskLimit,
-			Policy: n.config.Policy, Logger: s.logger, Registerer: n.registry,
+			CheckNodeFault: s.checkLocalFault, Policy: n.config.Policy, Logger: s.logger, Registerer: n.registry,
 		}); err != nil {
 			return err
 		}
@@ -214,20 +226,4 @@ func (s *services) getBaselines() controller.Baselines {
 
 func (s *services) getRetention(tenantID string) time.Duration {
 	return s.tenants.GetLimits(tenantID).Retention
-}
-
-// logReadiness returns when the node is ready or ctx ends, and logs periodically what it waits for.
-func (s *services) logReadiness(ctx context.Context) {
-	report := time.NewTicker(5 * time.Second)
-	defer report.Stop()
-	for err := s.CheckReadiness(); err != nil; err = s.CheckReadiness() {
-		select {
-		case <-time.After(100 * time.Millisecond):
-		case <-report.C:
-			s.logger.Info("not ready", "reason", err)
-		case <-ctx.Done():
-			return
-		}
-	}
-	s.logger.Info("ready", "generation", s.identity.Generation)
 }

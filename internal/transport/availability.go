@@ -48,3 +48,12 @@ func (s *Server) getConnectionContext() context.Context {
 	defer s.suspension.mutex.Unlock()
 	return s.suspension.connections
 }
+
+// SetExclusiveMethod makes the server treat every other method as unknown, unless method is nil. It lets a node answer
+// probes while its services are being built.
+func (s *Server) SetExclusiveMethod(method *Method) { s.exclusiveMethod.Store(method) }
+
+func (s *Server) isMethodEnabled(methodID uint16) bool {
+	exclusive := s.exclusiveMethod.Load()
+	return exclusive == nil || exclusive.ID == methodID
+}

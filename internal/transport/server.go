@@ -10,6 +10,7 @@ import (
 	"net"
 	"runtime/debug"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"ringlog/internal/model"
@@ -47,7 +48,8 @@ type Server struct {
 	stopMutex sync.RWMutex
 	tasks     sync.WaitGroup
 
-	suspension suspension
+	suspension      suspension
+	exclusiveMethod atomic.Pointer[Method]
 }
 
 // handler has exactly one function.
@@ -141,7 +143,7 @@ func (s *Server) newStoppedError() error {
 
 // getHandler returns the handler of a method, or one that fails: the node is starting, or lacks the role.
 func (s *Server) getHandler(methodID uint16) *handler {
-	if h, found := s.handlers.Load(methodID); found {
+	if h, found := s.handlers.Load(methodID); found && s.isMethodEnabled(methodID) {
 		return h.(*handler)
 	}
 	return &handler{async: func(_ []byte, reply func([]byte, error)) {

@@ -27,7 +27,7 @@ const (
 // estimatePushMemory returns the memory of a body and of the records encoded from it, which are compressed less
 // densely than gzip compresses.
 func estimatePushMemory(bodyBytes int, encoding push.Encoding) int64 {
-	if encoding == push.Gzip || encoding == push.Deflate {
+	if encoding != push.Identity && encoding != push.Snappy {
 		return pushOverheadBytes + 4*int64(bodyBytes)
 	}
 	return pushOverheadBytes + 2*int64(bodyBytes)
@@ -87,7 +87,8 @@ func readBody(request Request, reserve func(byteCount int64) error) (body *[]byt
 		case errors.Is(err, os.ErrDeadlineExceeded):
 			return nil, status.Errorf(status.Unavailable, "timeout after %d bytes of the body", len(*body))
 		case err != nil:
-			return nil, status.Errorf(status.InvalidArgument, "the body ended after %d bytes: %w", len(*body), err)
+			// A proxy may have cut the body, and agents never retry a 400.
+			return nil, status.Errorf(status.Unavailable, "the body ended after %d bytes: %w", len(*body), err)
 		}
 	}
 }

@@ -48,6 +48,8 @@ type Config struct {
 	Client    *transport.Client
 	Appender  Appender
 	GetLimits func(tenant string) tenant.Limits
+	// Now returns the corrected time of day (I11). The default is time.Now.
+	Now func() time.Time
 	// GetLoad returns this node's CPU utilization, from 0 to 1. The default measures the process.
 	GetLoad func() float64
 	// PartitionBytesPerSecond is the raw rate of one tenant for which one partition of its shard is used.
@@ -85,6 +87,9 @@ type Distributor struct {
 
 // New returns a distributor, and registers its RPC methods. Every node runs one, whatever its roles.
 func New(config Config) *Distributor {
+	if config.Now == nil {
+		config.Now = time.Now
+	}
 	if config.GetLoad == nil {
 		config.GetLoad = new(cpuload.Meter).GetLoad
 	}
@@ -161,7 +166,7 @@ func (d *Distributor) Push(ctx context.Context, request Request) (push.Rejection
 	defer releaseBuffer(body)
 	j.request.Body, j.bodyBytes, j.start = *body, int64(len(*body)), time.Now().Add(-j.memoryWaitTime)
 	// Arrival excludes the upload, so that every entry is acknowledged within pushTimeout of it. Live tail needs that.
-	j.request.Arrival = push.NextArrival(time.Now())
+	j.request.Arrival = push.NextArrival(d.config.Now())
 	ctx, cancel := context.WithDeadline(ctx, j.start.Add(pushTimeout))
 	defer cancel()
 	return d.routeInWindow(ctx, j)

@@ -330,7 +330,7 @@ func TestInvalidBodies(t *testing.T) {
 	}{
 		{push.MaxBodyBytes + 1, iotest.ErrReader(errors.New("the body must not be read")), status.TooLarge},
 		{-1, bytes.NewReader(make([]byte, push.MaxBodyBytes+1)), status.TooLarge},
-		{100, strings.NewReader("short"), status.InvalidArgument},
+		{100, strings.NewReader("short"), status.Unavailable},
 		{0, strings.NewReader(""), status.InvalidArgument},
 	} {
 		_, err := node.Push(t.Context(), Request{Tenant: testTenant, ContentLength: test.contentLength, Body: test.body})

@@ -85,13 +85,23 @@ func (d *Distributor) forward(ctx context.Context, target model.Peer, j *pushJob
 		return rejection, err
 	}
 	if !hasResponse {
-		select {
-		case response = <-responses:
-		case <-ctx.Done():
-			response = forwardResponse{Code: status.Unavailable, Message: ctx.Err().Error()}
-		}
+		response = waitForResponse(ctx, responses)
 	}
 	return combineFailures(target, response, err)
+}
+
+// waitForResponse prefers a response that has arrived to the end of ctx: the response may be what canceled the local
+// attempt.
+func waitForResponse(ctx context.Context, responses <-chan forwardResponse) forwardResponse {
+	select {
+	case response := <-responses:
+		return response
+	case <-ctx.Done():
+		if len(responses) > 0 {
+			return <-responses
+		}
+		return forwardResponse{Code: status.Unavailable, Message: ctx.Err().Error()}
+	}
 }
 
 // combineFailures returns the result of a push whose local attempt failed with the retryable err.
