@@ -31,6 +31,11 @@ type fakeCluster struct {
 	history    []ring.State
 	// editStatus, if not nil, alters the status of each replica.
 	editStatus func(node model.NodeID, status *ring.ReplicaStatus)
+	// editStop, if not nil, alters a node that has recorded its stop, before each read of its registration.
+	editStop func(*fakeNode)
+	// ledgers holds what the controller has published.
+	ledgers           map[model.PartitionID]model.IDSet
+	failsPublications bool
 }
 
 type fakeNode struct {
@@ -38,6 +43,9 @@ type fakeNode struct {
 	ring *ring.Ring
 	// stoppedAt is zero while the node runs.
 	stoppedAt time.Time
+	// stop and isUnregistered describe the node's registration.
+	stop           *ring.Stop
+	isUnregistered bool
 	// isCutFromController does not affect the node's peers. accusesPeers makes it report them all as silent.
 	isCutFromController, isCutFromBucket, accusesPeers bool
 	fencedAt                                           time.Time
@@ -46,7 +54,10 @@ type fakeNode struct {
 
 func newFakeCluster(t *testing.T, config controller.Config) *fakeCluster {
 	config.ClusterID = "test"
-	return &fakeCluster{t: t, now: time.Unix(1e9, 0), config: config, controller: controller.New(config), byID: map[model.NodeID]*fakeNode{}}
+	return &fakeCluster{
+		t: t, now: time.Unix(1e9, 0), config: config, controller: controller.New(config), byID: map[model.NodeID]*fakeNode{},
+		ledgers: map[model.PartitionID]model.IDSet{},
+	}
 }
 
 func startSettledCluster(t *testing.T, nodeCount int) *fakeCluster {
@@ -124,6 +135,16 @@ func (c *fakeCluster) getStatus(node *fakeNode) controller.NodeStatus {
 	return reply
 }
 
+func (c *fakeCluster) readHolder(node *fakeNode) ring.Holder {
+	if node.isUnregistered {
+		return ring.Holder{}
+	}
+	if node.stop != nil && c.editStop != nil {
+		c.editStop(node)
+	}
+	return ring.Holder{Node: node.Node, Stop: node.stop}
+}
+
 func (c *fakeCluster) runRound() {
 	for _, node := range c.nodes {
 		if node.isReachable() && (controller.NeedsAdmission(c.ring, node.Node) || controller.HasSilentPeer(c.getStatus(node).Replicas)) {
@@ -145,6 +166,15 @@ func (c *fakeCluster) runRound() {
 		}
 		statuses = append(statuses, c.getStatus(node))
 	}
+	for _, id := range c.controller.SelectRegistrations(statuses) {
+		c.controller.ObserveHolder(id, c.readHolder(c.byID[id]))
+	}
+	for _, publication := range c.controller.SelectPublications() {
+		if !c.failsPublications {
+			c.ledgers[publication.Partition] = c.ledgers[publication.Partition].Union(publication.Notices)
+			c.controller.MarkPublished(publication)
+		}
+	}
 	next, err := c.controller.Decide(c.now, c.ring, statuses, c.baselines)
 	if err != nil {
 		c.t.Fatal(err)
@@ -165,9 +195,9 @@ func (c *fakeCluster) installRing(next *ring.Ring) {
 
 // checkTransition verifies I2 against the nodes' actual state, not against what they reported.
 func (c *fakeCluster) checkTransition(previous, next *ring.Ring) {
-	countFailing := func(partitions []ring.Partition, passes func(*fakeNode) bool) (failing int) {
+	countFailing := func(partitions []ring.Partition, passes func(*fakeNode, ring.Partition) bool) (failing int) {
 		for _, partition := range partitions {
-			passing := slices.DeleteFunc(partition.Replicas[:], func(id model.NodeID) bool { return !passes(c.byID[id]) })
+			passing := slices.DeleteFunc(partition.Replicas[:], func(id model.NodeID) bool { return !passes(c.byID[id], partition) })
 			if len(passing) < model.QuorumSize && !partition.IsLost() {
 				failing++
 			}
@@ -175,7 +205,9 @@ func (c *fakeCluster) checkTransition(previous, next *ring.Ring) {
 		return failing
 	}
 	if number := next.GetWritePlacement().Number; number != previous.GetWritePlacement().Number {
-		lagging := countFailing(previous.Partitions, func(node *fakeNode) bool { return node.ring != nil && node.ring.Version >= number })
+		lagging := countFailing(previous.Partitions, func(node *fakeNode, _ ring.Partition) bool {
+			return node.stop != nil || node.ring != nil && node.ring.Version >= number
+		})
 		if lagging >= ring.MinShardSize {
 			c.t.Fatalf("placement %d became writable while %d partitions did not know it", number, lagging)
 		}
@@ -184,7 +216,12 @@ func (c *fakeCluster) checkTransition(previous, next *ring.Ring) {
 		if !placement.Writable || slices.ContainsFunc(next.Placements, func(p ring.Placement) bool { return p.Number == placement.Number }) {
 			continue
 		}
-		undrained := countFailing(previous.GetPlacementPartitions(&placement), func(node *fakeNode) bool { return node.drainedBelow > placement.Number })
+		undrained := countFailing(previous.GetPlacementPartitions(&placement), func(node *fakeNode, partition ring.Partition) bool {
+			if marker := (ring.Holder{Node: node.Node, Stop: node.stop}).GetStopMarker(partition); marker != nil {
+				return len(marker.Notices.Subtract(c.ledgers[partition.ID])) == 0
+			}
+			return node.drainedBelow > placement.Number
+		})
 		if undrained > 0 {
 			c.t.Fatalf("placement %d was retired while %d partitions held its data", placement.Number, undrained)
 		}
