@@ -17,19 +17,19 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"ringlog/internal/push"
+	"ringlog/internal/quorum"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/ringtest"
 	"ringlog/internal/tenant"
 	"ringlog/internal/transport/transporttest"
 	"ringlog/internal/write/distributor"
-	"ringlog/internal/write/ingester"
 )
 
 type entryCounter struct{ entryCounts chan int64 }
 
-func (c entryCounter) Append(_ context.Context, _ *ring.Ring, _ ring.Partition, record ingester.Record) (ingester.Ack, error) {
+func (c entryCounter) Append(_ context.Context, _ *ring.Ring, _ ring.Partition, record quorum.Record) (quorum.Ack, error) {
 	c.entryCounts <- record.EntryCount
-	return ingester.Ack{}, nil
+	return quorum.Ack{}, nil
 }
 
 func TestPushResponses(t *testing.T) {

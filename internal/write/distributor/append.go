@@ -9,10 +9,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ringlog/internal/model"
+	"ringlog/internal/quorum"
 	"ringlog/internal/ring"
 	"ringlog/internal/sched/fairqueue"
 	"ringlog/internal/wait"
-	"ringlog/internal/write/ingester"
 )
 
 const (
@@ -138,14 +138,14 @@ func (d *Distributor) appendRecord(ctx context.Context, encoded record) (stats a
 		switch {
 		case lastErr == nil:
 			return stats, nil
-		case errors.Is(lastErr, ingester.ErrFull):
+		case errors.Is(lastErr, quorum.ErrFull):
 			firstIndex, fullCount = index+1, fullCount+1
 			if fullCount >= len(shard) {
 				return stats, newUnavailableError(fmt.Errorf("write not acknowledged: %w", lastErr))
 			}
 		case isLate:
 			firstIndex, minTimeout = index+1, 2*timeout
-		case errors.Is(lastErr, ingester.ErrFenced) && d.config.Rings.Current() != r:
+		case errors.Is(lastErr, quorum.ErrFenced) && d.config.Rings.Current() != r:
 			// The next attempt uses the new ring, at the same index.
 		default:
 			if hasFailed {
@@ -163,7 +163,7 @@ func (d *Distributor) appendRecord(ctx context.Context, encoded record) (stats a
 }
 
 // appendToPartition makes one attempt, and records what it shows about the partition. isLate is set if it timed out.
-func (d *Distributor) appendToPartition(ctx context.Context, r *ring.Ring, partition ring.Partition, encoded ingester.Record, timeout time.Duration) (load float64, isLate bool, err error) {
+func (d *Distributor) appendToPartition(ctx context.Context, r *ring.Ring, partition ring.Partition, encoded quorum.Record, timeout time.Duration) (load float64, isLate bool, err error) {
 	attemptCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	start := time.Now()
@@ -177,7 +177,7 @@ func (d *Distributor) appendToPartition(ctx context.Context, r *ring.Ring, parti
 			// Under overload no attempt may finish in time, and each that is repeated adds to it.
 			d.appendLatency.observe(time.Now(), timeout, int64(len(encoded.Payload)))
 		}
-		if !errors.Is(err, ingester.ErrFenced) {
+		if !errors.Is(err, quorum.ErrFenced) {
 			d.partitions.recordFailure(partition.ID)
 		}
 	}

@@ -20,13 +20,13 @@ import (
 	"ringlog/internal/block"
 	"ringlog/internal/model"
 	"ringlog/internal/push"
+	"ringlog/internal/quorum"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/ringtest"
 	"ringlog/internal/tenant"
 	"ringlog/internal/transport"
 	"ringlog/internal/transport/transporttest"
 	"ringlog/internal/wait/waittest"
-	"ringlog/internal/write/ingester"
 )
 
 const (
@@ -41,7 +41,7 @@ type testCluster struct {
 	nodes map[model.NodeID]*testNode
 	// limits and interceptAppend must not change while a push runs.
 	limits          tenant.Limits
-	interceptAppend func(ctx context.Context, attempt appendAttempt) (ingester.Ack, error)
+	interceptAppend func(ctx context.Context, attempt appendAttempt) (quorum.Ack, error)
 
 	mutex  sync.Mutex
 	stored []appendAttempt
@@ -56,7 +56,7 @@ type testNode struct {
 }
 
 type appendAttempt struct {
-	ingester.Record
+	quorum.Record
 	node      model.NodeID
 	partition model.PartitionID
 }
@@ -66,7 +66,7 @@ type testAppender struct {
 	node    model.NodeID
 }
 
-func (a testAppender) Append(ctx context.Context, _ *ring.Ring, p ring.Partition, record ingester.Record) (ack ingester.Ack, err error) {
+func (a testAppender) Append(ctx context.Context, _ *ring.Ring, p ring.Partition, record quorum.Record) (ack quorum.Ack, err error) {
 	record.Payload = bytes.Clone(record.Payload)
 	attempt := appendAttempt{Record: record, node: a.node, partition: p.ID}
 	if a.cluster.interceptAppend != nil {
@@ -145,7 +145,7 @@ func (c *testCluster) readLines() []string {
 	var sources []block.Source
 	for _, stored := range c.getStored() {
 		sources = append(sources, block.NewRecordSource(stored.Payload))
-		actual := ingester.Record{Tenant: stored.Tenant, Placement: stored.Placement, TimeRange: model.EmptyTimeRange}
+		actual := quorum.Record{Tenant: stored.Tenant, Placement: stored.Placement, TimeRange: model.EmptyTimeRange}
 		c.visitEntries([]block.Source{block.NewRecordSource(stored.Payload)}, func(entry model.Entry) {
 			actual.EntryCount, actual.RawBytes = actual.EntryCount+1, actual.RawBytes+int64(len(entry.Line))
 			actual.TimeRange = actual.TimeRange.Union(model.TimeRange{Min: entry.Timestamp, Max: entry.Timestamp})

@@ -17,6 +17,7 @@ import (
 
 	"ringlog/internal/model"
 	"ringlog/internal/push"
+	"ringlog/internal/quorum"
 	"ringlog/internal/ring"
 	"ringlog/internal/sched/cpuload"
 	"ringlog/internal/sched/fairqueue"
@@ -25,7 +26,6 @@ import (
 	"ringlog/internal/transport"
 	"ringlog/internal/wait"
 	"ringlog/internal/write/admission"
-	"ringlog/internal/write/ingester"
 )
 
 // pushTimeout bounds a push, not counting the time that the client takes to send it. Agents give up after 10 s.
@@ -35,9 +35,9 @@ const pushTimeout = 7500 * time.Millisecond
 // replica's WAL queue.
 const appendWindowDivisor = 64
 
-// Appender writes a record to a quorum of a partition. It is implemented by *ingester.Client.
+// Appender writes a record to a quorum of a partition. It is implemented by *quorum.Client.
 type Appender interface {
-	Append(ctx context.Context, r *ring.Ring, p ring.Partition, record ingester.Record) (ingester.Ack, error)
+	Append(ctx context.Context, r *ring.Ring, p ring.Partition, record quorum.Record) (quorum.Ack, error)
 }
 
 // Config configures a Distributor.

@@ -17,11 +17,11 @@ import (
 
 	"ringlog/internal/model"
 	"ringlog/internal/push"
+	"ringlog/internal/quorum"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/ringtest"
 	"ringlog/internal/status"
 	"ringlog/internal/write/admission"
-	"ringlog/internal/write/ingester"
 )
 
 func checkCode(t *testing.T, expected status.Code, err error) {
@@ -82,12 +82,12 @@ func TestForwardSurvivesADeadOrPausedDistributor(t *testing.T) {
 func TestHedgedPushWithoutTimestampsIsStoredOnce(t *testing.T) {
 	c := startCluster(t, 12)
 	node, isLocalAttemptStarted := c.getNonMember(), make(chan struct{})
-	c.interceptAppend = func(_ context.Context, attempt appendAttempt) (ingester.Ack, error) {
+	c.interceptAppend = func(_ context.Context, attempt appendAttempt) (quorum.Ack, error) {
 		if attempt.node == node.config.NodeID {
 			close(isLocalAttemptStarted)
 		}
 		<-isLocalAttemptStarted
-		return ingester.Ack{}, nil
+		return quorum.Ack{}, nil
 	}
 	request := newRequest([]byte(`{"resourceLogs":[{"scopeLogs":[{"logRecords":[{"body":{"stringValue":"a"}}]}]}]}`))
 	request.Format = push.OTLPJSON
@@ -141,11 +141,11 @@ func TestNoRefusalAfterAnAttemptThatMayHaveStored(t *testing.T) {
 	c := startCluster(t, 12)
 	node, remote := c.getNonMember(), c.getMembers()[0]
 	node.forwardLatency.mean = time.Minute
-	c.interceptAppend = func(ctx context.Context, _ appendAttempt) (ingester.Ack, error) {
+	c.interceptAppend = func(ctx context.Context, _ appendAttempt) (quorum.Ack, error) {
 		exhaustRate(node)
 		go remote.server.Close()
 		<-ctx.Done()
-		return ingester.Ack{}, nil
+		return quorum.Ack{}, nil
 	}
 	_, err := node.Push(t.Context(), newRequest(encodeBody([]string{"a"}, "web")))
 	checkCode(t, status.Unavailable, err)
@@ -217,11 +217,11 @@ func TestRecordWithoutAQuorumGoesToAnotherPartition(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, 5)
 			node, shard := c.getMembers()[0], c.getShard()
-			c.interceptAppend = func(ctx context.Context, attempt appendAttempt) (ingester.Ack, error) {
+			c.interceptAppend = func(ctx context.Context, attempt appendAttempt) (quorum.Ack, error) {
 				if attempt.partition == shard[0].ID {
-					return ingester.Ack{}, fail(ctx)
+					return quorum.Ack{}, fail(ctx)
 				}
-				return ingester.Ack{}, nil
+				return quorum.Ack{}, nil
 			}
 			node.mustPush(t, encodeBody([]string{"a"}, "web"))
 			checkEqual(t, shard[1].ID, c.getStored()[0].partition)
@@ -232,16 +232,16 @@ func TestRecordWithoutAQuorumGoesToAnotherPartition(t *testing.T) {
 
 func TestFencedRecordIsRoutedByTheNewRing(t *testing.T) {
 	c := startCluster(t, 3)
-	c.interceptAppend = func(_ context.Context, attempt appendAttempt) (ingester.Ack, error) {
+	c.interceptAppend = func(_ context.Context, attempt appendAttempt) (quorum.Ack, error) {
 		if attempt.Placement > 1 {
-			return ingester.Ack{}, nil
+			return quorum.Ack{}, nil
 		}
 		c.rings.Set(ringtest.Modify(t, c.rings.Current(), func(state *ring.State) {
 			placement := state.Placements[0]
 			placement.Number = 2
 			state.Placements = append(state.Placements, placement)
 		}))
-		return ingester.Ack{}, ingester.ErrFenced
+		return quorum.Ack{}, quorum.ErrFenced
 	}
 	c.getMembers()[0].mustPush(t, encodeBody([]string{"a"}, "web"))
 	checkEqual(t, []any{uint64(2), c.getShard()[0].ID}, []any{c.getStored()[0].Placement, c.getStored()[0].partition})
@@ -249,8 +249,8 @@ func TestFencedRecordIsRoutedByTheNewRing(t *testing.T) {
 
 func TestPushWithoutAnyQuorumIsRetryable(t *testing.T) {
 	c := startCluster(t, 3)
-	c.interceptAppend = func(context.Context, appendAttempt) (ingester.Ack, error) {
-		return ingester.Ack{}, errors.New("disk full")
+	c.interceptAppend = func(context.Context, appendAttempt) (quorum.Ack, error) {
+		return quorum.Ack{}, errors.New("disk full")
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
@@ -262,9 +262,9 @@ func TestPushWithoutAnyQuorumIsRetryable(t *testing.T) {
 func TestPushFailsOnceEveryPartitionIsFull(t *testing.T) {
 	c := startCluster(t, 3)
 	var attempted []model.PartitionID
-	c.interceptAppend = func(_ context.Context, attempt appendAttempt) (ingester.Ack, error) {
+	c.interceptAppend = func(_ context.Context, attempt appendAttempt) (quorum.Ack, error) {
 		attempted = append(attempted, attempt.partition)
-		return ingester.Ack{}, ingester.ErrFull
+		return quorum.Ack{}, quorum.ErrFull
 	}
 	_, err := c.getMembers()[0].Push(t.Context(), newRequest(encodeBody([]string{"a"}, "web")))
 	checkCode(t, status.Unavailable, err)
@@ -278,9 +278,9 @@ func TestPushFailsOnceEveryPartitionIsFull(t *testing.T) {
 func TestCanceledPushNamesTheCauseOnce(t *testing.T) {
 	c := startCluster(t, 3)
 	ctx, cancel := context.WithCancel(t.Context())
-	c.interceptAppend = func(ctx context.Context, _ appendAttempt) (ingester.Ack, error) {
+	c.interceptAppend = func(ctx context.Context, _ appendAttempt) (quorum.Ack, error) {
 		cancel()
-		return ingester.Ack{}, ctx.Err()
+		return quorum.Ack{}, ctx.Err()
 	}
 	_, err := c.getMembers()[0].Push(ctx, newRequest(encodeBody([]string{"a"}, "web")))
 	checkCode(t, status.Canceled, err)
@@ -306,11 +306,11 @@ func TestResendAfterAPartialFailureKeepsTheOrderOfEqualTimestamps(t *testing.T) 
 	c := startCluster(t, 3)
 	node, lines := c.getMembers()[0], generateLines(15, 200_000)
 	body := encodeBody(lines, "web")
-	c.interceptAppend = func(_ context.Context, attempt appendAttempt) (ingester.Ack, error) {
+	c.interceptAppend = func(_ context.Context, attempt appendAttempt) (quorum.Ack, error) {
 		if isFirstRecord := attempt.RawBytes >= maxRecordBytes; isFirstRecord {
-			return ingester.Ack{}, errors.New("no quorum")
+			return quorum.Ack{}, errors.New("no quorum")
 		}
-		return ingester.Ack{}, nil
+		return quorum.Ack{}, nil
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
 	defer cancel()

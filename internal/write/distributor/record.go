@@ -4,8 +4,8 @@ import (
 	"ringlog/internal/block"
 	"ringlog/internal/model"
 	"ringlog/internal/push"
+	"ringlog/internal/quorum"
 	"ringlog/internal/tenant"
-	"ringlog/internal/write/ingester"
 )
 
 const (
@@ -24,7 +24,7 @@ const (
 
 // record is an encoded record and its destination.
 type record struct {
-	ingester.Record
+	quorum.Record
 	// buffer owns Payload.
 	buffer *[]byte
 	// preferredIndex is the index, in the tenant's shard, of the partition to try first.
