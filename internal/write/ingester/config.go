@@ -13,13 +13,15 @@ import (
 	"ringlog/internal/replica"
 	"ringlog/internal/ring"
 	"ringlog/internal/sched/cpuload"
-	"ringlog/internal/storage/compactor"
+	"ringlog/internal/storage/flush"
 	"ringlog/internal/transport"
 )
 
 // Storage moves a partition's data to the bucket. *compactor.Compactor implements it.
 type Storage interface {
-	Flush(ctx context.Context, partition model.PartitionID, id model.ID, tenants []compactor.TenantRecords) (model.Level0Object, error)
+	// CheckRecord verifies the checksums of a payload.
+	CheckRecord(payload []byte) error
+	Flush(ctx context.Context, partition model.PartitionID, id model.ID, tenants []flush.TenantRecords) (model.Level0Object, error)
 	Publish(ctx context.Context, objects []model.Level0Object) error
 	ListUnpublished(ctx context.Context, partition model.PartitionID) ([]model.Level0Object, error)
 }

@@ -49,6 +49,12 @@ func (i *Ingester) handleAppend(request []byte, reply func([]byte, error)) {
 		reply(nil, status.Errorf(status.InvalidArgument, "append request of %d bytes is malformed", len(request)))
 		return
 	}
+	if err := i.config.Storage.CheckRecord(payload); err != nil {
+		// The client's push was valid, so it must get a status after which it sends the push again.
+		i.metrics.failures.WithLabelValues("check_record").Inc()
+		reply(nil, status.Errorf(status.Unavailable, "record %s is damaged: %w", header.ID, err))
+		return
+	}
 	writerVersion := binary.LittleEndian.Uint64(request)
 	p, ringVersion := i.findPartition(partitionID)
 	if writerVersion > ringVersion {
