@@ -66,6 +66,8 @@ func (f *clientFlags) getConfig() client.Config {
 		Token:      cmp.Or(f.token, os.Getenv("RINGLOG_TOKEN")),
 		Retry:      client.RetryPolicy{Timeout: f.retryTimeout, AttemptTimeout: attemptTimeout, ShouldRetry: shouldRetry},
 		HTTPClient: &http.Client{Transport: transport},
+
+		RequiresReceipt: true,
 	}
 }
 

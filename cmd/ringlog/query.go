@@ -97,6 +97,9 @@ func (f *queryFlags) buildQuery(expression string, now time.Time) (client.Query,
 func printPages(command *cobra.Command, server *client.Client, query client.Query, printer *client.Printer) error {
 	var entryCount, seriesCount int
 	for page, err := range server.QueryPages(command.Context(), query, client.MaxPageSize) {
+		if err != nil && entryCount > 0 {
+			return fmt.Errorf("the output is incomplete after %d lines: %w", entryCount, err)
+		}
 		if err != nil {
 			return err
 		}

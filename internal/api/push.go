@@ -39,5 +39,24 @@ func (s *server) pushBody(request *http.Request, tenantID string, parseHeaders h
 		// Unless the body is read, a client that is still sending sees a reset connection instead of the status.
 		_, _ = io.CopyN(io.Discard, request.Body, maxDiscardedBytes)
 	}
-	return rejection, err
+	return rejection, s.makeRetryable(request, err)
+}
+
+// makeRetryable turns a failure that is not the fault of the push into 503. Agents discard a batch after most other
+// statuses; those of OpenTelemetry do so even after 500.
+func (s *server) makeRetryable(request *http.Request, err error) error {
+	if err == nil {
+		return nil
+	}
+	switch status.GetCode(err) {
+	case status.InvalidArgument, status.TooLarge, status.UnsupportedMediaType, status.RateLimited, status.Unavailable:
+		return err
+	case status.Canceled:
+		if request.Context().Err() != nil {
+			return err
+		}
+	case status.Internal:
+		s.Logger.Error("push failed", "error", err)
+	}
+	return &status.Error{Code: status.Unavailable, Cause: err}
 }

@@ -4,6 +4,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"strings"
 	"time"
 
+	"ringlog/internal/receipt"
 	"ringlog/internal/status"
 )
 
@@ -30,8 +32,10 @@ type Config struct {
 	Token string
 	// Retry applies to every request. The zero value makes one attempt.
 	Retry RetryPolicy
-	// HTTPClient is http.DefaultClient if nil.
+	// HTTPClient is http.DefaultClient if nil. Its redirects are never followed.
 	HTTPClient *http.Client
+	// RequiresReceipt makes a request succeed only if a Ringlog node has served it. Leave it unset for other servers.
+	RequiresReceipt bool
 }
 
 // Client sends requests for one tenant. It is safe for concurrent use.
@@ -44,13 +48,14 @@ type Client struct {
 // New returns a Client, or an error if config.URL is not an HTTP or HTTPS URL.
 func New(config Config) (*Client, error) {
 	parsed, err := url.Parse(config.URL)
-	if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Host == "" {
+	if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Host == "" || strings.ContainsAny(config.URL, "?#") {
 		return nil, fmt.Errorf("invalid URL %q: expected http://HOST:PORT or https://HOST:PORT", config.URL)
 	}
 	config.URL = strings.TrimRight(config.URL, "/")
-	if config.HTTPClient == nil {
-		config.HTTPClient = http.DefaultClient
-	}
+	// net/http follows a redirect with a GET, whose success says nothing about the original request.
+	httpClient := *cmp.Or(config.HTTPClient, http.DefaultClient)
+	httpClient.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	config.HTTPClient = &httpClient
 	return &Client{config}, nil
 }
 
@@ -68,6 +73,8 @@ type Request struct {
 	Path   string
 	Header http.Header
 	Body   []byte
+	// ExpectedStatus is the only status that means success, or 0 for any from 200 to 299.
+	ExpectedStatus int
 }
 
 // Do sends request, with retries, and returns the body of its successful response.
@@ -88,14 +95,15 @@ func (c *Client) sendRequest(ctx context.Context, request Request) ([]byte, erro
 	if request.Header != nil {
 		httpRequest.Header = request.Header.Clone()
 	}
-	c.setIdentity(httpRequest.Header)
+	expectedReceipt := c.prepareHeader(httpRequest.Header, httpRequest.Method, request.Path)
 	response, err := c.config.HTTPClient.Do(httpRequest)
 	if err != nil {
 		return nil, c.newNoResponseError(err)
 	}
 	defer response.Body.Close()
-	if response.StatusCode/100 != 2 {
-		return nil, readResponseError(response)
+	if response.StatusCode/100 != 2 || response.Header.Get(receipt.Header) != expectedReceipt ||
+		request.ExpectedStatus != 0 && response.StatusCode != request.ExpectedStatus {
+		return nil, c.readResponseError(response)
 	}
 	body, err := io.ReadAll(response.Body)
 	if err != nil {
@@ -104,13 +112,20 @@ func (c *Client) sendRequest(ctx context.Context, request Request) ([]byte, erro
 	return body, nil
 }
 
-func (c *Client) setIdentity(header http.Header) {
+// prepareHeader adds the tenant, the token and the request ID. It returns the receipt that the response must have.
+func (c *Client) prepareHeader(header http.Header, method, path string) (expectedReceipt string) {
 	if c.config.Tenant != "" {
 		header.Set("X-Scope-OrgID", c.config.Tenant)
 	}
 	if c.config.Token != "" {
 		header.Set("Authorization", "Bearer "+c.config.Token)
 	}
+	if !c.config.RequiresReceipt {
+		return ""
+	}
+	path, _, _ = strings.Cut(path, "?")
+	path, _ = url.PathUnescape(path) // A request with an invalid path is never sent.
+	return receipt.Request(header, method, path)
 }
 
 func (c *Client) newNoResponseError(err error) error {
@@ -120,7 +135,16 @@ func (c *Client) newNoResponseError(err error) error {
 	return fmt.Errorf("no response from %s: %w", c.config.URL, err)
 }
 
-func readResponseError(response *http.Response) error {
+// readResponseError returns the error for a response that does not mean success.
+func (c *Client) readResponseError(response *http.Response) error {
+	if response.StatusCode < http.StatusBadRequest {
+		detail := fmt.Sprintf("with Content-Type %.100q and without the expected %s", response.Header.Get("Content-Type"), receipt.Header)
+		if location := response.Header.Get("Location"); location != "" {
+			detail = fmt.Sprintf("with a redirect to %.300q", location)
+		}
+		return status.Errorf(http.StatusMisdirectedRequest, "%s answered %d %s %s, which is not Ringlog's response; check the URL and any gateway",
+			c.config.URL, response.StatusCode, http.StatusText(response.StatusCode), detail)
+	}
 	// The status alone identifies the failure if the body cannot be read.
 	message, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes))
 	retryAfterSeconds, _ := strconv.Atoi(response.Header.Get("Retry-After"))

@@ -70,3 +70,14 @@ func TestNewRejectsURLWithoutScheme(t *testing.T) {
 		t.Errorf("error is %v; expected one that names the URL", err)
 	}
 }
+
+// A proxy that speaks HTTP/1.0 ends a response by closing the connection, so a cut one is not a transport error.
+func TestTruncatedResultIsCompleteOrAnError(t *testing.T) {
+	const stream = `{"stream":{"a":"b"},"values":[["1","x"],["2","y"]]}`
+	const body = `{"data":{"resultType":"streams","result":[` + stream + `,` + stream + `]}}`
+	for length := range len(body) {
+		if result, err := decodeResult([]byte(body[:length])); err == nil && len(result.Entries) != 4 {
+			t.Errorf("%s gives %d entries and no error", body[:length], len(result.Entries))
+		}
+	}
+}

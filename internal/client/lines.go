@@ -1,15 +1,17 @@
 package client
 
 import (
-	"bufio"
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
-	"io"
+	"iter"
+	"regexp"
+	"slices"
+	"strconv"
 	"sync"
 	"time"
 
+	"ringlog/internal/client/textinput"
 	"ringlog/internal/model"
 	"ringlog/internal/wait"
 )
@@ -23,20 +25,27 @@ const (
 	batchDelay = 100 * time.Millisecond
 )
 
-// PushLines pushes the lines of input (see newLineScanner) to the stream with labels, and returns when all are
-// acknowledged or at the first error. Each line has the time at which it was read as its timestamp. Timestamps
-// strictly increase, so queries return the lines in input order. onAcknowledged is called after each push.
-func (c *Client) PushLines(ctx context.Context, input io.Reader, labels model.Labels,
-	onAcknowledged func(lineCount, byteCount int)) error {
+// LineObserver receives the progress of PushLines, on the goroutine that called it.
+type LineObserver interface {
+	// AddStored is called after each push.
+	AddStored(lineCount, byteCount int)
+	// AddSkipped is called for each line that is too long to be stored.
+	AddSkipped(lineNumber int, cause string)
+}
+
+// PushLines pushes lines to the stream with labels, and returns when each is acknowledged or skipped, or at the first
+// error. Each line has the time at which it was read as its timestamp. Timestamps strictly increase, so queries return
+// the lines in input order.
+func (c *Client) PushLines(ctx context.Context, lines iter.Seq2[textinput.Line, error], labels model.Labels, observer LineObserver) error {
 	queue := &lineQueue{labels: []byte(labels.String()), fullSignal: wait.NewSignal()}
 	queue.spaceCondition.L = &queue.mutex
 	defer queue.close()
 	readResult := make(chan error, 1)
-	go func() { readResult <- queue.readLines(input) }()
+	go func() { readResult <- queue.readLines(lines) }()
 	ticker := time.NewTicker(batchDelay)
 	defer ticker.Stop()
 	var readError error
-	for acknowledgedCount, isAtEnd := 0, false; !isAtEnd; {
+	for isAtEnd := false; !isAtEnd; {
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
@@ -45,17 +54,63 @@ func (c *Client) PushLines(ctx context.Context, input io.Reader, labels model.La
 		case <-queue.fullSignal:
 		case <-ticker.C:
 		}
-		body, lineCount, byteCount := queue.takeBatch()
-		if lineCount == 0 {
-			continue
+		if err := c.pushBatch(ctx, queue.takeBatch(), observer); err != nil {
+			return err
 		}
-		if err := c.Push(ctx, body, rand.Text()); err != nil {
-			return fmt.Errorf("push lines %d to %d: %w", acknowledgedCount+1, acknowledgedCount+lineCount, err)
-		}
-		acknowledgedCount += lineCount
-		onAcknowledged(lineCount, byteCount)
 	}
 	return readError
+}
+
+// lineBatch is the content of one push.
+type lineBatch struct {
+	body      []byte
+	lines     []batchedLine
+	byteCount int
+	// unreadNumbers holds the numbers of the lines that exceed textinput.MaxLineBytes.
+	unreadNumbers []int
+}
+
+type batchedLine struct{ number, byteCount int }
+
+// lineLimitPattern matches the response to a push whose first invalid entry is an overlong line.
+var lineLimitPattern = regexp.MustCompile(`^400 [^:]*: (\d+) entries rejected, \d+ accepted; first cause: line has .*?\(max_line_bytes\) is (\d+)`)
+
+// pushBatch stores the lines of batch, except those that are too long.
+func (c *Client) pushBatch(ctx context.Context, batch lineBatch, observer LineObserver) error {
+	for _, number := range batch.unreadNumbers {
+		observer.AddSkipped(number, fmt.Sprintf("it is longer than %d bytes", textinput.MaxLineBytes))
+	}
+	if len(batch.lines) == 0 {
+		return nil
+	}
+	err := c.Push(ctx, batch.body, rand.Text())
+	rejected, maxLineBytes := batch.findOverlongLines(err)
+	if err != nil && len(rejected) == 0 {
+		return fmt.Errorf("push lines %d to %d: %w", batch.lines[0].number, batch.lines[len(batch.lines)-1].number, err)
+	}
+	for _, line := range rejected {
+		observer.AddSkipped(line.number, fmt.Sprintf("it has %d bytes; the limit (max_line_bytes) is %d", line.byteCount, maxLineBytes))
+		batch.byteCount -= line.byteCount
+	}
+	observer.AddStored(len(batch.lines)-len(rejected), batch.byteCount)
+	return nil
+}
+
+// findOverlongLines returns the lines that pushError rejects for their length, if the server has stored all others.
+func (b *lineBatch) findOverlongLines(pushError error) (overlong []batchedLine, maxLineBytes int) {
+	if pushError == nil {
+		return nil, 0
+	}
+	match := lineLimitPattern.FindStringSubmatch(pushError.Error())
+	if match == nil {
+		return nil, 0
+	}
+	maxLineBytes, _ = strconv.Atoi(match[2]) // A number that is out of range saturates.
+	overlong = slices.DeleteFunc(slices.Clone(b.lines), func(line batchedLine) bool { return line.byteCount <= maxLineBytes })
+	if strconv.Itoa(len(overlong)) != match[1] {
+		return nil, 0
+	}
+	return overlong, maxLineBytes
 }
 
 // lineQueue passes lines from the goroutine that reads them to the one that pushes them.
@@ -64,58 +119,53 @@ type lineQueue struct {
 	fullSignal wait.Signal
 
 	// mutex guards the remaining fields.
-	mutex                sync.Mutex
-	spaceCondition       sync.Cond
-	batch                Batch
-	lineCount, byteCount int
-	isClosed             bool
+	mutex          sync.Mutex
+	spaceCondition sync.Cond
+	encoder        Batch
+	pending        lineBatch
+	isClosed       bool
 }
 
-func (q *lineQueue) readLines(input io.Reader) error {
-	scanner, err := newLineScanner(input)
-	if err != nil {
-		return err
-	}
+func (q *lineQueue) readLines(lines iter.Seq2[textinput.Line, error]) error {
 	var timestamp int64
-	lineNumber := 1
-	for ; scanner.Scan(); lineNumber++ {
+	for line, err := range lines {
 		timestamp = max(timestamp+1, time.Now().UnixNano())
-		if !q.addLine(timestamp, scanner.Bytes()) {
-			return nil
+		if err != nil || !q.addLine(timestamp, line) {
+			return err
 		}
-	}
-	if err := scanner.Err(); errors.Is(err, bufio.ErrTooLong) {
-		return fmt.Errorf("line %d is longer than %d bytes", lineNumber, MaxLineBytes)
-	} else if err != nil {
-		return fmt.Errorf("read line %d: %w", lineNumber, err)
 	}
 	return nil
 }
 
 // addLine adds line to the batch, waits while the batch is full, and reports whether the queue is still open.
-func (q *lineQueue) addLine(timestamp int64, line []byte) bool {
+func (q *lineQueue) addLine(timestamp int64, line textinput.Line) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.lineCount == 0 {
-		q.batch.StartStream(q.labels)
+	if line.IsTooLong {
+		q.pending.unreadNumbers = append(q.pending.unreadNumbers, line.Number)
+		return !q.isClosed
 	}
-	q.batch.AddEntry(timestamp, line)
-	q.lineCount++
-	q.byteCount += len(line)
-	for q.byteCount+q.lineCount*entryOverheadBytes >= batchBytes && !q.isClosed {
+	if len(q.pending.lines) == 0 {
+		q.encoder.StartStream(q.labels)
+	}
+	q.encoder.AddEntry(timestamp, line.Text)
+	q.pending.lines = append(q.pending.lines, batchedLine{line.Number, len(line.Text)})
+	q.pending.byteCount += len(line.Text)
+	for q.pending.byteCount+len(q.pending.lines)*entryOverheadBytes >= batchBytes && !q.isClosed {
 		q.fullSignal.Notify()
 		q.spaceCondition.Wait()
 	}
 	return !q.isClosed
 }
 
-func (q *lineQueue) takeBatch() (body []byte, lineCount, byteCount int) {
+func (q *lineQueue) takeBatch() lineBatch {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	body, lineCount, byteCount = q.batch.Encode(), q.lineCount, q.byteCount
-	q.lineCount, q.byteCount = 0, 0
+	batch := q.pending
+	batch.body = q.encoder.Encode()
+	q.pending = lineBatch{}
 	q.spaceCondition.Signal()
-	return body, lineCount, byteCount
+	return batch
 }
 
 func (q *lineQueue) close() {

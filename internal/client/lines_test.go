@@ -1,18 +1,18 @@
 package client
 
 import (
-	"bytes"
 	"io"
 	"net/http"
 	"slices"
 	"strings"
 	"testing"
 
-	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/snappy"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"ringlog/internal/client/textinput"
 )
 
 // getFields returns the values of the field number in message, whose fields are all length-delimited.
@@ -54,48 +54,32 @@ func newPushReceiver(t *testing.T) (*Client, chan string) {
 	}), lines
 }
 
-func compress(text string) string {
-	var buffer bytes.Buffer
-	writer := gzip.NewWriter(&buffer)
-	_, _ = writer.Write([]byte(text))
-	_ = writer.Close()
-	return buffer.String()
+type lineCounter struct {
+	storedCount    int
+	skippedNumbers []int
 }
 
-func TestPushLinesPreservesEveryLine(t *testing.T) {
-	truncated := compress("complete\npartial")
-	cases := []struct {
-		name, input   string
-		expected      []string
-		expectedError string
-	}{
-		{"empty input", "", nil, ""},
-		{"repeated and empty lines", "a\na\n\n\n a \n", []string{"a", "a", "", "", " a "}, ""},
-		{"CRLF and no final newline", "a\r\nb\rc\r\nd", []string{"a", "b\rc", "d"}, ""},
-		{"UTF-8 BOM and invalid bytes", "\xef\xbb\xbf{}\n\xff\x00\n", []string{"{}", "\xff\x00"}, ""},
-		{"UTF-16", "\xff\xfea\x00\r\x00\n\x00\xe9\x00", []string{"a", "é"}, ""},
-		{"concatenated gzip with BOM", compress("\xef\xbb\xbfa\r\n") + compress("b"), []string{"a", "b"}, ""},
-		{"several pushes", strings.Repeat("same\n", 200_000), slices.Repeat([]string{"same"}, 200_000), ""},
-		{"truncated gzip", truncated[:len(truncated)-4], []string{"complete"}, "read line 2: unexpected EOF"},
-		{"overlong line", "a\n" + strings.Repeat("x", MaxLineBytes+1), []string{"a"}, "line 2 is longer than 16777216 bytes"},
+func (c *lineCounter) AddStored(lineCount, _ int) { c.storedCount += lineCount }
+
+func (c *lineCounter) AddSkipped(lineNumber int, _ string) {
+	c.skippedNumbers = append(c.skippedNumbers, lineNumber)
+}
+
+func TestPushLinesStoresEveryReadableLineBeforeAnError(t *testing.T) {
+	client, lines := newPushReceiver(t)
+	input := "\n" + strings.Repeat("x", textinput.MaxLineBytes+1) + "\n" + strings.Repeat("same\n", 200_000) + "\xff\n"
+	var counter lineCounter
+	err := client.PushLines(t.Context(), textinput.ReadLines(strings.NewReader(input), textinput.UTF8), newStreamLabels("a"), &counter)
+	if err == nil || !strings.Contains(err.Error(), "line 200003 is not UTF-8") {
+		t.Errorf("error is %v; expected one for the last line", err)
 	}
-	for _, c := range cases {
-		t.Run(c.name, func(t *testing.T) {
-			client, lines := newPushReceiver(t)
-			acknowledgedCount, actualError := 0, ""
-			if err := client.PushLines(t.Context(), strings.NewReader(c.input), newStreamLabels("a"),
-				func(lineCount, _ int) { acknowledgedCount += lineCount }); err != nil {
-				actualError = err.Error()
-			}
-			var actual []string
-			for len(lines) > 0 {
-				actual = append(actual, <-lines)
-			}
-			if !slices.Equal(actual, c.expected) || acknowledgedCount != len(c.expected) || actualError != c.expectedError {
-				t.Errorf("%d lines acknowledged, beginning %q, error %q; expected %d, error %q",
-					acknowledgedCount, actual[:min(5, len(actual))], actualError, len(c.expected), c.expectedError)
-			}
-		})
+	var actual []string
+	for len(lines) > 0 {
+		actual = append(actual, <-lines)
+	}
+	expected := append([]string{""}, slices.Repeat([]string{"same"}, 200_000)...)
+	if !slices.Equal(actual, expected) || counter.storedCount != len(expected) || !slices.Equal(counter.skippedNumbers, []int{2}) {
+		t.Errorf("%d lines received, and reported %+v; expected %d, and line 2 skipped", len(actual), counter, len(expected))
 	}
 }
 
@@ -103,7 +87,9 @@ func TestPushLinesSendsBeforeInputEnds(t *testing.T) {
 	client, lines := newPushReceiver(t)
 	reader, writer := io.Pipe()
 	result := make(chan error)
-	go func() { result <- client.PushLines(t.Context(), reader, newStreamLabels("a"), func(int, int) {}) }()
+	go func() {
+		result <- client.PushLines(t.Context(), textinput.ReadLines(reader, textinput.UTF8), newStreamLabels("a"), &lineCounter{})
+	}()
 	for _, expected := range []string{"", "second"} {
 		_, _ = io.WriteString(writer, expected+"\n")
 		if actual := <-lines; actual != expected {

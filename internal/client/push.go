@@ -84,6 +84,8 @@ func NewPushRequest(body []byte, idempotencyKey string) Request {
 		Path:   "/loki/api/v1/push",
 		Header: http.Header{"Content-Type": {"application/x-protobuf"}, "Idempotency-Key": {idempotencyKey}},
 		Body:   body,
+
+		ExpectedStatus: http.StatusNoContent,
 	}
 }
 

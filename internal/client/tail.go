@@ -13,7 +13,7 @@ import (
 
 	"github.com/coder/websocket"
 
-	"ringlog/internal/status"
+	"ringlog/internal/receipt"
 	"ringlog/internal/wait"
 )
 
@@ -110,22 +110,23 @@ func (c *Client) dialTail(ctx context.Context, request TailRequest, onPing func(
 		"delay_for": {FormatDuration(request.Delay)},
 	}
 	header := http.Header{encodingFlagsHeader: {categorizeLabelsFlag}}
-	c.setIdentity(header)
+	const path = "/loki/api/v1/tail"
+	expectedReceipt := c.prepareHeader(header, http.MethodGet, path)
 	//nolint:bodyclose // Dial closes the body.
-	connection, response, err := websocket.Dial(ctx, c.config.URL+"/loki/api/v1/tail?"+parameters.Encode(), &websocket.DialOptions{
+	connection, response, err := websocket.Dial(ctx, c.config.URL+path+"?"+parameters.Encode(), &websocket.DialOptions{
 		HTTPClient: c.config.HTTPClient, HTTPHeader: header,
 		OnPingReceived: func(context.Context, []byte) bool { onPing(); return true },
 	})
 	switch {
+	case err == nil && response.Header.Get(receipt.Header) != expectedReceipt:
+		_ = connection.CloseNow() // An error means that it is already closed.
 	case err == nil:
 		connection.SetReadLimit(maxTailMessageBytes)
 		return connection, nil
 	case response == nil:
 		return nil, c.newNoResponseError(err)
-	case response.StatusCode < http.StatusBadRequest:
-		return nil, status.Errorf(status.InvalidArgument, "%s does not accept WebSocket connections: %w", c.config.URL, err)
 	}
-	return nil, readResponseError(response)
+	return nil, fmt.Errorf("open a WebSocket connection: %w", c.readResponseError(response))
 }
 
 func decodeTailMessage(data []byte) (TailMessage, error) {

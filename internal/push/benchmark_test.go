@@ -104,7 +104,6 @@ func BenchmarkRefuseBomb(b *testing.B) {
 	for name, request := range map[string]*Request{
 		"gzip":          newGzipBomb(),
 		"empty-streams": gzipRequest(newRequest(LokiJSON, append([]byte(`{"streams":[`), bytes.Repeat([]byte("{},"), MaxBodyBytes/4)...))),
-		"otlp-resource": newOTLPRequest(b, []*common.KeyValue{newStringAttribute("large", strings.Repeat("x", 60_000))}, make([]*logs.LogRecord, 100_000)...),
 		"otlp-records":  gzipRequest(newOTLPRequest(b, nil, make([]*logs.LogRecord, 2*MaxEntries)...)),
 	} {
 		b.Run(name, func(b *testing.B) {

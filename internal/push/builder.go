@@ -19,10 +19,12 @@ const levelRejected model.Level = 0xFF
 // decoder calls addLabel for each label and then beginStream; for each of its entries, addMetadata for each pair and
 // then addEntry.
 type builder struct {
-	limits     Limits
-	sizeLimit  int
-	arrival    int64
-	validRange model.TimeRange
+	limits    Limits
+	sizeLimit int
+	// storageLimit bounds the bytes written to storage.
+	storageLimit int
+	arrival      int64
+	validRange   model.TimeRange
 	// acceptsMissingTimestamp is set by a format whose entries need no timestamp.
 	acceptsMissingTimestamp bool
 
@@ -40,8 +42,12 @@ type builder struct {
 	retiredBytes int
 	labels       model.Labels
 	pairs        []metadataPair
+	// collidingPairs is the buffer of resolveCollisions.
+	collidingPairs []metadataPair
 	// problem is why the stream or entry under construction is invalid, or "".
 	problem string
+	// truncated holds the truncated parts of the entry under construction.
+	truncated truncatedParts
 
 	stream           currentStream
 	streams          []streamObject
@@ -68,7 +74,7 @@ type streamObject struct {
 func (b *builder) reset(request *Request, limits Limits, sizeLimit int) {
 	now := request.Arrival * int64(time.Microsecond)
 	*b = builder{
-		limits: limits, sizeLimit: sizeLimit, arrival: request.Arrival,
+		limits: limits, sizeLimit: sizeLimit, storageLimit: sizeLimit, arrival: request.Arrival,
 		validRange: model.TimeRange{Min: max(now-int64(limits.Retention), 0), Max: now + int64(MaxFutureSkew)},
 		storage:    b.storage[:0], scratch: b.scratch[:0], labels: b.labels[:0], pairs: b.pairs[:0],
 		streams: b.streams[:0], entries: b.entries[:0], runBuffers: b.runBuffers,
@@ -109,10 +115,10 @@ func (b *builder) takeProblem(describeStream func() string) bool {
 // instead of letting append grow it, which would copy keys and metadata that are only read at their old address.
 func (b *builder) checkSize() {
 	storedBytes := b.retiredBytes + len(b.storage)
-	if storedBytes > b.sizeLimit || len(b.scratch) > b.sizeLimit {
+	if storedBytes > b.storageLimit || len(b.scratch) > b.sizeLimit {
 		b.fail(getSizeError(b.sizeLimit))
 	} else if len(b.storage) > cap(b.storage)*7/8 {
-		remainingBytes, marginBytes := b.sizeLimit-storedBytes, storedBytes/8
+		remainingBytes, marginBytes := b.storageLimit-storedBytes, storedBytes/8
 		b.retiredBytes, b.storage = storedBytes, make([]byte, 0, min(2*storedBytes, remainingBytes+marginBytes))
 	}
 }
@@ -124,7 +130,7 @@ func (b *builder) addEntry(timestamp int64, line []byte) {
 		return
 	}
 	var metadata metadataSummary
-	if len(b.pairs) > 0 {
+	if len(b.pairs) > 0 || b.truncated != 0 {
 		metadata = b.takeMetadata()
 	}
 	b.validateEntry(timestamp, line)

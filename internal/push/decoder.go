@@ -73,10 +73,8 @@ func (d *Decoder) Decode(request *Request, limits Limits, sizeLimit int) (Batch,
 		d.decodeLokiProtobuf(message)
 	case LokiJSON:
 		d.decodeLokiJSON(message)
-	case OTLPProtobuf:
-		d.otlp.decodeProtobuf(&d.builder, message)
-	case OTLPJSON:
-		d.otlp.decodeJSON(&d.builder, &d.json, message)
+	case OTLPProtobuf, OTLPJSON:
+		d.decodeOTLP(request, message)
 	default:
 		return Batch{}, status.Errorf(status.Unimplemented, "unknown push format %d", request.Format)
 	}

@@ -10,6 +10,8 @@ import (
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/s2"
 	"github.com/klauspost/compress/zlib"
+	"github.com/klauspost/compress/zstd"
+	"github.com/pierrec/lz4/v4"
 
 	"ringlog/internal/status"
 )
@@ -21,8 +23,8 @@ var errTooLarge = status.Errorf(status.TooLarge, "the decompressed push exceeds 
 
 // Assumed ratios, for sizes that a body does not declare.
 const (
-	assumedDeflateRatio = 16
-	assumedSnappyRatio  = 8
+	assumedStreamRatio = 16
+	assumedSnappyRatio = 8
 	// assumedOTLPRatio covers the copy of resource and scope attributes into each entry.
 	assumedOTLPRatio = 4
 	minSizeEstimate  = 4 << 10
@@ -37,13 +39,13 @@ func EstimateSize(request *Request) (int, error) {
 	case request.Encoding == Gzip && size >= 4:
 		// The trailer of a truncated stream is arbitrary, so only decompression tells 413 from 400.
 		size = min(uint64(binary.LittleEndian.Uint32(request.Body[size-4:])), MaxBodyBytes)
-	case request.Encoding == Deflate:
-		size *= assumedDeflateRatio
+	case hasStreamEncoding(request):
+		size = min(size*assumedStreamRatio, MaxBodyBytes)
 	case request.Encoding == Snappy, hasSnappyLayer:
 		size, _ = binary.Uvarint(request.Body)
 		hasSnappyLayer = false
 	}
-	if size > MaxBodyBytes && request.Encoding != Deflate {
+	if size > MaxBodyBytes {
 		return 0, errTooLarge
 	}
 	if hasSnappyLayer {
@@ -53,6 +55,17 @@ func EstimateSize(request *Request) (int, error) {
 		size *= assumedOTLPRatio
 	}
 	return int(min(max(size, minSizeEstimate), MaxBodyBytes)), nil
+}
+
+// snappyFramedMagic begins the framed format. It is not a valid start of a block.
+const snappyFramedMagic = "\xff\x06\x00\x00sNaPpY"
+
+// hasStreamEncoding reports whether the outer compression of request is other than a snappy block.
+func hasStreamEncoding(request *Request) bool {
+	if request.Encoding == Snappy {
+		return bytes.HasPrefix(request.Body, []byte(snappyFramedMagic))
+	}
+	return request.Encoding != Identity
 }
 
 // decompressor removes the compression layers of a body. Its buffers and readers are reused.
@@ -73,15 +86,35 @@ func getSizeError(sizeLimit int) error {
 // decompress returns the message in request.Body. The result is valid until the next call.
 func (d *decompressor) decompress(request *Request, sizeLimit int) (message []byte, err error) {
 	message = request.Body
-	if request.Encoding == Gzip || request.Encoding == Deflate {
-		if message, err = d.inflate(message, request.Encoding, sizeLimit); err != nil {
-			return nil, err
-		}
+	isStream := hasStreamEncoding(request)
+	if request.Encoding == Zstd {
+		message, err = d.decodeZstd(message, sizeLimit)
+	} else if isStream {
+		message, err = d.inflate(message, request.Encoding, sizeLimit)
 	}
-	if request.Encoding == Snappy || request.Format == LokiProtobuf {
+	if err == nil && (request.Encoding == Snappy && !isStream || request.Format == LokiProtobuf) {
 		return d.decodeSnappy(message, sizeLimit)
 	}
+	return message, err
+}
+
+// zstdDecoder writes only within the capacity of its output, whatever window a frame declares. Its options are valid.
+var zstdDecoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecodeAllCapLimit(true))
+
+func (d *decompressor) decodeZstd(body []byte, sizeLimit int) ([]byte, error) {
+	d.inflated = resizeBuffer(d.inflated, sizeLimit)
+	message, err := zstdDecoder.DecodeAll(body, d.inflated[:0:sizeLimit])
+	if errors.Is(err, zstd.ErrDecoderSizeExceeded) {
+		return nil, getSizeError(sizeLimit)
+	}
+	if err != nil {
+		return nil, newEncodingError(err)
+	}
 	return message, nil
+}
+
+func newEncodingError(cause error) error {
+	return status.Errorf(status.InvalidArgument, "the body does not match its Content-Encoding: %w", cause)
 }
 
 func (d *decompressor) inflate(body []byte, encoding Encoding, sizeLimit int) ([]byte, error) {
@@ -92,6 +125,11 @@ func (d *decompressor) inflate(body []byte, encoding Encoding, sizeLimit int) ([
 	switch {
 	case encoding == Gzip:
 		reader, err = &d.gzipReader, d.gzipReader.Reset(&d.source)
+	case encoding == Snappy:
+		const maxSnappyBlockBytes = 64 << 10
+		reader = s2.NewReader(&d.source, s2.ReaderMaxBlockSize(maxSnappyBlockBytes))
+	case encoding == LZ4:
+		reader = lz4.NewReader(&d.source)
 	case hasZlibHeader(body):
 		reader, err = zlib.NewReader(&d.source)
 	default:
@@ -111,7 +149,7 @@ func (d *decompressor) inflate(body []byte, encoding Encoding, sizeLimit int) ([
 		return nil, getSizeError(sizeLimit)
 	}
 	if !errors.Is(err, io.EOF) {
-		return nil, status.Errorf(status.InvalidArgument, "the body does not match its Content-Encoding: %w", err)
+		return nil, newEncodingError(err)
 	}
 	return d.inflated[:length], nil
 }

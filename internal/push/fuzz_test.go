@@ -53,7 +53,7 @@ func FuzzDecompress(f *testing.F) {
 	f.Add(uint8(Gzip), gzipRequest(newProtobufRequest(seedStreams...)).Body)
 	f.Fuzz(func(t *testing.T, encodingNumber uint8, body []byte) {
 		request := newRequest(LokiProtobuf, body)
-		request.Encoding = Encoding(encodingNumber) % (Snappy + 1)
+		request.Encoding = Encoding(encodingNumber) % (LZ4 + 1)
 		checkDecode(t, request)
 	})
 }

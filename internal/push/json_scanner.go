@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"iter"
+	"slices"
 	"strconv"
 	"unicode/utf8"
 
@@ -119,8 +120,8 @@ func (s *jsonScanner) readSeparator(closing byte) bool {
 func (s *jsonScanner) skipValue(depth int) {
 	unescapedLength := len(s.unescaped)
 	switch first := s.peek(); {
-	case depth > maxNestingDepth:
-		s.builder.fail(errTooDeep)
+	case depth > maxNestingDepth && (first == '{' || first == '['):
+		s.skipToClosingBracket()
 	case first == '"':
 		s.readString()
 	case first == '{':
@@ -137,7 +138,37 @@ func (s *jsonScanner) skipValue(depth int) {
 	s.unescaped = s.unescaped[:min(unescapedLength, len(s.unescaped))]
 }
 
-var errTooDeep = status.Errorf(status.InvalidArgument, "values are nested more than the limit of %d levels deep", maxNestingDepth)
+// skipToClosingBracket reads an array or object of any depth in constant memory.
+func (s *jsonScanner) skipToClosingBracket() {
+	s.offset++
+	for depth := 1; depth > 0 && s.builder.err == nil; {
+		switch {
+		case s.consume('{'), s.consume('['):
+			depth++
+		case s.consume('}'), s.consume(']'):
+			depth--
+		case s.consume(','), s.consume(':'):
+		default:
+			s.skipValue(0)
+		}
+	}
+}
+
+// readText returns the content of a string, nothing for null, and the source text of any other value.
+func (s *jsonScanner) readText() []byte {
+	if s.peek() == '"' {
+		return s.readString()
+	}
+	if s.consumeNull() {
+		return nil
+	}
+	start := s.offset
+	s.skipValue(1)
+	return s.data[start:s.offset:s.offset]
+}
+
+// nonFiniteLiterals are not JSON, but Python's encoder writes them by default.
+var nonFiniteLiterals = []string{"NaN", "Infinity", "-Infinity"}
 
 // readLiteral returns the text of a number, true, false or null.
 func (s *jsonScanner) readLiteral() []byte {
@@ -147,7 +178,7 @@ func (s *jsonScanner) readLiteral() []byte {
 		end++
 	}
 	literal := s.data[s.offset:end]
-	if !json.Valid(literal) {
+	if !json.Valid(literal) && !slices.Contains(nonFiniteLiterals, viewString(literal)) {
 		s.failExpecting("a value")
 		return nil
 	}

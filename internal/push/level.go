@@ -33,58 +33,52 @@ func findLabelLevels(labels model.Labels) (clientLevel, fieldLevel model.Level) 
 	for _, label := range labels {
 		if label.Name == model.DetectedLevelLabel {
 			clientLevel = parseClientLevel(label.Value)
-		} else if fieldLevel == noLevel && isLevelField(label.Name) {
-			fieldLevel = parseLevel(label.Value)
+		} else if fieldLevel == noLevel {
+			fieldLevel = parsePairLevel(label.Name, label.Value)
 		}
 	}
 	return clientLevel, fieldLevel
 }
 
-// detectLineLevel returns the level field of a JSON or logfmt line, or else the earliest level word.
+// parsePairLevel returns the level of a label or metadata pair, or noLevel.
+func parsePairLevel(name, value string) model.Level {
+	field := getLevelField(name)
+	if field == notLevelField {
+		return noLevel
+	}
+	if strings.IndexByte(value, escapeByte) >= 0 {
+		value = string(appendUnescaped(nil, value, false))
+	}
+	value = strings.TrimSpace(value)
+	return min(parseLevel(value), field.parseNumber(value))
+}
+
+// dockerPrefix begins a line of Docker's json-file driver. The container's own line follows as a JSON string.
+const dockerPrefix = `{"log":"`
+
+// detectLineLevel returns the level field of a JSON or logfmt line, or else the level in a header of a known format,
+// or else the earliest level word. Only a line that has escape sequences and no level field is copied.
 func detectLineLevel(line string) model.Level {
 	if level := findLevelField(line); level != noLevel {
 		return level
 	}
+	line, isDocker := strings.CutPrefix(line, dockerPrefix)
+	if hasEscapeSequence(line) {
+		var buffer [1024]byte
+		unescaped := viewString(appendUnescaped(buffer[:0], line, isDocker))
+		if level := findLevelField(unescaped); level != noLevel {
+			return level
+		}
+		return detectTextLevel(unescaped)
+	}
+	return detectTextLevel(line)
+}
+
+func detectTextLevel(line string) model.Level {
+	if level := parseHeaderLevel(line); level != noLevel {
+		return level
+	}
 	return findLevelWord(line)
-}
-
-func isLevelField(name string) bool {
-	switch name {
-	case "level", "Level", "LEVEL", "severity", "Severity", "SEVERITY", "lvl", "Lvl", "LVL", "log.level",
-		"SeverityText", "severity_text", "Severity_Text", "SEVERITY_TEXT":
-		return true
-	}
-	return false
-}
-
-const maxLevelWordBytes = len("information")
-
-// parseLevel returns the level that word names, in any case, or noLevel.
-func parseLevel(word string) model.Level {
-	var lowercase [maxLevelWordBytes]byte
-	if len(word) > len(lowercase) {
-		return noLevel
-	}
-	for i := range len(word) {
-		lowercase[i] = word[i] | caseBit
-	}
-	switch string(lowercase[:len(word)]) {
-	case "trace", "trc":
-		return model.LevelTrace
-	case "debug", "dbg":
-		return model.LevelDebug
-	case "info", "inf", "information":
-		return model.LevelInfo
-	case "warn", "wrn", "warning":
-		return model.LevelWarn
-	case "error", "err":
-		return model.LevelError
-	case "critical":
-		return model.LevelCritical
-	case "fatal":
-		return model.LevelFatal
-	}
-	return noLevel
 }
 
 // parseClientLevel parses a detected_level that the client sent.

@@ -7,76 +7,81 @@ import (
 )
 
 const (
-	maxLevelFieldBytes = len("severity_text")
+	maxLevelFieldBytes = len("syslog_severity")
 	// maxLevelFieldDepth is how many JSON objects may enclose a level field.
 	maxLevelFieldDepth = 2
 )
 
-// findLevelField returns the level in a level field of a JSON or logfmt line, or noLevel. In JSON, a top-level field
-// takes precedence over a nested one.
+// findLevelField returns the level in a level field of JSON or logfmt text, or noLevel. The first top-level field with
+// a level name takes precedence over nested fields, and over numbers, whose meaning differs between libraries.
 //
-// The line is not parsed. Every field name contains "eve" or "lvl", so a vectorized search for the rare letter v
-// finds the candidates, and only the text before a candidate is checked for nesting and quoting.
+// The line is not parsed. Every field name contains one of four rare characters, so a vectorized search for each finds
+// the candidates, and only the text before a candidate is checked for nesting and quoting.
 func findLevelField(line string) model.Level {
-	line = skipSpace(line)
-	isJSON := len(line) > 0 && line[0] == '{'
-	nestedLevel := noLevel
-	for _, letter := range [...]byte{'v', 'V'} {
+	fallbackLevel := noLevel
+	for _, letter := range [...]byte{'v', 'V', 'Y', '@'} {
 		var syntax syntaxCursor
-		for offset := 1; ; offset++ {
-			var start, end int
-			if offset, start, end = findLevelFieldName(line, letter, offset); offset < 0 {
+		for offset := 1; offset < len(line)-1; offset++ {
+			distance := strings.IndexByte(line[offset:len(line)-1], letter)
+			if distance < 0 {
 				break
 			}
-			if !isJSON {
-				if level := parseLogfmtLevel(line, start, end); level != noLevel && !syntax.advanceTo(line, start) {
-					return level
-				}
+			offset += distance
+			if !mayBeInLevelField(line[offset-1], letter, line[offset+1]) {
 				continue
 			}
-			level := parseJSONLevel(line, start, end)
-			if level == noLevel || syntax.advanceTo(line, start-1) {
+			start, end := findNameBounds(line, offset)
+			field := getLevelField(line[start:end])
+			if field == notLevelField {
 				continue
 			}
-			if syntax.depth == 1 {
+			value, isJSON := getFieldValue(line, start, end)
+			if isJSON {
+				start--
+			}
+			if value == "" || syntax.advanceTo(line, start) || isJSON && (syntax.depth < 1 || syntax.depth > maxLevelFieldDepth) {
+				continue
+			}
+			level := parseLevel(value)
+			if level != noLevel && (!isJSON || syntax.depth == 1) {
 				return level
 			}
-			if syntax.depth <= maxLevelFieldDepth && nestedLevel == noLevel {
-				nestedLevel = level
+			if fallbackLevel == noLevel {
+				fallbackLevel = min(level, selectNumbering(line, field, isJSON).parseNumber(value))
 			}
 		}
 	}
-	return nestedLevel
+	return fallbackLevel
 }
 
-// findLevelFieldName returns the offset of the first letter, from the positive firstOffset on, that lies in the name of
-// a level field, and the bounds of that name. offset is -1 if there is none.
-func findLevelFieldName(line string, letter byte, firstOffset int) (offset, start, end int) {
-	for offset = firstOffset; offset < len(line)-1; offset++ {
-		distance := strings.IndexByte(line[offset:len(line)-1], letter)
-		if distance < 0 {
-			break
-		}
-		offset += distance
-		if !isLevelFieldCenter(line[offset-1], line[offset+1]) {
-			continue
-		}
-		if start, end = findNameBounds(line, offset); isLevelField(line[start:end]) {
-			return offset, start, end
-		}
+// mayBeInLevelField reports whether letter and its neighbors are "eve" or "lvl" in any case, or end "PRIORITY", or
+// begin "@l".
+func mayBeInLevelField(before, letter, after byte) bool {
+	if letter|caseBit == 'v' {
+		neighbor := before | caseBit
+		return neighbor == after|caseBit && (neighbor == 'e' || neighbor == 'l')
 	}
-	return -1, 0, 0
+	return before == 'T' || before == '"' && after == 'l'
 }
 
-// isLevelFieldCenter reports whether the neighbors of a letter v make it "eve" or "lvl", in any case.
-func isLevelFieldCenter(before, after byte) bool {
-	neighbor := before | caseBit
-	return neighbor == after|caseBit && (neighbor == 'e' || neighbor == 'l')
+// selectNumbering corrects the meaning of a number in field for the format of line.
+func selectNumbering(line string, field levelField, isJSON bool) levelField {
+	const headerBytes = 256
+	header := line[:min(len(line), headerBytes)]
+	if firstToken, _, _ := strings.Cut(skipSpace(header), " "); !isJSON && !strings.Contains(firstToken, "=") {
+		// The line is not logfmt, but text such as "battery level=50".
+		return namesOnlyField
+	}
+	if field == pinoField && strings.Contains(header, `"short_message"`) {
+		// GELF
+		return syslogField
+	}
+	return field
 }
 
 // findNameBounds returns the field name around offset, cut one byte beyond the longest level field on each side.
 func findNameBounds(line string, offset int) (start, end int) {
-	isNameByte := func(character byte) bool { return isWordByte[character] || character == '.' }
+	isNameByte := func(character byte) bool { return isWordByte[character] || character == '.' || character == '@' }
 	start, end = offset, offset
 	for start > 0 && offset-start <= maxLevelFieldBytes && isNameByte(line[start-1]) {
 		start--
@@ -87,38 +92,23 @@ func findNameBounds(line string, offset int) (start, end int) {
 	return start, end
 }
 
-// parseJSONLevel parses `"name": "level"`, where the name is line[start:end] and start is positive.
-func parseJSONLevel(line string, start, end int) model.Level {
-	rest, isQuoted := strings.CutPrefix(line[end:], `"`)
-	if !isQuoted || line[start-1] != '"' {
-		return noLevel
-	}
-	rest, hasColon := strings.CutPrefix(skipSpace(rest), ":")
-	if !hasColon {
-		return noLevel
-	}
-	return parseQuotedLevel(skipSpace(rest))
-}
-
-// parseLogfmtLevel parses `name=level` or `name="level"`, where the name is line[start:end].
-func parseLogfmtLevel(line string, start, end int) model.Level {
+// getFieldValue returns the word in `"name": word`, `name=word` or their quoted forms, where the name is
+// line[start:end], or "".
+func getFieldValue(line string, start, end int) (word string, isJSON bool) {
 	rest, hasValue := strings.CutPrefix(line[end:], "=")
-	if !hasValue || start > 0 && !isSpace(line[start-1]) {
-		return noLevel
+	isJSON = start > 0 && line[start-1] == '"' && strings.HasPrefix(line[end:], `"`)
+	if isJSON {
+		rest, hasValue = strings.CutPrefix(skipSpace(line[end+1:]), ":")
+		rest = skipSpace(rest)
+	} else if start > 0 && !isSpace(line[start-1]) {
+		return "", false
 	}
-	if word := getLevelWord(rest); word != "" {
-		return parseLevel(word)
+	rest, isQuoted := strings.CutPrefix(rest, `"`)
+	word = getLevelWord(rest)
+	if !hasValue || isQuoted && !strings.HasPrefix(skipSpace(rest[len(word):]), `"`) {
+		return "", false
 	}
-	return parseQuotedLevel(rest)
-}
-
-func parseQuotedLevel(text string) model.Level {
-	text, isQuoted := strings.CutPrefix(text, `"`)
-	word := getLevelWord(text)
-	if !isQuoted || !strings.HasPrefix(text[len(word):], `"`) {
-		return noLevel
-	}
-	return parseLevel(word)
+	return word, isJSON
 }
 
 // syntaxCursor tracks quoting and bracket depth up to offset. It only moves forward, so a line is read once.

@@ -1,62 +1,184 @@
 package push
 
 import (
+	"math/bits"
+	"slices"
 	"strings"
 
 	"ringlog/internal/model"
 )
 
 // levelPrefixMismatches drives a shift-or search for a non-word byte followed by the first three letters of a level
-// word. Bit p of byte k of an element is set if that character cannot stand k bytes before the end of prefix p.
+// word. The words are in eight groups, by their first letter. Bit g of byte k of an element is set if that character
+// cannot stand k bytes before the end of a prefix of group g.
 var levelPrefixMismatches = func() (table [256]uint32) {
-	prefixes := [][3]string{{"t", "r", "ac"}, {"d", "eb", "bg"}, {"i", "n", "f"}, {"w", "ar", "rn"}, {"e", "r", "r"}, {"c", "r", "i"}, {"f", "a", "t"}}
+	groups := []string{"t", "d", "ia", "wn", "ev", "cl", "f", "sp"}
 	for character := range table {
 		table[character] = ^uint32(0)
-		for bit, prefix := range prefixes {
-			for index, letters := range prefix {
-				if strings.IndexByte(letters, byte(character)|caseBit) >= 0 {
-					table[character] &^= 1 << (8*(2-index) + bit)
-				}
-			}
-			if !isWordByte[character] {
-				table[character] &^= 1 << (8*3 + bit)
+		if !isWordByte[character] {
+			table[character] >>= 8
+		}
+	}
+	for _, name := range slices.Concat(levelNames[:]...) {
+		if name.usage == usedInFieldsOnly {
+			continue
+		}
+		group := slices.IndexFunc(groups, func(initials string) bool { return strings.Contains(initials, name.lowercase[:1]) })
+		for index, letter := range []byte(name.lowercase[:3]) {
+			bit := uint32(1) << (8*(2-index) + group)
+			table[letter&^caseBit] &^= bit
+			if name.usage != usedIfUppercaseTag {
+				table[letter] &^= bit
 			}
 		}
 	}
 	return table
 }()
 
-// findLevelWord returns the level of the earliest whole level word. It tests four positions per step.
+// findLevelWord returns the level of the earliest whole word that is used as a level. It tests four offsets per step.
 func findLevelWord(line string) model.Level {
 	table := &levelPrefixMismatches
 	// The start of the line counts as white space.
 	space := uint64(table[' '])
 	state := space>>8 | space>>16 | space>>24
+	words := wordClassifier{line: line}
 	offset := 0
 	for ; offset+4 <= len(line); offset += 4 {
 		chunk := line[offset : offset+4]
 		state |= uint64(table[chunk[0]]) | uint64(table[chunk[1]])<<8 | uint64(table[chunk[2]])<<16 | uint64(table[chunk[3]])<<24
-		if uint32(state) != ^uint32(0) {
-			if level := findLevelWordStart(line, offset-2, offset+2); level != noLevel {
+		// A prefix and the byte before it take four bytes, so at most one ends in a chunk.
+		if matches := ^uint32(state); matches != 0 {
+			if level := words.classifyWord(offset + bits.TrailingZeros32(matches)/8 - 2); level != noLevel {
 				return level
 			}
 		}
 		state >>= 32
 	}
-	if level := findLevelWordStart(line, offset-2, len(line)-2); level != noLevel {
-		return level
+	for start := max(offset-2, 0); start < len(line)-2; start++ {
+		if start > 0 && isWordByte[line[start-1]] {
+			continue
+		}
+		if level := words.classifyWord(start); level != noLevel {
+			return level
+		}
 	}
 	return model.LevelUnknown
 }
 
-// findLevelWordStart returns the level of the first level word that starts in line[from:to].
-func findLevelWordStart(line string, from, to int) model.Level {
-	for start := max(from, 0); start < to; start++ {
-		if isWordByte[line[start]] && (start == 0 || !isWordByte[line[start-1]]) {
-			if level := parseLevel(getLevelWord(line[start:])); level != noLevel {
-				return level
-			}
+// wordClassifier decides from its surroundings whether a level name is the level of line.
+type wordClassifier struct {
+	line string
+	// pathEnd is the end of the last path or URL. Nothing before it is read again, so the work is linear in the line.
+	pathEnd int
+}
+
+// classifyWord returns the level of the word at start, or noLevel. Calls must have increasing values of start.
+func (c *wordClassifier) classifyWord(start int) model.Level {
+	word := getLevelWord(c.line[start:])
+	name := findLevelName(word)
+	if name == nil || start < c.pathEnd {
+		return noLevel
+	}
+	before, after := c.line[c.pathEnd:start], c.line[start+len(word):]
+	if !name.isUsedAsLevel(before, word, after) || isInKey(before, after) {
+		return noLevel
+	}
+	if length, isPath := measurePathRest(before, word, after); isPath {
+		c.pathEnd = start + len(word) + length
+		return noLevel
+	}
+	return name.level
+}
+
+func isUppercase(word string) bool { return word[0]&caseBit == 0 && word[len(word)-1]&caseBit == 0 }
+
+func endsWithAny(text, characters string) bool {
+	return text != "" && strings.IndexByte(characters, text[len(text)-1]) >= 0
+}
+
+func startsWithAny(text, characters string) bool {
+	return text != "" && strings.IndexByte(characters, text[0]) >= 0
+}
+
+func (n *levelName) isUsedAsLevel(before, word, after string) bool {
+	switch {
+	case n.usage == usedAnywhere:
+		return true
+	case n.usage == usedIfUppercaseTag:
+		return isUppercase(word) && isTag(before, word, after)
+	case n.usage == usedInFieldsOnly, n.lowercase == "inf" && endsWithAny(before, "+-="):
+		return false
+	}
+	return isUppercase(word) || word == "Information" || isTag(before, word, after)
+}
+
+var syslogFacilities = strings.Fields("kern user mail daemon auth syslog lpr news uucp cron authpriv ftp " +
+	"local0 local1 local2 local3 local4 local5 local6 local7")
+
+// isTag reports whether word is delimited as in [notice], [core:notice], | NOTICE |, Notice: or daemon.notice.
+func isTag(before, word, after string) bool {
+	if strings.HasPrefix(after, ":") && (before == "" || word[0]&caseBit == 0) {
+		return true
+	}
+	before, after = strings.TrimRight(before, " "), strings.TrimLeft(after, " ")
+	if endsWithAny(before, "[<|:") && startsWithAny(after, "]>|") {
+		return true
+	}
+	if !endsWithAny(before, ".:") {
+		return false
+	}
+	before = strings.TrimRight(before[:len(before)-1], " ")
+	return slices.ContainsFunc(syslogFacilities, func(facility string) bool { return strings.HasSuffix(before, facility) })
+}
+
+// isInKey reports whether the word between before and after is a logfmt key, or lies in the quoted key of an object.
+func isInKey(before, after string) bool {
+	const maxKeyBytes = 64
+	if strings.HasPrefix(after, "=") || strings.HasPrefix(after, "':") && strings.HasSuffix(before, "'") {
+		return true
+	}
+	closingQuote := strings.IndexByte(after[:min(len(after), maxKeyBytes)], '"')
+	if closingQuote < 0 || !strings.HasPrefix(skipSpace(after[closingQuote+1:]), ":") {
+		return false
+	}
+	before = before[max(0, len(before)-2*maxKeyBytes):]
+	openingQuote := strings.LastIndexByte(before, '"')
+	return openingQuote >= 0 && endsWithAny(strings.TrimRight(before[:openingQuote], "\\ \t\r\n"), "{,")
+}
+
+// isPathByte holds the bytes that may appear in a URL or a file path.
+var isPathByte = func() (table [256]bool) {
+	for character := range table {
+		table[character] = character > ' ' && strings.IndexByte(`"'<>|`, byte(character)) < 0
+	}
+	return table
+}()
+
+// measurePathRest reports whether word lies in a URL or a file path, and returns how many bytes of after belong to it.
+func measurePathRest(before, word, after string) (length int, isPath bool) {
+	start := len(before)
+	for start > 0 && isPathByte[before[start-1]] {
+		start--
+	}
+	token := before[start:]
+	separator := strings.LastIndexAny(token, `/\?`)
+	if separator < 0 {
+		return 0, false
+	}
+	hasQuery := strings.Contains(token, "?")
+	if !hasQuery {
+		// Neither [main/INFO] nor /src/a.c:10:error is a path to its end.
+		if isUppercase(word) && token[0] != '/' && !strings.Contains(token, "://") && !strings.Contains(token, "=/") ||
+			strings.ContainsAny(token[separator:], pathTerminators) {
+			return 0, false
 		}
 	}
-	return noLevel
+	for length < len(after) && isPathByte[after[length]] && (hasQuery || !startsWithAny(after[length:], pathTerminators)) {
+		hasQuery = hasQuery || after[length] == '?'
+		length++
+	}
+	return length, true
 }
+
+// pathTerminators end a path that has no query string.
+const pathTerminators = ",;:[]()"

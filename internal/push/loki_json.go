@@ -1,6 +1,9 @@
 package push
 
-import "strconv"
+import (
+	"bytes"
+	"strconv"
+)
 
 func (d *Decoder) decodeLokiJSON(message []byte) {
 	s := &d.json
@@ -22,17 +25,21 @@ func (d *Decoder) decodeLokiJSON(message []byte) {
 	}
 }
 
-// decodeJSONStream reads {"stream": {…}, "values": […]}. If the values come first, it returns to them afterwards.
+// decodeJSONStream reads {"stream": {…}, "values": […]}, or the legacy form {"labels": "{…}", "entries": […]}. If the
+// entries come first, it returns to them afterwards.
 func (d *Decoder) decodeJSONStream() {
 	s := &d.json
+	start := s.offset
 	hasLabels, valuesOffset, areValuesDecoded := false, -1, false
 	for key := range s.readMembers() {
-		switch isLabels, isValues := string(key) == "stream", string(key) == "values"; {
+		switch isLabels, isValues := string(key) == "stream", string(key) == "values" || string(key) == "entries"; {
 		case isLabels && hasLabels, isValues && valuesOffset >= 0:
 			s.failExpecting(`one "stream" key and one "values" key in a stream object`)
 		case isLabels:
 			hasLabels = true
-			d.decodeJSONLabels()
+			for name := range s.readMembers() {
+				d.addLabel(name, s.readText())
+			}
 		case isValues && hasLabels:
 			valuesOffset, areValuesDecoded = s.offset, true
 			d.decodeJSONValues()
@@ -43,33 +50,29 @@ func (d *Decoder) decodeJSONStream() {
 			s.skipValue(1)
 		}
 	}
+	end := s.offset
+	if !hasLabels {
+		s.offset = start
+		d.decodeLegacyLabels()
+	}
 	if valuesOffset < 0 {
 		d.invalidate(`a stream object has no "values" key`)
 		d.beginStream()
 	} else if !areValuesDecoded {
-		end := s.offset
 		s.offset = valuesOffset
 		d.decodeJSONValues()
-		s.offset = end
 	}
-}
-
-func (d *Decoder) decodeJSONLabels() {
-	s := &d.json
-	for name := range s.readMembers() {
-		if s.peek() == '"' {
-			d.addLabel(name, s.readString())
-		} else {
-			s.skipValue(1)
-			d.invalidate("value of label %.100q is not a string", name)
-		}
-	}
+	s.offset = end
 }
 
 func (d *Decoder) decodeJSONValues() {
 	d.beginStream()
 	for range d.json.readElements() {
-		d.decodeJSONEntry()
+		if d.json.peek() == '{' {
+			d.decodeLegacyEntry()
+		} else {
+			d.decodeJSONEntry()
+		}
 	}
 }
 
@@ -88,6 +91,9 @@ func (d *Decoder) decodeJSONEntry() {
 			line = s.readString()
 		case index == 2 && (first == '{' || first == 'n'):
 			d.decodeJSONMetadata()
+		case index == 2 && bytes.HasPrefix(s.data[s.offset:], []byte("[]")):
+			// PHP and Lua encode an empty map as an array.
+			s.skipValue(1)
 		default:
 			s.skipValue(1)
 			d.invalidate("%s", unexpectedElementCauses[min(index, len(unexpectedElementCauses)-1)])
@@ -109,12 +115,7 @@ var unexpectedElementCauses = [...]string{
 func (d *Decoder) decodeJSONMetadata() {
 	s := &d.json
 	for name := range s.readMembers() {
-		if s.peek() == '"' {
-			d.addMetadata(name, s.readString())
-		} else {
-			s.skipValue(1)
-			d.invalidate("value of structured metadata %.100q is not a string", name)
-		}
+		d.addMetadata(name, s.readText(), rankRecord)
 	}
 }
 

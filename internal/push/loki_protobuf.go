@@ -53,7 +53,8 @@ func (b *builder) decodeProtobufEntry(message []byte) {
 		case entryLineTag:
 			line = fields.bytes
 		case entryMetadataTag:
-			b.addMetadata(b.readPair(fields.bytes))
+			name, value := b.readPair(fields.bytes)
+			b.addMetadata(name, value, rankRecord)
 		}
 	}
 	b.addEntry(timestamp, line)

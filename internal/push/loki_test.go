@@ -174,13 +174,10 @@ func TestInvalidEntriesAreRejectedAndValidOnesKept(t *testing.T) {
 		"is too new": newAppStream(inputEntry{Timestamp: testTime + int64(MaxFutureSkew) + 1}),
 		"line has 1048577 bytes; the limit (max_line_bytes) is 1048576, in stream " + appLabels: newAppStream(
 			inputEntry{Timestamp: testTime, Line: strings.Repeat("x", 1<<20+1)}),
-		"(max_metadata_pairs) of 128":           newAppStream(inputEntry{Timestamp: testTime, Metadata: numberedPairs(129)}),
-		"(max_metadata_bytes) is 65536":         newAppStream(inputEntry{Timestamp: testTime, Metadata: pairs{"a": strings.Repeat("x", 64<<10)}}),
-		"label count exceeds the limit of 128":  {numberedPairs(MaxLabelCount + 1), []inputEntry{valid}},
-		"bytes in total; the limit is 49152":    {longLabels, []inputEntry{valid}},
-		"has 2049 bytes; the limit is 2048":     {pairs{"a": strings.Repeat("x", 2049)}, []inputEntry{valid}},
-		"has 1025 bytes; the limit is 1024":     {pairs{strings.Repeat("x", 1025): "a"}, []inputEntry{valid}},
-		`metadata name "__error__" is reserved`: newAppStream(inputEntry{Timestamp: testTime, Metadata: pairs{"__error__": "x"}}),
+		"label count exceeds the limit of 128": {numberedPairs(MaxLabelCount + 1), []inputEntry{valid}},
+		"bytes in total; the limit is 49152":   {longLabels, []inputEntry{valid}},
+		"has 2049 bytes; the limit is 2048":    {pairs{"a": strings.Repeat("x", 2049)}, []inputEntry{valid}},
+		"has 1025 bytes; the limit is 1024":    {pairs{strings.Repeat("x", 1025): "a"}, []inputEntry{valid}},
 	} {
 		for _, newFormatRequest := range []func(...inputStream) *Request{newJSONRequest, newProtobufRequest} {
 			entries, rejection, err := decodeEntries(newFormatRequest(invalid, newAppStream(valid), invalid))
@@ -195,10 +192,10 @@ func TestInvalidEntriesAreRejectedAndValidOnesKept(t *testing.T) {
 func TestMetadataIsNormalized(t *testing.T) {
 	entries := mustDecode(t, newJSONRequest(newAppStream(
 		inputEntry{Timestamp: testTime, Metadata: pairs{"a.b": "first", "a_b": "last", "1é": "digit", "empty": "", "detected_level": "WARNING"}},
-		inputEntry{Timestamp: testTime, Metadata: pairs{"detected_level": "notice"}})))
-	checkEqual(t, pairs{"a_b": "last", "key_1_": "digit"}, entries[0].Metadata)
+		inputEntry{Timestamp: testTime, Metadata: pairs{"detected_level": "gold", "__error__": "reserved", "": "no name"}})))
+	checkEqual(t, pairs{"a_b": "last", "a_b_2": "first", "key_1_": "digit"}, entries[0].Metadata)
 	checkEqual(t, "warn", entries[0].Level)
-	checkEqual(t, pairs{"detected_level_extracted": "notice"}, entries[1].Metadata)
+	checkEqual(t, pairs{"detected_level_extracted": "gold", "key___error__": "reserved", "key_": "no name"}, entries[1].Metadata)
 }
 
 func TestJSONVariants(t *testing.T) {
@@ -215,17 +212,16 @@ func TestMalformedJSONNamesTheCause(t *testing.T) {
 		`{"stream":[]}`:           "no streams",
 		`{"streams":[]}`:          "no streams",
 		`{"streams":[{"x":"y"}]}`: `no "values" key`,
-		`{"streams":[{"stream":{},"values":[["1800000000000000000","x"]]}]}`:      "at least one label",
-		`{"streams":[{"stream":{"a":1},"values":[["1800000000000000000","x"]]}]}`: `label "a" is not a string`,
-		withEntry(`[1800000000000000000,"x"]`):                                    "timestamp is not a string",
-		withEntry(`["yesterday","x"]`):                                            `invalid timestamp "yesterday"`,
-		withEntry(`["1800000000000000000"]`):                                      "needs a timestamp and a line",
-		withEntry(`["1800000000000000000",{}]`):                                   "line is not a string",
-		withEntry(`["1800000000000000000","x",{"n":1}]`):                          `metadata "n" is not a string`,
-		withEntry(`["1800000000000000000","\x"]`):                                 "a valid escape sequence",
-		withEntry(`["1800000000000000000","x"],`):                                 "invalid JSON",
-		withEntry(`["1800000000000000000","x"]`) + "{}":                           "expected the end of the body",
-		`{"x":` + strings.Repeat("[", 1<<20):                                      "nested more than",
+		`{"streams":[{"stream":{},"values":[["1800000000000000000","x"]]}]}`: "at least one label",
+		withEntry(`{"ts":"yesterday","line":"x"}`):                           "legacy format",
+		withEntry(`[1800000000000000000,"x"]`):                               "timestamp is not a string",
+		withEntry(`["yesterday","x"]`):                                       `invalid timestamp "yesterday"`,
+		withEntry(`["1800000000000000000"]`):                                 "needs a timestamp and a line",
+		withEntry(`["1800000000000000000",{}]`):                              "line is not a string",
+		withEntry(`["1800000000000000000","\x"]`):                            "a valid escape sequence",
+		withEntry(`["1800000000000000000","x"],`):                            "invalid JSON",
+		withEntry(`["1800000000000000000","x"]`) + "{}":                      "expected the end of the body",
+		`{"x":` + strings.Repeat("[", 1<<20):                                 "found the end of the body",
 	} {
 		entries, rejection, err := decodeEntries(newRequest(LokiJSON, []byte(body)))
 		actual := rejection.Message

@@ -2,7 +2,10 @@ package push
 
 import (
 	"bytes"
+	"cmp"
+	"fmt"
 	"slices"
+	"strings"
 	"unicode/utf8"
 
 	"ringlog/internal/model"
@@ -11,14 +14,26 @@ import (
 // unrecognizedLevelName keeps a detected_level that the client sent and that names no level.
 var unrecognizedLevelName = []byte(model.DetectedLevelLabel + model.CollisionSuffix)
 
-// normalizedLogLevel is the level field log.level after normalizeName.
-const normalizedLogLevel = "log_level"
-
 // maxCollectedPairsFactor times the tenant's pair limit bounds the pairs of one entry before equal names are merged.
 const maxCollectedPairsFactor = 4
 
+// pairRank says where a pair comes from. A higher rank overrides the same key, keeps a name that several keys
+// normalize to, and is dropped last.
+type pairRank uint8
+
+const (
+	rankResource pairRank = iota
+	rankScope
+	rankRecord
+	// rankField is that of a field of an OTLP record or scope, such as trace_id. It overrides no attribute.
+	rankField
+)
+
 type metadataPair struct {
 	name, value []byte
+	// key is the name before normalization.
+	key  string
+	rank pairRank
 }
 
 // metadataSummary is the structured metadata of one entry. Its levels are meaningful only if hasPairs is set.
@@ -31,56 +46,93 @@ type metadataSummary struct {
 	clientLevel, fieldLevel, numberLevel model.Level
 }
 
-// addMetadata adds a pair to the next entry. Of pairs with equal names, the last one is kept. name and value must
-// stay unchanged until addEntry.
-func (b *builder) addMetadata(name, value []byte) {
+// addMetadata adds a pair to the next entry. key and value must stay unchanged until addEntry.
+func (b *builder) addMetadata(key, value []byte, rank pairRank) {
 	switch {
 	case len(value) == 0:
-	case len(name) == 0:
-		b.invalidate("structured metadata has an empty name")
-	case len(b.pairs) >= maxCollectedPairsFactor*b.limits.MaxMetadataPairs:
-		if b.problem == "" {
-			b.invalidatePairCount()
-		}
+	case b.hasMaxPairs():
+		b.truncated |= truncatedMetadata
 	default:
-		b.pairs = append(b.pairs, metadataPair{b.normalizeName(name), value})
+		b.pairs = append(b.pairs, metadataPair{b.normalizeName(key), value, viewString(key), rank})
 	}
 }
 
-func (b *builder) invalidatePairCount() {
-	b.invalidate("structured metadata exceeds the limit (max_metadata_pairs) of %d pairs", b.limits.MaxMetadataPairs)
+func (b *builder) hasMaxPairs() bool {
+	return len(b.pairs) >= maxCollectedPairsFactor*b.limits.MaxMetadataPairs
 }
 
-// normalizeName replaces each character outside [a-zA-Z0-9_] with _, and prefixes a leading digit with key_.
+// normalizeName replaces each character outside [a-zA-Z0-9_] with _. It adds the prefix key_ to a name that is then
+// empty, starts with a digit or is reserved.
 func (b *builder) normalizeName(name []byte) []byte {
-	if isValidName(name) {
+	if isValidName(name) && !model.IsErrorLabel(viewString(name)) {
 		return name
 	}
+	const prefix = "key_"
 	start := len(b.scratch)
-	if isDigit(name[0]) {
-		b.scratch = append(b.scratch, "key_"...)
-	}
+	b.scratch = append(b.scratch, prefix...)
 	for _, character := range viewString(name) {
 		if character >= utf8.RuneSelf || !isWordByte[character] {
 			character = '_'
 		}
 		b.scratch = append(b.scratch, byte(character))
 	}
+	if normalized := b.scratch[start+len(prefix):]; len(name) > 0 && !isDigit(name[0]) && !model.IsErrorLabel(viewString(normalized)) {
+		return normalized
+	}
 	return b.scratch[start:]
 }
 
 func comparePairNames(x, y metadataPair) int { return bytes.Compare(x.name, y.name) }
 
-// mergePairs sorts the pending pairs by name, and keeps the last one of each name.
+// mergePairs sorts the pending pairs by name, and makes the names unique.
 func (b *builder) mergePairs() {
 	slices.SortStableFunc(b.pairs, comparePairNames)
-	merged := b.pairs[:0]
-	for i, pair := range b.pairs {
-		if i+1 == len(b.pairs) || !bytes.Equal(pair.name, b.pairs[i+1].name) {
-			merged = append(merged, pair)
+	for i := 1; i < len(b.pairs); i++ {
+		if bytes.Equal(b.pairs[i-1].name, b.pairs[i].name) {
+			b.resolveCollisions()
+			return
 		}
 	}
-	b.pairs = merged
+}
+
+// resolveCollisions removes each sorted pair that is overridden, or that repeats a value under the same name. Of the
+// other pairs with one name, the second gets the suffix _2, and so on. The order of different keys has no effect.
+func (b *builder) resolveCollisions() {
+	// After the reversal, the last pair with a repeated key comes first.
+	slices.Reverse(b.pairs)
+	slices.SortStableFunc(b.pairs, comparePrecedence)
+	b.collidingPairs = append(b.collidingPairs[:0], b.pairs...)
+	b.pairs = b.pairs[:0]
+	var groupStart, suffix int
+	for i, pair := range b.collidingPairs {
+		if i == 0 || !bytes.Equal(pair.name, b.collidingPairs[groupStart].name) {
+			groupStart, suffix = i, 1
+		}
+		if slices.ContainsFunc(b.collidingPairs[groupStart:i], pair.isOverriddenBy) ||
+			i > groupStart && bytes.Equal(pair.value, b.collidingPairs[groupStart].value) {
+			continue
+		}
+		for isTaken := i > groupStart; isTaken; {
+			suffix++
+			pair.name = fmt.Appendf(nil, "%s_%d", b.collidingPairs[i].name, suffix)
+			_, isTaken = slices.BinarySearchFunc(b.collidingPairs, pair, comparePairNames)
+		}
+		b.pairs = append(b.pairs, pair)
+	}
+	slices.SortFunc(b.pairs, comparePairNames)
+}
+
+// comparePrecedence orders by name, then by descending rank, then by key. A key that needed no normalization is first.
+func comparePrecedence(x, y metadataPair) int {
+	if order := comparePairNames(x, y); order != 0 {
+		return order
+	}
+	name := viewString(x.name)
+	return cmp.Or(cmp.Compare(y.rank, x.rank), cmp.Compare(strings.TrimPrefix(x.key, name), strings.TrimPrefix(y.key, name)))
+}
+
+func (p metadataPair) isOverriddenBy(other metadataPair) bool {
+	return p.key == other.key && (p.rank == rankField) == (other.rank == rankField)
 }
 
 // takeClientLevel returns the level of the last pending detected_level pair, or noLevel. It removes each such pair that
@@ -104,28 +156,25 @@ func (b *builder) takeClientLevel() model.Level {
 func (b *builder) takeMetadata() metadataSummary {
 	summary := metadataSummary{hasPairs: true, clientLevel: b.takeClientLevel(), fieldLevel: noLevel, numberLevel: noLevel}
 	b.mergePairs()
-	start, pairCount := len(b.storage), len(b.pairs)
-	for _, pair := range b.pairs {
-		switch name := viewString(pair.name); {
-		case model.IsErrorLabel(name):
-			b.invalidate("structured metadata name %q is reserved", name)
-		case name == "severity_number":
-			summary.numberLevel = parseSeverityNumber(viewString(pair.value))
-		case summary.fieldLevel == noLevel && (isLevelField(name) || name == normalizedLogLevel):
-			summary.fieldLevel = parseLevel(viewString(pair.value))
+	for i := range b.pairs {
+		name, value := viewString(b.pairs[i].name), viewString(b.pairs[i].value)
+		if name == "severity_number" {
+			summary.numberLevel = parseSeverityNumber(value)
+		} else if summary.fieldLevel == noLevel {
+			summary.fieldLevel = parsePairLevel(name, value)
 		}
+	}
+	b.applyMetadataLimits()
+	start := len(b.storage)
+	for i := range b.pairs {
+		pair := &b.pairs[i]
 		b.storage = model.AppendMetadataPair(b.storage, pair.name, pair.value)
 		summary.rawBytes += len(pair.name) + len(pair.value)
 	}
-	if pairCount > b.limits.MaxMetadataPairs {
-		b.invalidatePairCount()
-	}
-	if summary.rawBytes > b.limits.MaxMetadataBytes {
-		b.invalidate("structured metadata has %d bytes; the limit (max_metadata_bytes) is %d", summary.rawBytes, b.limits.MaxMetadataBytes)
-	}
-	if pairCount > 0 {
+	if len(b.pairs) > 0 {
 		summary.encoded = slices.Clip(b.storage[start:])
 	}
+	b.truncated = 0
 	b.checkSize()
 	b.pairs, b.scratch = b.pairs[:0], b.scratch[:0]
 	return summary

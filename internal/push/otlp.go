@@ -1,11 +1,14 @@
 package push
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/hex"
+	"errors"
 	"math"
 	"slices"
 	"strconv"
+	"unicode/utf8"
 
 	"ringlog/internal/model"
 )
@@ -38,24 +41,54 @@ const (
 )
 
 // labelAttributes lists the normalized names of the resource attributes that become stream labels.
-var labelAttributes = []string{"service_name", "service_namespace", "service_instance_id", "deployment_environment_name",
-	"cloud_region", "cloud_availability_zone", "container_name", "k8s_cluster_name", "k8s_namespace_name", "k8s_pod_name",
-	"k8s_container_name", "k8s_deployment_name", "k8s_replicaset_name", "k8s_statefulset_name", "k8s_daemonset_name",
-	"k8s_cronjob_name", "k8s_job_name"}
+var labelAttributes = []string{"service_name", "service_namespace", "service_instance_id", "deployment_environment",
+	"deployment_environment_name", "cloud_region", "cloud_availability_zone", "container_name", "k8s_cluster_name",
+	"k8s_namespace_name", "k8s_pod_name", "k8s_container_name", "k8s_deployment_name", "k8s_replicaset_name",
+	"k8s_statefulset_name", "k8s_daemonset_name", "k8s_cronjob_name", "k8s_job_name"}
+
+const (
+	traceIDBytes = 16
+	spanIDBytes  = 8
+	// pathSeparator joins the keys of nested maps. It normalizes to _, but does not equal a key that contains _.
+	pathSeparator = 0
+)
 
 // otlpDecoder maps OTLP logs to streams and entries.
 type otlpDecoder struct {
 	*builder
 	// inherited holds the metadata of the current resource, followed by that of the current scope.
 	inherited []metadataPair
-	// inheritedProblem is why the current resource or scope makes its entries invalid, or "".
-	inheritedProblem string
+	// inheritedTruncation holds what was truncated in the current resource and scope.
+	inheritedTruncation truncatedParts
 	// path is the flattened name of the attribute being read.
 	path []byte
 	// members is a stack of the members of the maps being formatted.
 	members []metadataPair
 	// transcoded holds the protobuf form of a JSON body.
 	transcoded []byte
+}
+
+// decodeOTLP decodes an export. Each entry gets a copy of its resource and scope attributes, so a small body can
+// expand beyond any limit, and a client cannot know that. Such an export is decoded again with a lower metadata limit.
+func (d *Decoder) decodeOTLP(request *Request, message []byte) {
+	storageLimit := max(d.sizeLimit, 2*d.sizeLimit-len(message))
+	if request.Format == OTLPJSON {
+		message = d.transcodeOTLP(message)
+	}
+	if d.err != nil {
+		return
+	}
+	d.storageLimit = storageLimit
+	d.otlp.decodeProtobuf(&d.builder, message)
+	if !errors.Is(d.err, errTooLarge) {
+		return
+	}
+	d.reset(request, d.limits, d.sizeLimit)
+	d.storageLimit = storageLimit
+	// The other half is for the lengths of the pairs, the stream keys and formatted bodies.
+	d.limits.MaxMetadataBytes = min(d.limits.MaxMetadataBytes,
+		storageLimit/2/max(1, d.countFields(message, exportResourceLogsTag, resourceLogsScopeTag, scopeLogsRecordTag)))
+	d.otlp.decodeProtobuf(&d.builder, message)
 }
 
 func (d *otlpDecoder) decodeProtobuf(builder *builder, message []byte) {
@@ -70,14 +103,14 @@ func (d *otlpDecoder) decodeProtobuf(builder *builder, message []byte) {
 }
 
 func (d *otlpDecoder) decodeResourceLogs(message []byte) {
-	d.addAttributes(d.findField(message, resourceLogsResourceTag), resourceAttributeTag)
-	d.inherited, d.inheritedProblem = d.inherited[:0], ""
+	d.addAttributes(d.findField(message, resourceLogsResourceTag), resourceAttributeTag, rankResource)
+	d.inherited, d.inheritedTruncation = d.inherited[:0], 0
 	d.beginResourceStream()
-	resourcePairCount, resourceProblem := len(d.inherited), d.inheritedProblem
+	resourcePairCount, resourceTruncation := len(d.inherited), d.inheritedTruncation
 	fields := d.readFields(message)
 	for fields.next() {
 		if fields.tag == resourceLogsScopeTag {
-			d.inherited, d.inheritedProblem = d.inherited[:resourcePairCount], resourceProblem
+			d.inherited, d.inheritedTruncation = d.inherited[:resourcePairCount], resourceTruncation
 			d.decodeScopeLogs(fields.bytes)
 		}
 	}
@@ -85,19 +118,21 @@ func (d *otlpDecoder) decodeResourceLogs(message []byte) {
 
 // beginResourceStream divides the pending pairs into stream labels and inherited metadata.
 func (d *otlpDecoder) beginResourceStream() {
-	problem := d.problem
-	d.problem = ""
 	d.mergePairs()
 	for _, pair := range d.pairs {
-		if isLabelAttribute(pair) {
-			d.addLabel(pair.name, pair.value)
+		if !isLabelAttribute(pair) {
+			continue
 		}
+		if !utf8.Valid(pair.value) {
+			pair.value = bytes.ToValidUTF8(pair.value, []byte("\uFFFD"))
+		}
+		d.addLabel(pair.name, d.truncateText(&d.scratch, pair.value, MaxLabelValueBytes, truncatedLabels))
 	}
 	if len(d.labels) == 0 {
 		d.labels = append(d.labels, model.Label{Name: model.ServiceNameLabel, Value: unknownServiceName})
 	}
 	d.pairs = slices.DeleteFunc(d.pairs, isLabelAttribute)
-	d.inheritPairs(problem)
+	d.inheritPairs()
 	d.beginStream()
 }
 
@@ -106,12 +141,16 @@ func isLabelAttribute(pair metadataPair) bool {
 }
 
 // inheritPairs moves the pending pairs out of scratch, so that they can be added to every following entry.
-func (d *otlpDecoder) inheritPairs(problem string) {
+func (d *otlpDecoder) inheritPairs() {
 	d.mergePairs()
+	d.truncatePairs(d.limits.MaxMetadataPairs, d.limits.MaxMetadataBytes)
 	for _, pair := range d.pairs {
-		d.inherited = append(d.inherited, metadataPair{d.store(pair.name), d.store(pair.value)})
+		// The name loses a collision suffix, since a record may still override the key.
+		key := d.store([]byte(pair.key))
+		d.inherited = append(d.inherited, metadataPair{d.store(d.normalizeName(key)), d.store(pair.value), viewString(key), pair.rank})
 	}
-	d.pairs, d.inheritedProblem = d.pairs[:0], cmp.Or(d.inheritedProblem, problem)
+	d.inheritedTruncation |= d.truncated
+	d.pairs, d.truncated = d.pairs[:0], 0
 	d.checkSize()
 }
 
@@ -122,11 +161,11 @@ func (d *otlpDecoder) store(text []byte) []byte {
 
 func (d *otlpDecoder) decodeScopeLogs(message []byte) {
 	scope := d.findField(message, scopeLogsScopeTag)
-	d.addAttributes(scope, scopeAttributeTag)
+	d.addAttributes(scope, scopeAttributeTag, rankScope)
 	d.addField("scope_name", d.findField(scope, scopeNameTag))
 	d.addField("scope_version", d.findField(scope, scopeVersionTag))
-	d.inheritPairs(d.problem)
-	d.problem, d.scratch = "", d.scratch[:0]
+	d.inheritPairs()
+	d.scratch = d.scratch[:0]
 	fields := d.readFields(message)
 	for fields.next() {
 		if fields.tag == scopeLogsRecordTag {
@@ -136,8 +175,6 @@ func (d *otlpDecoder) decodeScopeLogs(message []byte) {
 }
 
 func (d *otlpDecoder) decodeRecord(message []byte) {
-	d.pairs, d.problem = append(d.pairs, d.inherited...), d.inheritedProblem
-	d.addAttributes(message, recordAttributeTag)
 	var eventTime, observedTime uint64
 	var body []byte
 	fields := d.readFields(message)
@@ -160,24 +197,34 @@ func (d *otlpDecoder) decodeRecord(message []byte) {
 		case recordFlagsTag:
 			d.addNumberField("flags", fields.number)
 		case recordTraceIDTag:
-			d.addIDField("trace_id", fields.bytes)
+			d.addIDField("trace_id", fields.bytes, traceIDBytes)
 		case recordSpanIDTag:
-			d.addIDField("span_id", fields.bytes)
+			d.addIDField("span_id", fields.bytes, spanIDBytes)
 		}
 	}
 	if eventTime != 0 {
 		d.addNumberField("observed_timestamp", observedTime)
 	}
+	d.addAttributes(message, recordAttributeTag, rankRecord)
+	d.pairs = slices.Insert(d.pairs, 0, d.inherited...)
+	d.truncated |= d.inheritedTruncation
 	timestamp := cmp.Or(eventTime, observedTime, missingTimestamp)
 	line := d.formatValue(&d.storage, d.readValue(body))
+	line = d.truncateText(&d.storage, line, d.limits.MaxLineBytes, truncatedLine)
 	d.checkSize()
 	d.addEntry(int64(min(timestamp, math.MaxInt64)), line)
 }
 
 // addField adds a field of a record or scope as metadata.
-func (d *otlpDecoder) addField(name string, value []byte) {
-	d.scratch = append(d.scratch, name...)
-	d.addMetadata(d.scratch[len(d.scratch)-len(name):], value)
+func (d *otlpDecoder) addField(name string, value []byte) { d.addPair(name, value, rankField) }
+
+// addPair is addMetadata with a copy of key.
+func (d *otlpDecoder) addPair(key string, value []byte, rank pairRank) {
+	start := len(d.scratch)
+	if len(value) > 0 && !d.hasMaxPairs() {
+		d.scratch = append(d.scratch, key...)
+	}
+	d.addMetadata(d.scratch[start:], value, rank)
 	d.checkSize()
 }
 
@@ -188,23 +235,25 @@ func (d *otlpDecoder) addNumberField(name string, value uint64) {
 	}
 }
 
-func (d *otlpDecoder) addIDField(name string, id []byte) {
-	if start := len(d.scratch); slices.ContainsFunc(id, func(value byte) bool { return value != 0 }) {
+// addIDField omits an ID that has another length than expectedLength or is all zeros, which OTLP defines as invalid.
+func (d *otlpDecoder) addIDField(name string, id []byte, expectedLength int) {
+	if start := len(d.scratch); len(id) == expectedLength && slices.ContainsFunc(id, func(value byte) bool { return value != 0 }) {
 		d.scratch = hex.AppendEncode(d.scratch, id)
 		d.addField(name, d.scratch[start:])
 	}
 }
 
 // addAttributes adds each KeyValue in the field tag of message as metadata.
-func (d *otlpDecoder) addAttributes(message []byte, tag fieldTag) {
+func (d *otlpDecoder) addAttributes(message []byte, tag fieldTag, rank pairRank) {
 	d.path = d.path[:0]
-	d.addNestedAttributes(message, tag, 0)
+	d.addNestedAttributes(message, tag, rank, 0)
 }
 
 // addNestedAttributes prefixes each name with d.path. A map adds one pair for each of its members.
-func (d *otlpDecoder) addNestedAttributes(message []byte, tag fieldTag, depth int) {
+func (d *otlpDecoder) addNestedAttributes(message []byte, tag fieldTag, rank pairRank, depth int) {
 	if depth > maxNestingDepth {
-		d.fail(errTooDeep)
+		d.truncated |= truncatedNesting
+		return
 	}
 	prefixLength := len(d.path)
 	fields := d.readFields(message)
@@ -215,10 +264,10 @@ func (d *otlpDecoder) addNestedAttributes(message []byte, tag fieldTag, depth in
 		name, encodedValue := d.readPair(fields.bytes)
 		d.path = append(d.path[:prefixLength], name...)
 		if value := d.readValue(encodedValue); value.tag == valueMapTag {
-			d.path = append(d.path, '_')
-			d.addNestedAttributes(value.bytes, listElementTag, depth+1)
+			d.path = append(d.path, pathSeparator)
+			d.addNestedAttributes(value.bytes, listElementTag, rank, depth+1)
 		} else {
-			d.addField(viewString(d.path), d.formatValue(&d.scratch, value))
+			d.addPair(viewString(d.path), d.formatValue(&d.scratch, value), rank)
 		}
 	}
 }

@@ -4,35 +4,43 @@ import (
 	"encoding/base64"
 	"encoding/hex"
 	"math"
+	"math/big"
 	"strconv"
 	"strings"
 
+	common "go.opentelemetry.io/proto/otlp/common/v1"
 	logs "go.opentelemetry.io/proto/otlp/logs/v1"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/reflect/protoreflect"
-
-	"ringlog/internal/status"
 )
 
 // exportDescriptor describes the request: LogsData has the same fields as ExportLogsServiceRequest, whose package
 // imports gRPC.
 var exportDescriptor = (*logs.LogsData)(nil).ProtoReflect().Descriptor()
 
-// decodeJSON transcodes OTLP JSON to protobuf, so that both forms share one mapping to entries. protojson does not fit:
-// OTLP writes IDs in hexadecimal, and protojson allocates for each value and rejects invalid UTF-8.
-func (d *otlpDecoder) decodeJSON(builder *builder, scanner *jsonScanner, message []byte) {
-	scanner.reset(builder, message)
-	d.transcoded = transcodeMessage(d.transcoded[:0], scanner, exportDescriptor, 0)
-	scanner.expectEnd()
-	d.decodeProtobuf(builder, d.transcoded)
+var anyValueDescriptor = (*common.AnyValue)(nil).ProtoReflect().Descriptor()
+
+// maxMessageDepth lies below the depth at which values are truncated: one level of a map takes three messages.
+const maxMessageDepth = 4 * maxNestingDepth
+
+// transcodeOTLP converts OTLP JSON to protobuf, so that both forms share one mapping to entries. protojson does not fit:
+// OTLP writes IDs in hexadecimal, and protojson allocates for each value and fails the export for one invalid value.
+func (d *Decoder) transcodeOTLP(message []byte) []byte {
+	d.json.reset(&d.builder, message)
+	d.otlp.transcoded = transcodeMessage(d.otlp.transcoded[:0], &d.json, exportDescriptor, 0)
+	d.json.expectEnd()
+	return d.otlp.transcoded
 }
 
 func transcodeMessage(dst []byte, s *jsonScanner, descriptor protoreflect.MessageDescriptor, depth int) []byte {
-	if depth > maxNestingDepth {
-		s.builder.fail(errTooDeep)
-	}
-	if len(dst) > s.builder.sizeLimit {
+	switch {
+	case len(dst) > s.builder.sizeLimit:
 		s.builder.fail(getSizeError(s.builder.sizeLimit))
+	case depth > maxMessageDepth:
+		s.skipValue(depth)
+		return dst
+	case s.peek() != '{' && descriptor == anyValueDescriptor:
+		return appendBytesField(dst, valueStringTag, s.readText())
 	}
 	fields := descriptor.Fields()
 	for key := range s.readMembers() {
@@ -43,7 +51,7 @@ func transcodeMessage(dst []byte, s *jsonScanner, descriptor protoreflect.Messag
 		switch {
 		case field == nil || s.peek() == 'n':
 			s.skipValue(depth)
-		case field.IsList():
+		case field.IsList() && s.peek() == '[':
 			for range s.readElements() {
 				dst = transcodeField(dst, s, field, depth)
 			}
@@ -54,89 +62,108 @@ func transcodeMessage(dst []byte, s *jsonScanner, descriptor protoreflect.Messag
 	return dst
 }
 
+func appendBytesField(dst []byte, tag fieldTag, value []byte) []byte {
+	return protowire.AppendBytes(protowire.AppendVarint(dst, uint64(tag)), value)
+}
+
 func transcodeField(dst []byte, s *jsonScanner, field protoreflect.FieldDescriptor, depth int) []byte {
-	kind := field.Kind()
-	if kind == protoreflect.StringKind {
-		return protowire.AppendBytes(protowire.AppendTag(dst, field.Number(), protowire.BytesType), s.readString())
-	}
-	if kind != protoreflect.MessageKind && kind != protoreflect.BytesKind {
-		return transcodeNumber(dst, s, field)
+	if field.Kind() != protoreflect.MessageKind {
+		text := s.readText()
+		if extended, isValid := transcodeScalar(dst, field, text); isValid {
+			return extended
+		}
+		return appendInvalidScalar(dst, field, text)
 	}
 	// The length is written afterwards, as a varint padded to 4 bytes.
 	dst = append(protowire.AppendTag(dst, field.Number(), protowire.BytesType), 0, 0, 0, 0)
 	start := len(dst)
-	if kind == protoreflect.MessageKind {
-		dst = transcodeMessage(dst, s, field.Message(), depth+1)
-	} else {
-		dst = transcodeBytes(dst, s, field)
-	}
+	dst = transcodeMessage(dst, s, field.Message(), depth+1)
 	length := len(dst) - start
 	copy(dst[start-4:], []byte{byte(length) | 0x80, byte(length>>7) | 0x80, byte(length>>14) | 0x80, byte(length >> 21)})
 	return dst
 }
 
-func transcodeBytes(dst []byte, s *jsonScanner, field protoreflect.FieldDescriptor) []byte {
-	text := s.readString()
-	var err error
-	if name := field.Name(); name == "trace_id" || name == "span_id" {
-		dst, err = hex.AppendDecode(dst, text)
-	} else {
-		encoding := base64.RawStdEncoding
-		if strings.ContainsAny(viewString(text), "-_") {
-			encoding = base64.RawURLEncoding
-		}
-		dst, err = encoding.AppendDecode(dst, text[:len(strings.TrimRight(viewString(text), "="))])
-	}
-	if err != nil {
-		failField(s, field, text)
+// appendInvalidScalar keeps text, which is not valid for field, as a string value or as an attribute of the record. OTLP
+// defines an invalid ID as absent. The numbers in the other messages are not stored.
+func appendInvalidScalar(dst []byte, field protoreflect.FieldDescriptor, text []byte) []byte {
+	switch parent := field.ContainingMessage(); {
+	case parent == anyValueDescriptor:
+		return appendBytesField(dst, valueStringTag, text)
+	case parent.Name() == "LogRecord" && field.Kind() != protoreflect.BytesKind:
+		pair := appendBytesField(nil, pairNameTag, []byte(field.Name()))
+		pair = appendBytesField(pair, pairValueTag, appendBytesField(nil, valueStringTag, text))
+		return appendBytesField(dst, recordAttributeTag, pair)
 	}
 	return dst
 }
 
-// transcodeNumber reads a number, boolean or enum, with or without quotes.
-func transcodeNumber(dst []byte, s *jsonScanner, field protoreflect.FieldDescriptor) []byte {
-	var text []byte
-	if s.peek() == '"' {
-		text = s.readString()
-	} else {
-		text = s.readLiteral()
+// transcodeScalar appends field with the value text. Numbers, booleans and enums may have had quotes.
+func transcodeScalar(dst []byte, field protoreflect.FieldDescriptor, text []byte) (extended []byte, isValid bool) {
+	tag := fieldTag(field.Number()) << 3
+	kind := field.Kind()
+	if kind == protoreflect.StringKind {
+		return appendBytesField(dst, tag|bytesType, text), true
 	}
-	number, err := parseNumber(viewString(text), field)
-	if err != nil {
-		failField(s, field, text)
+	if kind == protoreflect.BytesKind {
+		var buffer [traceIDBytes]byte
+		value, err := decodeBytes(buffer[:0], field, text)
+		return appendBytesField(dst, tag|bytesType, value), err == nil
 	}
-	switch field.Kind() {
+	number, isValid := parseNumber(viewString(text), field)
+	switch kind {
 	case protoreflect.Fixed64Kind, protoreflect.DoubleKind:
-		return protowire.AppendFixed64(protowire.AppendTag(dst, field.Number(), protowire.Fixed64Type), number)
+		return protowire.AppendFixed64(protowire.AppendVarint(dst, uint64(tag|fixed64Type)), number), isValid
 	case protoreflect.Fixed32Kind:
-		return protowire.AppendFixed32(protowire.AppendTag(dst, field.Number(), protowire.Fixed32Type), uint32(number))
+		return protowire.AppendFixed32(protowire.AppendVarint(dst, uint64(tag|fixed32Type)), uint32(number)), isValid
 	default:
-		return protowire.AppendVarint(protowire.AppendTag(dst, field.Number(), protowire.VarintType), number)
+		return protowire.AppendVarint(protowire.AppendVarint(dst, uint64(tag|varintType)), number), isValid
 	}
+}
+
+func decodeBytes(dst []byte, field protoreflect.FieldDescriptor, text []byte) ([]byte, error) {
+	if name := field.Name(); name == "trace_id" || name == "span_id" {
+		return hex.AppendDecode(dst, text)
+	}
+	encoding := base64.RawStdEncoding
+	if strings.ContainsAny(viewString(text), "-_") {
+		encoding = base64.RawURLEncoding
+	}
+	return encoding.AppendDecode(dst, text[:len(strings.TrimRight(viewString(text), "="))])
 }
 
 // parseNumber returns the bits that protobuf stores for text.
-func parseNumber(text string, field protoreflect.FieldDescriptor) (uint64, error) {
+func parseNumber(text string, field protoreflect.FieldDescriptor) (bits uint64, isValid bool) {
+	bitSize := 32
 	switch field.Kind() {
 	case protoreflect.BoolKind:
 		value, err := strconv.ParseBool(text)
-		return protowire.EncodeBool(value), err
+		return protowire.EncodeBool(value), err == nil
 	case protoreflect.DoubleKind:
 		value, err := strconv.ParseFloat(text, 64)
-		return math.Float64bits(value), err
+		return math.Float64bits(value), err == nil
 	case protoreflect.Int32Kind, protoreflect.Int64Kind:
-		value, err := strconv.ParseInt(text, 10, 64)
-		return uint64(value), err
+		value, err := strconv.ParseInt(normalizeInteger(text), 10, 64)
+		return uint64(value), err == nil
 	case protoreflect.Fixed64Kind:
-		return strconv.ParseUint(text, 10, 64)
+		bitSize = 64
 	case protoreflect.EnumKind:
 		if value := field.Enum().Values().ByName(protoreflect.Name(text)); value != nil {
-			return uint64(value.Number()), nil
+			return uint64(value.Number()), true
 		}
 	}
-	return strconv.ParseUint(text, 10, 32)
+	value, err := strconv.ParseUint(normalizeInteger(text), 10, bitSize)
+	return value, err == nil
 }
 
-func failField(s *jsonScanner, field protoreflect.FieldDescriptor, text []byte) {
-	s.builder.fail(status.Errorf(status.InvalidArgument, "invalid OTLP JSON before byte %d: %.100q is not a valid %s", s.offset, text, field.JSONName()))
+// normalizeInteger rewrites a 64-bit integer that has a fraction or an exponent, such as 1.0 or 1e3, in plain digits.
+func normalizeInteger(text string) string {
+	const maxLength, precisionBits = 40, 256
+	if len(text) > maxLength || !strings.ContainsAny(text, ".eE") {
+		return text
+	}
+	number, _, err := big.ParseFloat(text, 10, precisionBits, big.ToNearestEven)
+	if err != nil || !number.IsInt() || number.MantExp(nil) > 64 {
+		return text
+	}
+	return number.Text('f', 0)
 }

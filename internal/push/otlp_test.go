@@ -9,8 +9,6 @@ import (
 	resource "go.opentelemetry.io/proto/otlp/resource/v1"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
-
-	"ringlog/internal/status"
 )
 
 const otlpExample = `{"resourceLogs": [{
@@ -92,37 +90,5 @@ func TestInvalidOTLPRecordsAreCounted(t *testing.T) {
 	entries, rejection, err := decodeEntries(newOTLPRequest(t, nil, &logs.LogRecord{TimeUnixNano: 1}, &logs.LogRecord{}, &logs.LogRecord{TimeUnixNano: 1 << 63}))
 	if err != nil || len(entries) != 1 || rejection.EntryCount != 2 {
 		t.Errorf("expected 1 entry and 2 rejected; actual %d, %+v, error %v", len(entries), rejection, err)
-	}
-	entries, rejection, err = decodeEntries(newOTLPRequest(t, []*common.KeyValue{newStringAttribute("", "x")}, &logs.LogRecord{}, &logs.LogRecord{}))
-	if err != nil || len(entries) != 0 || !strings.Contains(rejection.Message, "2 entries rejected, 0 accepted; first cause: structured metadata has an empty name") {
-		t.Errorf("expected an invalid resource to reject both records; actual %d entries, %+v, error %v", len(entries), rejection, err)
-	}
-}
-
-func TestOTLPExpansionAndNestingAreBounded(t *testing.T) {
-	largeResource := []*common.KeyValue{newStringAttribute("large", strings.Repeat("x", 60_000))}
-	checkEqual(t, 100, len(mustDecode(t, newOTLPRequest(t, largeResource, make([]*logs.LogRecord, 100)...))))
-
-	array, attribute := &common.AnyValue{}, newStringAttribute("k", "v")
-	for range 2 * maxNestingDepth {
-		array = &common.AnyValue{Value: &common.AnyValue_ArrayValue{ArrayValue: &common.ArrayValue{Values: []*common.AnyValue{array}}}}
-		attribute = &common.KeyValue{Key: "k", Value: &common.AnyValue{Value: &common.AnyValue_KvlistValue{
-			KvlistValue: &common.KeyValueList{Values: []*common.KeyValue{attribute}}}}}
-	}
-	const recordPrefix = `{"resourceLogs":[{"scopeLogs":[{"logRecords":[{`
-	for expected, requests := range map[status.Code][]*Request{
-		status.TooLarge: {newOTLPRequest(t, largeResource, make([]*logs.LogRecord, 100_000)...)},
-		status.InvalidArgument: {
-			newOTLPRequest(t, nil, &logs.LogRecord{Body: array}),
-			newOTLPRequest(t, []*common.KeyValue{attribute}),
-			newRequest(OTLPJSON, []byte(recordPrefix+`"body":`+strings.Repeat(`{"arrayValue":{"values":[`, 100_000))),
-			newRequest(OTLPJSON, []byte(recordPrefix+`"traceId":"not hexadecimal"}]}]}]}`)),
-		},
-	} {
-		for i, request := range requests {
-			if _, _, err := decodeEntries(request); err == nil || status.GetCode(err) != expected {
-				t.Errorf("request %d: expected status %d, actual error %v", i, expected, err)
-			}
-		}
 	}
 }

@@ -74,7 +74,8 @@ func appendScalar(dst []byte, value anyValue) []byte {
 // appendJSON appends value as compact JSON with sorted keys.
 func (d *otlpDecoder) appendJSON(dst []byte, value anyValue, depth int) []byte {
 	if depth > maxNestingDepth {
-		d.fail(errTooDeep)
+		d.truncated |= truncatedNesting
+		return append(dst, `"`+truncationSuffix+`"`...)
 	}
 	if len(dst)+len(value.bytes) > d.sizeLimit {
 		d.fail(getSizeError(d.sizeLimit))
@@ -120,7 +121,7 @@ func (d *otlpDecoder) appendJSONObject(dst, message []byte, depth int) []byte {
 			d.fail(getSizeError(d.sizeLimit))
 		} else if fields.tag == listElementTag {
 			name, value := d.readPair(fields.bytes)
-			d.members = append(d.members, metadataPair{name, value})
+			d.members = append(d.members, metadataPair{name: name, value: value})
 		}
 	}
 	members := d.members[start:]

@@ -85,6 +85,20 @@ func (b *builder) findField(message []byte, tag fieldTag) (value []byte) {
 	return value
 }
 
+// countFields returns the number of values at path, which lists length-delimited fields from the outermost.
+func (b *builder) countFields(message []byte, path ...fieldTag) (count int) {
+	if len(path) == 0 {
+		return 1
+	}
+	fields := b.readFields(message)
+	for fields.next() {
+		if fields.tag == path[0] {
+			count += b.countFields(fields.bytes, path[1:]...)
+		}
+	}
+	return count
+}
+
 // readPair returns fields 1 and 2 of message, which are the name and value in both Loki and OTLP pairs.
 func (b *builder) readPair(message []byte) (name, value []byte) {
 	fields := b.readFields(message)

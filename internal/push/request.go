@@ -27,7 +27,7 @@ const (
 	// MaxFutureSkew is how far a timestamp may lie after the arrival time.
 	MaxFutureSkew   = 10 * time.Minute
 	maxEmptyStreams = 50_000
-	// maxNestingDepth limits the nesting of JSON values and of OTLP attribute values.
+	// maxNestingDepth is the depth at which OTLP values are truncated, and beyond which skipped JSON is not validated.
 	maxNestingDepth = 128
 )
 
@@ -54,12 +54,15 @@ const (
 // Encoding is the outer compression of a body. The numbers are sent between nodes.
 type Encoding uint8
 
-// The encodings. Deflate accepts both the zlib container and raw deflate, since clients disagree.
+// The encodings. Since clients disagree, Deflate accepts both the zlib container and raw deflate, and Snappy both the
+// block and the framed format.
 const (
 	Identity Encoding = iota
 	Gzip
 	Deflate
 	Snappy
+	Zstd
+	LZ4
 )
 
 // Request is one undecoded push. Decoding it gives the same entries on every node.
@@ -112,13 +115,17 @@ func parseEncoding(contentEncoding string) (Encoding, error) {
 		return Identity, nil
 	case "gzip", "x-gzip":
 		return Gzip, nil
-	case "deflate":
+	case "deflate", "zlib":
 		return Deflate, nil
-	case "snappy":
+	case "snappy", "x-snappy-framed":
 		return Snappy, nil
+	case "zstd":
+		return Zstd, nil
+	case "lz4":
+		return LZ4, nil
 	}
 	return 0, status.Errorf(status.UnsupportedMediaType,
-		"unsupported Content-Encoding %.100q; expected gzip, deflate or snappy", contentEncoding)
+		"unsupported Content-Encoding %.100q; expected gzip, deflate, zlib, snappy, zstd or lz4", contentEncoding)
 }
 
 // HashIdempotencyKey returns the hash that key adds to the origin of its entries. It is 0 only for the empty key.
