@@ -16,8 +16,8 @@ type Entry struct {
 	Timestamp int64
 	Line      []byte
 	Metadata  Metadata
-	// Origin is the hash of the push's Idempotency-Key if it has one; otherwise 0 if Timestamp has sub-millisecond
-	// digits; otherwise the hash of the push's content.
+	// Origin is 0 if the push has no Idempotency-Key, some timestamp of the run has sub-millisecond digits, and no other
+	// entry of the run has this Timestamp. Otherwise it is the hash of the push's content and key.
 	Origin uint64
 	// Arrival is when a distributor received the push, in Unix microseconds. All entries of a push share it.
 	Arrival int64
