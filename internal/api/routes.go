@@ -18,6 +18,7 @@ func (s *server) registerRoutes() {
 	s.handlePublic("GET "+lokiPrefix+"/status/buildinfo", serveBuildInfo)
 
 	s.handleTenant("POST "+lokiPrefix+"/push", tenant.ScopeWrite, writeTextError, s.serveLokiPush)
+	s.handleTenant("POST /api/prom/push", tenant.ScopeWrite, writeTextError, s.serveLokiPush)
 	s.handleTenant("POST /otlp/v1/logs", tenant.ScopeWrite, writeOTLPError, s.serveOTLPPush)
 	for _, method := range []string{http.MethodGet, http.MethodPost, http.MethodPut, http.MethodDelete} {
 		s.handleTenant(method+" "+lokiPrefix+"/delete", tenant.ScopeWrite, writeTextError, serveDelete)
