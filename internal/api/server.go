@@ -16,6 +16,7 @@ import (
 	"ringlog/internal/model"
 	"ringlog/internal/query/querier"
 	"ringlog/internal/query/tail"
+	"ringlog/internal/receipt"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/membership"
 	"ringlog/internal/status"
@@ -156,6 +157,7 @@ func (s *server) handle(pattern string, writeError errorWriter, serve handler) {
 	s.mux.Handle(pattern, promhttp.InstrumentHandlerDuration(duration, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		// A shared cache does not know that the tenant and the token are part of a response's key.
 		writer.Header().Set("Cache-Control", "no-store")
+		receipt.Issue(writer, request)
 		if request.ContentLength != 0 {
 			// net/http clears the deadline at the end of the body. An error means that the connection is closed.
 			_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(requestBodyTimeout))
