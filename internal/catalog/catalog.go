@@ -11,14 +11,39 @@ import (
 // sharedReadTimeout bounds a manifest read that outlives the request that started it.
 const sharedReadTimeout = 15 * time.Second
 
+// ReadSharer returns the result of read, or that of a running call with the same key.
+type ReadSharer func(ctx context.Context, key string, read func(context.Context) (*Manifest, error)) (*Manifest, error)
+
+func newSystemReadSharer() ReadSharer {
+	var reads singleflight.Group
+	return func(ctx context.Context, key string, read func(context.Context) (*Manifest, error)) (*Manifest, error) {
+		results := reads.DoChan(key, func() (any, error) {
+			readContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), sharedReadTimeout)
+			defer cancel()
+			return read(readContext)
+		})
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case result := <-results:
+			return result.Val.(*Manifest), result.Err
+		}
+	}
+}
+
 // Catalog is a Store whose concurrent reads of one manifest share a bucket request.
 type Catalog struct {
 	*Store
-	reads singleflight.Group
+	shareRead ReadSharer
 }
 
 // New returns a Catalog.
-func New(config Config) *Catalog { return &Catalog{Store: NewStore(config)} }
+func New(config Config) *Catalog {
+	if config.ShareRead == nil {
+		config.ShareRead = newSystemReadSharer()
+	}
+	return &Catalog{Store: NewStore(config), shareRead: config.ShareRead}
+}
 
 // GetManifest returns a manifest of the tenant that is fresh enough for marks, from the cache if possible.
 func (c *Catalog) GetManifest(ctx context.Context, tenant string, marks Marks) (*Manifest, error) {
@@ -27,15 +52,7 @@ func (c *Catalog) GetManifest(ctx context.Context, tenant string, marks Marks) (
 		return manifest, nil
 	}
 	// Callers share a read only if they require the same logical time, which every one of them has seen pass.
-	results := c.reads.DoChan(fmt.Sprintf("%d/%s", required, tenant), func() (any, error) {
-		readContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), sharedReadTimeout)
-		defer cancel()
-		return c.refreshManifest(readContext, tenant)
+	return c.shareRead(ctx, fmt.Sprintf("%d/%s", required, tenant), func(ctx context.Context) (*Manifest, error) {
+		return c.refreshManifest(ctx, tenant)
 	})
-	select {
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	case result := <-results:
-		return result.Val.(*Manifest), result.Err
-	}
 }

@@ -2,7 +2,7 @@
 // each partition a ledger of its published level-0 objects. docs/formats/catalog.md describes the formats.
 //
 // Store is the protocol. It is sequential code that takes time, randomness and parallelism from an Environment and
-// holds no lock during I/O, so a simulation can replay it exactly. Catalog adds request coalescing for production.
+// holds no lock during I/O, so a simulation can replay it exactly. Catalog adds request coalescing.
 package catalog
 
 import (
@@ -68,6 +68,8 @@ type Config struct {
 	CacheBytes int64
 	// Environment defaults to NewSystemEnvironment().
 	Environment *Environment
+	// ShareRead lets a simulation replace the goroutine of a Catalog's shared read.
+	ShareRead ReadSharer
 	// PageLimits is for tests, which need deep manifests with few objects.
 	PageLimits PageLimits
 }

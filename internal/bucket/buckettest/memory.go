@@ -25,6 +25,8 @@ type Hook func(ctx context.Context, operation bucket.Operation, key string, appl
 
 // Memory is a bucket.Bucket on the heap. As in S3, equal contents have equal ETags.
 type Memory struct {
+	// Now supplies the modification times. It may be replaced before the first operation.
+	Now     func() time.Time
 	hook    atomic.Pointer[Hook]
 	mutex   sync.Mutex
 	objects map[string]memoryObject
@@ -37,7 +39,7 @@ type memoryObject struct {
 }
 
 // NewMemory returns an empty bucket.
-func NewMemory() *Memory { return &Memory{objects: map[string]memoryObject{}} }
+func NewMemory() *Memory { return &Memory{Now: time.Now, objects: map[string]memoryObject{}} }
 
 // SetHook makes hook intercept all later operations. A nil hook removes the current one.
 func (m *Memory) SetHook(hook Hook) { m.hook.Store(&hook) }
@@ -93,13 +95,13 @@ func (m *Memory) ReadRange(ctx context.Context, key string, offset int64, dst []
 	})
 }
 
-func newMemoryObject(data []byte) memoryObject {
-	return memoryObject{data: bytes.Clone(data), etag: bucket.ETag(strconv.FormatUint(xxh3.Hash(data), 16)), modified: time.Now()}
+func (m *Memory) newObject(data []byte) memoryObject {
+	return memoryObject{data: bytes.Clone(data), etag: bucket.ETag(strconv.FormatUint(xxh3.Hash(data), 16)), modified: m.Now()}
 }
 
 // Put implements bucket.Bucket.
 func (m *Memory) Put(ctx context.Context, key string, data []byte) error {
-	object := newMemoryObject(data)
+	object := m.newObject(data)
 	return m.runOperation(ctx, bucket.OperationPut, key, func() error {
 		m.objects[key] = object
 		return nil
@@ -108,7 +110,7 @@ func (m *Memory) Put(ctx context.Context, key string, data []byte) error {
 
 // PutIf implements bucket.Bucket.
 func (m *Memory) PutIf(ctx context.Context, key string, data []byte, expected bucket.ETag) (bucket.ETag, error) {
-	object := newMemoryObject(data)
+	object := m.newObject(data)
 	err := m.runOperation(ctx, bucket.OperationPutIf, key, func() error {
 		if m.objects[key].etag != expected {
 			return bucket.ErrConditionFailed
