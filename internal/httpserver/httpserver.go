@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/netip"
 	"strings"
+	"sync"
 	"time"
 )
 
@@ -18,7 +19,7 @@ const (
 	maxStreamCount    = 100
 	streamWindowBytes = 64 << 10
 	// shutdownTimeout is how long requests in progress may take once the server stops.
-	shutdownTimeout = 2 * time.Second
+	shutdownTimeout = 10 * time.Second
 )
 
 // Serve serves handler on listener until ctx is done or the listener fails. Timeouts on request and response bodies
@@ -40,6 +41,7 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, log
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetHTTP2(true)
 	server.Protocols.SetUnencryptedHTTP2(true)
+	closeNewConnectionsAtShutdown(server)
 	result := make(chan error, 1)
 	go func() { result <- server.Serve(listener) }()
 	select {
@@ -53,6 +55,23 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, log
 		return server.Close()
 	}
 	return nil
+}
+
+// closeNewConnectionsAtShutdown keeps a connection that has sent no request from delaying server.Shutdown.
+func closeNewConnectionsAtShutdown(server *http.Server) {
+	var newConnections sync.Map
+	server.ConnState = func(socket net.Conn, state http.ConnState) {
+		if state == http.StateNew {
+			newConnections.Store(socket, struct{}{})
+		} else {
+			newConnections.Delete(socket)
+		}
+	}
+	server.RegisterOnShutdown(func() {
+		for socket := range newConnections.Range {
+			socket.(net.Conn).Close()
+		}
+	})
 }
 
 // IsLoopback reports whether address, a host with an optional port, is localhost or a loopback IP address. It resolves

@@ -1,6 +1,7 @@
 package httpserver
 
 import (
+	"context"
 	"crypto/ed25519"
 	"crypto/tls"
 	"crypto/x509"
@@ -105,7 +106,7 @@ func TestActiveClientsBeyondTheLimitAreServedBesideWebSockets(t *testing.T) {
 	url := "http://" + startServer(t, "").Addr().String()
 	var sockets []*websocket.Conn
 	for index := range testConnectionLimit {
-		socket, response, err := websocket.Dial(t.Context(), url+"/websocket", nil)
+		socket, response, err := websocket.Dial(t.Context(), url+"/websocket", nil) //nolint:bodyclose // Dial closes it.
 		if index < testConnectionLimit/2 {
 			requireNoError(t, err)
 			socket.CloseRead(t.Context())
@@ -159,9 +160,33 @@ func TestTLSOffersHTTP2AndFollowsTheCertificateFiles(t *testing.T) {
 	// The WebSocket needs a new connection, with HTTP/1.1, while the file is incomplete.
 	requireNoError(t, os.Truncate(path, 100))
 	time.Sleep(certificateReloadInterval)
-	socket, _, err := websocket.Dial(t.Context(), url+"/websocket", &websocket.DialOptions{HTTPClient: &http.Client{Transport: transport}})
+	socket, _, err := websocket.Dial(t.Context(), url+"/websocket", &websocket.DialOptions{HTTPClient: &http.Client{Transport: transport}}) //nolint:bodyclose // Dial closes it.
 	requireNoError(t, err)
 	requireNoError(t, socket.Close(websocket.StatusNormalClosure, ""))
 	renewed := writeCertificate(t, path)
 	waittest.WaitUntil(t, time.Minute, "the server has the new certificate", func() bool { return sendRequest(renewed, url, "HTTP/2.0") == nil })
+}
+
+func TestShutdownFinishesRequestsAndClosesConnectionsWithoutOne(t *testing.T) {
+	for _, protocol := range []string{"HTTP/1.1", "HTTP/2.0"} {
+		listener, err := Listen(ListenConfig{Address: "127.0.0.1:0", MemoryLimit: 1 << 30})
+		requireNoError(t, err)
+		unused, err := net.Dial("tcp", listener.Addr().String())
+		requireNoError(t, err)
+		defer unused.Close()
+		ctx, cancel := context.WithCancel(t.Context())
+		handler := func(http.ResponseWriter, *http.Request) {
+			cancel()
+			// By itself, net/http closes the connection after 5 s.
+			_ = unused.SetReadDeadline(time.Now().Add(4 * time.Second))
+			if _, err := io.ReadAll(unused); err != nil {
+				t.Errorf("expected the unused connection to be closed, actual error %v", err)
+			}
+		}
+		go func() { _ = Serve(ctx, listener, http.HandlerFunc(handler), discardLogger) }()
+		transport := &http.Transport{Protocols: new(http.Protocols)}
+		transport.Protocols.SetHTTP1(protocol == "HTTP/1.1")
+		transport.Protocols.SetUnencryptedHTTP2(true)
+		requireNoError(t, sendRequest(transport, "http://"+listener.Addr().String(), protocol))
+	}
 }

@@ -229,4 +229,6 @@ func setOverrides(t *testing.T, registry *Registry, tenant string, changes Overr
 	return registry.UpdateOverrides(t.Context(), tenant, true, func(current Overrides) (Overrides, error) { return current.Merge(changes), nil })
 }
 
-func getPageKey(registry *Registry, index int) string { return registry.content.Load().root.Value.Pages[index].Key }
+func getPageKey(registry *Registry, index int) string {
+	return registry.content.Load().root.Value.Pages[index].Key
+}
