@@ -48,3 +48,24 @@ Ten idle tails raised the CPU use of the three nodes together from 3.2% to 9.6% 
 
 Each poll transfers the header, 61 bytes, of every unflushed record of the tenant from two replicas, and the tails of one
 tenant do not share polls. A list request that names the IDs to omit would make a poll proportional to what is new.
+
+## Recognizing flushed pushes, and late entries
+
+**Problem.** The tail reread every level-0 object for entries that had arrived in the last 15 s, and relied on its history of
+105,000 entries to remove them. Above 7,000 entries a second the history had evicted some, and they were reported as dropped
+although they had been sent (62% at 100,000 lines/s). A late entry inside an evicted time range was reported instead of sent. Every
+publication also made the tail scan all new tenant objects, one 2 MB batch at a time, which is the likely cause of lags of minutes.
+
+| Option | Result |
+| --- | --- |
+| A larger history | 12 MB for each tail at 100,000 lines/s, and it fails again at a higher rate |
+| Compare the entry count of the read records with the section's | Wrong: a flush removes duplicates, so a missed record can hide behind a resend |
+| Skip entries whose `Arrival` was read | Silent loss: at 1,000 pushes/s, two share a microsecond about once a second |
+| Keep flushed records on the replicas for tails | Still needs the object path after a restart or a ring change |
+| **Skip by `Arrival`, and compare a digest of each push** | Exact, with 24 bytes for each push. Only a push whose digest differs is read again |
+
+For a late entry, the store decides: a resent entry has a copy with an earlier `Arrival`. The first version of that lookup selected
+by timestamp, and failed in its first end-to-end test, where 5,000 lines share one. It now selects by identity hash.
+
+The manifest is searched only if its sources name a level-0 object that the tail had not listed. A tail that cannot finish a read in
+a minute sends what it has queued, and closes with a reason that says that entries are missing.

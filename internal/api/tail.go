@@ -137,9 +137,12 @@ func (s *server) monitorTail(ctx context.Context, request *http.Request, connect
 		if err != nil && status.GetCode(err) == status.Unauthenticated {
 			return err
 		}
-		pingContext, cancel := context.WithTimeout(ctx, pingInterval)
-		// A late pong is not an error: tailWriteTimeout and TCP detect a client that is gone.
-		_ = connection.Ping(pingContext)
-		cancel()
+		// A late pong is not an error: tailWriteTimeout and TCP detect a client that is gone. The library closes the
+		// connection if the context ends during the write, so a ping gets as much time as a message.
+		go func() {
+			pingContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), tailWriteTimeout)
+			defer cancel()
+			_ = connection.Ping(pingContext)
+		}()
 	}
 }

@@ -119,6 +119,12 @@ func (s *Store) readManifest(ctx context.Context, tenant string, previous rootSn
 // Version increases with each change of the manifest. It is 0 for a tenant without a stored manifest.
 func (m *Manifest) Version() uint64 { return m.snapshot.Version }
 
+// ListSources returns the level-0 objects of each partition's latest publications. Unless isComplete, it may omit whole
+// partitions. The caller must not modify the result.
+func (m *Manifest) ListSources() (sources []Source, isComplete bool) {
+	return m.snapshot.Value.Sources, len(m.snapshot.Value.Sources) < maxSources
+}
+
 // GetSourceIDs returns level-0 objects of the partition whose entries the manifest is known to cover.
 func (m *Manifest) GetSourceIDs(partition model.PartitionID) model.IDSet {
 	return m.snapshot.Value.getSourceIDs(partition)

@@ -171,8 +171,8 @@ func (g *generator) generateLabelFilter(depth int) stage {
 		literal := pick(g, q.literals...)
 		threshold, _ := q.parse(literal)
 		return stage{q.name + operator + literal, func(e *entry) bool {
-			text, exists := e.labels[q.name]
-			if !exists {
+			text := e.labels[q.name]
+			if text == "" {
 				return false
 			}
 			value, err := q.parse(text)

@@ -88,7 +88,9 @@ func (q *query) materializeEntries(pipeline *logql.Pipeline, candidates []*candi
 type logQuery struct {
 	cellPlanner
 	direction Direction
-	sources   *snapshot.Tracker
+	// identities is as in entryParameters. It requires the direction Forward.
+	identities []uint64
+	sources    *snapshot.Tracker
 	// retainedBytes is the memory of the entries that earlier searches found.
 	retainedBytes int64
 }

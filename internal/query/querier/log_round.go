@@ -25,7 +25,7 @@ type plannedScan struct {
 // result exceeds its share therefore returns only a preview. The previews together show where the result ends, and the
 // scans that have entries before that point run again with it as their bound.
 func (s *logSearch) runScans(ctx context.Context, scans []*plannedScan) error {
-	err := s.callScans(ctx, scans, s.bounds, len(scans) > minDirectScans)
+	err := s.callScans(ctx, scans, s.bounds, len(scans) > minDirectScans && s.identities == nil)
 	if err == nil {
 		bounds := s.narrowByPreviews(scans)
 		repeated := slices.DeleteFunc(slices.Clone(scans), func(scan *plannedScan) bool {
@@ -92,7 +92,7 @@ func (s *logSearch) callScan(ctx context.Context, scan *plannedScan, bounds cell
 	scan.blocks = s.removePastCutoff(scan.blocks)
 	parameters := &entryParameters{
 		Pipeline: s.pipeline, Cell: bounds, Direction: s.direction, Limit: s.collector.limit, Cutoff: s.collector.cutoff,
-		Records: scan.records, MaxResultBytes: maxResultBytes,
+		Records: scan.records, MaxResultBytes: maxResultBytes, Identities: s.identities,
 	}
 	s.stateMutex.Unlock()
 	parameters.Objects = groupBlocks(slices.DeleteFunc(slices.Clone(scan.blocks), func(selected selectedBlock) bool {

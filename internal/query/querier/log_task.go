@@ -32,6 +32,8 @@ type entryParameters struct {
 	Records *recordBatch   `cbor:"7,keyasint"`
 	// MaxResultBytes, unless it is 0, is the size above which the result is a preview.
 	MaxResultBytes int64 `cbor:"8,keyasint"`
+	// Identities, unless it is empty, is sorted and selects only the entries whose StoredEntry.HashIdentity it has.
+	Identities []uint64 `cbor:"9,keyasint,omitempty"`
 }
 
 // entryResult has either the entries, or only their timestamps in result order.
@@ -42,10 +44,11 @@ type entryResult struct {
 
 // entryScan scans one source at a time into a collector, which removes the duplicates.
 type entryScan struct {
-	task      *task
-	options   block.ScanOptions
-	processor *logql.Processor
-	collector collector
+	task       *task
+	options    block.ScanOptions
+	processor  *logql.Processor
+	collector  collector
+	identities []uint64
 }
 
 func (t *task) collectEntries(ctx context.Context, parameters *entryParameters) (entryResult, error) {
@@ -55,6 +58,7 @@ func (t *task) collectEntries(ctx context.Context, parameters *entryParameters) 
 	}
 	scan := &entryScan{
 		task: t, options: newScanOptions(pipeline, parameters.Cell), processor: pipeline.NewProcessor(),
+		identities: parameters.Identities,
 		collector: collector{
 			direction: parameters.Direction, limit: parameters.Limit, cutoff: parameters.Cutoff,
 			maxExtraTies: t.sizes.maxExtraTies,
@@ -172,6 +176,11 @@ func (s *entryScan) collectRun(run model.Run) error {
 		entry := &run.Entries[index]
 		if !s.collector.admits(position{Timestamp: entry.Timestamp, Key: run.Key}) {
 			break
+		}
+		if len(s.identities) > 0 {
+			if _, isListed := slices.BinarySearch(s.identities, StoredEntry{run.Key, entry}.HashIdentity()); !isListed {
+				continue
+			}
 		}
 		if s.processor.Matches(entry) {
 			if ownedKey == nil {

@@ -100,6 +100,8 @@ type Config struct {
 	Bucket  *bucket.Sharded
 	// GetRetention returns the age beyond which the tenant's entries are hidden, or 0 if there is none.
 	GetRetention func(tenant string) time.Duration
+	// Now returns the corrected time of day. The default is time.Now.
+	Now func() time.Time
 	// MemoryBytes covers caches, scans and results. It is raised to MinMemoryBytes.
 	MemoryBytes int64
 	// Timeout bounds a query, its wait in the queue included. The default is DefaultTimeout.
@@ -160,6 +162,9 @@ func New(config Config) *Querier {
 	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
 	config.MaxSeries = cmp.Or(config.MaxSeries, DefaultMaxSeries)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
+	if config.Now == nil {
+		config.Now = time.Now
+	}
 	q := &Querier{config: config, cpu: cpuslot.NewScheduler(cpuload.GetCoreCount())}
 	q.sizes = taskSizes{
 		minScanBytes:     8 << 20,
@@ -216,7 +221,7 @@ func (q *Querier) getMemoryShare(percent int64) int64 { return q.config.MemoryBy
 // clampToRetention returns the part of timeRange that has not expired.
 func (q *Querier) clampToRetention(tenant string, timeRange model.TimeRange) model.TimeRange {
 	if retention := q.config.GetRetention(tenant); retention > 0 {
-		timeRange.Min = max(timeRange.Min, time.Now().UnixNano()-int64(retention))
+		timeRange.Min = max(timeRange.Min, q.config.Now().UnixNano()-int64(retention))
 	}
 	return timeRange
 }

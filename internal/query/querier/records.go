@@ -31,6 +31,10 @@ type recordBatch struct {
 
 // batchRecords groups records for their holders, keeping their order.
 func (q *query) batchRecords(taken *snapshot.Snapshot, records []*quorum.ListedRecord) []*recordBatch {
+	return q.batchRecordsBySize(taken.Ring, records, q.sizes.recordBatchBytes)
+}
+
+func (q *Querier) batchRecordsBySize(listedRing *ring.Ring, records []*quorum.ListedRecord, maxBytes int64) []*recordBatch {
 	type holderSet struct {
 		partition model.PartitionID
 		holders   [model.ReplicaCount]model.NodeID
@@ -42,7 +46,7 @@ func (q *query) batchRecords(taken *snapshot.Snapshot, records []*quorum.ListedR
 		return set, getScanWeight(record.EntryCount, record.RawBytes, true)
 	}
 	batchCounts := map[holderSet]int{}
-	for _, grouped := range makeBatches(records, q.sizes.recordBatchBytes, describe) {
+	for _, grouped := range makeBatches(records, maxBytes, describe) {
 		created := &recordBatch{Partition: grouped.group.partition, records: grouped.items}
 		for _, record := range grouped.items {
 			created.IDs = append(created.IDs, record.ID)
@@ -50,7 +54,7 @@ func (q *query) batchRecords(taken *snapshot.Snapshot, records []*quorum.ListedR
 			created.RawBytes += record.RawBytes
 			created.MaxStoredBytes = max(created.MaxStoredBytes, record.Size)
 		}
-		created.setHolders(taken.Ring, q.config.NodeID, batchCounts[grouped.group])
+		created.setHolders(listedRing, q.config.NodeID, batchCounts[grouped.group])
 		batches, batchCounts[grouped.group] = append(batches, created), batchCounts[grouped.group]+1
 	}
 	return batches

@@ -1,7 +1,6 @@
 package tail
 
 import (
-	"encoding/binary"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -42,6 +41,8 @@ const (
 	entryIsRepeated
 	// entryIsUndecided means that the entry is either new or a copy of one that the history has evicted.
 	entryIsUndecided
+	// entryIsUndecidable means that the store cannot tell either. The entry is reported as dropped.
+	entryIsUndecidable
 )
 
 // history recognizes copies of entries in bounded memory. Of evicted entries it keeps only the time ranges, so that it
@@ -50,29 +51,51 @@ type history struct {
 	// generations is oldest first.
 	generations []generation
 	evicted     *timeRanges
+	// backlog holds the sorted identities of the entries that a query found. The follower does not know that they were
+	// read, so they are never evicted.
+	backlog []uint64
 }
 
-func newHistory() *history { return &history{evicted: newTimeRanges()} }
+func newHistory(backlog []querier.StoredEntry) *history {
+	created := &history{evicted: newTimeRanges()}
+	for _, entry := range backlog {
+		created.backlog = append(created.backlog, entry.HashIdentity())
+	}
+	slices.Sort(created.backlog)
+	return created
+}
 
-// add records entry, and returns what was known about it before.
-func (h *history) add(entry querier.StoredEntry) entryStatus {
-	keyHash := xxh3.Hash(entry.Key)
-	bucket, identity := keyHash%streamBucketCount, hashIdentity(keyHash, entry.Entry)
+// entryID is what a history needs of an entry.
+type entryID struct {
+	streamBucket, identity uint64
+	timestamp              int64
+}
+
+func computeEntryID(entry querier.StoredEntry) entryID {
+	return entryID{xxh3.Hash(entry.Key) % streamBucketCount, entry.HashIdentity(), entry.Timestamp}
+}
+
+func (h *history) getStatus(id entryID) entryStatus {
 	for _, remembered := range h.generations {
-		if remembered.ranges[bucket].Contains(entry.Timestamp) {
-			if _, isPresent := remembered.identities[identity]; isPresent {
+		if remembered.ranges[id.streamBucket].Contains(id.timestamp) {
+			if _, isPresent := remembered.identities[id.identity]; isPresent {
 				return entryIsRepeated
 			}
 		}
 	}
-	result := entryIsNew
-	if h.evicted[bucket].Contains(entry.Timestamp) {
-		result = entryIsUndecided
+	if !h.evicted[id.streamBucket].Contains(id.timestamp) {
+		return entryIsNew
 	}
+	if _, isPresent := slices.BinarySearch(h.backlog, id.identity); isPresent {
+		return entryIsRepeated
+	}
+	return entryIsUndecided
+}
+
+func (h *history) addEntry(id entryID) {
 	newest := h.getWritableGeneration()
-	newest.identities[identity] = struct{}{}
-	newest.ranges[bucket] = newest.ranges[bucket].Union(model.TimeRange{Min: entry.Timestamp, Max: entry.Timestamp})
-	return result
+	newest.identities[id.identity] = struct{}{}
+	newest.ranges[id.streamBucket] = newest.ranges[id.streamBucket].Union(model.TimeRange{Min: id.timestamp, Max: id.timestamp})
 }
 
 func (h *history) getWritableGeneration() generation {
@@ -86,16 +109,4 @@ func (h *history) getWritableGeneration() generation {
 		h.generations = append(h.generations, generation{map[uint64]struct{}{}, newTimeRanges()})
 	}
 	return h.generations[len(h.generations)-1]
-}
-
-// hashIdentity hashes the fields that model.Entry.HasSameIdentity compares.
-func hashIdentity(keyHash uint64, entry *model.Entry) uint64 {
-	fields := [...]uint64{
-		keyHash, uint64(entry.Timestamp), entry.Origin, uint64(entry.Occurrence), xxh3.Hash(entry.Line), xxh3.Hash(entry.Metadata),
-	}
-	var encoded [8 * len(fields)]byte
-	for index, field := range fields {
-		binary.LittleEndian.PutUint64(encoded[8*index:], field)
-	}
-	return xxh3.Hash(encoded[:])
 }

@@ -117,20 +117,21 @@ func (q *queue) addDropped(entry querier.StoredEntry) error {
 	return nil
 }
 
-// takeMessage removes the entries that are due, those with earlier timestamps, and some reports of drops.
-func (q *queue) takeMessage() (message Message, isEmpty bool) {
+// takeMessage removes the entries that are due, those with earlier timestamps, and some reports of drops. With
+// isFinal, every entry is due.
+func (q *queue) takeMessage(isFinal bool) (message Message, isEmpty bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	message = Message{Entries: q.takeDueEntries(), Dropped: q.takeDropped()}
+	message = Message{Entries: q.takeDueEntries(isFinal), Dropped: q.takeDropped()}
 	q.writeSignal.Notify()
 	return message, len(message.Entries) == 0 && len(message.Dropped) == 0
 }
 
 // takeDueEntries requires q.mutex. In a full queue, every entry is due.
-func (q *queue) takeDueEntries() (entries []logql.Entry) {
+func (q *queue) takeDueEntries(isFinal bool) (entries []logql.Entry) {
 	slices.SortStableFunc(q.entries, func(a, b queuedEntry) int { return cmp.Compare(a.Timestamp, b.Timestamp) })
 	dueCount, now := len(q.entries), time.Now()
-	for q.entryBytes < maxQueueBytes && dueCount > 0 && q.entries[dueCount-1].dueTime.After(now) {
+	for !isFinal && q.entryBytes < maxQueueBytes && dueCount > 0 && q.entries[dueCount-1].dueTime.After(now) {
 		dueCount--
 	}
 	for _, due := range q.entries[:dueCount] {

@@ -2,6 +2,8 @@ package tail
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -16,14 +18,17 @@ const (
 	pollInterval = 200 * time.Millisecond
 	// maxClientWait is how long one read of the source waits for a slow client before it drops entries.
 	maxClientWait = 2 * time.Second
-	// failureTimeout is how long the reads of the source may keep failing before the tail ends.
+	// failureTimeout is how long a tail may go without a complete read of the source, because reads fail or fall behind.
 	failureTimeout = time.Minute
 )
 
+var errTooSlow = status.Errorf(status.Timeout, "the tail cannot keep up; narrow the query")
+
 // source is implemented by *querier.Follower.
 type source interface {
-	ReadRecords(ctx context.Context, visit func([]querier.StoredEntry)) (querier.FollowProgress, error)
-	ReadObjects(ctx context.Context, progress querier.FollowProgress, visit func([]querier.StoredEntry)) error
+	ReadRecords(ctx context.Context, visit querier.FollowVisitor) error
+	ReadObjects(ctx context.Context, visit querier.FollowVisitor) error
+	FindFirstCopies(ctx context.Context, entries []querier.StoredEntry) ([]querier.StoredEntry, error)
 }
 
 // Tail is one live tail.
@@ -43,7 +48,7 @@ type Tail struct {
 func (s *Service) newTail(request Request, backlog []querier.StoredEntry, entries source) *Tail {
 	return &Tail{
 		service: s, tenant: request.Tenant, source: entries, backlog: backlog, queue: newQueue(request.Delay),
-		history: newHistory(), processor: request.Query.Log.NewProcessor(),
+		history: newHistory(backlog), processor: request.Query.Log.NewProcessor(),
 	}
 }
 
@@ -54,112 +59,72 @@ func (t *Tail) Close() { t.service.releaseSlot(t.tenant) }
 // cause. It may be called once.
 func (t *Tail) Run(ctx context.Context, send func(Message) error) error {
 	group, ctx := recovery.NewGroup(ctx)
-	latestProgress := make(chan querier.FollowProgress, 1)
-	group.Go(func() error { return t.sendMessages(ctx, send) })
+	readOutcome := make(chan error, 1)
+	group.Go(func() error { return t.sendMessages(ctx, readOutcome, send) })
+	readOutcome <- t.readSource(ctx)
+	return group.Wait()
+}
+
+// readSource fills the queue until it fails or ctx ends.
+func (t *Tail) readSource(ctx context.Context) error {
+	group, ctx := recovery.NewGroup(ctx)
 	group.Go(func() error {
 		// The backlog is already in memory, so dropping it would save nothing.
-		if err := t.enqueueEntries(ctx, t.backlog); err != nil {
+		if _, err := t.enqueueEntries(ctx, t.backlog, entryIsNew); err != nil {
 			return err
 		}
 		t.backlog = nil
 		t.queue.readSignal.Notify()
-		return t.pollSource(ctx, func(visit func([]querier.StoredEntry)) error {
-			progress, err := t.source.ReadRecords(ctx, visit)
-			if err == nil {
-				replaceValue(latestProgress, progress)
-			}
-			return err
-		})
-	})
-	group.Go(func() error {
-		return t.pollSource(ctx, func(visit func([]querier.StoredEntry)) error {
-			select {
-			case progress := <-latestProgress:
-				return t.source.ReadObjects(ctx, progress, visit)
-			case <-ctx.Done():
-				return context.Cause(ctx)
-			}
-		})
+		group.Go(func() error { return t.pollSource(ctx, t.source.ReadObjects) })
+		return t.pollSource(ctx, t.source.ReadRecords)
 	})
 	return group.Wait()
 }
 
-// replaceValue makes value the only element of channel, which has the capacity 1 and no other sender.
-func replaceValue[Value any](channel chan Value, value Value) {
-	select {
-	case <-channel:
-	default:
-	}
-	channel <- value
-}
-
 // pollSource calls read once in each pollInterval, and enqueues what it visits. It retries after temporary errors.
-func (t *Tail) pollSource(ctx context.Context, read func(visit func([]querier.StoredEntry)) error) error {
+func (t *Tail) pollSource(ctx context.Context, read func(context.Context, querier.FollowVisitor) error) error {
 	for lastSuccess := time.Now(); ; {
 		if !wait.Sleep(ctx, pollInterval) {
 			return context.Cause(ctx)
 		}
-		var enqueueError error
-		remainingWait := maxClientWait
-		err := read(func(entries []querier.StoredEntry) {
-			if enqueueError == nil {
-				start := time.Now()
-				waitContext, cancel := context.WithTimeout(ctx, remainingWait)
-				defer cancel()
-				enqueueError = t.enqueueEntries(waitContext, entries)
-				remainingWait -= time.Since(start)
-			}
-		})
+		readContext, cancel := context.WithTimeoutCause(ctx, failureTimeout, errTooSlow)
+		err := read(readContext, t.newVisitor(readContext))
+		cancel()
 		t.queue.readSignal.Notify()
 		switch {
-		case enqueueError != nil:
-			return enqueueError
 		case err == nil:
 			lastSuccess = time.Now()
-		case status.GetCode(err) == status.InvalidArgument || time.Since(lastSuccess) > failureTimeout:
+		case status.GetCode(err) == status.InvalidArgument || errors.Is(err, errTooManyDropped):
 			return err
+		case time.Since(lastSuccess) >= failureTimeout:
+			return fmt.Errorf("entries of the last minutes are missing: %w", err)
 		}
 	}
 }
 
-// enqueueEntries queues the entries that are new. Once waitContext has ended, it drops those that do not fit.
-func (t *Tail) enqueueEntries(waitContext context.Context, entries []querier.StoredEntry) error {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for _, entry := range entries {
-		switch known := t.history.add(entry); {
-		case known == entryIsRepeated:
-		case known == entryIsNew && t.queue.waitForSpace(waitContext):
-			t.processor.SetStream(entry.Key)
-			t.queue.addEntry(t.processor.Materialize(entry.Entry))
-		default:
-			if err := t.queue.addDropped(entry); err != nil {
+// sendMessages sends what is due. After readOutcome has delivered an error, it sends the rest and returns that error.
+func (t *Tail) sendMessages(ctx context.Context, readOutcome <-chan error, send func(Message) error) error {
+	var readError error
+	for {
+		message, isEmpty := t.queue.takeMessage(readError != nil)
+		switch {
+		case ctx.Err() != nil:
+			return context.Cause(ctx)
+		case !isEmpty:
+			if err := send(message); err != nil {
 				return err
 			}
-			t.service.droppedEntries.Inc()
+			t.service.sentEntries.Add(float64(len(message.Entries)))
+		case readError != nil:
+			return readError
 		}
-	}
-	return nil
-}
-
-func (t *Tail) sendMessages(ctx context.Context, send func(Message) error) error {
-	for {
-		select {
-		case <-t.queue.readSignal:
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		}
-		message, isEmpty := t.queue.takeMessage()
-		if isEmpty {
-			continue
-		}
-		if err := send(message); err != nil {
-			return err
-		}
-		t.service.sentEntries.Add(float64(len(message.Entries)))
-		if len(message.Dropped) > 0 {
-			// One message may not hold all the reports.
-			t.queue.readSignal.Notify()
+		// One message may not hold all the reports of drops.
+		if readError == nil && len(message.Dropped) == 0 {
+			select {
+			case <-t.queue.readSignal:
+			case readError = <-readOutcome:
+			case <-ctx.Done():
+			}
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package tail
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,18 +34,19 @@ type fakeSource struct {
 	readRecords func() ([]querier.StoredEntry, error)
 }
 
-func (s fakeSource) ReadRecords(_ context.Context, visit func([]querier.StoredEntry)) (querier.FollowProgress, error) {
+func (s fakeSource) ReadRecords(_ context.Context, visit querier.FollowVisitor) error {
 	entries, err := s.readRecords()
-	visit(entries)
-	return querier.FollowProgress{}, err
+	return cmp.Or(visit(entries, false), err)
 }
 
-func (fakeSource) ReadObjects(context.Context, querier.FollowProgress, func([]querier.StoredEntry)) error {
-	return nil
+func (fakeSource) ReadObjects(context.Context, querier.FollowVisitor) error { return nil }
+
+func (fakeSource) FindFirstCopies(context.Context, []querier.StoredEntry) ([]querier.StoredEntry, error) {
+	return nil, nil
 }
 
 // runTail runs a tail for duration, and returns its error.
-func runTail(t *testing.T, duration time.Duration, source fakeSource, send func(Message) error) error {
+func runTail(t *testing.T, duration time.Duration, source source, send func(Message) error) error {
 	query, err := logql.Parse(`{app="a"}`)
 	if err != nil {
 		t.Fatal(err)
@@ -104,7 +106,17 @@ func TestTailEndsWhenTheReportsOfDropsOverflow(t *testing.T) {
 			readCount += 50_000
 			return newEntries(readCount, 50_000), nil
 		}}
-		err := runTail(t, time.Hour, source, func(Message) error { time.Sleep(time.Minute); return nil })
+		reportedCount := 0
+		err := runTail(t, 24*time.Hour, source, func(message Message) error {
+			for _, stream := range message.Dropped {
+				reportedCount += len(stream.Timestamps)
+			}
+			time.Sleep(time.Minute)
+			return nil
+		})
+		if expected := maxDroppedBytes/timestampBytes - 100; reportedCount < expected {
+			t.Errorf("expected the %d waiting reports before the end, actual %d", expected, reportedCount)
+		}
 		if !errors.Is(err, errTooManyDropped) {
 			t.Errorf("expected %v, actual %v", errTooManyDropped, err)
 		}
@@ -130,7 +142,7 @@ func TestTailOutlastsOnlyShortFailures(t *testing.T) {
 }
 
 func TestHistoryTellsApartWhatTheStoreDoes(t *testing.T) {
-	known := newHistory()
+	known := newHistory(nil)
 	for index, testCase := range []struct {
 		entry    model.Entry
 		expected entryStatus
@@ -143,9 +155,11 @@ func TestHistoryTellsApartWhatTheStoreDoes(t *testing.T) {
 		{model.Entry{Line: []byte("a")}, entryIsNew},
 		{model.Entry{Metadata: []byte("a")}, entryIsNew},
 	} {
-		if actual := known.add(querier.StoredEntry{Key: testKey, Entry: &testCase.entry}); actual != testCase.expected {
+		id := computeEntryID(querier.StoredEntry{Key: testKey, Entry: &testCase.entry})
+		if actual := known.getStatus(id); actual != testCase.expected {
 			t.Errorf("case %d: expected %d, actual %d", index, testCase.expected, actual)
 		}
+		known.addEntry(id)
 	}
 }
 
@@ -164,4 +178,42 @@ func TestFewTenantsCannotTakeAllTails(t *testing.T) {
 	if err := service.acquireSlot("1"); err != nil {
 		t.Errorf("expected the released slot, actual %v", err)
 	}
+}
+
+// storedSource is a fakeSource whose store has entries.
+type storedSource struct {
+	fakeSource
+	stored []querier.StoredEntry
+}
+
+func (s storedSource) FindFirstCopies(context.Context, []querier.StoredEntry) ([]querier.StoredEntry, error) {
+	return s.stored, nil
+}
+
+func TestLateEntriesAreSentAndResentOnesAreNotReported(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first := newEntries(0, 2*historyCapacity)
+		late := querier.StoredEntry{Key: testKey, Entry: &model.Entry{Timestamp: 5, Line: []byte("late"), Arrival: 1}}
+		resent := querier.StoredEntry{Key: testKey, Entry: &model.Entry{Timestamp: 6, Line: []byte("line"), Arrival: 1}}
+		reads := [][]querier.StoredEntry{first, {late, resent}}
+		source := storedSource{stored: []querier.StoredEntry{first[5], late, first[6]}}
+		source.readRecords = func() (entries []querier.StoredEntry, _ error) {
+			if len(reads) > 0 {
+				entries = reads[0]
+				reads = reads[1:]
+			}
+			return entries, nil
+		}
+		sentCounts, droppedCount := map[string]int{}, 0
+		err := runTail(t, time.Minute, source, func(message Message) error {
+			for _, entry := range message.Entries {
+				sentCounts[entry.Line]++
+			}
+			droppedCount += len(message.Dropped)
+			return nil
+		})
+		if !errors.Is(err, context.DeadlineExceeded) || sentCounts["line"] != len(first) || sentCounts["late"] != 1 || droppedCount != 0 {
+			t.Errorf("expected %d lines and one late line; actual %v, %d drops and error %v", len(first), sentCounts, droppedCount, err)
+		}
+	})
 }
