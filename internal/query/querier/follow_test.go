@@ -95,7 +95,8 @@ func TestFindFirstCopiesReturnsTheEarliestArrival(t *testing.T) {
 	f.pushLine(1, 3, 11)
 	f.pushLine(2, 4, 12)
 	found := mustSucceed(f.follower.FindFirstCopies(t.Context(), []StoredEntry{
-		{Entry: &model.Entry{Timestamp: testStart + 12}}, {Entry: &model.Entry{Timestamp: testStart + 10}},
+		{newKey("app", "web"), &model.Entry{Timestamp: testStart + 12, Line: []byte("12")}},
+		{newKey("app", "web"), &model.Entry{Timestamp: testStart + 10, Line: []byte("10")}},
 	}))
 	if len(found) != 2 || found[0].Arrival != f.arrival+1 || found[1].Arrival != f.arrival+4 {
 		t.Errorf("expected the first copy of line 10, and line 12; actual %v", found)
