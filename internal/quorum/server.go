@@ -25,6 +25,8 @@ type Server struct {
 	// FindReplica returns the node's replica of a partition with the lock that serializes the calls on it, or nil, and
 	// the version of the latest ring that the node has applied to its replicas.
 	FindReplica func(model.PartitionID) (target *replica.Replica, lock sync.Locker, ringVersion uint64)
+	// CheckRecord returns an error if the checksums of a payload are wrong.
+	CheckRecord func(payload []byte) error
 	// GetLoad returns the node's part of Ack.Load.
 	GetLoad func() float64
 }
@@ -39,6 +41,11 @@ func (s *Server) HandleAppend(request []byte, reply func([]byte, error)) {
 	partition, header, payload, err := CutRecordKey(request[min(ringVersionBytes, len(request)):])
 	if err != nil || int(header.Size) != len(payload) {
 		reply(nil, status.Errorf(status.InvalidArgument, "append request of %d bytes is malformed", len(request)))
+		return
+	}
+	if err := s.CheckRecord(payload); err != nil {
+		// The client's push was valid, so it must get a status after which it sends the push again.
+		reply(nil, status.Errorf(status.Unavailable, "record %s is damaged: %w", header.ID, err))
 		return
 	}
 	writerVersion := binary.LittleEndian.Uint64(request)

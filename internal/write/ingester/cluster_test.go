@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"ringlog/internal/model"
+	"ringlog/internal/quorum"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/ringtest"
 	"ringlog/internal/storage/flush"
@@ -101,7 +102,7 @@ type testCluster struct {
 	nodes     [model.ReplicaCount]*testNode
 	rings     *ring.StaticProvider
 	storage   *fakeStorage
-	client    *Client
+	client    *quorum.Client
 	partition ring.Partition
 	diskBytes int64
 	expected  []string
@@ -125,7 +126,7 @@ func newTestCluster(t *testing.T, diskBytes int64) *testCluster {
 	}
 	transportClient := transport.NewClient(transport.ClientConfig{})
 	t.Cleanup(transportClient.Close)
-	c.client = NewClient(transportClient, c.rings)
+	c.client = quorum.NewClient(transportClient, c.rings)
 	return c
 }
 
@@ -190,7 +191,7 @@ func (c *testCluster) waitUntilReady(ranks ...int) {
 }
 
 func (c *testCluster) appendRecord(tenant string, payload []byte) error {
-	_, err := c.client.Append(c.t.Context(), c.rings.Current(), c.partition, Record{
+	_, err := c.client.Append(c.t.Context(), c.rings.Current(), c.partition, quorum.Record{
 		Tenant: tenant, Placement: 1, TimeRange: model.TimeRange{Min: 1, Max: 2}, EntryCount: 1, Payload: payload,
 	})
 	return err
@@ -213,7 +214,7 @@ func (c *testCluster) waitForAllRecords(rank int) {
 }
 
 // checkContent reads everything that a listing and the manifest refer to.
-func (c *testCluster) checkContent() Listing {
+func (c *testCluster) checkContent() quorum.Listing {
 	c.t.Helper()
 	listing, err := c.client.List(c.t.Context(), testTenant, model.AllTime, math.MaxInt, nil)
 	c.check(err)

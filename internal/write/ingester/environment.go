@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"ringlog/internal/model"
+	"ringlog/internal/quorum"
 	"ringlog/internal/replica"
 	"ringlog/internal/storage/flush"
 	"ringlog/internal/transport"
@@ -68,7 +69,7 @@ func (p *partition) AppendRecord(header replica.Header, payload []byte, done fun
 		i.metrics.refusedRecords.Inc()
 		return err
 	}
-	p.keyBuffer = appendRecordKey(p.keyBuffer[:0], p.members.ID, &header)
+	p.keyBuffer = quorum.AppendRecordKey(p.keyBuffer[:0], p.members.ID, &header)
 	err := i.log.Append(p.keyBuffer, payload, func(location wal.Location, err error) {
 		i.capacity.dequeue(&header)
 		if err == nil {

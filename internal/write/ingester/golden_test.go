@@ -73,19 +73,6 @@ func TestVersion1FileNames(t *testing.T) {
 	}
 }
 
-func TestVersion1RecordKey(t *testing.T) {
-	type recordKey struct {
-		partition model.PartitionID
-		header    replica.Header
-	}
-	goldentest.RequireCodec(t, "v1.record-key", recordKey{2, goldenHeader},
-		func(key recordKey) ([]byte, error) { return appendRecordKey(nil, key.partition, &key.header), nil },
-		func(data []byte) (key recordKey, err error) {
-			key.partition, key.header, _, err = cutRecordKey(data)
-			return key, err
-		})
-}
-
 func requireMessageFormat[Message any](t *testing.T, name string, message Message) {
 	t.Helper()
 	goldentest.RequireCodec(t, name, message, func(message Message) ([]byte, error) { return transport.Marshal(message) },
@@ -97,10 +84,6 @@ func requireMessageFormat[Message any](t *testing.T, name string, message Messag
 
 // A receiver ignores a key that it does not know, so a renamed field would silently be empty during an upgrade.
 func TestVersion1Messages(t *testing.T) {
-	goldentest.RequireCodec(t, "v1.append-response", appendResponse{RingVersion: 9, Load: 0.5, IsFenced: true, Vote: goldenVote},
-		func(response appendResponse) ([]byte, error) { return response.encode(), nil },
-		func(data []byte) (appendResponse, error) { return decodeAppendResponse(data, goldenVote.Rank) })
-
 	job := replica.JobSummary{Running: newGoldenIDs(70), Requested: newGoldenIDs(80), IsFailing: true}
 	requireMessageFormat(t, "v1.exchange-request", exchangeRequest{Partition: 2, RingVersion: 9, Summary: replica.Summary{
 		Vote: goldenVote, Sequence: 11, HasCompleteDisk: true, Position: 100, IsReceiverReachable: true,
@@ -111,13 +94,5 @@ func TestVersion1Messages(t *testing.T) {
 	requireMessageFormat(t, "v1.fetch-request", fetchRequest{Partition: 2, IDs: []model.ID{goldenID}})
 	requireMessageFormat(t, "v1.fetch-response", replica.Fetched{
 		Records: []replica.FetchedRecord{{Header: goldenHeader, Payload: []byte("payload")}}, Notices: []*replica.Notice{&goldenNotice},
-	})
-	requireMessageFormat(t, "v1.list-request", listRequest{Partition: 2, RingVersion: 9, Tenant: "acme", TimeRange: goldenRange, MaxRecords: 1000})
-	requireMessageFormat(t, "v1.list-response", listResponse{
-		RingVersion: 9, RecordCount: 1, RecordHeaders: replica.AppendHeader(nil, &goldenHeader),
-		Listing: replica.Listing{
-			Vote: goldenVote, Objects: []replica.ListedObject{{ID: goldenID, Section: goldenSection}}, Covered: newGoldenIDs(1),
-			PublishedThrough: goldenRange.Min, PublishMark: 5<<32 | 1,
-		},
 	})
 }

@@ -2,36 +2,28 @@ package ingester
 
 import (
 	"context"
-	"encoding/binary"
-	"errors"
-	"slices"
-	"time"
+	"sync"
 
 	"ringlog/internal/model"
+	"ringlog/internal/quorum"
 	"ringlog/internal/replica"
 	"ringlog/internal/sched/cpuload"
-	"ringlog/internal/status"
 	"ringlog/internal/transport"
 )
 
-const (
-	// maxFetchBytes is the payload size after which a fetch response takes no more records.
-	maxFetchBytes = 4 << 20
-	// ringWaitTimeout bounds the wait for the ring version that a request names.
-	ringWaitTimeout = time.Second
-)
+// maxFetchBytes is the payload size after which a fetch response takes no more records.
+const maxFetchBytes = 4 << 20
 
 func (i *Ingester) registerHandlers() {
 	server := i.config.Server
-	server.HandleAsync(appendMethod, i.handleAppend)
-	server.HandleAsync(appendExcessMethod, i.handleAppendExcess)
+	i.quorumServer = quorum.Server{
+		NodeID: i.config.NodeID, Rings: i.config.Rings, FindReplica: i.findReplica, CheckRecord: i.checkRecord, GetLoad: i.cpu.GetLoad,
+	}
+	server.HandleAsync(quorum.AppendMethod, i.handleAppend)
+	server.HandleAsync(quorum.AppendExcessMethod, i.handleAppendExcess)
 	server.HandleAsync(exchangeMethod, func(request []byte, reply func([]byte, error)) { reply(nil, i.handleExchange(request)) })
 	transport.HandleTyped(server, fetchMethod, i.handleFetch)
-	transport.HandleTyped(server, listMethod, i.handleList)
-}
-
-func (i *Ingester) newMissingPartitionError(id model.PartitionID, ringVersion uint64) error {
-	return status.Errorf(status.Unavailable, "node %s has no replica of partition %d in ring version %d", i.config.NodeID, id, ringVersion)
+	server.Handle(quorum.ListMethod, i.quorumServer.HandleList)
 }
 
 func (i *Ingester) handleAppendExcess(request []byte, reply func([]byte, error)) {
@@ -44,51 +36,25 @@ func (i *Ingester) handleAppendExcess(request []byte, reply func([]byte, error))
 }
 
 func (i *Ingester) handleAppend(request []byte, reply func([]byte, error)) {
-	partitionID, header, payload, err := cutRecordKey(request[min(ringVersionBytes, len(request)):])
-	if err != nil || int(header.Size) != len(payload) {
-		reply(nil, status.Errorf(status.InvalidArgument, "append request of %d bytes is malformed", len(request)))
-		return
-	}
-	if err := i.config.Storage.CheckRecord(payload); err != nil {
-		// The client's push was valid, so it must get a status after which it sends the push again.
-		i.metrics.failures.WithLabelValues("check_record").Inc()
-		reply(nil, status.Errorf(status.Unavailable, "record %s is damaged: %w", header.ID, err))
-		return
-	}
-	writerVersion := binary.LittleEndian.Uint64(request)
-	p, ringVersion := i.findPartition(partitionID)
-	if writerVersion > ringVersion {
-		i.config.Rings.Observe(writerVersion)
-	}
 	cpuload.ReportWrite()
-	response := appendResponse{RingVersion: ringVersion, Load: i.cpu.GetLoad()}
-	switch {
-	case p != nil:
-		p.withLock(func() {
-			err = p.replica.Append(header, payload, func(vote replica.Vote, err error) {
-				response.Vote = vote
-				reply(response.encode(), classifyAppendError(err))
-			})
-		})
-	case ringVersion > writerVersion:
-		err = replica.ErrFenced
-	default:
-		err = i.newMissingPartitionError(partitionID, ringVersion)
-	}
-	if errors.Is(err, replica.ErrFenced) {
-		// The fence is applied before the view is replaced, so it may be newer than ringVersion.
-		response.RingVersion, response.IsFenced = max(ringVersion, writerVersion+1), true
-		reply(response.encode(), nil)
-	} else if err != nil {
-		reply(nil, classifyAppendError(err))
-	}
+	i.quorumServer.HandleAppend(request, reply)
 }
 
-func classifyAppendError(err error) error {
-	if err == nil || status.GetCode(err) == status.InsufficientStorage {
-		return err
+func (i *Ingester) checkRecord(payload []byte) error {
+	err := i.config.Storage.CheckRecord(payload)
+	if err != nil {
+		i.metrics.failures.WithLabelValues("check_record").Inc()
 	}
-	return &status.Error{Code: status.Unavailable, Cause: err}
+	return err
+}
+
+// findReplica implements quorum.Server.FindReplica.
+func (i *Ingester) findReplica(id model.PartitionID) (*replica.Replica, sync.Locker, uint64) {
+	p, ringVersion := i.findPartition(id)
+	if p == nil {
+		return nil, nil, ringVersion
+	}
+	return p.replica, &p.mutex, ringVersion
 }
 
 func (i *Ingester) handleExchange(encoded []byte) error {
@@ -109,7 +75,7 @@ func (i *Ingester) handleExchange(encoded []byte) error {
 func (i *Ingester) handleFetch(_ context.Context, request fetchRequest) (fetched replica.Fetched, err error) {
 	p, ringVersion := i.findPartition(request.Partition)
 	if p == nil {
-		return fetched, i.newMissingPartitionError(request.Partition, ringVersion)
+		return fetched, quorum.NewMissingPartitionError(i.config.NodeID, request.Partition, ringVersion)
 	}
 	var records []*replica.Record
 	p.withLock(func() {
@@ -131,43 +97,4 @@ func (i *Ingester) handleFetch(_ context.Context, request fetchRequest) (fetched
 		}
 	}
 	return fetched, nil
-}
-
-func (i *Ingester) handleList(ctx context.Context, request listRequest) (listResponse, error) {
-	p, ringVersion := i.findPartition(request.Partition)
-	if request.RingVersion > ringVersion {
-		i.config.Rings.Observe(request.RingVersion)
-		if p == nil {
-			ctx, cancel := context.WithTimeout(ctx, ringWaitTimeout)
-			defer cancel()
-			if _, err := i.config.Rings.WaitForVersion(ctx, request.RingVersion); err == nil {
-				p, ringVersion = i.findPartition(request.Partition)
-			}
-		}
-	}
-	response := listResponse{RingVersion: ringVersion}
-	if ringVersion > request.RingVersion {
-		return response, nil
-	}
-	if p == nil {
-		return response, i.newMissingPartitionError(request.Partition, ringVersion)
-	}
-	p.withLock(func() {
-		response.Listing = p.replica.List(request.Tenant, request.TimeRange)
-		if request.IsIncremental {
-			response.RecordIDs = p.replica.GetRecordIDs()
-		}
-	})
-	records := slices.DeleteFunc(response.Listing.Records, func(record *replica.Record) bool { return request.KnownIDs.Contains(record.ID) })
-	response.Listing.Records, response.RecordCount = nil, len(records)
-	if len(records) > request.MaxRecords {
-		return response, nil
-	}
-	response.RecordHeaders = make([]byte, 0, len(records)*replica.HeaderFixedBytes)
-	for _, record := range records {
-		header := record.Header
-		header.Tenant = ""
-		response.RecordHeaders = replica.AppendHeader(response.RecordHeaders, &header)
-	}
-	return response, nil
 }

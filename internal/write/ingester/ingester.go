@@ -12,6 +12,7 @@ import (
 
 	"ringlog/internal/memory/bufferpool"
 	"ringlog/internal/model"
+	"ringlog/internal/quorum"
 	"ringlog/internal/replica"
 	"ringlog/internal/sched/cpuload"
 	"ringlog/internal/status"
@@ -26,6 +27,7 @@ type Ingester struct {
 	capacity     *capacity
 	metrics      metrics
 	cpu          cpuload.Meter
+	quorumServer quorum.Server
 	flushSlots   *semaphore.Weighted
 	flushBuffers bufferpool.Pool
 
@@ -132,7 +134,7 @@ func (i *Ingester) Publish(ctx context.Context) error {
 
 func (i *Ingester) waitForReplicas(ctx context.Context, jobName string, request func(*replica.Replica, func()) (cancel func())) error {
 	if i.view.Load() == nil {
-		return errNoRing
+		return quorum.ErrNoRing
 	}
 	partitions := i.getPartitions()
 	completions := make(chan struct{}, len(partitions))
@@ -152,8 +154,6 @@ func (i *Ingester) waitForReplicas(ctx context.Context, jobName string, request 
 	}
 	return nil
 }
-
-var errNoRing = status.Errorf(status.Unavailable, "the node has not read the ring yet")
 
 // ReadRecord appends the payload of a record to dst. The error has code status.NotFound if the node does not hold
 // the record, as from a few seconds after a flush.

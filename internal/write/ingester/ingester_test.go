@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"ringlog/internal/model"
+	"ringlog/internal/quorum"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/ringtest"
 	"ringlog/internal/status"
@@ -164,7 +165,7 @@ func TestFenceRefusesRecordsAndDrains(t *testing.T) {
 		state.AddPlacement(ring.Placement{Writable: true, DefaultShardSize: ring.MinShardSize}, state.Partitions)
 		state.Fence, state.Placements[0].FencedAt = state.Version, state.Version
 	}))
-	if _, err := c.client.Append(t.Context(), stale, c.partition, Record{Tenant: testTenant, Placement: 1}); !errors.Is(err, ErrFenced) {
+	if _, err := c.client.Append(t.Context(), stale, c.partition, quorum.Record{Tenant: testTenant, Placement: 1}); !errors.Is(err, quorum.ErrFenced) {
 		t.Fatalf("Append under a fenced placement: error = %v, expected ErrFenced", err)
 	}
 	for _, node := range c.nodes {
@@ -210,7 +211,7 @@ func TestRetriesLeaveNoCopiesOnTheOnlyReplicaWithSpace(t *testing.T) {
 		c.waitUntil("the disk is full", func() bool { return c.getRecordCount(rank) == 1 })
 	}
 	for range 20 {
-		if err := c.appendRecord(testTenant, make([]byte, 1000)); !errors.Is(err, ErrFull) || status.GetCode(err) != status.Unavailable {
+		if err := c.appendRecord(testTenant, make([]byte, 1000)); !errors.Is(err, quorum.ErrFull) || status.GetCode(err) != status.Unavailable {
 			t.Fatalf("expected ErrFull with the code Unavailable, actual %v", err)
 		}
 	}
@@ -241,7 +242,7 @@ func TestUnflushedBurstLeavesSpaceForALargeTenantWithinItsBaseline(t *testing.T)
 	for range 40 {
 		c.check(c.appendRecord("large", make([]byte, 1000)))
 	}
-	burst := Record{Tenant: "burst", Placement: 1, TimeRange: model.TimeRange{Min: 1, Max: 2}, EntryCount: 1, IsAboveBaseline: true, Payload: make([]byte, 1000)}
+	burst := quorum.Record{Tenant: "burst", Placement: 1, TimeRange: model.TimeRange{Min: 1, Max: 2}, EntryCount: 1, IsAboveBaseline: true, Payload: make([]byte, 1000)}
 	var err error
 	for count := 0; err == nil && count < 200; count++ {
 		_, err = c.client.Append(t.Context(), c.rings.Current(), c.partition, burst)
@@ -312,7 +313,7 @@ func TestReplicaAtTheAddressOfAnotherCountsOnce(t *testing.T) {
 func TestCursorOmitsRecordsThatWereListed(t *testing.T) {
 	c := newTestCluster(t, 0)
 	c.waitUntilReady(0, 1, 2)
-	cursor, listedIDs := Cursor{}, model.IDSet{}
+	cursor, listedIDs := quorum.Cursor{}, model.IDSet{}
 	for _, expected := range []int{20, 0, 3} {
 		for range expected {
 			c.appendRecords(1)

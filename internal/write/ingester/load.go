@@ -8,6 +8,7 @@ import (
 
 	"ringlog/internal/envelope"
 	"ringlog/internal/model"
+	"ringlog/internal/quorum"
 	"ringlog/internal/replica"
 	"ringlog/internal/vfs"
 	"ringlog/internal/wal"
@@ -46,7 +47,7 @@ func (i *Ingester) loadDisk() error {
 	}
 	var isWALIntact bool
 	i.log, isWALIntact, err = wal.Open(config, func(key []byte, location wal.Location) error {
-		partition, header, _, err := cutRecordKey(key)
+		partition, header, _, err := quorum.CutRecordKey(key)
 		if err == nil {
 			stored := i.getStored(partition)
 			stored.records = append(stored.records, &replica.Record{Header: header, Location: location})

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"ringlog/internal/model"
+	"ringlog/internal/quorum"
 	"ringlog/internal/replica"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/ringtest"
@@ -39,7 +40,7 @@ func writeSyntheticWAL(t testing.TB, directory string, partitions []ring.Partiti
 			Tenant: fmt.Sprint("tenant-", sequence%300), Placement: 1, EntryCount: 1, Size: 1,
 		}
 		pending.Add(1)
-		key := appendRecordKey(nil, partitions[index%len(partitions)].ID, &header)
+		key := quorum.AppendRecordKey(nil, partitions[index%len(partitions)].ID, &header)
 		if err := log.Append(key, []byte{0}, func(wal.Location, error) { pending.Done() }); err != nil {
 			t.Fatal(err)
 		}

@@ -1,116 +1,26 @@
 package ingester
 
 import (
-	"encoding/binary"
-	"fmt"
-	"math"
-
 	"ringlog/internal/model"
 	"ringlog/internal/replica"
 	"ringlog/internal/transport"
 )
 
+// The methods between the replicas of a partition. Package quorum has those of writers and readers.
 var (
-	// appendMethod takes the writer's ring version, appendRecordKey and the payload, and returns an appendResponse.
-	appendMethod = transport.Method{ID: 200, Class: transport.ClassWrite}
 	// exchangeMethod takes an exchangeRequest, and returns nothing.
 	exchangeMethod = transport.Method{ID: 201, Class: transport.ClassControl}
 	// fetchMethod takes a fetchRequest, and returns a replica.Fetched.
 	fetchMethod = transport.Method{ID: 202, Class: transport.ClassBulk}
-	// listMethod takes a listRequest, and returns a listResponse.
-	listMethod = transport.Method{ID: 203, Class: transport.ClassBulk}
-	// appendExcessMethod is appendMethod for a record with IsAboveBaseline.
-	appendExcessMethod = transport.Method{ID: 204, Class: transport.ClassWrite}
 )
 
-const ringVersionBytes = 8
-
-// appendResponse has a fixed binary encoding, since there are three for each record: RingVersion, Load, Generation
-// and the elements of Seen in 8 bytes each, then IsFenced and IsReady in one byte each.
-type appendResponse struct {
-	RingVersion uint64
-	Load        float64
-	// IsFenced means that the record was refused because the writer's ring is out of date.
-	IsFenced bool
-	Vote     replica.Vote
-}
-
-const appendResponseBytes = 8*(3+model.ReplicaCount) + 2
-
-func (r *appendResponse) encode() []byte {
-	data := make([]byte, 0, appendResponseBytes)
-	for _, field := range append([]uint64{r.RingVersion, math.Float64bits(r.Load), r.Vote.Generation}, r.Vote.Seen[:]...) {
-		data = binary.LittleEndian.AppendUint64(data, field)
-	}
-	data = append(data, 0, 0)
-	if r.IsFenced {
-		data[appendResponseBytes-2] = 1
-	}
-	if r.Vote.IsReady {
-		data[appendResponseBytes-1] = 1
-	}
-	return data
-}
-
-func decodeAppendResponse(data []byte, rank int) (appendResponse, error) {
-	if len(data) != appendResponseBytes {
-		return appendResponse{}, fmt.Errorf("append response has %d bytes, expected %d", len(data), appendResponseBytes)
-	}
-	getField := func(index int) uint64 { return binary.LittleEndian.Uint64(data[8*index:]) }
-	return appendResponse{
-		RingVersion: getField(0), Load: math.Float64frombits(getField(1)), IsFenced: data[appendResponseBytes-2] == 1,
-		Vote: replica.Vote{
-			Rank: rank, IsReady: data[appendResponseBytes-1] == 1, Generation: getField(2),
-			Seen: [model.ReplicaCount]uint64{getField(3), getField(4), getField(5)},
-		},
-	}, nil
-}
-
 type exchangeRequest struct {
-	Partition   model.PartitionID
-	RingVersion uint64
-	Summary     replica.Summary
+	Partition   model.PartitionID `cbor:"1,keyasint"`
+	RingVersion uint64            `cbor:"2,keyasint"`
+	Summary     replica.Summary   `cbor:"3,keyasint"`
 }
 
 type fetchRequest struct {
-	Partition model.PartitionID
-	IDs       []model.ID
-}
-
-type listRequest struct {
-	Partition   model.PartitionID `cbor:"1,keyasint"`
-	RingVersion uint64            `cbor:"2,keyasint"`
-	Tenant      string            `cbor:"3,keyasint"`
-	TimeRange   model.TimeRange   `cbor:"4,keyasint"`
-	MaxRecords  int               `cbor:"5,keyasint"`
-	// IsIncremental asks for RecordIDs, and for only the records that are not in KnownIDs.
-	IsIncremental bool        `cbor:"6,keyasint,omitempty"`
-	KnownIDs      model.IDSet `cbor:"7,keyasint,omitempty"`
-}
-
-type listResponse struct {
-	// RingVersion is the replica's. If it is newer than the reader's, the other fields are empty.
-	RingVersion uint64 `cbor:"1,keyasint"`
-	// Listing has no Records. RecordHeaders holds their headers, without the tenant, unless RecordCount exceeds the
-	// request's MaxRecords.
-	Listing       replica.Listing `cbor:"2,keyasint"`
-	RecordCount   int             `cbor:"3,keyasint"`
-	RecordHeaders []byte          `cbor:"4,keyasint"`
-	// RecordIDs holds the records of all tenants, because those form few ranges.
-	RecordIDs model.IDSet `cbor:"5,keyasint,omitempty"`
-}
-
-// appendRecordKey appends the partition and header of a record: its WAL key, and the prefix of an append request.
-func appendRecordKey(dst []byte, partition model.PartitionID, header *replica.Header) []byte {
-	return replica.AppendHeader(binary.LittleEndian.AppendUint32(dst, uint32(partition)), header)
-}
-
-// cutRecordKey decodes the result of appendRecordKey at the start of data, and returns the bytes after it.
-func cutRecordKey(data []byte) (model.PartitionID, replica.Header, []byte, error) {
-	const partitionBytes = 4
-	header, rest, err := replica.CutHeader(data[min(partitionBytes, len(data)):])
-	if err != nil {
-		return 0, header, nil, err
-	}
-	return model.PartitionID(binary.LittleEndian.Uint32(data)), header, rest, nil
+	Partition model.PartitionID `cbor:"1,keyasint"`
+	IDs       []model.ID        `cbor:"2,keyasint"`
 }
