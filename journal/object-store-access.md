@@ -12,8 +12,10 @@ By default, minio-go signs a plain-HTTP upload with SHA-256 over the whole body,
 machine SHA-256 ran at 1.25 GB/s and MD5 at 0.64 GB/s. For 16 MiB, SHA-256 on both sides and MD5 on the server would add
 13 + 13 + 26 ms (computed from those rates) to a PUT that costs 24 ms of CPU without them. Blocks have their own
 checksums, so bodies are sent as `UNSIGNED-PAYLOAD`, and the simulated store's ETag is an XXH3. Headers are still
-signed. The cost: over plain HTTP, a body that is damaged in transit is detected when it is read, not when it is
-written. Use an HTTPS endpoint outside a test.
+signed. That was wrong: damage in transit was found only after the WAL copies were gone. Uploads now carry
+`Content-MD5`. On one thread of a busy machine, it raised the CPU of a 16 MiB PUT, for client and server, from 15–18 ms
+to 83–90 ms (three runs each). `x-amz-checksum-crc32c` would cost almost nothing, but a store that predates it ignores the
+header silently. The table has the costs without a checksum.
 
 `go test ./internal/bucket -bench .`, client and server together, on a shared 32-core virtual machine:
 
@@ -39,6 +41,8 @@ Found by reading its source, before any test failed:
   listing. Garbage collection acts on listings. Each page therefore checks the context afterwards.
 - Its credential chain turns every failure into anonymous access, and its IAM provider falls back to the instance
   metadata address. The package selects exactly one source instead.
+- It reports any 404 as `NoSuchKey`, any 200 as a stored object, and any XML or HTML page as an empty listing (found
+  later, behind a misrouted proxy). A `RoundTripper` under the library now accepts only the store's own responses.
 - `net/http` may read a request body after the request has failed, when the caller is reusing the buffer. The body's
   reader is revoked before `Put` returns.
 

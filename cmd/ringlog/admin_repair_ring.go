@@ -8,7 +8,6 @@ import (
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/ring"
-	"ringlog/internal/transport"
 )
 
 const rebuildConsequences = "A rebuilt ring has new partitions. Searches answer again once 3 nodes have joined it and all flushed lines\n" +
@@ -23,16 +22,9 @@ func newRepairRingCommand(f *adminFlags) *cobra.Command {
 			rebuildConsequences + "\nWithout --confirm, the command changes nothing and lists the damage.",
 		Example: "  ringlog admin repair-ring --bucket 's3://logs?endpoint=https://s3.eu-west-1.amazonaws.com' --confirm",
 		Args:    cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			if f.bucket.URL == "" {
-				return errors.New("--bucket is required")
-			}
-			store, err := bucket.Open(f.bucket)
-			if err != nil {
-				return err
-			}
+		RunE: f.runWithBucket(func(command *cobra.Command, store *bucket.Client) error {
 			return repairRing(command, store, forcesRebuild, isConfirmed)
-		},
+		}),
 	}
 	f.addBucketFlags(command)
 	command.Flags().BoolVar(&forcesRebuild, "rebuild", false, "rebuild the ring although only a node's data directory shows that it is missing or old")
@@ -61,7 +53,7 @@ func repairRing(command *cobra.Command, store bucket.Bucket, forcesRebuild, isCo
 	var repaired ring.Stored
 	if needsRebuild {
 		var clusterID string
-		if clusterID, err = transport.LoadClusterID(ctx, store); err != nil {
+		if clusterID, err = findClusterID(ctx, store); err != nil {
 			return err
 		}
 		repaired, err = survey.Rebuild(ctx, clusterID)

@@ -52,7 +52,7 @@ func addNodeFlags(flags *pflag.FlagSet, config *node.Config) {
 	flags.StringVar(&config.Zone, "zone", "", "failure domain; the replicas of a partition are spread over zones (required unless --rpc-addr is on loopback)")
 	flags.TextVar(&config.Roles, "roles", ring.AllRoles, "`roles` of the node: all, or a list of distributor, ingester, querier and compactor")
 	flags.StringVar(&config.DataDirectory, "data-dir", "./data/node", "directory for the write-ahead log")
-	flags.StringVar(&config.BucketURL, "bucket", "", "`URL` of the bucket: s3://NAME?endpoint=URL[&region=REGION][&instance_metadata=true]")
+	flags.StringVar(&config.BucketURL, "bucket", "", "`URL` of the bucket: s3://NAME[/PREFIX]?endpoint=URL[&region=REGION][&instance_metadata=true]")
 	flags.StringVar(&config.BucketCredentialsFile, "bucket-credentials-file", "", "file in the format of ~/.aws/credentials")
 	flags.StringVar(&config.LimitsFile, "config", "", "YAML file with tenant limits")
 	flags.StringVar(&config.HTTPAddress, "http-addr", "127.0.0.1:3100", "address of the HTTP API")
@@ -77,4 +77,6 @@ func addNodeFlags(flags *pflag.FlagSet, config *node.Config) {
 	flags.Var((*byteSize)(&config.Controller.PartitionBytesPerSecond), "partition-rate", "raw bytes per second that one partition takes; sizes the tenants' shards")
 	flags.DurationVar(&config.QueryTimeout, "query-timeout", querier.DefaultTimeout, "time limit of a query")
 	flags.IntVar(&config.MaxQuerySeries, "max-query-series", querier.DefaultMaxSeries, "limit on the series of a metric query")
+	flags.DurationVar(&config.WallClockError, "wall-clock-error", 0, "error to add to the wall clock, for fault tests")
+	flags.Lookup("wall-clock-error").Hidden = true
 }

@@ -45,7 +45,7 @@ func startStores(t testing.TB, count int) testStores {
 	return stores
 }
 
-func (s testStores) openBucket(t testing.TB) *bucket.Sharded {
+func (s testStores) openBucket(t testing.TB) *bucket.Client {
 	t.Helper()
 	client, err := bucket.Open(bucket.Config{URL: bucket.FormatURL("logs", s.endpoints...), CredentialsFile: s.credentialsFile})
 	requireError(t, err, nil)
@@ -251,7 +251,8 @@ func TestOpenNamesTheCauseOfBadConfiguration(t *testing.T) {
 		t.Setenv(name, filepath.Join(t.TempDir(), "missing"))
 	}
 	for url, expected := range map[string]string{
-		"/var/logs":                             "s3://NAME?endpoint=URL",
+		"/var/logs": "s3://NAME[/PREFIX]?endpoint=URL",
+		"s3://logs/a/../b?endpoint=http://localhost:1": "bucket prefix",
 		"s3://logs":                             "no endpoint",
 		"s3://logs?endpoint=localhost:1":        "http[s]://HOST",
 		"s3://logs?endpiont=http://localhost:1": "unknown parameter",

@@ -1,9 +1,12 @@
 package bucket
 
 import (
+	"crypto/tls"
 	"net"
 	"net/http"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // maxConnections limits the connections of one pool to one endpoint, including those being dialed. Further requests
@@ -14,8 +17,14 @@ const maxConnections = 192
 // for a connection that a query holds.
 type pooledTransport struct{ ranges, others *http.Transport }
 
-func newPooledTransport() pooledTransport {
-	return pooledTransport{newConnectionPool(), newConnectionPool()}
+func newPooledTransport(now func() time.Time, endpointCount int) pooledTransport {
+	// Both pools together take at most a quarter of the process's file descriptors.
+	connectionCount := maxConnections
+	var fileLimit unix.Rlimit
+	if unix.Getrlimit(unix.RLIMIT_NOFILE, &fileLimit) == nil {
+		connectionCount = int(max(1, min(maxConnections, fileLimit.Cur/8/uint64(endpointCount))))
+	}
+	return pooledTransport{newConnectionPool(now, connectionCount), newConnectionPool(now, connectionCount)}
 }
 
 func (t pooledTransport) RoundTrip(request *http.Request) (*http.Response, error) {
@@ -25,14 +34,15 @@ func (t pooledTransport) RoundTrip(request *http.Request) (*http.Response, error
 	return t.others.RoundTrip(request)
 }
 
-func newConnectionPool() *http.Transport {
+func newConnectionPool(now func() time.Time, connectionCount int) *http.Transport {
 	return &http.Transport{
 		Proxy:                 http.ProxyFromEnvironment,
 		DialContext:           (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
+		TLSClientConfig:       &tls.Config{Time: now},
 		TLSHandshakeTimeout:   5 * time.Second,
 		ResponseHeaderTimeout: baseAttemptTimeout,
-		MaxConnsPerHost:       maxConnections,
-		MaxIdleConnsPerHost:   maxConnections,
+		MaxConnsPerHost:       connectionCount,
+		MaxIdleConnsPerHost:   connectionCount,
 		// Shorter than the idle timeout of S3, about 20 s: a conditional PUT on a connection that the server is closing
 		// has an unknown outcome.
 		IdleConnTimeout:    15 * time.Second,

@@ -15,7 +15,8 @@ func TestStuckRangeReadsAreBoundedAndDelayNoWrite(t *testing.T) {
 	const expectedCount = 192
 	var rangeCount atomic.Int64
 	poolFull := make(chan struct{})
-	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("ETag", `"1"`)
 		if request.Header.Get("Range") != "" {
 			if rangeCount.Add(1) == expectedCount {
 				close(poolFull)

@@ -29,18 +29,18 @@ func ReadKeyPair(path string) (KeyPair, error) {
 
 // selectCredentials returns the first configured source of credentials. The library's IAM provider falls back to the
 // instance metadata service, so it is selected only for web identity or on request.
-func selectCredentials(credentialsFile string, allowsInstanceMetadata bool) (*credentials.Credentials, error) {
-	if credentialsFile != "" {
-		if _, err := ReadKeyPair(credentialsFile); err != nil {
+func selectCredentials(config Config, allowsInstanceMetadata bool) (*credentials.Credentials, error) {
+	if config.CredentialsFile != "" {
+		if _, err := ReadKeyPair(config.CredentialsFile); err != nil {
 			return nil, err
 		}
-		return newFileCredentials(credentialsFile, "default"), nil
+		return newFileCredentials(config.CredentialsFile, "default"), nil
 	}
 	if os.Getenv("AWS_ACCESS_KEY_ID") != "" {
 		return credentials.NewEnvAWS(), nil
 	}
 	if os.Getenv("AWS_WEB_IDENTITY_TOKEN_FILE") != "" || allowsInstanceMetadata {
-		return credentials.NewIAM(""), nil
+		return credentials.New(&credentials.IAM{Expiry: credentials.Expiry{CurrentTime: config.Now}}), nil
 	}
 	sharedFile := newFileCredentials("", "")
 	if value, err := sharedFile.GetWithContext(nil); err != nil || value.AccessKeyID == "" {

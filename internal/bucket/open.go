@@ -2,47 +2,78 @@ package bucket
 
 import (
 	"fmt"
+	"net/http"
+	"net/url"
+	"time"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/s3utils"
+	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/prometheus/client_golang/prometheus"
 )
 
 // Config selects an S3 bucket.
 type Config struct {
-	// URL is s3://NAME?endpoint=URL. Several endpoint parameters shard the bucket by key hash. The other parameters
-	// are region, and instance_metadata=true, which permits credentials from the instance metadata service.
+	// URL is s3://NAME[/PREFIX]?endpoint=URL. Several endpoint parameters shard the bucket by key hash. The other
+	// parameters are region, and instance_metadata=true, which permits credentials from the instance metadata service.
 	URL string
 	// CredentialsFile has the format of ~/.aws/credentials. If it is empty, the standard AWS sources are used.
 	CredentialsFile string
-	Registerer      prometheus.Registerer
+	// Now decides whether a certificate or a credential has expired. The default is time.Now.
+	Now        func() time.Time
+	Registerer prometheus.Registerer
+}
+
+// Client is a Bucket on S3. It reads, lists and deletes nothing outside the prefix of its URL.
+type Client struct {
+	*Sharded
+	url         bucketURL
+	now         func() time.Time
+	credentials *credentials.Credentials
+	connections http.RoundTripper
+	metrics     *s3Metrics
+	// firstShard answers the questions about the bucket as a whole: its time and its location.
+	firstShard *s3Bucket
 }
 
 // Open returns a client of the bucket. It sends no request to it.
-func Open(config Config) (*Sharded, error) {
-	location, err := parseLocation(config.URL)
+func Open(config Config) (*Client, error) {
+	parsedURL, err := parseBucketURL(config.URL)
 	if err != nil {
 		return nil, err
 	}
-	if err := s3utils.CheckValidBucketName(location.name); err != nil {
-		return nil, fmt.Errorf("bucket name %q: %w", location.name, err)
+	if config.Now == nil {
+		config.Now = time.Now
 	}
-	credentials, err := selectCredentials(config.CredentialsFile, location.allowsInstanceMetadata)
-	if err != nil {
+	client := &Client{url: parsedURL, now: config.Now, metrics: newS3Metrics(config.Registerer)}
+	client.connections = newPooledTransport(config.Now, len(parsedURL.endpoints))
+	if client.credentials, err = selectCredentials(config, parsedURL.allowsInstanceMetadata); err != nil {
 		return nil, err
 	}
-	transport := newPooledTransport()
-	metrics := newS3Metrics(config.Registerer)
 	var shards []Bucket
-	for _, endpoint := range location.endpoints {
-		// A fixed region prevents location lookups. MaxRetries counts attempts: 1 disables the library's retries.
-		core, err := minio.NewCore(endpoint.Host, &minio.Options{
-			Creds: credentials, Secure: endpoint.Scheme == "https", Transport: transport, Region: location.region, MaxRetries: 1,
-		})
+	for index, endpoint := range parsedURL.endpoints {
+		shard, err := client.openEndpoint(endpoint)
 		if err != nil {
-			return nil, fmt.Errorf("bucket endpoint %s: %w", endpoint, err)
+			return nil, err
 		}
-		shards = append(shards, &s3Bucket{core: core, name: location.name, metrics: metrics})
+		if index == 0 {
+			client.firstShard = shard
+		}
+		shards = append(shards, shard)
 	}
-	return NewSharded(shards...), nil
+	client.Sharded = NewSharded(shards...)
+	return client, nil
+}
+
+func (c *Client) openEndpoint(address *url.URL) (*s3Bucket, error) {
+	endpoint := newEndpoint(c)
+	// The library gets no credentials, because endpoint signs the requests. A fixed region prevents location lookups.
+	// MaxRetries counts attempts: 1 disables the library's retries.
+	core, err := minio.NewCore(address.Host, &minio.Options{
+		Creds:  credentials.NewStatic("", "", "", credentials.SignatureAnonymous),
+		Secure: address.Scheme == "https", Transport: endpoint, Region: c.url.region, MaxRetries: 1,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("bucket endpoint %s: %w", address, err)
+	}
+	return &s3Bucket{core: core, endpoint: endpoint, name: c.url.name, prefix: c.url.prefix, metrics: c.metrics}, nil
 }

@@ -15,6 +15,10 @@ const (
 	OperationDelete    Operation = "delete"
 )
 
+func (o Operation) isRead() bool {
+	return o == OperationGet || o == OperationReadRange || o == OperationList
+}
+
 // AnnotateError adds the operation and key to err, unless it is nil.
 func (o Operation) AnnotateError(key string, err error) error {
 	if err == nil {

@@ -1,24 +1,33 @@
 package bucket
 
 import (
-	"cmp"
 	"context"
+	"crypto/md5"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"sync"
 
 	"github.com/minio/minio-go/v7"
 )
 
-// listPageSize is the number of objects in one page of an S3 listing.
-const listPageSize = 1000
+const (
+	// listPageSize is the number of objects in one page of an S3 listing.
+	listPageSize = 1000
+	// maxListPageBytes allows for URL-encoded keys of the greatest length.
+	maxListPageBytes = listPageSize * (8 << 10)
+)
 
 // s3Bucket is a Bucket on one S3 endpoint.
 type s3Bucket struct {
-	core    *minio.Core
-	name    string
+	core     *minio.Core
+	endpoint *endpoint
+	name     string
+	// prefix precedes every key. It is empty or ends with a slash.
+	prefix  string
 	metrics *s3Metrics
 }
 
@@ -30,7 +39,10 @@ func (b *s3Bucket) Get(ctx context.Context, key string, cached ETag) (data []byt
 	// The size is unknown before the response, so the timeout allows for a large object.
 	const assumedSize = 64 << 20
 	err = b.runRequest(ctx, OperationGet, key, assumedSize, func(ctx context.Context) (int, error) {
-		body, info, _, err := b.core.GetObject(ctx, b.name, key, options)
+		body, info, _, err := b.core.GetObject(ctx, b.name, b.prefix+key, options)
+		if minio.ToErrorResponse(err).StatusCode == http.StatusNotModified {
+			return 0, ErrNotModified
+		}
 		if err != nil {
 			return 0, err
 		}
@@ -55,16 +67,13 @@ func (b *s3Bucket) ReadRange(ctx context.Context, key string, offset int64, dst 
 	byteRange := fmt.Sprintf("%d-%d", offset, offset+int64(len(dst))-1)
 	options.Set("Range", "bytes="+byteRange)
 	return b.runRequest(ctx, OperationReadRange, key, len(dst), func(ctx context.Context) (int, error) {
-		body, info, _, err := b.core.GetObject(ctx, b.name, key, options)
+		body, info, _, err := b.core.GetObject(ctx, b.name, b.prefix+key, options)
 		if err != nil {
 			return 0, err
 		}
 		defer body.Close()
 		if info.Size != int64(len(dst)) {
-			return 0, minio.ErrorResponse{
-				StatusCode: http.StatusRequestedRangeNotSatisfiable,
-				Message:    fmt.Sprintf("the response to the range %s has %d bytes", byteRange, info.Size),
-			}
+			return 0, fmt.Errorf("%w: the response to the range %s has %d bytes", ErrRejected, byteRange, info.Size)
 		}
 		return io.ReadFull(body, dst)
 	})
@@ -86,12 +95,14 @@ func (b *s3Bucket) PutIf(ctx context.Context, key string, data []byte, expected 
 }
 
 func (b *s3Bucket) uploadObject(ctx context.Context, operation Operation, key string, data []byte, options minio.PutObjectOptions) (etag ETag, err error) {
-	// The stored formats have their own checksums, so SHA-256 over the body would only cost CPU.
+	// Content-MD5 is the one checksum that every S3 implementation verifies before it stores an object.
+	digest := md5.Sum(data)
+	contentMD5 := base64.StdEncoding.EncodeToString(digest[:])
 	options.DisableContentSha256 = true
 	err = b.runRequest(ctx, operation, key, len(data), func(ctx context.Context) (int, error) {
 		body := &revocableReader{data: data}
 		defer body.revoke()
-		info, err := b.core.PutObject(ctx, b.name, key, body, int64(len(data)), "", "", options)
+		info, err := b.core.PutObject(ctx, b.name, b.prefix+key, body, int64(len(data)), contentMD5, "", options)
 		etag = ETag(info.ETag)
 		return int(info.Size), err
 	})
@@ -124,15 +135,21 @@ func (r *revocableReader) revoke() {
 
 // List fetches one page at a time, so that a retry repeats no object and visit runs outside any timeout.
 func (b *s3Bucket) List(ctx context.Context, prefix string, visit func(ObjectInfo) error) error {
-	options := minio.ListObjectsOptions{Prefix: prefix, Recursive: true, MaxKeys: listPageSize, FetchOwner: new(false)}
+	options := minio.ListObjectsOptions{Prefix: b.prefix + prefix, Recursive: true, MaxKeys: listPageSize, FetchOwner: new(false)}
 	for {
 		var page []ObjectInfo
 		err := b.runRequest(ctx, OperationList, prefix, 0, func(ctx context.Context) (int, error) {
 			page = page[:0]
 			for object := range b.core.ListObjectsIter(ctx, b.name, options) {
-				page = append(page, ObjectInfo{Key: object.Key, Size: object.Size, Modified: object.LastModified})
-				if object.Err != nil || len(page) == listPageSize {
-					return 0, cmp.Or(object.Err, ctx.Err())
+				if object.Err != nil {
+					return 0, object.Err
+				}
+				if !strings.HasPrefix(object.Key, options.Prefix) {
+					return 0, fmt.Errorf("the listing has the key %q, which lacks the requested prefix", object.Key)
+				}
+				page = append(page, ObjectInfo{Key: object.Key[len(b.prefix):], Size: object.Size, Modified: object.LastModified})
+				if len(page) == listPageSize {
+					break
 				}
 			}
 			// The iterator ends without an error when ctx is done.
@@ -149,13 +166,13 @@ func (b *s3Bucket) List(ctx context.Context, prefix string, visit func(ObjectInf
 		if len(page) < listPageSize {
 			return nil
 		}
-		options.StartAfter = page[len(page)-1].Key
+		options.StartAfter = b.prefix + page[len(page)-1].Key
 	}
 }
 
 func (b *s3Bucket) Delete(ctx context.Context, key string) error {
 	err := b.runRequest(ctx, OperationDelete, key, 0, func(ctx context.Context) (int, error) {
-		return 0, b.core.RemoveObject(ctx, b.name, key, minio.RemoveObjectOptions{})
+		return 0, b.core.RemoveObject(ctx, b.name, b.prefix+key, minio.RemoveObjectOptions{})
 	})
 	if errors.Is(err, ErrNotFound) {
 		return nil

@@ -3,10 +3,8 @@ package bucket
 import (
 	"context"
 	"errors"
-	"net/http"
 	"time"
 
-	"github.com/minio/minio-go/v7"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -18,14 +16,12 @@ const (
 	maxAttempts = 5
 	minBackoff  = 50 * time.Millisecond
 	maxBackoff  = 400 * time.Millisecond
+	// throttleBackoffFactor makes the attempts of a throttled request span more than ThrottleDelay.
+	throttleBackoffFactor = 3
 	// An attempt times out after baseAttemptTimeout plus the transfer time at minBytesPerSecond.
 	baseAttemptTimeout = 15 * time.Second
 	minBytesPerSecond  = 1 << 20
 )
-
-// ErrRejected means that the object store refused a request for a reason that a retry does not remove, such as wrong
-// credentials or a missing bucket.
-var ErrRejected = errors.New("the object store rejected the request")
 
 type s3Metrics struct {
 	requests *prometheus.CounterVec
@@ -50,56 +46,63 @@ func newS3Metrics(registerer prometheus.Registerer) *s3Metrics {
 	}
 }
 
-// runRequest calls attempt, which returns the number of bytes transferred, with a timeout that allows for size bytes.
-// It retries transient failures of every operation except OperationPutIf: a retry after a lost reply would report
-// ErrConditionFailed for a write that applied.
-func (b *s3Bucket) runRequest(ctx context.Context, operation Operation, key string, size int, attempt func(context.Context) (int, error)) error {
-	timeout := baseAttemptTimeout + time.Duration(size/minBytesPerSecond)*time.Second
+// attemptFunc sends one request, and returns the number of object bytes transferred.
+type attemptFunc func(context.Context) (int, error)
+
+// runRequest calls attempt until it succeeds or fails permanently, at most maxAttempts times. It repeats a conditional
+// PUT only if the store has refused it: after a lost reply, the caller has to read the object anyway.
+func (b *s3Bucket) runRequest(ctx context.Context, operation Operation, key string, size int, attempt attemptFunc) error {
+	if operation.isRead() {
+		var cancel func()
+		ctx, cancel = b.endpoint.withSilenceTimeout(ctx)
+		defer cancel()
+	}
 	backoff := wait.Backoff{Min: minBackoff, Max: maxBackoff}
 	for attemptCount := 1; ; attemptCount++ {
-		startTime := time.Now()
-		attemptCtx, cancel := context.WithTimeout(ctx, timeout)
-		byteCount, err := attempt(attemptCtx)
-		cancel()
-		if err != nil && ctx.Err() != nil {
-			return operation.AnnotateError(key, ctx.Err())
-		}
-		err = classifyError(operation, err)
-		isTransient := err != nil && status.GetCode(err) == status.Unavailable
-		result := "ok"
-		if isTransient || errors.Is(err, ErrRejected) {
-			result = "error"
-		}
-		b.metrics.requests.WithLabelValues(string(operation), result).Inc()
-		b.metrics.bytes.WithLabelValues(string(operation)).Add(float64(byteCount))
-		b.metrics.duration.WithLabelValues(string(operation)).Observe(time.Since(startTime).Seconds())
-		if !isTransient || operation == OperationPutIf || attemptCount == maxAttempts {
+		err := b.runAttempt(ctx, operation, size, attempt)
+		isRepeatable := isTransient(err) && (operation != OperationPutIf || isTransientRefusal(err))
+		if !isRepeatable || attemptCount == maxAttempts {
 			return operation.AnnotateError(key, err)
 		}
-		if !wait.Sleep(ctx, backoff.NextWithJitter()) {
-			return operation.AnnotateError(key, errors.Join(ctx.Err(), err))
+		delay := backoff.NextWithJitter()
+		if errors.Is(err, ErrThrottled) {
+			delay *= throttleBackoffFactor
+		}
+		if !wait.Sleep(ctx, delay) {
+			return operation.AnnotateError(key, errors.Join(getCallerError(ctx), err))
 		}
 	}
 }
 
-// classifyError maps an error of the S3 library to this package's errors. A transient one becomes status.Unavailable.
-func classifyError(operation Operation, err error) error {
-	if err == nil {
+// runAttempt calls attempt with a timeout that allows for size bytes, and classifies its error.
+func (b *s3Bucket) runAttempt(ctx context.Context, operation Operation, size int, attempt attemptFunc) error {
+	startTime := time.Now()
+	attemptCtx, cancel := context.WithTimeout(ctx, baseAttemptTimeout+time.Duration(size/minBytesPerSecond)*time.Second)
+	defer cancel()
+	byteCount, err := attempt(attemptCtx)
+	if err != nil && ctx.Err() != nil {
+		if callerErr := getCallerError(ctx); callerErr != nil {
+			return callerErr
+		}
+		err = errEndpointSilent
+	}
+	err = classifyError(operation, err)
+	result := "ok"
+	if isTransient(err) || errors.Is(err, ErrRejected) {
+		result = "error"
+	}
+	b.metrics.requests.WithLabelValues(string(operation), result).Inc()
+	b.metrics.bytes.WithLabelValues(string(operation)).Add(float64(byteCount))
+	b.metrics.duration.WithLabelValues(string(operation)).Observe(time.Since(startTime).Seconds())
+	return err
+}
+
+func isTransient(err error) bool { return err != nil && status.GetCode(err) == status.Unavailable }
+
+// getCallerError returns the error of ctx, unless the silence timeout has ended it.
+func getCallerError(ctx context.Context) error {
+	if errors.Is(context.Cause(ctx), errEndpointSilent) {
 		return nil
 	}
-	response, _ := errors.AsType[minio.ErrorResponse](err)
-	isMissing := response.Code == minio.NoSuchKey
-	switch code := response.StatusCode; {
-	// S3 answers 409 to the loser of two concurrent conditional PUTs, and 404 to If-Match on a missing object.
-	case operation == OperationPutIf && (code == http.StatusPreconditionFailed || code == http.StatusConflict || isMissing):
-		return ErrConditionFailed
-	case isMissing:
-		return ErrNotFound
-	case code == http.StatusNotModified:
-		return ErrNotModified
-	case code == http.StatusRequestTimeout || code == http.StatusTooManyRequests || response.Code == "RequestTimeout":
-	case code >= 300 && code < 500 || code == http.StatusNotImplemented:
-		return status.Errorf(status.Internal, "%w with status %d: %w", ErrRejected, code, err)
-	}
-	return status.Errorf(status.Unavailable, "the object store is unavailable: %w", err)
+	return ctx.Err()
 }

@@ -3,65 +3,96 @@ package bucket
 import (
 	"cmp"
 	"fmt"
+	"io/fs"
 	"net/url"
 	"os"
 	"strconv"
+	"strings"
+
+	"github.com/minio/minio-go/v7/pkg/s3utils"
 )
 
-const defaultRegion = "us-east-1"
+const (
+	defaultRegion = "us-east-1"
+	// maxPrefixBytes leaves room for the longest key within the 1,024 bytes that S3 allows.
+	maxPrefixBytes = 512
+)
 
-// location is a parsed bucket URL.
-type location struct {
-	name      string
+// bucketURL is a parsed bucket URL.
+type bucketURL struct {
+	name string
+	// prefix precedes every key. It is empty or ends with a slash.
+	prefix    string
 	region    string
 	endpoints []*url.URL
 	// allowsInstanceMetadata permits credentials from the EC2 or ECS metadata service.
 	allowsInstanceMetadata bool
 }
 
-func parseLocation(bucketURL string) (location, error) {
-	parsed, err := url.Parse(bucketURL)
-	if err != nil || parsed.Scheme != "s3" || parsed.Host == "" || parsed.User != nil || len(parsed.Path) > 1 {
-		return location{}, fmt.Errorf("bucket URL %q does not have the form s3://NAME?endpoint=URL", bucketURL)
+func parseBucketURL(text string) (bucketURL, error) {
+	parsed, err := url.Parse(text)
+	if err != nil || parsed.Scheme != "s3" || parsed.Host == "" || parsed.User != nil {
+		return bucketURL{}, fmt.Errorf("bucket URL %q does not have the form s3://NAME[/PREFIX]?endpoint=URL", text)
+	}
+	if err := s3utils.CheckValidBucketName(parsed.Host); err != nil {
+		return bucketURL{}, fmt.Errorf("bucket name %q: %w", parsed.Host, err)
 	}
 	parameters, err := url.ParseQuery(parsed.RawQuery)
 	if err != nil {
-		return location{}, fmt.Errorf("bucket URL %q: %w", bucketURL, err)
+		return bucketURL{}, fmt.Errorf("bucket URL %q: %w", text, err)
 	}
 	for name := range parameters {
 		if name != "endpoint" && name != "region" && name != "instance_metadata" {
-			return location{}, fmt.Errorf("bucket URL has the unknown parameter %q; "+
+			return bucketURL{}, fmt.Errorf("bucket URL has the unknown parameter %q; "+
 				"the parameters are endpoint, region and instance_metadata", name)
 		}
 	}
-	result := location{
-		name:   parsed.Host,
-		region: cmp.Or(parameters.Get("region"), os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION"), defaultRegion),
+	result := bucketURL{name: parsed.Host}
+	if result.prefix, err = parsePrefix(parsed.Path); err != nil {
+		return bucketURL{}, err
 	}
 	if result.allowsInstanceMetadata, err = strconv.ParseBool(cmp.Or(parameters.Get("instance_metadata"), "false")); err != nil {
-		return location{}, fmt.Errorf("bucket URL parameter instance_metadata: %w", err)
+		return bucketURL{}, fmt.Errorf("bucket URL parameter instance_metadata: %w", err)
 	}
 	if len(parameters["endpoint"]) == 0 {
-		return location{}, fmt.Errorf("bucket URL %q has no endpoint parameter; for Amazon S3, add ?endpoint=https://s3.%s.amazonaws.com",
-			bucketURL, result.region)
+		return bucketURL{}, fmt.Errorf("bucket URL %q has no endpoint parameter; for Amazon S3, add ?endpoint=https://s3.REGION.amazonaws.com", text)
 	}
-	for _, text := range parameters["endpoint"] {
-		endpoint, err := url.Parse(text)
-		if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || endpoint.Host == "" || len(endpoint.Path) > 1 {
-			return location{}, fmt.Errorf("bucket endpoint %q does not have the form http[s]://HOST[:PORT]", text)
+	for _, endpointText := range parameters["endpoint"] {
+		endpoint, err := parseEndpoint(endpointText)
+		if err != nil {
+			return bucketURL{}, err
 		}
 		result.endpoints = append(result.endpoints, endpoint)
 	}
+	// The variables name the region of the machine, which an Amazon endpoint of another region refuses.
+	result.region = cmp.Or(parameters.Get("region"), s3utils.GetRegionFromURL(*result.endpoints[0]),
+		os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION"), defaultRegion)
 	return result, nil
 }
 
-// FormatURL returns the URL of the bucket name, sharded over endpoints.
-func FormatURL(name string, endpoints ...string) string {
-	bucketURL := "s3://" + name
-	separator := "?"
-	for _, endpoint := range endpoints {
-		bucketURL += separator + "endpoint=" + endpoint
-		separator = "&"
+// parsePrefix refuses the segments that a proxy or a store may normalize, which could lead outside the prefix.
+func parsePrefix(path string) (string, error) {
+	prefix := strings.Trim(path, "/")
+	if prefix == "" {
+		return "", nil
 	}
-	return bucketURL
+	if !fs.ValidPath(prefix) || prefix == "." || len(prefix) > maxPrefixBytes {
+		return "", fmt.Errorf(`bucket prefix %q must be UTF-8 of at most %d bytes, without an empty, "." or ".." segment`, prefix, maxPrefixBytes)
+	}
+	return prefix + "/", nil
+}
+
+// parseEndpoint returns the endpoint in lowercase, without a path or the scheme's default port.
+func parseEndpoint(text string) (*url.URL, error) {
+	defaultPorts := map[string]string{"http": ":80", "https": ":443"}
+	endpoint, err := url.Parse(text)
+	if err != nil || defaultPorts[endpoint.Scheme] == "" || endpoint.Host == "" || len(endpoint.Path) > 1 {
+		return nil, fmt.Errorf("bucket endpoint %q does not have the form http[s]://HOST[:PORT]", text)
+	}
+	return &url.URL{Scheme: endpoint.Scheme, Host: strings.TrimSuffix(strings.ToLower(endpoint.Host), defaultPorts[endpoint.Scheme])}, nil
+}
+
+// FormatURL returns the URL of the bucket name, sharded over endpoints. name may end with /PREFIX.
+func FormatURL(name string, endpoints ...string) string {
+	return "s3://" + name + "?endpoint=" + strings.Join(endpoints, "&endpoint=")
 }

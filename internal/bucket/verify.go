@@ -16,6 +16,7 @@ var ErrUnsafe = errors.New("the bucket is unsafe to use")
 const (
 	verificationPrefix = "verify/"
 	shardMarkerKey     = verificationPrefix + "shard"
+	probeKeyPrefix     = verificationPrefix + "probe-"
 )
 
 func isVerificationKey(key string) bool { return strings.HasPrefix(key, verificationPrefix) }
@@ -35,34 +36,52 @@ func (s *Sharded) Verify(ctx context.Context) error {
 	return group.Wait()
 }
 
+// probeConditionalPut judges each PUT by the object's content afterwards, since the status of a failed one proves nothing.
 func probeConditionalPut(ctx context.Context, bucket Bucket) (err error) {
-	key := verificationPrefix + "probe-" + rand.Text()
-	first, err := bucket.PutIf(ctx, key, []byte("first"), "")
+	key := probeKeyPrefix + rand.Text()
+	_, firstETag, err := putAndReadBack(ctx, bucket, key, "first", "")
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, bucket.Delete(ctx, key)) }()
-	if _, err := bucket.PutIf(ctx, key, []byte("second"), first); errors.Is(err, ErrConditionFailed) {
-		return fmt.Errorf("%w: it refused a PUT whose If-Match header held the current ETag", ErrUnsafe)
-	} else if err != nil {
-		return err
-	}
-	for header, expected := range map[string]ETag{"If-None-Match": "", "If-Match": first} {
-		if _, err := bucket.PutIf(ctx, key, []byte("conflict"), expected); err == nil {
-			return fmt.Errorf("%w: it ignores the %s header of a PUT", ErrUnsafe, header)
-		} else if !errors.Is(err, ErrConditionFailed) {
+	for _, step := range []struct {
+		content  string
+		expected ETag
+		defect   string
+	}{
+		{"second", firstETag, "it refused a PUT whose If-Match header held the current ETag"},
+		{"third", "", "it ignores the If-None-Match header of a PUT"},
+		{"fourth", firstETag, "it ignores the If-Match header of a PUT"},
+	} {
+		content, _, err := putAndReadBack(ctx, bucket, key, step.content, step.expected)
+		if err != nil {
 			return err
+		}
+		if content != "second" {
+			return fmt.Errorf("%w: %s", ErrUnsafe, step.defect)
 		}
 	}
 	return nil
 }
 
-func verifyShardMarker(ctx context.Context, shard Bucket, expected string) error {
-	if _, err := shard.PutIf(ctx, shardMarkerKey, []byte(expected), ""); !errors.Is(err, ErrConditionFailed) {
-		return err
+// putAndReadBack sends a conditional PUT, and returns the content and the ETag that the object has afterwards.
+func putAndReadBack(ctx context.Context, bucket Bucket, key, content string, expected ETag) (string, ETag, error) {
+	etag, err := bucket.PutIf(ctx, key, []byte(content), expected)
+	if !errors.Is(err, ErrConditionFailed) {
+		return content, etag, err
 	}
-	actual, _, err := shard.Get(ctx, shardMarkerKey, "")
-	if err == nil && string(actual) != expected {
+	stored, etag, err := bucket.Get(ctx, key, "")
+	return string(stored), etag, err
+}
+
+// verifyShardMarker reads first, so that the nodes of a cluster do not all write one key when they start.
+func verifyShardMarker(ctx context.Context, shard Bucket, expected string) error {
+	stored, _, err := shard.Get(ctx, shardMarkerKey, "")
+	actual := string(stored)
+	if errors.Is(err, ErrNotFound) {
+		actual, _, err = putAndReadBack(ctx, shard, shardMarkerKey, expected, "")
+	}
+	if err == nil && actual != expected {
 		return fmt.Errorf("%w: the bucket URL configures %q, but that endpoint was first used as %q; "+
 			"the number and order of endpoints must not change", ErrUnsafe, expected, actual)
 	}

@@ -1,26 +1,139 @@
 // Package clock provides the time of day on which a node decides validity, visibility and expiry (I11).
 //
-// Durations and timeouts do not need it: they use the monotonic readings of time.Now.
+// No single clock is trusted. The node's wall clock, the wall clocks of a few peers and the bucket's clock vote, and
+// the time with the most support is carried forward by the monotonic clock. Peers report their uncorrected clocks, so
+// an error cannot spread. The bucket outweighs one node but not two: with any node on its side it decides a cluster of
+// three, and alone it corrects nobody.
+//
+// If all nodes agree against the bucket, nothing shows which side is right. Now then follows the nodes, while the
+// decisions that can lose or hide a line take whichever time is safer: see GetEarliestTime and ConfirmTime.
+//
+// Durations and timeouts do not need this package: they use the monotonic readings of time.Now.
 package clock
 
 import (
+	"cmp"
 	"context"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"ringlog/internal/status"
+	"ringlog/internal/wait"
 )
 
+const (
+	// tolerance is the largest difference at which two clocks agree.
+	tolerance = 500 * time.Millisecond
+	// maxConfirmationAge lets the calls of ConfirmTime for many tenants share one response of the bucket.
+	maxConfirmationAge = time.Second
+)
+
+// Config configures a Clock. ReadBucket is required, and ReadPeers if Run is called.
+type Config struct {
+	// ReadBucket returns a reading of the bucket's clock that is at most maxAge old.
+	ReadBucket func(ctx context.Context, maxAge time.Duration) (Reading, error)
+	// ReadPeers returns readings of ReadWallClock on other nodes.
+	ReadPeers func(ctx context.Context) []Reading
+	// ReadSystemClock replaces time.Now, for a simulation.
+	ReadSystemClock func() time.Time
+	// GetWallClockError returns an error to inject into the wall clock.
+	GetWallClockError func() time.Duration
+	Logger            *slog.Logger
+	Registerer        prometheus.Registerer
+}
+
 // Clock is a node's corrected time. It is safe for concurrent use.
-type Clock struct{}
+type Clock struct {
+	config     Config
+	decision   atomic.Pointer[decision]
+	voteSignal wait.Signal
+}
 
-// New returns a clock.
-func New() *Clock { return &Clock{} }
+// New returns a clock that continues the current time of the wall clock until Run corrects it.
+func New(config Config) *Clock {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	if config.ReadSystemClock == nil {
+		config.ReadSystemClock = time.Now
+	}
+	if config.GetWallClockError == nil {
+		config.GetWallClockError = func() time.Duration { return 0 }
+	}
+	c := &Clock{config: config, voteSignal: wait.NewSignal()}
+	wall := c.readWallClock()
+	c.decision.Store(&decision{selected: wall, wall: wall})
 
-// Now returns the corrected time. It steps in either direction when the correction changes, and has no monotonic
-// reading, so it must not be used for deadlines or compared with time.Now.
-func (c *Clock) Now() time.Time { return time.Now().Round(0) }
+	metrics := promauto.With(config.Registerer)
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "ringlog_clock_offset_seconds", Help: "Wall clock of the machine minus the corrected time. 0 if they agree.",
+	}, func() float64 { return c.getWallClockOffset().Seconds() })
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "ringlog_bucket_clock_offset_seconds", Help: "Clock of the object store minus the corrected time. 0 if they agree.",
+	}, func() float64 { return c.decision.Load().bucketOffset.Seconds() })
+	return c
+}
 
-// Check returns an error with the code status.Unavailable while Now cannot be trusted.
-func (c *Clock) Check() error { return nil }
+// ReadWallClock returns the uncorrected time, for the votes of other nodes.
+func (c *Clock) ReadWallClock() time.Time { return c.readWallClock().earliest }
+
+func (c *Clock) readWallClock() Reading {
+	instant := c.config.ReadSystemClock()
+	return Reading{instant: instant, earliest: instant.Round(0).Add(c.config.GetWallClockError())}
+}
+
+func (c *Clock) getWallClockOffset() time.Duration {
+	wall := c.readWallClock()
+	return wall.earliest.Sub(c.decision.Load().correctTime(wall))
+}
+
+// Now returns the corrected time, which is that of the wall clock while the two agree. It steps in either direction
+// when the correction changes, and has no monotonic reading, so it must not be used for deadlines or compared with
+// time.Now.
+func (c *Clock) Now() time.Time { return c.decision.Load().correctTime(c.readWallClock()) }
+
+// GetEarliestTime returns Now, or the time of an earlier clock that may be right. It decides that a line is too old.
+func (c *Clock) GetEarliestTime() time.Time {
+	earliest, _ := c.decision.Load().getBounds(c.readWallClock())
+	return earliest
+}
+
+// GetLatestTime returns Now, or the time of a later clock that may be right. It decides that a line is too new.
+func (c *Clock) GetLatestTime() time.Time {
+	_, latest := c.decision.Load().getBounds(c.readWallClock())
+	return latest
+}
+
+// Check returns an error with the code status.Unavailable while Now cannot be trusted, and then starts a vote.
+func (c *Clock) Check() error {
+	if c.decision.Load().isTrusted(c.readWallClock()) {
+		return nil
+	}
+	c.voteSignal.Notify()
+	return status.Errorf(status.Unavailable, "no second clock confirms the time; the wall clock differs from the corrected time by %s",
+		c.getWallClockOffset().Round(time.Second))
+}
+
+// WaitUntilTrusted is Check that allows the time of one vote, so that a step of the wall clock fails no request.
+func (c *Clock) WaitUntilTrusted(ctx context.Context) error {
+	const pollInterval = 10 * time.Millisecond
+	err := c.Check()
+	for waitTime := time.Duration(0); err != nil && waitTime < sourceTimeout && wait.Sleep(ctx, pollInterval); waitTime += pollInterval {
+		err = c.Check()
+	}
+	return err
+}
 
 // ConfirmTime returns a time that is later than neither Now nor a fresh reading of the bucket's clock. Code that deletes
 // or expires data uses it, and does nothing after an error.
-func (c *Clock) ConfirmTime(ctx context.Context) (time.Time, error) { return c.Now(), ctx.Err() }
+func (c *Clock) ConfirmTime(ctx context.Context) (time.Time, error) {
+	reading, err := c.config.ReadBucket(ctx, maxConfirmationAge)
+	if err != nil {
+		return time.Time{}, fmt.Errorf("read the bucket's clock: %w", err)
+	}
+	bucketTime, _ := reading.GetBounds(c.config.ReadSystemClock())
+	return selectEarlier(c.GetEarliestTime(), bucketTime), nil
+}

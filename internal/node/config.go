@@ -63,13 +63,15 @@ type Config struct {
 	// QueryTimeout and MaxQuerySeries take defaults if they are 0.
 	QueryTimeout   time.Duration
 	MaxQuerySeries int
+	// WallClockError is added to the machine's wall clock, for fault tests.
+	WallClockError time.Duration
 
 	Logger *slog.Logger
 }
 
 func (c *Config) validate() error {
 	if c.BucketURL == "" {
-		return errors.New("--bucket is required, as s3://NAME?endpoint=URL; `ringlog cluster` starts nodes with a local object store")
+		return errors.New("--bucket is required, as s3://NAME[/PREFIX]?endpoint=URL; `ringlog cluster` starts nodes with a local object store")
 	}
 	if c.Zone == "" {
 		// A deployment that fills the flag from an unset variable would silently put all replicas in one zone.

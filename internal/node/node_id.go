@@ -3,14 +3,13 @@ package node
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"os"
 	"time"
 
 	"ringlog/internal/api"
-	"ringlog/internal/bucket"
+	"ringlog/internal/bucket/identity"
 	"ringlog/internal/model"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/controller"
@@ -60,7 +59,7 @@ func (n *node) checkDirectoryOwner(ctx context.Context, s *services) (err error)
 	}
 	var clusterID string
 	if recorded.ClusterID != "" {
-		if clusterID, _, err = s.readRPCIdentity(ctx); err != nil {
+		if clusterID, err = identity.ReadID(ctx, s.bucket); err != nil {
 			return err
 		}
 	}
@@ -122,15 +121,19 @@ func (n *node) waitForHolderExit(ctx context.Context, s *services, holder ring.H
 
 // newHolderProbe returns a probe that tries with and without TLS, since the holder's flags may differ from this node's.
 func (s *services) newHolderProbe(ctx context.Context, holder ring.Holder) (probe func() (probeResponse, error), closeClients func(), err error) {
-	clusterID, tlsConfig, err := s.readRPCIdentity(ctx)
+	cluster, err := identity.Read(ctx, s.bucket)
 	if err != nil {
 		return nil, nil, err
 	}
-	plainClient := transport.NewClient(transport.ClientConfig{ClusterID: clusterID})
-	tlsClient := transport.NewClient(transport.ClientConfig{ClusterID: clusterID, TLS: tlsConfig})
+	tlsConfig, err := cluster.Authority.IssueTLSConfig(string(s.identity.ID))
+	if err != nil {
+		return nil, nil, err
+	}
+	plainClient := transport.NewClient(transport.ClientConfig{ClusterID: cluster.GetRPCName()})
+	tlsClient := transport.NewClient(transport.ClientConfig{ClusterID: cluster.GetRPCName(), TLS: tlsConfig})
 	probe = func() (probeResponse, error) {
 		response, err := probeProcess(ctx, tlsClient, holder.Node.GetPeer(), holder.StartToken)
-		if err == nil || tlsConfig == nil || errors.Is(err, transport.ErrPeerAbsent) {
+		if err == nil || errors.Is(err, transport.ErrPeerAbsent) {
 			return response, err
 		}
 		return probeProcess(ctx, plainClient, holder.Node.GetPeer(), holder.StartToken)
@@ -139,19 +142,6 @@ func (s *services) newHolderProbe(ctx context.Context, holder ring.Holder) (prob
 		plainClient.Close()
 		tlsClient.Close()
 	}, nil
-}
-
-// readRPCIdentity creates nothing. tlsConfig is nil if no node has used TLS.
-func (s *services) readRPCIdentity(ctx context.Context) (clusterID string, tlsConfig *tls.Config, err error) {
-	if clusterID, err = transport.LoadClusterID(ctx, s.bucket); err != nil {
-		return "", nil, err
-	}
-	if _, _, err = s.bucket.Get(ctx, "cluster/ca.json", ""); errors.Is(err, bucket.ErrNotFound) {
-		return clusterID, nil, nil
-	} else if err == nil {
-		tlsConfig, err = transport.LoadTLSConfig(ctx, s.bucket, string(s.identity.ID))
-	}
-	return clusterID, tlsConfig, err
 }
 
 // watchRegistration calls stop once a later start has taken the node's ID over.

@@ -13,8 +13,10 @@ import (
 
 	"ringlog/internal/api"
 	"ringlog/internal/bucket"
+	"ringlog/internal/bucket/identity"
 	"ringlog/internal/catalog"
 	"ringlog/internal/clock"
+	"ringlog/internal/clock/peerclock"
 	"ringlog/internal/query/querier"
 	"ringlog/internal/query/tail"
 	"ringlog/internal/ring"
@@ -31,20 +33,21 @@ import (
 // endpoint; its roles decide which work the ring assigns to it.
 type services struct {
 	identity    ring.Node
-	clusterID   string
+	cluster     identity.Identity
 	startToken  string
 	readiness   readiness
 	logger      *slog.Logger
 	memoryLimit int64
 
 	clock   *clock.Clock
-	bucket  *bucket.Sharded
+	bucket  *bucket.Client
 	tenants *tenant.Store
 	disk    *ingester.Disk // Nil without the ingester role.
 	server  *transport.Server
 	client  *transport.Client
 
 	rings       *membership.Service
+	peerClocks  *peerclock.Reader
 	ingester    *ingester.Ingester // Nil without the ingester role.
 	catalog     *catalog.Catalog
 	compactor   *compactor.Compactor
@@ -55,7 +58,8 @@ type services struct {
 // runServices starts the services, and runs them until ctx ends or one fails. The order matters: the disk's start
 // token goes into the registration, and the ring is read after the registration and before any request is served (T5).
 func (n *node) runServices(ctx context.Context) (err error) {
-	s := &services{identity: n.identity, startToken: rand.Text(), clock: clock.New(), logger: n.config.Logger, memoryLimit: n.config.MemoryLimit}
+	s := &services{identity: n.identity, startToken: rand.Text(), logger: n.config.Logger, memoryLimit: n.config.MemoryLimit}
+	s.clock = n.newClock(s)
 	defer s.close()
 	if err := n.openResources(ctx, s); err != nil {
 		return err
@@ -66,6 +70,9 @@ func (n *node) runServices(ctx context.Context) (err error) {
 	})
 	s.server.SetExclusiveMethod(&probeMethod)
 	go s.server.Run(ctx) //nolint:errcheck // It returns nil.
+	if err := n.retryStartStep(ctx, "compare the bucket with that of running nodes", s.checkPeersShareBucket); err != nil {
+		return err
+	}
 	var registration ring.Registration
 	if err := n.retryStartStep(ctx, "register", func(ctx context.Context) (err error) {
 		registration, err = ring.Register(ctx, s.bucket, ring.Start{Node: s.identity, Token: s.startToken,
@@ -88,7 +95,7 @@ func (n *node) runServices(ctx context.Context) (err error) {
 	s.server.SetExclusiveMethod(nil)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.watchRegistration(ctx, n.stop) })
-	for _, run := range []func(context.Context) error{s.watchLocalFaults, s.waitUntilReady, s.rings.Run, s.compactor.Run, s.distributor.Run} {
+	for _, run := range []func(context.Context) error{s.watchLocalFaults, s.waitUntilReady, s.rings.Run, s.clock.Run, s.compactor.Run, s.distributor.Run} {
 		group.Go(func() error { return run(ctx) })
 	}
 	group.Go(func() error { return s.tenants.Run(ctx, s) })
@@ -110,7 +117,7 @@ func (n *node) runServices(ctx context.Context) (err error) {
 // openResources opens the local files first, so that a mistake in them is reported while the bucket is unreachable.
 func (n *node) openResources(ctx context.Context, s *services) (err error) {
 	config := n.config
-	if s.bucket, err = bucket.Open(bucket.Config{URL: config.BucketURL, CredentialsFile: config.BucketCredentialsFile, Registerer: n.registry}); err != nil {
+	if s.bucket, err = bucket.Open(bucket.Config{URL: config.BucketURL, CredentialsFile: config.BucketCredentialsFile, Now: s.clock.Now, Registerer: n.registry}); err != nil {
 		return err
 	}
 	if s.tenants, err = tenant.NewStore(tenant.Config{FilePath: config.LimitsFile, Bucket: s.bucket, Logger: s.logger, Registerer: n.registry}); err != nil {
@@ -128,10 +135,7 @@ func (n *node) openResources(ctx context.Context, s *services) (err error) {
 	if err := n.retryStartStep(ctx, "verify conditional PUT", s.bucket.Verify); err != nil {
 		return err
 	}
-	if err := n.retryStartStep(ctx, "load the cluster ID", func(ctx context.Context) (err error) {
-		s.clusterID, err = transport.LoadClusterID(ctx, s.bucket)
-		return err
-	}); err != nil {
+	if err := n.retryStartStep(ctx, "load the cluster's identity", s.loadClusterIdentity); err != nil {
 		return err
 	}
 	if err := n.loadSettings(ctx, s); err != nil {
@@ -139,33 +143,32 @@ func (n *node) openResources(ctx context.Context, s *services) (err error) {
 	}
 	var tlsConfig *tls.Config
 	if config.usesRPCTLS() {
-		if err := n.retryStartStep(ctx, "load the cluster's certificate authority", func(ctx context.Context) (err error) {
-			tlsConfig, err = transport.LoadTLSConfig(ctx, s.bucket, string(s.identity.ID))
-			return err
-		}); err != nil {
+		if tlsConfig, err = s.cluster.Authority.IssueTLSConfig(string(s.identity.ID)); err != nil {
 			return err
 		}
 	}
 	serverConfig := transport.ServerConfig{
-		ClusterID: s.clusterID, NodeID: s.identity.ID, ListenAddress: config.RPCAddress, AdvertiseAddress: s.identity.RPCAddress,
+		ClusterID: s.cluster.GetRPCName(), NodeID: s.identity.ID, ListenAddress: config.RPCAddress, AdvertiseAddress: s.identity.RPCAddress,
 		TLS: tlsConfig, Logger: s.logger,
 	}
 	if s.server, err = transport.Listen(serverConfig); err != nil {
 		return fmt.Errorf("--rpc-addr: %w", err)
 	}
-	s.client = transport.NewClient(transport.ClientConfig{ClusterID: s.clusterID, Local: s.server, TLS: tlsConfig, Logger: s.logger, Registerer: n.registry})
+	s.client = transport.NewClient(transport.ClientConfig{ClusterID: s.cluster.GetRPCName(), Local: s.server, TLS: tlsConfig, Logger: s.logger, Registerer: n.registry})
 	return nil
 }
 
 func (n *node) buildServices(s *services, registration ring.Registration) (err error) {
 	budgets := splitMemoryLimit(n.config.MemoryLimit)
 	controllerConfig := n.config.Controller
-	controllerConfig.ClusterID = s.clusterID
+	controllerConfig.ClusterID = s.cluster.ID
 	s.rings = membership.New(membership.Config{
 		Bucket: s.bucket, Node: s.identity, Server: s.server, Client: s.client, GetStatuses: s.getReplicaStatuses,
 		CheckFault:   s.checkLocalFault,
 		GetBaselines: s.getBaselines, MeasureHealth: s.measureHealth, Controller: controllerConfig, Logger: s.logger, Registerer: n.registry,
 	})
+	s.peerClocks = peerclock.NewReader(s.server, s.client, s.clock.ReadWallClock)
+	transport.HandleTyped(s.server, findProbeMethod, s.bucket.HasProbe)
 	environment := catalog.NewSystemEnvironment()
 	environment.Now = s.clock.Now
 	s.catalog = catalog.New(catalog.Config{Environment: &environment, Bucket: s.bucket, CacheBytes: budgets.catalog})
@@ -181,7 +184,7 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 	})
 	querierConfig := querier.Config{
 		NodeID: s.identity.ID, Server: s.server, Client: s.client, Rings: s.rings, Lister: replicas, Catalog: s.catalog,
-		Bucket: s.bucket, GetRetention: s.getRetention, MemoryBytes: budgets.querier,
+		Bucket: s.bucket.Sharded, GetRetention: s.getRetention, MemoryBytes: budgets.querier,
 		Timeout: n.config.QueryTimeout, MaxSeries: n.config.MaxQuerySeries, Logger: s.logger, Registerer: n.registry,
 	}
 	if s.disk != nil {

@@ -39,7 +39,7 @@ type settingsResponse struct {
 // loadSettings reads the settings, and refuses a start with an --auth weaker than the cluster's. It writes nothing.
 func (n *node) loadSettings(ctx context.Context, s *services) error {
 	if n.config.Roles.Has(ring.RoleIngester) {
-		s.tenants.UseVersionFile(filepath.Join(n.config.DataDirectory, settingsVersionFileName), s.clusterID)
+		s.tenants.UseVersionFile(filepath.Join(n.config.DataDirectory, settingsVersionFileName), s.cluster.ID)
 	}
 	if err := n.retryStartStep(ctx, "read the tenant settings", s.tenants.Refresh); err != nil {
 		return err

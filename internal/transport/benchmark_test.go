@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"ringlog/internal/bucket/buckettest"
 	"ringlog/internal/transport"
 	"ringlog/internal/transport/transporttest"
 )
@@ -23,7 +22,7 @@ func getCPUTime(b *testing.B) time.Duration {
 
 // BenchmarkSend reports the CPU time of both ends for one request and its 16-byte reply.
 func BenchmarkSend(b *testing.B) {
-	for _, tlsConfig := range []*tls.Config{nil, loadTLSConfig(b, buckettest.NewMemory())} {
+	for _, tlsConfig := range []*tls.Config{nil, newTLSConfig(b)} {
 		for _, size := range []int{2 << 10, 16 << 10} {
 			for _, inFlight := range []int{1, 64} {
 				b.Run(fmt.Sprintf("tls=%t/bytes=%d/in_flight=%d", tlsConfig != nil, size, inFlight), func(b *testing.B) {

@@ -26,11 +26,11 @@ var (
 
 // ClientConfig configures a Client. Every field is optional.
 type ClientConfig struct {
-	// ClusterID, from LoadClusterID, must be that of every server.
+	// ClusterID must be that of every server.
 	ClusterID string
 	// Local is this node's server. Calls to it bypass the socket.
 	Local *Server
-	// TLS, from LoadTLSConfig, turns on mutual TLS.
+	// TLS turns on mutual TLS.
 	TLS *tls.Config
 	// MaxQueueBytes limits the unsent bytes of each connection. The default is 16 MiB.
 	MaxQueueBytes int

@@ -4,10 +4,13 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
+	"io"
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"ringlog/internal/status"
@@ -198,6 +201,9 @@ func (l *link) exchangePrefaces(stream net.Conn) error {
 	// The kernel accepts connections for a paused process. Waiting for its preface also keeps requests out of socket
 	// buffers, from which it would run them long after they have failed.
 	actual, err := readPreface(stream)
+	if errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) {
+		return fmt.Errorf("the peer closed the connection; it runs another release, disagrees on TLS or has a local fault: %w", err)
+	}
 	if err != nil {
 		return err
 	}

@@ -21,7 +21,7 @@ func (s *Server) serveLocal(r *request, parts [][]byte) {
 		for _, part := range parts {
 			request = append(request, part...)
 		}
-		s.runAsync(h, request, func(response []byte, err error) { reply(bytes.Clone(response), err) })
+		h.async(request, func(response []byte, err error) { reply(bytes.Clone(response), err) })
 		return
 	}
 	ctx, cancel := newHandlerContext(s.lifetime, r.timeout)

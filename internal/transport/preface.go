@@ -10,7 +10,7 @@ import (
 
 const (
 	protocolMagic   = "RLRPC"
-	protocolVersion = 2
+	protocolVersion = 3
 	// prefaceHeaderSize covers the magic, the version, the class and the lengths of the two IDs.
 	prefaceHeaderSize = len(protocolMagic) + 4
 )
@@ -39,7 +39,7 @@ func readPreface(source io.Reader) (preface, error) {
 	case string(header[:len(protocolMagic)]) != protocolMagic:
 		return preface{}, errors.New("the connection does not start with the RPC preface; check that both nodes agree on TLS")
 	case version != protocolVersion:
-		return preface{}, fmt.Errorf("RPC protocol version %d is not supported: expected %d", version, protocolVersion)
+		return preface{}, fmt.Errorf("%w: the peer has RPC protocol version %d, and this node has %d", errWrongVersion, version, protocolVersion)
 	case class >= classCount:
 		return preface{}, fmt.Errorf("connection class %d is unknown", class)
 	}
@@ -50,7 +50,10 @@ func readPreface(source io.Reader) (preface, error) {
 	return preface{class, string(ids[:clusterIDSize]), model.NodeID(ids[clusterIDSize:])}, nil
 }
 
-var errWrongTarget = errors.New("wrong RPC target")
+var (
+	errWrongTarget  = errors.New("wrong RPC target")
+	errWrongVersion = errors.New("all nodes must run the same release")
+)
 
 // checkPrefaces returns an error unless the server is the one that the client meant to reach.
 func checkPrefaces(client, server preface) error {

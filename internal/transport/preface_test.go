@@ -2,11 +2,12 @@ package transport_test
 
 import (
 	"context"
+	"io"
+	"net"
 	"strings"
 	"sync/atomic"
 	"testing"
 
-	"ringlog/internal/bucket/buckettest"
 	"ringlog/internal/model"
 	"ringlog/internal/status"
 	"ringlog/internal/transport"
@@ -41,16 +42,18 @@ func TestRequestForAnotherNodeOrClusterIsRefused(t *testing.T) {
 	assertRefused(transporttest.StartClient(t, transport.ClientConfig{ClusterID: "second"}), actualPeer)
 }
 
-func TestClusterIDBelongsToTheBucket(t *testing.T) {
-	loadID := func(store *buckettest.Memory) string {
-		id, err := transport.LoadClusterID(t.Context(), store)
-		if err != nil {
-			t.Fatal(err)
-		}
-		return id
+func TestClientOfVersion2IsRefusedAndLearnsTheVersion(t *testing.T) {
+	server := startEchoServer(t, transport.ServerConfig{ClusterID: "c", NodeID: "a"})
+	socket, err := net.Dial("tcp", server.GetAddress())
+	if err != nil {
+		t.Fatal(err)
 	}
-	store := buckettest.NewMemory()
-	if first, second, other := loadID(store), loadID(store), loadID(buckettest.NewMemory()); first != second || first == other {
-		t.Fatalf("expected one ID for each bucket, actual %q and %q, and %q in another bucket", first, second, other)
+	defer socket.Close()
+	if _, err := io.WriteString(socket, "RLRPC\x02\x00\x01\x01ca"); err != nil {
+		t.Fatal(err)
+	}
+	// The server closes the connection with unread bytes, so the read ends with a reset.
+	if reply, _ := io.ReadAll(socket); string(reply) != "RLRPC\x03\x00\x01\x01ca" {
+		t.Fatalf("expected a preface of version 3, actual %q", reply)
 	}
 }

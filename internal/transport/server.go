@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,19 +21,22 @@ const acceptRetryDelay = 100 * time.Millisecond
 
 // ServerConfig configures a Server.
 type ServerConfig struct {
-	// ClusterID, from LoadClusterID, and NodeID identify the server. It refuses connections that are meant for another.
+	// ClusterID and NodeID identify the server. It refuses connections that are meant for another.
 	ClusterID string
 	NodeID    model.NodeID
 	// ListenAddress is a host and port. Port 0 selects a free port.
 	ListenAddress string
 	// AdvertiseAddress is the address that other nodes dial. The default is the listener's address.
 	AdvertiseAddress string
-	// TLS, from LoadTLSConfig, turns on mutual TLS.
+	// TLS turns on mutual TLS.
 	TLS    *tls.Config
 	Logger *slog.Logger
 }
 
 // Server dispatches requests to handlers. Handlers may be registered at any time.
+//
+// The panic of a handler ends the process, since a replica that stopped in the middle of an update must not go on voting.
+// A handler that changes only the state of its own request defers recovery.RecoverTo.
 type Server struct {
 	config   ServerConfig
 	listener net.Listener
@@ -151,28 +153,14 @@ func (s *Server) getHandler(methodID uint16) *handler {
 	}}
 }
 
-// runBlocking calls reply with the result of h, or with an error if it panics.
+// runBlocking calls reply with the result of h.
 func (s *Server) runBlocking(ctx context.Context, h *handler, request []byte, reply func([]byte, error)) {
-	defer s.recoverHandler(reply)
 	response, err := h.blocking(ctx, request)
 	if err != nil && s.lifetime.Err() != nil {
 		// The caller did not cancel, so it must not see the handler's context.Canceled.
 		err = s.newStoppedError()
 	}
 	reply(response, err)
-}
-
-// runAsync calls h, and replies with an error if it panics. Clients ignore all but the first reply.
-func (s *Server) runAsync(h *handler, request []byte, reply func([]byte, error)) {
-	defer s.recoverHandler(reply)
-	h.async(request, reply)
-}
-
-func (s *Server) recoverHandler(reply func([]byte, error)) {
-	if value := recover(); value != nil {
-		s.config.Logger.Error("RPC handler panicked", "panic", value, "stack", string(debug.Stack()))
-		reply(nil, status.Errorf(status.Internal, "RPC handler at %s panicked: %v", s.GetAddress(), value))
-	}
 }
 
 // encodeReply returns the kind and payload of the frame that carries a handler's result.

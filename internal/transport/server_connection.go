@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -79,14 +80,12 @@ func (s *Server) acceptPreface(stream net.Conn) (Class, error) {
 		return 0, err
 	}
 	expected, err := readPreface(stream)
-	if err != nil {
+	if err != nil && !errors.Is(err, errWrongVersion) {
 		return 0, err
 	}
 	actual := preface{expected.class, s.config.ClusterID, s.config.NodeID}
-	if _, err := stream.Write(actual.encode()); err != nil {
-		return 0, err
-	}
-	if err := checkPrefaces(expected, actual); err != nil {
+	_, writeErr := stream.Write(actual.encode())
+	if err := cmp.Or(err, writeErr, checkPrefaces(expected, actual)); err != nil {
 		return 0, err
 	}
 	return actual.class, stream.SetDeadline(time.Time{})
@@ -122,7 +121,7 @@ func (c *serverConnection) serveRequest(ctx context.Context, header frameHeader)
 	}
 	h := c.server.getHandler(header.method)
 	if h.async != nil {
-		return c.reader.visitPayload(header.payloadSize, func(request []byte) { c.server.runAsync(h, request, reply) })
+		return c.reader.visitPayload(header.payloadSize, func(request []byte) { h.async(request, reply) })
 	}
 	request := make([]byte, header.payloadSize)
 	if err := c.reader.readPayload(request); err != nil {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -126,19 +125,6 @@ func TestErrorsKeepCodeRetryDelayAndText(t *testing.T) {
 		}
 		_, err = client.Call(t.Context(), server.GetPeer(), transport.Method{ID: 99}, make([]byte, 100_000))
 		assertCode(t, err, status.Unavailable)
-	})
-}
-
-func TestHandlerPanicBecomesError(t *testing.T) {
-	runLocalAndRemote(t, func(t *testing.T, server *transport.Server, client *transport.Client) {
-		server.Handle(methodTest, func(context.Context, []byte) ([]byte, error) { panic("injected") })
-		server.HandleAsync(methodTestAsync, func([]byte, func([]byte, error)) { panic("injected") })
-		for _, method := range []transport.Method{methodTest, methodTestAsync, methodTest} {
-			_, err := client.Call(t.Context(), server.GetPeer(), method)
-			if assertCode(t, err, status.Internal); !strings.Contains(err.Error(), "injected") {
-				t.Fatalf("expected the panic value in the error, actual %v", err)
-			}
-		}
 	})
 }
 

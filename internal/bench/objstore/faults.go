@@ -26,6 +26,8 @@ type Faults struct {
 	ErrorRate, ThrottleRate float64
 	// LostReplyRate applies the request, then closes the connection without a response.
 	LostReplyRate float64
+	// ClockOffset is added to the server's time in the Date header and in the check of signatures.
+	ClockOffset time.Duration
 }
 
 // NewFlagSet returns flags that set the fields of f.
@@ -36,6 +38,7 @@ func (f *Faults) NewFlagSet() *flag.FlagSet {
 	flags.Float64Var(&f.ErrorRate, "error-rate", f.ErrorRate, "fraction of requests that fail with 500")
 	flags.Float64Var(&f.ThrottleRate, "throttle-rate", f.ThrottleRate, "fraction of requests that fail with 503 SlowDown")
 	flags.Float64Var(&f.LostReplyRate, "lost-reply-rate", f.LostReplyRate, "fraction of requests that apply, but get no response")
+	flags.DurationVar(&f.ClockOffset, "clock-offset", f.ClockOffset, "error of the server's clock")
 	return flags
 }
 

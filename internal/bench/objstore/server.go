@@ -3,11 +3,13 @@
 package objstore
 
 import (
+	"errors"
 	"math/rand/v2"
 	"net/http"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
+	"time"
 	"unicode/utf8"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -16,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"ringlog/internal/bucket"
+	"ringlog/internal/vfs"
 )
 
 // DefaultBucketName is the bucket of a local cluster.
@@ -36,6 +39,7 @@ type Config struct {
 type Server struct {
 	config         Config
 	store          *store
+	storeID        string
 	faults         atomic.Pointer[Faults]
 	metricsHandler http.Handler
 	requests       *prometheus.CounterVec
@@ -51,12 +55,17 @@ func Open(config Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
+	storeID, err := vfs.GetFileIdentity(store.directory.Name())
+	if err != nil {
+		return nil, errors.Join(err, store.directory.Close())
+	}
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	factory := promauto.With(registry)
 	server := &Server{
 		config:         config,
 		store:          store,
+		storeID:        storeID,
 		metricsHandler: promhttp.HandlerFor(registry, promhttp.HandlerOpts{}),
 		requests: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "ringlog_objstore_requests_total", Help: "Authenticated S3 requests, by the key's first path segment.",
@@ -97,10 +106,18 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 type operationHandler func(writer http.ResponseWriter, request *http.Request, key string) (int64, error)
 
 func (s *Server) serveSigned(writer http.ResponseWriter, request *http.Request) error {
-	if err := verifySignature(request, s.config.KeyPair); err != nil {
+	faults := s.faults.Load()
+	isFaultsRequest := request.Method == http.MethodPut && request.URL.Path == faultsPath
+	now := time.Now()
+	if !isFaultsRequest {
+		now = now.Add(faults.ClockOffset)
+	}
+	writer.Header().Set("Date", now.UTC().Format(http.TimeFormat))
+	if err := verifySignature(request, s.config.KeyPair, now); err != nil {
 		return err
 	}
-	if request.Method == http.MethodPut && request.URL.Path == faultsPath {
+	writer.Header().Set(bucket.StoreIDHeader, s.storeID)
+	if isFaultsRequest {
 		return s.replaceFaults(request)
 	}
 	bucketName, key, _ := strings.Cut(strings.TrimPrefix(request.URL.Path, "/"), "/")
@@ -120,7 +137,6 @@ func (s *Server) serveSigned(writer http.ResponseWriter, request *http.Request) 
 	prefix := key[:max(0, strings.IndexByte(key, '/'))]
 	s.requests.WithLabelValues(operation, prefix).Inc()
 
-	faults := s.faults.Load()
 	if err := faults.delayAndDrawError(); err != nil {
 		return err
 	}

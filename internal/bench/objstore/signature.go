@@ -41,7 +41,7 @@ func LoadOrCreateKeyPair(path string) (bucket.KeyPair, error) {
 var authorizationPattern = regexp.MustCompile(`^AWS4-HMAC-SHA256 Credential=([^/]+)/([^,]+), ?SignedHeaders=([^,]+), ?Signature=(.+)$`)
 
 // verifySignature checks the AWS Signature Version 4 in the Authorization header of request.
-func verifySignature(request *http.Request, keyPair bucket.KeyPair) error {
+func verifySignature(request *http.Request, keyPair bucket.KeyPair, now time.Time) error {
 	fields := authorizationPattern.FindStringSubmatch(request.Header.Get("Authorization"))
 	if fields == nil {
 		return newS3Error(http.StatusForbidden, "AccessDenied", "the request has no AWS Signature Version 4 in its Authorization header")
@@ -51,7 +51,7 @@ func verifySignature(request *http.Request, keyPair bucket.KeyPair) error {
 		return newS3Error(http.StatusForbidden, "InvalidAccessKeyId", "the access key ID is unknown")
 	}
 	date := request.Header.Get("X-Amz-Date")
-	if signedTime, err := time.Parse("20060102T150405Z", date); err != nil || time.Since(signedTime).Abs() > maxClockSkew {
+	if signedTime, err := time.Parse("20060102T150405Z", date); err != nil || now.Sub(signedTime).Abs() > maxClockSkew {
 		return newS3Error(http.StatusForbidden, "RequestTimeTooSkewed", "X-Amz-Date %q is not within %s of the server's time", date, maxClockSkew)
 	}
 	headerNames := strings.Split(signedHeaders, ";")

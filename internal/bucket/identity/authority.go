@@ -1,26 +1,19 @@
-package transport
+package identity
 
 import (
-	"context"
 	"crypto/ed25519"
 	"crypto/rand"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
-	"encoding/json"
+	"encoding/hex"
 	"fmt"
 	"time"
-
-	"ringlog/internal/bucket"
 )
 
-const (
-	// authorityKey is the bucket key of the cluster's certificate authority.
-	authorityKey    = "cluster/ca.json"
-	authorityFormat = 1
-	// nodeDNSName is in every node certificate. A certificate proves access to the bucket, not an address.
-	nodeDNSName = "node.ringlog.invalid"
-)
+// nodeDNSName is in every node certificate. A certificate proves access to the bucket, not an address.
+const nodeDNSName = "node.ringlog.invalid"
 
 // Certificates do not expire, so clock skew cannot disconnect a node. A node's key exists only in its memory.
 var (
@@ -28,19 +21,23 @@ var (
 	certificateNotAfter  = time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC)
 )
 
-type storedAuthority struct {
-	Format      int    `json:"format"`
+// Authority is a cluster's certificate authority.
+type Authority struct {
 	Certificate []byte `json:"certificate"`
 	KeySeed     []byte `json:"key_seed"`
 }
 
-// LoadTLSConfig returns the mutual TLS configuration for both the Server and the Client of a node. It issues the node
-// a new certificate from the cluster's certificate authority, which it creates in the bucket if there is none. The
-// caller may retry after an error.
-func LoadTLSConfig(ctx context.Context, store bucket.Bucket, nodeName string) (*tls.Config, error) {
-	authority, authorityPrivateKey, err := loadAuthority(ctx, store)
+func (a Authority) getFingerprint() string {
+	digest := sha256.Sum256(a.Certificate)
+	return hex.EncodeToString(digest[:8])
+}
+
+// IssueTLSConfig returns the mutual TLS configuration for both the RPC server and the RPC client of a node, with a new
+// certificate.
+func (a Authority) IssueTLSConfig(nodeName string) (*tls.Config, error) {
+	authority, err := x509.ParseCertificate(a.Certificate)
 	if err != nil {
-		return nil, fmt.Errorf("load the certificate authority %s: %w", authorityKey, err)
+		return nil, fmt.Errorf("object %s: %w", authorityKey, err)
 	}
 	publicKey, privateKey, err := ed25519.GenerateKey(nil)
 	if err != nil {
@@ -53,7 +50,7 @@ func LoadTLSConfig(ctx context.Context, store bucket.Bucket, nodeName string) (*
 		NotAfter:    certificateNotAfter,
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
-	}, authority, publicKey, authorityPrivateKey)
+	}, authority, publicKey, ed25519.NewKeyFromSeed(a.KeySeed))
 	if err != nil {
 		return nil, fmt.Errorf("issue the certificate of node %q: %w", nodeName, err)
 	}
@@ -71,22 +68,11 @@ func LoadTLSConfig(ctx context.Context, store bucket.Bucket, nodeName string) (*
 	}, nil
 }
 
-func loadAuthority(ctx context.Context, store bucket.Bucket) (*x509.Certificate, ed25519.PrivateKey, error) {
-	var stored storedAuthority
-	if err := readOrCreateJSON(ctx, store, authorityKey, authorityFormat, &stored, generateAuthority); err != nil {
-		return nil, nil, err
-	}
-	if len(stored.KeySeed) != ed25519.SeedSize {
-		return nil, nil, fmt.Errorf("key_seed has %d bytes: expected %d", len(stored.KeySeed), ed25519.SeedSize)
-	}
-	certificate, err := x509.ParseCertificate(stored.Certificate)
-	return certificate, ed25519.NewKeyFromSeed(stored.KeySeed), err
-}
-
-func generateAuthority() ([]byte, error) {
+// GenerateAuthority returns an authority with a new key.
+func GenerateAuthority() (Authority, error) {
 	publicKey, privateKey, err := ed25519.GenerateKey(nil)
 	if err != nil {
-		return nil, err
+		return Authority{}, err
 	}
 	template := &x509.Certificate{
 		Subject:               pkix.Name{CommonName: "Ringlog cluster CA"},
@@ -98,8 +84,5 @@ func generateAuthority() ([]byte, error) {
 		MaxPathLenZero:        true,
 	}
 	certificate, err := x509.CreateCertificate(rand.Reader, template, template, publicKey, privateKey)
-	if err != nil {
-		return nil, err
-	}
-	return json.Marshal(storedAuthority{authorityFormat, certificate, privateKey.Seed()})
+	return Authority{certificate, privateKey.Seed()}, err
 }

@@ -1,0 +1,125 @@
+package bucket
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"ringlog/internal/clock"
+)
+
+const (
+	unsignedPayload = "UNSIGNED-PAYLOAD"
+	// silenceTimeout is how long a read waits for an endpoint that answers no request at all. A slow endpoint still
+	// answers some, so its reads get the full timeout and their retries.
+	silenceTimeout = 6 * time.Second
+)
+
+var errEndpointSilent = fmt.Errorf("it has answered no request for %s", silenceTimeout)
+
+// endpoint is the http.RoundTripper between the S3 library and one server. It does what the library cannot: it signs
+// with the server's own time, so that no wrong clock causes RequestTimeTooSkewed, and it turns every response other
+// than the store's own success into an error.
+type endpoint struct {
+	client *Client
+	signer *v4.Signer
+
+	mutex sync.Mutex
+	state endpointState
+}
+
+// endpointState is what the responses of an endpoint have shown.
+type endpointState struct {
+	// lastResponseTime is a monotonic time.
+	lastResponseTime time.Time
+	clockReading     clock.Reading
+	storeID          string
+}
+
+func newEndpoint(client *Client) *endpoint {
+	// S3 signs the path as it is sent, unlike the other AWS services.
+	signer := v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true })
+	return &endpoint{client: client, signer: signer}
+}
+
+func (e *endpoint) RoundTrip(unsigned *http.Request) (*http.Response, error) {
+	request := unsigned.Clone(unsigned.Context())
+	if err := e.signRequest(request); err != nil {
+		return nil, err
+	}
+	sendTime := time.Now()
+	response, err := e.client.connections.RoundTrip(request)
+	if err != nil {
+		return nil, err
+	}
+	err = checkResponse(request, response)
+	if err == nil || getErrorCode(err) != "" {
+		e.recordResponse(response.Header, sendTime)
+	}
+	if isExpiredCredential(err) {
+		e.client.credentials.Expire()
+	}
+	if err != nil {
+		response.Body.Close()
+		return nil, err
+	}
+	return response, nil
+}
+
+func (e *endpoint) signRequest(request *http.Request) error {
+	ctx := request.Context()
+	value, err := e.client.credentials.GetWithContext(&credentials.CredContext{Client: &http.Client{Transport: e.client.connections}, Context: ctx})
+	if err != nil {
+		return fmt.Errorf("get the bucket credentials: %w", err)
+	}
+	signingTime := e.client.now()
+	if reading := e.getState().clockReading; reading.IsValid() {
+		signingTime, _ = reading.GetBounds(time.Now())
+	}
+	request.Header.Set("X-Amz-Content-Sha256", unsignedPayload)
+	keys := aws.Credentials{AccessKeyID: value.AccessKeyID, SecretAccessKey: value.SecretAccessKey, SessionToken: value.SessionToken}
+	return e.signer.SignHTTP(ctx, keys, request, unsignedPayload, "s3", e.client.url.region, signingTime)
+}
+
+func (e *endpoint) recordResponse(header http.Header, sendTime time.Time) {
+	date, dateErr := http.ParseTime(header.Get("Date"))
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.state.lastResponseTime = time.Now()
+	e.state.storeID = header.Get(StoreIDHeader)
+	if dateErr == nil {
+		e.state.clockReading = clock.NewReading(date, time.Second, sendTime, e.state.lastResponseTime).Narrow(e.state.clockReading)
+	}
+}
+
+func (e *endpoint) getState() endpointState {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.state
+}
+
+// withSilenceTimeout returns a context that ends with the cause errEndpointSilent after silenceTimeout without a
+// response to any request. The caller must call cancel.
+func (e *endpoint) withSilenceTimeout(parent context.Context) (ctx context.Context, cancel func()) {
+	ctx, cancelContext := context.WithCancelCause(parent)
+	var checkSilence func()
+	checkSilence = func() {
+		remaining := silenceTimeout - time.Since(e.getState().lastResponseTime)
+		if remaining <= 0 {
+			cancelContext(errEndpointSilent)
+		} else if ctx.Err() == nil {
+			time.AfterFunc(remaining, checkSilence)
+		}
+	}
+	firstCheck := time.AfterFunc(silenceTimeout, checkSilence)
+	return ctx, func() {
+		firstCheck.Stop()
+		cancelContext(nil)
+	}
+}

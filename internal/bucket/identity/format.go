@@ -1,0 +1,92 @@
+package identity
+
+import (
+	"crypto/ed25519"
+	"encoding/json"
+	"fmt"
+
+	"ringlog/internal/bucket"
+	"ringlog/internal/bucket/document"
+	"ringlog/internal/envelope"
+)
+
+const (
+	idKey        = "cluster/id.json"
+	authorityKey = "cluster/ca.json"
+
+	// The objects of unboundFormat have version 0, and no location.
+	unboundFormat = 1
+	currentFormat = 2
+	maxIDBytes    = 128
+)
+
+type (
+	idSnapshot        = document.Snapshot[storedID]
+	authoritySnapshot = document.Snapshot[Authority]
+)
+
+// header starts both objects.
+type header struct {
+	Format  int    `json:"format"`
+	Version uint64 `json:"version"`
+}
+
+type storedID struct {
+	ID                   string            `json:"id"`
+	AuthorityFingerprint string            `json:"authority"`
+	Locations            []bucket.Location `json:"locations"`
+}
+
+func (s storedID) isBound() bool { return len(s.Locations) > 0 }
+
+func validateID(id string) error {
+	if id == "" || len(id) > maxIDBytes {
+		return fmt.Errorf("the cluster ID has %d bytes: expected 1 to %d", len(id), maxIDBytes)
+	}
+	return nil
+}
+
+func newIDDocument(store bucket.Bucket) document.Document[storedID] {
+	return document.Document[storedID]{Bucket: store, Key: idKey, Codec: document.Codec[storedID]{
+		Encode: func(value storedID, version uint64) ([]byte, error) {
+			return json.Marshal(struct {
+				header
+				storedID
+			}{header{currentFormat, version}, value})
+		},
+		Decode: func(data []byte) (value storedID, version uint64, err error) {
+			if version, err = decodeObject(data, &value); err == nil {
+				err = validateID(value.ID)
+			}
+			return value, version, err
+		},
+	}}
+}
+
+func newAuthorityDocument(store bucket.Bucket) document.Document[Authority] {
+	return document.Document[Authority]{Bucket: store, Key: authorityKey, Codec: document.Codec[Authority]{
+		Encode: func(value Authority, version uint64) ([]byte, error) {
+			return json.Marshal(struct {
+				header
+				Authority
+			}{header{currentFormat, version}, value})
+		},
+		Decode: func(data []byte) (value Authority, version uint64, err error) {
+			if version, err = decodeObject(data, &value); err == nil && len(value.KeySeed) != ed25519.SeedSize {
+				err = fmt.Errorf("key_seed has %d bytes: expected %d", len(value.KeySeed), ed25519.SeedSize)
+			}
+			return value, version, err
+		},
+	}}
+}
+
+func decodeObject(data []byte, value any) (version uint64, err error) {
+	var stored header
+	if err := json.Unmarshal(data, &stored); err != nil {
+		return 0, err
+	}
+	if stored.Format == unboundFormat {
+		return 0, json.Unmarshal(data, value)
+	}
+	return stored.Version, envelope.UnmarshalJSON(data, currentFormat, value)
+}

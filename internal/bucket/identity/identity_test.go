@@ -1,0 +1,202 @@
+package identity
+
+import (
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"ringlog/internal/bench/objstore"
+	"ringlog/internal/bucket"
+	"ringlog/internal/bucket/document"
+	"ringlog/internal/goldentest"
+)
+
+func requireError(t *testing.T, actual, expected error) {
+	t.Helper()
+	if !errors.Is(actual, expected) {
+		t.Fatalf("expected error %v, actual %v", expected, actual)
+	}
+}
+
+// testStores starts object stores that accept one key pair.
+type testStores struct {
+	*testing.T
+	credentialsFile string
+	// hidesStoreID makes the endpoints behave like those of any other S3 server.
+	hidesStoreID bool
+}
+
+func newTestStores(t *testing.T) testStores {
+	return testStores{T: t, credentialsFile: filepath.Join(t.TempDir(), "credentials")}
+}
+
+func (s testStores) startStore() *url.URL {
+	keyPair, err := objstore.LoadOrCreateKeyPair(s.credentialsFile)
+	requireError(s.T, err, nil)
+	handler, err := objstore.Open(objstore.Config{DataDirectory: s.TempDir(), BucketName: "logs", KeyPair: keyPair})
+	requireError(s.T, err, nil)
+	server := httptest.NewServer(handler)
+	s.Cleanup(func() { server.Close(); handler.Close() })
+	return &url.URL{Scheme: "http", Host: server.Listener.Addr().String()}
+}
+
+// openOnNewPort returns a client of path in store, and the server of its new endpoint.
+func (s testStores) openOnNewPort(store *url.URL, path string) (*bucket.Client, *httptest.Server) {
+	proxy := httputil.NewSingleHostReverseProxy(store)
+	proxy.ModifyResponse = func(response *http.Response) error {
+		if s.hidesStoreID {
+			response.Header.Del(bucket.StoreIDHeader)
+		}
+		return nil
+	}
+	server := httptest.NewServer(proxy)
+	s.Cleanup(server.Close)
+	return s.openBucket(path, server.URL), server
+}
+
+func (s testStores) openBucket(path, endpoint string) *bucket.Client {
+	client, err := bucket.Open(bucket.Config{URL: bucket.FormatURL(path, endpoint), CredentialsFile: s.credentialsFile})
+	requireError(s.T, err, nil)
+	return client
+}
+
+func (s testStores) createBucket() *bucket.Client {
+	return s.openBucket("logs", s.startStore().String())
+}
+
+func requireLoad(t *testing.T, store *bucket.Client) Identity {
+	t.Helper()
+	loaded, err := Load(t.Context(), store, "")
+	requireError(t, err, nil)
+	return loaded
+}
+
+func copyIdentity(t *testing.T, source, target bucket.Bucket) {
+	t.Helper()
+	for _, key := range []string{idKey, authorityKey} {
+		data, _, err := source.Get(t.Context(), key, "")
+		requireError(t, err, nil)
+		requireError(t, target.Put(t.Context(), key, data), nil)
+	}
+}
+
+func TestCopyIsRefusedAndOtherEndpointIsAccepted(t *testing.T) {
+	for _, hidesStoreID := range []bool{false, true} {
+		stores := newTestStores(t)
+		stores.hidesStoreID = hidesStoreID
+		store := stores.startStore()
+		original, firstEndpoint := stores.openOnNewPort(store, "logs")
+		expected := requireLoad(t, original).GetRPCName()
+
+		copyInOtherStore, _ := stores.openOnNewPort(stores.startStore(), "logs")
+		for _, copied := range []*bucket.Client{copyInOtherStore, stores.openBucket("logs/drill", firstEndpoint.URL)} {
+			copyIdentity(t, original, copied)
+			_, err := Load(t.Context(), copied, "")
+			requireError(t, err, bucket.ErrUnsafe)
+			requireError(t, Rebind(t.Context(), copied, requireLoad(t, original).ID), nil)
+			if requireLoad(t, copied).GetRPCName() == expected {
+				t.Error("the rebound copy can talk to the original")
+			}
+		}
+
+		alias, secondEndpoint := stores.openOnNewPort(store, "logs")
+		requireLoad(t, alias)
+		firstEndpoint.Close()
+		if actual := requireLoad(t, alias).GetRPCName(); actual != expected {
+			t.Errorf("expected cluster %s at the second endpoint, actual %s", expected, actual)
+		}
+
+		moved, _ := stores.openOnNewPort(store, "logs")
+		secondEndpoint.Close()
+		if _, err := Load(t.Context(), moved, ""); (err != nil) != hidesStoreID {
+			t.Errorf("moved store with hidesStoreID %t: error %v", hidesStoreID, err)
+		}
+	}
+}
+
+func TestConcurrentFirstStartsAgree(t *testing.T) {
+	stores := newTestStores(t)
+	stores.hidesStoreID = true
+	store := stores.startStore()
+	names := make([]string, 8)
+	var starts sync.WaitGroup
+	for index := range names {
+		client, _ := stores.openOnNewPort(store, "logs")
+		starts.Go(func() {
+			loaded, err := Load(t.Context(), client, "")
+			if err := errors.Join(err, client.Put(t.Context(), "ring/nodes/a", nil)); err != nil {
+				t.Error(err)
+			}
+			names[index] = loaded.GetRPCName()
+		})
+	}
+	starts.Wait()
+	for _, name := range names {
+		if name != names[0] {
+			t.Fatalf("expected one identity, actual %q", names)
+		}
+	}
+}
+
+func TestMissingObjectIsNotCreatedAgain(t *testing.T) {
+	for _, test := range []struct {
+		deletedKey, evidenceKey string
+		hasDisk                 bool
+	}{{idKey, "other", true}, {idKey, "ring/nodes/a", false}, {idKey, "tenants/a/1", false}, {authorityKey, "other", false}} {
+		ctx := t.Context()
+		store := newTestStores(t).createBucket()
+		running := requireLoad(t, store)
+		requireError(t, running.Verify(ctx, store), nil)
+		requireError(t, errors.Join(store.Put(ctx, test.evidenceKey, nil), store.Delete(ctx, test.deletedKey)), nil)
+		diskClusterID := ""
+		if test.hasDisk {
+			diskClusterID = running.ID
+		}
+		_, loadErr := Load(ctx, store, diskClusterID)
+		for _, err := range []error{loadErr, running.Verify(ctx, store)} {
+			if !errors.Is(err, document.ErrDamaged) || !strings.Contains(err.Error(), "object "+test.deletedKey) {
+				t.Errorf("%+v: expected damage of the deleted key, actual error %v", test, err)
+			}
+		}
+		_, _, err := store.Get(ctx, test.deletedKey, "")
+		requireError(t, err, bucket.ErrNotFound)
+
+		requireError(t, Rebind(ctx, store, running.ID), nil)
+		_, err = Load(ctx, store, running.ID)
+		requireError(t, err, nil)
+	}
+}
+
+func TestUnboundBucketAndItsCopyKeepTheIDButCannotTalk(t *testing.T) {
+	stores := newTestStores(t)
+	original, copied := stores.createBucket(), stores.createBucket()
+	requireError(t, original.Put(t.Context(), idKey, []byte(`{"format":1,"id":"OLD"}`)), nil)
+	authority := `{"format":1,"certificate":"AQ==","key_seed":"` + strings.Repeat("A", 43) + `="}`
+	requireError(t, original.Put(t.Context(), authorityKey, []byte(authority)), nil)
+	copyIdentity(t, original, copied)
+	first, second := requireLoad(t, original), requireLoad(t, copied)
+	if first.ID != "OLD" || second.ID != "OLD" || first.GetRPCName() == second.GetRPCName() {
+		t.Errorf("expected the ID OLD with two authorities, actual %s and %s", first.GetRPCName(), second.GetRPCName())
+	}
+}
+
+func requireGoldenCodec[Value any](t *testing.T, name string, value Value, codec document.Codec[Value]) {
+	t.Helper()
+	encode := func(value Value) ([]byte, error) { return codec.Encode(value, 7) }
+	goldentest.RequireCodec(t, name, value, encode, func(data []byte) (Value, error) {
+		decoded, _, err := codec.Decode(data)
+		return decoded, err
+	})
+}
+
+func TestStoredFormats(t *testing.T) {
+	location := bucket.Location{Path: "logs/team", Endpoints: []string{"https://store.example"}, StoreID: "1@2"}
+	requireGoldenCodec(t, "v2-id.json", storedID{"ID", "0123456789abcdef", []bucket.Location{location}}, newIDDocument(nil).Codec)
+	requireGoldenCodec(t, "v2-ca.json", Authority{[]byte("DER"), make([]byte, 32)}, newAuthorityDocument(nil).Codec)
+}

@@ -1,0 +1,92 @@
+package bucket
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"strings"
+	"time"
+
+	"ringlog/internal/clock"
+)
+
+// StoreIDHeader is a response header of `ringlog objstore`. Its value identifies the store's directory: it stays the
+// same on another port, and differs in a copy.
+const StoreIDHeader = "X-Ringlog-Store-Id"
+
+// Location says where a bucket is. Unlike the objects, it does not travel with a copy.
+type Location struct {
+	// Path is NAME or NAME/PREFIX.
+	Path      string   `json:"path"`
+	Endpoints []string `json:"endpoints"`
+	// StoreID is the StoreIDHeader of the first endpoint, or empty.
+	StoreID string `json:"store_id,omitempty"`
+}
+
+func (l Location) String() string { return FormatURL(l.Path, l.Endpoints...) }
+
+// ReadLocation returns the location of the bucket.
+func (c *Client) ReadLocation(ctx context.Context) (Location, error) {
+	state, err := c.readEndpointState(ctx, 0)
+	location := Location{Path: strings.TrimSuffix(c.url.name+"/"+c.url.prefix, "/"), StoreID: state.storeID}
+	for _, endpoint := range c.url.endpoints {
+		location.Endpoints = append(location.Endpoints, endpoint.String())
+	}
+	return location, err
+}
+
+// ReadClock returns a reading of the store's clock that is at most maxAge old.
+func (c *Client) ReadClock(ctx context.Context, maxAge time.Duration) (clock.Reading, error) {
+	state, err := c.readEndpointState(ctx, maxAge)
+	if err == nil && !state.clockReading.IsValid() {
+		err = errors.New("the responses of the object store have no Date header")
+	}
+	return state.clockReading, err
+}
+
+// readEndpointState sends a request only if the last response is older than maxAge.
+func (c *Client) readEndpointState(ctx context.Context, maxAge time.Duration) (endpointState, error) {
+	endpoint := c.firstShard.endpoint
+	if time.Since(endpoint.getState().lastResponseTime) >= maxAge {
+		if _, err := hasObject(ctx, c.firstShard, shardMarkerKey); err != nil {
+			return endpointState{}, err
+		}
+	}
+	return endpoint.getState(), nil
+}
+
+// WithProbe stores an object with a random name while it calls use. Whoever finds it has this bucket, and not a copy.
+func (c *Client) WithProbe(ctx context.Context, use func(probeName string)) error {
+	probeName := rand.Text()
+	if err := c.firstShard.Put(ctx, probeKeyPrefix+probeName, []byte("probe")); err != nil {
+		return err
+	}
+	use(probeName)
+	return c.firstShard.Delete(ctx, probeKeyPrefix+probeName)
+}
+
+// HasProbe reports whether the bucket has the object of WithProbe.
+func (c *Client) HasProbe(ctx context.Context, probeName string) (bool, error) {
+	return hasObject(ctx, c.firstShard, probeKeyPrefix+probeName)
+}
+
+// HasProbeAt is HasProbe for the bucket with the same name and prefix at another endpoint.
+func (c *Client) HasProbeAt(ctx context.Context, endpoint, probeName string) (bool, error) {
+	address, err := parseEndpoint(endpoint)
+	if err != nil {
+		return false, err
+	}
+	other, err := c.openEndpoint(address)
+	if err != nil {
+		return false, err
+	}
+	return hasObject(ctx, other, probeKeyPrefix+probeName)
+}
+
+func hasObject(ctx context.Context, store Bucket, key string) (bool, error) {
+	_, _, err := store.Get(ctx, key, "")
+	if errors.Is(err, ErrNotFound) {
+		return false, nil
+	}
+	return err == nil, err
+}

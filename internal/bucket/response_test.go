@@ -1,0 +1,190 @@
+package bucket_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"ringlog/internal/bench/objstore"
+	"ringlog/internal/bucket"
+	"ringlog/internal/bucket/buckettest"
+	"ringlog/internal/status"
+)
+
+// startProxy returns stores whose only endpoint passes each request to intercept.
+func startProxy(t *testing.T, intercept func(writer http.ResponseWriter, request *http.Request, store http.Handler)) testStores {
+	t.Helper()
+	stores := startStores(t, 1)
+	target, err := url.Parse(stores.endpoints[0])
+	requireError(t, err, nil)
+	store := httputil.NewSingleHostReverseProxy(target)
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { intercept(writer, request, store) }))
+	t.Cleanup(proxy.Close)
+	stores.endpoints[0] = proxy.URL
+	return stores
+}
+
+func writeS3Error(writer http.ResponseWriter, statusCode int, code string) {
+	writer.WriteHeader(statusCode)
+	fmt.Fprintf(writer, "<Error><Code>%s</Code></Error>", code)
+}
+
+func TestForeignResponseIsNeitherSuccessNorAbsence(t *testing.T) {
+	t.Parallel()
+	var requests sync.WaitGroup
+	for name, handler := range map[string]http.HandlerFunc{
+		"404 of a proxy": http.NotFound,
+		"empty 404":      func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusNotFound) },
+		"empty 200":      func(http.ResponseWriter, *http.Request) {},
+		"redirect":       http.RedirectHandler("/login", http.StatusFound).ServeHTTP,
+		"200 with error": func(writer http.ResponseWriter, _ *http.Request) {
+			writeS3Error(writer, http.StatusOK, "InternalError")
+		},
+		"static page": func(writer http.ResponseWriter, _ *http.Request) {
+			writer.Header().Set("ETag", `"1"`)
+			writer.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+			fmt.Fprint(writer, "<html></html>")
+		},
+	} {
+		client := startProxy(t, func(writer http.ResponseWriter, request *http.Request, _ http.Handler) { handler(writer, request) }).openBucket(t)
+		ctx := t.Context()
+		for operation, send := range map[bucket.Operation]func() error{
+			bucket.OperationGet:       func() error { _, _, err := client.Get(ctx, "a", ""); return err },
+			bucket.OperationReadRange: func() error { return client.ReadRange(ctx, "a", 0, make([]byte, len("<html></html>"))) },
+			bucket.OperationPut:       func() error { return client.Put(ctx, "a", []byte("x")) },
+			bucket.OperationPutIf:     func() error { _, err := client.PutIf(ctx, "a", []byte("x"), ""); return err },
+			bucket.OperationList:      func() error { return client.List(ctx, "", func(bucket.ObjectInfo) error { return nil }) },
+			bucket.OperationDelete:    func() error { return client.Delete(ctx, "a") },
+		} {
+			requests.Go(func() {
+				if err := send(); err == nil || status.GetCode(err) != status.Unavailable {
+					t.Errorf("%s, %s: expected an unavailable store, actual error %v", name, operation, err)
+				}
+			})
+		}
+	}
+	requests.Wait()
+}
+
+func TestUploadDamagedInTransitIsSentAgain(t *testing.T) {
+	var putCount atomic.Int64
+	client := startProxy(t, func(writer http.ResponseWriter, request *http.Request, store http.Handler) {
+		if request.Method == http.MethodPut && putCount.Add(1)%2 == 1 {
+			body, _ := io.ReadAll(request.Body)
+			request.Body = io.NopCloser(bytes.NewReader(bytes.ToUpper(body)))
+		}
+		store.ServeHTTP(writer, request)
+	}).openBucket(t)
+	requireError(t, client.Put(t.Context(), "a", []byte("first")), nil)
+	_, err := client.PutIf(t.Context(), "a", []byte("second"), requireContent(t, client, "a", "first"))
+	requireError(t, err, nil)
+	requireContent(t, client, "a", "second")
+}
+
+func TestExpiredTokenIsRenewed(t *testing.T) {
+	stores := startProxy(t, func(writer http.ResponseWriter, request *http.Request, store http.Handler) {
+		if request.Header.Get("X-Amz-Security-Token") == "token-2" {
+			store.ServeHTTP(writer, request)
+		} else {
+			writeS3Error(writer, http.StatusBadRequest, "ExpiredToken")
+		}
+	})
+	keys, err := os.ReadFile(stores.credentialsFile)
+	requireError(t, err, nil)
+	stores.credentialsFile = filepath.Join(t.TempDir(), "credentials")
+	writeToken := func(token string) {
+		requireError(t, os.WriteFile(stores.credentialsFile, fmt.Appendf(nil, "%saws_session_token = %s\n", keys, token), 0o600), nil)
+	}
+	writeToken("token-1")
+	client := stores.openBucket(t)
+	if err := client.Put(t.Context(), "a", nil); errors.Is(err, bucket.ErrRejected) || status.GetCode(err) != status.Unavailable {
+		t.Fatalf("expected a transient error, actual %v", err)
+	}
+	writeToken("token-2")
+	requireError(t, client.Put(t.Context(), "a", nil), nil)
+}
+
+func TestRequestsAreSignedWithTheTimeOfTheStore(t *testing.T) {
+	stores := startStores(t, 1)
+	client := stores.openBucket(t)
+	for _, offset := range []time.Duration{time.Hour, -400 * 24 * time.Hour, 0} {
+		stores.setFaults(t, objstore.Faults{ClockOffset: offset})
+		requireError(t, client.Verify(t.Context()), nil)
+		reading, err := client.ReadClock(t.Context(), 0)
+		requireError(t, err, nil)
+		now := time.Now()
+		if earliest, latest := reading.GetBounds(now); earliest.After(now.Add(offset)) || latest.Before(now.Add(offset)) {
+			t.Errorf("offset %s: the reading from %s to %s excludes the time of the store", offset, earliest, latest)
+		}
+	}
+}
+
+func TestVerifyAcceptsOneWriteEachSecond(t *testing.T) {
+	t.Parallel()
+	var writeTimes sync.Map
+	stores := startProxy(t, func(writer http.ResponseWriter, request *http.Request, store http.Handler) {
+		if request.Method != http.MethodGet {
+			if previous, exists := writeTimes.Load(request.URL.Path); exists && time.Since(previous.(time.Time)) < time.Second {
+				writeS3Error(writer, http.StatusTooManyRequests, "TooManyRequests")
+				return
+			}
+			writeTimes.Store(request.URL.Path, time.Now())
+		}
+		store.ServeHTTP(writer, request)
+	})
+	requireError(t, stores.openBucket(t).Verify(t.Context()), nil)
+}
+
+func TestVerifyAcceptsRepeatedRequests(t *testing.T) {
+	store := buckettest.NewMemory()
+	store.SetHook(buckettest.RepeatRequests(nil))
+	requireError(t, bucket.NewSharded(store).Verify(t.Context()), nil)
+}
+
+func TestReadFromSilentStoreIsNotRepeated(t *testing.T) {
+	t.Parallel()
+	var requestCount atomic.Int64
+	client := startProxy(t, func(_ http.ResponseWriter, request *http.Request, _ http.Handler) {
+		requestCount.Add(1)
+		<-request.Context().Done()
+	}).openBucket(t)
+	_, _, err := client.Get(t.Context(), "a", "")
+	if status.GetCode(err) != status.Unavailable || !strings.Contains(err.Error(), "answered no request") || requestCount.Load() != 1 {
+		t.Errorf("expected one request and a silent store, actual %d requests and error %v", requestCount.Load(), err)
+	}
+}
+
+func TestClientStaysWithinItsPrefix(t *testing.T) {
+	var isRestricted atomic.Bool
+	stores := startProxy(t, func(writer http.ResponseWriter, request *http.Request, store http.Handler) {
+		if target := request.URL.Path + request.URL.Query().Get("prefix"); isRestricted.Load() && !strings.HasPrefix(target, "/logs/team a/") {
+			t.Errorf("%s %s lies outside the prefix", request.Method, target)
+		}
+		store.ServeHTTP(writer, request)
+	})
+	whole := stores.openBucket(t)
+	requireError(t, whole.Put(t.Context(), "team ab/key", nil), nil)
+	isRestricted.Store(true)
+	for _, path := range []string{"logs/team%20a", "logs/team a/"} {
+		client, err := bucket.Open(bucket.Config{URL: bucket.FormatURL(path, stores.endpoints...), CredentialsFile: stores.credentialsFile})
+		requireError(t, err, nil)
+		requireError(t, client.Verify(t.Context()), nil)
+		requireError(t, client.Put(t.Context(), "key", []byte(path)), nil)
+		requireContent(t, client, "key", path)
+		requireListing(t, client, "", []string{"key"})
+	}
+	isRestricted.Store(false)
+	requireListing(t, whole, "", []string{"team a/key", "team a/verify/shard", "team ab/key"})
+}

@@ -1,0 +1,81 @@
+// Package peerclock lets nodes read each other's wall clocks.
+package peerclock
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"ringlog/internal/clock"
+	"ringlog/internal/model"
+	"ringlog/internal/ring"
+	"ringlog/internal/transport"
+)
+
+// maxPeerCount keeps the cost of a vote independent of the cluster's size.
+const maxPeerCount = 4
+
+var readMethod = transport.Method{ID: 700, Class: transport.ClassControl}
+
+type readResponse struct {
+	UnixMicroseconds int64 `cbor:"1,keyasint"`
+}
+
+// Reader reads the clocks of a node's peers. It is not safe for concurrent use.
+type Reader struct {
+	nodeID model.NodeID
+	client *transport.Client
+	// readings holds the last reading of each selected peer, so that a peer's outage does not change a vote.
+	readings map[model.NodeID]clock.Reading
+}
+
+// NewReader returns a Reader, and makes server answer the Readers of other nodes with readWallClock.
+func NewReader(server *transport.Server, client *transport.Client, readWallClock func() time.Time) *Reader {
+	transport.HandleTyped(server, readMethod, func(context.Context, struct{}) (readResponse, error) {
+		return readResponse{readWallClock().UnixMicro()}, nil
+	})
+	return &Reader{nodeID: server.GetPeer().ID, client: client}
+}
+
+// ReadPeers returns the readings of a few nodes of current, which may be nil.
+func (r *Reader) ReadPeers(ctx context.Context, current *ring.Ring) []clock.Reading {
+	if current == nil {
+		return nil
+	}
+	peers := selectPeers(current.GetServingNodes(), r.nodeID)
+	readings := make([]clock.Reading, len(peers))
+	var calls sync.WaitGroup
+	for index, peer := range peers {
+		readings[index] = r.readings[peer.ID]
+		if !r.client.IsHealthy(peer) {
+			continue
+		}
+		calls.Go(func() {
+			sendTime := time.Now()
+			if response, err := transport.CallTyped[struct{}, readResponse](ctx, r.client, peer, readMethod, struct{}{}); err == nil {
+				reading := clock.NewReading(time.UnixMicro(response.UnixMicroseconds), time.Microsecond, sendTime, time.Now())
+				readings[index] = reading.Narrow(readings[index])
+			}
+		})
+	}
+	calls.Wait()
+	r.readings = map[model.NodeID]clock.Reading{}
+	for index, peer := range peers {
+		r.readings[peer.ID] = readings[index]
+	}
+	return slices.DeleteFunc(readings, func(reading clock.Reading) bool { return !reading.IsValid() })
+}
+
+// selectPeers spaces the peers evenly over nodes, since nodes with adjacent IDs often share a machine or a time server.
+func selectPeers(nodes []ring.Node, ownID model.NodeID) []model.Peer {
+	ownIndex := max(0, slices.IndexFunc(nodes, func(node ring.Node) bool { return node.ID >= ownID }))
+	voterCount := min(len(nodes), maxPeerCount+1)
+	var peers []model.Peer
+	for voterIndex := range voterCount {
+		if node := nodes[(ownIndex+voterIndex*len(nodes)/voterCount)%len(nodes)]; node.ID != ownID {
+			peers = append(peers, node.GetPeer())
+		}
+	}
+	return peers
+}

@@ -1,0 +1,157 @@
+package clock
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"ringlog/internal/wait"
+)
+
+const (
+	// The weights of the votes.
+	nodeWeight   = 2
+	bucketWeight = 3
+
+	voteInterval = 2 * time.Second
+	// minVoteInterval limits the votes that Check starts.
+	minVoteInterval = 200 * time.Millisecond
+	sourceTimeout   = 2 * time.Second
+	// maxBucketReadingAge applies while all clocks agree. The node's other requests then supply the readings.
+	maxBucketReadingAge = time.Minute
+)
+
+// decision is the result of a vote.
+type decision struct {
+	// selected is the corrected time, and wall is the wall clock at the vote.
+	selected, wall Reading
+	// bucketOffset is the bucket's clock minus the corrected time, or 0 if they agree.
+	bucketOffset time.Duration
+	// isConfirmed is false if some clock contradicts selected, and no second clock supports it.
+	isConfirmed bool
+	isUnanimous bool
+}
+
+// correctTime returns the corrected time at the instant of wall, a reading of the wall clock.
+func (d *decision) correctTime(wall Reading) time.Time {
+	if d.selected.agreesWith(wall.earliest, wall.instant) {
+		return wall.earliest
+	}
+	return d.selected.estimateTime(wall.instant)
+}
+
+// isTrusted reports false after a step of the wall clock, until the next vote. Such a step is right if the machine was
+// suspended, since the monotonic clock stood still meanwhile.
+func (d *decision) isTrusted(wall Reading) bool {
+	return d.isConfirmed && d.wall.agreesWith(wall.earliest, wall.instant)
+}
+
+// getBounds returns the range of the corrected time, the bucket's time and, until a vote has judged it, the wall clock.
+func (d *decision) getBounds(wall Reading) (earliest, latest time.Time) {
+	now := d.correctTime(wall)
+	var wallOffset time.Duration
+	if !d.isTrusted(wall) {
+		wallOffset = wall.earliest.Sub(now)
+	}
+	return now.Add(min(0, d.bucketOffset, wallOffset)), now.Add(max(0, d.bucketOffset, wallOffset))
+}
+
+// countVotes selects the time with the greatest weight. Among equals it prefers the most precise reading, which is
+// wall. bucket may be the zero Reading.
+func countVotes(wall, bucket Reading, peers []Reading) decision {
+	type vote struct {
+		Reading
+		weight int
+	}
+	votes := []vote{{wall, nodeWeight}}
+	for _, peer := range peers {
+		votes = append(votes, vote{peer, nodeWeight})
+	}
+	if bucket.IsValid() {
+		votes = append(votes, vote{bucket, bucketWeight})
+	}
+	slices.SortStableFunc(votes, func(a, b vote) int { return cmp.Compare(a.uncertainty, b.uncertainty) })
+
+	instant := wall.instant
+	result := decision{wall: wall}
+	bestWeight := 0
+	for _, candidate := range votes {
+		value := candidate.estimateTime(instant)
+		var weight, supporterCount int
+		for _, other := range votes {
+			if other.agreesWith(value, instant) {
+				weight += other.weight
+				supporterCount++
+			}
+		}
+		if weight > bestWeight {
+			bestWeight = weight
+			result.selected = Reading{instant: instant, earliest: value}
+			result.isUnanimous = supporterCount == len(votes)
+			result.isConfirmed = supporterCount > 1 || result.isUnanimous
+		}
+	}
+	if bucket.IsValid() && !bucket.agreesWith(result.selected.earliest, instant) {
+		result.bucketOffset = bucket.estimateTime(instant).Sub(result.selected.earliest)
+	}
+	return result
+}
+
+// Run keeps the time corrected until ctx ends, and returns nil.
+func (c *Clock) Run(ctx context.Context) error {
+	// The bucket is read in the background, so that its outage delays no vote. The last reading counts meanwhile.
+	bucket := c.readBucket(ctx, maxBucketReadingAge, Reading{})
+	c.ApplyVote(bucket, nil)
+	bucketReadings := make(chan Reading, 1)
+	isReadingBucket := false
+	for {
+		peerCtx, cancel := context.WithTimeout(ctx, sourceTimeout/2)
+		peers := c.config.ReadPeers(peerCtx)
+		cancel()
+		maxAge := maxBucketReadingAge
+		if !c.ApplyVote(bucket, peers) {
+			maxAge = 0
+		}
+		if !isReadingBucket {
+			isReadingBucket = true
+			go func(previous Reading) { bucketReadings <- c.readBucket(ctx, maxAge, previous) }(bucket)
+		}
+		if !wait.Sleep(ctx, minVoteInterval) {
+			return nil
+		}
+		select {
+		case bucket = <-bucketReadings:
+			isReadingBucket = false
+			c.ApplyVote(bucket, peers)
+		default:
+		}
+		wait.SleepInterruptibly(ctx, voteInterval, c.voteSignal)
+	}
+}
+
+// readBucket returns previous if the bucket does not answer.
+func (c *Clock) readBucket(ctx context.Context, maxAge time.Duration, previous Reading) Reading {
+	if reading, err := c.config.ReadBucket(ctx, maxAge); err == nil {
+		return reading
+	}
+	return previous
+}
+
+// ApplyVote is one step of Run. It adopts the result of a vote, unless that would replace a confirmed time by an
+// unconfirmed one. bucket may be the zero Reading.
+func (c *Clock) ApplyVote(bucket Reading, peers []Reading) (isUnanimous bool) {
+	next := countVotes(c.readWallClock(), bucket, peers)
+	previous := c.decision.Load()
+	if previous.isConfirmed && !next.isConfirmed {
+		return next.isUnanimous
+	}
+	c.decision.Store(&next)
+	wallOffset := next.wall.earliest.Sub(next.selected.earliest)
+	previousWallOffset := previous.wall.earliest.Sub(previous.selected.earliest)
+	if max((wallOffset-previousWallOffset).Abs(), (next.bucketOffset-previous.bucketOffset).Abs()) > tolerance {
+		c.config.Logger.Warn("the offset of a clock from the corrected time has changed", "wall_clock", wallOffset.Round(time.Millisecond),
+			"bucket_clock", next.bucketOffset.Round(time.Millisecond), "confirmed", next.isConfirmed)
+	}
+	return next.isUnanimous
+}

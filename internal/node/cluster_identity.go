@@ -1,0 +1,60 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"ringlog/internal/bucket"
+	"ringlog/internal/bucket/identity"
+	"ringlog/internal/model"
+	"ringlog/internal/ring"
+	"ringlog/internal/transport"
+)
+
+// findProbeMethod takes the name of a probe object, and reports whether the receiver's bucket has it.
+var findProbeMethod = transport.Method{ID: 630, Class: transport.ClassControl}
+
+const findProbeTimeout = time.Second
+
+func (s *services) loadClusterIdentity(ctx context.Context) (err error) {
+	diskClusterID := ""
+	if s.disk != nil {
+		diskClusterID = s.disk.GetIdentity().ClusterID
+	}
+	s.cluster, err = identity.Load(ctx, s.bucket, diskClusterID)
+	return err
+}
+
+// checkPeersShareBucket fails if a running node of the ring uses another bucket. It finds the copy that has the URL of
+// its original, as when a host name resolves to another store in another network.
+func (s *services) checkPeersShareBucket(ctx context.Context) error {
+	stored, err := ring.Read(ctx, s.bucket, ring.Stored{})
+	if err != nil || stored.Ring == nil {
+		return err
+	}
+	peers := slices.DeleteFunc(stored.Ring.GetServingNodes(), func(peer ring.Node) bool { return peer.ID == s.identity.ID })
+	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+	peers = peers[:min(len(peers), model.ReplicaCount)]
+	conflicts := make([]error, len(peers))
+	err = s.bucket.WithProbe(ctx, func(probeName string) {
+		ctx, cancel := context.WithTimeout(ctx, findProbeTimeout)
+		defer cancel()
+		var calls sync.WaitGroup
+		for index, peer := range peers {
+			calls.Go(func() {
+				hasProbe, err := transport.CallTyped[string, bool](ctx, s.client, peer.GetPeer(), findProbeMethod, probeName)
+				if err == nil && !hasProbe {
+					conflicts[index] = fmt.Errorf("%w: node %s at %s runs on another copy of it; if this is the copy, run `ringlog admin restore --force` on it",
+						bucket.ErrUnsafe, peer.ID, peer.RPCAddress)
+				}
+			})
+		}
+		calls.Wait()
+	})
+	return errors.Join(append(conflicts, err)...)
+}

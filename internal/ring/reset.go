@@ -1,0 +1,36 @@
+package ring
+
+import (
+	"context"
+
+	"ringlog/internal/bucket"
+)
+
+// Reset gives a copy of a bucket a rebuilt ring of the cluster clusterID. No object names a node of the original
+// afterwards, so any three nodes can serve the copy, and none of them dials the original. It may be repeated.
+func Reset(ctx context.Context, store bucket.Bucket, clusterID string) error {
+	survey, err := NewSurvey(ctx, store, nil)
+	if err != nil {
+		return err
+	}
+	obsoleteKeys := []string{LeaseKey}
+	for id := range survey.holders {
+		obsoleteKeys = append(obsoleteKeys, registrationPrefix+string(id))
+	}
+	clear(survey.holders)
+	if survey.Ring != nil {
+		counters := survey.Ring.State
+		counters.Nodes = nil
+		survey.Ring = &Ring{State: counters}
+	}
+	// The ring is written first, since the deleted objects are evidence of the partition IDs in use.
+	if _, err := survey.Rebuild(ctx, clusterID); err != nil {
+		return err
+	}
+	for _, key := range obsoleteKeys {
+		if err := store.Delete(ctx, key); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,48 @@
+package transport_test
+
+import (
+	"context"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"ringlog/internal/recovery"
+	"ringlog/internal/status"
+	"ringlog/internal/transport"
+	"ringlog/internal/transport/transporttest"
+)
+
+// The test runs itself in a child process, which calls the handler that handlerVariable names.
+func TestHandlerPanicEndsTheProcess(t *testing.T) {
+	const handlerVariable = "RINGLOG_TEST_PANICKING_HANDLER"
+	methods := map[string]transport.Method{"blocking": methodTest, "async": methodTestAsync}
+	if method, isChild := methods[os.Getenv(handlerVariable)]; isChild {
+		server, _ := transporttest.Start(t, "a")
+		server.Handle(methodTest, func(context.Context, []byte) ([]byte, error) { panic("broken invariant") })
+		server.HandleAsync(methodTestAsync, func([]byte, func([]byte, error)) { panic("broken invariant") })
+		_, err := transporttest.StartClient(t, transport.ClientConfig{}).Call(t.Context(), server.GetPeer(), method)
+		t.Log(err)
+		return
+	}
+	for name := range methods {
+		child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+		child.Env = append(os.Environ(), handlerVariable+"="+name)
+		if output, err := child.CombinedOutput(); err == nil || !strings.Contains(string(output), "panic: broken invariant") {
+			t.Errorf("%s handler: expected the panic to end the process, actual error %v and output %q", name, err, output)
+		}
+	}
+}
+
+func TestRecoveredHandlerPanicBecomesError(t *testing.T) {
+	runLocalAndRemote(t, func(t *testing.T, server *transport.Server, client *transport.Client) {
+		server.Handle(methodTest, func(context.Context, []byte) (_ []byte, err error) {
+			defer recovery.RecoverTo(&err)
+			panic("injected")
+		})
+		for range 2 {
+			_, err := client.Call(t.Context(), server.GetPeer(), methodTest)
+			assertCode(t, err, status.Internal)
+		}
+	})
+}
