@@ -1,6 +1,7 @@
 package test
 
 import (
+	"archive/zip"
 	"context"
 	"fmt"
 	"io/fs"
@@ -173,4 +174,33 @@ func TestPausedHolderIsSupersededAndExits(t *testing.T) {
 		t.Errorf("expected the address of the new holder, actual: %s", lastLine)
 	}
 	load.requireExactResults(t, 0, 1, 2)
+}
+
+// These directories record a start token, but no node ID.
+func TestDirectoriesOfTheFirstReleaseKeepTheirIDs(t *testing.T) {
+	t.Parallel()
+	archive, err := zip.OpenReader("testdata/version1.zip")
+	requireNoError(t, err)
+	defer archive.Close()
+	config := localcluster.Config{Executable: getBinaryPath(t), DataDirectory: t.TempDir(), NodeCount: 3}
+	requireNoError(t, os.CopyFS(config.DataDirectory, archive))
+	for _, names := range [][2]string{{"node-0", "moved"}, {"node-1", "node-0"}, {"moved", "node-1"}} {
+		requireNoError(t, os.Rename(filepath.Join(config.DataDirectory, names[0]), filepath.Join(config.DataDirectory, names[1])))
+	}
+	config.BasePort, err = clustertest.FindFreeBasePort(config.NodeCount)
+	requireNoError(t, err)
+	start := func(arguments ...string) error {
+		config.ServeArguments = arguments
+		ctx, cancel := context.WithTimeout(t.Context(), startTimeout)
+		defer cancel()
+		cluster, err := localcluster.Start(ctx, config)
+		if err != nil {
+			return err
+		}
+		return cluster.Stop()
+	}
+	if err := start(); !strings.Contains(fmt.Sprint(err), "but --node-id is") {
+		t.Fatalf("expected swapped directories to be refused, actual %v", err)
+	}
+	requireNoError(t, start("--node-id="))
 }

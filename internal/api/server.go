@@ -163,6 +163,7 @@ func (s *server) handle(pattern string, writeError errorWriter, serve handler) {
 			_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(requestBodyTimeout))
 		}
 		if err := serve(writer, request); err != nil {
+			err = classifyCancellation(request, err)
 			if status.GetCode(err) == status.Internal {
 				s.Logger.Error("request failed", "route", pattern, "error", err)
 			}

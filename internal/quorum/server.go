@@ -117,11 +117,12 @@ func (s *Server) listReplica(ctx context.Context, request listRequest) (listResp
 		return response, NewMissingPartitionError(s.NodeID, request.Partition, ringVersion)
 	}
 	lock.Lock()
-	response.Listing = target.List(request.Tenant, request.TimeRange)
+	completeListing := target.PrepareListing(request.Tenant, request.TimeRange)
 	if request.IsIncremental {
 		response.RecordIDs = target.GetRecordIDs()
 	}
 	lock.Unlock()
+	response.Listing = completeListing()
 	records := slices.DeleteFunc(response.Listing.Records, func(record *replica.Record) bool { return request.KnownIDs.Contains(record.ID) })
 	response.Listing.Records = nil
 	response.RecordCount = len(records)

@@ -34,7 +34,8 @@ type storedNotice struct {
 // holdings indexes the durable records and notices of a replica.
 type holdings struct {
 	records map[model.ID]*Record
-	// recordQueue and each slice of tenantRecords are in the order of storing.
+	// recordQueue and each slice of tenantRecords are in the order of storing. Listings share the latter, so their
+	// elements are never overwritten.
 	recordQueue   []*Record
 	tenantRecords map[string][]*Record
 	// recordBytes and flushBytes are the sums of Size and of estimateFlushBytes.
@@ -101,7 +102,7 @@ func (r *Replica) dropRecords(ids model.IDSet) {
 	r.recordIDs, r.damagedIDs = r.recordIDs.Subtract(ids), r.damagedIDs.Subtract(ids)
 	r.recordQueue = removeRecords(r.recordQueue, dropped, len(dropped))
 	for tenant, count := range tenantCounts {
-		r.tenantRecords[tenant] = removeRecords(r.tenantRecords[tenant], dropped, count)
+		r.tenantRecords[tenant] = removeRecords(slices.Clone(r.tenantRecords[tenant]), dropped, count)
 		if r.tenantRecords[tenant] == nil {
 			delete(r.tenantRecords, tenant)
 		}

@@ -29,16 +29,27 @@ type Listing struct {
 
 // List returns the records and level-0 sections of tenant that overlap timeRange.
 func (r *Replica) List(tenant string, timeRange model.TimeRange) Listing {
+	return r.PrepareListing(tenant, timeRange)()
+}
+
+// PrepareListing returns a function that computes the result of List as of now. That function may run concurrently with
+// other calls on the replica, so a scan of a large backlog does not delay appends.
+func (r *Replica) PrepareListing(tenant string, timeRange model.TimeRange) func() Listing {
 	listing := Listing{
 		Vote: r.GetVote(), Covered: r.coveredIDs, PublishedThrough: r.state.Watermark.getBound(tenant),
 		PublishMark: r.config.Generation<<32 | uint64(r.publishCount),
 	}
-	for _, record := range r.tenantRecords[tenant] {
+	records, notices := r.tenantRecords[tenant], slices.Clone(r.notices)
+	return func() Listing { return completeListing(listing, records, notices, tenant, timeRange) }
+}
+
+func completeListing(listing Listing, records []*Record, notices []storedNotice, tenant string, timeRange model.TimeRange) Listing {
+	for _, record := range records {
 		if record.TimeRange.Overlaps(timeRange) {
 			listing.Records = append(listing.Records, record)
 		}
 	}
-	for _, notice := range r.notices {
+	for _, notice := range notices {
 		sections := notice.Object.Sections
 		index, isFound := slices.BinarySearchFunc(sections, tenant, func(section model.Section, tenant string) int {
 			return strings.Compare(section.Tenant, tenant)
