@@ -68,7 +68,8 @@ func OpenDisk(directory string) (*Disk, error) {
 		return nil, err
 	}
 	if err := unix.Flock(int(disk.lockFile.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		return nil, errors.Join(fmt.Errorf("data directory %s is in use by another process: %w", directory, err), disk.Close())
+		owner, _ := ReadDiskIdentity(directory) // It serves only the message.
+		return nil, errors.Join(fmt.Errorf("data directory %s is in use by another process (node ID %q): %w", directory, owner.NodeID, err), disk.Close())
 	}
 	if err := disk.readIdentity(); err != nil {
 		return nil, errors.Join(err, disk.Close())
