@@ -23,7 +23,7 @@ func newAdminCommand() *cobra.Command {
 	f := &adminFlags{}
 	command := newCommandGroup("admin", "Inspect and operate a cluster",
 		newRingCommand(f), newRemoveNodeCommand(f), newDeclareLostCommand(f), newRepairRingCommand(f), newFlushCommand(f), newCompactCommand(f),
-		newVerifyCommand(f), newAbandonObjectCommand(f), newTenantCommand(f), newTokenCommand(f),
+		newVerifyCommand(f), newAbandonObjectCommand(f), newRebuildCommand(f), newTenantCommand(f), newTokenCommand(f),
 		newRestoreCommand(f), newRebindCommand(f),
 		newAuthCommand(f), newRepairSettingsCommand(f))
 	command.Long = "Inspect and operate a cluster, through any of its nodes.\n" +

@@ -2,16 +2,23 @@ package main
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"ringlog/internal/admin"
 	"ringlog/internal/bucket"
+	"ringlog/internal/bucket/identity"
 	"ringlog/internal/catalog"
 	"ringlog/internal/storage/compactor"
 	"ringlog/internal/storage/verify"
+	"ringlog/internal/tenant"
+	"ringlog/internal/wait"
 )
 
 func newFlushCommand(f *adminFlags) *cobra.Command {
@@ -63,13 +70,14 @@ func newVerifyCommand(f *adminFlags) *cobra.Command {
 		Use:   "verify",
 		Short: "Read and decode every object of the bucket",
 		Long: "Read and decode every live object of the bucket, and change nothing. The cluster may be running.\n" +
-			"The exit status is 1 if an object is missing or corrupt, and the output names it.\n\n" +
+			"This includes the cluster's identity, ring and settings.\n" +
+			"The exit status is 1 if an object is missing, outdated or corrupt, and the output names it.\n\n" +
 			"With --bucket, this process does the work instead of a node. It cannot detect a missing level-0 object,\n" +
 			"since only the replicas know of those.",
 		Example: "  ringlog admin verify\n  ringlog admin verify --json --bucket 's3://logs?endpoint=https://s3.eu-west-1.amazonaws.com&region=eu-west-1'",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			report, err := f.verifyBucket(command.Context())
+			report, err := f.verifyWithProgress(command)
 			if err := printResult(f, command, admin.PrintReport, report, err); err != nil || report.ProblemCount == 0 {
 				return err
 			}
@@ -81,39 +89,91 @@ func newVerifyCommand(f *adminFlags) *cobra.Command {
 	return command
 }
 
-func (f *adminFlags) verifyBucket(ctx context.Context) (verify.Report, error) {
+// verification is a verification that has not started, on a node or in this process.
+type verification struct {
+	run         func(context.Context) (verify.Report, error)
+	getProgress func(context.Context) (verify.Progress, error)
+}
+
+func (f *adminFlags) newVerification() (verification, error) {
 	if f.bucket.URL == "" {
 		client, err := f.newClient()
-		if err != nil {
-			return verify.Report{}, err
-		}
-		return client.Verify(ctx)
+		id := rand.Text()
+		return verification{
+			run:         func(ctx context.Context) (verify.Report, error) { return client.Verify(ctx, id) },
+			getProgress: func(ctx context.Context) (verify.Progress, error) { return client.GetVerifyProgress(ctx, id) },
+		}, err
 	}
 	store, err := bucket.Open(f.bucket)
+	var latest atomic.Pointer[verify.Progress]
+	latest.Store(&verify.Progress{})
+	return verification{
+		run: func(ctx context.Context) (verify.Report, error) {
+			return verify.Run(ctx, catalog.NewStore(catalog.Config{Bucket: store}), verify.Options{
+				Cluster:        &verify.Cluster{Settings: tenant.NewRegistry(store), VerifyIdentity: identity.VerifyStored},
+				ReportProgress: func(progress verify.Progress) { latest.Store(&progress) },
+			})
+		},
+		getProgress: func(context.Context) (verify.Progress, error) { return *latest.Load(), nil },
+	}, err
+}
+
+// verifyWithProgress prints the progress to standard error every progressInterval.
+func (f *adminFlags) verifyWithProgress(command *cobra.Command) (verify.Report, error) {
+	const progressInterval = 2 * time.Second
+	pending, err := f.newVerification()
 	if err != nil {
 		return verify.Report{}, err
 	}
-	return verify.Run(ctx, catalog.NewStore(catalog.Config{Bucket: store}), verify.Options{})
+	var printer sync.WaitGroup
+	defer printer.Wait()
+	ctx, cancel := context.WithCancel(command.Context())
+	defer cancel()
+	printer.Go(func() {
+		for wait.Sleep(ctx, progressInterval) {
+			if progress, err := pending.getProgress(ctx); err == nil && progress.TenantCount > 0 {
+				command.PrintErrf("Verified %d of %d tenants, %s.\n", progress.VerifiedTenantCount, progress.TenantCount,
+					humanize.IBytes(uint64(progress.VerifiedBytes)))
+			}
+		}
+	})
+	return pending.run(ctx)
+}
+
+func newRebuildCommand(f *adminFlags) *cobra.Command {
+	return f.completeRepairCommand((*admin.Client).Rebuild, "Rebuilt.", &cobra.Command{
+		Use:   "rebuild KEY [--confirm]",
+		Short: "Rebuild a missing, outdated or corrupt manifest or ledger",
+		Long: "Rebuild manifests/TENANT from the tenant's stored objects, or reset ledgers/PARTITION.\n\n" +
+			"A rebuild of a manifest also replaces its pages, and rewrites all of the tenant's data to remove duplicates.\n" +
+			"If it is interrupted, repeat it. Without --confirm, the command changes nothing and states the consequences.",
+		Example: "  ringlog admin rebuild manifests/acme --confirm",
+	})
+}
+
+// completeRepairCommand makes command call repair with its one argument and with the flag --confirm.
+func (f *adminFlags) completeRepairCommand(repair func(*admin.Client, context.Context, string, bool) error, successMessage string,
+	command *cobra.Command,
+) *cobra.Command {
+	isConfirmed := command.Flags().Bool("confirm", false, "accept the consequences")
+	command.Args = cobra.ExactArgs(1)
+	command.RunE = f.runWithClient(func(command *cobra.Command, client *admin.Client, arguments []string) error {
+		if err := repair(client, command.Context(), arguments[0], *isConfirmed); err != nil {
+			return err
+		}
+		fmt.Fprintln(command.OutOrStdout(), successMessage)
+		return nil
+	})
+	return command
 }
 
 func newAbandonObjectCommand(f *adminFlags) *cobra.Command {
-	var isConfirmed bool
-	command := &cobra.Command{
+	return f.completeRepairCommand((*admin.Client).AbandonObject, "Abandoned.", &cobra.Command{
 		Use:   "abandon-object KEY [--confirm]",
 		Short: "Give up a missing or corrupt object, so that searches answer again",
 		Long: "Remove an object that cannot be restored. 'ringlog admin verify' and the failing searches name its key.\n\n" +
 			"Searches then answer WITHOUT its lines. The node verifies the object first, and refuses an intact one.\n" +
 			"Without --confirm, the command changes nothing and states the consequences.",
 		Example: "  ringlog admin abandon-object \"$KEY\"\n  ringlog admin abandon-object \"$KEY\" --confirm",
-		Args:    cobra.ExactArgs(1),
-		RunE: f.runWithClient(func(command *cobra.Command, client *admin.Client, arguments []string) error {
-			if err := client.AbandonObject(command.Context(), arguments[0], isConfirmed); err != nil {
-				return err
-			}
-			fmt.Fprintln(command.OutOrStdout(), "Abandoned.")
-			return nil
-		}),
-	}
-	command.Flags().BoolVar(&isConfirmed, "confirm", false, "accept the loss of data")
-	return command
+	})
 }

@@ -122,17 +122,31 @@ func (c *Client) Compact(ctx context.Context, deletionDelay time.Duration) error
 	return err
 }
 
-// Verify makes the node read every live object of the bucket.
-func (c *Client) Verify(ctx context.Context) (verify.Report, error) {
-	return decodeResponse[verify.Report](c.send(ctx, http.MethodPost, "/verify", nil, nil))
+// Verify makes the node read every live object of the bucket. id names the call for GetVerifyProgress.
+func (c *Client) Verify(ctx context.Context, id string) (verify.Report, error) {
+	return decodeResponse[verify.Report](c.send(ctx, http.MethodPost, "/verify", url.Values{"id": {id}}, nil))
+}
+
+// GetVerifyProgress describes the running call of Verify with the given id.
+func (c *Client) GetVerifyProgress(ctx context.Context, id string) (verify.Progress, error) {
+	return decodeResponse[verify.Progress](c.send(ctx, http.MethodGet, "/verify/progress", url.Values{"id": {id}}, nil))
 }
 
 // AbandonObject discards the lines of a missing or corrupt object. Without isConfirmed, it changes nothing, and its error
 // states the consequences.
 func (c *Client) AbandonObject(ctx context.Context, key string, isConfirmed bool) error {
+	return c.repairObject(ctx, "/objects/abandon", key, isConfirmed)
+}
+
+// Rebuild replaces a damaged manifest or ledger. isConfirmed is as for AbandonObject.
+func (c *Client) Rebuild(ctx context.Context, key string, isConfirmed bool) error {
+	return c.repairObject(ctx, "/objects/rebuild", key, isConfirmed)
+}
+
+func (c *Client) repairObject(ctx context.Context, path, key string, isConfirmed bool) error {
 	parameters := encodeConfirmation(isConfirmed)
 	parameters.Set("key", key)
-	_, err := c.send(ctx, http.MethodPost, "/objects/abandon", parameters, nil)
+	_, err := c.send(ctx, http.MethodPost, path, parameters, nil)
 	return err
 }
 

@@ -115,31 +115,3 @@ func (s *server) serveCompact(writer http.ResponseWriter, request *http.Request)
 	fmt.Fprintln(writer, "compacted")
 	return nil
 }
-
-func (s *server) serveVerify(writer http.ResponseWriter, request *http.Request) error {
-	report, err := s.Node.Verify(request.Context())
-	if err != nil {
-		return err
-	}
-	if err := s.Tenants.Verify(request.Context()); err != nil {
-		report.ProblemCount++
-		report.Problems = append(report.Problems, err.Error())
-	}
-	return writeJSON(writer, request, report)
-}
-
-func (s *server) serveObjectAbandonment(writer http.ResponseWriter, request *http.Request) error {
-	object, err := s.Node.FindDamagedObject(request.Context(), request.URL.Query().Get("key"))
-	if err != nil {
-		return err
-	}
-	if !isConfirmed(request) {
-		return tenant.NewUnconfirmedError("%v. Once it is abandoned, it is deleted, and searches answer without %s", object.Damage, object.Content)
-	}
-	if err := object.Abandon(request.Context()); err != nil {
-		return err
-	}
-	s.Logger.Warn("an operator abandoned an object", "damage", object.Damage, "content", object.Content)
-	writer.WriteHeader(http.StatusNoContent)
-	return nil
-}

@@ -59,8 +59,7 @@ func (s *server) registerAdminRoutes() {
 	s.handleOperator("POST /admin/flush", s.serveFlush)
 	s.handleOperator("POST /admin/cluster/flush", s.serveClusterFlush)
 	s.handleOperator("POST /admin/compact", s.serveCompact)
-	s.handleOperator("POST /admin/verify", s.serveVerify)
-	s.handleOperator("POST /admin/objects/abandon", s.serveObjectAbandonment)
+	s.registerStorageRoutes()
 
 	s.handleOperator("GET /admin/auth", s.serveAuthMode)
 	s.handleOperator("PUT /admin/auth", s.serveAuthModeChange)

@@ -20,7 +20,6 @@ import (
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/membership"
 	"ringlog/internal/status"
-	"ringlog/internal/storage/compactor"
 	"ringlog/internal/tenant"
 	"ringlog/internal/write/distributor"
 )
@@ -33,6 +32,7 @@ const (
 
 // Node is what the API needs of the node as a whole.
 type Node interface {
+	Storage
 	// CheckReadiness returns nil if the node accepts pushes and queries, and otherwise the reason why not.
 	CheckReadiness() error
 	// Flush returns when everything that the node held at the call is in the bucket.
@@ -42,10 +42,6 @@ type Node interface {
 	// AnnounceSettings makes the reachable nodes apply changed settings, and fails if one does not. The others do so at
 	// their next poll. revokedTokenID is empty unless the change is a revocation.
 	AnnounceSettings(ctx context.Context, revokedTokenID string) error
-	// Verify reads every live object of the bucket.
-	Verify(ctx context.Context) (compactor.Report, error)
-	// FindDamagedObject fails unless key names a live data object that is missing or corrupt.
-	FindDamagedObject(ctx context.Context, key string) (*compactor.DamagedObject, error)
 	// Compact returns when everything that any node flushed before the call has its final form.
 	Compact(ctx context.Context, deletionDelay time.Duration) error
 }

@@ -13,7 +13,6 @@ import (
 	"ringlog/internal/ring/membership"
 	"ringlog/internal/sched/cpuload"
 	"ringlog/internal/status"
-	"ringlog/internal/storage/verify"
 	"ringlog/internal/transport"
 )
 
@@ -112,42 +111,6 @@ func (s *services) Compact(ctx context.Context, deletionDelay time.Duration) err
 		return ring.ErrNoRing
 	}
 	return s.compactor.CompactAll(ctx, deletionDelay)
-}
-
-// Verify implements api.Node.
-func (s *services) Verify(ctx context.Context) (verify.Report, error) {
-	expected, err := s.listNotices(ctx)
-	if err != nil {
-		return verify.Report{}, err
-	}
-	return verify.Run(ctx, s.catalog.Store, verify.Options{ExpectedLevel0: expected})
-}
-
-// FindDamagedObject implements api.Node.
-func (s *services) FindDamagedObject(ctx context.Context, key string) (*verify.DamagedObject, error) {
-	expected, err := s.listNotices(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return verify.FindDamagedObject(ctx, s.catalog.Store, key, expected)
-}
-
-// listNotices returns the level-0 objects that must exist, because a reachable replica has their notices.
-func (s *services) listNotices(ctx context.Context) (map[model.PartitionID]model.IDSet, error) {
-	expected := map[model.PartitionID]model.IDSet{}
-	if current := s.rings.Current(); current != nil {
-		responses, _ := s.callNodes(ctx, getReplicaNodes(current), noticesMethod)
-		for _, response := range responses {
-			var notices noticesResponse
-			if err := transport.Unmarshal(response, &notices); err != nil {
-				return nil, fmt.Errorf("decode a node's notice IDs: %w", err)
-			}
-			for partition, ids := range notices.IDs {
-				expected[partition] = expected[partition].Union(ids)
-			}
-		}
-	}
-	return expected, nil
 }
 
 // getReplicaNodes returns the nodes that are a replica of any partition.

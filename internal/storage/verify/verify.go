@@ -26,8 +26,8 @@ type Options struct {
 	// ExpectedLevel0 holds the level-0 objects for which replicas had notices before the call. The bucket alone does not
 	// show their absence.
 	ExpectedLevel0 catalog.Level0Set
-	// CheckCluster returns one error for each damaged object that describes the cluster.
-	CheckCluster func(context.Context) []error
+	// Cluster, if not nil, extends the verification to the objects that describe the cluster.
+	Cluster *Cluster
 	// ReportProgress is called after each tenant, never concurrently.
 	ReportProgress func(Progress)
 }
@@ -63,8 +63,8 @@ type level0Section struct {
 func Run(ctx context.Context, store *catalog.Store, options Options) (Report, error) {
 	environment := store.Environment()
 	total := verifier{store: store, memory: environment.NewSemaphore(maxMemoryBytes), level0Sections: map[string][]level0Section{}}
-	if options.CheckCluster != nil {
-		for _, err := range options.CheckCluster(ctx) {
+	if options.Cluster != nil {
+		for _, err := range options.Cluster.findProblems(ctx, store.Bucket()) {
 			total.report.addProblem(err)
 		}
 	}

@@ -1,0 +1,54 @@
+package node
+
+import (
+	"context"
+	"fmt"
+
+	"ringlog/internal/model"
+	"ringlog/internal/storage/verify"
+	"ringlog/internal/transport"
+)
+
+// Verify implements api.Storage.
+func (s *services) Verify(ctx context.Context, reportProgress func(verify.Progress)) (verify.Report, error) {
+	expected, err := s.listNotices(ctx)
+	if err != nil {
+		return verify.Report{}, err
+	}
+	return verify.Run(ctx, s.catalog.Store, verify.Options{
+		ExpectedLevel0: expected, ReportProgress: reportProgress,
+		Cluster: &verify.Cluster{KnownRing: s.rings.Current(), Settings: s.tenants.Registry, VerifyIdentity: s.cluster.Verify},
+	})
+}
+
+// Rebuild implements api.Storage.
+func (s *services) Rebuild(ctx context.Context, key string) error {
+	return s.compactor.Rebuild(ctx, key)
+}
+
+// FindDamagedObject implements api.Storage.
+func (s *services) FindDamagedObject(ctx context.Context, key string) (*verify.DamagedObject, error) {
+	expected, err := s.listNotices(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return verify.FindDamagedObject(ctx, s.catalog.Store, key, expected)
+}
+
+// listNotices returns the level-0 objects that must exist, because a reachable replica has their notices.
+func (s *services) listNotices(ctx context.Context) (map[model.PartitionID]model.IDSet, error) {
+	expected := map[model.PartitionID]model.IDSet{}
+	if current := s.rings.Current(); current != nil {
+		responses, _ := s.callNodes(ctx, getReplicaNodes(current), noticesMethod)
+		for _, response := range responses {
+			var notices noticesResponse
+			if err := transport.Unmarshal(response, &notices); err != nil {
+				return nil, fmt.Errorf("decode a node's notice IDs: %w", err)
+			}
+			for partition, ids := range notices.IDs {
+				expected[partition] = expected[partition].Union(ids)
+			}
+		}
+	}
+	return expected, nil
+}
