@@ -86,6 +86,13 @@ groups:
         annotations:
           summary: "An old placement has not drained for an hour. One of its partitions may lack a quorum."
 
+      - alert: RinglogClockWrong
+        expr: ringlog_clock_offset_seconds != 0 or ringlog_bucket_clock_offset_seconds != 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} or of its object store is off by {{ $value | humanizeDuration }}."
+
       - alert: RinglogOverloaded
         expr: ringlog_distributor_burst_factor < 10
         for: 30m
