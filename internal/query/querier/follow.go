@@ -82,7 +82,7 @@ func (q *Querier) Follow(ctx context.Context, request LogRequest) ([]StoredEntry
 	}
 	f := &Follower{
 		querier: q, tenant: request.Tenant, pipeline: pipelineName{Query: request.Query.String()},
-		selector: request.Query.Log.Selector(), startTime: q.config.Now(), historyEnd: request.TimeRange.Min - 1,
+		selector: request.Query.Log.Selector(), startTime: q.config.Clock.Now(), historyEnd: request.TimeRange.Min - 1,
 		readRecords: map[quorum.RecordKey]bool{},
 	}
 	// The listing precedes the search, so that an entry which arrives between them is read twice rather than never.

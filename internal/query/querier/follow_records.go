@@ -18,7 +18,7 @@ type followedRecords struct {
 // ReadRecords passes the entries of the records that it has not read before to visit. After an error it can be
 // called again.
 func (f *Follower) ReadRecords(ctx context.Context, visit FollowVisitor) error {
-	listedAt := f.querier.config.Now()
+	listedAt := f.querier.config.Clock.Now()
 	listing, err := f.listSources(ctx, f.cursor)
 	if err != nil {
 		return err

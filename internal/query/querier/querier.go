@@ -24,6 +24,7 @@ import (
 	"ringlog/internal/block"
 	"ringlog/internal/bucket"
 	"ringlog/internal/catalog"
+	"ringlog/internal/clock"
 	"ringlog/internal/model"
 	"ringlog/internal/peer/hedge"
 	"ringlog/internal/query/objectcache"
@@ -98,10 +99,10 @@ type Config struct {
 	Records RecordReader
 	Catalog *catalog.Catalog
 	Bucket  *bucket.Sharded
+	// Clock defaults to clock.System.
+	Clock clock.Source
 	// GetRetention returns the age beyond which the tenant's entries are hidden, or 0 if there is none.
 	GetRetention func(tenant string) time.Duration
-	// Now returns the corrected time of day. The default is time.Now.
-	Now func() time.Time
 	// MemoryBytes covers caches, scans and results. It is raised to MinMemoryBytes.
 	MemoryBytes int64
 	// Timeout bounds a query, its wait in the queue included. The default is DefaultTimeout.
@@ -158,13 +159,11 @@ type taskSizes struct {
 
 // New returns a querier and registers its methods on config.Server. The caller must Close it.
 func New(config Config) *Querier {
+	config.Clock = cmp.Or(config.Clock, clock.System)
 	config.MemoryBytes = max(config.MemoryBytes, MinMemoryBytes)
 	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
 	config.MaxSeries = cmp.Or(config.MaxSeries, DefaultMaxSeries)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	if config.Now == nil {
-		config.Now = time.Now
-	}
 	q := &Querier{config: config, cpu: cpuslot.NewScheduler(cpuload.GetCoreCount())}
 	q.sizes = taskSizes{
 		minScanBytes:     8 << 20,
@@ -221,7 +220,7 @@ func (q *Querier) getMemoryShare(percent int64) int64 { return q.config.MemoryBy
 // clampToRetention returns the part of timeRange that has not expired.
 func (q *Querier) clampToRetention(tenant string, timeRange model.TimeRange) model.TimeRange {
 	if retention := q.config.GetRetention(tenant); retention > 0 {
-		timeRange.Min = max(timeRange.Min, q.config.Now().UnixNano()-int64(retention))
+		timeRange.Min = max(timeRange.Min, q.config.Clock.GetEarliestTime().UnixNano()-int64(retention))
 	}
 	return timeRange
 }
