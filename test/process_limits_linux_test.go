@@ -1,7 +1,10 @@
 package test
 
 import (
+	"fmt"
+	"io"
 	"net"
+	"os"
 	"strings"
 	"syscall"
 	"testing"
@@ -22,6 +25,13 @@ func TestNodesWorkWithMoreClientsThanDescriptorsAndAfterSIGHUP(t *testing.T) {
 			socket, err := net.Dial("tcp", strings.TrimPrefix(node.HTTPURL, "http://"))
 			requireNoError(t, err)
 			defer socket.Close()
+			_, err = io.WriteString(socket, "GET /ready HTTP/1.1\r\nHost: localhost\r\n\r\n")
+			requireNoError(t, err)
+		}
+		descriptors, err := os.ReadDir(fmt.Sprintf("/proc/%d/fd", node.PID))
+		requireNoError(t, err)
+		if len(descriptors) >= openFileLimit {
+			t.Fatalf("%s uses all of its %d descriptors", node.ID, openFileLimit)
 		}
 	}
 	cluster.getClient(t, 0, "acme").push(newStream(labels{"app": "a"}, baseTime, "line"))

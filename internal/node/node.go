@@ -16,6 +16,7 @@ import (
 
 	"ringlog/internal/api"
 	"ringlog/internal/bucket"
+	"ringlog/internal/bucket/document"
 	"ringlog/internal/httpserver"
 	"ringlog/internal/ring"
 	"ringlog/internal/wait"
@@ -121,7 +122,12 @@ func (n *node) retryStartStep(ctx context.Context, description string, step func
 			return fmt.Errorf("%s: %w", description, err)
 		}
 		n.config.Logger.Warn("waiting for the bucket", "step", description, "error", err)
-		n.setHandler(api.NewUnavailableHandler("the node is waiting for the bucket, to " + description))
+		reason := "the node is waiting for the bucket, to " + description
+		// The response needs no token, and other errors may name the bucket's address.
+		if errors.Is(err, document.ErrDamaged) {
+			reason += ": " + err.Error()
+		}
+		n.setHandler(api.NewUnavailableHandler(reason))
 		if !wait.Sleep(ctx, backoff.NextWithJitter()) {
 			return ctx.Err()
 		}
