@@ -19,7 +19,7 @@ import (
 const repairAdvice = "restore the object, or stop all nodes and run `ringlog admin rebind`"
 
 // evidencePrefixes hold the objects that only a node with an identity writes.
-var evidencePrefixes = []string{"ring/", "ledgers/", "level0/", "manifests/", "tenants/"}
+var evidencePrefixes = []string{"ring/", "ledgers/", "level0/", "manifests/", "tenants/", "versions/"}
 
 // Identity is what the nodes of one cluster share.
 type Identity struct {
