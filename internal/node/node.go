@@ -42,6 +42,8 @@ type node struct {
 	// lifetime ends when the shutdown begins. stop begins it, and Run then returns the cause.
 	lifetime context.Context
 	stop     context.CancelCauseFunc
+	// runningServices is nil until the start is complete.
+	runningServices atomic.Pointer[services]
 }
 
 // Run runs a node until ctx ends or a service fails. It waits for an unreachable bucket, and answers 503 meanwhile.
@@ -82,12 +84,18 @@ func Run(ctx context.Context, config Config) error {
 		"auth", n.access.Mode, "rpc", rpcAddress, "rpc_tls", config.usesRPCTLS())
 	n.setHandler(api.NewUnavailableHandler("the node is starting"))
 
-	// The services outlive the HTTP server, so that the requests in progress can finish.
+	// The services outlive the HTTP server, so that the requests in progress can finish; see shutdown.go.
+	flushCtx, cancelFlush := withGracePeriod(ctx, stopFlushTimeout)
+	defer cancelFlush()
 	servicesCtx, stopServices := context.WithCancel(context.WithoutCancel(ctx))
 	group, httpCtx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		defer stopServices()
-		return httpserver.Serve(httpCtx, listener, n, config.Logger)
+		err := httpserver.Serve(httpCtx, listener, n, config.Logger)
+		if s := n.runningServices.Load(); s != nil && ctx.Err() != nil {
+			s.flushAndRecordStop(flushCtx)
+		}
+		return err
 	})
 	group.Go(func() error { return n.runServices(servicesCtx) })
 	if err := group.Wait(); err != nil && (ctx.Err() == nil || !errors.Is(err, context.Canceled)) {

@@ -73,12 +73,8 @@ func (n *node) runServices(ctx context.Context) (err error) {
 	if err := n.retryStartStep(ctx, "compare the bucket with that of running nodes", s.checkPeersShareBucket); err != nil {
 		return err
 	}
-	var registration ring.Registration
-	if err := n.retryStartStep(ctx, "register", func(ctx context.Context) (err error) {
-		registration, err = ring.Register(ctx, s.bucket, ring.Start{Node: s.identity, Token: s.startToken,
-			CheckHolder: func(ctx context.Context, holder ring.Holder) error { return n.waitForHolderExit(ctx, s, holder) }})
-		return err
-	}); err != nil {
+	registration, err := n.register(ctx, s)
+	if err != nil {
 		return err
 	}
 	s.identity.Generation = registration.Generation
@@ -103,6 +99,7 @@ func (n *node) runServices(ctx context.Context) (err error) {
 	if s.ingester != nil {
 		group.Go(func() error { return s.ingester.Run(ctx) })
 	}
+	n.runningServices.Store(s)
 	access := n.access
 	access.VerifyToken = s.tenants.VerifyToken
 	access.GetClusterMode = s.tenants.GetAuthMode
@@ -161,10 +158,14 @@ func (n *node) openResources(ctx context.Context, s *services) (err error) {
 func (n *node) buildServices(s *services, registration ring.Registration) (err error) {
 	budgets := splitMemoryLimit(n.config.MemoryLimit)
 	controllerConfig := n.config.Controller
+	controllerConfig.GetTimeOfDay = s.getTimeOfDay
 	controllerConfig.ClusterID = s.cluster.ID
 	s.rings = membership.New(membership.Config{
 		Bucket: s.bucket, Node: s.identity, Server: s.server, Client: s.client, GetStatuses: s.getReplicaStatuses,
-		CheckFault:   s.checkLocalFault,
+		CheckFault: s.checkLocalFault, MinRingVersion: registration.RingVersion, HasRetiredData: s.hasRetiredData, Publish: s.publishForController,
+		RestoreRegistration: func(ctx context.Context) error {
+			return ring.RestoreRegistration(ctx, s.bucket, s.getStart(), registration)
+		},
 		GetBaselines: s.getBaselines, MeasureHealth: s.measureHealth, Controller: controllerConfig, Logger: s.logger, Registerer: n.registry,
 	})
 	s.peerClocks = peerclock.NewReader(s.server, s.client, s.clock.ReadWallClock)
@@ -191,6 +192,7 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 		if s.ingester, err = ingester.New(ingester.Config{
 			NodeID: s.identity.ID, Disk: s.disk, Registration: registration, Server: s.server, Client: s.client,
 			Rings: s.rings, Storage: s.compactor, MemoryBytes: budgets.ingester, IndexBytes: budgets.recordIndex, DiskBytes: n.config.DiskLimit,
+			Membership:     ingester.Membership{ReadHolder: s.rings.ReadHolder, ReportPossibleLoss: s.rings.ReportPossibleLoss, GetTimeOfDay: s.getTimeOfDay},
 			CheckNodeFault: s.checkLocalFault, Policy: n.config.Policy, Logger: s.logger, Registerer: n.registry,
 		}); err != nil {
 			return err

@@ -13,13 +13,17 @@ import (
 
 const stopPollInterval = 10 * time.Millisecond
 
-// FlushAndSeal refuses further records, flushes until all replicas are empty or ctx ends, and ends their voting. The
-// stop is valid also with an error, which says how many records remain. Run must not have returned.
-func (i *Ingester) FlushAndSeal(ctx context.Context) (ring.Stop, error) {
+// FlushAndSeal refuses further records, flushes until all replicas are empty or ctx ends, and ends their voting. With
+// shouldPublish, it also publishes. The stop is valid also with an error, which says what remains. Run must be running.
+func (i *Ingester) FlushAndSeal(ctx context.Context, shouldPublish bool) (ring.Stop, error) {
 	for !i.stopReplicas() && i.background.Err() == nil {
 		if !wait.Sleep(ctx, stopPollInterval) {
 			break
 		}
+	}
+	var publishErr error
+	if shouldPublish {
+		publishErr = i.Publish(ctx)
 	}
 	i.viewMutex.Lock()
 	defer i.viewMutex.Unlock()
@@ -38,7 +42,7 @@ func (i *Ingester) FlushAndSeal(ctx context.Context) (ring.Stop, error) {
 	if recordCount > 0 {
 		return stop, fmt.Errorf("%d records were not flushed in time, and remain in the WAL", recordCount)
 	}
-	return stop, nil
+	return stop, publishErr
 }
 
 // stopReplicas stops every replica, including those of a ring that has arrived since the last call.

@@ -1,0 +1,62 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"ringlog/internal/catalog"
+	"ringlog/internal/ring"
+	"ringlog/internal/ring/controller"
+)
+
+func (s *services) getStart() ring.Start { return ring.Start{Node: s.identity, Token: s.startToken} }
+
+// register waits until the node's ID is free and the objects of the ring are intact.
+func (n *node) register(ctx context.Context, s *services) (registration ring.Registration, err error) {
+	start := s.getStart()
+	start.CheckHolder = func(ctx context.Context, holder ring.Holder) error { return n.waitForHolderExit(ctx, s, holder) }
+	if s.disk != nil {
+		if start.Disk, err = s.disk.ReadEvidence(); err != nil {
+			return registration, err
+		}
+	}
+	err = n.retryStartStep(ctx, "register", func(ctx context.Context) (err error) {
+		registration, err = ring.Register(ctx, s.bucket, start)
+		return err
+	})
+	return registration, err
+}
+
+// maxPublicationObjects bounds the level-0 objects of one merge.
+const maxPublicationObjects = 512
+
+// publishForController implements membership.Config.Publish.
+func (s *services) publishForController(ctx context.Context, publication controller.Publication) error {
+	if publication.Partition == controller.AllPartitions {
+		return s.compactor.PublishAll(ctx)
+	}
+	objects, err := s.compactor.ListUnpublished(ctx, publication.Partition)
+	if err != nil {
+		return err
+	}
+	for batch := range slices.Chunk(objects, maxPublicationObjects) {
+		if err := s.compactor.Publish(ctx, batch); err != nil {
+			return err
+		}
+	}
+	published, err := s.catalog.ReadLedger(ctx, publication.Partition)
+	if err != nil {
+		return err
+	}
+	for id := range publication.Notices.Subtract(published).All() {
+		return fmt.Errorf("object %s is missing, but a stop marker lists it", catalog.Level0Key(publication.Partition, id))
+	}
+	return nil
+}
+
+func (s *services) hasRetiredData() bool { return s.ingester != nil && s.ingester.HasRetiredData() }
+
+// getTimeOfDay returns the corrected time, or an error while it cannot be trusted (I11).
+func (s *services) getTimeOfDay() (time.Time, error) { return s.clock.GetLatestTime(), s.clock.Check() }
