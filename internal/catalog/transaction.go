@@ -110,14 +110,11 @@ func (t *Transaction) Commit(ctx context.Context, change Change) (obsoleteKeys [
 	change.Add = slices.SortedFunc(slices.Values(change.Add), compareObjects)
 	change.Remove = slices.SortedFunc(slices.Values(change.Remove), compareObjects)
 
-	base := t.Manifest
-	if len(base.snapshot.Value.Tree.Children) > 0 {
-		// An attempt on a stale root would upload pages in vain, or find that its pages have been deleted.
-		current, err := t.store.getRootDocument(t.tenant).Read(ctx, base.snapshot)
-		if err != nil {
-			return nil, err
-		}
-		base = t.store.newManifest(t.tenant, current)
+	// An attempt on a stale root would upload pages in vain, or find that its pages have been deleted. One on a root that
+	// was set back since Begin would succeed, and overwrite the marker that shows the damage.
+	base, err := t.store.readManifest(ctx, t.tenant, t.snapshot)
+	if err != nil {
+		return nil, err
 	}
 	attemptedBase := base
 	_, err = base.update(ctx, func(current *Manifest, mayHaveApplied bool) (next *root, err error) {

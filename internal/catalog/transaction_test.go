@@ -10,6 +10,7 @@ import (
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/buckettest"
+	"ringlog/internal/bucket/document"
 	"ringlog/internal/model"
 )
 
@@ -211,5 +212,18 @@ func TestLedgerSurvivesALostReply(t *testing.T) {
 		if err != nil || actual != expected {
 			t.Errorf("IsPublished(%d) = %v, %v; expected %v", sequence, actual, err, expected)
 		}
+	}
+}
+
+func TestCommitRefusesARootThatWasSetBackSinceBegin(t *testing.T) {
+	memory := buckettest.NewMemory()
+	transaction := beginTransaction(t, newTestStore(memory, PageLimits{}))
+	oldRoot, _, err := memory.Get(t.Context(), ManifestKey(testTenant), "")
+	requireNoError(t, err)
+	replaceObjects(t, newTestStore(memory, PageLimits{}))
+	requireNoError(t, memory.Put(t.Context(), ManifestKey(testTenant), oldRoot))
+	object := uploadObject(t, transaction, model.TimeRange{Min: 1, Max: 2})
+	if _, err := transaction.Commit(t.Context(), Change{Add: []Object{object}}); !errors.Is(err, document.ErrDamaged) {
+		t.Errorf("Commit returned %v, expected ErrDamaged", err)
 	}
 }

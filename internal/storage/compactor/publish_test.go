@@ -63,10 +63,10 @@ func TestPublishCoalescesReadsAndOverlapsTenants(t *testing.T) {
 		requireNoError(t, f.flusher.Publish(t.Context(), objects))
 		expected := map[bucket.Operation]int{
 			bucket.OperationReadRange: objectCount, bucket.OperationPut: 2*tenantCount + 1, bucket.OperationList: tenantCount,
-			bucket.OperationGet: 2 * (tenantCount + 2), bucket.OperationPutIf: 2*tenantCount + 1,
+			bucket.OperationGet: 4 * (tenantCount + 1), bucket.OperationPutIf: 2*tenantCount + 1,
 		}
-		if roundTrips := time.Since(start) / latency; !maps.Equal(counter.counts, expected) || roundTrips > 70 {
-			t.Errorf("sent %v in %d sequential round trips, expected %v in at most 70", counter.counts, roundTrips, expected)
+		if roundTrips := time.Since(start) / latency; !maps.Equal(counter.counts, expected) || roundTrips > 80 {
+			t.Errorf("sent %v in %d sequential round trips, expected %v in at most 80", counter.counts, roundTrips, expected)
 		}
 		f.bucket.SetHook(nil)
 		f.requireEntries(1)

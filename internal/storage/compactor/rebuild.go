@@ -14,7 +14,8 @@ import (
 // DescribeRebuild returns the consequences of Rebuild for key, or an error if key cannot be rebuilt.
 func DescribeRebuild(key string) (string, error) {
 	if partition, isLedger := catalog.ParseLedgerKey(key); isLedger {
-		return fmt.Sprintf("a rebuild empties the ledger of partition %d, so that its stored level-0 objects are published again", partition), nil
+		return fmt.Sprintf("a rebuild empties the ledger of partition %d, so that its stored level-0 objects are published again. "+
+			"If a query then names a deleted level-0 object, abandon that object", partition), nil
 	}
 	if tenant, isRoot := catalog.ParseManifestKey(key); isRoot {
 		return fmt.Sprintf("a rebuild rewrites all stored objects of tenant %q, and searches then answer without the lines of any "+
