@@ -1,9 +1,9 @@
 package model
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/rand"
+	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 	"strings"
@@ -49,10 +49,16 @@ func (id ID) String() string { return fmt.Sprintf("%s-%d", id.Writer, id.Sequenc
 
 // CompareIDs orders IDs by writer, then by sequence.
 func CompareIDs(a, b ID) int {
-	if a.Writer != b.Writer {
-		return bytes.Compare(a.Writer[:], b.Writer[:])
+	return cmp.Or(compareWriters(&a.Writer, &b.Writer), cmp.Compare(a.Sequence, b.Sequence))
+}
+
+// compareWriters orders incarnations as bytes.Compare does, at a lower cost.
+func compareWriters(a, b *Incarnation) int {
+	first, second := binary.BigEndian.Uint64(a[:8]), binary.BigEndian.Uint64(b[:8])
+	if first == second {
+		return cmp.Compare(binary.BigEndian.Uint64(a[8:]), binary.BigEndian.Uint64(b[8:]))
 	}
-	return cmp.Compare(a.Sequence, b.Sequence)
+	return cmp.Compare(first, second)
 }
 
 // MaxTenantIDBytes is the length limit of a tenant ID.

@@ -16,6 +16,12 @@ type IDRange struct {
 func (r IDRange) first() ID { return ID{r.Writer, r.From} }
 func (r IDRange) end() ID   { return ID{r.Writer, r.To} }
 
+// precedes reports whether every ID of r is less than every ID of other.
+func (r *IDRange) precedes(other *IDRange) bool {
+	order := compareWriters(&r.Writer, &other.Writer)
+	return order < 0 || order == 0 && r.To <= other.From
+}
+
 // IDSet is a set of IDs, as sorted, non-empty ranges that neither overlap nor touch. The zero value is empty. Only
 // Add modifies a set; the other operations return a set that shares no memory with their operands.
 type IDSet []IDRange
@@ -74,12 +80,13 @@ func (s IDSet) Union(other IDSet) IDSet {
 // Subtract returns the IDs that are in s and not in other.
 func (s IDSet) Subtract(other IDSet) IDSet {
 	var result IDSet
-	for _, remainder := range s {
-		for len(other) > 0 && CompareIDs(other[0].end(), remainder.first()) <= 0 {
+	for position, remainder := range s {
+		for len(other) > 0 && other[0].precedes(&remainder) {
 			other = other[1:]
 		}
-		for _, removed := range other {
-			if CompareIDs(removed.first(), remainder.end()) >= 0 {
+		for index := range other {
+			removed := &other[index]
+			if removed.From >= remainder.To || removed.Writer != remainder.Writer {
 				break
 			}
 			if removed.From > remainder.From {
@@ -88,6 +95,9 @@ func (s IDSet) Subtract(other IDSet) IDSet {
 			remainder.From = removed.To
 		}
 		if remainder.From < remainder.To {
+			if result == nil {
+				result = make(IDSet, 0, len(s)-position)
+			}
 			result = append(result, remainder)
 		}
 	}
