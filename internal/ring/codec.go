@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"sync"
 
 	"ringlog/internal/bucket/document"
 	"ringlog/internal/envelope"
@@ -23,10 +24,15 @@ type storedRing struct {
 	State
 }
 
+// gzipWriters holds *gzip.Writer. A new one allocates about 1 MB, far more than a small ring.
+var gzipWriters = sync.Pool{New: func() any { return gzip.NewWriter(nil) }}
+
 // Encode returns the stored form of r.
 func (r *Ring) Encode() ([]byte, error) {
 	var buffer bytes.Buffer
-	writer := gzip.NewWriter(&buffer)
+	writer := gzipWriters.Get().(*gzip.Writer)
+	defer gzipWriters.Put(writer)
+	writer.Reset(&buffer)
 	if err := json.NewEncoder(writer).Encode(storedRing{formatVersion, r.State}); err != nil {
 		return nil, err
 	}
