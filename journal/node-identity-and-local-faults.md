@@ -51,6 +51,11 @@ a wrong clock in the bucket would have isolated all nodes from each other.
 | Preallocate segments, so that a cut changes the size | Finds no damaged last commit. |
 | **Write the position after each commit, without a sync** | One 13-byte write. Exact after a process crash, and a lower bound after a power loss. |
 
+Each commit checks that the segment's path still names the open file. With `stat`, the CPU time of a 30 KB commit rose from
+0.20 to 0.29 ms (means of four alternating runs of 5,000 commits, on a busy machine). The likely cause is that Linux gives
+a file a fine-grained timestamp, and so a journal update, at the first write after a query of its times. With a `statx`
+that asks only for the inode and the size it is 0.24 ms, and 0.22 ms without the position file.
+
 The test file system made every write durable at the next successful sync. It now drops the writes of a failed sync, as
 Linux does, and recovery writes the last commit again.
 

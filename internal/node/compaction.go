@@ -88,8 +88,14 @@ func callNode[Response, Request any](ctx context.Context, s *services, node mode
 	if !isListed {
 		return response, status.Errorf(status.Unavailable, "the ring does not list node %s", node)
 	}
-	err = s.callWhileHealthy(ctx, member.GetPeer(), func(ctx context.Context) (err error) {
-		response, err = transport.CallTyped[Request, Response](ctx, s.client, member.GetPeer(), method, request)
+	return callPeer[Response](ctx, s, member.GetPeer(), method, request)
+}
+
+// callPeer is callNode for a node whose address is known.
+func callPeer[Response, Request any](ctx context.Context, s *services, peer model.Peer, method transport.Method, request Request,
+) (response Response, err error) {
+	err = s.callWhileHealthy(ctx, peer, func(ctx context.Context) (err error) {
+		response, err = transport.CallTyped[Request, Response](ctx, s.client, peer, method, request)
 		return err
 	})
 	return response, err

@@ -133,7 +133,7 @@ func (s *services) checkAdvertisedAddress(ctx context.Context, peers []ring.Node
 	var calls sync.WaitGroup
 	for index, peer := range peers {
 		calls.Go(func() {
-			response, err := callNode[probeBackResponse](ctx, s, peer.ID, probeBackMethod, request)
+			response, err := callPeer[probeBackResponse](ctx, s, peer.GetPeer(), probeBackMethod, request)
 			if err != nil {
 				return
 			}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"syscall"
 )
 
 // OS is the file system of the operating system.
@@ -26,19 +27,46 @@ func openFile(path string, flags int) (File, error) {
 
 type osFile struct{ *os.File }
 
-// CheckFile implements FS.
-func (OS) CheckFile(path string, file File, minBytes int64) error {
-	named, err := os.Stat(path)
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
+// fileStatus is the part of a file's attributes that CheckFile needs.
+type fileStatus struct {
+	device, inode uint64
+	size          int64
+}
+
+func statOpenFile(file syscall.Conn) (status fileStatus, err error) {
+	err = withDescriptor(file, func(descriptor int) (err error) {
+		status, err = statDescriptor(descriptor)
+		return err
+	})
+	return status, err
+}
+
+// withDescriptor keeps file open while it calls action.
+func withDescriptor(file syscall.Conn, action func(descriptor int) error) error {
+	connection, err := file.SyscallConn()
+	if err != nil {
 		return err
 	}
-	isLost := err != nil || named.Size() < minBytes
+	var actionErr error
+	if err := connection.Control(func(descriptor uintptr) { actionErr = action(int(descriptor)) }); err != nil {
+		return err
+	}
+	return actionErr
+}
+
+// CheckFile implements FS.
+func (OS) CheckFile(path string, file File, minBytes int64) error {
+	named, err := statPath(path)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return fmt.Errorf("stat %s: %w", path, err)
+	}
+	isLost := err != nil || named.size < minBytes
 	if !isLost && file != nil {
-		opened, err := file.(interface{ Stat() (os.FileInfo, error) }).Stat()
+		opened, err := statOpenFile(file.(syscall.Conn))
 		if err != nil {
 			return err
 		}
-		isLost = !os.SameFile(opened, named)
+		isLost = opened.device != named.device || opened.inode != named.inode
 	}
 	if isLost {
 		return fmt.Errorf("%s: %w", path, ErrFileLost)

@@ -14,3 +14,19 @@ func GetFileIdentity(path string) (string, error) {
 	}
 	return fmt.Sprintf("%d@%d.%09d", info.Ino, info.Btim.Sec, info.Btim.Nsec), nil
 }
+
+func statPath(path string) (fileStatus, error) {
+	var info unix.Stat_t
+	err := unix.Stat(path, &info)
+	return newFileStatus(&info), err
+}
+
+func statDescriptor(descriptor int) (fileStatus, error) {
+	var info unix.Stat_t
+	err := unix.Fstat(descriptor, &info)
+	return newFileStatus(&info), err
+}
+
+func newFileStatus(info *unix.Stat_t) fileStatus {
+	return fileStatus{device: uint64(info.Dev), inode: info.Ino, size: info.Size}
+}

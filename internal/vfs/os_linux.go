@@ -7,16 +7,20 @@ import (
 )
 
 // Sync uses fdatasync, which skips the journal commit when a write changed only timestamps.
-func (f osFile) Sync() error {
-	connection, err := f.SyscallConn()
-	if err != nil {
-		return err
-	}
-	var syncErr error
-	if err := connection.Control(func(descriptor uintptr) { syncErr = unix.Fdatasync(int(descriptor)) }); err != nil {
-		return err
-	}
-	return syncErr
+func (f osFile) Sync() error { return withDescriptor(f, unix.Fdatasync) }
+
+func statPath(path string) (fileStatus, error) { return statWithoutTimes(unix.AT_FDCWD, path, 0) }
+
+func statDescriptor(descriptor int) (fileStatus, error) {
+	return statWithoutTimes(descriptor, "", unix.AT_EMPTY_PATH)
+}
+
+// statWithoutTimes runs at each commit of the WAL. After a query of a file's times, Linux gives the next write a
+// fine-grained timestamp, which costs a journal update.
+func statWithoutTimes(descriptor int, path string, flags int) (fileStatus, error) {
+	var info unix.Statx_t
+	err := unix.Statx(descriptor, path, flags, unix.STATX_INO|unix.STATX_SIZE, &info)
+	return fileStatus{device: unix.Mkdev(info.Dev_major, info.Dev_minor), inode: info.Ino, size: int64(info.Size)}, err
 }
 
 // GetFileIdentity returns the inode number and birth time of path. A copy of the file has another identity. On a file
