@@ -8,14 +8,16 @@ import (
 
 	"ringlog/internal/model"
 	"ringlog/internal/replica"
+	"ringlog/internal/ring"
+	"ringlog/internal/status"
 )
 
-var errDiskFull = errors.New("simulated full disk")
+var errDiskFull = &status.Error{Code: status.InsufficientStorage, Cause: errors.New("simulated full disk")}
 
 type diskRecord struct {
 	partition model.PartitionID
 	header    replica.Header
-	payload   []byte
+	entry     *entry
 	isCorrupt bool
 }
 
@@ -26,21 +28,27 @@ type disk struct {
 	position uint64
 	states   map[model.PartitionID]replica.State
 	notices  []*replica.Notice
-
-	startToken string
-	proof      replica.Disk
-	// isReplaced means that the next start will find that this is not the disk on which the node last ran.
-	isReplaced bool
+	identity replica.DiskIdentity
+	// walIdentity stands for the inode of the WAL, which a copy of the files changes and an image of the device keeps.
+	walIdentity string
 }
 
 func newDisk() *disk {
-	return &disk{records: map[uint64]diskRecord{}, position: 1, states: map[model.PartitionID]replica.State{}, isReplaced: true}
+	return &disk{records: map[uint64]diskRecord{}, position: 1, states: map[model.PartitionID]replica.State{}, walIdentity: "wal"}
 }
 
-func (d *disk) clone() *disk {
-	clone := *d
-	clone.records, clone.states, clone.notices = maps.Clone(d.records), maps.Clone(d.states), slices.Clone(d.notices)
-	return &clone
+func (d *disk) takeImage() *disk {
+	image := *d
+	image.records = maps.Clone(d.records)
+	image.states = maps.Clone(d.states)
+	image.notices = slices.Clone(d.notices)
+	return &image
+}
+
+func (d *disk) copyFiles() *disk {
+	copied := d.takeImage()
+	copied.walIdentity += "-copy"
+	return copied
 }
 
 func (d *disk) getPositions() []uint64 { return slices.Sorted(maps.Keys(d.records)) }
@@ -58,13 +66,36 @@ func (d *disk) getPartitions() []model.PartitionID {
 	return slices.Compact(partitions)
 }
 
+func (d *disk) getEvidence() ring.Evidence {
+	evidence := ring.Evidence{Source: "the disk", RingVersion: d.identity.RingVersion, PartitionID: slices.Max(append(d.getPartitions(), 0))}
+	for _, start := range d.identity.Proof.StartPositions {
+		evidence.Generation = start.Generation
+	}
+	return evidence
+}
+
 // hasCaughtUp reports whether the disk durably holds everything that its replica of partition has voted for.
 func (d *disk) hasCaughtUp(partition model.PartitionID) bool {
-	return !d.isReplaced && d.states[partition].CaughtUpEpoch == d.proof.Epoch
+	return d.identity.WALIdentity == d.walIdentity && d.states[partition].CaughtUpEpoch == d.identity.Proof.Epoch
+}
+
+func (d *disk) hasRecord(isSelected func(diskRecord) bool) bool {
+	for _, record := range d.records {
+		if isSelected(record) {
+			return true
+		}
+	}
+	return false
 }
 
 func (d *disk) hasCorruptRecord() bool {
-	return slices.ContainsFunc(slices.Collect(maps.Values(d.records)), func(record diskRecord) bool { return record.isCorrupt })
+	return d.hasRecord(func(record diskRecord) bool { return record.isCorrupt })
+}
+
+func (d *disk) corruptRecord(position uint64) {
+	record := d.records[position]
+	record.isCorrupt = true
+	d.records[position] = record
 }
 
 // writeDisk applies a write after a delay, and calls done after another. A crash before the first loses the write.
@@ -82,10 +113,4 @@ func (n *node) writeDisk(write func(), done func(error)) {
 		}
 		w.schedule(n.process, w.drawDuration(0, maxLatency), func() { done(err) })
 	})
-}
-
-func (d *disk) corruptRecord(position uint64) {
-	record := d.records[position]
-	record.isCorrupt = true
-	d.records[position] = record
 }

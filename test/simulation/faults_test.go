@@ -2,66 +2,74 @@ package simulation
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"ringlog/internal/ring"
 )
 
-// faultInjector draws faults that the protocol must tolerate: any number of crashes, pauses and partitions, but the
-// loss of a disk's data only while the other replicas of its partitions are complete.
+// faultInjector draws faults that the protocols must tolerate: any number of crashes, pauses, partitions and graceful
+// stops, but the loss of a disk's data only while the other replicas of its partitions are complete.
 type faultInjector struct {
 	*world
-	hostCount   int
-	snapshots   [maxNodes]*disk
-	isDestroyed [maxNodes]bool
-	isHealed    bool
+	// images holds an earlier state of a deployment's disk.
+	images map[*deployment]*disk
+	// destroyed is the one node that has left without a graceful stop, or nil.
+	destroyed *deployment
+	// isBucketClockWrong selects whether the bucket's clock jumps in this run, or those of the nodes.
+	isBucketClockWrong bool
+	isHealed           bool
 }
 
-func (f *faultInjector) getFaults() []func() {
-	return []func(){
-		f.crashNode, f.crashAllNodes, f.pauseNode, f.isolateHost, f.splitNetwork, f.cutLink, f.cutBucket, f.replaceDisk,
-		f.replaceDisk, f.corruptRecord, f.degradeDisk, f.destroyNode, f.addNode, f.removeNode, f.resizeShard,
-		f.replaceController, f.forceFlush,
+type fault struct {
+	name   string
+	inject func()
+}
+
+func (f *faultInjector) getFaults() []fault {
+	return []fault{
+		{"crash a node", f.crashNode},
+		{"crash all nodes", f.crashAllNodes},
+		{"pause a node", f.pauseNode},
+		{"isolate a host", f.isolateHost},
+		{"split the network", f.splitNetwork},
+		{"cut a link", f.cutLink},
+		{"cut off the bucket", f.cutBucket},
+		{"empty a disk", f.emptyDisk},
+		{"restore a disk", f.restoreDisk},
+		{"corrupt a record", f.corruptRecord},
+		{"degrade a disk", f.degradeDisk},
+		{"destroy a node", f.destroyNode},
+		{"add a node", f.addNode},
+		{"remove a node", f.removeNode},
+		{"resize a shard", f.resizeShard},
+		{"replace a controller", func() { f.electController(f.random.IntN(len(f.terms))) }},
+		{"force a flush", f.forceFlush},
+		{"step a clock", f.stepClock},
+		{"terminate some nodes", f.terminateSomeNodes},
+		{"terminate all nodes", f.terminateAllNodes},
+		{"duplicate a node ID", f.duplicateNode},
+		{"swap two disks", f.swapDisks},
+		{"damage the ring's objects", f.damageRing},
+		{"damage a manifest or ledger", f.damageCatalog},
 	}
 }
 
-func (f *faultInjector) drawHost() int { return f.random.IntN(f.hostCount) }
+func (f *faultInjector) drawDeployment() *deployment { return drawElement(f.random, f.deployments...) }
+
+func (f *faultInjector) drawHost() int { return f.drawDeployment().host }
 
 func (f *faultInjector) drawFaultDuration() time.Duration {
-	return f.drawDuration(0, drawElement(&f.scheduler, []time.Duration{time.Second, 5 * time.Second, 30 * time.Second}))
-}
-
-func (f *faultInjector) restartNode(host int) {
-	if f.processes[host] == nil && !f.isDestroyed[host] {
-		f.startNode(host)
-	}
-}
-
-func (f *faultInjector) crashHost(host int) {
-	f.killNode(host)
-	f.schedule(nil, f.drawFaultDuration(), func() { f.restartNode(host) })
-}
-
-func (f *faultInjector) crashNode() {
-	host := f.drawHost()
-	f.snapshots[host] = f.disks[host].clone()
-	f.crashHost(host)
-}
-
-func (f *faultInjector) crashAllNodes() {
-	for host := range f.hostCount {
-		f.crashHost(host)
-	}
+	return f.drawDuration(0, drawElement(f.random, time.Second, 5*time.Second, 30*time.Second))
 }
 
 func (f *faultInjector) pauseNode() {
-	paused := f.processes[f.drawHost()]
-	if c := f.controllers[0]; f.drawChance(0.2) {
-		paused = c.process
+	paused := f.nodes[f.drawHost()]
+	if t := f.terms[0]; t != nil && f.drawChance(0.2) {
+		paused = t.node
 	}
 	if paused != nil {
 		paused.pausedUntil = f.now + f.drawFaultDuration()
+		f.logEvent("host %d is paused until %v", paused.host, paused.pausedUntil)
 	}
 }
 
@@ -96,7 +104,8 @@ func (f *faultInjector) splitNetwork() {
 }
 
 func (f *faultInjector) cutLink() {
-	first, second := f.drawHost(), f.random.IntN(hostCount)
+	first := f.drawHost()
+	second := drawElement(f.random, f.drawHost(), f.drawHost(), firstClientHost+f.random.IntN(hostCount-firstClientHost))
 	f.cutLinks(func(from, to int) bool { return from == first && to == second || from == second && to == first })
 }
 
@@ -104,90 +113,52 @@ func (f *faultInjector) cutBucket() {
 	f.cutLinks(func(_, to int) bool { return to == bucketHost })
 }
 
-func (f *faultInjector) canLoseData(host int) bool {
-	for _, p := range f.readRing().Ring.GetNodePartitions(formatNodeID(host)) {
-		for _, id := range p.Replicas {
-			if d := f.disks[getHost(id)]; getHost(id) != host && (!d.hasCaughtUp(p.ID) || d.hasCorruptRecord()) {
-				return false
+func (f *faultInjector) degradeDisk() {
+	drawElement(f.random, &f.slowDiskUntil, &f.fullDiskUntil)[f.drawHost()] = f.now + f.drawFaultDuration()
+}
+
+// stepClock sets a clock right, or wrong by up to a year.
+func (f *faultInjector) stepClock() {
+	host := f.drawHost()
+	if f.isBucketClockWrong {
+		host = bucketHost
+	}
+	maxError := drawElement(f.random, 0, time.Minute, time.Hour, 365*24*time.Hour)
+	f.clockErrors[host] = f.drawDuration(-maxError, maxError)
+	f.logEvent("the clock of host %d is wrong by %v", host, f.clockErrors[host])
+}
+
+// editRing makes one attempt at an operator's command.
+func (f *faultInjector) editRing(edit func(*ring.State) error) {
+	f.startTask(&process{host: firstClientHost}, func() {
+		ctx := context.Background()
+		if stored, err := ring.Read(ctx, f.bucket, ring.Stored{}); err == nil && stored.GetVersion() >= f.readRing().GetVersion() {
+			if next, _ := stored.Ring.Edit(edit); next != nil {
+				_, _ = ring.Write(ctx, f.bucket, stored, next)
 			}
 		}
-	}
-	return !f.isDestroyed[host]
-}
-
-// replaceDisk restarts a node on an empty disk or on a copy of an old one.
-func (f *faultInjector) replaceDisk() {
-	host := f.drawHost()
-	if !f.canLoseData(host) {
-		return
-	}
-	replacement := newDisk()
-	if snapshot := f.snapshots[host]; snapshot != nil && !snapshot.hasCorruptRecord() && f.drawChance(0.5) {
-		replacement = snapshot.clone()
-		replacement.isReplaced = true
-	}
-	f.crashHost(host)
-	f.disks[host] = replacement
-}
-
-func (f *faultInjector) corruptRecord() {
-	host := f.drawHost()
-	if d := f.disks[host]; f.canLoseData(host) && len(d.records) > 0 {
-		d.corruptRecord(drawElement(&f.scheduler, d.getPositions()))
-	}
-}
-
-func (f *faultInjector) degradeDisk() {
-	drawElement(&f.scheduler, []*[maxNodes]time.Duration{&f.slowDiskUntil, &f.fullDiskUntil})[f.drawHost()] = f.now + f.drawFaultDuration()
-}
-
-// destroyNode removes one node permanently.
-func (f *faultInjector) destroyNode() {
-	if host := f.drawHost(); !slices.Contains(f.isDestroyed[:], true) && f.canLoseData(host) {
-		f.killNode(host)
-		f.isDestroyed[host], f.disks[host] = true, newDisk()
-	}
-}
-
-func (f *faultInjector) addNode() {
-	if f.hostCount < maxNodes {
-		f.hostCount++
-		f.startNode(f.hostCount - 1)
-	}
-}
-
-// editRing performs an operator's command.
-func (f *faultInjector) editRing(edit func(*ring.State) error) {
-	f.startTask(&process{host: firstClientHost}, func() { _, _ = ring.Update(context.Background(), f.bucket, edit) })
+	})
 }
 
 func (f *faultInjector) removeNode() {
-	id := formatNodeID(f.drawHost())
+	id := f.drawDeployment().id
 	f.editRing(func(state *ring.State) error { return state.RemoveNode(id) })
 }
 
 func (f *faultInjector) resizeShard() {
-	f.baselines.Tenants = map[string]int64{drawElement(&f.scheduler, tenants): f.random.Int64N(maxNodes)}
+	f.baselines.Tenants = map[string]int64{drawElement(f.random, tenants...): f.random.Int64N(maxNodes)}
 }
-
-func (f *faultInjector) replaceController() { f.startController(f.random.IntN(len(f.controllers))) }
 
 func (f *faultInjector) forceFlush() {
 	if n := f.nodes[f.drawHost()]; n != nil {
 		f.schedule(n.process, 0, func() {
 			for _, r := range n.replicas {
-				r.RequestFlush(func() { f.schedule(n.process, 0, func() { r.RequestPublish(func() {}) }) })
+				r.flushAndPublish()
 			}
 		})
 	}
 }
 
-// heal ends the random faults. The timed ones end by themselves.
-func (f *faultInjector) heal() {
-	f.isHealed = true
-	f.lossRate, f.duplicationRate, f.delayRate, f.bucketRate = 0, 0, 0, 0
-	f.stopController(1)
-	for host := range f.hostCount {
-		f.restartNode(host)
-	}
+func (r *nodeReplica) flushAndPublish() {
+	r.RequestFlush(func() { r.node.world.schedule(r.node.process, 0, func() { r.RequestPublish(func() {}) }) })
 }

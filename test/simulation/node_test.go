@@ -2,245 +2,216 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"maps"
-	"math"
-	"slices"
+	"strconv"
 	"time"
 
+	"ringlog/internal/bucket/document"
 	"ringlog/internal/catalog"
+	"ringlog/internal/clock"
 	"ringlog/internal/model"
+	"ringlog/internal/quorum"
 	"ringlog/internal/replica"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/controller"
-	"ringlog/internal/wal"
-	"ringlog/internal/write/ingester"
+	"ringlog/internal/storage/compactor"
+	"ringlog/internal/transport"
 )
 
-func formatNodeID(host int) model.NodeID { return model.NodeID(fmt.Sprint("node-", host)) }
-func getHost(id model.NodeID) int        { return int(id[len(id)-1] - '0') }
+// The time limits of a graceful stop.
+const (
+	stopFlushTimeout = 20 * time.Second
+	stopTimeout      = 30 * time.Second
+)
 
-// ringFollower is a process that keeps a copy of the ring.
-type ringFollower struct {
-	*process
-	world        *world
-	stored       ring.Stored
-	isRefreshing bool
-	onRing       func(*ring.Ring)
-}
+var errIDConflict = errors.New("the node ID belongs to a running process")
 
-// refreshRing reads the ring, in the current task.
-func (f *ringFollower) refreshRing() bool {
-	stored, err := ring.Read(context.Background(), f.world.bucket, f.stored)
-	if err == nil && stored.GetVersion() > f.stored.GetVersion() {
-		f.stored = stored
-		if f.onRing != nil {
-			f.onRing(stored.Ring)
-		}
-	}
-	return err == nil
-}
-
-func (f *ringFollower) observeVersion(version uint64) {
-	if version > f.stored.GetVersion() && !f.isRefreshing {
-		f.isRefreshing = true
-		f.world.startTask(f.process, func() {
-			f.refreshRing()
-			f.isRefreshing = false
-		})
-	}
-}
-
-// node is one run of an ingester.
+// node is one process of a node ID.
 type node struct {
 	ringFollower
-	member   ring.Node
-	disk     *disk
-	catalog  *catalog.Store
-	replicas []*nodeReplica
+	deployment   *deployment
+	member       ring.Node
+	start        ring.Start
+	registration ring.Registration
+	disk         *disk
+	// isServing is set once the start has finished. Until then, startError is the latest failure.
+	isServing, isStopping, isSealed bool
+	startError                      error
+
+	clock         *clock.Clock
+	bucketReading clock.Reading
+	catalog       *catalog.Catalog
+	storage       *compactor.Compactor
+	server        quorum.Server
+	replicas      []*nodeReplica
 }
 
-// startNode starts a process on host, in the order of a real node: registration, disk, ring.
-func (w *world) startNode(host int) {
-	owner := &process{host: host, clockSkew: w.drawDuration(-w.maxClockSkew, w.maxClockSkew)}
-	n := &node{ringFollower: ringFollower{process: owner, world: w}, disk: w.disks[host], catalog: w.newCatalog(owner)}
-	n.member = ring.Node{ID: formatNodeID(host), Zone: fmt.Sprint("zone-", host%3), RPCAddress: string(formatNodeID(host)), Roles: ring.AllRoles}
-	n.onRing = n.applyRing
-	w.processes[host] = owner
-	w.startTask(owner, func() {
-		token := fmt.Sprint(w.random.Uint64())
-		registration, err := ring.Register(context.Background(), w.bucket, ring.Start{Node: n.member, Token: token})
-		for ; err != nil; registration, err = ring.Register(context.Background(), w.bucket, ring.Start{Node: n.member, Token: token}) {
-			w.sleep(time.Second)
+// startNode starts a process with the ID of d, in the order of a real node: disk owner, registration, disk, ring.
+func (w *world) startNode(d *deployment, host int, mounted *disk) {
+	if mounted.identity.CheckOwner("", d.id) != nil {
+		w.countEvent("a start refuses another node's disk")
+		return
+	}
+	n := &node{ringFollower: ringFollower{process: &process{host: host}, world: w}, deployment: d, disk: mounted}
+	n.member = ring.Node{ID: d.id, Zone: d.zone, RPCAddress: strconv.Itoa(host), Roles: ring.AllRoles}
+	n.start = ring.Start{
+		Node: n.member, Token: fmt.Sprint(w.random.Uint64()), CheckHolder: n.waitForHolderExit, Disk: mounted.getEvidence(),
+		Environment: document.Environment{Sleep: w.sleepInEnvironment, Random: w.random.Uint64},
+	}
+	w.nodes[host] = n
+	w.startTask(n.process, func() {
+		if n.retryStartStep(n.register) {
+			n.runServices()
 		}
-		n.member.Generation = registration.Generation
-		isSame := !n.disk.isReplaced && n.disk.startToken == registration.PreviousStartToken
-		n.disk.proof = n.disk.proof.AddStart(replica.GenerationPosition{Generation: registration.Generation, Position: n.disk.position}, isSame, token)
-		n.disk.startToken, n.disk.isReplaced = token, false
-		if n.stored = w.removedRules.ringAtStart; n.stored.Ring != nil {
-			n.applyRing(n.stored.Ring)
-		} else {
-			for !n.refreshRing() {
-				w.sleep(time.Second)
-			}
-		}
-		w.nodes[host] = n
-		w.repeat(owner, replica.TickInterval, n.tick)
-		w.repeat(owner, time.Second, n.reportToControllers)
-		// A real node learns the ring's version when it reads the lease.
-		w.repeat(owner, 15*time.Second, func() { n.observeVersion(math.MaxUint64) })
 	})
 }
 
-func (w *world) killNode(host int) {
-	if w.processes[host] != nil {
-		w.processes[host].isKilled = true
+// retryStartStep repeats step until it succeeds, or until the process exits because of a conflict.
+func (n *node) retryStartStep(step func() error) (isRunning bool) {
+	for n.startError = step(); n.startError != nil; n.startError = step() {
+		if errors.Is(n.startError, errIDConflict) {
+			n.world.countEvent("a start refuses a running node's ID")
+			n.exit()
+			return false
+		}
+		n.world.sleep(time.Second)
 	}
-	w.processes[host], w.nodes[host] = nil, nil
+	return true
 }
 
-func (n *node) getReplica(partition model.PartitionID) *nodeReplica {
-	for _, candidate := range n.replicas {
-		if candidate.members.ID == partition {
-			return candidate
+func (n *node) register() (err error) {
+	if n.registration, err = ring.Register(context.Background(), n.world.bucket, n.start); err != nil {
+		return err
+	}
+	n.member.Generation = n.registration.Generation
+	n.minVersion = n.registration.RingVersion
+	n.disk.identity.RecordStart(replica.DiskStart{
+		NodeID: n.member.ID, Token: n.start.Token, PreviousToken: n.registration.PreviousStartToken, IsIntact: true,
+		Position: replica.GenerationPosition{Generation: n.member.Generation, Position: n.disk.position}, WALIdentity: n.disk.walIdentity,
+	})
+	if d := n.deployment; n.member.Generation >= d.generation {
+		d.generation = n.member.Generation
+		d.host = n.host
+		d.disk = n.disk
+	}
+	return nil
+}
+
+func (n *node) waitForHolderExit(_ context.Context, holder ring.Holder) error {
+	w := n.world
+	for deadline := w.now + ring.HolderTimeout; w.now < deadline && holder.Node.RPCAddress != n.member.RPCAddress; w.sleep(time.Second) {
+		if isRunning, _ := awaitNode(w, controlMessage, holder.Node.GetPeer(), func(target *node) bool {
+			return target.start.Token == holder.StartToken && !target.isStopping
+		}); isRunning {
+			return errIDConflict
 		}
 	}
 	return nil
 }
 
-func (n *node) applyRing(next *ring.Ring) {
-	for _, members := range next.GetNodePartitions(n.member.ID) {
-		n.startReplica(members)
+func (n *node) runServices() {
+	w := n.world
+	n.clock = n.newClock()
+	n.voteOnTime()
+	n.catalog = w.newCatalog(n.clock.Now)
+	n.storage = n.newStorage()
+	n.server = quorum.Server{
+		NodeID: n.member.ID, Rings: n, FindReplica: n.findReplica, CheckRecord: n.storage.CheckRecord, GetLoad: func() float64 { return 0 },
 	}
-	for _, id := range n.disk.getPartitions() {
-		n.startReplica(ring.Partition{ID: id})
-	}
-	for _, r := range n.replicas {
-		if members, isListed := next.GetPartition(r.members.ID); isListed {
-			r.SetFence(next.Fence)
-			r.SetLost(members.Lost)
-		} else {
-			r.Retire()
-		}
+	n.Subscribe(n.applyRing)
+	n.retryStartStep(n.refreshRing)
+	n.isServing = true
+	w.logEvent("%s serves on host %d, with generation %d", n.member.ID, n.host, n.member.Generation)
+	w.repeat(n.process, replica.TickInterval, n.tickReplicas)
+	w.repeat(n.process, time.Second, n.reportToControllers)
+	w.repeat(n.process, 2*time.Second, n.voteOnTime)
+	w.repeatTask(n.process, 5*time.Second, n.checkRegistration)
+	w.repeatTask(n.process, 15*time.Second, n.checkLease)
+	w.repeatTask(n.process, 2*time.Second, func() { _ = n.storage.DeleteDueObjects(context.Background()) })
+}
+
+func (n *node) handleRequest(method transport.Method, request []byte, reply func([]byte, error)) {
+	switch method {
+	case quorum.AppendMethod:
+		n.server.HandleAppend(request, reply)
+	case quorum.ListMethod:
+		n.world.startTask(n.process, func() { reply(n.server.HandleList(context.Background(), request)) })
+	default:
+		n.world.fail("no handler for RPC method %d", method.ID)
 	}
 }
 
-func (n *node) startReplica(members ring.Partition) {
-	if n.getReplica(members.ID) != nil {
+// checkRegistration restores a damaged registration, and stops a process whose ID was taken over.
+func (n *node) checkRegistration() {
+	ctx, w := context.Background(), n.world
+	if r := n.stored.Ring; r != nil && r.AllowsRestoring(n.member) {
+		_ = ring.RestoreRegistration(ctx, w.bucket, n.start, n.registration) // The next check repeats it.
+	}
+	if holder, err := ring.ReadHolder(ctx, w.bucket, n.member.ID); err == nil && holder.Node.Generation > n.member.Generation {
+		w.countEvent("a superseded process stops")
+		n.stopGracefully(func(bool) {})
+	}
+}
+
+// exit ends the process at once, as a crash does.
+func (n *node) exit() {
+	n.world.logEvent("%s exits on host %d", n.member.ID, n.host)
+	n.isKilled = true
+	n.world.nodes[n.host] = nil
+	n.world.handleExit(n.deployment)
+}
+
+// stopGracefully performs the steps of SIGTERM. After the exit, it tells done whether the bucket holds all data of the
+// disk, and a stop marker for each replica.
+func (n *node) stopGracefully(done func(isComplete bool)) {
+	if n.isStopping {
 		return
 	}
-	r := &nodeReplica{node: n, members: members}
-	notices := slices.DeleteFunc(slices.Clone(n.disk.notices), func(notice *replica.Notice) bool { return notice.Object.Partition != members.ID })
-	r.Replica = replica.New(replica.Config{
-		Rank: max(0, members.GetRank(n.member.ID)), Generation: n.member.Generation, CreationGenerations: members.Generations,
-		Writer: n.catalog.Environment().Incarnation, Disk: n.disk.proof, Policy: n.world.policy,
-	}, r, n.disk.states[members.ID], notices)
-	var records []*replica.Record
-	for _, position := range n.disk.getPositions() {
-		if record := n.disk.records[position]; record.partition == members.ID {
-			records = append(records, &replica.Record{Header: record.header, Location: wal.Location{Segment: position}})
-		}
+	n.isStopping = true
+	finish := func(isComplete bool) {
+		n.exit()
+		done(isComplete)
 	}
-	_, unneeded := r.Restore(records)
-	for _, record := range unneeded {
-		delete(n.disk.records, record.Location.Segment)
-	}
-	n.replicas = append(n.replicas, r)
-}
-
-func (n *node) tick() {
-	n.replicas = slices.DeleteFunc(n.replicas, func(r *nodeReplica) bool {
-		r.Tick(n.disk.position)
-		if !r.IsDrained() || !n.world.drawChance(0.05) {
-			return false
-		}
-		delete(n.disk.states, r.members.ID)
-		maps.DeleteFunc(n.disk.records, func(_ uint64, record diskRecord) bool { return record.partition == r.members.ID })
-		return true
-	})
-}
-
-func (n *node) getStatus() *controller.NodeStatus {
-	status := &controller.NodeStatus{Node: n.member}
-	if r := n.stored.Ring; r != nil {
-		status.ClusterID, status.RingVersion = r.ClusterID, r.Version
-		for _, members := range r.GetNodePartitions(n.member.ID) {
-			status.Replicas = append(status.Replicas, ingester.NewReplicaStatus(members.ID, r.Version, n.getReplica(members.ID).GetStatus()))
-		}
-	}
-	return status
-}
-
-func (n *node) reportToControllers() {
-	if !controller.NeedsAdmission(n.stored.Ring, n.member) && !controller.HasSilentPeer(n.getStatus().Replicas) {
+	if !n.isServing {
+		finish(false)
 		return
 	}
 	w := n.world
-	for _, c := range w.controllers {
-		if c != nil {
-			w.transmit(controlMessage, n.host, c.host, func() {
-				w.schedule(c.process, 0, func() { c.HandleReport(w.getTime(c.process), c.stored.Ring, n.member) })
-			})
+	w.schedule(n.process, stopTimeout, func() { finish(false) })
+	w.startTask(n.process, func() {
+		for deadline := w.now + stopFlushTimeout; !n.stopReplicas() && w.now < deadline; {
+			w.sleep(100 * time.Millisecond)
 		}
-	}
-}
-
-// controllerProcess runs the ring controller. There is no lease: safety must hold with two controllers at once.
-type controllerProcess struct {
-	ringFollower
-	*controller.Controller
-}
-
-func (w *world) startController(index int) {
-	w.stopController(index)
-	c := &controllerProcess{
-		ringFollower{process: &process{host: firstControllerHost + index}, world: w},
-		controller.New(controller.Config{ClusterID: "simulation", DeadTimeout: w.deadTimeout, PartitionBytesPerSecond: 10}),
-	}
-	w.controllers[index] = c
-	w.startTask(c.process, func() {
-		for {
-			if c.refreshRing() {
-				c.runRound()
-			}
-			w.sleep(c.GetRoundDelay(w.getTime(c.process)))
+		n.isSealed = true
+		markers, isComplete := map[model.PartitionID]*replica.StopMarker{}, !n.getStatus().HasRetiredData
+		for _, r := range n.replicas {
+			markers[r.members.ID] = r.Seal()
+			isComplete = isComplete && (markers[r.members.ID] != nil || r.IsDrained())
 		}
+		err := ring.WriteStop(context.Background(), w.bucket, n.start, ring.NewStop(n.stored.Ring, markers))
+		finish(isComplete && err == nil)
 	})
 }
 
-func (w *world) stopController(index int) {
-	if c := w.controllers[index]; c != nil {
-		c.isKilled, w.controllers[index] = true, nil
+func (n *node) stopReplicas() (isComplete bool) {
+	isComplete = true
+	for _, r := range n.replicas {
+		r.Stop()
+		isComplete = isComplete && r.IsStopComplete()
 	}
+	return isComplete
 }
 
-func (c *controllerProcess) runRound() {
-	w, stored := c.world, c.stored
-	targets := c.SelectTargets(w.getTime(c.process), stored.Ring)
-	if len(targets) == 0 {
-		return
+// isReady reports whether r lists the process, and all its replicas under r have caught up.
+func (n *node) isReady(r *ring.Ring) bool {
+	if !n.isServing || n.isStopping || controller.NeedsAdmission(r, n.member) {
+		return false
 	}
-	var statuses []controller.NodeStatus
-	pendingCount := len(targets)
-	w.await(func(resume func()) {
-		for _, target := range targets {
-			callNode(w, controlMessage, c.process, getHost(target.ID), time.Second, func(n *node, reply func(*controller.NodeStatus)) {
-				n.observeVersion(stored.GetVersion())
-				reply(n.getStatus())
-			}, func(status *controller.NodeStatus) {
-				if status != nil {
-					statuses = append(statuses, *status)
-				}
-				if pendingCount--; pendingCount == 0 {
-					resume()
-				}
-			})
+	for _, p := range r.GetNodePartitions(n.member.ID) {
+		if held := n.getReplica(p.ID); held == nil || !held.GetVote().IsReady {
+			return false
 		}
-	})
-	next, err := c.Decide(w.getTime(c.process), stored.Ring, statuses, w.baselines)
-	if err != nil {
-		w.fail("the controller decided an invalid ring: %v", err)
-	} else if next != nil {
-		_, _ = ring.Write(context.Background(), w.bucket, stored, next) // The next round reads the outcome.
 	}
+	return true
 }

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"flag"
+	"maps"
 	"runtime"
 	"runtime/debug"
 	"slices"
@@ -10,138 +11,144 @@ import (
 	"testing"
 	"time"
 
+	"ringlog/internal/bucket/buckettest"
 	"ringlog/internal/model"
 	"ringlog/internal/replica"
-	"ringlog/internal/ring"
 )
+
+const defaultSeedCount = 150
 
 var (
 	firstSeed = flag.Uint64("first-seed", 0, "first seed of TestRandomFaults")
-	seedCount = flag.Uint64("seeds", 150, "number of seeds of TestRandomFaults")
+	seedCount = flag.Uint64("seeds", defaultSeedCount, "number of seeds of TestRandomFaults")
 )
 
 // regressionSeeds have each failed once.
-var regressionSeeds = []uint64{
-	1197, 1326, 2469, 3285, 4708, // A retired replica kept a damaged record forever.
-	1858, 2065, 3397, 4353, // A node without partitions never learned that it was replaced.
-	9109, // A damaged record was dropped while its second copy was still on the way.
+var regressionSeeds = []uint64{}
+
+// expectedEvents must each occur in the default seeds, which shows that the faults and the workload have an effect.
+var expectedEvents = []string{
+	"a push succeeds", "a query succeeds", "a query replans", "a merge drops a copy", "queries share a manifest read",
+	"retention has removed an entry", "a stopped node's disk is discarded", "the controller publishes for stopped replicas",
+	"a start refuses a running node's ID", "a superseded process stops", "a start refuses another node's disk",
+	"the controller restores the ring", "an operator rebuilds the ring",
+	"a manifest or ledger is rolled back", "an operator rebuilds a manifest or ledger",
 }
 
-const (
-	faultPeriod = 40 * time.Second
-	// recoveryTimeout covers the longest fault, the replacement of a dead node, and a ring change.
-	recoveryTimeout = 2 * time.Minute
-)
+const faultPeriod = 40 * time.Second
+
+func (w *world) drawSettings() settings {
+	return settings{
+		policy: replica.Policy{
+			FlushAge: w.drawDuration(time.Second, 20*time.Second), FlushBytes: 256 << w.random.IntN(8),
+			PublishAge: w.drawDuration(time.Second, 30*time.Second), PublishBytes: 1024 << w.random.IntN(8),
+			FlushConcurrency: 1 + w.random.IntN(3),
+		},
+		deadTimeout: w.drawDuration(5*time.Second, 30*time.Second), compactionInterval: w.drawDuration(100*time.Millisecond, 5*time.Second),
+		deletionDelay: w.drawDuration(time.Nanosecond, 3*time.Second), retention: w.drawDuration(10*time.Second, 2*time.Minute),
+		irregularTimestampRate: 0.1, unhealthyRate: 0.3,
+	}
+}
+
+func (w *world) getFaultRates() []*float64 {
+	return []*float64{&w.lossRate, &w.duplicationRate, &w.delayRate, &w.bucketFailureRate, &w.bucketRepetitionRate}
+}
 
 // runSeed runs a random cluster under random faults, heals it, and checks that it recovers.
-func runSeed(seed uint64) *world {
-	w := newWorld(seed)
+func runSeed(seed uint64) (w *world) {
+	w = newWorld(seed)
 	defer w.stopTasks()
-	w.policy = replica.Policy{
-		FlushAge: w.drawDuration(time.Second, 20*time.Second), FlushBytes: 128 << w.random.IntN(8),
-		PublishAge: w.drawDuration(time.Second, 30*time.Second), PublishBytes: 4 << w.random.IntN(8),
-		FlushConcurrency: 1 + int(seed%3),
-	}
-	w.deadTimeout, w.deletionDelay = w.drawDuration(5*time.Second, 30*time.Second), w.drawDuration(0, 3*time.Second)
-	w.maxClockSkew, w.omitsSources = w.drawDuration(0, time.Minute), w.drawChance(0.3)
-	injector := &faultInjector{world: w, hostCount: 3 + w.random.IntN(4)}
-	if w.startCluster(injector.hostCount); w.violation != nil {
+	defer func() {
+		if value := recover(); value != nil {
+			w.fail("panic: %v\n%s", value, debug.Stack())
+		}
+	}()
+	w.settings = w.drawSettings()
+	w.startCluster(3 + w.random.IntN(4))
+	if w.violation != nil {
 		return w
 	}
-
-	for _, rate := range []*float64{&w.lossRate, &w.duplicationRate, &w.delayRate, &w.bucketRate} {
-		*rate = drawElement(&w.scheduler, []float64{0, 0.01, 0.05, 0.2})
-	}
-	// Each seed uses a random subset of the faults, so that some seeds concentrate on a few.
-	faults := slices.DeleteFunc(injector.getFaults(), func(func()) bool { return w.drawChance(0.5) })
+	f := &faultInjector{world: w, images: map[*deployment]*disk{}, isBucketClockWrong: w.drawChance(0.2)}
+	w.handleExit = f.scheduleRestart
 	clients := []*client{w.newClient(0), w.newClient(1)}
-	whileFaulty := func(interval time.Duration, action func()) {
-		w.repeat(nil, interval, func() {
-			if !injector.isHealed {
-				w.schedule(nil, w.drawDuration(0, interval), action)
-			}
-		})
-	}
-	if len(faults) > 0 {
-		whileFaulty(w.drawDuration(time.Second, 6*time.Second), func() {
-			if !injector.isHealed {
-				drawElement(&w.scheduler, faults)()
-			}
-		})
-	}
-	whileFaulty(250*time.Millisecond, func() {
-		c := drawElement(&w.scheduler, clients)
-		w.startTask(c.process, func() { c.pushEntry(drawElement(&w.scheduler, tenants)) })
-	})
-	whileFaulty(400*time.Millisecond, func() {
-		c, timeRange := drawElement(&w.scheduler, clients), model.AllTime
-		if w.drawChance(0.5) {
-			timeRange.Min = epoch.Add(w.now - w.drawDuration(0, 10*time.Second)).UnixNano()
-		}
-		w.startTask(c.process, func() { c.runQuery(drawElement(&w.scheduler, tenants), timeRange) })
-	})
-	whileFaulty(2*time.Second, func() {
-		if n := w.nodes[injector.drawHost()]; n != nil {
-			w.startTask(n.process, n.runMaintenance)
-		}
-		w.checkManifests(false)
-	})
+	f.startFaults()
+	f.startWorkload(clients)
 	w.runFor(faultPeriod)
-	injector.heal()
-	injector.checkRecovery(clients[0])
+	if w.violation == nil {
+		f.heal()
+		f.checkRecovery(clients[0])
+	}
 	return w
 }
 
-// checkRecovery checks liveness: the ring settles, pushes and queries succeed, and every entry gets published.
-func (f *faultInjector) checkRecovery(c *client) {
-	isRecovered := f.runUntil(recoveryTimeout, f.isStable)
-	// A node that cannot prove its disk needs both peers, so the loss of one of them takes an operator.
-	if host := slices.Index(f.isDestroyed[:], true); !isRecovered && host >= 0 && f.hasUnprovenDisk(host) {
-		f.editRing(func(state *ring.State) error { return state.DeclareNodeLost(formatNodeID(host)) })
-		isRecovered = f.runUntil(recoveryTimeout, f.isStable)
-	}
-	f.require("the ring is stable and all replicas have caught up", isRecovered)
-	retry := func(attempt func() bool) func() bool {
-		return func() bool {
-			for !attempt() {
-				c.refreshRing()
-			}
-			return true
+// repeatUntilHealed runs action at a random time in each interval.
+func (f *faultInjector) repeatUntilHealed(interval time.Duration, action func()) {
+	f.schedule(nil, f.drawDuration(0, interval), func() {
+		if !f.isHealed {
+			action()
 		}
+	})
+	if !f.isHealed {
+		f.schedule(nil, interval, func() { f.repeatUntilHealed(interval, action) })
 	}
-	for _, tenant := range tenants {
-		f.require("a push succeeds", f.runTask(c.process, recoveryTimeout, retry(func() bool { return c.pushEntry(tenant) })))
-		f.require("a query succeeds", f.runTask(c.process, recoveryTimeout, retry(func() bool { return c.runQuery(tenant, model.AllTime) })))
-	}
-	f.require("all data is published", f.runUntil(recoveryTimeout, f.isAllPublished))
-	f.checkManifests(true)
 }
 
-// hasUnprovenDisk reports whether a peer of the node on host is a replica that has not caught up on its disk.
-func (f *faultInjector) hasUnprovenDisk(host int) bool {
-	return slices.ContainsFunc(f.readRing().Ring.GetNodePartitions(formatNodeID(host)), func(p ring.Partition) bool {
-		return slices.ContainsFunc(p.Replicas[:], func(id model.NodeID) bool {
-			return getHost(id) != host && !f.disks[getHost(id)].hasCaughtUp(p.ID)
+func (f *faultInjector) startFaults() {
+	for _, rate := range f.getFaultRates() {
+		*rate = drawElement(f.random, 0, 0.01, 0.05, 0.2)
+	}
+	if f.drawChance(0.1) {
+		f.interceptBucket = buckettest.ThrottleWrites(f.getTime)
+	}
+	if maxError := drawElement(f.random, 0, 200*time.Millisecond, time.Minute); !f.isBucketClockWrong {
+		for host := range firstClientHost {
+			f.clockErrors[host] = f.drawDuration(-maxError, maxError)
+		}
+	}
+	// Each seed uses a random subset of the faults, so that some seeds concentrate on a few.
+	omissionRate := drawElement(f.random, 0.5, 0.8)
+	faults := slices.DeleteFunc(f.getFaults(), func(fault) bool { return f.drawChance(omissionRate) })
+	if len(faults) > 0 {
+		f.repeatUntilHealed(f.drawDuration(time.Second, 6*time.Second), func() {
+			selected := drawElement(f.random, faults...)
+			f.logEvent("fault: %s", selected.name)
+			selected.inject()
 		})
+	}
+}
+
+func (f *faultInjector) startWorkload(clients []*client) {
+	f.repeatUntilHealed(250*time.Millisecond, func() {
+		c, e := drawElement(f.random, clients...), f.addEntry(drawElement(f.random, tenants...))
+		f.startTask(c.process, func() { _ = c.pushEntry(e) })
+		if f.drawChance(0.05) {
+			resent := drawElement(f.random, f.entries...)
+			f.startTask(c.process, func() { _ = c.pushEntry(resent) })
+		}
+	})
+	f.repeatUntilHealed(400*time.Millisecond, func() {
+		c, timeRange := drawElement(f.random, clients...), model.AllTime
+		if f.drawChance(0.5) {
+			timeRange.Min = f.getTime().Add(-f.drawDuration(0, 10*time.Second)).UnixNano()
+		}
+		f.startTask(c.process, func() { _ = c.runQuery(drawElement(f.random, tenants...), timeRange) })
+	})
+	f.repeatUntilHealed(2*time.Second, func() {
+		if n := f.nodes[f.drawHost()]; n != nil && n.isServing {
+			f.startTask(n.process, n.runMaintenance)
+		}
+		for _, tenant := range tenants {
+			f.openManifest(tenant)
+		}
 	})
 }
 
-func (w *world) isAllPublished() bool {
-	for host, n := range w.nodes {
-		if n == nil && w.processes[host] != nil || n != nil && slices.ContainsFunc(n.replicas, func(r *nodeReplica) bool {
-			status := r.GetStatus()
-			return status.RecordCount+status.NoticeCount > 0
-		}) {
-			return false
-		}
-	}
-	return true
-}
-
 func TestRandomFaults(t *testing.T) {
-	defer debug.SetGCPercent(debug.SetGCPercent(1000)) // The live heap is tiny.
-	var nextIndex, failureCount, acknowledgedCount, uploadCount atomic.Uint64
+	defer debug.SetGCPercent(debug.SetGCPercent(400)) // The live heap is small.
+	var nextIndex, failureCount atomic.Uint64
 	var workers sync.WaitGroup
+	var countMutex sync.Mutex
+	eventCounts := map[string]int{}
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for index := nextIndex.Add(1) - 1; index < *seedCount && failureCount.Load() < 20; index = nextIndex.Add(1) - 1 {
@@ -150,19 +157,22 @@ func TestRandomFaults(t *testing.T) {
 					failureCount.Add(1)
 					t.Errorf("seed %d: %v", *firstSeed+index, w.violation)
 				}
-				for _, e := range w.entries {
-					if e.isAcknowledged {
-						acknowledgedCount.Add(1)
-						uploadCount.Add(uint64(e.uploadCount))
-					}
+				countMutex.Lock()
+				for name, count := range w.eventCounts {
+					eventCounts[name] += count
 				}
+				countMutex.Unlock()
 			}
 		})
 	}
 	workers.Wait()
-	t.Logf("%d seeds: %d acknowledged entries, uploaded %d times", *seedCount, acknowledgedCount.Load(), uploadCount.Load())
-	if acknowledgedCount.Load() < *seedCount {
-		t.Error("the workload made no progress")
+	for _, name := range slices.Sorted(maps.Keys(eventCounts)) {
+		t.Logf("%9d times: %s", eventCounts[name], name)
+	}
+	for _, name := range expectedEvents {
+		if eventCounts[name] == 0 && *seedCount >= defaultSeedCount {
+			t.Errorf("in none of %d seeds %s", *seedCount, name)
+		}
 	}
 }
 
@@ -175,7 +185,8 @@ func TestRegressionSeeds(t *testing.T) {
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
-	for seed := range uint64(20) {
+	for index := range max(*seedCount/7, 1) {
+		seed := *firstSeed + index
 		if first, second := runSeed(seed), runSeed(seed); first.trace != second.trace {
 			t.Errorf("seed %d: the traces of two runs are %x and %x", seed, first.trace, second.trace)
 		}

@@ -2,8 +2,8 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -12,6 +12,9 @@ import (
 	"ringlog/internal/model"
 	"ringlog/internal/ring"
 )
+
+// Each test here scripts a counterexample of docs/guarantees.md. scripts/check-mutations shows that it fails without its
+// rule.
 
 // trap is a quiet cluster on which a test scripts one sequence of faults. a, b and c are the hosts of the replicas
 // of partition, which is in the shard of tenant "a".
@@ -22,244 +25,309 @@ type trap struct {
 	a, b, c   int
 }
 
+// newTrap returns a cluster whose violation fails the test.
 func newTrap(t *testing.T, nodeCount int) *trap {
 	w := newWorld(1)
-	t.Cleanup(w.stopTasks)
+	t.Cleanup(func() {
+		w.stopTasks()
+		if w.violation != nil {
+			t.Error(w.violation)
+		}
+	})
 	w.startCluster(nodeCount)
-	_, shard := w.readRing().Ring.GetWriteShard("a")
-	p := shard[0]
-	return &trap{w, w.newClient(0), p, getHost(p.Replicas[0]), getHost(p.Replicas[1]), getHost(p.Replicas[2])}
+	p := w.readRing().Ring.GetReadSet("a")[0]
+	getHost := func(rank int) int { return w.getDeployment(p.Replicas[rank]).host }
+	return &trap{w, w.newClient(0), p, getHost(0), getHost(1), getHost(2)}
 }
 
-// testTrap checks that script causes no violation with its rule, and the expected violation without it.
-func testTrap(t *testing.T, nodeCount int, expectedViolation string, script func(s *trap, isRuleRemoved bool)) {
-	for _, isRuleRemoved := range []bool{false, true} {
-		s := newTrap(t, nodeCount)
-		script(s, isRuleRemoved)
-		if !isRuleRemoved && s.violation != nil {
-			t.Errorf("with the rule: %v", s.violation)
-		}
-		if isRuleRemoved && (s.violation == nil || !strings.Contains(s.violation.Error(), expectedViolation)) {
-			t.Errorf("without the rule: violation = %v, expected %q", s.violation, expectedViolation)
-		}
-	}
-}
-
-// setDelays gives the messages of one kind an extra delay by destination host. Other kinds keep their delays.
-func (s *trap) setDelays(kind messageKind, delays map[int]time.Duration) {
+// setDelay gives the messages of one kind the extra delay that getDelay returns. Other kinds keep their delays.
+func (s *trap) setDelay(kind messageKind, getDelay func(from, to int) time.Duration) {
 	previous := s.getExtraDelay
-	s.getExtraDelay = func(messageKind messageKind, from, to int) time.Duration {
-		if messageKind != kind && previous != nil {
-			return previous(messageKind, from, to)
-		} else if messageKind != kind {
-			return 0
+	s.getExtraDelay = func(actualKind messageKind, from, to int) time.Duration {
+		if actualKind == kind {
+			return getDelay(from, to)
+		} else if previous != nil {
+			return previous(actualKind, from, to)
 		}
-		return delays[to]
+		return 0
 	}
 }
 
-func (s *trap) restartOn(host int, d *disk) {
-	s.killNode(host)
-	s.disks[host] = d
-	s.startNode(host)
+// setDelaysTo is setDelay by destination host.
+func (s *trap) setDelaysTo(kind messageKind, delays map[int]time.Duration) {
+	s.setDelay(kind, func(_, to int) time.Duration { return delays[to] })
 }
+
+func (s *trap) dropFetchesFrom(hosts ...int) {
+	s.setDelay(fetchMessage, func(from, _ int) time.Duration {
+		if slices.Contains(hosts, from) {
+			return dropped
+		}
+		return 0
+	})
+}
+
+func (s *trap) stopController() {
+	s.electsController = false
+	s.endTerm(0)
+}
+
+func (s *trap) getDisk(host int) *disk { return s.deployments[host].disk }
+
+func (s *trap) restartOn(host int, mounted *disk) {
+	d := s.deployments[host]
+	s.killNode(d)
+	d.disk = mounted
+	s.restartNode(d)
+}
+
+func (s *trap) getReplica(host int) *nodeReplica { return s.nodes[host].getReplica(s.partition.ID) }
 
 func (s *trap) isReady(host int) bool {
-	return s.nodes[host] != nil && s.nodes[host].getReplica(s.partition.ID).GetVote().IsReady
+	return s.nodes[host].isServing && s.getReplica(host).GetVote().IsReady
 }
 
 func (s *trap) waitUntilReady(host int) {
 	s.require("the restarted replica is ready", s.runUntil(15*time.Second, func() bool { return s.isReady(host) }))
 }
 
-func (s *trap) write(c *client, p ring.Partition) {
-	s.require("the write is acknowledged", s.runTask(c.process, time.Minute, func() bool { return c.writeEntry(s.addEntry("a"), p) }))
+func (s *trap) writeEntry(c *client, p ring.Partition) {
+	s.checkError(s.runTask(c.process, time.Minute, func() error { return c.writeEntry(s.addEntry("a"), p) }))
 }
 
-func (s *trap) query() {
-	s.require("the query succeeds", s.runTask(s.client.process, time.Minute, func() bool { return s.client.runQuery("a", model.AllTime) }))
+// startWrite starts a write that may fail.
+func (s *trap) startWrite() *entry {
+	e := s.addEntry("a")
+	s.startTask(s.client.process, func() { _ = s.client.writeEntry(e, s.partition) })
+	s.runFor(100 * time.Millisecond)
+	return e
 }
 
-func (s *trap) editRing(edit func(*ring.State) error) {
-	if _, err := ring.Update(context.Background(), s.bucket, edit); err != nil {
-		s.fail("%v", err)
-	}
+// runQuery repeats a query until it succeeds. The client learns nothing in between.
+func (s *trap) runQuery() {
+	s.checkError(s.runTask(s.client.process, time.Minute, func() error {
+		for s.client.runQuery("a", model.AllTime) != nil {
+			s.sleep(100 * time.Millisecond)
+		}
+		return nil
+	}))
 }
 
 // A replies for r, restarts empty, and catches up before r reaches a peer. Then C replies.
 func TestT1ReplyOfRestartedReplicaDoesNotCount(t *testing.T) {
-	testTrap(t, 3, "has 1 copies", func(s *trap, isRuleRemoved bool) {
-		s.removedRules.seenGenerations = isRuleRemoved
-		s.setDelays(appendMessage, map[int]time.Duration{s.b: dropped, s.c: 8 * time.Second})
-		s.startTask(s.client.process, func() { s.client.writeEntry(s.addEntry("a"), s.partition) })
-		s.runFor(100 * time.Millisecond)
-		s.restartOn(s.a, newDisk())
-		s.waitUntilReady(s.a)
-		s.runFor(requestTimeout)
-	})
+	s := newTrap(t, 3)
+	s.setDelaysTo(appendMessage, map[int]time.Duration{s.b: dropped, s.c: 8 * time.Second})
+	e := s.startWrite()
+	s.restartOn(s.a, newDisk())
+	s.runFor(7 * time.Second)
+	s.require("A has caught up before C replies", s.isReady(s.a))
+	s.runFor(10 * time.Second)
+	if e.isAcknowledged {
+		t.Error("the write was acknowledged with one copy")
+	}
 }
 
-// A manifest PUT applies, its reply is lost, and compaction replaces the object before the publisher reads back.
-// Without the rule, the publisher takes the PUT for refused and adds the key again.
-func TestT2LostReplyDoesNotAddDeletedObject(t *testing.T) {
-	for _, putError := range []error{errBucketTimeout, bucket.ErrConditionFailed} {
+// A manifest PUT applies, but is answered late and with an error. Meanwhile the manifest forgets the source, and
+// compaction replaces the object. The publisher must not add the key again, since its deletion is scheduled.
+func TestT2FailedPUTDoesNotAddDeletedObject(t *testing.T) {
+	for _, putError := range []error{errTimeout, bucket.ErrConditionFailed} {
 		s := newTrap(t, 3)
-		s.omitsSources, s.deletionDelay = true, 10*time.Second
-		s.write(s.client, s.partition)
-		compactor, putCount := s.nodes[s.b], 0
-		s.interceptBucket = func(operation bucket.Operation, key string, apply func() error) error {
+		s.writeEntry(s.client, s.partition)
+		putCount := 0
+		s.interceptBucket = func(_ context.Context, operation bucket.Operation, key string, apply func() error) error {
 			err := apply()
-			// The first conditional PUT creates the manifest, and the second commits.
 			if operation != bucket.OperationPutIf || key != catalog.ManifestKey("a") {
 				return err
-			} else if putCount++; putCount != 2 {
+			}
+			// The first conditional PUT creates the manifest, and the second commits.
+			putCount++
+			if putCount != 2 {
 				return err
 			}
-			s.startTask(compactor.process, func() { s.require("compaction succeeds", compactor.compactTenant("a") == nil) })
-			s.sleep(2 * time.Second)
+			s.sleep(20 * time.Second)
 			return putError
 		}
-		r := s.nodes[s.a].getReplica(s.partition.ID)
-		r.RequestFlush(func() { s.schedule(nil, 0, func() { r.RequestPublish(func() {}) }) })
-		s.runFor(time.Minute)
-		s.checkManifests(true)
-		if s.violation != nil {
-			t.Errorf("after %v: %v", putError, s.violation)
+		s.getReplica(s.a).flushAndPublish()
+		s.require("the commit has applied", s.runUntil(5*time.Second, func() bool { return putCount == 2 }))
+		for range 2 {
+			compactor := s.nodes[s.b]
+			s.checkError(s.runTask(compactor.process, 5*time.Second, func() error { return compactor.storage.CompactAll(context.Background(), 30*time.Second) }))
+			s.writeEntry(s.client, s.partition)
+			s.getReplica(s.a).RequestFlush(func() {})
+			s.runFor(time.Second)
 		}
+		s.runFor(time.Minute)
+		s.openManifest("a")
+		s.runQuery()
 	}
+}
+
+// learnMarks makes the client cache the manifest under the current mark of every replica.
+func (s *trap) learnMarks() {
+	s.unhealthyRate = 0.5
+	for range 20 {
+		s.runQuery()
+	}
+}
+
+// publishEntry writes an entry, and waits until it has left all replicas.
+func (s *trap) publishEntry() {
+	s.writeEntry(s.client, s.partition)
+	s.runFor(time.Second)
+	s.getReplica(s.a).flushAndPublish()
+	s.require("the entry is published", s.runUntil(10*time.Second, s.isAllPublished))
+}
+
+// An entry leaves the replicas for the manifest, of which the reader has cached an older version.
+func TestT3PublishMarkInvalidatesCachedManifest(t *testing.T) {
+	for _, restartsReplicas := range []bool{false, true} {
+		s := newTrap(t, 3)
+		s.stopController() // A new ring version would also invalidate the manifest.
+		s.publishEntry()
+		s.learnMarks()
+		s.publishEntry()
+		for host := 0; restartsReplicas && host < model.ReplicaCount; host++ {
+			s.restartOn(host, s.getDisk(host))
+			s.waitUntilReady(host)
+		}
+		s.runQuery()
+	}
+}
+
+// Another node publishes and deletes a level-0 object. The replicas still list it, so their marks are unchanged.
+func TestT3LedgerInvalidatesCachedManifest(t *testing.T) {
+	s := newTrap(t, 3)
+	s.publishEntry()
+	s.writeEntry(s.client, s.partition)
+	s.getReplica(s.a).RequestFlush(func() {})
+	s.learnMarks()
+	s.checkError(s.runTask(s.nodes[s.b].process, 10*time.Second, func() error {
+		ctx, storage := context.Background(), s.nodes[s.b].storage
+		return errors.Join(storage.PublishAll(ctx), storage.DeletePublishedLevel0(ctx, 0))
+	}))
+	s.runQuery()
 }
 
 // A partition drains and leaves the read set, so no reply demands the manifest that holds its data.
 func TestT3RingVersionInvalidatesCachedManifest(t *testing.T) {
-	testTrap(t, 4, "a query misses", func(s *trap, isRuleRemoved bool) {
-		s.removedRules.ringVersionMark = isRuleRemoved
-		s.write(s.client, s.partition)
-		s.interceptBucket = func(operation bucket.Operation, _ string, apply func() error) error {
-			if operation == bucket.OperationPut {
-				return errBucketTimeout
-			}
-			return apply()
-		}
-		s.editRing(func(state *ring.State) error { return state.RemoveNode(formatNodeID(s.a)) })
-		s.runFor(10 * time.Second)
-		for range 20 { // The reader comes to know the mark of every replica.
-			s.query()
-		}
-		s.interceptBucket = nil
-		s.require("the partition has drained", s.runUntil(30*time.Second, s.isStable))
-		s.runFor(time.Second)
-		s.query()
-	})
+	s := newTrap(t, 4)
+	s.writeEntry(s.client, s.partition)
+	s.interceptBucket = failRequests(bucket.OperationPut)
+	_, err := ring.Update(context.Background(), s.bucket, func(state *ring.State) error { return state.RemoveNode(s.deployments[s.a].id) })
+	s.checkError(err)
+	s.runFor(10 * time.Second)
+	s.learnMarks()
+	s.interceptBucket = nil
+	s.require("the partition has drained", s.runUntil(30*time.Second, s.isStable))
+	s.runFor(time.Second)
+	s.runQuery()
 }
 
 // r is on B and C. The reader reads A. B restarts empty, A copies r, and B has caught up without r. The reader reads B.
 func TestT4ReadRepeatsAfterCatchUp(t *testing.T) {
-	testTrap(t, 3, "a query misses", func(s *trap, isRuleRemoved bool) {
-		s.removedRules.caughtUpBeforeRead = isRuleRemoved
-		s.partition = s.readRing().Ring.GetReadSet("a")[0]
-		s.stopController(0) // A new ring version would also make the reader repeat.
-		s.setDelays(appendMessage, map[int]time.Duration{s.a: dropped})
-		s.write(s.client, s.partition)
-		s.setDelays(listMessage, map[int]time.Duration{s.b: 9 * time.Second, s.c: dropped})
-		s.getExtraDelay = dropFetchesFrom(s.b, s.getExtraDelay)
-		s.schedule(nil, 100*time.Millisecond, func() { s.restartOn(s.b, newDisk()) })
-		s.schedule(nil, 8*time.Second, func() {
-			s.require("B has caught up", s.isReady(s.b))
-			s.setDelays(listMessage, map[int]time.Duration{s.c: dropped})
-		})
-		s.query()
+	s := newTrap(t, 3)
+	s.stopController() // A new ring version would also make the reader repeat.
+	s.setDelaysTo(appendMessage, map[int]time.Duration{s.a: dropped})
+	s.writeEntry(s.client, s.partition)
+	s.dropFetchesFrom(s.a, s.b)
+	// The first two attempts time out. The third starts after 3.1 s, and waits for 4 s.
+	s.setDelaysTo(listMessage, map[int]time.Duration{s.b: 3900 * time.Millisecond, s.c: dropped})
+	s.schedule(nil, 3200*time.Millisecond, func() {
+		s.restartOn(s.b, newDisk())
+		s.dropFetchesFrom(s.b)
 	})
+	s.schedule(nil, 6900*time.Millisecond, func() {
+		s.require("B has caught up", s.isReady(s.b))
+		s.setDelaysTo(listMessage, map[int]time.Duration{s.c: dropped})
+	})
+	s.runQuery()
 }
 
-func dropFetchesFrom(host int, next func(messageKind, int, int) time.Duration) func(messageKind, int, int) time.Duration {
-	return func(kind messageKind, from, to int) time.Duration {
-		if kind == fetchMessage && from == host {
-			return dropped
-		}
-		return next(kind, from, to)
+// A and B learn of a placement, which becomes writable. A restarts on an empty disk. A stale reader reads A and C.
+func TestT5RestartedReplicaReportsTheBucketsRing(t *testing.T) {
+	s := newTrap(t, 3)
+	oldRing := s.readRing().Ring
+	s.startTerm(0, s.nodes[s.b])
+	s.cutCounts[s.c][bucketHost]++
+	for range maxNodes {
+		s.addNode()
 	}
-}
+	s.require("a new placement is writable", s.runUntil(time.Minute, func() bool {
+		return s.readRing().Ring.GetWritePlacement().Number > oldRing.GetWritePlacement().Number
+	}))
+	s.stopController()
+	writer := s.newClient(1)
+	_, shard := writer.stored.Ring.GetWriteShard("a")
+	s.writeEntry(writer, shard[slices.IndexFunc(shard, func(p ring.Partition) bool { return p.ID >= oldRing.NextPartitionID })])
 
-// A and B learn of a placement, which becomes writable. A restarts and forgets it. A stale reader reads A and C.
-func TestT5RestartedReplicaReadsRingFromBucket(t *testing.T) {
-	testTrap(t, 3, "a query misses", func(s *trap, isRuleRemoved bool) {
-		oldRing := s.readRing()
-		s.cutCounts[s.c][bucketHost]++
-		for host := 3; host < maxNodes; host++ {
-			s.startNode(host)
-		}
-		s.require("a new placement is writable", s.runUntil(time.Minute, func() bool {
-			return s.readRing().Ring.GetWritePlacement().Number > oldRing.Ring.GetWritePlacement().Number
-		}))
-		s.stopController(0)
-		writer := s.newClient(1)
-		_, shard := writer.stored.Ring.GetWriteShard("a")
-		s.write(writer, shard[slices.IndexFunc(shard, func(p ring.Partition) bool { return p.ID >= oldRing.Ring.NextPartitionID })])
-
-		if isRuleRemoved {
-			s.removedRules.ringAtStart = oldRing
-		}
-		s.restartOn(s.a, s.disks[s.a])
-		s.require("A has started", s.runUntil(time.Minute, func() bool { return s.nodes[s.a] != nil }))
-		s.cutCounts[s.a][bucketHost]++
-		s.waitUntilReady(s.a)
-		s.setDelays(listMessage, map[int]time.Duration{s.b: dropped})
-		s.schedule(nil, 5*time.Second, func() {
-			clear(s.cutCounts[:])
-			s.setDelays(listMessage, nil)
-		})
-		s.query()
+	s.restartOn(s.a, newDisk())
+	s.require("A has started", s.runUntil(time.Minute, func() bool { return s.nodes[s.a].isServing }))
+	s.cutCounts[s.a][bucketHost]++
+	s.waitUntilReady(s.a)
+	s.setDelaysTo(listMessage, map[int]time.Duration{s.b: dropped})
+	s.schedule(nil, 5*time.Second, func() {
+		clear(s.cutCounts[:])
+		s.setDelaysTo(listMessage, nil)
 	})
+	s.runQuery()
 }
 
-// A and C reply for r. A restarts on an older image of its disk while C is unreachable. If B has seen A's later WAL
-// position, A waits for C. If not, nothing can detect the rollback, and r is hidden until C returns.
+// A and C reply for r. A restarts on an older state of its disk while C is unreachable. A waits for C if the files are
+// a copy, if the state precedes A's last start, or if B has seen A's later WAL position. Otherwise nothing can detect
+// the rollback, and r is hidden until C returns.
 func TestT6RollbackWhilePeerIsUnreachable(t *testing.T) {
-	for _, hasSeenPosition := range []bool{true, false} {
-		s := newTrap(t, 3)
-		image := s.disks[s.a].clone()
-		s.setDelays(appendMessage, map[int]time.Duration{s.b: dropped})
-		s.getExtraDelay = dropFetchesFrom(s.b, s.getExtraDelay)
-		if !hasSeenPosition {
-			s.setDelays(summaryMessage, map[int]time.Duration{s.b: dropped})
-		}
-		s.write(s.client, s.partition)
-		s.runFor(time.Second)
-		s.killNode(s.c)
-		s.restartOn(s.a, image)
-		s.getExtraDelay = nil
-		s.runFor(30 * time.Second)
-		if s.isReady(s.a) == hasSeenPosition {
-			t.Errorf("hasSeenPosition = %v: A is ready = %v without C", hasSeenPosition, s.isReady(s.a))
-		}
+	for _, evidence := range []string{"files", "start token", "position", "none"} {
+		t.Run(evidence, func(t *testing.T) {
+			s := newTrap(t, 3)
+			older := s.getDisk(s.a).takeImage()
+			switch evidence {
+			case "files":
+				older = older.copyFiles()
+			case "start token":
+				s.restartOn(s.a, s.getDisk(s.a))
+				s.waitUntilReady(s.a)
+			}
+			s.setDelaysTo(appendMessage, map[int]time.Duration{s.b: dropped})
+			s.dropFetchesFrom(s.b)
+			if evidence != "position" {
+				s.setDelaysTo(summaryMessage, map[int]time.Duration{s.b: dropped})
+			}
+			s.writeEntry(s.client, s.partition)
+			s.runFor(time.Second)
+			s.killNode(s.deployments[s.c])
+			s.entries[0].isAcknowledged = false // The rollback leaves one copy, which the checker would report.
+			s.restartOn(s.a, older)
+			s.getExtraDelay = nil
+			s.runFor(30 * time.Second)
+			if isExpected := evidence == "none"; s.isReady(s.a) != isExpected {
+				t.Errorf("without C, A is ready = %v, expected %v", s.isReady(s.a), isExpected)
+			}
 
-		s.startNode(s.c)
-		s.waitUntilReady(s.c)
-		s.waitUntilReady(s.a)
-		s.runFor(5 * time.Second)
-		s.violation = nil // Until now, the rollback has left one copy.
-		s.setDelays(listMessage, map[int]time.Duration{s.c: dropped})
-		if s.query(); s.violation != nil {
-			t.Errorf("hasSeenPosition = %v: after C has returned: %v", hasSeenPosition, s.violation)
-		}
+			s.restartOn(s.c, s.getDisk(s.c))
+			s.waitUntilReady(s.c)
+			s.waitUntilReady(s.a)
+			s.runFor(5 * time.Second)
+			s.entries[0].isAcknowledged = true
+			s.setDelaysTo(listMessage, map[int]time.Duration{s.c: dropped})
+			s.runQuery()
+		})
 	}
 }
 
 // A replies for r, and its copy is damaged. r reaches C long afterwards.
 func TestDamagedRecordIsDroppedOnlyIfItCannotBeAcknowledged(t *testing.T) {
 	s := newTrap(t, 3)
-	s.setDelays(appendMessage, map[int]time.Duration{s.b: dropped, s.c: 8 * time.Second})
-	s.getExtraDelay = dropFetchesFrom(s.b, dropFetchesFrom(s.c, s.getExtraDelay))
-	s.startTask(s.client.process, func() { s.client.writeEntry(s.addEntry("a"), s.partition) })
-	s.runFor(100 * time.Millisecond)
-	s.disks[s.a].corruptRecord(s.disks[s.a].getPositions()[0])
-	s.nodes[s.a].getReplica(s.partition.ID).RequestFlush(func() {})
+	s.setDelaysTo(appendMessage, map[int]time.Duration{s.b: dropped, s.c: 8 * time.Second})
+	s.dropFetchesFrom(s.b, s.c)
+	e := s.startWrite()
+	s.getDisk(s.a).corruptRecord(s.getDisk(s.a).getPositions()[0])
+	s.getReplica(s.a).RequestFlush(func() {})
 	s.runFor(5 * time.Second)
-	if count := s.nodes[s.a].getReplica(s.partition.ID).GetStatus().RecordCount; count != 0 {
+	if count := s.getReplica(s.a).GetStatus().RecordCount; count != 0 {
 		t.Errorf("A holds %d records, expected that it dropped the damaged one", count)
 	}
-	s.runFor(requestTimeout)
-	if s.entries[0].isAcknowledged || s.violation != nil {
-		t.Errorf("isAcknowledged = %v, violation = %v", s.entries[0].isAcknowledged, s.violation)
+	s.runFor(10 * time.Second)
+	if e.isAcknowledged {
+		t.Error("the write was acknowledged with one copy")
 	}
 }

@@ -2,233 +2,227 @@ package simulation
 
 import (
 	"context"
+	"flag"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"time"
 
-	"ringlog/internal/bucket/buckettest"
+	"ringlog/internal/block"
 	"ringlog/internal/model"
 	"ringlog/internal/replica"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/controller"
 )
 
-// tenants is sorted.
-var tenants = []string{"a", "b", "c"}
+var (
+	printsEvents     = flag.Bool("events", false, "print the faults, starts, acknowledgements and bucket writes of each run")
+	discardingLogger = slog.New(slog.DiscardHandler)
+)
 
-type entry struct {
-	tenant         string
-	timestamp      int64
-	isAcknowledged bool
-	// partition is the one that acknowledged the entry.
-	partition   ring.Partition
-	uploadCount int
+// deployment is a node ID, with the host and the disk of its latest registered start.
+type deployment struct {
+	id         model.NodeID
+	zone       string
+	generation uint64
+	host       int
+	disk       *disk
+	// isAbsent keeps the node from being restarted.
+	isAbsent bool
 }
 
-func (e *entry) getTimeRange() model.TimeRange {
-	return model.TimeRange{Min: e.timestamp, Max: e.timestamp}
+// settings holds what a seed draws for the whole run.
+type settings struct {
+	policy                                                    replica.Policy
+	deadTimeout, compactionInterval, deletionDelay, retention time.Duration
+	irregularTimestampRate, unhealthyRate                     float64
 }
 
-// removedRules turns off single rules of the protocol, to show that the trap tests depend on them.
-type removedRules struct {
-	seenGenerations    bool        // T1
-	ringVersionMark    bool        // T3
-	caughtUpBeforeRead bool        // T4
-	ringAtStart        ring.Stored // T5: a restarted node uses this ring, if set, instead of the bucket's.
-}
-
-func (r removedRules) filterVote(vote replica.Vote) replica.Vote {
-	if r.seenGenerations {
-		clear(vote.Seen[:])
-	}
-	return vote
-}
-
-// world is one simulated cluster, with the history that the checks need.
+// world is one simulated cluster.
 type world struct {
 	scheduler
 	network
-	bucket       *buckettest.Memory
-	removedRules removedRules
+	objectStore
+	history
+	settings
 
-	policy                                   replica.Policy
-	deadTimeout, deletionDelay, maxClockSkew time.Duration
-	baselines                                controller.Baselines
-	// omitsSources publishes without naming the level-0 objects, as the manifest may forget them.
-	omitsSources bool
+	deployments []*deployment
+	// nodes holds the running process of each host.
+	nodes                        [firstClientHost]*node
+	slowDiskUntil, fullDiskUntil [firstClientHost]time.Duration
+	clockErrors                  [hostCount]time.Duration
+	// handleExit is called when a process of a deployment has ended.
+	handleExit func(*deployment)
 
-	// processes holds the running process of each host, and nodes those that have finished starting.
-	processes                    [maxNodes]*process
-	nodes                        [maxNodes]*node
-	disks                        [maxNodes]*disk
-	slowDiskUntil, fullDiskUntil [maxNodes]time.Duration
-	controllers                  [2]*controllerProcess
-
-	storedRing ring.Stored
-	entries    []*entry
-	violation  error
+	terms [2]*term
+	// electsController keeps terms[0] running.
+	electsController bool
+	baselines        controller.Baselines
+	// latestRing is the latest version that readRing has seen.
+	latestRing     ring.Stored
+	hasDamagedRing bool
 }
 
 func newWorld(seed uint64) *world {
 	w := &world{
-		scheduler: scheduler{random: rand.New(rand.NewPCG(seed, 0))}, bucket: buckettest.NewMemory(), deadTimeout: time.Hour,
-		policy: replica.Policy{FlushAge: time.Hour, FlushBytes: 1 << 20, PublishAge: time.Hour, PublishBytes: 1 << 20},
+		scheduler: scheduler{random: rand.New(rand.NewPCG(seed, 0))}, handleExit: func(*deployment) {}, electsController: true,
+		history: history{
+			entriesByPayload: map[string]*entry{}, blockLists: map[sectionKey][]block.Info{}, eventCounts: map[string]int{},
+			damagedDocuments: map[string]bool{},
+		},
+		settings: settings{
+			policy:      replica.Policy{FlushAge: time.Hour, FlushBytes: 1 << 20, PublishAge: time.Hour, PublishBytes: 1 << 20},
+			deadTimeout: time.Hour,
+		},
 	}
+	w.objectStore = newObjectStore()
+	w.bucket.Now = func() time.Time { return w.getWallTime(bucketHost) }
 	w.bucket.SetHook(w.runBucketOperation)
-	for host := range w.disks {
-		w.disks[host] = newDisk()
-	}
+	w.checkerCatalog = w.newCatalog(w.getTime)
 	return w
 }
 
-// startCluster starts the first nodeCount nodes, and waits for their ring.
-func (w *world) startCluster(nodeCount int) {
-	for host := range nodeCount {
-		w.startNode(host)
+func (w *world) logEvent(format string, arguments ...any) {
+	if *printsEvents && w.violation == nil {
+		fmt.Printf("%9.3f %s\n", w.now.Seconds(), fmt.Sprintf(format, arguments...))
 	}
-	w.startController(0)
-	w.require("the cluster forms", w.runUntil(time.Minute, w.isStable))
-	w.runFor(time.Second)
+}
+
+func (w *world) getDeployment(id model.NodeID) *deployment { return w.deployments[id[len(id)-1]-'0'] }
+
+func (w *world) addNode() {
+	if index := len(w.deployments); index < maxNodes {
+		d := &deployment{id: model.NodeID(fmt.Sprint("node-", index)), zone: fmt.Sprint("zone-", index%3), host: index, disk: newDisk()}
+		w.deployments = append(w.deployments, d)
+		w.restartNode(d)
+	}
+}
+
+// restartNode starts d on its own host and disk, unless it is running or absent.
+func (w *world) restartNode(d *deployment) {
+	if w.nodes[d.host] == nil && !d.isAbsent {
+		w.startNode(d, d.host, d.disk)
+	}
+}
+
+func (w *world) killNode(d *deployment) {
+	if n := w.nodes[d.host]; n != nil {
+		n.exit()
+	}
+}
+
+func (w *world) getServingNodes() []*node {
+	serving := make([]*node, 0, maxNodes)
+	for _, n := range w.nodes {
+		if n != nil && n.isServing {
+			serving = append(serving, n)
+		}
+	}
+	return serving
+}
+
+// startCluster starts nodeCount nodes, and waits for their ring.
+func (w *world) startCluster(nodeCount int) {
+	for range nodeCount {
+		w.addNode()
+	}
 	w.repeat(nil, time.Second, func() {
-		for index := range w.entries {
-			w.checkCopies(index)
+		if w.electsController && !w.terms[0].isRunning() {
+			w.electController(0)
+		}
+		for _, e := range w.entries {
+			w.checkCopies(e)
 		}
 	})
-}
-
-func (w *world) fail(format string, arguments ...any) {
-	if w.violation == nil {
-		w.violation = fmt.Errorf("at %v: %s", w.now, fmt.Sprintf(format, arguments...))
-	}
-}
-
-func (w *world) require(description string, isTrue bool) {
-	if !isTrue {
-		w.fail("timeout waiting until %s\n%s", description, w.describeCluster())
-	}
+	w.require("the cluster forms", w.runUntil(time.Minute, w.isStable))
+	w.runFor(time.Second)
 }
 
 func (w *world) describeCluster() string {
 	var text strings.Builder
-	if r := w.storedRing.Ring; r != nil {
-		fmt.Fprintf(&text, "ring %d, fence %d\nnodes %v\npartitions %v\nplacements %+v\n", r.Version, r.Fence, r.Nodes, r.Partitions, r.Placements)
+	if r := w.readRing().Ring; r != nil {
+		fmt.Fprintln(&text, describeRing(r))
 	}
 	for _, n := range w.nodes {
-		for i := 0; n != nil && i < len(n.replicas); i++ {
-			fmt.Fprintf(&text, "%s, ring %d, partition %d: %+v\n", n.member.ID, n.stored.GetVersion(), n.replicas[i].members.ID, n.replicas[i].GetStatus())
+		if n == nil {
+			continue
+		}
+		fmt.Fprintf(&text, "%s on host %d: generation %d, ring %d, start error %v\n", n.member.ID, n.host, n.member.Generation, n.stored.GetVersion(), n.startError)
+		for _, r := range n.replicas {
+			status := r.GetStatus()
+			fmt.Fprintf(&text, "  partition %d: ready %v, complete disk %v, seen %v, %d records, %d notices\n",
+				r.members.ID, status.IsReady, n.disk.hasCaughtUp(r.members.ID), status.Seen, status.RecordCount, status.NoticeCount)
 		}
 	}
 	return text.String()
 }
 
-// readRing returns the bucket's ring. It must not be called from a task.
-func (w *world) readRing() ring.Stored {
-	var err error
-	if w.storedRing, err = ring.Read(context.Background(), w.bucket, w.storedRing); err != nil {
-		w.fail("%v", err)
+func describeRing(r *ring.Ring) string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "ring %d, fence %d, recovering %v; nodes", r.Version, r.Fence, r.Recovering)
+	for _, member := range r.Nodes {
+		fmt.Fprintf(&text, " %s/%d/%s", member.ID, member.Generation, member.State)
 	}
-	return w.storedRing
+	text.WriteString("; partitions")
+	for _, p := range r.Partitions {
+		fmt.Fprintf(&text, " %d%v", p.ID, p.Replicas)
+	}
+	for _, placement := range r.Placements {
+		fmt.Fprintf(&text, "; placement %d%v, writable %v", placement.Number, placement.Partitions, placement.Writable)
+	}
+	return text.String()
 }
 
-// runTask runs body as a task of owner, and returns its result, or false after timeout.
-func (w *world) runTask(owner *process, timeout time.Duration, body func() bool) (result bool) {
-	isDone := false
-	w.startTask(owner, func() { result, isDone = body(), true })
-	return w.runUntil(timeout, func() bool { return isDone }) && result
+// refreshLatestRing fails while the bucket's ring is missing or older than w.latestRing.
+func (w *world) refreshLatestRing() (err error) {
+	w.runWithoutFaults(func() {
+		var stored ring.Stored
+		if stored, err = ring.Read(context.Background(), w.bucket, w.latestRing); err == nil {
+			w.latestRing = stored
+		}
+	})
+	return err
 }
 
-// isStable reports whether no ring change is in progress, and each replica on a running node has caught up.
+// readRing returns the latest ring that the bucket has held.
+func (w *world) readRing() ring.Stored {
+	_ = w.refreshLatestRing()
+	return w.latestRing
+}
+
+// repeatTask runs body as a task of owner, with interval before each run.
+func (w *world) repeatTask(owner *process, interval time.Duration, body func()) {
+	w.schedule(owner, interval, func() {
+		w.startTask(owner, func() {
+			body()
+			w.repeatTask(owner, interval, body)
+		})
+	})
+}
+
+// runTask runs body as a task of owner, and returns its result, or errTimeout.
+func (w *world) runTask(owner *process, timeout time.Duration, body func() error) error {
+	isDone, err := false, errTimeout
+	w.startTask(owner, func() {
+		err = body()
+		isDone = true
+	})
+	w.runUntil(timeout, func() bool { return isDone })
+	return err
+}
+
+// isStable reports whether no ring change is in progress, and each running node is ready.
 func (w *world) isStable() bool {
-	r := w.readRing().Ring
-	if r == nil || len(r.Placements) > 1 {
+	err := w.refreshLatestRing()
+	r := w.latestRing.Ring
+	if err != nil || r == nil || len(r.Placements) > 1 || r.Recovering {
 		return false
 	}
-	for host, running := range w.processes {
-		n := w.nodes[host]
-		if running == nil {
-			continue
-		}
-		if n == nil || controller.NeedsAdmission(r, n.member) {
+	for _, n := range w.nodes {
+		if n != nil && !n.isReady(r) {
 			return false
-		}
-		for _, p := range r.GetNodePartitions(n.member.ID) {
-			if held := n.getReplica(p.ID); held == nil || !held.GetVote().IsReady {
-				return false
-			}
 		}
 	}
 	return true
-}
-
-func (w *world) addEntry(tenant string) int {
-	timestamp := epoch.Add(w.now)
-	if w.drawChance(0.1) {
-		timestamp = timestamp.Add(w.drawDuration(-time.Minute, time.Minute))
-	}
-	w.entries = append(w.entries, &entry{tenant: tenant, timestamp: timestamp.UnixNano()})
-	return len(w.entries) - 1
-}
-
-func (w *world) getAcknowledged(tenant string, timeRange model.TimeRange) (indexes []int) {
-	for index, e := range w.entries {
-		if e.isAcknowledged && e.tenant == tenant && timeRange.Contains(e.timestamp) {
-			indexes = append(indexes, index)
-		}
-	}
-	return indexes
-}
-
-// checkResult checks I3 and I8.
-func (w *world) checkResult(source string, expected, actual []int) {
-	slices.Sort(actual)
-	for _, index := range expected {
-		if _, isFound := slices.BinarySearch(actual, index); !isFound {
-			w.fail("%s misses acknowledged entry %d of partition %d", source, index, w.entries[index].partition.ID)
-		}
-	}
-}
-
-// checkCopies checks P1: until an acknowledged entry is uploaded, two replicas hold it or are still catching up.
-func (w *world) checkCopies(index int) {
-	e := w.entries[index]
-	if !e.isAcknowledged || e.uploadCount > 0 {
-		return
-	}
-	copyCount, payload := 0, string(encodeEntries(index))
-	for _, id := range e.partition.Replicas {
-		d := w.disks[getHost(id)]
-		isCopy := !d.hasCaughtUp(e.partition.ID)
-		for _, record := range d.records {
-			isCopy = isCopy || record.partition == e.partition.ID && string(record.payload) == payload
-		}
-		if isCopy {
-			copyCount++
-		}
-	}
-	if copyCount < model.QuorumSize {
-		w.fail("acknowledged entry %d of partition %d has %d copies", index, e.partition.ID, copyCount)
-	}
-}
-
-// checkManifests checks I7: every object of every manifest exists. With isAllPublished, they hold every entry.
-func (w *world) checkManifests(isAllPublished bool) {
-	store := w.newCatalog(&process{})
-	for _, tenant := range tenants {
-		var keys []string
-		var actual []int
-		manifest, err := store.ReadManifest(context.Background(), tenant)
-		if err == nil {
-			_, keys, err = listObjectKeys(manifest, model.AllTime)
-		}
-		if err == nil {
-			actual, err = w.readEntries(tenant, keys...)
-		}
-		if err != nil {
-			w.fail("the manifest of tenant %s is unreadable: %v", tenant, err)
-		} else if isAllPublished {
-			w.checkResult("the manifest", w.getAcknowledged(tenant, model.AllTime), actual)
-		}
-	}
 }

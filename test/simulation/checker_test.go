@@ -1,0 +1,206 @@
+package simulation
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"ringlog/internal/block"
+	"ringlog/internal/bucket"
+	"ringlog/internal/catalog"
+	"ringlog/internal/model"
+	"ringlog/internal/ring"
+)
+
+var (
+	tenants    = []string{"a", "b", expiringTenant}
+	streamKeys = []model.StreamKey{
+		model.AppendStreamKey(nil, model.Labels{{Name: "app", Value: "x"}}),
+		model.AppendStreamKey(nil, model.Labels{{Name: "app", Value: "y"}}),
+	}
+)
+
+// entry is one log line, whose text is its index in history.entries.
+type entry struct {
+	index     int
+	tenant    string
+	timestamp int64
+	// payload is a record of only this entry.
+	payload                    []byte
+	isAcknowledged, isUploaded bool
+	// partition is the last one that acknowledged the entry.
+	partition ring.Partition
+}
+
+// sectionKey identifies the content of a section.
+type sectionKey struct {
+	etag   bucket.ETag
+	offset int64
+}
+
+// history is what the checks know.
+type history struct {
+	entries          []*entry
+	entriesByPayload map[string]*entry
+	// checkerCatalog and blockLists cache what the checks have decoded.
+	checkerCatalog *catalog.Catalog
+	blockLists     map[sectionKey][]block.Info
+	// damagedDocuments holds the keys of the manifests and ledgers that a fault has damaged, until they are rebuilt.
+	damagedDocuments map[string]bool
+	// eventCounts shows which paths the run has taken.
+	eventCounts map[string]int
+	violation   error
+}
+
+func (h *history) countEvent(name string) { h.eventCounts[name]++ }
+
+func (w *world) fail(format string, arguments ...any) {
+	if w.violation == nil {
+		w.violation = fmt.Errorf("at %v: %s\n%s", w.now, fmt.Sprintf(format, arguments...), w.describeCluster())
+	}
+}
+
+func (w *world) checkError(err error) {
+	if err != nil {
+		w.fail("%v", err)
+	}
+}
+
+func (w *world) require(description string, isTrue bool) {
+	if !isTrue {
+		w.fail("timeout waiting until %s", description)
+	}
+}
+
+// addEntry returns a new entry. Some are late or early, and some share their timestamp with others.
+func (w *world) addEntry(tenant string) *entry {
+	timestamp := w.getTime()
+	if w.drawChance(w.irregularTimestampRate) {
+		timestamp = timestamp.Add(w.drawDuration(-time.Minute, time.Minute)).Truncate(5 * time.Second)
+	}
+	e := &entry{index: len(w.entries), tenant: tenant, timestamp: timestamp.UnixNano()}
+	e.payload = block.AppendRecord(nil, []model.Run{{
+		Key:     drawElement(w.random, streamKeys...),
+		Entries: []model.Entry{{Timestamp: e.timestamp, Line: binary.LittleEndian.AppendUint32(nil, uint32(e.index))}},
+	}})
+	w.entries = append(w.entries, e)
+	w.entriesByPayload[string(e.payload)] = e
+	return e
+}
+
+func (w *world) acknowledgeEntry(e *entry, p ring.Partition) {
+	w.countEvent("a push succeeds")
+	w.logEvent("partition %d acknowledges entry %d", p.ID, e.index)
+	e.isAcknowledged = true
+	e.partition = p
+	w.checkCopies(e)
+}
+
+func (w *world) getAcknowledged(tenant string, timeRange model.TimeRange) (entries []*entry) {
+	for _, e := range w.entries {
+		if e.isAcknowledged && e.tenant == tenant && timeRange.Contains(e.timestamp) {
+			entries = append(entries, e)
+		}
+	}
+	return entries
+}
+
+// isExpired compares e with the true time, which no process knows.
+func (w *world) isExpired(e *entry) bool {
+	retention := w.getRetention(e.tenant)
+	return retention > 0 && e.timestamp < w.getTime().Add(-retention).UnixNano()
+}
+
+// openSection reads a section with one request.
+func (w *world) openSection(key string, section model.Section) (block.Source, error) {
+	data, etag, err := w.bucket.Get(context.Background(), key, "")
+	if err != nil {
+		return nil, err
+	}
+	cacheKey := sectionKey{etag, section.Offset}
+	if w.blockLists[cacheKey] == nil {
+		w.blockLists[cacheKey], err = block.ReadBlockList(section, block.NewBytesReader(data, 0))
+		w.checkError(err)
+	}
+	return block.NewMemorySource(w.blockLists[cacheKey], func(extent block.Extent) ([]byte, error) {
+		return data[extent.Offset:][:extent.Length], nil
+	}), err
+}
+
+// checkResult checks I1, I3 and I8: the merge of sources has each unexpired entry of expected, no entry twice, and
+// none of another tenant. It returns the number of copies that the merge has dropped.
+func (w *world) checkResult(name, tenant string, timeRange model.TimeRange, expected []*entry, sources []block.Source) (copyCount int64) {
+	merged := block.Merge(sources, block.ScanOptions{TimeRange: timeRange})
+	defer merged.Close()
+	isReturned := make([]bool, len(w.entries))
+	for merged.Next() {
+		for _, actual := range merged.Run().Entries {
+			e := w.entries[binary.LittleEndian.Uint32(actual.Line)]
+			if isReturned[e.index] || e.tenant != tenant || e.timestamp != actual.Timestamp {
+				w.fail("%s of tenant %s repeats or alters entry %d of tenant %s", name, tenant, e.index, e.tenant)
+			}
+			isReturned[e.index] = true
+		}
+	}
+	w.checkError(merged.Err())
+	for _, e := range expected {
+		if !isReturned[e.index] && w.isExpired(e) {
+			w.countEvent("retention has removed an entry")
+		} else if !isReturned[e.index] {
+			w.fail("%s of tenant %s misses acknowledged entry %d of partition %d", name, tenant, e.index, e.partition.ID)
+		}
+	}
+	if merged.Stats().Duplicates > 0 {
+		w.countEvent("a merge drops a copy")
+	}
+	return merged.Stats().Duplicates
+}
+
+// checkCopies checks P1: until an acknowledged entry is uploaded, two replicas hold it or are still catching up.
+func (w *world) checkCopies(e *entry) {
+	if !e.isAcknowledged || e.isUploaded {
+		return
+	}
+	copyCount := 0
+	for _, id := range e.partition.Replicas {
+		d := w.getDeployment(id).disk
+		if !d.hasCaughtUp(e.partition.ID) || d.hasRecord(func(record diskRecord) bool { return record.entry == e && record.partition == e.partition.ID }) {
+			copyCount++
+		}
+	}
+	if copyCount < model.QuorumSize {
+		w.fail("acknowledged entry %d of partition %d has %d copies", e.index, e.partition.ID, copyCount)
+	}
+}
+
+// openManifest checks I7: every object of the tenant's manifest exists. It returns their sections.
+func (w *world) openManifest(tenant string) (sources []block.Source) {
+	if w.damagedDocuments[catalog.ManifestKey(tenant)] {
+		return nil
+	}
+	ctx := context.Background()
+	var objects []catalog.Object
+	manifest, err := w.checkerCatalog.ReadManifest(ctx, tenant)
+	if err == nil {
+		objects, err = manifest.ListObjects(ctx, model.AllTime)
+	}
+	for index := 0; index < len(objects) && err == nil; index++ {
+		var source block.Source
+		source, err = w.openSection(objects[index].Key(), objects[index].Section)
+		sources = append(sources, source)
+	}
+	if err != nil {
+		w.fail("the manifest of tenant %s is unreadable: %v", tenant, err)
+		return nil
+	}
+	return sources
+}
+
+// checkPublished checks that the manifests hold every acknowledged entry. It returns the number of their extra copies.
+func (w *world) checkPublished() (copyCount int64) {
+	for _, tenant := range tenants {
+		copyCount += w.checkResult("the manifest", tenant, model.AllTime, w.getAcknowledged(tenant, model.AllTime), w.openManifest(tenant))
+	}
+	return copyCount
+}

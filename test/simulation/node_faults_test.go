@@ -1,0 +1,150 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"ringlog/internal/ring"
+)
+
+// This file holds the faults that end a process or change its disk.
+
+// scheduleRestart does what an orchestrator does after a process has exited.
+func (f *faultInjector) scheduleRestart(d *deployment) {
+	var delay time.Duration
+	if !f.isHealed {
+		delay = f.drawFaultDuration()
+	}
+	f.schedule(nil, delay, func() { f.restartNode(d) })
+}
+
+func (f *faultInjector) crashNode() {
+	d := f.drawDeployment()
+	f.images[d] = d.disk.takeImage()
+	f.killNode(d)
+}
+
+func (f *faultInjector) crashAllNodes() {
+	for _, d := range f.deployments {
+		f.killNode(d)
+	}
+}
+
+func (w *world) hasDuplicate(d *deployment) bool { return w.nodes[getDuplicateHost(d.host)] != nil }
+
+// canLoseData reports whether the peers of d hold everything that they have voted for, and will keep it. A duplicate may
+// replace a peer's disk at any time.
+func (f *faultInjector) canLoseData(d *deployment) bool {
+	for _, p := range f.readRing().Ring.GetNodePartitions(d.id) {
+		for _, id := range p.Replicas {
+			if peer := f.getDeployment(id); peer != d && (!peer.disk.hasCaughtUp(p.ID) || peer.disk.hasCorruptRecord() || f.hasDuplicate(peer)) {
+				return false
+			}
+		}
+	}
+	return !d.isAbsent && !f.hasDuplicate(d)
+}
+
+func (f *faultInjector) replaceDisk(d *deployment, replacement *disk) {
+	f.killNode(d)
+	f.logEvent("%s loses its disk", d.id)
+	d.disk = replacement
+}
+
+func (f *faultInjector) emptyDisk() {
+	if d := f.drawDeployment(); f.canLoseData(d) {
+		f.replaceDisk(d, newDisk())
+	}
+}
+
+// restoreDisk restarts a node on a copy of its earlier files, or on an empty disk if there is no copy.
+func (f *faultInjector) restoreDisk() {
+	if d := f.drawDeployment(); f.canLoseData(d) {
+		f.replaceDisk(d, copyIntactFiles(f.images[d]))
+	}
+}
+
+func copyIntactFiles(source *disk) *disk {
+	if source == nil || source.hasCorruptRecord() {
+		return newDisk()
+	}
+	return source.copyFiles()
+}
+
+func (f *faultInjector) corruptRecord() {
+	if d := f.drawDeployment(); f.canLoseData(d) && len(d.disk.records) > 0 {
+		d.disk.corruptRecord(drawElement(f.random, d.disk.getPositions()...))
+	}
+}
+
+// destroyNode removes one node permanently.
+func (f *faultInjector) destroyNode() {
+	if d := f.drawDeployment(); f.destroyed == nil && f.canLoseData(d) {
+		f.destroyed = d
+		d.isAbsent = true
+		f.replaceDisk(d, newDisk())
+	}
+}
+
+// terminateNode sends SIGTERM, and then discards the disk. If the stop was incomplete, that counts as a lost disk. A node
+// that is scaled down does not return.
+func (f *faultInjector) terminateNode(d *deployment, isScaledDown bool) {
+	n := f.nodes[d.host]
+	if n == nil {
+		return
+	}
+	f.schedule(n.process, f.drawDuration(0, drawElement(f.random, 0, 3*time.Second)), func() {
+		f.logEvent("%s receives SIGTERM", d.id)
+		n.stopGracefully(func(isComplete bool) {
+			if d.disk == n.disk && !f.hasDuplicate(d) && (isComplete || f.canLoseData(d)) {
+				f.countEvent("a stopped node's disk is discarded")
+				f.replaceDisk(d, newDisk())
+				d.isAbsent = isScaledDown && isComplete && !f.isHealed
+			}
+		})
+	})
+}
+
+func (f *faultInjector) terminateSomeNodes() {
+	isScaledDown := f.drawChance(0.5)
+	for range 1 + f.random.IntN(3) {
+		f.terminateNode(f.drawDeployment(), isScaledDown)
+	}
+}
+
+func (f *faultInjector) terminateAllNodes() {
+	for _, d := range f.deployments {
+		f.terminateNode(d, false)
+	}
+}
+
+// duplicateNode starts a second process with a node's ID, on an empty disk or a copy. It takes the ID over only if the
+// first is silent, so the first is often paused.
+func (f *faultInjector) duplicateNode() {
+	d := f.drawDeployment()
+	if !f.canLoseData(d) {
+		return
+	}
+	if n := f.nodes[d.host]; n != nil && f.drawChance(0.5) {
+		n.pausedUntil = f.now + ring.HolderTimeout + f.drawFaultDuration()
+	}
+	f.startNode(d, getDuplicateHost(d.host), copyIntactFiles(drawElement(f.random, nil, d.disk)))
+}
+
+// swapDisks starts two hosts on each other's disks. Without --node-id, the IDs move with the disks. With it, the starts
+// must be refused, and each node later returns on its own disk.
+func (f *faultInjector) swapDisks() {
+	first, second := f.drawDeployment(), f.drawDeployment()
+	isUnsuitable := func(d *deployment) bool { return d.disk.identity.NodeID == "" || f.hasDuplicate(d) }
+	if first == second || slices.ContainsFunc([]*deployment{first, second}, isUnsuitable) {
+		return
+	}
+	f.killNode(first)
+	f.killNode(second)
+	if f.drawChance(0.5) {
+		first.host, second.host = second.host, first.host
+		return
+	}
+	f.startNode(first, first.host, second.disk)
+	f.startNode(second, second.host, first.disk)
+}

@@ -1,0 +1,141 @@
+package simulation
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"ringlog/internal/model"
+	"ringlog/internal/ring"
+	"ringlog/internal/storage/verify"
+)
+
+// recoveryTimeout covers the longest fault, the replacement of a dead node, and a ring change.
+const recoveryTimeout = 2 * time.Minute
+
+const maxRepairAttempts = 4
+
+// heal ends the random faults. The timed ones end by themselves.
+func (f *faultInjector) heal() {
+	f.logEvent("the faults end")
+	f.isHealed = true
+	for _, rate := range f.getFaultRates() {
+		*rate = 0
+	}
+	clear(f.clockErrors[:])
+	f.endTerm(1)
+	// The nodes that were scaled down return if too few others remain.
+	r, activeCount := f.readRing().Ring, 0
+	for _, d := range f.deployments {
+		if member, isListed := r.GetNode(d.id); !d.isAbsent && isListed && member.State == ring.StateActive {
+			activeCount++
+		}
+	}
+	for _, d := range f.deployments {
+		d.isAbsent = d == f.destroyed || d.isAbsent && activeCount >= model.ReplicaCount
+		f.restartNode(d)
+	}
+}
+
+// checkRecovery checks liveness: the ring settles, pushes and queries succeed, and every entry gets published.
+func (f *faultInjector) checkRecovery(c *client) {
+	f.require("the ring is stable and all replicas have caught up", f.waitForStableRing())
+	f.require("the damaged manifests and ledgers are rebuilt", f.runUntil(recoveryTimeout, func() bool { return len(f.damagedDocuments) == 0 }))
+	for _, tenant := range tenants {
+		f.requireSuccess(c, "a push", func() error { return c.pushEntry(f.addEntry(tenant)) })
+		f.requireSuccess(c, "a query", func() error { return c.runQuery(tenant, model.AllTime) })
+	}
+	if f.violation != nil {
+		return
+	}
+	f.require("all data is published", f.runUntil(recoveryTimeout, f.isAllPublished))
+	f.checkPublished()
+	if f.violation == nil && f.drawChance(0.25) {
+		f.checkFinalForm(c)
+	}
+}
+
+// waitForStableRing lets an operator act only in the two cases in which the documentation asks for one.
+func (f *faultInjector) waitForStableRing() bool {
+	isStable := f.runUntil(recoveryTimeout, f.isStable)
+	// The first repair is too old for the nodes if their disks alone show an earlier repair. They then ask for another.
+	for attempt := 0; attempt < maxRepairAttempts && !isStable && f.hasDamagedRing; attempt++ {
+		f.repairRing()
+		isStable = f.runUntil(recoveryTimeout, f.isStable)
+	}
+	// A node that cannot prove its disk needs both peers, so the loss of one of them must be declared.
+	if d := f.destroyed; !isStable && d != nil && f.hasUnprovenPeer(d) {
+		f.editRing(func(state *ring.State) error { return state.DeclareNodeLost(d.id) })
+		isStable = f.runUntil(recoveryTimeout, f.isStable)
+	}
+	return isStable
+}
+
+// repairRing performs admin repair-ring, and starts all nodes.
+func (f *faultInjector) repairRing() {
+	ctx := context.Background()
+	survey, err := ring.NewSurvey(ctx, f.bucket, nil)
+	isWaiting := func(n *node) bool { return n != nil && n.startError != nil }
+	switch {
+	case err != nil:
+	case survey.IsRingDamaged() || f.refreshLatestRing() != nil:
+		f.countEvent("an operator rebuilds the ring")
+		_, err = survey.Rebuild(ctx, clusterID)
+	case len(survey.Problems) > 0 || slices.ContainsFunc(f.nodes[:], isWaiting):
+		_, err = ring.Update(ctx, f.bucket, func(state *ring.State) error {
+			state.RaiseGenerationFloor()
+			return nil
+		})
+	}
+	f.checkError(err)
+	f.logEvent("an operator repairs the ring, and starts all nodes")
+	for _, d := range f.deployments {
+		d.isAbsent = false
+		f.restartNode(d)
+	}
+}
+
+// hasUnprovenPeer reports whether a peer of d is a replica that has not caught up on its disk.
+func (f *faultInjector) hasUnprovenPeer(d *deployment) bool {
+	return slices.ContainsFunc(f.readRing().Ring.GetNodePartitions(d.id), func(p ring.Partition) bool {
+		return slices.ContainsFunc(p.Replicas[:], func(id model.NodeID) bool { return id != d.id && !f.getDeployment(id).disk.hasCaughtUp(p.ID) })
+	})
+}
+
+// requireSuccess repeats attempt on c until it succeeds.
+func (w *world) requireSuccess(c *client, description string, attempt func() error) {
+	if w.violation != nil {
+		return
+	}
+	var lastError error
+	if w.runTask(c.process, recoveryTimeout, func() error {
+		for lastError = attempt(); lastError != nil; lastError = attempt() {
+			w.sleep(time.Second)
+			c.checkLease()
+		}
+		return nil
+	}) != nil {
+		w.fail("timeout waiting until %s succeeds: %v", description, lastError)
+	}
+}
+
+func (w *world) isAllPublished() bool {
+	return !slices.ContainsFunc(w.nodes[:], func(n *node) bool {
+		return n != nil && (!n.isServing || slices.ContainsFunc(n.replicas, func(r *nodeReplica) bool {
+			status := r.GetStatus()
+			return status.RecordCount+status.NoticeCount > 0
+		}))
+	})
+}
+
+// checkFinalForm checks that a forced compaction keeps one copy of each entry, and leaves a bucket that admin verify accepts.
+func (w *world) checkFinalForm(c *client) {
+	ctx, n := context.Background(), w.getServingNodes()[0]
+	w.requireSuccess(c, "a forced compaction", func() error { return n.storage.CompactAll(ctx, 0) })
+	if copyCount := w.checkPublished(); copyCount > 0 {
+		w.fail("the manifests hold %d extra copies after a forced compaction", copyCount)
+	}
+	if report, err := verify.Run(ctx, w.checkerCatalog.Store, verify.Options{}); err != nil || report.ProblemCount > 0 {
+		w.fail("verification returned %+v and error %v", report, err)
+	}
+}
