@@ -49,7 +49,7 @@ Reconnections, and lines that the server dropped because the output was read too
 		}
 		err = server.Tail(command.Context(), request, func(message client.TailMessage) error {
 			if message.Interruption != nil {
-				command.PrintErrf("ringlog: reconnecting, and recovering up to %d lines, after: %v\n", client.ResumeLimit, message.Interruption)
+				command.PrintErrf("ringlog: reconnecting after: %v\n", message.Interruption)
 			}
 			if message.DroppedCount > 0 {
 				command.PrintErrf("ringlog: the server dropped %d lines; narrow the query, or use 'ringlog query'\n", message.DroppedCount)

@@ -170,7 +170,7 @@ func (s *jsonStream) finishResult(statistics querier.Statistics, returnedCount i
 		statistics.BucketRequests, statistics.BucketBytes)
 }
 
-func (s *jsonStream) writeTailMessage(message tail.Message, isCategorized bool) {
+func (s *jsonStream) writeTailMessage(message tail.Message, isCategorized, isResumable bool) {
 	s.writeRaw("{")
 	s.writeEncodingFlags(isCategorized)
 	s.writeRaw(`"streams":`)
@@ -179,7 +179,24 @@ func (s *jsonStream) writeTailMessage(message tail.Message, isCategorized bool) 
 		s.writeRaw(`,"dropped_entries":`)
 		s.writeDroppedEntries(message.Dropped)
 	}
+	if isResumable {
+		s.writeTailPosition(message, isCategorized)
+	}
 	s.writeRaw("}")
+}
+
+// writeTailPosition writes the position of message, and its arrivals in the order in which writeStreams writes entries.
+func (s *jsonStream) writeTailPosition(message tail.Message, isCategorized bool) {
+	arrivals := make(map[*logql.Entry]int64, len(message.Entries))
+	for index, arrival := range message.Arrivals {
+		arrivals[&message.Entries[index]] = arrival
+	}
+	var entries []*logql.Entry
+	for _, group := range groupEntries(message.Entries, isCategorized) {
+		entries = append(entries, group.entries...)
+	}
+	s.writeRaw(`,"position":` + strconv.FormatInt(message.Position, 10) + `,"arrivals":`)
+	writeArray(s, entries, func(entry *logql.Entry) { s.buffer = strconv.AppendInt(s.buffer, arrivals[entry], 10) })
 }
 
 // writeDroppedEntries writes one array with an element for each timestamp of each stream.

@@ -23,6 +23,8 @@ const (
 	tokenSubprotocolPrefix    = "ringlog.token."
 	webSocketSubprotocolField = "Sec-WebSocket-Protocol"
 
+	resumeParameter = "resume_from"
+
 	pingInterval = 3 * time.Second
 	// tailWriteTimeout is how long a client may take to read one message.
 	tailWriteTimeout = time.Minute
@@ -78,6 +80,8 @@ func (s *server) serveTail(writer http.ResponseWriter, request *http.Request) er
 		Start: parameters.getTime("start", parameters.getTimeBefore(parameters.now, defaultQueryRange)),
 		Limit: parameters.getInteger("limit", defaultLogLimit, 1), Delay: parameters.getDuration("delay_for", 0),
 	}
+	tailRequest.IsResumable = request.URL.Query().Has(resumeParameter)
+	tailRequest.ResumeFrom = int64(parameters.getInteger(resumeParameter, 0, 0))
 	if !strings.EqualFold(request.Header.Get("Upgrade"), "websocket") {
 		parameters.fail("%s is a WebSocket endpoint, but the request has no header 'Upgrade: websocket'", request.URL.Path)
 	}
@@ -106,6 +110,7 @@ func (s *server) runTail(request *http.Request, connection *websocket.Conn, open
 	go func() { cancel(s.monitorTail(ctx, request, connection)) }()
 
 	isCategorized := requestsCategorizedLabels(request)
+	isResumable := request.URL.Query().Has(resumeParameter)
 	err := opened.Run(ctx, func(message tail.Message) error {
 		writeContext, cancelWrite := context.WithTimeout(connectionContext, tailWriteTimeout)
 		defer cancelWrite()
@@ -114,7 +119,7 @@ func (s *server) runTail(request *http.Request, connection *websocket.Conn, open
 			return err
 		}
 		stream := &jsonStream{output: output}
-		stream.writeTailMessage(message, isCategorized)
+		stream.writeTailMessage(message, isCategorized, isResumable)
 		stream.flush()
 		return output.Close()
 	})

@@ -18,8 +18,6 @@ import (
 )
 
 const (
-	// ResumeLimit is the largest number of entries that a tail recovers when it reconnects.
-	ResumeLimit = 5000
 	// maxTailMessageBytes is well above what a server sends at once.
 	maxTailMessageBytes = 256 << 20
 	// tailSilenceTimeout is how long a connection may carry neither a message nor one of the server's pings.
@@ -35,6 +33,8 @@ type TailRequest struct {
 	Limit int
 	// Delay is how long the server holds an entry back, to order it with later ones.
 	Delay time.Duration
+
+	resumeFrom int64
 }
 
 // TailMessage is one step of a tail.
@@ -48,21 +48,22 @@ type TailMessage struct {
 }
 
 // Tail calls visit with each message until ctx ends, visit fails, or a connection cannot be opened within the retry
-// policy. After a reconnection it omits the entries that it has already delivered.
+// policy. After a reconnection it delivers the entries that were pushed meanwhile, or counts them as dropped.
 func (c *Client) Tail(ctx context.Context, request TailRequest, visit func(TailMessage) error) error {
-	position := &tailPosition{start: request.Start}
+	var position tailPosition
 	for {
-		interruption, err := c.readTail(ctx, request, func(message TailMessage) error {
-			message.Entries = position.removeDelivered(message.Entries)
-			return visit(message)
-		})
+		interruption, err := c.readTail(ctx, request, func(frame tailFrame) error { return visit(position.advance(frame)) })
 		if err = cmp.Or(ctx.Err(), err); err != nil {
 			return err
+		}
+		if position.arrival == 0 {
+			return fmt.Errorf("the connection ended before the earlier lines were complete: %w", interruption)
 		}
 		if err := visit(TailMessage{Interruption: interruption}); err != nil {
 			return err
 		}
-		request.Start, request.Limit = position.prepareResume(), ResumeLimit
+		position.prepareResume()
+		request.resumeFrom = position.arrival
 		if !wait.Sleep(ctx, reconnectDelay) {
 			return ctx.Err()
 		}
@@ -70,7 +71,7 @@ func (c *Client) Tail(ctx context.Context, request TailRequest, visit func(TailM
 }
 
 // readTail reads one connection to its end. It returns either why it ended, or an error that a new one would repeat.
-func (c *Client) readTail(ctx context.Context, request TailRequest, visit func(TailMessage) error) (interruption, err error) {
+func (c *Client) readTail(ctx context.Context, request TailRequest, visit func(tailFrame) error) (interruption, err error) {
 	readContext, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	// silenceTimer runs only during a read, so that a slow dial or visit does not end the connection.
@@ -94,9 +95,9 @@ func (c *Client) readTail(ctx context.Context, request TailRequest, visit func(T
 		} else if err != nil {
 			return cmp.Or(context.Cause(readContext), err), nil
 		}
-		message, err := decodeTailMessage(data)
+		frame, err := decodeTailFrame(data)
 		if err == nil {
-			err = visit(message)
+			err = visit(frame)
 		}
 		if err != nil {
 			return nil, err
@@ -107,7 +108,7 @@ func (c *Client) readTail(ctx context.Context, request TailRequest, visit func(T
 func (c *Client) dialTail(ctx context.Context, request TailRequest, onPing func()) (*websocket.Conn, error) {
 	parameters := url.Values{
 		"query": {request.Expression}, "start": {formatTimestamp(request.Start)}, "limit": {strconv.Itoa(request.Limit)},
-		"delay_for": {FormatDuration(request.Delay)},
+		"delay_for": {FormatDuration(request.Delay)}, "resume_from": {strconv.FormatInt(request.resumeFrom, 10)},
 	}
 	header := http.Header{encodingFlagsHeader: {categorizeLabelsFlag}}
 	const path = "/loki/api/v1/tail"
@@ -129,14 +130,25 @@ func (c *Client) dialTail(ctx context.Context, request TailRequest, onPing func(
 	return nil, fmt.Errorf("open a WebSocket connection: %w", c.readResponseError(response))
 }
 
-func decodeTailMessage(data []byte) (TailMessage, error) {
+// tailFrame is a message as the server sends it.
+type tailFrame struct {
+	entries []Entry
+	// Arrivals has an element for each of entries.
+	Arrivals []int64 `json:"arrivals"`
+	Position int64   `json:"position"`
+	Dropped  []struct {
+		Timestamp int64 `json:"timestamp,string"`
+	} `json:"dropped_entries"`
+}
+
+func decodeTailFrame(data []byte) (frame tailFrame, _ error) {
 	var result Result
-	var dropped struct {
-		Entries []struct{} `json:"dropped_entries"`
+	if err := cmp.Or(json.Unmarshal(data, &frame), forEachElement(data, result.decodeStream, "streams")); err != nil {
+		return frame, fmt.Errorf("decode tail message: %w", err)
 	}
-	if err := cmp.Or(json.Unmarshal(data, &dropped), forEachElement(data, result.decodeStream, "streams")); err != nil {
-		return TailMessage{}, fmt.Errorf("decode tail message: %w", err)
+	frame.entries = result.Entries
+	if len(frame.entries) != len(frame.Arrivals) {
+		return frame, fmt.Errorf("a tail message has %d entries but %d arrivals", len(frame.entries), len(frame.Arrivals))
 	}
-	sortEntries(result.Entries, true)
-	return TailMessage{Entries: result.Entries, DroppedCount: len(dropped.Entries)}, nil
+	return frame, nil
 }

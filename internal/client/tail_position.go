@@ -1,58 +1,66 @@
 package client
 
 import (
-	"time"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 )
 
-// tailPosition remembers the last ResumeLimit delivered entries, which a new connection sends again.
+// tailPosition is where a new connection resumes. The server sends every entry that arrived since then, so the position
+// remembers those that were delivered, which are those of about the last minute.
 type tailPosition struct {
-	// start is where a new connection starts. It is after the delivered entries that recent no longer holds.
-	start  int64
-	recent []deliveredEntry
-	// resent counts, by hash, the delivered entries that the current connection has yet to send again.
-	resent map[uint64]int
+	// arrival is the server's last position, or 0 until the earlier entries of the request are complete.
+	arrival   int64
+	delivered []deliveredEntry
+	// resent counts, by hash, the delivered entries that the current connection has yet to send again. resentTimes counts
+	// them by timestamp, which is all that a report of a drop has.
+	resent      map[uint64]int
+	resentTimes map[int64]int
 }
 
 type deliveredEntry struct {
-	timestamp int64
-	hash      uint64
+	timestamp, arrival int64
+	hash               uint64
 }
 
-func (p *tailPosition) removeDelivered(entries []Entry) []Entry {
-	if len(p.recent) == 0 && len(entries) > 0 {
-		// What precedes the first entry was beyond the request's limit.
-		p.advanceStart(entries[0].Timestamp)
-	}
-	remaining := entries[:0]
-	for _, entry := range entries {
+// advance returns the part of frame that was not delivered before.
+func (p *tailPosition) advance(frame tailFrame) (message TailMessage) {
+	for index, entry := range frame.entries {
 		hash := xxh3.HashStringSeed(entry.Labels.String()+string(entry.Fields)+entry.Line, uint64(entry.Timestamp))
 		if p.resent[hash] > 0 {
 			p.resent[hash]--
+			message.DroppedCount += p.countOmission(entry.Timestamp)
 			continue
 		}
-		if len(p.recent) == ResumeLimit {
-			p.advanceStart(p.recent[0].timestamp + 1)
-			p.recent = p.recent[1:]
-		}
-		p.recent, remaining = append(p.recent, deliveredEntry{entry.Timestamp, hash}), append(remaining, entry)
+		p.delivered = append(p.delivered, deliveredEntry{entry.Timestamp, frame.Arrivals[index], hash})
+		message.Entries = append(message.Entries, entry)
 	}
-	return remaining
+	sortEntries(message.Entries, true)
+	for _, dropped := range frame.Dropped {
+		message.DroppedCount += p.countOmission(dropped.Timestamp)
+	}
+	p.arrival = max(p.arrival, frame.Position)
+	for len(p.delivered) > 0 && p.delivered[0].arrival < p.arrival {
+		p.delivered = p.delivered[1:]
+	}
+	return message
 }
 
-// advanceStart does not go past the present, so that one entry from the future does not hide the others.
-func (p *tailPosition) advanceStart(timestamp int64) {
-	p.start = max(p.start, min(timestamp, time.Now().UnixNano()))
+// countOmission returns 1 once more entries with timestamp were omitted than earlier connections have delivered.
+func (p *tailPosition) countOmission(timestamp int64) int {
+	if p.resentTimes[timestamp] == 0 {
+		return 1
+	}
+	p.resentTimes[timestamp]--
+	return 0
 }
 
-// prepareResume returns the start of the next connection.
-func (p *tailPosition) prepareResume() int64 {
+func (p *tailPosition) prepareResume() {
+	p.delivered = slices.DeleteFunc(p.delivered, func(entry deliveredEntry) bool { return entry.arrival < p.arrival })
 	p.resent = map[uint64]int{}
-	for _, delivered := range p.recent {
-		if delivered.timestamp >= p.start {
-			p.resent[delivered.hash]++
-		}
+	p.resentTimes = map[int64]int{}
+	for _, entry := range p.delivered {
+		p.resent[entry.hash]++
+		p.resentTimes[entry.timestamp]++
 	}
-	return p.start
 }

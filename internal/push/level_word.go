@@ -101,15 +101,14 @@ func startsWithAny(text, characters string) bool {
 }
 
 func (n *levelName) isUsedAsLevel(before, word, after string) bool {
-	switch {
-	case n.usage == usedAnywhere:
-		return true
-	case n.usage == usedIfUppercaseTag:
+	switch n.usage {
+	case usedIfMarked:
+		isNumber := n.lowercase == "inf" && endsWithAny(before, "+-=")
+		return !isNumber && (isUppercase(word) || word == "Information" || isTag(before, word, after))
+	case usedIfUppercaseTag:
 		return isUppercase(word) && isTag(before, word, after)
-	case n.usage == usedInFieldsOnly, n.lowercase == "inf" && endsWithAny(before, "+-="):
-		return false
 	}
-	return isUppercase(word) || word == "Information" || isTag(before, word, after)
+	return n.usage == usedAnywhere
 }
 
 var syslogFacilities = strings.Fields("kern user mail daemon auth syslog lpr news uucp cron authpriv ftp " +

@@ -84,18 +84,31 @@ func (b *builder) normalizeName(name []byte) []byte {
 
 func comparePairNames(x, y metadataPair) int { return bytes.Compare(x.name, y.name) }
 
-// mergePairs sorts the pending pairs by name, and makes the names unique.
+// mergePairs sorts the pending pairs by name, and makes the names unique. Most entries have few pairs, for which an
+// insertion sort that compares them in place is fastest.
 func (b *builder) mergePairs() {
-	slices.SortStableFunc(b.pairs, comparePairNames)
-	for i := 1; i < len(b.pairs); i++ {
-		if bytes.Equal(b.pairs[i-1].name, b.pairs[i].name) {
+	const maxInsertionSortLength = 32
+	pairs := b.pairs
+	for i := 1; i < len(pairs); i++ {
+		index, order := i, 0
+		for ; index > 0; index-- {
+			if order = bytes.Compare(pairs[index-1].name, pairs[i].name); order <= 0 {
+				break
+			}
+		}
+		if order == 0 || len(pairs) > maxInsertionSortLength {
 			b.resolveCollisions()
 			return
+		}
+		if index < i {
+			pair := pairs[i]
+			copy(pairs[index+1:i+1], pairs[index:i])
+			pairs[index] = pair
 		}
 	}
 }
 
-// resolveCollisions removes each sorted pair that is overridden, or that repeats a value under the same name. Of the
+// resolveCollisions sorts the pairs, and removes each that is overridden, or that repeats a value under the same name. Of the
 // other pairs with one name, the second gets the suffix _2, and so on. The order of different keys has no effect.
 func (b *builder) resolveCollisions() {
 	// After the reversal, the last pair with a repeated key comes first.

@@ -48,12 +48,14 @@ type Follower struct {
 	startTime  time.Time
 	historyEnd int64
 	pushes     pushLog
+	// firstArrival is the position of Resume, or 0.
+	firstArrival int64
 
 	// cursor is that of the last listing that ReadRecords read completely; readRecords has those of the last listing.
 	cursor      quorum.Cursor
 	readRecords map[quorum.RecordKey]bool
 
-	// mutex guards progress.
+	// mutex guards progress, and the writes of objects.readAt.
 	mutex    sync.Mutex
 	progress followProgress
 
@@ -75,16 +77,20 @@ type followProgress struct {
 	recordsReadAt time.Time
 }
 
+func (q *Querier) newFollower(request LogRequest, startTime time.Time) *Follower {
+	return &Follower{
+		querier: q, tenant: request.Tenant, pipeline: pipelineName{Query: request.Query.String()},
+		selector: request.Query.Log.Selector(), startTime: startTime, historyEnd: request.TimeRange.Min - 1,
+		readRecords: map[quorum.RecordKey]bool{},
+	}
+}
+
 // Follow returns the result of request, which must be Backward, oldest first, and a Follower of what comes after it.
 func (q *Querier) Follow(ctx context.Context, request LogRequest) ([]StoredEntry, *Follower, error) {
 	if err := request.validate(); err != nil {
 		return nil, nil, err
 	}
-	f := &Follower{
-		querier: q, tenant: request.Tenant, pipeline: pipelineName{Query: request.Query.String()},
-		selector: request.Query.Log.Selector(), startTime: q.config.Clock.Now(), historyEnd: request.TimeRange.Min - 1,
-		readRecords: map[quorum.RecordKey]bool{},
-	}
+	f := q.newFollower(request, q.config.Clock.Now())
 	// The listing precedes the search, so that an entry which arrives between them is read twice rather than never.
 	listing, err := f.listSources(ctx, quorum.Cursor{})
 	if err != nil {

@@ -31,6 +31,13 @@ type followedObjects struct {
 	readAt time.Time
 }
 
+func newFollowedObjects(marks catalog.Marks, readAt time.Time) followedObjects {
+	return followedObjects{
+		pending: map[string]quorum.ListedObject{}, interrupted: map[string]bool{}, readLevel0: level0Set{},
+		readTenantObjects: map[string]bool{}, marks: marks, readAt: readAt,
+	}
+}
+
 func (o *followedObjects) hasNewMark(marks catalog.Marks) bool {
 	for name, value := range marks {
 		if known, isKnown := o.marks[name]; !isKnown || value > known {
@@ -57,10 +64,7 @@ func (s level0Set) addSources(sources []catalog.Source) {
 
 // skipStoredObjects starts the state with the objects of the first listing and the manifest as read.
 func (f *Follower) skipStoredObjects(ctx context.Context, listing quorum.Listing) {
-	f.objects = followedObjects{
-		pending: map[string]quorum.ListedObject{}, interrupted: map[string]bool{}, readLevel0: level0Set{},
-		readTenantObjects: map[string]bool{}, marks: maps.Clone(listing.Marks), readAt: f.startTime,
-	}
+	f.objects = newFollowedObjects(maps.Clone(listing.Marks), f.startTime)
 	for _, object := range listing.Objects {
 		f.objects.readLevel0.addObject(object)
 	}
@@ -123,6 +127,8 @@ func (f *Follower) ReadObjects(ctx context.Context, visit FollowVisitor) error {
 		}
 		state.mustReadManifest = false
 	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
 	state.readAt = progress.recordsReadAt
 	return nil
 }

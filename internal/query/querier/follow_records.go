@@ -30,6 +30,7 @@ func (f *Follower) ReadRecords(ctx context.Context, visit FollowVisitor) error {
 			isComplete = false
 			return nil
 		}
+		entries = slices.DeleteFunc(entries, func(entry StoredEntry) bool { return entry.Arrival < f.firstArrival })
 		digests := pushDigests{}
 		digests.addEntries(entries)
 		// A distributor sends a record to a second partition if the first is slow.

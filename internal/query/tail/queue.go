@@ -24,6 +24,8 @@ const (
 	entryOverheadBytes = 128
 	labelOverheadBytes = 32
 	timestampBytes     = 8
+	// positionInterval is the progress after which a message is sent only for its position.
+	positionInterval = 10 * time.Second
 )
 
 var errTooManyDropped = status.Errorf(status.RateLimited,
@@ -33,7 +35,11 @@ var errTooManyDropped = status.Errorf(status.RateLimited,
 type Message struct {
 	// Entries is in timestamp order.
 	Entries []logql.Entry
-	Dropped []DroppedStream
+	// Arrivals holds the Arrival of each of Entries.
+	Arrivals []int64
+	Dropped  []DroppedStream
+	// Position, unless it is 0, is an Arrival before which every entry is in this message or an earlier one.
+	Position int64
 }
 
 // DroppedStream reports entries of one stream that were not sent.
@@ -45,6 +51,8 @@ type DroppedStream struct {
 type queuedEntry struct {
 	logql.Entry
 	dueTime time.Time
+	// position is that of the queue when the entry was added.
+	arrival, position int64
 }
 
 // queue holds what waits for the client. It is safe for concurrent use.
@@ -61,6 +69,8 @@ type queue struct {
 	// dropped holds timestamps by stream key.
 	dropped      map[string][]int64
 	droppedBytes int
+	// Every entry with an Arrival before position has been added.
+	position, sentPosition int64
 }
 
 func newQueue(delay time.Duration) *queue {
@@ -95,10 +105,16 @@ func (q *queue) waitForSpace(ctx context.Context) bool {
 	}
 }
 
-func (q *queue) addEntry(entry logql.Entry) {
+func (q *queue) advancePosition(position int64) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.entries = append(q.entries, queuedEntry{entry, time.Now().Add(q.delay)})
+	q.position = max(q.position, position)
+}
+
+func (q *queue) addEntry(entry logql.Entry, arrival int64) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.entries = append(q.entries, queuedEntry{entry, time.Now().Add(q.delay), arrival, q.position})
 	q.entryBytes += estimateEntryBytes(&entry)
 }
 
@@ -122,13 +138,24 @@ func (q *queue) addDropped(entry querier.StoredEntry) error {
 func (q *queue) takeMessage(isFinal bool) (message Message, isEmpty bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	message = Message{Entries: q.takeDueEntries(isFinal), Dropped: q.takeDropped()}
+	message.Entries, message.Arrivals = q.takeDueEntries(isFinal)
+	message.Dropped = q.takeDropped()
 	q.writeSignal.Notify()
-	return message, len(message.Entries) == 0 && len(message.Dropped) == 0
+	if len(q.dropped) == 0 {
+		message.Position = q.position
+	}
+	for index := range q.entries {
+		message.Position = min(message.Position, q.entries[index].position)
+	}
+	isEmpty = len(message.Entries) == 0 && len(message.Dropped) == 0 && message.Position < q.sentPosition+positionInterval.Microseconds()
+	if !isEmpty {
+		q.sentPosition = max(q.sentPosition, message.Position)
+	}
+	return message, isEmpty
 }
 
 // takeDueEntries requires q.mutex. In a full queue, every entry is due.
-func (q *queue) takeDueEntries(isFinal bool) (entries []logql.Entry) {
+func (q *queue) takeDueEntries(isFinal bool) (entries []logql.Entry, arrivals []int64) {
 	slices.SortStableFunc(q.entries, func(a, b queuedEntry) int { return cmp.Compare(a.Timestamp, b.Timestamp) })
 	dueCount, now := len(q.entries), time.Now()
 	for !isFinal && q.entryBytes < maxQueueBytes && dueCount > 0 && q.entries[dueCount-1].dueTime.After(now) {
@@ -136,10 +163,11 @@ func (q *queue) takeDueEntries(isFinal bool) (entries []logql.Entry) {
 	}
 	for _, due := range q.entries[:dueCount] {
 		entries = append(entries, due.Entry)
+		arrivals = append(arrivals, due.arrival)
 		q.entryBytes -= estimateEntryBytes(&due.Entry)
 	}
 	q.entries = slices.Clone(q.entries[dueCount:])
-	return entries
+	return entries, arrivals
 }
 
 // takeDropped requires q.mutex. It removes the reports of up to maxDroppedPerMessage entries.

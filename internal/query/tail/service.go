@@ -74,6 +74,9 @@ type Request struct {
 	Limit int
 	// Delay is how long a new entry waits for others with earlier timestamps.
 	Delay time.Duration
+	// IsResumable adds a Position to messages. A positive ResumeFrom is such a Position, and replaces Start and Limit.
+	IsResumable bool
+	ResumeFrom  int64
 }
 
 // Open returns a tail that covers every push that begins after Open returns. The caller must Close it.
@@ -84,15 +87,24 @@ func (s *Service) Open(ctx context.Context, request Request) (*Tail, error) {
 	if err := s.acquireSlot(request.Tenant); err != nil {
 		return nil, err
 	}
-	backlog, follower, err := s.querier.Follow(ctx, querier.LogRequest{
-		Tenant: request.Tenant, Query: request.Query, TimeRange: model.TimeRange{Min: request.Start, Max: math.MaxInt64},
-		Direction: querier.Backward, Limit: request.Limit,
-	})
+	backlog, follower, err := s.startFollower(ctx, request)
 	if err != nil {
 		s.releaseSlot(request.Tenant)
 		return nil, err
 	}
 	return s.newTail(request, backlog, follower), nil
+}
+
+func (s *Service) startFollower(ctx context.Context, request Request) ([]querier.StoredEntry, *querier.Follower, error) {
+	search := querier.LogRequest{
+		Tenant: request.Tenant, Query: request.Query, TimeRange: model.TimeRange{Min: request.Start, Max: math.MaxInt64},
+		Direction: querier.Backward, Limit: request.Limit,
+	}
+	if request.ResumeFrom <= 0 {
+		return s.querier.Follow(ctx, search)
+	}
+	follower, err := s.querier.Resume(search, request.ResumeFrom)
+	return nil, follower, err
 }
 
 func (s *Service) acquireSlot(tenant string) error {

@@ -29,15 +29,17 @@ type source interface {
 	ReadRecords(ctx context.Context, visit querier.FollowVisitor) error
 	ReadObjects(ctx context.Context, visit querier.FollowVisitor) error
 	FindFirstCopies(ctx context.Context, entries []querier.StoredEntry) ([]querier.StoredEntry, error)
+	GetPosition() int64
 }
 
 // Tail is one live tail.
 type Tail struct {
-	service *Service
-	tenant  string
-	source  source
-	backlog []querier.StoredEntry
-	queue   *queue
+	service     *Service
+	tenant      string
+	source      source
+	backlog     []querier.StoredEntry
+	queue       *queue
+	isResumable bool
 
 	// mutex guards the remaining fields, and serializes the writers of queue.
 	mutex     sync.Mutex
@@ -48,7 +50,7 @@ type Tail struct {
 func (s *Service) newTail(request Request, backlog []querier.StoredEntry, entries source) *Tail {
 	return &Tail{
 		service: s, tenant: request.Tenant, source: entries, backlog: backlog, queue: newQueue(request.Delay),
-		history: newHistory(backlog), processor: request.Query.Log.NewProcessor(),
+		history: newHistory(backlog), processor: request.Query.Log.NewProcessor(), isResumable: request.IsResumable,
 	}
 }
 
@@ -74,11 +76,19 @@ func (t *Tail) readSource(ctx context.Context) error {
 			return err
 		}
 		t.backlog = nil
-		t.queue.readSignal.Notify()
+		t.finishRead()
 		group.Go(func() error { return t.pollSource(ctx, t.source.ReadObjects) })
 		return t.pollSource(ctx, t.source.ReadRecords)
 	})
 	return group.Wait()
+}
+
+// finishRead records the position of the source, and wakes the sender of messages.
+func (t *Tail) finishRead() {
+	if t.isResumable {
+		t.queue.advancePosition(t.source.GetPosition())
+	}
+	t.queue.readSignal.Notify()
 }
 
 // pollSource calls read once in each pollInterval, and enqueues what it visits. It retries after temporary errors.
@@ -90,7 +100,7 @@ func (t *Tail) pollSource(ctx context.Context, read func(context.Context, querie
 		readContext, cancel := context.WithTimeoutCause(ctx, failureTimeout, errTooSlow)
 		err := read(readContext, t.newVisitor(readContext))
 		cancel()
-		t.queue.readSignal.Notify()
+		t.finishRead()
 		switch {
 		case err == nil:
 			lastSuccess = time.Now()

@@ -39,6 +39,8 @@ func (s fakeSource) ReadRecords(_ context.Context, visit querier.FollowVisitor) 
 	return cmp.Or(visit(entries, false), err)
 }
 
+func (fakeSource) GetPosition() int64 { return 0 }
+
 func (fakeSource) ReadObjects(context.Context, querier.FollowVisitor) error { return nil }
 
 func (fakeSource) FindFirstCopies(context.Context, []querier.StoredEntry) ([]querier.StoredEntry, error) {

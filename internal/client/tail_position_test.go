@@ -1,0 +1,22 @@
+package client
+
+import "testing"
+
+func TestResumedTailCountsOnlyTheDropsThatItHasNotDelivered(t *testing.T) {
+	var position tailPosition
+	var message TailMessage
+	for _, text := range []string{
+		`{"streams":[{"stream":{},"values":[["1","same"],["1","same"],["2","b"]]}],"arrivals":[10,30,30],"position":20}`,
+		`{"streams":[{"stream":{},"values":[["1","same"],["1","same"]]}],"arrivals":[30,40],"dropped_entries":[{"timestamp":"2"},{"timestamp":"3"}]}`,
+	} {
+		frame, err := decodeTailFrame([]byte(text))
+		if err != nil {
+			t.Fatal(err)
+		}
+		message = position.advance(frame)
+		position.prepareResume()
+	}
+	if len(message.Entries) != 1 || message.DroppedCount != 1 {
+		t.Errorf("expected 1 new entry and 1 dropped, actual %+v", message)
+	}
+}
