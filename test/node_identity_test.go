@@ -173,7 +173,30 @@ func TestPausedHolderIsSupersededAndExits(t *testing.T) {
 	if lastLine := paused.ReadLogTail(1); !strings.Contains(lastLine, getFlag(cluster.Nodes[0], "--rpc-addr")) {
 		t.Errorf("expected the address of the new holder, actual: %s", lastLine)
 	}
+	if cluster.verifyBucket(t).DistinctEntries == 0 {
+		t.Error("the superseded process flushed nothing")
+	}
 	load.requireExactResults(t, 0, 1, 2)
+}
+
+func TestSupersededDeploymentPublishesItsLines(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{NodeCount: 3})
+	expected, paused := numberLines("line ", 10), slices.Clone(cluster.Nodes)
+	cluster.getClient(t, 0, "acme").push(newStream(labels{"app": "a"}, baseTime, expected...))
+	for index, node := range paused {
+		t.Cleanup(node.Kill)
+		requireNoError(t, node.Signal(syscall.SIGSTOP))
+		cluster.Nodes[index] = cloneNode(t, node, t.TempDir())
+	}
+	restartProcesses(t, cluster.Nodes...)
+	for _, node := range paused {
+		requireNoError(t, node.Signal(syscall.SIGCONT))
+	}
+	for _, node := range paused {
+		waitUntil(t, "the superseded process has exited", func() bool { return node.Signal(syscall.Signal(0)) != nil })
+	}
+	requireEqual(t, expected, cluster.getClient(t, 0, "acme").queryLines(`{app="a"}`))
 }
 
 // These directories record a start token, but no node ID.
