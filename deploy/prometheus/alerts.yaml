@@ -86,6 +86,12 @@ groups:
         annotations:
           summary: "An old placement has not drained for an hour. One of its partitions may lack a quorum."
 
+      - alert: RinglogPossibleLoss
+        expr: ringlog_possible_losses_total > 0 unless ringlog_possible_losses_total == ringlog_possible_losses_total offset 1h
+        labels: {severity: critical}
+        annotations:
+          summary: "Unflushed lines may have been lost. The log of {{ $labels.instance }} names the partition."
+
       - alert: RinglogClockWrong
         expr: ringlog_clock_offset_seconds != 0 or ringlog_bucket_clock_offset_seconds != 0
         for: 15m

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"ringlog/internal/model"
-	"ringlog/internal/wal"
 )
 
 // ErrFenced refuses a record whose placement no longer takes writes.
@@ -48,7 +47,7 @@ func (r *Replica) Append(header Header, payload []byte, done func(Vote, error)) 
 }
 
 func (r *Replica) storeRecord(header Header, payload []byte, done func(error)) error {
-	err := r.environment.AppendRecord(header, payload, func(location wal.Location, err error) {
+	err := r.environment.AppendRecord(header, payload, func(location model.WALLocation, err error) {
 		r.countPlacement(header.Placement, -1)
 		r.storingRecordCount--
 		if err == nil {

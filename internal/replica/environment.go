@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"ringlog/internal/model"
-	"ringlog/internal/wal"
 )
 
 // Environment performs the I/O of a Replica. No method blocks or calls its callback before it returns. Each callback
@@ -20,7 +19,7 @@ type Environment interface {
 	Fetch(rank int, ids []model.ID, done func(Fetched))
 
 	// AppendRecord durably stores a record. It does not retain payload. If it returns an error, done is not called.
-	AppendRecord(header Header, payload []byte, done func(wal.Location, error)) error
+	AppendRecord(header Header, payload []byte, done func(model.WALLocation, error)) error
 	// ReleaseRecord frees a record. The record may still be restored after a restart.
 	ReleaseRecord(record *Record)
 	SaveState(state State, done func(error))

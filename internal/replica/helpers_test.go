@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"ringlog/internal/model"
-	"ringlog/internal/wal"
 )
 
 const testTenant = "acme"
@@ -182,9 +181,9 @@ func (n *testNode) Fetch(rank int, ids []model.ID, done func(Fetched)) {
 	n.schedule(func() { done(fetched) })
 }
 
-func (n *testNode) AppendRecord(header Header, _ []byte, done func(wal.Location, error)) error {
+func (n *testNode) AppendRecord(header Header, _ []byte, done func(model.WALLocation, error)) error {
 	n.schedule(func() {
-		done(wal.Location{}, nil)
+		done(model.WALLocation{}, nil)
 		if n.GetRecord(header.ID) != nil {
 			n.disk.records[header.ID] = header
 		}

@@ -5,13 +5,12 @@ import (
 	"time"
 
 	"ringlog/internal/model"
-	"ringlog/internal/wal"
 )
 
 // Record is a durable record. It is immutable.
 type Record struct {
 	Header
-	Location  wal.Location
+	Location  model.WALLocation
 	storeTime time.Time
 }
 

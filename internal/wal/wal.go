@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"ringlog/internal/envelope"
+	"ringlog/internal/model"
 	"ringlog/internal/vfs"
 	"ringlog/internal/wait"
 )
@@ -43,10 +44,7 @@ type Config struct {
 }
 
 // Location is the address of a durable entry.
-type Location struct {
-	Segment        uint64
-	Offset, Length uint32
-}
+type Location = model.WALLocation
 
 // segment is one file. Its number is the position of its first entry.
 type segment struct {

@@ -78,7 +78,7 @@ func (d *decision) hasQuorumDrained(placement ring.Placement, partition ring.Par
 // haveSurvivorsDrained lets the reachable replicas of a lost partition publish what they hold, and the controller
 // what the others have flushed.
 func (d *decision) haveSurvivorsDrained(placement ring.Placement, partition ring.Partition) bool {
-	_, allDrained := d.publishedNotices[partition.ID]
+	allDrained := true
 	var backlogBytes int64
 	for rank := range partition.Replicas {
 		if status := d.repliesAndMarkers.getReplica(partition, rank); status != nil {
@@ -93,7 +93,8 @@ func (d *decision) haveSurvivorsDrained(placement ring.Placement, partition ring
 		progress = drainProgress{backlogBytes, d.now}
 		d.lostDrains[partition.ID] = progress
 	}
-	return allDrained || d.now.Sub(progress.changed) >= lostDrainTimeout
+	_, isPublished := d.publishedNotices[partition.ID]
+	return isPublished && (allDrained || d.now.Sub(progress.changed) >= lostDrainTimeout)
 }
 
 // raisePublishedThrough keeps queries reading the manifests for what partitions published, after they leave the read

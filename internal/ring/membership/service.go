@@ -45,7 +45,7 @@ type Config struct {
 	HasRetiredData func() bool
 	// CheckFault returns the node's local fault, during which it answers no poll and is not the controller. It may be nil.
 	CheckFault func() error
-	// Publish performs a publication for the controller. If it is nil, the bucket must hold no level-0 objects.
+	// Publish performs a publication for the controller.
 	Publish func(context.Context, controller.Publication) error
 	// RestoreRegistration calls ring.RestoreRegistration for this start. It may be nil.
 	RestoreRegistration func(context.Context) error
@@ -92,9 +92,6 @@ func New(config Config) *Service {
 	}
 	if config.CheckFault == nil {
 		config.CheckFault = func() error { return nil }
-	}
-	if config.Publish == nil {
-		config.Publish = func(context.Context, controller.Publication) error { return nil }
 	}
 	if config.GetBaselines == nil {
 		config.GetBaselines = func() controller.Baselines { return controller.Baselines{} }
