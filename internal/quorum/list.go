@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"ringlog/internal/catalog"
@@ -138,6 +139,9 @@ func (c *Client) listReadSet(ctx context.Context, r *ring.Ring, tenant string, t
 
 // addPartition adds the union of the responses of p's replicas.
 func (l *Listing) addPartition(p *ring.Partition, responses []listResponse) error {
+	if p.IsLost() {
+		l.PublishedThrough = math.MaxInt64 // The lost replicas may have published anything.
+	}
 	var recordIDs, coveredIDs, objectIDs model.IDSet
 	for _, response := range responses {
 		held := &response.Listing

@@ -89,7 +89,7 @@ func (l *Log) restoreEntries(recovered *segment, index []byte, visit func([]byte
 		if !ok {
 			break
 		}
-		if err := visit(key, Location{recovered.number, recovered.length, length}); err != nil {
+		if err := visit(key, Location{Segment: recovered.number, Offset: recovered.length, Length: length}); err != nil {
 			return err
 		}
 		recovered.liveCount++
