@@ -11,9 +11,10 @@ import (
 )
 
 var (
-	// documentFormat wraps the CBOR value of a page, a ledger, a version marker, or a root of the first release.
+	// documentFormat wraps the CBOR value of a ledger, a version marker, or a page or root of the first release.
 	documentFormat = envelope.Format{Magic: "RLC", Version: 1}
-	rootFormat     = envelope.Format{Magic: "RLC", Version: 2}
+	// manifestFormat wraps a page or a root.
+	manifestFormat = envelope.Format{Magic: "RLC", Version: 2}
 )
 
 func encodeValue(format envelope.Format, value any) ([]byte, error) {
@@ -73,11 +74,11 @@ func decodeRoot(data []byte) (root, uint64, error) {
 	if old, version, err := newCodec[rootVersion1](documentFormat).Decode(data); err == nil {
 		return root{Epoch: old.Epoch, MinEpoch: old.MinEpoch, Tree: old.Tree, Sources: old.Sources}, version, nil
 	}
-	return newCodec[root](rootFormat).Decode(data)
+	return newCodec[root](manifestFormat).Decode(data)
 }
 
 var (
-	rootCodec   = document.Codec[root]{Encode: newCodec[root](rootFormat).Encode, Decode: decodeRoot}
+	rootCodec   = document.Codec[root]{Encode: newCodec[root](manifestFormat).Encode, Decode: decodeRoot}
 	ledgerCodec = newCodec[model.IDSet](documentFormat)
 )
 

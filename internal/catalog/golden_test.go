@@ -35,7 +35,9 @@ func requireDocumentFormat[Value any](t *testing.T, name string, value Value) {
 // The documents are CBOR arrays in the order of Go fields, so moving or adding one of those changes the format.
 func TestVersion1Documents(t *testing.T) {
 	ids := model.IDSet{{Writer: goldenWriter, From: 1, To: 3}}
-	requireDocumentFormat(t, "v1.page", newGoldenPage())
+	if actual, err := decodePage("v1.page", goldentest.Read(t, "v1.page", nil)); err != nil || !reflect.DeepEqual(*actual, newGoldenPage()) {
+		t.Errorf("v1.page is %+v, with the error %v; expected %+v", actual, err, newGoldenPage())
+	}
 	requireDocumentFormat(t, "v1.ledger", versioned[model.IDSet]{Version: 6, Value: ids})
 	requireDocumentFormat(t, "v1.marker", uint64(6))
 }
@@ -48,6 +50,11 @@ func TestRootFormats(t *testing.T) {
 		t.Errorf("v1.root is %+v at version %d, with the error %v; expected %+v at version 6", actual, version, err, expected)
 	}
 	expected.RemovalCount = 4
+	object := &expected.Tree.Objects[0]
+	object.IsChecked = true
+	object.SummaryOffset = 950
+	object.SummaryLength = 42
+	object.PlacementKey = 77
 	goldentest.RequireCodec(t, "v2.root", expected, func(value root) ([]byte, error) { return rootCodec.Encode(value, 6) },
 		func(data []byte) (root, error) {
 			value, _, err := rootCodec.Decode(data)

@@ -53,8 +53,8 @@ func (r *root) getSourceIDs(partition model.PartitionID) model.IDSet {
 	return nil
 }
 
-// maxSources bounds root.Sources.
-const maxSources = 32
+// maxSources bounds root.Sources. It covers the largest shard.
+const maxSources = 1024
 
 // addSources replaces r.Sources, which it does not modify, and reports whether any of the added IDs is new.
 func (r *root) addSources(added []Source, published map[model.PartitionID]model.IDSet) (hasNewID bool) {

@@ -4,29 +4,75 @@ import (
 	"bytes"
 	"cmp"
 
+	"github.com/zeebo/xxh3"
+
+	"ringlog/internal/envelope"
 	"ringlog/internal/model"
 )
 
 // Object describes one data object of a tenant.
 type Object struct {
-	_  struct{} `cbor:",toarray"`
-	ID ObjectID
+	ID ObjectID `cbor:"1,keyasint"`
 	// Section is the only section of the object.
-	Section model.Section
+	Section model.Section `cbor:"2,keyasint"`
 	// Size is the length of the whole object in bytes.
-	Size int64
+	Size int64 `cbor:"3,keyasint"`
 	// MinKey <= key <= MaxKey holds for every stream key in the object. The bounds may be shortened, so they need not
 	// be valid stream keys. Set them with SetKeyBounds.
-	MinKey, MaxKey []byte
-	// SortedRun is shared by the objects that one merge wrote for one day. In ID.Sequence order, they hold one sorted
-	// sequence of entries without duplicates.
-	SortedRun uint64
+	MinKey []byte `cbor:"4,keyasint"`
+	MaxKey []byte `cbor:"5,keyasint"`
+	// SortedRun is shared by the objects that one merge wrote for one time window. In ID.Sequence order, they hold one
+	// sorted sequence of entries without duplicates.
+	SortedRun uint64 `cbor:"6,keyasint"`
 	// CreatedAt is in Unix seconds.
-	CreatedAt int64
+	CreatedAt int64 `cbor:"7,keyasint"`
 	// IsDense is set if the object has the encoding of the final form, and not the fast one.
-	IsDense bool
-	// IsSealed is set if the sorted run is too large for background compaction to merge again.
-	IsSealed bool
+	IsDense bool `cbor:"8,keyasint,omitempty"`
+	// IsSealed is set if background compaction never merges the object again.
+	IsSealed bool `cbor:"9,keyasint,omitempty"`
+	// IsChecked is set if the object shares no entry with any other checked object of the same manifest (I13).
+	IsChecked bool `cbor:"10,keyasint,omitempty"`
+	// SummaryOffset and SummaryLength locate the summary of the object's entries. The length is 0 if there is none.
+	SummaryOffset int64 `cbor:"11,keyasint,omitempty"`
+	SummaryLength int64 `cbor:"12,keyasint,omitempty"`
+	// PlacementKey is 0 unless the object's writer was chosen by it. Readers call GetPlacementKey.
+	PlacementKey uint64 `cbor:"13,keyasint,omitempty"`
+}
+
+// objectVersion1 is an Object in a page or a root of format 1.
+type objectVersion1 struct {
+	_                 struct{} `cbor:",toarray"`
+	ID                ObjectID
+	Section           model.Section
+	Size              int64
+	MinKey, MaxKey    []byte
+	SortedRun         uint64
+	CreatedAt         int64
+	IsDense, IsSealed bool
+}
+
+// UnmarshalCBOR decodes the map of format 2, or the array of format 1.
+func (o *Object) UnmarshalCBOR(data []byte) error {
+	const arrayMajorType = 4
+	if data[0]>>5 != arrayMajorType {
+		type objectWithoutMethods Object
+		return envelope.UnmarshalCBOR(data, (*objectWithoutMethods)(o))
+	}
+	var old objectVersion1
+	err := envelope.UnmarshalCBOR(data, &old)
+	*o = Object{
+		ID: old.ID, Section: old.Section, Size: old.Size, MinKey: old.MinKey, MaxKey: old.MaxKey, SortedRun: old.SortedRun,
+		CreatedAt: old.CreatedAt, IsDense: old.IsDense, IsSealed: old.IsSealed,
+	}
+	return err
+}
+
+// GetPlacementKey returns the hash from which the nodes that cache and scan the object follow.
+func (o *Object) GetPlacementKey() uint64 {
+	if o.PlacementKey != 0 {
+		return o.PlacementKey
+	}
+	return xxh3.HashSeed(o.ID.Writer[:], o.ID.Sequence)
 }
 
 // Key returns the bucket key of the object.

@@ -80,14 +80,24 @@ func (s *Store) readPage(ctx context.Context, key string) (*page, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read manifest page: %w", err)
 	}
+	return decodePage(key, data)
+}
+
+func decodePage(key string, data []byte) (*page, error) {
 	loaded := new(page)
-	return loaded, decodeDocument(key, data, loaded)
+	if decodeValue(documentFormat, data, loaded) == nil {
+		return loaded, nil
+	}
+	if err := decodeValue(manifestFormat, data, loaded); err != nil {
+		return nil, fmt.Errorf("decode object %s: %w", key, err)
+	}
+	return loaded, nil
 }
 
 func (s *Store) putPage(ctx context.Context, tenant string, epoch uint64, content *page) (pageReference, error) {
 	reference := content.summarize()
 	reference.ID = s.allocateID(epoch)
-	data, err := encodeDocument(content)
+	data, err := encodeValue(manifestFormat, content)
 	if err != nil {
 		return reference, err
 	}

@@ -97,9 +97,12 @@ type Change struct {
 	Sources []Source
 	// Published holds subsets of the partitions' ledgers. The manifest need not remember these sources.
 	Published map[model.PartitionID]model.IDSet
+	// Probed holds checked objects with which the checked objects of Add are known to share no entry.
+	Probed []Object
 }
 
-// Commit applies change atomically. It returns the keys that became unreferenced, which the caller may delete after
+// Commit applies change atomically. An added object loses IsChecked if it may share an entry with a checked one (T8).
+// It returns the keys that became unreferenced, which the caller may delete after
 // the deletion delay. After any error the change may have applied, or may still apply, so the
 // added objects must be left to garbage collection.
 func (t *Transaction) Commit(ctx context.Context, change Change) (obsoleteKeys []string, err error) {
@@ -165,9 +168,12 @@ func (m *Manifest) applyChange(ctx context.Context, change Change) (*root, []str
 	if len(change.Remove) > 0 {
 		next.RemovalCount++
 	}
+	added, err := m.uncheckConflicts(ctx, change)
+	if err != nil {
+		return nil, nil, err
+	}
 	editor := treeEditor{base: m}
-	var err error
-	if next.Tree, err = editor.editRoot(ctx, change.Add, change.Remove); err != nil {
+	if next.Tree, err = editor.editRoot(ctx, added, change.Remove); err != nil {
 		return nil, nil, err
 	}
 	return &next, editor.replacedPages, nil

@@ -1,0 +1,63 @@
+package catalog
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"ringlog/internal/model"
+)
+
+// The checked objects of one root share no entry (I13), so a count adds their summaries without merging anything.
+//
+// A writer lists the checked objects of a root that it has read from the bucket (T10), and omits their entries from its
+// output. Another writer may commit a copy meanwhile. The commit therefore compares the output with the root that it
+// replaces, and this is the only place that enforces I13: an object stays checked only if it was probed against every
+// checked object that overlaps it in keys and time. Otherwise it is committed unchecked, which is always safe, so two
+// writers never starve each other. A later merge checks it.
+
+// ListCheckedObjects returns the checked objects that overlap timeRange, except those in excluded.
+func (m *Manifest) ListCheckedObjects(ctx context.Context, timeRange model.TimeRange, excluded []Object) ([]Object, error) {
+	isExcluded := make(map[ObjectID]bool, len(excluded))
+	for index := range excluded {
+		isExcluded[excluded[index].ID] = true
+	}
+	objects, err := m.ListObjects(ctx, timeRange)
+	return slices.DeleteFunc(objects, func(object Object) bool { return !object.IsChecked || isExcluded[object.ID] }), err
+}
+
+// Overlaps reports whether the key bounds and time ranges of o and other allow a common entry.
+func (o *Object) Overlaps(other *Object) bool {
+	return o.Section.TimeRange.Overlaps(other.Section.TimeRange) &&
+		bytes.Compare(o.MinKey, other.MaxKey) <= 0 && bytes.Compare(other.MinKey, o.MaxKey) <= 0
+}
+
+// AreChecked reports whether objects is not empty, and all its elements are checked.
+func AreChecked(objects []Object) bool {
+	return len(objects) > 0 && !slices.ContainsFunc(objects, func(object Object) bool { return !object.IsChecked })
+}
+
+// uncheckConflicts returns the objects that change adds to m.
+func (m *Manifest) uncheckConflicts(ctx context.Context, change Change) ([]Object, error) {
+	timeRange := model.EmptyTimeRange
+	for index := range change.Add {
+		if change.Add[index].IsChecked {
+			timeRange = timeRange.Union(change.Add[index].Section.TimeRange)
+		}
+	}
+	// A merge of checked objects needs no probe, because it commits only while m still lists all of them (T14).
+	if timeRange.IsEmpty() || len(change.Sources) == 0 && AreChecked(change.Remove) {
+		return change.Add, nil
+	}
+	unprobed, err := m.ListCheckedObjects(ctx, timeRange, slices.Concat(change.Probed, change.Remove))
+	if err != nil {
+		return nil, err
+	}
+	added := slices.Clone(change.Add)
+	for index := range added {
+		if slices.ContainsFunc(unprobed, func(other Object) bool { return added[index].Overlaps(&other) }) {
+			added[index].IsChecked = false
+		}
+	}
+	return added, nil
+}
