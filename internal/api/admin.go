@@ -104,7 +104,7 @@ func (s *server) serveClusterFlush(writer http.ResponseWriter, request *http.Req
 }
 
 func (s *server) serveCompact(writer http.ResponseWriter, request *http.Request) error {
-	parameters := parseParameters(writer, request)
+	parameters := s.parseParameters(writer, request)
 	deletionDelay := parameters.getDuration("deletion_delay", s.DefaultDeletionDelay)
 	if parameters.err != nil {
 		return parameters.err

@@ -40,8 +40,8 @@ func servePatterns(writer http.ResponseWriter, request *http.Request, _ string) 
 	return nil
 }
 
-func serveFormatQuery(writer http.ResponseWriter, request *http.Request, _ string) error {
-	parameters := parseParameters(writer, request)
+func (s *server) serveFormatQuery(writer http.ResponseWriter, request *http.Request, _ string) error {
+	parameters := s.parseParameters(writer, request)
 	query := parameters.getQuery()
 	if parameters.err == nil {
 		return writeJSON(writer, request, map[string]string{"status": "success", "data": query.String()})

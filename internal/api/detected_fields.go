@@ -128,7 +128,7 @@ func uniteTypes(known, added fieldType) fieldType {
 
 // serveDetectedFields lists the values of the field in the path, or the fields if the path has none.
 func (s *server) serveDetectedFields(writer http.ResponseWriter, request *http.Request, tenantID string) error {
-	parameters := parseParameters(writer, request)
+	parameters := s.parseParameters(writer, request)
 	query := parameters.getQuery()
 	start, end := parameters.getRange(defaultQueryRange)
 	limit := parameters.getInteger("limit", parameters.getInteger("field_limit", defaultFieldLimit, 1), 1)

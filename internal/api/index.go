@@ -41,7 +41,7 @@ func (p *parameters) getSelectorRequest(tenantID string) querier.StreamRequest {
 }
 
 func (s *server) serveIndexStats(writer http.ResponseWriter, request *http.Request, tenantID string) error {
-	parameters := parseParameters(writer, request)
+	parameters := s.parseParameters(writer, request)
 	streamRequest := parameters.getSelectorRequest(tenantID)
 	if parameters.err != nil {
 		return parameters.err
@@ -56,7 +56,7 @@ func (s *server) serveIndexStats(writer http.ResponseWriter, request *http.Reque
 }
 
 func (s *server) serveDetectedLabels(writer http.ResponseWriter, request *http.Request, tenantID string) error {
-	parameters := parseParameters(writer, request)
+	parameters := s.parseParameters(writer, request)
 	streamRequest := parameters.getSelectorRequest(tenantID)
 	if parameters.err != nil {
 		return parameters.err
@@ -115,7 +115,7 @@ func (p *parameters) getVolumeGrouping(selector model.Selector) querier.VolumeGr
 // newVolumeHandler returns the handler of index/volume for a vector, and of index/volume_range for a matrix.
 func (s *server) newVolumeHandler(resultType logql.ResultType) tenantHandler {
 	return func(writer http.ResponseWriter, request *http.Request, tenantID string) error {
-		parameters := parseParameters(writer, request)
+		parameters := s.parseParameters(writer, request)
 		selector := parameters.getSelector()
 		start, end := parameters.getRange(defaultQueryRange)
 		volumeRequest := querier.VolumeRequest{

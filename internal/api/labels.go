@@ -29,7 +29,7 @@ func (p *parameters) getStreamRequest(tenantID string, defaultSince time.Duratio
 
 // serveLabels lists the values of the label in the path, or the label names if the path has none.
 func (s *server) serveLabels(writer http.ResponseWriter, request *http.Request, tenantID string) (err error) {
-	parameters := parseParameters(writer, request)
+	parameters := s.parseParameters(writer, request)
 	streamRequest := parameters.getStreamRequest(tenantID, defaultLabelRange, "query")
 	if parameters.err != nil {
 		return parameters.err
@@ -48,7 +48,7 @@ func (s *server) serveLabels(writer http.ResponseWriter, request *http.Request, 
 }
 
 func (s *server) serveSeries(writer http.ResponseWriter, request *http.Request, tenantID string) error {
-	parameters := parseParameters(writer, request)
+	parameters := s.parseParameters(writer, request)
 	streamRequest := parameters.getStreamRequest(tenantID, defaultQueryRange, "match[]", "match")
 	if parameters.err != nil {
 		return parameters.err

@@ -25,7 +25,7 @@ type parameters struct {
 }
 
 // parseParameters reads the URL query and a form-encoded body.
-func parseParameters(writer http.ResponseWriter, request *http.Request) *parameters {
+func (s *server) parseParameters(writer http.ResponseWriter, request *http.Request) *parameters {
 	request.Body = http.MaxBytesReader(writer, request.Body, maxFormBytes)
 	err := request.ParseForm()
 	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
@@ -33,7 +33,7 @@ func parseParameters(writer http.ResponseWriter, request *http.Request) *paramet
 	} else if err != nil {
 		err = status.Errorf(status.InvalidArgument, "invalid parameter encoding: %w", err)
 	}
-	return &parameters{values: request.Form, now: time.Now().UnixNano(), err: err}
+	return &parameters{values: request.Form, now: s.Clock.Now().UnixNano(), err: err}
 }
 
 // fail records an InvalidArgument error, unless there is an earlier one.

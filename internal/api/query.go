@@ -52,7 +52,7 @@ func parseDirection(text string) (querier.Direction, error) {
 }
 
 func (s *server) serveQueryRange(writer http.ResponseWriter, request *http.Request, tenantID string) error {
-	parameters := parseParameters(writer, request)
+	parameters := s.parseParameters(writer, request)
 	query := parameters.getQuery()
 	start, end := parameters.getRange(defaultQueryRange)
 	if parameters.err != nil {
@@ -86,7 +86,7 @@ func (s *server) serveQueryRange(writer http.ResponseWriter, request *http.Reque
 }
 
 func (s *server) serveInstantQuery(writer http.ResponseWriter, request *http.Request, tenantID string) error {
-	parameters := parseParameters(writer, request)
+	parameters := s.parseParameters(writer, request)
 	query := parameters.getQuery()
 	instant := parameters.getTime("time", parameters.now)
 	if parameters.err != nil {

@@ -37,7 +37,7 @@ func (s *server) registerRoutes() {
 	s.handleRead("/detected_fields", s.serveDetectedFields)
 	s.handleRead("/detected_field/{name}/values", s.serveDetectedFields)
 	s.handleRead("/patterns", servePatterns)
-	s.handleRead("/format_query", serveFormatQuery)
+	s.handleRead("/format_query", s.serveFormatQuery)
 	s.handleRead("/drilldown-limits", s.serveDrilldownLimits)
 	// serveTail authorizes the request itself, since a browser sends its credentials as subprotocols.
 	s.handle("GET "+lokiPrefix+"/tail", writeTextError, s.serveTail)

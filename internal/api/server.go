@@ -2,6 +2,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -13,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"ringlog/internal/admin"
+	"ringlog/internal/clock"
 	"ringlog/internal/model"
 	"ringlog/internal/query/querier"
 	"ringlog/internal/query/tail"
@@ -64,6 +66,8 @@ type Config struct {
 	Tails       *tail.Service
 	Querier     *querier.Querier
 	Distributor *distributor.Distributor
+	// Clock defaults to clock.System.
+	Clock clock.Source
 	// DefaultDeletionDelay applies to a compaction request without the parameter deletion_delay.
 	DefaultDeletionDelay time.Duration
 	Logger               *slog.Logger
@@ -91,6 +95,7 @@ func NewHandler(config Config) http.Handler { return newServer(config).mux }
 func ListRoutes() []string { return newServer(Config{Registry: prometheus.NewRegistry()}).routes }
 
 func newServer(config Config) *server {
+	config.Clock = cmp.Or(config.Clock, clock.System)
 	s := &server{
 		Config: config,
 		mux:    http.NewServeMux(),
@@ -141,6 +146,9 @@ func (s *server) handleTenant(pattern string, scope tenant.Scope, writeError err
 	s.handle(pattern, writeError, func(writer http.ResponseWriter, request *http.Request) error {
 		tenantID, err := s.Access.authorizeTenant(request, scope)
 		if err != nil {
+			return err
+		}
+		if err := s.Clock.WaitUntilTrusted(request.Context()); err != nil {
 			return err
 		}
 		return serve(writer, request, tenantID)

@@ -74,7 +74,10 @@ func (s *server) serveTail(writer http.ResponseWriter, request *http.Request) er
 	if err != nil {
 		return err
 	}
-	parameters := parseParameters(writer, request)
+	if err := s.Clock.WaitUntilTrusted(request.Context()); err != nil {
+		return err
+	}
+	parameters := s.parseParameters(writer, request)
 	tailRequest := tail.Request{
 		Tenant: tenantID, Query: parameters.getQuery(),
 		Start: parameters.getTime("start", parameters.getTimeBefore(parameters.now, defaultQueryRange)),

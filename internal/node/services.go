@@ -106,7 +106,7 @@ func (n *node) runServices(ctx context.Context) (err error) {
 	n.setHandler(api.NewHandler(api.Config{
 		Access: access, Node: s, Rings: s.rings, Membership: s.rings, Tenants: s.tenants, Distributor: s.distributor, Querier: s.querier,
 		Tails:                tail.New(tail.Config{Querier: s.querier, MemoryBytes: splitMemoryLimit(n.config.MemoryLimit).tail, Registerer: n.registry}),
-		DefaultDeletionDelay: n.config.DeletionDelay, Logger: s.logger, Registry: n.registry,
+		DefaultDeletionDelay: n.config.DeletionDelay, Clock: s.clock, Logger: s.logger, Registry: n.registry,
 	}))
 	return group.Wait()
 }
@@ -180,12 +180,12 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 	replicas := ingester.NewClient(s.client, s.rings)
 	s.distributor = distributor.New(distributor.Config{
 		NodeID: s.identity.ID, Rings: s.rings, Server: s.server, Client: s.client, Appender: replicas,
-		GetLimits: s.tenants.GetLimits, Now: s.clock.Now, MemoryBytes: budgets.distributor, Registerer: n.registry,
+		GetLimits: s.tenants.GetLimits, Clock: s.clock, MemoryBytes: budgets.distributor, Registerer: n.registry,
 		PartitionBytesPerSecond: cmp.Or(n.config.Controller.PartitionBytesPerSecond, controller.DefaultPartitionBytesPerSecond),
 	})
 	querierConfig := querier.Config{
 		NodeID: s.identity.ID, Server: s.server, Client: s.client, Rings: s.rings, Lister: replicas, Catalog: s.catalog,
-		Bucket: s.bucket.Sharded, GetRetention: s.getRetention, MemoryBytes: budgets.querier,
+		Bucket: s.bucket.Sharded, Clock: s.clock, GetRetention: s.getRetention, MemoryBytes: budgets.querier,
 		Timeout: n.config.QueryTimeout, MaxSeries: n.config.MaxQuerySeries, Logger: s.logger, Registerer: n.registry,
 	}
 	if s.disk != nil {

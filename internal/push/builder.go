@@ -72,10 +72,15 @@ type streamObject struct {
 }
 
 func (b *builder) reset(request *Request, limits Limits, sizeLimit int) {
-	now := request.Arrival * int64(time.Microsecond)
+	earliest := request.Arrival * int64(time.Microsecond)
+	latest := earliest
+	if !limits.LatestTime.IsZero() {
+		earliest = min(earliest, limits.EarliestTime.UnixNano())
+		latest = max(latest, limits.LatestTime.UnixNano())
+	}
 	*b = builder{
 		limits: limits, sizeLimit: sizeLimit, storageLimit: sizeLimit, arrival: request.Arrival,
-		validRange: model.TimeRange{Min: max(now-int64(limits.Retention), 0), Max: now + int64(MaxFutureSkew)},
+		validRange: model.TimeRange{Min: max(earliest-int64(limits.Retention), 0), Max: latest + int64(MaxFutureSkew)},
 		storage:    b.storage[:0], scratch: b.scratch[:0], labels: b.labels[:0], pairs: b.pairs[:0],
 		streams: b.streams[:0], entries: b.entries[:0], runBuffers: b.runBuffers,
 	}

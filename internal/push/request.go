@@ -38,6 +38,8 @@ type Limits struct {
 	MaxLineBytes int
 	// MaxMetadataBytes and MaxMetadataPairs limit the structured metadata of one entry.
 	MaxMetadataBytes, MaxMetadataPairs int
+	// EarliestTime and LatestTime, if set, bound the current time. A timestamp is valid by any time between them.
+	EarliestTime, LatestTime time.Time
 }
 
 // Format is the message format of a body. The numbers are sent between nodes.

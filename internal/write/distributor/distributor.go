@@ -6,6 +6,7 @@
 package distributor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,9 +16,11 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"ringlog/internal/clock"
 	"ringlog/internal/model"
 	"ringlog/internal/push"
 	"ringlog/internal/quorum"
+	"ringlog/internal/recovery"
 	"ringlog/internal/ring"
 	"ringlog/internal/sched/cpuload"
 	"ringlog/internal/sched/fairqueue"
@@ -48,8 +51,8 @@ type Config struct {
 	Client    *transport.Client
 	Appender  Appender
 	GetLimits func(tenant string) tenant.Limits
-	// Now returns the corrected time of day (I11). The default is time.Now.
-	Now func() time.Time
+	// Clock defaults to clock.System.
+	Clock clock.Source
 	// GetLoad returns this node's CPU utilization, from 0 to 1. The default measures the process.
 	GetLoad func() float64
 	// PartitionBytesPerSecond is the raw rate of one tenant for which one partition of its shard is used.
@@ -87,9 +90,7 @@ type Distributor struct {
 
 // New returns a distributor, and registers its RPC methods. Every node runs one, whatever its roles.
 func New(config Config) *Distributor {
-	if config.Now == nil {
-		config.Now = time.Now
-	}
+	config.Clock = cmp.Or(config.Clock, clock.System)
 	if config.GetLoad == nil {
 		config.GetLoad = new(cpuload.Meter).GetLoad
 	}
@@ -166,7 +167,7 @@ func (d *Distributor) Push(ctx context.Context, request Request) (push.Rejection
 	defer releaseBuffer(body)
 	j.request.Body, j.bodyBytes, j.start = *body, int64(len(*body)), time.Now().Add(-j.memoryWaitTime)
 	// Arrival excludes the upload, so that every entry is acknowledged within pushTimeout of it. Live tail needs that.
-	j.request.Arrival = push.NextArrival(d.config.Now())
+	j.request.Arrival = push.NextArrival(d.config.Clock.Now())
 	ctx, cancel := context.WithDeadline(ctx, j.start.Add(pushTimeout))
 	defer cancel()
 	return d.routeInWindow(ctx, j)
@@ -197,7 +198,8 @@ type pushJob struct {
 }
 
 // process decodes, admits and stores a push on this node.
-func (d *Distributor) process(ctx context.Context, j *pushJob) (push.Rejection, error) {
+func (d *Distributor) process(ctx context.Context, j *pushJob) (_ push.Rejection, err error) {
+	defer recovery.RecoverTo(&err)
 	sizeLimit, err := push.EstimateSize(&j.request)
 	var encoded encodedPush
 	if err == nil {
@@ -269,6 +271,7 @@ func (d *Distributor) encode(ctx context.Context, j *pushJob, sizeLimit int) (en
 	batch, err := decoder.Decode(&j.request, push.Limits{
 		Retention: j.limits.Retention, MaxLineBytes: j.limits.MaxLineBytes,
 		MaxMetadataBytes: j.limits.MaxMetadataBytes, MaxMetadataPairs: j.limits.MaxMetadataPairs,
+		EarliestTime: d.config.Clock.GetEarliestTime(), LatestTime: d.config.Clock.GetLatestTime(),
 	}, sizeLimit)
 	if err != nil || batch.EntryCount == 0 {
 		return encodedPush{rejection: batch.Rejection}, err

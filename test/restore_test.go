@@ -1,0 +1,127 @@
+package test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net/http"
+	"os/exec"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+
+	"ringlog/internal/bucket"
+	"ringlog/internal/localcluster"
+	"ringlog/internal/localcluster/clustertest"
+)
+
+// copyBucket copies the result of transform for each object to the prefix drill of the same bucket.
+func (c testCluster) copyBucket(t *testing.T, transform func([]byte) []byte) localcluster.ExternalBucket {
+	t.Helper()
+	// The nodes are paused, so that the copy is of one instant.
+	for _, node := range c.Nodes {
+		requireNoError(t, node.Signal(syscall.SIGSTOP))
+		defer func() { requireNoError(t, node.Signal(syscall.SIGCONT)) }()
+	}
+	external := localcluster.ExternalBucket{URL: strings.Replace(c.BucketURL, "?", "/drill?", 1), CredentialsFile: c.CredentialsFile}
+	original := c.openBucket(t)
+	copied, err := bucket.Open(bucket.Config{URL: external.URL, CredentialsFile: external.CredentialsFile})
+	requireNoError(t, err)
+	for _, key := range listKeys(t, original, "") {
+		data, _, err := original.Get(t.Context(), key, "")
+		requireNoError(t, err)
+		requireNoError(t, copied.Put(t.Context(), key, transform(data)))
+	}
+	return external
+}
+
+func TestCopyOfBucketStartsOnlyAfterRestore(t *testing.T) {
+	t.Parallel()
+	production := startCluster(t, localcluster.Config{NodeCount: 3})
+	productionClient := production.getClient(t, 0, "acme")
+	pushLine := func(client apiClient, line string) { client.push(newStream(labels{"app": "a"}, baseTime, line)) }
+	pushLine(productionClient, "compacted")
+	production.flush(t)
+	production.compact(t, 0)
+	pushLine(productionClient, "flushed")
+	production.flush(t)
+
+	external := production.copyBucket(t, bytes.Clone)
+	ctx, cancel := context.WithTimeout(t.Context(), startTimeout)
+	defer cancel()
+	basePort, err := clustertest.FindFreeBasePort(3)
+	requireNoError(t, err)
+	config := localcluster.Config{Executable: getBinaryPath(t), DataDirectory: t.TempDir(), NodeCount: 3, BasePort: basePort, ExternalBucket: &external}
+	if _, err := localcluster.Start(ctx, config); err == nil || !strings.Contains(err.Error(), "ringlog admin restore") {
+		t.Fatalf("expected the nodes to refuse the copy, actual error %v", err)
+	}
+	restoreArguments := []string{"restore", "--bucket-credentials-file", external.CredentialsFile, "--bucket"}
+	production.runAdmin(t, append(restoreArguments, production.BucketURL)...).requireExit(1, "--force")
+	production.runAdmin(t, append(restoreArguments, external.URL)...).requireExit(0)
+	started, err := localcluster.Start(ctx, config)
+	requireNoError(t, err)
+	defer func() {
+		clustertest.ReportLogsOnFailure(t, started)
+		requireNoError(t, started.Stop())
+	}()
+
+	drillClient := testCluster{started}.getClient(t, 0, "acme")
+	waitUntil(t, "the copy answers", func() bool { return drillClient.get("query_range", `query={app="a"}`).statusCode == http.StatusOK })
+	pushLine(drillClient, "drill")
+	pushLine(productionClient, "production")
+	requireEqual(t, []string{"compacted", "flushed", "drill"}, drillClient.queryLines(`{app="a"}`))
+	requireEqual(t, []string{"compacted", "flushed", "production"}, productionClient.queryLines(`{app="a"}`))
+	requireEqual(t, nil, testCluster{started}.verifyBucket(t).Problems)
+	for _, drillNode := range started.Nodes {
+		if log := drillNode.ReadLogTail(1000); strings.Contains(log, "wrong RPC target") {
+			t.Errorf("%s has dialed the original cluster:\n%s", drillNode.ID, log)
+		}
+	}
+}
+
+// runNodeUntilExit starts a further node with an empty directory, and returns its output.
+func (c testCluster) runNodeUntilExit(t *testing.T, bucketURL string) string {
+	t.Helper()
+	port, err := clustertest.FindFreeBasePort(1)
+	requireNoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), startTimeout)
+	defer cancel()
+	output, _ := exec.CommandContext(ctx, getBinaryPath(t), "serve", "--local-cluster", "--node-id=further", "--data-dir", t.TempDir(),
+		fmt.Sprint("--http-addr=127.0.0.1:", port), fmt.Sprint("--rpc-addr=127.0.0.1:", port+1),
+		"--bucket", bucketURL, "--bucket-credentials-file", c.CredentialsFile).CombinedOutput()
+	return string(output)
+}
+
+// The identity in this copy lists the copy's URL, as it does when one URL leads to two stores.
+func TestRunningNodesExposeACopyWithTheirURL(t *testing.T) {
+	t.Parallel()
+	production := startCluster(t, localcluster.Config{NodeCount: 3})
+	copied := production.copyBucket(t, func(data []byte) []byte {
+		return regexp.MustCompile(`"path":"[^"]+`).ReplaceAll(data, []byte("$0/drill"))
+	})
+	if output := production.runNodeUntilExit(t, copied.URL); !strings.Contains(output, "runs on another copy") {
+		t.Fatalf("expected the node to refuse the copy, actual output:\n%s", output)
+	}
+}
+
+func TestMissingIdentityNeedsRebind(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{NodeCount: 3, ServeArguments: []string{"--rpc-tls"}})
+	client := cluster.getClient(t, 0, "acme")
+	client.push(newStream(labels{"app": "a"}, baseTime, "line"))
+	requireNoError(t, cluster.openBucket(t).Delete(t.Context(), "cluster/id.json"))
+	cluster.runAdmin(t, "verify").requireExit(1, "cluster/id.json")
+	for _, node := range cluster.Nodes {
+		node.Kill()
+	}
+	startResult := make(chan error, 1)
+	go func() { startResult <- localcluster.StartProcesses(t.Context(), cluster.Nodes...) }()
+	waitUntil(t, "the node names the missing object", func() bool {
+		answer, err := client.trySend(http.MethodGet, "/ready", nil)
+		return err == nil && answer.statusCode == http.StatusServiceUnavailable && strings.Contains(string(answer.body), "cluster/id.json")
+	})
+	cluster.runAdmin(t, append([]string{"rebind"}, cluster.getBucketArguments()...)...).requireExit(0)
+	requireNoError(t, <-startResult)
+	requireEqual(t, []string{"line"}, client.queryLines(`{app="a"}`))
+}
