@@ -10,7 +10,7 @@ import (
 
 	"ringlog/internal/bench/objstore"
 	"ringlog/internal/httpserver"
-	"ringlog/internal/sched/cpuload"
+	"ringlog/internal/sched"
 )
 
 func newObjstoreCommand() *cobra.Command {
@@ -36,7 +36,7 @@ func newObjstoreCommand() *cobra.Command {
 			}
 			logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
 			logger.Info("object store is ready", "address", listener.Addr(), "bucket", config.BucketName, "credentials_file", credentialsFile)
-			go cpuload.AdaptProcessorCount(command.Context())
+			go sched.AdaptProcessorCount(command.Context())
 			return httpserver.Serve(command.Context(), listener, server, logger)
 		},
 	}

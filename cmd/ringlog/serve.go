@@ -13,12 +13,12 @@ import (
 	"ringlog/internal/query/querier"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/controller"
-	"ringlog/internal/sched/cpuload"
+	"ringlog/internal/sched"
 	"ringlog/internal/storage/compactor"
 )
 
 func newServeCommand() *cobra.Command {
-	config := node.Config{MemoryLimit: node.DefaultMemoryLimit, Controller: controller.Config{PartitionBytesPerSecond: controller.DefaultPartitionBytesPerSecond}}
+	config := node.Config{Controller: controller.Config{PartitionBytesPerSecond: controller.DefaultPartitionBytesPerSecond}}
 	var logLevel slog.Level
 	command := &cobra.Command{
 		Use:   "serve",
@@ -34,9 +34,12 @@ func newServeCommand() *cobra.Command {
 			if !command.Flags().Changed("zone") && httpserver.IsLoopback(config.RPCAddress) {
 				config.Zone = "default"
 			}
+			if !command.Flags().Changed("memory-limit") {
+				config.MemoryLimit = node.GetDefaultMemoryLimit(config.IsLocalCluster)
+			}
 			// Operators send SIGHUP to reload files, which a node does by itself.
 			signal.Ignore(syscall.SIGHUP)
-			go cpuload.AdaptProcessorCount(command.Context())
+			go sched.AdaptProcessorCount(command.Context())
 			return node.Run(command.Context(), config)
 		},
 	}
@@ -66,7 +69,7 @@ func addNodeFlags(flags *pflag.FlagSet, config *node.Config) {
 	cobra.CheckErr(flags.MarkHidden("local-cluster"))
 	flags.StringVar(&config.OperatorTokenFile, "operator-token-file", "", "file with a token that grants access to /admin, /metrics and /debug/pprof")
 	flags.StringSliceVar(&config.AllowedHosts, "allowed-hosts", nil, "further Host `names` that --auth=header accepts on loopback, for a local gateway")
-	flags.Var((*byteSize)(&config.MemoryLimit), "memory-limit", "limit on the resident memory, at least 256MiB")
+	flags.Var((*byteSize)(&config.MemoryLimit), "memory-limit", "limit on the resident memory, at least 256MiB (default the limit of the cgroup, or else 1GiB)")
 	flags.Var((*byteSize)(&config.DiskLimit), "disk-limit", "limit on the unflushed data; 0 means the free disk space")
 	flags.DurationVar(&config.Policy.FlushAge, "flush-interval", 0, "age at which data is flushed to the bucket (default 1m)")
 	flags.DurationVar(&config.Policy.PublishAge, "publish-interval", 0, "age at which flushed data is split by tenant (default 30m)")

@@ -7,12 +7,14 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+
+	"ringlog/internal/memory"
 )
 
 const (
-	// DefaultMemoryLimit applies without --memory-limit.
-	DefaultMemoryLimit = 1 << 30
-	minMemoryLimit     = 256 << 20
+	minMemoryLimit = 256 << 20
 	// unmanagedMemoryBytes is the resident memory outside the Go runtime's accounting: mostly the binary's pages.
 	unmanagedMemoryBytes = 24 << 20
 	// maxCollectionHeadroom limits the garbage that a small heap accumulates between collections.
@@ -26,6 +28,16 @@ const (
 	maxIdleAllocationBytes = 8 << 20
 	minReleasedBytes       = 24 << 20
 )
+
+// GetDefaultMemoryLimit returns the memory limit of the process's cgroup, or memory.DefaultLimitBytes if it has none or
+// shares it with the other nodes of a local cluster.
+func GetDefaultMemoryLimit(isLocalCluster bool) int64 {
+	limit, err := memlimit.FromCgroup()
+	if err != nil || isLocalCluster {
+		return memory.DefaultLimitBytes
+	}
+	return int64(limit)
+}
 
 // memoryBudgets divides a node's memory limit, in bytes.
 type memoryBudgets struct {

@@ -17,11 +17,13 @@ import (
 	"ringlog/internal/catalog"
 	"ringlog/internal/clock"
 	"ringlog/internal/clock/peerclock"
+	"ringlog/internal/memory"
 	"ringlog/internal/query/querier"
 	"ringlog/internal/query/tail"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/controller"
 	"ringlog/internal/ring/membership"
+	"ringlog/internal/sched"
 	"ringlog/internal/storage/compactor"
 	"ringlog/internal/tenant"
 	"ringlog/internal/transport"
@@ -38,6 +40,9 @@ type services struct {
 	readiness   readiness
 	logger      *slog.Logger
 	memoryLimit int64
+
+	scheduler *sched.Scheduler
+	memory    *memory.Manager
 
 	clock   *clock.Clock
 	bucket  *bucket.Client
@@ -60,6 +65,11 @@ type services struct {
 func (n *node) runServices(ctx context.Context) (err error) {
 	s := &services{identity: n.identity, startToken: rand.Text(), logger: n.config.Logger, memoryLimit: n.config.MemoryLimit}
 	s.clock = n.newClock(s)
+	s.scheduler = sched.New(sched.GetCoreCount())
+	s.scheduler.RegisterMetrics(n.registry)
+	s.memory = memory.NewManager(n.config.MemoryLimit)
+	s.memory.RegisterMetrics(n.registry)
+	defer s.memory.Close()
 	defer s.close()
 	if err := n.openResources(ctx, s); err != nil {
 		return err

@@ -4,24 +4,31 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+	"unsafe"
 )
 
-func TestBufferIsReusedOnceAndOnlyUntilItExpires(t *testing.T) {
+func TestCapacityCoversRequestAfterPutOfAnySize(t *testing.T) {
+	for _, capacity := range []int{1023, 1024, 1025, 3000, 1 << 22, 1<<22 + 1, 9 << 20} {
+		Put(make([]byte, 7, capacity-1))
+		actual := Grow([]byte("text"), capacity)
+		if string(actual) != "text" || cap(actual) < capacity || cap(actual) >= 2*capacity {
+			t.Errorf("capacity %d: actual content %q and capacity %d", capacity, actual, cap(actual))
+		}
+	}
+}
+
+func TestLargeBufferIsReusedUntilIdleTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var pool Pool
-		buffer := make([]byte, 10, 1000)
-		pool.Put(buffer)
-		pool.Put(make([]byte, 500))
-		if actual := pool.Get(100); len(actual) != 0 || cap(actual) != 1000 {
-			t.Errorf("Get returned length %d and capacity %d, expected 0 and 1000", len(actual), cap(actual))
+		const capacity = 40 << 20
+		first := Get(capacity)
+		Put(first)
+		if unsafe.SliceData(Get(capacity+1)) != unsafe.SliceData(first) {
+			t.Error("expected the returned buffer")
 		}
-		if actual := cap(pool.Get(80)); actual != 90 {
-			t.Errorf("a second Get returned capacity %d, expected a new buffer of 90", actual)
-		}
-		pool.Put(buffer)
-		time.Sleep(2 * idleTimeout)
-		if actual := cap(pool.Get(80)); actual != 90 {
-			t.Errorf("Get after the timeout returned capacity %d, expected a new buffer of 90", actual)
+		Put(first)
+		time.Sleep(idleTimeout + time.Second)
+		if unsafe.SliceData(Get(capacity)) == unsafe.SliceData(first) {
+			t.Error("expected a new buffer after idleTimeout")
 		}
 	})
 }

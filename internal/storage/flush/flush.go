@@ -58,9 +58,8 @@ type Config struct {
 
 // Flusher uploads level-0 objects. It is safe for concurrent use.
 type Flusher struct {
-	config       Config
-	flushBuffers bufferpool.Pool
-	flushShare   cpuload.Share
+	config     Config
+	flushShare cpuload.Share
 	// lastFlushEnd is in Unix nanoseconds.
 	lastFlushEnd  atomic.Int64
 	isFlushBehind atomic.Bool
@@ -86,7 +85,7 @@ func (f *Flusher) Flush(ctx context.Context, partition model.PartitionID, id mod
 	for _, tenant := range tenants {
 		sizeHint += tenant.SizeHint
 	}
-	writer := block.NewObjectWriter(f.flushBuffers.Get(sizeHint+sizeHint/8), merge.FastOptions)
+	writer := block.NewObjectWriter(bufferpool.Get(sizeHint+sizeHint/8), merge.FastOptions)
 	var duplicateCount int64
 	for _, tenant := range tenants {
 		count, err := f.flushTenant(ctx, writer, tenant)
@@ -100,7 +99,7 @@ func (f *Flusher) Flush(ctx context.Context, partition model.PartitionID, id mod
 	if err != nil {
 		return model.Level0Object{}, fmt.Errorf("flush %s: %w", key, err)
 	}
-	defer f.flushBuffers.Put(data)
+	defer bufferpool.Put(data)
 	if err := f.config.Bucket.Put(ctx, key, data); err != nil {
 		return model.Level0Object{}, err
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"ringlog/internal/memory/bufferpool"
 	"ringlog/internal/model"
 	"ringlog/internal/quorum"
 	"ringlog/internal/replica"
@@ -119,7 +120,7 @@ func (p *partition) Flush(id model.ID, records []*replica.Record, done func(mode
 		}
 		defer i.flushSlots.Release(1)
 		tenants, buffer := p.groupByTenant(records)
-		defer i.flushBuffers.Put(buffer)
+		defer bufferpool.Put(buffer)
 		return i.config.Storage.Flush(ctx, p.members.ID, id, tenants)
 	}, done)
 }
@@ -133,7 +134,7 @@ func (p *partition) groupByTenant(records []*replica.Record) (tenants []flush.Te
 		sizes[record.Tenant] += int(record.Location.Length)
 		maxBytes = max(maxBytes, sizes[record.Tenant])
 	}
-	buffer = p.ingester.flushBuffers.Get(maxBytes)
+	buffer = bufferpool.Get(maxBytes)
 	for _, tenant := range slices.Sorted(maps.Keys(byTenant)) {
 		tenants = append(tenants, flush.TenantRecords{Tenant: tenant, SizeHint: sizes[tenant], Records: byTenant[tenant], Read: func() ([][]byte, error) {
 			return p.readPayloads(byTenant[tenant], buffer)

@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"ringlog/internal/memory/bufferpool"
 	"ringlog/internal/model"
 	"ringlog/internal/quorum"
 	"ringlog/internal/replica"
@@ -29,7 +28,6 @@ type Ingester struct {
 	cpu          cpuload.Meter
 	quorumServer quorum.Server
 	flushSlots   *semaphore.Weighted
-	flushBuffers bufferpool.Pool
 
 	// background is the context of tasks, the goroutines that perform the replicas' I/O. stop cancels it.
 	background context.Context

@@ -1,0 +1,75 @@
+package memory
+
+// Class is a use of memory. A task that holds a reservation may wait only for a later class, on any node, and only for at
+// most that class's GetGuaranteedBytes. It gets anything else with TryReserve or TryGrow.
+type Class uint8
+
+// The classes, in the order in which a task may wait for them.
+const (
+	// Query is a read request from its first byte to the last byte of its response: its parameters, its compiled query and
+	// its response buffers. It never borrows, so its holder may wait for any size of a later class.
+	Query Class = iota
+	// LogResult is the entries that a coordinator has collected, until they are sent.
+	LogResult
+	// Aggregate is every other result. It is apart from LogResult, so that a search never waits for a long aggregation.
+	Aggregate
+	// Tail is the queues and histories of live tails.
+	Tail
+	// Listing is a coordinator's lists of records and objects.
+	Listing
+	// Scan is the input of a query task that may wait for the bucket.
+	Scan
+	// LocalScan is the input of a query task that reads only this node's disk.
+	LocalScan
+	// PushBody is the bodies of pushes, as far as they have arrived.
+	PushBody
+	// Push is decoded pushes and their records, until they are acknowledged.
+	Push
+	// Replica is the records that wait for the WAL, and the index of the unflushed ones.
+	Replica
+	// Flush is the records and the object of running flushes.
+	Flush
+	// Prefetch is what publishing and compaction read before a merge.
+	Prefetch
+	// Publish is the merges of rounds and of other publishing.
+	Publish
+	// Compaction is the merges of compaction, and verification.
+	Compaction
+	// RPC is the messages that the transport is receiving or sending.
+	RPC
+	classCount
+)
+
+// sharedPercent is the part of the budget from which classes borrow beyond their reserves.
+const sharedPercent = 22
+
+// classShare gives the sizes of a class, in percent of the budget.
+type classShare struct {
+	name string
+	// reserve is available to the class whatever the other classes hold.
+	reserve float64
+	// protected is a further reserve for the tenants that hold little, for when other tenants hold all the rest.
+	protected float64
+	// maxReservation bounds one reservation. If it is 0, that bound is reserve.
+	maxReservation float64
+}
+
+var classTable = [classCount]classShare{
+	Query:      {name: "query", reserve: 4, protected: 2},
+	LogResult:  {name: "log_result", reserve: 2, protected: 2, maxReservation: 24},
+	Aggregate:  {name: "aggregate", reserve: 2, protected: 0.5, maxReservation: 24},
+	Tail:       {name: "tail", reserve: 1, protected: 1},
+	Listing:    {name: "listing", reserve: 1.5, protected: 0.5},
+	Scan:       {name: "scan", reserve: 6, protected: 2},
+	LocalScan:  {name: "local_scan", reserve: 2, protected: 1},
+	PushBody:   {name: "push_body", reserve: 3, protected: 1, maxReservation: 12},
+	Push:       {name: "push", reserve: 9, protected: 2, maxReservation: 24},
+	Replica:    {name: "replica", reserve: 3, protected: 1},
+	Flush:      {name: "flush", reserve: 8, maxReservation: 20},
+	Prefetch:   {name: "prefetch", reserve: 2},
+	Publish:    {name: "publish", reserve: 10},
+	Compaction: {name: "compaction", reserve: 6, maxReservation: 15},
+	RPC:        {name: "rpc", reserve: 2},
+}
+
+func (c Class) String() string { return classTable[c].name }

@@ -1,0 +1,203 @@
+// Package memory divides a node's memory. Whatever holds more than some kilobytes reserves them first.
+//
+// Each Class has a reserve, and borrows from one shared pool beyond it. The reserves and the pool add up to less than the
+// budget, and the cache takes a part of whatever is not reserved at the moment. Within a class, the tenant that would hold
+// the least is served first. A fair order is not enough where holders stay for seconds, so a class also has a protected
+// part, of which a tenant gets only so much that its total in the class is at most half of what is free there.
+//
+// There is no deadlock if every task obeys the rule on Class. A request within GetGuaranteedBytes needs only that the
+// holders of its own class finish, and those wait only for later classes. A larger request also needs the shared pool, but
+// its task holds nothing of that pool, and no newer request borrows while it waits.
+//
+// A nil *Manager grants a nil *Reservation at once and caches nothing, which suits the deterministic simulation.
+package memory
+
+import (
+	"cmp"
+	"context"
+	"sync"
+
+	"ringlog/internal/sched/fairqueue"
+)
+
+// DefaultLimitBytes is the memory limit of a node that has no other. A nil *Manager reports its sizes.
+const DefaultLimitBytes = 1 << 30
+
+// Request describes a reservation.
+type Request struct {
+	Class Class
+	// Tenant is empty for work that serves many tenants, which is then granted in arrival order.
+	Tenant string
+	Bytes  int64
+	// Priority orders the waiters of one class and tenant, lowest first.
+	Priority int64
+}
+
+// Manager hands out reservations. It is safe for concurrent use.
+type Manager struct {
+	limitBytes int64
+	store      *cacheStore
+
+	mutex    sync.Mutex
+	classes  [classCount]classState
+	sequence uint64
+	// freeSharedBytes is the part of the shared pool that no class has borrowed.
+	freeSharedBytes int64
+	reservedBytes   int64
+}
+
+type classState struct {
+	queue fairqueue.Queue
+	// pending holds the reservation of each waiter in queue.
+	pending map[*fairqueue.Waiter]*Reservation
+	// freeBytes is the unused part of the reserve. It is negative while the class borrows.
+	freeBytes, freeProtectedBytes int64
+	reservedBytes                 int64
+}
+
+// NewManager returns the manager of a process whose resident memory must stay below limitBytes. The caller must Close it.
+func NewManager(limitBytes int64) *Manager {
+	m := &Manager{limitBytes: limitBytes}
+	m.store = newCacheStore(m.GetBudgetBytes())
+	m.freeSharedBytes = m.getShare(sharedPercent)
+	for class, share := range classTable {
+		m.classes[class] = classState{
+			freeBytes: m.getShare(share.reserve), freeProtectedBytes: m.getShare(share.protected),
+			pending: map[*fairqueue.Waiter]*Reservation{},
+		}
+	}
+	return m
+}
+
+// Close stops the expiry of cache entries.
+func (m *Manager) Close() { m.store.entries.StopAllGoroutines() }
+
+// GetBudgetBytes returns the memory for reservations and the cache. The rest of the limit is for garbage, goroutine stacks,
+// connections and the program itself.
+func (m *Manager) GetBudgetBytes() int64 {
+	if m == nil {
+		return DefaultLimitBytes / 8 * 5
+	}
+	return m.limitBytes / 8 * 5
+}
+
+// GetGuaranteedBytes returns the size of a reservation that is granted whatever the other classes hold.
+func (m *Manager) GetGuaranteedBytes(class Class) int64 { return m.getShare(classTable[class].reserve) }
+
+// GetMaxBytes returns the size of the largest reservation that Reserve makes.
+func (m *Manager) GetMaxBytes(class Class) int64 {
+	return m.getShare(cmp.Or(classTable[class].maxReservation, classTable[class].reserve))
+}
+
+// getShare rounds so that the share of a sum is the sum of the shares.
+func (m *Manager) getShare(percent float64) int64 { return m.GetBudgetBytes() / 200 * int64(2*percent) }
+
+// Reserve waits for request.Bytes, and fails only with the cause of ctx. It lowers the size to GetMaxBytes, so a caller
+// whose size follows from a user's input must refuse or divide a larger one. The caller must not hold a CPU slot.
+func (m *Manager) Reserve(ctx context.Context, request Request) (*Reservation, error) {
+	if m == nil || ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
+	reservation := m.NewReservation(request.Class, request.Tenant)
+	size := min(request.Bytes, m.GetMaxBytes(request.Class))
+	defer m.store.applyCapacity()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	state := &m.classes[request.Class]
+	if size <= 0 || state.queue.CountWaiters() == 0 && m.tryAllocate(reservation, size) {
+		return reservation, nil
+	}
+	m.sequence++
+	waiter := state.queue.Enqueue(fairqueue.Request{Tenant: request.Tenant, Weight: size, Priority: request.Priority}, m.sequence, 0)
+	state.pending[waiter] = reservation
+	defer delete(state.pending, waiter)
+	m.grantWaiters()
+	if err := state.queue.Wait(ctx, waiter, &m.mutex); err != nil {
+		m.grantWaiters()
+		return nil, err
+	}
+	return reservation, nil
+}
+
+// TryReserve is NewReservation followed by TryGrow. It never blocks.
+func (m *Manager) TryReserve(request Request) (_ *Reservation, isGranted bool) {
+	reservation := m.NewReservation(request.Class, request.Tenant)
+	return reservation, reservation.TryGrow(request.Bytes)
+}
+
+// GetUsage returns the reserved bytes and the number of waiters of class.
+func (m *Manager) GetUsage(class Class) (reservedBytes int64, waiterCount int) {
+	if m == nil {
+		return 0, 0
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.classes[class].reservedBytes, m.classes[class].queue.CountWaiters()
+}
+
+// The remaining methods require m.mutex.
+
+// getBorrowableBytes returns what a request of class with the given sequence may take from the shared pool.
+func (m *Manager) getBorrowableBytes(class Class, sequence uint64) int64 {
+	if class == Query {
+		return 0
+	}
+	for other := Query + 1; other < classCount; other++ {
+		if next := m.classes[other].queue.GetNext(); other != class && next != nil && next.Sequence < sequence {
+			return 0
+		}
+	}
+	return m.freeSharedBytes
+}
+
+// allocate adds size bytes to reservation if they fit. totalBytes is what its tenant would then hold in the class.
+func (m *Manager) allocate(reservation *Reservation, size, totalBytes int64, sequence uint64) bool {
+	state := &m.classes[reservation.class]
+	switch {
+	case size <= state.freeBytes || size <= max(state.freeBytes, 0)+m.getBorrowableBytes(reservation.class, sequence):
+		m.resizeReservation(reservation, size, 0)
+	case totalBytes <= state.freeProtectedBytes/2:
+		m.resizeReservation(reservation, 0, size)
+	default:
+		return false
+	}
+	return true
+}
+
+// tryAllocate is allocate for a request that does not wait. It overtakes only waiters whose tenants would hold more.
+func (m *Manager) tryAllocate(reservation *Reservation, size int64) bool {
+	queue := &m.classes[reservation.class].queue
+	totalBytes := queue.FindTenant(reservation.tenant).GetHeldWeight() + size
+	if next := queue.GetNext(); next != nil && next.GetTotalWeight() <= totalBytes || !m.allocate(reservation, size, totalBytes, m.sequence+1) {
+		return false
+	}
+	queue.Hold(reservation.tenant, size)
+	return true
+}
+
+// resizeReservation adds the given sizes, which may be negative, to the two parts of reservation.
+func (m *Manager) resizeReservation(reservation *Reservation, ordinaryBytes, protectedBytes int64) {
+	state := &m.classes[reservation.class]
+	reservation.ordinaryBytes += ordinaryBytes
+	reservation.protectedBytes += protectedBytes
+	m.freeSharedBytes += min(state.freeBytes-ordinaryBytes, 0) - min(state.freeBytes, 0)
+	state.freeBytes -= ordinaryBytes
+	state.freeProtectedBytes -= protectedBytes
+	state.reservedBytes += ordinaryBytes + protectedBytes
+	m.reservedBytes += ordinaryBytes + protectedBytes
+	m.store.setUnreservedBytes(m.GetBudgetBytes() - m.reservedBytes)
+}
+
+// grantWaiters repeats its pass over the classes, because a grant in one class can allow another one to borrow.
+func (m *Manager) grantWaiters() {
+	for hasGranted := true; hasGranted; {
+		hasGranted = false
+		for class := range m.classes {
+			state := &m.classes[class]
+			if next := state.queue.GetNext(); next != nil && m.allocate(state.pending[next], next.Weight, next.GetTotalWeight(), next.Sequence) {
+				state.queue.Grant(next)
+				hasGranted = true
+			}
+		}
+	}
+}

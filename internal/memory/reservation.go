@@ -1,0 +1,107 @@
+package memory
+
+import (
+	"context"
+	"sync"
+)
+
+// Reservation is memory of one class that is charged to one tenant. It is safe for concurrent use. A nil *Reservation
+// holds nothing, and grows without limit.
+type Reservation struct {
+	manager *Manager
+	class   Class
+	tenant  string
+	// protectedBytes is from the protected part of the class, and ordinaryBytes from its reserve or the shared pool. The
+	// manager's mutex guards them.
+	ordinaryBytes, protectedBytes int64
+}
+
+// NewReservation returns a reservation of 0 bytes.
+func (m *Manager) NewReservation(class Class, tenant string) *Reservation {
+	if m == nil {
+		return nil
+	}
+	return &Reservation{manager: m, class: class, tenant: tenant}
+}
+
+// GetBytes returns the size of the reservation.
+func (r *Reservation) GetBytes() int64 {
+	if r == nil {
+		return 0
+	}
+	r.manager.mutex.Lock()
+	defer r.manager.mutex.Unlock()
+	return r.ordinaryBytes + r.protectedBytes
+}
+
+// TryGrow raises the size to totalBytes, and reports whether the reservation now has at least that size. It never blocks,
+// and may exceed GetMaxBytes. If it fails, the caller frees memory, refuses its request, or releases the reservation and
+// waits in Reserve.
+func (r *Reservation) TryGrow(totalBytes int64) bool {
+	if r == nil {
+		return true
+	}
+	m := r.manager
+	defer m.store.applyCapacity()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	size := totalBytes - r.ordinaryBytes - r.protectedBytes
+	return size <= 0 || m.tryAllocate(r, size)
+}
+
+// Shrink lowers the size to at most totalBytes.
+func (r *Reservation) Shrink(totalBytes int64) {
+	if r == nil {
+		return
+	}
+	m := r.manager
+	defer m.store.applyCapacity()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	size := r.ordinaryBytes + r.protectedBytes - max(totalBytes, 0)
+	if size <= 0 {
+		return
+	}
+	protectedBytes := min(size, r.protectedBytes)
+	m.resizeReservation(r, protectedBytes-size, -protectedBytes)
+	queue := &m.classes[r.class].queue
+	queue.Release(queue.FindTenant(r.tenant), size, 0)
+	m.grantWaiters()
+}
+
+// Release is Shrink(0). Further calls do nothing.
+func (r *Reservation) Release() { r.Shrink(0) }
+
+// responseScope holds the reservations that end with a response.
+type responseScope struct {
+	mutex        sync.Mutex
+	reservations []*Reservation
+}
+
+type responseScopeKey struct{}
+
+// WithResponseScope returns a context for one request. Its handler calls release after the last byte of the response.
+func WithResponseScope(ctx context.Context) (_ context.Context, release func()) {
+	scope := &responseScope{}
+	return context.WithValue(ctx, responseScopeKey{}, scope), func() {
+		scope.mutex.Lock()
+		defer scope.mutex.Unlock()
+		for _, reservation := range scope.reservations {
+			reservation.Release()
+		}
+		scope.reservations = nil
+	}
+}
+
+// ReleaseAfterResponse keeps a result charged while a client reads it. Without WithResponseScope in ctx, it is Release.
+// It must be called before the request's handler returns.
+func (r *Reservation) ReleaseAfterResponse(ctx context.Context) {
+	scope, hasScope := ctx.Value(responseScopeKey{}).(*responseScope)
+	if !hasScope {
+		r.Release()
+		return
+	}
+	scope.mutex.Lock()
+	defer scope.mutex.Unlock()
+	scope.reservations = append(scope.reservations, r)
+}

@@ -1,0 +1,39 @@
+package sched
+
+// Class is a kind of work.
+type Class uint8
+
+// The classes. Among classes that have had the same share, the earlier one is served first.
+const (
+	// Push is the decoding and encoding of pushes.
+	Push Class = iota
+	// Flush merges records into level-0 objects.
+	Flush
+	// Round is the frequent publishing of a large tenant. Each delayed round makes all searches of the tenant more costly.
+	Round
+	// Search is query work that a user waits for. A slot that has computed for maxSearchTime continues as Scan.
+	Search
+	// Publish is all other publishing.
+	Publish
+	// Scan is the work of heavy queries.
+	Scan
+	// Compaction merges and verifies tenant objects.
+	Compaction
+	classCount
+)
+
+// classTable gives the relative shares of the classes that have work.
+var classTable = [classCount]struct {
+	name   string
+	weight float64
+}{
+	Push:       {"push", 16},
+	Flush:      {"flush", 12},
+	Round:      {"round", 12},
+	Search:     {"search", 6},
+	Publish:    {"publish", 4},
+	Scan:       {"scan", 1},
+	Compaction: {"compaction", 2},
+}
+
+func (c Class) String() string { return classTable[c].name }

@@ -1,0 +1,202 @@
+package fairqueue
+
+import (
+	"cmp"
+	"container/heap"
+	"context"
+	"sync"
+	"time"
+)
+
+// Queue orders the waiters for one resource, and records what each tenant holds. Its owner decides when a waiter fits,
+// and serializes all calls. The zero value is empty.
+type Queue struct {
+	tenants map[string]*Tenant
+	// waitingTenants holds the tenants that have at least one waiter.
+	waitingTenants indexedHeap[*Tenant]
+	backlog        backlog
+	// virtualTime is the highest usage at which a tenant was served. A tenant that starts to wait is raised to it, so
+	// that idle time earns no credit.
+	virtualTime time.Duration
+	sequence    uint64
+}
+
+// Tenant is the state of a tenant that holds weight or waits.
+type Tenant struct {
+	heapIndex
+	name       string
+	heldWeight int64
+	usage      time.Duration
+	// sequence is when the tenant was last served or started to wait.
+	sequence uint64
+	waiters  indexedHeap[*Waiter]
+	backlog  backlog
+}
+
+// GetHeldWeight returns 0 if t is nil.
+func (t *Tenant) GetHeldWeight() int64 {
+	if t == nil {
+		return 0
+	}
+	return t.heldWeight
+}
+
+func (t *Tenant) isBefore(other *Tenant) bool {
+	return cmp.Or(cmp.Compare(t.waiters[0].GetTotalWeight(), other.waiters[0].GetTotalWeight()),
+		cmp.Compare(t.usage, other.usage), cmp.Compare(t.sequence, other.sequence)) < 0
+}
+
+// Waiter is a queued Request.
+type Waiter struct {
+	heapIndex
+	Tenant *Tenant
+	Weight int64
+	// Sequence orders the waiters of one tenant and priority.
+	Sequence    uint64
+	priority    int64
+	enqueueTime time.Duration
+	granted     chan struct{}
+}
+
+// GetTotalWeight returns what the waiter's tenant would hold after the grant.
+func (w *Waiter) GetTotalWeight() int64 { return w.Tenant.heldWeight + w.Weight }
+
+func (w *Waiter) isBefore(other *Waiter) bool {
+	return cmp.Or(cmp.Compare(w.priority, other.priority), cmp.Compare(w.Sequence, other.Sequence)) < 0
+}
+
+// backlog yields the mean age of a set of waiters in constant time. enqueueTimeSum may wrap around.
+type backlog struct {
+	count          int
+	enqueueTimeSum time.Duration
+}
+
+func (b *backlog) add(count int, enqueueTime time.Duration) {
+	b.count += count
+	b.enqueueTimeSum += time.Duration(count) * enqueueTime
+}
+
+func (b *backlog) getMeanDelay(now time.Duration) time.Duration {
+	count := time.Duration(b.count)
+	return (count*now - b.enqueueTimeSum) / max(count, 1)
+}
+
+// FindTenant returns nil if the tenant holds nothing and waits for nothing.
+func (q *Queue) FindTenant(name string) *Tenant { return q.tenants[name] }
+
+// CountWaiters returns the number of waiters of all tenants.
+func (q *Queue) CountWaiters() int { return q.backlog.count }
+
+// GetDelay returns the mean age of all waiters, or 0 if there is none.
+func (q *Queue) GetDelay(now time.Duration) time.Duration { return q.backlog.getMeanDelay(now) }
+
+// GetTenantDelay is GetDelay for the waiters of one tenant.
+func (q *Queue) GetTenantDelay(name string, now time.Duration) time.Duration {
+	if tenant := q.tenants[name]; tenant != nil {
+		return tenant.backlog.getMeanDelay(now)
+	}
+	return 0
+}
+
+// Hold records weight that the tenant was granted without waiting.
+func (q *Queue) Hold(name string, weight int64) *Tenant {
+	tenant := q.tenants[name]
+	if tenant == nil {
+		if q.tenants == nil {
+			q.tenants = map[string]*Tenant{}
+		}
+		tenant = &Tenant{name: name, usage: q.virtualTime}
+		q.tenants[name] = tenant
+	}
+	tenant.heldWeight += weight
+	if len(tenant.waiters) > 0 {
+		heap.Fix(&q.waitingTenants, tenant.index)
+	}
+	return tenant
+}
+
+// Release takes weight from tenant, and adds usage to its usage.
+func (q *Queue) Release(tenant *Tenant, weight int64, usage time.Duration) {
+	tenant.heldWeight -= weight
+	tenant.usage += usage
+	if len(tenant.waiters) > 0 {
+		heap.Fix(&q.waitingTenants, tenant.index)
+	} else if tenant.heldWeight == 0 {
+		delete(q.tenants, tenant.name)
+	}
+	if q.backlog.count == 0 {
+		// Usage that delayed no other tenant is not held against this one.
+		q.virtualTime = max(q.virtualTime, tenant.usage)
+	}
+}
+
+// Enqueue adds a waiter. now is on the clock of GetDelay.
+func (q *Queue) Enqueue(request Request, sequence uint64, now time.Duration) *Waiter {
+	tenant := q.Hold(request.Tenant, 0)
+	waiter := &Waiter{
+		Tenant: tenant, Weight: request.Weight, Sequence: sequence, priority: request.Priority, enqueueTime: now,
+		granted: make(chan struct{}),
+	}
+	heap.Push(&tenant.waiters, waiter)
+	tenant.backlog.add(1, now)
+	q.backlog.add(1, now)
+	if len(tenant.waiters) > 1 {
+		heap.Fix(&q.waitingTenants, tenant.index)
+		return waiter
+	}
+	tenant.usage = max(tenant.usage, q.virtualTime)
+	q.moveToBack(tenant)
+	heap.Push(&q.waitingTenants, tenant)
+	return waiter
+}
+
+// GetNext returns the waiter to serve next, or nil.
+func (q *Queue) GetNext() *Waiter {
+	if len(q.waitingTenants) == 0 {
+		return nil
+	}
+	return q.waitingTenants[0].waiters[0]
+}
+
+// Grant gives waiter its weight, and ends its Wait.
+func (q *Queue) Grant(waiter *Waiter) {
+	waiter.Tenant.heldWeight += waiter.Weight
+	q.virtualTime = max(q.virtualTime, waiter.Tenant.usage)
+	q.moveToBack(waiter.Tenant)
+	q.removeWaiter(waiter)
+	close(waiter.granted)
+}
+
+// Wait unlocks mutex, which guards q, until waiter is granted or ctx ends. It returns with mutex locked. After an error,
+// which is the cause of ctx, waiter has left the queue and holds nothing, and the next waiter may fit.
+func (q *Queue) Wait(ctx context.Context, waiter *Waiter, mutex *sync.Mutex) error {
+	mutex.Unlock()
+	select {
+	case <-waiter.granted:
+	case <-ctx.Done():
+	}
+	mutex.Lock()
+	select {
+	case <-waiter.granted:
+		return nil
+	default:
+		q.removeWaiter(waiter)
+		return context.Cause(ctx)
+	}
+}
+
+func (q *Queue) moveToBack(tenant *Tenant) {
+	q.sequence++
+	tenant.sequence = q.sequence
+}
+
+func (q *Queue) removeWaiter(waiter *Waiter) {
+	tenant := waiter.Tenant
+	if len(tenant.waiters) == 1 {
+		heap.Remove(&q.waitingTenants, tenant.index)
+	}
+	heap.Remove(&tenant.waiters, waiter.index)
+	tenant.backlog.add(-1, waiter.enqueueTime)
+	q.backlog.add(-1, waiter.enqueueTime)
+	q.Release(tenant, 0, 0)
+}

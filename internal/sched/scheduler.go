@@ -1,0 +1,163 @@
+// Package sched divides a node's CPU time. Whatever computes for more than some microseconds holds a Slot, of which there
+// is one for each core, and calls Slot.Checkpoint several times per millisecond.
+//
+// A free slot goes to the waiting class with the least time in proportion to its weight, then to that class's tenant with
+// the fewest slots and the least time, then to that tenant's lowest Request.Priority and oldest acquisition. No slot is
+// free while anything waits, so a weight is a minimum share and never a limit. One tenant's tasks finish one after
+// another, so under overload the age of its waiters shows its backlog. That queueing delay is the node's only overload
+// signal. Unlike a CPU percentage, it is valid under a CPU quota and with stolen time.
+//
+// A holder never waits for anything else: not for I/O, memory, a cache load or a second slot. It reserves memory first,
+// and wraps any other wait in Slot.RunBlocking. Slots therefore take part in no deadlock.
+//
+// A nil *Scheduler grants a nil *Slot at once, whose methods only observe cancellation. It reads no clock and starts no
+// goroutine, which suits the deterministic simulation.
+package sched
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"ringlog/internal/sched/fairqueue"
+)
+
+// maxClockStep bounds the time that the scheduler counts between two of its operations. While a slot is held they are
+// about a timeSlice apart, so a longer gap means that the process was paused, which is neither usage nor queueing delay.
+const maxClockStep = 50 * time.Millisecond
+
+// Request describes the work for which a slot is acquired.
+type Request struct {
+	Class  Class
+	Tenant string
+	// Priority orders the waiters of one class and tenant, lowest first.
+	Priority int64
+}
+
+// Scheduler hands out slots. It is safe for concurrent use.
+type Scheduler struct {
+	slotCount int
+	startTime time.Time
+
+	mutex     sync.Mutex
+	heldCount int
+	classes   [classCount]classState
+	// virtualTime is the highest classState.virtualTime at which a class was served. A class that starts to wait is raised
+	// to it, so that idle time earns no credit.
+	virtualTime float64
+	sequence    uint64
+	// now is the time for which the process has run, as of the real time lastTick after startTime.
+	now, lastTick time.Duration
+	// timeUntilPoll is the slot time that remains before the next call of pollNetwork.
+	timeUntilPoll time.Duration
+}
+
+type classState struct {
+	queue fairqueue.Queue
+	// virtualTime is the slot time in seconds, divided by the weight.
+	virtualTime        float64
+	slotTime, waitTime time.Duration
+}
+
+// New returns a scheduler of slotCount slots, usually GetCoreCount.
+func New(slotCount int) *Scheduler {
+	return &Scheduler{slotCount: slotCount, startTime: time.Now()}
+}
+
+// Acquire waits for a slot, which the caller must release. It fails only with the cause of ctx.
+func (s *Scheduler) Acquire(ctx context.Context, request Request) (*Slot, error) {
+	if err := getCause(ctx); s == nil || err != nil {
+		return nil, err
+	}
+	slot := &Slot{scheduler: s, request: request}
+	if err := slot.acquire(ctx); err != nil {
+		return nil, err
+	}
+	return slot, nil
+}
+
+// Run calls compute in a slot. checkpoint is Slot.Checkpoint.
+func (s *Scheduler) Run(ctx context.Context, request Request, compute func(checkpoint func() error) error) error {
+	slot, err := s.Acquire(ctx, request)
+	if err != nil {
+		return err
+	}
+	defer slot.Release()
+	return compute(func() error { return slot.Checkpoint(ctx) })
+}
+
+// GetQueueDelay returns the mean time for which the present waiters of class have waited, or 0 if there is none.
+func (s *Scheduler) GetQueueDelay(class Class) time.Duration {
+	return readClass(s, class, func(state *classState) time.Duration { return state.queue.GetDelay(s.now) })
+}
+
+// GetTenantQueueDelay is GetQueueDelay for the waiters of one tenant. Other tenants' backlogs hardly raise it.
+func (s *Scheduler) GetTenantQueueDelay(class Class, tenant string) time.Duration {
+	return readClass(s, class, func(state *classState) time.Duration { return state.queue.GetTenantDelay(tenant, s.now) })
+}
+
+// CountWaiters returns the number of tasks of class that wait for a slot.
+func (s *Scheduler) CountWaiters(class Class) int {
+	return readClass(s, class, func(state *classState) int { return state.queue.CountWaiters() })
+}
+
+func readClass[Value any](s *Scheduler, class Class, read func(*classState) Value) (value Value) {
+	if s == nil {
+		return value
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.advanceClock()
+	return read(&s.classes[class])
+}
+
+// getCause is context.Cause, but takes no lock while ctx is live.
+func getCause(ctx context.Context) error {
+	if ctx.Err() == nil {
+		return nil
+	}
+	return context.Cause(ctx)
+}
+
+// The remaining methods require s.mutex.
+
+func (s *Scheduler) advanceClock() {
+	tick := time.Since(s.startTime)
+	s.now += min(tick-s.lastTick, maxClockStep)
+	s.lastTick = tick
+}
+
+// findNextClass returns nil if nothing waits.
+func (s *Scheduler) findNextClass() (next *classState) {
+	for index := range s.classes {
+		state := &s.classes[index]
+		if state.queue.CountWaiters() > 0 && (next == nil || state.virtualTime < next.virtualTime) {
+			next = state
+		}
+	}
+	return next
+}
+
+// grantSlots restores the invariant that no slot is free while anything waits.
+func (s *Scheduler) grantSlots() {
+	for s.heldCount < s.slotCount {
+		next := s.findNextClass()
+		if next == nil {
+			return
+		}
+		s.heldCount++
+		s.virtualTime = max(s.virtualTime, next.virtualTime)
+		next.queue.Grant(next.queue.GetNext())
+	}
+}
+
+func (s *Scheduler) chargeClass(class Class, duration time.Duration) {
+	state := &s.classes[class]
+	state.slotTime += duration
+	state.virtualTime += duration.Seconds() / classTable[class].weight
+	s.timeUntilPoll -= duration
+	if s.findNextClass() == nil {
+		// Time that delayed no other class is not held against this one.
+		s.virtualTime = max(s.virtualTime, state.virtualTime)
+	}
+}

@@ -1,0 +1,169 @@
+package sched
+
+import (
+	"context"
+	"time"
+
+	"ringlog/internal/sched/fairqueue"
+)
+
+const (
+	// timeSlice is how long a holder computes before it competes for its slot again.
+	timeSlice = time.Millisecond
+	// maxPollInterval bounds the slot time between two polls of the network.
+	maxPollInterval = 10 * time.Millisecond
+	// maxSearchTime is the time after which a slot of class Search continues as Scan.
+	maxSearchTime = 500 * time.Millisecond
+)
+
+// Slot is the right to use one core. It belongs to one goroutine. The methods of a nil *Slot only observe cancellation.
+type Slot struct {
+	scheduler *Scheduler
+	request   Request
+	// sequence keeps the slot's position in its tenant's queue across time slices.
+	sequence uint64
+	// tenant is nil while the slot is not held.
+	tenant *fairqueue.Tenant
+	// sliceStart is on the clock of Scheduler.now, and sliceDeadline on that of Scheduler.lastTick.
+	sliceStart, sliceDeadline time.Duration
+	computeTime, waitTime     time.Duration
+}
+
+// Checkpoint lets other work run if the time slice has ended, and otherwise costs one reading of the clock. It fails with
+// the cause of ctx, and the caller then stops and releases the slot.
+func (s *Slot) Checkpoint(ctx context.Context) error {
+	if err := getCause(ctx); s == nil || s.tenant == nil || err != nil {
+		return err
+	}
+	if time.Since(s.scheduler.startTime) < s.sliceDeadline {
+		return nil
+	}
+	s.scheduler.mutex.Lock()
+	defer s.scheduler.mutex.Unlock()
+	s.chargeSlice()
+	s.pollNetworkIfDue()
+	return s.waitForTurn(ctx)
+}
+
+// Release returns the slot. Further calls do nothing.
+func (s *Slot) Release() {
+	if s == nil || s.tenant == nil {
+		return
+	}
+	s.scheduler.mutex.Lock()
+	defer s.scheduler.mutex.Unlock()
+	s.chargeSlice()
+	s.releaseIfHeld()
+	s.scheduler.grantSlots()
+}
+
+// RunBlocking releases the slot while operation runs. If it fails with the cause of ctx, the slot is not held.
+func (s *Slot) RunBlocking(ctx context.Context, operation func() error) error {
+	if s == nil || s.tenant == nil {
+		return operation()
+	}
+	s.Release()
+	operationError := operation()
+	if err := s.acquire(ctx); operationError == nil {
+		return err
+	}
+	return operationError
+}
+
+// GetWaitTime returns the total time that the slot has spent in the queue.
+func (s *Slot) GetWaitTime() time.Duration {
+	if s == nil {
+		return 0
+	}
+	return s.waitTime
+}
+
+func (s *Slot) acquire(ctx context.Context) error {
+	s.scheduler.mutex.Lock()
+	defer s.scheduler.mutex.Unlock()
+	s.scheduler.advanceClock()
+	if s.sequence == 0 {
+		s.scheduler.sequence++
+		s.sequence = s.scheduler.sequence
+	}
+	if err := s.waitForTurn(ctx); err != nil {
+		return err
+	}
+	reportParallelism(s.scheduler.heldCount)
+	// Tasks that are shorter than timeSlice never poll in Checkpoint. A push has just come from the network.
+	if s.request.Class != Push && s.pollNetworkIfDue() {
+		return s.waitForTurn(ctx)
+	}
+	return nil
+}
+
+// The remaining methods require the scheduler's mutex.
+
+func (s *Slot) chargeSlice() {
+	s.scheduler.advanceClock()
+	duration := s.scheduler.now - s.sliceStart
+	s.computeTime += duration
+	s.scheduler.chargeClass(s.request.Class, duration)
+	s.scheduler.classes[s.request.Class].queue.Release(s.tenant, 0, duration)
+}
+
+func (s *Slot) releaseIfHeld() {
+	if s.tenant != nil {
+		s.scheduler.classes[s.request.Class].queue.Release(s.tenant, 1, 0)
+		s.scheduler.heldCount--
+		s.tenant = nil
+	}
+}
+
+// waitForTurn starts a time slice, after the waiters that precede s. A holder competes for the slot that it releases. It
+// unlocks the mutex while it waits.
+func (s *Slot) waitForTurn(ctx context.Context) error {
+	scheduler, class := s.scheduler, s.request.Class
+	if class == Search && s.computeTime > maxSearchTime {
+		class = Scan
+	}
+	state := &scheduler.classes[class]
+	if state.queue.CountWaiters() == 0 {
+		state.virtualTime = max(state.virtualTime, scheduler.virtualTime)
+	}
+	if s.tenant == nil && scheduler.heldCount < scheduler.slotCount {
+		scheduler.heldCount++
+		s.tenant = state.queue.Hold(s.request.Tenant, 1)
+	} else if s.tenant == nil || class != s.request.Class || scheduler.findNextClass() != nil {
+		start := scheduler.now
+		waiter := state.queue.Enqueue(fairqueue.Request{Tenant: s.request.Tenant, Weight: 1, Priority: s.request.Priority}, s.sequence, start)
+		s.releaseIfHeld()
+		scheduler.grantSlots()
+		err := state.queue.Wait(ctx, waiter, &scheduler.mutex)
+		scheduler.advanceClock()
+		s.waitTime += scheduler.now - start
+		state.waitTime += scheduler.now - start
+		if err != nil {
+			return err
+		}
+		s.tenant = waiter.Tenant
+	}
+	s.request.Class = class
+	s.sliceStart = scheduler.now
+	s.sliceDeadline = scheduler.lastTick + timeSlice
+	return nil
+}
+
+// pollNetworkIfDue lets the goroutines without a slot run, if the holders occupy every processor. It unlocks the mutex
+// meanwhile. Those goroutines mostly receive, replicate and store pushes, so their time counts at the weight of Push: the
+// longer the poll takes, the later the next one is due. Otherwise a node that pushes saturate would starve every class.
+func (s *Slot) pollNetworkIfDue() (hasPolled bool) {
+	scheduler := s.scheduler
+	if scheduler.timeUntilPoll > 0 || scheduler.heldCount < getProcessorCount() {
+		return false
+	}
+	scheduler.timeUntilPoll = timeSlice
+	start := scheduler.now
+	scheduler.mutex.Unlock()
+	pollNetwork()
+	scheduler.mutex.Lock()
+	scheduler.advanceClock()
+	share := time.Duration(float64(scheduler.now-start) * classTable[s.request.Class].weight / classTable[Push].weight)
+	scheduler.timeUntilPoll = min(max(share, timeSlice), maxPollInterval)
+	return true
+}
