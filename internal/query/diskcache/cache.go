@@ -1,0 +1,268 @@
+// Package diskcache keeps byte ranges of immutable objects on the local disk.
+//
+// Each object has one sparse file, in which a range lies at its offset in the object. Only memory records which ranges are
+// present, so nothing is synced and a restart begins empty. No answer depends on the cache: every I/O error is a miss, and
+// readers verify the checksums of the object's own format.
+//
+// The cache shares its file system with the WAL, whose data cannot be replaced. It therefore takes only a share of the
+// space that nothing else uses, and shrinks to nothing as that space does.
+package diskcache
+
+import (
+	"container/list"
+	"context"
+	"crypto/rand"
+	"errors"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+const (
+	// The capacity is the space that is free or the cache's own, less reservedBytes, divided by spaceDivisor.
+	reservedBytes = 1 << 30
+	spaceDivisor  = 4
+	// maxFileCount bounds the inodes and the memory, and maxOpenFiles the descriptors.
+	maxFileCount = 1 << 15
+	maxOpenFiles = 16
+	// maxRangeCount bounds the memory of the range lists of all files.
+	maxRangeCount = 1 << 19
+	trimInterval  = time.Second
+)
+
+// Config configures a Cache.
+type Config struct {
+	// Directory belongs to the cache, which deletes its content.
+	Directory string
+	// MaxBytes, if positive, lowers the capacity.
+	MaxBytes int64
+	// GetFreeBytes returns the free space of the file system that holds a path.
+	GetFreeBytes func(path string) (int64, error)
+	Registerer   prometheus.Registerer
+}
+
+// Range is the bytes of an object from Offset.
+type Range struct {
+	Offset int64
+	Data   []byte
+}
+
+// Cache is safe for concurrent use. A nil *Cache holds nothing.
+type Cache struct {
+	config    Config
+	openFiles chan struct{}
+
+	mutex sync.Mutex
+	files map[string]*cachedFile
+	// recency holds each *cachedFile, the most recently used first.
+	recency                  list.List
+	usedBytes, capacityBytes int64
+	rangeCount               int
+}
+
+// cachedFile describes one object's file. Cache.mutex guards the fields after path.
+type cachedFile struct {
+	key string
+	// path is never used again, so a reader that races with an eviction cannot read another object's bytes.
+	path        string
+	element     *list.Element
+	ranges      rangeSet
+	usedBytes   int64
+	usedAt      time.Time
+	idleTimeout time.Duration
+}
+
+// Open returns an empty cache. The caller must call Run.
+func Open(config Config) (*Cache, error) {
+	if err := errors.Join(os.RemoveAll(config.Directory), os.MkdirAll(config.Directory, 0o700)); err != nil {
+		return nil, err
+	}
+	c := &Cache{config: config, openFiles: make(chan struct{}, maxOpenFiles), files: map[string]*cachedFile{}}
+	c.trim()
+	promauto.With(config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "ringlog_querier_disk_cache_bytes", Help: "Size of the object ranges that are cached on the disk.",
+	}, func() float64 {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		return float64(c.usedBytes)
+	})
+	return c, nil
+}
+
+// Run removes idle files and follows the free space until ctx ends.
+func (c *Cache) Run(ctx context.Context) error {
+	for ticks := time.Tick(trimInterval); c != nil; c.trim() {
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+	return nil
+}
+
+// Read fills those of ranges that the cache has, and returns the others.
+func (c *Cache) Read(key string, ranges []Range) (missing []Range) {
+	if c == nil {
+		return ranges
+	}
+	var present []Range
+	c.mutex.Lock()
+	cached := c.files[key]
+	for _, requested := range ranges {
+		if cached != nil && cached.ranges.contains(requested.getInterval()) {
+			present = append(present, requested)
+		} else {
+			missing = append(missing, requested)
+		}
+	}
+	if len(present) > 0 {
+		c.markUsed(cached)
+	}
+	c.mutex.Unlock()
+	if len(present) > 0 && c.transferRanges(cached, os.O_RDONLY, present, (*os.File).ReadAt) != nil {
+		c.Remove(key)
+		return ranges
+	}
+	return missing
+}
+
+// Write adds ranges, which it does not retain. The object is removed when it has not been used for idleTimeout.
+func (c *Cache) Write(key string, ranges []Range, idleTimeout time.Duration) {
+	if c == nil || len(ranges) == 0 {
+		return
+	}
+	var size int64
+	for _, added := range ranges {
+		size += int64(len(added.Data))
+	}
+	c.mutex.Lock()
+	cached, isListed := c.files[key]
+	hasRoom := size < c.capacityBytes
+	c.mutex.Unlock()
+	if !hasRoom {
+		return
+	}
+	// A listed file that another program has deleted must not be created again, with zeros in its earlier ranges.
+	flags := os.O_WRONLY
+	if !isListed {
+		cached = &cachedFile{key: key, path: filepath.Join(c.config.Directory, rand.Text()), idleTimeout: idleTimeout}
+		flags |= os.O_CREATE
+	}
+	if c.transferRanges(cached, flags, ranges, (*os.File).WriteAt) != nil {
+		c.Remove(key)
+		deleteFiles([]*cachedFile{cached})
+		return
+	}
+	deleteFiles(c.recordRanges(cached, isListed, ranges))
+}
+
+// Remove forgets an object.
+func (c *Cache) Remove(key string) {
+	if c == nil {
+		return
+	}
+	c.mutex.Lock()
+	cached := c.files[key]
+	if cached != nil {
+		c.unlistFile(cached)
+		defer deleteFiles([]*cachedFile{cached})
+	}
+	c.mutex.Unlock()
+}
+
+func (c *Cache) transferRanges(cached *cachedFile, flags int, ranges []Range, transfer func(*os.File, []byte, int64) (int, error)) error {
+	c.openFiles <- struct{}{}
+	defer func() { <-c.openFiles }()
+	file, err := os.OpenFile(cached.path, flags, 0o600)
+	if err != nil {
+		return err
+	}
+	for index := 0; err == nil && index < len(ranges); index++ {
+		_, err = transfer(file, ranges[index].Data, ranges[index].Offset)
+	}
+	return errors.Join(err, file.Close())
+}
+
+// recordRanges makes ranges, which are written to the file of cached, visible. It returns the files to delete.
+func (c *Cache) recordRanges(cached *cachedFile, wasListed bool, ranges []Range) []*cachedFile {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !wasListed && c.files[cached.key] == nil {
+		c.files[cached.key] = cached
+		cached.element = c.recency.PushFront(cached)
+	}
+	if c.files[cached.key] != cached {
+		// It was evicted meanwhile, or another Write was first.
+		return []*cachedFile{cached}
+	}
+	c.addUsage(cached, -1)
+	for _, added := range ranges {
+		cached.ranges = cached.ranges.add(added.getInterval())
+	}
+	cached.usedBytes = cached.ranges.countDiskBytes()
+	c.addUsage(cached, 1)
+	c.markUsed(cached)
+	return c.evictExcess()
+}
+
+func (c *Cache) trim() {
+	freeBytes, err := c.config.GetFreeBytes(c.config.Directory)
+	if err != nil {
+		// Another program may have deleted the directory. Its parent is not the cache's to create.
+		_ = os.Mkdir(c.config.Directory, 0o700)
+	}
+	var evicted []*cachedFile
+	defer func() { deleteFiles(evicted) }()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := time.Now()
+	for _, cached := range c.files {
+		if now.Sub(cached.usedAt) > cached.idleTimeout {
+			c.unlistFile(cached)
+			evicted = append(evicted, cached)
+		}
+	}
+	c.capacityBytes = max(freeBytes+c.usedBytes-reservedBytes, 0) / spaceDivisor
+	if c.config.MaxBytes > 0 {
+		c.capacityBytes = min(c.capacityBytes, c.config.MaxBytes)
+	}
+	evicted = append(evicted, c.evictExcess()...)
+}
+
+func deleteFiles(files []*cachedFile) {
+	for _, deleted := range files {
+		_ = os.Remove(deleted.path) // The next Open deletes what remains.
+	}
+}
+
+// The remaining methods require c.mutex.
+
+func (c *Cache) markUsed(cached *cachedFile) {
+	cached.usedAt = time.Now()
+	c.recency.MoveToFront(cached.element)
+}
+
+func (c *Cache) addUsage(cached *cachedFile, sign int) {
+	c.usedBytes += int64(sign) * cached.usedBytes
+	c.rangeCount += sign * len(cached.ranges)
+}
+
+func (c *Cache) unlistFile(cached *cachedFile) {
+	delete(c.files, cached.key)
+	c.recency.Remove(cached.element)
+	c.addUsage(cached, -1)
+}
+
+func (c *Cache) evictExcess() (evicted []*cachedFile) {
+	for c.usedBytes > c.capacityBytes || len(c.files) > maxFileCount || c.rangeCount > maxRangeCount {
+		oldest := c.recency.Back().Value.(*cachedFile)
+		c.unlistFile(oldest)
+		evicted = append(evicted, oldest)
+	}
+	return evicted
+}

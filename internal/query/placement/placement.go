@@ -1,0 +1,75 @@
+// Package placement says which nodes build, cache and search a tenant's objects.
+//
+// The nodes of an object follow from its placement key and the ring alone, so the builder of a part and every coordinator
+// agree on them without a directory. Two nodes with different rings may disagree, which costs a read from the bucket.
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"ringlog/internal/ring"
+)
+
+// A tenant has workersPerPartition workers for each partition of its shard, so that they grow with its data.
+const (
+	minWorkerCount      = 8
+	workersPerPartition = 3
+)
+
+// Workers is a tenant's shuffle shard of queriers. It orders them for each key by rendezvous hashing, so the keys of a
+// node that fails or leaves spread over all others, and no other key moves.
+type Workers struct {
+	Nodes  []ring.Node
+	hashes []uint64
+}
+
+// GetWorkers returns the tenant's workers. There are none if current is nil or has no active querier.
+func GetWorkers(current *ring.Ring, tenant string) Workers {
+	if current == nil {
+		return Workers{}
+	}
+	_, shard := current.GetWriteShard(tenant)
+	workers := Workers{Nodes: current.GetWorkers(tenant, max(minWorkerCount, workersPerPartition*len(shard)))}
+	for _, node := range workers.Nodes {
+		workers.hashes = append(workers.hashes, xxh3.HashString(string(node.ID)))
+	}
+	return workers
+}
+
+// GetNodes returns the first count workers for key.
+func (w Workers) GetNodes(key uint64, count int) []ring.Node {
+	indexes := make([]int, len(w.Nodes))
+	for index := range indexes {
+		indexes[index] = index
+	}
+	slices.SortFunc(indexes, func(a, b int) int { return cmp.Compare(w.getScore(b, key), w.getScore(a, key)) })
+	nodes := make([]ring.Node, min(count, len(indexes)))
+	for rank := range nodes {
+		nodes[rank] = w.Nodes[indexes[rank]]
+	}
+	return nodes
+}
+
+// FindFirst returns the index in Nodes of the first worker for key that isEligible accepts, or -1.
+func (w Workers) FindFirst(key uint64, isEligible func(index int) bool) int {
+	first := -1
+	var bestScore uint64
+	for index := range w.Nodes {
+		if score := w.getScore(index, key); score >= bestScore && isEligible(index) {
+			first = index
+			bestScore = score
+		}
+	}
+	return first
+}
+
+// getScore applies the finalizer of SplitMix64. A search computes a score for each pair of an object and a worker.
+func (w Workers) getScore(index int, key uint64) uint64 {
+	score := w.hashes[index] ^ key
+	score = (score ^ score>>30) * 0xbf58476d1ce4e5b9
+	score = (score ^ score>>27) * 0x94d049bb133111eb
+	return score ^ score>>31
+}
