@@ -125,3 +125,14 @@ func TestRunningClusterRepairsItsRingObjects(t *testing.T) {
 		})
 	}
 }
+
+func TestRebuildingTheRingOfARunningClusterHidesNothing(t *testing.T) {
+	t.Parallel()
+	c := startGrownCluster(t)
+	c.load.pushDuring(t, []int{0, 3}, func() {
+		c.runAdmin(t, append([]string{"repair-ring", "--rebuild", "--confirm"}, c.getBucketArguments()...)...).requireExit(0)
+		waitUntil(t, "the rebuilt ring is in use", func() bool { return c.getRing(t).GenerationFloor > 0 })
+	})
+	c.load.waitForExactResults(t, 0)
+	c.load.waitForExactResults(t, 3)
+}
