@@ -77,6 +77,9 @@ func (i *Ingester) tickPartitionsLocked() {
 	for _, p := range i.getPartitions() {
 		if p.tick(stats) {
 			current := i.view.Load()
+			if members, _ := current.ring.GetPartition(p.members.ID); members.GetRank(i.config.NodeID) >= 0 {
+				continue // A repair has undone a retirement that only this node saw. GetStatuses needs the replica.
+			}
 			partitions := maps.Clone(current.partitions)
 			delete(partitions, p.members.ID)
 			i.view.Store(&view{current.ring, partitions})
