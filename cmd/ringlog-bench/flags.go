@@ -16,7 +16,7 @@ import (
 const defaultDuration = time.Minute
 
 // openLoopSearches are the default search rates of an open loop. A closed loop measures only the write path.
-var openLoopSearches = bench.SearchConfig{ReadsPerSecond: 2, ProbesPerSecond: 10, IncidentsPerSecond: 1}
+var openLoopSearches = bench.SearchConfig{ReadsPerSecond: 2, ProbesPerSecond: 10, IncidentsPerSecond: 1, OthersPerSecond: 2}
 
 // runFlags holds the flags of a run. Some defaults depend on other flags; buildConfig resolves them.
 type runFlags struct {
@@ -32,11 +32,14 @@ func addRunFlags(set *pflag.FlagSet) *runFlags {
 	f.addWorkloadFlags()
 	f.addLoadFlags()
 	f.addTargetFlags()
-	set.IntVar(&f.config.VerifiedLineCount, "verify-lines", 200_000, "lines that each verification compares byte for byte; -1 for all")
+	set.IntVar(&f.config.VerifiedLineCount, "verify-lines", 200_000, "lines that each verification compares byte for byte; -1 for all, the default with --fault")
+	set.BoolVar(&f.config.ChecksTargets, "check-targets", true, "fail an open loop that misses a latency target or has a push refused within 10x")
+	set.BoolVar(&f.config.CompactsInBackground, "background-compaction", false,
+		"backdate the lines and let the servers compact them by their timers (default in a closed loop on local servers, without --suite)")
 	set.BoolVar(&f.config.VerifiesTotals, "verify-totals", false, "with several generators, count each tenant once for all of them, not by service")
-	set.BoolVar(&f.config.VerifiesEachStage, "verify-each-stage", true, "verify after the load and the flush, as well as after compaction")
+	set.BoolVar(&f.config.VerifiesEachStage, "verify-each-stage", true, "verify after the load and the flush, as well as after compaction; off with --background-compaction")
 	set.BoolVar(&f.config.SkipsCompaction, "skip-compaction", false, "end after the flush; cost and stored bytes then exclude compaction")
-	set.BoolVar(&f.config.RunsSuite, "suite", false, "run the search suite after compaction")
+	set.BoolVar(&f.config.RunsSuite, "suite", false, "run the search suite after the load and after compaction (default with --workload wide)")
 	set.DurationVar(&f.config.Window, "window", 10*time.Second, "length of the time windows of the report")
 	return f
 }
@@ -53,7 +56,7 @@ func (f *runFlags) addWorkloadFlags() {
 	set.Uint64Var(&shape.Seed, "seed", 0, "seed of the data")
 	set.IntVar(&f.config.Load.LineCount, "lines", 0, "lines to push, over all generators")
 	set.Float64Var(&f.config.Load.LinesPerSecond, "rate", 0, "lines per second of an open loop, over all generators; 0 for a closed loop")
-	set.IntVar(&shape.GeneratorCount, "generator-count", 1, "number of processes that share the load")
+	set.StringSliceVar(&f.config.GeneratorAddresses, "generator-addrs", nil, "`HOST:PORT` of each process that shares the load, at which it serves the others")
 	set.IntVar(&shape.GeneratorIndex, "generator-index", 0, "index of this process; 0 measures, flushes and compacts the servers")
 }
 
@@ -66,7 +69,10 @@ func (f *runFlags) addLoadFlags() {
 	set.DurationVar(&load.RetryTimeout, "retry-timeout", time.Minute, "time after which a request is not retried")
 	set.Float64Var(&searches.ReadsPerSecond, "read-rate", 0, "reads per second around random acknowledged pushes (default 2 in an open loop)")
 	set.Float64Var(&searches.ProbesPerSecond, "probe-rate", 0, "freshness probes per second over all tenants (default 10 in an open loop)")
-	set.Float64Var(&searches.IncidentsPerSecond, "incident-rate", 0, "incident searches per second by the largest tenant (default 1 in an open loop)")
+	set.Float64Var(&searches.IncidentsPerSecond, "incident-rate", 0, "incident searches of each kind per second (default 1 in an open loop of varied lines)")
+	set.Float64Var(&searches.OthersPerSecond, "other-rate", 0, "searches per second by the other tenants (default 2 in an open loop)")
+	set.DurationVar(&load.Preload, "preload", 0, "first push this much backdated traffic, with its burst; lifts the baselines")
+	set.IntSliceVar(&f.config.FaultyNodes, "faulty-nodes", nil, "`indexes` in --urls of the nodes that you will stop or disconnect")
 	set.Float64Var(&noise.BurstMultiple, "burst", 0, "`multiple` of their ordinary rate that the bursting tenants send")
 	set.IntVar(&noise.BurstTenantCount, "burst-tenants", 1, "number of bursting tenants, the largest first")
 	set.IntVar(&noise.HotStreamCount, "hot-streams", 3, "streams that carry a tenant's burst; 0 for all of its streams")
@@ -111,8 +117,12 @@ func (f *runFlags) buildConfig() (bench.Config, error) {
 	if config.Load.LinesPerSecond > 0 && config.Target.System == bench.SystemRinglog {
 		setDefault(f.set, "read-rate", &config.Searches.ReadsPerSecond, openLoopSearches.ReadsPerSecond)
 		setDefault(f.set, "probe-rate", &config.Searches.ProbesPerSecond, openLoopSearches.ProbesPerSecond)
-		setDefault(f.set, "incident-rate", &config.Searches.IncidentsPerSecond, openLoopSearches.IncidentsPerSecond)
+		setDefault(f.set, "other-rate", &config.Searches.OthersPerSecond, openLoopSearches.OthersPerSecond)
+		if preset.Content == workload.ContentVaried {
+			setDefault(f.set, "incident-rate", &config.Searches.IncidentsPerSecond, openLoopSearches.IncidentsPerSecond)
+		}
 	}
+	f.applyStageDefaults(&config)
 	if f.startTime != 0 {
 		config.Load.StartTime = time.Unix(f.startTime, 0)
 	}
@@ -139,9 +149,23 @@ func (f *runFlags) buildConfig() (bench.Config, error) {
 	return config, nil
 }
 
+func (f *runFlags) applyStageDefaults(config *bench.Config) {
+	setDefault(f.set, "suite", &config.RunsSuite, config.Workload.Content == workload.ContentWide)
+	setDefault(f.set, "background-compaction", &config.CompactsInBackground,
+		config.Load.LinesPerSecond == 0 && len(config.Target.URLs) == 0 && !config.RunsSuite && !config.SkipsCompaction)
+	setDefault(f.set, "verify-each-stage", &config.VerifiesEachStage, !config.CompactsInBackground)
+	if len(f.faults) > 0 {
+		setDefault(f.set, "verify-lines", &config.VerifiedLineCount, -1)
+	}
+	if config.Load.Preload > 0 {
+		setDefault(f.set, "noise-start", &config.Noise.Start, 0)
+	}
+}
+
 func (f *runFlags) applyPreset(config *bench.Config, preset workload.Preset) {
 	shape, load := &config.Workload, &config.Load
 	shape.Content = preset.Content
+	shape.GeneratorCount = max(1, len(config.GeneratorAddresses))
 	setDefault(f.set, "tenants", &shape.TenantCount, preset.TenantCount)
 	setDefault(f.set, "tenant-skew", &shape.TenantSkew, preset.TenantSkew)
 	setDefault(f.set, "streams", &shape.StreamCount, preset.StreamCount)

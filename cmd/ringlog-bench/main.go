@@ -39,10 +39,10 @@ func newRootCommand() *cobra.Command {
 		Short: "Load generator and history checker for Ringlog",
 		Long: `ringlog-bench pushes a seeded workload to a local cluster that it starts, or to the nodes at --urls. It then
 flushes and compacts, checks every answer against the record of what was sent and acknowledged, and prints cost and
-latency. It exits with status 1 if an answer was wrong or a verification could not be completed.`,
-		Example: `  ringlog-bench --workload mixed --suite
-  ringlog-bench --workload mixed --suite --system victorialogs
-  ringlog-bench --workload test-scale --nodes 10 --objstore-latency 20ms --duration 10m
+latency. It exits with status 1 if an answer was wrong, a request failed, a measurement is missing or a target was missed.`,
+		Example: `  ringlog-bench --workload wide
+  ringlog-bench --workload wide --system victorialogs
+  ringlog-bench --workload test-scale --rate 1000 --burst 10 --preload 15m --duration 30s
   ringlog-bench --workload test-scale --nodes 10 --burst 10 --duration 2m --fault kill:1@1m --by-window`,
 		Args:          cobra.NoArgs,
 		SilenceUsage:  true,
@@ -115,16 +115,13 @@ func addPrintFlags(flags *pflag.FlagSet) *bench.PrintOptions {
 	return &options
 }
 
-// printReport prints report, and returns an error if it has a violation or its run did not finish.
+// printReport prints report, and returns an error if the run failed.
 func printReport(command *cobra.Command, report *bench.Report, options bench.PrintOptions) error {
 	if err := report.PrintText(command.OutOrStdout(), options); err != nil {
 		return err
 	}
-	if report.ViolationCount > 0 {
-		return fmt.Errorf("%d answers were wrong", report.ViolationCount)
-	}
-	if len(report.Failures) > 0 {
-		return errors.New(strings.Join(report.Failures, "\n"))
+	if problems := report.ListProblems(); len(problems) > 0 {
+		return errors.New(strings.Join(problems, "\n"))
 	}
 	return nil
 }

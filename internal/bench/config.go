@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"slices"
 	"time"
 
 	"go.yaml.in/yaml/v3"
@@ -24,7 +25,17 @@ const (
 // is more than one machine accepts.
 const closedLoopBaseline = 200e6
 
-// Config describes one run. Rates and line counts are totals over all generators, except those in Searches.
+// variedMetadataBytes bounds the mean size of the structured metadata of a line of workload.ContentVaried.
+const variedMetadataBytes = 20
+
+// With Config.CompactsInBackground, lines are of a past day, and local nodes have these timers.
+const (
+	backdatedAge            = 48 * time.Hour
+	shortPublishInterval    = 10 * time.Second
+	shortCompactionInterval = 3 * time.Second
+)
+
+// Config describes one run. Rates and line counts are totals over all generators, unless stated otherwise.
 type Config struct {
 	Workload workload.Config `json:"workload"`
 	Load     LoadConfig      `json:"load"`
@@ -32,6 +43,14 @@ type Config struct {
 	Searches SearchConfig    `json:"searches"`
 	Target   TargetConfig    `json:"target"`
 	Faults   []Fault         `json:"faults"`
+	// FaultyNodes are the indexes of the nodes that something other than this run stops or disconnects.
+	FaultyNodes []int `json:"faulty_nodes"`
+	// GeneratorAddresses holds the HOST:PORT at which each generator serves the others.
+	GeneratorAddresses []string `json:"generator_addresses"`
+	// ChecksTargets fails an open loop that misses a latency target, or has a push refused within 10 times a baseline.
+	ChecksTargets bool `json:"checks_targets"`
+	// CompactsInBackground backdates the lines, shortens the timers of local nodes, and waits for the servers' own merges.
+	CompactsInBackground bool `json:"compacts_in_background"`
 	// Window is the length of the intervals by which results are reported.
 	Window time.Duration `json:"window"`
 	// VerifiedLineCount is the approximate number of lines that each verification compares byte for byte.
@@ -54,6 +73,8 @@ type LoadConfig struct {
 	LinesPerSecond float64       `json:"lines_per_second"`
 	LineCount      int           `json:"line_count"`
 	Duration       time.Duration `json:"duration"`
+	// Preload is the length of the backdated traffic, with its burst, that precedes an open loop.
+	Preload time.Duration `json:"preload"`
 	// Concurrency is the number of clients in a closed loop.
 	Concurrency int `json:"concurrency"`
 	// StartTime, unless it is zero, delays the load, so that several generators start together.
@@ -79,11 +100,13 @@ type NoiseConfig struct {
 	HeavyTenant     int `json:"heavy_tenant"`
 }
 
-// SearchConfig holds the rates of the searches that each generator sends during the load.
+// SearchConfig holds the rates of the searches during the load. Those of reads and probes are for each generator.
 type SearchConfig struct {
-	ReadsPerSecond     float64 `json:"reads_per_second"`
-	ProbesPerSecond    float64 `json:"probes_per_second"`
+	ReadsPerSecond  float64 `json:"reads_per_second"`
+	ProbesPerSecond float64 `json:"probes_per_second"`
+	// IncidentsPerSecond is the rate of each of the six kinds.
 	IncidentsPerSecond float64 `json:"incidents_per_second"`
+	OthersPerSecond    float64 `json:"others_per_second"`
 }
 
 // TargetConfig describes the servers: those at URLs, or else local processes that the run starts and stops.
@@ -91,6 +114,8 @@ type TargetConfig struct {
 	System       string   `json:"system"`
 	URLs         []string `json:"urls"`
 	ObjstoreURLs []string `json:"objstore_urls"`
+	// ParsesMessages lets VictoriaLogs split JSON lines into fields, as it does by default.
+	ParsesMessages bool `json:"parses_messages"`
 	// OperatorToken authorizes the calls of /admin and /metrics.
 	OperatorToken string `json:"-"`
 
@@ -113,6 +138,26 @@ func (c *Config) isOpenLoop() bool { return c.Load.LinesPerSecond > 0 }
 
 func (c *Config) hasBurst() bool { return c.Noise.BurstMultiple > 1 }
 
+func (c *Config) checksTargets() bool { return c.ChecksTargets && c.isOpenLoop() }
+
+// expectsRefusals reports whether operations of kind by the tenants of group exceed what the servers must accept.
+func (c *Config) expectsRefusals(kind, group string) bool {
+	return (kind == operationPush || kind == operationResend) && group == groupBurst && c.Noise.BurstMultiple > maxBurstMultiple
+}
+
+func (c *Config) isFaulty(nodeIndex int) bool {
+	return slices.Contains(c.FaultyNodes, nodeIndex) ||
+		slices.ContainsFunc(c.Faults, func(fault Fault) bool { return fault.NodeIndex == nodeIndex })
+}
+
+// toTimestamp returns the timestamp of a line that is written at eventTime.
+func (c *Config) toTimestamp(eventTime time.Time) int64 {
+	if c.CompactsInBackground {
+		return eventTime.Add(-backdatedAge).UnixNano()
+	}
+	return eventTime.UnixNano()
+}
+
 func (c *Config) hasSearches() bool {
 	return c.Searches != SearchConfig{} || c.Noise.HeavyQueryCount > 0
 }
@@ -126,10 +171,20 @@ func (c *Config) validate() error {
 		return errors.New("the load needs a positive line count or duration")
 	case load.Concurrency < 1 || c.Window <= 0:
 		return fmt.Errorf("concurrency %d and window %s must be positive", load.Concurrency, c.Window)
-	case min(load.LinesPerSecond, searches.ReadsPerSecond, searches.ProbesPerSecond, searches.IncidentsPerSecond) < 0:
+	case min(load.LinesPerSecond, searches.ReadsPerSecond, searches.ProbesPerSecond, searches.IncidentsPerSecond, searches.OthersPerSecond) < 0:
 		return errors.New("a rate must not be negative")
-	case c.hasBurst() && !c.isOpenLoop():
-		return errors.New("a burst needs an open loop: set a rate")
+	case c.Workload.GeneratorCount > 1 && (len(c.GeneratorAddresses) != c.Workload.GeneratorCount || len(target.URLs) == 0):
+		return fmt.Errorf("%d generators need the URLs of the nodes and one address each; got %d addresses", c.Workload.GeneratorCount, len(c.GeneratorAddresses))
+	case searches.IncidentsPerSecond > 0 && c.Workload.Content != workload.ContentVaried:
+		return fmt.Errorf("incident searches need varied lines; the workload has %s lines", c.Workload.Content)
+	case c.Workload.GeneratorCount > 1 && c.RunsSuite:
+		return errors.New("the search suite needs a single generator")
+	case c.Workload.Content == workload.ContentWide && (!c.RunsSuite || c.hasSearches() || c.Workload.TenantCount > 1):
+		return errors.New("wide lines need one tenant, no searches during the load, and the search suite, which verifies them")
+	case target.ParsesMessages && (target.System != SystemVictoriaLogs || c.Workload.Content != workload.ContentWide):
+		return errors.New("parsing messages needs VictoriaLogs and wide lines")
+	case (c.hasBurst() || load.Preload > 0) && !c.isOpenLoop():
+		return errors.New("a burst or a preload needs an open loop: set a rate")
 	case c.hasBurst() && (noise.BurstTenantCount < 1 || noise.BurstTenantCount > c.Workload.TenantCount):
 		return fmt.Errorf("burst tenant count %d must be from 1 to %d", noise.BurstTenantCount, c.Workload.TenantCount)
 	case noise.HeavyQueryCount > 0 && (noise.HeavyTenant < 0 || noise.HeavyTenant >= c.Workload.TenantCount):
@@ -149,14 +204,18 @@ func (c *Config) validate() error {
 
 // getBaseline returns the ordinary rate of tenant in bytes per second, over all generators.
 func (c *Config) getBaseline(load *workload.Workload, tenant int) float64 {
-	if !c.isOpenLoop() {
+	if !c.isOpenLoop() || c.Load.Preload > 0 {
 		return load.GetShare(tenant) * closedLoopBaseline
 	}
-	return load.GetShare(tenant) * c.Load.LinesPerSecond * float64(load.LineBytes)
+	lineBytes := float64(load.LineBytes)
+	if load.Content == workload.ContentVaried {
+		lineBytes = (lineBytes + variedMetadataBytes) * (1 + resentFraction)
+	}
+	return load.GetShare(tenant) * c.Load.LinesPerSecond * lineBytes
 }
 
 // FormatServerConfig returns a Ringlog configuration file that sets each tenant's baseline to its ordinary rate,
-// or in a closed loop to a rate that refuses nothing.
+// or in a closed loop or with a preload to a rate that refuses nothing.
 func FormatServerConfig(config Config) ([]byte, error) {
 	load, err := workload.New(config.Workload)
 	if err != nil {

@@ -37,7 +37,10 @@ func (h Histogram) GetPercentile(percent float64) time.Duration {
 	remaining := int64(math.Ceil(float64(sumValues(h.Buckets)) * percent / 100))
 	for _, bucket := range slices.Sorted(maps.Keys(h.Buckets)) {
 		if remaining -= h.Buckets[bucket]; remaining <= 0 {
-			return min(h.Max, time.Duration(math.Ceil(math.Pow(bucketGrowth, float64(bucket)))))
+			if bound := math.Ceil(math.Pow(bucketGrowth, float64(bucket))); bound < float64(h.Max) {
+				return time.Duration(bound)
+			}
+			return h.Max
 		}
 	}
 	return 0

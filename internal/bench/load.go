@@ -4,15 +4,12 @@ import (
 	"cmp"
 	"context"
 	"math"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"ringlog/internal/bench/workload"
-	"ringlog/internal/client"
 	"ringlog/internal/wait"
 )
 
@@ -24,21 +21,11 @@ const (
 	forever = time.Duration(math.MaxInt64)
 )
 
-// The ordinary pushes have even indexes, and the pushes of a burst have odd ones.
-const (
-	ordinaryFlow = iota
-	burstFlow
-	flowCount
-)
-
 // runLoad sends the pushes, with the searches and faults that accompany them.
 func (r *run) runLoad(ctx context.Context) error {
-	if err := r.assignGroups(ctx); err != nil {
-		return err
-	}
 	wait.SleepUntil(ctx, r.Load.StartTime)
 	r.startTime = time.Now()
-	r.firstTimestamp = r.startTime.UnixNano() - r.load.GetPushSpan()
+	r.firstTimestamp = cmp.Or(r.firstTimestamp, r.toTimestamp(r.startTime)-r.load.GetPushSpan())
 	r.probes.lastTimes = make([]time.Time, r.load.TenantCount)
 
 	background, backgroundContext := errgroup.WithContext(ctx)
@@ -47,35 +34,48 @@ func (r *run) runLoad(ctx context.Context) error {
 		background.Go(func() error { return r.injectFaults(loadContext, nodeIndex) })
 	}
 	var group sync.WaitGroup
-	group.Go(func() { r.recordWindows(loadContext) })
+	group.Go(func() { r.recordWindows(loadContext, ctx) })
 	group.Go(func() { r.runReaders(loadContext, ctx) })
-	group.Go(func() { r.runIncidentSearches(loadContext, ctx) })
+	group.Go(func() { r.runOtherSearches(loadContext, ctx) })
+	background.Go(func() error { return r.runIncidentSearches(loadContext, ctx) })
 	for index := range r.Noise.HeavyQueryCount {
-		group.Go(func() { r.runHeavyQueries(loadContext, index) })
+		group.Go(func() { r.runHeavyQueries(loadContext, ctx, index) })
 	}
 	if r.isOpenLoop() {
 		r.runOpenLoop(backgroundContext)
 	} else {
 		r.runClosedLoop(backgroundContext)
 	}
+	r.mutex.Lock()
 	r.report.LoadDuration = time.Since(r.startTime)
+	r.mutex.Unlock()
 	endLoad()
 	group.Wait()
-	r.probes.pending.Wait()
+	r.followUps.Wait()
 	err := cmp.Or(background.Wait(), ctx.Err())
+	if err == nil {
+		err = r.resendFailedPushes(ctx)
+	}
 	if err == nil && r.VerifiesTotals {
 		r.totals, err = r.exchangeTotals(ctx)
 	}
 	return err
 }
 
-// recordWindows samples the CPU use of the servers at the end of each window.
-func (r *run) recordWindows(ctx context.Context) {
-	previous := r.monitor.sampleCPU(ctx)
-	for end := r.Window; wait.SleepUntil(ctx, r.startTime.Add(end)); end += r.Window {
-		current := r.monitor.sampleCPU(ctx)
+// getLoadDuration returns 0 until the load has ended.
+func (r *run) getLoadDuration() time.Duration {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.report.LoadDuration
+}
+
+// recordWindows samples the servers at the end of each complete window, until scheduleContext ends.
+func (r *run) recordWindows(scheduleContext, ctx context.Context) {
+	previous := r.monitor.takeSample(ctx)
+	for end := r.Window; wait.SleepUntil(scheduleContext, r.startTime.Add(end)) || end <= r.getLoadDuration(); end += r.Window {
+		current := r.monitor.takeSample(ctx)
 		r.mutex.Lock()
-		r.report.WindowCPUSeconds = append(r.report.WindowCPUSeconds, current.getCPUSince(previous))
+		r.report.Windows = append(r.report.Windows, WindowUsage{current.getCPUSince(previous), subtractValues(current.counters, previous.counters)})
 		r.mutex.Unlock()
 		previous = current
 		r.Logger.Info("load", "elapsed", end, "acknowledged_lines", int(r.history.GetMark())*r.load.LinesPerPush)
@@ -109,26 +109,26 @@ func (c *Config) getNoiseEnd(loadDuration time.Duration) time.Duration {
 	return min(loadDuration, c.Noise.Start+c.Noise.Duration)
 }
 
-func (r *run) runOpenLoop(ctx context.Context) {
-	duration := cmp.Or(r.Load.Duration, forever)
-	if r.Load.LineCount > 0 {
-		duration = min(duration, time.Duration(float64(r.Load.LineCount)/r.Load.LinesPerSecond*float64(time.Second)))
+func (c *Config) getOpenLoopDuration() time.Duration {
+	duration := cmp.Or(c.Load.Duration, forever)
+	if c.Load.LineCount > 0 {
+		duration = min(duration, time.Duration(float64(c.Load.LineCount)/c.Load.LinesPerSecond*float64(time.Second)))
 	}
-	pushRate := r.Load.LinesPerSecond / float64(r.load.LinesPerPush*r.load.GeneratorCount)
-	var burst sync.WaitGroup
-	if r.hasBurst() {
-		burstShare := 0.0
-		for tenant := range r.Noise.BurstTenantCount {
-			burstShare += r.load.GetShare(tenant)
-		}
-		burst.Go(func() {
-			r.runSchedule(ctx, pushRate*burstShare*(r.Noise.BurstMultiple-1), r.Noise.Start, r.getNoiseEnd(duration),
-				func(index int, scheduledTime time.Time) { r.sendPush(ctx, burstFlow, index, scheduledTime) })
+	return duration
+}
+
+func (r *run) runOpenLoop(ctx context.Context) {
+	var flows sync.WaitGroup
+	startFlow := func(flow int, start, end time.Duration) {
+		flows.Go(func() {
+			r.runSchedule(ctx, r.getPushRate(flow), start, end,
+				func(index int, scheduledTime time.Time) { r.sendScheduledPush(ctx, flow, index, scheduledTime) })
 		})
 	}
-	r.runSchedule(ctx, pushRate, 0, duration,
-		func(index int, scheduledTime time.Time) { r.sendPush(ctx, ordinaryFlow, index, scheduledTime) })
-	burst.Wait()
+	startFlow(ordinaryFlow, 0, r.getOpenLoopDuration())
+	startFlow(burstFlow, r.Noise.Start, r.getNoiseEnd(r.getOpenLoopDuration()))
+	flows.Wait()
+	wait.SleepUntil(ctx, r.startTime.Add(r.getOpenLoopDuration()))
 }
 
 func (r *run) runClosedLoop(ctx context.Context) {
@@ -142,37 +142,9 @@ func (r *run) runClosedLoop(ctx context.Context) {
 				if index*r.load.LinesPerPush >= lineCount {
 					return
 				}
-				r.sendPush(ctx, ordinaryFlow, index, time.Now())
+				r.sendScheduledPush(ctx, ordinaryFlow, index, time.Now())
 			}
 		})
 	}
 	clients.Wait()
-}
-
-// sendPush sends the push with index in flow until it is acknowledged or fails, and records the outcome.
-func (r *run) sendPush(ctx context.Context, flow, index int, scheduledTime time.Time) {
-	push := workload.Push{Index: index*flowCount + flow, GeneratorIndex: r.load.GeneratorIndex, Timestamp: scheduledTime.UnixNano()}
-	if flow == burstFlow {
-		push.Tenant, push.HotStreamCount = r.load.ChooseTenant(push.Index, r.Noise.BurstTenantCount), r.Noise.HotStreamCount
-	} else {
-		push.Tenant = r.load.ChooseTenant(push.Index, r.load.TenantCount)
-	}
-	body, rawBytes := r.load.EncodePush(push)
-	idempotencyKey := strconv.FormatInt(push.Timestamp, 36) + "-" + r.load.GetClusterName() + "-" + strconv.Itoa(push.Index)
-	o := r.newOperation(operationPush, push.Tenant, scheduledTime)
-	// In an open loop, retries of refused pushes would raise the offered rate above the stated one.
-	o.attemptTimeout, o.retriesRefusals = r.Load.AttemptTimeout, !r.isOpenLoop()
-	r.history.RecordSent(push)
-	err := r.executeOperation(ctx, o, func(ctx context.Context, node *client.Client) error {
-		return r.system.sendPush(ctx, node, push.Tenant, body, idempotencyKey)
-	})
-	var acknowledged Volume
-	if err == nil {
-		r.history.RecordAcknowledged(push)
-		acknowledged = Volume{int64(r.load.LinesPerPush), int64(rawBytes)}
-		r.startProbe(ctx, push, o)
-	} else if ctx.Err() == nil && o.outcome.Unavailable+o.outcome.Errors == 0 {
-		r.history.RecordRefused(push)
-	}
-	r.recordOperation(o, acknowledged)
 }

@@ -85,6 +85,11 @@ func (s *localServers) startRinglog(ctx context.Context) (err error) {
 			return err
 		}
 	}
+	if s.config.CompactsInBackground {
+		target.ServeArguments = append([]string{"--publish-interval=" + shortPublishInterval.String(),
+			"--compaction-interval=" + shortCompactionInterval.String(), "--deletion-delay=" + shortCompactionInterval.String(),
+		}, target.ServeArguments...)
+	}
 	s.cluster, err = localcluster.Start(ctx, localcluster.Config{Executable: target.Binary, DataDirectory: s.directory,
 		NodeCount: target.NodeCount, BasePort: target.BasePort, ConfigFile: target.ServerConfigFile,
 		MemoryLimit: target.MemoryLimit, ObjstoreLatency: target.ObjstoreLatency, ServeArguments: target.ServeArguments,

@@ -3,12 +3,14 @@ package bench
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"maps"
-	"strconv"
-	"strings"
+	"net/http"
 	"sync"
 	"time"
 
+	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/procfs"
 
 	"ringlog/internal/client"
@@ -17,10 +19,14 @@ import (
 
 // The metrics that a run reads.
 const (
-	cpuMetric           = "process_cpu_seconds_total"
-	residentMetric      = "process_resident_memory_bytes"
-	level0EntriesMetric = "ringlog_compactor_level0_entries_total"
-	storedBytesMetric   = "ringlog_objstore_stored_bytes"
+	cpuMetric                = "process_cpu_seconds_total"
+	residentMetric           = "process_resident_memory_bytes"
+	level0EntriesMetric      = "ringlog_compactor_level0_entries_total"
+	bucketRequestsMetric     = "ringlog_bucket_requests_total"
+	bucketReadsMetric        = bucketRequestsMetric + `{operation="get_range"}`
+	bucketBytesMetric        = "ringlog_bucket_bytes_total"
+	bucketWrittenBytesMetric = bucketBytesMetric + `{operation="put"}`
+	storedBytesMetric        = "ringlog_objstore_stored_bytes"
 )
 
 const (
@@ -30,23 +36,37 @@ const (
 	idleTimeout         = 15 * time.Second
 )
 
-// fetchMetrics returns the value of each series of server, and under each metric name the sum of its series.
-func fetchMetrics(ctx context.Context, server *client.Client) (map[string]float64, error) {
-	body, err := fetchStatus(ctx, server, "/metrics")
+// counterMetrics are the series that a usage sums over the servers and their restarts.
+var counterMetrics = []string{level0EntriesMetric, bucketRequestsMetric, bucketReadsMetric, bucketBytesMetric, bucketWrittenBytesMetric}
+
+// fetchMetrics returns the sum of the series of each counter and gauge of server, under NAME for all of them and under
+// NAME{LABEL="VALUE"} for those with that label.
+func fetchMetrics(ctx context.Context, server *client.Client, timeout time.Duration) (map[string]float64, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	body, err := server.Do(ctx, client.Request{Method: http.MethodGet, Path: "/metrics"})
+	if err != nil {
+		return nil, err
+	}
+	parser := expfmt.NewTextParser(model.UTF8Validation)
+	families, err := parser.TextToMetricFamilies(bytes.NewReader(body))
+	if err != nil {
+		return nil, fmt.Errorf("parse /metrics: %w", err)
+	}
+	if families[cpuMetric] == nil {
+		return nil, fmt.Errorf("/metrics lacks %s", cpuMetric)
+	}
 	metrics := map[string]float64{}
-	for row := range bytes.Lines(body) {
-		separator := bytes.LastIndexByte(row, ' ')
-		value, err := strconv.ParseFloat(string(bytes.TrimSpace(row[separator+1:])), 64)
-		if separator < 0 || row[0] == '#' || err != nil {
-			continue
-		}
-		series := string(row[:separator])
-		metrics[series] = value
-		if name, _, hasLabels := strings.Cut(series, "{"); hasLabels {
+	for name, family := range families {
+		for _, series := range family.GetMetric() {
+			value := series.GetCounter().GetValue() + series.GetGauge().GetValue() + series.GetUntyped().GetValue()
 			metrics[name] += value
+			for _, label := range series.GetLabel() {
+				metrics[fmt.Sprintf("%s{%s=%q}", name, label.GetName(), label.GetValue())] += value
+			}
 		}
 	}
-	return metrics, err
+	return metrics, nil
 }
 
 // incarnation identifies one lifetime of a server, so that its counters survive a restart.
@@ -61,39 +81,46 @@ type metricsSample struct {
 }
 
 // monitor tracks the CPU time, memory and counters of the servers: from /proc for local ones, else from /metrics.
-// A server that cannot be sampled keeps its last values. It is safe for concurrent use.
+// Only a faulty node may miss a sample; it keeps its last values. It is safe for concurrent use.
 type monitor struct {
-	local   *localServers             // nil for remote servers
-	servers map[string]*client.Client // by name
+	local    *localServers             // nil for remote servers
+	servers  map[string]*client.Client // by name
+	isFaulty map[string]bool           // by name; constant during the run
 
-	mutex         sync.Mutex
-	lastSamples   map[string]metricsSample // by name
-	cpuSeconds    map[incarnation]float64
-	level0Entries map[incarnation]float64
-	peakRSS       map[string]int64
-	storedBytes   map[string]int64
+	mutex          sync.Mutex
+	lastSamples    map[string]metricsSample // by name
+	cpuSeconds     map[incarnation]float64
+	metrics        map[incarnation]map[string]float64
+	missingSamples map[string]string // the last error, by name
+	peakRSS        map[string]int64
+	storedBytes    map[string]int64
 }
 
 func newMonitor(local *localServers, servers map[string]*client.Client) *monitor {
 	return &monitor{local: local, servers: servers, lastSamples: map[string]metricsSample{}, cpuSeconds: map[incarnation]float64{},
-		level0Entries: map[incarnation]float64{}, peakRSS: map[string]int64{}, storedBytes: map[string]int64{}}
+		metrics: map[incarnation]map[string]float64{}, isFaulty: map[string]bool{}, missingSamples: map[string]string{},
+		peakRSS: map[string]int64{}, storedBytes: map[string]int64{}}
 }
 
 // usage is the state of the servers at one time. Its counters only increase.
 type usage struct {
-	cpuSeconds    map[string]float64 // by name
-	peakRSS       map[string]int64   // by name
-	level0Entries float64
-	storedBytes   int64
+	cpuSeconds  map[string]float64 // by name
+	peakRSS     map[string]int64   // by name
+	counters    map[string]float64 // by element of counterMetrics
+	storedBytes int64
 }
 
 // getCPUSince returns the CPU seconds of each server between earlier and u.
 func (u usage) getCPUSince(earlier usage) map[string]float64 {
-	cpuSeconds := map[string]float64{}
-	for name, seconds := range u.cpuSeconds {
-		cpuSeconds[name] = seconds - earlier.cpuSeconds[name]
+	return subtractValues(u.cpuSeconds, earlier.cpuSeconds)
+}
+
+func subtractValues(later, earlier map[string]float64) map[string]float64 {
+	differences := map[string]float64{}
+	for name, value := range later {
+		differences[name] = value - earlier[name]
 	}
-	return cpuSeconds
+	return differences
 }
 
 func sumValues[Key comparable, Value int64 | float64](values map[Key]Value) (sum Value) {
@@ -107,11 +134,7 @@ func sumValues[Key comparable, Value int64 | float64](values map[Key]Value) (sum
 func (m *monitor) takeSample(ctx context.Context) usage {
 	var group sync.WaitGroup
 	for name, server := range m.servers {
-		group.Go(func() {
-			if metrics, err := fetchMetrics(ctx, server); err == nil {
-				m.recordMetrics(name, metrics)
-			}
-		})
+		group.Go(func() { m.sampleServer(ctx, name, server) })
 	}
 	group.Wait()
 	return m.readUsage()
@@ -125,9 +148,20 @@ func (m *monitor) sampleCPU(ctx context.Context) usage {
 	return m.readUsage()
 }
 
-func (m *monitor) recordMetrics(name string, metrics map[string]float64) {
+func (m *monitor) sampleServer(ctx context.Context, name string, server *client.Client) {
+	timeout := metricsTimeout
+	if m.isFaulty[name] {
+		timeout = statusTimeout
+	}
+	metrics, err := fetchMetrics(ctx, server, timeout)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if err != nil {
+		if !m.isFaulty[name] {
+			m.missingSamples[name] = err.Error()
+		}
+		return
+	}
 	// A restart shows as a drop of the CPU time. The start time would not do: it moves when the clock is set.
 	last := m.lastSamples[name]
 	if metrics[cpuMetric] < last.cpuSeconds {
@@ -136,7 +170,7 @@ func (m *monitor) recordMetrics(name string, metrics map[string]float64) {
 	last.cpuSeconds = metrics[cpuMetric]
 	m.lastSamples[name] = last
 	key := incarnation{name, last.restartCount}
-	m.level0Entries[key] = metrics[level0EntriesMetric]
+	m.metrics[key] = metrics
 	m.storedBytes[name] = int64(metrics[storedBytesMetric])
 	if m.local == nil {
 		m.recordProcess(key, metrics[cpuMetric], int64(metrics[residentMetric]))
@@ -170,7 +204,12 @@ func (m *monitor) readUsage() usage {
 			m.readLocalProcess(name, pid)
 		}
 	}
-	result := usage{map[string]float64{}, maps.Clone(m.peakRSS), sumValues(m.level0Entries), sumValues(m.storedBytes)}
+	result := usage{map[string]float64{}, maps.Clone(m.peakRSS), map[string]float64{}, sumValues(m.storedBytes)}
+	for _, metrics := range m.metrics {
+		for _, name := range counterMetrics {
+			result.counters[name] += metrics[name]
+		}
+	}
 	for key, seconds := range m.cpuSeconds {
 		result.cpuSeconds[key.name] += seconds
 	}

@@ -26,8 +26,10 @@ type operation struct {
 	kind   string
 	tenant int
 	// scheduledTime is when the operation should have been sent. Its latency counts from then.
-	scheduledTime  time.Time
-	firstNode      int
+	scheduledTime time.Time
+	firstNode     int
+	// reportedNode is CellKey.Node.
+	reportedNode   int
 	attemptTimeout time.Duration
 	// retriesRefusals selects whether a 429 is retried.
 	retriesRefusals bool
@@ -38,7 +40,8 @@ type operation struct {
 }
 
 func (r *run) newOperation(kind string, tenant int, scheduledTime time.Time) *operation {
-	return &operation{kind: kind, tenant: tenant, scheduledTime: scheduledTime, firstNode: rand.IntN(len(r.nodes)),
+	node := rand.IntN(len(r.nodes))
+	return &operation{kind: kind, tenant: tenant, scheduledTime: scheduledTime, firstNode: node, reportedNode: node,
 		attemptTimeout: searchAttemptTimeout, retriesRefusals: true}
 }
 
@@ -57,7 +60,7 @@ func (r *run) executeOperation(ctx context.Context, o *operation, send func(cont
 	o.endTime = time.Now()
 	if err == nil {
 		o.outcome.Succeeded++
-	} else if ctx.Err() == nil {
+	} else {
 		o.outcome.Failed++
 	}
 	return err
@@ -91,7 +94,7 @@ func (r *run) recordOperation(o *operation, acknowledged Volume) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	getCell := func(eventTime time.Time) *Cell {
-		key := CellKey{o.kind, r.groups[o.tenant], int(eventTime.Sub(r.startTime) / r.Window), o.firstNode}
+		key := CellKey{o.kind, r.groups[o.tenant], int(eventTime.Sub(r.startTime) / r.Window), o.reportedNode}
 		if r.cells[key] == nil {
 			r.cells[key] = &Cell{CellKey: key}
 		}
@@ -101,6 +104,8 @@ func (r *run) recordOperation(o *operation, acknowledged Volume) {
 	cell.addOutcomes(o.outcome)
 	if o.outcome.Succeeded > 0 {
 		cell.Latency.addSample(o.endTime.Sub(o.scheduledTime))
+	} else {
+		cell.Latency.addSample(forever)
 	}
 	if acknowledged.Lines > 0 {
 		getCell(o.endTime).addVolume(acknowledged)
@@ -122,10 +127,20 @@ func (r *run) executeCheckedSearch(ctx context.Context, o *operation, search che
 		result, err = r.system.sendSearch(ctx, node, search)
 		return err
 	})
-	if err != nil {
-		return result, err
+	if err == nil && search.CoversAllGenerators {
+		// The answer may have lines of pushes that the history has yet to learn of.
+		if err = r.syncHistory(ctx); err != nil {
+			o.outcome = Outcomes{Failed: 1}
+		}
 	}
-	violation := checkAnswer(search, mark, result)
+	if err == nil {
+		r.recordCheck(o, search.GetQuery(r.load), checkAnswer(search, mark, result))
+	}
+	return result, err
+}
+
+// recordCheck adds the result of checking the answer to query to the report.
+func (r *run) recordCheck(o *operation, query client.Query, violation *checker.Violation) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.report.CheckedAnswerCount++
@@ -133,10 +148,9 @@ func (r *run) executeCheckedSearch(ctx context.Context, o *operation, search che
 		r.report.ViolationCount++
 		if len(r.report.Violations) < maxExampleCount {
 			text := fmt.Sprintf("%s of %s through node %d at %s, %+v: %s", o.kind, workload.GetTenantName(o.tenant),
-				o.lastNode, o.endTime.Sub(r.startTime).Round(time.Millisecond), search.GetQuery(r.load), violation)
+				o.lastNode, o.endTime.Sub(r.startTime).Round(time.Millisecond), query, violation)
 			r.report.Violations = append(r.report.Violations, text)
 			r.Logger.Error("violation", "detail", text)
 		}
 	}
-	return result, nil
 }

@@ -30,13 +30,16 @@ func (r *Report) PrintText(output io.Writer, options PrintOptions) error {
 	cells := slices.DeleteFunc(slices.Clone(r.Cells), func(cell Cell) bool {
 		return !r.selectsWindow(options, cell.Window) || slices.Contains(options.ExcludedNodes, cell.Node)
 	})
-	if options.ByWindow {
-		r.printOperations(table, options, cells, "window", func(key CellKey) CellKey { key.Node = 0; return key })
+	if options.ByWindow || r.LoadDuration > targetPeriod+r.Config.Window {
+		r.printOperations(table, options, cells, "window", func(key CellKey) CellKey {
+			return CellKey{Operation: key.Operation, Group: key.Group, Window: key.Window - key.Window%r.getRowWindowCount(options)}
+		})
 	}
 	if options.ByNode {
 		r.printOperations(table, options, cells, "node", func(key CellKey) CellKey { key.Window = 0; return key })
 	}
 	r.printOperations(table, options, cells, "", func(key CellKey) CellKey { key.Node, key.Window = 0, 0; return key })
+	r.printWindowUsage(table, options)
 	r.printServers(table, options)
 	r.printSuite(table)
 	for _, key := range slices.Sorted(maps.Keys(r.FirstErrors)) {
@@ -65,6 +68,9 @@ func (r *Report) getSelectedSeconds(options PrintOptions) (seconds float64) {
 }
 
 func formatMilliseconds(duration time.Duration) string {
+	if duration == forever {
+		return "inf"
+	}
 	return strconv.FormatFloat(duration.Seconds()*1000, 'f', 1, 64)
 }
 
@@ -77,7 +83,8 @@ func (r *Report) printOperations(table io.Writer, options PrintOptions, cells []
 		part, seconds := "", r.getSelectedSeconds(options)
 		switch start := time.Duration(cell.Window) * r.Config.Window; division {
 		case "window":
-			part, seconds = start.String(), r.getSelectedSeconds(PrintOptions{From: start, To: start + r.Config.Window})
+			end := start + time.Duration(r.getRowWindowCount(options))*r.Config.Window
+			part, seconds = start.String(), r.getSelectedSeconds(PrintOptions{From: max(start, options.From), To: min(end, cmp.Or(options.To, end))})
 			if seconds < r.Config.Window.Seconds()/2 {
 				seconds = 0 // the remainder after the last window is too short for a rate
 			}
@@ -85,9 +92,9 @@ func (r *Report) printOperations(table io.Writer, options PrintOptions, cells []
 			part = strconv.Itoa(cell.Node)
 		}
 		goodput := ""
-		if cell.Lines > 0 && seconds > 0 {
+		if cell.Operation == operationPush && cell.Lines > 0 && seconds > 0 {
 			goodput = fmt.Sprintf("%s lines/s", formatCount(float64(cell.Lines)/seconds))
-			if cell.Group == groupBurst {
+			if cell.Group == groupBurst && r.Config.Load.Preload == 0 {
 				goodput += fmt.Sprintf(", %.2fx baseline", float64(cell.RawBytes)/seconds/r.BurstBaseline)
 			}
 		}
@@ -97,6 +104,37 @@ func (r *Report) printOperations(table io.Writer, options PrintOptions, cells []
 			fmt.Fprint(table, formatMilliseconds(cell.Latency.GetPercentile(percent)), "\t")
 		}
 		fmt.Fprintln(table, goodput)
+	}
+	fmt.Fprintln(table)
+}
+
+// getRowWindowCount returns the number of windows in a row of a table by time.
+func (r *Report) getRowWindowCount(options PrintOptions) int {
+	if options.ByWindow {
+		return 1
+	}
+	return r.getPeriodWindowCount()
+}
+
+// printWindowUsage prints the CPU use of all servers, and the traffic between the nodes and the bucket, by time.
+func (r *Report) printWindowUsage(table io.Writer, options PrintOptions) {
+	if len(r.Windows) == 0 {
+		return
+	}
+	fmt.Fprintln(table, "window\tcores\tbucket requests/s\trange reads/s\tread MB/s\twritten MB/s")
+	var start time.Duration
+	for windows := range slices.Chunk(r.Windows, r.getRowWindowCount(options)) {
+		duration := time.Duration(len(windows)) * r.Config.Window
+		rates := map[string]float64{}
+		for _, window := range windows {
+			rates[cpuMetric] += sumValues(window.CPUSeconds) / duration.Seconds()
+			for name, increase := range window.Counters {
+				rates[name] += increase / duration.Seconds()
+			}
+		}
+		fmt.Fprintf(table, "%s\t%.2f\t%.0f\t%.0f\t%.1f\t%.1f\n", start, rates[cpuMetric], rates[bucketRequestsMetric], rates[bucketReadsMetric],
+			(rates[bucketBytesMetric]-rates[bucketWrittenBytesMetric])/1e6, rates[bucketWrittenBytesMetric]/1e6)
+		start += duration
 	}
 	fmt.Fprintln(table)
 }
@@ -114,9 +152,9 @@ func (r *Report) printServers(table io.Writer, options PrintOptions) {
 		for _, stage := range r.Stages {
 			cpuSeconds += stage.CPUSeconds[name]
 		}
-		for window, secondsByName := range r.WindowCPUSeconds {
+		for window, usage := range r.Windows {
 			if r.selectsWindow(options, window) {
-				windowCPUSeconds, windowSeconds = windowCPUSeconds+secondsByName[name], windowSeconds+r.Config.Window.Seconds()
+				windowCPUSeconds, windowSeconds = windowCPUSeconds+usage.CPUSeconds[name], windowSeconds+r.Config.Window.Seconds()
 			}
 		}
 		cores := "-"
@@ -162,13 +200,16 @@ func (r *Report) printSummary(table io.Writer) {
 		cpuSeconds += sumValues(stage.CPUSeconds)
 		stageCosts = append(stageCosts, fmt.Sprintf("%s %.2f in %.1f s", stage.Name, sumValues(stage.CPUSeconds), stage.Duration.Seconds()))
 	}
-	// Server figures divided by the lines of only some generators would be wrong.
-	if cpuSeconds > 0 && lineCount > 0 && len(r.GeneratorIndexes) == r.Config.Workload.GeneratorCount {
+	// The figures of only some servers, generators or stages would be wrong.
+	if cpuSeconds > 0 && lineCount > 0 && len(r.listMissingMeasurements())+len(r.Failures) == 0 {
 		if r.Config.hasSearches() {
-			stageCosts[0] += " including searches"
+			stageCosts = append(stageCosts, "searches included")
 		}
 		fmt.Fprintf(table, "CPU seconds\t%.2f (%s); verification %.2f, not counted\n", cpuSeconds, strings.Join(stageCosts, ", "), r.VerificationCPUSeconds)
 		fmt.Fprintf(table, "cost\t%.0f lines per CPU-second, %.1f raw MB per CPU-second\n", lineCount/cpuSeconds, rawBytes/1e6/cpuSeconds)
+		if last := r.Stages[len(r.Stages)-1]; last.Name == stageCompaction {
+			fmt.Fprintf(table, "before the forced compaction\t%.0f lines/CPU-s\n", lineCount/(cpuSeconds-sumValues(last.CPUSeconds)))
+		}
 		if stored := float64(r.StoredBytes); stored > 0 {
 			fmt.Fprintf(table, "storage\t%.1f stored bytes per line, %.3f of raw, %s\n", stored/lineCount, stored/rawBytes, humanize.Bytes(uint64(stored)))
 		}

@@ -10,16 +10,24 @@ import (
 	"time"
 )
 
-const reportVersion = 1
+const reportVersion = 2
 
 // The kinds of operation during the load.
 const (
-	operationPush              = "push"
-	operationFreshness         = "freshness"
-	operationRead              = "read"
-	operationIncidentLines     = "incident lines"
-	operationIncidentHistogram = "incident histogram"
-	operationHeavyQuery        = "heavy query"
+	operationPush       = "push"
+	operationFreshness  = "freshness"
+	operationRead       = "read"
+	operationPreload    = "preload"
+	operationResend     = "resent push"
+	operationRecovery   = "resent failed push"
+	operationCommon     = "incident common"
+	operationRare       = "incident rare"
+	operationAbsent     = "incident absent"
+	operationTrace      = "incident trace"
+	operationHistogram  = "incident histogram"
+	operationFilter     = "incident filter"
+	operationOther      = "other search"
+	operationHeavyQuery = "heavy query"
 )
 
 // The groups of tenants.
@@ -59,8 +67,10 @@ type Report struct {
 type ServerMeasurements struct {
 	Stages []Stage `json:"stages"`
 	// VerificationCPUSeconds is not part of any stage.
-	VerificationCPUSeconds float64              `json:"verification_cpu_seconds"`
-	WindowCPUSeconds       []map[string]float64 `json:"window_cpu_seconds"`
+	VerificationCPUSeconds float64       `json:"verification_cpu_seconds"`
+	Windows                []WindowUsage `json:"windows"`
+	// MissingSamples holds an error of each healthy server that could not be measured.
+	MissingSamples map[string]string `json:"missing_samples"`
 	// ShardNodes are the nodes of the largest tenant's shard, in a run with noise.
 	ShardNodes []string `json:"shard_nodes"`
 	// PeakRSS is the highest resident memory before the last verification, in bytes.
@@ -70,6 +80,13 @@ type ServerMeasurements struct {
 	Suite         []SuiteResult    `json:"suite"`
 	// SuiteRawBytes is the nominal size of the lines that each search of the suite covers.
 	SuiteRawBytes int64 `json:"suite_raw_bytes"`
+}
+
+// WindowUsage is the work of the servers in one complete window.
+type WindowUsage struct {
+	CPUSeconds map[string]float64 `json:"cpu_seconds"`
+	// Counters holds the increase of each of counterMetrics.
+	Counters map[string]float64 `json:"counters"`
 }
 
 // Stage is the cost of the load, the flush or the compaction.
@@ -127,7 +144,7 @@ type Volume struct {
 	RawBytes int64 `json:"raw_bytes,omitempty"`
 }
 
-// Cell holds the results of the operations with one key. Latency covers those that succeeded, retries included.
+// Cell holds the results of the operations with one key. Latency includes retries, and is infinite for a failure.
 type Cell struct {
 	CellKey
 	Outcomes

@@ -7,12 +7,14 @@ import (
 	"log/slog"
 	"net/http"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"ringlog/internal/bench/checker"
 	"ringlog/internal/bench/workload"
 	"ringlog/internal/client"
+	"ringlog/internal/wait"
 )
 
 // ringlogSystem is the API of a Ringlog cluster.
@@ -22,8 +24,9 @@ type ringlogSystem struct {
 	logger    *slog.Logger
 }
 
-func (s *ringlogSystem) sendPush(ctx context.Context, node *client.Client, tenant int, body []byte, idempotencyKey string) error {
-	return getTenantClient(node, tenant).Push(ctx, body, idempotencyKey)
+func (s *ringlogSystem) sendPush(ctx context.Context, node *client.Client, tenant int, request client.Request) error {
+	_, err := getTenantClient(node, tenant).Do(ctx, request)
+	return err
 }
 
 func (s *ringlogSystem) sendSearch(ctx context.Context, node *client.Client, search checker.Search) (client.Result, error) {
@@ -63,6 +66,25 @@ func (s *ringlogSystem) callReadyNode(ctx context.Context, request client.Reques
 		}
 	}
 	return nil, errNoReadyNode
+}
+
+// waitForBackgroundMerges returns when no node has uploaded an object for longer than any of the short timers waits.
+func (s *ringlogSystem) waitForBackgroundMerges(ctx context.Context) error {
+	// Idle nodes write only small objects, such as leases.
+	const maxIdleBytesPerNode = 64 << 10
+	uploadedBytes := make([]float64, len(s.operators))
+	lastUploadTime := time.Now()
+	for time.Since(lastUploadTime) < shortPublishInterval+2*shortCompactionInterval && wait.Sleep(ctx, time.Second) {
+		for index, node := range s.operators {
+			// The monitor reports a node that should answer and does not.
+			metrics, _ := fetchMetrics(ctx, node, statusTimeout)
+			if metrics[bucketWrittenBytesMetric] > uploadedBytes[index]+maxIdleBytesPerNode {
+				lastUploadTime = time.Now()
+			}
+			uploadedBytes[index] = metrics[bucketWrittenBytesMetric]
+		}
+	}
+	return ctx.Err()
 }
 
 func (s *ringlogSystem) compactData(ctx context.Context) error {

@@ -8,12 +8,12 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"ringlog/internal/bench/checker"
 	"ringlog/internal/bench/workload"
 	"ringlog/internal/client"
-	"ringlog/internal/wait"
 )
 
 // run is the state of one execution of a Config.
@@ -33,6 +33,14 @@ type run struct {
 	// groups holds the group under which each tenant's operations are reported.
 	groups []string
 	probes probeSchedule
+	// followUps are the probes and resends of acknowledged pushes.
+	followUps       sync.WaitGroup
+	preloadedCounts [flowCount]int
+	usedFilters     sync.Map // the set of the LogQL of the rare and trace searches
+	absentTextCount atomic.Int64
+	// peers are all other generators for generator 0, and generator 0 for the others.
+	peers        []*peer
+	barrierPhase atomic.Int64
 	// totals is set at the end of the load, if VerifiesTotals is.
 	totals []generatorTotals
 
@@ -60,9 +68,13 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 			return nil, err
 		}
 	}
-	if err = r.runStages(ctx); err == nil && r.RunsSuite && r.isCoordinator() {
-		err = r.runSuite(ctx)
+	stopServing, err := r.servePeers(ctx)
+	if err != nil {
+		return nil, err
 	}
+	defer stopServing()
+	err = r.runStages(ctx)
+	r.report.MissingSamples = r.monitor.missingSamples
 	r.report.Cells = sortCells(r.cells)
 	if err != nil {
 		r.report.Failures = []string{fmt.Sprintf("generator %d: %v", r.load.GeneratorIndex, err)}
@@ -97,7 +109,7 @@ func newRun(config Config) (*run, error) {
 		return nil, err
 	}
 	if config.Target.System == SystemVictoriaLogs {
-		r.system = &victoriaLogsSystem{load, operators[0]}
+		r.system = &victoriaLogsSystem{load, operators[0], config.Target.ParsesMessages}
 	} else {
 		r.system = &ringlogSystem{load, operators[:len(urls)], config.Logger}
 	}
@@ -113,60 +125,11 @@ func newRun(config Config) (*run, error) {
 		clear(monitored)
 	}
 	r.monitor = newMonitor(r.local, monitored)
+	for index := range urls {
+		r.monitor.isFaulty[getNodeName(index)] = config.isFaulty(index)
+	}
 	return r, nil
 }
 
 // isCoordinator reports whether this generator is the one that measures, flushes and compacts the servers.
 func (r *run) isCoordinator() bool { return r.load.GeneratorIndex == 0 }
-
-// runStages runs the load, the flush and the compaction, and verifies the data after them.
-func (r *run) runStages(ctx context.Context) error {
-	isVerifiable := r.VerifiesEachStage && r.Target.System == SystemRinglog
-	stages := []struct {
-		name       string
-		execute    func(context.Context) error
-		isVerified bool
-	}{
-		{"load", r.runLoad, isVerifiable || !r.isCoordinator()},
-		{"flush", r.system.flushData, isVerifiable || r.SkipsCompaction},
-		{"compaction", r.system.compactData, true},
-	}
-	if !r.isCoordinator() {
-		stages = stages[:1]
-	} else if r.SkipsCompaction {
-		stages = stages[:2]
-	}
-	wait.SleepUntil(ctx, r.Load.StartTime.Add(-statusTimeout))
-	initial := r.monitor.takeSample(ctx)
-	previous := initial
-	for _, stage := range stages {
-		r.Logger.Info("starting stage", "stage", stage.name)
-		startTime := time.Now()
-		if err := stage.execute(ctx); err != nil {
-			return fmt.Errorf("%s: %w", stage.name, err)
-		}
-		duration := time.Since(startTime)
-		if stage.isVerified {
-			// Background work that ran during the verification would not be counted.
-			r.monitor.waitUntilIdle(ctx)
-		}
-		current := r.monitor.takeSample(ctx)
-		r.report.Stages = append(r.report.Stages, Stage{stage.name, duration, current.getCPUSince(previous)})
-		r.report.PeakRSS, r.report.Level0Entries = current.peakRSS, int64(current.level0Entries-initial.level0Entries)
-		previous = current
-		if stage.isVerified {
-			if err := r.verifyData(ctx, stage.name); err != nil {
-				return fmt.Errorf("verification after %s: %w", stage.name, err)
-			}
-			previous = r.monitor.sampleCPU(ctx)
-			r.report.VerificationCPUSeconds += sumValues(previous.getCPUSince(current))
-		}
-	}
-	if r.local == nil {
-		r.report.StoredBytes = previous.storedBytes - initial.storedBytes
-		return nil
-	}
-	var err error
-	r.report.StoredBytes, err = r.local.getStoredBytes()
-	return err
-}

@@ -8,13 +8,10 @@ import (
 
 	"ringlog/internal/bench/checker"
 	"ringlog/internal/bench/workload"
-	"ringlog/internal/model"
 	"ringlog/internal/wait"
 )
 
 const (
-	incidentRange = 15 * time.Minute
-	incidentStep  = 10 * time.Second
 	searchLimit   = 1000
 	readRange     = 10 * time.Second
 	heavyTopCount = 10
@@ -28,7 +25,7 @@ func (r *run) measureSearch(ctx context.Context, o *operation, search checker.Se
 
 // newSearchUntilNow returns a search of all lines that tenant has pushed so far.
 func (r *run) newSearchUntilNow(tenant int) checker.Search {
-	return checker.Search{Tenant: tenant, Start: r.firstTimestamp, End: time.Now().UnixNano()}
+	return checker.Search{Tenant: tenant, Start: r.firstTimestamp, End: r.toTimestamp(time.Now())}
 }
 
 // runReaders sends reads until scheduleContext ends. Each covers an acknowledged push of any age and its
@@ -50,26 +47,10 @@ func (r *run) runReaders(scheduleContext, ctx context.Context) {
 	})
 }
 
-// runIncidentSearches alternates the two incident searches over the busiest service of the largest tenant, until
-// scheduleContext ends.
-func (r *run) runIncidentSearches(scheduleContext, ctx context.Context) {
-	r.runSchedule(scheduleContext, r.Searches.IncidentsPerSecond, 0, forever, func(index int, scheduledTime time.Time) {
-		kind, search := operationIncidentLines, r.newSearchUntilNow(0)
-		search.IsServiceZeroOnly, search.Start = true, max(search.Start, search.End-int64(incidentRange))
-		if index%2 == 0 {
-			search.Filter, search.Limit = workload.SubstringFilter, searchLimit
-		} else {
-			kind, search.GroupBy = operationIncidentHistogram, model.DetectedLevelLabel
-			search = search.WithStep(incidentStep)
-		}
-		r.measureSearch(ctx, r.newOperation(kind, search.Tenant, scheduledTime), search)
-	})
-}
-
 // runHeavyQueries keeps one full-range query running during the noise: a count of the matches of a regular
 // expression if index is even, and otherwise an aggregation with one group for each stream.
-func (r *run) runHeavyQueries(ctx context.Context, index int) {
-	for wait.SleepUntil(ctx, r.startTime.Add(r.Noise.Start)) && time.Since(r.startTime) < r.getNoiseEnd(forever) {
+func (r *run) runHeavyQueries(scheduleContext, ctx context.Context, index int) {
+	for scheduleContext.Err() == nil && wait.SleepUntil(scheduleContext, r.startTime.Add(r.Noise.Start)) && time.Since(r.startTime) < r.getNoiseEnd(forever) {
 		search := r.newSearchUntilNow(r.Noise.HeavyTenant).WithStep(0)
 		if index%2 == 0 {
 			search.Filter = workload.RegexFilter
@@ -78,7 +59,7 @@ func (r *run) runHeavyQueries(ctx context.Context, index int) {
 		}
 		o := r.newOperation(operationHeavyQuery, search.Tenant, time.Now())
 		if r.measureSearch(ctx, o, search); o.outcome.Succeeded == 0 {
-			wait.Sleep(ctx, time.Second)
+			wait.Sleep(scheduleContext, time.Second)
 		}
 	}
 }
@@ -87,7 +68,6 @@ func (r *run) runHeavyQueries(ctx context.Context, index int) {
 type probeSchedule struct {
 	mutex     sync.Mutex
 	lastTimes []time.Time // by tenant
-	pending   sync.WaitGroup
 }
 
 // startProbe measures the time from the scheduled time of the acknowledged push until the first complete answer
@@ -110,10 +90,14 @@ func (r *run) startProbe(ctx context.Context, push workload.Push, pushOperation 
 		return
 	}
 	*lastTime = lastTime.Add(elapsed.Truncate(interval))
-	r.probes.pending.Go(func() {
+	r.followUps.Go(func() {
 		o := r.newOperation(operationFreshness, push.Tenant, pushOperation.scheduledTime)
-		// With the node of the push, a faulty node affects only the results that are reported under it.
-		o.firstNode, o.attemptTimeout = pushOperation.firstNode, r.Load.AttemptTimeout
+		o.attemptTimeout = r.Load.AttemptTimeout
+		o.firstNode = (pushOperation.lastNode + 1 + rand.IntN(max(1, len(r.nodes)-1))) % len(r.nodes)
+		o.reportedNode = o.firstNode
+		if r.isFaulty(pushOperation.firstNode) {
+			o.reportedNode = pushOperation.firstNode
+		}
 		r.measureSearch(ctx, o, checker.Search{Tenant: push.Tenant, IsOwnClusterOnly: true, Limit: verificationLimit,
 			Start: push.Timestamp - r.load.GetPushSpan(), End: push.Timestamp})
 	})

@@ -58,7 +58,7 @@ func (r *run) listSuiteSearches() ([]suiteSearch, error) {
 }
 
 // runSuite measures each search of the suite: cold, after a restart if the servers are local, and then warm.
-func (r *run) runSuite(ctx context.Context) error {
+func (r *run) runSuite(ctx context.Context, stage string) error {
 	searches, err := r.listSuiteSearches()
 	if err != nil {
 		return fmt.Errorf("search suite: %w", err)
@@ -66,7 +66,7 @@ func (r *run) runSuite(ctx context.Context) error {
 	r.report.SuiteRawBytes = int64(len(r.history.GetPushTimestamps(0)) * r.load.LinesPerPush * r.load.LineBytes)
 	for _, search := range searches {
 		r.Logger.Info("measuring search", "search", search.name)
-		if r.local != nil {
+		if r.local != nil && stage == stageCompaction {
 			r.local.stopServers()
 			if err := r.local.startServers(ctx, r.nodes[0]); err != nil {
 				return err

@@ -16,16 +16,20 @@ import (
 
 const (
 	pollInterval = 50 * time.Millisecond
-	// statusTimeout bounds a request for readiness or metrics, which a paused node never answers.
+	// statusTimeout bounds a request that a paused node may never answer.
 	statusTimeout = 2 * time.Second
+	// metricsTimeout bounds a request for a measurement that the run needs, which a saturated node answers late.
+	metricsTimeout = 20 * time.Second
 )
 
 // system is the HTTP API of the system under test. A push or a search is one attempt through one node.
 type system interface {
-	sendPush(ctx context.Context, node *client.Client, tenant int, body []byte, idempotencyKey string) error
+	sendPush(ctx context.Context, node *client.Client, tenant int, request client.Request) error
 	sendSearch(ctx context.Context, node *client.Client, search checker.Search) (client.Result, error)
 	// flushData returns when all acknowledged lines are searchable and have left the servers' memory.
 	flushData(ctx context.Context) error
+	// waitForBackgroundMerges returns when the servers have stopped merging by themselves.
+	waitForBackgroundMerges(ctx context.Context) error
 	// compactData returns when the flushed data has its final form.
 	compactData(ctx context.Context) error
 }

@@ -23,13 +23,18 @@ const mergeQuietPeriod = time.Second
 
 // victoriaLogsSystem is the API of one VictoriaLogs process.
 type victoriaLogsSystem struct {
-	workload *workload.Workload
-	server   *client.Client
+	workload       *workload.Workload
+	server         *client.Client
+	parsesMessages bool
 }
 
-func (s *victoriaLogsSystem) sendPush(ctx context.Context, node *client.Client, tenant int, body []byte, idempotencyKey string) error {
-	request := client.NewPushRequest(body, idempotencyKey)
-	request.Path = "/insert" + request.Path + "?disable_message_parsing=1"
+func (s *victoriaLogsSystem) sendPush(ctx context.Context, node *client.Client, tenant int, push client.Request) error {
+	request := client.Request{Method: push.Method, Path: "/insert" + push.Path, Header: push.Header.Clone(), Body: push.Body}
+	if push.Path == workload.OTLPPath {
+		request.Path = "/insert/opentelemetry/v1/logs"
+	} else if !s.parsesMessages {
+		request.Path += "?disable_message_parsing=1"
+	}
 	request.Header.Set("AccountID", strconv.Itoa(tenant))
 	_, err := node.Do(ctx, request)
 	return err
@@ -78,6 +83,13 @@ func appendLogsQLRow(result *client.Result, row []byte, sampleTimestamp int64) e
 		return err
 	}
 	line, timeText, countText := fields["_msg"], fields["_time"], fields["_count"]
+	metadata := map[string]string{}
+	for name, value := range fields {
+		if !result.IsMetric && !strings.HasPrefix(name, "_") && !strings.Contains(fields["_stream"], name+"=") {
+			metadata[name] = value
+			delete(fields, name)
+		}
+	}
 	maps.DeleteFunc(fields, func(name, _ string) bool { return strings.HasPrefix(name, "_") })
 	labels := model.LabelsFromMap(fields)
 	if result.IsMetric {
@@ -86,8 +98,9 @@ func appendLogsQLRow(result *client.Result, row []byte, sampleTimestamp int64) e
 		result.Series = append(result.Series, client.Series{Labels: labels, Samples: samples})
 		return err
 	}
+	encodedFields, _ := json.Marshal(map[string]any{"structuredMetadata": metadata}) // strings always marshal
 	entryTime, err := time.Parse(time.RFC3339, timeText)
-	result.Entries = append(result.Entries, client.Entry{Labels: labels, Timestamp: entryTime.UnixNano(), Line: line})
+	result.Entries = append(result.Entries, client.Entry{Labels: labels, Timestamp: entryTime.UnixNano(), Line: line, Fields: encodedFields})
 	return err
 }
 
@@ -97,7 +110,7 @@ func (s *victoriaLogsSystem) flushData(ctx context.Context) error {
 		return err
 	}
 	return waitUntil(ctx, func() (bool, error) {
-		metrics, err := fetchMetrics(ctx, s.server)
+		metrics, err := fetchMetrics(ctx, s.server, metricsTimeout)
 		return metrics[`vl_storage_parts{type="storage/inmemory"}`] == 0, err
 	})
 }
@@ -106,9 +119,13 @@ func (s *victoriaLogsSystem) compactData(ctx context.Context) error {
 	if _, err := s.server.Do(ctx, client.Request{Method: http.MethodPost, Path: "/internal/force_merge"}); err != nil {
 		return err
 	}
+	return s.waitForBackgroundMerges(ctx)
+}
+
+func (s *victoriaLogsSystem) waitForBackgroundMerges(ctx context.Context) error {
 	lastMergeTime := time.Now()
 	return waitUntil(ctx, func() (bool, error) {
-		metrics, err := fetchMetrics(ctx, s.server)
+		metrics, err := fetchMetrics(ctx, s.server, metricsTimeout)
 		if metrics["vl_active_force_merges"]+metrics["vl_active_merges"] > 0 {
 			lastMergeTime = time.Now()
 		}

@@ -4,8 +4,11 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/buger/jsonparser"
+
 	"ringlog/internal/bench/workload"
 	"ringlog/internal/client"
+	"ringlog/internal/model"
 )
 
 // ViolationKind is the way in which an answer is wrong.
@@ -102,12 +105,13 @@ func (c *logCheck) checkEntry(entry client.Entry) *Violation {
 	}
 	c.lastTimestamps[c.stream] = entry.Timestamp
 
-	generatorIndex, pushIndex, lineIndex := id.Split()
-	if generatorIndex != load.GeneratorIndex && generatorIndex < load.GeneratorCount && !c.search.IsOwnClusterOnly {
+	generatorIndex, _, lineIndex := id.Split()
+	isCovered := generatorIndex == load.GeneratorIndex || c.search.CoversAllGenerators
+	if !isCovered && generatorIndex < load.GeneratorCount && !c.search.IsOwnClusterOnly {
 		return nil
 	}
-	record, ok := c.history.getRecord(pushIndex)
-	if !ok || generatorIndex != load.GeneratorIndex || lineIndex >= load.LinesPerPush {
+	record, ok := c.history.getRecord(id)
+	if !ok || !isCovered || lineIndex >= load.LinesPerPush {
 		return newViolation(UnexpectedLine, "%s was never sent", c.describeEntry())
 	}
 	if record.isRefused {
@@ -127,10 +131,27 @@ func (c *logCheck) compareLine(entry client.Entry, line workload.Line) *Violatio
 	if c.buffer = load.AppendLabels(c.buffer[:0], line); string(c.buffer) != c.stream {
 		return newViolation(AlteredLine, "%s was sent with labels %s", c.describeEntry(), c.buffer)
 	}
+	if metadata := load.GetMetadata(line); !slices.Equal(metadata, decodeMetadata(entry)) {
+		return newViolation(AlteredLine, "%s has the fields %s; it was sent with metadata %s", c.describeEntry(), entry.Fields, metadata)
+	}
 	if !c.search.selectsLine(line) {
 		return newViolation(UnexpectedLine, "%s is not selected by the search", c.describeEntry())
 	}
 	return nil
+}
+
+// decodeMetadata returns the sorted structured metadata of entry, without detected_level. Values stay escaped: no
+// generated value needs an escape.
+func decodeMetadata(entry client.Entry) (metadata model.Labels) {
+	// Fields that are absent or malformed give fewer pairs, which the comparison finds.
+	_ = jsonparser.ObjectEach(entry.Fields, func(name, value []byte, _ jsonparser.ValueType, _ int) error {
+		if string(name) != model.DetectedLevelLabel {
+			metadata = append(metadata, model.Label{Name: string(name), Value: string(value)})
+		}
+		return nil
+	}, "structuredMetadata")
+	metadata.Sort()
+	return metadata
 }
 
 func (c *logCheck) describeEntry() string {
@@ -143,8 +164,8 @@ func (c *logCheck) checkCompleteness(mark Mark) *Violation {
 		if !record.isAcknowledgedBy(mark) {
 			continue
 		}
-		for line := range load.GetLines(record.Push) {
-			if c.search.selectsLine(line) && !c.returnedIDs[line.ID] {
+		for line := range c.history.selectLines(c.search, record.Push) {
+			if !c.returnedIDs[line.ID] {
 				return newViolation(MissingLine, "%q at %d in %s, of acknowledged push %d",
 					load.AppendText(nil, line), line.Timestamp, load.AppendLabels(nil, line), record.Index)
 			}

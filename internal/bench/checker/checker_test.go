@@ -48,13 +48,13 @@ func newFixture(t *testing.T, generatorIndex, generatorCount int) fixture {
 	}
 	history := NewHistory(load)
 	for _, index := range []int{secondPush, firstPush, latePush, pendingPush, refusedPush} {
-		history.RecordSent(getPush(index))
+		history.RecordEvent(getPush(index), Sent)
 	}
-	history.RecordAcknowledged(getPush(firstPush))
-	history.RecordAcknowledged(getPush(secondPush))
-	history.RecordRefused(getPush(refusedPush))
+	history.RecordEvent(getPush(firstPush), Acknowledged)
+	history.RecordEvent(getPush(secondPush), Acknowledged)
+	history.RecordEvent(getPush(refusedPush), Refused)
 	mark := history.GetMark()
-	history.RecordAcknowledged(getPush(latePush))
+	history.RecordEvent(getPush(latePush), Acknowledged)
 	return fixture{load, history, mark, Search{Start: firstTimestamp, End: firstTimestamp + 6e9, Limit: 1000, Forward: true}}
 }
 
@@ -110,6 +110,7 @@ func TestCheckerFindsEachFaultInLines(t *testing.T) {
 		{"altered text", change(func(entries []client.Entry) { entries[7].Line = strings.Replace(entries[7].Line, "T", "t", 1) }), AlteredLine},
 		{"altered timestamp", change(func(entries []client.Entry) { entries[7].Timestamp++ }), AlteredLine},
 		{"altered label", change(func(entries []client.Entry) { entries[7].Labels[1].Value = "x" }), AlteredLine},
+		{"added metadata", change(func(entries []client.Entry) { entries[7].Fields = []byte(`{"structuredMetadata":{"a":"b"}}`) }), AlteredLine},
 		{"foreign line", change(func(entries []client.Entry) { entries[7].Line = "hello" }), UnexpectedLine},
 		{"refused push", f.listEntries(firstPush, secondPush, refusedPush), UnexpectedLine},
 		{"unsent push", f.listEntries(firstPush, secondPush, unsentPush), UnexpectedLine},
@@ -213,15 +214,32 @@ func TestCheckerComparesGroups(t *testing.T) {
 
 func TestLevelHistogramEqualsLineByLineCount(t *testing.T) {
 	f := newFixture(t, 0, 1)
-	// The second start puts the boundaries of the intervals inside the pushes.
-	for _, start := range []int64{firstTimestamp, getPush(firstPush).Timestamp - f.load.GetPushSpan()/2} {
-		search := Search{Start: start, End: start + 4e9, IsServiceZeroOnly: true, GroupBy: model.DetectedLevelLabel}.WithStep(time.Second)
-		actual := f.history.computeBounds(&search, f.mark)
-		search.Filter.LogQL = `|= ""`
-		if expected := f.history.computeBounds(&search, f.mark); len(expected) == 0 || !maps.EqualFunc(actual, expected, slices.Equal) {
-			t.Errorf("from %d the bounds are %v; expected %v", start, actual, expected)
+	// The lines of this push lie on both sides of the end of an interval.
+	f.history.RecordEvent(workload.Push{Index: unsentPush, Timestamp: firstTimestamp + 1e9 + 1e5}, Sent)
+	for _, filter := range []workload.Filter{{}, workload.RegexFilter} {
+		search := Search{Start: firstTimestamp + 1, End: f.search.End, IsSingleService: true, Service: 1, Filter: filter,
+			GroupBy: model.DetectedLevelLabel}.WithStep(time.Second)
+		expected := f.history.computeBounds(&search, f.mark)
+		search.CoversAllGenerators = true
+		if !search.canUseEventCounts() || (len(expected) == 0 && filter.LogQL == "") {
+			t.Fatal("the search does not exercise the event counts")
+		}
+		if actual := f.history.computeBounds(&search, f.mark); !maps.EqualFunc(actual, expected, slices.Equal) {
+			t.Errorf("with the filter %q the bounds are %v; expected %v", filter.LogQL, actual, expected)
 		}
 	}
+}
+
+func TestCheckerCoversCopiedHistory(t *testing.T) {
+	f := newFixture(t, 0, 2)
+	other := workload.Push{Index: firstPush, GeneratorIndex: 1, Timestamp: getPush(firstPush).Timestamp}
+	f.history.RecordEvent(other, Sent)
+	f.history.RecordEvent(other, Acknowledged)
+	f.mark = f.history.GetMark()
+	f.search.CoversAllGenerators = true
+	entries := append(f.listEntries(firstPush, secondPush, latePush), newFixture(t, 1, 2).listEntries(firstPush)...)
+	f.expectVerdict(t, "all lines", f.search, client.Result{Entries: entries}, "")
+	f.expectVerdict(t, "dropped line of another generator", f.search, client.Result{Entries: entries[:len(entries)-1]}, MissingLine)
 }
 
 // BenchmarkComputeBounds measures the expected counts of the largest tenant after ten minutes of the test-scale load.
@@ -234,11 +252,11 @@ func BenchmarkComputeBounds(b *testing.B) {
 	history := NewHistory(load)
 	for index := range 200_000 {
 		push := workload.Push{Index: index, Tenant: load.ChooseTenant(index, load.TenantCount), Timestamp: firstTimestamp + int64(index)*3e6}
-		history.RecordSent(push)
-		history.RecordAcknowledged(push)
+		history.RecordEvent(push, Sent)
+		history.RecordEvent(push, Acknowledged)
 	}
-	search := Search{End: firstTimestamp + 600e9, Start: firstTimestamp - 1e9, GroupBy: model.DetectedLevelLabel,
-		IsServiceZeroOnly: true}.WithStep(10 * time.Second)
+	search := Search{End: firstTimestamp + 600e9, Start: firstTimestamp + 1, GroupBy: model.DetectedLevelLabel,
+		IsSingleService: true, CoversAllGenerators: true}.WithStep(10 * time.Second)
 	for b.Loop() {
 		history.computeBounds(&search, history.GetMark())
 	}

@@ -23,17 +23,15 @@ func (e *expectedCounts) getInterval(timestamp int64) int64 {
 	return (timestamp - e.search.Start) / int64(e.search.Step)
 }
 
-func (e *expectedCounts) addLines(group string, timestamp int64, lineCount int32, isAcknowledged bool) {
+func (e *expectedCounts) addBounds(group string, timestamp int64, added countBounds) {
 	intervals := e.groups[group]
 	if intervals == nil {
 		intervals = make([]countBounds, e.getInterval(e.search.End))
 		e.groups[group] = intervals
 	}
 	bounds := &intervals[e.getInterval(timestamp)]
-	bounds.sent += lineCount
-	if isAcknowledged {
-		bounds.acknowledged += lineCount
-	}
+	bounds.sent += added.sent
+	bounds.acknowledged += added.acknowledged
 }
 
 func (h *History) getGroup(search *Search, line workload.Line) string {
@@ -51,21 +49,17 @@ func (h *History) getGroup(search *Search, line workload.Line) string {
 // computeBounds returns, for each group that has a line, the bounds of each interval of search.
 func (h *History) computeBounds(search *Search, mark Mark) map[string][]countBounds {
 	expected := expectedCounts{search, map[string][]countBounds{}}
-	isLevelHistogram := search.IsServiceZeroOnly && search.GroupBy == model.DetectedLevelLabel && search.Filter.LogQL == ""
+	if search.canUseEventCounts() {
+		h.sumEventCounts(&expected, mark)
+		return expected.groups
+	}
 	for _, record := range h.copyRecords(search) {
-		first, last := record.Timestamp-h.workload.GetPushSpan(), record.Timestamp-1
-		if isLevelHistogram && first >= search.Start && last < search.End && expected.getInterval(first) == expected.getInterval(last) {
-			for level, lineCount := range record.levelCounts {
-				if lineCount > 0 {
-					expected.addLines(model.Level(level).String(), first, lineCount, record.isAcknowledgedBy(mark))
-				}
-			}
-			continue
+		bounds := countBounds{sent: 1}
+		if record.isAcknowledgedBy(mark) {
+			bounds.acknowledged = 1
 		}
-		for line := range h.workload.GetLines(record.Push) {
-			if search.selectsLine(line) {
-				expected.addLines(h.getGroup(search, line), line.Timestamp, 1, record.isAcknowledgedBy(mark))
-			}
+		for line := range h.selectLines(search, record.Push) {
+			expected.addBounds(h.getGroup(search, line), line.Timestamp, bounds)
 		}
 	}
 	return expected.groups
@@ -75,7 +69,7 @@ func (h *History) checkCounts(search *Search, mark Mark, answer []client.Series)
 	groups := h.computeBounds(search, mark)
 	smallestCount := math.Inf(1)
 	for _, series := range answer {
-		if h.workload.GeneratorCount > 1 && series.Labels.Get(workload.ClusterLabel) != h.workload.GetClusterName() {
+		if search.groupsByCluster(h.workload) && series.Labels.Get(workload.ClusterLabel) != h.workload.GetClusterName() {
 			continue
 		}
 		name := series.Labels.Get(search.GroupBy)

@@ -8,12 +8,13 @@
 package checker
 
 import (
+	"iter"
+	"math/rand/v2"
 	"slices"
 	"sort"
 	"sync"
 
 	"ringlog/internal/bench/workload"
-	"ringlog/internal/model"
 )
 
 // Mark is a point in a History: the number of pushes that had been acknowledged.
@@ -24,57 +25,101 @@ type record struct {
 	// acknowledgedAt is the first Mark that includes the push, or 0 if it is not acknowledged.
 	acknowledgedAt Mark
 	isRefused      bool
-	// levelCounts counts the lines of service 0, so that the frequent incident histogram need not visit each line.
-	levelCounts [model.LevelCount]int32
 }
 
 func (r record) isAcknowledgedBy(mark Mark) bool {
 	return r.acknowledgedAt != 0 && r.acknowledgedAt <= mark
 }
 
-// History is the record of one generator's pushes. It is safe for concurrent use.
+// IncidentTenant is the tenant whose pushes one generator can learn from the others; see History.GetEvents.
+const IncidentTenant = 0
+
+// State is what is known about a push.
+type State int
+
+// A push is first Sent, and then at most one of the others.
+const (
+	// Sent must be recorded before the first attempt. From then on the lines may appear in answers.
+	Sent State = iota
+	// Acknowledged makes the lines mandatory for every later Mark.
+	Acknowledged
+	// Refused forbids the lines in every answer. It means that every attempt was answered with 429.
+	Refused
+)
+
+// Event is a change of the state of a push.
+type Event struct {
+	Push  workload.Push
+	State State
+}
+
+// History is the record of one generator's pushes, and of those that it has learned from others. It is safe for
+// concurrent use.
 type History struct {
 	workload *workload.Workload
 
 	mutex        sync.RWMutex
-	byIndex      map[int]*record
-	byTenant     [][]*record // each in timestamp order
-	acknowledged []*record   // in the order of acknowledgement
+	byID         map[workload.LineID]*record // by the ID of the first line
+	byTenant     [][]*record                 // each in timestamp order
+	acknowledged []*record                   // in the order of acknowledgement
+	pending      map[*record]bool            // neither acknowledged nor refused
+	events       []Event                     // of IncidentTenant, except in generator 0
+	eventCounts  map[slotKey]*[workload.EventCount]int32
 }
 
 // NewHistory returns an empty History for the pushes of load.
 func NewHistory(load *workload.Workload) *History {
-	return &History{workload: load, byIndex: map[int]*record{}, byTenant: make([][]*record, load.TenantCount)}
+	return &History{workload: load, byID: map[workload.LineID]*record{}, byTenant: make([][]*record, load.TenantCount),
+		pending: map[*record]bool{}, eventCounts: map[slotKey]*[workload.EventCount]int32{}}
 }
 
-// RecordSent must be called before push is first sent. From then on its lines may appear in answers.
-func (h *History) RecordSent(push workload.Push) {
-	added := &record{Push: push}
-	for line := range h.workload.GetLines(push) {
-		if line.Service == 0 {
-			added.levelCounts[line.GetLevel()]++
+// RecordEvent records that push has reached state.
+func (h *History) RecordEvent(push workload.Push, state State) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if push.Tenant == IncidentTenant && h.workload.GeneratorIndex > 0 {
+		h.events = append(h.events, Event{push, state})
+	}
+	changed := h.byID[push.GetFirstLineID()]
+	delete(h.pending, changed)
+	switch state {
+	case Sent:
+		changed = &record{Push: push}
+		h.byID[push.GetFirstLineID()] = changed
+		h.pending[changed] = true
+		records := h.byTenant[push.Tenant]
+		h.byTenant[push.Tenant] = slices.Insert(records, findFirstAfter(records, push.Timestamp), changed)
+		h.addEventCounts(push, 1)
+	case Acknowledged:
+		h.acknowledged = append(h.acknowledged, changed)
+		changed.acknowledgedAt = Mark(len(h.acknowledged))
+	case Refused:
+		changed.isRefused = true
+		h.addEventCounts(push, -1)
+	}
+}
+
+// GetEvents returns the events of IncidentTenant from offset on, for generator 0 to record. Do not modify them.
+func (h *History) GetEvents(offset int) []Event {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	return h.events[min(offset, len(h.events)):]
+}
+
+// ListPendingPushes returns the pushes of this generator that are neither acknowledged nor refused.
+func (h *History) ListPendingPushes() (pushes []workload.Push) {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	for pending := range h.pending {
+		if h.isOwn(pending.Push) {
+			pushes = append(pushes, pending.Push)
 		}
 	}
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	h.byIndex[push.Index] = added
-	records := h.byTenant[push.Tenant]
-	h.byTenant[push.Tenant] = slices.Insert(records, findFirstAfter(records, push.Timestamp), added)
+	return pushes
 }
 
-// RecordAcknowledged makes the lines of push mandatory for every later Mark.
-func (h *History) RecordAcknowledged(push workload.Push) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	h.acknowledged = append(h.acknowledged, h.byIndex[push.Index])
-	h.byIndex[push.Index].acknowledgedAt = Mark(len(h.acknowledged))
-}
-
-// RecordRefused forbids the lines of push in every answer. Call it only if every attempt was answered with 429.
-func (h *History) RecordRefused(push workload.Push) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	h.byIndex[push.Index].isRefused = true
+func (h *History) isOwn(push workload.Push) bool {
+	return push.GeneratorIndex == h.workload.GeneratorIndex
 }
 
 // GetMark returns the current Mark. Call it before a search is sent.
@@ -91,34 +136,76 @@ func (h *History) GetAcknowledgedPush(index int) workload.Push {
 	return h.acknowledged[index].Push
 }
 
-// GetPushTimestamps returns the timestamps of the pushes of tenant, in ascending order.
-func (h *History) GetPushTimestamps(tenant int) []int64 {
+// GetPushTimestamps returns the timestamps of this generator's pushes of tenant, in ascending order.
+func (h *History) GetPushTimestamps(tenant int) (timestamps []int64) {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
-	timestamps := make([]int64, len(h.byTenant[tenant]))
-	for index, record := range h.byTenant[tenant] {
-		timestamps[index] = record.Timestamp
+	for _, record := range h.byTenant[tenant] {
+		if h.isOwn(record.Push) {
+			timestamps = append(timestamps, record.Timestamp)
+		}
 	}
 	return timestamps
 }
 
-func (h *History) getRecord(pushIndex int) (record, bool) {
+func (h *History) getRecord(id workload.LineID) (record, bool) {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
-	if found := h.byIndex[pushIndex]; found != nil {
+	if found := h.byID[id.GetFirstOfPush()]; found != nil {
 		return *found, true
 	}
 	return record{}, false
 }
 
-// copyRecords returns the pushes that may have stored a line in the tenant and time range of search.
-func (h *History) copyRecords(search *Search) []record {
-	h.mutex.RLock()
-	defer h.mutex.RUnlock()
+// findRecords returns the pushes in the tenant and time range of search. It requires h.mutex.
+func (h *History) findRecords(search *Search) []*record {
 	records := h.byTenant[search.Tenant]
 	records = records[findFirstAfter(records, search.Start):]
-	records = records[:findFirstAfter(records, search.End+h.workload.GetPushSpan())]
-	copies := make([]record, 0, len(records))
+	return records[:findFirstAfter(records, search.End+h.workload.GetPushSpan())]
+}
+
+// maySelectPush returns false only if the check of search covers no line of push.
+func (h *History) maySelectPush(search *Search, push workload.Push) bool {
+	isOtherService := search.IsSingleService && push.HotStreamCount > 0 && search.Service >= workload.HotServiceCount
+	return push.Tenant == search.Tenant && !isOtherService && (search.CoversAllGenerators || h.isOwn(push)) &&
+		search.Filter.MayMatchPush(push)
+}
+
+// selectLines yields the lines of push that the check of search covers.
+func (h *History) selectLines(search *Search, push workload.Push) iter.Seq[workload.Line] {
+	return func(yield func(workload.Line) bool) {
+		if !h.maySelectPush(search, push) {
+			return
+		}
+		for line := range h.workload.GetMatchingLines(push, search.Filter) {
+			if search.selectsLine(line) && !yield(line) {
+				return
+			}
+		}
+	}
+}
+
+// DrawLines yields the lines that search selects of a random push in its range, if that push is acknowledged.
+func (h *History) DrawLines(search Search) iter.Seq[workload.Line] {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	if records := h.findRecords(&search); len(records) > 0 {
+		if drawn := records[rand.IntN(len(records))]; drawn.acknowledgedAt != 0 {
+			return h.selectLines(&search, drawn.Push)
+		}
+	}
+	return func(func(workload.Line) bool) {}
+}
+
+// copyRecords returns the pushes that may have stored a line that the check of search covers.
+func (h *History) copyRecords(search *Search) (copies []record) {
+	h.mutex.RLock()
+	records := slices.Clone(h.findRecords(search))
+	h.mutex.RUnlock()
+	// A Push is immutable, so this long scan does not delay the recording of pushes.
+	records = slices.DeleteFunc(records, func(r *record) bool { return !h.maySelectPush(search, r.Push) })
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
 	for _, record := range records {
 		if !record.isRefused {
 			copies = append(copies, *record)

@@ -13,10 +13,13 @@ import (
 // Search is a query whose answer a History can check: a log search if Limit is positive, and otherwise a count.
 type Search struct {
 	Tenant int
-	// IsServiceZeroOnly restricts the search to the tenant's busiest service.
-	IsServiceZeroOnly bool
+	// IsSingleService restricts the search to Service.
+	IsSingleService bool
+	Service         uint32
+	// CoversAllGenerators states that Tenant is IncidentTenant, and that the History has the pushes of all generators.
+	CoversAllGenerators bool
 	// IsOwnClusterOnly restricts the search to the streams of this generator. Otherwise the lines of other
-	// generators are in the answer too, and are checked only for order and duplicates.
+	// generators are in the answer too, and without CoversAllGenerators are checked only for order and duplicates.
 	IsOwnClusterOnly bool
 	Filter           workload.Filter
 	// The search covers Start <= timestamp < End, in Unix nanoseconds.
@@ -48,14 +51,14 @@ func (s Search) WithStep(step time.Duration) Search {
 
 func (s *Search) selectsLine(line workload.Line) bool {
 	return s.Start <= line.Timestamp && line.Timestamp < s.End && line.Tenant == s.Tenant &&
-		(!s.IsServiceZeroOnly || line.Service == 0) && s.Filter.Matches(line)
+		(!s.IsSingleService || line.Service == s.Service) && s.Filter.Matches(line)
 }
 
 // GetSelector returns the stream selector of s, which is valid in LogQL and in LogsQL.
 func (s Search) GetSelector(load *workload.Workload) string {
 	selector := "{" + workload.AllStreamsMatcher
-	if s.IsServiceZeroOnly {
-		selector += fmt.Sprintf(", %s=%q", model.ServiceNameLabel, workload.GetServiceName(0))
+	if s.IsSingleService {
+		selector += fmt.Sprintf(", %s=%q", model.ServiceNameLabel, workload.GetServiceName(s.Service))
 	}
 	if s.IsOwnClusterOnly && load.GeneratorCount > 1 {
 		selector += fmt.Sprintf(", %s=%q", workload.ClusterLabel, load.GetClusterName())
@@ -63,10 +66,14 @@ func (s Search) GetSelector(load *workload.Workload) string {
 	return selector + "}"
 }
 
+func (s Search) groupsByCluster(load *workload.Workload) bool {
+	return load.GeneratorCount > 1 && !s.CoversAllGenerators
+}
+
 // GetGroupLabels returns the labels that the count s groups by. They separate the lines of different generators.
 func (s Search) GetGroupLabels(load *workload.Workload) []string {
 	labels := strings.Fields(s.GroupBy)
-	if load.GeneratorCount > 1 {
+	if s.groupsByCluster(load) {
 		labels = append(labels, workload.ClusterLabel)
 	}
 	return labels

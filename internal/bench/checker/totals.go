@@ -18,7 +18,7 @@ func (h *History) GetTotal(tenant int) (total Total) {
 	defer h.mutex.RUnlock()
 	lineCount := int64(h.workload.LinesPerPush)
 	for _, record := range h.byTenant[tenant] {
-		if record.isRefused {
+		if record.isRefused || !h.isOwn(record.Push) {
 			continue
 		}
 		if total.Sent += lineCount; record.acknowledgedAt != 0 {

@@ -1,0 +1,182 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"ringlog/internal/bench/checker"
+	"ringlog/internal/bench/workload"
+	"ringlog/internal/client"
+	"ringlog/internal/wait"
+)
+
+// The index of a push, modulo flowCount, is its flow.
+const (
+	ordinaryFlow = iota
+	burstFlow
+	flowCount
+)
+
+// These fractions of the pushes of workload.ContentVaried are late by lateDelay, late by up to maxLateDelay, or, in an
+// open loop, sent again up to maxResendDelay after their acknowledgement.
+const (
+	lateFraction     = 0.02
+	veryLateFraction = 0.005
+	resentFraction   = 0.02
+
+	lateDelay      = 15 * time.Second
+	maxLateDelay   = 5 * time.Minute
+	maxResendDelay = 2 * time.Minute
+)
+
+// maxBurstMultiple is the multiple of a baseline up to which no push may be refused.
+const maxBurstMultiple = 10
+
+// getPushRate returns the pushes per second of flow in an open loop, for this generator.
+func (r *run) getPushRate(flow int) float64 {
+	rate := r.Load.LinesPerSecond / float64(r.load.LinesPerPush*r.load.GeneratorCount)
+	if flow == ordinaryFlow {
+		return rate
+	}
+	burstShare := 0.0
+	for tenant := 0; r.hasBurst() && tenant < r.Noise.BurstTenantCount; tenant++ {
+		burstShare += r.load.GetShare(tenant)
+	}
+	return rate * burstShare * (r.Noise.BurstMultiple - 1)
+}
+
+// newPush returns the push with index in flow, which is sent at sendTime, and the delay of its resend, or 0 for none.
+func (r *run) newPush(flow, index int, sendTime time.Time) (push workload.Push, resendDelay time.Duration) {
+	push = workload.Push{Index: index*flowCount + flow, GeneratorIndex: r.load.GeneratorIndex, Timestamp: r.toTimestamp(sendTime)}
+	push.Tenant = r.load.ChooseTenant(push.Index, r.load.TenantCount)
+	multiple := 1.0
+	if flow == burstFlow {
+		push.Tenant = r.load.ChooseTenant(push.Index, r.Noise.BurstTenantCount)
+		push.HotStreamCount = r.Noise.HotStreamCount
+		multiple = r.Noise.BurstMultiple - 1
+	}
+	if r.load.Content != workload.ContentVaried {
+		return push, 0
+	}
+	if r.isOpenLoop() {
+		push.OrderCount = r.getOrderCount(push, multiple)
+	}
+	source := rand.New(rand.NewPCG(r.load.Seed, uint64(push.GetFirstLineID())))
+	var delay time.Duration
+	switch point := source.Float64(); {
+	case point < lateFraction:
+		delay = lateDelay
+	case point < lateFraction+veryLateFraction:
+		delay = time.Duration(source.Int64N(int64(maxLateDelay)))
+	case point > 1-resentFraction && r.isOpenLoop():
+		resendDelay = 1 + time.Duration(source.Int64N(int64(maxResendDelay)))
+	}
+	if push.Timestamp-int64(delay)-r.load.GetPushSpan() >= r.firstTimestamp {
+		push.Timestamp -= int64(delay)
+	}
+	return push, resendDelay
+}
+
+// getOrderCount returns the number of order IDs that gives each rareMatchCount lines in a flow with multiple times
+// the ordinary rate of the tenant of push.
+func (r *run) getOrderCount(push workload.Push, multiple float64) int {
+	serviceCount := r.load.GetServiceCount(push.Tenant)
+	if push.HotStreamCount > 0 {
+		serviceCount = min(serviceCount, push.HotStreamCount, workload.HotServiceCount)
+	}
+	lineCount := r.Load.LinesPerSecond * r.load.GetShare(push.Tenant) * multiple * incidentRange.Seconds()
+	return 1 + int(lineCount)/(serviceCount*workload.LinesPerOrderID*rareMatchCount)
+}
+
+// runPreload sends, as fast as they are accepted, the pushes that the load and its burst would have sent until now.
+func (r *run) runPreload(ctx context.Context) error {
+	r.startTime = time.Now()
+	firstTime := r.startTime.Add(-r.Load.Preload)
+	r.firstTimestamp = r.toTimestamp(firstTime) - r.load.GetPushSpan()
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(r.Load.Concurrency)
+	for offset := time.Duration(0); offset < r.Load.Preload && ctx.Err() == nil; offset += time.Millisecond {
+		for flow := range flowCount {
+			for float64(r.preloadedCounts[flow]) < offset.Seconds()*r.getPushRate(flow) {
+				push, _ := r.newPush(flow, r.preloadedCounts[flow], firstTime.Add(offset))
+				r.preloadedCounts[flow]++
+				group.Go(func() error {
+					return r.sendNewPush(ctx, r.newOperation(operationPreload, push.Tenant, time.Now()), push)
+				})
+			}
+		}
+	}
+	return group.Wait()
+}
+
+// sendScheduledPush sends the push with index in flow, and starts its probe and its resend.
+func (r *run) sendScheduledPush(ctx context.Context, flow, index int, scheduledTime time.Time) {
+	push, resendDelay := r.newPush(flow, r.preloadedCounts[flow]+index, scheduledTime)
+	o := r.newOperation(operationPush, push.Tenant, scheduledTime)
+	if r.sendNewPush(ctx, o, push) != nil {
+		return
+	}
+	r.startProbe(ctx, push, o)
+	resendTime := o.endTime.Add(resendDelay)
+	if resendDelay == 0 || resendTime.Sub(r.startTime) >= r.getOpenLoopDuration() {
+		return
+	}
+	r.followUps.Go(func() {
+		if wait.SleepUntil(ctx, resendTime) {
+			o := r.newOperation(operationResend, push.Tenant, resendTime)
+			_, _ = r.sendPush(ctx, o, push) // a failure is in the record
+			r.recordOperation(o, Volume{})
+		}
+	})
+}
+
+// sendPush sends push as the operation o until it is acknowledged or fails.
+func (r *run) sendPush(ctx context.Context, o *operation, push workload.Push) (Volume, error) {
+	request, rawBytes := r.load.NewRequest(push)
+	o.attemptTimeout = r.Load.AttemptTimeout
+	// Retries of expected refusals would raise the offered rate without bound.
+	o.retriesRefusals = !r.expectsRefusals(o.kind, r.groups[push.Tenant])
+	err := r.executeOperation(ctx, o, func(ctx context.Context, node *client.Client) error {
+		return r.system.sendPush(ctx, node, push.Tenant, request)
+	})
+	if err != nil {
+		return Volume{}, err
+	}
+	return Volume{int64(r.load.LinesPerPush), int64(rawBytes)}, nil
+}
+
+// sendNewPush sends push for the first time, and records the outcome.
+func (r *run) sendNewPush(ctx context.Context, o *operation, push workload.Push) error {
+	r.history.RecordEvent(push, checker.Sent)
+	acknowledged, err := r.sendPush(ctx, o, push)
+	if err == nil {
+		r.history.RecordEvent(push, checker.Acknowledged)
+	} else if ctx.Err() == nil && o.outcome.Unavailable+o.outcome.Errors == 0 {
+		r.history.RecordEvent(push, checker.Refused)
+	}
+	r.recordOperation(o, acknowledged)
+	return err
+}
+
+// resendFailedPushes repeats each push that may or may not be stored, so that every later count has one right value.
+func (r *run) resendFailedPushes(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(r.Load.Concurrency)
+	for _, push := range r.history.ListPendingPushes() {
+		group.Go(func() error {
+			o := r.newOperation(operationRecovery, push.Tenant, time.Now())
+			acknowledged, err := r.sendPush(ctx, o, push)
+			r.recordOperation(o, acknowledged)
+			if err != nil {
+				return fmt.Errorf("resend a failed push: %w", err)
+			}
+			r.history.RecordEvent(push, checker.Acknowledged)
+			return nil
+		})
+	}
+	return group.Wait()
+}

@@ -1,0 +1,89 @@
+package bench
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+)
+
+const (
+	// targetPeriod is the length of the parts of a load, each of which must meet the targets.
+	targetPeriod = 5 * time.Minute
+
+	maxFreshness         = 5 * time.Second
+	maxFailoverFreshness = 30 * time.Second
+)
+
+// p99Targets holds the limit on the 99th percentile of the latency of each kind of operation in an open loop.
+var p99Targets = map[string]time.Duration{
+	operationPush:      250 * time.Millisecond,
+	operationCommon:    300 * time.Millisecond,
+	operationHistogram: 300 * time.Millisecond,
+	operationRare:      time.Second,
+	operationAbsent:    time.Second,
+	operationTrace:     time.Second,
+	operationFilter:    time.Second,
+	operationOther:     500 * time.Millisecond,
+}
+
+// ListProblems returns the reasons for which the run failed, or nothing if it succeeded.
+func (r *Report) ListProblems() []string {
+	problems := slices.Clone(r.Failures)
+	if r.ViolationCount > 0 {
+		problems = append(problems, fmt.Sprintf("%d answers were wrong", r.ViolationCount))
+	}
+	problems = append(problems, r.listMissingMeasurements()...)
+	totals := aggregateCells(r.Cells, func(key CellKey) CellKey { return CellKey{Operation: key.Operation, Group: key.Group} })
+	for _, cell := range totals {
+		failedCount := cell.Failed
+		if r.Config.expectsRefusals(cell.Operation, cell.Group) {
+			failedCount -= cell.Refusals // each ended its operation
+		} else if cell.Operation == operationPush && cell.Refusals > 0 && r.Config.checksTargets() {
+			problems = append(problems, fmt.Sprintf("%d pushes of %s tenants were refused within %dx", cell.Refusals, cell.Group, maxBurstMultiple))
+		}
+		if failedCount > 0 {
+			problems = append(problems, fmt.Sprintf("%s: %d operations of %s tenants failed", cell.Operation, failedCount, cell.Group))
+		}
+	}
+	if r.Config.checksTargets() {
+		problems = append(problems, r.listMissedTargets()...)
+	}
+	return problems
+}
+
+func (r *Report) listMissingMeasurements() (problems []string) {
+	if expected := r.Config.Workload.GeneratorCount; len(r.GeneratorIndexes) != expected {
+		problems = append(problems, fmt.Sprintf("only %d of %d generators have a report", len(r.GeneratorIndexes), expected))
+	}
+	for _, name := range slices.Sorted(maps.Keys(r.MissingSamples)) {
+		problems = append(problems, fmt.Sprintf("a measurement of %s is missing: %s", name, r.MissingSamples[name]))
+	}
+	return problems
+}
+
+// getPeriodWindowCount returns the number of windows that make up about one targetPeriod.
+func (r *Report) getPeriodWindowCount() int { return max(1, int(targetPeriod/r.Config.Window)) }
+
+// listMissedTargets checks the operations that began at a healthy node, in each period.
+func (r *Report) listMissedTargets() (problems []string) {
+	cells := slices.DeleteFunc(slices.Clone(r.Cells), func(cell Cell) bool { return r.Config.isFaulty(cell.Node) })
+	for _, cell := range aggregateCells(cells, func(key CellKey) CellKey {
+		return CellKey{Operation: key.Operation, Window: key.Window - key.Window%r.getPeriodWindowCount()}
+	}) {
+		percent := 99.0
+		limit := p99Targets[cell.Operation]
+		if cell.Operation == operationFreshness {
+			percent = 100
+			limit = maxFreshness
+			if len(r.Config.Faults)+len(r.Config.FaultyNodes) > 0 {
+				limit = maxFailoverFreshness
+			}
+		}
+		if latency := cell.Latency.GetPercentile(percent); limit > 0 && latency > limit {
+			problems = append(problems, fmt.Sprintf("%s: p%v is %s ms in the period from %s; the limit is %s", cell.Operation,
+				percent, formatMilliseconds(latency), time.Duration(cell.Window)*r.Config.Window, limit))
+		}
+	}
+	return problems
+}
