@@ -100,7 +100,7 @@ func newReportCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printReport(command, merged, *printOptions)
+		return errors.Join(printReport(command, merged, *printOptions), merged.CheckComplete())
 	}
 	return command
 }

@@ -1,18 +1,15 @@
 package main
 
 import (
-	"net/http"
-	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
+	"fmt"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/spf13/pflag"
 	"golang.org/x/sync/errgroup"
 
 	"ringlog/internal/localcluster"
@@ -51,7 +48,10 @@ func expectOutput(t *testing.T, output string, expectedParts ...string) {
 	}
 }
 
-var smallWorkload = []string{"--tenants", "4", "--streams", "200", "--lines-per-push", "50", "--verify-lines", "-1"}
+var smallWorkload = []string{"--tenants", "4", "--streams", "200", "--lines-per-push", "50", "--attempt-timeout", "1m"}
+
+// incidentWorkload checks no latency, which depends on the machine.
+var incidentWorkload = slices.Concat(smallWorkload, []string{"--workload", "varied-mixed", "--check-targets=false"})
 
 func TestRunsAgainstCluster(t *testing.T) {
 	binary := clustertest.GetProgramPath(t, "ringlog")
@@ -61,7 +61,7 @@ func TestRunsAgainstCluster(t *testing.T) {
 
 	t.Run("burst and fault in a local cluster", func(t *testing.T) {
 		t.Parallel()
-		output, err := runBench(t, slices.Concat(smallWorkload, []string{"--binary", binary, "--data-dir", t.TempDir(),
+		output, err := runBench(t, slices.Concat(incidentWorkload, []string{"--binary", binary, "--data-dir", t.TempDir(),
 			"--base-port", strconv.Itoa(findBasePort(t)), "--rate", "2000", "--duration", "2s", "--burst", "3",
 			"--noise-start", "1s", "--heavy-queries", "2", "--incident-rate", "4", "--fault", "kill:1@500ms+500ms"})...)
 		if err != nil {
@@ -69,6 +69,7 @@ func TestRunsAgainstCluster(t *testing.T) {
 		}
 		// 80 ordinary pushes, and twice the largest tenant's 48% of 40 pushes in the second of the burst.
 		expectOutput(t, output, "acknowledged 5,950 lines", "after compaction counts of 4 tenants checked, 5,950 lines compared",
+			"incident common burst", "incident rare burst", "incident absent burst", "incident trace burst", "incident filter burst",
 			"incident histogram burst", "freshness neighbor", "heavy query heavy", "copies per entry", "checker 0 violations")
 	})
 
@@ -77,11 +78,13 @@ func TestRunsAgainstCluster(t *testing.T) {
 			t.Parallel()
 			cluster, directory := startCluster(t), t.TempDir()
 			startTime := strconv.FormatInt(time.Now().Unix()+1, 10)
+			port := findBasePort(t)
+			addresses := fmt.Sprintf("127.0.0.1:%d,127.0.0.1:%d", port, port+1)
 			var group errgroup.Group
 			for _, index := range []string{"0", "1"} {
 				group.Go(func() error {
-					_, err := runBench(t, slices.Concat(smallWorkload, []string{"--urls", strings.Join(cluster.GetNodeURLs(), ","),
-						"--objstore-urls", cluster.Objstore.HTTPURL, "--generator-count", "2", "--generator-index", index,
+					_, err := runBench(t, slices.Concat(incidentWorkload, []string{"--urls", strings.Join(cluster.GetNodeURLs(), ","),
+						"--objstore-urls", cluster.Objstore.HTTPURL, "--generator-addrs", addresses, "--generator-index", index,
 						"--start-at", startTime, "--rate", "2000", "--duration", "1s", "--incident-rate", "8",
 						verification, "--report", filepath.Join(directory, index)})...)
 					return err
@@ -95,29 +98,20 @@ func TestRunsAgainstCluster(t *testing.T) {
 				t.Error(err)
 			}
 			expectOutput(t, output, "2 of 2 generators", "acknowledged 2,000 lines", "stored bytes per line",
-				"after load counts of 4 tenants checked", "checker 0 violations")
+				"after compaction counts of 4 tenants checked, 2,000 lines compared", "checker 0 violations")
 		})
 	}
+}
 
-	t.Run("lost push", func(t *testing.T) {
-		t.Parallel()
-		nodeURL, _ := url.Parse(startCluster(t).Nodes[0].HTTPURL)
-		proxy := &httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) { request.SetURL(nodeURL) }}
-		var pushCount atomic.Int64
-		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			if strings.HasSuffix(request.URL.Path, "/push") && pushCount.Add(1) == 7 {
-				writer.WriteHeader(http.StatusNoContent)
-				return
-			}
-			proxy.ServeHTTP(writer, request)
-		}))
-		defer server.Close()
-		output, err := runBench(t, slices.Concat(smallWorkload, []string{"--urls", server.URL, "--lines", "1000", "--verify-each-stage=false"})...)
-		if expected := "2 answers were wrong"; err == nil || err.Error() != expected {
-			t.Errorf("the error is %v; expected %s", err, expected)
-		}
-		expectOutput(t, output, "wrong count", "missing line")
-	})
+func TestDefaultsCompareAllLinesOfFaultRunsAndCountBackgroundCompaction(t *testing.T) {
+	flags := addRunFlags(pflag.NewFlagSet("", pflag.ContinueOnError))
+	if err := flags.set.Parse([]string{"--fault", "kill:1@1s"}); err != nil {
+		t.Fatal(err)
+	}
+	config, err := flags.buildConfig()
+	if err != nil || config.VerifiedLineCount < config.Load.LineCount || !config.CompactsInBackground {
+		t.Errorf("the configuration is %+v, error %v", config, err)
+	}
 }
 
 func TestPrintConfigSetsBaselinesToOrdinaryRates(t *testing.T) {

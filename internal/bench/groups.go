@@ -35,6 +35,7 @@ func (r *run) assignGroups(ctx context.Context) error {
 		return fmt.Errorf("find the shards of the noisy tenants: %w", err)
 	}
 	r.assignNeighbors(snapshot)
+	r.Logger.Info("found the shard of the largest tenant", "nodes", r.report.ShardNodes)
 	return nil
 }
 

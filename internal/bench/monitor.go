@@ -23,7 +23,7 @@ const (
 	residentMetric           = "process_resident_memory_bytes"
 	level0EntriesMetric      = "ringlog_compactor_level0_entries_total"
 	bucketRequestsMetric     = "ringlog_bucket_requests_total"
-	bucketReadsMetric        = bucketRequestsMetric + `{operation="get_range"}`
+	bucketReadsMetric        = bucketRequestsMetric + `{operation="get"}`
 	bucketBytesMetric        = "ringlog_bucket_bytes_total"
 	bucketWrittenBytesMetric = bucketBytesMetric + `{operation="put"}`
 	storedBytesMetric        = "ringlog_objstore_stored_bytes"

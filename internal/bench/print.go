@@ -121,7 +121,7 @@ func (r *Report) printWindowUsage(table io.Writer, options PrintOptions) {
 	if len(r.Windows) == 0 {
 		return
 	}
-	fmt.Fprintln(table, "window\tcores\tbucket requests/s\trange reads/s\tread MB/s\twritten MB/s")
+	fmt.Fprintln(table, "window\tcores\tbucket requests/s\tGETs/s\tread MB/s\twritten MB/s")
 	var start time.Duration
 	for windows := range slices.Chunk(r.Windows, r.getRowWindowCount(options)) {
 		duration := time.Duration(len(windows)) * r.Config.Window
@@ -201,7 +201,10 @@ func (r *Report) printSummary(table io.Writer) {
 		stageCosts = append(stageCosts, fmt.Sprintf("%s %.2f in %.1f s", stage.Name, sumValues(stage.CPUSeconds), stage.Duration.Seconds()))
 	}
 	// The figures of only some servers, generators or stages would be wrong.
-	if cpuSeconds > 0 && lineCount > 0 && len(r.listMissingMeasurements())+len(r.Failures) == 0 {
+	if cpuSeconds > 0 && lineCount > 0 && len(r.MissingSamples)+len(r.Failures) == 0 && r.CheckComplete() == nil {
+		if r.Config.SkipsCompaction {
+			stageCosts = append(stageCosts, "final compaction excluded")
+		}
 		if r.Config.hasSearches() {
 			stageCosts = append(stageCosts, "searches included")
 		}

@@ -71,13 +71,17 @@ type probeSchedule struct {
 }
 
 // startProbe measures the time from the scheduled time of the acknowledged push until the first complete answer
-// that has its lines, if its tenant is due. Every tenant is probed equally often, as far as it pushes that often.
+// that has its lines, if its tenant is due. Every tenant is probed equally often, as far as it pushes that often,
+// and a bursting one at least once a second. The probe goes to a node other than the one that acknowledged the push.
 func (r *run) startProbe(ctx context.Context, push workload.Push, pushOperation *operation) {
 	if r.Searches.ProbesPerSecond == 0 {
 		return
 	}
 
 	interval := time.Duration(float64(r.load.TenantCount) / r.Searches.ProbesPerSecond * float64(time.Second))
+	if r.groups[push.Tenant] == groupBurst {
+		interval = min(interval, time.Second)
+	}
 	r.probes.mutex.Lock()
 	defer r.probes.mutex.Unlock()
 	lastTime := &r.probes.lastTimes[push.Tenant]

@@ -33,7 +33,9 @@ func (r *Report) ListProblems() []string {
 	if r.ViolationCount > 0 {
 		problems = append(problems, fmt.Sprintf("%d answers were wrong", r.ViolationCount))
 	}
-	problems = append(problems, r.listMissingMeasurements()...)
+	for _, name := range slices.Sorted(maps.Keys(r.MissingSamples)) {
+		problems = append(problems, fmt.Sprintf("a measurement of %s is missing: %s", name, r.MissingSamples[name]))
+	}
 	totals := aggregateCells(r.Cells, func(key CellKey) CellKey { return CellKey{Operation: key.Operation, Group: key.Group} })
 	for _, cell := range totals {
 		failedCount := cell.Failed
@@ -52,14 +54,12 @@ func (r *Report) ListProblems() []string {
 	return problems
 }
 
-func (r *Report) listMissingMeasurements() (problems []string) {
+// CheckComplete returns an error unless r covers all generators of its run.
+func (r *Report) CheckComplete() error {
 	if expected := r.Config.Workload.GeneratorCount; len(r.GeneratorIndexes) != expected {
-		problems = append(problems, fmt.Sprintf("only %d of %d generators have a report", len(r.GeneratorIndexes), expected))
+		return fmt.Errorf("only %d of %d generators have a report", len(r.GeneratorIndexes), expected)
 	}
-	for _, name := range slices.Sorted(maps.Keys(r.MissingSamples)) {
-		problems = append(problems, fmt.Sprintf("a measurement of %s is missing: %s", name, r.MissingSamples[name]))
-	}
-	return problems
+	return nil
 }
 
 // getPeriodWindowCount returns the number of windows that make up about one targetPeriod.
