@@ -40,6 +40,7 @@ func addRunFlags(set *pflag.FlagSet) *runFlags {
 	set.BoolVar(&f.config.VerifiesEachStage, "verify-each-stage", true, "verify after the load and the flush, as well as after compaction; off with --background-compaction")
 	set.BoolVar(&f.config.SkipsCompaction, "skip-compaction", false, "end after the flush; cost and stored bytes then exclude compaction")
 	set.BoolVar(&f.config.RunsSuite, "suite", false, "run the search suite after the load and after compaction (default with --workload wide)")
+	set.DurationVar(&f.config.SuiteDuration, "suite-duration", time.Second, "how long each search of the suite is repeated")
 	set.DurationVar(&f.config.Window, "window", 10*time.Second, "length of the time windows of the report")
 	return f
 }
@@ -86,6 +87,7 @@ func (f *runFlags) addLoadFlags() {
 func (f *runFlags) addTargetFlags() {
 	set, target := f.set, &f.config.Target
 	set.StringVar(&target.System, "system", bench.SystemRinglog, "ringlog or victorialogs")
+	set.BoolVar(&target.ParsesMessages, "parse-messages", false, "let VictoriaLogs split the JSON lines of --workload wide into fields, as it does by default")
 	set.StringSliceVar(&target.URLs, "urls", nil, "URLs of running nodes, which trust X-Scope-OrgID (default: start local servers)")
 	set.StringSliceVar(&target.ObjstoreURLs, "objstore-urls", nil, "URLs of the object store processes behind --urls, for their CPU time and size")
 	set.StringVar(&target.OperatorToken, "operator-token", "", "token for /admin and /metrics (default $RINGLOG_TOKEN)")

@@ -75,7 +75,7 @@ latency. It exits with status 1 if an answer was wrong, a request failed, a meas
 		}
 		return errors.Join(err, printReport(command, report, *printOptions))
 	}
-	command.AddCommand(newReportCommand())
+	command.AddCommand(newReportCommand(), newCompareCommand())
 	command.CompletionOptions.DisableDefaultCmd = true
 	return command
 }
@@ -89,12 +89,9 @@ func newReportCommand() *cobra.Command {
 	}
 	printOptions := addPrintFlags(command.Flags())
 	command.RunE = func(command *cobra.Command, paths []string) error {
-		reports := make([]*bench.Report, len(paths))
-		for index, path := range paths {
-			var err error
-			if reports[index], err = bench.ReadReport(path); err != nil {
-				return err
-			}
+		reports, err := readReports(paths)
+		if err != nil {
+			return err
 		}
 		merged, err := bench.MergeReports(reports)
 		if err != nil {
@@ -103,6 +100,31 @@ func newReportCommand() *cobra.Command {
 		return errors.Join(printReport(command, merged, *printOptions), merged.CheckComplete())
 	}
 	return command
+}
+
+func newCompareCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "compare FILE PEER_FILE",
+		Short: "Compare the cost, size and search suite of two runs of one workload",
+		Args:  cobra.ExactArgs(2),
+		RunE: func(command *cobra.Command, paths []string) error {
+			reports, err := readReports(paths)
+			if err != nil {
+				return err
+			}
+			return bench.PrintComparison(command.OutOrStdout(), reports[0], reports[1])
+		},
+	}
+}
+
+func readReports(paths []string) (reports []*bench.Report, err error) {
+	reports = make([]*bench.Report, len(paths))
+	for index, path := range paths {
+		if reports[index], err = bench.ReadReport(path); err != nil {
+			return nil, err
+		}
+	}
+	return reports, nil
 }
 
 func addPrintFlags(flags *pflag.FlagSet) *bench.PrintOptions {

@@ -73,6 +73,19 @@ func TestRunsAgainstCluster(t *testing.T) {
 			"incident histogram burst", "freshness neighbor", "heavy query heavy", "copies per entry", "checker 0 violations")
 	})
 
+	t.Run("wide suite", func(t *testing.T) {
+		t.Parallel()
+		path := filepath.Join(t.TempDir(), "report.json")
+		output, err := runBench(t, "--urls", startCluster(t).Nodes[0].HTTPURL, "--workload", "wide", "--lines", "6000",
+			"--lines-per-push", "100", "--suite-duration", "0s", "--attempt-timeout", "1m", "--report", path)
+		comparison, comparisonError := runBench(t, "compare", path, path)
+		if err != nil || comparisonError != nil {
+			t.Error(err, comparisonError)
+		}
+		expectOutput(t, output, "otlp: trace ID in metadata after the load", "json: /series compacted", "6,000 lines compared", "checker 0 violations")
+		expectOutput(t, comparison, "geometric mean")
+	})
+
 	for _, verification := range []string{"--verify-totals=false", "--verify-totals"} {
 		t.Run("two generators with "+verification, func(t *testing.T) {
 			t.Parallel()

@@ -63,6 +63,8 @@ type Config struct {
 	SkipsCompaction bool `json:"skips_compaction"`
 	// RunsSuite adds the search suite.
 	RunsSuite bool `json:"runs_suite"`
+	// SuiteDuration is how long each search of the suite is repeated. CPU time is counted in ticks of 10 ms.
+	SuiteDuration time.Duration `json:"suite_duration"`
 
 	Logger *slog.Logger `json:"-"`
 }

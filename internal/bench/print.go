@@ -180,11 +180,10 @@ func (r *Report) printSuite(table io.Writer) {
 	if len(r.Suite) == 0 {
 		return
 	}
-	fmt.Fprintf(table, "search over %s\tcold ms\tcold CPU ms\twarm ms\twarm CPU ms\twarm raw GB per CPU-second\n",
-		humanize.Bytes(uint64(r.SuiteRawBytes)))
+	fmt.Fprintln(table, "search\tdata\tfirst ms\tfirst CPU ms\twarm ms\twarm CPU ms")
 	for _, result := range r.Suite {
-		fmt.Fprintf(table, "%s\t%s\t%.0f\t%s\t%.1f\t%.2f\n", result.Name, formatMilliseconds(result.Cold.Latency), result.Cold.CPUSeconds*1000,
-			formatMilliseconds(result.Warm.Latency), result.Warm.CPUSeconds*1000, float64(r.SuiteRawBytes)/1e9/result.Warm.CPUSeconds)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%.0f\t%s\t%.1f\n", result.Name, result.State, formatMilliseconds(result.First.Latency),
+			result.First.CPUSeconds*1000, formatMilliseconds(result.Warm.Latency), result.Warm.CPUSeconds*1000)
 	}
 	fmt.Fprintln(table)
 }
@@ -194,10 +193,9 @@ func (r *Report) printSummary(table io.Writer) {
 	lineCount, rawBytes := float64(total.Lines), float64(total.RawBytes)
 	fmt.Fprintf(table, "system\t%s, %d of %d generators\n", r.Config.Target.System, len(r.GeneratorIndexes), r.Config.Workload.GeneratorCount)
 	fmt.Fprintf(table, "acknowledged\t%s lines, %s in %.1f s\n", formatCount(lineCount), humanize.Bytes(uint64(rawBytes)), r.LoadDuration.Seconds())
-	var cpuSeconds float64
+	cpuSeconds := r.sumCPUSeconds("")
 	var stageCosts []string
 	for _, stage := range r.Stages {
-		cpuSeconds += sumValues(stage.CPUSeconds)
 		stageCosts = append(stageCosts, fmt.Sprintf("%s %.2f in %.1f s", stage.Name, sumValues(stage.CPUSeconds), stage.Duration.Seconds()))
 	}
 	// The figures of only some servers, generators or stages would be wrong.

@@ -78,8 +78,6 @@ type ServerMeasurements struct {
 	StoredBytes   int64            `json:"stored_bytes"`
 	Level0Entries int64            `json:"level0_entries"`
 	Suite         []SuiteResult    `json:"suite"`
-	// SuiteRawBytes is the nominal size of the lines that each search of the suite covers.
-	SuiteRawBytes int64 `json:"suite_raw_bytes"`
 }
 
 // WindowUsage is the work of the servers in one complete window.
@@ -107,9 +105,10 @@ type Verification struct {
 
 // SuiteResult is the cost of one search of the suite.
 type SuiteResult struct {
-	Name string     `json:"name"`
-	Cold SearchCost `json:"cold"`
-	Warm SearchCost `json:"warm"`
+	Name  string     `json:"name"`
+	State string     `json:"state"`
+	First SearchCost `json:"first"`
+	Warm  SearchCost `json:"warm"`
 }
 
 // SearchCost is the latency of a search, and the CPU time of all servers for it.

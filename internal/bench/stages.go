@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"ringlog/internal/bench/workload"
 	"ringlog/internal/wait"
 )
 
@@ -92,7 +93,8 @@ func (r *run) runStage(ctx context.Context, s stage, previous usage) (current us
 	if err == nil && hasSuite {
 		err = r.runSuite(ctx, s.name)
 	}
-	if err == nil && s.isVerified {
+	// VictoriaLogs stores OTLP records and parsed lines under other names, so only the suite checks its wide lines.
+	if err == nil && s.isVerified && (r.Target.System == SystemRinglog || r.load.Content != workload.ContentWide) {
 		err = r.verifyData(ctx, s.name)
 	}
 	if err != nil || (!s.isVerified && !hasSuite) {

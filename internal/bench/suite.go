@@ -8,23 +8,61 @@ import (
 	"time"
 
 	"ringlog/internal/bench/checker"
+	"ringlog/internal/bench/widesuite"
 	"ringlog/internal/bench/workload"
+	"ringlog/internal/client"
 	"ringlog/internal/model"
 )
 
-// A warm search is repeated at least this often and this long, since CPU time is counted in ticks of 10 ms.
+// The states of the data in which the suite runs.
 const (
-	minWarmCount    = 5
-	minWarmDuration = time.Second
+	stateLoaded    = "after the load"
+	stateCompacted = "compacted"
 )
 
 type suiteSearch struct {
 	name string
-	checker.Search
+	// send executes the search as o and checks its answer. repetition counts the earlier calls.
+	send func(ctx context.Context, o *operation, repetition int) error
+}
+
+// listWideSearches returns the suite of workload.ContentWide.
+func (r *run) listWideSearches() (searches []suiteSearch) {
+	pushes := make([]workload.Push, r.history.GetMark())
+	for index := range pushes {
+		pushes[index] = r.history.GetAcknowledgedPush(index)
+	}
+	end := time.Unix(r.toTimestamp(time.Now())/1e9+1, 0)
+	for _, query := range widesuite.ListQueries(r.load, pushes) {
+		expected := query.ComputeAnswer(r.load, pushes, r.Target.ParsesMessages)
+		searches = append(searches, suiteSearch{query.Name, func(ctx context.Context, o *operation, repetition int) error {
+			var actual widesuite.Answer
+			err := r.executeOperation(ctx, o, func(ctx context.Context, node *client.Client) (err error) {
+				// Each repetition has another range, so that no cached result answers it.
+				actual, err = query.FetchAnswer(ctx, widesuite.Target{Server: getTenantClient(node, 0),
+					IsVictoriaLogs: r.Target.System == SystemVictoriaLogs, IsParsed: r.Target.ParsesMessages,
+					Start: time.Unix(r.firstTimestamp/1e9-int64(1+repetition), 0), End: end})
+				return err
+			})
+			if err != nil {
+				return err
+			}
+			var violation *checker.Violation
+			if difference := widesuite.CheckAnswer(actual, expected); difference != nil {
+				violation = &checker.Violation{Kind: checker.WrongCount, Detail: difference.Error()}
+			}
+			r.recordCheck(o, client.Query{Expression: query.Name}, violation)
+			return nil
+		}})
+	}
+	return searches
 }
 
 // listSuiteSearches returns the searches of the suite. Each covers all lines of the largest tenant.
 func (r *run) listSuiteSearches() ([]suiteSearch, error) {
+	if r.load.Content == workload.ContentWide {
+		return r.listWideSearches(), nil
+	}
 	timestamps := r.history.GetPushTimestamps(0)
 	// rareLine is near the middle of the time range.
 	var rareLine *workload.Line
@@ -47,52 +85,63 @@ func (r *run) listSuiteSearches() ([]suiteSearch, error) {
 		search.Filter, search.Limit = filter, searchLimit
 		return search
 	}
+	newSearch := func(name string, search checker.Search) suiteSearch {
+		return suiteSearch{name, func(ctx context.Context, o *operation, _ int) error {
+			_, err := r.executeSearch(ctx, o, search)
+			return err
+		}}
+	}
 	return []suiteSearch{
-		{"substring", newCount(workload.SubstringFilter, "")},
-		{"regex", newCount(workload.RegexFilter, "")},
-		{"newest 1,000", newLogSearch(workload.Filter{})},
-		{"JSON field filter", newCount(workload.JSONFieldFilter, "")},
-		{"count by label", newCount(workload.Filter{}, model.ServiceNameLabel)},
-		{"rare word", newLogSearch(workload.NewRequestFilter(*rareLine))},
+		newSearch("substring", newCount(workload.SubstringFilter, "")),
+		newSearch("regex", newCount(workload.RegexFilter, "")),
+		newSearch("newest 1,000", newLogSearch(workload.Filter{})),
+		newSearch("JSON field filter", newCount(workload.JSONFieldFilter, "")),
+		newSearch("count by label", newCount(workload.Filter{}, model.ServiceNameLabel)),
+		newSearch("rare word", newLogSearch(workload.NewRequestFilter(*rareLine))),
 	}, nil
 }
 
-// runSuite measures each search of the suite: cold, after a restart if the servers are local, and then warm.
+// runSuite measures the first execution of each search after stage, and then its repetitions. On compacted data other
+// than wide lines, local servers are restarted before each first execution.
 func (r *run) runSuite(ctx context.Context, stage string) error {
 	searches, err := r.listSuiteSearches()
 	if err != nil {
 		return fmt.Errorf("search suite: %w", err)
 	}
-	r.report.SuiteRawBytes = int64(len(r.history.GetPushTimestamps(0)) * r.load.LinesPerPush * r.load.LineBytes)
+	state := stateLoaded
+	if stage == stageCompaction {
+		state = stateCompacted
+	}
 	for _, search := range searches {
 		r.Logger.Info("measuring search", "search", search.name)
-		if r.local != nil && stage == stageCompaction {
+		if r.local != nil && state == stateCompacted && r.load.Content != workload.ContentWide {
 			r.local.stopServers()
 			if err := r.local.startServers(ctx, r.nodes[0]); err != nil {
 				return err
 			}
+			r.monitor.waitUntilIdle(ctx)
 		}
-		r.monitor.waitUntilIdle(ctx)
-		cold, err := r.measureRepetitions(ctx, search, 1, 0)
+		first, err := r.measureRepetitions(ctx, search, 0, 0)
 		if err != nil {
 			return err
 		}
-		warm, err := r.measureRepetitions(ctx, search, minWarmCount, minWarmDuration)
+		warm, err := r.measureRepetitions(ctx, search, 1, r.SuiteDuration)
 		if err != nil {
 			return err
 		}
-		r.report.Suite = append(r.report.Suite, SuiteResult{search.name, cold, warm})
+		r.report.Suite = append(r.report.Suite, SuiteResult{search.name, state, first, warm})
 	}
 	return nil
 }
 
-// measureRepetitions returns the median latency and the mean CPU time of search.
-func (r *run) measureRepetitions(ctx context.Context, search suiteSearch, minCount int, minDuration time.Duration) (SearchCost, error) {
+// measureRepetitions repeats search until minDuration has passed, and returns its median latency and mean CPU time.
+func (r *run) measureRepetitions(ctx context.Context, search suiteSearch, firstRepetition int, minDuration time.Duration) (SearchCost, error) {
 	var latencies []time.Duration
-	before, startTime := r.monitor.sampleCPU(ctx), time.Now()
-	for len(latencies) < minCount || time.Since(startTime) < minDuration {
-		o := r.newOperation(search.name, search.Tenant, time.Now())
-		if _, err := r.executeSearch(ctx, o, search.Search); err != nil {
+	before := r.monitor.sampleCPU(ctx)
+	startTime := time.Now()
+	for len(latencies) == 0 || time.Since(startTime) < minDuration {
+		o := r.newOperation(search.name, 0, time.Now())
+		if err := search.send(ctx, o, firstRepetition+len(latencies)); err != nil {
 			return SearchCost{}, fmt.Errorf("search suite: %s: %w", search.name, err)
 		}
 		latencies = append(latencies, o.endTime.Sub(o.scheduledTime))

@@ -30,9 +30,12 @@ type victoriaLogsSystem struct {
 
 func (s *victoriaLogsSystem) sendPush(ctx context.Context, node *client.Client, tenant int, push client.Request) error {
 	request := client.Request{Method: push.Method, Path: "/insert" + push.Path, Header: push.Header.Clone(), Body: push.Body}
-	if push.Path == workload.OTLPPath {
+	switch {
+	case push.Path == workload.OTLPPath:
 		request.Path = "/insert/opentelemetry/v1/logs"
-	} else if !s.parsesMessages {
+	case s.parsesMessages:
+		request.Path += "?_msg_field=msg"
+	default:
 		request.Path += "?disable_message_parsing=1"
 	}
 	request.Header.Set("AccountID", strconv.Itoa(tenant))

@@ -57,6 +57,9 @@ func (s *Search) selectsLine(line workload.Line) bool {
 // GetSelector returns the stream selector of s, which is valid in LogQL and in LogsQL.
 func (s Search) GetSelector(load *workload.Workload) string {
 	selector := "{" + workload.AllStreamsMatcher
+	if load.Content == workload.ContentWide {
+		selector = "{" + model.ServiceNameLabel + `=~".+"` // the only label that OTLP streams share with the others
+	}
 	if s.IsSingleService {
 		selector += fmt.Sprintf(", %s=%q", model.ServiceNameLabel, workload.GetServiceName(s.Service))
 	}
