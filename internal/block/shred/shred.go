@@ -2,7 +2,7 @@ package shred
 
 // MaxBytes is the limit on the total length of the values of a block, and MaxRows on the number of its rows.
 const (
-	MaxBytes = 256 << 20
+	MaxBytes = 128 << 20
 	MaxRows  = 1 << 22
 )
 
@@ -138,4 +138,6 @@ type Shapes struct {
 type Values struct {
 	Dictionary Strings
 	Indexes    []uint32
+	// indexesByCode is a buffer: for each code of a node, one more than its index in Dictionary, or 0.
+	indexesByCode []uint32
 }

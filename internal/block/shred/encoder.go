@@ -1,0 +1,230 @@
+package shred
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"ringlog/internal/block/frame"
+	"ringlog/internal/block/shred/lexer"
+)
+
+// The types of nodes, as stored.
+const (
+	nodeText = iota
+	nodeNumber
+	nodeID
+	nodeDictionary
+	nodeList
+	nodeShapes
+)
+
+// span is a range of Encoder.text, with the row that it belongs to.
+type span struct{ start, end, row uint32 }
+
+func (s span) getLength() int { return int(s.end - s.start) }
+
+// methods is a set of the ways in which a node may be encoded. A child has fewer than its parent, which bounds the
+// depth of the tree, and the number of passes over any byte.
+type methods uint8
+
+const (
+	methodFields methods = 1 << iota
+	methodDictionary
+	methodList
+	methodWords
+	methodDigits
+	// methodTimestamps means that each value belongs to one row, so a time can be stored relative to its timestamp.
+	methodTimestamps
+)
+
+const (
+	// minStructuredValues is the count below which a description of the values is larger than their text.
+	minStructuredValues = 8
+	sampleCount         = 32
+	// fastDirectoryRatio is the ratio of the values to the directory from which the directory is a small part of the
+	// block. It is then compressed for the speed of searches, and not for size.
+	fastDirectoryRatio = 48
+)
+
+// Encoder encodes blocks, in memory of up to about 8 times their size for log lines, and 40 times for any input. The
+// zero value is ready for Reset, and reuse avoids allocation. It is not safe for concurrent use.
+type Encoder struct {
+	timestamps []int64
+	totalBytes int
+	err        error
+	sections   Sections
+	// directory is SectionDirectory before its compression.
+	directory []byte
+	isInList  bool
+
+	text     lexer.Text
+	fields   frame.Encoder
+	spans    arena[span]
+	integers arena[int64]
+	table    indexTable
+	shapes   shapeBuilder
+	// The following buffers hold nothing between two nodes.
+	slots        []lexer.Slot
+	itemEnds     []uint32
+	plain, coded []byte
+}
+
+// Reset starts a block with one row for each of timestamps, which must not change until Finish.
+func (e *Encoder) Reset(timestamps []int64) {
+	e.timestamps = timestamps
+	e.totalBytes = 0
+	e.err = nil
+	e.directory = e.directory[:0]
+	for section := range e.sections {
+		e.sections[section] = e.sections[section][:0]
+	}
+}
+
+// AddLines adds a column of log lines, one for each row.
+func (e *Encoder) AddLines(lines Strings) { e.addColumn(lines, methodFields) }
+
+// AddValues adds a column with the value of one field for each row.
+func (e *Encoder) AddValues(values Strings) { e.addColumn(values, 0) }
+
+func (e *Encoder) addColumn(column Strings, allowed methods) {
+	rowCount := column.Len()
+	var data []byte
+	if rowCount > 0 {
+		data = column.Data[column.Offsets[0]:column.Offsets[rowCount]]
+	}
+	e.totalBytes += len(data)
+	if rowCount != len(e.timestamps) || rowCount > MaxRows || e.totalBytes > MaxBytes {
+		e.err = fmt.Errorf("block has %d values for %d rows, and %d bytes; the limits are %d rows and %d bytes",
+			rowCount, len(e.timestamps), e.totalBytes, MaxRows, MaxBytes)
+		return
+	}
+	e.text.Reset(data)
+	e.spans.release(0)
+	values := e.spans.allocate(rowCount)
+	for row := range values {
+		values[row] = span{column.Offsets[row] - column.Offsets[0], column.Offsets[row+1] - column.Offsets[0], uint32(row)}
+	}
+	e.writeNode(values, allowed|methodDictionary|methodList|methodWords|methodDigits|methodTimestamps)
+}
+
+// Finish returns the sections, which are valid until the next Reset. It fails if a column exceeded a limit.
+func (e *Encoder) Finish() (Sections, error) {
+	if e.err == nil && len(e.directory) > frame.MaxFieldBytes {
+		e.err = fmt.Errorf("directory has %d bytes; the limit is %d", len(e.directory), frame.MaxFieldBytes)
+	}
+	if e.err != nil {
+		return Sections{}, e.err
+	}
+	codec := frame.CodecZstd
+	if e.totalBytes >= fastDirectoryRatio*max(len(e.directory), 16<<10) {
+		codec = frame.CodecMinLZ
+	}
+	e.fields.BeginFields(e.sections[SectionDirectory][:0], codec)
+	e.fields.WriteCount(e.totalBytes)
+	e.fields.WriteBytes(e.directory)
+	e.sections[SectionDirectory] = e.fields.EndFields()
+	return e.sections, nil
+}
+
+// writeNode writes values as the first type of node that suits them.
+func (e *Encoder) writeNode(values []span, allowed methods) {
+	defer e.spans.release(e.spans.used)
+	defer e.integers.release(e.integers.used)
+	if len(values) < minStructuredValues {
+		e.writeText(values)
+		return
+	}
+	if allowed&methodFields != 0 && e.writeShapes(values, methodFields, allowed) {
+		return
+	}
+	allowed &^= methodFields
+	switch {
+	case allowed&methodDictionary != 0 && e.suitsDictionary(values, allowed) && e.writeDictionary(values, allowed):
+	case e.writeNumbers(values, allowed):
+	case e.writeIDs(values):
+	case allowed&methodList != 0 && e.suitsList(values) && e.writeList(values, allowed):
+	case allowed&methodWords != 0 && e.writeShapes(values, methodWords, allowed):
+	case allowed&methodDigits != 0 && e.measureVariety(values, methodDigits) <= 0.13 && e.writeShapes(values, methodDigits, allowed):
+	default:
+		e.writeText(values)
+	}
+}
+
+func getSample(values []span, index int) span {
+	return values[index*len(values)/min(len(values), sampleCount)]
+}
+
+// suitsDictionary is false for short numbers, which are as small and faster without a dictionary, and for times, which
+// are smaller relative to the timestamps.
+func (e *Encoder) suitsDictionary(values []span, allowed methods) bool {
+	const clockSearchBytes, minMeanDigits = 64, 6.5
+	if first := values[0]; allowed&methodTimestamps != 0 && !e.isInList {
+		e.slots = e.text.SplitWords(e.slots[:0], int(first.start), int(min(first.end, first.start+clockSearchBytes)))
+		if slices.ContainsFunc(e.slots, func(slot lexer.Slot) bool { return slot.Kind == lexer.KindClock }) {
+			return false
+		}
+	}
+	count, digitCount := min(len(values), sampleCount), 0
+	for index := range count {
+		value := getSample(values, index)
+		if !e.text.IsNumber(int(value.start), int(value.end)) {
+			return true
+		}
+		digitCount += value.getLength()
+	}
+	isTime := allowed&methodTimestamps != 0 && e.findEpochScale(values[0]) >= 0
+	return float64(digitCount) >= minMeanDigits*float64(count) && !isTime
+}
+
+// suitsList reports whether the values have several items each, and too many shapes to be stored whole.
+func (e *Encoder) suitsList(values []span) bool {
+	const minMeanItems, minVariety = 3, 0.7
+	count := min(len(values), sampleCount)
+	e.itemEnds = e.itemEnds[:0]
+	for index := 0; index < count && len(e.itemEnds) < minMeanItems*count; index++ {
+		value := getSample(values, index)
+		e.itemEnds = e.text.SplitItems(e.itemEnds, int(value.start), int(value.end))
+	}
+	return len(e.itemEnds) >= minMeanItems*count && e.measureVariety(values, methodWords) >= minVariety
+}
+
+// measureVariety returns the ratio of the distinct shapes to the values in a sample.
+func (e *Encoder) measureVariety(values []span, method methods) float64 {
+	var buffer [sampleCount]uint64
+	hashes := buffer[:min(len(values), sampleCount)]
+	for index := range hashes {
+		value := getSample(values, index)
+		e.slots = e.splitValue(e.slots[:0], value, method)
+		hashes[index] = e.hashSkeleton(value, e.slots)
+	}
+	slices.Sort(hashes)
+	return float64(len(slices.Compact(hashes))) / float64(len(hashes))
+}
+
+func (e *Encoder) getBytes(value span) []byte { return e.text.Data[value.start:value.end] }
+
+func (e *Encoder) writeCount(count int) {
+	e.directory = binary.AppendUvarint(e.directory, uint64(count))
+}
+
+func (e *Encoder) writeSlice(data []byte) {
+	e.writeCount(len(data))
+	e.directory = append(e.directory, data...)
+}
+
+// maxInlineBytes is the length up to which a chunk is stored in the directory, and not in its section.
+const maxInlineBytes = 32
+
+// writeChunk appends data to section, and writes the reference to it.
+func (e *Encoder) writeChunk(section Section, data []byte) {
+	if len(data) <= maxInlineBytes {
+		section = SectionDirectory
+	}
+	e.writeCount(len(data)*int(SectionCount) + int(section))
+	if section == SectionDirectory {
+		e.directory = append(e.directory, data...)
+	} else {
+		e.sections[section] = append(e.sections[section], data...)
+	}
+}

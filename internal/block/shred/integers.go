@@ -1,0 +1,45 @@
+package shred
+
+import (
+	"math/bits"
+
+	"ringlog/internal/block/frame"
+)
+
+// writeIntegers writes a chunk with an integer column of package frame.
+func (e *Encoder) writeIntegers(section Section, values []int64) {
+	if e.isInList {
+		section = SectionLists
+	}
+	e.fields.BeginFields(e.coded[:0], frame.CodecZstd)
+	e.fields.WriteColumn(values)
+	e.coded = e.fields.EndFields()
+	e.writeChunk(section, e.coded)
+}
+
+// loadIntegers decodes the result of writeIntegers into values, and reports whether r has no error.
+func loadIntegers[Value frame.Integer](r *Reader, stored chunk, values []Value) bool {
+	if data := r.loadChunk(stored); r.err == nil {
+		r.fields.Resume(nil)
+		frame.ReadDeferredColumn(&r.fields, data, values)
+		r.err = r.fields.End()
+	}
+	return r.err == nil
+}
+
+func encodeZigzag(value int64) int64 { return value<<1 ^ value>>63 }
+
+func decodeZigzag(value int64) int64 { return int64(uint64(value)>>1) ^ -(value & 1) }
+
+// estimateBits returns the sizes of a sample of values as distances from its minimum, and as differences.
+func estimateBits(values []int64) (plainBits, deltaBits int) {
+	step, minimum := len(values)/64+1, values[0]
+	for index := 1; index < len(values); index += step {
+		minimum = min(minimum, values[index])
+	}
+	for index := 1; index < len(values); index += step {
+		plainBits += bits.Len64(uint64(values[index] - minimum))
+		deltaBits += bits.Len64(uint64(encodeZigzag(values[index] - values[index-1])))
+	}
+	return plainBits, deltaBits
+}

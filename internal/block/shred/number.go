@@ -1,0 +1,316 @@
+package shred
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+
+	"ringlog/internal/block/shred/lexer"
+)
+
+// The predictors of a number node, which stores the difference of each number from its prediction.
+const (
+	predictZero = iota
+	predictPrevious
+	// predictTimestamp+scale predicts the timestamp of the row in units of 10^scale ns; for a clock, its time of day.
+	predictTimestamp
+)
+
+const (
+	maxScale          = 9
+	nanosecondsPerDay = 86400e9
+	clockLayout       = "00:00:00.000000000"
+	zeroDigits        = 0x3030303030303030
+	// maxTypedBytes bounds the length of a number or an ID, and the spare capacity that is used to append one.
+	maxTypedBytes = lexer.MaxHexDigits + 8
+)
+
+var powersOfTen = [...]int64{1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9}
+
+// parseDigits returns the number in a range of 1 to lexer.MaxDigits digits, modulo 2^64.
+func (e *Encoder) parseDigits(start, end int) (number int64) {
+	for length := (end-start-1)&7 + 1; start < end; length = 8 {
+		// The shift pads the digits with leading zeros. Each step then combines adjacent groups.
+		word := e.text.Load(start) << ((64 - 8*length) & 63)
+		word = (word & 0x0f0f0f0f0f0f0f0f) * (10<<8 + 1) >> 8
+		word = (word & 0x00ff00ff00ff00ff) * (100<<16 + 1) >> 16
+		number = number*1e8 + int64((word&0x0000ffff0000ffff)*(10000<<32+1)>>32)
+		start += length
+	}
+	return number
+}
+
+// parseClock returns the value of a clock in units of its last digit.
+func (e *Encoder) parseClock(start, end int) (clock int64) {
+	for position := start; position < start+lexer.ClockBytes; position += 3 {
+		clock = clock*60 + int64(e.text.Data[position]-'0')*10 + int64(e.text.Data[position+1]-'0')
+	}
+	if digitCount := countFractionDigits(end - start); digitCount > 0 {
+		return clock*powersOfTen[digitCount] + e.parseDigits(end-digitCount, end)
+	}
+	return clock
+}
+
+func countFractionDigits(clockBytes int) int { return max(clockBytes-lexer.ClockBytes-1, 0) }
+
+// findEpochScale returns the scale in which the number value is near the timestamp of its row, or -1.
+func (e *Encoder) findEpochScale(value span) int {
+	scale := lexer.MaxDigits - value.getLength()
+	if scale > maxScale {
+		return -1
+	}
+	distance := e.parseDigits(int(value.start), int(value.end))*powersOfTen[scale] - e.timestamps[value.row]
+	if distance < -nanosecondsPerDay || distance > nanosecondsPerDay {
+		return -1
+	}
+	return scale
+}
+
+func predictTime(timestamp int64, scale int, isClock bool) int64 {
+	if isClock {
+		timestamp %= nanosecondsPerDay
+	}
+	return timestamp / powersOfTen[scale]
+}
+
+// writeNumbers writes nothing and returns false unless all values are numbers, or all are clocks of one layout.
+func (e *Encoder) writeNumbers(values []span, allowed methods) bool {
+	defer e.integers.release(e.integers.used)
+	first := values[0]
+	if first.getLength() >= lexer.ClockBytes && e.text.Data[first.start+2] == ':' {
+		return e.writeClocks(values, allowed)
+	}
+	if !e.text.IsNumber(int(first.start), int(first.end)) {
+		return false
+	}
+	numbers := e.integers.allocate(len(values))
+	hasPadding := false
+	for index, value := range values {
+		start, end := int(value.start), int(value.end)
+		if !e.text.IsNumber(start, end) {
+			return false
+		}
+		numbers[index] = e.parseDigits(start, end)
+		hasPadding = hasPadding || e.isPadded(value)
+	}
+	e.writeCount(nodeNumber)
+	minLength, maxLength := e.writeLengthRange(values)
+	e.writeCount(0)
+	// Every number is padded to minLength, so only longer ones with leading zeros need a width.
+	var widths []int64
+	if hasPadding && minLength < maxLength {
+		widths = e.integers.allocateZeroed(len(values))
+		for index, value := range values {
+			if e.isPadded(value) {
+				widths[index] = int64(value.getLength() - minLength)
+			}
+		}
+	}
+	e.writeIntegers(SectionNumbers, widths)
+	scale := -1
+	if allowed&methodTimestamps != 0 {
+		scale = e.findEpochScale(first)
+	}
+	e.writeResiduals(numbers, values, scale, false)
+	return true
+}
+
+func (e *Encoder) isPadded(value span) bool {
+	return e.text.Data[value.start] == '0' && value.getLength() > 1
+}
+
+func (e *Encoder) writeClocks(values []span, allowed methods) bool {
+	length, separator := values[0].getLength(), byte('.')
+	if length > lexer.ClockBytes {
+		separator = e.getBytes(values[0])[lexer.ClockBytes]
+	}
+	clocks := e.integers.allocate(len(values))
+	for index, value := range values {
+		start, end := int(value.start), int(value.end)
+		if end-start != length || e.text.SkipClock(start, end) != end || length > lexer.ClockBytes && e.text.Data[start+lexer.ClockBytes] != separator {
+			return false
+		}
+		clocks[index] = e.parseClock(start, end)
+	}
+	e.writeCount(nodeNumber)
+	e.writeLengthRange(values[:1])
+	e.writeCount(int(separator))
+	e.writeIntegers(SectionNumbers, nil)
+	scale := -1
+	if allowed&methodTimestamps != 0 {
+		scale = maxScale - countFractionDigits(length)
+	}
+	e.writeResiduals(clocks, values, scale, true)
+	return true
+}
+
+// writeResiduals writes the best predictor for a sample of numbers, and their residuals. It may overwrite numbers. scale
+// is negative if they are not times.
+func (e *Encoder) writeResiduals(numbers []int64, values []span, scale int, isClock bool) {
+	plainBits, deltaBits := estimateBits(numbers)
+	if scale >= 0 {
+		residuals := e.integers.allocate(len(numbers))
+		for index, value := range values {
+			residuals[index] = numbers[index] - predictTime(e.timestamps[value.row], scale, isClock)
+		}
+		if residualBits, _ := estimateBits(residuals); residualBits*10 < min(plainBits, deltaBits)*9 {
+			e.writeCount(predictTimestamp + scale)
+			e.writeIntegers(SectionNumbers, residuals)
+			return
+		}
+	}
+	if deltaBits*4 >= plainBits*3 {
+		e.writeCount(predictZero)
+		e.writeIntegers(SectionNumbers, numbers)
+		return
+	}
+	e.writeCount(predictPrevious)
+	previous := numbers[0]
+	e.writeSlice(binary.AppendVarint(e.coded[:0], previous))
+	for index, number := range numbers {
+		numbers[index] = encodeZigzag(number - previous)
+		previous = number
+	}
+	e.writeIntegers(SectionNumbers, numbers)
+}
+
+// numberNode is a leaf of unsigned decimal numbers, or of clocks.
+type numberNode struct {
+	leaf
+	// clockSeparator precedes the fraction of a clock. It is 0 for numbers.
+	clockSeparator                byte
+	predictor                     int
+	firstNumber                   int64
+	storedWidths, storedResiduals chunk
+	// numbers holds the numbers, less the prediction from the timestamps.
+	numbers []int64
+	// widths is empty, or holds for each number by how much its padded length exceeds minLength.
+	widths []uint8
+	codes  []uint32
+}
+
+func (r *Reader) parseNumbers(count int) node {
+	n := r.numberNodes.allocateOne()
+	n.leaf = r.parseLengthRange(n, count, lexer.MaxDigits)
+	n.clockSeparator = byte(r.readCount('.'))
+	n.storedWidths = r.readChunk()
+	n.predictor = r.readCount(predictTimestamp + maxScale)
+	if n.predictor == predictPrevious {
+		n.firstNumber, _ = binary.Varint(r.readSlice())
+	}
+	n.storedResiduals = r.readChunk()
+	if n.clockSeparator != 0 && n.maxLength > len(clockLayout) {
+		r.failf("clock has %d bytes", n.maxLength)
+	}
+	return n
+}
+
+func (n *numberNode) load(r *Reader) bool { return n.numbers != nil || r.err == nil && n.decode(r) }
+
+func (n *numberNode) decode(r *Reader) bool {
+	if n.storedWidths.length > 0 {
+		n.widths = r.bytes.allocate(n.count)
+		loadIntegers(r, n.storedWidths, n.widths)
+	}
+	numbers := r.numbers.allocate(n.count)
+	if !loadIntegers(r, n.storedResiduals, numbers) || n.predictor >= predictTimestamp && !r.loadTimestamps() {
+		return false
+	}
+	if n.predictor == predictPrevious {
+		previous := n.firstNumber
+		for index, delta := range numbers {
+			previous += decodeZigzag(delta)
+			numbers[index] = previous
+		}
+	}
+	n.numbers = numbers
+	return true
+}
+
+// loadCodes uses numbers of a few digits as their own codes.
+func (n *numberNode) loadCodes(r *Reader) ([]uint32, int) {
+	const maxCodeDigits = 4
+	if n.maxLength > maxCodeDigits || n.predictor >= predictTimestamp || !n.load(r) || len(n.widths) > 0 {
+		return nil, 0
+	}
+	codeCount := uint32(powersOfTen[n.maxLength])
+	if n.codes == nil {
+		n.codes = r.indexes.allocate(n.count)
+		for index, number := range n.numbers {
+			n.codes[index] = min(uint32(number), codeCount-1)
+		}
+	}
+	return n.codes, int(codeCount)
+}
+
+func (n *numberNode) appendValue(r *Reader, dst []byte, index uint32) []byte {
+	if !n.load(r) {
+		return dst
+	}
+	number, width := n.numbers[index], n.minLength
+	if n.predictor >= predictTimestamp {
+		number += predictTime(r.timestamps[r.row], n.predictor-predictTimestamp, n.clockSeparator != 0)
+	}
+	if n.clockSeparator != 0 {
+		return appendClock(dst, uint64(number), countFractionDigits(width), n.clockSeparator)
+	}
+	if len(n.widths) > 0 {
+		width = min(width+int(n.widths[index]), n.maxLength)
+	}
+	return appendNumber(dst, uint64(number), width)
+}
+
+// digitGroups holds the four digits of each index, as values from 0 to 9, with the first digit in the low byte.
+var digitGroups = func() (groups [10000]uint32) {
+	for index := range groups {
+		groups[index] = uint32(index/1000 | index/100%10<<8 | index/10%10<<16 | index%10<<24)
+	}
+	return groups
+}()
+
+// appendNumber appends number, padded with zeros to width.
+func appendNumber(dst []byte, number uint64, width int) []byte {
+	if number >= 1e8 || width > 8 {
+		dst = appendNumber(dst, number/1e8, width-8)
+		number %= 1e8
+		width = 8
+	}
+	digits := uint64(digitGroups[uint32(number)/1e4]) | uint64(digitGroups[uint32(number)%1e4])<<32
+	skippedCount := min(bits.TrailingZeros64(digits|1<<56)/8, 8-width)
+	dst = binary.LittleEndian.AppendUint64(dst, (digits|zeroDigits)>>(8*skippedCount&63))
+	return dst[:len(dst)-skippedCount]
+}
+
+func appendClock(dst []byte, clock uint64, fractionDigits int, separator byte) []byte {
+	unitsPerSecond := uint64(powersOfTen[fractionDigits])
+	seconds := clock / unitsPerSecond
+	dst = appendNumber(dst, seconds/3600%100*1e6+seconds/60%60*1e3+seconds%60, lexer.ClockBytes)
+	dst[len(dst)-6] = ':'
+	dst[len(dst)-3] = ':'
+	if fractionDigits == 0 {
+		return dst
+	}
+	return appendNumber(append(dst, separator), clock%unitsPerSecond, fractionDigits)
+}
+
+func (n *numberNode) summarizeValues(s *search) (allowed states, mayContain bool) {
+	if n.clockSeparator == 0 {
+		return s.digits, true
+	}
+	allowed = s.digits | s.masks[':'] | s.masks[n.clockSeparator]
+	return allowed, allowed == s.all && s.fitsLayout(clockLayout[:n.maxLength], s.digits)
+}
+
+func (n *numberNode) packCandidates(s *search, _ bool) ([]byte, bool) {
+	if n.predictor >= predictTimestamp {
+		return nil, false // The row of a string is known only on the way down from the root.
+	}
+	packed := slices.Grow(s.buffer[:0], maxTypedBytes)
+	for index := range uint32(n.count) {
+		prefix := len(packed)
+		packed = n.appendValue(s.reader, append(packed, 0), index)
+		packed[prefix] = byte(len(packed) - prefix - 1)
+	}
+	s.buffer = packed
+	return packed, true
+}

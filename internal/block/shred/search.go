@@ -1,0 +1,174 @@
+package shred
+
+import (
+	"ringlog/internal/block/frame"
+	"ringlog/internal/textsearch"
+)
+
+// searcher is the part of a node that finds a literal, which may span any number of the strings and literals of a tree.
+//
+// A search asks what a string does to a set of partial matches. It first asks that of all strings of a node at once,
+// with answers that may have too many states, and so narrows the tree to the paths on which a match can lie:
+//
+//  1. findStarts uses only the directory. If the root cannot reach the complete match, no row matches.
+//  2. markPaths descends to the leaves that take part in some way to the complete match. Only those read their strings,
+//     and replace their estimates with what the strings do.
+//  3. Both steps run again, within the marked paths, and with the refined leaves.
+//  4. matchValue follows the remaining paths for each row. It is exact, since every match lies on a marked path.
+//
+// The arguments named before never have the complete match.
+type searcher interface {
+	// findStarts returns at least the states that any string leaves if no partial match precedes it.
+	findStarts(s *search) states
+	// advanceStates returns at least the states that any string makes of before, without matches that start in it.
+	advanceStates(s *search, before states) states
+	// markPaths marks all parts of the node that help to leave a state of useful, if one of before or none precedes.
+	markPaths(s *search, before, useful states)
+	// matchValue returns only states that the string with index leaves after before. If it completes a match, the
+	// result has the complete match, and otherwise all such states that are useful.
+	matchValue(s *search, index uint32, before states) states
+}
+
+// search is the state of the search for one literal in one column.
+type search struct {
+	automaton
+	reader *Reader
+	// isRefined is true from step 3 on.
+	isRefined bool
+	// isInDirectory is false if no literal of a shape and no inline text contains the literal.
+	isInDirectory bool
+	// budget is the remaining number of steps through shapes in advanceStates. Nested shapes multiply those, so after
+	// the last one, the answer is all states.
+	budget int
+
+	buffer  []byte
+	trace   []states
+	isFound []bool
+}
+
+// edge is the link from a node to a child, with what the search knows about the child.
+type edge struct {
+	node  node
+	count uint32
+	// starts is the result of findStarts.
+	starts states
+	// before and useful collect the arguments of markPaths. The child is on a marked path if useful is not empty.
+	before, useful states
+	// isExcluded means that step 2 did not mark the child.
+	isExcluded bool
+	// cachedAfter is the result of advanceStates for cachedBefore.
+	cachedBefore, cachedAfter states
+}
+
+// updateStarts begins step 1 or 3 for the child.
+func (e *edge) updateStarts(s *search) states {
+	*e = edge{node: e.node, count: e.count, isExcluded: s.isRefined && e.useful == 0}
+	if !e.isExcluded {
+		e.starts = e.node.findStarts(s)
+	}
+	return e.starts
+}
+
+func (e *edge) advanceStates(s *search, before states) states {
+	before &^= s.complete
+	if before == 0 || e.isExcluded {
+		return 0
+	}
+	if before != e.cachedBefore {
+		e.cachedAfter = e.node.advanceStates(s, before)
+		e.cachedBefore = before
+	}
+	return e.cachedAfter
+}
+
+func (e *edge) addPaths(before, useful states) {
+	if !e.isExcluded {
+		e.before |= before
+		e.useful |= useful
+	}
+}
+
+func (e *edge) markPaths(s *search) {
+	if e.useful != 0 {
+		e.node.markPaths(s, e.before&^s.complete, e.useful|s.complete)
+	}
+}
+
+func (e *edge) matchValue(s *search, index uint32, before states) states {
+	if e.useful == 0 || before == 0 && e.starts&e.useful == 0 {
+		return 0
+	}
+	return e.node.matchValue(s, index, before)
+}
+
+// PredictSections returns the sections that Filter usually reads for requirement.
+func PredictSections(requirement textsearch.Requirement) SectionSet {
+	sections := SectionSet(1<<SectionDirectory | 1<<SectionCodes | 1<<SectionText)
+	var a automaton
+	for _, clause := range requirement {
+		for _, literal := range clause {
+			a.setLiteral(literal)
+			sections |= a.predictSections()
+		}
+	}
+	return sections
+}
+
+// Filter clears keep[row] unless requirement holds for the row. The result is exact. keep has an element for each row.
+func (c Column) Filter(requirement textsearch.Requirement, keep []bool) error {
+	s := &c.reader.search
+	s.reader = c.reader
+	keep = keep[:c.reader.rowCount]
+	for _, clause := range requirement {
+		s.isFound = frame.ResizeZeroed(s.isFound, len(keep))
+		foundCount := 0
+		for _, literal := range clause {
+			foundCount += s.findRows(c.root, literal, keep)
+		}
+		copy(keep, s.isFound)
+		if foundCount == 0 {
+			break
+		}
+	}
+	return c.reader.err
+}
+
+// findRows sets s.isFound for the rows of keep that contain literal, and returns the number of those that were not set.
+func (s *search) findRows(root node, literal *textsearch.Literal, keep []bool) (foundCount int) {
+	s.setLiteral(literal)
+	isEmpty := len(literal.Text()) == 0
+	if s.reader.err != nil || !isEmpty && !s.markPaths(root) {
+		return 0
+	}
+	for row, isKept := range keep {
+		if !isKept || s.isFound[row] {
+			continue
+		}
+		s.reader.row = uint32(row)
+		if isEmpty || root.matchValue(s, uint32(row), 0)&s.complete != 0 && (s.literal == literal || s.verifyRow(root, literal)) {
+			s.isFound[row] = true
+			foundCount++
+		}
+	}
+	return foundCount
+}
+
+// markPaths runs steps 1 to 3, and reports whether any row may match.
+func (s *search) markPaths(root node) bool {
+	s.isInDirectory = s.literal.Match(s.reader.directory)
+	s.budget = 4096 + s.reader.totalBytes/8
+	for _, s.isRefined = range [...]bool{false, true} {
+		if root.findStarts(s)&s.complete == 0 {
+			return false
+		}
+		root.markPaths(s, 0, s.complete)
+	}
+	return s.reader.err == nil
+}
+
+// verifyRow reports whether the current row contains literal, of which the automaton knows only the start.
+func (s *search) verifyRow(root node, literal *textsearch.Literal) bool {
+	s.reader.outputLimit = s.reader.totalBytes
+	s.buffer = root.appendValue(s.reader, s.buffer[:0], s.reader.row)
+	return literal.Match(s.buffer)
+}

@@ -1,0 +1,156 @@
+package shred
+
+import "ringlog/internal/block/frame"
+
+// advanceStates returns at least the states that p makes of before, without matches that start in p.
+func (p *piece) advanceStates(s *search, before states) states {
+	if before &= p.continued; before == 0 {
+		return 0
+	}
+	return p.advanceOverPiece(s, before)
+}
+
+func (p *piece) advanceOverPiece(s *search, before states) states {
+	return p.advanceOverChild(s, s.advanceOverText(before, p.Literal))
+}
+
+func (p *piece) advanceOverChild(s *search, afterLiteral states) states {
+	if p.child == nil || afterLiteral == 0 {
+		return afterLiteral
+	}
+	return afterLiteral&s.complete | p.child.advanceStates(s, afterLiteral)
+}
+
+func (p *piece) updateStarts(s *search) {
+	if !s.isRefined {
+		p.continued = s.all &^ s.complete
+		if len(p.Literal) > 0 {
+			p.continued &= s.masks[p.Literal[0]] >> 1
+		}
+		p.literalStarts = s.matchSuffixes(p.Literal, s.all)
+		if s.isInDirectory && s.literal.Match(p.Literal) {
+			p.literalStarts |= s.complete
+		}
+	}
+	p.starts = p.advanceOverChild(s, p.literalStarts)
+	if p.child != nil {
+		p.starts |= p.child.starts
+	}
+}
+
+func (n *shapesNode) findStarts(s *search) (starts states) {
+	for index := range n.children {
+		n.children[index].updateStarts(s)
+	}
+	for index := range n.pieces {
+		n.pieces[index].updateStarts(s)
+	}
+	for index := range n.shapes {
+		current := &n.shapes[index]
+		var after, visited states
+		if !s.isRefined || current.markedEnd > 0 {
+			for _, pieceIndex := range current.pieces {
+				p := &n.pieces[pieceIndex]
+				after = p.starts | p.advanceStates(s, after)
+				visited |= after
+			}
+		}
+		current.starts = after | visited&s.complete
+		current.markedStart = 0
+		current.markedEnd = 0
+		starts |= current.starts
+	}
+	return starts
+}
+
+func (n *shapesNode) advanceStates(s *search, before states) (result states) {
+	for index := range n.shapes {
+		after := before
+		for _, pieceIndex := range n.shapes[index].pieces {
+			s.budget--
+			after = n.pieces[pieceIndex].advanceStates(s, after)
+			result |= after & s.complete
+			if after == 0 {
+				break
+			}
+		}
+		if s.budget < 0 {
+			return s.all
+		}
+		result |= after
+	}
+	return result
+}
+
+func (n *shapesNode) markPaths(s *search, before, useful states) {
+	for index := range n.shapes {
+		if current := &n.shapes[index]; before != 0 || current.starts&useful != 0 {
+			n.markShape(s, current, before, useful)
+		}
+	}
+	for index := range n.children {
+		n.children[index].markPaths(s)
+	}
+}
+
+// markShape computes the possible states between the pieces from the first on, and the useful ones from the last on.
+func (n *shapesNode) markShape(s *search, current *shape, before, useful states) {
+	s.trace = frame.Resize(s.trace, len(current.pieces)+1)
+	trace := s.trace
+	trace[0] = before
+	for position, pieceIndex := range current.pieces {
+		p := &n.pieces[pieceIndex]
+		trace[position+1] = p.starts | p.advanceStates(s, trace[position])
+	}
+	for position := len(current.pieces) - 1; position >= 0; position-- {
+		if trace[position+1]&useful == 0 {
+			useful = s.complete
+			continue
+		}
+		current.markedStart = position
+		current.markedEnd = max(current.markedEnd, position+1)
+		useful = n.pieces[current.pieces[position]].markPaths(s, trace[position], useful) | s.complete
+	}
+}
+
+// markPaths adds the paths through the child of p, and returns the states of before that lead to a useful one.
+func (p *piece) markPaths(s *search, before, useful states) (usefulBefore states) {
+	for state := range (before & p.continued).iterate {
+		if p.advanceOverPiece(s, state)&useful != 0 {
+			usefulBefore |= state
+		}
+	}
+	if p.child == nil {
+		return usefulBefore
+	}
+	p.child.addPaths(0, p.child.starts&useful)
+	afterLiteral := p.literalStarts | s.advanceOverText(usefulBefore, p.Literal)
+	if after := p.child.advanceStates(s, afterLiteral) & useful; after != 0 {
+		p.child.addPaths(afterLiteral, after)
+	}
+	return usefulBefore
+}
+
+func (n *shapesNode) matchValue(s *search, index uint32, after states) states {
+	if !n.load(s.reader) {
+		return 0
+	}
+	current := &n.shapes[n.shapeIndexes[index]]
+	if current.markedStart > 0 {
+		after = 0
+	}
+	for position := current.markedStart; position < current.markedEnd; position++ {
+		p := &n.pieces[current.pieces[position]]
+		after = p.literalStarts | s.advanceOverText(after, p.Literal)
+		if p.child != nil && after&s.complete == 0 {
+			after = p.child.matchValue(s, current.firstIndexes[position]+n.ranks[index], after)
+		}
+		if after&s.complete != 0 {
+			return after
+		}
+	}
+	if current.markedEnd < len(current.pieces) {
+		return 0
+	}
+	return after
+}

@@ -1,0 +1,140 @@
+package shred
+
+import "ringlog/internal/block/shred/lexer"
+
+// skeleton is a group of values with equal literals and equal types of slots. It becomes a shape, unless it is rare.
+type skeleton struct {
+	// example is the first value. Its slots are those from firstSlot on in shapeBuilder.slots.
+	example              span
+	firstSlot, slotCount uint32
+	count                uint32
+	// variables holds the indexes of the slots that are not equal in all values. The others become part of literals.
+	variables []uint16
+	// shapeIndex is noIndex for a rare skeleton. targets holds the next position of each variable among the strings
+	// of all children.
+	shapeIndex uint32
+	targets    []uint32
+}
+
+// member is what groupValues finds out about one value.
+type member struct {
+	// skeletonIndex is noIndex for a value whose hash collides with that of another skeleton.
+	skeletonIndex, firstSlot uint32
+}
+
+func (e *Encoder) splitValue(slots []lexer.Slot, value span, method methods) []lexer.Slot {
+	switch method {
+	case methodWords:
+		return e.text.SplitWords(slots, int(value.start), int(value.end))
+	case methodFields:
+		return e.text.SplitFields(slots, int(value.start), int(value.end))
+	}
+	return e.text.SplitDigits(slots, int(value.start), int(value.end))
+}
+
+// hashSkeleton returns a hash of the literals of value, and of the types of its slots.
+func (e *Encoder) hashSkeleton(value span, slots []lexer.Slot) uint64 {
+	hash, position := hashSeed, int(value.start)
+	for index := 0; ; index++ {
+		slot := lexer.Slot{Start: value.end}
+		if index < len(slots) {
+			slot = slots[index]
+		}
+		for ; int(slot.Start)-position >= 8; position += 8 {
+			hash = mixHash(hash, e.text.Load(position))
+		}
+		length := int(slot.Start) - position
+		hash = mixHash(hash+slot.GetType()<<3+uint64(length), e.text.Load(position)&(1<<(8*length&63)-1))
+		if index == len(slots) {
+			return hash
+		}
+		position = int(slot.End)
+	}
+}
+
+// groupValues sets the slots, the members and the skeletons of e.shapes. It stops and returns false if nearly every
+// value has a skeleton of its own. Lines are worth their fields even then.
+func (e *Encoder) groupValues(values []span, method methods) bool {
+	const probeCount, maxProbeSkeletons = 512, 450
+	b := &e.shapes
+	b.slots = b.slots[:0]
+	b.members = b.members[:0]
+	b.skeletons = b.skeletons[:0]
+	b.variables.release(0)
+	e.table.reset()
+	for position, value := range values {
+		if position == probeCount && len(b.skeletons) > maxProbeSkeletons && method != methodFields {
+			return false
+		}
+		firstSlot := uint32(len(b.slots))
+		b.slots = e.splitValue(b.slots, value, method)
+		slots := b.slots[firstSlot:]
+		hash := e.hashSkeleton(value, slots)
+		index := e.table.findIndex(hash)
+		if index < 0 {
+			index = e.table.addHash(hash)
+			b.skeletons = append(b.skeletons, skeleton{example: value, firstSlot: firstSlot, slotCount: uint32(len(slots)), count: 1})
+		} else if group := &b.skeletons[index]; e.hasConstants(group, value, slots) || e.addVariables(group, value, slots) {
+			group.count++
+		} else {
+			index = noIndex
+		}
+		b.members = append(b.members, member{uint32(index), firstSlot})
+	}
+	return true
+}
+
+func (b *shapeBuilder) getSlots(group *skeleton) []lexer.Slot {
+	return b.slots[group.firstSlot:][:group.slotCount]
+}
+
+// hasConstants reports whether value equals the example of group outside its variables.
+func (e *Encoder) hasConstants(group *skeleton, value span, slots []lexer.Slot) bool {
+	data, exampleSlots := e.text.Data, e.shapes.getSlots(group)
+	if len(slots) != len(exampleSlots) {
+		return false
+	}
+	position, examplePosition := value.start, group.example.start
+	for _, index := range group.variables {
+		slot, exampleSlot := slots[index], exampleSlots[index]
+		if length := slot.Start - position; length != exampleSlot.Start-examplePosition {
+			return false
+		} else if length < 8 {
+			if (e.text.Load(int(position))^e.text.Load(int(examplePosition)))&(1<<(8*length&63)-1) != 0 {
+				return false
+			}
+		} else if string(data[position:slot.Start]) != string(data[examplePosition:exampleSlot.Start]) {
+			return false
+		}
+		position = slot.End
+		examplePosition = exampleSlot.End
+	}
+	return string(data[position:value.end]) == string(data[examplePosition:group.example.end])
+}
+
+// addVariables makes variables of the slots in which value differs from the example, and returns hasConstants.
+func (e *Encoder) addVariables(group *skeleton, value span, slots []lexer.Slot) bool {
+	data, exampleSlots := e.text.Data, e.shapes.getSlots(group)
+	if len(slots) != len(exampleSlots) {
+		return false
+	}
+	var isVariable [lexer.MaxSlots + 3]bool
+	for _, index := range group.variables {
+		isVariable[index] = true
+	}
+	e.shapes.clearVariables(group)
+	for index, slot := range slots {
+		if example := exampleSlots[index]; isVariable[index] || string(data[slot.Start:slot.End]) != string(data[example.Start:example.End]) {
+			group.variables = append(group.variables, uint16(index))
+		}
+	}
+	return e.hasConstants(group, value, slots)
+}
+
+// clearVariables leaves group without variables, and with the capacity for all its slots.
+func (b *shapeBuilder) clearVariables(group *skeleton) {
+	if group.variables == nil {
+		group.variables = b.variables.allocate(int(group.slotCount))
+	}
+	group.variables = group.variables[:0]
+}
