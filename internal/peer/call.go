@@ -1,0 +1,121 @@
+package peer
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"ringlog/internal/recovery"
+)
+
+// pollInterval is the time between two checks of a running attempt's target.
+const pollInterval = 50 * time.Millisecond
+
+// Request describes an idempotent call.
+type Request[Target comparable] struct {
+	// Targets is in order of preference, and is not empty. Each is tried at most once, those in a condition worse than
+	// Acceptable last.
+	Targets    []Target
+	Acceptable Condition
+	// Latency is shared by the calls of one kind. If it is nil, a late attempt is not hedged.
+	Latency *Latency
+	// MinHedgeDelay is the least time after which an attempt is late, and SizeTime the further time that its size explains.
+	MinHedgeDelay, SizeTime time.Duration
+	// IsRetryable reports whether another target might succeed after err.
+	IsRetryable func(err error) bool
+}
+
+type attempt[Result any] struct {
+	targetIndex int
+	start       time.Time
+	isRunning   bool
+	result      Result
+	err         error
+}
+
+// Call calls runAttempt with indexes into request.Targets. It returns the first success, or else the first error that is
+// not retryable, or else the last error. It cancels the other attempts and waits for them, so runAttempt must return soon
+// after its context ends.
+func Call[Target comparable, Result any](
+	ctx context.Context, table *Table[Target], request Request[Target], runAttempt func(ctx context.Context, targetIndex int) (Result, error),
+) (Result, error) {
+	attemptContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var attempts []*attempt[Result]
+	finished := make(chan *attempt[Result])
+	runningCount := 0
+	selectNext := func() (int, Condition) {
+		return table.SelectTarget(request.Targets, request.Acceptable, func(index int) bool {
+			return slices.ContainsFunc(attempts, func(started *attempt[Result]) bool { return started.targetIndex == index })
+		})
+	}
+	startNext := func() {
+		index, _ := selectNext()
+		if index < 0 {
+			return
+		}
+		started := &attempt[Result]{targetIndex: index, start: time.Now(), isRunning: true}
+		attempts = append(attempts, started)
+		runningCount++
+		go func() {
+			defer func() { finished <- started }()
+			defer recovery.RecoverTo(&started.err)
+			started.result, started.err = runAttempt(attemptContext, index)
+		}()
+	}
+
+	hedgeDelay := request.Latency.getHedgeDelay(time.Now(), request.MinHedgeDelay) + 2*request.SizeTime
+	poll := time.NewTimer(min(hedgeDelay, pollInterval))
+	defer poll.Stop()
+	// outcome is the attempt that decides the result, once attemptContext has ended or no attempt remains.
+	var outcome *attempt[Result]
+	for startNext(); runningCount > 0; {
+		select {
+		case <-poll.C:
+			latest := attempts[len(attempts)-1]
+			target := request.Targets[latest.targetIndex]
+			nextIndex, nextCondition := selectNext()
+			if nextIndex < 0 || attemptContext.Err() != nil {
+				continue
+			}
+			isLate := time.Since(latest.start)>>(len(attempts)-1) >= hedgeDelay
+			if nextCondition < Unreachable && (table.GetCondition(target) == Unreachable || isLate && table.trySpendHedge(target)) {
+				startNext()
+			}
+			poll.Reset(pollInterval)
+		case ended := <-finished:
+			ended.isRunning = false
+			runningCount--
+			isDecided := attemptContext.Err() != nil
+			if !isDecided || outcome == nil || outcome.err != nil && ended.err == nil {
+				outcome = ended
+			}
+			switch {
+			case isDecided:
+			case ended.err == nil:
+				recordWinner(table, &request, attempts, ended, hedgeDelay)
+				cancel()
+			case request.IsRetryable(ended.err):
+				table.markSlow(request.Targets[ended.targetIndex])
+				startNext()
+			default:
+				cancel()
+			}
+		}
+	}
+	return outcome.result, outcome.err
+}
+
+func recordWinner[Target comparable, Result any](
+	table *Table[Target], request *Request[Target], attempts []*attempt[Result], winner *attempt[Result], hedgeDelay time.Duration,
+) {
+	table.recordSuccess(request.Targets[winner.targetIndex])
+	for _, earlier := range attempts[:slices.Index(attempts, winner)] {
+		if earlier.isRunning {
+			table.markSlow(request.Targets[earlier.targetIndex])
+		}
+	}
+	// The limit keeps a pause of either process from counting as latency.
+	now := time.Now()
+	request.Latency.observe(now, min(now.Sub(attempts[0].start), 2*hedgeDelay)-request.SizeTime)
+}

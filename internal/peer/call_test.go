@@ -1,0 +1,101 @@
+package peer
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"ringlog/internal/wait"
+)
+
+const testHedgeDelay = 100 * time.Millisecond
+
+var errRetryable, errPermanent = errors.New("retryable"), errors.New("permanent")
+
+// fakeTarget answers with err after delay, and is unreachable from unreachableTime on if that is set.
+type fakeTarget struct {
+	delay           time.Duration
+	err             error
+	unreachableTime time.Time
+	callCount       int
+}
+
+func newFakeTable() *Table[*fakeTarget] {
+	return NewTable(func(target *fakeTarget) Condition {
+		if !target.unreachableTime.IsZero() && !time.Now().Before(target.unreachableTime) {
+			return Unreachable
+		}
+		return Healthy
+	})
+}
+
+func callTargets(table *Table[*fakeTarget], latency *Latency, targets ...*fakeTarget) (winner int, elapsed time.Duration, err error) {
+	start := time.Now()
+	winner, err = Call(context.Background(), table, Request[*fakeTarget]{
+		Targets: targets, Latency: latency, MinHedgeDelay: testHedgeDelay, IsRetryable: func(err error) bool { return errors.Is(err, errRetryable) },
+	}, func(ctx context.Context, index int) (int, error) {
+		targets[index].callCount++
+		if !wait.Sleep(ctx, targets[index].delay) {
+			return index, ctx.Err()
+		}
+		return index, targets[index].err
+	})
+	return winner, time.Since(start), err
+}
+
+func TestCallOutcomes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for name, test := range map[string]struct {
+			first, second     fakeTarget
+			expectedIndex     int
+			expectedTime      time.Duration
+			expectedError     error
+			expectedCondition Condition
+		}{
+			"success":         {},
+			"failure":         {first: fakeTarget{err: errRetryable}, expectedIndex: 1, expectedCondition: Slow},
+			"permanent error": {first: fakeTarget{err: errPermanent}, expectedError: errPermanent},
+			"unreachable":     {first: fakeTarget{unreachableTime: time.Now()}, expectedIndex: 1, expectedCondition: Unreachable},
+			"hedge wins":      {first: fakeTarget{delay: time.Hour}, expectedIndex: 1, expectedTime: testHedgeDelay, expectedCondition: Slow},
+			"hedge fails":     {first: fakeTarget{delay: time.Second}, second: fakeTarget{err: errRetryable}, expectedTime: time.Second},
+		} {
+			table := newFakeTable()
+			index, elapsed, err := callTargets(table, new(Latency), &test.first, &test.second)
+			condition := table.GetCondition(&test.first)
+			if index != test.expectedIndex || elapsed != test.expectedTime || !errors.Is(err, test.expectedError) || condition != test.expectedCondition {
+				t.Errorf("%s: target %d after %v with error %v, and the first target's condition is %d", name, index, elapsed, err, condition)
+			}
+		}
+	})
+}
+
+func TestHedgesStopUnderOverloadButFailoverDoesNot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const callCount = 300
+		table, first, second := newFakeTable(), &fakeTarget{delay: time.Second}, &fakeTarget{delay: time.Second}
+		for range callCount {
+			_, _, _ = callTargets(table, new(Latency), first, second)
+		}
+		if limit := maxSavedHedges + callCount/callsPerHedge; second.callCount < callCount/callsPerHedge || second.callCount > limit {
+			t.Errorf("%d of %d calls were hedged; the limit is %d", second.callCount, callCount, limit)
+		}
+		*first = fakeTarget{delay: time.Hour, unreachableTime: time.Now().Add(time.Second)}
+		if index, elapsed, _ := callTargets(table, nil, first, second); index != 1 || elapsed != 2*time.Second {
+			t.Errorf("expected target 1 after 2s, actual target %d after %v", index, elapsed)
+		}
+	})
+}
+
+func TestHedgeDelayFollowsTheLatency(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		latency, first, second := new(Latency), &fakeTarget{delay: time.Second}, &fakeTarget{delay: time.Second}
+		for range 100 {
+			_, _, _ = callTargets(newFakeTable(), latency, first, second)
+		}
+		if second.callCount == 0 || second.callCount > 10 {
+			t.Errorf("%d of 100 equally slow calls were hedged; expected only the first few", second.callCount)
+		}
+	})
+}
