@@ -15,6 +15,7 @@ import (
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/identity"
 	"ringlog/internal/catalog"
+	"ringlog/internal/memory"
 	"ringlog/internal/storage/compactor"
 	"ringlog/internal/storage/verify"
 	"ringlog/internal/tenant"
@@ -109,7 +110,10 @@ func (f *adminFlags) newVerification() (verification, error) {
 	latest.Store(&verify.Progress{})
 	return verification{
 		run: func(ctx context.Context) (verify.Report, error) {
+			manager := memory.NewManager(memory.DefaultLimitBytes)
+			defer manager.Close()
 			return verify.Run(ctx, catalog.NewStore(catalog.Config{Bucket: store}), verify.Options{
+				Memory:         manager,
 				Cluster:        &verify.Cluster{Settings: tenant.NewRegistry(store), VerifyIdentity: identity.VerifyStored},
 				ReportProgress: func(progress verify.Progress) { latest.Store(&progress) },
 			})

@@ -29,7 +29,7 @@ const (
 	Replica
 	// Flush is the records and the object of running flushes.
 	Flush
-	// Prefetch is what publishing and compaction read before a merge.
+	// Prefetch is what publishing and compaction read before a merge. Like Query, it never borrows.
 	Prefetch
 	// Publish is the merges of rounds and of other publishing.
 	Publish
@@ -50,26 +50,28 @@ type classShare struct {
 	reserve float64
 	// protected is a further reserve for the tenants that hold little, for when other tenants hold all the rest.
 	protected float64
-	// maxReservation bounds one reservation. If it is 0, that bound is reserve.
-	maxReservation float64
+	// maxBorrowed bounds what the class takes from the shared pool.
+	maxBorrowed float64
+	// hasLargeWaits lets one reservation wait for reserve plus maxBorrowed. Otherwise it may wait only for reserve.
+	hasLargeWaits bool
 }
 
 var classTable = [classCount]classShare{
 	Query:      {name: "query", reserve: 4, protected: 2},
-	LogResult:  {name: "log_result", reserve: 2, protected: 2, maxReservation: 24},
-	Aggregate:  {name: "aggregate", reserve: 2, protected: 0.5, maxReservation: 24},
-	Tail:       {name: "tail", reserve: 1, protected: 1},
-	Listing:    {name: "listing", reserve: 1.5, protected: 0.5},
-	Scan:       {name: "scan", reserve: 6, protected: 2},
-	LocalScan:  {name: "local_scan", reserve: 2, protected: 1},
-	PushBody:   {name: "push_body", reserve: 3, protected: 1, maxReservation: 12},
-	Push:       {name: "push", reserve: 9, protected: 2, maxReservation: 24},
-	Replica:    {name: "replica", reserve: 3, protected: 1},
-	Flush:      {name: "flush", reserve: 8, maxReservation: 20},
-	Prefetch:   {name: "prefetch", reserve: 2},
-	Publish:    {name: "publish", reserve: 10},
-	Compaction: {name: "compaction", reserve: 6, maxReservation: 15},
-	RPC:        {name: "rpc", reserve: 2},
+	LogResult:  {name: "log_result", reserve: 2, protected: 2, maxBorrowed: sharedPercent, hasLargeWaits: true},
+	Aggregate:  {name: "aggregate", reserve: 2, protected: 0.5, maxBorrowed: sharedPercent, hasLargeWaits: true},
+	Tail:       {name: "tail", reserve: 1, protected: 1, maxBorrowed: 8},
+	Listing:    {name: "listing", reserve: 1.5, protected: 0.5, maxBorrowed: 12, hasLargeWaits: true},
+	Scan:       {name: "scan", reserve: 6, protected: 2, maxBorrowed: 4},
+	LocalScan:  {name: "local_scan", reserve: 2, protected: 1, maxBorrowed: 4},
+	PushBody:   {name: "push_body", reserve: 3, protected: 1, maxBorrowed: 9, hasLargeWaits: true},
+	Push:       {name: "push", reserve: 9, protected: 2, maxBorrowed: 15, hasLargeWaits: true},
+	Replica:    {name: "replica", reserve: 3, protected: 1, maxBorrowed: sharedPercent},
+	Flush:      {name: "flush", reserve: 8, maxBorrowed: 12, hasLargeWaits: true},
+	Prefetch:   {name: "prefetch", reserve: 4},
+	Publish:    {name: "publish", reserve: 10, maxBorrowed: 5, hasLargeWaits: true},
+	Compaction: {name: "compaction", reserve: 6, maxBorrowed: 9, hasLargeWaits: true},
+	RPC:        {name: "rpc", reserve: 2, maxBorrowed: 8},
 }
 
 func (c Class) String() string { return classTable[c].name }

@@ -13,7 +13,6 @@
 package memory
 
 import (
-	"cmp"
 	"context"
 	"sync"
 
@@ -86,7 +85,10 @@ func (m *Manager) GetGuaranteedBytes(class Class) int64 { return m.getShare(clas
 
 // GetMaxBytes returns the size of the largest reservation that Reserve makes.
 func (m *Manager) GetMaxBytes(class Class) int64 {
-	return m.getShare(cmp.Or(classTable[class].maxReservation, classTable[class].reserve))
+	if share := classTable[class]; share.hasLargeWaits {
+		return m.getShare(share.reserve + share.maxBorrowed)
+	}
+	return m.GetGuaranteedBytes(class)
 }
 
 // getShare rounds so that the share of a sum is the sum of the shares.
@@ -137,13 +139,15 @@ func (m *Manager) GetUsage(class Class) (reservedBytes int64, waiterCount int) {
 
 // The remaining methods require m.mutex.
 
+func (m *Manager) isWithinBorrowLimit(class Class, size int64) bool {
+	return size <= m.classes[class].freeBytes+m.getShare(classTable[class].maxBorrowed)
+}
+
 // getBorrowableBytes returns what a request of class with the given sequence may take from the shared pool.
 func (m *Manager) getBorrowableBytes(class Class, sequence uint64) int64 {
-	if class == Query {
-		return 0
-	}
-	for other := Query + 1; other < classCount; other++ {
-		if next := m.classes[other].queue.GetNext(); other != class && next != nil && next.Sequence < sequence {
+	for other := range classCount {
+		next := m.classes[other].queue.GetNext()
+		if other != class && next != nil && next.Sequence < sequence && m.isWithinBorrowLimit(other, next.Weight) {
 			return 0
 		}
 	}
@@ -154,7 +158,8 @@ func (m *Manager) getBorrowableBytes(class Class, sequence uint64) int64 {
 func (m *Manager) allocate(reservation *Reservation, size, totalBytes int64, sequence uint64) bool {
 	state := &m.classes[reservation.class]
 	switch {
-	case size <= state.freeBytes || size <= max(state.freeBytes, 0)+m.getBorrowableBytes(reservation.class, sequence):
+	case size <= state.freeBytes,
+		m.isWithinBorrowLimit(reservation.class, size) && size <= max(state.freeBytes, 0)+m.getBorrowableBytes(reservation.class, sequence):
 		m.resizeReservation(reservation, size, 0)
 	case totalBytes <= state.freeProtectedBytes/2:
 		m.resizeReservation(reservation, 0, size)

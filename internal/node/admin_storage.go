@@ -16,6 +16,7 @@ func (s *services) Verify(ctx context.Context, reportProgress func(verify.Progre
 		return verify.Report{}, err
 	}
 	return verify.Run(ctx, s.catalog.Store, verify.Options{
+		Memory:         s.memory,
 		ExpectedLevel0: expected, ReportProgress: reportProgress,
 		Cluster: &verify.Cluster{KnownRing: s.rings.Current(), Settings: s.tenants.Registry, VerifyIdentity: s.cluster.Verify},
 	})

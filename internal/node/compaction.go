@@ -25,9 +25,10 @@ var (
 	ownedTenantsMethod = transport.Method{ID: 612, Class: transport.ClassBulk}
 )
 
-func (n *node) newCompactor(s *services, memoryBytes int64) *compactor.Compactor {
+func (n *node) newCompactor(s *services) *compactor.Compactor {
 	return compactor.New(compactor.Config{
-		Store: s.catalog.Store, MemoryBytes: memoryBytes, ReadRetention: s.tenants.ReadRetention, ReadConfirmedTime: s.clock.ConfirmTime,
+		Store: s.catalog.Store, Scheduler: s.scheduler, Memory: s.memory,
+		ReadRetention: s.tenants.ReadRetention, ReadConfirmedTime: s.clock.ConfirmTime,
 		CompactionInterval: n.config.CompactionInterval, PublishInterval: cmp.Or(n.config.Policy.PublishAge, compactor.DefaultCompactionInterval),
 		DeletionDelay: max(n.config.DeletionDelay, time.Nanosecond), // 0 would select the default.
 		IsOwner:       s.isJobOwner, Cluster: s, NodeID: s.identity.ID, Logger: s.logger, Registerer: n.registry,

@@ -41,14 +41,12 @@ func GetDefaultMemoryLimit(isLocalCluster bool) int64 {
 
 // memoryBudgets divides a node's memory limit, in bytes.
 type memoryBudgets struct {
-	distributor, ingester, recordIndex, querier, compactor, catalog, tail int64
+	distributor, ingester, recordIndex, catalog, tail int64
 }
 
 func splitMemoryLimit(limit int64) memoryBudgets {
 	return memoryBudgets{
 		distributor: limit / 4,
-		querier:     limit / 4,
-		compactor:   limit / 5,
 		ingester:    limit / 16,
 		// The index is large only when flushes have failed, which leaves the compactor without work.
 		recordIndex: limit / 5,

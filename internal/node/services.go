@@ -105,7 +105,7 @@ func (n *node) runServices(ctx context.Context) (err error) {
 		group.Go(func() error { return run(ctx) })
 	}
 	group.Go(func() error { return s.tenants.Run(ctx, s) })
-	group.Go(func() error { return releaseIdleMemory(ctx, s.querier.GetCacheBytes) })
+	group.Go(func() error { return releaseIdleMemory(ctx, s.memory.GetCacheBytes) })
 	if s.ingester != nil {
 		group.Go(func() error { return s.ingester.Run(ctx) })
 	}
@@ -183,7 +183,7 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 	environment := catalog.NewSystemEnvironment()
 	environment.Now = s.clock.Now
 	s.catalog = catalog.New(catalog.Config{Environment: &environment, Bucket: s.bucket, CacheBytes: budgets.catalog})
-	s.compactor = n.newCompactor(s, budgets.compactor)
+	s.compactor = n.newCompactor(s)
 	s.registerCompactorHandlers()
 	transport.HandleTyped(s.server, probeBackMethod, s.serveProbeBack)
 	transport.HandleTyped(s.server, settingsMethod, s.serveSettings)
@@ -195,7 +195,7 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 	})
 	querierConfig := querier.Config{
 		NodeID: s.identity.ID, Server: s.server, Client: s.client, Rings: s.rings, Lister: replicas, Catalog: s.catalog,
-		Bucket: s.bucket.Sharded, Clock: s.clock, GetRetention: s.getRetention, MemoryBytes: budgets.querier,
+		Bucket: s.bucket.Sharded, Clock: s.clock, GetRetention: s.getRetention, Scheduler: s.scheduler, Memory: s.memory,
 		Timeout: n.config.QueryTimeout, MaxSeries: n.config.MaxQuerySeries, Logger: s.logger, Registerer: n.registry,
 	}
 	if s.disk != nil {
@@ -216,9 +216,6 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 
 // close releases whatever was opened.
 func (s *services) close() {
-	if s.querier != nil {
-		s.querier.Close()
-	}
 	if s.server != nil {
 		s.client.Close()
 		s.server.Close()

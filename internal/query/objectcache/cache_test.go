@@ -11,6 +11,7 @@ import (
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/buckettest"
+	"ringlog/internal/memory/memorytest"
 )
 
 func newTestCache(t *testing.T) (*Cache[[]byte], *buckettest.Memory, []byte) {
@@ -19,8 +20,7 @@ func newTestCache(t *testing.T) (*Cache[[]byte], *buckettest.Memory, []byte) {
 	if err := store.Put(t.Context(), "object", data); err != nil {
 		t.Fatal(err)
 	}
-	cache := NewCache[[]byte](NewReader(bucket.NewSharded(store)), 1<<20)
-	t.Cleanup(cache.Close)
+	cache := NewCache[[]byte](NewReader(bucket.NewSharded(store)), memorytest.NewManager(t, memorytest.MinLimitBytes))
 	return cache, store, data
 }
 

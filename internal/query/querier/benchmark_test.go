@@ -7,11 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"ringlog/internal/block"
 	"ringlog/internal/bucket"
 	"ringlog/internal/logql"
+	"ringlog/internal/memory/memorytest"
 	"ringlog/internal/model"
-	"ringlog/internal/query/objectcache"
 )
 
 // BenchmarkColdSearchOverThirtyDays reads the newest 1,000 lines of one of 500 services, from a compacted tenant with
@@ -45,10 +44,7 @@ func BenchmarkColdSearchOverThirtyDays(b *testing.B) {
 		request := newLogRequest(fmt.Sprintf(`{service_name="service-%d"}`, service%serviceCount), Backward, 1000)
 		request.TimeRange.Min -= dayCount * day
 		for _, q := range c.queriers {
-			reader := objectcache.NewReader(bucket.NewSharded(c.store))
-			q.indexes.Close()
-			q.extents.Close()
-			q.indexes, q.extents = objectcache.NewCache[*block.Index](reader, 8<<20), objectcache.NewCache[[]byte](reader, 8<<20)
+			q.config.Memory.ClearCache()
 			q.config.Catalog.Invalidate(testTenant)
 		}
 		result, err := c.queriers[0].QueryLogs(b.Context(), request)
@@ -67,7 +63,7 @@ func BenchmarkColdSearchOverThirtyDays(b *testing.B) {
 func BenchmarkBurstHistogram(b *testing.B) {
 	const writerCount, streamCount, linesPerSecond, linesPerPush, lineBytes = 9, 3, 70_000, 40, 8
 	const window, flushInterval = int64(15 * time.Minute), int64(12 * time.Second)
-	c := newTestCluster(b, 10, func(config *Config) { config.MemoryBytes = 256 << 20 })
+	c := newTestCluster(b, 10, func(config *Config) { config.Memory = memorytest.NewManager(b, 1<<30) })
 	random := rand.New(rand.NewPCG(1, 1))
 	for start := testStart; start < testStart+window; start += flushInterval / writerCount {
 		runs := make([]model.Run, streamCount)
@@ -95,7 +91,7 @@ func BenchmarkBurstHistogram(b *testing.B) {
 	b.Run("first", func(b *testing.B) {
 		for b.Loop() {
 			for _, q := range c.queriers {
-				q.timelines.timelines.InvalidateAll()
+				q.config.Memory.ClearCache()
 			}
 			queryHistogram(b)
 		}

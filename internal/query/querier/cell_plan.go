@@ -14,7 +14,7 @@ import (
 	"ringlog/internal/model"
 	"ringlog/internal/query/snapshot"
 	"ringlog/internal/quorum"
-	"ringlog/internal/sched/cpuload"
+	"ringlog/internal/sched"
 )
 
 const (
@@ -65,7 +65,7 @@ func (p *cellPlanner) planCells(ctx context.Context, taken *snapshot.Snapshot, b
 	// Each worker gets about two cells. More cells use more cores, of which a worker is assumed to have as many as this
 	// node, but they also cost more CPU time, so they must be larger.
 	workerWeight := whole.weight / int64(2*len(p.workers)+1)
-	coreWeight := max(workerWeight/int64(cpuload.GetCoreCount()), 2*p.sizes.minScanBytes)
+	coreWeight := max(workerWeight/int64(sched.GetCoreCount()), 2*p.sizes.minScanBytes)
 	maxWeight := min(max(min(workerWeight, coreWeight), p.sizes.minScanBytes), p.sizes.maxScanBytes)
 	var cells []*cellParameters
 	for _, divided := range whole.divide(maxWeight) {

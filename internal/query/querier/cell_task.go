@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"ringlog/internal/block"
+	"ringlog/internal/memory"
 	"ringlog/internal/model"
 	"ringlog/internal/recovery"
 )
@@ -52,7 +53,7 @@ type cellScan struct {
 func (t *task) openCell(
 	ctx context.Context, parameters *cellParameters, options block.ScanOptions, omitBlock func(block.Info) bool,
 ) (*cellScan, error) {
-	if err := t.reserveScanMemory(ctx, parameters.MemoryBytes); err != nil {
+	if err := t.reserveMemory(ctx, memory.Scan, parameters.MemoryBytes); err != nil {
 		return nil, err
 	}
 	s := &cellScan{task: t, parameters: parameters, options: options, reader: t.newBlockReader()}

@@ -18,10 +18,12 @@ import (
 	"ringlog/internal/bucket/buckettest"
 	"ringlog/internal/catalog"
 	"ringlog/internal/logql"
+	"ringlog/internal/memory/memorytest"
 	"ringlog/internal/model"
 	"ringlog/internal/quorum"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/ringtest"
+	"ringlog/internal/sched"
 	"ringlog/internal/status"
 	"ringlog/internal/storage/compactor"
 	"ringlog/internal/transport"
@@ -88,14 +90,13 @@ func newTestCluster(t testing.TB, nodeCount int, configure ...func(*Config)) *te
 		config := Config{
 			NodeID: nodes[index].ID, Server: server, Client: client, Rings: ring.NewStaticProvider(c.ring), Lister: c,
 			Records: c, Catalog: catalog.New(catalog.Config{Bucket: bucket.NewSharded(c.store)}), Bucket: bucket.NewSharded(c.store), Logger: logger,
+			Scheduler: sched.New(2), Memory: memorytest.NewManager(t, memorytest.MinLimitBytes),
 			GetRetention: func(string) time.Duration { return 0 },
 		}
 		for _, modify := range configure {
 			modify(&config)
 		}
-		q := New(config)
-		t.Cleanup(q.Close)
-		c.queriers = append(c.queriers, q)
+		c.queriers = append(c.queriers, New(config))
 	}
 	return c
 }

@@ -43,7 +43,7 @@ func (t *task) countTimelines(ctx context.Context, parameters *timelineParameter
 	}
 	partial := leaf.NewPartial(parameters.Steps, t.getLimits(t.newCheckpoint(ctx)))
 	for _, slice := range parameters.Slices {
-		if timeline := t.timelines.getTimeline(t.header.Tenant, parameters.Pipeline, slice); timeline != nil {
+		if timeline, isCached := t.timelines.Get(timelineKey{t.header.Tenant, parameters.Pipeline, slice}); isCached {
 			result.SliceStarts = append(result.SliceStarts, slice.TimeRange.Min)
 			if err = partial.AddTimeline(timeline); err == nil {
 				err = t.slot.Checkpoint(ctx)
@@ -59,12 +59,13 @@ func (t *task) countTimelines(ctx context.Context, parameters *timelineParameter
 
 // countSlice adds the timeline of a slice to partial, and caches it.
 func (t *task) countSlice(ctx context.Context, parameters *cellParameters, leaf *logql.Leaf, partial *logql.Partial) error {
-	timeline, err := t.timelines.loadTimeline(ctx, t.header.Tenant, parameters.Pipeline, *parameters.Slice, func() (*logql.Timeline, error) {
+	timeline, err := t.timelines.Load(ctx, timelineKey{t.header.Tenant, parameters.Pipeline, *parameters.Slice}, func() (*logql.Timeline, int64, error) {
 		builder := leaf.NewTimelineBuilder(logql.Limits{MaxBytes: maxTimelineLabelBytes})
 		if err := t.countHeads(ctx, parameters, leaf, builder, nil); err != nil {
-			return nil, err
+			return nil, 0, err
 		}
-		return builder.Finish(), nil
+		timeline := builder.Finish()
+		return timeline, int64(len(parameters.Pipeline.Query)) + timeline.Size(), nil
 	})
 	switch {
 	case err != nil && status.GetCode(err) == status.InvalidArgument:

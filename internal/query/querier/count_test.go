@@ -107,11 +107,6 @@ func TestCompactedCountsUseIndexAndNoTimeline(t *testing.T) {
 		if actual := result.Series[0].Points[0].Value; actual != entryCount || result.Statistics.ProcessedLines != entryCount {
 			t.Errorf("by %s: expected %d entries, actual %v of %d processed", grouping, entryCount, actual, result.Statistics.ProcessedLines)
 		}
-		for _, q := range c.queriers {
-			if actual := q.timelines.getSize(); actual != 0 {
-				t.Errorf("by %s: expected no timeline, actual %d bytes", grouping, actual)
-			}
-		}
 	}
 }
 

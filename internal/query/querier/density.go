@@ -4,11 +4,8 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/maypok86/otter/v2"
-
 	"ringlog/internal/block"
 	"ringlog/internal/model"
-	"ringlog/internal/query/objectcache"
 	"ringlog/internal/query/snapshot"
 )
 
@@ -43,16 +40,6 @@ func (d *density) estimateWeight(timeRange model.TimeRange) float64 {
 	return min(fraction, 1) * float64(getScanWeight(d.EntryCount, 0, false))
 }
 
-func newDensityCache(capacityBytes int64) *otter.Cache[selectionKey, density] {
-	return otter.Must(&otter.Options[selectionKey, density]{
-		MaximumWeight: uint64(capacityBytes),
-		Weigher: func(key selectionKey, _ density) uint32 {
-			return uint32(cacheEntryOverheadBytes + len(key.objectKey) + len(key.selector))
-		},
-		ExpiryCalculator: otter.ExpiryAccessing[selectionKey, density](objectcache.IdleTTL),
-	})
-}
-
 // getDensities returns the density of the blocks that selector selects in each of sections. The coordinator caches
 // them, so it asks the workers only about new sections.
 func (q *query) getDensities(ctx context.Context, selector model.Selector, sections []*snapshot.Section) ([]density, error) {
@@ -60,7 +47,7 @@ func (q *query) getDensities(ctx context.Context, selector model.Selector, secti
 	var uncached []*snapshot.Section
 	for index, listed := range sections {
 		var isCached bool
-		if densities[index], isCached = q.densities.GetIfPresent(newSelectionKey(listed, text, false)); !isCached {
+		if densities[index], isCached = q.densities.Get(newSelectionKey(listed, text, false)); !isCached {
 			uncached, indexes[listed] = append(uncached, listed), index
 		}
 	}
@@ -77,7 +64,7 @@ func (q *query) getDensities(ctx context.Context, selector model.Selector, secti
 			}
 			for position, listed := range grouped.items {
 				densities[indexes[listed]] = measured[position]
-				q.densities.Set(newSelectionKey(listed, text, false), measured[position])
+				q.densities.Set(newSelectionKey(listed, text, false), measured[position], int64(len(listed.Key)+len(text)))
 			}
 			return nil
 		})

@@ -3,7 +3,7 @@ package querier
 import (
 	"context"
 
-	"ringlog/internal/sched/cpuload"
+	"ringlog/internal/sched"
 )
 
 // earlyStealFactor is the multiple of a worker's own queue above which it steals from a full worker first. Its own
@@ -105,7 +105,7 @@ func (q *query) dispatchTasks(
 		}
 	}
 	workerCount := max(len(q.workers), 1)
-	d := newDispatcher(tasks, workerCount, (q.getTaskLimit()+workerCount-1)/workerCount, cpuload.GetCoreCount())
+	d := newDispatcher(tasks, workerCount, (q.getTaskLimit()+workerCount-1)/workerCount, sched.GetCoreCount())
 	finishedWorkers := make(chan int, d.pendingCount)
 	for d.pendingCount > 0 && groupContext.Err() == nil {
 		index, worker, isTaken := d.takeTask()

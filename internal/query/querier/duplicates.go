@@ -8,9 +8,9 @@ import (
 
 	"ringlog/internal/block"
 	"ringlog/internal/logql"
+	"ringlog/internal/memory"
 	"ringlog/internal/model"
 	"ringlog/internal/query/snapshot"
-	"ringlog/internal/sched/fairqueue"
 )
 
 // minSuspectBytes of bodies may always be fetched to compare possible duplicates.
@@ -82,15 +82,15 @@ func (s *cellScan) subtractDuplicates(ctx context.Context, scanned []block.Scann
 	suspects, footprints := s.listSuspects(scanned)
 	maxBytes := max(s.parameters.MemoryBytes/2, minSuspectBytes)
 	for _, divided := range newPart(s.parameters.Cell, footprints).divide(maxBytes) {
-		var permit fairqueue.Permit
+		var reservation *memory.Reservation
 		if divided.weight > maxBytes {
 			var isGranted bool
-			if permit, isGranted = s.scanMemory.TryAcquire(fairqueue.Request{Tenant: s.header.Tenant, Weight: divided.weight}); !isGranted {
+			if reservation, isGranted = s.config.Memory.TryReserve(memory.Request{Class: memory.Scan, Tenant: s.header.Tenant, Bytes: divided.weight}); !isGranted {
 				return errNeedsBodies
 			}
 		}
 		err := s.mergeSuspects(ctx, suspects, divided, counter)
-		permit.Release()
+		reservation.Release()
 		if err != nil {
 			return err
 		}

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"ringlog/internal/bucket"
-	"ringlog/internal/sched/fairqueue"
+	"ringlog/internal/memory"
 	"ringlog/internal/status"
 )
 
@@ -167,8 +167,8 @@ func (c *testCluster) waitUntilIdle(isDone func() bool) {
 	for deadline := time.Now().Add(DefaultTimeout / 4); ; time.Sleep(5 * time.Millisecond) {
 		var heldWeight int64
 		for _, q := range c.queriers {
-			for _, pool := range []*fairqueue.Semaphore{q.admission, q.scanMemory, q.recordMemory, q.logResults.memory, q.smallResults.memory, q.largeResults.memory} {
-				weight, _ := pool.GetLoad()
+			for class := range memory.RPC {
+				weight, _ := q.config.Memory.GetUsage(class)
 				heldWeight += weight
 			}
 		}

@@ -2,20 +2,17 @@ package querier
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
-	"math"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"ringlog/internal/memory"
+	"ringlog/internal/memory/memorytest"
 	"ringlog/internal/model"
-	"ringlog/internal/sched/fairqueue"
 	"ringlog/internal/status"
-	"ringlog/internal/wait/waittest"
 )
 
 // pushWideBlocks stores streamCount streams of entryCount 1 KB lines. Every stream, and so every block, spans the whole
@@ -136,7 +133,7 @@ func TestCountReadsOnlyBodiesOfDuplicates(t *testing.T) {
 
 func TestLargestLimitFitsTheSmallestMemoryBudget(t *testing.T) {
 	const pushCount, lineBytes, labelBytes = 50, 400, 200
-	c := newTestCluster(t, 3, func(config *Config) { config.MemoryBytes = MinMemoryBytes })
+	c := newTestCluster(t, 3)
 	for push := range pushCount {
 		run := model.Run{Key: newKey("app", "web", "pod", strings.Repeat("p", labelBytes))}
 		for index := range MaxLogLimit / pushCount {
@@ -178,8 +175,8 @@ func TestSearchOvertakesHeavyQueries(t *testing.T) {
 	c := newTestCluster(t, 3)
 	c.pushWideBlocks(100, 20, false)
 	for _, q := range c.queriers {
-		for _, pool := range []*fairqueue.Semaphore{q.admission, q.scanMemory, q.recordMemory, q.logResults.memory, q.smallResults.memory, q.largeResults.memory} {
-			mustSucceed(pool.Acquire(t.Context(), fairqueue.Request{Tenant: "heavy", Weight: math.MaxInt64}))
+		for class := range memory.RPC {
+			memorytest.ExhaustClass(q.config.Memory, class, "heavy")
 		}
 	}
 	result, err := c.queriers[0].QueryLogs(t.Context(), newLogRequest(`{app="web"}`, Backward, 1000))
@@ -194,7 +191,7 @@ func TestSmallSearchDoesNotWaitForFullScanMemory(t *testing.T) {
 	for _, q := range c.queriers {
 		q.sizes.minScanBytes = 8 << 20
 		for _, tenant := range []string{"first", "second"} {
-			mustSucceed(q.scanMemory.Acquire(t.Context(), fairqueue.Request{Tenant: tenant, Weight: q.getMemoryShare(scanPercent) / 2}))
+			memorytest.ExhaustClass(q.config.Memory, memory.Scan, tenant)
 		}
 	}
 	result, err := c.queriers[0].QueryLogs(t.Context(), newLogRequest(`{app="web"}`, Backward, 10))
@@ -242,37 +239,6 @@ func TestRetentionHidesOldEntries(t *testing.T) {
 	if len(logs.Entries) != 1 || logs.Entries[0].Line != "retained" || counts.Series[0].Points[0].Value != 1 {
 		t.Errorf("expected only the retained entry, actual %v and %v", logs.Entries, counts.Series)
 	}
-}
-
-func TestLargeResultDisplacesCaches(t *testing.T) {
-	c, random := newTestCluster(t, 3), rand.NewChaCha8([32]byte{})
-	run := model.Run{Key: newKey("app", "web")}
-	for index := range 1000 {
-		entry := model.Entry{Timestamp: testStart + int64(index+1), Line: make([]byte, 10_000)}
-		mustSucceed(random.Read(entry.Line))
-		run.Entries = append(run.Entries, entry)
-	}
-	c.pushRuns(0, run)
-	c.flushAll(32 << 10)
-	search := func() {
-		mustSucceed(c.queriers[0].QueryLogs(t.Context(), newLogRequest(`{app="web"} |= "absent text"`, Forward, 1)))
-	}
-	search()
-	q := slices.MaxFunc(c.queriers, func(a, b *Querier) int { return cmp.Compare(a.extents.GetSize(), b.extents.GetSize()) })
-	remainingBytes := q.getMemoryShare(100 - poolPercent - largeResultsPercent)
-	if actual := q.extents.GetSize(); actual <= remainingBytes {
-		t.Fatalf("expected more than %d cached bytes, actual %d", remainingBytes, actual)
-	}
-	running := &query{Querier: q}
-	if err := running.reserveResultMemory(q.largeResults.maxBytes); err != nil {
-		t.Fatal(err)
-	}
-	waittest.WaitUntil(t, 10*time.Second, "the cache has shrunk", func() bool { return q.extents.GetSize() <= remainingBytes })
-	running.releaseResultMemory()
-	waittest.WaitUntil(t, 10*time.Second, "the cache has grown", func() bool {
-		search()
-		return q.extents.GetSize() > remainingBytes
-	})
 }
 
 func TestSmallLimitOverTiesLargerThanResultMemory(t *testing.T) {

@@ -4,17 +4,17 @@ import (
 	"context"
 	"errors"
 
+	"ringlog/internal/memory"
 	"ringlog/internal/model"
 	"ringlog/internal/query/snapshot"
 	"ringlog/internal/quorum"
-	"ringlog/internal/sched/fairqueue"
 )
 
 const (
 	// listedRecordBytes approximates the memory that a query holds for each listed record.
 	listedRecordBytes = 256
-	// memoryBytesPerUnaccountedRecord sets, from Config.MemoryBytes, the records that a query lists without waiting.
-	memoryBytesPerUnaccountedRecord = 32 << 10
+	// memoryBytesPerUnaccountedRecord sets, from the memory budget, the records that a query lists without waiting.
+	memoryBytesPerUnaccountedRecord = 80 << 10
 )
 
 // listingReservation is the memory of a large listing. During an outage of the bucket, a tenant can have millions of
@@ -22,12 +22,12 @@ const (
 //
 // A holder never waits for more listing memory or for result memory, so there is no deadlock.
 type listingReservation struct {
-	permit      fairqueue.Permit
+	reserved    *memory.Reservation
 	recordCount int
 }
 
 func (r *listingReservation) release() {
-	r.permit.Release()
+	r.reserved.Release()
 	*r = listingReservation{}
 }
 
@@ -36,7 +36,7 @@ func (q *Querier) listUnpublished(
 	ctx context.Context, tenant string, timeRange model.TimeRange, cursor quorum.Cursor, reservation *listingReservation,
 ) (quorum.Listing, error) {
 	for {
-		maxRecords := max(reservation.recordCount, int(q.config.MemoryBytes/memoryBytesPerUnaccountedRecord))
+		maxRecords := max(reservation.recordCount, int(q.config.Memory.GetBudgetBytes()/memoryBytesPerUnaccountedRecord))
 		listing, err := q.config.Lister.List(ctx, tenant, timeRange, maxRecords, cursor)
 		excess, isTooLarge := errors.AsType[quorum.TooManyRecordsError](err)
 		if !isTooLarge {
@@ -46,11 +46,11 @@ func (q *Querier) listUnpublished(
 		// More records arrive during the wait.
 		recordCount := excess.RequiredLimit + excess.RequiredLimit/4
 		size := int64(recordCount) * listedRecordBytes
-		permit, err := q.listingMemory.Acquire(ctx, fairqueue.Request{Tenant: tenant, Weight: size, Priority: size})
+		reserved, err := q.config.Memory.Reserve(ctx, memory.Request{Class: memory.Listing, Tenant: tenant, Bytes: size, Priority: size})
 		if err != nil {
 			return quorum.Listing{}, err
 		}
-		*reservation = listingReservation{permit, recordCount}
+		*reservation = listingReservation{reserved, recordCount}
 	}
 }
 

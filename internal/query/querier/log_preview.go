@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"ringlog/internal/block"
+	"ringlog/internal/memory"
 	"ringlog/internal/model"
 )
 
@@ -32,7 +33,7 @@ func (s *entryScan) estimateResultBytes(objects []objectBlocks) int64 {
 func (s *entryScan) previewHeads(ctx context.Context, objects []objectBlocks) ([]int64, error) {
 	t, direction, limit := s.task, s.collector.direction, s.collector.limit
 	reads, storedBytes := listPartReads(objects, false)
-	if err := t.reserveScanMemory(ctx, headExpansion*storedBytes); err != nil {
+	if err := t.reserveMemory(ctx, memory.Scan, headExpansion*storedBytes); err != nil {
 		return nil, err
 	}
 	reader := t.newBlockReader()

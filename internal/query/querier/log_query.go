@@ -77,7 +77,7 @@ func (q *query) materializeEntries(pipeline *logql.Pipeline, candidates []*candi
 		for _, label := range entries[index].Parsed {
 			size += int64(len(label.Name) + len(label.Value))
 		}
-		if size > q.largeResults.maxBytes {
+		if size > q.getMaxResultBytes() {
 			return nil, q.newResultTooLargeError()
 		}
 	}

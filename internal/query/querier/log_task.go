@@ -7,6 +7,7 @@ import (
 
 	"ringlog/internal/block"
 	"ringlog/internal/logql"
+	"ringlog/internal/memory"
 	"ringlog/internal/model"
 )
 
@@ -92,7 +93,7 @@ func (t *task) collectEntries(ctx context.Context, parameters *entryParameters) 
 func (s *entryScan) scanObjects(ctx context.Context, objects []objectBlocks, workingBytes int64) error {
 	t, timeRange := s.task, s.collector.narrow(s.options.TimeRange)
 	_, storedBytes := listPartReads(objects, true)
-	if err := t.reserveScanMemory(ctx, storedBytes+workingBytes); err != nil {
+	if err := t.reserveMemory(ctx, memory.Scan, storedBytes+workingBytes); err != nil {
 		return err
 	}
 	var likely, unlikely []selectedBlock

@@ -104,7 +104,7 @@ func (t *task) readWindow(ctx context.Context, parameters *windowParameters) (re
 			}
 			result.MatchCount++
 		}
-		if size > t.largeResults.maxBytes {
+		if size > t.getMaxResultBytes() {
 			return t.newResultTooLargeError()
 		}
 		return nil

@@ -53,7 +53,7 @@ func (q *Querier) QueryMetric(ctx context.Context, request MetricRequest) (Metri
 }
 
 func (q *Querier) getLimits(checkpoint func() error) logql.Limits {
-	return logql.Limits{MaxSeries: q.config.MaxSeries, MaxBytes: q.getMemoryShare(maxAggregatePercent), Checkpoint: checkpoint}
+	return logql.Limits{MaxSeries: q.config.MaxSeries, MaxBytes: q.getMaxResultBytes() / 2, Checkpoint: checkpoint}
 }
 
 // leafScan computes the partial aggregate of one leaf of a metric query.

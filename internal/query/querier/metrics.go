@@ -22,17 +22,6 @@ func newMetrics(q *Querier) metrics {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help},
 			func() float64 { return float64(getValue()) })
 	}
-	registerGauge("cache_bytes", "Size of the index, selection, record head, timeline and block caches.", q.GetCacheBytes)
-	registerGauge("running_queries", "Queries that this node is coordinating.", func() int64 {
-		runningCount, _ := q.admission.GetLoad()
-		return runningCount
-	})
-	registerGauge("waiting_tasks", "Tasks that wait for memory or for a CPU slot.", func() int64 {
-		_, scanCount := q.scanMemory.GetLoad()
-		_, smallScanCount := q.smallScanMemory.GetLoad()
-		_, recordCount := q.recordMemory.GetLoad()
-		return int64(scanCount + smallScanCount + recordCount + q.cpu.GetWaiterCount())
-	})
 	registerGauge("saturated_bucket_endpoints", "Endpoints of the bucket on which most reads were slow in the last 10 s.", q.reader.CountSaturatedShards)
 	return metrics{
 		queries: factory.NewCounterVec(prometheus.CounterOpts{

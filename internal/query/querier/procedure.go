@@ -13,6 +13,7 @@ import (
 	"ringlog/internal/query/snapshot"
 	"ringlog/internal/recovery"
 	"ringlog/internal/ring"
+	"ringlog/internal/sched"
 	"ringlog/internal/status"
 	"ringlog/internal/transport"
 )
@@ -35,6 +36,14 @@ type taskHeader struct {
 	Tenant string `cbor:"1,keyasint"`
 	// Priority orders the tasks of one tenant, lowest first.
 	Priority int64 `cbor:"2,keyasint"`
+}
+
+func (h taskHeader) getSlotRequest() sched.Request {
+	request := sched.Request{Class: sched.Search, Tenant: h.Tenant, Priority: h.Priority}
+	if h.Priority > smallQueryWeight {
+		request.Class = sched.Scan
+	}
+	return request
 }
 
 type taskRequest[Parameters any] struct {

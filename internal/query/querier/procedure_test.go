@@ -4,6 +4,7 @@ import (
 	"context"
 	"testing"
 
+	"ringlog/internal/memory"
 	"ringlog/internal/model"
 	"ringlog/internal/status"
 )
@@ -12,7 +13,7 @@ func TestPanicInATaskFailsOnlyItsQuery(t *testing.T) {
 	c := newTestCluster(t, 3)
 	c.pushNumberedLines(3, 2)
 	panicking := newProcedure(499, func(running *task, ctx context.Context, _ *int) (int, error) {
-		mustSucceed(0, running.reserveMemory(ctx, running.recordMemory, 1))
+		mustSucceed(0, running.reserveMemory(ctx, memory.LocalScan, 1))
 		panic("bug")
 	})
 	for _, q := range c.queriers {
@@ -26,7 +27,7 @@ func TestPanicInATaskFailsOnlyItsQuery(t *testing.T) {
 		if err == nil || status.GetCode(err) != status.Internal {
 			t.Errorf("worker %d: expected an internal error, actual %v", index, err)
 		}
-		if heldBytes, _ := worker.recordMemory.GetLoad(); heldBytes != 0 {
+		if heldBytes, _ := worker.config.Memory.GetUsage(memory.LocalScan); heldBytes != 0 {
 			t.Errorf("worker %d still holds %d bytes", index, heldBytes)
 		}
 	}

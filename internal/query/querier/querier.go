@@ -18,63 +18,29 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/maypok86/otter/v2"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"ringlog/internal/block"
 	"ringlog/internal/bucket"
 	"ringlog/internal/catalog"
 	"ringlog/internal/clock"
+	"ringlog/internal/logql"
+	"ringlog/internal/memory"
 	"ringlog/internal/model"
 	"ringlog/internal/peer/hedge"
 	"ringlog/internal/query/objectcache"
 	"ringlog/internal/query/snapshot"
 	"ringlog/internal/quorum"
 	"ringlog/internal/ring"
-	"ringlog/internal/sched/cpuload"
-	"ringlog/internal/sched/cpuslot"
+	"ringlog/internal/sched"
 	"ringlog/internal/sched/fairqueue"
 	"ringlog/internal/transport"
 )
 
 // Defaults and limits of Config.
 const (
-	MinMemoryBytes   = 64 << 20
 	DefaultTimeout   = time.Minute
 	DefaultMaxSeries = 100_000
-)
-
-// Shares of Config.MemoryBytes, in percent. A task that holds scan memory may wait for record memory on any node, and
-// nothing else waits for one pool while it holds another, so there is no deadlock.
-const (
-	indexCachePercent      = 7
-	selectionCachePercent  = 3
-	densityCachePercent    = 1
-	recordHeadCachePercent = 3
-	// blockCachePercent includes the timelines, which displace blocks up to timelineCachePercent.
-	blockCachePercent    = 26
-	timelineCachePercent = 14
-	scanPercent          = 20
-	recordPercent        = 8
-	logResultsPercent    = 7
-	smallResultsPercent  = 3
-	// largeResultsPercent holds MaxLogLimit lines of 400 bytes on a node of 256 MiB, and of 2.5 KB on one of 1 GiB. Large
-	// results displace the caches, so the shares in use never exceed 100.
-	largeResultsPercent = 60
-	// maxAggregatePercent limits the series of a metric query, of which each running task holds a part too.
-	maxAggregatePercent = 30
-	// smallScanPercent is beyond the others. It is used only while the scan memory is full.
-	smallScanPercent = 6
-	// listingPercent is beyond the others. It is used in full only while the bucket is unreachable.
-	listingPercent = 50
-)
-
-const (
-	// maxRunningQueries bounds the queries that one node coordinates at once. It is high because their tasks queue
-	// separately, where a small query precedes large ones.
-	maxRunningQueries          = 256
-	maxRunningQueriesPerTenant = 160
-	maxWaitingQueriesPerTenant = 4096
 )
 
 // Lister lists a tenant's unpublished data. *quorum.Client implements it.
@@ -103,8 +69,8 @@ type Config struct {
 	Clock clock.Source
 	// GetRetention returns the age beyond which the tenant's entries are hidden, or 0 if there is none.
 	GetRetention func(tenant string) time.Duration
-	// MemoryBytes covers caches, scans and results. It is raised to MinMemoryBytes.
-	MemoryBytes int64
+	Scheduler    *sched.Scheduler
+	Memory       *memory.Manager
 	// Timeout bounds a query, its wait in the queue included. The default is DefaultTimeout.
 	Timeout time.Duration
 	// MaxSeries bounds the series of a metric query. The default is DefaultMaxSeries.
@@ -119,20 +85,15 @@ type Querier struct {
 	sizes   taskSizes
 	metrics metrics
 
-	admission, forwardedQueries            *fairqueue.Semaphore
-	scanMemory, smallScanMemory            *fairqueue.Semaphore
-	recordMemory, listingMemory            *fairqueue.Semaphore
-	logResults, smallResults, largeResults resultPool
-	cpu                                    *cpuslot.Scheduler
+	forwardedQueries *fairqueue.Semaphore
 
 	reader      *objectcache.Reader
 	indexes     *objectcache.Cache[*block.Index]
 	extents     *objectcache.Cache[[]byte]
-	selections  *otter.Cache[selectionKey, selection]
-	densities   *otter.Cache[selectionKey, density]
-	recordHeads *otter.Cache[recordHeadKey, []byte]
-	timelines   *timelineCache
-	cacheMemory cacheMemory
+	selections  *memory.Cache[selectionKey, selection]
+	densities   *memory.Cache[selectionKey, density]
+	recordHeads *memory.Cache[recordHeadKey, []byte]
+	timelines   *memory.Cache[timelineKey, *logql.Timeline]
 	snapshots   *snapshot.Reader
 	// Large queries have their own hedge budget, so that they cannot use up that of searches.
 	smallQueryHedges, largeQueryHedges hedge.Budget
@@ -157,45 +118,32 @@ type taskSizes struct {
 	maxExtraTies int
 }
 
-// New returns a querier and registers its methods on config.Server. The caller must Close it.
+// New returns a querier and registers its methods on config.Server.
 func New(config Config) *Querier {
 	config.Clock = cmp.Or(config.Clock, clock.System)
-	config.MemoryBytes = max(config.MemoryBytes, MinMemoryBytes)
 	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
 	config.MaxSeries = cmp.Or(config.MaxSeries, DefaultMaxSeries)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	q := &Querier{config: config, cpu: cpuslot.NewScheduler(cpuload.GetCoreCount())}
+	q := &Querier{config: config}
+	scanBytes := config.Memory.GetGuaranteedBytes(memory.Scan) * 2 / 3
 	q.sizes = taskSizes{
 		minScanBytes:     8 << 20,
-		maxScanBytes:     min(max(q.getMemoryShare(scanPercent)/2, 8<<20), 64<<20),
-		sliceBytes:       min(q.getMemoryShare(scanPercent)/2, 24<<20),
-		recordBatchBytes: min(q.getMemoryShare(recordPercent)/3, 16<<20),
-		regionBytes:      64 * config.MemoryBytes,
+		maxScanBytes:     min(max(scanBytes, 8<<20), 64<<20),
+		sliceBytes:       min(scanBytes, 24<<20),
+		recordBatchBytes: min(config.Memory.GetGuaranteedBytes(memory.LocalScan)/2, 16<<20),
+		regionBytes:      25 * config.Memory.GetBudgetBytes(),
 		roundResultBytes: 2 << 20,
 		maxLocalSources:  16,
 		maxExtraTies:     2048,
 	}
-	q.admission = fairqueue.New(fairqueue.Config{
-		Capacity: maxRunningQueries, MaxWeightPerTenant: maxRunningQueriesPerTenant,
-		MaxWaitersPerTenant: maxWaitingQueriesPerTenant,
-	})
-	q.forwardedQueries = fairqueue.New(fairqueue.Config{Capacity: maxForwardedQueriesPerCore * int64(cpuload.GetCoreCount())})
-	q.scanMemory = newSharedMemory(q.getMemoryShare(scanPercent))
-	q.smallScanMemory = newSharedMemory(q.getMemoryShare(smallScanPercent))
-	q.recordMemory = newSharedMemory(q.getMemoryShare(recordPercent))
-	q.listingMemory = newSharedMemory(q.getMemoryShare(listingPercent))
-	q.logResults = newSmallResultPool(q.getMemoryShare(logResultsPercent), 1)
-	q.smallResults = newSmallResultPool(q.getMemoryShare(smallResultsPercent), 4)
-	q.largeResults.maxBytes = q.getMemoryShare(largeResultsPercent)
-	q.largeResults.memory = fairqueue.New(fairqueue.Config{Capacity: q.largeResults.maxBytes})
-	q.cacheMemory.totalBytes.Store(q.getMemoryShare(cachePercent))
+	q.forwardedQueries = fairqueue.New(fairqueue.Config{Capacity: maxForwardedQueriesPerCore * int64(sched.GetCoreCount())})
 	q.reader = objectcache.NewReader(config.Bucket)
-	q.indexes = objectcache.NewCache[*block.Index](q.reader, q.getMemoryShare(indexCachePercent))
-	q.extents = objectcache.NewCache[[]byte](q.reader, q.getMemoryShare(blockCachePercent))
-	q.selections = newSelectionCache(q.getMemoryShare(selectionCachePercent))
-	q.densities = newDensityCache(q.getMemoryShare(densityCachePercent))
-	q.recordHeads = newRecordHeadCache(q.getMemoryShare(recordHeadCachePercent))
-	q.timelines = newTimelineCache(q.getMemoryShare(timelineCachePercent), q.resizeBlockCache)
+	q.indexes = objectcache.NewCache[*block.Index](q.reader, config.Memory)
+	q.extents = objectcache.NewCache[[]byte](q.reader, config.Memory)
+	q.selections = memory.NewCache[selectionKey, selection](config.Memory)
+	q.densities = memory.NewCache[selectionKey, density](config.Memory)
+	q.recordHeads = memory.NewCache[recordHeadKey, []byte](config.Memory)
+	q.timelines = memory.NewCache[timelineKey, *logql.Timeline](config.Memory)
 	q.metrics = newMetrics(q)
 	q.snapshots = snapshot.NewReader(snapshot.Config{Catalog: config.Catalog, Logger: config.Logger, CountReplan: q.metrics.replans.Inc})
 
@@ -204,18 +152,6 @@ func New(config Config) *Querier {
 	}
 	return q
 }
-
-// Close releases the querier's goroutines.
-func (q *Querier) Close() {
-	q.indexes.Close()
-	q.extents.Close()
-	q.selections.StopAllGoroutines()
-	q.densities.StopAllGoroutines()
-	q.recordHeads.StopAllGoroutines()
-	q.timelines.close()
-}
-
-func (q *Querier) getMemoryShare(percent int64) int64 { return q.config.MemoryBytes * percent / 100 }
 
 // clampToRetention returns the part of timeRange that has not expired.
 func (q *Querier) clampToRetention(tenant string, timeRange model.TimeRange) model.TimeRange {

@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"ringlog/internal/memory"
 	"ringlog/internal/model"
-	"ringlog/internal/sched/fairqueue"
 	"ringlog/internal/status"
 )
 
@@ -19,10 +19,9 @@ type query struct {
 	callHistory
 	tenant string
 	workerSet
-	// resultPool is the pool for the result until it outgrows that pool's limit.
-	resultPool resultPool
+	resultClass memory.Class
 
-	// mutex guards the fields from statistics to reservations.
+	// mutex guards the fields from statistics to resultMemory.
 	mutex      sync.Mutex
 	statistics Statistics
 	// plannedWeight is the scan weight of all work planned so far. It is the priority of the query's next tasks, so that
@@ -31,9 +30,8 @@ type query struct {
 	plannedWeight int64
 	// taskCount is added to the priority. A worker then finishes the query's tasks one after another, and reads for the
 	// next while it scans, instead of finishing all at once and idling during their successors' reads.
-	taskCount     int64
-	reservedBytes int64
-	reservations  []fairqueue.Permit
+	taskCount    int64
+	resultMemory *memory.Reservation
 
 	// listing belongs to the query's one snapshot.Tracker that is in use.
 	listing listingReservation
@@ -47,7 +45,7 @@ const (
 	forwardedMetricKind = "forwarded_metric"
 )
 
-// runQuery admits a query and calls execute under the timeout. It may call execute again from the start.
+// runQuery calls execute under the timeout. It may call execute again from the start.
 func (q *Querier) runQuery(
 	ctx context.Context, kind, tenant string, execute func(context.Context, *query) error,
 ) (_ Statistics, err error) {
@@ -71,22 +69,13 @@ func (q *Querier) runQuery(
 	if err := model.ValidateTenantID(tenant); err != nil {
 		return Statistics{}, status.Errorf(status.InvalidArgument, "%w", err)
 	}
-	admitted, err := q.admission.Acquire(ctx, fairqueue.Request{Tenant: tenant})
-	if errors.Is(err, fairqueue.ErrQueueFull) {
-		err = status.Errorf(status.RateLimited, "tenant %s already has %d waiting queries on this node",
-			tenant, maxWaitingQueriesPerTenant)
-	}
-	if err != nil {
-		return Statistics{}, err
-	}
-	defer admitted.Release()
-	queueTime := time.Since(start)
 
-	running := &query{Querier: q, tenant: tenant, workerSet: q.getWorkers(tenant), resultPool: q.smallResults}
+	running := &query{Querier: q, tenant: tenant, workerSet: q.getWorkers(tenant), resultClass: memory.Aggregate}
 	if kind == logKind || kind == forwardedLogKind {
-		running.resultPool = q.logResults
+		running.resultClass = memory.LogResult
 	}
-	defer running.releaseResultMemory()
+	running.resultMemory = q.config.Memory.NewReservation(running.resultClass, tenant)
+	defer func() { running.resultMemory.ReleaseAfterResponse(ctx) }()
 	for {
 		err = execute(ctx, running)
 		running.listing.release()
@@ -100,7 +89,7 @@ func (q *Querier) runQuery(
 		}
 	}
 	statistics := running.statistics
-	statistics.QueueTime, statistics.ExecutionTime = queueTime, time.Since(start)-queueTime
+	statistics.ExecutionTime = time.Since(start)
 	return statistics, err
 }
 
@@ -128,12 +117,7 @@ func (q *query) runWithCPU(ctx context.Context, step func(checkpoint func() erro
 	q.mutex.Lock()
 	priority := q.plannedWeight // Without taskCount, the step precedes the query's own scans on this node.
 	q.mutex.Unlock()
-	slot, err := q.cpu.Acquire(ctx, q.tenant, priority)
-	if err != nil {
-		return err
-	}
-	defer slot.Release()
-	return step(func() error { return slot.Checkpoint(ctx) })
+	return q.config.Scheduler.Run(ctx, taskHeader{Tenant: q.tenant, Priority: priority}.getSlotRequest(), step)
 }
 
 func (s *Statistics) add(added Statistics) {

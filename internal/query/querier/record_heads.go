@@ -3,32 +3,16 @@ package querier
 import (
 	"context"
 	"slices"
-	"time"
-
-	"github.com/maypok86/otter/v2"
 
 	"ringlog/internal/model"
 	"ringlog/internal/quorum"
 )
-
-// recordHeadIdleTTL is short because a record is flushed within about a minute.
-const recordHeadIdleTTL = 30 * time.Second
 
 // recordHeadKey identifies the heads that a pipeline selects in a record, at any time.
 type recordHeadKey struct {
 	tenant   string
 	pipeline pipelineName
 	record   quorum.RecordKey
-}
-
-func newRecordHeadCache(capacityBytes int64) *otter.Cache[recordHeadKey, []byte] {
-	return otter.Must(&otter.Options[recordHeadKey, []byte]{
-		MaximumWeight: uint64(capacityBytes),
-		Weigher: func(key recordHeadKey, heads []byte) uint32 {
-			return uint32(cacheEntryOverheadBytes + len(key.pipeline.Query) + cap(heads))
-		},
-		ExpiryCalculator: otter.ExpiryAccessing[recordHeadKey, []byte](recordHeadIdleTTL),
-	})
 }
 
 // loadRecordHeads reduces records to their heads, and asks the holders only for those that are not cached. Every flush
@@ -42,7 +26,7 @@ func (t *task) loadRecordHeads(ctx context.Context, parameters reductionParamete
 	var reduced []reducedRecord
 	var uncachedIDs []model.ID
 	for _, id := range records.IDs {
-		if heads, isCached := t.recordHeads.GetIfPresent(getKey(id)); !isCached {
+		if heads, isCached := t.recordHeads.Get(getKey(id)); !isCached {
 			uncachedIDs = append(uncachedIDs, id)
 		} else if len(heads) > 0 {
 			reduced = append(reduced, reducedRecord{ID: id, Data: heads})
@@ -62,7 +46,7 @@ func (t *task) loadRecordHeads(ctx context.Context, parameters reductionParamete
 		headsByID[record.ID] = record.Data
 	}
 	for _, id := range uncachedIDs {
-		t.recordHeads.Set(getKey(id), headsByID[id])
+		t.recordHeads.Set(getKey(id), headsByID[id], int64(len(parameters.Pipeline.Query)+cap(headsByID[id])))
 	}
 	return slices.Concat(reduced, fetched), nil
 }

@@ -4,12 +4,14 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 
+	"ringlog/internal/memory"
+	"ringlog/internal/memory/bufferpool"
 	"ringlog/internal/model"
 	"ringlog/internal/query/snapshot"
 	"ringlog/internal/quorum"
 	"ringlog/internal/ring"
+	"ringlog/internal/sched"
 	"ringlog/internal/status"
 )
 
@@ -81,45 +83,37 @@ func (b *recordBatch) setHolders(listedRing *ring.Ring, selfID model.NodeID, seq
 	}
 }
 
-var recordBuffers = sync.Pool{New: func() any { return new([]byte) }}
-
-// maxPooledRecordBytes keeps the rare large record out of recordBuffers.
-const maxPooledRecordBytes = 1 << 20
-
 // visitRecords reserves memory for one of the local records plus extraBytes, takes a CPU slot, and calls visit with
-// each record, which is valid only during the call. See cpuslot.Scheduler.AcquireForSearch for isSearch.
+// each record, which is valid only during the call. With isSearch, the slot is of class sched.Search.
 func (t *task) visitRecords(
 	ctx context.Context, records *recordBatch, extraBytes int64, isSearch bool, visit func(record []byte) error,
 ) error {
 	if t.config.Records == nil {
 		return t.newMissingRecordError(records, records.IDs[0])
 	}
-	if err := t.reserveMemory(ctx, t.recordMemory, records.MaxStoredBytes+extraBytes); err != nil {
+	if err := t.reserveMemory(ctx, memory.LocalScan, records.MaxStoredBytes+extraBytes); err != nil {
 		return err
 	}
-	acquireSlot := t.cpu.Acquire
+	request := t.header.getSlotRequest()
 	if isSearch {
-		acquireSlot = t.cpu.AcquireForSearch
+		request.Class = sched.Search
 	}
 	var err error
-	if t.slot, err = acquireSlot(ctx, t.header.Tenant, t.header.Priority); err != nil {
+	if t.slot, err = t.config.Scheduler.Acquire(ctx, request); err != nil {
 		return err
 	}
-	buffer := recordBuffers.Get().(*[]byte)
-	defer func() {
-		if cap(*buffer) <= maxPooledRecordBytes {
-			recordBuffers.Put(buffer)
-		}
-	}()
+	buffer := bufferpool.Get(int(records.MaxStoredBytes))
+	defer func() { bufferpool.Put(buffer) }()
 	for index, id := range records.IDs {
-		record, err := t.config.Records.ReadRecord(records.Partition, id, (*buffer)[:0])
+		record, err := t.config.Records.ReadRecord(records.Partition, id, buffer[:0])
 		if err != nil && status.GetCode(err) == status.NotFound {
 			return t.newMissingRecordError(records, id)
 		}
 		if err != nil {
 			return t.handleUnreadableRecord(records, index, err)
 		}
-		*buffer, err = record, visit(record)
+		buffer = record
+		err = visit(record)
 		if err != nil && status.GetCode(err) == status.Internal {
 			return fmt.Errorf("record %s of partition %d on node %s: %w", id, records.Partition, t.config.NodeID, err)
 		}

@@ -5,7 +5,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"ringlog/internal/sched/fairqueue"
+	"ringlog/internal/memory"
 	"ringlog/internal/status"
 )
 
@@ -16,27 +16,9 @@ const (
 	restartHeadroom = 4
 )
 
-// resultPool is memory for results of up to maxBytes each. There are separate pools for small log results, other small
-// results and large results, so that a search never waits for a long aggregation to end.
-type resultPool struct {
-	memory   *fairqueue.Semaphore
-	maxBytes int64
-}
-
-// newSharedMemory returns a pool of which one tenant can hold two thirds. The rest spares other tenants the wait.
-func newSharedMemory(capacityBytes int64) *fairqueue.Semaphore {
-	return fairqueue.New(fairqueue.Config{Capacity: capacityBytes, MaxWeightPerTenant: capacityBytes * 2 / 3})
-}
-
-// newSmallResultPool returns a pool in which one tenant can hold resultCount results of the largest size.
-func newSmallResultPool(capacityBytes, resultCount int64) resultPool {
-	return resultPool{newSharedMemory(capacityBytes), capacityBytes * 2 / 3 / resultCount}
-}
-
-// restartError asks runQuery to wait for resultBytes of pool and to run the query again. A query never waits while it
+// restartError asks runQuery to wait for resultBytes and to run the query again. A query never waits while it
 // holds a partial result, because queries that wait for each other's memory would deadlock.
 type restartError struct {
-	pool        resultPool
 	resultBytes int64
 }
 
@@ -46,46 +28,30 @@ func (*restartError) Error() string { return "the query must wait for result mem
 func (q *query) reserveResultMemory(size int64) error {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if size <= max(q.reservedBytes, unaccountedResultBytes) {
+	if size <= max(q.resultMemory.GetBytes(), unaccountedResultBytes) {
 		return nil
 	}
-	if size > q.largeResults.maxBytes {
+	if size > q.getMaxResultBytes() {
 		return q.newResultTooLargeError()
 	}
-	pools := []resultPool{q.resultPool, q.largeResults}
-	if size > q.resultPool.maxBytes {
-		pools = pools[1:]
+	if q.resultMemory.TryGrow(min(size+size/4, q.getMaxResultBytes())) || q.resultMemory.TryGrow(size) {
+		return nil
 	}
-	for _, pool := range pools {
-		grownBytes := min(size+size/4, pool.maxBytes)
-		if permit, isGranted := pool.memory.TryAcquire(fairqueue.Request{Tenant: q.tenant, Weight: grownBytes - q.reservedBytes}); isGranted {
-			q.reservations, q.reservedBytes = append(q.reservations, permit), grownBytes
-			q.resizeCaches()
-			return nil
-		}
-	}
-	return &restartError{pools[0], min(restartHeadroom*size, pools[0].maxBytes)}
+	return &restartError{min(restartHeadroom*size, q.getMaxResultBytes())}
 }
+
+func (q *Querier) getMaxResultBytes() int64 { return q.config.Memory.GetMaxBytes(memory.LogResult) }
 
 func (q *Querier) newResultTooLargeError() error {
 	return status.Errorf(status.InvalidArgument,
 		"the result needs more than %s of memory; narrow the query, lower its limit, or raise the node's memory limit",
-		humanize.IBytes(uint64(q.largeResults.maxBytes)))
+		humanize.IBytes(uint64(q.getMaxResultBytes())))
 }
 
-// waitForResultMemory and releaseResultMemory require that none of the query's tasks is running.
-func (q *query) waitForResultMemory(ctx context.Context, restart *restartError) error {
-	q.releaseResultMemory()
+// waitForResultMemory requires that none of the query's tasks is running.
+func (q *query) waitForResultMemory(ctx context.Context, restart *restartError) (err error) {
+	q.resultMemory.Release()
 	size := restart.resultBytes
-	permit, err := restart.pool.memory.Acquire(ctx, fairqueue.Request{Tenant: q.tenant, Weight: size, Priority: size})
-	q.reservations, q.reservedBytes = []fairqueue.Permit{permit}, size
-	q.resizeCaches()
+	q.resultMemory, err = q.config.Memory.Reserve(ctx, memory.Request{Class: q.resultClass, Tenant: q.tenant, Bytes: size, Priority: size})
 	return err
-}
-
-func (q *query) releaseResultMemory() {
-	for index := range q.reservations {
-		q.reservations[index].Release()
-	}
-	q.resizeCaches()
 }

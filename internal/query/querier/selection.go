@@ -5,10 +5,9 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/maypok86/otter/v2"
-
 	"ringlog/internal/block"
 	"ringlog/internal/logql"
+	"ringlog/internal/memory"
 	"ringlog/internal/model"
 	"ringlog/internal/query/objectcache"
 	"ringlog/internal/query/snapshot"
@@ -56,7 +55,7 @@ func (q *query) batchSelections(sections []*snapshot.Section, selector model.Sel
 	text := formatSelector(selector)
 	var cached, uncached []*snapshot.Section
 	for _, listed := range sections {
-		if _, isCached := q.selections.GetIfPresent(newSelectionKey(listed, text, withBodies)); isCached {
+		if _, isCached := q.selections.Get(newSelectionKey(listed, text, withBodies)); isCached {
 			cached = append(cached, listed)
 		} else {
 			uncached = append(uncached, listed)
@@ -103,18 +102,12 @@ type selection struct {
 	density density
 }
 
-func newSelectionCache(capacityBytes int64) *otter.Cache[selectionKey, selection] {
-	return otter.Must(&otter.Options[selectionKey, selection]{
-		MaximumWeight: uint64(capacityBytes),
-		Weigher: func(key selectionKey, selected selection) uint32 {
-			size := spanOverheadBytes + len(key.objectKey) + len(key.selector)
-			for _, cached := range selected.spans {
-				size += spanOverheadBytes + len(cached.Packed) + len(cached.Summary.FirstKey) + len(cached.Summary.LastKey)
-			}
-			return uint32(size)
-		},
-		ExpiryCalculator: otter.ExpiryAccessing[selectionKey, selection](objectcache.IdleTTL),
-	})
+func (s selection) estimateMemory(key selectionKey) int64 {
+	size := len(key.objectKey) + len(key.selector)
+	for _, cached := range s.spans {
+		size += spanOverheadBytes + len(cached.Packed) + len(cached.Summary.FirstKey) + len(cached.Summary.LastKey)
+	}
+	return int64(size)
 }
 
 func (t *task) selectBlocks(ctx context.Context, parameters *selectionParameters) (spans []*span, err error) {
@@ -135,7 +128,7 @@ func (t *task) getSelections(ctx context.Context, parameters *selectionParameter
 	var positions []int
 	for position, listed := range parameters.Sections {
 		var isCached bool
-		if selections[position], isCached = t.selections.GetIfPresent(getKey(listed)); !isCached {
+		if selections[position], isCached = t.selections.Get(getKey(listed)); !isCached {
 			uncached, positions = append(uncached, listed), append(positions, position)
 		}
 	}
@@ -155,7 +148,8 @@ func (t *task) getSelections(ctx context.Context, parameters *selectionParameter
 		selected := selection{
 			makeSpans(uncached[position].Key, blocks, parameters.WithBodies, t.sizes.minScanBytes/spansPerTask), measureDensity(blocks),
 		}
-		t.selections.Set(getKey(uncached[position]), selected)
+		key := getKey(uncached[position])
+		t.selections.Set(key, selected, selected.estimateMemory(key))
 		selections[positions[position]] = selected
 		if err := t.slot.Checkpoint(ctx); err != nil {
 			return nil, err
@@ -171,11 +165,11 @@ func (t *task) loadIndexes(ctx context.Context, sections []*snapshot.Section, ex
 		extents[position] = locateExtent(listed.Key, block.GetIndexExtent(listed.Summary))
 		size += indexExpansion * listed.Summary.IndexLength
 	}
-	if err := t.reserveScanMemory(ctx, size); err != nil {
+	if err := t.reserveMemory(ctx, memory.Scan, size); err != nil {
 		return nil, err
 	}
 	indexes, err := t.indexes.Get(ctx, &t.account, extents, func(position int, data []byte) (*block.Index, int, error) {
-		slot, err := t.cpu.Acquire(ctx, t.header.Tenant, t.header.Priority)
+		slot, err := t.config.Scheduler.Acquire(ctx, t.header.getSlotRequest())
 		if err != nil {
 			return nil, 0, err
 		}

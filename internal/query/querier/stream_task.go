@@ -143,7 +143,7 @@ func (s *valueScan) addStream(stream block.StreamStats) error {
 	case projectVolume:
 		s.addVolume(stream)
 	}
-	if s.size > s.task.largeResults.maxBytes {
+	if s.size > s.task.getMaxResultBytes() {
 		return s.task.newResultTooLargeError()
 	}
 	return nil

@@ -6,10 +6,10 @@ import (
 
 	"ringlog/internal/block"
 	"ringlog/internal/logql"
+	"ringlog/internal/memory"
 	"ringlog/internal/model"
 	"ringlog/internal/query/objectcache"
-	"ringlog/internal/sched/cpuslot"
-	"ringlog/internal/sched/fairqueue"
+	"ringlog/internal/sched"
 	"ringlog/internal/status"
 )
 
@@ -20,8 +20,8 @@ type task struct {
 	callHistory
 	header  taskHeader
 	account objectcache.Account
-	memory  fairqueue.Permit
-	slot    *cpuslot.Slot
+	memory  *memory.Reservation
+	slot    *sched.Slot
 	// scanned counts this task's own scans.
 	scanned Statistics
 
@@ -45,9 +45,7 @@ func (t *task) addStatistics(added Statistics) {
 
 // finish releases the task's resources and returns its statistics.
 func (t *task) finish() Statistics {
-	if t.slot != nil {
-		t.slot.Release()
-	}
+	t.slot.Release()
 	t.memory.Release()
 	total := t.scanned
 	total.BucketRequests, total.BucketBytes = t.account.RequestCount.Load(), t.account.ByteCount.Load()
@@ -59,37 +57,19 @@ func (t *task) finish() Statistics {
 	return total
 }
 
-func (t *task) reserveMemory(ctx context.Context, pool *fairqueue.Semaphore, size int64) (err error) {
-	t.memory, err = pool.Acquire(ctx, fairqueue.Request{Tenant: t.header.Tenant, Weight: size, Priority: t.header.Priority})
+func (t *task) reserveMemory(ctx context.Context, class memory.Class, size int64) (err error) {
+	t.memory, err = t.config.Memory.Reserve(ctx, memory.Request{Class: class, Tenant: t.header.Tenant, Bytes: size, Priority: t.header.Priority})
 	return err
 }
 
-// reserveScanMemory is reserveMemory for a scan of objects. Tasks hold that memory while they wait for the bucket, which
-// takes long when it is saturated, so a small query then waits in a pool of its own.
-func (t *task) reserveScanMemory(ctx context.Context, size int64) error {
-	if t.header.Priority > t.sizes.minScanBytes || size > t.getMemoryShare(smallScanPercent)/2 {
-		return t.reserveMemory(ctx, t.scanMemory, size)
-	}
-	var isGranted bool
-	if t.memory, isGranted = t.scanMemory.TryAcquire(fairqueue.Request{Tenant: t.header.Tenant, Weight: size}); isGranted {
-		return nil
-	}
-	return t.reserveMemory(ctx, t.smallScanMemory, size)
-}
-
 func (t *task) acquireCPU(ctx context.Context) (err error) {
-	t.slot, err = t.cpu.Acquire(ctx, t.header.Tenant, t.header.Priority)
+	t.slot, err = t.config.Scheduler.Acquire(ctx, t.header.getSlotRequest())
 	return err
 }
 
 // newCheckpoint returns a function that yields the task's CPU slot, once it has one.
 func (t *task) newCheckpoint(ctx context.Context) func() error {
-	return func() error {
-		if t.slot == nil {
-			return nil
-		}
-		return t.slot.Checkpoint(ctx)
-	}
+	return func() error { return t.slot.Checkpoint(ctx) }
 }
 
 // checkpointEntries is the number of entries with lines that a pipeline processes between checkpoints.

@@ -9,7 +9,7 @@ import (
 	"ringlog/internal/model"
 	"ringlog/internal/recovery"
 	"ringlog/internal/ring"
-	"ringlog/internal/sched/cpuload"
+	"ringlog/internal/sched"
 )
 
 const (
@@ -108,7 +108,7 @@ func (q *query) newTaskGroup(ctx context.Context) (recovery.Group, context.Conte
 }
 
 func (q *query) getTaskLimit() int {
-	return min(max(tasksPerWorker*len(q.workers), 2*cpuload.GetCoreCount()), maxTasksInFlight)
+	return min(max(tasksPerWorker*len(q.workers), 2*sched.GetCoreCount()), maxTasksInFlight)
 }
 
 // batch is the items of one task.

@@ -9,6 +9,7 @@ import (
 
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
+	"ringlog/internal/sched"
 	"ringlog/internal/storage/merge"
 )
 
@@ -49,7 +50,7 @@ func (r *mergeRound) replaceRuns(ctx context.Context, transaction *catalog.Trans
 	isSealed := merge.SumRunBytes(runs) >= merge.SealedRunBytes && (r.isLast || !r.isForced)
 	output, err := r.config.Merger.Run(ctx, merge.Job{
 		Transaction: transaction, Inputs: merge.NewInputs(runs), TimeRange: r.timeRange, IsDense: isSealed || r.isLast,
-		IsSealed: isSealed, IsPaced: !r.isForced, Workers: r.workers,
+		IsSealed: isSealed, Class: sched.Compaction, Workers: r.workers,
 	})
 	if err != nil {
 		return err

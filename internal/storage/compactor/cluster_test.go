@@ -36,7 +36,7 @@ func (f *fixture) newCluster(nodeCount int) *testCluster {
 		node := f.newCompactorWithConfig(Config{Cluster: cluster, NodeID: id})
 		node.budget.SlotCount = 1
 		node.config.IsOwner = func(job string) bool { return cluster.GetOwners(job, 1)[0] == id }
-		node.budget.ForcedPartBytes, node.budget.PacedPartBytes, node.budget.PartBytesPerInput = 4<<10, 4<<10, 0
+		node.budget.ForcedPartBytes, node.budget.BackgroundPartBytes, node.budget.PartBytesPerInput = 4<<10, 4<<10, 0
 		cluster.ids, cluster.nodes[id] = append(cluster.ids, id), node
 	}
 	return cluster

@@ -13,7 +13,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"ringlog/internal/bucket"
-	"ringlog/internal/catalog"
 	"ringlog/internal/model"
 	"ringlog/internal/storage/compact"
 	"ringlog/internal/storage/merge"
@@ -191,27 +190,6 @@ func TestBackgroundCompactionRewritesADayAboutTwice(t *testing.T) {
 			t.Errorf("each entry was rewritten %.2f times, expected at most 2.1", ratio)
 		}
 	})
-}
-
-func TestOnlyBackgroundCompactionIsPaced(t *testing.T) {
-	for isForced, mode := range map[bool]compact.Mode{false: compact.Background, true: compact.Forced} {
-		runWithFixture(t, func(t *testing.T, f *fixture) {
-			for range tierFanIn {
-				f.publishRecords(f.newRecord(push{"acme", 10, 50, time.Hour}))
-			}
-			pauseCount := 0
-			environment := catalog.NewSystemEnvironment()
-			environment.Sleep = func(context.Context, time.Duration) error {
-				pauseCount++
-				return nil
-			}
-			compactor := New(Config{Store: catalog.NewStore(catalog.Config{Bucket: f.bucket, Environment: &environment})})
-			requireNoError(t, compactor.tenants.CompactTenant(t.Context(), "acme", mode, 0))
-			if runCount := len(merge.GroupSortedRuns(f.listObjects("acme"))); runCount != 1 || (pauseCount == 0) != isForced {
-				t.Errorf("isForced %v: %d pauses and %d sorted runs, expected 1 run", isForced, pauseCount, runCount)
-			}
-		})
-	}
 }
 
 func TestIdleTenantCostsOneRequestPerPassAndOnlyOnItsOwner(t *testing.T) {

@@ -14,7 +14,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"ringlog/internal/catalog"
+	"ringlog/internal/memory"
 	"ringlog/internal/model"
+	"ringlog/internal/sched"
 	"ringlog/internal/storage/compact"
 	"ringlog/internal/storage/flush"
 	"ringlog/internal/storage/garbage"
@@ -27,17 +29,18 @@ const (
 	DefaultCompactionInterval = 30 * time.Minute
 	// DefaultDeletionDelay is how long an obsolete object stays readable for the queries that planned with it.
 	DefaultDeletionDelay = 10 * time.Minute
-	// MinMemoryBytes is the smallest memory budget. A smaller Config.MemoryBytes is raised to it.
-	MinMemoryBytes = 64 << 20
+	// minMemoryBytes is the smallest total for which jobs are sized.
+	minMemoryBytes = 64 << 20
 	// memoryBytesPerQueuedKey gives a full deletion queue about a twelfth of the memory budget.
 	memoryBytesPerQueuedKey = 2 << 10
 )
 
 // Config configures a Compactor. Only Store is required.
 type Config struct {
-	Store *catalog.Store
-	// MemoryBytes bounds the memory of publishing and compaction. The caller of Flush bounds that of flushes.
-	MemoryBytes int64
+	Store     *catalog.Store
+	Scheduler *sched.Scheduler
+	// Memory covers publishing and compaction. The caller of Flush reserves the memory of a flush.
+	Memory *memory.Manager
 	// ReadRetention and ReadConfirmedTime are as in compact.Config. Without ReadRetention, nothing expires. Expiry and
 	// maintenance require ReadConfirmedTime.
 	ReadRetention     func(ctx context.Context, tenant string) (time.Duration, error)
@@ -75,28 +78,29 @@ type Compactor struct {
 func New(config Config) *Compactor {
 	config.CompactionInterval = cmp.Or(config.CompactionInterval, DefaultCompactionInterval)
 	config.DeletionDelay = cmp.Or(config.DeletionDelay, DefaultDeletionDelay)
-	config.MemoryBytes = max(config.MemoryBytes, MinMemoryBytes)
+	memoryBytes := max(config.Memory.GetGuaranteedBytes(memory.Publish)/3*8, minMemoryBytes)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	if config.ReadRetention == nil {
 		config.ReadRetention = func(context.Context, string) (time.Duration, error) { return 0, nil }
 	}
 	c := &Compactor{
 		config: config, store: config.Store, environment: config.Store.Environment(),
-		budget: merge.NewBudget(config.MemoryBytes), metrics: newMetrics(config.Registerer),
+		budget: merge.NewBudget(memoryBytes), metrics: newMetrics(config.Registerer),
 	}
 	c.tenantIndex.lock = c.environment.NewSemaphore(1)
-	c.collector = garbage.NewCollector(c.store, int(config.MemoryBytes/memoryBytesPerQueuedKey), c.metrics.deletedObjects)
+	c.collector = garbage.NewCollector(c.store, int(memoryBytes/memoryBytesPerQueuedKey), c.metrics.deletedObjects)
 	c.merger = merge.New(merge.Config{
+		Scheduler: config.Scheduler, Memory: config.Memory,
 		Store: c.store, Budget: c.budget, NodeID: config.NodeID, ListWorkers: c.ListWorkers, RunRemotePart: c.runRemotePart,
 		Logger: config.Logger, PartCounter: c.metrics.mergeParts, RepeatedPartCounter: c.metrics.repeatedMergeParts,
 	})
 	c.Flusher = flush.New(flush.Config{
-		Bucket: c.store.Bucket(), Budget: c.budget, Runner: c.environment.Runner, Logger: config.Logger,
+		Bucket: c.store.Bucket(), Budget: c.budget, Scheduler: config.Scheduler, Logger: config.Logger,
 		Metrics: c.metrics.level0, QuarantineCounter: c.metrics.quarantinedRecords,
 	})
 	publishConfig := publish.Config{
 		Store: c.store, Merger: c.merger, Budget: c.budget, Collector: c.collector, DeletionDelay: config.DeletionDelay,
-		Metrics: c.metrics.published, AdoptionCounter: c.metrics.adoptedObjects,
+		Memory: config.Memory, Metrics: c.metrics.published, AdoptionCounter: c.metrics.adoptedObjects,
 	}
 	if config.Cluster != nil {
 		publishConfig.Cluster = c

@@ -102,9 +102,8 @@ func (c *Compactor) delegateTasks(ctx context.Context, tasks map[model.NodeID]Ta
 	return failedNodes
 }
 
-// RunTask does a part of a CompactAll, at full speed. It returns nil only if all of the task is committed.
+// RunTask does a part of a CompactAll. It returns nil only if all of the task is committed.
 func (c *Compactor) RunTask(ctx context.Context, task Task) error {
-	defer c.merger.SuspendPacing()()
 	publishError := c.Publisher.RunTask(ctx, task.Publication)
 	return errors.Join(publishError, c.environment.RunTasks(len(task.Tenants), maxParallelTenants, func(index int) error {
 		err := c.tenants.CompactTenant(ctx, task.Tenants[index], compact.Forced, task.DeletionDelay)

@@ -19,6 +19,7 @@ import (
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/buckettest"
 	"ringlog/internal/catalog"
+	"ringlog/internal/memory/memorytest"
 	"ringlog/internal/model"
 	"ringlog/internal/storage/verify"
 )
@@ -71,7 +72,7 @@ func measureCPUTime(b *testing.B, task func()) time.Duration {
 // runPipeline flushes records, publishes them, and compacts. It reports CPU time and bytes per line. With isRoutine it
 // publishes each half of the objects as an ingester does; otherwise it calls PublishAll.
 func runPipeline(b *testing.B, records []record, lineCount int, isRoutine bool) {
-	compactor := New(Config{Store: catalog.NewStore(catalog.Config{Bucket: buckettest.NewMemory()}), MemoryBytes: 256 << 20})
+	compactor := New(Config{Store: catalog.NewStore(catalog.Config{Bucket: buckettest.NewMemory()})})
 	var objects []model.Level0Object
 	flushTime := measureCPUTime(b, func() { objects = flushAll(b, compactor, records, benchmarkFlushBytes) })
 	publishTime := measureCPUTime(b, func() {
@@ -124,13 +125,13 @@ func BenchmarkLiveHeap(b *testing.B) {
 }
 
 func measureLiveHeap(b *testing.B, records []record) {
-	memory := buckettest.NewMemory()
-	compactor := New(Config{Store: catalog.NewStore(catalog.Config{Bucket: memory}), MemoryBytes: MinMemoryBytes})
+	store := buckettest.NewMemory()
+	compactor := New(Config{Store: catalog.NewStore(catalog.Config{Bucket: store}), Memory: memorytest.NewManager(b, memorytest.MinLimitBytes)})
 	getLiveHeap := func() (size int64) {
 		runtime.GC()
 		var statistics runtime.MemStats
 		runtime.ReadMemStats(&statistics)
-		requireNoError(b, memory.List(b.Context(), "", func(info bucket.ObjectInfo) error {
+		requireNoError(b, store.List(b.Context(), "", func(info bucket.ObjectInfo) error {
 			size -= info.Size
 			return nil
 		}))
@@ -138,7 +139,7 @@ func measureLiveHeap(b *testing.B, records []record) {
 	}
 	var mutex sync.Mutex
 	var peakBytes, requestCount int64
-	memory.SetHook(func(_ context.Context, operation bucket.Operation, _ string, apply func() error) error {
+	store.SetHook(func(_ context.Context, operation bucket.Operation, _ string, apply func() error) error {
 		if operation == bucket.OperationList {
 			return apply()
 		}

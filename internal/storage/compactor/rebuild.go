@@ -31,7 +31,6 @@ func (c *Compactor) Rebuild(ctx context.Context, key string) error {
 	if _, err := DescribeRebuild(key); err != nil {
 		return err
 	}
-	defer c.merger.SuspendPacing()()
 	return catalog.RetryConflicts(func() error {
 		if partition, isLedger := catalog.ParseLedgerKey(key); isLedger {
 			return c.store.ResetLedger(ctx, partition)

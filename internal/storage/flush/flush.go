@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
-	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -16,9 +14,8 @@ import (
 	"ringlog/internal/catalog"
 	"ringlog/internal/memory/bufferpool"
 	"ringlog/internal/model"
-	"ringlog/internal/parallel"
 	"ringlog/internal/replica"
-	"ringlog/internal/sched/cpuload"
+	"ringlog/internal/sched"
 	"ringlog/internal/storage/merge"
 )
 
@@ -34,40 +31,28 @@ type TenantRecords struct {
 	Read func() ([][]byte, error)
 }
 
-const (
-	// Flushing is behind if a flush starts within flushBacklogGap of the end of the previous one.
-	flushBacklogGap = 300 * time.Millisecond
-	// flushShareDivisor then leaves it a third of a node that pushes saturate, so that an overload slows the bursting
-	// tenants instead of filling the WAL that all tenants need (I9).
-	flushShareDivisor = 2
-)
-
 // storedBlockBytes approximates the size of a full block in a record.
 const storedBlockBytes = block.DefaultBlockBytes / 3
 
 // Config configures a Flusher. All fields are required.
 type Config struct {
-	Bucket  bucket.Bucket
-	Budget  *merge.Budget
-	Runner  parallel.Runner
-	Logger  *slog.Logger
-	Metrics merge.StageMetrics
+	Bucket    bucket.Bucket
+	Budget    *merge.Budget
+	Scheduler *sched.Scheduler
+	Logger    *slog.Logger
+	Metrics   merge.StageMetrics
 	// QuarantineCounter counts the records that were uploaded without being decoded.
 	QuarantineCounter prometheus.Counter
 }
 
 // Flusher uploads level-0 objects. It is safe for concurrent use.
 type Flusher struct {
-	config     Config
-	flushShare cpuload.Share
-	// lastFlushEnd is in Unix nanoseconds.
-	lastFlushEnd  atomic.Int64
-	isFlushBehind atomic.Bool
+	config Config
 }
 
 // New returns a Flusher.
 func New(config Config) *Flusher {
-	return &Flusher{config: config, flushShare: cpuload.Share{Divisor: flushShareDivisor}}
+	return &Flusher{config: config}
 }
 
 // Flush merges records into one level-0 object and uploads it. tenants must be sorted and unique. The caller never
@@ -78,8 +63,6 @@ func New(config Config) *Flusher {
 // of the budget for decoded records.
 func (f *Flusher) Flush(ctx context.Context, partition model.PartitionID, id model.ID, tenants []TenantRecords,
 ) (model.Level0Object, error) {
-	f.isFlushBehind.Store(time.Since(time.Unix(0, f.lastFlushEnd.Load())) < flushBacklogGap)
-	defer func() { f.lastFlushEnd.Store(time.Now().UnixNano()) }()
 	key := catalog.Level0Key(partition, id)
 	sizeHint := 0
 	for _, tenant := range tenants {
@@ -164,20 +147,12 @@ func (f *Flusher) writeSection(ctx context.Context, writer *block.ObjectWriter, 
 ) (section model.Section, duplicateCount int64, err error) {
 	entries := block.Merge(sources, block.ScanOptions{TimeRange: model.AllTime})
 	defer entries.Close()
-	computingSince := time.Now()
-	_, err = merge.WriteEntries(writer, entries, math.MaxInt64, func() error {
-		if f.config.Runner.IsSequential {
-			return ctx.Err() // Yielding depends on the real clock and load.
-		}
-		f.flushShare.Charge(time.Since(computingSince))
-		if f.isFlushBehind.Load() {
-			f.flushShare.YieldIfDue(1)
-		} else {
-			cpuload.Yield(1)
-		}
-		computingSince = time.Now()
-		return ctx.Err()
-	})
+	slot, err := f.config.Scheduler.Acquire(ctx, sched.Request{Class: sched.Flush, Tenant: tenant})
+	if err != nil {
+		return model.Section{}, 0, err
+	}
+	defer slot.Release()
+	_, err = merge.WriteEntries(writer, entries, math.MaxInt64, func() error { return slot.Checkpoint(ctx) })
 	if err != nil {
 		return model.Section{}, 0, err
 	}

@@ -3,6 +3,7 @@ package merge
 import (
 	"ringlog/internal/block"
 	"ringlog/internal/model"
+	"ringlog/internal/sched"
 )
 
 // The encodings of stored objects. journal/compaction-cost.md has the measured alternatives.
@@ -53,7 +54,7 @@ const (
 	mergeOverheadBytes = 256 << 10
 )
 
-// Budget divides a node's memory for storage work. One eighth is left for SamplingBytes and the codecs' pooled buffers.
+// Budget divides a node's memory for storage work. It sizes the jobs, which then reserve their memory.
 type Budget struct {
 	// PrefetchBytes is for the level-0 sections of small tenants, which are read in groups of GroupBytes.
 	PrefetchBytes, GroupBytes int64
@@ -66,10 +67,8 @@ type Budget struct {
 	SliceBytes int64
 	// FlushBatchBytes is the size of the records that a flush decodes at once.
 	FlushBatchBytes int64
-	// SamplingBytes is for the indexes that are read to divide a merge.
-	SamplingBytes int64
-	// A merge is divided into parts of at least this many input bytes. A paced part takes about 10 minutes.
-	ForcedPartBytes, PacedPartBytes int64
+	// A merge is divided into parts of at least this many input bytes.
+	ForcedPartBytes, BackgroundPartBytes int64
 	// PartBytesPerInput is the least mean size that a part reads from an input. Whatever its size, a part also reads the
 	// index of each input, and decodes a block that the next part decodes again.
 	PartBytesPerInput int64
@@ -82,18 +81,17 @@ func NewBudget(totalBytes int64) *Budget {
 	mergeBytes := totalBytes * 3 / 8
 	objectBytes := min(mergeBytes/6, maxObjectBytes)
 	return &Budget{
-		SlotCount:       max(1, min(countProcessors(), int(mergeBytes/(4*objectBytes)))),
+		SlotCount:       max(1, min(sched.GetCoreCount(), int(mergeBytes/(4*objectBytes)))),
 		PrefetchBytes:   totalBytes / 8,
 		GroupBytes:      totalBytes / 16,
 		MergeBytes:      mergeBytes,
 		ObjectBytes:     objectBytes,
 		SliceBytes:      maxSliceBytes,
 		FlushBatchBytes: totalBytes / 16,
-		SamplingBytes:   totalBytes / 32,
 
-		ForcedPartBytes:   maxObjectBytes,
-		PacedPartBytes:    SealedRunBytes,
-		PartBytesPerInput: 256 << 10,
+		ForcedPartBytes:     maxObjectBytes,
+		BackgroundPartBytes: SealedRunBytes,
+		PartBytesPerInput:   256 << 10,
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"ringlog/internal/block"
+	"ringlog/internal/memory"
 	"ringlog/internal/model"
 )
 
@@ -79,11 +80,12 @@ func (m *Merger) samplePositions(ctx context.Context, inputs []Input, count int)
 
 // sampleSection sets dst[i] to the start of the block at fractions[i] of the section's blocks.
 func (m *Merger) sampleSection(ctx context.Context, stored Section, fractions []float64, dst []mergePosition) error {
-	memoryBytes := min(stored.Summary.IndexLength+stored.Summary.Length/bytesPerSummaryByte, m.budget.SamplingBytes)
-	if err := m.samplingMemory.Acquire(ctx, memoryBytes); err != nil {
+	memoryBytes := stored.Summary.IndexLength + stored.Summary.Length/bytesPerSummaryByte
+	reservation, err := m.config.Memory.Reserve(ctx, memory.Request{Class: memory.Publish, Bytes: memoryBytes})
+	if err != nil {
 		return err
 	}
-	defer m.samplingMemory.Release(memoryBytes)
+	defer reservation.Release()
 	blocks, err := block.ReadBlockList(stored.Summary, NewBucketReader(ctx, m.store.Bucket(), stored.Key))
 	if err != nil {
 		return fmt.Errorf("object %s: %w", stored.Key, err)

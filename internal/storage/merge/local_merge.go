@@ -4,16 +4,13 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"time"
 
 	"ringlog/internal/block"
 	"ringlog/internal/catalog"
+	"ringlog/internal/memory"
 	"ringlog/internal/model"
-	"ringlog/internal/sched/cpuload"
+	"ringlog/internal/sched"
 )
-
-// pacingFactor is how much longer a paced merge sleeps than it computes, which limits it to a quarter of a core.
-const pacingFactor = 3
 
 // localMerge is the state of a Job that runs on this node.
 type localMerge struct {
@@ -22,35 +19,32 @@ type localMerge struct {
 	newObject func() catalog.Object
 	reader    sectionReader
 	buffer    []byte
-	// computingSince is when the localMerge last acquired a processor.
-	computingSince time.Time
-	output         Output
+	slot      *sched.Slot
+	output    Output
 }
 
 func (m *localMerge) writeOutputs(ctx context.Context) error {
-	if m.IsPaced {
-		if err := m.pacedMerges.Acquire(ctx, 1); err != nil {
-			return err
-		}
-		defer m.pacedMerges.Release(1)
-	}
 	allocation := m.budget.allocateMerge(m.Inputs, getWriterOptions(m.IsDense), m.concurrency)
-	memory := m.compactionMemory
-	if m.IsPublication {
-		memory = m.publishMemory
+	request := memory.Request{Class: memory.Publish, Bytes: allocation.totalBytes, Priority: int64(m.Class)}
+	if m.Class == sched.Compaction {
+		request.Class = memory.Compaction
 	}
-	if err := memory.Acquire(ctx, allocation.totalBytes); err != nil {
+	reservation, err := m.config.Memory.Reserve(ctx, request)
+	if err != nil {
 		return err
 	}
-	defer memory.Release(allocation.totalBytes)
+	defer reservation.Release()
 	m.buffer = make([]byte, 0, allocation.outputBytes)
 	defer func() { m.buffer = nil }()
 	m.reader = sectionReader{
 		store: m.store, readAheadBytes: allocation.readAheadBytes, keyRange: m.keyRange,
-		runRead: func(read func() error) error { return m.runBlocking(ctx, read) },
+		runRead: func(read func() error) error { return m.slot.RunBlocking(ctx, read) },
 	}
-	m.acquireProcessor(ctx)
-	defer m.releaseProcessor()
+	m.slot, err = m.config.Scheduler.Acquire(ctx, sched.Request{Class: m.Class, Tenant: getTenant(m.Inputs)})
+	if err != nil {
+		return err
+	}
+	defer m.slot.Release()
 
 	days, err := m.findDays(ctx)
 	if err != nil {
@@ -64,43 +58,17 @@ func (m *localMerge) writeOutputs(ctx context.Context) error {
 	return nil
 }
 
-// acquireProcessor ignores cancellation, so that every release has an acquisition. No holder keeps one for long.
-func (m *localMerge) acquireProcessor(ctx context.Context) {
-	_ = m.processors.Acquire(context.WithoutCancel(ctx), 1)
-	m.computingSince = time.Now()
-	cpuload.ReportParallelism(m.computingCount.Add(1))
-}
-
-func (m *localMerge) releaseProcessor() {
-	m.computingCount.Add(-1)
-	m.processors.Release(1)
-}
-
-// runBlocking runs operation, which may wait for the bucket, without a processor. It also paces the merge.
-func (m *localMerge) runBlocking(ctx context.Context, operation func() error) error {
-	if m.environment.IsSequential {
-		return operation() // Pacing depends on the real clock and load.
-	}
-	pause, mayPause := pacingFactor*time.Since(m.computingSince), m.pacingSuspensionCount.Load() == 0
-	if mayPause && m.PublishPacer.shouldPause(time.Now(), cpuload.GetWriteCount(), m.loadMeter.GetLoad()) {
-		// A publication runs many merges. Keeping the processor paces them together.
-		if err := m.environment.Sleep(ctx, pause); err != nil {
-			return err
+func getTenant(inputs []Input) string {
+	for _, input := range inputs {
+		if len(input) > 0 {
+			return input[0].Summary.Tenant
 		}
 	}
-	m.releaseProcessor()
-	defer m.acquireProcessor(ctx)
-	if mayPause && m.IsPaced {
-		if err := m.environment.Sleep(ctx, pause); err != nil {
-			return err
-		}
-	}
-	cpuload.Yield(m.computingCount.Load() + 1)
-	return operation()
+	return ""
 }
 
 func (m *localMerge) openInputs(ctx context.Context, timeRange model.TimeRange) (sources []block.Source, err error) {
-	err = m.runBlocking(ctx, func() (err error) {
+	err = m.slot.RunBlocking(ctx, func() (err error) {
 		sources, err = m.reader.openInputs(ctx, m.Inputs, timeRange)
 		return err
 	})
@@ -177,7 +145,7 @@ func WriteEntries(writer *block.ObjectWriter, entries *block.Iterator, targetByt
 // writeObject uploads the next entries as one object, unless there are none.
 func (m *localMerge) writeObject(ctx context.Context, entries *block.Iterator) (hasMore bool, err error) {
 	writer := block.NewObjectWriter(m.buffer, getWriterOptions(m.IsDense))
-	hasMore, err = WriteEntries(writer, entries, m.budget.ObjectBytes, func() error { return m.runBlocking(ctx, ctx.Err) })
+	hasMore, err = WriteEntries(writer, entries, m.budget.ObjectBytes, func() error { return m.slot.Checkpoint(ctx) })
 	if err != nil {
 		return false, err
 	}
@@ -192,5 +160,5 @@ func (m *localMerge) writeObject(ctx context.Context, entries *block.Iterator) (
 	object.Section, object.Size = info.Section, int64(len(m.buffer))
 	object.SetKeyBounds(info.FirstKey, info.LastKey)
 	m.output.Objects = append(m.output.Objects, object)
-	return hasMore, m.runBlocking(ctx, func() error { return m.store.Bucket().Put(ctx, object.Key(), m.buffer) })
+	return hasMore, m.slot.RunBlocking(ctx, func() error { return m.store.Bucket().Put(ctx, object.Key(), m.buffer) })
 }

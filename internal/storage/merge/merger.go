@@ -5,22 +5,23 @@ package merge
 import (
 	"context"
 	"log/slog"
-	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/semaphore"
 
 	"ringlog/internal/block"
 	"ringlog/internal/catalog"
+	"ringlog/internal/memory"
 	"ringlog/internal/model"
-	"ringlog/internal/sched/cpuload"
+	"ringlog/internal/sched"
 )
 
 // Config configures a Merger. All fields are required.
 type Config struct {
-	Store  *catalog.Store
-	Budget *Budget
-	NodeID model.NodeID
+	Store     *catalog.Store
+	Budget    *Budget
+	Scheduler *sched.Scheduler
+	Memory    *memory.Manager
+	NodeID    model.NodeID
 	// ListWorkers returns at least one and at most count nodes for the parts of a tenant's merges.
 	ListWorkers func(tenant string, count int) []model.NodeID
 	// RunRemotePart calls RunPart on the Merger of node.
@@ -36,42 +37,11 @@ type Merger struct {
 	store       *catalog.Store
 	environment catalog.Environment
 	budget      *Budget
-
-	// Publishing has its own memory, so that it never waits for a paced compaction. A goroutine takes pacedMerges before
-	// compactionMemory, and any memory before a processor.
-	publishMemory, compactionMemory, samplingMemory *semaphore.Weighted
-	// pacedMerges admits one paced merge for each core, so that all together take a quarter of the node.
-	pacedMerges           *semaphore.Weighted
-	processors            *semaphore.Weighted
-	computingCount        atomic.Int64
-	loadMeter             cpuload.Meter
-	pacingSuspensionCount atomic.Int32
 }
-
-// countProcessors bounds the merges that compute at once, so that the Go scheduler always has room for requests.
-func countProcessors() int { return max(1, cpuload.GetCoreCount()/2) }
 
 // New returns a Merger.
 func New(config Config) *Merger {
-	environment := config.Store.Environment()
-	return &Merger{
-		config:           config,
-		store:            config.Store,
-		environment:      environment,
-		budget:           config.Budget,
-		publishMemory:    environment.NewSemaphore(config.Budget.MergeBytes),
-		compactionMemory: environment.NewSemaphore(config.Budget.MergeBytes),
-		samplingMemory:   environment.NewSemaphore(config.Budget.SamplingBytes),
-		pacedMerges:      environment.NewSemaphore(int64(cpuload.GetCoreCount())),
-		processors:       environment.NewSemaphore(int64(countProcessors())),
-	}
-}
-
-// SuspendPacing runs all merges at full speed until resume is called. Forced work needs that, because it may wait for
-// the memory of a paced merge.
-func (m *Merger) SuspendPacing() (resume func()) {
-	m.pacingSuspensionCount.Add(1)
-	return func() { m.pacingSuspensionCount.Add(-1) }
+	return &Merger{config: config, store: config.Store, environment: config.Store.Environment(), budget: config.Budget}
 }
 
 // Job describes the merge of stored sections of one tenant into one sorted run for each day.
@@ -82,10 +52,8 @@ type Job struct {
 	TimeRange model.TimeRange
 	// IsDense and IsSealed become the fields of catalog.Object with these names.
 	IsDense, IsSealed bool
-	// IsPublication selects the memory of publishing instead of that of compaction.
-	IsPublication bool
-	IsPaced       bool
-	PublishPacer  PublishPacer
+	// Class is sched.Round, sched.Publish or sched.Compaction.
+	Class sched.Class
 	// Workers, if not nil, runs the merge in parts. Otherwise it runs on the calling goroutine.
 	Workers *WorkerPool
 

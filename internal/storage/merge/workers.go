@@ -8,6 +8,7 @@ import (
 	"ringlog/internal/block"
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
+	"ringlog/internal/sched"
 )
 
 const (
@@ -25,12 +26,11 @@ type Part struct {
 	KeyRange  block.KeyRange    `cbor:"2,keyasint"`
 	TimeRange model.TimeRange   `cbor:"3,keyasint"`
 	IsDense   bool              `cbor:"4,keyasint"`
-	IsPaced   bool              `cbor:"5,keyasint"`
 	Allocator catalog.Allocator `cbor:"6,keyasint"`
 }
 
 func newPart(job Job, cell mergeCell) Part {
-	part := Part{KeyRange: cell.keyRange, TimeRange: cell.timeRange.Intersect(job.TimeRange), IsDense: job.IsDense, IsPaced: job.IsPaced}
+	part := Part{KeyRange: cell.keyRange, TimeRange: cell.timeRange.Intersect(job.TimeRange), IsDense: job.IsDense}
 	part.Inputs = selectInputs(job.Inputs, part.KeyRange, part.TimeRange)
 	return part
 }
@@ -39,14 +39,11 @@ func newPart(job Job, cell mergeCell) Part {
 // commits or deletes them, and garbage collection finds them if the reply is lost.
 func (m *Merger) RunPart(ctx context.Context, part Part) (Output, error) {
 	job := Job{
-		Inputs: part.Inputs, TimeRange: part.TimeRange, IsDense: part.IsDense, IsPaced: part.IsPaced,
+		Inputs: part.Inputs, TimeRange: part.TimeRange, IsDense: part.IsDense, Class: sched.Compaction,
 		keyRange: part.KeyRange, concurrency: m.budget.SlotCount,
 	}
 	if maxFanIn := m.budget.GetMaxFanIn(job.Inputs); len(job.Inputs) > maxFanIn {
 		return Output{}, fmt.Errorf("the memory limit allows a merge of %d inputs, but the part has %d", maxFanIn, len(job.Inputs))
-	}
-	if !part.IsPaced {
-		defer m.SuspendPacing()()
 	}
 	output, err := m.writeMerge(ctx, job, part.Allocator.NewObject)
 	if err == nil {
@@ -66,10 +63,10 @@ type WorkerPool struct {
 }
 
 // NewWorkerPool returns a pool for merges with totalBytes of input, or nil if one merge at a time on this node suffices.
-func (m *Merger) NewWorkerPool(tenant string, totalBytes int64, isPaced bool) *WorkerPool {
+func (m *Merger) NewWorkerPool(tenant string, totalBytes int64, isBackground bool) *WorkerPool {
 	minPartBytes := m.budget.ForcedPartBytes
-	if isPaced {
-		minPartBytes = m.budget.PacedPartBytes
+	if isBackground {
+		minPartBytes = m.budget.BackgroundPartBytes
 	}
 	slotCount := int(min(totalBytes/minPartBytes, maxParts))
 	if slotCount < 2 || m.environment.IsSequential {

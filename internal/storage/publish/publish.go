@@ -9,14 +9,13 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/semaphore"
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/catalog"
+	"ringlog/internal/memory"
 	"ringlog/internal/model"
 	"ringlog/internal/parallel"
 	"ringlog/internal/replica"
@@ -35,6 +34,7 @@ type Config struct {
 	Store         *catalog.Store
 	Merger        *merge.Merger
 	Budget        *merge.Budget
+	Memory        *memory.Manager
 	Collector     *garbage.Collector
 	DeletionDelay time.Duration
 	// Cluster, if not nil, shares the work of PublishAll.
@@ -50,21 +50,11 @@ type Publisher struct {
 	store       *catalog.Store
 	environment catalog.Environment
 	budget      *merge.Budget
-	// groupMemory is acquired before the memory of a merge.
-	groupMemory *semaphore.Weighted
-	// lastPublishEnd is in Unix nanoseconds. Before the first publication, it is the start of the process.
-	lastPublishEnd atomic.Int64
 }
 
 // New returns a Publisher.
 func New(config Config) *Publisher {
-	environment := config.Store.Environment()
-	publisher := &Publisher{
-		config: config, store: config.Store, environment: environment, budget: config.Budget,
-		groupMemory: environment.NewSemaphore(config.Budget.PrefetchBytes),
-	}
-	publisher.lastPublishEnd.Store(time.Now().UnixNano())
-	return publisher
+	return &Publisher{config: config, store: config.Store, environment: config.Store.Environment(), budget: config.Budget}
 }
 
 // Publish merges level-0 objects, of any partitions, into tenant objects and adds those to the tenants' manifests. If
@@ -73,7 +63,6 @@ func New(config Config) *Publisher {
 //
 // A damaged object or manifest stops no other one. The error is then a *replica.PartialPublishError.
 func (p *Publisher) Publish(ctx context.Context, objects []model.Level0Object) error {
-	defer func() { p.lastPublishEnd.Store(time.Now().UnixNano()) }()
 	return p.publishUntilRecorded(ctx, objects, false, false)
 }
 
@@ -81,9 +70,6 @@ func (p *Publisher) publishUntilRecorded(ctx context.Context, objects []model.Le
 	var failure error
 	for previousCount := -1; ; {
 		pass := publication{Publisher: p, isForced: isForced, isFinal: isFinal, published: catalog.Level0Set{}, failed: catalog.Level0Set{}}
-		if !isForced {
-			pass.pacer = merge.NewPublishPacer(time.Now(), time.Unix(0, p.lastPublishEnd.Load()))
-		}
 		pending, publishedIDs, err := pass.divideByLedgers(ctx, objects)
 		if err != nil || len(pending) == 0 {
 			return err
@@ -107,8 +93,6 @@ type publication struct {
 	// isFinal means that a forced compaction follows and no other
 	// publication, so the output should have the final form where it can.
 	isForced, isFinal bool
-	// pacer is copied to each merge.
-	pacer merge.PublishPacer
 	// published holds the ledgers at the start of the attempt.
 	published catalog.Level0Set
 
@@ -177,10 +161,11 @@ func (p *publication) finishSource(ctx context.Context, source catalog.Source) e
 func (p *publication) publishGroup(ctx context.Context, group tenantGroup) error {
 	prefetch := func() {}
 	if group.size <= p.budget.GroupBytes {
-		if err := p.groupMemory.Acquire(ctx, group.size); err != nil {
+		reservation, err := p.config.Memory.Reserve(ctx, memory.Request{Class: memory.Prefetch, Bytes: group.size})
+		if err != nil {
 			return err
 		}
-		defer p.groupMemory.Release(group.size)
+		defer reservation.Release()
 		defer group.dropData()
 		// A retry reads nothing for a group whose tenants are all committed.
 		// The first caller takes the only value of isPending, and the others wait for the channel to close. A sync.Once

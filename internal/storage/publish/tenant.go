@@ -6,6 +6,7 @@ import (
 
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
+	"ringlog/internal/sched"
 	"ringlog/internal/storage/merge"
 )
 
@@ -81,7 +82,7 @@ func (p *publication) removeDamagedSections(ctx context.Context, sections []*lev
 // slice.
 func (p *publication) planMerge(ctx context.Context, transaction *catalog.Transaction, sections []*level0Section,
 ) (merge.Job, error) {
-	job := merge.Job{Transaction: transaction, TimeRange: model.AllTime, IsPublication: true, PublishPacer: p.pacer}
+	job := merge.Job{Transaction: transaction, TimeRange: model.AllTime, Class: sched.Publish}
 	var inputBytes int64
 	for _, source := range sections {
 		inputBytes += source.Summary.Length

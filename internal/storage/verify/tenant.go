@@ -11,6 +11,7 @@ import (
 	"ringlog/internal/block"
 	"ringlog/internal/bucket"
 	"ringlog/internal/catalog"
+	"ringlog/internal/memory"
 	"ringlog/internal/model"
 	"ringlog/internal/storage/merge"
 )
@@ -135,11 +136,12 @@ func (v *verifier) verifyTenant(ctx context.Context, tenant string) error {
 // verifyRange decodes and counts the entries in timeRange. If that fails, it finds each damaged section.
 func (v *verifier) verifyRange(ctx context.Context, timeRange model.TimeRange, objects []catalog.Object, level0Inputs []merge.Input) *rangeResult {
 	result := &rangeResult{}
-	memoryBytes := min(merge.EstimateScanMemory(append(merge.NewInputs(merge.GroupSortedRuns(objects)), level0Inputs...)), maxMemoryBytes)
-	if err := v.memory.Acquire(ctx, memoryBytes); err != nil {
+	memoryBytes := merge.EstimateScanMemory(append(merge.NewInputs(merge.GroupSortedRuns(objects)), level0Inputs...))
+	reservation, err := v.memory.Reserve(ctx, memory.Request{Class: memory.Compaction, Bytes: memoryBytes})
+	if err != nil {
 		return &rangeResult{problems: []error{err}}
 	}
-	defer v.memory.Release(memoryBytes)
+	defer reservation.Release()
 	var intact []catalog.Object
 	for _, object := range objects {
 		result.objectCount++

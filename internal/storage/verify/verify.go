@@ -8,18 +8,13 @@ import (
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/semaphore"
-
 	"ringlog/internal/catalog"
+	"ringlog/internal/memory"
 	"ringlog/internal/model"
 	"ringlog/internal/storage/merge"
 )
 
-const (
-	maxParallelTenants = 16
-	// maxMemoryBytes bounds the concurrent scans. A scan that needs more runs alone.
-	maxMemoryBytes = 32 << 20
-)
+const maxParallelTenants = 16
 
 // Options extends a verification. The zero value is valid.
 type Options struct {
@@ -28,6 +23,8 @@ type Options struct {
 	ExpectedLevel0 catalog.Level0Set
 	// Cluster, if not nil, extends the verification to the objects that describe the cluster.
 	Cluster *Cluster
+	// Memory, if not nil, bounds the concurrent scans.
+	Memory *memory.Manager
 	// ReportProgress is called after each tenant, never concurrently.
 	ReportProgress func(Progress)
 }
@@ -42,7 +39,7 @@ type Progress struct {
 // verifier fills one report. Each tenant has its own.
 type verifier struct {
 	store  *catalog.Store
-	memory *semaphore.Weighted
+	memory *memory.Manager
 	report Report
 	// level0Sections holds, by tenant, the sections of the objects that were unpublished when the verification began.
 	level0Sections map[string][]level0Section
@@ -62,7 +59,7 @@ type level0Section struct {
 // again from the new manifest.
 func Run(ctx context.Context, store *catalog.Store, options Options) (Report, error) {
 	environment := store.Environment()
-	total := verifier{store: store, memory: environment.NewSemaphore(maxMemoryBytes), level0Sections: map[string][]level0Section{}}
+	total := verifier{store: store, memory: options.Memory, level0Sections: map[string][]level0Section{}}
 	if options.Cluster != nil {
 		for _, err := range options.Cluster.findProblems(ctx, store.Bucket()) {
 			total.report.addProblem(err)
