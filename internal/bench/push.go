@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"iter"
 	"math/rand/v2"
 	"time"
 
@@ -99,18 +100,32 @@ func (r *run) runPreload(ctx context.Context) error {
 	r.firstTimestamp = r.toTimestamp(firstTime) - r.load.GetPushSpan()
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(r.Load.Concurrency)
-	for offset := time.Duration(0); offset < r.Load.Preload && ctx.Err() == nil; offset += time.Millisecond {
-		for flow := range flowCount {
-			for float64(r.preloadedCounts[flow]) < offset.Seconds()*r.getPushRate(flow) {
-				push, _ := r.newPush(flow, r.preloadedCounts[flow], firstTime.Add(offset))
-				r.preloadedCounts[flow]++
-				group.Go(func() error {
-					return r.sendNewPush(ctx, r.newOperation(operationPreload, push.Tenant, time.Now()), push)
-				})
-			}
+	for push := range r.generatePastPushes(firstTime, r.Load.Preload) {
+		group.Go(func() error {
+			return r.sendNewPush(ctx, r.newOperation(operationPreload, push.Tenant, time.Now()), push)
+		})
+		if ctx.Err() != nil {
+			break
 		}
 	}
 	return group.Wait()
+}
+
+// generatePastPushes yields the pushes of all flows for duration from firstTime, and counts them as preloaded.
+func (r *run) generatePastPushes(firstTime time.Time, duration time.Duration) iter.Seq[workload.Push] {
+	return func(yield func(workload.Push) bool) {
+		for offset := time.Duration(0); offset < duration; offset += time.Millisecond {
+			for flow := range flowCount {
+				for float64(r.preloadedCounts[flow]) < offset.Seconds()*r.getPushRate(flow) {
+					push, _ := r.newPush(flow, r.preloadedCounts[flow], firstTime.Add(offset))
+					r.preloadedCounts[flow]++
+					if !yield(push) {
+						return
+					}
+				}
+			}
+		}
+	}
 }
 
 // sendScheduledPush sends the push with index in flow, and starts its probe and its resend.

@@ -204,6 +204,7 @@ func (h *History) copyRecords(search *Search) (copies []record) {
 	h.mutex.RUnlock()
 	// A Push is immutable, so this long scan does not delay the recording of pushes.
 	records = slices.DeleteFunc(records, func(r *record) bool { return !h.maySelectPush(search, r.Push) })
+	copies = make([]record, 0, len(records))
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
 	for _, record := range records {
