@@ -11,6 +11,8 @@ package block
 
 import (
 	"bytes"
+	"fmt"
+	"math/rand/v2"
 
 	"ringlog/internal/block/frame"
 	"ringlog/internal/model"
@@ -26,11 +28,15 @@ const (
 
 	maxBlockEntries = 1 << 16
 	// maxPooledBytes is the buffer size above which a builder or a decoded block is not reused.
-	maxPooledBytes = 4 << 20
+	maxPooledBytes = 16 << 20
 )
 
 // ErrCorrupt is wrapped by every error that reports invalid stored data.
 var ErrCorrupt = frame.ErrCorrupt
+
+func newCorruptionError(format string, arguments ...any) error {
+	return fmt.Errorf("%w: %s", ErrCorrupt, fmt.Sprintf(format, arguments...))
+}
 
 // Codec selects the compression of the blocks that a writer creates. journal/block-codecs.md compares the codecs.
 type Codec uint8
@@ -75,6 +81,27 @@ type Info struct {
 	Body     Extent `cbor:"7,keyasint"`
 	// Codec is the codec of the writer of the block.
 	Codec Codec `cbor:"8,keyasint"`
+	// Frames holds the extent of each kind of frame. It is nil in version 1, which has only Head and Body.
+	Frames []Extent `cbor:"9,keyasint,omitempty"`
+	// ChecksumSeed binds the checksums of Frames to the tenant and to this block.
+	ChecksumSeed uint32 `cbor:"10,keyasint,omitempty"`
+}
+
+// GetStoredBytes returns the size of all frames of the block.
+func (i *Info) GetStoredBytes() int64 { return i.sumLengths(allFrames) }
+
+// GetHeadBytes returns the size of the frame with the stream keys, timestamps and levels.
+func (i *Info) GetHeadBytes() int64 { return i.getExtent(frameHead).Length }
+
+// GetService returns the service_name of the first stream, and whether all streams of the block have that value.
+func (i *Info) GetService() (name []byte, isOnlyService bool) {
+	name = getService(i.FirstKey)
+	return name, bytes.Equal(name, getService(i.LastKey))
+}
+
+func getService(key model.StreamKey) []byte {
+	service, _, _ := bytes.Cut(key, keySeparator)
+	return service
 }
 
 // KeyRange holds the stream keys with From <= key < To. An empty To is unbounded, so the zero value holds all keys.
@@ -107,7 +134,11 @@ const (
 const (
 	nanosecondsPerMicrosecond = 1000
 	maxTimestampUnit          = 1_000_000_000
+	maxLevelRulesVersion      = 255
 )
 
 // mixMultiplier is odd, so it maps distinct values to distinct hashes, and it spreads them over the leading bits.
 const mixMultiplier = 0x9E3779B97F4A7C15
+
+// processHashSeed keeps users from choosing labels that collide in a hash table. No stored byte depends on it.
+var processHashSeed = rand.Uint64()

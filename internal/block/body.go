@@ -1,16 +1,8 @@
 package block
 
 import (
-	"fmt"
-
 	"ringlog/internal/block/frame"
 	"ringlog/internal/block/split"
-)
-
-// The layouts of a part of a body.
-const (
-	layoutPlain = iota
-	layoutSplit
 )
 
 const (
@@ -64,37 +56,4 @@ func (e *bodyEncoder) measurePlain(data []byte, codec frame.Codec) float64 {
 	e.trial.WriteBytes(data)
 	e.plain = e.trial.End()
 	return float64(len(e.plain))
-}
-
-// decodeBody decodes the given parts of body, at least for the rows of selection, which split lines update.
-func (d *blockDecoder) decodeBody(b *decodedBlock, body []byte, parts entryParts, selection split.Selection) (err error) {
-	d.Begin(body)
-	lines := split.Lines{Data: b.lines, Offsets: b.lineOffsets, Timestamps: b.timestamps}
-	if b.lines, err = d.readPart(lines, parts&partLines != 0, selection); err != nil {
-		return fmt.Errorf("lines: %w", err)
-	}
-	metadata := split.Lines{Data: b.metadata, Offsets: b.metadataOffsets, Timestamps: b.timestamps}
-	if b.metadata, err = d.readPart(metadata, parts&partMetadata != 0, split.Selection{Keep: selection.Keep}); err != nil {
-		return fmt.Errorf("metadata: %w", err)
-	}
-	return d.End()
-}
-
-// readPart decodes the next part into the memory of part.Data, or skips it and returns part.Data unchanged.
-func (d *blockDecoder) readPart(part split.Lines, isNeeded bool, selection split.Selection) ([]byte, error) {
-	if d.ReadCount(layoutSplit) == layoutSplit {
-		if splitFrame := d.ReadSlice(); isNeeded && d.Err() == nil {
-			return split.Decode(splitFrame, part, selection)
-		}
-		return part.Data, d.Err()
-	}
-	if !isNeeded {
-		d.SkipBytes()
-		return part.Data, d.Err()
-	}
-	data := d.ReadBytes(part.Data)
-	if expected := int(part.Offsets[len(part.Timestamps)]); len(data) != expected {
-		d.Failf("part has %d bytes, but the head expects %d", len(data), expected)
-	}
-	return data, d.Err()
 }

@@ -108,8 +108,8 @@ func FuzzBlock(f *testing.F) {
 		writeTestObject(f, WriterOptions{Codec: CodecMinLZ}, generateSmallRuns()),
 		writeTestObject(f, WriterOptions{Codec: CodecSplit}, newGoldenRuns()[:1]),
 	} {
-		info, buffer := object.index.GetBlocks()[0], window{data: object.data}
-		f.Add(removeChecksum(buffer.get(info.Head)), removeChecksum(buffer.get(info.Body)))
+		info := object.index.GetBlocks()[0]
+		f.Add(removeChecksum(object.getBytes(info.Head)), removeChecksum(object.getBytes(info.Body)))
 	}
 	f.Fuzz(func(t *testing.T, head, body []byte) {
 		record := append(appendRecordBlock([]byte{1}, recordBlock{appendChecksum(head), appendChecksum(body)}), recordEnd)
@@ -131,7 +131,7 @@ func FuzzRecord(f *testing.F) {
 
 func FuzzIndex(f *testing.F) {
 	object := writeTestObject(f, WriterOptions{BlockBytes: 400}, generateSmallRuns())
-	f.Add(removeChecksum((&window{data: object.data}).get(GetIndexExtent(object.section))))
+	f.Add(removeChecksum(object.getBytes(GetIndexExtent(object.section))))
 	f.Fuzz(func(t *testing.T, content []byte) {
 		index, err := ParseIndex(object.section, appendChecksum(content))
 		if err != nil {

@@ -5,16 +5,19 @@ import "ringlog/internal/model"
 // cursor is a position in a source.
 type cursor struct {
 	source Source
+	// frames is what the scan expects to read of each block.
+	frames frameSet
 	// index is the current block. The cursor is exhausted when it equals blockCount.
 	index, blockCount int
 	// block is nil until the current block is opened.
-	block *decodedBlock
+	block *Rows
 	// rows is the unread part of the current span, and spans holds the later spans.
-	rows  span
-	spans []span
+	rows  Span
+	spans []Span
 	// key and timestamp belong to the next entry or, while block is nil, are a lower bound on it.
 	key       model.StreamKey
 	timestamp int64
+	keyBuffer []byte
 }
 
 // hasBlock reports whether c is at a block. After the last block of a source, it moves c to the source's successor.
@@ -33,7 +36,7 @@ func (c *cursor) hasBlock() (bool, error) {
 
 func (c *cursor) openSource(source Source) (err error) {
 	c.source, c.index = source, 0
-	c.blockCount, err = source.open()
+	c.blockCount, err = source.open(c.frames)
 	return err
 }
 
@@ -43,6 +46,8 @@ func (c *cursor) startSpan() bool {
 		return false
 	}
 	c.rows, c.spans = c.spans[0], c.spans[1:]
-	c.key, c.timestamp = c.block.getKey(c.rows), c.block.timestamps[c.rows.from]
+	c.keyBuffer = c.block.keys.appendKey(c.keyBuffer[:0], int(c.rows.Stream))
+	c.key = c.keyBuffer
+	c.timestamp = c.block.Timestamps[c.rows.From]
 	return true
 }

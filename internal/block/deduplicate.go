@@ -10,14 +10,14 @@ import (
 
 // tie is one of the entries of a stream that share a timestamp across sources.
 type tie struct {
-	block *decodedBlock
+	block *Rows
 	row   uint32
 	// The parts of the identity that the head holds. Only ties that agree in all of them can be duplicates.
 	occurrence, lineLength, metadataLength uint32
 	origin                                 uint64
 }
 
-func newTie(b *decodedBlock, row uint32) tie {
+func newTie(b *Rows, row uint32) tie {
 	return tie{
 		block: b, row: row, origin: b.pushes[b.pushIndexes[row]].origin, occurrence: uint32(b.occurrences[row]),
 		lineLength: b.lineOffsets[row+1] - b.lineOffsets[row], metadataLength: b.metadataOffsets[row+1] - b.metadataOffsets[row],
@@ -65,11 +65,11 @@ func (it *Iterator) collectTies(timestamp int64) (err error) {
 			err = it.openTop()
 			continue
 		}
-		if err := it.scanner.loadParts(c.block, partIdentity); err != nil {
+		if err := c.block.Load(PartIdentity | PartSizes); err != nil {
 			return err
 		}
-		row := c.rows.from
-		for ; row < c.rows.to && c.block.timestamps[row] <= timestamp; row++ {
+		row := c.rows.From
+		for ; row < c.rows.To && c.block.Timestamps[row] <= timestamp; row++ {
 			it.ties = append(it.ties, newTie(c.block, row))
 		}
 		err = it.skipRows(c, row)
@@ -80,7 +80,7 @@ func (it *Iterator) collectTies(timestamp int64) (err error) {
 // emitDistinct appends to the run the distinct entries of candidates, whose heads do not tell them apart.
 func (it *Iterator) emitDistinct(candidates []tie) error {
 	options := &it.scanner.options
-	parts := options.getEntryParts() | partIdentity
+	parts := options.getEntryParts() | PartIdentity
 	// A source has no duplicates of its own.
 	mayHaveDuplicates := slices.ContainsFunc(candidates, func(other tie) bool { return other.block.source != candidates[0].block.source })
 	if mayHaveDuplicates {
@@ -88,7 +88,7 @@ func (it *Iterator) emitDistinct(candidates []tie) error {
 	}
 	entries := it.growRun(len(candidates))
 	for i, candidate := range candidates {
-		if err := it.scanner.loadParts(candidate.block, parts); err != nil {
+		if err := candidate.block.Load(parts); err != nil {
 			return err
 		}
 		candidate.block.fillEntries(entries[i:i+1], candidate.row, parts)

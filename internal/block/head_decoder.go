@@ -1,8 +1,6 @@
 package block
 
 import (
-	"bytes"
-
 	"ringlog/internal/block/frame"
 	"ringlog/internal/model"
 )
@@ -10,69 +8,86 @@ import (
 // blockDecoder holds the temporary buffers for decoding blocks.
 type blockDecoder struct {
 	frame.Decoder
-	firstTimes, timeDeltas, arrivalLags, origins []int64
+	firstTimes, timeDeltas, arrivalLags, origins, pushCodes []int64
+	// keys holds the stream keys of a head of version 1.
+	keys frame.Strings
+}
+
+// readFrame fetches and verifies a frame, and returns its fields.
+func (r *Rows) readFrame(kind frameKind) ([]byte, error) {
+	if err := r.fetchFrames(1 << kind); err != nil {
+		return nil, err
+	}
+	version, seed := r.info.getFrameFormat(kind)
+	return frame.Open(r.source.getFrame(r.Block, kind), version, seed)
+}
+
+func (r *Rows) fetchFrames(frames frameSet) error {
+	r.scanner.setCurrent(r)
+	return r.source.fetchFrames(r.Block, frames)
+}
+
+// beginFrame returns the scanner's decoder, positioned at the first field of a frame.
+func (r *Rows) beginFrame(kind frameKind) (*blockDecoder, error) {
+	fields, err := r.readFrame(kind)
+	r.scanner.decoder.Resume(fields)
+	return &r.scanner.decoder, err
 }
 
 // decodeKeys decodes the stream keys, with which a head starts.
-func (d *blockDecoder) decodeKeys(b *decodedBlock, head []byte) error {
-	d.Begin(head)
-	d.ReadStrings(&b.keys, d.ReadCount(maxBlockEntries))
-	if b.keys.Len() == 0 {
-		d.Failf("block has no stream")
+func (r *Rows) decodeKeys() error {
+	d, err := r.beginFrame(frameHead)
+	if err != nil {
+		return err
 	}
-	var previous []byte
-	for stream := range b.keys.Len() {
-		key := b.keys.Get(stream)
-		if bytes.Compare(previous, key) >= 0 {
-			d.Failf("key of stream %d is empty or out of order", stream)
-		}
-		previous = key
+	if r.info.isVersion1() {
+		d.readVersion1Keys(r)
+	} else {
+		r.keys.read(&d.Decoder)
 	}
 	return d.Err()
 }
 
-// decodeColumns continues with the head that was passed to decodeKeys.
-func (d *blockDecoder) decodeColumns(b *decodedBlock) error {
-	streamCount := b.keys.Len()
-	b.streamOffsets = d.ReadOffsets(b.streamOffsets, streamCount, maxBlockEntries)
+// decodeColumns decodes the rest of the head. It must directly follow decodeKeys.
+func (r *Rows) decodeColumns() error {
+	d := &r.scanner.decoder
+	streamCount := r.keys.streamCount
+	r.streamOffsets = d.ReadOffsets(r.streamOffsets, streamCount, maxBlockEntries)
 	for stream := range streamCount {
-		if b.streamOffsets[stream] == b.streamOffsets[stream+1] {
+		if r.streamOffsets[stream] == r.streamOffsets[stream+1] {
 			d.Failf("stream %d has no entry", stream)
 			return d.Err()
 		}
 	}
-	rowCount := int(b.streamOffsets[streamCount])
-	d.readTimestamps(b, rowCount)
-	b.levels = d.ReadColumn(b.levels, rowCount)
-	for row, level := range b.levels {
+	rowCount := int(r.streamOffsets[streamCount])
+	if expected := r.info.EntryCount; expected != 0 && expected != int64(rowCount) {
+		d.Failf("head has %d entries, but the index expects %d", rowCount, expected)
+	}
+	d.readTimestamps(r, rowCount)
+	r.Levels = d.ReadColumn(r.Levels, rowCount)
+	for row, level := range r.Levels {
 		if uint64(level) >= uint64(model.LevelCount) {
 			d.Failf("row %d has the unknown level %d", row, level)
 			break
 		}
 	}
-	b.lineOffsets = d.ReadOffsets(b.lineOffsets, rowCount, frame.MaxFieldBytes)
-	b.metadataOffsets = d.ReadOffsets(b.metadataOffsets, rowCount, frame.MaxFieldBytes)
-	b.encodedIdentity = d.Suspend(b.encodedIdentity[:0])
-	return d.Err()
-}
-
-func (d *blockDecoder) decodeIdentity(b *decodedBlock) error {
-	rowCount := len(b.timestamps)
-	d.Resume(b.encodedIdentity)
-	d.readPushes(b, rowCount)
-	b.positions = d.ReadColumn(b.positions, rowCount)
-	b.occurrences = d.ReadColumn(b.occurrences, rowCount)
+	if r.info.isVersion1() {
+		return d.finishVersion1Head(r)
+	}
+	d.ReadCount(maxLevelRulesVersion)
+	r.rawBytes = int64(d.ReadCount(2 * frame.MaxFieldBytes))
+	r.metadataNames.read(&d.Decoder)
 	return d.End()
 }
 
-func (d *blockDecoder) readTimestamps(b *decodedBlock, rowCount int) {
+func (d *blockDecoder) readTimestamps(r *Rows, rowCount int) {
 	unit := int64(d.ReadCount(maxTimestampUnit))
-	d.firstTimes = d.ReadColumn(d.firstTimes, b.keys.Len())
-	d.timeDeltas = d.ReadColumn(d.timeDeltas, rowCount-b.keys.Len())
-	b.timestamps = frame.Resize(b.timestamps, rowCount)
+	d.firstTimes = d.ReadColumn(d.firstTimes, r.keys.streamCount)
+	d.timeDeltas = d.ReadColumn(d.timeDeltas, rowCount-r.keys.streamCount)
+	r.Timestamps = frame.Resize(r.Timestamps, rowCount)
 	deltas := d.timeDeltas
 	for stream, firstTime := range d.firstTimes {
-		timestamps := b.timestamps[b.streamOffsets[stream]:b.streamOffsets[stream+1]]
+		timestamps := r.Timestamps[r.streamOffsets[stream]:r.streamOffsets[stream+1]]
 		previous := firstTime * unit
 		timestamps[0] = previous
 		for i, delta := range deltas[:len(timestamps)-1] {
@@ -87,27 +102,49 @@ func (d *blockDecoder) readTimestamps(b *decodedBlock, rowCount int) {
 	}
 }
 
-func (d *blockDecoder) readPushes(b *decodedBlock, rowCount int) {
+func (d *blockDecoder) readSizes(r *Rows) {
+	r.lineOffsets = d.ReadOffsets(r.lineOffsets, len(r.Timestamps), frame.MaxFieldBytes)
+	r.metadataOffsets = d.ReadOffsets(r.metadataOffsets, len(r.Timestamps), frame.MaxFieldBytes)
+}
+
+func (r *Rows) decodeSizes() error {
+	d, err := r.beginFrame(frameSizes)
+	if err != nil {
+		return err
+	}
+	d.readSizes(r)
+	return d.End()
+}
+
+func (r *Rows) decodeIdentity() error {
+	d := &r.scanner.decoder
+	if r.info.isVersion1() {
+		d.Resume(r.encodedIdentity)
+	} else if _, err := r.beginFrame(frameIdentity); err != nil {
+		return err
+	}
+	rowCount := len(r.Timestamps)
+	d.readPushes(r, rowCount)
+	r.positions = d.ReadColumn(r.positions, rowCount)
+	r.occurrences = d.ReadColumn(r.occurrences, rowCount)
+	return d.End()
+}
+
+func (d *blockDecoder) readPushes(r *Rows, rowCount int) {
 	pushCount := d.ReadCount(rowCount)
 	d.arrivalLags = d.ReadColumn(d.arrivalLags, pushCount)
 	d.origins = d.ReadColumn(d.origins, pushCount)
-	b.pushIndexes = d.ReadColumn(b.pushIndexes, rowCount)
-	b.pushIndexes[0] = referenceNewPush
-	b.pushes = b.pushes[:0]
-	var current int64
-	for row, reference := range b.pushIndexes {
-		switch {
-		case reference == referenceSamePush:
-		case reference == referenceNewPush && len(b.pushes) < pushCount:
-			current = int64(len(b.pushes))
-			arrival := b.timestamps[row]/nanosecondsPerMicrosecond + d.arrivalLags[current]
-			b.pushes = append(b.pushes, push{arrival, uint64(d.origins[current])})
-		case uint64(reference-referenceFirstPush) < uint64(len(b.pushes)):
-			current = reference - referenceFirstPush
-		default:
-			d.Failf("row %d has the invalid push reference %d", row, reference)
-			return
+	d.pushCodes = d.ReadColumn(d.pushCodes, rowCount)
+	r.pushIndexes = frame.Resize(r.pushIndexes, rowCount)
+	if !decodeCodes(r.pushIndexes, d.pushCodes[1:], 0, uint32(pushCount)) {
+		d.Failf("push codes do not match the %d pushes", pushCount)
+		return
+	}
+	r.pushes = r.pushes[:0]
+	for row, index := range r.pushIndexes {
+		if int(index) == len(r.pushes) {
+			arrival := r.Timestamps[row]/nanosecondsPerMicrosecond + d.arrivalLags[index]
+			r.pushes = append(r.pushes, push{arrival, uint64(d.origins[index])})
 		}
-		b.pushIndexes[row] = current
 	}
 }

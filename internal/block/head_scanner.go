@@ -25,7 +25,7 @@ type ScannedBlock struct {
 // HeadScanner reads the heads of sources one after another. It builds no entries and merges nothing, so it visits every
 // copy of an entry. FindSuspects then names the few blocks that Merge must compare to find the duplicates.
 type HeadScanner struct {
-	scanner      *scanner
+	scanner      *Scanner
 	tracksCopies bool
 	sourceCount  int
 	// hashes has an element for each visited entry. Those of blocks[i] end at blockEnds[i].
@@ -43,7 +43,7 @@ var headScanners = sync.Pool{New: func() any { return new(HeadScanner) }}
 // Close.
 func NewHeadScanner(options ScanOptions, tracksCopies bool) *HeadScanner {
 	h := headScanners.Get().(*HeadScanner)
-	h.scanner, h.tracksCopies, h.sourceCount = newScanner(options), tracksCopies, 0
+	h.scanner, h.tracksCopies, h.sourceCount = NewScanner(options.withSizesOnly()), tracksCopies, 0
 	h.hashes, h.blocks, h.blockEnds = h.hashes[:0], h.blocks[:0], h.blockEnds[:0]
 	return h
 }
@@ -53,7 +53,7 @@ func (h *HeadScanner) Stats() Stats { return h.scanner.stats }
 
 // Close releases h, which must not be used again.
 func (h *HeadScanner) Close() {
-	h.scanner.release()
+	h.scanner.Close()
 	h.scanner = nil
 	headScanners.Put(h)
 }
@@ -62,13 +62,13 @@ func (h *HeadScanner) Close() {
 // during the call.
 func (h *HeadScanner) Scan(source Source, visit func(Columns) error) error {
 	h.sourceCount++
-	return h.scanner.visitBlocks(source, func(b *decodedBlock) error {
+	return h.scanner.visitBlocks(source, func(b *Rows) error {
 		timeRange := model.EmptyTimeRange
-		for _, rows := range b.spans {
+		for _, rows := range b.Spans {
 			timeRange = timeRange.Union(b.getTimeRange(rows))
 			err := visit(Columns{
-				Key: b.getKey(rows), Timestamps: b.timestamps[rows.from:rows.to], Levels: b.levels[rows.from:rows.to],
-				HasMetadata: b.hasMetadata(rows),
+				Key: b.GetKey(rows.Stream), Timestamps: b.Timestamps[rows.From:rows.To], Levels: b.Levels[rows.From:rows.To],
+				HasMetadata: b.HasMetadata(),
 			})
 			if err == nil && h.tracksCopies {
 				err = h.appendHashes(b, rows)
@@ -78,7 +78,7 @@ func (h *HeadScanner) Scan(source Source, visit func(Columns) error) error {
 			}
 		}
 		if h.tracksCopies {
-			h.blocks = append(h.blocks, ScannedBlock{Source: h.sourceCount - 1, Block: b.index, TimeRange: timeRange})
+			h.blocks = append(h.blocks, ScannedBlock{Source: h.sourceCount - 1, Block: b.Block, TimeRange: timeRange})
 			h.blockEnds = append(h.blockEnds, len(h.hashes))
 		}
 		return nil

@@ -210,7 +210,7 @@ func writeTestObject(t testing.TB, options WriterOptions, runs []model.Run) *tes
 func finishTestObject(t testing.TB, writer *ObjectWriter) *testObject {
 	info, err := writer.EndSection("tenant")
 	requireNoError(t, err)
-	object := &testObject{section: info.Section, index: &Index{termOffsets: []uint32{0}}}
+	object := &testObject{section: info.Section, index: new(Index)}
 	object.data, _, err = writer.Finish()
 	requireNoError(t, err)
 	if info.Section.EntryCount > 0 {
@@ -248,3 +248,5 @@ func forEachSeed(t *testing.T, seedCount int, check func(*testing.T, *rand.Rand)
 		}
 	}
 }
+
+func (o *testObject) getBytes(extent Extent) []byte { return o.data[extent.Offset:extent.getEnd()] }

@@ -1,53 +1,69 @@
 package block
 
 import (
-	"encoding/binary"
 	"fmt"
-	"iter"
 	"math"
+	"slices"
 	"unsafe"
 
 	"ringlog/internal/block/frame"
+	"ringlog/internal/envelope"
 	"ringlog/internal/model"
 )
 
-// Index is the label index of a section. It is immutable.
+// The columns that describe the blocks of a section.
+const (
+	columnMinTimestamp = iota
+	columnTimeSpan
+	columnEntryCount
+	columnRawBytes
+	blockColumnCount
+)
+
+// Index lists the blocks of a section and their labels. It is immutable.
+//
+// Labels such as pod have about as many values as the section has streams, and few queries select by them. Their terms
+// are stored apart, in the postings frame, so that opening a section reads and decodes little.
 type Index struct {
 	blocks       []Info
 	boundaryKeys frame.Strings
-	names        frame.Strings
-	// Name i has the terms from termOffsets[i] to termOffsets[i+1], sorted by value. The term with the empty value
-	// lists the blocks in which every stream has the name.
-	termOffsets []uint32
-	values      frame.Strings
-	// Term i has the postings from postingOffsets[i] to postingOffsets[i+1].
-	postingOffsets []uint32
-	postings       []byte
+	// terms has every label name. largeTerms is the content of the postings frame, or nil until WithPostings.
+	terms          termTable
+	largeTerms     *termTable
+	postingsExtent Extent
+	postingsSeed   uint32
 }
 
-// GetIndexExtent returns the location of the label index of section in its object.
+// GetIndexExtent returns the location of the index of section in its object.
 func GetIndexExtent(section model.Section) Extent {
 	return Extent{section.Offset + section.Length - section.IndexLength, section.IndexLength}
 }
 
-// ReadIndex reads the label index of section with one call of read, and parses it.
+// ReadIndex reads and parses the index of section with its postings frame.
 func ReadIndex(section model.Section, read ReadFunc) (*Index, error) {
 	data, err := readIndexBytes(section, read)
 	if err != nil {
 		return nil, err
 	}
-	return ParseIndex(section, data)
+	x, err := ParseIndex(section, data)
+	if err != nil || x.postingsExtent.Length == 0 {
+		return x, err
+	}
+	data = make([]byte, x.postingsExtent.Length)
+	if err := read(x.postingsExtent.Offset, data); err != nil {
+		return nil, err
+	}
+	return x.WithPostings(data)
 }
 
-// ReadBlockList is ReadIndex followed by GetBlocks, but does not decompress the label values, which may be large.
+// ReadBlockList is ReadIndex followed by GetBlocks, but calls read once and does not decode the labels.
 func ReadBlockList(section model.Section, read ReadFunc) ([]Info, error) {
 	data, err := readIndexBytes(section, read)
 	if err != nil {
 		return nil, err
 	}
 	x, decoder := new(Index), new(frame.Decoder)
-	decoder.Begin(data)
-	x.readBlocks(decoder, section)
+	x.readBlocks(decoder, section, data)
 	if err := decoder.Err(); err != nil {
 		return nil, newIndexError(section, err)
 	}
@@ -60,27 +76,71 @@ func newIndexError(section model.Section, cause error) error {
 
 func readIndexBytes(section model.Section, read ReadFunc) ([]byte, error) {
 	if section.IndexLength < 0 || section.IndexLength > section.Length {
-		return nil, fmt.Errorf("%w: section of %d bytes has an index of %d bytes", ErrCorrupt, section.Length, section.IndexLength)
+		return nil, newCorruptionError("section of %d bytes has an index of %d bytes", section.Length, section.IndexLength)
 	}
 	data := make([]byte, section.IndexLength)
 	return data, read(GetIndexExtent(section).Offset, data)
 }
 
-// ParseIndex parses data, which is the label index of section. The result does not alias data.
+// ParseIndex parses data, which is the index of section. Its checksum is valid only for section.Tenant. The result
+// does not alias data.
 func ParseIndex(section model.Section, data []byte) (*Index, error) {
-	s := newScanner(ScanOptions{})
-	defer s.release()
+	s := NewScanner(ScanOptions{})
+	defer s.Close()
 	x, decoder := new(Index), &s.decoder.Decoder
-	decoder.Begin(data)
-	x.readBlocks(decoder, section)
-	x.readTerms(decoder)
+	x.readBlocks(decoder, section, data)
+	x.terms.read(decoder, len(x.blocks))
 	if err := decoder.End(); err != nil {
 		return nil, newIndexError(section, err)
 	}
 	return x, nil
 }
 
-func (x *Index) readBlocks(decoder *frame.Decoder, section model.Section) {
+// GetPostingsExtent returns the location of the postings frame in the object. Its length is 0 if there is none.
+func (x *Index) GetPostingsExtent() Extent { return x.postingsExtent }
+
+// WithPostings returns an index that also has the labels of the postings frame data, which it does not alias.
+func (x *Index) WithPostings(data []byte) (*Index, error) {
+	if x.postingsExtent.Length == 0 {
+		return x, nil
+	}
+	s := NewScanner(ScanOptions{})
+	defer s.Close()
+	complete := *x
+	complete.largeTerms = new(termTable)
+	s.decoder.BeginVersion(data, indexVersion, x.postingsSeed)
+	complete.largeTerms.read(&s.decoder.Decoder, len(x.blocks))
+	if err := s.decoder.End(); err != nil {
+		return nil, fmt.Errorf("postings at offset %d: %w", x.postingsExtent.Offset, err)
+	}
+	return &complete, nil
+}
+
+// getIndexSeed returns the checksum seed of the indexes of tenant.
+func getIndexSeed(tenant string) uint32 { return envelope.Checksum([]byte(tenant)) }
+
+// getBlockSeed returns the ChecksumSeed of the block with the given index in its section. It does not depend on the
+// section's offset, so a whole section can be copied to another object.
+func getBlockSeed(indexSeed uint32, index int, info *Info) uint32 {
+	seed := uint64(indexSeed)
+	for _, field := range [...]int64{int64(index), info.TimeRange.Min, info.TimeRange.Max, info.EntryCount, info.RawBytes} {
+		seed = (seed ^ uint64(field)) * mixMultiplier
+		seed ^= seed >> 32
+	}
+	return uint32(seed)
+}
+
+// getPostingsSeed returns the checksum seed of the postings frame of a section whose first block has firstBlockSeed.
+func getPostingsSeed(firstBlockSeed uint32) uint32 { return firstBlockSeed - 1 }
+
+// readBlocks starts to decode the index data, and stops before its terms.
+func (x *Index) readBlocks(decoder *frame.Decoder, section model.Section, data []byte) {
+	isVersion1 := len(data) > 0 && data[0] == version1
+	if isVersion1 {
+		decoder.Begin(data)
+	} else {
+		decoder.BeginVersion(data, indexVersion, getIndexSeed(section.Tenant))
+	}
 	dataBytes := section.Length - section.IndexLength
 	codec := Codec(decoder.ReadCount(math.MaxUint8))
 	count := decoder.ReadCount(int(dataBytes / (2 * frame.MinBytes)))
@@ -89,69 +149,80 @@ func (x *Index) readBlocks(decoder *frame.Decoder, section model.Section) {
 	for i := range columns {
 		columns[i] = decoder.ReadColumn(nil, count)
 	}
+	if count == 0 {
+		decoder.Failf("section has no block")
+	}
 	if decoder.Err() != nil {
 		return
 	}
 	x.blocks = make([]Info, count)
-	var bodyBytes, headBytes, entryCount int64
+	var entryCount int64
 	for i := range x.blocks {
 		minTimestamp := columns[columnMinTimestamp][i]
-		info := Info{
+		x.blocks[i] = Info{
 			FirstKey: x.boundaryKeys.Get(2 * i), LastKey: x.boundaryKeys.Get(2*i + 1),
 			TimeRange:  model.TimeRange{Min: minTimestamp, Max: minTimestamp + columns[columnTimeSpan][i]},
 			EntryCount: columns[columnEntryCount][i], RawBytes: columns[columnRawBytes][i], Codec: codec,
-			Head: Extent{section.Offset + headBytes, columns[columnHeadLength][i]},
-			Body: Extent{section.Offset + bodyBytes, columns[columnBodyLength][i]},
 		}
-		if min(info.Head.Length, info.Body.Length) < frame.MinBytes || max(info.Head.Length, info.Body.Length) > dataBytes {
-			decoder.Failf("block %d has a head of %d bytes and a body of %d bytes", i, info.Head.Length, info.Body.Length)
+		if count := x.blocks[i].EntryCount; count < 1 || count > maxBlockEntries {
+			decoder.Failf("block %d has %d entries", i, count)
 		}
-		x.blocks[i] = info
-		bodyBytes, headBytes, entryCount = bodyBytes+info.Body.Length, headBytes+info.Head.Length, entryCount+info.EntryCount
+		entryCount += x.blocks[i].EntryCount
 	}
-	if bodyBytes+headBytes != dataBytes || entryCount != section.EntryCount {
+	layout := sectionLayout{decoder: decoder, offset: section.Offset, end: section.Offset + dataBytes}
+	if isVersion1 {
+		layout.readVersion1Extents(x.blocks)
+	} else {
+		x.readExtents(&layout, getIndexSeed(section.Tenant))
+	}
+	if layout.offset != layout.end || entryCount != section.EntryCount {
 		decoder.Failf("blocks have %d bytes and %d entries, but the section has %d bytes and %d entries",
-			bodyBytes+headBytes, entryCount, dataBytes, section.EntryCount)
+			layout.offset-section.Offset, entryCount, dataBytes, section.EntryCount)
 	}
+}
+
+// sectionLayout assigns consecutive extents to the frames of a section.
+type sectionLayout struct {
+	decoder     *frame.Decoder
+	offset, end int64
+}
+
+func (l *sectionLayout) allocateExtent(length int64) Extent {
+	if length < 0 || length > l.end-l.offset {
+		l.decoder.Failf("frame of %d bytes at offset %d exceeds the section", length, l.offset)
+		return Extent{}
+	}
+	l.offset += length
+	return Extent{l.offset - length, length}
+}
+
+// readExtents reads the frame directory: the group and the lengths of each kind of frame.
+func (x *Index) readExtents(layout *sectionLayout, indexSeed uint32) {
+	decoder := layout.decoder
+	groups := decoder.ReadColumn(nil, decoder.ReadCount(int(frameKindCount)))
+	if len(groups) < int(plainFrameCount) {
+		decoder.Failf("frame directory has %d kinds, expected at least %d", len(groups), plainFrameCount)
+		return
+	}
+	extents := make([]Extent, len(x.blocks)*len(groups))
 	for i := range x.blocks {
-		x.blocks[i].Head.Offset += bodyBytes
+		x.blocks[i].Frames = slices.Clip(extents[i*len(groups):][:len(groups)])
+		x.blocks[i].ChecksumSeed = getBlockSeed(indexSeed, i, &x.blocks[i])
 	}
-}
-
-func (x *Index) readTerms(decoder *frame.Decoder) {
-	// Each name has a term and each term has a posting, so the size of the postings bounds both counts.
-	x.postings = decoder.ReadBytes(nil)
-	nameCount := decoder.ReadCount(len(x.postings))
-	decoder.ReadStrings(&x.names, nameCount)
-	x.termOffsets = decoder.ReadOffsets(nil, nameCount, len(x.postings))
-	termCount := int(x.termOffsets[nameCount])
-	decoder.ReadStrings(&x.values, termCount)
-	x.postingOffsets = decoder.ReadOffsets(nil, termCount, len(x.postings))
-	for term := 0; term < termCount && decoder.Err() == nil; term++ {
-		for block := range x.getPostings(term) {
-			if block >= len(x.blocks) {
-				decoder.Failf("term %d has an invalid posting", term)
-			}
+	var lengths []int64
+	for kind := range groups {
+		lengths = decoder.ReadColumn(lengths, len(x.blocks))
+		for i, length := range lengths {
+			x.blocks[i].Frames[kind].Length = length
 		}
 	}
-}
-
-// getPostings yields the blocks of a term in order. For an invalid posting it yields len(x.blocks) and stops.
-func (x *Index) getPostings(term int) iter.Seq[int] {
-	return func(yield func(int) bool) {
-		next := 0
-		for data := x.postings[x.postingOffsets[term]:x.postingOffsets[term+1]]; len(data) > 0; next++ {
-			gap, size := binary.Uvarint(data)
-			if size <= 0 || gap >= uint64(len(x.blocks)-next) {
-				yield(len(x.blocks))
-				return
-			}
-			next, data = next+int(gap), data[size:]
-			if !yield(next) {
-				return
-			}
+	for block, kind := range listFramesInOrder(groups, len(x.blocks)) {
+		if extent := &x.blocks[block].Frames[kind]; extent.Length != 0 {
+			*extent = layout.allocateExtent(extent.Length)
 		}
 	}
+	x.postingsExtent = layout.allocateExtent(int64(decoder.ReadCount(math.MaxInt32)))
+	x.postingsSeed = getPostingsSeed(x.blocks[0].ChecksumSeed)
 }
 
 // GetBlocks returns all blocks in order. The caller must not modify them.
@@ -159,19 +230,12 @@ func (x *Index) GetBlocks() []Info { return x.blocks }
 
 // GetMemoryBytes returns the approximate size of x in memory.
 func (x *Index) GetMemoryBytes() int {
-	const offsetBytes = 4
-	offsetCount := x.boundaryKeys.Len() + 2*x.names.Len() + 2*x.values.Len()
-	return int(unsafe.Sizeof(*x)) + len(x.blocks)*int(unsafe.Sizeof(Info{})) + offsetBytes*offsetCount +
-		x.boundaryKeys.Size() + x.names.Size() + x.values.Size() + len(x.postings)
+	size := int(unsafe.Sizeof(*x)) + x.boundaryKeys.Size() + x.terms.getMemoryBytes()
+	for i := range x.blocks {
+		size += int(unsafe.Sizeof(Info{})) + len(x.blocks[i].Frames)*int(unsafe.Sizeof(Extent{}))
+	}
+	if x.largeTerms != nil {
+		size += x.largeTerms.getMemoryBytes()
+	}
+	return size
 }
-
-// The columns that describe the blocks of a section.
-const (
-	columnMinTimestamp = iota
-	columnTimeSpan
-	columnEntryCount
-	columnRawBytes
-	columnHeadLength
-	columnBodyLength
-	blockColumnCount
-)

@@ -25,7 +25,7 @@ var (
 type indexBuilder struct {
 	// boundaryKeys holds the first and the last key of each block.
 	boundaryKeys frame.Strings
-	blockColumns [blockColumnCount][]int64
+	blockColumns [blockColumnCount + 2][]int64
 
 	names   []indexName
 	nameIDs map[string]uint32
@@ -97,10 +97,10 @@ func (x *indexBuilder) addBlock(info Info, keys *frame.Strings) {
 	}
 	x.boundaryKeys.Append(info.FirstKey)
 	x.boundaryKeys.Append(info.LastKey)
-	for column, value := range [blockColumnCount]int64{
+	for column, value := range [blockColumnCount + 2]int64{
 		columnMinTimestamp: info.TimeRange.Min, columnTimeSpan: info.TimeRange.Max - info.TimeRange.Min,
 		columnEntryCount: info.EntryCount, columnRawBytes: info.RawBytes,
-		columnHeadLength: info.Head.Length, columnBodyLength: info.Body.Length,
+		blockColumnCount: info.Head.Length, blockColumnCount + 1: info.Body.Length,
 	} {
 		x.blockColumns[column] = append(x.blockColumns[column], value)
 	}

@@ -14,14 +14,14 @@ const targetRunEntries = 1024
 // Iterator yields the merged entries of its sources as runs, in the order of key and model.CompareEntries. A stream
 // may span several consecutive runs.
 type Iterator struct {
-	scanner *scanner
+	scanner *Scanner
 	cursors []cursor
 	// active holds the cursors at the stream of run, by timestamp. waiting holds those at later streams, by key.
 	active, waiting cursorHeap
 	isStarted       bool
 	run             model.Run
 	// consumed holds blocks that no cursor is in, but to which run may still refer.
-	consumed []*decodedBlock
+	consumed []*Rows
 	ties     []tie
 	// stats is set by Close, which releases scanner.
 	stats Stats
@@ -35,9 +35,9 @@ type Iterator struct {
 // its entries is needed. Memory is one block for each source that overlaps the current position, plus the blocks
 // that hold the current timestamp of the current stream if several sources have it.
 func Merge(sources []Source, options ScanOptions) *Iterator {
-	it := &Iterator{scanner: newScanner(options), cursors: make([]cursor, len(sources))}
+	it := &Iterator{scanner: NewScanner(options), cursors: make([]cursor, len(sources))}
 	for i, source := range sources {
-		it.cursors[i].source = source
+		it.cursors[i] = cursor{source: source, frames: options.getMergeFrames()}
 	}
 	return it
 }
@@ -76,7 +76,7 @@ func (it *Iterator) Close() {
 	}
 	it.releaseConsumed()
 	stats := it.scanner.stats
-	it.scanner.release()
+	it.scanner.Close()
 	*it = Iterator{isStarted: true, stats: stats, err: it.err}
 }
 
@@ -154,7 +154,7 @@ func (it *Iterator) seekBlock(c *cursor, mustOpen bool) error {
 		if hasBlock, err := c.hasBlock(); !hasBlock {
 			return err
 		}
-		if info := c.source.getInfo(c.index); info != nil && !mustOpen {
+		if info := c.source.getInfo(c.index); info.FirstKey != nil && !mustOpen {
 			c.key, c.timestamp = info.FirstKey, info.TimeRange.Min
 			return nil
 		}
@@ -166,7 +166,7 @@ func (it *Iterator) seekBlock(c *cursor, mustOpen bool) error {
 		if err := it.scanner.filterRows(b); err != nil {
 			return err
 		}
-		if c.spans = b.spans; c.startSpan() {
+		if c.spans = b.Spans; c.startSpan() {
 			return nil
 		}
 		c.block = nil
@@ -211,8 +211,8 @@ func (it *Iterator) skipBlock(c *cursor) error {
 
 // skipRows moves the first active cursor to the given row of its span, or past the span if row is its end.
 func (it *Iterator) skipRows(c *cursor, row uint32) error {
-	if row < c.rows.to {
-		c.rows.from, c.timestamp = row, c.block.timestamps[row]
+	if row < c.rows.To {
+		c.rows.From, c.timestamp = row, c.block.Timestamps[row]
 		it.active.replaceTop(orderByTimestamp(c))
 		return nil
 	}
@@ -226,14 +226,14 @@ func (it *Iterator) skipRows(c *cursor, row uint32) error {
 // emitRows appends to the run the rows of the first active cursor that precede every other active cursor.
 func (it *Iterator) emitRows(c *cursor) error {
 	parts := it.scanner.options.getEntryParts()
-	if err := it.scanner.loadParts(c.block, parts); err != nil {
+	if err := c.block.Load(parts); err != nil {
 		return err
 	}
-	from, to := c.rows.from, min(c.rows.to, c.rows.from+targetRunEntries)
+	from, to := c.rows.From, min(c.rows.To, c.rows.From+targetRunEntries)
 	if len(it.active) > 1 {
 		end, nextTimestamp := to, it.active.getSecondRank()
 		to = from + 1
-		for to < end && c.block.timestamps[to] < nextTimestamp {
+		for to < end && c.block.Timestamps[to] < nextTimestamp {
 			to++
 		}
 	}

@@ -19,6 +19,9 @@ type WriterOptions struct {
 	// MinCopyBytes, if positive, makes WriteFrom copy each block that has at least this many raw bytes, was written
 	// with Codec and overlaps no other source, instead of recompressing it. Half of BlockBytes is a good value.
 	MinCopyBytes int64
+	// IsInterleaved stores the frames of each block together, so that a key range is one read, but heads cannot be read
+	// without the bodies between them.
+	IsInterleaved bool
 }
 
 // SectionInfo describes a section that was written.
@@ -112,18 +115,18 @@ func (w *ObjectWriter) flushBlock() {
 }
 
 // copyBlock appends the unopened block of c.
-func (w *ObjectWriter) copyBlock(s *scanner, c *cursor) error {
+func (w *ObjectWriter) copyBlock(s *Scanner, c *cursor) error {
 	w.flushBlock()
-	info, b := c.source.getInfo(c.index), newDecodedBlock(c.source, c.index)
+	info, b := c.source.getInfo(c.index), s.newRows(c.source, c.index)
 	defer b.release()
-	err := w.copyFrames(&s.decoder, b)
+	err := w.copyFrames(b)
 	if err == nil && bytes.Compare(info.FirstKey, w.builder.lastKey) < 0 {
 		err = fmt.Errorf("stream key %q precedes the previous key %q", info.FirstKey, w.builder.lastKey)
 	}
 	if err != nil {
 		return fmt.Errorf("copy of %s: %w", c.source.describeBlock(c.index), err)
 	}
-	w.addBlock(*info, &b.keys)
+	w.addBlock(*info, &s.decoder.keys)
 	w.builder.lastKey, w.builder.lastTimestamp = append(w.builder.lastKey[:0], info.LastKey...), info.TimeRange.Min
 	s.stats.BlocksCopied++
 	s.stats.LinesProcessed += info.EntryCount
@@ -132,21 +135,16 @@ func (w *ObjectWriter) copyBlock(s *scanner, c *cursor) error {
 }
 
 // copyFrames appends the head and the body of b. It verifies both checksums, but decompresses only b.keys.
-func (w *ObjectWriter) copyFrames(decoder *blockDecoder, b *decodedBlock) error {
-	head, err := b.source.readHead(b.index)
-	if err != nil {
+func (w *ObjectWriter) copyFrames(b *Rows) error {
+	if err := b.decodeKeys(); err != nil {
 		return err
 	}
-	w.heads = append(w.heads, head...)
-	if err := decoder.decodeKeys(b, head); err != nil {
+	if _, err := b.readFrame(frameLines); err != nil {
 		return err
 	}
-	body, err := b.source.readBody(b.index, true)
-	if err != nil {
-		return err
-	}
-	w.object = append(w.object, body...)
-	return frame.Verify(body)
+	w.heads = append(w.heads, b.source.getFrame(b.Block, frameHead)...)
+	w.object = append(w.object, b.source.getFrame(b.Block, frameLines)...)
+	return nil
 }
 
 func (w *ObjectWriter) addBlock(info Info, keys *frame.Strings) {

@@ -147,7 +147,7 @@ func TestSectionSourceCoalescesReads(t *testing.T) {
 		"heads only":     {blocks, headsOnly, 1 << 20, 1},
 		"no read-ahead":  {blocks, scanAll, 0, 2 * len(blocks)},
 		"bounded":        {blocks, scanAll, int(blocks[55].Body.Offset), 3},
-		"distant bodies": {[]Info{blocks[0], blocks[1], blocks[99]}, scanAll, 1 << 20, 3},
+		"distant bodies": {[]Info{blocks[0], blocks[1], blocks[99]}, scanAll, 1 << 20, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			object.reads = nil

@@ -2,7 +2,6 @@ package block
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 
 	"ringlog/internal/block/frame"
@@ -11,13 +10,28 @@ import (
 
 // VerifyRecord checks the structure and the checksums of a whole record. It decompresses nothing.
 func VerifyRecord(record []byte) error {
-	blocks, err := splitRecord(make([]recordBlock, 0, 4), record)
-	for index, frames := range blocks {
-		if err := errors.Join(frame.Verify(frames.head), frame.Verify(frames.body)); err != nil {
-			return fmt.Errorf("block %d of a record: %w", index, err)
-		}
+	source := recordSource{record: record}
+	blockCount, err := source.open(allFrames)
+	for index := 0; index < blockCount && err == nil; index++ {
+		err = verifyFrames(&source, index)
 	}
 	return err
+}
+
+// verifyFrames checks the checksums of a block whose frames are all fetched.
+func verifyFrames(source Source, index int) error {
+	info := source.getInfo(index)
+	frames := info.resolveFrames(allFrames)
+	if info.isVersion1() {
+		frames |= 1 << frameLines
+	}
+	for kind := range frames.all() {
+		version, seed := info.getFrameFormat(kind)
+		if _, err := frame.Open(source.getFrame(index, kind), version, seed); err != nil {
+			return fmt.Errorf("%s: %w", source.describeBlock(index), err)
+		}
+	}
+	return nil
 }
 
 // quarantineMarker takes the position of a section's index. It is not a valid frame, so readers report ErrCorrupt.

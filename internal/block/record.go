@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"ringlog/internal/block/frame"
 	"ringlog/internal/envelope"
@@ -55,64 +56,65 @@ func appendRecordBlock(dst []byte, b recordBlock) []byte {
 	return append(binary.AppendUvarint(dst, uint64(len(b.body))), b.body...)
 }
 
-// splitRecord appends the blocks of record to blocks.
-func splitRecord(blocks []recordBlock, record []byte) ([]recordBlock, error) {
-	if len(record) == 0 {
-		return nil, fmt.Errorf("%w: record is empty", ErrCorrupt)
-	}
-	if err := envelope.CheckVersion(int(record[0]), frame.Version); err != nil {
-		return nil, fmt.Errorf("record: %w", err)
-	}
-	for rest := record[1:]; len(rest) != 1 || rest[0] != recordEnd; {
-		var b recordBlock
-		b.head, rest = cutFrame(rest)
-		b.body, rest = cutFrame(rest)
-		if len(b.head) == 0 || len(rest) == 0 {
-			return nil, fmt.Errorf("%w: block %d of a record of %d bytes is truncated", ErrCorrupt, len(blocks), len(record))
-		}
-		blocks = append(blocks, b)
-	}
-	return blocks, nil
-}
-
-// cutFrame removes a length and that many bytes from data. If data is too short, both results are empty.
-func cutFrame(data []byte) (content, rest []byte) {
-	length, size := binary.Uvarint(data)
-	if size <= 0 || length > uint64(len(data)-size) {
-		return nil, nil
-	}
-	return data[size:][:length], data[size:][length:]
-}
-
 type recordSource struct {
 	record []byte
-	blocks []recordBlock
-	// firstBlock is the memory of blocks for a record with one block.
-	firstBlock [1]recordBlock
+	blocks []Info
+	// extents is the memory of the Frames of blocks.
+	extents []Extent
 }
 
 // NewRecordSource returns a source for a record, which must not change while the source is in use.
 func NewRecordSource(record []byte) Source { return &recordSource{record: record} }
 
-func (s *recordSource) open() (blockCount int, err error) {
-	s.blocks, err = splitRecord(s.firstBlock[:0], s.record)
-	return len(s.blocks), err
+// open locates the frames of the record.
+func (s *recordSource) open(frameSet) (blockCount int, err error) {
+	if len(s.record) == 0 {
+		return 0, newCorruptionError("record is empty")
+	}
+	frameCount := int(plainFrameCount)
+	if s.record[0] == version1 {
+		frameCount = 2
+	} else if err := envelope.CheckVersion(int(s.record[0]), recordVersion); err != nil {
+		return 0, fmt.Errorf("record: %w", err)
+	}
+	s.blocks = s.blocks[:0]
+	s.extents = slices.Grow(s.extents[:0], frameCount)
+	for offset := 1; offset != len(s.record)-1 || s.record[offset] != recordEnd; {
+		for index := range frameCount {
+			length, size := binary.Uvarint(s.record[offset:])
+			if size <= 0 || length >= uint64(len(s.record)-offset-size) || index == 0 && length == 0 {
+				return 0, newCorruptionError("block %d of a record of %d bytes is truncated", len(s.blocks), len(s.record))
+			}
+			s.extents = append(s.extents, Extent{int64(offset + size), int64(length)})
+			offset += size + int(length)
+		}
+		info := Info{Frames: s.extents[len(s.extents)-frameCount:]}
+		if s.record[0] == version1 {
+			info = Info{Head: info.Frames[0], Body: info.Frames[1]}
+		}
+		s.blocks = append(s.blocks, info)
+	}
+	return len(s.blocks), nil
 }
 
-func (s *recordSource) getInfo(int) *Info                  { return nil }
-func (s *recordSource) readHead(index int) ([]byte, error) { return s.blocks[index].head, nil }
-func (s *recordSource) getSuccessor() (Source, error)      { return nil, nil }
-func (s *recordSource) close()                             {}
+func (s *recordSource) getInfo(index int) *Info       { return &s.blocks[index] }
+func (s *recordSource) getSuccessor() (Source, error) { return nil, nil }
+func (s *recordSource) close()                        {}
+
+func (s *recordSource) fetchFrames(index int, frames frameSet) error {
+	if frames == 1<<frameLines && !s.blocks[index].hasFrame(frameLines) {
+		return ErrNoBody
+	}
+	return nil
+}
+
+func (s *recordSource) getFrame(index int, kind frameKind) []byte {
+	extent := s.blocks[index].getExtent(kind)
+	return s.record[extent.Offset:extent.getEnd()]
+}
 
 func (s *recordSource) describeBlock(index int) string {
 	return fmt.Sprintf("block %d of a record", index)
-}
-
-func (s *recordSource) readBody(index int, _ bool) ([]byte, error) {
-	if len(s.blocks[index].body) == 0 {
-		return nil, ErrNoBody
-	}
-	return s.blocks[index].body, nil
 }
 
 // ReduceRecord appends to dst a record with those blocks of record that have an entry selected by the selector, the
@@ -137,21 +139,10 @@ func ReduceRecord(dst, record []byte, options ScanOptions) ([]byte, error) {
 
 // visitSelectedBlocks calls visit for each block that has a selected entry.
 func visitSelectedBlocks(record []byte, options ScanOptions, visit func(recordBlock)) error {
-	s, source := newScanner(options), &recordSource{record: record}
-	defer s.release()
-	if _, err := source.open(); err != nil {
-		return err
-	}
-	for index, frames := range source.blocks {
-		b, err := s.openBlock(source, index)
-		if err != nil {
-			return err
-		}
-		isSelected := len(b.spans) > 0
-		b.release()
-		if isSelected {
-			visit(frames)
-		}
-	}
-	return nil
+	s := NewScanner(options.withSizesOnly())
+	defer s.Close()
+	return s.ScanRecord(record, func(r *Rows) error {
+		visit(recordBlock{r.source.getFrame(r.Block, frameHead), r.source.getFrame(r.Block, frameLines)})
+		return nil
+	})
 }

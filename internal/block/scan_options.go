@@ -1,6 +1,7 @@
 package block
 
 import (
+	"ringlog/internal/block/shred"
 	"ringlog/internal/model"
 	"ringlog/internal/textsearch"
 )
@@ -11,7 +12,7 @@ type LineFilter interface {
 	// have no separator, and len(offsets) is len(keep)+1. An element of keep that is false on entry must stay false,
 	// and the bytes of its line are unspecified. The result for a line must depend only on its bytes.
 	FilterLines(lines []byte, offsets []uint32, keep []bool)
-	// Requirement is empty, or holds for exactly the lines that pass. It decides split lines without decoding them.
+	// Requirement is empty, or holds for exactly the lines that pass. It decides shredded lines without decoding them.
 	Requirement() textsearch.Requirement
 }
 
@@ -33,22 +34,75 @@ type ScanOptions struct {
 	SkipLines, SkipMetadata bool
 	// SkipIdentity leaves Arrival, Origin, Position and Occurrence 0. Order and deduplication do not change.
 	SkipIdentity bool
+	// MetadataEquals lets a Scanner skip each block in which one of these labels is neither a stream label nor metadata.
+	// It only saves work: the caller must drop the entries that lack a label.
+	MetadataEquals []model.Label
+	// NeedsSizes, NeedsFields and MetadataColumns predict that the visitor of a Scanner loads PartSizes, reads fields of
+	// the lines, or reads these metadata columns. Like the Skip fields, they choose the frames that a Scanner fetches in
+	// advance. Any other frame costs a round trip when it is needed.
+	NeedsSizes, NeedsFields bool
+	MetadataColumns         []string
 	// OnDuplicate, if not nil, is called with each copy that Merge drops, before Next returns the entry that it kept.
 	OnDuplicate func(key model.StreamKey, entry *model.Entry)
 }
 
 // getEntryParts returns the parts that returned entries include.
-func (o *ScanOptions) getEntryParts() (parts entryParts) {
+func (o *ScanOptions) getEntryParts() (parts Parts) {
 	if !o.SkipLines {
-		parts |= partLines
+		parts |= PartLines
 	}
 	if !o.SkipMetadata {
-		parts |= partMetadata
+		parts |= PartMetadata
 	}
 	if !o.SkipIdentity {
-		parts |= partIdentity
+		parts |= PartIdentity
 	}
 	return parts
+}
+
+// withSizesOnly returns the options that select the same streams and time range, and read only heads and sizes.
+func (o *ScanOptions) withSizesOnly() ScanOptions {
+	return ScanOptions{
+		Selector: o.Selector, KeyRange: o.KeyRange, TimeRange: o.TimeRange,
+		SkipLines: true, SkipMetadata: true, SkipIdentity: true, NeedsSizes: true,
+	}
+}
+
+// getRequirement returns the requirement of the line filter, or nil.
+func (o *ScanOptions) getRequirement() textsearch.Requirement {
+	if o.LineFilter == nil {
+		return nil
+	}
+	return o.LineFilter.Requirement()
+}
+
+// getVisitFrames returns the frames that a Scanner expects to read of a block that passed its prefilter.
+func (o *ScanOptions) getVisitFrames() frameSet {
+	frames := 1<<frameHead | o.getEntryParts().getFrames()
+	if o.NeedsSizes {
+		frames |= 1 << frameSizes
+	}
+	if o.LineFilter != nil {
+		frames |= 1 << frameLines
+		if len(o.getRequirement()) == 0 {
+			frames |= PartLines.getFrames()
+		}
+	}
+	if o.NeedsFields {
+		frames |= 1<<frameLines | frameSet(shred.FieldSections)<<firstLineFrame
+	}
+	if len(o.MetadataColumns) > 0 {
+		frames |= 1<<frameMetadata | frameSet(shred.FieldSections)<<firstMetadataFrame
+	}
+	return frames
+}
+
+// getMergeFrames returns the frames that Merge expects to read of a block.
+func (o *ScanOptions) getMergeFrames() frameSet {
+	if o.NeedsBodies() {
+		return allFrames
+	}
+	return headFrames
 }
 
 // NeedsBodies reports whether a scan with these options reads the body of each block that has a selected entry.
@@ -58,7 +112,7 @@ func (o *ScanOptions) NeedsBodies() bool {
 
 // selectsAll reports whether the options select every field of every entry of a block.
 func (o *ScanOptions) selectsAll(info *Info) bool {
-	return len(o.Selector) == 0 && o.LineFilter == nil && o.getEntryParts() == bodyParts|partIdentity &&
+	return len(o.Selector) == 0 && o.LineFilter == nil && o.getEntryParts() == bodyParts|PartIdentity &&
 		o.TimeRange.ContainsRange(info.TimeRange) &&
 		o.KeyRange.Contains(info.FirstKey) && o.KeyRange.Contains(info.LastKey)
 }

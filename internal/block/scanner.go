@@ -2,58 +2,112 @@ package block
 
 import (
 	"bytes"
-	"fmt"
+	"sort"
 	"sync"
 
 	"ringlog/internal/block/frame"
-	"ringlog/internal/block/split"
+	"ringlog/internal/block/shred"
 	"ringlog/internal/model"
 )
 
-// scanner decodes blocks and selects their rows.
-type scanner struct {
+// Scanner decodes blocks and selects their rows. It merges nothing, so it visits every copy of an entry.
+type Scanner struct {
 	options ScanOptions
 	stats   Stats
 	decoder blockDecoder
-	// lastMatches holds the last result of each matcher. Adjacent streams share most label values.
-	lastMatches []matchResult
-	// keep and proven back the fields of a split.Selection. spans is a scratch buffer.
-	keep, proven []bool
-	spans        []span
+	// current is the block whose frames were read last. The frames of other blocks may have been overwritten, so
+	// lineReader and metadataReader can be open only for this one.
+	current                    *Rows
+	lineReader, metadataReader shredReader
+	prefilter                  prefilter
+	record                     recordSource
+
+	// The other fields are scratch buffers.
+	labelColumn                Column
+	keep, decodedRows, isMatch []bool
+	spans                      []Span
+	streams, rows, offsets     []uint32
+	key                        []byte
+	values                     []shred.Values
 }
 
-type matchResult struct {
-	value            []byte
-	isKnown, isMatch bool
-}
+var scanners = sync.Pool{New: func() any { return new(Scanner) }}
 
-var scanners = sync.Pool{New: func() any { return new(scanner) }}
-
-func newScanner(options ScanOptions) *scanner {
-	s := scanners.Get().(*scanner)
-	s.options, s.stats, s.lastMatches = options, Stats{}, frame.Resize(s.lastMatches, len(options.Selector))
-	for i := range s.lastMatches {
-		s.lastMatches[i].isKnown = false
-	}
+// NewScanner returns a scanner of the entries that options select. The caller must call Close.
+func NewScanner(options ScanOptions) *Scanner {
+	s := scanners.Get().(*Scanner)
+	s.options = options
+	s.stats = Stats{}
+	s.prefilter.isPrepared = false
 	return s
 }
 
-func (s *scanner) release() {
+// Stats returns the work done so far.
+func (s *Scanner) Stats() Stats { return s.stats }
+
+// Close releases s, which must not be used again.
+func (s *Scanner) Close() {
 	s.options = ScanOptions{}
+	s.record.record = nil
+	s.setCurrent(nil)
 	s.decoder.Resume(nil) // Drops the reference to the last frame.
 	scanners.Put(s)
 }
 
-func (s *scanner) matchesStream(key model.StreamKey) bool {
-	if !s.options.KeyRange.Contains(key) {
-		return false
+func (s *Scanner) setCurrent(block *Rows) {
+	if s.current != block {
+		s.current = block
+		s.lineReader.block, s.metadataReader.block = nil, nil
 	}
-	for i := range s.options.Selector {
-		matcher, last := &s.options.Selector[i], &s.lastMatches[i]
-		if value := key.Get(matcher.Name); !last.isKnown || !bytes.Equal(value, last.value) {
-			*last = matchResult{append(last.value[:0], value...), true, matcher.Matches(value)}
+}
+
+// getValueBuffers returns count scratch buffers.
+func (s *Scanner) getValueBuffers(count int) []shred.Values {
+	for len(s.values) < count {
+		s.values = append(s.values, shred.Values{})
+	}
+	return s.values[:count]
+}
+
+// ScanRecord calls visit for each block of record that has a selected row, until visit returns an error.
+func (s *Scanner) ScanRecord(record []byte, visit func(*Rows) error) error {
+	s.record.record = record
+	blockCount, err := s.record.open(allFrames)
+	for index := 0; index < blockCount && err == nil; index++ {
+		err = s.visitBlock(&s.record, index, nil, visit)
+	}
+	return err
+}
+
+// visitBlock calls visit if the block has a selected row. matches is the result of the line filter, if it is known.
+func (s *Scanner) visitBlock(source Source, index int, matches []bool, visit func(*Rows) error) error {
+	block, err := s.openBlock(source, index)
+	if err != nil {
+		return err
+	}
+	defer block.release()
+	if len(block.Spans) == 0 || !block.mayHaveLabels(s.options.MetadataEquals) {
+		return nil
+	}
+	if matches != nil {
+		block.KeepRows(matches)
+	} else if err := s.filterRows(block); err != nil {
+		return err
+	}
+	if len(block.Spans) == 0 {
+		return nil
+	}
+	return visit(block)
+}
+
+// mayHaveLabels returns false if the head shows that one of labels is neither a stream label nor metadata.
+func (r *Rows) mayHaveLabels(labels []model.Label) bool {
+	for _, label := range labels {
+		isPossible := label.Value == "" || r.MayHaveMetadata(label.Name)
+		for stored := range r.keys.getLabels(label.Name) {
+			isPossible = isPossible || string(stored.value) == label.Value
 		}
-		if !last.isMatch {
+		if !isPossible {
 			return false
 		}
 	}
@@ -61,88 +115,94 @@ func (s *scanner) matchesStream(key model.StreamKey) bool {
 }
 
 // openBlock decodes the head of a block and selects its rows by stream and time. The caller releases the block.
-func (s *scanner) openBlock(source Source, index int) (*decodedBlock, error) {
-	b := newDecodedBlock(source, index)
-	head, err := source.readHead(index)
-	if err == nil {
-		err = s.selectRows(b, head)
+func (s *Scanner) openBlock(source Source, index int) (*Rows, error) {
+	block := s.newRows(source, index)
+	if err := block.explainError(s.selectRows(block)); err != nil {
+		block.release()
+		return nil, err
 	}
-	if err != nil {
-		b.release()
-		return nil, fmt.Errorf("head of %s: %w", source.describeBlock(index), err)
-	}
-	return b, nil
+	return block, nil
 }
 
-func (s *scanner) selectRows(b *decodedBlock, head []byte) error {
+func (s *Scanner) selectRows(r *Rows) error {
 	s.stats.HeadsDecoded++
-	if err := s.decoder.decodeKeys(b, head); err != nil {
+	if err := r.decodeKeys(); err != nil {
 		return err
 	}
-	s.spans = s.spans[:0]
-	for stream := range b.keys.Len() {
-		if s.matchesStream(b.keys.Get(stream)) {
-			s.spans = append(s.spans, span{stream: uint32(stream)})
-		}
-	}
-	if len(s.spans) == 0 {
+	s.selectStreams(&r.keys)
+	if len(s.streams) == 0 {
 		return nil
 	}
-	if err := s.decoder.decodeColumns(b); err != nil {
+	if err := r.decodeColumns(); err != nil {
 		return err
 	}
 	timeRange := s.options.TimeRange
-	for _, rows := range s.spans {
-		rows.from, rows.to = b.streamOffsets[rows.stream], b.streamOffsets[rows.stream+1]
-		if b.timestamps[rows.to-1] > timeRange.Max {
-			rows.to = b.findRow(rows, timeRange.Max+1)
+	var rowCount int64
+	for _, stream := range s.streams {
+		span := Span{stream, r.streamOffsets[stream], r.streamOffsets[stream+1]}
+		if r.Timestamps[span.To-1] > timeRange.Max {
+			span.To = r.findRow(span, timeRange.Max+1)
 		}
-		if b.timestamps[rows.from] < timeRange.Min {
-			rows.from = b.findRow(rows, timeRange.Min)
+		if r.Timestamps[span.From] < timeRange.Min {
+			span.From = r.findRow(span, timeRange.Min)
 		}
-		if rows.from < rows.to {
-			b.spans = append(b.spans, rows)
-			s.stats.LinesProcessed += int64(rows.to - rows.from)
-			s.stats.BytesProcessed += b.countRawBytes(rows)
+		if span.From < span.To {
+			r.Spans = append(r.Spans, span)
+			rowCount += int64(span.To - span.From)
 		}
 	}
+	s.stats.LinesProcessed += rowCount
+	s.stats.BytesProcessed += r.rawBytes * rowCount / int64(len(r.Timestamps))
 	return nil
 }
 
-// loadParts decodes those of the given parts that are not loaded yet, at least for the rows of b.spans.
-func (s *scanner) loadParts(b *decodedBlock, parts entryParts) error {
-	if parts &^= b.loaded; parts == 0 {
-		return nil
+// selectStreams sets s.streams to the streams of keys that the key range and the selector select.
+func (s *Scanner) selectStreams(keys *keyTable) {
+	from, to := 0, keys.streamCount
+	if bound := s.options.KeyRange.From; len(bound) > 0 {
+		from = s.findStream(keys, bound)
 	}
-	b.loaded |= parts // An error ends the scan.
-	if parts&partIdentity != 0 {
-		if err := s.decoder.decodeIdentity(b); err != nil {
-			return fmt.Errorf("head of %s: %w", b.source.describeBlock(b.index), err)
+	if bound := s.options.KeyRange.To; len(bound) > 0 {
+		to = s.findStream(keys, bound)
+	}
+	s.streams = frame.Resize(s.streams, max(to-from, 0))
+	for index := range s.streams {
+		s.streams[index] = uint32(from + index)
+	}
+	for index := 0; index < len(s.options.Selector) && len(s.streams) > 0; index++ {
+		s.applyMatcher(keys, &s.options.Selector[index])
+	}
+}
+
+// findStream returns the number of keys that precede bound.
+func (s *Scanner) findStream(keys *keyTable, bound model.StreamKey) int {
+	return sort.Search(keys.streamCount, func(stream int) bool {
+		s.key = keys.appendKey(s.key[:0], stream)
+		return bytes.Compare(s.key, bound) >= 0
+	})
+}
+
+// applyMatcher removes the streams that do not satisfy matcher from s.streams.
+func (s *Scanner) applyMatcher(keys *keyTable, matcher *model.Matcher) {
+	column := &s.labelColumn
+	keys.fillLabelColumn(column, matcher.Name)
+	s.isMatch = frame.Resize(s.isMatch, column.Values.Len())
+	for code := range s.isMatch {
+		s.isMatch[code] = matcher.Matches(column.Values.Get(code))
+	}
+	kept := s.streams[:0]
+	for _, stream := range s.streams {
+		if s.isMatch[column.Codes[stream]] {
+			kept = append(kept, stream)
 		}
 	}
-	if parts&b.getStoredParts() == 0 {
-		return nil
-	}
-	s.keep = b.markRows(s.keep)
-	return s.loadBody(b, parts, split.Selection{Keep: s.keep})
+	s.streams = kept
 }
 
-func (s *scanner) loadBody(b *decodedBlock, parts entryParts, selection split.Selection) error {
-	s.stats.BodiesDecoded++
-	body, err := b.source.readBody(b.index, s.options.NeedsBodies())
-	if err == nil {
-		err = s.decoder.decodeBody(b, body, parts, selection)
-	}
-	if err != nil {
-		return fmt.Errorf("body of %s: %w", b.source.describeBlock(b.index), err)
-	}
-	return nil
-}
-
-// visitBlocks calls visit with each block of source, with its rows selected by stream and time, and closes source.
-func (s *scanner) visitBlocks(source Source, visit func(*decodedBlock) error) error {
-	defer source.close()
-	var c cursor
+// visitBlocks calls visit with each block of source that has a row selected by stream and time, and closes source.
+func (s *Scanner) visitBlocks(source Source, visit func(*Rows) error) error {
+	c := cursor{frames: s.options.getVisitFrames()}
+	defer func() { c.source.close() }()
 	if err := c.openSource(source); err != nil {
 		return err
 	}
@@ -150,13 +210,7 @@ func (s *scanner) visitBlocks(source Source, visit func(*decodedBlock) error) er
 		if hasBlock, err := c.hasBlock(); !hasBlock {
 			return err
 		}
-		b, err := s.openBlock(c.source, c.index)
-		if err != nil {
-			return err
-		}
-		err = visit(b)
-		b.release()
-		if err != nil {
+		if err := s.visitBlock(c.source, c.index, nil, visit); err != nil {
 			return err
 		}
 	}

@@ -3,14 +3,12 @@ package block
 import (
 	"cmp"
 	"fmt"
-
-	"ringlog/internal/block/frame"
 )
 
-// maxGapBytes is the largest unneeded range that is read to join two needed ranges into one request.
-const maxGapBytes = 128 << 10
+// batchBytes is the size of the frames that a Scanner or the result of NewRefSource fetches at once.
+const batchBytes = 8 << 20
 
-// SectionSource reads blocks of a section, and coalesces the reads of nearby heads and of nearby bodies.
+// SectionSource reads blocks of a section, several in each round trip.
 type SectionSource struct {
 	// Name, if set, names the object in errors.
 	Name string
@@ -18,61 +16,91 @@ type SectionSource struct {
 	// one, or nil. A chain of sections takes the memory of one.
 	Next func() (*SectionSource, error)
 
-	blocks         []Info
-	read           ReadFunc
-	readAheadBytes int64
-	heads, bodies  window
-	// getExtent, if not nil, replaces read and the windows.
-	getExtent func(Extent) ([]byte, error)
+	frameBuffer
+	// order holds the index of each block.
+	order    []int
+	expected frameSet
+	// isInMemory means that fetching a frame takes no round trip.
+	isInMemory bool
 }
 
-// window is a buffered range of an object.
-type window struct {
-	offset int64
-	data   []byte
-}
-
-// get returns the bytes of extent, or nil if the window does not hold them.
-func (w *window) get(extent Extent) []byte {
-	if extent.Offset < w.offset || extent.getEnd() > w.offset+int64(len(w.data)) {
-		return nil
+// NewRefSource returns a source for refs, which are a subsequence of the blocks of one Index. It holds up to 8 MiB of
+// frames, or those of one block if that is more.
+func NewRefSource(refs []Ref, fetch FetchFunc) *SectionSource {
+	s := newSectionSource(len(refs), fetch, batchBytes)
+	for index, ref := range refs {
+		s.blocks[index].Ref = ref
 	}
-	return w.data[extent.Offset-w.offset:][:extent.Length]
+	return s
 }
 
-// NewSectionSource returns a source for blocks, which are a subsequence of the blocks of one Index. One call of read
-// requests at most readAheadBytes, or one head or body if that is larger. The source buffers two such reads.
+// NewSectionSource is NewRefSource for an object that read reads. It holds up to readAheadBytes of frames, and one call
+// of read requests at most that many bytes, or one frame if that is larger.
 func NewSectionSource(blocks []Info, read ReadFunc, readAheadBytes int) *SectionSource {
-	return &SectionSource{blocks: blocks, read: read, readAheadBytes: int64(readAheadBytes)}
+	fetch := newJoiningFetchFunc(func(string) ReadFunc { return read }, int64(readAheadBytes))
+	s := newSectionSource(len(blocks), fetch, int64(readAheadBytes))
+	for index := range blocks {
+		s.blocks[index].Info = &blocks[index]
+	}
+	return s
 }
 
-// NewMemorySource is NewSectionSource for blocks that are in memory. getExtent returns a head or a body, which the
-// source neither copies nor modifies.
+func newSectionSource(blockCount int, fetch FetchFunc, capacity int64) *SectionSource {
+	s := &SectionSource{
+		frameBuffer: frameBuffer{fetch: fetch, capacity: capacity, blocks: make([]bufferedBlock, blockCount)},
+		order:       make([]int, blockCount),
+	}
+	for index := range s.order {
+		s.order[index] = index
+	}
+	return s
+}
+
+// NewMemorySource is NewSectionSource for blocks that are in memory. getExtent returns a frame.
 func NewMemorySource(blocks []Info, getExtent func(Extent) ([]byte, error)) *SectionSource {
-	return &SectionSource{blocks: blocks, getExtent: getExtent}
+	s := NewSectionSource(blocks, func(offset int64, dst []byte) error {
+		data, err := getExtent(Extent{offset, int64(len(dst))})
+		copy(dst, data)
+		return err
+	}, 0)
+	s.isInMemory = true
+	return s
 }
 
-// Prefetch makes the first read of heads and, if withBodies is set, of bodies. It is optional: Merge reads its
+// SetReadAhead replaces the limit on the size of the frames that s holds.
+func (s *SectionSource) SetReadAhead(size int64) { s.capacity = size }
+
+// Prefetch makes the first read of heads or, if withBodies is set, of whole blocks. It is optional: Merge reads its
 // sources one after another, so a caller hides latency by first calling Prefetch on all of them concurrently.
 func (s *SectionSource) Prefetch(withBodies bool) error {
-	if len(s.blocks) == 0 {
+	switch {
+	case len(s.blocks) == 0:
 		return nil
+	case withBodies:
+		return s.prefetch(s.order, allFrames)
 	}
-	if withBodies {
-		if _, err := s.readBody(0, true); err != nil {
-			return err
-		}
-	}
-	_, err := s.readHead(0)
-	return err
+	return s.prefetch(s.order, headFrames)
 }
 
-func (s *SectionSource) open() (int, error)      { return len(s.blocks), nil }
-func (s *SectionSource) getInfo(index int) *Info { return &s.blocks[index] }
-func (s *SectionSource) close()                  { s.heads, s.bodies = window{}, window{} }
+func (s *SectionSource) open(expected frameSet) (int, error) {
+	if !s.isInMemory {
+		s.expected = expected
+	}
+	return len(s.blocks), nil
+}
+
+// fetchFrames reads ahead when a head is needed. That starts the use of a block, so no other frame is in use.
+func (s *SectionSource) fetchFrames(index int, frames frameSet) error {
+	if frames&(1<<frameHead) != 0 {
+		return s.prefetch(s.order[index:], frames|s.expected)
+	}
+	return s.addFrames(s.order[index:index+1], frames)
+}
 
 func (s *SectionSource) describeBlock(index int) string {
-	return fmt.Sprintf("the block at offset %d of %s", s.blocks[index].Body.Offset, cmp.Or(s.Name, "an object"))
+	block := &s.blocks[index]
+	return fmt.Sprintf("the block with its head at offset %d of %s",
+		block.Info.getExtent(frameHead).Offset, cmp.Or(s.Name, block.Object, "an object"))
 }
 
 func (s *SectionSource) getSuccessor() (Source, error) {
@@ -84,65 +112,4 @@ func (s *SectionSource) getSuccessor() (Source, error) {
 		return nil, err
 	}
 	return next, err
-}
-
-func (s *SectionSource) readHead(index int) ([]byte, error) {
-	if head := s.bodies.get(s.blocks[index].Head); head != nil {
-		return head, nil
-	}
-	return s.readExtent(&s.heads, s.blocks[index].Head, func(extent *Extent) { s.extendOverHeads(extent, index+1) })
-}
-
-func (s *SectionSource) readBody(index int, readAhead bool) ([]byte, error) {
-	return s.readExtent(&s.bodies, s.blocks[index].Body, func(extent *Extent) {
-		if !readAhead {
-			return
-		}
-		for i := index + 1; i < len(s.blocks); i++ {
-			if !s.extend(extent, s.blocks[i].Body) {
-				return
-			}
-		}
-		// The heads follow the bodies, so a small section needs only one read.
-		if len(s.heads.data) == 0 {
-			s.extendOverHeads(extent, 0)
-		}
-	})
-}
-
-// extendOverHeads grows extent over as many heads as it can, starting with that of the block firstIndex.
-func (s *SectionSource) extendOverHeads(extent *Extent, firstIndex int) {
-	for i := firstIndex; i < len(s.blocks); i++ {
-		if !s.extend(extent, s.blocks[i].Head) {
-			return
-		}
-	}
-}
-
-// extend grows extent to the end of next, unless the gap or the result would be too large.
-func (s *SectionSource) extend(extent *Extent, next Extent) bool {
-	gap, length := next.Offset-extent.getEnd(), next.getEnd()-extent.Offset
-	if gap < 0 || gap > maxGapBytes || length > s.readAheadBytes {
-		return false
-	}
-	extent.Length = length
-	return true
-}
-
-// readExtent returns the bytes of needed. If buffer does not hold them, it reads the range that planRead grows.
-func (s *SectionSource) readExtent(buffer *window, needed Extent, planRead func(*Extent)) ([]byte, error) {
-	if s.getExtent != nil {
-		return s.getExtent(needed)
-	}
-	if data := buffer.get(needed); data != nil {
-		return data, nil
-	}
-	extent := needed
-	planRead(&extent)
-	buffer.offset, buffer.data = extent.Offset, frame.Resize(buffer.data, int(extent.Length))
-	if err := s.read(extent.Offset, buffer.data); err != nil {
-		buffer.data = buffer.data[:0]
-		return nil, err
-	}
-	return buffer.data[:needed.Length], nil
 }

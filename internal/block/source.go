@@ -8,14 +8,14 @@ import (
 // Source is a sorted sequence of blocks without duplicate entries: a record, or blocks of one section. It serves one
 // call of Merge or VisitStreams.
 type Source interface {
-	// open returns the number of blocks.
-	open() (int, error)
-	// getInfo returns the summary of a block, or nil if it is known only from the head.
+	// open returns the number of blocks. The caller expects to read the given frames of each.
+	open(expected frameSet) (int, error)
+	// getInfo locates a block. For a record it has no keys, time range or counts.
 	getInfo(index int) *Info
-	// readHead and readBody return a frame, which is valid until the next read. readAhead predicts that the bodies
-	// of the next blocks will be read too.
-	readHead(index int) ([]byte, error)
-	readBody(index int, readAhead bool) ([]byte, error)
+	// fetchFrames makes frames of a block available in one round trip.
+	fetchFrames(index int, frames frameSet) error
+	// getFrame returns a fetched frame, unverified. It is valid until fetchFrames is called for another block.
+	getFrame(index int, kind frameKind) []byte
 	describeBlock(index int) string
 	// getSuccessor returns the source whose blocks follow the last block of this one, or nil.
 	getSuccessor() (Source, error)

@@ -31,24 +31,27 @@ func (i Intervals) GetIndex(timestamp int64) uint64 {
 // key range and the time range of options, until visit returns an error. It reads only heads. A stream that spans
 // blocks or intervals is visited once for each, and the key is valid only during the call.
 func VisitStreams(source Source, options ScanOptions, intervals Intervals, visit func(StreamStats) error) error {
-	s := newScanner(options)
-	defer s.release()
-	return s.visitBlocks(source, func(b *decodedBlock) error { return visitBlockStreams(b, intervals, visit) })
+	s := NewScanner(options.withSizesOnly())
+	defer s.Close()
+	return s.visitBlocks(source, func(b *Rows) error { return visitBlockStreams(b, intervals, visit) })
 }
 
-func visitBlockStreams(b *decodedBlock, intervals Intervals, visit func(StreamStats) error) error {
-	for _, remaining := range b.spans {
-		for remaining.from < remaining.to {
+func visitBlockStreams(b *Rows, intervals Intervals, visit func(StreamStats) error) error {
+	if err := b.Load(PartSizes); err != nil {
+		return err
+	}
+	for _, remaining := range b.Spans {
+		for remaining.From < remaining.To {
 			rows := remaining
-			rows.to = rows.from + uint32(intervals.countFirstInterval(b.timestamps[rows.from:rows.to]))
+			rows.To = rows.From + uint32(intervals.countFirstInterval(b.Timestamps[rows.From:rows.To]))
 			err := visit(StreamStats{
-				Key: b.getKey(rows), TimeRange: b.getTimeRange(rows),
-				EntryCount: int64(rows.to - rows.from), RawBytes: b.countRawBytes(rows),
+				Key: b.GetKey(rows.Stream), TimeRange: b.getTimeRange(rows),
+				EntryCount: int64(rows.To - rows.From), RawBytes: b.CountRawBytes(rows),
 			})
 			if err != nil {
 				return err
 			}
-			remaining.from = rows.to
+			remaining.From = rows.To
 		}
 	}
 	return nil

@@ -10,14 +10,17 @@ import (
 
 // appendHashes appends, for each of rows, a hash that is equal for all copies of the entry. Origin and occurrence are
 // decoded only for whole milliseconds, since finer timestamps and the line length rarely collide.
-func (h *HeadScanner) appendHashes(b *decodedBlock, rows span) error {
+func (h *HeadScanner) appendHashes(b *Rows, rows Span) error {
 	const nanosecondsPerMillisecond, lengthMultiplier = 1_000_000, 0xC2B2AE3D27D4EB4F
-	keyHash := xxh3.Hash(b.getKey(rows))
-	for row := rows.from; row < rows.to; row++ {
-		timestamp := b.timestamps[row]
+	if err := b.Load(PartSizes); err != nil {
+		return err
+	}
+	keyHash := xxh3.Hash(b.GetKey(rows.Stream))
+	for row := rows.From; row < rows.To; row++ {
+		timestamp := b.Timestamps[row]
 		hash := keyHash + uint64(timestamp) + uint64(b.lineOffsets[row+1]-b.lineOffsets[row])*lengthMultiplier
 		if timestamp%nanosecondsPerMillisecond == 0 {
-			if err := h.scanner.loadParts(b, partIdentity); err != nil {
+			if err := b.Load(PartIdentity); err != nil {
 				return err
 			}
 			hash += bits.RotateLeft64(b.pushes[b.pushIndexes[row]].origin*lengthMultiplier, 32) + uint64(b.occurrences[row])<<40

@@ -29,3 +29,6 @@ func fill[Value any](values []Value, value Value) {
 		copy(values[count:], values[:count])
 	}
 }
+
+// Fill sets all values.
+func Fill[Value any](values []Value, value Value) { fill(values, value) }

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// Version is the format version that an Encoder writes and a Decoder accepts.
+	// Version is the first version of a structure, which Begin writes and accepts.
 	Version = 1
 	// MaxFieldBytes is the limit on the decoded size of a byte string or a string list.
 	MaxFieldBytes = 256 << 20
@@ -39,8 +39,23 @@ type Encoder struct {
 }
 
 // Begin starts a frame at the end of dst. Its fields are compressed with codec.
-func (e *Encoder) Begin(dst []byte, codec Codec) {
-	e.buffer, e.start, e.codec = append(dst, Version), len(dst), codec
+func (e *Encoder) Begin(dst []byte, codec Codec) { e.BeginVersion(dst, codec, Version) }
+
+// BeginVersion is Begin for a structure of another version.
+func (e *Encoder) BeginVersion(dst []byte, codec Codec, version byte) {
+	e.buffer = append(dst, version)
+	e.start = len(dst)
+	e.codec = codec
+}
+
+// WriteRaw appends data without its length.
+func (e *Encoder) WriteRaw(data []byte) { e.buffer = append(e.buffer, data...) }
+
+// ApplySeed XORs seed into the checksum of the frame data, so that it is valid only for a reader with that seed.
+// Applying a seed again removes it.
+func ApplySeed(data []byte, seed uint32) {
+	checksum := data[len(data)-checksumBytes:]
+	binary.LittleEndian.PutUint32(checksum, binary.LittleEndian.Uint32(checksum)^seed)
 }
 
 // End appends the checksum, and returns the buffer that was passed to Begin, extended by the frame.
@@ -67,24 +82,28 @@ type Decoder struct {
 	planes                       planeDecoder
 }
 
-// Verify checks the checksum and the version of a frame.
-func Verify(data []byte) error {
+// Open checks the checksum and the version of the frame data, and returns its fields.
+func Open(data []byte, version byte, seed uint32) ([]byte, error) {
 	if len(data) < MinBytes {
-		return fmt.Errorf("%w: frame has %d bytes, expected at least %d", ErrCorrupt, len(data), MinBytes)
+		return nil, fmt.Errorf("%w: frame has %d bytes, expected at least %d", ErrCorrupt, len(data), MinBytes)
 	}
 	end := len(data) - checksumBytes
-	stored, computed := binary.LittleEndian.Uint32(data[end:]), envelope.Checksum(data[:end])
+	stored, computed := binary.LittleEndian.Uint32(data[end:]), envelope.Checksum(data[:end])^seed
 	if stored != computed {
-		return fmt.Errorf("%w: frame checksum is %08x, expected %08x", ErrCorrupt, computed, stored)
+		return nil, fmt.Errorf("%w: frame checksum is %08x, expected %08x", ErrCorrupt, computed, stored)
 	}
-	return envelope.CheckVersion(int(data[0]), Version)
+	if err := envelope.CheckVersion(int(data[0]), int(version)); err != nil {
+		return nil, err
+	}
+	return data[1:end], nil
 }
 
-// Begin verifies the frame data and positions d at its first field.
-func (d *Decoder) Begin(data []byte) {
-	if d.data, d.err = nil, Verify(data); d.err == nil {
-		d.data = data[1 : len(data)-checksumBytes]
-	}
+// Begin verifies the frame data, which has Version and no seed, and positions d at its first field.
+func (d *Decoder) Begin(data []byte) { d.BeginVersion(data, Version, 0) }
+
+// BeginVersion is Begin for a frame with the given version and seed.
+func (d *Decoder) BeginVersion(data []byte, version byte, seed uint32) {
+	d.data, d.err = Open(data, version, seed)
 }
 
 // Err returns the first error since Begin.

@@ -94,7 +94,7 @@ func TestForgedLengthIsRefusedBeforeAllocation(t *testing.T) {
 
 func TestUnknownVersionIsNamed(t *testing.T) {
 	data := []byte{Version + 1}
-	err := Verify(binary.LittleEndian.AppendUint32(data, crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli))))
+	_, err := Open(binary.LittleEndian.AppendUint32(data, crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli))), Version, 0)
 	if err == nil || !strings.Contains(err.Error(), "version 2 is not supported") {
 		t.Errorf("error is %v, expected one that names version 2", err)
 	}

@@ -1,0 +1,127 @@
+package block
+
+import (
+	"iter"
+	"math/bits"
+	"slices"
+
+	"ringlog/internal/block/shred"
+)
+
+// The versions of the stored structures. Each frame starts with the version of its structure.
+const (
+	version1      = 1
+	recordVersion = 2
+	indexVersion  = 2
+	// frameVersion is the version of every kind of block frame so far.
+	frameVersion = 2
+)
+
+// frameKind identifies a part of a block that is checksummed and read by itself. The numbers are stored. A frame
+// without content has the length 0. The lines are in either frameLines or the shredded frames, and so is the metadata.
+type frameKind uint8
+
+const (
+	// frameHead holds the stream keys, the timestamps, the levels and the metadata names.
+	frameHead frameKind = iota
+	frameIdentity
+	// frameSizes holds the length of each line and of each entry's metadata.
+	frameSizes
+	// frameLines and frameMetadata are byte-compressed. In version 1, frameLines is the body, which holds both.
+	frameLines
+	frameMetadata
+	// frameNames holds the names of the shredded metadata columns and of the stream labels, for the prefilter.
+	frameNames
+	// firstLineFrame and firstMetadataFrame are each followed by the other values of shred.Section.
+	firstLineFrame
+	firstMetadataFrame = firstLineFrame + frameKind(shred.SectionCount)
+	frameKindCount     = firstMetadataFrame + frameKind(shred.SectionCount)
+
+	// plainFrameCount is the number of kinds that a byte-compressed block can have.
+	plainFrameCount = frameNames
+)
+
+// frameSet has the bit 1<<kind for each of its kinds.
+type frameSet uint32
+
+const (
+	allFrames  frameSet = 1<<frameKindCount - 1
+	headFrames frameSet = 1<<frameHead | 1<<frameIdentity | 1<<frameSizes
+)
+
+// all yields the kinds of s in ascending order.
+func (s frameSet) all() iter.Seq[frameKind] {
+	return func(yield func(frameKind) bool) {
+		for rest := uint32(s); rest != 0; rest &= rest - 1 {
+			if !yield(frameKind(bits.TrailingZeros32(rest))) {
+				return
+			}
+		}
+	}
+}
+
+func (i *Info) isVersion1() bool { return i.Frames == nil }
+
+func (i *Info) getExtent(kind frameKind) Extent {
+	switch {
+	case int(kind) < len(i.Frames):
+		return i.Frames[kind]
+	case kind == frameHead:
+		return i.Head
+	case kind == frameLines:
+		return i.Body
+	}
+	return Extent{}
+}
+
+func (i *Info) hasFrame(kind frameKind) bool { return i.getExtent(kind).Length > 0 }
+
+// resolveFrames returns those of frames that the block has, and the frames that are needed to decode them.
+func (i *Info) resolveFrames(frames frameSet) frameSet {
+	for kind := range frames.all() {
+		if !i.hasFrame(kind) {
+			frames &^= 1 << kind
+		}
+	}
+	if frames&(1<<frameLines|1<<frameMetadata) != 0 && i.hasFrame(frameSizes) {
+		frames |= 1 << frameSizes
+	}
+	return frames
+}
+
+func (i *Info) sumLengths(frames frameSet) (size int64) {
+	for kind := range frames.all() {
+		size += i.getExtent(kind).Length
+	}
+	return size
+}
+
+// getFrameFormat returns the version and the checksum seed of a frame of the block.
+func (i *Info) getFrameFormat(kind frameKind) (version byte, seed uint32) {
+	if i.isVersion1() {
+		return version1, 0
+	}
+	return frameVersion, i.ChecksumSeed + uint32(kind)
+}
+
+// listFramesInOrder yields the block and the kind of each frame of a section in the order of their offsets: by the
+// group of the kind, then by block, then by kind.
+func listFramesInOrder(groups []int64, blockCount int) iter.Seq2[int, frameKind] {
+	return func(yield func(int, frameKind) bool) {
+		for _, group := range slices.Compact(slices.Sorted(slices.Values(groups))) {
+			var kinds frameSet
+			for kind := range groups {
+				if groups[kind] == group {
+					kinds |= 1 << kind
+				}
+			}
+			for block := range blockCount {
+				for kind := range kinds.all() {
+					if !yield(block, kind) {
+						return
+					}
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,187 @@
+package block
+
+import (
+	"errors"
+	"math/bits"
+	"slices"
+
+	"ringlog/internal/block/frame"
+	"ringlog/internal/block/shred"
+	"ringlog/internal/textsearch"
+)
+
+// maxRequestedFrames is the number of round trips for single frames after which a block fetches all of its frames.
+const maxRequestedFrames = 2
+
+// prefilter is the state of the first stage of ScanBlocks.
+type prefilter struct {
+	isPrepared bool
+	// lineRequirement is that of the line filter. valueRequirements is parallel to ScanOptions.MetadataEquals.
+	lineRequirement   textsearch.Requirement
+	valueRequirements []textsearch.Requirement
+	prediction        framePrediction
+
+	// results has an element for each block of the last call of selectCandidates. matches is their memory.
+	results             []prefilterResult
+	matches             []bool
+	pending, candidates []int
+	labelNames          frame.Strings
+}
+
+type prefilterResult struct {
+	isExcluded bool
+	// matches is the result of the line filter for each row, or nil if that was not applied.
+	matches []bool
+}
+
+func (p *prefilter) prepare(options *ScanOptions) {
+	if p.isPrepared {
+		return
+	}
+	p.isPrepared = true
+	p.lineRequirement = options.getRequirement()
+	p.prediction = framePrediction{}
+	if len(p.lineRequirement) > 0 {
+		p.prediction.frames = frameSet(shred.PredictSections(p.lineRequirement)) << firstLineFrame
+	}
+	p.valueRequirements = p.valueRequirements[:0]
+	for _, label := range options.MetadataEquals {
+		requirement := textsearch.NewLiteral(label.Value).Requirement()
+		p.valueRequirements = append(p.valueRequirements, requirement)
+		p.prediction.frames |= 1<<frameNames | frameSet(shred.PredictSections(requirement))<<firstMetadataFrame
+	}
+}
+
+func (p *prefilter) appliesToLines(info *Info) bool {
+	return len(p.lineRequirement) > 0 && info.hasFrame(firstLineFrame)
+}
+
+func (p *prefilter) appliesToMetadata(info *Info) bool {
+	return len(p.valueRequirements) > 0 && info.hasFrame(frameNames)
+}
+
+// selectCandidates returns those of the consecutive indexes whose blocks may have a selected row.
+func (s *Scanner) selectCandidates(source *batchSource, indexes []int) ([]int, error) {
+	p := &s.prefilter
+	p.results = frame.ResizeZeroed(p.results, len(indexes))
+	p.matches = p.matches[:0]
+	p.pending = p.pending[:0]
+	for _, index := range indexes {
+		if info := source.getInfo(index); p.appliesToLines(info) || p.appliesToMetadata(info) {
+			p.pending = append(p.pending, index)
+		}
+	}
+	source.isDeferring = true
+	// A block that needs more frames goes to the end of p.pending, so that all such blocks share a round trip.
+	for position := 0; position < len(p.pending); position++ {
+		index := p.pending[position]
+		if err := source.prefetch(p.pending[position:], p.prediction.frames); err != nil {
+			return nil, err
+		}
+		source.missed = 0
+		err := s.prefilterBlock(source, index, &p.results[index-indexes[0]])
+		if requested := &source.blocks[index].requested; errors.Is(err, errFramesRequested) {
+			p.requestFrames(requested, source.missed)
+			p.pending = append(p.pending, index)
+		} else if err != nil {
+			return nil, source.wrapCorruption(index, err)
+		} else {
+			p.prediction.addMissed(0)
+			*requested = 0
+		}
+	}
+	source.isDeferring = false
+	p.candidates = p.candidates[:0]
+	for position, index := range indexes {
+		if !p.results[position].isExcluded {
+			p.candidates = append(p.candidates, index)
+		}
+	}
+	return p.candidates, nil
+}
+
+// requestFrames adds missed to the requested frames of a block.
+func (p *prefilter) requestFrames(requested *frameSet, missed frameSet) {
+	if *requested == 0 {
+		// The blocks that are tried again are no sample of all blocks.
+		p.prediction.addMissed(missed)
+	}
+	*requested |= missed
+	if bits.OnesCount32(uint32(*requested&^p.prediction.frames)) > maxRequestedFrames {
+		*requested = allFrames
+	}
+}
+
+func (s *Scanner) prefilterBlock(source Source, index int, result *prefilterResult) (err error) {
+	block := s.newRows(source, index)
+	defer block.release()
+	mayMatch := true
+	if s.prefilter.appliesToMetadata(block.info) {
+		mayMatch, err = s.prefilterMetadata(block)
+	}
+	if mayMatch && err == nil && s.prefilter.appliesToLines(block.info) {
+		result.matches, err = s.prefilterLines(block)
+		mayMatch = result.matches != nil
+	}
+	if !mayMatch && err == nil {
+		result.isExcluded = true
+		s.stats.LinesProcessed += block.info.EntryCount
+		s.stats.BytesProcessed += block.info.RawBytes
+	}
+	return block.explainError(err)
+}
+
+// prefilterLines returns the result of the line filter for each row, or nil if no row passes.
+func (s *Scanner) prefilterLines(block *Rows) ([]bool, error) {
+	p := &s.prefilter
+	reader, err := s.lineReader.open(block, firstLineFrame, 1)
+	if err != nil {
+		return nil, err
+	}
+	if hasMatch, err := s.filterAllRows(block, reader.GetColumn(0), p.lineRequirement); !hasMatch {
+		return nil, err
+	}
+	p.matches = append(p.matches, s.keep...)
+	return p.matches[len(p.matches)-len(s.keep):], nil
+}
+
+// prefilterMetadata returns false if one of ScanOptions.MetadataEquals is neither a stream label nor metadata of block.
+func (s *Scanner) prefilterMetadata(block *Rows) (bool, error) {
+	p := &s.prefilter
+	d, err := block.beginFrame(frameNames)
+	if err != nil {
+		return false, err
+	}
+	block.metadataNames.read(&d.Decoder)
+	d.ReadStrings(&p.labelNames, d.ReadCount(maxKeyCodes))
+	if err := d.End(); err != nil {
+		return false, err
+	}
+	for position, label := range s.options.MetadataEquals {
+		if from, to := findString(&p.labelNames, 0, p.labelNames.Len(), label.Name); from < to || label.Value == "" {
+			continue
+		}
+		column, isFound := block.metadataNames.find(label.Name)
+		if !isFound {
+			return false, nil
+		}
+		reader, err := block.openMetadata()
+		if err != nil {
+			return false, err
+		}
+		if hasMatch, err := s.filterAllRows(block, reader.GetColumn(column), p.valueRequirements[position]); !hasMatch {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// filterAllRows sets s.keep to whether requirement holds for each row of column, and reports whether it does for any.
+func (s *Scanner) filterAllRows(block *Rows, column shred.Column, requirement textsearch.Requirement) (bool, error) {
+	s.keep = frame.Resize(s.keep, int(block.info.EntryCount))
+	frame.Fill(s.keep, true)
+	if err := column.Filter(requirement, s.keep); err != nil {
+		return false, err
+	}
+	return slices.Contains(s.keep, true), nil
+}

@@ -1,0 +1,291 @@
+package block
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	"ringlog/internal/block/frame"
+	"ringlog/internal/block/shred"
+	"ringlog/internal/model"
+)
+
+// Rows holds the columns of one block, and the rows that a scan selected. A row is the index of an entry in the block,
+// and a stream is the index of a key. Only the head is decoded at first; Load decodes the other parts.
+//
+// A Rows, and everything that its methods return, is valid only during the call of the visitor that received it.
+type Rows struct {
+	// Block is the index of the block in the argument of Scanner.ScanBlocks, or in its record.
+	Block int
+	// Spans holds the selected rows, in order.
+	Spans []Span
+	// Timestamps and Levels have an element for each row, selected or not. Each level is a valid model.Level.
+	Timestamps, Levels []int64
+
+	scanner *Scanner
+	source  Source
+	info    *Info
+
+	keys keyTable
+	// builtKeys holds each key that GetKey has built, or nil. They refer to keyBytes.
+	builtKeys [][]byte
+	keyBytes  []byte
+	// Stream i has the rows from streamOffsets[i] to streamOffsets[i+1].
+	streamOffsets []uint32
+	rawBytes      int64
+	metadataNames metadataNames
+
+	loaded Parts
+	// lineOffsets and metadataOffsets are PartSizes, as prefix sums.
+	lineOffsets, metadataOffsets []uint32
+	// lines and metadata have a string for each row. Those of unselected rows are unspecified.
+	lines, metadata shred.Strings
+	// pushes, pushIndexes, positions and occurrences are PartIdentity.
+	pushes                 []push
+	pushIndexes            []uint32
+	positions, occurrences []int64
+	// encodedIdentity holds the last fields of a head of version 1.
+	encodedIdentity []byte
+
+	// columns holds the memory of the results of GetLabelColumn and ReadMetadataColumn. columnCount are in use.
+	columns     []*Column
+	columnCount int
+}
+
+// Span is the non-empty range of rows From <= row < To of one stream.
+type Span struct {
+	Stream, From, To uint32
+}
+
+// Column holds a string for each row or for each stream.
+type Column struct {
+	// Values may have duplicates. Value 0, and no other, is empty, which means that the label is absent.
+	Values frame.Strings
+	// Codes holds indexes in Values.
+	Codes []uint32
+}
+
+// Get returns the value of a row or a stream.
+func (c *Column) Get(index uint32) []byte { return c.Values.Get(int(c.Codes[index])) }
+
+// reset makes c hold count empty strings.
+func (c *Column) reset(count int) {
+	c.Values.Reset()
+	c.Values.Append(nil)
+	c.Codes = frame.ResizeZeroed(c.Codes, count)
+}
+
+// Parts is a set of the parts of entries that are decoded on demand.
+type Parts uint8
+
+// The parts.
+const (
+	PartLines Parts = 1 << iota
+	PartMetadata
+	// PartIdentity is Arrival, Origin, Position and Occurrence.
+	PartIdentity
+	// PartSizes is the lengths of the line and of the metadata.
+	PartSizes
+
+	bodyParts = PartLines | PartMetadata
+)
+
+// getFrames returns the frames that may hold p.
+func (p Parts) getFrames() (frames frameSet) {
+	for index, partFrames := range [...]frameSet{
+		1<<frameLines | frameSet(shred.AllSections)<<firstLineFrame,
+		1<<frameMetadata | frameSet(shred.AllSections)<<firstMetadataFrame,
+		1 << frameIdentity,
+		1 << frameSizes,
+	} {
+		if p&(1<<index) != 0 {
+			frames |= partFrames
+		}
+	}
+	return frames
+}
+
+// rowsPools holds the Rows of small and of large blocks apart, since a merge keeps thousands of records open.
+var rowsPools [2]sync.Pool
+
+func getRowsPool(rawBytes int64) *sync.Pool {
+	if rawBytes > 4*DefaultBlockBytes {
+		return &rowsPools[1]
+	}
+	return &rowsPools[0]
+}
+
+// newRows returns a block of source with nothing decoded. The caller releases it.
+func (s *Scanner) newRows(source Source, index int) *Rows {
+	info := source.getInfo(index)
+	r, isReused := getRowsPool(info.RawBytes).Get().(*Rows)
+	if !isReused {
+		r = new(Rows)
+	}
+	r.Block = index
+	r.scanner = s
+	r.source = source
+	r.info = info
+	r.Spans = r.Spans[:0]
+	r.Timestamps = r.Timestamps[:0]
+	r.builtKeys = r.builtKeys[:0]
+	r.loaded = 0
+	r.columnCount = 0
+	return r
+}
+
+func (r *Rows) release() {
+	if r.scanner.current == r {
+		r.scanner.current = nil
+	}
+	r.scanner, r.source, r.info = nil, nil, nil
+	if size := int64(cap(r.lines.Data) + cap(r.metadata.Data)); size <= maxPooledBytes {
+		getRowsPool(size).Put(r)
+	}
+}
+
+// explainError adds the location of the block to err, which may be nil.
+func (r *Rows) explainError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%s: %w", r.source.describeBlock(r.Block), err)
+}
+
+// CountStreams returns the number of streams of the block, selected or not.
+func (r *Rows) CountStreams() int { return r.keys.streamCount }
+
+// GetKey returns the key of a stream. GetLabelColumn is cheaper for a few labels of many streams.
+func (r *Rows) GetKey(stream uint32) model.StreamKey {
+	if len(r.builtKeys) == 0 {
+		r.builtKeys = frame.ResizeZeroed(r.builtKeys, r.keys.streamCount)
+		r.keyBytes = r.keyBytes[:0]
+	}
+	if r.builtKeys[stream] == nil {
+		start := len(r.keyBytes)
+		r.keyBytes = r.keys.appendKey(r.keyBytes, int(stream))
+		r.builtKeys[stream] = slices.Clip(r.keyBytes[start:])
+	}
+	return r.builtKeys[stream]
+}
+
+// GetLabelColumn returns the value of the stream label name for each stream.
+func (r *Rows) GetLabelColumn(name string) *Column {
+	column := r.allocateColumn()
+	r.keys.fillLabelColumn(column, name)
+	return column
+}
+
+func (r *Rows) allocateColumn() *Column {
+	if r.columnCount == len(r.columns) {
+		r.columns = append(r.columns, new(Column))
+	}
+	r.columnCount++
+	return r.columns[r.columnCount-1]
+}
+
+// MarkRows returns, in the memory of buffer, whether each row is selected.
+func (r *Rows) MarkRows(buffer []bool) []bool {
+	marks := frame.ResizeZeroed(buffer, len(r.Timestamps))
+	for _, span := range r.Spans {
+		selected := marks[span.From:span.To]
+		for index := range selected {
+			selected[index] = true
+		}
+	}
+	return marks
+}
+
+// ListRows returns the selected rows in the memory of buffer.
+func (r *Rows) ListRows(buffer []uint32) []uint32 {
+	rows := buffer[:0]
+	for _, span := range r.Spans {
+		for row := span.From; row < span.To; row++ {
+			rows = append(rows, row)
+		}
+	}
+	return rows
+}
+
+// KeepRows deselects each row for which keep is false.
+func (r *Rows) KeepRows(keep []bool) {
+	kept := r.scanner.spans[:0]
+	for _, span := range r.Spans {
+		for row := span.From; row < span.To; row++ {
+			from := row
+			for row < span.To && keep[row] {
+				row++
+			}
+			if from < row {
+				kept = append(kept, Span{span.Stream, from, row})
+			}
+		}
+	}
+	r.Spans, r.scanner.spans = kept, r.Spans
+}
+
+// GetLine returns the line of a selected row. It requires PartLines.
+func (r *Rows) GetLine(row uint32) []byte { return getString(&r.lines, row) }
+
+// GetMetadata returns the metadata of a selected row. It requires PartMetadata.
+func (r *Rows) GetMetadata(row uint32) model.Metadata { return getString(&r.metadata, row) }
+
+// GetLines returns the lines in the form that LineFilter.FilterLines takes. It requires PartLines.
+func (r *Rows) GetLines() (lines []byte, offsets []uint32) { return r.lines.Data, r.lines.Offsets }
+
+// getString returns the string of row, or nil if it is empty.
+func getString(list *shred.Strings, row uint32) []byte {
+	start, end := list.Offsets[row], list.Offsets[row+1]
+	if start == end {
+		return nil
+	}
+	return list.Data[start:end:end]
+}
+
+// GetLineBytes returns the length of the line of row. It requires PartSizes.
+func (r *Rows) GetLineBytes(row uint32) int { return int(r.lineOffsets[row+1] - r.lineOffsets[row]) }
+
+// CountRawBytes returns the size of the lines and the metadata of span. It requires PartSizes.
+func (r *Rows) CountRawBytes(span Span) int64 {
+	return int64(r.lineOffsets[span.To]-r.lineOffsets[span.From]) +
+		int64(r.metadataOffsets[span.To]-r.metadataOffsets[span.From])
+}
+
+// GetEntry returns a selected row, with the parts that are loaded.
+func (r *Rows) GetEntry(row uint32) model.Entry {
+	var entries [1]model.Entry
+	r.fillEntries(entries[:], row, r.loaded)
+	return entries[0]
+}
+
+// fillEntries sets entries to the rows that start at from. The given parts must be loaded.
+func (r *Rows) fillEntries(entries []model.Entry, from uint32, parts Parts) {
+	for index := range entries {
+		row := from + uint32(index)
+		entry := &entries[index]
+		*entry = model.Entry{Timestamp: r.Timestamps[row], Level: model.Level(r.Levels[row])}
+		if parts&PartIdentity != 0 {
+			entryPush := r.getPush(row)
+			entry.Arrival, entry.Origin = entryPush.arrival, entryPush.origin
+			entry.Position, entry.Occurrence = uint32(r.positions[row]), uint32(r.occurrences[row])
+		}
+		if parts&PartLines != 0 {
+			entry.Line = r.GetLine(row)
+		}
+		if parts&PartMetadata != 0 {
+			entry.Metadata = r.GetMetadata(row)
+		}
+	}
+}
+
+func (r *Rows) getPush(row uint32) push { return r.pushes[r.pushIndexes[row]] }
+
+// findRow returns the first row of span whose timestamp is not less than timestamp, or span.To.
+func (r *Rows) findRow(span Span, timestamp int64) uint32 {
+	index, _ := slices.BinarySearch(r.Timestamps[span.From:span.To], timestamp)
+	return span.From + uint32(index)
+}
+
+func (r *Rows) getTimeRange(span Span) model.TimeRange {
+	return model.TimeRange{Min: r.Timestamps[span.From], Max: r.Timestamps[span.To-1]}
+}
