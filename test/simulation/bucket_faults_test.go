@@ -11,6 +11,9 @@ import (
 
 // This file holds the faults that change the bucket's objects.
 
+// markerPrefix precedes the key of a manifest or a ledger in that of its version marker.
+const markerPrefix = "versions/"
+
 // damageObject restores one of the first versionCount versions of an object. With none, it deletes the object, as a
 // lifecycle rule does.
 func (f *faultInjector) damageObject(key string, versionCount int) {
@@ -27,7 +30,7 @@ func (f *faultInjector) damageObject(key string, versionCount int) {
 // countDetectableVersions returns how many versions of a manifest or a ledger the product can tell from the current one.
 // Those were replaced before the start of the marker's writer, and of every operation that may still write either object.
 func (f *faultInjector) countDetectableVersions(key string) (count int) {
-	markerWriter := f.lastWriters["versions/"+key]
+	markerWriter := f.lastWriters[markerPrefix+key]
 	if markerWriter == nil {
 		return 0
 	}

@@ -104,7 +104,7 @@ func (n *node) writeDisk(write func(), done func(error)) {
 	if w.now < w.slowDiskUntil[n.host] {
 		maxLatency = 3 * time.Second
 	}
-	w.schedule(n.process, w.drawDuration(0, maxLatency), func() {
+	w.schedule(n.process, w.extraDiskDelays[n.host]+w.drawDuration(0, maxLatency), func() {
 		var err error
 		if w.now < w.fullDiskUntil[n.host] {
 			err = errDiskFull

@@ -73,7 +73,9 @@ func copyIntactFiles(source *disk) *disk {
 
 func (f *faultInjector) corruptRecord() {
 	if d := f.drawDeployment(); f.canLoseData(d) && len(d.disk.records) > 0 {
-		d.disk.corruptRecord(drawElement(f.random, d.disk.getPositions()...))
+		position := drawElement(f.random, d.disk.getPositions()...)
+		f.logEvent("entry %d is corrupt on %s", d.disk.records[position].entry.index, d.id)
+		d.disk.corruptRecord(position)
 	}
 }
 

@@ -117,7 +117,20 @@ func (s *trap) runQuery() {
 func TestT1ReplyOfRestartedReplicaDoesNotCount(t *testing.T) {
 	s := newTrap(t, 3)
 	s.setDelaysTo(appendMessage, map[int]time.Duration{s.b: dropped, s.c: 8 * time.Second})
+	s.restartFirstReplier(t, s.startWrite())
+}
+
+// As above, but r reaches C at once, and C's disk takes that long to store it.
+func TestT1VoteIsTakenAfterTheRecordIsStored(t *testing.T) {
+	s := newTrap(t, 3)
+	s.setDelaysTo(appendMessage, map[int]time.Duration{s.b: dropped})
+	s.extraDiskDelays[s.c] = 8 * time.Second
 	e := s.startWrite()
+	s.extraDiskDelays[s.c] = 0
+	s.restartFirstReplier(t, e)
+}
+
+func (s *trap) restartFirstReplier(t *testing.T, e *entry) {
 	s.restartOn(s.a, newDisk())
 	s.runFor(7 * time.Second)
 	s.require("A has caught up before C replies", s.isReady(s.a))
@@ -194,6 +207,25 @@ func TestT3PublishMarkInvalidatesCachedManifest(t *testing.T) {
 	}
 }
 
+// One query's read of the manifest is slow. An entry is published meanwhile, and a second query must not share that read.
+func TestT3QueryDoesNotShareAnEarlierRead(t *testing.T) {
+	s := newTrap(t, 3)
+	s.publishEntry()
+	s.interceptBucket = func(_ context.Context, _ bucket.Operation, key string, apply func() error) error {
+		err := apply()
+		// The version marker is the last object that a read of the manifest requests.
+		if s.current.owner == s.client.process && key == markerPrefix+catalog.ManifestKey("a") {
+			s.interceptBucket = nil
+			s.sleep(10 * time.Second)
+		}
+		return err
+	}
+	s.startTask(s.client.process, func() { s.checkError(s.client.runQuery("a", model.AllTime)) })
+	s.require("the first query has read the manifest", s.runUntil(time.Second, func() bool { return s.interceptBucket == nil }))
+	s.publishEntry()
+	s.runQuery()
+}
+
 // Another node publishes and deletes a level-0 object. The replicas still list it, so their marks are unchanged.
 func TestT3LedgerInvalidatesCachedManifest(t *testing.T) {
 	s := newTrap(t, 3)
@@ -226,14 +258,37 @@ func TestT3RingVersionInvalidatesCachedManifest(t *testing.T) {
 // r is on B and C. The reader reads A. B restarts empty, A copies r, and B has caught up without r. The reader reads B.
 func TestT4ReadRepeatsAfterCatchUp(t *testing.T) {
 	s := newTrap(t, 3)
+	s.writeWithoutFirstRank()
+	s.readDuringCatchUp(func() { s.restartOn(s.b, newDisk()) })
+}
+
+// As above, but B restarts first, and the reader hears from it while it is still catching up.
+func TestT4VoteBeforeCatchUpProvesNothing(t *testing.T) {
+	s := newTrap(t, 3)
+	s.writeWithoutFirstRank()
+	s.restartOn(s.b, newDisk())
+	s.runFor(time.Second)
+	s.setDelaysTo(listMessage, map[int]time.Duration{s.c: dropped})
+	if s.runTask(s.client.process, time.Minute, func() error { return s.client.runQuery("a", model.AllTime) }) == nil {
+		t.Error("a query succeeded with one ready replica")
+	}
+	s.readDuringCatchUp(func() {})
+}
+
+// writeWithoutFirstRank stores an entry on B and C, and keeps A and B from copying it.
+func (s *trap) writeWithoutFirstRank() {
 	s.stopController() // A new ring version would also make the reader repeat.
 	s.setDelaysTo(appendMessage, map[int]time.Duration{s.a: dropped})
-	s.writeEntry(s.client, s.partition)
 	s.dropFetchesFrom(s.a, s.b)
+	s.writeEntry(s.client, s.partition)
+}
+
+// readDuringCatchUp runs a query. Between its reads of A and B, it calls prepareCatchUp, and lets A copy the entry.
+func (s *trap) readDuringCatchUp(prepareCatchUp func()) {
 	// The first two attempts time out. The third starts after 3.1 s, and waits for 4 s.
 	s.setDelaysTo(listMessage, map[int]time.Duration{s.b: 3900 * time.Millisecond, s.c: dropped})
 	s.schedule(nil, 3200*time.Millisecond, func() {
-		s.restartOn(s.b, newDisk())
+		prepareCatchUp()
 		s.dropFetchesFrom(s.b)
 	})
 	s.schedule(nil, 6900*time.Millisecond, func() {

@@ -51,6 +51,7 @@ type world struct {
 	// nodes holds the running process of each host.
 	nodes                        [firstClientHost]*node
 	slowDiskUntil, fullDiskUntil [firstClientHost]time.Duration
+	extraDiskDelays              [firstClientHost]time.Duration
 	clockErrors                  [hostCount]time.Duration
 	// handleExit is called when a process of a deployment has ended.
 	handleExit func(*deployment)

@@ -1,0 +1,94 @@
+package ingester
+
+import (
+	"math"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"ringlog/internal/model"
+	"ringlog/internal/quorum"
+	"ringlog/internal/ring"
+	"ringlog/internal/ring/ringtest"
+	"ringlog/internal/transport"
+)
+
+// The simulation checks the rules of docs/guarantees.md. These tests check that the ingester gives them their inputs.
+
+// staleProvider has an old ring until it is asked for a newer one.
+type staleProvider struct {
+	ring.Provider
+	stale *ring.Ring
+}
+
+func (p staleProvider) Current() *ring.Ring { return p.stale }
+
+func TestT5ListingRevealsTheNodesRingVersion(t *testing.T) {
+	c := newTestCluster(t, 0)
+	stale := c.rings.Current()
+	c.rings.Set(ringtest.Modify(t, stale, func(*ring.State) {}))
+	transportClient := transport.NewClient(transport.ClientConfig{})
+	defer transportClient.Close()
+	listing, err := quorum.NewClient(transportClient, staleProvider{c.rings, stale}).List(t.Context(), testTenant, model.AllTime, math.MaxInt, nil)
+	c.check(err)
+	if expected := c.rings.Current().Version; listing.Ring.Version != expected {
+		t.Errorf("the listing is of ring version %d, expected %d", listing.Ring.Version, expected)
+	}
+}
+
+// restoreDirectory replaces the files of disk by those in the directory image. With keepsInode, the file that identifies
+// the WAL stays, as after a rollback of the block device.
+func (c *testCluster) restoreDirectory(disk *Disk, image string, keepsInode bool) {
+	if keepsInode {
+		relativePath, err := filepath.Rel(disk.directory, disk.getMarkerPath())
+		c.check(err)
+		content, err := os.ReadFile(filepath.Join(image, relativePath))
+		c.check(err)
+		c.check(os.WriteFile(disk.getMarkerPath(), content, 0o600))
+		c.check(os.Rename(disk.getMarkerPath(), filepath.Join(image, relativePath)))
+	}
+	c.check(os.RemoveAll(disk.directory))
+	c.check(os.Rename(image, disk.directory))
+}
+
+// Rank 0 restarts on an older state of its disk while rank 2 is stopped. Each case leaves one kind of evidence.
+func TestT6RolledBackDiskIsNotComplete(t *testing.T) {
+	t.Parallel()
+	for _, evidence := range []string{"inode", "start token", "position"} {
+		t.Run(evidence, func(t *testing.T) {
+			c := newTestCluster(t, 0)
+			node, image := c.nodes[0], filepath.Join(t.TempDir(), "image")
+			hasCompleteDisk := func() bool {
+				var file stateFile
+				disk := node.ingester.config.Disk
+				return disk.readFile(disk.getStatePath(c.partition.ID), &file) == nil && file.State.CaughtUpEpoch == disk.GetIdentity().Proof.Epoch
+			}
+			c.waitUntil("the disk is complete", hasCompleteDisk)
+			var imageToken string
+			c.restartFirstRank(func(disk *Disk) {
+				imageToken = disk.StartToken()
+				c.check(os.CopyFS(image, os.DirFS(disk.directory)))
+			})
+			if evidence == "position" {
+				c.waitUntilReady(0)
+				c.appendRecords(3)
+				c.waitForAllRecords(0)
+				// The summary that announces the notice has the WAL position of this tick, or a later one.
+				node.ingester.tickPartitions()
+				c.check(node.ingester.Flush(t.Context()))
+				c.waitUntil("rank 1 has the notice", func() bool { return len(c.nodes[1].ingester.GetNoticeIDs()[c.partition.ID]) > 0 })
+			}
+			c.nodes[2].stop()
+			isSame := c.restartFirstRank(func(disk *Disk) {
+				c.restoreDirectory(disk, image, evidence != "inode")
+				if evidence != "start token" {
+					node.registration.PreviousStartToken = imageToken // As if the image had been taken during the last run.
+				}
+			})
+			if isExpected := evidence == "position"; isSame != isExpected {
+				t.Fatalf("at the start, the disk counts as the same = %v, expected %v", isSame, isExpected)
+			}
+			c.waitUntil("the disk counts as incomplete", func() bool { return !hasCompleteDisk() })
+		})
+	}
+}
