@@ -153,11 +153,12 @@ func (s *services) watchRegistration(ctx context.Context, stop context.CancelCau
 		}
 		checkTime = time.Now()
 		holder, err := ring.ReadHolder(ctx, s.bucket, s.identity.ID)
-		if err != nil || holder.Node.Generation <= s.identity.Generation {
+		rival := holder.FindRival(s.identity, s.startToken, s.rings.Current())
+		if err != nil || rival == nil {
 			continue
 		}
 		cause := status.Errorf(status.Unavailable, "%w: the process at %s has taken node ID %q over from this process at %s",
-			errIDConflict, holder.Node.RPCAddress, s.identity.ID, s.identity.RPCAddress)
+			errIDConflict, rival.RPCAddress, s.identity.ID, s.identity.RPCAddress)
 		s.readiness.supersession.Store(&cause)
 		s.logger.Error("stopping", "error", cause)
 		stop(cause)

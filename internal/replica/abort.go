@@ -40,11 +40,15 @@ func (r *Replica) selectAborted(p *peer) model.IDSet {
 	return r.savedState.Aborted.Intersect(p.summary.Damaged)
 }
 
-// dropAbortedDamage drops the damaged records that both peers have aborted.
+// dropAbortedDamage drops the damaged records that both peers have aborted. It first waits for their notices, because one
+// that was recovered from the bucket does not say which records it covers.
 func (r *Replica) dropAbortedDamage() {
 	aborted := r.damagedIDs
 	for _, p := range r.peers {
 		if len(aborted) == 0 || p.summary == nil || p.summary.Vote.Seen[r.config.Rank] != r.config.Generation {
+			return
+		}
+		if len(r.selectUnknown(p.summary.Notices)) > 0 {
 			return
 		}
 		aborted = aborted.Intersect(p.summary.Aborted)

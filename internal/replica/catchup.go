@@ -61,9 +61,10 @@ func (r *Replica) updateCatchUpTarget(p *peer) {
 	}
 }
 
-// detectSecondLostDisk checks whether both this replica and p have lost their disks.
+// detectSecondLostDisk checks whether both this replica and p have lost their disks. A damaged record of p counts as such
+// a loss: this replica may have flushed the other copy, and held the only notice.
 func (r *Replica) detectSecondLostDisk(p *peer) {
-	hasLostDisk := p.isLost || p.summary != nil && !p.summary.HasCompleteDisk
+	hasLostDisk := p.isLost || p.summary != nil && (!p.summary.HasCompleteDisk || len(p.summary.Damaged) > 0)
 	if hasLostDisk && !r.hasCompleteDisk() && !r.hasLostTwoDisks {
 		r.hasLostTwoDisks = true
 		r.requiredScanNumber++

@@ -36,8 +36,8 @@ type node struct {
 	registration ring.Registration
 	disk         *disk
 	// isServing is set once the start has finished. Until then, startError is the latest failure.
-	isServing, isStopping, isSealed bool
-	startError                      error
+	isServing, isStopping, isSealed, isSuperseded bool
+	startError                                    error
 
 	clock         *clock.Clock
 	bucketReading clock.Reading
@@ -148,8 +148,9 @@ func (n *node) checkRegistration() {
 	if r := n.stored.Ring; r != nil && r.AllowsRestoring(n.member) {
 		_ = ring.RestoreRegistration(ctx, w.bucket, n.start, n.registration) // The next check repeats it.
 	}
-	if holder, err := ring.ReadHolder(ctx, w.bucket, n.member.ID); err == nil && holder.Node.Generation > n.member.Generation {
+	if holder, err := ring.ReadHolder(ctx, w.bucket, n.member.ID); err == nil && holder.FindRival(n.member, n.start.Token, n.stored.Ring) != nil {
 		w.countEvent("a superseded process stops")
+		n.isSuperseded = true
 		n.stopGracefully(func(bool) {})
 	}
 }
@@ -180,8 +181,12 @@ func (n *node) stopGracefully(done func(isComplete bool)) {
 	w := n.world
 	w.schedule(n.process, stopTimeout, func() { finish(false) })
 	w.startTask(n.process, func() {
-		for deadline := w.now + stopFlushTimeout; !n.stopReplicas() && w.now < deadline; {
+		deadline := w.now + stopFlushTimeout
+		for !n.stopReplicas() && w.now < deadline {
 			w.sleep(100 * time.Millisecond)
+		}
+		if n.isSuperseded {
+			n.publishNotices(deadline)
 		}
 		n.isSealed = true
 		markers, isComplete := map[model.PartitionID]*replica.StopMarker{}, !n.getStatus().HasRetiredData
@@ -201,6 +206,16 @@ func (n *node) stopReplicas() (isComplete bool) {
 		isComplete = isComplete && r.IsStopComplete()
 	}
 	return isComplete
+}
+
+func (n *node) publishNotices(deadline time.Duration) {
+	pendingCount := len(n.replicas)
+	for _, r := range n.replicas {
+		r.RequestPublish(func() { pendingCount-- })
+	}
+	for pendingCount > 0 && n.world.now < deadline {
+		n.world.sleep(100 * time.Millisecond)
+	}
 }
 
 // isReady reports whether r lists the process, and all its replicas under r have caught up.

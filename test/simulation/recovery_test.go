@@ -2,9 +2,12 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"strings"
 	"time"
 
+	"ringlog/internal/bucket/document"
 	"ringlog/internal/model"
 	"ringlog/internal/ring"
 	"ringlog/internal/storage/verify"
@@ -13,7 +16,8 @@ import (
 // recoveryTimeout covers the longest fault, the replacement of a dead node, and a ring change.
 const recoveryTimeout = 2 * time.Minute
 
-const maxRepairAttempts = 4
+// maxOperatorActions allows for a repair that is too old for some disks, whose nodes then ask for another.
+const maxOperatorActions = 8
 
 // heal ends the random faults. The timed ones end by themselves.
 func (f *faultInjector) heal() {
@@ -51,48 +55,75 @@ func (f *faultInjector) checkRecovery(c *client) {
 	f.require("all data is published", f.runUntil(recoveryTimeout, f.isAllPublished))
 	f.checkPublished()
 	if f.violation == nil && f.drawChance(0.25) {
+		f.require("the storage jobs have ended", f.runUntil(recoveryTimeout, func() bool {
+			return !slices.ContainsFunc(f.storageJobs, (*execution).isRunning) && len(f.lateWrites) == 0
+		}))
 		f.checkFinalForm(c)
 	}
 }
 
-// waitForStableRing lets an operator act only in the two cases in which the documentation asks for one.
+// waitForStableRing lets an operator act only where the documentation asks for one.
 func (f *faultInjector) waitForStableRing() bool {
-	isStable := f.runUntil(recoveryTimeout, f.isStable)
-	// The first repair is too old for the nodes if their disks alone show an earlier repair. They then ask for another.
-	for attempt := 0; attempt < maxRepairAttempts && !isStable && f.hasDamagedRing; attempt++ {
-		f.repairRing()
-		isStable = f.runUntil(recoveryTimeout, f.isStable)
+	for range maxOperatorActions {
+		if f.runUntil(recoveryTimeout, f.isStable) {
+			return true
+		}
+		switch {
+		case f.hasDamagedRing && f.repairRing():
+		case slices.ContainsFunc(f.deployments, f.lacksStopMarker):
+			f.countEvent("an operator starts a node without a stop marker")
+			f.startAbsentNodes()
+		case f.destroyed != nil && f.hasUnprovenPeer(f.destroyed):
+			// A node that cannot prove its disk needs both peers, so the loss of one of them must be declared.
+			f.countEvent("an operator declares a node lost")
+			f.editRing(func(state *ring.State) error { return state.DeclareNodeLost(f.destroyed.id) })
+		default:
+			return false
+		}
 	}
-	// A node that cannot prove its disk needs both peers, so the loss of one of them must be declared.
-	if d := f.destroyed; !isStable && d != nil && f.hasUnprovenPeer(d) {
-		f.editRing(func(state *ring.State) error { return state.DeclareNodeLost(d.id) })
-		isStable = f.runUntil(recoveryTimeout, f.isStable)
-	}
-	return isStable
+	return false
 }
 
-// repairRing performs admin repair-ring, and starts all nodes.
-func (f *faultInjector) repairRing() {
+// repairRing performs admin repair-ring, and reports whether the bucket or a node has shown damage.
+func (f *faultInjector) repairRing() bool {
 	ctx := context.Background()
+	isReportedDamaged := func(key string) bool {
+		return slices.ContainsFunc(f.nodes[:], func(n *node) bool {
+			return n != nil && errors.Is(n.startError, document.ErrDamaged) && strings.Contains(n.startError.Error(), "damaged: object "+key)
+		})
+	}
 	survey, err := ring.NewSurvey(ctx, f.bucket, nil)
-	isWaiting := func(n *node) bool { return n != nil && n.startError != nil }
 	switch {
 	case err != nil:
-	case survey.IsRingDamaged() || f.refreshLatestRing() != nil:
+	case survey.IsRingDamaged() || isReportedDamaged(ring.Key) || f.refreshLatestRing() != nil:
 		f.countEvent("an operator rebuilds the ring")
 		_, err = survey.Rebuild(ctx, clusterID)
-	case len(survey.Problems) > 0 || slices.ContainsFunc(f.nodes[:], isWaiting):
+	case len(survey.Problems) > 0 || isReportedDamaged("ring/nodes/"):
 		_, err = ring.Update(ctx, f.bucket, func(state *ring.State) error {
 			state.RaiseGenerationFloor()
 			return nil
 		})
+	default:
+		return false
 	}
 	f.checkError(err)
-	f.logEvent("an operator repairs the ring, and starts all nodes")
+	f.logEvent("an operator repairs the ring")
+	f.startAbsentNodes()
+	return true
+}
+
+func (f *faultInjector) startAbsentNodes() {
 	for _, d := range f.deployments {
 		d.isAbsent = false
 		f.restartNode(d)
 	}
+}
+
+// lacksStopMarker reports whether d was scaled down, and a fault has since removed the record of its stop.
+func (f *faultInjector) lacksStopMarker(d *deployment) bool {
+	holder, err := ring.ReadHolder(context.Background(), f.bucket, d.id)
+	f.checkError(err)
+	return f.hasDamagedRing && d.isAbsent && d != f.destroyed && (holder.Stop == nil || holder.Node.Generation < d.generation)
 }
 
 // hasUnprovenPeer reports whether a peer of d is a replica that has not caught up on its disk.

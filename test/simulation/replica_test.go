@@ -228,7 +228,7 @@ func (r *nodeReplica) flushRecords(id model.ID, records []*replica.Record) (mode
 }
 
 func (r *nodeReplica) Publish(objects []model.Level0Object, done func(error)) {
-	r.node.world.startTask(r.node.process, func() { done(r.node.storage.Publish(context.Background(), objects)) })
+	r.node.startStorageJob(func() { done(r.node.storage.Publish(context.Background(), objects)) })
 }
 
 func (r *nodeReplica) ListUnpublished(done func([]model.Level0Object, error)) {

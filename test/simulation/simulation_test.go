@@ -23,8 +23,12 @@ var (
 	seedCount = flag.Uint64("seeds", defaultSeedCount, "number of seeds of TestRandomFaults")
 )
 
-// regressionSeeds have each failed once.
-var regressionSeeds = []uint64{}
+// regressionSeeds have each failed once. regression_test.go pins their sequences of events.
+var regressionSeeds = []uint64{
+	2259,                     // A stopped node got a partition that its stop marker did not cover.
+	2662, 9219, 14348, 15767, // Two processes had one generation.
+	16068, // A damaged record was dropped although a stopped replica had flushed its other copy.
+}
 
 // expectedEvents must each occur in the default seeds, which shows that the faults and the workload have an effect.
 var expectedEvents = []string{
@@ -135,7 +139,7 @@ func (f *faultInjector) startWorkload(clients []*client) {
 	})
 	f.repeatUntilHealed(2*time.Second, func() {
 		if n := f.nodes[f.drawHost()]; n != nil && n.isServing {
-			f.startTask(n.process, n.runMaintenance)
+			n.startStorageJob(n.runMaintenance)
 		}
 		for _, tenant := range tenants {
 			f.openManifest(tenant)

@@ -97,3 +97,7 @@ func (n *node) getMaintenanceJobs() []func(context.Context) error {
 func (n *node) runMaintenance() {
 	_ = drawElement(n.world.random, n.getMaintenanceJobs()...)(context.Background())
 }
+
+func (n *node) startStorageJob(job func()) {
+	n.world.storageJobs = append(n.world.storageJobs, n.world.startTask(n.process, job).execution)
+}

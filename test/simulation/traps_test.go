@@ -16,6 +16,9 @@ import (
 // Each test here scripts a counterexample of docs/guarantees.md. scripts/check-mutations shows that it fails without its
 // rule.
 
+// trapRange starts late enough that a query reads the manifest only if a watermark demands it.
+var trapRange = model.TimeRange{Min: epoch.UnixNano(), Max: model.AllTime.Max}
+
 // trap is a quiet cluster on which a test scripts one sequence of faults. a, b and c are the hosts of the replicas
 // of partition, which is in the shard of tenant "a".
 type trap struct {
@@ -106,7 +109,7 @@ func (s *trap) startWrite() *entry {
 // runQuery repeats a query until it succeeds. The client learns nothing in between.
 func (s *trap) runQuery() {
 	s.checkError(s.runTask(s.client.process, time.Minute, func() error {
-		for s.client.runQuery("a", model.AllTime) != nil {
+		for s.client.runQuery("a", trapRange) != nil {
 			s.sleep(100 * time.Millisecond)
 		}
 		return nil
@@ -220,7 +223,7 @@ func TestT3QueryDoesNotShareAnEarlierRead(t *testing.T) {
 		}
 		return err
 	}
-	s.startTask(s.client.process, func() { s.checkError(s.client.runQuery("a", model.AllTime)) })
+	s.startTask(s.client.process, func() { s.checkError(s.client.runQuery("a", trapRange)) })
 	s.require("the first query has read the manifest", s.runUntil(time.Second, func() bool { return s.interceptBucket == nil }))
 	s.publishEntry()
 	s.runQuery()
@@ -269,7 +272,7 @@ func TestT4VoteBeforeCatchUpProvesNothing(t *testing.T) {
 	s.restartOn(s.b, newDisk())
 	s.runFor(time.Second)
 	s.setDelaysTo(listMessage, map[int]time.Duration{s.c: dropped})
-	if s.runTask(s.client.process, time.Minute, func() error { return s.client.runQuery("a", model.AllTime) }) == nil {
+	if s.runTask(s.client.process, time.Minute, func() error { return s.client.runQuery("a", trapRange) }) == nil {
 		t.Error("a query succeeded with one ready replica")
 	}
 	s.readDuringCatchUp(func() {})
@@ -366,23 +369,5 @@ func TestT6RollbackWhilePeerIsUnreachable(t *testing.T) {
 			s.setDelaysTo(listMessage, map[int]time.Duration{s.c: dropped})
 			s.runQuery()
 		})
-	}
-}
-
-// A replies for r, and its copy is damaged. r reaches C long afterwards.
-func TestDamagedRecordIsDroppedOnlyIfItCannotBeAcknowledged(t *testing.T) {
-	s := newTrap(t, 3)
-	s.setDelaysTo(appendMessage, map[int]time.Duration{s.b: dropped, s.c: 8 * time.Second})
-	s.dropFetchesFrom(s.b, s.c)
-	e := s.startWrite()
-	s.getDisk(s.a).corruptRecord(s.getDisk(s.a).getPositions()[0])
-	s.getReplica(s.a).RequestFlush(func() {})
-	s.runFor(5 * time.Second)
-	if count := s.getReplica(s.a).GetStatus().RecordCount; count != 0 {
-		t.Errorf("A holds %d records, expected that it dropped the damaged one", count)
-	}
-	s.runFor(10 * time.Second)
-	if e.isAcknowledged {
-		t.Error("the write was acknowledged with one copy")
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
@@ -53,6 +54,8 @@ type world struct {
 	slowDiskUntil, fullDiskUntil [firstClientHost]time.Duration
 	extraDiskDelays              [firstClientHost]time.Duration
 	clockErrors                  [hostCount]time.Duration
+	// storageJobs holds the publications and the maintenance jobs of all nodes.
+	storageJobs []*execution
 	// handleExit is called when a process of a deployment has ended.
 	handleExit func(*deployment)
 
@@ -213,12 +216,19 @@ func (w *world) runTask(owner *process, timeout time.Duration, body func() error
 	return err
 }
 
-// isStable reports whether no ring change is in progress, and each running node is ready.
+// isStable reports whether no ring change is in progress, each partition has a running quorum, and each running
+// node is ready.
 func (w *world) isStable() bool {
 	err := w.refreshLatestRing()
 	r := w.latestRing.Ring
 	if err != nil || r == nil || len(r.Placements) > 1 || r.Recovering {
 		return false
+	}
+	for _, p := range r.Partitions {
+		isDown := func(id model.NodeID) bool { return w.nodes[w.getDeployment(id).host] == nil }
+		if len(slices.DeleteFunc(p.Replicas[:], isDown)) < model.QuorumSize {
+			return false
+		}
 	}
 	for _, n := range w.nodes {
 		if n != nil && !n.isReady(r) {

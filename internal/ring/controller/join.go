@@ -71,10 +71,11 @@ func (c *Controller) expireCandidates(now time.Time, r *ring.Ring) {
 	})
 }
 
-// updateNodes records the new addresses and generations of restarted nodes without delay.
+// updateNodes records the new addresses and generations of restarted nodes without delay. That includes a node that
+// has stopped again, since its stop covers only the new partitions that are created under its generation.
 func (d *decision) updateNodes() {
 	for i, node := range d.next.Nodes {
-		if updated := d.replies[node.ID].Node; node.IsServing() && updated.Generation > node.Generation {
+		if updated := d.repliesAndMarkers[node.ID].Node; node.IsServing() && updated.Generation > node.Generation {
 			updated.State, updated.StateVersion = node.State, node.StateVersion
 			d.next.Nodes[i] = updated
 		}
