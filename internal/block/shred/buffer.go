@@ -7,7 +7,7 @@ import (
 	"ringlog/internal/block/frame"
 )
 
-// arena is a stack allocator. Its slices are not zeroed, and stay valid when it grows.
+// arena is a stack allocator. Its slices are never nil, are not zeroed, and stay valid when it grows.
 type arena[Element any] struct {
 	buffer []Element
 	used   int
@@ -15,8 +15,8 @@ type arena[Element any] struct {
 
 func (a *arena[Element]) allocate(count int) []Element {
 	a.used += count
-	if a.used > len(a.buffer) {
-		a.buffer = make([]Element, a.used+a.used/2)
+	if a.used >= len(a.buffer) {
+		a.buffer = make([]Element, a.used+a.used/2+1)
 	}
 	return a.buffer[a.used-count : a.used : a.used]
 }
@@ -31,6 +31,12 @@ func (a *arena[Element]) allocateOne() *Element { return &a.allocateZeroed(1)[0]
 
 // release frees all that was allocated since a.used had the value used.
 func (a *arena[Element]) release(used int) { a.used = used }
+
+func fillOnes(flags []byte) {
+	for index := range flags {
+		flags[index] = 1
+	}
+}
 
 // appendBytes is append. For a short value it copies a fixed length, which avoids a call and its branches, and thus may
 // overwrite spare capacity of dst.

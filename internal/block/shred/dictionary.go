@@ -64,7 +64,7 @@ func (e *Encoder) assignCodes(codes []int64, entries, values []span) []span {
 			hash = (e.text.Load(int(value.start))&(1<<(8*length&63)-1) | uint64(length)<<56) * hashSeed
 			hash = (hash ^ hash>>32) * 0x9e3779b97f4a7c15
 		} else {
-			hash = xxh3.HashSeed(e.getBytes(value), hashSeed)
+			hash = xxh3.Hash(e.getBytes(value)) * hashSeed
 		}
 		index := e.table.findIndex(hash)
 		if index >= 0 && entries[index].getLength() == length && (length < 8 || string(e.getBytes(entries[index])) == string(e.getBytes(value))) {
@@ -115,8 +115,9 @@ type dictionaryNode struct {
 	codes []uint32
 	// bounds holds the start and the end in Reader.entries of each entry that has been rebuilt.
 	bounds []uint32
-	// results holds the result of matchValue without partial matches for each entry, with the bit isKnown.
-	results []states
+	// results holds the result of matchValue after resultsBefore for each entry, with the bit isKnown.
+	results       []states
+	resultsBefore states
 }
 
 func (r *Reader) parseDictionary(count, depth int) node {
@@ -186,7 +187,6 @@ func (n *dictionaryNode) appendValue(r *Reader, dst []byte, index uint32) []byte
 }
 
 func (n *dictionaryNode) findStarts(s *search) states {
-	n.results = n.results[:0]
 	return n.entries.updateStarts(s)
 }
 
@@ -199,23 +199,30 @@ func (n *dictionaryNode) markPaths(s *search, before, useful states) {
 	n.entries.markPaths(s)
 }
 
-func (n *dictionaryNode) matchValue(s *search, index uint32, before states) states {
-	if !n.load(s.reader) {
-		return 0
+func (n *dictionaryNode) findCandidates(s *search) []byte {
+	n.results = nil
+	entryCandidates := n.entries.node.findCandidates(s)
+	if !n.load(s.reader) || s.reader.err != nil {
+		return nil
 	}
+	candidates := s.candidates.allocate(len(n.codes))
+	for index, code := range n.codes {
+		candidates[index] = entryCandidates[code]
+	}
+	return candidates
+}
+
+func (n *dictionaryNode) matchValue(s *search, index uint32, before states) states {
 	code := n.codes[index]
-	if before != 0 {
+	if n.results == nil {
+		n.results = s.results.allocateZeroed(int(n.entries.count))
+		n.resultsBefore = before
+	}
+	if before != n.resultsBefore {
 		return n.entries.matchValue(s, code, before)
 	}
-	if len(n.results) == 0 {
-		if cap(n.results) == 0 {
-			n.results = s.reader.states.allocate(int(n.entries.count))
-		}
-		n.results = n.results[:n.entries.count]
-		clear(n.results)
-	}
 	if n.results[code] == 0 {
-		n.results[code] = n.entries.matchValue(s, code, 0) | isKnown
+		n.results[code] = n.entries.matchValue(s, code, before) | isKnown
 	}
 	return n.results[code] &^ isKnown
 }

@@ -50,20 +50,21 @@ const (
 // Encoder encodes blocks, in memory of up to about 8 times their size for log lines, and 40 times for any input. The
 // zero value is ready for Reset, and reuse avoids allocation. It is not safe for concurrent use.
 type Encoder struct {
-	timestamps []int64
-	totalBytes int
-	err        error
-	sections   Sections
+	timestamps              []int64
+	totalBytes, columnBytes int
+	err                     error
+	sections                Sections
 	// directory is SectionDirectory before its compression.
 	directory []byte
 	isInList  bool
 
-	text     lexer.Text
-	fields   frame.Encoder
-	spans    arena[span]
-	integers arena[int64]
-	table    indexTable
-	shapes   shapeBuilder
+	// text holds the bytes of the current column or field, and spareText the memory for the other of the two.
+	text, spareText lexer.Text
+	fields          frame.Encoder
+	spans           arena[span]
+	integers        arena[int64]
+	table           indexTable
+	shapes          shapeBuilder
 	// The following buffers hold nothing between two nodes.
 	slots        []lexer.Slot
 	itemEnds     []uint32
@@ -93,13 +94,14 @@ func (e *Encoder) addColumn(column Strings, allowed methods) {
 	if rowCount > 0 {
 		data = column.Data[column.Offsets[0]:column.Offsets[rowCount]]
 	}
+	e.columnBytes = len(data)
 	e.totalBytes += len(data)
 	if rowCount != len(e.timestamps) || rowCount > MaxRows || e.totalBytes > MaxBytes {
 		e.err = fmt.Errorf("block has %d values for %d rows, and %d bytes; the limits are %d rows and %d bytes",
 			rowCount, len(e.timestamps), e.totalBytes, MaxRows, MaxBytes)
 		return
 	}
-	e.text.Reset(data)
+	e.text.Reset(append(slices.Grow(e.text.Data[:0], len(data)+2*lexer.PaddingBytes), data...))
 	e.spans.release(0)
 	values := e.spans.allocate(rowCount)
 	for row := range values {
@@ -127,6 +129,21 @@ func (e *Encoder) Finish() (Sections, error) {
 	return e.sections, nil
 }
 
+// writeField is writeNode for values that are spread over the lines. It first copies them together, so that the
+// passes over them stay in the CPU cache.
+func (e *Encoder) writeField(values []span, allowed methods) {
+	data := slices.Grow(e.spareText.Data[:0], sumLengths(values)+2*lexer.PaddingBytes)
+	for index, value := range values {
+		values[index].start = uint32(len(data))
+		data = appendBytes(data, e.getBytes(value))
+		values[index].end = uint32(len(data))
+	}
+	e.spareText.Reset(data)
+	e.text, e.spareText = e.spareText, e.text
+	e.writeNode(values, allowed)
+	e.text, e.spareText = e.spareText, e.text
+}
+
 // writeNode writes values as the first type of node that suits them.
 func (e *Encoder) writeNode(values []span, allowed methods) {
 	defer e.spans.release(e.spans.used)
@@ -145,7 +162,7 @@ func (e *Encoder) writeNode(values []span, allowed methods) {
 	case e.writeIDs(values):
 	case allowed&methodList != 0 && e.suitsList(values) && e.writeList(values, allowed):
 	case allowed&methodWords != 0 && e.writeShapes(values, methodWords, allowed):
-	case allowed&methodDigits != 0 && e.measureVariety(values, methodDigits) <= 0.13 && e.writeShapes(values, methodDigits, allowed):
+	case allowed&methodDigits != 0 && e.suitsDigits(values) && e.writeShapes(values, methodDigits, allowed):
 	default:
 		e.writeText(values)
 	}
@@ -177,29 +194,48 @@ func (e *Encoder) suitsDictionary(values []span, allowed methods) bool {
 	return float64(digitCount) >= minMeanDigits*float64(count) && !isTime
 }
 
-// suitsList reports whether the values have several items each, and too many shapes to be stored whole.
+// suitsList reports whether the shapes of the items of a sample are clearly shorter in total than those of its values.
 func (e *Encoder) suitsList(values []span) bool {
-	const minMeanItems, minVariety = 3, 0.7
-	count := min(len(values), sampleCount)
-	e.itemEnds = e.itemEnds[:0]
-	for index := 0; index < count && len(e.itemEnds) < minMeanItems*count; index++ {
-		value := getSample(values, index)
-		e.itemEnds = e.text.SplitItems(e.itemEnds, int(value.start), int(value.end))
+	const minValues, maxSampleBytes = 6, 8 << 10
+	defer e.spans.release(e.spans.used)
+	sample := e.spans.allocate(sampleCount)[:0]
+	// The stride is coprime to sampleCount, so that a part of the sample is spread over the values too.
+	for index, sampleBytes := 0, 0; index < sampleCount && (index < minValues || sampleBytes < maxSampleBytes); index++ {
+		sample = append(sample, values[index*13%sampleCount*len(values)/sampleCount])
+		sampleBytes += sample[index].getLength()
 	}
-	return len(e.itemEnds) >= minMeanItems*count && e.measureVariety(values, methodWords) >= minVariety
+	items, _ := e.splitItems(sample)
+	if len(items) == len(sample) {
+		return false
+	}
+	_, itemSlots := e.measureShapes(items, methodWords)
+	_, valueSlots := e.measureShapes(sample, methodWords)
+	return itemSlots*3 < valueSlots*2
 }
 
-// measureVariety returns the ratio of the distinct shapes to the values in a sample.
-func (e *Encoder) measureVariety(values []span, method methods) float64 {
-	var buffer [sampleCount]uint64
-	hashes := buffer[:min(len(values), sampleCount)]
-	for index := range hashes {
-		value := getSample(values, index)
-		e.slots = e.splitValue(e.slots[:0], value, method)
-		hashes[index] = e.hashSkeleton(value, e.slots)
+// suitsDigits is false for random words, whose digits are anywhere.
+func (e *Encoder) suitsDigits(values []span) bool {
+	var buffer [sampleCount]span
+	sample := buffer[:min(len(values), sampleCount)]
+	for index := range sample {
+		sample[index] = getSample(values, index)
 	}
-	slices.Sort(hashes)
-	return float64(len(slices.Compact(hashes))) / float64(len(hashes))
+	shapeCount, _ := e.measureShapes(sample, methodDigits)
+	return shapeCount*8 <= len(sample)
+}
+
+// measureShapes returns the number of the distinct skeletons of values, and of their slots.
+func (e *Encoder) measureShapes(values []span, method methods) (shapeCount, slotCount int) {
+	e.table.reset()
+	for _, value := range values {
+		e.slots = e.splitValue(e.slots[:0], value, method)
+		if hash := e.hashSkeleton(value, e.slots); e.table.findIndex(hash) < 0 {
+			e.table.addHash(hash)
+			shapeCount++
+			slotCount += len(e.slots)
+		}
+	}
+	return shapeCount, slotCount
 }
 
 func (e *Encoder) getBytes(value span) []byte { return e.text.Data[value.start:value.end] }

@@ -179,6 +179,8 @@ func (n *idNode) summarizeValues(s *search) (allowed states, mayContain bool) {
 	return allowed, allowed == s.all && s.fitsLayout(uuidLayout, digits)
 }
 
+func (n *idNode) isCheap(_ *search, isInside bool) bool { return isInside }
+
 func (n *idNode) packCandidates(s *search, isInside bool) ([]byte, bool) {
 	if text := s.literal.Text(); isInside && len(text) == n.maxLength {
 		var prefix [idPrefixBytes]byte

@@ -1,15 +1,17 @@
 package shred
 
-// writeList always returns true.
-func (e *Encoder) writeList(values []span, allowed methods) bool {
-	counts := e.integers.allocate(len(values))
+import "bytes"
+
+// splitItems returns the items of all values, and the number of items of each.
+func (e *Encoder) splitItems(values []span) (items []span, counts []int64) {
+	counts = e.integers.allocate(len(values))
 	e.itemEnds = e.itemEnds[:0]
 	for index, value := range values {
 		previousCount := len(e.itemEnds)
 		e.itemEnds = e.text.SplitItems(e.itemEnds, int(value.start), int(value.end))
 		counts[index] = int64(len(e.itemEnds) - previousCount)
 	}
-	items := e.spans.allocate(len(e.itemEnds))[:0]
+	items = e.spans.allocate(len(e.itemEnds))[:0]
 	for index, value := range values {
 		start := value.start
 		for _, end := range e.itemEnds[len(items):][:counts[index]] {
@@ -17,6 +19,12 @@ func (e *Encoder) writeList(values []span, allowed methods) bool {
 			start = end
 		}
 	}
+	return items, counts
+}
+
+// writeList always returns true.
+func (e *Encoder) writeList(values []span, allowed methods) bool {
+	items, counts := e.splitItems(values)
 	e.isInList = true
 	e.writeCount(nodeList)
 	e.writeIntegers(SectionLists, counts)
@@ -32,7 +40,8 @@ type listNode struct {
 	stored chunk
 	items  edge
 	// String i consists of the items from offsets[i] to offsets[i+1]. It has at least one.
-	offsets []uint32
+	offsets        []uint32
+	itemCandidates []byte
 }
 
 func (r *Reader) parseList(count, depth int) node {
@@ -98,12 +107,28 @@ func (n *listNode) markPaths(s *search, before, useful states) {
 	n.items.markPaths(s)
 }
 
-func (n *listNode) matchValue(s *search, index uint32, current states) states {
-	if !n.load(s.reader) {
-		return 0
+func (n *listNode) findCandidates(s *search) []byte {
+	itemCandidates := n.items.node.findCandidates(s)
+	if !n.load(s.reader) || s.reader.err != nil {
+		return nil
 	}
+	candidates := s.candidates.allocateZeroed(n.count)
+	for index := range candidates {
+		if bytes.IndexByte(itemCandidates[n.offsets[index]:n.offsets[index+1]], 1) >= 0 {
+			candidates[index] = 1
+		}
+	}
+	n.itemCandidates = itemCandidates
+	return candidates
+}
+
+func (n *listNode) matchValue(s *search, index uint32, current states) states {
 	for item, end := n.offsets[index], n.offsets[index+1]; item < end && current&s.complete == 0; item++ {
-		current = n.items.node.matchValue(s, item, current)
+		if n.itemCandidates[item] == 0 {
+			current = 0
+		} else {
+			current = n.items.node.matchValue(s, item, current)
+		}
 	}
 	return current
 }

@@ -2,8 +2,9 @@ package shred
 
 import (
 	"encoding/binary"
+	"math"
 	"math/bits"
-	"slices"
+	"strconv"
 
 	"ringlog/internal/block/shred/lexer"
 )
@@ -301,16 +302,39 @@ func (n *numberNode) summarizeValues(s *search) (allowed states, mayContain bool
 	return allowed, allowed == s.all && s.fitsLayout(clockLayout[:n.maxLength], s.digits)
 }
 
-func (n *numberNode) packCandidates(s *search, _ bool) ([]byte, bool) {
+func (n *numberNode) isCheap(*search, bool) bool { return false }
+
+func (n *numberNode) packCandidates(s *search, isInside bool) ([]byte, bool) {
 	if n.predictor >= predictTimestamp {
 		return nil, false // The row of a string is known only on the way down from the root.
 	}
-	packed := slices.Grow(s.buffer[:0], maxTypedBytes)
-	for index := range uint32(n.count) {
+	if !n.load(s.reader) {
+		return nil, true
+	}
+	// Unless the literal starts with a zero, which may be padding, arithmetic rules out most numbers.
+	text := s.literal.Text()
+	part, err := strconv.ParseUint(string(text), 10, 63)
+	canTest := isInside && n.clockSeparator == 0 && err == nil && text[0] != '0'
+	modulus := uint64(math.Pow10(min(len(text), lexer.MaxDigits)))
+	packed := s.buffer[:0]
+	for index, number := range n.numbers {
 		prefix := len(packed)
-		packed = n.appendValue(s.reader, append(packed, 0), index)
-		packed[prefix] = byte(len(packed) - prefix - 1)
+		packed = append(packed, 0)
+		if !canTest || containsDigits(uint64(number), part, modulus) {
+			packed = n.appendValue(s.reader, packed, uint32(index))
+			packed[prefix] = byte(len(packed) - prefix - 1)
+		}
 	}
 	s.buffer = packed
 	return packed, true
+}
+
+// containsDigits reports whether the digits of number contain those of part. modulus is the next power of ten above part.
+func containsDigits(number, part, modulus uint64) bool {
+	for ; number >= part; number /= 10 {
+		if number%modulus == part {
+			return true
+		}
+	}
+	return false
 }

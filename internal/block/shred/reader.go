@@ -63,7 +63,6 @@ type readerMemory struct {
 	edges           arena[edge]
 	indexes         arena[uint32]
 	numbers         arena[int64]
-	states          arena[states]
 	bytes           arena[byte]
 	directory       []byte
 	// entries holds the entries of dictionaries that have been rebuilt.
@@ -72,7 +71,7 @@ type readerMemory struct {
 
 func (m *readerMemory) releaseAll() {
 	for _, memory := range [...]interface{ release(int) }{&m.textNodes, &m.numberNodes, &m.idNodes, &m.dictionaryNodes,
-		&m.listNodes, &m.shapesNodes, &m.shapes, &m.pieces, &m.edges, &m.indexes, &m.numbers, &m.states, &m.bytes} {
+		&m.listNodes, &m.shapesNodes, &m.shapes, &m.pieces, &m.edges, &m.indexes, &m.numbers, &m.bytes} {
 		memory.release(0)
 	}
 	m.entries = append(m.entries[:0], 0) // No entry starts at offset 0.

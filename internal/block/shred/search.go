@@ -11,10 +11,12 @@ import (
 // with answers that may have too many states, and so narrows the tree to the paths on which a match can lie:
 //
 //  1. findStarts uses only the directory. If the root cannot reach the complete match, no row matches.
-//  2. markPaths descends to the leaves that take part in some way to the complete match. Only those read their strings,
-//     and replace their estimates with what the strings do.
-//  3. Both steps run again, within the marked paths, and with the refined leaves.
-//  4. matchValue follows the remaining paths for each row. It is exact, since every match lies on a marked path.
+//  2. markPaths descends to the leaves that take part in some way to the complete match. Those whose strings are cheap
+//     to read replace their estimates with what the strings do.
+//  3. Both steps run again within the marked paths, so that the other leaves are read only if they are still on one,
+//     and a last time with all leaves refined.
+//  4. findCandidates maps the strings of leaves that do something useful up to their rows, in one pass for each node.
+//  5. matchValue follows the marked paths of those rows. It is exact, since every match lies on a marked path.
 //
 // The arguments named before never have the complete match.
 type searcher interface {
@@ -24,8 +26,10 @@ type searcher interface {
 	advanceStates(s *search, before states) states
 	// markPaths marks all parts of the node that help to leave a state of useful, if one of before or none precedes.
 	markPaths(s *search, before, useful states)
-	// matchValue returns only states that the string with index leaves after before. If it completes a match, the
-	// result has the complete match, and otherwise all such states that are useful.
+	// findCandidates returns a byte for each string, which is 0 only if the string leaves no useful state.
+	findCandidates(s *search) []byte
+	// matchValue follows a findCandidates without error. It returns only states that the string with index leaves after
+	// before. If the string completes a match, the result has the complete match, and otherwise all such states that are useful.
 	matchValue(s *search, index uint32, before states) states
 }
 
@@ -33,36 +37,43 @@ type searcher interface {
 type search struct {
 	automaton
 	reader *Reader
-	// isRefined is true from step 3 on.
-	isRefined bool
+	// isRepeated is true from step 3 on. isFinal means that the last markPaths met only refined leaves.
+	isRepeated, isFinal bool
 	// isInDirectory is false if no literal of a shape and no inline text contains the literal.
 	isInDirectory bool
 	// budget is the remaining number of steps through shapes in advanceStates. Nested shapes multiply those, so after
 	// the last one, the answer is all states.
 	budget int
 
-	buffer  []byte
-	trace   []states
-	isFound []bool
+	candidates arena[byte]
+	results    arena[states]
+	buffer     []byte
+	trace      []states
+	isFound    []bool
 }
 
 // edge is the link from a node to a child, with what the search knows about the child.
 type edge struct {
 	node  node
 	count uint32
+	edgeSearch
+}
+
+type edgeSearch struct {
 	// starts is the result of findStarts.
 	starts states
 	// before and useful collect the arguments of markPaths. The child is on a marked path if useful is not empty.
 	before, useful states
 	// isExcluded means that step 2 did not mark the child.
 	isExcluded bool
+	candidates []byte
 	// cachedAfter is the result of advanceStates for cachedBefore.
 	cachedBefore, cachedAfter states
 }
 
 // updateStarts begins step 1 or 3 for the child.
 func (e *edge) updateStarts(s *search) states {
-	*e = edge{node: e.node, count: e.count, isExcluded: s.isRefined && e.useful == 0}
+	e.edgeSearch = edgeSearch{isExcluded: s.isRepeated && e.useful == 0}
 	if !e.isExcluded {
 		e.starts = e.node.findStarts(s)
 	}
@@ -133,19 +144,20 @@ func (c Column) Filter(requirement textsearch.Requirement, keep []bool) error {
 	return c.reader.err
 }
 
-// findRows sets s.isFound for the rows of keep that contain literal, and returns the number of those that were not set.
+// findRows sets s.isFound for the rows of keep that contain literal, and returns 0 only if it sets none.
 func (s *search) findRows(root node, literal *textsearch.Literal, keep []bool) (foundCount int) {
 	s.setLiteral(literal)
-	isEmpty := len(literal.Text()) == 0
-	if s.reader.err != nil || !isEmpty && !s.markPaths(root) {
+	if len(literal.Text()) == 0 {
+		return copy(s.isFound, keep)
+	}
+	if s.reader.err != nil || !s.markPaths(root) {
 		return 0
 	}
-	for row, isKept := range keep {
-		if !isKept || s.isFound[row] {
+	for row, isCandidate := range root.findCandidates(s) {
+		if isCandidate == 0 || !keep[row] || s.isFound[row] || !s.reader.selectRow(uint32(row)) {
 			continue
 		}
-		s.reader.row = uint32(row)
-		if isEmpty || root.matchValue(s, uint32(row), 0)&s.complete != 0 && (s.literal == literal || s.verifyRow(root, literal)) {
+		if root.matchValue(s, uint32(row), 0)&s.complete != 0 && (s.literal == literal || s.verifyRow(root, literal)) {
 			s.isFound[row] = true
 			foundCount++
 		}
@@ -157,10 +169,14 @@ func (s *search) findRows(root node, literal *textsearch.Literal, keep []bool) (
 func (s *search) markPaths(root node) bool {
 	s.isInDirectory = s.literal.Match(s.reader.directory)
 	s.budget = 4096 + s.reader.totalBytes/8
-	for _, s.isRefined = range [...]bool{false, true} {
+	s.candidates.release(0)
+	s.results.release(0)
+	s.isFinal = false
+	for s.isRepeated = false; !s.isFinal; s.isRepeated = true {
 		if root.findStarts(s)&s.complete == 0 {
 			return false
 		}
+		s.isFinal = true
 		root.markPaths(s, 0, s.complete)
 	}
 	return s.reader.err == nil

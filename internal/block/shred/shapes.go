@@ -36,10 +36,14 @@ type shape struct {
 	pieces []uint32
 	// firstIndexes holds, for each piece, the index of the child's string for the first string of this shape.
 	firstIndexes []uint32
+	// count is the number of its strings, and offset that of all earlier shapes.
+	count, offset uint32
 	// starts is the result of findStarts for the strings of this shape.
 	starts states
 	// The pieces from markedStart to markedEnd include all that are on a marked path.
 	markedStart, markedEnd int
+	// hasUsefulLiteral means that a marked path has no string of a child.
+	hasUsefulLiteral bool
 }
 
 func (r *Reader) parseShapes(count, depth int) node {
@@ -97,8 +101,12 @@ func (n *shapesNode) decode(r *Reader) bool {
 		shapeCounts[shapeIndex]++
 	}
 	usedCounts := r.indexes.allocateZeroed(len(n.children))
+	var offset uint32
 	for shapeIndex, count := range shapeCounts {
 		current := &n.shapes[shapeIndex]
+		current.count = count
+		current.offset = offset
+		offset += count
 		current.firstIndexes = r.indexes.allocate(len(current.pieces))
 		for position, pieceIndex := range current.pieces {
 			p := &n.pieces[pieceIndex]

@@ -79,7 +79,11 @@ func (e *Encoder) writeShapes(values []span, method, allowed methods) bool {
 			childMethods &^= methodList | methodWords
 		}
 		e.writeCount(len(childValues))
-		e.writeNode(childValues, childMethods)
+		if method == methodFields {
+			e.writeField(childValues, childMethods)
+		} else {
+			e.writeNode(childValues, childMethods)
+		}
 	}
 	return true
 }
@@ -151,6 +155,8 @@ func (e *Encoder) nameVariables(group *skeleton, method methods) (newCount int) 
 		}
 		if method != methodFields {
 			name = mixHash(name, slot.GetType())
+		} else if e.text.Data[slot.Start] == '\n' {
+			name = hashSeed // A stack trace does not belong to the field before it.
 		}
 		if b.childTable.findIndex(name) < 0 {
 			newCount++

@@ -22,7 +22,7 @@ func (p *piece) advanceOverChild(s *search, afterLiteral states) states {
 }
 
 func (p *piece) updateStarts(s *search) {
-	if !s.isRefined {
+	if !s.isRepeated {
 		p.continued = s.all &^ s.complete
 		if len(p.Literal) > 0 {
 			p.continued &= s.masks[p.Literal[0]] >> 1
@@ -48,7 +48,7 @@ func (n *shapesNode) findStarts(s *search) (starts states) {
 	for index := range n.shapes {
 		current := &n.shapes[index]
 		var after, visited states
-		if !s.isRefined || current.markedEnd > 0 {
+		if !s.isRepeated || current.markedEnd > 0 {
 			for _, pieceIndex := range current.pieces {
 				p := &n.pieces[pieceIndex]
 				after = p.starts | p.advanceStates(s, after)
@@ -58,6 +58,7 @@ func (n *shapesNode) findStarts(s *search) (starts states) {
 		current.starts = after | visited&s.complete
 		current.markedStart = 0
 		current.markedEnd = 0
+		current.hasUsefulLiteral = false
 		starts |= current.starts
 	}
 	return starts
@@ -109,7 +110,15 @@ func (n *shapesNode) markShape(s *search, current *shape, before, useful states)
 		}
 		current.markedStart = position
 		current.markedEnd = max(current.markedEnd, position+1)
-		useful = n.pieces[current.pieces[position]].markPaths(s, trace[position], useful) | s.complete
+		p := &n.pieces[current.pieces[position]]
+		afterLiteral := p.literalStarts
+		if position == 0 || n.pieces[current.pieces[position-1]].child == nil {
+			afterLiteral |= s.advanceOverText(trace[position], p.Literal)
+		}
+		if afterLiteral&s.complete != 0 || p.child == nil && afterLiteral&useful != 0 {
+			current.hasUsefulLiteral = true
+		}
+		useful = p.markPaths(s, trace[position], useful) | s.complete
 	}
 }
 
@@ -131,10 +140,39 @@ func (p *piece) markPaths(s *search, before, useful states) (usefulBefore states
 	return usefulBefore
 }
 
-func (n *shapesNode) matchValue(s *search, index uint32, after states) states {
-	if !n.load(s.reader) {
-		return 0
+func (n *shapesNode) findCandidates(s *search) []byte {
+	for index := range n.children {
+		if child := &n.children[index]; child.useful != 0 {
+			child.candidates = child.node.findCandidates(s)
+		}
 	}
+	if !n.load(s.reader) || s.reader.err != nil {
+		return nil
+	}
+	byShape := s.candidates.allocateZeroed(n.count)
+	for index := range n.shapes {
+		current := &n.shapes[index]
+		flags := byShape[current.offset:][:current.count]
+		if current.hasUsefulLiteral {
+			fillOnes(flags)
+			continue
+		}
+		for position := current.markedStart; position < current.markedEnd; position++ {
+			if child := n.pieces[current.pieces[position]].child; child != nil && child.useful != 0 {
+				for rank, flag := range child.candidates[current.firstIndexes[position]:][:len(flags)] {
+					flags[rank] |= flag
+				}
+			}
+		}
+	}
+	candidates, ranks := s.candidates.allocate(n.count), n.ranks[:n.count]
+	for index, shapeIndex := range n.shapeIndexes[:n.count] {
+		candidates[index] = byShape[n.shapes[shapeIndex].offset+ranks[index]]
+	}
+	return candidates
+}
+
+func (n *shapesNode) matchValue(s *search, index uint32, after states) states {
 	current := &n.shapes[n.shapeIndexes[index]]
 	if current.markedStart > 0 {
 		after = 0

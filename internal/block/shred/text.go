@@ -35,6 +35,9 @@ func appendPrefixed(packed, value []byte) []byte {
 
 // cutPrefixed returns the bounds of the value whose length is at position of a packed list. end is 0 if it is invalid.
 func cutPrefixed(packed []byte, position int) (start, end int) {
+	if position < len(packed) && packed[position] < 128 && int(packed[position]) < len(packed)-position {
+		return position + 1, position + 1 + int(packed[position])
+	}
 	length, prefixBytes := binary.Uvarint(packed[position:])
 	start = position + prefixBytes
 	if prefixBytes <= 0 || length > uint64(len(packed)-start) {
@@ -51,7 +54,7 @@ func (e *Encoder) writeText(values []span) {
 	e.plain = packed
 	e.writeCount(nodeText)
 	e.writeLengthRange(values)
-	if len(packed) <= maxInlineTextBytes || len(e.text.Data) <= maxSmallBlockBytes {
+	if len(packed) <= maxInlineTextBytes || e.columnBytes <= maxSmallBlockBytes {
 		e.writeCount(textInline)
 		e.writeChunk(SectionDirectory, packed)
 		return
@@ -63,7 +66,7 @@ func (e *Encoder) writeText(values []span) {
 	e.fields.BeginFields(e.coded[:0], frame.CodecZstd)
 	e.fields.WriteBytes(packed)
 	e.coded = e.fields.EndFields()
-	if len(e.coded)*100 > len(packed)*maxCompressedPercent && len(packed)*8 < len(e.text.Data) {
+	if len(e.coded)*100 > len(packed)*maxCompressedPercent && len(packed)*8 < e.columnBytes {
 		e.writeCount(textPlain)
 		e.writeChunk(section, packed)
 	} else {
@@ -199,6 +202,10 @@ func (n *textNode) summarizeValues(s *search) (allowed states, mayContain bool) 
 		}
 	}
 	return allowed, true
+}
+
+func (n *textNode) isCheap(_ *search, isInside bool) bool {
+	return n.form == textInline || n.form == textPlain && isInside
 }
 
 func (n *textNode) packCandidates(s *search, _ bool) ([]byte, bool) {

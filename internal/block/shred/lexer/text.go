@@ -52,16 +52,15 @@ var setsByByte = func() (table [256]byte) {
 // Text is the bytes of a block, with a bitmap of the positions of each set. The end of a word or a string is then a
 // count of trailing zeros, without a branch for each byte. The zero value is ready for Reset.
 type Text struct {
-	// Data is a copy of the argument of Reset, followed by at least PaddingBytes zeros.
+	// Data is the argument of Reset, followed by at least PaddingBytes zeros.
 	Data    []byte
 	bitmaps [setCount]bitmap
 	buffer  []byte
 }
 
-// Reset replaces the content of t with data.
+// Reset makes data the content of t, which owns it from then on. It appends less than 2*PaddingBytes.
 func (t *Text) Reset(data []byte) {
-	t.Data = frame.Resize(t.Data, (len(data)+PaddingBytes+63)&^63)
-	clear(t.Data[copy(t.Data, data):])
+	t.Data = append(data, make([]byte, PaddingBytes+-len(data)&63)...)
 	stride := len(t.Data) / 8
 	t.buffer = frame.Resize(t.buffer, setCount*stride)
 	classifyBytes(t.buffer, t.Data)
