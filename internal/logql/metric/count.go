@@ -115,3 +115,23 @@ func (p *Partial) setStream(key model.StreamKey) {
 	}
 	p.sampler.SetStream(key)
 }
+
+// GetPaneEnd returns the last timestamp that is in the same windows as timestamp.
+func (p *Partial) GetPaneEnd(timestamp int64) int64 {
+	_, remaining := p.grid.getPane(timestamp)
+	return subtractSaturating(timestamp, 1-int64(remaining))
+}
+
+// AddCount adds count entries to the pane of timestamp. The leaf must satisfy CountsColumns, and the entries have no
+// metadata that it reads.
+func (p *Partial) AddCount(key model.StreamKey, level model.Level, timestamp, count int64) error {
+	paneIndex, _ := p.grid.getPane(timestamp)
+	if paneIndex < 0 {
+		return nil
+	}
+	p.setStream(key)
+	if err := p.addCount(paneIndex, level, count); err != nil {
+		return err
+	}
+	return p.limits.check(len(p.series), p.size)
+}

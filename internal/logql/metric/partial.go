@@ -70,6 +70,8 @@ type Partial struct {
 	size   int64
 	// sampler is created by the first Add.
 	sampler *pipeline.Sampler[paneSeries]
+	// reader is created by the first AddRows.
+	reader *rowReader
 }
 
 // NewPartial returns an empty partial. steps must be valid, and equal for all partials of a query.
