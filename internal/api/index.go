@@ -23,7 +23,13 @@ const (
 
 // getSelector parses the optional parameter query: a selector, or a log query whose stages are ignored.
 func (p *parameters) getSelector() model.Selector {
-	if selector, err := logql.ParseSelector(cmp.Or(p.values.Get("query"), "{}")); err == nil {
+	var selector model.Selector
+	var selectorError error
+	p.runInSlot(func() error {
+		selector, selectorError = logql.ParseSelector(cmp.Or(p.values.Get("query"), "{}"))
+		return nil
+	})
+	if selectorError == nil {
 		return selector
 	}
 	if query := p.getQuery(); query != nil && query.Log != nil {

@@ -17,10 +17,12 @@ func (p *parameters) getStreamRequest(tenantID string, defaultSince time.Duratio
 	request := querier.StreamRequest{Tenant: tenantID, TimeRange: model.TimeRange{Min: start, Max: end}}
 	for _, name := range selectorNames {
 		for _, text := range p.values[name] {
-			if text != "" && p.err == nil {
-				var selector model.Selector
-				selector, p.err = logql.ParseSelector(text)
-				request.Selectors = append(request.Selectors, selector)
+			if text != "" {
+				p.runInSlot(func() error {
+					selector, err := logql.ParseSelector(text)
+					request.Selectors = append(request.Selectors, selector)
+					return err
+				})
 			}
 		}
 	}

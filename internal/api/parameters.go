@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -9,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"ringlog/internal/sched"
 	"ringlog/internal/status"
 )
 
@@ -22,6 +24,9 @@ type parameters struct {
 	// now is the time of the request, in Unix nanoseconds.
 	now int64
 	err error
+
+	ctx       context.Context
+	scheduler *sched.Scheduler
 }
 
 // parseParameters reads the URL query and a form-encoded body.
@@ -33,7 +38,14 @@ func (s *server) parseParameters(writer http.ResponseWriter, request *http.Reque
 	} else if err != nil {
 		err = status.Errorf(status.InvalidArgument, "invalid parameter encoding: %w", err)
 	}
-	return &parameters{values: request.Form, now: s.Clock.Now().UnixNano(), err: err}
+	return &parameters{values: request.Form, now: s.Clock.Now().UnixNano(), err: err, ctx: request.Context(), scheduler: s.Scheduler}
+}
+
+// runInSlot calls compile, which parses a query, in a CPU slot of the tenant, unless there is an earlier error.
+func (p *parameters) runInSlot(compile func() error) {
+	if p.err == nil {
+		p.err = p.scheduler.Run(p.ctx, getSlotRequest(p.ctx), func(func() error) error { return compile() })
+	}
 }
 
 // fail records an InvalidArgument error, unless there is an earlier one.

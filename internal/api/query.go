@@ -25,9 +25,10 @@ func (p *parameters) getQuery() (query *logql.Query) {
 	if text == "" {
 		p.fail("the parameter query is required")
 	}
-	if p.err == nil {
-		query, p.err = logql.Parse(text)
-	}
+	p.runInSlot(func() (err error) {
+		query, err = logql.Parse(text)
+		return err
+	})
 	return query
 }
 

@@ -15,12 +15,15 @@ import (
 
 	"ringlog/internal/admin"
 	"ringlog/internal/clock"
+	"ringlog/internal/memory"
 	"ringlog/internal/model"
+	"ringlog/internal/query/admission"
 	"ringlog/internal/query/querier"
 	"ringlog/internal/query/tail"
 	"ringlog/internal/receipt"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/membership"
+	"ringlog/internal/sched"
 	"ringlog/internal/status"
 	"ringlog/internal/tenant"
 	"ringlog/internal/write/distributor"
@@ -67,7 +70,10 @@ type Config struct {
 	Querier     *querier.Querier
 	Distributor *distributor.Distributor
 	// Clock defaults to clock.System.
-	Clock clock.Source
+	Clock        clock.Source
+	Scheduler    *sched.Scheduler
+	Memory       *memory.Manager
+	QueryTimeout time.Duration
 	// DefaultDeletionDelay applies to a compaction request without the parameter deletion_delay.
 	DefaultDeletionDelay time.Duration
 	Logger               *slog.Logger
@@ -80,6 +86,7 @@ type server struct {
 	mux             *http.ServeMux
 	requestDuration *prometheus.HistogramVec
 	routes          []string
+	admission       *admission.Controller
 }
 
 // A handler either writes a response and returns nil, or returns an error and writes nothing.
@@ -97,8 +104,9 @@ func ListRoutes() []string { return newServer(Config{Registry: prometheus.NewReg
 func newServer(config Config) *server {
 	config.Clock = cmp.Or(config.Clock, clock.System)
 	s := &server{
-		Config: config,
-		mux:    http.NewServeMux(),
+		Config:    config,
+		admission: admission.NewController(sched.GetCoreCount(), config.QueryTimeout),
+		mux:       http.NewServeMux(),
 		requestDuration: promauto.With(config.Registry).NewHistogramVec(prometheus.HistogramOpts{
 			Name:    "ringlog_http_request_duration_seconds",
 			Help:    "Duration of HTTP requests.",
@@ -138,7 +146,7 @@ func (s *server) handleOperator(pattern string, serve handler) {
 // handleRead registers a path under lokiPrefix that takes its parameters from a URL query or a form.
 func (s *server) handleRead(path string, serve tenantHandler) {
 	for _, method := range []string{http.MethodGet, http.MethodPost} {
-		s.handleTenant(method+" "+lokiPrefix+path, tenant.ScopeRead, writeTextError, serve)
+		s.handleTenant(method+" "+lokiPrefix+path, tenant.ScopeRead, writeTextError, s.admitRead(s.scheduleResponse(serve)))
 	}
 }
 

@@ -6,9 +6,11 @@ type Class uint8
 
 // The classes, in the order in which a task may wait for them.
 const (
-	// Query is a read request from its first byte to the last byte of its response: its parameters, its compiled query and
-	// its response buffers. It never borrows, so its holder may wait for any size of a later class.
-	Query Class = iota
+	// QueuedQuery is the text of the read requests that do not hold memory of class Query yet.
+	QueuedQuery Class = iota
+	// Query is a read request's parameters, compiled query and plan, until the last byte of its response. It never borrows,
+	// so its holder may wait for any size of a later class.
+	Query
 	// LogResult is the entries that a coordinator has collected, until they are sent.
 	LogResult
 	// Aggregate is every other result. It is apart from LogResult, so that a search never waits for a long aggregation.
@@ -57,21 +59,25 @@ type classShare struct {
 }
 
 var classTable = [classCount]classShare{
-	Query:      {name: "query", reserve: 4, protected: 2},
-	LogResult:  {name: "log_result", reserve: 2, protected: 2, maxBorrowed: sharedPercent, hasLargeWaits: true},
-	Aggregate:  {name: "aggregate", reserve: 2, protected: 0.5, maxBorrowed: sharedPercent, hasLargeWaits: true},
-	Tail:       {name: "tail", reserve: 1, protected: 1, maxBorrowed: 8},
-	Listing:    {name: "listing", reserve: 1.5, protected: 0.5, maxBorrowed: 12, hasLargeWaits: true},
-	Scan:       {name: "scan", reserve: 6, protected: 2, maxBorrowed: 4},
-	LocalScan:  {name: "local_scan", reserve: 2, protected: 1, maxBorrowed: 4},
-	PushBody:   {name: "push_body", reserve: 3, protected: 1, maxBorrowed: 9, hasLargeWaits: true},
-	Push:       {name: "push", reserve: 9, protected: 2, maxBorrowed: 15, hasLargeWaits: true},
-	Replica:    {name: "replica", reserve: 3, protected: 1, maxBorrowed: sharedPercent},
-	Flush:      {name: "flush", reserve: 8, maxBorrowed: 12, hasLargeWaits: true},
-	Prefetch:   {name: "prefetch", reserve: 4},
-	Publish:    {name: "publish", reserve: 10, maxBorrowed: 5, hasLargeWaits: true},
-	Compaction: {name: "compaction", reserve: 6, maxBorrowed: 9, hasLargeWaits: true},
-	RPC:        {name: "rpc", reserve: 2, maxBorrowed: 8},
+	QueuedQuery: {name: "queued_query", reserve: 1.5, protected: 0.5},
+	Query:       {name: "query", reserve: 4, protected: 1.5},
+	LogResult:   {name: "log_result", reserve: 2, protected: 2, maxBorrowed: sharedPercent, hasLargeWaits: true},
+	Aggregate:   {name: "aggregate", reserve: 2, protected: 0.5, maxBorrowed: sharedPercent, hasLargeWaits: true},
+	Tail:        {name: "tail", reserve: 1, protected: 0.5, maxBorrowed: 8},
+	Listing:     {name: "listing", reserve: 1, protected: 0.5, maxBorrowed: 12, hasLargeWaits: true},
+	Scan:        {name: "scan", reserve: 6, protected: 2, maxBorrowed: 4},
+	LocalScan:   {name: "local_scan", reserve: 2, protected: 1, maxBorrowed: 4},
+	PushBody:    {name: "push_body", reserve: 3, protected: 1, maxBorrowed: 9, hasLargeWaits: true},
+	Push:        {name: "push", reserve: 9, protected: 2, maxBorrowed: 15, hasLargeWaits: true},
+	Replica:     {name: "replica", reserve: 3, protected: 1, maxBorrowed: sharedPercent},
+	Flush:       {name: "flush", reserve: 8, maxBorrowed: 12, hasLargeWaits: true},
+	Prefetch:    {name: "prefetch", reserve: 4},
+	Publish:     {name: "publish", reserve: 10, maxBorrowed: 5, hasLargeWaits: true},
+	Compaction:  {name: "compaction", reserve: 6, maxBorrowed: 9, hasLargeWaits: true},
+	RPC:         {name: "rpc", reserve: 2, maxBorrowed: 8},
 }
+
+// servesPushes reports whether pushes are refused when the class has no memory.
+func (c Class) servesPushes() bool { return PushBody <= c && c <= Flush }
 
 func (c Class) String() string { return classTable[c].name }

@@ -137,17 +137,45 @@ func (m *Manager) GetUsage(class Class) (reservedBytes int64, waiterCount int) {
 	return m.classes[class].reservedBytes, m.classes[class].queue.CountWaiters()
 }
 
+// IsDelayingOthers reports whether results of tenant hold memory without which a waiter of another tenant cannot proceed.
+func (m *Manager) IsDelayingOthers(tenant string) bool {
+	if m == nil {
+		return false
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, resultClass := range []Class{LogResult, Aggregate} {
+		results := &m.classes[resultClass]
+		if results.queue.FindTenant(tenant).GetHeldWeight() == 0 {
+			continue
+		}
+		for class := range classCount {
+			queue := &m.classes[class].queue
+			next := queue.GetNext()
+			if next != nil && next.Tenant != queue.FindTenant(tenant) &&
+				(class == resultClass || results.freeBytes < 0 && next.Weight > m.GetGuaranteedBytes(class)) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // The remaining methods require m.mutex.
 
 func (m *Manager) isWithinBorrowLimit(class Class, size int64) bool {
 	return size <= m.classes[class].freeBytes+m.getShare(classTable[class].maxBorrowed)
 }
 
-// getBorrowableBytes returns what a request of class with the given sequence may take from the shared pool.
+// getBorrowableBytes returns what a request of class with the given sequence may take from the shared pool. The
+// classes that serve pushes borrow before the others, and otherwise the oldest request borrows first.
 func (m *Manager) getBorrowableBytes(class Class, sequence uint64) int64 {
 	for other := range classCount {
 		next := m.classes[other].queue.GetNext()
-		if other != class && next != nil && next.Sequence < sequence && m.isWithinBorrowLimit(other, next.Weight) {
+		if other == class || next == nil || !m.isWithinBorrowLimit(other, next.Weight) {
+			continue
+		}
+		if isPeer := other.servesPushes() == class.servesPushes(); isPeer && next.Sequence < sequence || !isPeer && other.servesPushes() {
 			return 0
 		}
 	}

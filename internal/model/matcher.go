@@ -3,6 +3,8 @@ package model
 import (
 	"fmt"
 	"regexp"
+	"slices"
+	"sort"
 	"strconv"
 )
 
@@ -21,16 +23,23 @@ func (t MatchType) String() string { return [...]string{"=", "!=", "=~", "!~"}[t
 
 // Matcher is a condition on one label. A missing label has the value "". Create one with NewMatcher.
 type Matcher struct {
-	Type    MatchType
-	Name    string
-	Value   string
-	pattern *regexp.Regexp
+	Type  MatchType
+	Name  string
+	Value string
+	// A regular expression has either pattern, or its sorted alternatives in literals.
+	pattern  *regexp.Regexp
+	literals []string
 }
 
 // NewMatcher returns a matcher. A regular expression must match the whole label value.
 func NewMatcher(matchType MatchType, name, value string) (Matcher, error) {
 	matcher := Matcher{Type: matchType, Name: name, Value: value}
 	if matchType == MatchEqual || matchType == MatchNotEqual {
+		return matcher, nil
+	}
+	matcher.literals = SplitLiteralList(value)
+	if matcher.literals != nil {
+		slices.Sort(matcher.literals)
 		return matcher, nil
 	}
 	pattern, err := regexp.Compile(value)
@@ -45,6 +54,10 @@ func NewMatcher(matchType MatchType, name, value string) (Matcher, error) {
 
 // Matches reports whether the label value satisfies m.
 func (m Matcher) Matches(value []byte) bool {
+	if m.literals != nil {
+		index := sort.Search(len(m.literals), func(index int) bool { return m.literals[index] >= string(value) })
+		return (index < len(m.literals) && m.literals[index] == string(value)) == (m.Type == MatchRegexp)
+	}
 	if m.pattern == nil {
 		return (string(value) == m.Value) == (m.Type == MatchEqual)
 	}

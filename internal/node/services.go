@@ -115,7 +115,8 @@ func (n *node) runServices(ctx context.Context) (err error) {
 	access.GetClusterMode = s.tenants.GetAuthMode
 	n.setHandler(api.NewHandler(api.Config{
 		Access: access, Node: s, Rings: s.rings, Membership: s.rings, Tenants: s.tenants, Distributor: s.distributor, Querier: s.querier,
-		Tails:                tail.New(tail.Config{Querier: s.querier, MemoryBytes: splitMemoryLimit(n.config.MemoryLimit).tail, Registerer: n.registry}),
+		Tails:     tail.New(tail.Config{Querier: s.querier, MemoryBytes: splitMemoryLimit(n.config.MemoryLimit).tail, Registerer: n.registry}),
+		Scheduler: s.scheduler, Memory: s.memory, QueryTimeout: cmp.Or(n.config.QueryTimeout, querier.DefaultTimeout),
 		DefaultDeletionDelay: n.config.DeletionDelay, Clock: s.clock, Logger: s.logger, Registry: n.registry,
 	}))
 	return group.Wait()

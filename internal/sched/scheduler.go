@@ -38,10 +38,16 @@ type Request struct {
 type Scheduler struct {
 	slotCount int
 	startTime time.Time
+	// Tests replace these two functions.
+	getProcessorCount func() int
+	pollNetwork       func()
 
-	mutex     sync.Mutex
-	heldCount int
-	classes   [classCount]classState
+	mutex sync.Mutex
+	// heldCount counts the holders whose slots were granted in this epoch. See releaseOverrunSlots.
+	heldCount         int
+	epoch, grantCount uint64
+	isWatching        bool
+	classes           [classCount]classState
 	// virtualTime is the highest classState.virtualTime at which a class was served. A class that starts to wait is raised
 	// to it, so that idle time earns no credit.
 	virtualTime float64
@@ -61,7 +67,7 @@ type classState struct {
 
 // New returns a scheduler of slotCount slots, usually GetCoreCount.
 func New(slotCount int) *Scheduler {
-	return &Scheduler{slotCount: slotCount, startTime: time.Now()}
+	return &Scheduler{slotCount: slotCount, startTime: time.Now(), getProcessorCount: getProcessorCount, pollNetwork: pollNetwork}
 }
 
 // Acquire waits for a slot, which the caller must release. It fails only with the cause of ctx.
@@ -127,27 +133,40 @@ func (s *Scheduler) advanceClock() {
 	s.lastTick = tick
 }
 
-// findNextClass returns nil if nothing waits.
+// findNextClass returns nil if nothing waits, apart from tenants that already have slotCount holders in the class.
 func (s *Scheduler) findNextClass() (next *classState) {
 	for index := range s.classes {
 		state := &s.classes[index]
-		if state.queue.CountWaiters() > 0 && (next == nil || state.virtualTime < next.virtualTime) {
+		waiter := state.queue.GetNext()
+		if waiter != nil && waiter.GetTotalWeight() <= int64(s.slotCount) && (next == nil || state.virtualTime < next.virtualTime) {
 			next = state
 		}
 	}
 	return next
 }
 
+func (s *Scheduler) hasWaiters() bool {
+	for index := range s.classes {
+		if s.classes[index].queue.CountWaiters() > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // grantSlots restores the invariant that no slot is free while anything waits.
 func (s *Scheduler) grantSlots() {
-	for s.heldCount < s.slotCount {
-		next := s.findNextClass()
-		if next == nil {
+	for next := s.findNextClass(); next != nil; next = s.findNextClass() {
+		if s.heldCount == s.slotCount {
+			s.watchHolders()
 			return
 		}
+		s.grantCount++
 		s.heldCount++
 		s.virtualTime = max(s.virtualTime, next.virtualTime)
-		next.queue.Grant(next.queue.GetNext())
+		waiter := next.queue.GetNext()
+		waiter.Epoch = s.epoch
+		next.queue.Grant(waiter)
 	}
 }
 
@@ -156,7 +175,7 @@ func (s *Scheduler) chargeClass(class Class, duration time.Duration) {
 	state.slotTime += duration
 	state.virtualTime += duration.Seconds() / classTable[class].weight
 	s.timeUntilPoll -= duration
-	if s.findNextClass() == nil {
+	if !s.hasWaiters() {
 		// Time that delayed no other class is not held against this one.
 		s.virtualTime = max(s.virtualTime, state.virtualTime)
 	}

@@ -24,6 +24,7 @@ type Slot struct {
 	sequence uint64
 	// tenant is nil while the slot is not held.
 	tenant *fairqueue.Tenant
+	epoch  uint64
 	// sliceStart is on the clock of Scheduler.now, and sliceDeadline on that of Scheduler.lastTick.
 	sliceStart, sliceDeadline time.Duration
 	computeTime, waitTime     time.Duration
@@ -108,10 +109,13 @@ func (s *Slot) chargeSlice() {
 }
 
 func (s *Slot) releaseIfHeld() {
-	if s.tenant != nil {
-		s.scheduler.classes[s.request.Class].queue.Release(s.tenant, 1, 0)
+	if s.tenant == nil {
+		return
+	}
+	s.scheduler.classes[s.request.Class].queue.Release(s.tenant, 1, 0)
+	s.tenant = nil
+	if s.epoch == s.scheduler.epoch {
 		s.scheduler.heldCount--
-		s.tenant = nil
 	}
 }
 
@@ -126,10 +130,11 @@ func (s *Slot) waitForTurn(ctx context.Context) error {
 	if state.queue.CountWaiters() == 0 {
 		state.virtualTime = max(state.virtualTime, scheduler.virtualTime)
 	}
-	if s.tenant == nil && scheduler.heldCount < scheduler.slotCount {
+	if s.tenant == nil && max(scheduler.heldCount, int(state.queue.FindTenant(s.request.Tenant).GetHeldWeight())) < scheduler.slotCount {
 		scheduler.heldCount++
+		s.epoch = scheduler.epoch
 		s.tenant = state.queue.Hold(s.request.Tenant, 1)
-	} else if s.tenant == nil || class != s.request.Class || scheduler.findNextClass() != nil {
+	} else if s.tenant == nil || class != s.request.Class || s.epoch != scheduler.epoch || scheduler.hasWaiters() {
 		start := scheduler.now
 		waiter := state.queue.Enqueue(fairqueue.Request{Tenant: s.request.Tenant, Weight: 1, Priority: s.request.Priority}, s.sequence, start)
 		s.releaseIfHeld()
@@ -142,6 +147,7 @@ func (s *Slot) waitForTurn(ctx context.Context) error {
 			return err
 		}
 		s.tenant = waiter.Tenant
+		s.epoch = waiter.Epoch
 	}
 	s.request.Class = class
 	s.sliceStart = scheduler.now
@@ -154,13 +160,13 @@ func (s *Slot) waitForTurn(ctx context.Context) error {
 // longer the poll takes, the later the next one is due. Otherwise a node that pushes saturate would starve every class.
 func (s *Slot) pollNetworkIfDue() (hasPolled bool) {
 	scheduler := s.scheduler
-	if scheduler.timeUntilPoll > 0 || scheduler.heldCount < getProcessorCount() {
+	if scheduler.timeUntilPoll > 0 || scheduler.heldCount < scheduler.getProcessorCount() {
 		return false
 	}
 	scheduler.timeUntilPoll = timeSlice
 	start := scheduler.now
 	scheduler.mutex.Unlock()
-	pollNetwork()
+	scheduler.pollNetwork()
 	scheduler.mutex.Lock()
 	scheduler.advanceClock()
 	share := time.Duration(float64(scheduler.now-start) * classTable[s.request.Class].weight / classTable[Push].weight)

@@ -10,6 +10,8 @@ import (
 // that literals cannot decide.
 type Regexp struct {
 	expression *regexp.Regexp
+	// size approximates the instructions of expression.
+	size int
 	// getDFA builds the automaton on first use. It returns nil if the automaton is too large.
 	getDFA      func() *dfa
 	requirement Requirement
@@ -27,10 +29,12 @@ func CompileRegexp(pattern string) (*Regexp, error) {
 	if err != nil {
 		return nil, err
 	}
+	size := MeasureTree(tree)
 	tree = trimOptionalEnds(tree)
 	summary := summarize(tree, 0)
 	compiled := &Regexp{
 		expression:  expression,
+		size:        size,
 		getDFA:      sync.OnceValue(func() *dfa { return buildDFA(tree) }),
 		requirement: summary.getRequirement(),
 	}
@@ -69,19 +73,7 @@ func trimOptionalEnds(tree *syntax.Regexp) *syntax.Regexp {
 }
 
 // Match reports whether r matches a substring of line.
-func (r *Regexp) Match(line []byte) bool {
-	if r.sufficient != nil {
-		return r.sufficient.Match(line) || r.escapes.Match(line) && r.execute(line)
-	}
-	return r.requirement.Match(line) && r.execute(line)
-}
-
-func (r *Regexp) execute(line []byte) bool {
-	if automaton := r.getDFA(); automaton != nil {
-		return automaton.match(line)
-	}
-	return r.expression.Match(line)
-}
+func (r *Regexp) Match(line []byte) bool { return r.MatchWithCheckpoints(line, nil) }
 
 // Requirement returns literals that every matching line contains.
 func (r *Regexp) Requirement() Requirement { return r.requirement }

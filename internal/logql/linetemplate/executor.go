@@ -5,6 +5,8 @@ import (
 	"regexp"
 	"text/template"
 	"time"
+
+	"ringlog/internal/sched/checkpoint"
 )
 
 var (
@@ -14,6 +16,9 @@ var (
 
 // Executor runs one template. It serves one goroutine.
 type Executor struct {
+	// Checkpoints, if not nil, counts the work within an execution. Its error ends the execution.
+	Checkpoints *checkpoint.Counter
+
 	source *Template
 	// bound is the template with the functions of this executor. It is nil for a plain template.
 	bound      *template.Template
@@ -26,6 +31,8 @@ type Executor struct {
 	entry         Entry
 	output        limitedBuffer
 	remainingWork int
+	// maxTextBytes bounds the length of the line, of the labels and of the results so far.
+	maxTextBytes int
 }
 
 type sizedRegexp struct {
@@ -102,6 +109,10 @@ func (e *Executor) interpret() error {
 			e.labels[name] = string(e.entry.GetLabel(nameBytes))
 		}
 	}
+	e.maxTextBytes = len(e.entry.GetLine())
+	for _, value := range e.labels {
+		e.maxTextBytes = max(e.maxTextBytes, len(value))
+	}
 	return e.bound.Execute(&e.output, e.labels)
 }
 
@@ -115,13 +126,21 @@ func (e *Executor) chargeEach(count, size int) {
 		panic(errTooMuchWork)
 	}
 	e.remainingWork -= count * size
+	if err := e.Checkpoints.AddWork(count * size); err != nil {
+		panic(err)
+	}
 }
 
 func (e *Executor) charge(size int) { e.chargeEach(1, size) }
 
 func (e *Executor) chargeResult(result any) any {
+	// A function may have read a long argument for a short result.
+	if err := e.Checkpoints.AddWork(e.maxTextBytes); err != nil {
+		panic(err)
+	}
 	switch result := result.(type) {
 	case string:
+		e.maxTextBytes = max(e.maxTextBytes, len(result))
 		e.charge(len(result))
 	case []byte:
 		e.charge(len(result))

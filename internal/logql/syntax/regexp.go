@@ -6,6 +6,9 @@ import (
 	resyntax "regexp/syntax"
 	"strconv"
 	"unicode/utf8"
+
+	"ringlog/internal/model"
+	"ringlog/internal/textsearch"
 )
 
 var (
@@ -18,6 +21,9 @@ var (
 // MeasureRegexp returns the approximate cost of compiling pattern, in instructions. If the cost exceeds limit, it may
 // return any figure above limit, and does not check the syntax.
 func MeasureRegexp(pattern string, limit int) (int, error) {
+	if model.SplitLiteralList(pattern) != nil {
+		return utf8.RuneCountInString(pattern), nil
+	}
 	size := measureClasses(pattern)
 	if size > limit {
 		return size, nil
@@ -26,7 +32,7 @@ func MeasureRegexp(pattern string, limit int) (int, error) {
 	if err != nil {
 		return 0, fmt.Errorf("invalid regular expression: %w", err)
 	}
-	return size + measureTree(tree), nil
+	return size + textsearch.MeasureTree(tree), nil
 }
 
 // measureClasses bounds the cost of the character classes that are slow to parse. Package regexp copies a table for
@@ -44,20 +50,6 @@ func measureClasses(pattern string) int {
 			end = rune(code)
 		}
 		size += int(min(end, lastFoldedCharacter)) / foldedCharactersPerInstruction
-	}
-	return size
-}
-
-func measureTree(tree *resyntax.Regexp) int {
-	size := 1
-	if tree.Op == resyntax.OpLiteral {
-		size = len(tree.Rune)
-	}
-	for _, child := range tree.Sub {
-		size += measureTree(child)
-	}
-	if tree.Op == resyntax.OpRepeat {
-		size *= max(tree.Min, tree.Max, 1)
 	}
 	return size
 }

@@ -9,6 +9,7 @@ import (
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/peer/hedge"
+	"ringlog/internal/query/admission"
 	"ringlog/internal/query/objectcache"
 	"ringlog/internal/query/snapshot"
 	"ringlog/internal/recovery"
@@ -150,6 +151,9 @@ func (p procedure[Parameters, Result]) call(
 	ctx context.Context, from caller, nodes []ring.Node, parameters *Parameters,
 ) (Result, error) {
 	q, request := from.getQuerier(), taskRequest[Parameters]{from.getHeader(), parameters}
+	if request.Header.Priority > smallQueryWeight {
+		admission.MarkHeavy(ctx)
+	}
 	nodes = p.sortCandidates(q, nodes)
 	times, start := from.getCallTimes(p.method.ID), time.Now()
 	times.recordStart()

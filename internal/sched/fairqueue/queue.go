@@ -52,7 +52,9 @@ type Waiter struct {
 	Tenant *Tenant
 	Weight int64
 	// Sequence orders the waiters of one tenant and priority.
-	Sequence    uint64
+	Sequence uint64
+	// Epoch is for the queue's owner, which may set it before the grant.
+	Epoch       uint64
 	priority    int64
 	enqueueTime time.Duration
 	granted     chan struct{}

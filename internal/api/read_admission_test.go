@@ -1,0 +1,103 @@
+package api
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"ringlog/internal/clock"
+	"ringlog/internal/memory"
+	"ringlog/internal/memory/memorytest"
+	"ringlog/internal/sched"
+	"ringlog/internal/status"
+)
+
+func newAdmissionServer(t *testing.T) *server {
+	return newServer(Config{
+		Registry: prometheus.NewRegistry(), Clock: clock.System, Scheduler: sched.New(1), QueryTimeout: time.Minute,
+		Memory: memorytest.NewManager(t, memorytest.MinLimitBytes),
+	})
+}
+
+// startRead starts a request that runs until the test ends, and returns its status if it was refused at once, or else 0.
+func startRead(t *testing.T, s *server, tenantID string, values url.Values) (code status.Code) {
+	request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", strings.NewReader(values.Encode()))
+	request.Header.Set("Content-Type", "application/x-www-form-urlencoded")
+	result := make(chan error, 1)
+	go func() {
+		result <- s.admitRead(func(_ http.ResponseWriter, request *http.Request, _ string) error {
+			<-request.Context().Done()
+			return nil
+		})(httptest.NewRecorder(), request, tenantID)
+	}()
+	synctest.Wait()
+	if len(result) > 0 {
+		return status.GetCode(<-result)
+	}
+	return 0
+}
+
+func TestExcessReadsAreRefusedForTheirTenantOnly(t *testing.T) {
+	costlySelector := `{app=~"` + strings.Repeat(`\\w{1000}`, 10) + `"}`
+	for name, test := range map[string]struct {
+		values   url.Values
+		interval time.Duration
+		expected status.Code
+	}{
+		"late searches":  {url.Values{"query": {`{app="web"}`}}, 100 * time.Millisecond, status.RateLimited},
+		"waiting texts":  {url.Values{"query": {costlySelector + strings.Repeat(" ", 60_000)}}, 0, status.RateLimited},
+		"many selectors": {url.Values{"match[]": slices.Repeat([]string{costlySelector}, 10)}, 0, status.InvalidArgument},
+	} {
+		s := newAdmissionServer(t)
+		synctest.Test(t, func(t *testing.T) {
+			var actual status.Code
+			for count := 0; actual == 0 && count < 50+sched.GetCoreCount(); count++ {
+				actual = startRead(t, s, "busy", test.values)
+				time.Sleep(test.interval)
+			}
+			if otherCode := startRead(t, s, "other", nil); actual != test.expected || otherCode != 0 {
+				t.Errorf("%s: expected the statuses %d and 0, actual %d and %d", name, test.expected, actual, otherCode)
+			}
+		})
+	}
+}
+
+func TestStalledReaderHoldsItsResultUntilAnotherTenantWaits(t *testing.T) {
+	s := newAdmissionServer(t)
+	resultRequest := memory.Request{Class: memory.LogResult, Tenant: "stalled", Bytes: s.Memory.GetMaxBytes(memory.LogResult)}
+	serve := s.admitRead(s.scheduleResponse(func(writer http.ResponseWriter, request *http.Request, _ string) error {
+		reservation, err := s.Memory.Reserve(request.Context(), resultRequest)
+		reservation.ReleaseAfterResponse(request.Context())
+		for chunk := make([]byte, 1<<20); err == nil; {
+			_, err = writer.Write(chunk)
+		}
+		return err
+	}))
+	listener := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { _ = serve(writer, request, "stalled") }))
+	defer listener.Close()
+	response, err := http.Get(listener.URL)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	if actual, _ := s.Memory.GetUsage(memory.LogResult); actual != resultRequest.Bytes {
+		t.Errorf("expected %d reserved bytes during the response, actual %d", resultRequest.Bytes, actual)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if _, err := s.Memory.Reserve(ctx, memory.Request{Class: memory.Aggregate, Tenant: "other", Bytes: resultRequest.Bytes}); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := io.Copy(io.Discard, response.Body); err == nil {
+		t.Error("expected an aborted response")
+	}
+}

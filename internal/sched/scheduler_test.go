@@ -1,0 +1,149 @@
+package sched
+
+import (
+	"context"
+	"errors"
+	"math"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// runWithScheduler runs test on a virtual clock, where sleeping in a slot stands for computing.
+func runWithScheduler(t *testing.T, slotCount int, test func(*testing.T, *Scheduler)) {
+	synctest.Test(t, func(t *testing.T) {
+		scheduler := New(slotCount)
+		scheduler.getProcessorCount = func() int { return slotCount }
+		scheduler.pollNetwork = func() {}
+		test(t, scheduler)
+	})
+}
+
+// measureShares runs one endless task for each request, and returns the part of duration for which each held a slot.
+func measureShares(ctx context.Context, scheduler *Scheduler, duration time.Duration, requests ...Request) []float64 {
+	ctx, cancel := context.WithTimeout(ctx, duration)
+	defer cancel()
+	shares := make([]float64, len(requests))
+	var tasks sync.WaitGroup
+	for index, request := range requests {
+		tasks.Go(func() {
+			_ = scheduler.Run(ctx, request, func(checkpoint func() error) error {
+				for checkpoint() == nil {
+					time.Sleep(timeSlice)
+					shares[index] += timeSlice.Seconds() / duration.Seconds()
+				}
+				return nil
+			})
+		})
+	}
+	tasks.Wait()
+	return shares
+}
+
+func TestShares(t *testing.T) {
+	for name, test := range map[string]struct {
+		slotCount int
+		pollTime  time.Duration
+		requests  []Request
+		expected  []float64
+	}{
+		"one scan uses all idle cores": {2, 0, []Request{{Class: Scan}, {Class: Scan}}, []float64{1, 1}},
+		"classes share by weight": {
+			1, 0, []Request{{Class: Push}, {Class: Round}, {Class: Search}, {Class: Publish}, {Class: Compaction}},
+			[]float64{0.4, 0.3, 0.15, 0.1, 0.05},
+		},
+		"tenants share equally, and serve their lowest priority first": {
+			1, 0, []Request{{Scan, "a", 2}, {Scan, "a", 1}, {Scan, "a", 3}, {Scan, "b", 9}}, []float64{0, 0.5, 0, 0.5},
+		},
+		"goroutines without a slot count as pushes": {1, 8 * time.Millisecond, []Request{{Class: Flush}}, []float64{12.0 / 28}},
+	} {
+		runWithScheduler(t, test.slotCount, func(t *testing.T, scheduler *Scheduler) {
+			scheduler.pollNetwork = func() { time.Sleep(test.pollTime) }
+			// Time without competition must not count later.
+			measureShares(t.Context(), scheduler, 400*time.Millisecond, test.requests[0])
+			for index, actual := range measureShares(t.Context(), scheduler, time.Second, test.requests...) {
+				if math.Abs(actual-test.expected[index]) > 0.015 {
+					t.Errorf("%s: task %d: expected a share of %.2f, actual %.2f", name, index, test.expected[index], actual)
+				}
+			}
+		})
+	}
+}
+
+func TestLongSearchContinuesAsScan(t *testing.T) {
+	runWithScheduler(t, 1, func(t *testing.T, scheduler *Scheduler) {
+		measureShares(t.Context(), scheduler, 3*maxSearchTime, Request{Class: Search})
+		if actual := readClass(scheduler, Scan, func(state *classState) time.Duration { return state.slotTime }); actual < maxSearchTime {
+			t.Errorf("expected %s in class scan, actual %s", 2*maxSearchTime, actual)
+		}
+	})
+}
+
+func TestQueueDelayShowsOnlyTheTenantWithABacklog(t *testing.T) {
+	runWithScheduler(t, 1, func(t *testing.T, scheduler *Scheduler) {
+		time.AfterFunc(time.Second, func() {
+			busy, quiet := scheduler.GetTenantQueueDelay(Scan, "busy"), scheduler.GetTenantQueueDelay(Scan, "quiet")
+			if busy < 400*time.Millisecond || quiet > timeSlice || scheduler.GetQueueDelay(Scan) < busy/2 || scheduler.GetQueueDelay(Push) != 0 {
+				t.Errorf("expected a delay for only the busy tenant, actual %s and %s", busy, quiet)
+			}
+		})
+		measureShares(t.Context(), scheduler, 2*time.Second, Request{Scan, "busy", 0}, Request{Scan, "busy", 0}, Request{Scan, "quiet", 0})
+	})
+}
+
+func TestPauseIsNeitherUsageNorDelay(t *testing.T) {
+	runWithScheduler(t, 1, func(t *testing.T, scheduler *Scheduler) {
+		slot, _ := scheduler.Acquire(t.Context(), Request{Class: Search})
+		ctx, cancel := context.WithCancel(t.Context())
+		go func() {
+			if _, err := scheduler.Acquire(ctx, Request{Class: Search}); !errors.Is(err, context.Canceled) {
+				t.Errorf("expected a canceled wait, actual %v", err)
+			}
+		}()
+		time.Sleep(35 * time.Second)
+		delay := scheduler.GetQueueDelay(Search)
+		cancel()
+		synctest.Wait()
+		slot.Release()
+		if delay > maxClockStep || slot.computeTime > maxClockStep {
+			t.Errorf("expected at most %s, actual delay %s and usage %s", maxClockStep, delay, slot.computeTime)
+		}
+	})
+}
+
+func TestHolderWithoutCheckpointsDelaysOnlyItsTenant(t *testing.T) {
+	runWithScheduler(t, 1, func(t *testing.T, scheduler *Scheduler) {
+		slot, _ := scheduler.Acquire(t.Context(), Request{Scan, "stuck", 0})
+		if actual := measureShares(t.Context(), scheduler, time.Second, Request{Scan, "stuck", 0}, Request{Scan, "other", 0}); actual[0] > 0 || actual[1] < 0.95 {
+			t.Errorf("expected the shares 0 and 1, actual %v", actual)
+		}
+		slot.Release()
+		if actual := measureShares(t.Context(), scheduler, time.Second, Request{Class: Push}, Request{Class: Scan}); actual[0]+actual[1] > 1.01 {
+			t.Errorf("expected one slot again, actual shares %v", actual)
+		}
+	})
+}
+
+func TestRunBlockingLeavesTheSlotToOthers(t *testing.T) {
+	runWithScheduler(t, 1, func(t *testing.T, scheduler *Scheduler) {
+		slot, _ := scheduler.Acquire(t.Context(), Request{})
+		err := slot.RunBlocking(t.Context(), func() error {
+			return scheduler.Run(t.Context(), Request{}, func(func() error) error { return errors.ErrUnsupported })
+		})
+		if !errors.Is(err, errors.ErrUnsupported) || slot.tenant == nil {
+			t.Errorf("expected the operation's error and a held slot, actual %v", err)
+		}
+	})
+}
+
+func TestProcessorCountGrowsAtOnceAndShrinksAfterAPeriod(t *testing.T) {
+	start := time.Now()
+	policy := processorPolicy{maxCount: 12, count: minProcessors, periodStart: start}
+	for second, step := range []struct{ demand, expected int }{{1, 4}, {50, 8}, {50, 12}, {5, 12}, {1, 12}, {6, 12}, {1, 6}} {
+		policy.observeDemand(start.Add(time.Duration(second)*time.Second), step.demand)
+		if policy.count != step.expected {
+			t.Errorf("second %d: expected %d processors, actual %d", second, step.expected, policy.count)
+		}
+	}
+}
