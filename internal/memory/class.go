@@ -11,6 +11,8 @@ const (
 	// Query is a read request's parameters, compiled query and plan, until the last byte of its response. It never borrows,
 	// so its holder may wait for any size of a later class.
 	Query
+	// Prefetch is what publishing and compaction read before a merge. Like Query, it never borrows.
+	Prefetch
 	// LogResult is the entries that a coordinator has collected, until they are sent.
 	LogResult
 	// Aggregate is every other result. It is apart from LogResult, so that a search never waits for a long aggregation.
@@ -31,8 +33,6 @@ const (
 	Replica
 	// Flush is the records and the object of running flushes.
 	Flush
-	// Prefetch is what publishing and compaction read before a merge. Like Query, it never borrows.
-	Prefetch
 	// Publish is the merges of rounds and of other publishing.
 	Publish
 	// Compaction is the merges of compaction, and verification.

@@ -7,7 +7,7 @@
 //
 // There is no deadlock if every task obeys the rule on Class. A request within GetGuaranteedBytes needs only that the
 // holders of its own class finish, and those wait only for later classes. A larger request also needs the shared pool, but
-// its task holds nothing of that pool, and no newer request borrows while it waits.
+// its task holds nothing of that pool, it queues behind the smaller ones, and other classes stop borrowing while it waits.
 //
 // A nil *Manager grants a nil *Reservation at once and caches nothing, which suits the deterministic simulation.
 package memory
@@ -110,7 +110,11 @@ func (m *Manager) Reserve(ctx context.Context, request Request) (*Reservation, e
 		return reservation, nil
 	}
 	m.sequence++
-	waiter := state.queue.Enqueue(fairqueue.Request{Tenant: request.Tenant, Weight: size, Priority: request.Priority}, m.sequence, 0)
+	queued := fairqueue.Request{Tenant: request.Tenant, Weight: size, Priority: request.Priority}
+	if size > m.GetGuaranteedBytes(request.Class) {
+		queued.Tier = 1
+	}
+	waiter := state.queue.Enqueue(queued, m.sequence, 0)
 	state.pending[waiter] = reservation
 	defer delete(state.pending, waiter)
 	m.grantWaiters()
@@ -185,11 +189,15 @@ func (m *Manager) getBorrowableBytes(class Class, sequence uint64) int64 {
 // allocate adds size bytes to reservation if they fit. totalBytes is what its tenant would then hold in the class.
 func (m *Manager) allocate(reservation *Reservation, size, totalBytes int64, sequence uint64) bool {
 	state := &m.classes[reservation.class]
+	fitsProtectedPart := totalBytes <= state.freeProtectedBytes/2
 	switch {
+	case fitsProtectedPart && state.queue.CountWaiters() > 0:
+		// The reserve drains for the waiters.
+		m.resizeReservation(reservation, 0, size)
 	case size <= state.freeBytes,
 		m.isWithinBorrowLimit(reservation.class, size) && size <= max(state.freeBytes, 0)+m.getBorrowableBytes(reservation.class, sequence):
 		m.resizeReservation(reservation, size, 0)
-	case totalBytes <= state.freeProtectedBytes/2:
+	case fitsProtectedPart:
 		m.resizeReservation(reservation, 0, size)
 	default:
 		return false

@@ -42,7 +42,8 @@ func (t *Tenant) GetHeldWeight() int64 {
 }
 
 func (t *Tenant) isBefore(other *Tenant) bool {
-	return cmp.Or(cmp.Compare(t.waiters[0].GetTotalWeight(), other.waiters[0].GetTotalWeight()),
+	next, otherNext := t.waiters[0], other.waiters[0]
+	return cmp.Or(cmp.Compare(next.tier, otherNext.tier), cmp.Compare(next.GetTotalWeight(), otherNext.GetTotalWeight()),
 		cmp.Compare(t.usage, other.usage), cmp.Compare(t.sequence, other.sequence)) < 0
 }
 
@@ -55,6 +56,7 @@ type Waiter struct {
 	Sequence uint64
 	// Epoch is for the queue's owner, which may set it before the grant.
 	Epoch       uint64
+	tier        int
 	priority    int64
 	enqueueTime time.Duration
 	granted     chan struct{}
@@ -64,7 +66,7 @@ type Waiter struct {
 func (w *Waiter) GetTotalWeight() int64 { return w.Tenant.heldWeight + w.Weight }
 
 func (w *Waiter) isBefore(other *Waiter) bool {
-	return cmp.Or(cmp.Compare(w.priority, other.priority), cmp.Compare(w.Sequence, other.Sequence)) < 0
+	return cmp.Or(cmp.Compare(w.tier, other.tier), cmp.Compare(w.priority, other.priority), cmp.Compare(w.Sequence, other.Sequence)) < 0
 }
 
 // backlog yields the mean age of a set of waiters in constant time. enqueueTimeSum may wrap around.
@@ -137,7 +139,7 @@ func (q *Queue) Enqueue(request Request, sequence uint64, now time.Duration) *Wa
 	tenant := q.Hold(request.Tenant, 0)
 	waiter := &Waiter{
 		Tenant: tenant, Weight: request.Weight, Sequence: sequence, priority: request.Priority, enqueueTime: now,
-		granted: make(chan struct{}),
+		tier: request.Tier, granted: make(chan struct{}),
 	}
 	heap.Push(&tenant.waiters, waiter)
 	tenant.backlog.add(1, now)

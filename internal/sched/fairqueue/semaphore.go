@@ -35,6 +35,8 @@ type Request struct {
 	Weight int64
 	// Priority orders the waiters of one tenant: the lowest value first, and equal values in arrival order.
 	Priority int64
+	// Tier orders waiters before fairness and Priority do: the lowest value first.
+	Tier int
 }
 
 // Semaphore is a tenant-fair weighted semaphore. It is safe for concurrent use.
