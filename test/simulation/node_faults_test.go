@@ -96,6 +96,9 @@ func (f *faultInjector) terminateNode(d *deployment, isScaledDown bool) {
 		return
 	}
 	f.schedule(n.process, f.drawDuration(0, drawElement(f.random, 0, 3*time.Second)), func() {
+		if f.isHealed {
+			return
+		}
 		f.logEvent("%s receives SIGTERM", d.id)
 		n.stopGracefully(func(isComplete bool) {
 			if d.disk == n.disk && !f.hasDuplicate(d) && (isComplete || f.canLoseData(d)) {
