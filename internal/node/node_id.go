@@ -153,7 +153,7 @@ func (s *services) watchRegistration(ctx context.Context, stop context.CancelCau
 		}
 		checkTime = time.Now()
 		holder, err := ring.ReadHolder(ctx, s.bucket, s.identity.ID)
-		rival := holder.FindRival(s.identity, s.startToken, s.rings.Current())
+		rival := holder.FindRival(s.identity, s.startToken, s.rings.Current(), s.getReplicaStatuses())
 		if err != nil || rival == nil {
 			continue
 		}

@@ -1,12 +1,13 @@
 package ring
 
 // FindRival returns the process to which the one with the identity own and startToken must yield its node ID, or nil. h is
-// the ID's current registration, and r is the process's ring or nil.
+// the ID's current registration, r is the process's ring or nil, and replicas are the statuses of its replicas.
 //
 // A rival normally has a later generation. It has the same one if the registration was deleted or rolled back before
 // anything else recorded that generation. The ring and the peers cannot tell two such processes apart, so a process
-// continues only if the registration and the ring both name it. The next start gets an unused generation.
-func (h Holder) FindRival(own Node, startToken string, r *Ring) *Node {
+// continues only if the registration and the ring both name it, and no peer has seen a later generation. The next start
+// gets a higher one.
+func (h Holder) FindRival(own Node, startToken string, r *Ring, replicas []ReplicaStatus) *Node {
 	if h.Node.Generation >= own.Generation && h.StartToken != startToken {
 		return &h.Node
 	}
@@ -15,6 +16,12 @@ func (h Holder) FindRival(own Node, startToken string, r *Ring) *Node {
 	}
 	if listed, _ := r.GetNode(own.ID); listed.Generation == own.Generation && listed.RPCAddress != own.RPCAddress {
 		return &listed
+	}
+	for _, status := range replicas {
+		partition, _ := r.GetPartition(status.Partition)
+		if rank := partition.GetRank(own.ID); rank >= 0 && status.SeenGenerations[rank] > own.Generation {
+			return &Node{ID: own.ID, Generation: status.SeenGenerations[rank], RPCAddress: "an unknown address"}
+		}
 	}
 	return nil
 }

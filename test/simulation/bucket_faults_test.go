@@ -47,13 +47,13 @@ func (f *faultInjector) countDetectableVersions(key string) (count int) {
 }
 
 func (f *faultInjector) damageRing() {
+	// Without its ring, a bucket without data may be that of a new cluster to every node with an empty disk.
+	if len(f.listKeys("level0/"))+len(f.listKeys("ledgers/")) == 0 {
+		return
+	}
 	f.readRing()
 	f.hasDamagedRing = true
 	prefix := drawElement(f.random, ring.Key, ring.Key, "ring/nodes/"+string(f.drawDeployment().id), "ring/nodes/", "ring/")
-	// Without its ring and its lease, a bucket without data is that of a new cluster to every node with an empty disk.
-	if prefix == "ring/" && len(f.listKeys("level0/"))+len(f.listKeys("ledgers/")) == 0 {
-		return
-	}
 	isRolledBack := f.drawChance(0.5)
 	for _, key := range f.listKeys(prefix) {
 		versionCount := 0

@@ -72,6 +72,9 @@ func (n *node) retryStartStep(step func() error) (isRunning bool) {
 	for n.startError = step(); n.startError != nil; n.startError = step() {
 		if errors.Is(n.startError, errIDConflict) {
 			n.world.countEvent("a start refuses a running node's ID")
+			if holder := n.world.nodes[getDuplicateHost(n.host)]; holder != nil {
+				holder.becomeHolder()
+			}
 			n.exit()
 			return false
 		}
@@ -90,12 +93,17 @@ func (n *node) register() (err error) {
 		NodeID: n.member.ID, Token: n.start.Token, PreviousToken: n.registration.PreviousStartToken, IsIntact: true,
 		Position: replica.GenerationPosition{Generation: n.member.Generation, Position: n.disk.position}, WALIdentity: n.disk.walIdentity,
 	})
+	n.becomeHolder()
+	return nil
+}
+
+// becomeHolder makes the host and the disk of the process those on which its node ID restarts.
+func (n *node) becomeHolder() {
 	if d := n.deployment; n.member.Generation >= d.generation {
 		d.generation = n.member.Generation
 		d.host = n.host
 		d.disk = n.disk
 	}
-	return nil
 }
 
 func (n *node) waitForHolderExit(_ context.Context, holder ring.Holder) error {
@@ -148,7 +156,8 @@ func (n *node) checkRegistration() {
 	if r := n.stored.Ring; r != nil && r.AllowsRestoring(n.member) {
 		_ = ring.RestoreRegistration(ctx, w.bucket, n.start, n.registration) // The next check repeats it.
 	}
-	if holder, err := ring.ReadHolder(ctx, w.bucket, n.member.ID); err == nil && holder.FindRival(n.member, n.start.Token, n.stored.Ring) != nil {
+	holder, err := ring.ReadHolder(ctx, w.bucket, n.member.ID)
+	if err == nil && holder.FindRival(n.member, n.start.Token, n.stored.Ring, n.getStatus().Replicas) != nil {
 		w.countEvent("a superseded process stops")
 		n.isSuperseded = true
 		n.stopGracefully(func(bool) {})

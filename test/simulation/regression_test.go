@@ -75,12 +75,8 @@ func TestRingListsTheGenerationOfAStoppedNode(t *testing.T) {
 func TestRepeatedGenerationIsReplaced(t *testing.T) {
 	for _, hasFirstExited := range []bool{false, true} {
 		s := newTrap(t, 3)
-		s.stopController()
 		d := s.deployments[s.a]
-		s.restartOn(s.a, d.disk)
-		s.waitUntilReady(s.a)
-		key := "ring/nodes/" + string(d.id)
-		s.checkError(s.bucket.Put(context.Background(), key, s.versions[key][0].data))
+		s.restartAndRollBack(1)
 		s.cutCounts[getDuplicateHost(s.a)][s.a]++
 		s.startNode(d, getDuplicateHost(s.a), newDisk())
 		s.electsController = true
@@ -92,4 +88,25 @@ func TestRepeatedGenerationIsReplaced(t *testing.T) {
 		s.runFor(30 * time.Second)
 		s.require("one process has the ID, and is ready", s.runUntil(time.Minute, s.isStable))
 	}
+}
+
+// A's registration is rolled back by two starts, which only its peers have seen. A restarts on an empty disk.
+func TestGenerationBelowWhatPeersHaveSeenIsReplaced(t *testing.T) {
+	s := newTrap(t, 3)
+	s.restartAndRollBack(2)
+	s.restartOn(s.a, newDisk())
+	s.electsController = true
+	s.handleExit = s.restartNode
+	s.require("A is ready", s.runUntil(time.Minute, s.isStable))
+}
+
+// restartAndRollBack restarts A while no controller runs, and then restores its first registration.
+func (s *trap) restartAndRollBack(restartCount int) {
+	s.stopController()
+	for range restartCount {
+		s.restartOn(s.a, s.getDisk(s.a))
+		s.waitUntilReady(s.a)
+	}
+	key := "ring/nodes/" + string(s.deployments[s.a].id)
+	s.checkError(s.bucket.Put(context.Background(), key, s.versions[key][0].data))
 }
