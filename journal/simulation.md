@@ -1,26 +1,53 @@
 # What the simulation found
 
-`test/simulation` runs the real replica, ring controller and catalog code. Each seed draws a cluster of 3 to 8 nodes,
-its thresholds, message and bucket fault rates, and a subset of 16 kinds of fault; runs 40 s of faults under writers and
-readers; heals; and requires recovery. A seed costs about 0.1 CPU-seconds.
+`test/simulation/doc.go` says what runs. Each seed draws a cluster of 3 to 8 nodes, its thresholds, message and bucket
+fault rates, and a subset of 24 kinds of fault; runs 40 s of faults under writers and readers; heals; and requires recovery.
 
-The first 1,000 seeds passed, which proved little. The trap tests came next, and each fails without its rule; two of
-them first passed *without* the rule, for reasons worth knowing:
+## A copy of a rule guards nothing
 
-- T4: the restart changed the ring version (the node's generation is in the ring), and the reader repeated for that
-  reason. The test now stops the controller.
+The first simulation ran the real replica, controller and catalog, with its own quorum client, publisher and reader. Its
+trap tests switched rules off in those copies. A review removed T1, T4 and T6 from the product, and no test failed.
+
+| Option | Result |
+| --- | --- |
+| Whole nodes under `testing/synctest` | Not tried. It does not fix the order of goroutines, so a seed would not replay. |
+| State machines only, with one driver in the product and one in the test | Rejected. Two of the review's mutations were in the driver and the encoding, which would still be copies. |
+| State machines, and a sequential driver that waits through an injected environment | Chosen. The simulation runs the driver as a coroutine, and passes the real bytes to the real server side. |
+
+The ingester's files, the node's start and the membership service use goroutines and the operating system, so they still
+have stand-ins. Where T5 and T6 pass through them, direct tests cover them.
+
+`scripts/check-mutations` removes each rule at each point that it passes through, 46 in all. Tests that first passed
+*without* their rule:
+
+- T4: the restart changed the ring version, and the reader repeated for that reason. The test now stops the controller.
 - T3: the reader happened to ask a replica whose mark it had not seen, which also refreshes the manifest.
+- T3: the queries covered all time, so they read the manifest even with both watermarks removed.
+
+## Findings
+
+A change of a protocol shifts the random stream, so an old seed does not keep replaying its scenario. The fixes marked *
+have scripted tests in `regression_test.go`.
 
 | Seeds | Rate | Finding | Fix |
 | --- | --- | --- | --- |
-| 1197, 1326, 2469, 3285, 4708 | 1 in 1,000 | A retired replica with a corrupt record waited for peers that had stopped answering, and pinned a WAL segment forever. | A retired replica drops damaged records: a quorum has drained without it. |
-| 1858, 2065, 3397, 4353 | 1 in 1,000 | A node without partitions was marked down and never learned it. | The model was wrong, not the product: real nodes see the ring version in the lease. The model now reads it too. |
-| 9109 | 1 in 20,000 | **Safety.** A replica dropped a corrupt record because neither peer had it after a timeout. The second copy arrived later, and the writer counted both replies. | No timeout. Each peer durably promises never to vote for that ID, and only then is the record dropped. |
+| 1197, 1326, 2469 | 1 in 1,000 | A retired replica with a corrupt record waited for peers that had stopped answering, and pinned a WAL segment forever. | A retired replica drops damaged records: a quorum has drained without it. |
+| 9109 | 1 in 20,000 | **Safety.** A replica dropped a corrupt record because neither peer had it after a timeout. The second copy arrived later, and the writer counted both replies. | * No timeout. Each peer durably promises never to vote for that ID, and only then is the record dropped. |
+| 16068 | 1 in 20,000 | **Safety.** One copy of a record was corrupt. The other was flushed at SIGTERM, and that disk, with the only notice, was discarded. The corrupt copy was dropped as never acknowledged, and queries missed the entry until adoption. | * A replica on a new disk searches the bucket if a peer reports damage. The holder waits for its peers' notices before it drops the record. |
+| 2259 | 1 in 20,000 | A node restarted and stopped before the ring listed its generation. It then got a partition that its marker did not cover, and which could never be retired. | * The ring adopts the generation of a stop. |
+| 2662, 9219, 14348, 15767, 40843 | 1 in 5,000 | After a registration was rolled back or deleted, a start on an empty disk repeated a generation, or got one below what its peers had seen. It never became ready. | * A process exits unless the registration, the ring and its peers all accept it. Its next start has a higher generation. |
 
-A change of the protocol shifts the random stream, so an old seed does not keep replaying its scenario. The safety
-finding therefore also has a scripted test.
+These failures ended as limits in `docs/guarantees.md`, and the faults now avoid them:
 
-**Not covered.** The simulation replaces the I/O around the protocols: the WAL (which has its own power-loss test), the
-transport, the lease, the compactor's merge and the querier's cells. Those run in the fault tests with real processes.
+| Seeds | Rate | Finding | What is drawn now |
+| --- | --- | --- | --- |
+| 1813 | 1 in 2,000 | **Safety.** A manifest was rolled back by one version while its version marker lagged. A query missed an entry. | Only rollbacks to versions older than the marker and than every running operation. |
+| 20257, 25452, 33206 | 1 in 3,500 | **Safety.** The ring was deleted before the first flush, while all nodes were down. Three nodes with empty disks formed a new cluster. | The ring is damaged only once the bucket holds data. |
+| 34, 187, 705 | 1 in 200 | After a ledger's rebuild, an object that was published and deleted looks lost, and queries fail. | The operator abandons it. |
+| 1442 | 1 in 2,000 | Only disks showed an earlier repair, so the rebuilt ring was too old for them. | The operator repeats the repair, as the nodes ask. |
 
-**Totals.** Seeds 1 to 20,000 gave the findings above. Seeds 1 to 100,000 pass on 7b7ea78.
+Other failures were the model's: nodes that did not read the lease, a SIGTERM that arrived after the faults had ended,
+and a check for copies that raced with a late publication.
+
+**Not covered.** The WAL (which has its own power-loss test), the transport, the S3 client's handling of false 200 and 404
+responses, the lease's election, the probe of a node ID's holder, tenant settings, admission and the querier's cells.
