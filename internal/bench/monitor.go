@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/procfs"
 
+	"ringlog/internal/bucket"
 	"ringlog/internal/client"
 	"ringlog/internal/wait"
 )
@@ -23,9 +24,10 @@ const (
 	residentMetric           = "process_resident_memory_bytes"
 	level0EntriesMetric      = "ringlog_compactor_level0_entries_total"
 	bucketRequestsMetric     = "ringlog_bucket_requests_total"
-	bucketReadsMetric        = bucketRequestsMetric + `{operation="get"}`
+	bucketReadsMetric        = bucketRequestsMetric + `{operation="` + string(bucket.OperationGet) + `"}`
+	bucketRangeReadsMetric   = bucketRequestsMetric + `{operation="` + string(bucket.OperationReadRange) + `"}`
 	bucketBytesMetric        = "ringlog_bucket_bytes_total"
-	bucketWrittenBytesMetric = bucketBytesMetric + `{operation="put"}`
+	bucketWrittenBytesMetric = bucketBytesMetric + `{operation="` + string(bucket.OperationPut) + `"}`
 	storedBytesMetric        = "ringlog_objstore_stored_bytes"
 )
 
@@ -37,7 +39,8 @@ const (
 )
 
 // counterMetrics are the series that a usage sums over the servers and their restarts.
-var counterMetrics = []string{level0EntriesMetric, bucketRequestsMetric, bucketReadsMetric, bucketBytesMetric, bucketWrittenBytesMetric}
+var counterMetrics = []string{level0EntriesMetric, bucketRequestsMetric, bucketReadsMetric, bucketRangeReadsMetric,
+	bucketBytesMetric, bucketWrittenBytesMetric}
 
 // fetchMetrics returns the sum of the series of each counter and gauge of server, under NAME for all of them and under
 // NAME{LABEL="VALUE"} for those with that label.

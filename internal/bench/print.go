@@ -132,7 +132,8 @@ func (r *Report) printWindowUsage(table io.Writer, options PrintOptions) {
 				rates[name] += increase / duration.Seconds()
 			}
 		}
-		fmt.Fprintf(table, "%s\t%.2f\t%.0f\t%.0f\t%.1f\t%.1f\n", start, rates[cpuMetric], rates[bucketRequestsMetric], rates[bucketReadsMetric],
+		fmt.Fprintf(table, "%s\t%.2f\t%.0f\t%.0f\t%.1f\t%.1f\n", start, rates[cpuMetric], rates[bucketRequestsMetric],
+			rates[bucketReadsMetric]+rates[bucketRangeReadsMetric],
 			(rates[bucketBytesMetric]-rates[bucketWrittenBytesMetric])/1e6, rates[bucketWrittenBytesMetric]/1e6)
 		start += duration
 	}
