@@ -43,8 +43,10 @@ func fillOnes(flags []byte) {
 func appendBytes(dst, value []byte) []byte {
 	const copyBytes = 32
 	if length := len(dst); len(value) <= copyBytes && cap(value) >= copyBytes && cap(dst)-length >= copyBytes {
-		chunk := [copyBytes]byte(value[:copyBytes])
-		*(*[copyBytes]byte)(dst[length : length+copyBytes]) = chunk
+		// The compiler copies a larger array through the stack.
+		source, target := (*[copyBytes]byte)(value[:copyBytes]), (*[copyBytes]byte)(dst[length:length+copyBytes])
+		*(*[16]byte)(target[:]) = [16]byte(source[:])
+		*(*[16]byte)(target[16:]) = [16]byte(source[16:])
 		return dst[:length+len(value)]
 	}
 	return append(dst, value...)

@@ -61,7 +61,7 @@ func (e *Encoder) assignCodes(codes []int64, entries, values []span) []span {
 		var hash uint64
 		if length < 8 {
 			// Each step is reversible, so short values with equal hashes are equal.
-			hash = (e.text.Load(int(value.start))&(1<<(8*length&63)-1) | uint64(length)<<56) * hashSeed
+			hash = (e.loadBytes(int(value.start), length) | uint64(length)<<56) * hashSeed
 			hash = (hash ^ hash>>32) * 0x9e3779b97f4a7c15
 		} else {
 			hash = xxh3.Hash(e.getBytes(value)) * hashSeed

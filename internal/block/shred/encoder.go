@@ -19,7 +19,7 @@ const (
 	nodeShapes
 )
 
-// span is a range of Encoder.text, with the row that it belongs to.
+// span is a range of Encoder.data, with the row that it belongs to.
 type span struct{ start, end, row uint32 }
 
 func (s span) getLength() int { return int(s.end - s.start) }
@@ -36,6 +36,8 @@ const (
 	methodDigits
 	// methodTimestamps means that each value belongs to one row, so a time can be stored relative to its timestamp.
 	methodTimestamps
+
+	valueMethods = methodDictionary | methodList | methodWords | methodDigits | methodTimestamps
 )
 
 const (
@@ -58,13 +60,16 @@ type Encoder struct {
 	directory []byte
 	isInList  bool
 
-	// text holds the bytes of the current column or field, and spareText the memory for the other of the two.
-	text, spareText lexer.Text
-	fields          frame.Encoder
-	spans           arena[span]
-	integers        arena[int64]
-	table           indexTable
-	shapes          shapeBuilder
+	// data holds the bytes that spans refer to, and at least 8 more: those of the column, or else text.Data.
+	data []byte
+	// lines splits the column into fields, and text holds the values of the current field.
+	lines    lexer.Window
+	text     lexer.Text
+	fields   frame.Encoder
+	spans    arena[span]
+	integers arena[int64]
+	table    indexTable
+	shapes   shapeBuilder
 	// The following buffers hold nothing between two nodes.
 	slots        []lexer.Slot
 	itemEnds     []uint32
@@ -83,12 +88,12 @@ func (e *Encoder) Reset(timestamps []int64) {
 }
 
 // AddLines adds a column of log lines, one for each row.
-func (e *Encoder) AddLines(lines Strings) { e.addColumn(lines, methodFields) }
+func (e *Encoder) AddLines(lines Strings) { e.addColumn(lines, true) }
 
 // AddValues adds a column with the value of one field for each row.
-func (e *Encoder) AddValues(values Strings) { e.addColumn(values, 0) }
+func (e *Encoder) AddValues(values Strings) { e.addColumn(values, false) }
 
-func (e *Encoder) addColumn(column Strings, allowed methods) {
+func (e *Encoder) addColumn(column Strings, hasFields bool) {
 	rowCount := column.Len()
 	var data []byte
 	if rowCount > 0 {
@@ -101,13 +106,18 @@ func (e *Encoder) addColumn(column Strings, allowed methods) {
 			rowCount, len(e.timestamps), e.totalBytes, MaxRows, MaxBytes)
 		return
 	}
-	e.text.Reset(append(slices.Grow(e.text.Data[:0], len(data)+2*lexer.PaddingBytes), data...))
+	e.data = slices.Grow(data, 8)[:len(data)+8]
 	e.spans.release(0)
 	values := e.spans.allocate(rowCount)
 	for row := range values {
 		values[row] = span{column.Offsets[row] - column.Offsets[0], column.Offsets[row+1] - column.Offsets[0], uint32(row)}
 	}
-	e.writeNode(values, allowed|methodDictionary|methodList|methodWords|methodDigits|methodTimestamps)
+	e.lines.Reset(data)
+	if !hasFields || rowCount < minStructuredValues || !e.writeShapes(values, methodFields, valueMethods) {
+		e.writeField(values)
+	}
+	e.lines.Reset(nil)
+	e.data = nil
 }
 
 // Finish returns the sections, which are valid until the next Reset. It fails if a column exceeded a limit.
@@ -131,17 +141,18 @@ func (e *Encoder) Finish() (Sections, error) {
 
 // writeField is writeNode for values that are spread over the lines. It first copies them together, so that the
 // passes over them stay in the CPU cache.
-func (e *Encoder) writeField(values []span, allowed methods) {
-	data := slices.Grow(e.spareText.Data[:0], sumLengths(values)+2*lexer.PaddingBytes)
+func (e *Encoder) writeField(values []span) {
+	data := slices.Grow(e.text.Data[:0], sumLengths(values)+2*lexer.PaddingBytes)
 	for index, value := range values {
 		values[index].start = uint32(len(data))
 		data = appendBytes(data, e.getBytes(value))
 		values[index].end = uint32(len(data))
 	}
-	e.spareText.Reset(data)
-	e.text, e.spareText = e.spareText, e.text
-	e.writeNode(values, allowed)
-	e.text, e.spareText = e.spareText, e.text
+	e.text.Reset(data)
+	columnData := e.data
+	e.data = e.text.Data
+	e.writeNode(values, valueMethods)
+	e.data = columnData
 }
 
 // writeNode writes values as the first type of node that suits them.
@@ -152,10 +163,6 @@ func (e *Encoder) writeNode(values []span, allowed methods) {
 		e.writeText(values)
 		return
 	}
-	if allowed&methodFields != 0 && e.writeShapes(values, methodFields, allowed) {
-		return
-	}
-	allowed &^= methodFields
 	switch {
 	case allowed&methodDictionary != 0 && e.suitsDictionary(values, allowed) && e.writeDictionary(values, allowed):
 	case e.writeNumbers(values, allowed):
@@ -238,7 +245,12 @@ func (e *Encoder) measureShapes(values []span, method methods) (shapeCount, slot
 	return shapeCount, slotCount
 }
 
-func (e *Encoder) getBytes(value span) []byte { return e.text.Data[value.start:value.end] }
+// loadBytes returns the length bytes at position, of which there are at most 7, in little-endian order.
+func (e *Encoder) loadBytes(position, length int) uint64 {
+	return binary.LittleEndian.Uint64(e.data[position:position+8]) & (1<<(8*length&63) - 1)
+}
+
+func (e *Encoder) getBytes(value span) []byte { return e.data[value.start:value.end] }
 
 func (e *Encoder) writeCount(count int) {
 	e.directory = binary.AppendUvarint(e.directory, uint64(count))

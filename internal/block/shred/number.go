@@ -44,7 +44,7 @@ func (e *Encoder) parseDigits(start, end int) (number int64) {
 // parseClock returns the value of a clock in units of its last digit.
 func (e *Encoder) parseClock(start, end int) (clock int64) {
 	for position := start; position < start+lexer.ClockBytes; position += 3 {
-		clock = clock*60 + int64(e.text.Data[position]-'0')*10 + int64(e.text.Data[position+1]-'0')
+		clock = clock*60 + int64(e.data[position]-'0')*10 + int64(e.data[position+1]-'0')
 	}
 	if digitCount := countFractionDigits(end - start); digitCount > 0 {
 		return clock*powersOfTen[digitCount] + e.parseDigits(end-digitCount, end)
@@ -78,7 +78,7 @@ func predictTime(timestamp int64, scale int, isClock bool) int64 {
 func (e *Encoder) writeNumbers(values []span, allowed methods) bool {
 	defer e.integers.release(e.integers.used)
 	first := values[0]
-	if first.getLength() >= lexer.ClockBytes && e.text.Data[first.start+2] == ':' {
+	if first.getLength() >= lexer.ClockBytes && e.data[first.start+2] == ':' {
 		return e.writeClocks(values, allowed)
 	}
 	if !e.text.IsNumber(int(first.start), int(first.end)) {
@@ -117,7 +117,7 @@ func (e *Encoder) writeNumbers(values []span, allowed methods) bool {
 }
 
 func (e *Encoder) isPadded(value span) bool {
-	return e.text.Data[value.start] == '0' && value.getLength() > 1
+	return e.data[value.start] == '0' && value.getLength() > 1
 }
 
 func (e *Encoder) writeClocks(values []span, allowed methods) bool {
@@ -128,7 +128,7 @@ func (e *Encoder) writeClocks(values []span, allowed methods) bool {
 	clocks := e.integers.allocate(len(values))
 	for index, value := range values {
 		start, end := int(value.start), int(value.end)
-		if end-start != length || e.text.SkipClock(start, end) != end || length > lexer.ClockBytes && e.text.Data[start+lexer.ClockBytes] != separator {
+		if end-start != length || e.text.SkipClock(start, end) != end || length > lexer.ClockBytes && e.data[start+lexer.ClockBytes] != separator {
 			return false
 		}
 		clocks[index] = e.parseClock(start, end)

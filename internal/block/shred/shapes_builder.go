@@ -80,7 +80,7 @@ func (e *Encoder) writeShapes(values []span, method, allowed methods) bool {
 		}
 		e.writeCount(len(childValues))
 		if method == methodFields {
-			e.writeField(childValues, childMethods)
+			e.writeField(childValues)
 		} else {
 			e.writeNode(childValues, childMethods)
 		}
@@ -140,22 +140,22 @@ func (e *Encoder) nameVariables(group *skeleton, method methods) (newCount int) 
 	position, depth, slots := int(group.example.start), 0, b.getSlots(group)
 	for _, index := range group.variables {
 		slot := slots[index]
-		name = xxh3.HashSeed(e.text.Data[position:slot.Start], name+hashSeed)
+		name = xxh3.HashSeed(e.data[position:slot.Start], name+hashSeed)
 		for start := position; position < int(slot.Start); position++ {
-			switch character := e.text.Data[position]; {
+			switch character := e.data[position]; {
 			case character == '{' && depth < len(scopes)-1:
 				scopes[depth+1] = mixHash(scopes[depth], key)
 				depth++
 			case character == '}' && depth > 0:
 				depth--
-			case !lexer.IsSeparator(character) && (position+1 == int(slot.Start) || !lexer.IsKeyByte(e.text.Data[position+1])):
-				key = xxh3.HashSeed(e.text.Data[e.text.FindKeyStart(start, position):position+1], hashSeed)
+			case !lexer.IsSeparator(character) && (position+1 == int(slot.Start) || !lexer.IsKeyByte(e.data[position+1])):
+				key = xxh3.HashSeed(e.data[lexer.FindKeyStart(e.data, start, position):position+1], hashSeed)
 				name = mixHash(scopes[depth], key)
 			}
 		}
 		if method != methodFields {
 			name = mixHash(name, slot.GetType())
-		} else if e.text.Data[slot.Start] == '\n' {
+		} else if e.data[slot.Start] == '\n' {
 			name = hashSeed // A stack trace does not belong to the field before it.
 		}
 		if b.childTable.findIndex(name) < 0 {
@@ -186,12 +186,12 @@ func (e *Encoder) addShape(group *skeleton, method methods) {
 			class = Class(slot.Kind)
 		}
 		child := b.useChild(b.names[index], index, group.count)
-		b.addPiece(e.text.Data[position:slot.Start], class, child)
+		b.addPiece(e.data[position:slot.Start], class, child)
 		group.targets[index] = uint32(child)
 		position = slot.End
 	}
 	if hasTail {
-		b.addPiece(e.text.Data[position:group.example.end], ClassNone, 0)
+		b.addPiece(e.data[position:group.example.end], ClassNone, 0)
 	}
 }
 

@@ -1,6 +1,10 @@
 package shred
 
-import "ringlog/internal/block/shred/lexer"
+import (
+	"encoding/binary"
+
+	"ringlog/internal/block/shred/lexer"
+)
 
 // skeleton is a group of values with equal literals and equal types of slots. It becomes a shape, unless it is rare.
 type skeleton struct {
@@ -27,7 +31,7 @@ func (e *Encoder) splitValue(slots []lexer.Slot, value span, method methods) []l
 	case methodWords:
 		return e.text.SplitWords(slots, int(value.start), int(value.end))
 	case methodFields:
-		return e.text.SplitFields(slots, int(value.start), int(value.end))
+		return e.lines.SplitFields(slots, int(value.start), int(value.end))
 	}
 	return e.text.SplitDigits(slots, int(value.start), int(value.end))
 }
@@ -41,10 +45,10 @@ func (e *Encoder) hashSkeleton(value span, slots []lexer.Slot) uint64 {
 			slot = slots[index]
 		}
 		for ; int(slot.Start)-position >= 8; position += 8 {
-			hash = mixHash(hash, e.text.Load(position))
+			hash = mixHash(hash, binary.LittleEndian.Uint64(e.data[position:]))
 		}
 		length := int(slot.Start) - position
-		hash = mixHash(hash+slot.GetType()<<3+uint64(length), e.text.Load(position)&(1<<(8*length&63)-1))
+		hash = mixHash(hash+slot.GetType()<<3+uint64(length), e.loadBytes(position, length))
 		if index == len(slots) {
 			return hash
 		}
@@ -90,7 +94,7 @@ func (b *shapeBuilder) getSlots(group *skeleton) []lexer.Slot {
 
 // hasConstants reports whether value equals the example of group outside its variables.
 func (e *Encoder) hasConstants(group *skeleton, value span, slots []lexer.Slot) bool {
-	data, exampleSlots := e.text.Data, e.shapes.getSlots(group)
+	data, exampleSlots := e.data, e.shapes.getSlots(group)
 	if len(slots) != len(exampleSlots) {
 		return false
 	}
@@ -100,7 +104,7 @@ func (e *Encoder) hasConstants(group *skeleton, value span, slots []lexer.Slot) 
 		if length := slot.Start - position; length != exampleSlot.Start-examplePosition {
 			return false
 		} else if length < 8 {
-			if (e.text.Load(int(position))^e.text.Load(int(examplePosition)))&(1<<(8*length&63)-1) != 0 {
+			if e.loadBytes(int(position), int(length)) != e.loadBytes(int(examplePosition), int(length)) {
 				return false
 			}
 		} else if string(data[position:slot.Start]) != string(data[examplePosition:exampleSlot.Start]) {
@@ -114,7 +118,7 @@ func (e *Encoder) hasConstants(group *skeleton, value span, slots []lexer.Slot) 
 
 // addVariables makes variables of the slots in which value differs from the example, and returns hasConstants.
 func (e *Encoder) addVariables(group *skeleton, value span, slots []lexer.Slot) bool {
-	data, exampleSlots := e.text.Data, e.shapes.getSlots(group)
+	data, exampleSlots := e.data, e.shapes.getSlots(group)
 	if len(slots) != len(exampleSlots) {
 		return false
 	}

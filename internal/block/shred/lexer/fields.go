@@ -12,9 +12,9 @@ const (
 	KindProse
 	KindArray
 
-	KindWord
 	KindAddress // digits and at least two dots
-	KindNumber  // 1 to MaxDigits digits
+	KindWord
+	KindNumber // 1 to MaxDigits digits
 	// Values of the following kinds are alike only if their lengths are equal.
 	KindClock // HH:MM:SS, optionally with a dot or a comma and 1 to 9 digits
 	KindHex   // an even number of hexadecimal digits, from MinHexDigits to MaxHexDigits
@@ -55,7 +55,7 @@ func (t *Text) SplitFields(slots []Slot, start, end int) []Slot {
 			return t.appendProse(slots, position, end)
 		}
 		if data[mark] == '=' && len(slots) < limit {
-			if keyStart := t.FindKeyStart(position, mark); keyStart > position+1 || data[position] != ' ' {
+			if keyStart := FindKeyStart(data, position, mark); keyStart > position+1 || data[position] != ' ' {
 				slots = t.appendProse(slots, position, keyStart)
 			}
 			slots, position = t.appendBareValue(slots, mark+1, end)
@@ -88,9 +88,9 @@ var isKeyByte = func() (table [256]bool) {
 }()
 
 // FindKeyStart returns the start of the letters, digits, dots, dashes and underscores that precede end, or start.
-func (t *Text) FindKeyStart(start, end int) int {
+func FindKeyStart(data []byte, start, end int) int {
 	start = max(start, end-maxKeyBytes)
-	key := t.Data[start:end]
+	key := data[start:end]
 	index := len(key) - 1
 	for index >= 0 && isKeyByte[key[index]] {
 		index--

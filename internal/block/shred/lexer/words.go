@@ -1,5 +1,7 @@
 package lexer
 
+import "math/bits"
+
 // The lengths of typed values.
 const (
 	MaxDigits    = 19
@@ -14,38 +16,64 @@ const (
 // SplitWords appends each run of letters and digits from start to end, except for the keys of JSON. A clock, a UUID
 // and an IPv4 address are one slot each.
 func (t *Text) SplitWords(slots []Slot, start, end int) []Slot {
-	data, separators, digits := t.Data, t.bitmaps[setSeparator], t.bitmaps[setDigit]
-	limit := len(slots) + MaxSlots
-	for position := separators.skipMembers(start, end); position < end; {
+	data, limit := t.Data, len(slots)+MaxSlots-windowBits
+	for position := start; position < end; {
 		if len(slots) >= limit {
 			return appendSlot(slots, position, end, KindAny)
 		}
-		wordEnd := separators.findMember(position, end)
-		kind := KindWord
-		if digits.skipMembers(position, end) == wordEnd {
-			kind = KindNumber
-		}
-		if next := data[wordEnd]; next == '"' && data[wordEnd+1] == ':' && kind == KindWord {
-			position = separators.skipMembers(wordEnd, end)
-			continue
-		} else if length := wordEnd - position; length >= MinHexDigits {
-			kind, wordEnd = t.classifyLongWord(kind, position, wordEnd, end)
-		} else if next == ':' && (length == 2 || length == len("02T15") && data[position+2] == 'T') {
-			if clockEnd := t.SkipClock(wordEnd-2, end); clockEnd > wordEnd {
-				if length > 2 && t.IsNumber(position, position+2) {
-					slots = appendSlot(slots, position, position+2, KindNumber)
+		base, length := position, min(end-position, windowBits)
+		position += length
+		words := ^t.bitmaps[setSeparator].loadWindow(base) & (1<<(length&63) - 1)
+		starts, ends := words&^(words<<1), words<<1&^words
+		// The sum has a carry after each word with a letter.
+		hasLetter := words + words&^t.bitmaps[setDigit].loadWindow(base)
+		for ; starts != 0; starts, ends = starts&(starts-1), ends&(ends-1) {
+			endOffset := bits.TrailingZeros64(ends | 1<<63)
+			wordStart, wordEnd := base+bits.TrailingZeros64(starts), base+endOffset
+			kind := KindNumber - Kind(hasLetter>>(endOffset&63)&1)
+			if wordEnd-wordStart >= MinHexDigits || endOffset == windowBits || continuedKinds[data[wordEnd]]>>(kind&15)&1 != 0 {
+				var valueEnd int
+				if slots, valueEnd = t.appendWord(slots, wordStart, wordEnd, end, kind); valueEnd != wordEnd {
+					position = valueEnd
+					break
 				}
-				position = wordEnd - 2
-				kind = KindClock
-				wordEnd = clockEnd
+				continue
 			}
-		} else if next == '.' && kind == KindNumber {
-			kind, wordEnd = t.classifyDottedNumber(wordEnd, end)
+			slots = appendSlot(slots, wordStart, wordEnd, kind)
 		}
-		slots = appendSlot(slots, position, wordEnd, kind)
-		position = separators.skipMembers(wordEnd, end)
 	}
 	return slots
+}
+
+// continuedKinds has the bit 1<<kind for a byte that can make a key or a longer value of the word before it.
+var continuedKinds = [256]uint16{'"': 1 << KindWord, ':': 1<<KindWord | 1<<KindNumber, '.': 1 << KindNumber}
+
+// appendWord is the general case of SplitWords for the word at start. It returns the end of the value.
+func (t *Text) appendWord(slots []Slot, start, wordEnd, end int, kind Kind) ([]Slot, int) {
+	next := t.Data[wordEnd]
+	if wordEnd < end && !IsSeparator(next) {
+		wordEnd = t.bitmaps[setSeparator].findMember(wordEnd, end)
+		next = t.Data[wordEnd]
+		if t.bitmaps[setDigit].skipMembers(start, end) < wordEnd {
+			kind = KindWord
+		}
+	}
+	switch length := wordEnd - start; {
+	case next == '"' && t.Data[wordEnd+1] == ':' && kind == KindWord:
+		return slots, wordEnd
+	case length >= MinHexDigits:
+		kind, wordEnd = t.classifyLongWord(kind, start, wordEnd, end)
+	case next == '.' && kind == KindNumber:
+		kind, wordEnd = t.classifyDottedNumber(wordEnd, end)
+	case next == ':' && (length == 2 || length == len("02T15") && t.Data[start+2] == 'T'):
+		if clockEnd := t.SkipClock(wordEnd-2, end); clockEnd > wordEnd {
+			if length > 2 && t.IsNumber(start, start+2) {
+				slots = appendSlot(slots, start, start+2, KindNumber)
+			}
+			return appendSlot(slots, wordEnd-2, clockEnd, KindClock), clockEnd
+		}
+	}
+	return appendSlot(slots, start, wordEnd, kind), wordEnd
 }
 
 // classifyLongWord returns the kind and the end of the value that starts with a word of at least MinHexDigits.
@@ -95,7 +123,7 @@ func (t *Text) SplitDigits(slots []Slot, start, end int) []Slot {
 
 // IsNumber reports whether the range from start to end has KindNumber.
 func (t *Text) IsNumber(start, end int) bool {
-	return uint(end-start-1) < MaxDigits && t.bitmaps[setDigit].skipMembers(start, end) == end
+	return uint(end-start-1) < MaxDigits && ^t.bitmaps[setDigit].loadWindow(start)&(1<<((end-start)&63)-1) == 0
 }
 
 // IsHex reports whether the range from start to end has KindHex.
@@ -128,4 +156,35 @@ func (t *Text) SkipClock(start, end int) int {
 		}
 	}
 	return clockEnd
+}
+
+// SkipValue returns the end of the value at start if it is like example, which is a result of SplitWords, or else 0.
+// Unlike SplitWords, it leaves it to the caller to check what follows the value.
+func (t *Text) SkipValue(example Slot, start, end int) int {
+	var valueEnd int
+	var hasKind bool
+	switch example.Kind {
+	case KindNumber:
+		valueEnd = min(start+bits.TrailingZeros64(^t.bitmaps[setDigit].loadWindow(start)), end)
+		hasKind = uint(valueEnd-start-1) < MaxDigits
+	case KindWord:
+		valueEnd = t.bitmaps[setSeparator].findMember(start, end)
+		set := setDigit
+		if valueEnd-start >= MinHexDigits {
+			set = setHexDigit
+		}
+		hasKind = start+bits.TrailingZeros64(^t.bitmaps[set].loadWindow(start)) < valueEnd && valueEnd-start < windowBits
+	case KindAddress:
+		kind, addressEnd := t.classifyDottedNumber(t.bitmaps[setDigit].skipMembers(start, end), end)
+		valueEnd = addressEnd
+		hasKind = kind == KindAddress
+	default:
+		valueEnd = start + int(example.End-example.Start)
+		hasKind = valueEnd <= end && (example.Kind == KindClock && t.SkipClock(start, end) == valueEnd ||
+			example.Kind == KindHex && t.IsHex(start, valueEnd) || example.Kind == KindUUID && t.IsUUID(start, valueEnd))
+	}
+	if !hasKind {
+		return 0
+	}
+	return valueEnd
 }
