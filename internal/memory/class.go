@@ -74,7 +74,7 @@ var classTable = [classCount]classShare{
 	Prefetch:    {name: "prefetch", reserve: 4},
 	Publish:     {name: "publish", reserve: 10, maxBorrowed: 5, hasLargeWaits: true},
 	Compaction:  {name: "compaction", reserve: 6, maxBorrowed: 9, hasLargeWaits: true},
-	RPC:         {name: "rpc", reserve: 2, maxBorrowed: 8},
+	RPC:         {name: "rpc", reserve: 1, protected: 1, maxBorrowed: 8},
 }
 
 // servesPushes reports whether pushes are refused when the class has no memory.

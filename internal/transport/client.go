@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"ringlog/internal/memory"
 	"ringlog/internal/model"
 	"ringlog/internal/status"
 )
@@ -30,6 +31,8 @@ type ClientConfig struct {
 	ClusterID string
 	// Local is this node's server. Calls to it bypass the socket.
 	Local *Server
+	// Memory, if not nil, limits the buffered messages of all connections together.
+	Memory *memory.Manager
 	// TLS turns on mutual TLS.
 	TLS *tls.Config
 	// MaxQueueBytes limits the unsent bytes of each connection. The default is 16 MiB.

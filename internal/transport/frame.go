@@ -9,6 +9,7 @@ import (
 	"math"
 	"time"
 
+	"ringlog/internal/memory/bufferpool"
 	"ringlog/internal/status"
 )
 
@@ -140,12 +141,12 @@ func (r *frameReader) readPayload(dst []byte) error {
 // visitPayload calls visit with a payload that is valid only during the call. It does not allocate.
 func (r *frameReader) visitPayload(size int, visit func([]byte)) error {
 	if size > r.source.Size() {
-		buffer := borrowPayload(size)
-		defer releasePayload(buffer)
-		if err := r.readPayload(*buffer); err != nil {
+		buffer := bufferpool.Get(size)[:size]
+		defer bufferpool.Put(buffer)
+		if err := r.readPayload(buffer); err != nil {
 			return err
 		}
-		visit(*buffer)
+		visit(buffer)
 		return nil
 	}
 	payload, err := r.source.Peek(size)

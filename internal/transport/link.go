@@ -118,7 +118,7 @@ func (l *link) hasPendingRequests() bool {
 }
 
 func (l *link) openConnection(ctx context.Context) *clientConnection {
-	c := &clientConnection{queue: newSendQueue(l.client.config.MaxQueueBytes)}
+	c := &clientConnection{queue: newSendQueue(l.client.config.MaxQueueBytes, newConnectionMemory(l.client.config.Memory, fmt.Sprint(l.key)))}
 	c.ctx, c.fail = context.WithCancelCause(ctx)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -3,6 +3,8 @@ package transport
 import (
 	"bytes"
 	"slices"
+
+	"ringlog/internal/memory/bufferpool"
 )
 
 // serveLocal runs a request from this node without a socket. Results pass through the reply codec, so that a caller
@@ -15,9 +17,8 @@ func (s *Server) serveLocal(r *request, parts [][]byte) {
 	reply := func(response []byte, err error) { r.finish(decodeReply(encodeReply(response, err))) }
 	h := s.getHandler(r.method.ID)
 	if h.async != nil {
-		buffer := borrowPayload(sumLengths(parts))
-		defer releasePayload(buffer)
-		request := (*buffer)[:0]
+		request := bufferpool.Get(sumLengths(parts))
+		defer bufferpool.Put(request)
 		for _, part := range parts {
 			request = append(request, part...)
 		}

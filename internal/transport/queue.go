@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"ringlog/internal/memory/bufferpool"
 	"ringlog/internal/wait"
 )
 
@@ -17,8 +18,6 @@ const (
 	writeTimeout = 30 * time.Second
 )
 
-var chunkPool = sync.Pool{New: func() any { return new([chunkBytes]byte) }}
-
 // sendQueue coalesces the frames of one connection. An idle queue holds no buffer.
 type sendQueue struct {
 	maxBytes int
@@ -26,17 +25,17 @@ type sendQueue struct {
 	dataAvailable wait.Signal
 
 	mutex sync.Mutex
-	// chunks come from chunkPool. All but the last are full.
+	// chunks come from bufferpool. All but the last are full.
 	chunks [][]byte
-	// unsentBytes includes the chunks that are being written.
-	unsentBytes int
-	// spaceAvailable, if not nil, is closed when unsentBytes falls below maxBytes or the queue is closed.
+	// unsent includes the chunks that are being written.
+	unsent connectionMemory
+	// spaceAvailable, if not nil, is closed once tryMakeSpace succeeds.
 	spaceAvailable chan struct{}
 	isClosed       bool
 }
 
-func newSendQueue(maxBytes int) *sendQueue {
-	return &sendQueue{maxBytes: maxBytes, dataAvailable: wait.NewSignal()}
+func newSendQueue(maxBytes int, unsent connectionMemory) *sendQueue {
+	return &sendQueue{maxBytes: maxBytes, unsent: unsent, dataAvailable: wait.NewSignal()}
 }
 
 // push copies a frame into the queue even if it is full.
@@ -67,9 +66,14 @@ func (q *sendQueue) waitForSpace() {
 	}
 }
 
+// tryMakeSpace reports whether the queue takes another frame. It requires mutex.
+func (q *sendQueue) tryMakeSpace() bool {
+	return q.isClosed || q.unsent.heldBytes < q.maxBytes && q.unsent.tryReserve()
+}
+
 // getSpaceSignal requires mutex.
 func (q *sendQueue) getSpaceSignal() <-chan struct{} {
-	if q.isClosed || q.unsentBytes < q.maxBytes {
+	if q.tryMakeSpace() {
 		return nil
 	}
 	if q.spaceAvailable == nil {
@@ -80,7 +84,7 @@ func (q *sendQueue) getSpaceSignal() <-chan struct{} {
 
 // signalSpace requires mutex.
 func (q *sendQueue) signalSpace() {
-	if q.spaceAvailable != nil && (q.isClosed || q.unsentBytes < q.maxBytes) {
+	if q.spaceAvailable != nil && q.tryMakeSpace() {
 		close(q.spaceAvailable)
 		q.spaceAvailable = nil
 	}
@@ -103,10 +107,10 @@ func (q *sendQueue) appendFrame(header frameHeader, parts [][]byte) {
 }
 
 func (q *sendQueue) appendBytes(data []byte) {
-	q.unsentBytes += len(data)
+	q.unsent.heldBytes += len(data)
 	for len(data) > 0 {
 		if len(q.chunks) == 0 || len(q.chunks[len(q.chunks)-1]) == chunkBytes {
-			q.chunks = append(q.chunks, chunkPool.Get().(*[chunkBytes]byte)[:0])
+			q.chunks = append(q.chunks, bufferpool.Get(chunkBytes))
 		}
 		last := &q.chunks[len(q.chunks)-1]
 		size := min(len(data), chunkBytes-len(*last))
@@ -119,7 +123,9 @@ func (q *sendQueue) appendBytes(data []byte) {
 func (q *sendQueue) close() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.isClosed, q.chunks = true, nil
+	q.isClosed = true
+	q.chunks = nil
+	q.unsent.releaseBytes(q.unsent.heldBytes)
 	q.signalSpace()
 }
 
@@ -155,11 +161,11 @@ func (q *sendQueue) writeTo(ctx context.Context, socket net.Conn) error {
 func (q *sendQueue) releaseChunks(chunks [][]byte) {
 	size := sumLengths(chunks)
 	for _, chunk := range chunks {
-		chunkPool.Put((*[chunkBytes]byte)(chunk[:chunkBytes]))
+		bufferpool.Put(chunk)
 	}
 	clear(chunks)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.unsentBytes -= size
+	q.unsent.releaseBytes(size)
 	q.signalSpace()
 }

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"ringlog/internal/memory"
 	"ringlog/internal/model"
 	"ringlog/internal/status"
 )
@@ -28,6 +29,8 @@ type ServerConfig struct {
 	ListenAddress string
 	// AdvertiseAddress is the address that other nodes dial. The default is the listener's address.
 	AdvertiseAddress string
+	// Memory, if not nil, limits the buffered messages of all connections together.
+	Memory *memory.Manager
 	// TLS turns on mutual TLS.
 	TLS    *tls.Config
 	Logger *slog.Logger

@@ -33,6 +33,8 @@ type serverConnection struct {
 	mutex sync.Mutex
 	// running holds the cancel function of each blocking handler, by request ID.
 	running map[uint64]context.CancelFunc
+	// requests counts the requests of the blocking handlers.
+	requests connectionMemory
 }
 
 func (s *Server) serveSocket(socket net.Conn) {
@@ -42,7 +44,9 @@ func (s *Server) serveSocket(socket net.Conn) {
 		socket.Close()
 		return
 	}
-	c := &serverConnection{server: s, queue: newSendQueue(defaultMaxQueueBytes), running: map[uint64]context.CancelFunc{}}
+	name := socket.RemoteAddr().String()
+	queue := newSendQueue(defaultMaxQueueBytes, newConnectionMemory(s.config.Memory, name))
+	c := &serverConnection{server: s, queue: queue, running: map[uint64]context.CancelFunc{}}
 	context.AfterFunc(ctx, func() {
 		socket.Close()
 		c.queue.close()
@@ -62,6 +66,10 @@ func (s *Server) serveSocket(socket net.Conn) {
 	bufferBytes := readBufferBytes
 	if class == ClassWrite {
 		bufferBytes = writeClassReadBuffer
+	}
+	if class == ClassBulk {
+		// The handler of a forwarded push reserves its body itself.
+		c.requests = newConnectionMemory(s.config.Memory, name)
 	}
 	c.reader = frameReader{bufio.NewReaderSize(stream, bufferBytes), c.sendPong}
 	s.tasks.Go(func() {
@@ -132,14 +140,16 @@ func (c *serverConnection) serveRequest(ctx context.Context, header frameHeader)
 	if _, repeated := c.running[requestID]; repeated {
 		return fmt.Errorf("request ID %d is already in use", requestID)
 	}
-	if len(c.running) >= maxRunningHandlers {
-		reply(nil, status.Errorf(status.Unavailable, "the node at %s is already running %d requests of this connection", c.server.GetAddress(), maxRunningHandlers))
+	if len(c.running) >= maxRunningHandlers || !c.requests.tryReserve() {
+		reply(nil, status.Errorf(status.Unavailable, "the node at %s is already running %d requests of this connection", c.server.GetAddress(), len(c.running)))
 		return nil
 	}
 	handlerContext, cancel := newHandlerContext(ctx, header.timeout)
 	c.running[requestID] = cancel
+	c.requests.heldBytes += len(request)
 	c.server.tasks.Go(func() {
 		defer c.cancelHandler(requestID)
+		defer c.releaseRequest(header.payloadSize)
 		c.server.runBlocking(handlerContext, h, request, func(response []byte, err error) {
 			c.queue.waitForSpace()
 			// After the connection has failed, err is probably a cancellation that the caller did not request.
@@ -149,6 +159,12 @@ func (c *serverConnection) serveRequest(ctx context.Context, header frameHeader)
 		})
 	})
 	return nil
+}
+
+func (c *serverConnection) releaseRequest(size int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.requests.releaseBytes(size)
 }
 
 func (c *serverConnection) cancelHandler(requestID uint64) {
