@@ -37,8 +37,11 @@ func AreChecked(objects []Object) bool {
 	return len(objects) > 0 && !slices.ContainsFunc(objects, func(object Object) bool { return !object.IsChecked })
 }
 
-// uncheckConflicts returns the objects that change adds to m.
-func (m *Manifest) uncheckConflicts(ctx context.Context, change Change) ([]Object, error) {
+// ListUncheckedObjects returns the objects that lost IsChecked in a successful Commit.
+func (t *Transaction) ListUncheckedObjects() []Object { return t.unchecked }
+
+// uncheckConflicts returns the objects that change adds to m, and those of them that lose IsChecked.
+func (m *Manifest) uncheckConflicts(ctx context.Context, change Change) (added, unchecked []Object, err error) {
 	timeRange := model.EmptyTimeRange
 	for index := range change.Add {
 		if change.Add[index].IsChecked {
@@ -47,17 +50,18 @@ func (m *Manifest) uncheckConflicts(ctx context.Context, change Change) ([]Objec
 	}
 	// A merge of checked objects needs no probe, because it commits only while m still lists all of them (T14).
 	if timeRange.IsEmpty() || len(change.Sources) == 0 && AreChecked(change.Remove) {
-		return change.Add, nil
+		return change.Add, nil, nil
 	}
 	unprobed, err := m.ListCheckedObjects(ctx, timeRange, slices.Concat(change.Probed, change.Remove))
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	added := slices.Clone(change.Add)
+	added = slices.Clone(change.Add)
 	for index := range added {
-		if slices.ContainsFunc(unprobed, func(other Object) bool { return added[index].Overlaps(&other) }) {
+		if added[index].IsChecked && slices.ContainsFunc(unprobed, func(other Object) bool { return added[index].Overlaps(&other) }) {
 			added[index].IsChecked = false
+			unchecked = append(unchecked, added[index])
 		}
 	}
-	return added, nil
+	return added, unchecked, nil
 }

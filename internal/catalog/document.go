@@ -1,8 +1,6 @@
 package catalog
 
 import (
-	"fmt"
-
 	"github.com/fxamacker/cbor/v2"
 
 	"ringlog/internal/bucket/document"
@@ -34,13 +32,6 @@ func decodeValue(format envelope.Format, data []byte, value any) error {
 }
 
 func encodeDocument(value any) ([]byte, error) { return encodeValue(documentFormat, value) }
-
-func decodeDocument(key string, data []byte, value any) error {
-	if err := decodeValue(documentFormat, data, value); err != nil {
-		return fmt.Errorf("decode object %s: %w", key, err)
-	}
-	return nil
-}
 
 // versioned is the stored form of a value that changes by conditional PUT.
 type versioned[Value any] struct {

@@ -27,7 +27,7 @@ func requireDocumentFormat[Value any](t *testing.T, name string, value Value) {
 	t.Helper()
 	goldentest.RequireCodec(t, name, value, func(value Value) ([]byte, error) { return encodeDocument(value) },
 		func(data []byte) (decoded Value, err error) {
-			err = decodeDocument(name, data, &decoded)
+			err = decodeValue(documentFormat, data, &decoded)
 			return decoded, err
 		})
 }

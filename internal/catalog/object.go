@@ -37,6 +37,8 @@ type Object struct {
 	SummaryLength int64 `cbor:"12,keyasint,omitempty"`
 	// PlacementKey is 0 unless the object's writer was chosen by it. Readers call GetPlacementKey.
 	PlacementKey uint64 `cbor:"13,keyasint,omitempty"`
+	// HasEarlierCopies is set if each entry was also in a checked object, but precedes that copy in entry order (T11).
+	HasEarlierCopies bool `cbor:"14,keyasint,omitempty"`
 }
 
 // objectVersion1 is an Object in a page or a root of format 1.

@@ -21,9 +21,10 @@ func (d markedDocument[Value]) replaceValue(ctx context.Context, build func(vers
 	}
 	// The document or the marker may be the damaged object, so each only raises the version if it can be read.
 	_, storedVersion, _ := d.Codec.Decode(data)
-	markedVersion, _ := d.readMarker(ctx)
+	markerData, markerETag, _ := d.Bucket.Get(ctx, d.marker.Key, "")
+	markedVersion, _, _ := markerCodec.Decode(markerData)
 	previous := document.Snapshot[Value]{ETag: etag, Version: max(storedVersion, markedVersion,
-		d.store.versions.getVersion(d.Key), uint64(max(0, d.store.environment.Now().UnixMicro())))}
+		d.store.versions.getKnown(d.Key).version, uint64(max(0, d.store.environment.Now().UnixMicro())))}
 	value, err := build(previous.Version + 1)
 	if err != nil {
 		return err
@@ -41,7 +42,8 @@ func (d markedDocument[Value]) replaceValue(ctx context.Context, build func(vers
 	if err != nil {
 		return err
 	}
-	return d.writeMarker(ctx, written.Version)
+	d.store.versions.observeVersion(d.Key, written.Version, markerSnapshot{ETag: markerETag})
+	return d.raiseMarker(ctx, written.Version)
 }
 
 // ResetLedger replaces a partition's ledger by an empty one. Its level-0 objects that are still stored are published

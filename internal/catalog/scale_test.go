@@ -133,8 +133,8 @@ func TestCommitToHugeManifestRarelyTouchesAPage(t *testing.T) {
 	for index := range commitCount {
 		commitToHugeManifest(t, store, index)
 	}
-	// Each commit reads the root and its marker twice, and writes both. The last one also reads and writes a page at each level.
-	if actual, expected := requestCount.Load(), int64(6*commitCount+4); actual != expected {
+	// Each commit reads the root once and its marker twice, and writes both. The last one also reads and writes a page at each level.
+	if actual, expected := requestCount.Load(), int64(5*commitCount+4); actual != expected {
 		t.Errorf("%d commits sent %d requests, expected %d", commitCount, actual, expected)
 	}
 }

@@ -25,6 +25,8 @@ type Transaction struct {
 	// Manifest is the manifest as Begin read it.
 	*Manifest
 	isFinished bool
+	// unchecked holds the objects that the last attempt of Commit added without their IsChecked.
+	unchecked []Object
 }
 
 // Begin starts a transaction. It creates the manifest if there is none, so that garbage collection finds the tenant
@@ -34,13 +36,16 @@ func (s *Store) Begin(ctx context.Context, tenant string) (*Transaction, error) 
 	if err != nil {
 		return nil, err
 	}
-	// An empty root needs no marker.
 	current, err := s.getRootDocument(tenant).Update(ctx, manifest.snapshot, func(current rootSnapshot, _ bool) (*root, error) {
 		if current.Exists() {
 			return nil, nil
 		}
 		return &root{}, nil
 	})
+	// The caller may release the sources that the root lists. Version 1 is empty.
+	if err == nil && current.Version > 1 {
+		err = s.getRootDocument(tenant).raiseMarker(ctx, current.Version)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -113,9 +118,7 @@ func (t *Transaction) Commit(ctx context.Context, change Change) (obsoleteKeys [
 	change.Add = slices.SortedFunc(slices.Values(change.Add), compareObjects)
 	change.Remove = slices.SortedFunc(slices.Values(change.Remove), compareObjects)
 
-	// An attempt on a stale root would upload pages in vain, or find that its pages have been deleted. One on a root that
-	// was set back since Begin would succeed, and overwrite the marker that shows the damage.
-	base, err := t.store.readManifest(ctx, t.tenant, t.snapshot)
+	base, err := t.refreshBase(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -128,7 +131,11 @@ func (t *Transaction) Commit(ctx context.Context, change Change) (obsoleteKeys [
 			}
 		}
 		attemptedBase = current
-		next, obsoleteKeys, err = current.applyChange(ctx, change)
+		safeChange := change
+		if safeChange.Add, t.unchecked, err = current.uncheckConflicts(ctx, change); err != nil {
+			return nil, err
+		}
+		next, obsoleteKeys, err = current.applyChange(ctx, safeChange)
 		return next, err
 	})
 	if err != nil {
@@ -138,6 +145,17 @@ func (t *Transaction) Commit(ctx context.Context, change Change) (obsoleteKeys [
 		obsoleteKeys = append(obsoleteKeys, change.Remove[index].Key())
 	}
 	return obsoleteKeys, nil
+}
+
+// refreshBase returns the manifest from Begin, or the current one if the marker shows a later commit. An attempt on a
+// stale root would upload pages in vain, or find that its pages have been deleted. One on a root that was set back since
+// Begin would succeed, and hide the damage.
+func (t *Transaction) refreshBase(ctx context.Context) (*Manifest, error) {
+	marker, err := t.store.getRootDocument(t.tenant).marker.Read(ctx, markerSnapshot{})
+	if err != nil || marker.Value <= t.Version() {
+		return t.Manifest, err
+	}
+	return t.store.readManifest(ctx, t.tenant, t.snapshot)
 }
 
 // resolveAttempt reports whether m descends from a failed PUT of change on the older version attemptedBase.
@@ -168,12 +186,9 @@ func (m *Manifest) applyChange(ctx context.Context, change Change) (*root, []str
 	if len(change.Remove) > 0 {
 		next.RemovalCount++
 	}
-	added, err := m.uncheckConflicts(ctx, change)
-	if err != nil {
-		return nil, nil, err
-	}
 	editor := treeEditor{base: m}
-	if next.Tree, err = editor.editRoot(ctx, added, change.Remove); err != nil {
+	var err error
+	if next.Tree, err = editor.editRoot(ctx, change.Add, change.Remove); err != nil {
 		return nil, nil, err
 	}
 	return &next, editor.replacedPages, nil

@@ -4,87 +4,104 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/document"
 )
 
-// versionTracker holds the highest version of each root and ledger that this process has seen.
-type versionTracker struct {
-	mutex    sync.Mutex
-	versions map[string]uint64
+// markerSnapshot has the marked version as its value.
+type markerSnapshot = document.Snapshot[uint64]
+
+// markerCodec stores only the value, which grows with each write and so serves as the marker's own version.
+var markerCodec = document.Codec[uint64]{
+	Encode: func(markedVersion, _ uint64) ([]byte, error) { return encodeDocument(markedVersion) },
+	Decode: func(data []byte) (markedVersion, version uint64, err error) {
+		err = decodeValue(documentFormat, data, &markedVersion)
+		return markedVersion, markedVersion, err
+	},
 }
 
-func (t *versionTracker) getVersion(key string) uint64 {
+// knownVersion is the highest version of a root or ledger that this process has seen, and the last marker.
+type knownVersion struct {
+	version uint64
+	marker  markerSnapshot
+}
+
+// versionTracker holds the knownVersion of each document key.
+type versionTracker struct {
+	mutex    sync.Mutex
+	versions map[string]knownVersion
+}
+
+func (t *versionTracker) getKnown(key string) knownVersion {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return t.versions[key]
 }
 
-func (t *versionTracker) observeVersion(key string, version uint64) {
+func (t *versionTracker) observeVersion(key string, version uint64, marker markerSnapshot) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.versions == nil {
-		t.versions = map[string]uint64{}
+		t.versions = map[string]knownVersion{}
 	}
-	if version > t.versions[key] {
-		t.versions[key] = version
+	if version > 0 {
+		t.versions[key] = knownVersion{max(version, t.versions[key].version), marker}
 	}
 }
 
 // markedDocument is a root or a ledger with its version marker.
 //
 // A root that was restored from a backup looks intact. Queries would omit the objects committed since, and garbage
-// collection would delete them, because nothing tells them from the uploads of a crashed writer. Each writer therefore
-// stores the version that it has written in a second object, the marker. That PUT is unconditional and may fail, so the
-// marker is a lower bound: it is never ahead of an undamaged document.
+// collection would delete them, because nothing tells them from the uploads of a crashed writer. A second object, the
+// marker, therefore holds a version that the document has had. It only grows, by conditional PUT.
+//
+// No writer acts on a version before the marker has reached it: it neither releases the sources of that version, nor
+// deletes what it has replaced. A rollback is therefore either detected, or undoes only changes on which nothing relies.
 type markedDocument[Value any] struct {
 	document.Document[Value]
-	store *Store
+	marker document.Document[uint64]
+	store  *Store
 }
 
 func newMarkedDocument[Value any](store *Store, key string, codec document.Codec[Value]) markedDocument[Value] {
 	environment := document.Environment{Sleep: store.environment.Sleep, Random: store.environment.Random}
-	return markedDocument[Value]{document.Document[Value]{Bucket: store.bucket, Key: key, Codec: codec, Environment: environment}, store}
+	return markedDocument[Value]{
+		Document: document.Document[Value]{Bucket: store.bucket, Key: key, Codec: codec, Environment: environment},
+		marker:   document.Document[uint64]{Bucket: store.bucket, Key: markerPrefix + key, Codec: markerCodec, Environment: environment},
+		store:    store,
+	}
 }
 
-// readMarker returns 0 if there is no marker.
-func (d markedDocument[Value]) readMarker(ctx context.Context) (version uint64, err error) {
-	data, _, err := d.Bucket.Get(ctx, markerPrefix+d.Key, "")
-	if errors.Is(err, bucket.ErrNotFound) {
-		return 0, nil
-	}
-	if err == nil {
-		err = decodeDocument(markerPrefix+d.Key, data, &version)
-	}
-	return version, err
-}
-
-func (d markedDocument[Value]) writeMarker(ctx context.Context, version uint64) error {
-	d.store.versions.observeVersion(d.Key, version)
-	data, err := encodeDocument(version)
-	if err != nil {
-		return err
-	}
-	return d.Bucket.Put(ctx, markerPrefix+d.Key, data)
+// raiseMarker returns nil once the marker is at least version. It makes no request if the last read has shown that.
+func (d markedDocument[Value]) raiseMarker(ctx context.Context, version uint64) error {
+	marker, err := d.marker.Update(ctx, d.store.versions.getKnown(d.Key).marker, func(current markerSnapshot, _ bool) (*uint64, error) {
+		if current.Value >= version {
+			return nil, nil
+		}
+		return &version, nil
+	})
+	d.store.versions.observeVersion(d.Key, version, marker)
+	return err
 }
 
 // readVerified returns the current snapshot, or previous if that is current. It returns document.ErrDamaged if the
 // document is older than minVersion, than its marker, or than this process has seen it.
 func (d markedDocument[Value]) readVerified(ctx context.Context, previous document.Snapshot[Value], minVersion uint64,
 ) (current document.Snapshot[Value], err error) {
-	minVersion = max(minVersion, d.store.versions.getVersion(d.Key))
-	var markedVersion uint64
+	minVersion = max(minVersion, d.store.versions.getKnown(d.Key).version)
+	var marker markerSnapshot
 	err = d.store.environment.RunTasks(2, 2, func(index int) (err error) {
 		if index == 0 {
 			current, err = d.Read(ctx, previous)
 		} else {
-			markedVersion, err = d.readMarker(ctx)
+			marker, err = d.marker.Read(ctx, markerSnapshot{})
 		}
 		return err
 	})
-	minVersion = max(minVersion, markedVersion)
+	minVersion = max(minVersion, marker.Value)
 	if err == nil && current.Version < minVersion {
 		// The first read may have preceded the write that minVersion stems from. This one cannot.
 		current, err = d.Read(ctx, document.Snapshot[Value]{Version: minVersion})
@@ -92,16 +109,53 @@ func (d markedDocument[Value]) readVerified(ctx context.Context, previous docume
 	if errors.Is(err, document.ErrDamaged) {
 		return current, fmt.Errorf("%w; restore its latest version, or run 'ringlog admin rebuild %s'", err, d.Key)
 	}
-	d.store.versions.observeVersion(d.Key, current.Version)
+	d.store.versions.observeVersion(d.Key, current.Version, marker)
 	return current, err
 }
 
-// updateAndMark is Update, followed by a write of the marker if the version has changed.
+// updateAndMark is Update, followed by raiseMarker.
 func (d markedDocument[Value]) updateAndMark(ctx context.Context, current document.Snapshot[Value], modify document.Modifier[Value],
 ) (document.Snapshot[Value], error) {
 	updated, err := d.Update(ctx, current, modify)
-	if err == nil && updated.Version != current.Version {
-		_ = d.writeMarker(ctx, updated.Version) // The change has applied, and the old marker is still a lower bound.
+	if err == nil {
+		err = d.raiseMarker(ctx, updated.Version)
 	}
 	return updated, err
+}
+
+// readAndMark verifies the document, and raises the marker to its version.
+func (d markedDocument[Value]) readAndMark(ctx context.Context) error {
+	current, err := d.readVerified(ctx, document.Snapshot[Value]{}, 0)
+	if err != nil {
+		return err
+	}
+	return d.raiseMarker(ctx, current.Version)
+}
+
+// CreateMissingMarkers gives a version marker to each root and ledger that the first release wrote.
+func (s *Store) CreateMissingMarkers(ctx context.Context) error {
+	hasMarker := map[string]bool{}
+	var keys []string
+	for _, prefix := range []string{markerPrefix, manifestPrefix, ledgerPrefix} {
+		err := s.bucket.List(ctx, prefix, func(info bucket.ObjectInfo) error {
+			if key, isMarker := strings.CutPrefix(info.Key, markerPrefix); isMarker {
+				hasMarker[key] = true
+			} else if !hasMarker[key] {
+				keys = append(keys, key)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return s.environment.RunTasks(len(keys), maxParallelPageReads, func(index int) error {
+		if tenant, isRoot := ParseManifestKey(keys[index]); isRoot {
+			return s.getRootDocument(tenant).readAndMark(ctx)
+		}
+		if partition, isLedger := ParseLedgerKey(keys[index]); isLedger {
+			return s.getLedgerDocument(partition).readAndMark(ctx)
+		}
+		return nil
+	})
 }

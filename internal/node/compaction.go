@@ -7,10 +7,12 @@ import (
 	"time"
 
 	"ringlog/internal/model"
+	"ringlog/internal/query/placement"
 	"ringlog/internal/ring"
 	"ringlog/internal/status"
 	"ringlog/internal/storage/compactor"
 	"ringlog/internal/storage/merge"
+	"ringlog/internal/storage/publish"
 	"ringlog/internal/transport"
 )
 
@@ -23,6 +25,8 @@ var (
 	mergePartMethod = transport.Method{ID: 611, Class: transport.ClassBulk}
 	// ownedTenantsMethod takes a node ID, and returns the tenants that it owns.
 	ownedTenantsMethod = transport.Method{ID: 612, Class: transport.ClassBulk}
+	// offerMethod takes a publish.Offer, and returns a publish.OfferResult.
+	offerMethod = transport.Method{ID: 613, Class: transport.ClassBulk}
 )
 
 func (n *node) newCompactor(s *services) *compactor.Compactor {
@@ -39,6 +43,7 @@ func (s *services) registerCompactorHandlers() {
 	transport.HandleTyped(s.server, compactionTaskMethod, func(ctx context.Context, task compactor.Task) (struct{}, error) {
 		return struct{}{}, s.compactor.RunTask(ctx, task)
 	})
+	transport.HandleTyped(s.server, offerMethod, s.compactor.HandleOffer)
 	transport.HandleTyped(s.server, mergePartMethod, s.compactor.RunMergePart)
 	transport.HandleTyped(s.server, ownedTenantsMethod, s.compactor.ListTenantsOfOwner)
 }
@@ -67,6 +72,17 @@ func (s *services) findNode(id model.NodeID) (member ring.Node, isListed bool) {
 func (s *services) IsReachable(node model.NodeID) bool {
 	member, isListed := s.findNode(node)
 	return isListed && s.client.IsHealthy(member.GetPeer())
+}
+
+func (s *services) GetPlacementNode(tenant string, placementKey uint64) model.NodeID {
+	for _, worker := range placement.GetWorkers(s.rings.Current(), tenant).GetNodes(placementKey, 1) {
+		return worker.ID
+	}
+	return ""
+}
+
+func (s *services) HandleOffer(ctx context.Context, node model.NodeID, offer publish.Offer) (publish.OfferResult, error) {
+	return callNode[publish.OfferResult](ctx, s, node, offerMethod, offer)
 }
 
 func (s *services) RunTask(ctx context.Context, node model.NodeID, task compactor.Task) error {

@@ -42,6 +42,7 @@ type Summary struct {
 	Aborted model.IDSet
 
 	Flush, Publish JobSummary
+	LargePublish   JobSummary `cbor:",omitzero"`
 }
 
 // exchange is the state of sending summaries.
@@ -96,6 +97,7 @@ func (r *Replica) sendSummaries(now time.Time) {
 		Records: slices.Clone(r.recordIDs), Damaged: slices.Clone(r.damagedIDs), Notices: slices.Clone(r.noticeIDs),
 		Covered: r.coveredIDs, Watermark: r.savedState.Watermark,
 		Flush: r.flusher.summarize(now), Publish: r.publisher.summarize(now), MayHaveLostRecords: r.mayHaveLostRecords(),
+		LargePublish: r.largePublisher.summarize(now),
 	}
 	summary.Vote.Seen = r.savedState.Seen
 	for _, p := range r.peers {

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"errors"
-	"iter"
 	"math"
 	"slices"
 	"time"
@@ -10,15 +9,8 @@ import (
 	"ringlog/internal/model"
 )
 
-const (
-	// flushTimeout is how long peers leave records to a flush that has not finished.
-	flushTimeout = time.Minute
-	// probeBytes bounds a flush after a failure. All three replicas retry during an outage of the bucket, and may
-	// succeed together when it ends.
-	probeBytes = 64 << 10
-	// decodedEntryBytes estimates the memory of a decoded entry and its stream key, without the line.
-	decodedEntryBytes = 128
-)
+// flushTimeout is how long peers leave records to a flush that has not finished.
+const flushTimeout = time.Minute
 
 // UndecodableRecordsError is the result of a flush that uploaded nothing, because it can decode only some of its records.
 // The records in IDs need an object of their own.
@@ -46,89 +38,39 @@ func (r *Replica) advanceFlush(now time.Time) {
 	if len(r.recordIDs) == 0 || !r.flusher.canStart(now, r.config.Policy.FlushConcurrency) || !r.hasPeerInformation(now) {
 		return
 	}
-	owned := r.state.selectUnpublished(r.recordIDs).Subtract(r.flusher.running)
-	requested := r.flusher.summarize(now).Requested
-	var precedingPeers []*peer
+	candidates := flushCandidates{
+		available: r.state.selectUnpublished(r.recordIDs).Subtract(r.flusher.running), requested: r.flusher.summarize(now).Requested,
+	}
 	for _, p := range r.peers {
 		if !p.isConnected(now) {
 			continue
 		}
-		owned, requested = owned.Subtract(p.summary.Covered), requested.Union(p.summary.Flush.Requested)
+		candidates.available = candidates.available.Subtract(p.summary.Covered)
+		candidates.requested = candidates.requested.Union(p.summary.Flush.Requested)
 		if p.summary.Flush.IsFailing {
 			continue
 		}
-		owned = owned.Subtract(p.summary.Flush.Running)
+		candidates.available = candidates.available.Subtract(p.summary.Flush.Running)
 		if p.rank < r.config.Rank {
-			owned, precedingPeers = owned.Subtract(p.summary.Records), append(precedingPeers, p)
+			candidates.precedingPeers = append(candidates.precedingPeers, p)
 		}
 	}
-	if batch := r.selectFlushBatch(now, owned, requested, precedingPeers); batch != nil {
+	candidates.owned = candidates.available
+	for _, p := range candidates.precedingPeers {
+		candidates.owned = candidates.owned.Subtract(p.summary.Records)
+	}
+	if batch := r.selectFlushBatch(now, &candidates); batch != nil {
 		r.startFlush(now, batch)
 	}
 }
 
-// selectFlushBatch returns the next records in owned if they are due, and otherwise nil.
-func (r *Replica) selectFlushBatch(now time.Time, owned, requested model.IDSet, precedingPeers []*peer) []*Record {
-	remainingBytes := r.config.Policy.FlushBytes
-	if r.flusher.hasFailed() {
-		remainingBytes = min(remainingBytes, probeBytes)
+func (r *Replica) allocateNoticeID(isLarge bool) model.ID {
+	if isLarge {
+		r.largeNoticeCount++
+		return model.ID{Writer: r.config.Writer, Sequence: model.LargeTenantSequence + r.largeNoticeCount}
 	}
-	var batch []*Record
-	isDue := len(owned.Intersect(requested)) > 0
-	if !isDue && !r.mayHaveDueRecords(now, remainingBytes) {
-		return nil
-	}
-	for record := range r.iterateRecords(owned) {
-		if slices.ContainsFunc(precedingPeers, func(p *peer) bool { return p.receiveTime.Sub(record.storeTime) < deliveryTimeout }) {
-			continue // The record may still be on its way to that peer.
-		}
-		batch = append(batch, record)
-		remainingBytes -= record.estimateFlushBytes()
-		if remainingBytes <= 0 {
-			return batch
-		}
-		isDue = isDue || record.Placement < r.fence || now.Sub(record.storeTime) >= r.config.Policy.FlushAge
-	}
-	if !isDue {
-		return nil
-	}
-	return batch
-}
-
-// iterateRecords yields the records in ids: oldest first if they are a large part of all records, and otherwise in ID
-// order, which spares a replica that is responsible for few records a scan of the whole backlog.
-func (r *Replica) iterateRecords(ids model.IDSet) iter.Seq[*Record] {
-	return func(yield func(*Record) bool) {
-		if ids.Len() < len(r.recordQueue)/8 {
-			for id := range ids.All() {
-				if !yield(r.records[id]) {
-					return
-				}
-			}
-			return
-		}
-		for _, record := range r.recordQueue {
-			if ids.Contains(record.ID) && !yield(record) {
-				return
-			}
-		}
-	}
-}
-
-// mayHaveDueRecords reports whether the records, of any owner, reach flushBytes or include an old or a fenced one. It
-// saves a scan of all records at each event.
-func (r *Replica) mayHaveDueRecords(now time.Time, flushBytes int64) bool {
-	for placement := range r.placementCounts {
-		if placement < r.fence {
-			return true
-		}
-	}
-	return r.flushBytes >= flushBytes || now.Sub(r.recordQueue[0].storeTime) >= r.config.Policy.FlushAge
-}
-
-// estimateFlushBytes returns what the record counts toward Policy.FlushBytes.
-func (r *Record) estimateFlushBytes() int64 {
-	return int64(r.Size) + int64(r.RawBytes) + decodedEntryBytes*int64(r.EntryCount)
+	r.noticeCount++
+	return model.ID{Writer: r.config.Writer, Sequence: r.noticeCount}
 }
 
 func (r *Replica) startFlush(now time.Time, batch []*Record) {
@@ -145,8 +87,7 @@ func (r *Replica) startFlush(now time.Time, batch []*Record) {
 		r.advance()
 	}
 	// Each attempt has its own ID, since an upload whose reply was lost may still apply.
-	r.noticeSequence++
-	r.environment.Flush(model.ID{Writer: r.config.Writer, Sequence: r.noticeSequence}, batch, func(object model.Level0Object, err error) {
+	r.environment.Flush(r.allocateNoticeID(batch[0].isLarge), batch, func(object model.Level0Object, err error) {
 		if undecodable, isUndecodable := errors.AsType[*UndecodableRecordsError](err); isUndecodable {
 			r.flusher.finish(started, r.environment.Now(), true) // A peer would do no better.
 			r.flushHeldRecords(undecodable.IDs)

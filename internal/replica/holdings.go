@@ -7,11 +7,17 @@ import (
 	"ringlog/internal/model"
 )
 
-// Record is a durable record. It is immutable.
+// Record is a durable record. Its exported fields are immutable.
 type Record struct {
 	Header
 	Location  model.WALLocation
 	storeTime time.Time
+	// storeNumber increases along holdings.recordQueue.
+	storeNumber uint64
+	// futureLead is how far the latest timestamp was in the future at storeTime, or 0.
+	futureLead time.Duration
+	// isLarge is set if the record is flushed with those of large tenants.
+	isLarge bool
 }
 
 // Notice announces that a level-0 object holds the entries of some records. It is immutable.
@@ -35,8 +41,9 @@ type holdings struct {
 	records map[model.ID]*Record
 	// recordQueue and each slice of tenantRecords are in the order of storing. Listings share the latter, so their
 	// elements are never overwritten.
-	recordQueue   []*Record
-	tenantRecords map[string][]*Record
+	recordQueue     []*Record
+	tenantRecords   map[string][]*Record
+	lastStoreNumber uint64
 	// recordBytes and flushBytes are the sums of Size and of estimateFlushBytes.
 	recordBytes, flushBytes int64
 	// recordIDs and damagedIDs partition the keys of records. A damaged record failed its checksum: it is still
@@ -69,18 +76,24 @@ func (r *Replica) selectUnknown(ids model.IDSet) model.IDSet {
 	return r.state.selectUnpublished(ids.Subtract(r.recordIDs).Subtract(r.noticeIDs).Subtract(r.coveredIDs))
 }
 
-func (h *holdings) addRecord(record *Record) {
-	siblings := h.tenantRecords[record.Tenant]
+func (r *Replica) addRecord(record *Record) {
+	siblings := r.tenantRecords[record.Tenant]
 	if len(siblings) > 0 {
 		record.Tenant = siblings[0].Tenant // Shares one string.
 	}
-	h.tenantRecords[record.Tenant] = append(siblings, record)
-	h.records[record.ID] = record
-	h.recordQueue = append(h.recordQueue, record)
-	h.recordIDs.Add(record.ID)
-	h.recordBytes += int64(record.Size)
-	h.flushBytes += record.estimateFlushBytes()
-	h.countPlacement(record.Placement, 1)
+	r.tenantRecords[record.Tenant] = append(siblings, record)
+	r.records[record.ID] = record
+	r.recordQueue = append(r.recordQueue, record)
+	r.recordIDs.Add(record.ID)
+	r.recordBytes += int64(record.Size)
+	r.flushBytes += record.estimateFlushBytes()
+	r.countPlacement(record.Placement, 1)
+	r.lastStoreNumber++
+	record.storeNumber = r.lastStoreNumber
+	if timeOfDay, err := r.environment.GetTimeOfDay(); err == nil && record.TimeRange.Max > timeOfDay.UnixNano() {
+		record.futureLead = time.Duration(record.TimeRange.Max - timeOfDay.UnixNano())
+	}
+	r.classifyRecord(record)
 }
 
 // dropRecords releases those of the records ids that the replica holds, intact or damaged.
@@ -95,6 +108,9 @@ func (r *Replica) dropRecords(ids model.IDSet) {
 		delete(r.records, id)
 		r.recordBytes -= int64(record.Size)
 		r.flushBytes -= record.estimateFlushBytes()
+		if record.isLarge {
+			r.largeFlushBytes -= record.estimateFlushBytes()
+		}
 		r.countPlacement(record.Placement, -1)
 		r.environment.ReleaseRecord(record)
 	}

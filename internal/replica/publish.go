@@ -42,8 +42,8 @@ func (r *Replica) RequestPublish(done func()) (cancel func()) {
 	return cancel
 }
 
-// advancePublish publishes when the notices are many, old, fenced or requested. Every replica copies every notice,
-// so publishing is the responsibility of the first-ranked replica that can reach the bucket.
+// advancePublish publishes the notices of small tenants when they are many, old, fenced or requested. Every replica
+// copies every notice, so publishing is the responsibility of the first-ranked replica that can reach the bucket.
 func (r *Replica) advancePublish(now time.Time) {
 	r.publisher.completeRequests(r.noticeIDs)
 	if len(r.notices) == 0 || !r.publisher.canStart(now, 1) || !r.hasPeerInformation(now) {
@@ -62,7 +62,7 @@ func (r *Replica) advancePublish(now time.Time) {
 		requested = requested.Union(publish.Requested)
 	}
 	if batch := r.selectPublishBatch(now, requested); batch != nil {
-		r.startPublish(now, batch)
+		r.startPublish(&r.publisher, now, batch)
 	}
 }
 
@@ -74,7 +74,7 @@ func (r *Replica) selectPublishBatch(now time.Time, requested model.IDSet) []*No
 	var batchBytes int64
 	isDue := false
 	for _, notice := range r.notices {
-		if r.state.isPublished(notice.Object.ID) || now.Before(notice.retryTime) {
+		if notice.Object.ID.IsLargeTenantObject() || r.state.isPublished(notice.Object.ID) || now.Before(notice.retryTime) {
 			continue
 		}
 		batch = append(batch, notice.Notice)
@@ -95,20 +95,20 @@ func (r *Replica) selectPublishBatch(now time.Time, requested model.IDSet) []*No
 	return batch
 }
 
-func (r *Replica) startPublish(now time.Time, batch []*Notice) {
+func (r *Replica) startPublish(publisher *job, now time.Time, batch []*Notice) {
 	var noticeIDs model.IDSet
 	objects := make([]model.Level0Object, len(batch))
 	for i, notice := range batch {
 		objects[i] = notice.Object
 		noticeIDs.Add(notice.Object.ID)
 	}
-	started := r.publisher.start(noticeIDs, now.Add(publishTimeout))
+	started := publisher.start(noticeIDs, now.Add(publishTimeout))
 	r.isSummaryDue = true
-	r.environment.Publish(objects, func(err error) { r.finishPublish(started, batch, err) })
+	r.environment.Publish(objects, func(err error) { r.finishPublish(publisher, started, batch, err) })
 }
 
 // finishPublish drops the notices of the published objects of batch. The attempt counts as failed if there are none.
-func (r *Replica) finishPublish(started *attempt, batch []*Notice, err error) {
+func (r *Replica) finishPublish(publisher *job, started *attempt, batch []*Notice, err error) {
 	now := r.environment.Now()
 	partial, isPartial := errors.AsType[*PartialPublishError](err)
 	var publishedIDs model.IDSet
@@ -122,7 +122,7 @@ func (r *Replica) finishPublish(started *attempt, batch []*Notice, err error) {
 	if isPartial {
 		r.deferNotices(started.ids.Subtract(publishedIDs), now)
 	}
-	r.publisher.finish(started, now, len(publishedObjects) > 0)
+	publisher.finish(started, now, len(publishedObjects) > 0)
 	if len(publishedObjects) > 0 {
 		r.markPublished(publishedIDs, r.state.Watermark.includeObjects(publishedObjects, now))
 	}

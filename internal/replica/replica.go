@@ -19,6 +19,9 @@ type Policy struct {
 	// published.
 	PublishAge   time.Duration
 	PublishBytes int64
+	// LargeTenantBytes is the size, counted as for FlushBytes, of the records that a tenant must send within
+	// largeFlushAge to be large. The default is 4 MiB.
+	LargeTenantBytes int64
 }
 
 // TickInterval is how often the environment calls Tick.
@@ -72,8 +75,13 @@ type Replica struct {
 	exchange
 	catchUp
 	stopState
-	flusher, publisher job
-	noticeSequence     uint64
+	largeTenants
+	// largePublisher publishes the level-0 objects of large tenants, and publisher all others.
+	flusher, publisher, largePublisher job
+	// noticeCount and largeNoticeCount count the flushes of small and of large tenants.
+	noticeCount, largeNoticeCount uint64
+	// backlogCursor is the storeNumber at which the last batch of selectBacklogBatch started, or 0.
+	backlogCursor uint64
 }
 
 // New returns a replica with the state and notices that its disk holds. The caller then passes the records in the
@@ -83,6 +91,7 @@ func New(config Config, environment Environment, state State, notices []*Notice)
 	r := &Replica{
 		config: config, environment: environment, state: state, savedState: state, holdings: newHoldings(),
 		startTime: now, tickTime: now, resumeTime: now, connectedTime: now,
+		largeTenants: largeTenants{largeUntil: map[string]time.Time{}},
 	}
 	for rank := range model.ReplicaCount {
 		if rank != config.Rank {
@@ -138,6 +147,7 @@ func (r *Replica) advance() {
 	r.advanceRepair(now)
 	r.advanceFlush(now)
 	r.advancePublish(now)
+	r.advanceLargePublish(now)
 	r.saveState(now)
 	r.sendSummaries(now)
 }

@@ -10,7 +10,7 @@ import (
 // Watermark bounds the timestamps of published entries. A query of later entries needs no manifest, and so does not
 // need the bucket.
 type Watermark struct {
-	// Base applies to all tenants. Tenants holds the larger bounds of tenants that sent future timestamps.
+	// Base applies to all tenants. Tenants holds the larger bounds of large tenants, and of those that sent future timestamps.
 	Base    int64
 	Tenants map[string]int64
 }
@@ -48,17 +48,25 @@ func (w Watermark) merge(other Watermark) Watermark {
 	return merged
 }
 
-// includeObjects returns a watermark that also bounds objects. Timestamps after now raise only their own tenant's bound.
+// maxTenantBoundAge is how long a tenant's bound stays apart from Base after it has passed.
+const maxTenantBoundAge = time.Hour
+
+// includeObjects returns a watermark that also bounds objects. Timestamps after now and those of large tenants raise
+// only their own tenant's bound, so that the recent searches of other tenants still need no manifest.
 func (w Watermark) includeObjects(objects []model.Level0Object, now time.Time) Watermark {
 	result := Watermark{Base: w.Base, Tenants: map[string]int64{}}
 	maps.Copy(result.Tenants, w.Tenants)
 	for _, object := range objects {
 		for _, section := range object.Sections {
-			result.Tenants[section.Tenant] = max(result.Tenants[section.Tenant], section.TimeRange.Max)
+			if timestamp := section.TimeRange.Max; object.ID.IsLargeTenantObject() || timestamp > now.UnixNano() {
+				result.Tenants[section.Tenant] = max(result.Tenants[section.Tenant], timestamp)
+			} else {
+				result.Base = max(result.Base, timestamp)
+			}
 		}
 	}
 	for _, timestamp := range result.Tenants {
-		if timestamp <= now.UnixNano() {
+		if timestamp <= now.Add(-maxTenantBoundAge).UnixNano() {
 			result.Base = max(result.Base, timestamp)
 		}
 	}

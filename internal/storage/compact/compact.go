@@ -70,13 +70,13 @@ func (c *Compactor) RunExclusively(ctx context.Context, tenant string, mode Mode
 	return nil
 }
 
-// Mode selects the policy and the speed of a pass over a tenant.
+// Mode selects the policy of a pass over a tenant.
 type Mode int
 
 const (
-	// Background merges full tiers and settled days, with pacing.
+	// Background merges full tiers and settled days.
 	Background Mode = iota
-	// Forced gives every day its final form, at full speed.
+	// Forced gives every day its final form.
 	Forced
 )
 
@@ -91,6 +91,8 @@ type tenantCompaction struct {
 	retention     time.Duration
 	deletionDelay time.Duration
 	isForced      bool
+	// hasUncheckedOutput is set if a final merge found earlier copies, or another writer's checked objects.
+	hasUncheckedOutput bool
 }
 
 // CompactTenant applies retention to the tenant, and merges the sorted runs of each day as far as mode asks.
@@ -109,7 +111,15 @@ func (p *tenantCompaction) run(ctx context.Context) error {
 	// Neither an unknown retention nor a day with a corrupt object stops the other work.
 	var failures parallel.ErrorSummary
 	failures.Add(p.loadRetention(ctx))
+	failures.Add(p.expireAndMerge(ctx))
+	if p.isForced && p.hasUncheckedOutput {
+		failures.Add(p.expireAndMerge(ctx))
+	}
+	return failures.Err()
+}
 
+func (p *tenantCompaction) expireAndMerge(ctx context.Context) error {
+	var failures parallel.ErrorSummary
 	var hasExpiredObjects bool
 	var days []int64
 	err := catalog.RetryConflicts(func() (err error) {
@@ -155,6 +165,8 @@ func (p *tenantCompaction) findWork(ctx context.Context) (hasExpiredObjects bool
 		}
 		if summary, isKnown := summaries[day][object.SortedRun]; isKnown {
 			object.Size += summary.Size
+			object.Section.RawBytes += summary.Section.RawBytes
+			object.IsChecked = object.IsChecked && summary.IsChecked
 			object.Section.TimeRange = object.Section.TimeRange.Union(summary.Section.TimeRange)
 		} else if len(summaries[day]) == maxPlannedObjects {
 			continue

@@ -16,6 +16,8 @@ const (
 	tierBits  = 3
 	// firstTierBytes is the size below which all sorted runs belong to one tier.
 	firstTierBytes = 256 << 10
+	// A checked run of at least finishedRunBytes of lines is finished: encoding it again would save only a few percent.
+	finishedRunBytes = 8 << 20
 
 	// The delays below are in compaction intervals.
 
@@ -25,8 +27,6 @@ const (
 	sliceLifetime = 6
 	// settleDelay is how long a past day must receive no data before it is merged to its final form.
 	settleDelay = 2
-	// lateDataDelay replaces settleDelay if a large sorted run would be rewritten to add little late data.
-	lateDataDelay = 48
 )
 
 func getSizeTier(size int64) int {
@@ -38,8 +38,15 @@ func getSizeTier(size int64) int {
 // constant now ends even if runs keep arriving.
 func selectBackgroundRuns(runs []merge.SortedRun, day int64, now time.Time, interval time.Duration,
 ) (selected []merge.SortedRun, isFinal bool) {
+	runs = slices.DeleteFunc(runs, isFinished)
 	if isFinalForm(runs) {
 		return nil, false
+	}
+	// A large run in the final encoding needs only a probe.
+	if index := slices.IndexFunc(runs, func(run merge.SortedRun) bool {
+		return run.IsDense && run.RawBytes >= finishedRunBytes && run.CreatedAt.Unix() < now.Unix()
+	}); index >= 0 {
+		return runs[index : index+1], true
 	}
 	lastChange := time.Unix(0, merge.GetDayRange(day).Max)
 	for _, run := range runs {
@@ -47,11 +54,7 @@ func selectBackgroundRuns(runs []merge.SortedRun, day int64, now time.Time, inte
 			lastChange = run.CreatedAt
 		}
 	}
-	delay := settleDelay * interval
-	if largest := runs[len(runs)-1]; largest.IsDense && merge.SumRunBytes(runs)-largest.Size < largest.Size/tierFanIn {
-		delay = lateDataDelay * interval
-	}
-	if now.Sub(lastChange) >= delay {
+	if now.Sub(lastChange) >= settleDelay*interval {
 		return runs, true
 	}
 	runs = slices.DeleteFunc(runs, func(run merge.SortedRun) bool {
@@ -76,18 +79,31 @@ func splitByTier(runs []merge.SortedRun) (tiers [][]merge.SortedRun) {
 	return tiers
 }
 
-// isFinalForm reports whether the sorted runs of one day are at most one, in the dense encoding.
+func isFinished(run merge.SortedRun) bool { return run.IsChecked && run.RawBytes >= finishedRunBytes }
+
+// isFinalForm reports whether the unfinished sorted runs of one day are at most one, which is checked.
 func isFinalForm(runs []merge.SortedRun) bool {
-	return len(runs) == 0 || len(runs) == 1 && runs[0].IsDense
+	return len(runs) == 0 || len(runs) == 1 && runs[0].IsChecked
 }
 
-// selectFinalRuns returns the sorted runs of one day that must be rewritten to reach its final form, with only
-// timestamps in retained.
-func selectFinalRuns(runs []merge.SortedRun, retained model.TimeRange) []merge.SortedRun {
-	if len(runs) == 0 || isFinalForm(runs) && runs[0].TimeRange.Min >= retained.Min {
+// selectFinalRuns returns the sorted runs of one day that must be rewritten to reach its final form, in which all runs
+// are checked, and have only timestamps in retained.
+func selectFinalRuns(runs []merge.SortedRun, retained model.TimeRange) (selected []merge.SortedRun) {
+	var earlierCopies []model.TimeRange
+	for _, run := range runs {
+		if run.Objects[0].HasEarlierCopies {
+			earlierCopies = append(earlierCopies, run.TimeRange)
+		}
+	}
+	for _, run := range runs {
+		if !isFinished(run) || run.TimeRange.Min < retained.Min || slices.ContainsFunc(earlierCopies, run.TimeRange.Overlaps) {
+			selected = append(selected, run)
+		}
+	}
+	if len(selected) == 0 || isFinalForm(selected) && selected[0].TimeRange.Min >= retained.Min {
 		return nil
 	}
-	return runs
+	return selected
 }
 
 // planMerges returns disjoint sets of runs that one merge each can take. runs is ordered by size, and is reordered.

@@ -25,14 +25,15 @@ func TestSelectBackgroundRuns(t *testing.T) {
 		{"tier full", append(slices.Repeat([]int64{mebibyte}, 8), 100*mebibyte), -time.Hour, 8},
 		{"day just ended", []int64{mebibyte, mebibyte}, time.Minute, 0},
 		{"day settled", []int64{mebibyte, mebibyte}, time.Hour, 2},
-		{"little late data", []int64{mebibyte, 100 * mebibyte}, time.Hour, 0},
-		{"late data settled", []int64{mebibyte, 100 * mebibyte}, 24 * time.Hour, 2},
+		{"late data beside a finished run", []int64{mebibyte, 100 * mebibyte}, time.Hour, 1},
 		{"final form", []int64{100 * mebibyte}, 24 * time.Hour, 0},
 		{"one run in the fast encoding", []int64{mebibyte}, time.Hour, 1},
 	} {
 		var objects []catalog.Object
 		for index, size := range test.sizes {
-			objects = append(objects, catalog.Object{SortedRun: uint64(index), Size: size, IsDense: size > mebibyte})
+			objects = append(objects, catalog.Object{
+				SortedRun: uint64(index), Size: size, Section: model.Section{RawBytes: size}, IsDense: size > mebibyte, IsChecked: size > mebibyte,
+			})
 		}
 		actual, _ := selectBackgroundRuns(merge.GroupSortedRuns(objects), 0, dayEnd.Add(test.afterDayEnd), interval)
 		if len(actual) != test.expectedCount {

@@ -3,6 +3,7 @@ package compact
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
@@ -47,21 +48,28 @@ func (r *mergeRound) runMerges(ctx context.Context, transaction *catalog.Transac
 
 // replaceRuns merges runs to one, and commits that.
 func (r *mergeRound) replaceRuns(ctx context.Context, transaction *catalog.Transaction, runs []merge.SortedRun) error {
+	var removed []catalog.Object
+	for _, run := range runs {
+		removed = append(removed, run.Objects...)
+	}
 	isSealed := merge.SumRunBytes(runs) >= merge.SealedRunBytes && (r.isLast || !r.isForced)
+	// Counts rely on the summaries of checked objects, so their entries never return to the fast encoding.
+	isDense := isSealed || r.isLast || slices.ContainsFunc(runs, func(run merge.SortedRun) bool { return run.IsChecked })
 	output, err := r.config.Merger.Run(ctx, merge.Job{
-		Transaction: transaction, Inputs: merge.NewInputs(runs), TimeRange: r.timeRange, IsDense: isSealed || r.isLast,
+		Transaction: transaction, Inputs: merge.NewInputs(runs), Replaced: removed, TimeRange: r.timeRange, IsDense: isDense,
 		IsSealed: isSealed, Class: sched.Compaction, Workers: r.workers,
 	})
 	if err != nil {
 		return err
 	}
-	var removed []catalog.Object
-	for _, run := range runs {
-		removed = append(removed, run.Objects...)
-	}
 	if err := r.commitLock.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer r.commitLock.Release(1)
-	return r.commitChange(ctx, transaction, removed, output)
+	err = r.commitChange(ctx, transaction, removed, output)
+	if r.isLast {
+		r.hasUncheckedOutput = r.hasUncheckedOutput || len(transaction.ListUncheckedObjects()) > 0 ||
+			slices.ContainsFunc(output.Objects, func(object catalog.Object) bool { return !object.IsChecked })
+	}
+	return err
 }

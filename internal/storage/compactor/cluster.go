@@ -9,6 +9,7 @@ import (
 
 	"ringlog/internal/model"
 	"ringlog/internal/storage/merge"
+	"ringlog/internal/storage/publish"
 )
 
 // Cluster connects a Compactor to those of the other nodes. A call to a node fails once that node is unreachable, and
@@ -18,7 +19,10 @@ type Cluster interface {
 	GetOwners(job string, count int) []model.NodeID
 	// IsReachable takes a result of GetOwners.
 	IsReachable(node model.NodeID) bool
-	// RunTask, RunMergePart and ListTenantsOfOwner call the method of that name on the Compactor of node.
+	// GetPlacementNode returns the node that scans the tenant's objects with placementKey, or "" if there is none.
+	GetPlacementNode(tenant string, placementKey uint64) model.NodeID
+	// These methods call the method with the same name on the Compactor of node.
+	HandleOffer(ctx context.Context, node model.NodeID, offer publish.Offer) (publish.OfferResult, error)
 	RunTask(ctx context.Context, node model.NodeID, task Task) error
 	RunMergePart(ctx context.Context, node model.NodeID, part merge.Part) (merge.Output, error)
 	ListTenantsOfOwner(ctx context.Context, node, owner model.NodeID) ([]string, error)
@@ -57,10 +61,26 @@ func (c *Compactor) getReachableOwner(job string) model.NodeID {
 	return c.listReachableOwners(job, maxOwnerCandidates)[0]
 }
 
-// ListWorkers implements publish.Cluster.
-func (c *Compactor) ListWorkers(tenant string, count int) []model.NodeID {
+// listWorkers returns at least one and at most count nodes for work on tenant. The first one is its owner.
+func (c *Compactor) listWorkers(tenant string, count int) []model.NodeID {
 	owners := c.listReachableOwners(formatTenantJob(tenant), max(count, maxOwnerCandidates))
 	return owners[:min(count, len(owners))]
+}
+
+func (c *Compactor) getPlacementNode(tenant string, placementKey uint64) (node model.NodeID, isReachable bool) {
+	cluster := c.config.Cluster
+	if cluster == nil {
+		return c.config.NodeID, true
+	}
+	node = cluster.GetPlacementNode(tenant, placementKey)
+	return node, node != "" && cluster.IsReachable(node)
+}
+
+func (c *Compactor) sendOffer(ctx context.Context, node model.NodeID, offer publish.Offer) (publish.OfferResult, error) {
+	if node == c.config.NodeID {
+		return c.HandleOffer(ctx, offer)
+	}
+	return c.config.Cluster.HandleOffer(ctx, node, offer)
 }
 
 func (c *Compactor) runRemotePart(ctx context.Context, node model.NodeID, part merge.Part) (merge.Output, error) {

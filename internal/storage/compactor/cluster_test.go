@@ -13,6 +13,7 @@ import (
 	"ringlog/internal/bucket"
 	"ringlog/internal/model"
 	"ringlog/internal/storage/merge"
+	"ringlog/internal/storage/publish"
 	"ringlog/internal/transport"
 )
 
@@ -62,6 +63,18 @@ func copyThroughRPC[Value any](value Value) (copied Value) {
 		panic(err)
 	}
 	return copied
+}
+
+func (c *testCluster) GetPlacementNode(_ string, placementKey uint64) model.NodeID {
+	return c.ids[placementKey%uint64(len(c.ids))]
+}
+
+func (c *testCluster) HandleOffer(ctx context.Context, node model.NodeID, offer publish.Offer) (publish.OfferResult, error) {
+	if c.nodes[node] == nil {
+		return publish.OfferResult{}, errDeadNode
+	}
+	result, err := c.nodes[node].HandleOffer(ctx, copyThroughRPC(offer))
+	return copyThroughRPC(result), err
 }
 
 func (c *testCluster) RunTask(ctx context.Context, node model.NodeID, task Task) error {

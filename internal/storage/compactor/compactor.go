@@ -53,9 +53,13 @@ type Config struct {
 	// CompactionInterval is the unit of all maintenance timers. It and DeletionDelay take their defaults if they are 0.
 	CompactionInterval, DeletionDelay time.Duration
 	// PublishInterval is the age at which replicas publish a level-0 object. Adoption waits for at least twice as long.
+	// It also bounds the time between a large tenant's rounds.
 	PublishInterval time.Duration
-	Logger          *slog.Logger
-	Registerer      prometheus.Registerer
+	// CacheObject, if not nil, is called with each uploaded object that searches will soon read on this node: a part of a
+	// round, or a level-0 object of large tenants. It must not retain data.
+	CacheObject func(key string, data []byte)
+	Logger      *slog.Logger
+	Registerer  prometheus.Registerer
 }
 
 // Compactor writes and maintains the data objects of a bucket. It is safe for concurrent use.
@@ -83,6 +87,9 @@ func New(config Config) *Compactor {
 	if config.ReadRetention == nil {
 		config.ReadRetention = func(context.Context, string) (time.Duration, error) { return 0, nil }
 	}
+	if config.CacheObject == nil {
+		config.CacheObject = func(string, []byte) {}
+	}
 	c := &Compactor{
 		config: config, store: config.Store, environment: config.Store.Environment(),
 		budget: merge.NewBudget(memoryBytes), metrics: newMetrics(config.Registerer),
@@ -90,17 +97,19 @@ func New(config Config) *Compactor {
 	c.tenantIndex.lock = c.environment.NewSemaphore(1)
 	c.collector = garbage.NewCollector(c.store, int(memoryBytes/memoryBytesPerQueuedKey), c.metrics.deletedObjects)
 	c.merger = merge.New(merge.Config{
-		Scheduler: config.Scheduler, Memory: config.Memory,
-		Store: c.store, Budget: c.budget, NodeID: config.NodeID, ListWorkers: c.ListWorkers, RunRemotePart: c.runRemotePart,
+		Store: c.store, Budget: c.budget, NodeID: config.NodeID, ListWorkers: c.listWorkers, RunRemotePart: c.runRemotePart,
+		GetPlacementNode: c.getPlacementNode, CacheObject: config.CacheObject, Scheduler: config.Scheduler, Memory: config.Memory,
 		Logger: config.Logger, PartCounter: c.metrics.mergeParts, RepeatedPartCounter: c.metrics.repeatedMergeParts,
 	})
 	c.Flusher = flush.New(flush.Config{
 		Bucket: c.store.Bucket(), Budget: c.budget, Scheduler: config.Scheduler, Logger: config.Logger,
-		Metrics: c.metrics.level0, QuarantineCounter: c.metrics.quarantinedRecords,
+		Metrics: c.metrics.level0, QuarantineCounter: c.metrics.quarantinedRecords, CacheObject: config.CacheObject,
 	})
 	publishConfig := publish.Config{
 		Store: c.store, Merger: c.merger, Budget: c.budget, Collector: c.collector, DeletionDelay: config.DeletionDelay,
-		Memory: config.Memory, Metrics: c.metrics.published, AdoptionCounter: c.metrics.adoptedObjects,
+		Metrics: c.metrics.published, AdoptionCounter: c.metrics.adoptedObjects, RecheckMetrics: c.metrics.compacted,
+		ListOwners: c.listWorkers, SendOffer: c.sendOffer, RoundDurations: c.metrics.roundDurations, Logger: config.Logger, Memory: config.Memory,
+		RoundInterval: min(cmp.Or(config.PublishInterval, publish.DefaultRoundInterval), publish.DefaultRoundInterval),
 	}
 	if config.Cluster != nil {
 		publishConfig.Cluster = c

@@ -86,9 +86,9 @@ func (f *fixture) newCompactorWithConfig(config Config) *Compactor {
 
 // useSmallBlocks gives the fast encoding blocks of a few entries until the test ends.
 func useSmallBlocks(t *testing.T) {
-	original := merge.FastOptions
-	merge.FastOptions.BlockBytes, merge.FastOptions.MinCopyBytes = 4<<10, 2<<10
-	t.Cleanup(func() { merge.FastOptions = original })
+	original := block.FastOptions
+	block.FastOptions.BlockBytes, block.FastOptions.MinCopyBytes = 4<<10, 2<<10
+	t.Cleanup(func() { block.FastOptions = original })
 }
 
 func describeEntry(key model.StreamKey, entry model.Entry) string {
@@ -236,8 +236,8 @@ func (f *fixture) requireFinalForm() {
 			if run, isKnown := runsByDay[day]; isKnown && run != object.SortedRun {
 				f.t.Fatalf("day %d of tenant %s has several sorted runs", day, tenant)
 			}
-			if !object.IsDense {
-				f.t.Fatalf("object %s has the fast encoding", object.Key())
+			if !object.IsDense || !object.IsChecked {
+				f.t.Fatalf("object %s has the fast encoding, or is unchecked", object.Key())
 			}
 			runsByDay[day] = object.SortedRun
 			entryCount += object.Section.EntryCount

@@ -10,7 +10,7 @@ import (
 
 	"ringlog/internal/catalog"
 	"ringlog/internal/parallel"
-	"ringlog/internal/sched/cpuload"
+	"ringlog/internal/sched"
 	"ringlog/internal/storage/compact"
 )
 
@@ -34,6 +34,10 @@ func (c *Compactor) Run(ctx context.Context) error {
 	deletionInterval := min(max(c.config.DeletionDelay/2, minDeletionInterval), maxDeletionInterval)
 	loops.Go(func() error { return c.runPeriodically(ctx, deletionInterval, c.DeleteDueObjects) })
 	loops.Go(func() error { return c.runPeriodically(ctx, c.config.CompactionInterval, c.Maintain) })
+	loops.Go(func() error {
+		c.createMissingMarkers(ctx)
+		return nil
+	})
 	// Collection has its own loop, because listing a very large tenant takes longer than a compaction interval.
 	loops.Go(func() error {
 		intervalCount := 0
@@ -47,6 +51,18 @@ func (c *Compactor) Run(ctx context.Context) error {
 		})
 	})
 	return loops.Wait()
+}
+
+// createMissingMarkers upgrades the catalog of the first release, if this node owns level0Job.
+func (c *Compactor) createMissingMarkers(ctx context.Context) {
+	const retryInterval = time.Minute
+	for c.config.IsOwner(level0Job) {
+		err := c.store.CreateMissingMarkers(ctx)
+		if err == nil || c.environment.Sleep(ctx, retryInterval) != nil {
+			return
+		}
+		c.config.Logger.Warn("creating version markers failed and is repeated", "error", err)
+	}
 }
 
 // runPeriodically runs task at random intervals with the given mean, so that nodes that start together desynchronize.
@@ -100,5 +116,5 @@ func (c *Compactor) CollectGarbage(ctx context.Context) error {
 // visitOwnedTenants calls visit with each tenant that this node owns, on one goroutine for each core.
 func (c *Compactor) visitOwnedTenants(ctx context.Context, visit func(tenant string) error) error {
 	tenants, err := c.listOwnedTenants(ctx)
-	return errors.Join(err, c.environment.RunTasks(len(tenants), cpuload.GetCoreCount(), func(index int) error { return visit(tenants[index]) }))
+	return errors.Join(err, c.environment.RunTasks(len(tenants), sched.GetCoreCount(), func(index int) error { return visit(tenants[index]) }))
 }

@@ -9,6 +9,7 @@ import (
 
 type metrics struct {
 	level0, published, compacted merge.StageMetrics
+	roundDurations               prometheus.Histogram
 
 	duplicates, expiredObjects, adoptedObjects, deletedObjects, maintenanceErrors prometheus.Counter
 	expiredEntries, quarantinedRecords, mergeParts, repeatedMergeParts            prometheus.Counter
@@ -30,6 +31,10 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 		}
 	}
 	return metrics{
+		roundDurations: promauto.With(registerer).NewHistogram(prometheus.HistogramOpts{
+			Name: "ringlog_compactor_round_duration_seconds", Help: "Duration of the rounds that published a large tenant on this node.",
+			Buckets: []float64{1, 2.5, 5, 10, 20, 60},
+		}),
 		level0:             newStage("level0", "uploaded by flushes"),
 		published:          newStage("published", "committed by publishing"),
 		compacted:          newStage("compacted", "committed by compaction"),

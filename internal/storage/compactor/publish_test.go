@@ -62,11 +62,11 @@ func TestPublishCoalescesReadsAndOverlapsTenants(t *testing.T) {
 		counter, start := f.countRequests(latency), time.Now()
 		requireNoError(t, f.flusher.Publish(t.Context(), objects))
 		expected := map[bucket.Operation]int{
-			bucket.OperationReadRange: objectCount, bucket.OperationPut: 2*tenantCount + 1, bucket.OperationList: tenantCount,
-			bucket.OperationGet: 4 * (tenantCount + 1), bucket.OperationPutIf: 2*tenantCount + 1,
+			bucket.OperationReadRange: objectCount, bucket.OperationPut: tenantCount, bucket.OperationList: tenantCount,
+			bucket.OperationGet: 3*tenantCount + 4, bucket.OperationPutIf: 3*tenantCount + 2,
 		}
-		if roundTrips := time.Since(start) / latency; !maps.Equal(counter.counts, expected) || roundTrips > 80 {
-			t.Errorf("sent %v in %d sequential round trips, expected %v in at most 80", counter.counts, roundTrips, expected)
+		if roundTrips := time.Since(start) / latency; !maps.Equal(counter.counts, expected) || roundTrips > 50 {
+			t.Errorf("sent %v in %d sequential round trips, expected %v in at most 50", counter.counts, roundTrips, expected)
 		}
 		f.bucket.SetHook(nil)
 		f.requireEntries(1)
@@ -109,8 +109,8 @@ func TestBrokenManifestBlocksOnlyItsTenantAndRetriesAddNoCopies(t *testing.T) {
 		f.bucket.SetHook(nil)
 		counter := f.countRequests(0)
 		requireNoError(t, f.newCompactor().Publish(t.Context(), objects))
-		if counter.counts[bucket.OperationReadRange] > 0 || counter.counts[bucket.OperationPut] != 1 {
-			t.Errorf("the last retry sent %v, expected no request for data, and one PUT of the ledger's marker", counter.counts)
+		if counter.counts[bucket.OperationReadRange] > 0 || counter.counts[bucket.OperationPut] > 0 {
+			t.Errorf("the last retry sent %v, expected no request for data", counter.counts)
 		}
 		f.requirePublished(objects[0], true)
 		f.requireEntries(1)

@@ -46,7 +46,7 @@ func (c *Compactor) Rebuild(ctx context.Context, key string) error {
 // describeObject sets the section and the key bounds of object from its footer and its index.
 func (c *Compactor) describeObject(ctx context.Context, object *catalog.Object) error {
 	key := object.Key()
-	sections, err := merge.ReadFooter(ctx, c.store.Bucket(), key, object.Size)
+	sections, err := merge.ReadTenantFooter(ctx, c.store.Bucket(), key, object.Size)
 	if err != nil {
 		return err
 	}

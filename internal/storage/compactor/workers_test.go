@@ -104,7 +104,7 @@ func TestSmallMergeStaysOnItsOwnerAndSendsNoFurtherRequest(t *testing.T) {
 		cluster, counter := f.newCluster(4), f.countRequests(0)
 		requireNoError(t, cluster.nodes["0"].tenants.CompactTenant(t.Context(), "small-0", compact.Background, time.Hour))
 		requireRequests(t, counter, map[bucket.Operation]int{
-			bucket.OperationGet: 7, bucket.OperationReadRange: tierFanIn, bucket.OperationPut: 2, bucket.OperationPutIf: 1,
+			bucket.OperationGet: 6, bucket.OperationReadRange: tierFanIn, bucket.OperationPut: 1, bucket.OperationPutIf: 2,
 		})
 		if lookupCount := cluster.lookupCount.Load(); lookupCount != 0 {
 			t.Errorf("looked up %d owners, expected none", lookupCount)

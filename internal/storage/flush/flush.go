@@ -34,13 +34,16 @@ type TenantRecords struct {
 // storedBlockBytes approximates the size of a full block in a record.
 const storedBlockBytes = block.DefaultBlockBytes / 3
 
-// Config configures a Flusher. All fields are required.
+// Config configures a Flusher.
 type Config struct {
-	Bucket    bucket.Bucket
-	Budget    *merge.Budget
+	Bucket bucket.Bucket
+	Budget *merge.Budget
+	// Scheduler may be nil.
 	Scheduler *sched.Scheduler
 	Logger    *slog.Logger
 	Metrics   merge.StageMetrics
+	// CacheObject is called with each uploaded object of large tenants. It must not retain data.
+	CacheObject func(key string, data []byte)
 	// QuarantineCounter counts the records that were uploaded without being decoded.
 	QuarantineCounter prometheus.Counter
 }
@@ -68,7 +71,9 @@ func (f *Flusher) Flush(ctx context.Context, partition model.PartitionID, id mod
 	for _, tenant := range tenants {
 		sizeHint += tenant.SizeHint
 	}
-	writer := block.NewObjectWriter(bufferpool.Get(sizeHint+sizeHint/8), merge.FastOptions)
+	options := block.FastOptions
+	options.IsInterleaved = id.IsLargeTenantObject() // Each part of a round then reads its key range with one request.
+	writer := block.NewObjectWriter(bufferpool.Get(sizeHint+sizeHint/8), options)
 	var duplicateCount int64
 	for _, tenant := range tenants {
 		count, err := f.flushTenant(ctx, writer, tenant)
@@ -85,6 +90,9 @@ func (f *Flusher) Flush(ctx context.Context, partition model.PartitionID, id mod
 	defer bufferpool.Put(data)
 	if err := f.config.Bucket.Put(ctx, key, data); err != nil {
 		return model.Level0Object{}, err
+	}
+	if id.IsLargeTenantObject() {
+		f.config.CacheObject(key, data)
 	}
 	var entryCount int64
 	for _, section := range sections {
@@ -125,7 +133,7 @@ func (f *Flusher) flushTenant(ctx context.Context, writer *block.ObjectWriter, t
 // mergeToMemory merges sources to a temporary section of about sizeHint bytes, and returns a source that reads it.
 func (f *Flusher) mergeToMemory(ctx context.Context, tenant string, sources []block.Source, sizeHint int64,
 ) (source block.Source, duplicateCount int64, err error) {
-	writer := block.NewObjectWriter(make([]byte, 0, sizeHint), merge.FastOptions)
+	writer := block.NewObjectWriter(make([]byte, 0, sizeHint), block.FastOptions)
 	section, duplicateCount, err := f.writeSection(ctx, writer, tenant, sources)
 	if err != nil {
 		return nil, 0, err
@@ -147,15 +155,12 @@ func (f *Flusher) writeSection(ctx context.Context, writer *block.ObjectWriter, 
 ) (section model.Section, duplicateCount int64, err error) {
 	entries := block.Merge(sources, block.ScanOptions{TimeRange: model.AllTime})
 	defer entries.Close()
-	slot, err := f.config.Scheduler.Acquire(ctx, sched.Request{Class: sched.Flush, Tenant: tenant})
-	if err != nil {
-		return model.Section{}, 0, err
-	}
-	defer slot.Release()
-	_, err = merge.WriteEntries(writer, entries, math.MaxInt64, func() error { return slot.Checkpoint(ctx) })
-	if err != nil {
-		return model.Section{}, 0, err
-	}
-	info, err := writer.EndSection(tenant)
+	var info block.SectionInfo
+	err = f.config.Scheduler.Run(ctx, sched.Request{Class: sched.Flush, Tenant: tenant}, func(checkpoint func() error) (err error) {
+		if _, err = merge.WriteEntries(writer, entries, math.MaxInt64, checkpoint); err == nil {
+			info, err = writer.EndSection(tenant)
+		}
+		return err
+	})
 	return info.Section, entries.Stats().Duplicates, err
 }

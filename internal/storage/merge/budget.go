@@ -6,21 +6,11 @@ import (
 	"ringlog/internal/sched"
 )
 
-// The encodings of stored objects. journal/compaction-cost.md has the measured alternatives.
-var (
-	// FastOptions is for objects that a later merge will rewrite. They hold the newest data, so fast scans matter too.
-	FastOptions = block.WriterOptions{
-		Codec: block.CodecMinLZ, BlockBytes: block.DefaultBlockBytes, MinCopyBytes: block.DefaultBlockBytes / 2,
-	}
-	// denseOptions is for the last merge of an entry.
-	denseOptions = block.WriterOptions{Codec: block.CodecSplit, BlockBytes: 1 << 20, MinCopyBytes: 1 << 19}
-)
-
 func getWriterOptions(isDense bool) block.WriterOptions {
 	if isDense {
-		return denseOptions
+		return block.FinalOptions
 	}
-	return FastOptions
+	return block.FastOptions
 }
 
 const (
@@ -54,10 +44,10 @@ const (
 	mergeOverheadBytes = 256 << 10
 )
 
-// Budget divides a node's memory for storage work. It sizes the jobs, which then reserve their memory.
+// Budget sizes the steps of storage work for a node's memory. Each step reserves what it needs from package memory.
 type Budget struct {
-	// PrefetchBytes is for the level-0 sections of small tenants, which are read in groups of GroupBytes.
-	PrefetchBytes, GroupBytes int64
+	// GroupBytes is the size of the groups in which the level-0 sections of small tenants are read.
+	GroupBytes int64
 	// MergeBytes is for all merges of publishing, and again for all merges of compaction. A merge may use half of
 	// it for its inputs, and half for its output.
 	MergeBytes int64
@@ -72,6 +62,8 @@ type Budget struct {
 	// PartBytesPerInput is the least mean size that a part reads from an input. Whatever its size, a part also reads the
 	// index of each input, and decodes a block that the next part decodes again.
 	PartBytesPerInput int64
+	// RoundPartBytes is the raw size of a part of a round.
+	RoundPartBytes int64
 	// SlotCount is the number of parts of large merges that this node runs at once. It assumes the same of its peers.
 	SlotCount int
 }
@@ -82,7 +74,6 @@ func NewBudget(totalBytes int64) *Budget {
 	objectBytes := min(mergeBytes/6, maxObjectBytes)
 	return &Budget{
 		SlotCount:       max(1, min(sched.GetCoreCount(), int(mergeBytes/(4*objectBytes)))),
-		PrefetchBytes:   totalBytes / 8,
 		GroupBytes:      totalBytes / 16,
 		MergeBytes:      mergeBytes,
 		ObjectBytes:     objectBytes,
@@ -92,6 +83,7 @@ func NewBudget(totalBytes int64) *Budget {
 		ForcedPartBytes:     maxObjectBytes,
 		BackgroundPartBytes: SealedRunBytes,
 		PartBytesPerInput:   256 << 10,
+		RoundPartBytes:      48 << 20,
 	}
 }
 
@@ -119,6 +111,12 @@ func (b *Budget) GetMaxFanIn(inputs []Input) int {
 		}
 	}
 	return max(count, 2)
+}
+
+// GetRoundFanIn returns how many level-0 sections one round can take.
+func (b *Budget) GetRoundFanIn() int {
+	inputBytes := InputOverheadBytes + 2*int64(block.FastOptions.BlockBytes) + 2*minReadAheadBytes
+	return int(min(max(b.MergeBytes*3/4/inputBytes, 2), MaxInputs))
 }
 
 // mergeAllocation is the memory of one merge.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"fmt"
 	"math"
 	"slices"
 
@@ -78,17 +77,24 @@ func (m *Merger) samplePositions(ctx context.Context, inputs []Input, count int)
 	})
 }
 
-// sampleSection sets dst[i] to the start of the block at fractions[i] of the section's blocks.
-func (m *Merger) sampleSection(ctx context.Context, stored Section, fractions []float64, dst []mergePosition) error {
-	memoryBytes := stored.Summary.IndexLength + stored.Summary.Length/bytesPerSummaryByte
-	reservation, err := m.config.Memory.Reserve(ctx, memory.Request{Class: memory.Publish, Bytes: memoryBytes})
+// readBlockList reserves memory for the index of a section while it reads the block list.
+func (m *Merger) readBlockList(ctx context.Context, stored Section) ([]block.Info, error) {
+	section := &stored.Summary
+	reservation, err := m.config.Memory.Reserve(ctx, memory.Request{
+		Class: memory.Publish, Tenant: section.Tenant, Bytes: section.IndexLength + section.Length/bytesPerSummaryByte,
+	})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer reservation.Release()
-	blocks, err := block.ReadBlockList(stored.Summary, NewBucketReader(ctx, m.store.Bucket(), stored.Key))
+	return stored.readBlocks(NewBucketReader(ctx, m.store.Bucket(), stored.Key))
+}
+
+// sampleSection sets dst[i] to the start of the block at fractions[i] of the section's blocks.
+func (m *Merger) sampleSection(ctx context.Context, stored Section, fractions []float64, dst []mergePosition) error {
+	blocks, err := m.readBlockList(ctx, stored)
 	if err != nil {
-		return fmt.Errorf("object %s: %w", stored.Key, err)
+		return err
 	}
 	for index := 0; index < len(dst) && len(blocks) > 0; index++ {
 		info := blocks[int(fractions[index]*float64(len(blocks)))]

@@ -16,6 +16,8 @@ type Section struct {
 	Key     string        `cbor:"1,keyasint"`
 	Summary model.Section `cbor:"2,keyasint"`
 	IsDense bool          `cbor:"3,keyasint"`
+	// Blocks, if not nil, holds the blocks that the merge needs, and saves it a read of the index.
+	Blocks []block.Info `cbor:"4,keyasint,omitempty"`
 	// minKey and maxKey bound the stream keys of a tenant object. They are nil for a level-0 section.
 	minKey, maxKey []byte
 	// Data holds the whole section if it has been prefetched.
@@ -25,14 +27,44 @@ type Section struct {
 // Input is one or more sections that together are sorted and have no duplicates.
 type Input []Section
 
+// estimateStoredBytes returns the size of the section, or about that of s.Blocks.
+func (s *Section) estimateStoredBytes() int64 {
+	if s.Blocks == nil {
+		return s.Summary.Length
+	}
+	var entryCount int64
+	for index := range s.Blocks {
+		entryCount += s.Blocks[index].EntryCount
+	}
+	return s.Summary.Length * entryCount / s.Summary.EntryCount
+}
+
 // SumInputBytes returns the stored size of inputs.
 func SumInputBytes(inputs []Input) (size int64) {
 	for _, input := range inputs {
 		for _, stored := range input {
-			size += stored.Summary.Length
+			size += stored.estimateStoredBytes()
 		}
 	}
 	return size
+}
+
+func getInputTimeRange(inputs []Input) model.TimeRange {
+	timeRange := model.EmptyTimeRange
+	for _, stored := range slices.Concat(inputs...) {
+		timeRange = timeRange.Union(stored.Summary.TimeRange)
+	}
+	return timeRange
+}
+
+// selectObjects returns, in a new slice, the objects that may have an entry in both ranges.
+func selectObjects(objects []catalog.Object, keyRange block.KeyRange, timeRange model.TimeRange) (selected []catalog.Object) {
+	for index := range objects {
+		if object := &objects[index]; object.Section.TimeRange.Overlaps(timeRange) && keyRange.Overlaps(object.MinKey, object.MaxKey) {
+			selected = append(selected, *object)
+		}
+	}
+	return selected
 }
 
 // selectInputs returns the sections of inputs that may have an entry in both ranges, and omits inputs without one.
@@ -40,6 +72,11 @@ func selectInputs(inputs []Input, keyRange block.KeyRange, timeRange model.TimeR
 	for _, input := range inputs {
 		var sections Input
 		for _, stored := range input {
+			if stored.Blocks != nil {
+				if stored.Blocks = selectBlocks(stored.Blocks, keyRange, timeRange); stored.Blocks == nil {
+					continue
+				}
+			}
 			if stored.Summary.TimeRange.Overlaps(timeRange) && (stored.maxKey == nil || keyRange.Overlaps(stored.minKey, stored.maxKey)) {
 				sections = append(sections, stored)
 			}
@@ -49,6 +86,28 @@ func selectInputs(inputs []Input, keyRange block.KeyRange, timeRange model.TimeR
 		}
 	}
 	return selected
+}
+
+// selectBlocks returns, in a new slice, the blocks that may have an entry in both ranges.
+func selectBlocks(blocks []block.Info, keyRange block.KeyRange, timeRange model.TimeRange) (selected []block.Info) {
+	for _, info := range blocks {
+		if timeRange.Overlaps(info.TimeRange) && keyRange.Overlaps(info.FirstKey, info.LastKey) {
+			selected = append(selected, info)
+		}
+	}
+	return selected
+}
+
+// readBlocks returns s.Blocks, or else the block list from the section's index.
+func (s *Section) readBlocks(read block.ReadFunc) ([]block.Info, error) {
+	if s.Blocks != nil {
+		return s.Blocks, nil
+	}
+	blocks, err := block.ReadBlockList(s.Summary, read)
+	if err != nil {
+		return nil, fmt.Errorf("object %s: %w", s.Key, err)
+	}
+	return blocks, nil
 }
 
 // sectionReader opens stored sections as sources of a merge.
@@ -96,7 +155,7 @@ func (r *sectionReader) openInput(ctx context.Context, input Input, timeRange mo
 ) (*block.SectionSource, error) {
 	stored := input[0]
 	read := NewBucketReader(ctx, r.store.Bucket(), stored.Key)
-	if stored.Data == nil && stored.Summary.Length <= r.readAheadBytes {
+	if stored.Data == nil && stored.Blocks == nil && stored.Summary.Length <= r.readAheadBytes {
 		stored.Data = make([]byte, stored.Summary.Length)
 		if err := read(stored.Summary.Offset, stored.Data); err != nil {
 			return nil, err
@@ -110,14 +169,11 @@ func (r *sectionReader) openInput(ctx context.Context, input Input, timeRange mo
 		read = block.NewBytesReader(stored.Data, stored.Summary.Offset)
 		readAheadBytes = 0
 	}
-	blocks, err := block.ReadBlockList(stored.Summary, read)
+	blocks, err := stored.readBlocks(read)
 	if err != nil {
-		return nil, fmt.Errorf("object %s: %w", stored.Key, err)
+		return nil, err
 	}
-	blocks = slices.DeleteFunc(blocks, func(info block.Info) bool {
-		return !timeRange.Overlaps(info.TimeRange) || !r.keyRange.Overlaps(info.FirstKey, info.LastKey)
-	})
-	source := block.NewSectionSource(blocks, readBlocks, int(readAheadBytes))
+	source := block.NewSectionSource(selectBlocks(blocks, r.keyRange, timeRange), readBlocks, int(readAheadBytes))
 	source.Name = stored.Key
 	if stored.Data == nil {
 		// The merge would make the first reads of its inputs one after another.

@@ -24,28 +24,29 @@ type localMerge struct {
 }
 
 func (m *localMerge) writeOutputs(ctx context.Context) error {
+	tenant := m.Inputs[0][0].Summary.Tenant
 	allocation := m.budget.allocateMerge(m.Inputs, getWriterOptions(m.IsDense), m.concurrency)
-	request := memory.Request{Class: memory.Publish, Bytes: allocation.totalBytes, Priority: int64(m.Class)}
+	memoryClass := memory.Publish
 	if m.Class == sched.Compaction {
-		request.Class = memory.Compaction
+		memoryClass = memory.Compaction
 	}
-	reservation, err := m.config.Memory.Reserve(ctx, request)
+	reservation, err := m.config.Memory.Reserve(ctx, memory.Request{Class: memoryClass, Tenant: tenant, Bytes: allocation.totalBytes})
 	if err != nil {
 		return err
 	}
 	defer reservation.Release()
-	m.buffer = make([]byte, 0, allocation.outputBytes)
-	defer func() { m.buffer = nil }()
+	if m.slot, err = m.config.Scheduler.Acquire(ctx, sched.Request{Class: m.Class, Tenant: tenant}); err != nil {
+		return err
+	}
+	defer m.slot.Release()
 	m.reader = sectionReader{
 		store: m.store, readAheadBytes: allocation.readAheadBytes, keyRange: m.keyRange,
 		runRead: func(read func() error) error { return m.slot.RunBlocking(ctx, read) },
 	}
-	m.slot, err = m.config.Scheduler.Acquire(ctx, sched.Request{Class: m.Class, Tenant: getTenant(m.Inputs)})
-	if err != nil {
-		return err
+	if m.windows != nil || len(m.probed) > 0 {
+		return m.writeWindows(ctx)
 	}
-	defer m.slot.Release()
-
+	m.buffer = make([]byte, 0, allocation.outputBytes)
 	days, err := m.findDays(ctx)
 	if err != nil {
 		return err
@@ -56,15 +57,6 @@ func (m *localMerge) writeOutputs(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-func getTenant(inputs []Input) string {
-	for _, input := range inputs {
-		if len(input) > 0 {
-			return input[0].Summary.Tenant
-		}
-	}
-	return ""
 }
 
 func (m *localMerge) openInputs(ctx context.Context, timeRange model.TimeRange) (sources []block.Source, err error) {
@@ -124,19 +116,16 @@ func (m *localMerge) writeSortedRun(ctx context.Context, timeRange model.TimeRan
 	return nil
 }
 
-// WriteEntries is writer.WriteFrom(entries, targetBytes), with a call of yield after each block up to targetBytes.
-func WriteEntries(writer *block.ObjectWriter, entries *block.Iterator, targetBytes int64, yield func() error,
+// WriteEntries is writer.WriteFrom(entries, targetBytes), with a call of checkpoint after each run up to targetBytes.
+func WriteEntries(writer *block.ObjectWriter, entries *block.Iterator, targetBytes int64, checkpoint func() error,
 ) (hasMore bool, err error) {
-	for size := writer.Size(); size < targetBytes; {
+	for writer.Size() < targetBytes {
 		// With a target that is already reached, WriteFrom returns after one run or one copied block.
 		if hasMore, err = writer.WriteFrom(entries, 1); !hasMore {
 			return false, err
 		}
-		if writer.Size() > size {
-			size = writer.Size()
-			if err := yield(); err != nil {
-				return false, err
-			}
+		if err := checkpoint(); err != nil {
+			return false, err
 		}
 	}
 	return writer.WriteFrom(entries, targetBytes)
@@ -149,16 +138,37 @@ func (m *localMerge) writeObject(ctx context.Context, entries *block.Iterator) (
 	if err != nil {
 		return false, err
 	}
-	object := m.newObject()
-	info, err := writer.EndSection(object.Section.Tenant)
+	m.buffer, err = m.uploadObject(ctx, writer, catalog.Object{IsDense: m.IsDense, IsChecked: m.IsDense})
+	return hasMore, err
+}
+
+// uploadObject finishes writer and uploads its object, unless that is empty. object holds the flags for its entry in the
+// manifest. It returns the writer's buffer.
+func (m *localMerge) uploadObject(ctx context.Context, writer *block.ObjectWriter, object catalog.Object) ([]byte, error) {
+	allocated := m.newObject()
+	info, err := writer.EndSection(allocated.Section.Tenant)
 	if err != nil {
-		return false, err
+		return nil, err
 	}
-	if m.buffer, _, err = writer.Finish(); err != nil || info.Section.EntryCount == 0 {
-		return hasMore, err
+	data, _, err := writer.Finish()
+	if err != nil || info.Section.EntryCount == 0 {
+		return data, err
 	}
-	object.Section, object.Size = info.Section, int64(len(m.buffer))
+	object.ID = allocated.ID
+	object.Section = info.Section
 	object.SetKeyBounds(info.FirstKey, info.LastKey)
+	if object.IsChecked {
+		if data, err = appendSummary(data, &object, m.windows != nil); err != nil {
+			return nil, err
+		}
+	}
+	object.Size = int64(len(data))
 	m.output.Objects = append(m.output.Objects, object)
-	return hasMore, m.slot.RunBlocking(ctx, func() error { return m.store.Bucket().Put(ctx, object.Key(), m.buffer) })
+	return data, m.slot.RunBlocking(ctx, func() error {
+		err := m.store.Bucket().Put(ctx, object.Key(), data)
+		if err == nil && m.windows != nil && object.IsDense {
+			m.config.CacheObject(object.Key(), data)
+		}
+		return err
+	})
 }

@@ -15,18 +15,23 @@ import (
 	"ringlog/internal/sched"
 )
 
-// Config configures a Merger. All fields are required.
+// Config configures a Merger.
 type Config struct {
-	Store     *catalog.Store
-	Budget    *Budget
+	Store  *catalog.Store
+	Budget *Budget
+	NodeID model.NodeID
+	// Scheduler and Memory may be nil.
 	Scheduler *sched.Scheduler
 	Memory    *memory.Manager
-	NodeID    model.NodeID
 	// ListWorkers returns at least one and at most count nodes for the parts of a tenant's merges.
 	ListWorkers func(tenant string, count int) []model.NodeID
 	// RunRemotePart calls RunPart on the Merger of node.
 	RunRemotePart func(ctx context.Context, node model.NodeID, part Part) (Output, error)
-	Logger        *slog.Logger
+	// GetPlacementNode returns the node that scans the tenant's objects with placementKey, unless it is unreachable.
+	GetPlacementNode func(tenant string, placementKey uint64) (node model.NodeID, isReachable bool)
+	// CacheObject is called with each object that this node uploads for a round. It must not retain data.
+	CacheObject func(key string, data []byte)
+	Logger      *slog.Logger
 	// PartCounter counts the parts that this node wrote, and RepeatedPartCounter those that failed on a peer.
 	PartCounter, RepeatedPartCounter prometheus.Counter
 }
@@ -41,18 +46,28 @@ type Merger struct {
 
 // New returns a Merger.
 func New(config Config) *Merger {
-	return &Merger{config: config, store: config.Store, environment: config.Store.Environment(), budget: config.Budget}
+	environment := config.Store.Environment()
+	return &Merger{
+		config:      config,
+		store:       config.Store,
+		environment: environment,
+		budget:      config.Budget,
+	}
 }
 
 // Job describes the merge of stored sections of one tenant into one sorted run for each day.
 type Job struct {
 	Transaction *catalog.Transaction
 	Inputs      []Input
+	// Replaced holds the objects of the manifest that Inputs reads.
+	Replaced []catalog.Object
 	// TimeRange selects the entries to keep.
 	TimeRange model.TimeRange
-	// IsDense and IsSealed become the fields of catalog.Object with these names.
+	// IsDense and IsSealed become the fields of catalog.Object with these names. A dense output is probed, and has
+	// summaries.
 	IsDense, IsSealed bool
-	// Class is sched.Round, sched.Publish or sched.Compaction.
+	// Class is sched.Round, sched.Publish or sched.Compaction. A round runs as parts on their placement nodes, and cuts
+	// its output into time windows. It needs IsDense.
 	Class sched.Class
 	// Workers, if not nil, runs the merge in parts. Otherwise it runs on the calling goroutine.
 	Workers *WorkerPool
@@ -60,6 +75,9 @@ type Job struct {
 	// A part keeps only the entries in keyRange, and concurrency parts should fit in memory together.
 	keyRange    block.KeyRange
 	concurrency int
+	// probed and windows are the fields of Part with these names.
+	probed  []catalog.Object
+	windows timeWindows
 }
 
 // Output is the result of a merge, or of a part of one.
@@ -67,27 +85,46 @@ type Output struct {
 	// Objects holds every object whose upload was attempted. Those of one day are in sorted order.
 	Objects        []catalog.Object `cbor:"1,keyasint"`
 	DuplicateCount int64            `cbor:"2,keyasint"`
+	probed         []catalog.Object
+}
+
+// NewChange returns the change that commits the result of Merger.Run.
+func (o *Output) NewChange(replaced []catalog.Object) catalog.Change {
+	return catalog.Change{Add: o.Objects, Remove: replaced, Probed: o.probed}
 }
 
 // Run uploads the output of job, and returns it ready for a commit.
 func (m *Merger) Run(ctx context.Context, job Job) (output Output, err error) {
-	if job.Workers != nil {
+	if job.IsDense && !catalog.AreChecked(job.Replaced) {
+		timeRange := getInputTimeRange(job.Inputs).Intersect(job.TimeRange)
+		if job.Class == sched.Round {
+			job.windows = newTimeWindows(job.Inputs)
+			timeRange = timeRange.Intersect(job.windows.getProbedRange())
+		}
+		if job.probed, err = job.Transaction.ListCheckedObjects(ctx, timeRange, job.Replaced); err != nil {
+			return Output{}, err
+		}
+	}
+	switch {
+	case job.Class == sched.Round:
+		output, err = m.writeRound(ctx, job)
+	case job.Workers != nil:
 		output, err = job.Workers.writeParts(ctx, job)
-	} else {
+	default:
 		output, err = m.writeMerge(ctx, job, job.Transaction.NewObject)
 	}
-	runIDs := map[int64]uint64{}
+	output.probed = job.probed
+	runIDs := map[outputKey]uint64{}
 	createdAt := m.environment.Now().Unix()
 	for index := range output.Objects {
 		object := &output.Objects[index]
-		day := GetDay(object.Section.TimeRange.Min)
-		if runIDs[day] == 0 {
-			runIDs[day] = max(m.environment.Random(), 1)
+		key := outputKey{job.windows.getWindow(object.Section.TimeRange.Min), object.HasEarlierCopies}
+		if runIDs[key] == 0 {
+			runIDs[key] = max(m.environment.Random(), 1)
 		}
-		object.SortedRun = runIDs[day]
+		object.SortedRun = runIDs[key]
 		object.CreatedAt = createdAt
-		object.IsDense = job.IsDense
-		object.IsSealed = job.IsSealed
+		object.IsSealed = job.IsSealed || object.HasEarlierCopies
 	}
 	return output, err
 }

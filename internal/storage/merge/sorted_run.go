@@ -39,6 +39,9 @@ type SortedRun struct {
 	TimeRange model.TimeRange
 	CreatedAt time.Time
 	IsDense   bool
+	// IsChecked is set if all objects are checked.
+	IsChecked bool
+	RawBytes  int64
 }
 
 // GroupSortedRuns returns the sorted runs of objects, smallest first. It reorders objects.
@@ -50,12 +53,14 @@ func GroupSortedRuns(objects []catalog.Object) []SortedRun {
 	for index, object := range objects {
 		if index == 0 || object.SortedRun != objects[index-1].SortedRun {
 			runs = append(runs, SortedRun{
-				TimeRange: model.EmptyTimeRange, CreatedAt: time.Unix(object.CreatedAt, 0), IsDense: object.IsDense,
+				TimeRange: model.EmptyTimeRange, CreatedAt: time.Unix(object.CreatedAt, 0), IsDense: object.IsDense, IsChecked: true,
 			})
 		}
 		run := &runs[len(runs)-1]
 		run.Objects = objects[index-len(run.Objects) : index+1]
 		run.Size += object.Size
+		run.RawBytes += object.Section.RawBytes
+		run.IsChecked = run.IsChecked && object.IsChecked
 		run.TimeRange = run.TimeRange.Union(object.Section.TimeRange)
 	}
 	slices.SortStableFunc(runs, func(a, b SortedRun) int { return cmp.Compare(a.Size, b.Size) })

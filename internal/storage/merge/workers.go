@@ -26,12 +26,19 @@ type Part struct {
 	KeyRange  block.KeyRange    `cbor:"2,keyasint"`
 	TimeRange model.TimeRange   `cbor:"3,keyasint"`
 	IsDense   bool              `cbor:"4,keyasint"`
+	Class     sched.Class       `cbor:"5,keyasint"`
 	Allocator catalog.Allocator `cbor:"6,keyasint"`
+	// Probed holds the checked objects whose entries a dense output must omit.
+	Probed []catalog.Object `cbor:"7,keyasint,omitempty"`
+	// Windows is nil unless the part belongs to a round.
+	Windows timeWindows `cbor:"8,keyasint,omitempty"`
 }
 
 func newPart(job Job, cell mergeCell) Part {
-	part := Part{KeyRange: cell.keyRange, TimeRange: cell.timeRange.Intersect(job.TimeRange), IsDense: job.IsDense}
+	part := Part{KeyRange: cell.keyRange, TimeRange: cell.timeRange.Intersect(job.TimeRange), IsDense: job.IsDense, Class: job.Class}
 	part.Inputs = selectInputs(job.Inputs, part.KeyRange, part.TimeRange)
+	part.Probed = selectObjects(job.probed, part.KeyRange, part.TimeRange)
+	part.Windows = job.windows
 	return part
 }
 
@@ -39,10 +46,10 @@ func newPart(job Job, cell mergeCell) Part {
 // commits or deletes them, and garbage collection finds them if the reply is lost.
 func (m *Merger) RunPart(ctx context.Context, part Part) (Output, error) {
 	job := Job{
-		Inputs: part.Inputs, TimeRange: part.TimeRange, IsDense: part.IsDense, Class: sched.Compaction,
-		keyRange: part.KeyRange, concurrency: m.budget.SlotCount,
+		Inputs: part.Inputs, TimeRange: part.TimeRange, IsDense: part.IsDense, Class: part.Class,
+		keyRange: part.KeyRange, concurrency: m.budget.SlotCount, probed: part.Probed, windows: part.Windows,
 	}
-	if maxFanIn := m.budget.GetMaxFanIn(job.Inputs); len(job.Inputs) > maxFanIn {
+	if maxFanIn := m.budget.GetMaxFanIn(job.Inputs); job.Class != sched.Round && len(job.Inputs) > maxFanIn {
 		return Output{}, fmt.Errorf("the memory limit allows a merge of %d inputs, but the part has %d", maxFanIn, len(job.Inputs))
 	}
 	output, err := m.writeMerge(ctx, job, part.Allocator.NewObject)
@@ -110,10 +117,18 @@ func (p *WorkerPool) writeParts(ctx context.Context, job Job) (Output, error) {
 	if err != nil {
 		return Output{}, err
 	}
+	return p.merger.writeCells(ctx, job, cells, p.CountSlots(), p.writePart)
+}
+
+// partWriter runs the part of a transaction's merge with the given index, on any node.
+type partWriter func(ctx context.Context, part Part, transaction *catalog.Transaction, partIndex int) (Output, error)
+
+// writeCells runs one part of job for each cell, at most maxParallel at once, and joins their outputs.
+func (m *Merger) writeCells(ctx context.Context, job Job, cells []mergeCell, maxParallel int, writePart partWriter) (Output, error) {
 	outputs := make([]Output, len(cells))
-	err = p.merger.environment.RunUntilError(ctx, len(cells), p.CountSlots(), func(ctx context.Context, index int) (err error) {
+	err := m.environment.RunUntilError(ctx, len(cells), maxParallel, func(ctx context.Context, index int) (err error) {
 		if part := newPart(job, cells[index]); len(part.Inputs) > 0 {
-			outputs[index], err = p.writePart(ctx, part, job.Transaction, index)
+			outputs[index], err = writePart(ctx, part, job.Transaction, index)
 		}
 		return err
 	})
@@ -123,7 +138,7 @@ func (p *WorkerPool) writeParts(ctx context.Context, job Job) (Output, error) {
 		total.DuplicateCount += output.DuplicateCount
 	}
 	if err != nil {
-		p.merger.discardObjects(ctx, total.Objects)
+		m.discardObjects(ctx, total.Objects)
 		return Output{}, err
 	}
 	return total, nil
@@ -144,15 +159,25 @@ func (p *WorkerPool) writePart(ctx context.Context, part Part, transaction *cata
 			defer func() { p.slots <- node }()
 			break
 		}
-		part.Allocator = transaction.NewAllocator(partIndex)
-		output, err := m.config.RunRemotePart(ctx, node, part)
+		output, err := m.runPartOnNode(ctx, node, part, transaction.NewAllocator(partIndex))
 		if err == nil || ctx.Err() != nil {
 			p.slots <- node
 			return output, err
 		}
-		m.config.RepeatedPartCounter.Inc()
-		m.config.Logger.Warn("a part of a merge failed on a peer and will be repeated", "peer", node, "tenant", part.Allocator.Tenant, "error", err)
 	}
-	part.Allocator = transaction.NewAllocator(partIndex)
-	return m.RunPart(ctx, part)
+	return m.runPartOnNode(ctx, m.config.NodeID, part, transaction.NewAllocator(partIndex))
+}
+
+// runPartOnNode makes one attempt at part. The caller repeats a part that fails on a peer.
+func (m *Merger) runPartOnNode(ctx context.Context, node model.NodeID, part Part, allocator catalog.Allocator) (Output, error) {
+	part.Allocator = allocator
+	if node == m.config.NodeID {
+		return m.RunPart(ctx, part)
+	}
+	output, err := m.config.RunRemotePart(ctx, node, part)
+	if err != nil && ctx.Err() == nil {
+		m.config.RepeatedPartCounter.Inc()
+		m.config.Logger.Warn("a part of a merge failed on a peer and will be repeated", "peer", node, "tenant", allocator.Tenant, "error", err)
+	}
+	return output, err
 }

@@ -42,7 +42,7 @@ func (p *Publisher) AdoptLevel0(ctx context.Context, cutoff time.Time) error {
 	var batch []model.Level0Object
 	var sectionCount int
 	publishBatch := func(isLast bool) {
-		err := p.publishUntilRecorded(ctx, batch, isForced, isForced && isLast)
+		err := p.publishAndRecord(ctx, batch, isForced, isForced && isLast)
 		if err == nil {
 			p.config.AdoptionCounter.Add(float64(len(batch)))
 		}

@@ -12,8 +12,6 @@ import (
 
 // Cluster lets other nodes share the work of PublishAll.
 type Cluster interface {
-	// ListWorkers returns at least one and at most count nodes for work on tenant.
-	ListWorkers(tenant string, count int) []model.NodeID
 	// DelegatePublishing calls RunTask on each node of tasks, and returns the nodes on which that failed.
 	DelegatePublishing(ctx context.Context, tasks map[model.NodeID]Task) []model.NodeID
 }
@@ -87,13 +85,13 @@ func (p *publication) assignGroup(group tenantGroup) (assigned []assignedGroup) 
 	}
 	fanIn := p.budget.GetMaxFanIn(inputs)
 	if len(group.tenants) > 1 || group.size < 2*p.budget.ForcedPartBytes || p.isFinal && fanIn >= len(sections) {
-		return []assignedGroup{{tenantGroup: group, owner: p.config.Cluster.ListWorkers(tenant, 1)[0]}}
+		return []assignedGroup{{tenantGroup: group, owner: p.config.ListOwners(tenant, 1)[0]}}
 	}
 	// At the largest fan-in, reads are so small that a merge mostly waits for the bucket.
 	const fanInDivisor = 4
 	partCount := (len(sections)*fanInDivisor + fanIn - 1) / fanIn
 	partCount = min(partCount, (len(sections)+1)/2, int(group.size/p.budget.ForcedPartBytes))
-	owners := p.config.Cluster.ListWorkers(tenant, partCount)
+	owners := p.config.ListOwners(tenant, partCount)
 	for index := range partCount {
 		start, end := index*len(sections)/partCount, (index+1)*len(sections)/partCount
 		part := tenantGroup{tenants: [][]*level0Section{sections[start:end]}, size: merge.SumInputBytes(inputs[start:end])}
@@ -105,10 +103,7 @@ func (p *publication) assignGroup(group tenantGroup) (assigned []assignedGroup) 
 func (p *publication) newTask(groups []assignedGroup) Task {
 	task := Task{Published: p.published, IsFinal: p.isFinal}
 	for _, group := range groups {
-		var objects []model.Level0Object
-		for _, source := range slices.Concat(group.tenants...) {
-			objects = append(objects, model.Level0Object{Partition: source.partition, ID: source.id, Sections: []model.Section{source.Summary}})
-		}
+		objects := listObjects(slices.Concat(group.tenants...))
 		if group.isPartial {
 			task.PartialGroups = append(task.PartialGroups, objects)
 		} else {

@@ -17,6 +17,14 @@ type level0Section struct {
 	id        model.ID
 }
 
+// listObjects returns one object for each of sections.
+func listObjects(sections []*level0Section) (objects []model.Level0Object) {
+	for _, source := range sections {
+		objects = append(objects, model.Level0Object{Partition: source.partition, ID: source.id, Sections: []model.Section{source.Summary}})
+	}
+	return objects
+}
+
 // tenantGroup holds the sections of consecutive tenants, by tenant. In each object, they are contiguous.
 type tenantGroup struct {
 	tenants [][]*level0Section

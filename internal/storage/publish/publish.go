@@ -1,19 +1,21 @@
-// Package publish merges level-0 objects into one sorted run for each tenant and day, commits those to the tenants'
-// manifests, and then records the level-0 objects in their ledgers. It keeps every entry: only package compact expires.
+// Package publish merges level-0 objects into sorted runs, commits those to the tenants' manifests, and then records the
+// level-0 objects in their ledgers. It keeps every entry: only package compact expires.
+//
+// A partition merges the sections of a small tenant itself, to unchecked runs in the fast encoding. It offers those of a
+// large tenant to that tenant's owner; see round.go.
 package publish
 
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"ringlog/internal/bucket"
 	"ringlog/internal/catalog"
 	"ringlog/internal/memory"
 	"ringlog/internal/model"
@@ -25,11 +27,11 @@ import (
 
 const (
 	// maxParallelTenants bounds the tenants whose bucket requests overlap in one group.
-	maxParallelTenants = 32
+	maxParallelTenants = 64
 	maxParallelGroups  = 4
 )
 
-// Config configures a Publisher. All fields but Cluster are required.
+// Config configures a Publisher. All fields but Cluster and Memory are required.
 type Config struct {
 	Store         *catalog.Store
 	Merger        *merge.Merger
@@ -39,7 +41,15 @@ type Config struct {
 	DeletionDelay time.Duration
 	// Cluster, if not nil, shares the work of PublishAll.
 	Cluster Cluster
-	Metrics merge.StageMetrics
+	// ListOwners returns at least one and at most count nodes for a tenant's rounds, in order of preference.
+	ListOwners func(tenant string, count int) []model.NodeID
+	// SendOffer calls HandleOffer on the Publisher of node.
+	SendOffer     func(ctx context.Context, node model.NodeID, offer Offer) (OfferResult, error)
+	RoundInterval time.Duration
+	Logger        *slog.Logger
+	// RecheckMetrics counts the objects that a round wrote a second time, and Metrics all others.
+	Metrics, RecheckMetrics merge.StageMetrics
+	RoundDurations          prometheus.Observer
 	// AdoptionCounter counts the objects that were published from their footers.
 	AdoptionCounter prometheus.Counter
 }
@@ -50,11 +60,17 @@ type Publisher struct {
 	store       *catalog.Store
 	environment catalog.Environment
 	budget      *merge.Budget
+	rounds      roundQueues
+	ledgers     ledgerBatches
 }
 
 // New returns a Publisher.
 func New(config Config) *Publisher {
-	return &Publisher{config: config, store: config.Store, environment: config.Store.Environment(), budget: config.Budget}
+	return &Publisher{
+		config: config, store: config.Store, environment: config.Store.Environment(), budget: config.Budget,
+		rounds:  roundQueues{queues: map[string]*roundQueue{}},
+		ledgers: ledgerBatches{open: map[model.PartitionID]*ledgerBatch{}},
+	}
 }
 
 // Publish merges level-0 objects, of any partitions, into tenant objects and adds those to the tenants' manifests. If
@@ -63,27 +79,25 @@ func New(config Config) *Publisher {
 //
 // A damaged object or manifest stops no other one. The error is then a *replica.PartialPublishError.
 func (p *Publisher) Publish(ctx context.Context, objects []model.Level0Object) error {
-	return p.publishUntilRecorded(ctx, objects, false, false)
+	return p.publishAndRecord(ctx, objects, false, false)
 }
 
-func (p *Publisher) publishUntilRecorded(ctx context.Context, objects []model.Level0Object, isForced, isFinal bool) error {
-	var failure error
-	for previousCount := -1; ; {
-		pass := publication{Publisher: p, isForced: isForced, isFinal: isFinal, published: catalog.Level0Set{}, failed: catalog.Level0Set{}}
-		pending, publishedIDs, err := pass.divideByLedgers(ctx, objects)
-		if err != nil || len(pending) == 0 {
-			return err
-		}
-		// An object is missing if another node has just published and deleted it. The ledger then shows that.
-		if failure != nil && (len(pending) == previousCount || !errors.Is(failure, bucket.ErrNotFound)) {
-			return &replica.PartialPublishError{PublishedIDs: publishedIDs, Cause: failure}
-		}
-		failure = pass.publishObjects(ctx, pending)
-		if failure == nil {
-			return nil
-		}
-		previousCount = len(pending)
+func (p *Publisher) publishAndRecord(ctx context.Context, objects []model.Level0Object, isForced, isFinal bool) error {
+	pass := publication{Publisher: p, isForced: isForced, isFinal: isFinal, failed: catalog.Level0Set{}}
+	pending, _, err := pass.divideByLedgers(ctx, objects)
+	if err != nil {
+		return err
 	}
+	failure := pass.publishObjects(ctx, pending)
+	if failure == nil {
+		return nil
+	}
+	// An object is missing if another node has just published and deleted it. The ledger then shows that.
+	pending, publishedIDs, err := pass.divideByLedgers(ctx, objects)
+	if err != nil || len(pending) == 0 {
+		return err
+	}
+	return &replica.PartialPublishError{PublishedIDs: publishedIDs, Cause: failure}
 }
 
 // publication is one attempt to publish level-0 objects.
@@ -93,6 +107,8 @@ type publication struct {
 	// isFinal means that a forced compaction follows and no other
 	// publication, so the output should have the final form where it can.
 	isForced, isFinal bool
+	// isRound is set on the owner of a large tenant.
+	isRound bool
 	// published holds the ledgers at the start of the attempt.
 	published catalog.Level0Set
 
@@ -105,6 +121,7 @@ type publication struct {
 // divideByLedgers reads the ledgers of objects, and returns the objects that they do not list, and the others.
 func (p *publication) divideByLedgers(ctx context.Context, objects []model.Level0Object,
 ) (pending []model.Level0Object, publishedIDs catalog.Level0Set, err error) {
+	p.published = catalog.Level0Set{}
 	publishedIDs = catalog.Level0Set{}
 	for _, object := range objects {
 		if err := p.published.LoadLedger(ctx, p.store, object.Partition); err != nil {
@@ -126,7 +143,18 @@ func (p *publication) publishGroups(ctx context.Context, groups []tenantGroup) e
 }
 
 func (p *publication) publishObjects(ctx context.Context, objects []model.Level0Object) error {
-	groups := groupTenants(objects, p.budget.GroupBytes)
+	var small, large []model.Level0Object
+	for _, object := range objects {
+		if object.ID.IsLargeTenantObject() {
+			large = append(large, object)
+		} else {
+			small = append(small, object)
+		}
+	}
+	if err := p.offerObjects(ctx, large); err != nil {
+		return err
+	}
+	groups := groupTenants(small, p.budget.GroupBytes)
 	if p.isForced {
 		groups = p.delegateGroups(ctx, groups)
 	}
@@ -143,18 +171,6 @@ func (p *publication) publishObjects(ctx context.Context, objects []model.Level0
 		p.failures.Add(p.finishSource(ctx, source))
 	}
 	return p.failures.Err()
-}
-
-// finishSource records level-0 objects whose sections are all committed, and schedules their deletion.
-func (p *publication) finishSource(ctx context.Context, source catalog.Source) error {
-	if err := p.store.MarkPublished(ctx, source.Partition, source.IDs); err != nil {
-		return err
-	}
-	var keys []string
-	for id := range source.IDs.All() {
-		keys = append(keys, catalog.Level0Key(source.Partition, id))
-	}
-	return p.config.Collector.DeleteAfter(ctx, keys, p.config.DeletionDelay)
 }
 
 // publishGroup publishes each tenant of group, and records those that fail. It returns only errors of ctx.

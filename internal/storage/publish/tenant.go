@@ -3,6 +3,7 @@ package publish
 import (
 	"context"
 	"slices"
+	"strings"
 
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
@@ -49,7 +50,7 @@ func (p *publication) commitSections(ctx context.Context, transaction *catalog.T
 	merged, remaining := sections[:len(job.Inputs)], sections[len(job.Inputs):]
 	output, err := p.config.Merger.Run(ctx, job)
 	if err != nil {
-		if intact := p.removeDamagedSections(ctx, merged); len(intact) < len(merged) {
+		if intact := p.removeDamagedSections(ctx, merged, err); len(intact) < len(merged) {
 			return append(intact, remaining...), nil
 		}
 		return sections, err
@@ -58,18 +59,28 @@ func (p *publication) commitSections(ctx context.Context, transaction *catalog.T
 	for _, source := range merged {
 		sources.AddID(source.partition, source.id)
 	}
-	change := catalog.Change{Add: output.Objects, Sources: sources.ListSources(), Published: p.published}
+	change := output.NewChange(nil)
+	change.Sources = sources.ListSources()
+	change.Published = p.published
 	countOutput := func() { p.config.Metrics.AddOutput(output) }
 	if err := p.config.Collector.CommitChange(ctx, transaction, change, p.config.DeletionDelay, countOutput); err != nil {
 		return sections, err
 	}
+	if unchecked := transaction.ListUncheckedObjects(); p.isRound && len(unchecked) > 0 {
+		if err := p.recheckObjects(ctx, unchecked); err != nil {
+			p.config.Logger.Info("a round leaves objects unchecked until compaction", "error", err)
+		}
+	}
 	return remaining, nil
 }
 
-// removeDamagedSections decodes each section by itself, records those that fail, and returns the others in a new slice.
-func (p *publication) removeDamagedSections(ctx context.Context, sections []*level0Section) (intact []*level0Section) {
+// removeDamagedSections decodes each section that the error of their merge names, records those that fail again, and
+// returns all others in a new slice.
+func (p *publication) removeDamagedSections(ctx context.Context, sections []*level0Section, cause error) (intact []*level0Section) {
 	for _, source := range sections {
-		if _, err := merge.CountEntries(ctx, p.store, []merge.Input{{source.Section}}, model.AllTime); err != nil {
+		if !strings.Contains(cause.Error(), source.Key) {
+			intact = append(intact, source)
+		} else if _, err := merge.CountEntries(ctx, p.store, []merge.Input{{source.Section}}, model.AllTime); err != nil {
 			p.recordFailure([]*level0Section{source}, err)
 		} else {
 			intact = append(intact, source)
@@ -82,6 +93,13 @@ func (p *publication) removeDamagedSections(ctx context.Context, sections []*lev
 // slice.
 func (p *publication) planMerge(ctx context.Context, transaction *catalog.Transaction, sections []*level0Section,
 ) (merge.Job, error) {
+	if p.isRound {
+		var inputs []merge.Input
+		for _, source := range sections[:min(len(sections), p.budget.GetRoundFanIn())] {
+			inputs = append(inputs, merge.Input{source.Section})
+		}
+		return newRoundJob(transaction, inputs), nil
+	}
 	job := merge.Job{Transaction: transaction, TimeRange: model.AllTime, Class: sched.Publish}
 	var inputBytes int64
 	for _, source := range sections {

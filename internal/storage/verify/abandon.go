@@ -133,7 +133,7 @@ func (o *DamagedObject) verifyContent(ctx context.Context, listed *catalog.Objec
 	if size < 0 {
 		return fmt.Errorf("object %s: %w", o.key, bucket.ErrNotFound)
 	}
-	sections, err := merge.ReadFooter(ctx, o.store.Bucket(), o.key, size)
+	sections, err := merge.ReadTenantFooter(ctx, o.store.Bucket(), o.key, size)
 	if err != nil {
 		return err
 	}

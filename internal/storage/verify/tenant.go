@@ -146,7 +146,7 @@ func (v *verifier) verifyRange(ctx context.Context, timeRange model.TimeRange, o
 	for _, object := range objects {
 		result.objectCount++
 		result.storedBytes += object.Size
-		sections, err := merge.ReadFooter(ctx, v.store.Bucket(), object.Key(), object.Size)
+		sections, err := merge.ReadTenantFooter(ctx, v.store.Bucket(), object.Key(), object.Size)
 		if err == nil {
 			err = compareWithManifest(object, object.Size, sections)
 		}

@@ -1,0 +1,160 @@
+package replica
+
+import (
+	"iter"
+	"slices"
+	"sort"
+	"time"
+
+	"ringlog/internal/model"
+)
+
+const (
+	// probeBytes bounds a flush after a failure. All three replicas retry during an outage of the bucket, and may
+	// succeed together when it ends.
+	probeBytes = 64 << 10
+	// decodedEntryBytes estimates the memory of a decoded entry and its stream key, without the line.
+	decodedEntryBytes = 128
+	// A backlog of sharedBacklogFlushes times what one replica flushes at once is shared by all replicas.
+	sharedBacklogFlushes = 8
+)
+
+// flushCandidates holds the records from which a flush is selected.
+type flushCandidates struct {
+	// available holds the records that no replica has flushed or is flushing. owned holds those of them that no peer in
+	// precedingPeers has.
+	available, owned model.IDSet
+	precedingPeers   []*peer
+	requested        model.IDSet
+}
+
+// estimateFlushBytes returns what the record counts toward Policy.FlushBytes.
+func (r *Record) estimateFlushBytes() int64 {
+	return int64(r.Size) + int64(r.RawBytes) + decodedEntryBytes*int64(r.EntryCount)
+}
+
+// selectFlushBatch returns the records of the next flush, or nil if none is due. All or none of them have isLarge.
+func (r *Replica) selectFlushBatch(now time.Time, candidates *flushCandidates) []*Record {
+	isOldestLarge := r.recordQueue[0].isLarge
+	hasRequest := len(candidates.owned.Intersect(candidates.requested)) > 0
+	for _, isLarge := range [...]bool{isOldestLarge, !isOldestLarge} {
+		if !hasRequest && !r.mayHaveDueRecords(now, isLarge) {
+			continue
+		}
+		if batch := r.collectDueRecords(now, r.iterateRecords(candidates.owned), isLarge, candidates); batch != nil {
+			return batch
+		}
+	}
+	return r.selectBacklogBatch(now, candidates)
+}
+
+// selectBacklogBatch takes records of a large backlog from the replica that is responsible for them. That one starts
+// with the oldest record, and each other one a third of the backlog later, so that they rarely select the same records.
+func (r *Replica) selectBacklogBatch(now time.Time, candidates *flushCandidates) []*Record {
+	policy := &r.config.Policy
+	if len(candidates.precedingPeers) == 0 || r.flushBytes/int64(sharedBacklogFlushes*max(policy.FlushConcurrency, 1)) < policy.FlushBytes {
+		r.backlogCursor = 0
+		return nil
+	}
+	start := len(r.recordQueue) * len(candidates.precedingPeers) / model.ReplicaCount
+	if r.backlogCursor > r.recordQueue[start/2].storeNumber {
+		// Continuing after the previous batch keeps the time range of each object, and the sets of IDs, short.
+		start = sort.Search(len(r.recordQueue), func(index int) bool { return r.recordQueue[index].storeNumber > r.backlogCursor })
+	}
+	r.backlogCursor = 0
+	records := filterRecords(r.recordQueue[start:], candidates.available)
+	for first := range records {
+		batch := r.collectDueRecords(now, records, first.isLarge, candidates)
+		if batch != nil {
+			r.backlogCursor = first.storeNumber
+		}
+		return batch
+	}
+	return nil
+}
+
+// collectDueRecords returns the first records of one class if they fill a flush or one of them is due, or else nil.
+//
+// A record waits until its timestamps have passed, unless it is requested or fenced. The bucket then holds no entry
+// that is later than the start of an outage, so searches of the time since then do not need it.
+func (r *Replica) collectDueRecords(now time.Time, records iter.Seq[*Record], isLarge bool, candidates *flushCandidates) []*Record {
+	timeOfDay, clockErr := r.environment.GetTimeOfDay()
+	remainingBytes := r.getFlushBytes()
+	var batch []*Record
+	isDue := false
+	for record := range records {
+		mayBeInTransit := func(p *peer) bool { return p.receiveTime.Sub(record.storeTime) < deliveryTimeout }
+		if record.isLarge != isLarge || slices.ContainsFunc(candidates.precedingPeers, mayBeInTransit) {
+			continue
+		}
+		isUrgent := record.Placement < r.fence || candidates.requested.Contains(record.ID)
+		if !isUrgent && clockErr == nil && record.TimeRange.Max > timeOfDay.UnixNano() {
+			continue
+		}
+		batch = append(batch, record)
+		remainingBytes -= record.estimateFlushBytes()
+		if remainingBytes <= 0 {
+			return batch
+		}
+		isDue = isDue || isUrgent || now.Sub(record.storeTime) >= r.getFlushAge(isLarge)+record.futureLead
+	}
+	if !isDue {
+		return nil
+	}
+	return batch
+}
+
+func (r *Replica) getFlushBytes() int64 {
+	if r.flusher.hasFailed() {
+		return min(r.config.Policy.FlushBytes, probeBytes)
+	}
+	return r.config.Policy.FlushBytes
+}
+
+func (r *Replica) getFlushAge(isLarge bool) time.Duration {
+	if isLarge {
+		return min(r.config.Policy.FlushAge, largeFlushAge)
+	}
+	return r.config.Policy.FlushAge
+}
+
+// mayHaveDueRecords reports whether the records of one class, and of any owner, may fill a flush or include an old or a
+// fenced one. It saves a scan of all records at each event.
+func (r *Replica) mayHaveDueRecords(now time.Time, isLarge bool) bool {
+	smallFlushBytes := r.flushBytes - r.largeFlushBytes
+	if isLarge || smallFlushBytes == 0 {
+		return isLarge && r.largeFlushBytes > 0
+	}
+	for placement := range r.placementCounts {
+		if placement < r.fence {
+			return true
+		}
+	}
+	return smallFlushBytes >= r.getFlushBytes() || now.Sub(r.recordQueue[0].storeTime) >= r.config.Policy.FlushAge
+}
+
+// iterateRecords yields the records in ids: oldest first if they are a large part of all records, and otherwise in ID
+// order, which spares a replica that is responsible for few records a scan of the whole backlog.
+func (r *Replica) iterateRecords(ids model.IDSet) iter.Seq[*Record] {
+	if ids.Len() >= len(r.recordQueue)/8 {
+		return filterRecords(r.recordQueue, ids)
+	}
+	return func(yield func(*Record) bool) {
+		for id := range ids.All() {
+			if !yield(r.records[id]) {
+				return
+			}
+		}
+	}
+}
+
+// filterRecords yields the elements of queue that are in ids.
+func filterRecords(queue []*Record, ids model.IDSet) iter.Seq[*Record] {
+	return func(yield func(*Record) bool) {
+		for _, record := range queue {
+			if ids.Contains(record.ID) && !yield(record) {
+				return
+			}
+		}
+	}
+}

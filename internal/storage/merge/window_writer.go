@@ -1,0 +1,204 @@
+package merge
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sort"
+
+	"ringlog/internal/block"
+	"ringlog/internal/catalog"
+	"ringlog/internal/model"
+	"ringlog/internal/storage/probe"
+)
+
+const (
+	// maxOpenOutputs bounds the objects that a merge builds at once, if its entries are scattered over many days.
+	maxOpenOutputs = 64
+	// maxRoundProbeReads bounds the bucket requests that a round's part makes to probe one window, so that widely
+	// scattered timestamps cannot delay publishing.
+	maxRoundProbeReads = 256
+)
+
+var errProbeLimit = errors.New("the probe has reached its limit of bucket requests")
+
+// outputKey names a sorted run in the output of a merge.
+type outputKey struct {
+	window           model.TimeRange
+	hasEarlierCopies bool
+}
+
+// openOutput is the object of a sorted run that is being built.
+type openOutput struct {
+	outputKey
+	writer *block.ObjectWriter
+}
+
+// windowWriter divides merged entries among sorted runs by time window, and omits those that a checked object has (T7).
+// An entry that precedes its checked copy in entry order must replace that one in results, so it goes to an unchecked
+// run instead (T11).
+type windowWriter struct {
+	*localMerge
+	outputs []openOutput
+	probes  []*windowProbe
+}
+
+// windowProbe is the probe of a window that has had an entry.
+type windowProbe struct {
+	*probe.Prober
+	window model.TimeRange
+	// hasFailed makes the window's open and later objects unchecked.
+	hasFailed bool
+}
+
+// writeWindows uploads the output of a merge that has time windows or objects to probe, in one pass over its inputs.
+func (m *localMerge) writeWindows(ctx context.Context) error {
+	sources, err := m.openInputs(ctx, m.TimeRange)
+	if err != nil {
+		return err
+	}
+	entries := block.Merge(sources, block.ScanOptions{KeyRange: m.keyRange, TimeRange: m.TimeRange})
+	defer entries.Close()
+	w := windowWriter{localMerge: m}
+	for entries.Next() {
+		for run := entries.Run(); len(run.Entries) > 0; {
+			window := m.windows.getWindow(run.Entries[0].Timestamp)
+			count := sort.Search(len(run.Entries), func(index int) bool { return run.Entries[index].Timestamp > window.Max })
+			if err := w.addRun(ctx, window, model.Run{Key: run.Key, Entries: run.Entries[:count]}); err != nil {
+				return err
+			}
+			run.Entries = run.Entries[count:]
+		}
+		if err := m.slot.Checkpoint(ctx); err != nil {
+			return err
+		}
+	}
+	if err := entries.Err(); err != nil {
+		return err
+	}
+	m.output.DuplicateCount += entries.Stats().Duplicates
+	for _, probed := range w.probes {
+		if err := probed.Flush(); err != nil {
+			return err
+		}
+	}
+	return w.closeOutputs(ctx)
+}
+
+// findProbe returns nil if window has no probe.
+func (w *windowWriter) findProbe(window model.TimeRange) *windowProbe {
+	for _, probed := range w.probes {
+		if probed.window == window {
+			return probed
+		}
+	}
+	return nil
+}
+
+func (w *windowWriter) addProbe(ctx context.Context, window model.TimeRange) *windowProbe {
+	probed := &windowProbe{window: window}
+	readCount := 0
+	probed.Prober = probe.New(selectObjects(w.probed, w.keyRange, window), func(object *catalog.Object) block.ReadFunc {
+		read := NewBucketReader(ctx, w.store.Bucket(), object.Key())
+		return func(offset int64, dst []byte) error {
+			if w.windows != nil && (readCount == maxRoundProbeReads || probed.hasFailed) {
+				return errProbeLimit
+			}
+			readCount++
+			return w.slot.RunBlocking(ctx, func() error { return read(offset, dst) })
+		}
+	}, func(run model.Run, results []probe.Result, probeError error) error {
+		if probeError == nil {
+			return w.writeProbedRun(ctx, window, run, results)
+		}
+		if w.windows == nil || ctx.Err() != nil {
+			return probeError
+		}
+		// A damaged object must not stop the publishing of its tenant.
+		if !probed.hasFailed {
+			w.config.Logger.Info("a round leaves entries unchecked until compaction", "error", probeError)
+		}
+		probed.hasFailed = true
+		return w.writeRun(ctx, outputKey{window: window}, run)
+	})
+	w.probes = append(w.probes, probed)
+	return probed
+}
+
+// addRun writes run, which lies in window, now or after its probe.
+func (w *windowWriter) addRun(ctx context.Context, window model.TimeRange, run model.Run) error {
+	if key := (outputKey{window: window}); !w.isDense(key) {
+		return w.writeRun(ctx, key, run)
+	}
+	probed := w.findProbe(window)
+	if probed == nil {
+		probed = w.addProbe(ctx, window)
+	}
+	return probed.Add(run)
+}
+
+// writeProbedRun writes run without its copies. It reorders run.Entries.
+func (w *windowWriter) writeProbedRun(ctx context.Context, window model.TimeRange, run model.Run, results []probe.Result) error {
+	absent := model.Run{Key: run.Key, Entries: run.Entries[:0]}
+	earlier := model.Run{Key: run.Key}
+	for index, result := range results {
+		switch result {
+		case probe.Absent:
+			absent.Entries = append(absent.Entries, run.Entries[index])
+		case probe.EarlierCopy:
+			earlier.Entries = append(earlier.Entries, run.Entries[index])
+		case probe.Copy:
+			w.output.DuplicateCount++
+		}
+	}
+	return errors.Join(w.writeRun(ctx, outputKey{window: window}, absent), w.writeRun(ctx, outputKey{window, true}, earlier))
+}
+
+func (w *windowWriter) writeRun(ctx context.Context, key outputKey, run model.Run) error {
+	if len(run.Entries) == 0 {
+		return nil
+	}
+	index := slices.IndexFunc(w.outputs, func(output openOutput) bool { return output.outputKey == key })
+	if index < 0 {
+		if len(w.outputs) == maxOpenOutputs {
+			if err := w.closeOutputs(ctx); err != nil {
+				return err
+			}
+		}
+		index = len(w.outputs)
+		w.outputs = append(w.outputs, openOutput{key, block.NewObjectWriter(nil, getWriterOptions(w.isDense(key)))})
+	}
+	writer := w.outputs[index].writer
+	if err := writer.WriteRun(run); err != nil {
+		return err
+	}
+	if writer.Size() >= w.budget.ObjectBytes {
+		return w.closeOutput(ctx, index)
+	}
+	return nil
+}
+
+func (w *windowWriter) isDense(key outputKey) bool {
+	return w.windows.getProbedRange().Contains(key.window.Min)
+}
+
+// closeOutput uploads w.outputs[index], and removes it.
+func (w *windowWriter) closeOutput(ctx context.Context, index int) error {
+	output := w.outputs[index]
+	w.outputs = slices.Delete(w.outputs, index, index+1)
+	probed := w.findProbe(output.window)
+	_, err := w.uploadObject(ctx, output.writer, catalog.Object{
+		IsDense: w.isDense(output.outputKey), HasEarlierCopies: output.hasEarlierCopies,
+		IsChecked: probed != nil && !probed.hasFailed && !output.hasEarlierCopies,
+	})
+	return err
+}
+
+func (w *windowWriter) closeOutputs(ctx context.Context) error {
+	for len(w.outputs) > 0 {
+		if err := w.closeOutput(ctx, 0); err != nil {
+			return err
+		}
+	}
+	return nil
+}

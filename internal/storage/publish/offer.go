@@ -1,0 +1,60 @@
+package publish
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"ringlog/internal/catalog"
+	"ringlog/internal/model"
+)
+
+const (
+	// maxOwnerAttempts is the number of nodes to which one publication offers a section.
+	maxOwnerAttempts = 3
+	// maxParallelOffers exceeds the number of large tenants that a partition can serve, since each waits for a round.
+	maxParallelOffers = 256
+)
+
+// Offer asks the owner of a large tenant to commit level-0 sections in its next round.
+type Offer struct {
+	// Objects is not empty. Each element has only the tenant's section.
+	Objects []model.Level0Object `cbor:"1,keyasint"`
+	// Published holds subsets of the ledgers of the objects' partitions.
+	Published catalog.Level0Set `cbor:"2,keyasint"`
+	// IsUrgent starts the round without waiting for more offers.
+	IsUrgent bool `cbor:"3,keyasint,omitempty"`
+}
+
+// OfferResult is the reply to an Offer. Every section that it does not name is committed.
+type OfferResult struct {
+	Failed  catalog.Level0Set `cbor:"1,keyasint,omitempty"`
+	Message string            `cbor:"2,keyasint,omitempty"`
+}
+
+// offerObjects has each tenant's owner commit its sections of objects, and records those that fail.
+func (p *publication) offerObjects(ctx context.Context, objects []model.Level0Object) error {
+	groups := groupTenants(objects, 0)
+	return p.environment.RunTasks(len(groups), maxParallelOffers, func(index int) error {
+		p.offerSections(ctx, groups[index].tenants[0])
+		return ctx.Err()
+	})
+}
+
+// offerSections tries the tenant's owners in order. An owner that has not replied may still commit, which is safe (T8).
+func (p *publication) offerSections(ctx context.Context, sections []*level0Section) {
+	var err error
+	for _, owner := range p.config.ListOwners(sections[0].Summary.Tenant, maxOwnerAttempts) {
+		var result OfferResult
+		result, err = p.config.SendOffer(ctx, owner, Offer{Objects: listObjects(sections), Published: p.published, IsUrgent: p.isForced})
+		if err != nil {
+			continue
+		}
+		sections = slices.DeleteFunc(sections, func(source *level0Section) bool { return !result.Failed[source.partition].Contains(source.id) })
+		if len(sections) == 0 {
+			return
+		}
+		err = errors.New(result.Message)
+	}
+	p.recordFailure(sections, err)
+}

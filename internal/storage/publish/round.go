@@ -1,0 +1,185 @@
+package publish
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"ringlog/internal/catalog"
+	"ringlog/internal/model"
+	"ringlog/internal/sched"
+	"ringlog/internal/status"
+	"ringlog/internal/storage/merge"
+)
+
+// A large tenant is published by group commit. Its partitions offer their level-0 sections to one node, the owner, which
+// merges all that have arrived into checked objects in the final encoding, and commits them with one conditional PUT.
+// Such a round takes whole sections, whatever their timestamps, and waits for no partition (T9).
+//
+// The owner has no state besides the offers whose calls are waiting, and no goroutine besides theirs: one of the calls
+// runs the round for all. If that call is canceled, another one takes over. If the owner fails, the partitions repeat
+// their offers elsewhere. Two owners at once only waste work, because the commit enforces I13.
+
+const (
+	// DefaultRoundInterval is the time between the starts of a tenant's rounds.
+	DefaultRoundInterval = 10 * time.Second
+	// With an urgent offer or a backlog, rounds start backlogSpeedup times as often.
+	backlogSpeedup = 10
+	// offerPollInterval is how often a waiting call checks its offer. Polling lets a simulation schedule the wait.
+	offerPollInterval = 100 * time.Millisecond
+)
+
+// queuedOffer is an offer whose call is waiting. roundQueues.mutex guards result.
+type queuedOffer struct {
+	Offer
+	result *OfferResult
+}
+
+// roundQueue holds the offers of one tenant that have no result, oldest first.
+type roundQueue struct {
+	offers    []*queuedOffer
+	isRunning bool
+	// lastStart is when the last round started or, before the first one, when the first offer arrived.
+	lastStart time.Time
+}
+
+// roundQueues holds the queue of each tenant that has had an offer within the last round interval.
+type roundQueues struct {
+	mutex  sync.Mutex
+	queues map[string]*roundQueue
+}
+
+// HandleOffer returns when a round has committed the sections of offer, or has failed to.
+func (p *Publisher) HandleOffer(ctx context.Context, offer Offer) (OfferResult, error) {
+	groups := groupTenants(offer.Objects, 0)
+	if len(groups) != 1 {
+		return OfferResult{}, status.Errorf(status.InvalidArgument, "the offer has sections of %d tenants, expected 1", len(groups))
+	}
+	own := &queuedOffer{Offer: offer}
+	queue := p.enqueueOffer(groups[0].tenants[0][0].Summary.Tenant, own)
+	defer p.dequeueOffer(queue, own)
+	for ctx.Err() == nil {
+		result, offers := p.pollOffer(queue, own)
+		switch {
+		case result != nil:
+			return *result, nil
+		case offers != nil:
+			p.finishRound(queue, offers, p.runRound(ctx, offers))
+		default:
+			_ = p.environment.Sleep(ctx, min(offerPollInterval, p.config.RoundInterval)) // The loop checks ctx.
+		}
+	}
+	return OfferResult{}, ctx.Err()
+}
+
+func (p *Publisher) enqueueOffer(tenant string, offer *queuedOffer) *roundQueue {
+	p.rounds.mutex.Lock()
+	defer p.rounds.mutex.Unlock()
+	queue := p.rounds.queues[tenant]
+	if queue == nil {
+		now := p.environment.Now()
+		maps.DeleteFunc(p.rounds.queues, func(_ string, other *roundQueue) bool {
+			return len(other.offers) == 0 && now.Sub(other.lastStart) > 2*p.config.RoundInterval
+		})
+		queue = &roundQueue{lastStart: now}
+		p.rounds.queues[tenant] = queue
+	}
+	queue.offers = append(queue.offers, offer)
+	return queue
+}
+
+func (p *Publisher) dequeueOffer(queue *roundQueue, offer *queuedOffer) {
+	p.rounds.mutex.Lock()
+	defer p.rounds.mutex.Unlock()
+	queue.offers = slices.DeleteFunc(queue.offers, func(other *queuedOffer) bool { return other == offer })
+}
+
+// pollOffer returns the result of own, or the offers of a round that the caller must run and finish, or neither.
+func (p *Publisher) pollOffer(queue *roundQueue, own *queuedOffer) (*OfferResult, []*queuedOffer) {
+	p.rounds.mutex.Lock()
+	defer p.rounds.mutex.Unlock()
+	now := p.environment.Now()
+	elapsed := now.Sub(queue.lastStart).Abs() // The clock may step back.
+	if own.result != nil || queue.isRunning || elapsed < p.config.RoundInterval/backlogSpeedup {
+		return own.result, nil
+	}
+	// The newest offers go first, because searches need them most.
+	start := len(queue.offers)
+	remainingCount := p.budget.GetRoundFanIn()
+	for start > 0 && remainingCount > 0 && (start == len(queue.offers) || len(queue.offers[start-1].Objects) <= remainingCount) {
+		start--
+		remainingCount -= len(queue.offers[start].Objects)
+	}
+	isUrgent := start > 0 || slices.ContainsFunc(queue.offers, func(offer *queuedOffer) bool { return offer.IsUrgent })
+	if !isUrgent && elapsed < p.config.RoundInterval {
+		return nil, nil
+	}
+	queue.isRunning = true
+	queue.lastStart = now
+	return nil, slices.Clone(queue.offers[start:])
+}
+
+// finishRound gives offers their result. With nil, they stay in the queue, and the next round is due at once.
+func (p *Publisher) finishRound(queue *roundQueue, offers []*queuedOffer, result *OfferResult) {
+	p.rounds.mutex.Lock()
+	defer p.rounds.mutex.Unlock()
+	queue.isRunning = false
+	if result == nil {
+		queue.lastStart = queue.lastStart.Add(-p.config.RoundInterval)
+	}
+	for _, offer := range offers {
+		offer.result = result
+	}
+	queue.offers = slices.DeleteFunc(queue.offers, func(offer *queuedOffer) bool { return offer.result != nil })
+}
+
+// runRound commits the sections of offers. It returns nil if ctx ends.
+func (p *Publisher) runRound(ctx context.Context, offers []*queuedOffer) *OfferResult {
+	pass := publication{Publisher: p, isRound: true, published: catalog.Level0Set{}, failed: catalog.Level0Set{}}
+	offered := catalog.Level0Set{}
+	var objects []model.Level0Object
+	for _, offer := range offers {
+		for partition, ids := range offer.Published {
+			pass.published[partition] = pass.published[partition].Union(ids)
+		}
+		for _, object := range offer.Objects {
+			if !offered[object.Partition].Contains(object.ID) {
+				offered.AddID(object.Partition, object.ID)
+				objects = append(objects, object)
+			}
+		}
+	}
+	start := p.environment.Now()
+	pass.publishTenant(ctx, groupTenants(objects, 0)[0].tenants[0], func() {})
+	if ctx.Err() != nil {
+		return nil
+	}
+	p.config.RoundDurations.Observe(p.environment.Now().Sub(start).Seconds())
+	if err := pass.failures.Err(); err != nil {
+		return &OfferResult{Failed: pass.failed, Message: err.Error()}
+	}
+	return &OfferResult{}
+}
+
+// recheckObjects rewrites the objects that a round's commit has left unchecked, because another writer had committed
+// overlapping ones. Otherwise every count would have to probe them until compaction does.
+func (p *publication) recheckObjects(ctx context.Context, unchecked []catalog.Object) error {
+	transaction, err := p.store.Begin(ctx, unchecked[0].Section.Tenant)
+	if err != nil {
+		return err
+	}
+	job := newRoundJob(transaction, merge.NewInputs(merge.GroupSortedRuns(unchecked)))
+	job.Replaced = unchecked
+	output, err := p.config.Merger.Run(ctx, job)
+	if err != nil {
+		return err
+	}
+	countOutput := func() { p.config.RecheckMetrics.AddOutput(output) }
+	return p.config.Collector.CommitChange(ctx, transaction, output.NewChange(unchecked), p.config.DeletionDelay, countOutput)
+}
+
+func newRoundJob(transaction *catalog.Transaction, inputs []merge.Input) merge.Job {
+	return merge.Job{Transaction: transaction, Inputs: inputs, TimeRange: model.AllTime, Class: sched.Round, IsDense: true}
+}
