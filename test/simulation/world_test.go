@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"context"
 	"flag"
 	"fmt"
@@ -66,6 +67,9 @@ type world struct {
 	// latestRing is the latest version that readRing has seen.
 	latestRing     ring.Stored
 	hasDamagedRing bool
+	// ringError is the result of refreshLatestRing while the object has the content ringObject.
+	ringObject []byte
+	ringError  error
 }
 
 func newWorld(seed uint64) *world {
@@ -179,14 +183,20 @@ func describeRing(r *ring.Ring) string {
 }
 
 // refreshLatestRing fails while the bucket's ring is missing or older than w.latestRing.
-func (w *world) refreshLatestRing() (err error) {
+func (w *world) refreshLatestRing() error {
+	data := w.readObject(ring.Key)
+	if bytes.Equal(data, w.ringObject) {
+		return w.ringError
+	}
+	w.ringObject = data
 	w.runWithoutFaults(func() {
 		var stored ring.Stored
-		if stored, err = ring.Read(context.Background(), w.bucket, w.latestRing); err == nil {
+		stored, w.ringError = ring.Read(context.Background(), w.bucket, w.latestRing)
+		if w.ringError == nil {
 			w.latestRing = stored
 		}
 	})
-	return err
+	return w.ringError
 }
 
 // readRing returns the latest ring that the bucket has held.
