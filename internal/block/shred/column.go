@@ -74,12 +74,12 @@ func (r *Reader) readValues(dst *Values, source node, rows []uint32) error {
 		dst.indexesByCode = append(dst.indexesByCode[:0], make([]uint32, codeCount)...)
 	}
 	for position, index := range dst.Indexes {
+		if !r.selectRow(rows[position]) {
+			break
+		}
 		if codes != nil && dst.indexesByCode[codes[index]] > 0 {
 			dst.Indexes[position] = dst.indexesByCode[codes[index]] - 1
 			continue
-		}
-		if !r.selectRow(rows[position]) {
-			break
 		}
 		dst.Indexes[position] = uint32(dst.Dictionary.Len())
 		r.appendString(&dst.Dictionary, source, index)

@@ -113,7 +113,9 @@ func (e *Encoder) addColumn(column Strings, hasFields bool) {
 		values[row] = span{column.Offsets[row] - column.Offsets[0], column.Offsets[row+1] - column.Offsets[0], uint32(row)}
 	}
 	e.lines.Reset(data)
-	if !hasFields || rowCount < minStructuredValues || !e.writeShapes(values, methodFields, valueMethods) {
+	if hasFields {
+		e.writeLines(values)
+	} else {
 		e.writeField(values)
 	}
 	e.lines.Reset(nil)
@@ -137,6 +139,37 @@ func (e *Encoder) Finish() (Sections, error) {
 	e.fields.WriteBytes(e.directory)
 	e.sections[SectionDirectory] = e.fields.EndFields()
 	return e.sections, nil
+}
+
+// writeLines splits lines into fields. If they are few, it writes their text instead where that is smaller.
+func (e *Encoder) writeLines(lines []span) {
+	directoryLength, sections := len(e.directory), e.sections
+	if len(lines) < minStructuredValues || !e.writeShapes(lines, methodFields, valueMethods) {
+		e.writeField(lines) // This leaves lines unchanged, since they are contiguous already.
+	}
+	if e.columnBytes > maxSmallBlockBytes {
+		return
+	}
+	treeEnd := len(e.directory)
+	treeBytes := len(e.compressBytes(e.directory[directoryLength:]))
+	for section := range sections {
+		treeBytes += len(e.sections[section]) - len(sections[section])
+	}
+	e.writeText(lines)
+	if len(e.compressBytes(e.directory[treeEnd:])) < treeBytes {
+		e.directory = slices.Delete(e.directory, directoryLength, treeEnd)
+		e.sections = sections
+	} else {
+		e.directory = e.directory[:treeEnd]
+	}
+}
+
+// compressBytes returns a byte string of package frame, in e.coded.
+func (e *Encoder) compressBytes(data []byte) []byte {
+	e.fields.BeginFields(e.coded[:0], frame.CodecZstd)
+	e.fields.WriteBytes(data)
+	e.coded = e.fields.EndFields()
+	return e.coded
 }
 
 // writeField is writeNode for values that are spread over the lines. It first copies them together, so that the
@@ -175,6 +208,9 @@ func (e *Encoder) writeNode(values []span, allowed methods) {
 	}
 }
 
+// exceedsPartLimit reports whether count slots are too many for one node. Each takes about 60 bytes of memory.
+func (e *Encoder) exceedsPartLimit(count int) bool { return count > max(1<<16, e.columnBytes/3) }
+
 func getSample(values []span, index int) span {
 	return values[index*len(values)/min(len(values), sampleCount)]
 }
@@ -212,7 +248,7 @@ func (e *Encoder) suitsList(values []span) bool {
 		sampleBytes += sample[index].getLength()
 	}
 	items, _ := e.splitItems(sample)
-	if len(items) == len(sample) {
+	if len(items) <= len(sample) {
 		return false
 	}
 	_, itemSlots := e.measureShapes(items, methodWords)

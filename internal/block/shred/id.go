@@ -179,20 +179,32 @@ func (n *idNode) summarizeValues(s *search) (allowed states, mayContain bool) {
 	return allowed, allowed == s.all && s.fitsLayout(uuidLayout, digits)
 }
 
-func (n *idNode) isCheap(_ *search, isInside bool) bool { return isInside }
+func (n *idNode) isCheap(isInside bool) bool { return isInside }
 
-func (n *idNode) packCandidates(s *search, isInside bool) ([]byte, bool) {
-	if text := s.literal.Text(); isInside && len(text) == n.maxLength {
-		var prefix [idPrefixBytes]byte
-		binary.LittleEndian.PutUint32(prefix[:], decodeHex(binary.LittleEndian.Uint64(text)))
-		if !bytes.Contains(s.reader.loadChunk(n.storedPrefixes), prefix[:]) {
-			return nil, true
-		}
+func (n *idNode) probeValues(p *probe) {
+	if p.isInside && !n.mayContain(p.reader, p.literal.Text()) {
+		return
 	}
-	packed := frame.Resize(s.buffer, n.count*(n.maxLength+1)+maxTypedBytes)[:0]
+	packed := frame.Resize(p.buffer, n.count*(n.maxLength+1)+maxTypedBytes)[:0]
 	for index := range uint32(n.count) {
-		packed = n.appendValue(s.reader, append(packed, byte(n.maxLength)), index)
+		packed = n.appendValue(p.reader, append(packed, byte(n.maxLength)), index)
 	}
-	s.buffer = packed
-	return packed, true
+	p.buffer = packed
+	p.addPacked(packed)
+}
+
+// mayContain looks for some digits of text in the stored bytes, if it is certain in which section they lie.
+func (n *idNode) mayContain(r *Reader, text []byte) bool {
+	var key [4]byte
+	switch {
+	case len(text) == n.maxLength:
+		binary.LittleEndian.PutUint32(key[:], decodeHex(binary.LittleEndian.Uint64(text)))
+		return bytes.Contains(r.loadChunk(n.storedPrefixes), key[:])
+	case len(text) >= 2*idPrefixBytes+8 && n.flags&flagUUID == 0:
+		// The last eight digits are four bytes of a suffix, or the inner six of them are three.
+		digits, suffixes := binary.LittleEndian.Uint64(text[len(text)-8:]), r.loadChunk(n.storedSuffixes)
+		return bytes.Contains(suffixes, binary.LittleEndian.AppendUint32(key[:0], decodeHex(digits))) ||
+			bytes.Contains(suffixes, binary.LittleEndian.AppendUint32(key[:0], decodeHex(digits>>8))[:3])
+	}
+	return true
 }

@@ -8,11 +8,10 @@ type leafValues interface {
 	// summarizeValues uses only the directory. allowed has at least the states whose last byte is in a string.
 	// mayContain is false only if no string contains the literal.
 	summarizeValues(s *search) (allowed states, mayContain bool)
-	// isCheap reports whether packCandidates usually takes less time than another pass over the marked paths.
-	isCheap(s *search, isInside bool) bool
-	// packCandidates returns a packed list of the strings, or false if it cannot. If isInside is true, it may replace
-	// strings that do not contain the literal with empty ones, or omit them at the end.
-	packCandidates(s *search, isInside bool) (packed []byte, ok bool)
+	// isCheap reports whether probeValues usually takes less time than another pass over the marked paths.
+	isCheap(isInside bool) bool
+	// probeValues passes p at least the strings that it would find useful.
+	probeValues(p *probe)
 }
 
 // leaf implements searcher for the nodes without children.
@@ -24,7 +23,8 @@ type leaf struct {
 	allowed states
 	// starts and ends bound the states after a string: of matches that start in it, and of those that started earlier.
 	starts, ends states
-	// candidates is the result of findCandidates. It is nil until the leaf is refined.
+	// candidates is the result of findCandidates. It is nil until a useful string is found; a leaf without one is
+	// on no further path.
 	candidates []byte
 }
 
@@ -83,60 +83,12 @@ func (l *leaf) markPaths(s *search, before, useful states) {
 	}
 	s.isFinal = false
 	isInside := l.starts&^s.complete == 0 && l.advanceStates(s, before) == 0
-	if !s.isRepeated && !l.values.isCheap(s, isInside) {
-		return
+	if s.isRepeated || l.values.isCheap(isInside) {
+		s.probe = probe{search: s, leaf: l, before: before, isInside: isInside}
+		l.values.probeValues(&s.probe)
+		l.starts = s.probe.starts
+		l.ends = s.probe.ends
 	}
-	packed, ok := l.values.packCandidates(s, isInside)
-	if !ok {
-		l.candidates = s.candidates.allocate(l.count)
-		fillOnes(l.candidates)
-		return
-	}
-	l.refineStates(s, packed, before, isInside)
-}
-
-func (l *leaf) refineStates(s *search, packed []byte, before states, isInside bool) {
-	nextMatch := len(packed)
-	if l.starts&s.complete != 0 {
-		nextMatch = s.findLiteral(packed, 0)
-	}
-	if isInside && nextMatch == len(packed) {
-		l.starts = 0 // The leaf is on no further path.
-		l.ends = 0
-		return
-	}
-	l.candidates = s.candidates.allocateZeroed(l.count)
-	var allStarts, allEnds states
-	for index, start, end := 0, 0, 0; index < l.count && end < len(packed); index++ {
-		if start, end = cutPrefixed(packed, end); end == 0 {
-			s.reader.failf("string %d of a text of %d bytes is truncated", index, len(packed))
-			break
-		}
-		var starts, ends states
-		if !isInside {
-			starts = s.matchSuffixes(packed[start:end], l.starts)
-			ends = s.advanceOverText(before, packed[start:end]) & l.ends
-		}
-		if nextMatch < end {
-			starts |= s.complete
-			nextMatch = s.findLiteral(packed, end)
-		}
-		if starts|ends != 0 {
-			l.candidates[index] = 1
-			allStarts |= starts
-			allEnds |= ends
-		}
-	}
-	l.starts = allStarts
-	l.ends = allEnds
-}
-
-// findLiteral returns the offset of the first occurrence of the literal in text from start on, or the length of text.
-func (s *search) findLiteral(text []byte, start int) int {
-	if offset := s.literal.Index(text[start:]); offset >= 0 {
-		return start + offset
-	}
-	return len(text)
 }
 
 func (l *leaf) findCandidates(*search) []byte { return l.candidates }

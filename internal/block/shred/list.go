@@ -2,7 +2,7 @@ package shred
 
 import "bytes"
 
-// splitItems returns the items of all values, and the number of items of each.
+// splitItems returns the items of all values, and the number of items of each. It returns nil if they are too many.
 func (e *Encoder) splitItems(values []span) (items []span, counts []int64) {
 	counts = e.integers.allocate(len(values))
 	e.itemEnds = e.itemEnds[:0]
@@ -10,6 +10,9 @@ func (e *Encoder) splitItems(values []span) (items []span, counts []int64) {
 		previousCount := len(e.itemEnds)
 		e.itemEnds = e.text.SplitItems(e.itemEnds, int(value.start), int(value.end))
 		counts[index] = int64(len(e.itemEnds) - previousCount)
+		if e.exceedsPartLimit(2 * len(e.itemEnds)) {
+			return nil, nil
+		}
 	}
 	items = e.spans.allocate(len(e.itemEnds))[:0]
 	for index, value := range values {
@@ -22,9 +25,12 @@ func (e *Encoder) splitItems(values []span) (items []span, counts []int64) {
 	return items, counts
 }
 
-// writeList always returns true.
+// writeList writes nothing and returns false if the items are too many.
 func (e *Encoder) writeList(values []span, allowed methods) bool {
 	items, counts := e.splitItems(values)
+	if items == nil {
+		return false
+	}
 	e.isInList = true
 	e.writeCount(nodeList)
 	e.writeIntegers(SectionLists, counts)

@@ -302,31 +302,34 @@ func (n *numberNode) summarizeValues(s *search) (allowed states, mayContain bool
 	return allowed, allowed == s.all && s.fitsLayout(clockLayout[:n.maxLength], s.digits)
 }
 
-func (n *numberNode) isCheap(*search, bool) bool { return false }
+func (n *numberNode) isCheap(bool) bool { return false }
 
-func (n *numberNode) packCandidates(s *search, isInside bool) ([]byte, bool) {
+func (n *numberNode) probeValues(p *probe) {
 	if n.predictor >= predictTimestamp {
-		return nil, false // The row of a string is known only on the way down from the root.
+		p.addUnknownValues() // The row of a string is known only on the way down from the root.
+		return
 	}
-	if !n.load(s.reader) {
-		return nil, true
+	if !n.load(p.reader) {
+		return
 	}
 	// Unless the literal starts with a zero, which may be padding, arithmetic rules out most numbers.
-	text := s.literal.Text()
+	text := p.literal.Text()
 	part, err := strconv.ParseUint(string(text), 10, 63)
-	canTest := isInside && n.clockSeparator == 0 && err == nil && text[0] != '0'
+	canTest := p.isInside && n.clockSeparator == 0 && err == nil && text[0] != '0'
 	modulus := uint64(math.Pow10(min(len(text), lexer.MaxDigits)))
-	packed := s.buffer[:0]
-	for index, number := range n.numbers {
-		prefix := len(packed)
-		packed = append(packed, 0)
-		if !canTest || containsDigits(uint64(number), part, modulus) {
-			packed = n.appendValue(s.reader, packed, uint32(index))
-			packed[prefix] = byte(len(packed) - prefix - 1)
+	var isUseless [1000]bool
+	for index, signed := range n.numbers {
+		number := uint64(signed)
+		isSmall := number < uint64(len(isUseless))
+		if isSmall && isUseless[number] || canTest && !containsDigits(number, part, modulus) {
+			continue
+		}
+		p.buffer = n.appendValue(p.reader, p.buffer[:0], uint32(index))
+		mayContain := len(p.buffer) >= len(text) && p.literal.Match(p.buffer)
+		if !p.addValue(index, p.buffer, mayContain) && isSmall && len(n.widths) == 0 {
+			isUseless[number] = true
 		}
 	}
-	s.buffer = packed
-	return packed, true
 }
 
 // containsDigits reports whether the digits of number contain those of part. modulus is the next power of ten above part.

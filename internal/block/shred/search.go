@@ -45,6 +45,7 @@ type search struct {
 	// the last one, the answer is all states.
 	budget int
 
+	probe      probe
 	candidates arena[byte]
 	results    arena[states]
 	buffer     []byte

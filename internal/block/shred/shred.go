@@ -1,5 +1,7 @@
 package shred
 
+import "ringlog/internal/block/shred/lexer"
+
 // MaxBytes is the limit on the total length of the values of a block, and MaxRows on the number of its rows.
 const (
 	MaxBytes = 128 << 20
@@ -114,7 +116,7 @@ const (
 )
 
 // MaxArrayDepth bounds the nesting of the containers in a value of ClassArray.
-const MaxArrayDepth = 32
+const MaxArrayDepth = lexer.MaxArrayDepth
 
 // Piece is a constant text, followed by a value of Field unless Class is ClassNone.
 type Piece struct {

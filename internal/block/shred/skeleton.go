@@ -22,7 +22,7 @@ type skeleton struct {
 
 // member is what groupValues finds out about one value.
 type member struct {
-	// skeletonIndex is noIndex for a value whose hash collides with that of another skeleton.
+	// skeletonIndex is noIndex for a value whose hash collides, or that comes after the last skeleton.
 	skeletonIndex, firstSlot uint32
 }
 
@@ -57,9 +57,10 @@ func (e *Encoder) hashSkeleton(value span, slots []lexer.Slot) uint64 {
 }
 
 // groupValues sets the slots, the members and the skeletons of e.shapes. It stops and returns false if nearly every
-// value has a skeleton of its own. Lines are worth their fields even then.
+// value has a skeleton of its own, unless they are lines, or if the slots are too many.
 func (e *Encoder) groupValues(values []span, method methods) bool {
 	const probeCount, maxProbeSkeletons = 512, 450
+	const maxSkeletons = 1 << 15
 	b := &e.shapes
 	b.slots = b.slots[:0]
 	b.members = b.members[:0]
@@ -67,7 +68,7 @@ func (e *Encoder) groupValues(values []span, method methods) bool {
 	b.variables.release(0)
 	e.table.reset()
 	for position, value := range values {
-		if position == probeCount && len(b.skeletons) > maxProbeSkeletons && method != methodFields {
+		if position == probeCount && len(b.skeletons) > maxProbeSkeletons && method != methodFields || e.exceedsPartLimit(len(b.slots)) {
 			return false
 		}
 		firstSlot := uint32(len(b.slots))
@@ -75,7 +76,9 @@ func (e *Encoder) groupValues(values []span, method methods) bool {
 		slots := b.slots[firstSlot:]
 		hash := e.hashSkeleton(value, slots)
 		index := e.table.findIndex(hash)
-		if index < 0 {
+		if index < 0 && len(b.skeletons) == maxSkeletons {
+			index = noIndex
+		} else if index < 0 {
 			index = e.table.addHash(hash)
 			b.skeletons = append(b.skeletons, skeleton{example: value, firstSlot: firstSlot, slotCount: uint32(len(slots)), count: 1})
 		} else if group := &b.skeletons[index]; e.hasConstants(group, value, slots) || e.addVariables(group, value, slots) {

@@ -63,10 +63,7 @@ func (e *Encoder) writeText(values []span) {
 	if e.isInList {
 		section = SectionListText
 	}
-	e.fields.BeginFields(e.coded[:0], frame.CodecZstd)
-	e.fields.WriteBytes(packed)
-	e.coded = e.fields.EndFields()
-	if len(e.coded)*100 > len(packed)*maxCompressedPercent && len(packed)*8 < e.columnBytes {
+	if len(e.compressBytes(packed))*100 > len(packed)*maxCompressedPercent && len(packed)*8 < e.columnBytes {
 		e.writeCount(textPlain)
 		e.writeChunk(section, packed)
 	} else {
@@ -204,10 +201,8 @@ func (n *textNode) summarizeValues(s *search) (allowed states, mayContain bool) 
 	return allowed, true
 }
 
-func (n *textNode) isCheap(_ *search, isInside bool) bool {
+func (n *textNode) isCheap(isInside bool) bool {
 	return n.form == textInline || n.form == textPlain && isInside
 }
 
-func (n *textNode) packCandidates(s *search, _ bool) ([]byte, bool) {
-	return n.loadPacked(s.reader), true
-}
+func (n *textNode) probeValues(p *probe) { p.addPacked(n.loadPacked(p.reader)) }

@@ -87,6 +87,9 @@ var isKeyByte = func() (table [256]bool) {
 	return table
 }()
 
+// IsKeyByte reports whether character can be part of an unquoted key.
+func IsKeyByte(character byte) bool { return isKeyByte[character] }
+
 // FindKeyStart returns the start of the letters, digits, dots, dashes and underscores that precede end, or start.
 func FindKeyStart(data []byte, start, end int) int {
 	start = max(start, end-maxKeyBytes)
@@ -150,52 +153,3 @@ func (t *Text) appendBareValue(slots []Slot, start, end int) ([]Slot, int) {
 	}
 	return appendSlot(slots, start, valueEnd, KindBare), valueEnd
 }
-
-// appendJSONValue appends the value after a colon if it is an array or a scalar, and returns its end.
-func (t *Text) appendJSONValue(slots []Slot, start, end int) ([]Slot, int) {
-	if t.Data[start] == ' ' {
-		start++
-	}
-	if start == end || t.Data[start] == '"' {
-		return slots, start
-	}
-	if t.Data[start] == '[' {
-		arrayEnd := t.skipBrackets(start, end)
-		return appendSlot(slots, start, arrayEnd, KindAny), arrayEnd
-	}
-	if scalarEnd := t.skipScalar(start, end); scalarEnd > start {
-		return appendSlot(slots, start, scalarEnd, KindScalar), scalarEnd
-	}
-	return slots, start
-}
-
-// skipScalar returns the end of the value of KindScalar at start, or start.
-func (t *Text) skipScalar(start, end int) int {
-	position, keyword := start, ""
-	switch t.Data[start] {
-	case 't':
-		keyword = "true"
-	case 'f':
-		keyword = "false"
-	case 'n':
-		keyword = "null"
-	case '-':
-		position++
-	}
-	if keywordEnd := start + len(keyword); keyword != "" && keywordEnd <= end && string(t.Data[start:keywordEnd]) == keyword {
-		return keywordEnd
-	}
-	integerEnd := t.bitmaps[setDigit].skipMembers(position, end)
-	if integerEnd <= position || t.Data[position] == '0' && integerEnd > position+1 {
-		return start
-	}
-	if t.Data[integerEnd] == '.' {
-		if fractionEnd := t.bitmaps[setDigit].skipMembers(integerEnd+1, end); fractionEnd > integerEnd+1 {
-			return fractionEnd
-		}
-	}
-	return integerEnd
-}
-
-// IsKeyByte reports whether character can be part of an unquoted key.
-func IsKeyByte(character byte) bool { return isKeyByte[character] }
