@@ -10,7 +10,8 @@ import (
 
 	"ringlog/internal/httpserver"
 	"ringlog/internal/node"
-	"ringlog/internal/query/querier"
+	"ringlog/internal/query/metrics"
+	"ringlog/internal/query/plan"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/controller"
 	"ringlog/internal/sched"
@@ -78,8 +79,8 @@ func addNodeFlags(flags *pflag.FlagSet, config *node.Config) {
 	flags.IntVar(&config.Controller.ExpectedNodeCount, "expected-nodes", 0, "number of nodes for which a new cluster's first ring waits")
 	flags.DurationVar(&config.Controller.DeadTimeout, "dead-node-timeout", controller.DefaultDeadTimeout, "time after which an unreachable node is replaced")
 	flags.Var((*byteSize)(&config.Controller.PartitionBytesPerSecond), "partition-rate", "raw bytes per second that one partition takes; sizes the tenants' shards")
-	flags.DurationVar(&config.QueryTimeout, "query-timeout", querier.DefaultTimeout, "time limit of a query")
-	flags.IntVar(&config.MaxQuerySeries, "max-query-series", querier.DefaultMaxSeries, "limit on the series of a metric query")
+	flags.DurationVar(&config.QueryTimeout, "query-timeout", plan.DefaultTimeout, "time limit of a query")
+	flags.IntVar(&config.MaxQuerySeries, "max-query-series", metrics.DefaultMaxSeries, "limit on the series of a metric query")
 	flags.DurationVar(&config.WallClockError, "wall-clock-error", 0, "error to add to the wall clock, for fault tests")
 	flags.Lookup("wall-clock-error").Hidden = true
 }

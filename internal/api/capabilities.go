@@ -6,7 +6,7 @@ import (
 
 	prometheusmodel "github.com/prometheus/common/model"
 
-	"ringlog/internal/query/querier"
+	"ringlog/internal/query/logs"
 	"ringlog/internal/status"
 	"ringlog/internal/version"
 )
@@ -26,7 +26,7 @@ func (s *server) serveDrilldownLimits(writer http.ResponseWriter, request *http.
 	return writeJSON(writer, request, map[string]any{
 		"limits": map[string]any{
 			"volume_enabled": true, "discover_log_levels": true, "pattern_persistence_enabled": false,
-			"max_entries_limit_per_query": querier.MaxLogLimit,
+			"max_entries_limit_per_query": logs.MaxLimit,
 			"retention_period":            prometheusmodel.Duration(s.Tenants.GetLimits(tenantID).Retention).String(),
 		},
 		"pattern_ingester_enabled": false,

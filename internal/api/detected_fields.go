@@ -10,7 +10,7 @@ import (
 
 	"ringlog/internal/logql"
 	"ringlog/internal/model"
-	"ringlog/internal/query/querier"
+	"ringlog/internal/query/logs"
 )
 
 const (
@@ -139,7 +139,7 @@ func (s *server) serveDetectedFields(writer http.ResponseWriter, request *http.R
 	if parameters.err != nil {
 		return parameters.err
 	}
-	result, err := s.Querier.QueryLogs(request.Context(), querier.LogRequest{
+	result, err := s.Querier.Logs.QueryLogs(request.Context(), logs.Request{
 		Tenant: tenantID, Query: query, TimeRange: model.TimeRange{Min: start, Max: end - 1}, Limit: lineLimit,
 	})
 	if err != nil {

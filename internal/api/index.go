@@ -11,7 +11,8 @@ import (
 
 	"ringlog/internal/logql"
 	"ringlog/internal/model"
-	"ringlog/internal/query/querier"
+	"ringlog/internal/query/labels"
+	"ringlog/internal/query/metrics"
 )
 
 // This file holds the endpoints that summarize streams without reading their lines.
@@ -40,7 +41,7 @@ func (p *parameters) getSelector() model.Selector {
 }
 
 // getSelectorRequest reads the time range and getSelector.
-func (p *parameters) getSelectorRequest(tenantID string) querier.StreamRequest {
+func (p *parameters) getSelectorRequest(tenantID string) labels.Request {
 	request := p.getStreamRequest(tenantID, defaultQueryRange)
 	request.Selectors = []model.Selector{p.getSelector()}
 	return request
@@ -52,7 +53,7 @@ func (s *server) serveIndexStats(writer http.ResponseWriter, request *http.Reque
 	if parameters.err != nil {
 		return parameters.err
 	}
-	stats, err := s.Querier.GetIndexStats(request.Context(), streamRequest)
+	stats, err := s.Querier.Labels.GetIndexStats(request.Context(), streamRequest)
 	if err != nil {
 		return err
 	}
@@ -67,7 +68,7 @@ func (s *server) serveDetectedLabels(writer http.ResponseWriter, request *http.R
 	if parameters.err != nil {
 		return parameters.err
 	}
-	cardinalities, err := s.Querier.GetLabelCardinalities(request.Context(), streamRequest)
+	cardinalities, err := s.Querier.Labels.GetLabelCardinalities(request.Context(), streamRequest)
 	if err != nil {
 		return err
 	}
@@ -104,8 +105,8 @@ func parseAggregateBy(text string) (bool, error) {
 	return text == "labels", nil
 }
 
-func (p *parameters) getVolumeGrouping(selector model.Selector) querier.VolumeGrouping {
-	grouping := querier.VolumeGrouping{
+func (p *parameters) getVolumeGrouping(selector model.Selector) labels.VolumeGrouping {
+	grouping := labels.VolumeGrouping{
 		LabelNames:    getParameter(p, "targetLabels", nil, parseLabelNames),
 		IgnoresValues: getParameter(p, "aggregateBy", false, parseAggregateBy),
 	}
@@ -124,7 +125,7 @@ func (s *server) newVolumeHandler(resultType logql.ResultType) tenantHandler {
 		parameters := s.parseParameters(writer, request)
 		selector := parameters.getSelector()
 		start, end := parameters.getRange(defaultQueryRange)
-		volumeRequest := querier.VolumeRequest{
+		volumeRequest := labels.VolumeRequest{
 			Tenant: tenantID, Selector: selector, Steps: logql.Steps{Start: start, End: end},
 			Grouping: parameters.getVolumeGrouping(selector), Limit: parameters.getInteger("limit", defaultVolumeLimit, 1),
 		}
@@ -134,11 +135,11 @@ func (s *server) newVolumeHandler(resultType logql.ResultType) tenantHandler {
 		if parameters.err != nil {
 			return parameters.err
 		}
-		series, statistics, err := s.Querier.GetVolume(request.Context(), volumeRequest)
+		series, statistics, err := s.Querier.Labels.GetVolume(request.Context(), volumeRequest)
 		if err != nil {
 			return err
 		}
-		result := querier.MetricResult{Result: logql.Result{Type: resultType, Series: series}, Statistics: statistics}
+		result := metrics.Result{Result: logql.Result{Type: resultType, Series: series}, Statistics: statistics}
 		streamJSON(writer, request, func(stream *jsonStream) { stream.writeMetricResult(result) })
 		return nil
 	}

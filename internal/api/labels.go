@@ -6,15 +6,15 @@ import (
 
 	"ringlog/internal/logql"
 	"ringlog/internal/model"
-	"ringlog/internal/query/querier"
+	"ringlog/internal/query/labels"
 )
 
 const defaultLabelRange = 6 * time.Hour
 
 // getStreamRequest reads the time range, and unites the selectors in all values of the parameters selectorNames.
-func (p *parameters) getStreamRequest(tenantID string, defaultSince time.Duration, selectorNames ...string) querier.StreamRequest {
+func (p *parameters) getStreamRequest(tenantID string, defaultSince time.Duration, selectorNames ...string) labels.Request {
 	start, end := p.getRange(defaultSince)
-	request := querier.StreamRequest{Tenant: tenantID, TimeRange: model.TimeRange{Min: start, Max: end}}
+	request := labels.Request{Tenant: tenantID, TimeRange: model.TimeRange{Min: start, Max: end}}
 	for _, name := range selectorNames {
 		for _, text := range p.values[name] {
 			if text != "" {
@@ -38,9 +38,9 @@ func (s *server) serveLabels(writer http.ResponseWriter, request *http.Request, 
 	}
 	var list []string
 	if name := request.PathValue("name"); name != "" {
-		list, err = s.Querier.GetLabelValues(request.Context(), streamRequest, name)
+		list, err = s.Querier.Labels.GetLabelValues(request.Context(), streamRequest, name)
 	} else {
-		list, err = s.Querier.GetLabelNames(request.Context(), streamRequest)
+		list, err = s.Querier.Labels.GetLabelNames(request.Context(), streamRequest)
 	}
 	if err != nil {
 		return err
@@ -55,7 +55,7 @@ func (s *server) serveSeries(writer http.ResponseWriter, request *http.Request, 
 	if parameters.err != nil {
 		return parameters.err
 	}
-	series, err := s.Querier.GetSeries(request.Context(), streamRequest)
+	series, err := s.Querier.Labels.GetSeries(request.Context(), streamRequest)
 	if err != nil {
 		return err
 	}

@@ -8,7 +8,8 @@ import (
 
 	"ringlog/internal/logql"
 	"ringlog/internal/model"
-	"ringlog/internal/query/querier"
+	"ringlog/internal/query/logs"
+	"ringlog/internal/query/metrics"
 	"ringlog/internal/status"
 )
 
@@ -42,12 +43,12 @@ func (p *parameters) getSteps(start, end int64) logql.Steps {
 	return logql.Steps{Start: start, End: end, Step: int64(step)}
 }
 
-func parseDirection(text string) (querier.Direction, error) {
+func parseDirection(text string) (logs.Direction, error) {
 	switch strings.ToLower(text) {
 	case "backward":
-		return querier.Backward, nil
+		return logs.Backward, nil
 	case "forward":
-		return querier.Forward, nil
+		return logs.Forward, nil
 	}
 	return 0, errors.New("it must be forward or backward")
 }
@@ -64,13 +65,13 @@ func (s *server) serveQueryRange(writer http.ResponseWriter, request *http.Reque
 		if parameters.err != nil {
 			return parameters.err
 		}
-		return s.serveMetricQuery(writer, request, querier.MetricRequest{Tenant: tenantID, Query: query, Steps: steps})
+		return s.serveMetricQuery(writer, request, metrics.Request{Tenant: tenantID, Query: query, Steps: steps})
 	}
-	logRequest := querier.LogRequest{
+	logRequest := logs.Request{
 		Tenant:    tenantID,
 		Query:     query,
 		TimeRange: model.TimeRange{Min: start, Max: end - 1},
-		Direction: getParameter(parameters, "direction", querier.Backward, parseDirection),
+		Direction: getParameter(parameters, "direction", logs.Backward, parseDirection),
 		Limit:     parameters.getInteger("limit", defaultLogLimit, 1),
 		Skip:      parameters.getInteger("skip", 0, 0),
 		Interval:  parameters.getDuration("interval", 0),
@@ -78,7 +79,7 @@ func (s *server) serveQueryRange(writer http.ResponseWriter, request *http.Reque
 	if parameters.err != nil {
 		return parameters.err
 	}
-	result, err := s.Querier.QueryLogs(request.Context(), logRequest)
+	result, err := s.Querier.Logs.QueryLogs(request.Context(), logRequest)
 	if err != nil {
 		return err
 	}
@@ -96,11 +97,11 @@ func (s *server) serveInstantQuery(writer http.ResponseWriter, request *http.Req
 	if query.Metric == nil {
 		return status.Errorf(status.InvalidArgument, "log queries are not supported as instant queries; use %s/query_range", lokiPrefix)
 	}
-	return s.serveMetricQuery(writer, request, querier.MetricRequest{Tenant: tenantID, Query: query, Steps: logql.Steps{Start: instant, End: instant}})
+	return s.serveMetricQuery(writer, request, metrics.Request{Tenant: tenantID, Query: query, Steps: logql.Steps{Start: instant, End: instant}})
 }
 
-func (s *server) serveMetricQuery(writer http.ResponseWriter, request *http.Request, metricRequest querier.MetricRequest) error {
-	result, err := s.Querier.QueryMetric(request.Context(), metricRequest)
+func (s *server) serveMetricQuery(writer http.ResponseWriter, request *http.Request, metricRequest metrics.Request) error {
+	result, err := s.Querier.Metrics.QueryMetric(request.Context(), metricRequest)
 	if err != nil {
 		return err
 	}

@@ -1,7 +1,10 @@
 package api
 
 import (
+	"ringlog/internal/query/logs"
+	"ringlog/internal/query/metrics"
 	"ringlog/internal/query/tail"
+	"ringlog/internal/query/wire"
 
 	"bytes"
 	"fmt"
@@ -13,7 +16,6 @@ import (
 
 	"ringlog/internal/logql"
 	"ringlog/internal/model"
-	"ringlog/internal/query/querier"
 )
 
 // Grafana parses a response in one pass, so the members of each object keep the order in which they are written here.
@@ -109,7 +111,7 @@ func (s *jsonStream) writeEncodingFlags(isCategorized bool) {
 	}
 }
 
-func (s *jsonStream) writeLogResult(result querier.LogResult, isCategorized bool) {
+func (s *jsonStream) writeLogResult(result logs.Result, isCategorized bool) {
 	s.writeRaw(`{"status":"success","data":{"resultType":"streams",`)
 	s.writeEncodingFlags(isCategorized)
 	s.writeRaw(`"result":`)
@@ -117,7 +119,7 @@ func (s *jsonStream) writeLogResult(result querier.LogResult, isCategorized bool
 	s.finishResult(result.Statistics, len(result.Entries))
 }
 
-func (s *jsonStream) writeMetricResult(result querier.MetricResult) {
+func (s *jsonStream) writeMetricResult(result metrics.Result) {
 	s.writeRaw(`{"status":"success","data":{"resultType":"` + string(result.Type) + `","result":`)
 	if result.Type == logql.ResultScalar {
 		s.writePoint(result.Series[0].Points[0])
@@ -160,7 +162,7 @@ func appendSeconds(dst []byte, nanoseconds int64) []byte {
 }
 
 // finishResult writes the stats member and closes the response.
-func (s *jsonStream) finishResult(statistics querier.Statistics, returnedCount int) {
+func (s *jsonStream) finishResult(statistics wire.Statistics, returnedCount int) {
 	seconds := max(statistics.ExecutionTime, time.Microsecond).Seconds()
 	s.buffer = fmt.Appendf(s.buffer, `,"stats":{"summary":{"bytesProcessedPerSecond":%.0f,"linesProcessedPerSecond":%.0f,`+
 		`"totalBytesProcessed":%d,"totalLinesProcessed":%d,"totalEntriesReturned":%d,"execTime":%.6f,"queueTime":%.6f},`+

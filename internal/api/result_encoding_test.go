@@ -8,7 +8,8 @@ import (
 
 	"ringlog/internal/logql"
 	"ringlog/internal/model"
-	"ringlog/internal/query/querier"
+	"ringlog/internal/query/logs"
+	"ringlog/internal/query/metrics"
 )
 
 // requireData compares the members of data that precede stats.
@@ -25,7 +26,7 @@ func requireData(t *testing.T, expected string, write func(*jsonStream)) {
 func newLabels(name, value string) model.Labels { return model.Labels{{Name: name, Value: value}} }
 
 func TestLogResultEncoding(t *testing.T) {
-	result := querier.LogResult{Entries: []logql.Entry{
+	result := logs.Result{Entries: []logql.Entry{
 		{Timestamp: 4, Line: "d", Stream: newLabels("app", "b")},
 		{Timestamp: 3, Line: "c", Stream: newLabels("app", "a"), Metadata: newLabels("id", "1"), Parsed: newLabels("n", "2")},
 		{Timestamp: 2, Line: "b", Stream: newLabels("app", "a"), Parsed: newLabels("id", "1")},
@@ -41,7 +42,7 @@ func TestLogResultEncoding(t *testing.T) {
 		`["2","b",{"parsed":{"id":"1"}}],["1","a",{"structuredMetadata":{"id":"1"}}]]},`+
 		`{"stream":{"app":"b"},"values":[["4","d",{}]]}]`,
 		func(stream *jsonStream) { stream.writeLogResult(result, true) })
-	requireData(t, `"resultType":"streams","result":[]`, func(stream *jsonStream) { stream.writeLogResult(querier.LogResult{}, false) })
+	requireData(t, `"resultType":"streams","result":[]`, func(stream *jsonStream) { stream.writeLogResult(logs.Result{}, false) })
 }
 
 func TestMetricResultEncoding(t *testing.T) {
@@ -60,6 +61,6 @@ func TestMetricResultEncoding(t *testing.T) {
 		`"resultType":"scalar","result":[-10.25,"0.1"]`:                         {Type: logql.ResultScalar, Series: []logql.Series{{Points: points[3:]}}},
 		`"resultType":"vector","result":[]`:                                     {Type: logql.ResultVector},
 	} {
-		requireData(t, expected, func(stream *jsonStream) { stream.writeMetricResult(querier.MetricResult{Result: result}) })
+		requireData(t, expected, func(stream *jsonStream) { stream.writeMetricResult(metrics.Result{Result: result}) })
 	}
 }

@@ -17,8 +17,8 @@ import (
 	"ringlog/internal/clock"
 	"ringlog/internal/memory"
 	"ringlog/internal/model"
+	"ringlog/internal/query"
 	"ringlog/internal/query/admission"
-	"ringlog/internal/query/querier"
 	"ringlog/internal/query/tail"
 	"ringlog/internal/receipt"
 	"ringlog/internal/ring"
@@ -67,7 +67,7 @@ type Config struct {
 	Membership  Membership
 	Tenants     *tenant.Store
 	Tails       *tail.Service
-	Querier     *querier.Querier
+	Querier     *query.Services
 	Distributor *distributor.Distributor
 	// Clock defaults to clock.System.
 	Clock        clock.Source

@@ -54,6 +54,9 @@ func Level0Key(partition model.PartitionID, id model.ID) string {
 	return formatLevel0Prefix(partition) + id.String()
 }
 
+// IsLevel0Key reports whether key is a result of Level0Key.
+func IsLevel0Key(key string) bool { return strings.HasPrefix(key, level0Prefix) }
+
 func formatLevel0Prefix(partition model.PartitionID) string {
 	return fmt.Sprintf("%s%d/", level0Prefix, partition)
 }

@@ -35,7 +35,7 @@ func (n *node) newCompactor(s *services) *compactor.Compactor {
 		ReadRetention: s.tenants.ReadRetention, ReadConfirmedTime: s.clock.ConfirmTime,
 		CompactionInterval: n.config.CompactionInterval, PublishInterval: cmp.Or(n.config.Policy.PublishAge, compactor.DefaultCompactionInterval),
 		DeletionDelay: max(n.config.DeletionDelay, time.Nanosecond), // 0 would select the default.
-		IsOwner:       s.isJobOwner, Cluster: s, NodeID: s.identity.ID, Logger: s.logger, Registerer: n.registry,
+		IsOwner:       s.isJobOwner, Cluster: s, CacheObject: s.cacheObject, NodeID: s.identity.ID, Logger: s.logger, Registerer: n.registry,
 	})
 }
 

@@ -18,7 +18,10 @@ import (
 	"ringlog/internal/clock"
 	"ringlog/internal/clock/peerclock"
 	"ringlog/internal/memory"
-	"ringlog/internal/query/querier"
+	"ringlog/internal/peer"
+	"ringlog/internal/query"
+	"ringlog/internal/query/diskcache"
+	"ringlog/internal/query/plan"
 	"ringlog/internal/query/tail"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/controller"
@@ -50,6 +53,7 @@ type services struct {
 	disk    *ingester.Disk // Nil without the ingester role.
 	server  *transport.Server
 	client  *transport.Client
+	peers   *peer.Nodes
 
 	rings       *membership.Service
 	peerClocks  *peerclock.Reader
@@ -57,7 +61,8 @@ type services struct {
 	catalog     *catalog.Catalog
 	compactor   *compactor.Compactor
 	distributor *distributor.Distributor
-	querier     *querier.Querier
+	diskCache   *diskcache.Cache // Nil if its directory cannot be created.
+	querier     *query.Services
 }
 
 // runServices starts the services, and runs them until ctx ends or one fails. The order matters: the disk's start
@@ -101,7 +106,7 @@ func (n *node) runServices(ctx context.Context) (err error) {
 	s.server.SetExclusiveMethod(nil)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.watchRegistration(ctx, n.stop) })
-	for _, run := range []func(context.Context) error{s.watchLocalFaults, s.waitUntilReady, s.rings.Run, s.clock.Run, s.compactor.Run, s.distributor.Run} {
+	for _, run := range []func(context.Context) error{s.watchLocalFaults, s.waitUntilReady, s.rings.Run, s.clock.Run, s.compactor.Run, s.distributor.Run, s.diskCache.Run} {
 		group.Go(func() error { return run(ctx) })
 	}
 	group.Go(func() error { return s.tenants.Run(ctx, s) })
@@ -116,7 +121,7 @@ func (n *node) runServices(ctx context.Context) (err error) {
 	n.setHandler(api.NewHandler(api.Config{
 		Access: access, Node: s, Rings: s.rings, Membership: s.rings, Tenants: s.tenants, Distributor: s.distributor, Querier: s.querier,
 		Tails:     tail.New(tail.Config{Querier: s.querier, MemoryBytes: splitMemoryLimit(n.config.MemoryLimit).tail, Registerer: n.registry}),
-		Scheduler: s.scheduler, Memory: s.memory, QueryTimeout: cmp.Or(n.config.QueryTimeout, querier.DefaultTimeout),
+		Scheduler: s.scheduler, Memory: s.memory, QueryTimeout: cmp.Or(n.config.QueryTimeout, plan.DefaultTimeout),
 		DefaultDeletionDelay: n.config.DeletionDelay, Clock: s.clock, Logger: s.logger, Registry: n.registry,
 	}))
 	return group.Wait()
@@ -163,6 +168,7 @@ func (n *node) openResources(ctx context.Context, s *services) (err error) {
 		return fmt.Errorf("--rpc-addr: %w", err)
 	}
 	s.client = transport.NewClient(transport.ClientConfig{ClusterID: s.cluster.GetRPCName(), Local: s.server, TLS: tlsConfig, Logger: s.logger, Registerer: n.registry})
+	s.peers = peer.NewNodes(s.client.IsHealthy)
 	return nil
 }
 
@@ -184,6 +190,7 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 	environment := catalog.NewSystemEnvironment()
 	environment.Now = s.clock.Now
 	s.catalog = catalog.New(catalog.Config{Environment: &environment, Bucket: s.bucket, CacheBytes: budgets.catalog})
+	s.diskCache = n.openDiskCache()
 	s.compactor = n.newCompactor(s)
 	s.registerCompactorHandlers()
 	transport.HandleTyped(s.server, probeBackMethod, s.serveProbeBack)
@@ -194,11 +201,6 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 		GetLimits: s.tenants.GetLimits, Clock: s.clock, MemoryBytes: budgets.distributor, Registerer: n.registry,
 		PartitionBytesPerSecond: cmp.Or(n.config.Controller.PartitionBytesPerSecond, controller.DefaultPartitionBytesPerSecond),
 	})
-	querierConfig := querier.Config{
-		NodeID: s.identity.ID, Server: s.server, Client: s.client, Rings: s.rings, Lister: replicas, Catalog: s.catalog,
-		Bucket: s.bucket.Sharded, Clock: s.clock, GetRetention: s.getRetention, Scheduler: s.scheduler, Memory: s.memory,
-		Timeout: n.config.QueryTimeout, MaxSeries: n.config.MaxQuerySeries, Logger: s.logger, Registerer: n.registry,
-	}
 	if s.disk != nil {
 		if s.ingester, err = ingester.New(ingester.Config{
 			NodeID: s.identity.ID, Disk: s.disk, Registration: registration, Server: s.server, Client: s.client,
@@ -208,10 +210,9 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 		}); err != nil {
 			return err
 		}
-		querierConfig.Records = s.ingester
 		s.registerIngesterHandlers()
 	}
-	s.querier = querier.New(querierConfig)
+	s.querier = n.newQuerier(s, replicas)
 	return nil
 }
 

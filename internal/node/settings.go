@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ringlog/internal/model"
-	"ringlog/internal/query/querier"
+	"ringlog/internal/query/labels"
 	"ringlog/internal/ring"
 	"ringlog/internal/status"
 	"ringlog/internal/tenant"
@@ -130,6 +130,6 @@ func (s *services) CheckAllNodesStarted(ctx context.Context) error {
 
 // HasData implements tenant.Cluster.
 func (s *services) HasData(ctx context.Context, tenantID string) (bool, error) {
-	names, err := s.querier.GetLabelNames(ctx, querier.StreamRequest{Tenant: tenantID, TimeRange: model.AllTime})
+	names, err := s.querier.Labels.GetLabelNames(ctx, labels.Request{Tenant: tenantID, TimeRange: model.AllTime})
 	return len(names) > 0, err
 }

@@ -21,6 +21,8 @@ type Request[Target comparable] struct {
 	Latency *Latency
 	// MinHedgeDelay is the least time after which an attempt is late, and SizeTime the further time that its size explains.
 	MinHedgeDelay, SizeTime time.Duration
+	// IsLate, if not nil, replaces those three fields, for a call that can be compared with concurrent ones.
+	IsLate func(elapsed time.Duration) bool
 	// IsRetryable reports whether another target might succeed after err.
 	IsRetryable func(err error) bool
 }
@@ -78,7 +80,8 @@ func Call[Target comparable, Result any](
 			if nextIndex < 0 || attemptContext.Err() != nil {
 				continue
 			}
-			isLate := time.Since(latest.start)>>(len(attempts)-1) >= hedgeDelay
+			elapsed := time.Since(latest.start) >> (len(attempts) - 1)
+			isLate := elapsed >= hedgeDelay || request.IsLate != nil && request.IsLate(elapsed)
 			if nextCondition < Unreachable && (table.GetCondition(target) == Unreachable || isLate && table.trySpendHedge(target)) {
 				startNext()
 			}

@@ -11,7 +11,10 @@ const diskBlockBytes = 4 << 10
 // interval is the offsets from start up to, but excluding, end.
 type interval struct{ start, end int64 }
 
-func (r Range) getInterval() interval { return interval{r.Offset, r.Offset + int64(len(r.Data))} }
+// GetEnd returns the offset after the last byte of r.
+func (r Range) GetEnd() int64 { return r.Offset + int64(len(r.Data)) }
+
+func (r Range) getInterval() interval { return interval{r.Offset, r.GetEnd()} }
 
 // rangeSet is sorted intervals that neither overlap nor touch.
 type rangeSet []interval

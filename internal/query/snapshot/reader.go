@@ -112,7 +112,7 @@ func (r *Reader) takeSnapshot(ctx context.Context, request Request) (*Snapshot, 
 	for _, object := range level0Objects {
 		if manifest == nil || !manifest.GetSourceIDs(object.Partition).Contains(object.ID) {
 			key := catalog.Level0Key(object.Partition, object.ID)
-			sources.Sections[key] = &Section{Key: key, Summary: object.Section}
+			sources.Sections[key] = &Section{Key: key, Summary: object.Section, Partition: object.Partition}
 			sources.level0Partitions[key] = object.Partition
 		}
 	}
@@ -140,7 +140,7 @@ func (r *Reader) addTenantObjects(ctx context.Context, request Request, sources 
 			if object := &objects[index]; len(object.MaxKey) == 0 || request.Keys.Overlaps(object.MinKey, object.MaxKey) {
 				key := object.Key()
 				sources.Sections[key] = &Section{
-					Key: key, Summary: object.Section, FirstKey: object.MinKey, LastKey: object.MaxKey, SortedRun: object.SortedRun,
+					Key: key, Summary: object.Section, FirstKey: object.MinKey, LastKey: object.MaxKey, SortedRun: object.SortedRun, Object: object,
 				}
 			}
 		}

@@ -13,6 +13,7 @@ package snapshot
 import (
 	"slices"
 
+	"ringlog/internal/catalog"
 	"ringlog/internal/model"
 	"ringlog/internal/quorum"
 	"ringlog/internal/ring"
@@ -27,6 +28,9 @@ type Section struct {
 	FirstKey, LastKey []byte `cbor:"-"`
 	// SortedRun is that of a tenant object, or 0.
 	SortedRun uint64 `cbor:"-"`
+	// Object is the manifest's entry. It is nil for a level-0 object, which has a Partition instead.
+	Object    *catalog.Object   `cbor:"-"`
+	Partition model.PartitionID `cbor:"-"`
 }
 
 // Snapshot is an immutable set of sources that covers every entry of a Request that was acknowledged before the query

@@ -6,24 +6,24 @@ import (
 	"slices"
 	"time"
 
-	"ringlog/internal/query/querier"
+	"ringlog/internal/query/logs"
 )
 
 // newVisitor returns the visitor of one read of the source. It enqueues each entry once, and waits at most maxClientWait
 // in all for the client.
-func (t *Tail) newVisitor(ctx context.Context) querier.FollowVisitor {
+func (t *Tail) newVisitor(ctx context.Context) Visitor {
 	remainingWait := maxClientWait
-	enqueue := func(entries []querier.StoredEntry, decision entryStatus) ([]querier.StoredEntry, error) {
+	enqueue := func(entries []logs.StoredEntry, decision entryStatus) ([]logs.StoredEntry, error) {
 		start := time.Now()
 		defer func() { remainingWait -= time.Since(start) }()
 		waitContext, cancel := context.WithTimeout(ctx, remainingWait)
 		defer cancel()
 		return t.enqueueEntries(waitContext, entries, decision)
 	}
-	return func(entries []querier.StoredEntry, isReread bool) error {
+	return func(entries []logs.StoredEntry, isReread bool) error {
 		undecided, err := enqueue(entries, entryIsUndecided)
 		if err == nil && len(undecided) > 0 && !isReread {
-			var originals []querier.StoredEntry
+			var originals []logs.StoredEntry
 			originals, undecided = t.findOriginals(ctx, undecided)
 			_, err = enqueue(originals, entryIsNew)
 		}
@@ -36,9 +36,9 @@ func (t *Tail) newVisitor(ctx context.Context) querier.FollowVisitor {
 
 // findOriginals decides entries that were not read before, but whose timestamps are older than the history. Each is
 // either late or resent, and the store knows which: a resent entry has a copy with an earlier Arrival.
-func (t *Tail) findOriginals(ctx context.Context, entries []querier.StoredEntry) (originals, undecided []querier.StoredEntry) {
+func (t *Tail) findOriginals(ctx context.Context, entries []logs.StoredEntry) (originals, undecided []logs.StoredEntry) {
 	// The entries of one push are close in time, so each search reads little.
-	pushes := map[int64][]querier.StoredEntry{}
+	pushes := map[int64][]logs.StoredEntry{}
 	for _, entry := range entries {
 		pushes[entry.Arrival] = append(pushes[entry.Arrival], entry)
 	}
@@ -62,8 +62,8 @@ func (t *Tail) findOriginals(ctx context.Context, entries []querier.StoredEntry)
 // enqueueEntries queues the entries that are new. Once waitContext has ended, it drops those that do not fit. The entries
 // that the history cannot decide get the status decision; if that is entryIsUndecided, it returns them.
 func (t *Tail) enqueueEntries(
-	waitContext context.Context, entries []querier.StoredEntry, decision entryStatus,
-) (undecided []querier.StoredEntry, _ error) {
+	waitContext context.Context, entries []logs.StoredEntry, decision entryStatus,
+) (undecided []logs.StoredEntry, _ error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, entry := range entries {

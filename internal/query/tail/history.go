@@ -6,7 +6,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"ringlog/internal/model"
-	"ringlog/internal/query/querier"
+	"ringlog/internal/query/logs"
 )
 
 const (
@@ -56,7 +56,7 @@ type history struct {
 	backlog []uint64
 }
 
-func newHistory(backlog []querier.StoredEntry) *history {
+func newHistory(backlog []logs.StoredEntry) *history {
 	created := &history{evicted: newTimeRanges()}
 	for _, entry := range backlog {
 		created.backlog = append(created.backlog, entry.HashIdentity())
@@ -71,7 +71,7 @@ type entryID struct {
 	timestamp              int64
 }
 
-func computeEntryID(entry querier.StoredEntry) entryID {
+func computeEntryID(entry logs.StoredEntry) entryID {
 	return entryID{xxh3.Hash(entry.Key) % streamBucketCount, entry.HashIdentity(), entry.Timestamp}
 }
 

@@ -9,7 +9,7 @@ import (
 
 	"ringlog/internal/logql"
 	"ringlog/internal/model"
-	"ringlog/internal/query/querier"
+	"ringlog/internal/query/logs"
 	"ringlog/internal/status"
 	"ringlog/internal/wait"
 )
@@ -118,7 +118,7 @@ func (q *queue) addEntry(entry logql.Entry, arrival int64) {
 	q.entryBytes += estimateEntryBytes(&entry)
 }
 
-func (q *queue) addDropped(entry querier.StoredEntry) error {
+func (q *queue) addDropped(entry logs.StoredEntry) error {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.droppedBytes >= maxDroppedBytes {

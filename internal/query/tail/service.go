@@ -1,4 +1,4 @@
-// Package tail turns the entries of a querier.Follower, which may repeat, into the messages of a live tail: each entry
+// Package tail turns the entries of a Follower, which may repeat, into the messages of a live tail: each entry
 // is sent at most once, and one that is not sent is reported as dropped. The memory of a tail is bounded, however
 // slowly its client reads.
 package tail
@@ -14,7 +14,8 @@ import (
 
 	"ringlog/internal/logql"
 	"ringlog/internal/model"
-	"ringlog/internal/query/querier"
+	"ringlog/internal/query"
+	"ringlog/internal/query/logs"
 	"ringlog/internal/status"
 )
 
@@ -29,7 +30,7 @@ const (
 
 // Config configures a Service.
 type Config struct {
-	Querier *querier.Querier
+	Querier *query.Services
 	// MemoryBytes determines how many tails the node serves at once, which is at least 2 * MaxTailsPerTenant.
 	MemoryBytes int64
 	Registerer  prometheus.Registerer
@@ -37,7 +38,7 @@ type Config struct {
 
 // Service opens the tails of one node. It is safe for concurrent use.
 type Service struct {
-	querier                     *querier.Querier
+	querier                     *query.Services
 	maxTailCount                int
 	openTails                   prometheus.Gauge
 	sentEntries, droppedEntries prometheus.Counter
@@ -95,15 +96,15 @@ func (s *Service) Open(ctx context.Context, request Request) (*Tail, error) {
 	return s.newTail(request, backlog, follower), nil
 }
 
-func (s *Service) startFollower(ctx context.Context, request Request) ([]querier.StoredEntry, *querier.Follower, error) {
-	search := querier.LogRequest{
+func (s *Service) startFollower(ctx context.Context, request Request) ([]logs.StoredEntry, *Follower, error) {
+	search := logs.Request{
 		Tenant: request.Tenant, Query: request.Query, TimeRange: model.TimeRange{Min: request.Start, Max: math.MaxInt64},
-		Direction: querier.Backward, Limit: request.Limit,
+		Direction: logs.Backward, Limit: request.Limit,
 	}
 	if request.ResumeFrom <= 0 {
-		return s.querier.Follow(ctx, search)
+		return Follow(ctx, s.querier, search)
 	}
-	follower, err := s.querier.Resume(search, request.ResumeFrom)
+	follower, err := Resume(s.querier, search, request.ResumeFrom)
 	return nil, follower, err
 }
 

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"ringlog/internal/logql"
-	"ringlog/internal/query/querier"
+	"ringlog/internal/query/logs"
 	"ringlog/internal/recovery"
 	"ringlog/internal/status"
 	"ringlog/internal/wait"
@@ -24,11 +24,11 @@ const (
 
 var errTooSlow = status.Errorf(status.Timeout, "the tail cannot keep up; narrow the query")
 
-// source is implemented by *querier.Follower.
+// source is implemented by *Follower.
 type source interface {
-	ReadRecords(ctx context.Context, visit querier.FollowVisitor) error
-	ReadObjects(ctx context.Context, visit querier.FollowVisitor) error
-	FindFirstCopies(ctx context.Context, entries []querier.StoredEntry) ([]querier.StoredEntry, error)
+	ReadRecords(ctx context.Context, visit Visitor) error
+	ReadObjects(ctx context.Context, visit Visitor) error
+	FindFirstCopies(ctx context.Context, entries []logs.StoredEntry) ([]logs.StoredEntry, error)
 	GetPosition() int64
 }
 
@@ -37,7 +37,7 @@ type Tail struct {
 	service     *Service
 	tenant      string
 	source      source
-	backlog     []querier.StoredEntry
+	backlog     []logs.StoredEntry
 	queue       *queue
 	isResumable bool
 
@@ -47,7 +47,7 @@ type Tail struct {
 	processor *logql.Processor
 }
 
-func (s *Service) newTail(request Request, backlog []querier.StoredEntry, entries source) *Tail {
+func (s *Service) newTail(request Request, backlog []logs.StoredEntry, entries source) *Tail {
 	return &Tail{
 		service: s, tenant: request.Tenant, source: entries, backlog: backlog, queue: newQueue(request.Delay),
 		history: newHistory(backlog), processor: request.Query.Log.NewProcessor(), isResumable: request.IsResumable,
@@ -92,7 +92,7 @@ func (t *Tail) finishRead() {
 }
 
 // pollSource calls read once in each pollInterval, and enqueues what it visits. It retries after temporary errors.
-func (t *Tail) pollSource(ctx context.Context, read func(context.Context, querier.FollowVisitor) error) error {
+func (t *Tail) pollSource(ctx context.Context, read func(context.Context, Visitor) error) error {
 	for lastSuccess := time.Now(); ; {
 		if !wait.Sleep(ctx, pollInterval) {
 			return context.Cause(ctx)

@@ -12,7 +12,7 @@ import (
 
 	"ringlog/internal/logql"
 	"ringlog/internal/model"
-	"ringlog/internal/query/querier"
+	"ringlog/internal/query/logs"
 	"ringlog/internal/status"
 )
 
@@ -21,29 +21,29 @@ const historyCapacity = maxGenerations * generationSize
 var testKey = model.AppendStreamKey(nil, model.Labels{{Name: "app", Value: "a"}})
 
 // newEntries returns entries with the timestamps from first on.
-func newEntries(first, count int) []querier.StoredEntry {
-	entries := make([]querier.StoredEntry, count)
+func newEntries(first, count int) []logs.StoredEntry {
+	entries := make([]logs.StoredEntry, count)
 	for index := range entries {
-		entries[index] = querier.StoredEntry{Key: testKey, Entry: &model.Entry{Timestamp: int64(first + index), Line: []byte("line")}}
+		entries[index] = logs.StoredEntry{Key: testKey, Entry: &model.Entry{Timestamp: int64(first + index), Line: []byte("line")}}
 	}
 	return entries
 }
 
 // fakeSource takes its records from readRecords, and has no objects.
 type fakeSource struct {
-	readRecords func() ([]querier.StoredEntry, error)
+	readRecords func() ([]logs.StoredEntry, error)
 }
 
-func (s fakeSource) ReadRecords(_ context.Context, visit querier.FollowVisitor) error {
+func (s fakeSource) ReadRecords(_ context.Context, visit Visitor) error {
 	entries, err := s.readRecords()
 	return cmp.Or(visit(entries, false), err)
 }
 
 func (fakeSource) GetPosition() int64 { return 0 }
 
-func (fakeSource) ReadObjects(context.Context, querier.FollowVisitor) error { return nil }
+func (fakeSource) ReadObjects(context.Context, Visitor) error { return nil }
 
-func (fakeSource) FindFirstCopies(context.Context, []querier.StoredEntry) ([]querier.StoredEntry, error) {
+func (fakeSource) FindFirstCopies(context.Context, []logs.StoredEntry) ([]logs.StoredEntry, error) {
 	return nil, nil
 }
 
@@ -62,7 +62,7 @@ func TestNoEntryIsSentTwiceOrOmittedSilently(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const entryCount, batchSize = 2 * historyCapacity, generationSize
 		random, readCount := rand.New(rand.NewPCG(1, 2)), 0
-		source := fakeSource{func() ([]querier.StoredEntry, error) {
+		source := fakeSource{func() ([]logs.StoredEntry, error) {
 			if readCount == entryCount {
 				return nil, nil
 			}
@@ -104,7 +104,7 @@ func TestNoEntryIsSentTwiceOrOmittedSilently(t *testing.T) {
 func TestTailEndsWhenTheReportsOfDropsOverflow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		readCount := 0
-		source := fakeSource{func() ([]querier.StoredEntry, error) {
+		source := fakeSource{func() ([]logs.StoredEntry, error) {
 			readCount += 50_000
 			return newEntries(readCount, 50_000), nil
 		}}
@@ -130,7 +130,7 @@ func TestTailOutlastsOnlyShortFailures(t *testing.T) {
 	for outage, expected := range map[time.Duration]error{failureTimeout / 2: context.DeadlineExceeded, 2 * failureTimeout: unavailable} {
 		synctest.Test(t, func(t *testing.T) {
 			recovery := time.Now().Add(outage)
-			source := fakeSource{func() ([]querier.StoredEntry, error) {
+			source := fakeSource{func() ([]logs.StoredEntry, error) {
 				if time.Now().Before(recovery) {
 					return nil, unavailable
 				}
@@ -157,7 +157,7 @@ func TestHistoryTellsApartWhatTheStoreDoes(t *testing.T) {
 		{model.Entry{Line: []byte("a")}, entryIsNew},
 		{model.Entry{Metadata: []byte("a")}, entryIsNew},
 	} {
-		id := computeEntryID(querier.StoredEntry{Key: testKey, Entry: &testCase.entry})
+		id := computeEntryID(logs.StoredEntry{Key: testKey, Entry: &testCase.entry})
 		if actual := known.getStatus(id); actual != testCase.expected {
 			t.Errorf("case %d: expected %d, actual %d", index, testCase.expected, actual)
 		}
@@ -185,21 +185,21 @@ func TestFewTenantsCannotTakeAllTails(t *testing.T) {
 // storedSource is a fakeSource whose store has entries.
 type storedSource struct {
 	fakeSource
-	stored []querier.StoredEntry
+	stored []logs.StoredEntry
 }
 
-func (s storedSource) FindFirstCopies(context.Context, []querier.StoredEntry) ([]querier.StoredEntry, error) {
+func (s storedSource) FindFirstCopies(context.Context, []logs.StoredEntry) ([]logs.StoredEntry, error) {
 	return s.stored, nil
 }
 
 func TestLateEntriesAreSentAndResentOnesAreNotReported(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		first := newEntries(0, 2*historyCapacity)
-		late := querier.StoredEntry{Key: testKey, Entry: &model.Entry{Timestamp: 5, Line: []byte("late"), Arrival: 1}}
-		resent := querier.StoredEntry{Key: testKey, Entry: &model.Entry{Timestamp: 6, Line: []byte("line"), Arrival: 1}}
-		reads := [][]querier.StoredEntry{first, {late, resent}}
-		source := storedSource{stored: []querier.StoredEntry{first[5], late, first[6]}}
-		source.readRecords = func() (entries []querier.StoredEntry, _ error) {
+		late := logs.StoredEntry{Key: testKey, Entry: &model.Entry{Timestamp: 5, Line: []byte("late"), Arrival: 1}}
+		resent := logs.StoredEntry{Key: testKey, Entry: &model.Entry{Timestamp: 6, Line: []byte("line"), Arrival: 1}}
+		reads := [][]logs.StoredEntry{first, {late, resent}}
+		source := storedSource{stored: []logs.StoredEntry{first[5], late, first[6]}}
+		source.readRecords = func() (entries []logs.StoredEntry, _ error) {
 			if len(reads) > 0 {
 				entries = reads[0]
 				reads = reads[1:]

@@ -1,0 +1,11 @@
+package labels
+
+import (
+	"testing"
+
+	"ringlog/internal/query/wire/wiretest"
+)
+
+func TestMessageEncodings(t *testing.T) {
+	wiretest.RequireGoldenMessages(t, collectProcedure)
+}

@@ -1,0 +1,151 @@
+// Package logs answers log queries: the first entries of a selector and a pipeline, over all streams.
+//
+// The result is a set, so the sources may be scanned in any order, anywhere and more than once. The coordinator's part is in
+// search.go, and the workers' in scan.go. Both keep their first entries in a collector, which removes copies.
+package logs
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"ringlog/internal/logql"
+	"ringlog/internal/memory"
+	"ringlog/internal/model"
+	"ringlog/internal/query/plan"
+	"ringlog/internal/query/wire"
+	"ringlog/internal/query/worker"
+	"ringlog/internal/status"
+)
+
+// MaxLimit is the largest Request.Limit.
+const MaxLimit = 50_000
+
+// The values of plan.Request.Kind.
+const (
+	logKind  = "log"
+	tailKind = "tail"
+)
+
+// Request asks for the first Limit entries, in Direction, over all streams.
+type Request struct {
+	Tenant string
+	// Query must be a log query.
+	Query *logql.Query
+	// TimeRange is inclusive: the HTTP range start <= t < end is {start, end - 1}.
+	TimeRange model.TimeRange
+	Direction Direction
+	Limit     int
+	// Skip omits the first entries of the result order. It may exceed MaxLimit only by the number of entries that have the
+	// first timestamp of TimeRange in Direction.
+	Skip int
+	// Interval, if positive, omits each entry that is closer than Interval to the last one returned.
+	Interval time.Duration
+}
+
+// Result is the answer to a Request.
+type Result struct {
+	// Entries is in the request's direction, over all streams.
+	Entries    []logql.Entry
+	Statistics wire.Statistics
+}
+
+// Service coordinates log queries. It is safe for concurrent use.
+type Service struct {
+	coordinator *plan.Coordinator
+	// PhaseDivisor shrinks phases and quotas, so that tests reach many phases with little data. No result depends on it.
+	PhaseDivisor float64
+}
+
+// NewService returns a service whose queries run on coordinator.
+func NewService(coordinator *plan.Coordinator) *Service {
+	return &Service{coordinator: coordinator, PhaseDivisor: 1}
+}
+
+// RegisterProcedures makes w run the tasks of log queries.
+func RegisterProcedures(w *worker.Worker) {
+	worker.Handle(w, collectProcedure, collectEntries)
+	worker.Handle(w, reduceProcedure, reduceRecords)
+	worker.Handle(w, windowProcedure, readWindow)
+	worker.Handle(w, readProcedure, readPage)
+}
+
+// QueryLogs returns the first entries of a log query.
+func (s *Service) QueryLogs(ctx context.Context, request Request) (result Result, err error) {
+	result.Statistics, err = s.runQuery(ctx, logKind, &request, func(ctx context.Context, running *logQuery, scope wire.Cell) error {
+		found, err := running.findEntries(ctx, scope, &request)
+		if err != nil || len(found) == 0 {
+			return err
+		}
+		return running.query.RunWithCPU(ctx, func(checkpoint func() error) (err error) {
+			result.Entries, err = running.materializeEntries(request.Query.Log, found, checkpoint)
+			return err
+		})
+	})
+	return result, err
+}
+
+// FindStored is QueryLogs for a live tail, which needs the entries as they are stored.
+func (s *Service) FindStored(ctx context.Context, request Request) ([]StoredEntry, error) {
+	var found []*candidate
+	_, err := s.runQuery(ctx, tailKind, &request, func(ctx context.Context, running *logQuery, scope wire.Cell) (err error) {
+		found, err = running.findEntries(ctx, scope, &request)
+		return err
+	})
+	return convertCandidates(found), err
+}
+
+// FindFirstCopies returns, for each of entries, which request's query keeps, its stored copy with the earliest Arrival.
+func (s *Service) FindFirstCopies(ctx context.Context, request Request, entries []StoredEntry) ([]StoredEntry, error) {
+	request.TimeRange = model.EmptyTimeRange
+	for _, entry := range entries {
+		request.TimeRange = request.TimeRange.Union(model.TimeRange{Min: entry.Timestamp, Max: entry.Timestamp})
+	}
+	var found []*candidate
+	_, err := s.runQuery(ctx, tailKind, &request, func(ctx context.Context, running *logQuery, scope wire.Cell) (err error) {
+		found, err = running.findFirstCopies(ctx, scope, entries)
+		return err
+	})
+	return convertCandidates(found), err
+}
+
+func (s *Service) runQuery(
+	ctx context.Context, kind string, request *Request, execute func(context.Context, *logQuery, wire.Cell) error,
+) (wire.Statistics, error) {
+	if err := request.Validate(); err != nil {
+		return wire.Statistics{}, err
+	}
+	return s.coordinator.Run(ctx, request.describe(kind), func(ctx context.Context, query *plan.Query) error {
+		scope := s.getScope(request)
+		sources, err := query.TrackSources(ctx, scope)
+		if err != nil {
+			return err
+		}
+		return execute(ctx, &logQuery{service: s, query: query, text: request.Query.String(), direction: request.Direction, sources: sources}, scope)
+	})
+}
+
+func (s *Service) getScope(request *Request) wire.Cell {
+	return s.coordinator.GetScope(request.Tenant, request.Query.Log.Selector(), request.TimeRange)
+}
+
+func (r *Request) describe(kind string) plan.Request {
+	return plan.Request{Kind: kind, Tenant: r.Tenant, ResultClass: memory.LogResult}
+}
+
+// Validate returns an error with the code status.InvalidArgument if r is not a valid request.
+func (r *Request) Validate() error {
+	switch {
+	case r.Query.Log == nil:
+		return status.Errorf(status.InvalidArgument, "expected a log query, but this is a metric query")
+	case r.Limit < 1 || r.Limit > MaxLimit:
+		return status.Errorf(status.InvalidArgument, "limit is %d; it must be from 1 to %d", r.Limit, MaxLimit)
+	case r.Skip < 0 || r.Skip > math.MaxInt-MaxLimit:
+		return status.Errorf(status.InvalidArgument, "skip is %d, which is out of range", r.Skip)
+	case r.Interval < 0:
+		return status.Errorf(status.InvalidArgument, "interval is %s; it must not be negative", r.Interval)
+	case r.Skip > 0 && r.Interval > 0:
+		return status.Errorf(status.InvalidArgument, "skip and interval cannot be combined")
+	}
+	return nil
+}

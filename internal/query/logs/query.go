@@ -1,0 +1,138 @@
+package logs
+
+import (
+	"context"
+	"time"
+
+	"ringlog/internal/logql"
+	"ringlog/internal/model"
+	"ringlog/internal/query/plan"
+	"ringlog/internal/query/snapshot"
+	"ringlog/internal/query/wire"
+	"ringlog/internal/status"
+)
+
+const (
+	// intervalPageEntries is the least number of entries that a query with an interval reads at a time.
+	intervalPageEntries = 5000
+	// maxCollectedSkip is the number of skipped entries that are cheaper to collect than to count by a merge.
+	maxCollectedSkip = 16
+)
+
+// logQuery finds the entries of one log query. Its methods return them in direction.
+type logQuery struct {
+	service   *Service
+	query     *plan.Query
+	text      string
+	direction Direction
+	sources   *snapshot.Tracker
+	// retainedBytes is the memory of the entries that earlier searches found.
+	retainedBytes int64
+}
+
+func (l *logQuery) findEntries(ctx context.Context, scope wire.Cell, request *Request) ([]*candidate, error) {
+	if request.Interval > 0 {
+		return l.findSpaced(ctx, scope, request.Limit, request.Interval)
+	}
+	return l.findAfter(ctx, scope, request.Skip, request.Limit)
+}
+
+// materializeEntries runs the pipeline on the candidates, and releases each as it goes.
+func (l *logQuery) materializeEntries(pipeline *logql.Pipeline, candidates []*candidate, checkpoint func() error) ([]logql.Entry, error) {
+	processor, entries := pipeline.NewProcessor(), make([]logql.Entry, len(candidates))
+	var size int64
+	for index, found := range candidates {
+		processor.SetStream(found.Key)
+		entries[index] = processor.Materialize(found.getEntry())
+		candidates[index] = nil
+		size += int64(len(entries[index].Line))
+		for _, label := range entries[index].Parsed {
+			size += int64(len(label.Name) + len(label.Value))
+		}
+		if err := l.query.ReserveResult(size); err != nil {
+			return nil, err
+		}
+		if err := checkpoint(); err != nil {
+			return nil, err
+		}
+	}
+	return entries, nil
+}
+
+func (l *logQuery) retain(candidates ...*candidate) error {
+	l.retainedBytes += sumSizes(candidates...)
+	return l.query.ReserveResult(l.retainedBytes)
+}
+
+// advance returns the part of bounds that is at least distance, which is positive, past timestamp.
+func (l *logQuery) advance(bounds wire.Cell, timestamp, distance int64) wire.Cell {
+	switch timeRange := &bounds.TimeRange; {
+	case l.direction == Backward && uint64(timestamp-timeRange.Min) >= uint64(distance):
+		timeRange.Max = timestamp - distance
+	case l.direction == Forward && uint64(timeRange.Max-timestamp) >= uint64(distance):
+		timeRange.Min = timestamp + distance
+	default:
+		*timeRange = model.EmptyTimeRange
+	}
+	return bounds
+}
+
+// findAfter returns up to limit entries that follow the first skip.
+func (l *logQuery) findAfter(ctx context.Context, bounds wire.Cell, skip, limit int) ([]*candidate, error) {
+	var ties windowResult
+	if skip > maxCollectedSkip && !bounds.TimeRange.IsEmpty() {
+		timestamp := l.direction.getFirstTimestamp(bounds.TimeRange)
+		var err error
+		ties, err = l.readTieWindow(ctx, wire.Cell{Keys: bounds.Keys, TimeRange: model.TimeRange{Min: timestamp, Max: timestamp}}, skip, limit)
+		if err != nil || len(ties.Candidates) == limit {
+			return ties.Candidates, err
+		}
+		if skip = max(skip-ties.MatchCount, 0); skip > MaxLimit {
+			return nil, status.Errorf(status.InvalidArgument,
+				"skip exceeds the %d entries at the first timestamp of the range by more than %d", ties.MatchCount, MaxLimit)
+		}
+		bounds = l.advance(bounds, timestamp, 1)
+	}
+	rest, err := l.findFirst(ctx, bounds, skip+limit-len(ties.Candidates))
+	return append(ties.Candidates, rest[min(skip, len(rest)):]...), err
+}
+
+// findSpaced returns up to limit entries, each the first that is at least interval past the previous one.
+func (l *logQuery) findSpaced(ctx context.Context, bounds wire.Cell, limit int, interval time.Duration) ([]*candidate, error) {
+	var found []*candidate
+	for pageLimit := limit; len(found) < limit; {
+		page, err := l.findFirst(ctx, bounds, pageLimit)
+		if err != nil {
+			return nil, err
+		}
+		previousCount := len(found)
+		for _, next := range page {
+			if len(found) < limit && bounds.TimeRange.Contains(next.Entry.Timestamp) {
+				found, bounds = append(found, next), l.advance(bounds, next.Entry.Timestamp, int64(interval))
+			}
+		}
+		if err := l.retain(found[previousCount:]...); err != nil || len(page) < pageLimit {
+			return found, err
+		}
+		// If a whole page lay within one interval, seeking to each entry reads less than paging through all of them.
+		if pageLimit > 1 && len(found) == previousCount+1 {
+			pageLimit = 1
+		} else if pageLimit > 1 {
+			pageLimit = max(limit, intervalPageEntries)
+		}
+	}
+	return found, nil
+}
+
+// findFirst returns the first limit entries of bounds.
+func (l *logQuery) findFirst(ctx context.Context, bounds wire.Cell, limit int) ([]*candidate, error) {
+	collected, err := l.collectFirst(ctx, scanParameters{Query: l.text, Cell: bounds, Direction: l.direction, Limit: limit})
+	if err != nil {
+		return nil, err
+	}
+	if l.direction == Backward && collected.FirstDiscarded != nil {
+		defer func(retainedBytes int64) { l.retainedBytes = retainedBytes }(l.retainedBytes)
+		return l.resolveTies(ctx, collected)
+	}
+	return collected.Candidates[:min(limit, len(collected.Candidates))], nil
+}

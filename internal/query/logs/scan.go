@@ -1,0 +1,259 @@
+package logs
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"ringlog/internal/block"
+	"ringlog/internal/logql"
+	"ringlog/internal/model"
+	"ringlog/internal/query/wire"
+	"ringlog/internal/query/worker"
+)
+
+const (
+	// A scan reads its input in chunks, so that it fetches little past its last entry and still makes few round trips. The
+	// first has chunkBytesPerEntry uncompressed bytes for each entry of the limit, and each is chunkGrowth times the previous.
+	chunkBytesPerEntry = 32 << 10
+	chunkGrowth        = 8
+)
+
+const collectProcedure wire.Procedure[scanParameters, collection] = 420
+
+// scanParameters asks for the first Limit entries of Cell that pass the log query Query.
+type scanParameters struct {
+	Query     string    `cbor:"1,keyasint"`
+	Cell      wire.Cell `cbor:"2,keyasint"`
+	Direction Direction `cbor:"3,keyasint"`
+	Limit     int       `cbor:"4,keyasint"`
+	// Cutoff is that of the coordinator's collector.
+	Cutoff *position `cbor:"5,keyasint,omitempty"`
+	// Identities, unless it is empty, is sorted and selects only the entries whose StoredEntry.HashIdentity it has.
+	Identities []uint64 `cbor:"6,keyasint,omitempty"`
+}
+
+// entryScan scans the sources of one task into a collector, which removes the duplicates.
+type entryScan struct {
+	task    *worker.Task
+	options block.ScanOptions
+	// processor is nil if options select exactly the entries that the pipeline keeps.
+	processor  *logql.Processor
+	collector  collector
+	identities []uint64
+
+	// The other fields are scratch buffers.
+	keep       []bool
+	timestamps []int64
+}
+
+// scanUnit is a block or, if ref.Info is nil, a record.
+type scanUnit struct {
+	start       position
+	rawBytes    int64
+	ref         block.Ref
+	recordIndex int
+}
+
+func newEntryScan(task *worker.Task, parameters *scanParameters) (*entryScan, error) {
+	query, err := logql.Parse(parameters.Query)
+	if err != nil {
+		return nil, err
+	}
+	s := &entryScan{
+		task: task, options: parameters.Cell.NewScanOptions(query.Log.Selector()), identities: parameters.Identities,
+		collector: newCollector(parameters),
+	}
+	if query.Log.HasLineFilter() {
+		s.options.LineFilter = query.Log.NewLineFilter()
+	}
+	if name, filter := query.Log.NewParsedLabelFilter(); filter != nil {
+		s.options.ParsedLabel, s.options.ParsedLabelFilter = name, filter
+	}
+	if !query.Log.WithoutDecidedFilters().KeepsAllEntries() {
+		s.processor = query.Log.NewProcessor()
+	}
+	return s, nil
+}
+
+// collectEntries scans records and blocks in the order of their starts, until the others are past the cutoff.
+func collectEntries(ctx context.Context, task *worker.Task, parameters *scanParameters) (collection, error) {
+	s, err := newEntryScan(task, parameters)
+	if err != nil {
+		return collection{}, err
+	}
+	s.collector.maxBytes = task.GetGuaranteedResultBytes()
+	units, err := s.listUnits(ctx)
+	slices.SortFunc(units, func(a, b scanUnit) int { return parameters.Direction.comparePositions(a.start, b.start) })
+	for chunkBytes := int64(parameters.Limit) * chunkBytesPerEntry; err == nil && len(units) > 0 && s.collector.admits(units[0].start); chunkBytes *= chunkGrowth {
+		count := countUnits(units, chunkBytes)
+		err = s.scanUnits(ctx, units[:count])
+		units = units[count:]
+	}
+	return s.collector.collection, err
+}
+
+// listUnits returns the task's records, and then the selected blocks of its sections, in the order of the request.
+func (s *entryScan) listUnits(ctx context.Context) ([]scanUnit, error) {
+	s.options.TimeRange = s.collector.narrow(s.options.TimeRange)
+	sections, err := s.task.SelectBlocks(ctx, s.options)
+	direction := s.collector.direction
+	var units []scanUnit
+	for index := range s.task.Records {
+		record := &s.task.Records[index]
+		if timeRange := record.TimeRange.Intersect(s.options.TimeRange); !timeRange.IsEmpty() {
+			units = append(units, scanUnit{start: direction.getBestPosition(timeRange, nil, nil), rawBytes: record.RawBytes, recordIndex: index})
+		}
+	}
+	for _, ref := range slices.Concat(sections...) {
+		start := direction.getBestPosition(ref.Info.TimeRange.Intersect(s.options.TimeRange), ref.Info.FirstKey, ref.Info.LastKey)
+		units = append(units, scanUnit{start: start, rawBytes: ref.Info.RawBytes, ref: ref})
+	}
+	return units, err
+}
+
+// countUnits returns the number of leading units that reach rawBytes, which is positive.
+func countUnits(units []scanUnit, rawBytes int64) (count int) {
+	for ; count < len(units) && rawBytes > 0; count++ {
+		rawBytes -= units[count].rawBytes
+	}
+	return count
+}
+
+// areMostBlocksEmpty reports whether the heads of the blocks among units should be fetched without the rest. Where many small
+// streams share blocks, a block spans far more time than a short timeRange, and probably has no entry in it.
+func areMostBlocksEmpty(units []scanUnit, timeRange model.TimeRange) bool {
+	const minBlocksPerMatch = 4
+	getDuration := func(r model.TimeRange) float64 { return max(float64(r.Max)-float64(r.Min), 0) + 1 }
+	var blockCount, expectedMatches float64
+	for _, unit := range units {
+		if info := unit.ref.Info; info != nil {
+			blockCount++
+			expectedMatches += min(float64(info.EntryCount)*getDuration(info.TimeRange.Intersect(timeRange))/getDuration(info.TimeRange), 1)
+		}
+	}
+	return blockCount >= minBlocksPerMatch*max(expectedMatches, 1)
+}
+
+var errPastCutoff = errors.New("the remaining blocks are past the cutoff")
+
+// scanUnits adds the entries of units to the collector, and compacts it. If it has a cutoff, units must be in result order.
+func (s *entryScan) scanUnits(ctx context.Context, units []scanUnit) error {
+	s.options.TimeRange = s.collector.narrow(s.options.TimeRange)
+	options := s.options
+	if areMostBlocksEmpty(units, options.TimeRange) {
+		options.SkipLines, options.SkipMetadata, options.SkipIdentity = true, true, true
+	}
+	scanner := block.NewScanner(options)
+	defer func() {
+		s.task.AddScanStats(scanner.Stats())
+		scanner.Close()
+		s.collector.compact()
+	}()
+	var refs []block.Ref
+	var starts []position
+	for _, unit := range units {
+		if !s.collector.admits(unit.start) {
+			break
+		}
+		if unit.ref.Info != nil {
+			refs = append(refs, unit.ref)
+			starts = append(starts, unit.start)
+		} else if err := s.task.VisitRecord(ctx, unit.recordIndex, func(record []byte) error {
+			return scanner.ScanRecord(record, func(rows *block.Rows) error { return s.collectRows(ctx, rows) })
+		}); err != nil {
+			return err
+		}
+	}
+	err := scanner.ScanBlocks(refs, s.task.NewFetchFunc(ctx), func(rows *block.Rows) error {
+		if err := s.collectRows(ctx, rows); err != nil || rows.Block+1 == len(refs) || s.collector.admits(starts[rows.Block+1]) {
+			return err
+		}
+		return errPastCutoff
+	})
+	if errors.Is(err, errPastCutoff) {
+		return nil
+	}
+	return err
+}
+
+func (s *entryScan) collectRows(ctx context.Context, rows *block.Rows) error {
+	if s.keepFirstRows(rows); len(rows.Spans) == 0 {
+		return nil
+	}
+	if err := rows.Load(block.PartLines | block.PartMetadata | block.PartIdentity); err != nil {
+		return err
+	}
+	for _, span := range rows.Spans {
+		if err := s.collectSpan(ctx, rows, span); err != nil {
+			return err
+		}
+	}
+	return s.task.ReserveResult(s.collector.size)
+}
+
+// keepFirstRows deselects the rows that their timestamps exclude from the result, so that their lines are not rebuilt.
+func (s *entryScan) keepFirstRows(rows *block.Rows) {
+	direction, admitted := s.collector.direction, s.collector.narrow(s.options.TimeRange)
+	s.timestamps = s.timestamps[:0]
+	for _, span := range rows.Spans {
+		for _, timestamp := range rows.Timestamps[span.From:span.To] {
+			if admitted.Contains(timestamp) {
+				s.timestamps = append(s.timestamps, timestamp)
+			}
+		}
+	}
+	// The rows of one block are distinct entries.
+	if s.processor == nil && len(s.identities) == 0 && len(s.timestamps) > s.collector.Limit {
+		slices.SortFunc(s.timestamps, func(a, b int64) int { return direction.orient(cmp.Compare(a, b)) })
+		admitted = direction.truncate(admitted, s.timestamps[s.collector.Limit-1])
+	}
+	if admitted != s.options.TimeRange {
+		s.keep = s.keep[:0]
+		for _, timestamp := range rows.Timestamps {
+			s.keep = append(s.keep, admitted.Contains(timestamp))
+		}
+		rows.KeepRows(s.keep)
+	}
+}
+
+// collectSpan visits the rows of span in result order.
+func (s *entryScan) collectSpan(ctx context.Context, rows *block.Rows, span block.Span) error {
+	key := rows.GetKey(span.Stream)
+	if s.processor != nil {
+		s.processor.SetStream(key)
+	}
+	var ownedKey model.StreamKey
+	var entry model.Entry
+	for offset := range span.To - span.From {
+		row := span.From + offset
+		if s.collector.direction == Backward {
+			row = span.To - 1 - offset
+		}
+		entry = rows.GetEntry(row)
+		if !s.collector.admits(position{Timestamp: entry.Timestamp, Key: key}) || !s.collector.precedesDiscarded(key, &entry) {
+			break
+		}
+		if s.isMatch(key, &entry) {
+			if ownedKey == nil {
+				ownedKey = bytes.Clone(key)
+			}
+			s.collector.add(newCandidate(ownedKey, &entry))
+		}
+		if err := s.task.Checkpoint(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *entryScan) isMatch(key model.StreamKey, entry *model.Entry) bool {
+	if len(s.identities) > 0 {
+		if _, isListed := slices.BinarySearch(s.identities, StoredEntry{key, entry}.HashIdentity()); !isListed {
+			return false
+		}
+	}
+	return s.processor == nil || s.processor.Matches(entry)
+}

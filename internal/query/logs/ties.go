@@ -1,0 +1,197 @@
+package logs
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"ringlog/internal/block"
+	"ringlog/internal/model"
+	"ringlog/internal/query/plan"
+	"ringlog/internal/query/snapshot"
+	"ringlog/internal/query/wire"
+	"ringlog/internal/query/worker"
+)
+
+const (
+	reduceProcedure wire.Procedure[scanParameters, [][]byte]       = 421
+	windowProcedure wire.Procedure[windowParameters, windowResult] = 422
+	// mergeReadAheadBytes is shared by the sections of a merge.
+	mergeReadAheadBytes = 8 << 20
+)
+
+// resolveTies returns the first entries of a backward search that has discarded ties.
+//
+// It looks up the earliest copy of each tie that was kept. Unless a client has sent one of them again much later, they all
+// still precede what was discarded. Otherwise only a merge can order the ties.
+func (l *logQuery) resolveTies(ctx context.Context, collected *collector) ([]*candidate, error) {
+	last := collected.FirstDiscarded.getPosition()
+	found := collected.Candidates
+	firstTie := slices.IndexFunc(found, func(kept *candidate) bool { return Backward.comparePositions(kept.getPosition(), last) == 0 })
+	bounds := wire.Cell{
+		Keys:      block.KeyRange{From: last.Key, To: append(slices.Clip(last.Key), 0)},
+		TimeRange: model.TimeRange{Min: last.Timestamp, Max: last.Timestamp},
+	}
+	if err := l.retain(found...); err != nil {
+		return nil, err
+	}
+	ties, err := l.findFirstCopies(ctx, bounds, convertCandidates(found[firstTie:]))
+	if err != nil {
+		return nil, err
+	}
+	slices.Reverse(ties)
+	ties = slices.DeleteFunc(ties, func(tie *candidate) bool { return !collected.precedesDiscarded(tie.Key, tie.getEntry()) })
+	neededCount := collected.Limit - firstTie
+	if len(ties) < neededCount {
+		window, err := l.readTieWindow(ctx, bounds, 0, neededCount)
+		if err != nil {
+			return nil, err
+		}
+		ties = window.Candidates
+	}
+	return append(found[:firstTie], ties[:min(neededCount, len(ties))]...), nil
+}
+
+// findFirstCopies returns the earliest copy of each of entries, which lie in bounds, in forward order.
+func (l *logQuery) findFirstCopies(ctx context.Context, bounds wire.Cell, entries []StoredEntry) ([]*candidate, error) {
+	// The limit leaves room for other entries with the same hashes.
+	collected, err := l.collectFirst(ctx, scanParameters{
+		Query: l.text, Cell: bounds, Direction: Forward, Limit: 2 * len(entries), Identities: listIdentities(entries),
+	})
+	if err != nil {
+		return nil, err
+	}
+	return collected.Candidates, nil
+}
+
+// readTieWindow returns up to limit of the entries of bounds, which has one timestamp, that follow the first skip. One
+// worker merges all sources, so the memory does not grow with skip.
+func (l *logQuery) readTieWindow(ctx context.Context, bounds wire.Cell, skip, limit int) (window windowResult, err error) {
+	scan := scanParameters{Query: l.text, Cell: bounds, Direction: l.direction, Limit: limit}
+	err = l.sources.RunWithReplans(ctx, func(listed *snapshot.Snapshot) error {
+		sources := slices.DeleteFunc(plan.ListSources(listed), func(source plan.Source) bool { return !source.GetTimeRange().Overlaps(bounds.TimeRange) })
+		sections := slices.DeleteFunc(slices.Clone(sources), func(source plan.Source) bool { return source.Record != nil })
+		parameters := &windowParameters{Scan: scan, Skip: skip}
+		size := l.retainedBytes
+		if err := plan.Scatter(ctx, l.query, plan.Job[scanParameters, [][]byte]{
+			Procedure: reduceProcedure, Sources: sources[:len(sources)-len(sections)],
+			Prepare: func([]int, int) *scanParameters { return &scan },
+			Collect: func(_ []int, _ *scanParameters, records *[][]byte) error {
+				parameters.Records = append(parameters.Records, *records...)
+				size += sumLengths(*records)
+				return l.query.ReserveResult(size)
+			},
+		}); err != nil {
+			return err
+		}
+		return plan.Scatter(ctx, l.query, plan.Job[windowParameters, windowResult]{
+			Procedure: windowProcedure, Sources: sections, Key: new(uint64(bounds.TimeRange.Min)),
+			Prepare: func([]int, int) *windowParameters { return parameters },
+			Collect: func(_ []int, _ *windowParameters, result *windowResult) error {
+				window = *result
+				return l.retain(result.Candidates...)
+			},
+		})
+	})
+	return window, err
+}
+
+func sumLengths(records [][]byte) (size int64) {
+	for _, record := range records {
+		size += int64(len(record))
+	}
+	return size
+}
+
+// reduceRecords returns the task's records, without the blocks that have no entry of the selector in the cell.
+func reduceRecords(ctx context.Context, task *worker.Task, parameters *scanParameters) (records [][]byte, err error) {
+	s, err := newEntryScan(task, parameters)
+	var size int64
+	for index := 0; err == nil && index < len(task.Records); index++ {
+		err = task.VisitRecord(ctx, index, func(record []byte) error {
+			reduced, err := block.ReduceRecord(nil, record, s.options)
+			if err != nil || len(reduced) == 0 {
+				return err
+			}
+			records = append(records, reduced)
+			size += int64(len(reduced))
+			return task.ReserveResult(size)
+		})
+	}
+	return records, err
+}
+
+// windowParameters asks for the entries of Scan that follow the first Skip, in Records and the task's sections.
+type windowParameters struct {
+	Scan    scanParameters `cbor:"1,keyasint"`
+	Skip    int            `cbor:"2,keyasint"`
+	Records [][]byte       `cbor:"3,keyasint"`
+}
+
+type windowResult struct {
+	// MatchCount counts all matching entries of the cell.
+	MatchCount int          `cbor:"1,keyasint"`
+	Candidates []*candidate `cbor:"2,keyasint"`
+}
+
+// readWindow merges twice for the direction Backward, because only the count shows where the window begins.
+func readWindow(ctx context.Context, task *worker.Task, parameters *windowParameters) (windowResult, error) {
+	s, err := newEntryScan(task, &parameters.Scan)
+	if err != nil {
+		return windowResult{}, err
+	}
+	from, to := parameters.Skip, parameters.Skip+parameters.Scan.Limit
+	if parameters.Scan.Direction == Forward {
+		return s.mergeWindow(ctx, parameters.Records, from, to)
+	}
+	counted, err := s.mergeWindow(ctx, parameters.Records, 0, 0)
+	if err != nil || counted.MatchCount <= from {
+		return counted, err
+	}
+	window, err := s.mergeWindow(ctx, parameters.Records, counted.MatchCount-to, counted.MatchCount-from)
+	slices.Reverse(window.Candidates)
+	return window, err
+}
+
+// mergeWindow returns the matching entries whose index in ascending order is in [from, to).
+func (s *entryScan) mergeWindow(ctx context.Context, records [][]byte, from, to int) (window windowResult, err error) {
+	sections, err := s.task.SelectBlocks(ctx, s.options)
+	if err != nil {
+		return window, err
+	}
+	var sources []block.Source
+	for _, refs := range sections {
+		source := block.NewRefSource(refs, s.task.NewFetchFunc(ctx))
+		source.SetReadAhead(mergeReadAheadBytes / int64(len(sections)))
+		sources = append(sources, source)
+	}
+	for _, record := range records {
+		sources = append(sources, block.NewRecordSource(record))
+	}
+	iterator := block.Merge(sources, s.options)
+	defer iterator.Close()
+	size := sumLengths(records)
+	for err == nil && iterator.Next() {
+		run := iterator.Run()
+		if s.processor != nil {
+			s.processor.SetStream(run.Key)
+		}
+		for index := 0; err == nil && index < len(run.Entries); index++ {
+			if err = s.task.Checkpoint(ctx); err != nil || !s.isMatch(run.Key, &run.Entries[index]) {
+				continue
+			}
+			if from <= window.MatchCount && window.MatchCount < to {
+				added := newCandidate(bytes.Clone(run.Key), &run.Entries[index])
+				window.Candidates = append(window.Candidates, added)
+				size += sumSizes(added)
+				err = s.task.ReserveResult(size)
+			}
+			window.MatchCount++
+		}
+	}
+	s.task.AddScanStats(iterator.Stats())
+	if err != nil {
+		return window, err
+	}
+	return window, iterator.Err()
+}

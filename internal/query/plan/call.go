@@ -1,0 +1,141 @@
+package plan
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"ringlog/internal/model"
+	"ringlog/internal/peer"
+	"ringlog/internal/query/wire"
+	"ringlog/internal/quorum"
+	"ringlog/internal/status"
+)
+
+const (
+	// maxAttempts lets each replica of a record have one.
+	maxAttempts = model.ReplicaCount
+	// A batch is late after minHedgeDelay plus lateFactor times the median duration of the batches that began with it.
+	minHedgeDelay = 200 * time.Millisecond
+	lateFactor    = 3
+	// unhealthyTimeout is how long a call outlasts the suspicion of its node, which a busy node recovers from.
+	unhealthyTimeout = 250 * time.Millisecond
+)
+
+// outcome is the reply for a batch, whose indexes omit the missing records.
+type outcome[Parameters, Result any] struct {
+	batch
+	parameters *Parameters
+	reply      wire.Reply[Result]
+}
+
+// durationEstimate is the longest of the first sampleCount durations.
+type durationEstimate struct {
+	mutex       sync.Mutex
+	sampleCount int
+	longest     time.Duration
+}
+
+func (e *durationEstimate) addSample(duration time.Duration) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.sampleCount > 0 {
+		e.sampleCount--
+		e.longest = max(e.longest, duration)
+	}
+}
+
+func (e *durationEstimate) isLate(elapsed time.Duration) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.sampleCount == 0 && elapsed > minHedgeDelay+lateFactor*e.longest
+}
+
+// runHedged returns outcomes that together cover the sources of planned once.
+func (s *scatter[Parameters, Result]) runHedged(ctx context.Context, planned batch) ([]*outcome[Parameters, Result], error) {
+	start := time.Now()
+	defer func() { s.durations.addSample(time.Since(start)) }()
+	return s.runAttempts(ctx, planned, maxAttempts)
+}
+
+// runAttempts calls the node of planned. If it fails or is late, and attemptCount allows, the sources are routed again.
+func (s *scatter[Parameters, Result]) runAttempts(ctx context.Context, planned batch, attemptCount int) ([]*outcome[Parameters, Result], error) {
+	target, _ := s.router.getPeer(planned.node)
+	return peer.Call(ctx, s.router.config.Peers, peer.Request[model.Peer]{
+		// The empty peer stands for all other nodes.
+		Targets: []model.Peer{target, {}}[:min(attemptCount, 2)], Acceptable: peer.Unreachable, IsLate: s.durations.isLate,
+		IsRetryable: func(err error) bool { return status.GetCode(err) != status.InvalidArgument },
+	}, func(ctx context.Context, attempt int) (outcomes []*outcome[Parameters, Result], err error) {
+		if attempt == 0 {
+			return s.callNode(ctx, planned)
+		}
+		s.query.coordinator.redundantAttempts.Inc()
+		s.router.addPenalty(planned.node)
+		var mutex sync.Mutex
+		err = runQueues(ctx, s.planQueues(planned.indexes), func(ctx context.Context, part batch) error {
+			finished, err := s.runAttempts(ctx, part, attemptCount-1)
+			mutex.Lock()
+			defer mutex.Unlock()
+			outcomes = append(outcomes, finished...)
+			return err
+		})
+		return outcomes, err
+	})
+}
+
+// callNode returns one outcome, or none if the job does not need the batch any more.
+func (s *scatter[Parameters, Result]) callNode(ctx context.Context, planned batch) ([]*outcome[Parameters, Result], error) {
+	finished := &outcome[Parameters, Result]{batch: planned, parameters: s.prepareBatch(planned.indexes)}
+	if finished.parameters == nil {
+		return nil, nil
+	}
+	sources, sentIndexes := encodeSources(s.job.Sources, planned.indexes)
+	request, err := wire.Encode(wire.Request[*Parameters]{Header: s.query.planTasks(0), Sources: sources, Parameters: finished.parameters})
+	if err != nil {
+		return nil, err
+	}
+	client := s.router.config.Client
+	target, _ := s.router.getPeer(planned.node)
+	callContext, cancel := client.WithHealthCheck(ctx, target, unhealthyTimeout)
+	defer cancel()
+	response, err := client.Call(callContext, target, s.job.Procedure.GetMethod(), request)
+	s.query.addStatistics(wire.Statistics{TaskCount: 1, MessageBytes: int64(len(request) + len(response))})
+	if err != nil && ctx.Err() == nil && callContext.Err() != nil {
+		err = status.Errorf(status.Unavailable, "node %s is unavailable: %v", planned.node, err)
+	}
+	if err == nil {
+		err = wire.Decode(response, &finished.reply)
+	}
+	if err != nil {
+		return nil, err
+	}
+	s.query.addStatistics(finished.reply.Statistics)
+	for _, position := range finished.reply.MissingRecords {
+		sentIndexes[len(sources.Sections)+position] = -1
+	}
+	finished.indexes = slices.DeleteFunc(sentIndexes, func(index int) bool { return index < 0 })
+	return []*outcome[Parameters, Result]{finished}, nil
+}
+
+// encodeSources also returns indexes in the order of the request: first the sections, and then the records.
+func encodeSources(sources []Source, indexes []int) (encoded wire.Sources, sentIndexes []int) {
+	byPartition := map[model.PartitionID][]int{}
+	for _, index := range indexes {
+		if record := sources[index].Record; record != nil {
+			byPartition[record.Partition] = append(byPartition[record.Partition], index)
+		} else {
+			encoded.Sections = append(encoded.Sections, sources[index].Section)
+			sentIndexes = append(sentIndexes, index)
+		}
+	}
+	for partition, grouped := range byPartition {
+		var writer quorum.RecordListWriter
+		for _, index := range grouped {
+			writer.Add(sources[index].Record)
+		}
+		encoded.Records = append(encoded.Records, wire.PartitionRecords{Partition: partition, List: writer.Data})
+		sentIndexes = append(sentIndexes, grouped...)
+	}
+	return encoded, sentIndexes
+}

@@ -1,0 +1,141 @@
+// Package plan is the part of a query that all kinds share on the node that receives it, its coordinator.
+//
+// The coordinator takes a snapshot of the tenant's sources, which may hold copies of each other's entries, and sends each
+// source to the node that has its bytes (Scatter). It reads no index and no block. A query returns a complete answer or an
+// error (I8): if a source has disappeared, it takes a new snapshot and repeats only what it could not read.
+package plan
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"ringlog/internal/catalog"
+	"ringlog/internal/clock"
+	"ringlog/internal/memory"
+	"ringlog/internal/model"
+	"ringlog/internal/peer"
+	"ringlog/internal/query/admission"
+	"ringlog/internal/query/snapshot"
+	"ringlog/internal/query/wire"
+	"ringlog/internal/quorum"
+	"ringlog/internal/ring"
+	"ringlog/internal/sched"
+	"ringlog/internal/status"
+	"ringlog/internal/transport"
+)
+
+// DefaultTimeout is the default of Config.Timeout.
+const DefaultTimeout = time.Minute
+
+// Lister lists a tenant's unpublished data. *quorum.Client implements it.
+type Lister interface {
+	List(ctx context.Context, tenant string, timeRange model.TimeRange, maxRecords int, cursor quorum.Cursor) (quorum.Listing, error)
+}
+
+// Config configures a Coordinator.
+type Config struct {
+	// Self is this node, whose worker Client must reach.
+	Self    model.Peer
+	Client  *transport.Client
+	Peers   *peer.Nodes
+	Rings   ring.Provider
+	Lister  Lister
+	Catalog *catalog.Catalog
+	// Clock defaults to clock.System.
+	Clock clock.Source
+	// GetRetention returns the age beyond which the tenant's entries are hidden, or 0 if there is none.
+	GetRetention func(tenant string) time.Duration
+	Scheduler    *sched.Scheduler
+	Memory       *memory.Manager
+	// Timeout bounds a query.
+	Timeout    time.Duration
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Coordinator starts the queries of one node. It is safe for concurrent use.
+type Coordinator struct {
+	config    Config
+	snapshots *snapshot.Reader
+
+	queries, tasks, messageBytes *prometheus.CounterVec
+	queryDuration                *prometheus.HistogramVec
+	redundantAttempts, restarts  prometheus.Counter
+}
+
+// NewCoordinator returns a coordinator. It starts no goroutine.
+func NewCoordinator(config Config) *Coordinator {
+	config.Clock = cmp.Or(config.Clock, clock.System)
+	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
+	factory := promauto.With(config.Registerer)
+	describe := func(name, help string) prometheus.CounterOpts {
+		return prometheus.CounterOpts{Name: "ringlog_querier_" + name, Help: help}
+	}
+	return &Coordinator{
+		config: config,
+		snapshots: snapshot.NewReader(snapshot.Config{
+			Catalog: config.Catalog, Logger: cmp.Or(config.Logger, slog.Default()),
+			CountReplan: factory.NewCounter(describe("replans_total", "Snapshots taken because a source had disappeared.")).Inc,
+		}),
+		queries:      factory.NewCounterVec(describe("queries_total", "Queries that this node coordinated, by kind and HTTP status."), []string{"kind", "status"}),
+		tasks:        factory.NewCounterVec(describe("sent_tasks_total", "Requests that this node's queries sent to workers."), []string{"kind"}),
+		messageBytes: factory.NewCounterVec(describe("message_bytes_total", "Size of those requests and of their replies."), []string{"kind"}),
+		queryDuration: factory.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "ringlog_querier_query_duration_seconds", Help: "Duration of queries.", Buckets: prometheus.ExponentialBuckets(0.005, 2, 14),
+		}, []string{"kind"}),
+		redundantAttempts: factory.NewCounter(describe("redundant_attempts_total", "Hedged and retried task attempts.")),
+		restarts:          factory.NewCounter(describe("restarts_total", "Queries that restarted after waiting for result memory.")),
+	}
+}
+
+// Request describes a query to Run.
+type Request struct {
+	// Kind labels the metrics.
+	Kind, Tenant string
+	// ResultClass is memory.LogResult or memory.Aggregate.
+	ResultClass memory.Class
+}
+
+// Run calls execute under the timeout. It calls it again, from the start, after a wait for result memory. That memory
+// stays reserved until the response to the HTTP request of ctx is sent.
+func (c *Coordinator) Run(ctx context.Context, request Request, execute func(context.Context, *Query) error) (wire.Statistics, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, c.config.Timeout, status.Errorf(status.Timeout,
+		"the query exceeded the timeout of %s; shorten the time range or narrow the selector", c.config.Timeout))
+	defer cancel()
+	query := &Query{coordinator: c, tenant: request.Tenant, startTime: time.Now()}
+	defer time.AfterFunc(heavyQueryAge, func() { admission.MarkHeavy(ctx) }).Stop()
+	err := query.runWithRestarts(ctx, request.ResultClass, execute)
+	code := http.StatusOK
+	if err != nil {
+		err = cmp.Or(context.Cause(ctx), err)
+		code = int(status.GetCode(err))
+	}
+	statistics := query.getStatistics()
+	c.queries.WithLabelValues(request.Kind, strconv.Itoa(code)).Inc()
+	c.tasks.WithLabelValues(request.Kind).Add(float64(statistics.TaskCount))
+	c.messageBytes.WithLabelValues(request.Kind).Add(float64(statistics.MessageBytes))
+	c.queryDuration.WithLabelValues(request.Kind).Observe(statistics.ExecutionTime.Seconds())
+	return statistics, err
+}
+
+// GetScope returns a cell that contains every entry that selector matches in timeRange, unless it has expired.
+func (c *Coordinator) GetScope(tenant string, selector model.Selector, timeRange model.TimeRange) wire.Cell {
+	if retention := c.config.GetRetention(tenant); retention > 0 {
+		timeRange.Min = max(timeRange.Min, c.config.Clock.GetEarliestTime().UnixNano()-int64(retention))
+	}
+	return wire.NewCell(selector, timeRange)
+}
+
+// IsStale reports whether err is a *snapshot.StaleError.
+func IsStale(err error) bool {
+	_, isStale := errors.AsType[*snapshot.StaleError](err)
+	return isStale
+}

@@ -1,0 +1,154 @@
+package plan
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"ringlog/internal/memory"
+	"ringlog/internal/model"
+	"ringlog/internal/query/snapshot"
+	"ringlog/internal/query/wire"
+	"ringlog/internal/quorum"
+	"ringlog/internal/status"
+)
+
+const (
+	// heavyQueryAge is the age from which the tasks of a query yield to those of searches.
+	heavyQueryAge = 3 * time.Second
+	// unaccountedResultBytes is the size of a result that the reservation of its HTTP request covers.
+	unaccountedResultBytes = 64 << 10
+	// A query lists one record for each budgetBytesPerUnaccountedRecord of the node's memory without a reservation.
+	budgetBytesPerUnaccountedRecord = 64 << 10
+	// restartHeadroom is the multiple of a result's size that a restart reserves, which bounds the restarts.
+	restartHeadroom = 4
+	// listedRecordBytes approximates the memory that a query holds for each listed record.
+	listedRecordBytes = 256
+)
+
+// Query is the coordinator's state of one query. Its methods are safe for concurrent use, except as noted.
+type Query struct {
+	coordinator     *Coordinator
+	tenant          string
+	startTime       time.Time
+	result, listing *memory.Reservation
+	// maxRecordCount is what listing is for.
+	maxRecordCount int
+
+	// mutex guards the remaining fields.
+	mutex      sync.Mutex
+	statistics wire.Statistics
+	// plannedBytes is the size of all sources sent so far. It is the priority of the query's next tasks, so that within a
+	// tenant the smallest query goes first. Work counts when it is planned, not when it is done: otherwise each new heavy query
+	// would start at the head of every queue.
+	plannedBytes int64
+}
+
+// restartError makes a query wait for resultBytes and run again. A query never waits while it holds a partial result,
+// because queries that wait for each other's memory would deadlock.
+type restartError struct{ resultBytes int64 }
+
+func (*restartError) Error() string { return "the query must wait for result memory" }
+
+func (q *Query) runWithRestarts(ctx context.Context, class memory.Class, execute func(context.Context, *Query) error) (err error) {
+	if err := model.ValidateTenantID(q.tenant); err != nil {
+		return status.Errorf(status.InvalidArgument, "%w", err)
+	}
+	defer func() {
+		q.releaseListing()
+		q.result.ReleaseAfterResponse(ctx)
+	}()
+	for size := int64(0); ; {
+		if q.result, err = q.coordinator.config.Memory.Reserve(ctx, memory.Request{Class: class, Tenant: q.tenant, Bytes: size, Priority: size}); err != nil {
+			return err
+		}
+		err = execute(ctx, q)
+		restart, mustRestart := errors.AsType[*restartError](err)
+		if !mustRestart {
+			return err
+		}
+		q.coordinator.restarts.Inc()
+		q.releaseListing()
+		q.result.Release()
+		size = restart.resultBytes
+	}
+}
+
+// ReserveResult accounts for a result that has grown to size bytes. It never blocks. The query must return its error.
+func (q *Query) ReserveResult(size int64) error {
+	if size <= unaccountedResultBytes {
+		return nil
+	}
+	if err := wire.CheckResultSize(q.coordinator.config.Memory, size); err != nil || q.result.TryGrow(size) {
+		return err
+	}
+	// While memory is short, a tenant may take a fraction of what is free, and its own reservation reduces that.
+	q.result.Release()
+	if q.result.TryGrow(size) {
+		return nil
+	}
+	return &restartError{restartHeadroom * size}
+}
+
+// RunWithCPU runs a step of the coordinator in a CPU slot. It precedes the query's own tasks on this node.
+func (q *Query) RunWithCPU(ctx context.Context, step func(checkpoint func() error) error) error {
+	request := q.planTasks(0).GetSlotRequest()
+	request.Priority--
+	return q.coordinator.config.Scheduler.Run(ctx, request, step)
+}
+
+// TrackSources takes the first snapshot of scope. A query uses one tracker at a time.
+func (q *Query) TrackSources(ctx context.Context, scope wire.Cell) (*snapshot.Tracker, error) {
+	return q.coordinator.snapshots.TrackSources(ctx, snapshot.Request{
+		Tenant: q.tenant, Keys: scope.Keys, TimeRange: scope.TimeRange,
+		List: func(ctx context.Context) (quorum.Listing, error) { return q.ListUnpublished(ctx, scope.TimeRange, nil) },
+	})
+}
+
+// ListUnpublished lists the tenant's records and level-0 objects. It first waits for memory if there are many: during an
+// outage of the bucket, a tenant can have millions of records. It is not safe for concurrent use.
+func (q *Query) ListUnpublished(ctx context.Context, timeRange model.TimeRange, cursor quorum.Cursor) (quorum.Listing, error) {
+	config := &q.coordinator.config
+	for {
+		maxRecords := max(q.maxRecordCount, int(config.Memory.GetBudgetBytes()/budgetBytesPerUnaccountedRecord))
+		listing, err := config.Lister.List(ctx, q.tenant, timeRange, maxRecords, cursor)
+		excess, isTooLarge := errors.AsType[quorum.TooManyRecordsError](err)
+		if !isTooLarge {
+			return listing, err
+		}
+		q.releaseListing()
+		// More records arrive during the wait.
+		q.maxRecordCount = excess.RequiredLimit + excess.RequiredLimit/4
+		size := int64(q.maxRecordCount) * listedRecordBytes
+		if q.listing, err = config.Memory.Reserve(ctx, memory.Request{Class: memory.Listing, Tenant: q.tenant, Bytes: size, Priority: size}); err != nil {
+			return quorum.Listing{}, err
+		}
+	}
+}
+
+func (q *Query) releaseListing() {
+	q.listing.Release()
+	q.maxRecordCount = 0
+}
+
+// planTasks returns the header of tasks that together cover rawBytes.
+func (q *Query) planTasks(rawBytes int64) wire.Header {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.plannedBytes += rawBytes
+	return wire.Header{Tenant: q.tenant, Priority: q.plannedBytes, IsHeavy: time.Since(q.startTime) > heavyQueryAge}
+}
+
+func (q *Query) addStatistics(added wire.Statistics) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.statistics.Add(added)
+}
+
+func (q *Query) getStatistics() wire.Statistics {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.statistics.ExecutionTime = time.Since(q.startTime)
+	return q.statistics
+}

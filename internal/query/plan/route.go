@@ -1,0 +1,180 @@
+package plan
+
+import (
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+
+	"ringlog/internal/model"
+	"ringlog/internal/peer"
+	"ringlog/internal/query/placement"
+	"ringlog/internal/query/snapshot"
+	"ringlog/internal/quorum"
+	"ringlog/internal/ring"
+)
+
+// Source is either a section or a record.
+type Source struct {
+	Section *snapshot.Section
+	Record  *quorum.ListedRecord
+}
+
+// SourceKey identifies a source across snapshots.
+type SourceKey struct {
+	objectKey string
+	record    quorum.RecordKey
+}
+
+// ListSources returns the records of listed, and then its sections in the order of their keys.
+func ListSources(listed *snapshot.Snapshot) []Source {
+	sources := make([]Source, 0, len(listed.Records)+len(listed.Sections))
+	for _, record := range listed.Records {
+		sources = append(sources, Source{Record: record})
+	}
+	for _, key := range slices.Sorted(maps.Keys(listed.Sections)) {
+		sources = append(sources, Source{Section: listed.Sections[key]})
+	}
+	return sources
+}
+
+// GetKey returns the identity of s.
+func (s Source) GetKey() SourceKey {
+	if s.Record != nil {
+		return SourceKey{record: s.Record.GetKey()}
+	}
+	return SourceKey{objectKey: s.Section.Key}
+}
+
+// GetTimeRange returns the bounds of the timestamps of s.
+func (s Source) GetTimeRange() model.TimeRange {
+	if s.Record != nil {
+		return s.Record.TimeRange
+	}
+	return s.Section.Summary.TimeRange
+}
+
+// entryWeight stands for the cost of an entry without its line, and minSectionWeight for that of opening a section.
+const (
+	entryWeight      = 64
+	minSectionWeight = 1 << 20
+)
+
+// GetWeight returns the uncompressed bytes whose scan costs as much as that of s.
+func (s Source) GetWeight() int64 {
+	if s.Record != nil {
+		return s.Record.RawBytes + s.Record.EntryCount*entryWeight
+	}
+	return max(s.Section.Summary.RawBytes+s.Section.Summary.EntryCount*entryWeight, minSectionWeight)
+}
+
+// router chooses the nodes for the sources of one Scatter or Call. It is safe for concurrent use.
+//
+// Each source has a sequence of candidates, which begins with the node that has its bytes. The router takes the first one
+// that is healthy and has not been late or failed, and else the first that has been so least often.
+type router struct {
+	config  *Config
+	ring    *ring.Ring
+	workers func() placement.Workers
+
+	mutex sync.Mutex
+	// penalties counts the late and failed tasks of each node that was considered.
+	penalties map[model.NodeID]int
+}
+
+// unreachablePenalty exceeds the penalty of every reachable node.
+const unreachablePenalty = maxAttempts + 1
+
+func (q *Query) newRouter() *router {
+	config := &q.coordinator.config
+	current := config.Rings.Current()
+	return &router{
+		config: config, ring: current, penalties: map[model.NodeID]int{},
+		workers: sync.OnceValue(func() placement.Workers { return placement.GetWorkers(current, q.tenant) }),
+	}
+}
+
+func (r *router) getPeer(id model.NodeID) (_ model.Peer, isListed bool) {
+	if id == r.config.Self.ID {
+		return r.config.Self, true
+	}
+	node, isListed := r.ring.GetNode(id)
+	return node.GetPeer(), isListed
+}
+
+func (r *router) addPenalty(id model.NodeID) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.penalties[id] = max(min(r.penalties[id]+1, maxAttempts), r.penalties[id])
+}
+
+// routeSources returns the node of each of the indexed sources. With a key, they all go to the worker for that key.
+func (r *router) routeSources(sources []Source, indexes []int, key *uint64) map[model.NodeID][]int {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if key != nil {
+		return map[model.NodeID][]int{r.chooseNode(nil, key): indexes}
+	}
+	routes := map[model.NodeID][]int{}
+	var previous *quorum.ListedRecord
+	var node model.NodeID
+	for _, index := range indexes {
+		record, section := sources[index].Record, sources[index].Section
+		switch {
+		case section != nil && section.Object != nil:
+			node = r.chooseNode(nil, new(section.Object.GetPlacementKey()))
+		case section != nil:
+			// The first-ranked replica usually has flushed the level-0 object, and is asked for the partition's records anyway.
+			node = r.chooseNode(r.getReplicas(section.Partition), new(xxh3.HashString(section.Key)))
+		case previous == nil || previous.Partition != record.Partition || !slices.Equal(previous.Holders, record.Holders):
+			// A replica that was not asked for the listing usually has the record too.
+			node = r.chooseNode(slices.Concat(record.Holders, r.getReplicas(record.Partition)), nil)
+		}
+		previous = record
+		routes[node] = append(routes[node], index)
+	}
+	return routes
+}
+
+func (r *router) getReplicas(id model.PartitionID) []model.NodeID {
+	if partition, exists := r.ring.GetPartition(id); exists {
+		return partition.Replicas[:]
+	}
+	return nil
+}
+
+// chooseNode chooses among replicas and, unless key is nil, the workers for key and this node. It requires r.mutex.
+func (r *router) chooseNode(replicas []model.NodeID, key *uint64) model.NodeID {
+	for maxPenalty := 0; ; maxPenalty++ {
+		isEligible := func(id model.NodeID) bool { return r.getPenalty(id) <= maxPenalty }
+		if index := slices.IndexFunc(replicas, isEligible); index >= 0 {
+			return replicas[index]
+		}
+		if key == nil {
+			continue
+		}
+		workers := r.workers()
+		if index := workers.FindFirst(*key, func(index int) bool { return isEligible(workers.Nodes[index].ID) }); index >= 0 {
+			return workers.Nodes[index].ID
+		}
+		if isEligible(r.config.Self.ID) {
+			return r.config.Self.ID
+		}
+	}
+}
+
+func (r *router) getPenalty(id model.NodeID) int {
+	penalty, isKnown := r.penalties[id]
+	if !isKnown {
+		target, isListed := r.getPeer(id)
+		switch condition := r.config.Peers.GetCondition(target); {
+		case !isListed || condition == peer.Unreachable:
+			penalty = unreachablePenalty
+		case condition == peer.Slow:
+			penalty = 1
+		}
+		r.penalties[id] = penalty
+	}
+	return penalty
+}

@@ -1,0 +1,178 @@
+package plan
+
+import (
+	"context"
+	"sync"
+
+	"ringlog/internal/model"
+	"ringlog/internal/query/snapshot"
+	"ringlog/internal/query/wire"
+	"ringlog/internal/recovery"
+	"ringlog/internal/sched"
+)
+
+const (
+	// DefaultMinBatchWeight is the default of Job.MinBatchWeight.
+	DefaultMinBatchWeight = 16 << 20
+	// maxBatchWeight bounds what a hedge repeats, and maxBatchIndexBytes the stored indexes that a task holds.
+	maxBatchWeight     = 4 << 30
+	maxBatchIndexBytes = 4 << 20
+	// maxRunningBatches bounds the unmerged results of one Scatter.
+	maxRunningBatches = 256
+)
+
+// Job applies a procedure to sources.
+type Job[Parameters, Result any] struct {
+	Procedure wire.Procedure[Parameters, Result]
+	// Sources is in the order in which to start them.
+	Sources []Source
+	// MinBatchWeight is the least weight of sources for which a further core of a node is worth a further request.
+	MinBatchWeight int64
+	// Key, if not nil, keeps Sources, which must be sections, in one batch for the worker of that placement key.
+	Key *uint64
+	// Prepare returns the parameters of a batch, or nil if it is not needed any more. batchCount is the number of batches that
+	// start at once. Task.Sections has the order of indexes.
+	Prepare func(indexes []int, batchCount int) *Parameters
+	// Collect receives the result for the indexed sources, which are in the order of Task.Sections and then of Task.Records,
+	// without the missing records. No source is in two calls.
+	Collect func(indexes []int, parameters *Parameters, result *Result) error
+}
+
+// batch is the sources of one request, as indexes in Job.Sources.
+type batch struct {
+	node    model.NodeID
+	indexes []int
+}
+
+// scatter is the state of one call of Scatter.
+type scatter[Parameters, Result any] struct {
+	job        Job[Parameters, Result]
+	query      *Query
+	router     *router
+	batchCount int
+	durations  durationEstimate
+
+	// mutex serializes the calls of job's functions, and guards stale.
+	mutex sync.Mutex
+	stale *snapshot.StaleError
+}
+
+// Scatter sends each node one request with the sources that it has, or one for each of its cores if they are large. The
+// sources of a node that fails or is late are divided among the nodes that follow it for each of them.
+//
+// Prepare and Collect are never called concurrently. If some sources have disappeared, Scatter collects all others, and
+// then returns a *snapshot.StaleError.
+func Scatter[Parameters, Result any](ctx context.Context, query *Query, job Job[Parameters, Result]) error {
+	s := &scatter[Parameters, Result]{job: job, query: query, router: query.newRouter()}
+	if job.MinBatchWeight == 0 {
+		s.job.MinBatchWeight = DefaultMinBatchWeight
+	}
+	indexes := make([]int, len(job.Sources))
+	var weight int64
+	for index, source := range job.Sources {
+		indexes[index] = index
+		weight += source.GetWeight()
+	}
+	query.planTasks(weight)
+	queues := s.planQueues(indexes)
+	s.batchCount = len(queues)
+	s.durations.sampleCount = len(queues) / 2
+	err := runQueues(ctx, queues, func(ctx context.Context, planned batch) error {
+		outcomes, err := s.runHedged(ctx, planned)
+		if err != nil {
+			return err
+		}
+		return s.collectOutcomes(outcomes)
+	})
+	if err == nil && s.stale != nil {
+		return s.stale
+	}
+	return err
+}
+
+// runQueues calls run for the batches of each queue in order, and for the queues concurrently.
+func runQueues(ctx context.Context, queues [][]batch, run func(context.Context, batch) error) error {
+	group, ctx := recovery.NewGroup(ctx)
+	group.SetLimit(maxRunningBatches)
+	for _, queue := range queues {
+		group.Go(func() error {
+			for _, planned := range queue {
+				if err := run(ctx, planned); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// planQueues returns a queue of batches for each core that the indexed sources use. A worker is assumed to have as many
+// cores as this node.
+func (s *scatter[Parameters, Result]) planQueues(indexes []int) (queues [][]batch) {
+	for node, routed := range s.router.routeSources(s.job.Sources, indexes, s.job.Key) {
+		if s.job.Key != nil {
+			return [][]batch{{{node, routed}}}
+		}
+		var weight int64
+		for _, index := range routed {
+			weight += s.job.Sources[index].GetWeight()
+		}
+		// A long scan has one more queue, which computes while another waits for the bucket.
+		count := min(max(weight/s.job.MinBatchWeight, 1), int64(sched.GetCoreCount())+min(weight/maxBatchWeight, 1), int64(len(routed)))
+		queues = append(queues, divideSources(s.job.Sources, batch{node, routed}, int(count))...)
+	}
+	return queues
+}
+
+// divideSources divides whole into count queues of about equal weight, each in the order of whole.
+func divideSources(sources []Source, whole batch, count int) [][]batch {
+	type queueSize struct{ totalWeight, batchWeight, batchIndexBytes int64 }
+	queues, sizes := make([][]batch, count), make([]queueSize, count)
+	for _, index := range whole.indexes {
+		lightest := 0
+		for other := range sizes {
+			if sizes[other].totalWeight < sizes[lightest].totalWeight {
+				lightest = other
+			}
+		}
+		size := &sizes[lightest]
+		if len(queues[lightest]) == 0 || size.batchWeight >= maxBatchWeight || size.batchIndexBytes >= maxBatchIndexBytes {
+			queues[lightest] = append(queues[lightest], batch{node: whole.node})
+			*size = queueSize{totalWeight: size.totalWeight}
+		}
+		last := &queues[lightest][len(queues[lightest])-1]
+		last.indexes = append(last.indexes, index)
+		size.totalWeight += sources[index].GetWeight()
+		size.batchWeight += sources[index].GetWeight()
+		if section := sources[index].Section; section != nil {
+			size.batchIndexBytes += section.Summary.IndexLength
+		}
+	}
+	return queues
+}
+
+func (s *scatter[Parameters, Result]) prepareBatch(indexes []int) *Parameters {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.job.Prepare(indexes, s.batchCount)
+}
+
+func (s *scatter[Parameters, Result]) collectOutcomes(outcomes []*outcome[Parameters, Result]) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, finished := range outcomes {
+		if finished.reply.Stale != nil {
+			s.stale = finished.reply.Stale
+			continue
+		}
+		// A missing object takes precedence, because the next snapshot must know of it.
+		if len(finished.reply.MissingRecords) > 0 && s.stale == nil {
+			s.stale = &snapshot.StaleError{Message: "node " + string(finished.node) + " does not hold a listed record"}
+		}
+		if err := s.job.Collect(finished.indexes, finished.parameters, &finished.reply.Result); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,60 @@
+// Package query connects the parts of one node's read path. docs/architecture.md describes them.
+package query
+
+import (
+	"cmp"
+
+	"ringlog/internal/bucket"
+	"ringlog/internal/catalog"
+	"ringlog/internal/clock"
+	"ringlog/internal/query/diskcache"
+	"ringlog/internal/query/labels"
+	"ringlog/internal/query/logs"
+	"ringlog/internal/query/metrics"
+	"ringlog/internal/query/plan"
+	"ringlog/internal/query/querier"
+	"ringlog/internal/query/worker"
+	"ringlog/internal/transport"
+)
+
+// Config is the union of the configurations of the coordinator, the worker and the kinds of queries.
+type Config struct {
+	plan.Config
+	Server    *transport.Server
+	Records   worker.RecordReader
+	Bucket    *bucket.Sharded
+	DiskCache *diskcache.Cache
+	// MaxSeries bounds the series of a metric query. The default is metrics.DefaultMaxSeries.
+	MaxSeries int
+}
+
+// Services answer the queries that a node receives.
+type Services struct {
+	Logs    *logs.Service
+	Metrics *metrics.Service
+	Labels  *labels.Service
+	// The other fields serve live tails.
+	Coordinator *plan.Coordinator
+	Catalog     *catalog.Catalog
+	Clock       clock.Source
+}
+
+// New returns the services, and makes config.Server run the tasks of all nodes' queries.
+func New(config Config) *Services {
+	taskRunner := worker.New(worker.Config{
+		Server: config.Server, Records: config.Records, Bucket: config.Bucket, DiskCache: config.DiskCache,
+		Scheduler: config.Scheduler, Memory: config.Memory, Registerer: config.Registerer,
+	})
+	logs.RegisterProcedures(taskRunner)
+	labels.RegisterProcedures(taskRunner)
+	coordinator := plan.NewCoordinator(config.Config)
+	return &Services{
+		Logs: logs.NewService(coordinator), Labels: labels.NewService(coordinator),
+		Metrics: metrics.NewService(querier.Config{
+			NodeID: config.Self.ID, Server: config.Server, Client: config.Client, Rings: config.Rings, Lister: config.Lister,
+			Records: config.Records, Catalog: config.Catalog, Bucket: config.Bucket, Clock: config.Clock, GetRetention: config.GetRetention,
+			Scheduler: config.Scheduler, Memory: config.Memory, Timeout: config.Timeout, MaxSeries: config.MaxSeries, Logger: config.Logger,
+		}),
+		Coordinator: coordinator, Catalog: config.Catalog, Clock: cmp.Or(config.Clock, clock.System),
+	}
+}

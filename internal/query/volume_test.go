@@ -1,0 +1,59 @@
+package query_test
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+
+	"ringlog/internal/logql"
+	"ringlog/internal/model"
+	"ringlog/internal/query/labels"
+)
+
+// Small blocks make some of them answerable from the index alone, and leave others to their heads.
+func TestVolumesAndLabelsDoNotDependOnStorage(t *testing.T) {
+	const step, stepCount = 1000, 3
+	c, random := newTestCluster(t, 3), rand.New(rand.NewPCG(1, 2))
+	steps := logql.Steps{Start: testStart, End: testStart + step*stepCount, Step: step}
+	expectedBytes, expectedPods := map[string]float64{}, map[string]bool{}
+	for record := range 200 {
+		service, pod := fmt.Sprint("service-", random.IntN(3)), fmt.Sprint(random.IntN(60))
+		run := model.Run{Key: newKey(model.ServiceNameLabel, service, "pod", pod)}
+		for timestamp := steps.Start - 100 + random.Int64N(step*stepCount); len(run.Entries) < 5; timestamp += 1 + random.Int64N(100) {
+			line := fmt.Append(nil, record, strings.Repeat("x", random.IntN(100)))
+			run.Entries = append(run.Entries, model.Entry{Timestamp: timestamp, Line: line})
+			if service != "service-1" && steps.Start <= timestamp && timestamp < steps.End {
+				expectedBytes[fmt.Sprint(service, " ", timestamp+step-(timestamp-steps.Start)%step)] += float64(len(line))
+				expectedPods[pod] = true
+			}
+		}
+		c.pushRuns(record%partitionCount, run)
+	}
+	selector := mustSucceed(logql.ParseSelector(`{service_name=~"service-[02]"}`))
+	streams := labels.Request{Tenant: testTenant, Selectors: []model.Selector{selector}, TimeRange: model.TimeRange{Min: steps.Start, Max: steps.End - 1}}
+	for _, phase := range []string{"records", "flushed"} {
+		series, _, err := c.queriers[0].Labels.GetVolume(t.Context(), labels.VolumeRequest{
+			Tenant: testTenant, Selector: selector, Steps: steps, Limit: 10, Grouping: labels.VolumeGrouping{LabelNames: []string{model.ServiceNameLabel}},
+		})
+		actualBytes := map[string]float64{}
+		for _, result := range mustSucceed(series, err) {
+			for _, point := range result.Points {
+				actualBytes[fmt.Sprint(result.Labels.Get(model.ServiceNameLabel), " ", point.Timestamp)] = point.Value
+			}
+		}
+		expected := []any{expectedBytes, slices.Sorted(maps.Keys(expectedPods)), map[string]int64{model.ServiceNameLabel: 2, "pod": int64(len(expectedPods))}}
+		actual := []any{
+			actualBytes, mustSucceed(c.queriers[0].Labels.GetLabelValues(t.Context(), streams, "pod")),
+			mustSucceed(c.queriers[0].Labels.GetLabelCardinalities(t.Context(), streams)),
+		}
+		if difference := cmp.Diff(expected, actual); difference != "" {
+			t.Errorf("%s: -expected +actual:\n%s", phase, difference)
+		}
+		c.flushAll(400)
+	}
+}

@@ -1,0 +1,28 @@
+package wire
+
+import (
+	"github.com/dustin/go-humanize"
+
+	"ringlog/internal/memory"
+	"ringlog/internal/sched"
+	"ringlog/internal/status"
+)
+
+// GetSlotRequest returns the request for a CPU slot that is charged as h says.
+func (h Header) GetSlotRequest() sched.Request {
+	request := sched.Request{Class: sched.Search, Tenant: h.Tenant, Priority: h.Priority}
+	if h.IsHeavy {
+		request.Class = sched.Scan
+	}
+	return request
+}
+
+// CheckResultSize returns the error of a query whose result, or a task's part of it, can never fit in the memory of manager.
+func CheckResultSize(manager *memory.Manager, size int64) error {
+	if maxBytes := manager.GetMaxBytes(memory.LogResult); size > maxBytes {
+		return status.Errorf(status.InvalidArgument,
+			"the result needs more than %s of memory; narrow the query, lower its limit, or raise the node's memory limit",
+			humanize.IBytes(uint64(maxBytes)))
+	}
+	return nil
+}

@@ -1,0 +1,105 @@
+// Package wire defines what the coordinator of a query and its workers send each other. Each kind of query declares its
+// own procedures with these envelopes.
+package wire
+
+import (
+	"time"
+
+	"github.com/klauspost/compress/s2"
+
+	"ringlog/internal/model"
+	"ringlog/internal/query/snapshot"
+	"ringlog/internal/transport"
+)
+
+// Procedure is a kind of task. Its value is its method ID, from 400 to 499. A task is idempotent, so it can be hedged.
+type Procedure[Parameters, Result any] uint16
+
+// GetMethod returns the method that carries the procedure.
+func (p Procedure[Parameters, Result]) GetMethod() transport.Method {
+	return transport.Method{ID: uint16(p), Class: transport.ClassBulk}
+}
+
+// Header says to whom a task's resources are charged.
+type Header struct {
+	Tenant string `cbor:"1,keyasint"`
+	// Priority orders the tasks of one tenant, lowest first.
+	Priority int64 `cbor:"2,keyasint"`
+	// IsHeavy selects the class sched.Scan instead of sched.Search.
+	IsHeavy bool `cbor:"3,keyasint,omitempty"`
+}
+
+// Sources is the input of a task.
+type Sources struct {
+	Sections []*snapshot.Section `cbor:"1,keyasint,omitempty"`
+	// Records are expected on the node that runs the task.
+	Records []PartitionRecords `cbor:"2,keyasint,omitempty"`
+}
+
+// PartitionRecords is records of one partition.
+type PartitionRecords struct {
+	Partition model.PartitionID `cbor:"1,keyasint"`
+	// List is the output of a quorum.RecordListWriter.
+	List []byte `cbor:"2,keyasint"`
+}
+
+// Request starts a task.
+type Request[Parameters any] struct {
+	Header     Header     `cbor:"1,keyasint"`
+	Sources    Sources    `cbor:"2,keyasint"`
+	Parameters Parameters `cbor:"3,keyasint"`
+}
+
+// Reply ends a task.
+type Reply[Result any] struct {
+	// Result covers all sources of the request except MissingRecords.
+	Result     Result     `cbor:"1,keyasint"`
+	Statistics Statistics `cbor:"2,keyasint"`
+	// MissingRecords holds indexes in the concatenation of the request's record lists.
+	MissingRecords []int `cbor:"3,keyasint,omitempty"`
+	// Stale is set instead of Result if the bucket lacks an object.
+	Stale *snapshot.StaleError `cbor:"4,keyasint,omitempty"`
+}
+
+// Statistics describes the work of one query or task.
+type Statistics struct {
+	// ProcessedLines counts the entries of the selected streams and time range in the blocks that were scanned, and
+	// ProcessedBytes is the size of their lines and metadata, whether or not the query had to decompress those.
+	ProcessedBytes int64 `cbor:"1,keyasint,omitempty"`
+	ProcessedLines int64 `cbor:"2,keyasint,omitempty"`
+	// BucketRequests and BucketBytes count the range reads that no cache answered.
+	BucketRequests int64 `cbor:"3,keyasint,omitempty"`
+	BucketBytes    int64 `cbor:"4,keyasint,omitempty"`
+	// QueueTime is the longest wait of a task for CPU slots, and ExecutionTime the duration of the whole query.
+	QueueTime     time.Duration `cbor:"5,keyasint,omitempty"`
+	ExecutionTime time.Duration `cbor:"6,keyasint,omitempty"`
+	// TaskCount counts the requests to workers, and MessageBytes the size of those and of their replies.
+	TaskCount    int64 `cbor:"7,keyasint,omitempty"`
+	MessageBytes int64 `cbor:"8,keyasint,omitempty"`
+}
+
+// Add adds the statistics of a task.
+func (s *Statistics) Add(added Statistics) {
+	s.ProcessedBytes += added.ProcessedBytes
+	s.ProcessedLines += added.ProcessedLines
+	s.BucketRequests += added.BucketRequests
+	s.BucketBytes += added.BucketBytes
+	s.QueueTime = max(s.QueueTime, added.QueueTime)
+	s.TaskCount += added.TaskCount
+	s.MessageBytes += added.MessageBytes
+}
+
+// Encode returns a Request or a Reply as compressed CBOR. Sending a byte of log lines costs more than compressing it.
+func Encode(message any) ([]byte, error) {
+	data, err := transport.Marshal(message)
+	return s2.Encode(nil, data), err
+}
+
+// Decode is the inverse of Encode.
+func Decode(encoded []byte, message any) error {
+	data, err := s2.Decode(nil, encoded)
+	if err != nil {
+		return err
+	}
+	return transport.Unmarshal(data, message)
+}

@@ -1,0 +1,211 @@
+package worker
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"ringlog/internal/block"
+	"ringlog/internal/memory"
+	"ringlog/internal/memory/bufferpool"
+	"ringlog/internal/query/snapshot"
+	"ringlog/internal/query/wire"
+	"ringlog/internal/quorum"
+	"ringlog/internal/sched"
+	"ringlog/internal/status"
+)
+
+const (
+	// A scan holds up to maxScanBufferBytes of stored frames.
+	maxScanBufferBytes = 8 << 20
+	// indexExpansion approximates the ratio of a parsed index to a stored one.
+	indexExpansion = 4
+	// initialResultBytes is reserved for the result of every task.
+	initialResultBytes = 256 << 10
+)
+
+// errNeedsMemory restarts a task with a larger reservation. Tasks that waited while they held memory could deadlock.
+var errNeedsMemory = errors.New("the task must wait for memory")
+
+// Task is one request of a coordinator. It belongs to one goroutine.
+type Task struct {
+	Sections []*snapshot.Section
+	// Records is grouped by partition, and has no holders.
+	Records []quorum.ListedRecord
+
+	worker *Worker
+	header wire.Header
+	slot   *sched.Slot
+	memory *memory.Reservation
+	// The reservation is for the stored input, the largest decoded block and the result.
+	inputBytes, blockBytes, resultBytes int64
+	restartCount                        int
+	missingRecords                      []int
+	// unreadableRecord is the first error of a record that this replica holds.
+	unreadableRecord error
+	// cachedObjects holds the keys of the objects that the task may have read from, or added to, the disk cache.
+	cachedObjects map[string]bool
+
+	scanned                     wire.Statistics
+	bucketRequests, bucketBytes atomic.Int64
+}
+
+func (w *Worker) newTask(header wire.Header, sources wire.Sources) (_ *Task, err error) {
+	t := &Task{Sections: sources.Sections, worker: w, header: header, resultBytes: initialResultBytes, cachedObjects: map[string]bool{}}
+	for _, records := range sources.Records {
+		if t.Records, err = quorum.AppendListedRecords(t.Records, records.Partition, records.List); err != nil {
+			return nil, err
+		}
+	}
+	var storedBytes int64
+	for index := range t.Records {
+		storedBytes = max(storedBytes, t.Records[index].Size)
+		t.blockBytes = max(t.blockBytes, min(t.Records[index].RawBytes, 2*block.DefaultBlockBytes))
+	}
+	for _, section := range t.Sections {
+		section.Summary.Tenant = header.Tenant
+		storedBytes = max(storedBytes, min(storedBytes+section.Summary.Length, maxScanBufferBytes))
+		t.inputBytes += indexExpansion * section.Summary.IndexLength
+	}
+	t.inputBytes += storedBytes
+	return t, nil
+}
+
+// run calls compute until it has had enough memory. It also repeats it once after corrupt data, which may have come from
+// the disk cache.
+func (t *Task) run(ctx context.Context, compute func() error) error {
+	for hasSeenCorruption := false; ; t.releaseResources() {
+		if err := t.acquireResources(ctx); err != nil {
+			return err
+		}
+		t.missingRecords = nil
+		err := compute()
+		isCorrupt := errors.Is(err, block.ErrCorrupt)
+		if isCorrupt {
+			t.evictCachedObjects()
+		}
+		if !errors.Is(err, errNeedsMemory) && (!isCorrupt || hasSeenCorruption) {
+			return cmp.Or(err, t.unreadableRecord)
+		}
+		hasSeenCorruption = hasSeenCorruption || isCorrupt
+	}
+}
+
+func (t *Task) evictCachedObjects() {
+	for key := range t.cachedObjects {
+		t.worker.config.DiskCache.Remove(key)
+	}
+}
+
+func (t *Task) getMemoryClass() memory.Class {
+	if len(t.Sections) == 0 {
+		return memory.LocalScan
+	}
+	return memory.Scan
+}
+
+func (t *Task) acquireResources(ctx context.Context) (err error) {
+	config := &t.worker.config
+	t.memory, err = config.Memory.Reserve(ctx, memory.Request{
+		Class: t.getMemoryClass(), Tenant: t.header.Tenant, Bytes: t.getMemoryBytes(), Priority: t.header.Priority,
+	})
+	if err == nil {
+		t.slot, err = config.Scheduler.Acquire(ctx, t.header.GetSlotRequest())
+	}
+	return err
+}
+
+func (t *Task) releaseResources() {
+	t.slot.Release()
+	t.memory.Release()
+}
+
+// Checkpoint lets other work use the CPU. A handler calls it at least once per millisecond, and stops on an error.
+func (t *Task) Checkpoint(ctx context.Context) error { return t.slot.Checkpoint(ctx) }
+
+// RunBlocking releases the CPU slot while operation, such as a cache load, runs.
+func (t *Task) RunBlocking(ctx context.Context, operation func() error) error {
+	return t.slot.RunBlocking(ctx, operation)
+}
+
+// ReserveResult accounts for a result that has grown to size bytes. The handler must return its error.
+func (t *Task) ReserveResult(size int64) error {
+	if size <= t.resultBytes {
+		return nil
+	}
+	if err := wire.CheckResultSize(t.worker.config.Memory, size); err != nil {
+		return err
+	}
+	t.resultBytes = size + size/4
+	err := t.growReservation()
+	if err != nil {
+		t.resultBytes <<= t.restartCount
+		t.restartCount++
+	}
+	return err
+}
+
+func (t *Task) growReservation() error {
+	if t.memory.TryGrow(t.getMemoryBytes()) {
+		return nil
+	}
+	if t.memory.GetBytes() < t.worker.config.Memory.GetMaxBytes(t.getMemoryClass()) {
+		return errNeedsMemory
+	}
+	// Waiting would not yield more. The task has the whole reserve of its class, which must do for its bounded input.
+	if t.resultBytes > 2*t.memory.GetBytes() {
+		return status.Errorf(status.Unavailable, "no memory is free for a partial result of %d bytes", t.resultBytes)
+	}
+	return nil
+}
+
+func (t *Task) getMemoryBytes() int64 { return t.inputBytes + t.blockBytes + t.resultBytes }
+
+// GetGuaranteedResultBytes returns a size for which ReserveResult is never refused.
+func (t *Task) GetGuaranteedResultBytes() int64 {
+	return t.worker.config.Memory.GetGuaranteedBytes(memory.LocalScan) / 2
+}
+
+// AddScanStats counts the work of a scanner or a merge.
+func (t *Task) AddScanStats(stats block.Stats) {
+	t.scanned.Add(wire.Statistics{ProcessedBytes: stats.BytesProcessed, ProcessedLines: stats.LinesProcessed})
+}
+
+func (t *Task) getStatistics() wire.Statistics {
+	total := t.scanned
+	total.Add(wire.Statistics{BucketRequests: t.bucketRequests.Load(), BucketBytes: t.bucketBytes.Load(), QueueTime: t.slot.GetWaitTime()})
+	return total
+}
+
+// VisitRecord calls visit with the payload of Records[index], which is valid only during the call.
+//
+// If the node does not hold the record, the reply says so, and the coordinator finds its entries elsewhere. If the record is
+// damaged, the task fails when the handler returns: a replica finds damage only by reading, so it should read on.
+func (t *Task) VisitRecord(ctx context.Context, index int, visit func(record []byte) error) error {
+	listed, reader := &t.Records[index], t.worker.config.Records
+	payload := bufferpool.Get(int(listed.Size))
+	defer func() { bufferpool.Put(payload) }()
+	var err error
+	if reader != nil {
+		payload, err = reader.ReadRecord(listed.Partition, listed.ID, payload)
+	}
+	switch {
+	case reader == nil || err != nil && status.GetCode(err) == status.NotFound:
+		t.missingRecords = append(t.missingRecords, index)
+	case err != nil:
+		t.unreadableRecord = cmp.Or(t.unreadableRecord, status.Errorf(status.Unavailable, "%w", t.explainRecordError(listed, err)))
+	default:
+		if err = visit(payload); errors.Is(err, block.ErrCorrupt) {
+			return t.explainRecordError(listed, err)
+		} else if err != nil {
+			return err
+		}
+	}
+	return t.Checkpoint(ctx)
+}
+
+func (t *Task) explainRecordError(listed *quorum.ListedRecord, err error) error {
+	return fmt.Errorf("record %s of partition %d on node %s: %w", listed.ID, listed.Partition, t.worker.config.Server.GetPeer().ID, err)
+}
