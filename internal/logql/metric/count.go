@@ -112,6 +112,7 @@ func (p *Partial) Subtract(key model.StreamKey, timestamp int64, level model.Lev
 func (p *Partial) setStream(key model.StreamKey) {
 	if p.sampler == nil {
 		p.sampler = pipeline.NewSampler(p.leaf.Pipeline, p.getSeries)
+		p.sampler.SetCheckpoint(p.limits.callCheckpoint)
 	}
 	p.sampler.SetStream(key)
 }

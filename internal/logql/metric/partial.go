@@ -70,8 +70,8 @@ type Partial struct {
 	size   int64
 	// sampler is created by the first Add.
 	sampler *pipeline.Sampler[paneSeries]
-	// reader is created by the first AddRows.
-	reader *rowReader
+	// isInWindow is a scratch buffer of AddRows.
+	isInWindow []bool
 }
 
 // NewPartial returns an empty partial. steps must be valid, and equal for all partials of a query.
@@ -112,13 +112,16 @@ func (p *Partial) addToPane(paneIndex int32, key model.StreamKey, entries []mode
 			return err
 		}
 		if series != nil {
-			pane := p.getPane(series, paneIndex)
-			p.size -= pane.getDetailSize()
-			pane.add(p.leaf.statistic, sample{value, entries[index].Timestamp, key})
-			p.size += pane.getDetailSize()
+			p.addSample(p.getPane(series, paneIndex), sample{value, entries[index].Timestamp, key})
 		}
 	}
 	return nil
+}
+
+func (p *Partial) addSample(pane *summary, next sample) {
+	p.size -= pane.getDetailSize()
+	pane.add(p.leaf.statistic, next)
+	p.size += pane.getDetailSize()
 }
 
 func (p *Partial) getSeries(labels model.Metadata) (*paneSeries, error) {

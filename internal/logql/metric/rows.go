@@ -8,77 +8,31 @@ import (
 	"ringlog/internal/model"
 )
 
-// rowReader is the state of Partial.AddRows.
-type rowReader struct {
-	columns pipeline.Columns
-	// usesHeads is true if the head and the sizes of a block suffice, unless it has metadata that the leaf reads.
-	usesHeads bool
-	entries   []model.Entry
-}
-
-func (l *Leaf) newRowReader() *rowReader {
-	return &rowReader{
-		columns:   l.Pipeline.Columns(),
-		usesHeads: (l.statistic == statisticCount || l.statistic == statisticBytes) && l.Pipeline.ReadsOnlyLabelsAndLength(),
-	}
-}
-
-// NewScanOptions returns the options of a scan whose rows go to a partial of WithoutDecidedFilters. They serve one
-// goroutine.
+// NewScanOptions returns the options of a scan whose rows go to Partial.AddRows. They serve one goroutine.
 func (l *Leaf) NewScanOptions(keys block.KeyRange, timeRange model.TimeRange) block.ScanOptions {
-	reader := l.WithoutDecidedFilters().newRowReader()
-	readsMetadata := reader.columns.AllMetadata || len(reader.columns.MetadataNames) > 0
-	options := block.ScanOptions{
-		Selector: l.Pipeline.Selector(), KeyRange: keys, TimeRange: timeRange, SkipIdentity: true,
-		SkipLines: reader.usesHeads || !reader.columns.Lines, SkipMetadata: reader.usesHeads || !readsMetadata,
-		NeedsSizes: reader.usesHeads && l.statistic == statisticBytes,
-	}
-	if l.Pipeline.HasLineFilter() {
-		options.LineFilter = l.Pipeline.NewLineFilter()
-	}
-	if name, filter := l.Pipeline.NewParsedLabelFilter(); filter != nil {
-		options.ParsedLabel = name
-		options.ParsedLabelFilter = filter
-	}
-	return options
+	return l.Pipeline.NewScanOptions(keys, timeRange)
 }
 
-// AddRows is Add for the selected rows of a block. It may deselect rows that give no sample.
+// AddRows is Add for the selected rows of a block, from a scan with the options of NewScanOptions. It may deselect rows that
+// give no sample.
 func (p *Partial) AddRows(rows *block.Rows) error {
-	if p.reader == nil {
-		p.reader = p.leaf.newRowReader()
+	p.setStream(nil)
+	var err error
+	switch isDecided := p.sampler.IsDecidedByHead(rows); {
+	case isDecided && p.leaf.statistic == statisticCount:
+		err = p.addHeads(rows)
+	case isDecided && p.leaf.statistic == statisticBytes:
+		err = p.addSizes(rows)
+	default:
+		err = p.addSamples(rows)
 	}
-	columns := &p.reader.columns
-	readsMetadata := columns.AllMetadata && rows.HasMetadata() || slices.ContainsFunc(columns.MetadataNames, rows.MayHaveMetadata)
-	if p.reader.usesHeads && !readsMetadata {
-		return p.addHeads(rows)
-	}
-	var parts block.Parts
-	if columns.Lines {
-		parts |= block.PartLines
-	}
-	if readsMetadata {
-		parts |= block.PartMetadata
-	}
-	if err := rows.Load(parts); err != nil {
+	if err != nil {
 		return err
 	}
-	for _, span := range rows.Spans {
-		p.reader.entries = p.reader.entries[:0]
-		for row := span.From; row < span.To; row++ {
-			p.reader.entries = append(p.reader.entries, rows.GetEntry(row))
-		}
-		if err := p.Add(model.Run{Key: rows.GetKey(span.Stream), Entries: p.reader.entries}); err != nil {
-			return err
-		}
-	}
-	return nil
+	return p.limits.check(len(p.series), p.size)
 }
 
 func (p *Partial) addHeads(rows *block.Rows) error {
-	if p.leaf.statistic == statisticBytes {
-		return p.addSizes(rows)
-	}
 	for _, span := range rows.Spans {
 		if err := p.AddColumns(rows.GetKey(span.Stream), rows.Timestamps[span.From:span.To], rows.Levels[span.From:span.To]); err != nil {
 			return err
@@ -107,5 +61,58 @@ func (p *Partial) addSizes(rows *block.Rows) error {
 			}
 		}
 	}
-	return p.limits.check(len(p.series), p.size)
+	return nil
+}
+
+func (p *Partial) addSamples(rows *block.Rows) error {
+	p.keepRowsInWindows(rows)
+	samples, err := p.sampler.SampleRows(rows)
+	if err != nil {
+		return err
+	}
+	var key model.StreamKey
+	for _, span := range rows.Spans {
+		if p.leaf.DependsOnOrder() {
+			key = rows.GetKey(span.Stream)
+		}
+		for from := span.From; from < span.To; {
+			paneIndex, remaining := p.grid.getPane(rows.Timestamps[from])
+			to := from + 1
+			for to < span.To && uint64(rows.Timestamps[to]-rows.Timestamps[from]) < remaining {
+				to++
+			}
+			p.addPaneSamples(paneIndex, samples, from, to, rows.Timestamps, key)
+			from = to
+		}
+	}
+	return nil
+}
+
+// keepRowsInWindows deselects the rows that no window contains, whose pipeline errors must not fail the query.
+func (p *Partial) keepRowsInWindows(rows *block.Rows) {
+	isOutside := func(span block.Span) bool {
+		return !p.grid.timeRange.ContainsRange(model.TimeRange{Min: rows.Timestamps[span.From], Max: rows.Timestamps[span.To-1]})
+	}
+	if hasGaps := p.grid.wholeSteps == 0; !hasGaps && !slices.ContainsFunc(rows.Spans, isOutside) {
+		return
+	}
+	p.isInWindow = rows.MarkRows(p.isInWindow)
+	for row, isSelected := range p.isInWindow {
+		if isSelected {
+			paneIndex, _ := p.grid.getPane(rows.Timestamps[row])
+			p.isInWindow[row] = paneIndex >= 0
+		}
+	}
+	rows.KeepRows(p.isInWindow)
+}
+
+func (p *Partial) addPaneSamples(paneIndex int32, samples *pipeline.Samples[paneSeries], from, to uint32, timestamps []int64, key model.StreamKey) {
+	for row := from; row < to; row++ {
+		pane := p.getPane(samples.Series[samples.SeriesIndexes[row]], paneIndex)
+		if p.leaf.statistic == statisticCount {
+			pane.Count++
+		} else {
+			p.addSample(pane, sample{samples.Values[row], timestamps[row], key})
+		}
+	}
 }

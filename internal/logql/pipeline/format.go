@@ -39,6 +39,7 @@ func renderTemplate(executor *linetemplate.Executor, s *state) ([]byte, bool) {
 		s.setError(errTooMuchOutput)
 		return nil, false
 	}
+	executor.Checkpoints = s.checkpoints
 	extended, err := executor.Append(s.arena, (*templateInput)(s))
 	if err != nil {
 		s.setError(newStageError(templateErrorKind, err.Error()))

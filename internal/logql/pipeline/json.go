@@ -3,6 +3,7 @@ package pipeline
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 
 	"ringlog/internal/logql/syntax"
@@ -106,6 +107,11 @@ func parseJSONPath(text string) ([]pathElement, error) {
 		path, rest = append(path, element), rest[len(match[0]):]
 	}
 	return path, nil
+}
+
+func entersArray(extraction syntax.Extraction) bool {
+	path, _ := parseJSONPath(extraction.Path)
+	return slices.ContainsFunc(path, func(element pathElement) bool { return element.opener == '[' })
 }
 
 func compileJSONPaths(extractions []syntax.Extraction) (stageFactory, error) {

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 	"math/big"
-	"strings"
 	"unsafe"
 
 	"ringlog/internal/logql/syntax"
@@ -33,7 +32,9 @@ func compileLabelFilter(node syntax.LabelFilter) (compiledStage, error) {
 			d.addName(name)
 		}
 	}
-	return compiledStage{newInstance: newSharedFactory(predicate), addInputs: addInputs, isFilter: true}, err
+	return compiledStage{
+		newInstance: newSharedFactory(predicate), addInputs: addInputs, isFilter: true, onlyTests: true, equalities: listEqualities(node),
+	}, err
 }
 
 // compilePredicate compiles node, and appends the labels that it reads to names.
@@ -59,18 +60,21 @@ func compilePredicate(node syntax.LabelFilter, names *[]string) (stage, error) {
 }
 
 func compileStringFilter(matcher model.Matcher) (stage, error) {
-	name, matches := []byte(matcher.Name), matcher.Matches
+	name := []byte(matcher.Name)
 	if matcher.Type == model.MatchRegexp || matcher.Type == model.MatchNotRegexp {
 		// A filter runs for every entry, so it is worth the automaton that a selector does without.
 		expression, err := textsearch.CompileAnchoredRegexp(matcher.Value)
 		if err != nil {
 			return nil, err
 		}
-		matches = func(value []byte) bool { return expression.Match(value) == (matcher.Type == model.MatchRegexp) }
+		return func(s *state) bool {
+			value, _ := s.get(name)
+			return expression.MatchWithCheckpoints(value, s.checkpoints) == (matcher.Type == model.MatchRegexp)
+		}, nil
 	}
 	return func(s *state) bool {
 		value, _ := s.get(name)
-		return matches(value)
+		return matcher.Matches(value)
 	}, nil
 }
 
@@ -118,69 +122,18 @@ func compileJunction(node *syntax.Junction, names *[]string) (stage, error) {
 	}, nil
 }
 
-// valueGuard drops, before any parser runs, the entries that a later filter name="value" must drop: a parser can only
-// extract a value that the line contains, literally or with escapes.
-type valueGuard struct {
-	name     string
-	evidence textsearch.Clause
-}
-
-// findValueGuard returns nil if stages has no such filter.
-func findValueGuard(stages []syntax.Stage) *valueGuard {
-	matcher, ok := findGuardedMatcher(stages)
-	if !ok {
-		return nil
-	}
-	escape := `\u`
-	if strings.ContainsAny(matcher.Value, "\"'\\/\b\f\n\r\t") {
-		escape = `\`
-	}
-	return &valueGuard{matcher.Name, textsearch.Clause{textsearch.NewLiteral(matcher.Value), textsearch.NewLiteral(escape)}}
-}
-
-func (g *valueGuard) compile() compiledStage {
-	name := []byte(g.name)
-	return compiledStage{
-		newInstance: newSharedFactory(func(s *state) bool { return s.find(name) != nil || g.evidence.Match(s.line) }),
-		addInputs: func(d *demand) {
-			d.addLine()
-			d.addName(g.name)
-		},
-		isFilter: true,
-	}
-}
-
-// findGuardedMatcher returns the longest equality that every result satisfies, and that follows a parser but no stage
-// that computes a line or a label.
-func findGuardedMatcher(stages []syntax.Stage) (best model.Matcher, ok bool) {
-	followsParser := false
-	for _, node := range stages {
-		if _, isLabelFormat := node.(*syntax.LabelFormat); isLabelFormat || replacesLine(node) {
-			break
+// listEqualities returns the labels that every entry has if it passes filter, except for the level and the error labels,
+// which are stored neither in the line nor as metadata.
+func listEqualities(filter syntax.LabelFilter) (labels []model.Label) {
+	if equality, ok := filter.(*syntax.StringFilter); ok {
+		matcher := equality.Matcher
+		if matcher.Type == model.MatchEqual && matcher.Value != "" && matcher.Name != model.DetectedLevelLabel && !model.IsErrorLabel(matcher.Name) {
+			labels = append(labels, model.Label{Name: matcher.Name, Value: matcher.Value})
 		}
-		_, isParser := node.(*syntax.Parser)
-		followsParser = followsParser || isParser
-		if filter, isFilter := node.(syntax.LabelFilter); isFilter && followsParser {
-			for _, matcher := range listEqualities(filter) {
-				// The level is not in the line, and gets a suffix if a stream label has its name.
-				isLevel := strings.HasPrefix(matcher.Name, model.DetectedLevelLabel)
-				if len(matcher.Value) > len(best.Value) && !model.IsErrorLabel(matcher.Name) && !isLevel {
-					best, ok = matcher, true
-				}
-			}
-		}
-	}
-	return best, ok
-}
-
-func listEqualities(filter syntax.LabelFilter) []model.Matcher {
-	var matchers []model.Matcher
-	if equality, ok := filter.(*syntax.StringFilter); ok && equality.Matcher.Type == model.MatchEqual {
-		matchers = append(matchers, equality.Matcher)
 	} else if junction, ok := filter.(*syntax.Junction); ok && !junction.IsOr {
 		for _, term := range junction.Terms {
-			matchers = append(matchers, listEqualities(term)...)
+			labels = append(labels, listEqualities(term)...)
 		}
 	}
-	return matchers
+	return labels
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"ringlog/internal/logql/syntax"
+	"ringlog/internal/sched/checkpoint"
 	"ringlog/internal/textsearch"
 )
 
@@ -16,10 +17,10 @@ type lineMatcher interface {
 type lineFilter struct {
 	operands []lineMatcher
 	negated  bool
-	// requirement holds for every line that the filter keeps.
+	// requirement holds for every line that an operand matches.
 	requirement    textsearch.Requirement
 	keepsEveryLine bool
-	// isLiteral is true if the filter keeps every line for which requirement holds.
+	// isLiteral is true if an operand matches every line for which requirement holds.
 	isLiteral bool
 }
 
@@ -37,10 +38,8 @@ func compileLineFilter(node *syntax.LineFilter) (*lineFilter, error) {
 			filter.keepsEveryLine = true
 		}
 	}
-	if !node.Negated {
-		filter.requirement = textsearch.RequireAny(requirements...)
-		filter.isLiteral = len(filter.requirement) > 0 && !slices.ContainsFunc(filter.operands, needsMoreThanLiterals)
-	}
+	filter.requirement = textsearch.RequireAny(requirements...)
+	filter.isLiteral = len(filter.requirement) > 0 && !slices.ContainsFunc(filter.operands, needsMoreThanLiterals)
 	return filter, nil
 }
 
@@ -66,11 +65,30 @@ func compileLineOperand(filterType syntax.LineFilterType, operand syntax.LineOpe
 	return textsearch.NewLiteral(operand.Text), nil
 }
 
-func (f *lineFilter) match(line []byte) bool {
+// needsLine reports whether a search for literals leaves lines undecided.
+func (f *lineFilter) needsLine() bool { return !f.isLiteral }
+
+func (f *lineFilter) match(line []byte, checkpoints *checkpoint.Counter) bool {
 	for _, operand := range f.operands {
-		if operand.Match(line) {
+		if matchOperand(operand, line, checkpoints) {
 			return !f.negated
 		}
 	}
 	return f.negated
+}
+
+func matchOperand(operand lineMatcher, line []byte, checkpoints *checkpoint.Counter) bool {
+	if expression, isRegexp := operand.(*textsearch.Regexp); isRegexp {
+		return expression.MatchWithCheckpoints(line, checkpoints)
+	}
+	return checkpoints.AddWork(len(line)) == nil && operand.Match(line)
+}
+
+func matchAll(filters []*lineFilter, line []byte, checkpoints *checkpoint.Counter) bool {
+	for _, filter := range filters {
+		if !filter.match(line, checkpoints) {
+			return false
+		}
+	}
+	return true
 }

@@ -2,7 +2,6 @@ package pipeline
 
 import (
 	"errors"
-	"regexp"
 	"slices"
 	"unicode/utf8"
 
@@ -25,11 +24,17 @@ func compileParser(node *syntax.Parser) (compiledStage, error) {
 	switch node.Type {
 	case syntax.ParserJSON:
 		compiled.newInstance = newJSONFlattener
+		compiled.canFail = true
+		compiled.acceptShape = newJSONShapeTest(slices.ContainsFunc(node.Extractions, entersArray))
 		if len(node.Extractions) > 0 {
 			compiled.newInstance, err = compileJSONPaths(node.Extractions)
 		}
 	case syntax.ParserLogfmt:
 		compiled.newInstance = compileLogfmt(node)
+		compiled.canFail = node.Strict
+		if !node.Strict {
+			compiled.acceptShape = newLogfmtShapeTest(node.KeepEmpty)
+		}
 	case syntax.ParserUnpack:
 		compiled.newInstance = newUnpacker
 	case syntax.ParserRegexp:
@@ -71,11 +76,7 @@ func (p *projection) includesExtracted(name []byte) bool {
 }
 
 func compileRegexpParser(pattern string) (stageFactory, error) {
-	expression, err := regexp.Compile(pattern)
-	if err != nil {
-		return nil, err
-	}
-	prefilter, err := textsearch.CompileRegexp(pattern)
+	expression, err := textsearch.CompileRegexp(pattern)
 	if err != nil {
 		return nil, err
 	}
@@ -88,10 +89,10 @@ func compileRegexpParser(pattern string) (stageFactory, error) {
 	}
 	return func(needed projection) stage {
 		return func(s *state) bool {
-			if !prefilter.Match(s.line) {
+			if !expression.MatchWithCheckpoints(s.line, s.checkpoints) {
 				return true
 			}
-			bounds := expression.FindSubmatchIndex(s.line)
+			bounds := expression.FindSubmatchIndex(s.line, s.checkpoints)
 			for group := 1; 2*group < len(bounds); group++ {
 				if bounds[2*group] >= 0 && needed.includesExtracted(names[group]) {
 					s.add(names[group], s.line[bounds[2*group]:bounds[2*group+1]], categoryParsed)

@@ -8,6 +8,7 @@ import (
 
 	"ringlog/internal/logql/syntax"
 	"ringlog/internal/model"
+	"ringlog/internal/sched/checkpoint"
 	"ringlog/internal/textsearch"
 )
 
@@ -27,6 +28,14 @@ type compiledStage struct {
 	addInputs func(*demand)
 	// isFilter is true if the stage can drop an entry, and onlyExtracts if it has no effect but to add labels.
 	isFilter, onlyExtracts bool
+	// onlyTests is true if the stage reads only labels, and sets none but the error labels. onlyDropsErrors is true if it has
+	// no effect on an entry without those. setsValue is true for unwrap.
+	onlyTests, onlyDropsErrors, setsValue bool
+	// equalities lists labels that every entry has if it passes the stage.
+	equalities []model.Label
+	// canFail is true for a parser that may set an error. acceptShape is nil unless a parser can run on shapes.
+	canFail     bool
+	acceptShape shapeTest
 }
 
 // Pipeline is a compiled selector and its stages. It is immutable and safe for concurrent use.
@@ -35,9 +44,7 @@ type Pipeline struct {
 	// lineFilters are the line filters that see the stored line. They run before all other stages.
 	lineFilters []*lineFilter
 	requirement textsearch.Requirement
-	// guard is nil unless a label filter implies text in the line.
-	guard  *valueGuard
-	stages []compiledStage
+	stages      []compiledStage
 	// output is what the consumer reads.
 	output demand
 	// sampling is nil for a log query.
@@ -55,9 +62,6 @@ type Columns struct {
 // Compile compiles a log query.
 func Compile(query *syntax.LogQuery) (*Pipeline, error) {
 	p := &Pipeline{selector: query.Selector, output: demand{allLabels: true, line: true}}
-	if p.guard = findValueGuard(query.Stages); p.guard != nil {
-		p.stages = append(p.stages, p.guard.compile())
-	}
 	seesStoredLine := true
 	for _, node := range query.Stages {
 		var err error
@@ -86,10 +90,12 @@ func (p *Pipeline) addLineFilter(node *syntax.LineFilter, seesStoredLine bool) e
 	case err != nil || filter.keepsEveryLine:
 	case seesStoredLine:
 		p.lineFilters = append(p.lineFilters, filter)
-		p.requirement = textsearch.RequireAll(p.requirement, filter.requirement)
+		if !filter.negated {
+			p.requirement = textsearch.RequireAll(p.requirement, filter.requirement)
+		}
 	default:
 		p.stages = append(p.stages, compiledStage{
-			newInstance: newSharedFactory(func(s *state) bool { return filter.match(s.line) }),
+			newInstance: newSharedFactory(func(s *state) bool { return filter.match(s.line, s.checkpoints) }),
 			addInputs:   (*demand).addLine,
 			isFilter:    true,
 		})
@@ -129,11 +135,18 @@ func (p *Pipeline) Selector() model.Selector { return p.selector }
 
 // Columns returns the parts of an entry that the query's result depends on.
 func (p *Pipeline) Columns() Columns {
-	input := p.plan(p.output, func(compiledStage, *demand) {})
+	columns := p.getColumns(p.output)
+	columns.Lines = columns.Lines || len(p.lineFilters) > 0
+	return columns
+}
+
+// getColumns returns the parts of an entry that output depends on, apart from p.lineFilters.
+func (p *Pipeline) getColumns(output demand) Columns {
+	input := p.plan(output, func(compiledStage, *demand) {})
 	// Metadata with the name of a stream label is visible only under another name.
 	isHidden := func(name string) bool { return p.isStreamLabel(name) && !input.names[name+model.CollisionSuffix] }
 	return Columns{
-		Lines:         input.line || len(p.lineFilters) > 0,
+		Lines:         input.line,
 		AllMetadata:   input.allLabels,
 		MetadataNames: slices.DeleteFunc(input.getProjection().withoutLevel(), isHidden),
 	}
@@ -209,20 +222,28 @@ func skipParserIfStored(parser stage, names [][]byte) stage {
 	}
 }
 
+// SetCheckpoint makes the stages call yield at short intervals, even within one line. After an error of yield, which Err
+// returns, their results are void.
+func (p *program) SetCheckpoint(yield func() error) {
+	p.state.checkpoints = checkpoint.NewCounter(yield)
+}
+
+// Err returns the first error of the checkpoint function.
+func (p *program) Err() error { return p.state.checkpoints.Err() }
+
 func (p *program) matchLine(line []byte) bool {
-	for _, filter := range p.lineFilters {
-		if !filter.match(line) {
-			return false
-		}
-	}
-	return true
+	return matchAll(p.lineFilters, line, p.state.checkpoints)
 }
 
 // runStages runs everything but lineFilters, and leaves the result in p.state.
 func (p *program) runStages(entry *model.Entry) bool {
 	p.loader.load(&p.state, entry)
-	for _, run := range p.stages {
-		if !run(&p.state) {
+	return runAll(p.stages, &p.state)
+}
+
+func runAll(stages []stage, s *state) bool {
+	for _, run := range stages {
+		if s.checkpoints.AddWork(len(s.line)) != nil || !run(s) {
 			return false
 		}
 	}

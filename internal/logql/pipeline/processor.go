@@ -29,12 +29,20 @@ type Processor struct {
 	filter   *program
 	// full is created by the first Materialize.
 	full *program
+	// predicate is created by the first FilterRows.
+	predicate *predicate
 }
 
 // NewProcessor returns a processor of p.
 func (p *Pipeline) NewProcessor() *Processor {
 	return &Processor{pipeline: p, filter: p.newProgram(demand{})}
 }
+
+// SetCheckpoint makes p call yield at short intervals, even within one line.
+func (p *Processor) SetCheckpoint(yield func() error) { p.filter.SetCheckpoint(yield) }
+
+// Err returns the first error of the checkpoint function, after which the results of Matches and Materialize are void.
+func (p *Processor) Err() error { return p.filter.Err() }
 
 // SetStream sets the stream of the entries that follow. key must stay valid while they are processed.
 func (p *Processor) SetStream(key model.StreamKey) {
@@ -52,6 +60,7 @@ func (p *Processor) Materialize(entry *model.Entry) Entry {
 	if p.full == nil {
 		p.full = p.pipeline.newProgram(p.pipeline.output)
 	}
+	p.full.state.checkpoints = p.filter.state.checkpoints
 	p.full.loader.setStream(p.key)
 	p.full.runStages(entry)
 	final := &p.full.state
@@ -78,25 +87,14 @@ func (p *Pipeline) NewLineFilter() *textsearch.BlockFilter {
 func (p *Pipeline) WithoutDecidedFilters() *Pipeline {
 	remaining := *p
 	remaining.requirement = nil
-	remaining.lineFilters = slices.DeleteFunc(slices.Clone(p.lineFilters), func(filter *lineFilter) bool {
-		return filter.isLiteral && slices.ContainsFunc(p.requirement, func(clause textsearch.Clause) bool {
-			return slices.Equal(clause, filter.requirement[0])
-		})
-	})
+	remaining.lineFilters = slices.DeleteFunc(slices.Clone(p.lineFilters), p.isDecidedByScan)
 	return &remaining
 }
 
 // NewParsedLabelFilter returns a stricter filter than NewLineFilter, which holds for the entries that have no metadata
 // and whose stream lacks the label name. The filter may be nil.
 func (p *Pipeline) NewParsedLabelFilter() (name string, filter *textsearch.BlockFilter) {
-	if p.guard == nil {
-		return "", nil
-	}
-	requirement := textsearch.RequireAll(p.requirement, textsearch.Requirement{p.guard.evidence})
-	if len(requirement) == len(p.requirement) {
-		return "", nil // RequireAll has dropped a clause, on which WithoutDecidedFilters may rely.
-	}
-	return p.guard.name, textsearch.NewBlockFilter(requirement)
+	return "", nil
 }
 
 // KeepsAllEntries reports whether p has no filter.

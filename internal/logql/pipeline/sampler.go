@@ -2,6 +2,7 @@ package pipeline
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"ringlog/internal/logql/syntax"
@@ -65,6 +66,8 @@ func compileUnwrap(unwrap *syntax.Unwrap) compiledStage {
 		}),
 		addInputs: func(d *demand) { d.addName(unwrap.Name) },
 		isFilter:  true,
+		onlyTests: true,
+		setsValue: true,
 	}
 }
 
@@ -74,6 +77,10 @@ type SeriesResolver[Series any] func(labels model.Metadata) (*Series, error)
 // Sampler turns entries into samples. It serves one goroutine.
 type Sampler[Series any] struct {
 	*program
+	pipeline *Pipeline
+	// predicate is created for the first block.
+	predicate   *predicate
+	samples     Samples[Series]
 	resolve     SeriesResolver[Series]
 	countsBytes bool
 	// groupNames is sorted. If isWithout is true, it lists the labels that a series omits.
@@ -97,7 +104,7 @@ type cachedSample[Series any] struct {
 func NewSampler[Series any](p *Pipeline, resolve SeriesResolver[Series]) *Sampler[Series] {
 	sampling := p.sampling
 	sampler := &Sampler[Series]{
-		program: p.newProgram(p.output), resolve: resolve,
+		program: p.newProgram(p.output), pipeline: p, resolve: resolve,
 		countsBytes: sampling.CountsBytes, isWithout: sampling.Grouping.Without,
 	}
 	names := slices.Clone(sampling.Grouping.Names)
@@ -121,8 +128,14 @@ func (s *Sampler[Series]) SetStream(key model.StreamKey) { s.loader.setStream(ke
 // meaningful only with Unwrap or CountsBytes. A sample that has an error label is an error.
 func (s *Sampler[Series]) Sample(entry *model.Entry) (*Series, float64, error) {
 	if !s.matchLine(entry.Line) {
-		return nil, 0, nil
+		return nil, 0, s.Err()
 	}
+	series, value, err := s.sampleMatch(entry)
+	return series, value, cmp.Or(s.Err(), err)
+}
+
+// sampleMatch is Sample for an entry that has passed the line filters.
+func (s *Sampler[Series]) sampleMatch(entry *model.Entry) (*Series, float64, error) {
 	if s.variesByEntry || s.readsMetadata(entry) {
 		return s.evaluate(entry)
 	}
@@ -146,12 +159,12 @@ func (s *Sampler[Series]) Sample(entry *model.Entry) (*Series, float64, error) {
 	return cached.series, cached.value, nil
 }
 
-// SampleLevel returns the series, or nil, of the entries that have level and no metadata. The pipeline must satisfy
-// ReadsOnlyLabels.
+// SampleLevel returns the series, or nil, of the entries that have level and no metadata, and that pass the line
+// filters. The other stages must read only labels.
 func (s *Sampler[Series]) SampleLevel(level model.Level) (*Series, error) {
 	s.example.Level = level
-	series, _, err := s.Sample(&s.example)
-	return series, err
+	series, _, err := s.sampleMatch(&s.example)
+	return series, cmp.Or(s.Err(), err)
 }
 
 // Count calls add with the series of the samples of entries, and with their number. It may repeat a series.

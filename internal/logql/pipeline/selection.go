@@ -33,7 +33,11 @@ func compileLabelSelection(node *syntax.LabelSelection) compiledStage {
 	if node.Keep {
 		return compiledStage{newInstance: newSharedFactory(run), addInputs: func(d *demand) { d.narrowToKept(node.Items) }}
 	}
-	return compiledStage{newInstance: newSharedFactory(run), addInputs: func(d *demand) { d.removeDroppedErrors(node.Items) }}
+	return compiledStage{
+		newInstance:     newSharedFactory(run),
+		addInputs:       func(d *demand) { d.removeDroppedErrors(node.Items) },
+		onlyDropsErrors: !slices.ContainsFunc(node.Items, func(item syntax.SelectionItem) bool { return !model.IsErrorLabel(item.Name) }),
+	}
 }
 
 // narrowToKept replaces a demand for all labels with a demand for those that survive a keep stage.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"ringlog/internal/model"
+	"ringlog/internal/sched/checkpoint"
 )
 
 // maxUnindexedLabels is the number of labels up to which a linear search is used.
@@ -49,6 +50,8 @@ type state struct {
 	index map[string]int
 	// arena holds the names, values and lines that are not substrings of the entry. It is only appended to.
 	arena []byte
+	// checkpoints may be nil.
+	checkpoints *checkpoint.Counter
 }
 
 func (s *state) reset(labels []label) {

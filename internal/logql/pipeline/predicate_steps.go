@@ -1,0 +1,251 @@
+package pipeline
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"ringlog/internal/block"
+	"ringlog/internal/block/frame"
+	"ringlog/internal/model"
+	"ringlog/internal/textsearch"
+)
+
+// minSearchedValueBytes is the length from which a value is probably an ID. Searching shredded lines for an ID is cheaper than
+// reading a column of them, and searching for a short word or number is not.
+const minSearchedValueBytes = 16
+
+type verdict uint8
+
+const (
+	verdictPending verdict = iota
+	verdictYes
+	verdictNo
+	verdictMaybe
+)
+
+// outcome is the result of a stage for a class of rows.
+type outcome struct {
+	verdict verdict
+	// seriesIndex is an index in Samples.Series.
+	seriesIndex uint32
+	value       float64
+}
+
+func getVerdict(isKept bool, s *state) verdict {
+	switch {
+	case !isKept:
+		return verdictNo
+	case s.hasError():
+		return verdictMaybe
+	}
+	return verdictYes
+}
+
+// columnParser is a parser among the leading stages.
+type columnParser struct {
+	// shapeParser is nil if the parser needs whole lines.
+	*shapeParser
+	// parsed has an element for each shape of the current block, which is nil until it is needed.
+	parsed []*parsedShape
+}
+
+func (p *predicate) addSteps() {
+	for _, filter := range p.plan.lineFilters {
+		if filter.needsLine() {
+			p.deferredFilters = append(p.deferredFilters, filter)
+		} else {
+			p.steps = append(p.steps, p.newLineFilterStep(filter))
+		}
+	}
+	_, equalities := p.plan.listEqualities()
+	for _, planned := range p.plan.leading {
+		if planned.onlyExtracts && len(equalities) > 0 {
+			longest := slices.MaxFunc(equalities, func(a, b model.Label) int { return cmp.Compare(len(a.Value), len(b.Value)) })
+			p.steps = append(p.steps, p.newValueSearchStep(longest))
+			equalities = nil
+		}
+		if planned.onlyExtracts {
+			p.steps = append(p.steps, p.newParserStep(planned))
+		} else if planned.onlyTests {
+			p.steps = append(p.steps, p.newTestStep(planned))
+		}
+	}
+	// These filters defer rows, so they follow the steps that can still reject them.
+	for _, filter := range p.deferredFilters {
+		p.steps = append(p.steps, p.newLineFilterStep(filter))
+	}
+	if !p.plan.isRemainingColumnar {
+		p.steps = append(p.steps, p.deferAllRows)
+	}
+}
+
+// searchLines sets p.marks to whether each accepted row passes filter.
+func (p *predicate) searchLines(filter *textsearch.BlockFilter) error {
+	p.deselectRejected()
+	p.markRows(p.accepted)
+	shredded, err := p.rows.OpenShredded()
+	if err != nil {
+		return err
+	}
+	if shredded != nil {
+		return shredded.Filter(filter.Requirement(), p.marks)
+	}
+	if err := p.rows.Load(block.PartLines); err != nil {
+		return err
+	}
+	lines, offsets := p.rows.GetLines()
+	filter.FilterLines(lines, offsets, p.marks)
+	return nil
+}
+
+func (p *predicate) newLineFilterStep(filter *lineFilter) func() error {
+	if len(filter.requirement) == 0 || filter.needsLine() && !filter.negated {
+		return p.deferAllRows
+	}
+	search := textsearch.NewBlockFilter(filter.requirement)
+	return func() error {
+		if err := p.searchLines(search); err != nil {
+			return err
+		}
+		if filter.needsLine() {
+			p.deferRows(func(row uint32) bool { return p.marks[row] })
+		} else {
+			p.accepted = slices.DeleteFunc(p.accepted, func(row uint32) bool { return p.marks[row] == filter.negated })
+		}
+		return nil
+	}
+}
+
+// newValueSearchStep returns a step that precedes all parsers, and rejects rows that cannot get the label expected: a parser
+// extracts only a value that the line contains, literally or with escapes.
+func (p *predicate) newValueSearchStep(expected model.Label) func() error {
+	escape := `\u`
+	if strings.ContainsAny(expected.Value, "\"'\\/\b\f\n\r\t") {
+		escape = `\`
+	}
+	search := textsearch.NewBlockFilter(textsearch.Requirement{{textsearch.NewLiteral(expected.Value), textsearch.NewLiteral(escape)}})
+	column := p.findColumns(demand{names: map[string]bool{expected.Name: true}})[0]
+	readsFields := !slices.ContainsFunc(p.plan.leading, func(planned plannedStage) bool { return planned.onlyExtracts && planned.acceptShape == nil })
+	return func() error {
+		isAbsent := func(row uint32) bool { return column.Codes[row] == absentCode }
+		if err := p.loadColumn(column); err != nil || !slices.ContainsFunc(p.accepted, isAbsent) {
+			return err
+		}
+		if shredded, err := p.rows.OpenShredded(); err != nil || shredded != nil && readsFields && len(expected.Value) < minSearchedValueBytes {
+			return err
+		}
+		if err := p.searchLines(search); err != nil {
+			return err
+		}
+		p.accepted = slices.DeleteFunc(p.accepted, func(row uint32) bool { return !p.marks[row] && isAbsent(row) })
+		return nil
+	}
+}
+
+// newParserStep returns a step that only defers the rows with errors. The steps that read its labels extract them.
+func (p *predicate) newParserStep(planned plannedStage) func() error {
+	parser := &columnParser{}
+	if planned.acceptShape != nil {
+		parser.shapeParser = newShapeParser(planned.compiledStage, p.plan.labels.getProjection())
+	}
+	needed := planned.after.getProjection()
+	names := needed.withoutLevel()
+	return func() error {
+		// See skipParserIfStored.
+		if !planned.after.readsErrorLabels() && !slices.ContainsFunc(names, func(name string) bool { return !hasStreamLabel(p.rows, name) }) {
+			return nil
+		}
+		parser.parsed = parser.parsed[:0]
+		p.parsers = append(p.parsers, parser)
+		if !planned.canFail || !needed.needsErrors {
+			return nil
+		}
+		if hasShapes, err := p.loadShapes(parser); !hasShapes {
+			return cmp.Or(err, p.deferAllRows())
+		}
+		p.applyOutcomes(p.shapes.RowShapes, len(p.shapes.Shapes), func(row uint32) outcome {
+			if p.parseShape(parser, p.shapes.RowShapes[row]).mayFail {
+				return outcome{verdict: verdictMaybe}
+			}
+			return outcome{verdict: verdictYes}
+		})
+		return nil
+	}
+}
+
+// loadShapes reports whether parser can run on the shapes of the current block.
+func (p *predicate) loadShapes(parser *columnParser) (hasShapes bool, err error) {
+	if parser.shapeParser == nil {
+		return false, nil
+	}
+	if p.shredded == nil {
+		if p.shredded, err = p.rows.OpenShredded(); p.shredded == nil {
+			return false, err
+		}
+		if p.shapes, err = p.shredded.ReadShapes(); err != nil {
+			return false, err
+		}
+	}
+	if len(parser.parsed) == 0 {
+		parser.parsed = frame.ResizeZeroed(parser.parsed, len(p.shapes.Shapes))
+	}
+	return true, nil
+}
+
+func (p *predicate) parseShape(parser *columnParser, shape uint32) *parsedShape {
+	if parser.parsed[shape] == nil {
+		parser.parsed[shape] = parser.parseShape(p.shapes.Pieces, p.shapes.Shapes[shape])
+	}
+	return parser.parsed[shape]
+}
+
+// newTestStep returns the step of a label filter or of unwrap.
+func (p *predicate) newTestStep(planned plannedStage) func() error {
+	columns, run := p.findColumns(planned.getInputs()), planned.newInstance(projection{})
+	evaluate := func(row uint32) outcome {
+		loadLabels(&p.state, columns, row)
+		isKept := run(&p.state)
+		return outcome{verdict: getVerdict(isKept, &p.state), value: p.state.value}
+	}
+	return func() error {
+		classes, err := p.evaluateClasses(columns, evaluate)
+		if err == nil && planned.setsValue {
+			for _, row := range p.accepted {
+				p.values[row] = p.outcomes[classes[row]].value
+			}
+		}
+		return err
+	}
+}
+
+// evaluateClasses calls applyOutcomes with the classes of columns, and returns them.
+func (p *predicate) evaluateClasses(columns []*labelColumn, evaluate func(row uint32) outcome) (classes []uint32, err error) {
+	classes, classCount, err := p.classifyRows(columns)
+	if err == nil {
+		p.applyOutcomes(classes, classCount, evaluate)
+	}
+	return classes, cmp.Or(err, p.state.checkpoints.Err())
+}
+
+// applyOutcomes calls evaluate with one accepted row of each class, stores the result in p.outcomes, and applies its verdict
+// to all rows of the class.
+func (p *predicate) applyOutcomes(classes []uint32, classCount int, evaluate func(row uint32) outcome) {
+	const evaluationWork = 32
+	p.outcomes = frame.ResizeZeroed(p.outcomes, classCount)
+	outcomes, accepted, keptCount := p.outcomes, p.accepted, 0
+	for _, row := range accepted {
+		result := &outcomes[classes[row]]
+		if result.verdict == verdictPending && p.state.checkpoints.AddWork(evaluationWork) == nil {
+			*result = evaluate(row)
+		}
+		accepted[keptCount] = row
+		if result.verdict == verdictYes {
+			keptCount++
+		}
+		if result.verdict == verdictMaybe {
+			p.deferred = append(p.deferred, row)
+		}
+	}
+	p.accepted = accepted[:keptCount]
+}

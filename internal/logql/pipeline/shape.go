@@ -1,0 +1,155 @@
+package pipeline
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"ringlog/internal/block/shred"
+)
+
+// placeholders holds a value of each class, and blanks the value that a parser may treat as missing, if there is one.
+var (
+	placeholders = [...]string{
+		shred.ClassAny: "x", shred.ClassQuoted: "x", shred.ClassScalar: "1", shred.ClassBare: "x", shred.ClassProse: "x", shred.ClassArray: "[]",
+	}
+	blanks = [len(placeholders)][]byte{shred.ClassQuoted: {}, shred.ClassScalar: []byte("null")}
+)
+
+// exampleLine is a line of one shape, with a placeholder for each field.
+type exampleLine struct {
+	text   []byte
+	fields []exampleField
+}
+
+// exampleField is the range of a placeholder. position is the index of its piece in the shape.
+type exampleField struct {
+	start, end, position int
+	class                shred.Class
+}
+
+// noPosition is the position of no piece.
+const noPosition = -1
+
+// build sets e to an example of shape. The field at blankPosition becomes the blank of its class, as a literal.
+func (e *exampleLine) build(pieces []shred.Piece, shape []uint32, blankPosition int) {
+	e.text = e.text[:0]
+	e.fields = e.fields[:0]
+	for position, index := range shape {
+		piece := &pieces[index]
+		e.text = append(e.text, piece.Literal...)
+		if position == blankPosition {
+			e.text = append(e.text, blanks[piece.Class]...)
+		} else if piece.Class != shred.ClassNone {
+			start := len(e.text)
+			e.text = append(e.text, placeholders[piece.Class]...)
+			e.fields = append(e.fields, exampleField{start, len(e.text), position, piece.Class})
+		}
+	}
+}
+
+// appendShapeKey appends bytes that are equal for two shapes only if their literals and classes are.
+func appendShapeKey(dst []byte, pieces []shred.Piece, shape []uint32) []byte {
+	for _, index := range shape {
+		piece := &pieces[index]
+		dst = binary.AppendUvarint(append(dst, byte(piece.Class)), uint64(len(piece.Literal)))
+		dst = append(dst, piece.Literal...)
+	}
+	return dst
+}
+
+// locate returns the range of value in e.text, which is empty unless value is a non-empty slice of it.
+func (e *exampleLine) locate(value []byte) (start, end int) {
+	start = cap(e.text) - cap(value)
+	if len(value) == 0 || start < 0 || start >= len(e.text) || &e.text[start] != &value[0] {
+		return 0, 0
+	}
+	return start, start + len(value)
+}
+
+// shapeTest reports whether a parser splits every line of the example's shape into the same tokens, with no field in a key.
+type shapeTest func(example *exampleLine) bool
+
+// newJSONShapeTest returns the test of a json stage. entersArrays is true if it extracts elements of arrays.
+func newJSONShapeTest(entersArrays bool) shapeTest {
+	return func(e *exampleLine) bool {
+		if len(e.fields) > 0 {
+			scanner := jsonScanner{data: e.text[:e.fields[0].start]}
+			if first := scanner.peek(); first != 0 && first != '{' && first != '[' {
+				return true // The parser fails before the first field.
+			}
+		}
+		fields, depth := e.fields, 0
+		for position := 0; len(fields) > 0; position++ {
+			field := fields[0]
+			switch character := e.text[position]; {
+			case position == field.start:
+				isOpaque := field.class == shred.ClassScalar ||
+					field.class == shred.ClassArray && !entersArrays && depth+shred.MaxArrayDepth < maxJSONDepth
+				if !isOpaque || !isMemberValue(e.text[:field.start], e.text[field.end:]) {
+					return false
+				}
+				position = field.end - 1
+				fields = fields[1:]
+			case character == '{' || character == '[':
+				depth++
+			case character == '}' || character == ']':
+				depth--
+			case character == '"':
+				content, isClosed := cutQuoted(e.text[position+1:])
+				end := position + 1 + len(content.text)
+				if !isClosed || field.start < end {
+					if field.class != shred.ClassQuoted || field.start != position+1 || field.end != end ||
+						!isMemberValue(e.text[:position], e.text[end+1:]) {
+						return false
+					}
+					fields = fields[1:]
+				}
+				position = end
+			}
+		}
+		return true
+	}
+}
+
+// isMemberValue reports whether the text between before and after is the whole value of a member of a JSON object.
+func isMemberValue(before, after []byte) bool {
+	scanner := jsonScanner{data: after}
+	next := scanner.peek()
+	return bytes.HasSuffix(bytes.TrimRight(before, " "), []byte(":")) && (next == ',' || next == '}')
+}
+
+// newLogfmtShapeTest returns the test of a logfmt stage that is not strict.
+func newLogfmtShapeTest(keepEmpty bool) shapeTest {
+	return func(e *exampleLine) bool {
+		fields := e.fields
+		for rest := e.text; len(fields) > 0; {
+			if rest[0] <= ' ' {
+				rest = rest[1:]
+				continue
+			}
+			pairStart := len(e.text) - len(rest)
+			var value token
+			_, value, rest, _ = cutLogfmtPair(rest, false)
+			pairEnd := len(e.text) - len(rest)
+			start, end := e.locate(value.text)
+			isQuoted := start > 0 && e.text[start-1] == '"'
+			for ; len(fields) > 0 && fields[0].start < pairEnd; fields = fields[1:] {
+				isOpaque := false
+				switch field := fields[0]; field.class {
+				case shred.ClassQuoted:
+					isOpaque = isQuoted && field.start == start && field.end == end
+				case shred.ClassBare, shred.ClassScalar:
+					isOpaque = !isQuoted && field.start >= start && field.end <= end
+				case shred.ClassProse:
+					// Words without an equals sign give no label.
+					isOpaque = !keepEmpty && field.start == pairStart && field.end == pairEnd
+				default:
+				}
+				if !isOpaque {
+					return false
+				}
+			}
+		}
+		return true
+	}
+}

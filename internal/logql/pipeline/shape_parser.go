@@ -1,0 +1,121 @@
+package pipeline
+
+import (
+	"bytes"
+
+	"ringlog/internal/block/shred"
+)
+
+// maxCachedShapeBytes bounds the keys and bindings that a shapeParser remembers.
+const maxCachedShapeBytes = 1 << 20
+
+type bindingKind uint8
+
+const (
+	bindingUnknown bindingKind = iota
+	bindingAbsent
+	bindingConstant
+	bindingField
+)
+
+// binding says what a parser extracts for one label from the lines of one shape.
+type binding struct {
+	kind bindingKind
+	// constant is the value of bindingConstant.
+	constant []byte
+	// position is the index, in the shape, of the piece of bindingField.
+	position int
+	// ifBlank replaces a bindingField where the field has the blank of its class. It is never a bindingField.
+	ifBlank *binding
+}
+
+// parsedShape is the effect of a parser on the lines of one shape.
+type parsedShape struct {
+	// mayFail is false if the parser sets no error.
+	mayFail bool
+	// bindings is parallel to shapeParser.names.
+	bindings []binding
+}
+
+// shapeParser runs a parser once for each shape, on an example, instead of once for each line. If the parser splits all
+// lines of the shape alike, a label whose value is a placeholder of the example has the value of that field in every line.
+// The parser that runs is the one that rows use, so the two cannot differ on names, duplicate keys or errors.
+type shapeParser struct {
+	run    stage
+	accept shapeTest
+	names  [][]byte
+
+	cache       map[string]*parsedShape
+	cachedBytes int
+	key         []byte
+	example     exampleLine
+	state       state
+}
+
+func newShapeParser(compiled compiledStage, needed projection) *shapeParser {
+	needed.needsErrors = true
+	return &shapeParser{run: compiled.newInstance(needed), accept: compiled.acceptShape, names: needed.names, cache: map[string]*parsedShape{}}
+}
+
+func (p *shapeParser) parseShape(pieces []shred.Piece, shape []uint32) *parsedShape {
+	const bindingBytes = 96
+	p.key = appendShapeKey(p.key[:0], pieces, shape)
+	parsed := p.cache[string(p.key)]
+	if parsed == nil {
+		if p.cachedBytes > maxCachedShapeBytes {
+			clear(p.cache)
+			p.cachedBytes = 0
+		}
+		parsed = p.parseExamples(pieces, shape)
+		p.cache[string(p.key)] = parsed
+		p.cachedBytes += len(p.key) + bindingBytes*(1+len(p.names))
+	}
+	return parsed
+}
+
+func (p *shapeParser) parseExamples(pieces []shred.Piece, shape []uint32) *parsedShape {
+	parsed := &parsedShape{mayFail: true, bindings: make([]binding, len(p.names))}
+	p.parseExample(pieces, shape, noPosition)
+	if !p.accept(&p.example) {
+		return parsed
+	}
+	parsed.mayFail = p.state.hasError()
+	for index, name := range p.names {
+		parsed.bindings[index] = p.getBinding(name)
+	}
+	for index, name := range p.names {
+		if found := &parsed.bindings[index]; found.kind == bindingField && blanks[pieces[shape[found.position]].Class] != nil {
+			p.parseExample(pieces, shape, found.position)
+			found.ifBlank = new(p.getBinding(name))
+			if found.ifBlank.kind == bindingField {
+				found.ifBlank.kind = bindingUnknown
+			}
+		}
+	}
+	return parsed
+}
+
+func (p *shapeParser) parseExample(pieces []shred.Piece, shape []uint32, blankPosition int) {
+	p.example.build(pieces, shape, blankPosition)
+	p.state.reset(nil)
+	p.state.line = p.example.text
+	p.run(&p.state)
+}
+
+// getBinding returns the binding of the label name in the example that was parsed last.
+func (p *shapeParser) getBinding(name []byte) binding {
+	value, exists := p.state.get(name)
+	if !exists {
+		return binding{kind: bindingAbsent}
+	}
+	start, end := p.example.locate(value)
+	for _, field := range p.example.fields {
+		if field.start == start && field.end == end {
+			return binding{kind: bindingField, position: field.position}
+		}
+		if field.start < end && start < field.end {
+			return binding{kind: bindingUnknown}
+		}
+	}
+	return binding{kind: bindingConstant, constant: bytes.Clone(value)}
+}
