@@ -100,7 +100,7 @@ groups:
           summary: "The clock of {{ $labels.instance }} or of its object store is off by {{ $value | humanizeDuration }}."
 
       - alert: RinglogOverloaded
-        expr: ringlog_distributor_burst_factor < 10
+        expr: min_over_time(ringlog_distributor_waiting_pushes[1m]) > 0
         for: 30m
         labels: {severity: warning}
         annotations:

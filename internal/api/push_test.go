@@ -16,6 +16,7 @@ import (
 	logs "go.opentelemetry.io/proto/otlp/logs/v1"
 	"google.golang.org/protobuf/proto"
 
+	"ringlog/internal/peer"
 	"ringlog/internal/push"
 	"ringlog/internal/quorum"
 	"ringlog/internal/ring"
@@ -27,9 +28,9 @@ import (
 
 type entryCounter struct{ entryCounts chan int64 }
 
-func (c entryCounter) Append(_ context.Context, _ *ring.Ring, _ ring.Partition, record quorum.Record) (quorum.Ack, error) {
+func (c entryCounter) Append(_ context.Context, _ *ring.Ring, _ ring.Partition, record quorum.Record) error {
 	c.entryCounts <- record.EntryCount
-	return quorum.Ack{}, nil
+	return nil
 }
 
 func TestPushResponses(t *testing.T) {
@@ -43,7 +44,7 @@ func TestPushResponses(t *testing.T) {
 		Access: Access{Mode: tenant.AuthHeader, IsLoopback: true}, Logger: slog.New(slog.DiscardHandler), Registry: prometheus.NewRegistry(),
 		Distributor: distributor.New(distributor.Config{NodeID: nodes[0].ID, Rings: ring.NewStaticProvider(ringtest.NewRing(t, nodes)),
 			Server: rpcServer, Client: rpcClient, Appender: appender, GetLimits: func(string) tenant.Limits { return limits },
-			GetLoad: func() float64 { return 0 }, MemoryBytes: 48 << 20}),
+			Peers: peer.NewNodes(rpcClient.IsHealthy)}),
 	}))
 	defer server.Close()
 

@@ -23,6 +23,7 @@ import (
 	"ringlog/internal/query/diskcache"
 	"ringlog/internal/query/plan"
 	"ringlog/internal/query/tail"
+	"ringlog/internal/quorum"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/controller"
 	"ringlog/internal/ring/membership"
@@ -195,10 +196,10 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 	s.registerCompactorHandlers()
 	transport.HandleTyped(s.server, probeBackMethod, s.serveProbeBack)
 	transport.HandleTyped(s.server, settingsMethod, s.serveSettings)
-	replicas := ingester.NewClient(s.client, s.rings)
+	replicas := quorum.NewClient(s.client, s.rings)
 	s.distributor = distributor.New(distributor.Config{
 		NodeID: s.identity.ID, Rings: s.rings, Server: s.server, Client: s.client, Appender: replicas,
-		GetLimits: s.tenants.GetLimits, Clock: s.clock, MemoryBytes: budgets.distributor, Registerer: n.registry,
+		GetLimits: s.tenants.GetLimits, Clock: s.clock, Peers: s.peers, Scheduler: s.scheduler, Memory: s.memory, Registerer: n.registry,
 		PartitionBytesPerSecond: cmp.Or(n.config.Controller.PartitionBytesPerSecond, controller.DefaultPartitionBytesPerSecond),
 	})
 	if s.disk != nil {

@@ -6,10 +6,14 @@ import (
 	"time"
 
 	"ringlog/internal/recovery"
+	"ringlog/internal/status"
 )
 
 // pollInterval is the time between two checks of a running attempt's target.
 const pollInterval = 50 * time.Millisecond
+
+// ErrUnreachable means that no attempt was made.
+var ErrUnreachable = status.Errorf(status.Unavailable, "no target of the call is reachable")
 
 // Request describes an idempotent call.
 type Request[Target comparable] struct {
@@ -17,6 +21,8 @@ type Request[Target comparable] struct {
 	// Acceptable last.
 	Targets    []Target
 	Acceptable Condition
+	// SkipsUnreachable leaves unreachable targets out instead. If all are, the error is ErrUnreachable.
+	SkipsUnreachable bool
 	// Latency is shared by the calls of one kind. If it is nil, a late attempt is not hedged.
 	Latency *Latency
 	// MinHedgeDelay is the least time after which an attempt is late, and SizeTime the further time that its size explains.
@@ -52,8 +58,8 @@ func Call[Target comparable, Result any](
 		})
 	}
 	startNext := func() {
-		index, _ := selectNext()
-		if index < 0 {
+		index, condition := selectNext()
+		if index < 0 || condition == Unreachable && request.SkipsUnreachable {
 			return
 		}
 		started := &attempt[Result]{targetIndex: index, start: time.Now(), isRunning: true}
@@ -105,6 +111,10 @@ func Call[Target comparable, Result any](
 				cancel()
 			}
 		}
+	}
+	if outcome == nil {
+		var none Result
+		return none, ErrUnreachable
 	}
 	return outcome.result, outcome.err
 }

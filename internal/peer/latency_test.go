@@ -5,23 +5,30 @@ import (
 	"time"
 )
 
-func TestHedgeDelayRecoversFromAStallWithFewSamples(t *testing.T) {
-	var latency Latency
-	now := time.Now()
-	for range 100 {
-		latency.observe(now, 5*time.Second)
+func TestTimeoutFollowsTheLatencyAtAnySampleRate(t *testing.T) {
+	const minimum, slowLatency = 35 * time.Millisecond, 2 * time.Second
+	for _, interval := range []time.Duration{10 * time.Millisecond, time.Second, 10 * time.Second} {
+		var estimator Latency
+		now := time.Unix(1000, 0)
+		checkEqual(t, minimum, estimator.getHedgeDelay(now, minimum))
+		observeForOneMinute := func(latency time.Duration) time.Duration {
+			for range time.Minute / interval {
+				estimator.observe(now, latency)
+				now = now.Add(interval)
+			}
+			return estimator.getHedgeDelay(now, minimum)
+		}
+		if timeout := observeForOneMinute(slowLatency); timeout < 3*slowLatency/2 || timeout > 5*slowLatency/2 {
+			t.Errorf("with a sample every %s, the timeout is %s; expected about twice %s", interval, timeout, slowLatency)
+		}
+		checkEqual(t, minimum, estimator.getHedgeDelay(now.Add(estimateLifetime), minimum))
+		checkEqual(t, minimum, observeForOneMinute(time.Millisecond))
 	}
-	if actual := latency.getHedgeDelay(now, testHedgeDelay); actual < 5*time.Second {
-		t.Errorf("during the stall, the delay is %v; expected over 5s", actual)
-	}
-	if actual := latency.getHedgeDelay(now.Add(estimateLifetime), testHedgeDelay); actual != testHedgeDelay {
-		t.Errorf("without a recent sample, the delay is %v; expected %v", actual, testHedgeDelay)
-	}
-	for range 6 {
-		now = now.Add(10 * time.Second)
-		latency.observe(now, 200*time.Millisecond)
-	}
-	if actual := latency.getHedgeDelay(now, testHedgeDelay); actual < 400*time.Millisecond || actual > 500*time.Millisecond {
-		t.Errorf("after six samples of 200ms, the delay is %v; expected 400ms to 500ms", actual)
+}
+
+func checkEqual(t *testing.T, expected, actual time.Duration) {
+	t.Helper()
+	if actual != expected {
+		t.Errorf("expected %v, actual %v", expected, actual)
 	}
 }

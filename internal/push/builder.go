@@ -134,6 +134,9 @@ func (b *builder) addEntry(timestamp int64, line []byte) {
 		b.fail(status.Errorf(status.TooLarge, "the push exceeds the limit of %d entries; send smaller batches", MaxEntries))
 		return
 	}
+	if len(b.entries)%checkpointEntries == checkpointEntries-1 || len(line) > checkpointBytes {
+		b.fail(b.limits.callCheckpoint())
+	}
 	var metadata metadataSummary
 	if len(b.pairs) > 0 || b.truncated != 0 {
 		metadata = b.takeMetadata()

@@ -64,6 +64,7 @@ func EstimateMemory(sizeLimit int) int64 {
 // bounds the size of each buffer; if a smaller one does not suffice, the error is ErrSizeUnderestimated.
 func (d *Decoder) Decode(request *Request, limits Limits, sizeLimit int) (Batch, error) {
 	d.reset(request, limits, sizeLimit)
+	d.checkpoint = d.limits.callCheckpoint
 	message, err := d.decompress(request, sizeLimit)
 	if err != nil {
 		return Batch{}, err

@@ -73,6 +73,7 @@ type decompressor struct {
 	inflated, snappyOutput []byte
 	source                 bytes.Reader
 	gzipReader             gzip.Reader
+	checkpoint             func() error
 }
 
 // getSizeError returns the error for output that exceeds sizeLimit.
@@ -144,6 +145,9 @@ func (d *decompressor) inflate(body []byte, encoding Encoding, sizeLimit int) ([
 		var count int
 		count, err = reader.Read(d.inflated[length:])
 		length += count
+		if err := d.checkpoint(); err != nil {
+			return nil, err
+		}
 	}
 	if length > sizeLimit {
 		return nil, getSizeError(sizeLimit)

@@ -40,6 +40,21 @@ type Limits struct {
 	MaxMetadataBytes, MaxMetadataPairs int
 	// EarliestTime and LatestTime, if set, bound the current time. A timestamp is valid by any time between them.
 	EarliestTime, LatestTime time.Time
+	// Checkpoint, if not nil, is called at short intervals. It may block, and its error ends the decoding.
+	Checkpoint func() error
+}
+
+// A decoder calls Limits.Checkpoint after checkpointEntries entries, and after each line of over checkpointBytes.
+const (
+	checkpointEntries = 256
+	checkpointBytes   = 16 << 10
+)
+
+func (l *Limits) callCheckpoint() error {
+	if l.Checkpoint == nil {
+		return nil
+	}
+	return l.Checkpoint()
 }
 
 // Format is the message format of a body. The numbers are sent between nodes.

@@ -28,12 +28,6 @@ type Record struct {
 	Payload []byte
 }
 
-// Ack acknowledges a record.
-type Ack struct {
-	// Load is the highest CPU utilization, from 0 to 1, among the replicas that have answered.
-	Load float64
-}
-
 const noRank = -1
 
 // appendQuorum is the state machine of one record's write to one partition. The caller sends the record to each rank
@@ -53,7 +47,6 @@ type appendQuorum struct {
 
 	// Once isDone, the record is acknowledged with ack unless err is set.
 	isDone bool
-	ack    Ack
 	err    error
 }
 
@@ -85,7 +78,6 @@ func (q *appendQuorum) addReply(reply Reply) {
 	q.outcomes.add(reply.rank, response.Vote, reply.err)
 	if reply.err == nil {
 		q.votes = append(q.votes, response.Vote)
-		q.ack.Load = max(q.ack.Load, response.Load)
 	}
 	switch {
 	case replica.HasQuorum(q.votes):

@@ -101,7 +101,7 @@ func (c *Client) waitForRing(ctx context.Context, version uint64) (*ring.Ring, e
 
 // Append sends record to the replicas of p, and returns once two have synced it (I3). It does not retain
 // record.Payload. After an error, the record may still be stored.
-func (c *Client) Append(ctx context.Context, r *ring.Ring, p ring.Partition, record Record) (Ack, error) {
+func (c *Client) Append(ctx context.Context, r *ring.Ring, p ring.Partition, record Record) error {
 	state := c.updateState(r, &p, func(state *partitionState) { state.sequence++ })
 	prefix := encodeAppendPrefix(r.Version, p.ID, model.ID{Writer: c.incarnation, Sequence: state.sequence}, &record)
 	method := AppendMethod
@@ -119,7 +119,7 @@ func (c *Client) Append(ctx context.Context, r *ring.Ring, p ring.Partition, rec
 		}
 		reply, isReceived := c.environment.Receive(ctx, replies, 0)
 		if !isReceived {
-			return Ack{}, machine.outcomes.newError("write", ctx.Err())
+			return machine.outcomes.newError("write", ctx.Err())
 		}
 		machine.addReply(reply)
 		if machine.ringVersion > r.Version {
@@ -128,10 +128,10 @@ func (c *Client) Append(ctx context.Context, r *ring.Ring, p ring.Partition, rec
 	}
 	switch {
 	case machine.err == nil:
-		return machine.ack, nil
+		return nil
 	case errors.Is(machine.err, ErrFenced):
 		if _, err := c.waitForRing(ctx, machine.ringVersion); err != nil {
-			return Ack{}, err
+			return err
 		}
 	case errors.Is(machine.err, ErrFull):
 		c.updateState(r, &p, func(state *partitionState) {
@@ -139,7 +139,7 @@ func (c *Client) Append(ctx context.Context, r *ring.Ring, p ring.Partition, rec
 			state.deferralExpiry = c.environment.Now().Add(deferralDuration)
 		})
 	}
-	return Ack{}, machine.err
+	return machine.err
 }
 
 const (

@@ -45,7 +45,7 @@ func TestMessageFormats(t *testing.T) {
 	goldentest.RequireBytes(t, "append-request", encodeAppendPrefix(9, 2, goldenID, &Record{
 		Tenant: "acme", Placement: 3, TimeRange: goldenRange, EntryCount: 10, RawBytes: 3700, Payload: make([]byte, 900),
 	}))
-	goldentest.RequireCodec(t, "append-response", appendResponse{RingVersion: 9, Load: 0.5, IsFenced: true, Vote: goldenVote},
+	goldentest.RequireCodec(t, "append-response", appendResponse{RingVersion: 9, IsFenced: true, Vote: goldenVote},
 		func(response appendResponse) ([]byte, error) { return response.encode(), nil },
 		func(data []byte) (appendResponse, error) { return decodeAppendResponse(data, goldenVote.Rank) })
 	requireMessageFormat(t, "list-request", listRequest{

@@ -3,7 +3,6 @@ package quorum
 import (
 	"encoding/binary"
 	"fmt"
-	"math"
 
 	"ringlog/internal/model"
 	"ringlog/internal/replica"
@@ -30,21 +29,20 @@ func encodeAppendPrefix(ringVersion uint64, partition model.PartitionID, id mode
 	return AppendRecordKey(binary.LittleEndian.AppendUint64(make([]byte, 0, 128), ringVersion), partition, &header)
 }
 
-// appendResponse has a fixed binary encoding, since there are three for each record: RingVersion, Load, Generation
+// appendResponse has a fixed binary encoding, since there are three for each record: RingVersion, Generation
 // and the elements of Seen in 8 bytes each, then IsFenced and IsReady in one byte each.
 type appendResponse struct {
 	RingVersion uint64
-	Load        float64
 	// IsFenced means that the record was refused because the writer's ring is out of date.
 	IsFenced bool
 	Vote     replica.Vote
 }
 
-const appendResponseBytes = 8*(3+model.ReplicaCount) + 2
+const appendResponseBytes = 8*(2+model.ReplicaCount) + 2
 
 func (r *appendResponse) encode() []byte {
 	data := make([]byte, 0, appendResponseBytes)
-	for _, field := range append([]uint64{r.RingVersion, math.Float64bits(r.Load), r.Vote.Generation}, r.Vote.Seen[:]...) {
+	for _, field := range append([]uint64{r.RingVersion, r.Vote.Generation}, r.Vote.Seen[:]...) {
 		data = binary.LittleEndian.AppendUint64(data, field)
 	}
 	data = append(data, 0, 0)
@@ -63,10 +61,10 @@ func decodeAppendResponse(data []byte, rank int) (appendResponse, error) {
 	}
 	getField := func(index int) uint64 { return binary.LittleEndian.Uint64(data[8*index:]) }
 	return appendResponse{
-		RingVersion: getField(0), Load: math.Float64frombits(getField(1)), IsFenced: data[appendResponseBytes-2] == 1,
+		RingVersion: getField(0), IsFenced: data[appendResponseBytes-2] == 1,
 		Vote: replica.Vote{
-			Rank: rank, IsReady: data[appendResponseBytes-1] == 1, Generation: getField(2),
-			Seen: [model.ReplicaCount]uint64{getField(3), getField(4), getField(5)},
+			Rank: rank, IsReady: data[appendResponseBytes-1] == 1, Generation: getField(1),
+			Seen: [model.ReplicaCount]uint64{getField(2), getField(3), getField(4)},
 		},
 	}, nil
 }

@@ -27,8 +27,6 @@ type Server struct {
 	FindReplica func(model.PartitionID) (target *replica.Replica, lock sync.Locker, ringVersion uint64)
 	// CheckRecord returns an error if the checksums of a payload are wrong.
 	CheckRecord func(payload []byte) error
-	// GetLoad returns the node's part of Ack.Load.
-	GetLoad func() float64
 }
 
 // NewMissingPartitionError returns the error of a node that is asked for a partition that its ring does not give it.
@@ -53,7 +51,7 @@ func (s *Server) HandleAppend(request []byte, reply func([]byte, error)) {
 	if writerVersion > ringVersion {
 		s.Rings.Observe(writerVersion)
 	}
-	response := appendResponse{RingVersion: ringVersion, Load: s.GetLoad()}
+	response := appendResponse{RingVersion: ringVersion}
 	switch {
 	case target != nil:
 		lock.Lock()

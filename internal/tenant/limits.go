@@ -12,11 +12,9 @@ type Spreading string
 
 // The spreading policies. They are compared in journal/hot-stream-spreading.md.
 const (
-	// SpreadLeastLoaded sends hot streams to the partitions whose replicas report the lowest CPU utilization.
+	// SpreadLeastLoaded and SpreadRoundRobin both spread pushes evenly. Stored settings may have either.
 	SpreadLeastLoaded Spreading = "least_loaded"
-	// SpreadRoundRobin sends hot streams to each partition in turn. It is not the default because it ignores other
-	// tenants' load; use it where CPU utilization says little about a node's capacity.
-	SpreadRoundRobin Spreading = "round_robin"
+	SpreadRoundRobin  Spreading = "round_robin"
 	// SpreadOff keeps every stream on the partition that its labels hash to, so that a stream is flushed in as few
 	// objects as possible. It is not the default because a hot stream then overloads three nodes; use it to measure
 	// the other policies.

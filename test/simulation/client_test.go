@@ -34,7 +34,7 @@ func (w *world) newClient(index int) *client {
 // writeEntry makes one attempt to store e in p, under the client's ring.
 func (c *client) writeEntry(e *entry, p ring.Partition) error {
 	r := c.stored.Ring
-	_, err := c.quorum.Append(context.Background(), r, p, quorum.Record{
+	err := c.quorum.Append(context.Background(), r, p, quorum.Record{
 		Tenant: e.tenant, Placement: r.GetWritePlacement().Number, EntryCount: 1, Payload: e.payload,
 		TimeRange: model.TimeRange{Min: e.timestamp, Max: e.timestamp},
 	})

@@ -125,7 +125,7 @@ func (n *node) runServices() {
 	n.catalog = w.newCatalog(n.clock.Now)
 	n.storage = n.newStorage()
 	n.server = quorum.Server{
-		NodeID: n.member.ID, Rings: n, FindReplica: n.findReplica, CheckRecord: n.storage.CheckRecord, GetLoad: func() float64 { return 0 },
+		NodeID: n.member.ID, Rings: n, FindReplica: n.findReplica, CheckRecord: n.storage.CheckRecord,
 	}
 	n.Subscribe(n.applyRing)
 	n.retryStartStep(n.refreshRing)

@@ -1,113 +1,163 @@
 package admission
 
 import (
+	"cmp"
 	"context"
 	"slices"
-	"sort"
 	"sync"
 	"time"
 )
 
-const (
-	// SaturationLoad is the load above which a Window holds the median latency through a node at targetLatency.
-	// Saturation alone is no overload: queries and compaction use whatever CPU is left.
-	SaturationLoad = 0.85
-	// A Window is congested for congestionLifetime after a push that made it shrink.
-	congestionLifetime = 500 * time.Millisecond
-)
+// baseLatencyPeriod is half of the time for which a Window remembers its lowest latency.
+const baseLatencyPeriod = 30 * time.Second
 
-// Window bounds the bytes of bursting tenants' pushes that one node has in progress anywhere in the cluster. The other
-// pushes wait here, lowest usage first, and not in the connections and WAL queues that all tenants share (I9). That
-// takes effect with the first excess push, whereas a Shedder needs completed ones. It is safe for concurrent use.
+// Window is the flow control of pushes. It bounds the bytes that one node has in progress anywhere in the cluster. Under
+// overload the other pushes wait here, where they are ordered and can be refused before they have cost anything, and not
+// in the sockets and WAL queues that all tenants share (I9).
 //
-// Like a TCP congestion window, the limit grows while it delays pushes and shrinks while they are congested.
+// Like a TCP congestion window, the limit shrinks with each push whose latency shows too much queueing, and grows with
+// each other one while pushes wait. It settles where the median push is at the target. Latency includes the queues of
+// the kernel and the network, which no receiver can measure. It is safe for concurrent use.
 type Window struct {
-	minBytes int64
+	minBytes    int64
+	targetDelay time.Duration
 
 	mutex                 sync.Mutex
 	limitBytes, heldBytes int64
-	// waiters is sorted by usage, and then by arrival.
-	waiters        []*windowWaiter
-	lastCongestion time.Time
+	// tenantBytes divides heldBytes. It has no zero values.
+	tenantBytes map[string]int64
+	// waiters is in arrival order.
+	waiters []*windowWaiter
+	// baseLatencies holds the lowest latency since periodStart, and that of the period before. It is what a slow disk or a
+	// long link costs without any queueing.
+	baseLatencies [2]time.Duration
+	periodStart   time.Time
+}
+
+// WindowRequest describes one push.
+type WindowRequest struct {
+	Tenant string
+	Bytes  int64
+	// Priority orders the waiters, lowest first. Among equal ones, the tenant that holds the least goes first.
+	Priority float64
 }
 
 type windowWaiter struct {
-	usage     float64
-	byteCount int64
-	granted   chan struct{}
+	WindowRequest
+	granted chan struct{}
 }
 
 // NewWindow returns a window whose limit starts at minBytes and never falls below that.
-func NewWindow(minBytes int64) *Window { return &Window{minBytes: minBytes, limitBytes: minBytes} }
-
-// TryAcquire holds byteCount bytes, however many, if less than the limit is held.
-func (w *Window) TryAcquire(byteCount int64) bool {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if w.heldBytes >= w.limitBytes {
-		return false
-	}
-	w.heldBytes += byteCount
-	return true
+func NewWindow(minBytes int64, targetDelay time.Duration) *Window {
+	return &Window{minBytes: minBytes, targetDelay: targetDelay, limitBytes: minBytes, tenantBytes: map[string]int64{}}
 }
 
-// Acquire waits until it holds byteCount bytes for a tenant with the given usage. It returns false if ctx ends first.
-func (w *Window) Acquire(ctx context.Context, byteCount int64, usage float64) bool {
-	waiter := &windowWaiter{usage: usage, byteCount: byteCount, granted: make(chan struct{})}
+// GetUsage returns the limit and the number of waiting pushes.
+func (w *Window) GetUsage() (limitBytes int64, waiterCount int) {
 	w.mutex.Lock()
-	index := sort.Search(len(w.waiters), func(index int) bool { return w.waiters[index].usage > usage })
-	w.waiters = slices.Insert(w.waiters, index, waiter)
-	w.grantWaiters()
+	defer w.mutex.Unlock()
+	return w.limitBytes, len(w.waiters)
+}
+
+// Acquire waits until it holds request.Bytes, however many. It returns false if timeout passes or ctx ends first.
+func (w *Window) Acquire(ctx context.Context, request WindowRequest, timeout time.Duration) bool {
+	w.mutex.Lock()
+	if w.hasRoom() && w.isBelowShare(request.Tenant) {
+		w.addBytes(request.Tenant, request.Bytes)
+		w.mutex.Unlock()
+		return true
+	}
+	waiter := &windowWaiter{request, make(chan struct{})}
+	w.waiters = append(w.waiters, waiter)
 	w.mutex.Unlock()
 
 	select {
 	case <-waiter.granted:
 		return true
+	case <-time.After(timeout):
 	case <-ctx.Done():
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if index = slices.Index(w.waiters, waiter); index >= 0 {
+	index := slices.Index(w.waiters, waiter)
+	if index >= 0 {
 		w.waiters = slices.Delete(w.waiters, index, index+1)
 	}
 	return index < 0
 }
 
-// Release returns the bytes of a push that ended at now, and adjusts the limit. load is the highest CPU utilization,
-// from 0 to 1, of the nodes that handled the push.
-func (w *Window) Release(now time.Time, byteCount int64, latency time.Duration, load float64) {
+// Release returns the bytes of request, and adjusts the limit unless latency is 0.
+func (w *Window) Release(request WindowRequest, latency time.Duration) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if latency > maxLatency || latency > targetLatency && load > SaturationLoad {
-		w.limitBytes, w.lastCongestion = max(w.limitBytes-byteCount/2, w.minBytes), now
-	} else if len(w.waiters) > 0 {
-		w.limitBytes += byteCount / 2
+	if latency > 0 {
+		w.recordLatency(latency)
+		// A push can wait for the whole of one sync before its own begins, so twice the base is no queueing yet.
+		if latency > w.targetDelay+2*min(w.baseLatencies[0], w.baseLatencies[1], w.targetDelay*5) {
+			w.limitBytes = max(w.limitBytes-request.Bytes/2, w.minBytes)
+		} else if len(w.waiters) > 0 {
+			w.limitBytes += request.Bytes / 2
+		}
 	}
-	w.heldBytes -= byteCount
+	w.addBytes(request.Tenant, -request.Bytes)
 	w.grantWaiters()
 }
 
-// Cancel returns the bytes of a push that was refused or invalid, and so says nothing about congestion.
-func (w *Window) Cancel(byteCount int64) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.heldBytes -= byteCount
-	w.grantWaiters()
+// The remaining methods require w.mutex.
+
+func (w *Window) recordLatency(latency time.Duration) {
+	if w.periodStart.IsZero() {
+		w.baseLatencies[0] = latency
+	}
+	if now := time.Now(); now.Sub(w.periodStart) >= baseLatencyPeriod {
+		w.baseLatencies = [2]time.Duration{latency, w.baseLatencies[0]}
+		w.periodStart = now
+	}
+	w.baseLatencies[0] = min(w.baseLatencies[0], latency)
 }
 
-// IsCongested reports whether overload explains a long wait. Otherwise the cause is a stall, such as a failover.
-func (w *Window) IsCongested(now time.Time) bool {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	return now.Sub(w.lastCongestion) < congestionLifetime
+func (w *Window) addBytes(tenant string, byteCount int64) {
+	w.heldBytes += byteCount
+	w.tenantBytes[tenant] += byteCount
+	if w.tenantBytes[tenant] == 0 {
+		delete(w.tenantBytes, tenant)
+	}
 }
 
-// grantWaiters requires w.mutex. Afterwards, nothing waits while less than the limit is held.
+// getShareBytes returns how much of the limit one tenant can take, so that its slow pushes never block all others.
+func (w *Window) getShareBytes() int64 { return w.limitBytes * 3 / 4 }
+
+func (w *Window) isBelowShare(tenant string) bool { return w.tenantBytes[tenant] < w.getShareBytes() }
+
+func (w *Window) hasRoom() bool {
+	if w.heldBytes < w.limitBytes {
+		return true
+	}
+	var countedBytes int64
+	for _, byteCount := range w.tenantBytes {
+		countedBytes += min(byteCount, w.getShareBytes())
+	}
+	return countedBytes < w.limitBytes
+}
+
+// grantWaiters restores the invariant that no waiter could be granted.
 func (w *Window) grantWaiters() {
-	count := 0
-	for ; count < len(w.waiters) && w.heldBytes < w.limitBytes; count++ {
-		w.heldBytes += w.waiters[count].byteCount
-		close(w.waiters[count].granted)
+	for len(w.waiters) > 0 && w.hasRoom() {
+		next := -1
+		for index, waiter := range w.waiters {
+			if w.isBelowShare(waiter.Tenant) && (next < 0 || w.compareWaiters(waiter, w.waiters[next]) < 0) {
+				next = index
+			}
+		}
+		if next < 0 {
+			return
+		}
+		w.addBytes(w.waiters[next].Tenant, w.waiters[next].Bytes)
+		close(w.waiters[next].granted)
+		w.waiters = slices.Delete(w.waiters, next, next+1)
 	}
-	w.waiters = slices.Delete(w.waiters, 0, count)
+}
+
+func (w *Window) compareWaiters(a, b *windowWaiter) int {
+	return cmp.Or(cmp.Compare(a.Priority, b.Priority), cmp.Compare(w.tenantBytes[a.Tenant], w.tenantBytes[b.Tenant]))
 }

@@ -1,97 +1,115 @@
 package distributor
 
 import (
+	"context"
+	"errors"
 	"time"
 
+	"ringlog/internal/push"
+	"ringlog/internal/status"
 	"ringlog/internal/write/admission"
 )
 
-// baselineUsage is the usage of a tenant that sends exactly its baseline.
-const baselineUsage = 1
+// Bursting tenants have their own window, with a lower target. It therefore closes first, and the window of the other
+// tenants closes only if the traffic within baselines is itself too much (I9). The sizes are for each core.
+const (
+	minBurstWindowBytes    = 512 << 10
+	burstTargetDelay       = 80 * time.Millisecond
+	minBaselineWindowBytes = 2 << 20
+	baselineTargetDelay    = 400 * time.Millisecond
+	// maxWindowWait outlasts the detection of a silent node, so that a failover refuses nothing.
+	maxWindowWait = 2500 * time.Millisecond
+)
 
-// checkAdmission refuses a push before any CPU is spent on it.
-func (d *Distributor) checkAdmission(j *pushJob) (err error) {
-	now := time.Now()
-	maxUsage := d.shedder.GetMaxUsage(now)
-	d.withAccount(j.state, now, func(*admission.Account) {
-		if err = j.state.checkRate(now, maxUsage, 0); err != nil {
-			d.offerUndecoded(j, maxUsage, err)
-		}
+var (
+	errBurstLimited = &status.Error{Code: status.RateLimited, RetryAfter: time.Second, Cause: errors.New(
+		"the cluster is overloaded: the tenants furthest above their baselines are temporarily limited; nothing of this push was stored")}
+	errOverloaded = status.Errorf(status.Unavailable, "the cluster is overloaded: the push waited %s for earlier ones to be acknowledged", maxWindowWait)
+)
+
+// getSizeTime returns the part of a request's latency that its size explains.
+func getSizeTime(byteCount int64) time.Duration {
+	const timePerByte = 20 * time.Nanosecond
+	return time.Duration(byteCount) * timePerByte
+}
+
+// checkRate refuses a push before any CPU is spent on it, or else returns the tenant's burst.
+func (d *Distributor) checkRate(j *pushJob) (burst admission.Burst, err error) {
+	d.withLimiter(j.state, time.Now(), func(limiter *admission.Limiter) {
+		j.state.lastUsed = time.Now()
+		burst = limiter.GetBurst()
+		err = limiter.Check()
 	})
-	return err
+	if err != nil {
+		d.countUndecoded(j, outcomeRateLimited)
+	}
+	return burst, err
 }
 
-// checkWaiting is checkAdmission for a push that waits behind others of its tenant, at the limit maxUsage.
-func (d *Distributor) checkWaiting(j *pushJob, maxUsage float64) (err error) {
-	now := time.Now()
-	d.withAccount(j.state, now, func(*admission.Account) {
-		err = j.state.checkRate(now, maxUsage, j.state.expandBytes(j.state.waitingBodyBytes.Load()))
-		d.offerUndecoded(j, maxUsage, err)
+// countUndecoded counts the estimated size of a push that ends with result before it is decoded.
+func (d *Distributor) countUndecoded(j *pushJob, result outcome) {
+	rawBytes := j.estimateRawBytes()
+	d.countBytes(j.state, result, rawBytes)
+	d.withLimiter(j.state, time.Now(), func(limiter *admission.Limiter) {
+		limiter.Offer(rawBytes)
+		d.queueRenewalIfDue(j.state)
 	})
-	return err
 }
 
-// checkRate returns the refusal of the account, or a recent one of a distributor. It requires s.mutex.
-func (s *tenantState) checkRate(now time.Time, maxUsage float64, backlogBytes int64) error {
-	s.lastUsed = now
-	err := s.account.Check(maxUsage, float64(backlogBytes))
-	if refusal := s.refusal.Load(); err == nil && refusal != nil && now.Before(refusal.expiry) {
-		return refusal.err
-	}
-	return err
-}
-
-// offerUndecoded counts the estimated size of j as offered, and as refused unless refusal is nil. It requires state.mutex.
-func (d *Distributor) offerUndecoded(j *pushJob, maxUsage float64, refusal error) {
-	estimatedBytes := j.state.expandBytes(j.bodyBytes)
-	j.offer(estimatedBytes)
-	if refusal != nil {
-		d.countBytes(j.state, outcomeRefused, estimatedBytes)
-	}
-	d.queueRenewalIfDue(j.state, maxUsage)
-}
-
-// expandBytes returns the size of the entries in bodyBytes, as the tenant's previous push suggests it. It requires s.mutex.
-func (s *tenantState) expandBytes(bodyBytes int64) int64 {
-	return int64(float64(bodyBytes) * s.expansion)
-}
-
+// estimateRawBytes returns the size of the entries in the body, as the tenant's previous push suggests it.
 func (j *pushJob) estimateRawBytes() int64 {
 	j.state.mutex.Lock()
 	defer j.state.mutex.Unlock()
-	return j.state.expandBytes(j.bodyBytes)
+	return int64(float64(j.bodyBytes) * j.state.expansion)
 }
 
-// offer counts the push as rawBytes of offered load, replacing any earlier estimate. It requires state.mutex.
-func (j *pushJob) offer(rawBytes int64) {
-	j.state.account.Offer(rawBytes - j.offeredBytes)
-	j.offeredBytes = rawBytes
-}
-
-// admit charges a decoded push, or refuses it. It returns the tenant's cluster-wide rate and its excess usage.
-func (d *Distributor) admit(j *pushJob, rawBytes int64) (rate, excessUsage float64, err error) {
-	now := time.Now()
-	maxUsage := d.shedder.GetMaxUsage(now)
-	d.withAccount(j.state, now, func(account *admission.Account) {
-		j.state.expansion = float64(rawBytes) / float64(j.bodyBytes)
-		if err = account.Check(maxUsage, 0); err == nil {
-			account.Charge(rawBytes)
-			j.chargedBytes = rawBytes
-		} else {
-			d.countBytes(j.state, outcomeRefused, rawBytes)
+// routeInWindow is route within the node's flow control.
+func (d *Distributor) routeInWindow(ctx context.Context, j *pushJob, burst admission.Burst) (push.Rejection, error) {
+	window, request := d.baselineWindow, admission.WindowRequest{Tenant: j.state.id, Bytes: j.bodyBytes + pushOverheadBytes}
+	if burst.IsActive {
+		window = d.burstWindow
+		request.Priority = burst.BaselineMultiple
+	}
+	if !window.Acquire(ctx, request, maxWindowWait) {
+		if !burst.IsAboveBaseline {
+			// The resend is not counted twice, or it would put the tenant above its baseline.
+			d.countBytes(j.state, outcomeFailed, j.estimateRawBytes())
+			return push.Rejection{}, errOverloaded
 		}
-		j.offer(rawBytes)
-		d.queueRenewalIfDue(j.state, maxUsage)
-		rate, excessUsage = account.GetBalance().Rate, account.GetExcessUsage()
+		d.countUndecoded(j, outcomeRateLimited)
+		return push.Rejection{}, errBurstLimited
+	}
+	var latency time.Duration
+	defer func() { window.Release(request, latency) }()
+	start := time.Now()
+	rejection, err := d.route(ctx, j)
+	// A refusal or a missing quorum says nothing about queueing.
+	if err == nil || ctx.Err() != nil {
+		elapsed := time.Since(start)
+		latency = max(elapsed-getSizeTime(j.estimateRawBytes()), time.Microsecond)
+	}
+	return rejection, err
+}
+
+// admit charges a decoded push, or refuses it.
+func (d *Distributor) admit(j *pushJob, rawBytes int64) (isAboveBaseline bool, err error) {
+	d.withLimiter(j.state, time.Now(), func(limiter *admission.Limiter) {
+		j.state.expansion = float64(rawBytes) / float64(j.bodyBytes)
+		if err = limiter.Check(); err == nil {
+			limiter.Charge(rawBytes)
+			j.admittedBytes = rawBytes
+			j.isAdmitted = true
+		} else {
+			d.countBytes(j.state, outcomeRateLimited, rawBytes)
+		}
+		limiter.Offer(rawBytes)
+		d.queueRenewalIfDue(j.state)
+		isAboveBaseline = limiter.GetBurst().IsAboveBaseline
 	})
-	// The rate of an account decays between the few pushes that a delegate sees.
-	return max(rate, j.state.getBurstBalance(now).Rate), excessUsage, err
+	return isAboveBaseline, err
 }
 
 // refund reverses this node's charge for a push that another node, or the client's resend, is charged for.
 func (d *Distributor) refund(j *pushJob) {
-	d.withAccount(j.state, time.Now(), func(account *admission.Account) {
-		account.Refund(j.chargedBytes)
-		j.chargedBytes = 0
-	})
+	d.withLimiter(j.state, time.Now(), func(limiter *admission.Limiter) { limiter.Refund(j.admittedBytes) })
 }

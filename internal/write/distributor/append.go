@@ -4,42 +4,33 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"ringlog/internal/model"
+	"ringlog/internal/peer"
 	"ringlog/internal/quorum"
 	"ringlog/internal/ring"
-	"ringlog/internal/sched/fairqueue"
 	"ringlog/internal/wait"
 )
 
 const (
-	// minAppendTimeout is the least time that a partition gets before the record goes to another one. The timeout
-	// doubles each time that it expires. One slow or dead replica never makes it expire.
-	minAppendTimeout = 200 * time.Millisecond
-	// The first failure is retried at once. After that, the delay between attempts doubles each time.
+	// minAppendHedgeDelay is the least time that a partition gets before the record goes to a second one too. One slow or
+	// dead replica never makes it pass.
+	minAppendHedgeDelay = 300 * time.Millisecond
+	// After all partitions have failed, the delay before the next pass doubles each time.
 	minRetryDelay = 20 * time.Millisecond
-	maxRetryDelay = time.Second
+	maxRetryDelay = 500 * time.Millisecond
+	// maxRetryTime bounds those passes, so that the clients of a node that is cut off soon move to another one.
+	maxRetryTime = 3 * time.Second
 	// maxConcurrentAppends limits the outstanding records of one push.
 	maxConcurrentAppends = 8
 )
 
-// condition is how likely a partition is to acknowledge a record. Lower is better.
-type condition int
-
-const (
-	conditionHealthy condition = iota
-	// conditionDegraded means that one replica is unreachable.
-	conditionDegraded
-	// conditionFailing means that the last record sent to the partition failed.
-	conditionFailing
-	conditionNoQuorum
-)
-
-func (d *Distributor) getCondition(r *ring.Ring, partition ring.Partition, now time.Time) condition {
-	reachableCount := 0
+func (d *Distributor) getReachability(partition ring.Partition) peer.Condition {
+	r, reachableCount := d.config.Rings.Current(), 0
 	for _, id := range partition.Replicas {
 		if node, exists := r.GetNode(id); exists && d.config.Client.IsHealthy(node.GetPeer()) {
 			reachableCount++
@@ -47,45 +38,18 @@ func (d *Distributor) getCondition(r *ring.Ring, partition ring.Partition, now t
 	}
 	switch {
 	case reachableCount < model.QuorumSize:
-		return conditionNoQuorum
-	case d.partitions.get(partition.ID, now).isAvoided:
-		return conditionFailing
+		return peer.Unreachable
 	case reachableCount < model.ReplicaCount:
-		return conditionDegraded
+		return peer.Degraded
 	}
-	return conditionHealthy
-}
-
-// selectPartition returns the index of the first partition of shard, in cyclic order from firstIndex, that is in the
-// best condition. With acceptsDegraded, a degraded partition counts as healthy.
-func (d *Distributor) selectPartition(r *ring.Ring, shard []ring.Partition, firstIndex int, acceptsDegraded bool) (selected int, best condition) {
-	now := time.Now()
-	for offset := range shard {
-		index := (firstIndex + offset) % len(shard)
-		if current := d.getCondition(r, shard[index], now); offset == 0 || current < best {
-			selected, best = index, current
-		}
-		if best == conditionHealthy || best == conditionDegraded && acceptsDegraded {
-			break
-		}
-	}
-	return selected, best
-}
-
-// appendStats describes how records were stored.
-type appendStats struct {
-	// load is the highest load that a replica reported.
-	load float64
-	// queueTime is the longest wait for the append window.
-	queueTime time.Duration
+	return peer.Healthy
 }
 
 // appendRecords stores every record.
-func (d *Distributor) appendRecords(ctx context.Context, records []record) (total appendStats, err error) {
+func (d *Distributor) appendRecords(ctx context.Context, records []record) error {
 	if len(records) == 1 {
 		return d.appendRecord(ctx, records[0])
 	}
-	stats := make([]appendStats, len(records))
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentAppends)
 	for next := 0; next < len(records); {
@@ -95,91 +59,60 @@ func (d *Distributor) appendRecords(ctx context.Context, records []record) (tota
 		}
 		group.Go(func() (err error) {
 			for i := start; i < end && err == nil; i++ {
-				stats[i], err = d.appendRecord(ctx, records[i])
+				err = d.appendRecord(ctx, records[i])
 			}
 			return err
 		})
 		next = end
 	}
-	err = group.Wait()
-	for _, current := range stats {
-		total = appendStats{load: max(total.load, current.load), queueTime: max(total.queueTime, current.queueTime)}
-	}
-	return total, err
+	return group.Wait()
 }
 
 var errNoQuorum = errors.New("no partition of the tenant's shard has two reachable replicas")
 
-// appendRecord tries the partitions of the tenant's shard until one acknowledges the record, all are full, or ctx
-// ends.
-func (d *Distributor) appendRecord(ctx context.Context, encoded record) (stats appendStats, err error) {
-	payloadBytes := int64(len(encoded.Payload))
-	minTimeout, backoff, hasFailed := minAppendTimeout, wait.Backoff{Min: minRetryDelay, Max: maxRetryDelay}, false
-	firstIndex, lastErr := encoded.preferredIndex, errNoQuorum
-	for fullCount := 0; ; {
-		waitStart := time.Now()
-		permit, err := d.appendWindow.Acquire(ctx, fairqueue.Request{Tenant: encoded.Tenant, Weight: min(payloadBytes, d.maxAppendWeight)})
-		if err != nil {
-			return stats, newUnavailableError(fmt.Errorf("wait for earlier records to be acknowledged: %w", err))
-		}
-		stats.queueTime += time.Since(waitStart)
+// appendRecord tries the partitions of the tenant's shard until one acknowledges the record, all are full, or ctx or
+// maxRetryTime ends.
+func (d *Distributor) appendRecord(ctx context.Context, encoded record) error {
+	backoff := wait.Backoff{Min: minRetryDelay, Max: maxRetryDelay}
+	for start := time.Now(); ; {
 		r := d.config.Rings.Current()
-		var shard []ring.Partition
-		encoded.Placement, shard = r.GetWriteShard(encoded.Tenant)
-		// A spread tenant needs the capacity of degraded partitions. For another, three copies matter more.
-		index, best := d.selectPartition(r, shard, firstIndex, encoded.isSpread)
-		timeout := d.appendLatency.getTimeout(time.Now(), minTimeout, payloadBytes)
-		var isLate bool
-		if best < conditionNoQuorum {
-			stats.load, isLate, lastErr = d.appendToPartition(ctx, r, shard[index], encoded.Record, timeout)
-		}
-		permit.Release()
-
+		err := d.appendToShard(ctx, r, encoded)
 		switch {
-		case lastErr == nil:
-			return stats, nil
-		case errors.Is(lastErr, quorum.ErrFull):
-			firstIndex, fullCount = index+1, fullCount+1
-			if fullCount >= len(shard) {
-				return stats, newUnavailableError(fmt.Errorf("write not acknowledged: %w", lastErr))
+		case err == nil:
+			return nil
+		case ctx.Err() == nil && errors.Is(err, quorum.ErrFenced) && d.config.Rings.Current() != r:
+		case errors.Is(err, quorum.ErrFull) || time.Since(start) > maxRetryTime || !wait.Sleep(ctx, backoff.Next()):
+			if ctx.Err() != nil && !errors.Is(err, ctx.Err()) {
+				err = fmt.Errorf("%w: %w", err, ctx.Err())
 			}
-		case isLate:
-			firstIndex, minTimeout = index+1, 2*timeout
-		case errors.Is(lastErr, quorum.ErrFenced) && d.config.Rings.Current() != r:
-			// The next attempt uses the new ring, at the same index.
-		default:
-			if hasFailed {
-				wait.Sleep(ctx, backoff.Next())
-			}
-			firstIndex, hasFailed = index+1, true
-		}
-		if ctx.Err() != nil {
-			if !errors.Is(lastErr, ctx.Err()) {
-				lastErr = fmt.Errorf("%w: %w", lastErr, ctx.Err())
-			}
-			return stats, newUnavailableError(fmt.Errorf("write not acknowledged: %w", lastErr))
+			return newUnavailableError(fmt.Errorf("write not acknowledged: %w", err))
 		}
 	}
 }
 
-// appendToPartition makes one attempt, and records what it shows about the partition. isLate is set if it timed out.
-func (d *Distributor) appendToPartition(ctx context.Context, r *ring.Ring, partition ring.Partition, encoded quorum.Record, timeout time.Duration) (load float64, isLate bool, err error) {
-	attemptCtx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	start := time.Now()
-	ack, err := d.config.Appender.Append(attemptCtx, r, partition, encoded)
-	if err == nil {
-		d.appendLatency.observe(time.Now(), time.Since(start), int64(len(encoded.Payload)))
-		d.partitions.recordLoad(partition.ID, ack.Load)
-	} else if ctx.Err() == nil {
-		d.metrics.reroutedRecords.Inc()
-		if attemptCtx.Err() != nil {
-			// Under overload no attempt may finish in time, and each that is repeated adds to it.
-			d.appendLatency.observe(time.Now(), timeout, int64(len(encoded.Payload)))
-		}
-		if !errors.Is(err, quorum.ErrFenced) {
-			d.partitions.recordFailure(partition.ID)
-		}
+// appendToShard tries each partition that may have a quorum at most once, in cyclic order from the preferred one.
+func (d *Distributor) appendToShard(ctx context.Context, r *ring.Ring, encoded record) error {
+	placement, shard := r.GetWriteShard(encoded.Tenant)
+	encoded.Placement = placement
+	first := encoded.preferredIndex % len(shard)
+	request := peer.Request[ring.Partition]{
+		Targets: slices.Concat(shard[first:], shard[:first]), SkipsUnreachable: true,
+		Latency: &d.appendLatency, MinHedgeDelay: minAppendHedgeDelay, SizeTime: getSizeTime(int64(len(encoded.Payload))),
+		IsRetryable: func(err error) bool { return !errors.Is(err, quorum.ErrFenced) },
 	}
-	return ack.Load, attemptCtx.Err() != nil, err
+	if encoded.isSpread {
+		// A spread tenant needs the capacity of degraded partitions. For another, three copies matter more.
+		request.Acceptable = peer.Degraded
+	}
+	_, err := peer.Call(ctx, d.partitions, request, func(ctx context.Context, index int) (struct{}, error) {
+		err := d.config.Appender.Append(ctx, r, request.Targets[index], encoded.Record)
+		if err != nil {
+			d.metrics.reroutedRecords.Inc()
+		}
+		return struct{}{}, err
+	})
+	if errors.Is(err, peer.ErrUnreachable) {
+		return errNoQuorum
+	}
+	return err
 }

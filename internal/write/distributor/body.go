@@ -1,94 +1,112 @@
 package distributor
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
 	"os"
-	"time"
 
+	"ringlog/internal/memory"
+	"ringlog/internal/memory/bufferpool"
 	"ringlog/internal/push"
+	"ringlog/internal/sched/fairqueue"
 	"ringlog/internal/status"
-	"ringlog/internal/write/admission"
 )
 
 const (
-	// A body of unknown length is read into a buffer of initialBodyBytes that grows by bodyGrowthFactor.
-	initialBodyBytes = 64 << 10
-	bodyGrowthFactor = 4
+	// A body's buffer starts with at most initialBodyBytes, and grows by bodyGrowthFactor when it is full. A client that
+	// stalls therefore holds memory only in proportion to what it has sent, whatever length it declares.
+	initialBodyBytes = 32 << 10
+	bodyGrowthFactor = 8
 	// pushOverheadBytes is reserved for the connection and goroutines of each push.
 	pushOverheadBytes = 32 << 10
-
-	memoryWaitInterval = 250 * time.Millisecond
-	maxMemoryWait      = 5 * time.Second
 )
-
-// estimatePushMemory returns the memory of a body and of the records encoded from it, which are compressed less
-// densely than gzip compresses.
-func estimatePushMemory(bodyBytes int, encoding push.Encoding) int64 {
-	if encoding != push.Identity && encoding != push.Snappy {
-		return pushOverheadBytes + 4*int64(bodyBytes)
-	}
-	return pushOverheadBytes + 2*int64(bodyBytes)
-}
 
 var errBodyTooLarge = status.Errorf(status.TooLarge, "the body exceeds the limit of %d bytes; send smaller batches", push.MaxBodyBytes)
 
-// reserveMemory raises reservation to byteCount, and adds the time that it waits to j.memoryWaitTime. It repeats the
-// admission check while it waits, so that a backlog is refused soon after the node becomes overloaded. A full
-// queue is overload too, and leaves a tenant only its baseline.
-func (d *Distributor) reserveMemory(ctx context.Context, j *pushJob, reservation *admission.Reservation, byteCount int64) error {
-	for !reservation.TryGrow(byteCount) {
-		if err := d.checkWaiting(j, d.shedder.GetMaxUsage(time.Now())); err != nil {
-			return err
-		}
-		start := time.Now()
-		waitCtx, cancel := context.WithTimeout(ctx, memoryWaitInterval)
-		j.state.waitingBodyBytes.Add(j.bodyBytes)
-		err := reservation.Grow(waitCtx, byteCount)
-		j.state.waitingBodyBytes.Add(-j.bodyBytes)
-		cancel()
-		j.memoryWaitTime += time.Since(start)
-		if errors.Is(err, admission.ErrQueueFull) {
-			return cmp.Or(d.checkWaiting(j, baselineUsage), err)
-		}
-		if err == nil || ctx.Err() != nil || j.memoryWaitTime >= maxMemoryWait {
-			return err
+// pushBody is the received part of a body, and its memory.
+type pushBody struct {
+	data        []byte
+	reservation *memory.Reservation
+}
+
+func (b *pushBody) release() {
+	bufferpool.Put(b.data)
+	b.reservation.Release()
+}
+
+// growBody gives body room for size bytes. The timeout ends a deadlock of bodies that all wait to grow.
+func (d *Distributor) growBody(ctx context.Context, tenant string, body *pushBody, size int) error {
+	request := memory.Request{Class: memory.PushBody, Tenant: tenant, Bytes: int64(size) + pushOverheadBytes, Priority: -int64(size)}
+	reservation, isGranted := d.config.Memory.TryReserve(request)
+	if !isGranted {
+		waitContext, cancel := context.WithTimeout(ctx, 2*maxWindowWait)
+		defer cancel()
+		var err error
+		if reservation, err = d.config.Memory.Reserve(waitContext, request); err != nil {
+			return status.Errorf(status.Unavailable, "no memory for %d bytes of the push on this node: %w", size, err)
 		}
 	}
+	body.data = bufferpool.Grow(body.data, size)
+	body.reservation.Release()
+	body.reservation = reservation
 	return nil
 }
 
-// readBody calls reserve with the total memory that the push needs, before it allocates that memory.
-func readBody(request Request, reserve func(byteCount int64) error) (body *[]byte, err error) {
+// readBody reads the body of request. The caller releases body, also after an error.
+func (d *Distributor) readBody(ctx context.Context, request Request, body *pushBody) (err error) {
 	if request.ContentLength > push.MaxBodyBytes {
-		return nil, errBodyTooLarge
+		return errBodyTooLarge
 	}
-	size := initialBodyBytes
-	if request.ContentLength >= 0 {
-		size = int(request.ContentLength)
-	}
-	for ; ; size = min(size*bodyGrowthFactor, push.MaxBodyBytes+1) {
-		if err = reserve(estimatePushMemory(size, request.Encoding)); err != nil {
-			return nil, err
+	for {
+		size := push.MaxBodyBytes + 1
+		if request.ContentLength >= 0 {
+			size = int(request.ContentLength)
 		}
-		body = growBuffer(body, size)
-		for len(*body) < size && err == nil {
+		for size > initialBodyBytes && size/bodyGrowthFactor > len(body.data) {
+			size /= bodyGrowthFactor
+		}
+		if err = d.growBody(ctx, request.Tenant, body, size); err != nil {
+			return err
+		}
+		for len(body.data) < size && err == nil {
 			var count int
-			count, err = request.Body.Read((*body)[len(*body):size])
-			*body = (*body)[:len(*body)+count]
+			count, err = request.Body.Read(body.data[len(body.data):size])
+			body.data = body.data[:len(body.data)+count]
 		}
 		switch {
-		case len(*body) > push.MaxBodyBytes:
-			return nil, errBodyTooLarge
-		case int64(len(*body)) == request.ContentLength, errors.Is(err, io.EOF) && request.ContentLength < 0:
-			return body, nil
+		case len(body.data) > push.MaxBodyBytes:
+			return errBodyTooLarge
+		case int64(len(body.data)) == request.ContentLength, errors.Is(err, io.EOF) && request.ContentLength < 0:
+			return nil
 		case errors.Is(err, os.ErrDeadlineExceeded):
-			return nil, status.Errorf(status.Unavailable, "timeout after %d bytes of the body", len(*body))
+			return status.Errorf(status.Unavailable, "timeout after %d bytes of the body", len(body.data))
 		case err != nil:
 			// A proxy may have cut the body, and agents never retry a 400.
-			return nil, status.Errorf(status.Unavailable, "the body ended after %d bytes: %w", len(*body), err)
+			return status.Errorf(status.Unavailable, "the body ended after %d bytes: %w", len(body.data), err)
 		}
 	}
+}
+
+// reserveDecodeMemory waits for the memory to decode a push of at most sizeLimit bytes. The holder of a body may wait
+// only for the guaranteed size, so larger pushes are decoded one at a time, until the caller releases turn.
+func (d *Distributor) reserveDecodeMemory(
+	ctx context.Context, tenant string, sizeLimit int,
+) (reservation *memory.Reservation, turn fairqueue.Permit, err error) {
+	size := push.EstimateMemory(sizeLimit)
+	// Half of the guaranteed size stays for the small pushes of other tenants.
+	sharedSize := d.config.Memory.GetGuaranteedBytes(memory.Push) / 2
+	if size > sharedSize {
+		if turn, err = d.largeDecodes.Acquire(ctx, fairqueue.Request{Tenant: tenant}); err != nil {
+			return nil, turn, err
+		}
+	}
+	reservation, err = d.config.Memory.Reserve(ctx, memory.Request{Class: memory.Push, Tenant: tenant, Bytes: min(size, sharedSize)})
+	if err != nil {
+		turn.Release()
+		return nil, turn, err
+	}
+	// If this fails, the excess comes from the margin between the budget and the memory limit.
+	reservation.TryGrow(size)
+	return reservation, turn, nil
 }

@@ -10,7 +10,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,11 +17,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"ringlog/internal/block"
+	"ringlog/internal/memory"
 	"ringlog/internal/model"
+	"ringlog/internal/peer"
 	"ringlog/internal/push"
 	"ringlog/internal/quorum"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/ringtest"
+	"ringlog/internal/sched"
 	"ringlog/internal/tenant"
 	"ringlog/internal/transport"
 	"ringlog/internal/transport/transporttest"
@@ -41,7 +43,7 @@ type testCluster struct {
 	nodes map[model.NodeID]*testNode
 	// limits and interceptAppend must not change while a push runs.
 	limits          tenant.Limits
-	interceptAppend func(ctx context.Context, attempt appendAttempt) (quorum.Ack, error)
+	interceptAppend func(ctx context.Context, attempt appendAttempt) error
 
 	mutex  sync.Mutex
 	stored []appendAttempt
@@ -51,8 +53,6 @@ type testNode struct {
 	*Distributor
 	server   *transport.Server
 	registry *prometheus.Registry
-	// loadPercent is what the node reports as its CPU utilization.
-	loadPercent atomic.Int64
 }
 
 type appendAttempt struct {
@@ -66,18 +66,18 @@ type testAppender struct {
 	node    model.NodeID
 }
 
-func (a testAppender) Append(ctx context.Context, _ *ring.Ring, p ring.Partition, record quorum.Record) (ack quorum.Ack, err error) {
+func (a testAppender) Append(ctx context.Context, _ *ring.Ring, p ring.Partition, record quorum.Record) (err error) {
 	record.Payload = bytes.Clone(record.Payload)
 	attempt := appendAttempt{Record: record, node: a.node, partition: p.ID}
 	if a.cluster.interceptAppend != nil {
-		ack, err = a.cluster.interceptAppend(ctx, attempt)
+		err = a.cluster.interceptAppend(ctx, attempt)
 	}
 	if err == nil {
 		a.cluster.mutex.Lock()
 		defer a.cluster.mutex.Unlock()
 		a.cluster.stored = append(a.cluster.stored, attempt)
 	}
-	return ack, err
+	return err
 }
 
 func startCluster(t *testing.T, nodeCount int) *testCluster {
@@ -90,8 +90,9 @@ func startCluster(t *testing.T, nodeCount int) *testCluster {
 		members[i].RPCAddress = server.GetAddress()
 		node := &testNode{server: server, registry: prometheus.NewPedanticRegistry()}
 		node.Distributor = New(Config{NodeID: member.ID, Rings: c.rings, Server: server, Client: client, Appender: testAppender{c, member.ID},
-			GetLimits: func(string) tenant.Limits { return c.limits }, GetLoad: func() float64 { return float64(node.loadPercent.Load()) / 100 },
-			PartitionBytesPerSecond: testPartitionRate, MemoryBytes: 48 << 20, Registerer: node.registry})
+			GetLimits: func(string) tenant.Limits { return c.limits }, Peers: peer.NewNodes(client.IsHealthy),
+			PartitionBytesPerSecond: testPartitionRate, Scheduler: sched.New(1), Memory: memory.NewManager(256 << 20), Registerer: node.registry})
+		t.Cleanup(node.config.Memory.Close)
 		c.nodes[member.ID] = node
 		running.Go(func() { _ = node.Run(t.Context()) })
 	}
@@ -106,21 +107,37 @@ func (c *testCluster) getShard() []ring.Partition {
 
 // getMembers returns the distributors of testTenant, coordinator first.
 func (c *testCluster) getMembers() (members []*testNode) {
-	for _, member := range (&tenantState{id: testTenant}).getDistributors(c.rings.Current()) {
+	r := c.rings.Current()
+	for _, member := range c.nodes[r.Nodes[0].ID].getDistributors(r, &tenantState{id: testTenant}).members {
 		members = append(members, c.nodes[member.ID])
 	}
 	return members
 }
 
-// getNonMember returns a node that has to forward the pushes of testTenant.
-func (c *testCluster) getNonMember() *testNode {
+// listNonMembers returns the nodes that have to forward the pushes of testTenant.
+func (c *testCluster) listNonMembers() (nodes []*testNode) {
 	for _, node := range c.rings.Current().Nodes {
 		if !slices.Contains(c.getMembers(), c.nodes[node.ID]) {
-			return c.nodes[node.ID]
+			nodes = append(nodes, c.nodes[node.ID])
 		}
 	}
-	c.t.Fatal("every node is a distributor of the tenant")
-	return nil
+	return nodes
+}
+
+func (c *testCluster) getNonMember() *testNode { return c.listNonMembers()[0] }
+
+// listTargets returns the nodes to which node forwards the pushes of testTenant.
+func (c *testCluster) listTargets(node *testNode) (targets []*testNode) {
+	for _, target := range node.getDistributors(c.rings.Current(), node.getTenant(testTenant)).targets {
+		targets = append(targets, c.nodes[target.ID])
+	}
+	return targets
+}
+
+func (n *testNode) getReservedBytes() int64 {
+	bodyBytes, _ := n.config.Memory.GetUsage(memory.PushBody)
+	decodedBytes, _ := n.config.Memory.GetUsage(memory.Push)
+	return bodyBytes + decodedBytes
 }
 
 // pause gives node an address at which connections are accepted by the kernel and never answered.

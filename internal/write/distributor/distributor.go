@@ -9,7 +9,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"sync"
 	"time"
@@ -17,12 +16,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"ringlog/internal/clock"
+	"ringlog/internal/memory"
 	"ringlog/internal/model"
+	"ringlog/internal/peer"
 	"ringlog/internal/push"
 	"ringlog/internal/quorum"
-	"ringlog/internal/recovery"
 	"ringlog/internal/ring"
-	"ringlog/internal/sched/cpuload"
+	"ringlog/internal/sched"
 	"ringlog/internal/sched/fairqueue"
 	"ringlog/internal/status"
 	"ringlog/internal/tenant"
@@ -34,13 +34,9 @@ import (
 // pushTimeout bounds a push, not counting the time that the client takes to send it. Agents give up after 10 s.
 const pushTimeout = 7500 * time.Millisecond
 
-// appendWindowDivisor sizes the append window from Config.MemoryBytes, so that the windows of several nodes fit in one
-// replica's WAL queue.
-const appendWindowDivisor = 64
-
 // Appender writes a record to a quorum of a partition. It is implemented by *quorum.Client.
 type Appender interface {
-	Append(ctx context.Context, r *ring.Ring, p ring.Partition, record quorum.Record) (quorum.Ack, error)
+	Append(ctx context.Context, r *ring.Ring, p ring.Partition, record quorum.Record) error
 }
 
 // Config configures a Distributor.
@@ -49,17 +45,17 @@ type Config struct {
 	Rings     ring.Provider
 	Server    *transport.Server
 	Client    *transport.Client
+	Peers     *peer.Nodes
 	Appender  Appender
 	GetLimits func(tenant string) tenant.Limits
 	// Clock defaults to clock.System.
 	Clock clock.Source
-	// GetLoad returns this node's CPU utilization, from 0 to 1. The default measures the process.
-	GetLoad func() float64
 	// PartitionBytesPerSecond is the raw rate of one tenant for which one partition of its shard is used.
 	PartitionBytesPerSecond int64
-	// MemoryBytes is divided equally between the bodies and records of pushes in progress, and decoding.
-	MemoryBytes int64
-	Registerer  prometheus.Registerer
+	// Scheduler and Memory may be nil.
+	Scheduler  *sched.Scheduler
+	Memory     *memory.Manager
+	Registerer prometheus.Registerer
 }
 
 // Distributor handles the pushes of one node. It is safe for concurrent use.
@@ -67,46 +63,33 @@ type Distributor struct {
 	config  Config
 	metrics metrics
 
-	memory      *admission.MemoryBudget
-	shedder     admission.Shedder
-	burstWindow *admission.Window
-	// decodeQueue is weighted by memory. Each decode takes at least minDecodeWeight, which bounds their number.
-	decodeQueue     *fairqueue.Semaphore
-	minDecodeWeight int64
-	// appendWindow is weighted by the bytes of unacknowledged records. Under overload, records wait here in a fair
-	// order instead of overflowing the replicas' queues, where a record that only one replica took is stored twice.
-	appendWindow    *fairqueue.Semaphore
-	maxAppendWeight int64
+	burstWindow, baselineWindow *admission.Window
+	largeDecodes                *fairqueue.Semaphore
 
 	tenantsMutex sync.RWMutex
 	tenants      map[string]*tenantState
 	// renewals holds the tenants whose lease is due for renewal.
 	renewals chan *tenantState
 
-	nodes                         healthTable[model.NodeID]
-	partitions                    healthTable[model.PartitionID]
-	forwardLatency, appendLatency latencyEstimator
+	partitions                    *peer.Table[ring.Partition]
+	forwardLatency, appendLatency peer.Latency
+	forwardHedgeDelay             time.Duration
 }
 
 // New returns a distributor, and registers its RPC methods. Every node runs one, whatever its roles.
 func New(config Config) *Distributor {
 	config.Clock = cmp.Or(config.Clock, clock.System)
-	if config.GetLoad == nil {
-		config.GetLoad = new(cpuload.Meter).GetLoad
-	}
-	decodeBytes, windowBytes := config.MemoryBytes/2, config.MemoryBytes/appendWindowDivisor
+	coreCount := int64(sched.GetCoreCount())
 	d := &Distributor{
-		config:      config,
-		memory:      admission.NewMemoryBudget(config.MemoryBytes - decodeBytes),
-		burstWindow: admission.NewWindow(minBurstWindowBytes * int64(cpuload.GetCoreCount())),
-		// The memory budget bounds the waiters. One decode more than there are cores lets a small push pass a large one.
-		decodeQueue:     fairqueue.New(fairqueue.Config{Capacity: decodeBytes}),
-		minDecodeWeight: decodeBytes / int64(cpuload.GetCoreCount()+1),
-		appendWindow:    fairqueue.New(fairqueue.Config{Capacity: windowBytes}),
-		maxAppendWeight: windowBytes / 2,
-		tenants:         map[string]*tenantState{},
-		renewals:        make(chan *tenantState, maxQueuedRenewals),
+		config:            config,
+		burstWindow:       admission.NewWindow(minBurstWindowBytes*coreCount, burstTargetDelay),
+		baselineWindow:    admission.NewWindow(minBaselineWindowBytes*coreCount, baselineTargetDelay),
+		largeDecodes:      fairqueue.New(fairqueue.Config{Capacity: 1}),
+		tenants:           map[string]*tenantState{},
+		renewals:          make(chan *tenantState, maxQueuedRenewals),
+		forwardHedgeDelay: minForwardHedgeDelay,
 	}
+	d.partitions = peer.NewTable(d.getReachability)
 	d.metrics = newMetrics(d)
 	config.Server.Handle(forwardMethod, d.serveForward)
 	transport.HandleTyped(config.Server, renewMethod, d.serveRenewal)
@@ -124,8 +107,6 @@ func (d *Distributor) Run(ctx context.Context) error {
 			wait.Sleep(ctx, renewalInterval)
 		case now := <-sweep.C:
 			d.removeIdleTenants(now)
-			d.nodes.removeExpired(now)
-			d.partitions.removeExpired(now)
 		case <-ctx.Done():
 			return nil
 		}
@@ -154,23 +135,22 @@ func (d *Distributor) Push(ctx context.Context, request Request) (push.Rejection
 	j := &pushJob{state: state, limits: d.config.GetLimits(request.Tenant), bodyBytes: max(request.ContentLength, 0), request: push.Request{
 		Format: request.Format, Encoding: request.Encoding, KeyHash: push.HashIdempotencyKey(request.IdempotencyKey),
 	}}
-	if err := d.checkAdmission(j); err != nil {
-		return push.Rejection{}, err
-	}
-
-	reservation := d.memory.NewReservation(request.Tenant)
-	defer reservation.Release()
-	body, err := readBody(request, func(byteCount int64) error { return d.reserveMemory(ctx, j, reservation, byteCount) })
+	burst, err := d.checkRate(j)
 	if err != nil {
 		return push.Rejection{}, err
 	}
-	defer releaseBuffer(body)
-	j.request.Body, j.bodyBytes, j.start = *body, int64(len(*body)), time.Now().Add(-j.memoryWaitTime)
+	var body pushBody
+	defer body.release()
+	if err := d.readBody(ctx, request, &body); err != nil {
+		return push.Rejection{}, err
+	}
+	j.request.Body = body.data
+	j.bodyBytes = int64(len(body.data))
 	// Arrival excludes the upload, so that every entry is acknowledged within pushTimeout of it. Live tail needs that.
 	j.request.Arrival = push.NextArrival(d.config.Clock.Now())
-	ctx, cancel := context.WithDeadline(ctx, j.start.Add(pushTimeout))
+	ctx, cancel := context.WithTimeout(ctx, pushTimeout)
 	defer cancel()
-	return d.routeInWindow(ctx, j)
+	return d.routeInWindow(ctx, j, burst)
 }
 
 // route processes a push here or on one of the tenant's distributors.
@@ -188,104 +168,9 @@ type pushJob struct {
 	request push.Request
 	// bodyBytes is 0 while the length of the body is unknown.
 	bodyBytes int64
-	// start is when this node began to work on the push, not counting the client's sending time.
-	start                         time.Time
-	memoryWaitTime, burstWaitTime time.Duration
-	// load is the highest load that the other nodes on the path of the push have reported.
-	load float64
-	// offeredBytes and chargedBytes are what the push has added to the tenant's account. state.mutex guards them.
-	offeredBytes, chargedBytes int64
-}
-
-// process decodes, admits and stores a push on this node.
-func (d *Distributor) process(ctx context.Context, j *pushJob) (_ push.Rejection, err error) {
-	defer recovery.RecoverTo(&err)
-	sizeLimit, err := push.EstimateSize(&j.request)
-	var encoded encodedPush
-	if err == nil {
-		encoded, err = d.encode(ctx, j, sizeLimit)
-	}
-	if errors.Is(err, push.ErrSizeUnderestimated) {
-		encoded, err = d.encode(ctx, j, push.MaxBodyBytes)
-	}
-	if err != nil {
-		if isPermanent(status.GetCode(err)) {
-			d.countBytes(j.state, outcomeRejected, j.bodyBytes)
-		}
-		return push.Rejection{}, err
-	}
-	defer encoded.release()
-
-	stats, err := d.appendRecords(ctx, encoded.records)
-	if err != nil {
-		d.countBytes(j.state, outcomeFailed, encoded.rawBytes)
-		if status.GetCode(err) == status.Unavailable {
-			d.refund(j)
-		}
-		return push.Rejection{}, err
-	}
-	j.load = stats.load
-	// The burst window refuses its own backlog.
-	now, excludedTime := time.Now(), getTransferTime(encoded.rawBytes)+j.burstWaitTime
-	d.shedder.Observe(now, admission.Sample{
-		Latency:     now.Sub(j.start) - excludedTime,
-		QueueTime:   encoded.decodeStart.Sub(j.start) + stats.queueTime - excludedTime,
-		ExcessUsage: encoded.excessUsage,
-	})
-	d.countBytes(j.state, outcomeAccepted, encoded.rawBytes)
-	d.countBytes(j.state, outcomeRejected, encoded.rejection.RawBytes)
-	d.metrics.acceptedEntries.Add(float64(encoded.entryCount))
-	d.metrics.rejectedEntries.Add(float64(encoded.rejection.EntryCount))
-	return encoded.rejection, nil
-}
-
-// encodedPush is an admitted push. It does not alias the decoder or the body.
-type encodedPush struct {
-	records     []record
-	rejection   push.Rejection
-	entryCount  int
-	rawBytes    int64
-	excessUsage float64
-	decodeStart time.Time
-}
-
-func (e *encodedPush) release() {
-	for _, encoded := range e.records {
-		releaseBuffer(encoded.buffer)
-	}
-}
-
-// encode is the part of a push that needs CPU. It waits for the tenant's turn, and holds no decoded data afterwards.
-func (d *Distributor) encode(ctx context.Context, j *pushJob, sizeLimit int) (encodedPush, error) {
-	permit, err := d.decodeQueue.Acquire(ctx, fairqueue.Request{Tenant: j.state.id, Weight: max(push.EstimateMemory(sizeLimit), d.minDecodeWeight)})
-	if err != nil {
-		return encodedPush{}, newUnavailableError(fmt.Errorf("wait for the decode queue: %w", err))
-	}
-	defer permit.Release()
-	decodeStart := time.Now()
-	if err := d.checkAdmission(j); err != nil {
-		return encodedPush{}, err
-	}
-	decoder := push.AcquireDecoder()
-	defer decoder.Release()
-	batch, err := decoder.Decode(&j.request, push.Limits{
-		Retention: j.limits.Retention, MaxLineBytes: j.limits.MaxLineBytes,
-		MaxMetadataBytes: j.limits.MaxMetadataBytes, MaxMetadataPairs: j.limits.MaxMetadataPairs,
-		EarliestTime: d.config.Clock.GetEarliestTime(), LatestTime: d.config.Clock.GetLatestTime(),
-	}, sizeLimit)
-	if err != nil || batch.EntryCount == 0 {
-		return encodedPush{rejection: batch.Rejection}, err
-	}
-	rate, excessUsage, err := d.admit(j, batch.RawBytes)
-	if err != nil {
-		return encodedPush{}, err
-	}
-	records := d.encodeRecords(j, batch, rate)
-	for index := range records {
-		records[index].IsAboveBaseline = excessUsage > 0
-	}
-	return encodedPush{records: records, rejection: batch.Rejection,
-		entryCount: batch.EntryCount, rawBytes: batch.RawBytes, excessUsage: excessUsage, decodeStart: decodeStart}, nil
+	// isAdmitted is set once this node may have stored entries. It has then charged admittedBytes.
+	isAdmitted    bool
+	admittedBytes int64
 }
 
 // isPermanent reports whether code means that the push is invalid on every node and at any time.

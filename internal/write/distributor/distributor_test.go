@@ -15,7 +15,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/prometheus/common/expfmt"
 
+	"ringlog/internal/memory"
 	"ringlog/internal/model"
+	"ringlog/internal/peer"
 	"ringlog/internal/push"
 	"ringlog/internal/quorum"
 	"ringlog/internal/ring"
@@ -37,7 +39,7 @@ func TestPushResentThroughEveryNodeIsStoredOnce(t *testing.T) {
 	body := encodeBody(lines, "web")
 	for _, node := range c.nodes {
 		node.mustPush(t, body)
-		checkEqual(t, int64(0), node.memory.GetHeldBytes())
+		checkEqual(t, int64(0), node.getReservedBytes())
 	}
 	checkEqual(t, lines, c.readLines())
 	checkEqual(t, c.getShard()[0].ID, c.getStored()[0].partition)
@@ -46,7 +48,7 @@ func TestPushResentThroughEveryNodeIsStoredOnce(t *testing.T) {
 func TestOnlyANonMemberForwards(t *testing.T) {
 	c := startCluster(t, 12)
 	member, nonMember := c.getMembers()[1], c.getNonMember()
-	nonMember.forwardLatency.mean = time.Minute // No hedge on a slow machine.
+	nonMember.forwardHedgeDelay = time.Minute // No hedge on a slow machine.
 	member.mustPush(t, encodeBody([]string{"a"}, "web"))
 	rejection, err := nonMember.Push(t.Context(), newRequest(encodeBody([]string{"b"}, "web", strings.Repeat("x", 3000))))
 	if err != nil || rejection.EntryCount != 1 || !strings.Contains(rejection.Message, "the limit is 2048") {
@@ -55,7 +57,7 @@ func TestOnlyANonMemberForwards(t *testing.T) {
 	_, err = nonMember.Push(t.Context(), newRequest([]byte("{")))
 	checkCode(t, status.InvalidArgument, err)
 	stored := c.getStored()
-	checkEqual(t, []any{2, member.config.NodeID, c.getMembers()[0].config.NodeID}, []any{len(stored), stored[0].node, stored[1].node})
+	checkEqual(t, []any{2, member.config.NodeID, c.listTargets(nonMember)[0].config.NodeID}, []any{len(stored), stored[0].node, stored[1].node})
 }
 
 func TestForwardSurvivesADeadOrPausedDistributor(t *testing.T) {
@@ -63,18 +65,22 @@ func TestForwardSurvivesADeadOrPausedDistributor(t *testing.T) {
 		"dead":   func(_ *testCluster, node *testNode) { node.server.Close() },
 		"paused": (*testCluster).pause,
 		"full": func(_ *testCluster, node *testNode) {
-			node.memory.NewReservation("a").TryGrow(12 << 20)
-			node.memory.NewReservation("b").TryGrow(12 << 20)
+			for index, size := 0, int64(1<<30); size > 0; index++ {
+				if !node.config.Memory.NewReservation(memory.PushBody, fmt.Sprint(index)).TryGrow(size) {
+					size /= 2
+				}
+			}
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, 12)
-			node, failed := c.getNonMember(), c.getMembers()[0]
+			node := c.getNonMember()
+			failed := c.listTargets(node)[0]
 			fail(c, failed)
 			node.mustPush(t, encodeBody([]string{"a"}, "web"))
 			checkEqual(t, node.config.NodeID, c.getStored()[0].node)
 			target, _ := node.selectDistributor(c.rings.Current(), &pushJob{state: node.getTenant(testTenant)})
-			checkEqual(t, c.getMembers()[1].config.NodeID, target.ID)
+			checkEqual(t, c.listTargets(node)[1].config.NodeID, target.ID)
 		})
 	}
 }
@@ -82,12 +88,12 @@ func TestForwardSurvivesADeadOrPausedDistributor(t *testing.T) {
 func TestHedgedPushWithoutTimestampsIsStoredOnce(t *testing.T) {
 	c := startCluster(t, 12)
 	node, isLocalAttemptStarted := c.getNonMember(), make(chan struct{})
-	c.interceptAppend = func(_ context.Context, attempt appendAttempt) (quorum.Ack, error) {
+	c.interceptAppend = func(_ context.Context, attempt appendAttempt) error {
 		if attempt.node == node.config.NodeID {
 			close(isLocalAttemptStarted)
 		}
 		<-isLocalAttemptStarted
-		return quorum.Ack{}, nil
+		return nil
 	}
 	request := newRequest([]byte(`{"resourceLogs":[{"scopeLogs":[{"logRecords":[{"body":{"stringValue":"a"}}]}]}]}`))
 	request.Format = push.OTLPJSON
@@ -97,17 +103,17 @@ func TestHedgedPushWithoutTimestampsIsStoredOnce(t *testing.T) {
 	checkEqual(t, []string{"a"}, c.readLines())
 }
 
-// exhaustRate takes the account of testTenant on node into a debt that outlasts any test.
+// exhaustRate takes the limiter of testTenant on node into a debt that outlasts any test.
 func exhaustRate(node *testNode) {
 	state := node.getTenant(testTenant)
-	node.withAccount(state, time.Now(), func(account *admission.Account) { account.Charge(1 << 40) })
+	node.withLimiter(state, time.Now(), func(limiter *admission.Limiter) { limiter.Charge(1 << 40) })
 }
 
 func TestRefusalStoresNothing(t *testing.T) {
 	c := startCluster(t, 12)
 	node := c.getNonMember()
-	node.forwardLatency.mean = time.Minute
-	exhaustRate(c.getMembers()[0])
+	node.forwardHedgeDelay = time.Minute
+	exhaustRate(c.listTargets(node)[0])
 	_, err := node.Push(t.Context(), newRequest(encodeBody([]string{"a"}, "web")))
 	checkCode(t, status.RateLimited, err)
 	if refusal, _ := errors.AsType[*status.Error](err); refusal.RetryAfter <= 0 || !strings.Contains(err.Error(), "41943040 bytes per second") {
@@ -116,73 +122,19 @@ func TestRefusalStoresNothing(t *testing.T) {
 	checkEqual(t, 0, len(c.getStored()))
 }
 
-func TestOnlyASaturatedNodeRepeatsARefusal(t *testing.T) {
-	for loadPercent, expected := range map[int64]bool{50: false, 100: true} {
-		c := startCluster(t, 12)
-		node := c.getNonMember()
-		node.forwardLatency.mean = time.Minute
-		node.loadPercent.Store(loadPercent)
-		exhaustRate(c.getMembers()[0])
-		_, err := node.Push(t.Context(), newRequest(encodeBody([]string{"a"}, "web")))
-		checkCode(t, status.RateLimited, err)
-		refusal := node.getTenant(testTenant).refusal.Load()
-		if checkEqual(t, expected, refusal != nil); refusal == nil {
-			continue
-		}
-		j := &pushJob{state: node.getTenant(testTenant)}
-		refusal.expiry = time.Now().Add(time.Hour)
-		checkCode(t, status.RateLimited, node.checkAdmission(j))
-		refusal.expiry = time.Now()
-		checkNoError(t, node.checkAdmission(j))
-	}
-}
-
 func TestNoRefusalAfterAnAttemptThatMayHaveStored(t *testing.T) {
 	c := startCluster(t, 12)
-	node, remote := c.getNonMember(), c.getMembers()[0]
-	node.forwardLatency.mean = time.Minute
-	c.interceptAppend = func(ctx context.Context, _ appendAttempt) (quorum.Ack, error) {
+	node := c.getNonMember()
+	remote := c.listTargets(node)[0]
+	node.forwardHedgeDelay = time.Minute
+	c.interceptAppend = func(ctx context.Context, _ appendAttempt) error {
 		exhaustRate(node)
 		go remote.server.Close()
 		<-ctx.Done()
-		return quorum.Ack{}, nil
+		return nil
 	}
 	_, err := node.Push(t.Context(), newRequest(encodeBody([]string{"a"}, "web")))
 	checkCode(t, status.Unavailable, err)
-}
-
-func TestOverloadRefusesOnlyTheBacklogAboveTheBaseline(t *testing.T) {
-	c := startCluster(t, 3)
-	c.limits.BaselineBytesPerSecond = 1
-	node := c.getMembers()[0]
-	// The samples are dated in the future, so that the limit does not recover during the test.
-	for i := range 100 {
-		node.shedder.Observe(time.Now().Add(time.Hour+time.Duration(i)*10*time.Millisecond), admission.Sample{QueueTime: time.Second, ExcessUsage: 100})
-	}
-	// This push nearly exhausts the allowance within the baseline.
-	node.mustPush(t, encodeBody(generateLines(2, 1_000_000), "web"))
-	first, second := node.memory.NewReservation("a"), node.memory.NewReservation("b")
-	checkEqual(t, true, first.TryGrow(12<<20) && second.TryGrow(12<<20))
-
-	results := make(chan error, 3)
-	for _, id := range []string{"quiet", testTenant, testTenant} {
-		request := newRequest(encodeBody(generateLines(1, 200_000), "web"))
-		request.Tenant = id
-		go func() {
-			_, err := node.Push(t.Context(), request)
-			if err != nil && id != testTenant {
-				t.Errorf("a tenant within its baseline was refused: %v", err)
-			}
-			results <- err
-		}()
-	}
-	checkCode(t, status.RateLimited, <-results)
-	first.Release()
-	for range 2 {
-		if err := <-results; err != nil {
-			checkCode(t, status.RateLimited, err)
-		}
-	}
 }
 
 func TestRateIsSharedBetweenDistributors(t *testing.T) {
@@ -217,31 +169,31 @@ func TestRecordWithoutAQuorumGoesToAnotherPartition(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, 5)
 			node, shard := c.getMembers()[0], c.getShard()
-			c.interceptAppend = func(ctx context.Context, attempt appendAttempt) (quorum.Ack, error) {
+			c.interceptAppend = func(ctx context.Context, attempt appendAttempt) error {
 				if attempt.partition == shard[0].ID {
-					return quorum.Ack{}, fail(ctx)
+					return fail(ctx)
 				}
-				return quorum.Ack{}, nil
+				return nil
 			}
 			node.mustPush(t, encodeBody([]string{"a"}, "web"))
 			checkEqual(t, shard[1].ID, c.getStored()[0].partition)
-			checkEqual(t, conditionFailing, node.getCondition(c.rings.Current(), shard[0], time.Now()))
+			checkEqual(t, peer.Slow, node.partitions.GetCondition(shard[0]))
 		})
 	}
 }
 
 func TestFencedRecordIsRoutedByTheNewRing(t *testing.T) {
 	c := startCluster(t, 3)
-	c.interceptAppend = func(_ context.Context, attempt appendAttempt) (quorum.Ack, error) {
+	c.interceptAppend = func(_ context.Context, attempt appendAttempt) error {
 		if attempt.Placement > 1 {
-			return quorum.Ack{}, nil
+			return nil
 		}
 		c.rings.Set(ringtest.Modify(t, c.rings.Current(), func(state *ring.State) {
 			placement := state.Placements[0]
 			placement.Number = 2
 			state.Placements = append(state.Placements, placement)
 		}))
-		return quorum.Ack{}, quorum.ErrFenced
+		return quorum.ErrFenced
 	}
 	c.getMembers()[0].mustPush(t, encodeBody([]string{"a"}, "web"))
 	checkEqual(t, []any{uint64(2), c.getShard()[0].ID}, []any{c.getStored()[0].Placement, c.getStored()[0].partition})
@@ -249,8 +201,8 @@ func TestFencedRecordIsRoutedByTheNewRing(t *testing.T) {
 
 func TestPushWithoutAnyQuorumIsRetryable(t *testing.T) {
 	c := startCluster(t, 3)
-	c.interceptAppend = func(context.Context, appendAttempt) (quorum.Ack, error) {
-		return quorum.Ack{}, errors.New("disk full")
+	c.interceptAppend = func(context.Context, appendAttempt) error {
+		return errors.New("disk full")
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
@@ -262,9 +214,9 @@ func TestPushWithoutAnyQuorumIsRetryable(t *testing.T) {
 func TestPushFailsOnceEveryPartitionIsFull(t *testing.T) {
 	c := startCluster(t, 3)
 	var attempted []model.PartitionID
-	c.interceptAppend = func(_ context.Context, attempt appendAttempt) (quorum.Ack, error) {
+	c.interceptAppend = func(_ context.Context, attempt appendAttempt) error {
 		attempted = append(attempted, attempt.partition)
-		return quorum.Ack{}, quorum.ErrFull
+		return quorum.ErrFull
 	}
 	_, err := c.getMembers()[0].Push(t.Context(), newRequest(encodeBody([]string{"a"}, "web")))
 	checkCode(t, status.Unavailable, err)
@@ -278,9 +230,9 @@ func TestPushFailsOnceEveryPartitionIsFull(t *testing.T) {
 func TestCanceledPushNamesTheCauseOnce(t *testing.T) {
 	c := startCluster(t, 3)
 	ctx, cancel := context.WithCancel(t.Context())
-	c.interceptAppend = func(ctx context.Context, _ appendAttempt) (quorum.Ack, error) {
+	c.interceptAppend = func(ctx context.Context, _ appendAttempt) error {
 		cancel()
-		return quorum.Ack{}, ctx.Err()
+		return ctx.Err()
 	}
 	_, err := c.getMembers()[0].Push(ctx, newRequest(encodeBody([]string{"a"}, "web")))
 	checkCode(t, status.Canceled, err)
@@ -306,11 +258,11 @@ func TestResendAfterAPartialFailureKeepsTheOrderOfEqualTimestamps(t *testing.T) 
 	c := startCluster(t, 3)
 	node, lines := c.getMembers()[0], generateLines(15, 200_000)
 	body := encodeBody(lines, "web")
-	c.interceptAppend = func(_ context.Context, attempt appendAttempt) (quorum.Ack, error) {
+	c.interceptAppend = func(_ context.Context, attempt appendAttempt) error {
 		if isFirstRecord := attempt.RawBytes >= maxRecordBytes; isFirstRecord {
-			return quorum.Ack{}, errors.New("no quorum")
+			return errors.New("no quorum")
 		}
-		return quorum.Ack{}, nil
+		return nil
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
 	defer cancel()
@@ -335,7 +287,7 @@ func TestInvalidBodies(t *testing.T) {
 	} {
 		_, err := node.Push(t.Context(), Request{Tenant: testTenant, ContentLength: test.contentLength, Body: test.body})
 		checkCode(t, test.expected, err)
-		checkEqual(t, int64(0), node.memory.GetHeldBytes())
+		checkEqual(t, int64(0), node.getReservedBytes())
 	}
 }
 

@@ -4,10 +4,11 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"sync/atomic"
 	"time"
 
+	"ringlog/internal/memory"
 	"ringlog/internal/model"
+	"ringlog/internal/peer"
 	"ringlog/internal/push"
 	"ringlog/internal/status"
 	"ringlog/internal/transport"
@@ -15,153 +16,83 @@ import (
 )
 
 const (
-	// minHedgeDelay is the least time that a forwarded push gets before this node processes it too.
-	minHedgeDelay = 35 * time.Millisecond
-	// connectHedgeDelay replaces it if the push needs a new connection, as most do in a large cluster. A hedge would
-	// open three more, to the replicas.
-	connectHedgeDelay = 200 * time.Millisecond
-	// A saturated node repeats a distributor's refusal for refusalLifetime, instead of forwarding more bodies of that
-	// tenant to be refused. The refusal told the client to wait for longer than that.
-	refusalLifetime = 500 * time.Millisecond
+	// minForwardHedgeDelay is the least time that a forwarded push gets before this node processes it too.
+	minForwardHedgeDelay = 100 * time.Millisecond
+	// connectTime is added if the push needs a new connection, as most do in a large cluster. A hedge would open three
+	// more, to the replicas.
+	connectTime = 100 * time.Millisecond
 )
-
-// remoteRefusal is a distributor's 429.
-type remoteRefusal struct {
-	err    error
-	expiry time.Time
-}
 
 // forward sends a push to target. If target fails or is late, this node processes the push too, and the first
 // success is the result. Both attempts have the same arrival time, so they store identical entries.
 func (d *Distributor) forward(ctx context.Context, target model.Peer, j *pushJob) (push.Rejection, error) {
-	// The node that processes the push counts it as offered.
-	j.state.mutex.Lock()
-	j.offer(0)
-	j.state.mutex.Unlock()
-
-	localCtx, cancelLocal := context.WithCancel(ctx)
-	defer cancelLocal()
-	responses := make(chan forwardResponse, 1)
 	d.metrics.forwards.Inc()
-	hedgeDelay := minHedgeDelay
+	request := peer.Request[model.Peer]{
+		Targets: []model.Peer{target, d.config.Server.GetPeer()}, Acceptable: peer.Slow,
+		Latency: &d.forwardLatency, MinHedgeDelay: d.forwardHedgeDelay, SizeTime: getSizeTime(j.estimateRawBytes()),
+		IsRetryable: func(err error) bool { return !isFinal(status.GetCode(err)) },
+	}
 	if !d.config.Client.IsConnected(target, forwardMethod.Class) {
-		hedgeDelay = connectHedgeDelay
+		request.MinHedgeDelay += connectTime
 	}
-	// The local charge is refunded once the remote attempt has succeeded and the local one has ended.
-	var completionCount atomic.Int32
-	refundIfSecond := func() {
-		if completionCount.Add(1) == 2 {
-			d.refund(j)
+	remote := forwardResponse{Code: status.Unavailable}
+	var localError error
+	rejection, err := peer.Call(ctx, d.config.Peers, request, func(ctx context.Context, index int) (rejection push.Rejection, _ error) {
+		if index == 0 {
+			remote = d.callDistributor(ctx, target, j)
+			return remote.getResult()
 		}
-	}
-	d.sendForward(target, j, func(response forwardResponse) {
-		d.recordTenantReport(j.state, response)
-		responses <- response
-		if response.isFinal() && response.Code == 0 {
-			cancelLocal()
-			refundIfSecond()
+		d.metrics.hedges.Inc()
+		rejection, localError = d.process(ctx, j)
+		if isRateLimited(localError) {
+			return rejection, errRefusedSecondAttempt // The remote attempt may still succeed.
 		}
+		return rejection, localError
 	})
-
-	var response forwardResponse
-	hasResponse := false
-	hedgeTimer := time.NewTimer(d.forwardLatency.getTimeout(time.Now(), hedgeDelay, j.bodyBytes))
-	defer hedgeTimer.Stop()
-	select {
-	case response = <-responses:
-		hasResponse = true
-		if response.isFinal() {
-			j.load = max(response.Load, response.ReplicaLoad)
-			return response.getResult()
-		}
-	case <-hedgeTimer.C:
-		d.nodes.recordFailure(target.ID)
-	}
-
-	d.metrics.hedges.Inc()
-	rejection, err := d.process(localCtx, j)
-	refundIfSecond()
-	if err == nil || isPermanent(status.GetCode(err)) {
-		return rejection, err
-	}
-	if !hasResponse {
-		response = waitForResponse(ctx, responses)
-	}
-	return combineFailures(target, response, err)
-}
-
-// waitForResponse prefers a response that has arrived to the end of ctx: the response may be what canceled the local
-// attempt.
-func waitForResponse(ctx context.Context, responses <-chan forwardResponse) forwardResponse {
-	select {
-	case response := <-responses:
-		return response
-	case <-ctx.Done():
-		if len(responses) > 0 {
-			return <-responses
-		}
-		return forwardResponse{Code: status.Unavailable, Message: ctx.Err().Error()}
-	}
-}
-
-// combineFailures returns the result of a push whose local attempt failed with the retryable err.
-func combineFailures(target model.Peer, response forwardResponse, err error) (push.Rejection, error) {
 	// A 429 promises that nothing was stored, so it needs that promise from both attempts.
-	isRefusedHere := status.GetCode(err) == status.RateLimited
 	switch {
-	case response.isFinal() && (response.Code != status.RateLimited || isRefusedHere):
-		return response.getResult()
-	case !isRefusedHere || response.IsDeclined:
-		return push.Rejection{}, err
+	case remote.Code == 0 && j.isAdmitted && localError == nil:
+		d.refund(j)
+	case isRateLimited(err) && j.isAdmitted:
+		err = errRefusedSecondAttempt
+	case isRateLimited(localError) && remote.IsDeclined:
+		err = localError
 	}
-	return push.Rejection{}, status.Errorf(status.Unavailable, "distributor %s failed (%s), and the tenant's rate allows no second attempt", target.ID, response.Message)
+	return rejection, err
 }
 
-// recordTenantReport keeps what a distributor's response says about the tenant.
-func (d *Distributor) recordTenantReport(state *tenantState, response forwardResponse) {
-	if response.Code == status.RateLimited && d.config.GetLoad() > admission.SaturationLoad {
-		_, err := response.getResult()
-		state.refusal.Store(&remoteRefusal{err, time.Now().Add(refusalLifetime)})
-	}
-	if response.Burst != nil {
-		state.recordBurst(*response.Burst, response.Balance, time.Now())
-	} else if response.isFinal() {
-		state.burstReport.Store(nil)
-	}
-}
+var errRefusedSecondAttempt = status.Errorf(status.Unavailable, "a distributor failed, and the tenant's rate allows no second attempt")
 
-// sendForward calls done exactly once, by the deadline of the push. It does not retain the body.
-func (d *Distributor) sendForward(target model.Peer, j *pushJob, done func(forwardResponse)) {
-	header, err := transport.Marshal(forwardHeader{Version: protocolVersion, Tenant: j.state.id, Format: j.request.Format,
-		Encoding: j.request.Encoding, KeyHash: j.request.KeyHash, Arrival: j.request.Arrival})
-	start := time.Now()
-	receive := func(payload []byte, err error) {
-		var response forwardResponse
-		if err == nil {
-			err = transport.Unmarshal(payload, &response)
-		}
-		if err != nil {
-			response = forwardResponse{Code: status.Unavailable, Message: err.Error()}
-		}
-		if response.isFinal() {
-			d.nodes.recordLoad(target.ID, response.Load)
-			if response.Code == 0 {
-				// The late replies of a node that was paused say nothing about the others.
-				now := time.Now()
-				maxLatency := 2 * d.forwardLatency.getTimeout(now, minHedgeDelay, j.bodyBytes)
-				d.forwardLatency.observe(now, min(now.Sub(start), maxLatency), j.bodyBytes)
-			}
-		} else {
-			d.nodes.recordFailure(target.ID)
-		}
-		done(response)
+func isRateLimited(err error) bool { return err != nil && status.GetCode(err) == status.RateLimited }
+
+// isFinal reports whether processing a push on another node could not give a better result than the error code.
+func isFinal(code status.Code) bool { return code == status.RateLimited || isPermanent(code) }
+
+// callDistributor forwards the push, and adopts what the response says about the tenant. This node can then refuse the
+// tenant's next pushes, or treat them as a burst, without forwarding them.
+func (d *Distributor) callDistributor(ctx context.Context, target model.Peer, j *pushJob) (response forwardResponse) {
+	header, err := transport.Marshal(forwardHeader{
+		Tenant: j.state.id, Format: j.request.Format, Encoding: j.request.Encoding, KeyHash: j.request.KeyHash, Arrival: j.request.Arrival,
+	})
+	var payload []byte
+	if err == nil {
+		payload, err = d.config.Client.Call(ctx, target, forwardMethod, binary.LittleEndian.AppendUint16(nil, uint16(len(header))), header, j.request.Body)
+	}
+	if err == nil {
+		err = transport.Unmarshal(payload, &response)
 	}
 	if err != nil {
-		receive(nil, err)
-		return
+		return forwardResponse{Code: status.GetCode(newUnavailableError(err)), Message: err.Error()}
 	}
-	d.config.Client.Send(target, forwardMethod, time.Until(j.start.Add(pushTimeout)), receive,
-		binary.LittleEndian.AppendUint16(nil, uint16(len(header))), header, j.request.Body)
+	if response.Limiter != nil {
+		d.withLimiter(j.state, time.Now(), func(limiter *admission.Limiter) {
+			limiter.AdoptState(*response.Limiter, len(d.config.Rings.Current().Nodes))
+			if response.AdmittedBytes > 0 {
+				j.state.expansion = float64(response.AdmittedBytes) / float64(j.bodyBytes)
+			}
+		})
+	}
+	return response
 }
 
 func (d *Distributor) serveForward(ctx context.Context, message []byte) ([]byte, error) {
@@ -171,27 +102,25 @@ func (d *Distributor) serveForward(ctx context.Context, message []byte) ([]byte,
 	}
 	// The body is in memory already, so it must not wait in a queue. The sender, which has reserved memory for it,
 	// processes a declined push.
-	reservation := d.memory.NewReservation(header.Tenant)
+	reservation, isGranted := d.config.Memory.TryReserve(memory.Request{Class: memory.PushBody, Tenant: header.Tenant, Bytes: int64(len(message))})
 	defer reservation.Release()
-	if d.config.Rings.Current() == nil || !reservation.TryGrow(estimatePushMemory(len(body), header.Encoding)) {
-		return transport.Marshal(forwardResponse{IsDeclined: true})
+	if d.config.Rings.Current() == nil || !isGranted {
+		return transport.Marshal(forwardResponse{IsDeclined: true, Code: status.Unavailable, Message: "the distributor has no memory or no ring"})
 	}
-	j := &pushJob{state: d.getTenant(header.Tenant), limits: d.config.GetLimits(header.Tenant), bodyBytes: int64(len(body)), start: time.Now(), request: push.Request{
+	j := &pushJob{state: d.getTenant(header.Tenant), limits: d.config.GetLimits(header.Tenant), bodyBytes: int64(len(body)), request: push.Request{
 		Format: header.Format, Encoding: header.Encoding, KeyHash: header.KeyHash, Arrival: header.Arrival, Body: body,
 	}}
 	var rejection push.Rejection
-	if err = d.checkAdmission(j); err == nil {
+	if _, err = d.checkRate(j); err == nil {
 		rejection, err = d.process(ctx, j)
 	}
-	response := forwardResponse{Load: d.config.GetLoad(), Message: rejection.Message, RejectedCount: rejection.EntryCount, RejectedBytes: rejection.RawBytes}
-	response.ReplicaLoad = j.load
-	d.withAccount(j.state, time.Now(), func(account *admission.Account) {
-		if burst := account.GetBurst(); burst.IsActive {
-			response.Burst, response.Balance = &burst, account.GetBalance()
-		}
-	})
+	response := forwardResponse{
+		Message: rejection.Message, RejectedCount: rejection.EntryCount, RejectedBytes: rejection.RawBytes, AdmittedBytes: j.admittedBytes,
+	}
+	d.withLimiter(j.state, time.Now(), func(limiter *admission.Limiter) { response.Limiter = new(limiter.GetState()) })
 	if err != nil {
-		response.Code, response.Message = status.GetCode(err), err.Error()
+		response.Code = status.GetCode(err)
+		response.Message = err.Error()
 		if classified, isClassified := errors.AsType[*status.Error](err); isClassified {
 			response.RetryAfter = classified.RetryAfter
 		}

@@ -16,7 +16,6 @@ var forwardMethod = transport.Method{ID: 300, Class: transport.ClassWrite}
 
 // A forwarded push is the length of its header as a little-endian uint16, the header in CBOR, and the body.
 type forwardHeader struct {
-	Version  int           `cbor:"1,keyasint"`
 	Tenant   string        `cbor:"2,keyasint"`
 	Format   push.Format   `cbor:"3,keyasint"`
 	Encoding push.Encoding `cbor:"4,keyasint"`
@@ -24,9 +23,8 @@ type forwardHeader struct {
 	Arrival  int64         `cbor:"6,keyasint"`
 }
 
-// forwardResponse carries errors itself, which separates them from the transport's and keeps Load with them.
+// forwardResponse carries errors itself, which separates them from the transport's.
 type forwardResponse struct {
-	Load float64 `cbor:"1,keyasint"`
 	// Code is 0 on success. Message is the text of the error, or else of the rejection.
 	Code          status.Code   `cbor:"2,keyasint,omitempty"`
 	Message       string        `cbor:"3,keyasint,omitempty"`
@@ -34,17 +32,10 @@ type forwardResponse struct {
 	RejectedCount int           `cbor:"5,keyasint,omitempty"`
 	RejectedBytes int64         `cbor:"6,keyasint,omitempty"`
 	// IsDeclined means that the node had no memory for the push and did nothing with it.
-	IsDeclined bool `cbor:"7,keyasint,omitempty"`
-	// ReplicaLoad is the highest load of the replicas that stored the push.
-	ReplicaLoad float64 `cbor:"8,keyasint,omitempty"`
-	// Burst is nil, and Balance the zero value, unless the tenant is bursting.
-	Burst   *admission.Burst  `cbor:"9,keyasint,omitempty"`
-	Balance admission.Balance `cbor:"10,keyasint"`
-}
-
-// isFinal reports whether processing the push on another node could not give a better result.
-func (r *forwardResponse) isFinal() bool {
-	return !r.IsDeclined && (r.Code == 0 || r.Code == status.RateLimited || isPermanent(r.Code))
+	IsDeclined    bool  `cbor:"7,keyasint,omitempty"`
+	AdmittedBytes int64 `cbor:"8,keyasint,omitempty"`
+	// Limiter is the distributor's view of the tenant.
+	Limiter *admission.State `cbor:"9,keyasint,omitempty"`
 }
 
 func (r *forwardResponse) getResult() (push.Rejection, error) {
@@ -62,5 +53,5 @@ func decodeForward(message []byte) (header forwardHeader, body []byte, err error
 	if err := transport.Unmarshal(message[2:bodyOffset], &header); err != nil {
 		return header, nil, fmt.Errorf("decode the header of a forwarded push: %w", err)
 	}
-	return header, message[bodyOffset:], checkProtocolVersion(header.Version)
+	return header, message[bodyOffset:], nil
 }

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"sync"
 	"testing"
-
-	"ringlog/internal/quorum"
 )
 
 // Under overload, the push's context ends before the local attempt has noticed that the remote one succeeded.
@@ -17,17 +15,17 @@ func TestRemoteSuccessIsReportedAfterTheContextEnds(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		localStarted := make(chan struct{})
 		reportLocalStart := sync.OnceFunc(func() { close(localStarted) })
-		c.interceptAppend = func(attemptCtx context.Context, attempt appendAttempt) (quorum.Ack, error) {
+		c.interceptAppend = func(attemptCtx context.Context, attempt appendAttempt) error {
 			if attempt.node != sender.config.NodeID {
 				<-localStarted
-				return quorum.Ack{}, nil
+				return nil
 			}
 			reportLocalStart()
 			<-attemptCtx.Done()
 			if errors.Is(attemptCtx.Err(), context.Canceled) {
 				cancel()
 			}
-			return quorum.Ack{}, attemptCtx.Err()
+			return attemptCtx.Err()
 		}
 		_, err := sender.Push(ctx, newRequest(encodeBody([]string{"a"}, "web")))
 		cancel()

@@ -2,11 +2,9 @@ package distributor
 
 import (
 	"context"
-	"math"
 	"time"
 
 	"ringlog/internal/model"
-	"ringlog/internal/status"
 	"ringlog/internal/transport"
 	"ringlog/internal/write/admission"
 )
@@ -22,17 +20,16 @@ var renewMethod = transport.Method{ID: 301, Class: transport.ClassControl}
 
 // renewalRequest holds a report for each tenant.
 type renewalRequest struct {
-	Version int                         `cbor:"1,keyasint"`
 	Reports map[string]admission.Report `cbor:"2,keyasint"`
 }
 
 type renewalResponse struct {
-	Balances map[string]admission.Balance `cbor:"1,keyasint"`
+	States map[string]admission.State `cbor:"1,keyasint"`
 }
 
 // queueRenewalIfDue requires state.mutex. If the queue is full, the tenant's next push tries again.
-func (d *Distributor) queueRenewalIfDue(state *tenantState, maxUsage float64) {
-	if state.isRenewing || !state.account.IsRenewalDue(!math.IsInf(maxUsage, 1)) {
+func (d *Distributor) queueRenewalIfDue(state *tenantState) {
+	if state.isRenewing || !state.limiter.IsRenewalDue() {
 		return
 	}
 	select {
@@ -58,19 +55,14 @@ func (d *Distributor) renewLeases(first *tenantState) {
 	}
 	batches := map[model.Peer][]renewal{}
 	for _, state := range states {
-		distributors := state.getDistributors(r)
+		distributors := d.getDistributors(r, state).members
 		coordinator, isRemote := d.findFirstAvailable(distributors)
 		state.mutex.Lock()
-		report := state.account.BeginRenewal()
+		report := state.limiter.BeginRenewal()
 		state.isRenewing = isRemote
 		state.mutex.Unlock()
 		if isRemote {
-			distributorCount := len(distributors)
-			if d.findSelf(distributors) < 0 {
-				// Every node may be a delegate.
-				distributorCount = len(r.Nodes)
-			}
-			batches[coordinator] = append(batches[coordinator], renewal{state, report, distributorCount})
+			batches[coordinator] = append(batches[coordinator], renewal{state, report, len(distributors)})
 		}
 	}
 	for coordinator, batch := range batches {
@@ -92,7 +84,7 @@ func (d *Distributor) findFirstAvailable(distributors []model.Peer) (first model
 }
 
 func (d *Distributor) sendRenewals(coordinator model.Peer, batch []renewal) {
-	request := renewalRequest{Version: protocolVersion, Reports: make(map[string]admission.Report, len(batch))}
+	request := renewalRequest{Reports: make(map[string]admission.Report, len(batch))}
 	for _, item := range batch {
 		request.Reports[item.state.id] = item.report
 	}
@@ -101,40 +93,25 @@ func (d *Distributor) sendRenewals(coordinator model.Peer, batch []renewal) {
 	response, err := transport.CallTyped[renewalRequest, renewalResponse](ctx, d.config.Client, coordinator, renewMethod, request)
 	d.metrics.renewals.WithLabelValues(describeResult(err)).Inc()
 	now := time.Now()
-	maxUsage := d.shedder.GetMaxUsage(now)
 	for _, item := range batch {
-		d.withAccount(item.state, now, func(account *admission.Account) {
-			if balance, exists := response.Balances[item.state.id]; exists {
-				account.CompleteRenewal(balance, item.distributorCount)
-				item.state.recordBurst(account.GetBurst(), balance, now)
+		d.withLimiter(item.state, now, func(limiter *admission.Limiter) {
+			if state, exists := response.States[item.state.id]; exists {
+				limiter.AdoptState(state, item.distributorCount)
 			}
 			item.state.isRenewing = false
-			d.queueRenewalIfDue(item.state, maxUsage)
+			d.queueRenewalIfDue(item.state)
 		})
 	}
 }
 
 func (d *Distributor) serveRenewal(_ context.Context, request renewalRequest) (renewalResponse, error) {
-	if err := checkProtocolVersion(request.Version); err != nil {
-		return renewalResponse{}, err
-	}
 	now := time.Now()
-	response := renewalResponse{Balances: make(map[string]admission.Balance, len(request.Reports))}
+	response := renewalResponse{States: make(map[string]admission.State, len(request.Reports))}
 	for id, report := range request.Reports {
 		state := d.getTenant(id)
-		d.withAccount(state, now, func(account *admission.Account) {
-			response.Balances[id], state.lastUsed = account.ServeRenewal(report), now
+		d.withLimiter(state, now, func(limiter *admission.Limiter) {
+			response.States[id], state.lastUsed = limiter.ServeRenewal(report), now
 		})
 	}
 	return response, nil
-}
-
-// protocolVersion is the version of the messages between distributors.
-const protocolVersion = 1
-
-func checkProtocolVersion(version int) error {
-	if version != protocolVersion {
-		return status.Errorf(status.Unimplemented, "distributor protocol version %d is not supported; this build speaks version %d", version, protocolVersion)
-	}
-	return nil
 }

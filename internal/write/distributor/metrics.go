@@ -2,7 +2,6 @@ package distributor
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -20,9 +19,9 @@ type outcome int
 
 const (
 	outcomeAccepted outcome = iota
-	// outcomeRefused is a 429, outcomeRejected a 400 or 413, and outcomeFailed a 503 after admission.
-	outcomeRefused
-	outcomeRejected
+	// outcomeRateLimited is a 429, outcomeInvalid a 400 or 413, and outcomeFailed a 503 after admission.
+	outcomeRateLimited
+	outcomeInvalid
 	outcomeFailed
 	outcomeCount
 )
@@ -45,28 +44,32 @@ func newMetrics(d *Distributor) metrics {
 	newCounterVector := func(name, help, label string) *prometheus.CounterVec {
 		return factory.NewCounterVec(prometheus.CounterOpts{Name: prefix + name, Help: help}, []string{label})
 	}
-	registerGauge := func(name, help string, getValue func() float64) {
-		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, getValue)
+	for name, window := range map[string]*admission.Window{"burst": d.burstWindow, "baseline": d.baselineWindow} {
+		labels := prometheus.Labels{"window": name}
+		factory.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: prefix + "window_bytes", Help: "Bytes of pushes that this node may have in progress.", ConstLabels: labels,
+		}, func() float64 {
+			limitBytes, _ := window.GetUsage()
+			return float64(limitBytes)
+		})
+		factory.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: prefix + "waiting_pushes", Help: "Pushes that wait for the window. It stays above 0 under overload.", ConstLabels: labels,
+		}, func() float64 {
+			_, waiterCount := window.GetUsage()
+			return float64(waiterCount)
+		})
 	}
-	registerGauge("reserved_bytes", "Memory reserved for pushes in progress.", func() float64 { return float64(d.memory.GetHeldBytes()) })
-	registerGauge("decode_queue_length", "Pushes that wait to be decoded.", func() float64 {
-		_, waiterCount := d.decodeQueue.GetLoad()
-		return float64(waiterCount)
-	})
-	registerGauge("burst_factor", "Multiple of its baseline that a tenant may send now. It is below 10 under overload.", func() float64 {
-		return math.Min(d.shedder.GetMaxUsage(time.Now()), admission.BurstFactor)
-	})
 	if d.config.Registerer != nil {
 		d.config.Registerer.MustRegister(tenantCollector{d})
 	}
 	entries := newCounterVector("entries_total", "Entries of pushes that were answered with 2xx or 400.", "outcome")
 	m := metrics{
 		acceptedEntries: entries.WithLabelValues(outcomeNames[outcomeAccepted]),
-		rejectedEntries: entries.WithLabelValues(outcomeNames[outcomeRejected]),
+		rejectedEntries: entries.WithLabelValues(outcomeNames[outcomeInvalid]),
 		forwards:        newCounter("forwarded_pushes_total", "Pushes sent on to another node."),
 		hedges:          newCounter("hedged_pushes_total", "Forwarded pushes that this node also processed, because the other node failed or was late."),
-		reroutedRecords: newCounter("rerouted_records_total", "Records that were sent again, after a failure, a timeout or a ring change."),
-		spreadRuns:      newCounter("spread_runs_total", "Runs of hot streams that were routed by policy instead of by hash."),
+		reroutedRecords: newCounter("rerouted_records_total", "Attempts to append a record that failed, were canceled or met a ring change."),
+		spreadRuns:      newCounter("spread_runs_total", "Runs that were spread over several partitions."),
 		renewals:        newCounterVector("lease_renewals_total", "Renewal messages sent to tenants' coordinators.", "result"),
 	}
 	bytes := newCounterVector("bytes_total", "Line and structured metadata bytes of all tenants. Refused bytes are estimated.", "outcome")
@@ -111,8 +114,8 @@ func (c tenantCollector) Collect(samples chan<- prometheus.Metric) {
 	var tenants []tenantUsage
 	now := time.Now()
 	for _, state := range c.distributor.listTenants() {
-		c.distributor.withAccount(state, now, func(account *admission.Account) {
-			tenants = append(tenants, tenantUsage{state, account.GetUsage()})
+		c.distributor.withLimiter(state, now, func(limiter *admission.Limiter) {
+			tenants = append(tenants, tenantUsage{state, limiter.GetBaselineMultiple()})
 		})
 	}
 	slices.SortFunc(tenants, func(a, b tenantUsage) int { return cmp.Compare(b.usage, a.usage) })

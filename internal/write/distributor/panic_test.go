@@ -21,5 +21,5 @@ func TestPanicInAForwardedPushFailsOnlyThatPush(t *testing.T) {
 	sender := c.getNonMember()
 	_, err := sender.Push(t.Context(), newRequest(encodeBody([]string{"a"}, "web")))
 	checkCode(t, status.Internal, err)
-	checkEqual(t, int64(0), sender.memory.GetHeldBytes())
+	checkEqual(t, int64(0), sender.getReservedBytes())
 }

@@ -2,10 +2,10 @@ package distributor
 
 import (
 	"ringlog/internal/block"
+	"ringlog/internal/memory/bufferpool"
 	"ringlog/internal/model"
 	"ringlog/internal/push"
 	"ringlog/internal/quorum"
-	"ringlog/internal/tenant"
 )
 
 const (
@@ -25,8 +25,6 @@ const (
 // record is an encoded record and its destination.
 type record struct {
 	quorum.Record
-	// buffer owns Payload.
-	buffer *[]byte
 	// preferredIndex is the index, in the tenant's shard, of the partition to try first.
 	preferredIndex int
 	// isSpread is set if the tenant uses several partitions.
@@ -44,22 +42,21 @@ func sumRawBytes(entries []model.Entry) (byteCount int64) {
 	return byteCount
 }
 
-// encodeRecords encodes batch for a tenant that sends rate bytes per second.
-func (d *Distributor) encodeRecords(j *pushJob, batch push.Batch, rate float64) (records []record) {
-	r := d.config.Rings.Current()
-	groups := d.assignRuns(r, j, batch.Runs, rate)
+// encodeRecords encodes batch. The payloads come from bufferpool.
+func (d *Distributor) encodeRecords(j *pushJob, batch push.Batch, checkpoint func() error) (records []record, _ error) {
+	groups := d.assignRuns(d.config.Rings.Current(), j, batch.Runs)
 	for index, runs := range groups {
-		if len(runs) > 0 && rate >= minDivertedRate && j.limits.Spreading == tenant.SpreadLeastLoaded {
-			index = d.divertFromBusyPartition(r, j, index)
-		}
 		for len(runs) > 0 {
+			if err := checkpoint(); err != nil {
+				return nil, err
+			}
 			encoded := record{preferredIndex: index, isSpread: len(groups) > 1, followsPrevious: runs[0].Entries[0].Position > 0}
 			encoded.Tenant = j.state.id
 			runs = encoded.encodeLeadingRuns(runs)
 			records = append(records, encoded)
 		}
 	}
-	return records
+	return records, nil
 }
 
 // encodeLeadingRuns encodes the leading entries of runs, up to about maxRecordBytes, and returns the others. It
@@ -83,9 +80,7 @@ func (r *record) encodeLeadingRuns(runs []model.Run) (rest []model.Run) {
 	last := &runs[runCount-1]
 	remainder := last.Entries[entryCount:]
 	last.Entries = last.Entries[:entryCount]
-	r.buffer = acquireBuffer(int(size / 2))
-	*r.buffer = block.AppendRecord(*r.buffer, runs[:runCount])
-	r.Payload = *r.buffer
+	r.Payload = block.AppendRecord(bufferpool.Get(int(size/2)), runs[:runCount])
 	if len(remainder) == 0 {
 		return runs[runCount:]
 	}

@@ -191,7 +191,7 @@ func (c *testCluster) waitUntilReady(ranks ...int) {
 }
 
 func (c *testCluster) appendRecord(tenant string, payload []byte) error {
-	_, err := c.client.Append(c.t.Context(), c.rings.Current(), c.partition, quorum.Record{
+	err := c.client.Append(c.t.Context(), c.rings.Current(), c.partition, quorum.Record{
 		Tenant: tenant, Placement: 1, TimeRange: model.TimeRange{Min: 1, Max: 2}, EntryCount: 1, Payload: payload,
 	})
 	return err

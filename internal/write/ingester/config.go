@@ -12,7 +12,7 @@ import (
 	"ringlog/internal/model"
 	"ringlog/internal/replica"
 	"ringlog/internal/ring"
-	"ringlog/internal/sched/cpuload"
+	"ringlog/internal/sched"
 	"ringlog/internal/storage/flush"
 	"ringlog/internal/transport"
 )
@@ -62,9 +62,9 @@ func (c *Config) applyDefaults() {
 	c.Policy.FlushAge = cmp.Or(c.Policy.FlushAge, time.Minute)
 	// A node has about three replicas, and each must flush before they fill the disk together. The size also follows
 	// the cores, because an upload delays the pushes of a small node; see journal/burst-isolation.md.
-	flushBytes := min(int64(cpuload.GetCoreCount())*(32<<20), 128<<20)
+	flushBytes := min(int64(sched.GetCoreCount())*(32<<20), 128<<20)
 	c.Policy.FlushBytes = cmp.Or(c.Policy.FlushBytes, min(c.MemoryBytes, flushBytes, c.DiskBytes/4+1))
-	c.Policy.FlushConcurrency = cmp.Or(c.Policy.FlushConcurrency, max(1, min(int(c.MemoryBytes/(2*c.Policy.FlushBytes)), cpuload.GetCoreCount())))
+	c.Policy.FlushConcurrency = cmp.Or(c.Policy.FlushConcurrency, max(1, min(int(c.MemoryBytes/(2*c.Policy.FlushBytes)), sched.GetCoreCount())))
 	c.Policy.PublishAge = cmp.Or(c.Policy.PublishAge, 30*time.Minute)
 	c.Policy.PublishBytes = cmp.Or(c.Policy.PublishBytes, 1<<30)
 	c.Logger = cmp.Or(c.Logger, slog.Default())

@@ -7,7 +7,6 @@ import (
 	"ringlog/internal/model"
 	"ringlog/internal/quorum"
 	"ringlog/internal/replica"
-	"ringlog/internal/sched/cpuload"
 	"ringlog/internal/transport"
 )
 
@@ -17,9 +16,9 @@ const maxFetchBytes = 4 << 20
 func (i *Ingester) registerHandlers() {
 	server := i.config.Server
 	i.quorumServer = quorum.Server{
-		NodeID: i.config.NodeID, Rings: i.config.Rings, FindReplica: i.findReplica, CheckRecord: i.checkRecord, GetLoad: i.cpu.GetLoad,
+		NodeID: i.config.NodeID, Rings: i.config.Rings, FindReplica: i.findReplica, CheckRecord: i.checkRecord,
 	}
-	server.HandleAsync(quorum.AppendMethod, i.handleAppend)
+	server.HandleAsync(quorum.AppendMethod, i.quorumServer.HandleAppend)
 	server.HandleAsync(quorum.AppendExcessMethod, i.handleAppendExcess)
 	server.HandleAsync(exchangeMethod, func(request []byte, reply func([]byte, error)) { reply(nil, i.handleExchange(request)) })
 	transport.HandleTyped(server, fetchMethod, i.handleFetch)
@@ -32,11 +31,6 @@ func (i *Ingester) handleAppendExcess(request []byte, reply func([]byte, error))
 		reply(nil, err)
 		return
 	}
-	i.handleAppend(request, reply)
-}
-
-func (i *Ingester) handleAppend(request []byte, reply func([]byte, error)) {
-	cpuload.ReportWrite()
 	i.quorumServer.HandleAppend(request, reply)
 }
 

@@ -13,7 +13,6 @@ import (
 	"ringlog/internal/model"
 	"ringlog/internal/quorum"
 	"ringlog/internal/replica"
-	"ringlog/internal/sched/cpuload"
 	"ringlog/internal/status"
 	"ringlog/internal/wal"
 )
@@ -25,7 +24,6 @@ type Ingester struct {
 	log          *wal.Log
 	capacity     *capacity
 	metrics      metrics
-	cpu          cpuload.Meter
 	quorumServer quorum.Server
 	flushSlots   *semaphore.Weighted
 

@@ -165,7 +165,7 @@ func TestFenceRefusesRecordsAndDrains(t *testing.T) {
 		state.AddPlacement(ring.Placement{Writable: true, DefaultShardSize: ring.MinShardSize}, state.Partitions)
 		state.Fence, state.Placements[0].FencedAt = state.Version, state.Version
 	}))
-	if _, err := c.client.Append(t.Context(), stale, c.partition, quorum.Record{Tenant: testTenant, Placement: 1}); !errors.Is(err, quorum.ErrFenced) {
+	if err := c.client.Append(t.Context(), stale, c.partition, quorum.Record{Tenant: testTenant, Placement: 1}); !errors.Is(err, quorum.ErrFenced) {
 		t.Fatalf("Append under a fenced placement: error = %v, expected ErrFenced", err)
 	}
 	for _, node := range c.nodes {
@@ -245,7 +245,7 @@ func TestUnflushedBurstLeavesSpaceForALargeTenantWithinItsBaseline(t *testing.T)
 	burst := quorum.Record{Tenant: "burst", Placement: 1, TimeRange: model.TimeRange{Min: 1, Max: 2}, EntryCount: 1, IsAboveBaseline: true, Payload: make([]byte, 1000)}
 	var err error
 	for count := 0; err == nil && count < 200; count++ {
-		_, err = c.client.Append(t.Context(), c.rings.Current(), c.partition, burst)
+		err = c.client.Append(t.Context(), c.rings.Current(), c.partition, burst)
 	}
 	if err == nil || !strings.Contains(err.Error(), "disk is full for tenants above their baselines") {
 		t.Fatalf("Append of a burst near the disk limit: error = %v, expected one with the cause", err)

@@ -1,0 +1,106 @@
+package distributor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"ringlog/internal/memory"
+	"ringlog/internal/memory/bufferpool"
+	"ringlog/internal/push"
+	"ringlog/internal/recovery"
+	"ringlog/internal/sched"
+	"ringlog/internal/status"
+)
+
+// process decodes, admits and stores a push on this node.
+func (d *Distributor) process(ctx context.Context, j *pushJob) (_ push.Rejection, err error) {
+	defer recovery.RecoverTo(&err)
+	sizeLimit, err := push.EstimateSize(&j.request)
+	var encoded encodedPush
+	if err == nil {
+		encoded, err = d.encode(ctx, j, sizeLimit)
+	}
+	if errors.Is(err, push.ErrSizeUnderestimated) {
+		encoded, err = d.encode(ctx, j, push.MaxBodyBytes)
+	}
+	if err != nil {
+		if isPermanent(status.GetCode(err)) {
+			d.countBytes(j.state, outcomeInvalid, j.bodyBytes)
+		}
+		return push.Rejection{}, err
+	}
+	defer encoded.release()
+
+	if err := d.appendRecords(ctx, encoded.records); err != nil {
+		d.countBytes(j.state, outcomeFailed, j.admittedBytes)
+		d.refund(j)
+		return push.Rejection{}, err
+	}
+	d.countBytes(j.state, outcomeAccepted, j.admittedBytes)
+	d.countBytes(j.state, outcomeInvalid, encoded.rejection.RawBytes)
+	d.metrics.acceptedEntries.Add(float64(encoded.entryCount))
+	d.metrics.rejectedEntries.Add(float64(encoded.rejection.EntryCount))
+	return encoded.rejection, nil
+}
+
+// encodedPush is an admitted push. It does not alias the decoder or the body.
+type encodedPush struct {
+	records     []record
+	rejection   push.Rejection
+	entryCount  int
+	reservation *memory.Reservation
+}
+
+func (e *encodedPush) release() {
+	for _, encoded := range e.records {
+		bufferpool.Put(encoded.Payload)
+	}
+	e.reservation.Release()
+}
+
+// encode is the part of a push that needs CPU. It waits for the tenant's turn, and holds no decoded data afterwards.
+func (d *Distributor) encode(ctx context.Context, j *pushJob, sizeLimit int) (encodedPush, error) {
+	reservation, turn, err := d.reserveDecodeMemory(ctx, j.state.id, sizeLimit)
+	if err != nil {
+		return encodedPush{}, newUnavailableError(fmt.Errorf("wait for memory to decode the push: %w", err))
+	}
+	defer turn.Release()
+	var recordBytes int64
+	defer func() { reservation.Shrink(recordBytes) }()
+	slot, err := d.config.Scheduler.Acquire(ctx, sched.Request{Class: sched.Push, Tenant: j.state.id})
+	if err != nil {
+		return encodedPush{}, newUnavailableError(fmt.Errorf("wait for a core to decode the push: %w", err))
+	}
+	defer slot.Release()
+	checkpoint := func() error {
+		if err := slot.Checkpoint(ctx); err != nil {
+			return newUnavailableError(fmt.Errorf("decode the push: %w", err))
+		}
+		return nil
+	}
+	decoder := push.AcquireDecoder()
+	defer decoder.Release()
+	batch, err := decoder.Decode(&j.request, push.Limits{
+		Retention: j.limits.Retention, MaxLineBytes: j.limits.MaxLineBytes,
+		MaxMetadataBytes: j.limits.MaxMetadataBytes, MaxMetadataPairs: j.limits.MaxMetadataPairs,
+		EarliestTime: d.config.Clock.GetEarliestTime(), LatestTime: d.config.Clock.GetLatestTime(), Checkpoint: checkpoint,
+	}, sizeLimit)
+	if err != nil || batch.EntryCount == 0 {
+		return encodedPush{rejection: batch.Rejection}, err
+	}
+	isAboveBaseline, err := d.admit(j, batch.RawBytes)
+	if err != nil {
+		return encodedPush{}, err
+	}
+	records, err := d.encodeRecords(j, batch, checkpoint)
+	if err != nil {
+		d.refund(j)
+		return encodedPush{}, err
+	}
+	for index := range records {
+		records[index].IsAboveBaseline = isAboveBaseline
+		recordBytes += int64(cap(records[index].Payload))
+	}
+	return encodedPush{records: records, rejection: batch.Rejection, entryCount: batch.EntryCount, reservation: reservation}, nil
+}
