@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"ringlog/internal/catalog"
 	"ringlog/internal/model"
 	"ringlog/internal/storage/verify"
 	"ringlog/internal/transport"
@@ -32,6 +33,13 @@ func (s *services) FindDamagedObject(ctx context.Context, key string) (*verify.D
 	expected, err := s.listNotices(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if partition, _, isLevel0 := catalog.ParseLevel0Key(key); isLevel0 && s.rings.Current() != nil {
+		stopped, err := s.rings.Current().ReadStoppedNotices(ctx, s.bucket, partition)
+		if err != nil {
+			return nil, err
+		}
+		expected[partition] = expected[partition].Union(stopped)
 	}
 	return verify.FindDamagedObject(ctx, s.catalog.Store, key, expected)
 }

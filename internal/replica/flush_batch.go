@@ -87,7 +87,7 @@ func (r *Replica) collectDueRecords(now time.Time, records iter.Seq[*Record], is
 		if record.isLarge != isLarge || slices.ContainsFunc(candidates.precedingPeers, mayBeInTransit) {
 			continue
 		}
-		isUrgent := record.Placement < r.fence || candidates.requested.Contains(record.ID)
+		isUrgent := record.countedPlacement < r.fence || candidates.requested.Contains(record.ID)
 		if !isUrgent && clockErr == nil && record.TimeRange.Max > timeOfDay.UnixNano() {
 			continue
 		}

@@ -12,6 +12,8 @@ type Record struct {
 	Header
 	Location  model.WALLocation
 	storeTime time.Time
+	// countedPlacement is Placement, or the later one to which the record was promoted.
+	countedPlacement uint64
 	// storeNumber increases along holdings.recordQueue.
 	storeNumber uint64
 	// futureLead is how far the latest timestamp was in the future at storeTime, or 0.
@@ -31,6 +33,8 @@ type Notice struct {
 type storedNotice struct {
 	*Notice
 	storeTime time.Time
+	// countedPlacement is as in Record.
+	countedPlacement uint64
 	// After a failed publication of its object, the notice joins no batch until retryTime.
 	backoff   time.Duration
 	retryTime time.Time
@@ -87,7 +91,9 @@ func (r *Replica) addRecord(record *Record) {
 	r.recordIDs.Add(record.ID)
 	r.recordBytes += int64(record.Size)
 	r.flushBytes += record.estimateFlushBytes()
+	record.countedPlacement = record.Placement
 	r.countPlacement(record.Placement, 1)
+	r.promoteRecord(record)
 	r.lastStoreNumber++
 	record.storeNumber = r.lastStoreNumber
 	if timeOfDay, err := r.environment.GetTimeOfDay(); err == nil && record.TimeRange.Max > timeOfDay.UnixNano() {
@@ -111,7 +117,7 @@ func (r *Replica) dropRecords(ids model.IDSet) {
 		if record.isLarge {
 			r.largeFlushBytes -= record.estimateFlushBytes()
 		}
-		r.countPlacement(record.Placement, -1)
+		r.countPlacement(record.countedPlacement, -1)
 		r.environment.ReleaseRecord(record)
 	}
 	r.recordIDs, r.damagedIDs = r.recordIDs.Subtract(ids), r.damagedIDs.Subtract(ids)
@@ -144,10 +150,11 @@ func removeRecords(queue []*Record, dropped map[*Record]bool, count int) []*Reco
 
 // addNotice indexes a durable notice, and drops the records that it covers.
 func (r *Replica) addNotice(notice *Notice, now time.Time) {
-	r.notices = append(r.notices, storedNotice{Notice: notice, storeTime: now})
+	r.notices = append(r.notices, storedNotice{Notice: notice, storeTime: now, countedPlacement: notice.Placement})
 	r.noticeIDs.Add(notice.Object.ID)
 	r.coveredIDs = r.coveredIDs.Union(notice.Covers)
 	r.countPlacement(notice.Placement, 1)
+	r.promoteNotice(&r.notices[len(r.notices)-1])
 	r.dropRecords(notice.Covers)
 }
 
@@ -164,7 +171,7 @@ func (r *Replica) dropPublished() {
 			r.coveredIDs = r.coveredIDs.Union(notice.Covers)
 			return false
 		}
-		r.countPlacement(notice.Placement, -1)
+		r.countPlacement(notice.countedPlacement, -1)
 		r.environment.DeleteNotice(notice.Object.ID)
 		return true
 	})

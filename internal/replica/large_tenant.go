@@ -74,6 +74,8 @@ func (r *Replica) advanceLargePublish(now time.Time) {
 		return
 	}
 	owned := r.state.selectUnpublished(r.noticeIDs).Subtract(r.largePublisher.running)
+	// A preceding peer may not have copied a notice that was stored after settledTime, or may have published it already.
+	settledTime := now
 	for _, p := range r.peers {
 		if !p.isConnected(now) || p.summary.LargePublish.IsFailing {
 			continue
@@ -81,12 +83,14 @@ func (r *Replica) advanceLargePublish(now time.Time) {
 		owned = owned.Subtract(p.summary.LargePublish.Running)
 		if p.rank < r.config.Rank {
 			owned = owned.Subtract(p.summary.Notices)
+			settledTime = p.receiveTime.Add(-deliveryTimeout)
 		}
 	}
 	var batch []*Notice
 	for _, notice := range slices.Backward(r.notices) {
 		id := notice.Object.ID
-		if len(batch) < maxLargePublishObjects && id.IsLargeTenantObject() && owned.Contains(id) && !now.Before(notice.retryTime) {
+		isDue := !now.Before(notice.retryTime) && !notice.storeTime.After(settledTime)
+		if len(batch) < maxLargePublishObjects && id.IsLargeTenantObject() && isDue && owned.Contains(id) {
 			batch = append(batch, notice.Notice)
 		}
 	}

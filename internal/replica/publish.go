@@ -83,7 +83,7 @@ func (r *Replica) selectPublishBatch(now time.Time, requested model.IDSet) []*No
 		}
 		isFull := batchBytes >= policy.PublishBytes || len(batch) >= maxPublishObjects
 		isOld := now.Sub(notice.storeTime) >= policy.PublishAge
-		isDraining := notice.Placement < r.fence && len(r.flusher.running) == 0
+		isDraining := notice.countedPlacement < r.fence && len(r.flusher.running) == 0
 		isDue = isDue || isFull || isOld || isDraining || requested.Contains(notice.Object.ID)
 		if batchBytes/backlogFactor >= policy.PublishBytes || len(batch)/backlogFactor >= maxPublishObjects {
 			break

@@ -61,8 +61,9 @@ type Replica struct {
 	// position is the position of the node's WAL at the last Tick.
 	position uint64
 	// fence is the least placement that takes writes. It is math.MaxUint64 once the replica is retired.
-	fence   uint64
-	isReady bool
+	fence          uint64
+	isReady        bool
+	writePlacement writePlacement
 
 	startTime, tickTime time.Time
 	// resumeTime is when this process started or last resumed from a pause.

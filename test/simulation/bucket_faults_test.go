@@ -28,13 +28,10 @@ func (f *faultInjector) damageObject(key string, versionCount int) {
 }
 
 // countDetectableVersions returns how many versions of a manifest or a ledger the product can tell from the current one.
-// Those were replaced before the start of the marker's writer, and of every operation that may still write either object.
+// Those were replaced before the start of every operation that may still write it. A conditional PUT that is in flight
+// would apply to a restored version with its ETag.
 func (f *faultInjector) countDetectableVersions(key string) (count int) {
-	markerWriter := f.lastWriters[markerPrefix+key]
-	if markerWriter == nil {
-		return 0
-	}
-	bound := markerWriter.startTime
+	bound := f.now
 	for _, user := range slices.Concat(f.users[key], f.lateWrites) {
 		if user.isRunning() || slices.Contains(f.lateWrites, user) {
 			bound = min(bound, user.startTime)

@@ -30,9 +30,8 @@ type objectStore struct {
 	interceptBucket buckettest.Hook
 	// versions holds every content that a conditional PUT has stored, oldest first.
 	versions map[string][]objectVersion
-	// users holds the executions that have sent a request for a key, and lastWriters the one whose write applied last.
-	users       map[string][]*execution
-	lastWriters map[string]*execution
+	// users holds the executions that have sent a request for a key.
+	users map[string][]*execution
 	// lateWrites holds the senders of the writes that have yet to apply.
 	lateWrites []*execution
 	// deletedLevel0 holds the level-0 objects that the product has deleted.
@@ -47,7 +46,7 @@ type objectVersion struct {
 func newObjectStore() objectStore {
 	return objectStore{
 		bucket: buckettest.NewMemory(), versions: map[string][]objectVersion{}, users: map[string][]*execution{},
-		lastWriters: map[string]*execution{}, deletedLevel0: map[model.PartitionID]model.IDSet{},
+		deletedLevel0: map[model.PartitionID]model.IDSet{},
 	}
 }
 
@@ -109,7 +108,6 @@ func (w *world) applyWrite(sender *execution, operation bucket.Operation, key st
 	if err := apply(); err != nil {
 		return err
 	}
-	w.lastWriters[key] = sender
 	data := w.readObject(key)
 	w.addToTrace(xxh3.HashString(key) + xxh3.Hash(data))
 	if *printsEvents {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"ringlog/internal/block"
@@ -25,6 +26,7 @@ var (
 type entry struct {
 	index     int
 	tenant    string
+	key       model.StreamKey
 	timestamp int64
 	// payload is a record of only this entry.
 	payload                    []byte
@@ -79,14 +81,23 @@ func (w *world) addEntry(tenant string) *entry {
 	if w.drawChance(w.irregularTimestampRate) {
 		timestamp = timestamp.Add(w.drawDuration(-time.Minute, time.Minute)).Truncate(5 * time.Second)
 	}
-	e := &entry{index: len(w.entries), tenant: tenant, timestamp: timestamp.UnixNano()}
-	e.payload = block.AppendRecord(nil, []model.Run{{
-		Key:     drawElement(w.random, streamKeys...),
-		Entries: []model.Entry{{Timestamp: e.timestamp, Line: binary.LittleEndian.AppendUint32(nil, uint32(e.index))}},
-	}})
+	e := &entry{index: len(w.entries), tenant: tenant, key: drawElement(w.random, streamKeys...), timestamp: timestamp.UnixNano()}
+	w.encodeEntry(e, 0)
 	w.entries = append(w.entries, e)
-	w.entriesByPayload[string(e.payload)] = e
 	return e
+}
+
+// newLaterCopy returns e as a client resends it. The copy is not in w.entries.
+func (w *world) newLaterCopy(e *entry) *entry {
+	resent := &entry{index: e.index, tenant: e.tenant, key: e.key, timestamp: e.timestamp}
+	w.encodeEntry(resent, int64(len(w.entriesByPayload)))
+	return resent
+}
+
+func (w *world) encodeEntry(e *entry, arrival int64) {
+	line := binary.LittleEndian.AppendUint32(nil, uint32(e.index))
+	e.payload = block.AppendRecord(nil, []model.Run{{Key: e.key, Entries: []model.Entry{{Timestamp: e.timestamp, Line: line, Arrival: arrival}}}})
+	w.entriesByPayload[string(e.payload)] = e
 }
 
 func (w *world) acknowledgeEntry(e *entry, p ring.Partition) {
@@ -141,6 +152,9 @@ func (w *world) checkResult(name, tenant string, timeRange model.TimeRange, expe
 				w.fail("%s of tenant %s repeats or alters entry %d of tenant %s", name, tenant, e.index, e.tenant)
 			}
 			isReturned[e.index] = true
+			if actual.Arrival != 0 && slices.Contains(expected, e) && !w.isExpired(e) {
+				w.fail("%s of tenant %s orders entry %d by the arrival of its later copy", name, tenant, e.index)
+			}
 		}
 	}
 	w.checkError(merged.Err())
@@ -174,7 +188,7 @@ func (w *world) checkCopies(e *entry) {
 	}
 }
 
-// openManifest checks I7: every object of the tenant's manifest exists. It returns their sections.
+// openManifest checks that every object of the tenant's manifest exists (I7), and I13. It returns their sections.
 func (w *world) openManifest(tenant string) (sources []block.Source) {
 	if w.damagedDocuments[catalog.ManifestKey(tenant)] {
 		return nil
@@ -194,7 +208,28 @@ func (w *world) openManifest(tenant string) (sources []block.Source) {
 		w.fail("the manifest of tenant %s is unreadable: %v", tenant, err)
 		return nil
 	}
+	w.checkDisjointness(tenant, objects)
 	return sources
+}
+
+// checkDisjointness checks I13: the checked objects of a manifest share no entry.
+func (w *world) checkDisjointness(tenant string, objects []catalog.Object) {
+	var sources []block.Source
+	for _, object := range objects {
+		if object.IsChecked {
+			source, _ := w.openSection(object.Key(), object.Section) // The caller has just opened it.
+			sources = append(sources, source)
+		} else if object.PlacementKey != 0 {
+			w.countEvent("a round's object is unchecked")
+		}
+	}
+	if len(sources) < 2 {
+		return
+	}
+	w.countEvent("a manifest has several checked objects")
+	if copyCount := w.checkResult("the manifest", tenant, model.AllTime, nil, sources); copyCount > 0 {
+		w.fail("the checked objects of tenant %s share %d entries", tenant, copyCount)
+	}
 }
 
 // checkPublished checks that the manifests hold every acknowledged entry. It returns the number of their extra copies.

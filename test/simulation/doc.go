@@ -16,13 +16,15 @@
 //	replica_test.go      the ingester
 //	membership_test.go   the ring's distribution, and the controller's rounds
 //	storage_test.go      the timers of maintenance
+//	cluster_test.go      the calls between storage services
 //	client_test.go       the distributor and the querier
 //
 // # What is checked
 //
 // checker_test.go knows only which entries were acknowledged, and when they expire. It requires that a successful query
 // returns each of them once, that two disks hold an entry until it is uploaded, and that the objects of the manifests
-// exist. recovery_test.go requires that the cluster works again after the faults end.
+// exist and, if they are checked, share no entry. recovery_test.go requires that the cluster works again after
+// the faults end.
 //
 // # Adding to it
 //

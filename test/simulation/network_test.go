@@ -31,6 +31,7 @@ const (
 	readMessage
 	controlMessage
 	replyMessage
+	storageMessage
 )
 
 // dropped is the extra delay of a message that never arrives.

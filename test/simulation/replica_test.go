@@ -52,13 +52,7 @@ func (n *node) applyRing(next *ring.Ring) {
 		n.startReplica(ring.Partition{ID: id})
 	}
 	for _, r := range n.replicas {
-		if members, isListed := next.GetPartition(r.members.ID); isListed && members.GetRank(n.member.ID) >= 0 {
-			r.SetFence(next.Fence)
-			r.SetLost(members.Lost)
-			r.ObserveGenerations(next.GetGenerations(members))
-		} else {
-			r.Retire()
-		}
+		next.ApplyToReplica(r.Replica, n.member.ID, r.members.ID)
 	}
 }
 

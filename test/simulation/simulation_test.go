@@ -36,6 +36,7 @@ var expectedEvents = []string{
 	"a push succeeds", "a query succeeds", "a query replans", "a merge drops a copy", "queries share a manifest read",
 	"retention has removed an entry", "a stopped node's disk is discarded", "the controller publishes for stopped replicas",
 	"a start refuses a running node's ID", "a superseded process stops", "a start refuses another node's disk",
+	"a part of a round runs on a peer", "a manifest has several checked objects", "a round's object is unchecked",
 	"the controller restores the ring", "an operator rebuilds the ring",
 	"a manifest or ledger is rolled back", "an operator rebuilds a manifest or ledger",
 }
@@ -47,10 +48,11 @@ func (w *world) drawSettings() settings {
 		policy: replica.Policy{
 			FlushAge: w.drawDuration(time.Second, 20*time.Second), FlushBytes: 256 << w.random.IntN(8),
 			PublishAge: w.drawDuration(time.Second, 30*time.Second), PublishBytes: 1024 << w.random.IntN(8),
-			FlushConcurrency: 1 + w.random.IntN(3),
+			FlushConcurrency: 1 + w.random.IntN(3), LargeTenantBytes: drawElement[int64](w.random, 1, 600, 600, 1<<30),
 		},
 		deadTimeout: w.drawDuration(5*time.Second, 30*time.Second), compactionInterval: w.drawDuration(100*time.Millisecond, 5*time.Second),
 		deletionDelay: w.drawDuration(time.Nanosecond, 3*time.Second), retention: w.drawDuration(10*time.Second, 2*time.Minute),
+		roundInterval: w.drawDuration(500*time.Millisecond, 4*time.Second), roundPartBytes: 50 << w.random.IntN(5),
 		irregularTimestampRate: 0.1, unhealthyRate: 0.3,
 	}
 }
@@ -128,6 +130,7 @@ func (f *faultInjector) startWorkload(clients []*client) {
 		f.startTask(c.process, func() { _ = c.pushEntry(e) })
 		if f.drawChance(0.05) {
 			resent := drawElement(f.random, f.entries...)
+			resent = drawElement(f.random, resent, f.newLaterCopy(resent))
 			f.startTask(c.process, func() { _ = c.pushEntry(resent) })
 		}
 	})

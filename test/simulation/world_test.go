@@ -38,6 +38,8 @@ type deployment struct {
 type settings struct {
 	policy                                                    replica.Policy
 	deadTimeout, compactionInterval, deletionDelay, retention time.Duration
+	roundInterval                                             time.Duration
+	roundPartBytes                                            int64
 	irregularTimestampRate, unhealthyRate                     float64
 }
 
@@ -81,7 +83,7 @@ func newWorld(seed uint64) *world {
 		},
 		settings: settings{
 			policy:      replica.Policy{FlushAge: time.Hour, FlushBytes: 1 << 20, PublishAge: time.Hour, PublishBytes: 1 << 20},
-			deadTimeout: time.Hour,
+			deadTimeout: time.Hour, roundInterval: time.Second,
 		},
 	}
 	w.objectStore = newObjectStore()

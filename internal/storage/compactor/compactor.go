@@ -53,8 +53,11 @@ type Config struct {
 	// CompactionInterval is the unit of all maintenance timers. It and DeletionDelay take their defaults if they are 0.
 	CompactionInterval, DeletionDelay time.Duration
 	// PublishInterval is the age at which replicas publish a level-0 object. Adoption waits for at least twice as long.
-	// It also bounds the time between a large tenant's rounds.
 	PublishInterval time.Duration
+	// RoundInterval is the time between a large tenant's rounds. The default is 10 s, or a shorter PublishInterval.
+	RoundInterval time.Duration
+	// RoundPartBytes, if not 0, replaces that of merge.Budget.
+	RoundPartBytes int64
 	// CacheObject, if not nil, is called with each uploaded object that searches will soon read on this node: a part of a
 	// round, or a level-0 object of large tenants. It must not retain data.
 	CacheObject func(key string, data []byte)
@@ -94,6 +97,7 @@ func New(config Config) *Compactor {
 		config: config, store: config.Store, environment: config.Store.Environment(),
 		budget: merge.NewBudget(memoryBytes), metrics: newMetrics(config.Registerer),
 	}
+	c.budget.RoundPartBytes = cmp.Or(config.RoundPartBytes, c.budget.RoundPartBytes)
 	c.tenantIndex.lock = c.environment.NewSemaphore(1)
 	c.collector = garbage.NewCollector(c.store, int(memoryBytes/memoryBytesPerQueuedKey), c.metrics.deletedObjects)
 	c.merger = merge.New(merge.Config{
@@ -109,7 +113,7 @@ func New(config Config) *Compactor {
 		Store: c.store, Merger: c.merger, Budget: c.budget, Collector: c.collector, DeletionDelay: config.DeletionDelay,
 		Metrics: c.metrics.published, AdoptionCounter: c.metrics.adoptedObjects, RecheckMetrics: c.metrics.compacted,
 		ListOwners: c.listWorkers, SendOffer: c.sendOffer, RoundDurations: c.metrics.roundDurations, Logger: config.Logger, Memory: config.Memory,
-		RoundInterval: min(cmp.Or(config.PublishInterval, publish.DefaultRoundInterval), publish.DefaultRoundInterval),
+		RoundInterval: min(cmp.Or(config.RoundInterval, config.PublishInterval, publish.DefaultRoundInterval), publish.DefaultRoundInterval),
 	}
 	if config.Cluster != nil {
 		publishConfig.Cluster = c

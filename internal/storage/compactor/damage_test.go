@@ -201,3 +201,41 @@ func TestUndecodableRecordIsQuarantinedByItself(t *testing.T) {
 		f.requireFinalForm()
 	})
 }
+
+func TestSourcesAreNotReleasedBeforeTheVersionMarkerIsWritten(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const key = "manifests/acme"
+		f.publishRecords(f.newRecord(push{"acme", 1, 1, time.Minute}))
+		oldRoot := f.readObject(key)
+		objects := []model.Level0Object{f.flushRecords(1, f.newRecord(push{"acme", 1, 1, time.Minute}))}
+		f.failRequests(bucket.OperationPutIf, "versions/"+key)
+		// The second attempt finds the section committed.
+		for range 2 {
+			requireErrorNaming(t, f.newCompactor().Publish(t.Context(), objects), "versions/"+key)
+			f.requirePublished(objects[0], false)
+		}
+		f.bucket.SetHook(nil)
+		requireNoError(t, f.newCompactor().Publish(t.Context(), objects))
+		requireNoError(t, f.bucket.Put(t.Context(), key, oldRoot))
+		_, err := f.newCompactor().store.ReadManifest(t.Context(), "acme")
+		requireErrorNaming(t, err, key)
+	})
+}
+
+func TestFirstReleasesCatalogGetsVersionMarkersAtStart(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const key = "manifests/acme"
+		f.publishRecords(f.newRecord(push{"acme", 1, 1, time.Minute}))
+		oldRoot := f.readObject(key)
+		f.publishRecords(f.newRecord(push{"acme", 1, 1, time.Minute}))
+		for _, markerKey := range f.listKeys("versions/") {
+			requireNoError(t, f.bucket.Delete(t.Context(), markerKey))
+		}
+		f.runInBackground(time.Second, f.newCompactor())
+		requireNoError(t, errors.Join(f.bucket.Put(t.Context(), key, oldRoot), f.bucket.Delete(t.Context(), "ledgers/1")))
+		_, err := f.newCompactor().store.ReadManifest(t.Context(), "acme")
+		requireErrorNaming(t, err, key)
+		_, err = f.newCompactor().store.ReadLedger(t.Context(), 1)
+		requireErrorNaming(t, err, "ledgers/1")
+	})
+}

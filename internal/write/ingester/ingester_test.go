@@ -157,7 +157,7 @@ func TestSecondReplicaTakesOverFlushAfterOutage(t *testing.T) {
 	}
 }
 
-func TestFenceRefusesRecordsAndDrains(t *testing.T) {
+func TestFenceRefusesRecordsAndPromotesThoseThatStay(t *testing.T) {
 	c := newTestCluster(t, 0)
 	c.appendRecords(3)
 	stale := c.rings.Current()
@@ -169,7 +169,7 @@ func TestFenceRefusesRecordsAndDrains(t *testing.T) {
 		t.Fatalf("Append under a fenced placement: error = %v, expected ErrFenced", err)
 	}
 	for _, node := range c.nodes {
-		c.waitUntil("the placement is drained", func() bool { return node.ingester.GetStatuses()[0].OldestPlacement == math.MaxUint64 })
+		c.waitUntil("the placement is drained", func() bool { return node.ingester.GetStatuses()[0].OldestPlacement == c.rings.Current().Fence })
 	}
 	c.checkContent()
 }

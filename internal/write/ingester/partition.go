@@ -68,13 +68,7 @@ func (p *partition) getStatus() (status replica.Status) {
 func (p *partition) applyRing(next *ring.Ring) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if members, isListed := next.GetPartition(p.members.ID); isListed && members.GetRank(p.ingester.config.NodeID) >= 0 {
-		p.replica.SetFence(next.Fence)
-		p.replica.SetLost(members.Lost)
-		p.replica.ObserveGenerations(next.GetGenerations(members))
-	} else {
-		p.replica.Retire()
-	}
+	next.ApplyToReplica(p.replica, p.ingester.config.NodeID, p.members.ID)
 }
 
 // tick advances the replica, and reports whether it is gone for good. A retired replica keeps its state file as long

@@ -1,0 +1,173 @@
+package compactor
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
+
+	"ringlog/internal/bucket"
+	"ringlog/internal/catalog"
+	"ringlog/internal/model"
+	"ringlog/internal/storage/merge"
+	"ringlog/internal/storage/publish"
+)
+
+// runWithRounds runs test on 4 nodes whose rounds have parts of about 100 entries.
+func runWithRounds(t *testing.T, test func(t *testing.T, f *fixture, cluster *testCluster)) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		useSmallBlocks(t)
+		f.sequence = model.LargeTenantSequence
+		cluster := f.newCluster(4)
+		for _, node := range cluster.nodes {
+			node.budget.RoundPartBytes = 28 << 10
+		}
+		test(t, f, cluster)
+	})
+}
+
+// runLoad has three partitions flush the result of getRecords every 5 s, and publish it at once. It returns the longest
+// time that a publication took.
+func (f *fixture) runLoad(cluster *testCluster, duration time.Duration, getRecords func() []record) time.Duration {
+	const flushInterval = 5 * time.Second
+	var publications sync.WaitGroup
+	delays := make([]time.Duration, 3*duration/flushInterval)
+	for index := range delays {
+		object := f.flushRecords(model.PartitionID(index%3), getRecords()...)
+		publications.Go(func() {
+			start := time.Now()
+			if err := cluster.nodes["3"].Publish(f.t.Context(), []model.Level0Object{object}); err != nil {
+				f.t.Error(err)
+			}
+			delays[index] = time.Since(start)
+		})
+		time.Sleep(flushInterval / 3)
+	}
+	publications.Wait()
+	return slices.Max(delays)
+}
+
+func (f *fixture) newCurrentRecords() []record {
+	return []record{f.newRecord(push{largeTenant, 20, 5, 5 * time.Second})}
+}
+
+// requireChecked checks that each entry is stored once, in a checked object.
+func (f *fixture) requireChecked() {
+	f.t.Helper()
+	f.requireEntries(1)
+	if !catalog.AreChecked(f.listObjects(largeTenant)) {
+		f.t.Fatal("the tenant has an unchecked object")
+	}
+}
+
+func TestRoundsStoreLateAndResentEntriesOnce(t *testing.T) {
+	runWithRounds(t, func(t *testing.T, f *fixture, cluster *testCluster) {
+		const roundCount = 12
+		var previous []record
+		delay := f.runLoad(cluster, roundCount*publish.DefaultRoundInterval, func() []record {
+			resent := previous
+			previous = append(f.newCurrentRecords(), f.newRecord(push{largeTenant, 2, 1, 5 * time.Minute}))
+			return slices.Concat(resent, previous)
+		})
+		f.requireChecked()
+		manifest, err := f.flusher.store.ReadManifest(t.Context(), largeTenant)
+		requireNoError(t, err)
+		if delay > publish.DefaultRoundInterval+time.Second || manifest.Version() > roundCount+2 {
+			t.Errorf("publishing took up to %s and %d commits, expected one round, and one commit for each", delay, manifest.Version())
+		}
+		for id, node := range cluster.nodes {
+			if testutil.ToFloat64(node.metrics.mergeParts) == 0 {
+				t.Errorf("node %s built no part", id)
+			}
+		}
+
+		start := time.Now().Add(-time.Minute)
+		var readCount int64
+		for _, object := range f.listObjects(largeTenant) {
+			if object.Section.TimeRange.Overlaps(model.TimeRange{Min: start.UnixNano(), Max: start.Add(10 * time.Second).UnixNano()}) {
+				readCount += object.Section.EntryCount
+			}
+		}
+		if limit := int64(4 * len(f.entries[largeTenant]) / roundCount); readCount > limit {
+			t.Errorf("the objects that overlap 10 s have %d entries, expected at most %d", readCount, limit)
+		}
+		requireNoError(t, f.flusher.CompactAll(t.Context(), 0))
+		f.requireFinalForm()
+	})
+}
+
+func TestRoundsSurviveFailedOwnersAndBuilders(t *testing.T) {
+	runWithRounds(t, func(t *testing.T, f *fixture, cluster *testCluster) {
+		delete(cluster.nodes, "0")
+		cluster.interceptPart = func(ctx context.Context, node model.NodeID, run partRunner) (merge.Output, error) {
+			output, err := run(ctx)
+			if node == "2" {
+				return merge.Output{}, errInjected
+			}
+			return output, err
+		}
+		if delay := f.runLoad(cluster, 30*time.Second, f.newCurrentRecords); delay > publish.DefaultRoundInterval+time.Second {
+			t.Errorf("publishing took up to %s, expected one round", delay)
+		}
+		f.requireChecked()
+	})
+}
+
+func TestRoundContinuesWhenTheCallThatRunsItIsCanceled(t *testing.T) {
+	runWithRounds(t, func(t *testing.T, f *fixture, _ *testCluster) {
+		first := []model.Level0Object{f.flushRecords(1, f.newCurrentRecords()...)}
+		second := []model.Level0Object{f.flushRecords(2, f.newCurrentRecords()...)}
+		ctx, cancel := context.WithCancel(t.Context())
+		f.interceptOnce(bucket.OperationPut, "tenants/", func(func() error) error {
+			cancel()
+			return ctx.Err()
+		})
+		result := make(chan error)
+		go func() { result <- f.flusher.Publish(ctx, first) }()
+		time.Sleep(time.Millisecond)
+		requireNoError(t, f.flusher.Publish(t.Context(), second))
+		if <-result == nil {
+			t.Error("the canceled publication returned no error")
+		}
+		requireNoError(t, f.flusher.Publish(t.Context(), first))
+		f.requireChecked()
+	})
+}
+
+func TestDamagedObjectsStopNoRound(t *testing.T) {
+	runWithRounds(t, func(t *testing.T, f *fixture, cluster *testCluster) {
+		f.publishRecords(f.newRecord(push{largeTenant, 20, 5, time.Minute}))
+		var restores []func()
+		for _, object := range f.listObjects(largeTenant) {
+			restores = append(restores, f.corruptObject(object.Key(), object.Section.Length-1))
+		}
+		intact := f.flushRecords(1, f.newRecord(push{largeTenant, 20, 5, time.Minute}))
+		damaged := f.flushRecords(1, f.newCurrentRecords()...)
+		restores = append(restores, f.corruptObject(catalog.Level0Key(1, damaged.ID), 10))
+		requireErrorNaming(t, cluster.nodes["3"].Publish(t.Context(), []model.Level0Object{intact, damaged}), catalog.Level0Key(1, damaged.ID))
+		f.requirePublished(intact, true)
+		f.requirePublished(damaged, false)
+		if catalog.AreChecked(f.listObjects(largeTenant)) {
+			t.Error("all objects are checked, although the probe has failed")
+		}
+		for _, restore := range restores {
+			restore()
+		}
+		requireNoError(t, f.flusher.CompactAll(t.Context(), 0))
+		f.requireFinalForm()
+	})
+}
+
+func TestRoundsOfScatteredTimestampsEndChecked(t *testing.T) {
+	runWithRounds(t, func(t *testing.T, f *fixture, _ *testCluster) {
+		for range 2 {
+			f.publishRecords(f.newRecord(push{largeTenant, 2, 150, 80 * day}))
+		}
+		f.requireEntries(1)
+		f.runInBackground(day, f.flusher)
+		f.requireFinalForm()
+	})
+}

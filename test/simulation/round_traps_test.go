@@ -1,0 +1,195 @@
+package simulation
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"ringlog/internal/bucket"
+	"ringlog/internal/catalog"
+	"ringlog/internal/model"
+	"ringlog/internal/storage/compactor"
+	"ringlog/internal/storage/flush"
+	"ringlog/internal/storage/publish"
+	"ringlog/internal/storage/verify"
+)
+
+// These tests script the counterexamples of publishing in rounds. They flush and offer sections themselves, so that they
+// can choose each round's owner.
+
+// flushSection uploads entries, which count as acknowledged, as a level-0 object of a large tenant.
+func (s *trap) flushSection(entries ...*entry) (object model.Level0Object) {
+	var payloads [][]byte
+	for _, e := range entries {
+		payloads = append(payloads, e.payload)
+		e.isUploaded = true
+		e.isAcknowledged = true
+	}
+	id := model.ID{Writer: s.drawIncarnation(), Sequence: model.LargeTenantSequence + 1}
+	input := []flush.TenantRecords{{Tenant: "a", Read: func() ([][]byte, error) { return payloads, nil }}}
+	object, err := s.nodes[s.a].storage.Flush(context.Background(), s.partition.ID, id, input)
+	s.checkError(err)
+	return object
+}
+
+// startRound offers entries to the node on host. The result waits for the end of the round.
+func (s *trap) startRound(host int, entries ...*entry) (wait func()) {
+	offer := publish.Offer{Objects: []model.Level0Object{s.flushSection(entries...)}}
+	return s.startOnNode(host, func(storage *compactor.Compactor) error {
+		_, err := storage.HandleOffer(context.Background(), offer)
+		return err
+	})
+}
+
+func (s *trap) startCompaction(host int) (wait func()) {
+	return s.startOnNode(host, func(storage *compactor.Compactor) error {
+		return storage.RunTask(context.Background(), compactor.Task{Tenants: []string{"a"}, DeletionDelay: time.Hour})
+	})
+}
+
+// startOnNode runs job on host. The result waits for its end, and checks I13 meanwhile.
+func (s *trap) startOnNode(host int, job func(*compactor.Compactor) error) (wait func()) {
+	isDone := false
+	s.startTask(s.nodes[host].process, func() {
+		s.checkError(job(s.nodes[host].storage))
+		isDone = true
+	})
+	return func() {
+		for deadline := s.now + time.Minute; !isDone && s.now < deadline; s.runFor(20 * time.Millisecond) {
+			s.openManifest("a")
+		}
+		s.require("the storage job has ended", isDone)
+	}
+}
+
+// pauseAfterUpload runs until host has uploaded a data object. It withholds the reply until resume is called.
+func (s *trap) pauseAfterUpload(host int) (resume func()) {
+	isResumed := false
+	s.interceptBucket = func(_ context.Context, operation bucket.Operation, key string, apply func() error) error {
+		err := apply()
+		if s.current.owner.host == host && operation == bucket.OperationPut && strings.HasSuffix(key, ".data") {
+			s.interceptBucket = nil
+			for !isResumed {
+				s.sleep(100 * time.Millisecond)
+			}
+		}
+		return err
+	}
+	s.require("the writer has uploaded an object", s.runUntil(time.Minute, func() bool { return s.interceptBucket == nil }))
+	return func() { isResumed = true }
+}
+
+// newRoundTrap returns a cluster in which each owner builds its parts itself.
+func newRoundTrap(t *testing.T) *trap {
+	s := newTrap(t, 3)
+	s.unhealthyRate = 1
+	return s
+}
+
+// requireEntryCounts checks the manifest, and the numbers of entries in its checked and in its unchecked objects.
+func (s *trap) requireEntryCounts(checkedCount, uncheckedCount int64) {
+	s.checkPublished()
+	manifest, err := s.checkerCatalog.ReadManifest(context.Background(), "a")
+	s.checkError(err)
+	counts := map[bool]int64{}
+	for object, err := range manifest.ScanObjects(context.Background(), catalog.Filter{TimeRange: model.AllTime}) {
+		s.checkError(err)
+		counts[object.IsChecked] += object.Section.EntryCount
+	}
+	if actual, expected := []int64{counts[true], counts[false]}, []int64{checkedCount, uncheckedCount}; !slices.Equal(actual, expected) {
+		s.fail("the checked and the unchecked objects have %v entries, expected %v", actual, expected)
+	}
+}
+
+// e is published, resent to another partition, and offered again.
+func TestT7RoundOmitsPublishedEntries(t *testing.T) {
+	s := newRoundTrap(t)
+	e := s.addEntry("a")
+	s.startRound(s.a, e)()
+	s.startRound(s.a, s.newLaterCopy(e), s.addEntry("a"))()
+	s.requireEntryCounts(2, 0)
+}
+
+// Two owners build e from two sections. Neither sees an overlapping object, and both commit.
+func TestT8SecondOwnerProbesAgain(t *testing.T) {
+	s := newRoundTrap(t)
+	e := s.addEntry("a")
+	waitForFirst := s.startRound(s.a, e, s.addEntry("a"))
+	resume := s.pauseAfterUpload(s.a)
+	s.startRound(s.b, e)()
+	resume()
+	waitForFirst()
+	s.requireEntryCounts(2, 0)
+}
+
+// A section spans several time windows. Another one has the same time range, and is offered after its commit.
+func TestT9SectionsAreCommittedWholeAndByID(t *testing.T) {
+	s := newRoundTrap(t)
+	var sections [2][]*entry
+	for range 2 {
+		s.runFor(20 * time.Second)
+		for index := range sections {
+			sections[index] = append(sections[index], s.addEntry("a"))
+		}
+	}
+	for _, entries := range sections {
+		s.startRound(s.a, entries...)()
+	}
+	s.requireEntryCounts(4, 0)
+}
+
+// A round uploads e and never commits. A later round must not take the upload for a published copy.
+func TestT10UncommittedUploadIsNotProbed(t *testing.T) {
+	s := newRoundTrap(t)
+	e := s.addEntry("a")
+	s.startRound(s.a, e)
+	s.pauseAfterUpload(s.a)
+	s.startRound(s.b, e)()
+	s.requireEntryCounts(1, 0)
+}
+
+// The resend of e is published first. The original must stay, because it decides the order of equal timestamps.
+func TestT11EarlierCopyIsKept(t *testing.T) {
+	s := newRoundTrap(t)
+	e := s.addEntry("a")
+	s.startRound(s.a, s.newLaterCopy(e))()
+	s.startRound(s.a, e)()
+	s.requireEntryCounts(1, 1)
+	s.startCompaction(s.a)()
+	s.requireEntryCounts(1, 0)
+}
+
+// A compaction merges an unchecked e with a checked object. Meanwhile, a round commits another copy of e as checked.
+func TestT14MergeOfUncheckedInputNeedsAProbe(t *testing.T) {
+	s := newRoundTrap(t)
+	s.publishEntry()
+	s.startRound(s.a, s.addEntry("a"))()
+	s.requireEntryCounts(1, 1)
+	waitForCompaction := s.startCompaction(s.a)
+	resume := s.pauseAfterUpload(s.a)
+	s.startRound(s.b, s.entries[0])()
+	resume()
+	waitForCompaction()
+	s.requireEntryCounts(2, 0)
+}
+
+// The only evidence of a missing level-0 object is in the stop markers of its partition.
+func TestObjectOfStoppedReplicasCanBeAbandoned(t *testing.T) {
+	s := newTrap(t, 3)
+	s.writeEntry(s.client, s.partition)
+	for _, n := range s.getServingNodes() {
+		n.stopGracefully(func(bool) {})
+	}
+	s.runFor(stopTimeout)
+	ctx, key := context.Background(), s.listKeys("level0/")[0]
+	s.checkError(s.bucket.Delete(ctx, key))
+	notices, err := s.readRing().Ring.ReadStoppedNotices(ctx, s.bucket, s.partition.ID)
+	s.checkError(err)
+	damaged, err := verify.FindDamagedObject(ctx, s.checkerCatalog.Store, key, catalog.Level0Set{s.partition.ID: notices})
+	if err == nil {
+		err = damaged.Abandon(ctx)
+	}
+	s.checkError(err)
+}
