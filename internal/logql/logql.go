@@ -31,8 +31,6 @@ type (
 	Steps      = metric.Steps
 	Limits     = metric.Limits
 	Partial    = metric.Partial
-	Counter    = metric.Counter
-	Timeline   = metric.Timeline
 	Result     = metric.Result
 	ResultType = metric.ResultType
 	Series     = metric.Series

@@ -3,15 +3,11 @@ package query_test
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"testing"
 	"time"
 
 	"ringlog/internal/bucket"
-	"ringlog/internal/logql"
-	"ringlog/internal/memory/memorytest"
 	"ringlog/internal/model"
-	"ringlog/internal/query"
 	"ringlog/internal/query/logs"
 	"ringlog/internal/query/wire"
 )
@@ -58,51 +54,4 @@ func BenchmarkColdSearchOverThirtyDays(b *testing.B) {
 	}
 	b.ReportMetric(float64(total.BucketRequests)/float64(b.N), "requests/op")
 	b.ReportMetric(float64(total.BucketBytes)/float64(b.N), "bucket-bytes/op")
-}
-
-// BenchmarkBurstHistogram counts 15 minutes of 70,000 lines a second on three streams by level, on ten nodes with the
-// default memory. Each of nine writers flushes every 12 s. Lines are short, but blocks have the 170 entries that lines of
-// 1.5 KB give. With -cpu 1, the time is the CPU time of all nodes. It takes a minute and about 4 GB of memory.
-func BenchmarkBurstHistogram(b *testing.B) {
-	const writerCount, streamCount, linesPerSecond, linesPerPush, lineBytes = 9, 3, 70_000, 40, 8
-	const window, flushInterval = int64(15 * time.Minute), int64(12 * time.Second)
-	c := newTestCluster(b, 10, func(config *query.Config) { config.Memory = memorytest.NewManager(b, 1<<30) })
-	random := rand.New(rand.NewPCG(1, 1))
-	for start := testStart; start < testStart+window; start += flushInterval / writerCount {
-		runs := make([]model.Run, streamCount)
-		for stream := range runs {
-			runs[stream].Key = newKey("service_name", "web", "pod", fmt.Sprint(stream))
-			for timestamp := start; timestamp < start+flushInterval; timestamp += 1 + random.Int64N(2*int64(time.Second)*writerCount*streamCount/linesPerSecond) {
-				runs[stream].Entries = append(runs[stream].Entries, model.Entry{
-					Timestamp: timestamp, Arrival: start/1000 + int64(len(runs[stream].Entries)/linesPerPush),
-					Line: fmt.Appendf(nil, "%08x", random.Uint32()), Level: model.Level(min(random.IntN(20), 3)),
-				})
-			}
-		}
-		c.pushRuns(0, runs...)
-		c.flushPartition(0, 170*lineBytes)
-	}
-	request := newInstantRequest(`sum by (detected_level) (count_over_time({service_name="web"}[10s]))`)
-	queryHistogram := func(b *testing.B) {
-		start := testStart + int64(10*time.Second) + random.Int64N(1e9)
-		request.Steps = logql.Steps{Start: start, End: start + window - int64(10*time.Second), Step: int64(10 * time.Second)}
-		statistics := mustSucceed(c.queriers[0].Metrics.QueryMetric(b.Context(), request)).Statistics
-		b.ReportMetric(float64(statistics.ProcessedLines), "scanned-lines")
-		b.ReportMetric(float64(statistics.BucketRequests), "requests")
-		b.ReportMetric(float64(statistics.BucketBytes), "bucket-bytes")
-	}
-	b.Run("first", func(b *testing.B) {
-		for b.Loop() {
-			for _, q := range c.queriers {
-				q.config.Memory.ClearCache()
-			}
-			queryHistogram(b)
-		}
-	})
-	b.Run("repeated", func(b *testing.B) {
-		queryHistogram(b)
-		for b.Loop() {
-			queryHistogram(b)
-		}
-	})
 }

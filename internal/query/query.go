@@ -12,7 +12,6 @@ import (
 	"ringlog/internal/query/logs"
 	"ringlog/internal/query/metrics"
 	"ringlog/internal/query/plan"
-	"ringlog/internal/query/querier"
 	"ringlog/internal/query/worker"
 	"ringlog/internal/transport"
 )
@@ -47,14 +46,12 @@ func New(config Config) *Services {
 	})
 	logs.RegisterProcedures(taskRunner)
 	labels.RegisterProcedures(taskRunner)
+	metricsConfig := metrics.Config{MaxSeries: config.MaxSeries, Memory: config.Memory}
+	metrics.RegisterProcedures(taskRunner, metricsConfig)
 	coordinator := plan.NewCoordinator(config.Config)
 	return &Services{
 		Logs: logs.NewService(coordinator), Labels: labels.NewService(coordinator),
-		Metrics: metrics.NewService(querier.Config{
-			NodeID: config.Self.ID, Server: config.Server, Client: config.Client, Rings: config.Rings, Lister: config.Lister,
-			Records: config.Records, Catalog: config.Catalog, Bucket: config.Bucket, Clock: config.Clock, GetRetention: config.GetRetention,
-			Scheduler: config.Scheduler, Memory: config.Memory, Timeout: config.Timeout, MaxSeries: config.MaxSeries, Logger: config.Logger,
-		}),
+		Metrics: metrics.NewService(coordinator, metricsConfig),
 		Coordinator: coordinator, Catalog: config.Catalog, Clock: cmp.Or(config.Clock, clock.System),
 	}
 }

@@ -5,15 +5,6 @@ import (
 	"ringlog/internal/model"
 )
 
-// Counter counts entries from their timestamps and levels. It serves a leaf for which CountsColumns is true.
-type Counter interface {
-	// AddColumns counts the entries of one stream that have no metadata which the leaf reads. timestamps is sorted and
-	// not empty, and levels holds a model.Level for each. Streams may come in any order, and repeatedly.
-	AddColumns(key model.StreamKey, timestamps, levels []int64) error
-	// Subtract reverses the addition of one of several copies of an entry.
-	Subtract(key model.StreamKey, timestamp int64, level model.Level) error
-}
-
 // CountsColumns reports whether l counts entries, and reads only their stream, level and metadata.
 func (l *Leaf) CountsColumns() bool {
 	return l.statistic == statisticCount && l.Pipeline.ReadsOnlyLabels()
@@ -27,7 +18,8 @@ func (l *Leaf) WithoutDecidedFilters() *Leaf {
 	return &remaining
 }
 
-// AddColumns implements Counter.
+// AddColumns counts the entries of one stream that have no metadata which the leaf reads. The leaf must satisfy
+// CountsColumns. timestamps is sorted and not empty, and levels holds a model.Level for each.
 func (p *Partial) AddColumns(key model.StreamKey, timestamps, levels []int64) error {
 	p.setStream(key)
 	for len(timestamps) > 0 {
@@ -83,30 +75,6 @@ func (p *Partial) addCount(paneIndex int32, level model.Level, count int64) erro
 		p.getPane(series, paneIndex).Count += count
 	}
 	return err
-}
-
-// AddStreamCount adds count entries of one stream if timeRange, which contains them, lies in one pane, and reports
-// whether it did. The leaf's pipeline must satisfy ReadsOnlyStreamLabels.
-func (p *Partial) AddStreamCount(key model.StreamKey, timeRange model.TimeRange, count int64) (isAdded bool, err error) {
-	paneIndex, remaining := p.grid.getPane(timeRange.Min)
-	if paneIndex < 0 || uint64(timeRange.Max-timeRange.Min) >= remaining {
-		return false, nil
-	}
-	p.setStream(key)
-	if err := p.addCount(paneIndex, model.LevelUnknown, count); err != nil {
-		return true, err
-	}
-	return true, p.limits.check(len(p.series), p.size)
-}
-
-// Subtract implements Counter.
-func (p *Partial) Subtract(key model.StreamKey, timestamp int64, level model.Level) error {
-	paneIndex, _ := p.grid.getPane(timestamp)
-	if paneIndex < 0 {
-		return nil
-	}
-	p.setStream(key)
-	return p.addCount(paneIndex, level, -1)
 }
 
 func (p *Partial) setStream(key model.StreamKey) {

@@ -1,16 +1,61 @@
-// Package metrics answers metric queries.
+// Package metrics answers metric queries. Each source is aggregated on the node that has its bytes, without a merge, and
+// each entry still counts once (I13).
+//
+// The sources of a leaf are divided in two. The base is objects that share no entry with each other: the checked ones, and
+// each unchecked sorted run that is most of the data of its time. Workers aggregate it from summaries where they can, and
+// otherwise from columns. All other sources are the overlay, which for a large tenant is the last few seconds.
+//
+// The overlay takes up to three round trips, while the base takes its one:
+//
+//  1. Workers aggregate the overlay, and list the fingerprints of the entries that pass the query's filters.
+//  2. Those that lie within the bounds of base objects are probed on the nodes of these objects.
+//  3. The entries whose fingerprints are in two sources are read whole. block.Merge compares their bytes, and the surplus
+//     copies are subtracted from the aggregate.
+//
+// First, last and counter rates depend on the order of equal timestamps, which no subtraction restores. They have no base,
+// equal timestamps of a stream count as equal fingerprints, and step 3 aggregates what it does not send to the merge.
+//
+// An overlay with too many fingerprints or copies for the coordinator's memory is divided into cells. All copies of an
+// entry lie in one cell, so cells are independent.
+//
+// The base is chosen once, from one manifest root. After a flush or a publication, the overlay is whatever the new snapshot
+// has besides that base, checked or not, so no sum of the base is lost or repeated (T12). The leaf starts again only if an
+// object of its base has left the manifest.
 package metrics
 
 import (
+	"cmp"
 	"context"
 
 	"ringlog/internal/logql"
-	"ringlog/internal/query/querier"
+	"ringlog/internal/memory"
+	"ringlog/internal/query/plan"
 	"ringlog/internal/query/wire"
+	"ringlog/internal/status"
 )
 
-// DefaultMaxSeries is the default limit on the series of a query.
-const DefaultMaxSeries = querier.DefaultMaxSeries
+// DefaultMaxSeries is the default of Config.MaxSeries.
+const DefaultMaxSeries = 100_000
+
+const (
+	// maxConcurrentCells overlaps the round trips of a large overlay.
+	maxConcurrentCells = 4
+	// maxCellBytes bounds the fingerprints of a cell, and also the entries that it compares.
+	maxCellBytes = 64 << 20
+)
+
+// Config configures a Service, and the procedures of a worker.
+type Config struct {
+	// MaxSeries bounds the series of a query.
+	MaxSeries int
+	Memory    *memory.Manager
+}
+
+func (c Config) getLimits(checkpoint func() error) logql.Limits {
+	return logql.Limits{
+		MaxSeries: cmp.Or(c.MaxSeries, DefaultMaxSeries), MaxBytes: c.Memory.GetMaxBytes(memory.Aggregate) / 2, Checkpoint: checkpoint,
+	}
+}
 
 // Request asks for a range or instant evaluation.
 type Request struct {
@@ -27,17 +72,44 @@ type Result struct {
 }
 
 // Service coordinates metric queries. It is safe for concurrent use.
-type Service struct{ querier *querier.Querier }
+type Service struct {
+	coordinator *plan.Coordinator
+	config      Config
+	// CellBytes is maxCellBytes, or less on a small node. No result depends on it, so tests lower it.
+	CellBytes int64
+}
 
-// NewService returns a service, and registers its methods on config.Server.
-func NewService(config querier.Config) *Service { return &Service{querier.New(config)} }
+// NewService returns a service whose queries run on coordinator.
+func NewService(coordinator *plan.Coordinator, config Config) *Service {
+	cellBytes := min(config.Memory.GetMaxBytes(memory.Aggregate)/(4*maxConcurrentCells), maxCellBytes)
+	return &Service{coordinator: coordinator, config: config, CellBytes: cellBytes}
+}
 
 // QueryMetric evaluates a metric query at each step of the request.
-func (s *Service) QueryMetric(ctx context.Context, request Request) (Result, error) {
-	result, err := s.querier.QueryMetric(ctx, querier.MetricRequest(request))
-	counted := result.Statistics
-	return Result{result.Result, wire.Statistics{
-		ProcessedBytes: counted.ProcessedBytes, ProcessedLines: counted.ProcessedLines, BucketRequests: counted.BucketRequests,
-		BucketBytes: counted.BucketBytes, QueueTime: counted.QueueTime, ExecutionTime: counted.ExecutionTime,
-	}}, err
+func (s *Service) QueryMetric(ctx context.Context, request Request) (result Result, err error) {
+	metricPlan := request.Query.Metric
+	if metricPlan == nil {
+		return Result{}, status.Errorf(status.InvalidArgument, "expected a metric query, but this is a log query")
+	}
+	if err := request.Steps.Validate(); err != nil {
+		return Result{}, err
+	}
+	description := plan.Request{Kind: "metric", Tenant: request.Tenant, ResultClass: memory.Aggregate}
+	result.Statistics, err = s.coordinator.Run(ctx, description, func(ctx context.Context, query *plan.Query) error {
+		var partials []*logql.Partial
+		var finishedBytes int64
+		for index := range metricPlan.Leaves() {
+			partial, err := s.aggregateLeaf(ctx, query, &request, index, finishedBytes)
+			if err != nil {
+				return err
+			}
+			partials = append(partials, partial)
+			finishedBytes += partial.Size()
+		}
+		return query.RunWithCPU(ctx, func(checkpoint func() error) (err error) {
+			result.Result, err = metricPlan.Evaluate(ctx, request.Steps, partials, s.config.getLimits(checkpoint))
+			return err
+		})
+	})
+	return result, err
 }

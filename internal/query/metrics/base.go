@@ -1,0 +1,97 @@
+package metrics
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"ringlog/internal/model"
+	"ringlog/internal/query/plan"
+)
+
+// selectBase returns objects of sources that share no entry with each other.
+//
+// Besides the checked objects, it takes each sorted run that overlaps none of them in time, and has more entries than all
+// other sources that it overlaps. Two such runs cannot overlap. A smaller run would not save fingerprints, since the sources
+// around it would have to be probed against it.
+func selectBase(sources []plan.Source) []plan.Source {
+	var checked []plan.Source
+	runs := map[uint64][]plan.Source{}
+	for _, source := range sources {
+		switch section := source.Section; {
+		case section == nil || section.Object == nil:
+		case section.Object.IsChecked:
+			checked = append(checked, source)
+		default:
+			runs[section.Object.SortedRun] = append(runs[section.Object.SortedRun], source)
+		}
+	}
+	if len(runs) == 0 {
+		return checked
+	}
+	allEntries, checkedEntries := newOverlapCounter(sources), newOverlapCounter(checked)
+	base := checked
+	for _, run := range runs {
+		timeRange := getTimeRange(run)
+		if checkedEntries.countOverlapping(timeRange) == 0 && 2*countEntries(run) > allEntries.countOverlapping(timeRange) {
+			base = append(base, run...)
+		}
+	}
+	return base
+}
+
+func getEntryCount(source plan.Source) int64 {
+	if source.Record != nil {
+		return source.Record.EntryCount
+	}
+	return source.Section.Summary.EntryCount
+}
+
+func countEntries(sources []plan.Source) (count int64) {
+	for _, source := range sources {
+		count += getEntryCount(source)
+	}
+	return count
+}
+
+func getTimeRange(sources []plan.Source) model.TimeRange {
+	timeRange := model.EmptyTimeRange
+	for _, source := range sources {
+		timeRange = timeRange.Union(source.GetTimeRange())
+	}
+	return timeRange
+}
+
+// timeBound is the first or the last timestamp of a source.
+type timeBound struct {
+	timestamp int64
+	// entryCount includes the sources of the preceding bounds.
+	entryCount int64
+}
+
+// overlapCounter counts the entries of the sources that overlap a time range, in logarithmic time.
+type overlapCounter struct {
+	// Both are sorted, after an initial zero element.
+	starts, ends []timeBound
+}
+
+func newOverlapCounter(sources []plan.Source) overlapCounter {
+	c := overlapCounter{make([]timeBound, 1, len(sources)+1), make([]timeBound, 1, len(sources)+1)}
+	for _, source := range sources {
+		c.starts = append(c.starts, timeBound{source.GetTimeRange().Min, getEntryCount(source)})
+		c.ends = append(c.ends, timeBound{source.GetTimeRange().Max, getEntryCount(source)})
+	}
+	for _, bounds := range [][]timeBound{c.starts, c.ends} {
+		slices.SortFunc(bounds[1:], func(a, b timeBound) int { return cmp.Compare(a.timestamp, b.timestamp) })
+		for index := 1; index < len(bounds); index++ {
+			bounds[index].entryCount += bounds[index-1].entryCount
+		}
+	}
+	return c
+}
+
+func (c overlapCounter) countOverlapping(timeRange model.TimeRange) int64 {
+	started := sort.Search(len(c.starts)-1, func(index int) bool { return c.starts[index+1].timestamp > timeRange.Max })
+	ended := sort.Search(len(c.ends)-1, func(index int) bool { return c.ends[index+1].timestamp >= timeRange.Min })
+	return c.starts[started].entryCount - c.ends[ended].entryCount
+}

@@ -1,0 +1,162 @@
+package metrics
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+
+	"ringlog/internal/model"
+	"ringlog/internal/query/plan"
+	"ringlog/internal/query/snapshot"
+)
+
+// maxBatchSkew is the multiple of an equal share of a cell's memory that one task may use.
+const maxBatchSkew = 4
+
+// errLimitLifted repeats the unfinished steps of a cell that cannot be divided.
+var errLimitLifted = errors.New("the cell's limit has been lifted")
+
+// cellQuery aggregates the overlay in one cell. It changes the leaf's partials only when it has read everything.
+type cellQuery struct {
+	*leafQuery
+	overlay
+	// maxBytes bounds the fingerprints, and also the entries of each later round trip.
+	maxBytes int64
+	// heldBytes is the cell's part of the query's memory.
+	heldBytes int64
+	// batches holds the results of the first round trip. A replan keeps those whose sources are all still listed.
+	batches []*scannedBatch
+}
+
+// scannedBatch is the result of a task for sources.
+type scannedBatch struct {
+	sources []plan.Source
+	*scanResult
+	// list is the decoded Fingerprints.
+	list *fingerprintList
+}
+
+func (c *cellQuery) aggregateCell(ctx context.Context) error {
+	if err := c.cellSlots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer func() {
+		c.batches = nil
+		c.reservedBytes.Add(-c.heldBytes)
+		c.cellSlots.Release(1)
+	}()
+	c.maxBytes = c.CellBytes
+	return c.tracker.RunWithReplans(ctx, func(listed *snapshot.Snapshot) error {
+		if err := c.setSnapshot(listed); err != nil {
+			return err
+		}
+		err := c.runSteps(ctx)
+		if errors.Is(err, errLimitLifted) {
+			c.maxBytes = math.MaxInt64 / maxBatchSkew
+			return c.runSteps(ctx)
+		}
+		return err
+	})
+}
+
+func (c *cellQuery) setSnapshot(listed *snapshot.Snapshot) error {
+	if listed == c.listed {
+		return nil
+	}
+	sources := plan.ListSources(listed)
+	others := c.omitBase(sources)
+	if len(others)+len(c.base) != len(sources) {
+		return errBaseReplaced
+	}
+	c.overlay = overlay{c.cell, listed, selectSources(others, c.cell)}
+	isListed := map[plan.SourceKey]bool{}
+	for _, source := range c.sources {
+		isListed[source.GetKey()] = true
+	}
+	c.batches = slices.DeleteFunc(c.batches, func(batch *scannedBatch) bool {
+		return slices.ContainsFunc(batch.sources, func(source plan.Source) bool { return !isListed[source.GetKey()] })
+	})
+	return nil
+}
+
+func (c *cellQuery) runSteps(ctx context.Context) error {
+	keptBytes := int64(0)
+	for _, batch := range c.batches {
+		keptBytes += batch.getMemoryBytes()
+	}
+	c.reservedBytes.Add(keptBytes - c.heldBytes)
+	c.heldBytes = keptBytes
+
+	probed := selectSources(c.base, c.cell)
+	if err := c.listFingerprints(ctx, probed); err != nil {
+		return err
+	}
+	return c.compareCandidates(ctx, probed)
+}
+
+// listFingerprints scans the sources that no batch has. The objects of probed are those of the base that overlap the cell.
+func (c *cellQuery) listFingerprints(ctx context.Context, probed []plan.Source) error {
+	isScanned := map[plan.SourceKey]bool{}
+	for _, batch := range c.batches {
+		for _, source := range batch.sources {
+			isScanned[source.GetKey()] = true
+		}
+	}
+	sources := slices.DeleteFunc(slices.Clone(c.sources), func(source plan.Source) bool { return isScanned[source.GetKey()] })
+	batches, err := c.scatterTasks(ctx, plan.Job[scanParameters, scanResult]{
+		Procedure: scanProcedure, Sources: sources, MinBatchWeight: c.getMinBatchWeight(),
+	}, func(indexes []int, parameters *scanParameters) {
+		bounds := c.cell
+		bounds.TimeRange = getTimeRange(getSources(sources, indexes))
+		parameters.Aggregates = !c.leaf.DependsOnOrder()
+		parameters.ProbedRange = new(getTimeRange(selectSources(probed, bounds)))
+	})
+	c.batches = append(c.batches, batches...)
+	return err
+}
+
+func getSources(sources []plan.Source, indexes []int) []plan.Source {
+	selected := make([]plan.Source, len(indexes))
+	for position, index := range indexes {
+		selected[position] = sources[index]
+	}
+	return selected
+}
+
+// scatterTasks runs one round trip within the cell's limit. prepare completes the parameters of a task. After a
+// *snapshot.StaleError, the result covers the sources that were read.
+func (c *cellQuery) scatterTasks(
+	ctx context.Context, job plan.Job[scanParameters, scanResult], prepare func(indexes []int, parameters *scanParameters),
+) (batches []*scannedBatch, err error) {
+	if len(job.Sources) == 0 {
+		return nil, nil
+	}
+	var listedBytes int64
+	job.Prepare = func(indexes []int, batchCount int) *scanParameters {
+		parameters := &scanParameters{Leaf: c.name, Cell: c.cell, MaxListedBytes: min(c.maxBytes, maxBatchSkew*c.maxBytes/int64(batchCount))}
+		prepare(indexes, parameters)
+		return parameters
+	}
+	job.Collect = func(indexes []int, parameters *scanParameters, result *scanResult) error {
+		listedBytes += result.ListedBytes
+		if listedBytes > c.maxBytes || result.ListedBytes > parameters.MaxListedBytes {
+			return c.newSizeError(result.MiddleKey)
+		}
+		batch := &scannedBatch{sources: getSources(job.Sources, indexes), scanResult: result}
+		batches = append(batches, batch)
+		c.heldBytes += batch.getMemoryBytes()
+		return c.reserveMemory(batch.getMemoryBytes())
+	}
+	err = plan.Scatter(ctx, c.query, job)
+	return batches, err
+}
+
+func (b *scannedBatch) getMemoryBytes() int64 { return b.ListedBytes + int64(len(b.Partial)) }
+
+func (c *cellQuery) newSizeError(middleKey model.StreamKey) error {
+	if halves, isDivisible := c.halveCell(middleKey); isDivisible {
+		return &cellSizeError{halves}
+	}
+	return errLimitLifted
+}

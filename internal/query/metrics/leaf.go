@@ -1,0 +1,158 @@
+package metrics
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"ringlog/internal/block"
+	"ringlog/internal/logql"
+	"ringlog/internal/query/plan"
+	"ringlog/internal/query/snapshot"
+	"ringlog/internal/query/wire"
+	"ringlog/internal/recovery"
+)
+
+const (
+	// maxUnscheduledBytes is the largest input that the coordinator processes without a CPU slot. Its steps are serial, so if
+	// each waited behind a scan, that wait would bound the throughput of all workers together.
+	maxUnscheduledBytes = 16 << 10
+	// headBatchWeight is plan.Job.MinBatchWeight for tasks that read few lines or none.
+	headBatchWeight = 32 * plan.DefaultMinBatchWeight
+)
+
+var errBaseReplaced = errors.New("an object of the base has left the manifest")
+
+// leafQuery computes the partial aggregate of one leaf with one base.
+type leafQuery struct {
+	*Service
+	query   *plan.Query
+	leaf    *logql.Leaf
+	name    leafName
+	tracker *snapshot.Tracker
+	base    []plan.Source
+	isBase  map[plan.SourceKey]bool
+	// cellSlots bounds the cells that are in progress.
+	cellSlots *semaphore.Weighted
+	// reservedBytes is the memory of the query.
+	reservedBytes atomic.Int64
+
+	// mutex guards the remaining fields.
+	mutex sync.Mutex
+	// total has every copy of an entry, and surplus all but one.
+	total, surplus *logql.Partial
+	// checkpoint belongs to the CPU slot of the running update.
+	checkpoint func() error
+}
+
+// aggregateLeaf returns the aggregate of the leaf with index. The query's earlier leaves take finishedBytes.
+func (s *Service) aggregateLeaf(ctx context.Context, query *plan.Query, request *Request, index int, finishedBytes int64) (*logql.Partial, error) {
+	leaf := request.Query.Metric.Leaves()[index]
+	scope := s.coordinator.GetScope(request.Tenant, leaf.Pipeline.Selector(), leaf.GetTimeRange(request.Steps))
+	tracker, err := query.TrackSources(ctx, scope)
+	if err != nil {
+		return nil, err
+	}
+	for {
+		l := &leafQuery{
+			Service: s, query: query, leaf: leaf, name: leafName{request.Query.String(), index, request.Steps}, tracker: tracker,
+			isBase: map[plan.SourceKey]bool{}, cellSlots: semaphore.NewWeighted(maxConcurrentCells),
+		}
+		l.reservedBytes.Store(finishedBytes)
+		limits := s.config.getLimits(func() error { return l.checkpoint() })
+		l.total = leaf.NewPartial(request.Steps, limits)
+		l.surplus = leaf.NewPartial(request.Steps, limits)
+		if err := l.aggregateScope(ctx, scope); !errors.Is(err, errBaseReplaced) {
+			return l.total, err
+		}
+	}
+}
+
+func (l *leafQuery) aggregateScope(ctx context.Context, scope wire.Cell) error {
+	listed := l.tracker.GetSnapshot()
+	sources := plan.ListSources(listed)
+	if !l.leaf.DependsOnOrder() {
+		l.base = selectBase(sources)
+	}
+	for _, source := range l.base {
+		l.isBase[source.GetKey()] = true
+	}
+	group, groupContext := recovery.NewGroup(ctx)
+	group.Go(func() error {
+		if err := l.aggregateBase(groupContext, scope); err != nil {
+			return cmp.Or(l.tracker.HandleFailure(groupContext, listed, err), errBaseReplaced)
+		}
+		return nil
+	})
+	group.Go(func() error { return l.aggregateOverlay(groupContext, overlay{scope, listed, l.omitBase(sources)}) })
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return l.updatePartials(ctx, l.surplus.Size(), func() error { return l.total.RemoveSurplus(l.surplus) })
+}
+
+func (l *leafQuery) omitBase(sources []plan.Source) []plan.Source {
+	others := make([]plan.Source, 0, max(len(sources)-len(l.base), 0))
+	for _, source := range sources {
+		if source.Record != nil || !l.isBase[source.GetKey()] {
+			others = append(others, source)
+		}
+	}
+	return others
+}
+
+func (l *leafQuery) getMinBatchWeight() int64 {
+	if l.leaf.CountsColumns() {
+		return headBatchWeight
+	}
+	return plan.DefaultMinBatchWeight
+}
+
+func (l *leafQuery) aggregateBase(ctx context.Context, scope wire.Cell) error {
+	usesSummaries := l.leaf.CountsColumns()
+	return plan.Scatter(ctx, l.query, plan.Job[scanParameters, scanResult]{
+		Procedure: scanProcedure, Sources: l.base, MinBatchWeight: l.getMinBatchWeight(),
+		Prepare: func(indexes []int, _ int) *scanParameters {
+			parameters := &scanParameters{Leaf: l.name, Cell: scope, Aggregates: true}
+			for position := 0; usesSummaries && position < len(indexes); position++ {
+				object := l.base[indexes[position]].Section.Object
+				parameters.Summaries = append(parameters.Summaries, block.Extent{Offset: object.SummaryOffset, Length: object.SummaryLength})
+			}
+			return parameters
+		},
+		Collect: func(_ []int, _ *scanParameters, result *scanResult) error { return l.mergePartial(ctx, result.Partial) },
+	})
+}
+
+func (l *leafQuery) mergePartial(ctx context.Context, encoded []byte) error {
+	return l.updatePartials(ctx, int64(len(encoded)), func() error { return l.total.MergeBinary(encoded) })
+}
+
+// updatePartials runs update, which adds inputBytes to l.total or l.surplus.
+func (l *leafQuery) updatePartials(ctx context.Context, inputBytes int64, update func() error) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	previousBytes := l.total.Size() + l.surplus.Size()
+	err := l.runStep(ctx, inputBytes, func(checkpoint func() error) error {
+		l.checkpoint = checkpoint
+		return update()
+	})
+	l.checkpoint = func() error { return nil }
+	return cmp.Or(err, l.reserveMemory(l.total.Size()+l.surplus.Size()-previousBytes))
+}
+
+// runStep runs step in a CPU slot, unless its input is small.
+func (l *leafQuery) runStep(ctx context.Context, inputBytes int64, step func(checkpoint func() error) error) error {
+	if inputBytes <= maxUnscheduledBytes {
+		return step(ctx.Err)
+	}
+	return l.query.RunWithCPU(ctx, step)
+}
+
+func (l *leafQuery) reserveMemory(addedBytes int64) error {
+	return l.query.ReserveResult(l.reservedBytes.Add(addedBytes))
+}

@@ -1,0 +1,12 @@
+package metrics
+
+import (
+	"testing"
+
+	"ringlog/internal/query/wire/wiretest"
+)
+
+func TestMessageEncodings(t *testing.T) {
+	wiretest.RequireGoldenMessages(t, scanProcedure)
+	wiretest.RequireGoldenMessages(t, probeProcedure)
+}

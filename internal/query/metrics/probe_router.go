@@ -1,0 +1,133 @@
+package metrics
+
+import (
+	"bytes"
+	"cmp"
+	"iter"
+	"slices"
+	"sort"
+
+	"ringlog/internal/catalog"
+	"ringlog/internal/query/plan"
+	"ringlog/internal/storage/probe"
+)
+
+// probeRouter finds the fingerprints that lie within the bounds of an object. Its cost follows those in the object's time
+// range, so a few late entries among many objects are cheap.
+type probeRouter struct {
+	// keys is sorted and distinct.
+	keys [][]byte
+	// entries is sorted by fingerprint.
+	entries []probedEntry
+}
+
+type probedEntry struct {
+	timestamp int64
+	hash      uint32
+	// stream is an index in keys.
+	stream uint32
+}
+
+// newProbeRouter returns the router of the fingerprints that have a key.
+func newProbeRouter(lists []*fingerprintList) *probeRouter {
+	type listedKey struct {
+		key    []byte
+		stream *uint32
+	}
+	var listedKeys []listedKey
+	streams := make([][]uint32, len(lists))
+	for position, list := range lists {
+		streams[position] = make([]uint32, list.keys.Len())
+		for index := range list.keys.Len() {
+			listedKeys = append(listedKeys, listedKey{list.keys.Get(index), &streams[position][index]})
+		}
+	}
+	slices.SortFunc(listedKeys, func(a, b listedKey) int { return bytes.Compare(a.key, b.key) })
+	r := &probeRouter{}
+	for index, listed := range listedKeys {
+		if index == 0 || !bytes.Equal(listed.key, listedKeys[index-1].key) {
+			r.keys = append(r.keys, listed.key)
+		}
+		*listed.stream = uint32(len(r.keys) - 1)
+	}
+	for position, list := range lists {
+		for run, number := range list.keyNumbers {
+			if number == noKey {
+				continue
+			}
+			for _, timestamp := range list.getTimestamps(run) {
+				r.entries = append(r.entries, probedEntry{timestamp, uint32(list.hashes[run]), streams[position][number-1]})
+			}
+		}
+	}
+	slices.SortFunc(r.entries, func(a, b probedEntry) int {
+		if a.timestamp != b.timestamp {
+			return cmp.Compare(a.timestamp, b.timestamp)
+		}
+		return cmp.Compare(a.hash, b.hash)
+	})
+	return r
+}
+
+// listEntries yields the indexes of the entries within the bounds of object.
+func (r *probeRouter) listEntries(object *catalog.Object) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		from, _ := slices.BinarySearchFunc(r.keys, object.MinKey, bytes.Compare)
+		// Empty keys are unknown bounds.
+		to := sort.Search(len(r.keys), func(index int) bool { return len(object.MaxKey) > 0 && bytes.Compare(r.keys[index], object.MaxKey) > 0 })
+		timeRange := object.Section.TimeRange
+		index := sort.Search(len(r.entries), func(index int) bool { return r.entries[index].timestamp >= timeRange.Min })
+		for ; from < to && index < len(r.entries) && r.entries[index].timestamp <= timeRange.Max; index++ {
+			if stream := int(r.entries[index].stream); from <= stream && stream < to && !yield(index) {
+				return
+			}
+		}
+	}
+}
+
+func (r *probeRouter) overlapsObject(object *catalog.Object) bool {
+	for range r.listEntries(object) {
+		return true
+	}
+	return false
+}
+
+// selectEntries returns the fingerprints within the bounds of any of objects, as one source, in the order of a probe.Set.
+func (r *probeRouter) selectEntries(objects []plan.Source) *fingerprintList {
+	isSelected := make([]bool, len(r.entries))
+	for _, source := range objects {
+		for index := range r.listEntries(source.Section.Object) {
+			isSelected[index] = true
+		}
+	}
+	byStream := make([][]probe.Fingerprint, len(r.keys))
+	for index, entry := range r.entries {
+		if isSelected[index] {
+			byStream[entry.stream] = append(byStream[entry.stream], probe.Fingerprint{Timestamp: entry.timestamp, Hash: entry.hash})
+		}
+	}
+	list := newFingerprintList()
+	for stream, fingerprints := range byStream {
+		if len(fingerprints) > 0 {
+			list.keys.Append(r.keys[stream])
+		}
+		for _, fingerprint := range fingerprints {
+			list.add(fingerprint, int64(list.keys.Len()))
+		}
+	}
+	list.endSource()
+	return list
+}
+
+// buildSet converts a result of selectEntries.
+func (l *fingerprintList) buildSet() probe.Set {
+	set := make(probe.Set, l.keys.Len())
+	for run, number := range l.keyNumbers {
+		stream := &set[number-1]
+		stream.Key = l.keys.Get(int(number - 1))
+		for _, timestamp := range l.getTimestamps(run) {
+			stream.Fingerprints = append(stream.Fingerprints, probe.Fingerprint{Timestamp: timestamp, Hash: uint32(l.hashes[run])})
+		}
+	}
+	return set
+}

@@ -1,0 +1,82 @@
+package metrics
+
+import (
+	"context"
+
+	"ringlog/internal/block"
+	"ringlog/internal/logql"
+	"ringlog/internal/memory"
+	"ringlog/internal/model"
+	"ringlog/internal/query/wire"
+	"ringlog/internal/query/worker"
+	"ringlog/internal/status"
+	"ringlog/internal/storage/summary"
+)
+
+const (
+	// scanProcedure does what its parameters ask for with the selected entries of its sources.
+	scanProcedure wire.Procedure[scanParameters, scanResult] = 460
+	// probeProcedure returns the Records and, as one source, the Fingerprints of the entries that agree with Candidates.
+	probeProcedure wire.Procedure[scanParameters, scanResult] = 461
+)
+
+// leafName identifies a partial aggregate.
+type leafName struct {
+	Query string      `cbor:"1,keyasint"`
+	Index int         `cbor:"2,keyasint"`
+	Steps logql.Steps `cbor:"3,keyasint"`
+}
+
+func (n leafName) parseLeaf() (*logql.Leaf, error) {
+	parsed, err := logql.Parse(n.Query)
+	if err != nil {
+		return nil, err
+	}
+	if parsed.Metric == nil || n.Index < 0 || n.Index >= len(parsed.Metric.Leaves()) {
+		return nil, status.Errorf(status.InvalidArgument, "query has no leaf with index %d", n.Index)
+	}
+	return parsed.Metric.Leaves()[n.Index], n.Steps.Validate()
+}
+
+type scanParameters struct {
+	Leaf leafName  `cbor:"1,keyasint"`
+	Cell wire.Cell `cbor:"2,keyasint"`
+	// Aggregates asks for the Partial of the entries other than the candidates.
+	Aggregates bool `cbor:"3,keyasint,omitempty"`
+	// Summaries, if not empty, locates the summary of each section. A length of 0 means that there is none.
+	Summaries []block.Extent `cbor:"4,keyasint,omitempty"`
+	// ProbedRange, if not nil, asks for Fingerprints, with the keys of those in this range.
+	ProbedRange *model.TimeRange `cbor:"5,keyasint,omitempty"`
+	// Candidates, if not empty, is an encoded fingerprintList, and asks for the Records of the entries that it lists.
+	Candidates []byte `cbor:"6,keyasint,omitempty"`
+	// MaxListedBytes ends the task when ListedBytes exceeds it. The result then has only that and MiddleKey.
+	MaxListedBytes int64 `cbor:"7,keyasint,omitempty"`
+}
+
+type scanResult struct {
+	Partial []byte `cbor:"1,keyasint,omitempty"`
+	// Fingerprints is an encoded fingerprintList with the sources that the task has read.
+	Fingerprints []byte `cbor:"2,keyasint,omitempty"`
+	// Records holds whole entries, in one record for each block, so that no record has two copies of an entry.
+	Records [][]byte `cbor:"3,keyasint,omitempty"`
+	// ListedBytes is the memory of Fingerprints and Records when they are decoded.
+	ListedBytes int64 `cbor:"4,keyasint,omitempty"`
+	// MiddleKey is a key of the cell that divides the task's entries. It is set if ListedBytes is positive.
+	MiddleKey model.StreamKey `cbor:"5,keyasint,omitempty"`
+}
+
+// RegisterProcedures makes w run the tasks of metric queries.
+func RegisterProcedures(w *worker.Worker, config Config) {
+	summaries := memory.NewCache[string, *summary.Summary](config.Memory)
+	worker.Handle(w, scanProcedure, func(ctx context.Context, task *worker.Task, parameters *scanParameters) (scanResult, error) {
+		s := &scanTask{resultBuilder: resultBuilder{task: task, parameters: parameters}, summaries: summaries}
+		// The task may be run again, and then needs the sections that summaries have answered.
+		sections := task.Sections
+		defer func() { task.Sections = sections }()
+		return s.buildResult(s.scanSources(ctx, config))
+	})
+	worker.Handle(w, probeProcedure, func(ctx context.Context, task *worker.Task, parameters *scanParameters) (scanResult, error) {
+		b := &resultBuilder{task: task, parameters: parameters, fingerprints: newFingerprintList()}
+		return b.buildResult(probeSections(ctx, b))
+	})
+}

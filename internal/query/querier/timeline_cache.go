@@ -1,7 +1,0 @@
-package querier
-
-type timelineKey struct {
-	tenant   string
-	pipeline pipelineName
-	slice    sliceKey
-}
