@@ -51,8 +51,10 @@ func TestMessageFormats(t *testing.T) {
 	requireMessageFormat(t, "list-request", listRequest{
 		Partition: 2, RingVersion: 9, Tenant: "acme", TimeRange: goldenRange, MaxRecords: 1000, IsIncremental: true, KnownIDs: goldenIDs,
 	})
+	var records RecordListWriter
+	records.Add(&ListedRecord{ID: goldenID, TimeRange: goldenRange, EntryCount: 10, RawBytes: 3700, Size: 900})
 	requireMessageFormat(t, "list-response", listResponse{
-		RingVersion: 9, RecordCount: 1, RecordHeaders: replica.AppendHeader(nil, &goldenHeader), RecordIDs: goldenIDs,
+		RingVersion: 9, RecordCount: 1, RecordList: records.Data, RecordIDs: goldenIDs,
 		Listing: replica.Listing{
 			Vote: goldenVote, Objects: []replica.ListedObject{{ID: goldenID, Section: goldenSection}}, Covered: goldenIDs,
 			PublishedThrough: goldenRange.Min, PublishMark: 5<<32 | 1,

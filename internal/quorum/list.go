@@ -10,7 +10,6 @@ import (
 
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
-	"ringlog/internal/replica"
 	"ringlog/internal/ring"
 )
 
@@ -165,21 +164,17 @@ func (l *Listing) addPartition(p *ring.Partition, responses []listResponse) erro
 	var holderMasks []uint8
 	firstIndex, recordIndexes := len(l.Records), map[model.ID]int{}
 	for responseIndex, response := range responses {
-		for data := response.RecordHeaders; len(data) > 0; {
-			header, rest, err := replica.CutHeader(data)
-			if err != nil {
-				return err
-			}
-			data = rest
-			if index, isListed := recordIndexes[header.ID]; isListed {
+		records, err := AppendListedRecords(make([]ListedRecord, 0, response.RecordCount), p.ID, response.RecordList)
+		if err != nil {
+			return err
+		}
+		for _, record := range records {
+			if index, isListed := recordIndexes[record.ID]; isListed {
 				holderMasks[index] |= 1 << responseIndex
-			} else if !coveredIDs.Contains(header.ID) {
-				recordIndexes[header.ID] = len(holderMasks)
+			} else if !coveredIDs.Contains(record.ID) {
+				recordIndexes[record.ID] = len(holderMasks)
 				holderMasks = append(holderMasks, 1<<responseIndex)
-				l.Records = append(l.Records, ListedRecord{
-					Partition: p.ID, ID: header.ID, TimeRange: header.TimeRange,
-					EntryCount: int64(header.EntryCount), RawBytes: int64(header.RawBytes), Size: int64(header.Size),
-				})
+				l.Records = append(l.Records, record)
 			}
 		}
 	}

@@ -83,11 +83,11 @@ type listRequest struct {
 type listResponse struct {
 	// RingVersion is the replica's. If it is newer than the reader's, the other fields are empty.
 	RingVersion uint64 `cbor:"1,keyasint"`
-	// Listing has no Records. RecordHeaders holds their headers, without the tenant, unless RecordCount exceeds the
+	// Listing has no Records. RecordList holds them as a RecordListWriter does, unless RecordCount exceeds the
 	// request's MaxRecords.
-	Listing       replica.Listing `cbor:"2,keyasint"`
-	RecordCount   int             `cbor:"3,keyasint"`
-	RecordHeaders []byte          `cbor:"4,keyasint"`
+	Listing     replica.Listing `cbor:"2,keyasint"`
+	RecordCount int             `cbor:"3,keyasint"`
+	RecordList  []byte          `cbor:"4,keyasint"`
 	// RecordIDs holds the records of all tenants, because those form few ranges.
 	RecordIDs model.IDSet `cbor:"5,keyasint,omitempty"`
 }

@@ -127,11 +127,12 @@ func (s *Server) listReplica(ctx context.Context, request listRequest) (listResp
 	if len(records) > request.MaxRecords {
 		return response, nil
 	}
-	response.RecordHeaders = make([]byte, 0, len(records)*replica.HeaderFixedBytes)
+	var writer RecordListWriter
 	for _, record := range records {
-		header := record.Header
-		header.Tenant = ""
-		response.RecordHeaders = replica.AppendHeader(response.RecordHeaders, &header)
+		writer.Add(&ListedRecord{
+			ID: record.ID, TimeRange: record.TimeRange, EntryCount: int64(record.EntryCount), RawBytes: int64(record.RawBytes), Size: int64(record.Size),
+		})
 	}
+	response.RecordList = writer.Data
 	return response, nil
 }

@@ -22,7 +22,6 @@ import (
 	"ringlog/internal/memory"
 	"ringlog/internal/model"
 	"ringlog/internal/peer"
-	"ringlog/internal/query/admission"
 	"ringlog/internal/query/snapshot"
 	"ringlog/internal/query/wire"
 	"ringlog/internal/quorum"
@@ -111,7 +110,6 @@ func (c *Coordinator) Run(ctx context.Context, request Request, execute func(con
 		"the query exceeded the timeout of %s; shorten the time range or narrow the selector", c.config.Timeout))
 	defer cancel()
 	query := &Query{coordinator: c, tenant: request.Tenant, startTime: time.Now()}
-	defer time.AfterFunc(heavyQueryAge, func() { admission.MarkHeavy(ctx) }).Stop()
 	err := query.runWithRestarts(ctx, request.ResultClass, execute)
 	code := http.StatusOK
 	if err != nil {
