@@ -22,8 +22,9 @@ type automaton struct {
 	// literal is the first maxLiteralBytes of source.
 	source, literal *textsearch.Literal
 	// masks holds, for each byte, the states that end with it. alphabet lists the bytes for which there are any.
-	masks    [256]states
-	alphabet []byte
+	masks     [256]states
+	alphabet  []byte
+	maxHexRun int
 	// complete is the complete match, and all has every state. The others are unions of masks.
 	complete, all, digits, lowercaseHex, uppercaseHex states
 }
@@ -41,6 +42,7 @@ func (a *automaton) setLiteral(source *textsearch.Literal) {
 			a.addTransition(character-'a'+'A', a.complete)
 		}
 	}
+	a.maxHexRun = lexer.MeasureHexRun(a.literal.Text())
 	a.digits = a.uniteMasks("0123456789")
 	a.lowercaseHex = a.digits | a.uniteMasks("abcdef")
 	a.uppercaseHex = a.digits | a.uniteMasks("ABCDEF")
@@ -56,6 +58,16 @@ func (a *automaton) addTransition(character byte, state states) {
 func (a *automaton) uniteMasks(characters string) (union states) {
 	for index := range len(characters) {
 		union |= a.masks[characters[index]]
+	}
+	return union
+}
+
+// selectMasks returns the states that end with a byte of the bit set.
+func (a *automaton) selectMasks(set []byte) (union states) {
+	for _, character := range a.alphabet {
+		if set[character/8]>>(character%8)&1 != 0 {
+			union |= a.masks[character]
+		}
 	}
 	return union
 }

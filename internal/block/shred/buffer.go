@@ -101,3 +101,12 @@ func (t *indexTable) addHash(hash uint64) int {
 	}
 	return len(t.hashes) - 1
 }
+
+// insertHash adds hash unless t has it, and reports whether it did.
+func (t *indexTable) insertHash(hash uint64) bool {
+	isNew := t.findIndex(hash) < 0
+	if isNew {
+		t.addHash(hash)
+	}
+	return isNew
+}

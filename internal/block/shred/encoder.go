@@ -26,30 +26,35 @@ func (s span) getLength() int { return int(s.end - s.start) }
 
 // methods is a set of the ways in which a node may be encoded. A child has fewer than its parent, which bounds the
 // depth of the tree, and the number of passes over any byte.
-type methods uint8
+type methods uint16
 
 const (
 	methodFields methods = 1 << iota
+	// methodHead is methodFields for the first e.headLength fields. The rest of the line is one value.
+	methodHead
 	methodDictionary
 	methodList
 	methodWords
+	// methodPhrases lets methodWords join adjacent words, which often determine each other, as in a stack frame.
+	methodPhrases
 	methodDigits
+	methodTokens
 	// methodTimestamps means that each value belongs to one row, so a time can be stored relative to its timestamp.
 	methodTimestamps
 
-	valueMethods = methodDictionary | methodList | methodWords | methodDigits | methodTimestamps
+	lineMethods  = methodFields | methodHead
+	valueMethods = ^lineMethods
 )
 
 const (
 	// minStructuredValues is the count below which a description of the values is larger than their text.
 	minStructuredValues = 8
-	sampleCount         = 32
 	// fastDirectoryRatio is the ratio of the values to the directory from which the directory is a small part of the
 	// block. It is then compressed for the speed of searches, and not for size.
 	fastDirectoryRatio = 48
 )
 
-// Encoder encodes blocks, in memory of up to about 8 times their size for log lines, and 40 times for any input. The
+// Encoder encodes blocks, in memory of 2 to 7 times their size for usual lines, and about 25 times at most. The
 // zero value is ready for Reset, and reuse avoids allocation. It is not safe for concurrent use.
 type Encoder struct {
 	timestamps              []int64
@@ -57,8 +62,9 @@ type Encoder struct {
 	err                     error
 	sections                Sections
 	// directory is SectionDirectory before its compression.
-	directory []byte
-	isInList  bool
+	directory  []byte
+	isInList   bool
+	headLength int
 
 	// data holds the bytes that spans refer to, and at least 8 more: those of the column, or else text.Data.
 	data []byte
@@ -114,7 +120,12 @@ func (e *Encoder) addColumn(column Strings, hasFields bool) {
 	}
 	e.lines.Reset(data)
 	if hasFields {
-		e.writeLines(values)
+		start := e.savePosition()
+		e.writeLines(values, methodFields)
+		if e.columnBytes <= maxSmallBlockBytes && e.measureOutput(start) > e.estimateText(values) {
+			e.restorePosition(start)
+			e.writeText(values)
+		}
 	} else {
 		e.writeField(values)
 	}
@@ -141,35 +152,35 @@ func (e *Encoder) Finish() (Sections, error) {
 	return e.sections, nil
 }
 
-// writeLines splits lines into fields. If they are few, it writes their text instead where that is smaller.
-func (e *Encoder) writeLines(lines []span) {
-	directoryLength, sections := len(e.directory), e.sections
-	if len(lines) < minStructuredValues || !e.writeShapes(lines, methodFields, valueMethods) {
-		e.writeField(lines) // This leaves lines unchanged, since they are contiguous already.
+// writeLines tries methodFields, if that is method, then methodHead, and then the methods for values.
+func (e *Encoder) writeLines(lines []span, method methods) {
+	if len(lines) >= minStructuredValues {
+		if method == methodFields && e.writeShapes(lines, methodFields, 0) {
+			return
+		}
+		if e.selectHeadLength(lines); e.headLength > 0 && e.writeShapes(lines, methodHead, 0) {
+			return
+		}
 	}
-	if e.columnBytes > maxSmallBlockBytes {
-		return
-	}
-	treeEnd := len(e.directory)
-	treeBytes := len(e.compressBytes(e.directory[directoryLength:]))
-	for section := range sections {
-		treeBytes += len(e.sections[section]) - len(sections[section])
-	}
-	e.writeText(lines)
-	if len(e.compressBytes(e.directory[treeEnd:])) < treeBytes {
-		e.directory = slices.Delete(e.directory, directoryLength, treeEnd)
-		e.sections = sections
-	} else {
-		e.directory = e.directory[:treeEnd]
-	}
+	e.writeField(append(e.spans.allocate(len(lines))[:0], lines...))
 }
 
-// compressBytes returns a byte string of package frame, in e.coded.
-func (e *Encoder) compressBytes(data []byte) []byte {
-	e.fields.BeginFields(e.coded[:0], frame.CodecZstd)
-	e.fields.WriteBytes(data)
-	e.coded = e.fields.EndFields()
-	return e.coded
+// writeTokens writes a long text as a list of its words. It writes nothing and returns false unless that is smaller.
+func (e *Encoder) writeTokens(values []span, allowed methods) bool {
+	const minBytes, minMeanTokens = 64 << 10, 3
+	if sumLengths(values) < minBytes {
+		return false
+	}
+	sample := e.drawSample(values)
+	if tokens, _ := e.splitItems(sample, methodTokens); len(tokens) < minMeanTokens*len(sample) {
+		return false
+	}
+	start := e.savePosition()
+	if e.writeList(values, methodTokens, allowed) && e.measureOutput(start) < e.estimateText(values) {
+		return true
+	}
+	e.restorePosition(start)
+	return false
 }
 
 // writeField is writeNode for values that are spread over the lines. It first copies them together, so that the
@@ -200,9 +211,10 @@ func (e *Encoder) writeNode(values []span, allowed methods) {
 	case allowed&methodDictionary != 0 && e.suitsDictionary(values, allowed) && e.writeDictionary(values, allowed):
 	case e.writeNumbers(values, allowed):
 	case e.writeIDs(values):
-	case allowed&methodList != 0 && e.suitsList(values) && e.writeList(values, allowed):
+	case allowed&methodList != 0 && e.suitsList(values) && e.writeList(values, methodList, allowed):
 	case allowed&methodWords != 0 && e.writeShapes(values, methodWords, allowed):
 	case allowed&methodDigits != 0 && e.suitsDigits(values) && e.writeShapes(values, methodDigits, allowed):
+	case allowed&methodTokens != 0 && e.writeTokens(values, allowed):
 	default:
 		e.writeText(values)
 	}
@@ -211,104 +223,9 @@ func (e *Encoder) writeNode(values []span, allowed methods) {
 // exceedsPartLimit reports whether count slots are too many for one node. Each takes about 60 bytes of memory.
 func (e *Encoder) exceedsPartLimit(count int) bool { return count > max(1<<16, e.columnBytes/3) }
 
-func getSample(values []span, index int) span {
-	return values[index*len(values)/min(len(values), sampleCount)]
-}
-
-// suitsDictionary is false for short numbers, which are as small and faster without a dictionary, and for times, which
-// are smaller relative to the timestamps.
-func (e *Encoder) suitsDictionary(values []span, allowed methods) bool {
-	const clockSearchBytes, minMeanDigits = 64, 6.5
-	if first := values[0]; allowed&methodTimestamps != 0 && !e.isInList {
-		e.slots = e.text.SplitWords(e.slots[:0], int(first.start), int(min(first.end, first.start+clockSearchBytes)))
-		if slices.ContainsFunc(e.slots, func(slot lexer.Slot) bool { return slot.Kind == lexer.KindClock }) {
-			return false
-		}
-	}
-	count, digitCount := min(len(values), sampleCount), 0
-	for index := range count {
-		value := getSample(values, index)
-		if !e.text.IsNumber(int(value.start), int(value.end)) {
-			return true
-		}
-		digitCount += value.getLength()
-	}
-	isTime := allowed&methodTimestamps != 0 && e.findEpochScale(values[0]) >= 0
-	return float64(digitCount) >= minMeanDigits*float64(count) && !isTime
-}
-
-// suitsList reports whether the shapes of the items of a sample are clearly shorter in total than those of its values.
-func (e *Encoder) suitsList(values []span) bool {
-	const minValues, maxSampleBytes = 6, 8 << 10
-	defer e.spans.release(e.spans.used)
-	sample := e.spans.allocate(sampleCount)[:0]
-	// The stride is coprime to sampleCount, so that a part of the sample is spread over the values too.
-	for index, sampleBytes := 0, 0; index < sampleCount && (index < minValues || sampleBytes < maxSampleBytes); index++ {
-		sample = append(sample, values[index*13%sampleCount*len(values)/sampleCount])
-		sampleBytes += sample[index].getLength()
-	}
-	items, _ := e.splitItems(sample)
-	if len(items) <= len(sample) {
-		return false
-	}
-	_, itemSlots := e.measureShapes(items, methodWords)
-	_, valueSlots := e.measureShapes(sample, methodWords)
-	return itemSlots*3 < valueSlots*2
-}
-
-// suitsDigits is false for random words, whose digits are anywhere.
-func (e *Encoder) suitsDigits(values []span) bool {
-	var buffer [sampleCount]span
-	sample := buffer[:min(len(values), sampleCount)]
-	for index := range sample {
-		sample[index] = getSample(values, index)
-	}
-	shapeCount, _ := e.measureShapes(sample, methodDigits)
-	return shapeCount*8 <= len(sample)
-}
-
-// measureShapes returns the number of the distinct skeletons of values, and of their slots.
-func (e *Encoder) measureShapes(values []span, method methods) (shapeCount, slotCount int) {
-	e.table.reset()
-	for _, value := range values {
-		e.slots = e.splitValue(e.slots[:0], value, method)
-		if hash := e.hashSkeleton(value, e.slots); e.table.findIndex(hash) < 0 {
-			e.table.addHash(hash)
-			shapeCount++
-			slotCount += len(e.slots)
-		}
-	}
-	return shapeCount, slotCount
-}
-
 // loadBytes returns the length bytes at position, of which there are at most 7, in little-endian order.
 func (e *Encoder) loadBytes(position, length int) uint64 {
 	return binary.LittleEndian.Uint64(e.data[position:position+8]) & (1<<(8*length&63) - 1)
 }
 
 func (e *Encoder) getBytes(value span) []byte { return e.data[value.start:value.end] }
-
-func (e *Encoder) writeCount(count int) {
-	e.directory = binary.AppendUvarint(e.directory, uint64(count))
-}
-
-func (e *Encoder) writeSlice(data []byte) {
-	e.writeCount(len(data))
-	e.directory = append(e.directory, data...)
-}
-
-// maxInlineBytes is the length up to which a chunk is stored in the directory, and not in its section.
-const maxInlineBytes = 32
-
-// writeChunk appends data to section, and writes the reference to it.
-func (e *Encoder) writeChunk(section Section, data []byte) {
-	if len(data) <= maxInlineBytes {
-		section = SectionDirectory
-	}
-	e.writeCount(len(data)*int(SectionCount) + int(section))
-	if section == SectionDirectory {
-		e.directory = append(e.directory, data...)
-	} else {
-		e.sections[section] = append(e.sections[section], data...)
-	}
-}

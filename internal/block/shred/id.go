@@ -179,7 +179,12 @@ func (n *idNode) summarizeValues(s *search) (allowed states, mayContain bool) {
 	return allowed, allowed == s.all && s.fitsLayout(uuidLayout, digits)
 }
 
-func (n *idNode) isCheap(isInside bool) bool { return isInside }
+func (n *idNode) getProbeRound(isInside bool) int {
+	if isInside {
+		return roundScan
+	}
+	return roundFormat
+}
 
 func (n *idNode) probeValues(p *probe) {
 	if p.isInside && !n.mayContain(p.reader, p.literal.Text()) {

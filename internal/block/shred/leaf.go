@@ -2,14 +2,21 @@ package shred
 
 import "math/bits"
 
+// The rounds of a search, by what a leaf must do to probe its strings.
+const (
+	roundScan = iota
+	roundDecompress
+	roundFormat
+)
+
 // leafValues is what a type of leaf tells a search about its strings.
 type leafValues interface {
 	appendValue(r *Reader, dst []byte, index uint32) []byte
 	// summarizeValues uses only the directory. allowed has at least the states whose last byte is in a string.
 	// mayContain is false only if no string contains the literal.
 	summarizeValues(s *search) (allowed states, mayContain bool)
-	// isCheap reports whether probeValues usually takes less time than another pass over the marked paths.
-	isCheap(isInside bool) bool
+	// getProbeRound returns the first round of a search in which probeValues is worth its time.
+	getProbeRound(isInside bool) int
 	// probeValues passes p at least the strings that it would find useful.
 	probeValues(p *probe)
 }
@@ -21,6 +28,8 @@ type leaf struct {
 
 	// allowed is the result of summarizeValues.
 	allowed states
+	// continued has at least the states that the first byte of a string does not end. summarizeValues may narrow it.
+	continued states
 	// starts and ends bound the states after a string: of matches that start in it, and of those that started earlier.
 	starts, ends states
 	// candidates is the result of findCandidates. It is nil until a useful string is found; a leaf without one is
@@ -48,10 +57,11 @@ func (r *Reader) parseLengthRange(values leafValues, count, limit int) leaf {
 }
 
 func (l *leaf) findStarts(s *search) states {
-	if s.isRepeated {
+	if s.round > 0 {
 		return l.starts
 	}
 	var mayContain bool
+	l.continued = s.all
 	l.allowed, mayContain = l.values.summarizeValues(s)
 	maxPrefixBytes := min(bits.TrailingZeros64(^uint64(l.allowed>>1)), l.maxLength)
 	l.starts = (1<<maxPrefixBytes - 1) << 1
@@ -64,7 +74,11 @@ func (l *leaf) findStarts(s *search) states {
 }
 
 func (l *leaf) advanceStates(s *search, current states) (after states) {
-	for length := 0; current != 0 && length <= l.maxLength; length++ {
+	if l.minLength == 0 {
+		after = current
+	}
+	current = current & l.continued << 1 & l.allowed
+	for length := 1; current != 0 && length <= l.maxLength; length++ {
 		if length >= l.minLength {
 			after |= current
 		}
@@ -83,7 +97,7 @@ func (l *leaf) markPaths(s *search, before, useful states) {
 	}
 	s.isFinal = false
 	isInside := l.starts&^s.complete == 0 && l.advanceStates(s, before) == 0
-	if s.isRepeated || l.values.isCheap(isInside) {
+	if s.round >= l.values.getProbeRound(isInside) {
 		s.probe = probe{search: s, leaf: l, before: before, isInside: isInside}
 		l.values.probeValues(&s.probe)
 		l.starts = s.probe.starts

@@ -34,6 +34,20 @@ var hostileLines = map[string]func(row int, random *rand.Rand) string{
 		}
 		return line
 	},
+	"prose": func(row int, random *rand.Rand) string {
+		line := fmt.Sprintf(`row=%d text="`, row)
+		for range random.IntN(300) {
+			line += fmt.Sprintf("%xz%s", random.IntN(1<<random.IntN(12))*7919, []string{" ", " ", " ", ", ", ". "}[random.IntN(5)])
+		}
+		return line + `"`
+	},
+	"irregular tail": func(row int, random *rand.Rand) string {
+		line := fmt.Sprintf(`{"row":%d,"level":"%c"`, row, 'a'+row%3)
+		for range random.IntN(40) * min(row%3, 1) {
+			line += fmt.Sprintf(`,"k%x":%d`, random.IntN(5000), random.IntN(99))
+		}
+		return line + "}"
+	},
 	"small alphabet": func(_ int, random *rand.Rand) string { return drawBytes(random, 200, "aaa1 ,") },
 	"short lines":    func(_ int, random *rand.Rand) string { return drawBytes(random, 12, "aaa1 ,=\"") },
 	"syntax":         func(_ int, random *rand.Rand) string { return drawBytes(random, 2000, "a1 ,=\"\\:[]{}") },
@@ -146,7 +160,9 @@ func TestFilterReadsOnlyPossibleSections(t *testing.T) {
 			"3f2a9c1e-77b1-4c0d-ae55-0a1b2c3d4e5f": texts | 1<<SectionIDPrefixes,
 		} {
 			recorder := &recordingSource{MemorySource: source}
-			block.checkFilter(t, block.openColumn(t, new(Reader), recorder), textsearch.NewLiteral(text).Requirement())
+			requirement := textsearch.NewLiteral(text).Requirement()
+			block.checkFilter(t, block.openColumn(t, new(Reader), recorder), requirement)
+			expected &= PredictSections(requirement) | 1<<SectionListText
 			if recorder.sections&^expected != 0 {
 				t.Errorf("%s: filter %q reads the sections %08b, expected at most %08b", block.name, text, recorder.sections, expected)
 			}

@@ -3,14 +3,18 @@ package shred
 import "bytes"
 
 // splitItems returns the items of all values, and the number of items of each. It returns nil if they are too many.
-func (e *Encoder) splitItems(values []span) (items []span, counts []int64) {
+func (e *Encoder) splitItems(values []span, method methods) (items []span, counts []int64) {
 	counts = e.integers.allocate(len(values))
 	e.itemEnds = e.itemEnds[:0]
 	for index, value := range values {
 		previousCount := len(e.itemEnds)
-		e.itemEnds = e.text.SplitItems(e.itemEnds, int(value.start), int(value.end))
+		if method == methodTokens {
+			e.itemEnds = e.text.SplitTokens(e.itemEnds, int(value.start), int(value.end))
+		} else {
+			e.itemEnds = e.text.SplitItems(e.itemEnds, int(value.start), int(value.end))
+		}
 		counts[index] = int64(len(e.itemEnds) - previousCount)
-		if e.exceedsPartLimit(2 * len(e.itemEnds)) {
+		if e.exceedsPartLimit(len(e.itemEnds)) {
 			return nil, nil
 		}
 	}
@@ -26,17 +30,18 @@ func (e *Encoder) splitItems(values []span) (items []span, counts []int64) {
 }
 
 // writeList writes nothing and returns false if the items are too many.
-func (e *Encoder) writeList(values []span, allowed methods) bool {
-	items, counts := e.splitItems(values)
+func (e *Encoder) writeList(values []span, method, allowed methods) bool {
+	items, counts := e.splitItems(values, method)
 	if items == nil {
 		return false
 	}
+	wasInList := e.isInList
 	e.isInList = true
 	e.writeCount(nodeList)
 	e.writeIntegers(SectionLists, counts)
 	e.writeCount(len(items))
-	e.writeNode(items, allowed&^methodList|methodDictionary|methodWords)
-	e.isInList = false
+	e.writeNode(items, allowed&^(methodList|method)|methodDictionary|methodWords)
+	e.isInList = wasInList
 	return true
 }
 

@@ -52,19 +52,20 @@ type Reader struct {
 
 // readerMemory holds the memory of the open block.
 type readerMemory struct {
-	textNodes       arena[textNode]
-	numberNodes     arena[numberNode]
-	idNodes         arena[idNode]
-	dictionaryNodes arena[dictionaryNode]
-	listNodes       arena[listNode]
-	shapesNodes     arena[shapesNode]
-	shapes          arena[shape]
-	pieces          arena[piece]
-	edges           arena[edge]
-	indexes         arena[uint32]
-	numbers         arena[int64]
-	bytes           arena[byte]
-	directory       []byte
+	textNodes               arena[textNode]
+	numberNodes             arena[numberNode]
+	idNodes                 arena[idNode]
+	dictionaryNodes         arena[dictionaryNode]
+	listNodes               arena[listNode]
+	shapesNodes             arena[shapesNode]
+	shapes                  arena[shape]
+	pieces                  arena[piece]
+	edges                   arena[edge]
+	indexes                 arena[uint32]
+	numbers                 arena[int64]
+	bytes                   arena[byte]
+	directory               []byte
+	fieldRows, fieldIndexes []uint32
 	// entries holds the entries of dictionaries that have been rebuilt.
 	entries []byte
 }

@@ -13,8 +13,8 @@ import (
 //  1. findStarts uses only the directory. If the root cannot reach the complete match, no row matches.
 //  2. markPaths descends to the leaves that take part in some way to the complete match. Those whose strings are cheap
 //     to read replace their estimates with what the strings do.
-//  3. Both steps run again within the marked paths, so that the other leaves are read only if they are still on one,
-//     and a last time with all leaves refined.
+//  3. Both steps are repeated within the marked paths, with costlier leaves each time, until all are refined. A costly
+//     leaf is thus read only if the cheaper ones have not ruled out its paths.
 //  4. findCandidates maps the strings of leaves that do something useful up to their rows, in one pass for each node.
 //  5. matchValue follows the marked paths of those rows. It is exact, since every match lies on a marked path.
 //
@@ -37,8 +37,9 @@ type searcher interface {
 type search struct {
 	automaton
 	reader *Reader
-	// isRepeated is true from step 3 on. isFinal means that the last markPaths met only refined leaves.
-	isRepeated, isFinal bool
+	// round counts the repetitions of steps 1 and 2. isFinal means that the last one met only refined leaves.
+	round   int
+	isFinal bool
 	// isInDirectory is false if no literal of a shape and no inline text contains the literal.
 	isInDirectory bool
 	// budget is the remaining number of steps through shapes in advanceStates. Nested shapes multiply those, so after
@@ -74,7 +75,7 @@ type edgeSearch struct {
 
 // updateStarts begins step 1 or 3 for the child.
 func (e *edge) updateStarts(s *search) states {
-	e.edgeSearch = edgeSearch{isExcluded: s.isRepeated && e.useful == 0}
+	e.edgeSearch = edgeSearch{isExcluded: s.round > 0 && e.useful == 0}
 	if !e.isExcluded {
 		e.starts = e.node.findStarts(s)
 	}
@@ -128,37 +129,54 @@ func PredictSections(requirement textsearch.Requirement) SectionSet {
 
 // Filter clears keep[row] unless requirement holds for the row. The result is exact. keep has an element for each row.
 func (c Column) Filter(requirement textsearch.Requirement, keep []bool) error {
-	s := &c.reader.search
-	s.reader = c.reader
-	keep = keep[:c.reader.rowCount]
+	return c.reader.filterRows(target{root: c.root}, requirement, keep)
+}
+
+// target is the strings that a search examines, one for each row.
+type target struct {
+	root node
+	// indexes holds the index in root for each kept row. If it is nil, that is the row.
+	indexes []uint32
+}
+
+func (r *Reader) filterRows(strings target, requirement textsearch.Requirement, keep []bool) error {
+	s := &r.search
+	s.reader = r
+	keep = keep[:r.rowCount]
 	for _, clause := range requirement {
 		s.isFound = frame.ResizeZeroed(s.isFound, len(keep))
 		foundCount := 0
 		for _, literal := range clause {
-			foundCount += s.findRows(c.root, literal, keep)
+			foundCount += s.findRows(strings, literal, keep)
 		}
 		copy(keep, s.isFound)
 		if foundCount == 0 {
 			break
 		}
 	}
-	return c.reader.err
+	return r.err
 }
 
 // findRows sets s.isFound for the rows of keep that contain literal, and returns 0 only if it sets none.
-func (s *search) findRows(root node, literal *textsearch.Literal, keep []bool) (foundCount int) {
+func (s *search) findRows(strings target, literal *textsearch.Literal, keep []bool) (foundCount int) {
 	s.setLiteral(literal)
 	if len(literal.Text()) == 0 {
 		return copy(s.isFound, keep)
 	}
-	if s.reader.err != nil || !s.markPaths(root) {
+	if s.reader.err != nil || !s.markPaths(strings.root) {
 		return 0
 	}
-	for row, isCandidate := range root.findCandidates(s) {
-		if isCandidate == 0 || !keep[row] || s.isFound[row] || !s.reader.selectRow(uint32(row)) {
+	candidates := strings.root.findCandidates(s)
+	for row := 0; row < len(keep) && s.reader.err == nil; row++ {
+		index := uint32(row)
+		if strings.indexes != nil {
+			index = strings.indexes[row]
+		}
+		if !keep[row] || candidates[index] == 0 || s.isFound[row] {
 			continue
 		}
-		if root.matchValue(s, uint32(row), 0)&s.complete != 0 && (s.literal == literal || s.verifyRow(root, literal)) {
+		s.reader.row = uint32(row)
+		if strings.root.matchValue(s, index, 0)&s.complete != 0 && (s.literal == literal || s.verifyValue(strings.root, index)) {
 			s.isFound[row] = true
 			foundCount++
 		}
@@ -173,7 +191,7 @@ func (s *search) markPaths(root node) bool {
 	s.candidates.release(0)
 	s.results.release(0)
 	s.isFinal = false
-	for s.isRepeated = false; !s.isFinal; s.isRepeated = true {
+	for s.round = 0; !s.isFinal; s.round++ {
 		if root.findStarts(s)&s.complete == 0 {
 			return false
 		}
@@ -183,9 +201,9 @@ func (s *search) markPaths(root node) bool {
 	return s.reader.err == nil
 }
 
-// verifyRow reports whether the current row contains literal, of which the automaton knows only the start.
-func (s *search) verifyRow(root node, literal *textsearch.Literal) bool {
+// verifyValue reports whether a string contains all of a literal of which the automaton knows only the start.
+func (s *search) verifyValue(root node, index uint32) bool {
 	s.reader.outputLimit = s.reader.totalBytes
-	s.buffer = root.appendValue(s.reader, s.buffer[:0], s.reader.row)
-	return literal.Match(s.buffer)
+	s.buffer = root.appendValue(s.reader, s.buffer[:0], index)
+	return s.source.Match(s.buffer)
 }

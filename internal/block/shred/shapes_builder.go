@@ -19,6 +19,9 @@ const (
 	// A node gets no further shape once it has maxPieces or maxChildren. They bound the directory, which every search reads.
 	maxPieces   = 8192
 	maxChildren = 2048
+	// Nor does it once its shapes take maxShapeBytes, or for lines, their size divided by shapeBytesRatio if that is more.
+	maxShapeBytes   = 16 << 10
+	shapeBytesRatio = 128
 )
 
 // shapeBuilder holds the buffers for one shapes node. They are free again before its children are written.
@@ -39,7 +42,9 @@ type shapeBuilder struct {
 }
 
 type childPlan struct {
-	count uint32
+	count    uint32
+	values   []span
+	isPhrase bool
 	// lastShape is one more than the index of the last shape that uses the child.
 	lastShape uint32
 }
@@ -50,11 +55,11 @@ func (e *Encoder) writeShapes(values []span, method, allowed methods) bool {
 	if !e.groupValues(values, method) {
 		return false
 	}
-	if first := &b.skeletons[0]; len(b.skeletons) == 1 && method != methodFields && first.slotCount == 1 &&
+	if first := &b.skeletons[0]; len(b.skeletons) == 1 && method&lineMethods == 0 && first.slotCount == 1 &&
 		b.slots[0].Start == first.example.start && b.slots[0].End == first.example.end {
 		return false
 	}
-	order, rareCount := e.selectShapes(len(values), method)
+	order, rareCount := e.selectShapes(len(values), method, allowed)
 	if rareCount*4 > len(values)*3 {
 		return false
 	}
@@ -72,17 +77,22 @@ func (e *Encoder) writeShapes(values []span, method, allowed methods) bool {
 	e.directory = append(e.directory, b.pieces.Data...)
 	e.writeCount(int(b.shapeCount))
 	e.directory = append(e.directory, b.shapes...)
-	children := e.distributeValues(values, order, rareShape)
-	for index, childValues := range children {
+	e.distributeValues(values, order, rareShape)
+	children := slices.Clone(b.children)
+	for index, child := range children {
+		e.writeCount(len(child.values))
 		childMethods := allowed&^method | methodDictionary
-		if isRare := rareCount > 0 && index == len(children)-1; method == methodDigits || method == methodWords && !isRare {
-			childMethods &^= methodList | methodWords
-		}
-		e.writeCount(len(childValues))
-		if method == methodFields {
-			e.writeField(childValues)
-		} else {
-			e.writeNode(childValues, childMethods)
+		switch isRare := rareCount > 0 && index == len(children)-1; {
+		case method == methodFields && isRare:
+			e.writeLines(child.values, methodHead)
+		case method&lineMethods != 0:
+			e.writeField(child.values)
+		case isRare:
+			e.writeNode(child.values, childMethods)
+		case child.isPhrase:
+			e.writeNode(child.values, methodDictionary|methodWords|methodDigits)
+		default:
+			e.writeNode(child.values, childMethods&(methodDictionary|methodDigits|methodTimestamps))
 		}
 	}
 	return true
@@ -90,7 +100,7 @@ func (e *Encoder) writeShapes(values []span, method, allowed methods) bool {
 
 // selectShapes makes shapes of the skeletons that are worth it, and returns those in the order of their shapes, with the
 // number of the other values. A rare line is worth a shape if most of its fields have a child already.
-func (e *Encoder) selectShapes(valueCount int, method methods) (order []uint32, rareCount int) {
+func (e *Encoder) selectShapes(valueCount int, method, allowed methods) (order []uint32, rareCount int) {
 	b := &e.shapes
 	b.pieces.Reset()
 	b.shapes = b.shapes[:0]
@@ -106,20 +116,26 @@ func (e *Encoder) selectShapes(valueCount int, method methods) (order []uint32, 
 	slices.SortFunc(candidates, func(x, y uint32) int {
 		return cmp.Or(cmp.Compare(b.skeletons[y].count, b.skeletons[x].count), cmp.Compare(x, y))
 	})
+	maxBytes := maxShapeBytes
+	if method == methodFields {
+		maxBytes = max(maxBytes, e.columnBytes/shapeBytesRatio)
+	}
 	order, rareCount = candidates[:0], valueCount
 	for _, index := range candidates {
 		group := &b.skeletons[index]
 		group.shapeIndex = noIndex
 		isCommon := int(group.count) >= max(minCommonCount, valueCount/maxCommonShapes)
-		if b.pieces.Len() >= maxPieces || len(b.children) >= maxChildren || !isCommon && method != methodFields {
+		isFull := b.pieces.Len() >= maxPieces || len(b.children) >= maxChildren || len(b.shapes) >= maxBytes
+		if isFull || !isCommon && method&lineMethods == 0 {
 			continue
 		}
-		if method == methodFields && group.count < minConstantFieldCount {
+		if method&lineMethods != 0 && group.count < minConstantFieldCount {
 			b.clearVariables(group)
 			for slot := range uint16(group.slotCount) {
 				group.variables = append(group.variables, slot)
 			}
 		}
+		e.joinPhrases(index, method == methodWords && allowed&methodPhrases != 0)
 		if newCount := e.nameVariables(group, method); isCommon || newCount*2 < len(group.variables)*int(group.count) {
 			e.addShape(group, method)
 			order = append(order, index)
@@ -137,9 +153,9 @@ func (e *Encoder) nameVariables(group *skeleton, method methods) (newCount int) 
 	b.names = b.names[:0]
 	var scopes [16]uint64
 	var name, key uint64
-	position, depth, slots := int(group.example.start), 0, b.getSlots(group)
-	for _, index := range group.variables {
-		slot := slots[index]
+	position, depth := int(group.example.start), 0
+	for index := range group.variables {
+		slot := b.getVariable(group, index)
 		name = xxh3.HashSeed(e.data[position:slot.Start], name+hashSeed)
 		for start := position; position < int(slot.Start); position++ {
 			switch character := e.data[position]; {
@@ -153,7 +169,7 @@ func (e *Encoder) nameVariables(group *skeleton, method methods) (newCount int) 
 				name = mixHash(scopes[depth], key)
 			}
 		}
-		if method != methodFields {
+		if method&lineMethods == 0 {
 			name = mixHash(name, slot.GetType())
 		} else if e.data[slot.Start] == '\n' {
 			name = hashSeed // A stack trace does not belong to the field before it.
@@ -173,19 +189,20 @@ func (e *Encoder) addShape(group *skeleton, method methods) {
 	group.shapeIndex = b.shapeCount
 	group.targets = b.targets.allocate(len(group.variables))
 	b.shapeCount++
-	position, slots := group.example.start, b.getSlots(group)
+	position := group.example.start
 	pieceCount := len(group.variables)
-	hasTail := pieceCount == 0 || slots[group.variables[pieceCount-1]].End < group.example.end
+	hasTail := pieceCount == 0 || b.getVariable(group, pieceCount-1).End < group.example.end
 	if hasTail {
 		pieceCount++
 	}
 	b.shapes = binary.AppendUvarint(b.shapes, uint64(pieceCount))
-	for index, slotIndex := range group.variables {
-		slot, class := slots[slotIndex], ClassAny
-		if method == methodFields {
+	for index := range group.variables {
+		slot, class := b.getVariable(group, index), ClassAny
+		if method&lineMethods != 0 {
 			class = Class(slot.Kind)
 		}
 		child := b.useChild(b.names[index], index, group.count)
+		b.children[child].isPhrase = group.variables[index] != group.lastSlots[index]
 		b.addPiece(e.data[position:slot.Start], class, child)
 		group.targets[index] = uint32(child)
 		position = slot.End
@@ -230,8 +247,8 @@ func (b *shapeBuilder) addPiece(literal []byte, class Class, child int) {
 	b.shapes = binary.LittleEndian.AppendUint16(b.shapes, uint16(index))
 }
 
-// distributeValues writes the shape index of each value, and returns the strings of each child.
-func (e *Encoder) distributeValues(values []span, order []uint32, rareShape uint32) [][]span {
+// distributeValues writes the shape index of each value, and sets the values of each child.
+func (e *Encoder) distributeValues(values []span, order []uint32, rareShape uint32) {
 	defer e.integers.release(e.integers.used)
 	b := &e.shapes
 	offsets, total := b.targets.allocate(len(b.children)), uint32(0)
@@ -239,9 +256,9 @@ func (e *Encoder) distributeValues(values []span, order []uint32, rareShape uint
 		offsets[index] = total
 		total += child.count
 	}
-	all, children := e.spans.allocate(int(total)), make([][]span, len(b.children))
+	all := e.spans.allocate(int(total))
 	for index, child := range b.children {
-		children[index] = all[offsets[index]:][:child.count]
+		b.children[index].values = all[offsets[index]:][:child.count]
 	}
 	for _, index := range order {
 		group := &b.skeletons[index]
@@ -263,10 +280,9 @@ func (e *Encoder) distributeValues(values []span, order []uint32, rareShape uint
 		group, slots := &b.skeletons[current.skeletonIndex], b.slots[current.firstSlot:]
 		shapeIndexes[position] = int64(group.shapeIndex)
 		for variable, index := range group.variables {
-			all[group.targets[variable]+group.count] = span{slots[index].Start, slots[index].End, value.row}
+			all[group.targets[variable]+group.count] = span{slots[index].Start, slots[group.lastSlots[variable]].End, value.row}
 		}
 		group.count++
 	}
 	e.writeIntegers(SectionCodes, shapeIndexes)
-	return children
 }

@@ -22,7 +22,7 @@ func (p *piece) advanceOverChild(s *search, afterLiteral states) states {
 }
 
 func (p *piece) updateStarts(s *search) {
-	if !s.isRepeated {
+	if s.round == 0 {
 		p.continued = s.all &^ s.complete
 		if len(p.Literal) > 0 {
 			p.continued &= s.masks[p.Literal[0]] >> 1
@@ -48,7 +48,7 @@ func (n *shapesNode) findStarts(s *search) (starts states) {
 	for index := range n.shapes {
 		current := &n.shapes[index]
 		var after, visited states
-		if !s.isRepeated || current.markedEnd > 0 {
+		if s.round == 0 || current.markedEnd > 0 {
 			for _, pieceIndex := range current.pieces {
 				p := &n.pieces[pieceIndex]
 				after = p.starts | p.advanceStates(s, after)

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -74,6 +75,7 @@ func checkShapes(t testing.TB, block *testBlock, column Column) {
 		}
 		valuesByField[field] = new(Values)
 		requireNoError(t, column.ReadField(valuesByField[field], field, rows))
+		checkField(t, column, field, rows, valuesByField[field])
 	}
 	for row := range block.lines.Len() {
 		var line []byte
@@ -93,6 +95,31 @@ func checkShapes(t testing.TB, block *testBlock, column Column) {
 		}
 		if !bytes.Equal(line, block.lines.Get(row)) {
 			t.Fatalf("%s: the pieces of row %d are %q, expected %q", block.name, row, line, block.lines.Get(row))
+		}
+	}
+}
+
+// checkField compares ReadNumbers and FilterField with values, which is the result of ReadField.
+func checkField(t testing.TB, column Column, field int, rows []uint32, values *Values) {
+	t.Helper()
+	numbers, hasNumbers, err := column.ReadNumbers(nil, field, rows)
+	requireNoError(t, err)
+	example := values.Dictionary.Get(int(values.Indexes[len(rows)/2]))
+	literal, keep := textsearch.NewLiteral(string(example[len(example)*(field%3)/3:])), make([]bool, column.reader.rowCount)
+	for _, row := range rows {
+		keep[row] = true
+	}
+	requireNoError(t, column.FilterField(field, literal.Requirement(), keep))
+	for position, row := range rows {
+		value := values.Dictionary.Get(int(values.Indexes[position]))
+		if keep[row] != literal.Match(value) {
+			t.Fatalf("filter %q gives %t for the value %q", literal.Text(), keep[row], value)
+		}
+		if !hasNumbers {
+			continue
+		}
+		if expected, err := strconv.ParseFloat(string(value), 64); err != nil || numbers[position] != expected {
+			t.Fatalf("the value %q is read as the number %v", value, numbers[position])
 		}
 	}
 }

@@ -3,6 +3,8 @@ package shred
 import (
 	"encoding/binary"
 
+	"github.com/zeebo/xxh3"
+
 	"ringlog/internal/block/shred/lexer"
 )
 
@@ -14,6 +16,8 @@ type skeleton struct {
 	count                uint32
 	// variables holds the indexes of the slots that are not equal in all values. The others become part of literals.
 	variables []uint16
+	// lastSlots holds the last slot of each variable of a shape, which is later than its first for a phrase.
+	lastSlots []uint16
 	// shapeIndex is noIndex for a rare skeleton. targets holds the next position of each variable among the strings
 	// of all children.
 	shapeIndex uint32
@@ -30,10 +34,20 @@ func (e *Encoder) splitValue(slots []lexer.Slot, value span, method methods) []l
 	switch method {
 	case methodWords:
 		return e.text.SplitWords(slots, int(value.start), int(value.end))
-	case methodFields:
-		return e.lines.SplitFields(slots, int(value.start), int(value.end))
+	case methodDigits:
+		return e.text.SplitDigits(slots, int(value.start), int(value.end))
 	}
-	return e.text.SplitDigits(slots, int(value.start), int(value.end))
+	headEnd := len(slots) + e.headLength
+	slots = e.lines.SplitFields(slots, int(value.start), int(value.end))
+	if method == methodFields || len(slots) <= headEnd {
+		return slots
+	}
+	// The separator stays a literal, so that a parser can tell from the shape where the last field ends.
+	tailStart := slots[headEnd-1].End + 1
+	if slots[headEnd-1].Kind == lexer.KindQuoted {
+		tailStart++
+	}
+	return append(slots[:headEnd], lexer.Slot{Start: min(tailStart, value.end), End: value.end, Kind: lexer.KindAny})
 }
 
 // hashSkeleton returns a hash of the literals of value, and of the types of its slots.
@@ -57,9 +71,9 @@ func (e *Encoder) hashSkeleton(value span, slots []lexer.Slot) uint64 {
 }
 
 // groupValues sets the slots, the members and the skeletons of e.shapes. It stops and returns false if nearly every
-// value has a skeleton of its own, unless they are lines, or if the slots are too many.
+// value has a skeleton of its own, or if the slots are too many.
 func (e *Encoder) groupValues(values []span, method methods) bool {
-	const probeCount, maxProbeSkeletons = 512, 450
+	const probeCount, maxProbeSkeletons = 512, 480
 	const maxSkeletons = 1 << 15
 	b := &e.shapes
 	b.slots = b.slots[:0]
@@ -68,7 +82,7 @@ func (e *Encoder) groupValues(values []span, method methods) bool {
 	b.variables.release(0)
 	e.table.reset()
 	for position, value := range values {
-		if position == probeCount && len(b.skeletons) > maxProbeSkeletons && method != methodFields || e.exceedsPartLimit(len(b.slots)) {
+		if position == probeCount && len(b.skeletons) > maxProbeSkeletons || e.exceedsPartLimit(len(b.slots)) {
 			return false
 		}
 		firstSlot := uint32(len(b.slots))
@@ -144,4 +158,51 @@ func (b *shapeBuilder) clearVariables(group *skeleton) {
 		group.variables = b.variables.allocate(int(group.slotCount))
 	}
 	group.variables = group.variables[:0]
+}
+
+// joinPhrases sets the lastSlots of a skeleton. If isAllowed, it makes one variable of each run of words that are
+// variables, and repeat as a whole.
+func (e *Encoder) joinPhrases(skeletonIndex uint32, isAllowed bool) {
+	const minPhraseWords = 3
+	b := &e.shapes
+	group := &b.skeletons[skeletonIndex]
+	slots, variables := b.getSlots(group), group.variables
+	group.variables = variables[:0]
+	group.lastSlots = b.variables.allocate(len(variables))[:0]
+	for length := 0; len(variables) > 0; variables = variables[length:] {
+		length = 0
+		for isAllowed && length < len(variables) && slots[variables[length]].Kind == lexer.KindWord {
+			length++
+		}
+		if length < minPhraseWords || !e.hasRepeats(skeletonIndex, variables[0], variables[length-1]) {
+			length = 1
+		}
+		group.lastSlots = append(group.lastSlots, variables[length-1])
+		group.variables = append(group.variables, variables[0])
+	}
+}
+
+// hasRepeats reports whether the text from one slot to another often repeats among the first values of a skeleton.
+func (e *Encoder) hasRepeats(skeletonIndex uint32, firstSlot, lastSlot uint16) bool {
+	const maxMembers, maxSampleCount, maxDistinctPercent = 2048, 512, 90
+	b := &e.shapes
+	e.table.reset()
+	count := 0
+	for _, current := range b.members[:min(len(b.members), maxMembers)] {
+		if current.skeletonIndex == skeletonIndex && count < maxSampleCount {
+			slots := b.slots[current.firstSlot:]
+			e.table.insertHash(xxh3.Hash(e.data[slots[firstSlot].Start:slots[lastSlot].End]) * hashSeed)
+			count++
+		}
+	}
+	return len(e.table.hashes)*100 < count*maxDistinctPercent
+}
+
+// getVariable returns the range of a variable in the example of group. A phrase has KindAny.
+func (b *shapeBuilder) getVariable(group *skeleton, index int) lexer.Slot {
+	first, last := b.getSlots(group)[group.variables[index]], b.getSlots(group)[group.lastSlots[index]]
+	if first == last {
+		return first
+	}
+	return lexer.Slot{Start: first.Start, End: last.End, Kind: lexer.KindAny}
 }

@@ -2,9 +2,11 @@ package shred
 
 import (
 	"encoding/binary"
+	"math"
 	"math/bits"
 
 	"ringlog/internal/block/frame"
+	"ringlog/internal/block/shred/lexer"
 )
 
 const (
@@ -46,12 +48,23 @@ func cutPrefixed(packed []byte, position int) (start, end int) {
 	return start, start + int(length)
 }
 
-func (e *Encoder) writeText(values []span) {
-	packed := e.plain[:0]
-	for _, value := range values {
-		packed = appendPrefixed(packed, e.getBytes(value))
+// packValues returns a packed list, in e.plain, of the values up to the one with which it exceeds limit.
+func (e *Encoder) packValues(values []span, limit int) (packed []byte, count int) {
+	for packed = e.plain[:0]; count < len(values) && len(packed) <= limit; count++ {
+		packed = appendPrefixed(packed, e.getBytes(values[count]))
 	}
 	e.plain = packed
+	return packed, count
+}
+
+// estimateText returns about the stored size of values as a text node.
+func (e *Encoder) estimateText(values []span) int {
+	packed, count := e.packValues(values, 2*maxSmallBlockBytes)
+	return len(e.compressBytes(packed)) * sumLengths(values) / max(sumLengths(values[:count]), 1)
+}
+
+func (e *Encoder) writeText(values []span) {
+	packed, _ := e.packValues(values, math.MaxInt)
 	e.writeCount(nodeText)
 	e.writeLengthRange(values)
 	if len(packed) <= maxInlineTextBytes || e.columnBytes <= maxSmallBlockBytes {
@@ -73,16 +86,29 @@ func (e *Encoder) writeText(values []span) {
 		e.coded = frame.ResizeZeroed(e.coded, min(len(e.coded)/8+1, maxFilterBytes))
 		e.writeSlice(fillGramFilter(e.coded, packed))
 	}
-	e.writeByteSet(values)
+	e.writeSummary(values)
 }
 
-func (e *Encoder) writeByteSet(values []span) {
-	var isPresent [256]byte
+// writeSummary writes the length of the longest run of hexadecimal digits in values, the set of their bytes, and
+// the set of their first bytes.
+func (e *Encoder) writeSummary(values []span) {
+	var isPresent, isFirst [256]byte
+	maxHexRun := 0
 	for _, value := range values {
+		maxHexRun = max(maxHexRun, lexer.MeasureHexRun(e.getBytes(value)))
 		for _, character := range e.getBytes(value) {
 			isPresent[character] = 1
 		}
+		if value.getLength() > 0 {
+			isFirst[e.data[value.start]] = 1
+		}
 	}
+	e.writeCount(maxHexRun)
+	e.writeByteSet(&isPresent)
+	e.writeByteSet(&isFirst)
+}
+
+func (e *Encoder) writeByteSet(isPresent *[256]byte) {
 	var set [byteSetBytes]byte
 	for character, bit := range isPresent {
 		set[character/8] |= bit << (character % 8)
@@ -116,12 +142,12 @@ func fillGramFilter(filter, text []byte) []byte {
 // textNode is a leaf that stores its strings as a packed list.
 type textNode struct {
 	leaf
-	form        int
-	stored      chunk
-	packedBytes int
-	// byteSet has a bit for each byte in the strings, and gramFilter for each of their grams. Either may be empty.
-	byteSet, gramFilter []byte
-	packed              []byte
+	form                   int
+	stored                 chunk
+	packedBytes, maxHexRun int
+	// byteSet has a bit for each byte in the strings, firstByteSet for each first byte, and gramFilter for each gram.
+	byteSet, firstByteSet, gramFilter []byte
+	packed                            []byte
 	// bounds holds the start and the end in packed of each string.
 	bounds []uint32
 }
@@ -137,7 +163,9 @@ func (r *Reader) parseText(count int) node {
 		n.gramFilter = r.readSlice()
 	}
 	if n.form != textInline {
+		n.maxHexRun = r.readCount(n.maxLength)
 		n.byteSet = r.readBytes(byteSetBytes)
+		n.firstByteSet = r.readBytes(byteSetBytes)
 	}
 	return n
 }
@@ -188,21 +216,21 @@ func (n *textNode) summarizeValues(s *search) (allowed states, mayContain bool) 
 	if n.form == textInline {
 		return s.all, s.isInDirectory
 	}
-	for _, character := range s.alphabet {
-		if n.byteSet[character/8]>>(character%8)&1 != 0 {
-			allowed |= s.masks[character]
-		}
-	}
+	allowed = s.selectMasks(n.byteSet)
+	n.continued = s.selectMasks(n.firstByteSet) >> 1
 	for text := s.literal.Text(); len(text) >= gramBytes && len(n.gramFilter) > 0; text = text[1:] {
 		if index, mask := locateGram(text, len(n.gramFilter)); n.gramFilter[index]&mask == 0 {
 			return allowed, false
 		}
 	}
-	return allowed, true
+	return allowed, s.maxHexRun <= n.maxHexRun
 }
 
-func (n *textNode) isCheap(isInside bool) bool {
-	return n.form == textInline || n.form == textPlain && isInside
+func (n *textNode) getProbeRound(isInside bool) int {
+	if n.form == textInline || n.form == textPlain && isInside {
+		return roundScan
+	}
+	return roundDecompress
 }
 
 func (n *textNode) probeValues(p *probe) { p.addPacked(n.loadPacked(p.reader)) }

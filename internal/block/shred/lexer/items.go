@@ -37,3 +37,15 @@ func (t *Text) SplitItems(ends []uint32, start, end int) []uint32 {
 	}
 	return append(ends, uint32(end))
 }
+
+// SplitTokens is SplitItems with smaller items, for text without such separators: an item starts at each comma and
+// space, except for a space after a comma or a colon.
+func (t *Text) SplitTokens(ends []uint32, start, end int) []uint32 {
+	data, separators := t.Data, t.bitmaps[setSeparator]
+	for position := separators.findMember(start+1, end); position < end; position = separators.findMember(position+1, end) {
+		if previous := data[position-1]; data[position] == ',' || data[position] == ' ' && previous != ',' && previous != ':' && previous != ' ' {
+			ends = append(ends, uint32(position))
+		}
+	}
+	return append(ends, uint32(end))
+}

@@ -3,7 +3,7 @@ package lexer
 // windowBytes is small enough for the bytes and the bitmaps of a Window to stay in the CPU cache.
 const windowBytes = 16 << 10
 
-// Window splits the lines of a large buffer in ascending order, with a Text for only a part of it at a time.
+// Window splits the lines of a large buffer, with a Text for only a part of it at a time.
 type Window struct {
 	text Text
 	data []byte
@@ -12,13 +12,18 @@ type Window struct {
 }
 
 // Reset makes data the buffer of w.
-func (w *Window) Reset(data []byte) { *w = Window{text: w.text, data: data} }
+func (w *Window) Reset(data []byte) { *w = Window{text: w.text, data: data, end: -1} }
 
 // SplitFields is Text.SplitFields for the buffer.
 func (w *Window) SplitFields(slots []Slot, start, end int) []Slot {
-	if end > w.end {
+	if start < w.start || end > w.end {
+		// Only a caller that continues from the previous window is likely to want the next lines.
+		isSequential := w.start <= start && start <= w.end
 		w.start = start
-		w.end = min(end+windowBytes, len(w.data))
+		w.end = end
+		if isSequential {
+			w.end = min(end+windowBytes, len(w.data))
+		}
 		w.text.Reset(append(w.text.Data[:0], w.data[w.start:w.end]...))
 	}
 	firstSlot := len(slots)

@@ -46,7 +46,7 @@ func (t *Text) SplitWords(slots []Slot, start, end int) []Slot {
 }
 
 // continuedKinds has the bit 1<<kind for a byte that can make a key or a longer value of the word before it.
-var continuedKinds = [256]uint16{'"': 1 << KindWord, ':': 1<<KindWord | 1<<KindNumber, '.': 1 << KindNumber}
+var continuedKinds = [256]uint16{'"': 1 << KindWord, '\\': 1 << KindWord, ':': 1<<KindWord | 1<<KindNumber, '.': 1 << KindNumber}
 
 // appendWord is the general case of SplitWords for the word at start. It returns the end of the value.
 func (t *Text) appendWord(slots []Slot, start, wordEnd, end int, kind Kind) ([]Slot, int) {
@@ -59,7 +59,7 @@ func (t *Text) appendWord(slots []Slot, start, wordEnd, end int, kind Kind) ([]S
 		}
 	}
 	switch length := wordEnd - start; {
-	case next == '"' && t.Data[wordEnd+1] == ':' && kind == KindWord:
+	case kind == KindWord && (string(t.Data[wordEnd:wordEnd+2]) == `":` || string(t.Data[wordEnd:wordEnd+3]) == `\":`):
 		return slots, wordEnd
 	case length >= MinHexDigits:
 		kind, wordEnd = t.classifyLongWord(kind, start, wordEnd, end)
@@ -130,6 +130,16 @@ func (t *Text) IsNumber(start, end int) bool {
 func (t *Text) IsHex(start, end int) bool {
 	length := end - start
 	return length >= MinHexDigits && length <= MaxHexDigits && length%2 == 0 && t.bitmaps[setHexDigit].skipMembers(start, end) == end
+}
+
+// MeasureHexRun returns the length of the longest run of hexadecimal digits of either case in text.
+func MeasureHexRun(text []byte) (maxLength int) {
+	length := 0
+	for _, character := range text {
+		length = (length + 1) & -int(setsByByte[character]>>setHexDigit&1)
+		maxLength = max(maxLength, length)
+	}
+	return maxLength
 }
 
 // IsUUID reports whether the range from start to end has KindUUID.
