@@ -88,11 +88,12 @@ func readRuns(path string) []model.Run {
 
 func printRows(name string, runs []model.Run, blockBytes int) {
 	searches := selectSearches(runs)
-	for codec, codecName := range []string{block.CodecZstd: "zstd", block.CodecMinLZ: "MinLZ", block.CodecSplit: "Split"} {
+	for _, codec := range []block.Codec{block.CodecZstd, block.CodecMinLZ, block.CodecShred} {
+		codecName := []string{block.CodecZstd: "zstd", block.CodecMinLZ: "MinLZ", block.CodecShred: "Shred"}[codec]
 		var object []byte
 		var section model.Section
 		writeTime := measureFastest(func() {
-			object, section = writeObject(object, runs, block.WriterOptions{Codec: block.Codec(codec), BlockBytes: blockBytes})
+			object, section = writeObject(object, runs, block.WriterOptions{Codec: codec, BlockBytes: blockBytes})
 		})
 		verifyObject(object, section, runs)
 		rawBytes := float64(section.RawBytes)

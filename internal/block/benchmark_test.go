@@ -1,58 +1,75 @@
 package block
 
 import (
-	"bytes"
-	"sync"
+	"fmt"
+	"maps"
+	"slices"
+	"syscall"
 	"testing"
+	"time"
 
+	"ringlog/internal/bench/workload"
 	"ringlog/internal/model"
+	pushdecoder "ringlog/internal/push"
 	"ringlog/internal/textsearch"
 )
 
-// fixture holds a workload in each of its forms.
+// fixture holds the pushes of one tenant in each stored form.
 type fixture struct {
-	lineCount int
-	rawBytes  int64
-	pushes    [][]model.Run
-	records   [][]byte
-	// object is a level-0 object, and splitObject is the final form.
-	object, splitObject *testObject
+	preset                            string
+	tenant, lineCount, hotStreamCount int
+	// format, if set, keeps only the pushes with that format.
+	format string
+
+	rawBytes      int64
+	pushes        [][]model.Run
+	records       [][]byte
+	level0, final *testObject
 }
 
-var (
-	fixtures     sync.Map
-	flushOptions = WriterOptions{Codec: CodecMinLZ}
-	splitOptions = WriterOptions{Codec: CodecSplit, BlockBytes: 1 << 20}
-)
-
-// runWorkloads runs iterate as a benchmark for each workload, and reports the time per line.
-func runWorkloads(b *testing.B, iterate func(*testing.B, *fixture)) {
-	for _, w := range workloads {
-		b.Run(w.name, func(b *testing.B) {
-			if _, isCached := fixtures.Load(w.name); !isCached {
-				fixtures.Store(w.name, newFixture(b, w))
-			}
-			cached, _ := fixtures.Load(w.name)
-			f := cached.(*fixture)
-			b.SetBytes(f.rawBytes)
-			b.ReportAllocs()
-			for b.Loop() {
-				iterate(b, f)
-			}
-			b.ReportMetric(float64(b.Elapsed())/float64(b.N*f.lineCount), "ns/line")
-		})
-	}
+var fixtures = map[string]*fixture{
+	"burst":   {preset: "test-scale", lineCount: 48_000, hotStreamCount: 3},
+	"streams": {preset: "test-scale", lineCount: 48_000},
+	"mixed":   {preset: "varied-mixed", tenant: 3, lineCount: 120_000},
+	"small":   {preset: "varied-mixed", tenant: 100, lineCount: 4800},
+	"bulk":    {preset: "varied-bulk", lineCount: 200_000},
+	"otlp":    {preset: "wide", lineCount: 100_000, format: workload.FormatNameOTLP},
 }
 
-func newFixture(b *testing.B, w workload) *fixture {
-	f := &fixture{lineCount: w.countLines()}
-	f.pushes, f.rawBytes = w.generatePushes()
-	for _, runs := range f.pushes {
-		f.records = append(f.records, AppendRecord(nil, runs))
+func (f *fixture) generate(b *testing.B) {
+	preset, err := workload.GetPreset(f.preset)
+	requireNoError(b, err)
+	load, err := workload.New(preset.Config)
+	requireNoError(b, err)
+	for index := 0; len(f.pushes)*load.LinesPerPush < f.lineCount; index++ {
+		timestamp := 1_800_000_000e9 + int64(index)*10_000_000_123/int64(f.lineCount/load.LinesPerPush)
+		generated := workload.Push{Index: index, Tenant: f.tenant, Timestamp: timestamp, HotStreamCount: f.hotStreamCount}
+		if f.format == "" || load.GetLine(generated, 0).GetFormatName() == f.format {
+			f.addPush(b, load, generated)
+		}
 	}
-	f.object = finishTestObject(b, writeMerged(b, nil, f.newRecordSources(), flushOptions))
-	f.splitObject = finishTestObject(b, writeMerged(b, nil, f.newRecordSources(), splitOptions))
-	return f
+	f.level0 = finishTestObject(b, writeMerged(b, nil, f.newRecordSources(), FastOptions))
+	f.final = finishTestObject(b, writeMerged(b, nil, f.newRecordSources(), FinalOptions))
+}
+
+func (f *fixture) addPush(b *testing.B, load *workload.Workload, generated workload.Push) {
+	sent, _ := load.NewRequest(generated)
+	request := pushdecoder.Request{
+		Body: sent.Body, Arrival: generated.Timestamp/1000 + int64(len(sent.Body)%5000),
+		KeyHash: pushdecoder.HashIdempotencyKey(sent.Header.Get("Idempotency-Key")),
+	}
+	if sent.Path == workload.OTLPPath {
+		request.Format = pushdecoder.OTLPProtobuf
+	} else if sent.Header.Get("Content-Type") == "application/json" {
+		request.Format = pushdecoder.LokiJSON
+	}
+	limits := pushdecoder.Limits{Retention: time.Hour, MaxLineBytes: 1 << 20, MaxMetadataBytes: 1 << 20, MaxMetadataPairs: 128}
+	batch, err := new(pushdecoder.Decoder).Decode(&request, limits, pushdecoder.MaxBodyBytes)
+	requireNoError(b, err)
+	requireEqual(b, "rejection", "", batch.Rejection.Message)
+	f.rawBytes += batch.RawBytes
+	f.pushes = append(f.pushes, batch.Runs)
+	f.records = append(f.records, AppendRecord(nil, batch.Runs))
 }
 
 func (f *fixture) newRecordSources() []Source {
@@ -63,131 +80,139 @@ func (f *fixture) newRecordSources() []Source {
 	return sources
 }
 
-func newObjectSources(object *testObject, options ScanOptions) []Source {
-	return []Source{NewSectionSource(object.index.SelectBlocks(options), NewBytesReader(object.data, 0), 1<<20)}
+func (f *fixture) reportSize(b *testing.B, name string, size int64) {
+	b.ReportMetric(float64(size)/float64(f.lineCount), name+"-B/line")
 }
 
-func (f *fixture) reportSize(b *testing.B, unit string, size int64) {
-	b.ReportMetric(float64(size)/float64(f.lineCount), unit+"-B/line")
-}
-
-func writeMerged(b *testing.B, buffer []byte, sources []Source, options WriterOptions) *ObjectWriter {
-	writer, it := NewObjectWriter(buffer, options), Merge(sources, scanAll)
-	defer it.Close()
-	_, err := writer.WriteFrom(it, 0)
-	requireNoError(b, err)
-	return writer
-}
-
-func countEntries(b *testing.B, sources []Source, options ScanOptions) (count int) {
-	it := Merge(sources, options)
-	defer it.Close()
-	for it.Next() {
-		count += len(it.Run().Entries)
+func runFixtures(b *testing.B, run func(*testing.B, *fixture)) {
+	for _, name := range slices.Sorted(maps.Keys(fixtures)) {
+		b.Run(name, func(b *testing.B) {
+			if fixtures[name].final == nil {
+				fixtures[name].generate(b)
+			}
+			run(b, fixtures[name])
+		})
 	}
-	requireNoError(b, it.Err())
-	return count
+}
+
+// measureCPU reports the CPU time for each line of iterate, which returns its number of lines.
+func measureCPU(b *testing.B, iterate func() int) {
+	getCPUTime := func() int64 {
+		var usage syscall.Rusage
+		requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+		return usage.Utime.Nano() + usage.Stime.Nano()
+	}
+	iterate()
+	start, lineCount := getCPUTime(), 0
+	for b.Loop() {
+		lineCount += iterate()
+	}
+	b.ReportMetric(float64(getCPUTime()-start)/float64(lineCount), "CPU-ns/line")
 }
 
 func BenchmarkAppendRecord(b *testing.B) {
 	var record []byte
-	runWorkloads(b, func(b *testing.B, f *fixture) {
-		size := 0
-		for _, runs := range f.pushes {
-			record = AppendRecord(record[:0], runs)
-			size += len(record)
-		}
-		f.reportSize(b, "record", int64(size))
-		f.reportSize(b, "raw", f.rawBytes)
+	runFixtures(b, func(b *testing.B, f *fixture) {
+		measureCPU(b, func() int {
+			for _, runs := range f.pushes {
+				record = AppendRecord(record[:0], runs)
+			}
+			return f.lineCount
+		})
+		f.reportSize(b, "total", int64(len(slices.Concat(f.records...))))
 	})
 }
 
-func benchmarkWrite(b *testing.B, options WriterOptions, newSources func(*fixture) []Source) {
-	var object []byte
-	runWorkloads(b, func(b *testing.B, f *fixture) {
-		writer := writeMerged(b, object, newSources(f), options)
-		headBytes := int64(len(writer.heads))
-		info, err := writer.EndSection("tenant")
+func benchmarkWrite(b *testing.B, f *fixture, options WriterOptions, newSources func() []Source) {
+	var data []byte
+	measureCPU(b, func() int {
+		writer := writeMerged(b, data, newSources(), options)
+		_, err := writer.EndSection("tenant")
 		requireNoError(b, err)
-		object, _, err = writer.Finish()
+		data, _, err = writer.Finish()
 		requireNoError(b, err)
-		f.reportSize(b, "object", int64(len(object)))
-		f.reportSize(b, "head", headBytes)
-		f.reportSize(b, "index", info.Section.IndexLength)
+		return f.lineCount
 	})
+	object := openTestObject(b, data)
+	for name, frames := range map[string]frameSet{
+		"head": 1 << frameHead, "identity": 1 << frameIdentity, "sizes": 1 << frameSizes, "metadata": PartMetadata.getFrames(),
+	} {
+		var size int64
+		for _, info := range object.index.GetBlocks() {
+			size += info.sumLengths(frames)
+		}
+		f.reportSize(b, name, size)
+	}
+	f.reportSize(b, "index", object.section.IndexLength+object.index.GetPostingsExtent().Length)
+	f.reportSize(b, "total", int64(len(data)))
 }
 
 func BenchmarkFlush(b *testing.B) {
-	benchmarkWrite(b, flushOptions, (*fixture).newRecordSources)
+	runFixtures(b, func(b *testing.B, f *fixture) { benchmarkWrite(b, f, FastOptions, f.newRecordSources) })
 }
 
-func BenchmarkCompactSplit(b *testing.B) {
-	benchmarkWrite(b, splitOptions, func(f *fixture) []Source { return newObjectSources(f.object, scanAll) })
-}
-
-func BenchmarkCompactByCopy(b *testing.B) {
-	benchmarkWrite(b, WriterOptions{Codec: CodecMinLZ, MinCopyBytes: 1}, func(f *fixture) []Source { return newObjectSources(f.object, scanAll) })
-}
-
-func BenchmarkMergeRecords(b *testing.B) {
-	runWorkloads(b, func(b *testing.B, f *fixture) {
-		requireEqual(b, "entry count", f.lineCount, countEntries(b, f.newRecordSources(), scanAll))
+func BenchmarkWriteFinal(b *testing.B) {
+	runFixtures(b, func(b *testing.B, f *fixture) {
+		benchmarkWrite(b, f, FinalOptions, func() []Source { return newObjectSources(f.level0, scanAll) })
 	})
 }
 
-func BenchmarkMergeDuplicates(b *testing.B) {
-	runWorkloads(b, func(b *testing.B, f *fixture) {
-		requireEqual(b, "entry count", f.lineCount, countEntries(b, append(newObjectSources(f.object, scanAll), newObjectSources(f.object, scanAll)...), scanAll))
+func BenchmarkCopyFinal(b *testing.B) {
+	runFixtures(b, func(b *testing.B, f *fixture) {
+		benchmarkWrite(b, f, WriterOptions{Codec: CodecShred, MinCopyBytes: 1}, func() []Source { return newObjectSources(f.final, scanAll) })
 	})
 }
 
-// absentByteFilter searches a whole block for a byte that no line has.
-type absentByteFilter struct{}
-
-func (absentByteFilter) Requirement() textsearch.Requirement { return nil }
-
-func (absentByteFilter) FilterLines(lines []byte, _ []uint32, keep []bool) {
-	if bytes.IndexByte(lines, '^') < 0 {
-		clear(keep)
+// BenchmarkScanService reports the time for each line of the selected service.
+func BenchmarkScanService(b *testing.B) {
+	const absentID = "00112233445566778899aabbccddeeff"
+	newFilter := func(text string) LineFilter {
+		return textsearch.NewBlockFilter(textsearch.NewLiteral(text).Requirement())
 	}
-}
-
-func BenchmarkScanObjectWithFilter(b *testing.B) {
-	options := ScanOptions{TimeRange: model.AllTime, LineFilter: absentByteFilter{}}
-	runWorkloads(b, func(b *testing.B, f *fixture) {
-		requireEqual(b, "entry count", 0, countEntries(b, newObjectSources(f.object, options), options))
-	})
-}
-
-func BenchmarkCountObject(b *testing.B) {
-	options := ScanOptions{TimeRange: model.AllTime, SkipLines: true, SkipMetadata: true, SkipIdentity: true}
-	runWorkloads(b, func(b *testing.B, f *fixture) {
-		requireEqual(b, "entry count", f.lineCount, countEntries(b, newObjectSources(f.object, options), options))
-	})
-}
-
-func BenchmarkMatchRecord(b *testing.B) {
-	options := ScanOptions{TimeRange: model.AllTime, Selector: model.Selector{newMatcher(b, model.MatchEqual, "container", "absent")}}
-	runWorkloads(b, func(b *testing.B, f *fixture) {
-		for _, record := range f.records {
-			if isMatch, err := matchRecord(record, options); isMatch || err != nil {
-				b.Fatalf("matchRecord returned %v and %v, expected no match", isMatch, err)
+	queries := map[string]ScanOptions{
+		"count": {}, "absent": {LineFilter: newFilter("quota exhausted")}, "common": {LineFilter: newFilter("refused")},
+		"id": {LineFilter: newFilter(absentID)}, "metadata": {MetadataEquals: []model.Label{{Name: "trace_id", Value: absentID}}},
+	}
+	runFixtures(b, func(b *testing.B, f *fixture) {
+		for _, name := range slices.Sorted(maps.Keys(queries)) {
+			options := queries[name]
+			options.Selector = model.Selector{newMatcher(b, model.MatchEqual, model.ServiceNameLabel, string(getService(f.pushes[0][0].Key)))}
+			options.TimeRange = model.AllTime
+			options.SkipLines, options.SkipMetadata, options.SkipIdentity = true, true, true
+			for index, object := range []*testObject{nil, f.level0, f.final} {
+				b.Run(fmt.Sprint(name, "/", []string{"records", "level0", "final"}[index]), func(b *testing.B) {
+					measureCPU(b, func() int { return int(f.scanForm(b, object, options).LinesProcessed) })
+				})
 			}
 		}
 	})
 }
 
-func BenchmarkReadIndex(b *testing.B) {
-	runWorkloads(b, func(b *testing.B, f *fixture) {
-		index, err := ReadIndex(f.object.section, NewBytesReader(f.object.data, 0))
+// scanForm scans object, or the records if that is nil.
+func (f *fixture) scanForm(b *testing.B, object *testObject, options ScanOptions) Stats {
+	visit := func(*Rows) error { return nil }
+	if object != nil {
+		stats, err := object.scanBlocks(object.index.SelectBlocks(options), options, visit)
 		requireNoError(b, err)
-		f.reportSize(b, "memory", int64(index.GetMemoryBytes()))
-	})
+		return stats
+	}
+	scanner := NewScanner(options)
+	defer scanner.Close()
+	for _, record := range f.records {
+		if err := scanner.ScanRecord(record, visit); err != nil {
+			b.Fatal(err)
+		}
+	}
+	return scanner.Stats()
 }
 
-func BenchmarkScanSplitObjectWithFilter(b *testing.B) {
-	options := ScanOptions{TimeRange: model.AllTime, LineFilter: absentByteFilter{}}
-	runWorkloads(b, func(b *testing.B, f *fixture) {
-		requireEqual(b, "entry count", 0, countEntries(b, newObjectSources(f.splitObject, options), options))
+func BenchmarkParseIndex(b *testing.B) {
+	runFixtures(b, func(b *testing.B, f *fixture) {
+		data := f.final.getBytes(GetIndexExtent(f.final.section))
+		for b.Loop() {
+			_, err := ParseIndex(f.final.section, data)
+			requireNoError(b, err)
+		}
+		b.ReportMetric(float64(len(data)), "index-B")
 	})
 }

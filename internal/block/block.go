@@ -47,10 +47,15 @@ const (
 	CodecZstd Codec = iota
 	// CodecMinLZ is the fastest to write and to scan. It suits data that is soon rewritten.
 	CodecMinLZ
-	// CodecSplit is the densest, and suits the final form, with blocks of about 1 MiB. It splits lines into text and
-	// columns where that is clearly smaller, and otherwise equals CodecZstd.
-	CodecSplit
+	// codecSplit was the densest codec of version 1. It is only read.
+	codecSplit
+	// CodecShred is the densest and the fastest to search. It stores lines and metadata as typed columns, and equals
+	// CodecZstd in very small blocks.
+	CodecShred
 	codecCount
+
+	// CodecSplit is the former name of the densest codec.
+	CodecSplit = CodecShred
 )
 
 func (c Codec) getFrameCodec() frame.Codec {
@@ -76,15 +81,23 @@ type Info struct {
 	TimeRange  model.TimeRange `cbor:"3,keyasint"`
 	EntryCount int64           `cbor:"4,keyasint"`
 	// RawBytes is the sum of the lengths of the lines and structured metadata.
-	RawBytes int64  `cbor:"5,keyasint"`
-	Head     Extent `cbor:"6,keyasint"`
-	Body     Extent `cbor:"7,keyasint"`
+	RawBytes int64 `cbor:"5,keyasint"`
 	// Codec is the codec of the writer of the block.
-	Codec Codec `cbor:"8,keyasint"`
-	// Frames holds the extent of each kind of frame. It is nil in version 1, which has only Head and Body.
-	Frames []Extent `cbor:"9,keyasint,omitempty"`
+	Codec Codec `cbor:"6,keyasint"`
+	// Frames holds the extent of each kind of frame. A block of version 1 has two: its head and its body.
+	Frames []Extent `cbor:"7,keyasint"`
 	// ChecksumSeed binds the checksums of Frames to the tenant and to this block.
-	ChecksumSeed uint32 `cbor:"10,keyasint,omitempty"`
+	ChecksumSeed uint32 `cbor:"8,keyasint"`
+}
+
+// ListExtents returns the frames that hold the lines and the metadata if isBody is set, and otherwise all others.
+func (i *Info) ListExtents(isBody bool) (extents []Extent) {
+	for kind := range i.resolveFrames(allFrames).all() {
+		if isBody == (headFrames&(1<<kind) == 0) {
+			extents = append(extents, i.getExtent(kind))
+		}
+	}
+	return extents
 }
 
 // GetStoredBytes returns the size of all frames of the block.
@@ -124,17 +137,9 @@ type push struct {
 	origin  uint64
 }
 
-// The values of the push reference column. The value referenceFirstPush+i refers to push i of the block.
-const (
-	referenceSamePush = iota
-	referenceNewPush
-	referenceFirstPush
-)
-
 const (
 	nanosecondsPerMicrosecond = 1000
 	maxTimestampUnit          = 1_000_000_000
-	maxLevelRulesVersion      = 255
 )
 
 // mixMultiplier is odd, so it maps distinct values to distinct hashes, and it spreads them over the leading bits.

@@ -6,219 +6,249 @@ import (
 	"sync"
 
 	"ringlog/internal/block/frame"
+	"ringlog/internal/block/shred"
 	"ringlog/internal/model"
 )
 
-const pushCacheBits = 12
-
-// builder collects sorted entries as columns, and encodes them as the head and the body of one block.
-type builder struct {
-	codec      Codec
-	blockBytes int
-
+// blockContent holds the entries of one block as columns.
+type blockContent struct {
 	keys frame.Strings
-	// streamStarts holds the first row of each stream.
-	streamStarts                               []uint32
+	// Stream i has the rows from streamOffsets[i] to streamOffsets[i+1].
+	streamOffsets                              []uint32
 	timestamps, positions, occurrences, levels []int64
-	lines, metadata                            []byte
-	lineOffsets, metadataOffsets               []uint32
-	timeRange                                  model.TimeRange
-
-	// pushes, arrivalLags and origins are parallel. pushReferences has an element for each entry.
-	pushes                               []push
-	currentPush                          push
-	pushReferences, arrivalLags, origins []int64
-	// pushCache maps the hash of a push to a probable index in pushes. A miss only stores a push twice.
-	pushCache [1 << pushCacheBits]uint16
-
-	// lastKey is the last key of the previous block. lastTimestamp is a lower bound on the next entry of the last stream.
-	lastKey       []byte
-	lastTimestamp int64
-
-	encoder                frame.Encoder
-	firstTimes, timeDeltas []int64
-	body                   bodyEncoder
-	// record is the scratch buffer of AppendRecord.
-	record []byte
+	pushes                                     []push
+	lines, metadata                            shred.Strings
 }
 
-var builders = sync.Pool{New: func() any { return new(builder) }}
+// truncate keeps the first streamCount streams.
+func (c *blockContent) truncate(streamCount int) {
+	if len(c.streamOffsets) == 0 {
+		c.streamOffsets, c.lines.Offsets, c.metadata.Offsets = []uint32{0}, []uint32{0}, []uint32{0}
+	}
+	c.keys.Truncate(streamCount)
+	c.streamOffsets = c.streamOffsets[:streamCount+1]
+	rowCount := c.streamOffsets[streamCount]
+	for _, column := range [...]*[]int64{&c.timestamps, &c.positions, &c.occurrences, &c.levels} {
+		*column = (*column)[:rowCount]
+	}
+	c.pushes = c.pushes[:rowCount]
+	for _, column := range [...]*shred.Strings{&c.lines, &c.metadata} {
+		column.Data = column.Data[:column.Offsets[rowCount]]
+		column.Offsets = column.Offsets[:rowCount+1]
+	}
+}
 
-func newBuilder(codec Codec, blockBytes int) *builder {
-	b := builders.Get().(*builder)
-	b.codec, b.blockBytes, b.lastKey = codec, blockBytes, b.lastKey[:0]
-	b.reset()
+func (c *blockContent) addStream(key []byte) {
+	c.keys.Append(key)
+	c.streamOffsets = append(c.streamOffsets, uint32(len(c.timestamps)))
+}
+
+// addEntry adds entry to the last stream.
+func (c *blockContent) addEntry(entry *model.Entry) {
+	c.streamOffsets[len(c.streamOffsets)-1]++
+	c.pushes = append(c.pushes, push{entry.Arrival, entry.Origin})
+	c.timestamps = append(c.timestamps, entry.Timestamp)
+	c.positions = append(c.positions, int64(entry.Position))
+	c.occurrences = append(c.occurrences, int64(entry.Occurrence))
+	c.levels = append(c.levels, int64(entry.Level))
+	c.lines.Append(entry.Line)
+	c.metadata.Append(entry.Metadata)
+}
+
+// addStreams adds the streams of source from firstStream on.
+func (c *blockContent) addStreams(source *blockContent, firstStream int) {
+	for stream := firstStream; stream < source.keys.Len(); stream++ {
+		c.addStream(source.keys.Get(stream))
+		for row := int(source.streamOffsets[stream]); row < int(source.streamOffsets[stream+1]); row++ {
+			c.addEntry(&model.Entry{
+				Timestamp: source.timestamps[row], Line: source.lines.Get(row), Metadata: source.metadata.Get(row),
+				Origin: source.pushes[row].origin, Arrival: source.pushes[row].arrival, Level: model.Level(source.levels[row]),
+				Position: uint32(source.positions[row]), Occurrence: uint32(source.occurrences[row]),
+			})
+		}
+	}
+}
+
+func (c *blockContent) isEmpty() bool { return len(c.timestamps) == 0 }
+
+func (c *blockContent) getRawBytes() int { return len(c.lines.Data) + len(c.metadata.Data) }
+
+func (c *blockContent) getSize() int { return c.getRawBytes() + c.keys.Size() }
+
+// getInfo summarizes the non-empty block, without its frames. The keys alias c.
+func (c *blockContent) getInfo() Info {
+	timeRange := model.EmptyTimeRange
+	for stream := range c.keys.Len() {
+		first, last := c.streamOffsets[stream], c.streamOffsets[stream+1]-1
+		timeRange = timeRange.Union(model.TimeRange{Min: c.timestamps[first], Max: c.timestamps[last]})
+	}
+	return Info{
+		FirstKey: c.keys.Get(0), LastKey: c.keys.Get(c.keys.Len() - 1), TimeRange: timeRange,
+		EntryCount: int64(len(c.timestamps)), RawBytes: int64(c.getRawBytes()),
+	}
+}
+
+// builder checks the order of entries, and divides them into blocks.
+type builder struct {
+	blockContent
+	options WriterOptions
+	// writeBlock encodes the content, which is not empty.
+	writeBlock func(*blockContent) error
+
+	// lastKey is the last stream, also of an earlier block. lastTimestamp is a lower bound on its next entry.
+	lastKey       []byte
+	lastTimestamp int64
+	// serviceStream is the first stream of the last service of the block, and serviceOffset the size before it.
+	serviceStream, serviceOffset int
+	// isServiceLarge means that the last service has reached options.MinServiceBytes, possibly in earlier blocks.
+	isServiceLarge bool
+	// keyColumnCount is an upper bound on the columns of the block's keyTable.
+	keyColumnCount int
+	// movedService is the scratch buffer of isolateService.
+	movedService blockContent
+}
+
+// builderPools holds builders by getSizeClass.
+var builderPools [2]sync.Pool
+
+// getSizeClass separates the buffers for large blocks from those for small ones, of which many are in use at once.
+func getSizeClass(blockBytes int64) int {
+	if blockBytes > 4*DefaultBlockBytes {
+		return 1
+	}
+	return 0
+}
+
+func newBuilder(options WriterOptions, writeBlock func(*blockContent) error) *builder {
+	b, isReused := builderPools[getSizeClass(int64(options.BlockBytes))].Get().(*builder)
+	if !isReused {
+		b = new(builder)
+	}
+	b.options = options
+	b.writeBlock = writeBlock
+	b.startSection()
 	return b
 }
 
 func (b *builder) release() {
-	if cap(b.lines)+cap(b.metadata) <= maxPooledBytes {
-		builders.Put(b)
+	b.writeBlock = nil
+	if cap(b.lines.Data)+cap(b.metadata.Data) <= min(4*b.options.BlockBytes, maxPooledBytes) {
+		builderPools[getSizeClass(int64(b.options.BlockBytes))].Put(b)
 	}
 }
 
-func (b *builder) reset() {
-	b.keys.Reset()
-	b.streamStarts, b.timestamps, b.levels = b.streamStarts[:0], b.timestamps[:0], b.levels[:0]
-	b.positions, b.occurrences = b.positions[:0], b.occurrences[:0]
-	b.lines, b.lineOffsets = b.lines[:0], append(b.lineOffsets[:0], 0)
-	b.metadata, b.metadataOffsets = b.metadata[:0], append(b.metadataOffsets[:0], 0)
-	b.pushes, b.pushReferences = b.pushes[:0], b.pushReferences[:0]
-	b.arrivalLags, b.origins = b.arrivalLags[:0], b.origins[:0]
-	b.timeRange = model.EmptyTimeRange
+// startSection lets the next key be any key.
+func (b *builder) startSection() {
+	b.lastKey = b.lastKey[:0]
+	b.isServiceLarge = false
+	b.keyColumnCount = 0
+	b.startBlock()
 }
 
-func (b *builder) isEmpty() bool { return len(b.timestamps) == 0 }
-
-// getLastKey returns the key of the last stream of the block, which must not be empty.
-func (b *builder) getLastKey() []byte { return b.keys.Get(b.keys.Len() - 1) }
-
-func (b *builder) getSize() int { return len(b.lines) + len(b.metadata) + b.keys.Size() }
-
-func (b *builder) isFull() bool {
-	return b.getSize() >= b.blockBytes || len(b.timestamps) == maxBlockEntries
+func (b *builder) startBlock() {
+	b.truncate(0)
+	b.serviceStream, b.serviceOffset = 0, 0
 }
 
-// addRun adds the entries of run, and calls flush, which must encode the block, whenever the block is full.
-func (b *builder) addRun(run model.Run, flush func()) error {
-	// A nearly full block ends with its stream. A query can then cut its work there without scanning a block twice.
-	if b.getSize() > b.blockBytes-b.blockBytes/8 && !bytes.Equal(run.Key, b.getLastKey()) {
-		flush()
+// flush writes the block, unless it is empty, and starts the next one.
+func (b *builder) flush() error {
+	if b.isEmpty() {
+		return nil
 	}
-	for entries := run.Entries; len(entries) > 0; {
-		if err := b.beginStream(run.Key); err != nil {
+	err := b.writeBlock(&b.blockContent)
+	b.startBlock()
+	return err
+}
+
+func (b *builder) addRun(run model.Run) error {
+	if len(run.Entries) == 0 {
+		return nil
+	}
+	if err := b.beginStream(run.Key); err != nil {
+		return err
+	}
+	for index := range run.Entries {
+		entry := &run.Entries[index]
+		if err := b.checkEntry(entry); err != nil {
+			return fmt.Errorf("stream %s: %w", run.Key.Labels(), err)
+		}
+		if b.keys.Len() == 0 {
+			b.addStream(run.Key)
+		}
+		b.lastTimestamp = entry.Timestamp
+		b.addEntry(entry)
+		if err := b.flushIfDue(); err != nil {
 			return err
 		}
-		for len(entries) > 0 {
-			if err := b.addEntry(len(run.Key), &entries[0]); err != nil {
-				return fmt.Errorf("stream %s: %w", run.Key.Labels(), err)
-			}
-			entries = entries[1:]
-			if b.isFull() {
-				flush()
-				break
-			}
-		}
 	}
 	return nil
 }
 
-func (b *builder) beginStream(key model.StreamKey) error {
-	previous := b.lastKey
-	if !b.isEmpty() {
-		previous = b.getLastKey()
-	}
-	order := bytes.Compare(key, previous)
-	if order < 0 || len(key) == 0 {
-		return fmt.Errorf("stream key %q is empty or precedes the previous key %q", key, previous)
-	}
-	if order > 0 {
-		b.lastTimestamp = model.AllTime.Min
-	}
-	if order > 0 || b.isEmpty() {
-		b.keys.Append(key)
-		b.streamStarts = append(b.streamStarts, uint32(len(b.timestamps)))
-	}
-	return nil
-}
-
-func (b *builder) addEntry(keyLength int, entry *model.Entry) error {
+func (b *builder) checkEntry(entry *model.Entry) error {
 	if entry.Timestamp < b.lastTimestamp {
 		return fmt.Errorf("timestamp %d precedes the previous timestamp %d", entry.Timestamp, b.lastTimestamp)
 	}
-	if size := keyLength + len(entry.Line) + len(entry.Metadata); size > MaxEntryBytes {
+	if size := len(b.lastKey) + len(entry.Line) + len(entry.Metadata); size > MaxEntryBytes {
 		return fmt.Errorf("entry has %d bytes; the limit is %d", size, MaxEntryBytes)
 	}
-	b.lastTimestamp = entry.Timestamp
-	b.timeRange = b.timeRange.Union(model.TimeRange{Min: entry.Timestamp, Max: entry.Timestamp})
-	b.pushReferences = append(b.pushReferences, b.referencePush(entry))
-	b.timestamps = append(b.timestamps, entry.Timestamp)
-	b.positions = append(b.positions, int64(entry.Position))
-	b.occurrences = append(b.occurrences, int64(entry.Occurrence))
-	b.levels = append(b.levels, int64(entry.Level))
-	b.lines = append(b.lines, entry.Line...)
-	b.lineOffsets = append(b.lineOffsets, uint32(len(b.lines)))
-	b.metadata = append(b.metadata, entry.Metadata...)
-	b.metadataOffsets = append(b.metadataOffsets, uint32(len(b.metadata)))
 	return nil
 }
 
-// referencePush returns the entry's value in the push reference column, and stores its push if that is new.
-func (b *builder) referencePush(entry *model.Entry) int64 {
-	current := push{entry.Arrival, entry.Origin}
-	if current == b.currentPush && !b.isEmpty() {
-		return referenceSamePush
+// beginStream makes key the last stream.
+func (b *builder) beginStream(key model.StreamKey) error {
+	order := bytes.Compare(key, b.lastKey)
+	if order < 0 || len(key) == 0 {
+		return fmt.Errorf("stream key %q is empty or precedes the previous key %q", key, b.lastKey)
 	}
-	b.currentPush = current
-	slot := &b.pushCache[(uint64(current.arrival)^current.origin)*mixMultiplier>>(64-pushCacheBits)]
-	if int(*slot) < len(b.pushes) && b.pushes[*slot] == current {
-		return referenceFirstPush + int64(*slot)
+	if order == 0 {
+		return nil
 	}
-	*slot = uint16(len(b.pushes))
-	b.pushes = append(b.pushes, current)
-	b.arrivalLags = append(b.arrivalLags, current.arrival-entry.Timestamp/nanosecondsPerMicrosecond)
-	b.origins = append(b.origins, int64(current.origin))
-	if b.isEmpty() {
-		return referenceSamePush // Row 0 always has push 0, which keeps the column of a record constant.
+	columnCount := countKeyColumns(key)
+	if columnCount > maxKeyCodes {
+		return fmt.Errorf("stream key has %d labels; the limit is %d", columnCount, maxKeyCodes)
 	}
-	return referenceNewPush
+	b.keyColumnCount = max(b.keyColumnCount, columnCount)
+	isNewService := !bytes.Equal(getService(key), getService(b.lastKey))
+	// A nearly full block ends with its stream. A query can then cut its work there without scanning a block twice.
+	isNearlyFull := b.getSize() > b.options.BlockBytes-b.options.BlockBytes/8
+	if isNearlyFull || isNewService && b.isServiceLarge || (b.keys.Len()+1)*b.keyColumnCount > maxKeyCodes {
+		if err := b.flush(); err != nil {
+			return err
+		}
+		b.keyColumnCount = columnCount
+	}
+	if isNewService {
+		b.serviceStream, b.serviceOffset = b.keys.Len(), b.getSize()
+		b.isServiceLarge = false
+	}
+	b.lastKey = append(b.lastKey[:0], key...)
+	b.lastTimestamp = model.AllTime.Min
+	b.addStream(key)
+	return nil
 }
 
-// getInfo summarizes the block, without its extents. The keys alias b.
-func (b *builder) getInfo() Info {
-	return Info{
-		FirstKey: b.keys.Get(0), LastKey: b.getLastKey(), TimeRange: b.timeRange,
-		EntryCount: int64(len(b.timestamps)), RawBytes: int64(len(b.lines) + len(b.metadata)),
-	}
-}
-
-// appendHead appends the head of the block to dst.
-func (b *builder) appendHead(dst []byte) []byte {
-	streamOffsets := append(b.streamStarts, uint32(len(b.timestamps)))
-	encoder := &b.encoder
-	encoder.Begin(dst, b.codec.getFrameCodec())
-	encoder.WriteCount(b.keys.Len())
-	encoder.WriteStrings(&b.keys)
-	encoder.WriteOffsets(streamOffsets)
-	b.writeTimestamps(streamOffsets)
-	encoder.WriteColumn(b.levels)
-	encoder.WriteOffsets(b.lineOffsets)
-	encoder.WriteOffsets(b.metadataOffsets)
-	encoder.WriteCount(len(b.pushes))
-	encoder.WriteColumn(b.arrivalLags)
-	encoder.WriteColumn(b.origins)
-	encoder.WriteColumn(b.pushReferences)
-	encoder.WriteColumn(b.positions)
-	encoder.WriteColumn(b.occurrences)
-	return encoder.End()
-}
-
-// writeTimestamps writes the first timestamp of each stream and the gaps within streams, in the coarsest exact unit.
-func (b *builder) writeTimestamps(streamOffsets []uint32) {
-	unit := int64(maxTimestampUnit)
-	for i := 0; i < len(b.timestamps) && unit > 1; i++ {
-		for b.timestamps[i]%unit != 0 {
-			unit /= 10
+func (b *builder) flushIfDue() error {
+	if minBytes := b.options.MinServiceBytes; minBytes > 0 && !b.isServiceLarge && b.getSize()-b.serviceOffset >= minBytes {
+		b.isServiceLarge = true
+		if err := b.isolateService(); err != nil {
+			return err
 		}
 	}
-	b.firstTimes, b.timeDeltas = b.firstTimes[:0], b.timeDeltas[:0]
-	for stream, start := range b.streamStarts {
-		previous := b.timestamps[start] / unit
-		b.firstTimes = append(b.firstTimes, previous)
-		for _, timestamp := range b.timestamps[start+1 : streamOffsets[stream+1]] {
-			if unit > 1 {
-				timestamp /= unit
-			}
-			b.timeDeltas, previous = append(b.timeDeltas, timestamp-previous), timestamp
-		}
+	if b.getSize() >= b.options.BlockBytes || len(b.timestamps) == maxBlockEntries {
+		return b.flush()
 	}
-	b.encoder.WriteCount(int(unit))
-	b.encoder.WriteColumn(b.firstTimes)
-	b.encoder.WriteColumn(b.timeDeltas)
+	return nil
 }
 
-// startNextBlock empties the builder after its block was encoded.
-func (b *builder) startNextBlock() {
-	b.lastKey = append(b.lastKey[:0], b.getLastKey()...)
-	b.reset()
+// isolateService writes the services that precede the last one as a block of their own.
+func (b *builder) isolateService() error {
+	if b.serviceStream == 0 {
+		return nil
+	}
+	b.movedService.truncate(0)
+	b.movedService.addStreams(&b.blockContent, b.serviceStream)
+	b.truncate(b.serviceStream)
+	err := b.flush()
+	b.addStreams(&b.movedService, 0)
+	return err
 }

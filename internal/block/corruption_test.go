@@ -4,10 +4,12 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"testing"
 
+	"ringlog/internal/block/frame"
 	"ringlog/internal/model"
 )
 
@@ -52,8 +54,9 @@ func TestEveryBitFlipAndTruncationIsAnError(t *testing.T) {
 		data []byte
 		read func([]byte) ([]keyedEntry, error)
 	}{
-		"record": {appendRecord(nil, runs, 400), readRecord},
-		"object": {writeTestObject(t, WriterOptions{BlockBytes: 400}, runs).data, readObject},
+		"record":          {newTestRecord(runs, 400), readRecord},
+		"shredded object": {writeTestObject(t, WriterOptions{Codec: CodecShred}, runs).data, readObject},
+		"object":          {writeTestObject(t, WriterOptions{BlockBytes: 400}, runs).data, readObject},
 	} {
 		entries, err := test.read(test.data)
 		requireNoError(t, err)
@@ -76,13 +79,13 @@ func TestEveryBitFlipAndTruncationIsAnError(t *testing.T) {
 func TestCopyOfCorruptBlockIsAnError(t *testing.T) {
 	object := writeTestObject(t, WriterOptions{}, []model.Run{newSequentialRun(newKey("app", "a"), 0, 1, 10)})
 	info := object.index.GetBlocks()[0]
-	for _, extent := range []Extent{info.Head, info.Body} {
-		object.data[extent.Offset+10] ^= 1
+	for _, extent := range info.Frames[:frameMetadata] {
+		object.data[extent.Offset+2] ^= 1
 		it := Merge([]Source{object.newSource([]Info{info}, 0)}, scanAll)
 		_, err := NewObjectWriter(nil, WriterOptions{MinCopyBytes: 1}).WriteFrom(it, 0)
 		requireEqual(t, "error names the checksum", true, err != nil && strings.Contains(err.Error(), "checksum"))
 		it.Close()
-		object.data[extent.Offset+10] ^= 1
+		object.data[extent.Offset+2] ^= 1
 	}
 }
 
@@ -93,34 +96,50 @@ func appendChecksum(content []byte) []byte {
 
 func removeChecksum(data []byte) []byte { return data[:len(data)-crc32.Size] }
 
-// checkOrder fails if entries that were read without an error are not sorted by key and timestamp.
-func checkOrder(t *testing.T, entries []keyedEntry, err error) {
-	for i := 1; i < len(entries) && err == nil; i++ {
-		if a, b := entries[i-1], entries[i]; a.Key > b.Key || a.Key == b.Key && a.Timestamp > b.Timestamp {
-			t.Fatalf("entry %+v precedes entry %+v", a, b)
+// FuzzBlock replaces one frame of a valid block. No reader may panic or exhaust the memory.
+func FuzzBlock(f *testing.F) {
+	version1Object, err := os.ReadFile("testdata/v1-split.object")
+	requireNoError(f, err)
+	objects := []*testObject{openTestObject(f, version1Object)}
+	for _, codec := range []Codec{CodecMinLZ, CodecShred} {
+		options := WriterOptions{Codec: codec}
+		objects = append(objects, writeTestObject(f, options, generateSmallRuns()), writeTestObject(f, options, newGoldenRuns()))
+	}
+	for index, object := range objects {
+		for position, extent := range object.index.GetBlocks()[0].Frames {
+			if extent.Length > 0 {
+				f.Add(uint8(index), uint8(position), removeChecksum(object.getBytes(extent)))
+			}
 		}
 	}
-}
-
-func FuzzBlock(f *testing.F) {
-	for _, object := range []*testObject{
-		writeTestObject(f, WriterOptions{Codec: CodecZstd}, generateSmallRuns()),
-		writeTestObject(f, WriterOptions{Codec: CodecMinLZ}, generateSmallRuns()),
-		writeTestObject(f, WriterOptions{Codec: CodecSplit}, newGoldenRuns()[:1]),
-	} {
-		info := object.index.GetBlocks()[0]
-		f.Add(removeChecksum(object.getBytes(info.Head)), removeChecksum(object.getBytes(info.Body)))
-	}
-	f.Fuzz(func(t *testing.T, head, body []byte) {
-		record := append(appendRecordBlock([]byte{1}, recordBlock{appendChecksum(head), appendChecksum(body)}), recordEnd)
-		options := ScanOptions{TimeRange: model.TimeRange{Min: -10, Max: 1 << 40}, LineFilter: substringFilter("x")}
-		entries, _, err := collectEntries([]Source{NewRecordSource(record), NewRecordSource(record)}, options)
-		checkOrder(t, entries, err)
+	f.Fuzz(func(t *testing.T, index, position uint8, content []byte) {
+		original := objects[int(index)%len(objects)]
+		info := original.index.GetBlocks()[0]
+		kind := frameKind(int(position) % len(info.Frames))
+		object := &testObject{data: slices.Concat(original.data, appendChecksum(content))}
+		_, seed := info.getFrameFormat(kind)
+		frame.ApplySeed(object.data, seed)
+		info.Frames = slices.Clone(info.Frames)
+		info.Frames[kind] = Extent{int64(len(original.data)), int64(len(object.data) - len(original.data))}
+		for _, options := range []ScanOptions{
+			scanAll,
+			{TimeRange: model.TimeRange{Min: -10, Max: 1 << 62}, LineFilter: substringFilter("x")},
+			{TimeRange: model.AllTime, LineFilter: substringFilter("00:01"), MetadataEquals: []model.Label{{Name: "attempt", Value: "10"}}},
+			{TimeRange: model.AllTime, Selector: model.Selector{newMatcher(t, model.MatchNotEqual, "pod", "a")}},
+		} {
+			blocks := []Info{info}
+			_, _, _ = collectEntries([]Source{object.newSource(blocks, 0), object.newSource(blocks, 0)}, options)
+			_, _ = object.scanBlocks(blocks, options, func(rows *Rows) error {
+				_, _ = rows.ReadMetadataColumn("id")
+				_, err := appendRowEntries(nil, rows)
+				return err
+			})
+		}
 	})
 }
 
 func FuzzRecord(f *testing.F) {
-	f.Add(appendRecord(nil, generateSmallRuns(), 400))
+	f.Add(newTestRecord(generateSmallRuns(), 400))
 	f.Fuzz(func(t *testing.T, record []byte) {
 		entries, err := readRecord(record)
 		if isMatch, matchErr := matchRecord(record, scanAll); err == nil && (matchErr != nil || isMatch != (len(entries) > 0)) {
@@ -133,16 +152,24 @@ func FuzzIndex(f *testing.F) {
 	object := writeTestObject(f, WriterOptions{BlockBytes: 400}, generateSmallRuns())
 	f.Add(removeChecksum(object.getBytes(GetIndexExtent(object.section))))
 	f.Fuzz(func(t *testing.T, content []byte) {
-		index, err := ParseIndex(object.section, appendChecksum(content))
+		data := appendChecksum(content)
+		if data[0] != version1 {
+			frame.ApplySeed(data, getIndexSeed(object.section.Tenant))
+		}
+		index, err := ParseIndex(object.section, data)
 		if err != nil {
 			return
 		}
 		blocks := index.SelectBlocks(ScanOptions{TimeRange: model.AllTime, Selector: model.Selector{newMatcher(t, model.MatchNotRegexp, "pod", "a")}})
 		for _, name := range index.GetLabelNames(blocks) {
-			index.GetLabelValues(name, blocks)
+			if index.HasLabelValues(name) {
+				index.GetLabelValues(name, blocks)
+			}
 		}
 		for _, info := range blocks {
-			requireEqual(t, "block is inside the section", true, info.Body.Offset >= 0 && info.Head.getEnd() <= object.section.Length)
+			for _, extent := range info.Frames {
+				requireEqual(t, "frame is inside the section", true, extent.Offset >= 0 && extent.getEnd() <= object.section.Length)
+			}
 		}
 		_, _, _ = collectEntries([]Source{NewSectionSource(blocks, NewBytesReader(object.data, 0), 1<<20)}, scanAll)
 	})

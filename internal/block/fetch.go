@@ -59,7 +59,8 @@ func newJoiningFetchFunc(openObject func(object string) ReadFunc, maxBytes int64
 	}
 }
 
-// countJoinedReads returns how many of reads fit in one request of at most maxBytes, at least 1, and its length.
+// countJoinedReads returns how many of reads fit in one request, at least 1, and its length. A request of more than
+// maxBytes grows only by adjacent reads.
 func countJoinedReads(reads []Read, maxBytes int64) (count int, length int64) {
 	first := reads[0]
 	length = int64(len(first.Data))
@@ -67,7 +68,7 @@ func countJoinedReads(reads []Read, maxBytes int64) (count int, length int64) {
 		next := reads[count]
 		start := next.Offset - first.Offset
 		end := start + int64(len(next.Data))
-		if next.Object != first.Object || start-length > maxGapBytes || end > maxBytes {
+		if next.Object != first.Object || start-length > maxGapBytes || end > maxBytes && (start > length || end > maxJoinedBytes) {
 			break
 		}
 		length = max(length, end)

@@ -60,24 +60,25 @@ func (s frameSet) all() iter.Seq[frameKind] {
 	}
 }
 
-func (i *Info) isVersion1() bool { return i.Frames == nil }
+func (i *Info) isVersion1() bool { return len(i.Frames) == version1FrameCount }
 
 func (i *Info) getExtent(kind frameKind) Extent {
 	switch {
-	case int(kind) < len(i.Frames):
-		return i.Frames[kind]
-	case kind == frameHead:
-		return i.Head
-	case kind == frameLines:
-		return i.Body
+	case i.isVersion1() && kind == frameLines:
+		return i.Frames[1]
+	case i.isVersion1() && kind != frameHead, int(kind) >= len(i.Frames):
+		return Extent{}
 	}
-	return Extent{}
+	return i.Frames[kind]
 }
 
 func (i *Info) hasFrame(kind frameKind) bool { return i.getExtent(kind).Length > 0 }
 
 // resolveFrames returns those of frames that the block has, and the frames that are needed to decode them.
 func (i *Info) resolveFrames(frames frameSet) frameSet {
+	if frames&(1<<frameHead) != 0 && i.Codec == CodecMinLZ {
+		frames |= headFrames // They are adjacent, so this saves a later round trip at almost no cost.
+	}
 	for kind := range frames.all() {
 		if !i.hasFrame(kind) {
 			frames &^= 1 << kind
@@ -101,7 +102,12 @@ func (i *Info) getFrameFormat(kind frameKind) (version byte, seed uint32) {
 	if i.isVersion1() {
 		return version1, 0
 	}
-	return frameVersion, i.ChecksumSeed + uint32(kind)
+	return frameVersion, getFrameSeed(i.ChecksumSeed, kind)
+}
+
+// getFrameSeed returns a different seed for each kind, except for the block seed 0 of records.
+func getFrameSeed(blockSeed uint32, kind frameKind) uint32 {
+	return bits.RotateLeft32(blockSeed, int(kind))
 }
 
 // listFramesInOrder yields the block and the kind of each frame of a section in the order of their offsets: by the

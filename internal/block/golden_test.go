@@ -1,8 +1,9 @@
 package block
 
 import (
-	"encoding/hex"
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -34,65 +35,41 @@ func newGoldenRuns() []model.Run {
 }
 
 // Compressed bytes depend on the libraries, so only reading is pinned.
-func TestVersion1FilesStayReadable(t *testing.T) {
+func TestStoredFilesStayReadable(t *testing.T) {
 	const blockBytes = 32 << 10
 	runs := newGoldenRuns()
 	newObject := func(codec Codec) []byte {
 		return writeTestObject(t, WriterOptions{Codec: codec, BlockBytes: blockBytes}, runs).data
 	}
-	for name, test := range map[string]struct {
-		current []byte
-		read    func([]byte) ([]keyedEntry, error)
-	}{
-		"v1.record":       {appendRecord(nil, runs, blockBytes), readRecord},
-		"v1-minlz.object": {newObject(CodecMinLZ), readObject},
-		"v1-zstd.object":  {newObject(CodecZstd), readObject},
-		"v1-split.object": {newObject(CodecSplit), readObject},
+	for name, current := range map[string][]byte{
+		"v1.record": nil, "v1-minlz.object": nil, "v1-zstd.object": nil, "v1-split.object": nil,
+		"v2.record": newTestRecord(runs, blockBytes), "v2-minlz.object": newObject(CodecMinLZ), "v2-zstd.object": newObject(CodecZstd),
 	} {
 		t.Run(name, func(t *testing.T) {
-			for _, data := range [][]byte{goldentest.Read(t, name, test.current), test.current} {
-				actual, err := test.read(data)
-				requireNoError(t, err)
-				requireEqualSlices(t, "entries", flattenRuns(runs...), actual)
+			read := readObject
+			if strings.HasSuffix(name, ".record") {
+				read = readRecord
 			}
+			actual, err := read(goldentest.Read(t, name, current))
+			requireNoError(t, err)
+			requireEqualSlices(t, "entries", flattenRuns(runs...), actual)
 		})
 	}
 }
 
-// This record is too small to be compressed, so its bytes depend on no library. docs/formats/block.md explains them.
-func TestVersion1RecordBytes(t *testing.T) {
-	record := AppendRecord(nil, []model.Run{{Key: newKey(model.ServiceNameLabel, "a"), Entries: []model.Entry{
-		{Timestamp: 5000, Arrival: 9, Line: []byte("hi"), Level: model.LevelInfo},
-		{Timestamp: 7000, Arrival: 9, Line: []byte("bye"), Level: model.LevelInfo},
-	}}})
-	const (
-		head = "01" + "01" + "0000060003000361ffff" + "0400" + "e8070a000400" + "0600" + "0401020001" + "0000" +
-			"0108000000" + "000000000000" + "69da9592"
-		body = "01" + "000500056869627965" + "0000" + "f6a98f68"
-	)
-	requireEqual(t, "record", "01"+"2c"+head+"10"+body+"00", hex.EncodeToString(record))
-}
-
-func TestSplitCodecIsUsedOnlyWhereItIsSmaller(t *testing.T) {
-	measureBodies := func(codec Codec, runs []model.Run) (size int64) {
-		for _, info := range writeTestObject(t, WriterOptions{Codec: codec}, runs).index.GetBlocks() {
-			size += info.Body.Length
+func TestCompactionRewritesVersion1(t *testing.T) {
+	for _, name := range []string{"v1-minlz.object", "v1-zstd.object", "v1-split.object"} {
+		for _, codec := range []Codec{CodecMinLZ, CodecZstd, CodecShred} {
+			input := openTestObject(t, goldentest.Read(t, name, nil))
+			output := finishTestObject(t, writeMerged(t, nil, newObjectSources(input, scanAll), WriterOptions{Codec: codec, MinCopyBytes: 1}))
+			requireEqual(t, "output has version 1", false, output.index.GetBlocks()[0].isVersion1())
+			sources := slices.Concat(newObjectSources(input, scanAll), newObjectSources(output, scanAll))
+			actual, stats, err := collectEntries(append(sources, NewRecordSource(goldentest.Read(t, "v1.record", nil))), scanAll)
+			requireNoError(t, err)
+			requireEqualSlices(t, "entries of both versions", flattenRuns(newGoldenRuns()...), actual)
+			requireEqual(t, "duplicate count", int64(2*len(actual)), stats.Duplicates)
 		}
-		return size
 	}
-	structured := newGoldenRuns()
-	requireEqual(t, "split bodies are smaller", true, measureBodies(CodecSplit, structured) < measureBodies(CodecZstd, structured))
-
-	// Splitting takes these lines apart, although each is one match for zstd.
-	repeated := model.Run{Key: newKey("app", "a")}
-	for i := range 2000 {
-		line := fmt.Append(nil, "vector")
-		for j := range 12 {
-			line = fmt.Append(line, " ", (i%40+1)*(j+1)*7919%99991)
-		}
-		repeated.Entries = append(repeated.Entries, model.Entry{Timestamp: int64(i), Line: line})
-	}
-	requireEqual(t, "size of bodies that split badly", measureBodies(CodecZstd, []model.Run{repeated}), measureBodies(CodecSplit, []model.Run{repeated}))
 }
 
 func TestIdentityColumnsAreNearlyFree(t *testing.T) {
@@ -100,8 +77,8 @@ func TestIdentityColumnsAreNearlyFree(t *testing.T) {
 	for i := range run.Entries {
 		run.Entries[i].Arrival, run.Entries[i].Origin = 1_800_000_003e6, 0xFEDCBA9876543210
 	}
-	headLength := writeTestObject(t, WriterOptions{}, []model.Run{run}).index.GetBlocks()[0].Head.Length
-	if headLength > 80 {
-		t.Errorf("head of one push with regular timestamps has %d bytes, expected at most 80", headLength)
+	headLength := writeTestObject(t, WriterOptions{}, []model.Run{run}).index.GetBlocks()[0].sumLengths(headFrames)
+	if headLength > 96 {
+		t.Errorf("head, identity and sizes of one push with regular timestamps have %d bytes, expected at most 96", headLength)
 	}
 }

@@ -74,7 +74,6 @@ func (r *Rows) decodeColumns() error {
 	if r.info.isVersion1() {
 		return d.finishVersion1Head(r)
 	}
-	d.ReadCount(maxLevelRulesVersion)
 	r.rawBytes = int64(d.ReadCount(2 * frame.MaxFieldBytes))
 	r.metadataNames.read(&d.Decoder)
 	return d.End()

@@ -84,3 +84,15 @@ func (h *HeadScanner) Scan(source Source, visit func(Columns) error) error {
 		return nil
 	})
 }
+
+// ReduceRecord appends record to dst if it has an entry selected by the selector, the key range and the time range of
+// options.
+func ReduceRecord(dst, record []byte, options ScanOptions) ([]byte, error) {
+	s := NewScanner(options.withSizesOnly())
+	defer s.Close()
+	err := s.ScanRecord(record, func(*Rows) error { return nil })
+	if err != nil || s.stats.LinesProcessed == 0 {
+		return dst, err
+	}
+	return append(dst, record...), nil
+}

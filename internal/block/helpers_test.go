@@ -193,10 +193,11 @@ func generateScanOptions(t testing.TB, random *rand.Rand) ScanOptions {
 
 // testObject is an object with one section. It records the reads of its sources.
 type testObject struct {
-	data    []byte
-	section model.Section
-	index   *Index
-	reads   []Extent
+	data           []byte
+	section        model.Section
+	index          *Index
+	reads          []Extent
+	roundTripCount int
 }
 
 func writeTestObject(t testing.TB, options WriterOptions, runs []model.Run) *testObject {
@@ -250,3 +251,60 @@ func forEachSeed(t *testing.T, seedCount int, check func(*testing.T, *rand.Rand)
 }
 
 func (o *testObject) getBytes(extent Extent) []byte { return o.data[extent.Offset:extent.getEnd()] }
+
+func newTestRecord(runs []model.Run, blockBytes int) []byte {
+	return appendRecord(nil, runs, WriterOptions{Codec: CodecMinLZ, BlockBytes: blockBytes})
+}
+
+// openTestObject opens an object with one section.
+func openTestObject(t testing.TB, data []byte) *testObject {
+	read := NewBytesReader(data, 0)
+	sections, err := ReadSections(int64(len(data)), read)
+	requireNoError(t, err)
+	index, err := ReadIndex(sections[0], read)
+	requireNoError(t, err)
+	return &testObject{data: data, section: sections[0], index: index}
+}
+
+// scanBlocks calls ScanBlocks, and records its reads and round trips.
+func (o *testObject) scanBlocks(blocks []Info, options ScanOptions, visit func(*Rows) error) (Stats, error) {
+	refs := make([]Ref, len(blocks))
+	for index := range blocks {
+		refs[index] = Ref{"object", &blocks[index]}
+	}
+	o.reads, o.roundTripCount = o.reads[:0], 0
+	scanner := NewScanner(options)
+	defer scanner.Close()
+	err := scanner.ScanBlocks(refs, func(reads []Read) error {
+		o.roundTripCount++
+		for _, read := range reads {
+			o.reads = append(o.reads, Extent{read.Offset, int64(copy(read.Data, o.data[read.Offset:]))})
+		}
+		return nil
+	}, visit)
+	return scanner.Stats(), err
+}
+
+func appendRowEntries(dst []keyedEntry, rows *Rows) ([]keyedEntry, error) {
+	if err := rows.Load(bodyParts | PartIdentity); err != nil {
+		return dst, err
+	}
+	for _, span := range rows.Spans {
+		for row := span.From; row < span.To; row++ {
+			dst = append(dst, flattenRuns(model.Run{Key: rows.GetKey(span.Stream), Entries: []model.Entry{rows.GetEntry(row)}})...)
+		}
+	}
+	return dst, nil
+}
+
+func newObjectSources(object *testObject, options ScanOptions) []Source {
+	return []Source{NewSectionSource(object.index.SelectBlocks(options), NewBytesReader(object.data, 0), 1<<20)}
+}
+
+func writeMerged(t testing.TB, buffer []byte, sources []Source, options WriterOptions) *ObjectWriter {
+	writer, it := NewObjectWriter(buffer, options), Merge(sources, scanAll)
+	defer it.Close()
+	_, err := writer.WriteFrom(it, 0)
+	requireNoError(t, err)
+	return writer
+}

@@ -121,25 +121,26 @@ func getIndexSeed(tenant string) uint32 { return envelope.Checksum([]byte(tenant
 
 // getBlockSeed returns the ChecksumSeed of the block with the given index in its section. It does not depend on the
 // section's offset, so a whole section can be copied to another object.
-func getBlockSeed(indexSeed uint32, index int, info *Info) uint32 {
-	seed := uint64(indexSeed)
-	for _, field := range [...]int64{int64(index), info.TimeRange.Min, info.TimeRange.Max, info.EntryCount, info.RawBytes} {
-		seed = (seed ^ uint64(field)) * mixMultiplier
-		seed ^= seed >> 32
+func getBlockSeed(indexSeed uint32, index int, columns *[blockColumnCount][]int64) uint32 {
+	seed := uint64(indexSeed)<<32 | uint64(index)
+	for _, column := range columns {
+		seed *= mixMultiplier
+		seed ^= seed>>32 ^ uint64(column[index])
 	}
-	return uint32(seed)
+	return uint32(seed * mixMultiplier >> 32)
 }
 
 // getPostingsSeed returns the checksum seed of the postings frame of a section whose first block has firstBlockSeed.
-func getPostingsSeed(firstBlockSeed uint32) uint32 { return firstBlockSeed - 1 }
+func getPostingsSeed(firstBlockSeed uint32) uint32 { return getFrameSeed(firstBlockSeed, 31) }
 
 // readBlocks starts to decode the index data, and stops before its terms.
 func (x *Index) readBlocks(decoder *frame.Decoder, section model.Section, data []byte) {
 	isVersion1 := len(data) > 0 && data[0] == version1
+	seed := getIndexSeed(section.Tenant)
 	if isVersion1 {
 		decoder.Begin(data)
 	} else {
-		decoder.BeginVersion(data, indexVersion, getIndexSeed(section.Tenant))
+		decoder.BeginVersion(data, indexVersion, seed)
 	}
 	dataBytes := section.Length - section.IndexLength
 	codec := Codec(decoder.ReadCount(math.MaxUint8))
@@ -163,6 +164,7 @@ func (x *Index) readBlocks(decoder *frame.Decoder, section model.Section, data [
 			FirstKey: x.boundaryKeys.Get(2 * i), LastKey: x.boundaryKeys.Get(2*i + 1),
 			TimeRange:  model.TimeRange{Min: minTimestamp, Max: minTimestamp + columns[columnTimeSpan][i]},
 			EntryCount: columns[columnEntryCount][i], RawBytes: columns[columnRawBytes][i], Codec: codec,
+			ChecksumSeed: getBlockSeed(seed, i, &columns),
 		}
 		if count := x.blocks[i].EntryCount; count < 1 || count > maxBlockEntries {
 			decoder.Failf("block %d has %d entries", i, count)
@@ -173,7 +175,7 @@ func (x *Index) readBlocks(decoder *frame.Decoder, section model.Section, data [
 	if isVersion1 {
 		layout.readVersion1Extents(x.blocks)
 	} else {
-		x.readExtents(&layout, getIndexSeed(section.Tenant))
+		x.readExtents(&layout)
 	}
 	if layout.offset != layout.end || entryCount != section.EntryCount {
 		decoder.Failf("blocks have %d bytes and %d entries, but the section has %d bytes and %d entries",
@@ -197,7 +199,7 @@ func (l *sectionLayout) allocateExtent(length int64) Extent {
 }
 
 // readExtents reads the frame directory: the group and the lengths of each kind of frame.
-func (x *Index) readExtents(layout *sectionLayout, indexSeed uint32) {
+func (x *Index) readExtents(layout *sectionLayout) {
 	decoder := layout.decoder
 	groups := decoder.ReadColumn(nil, decoder.ReadCount(int(frameKindCount)))
 	if len(groups) < int(plainFrameCount) {
@@ -207,7 +209,6 @@ func (x *Index) readExtents(layout *sectionLayout, indexSeed uint32) {
 	extents := make([]Extent, len(x.blocks)*len(groups))
 	for i := range x.blocks {
 		x.blocks[i].Frames = slices.Clip(extents[i*len(groups):][:len(groups)])
-		x.blocks[i].ChecksumSeed = getBlockSeed(indexSeed, i, &x.blocks[i])
 	}
 	var lengths []int64
 	for kind := range groups {

@@ -2,15 +2,11 @@ package block
 
 import (
 	"bytes"
-	"cmp"
-	"encoding/binary"
-	"fmt"
 	"hash/maphash"
 	"slices"
 	"sync"
 
 	"ringlog/internal/block/frame"
-	"ringlog/internal/model"
 )
 
 const minTermTableLength = 64
@@ -20,12 +16,12 @@ var (
 	indexBuilders = sync.Pool{New: func() any { return new(indexBuilder) }}
 )
 
-// indexBuilder collects the label index of one section. A term is a label name and value. The term with the empty
-// value lists the blocks in which every stream has the name.
+// indexBuilder collects the label index of one section. termTable describes its terms.
 type indexBuilder struct {
 	// boundaryKeys holds the first and the last key of each block.
 	boundaryKeys frame.Strings
-	blockColumns [blockColumnCount + 2][]int64
+	blockColumns [blockColumnCount][]int64
+	frameLengths [frameKindCount][]int64
 
 	names   []indexName
 	nameIDs map[string]uint32
@@ -37,15 +33,19 @@ type indexBuilder struct {
 	termTable []uint64
 	postings  []posting
 
-	// previousLabels holds the labels of the previous stream of the block, and blockNames the names in the block.
-	previousLabels []indexLabel
-	blockNames     []uint32
+	// The other fields are scratch buffers.
+	blockNames, cellUseCounts              []uint32
+	postedBlocks, postingEnds, sortedTerms []uint32
+	smallTerms, largeTerms                 termTable
+	encoder                                frame.Encoder
 }
 
 type indexName struct {
 	name string
 	// streamCount is the number of streams of the current block that have the name.
 	streamCount int
+	// termCount and valueBytes describe the terms of the name. termOffset is the position of the next one in sortedTerms.
+	termCount, valueBytes, termOffset int
 }
 
 type indexTerm struct {
@@ -53,11 +53,6 @@ type indexTerm struct {
 	// blockEnd is one more than the last block in the term's postings.
 	blockEnd     uint32
 	postingCount uint32
-}
-
-type indexLabel struct {
-	nameID uint32
-	value  []byte
 }
 
 type posting struct {
@@ -69,6 +64,9 @@ func (x *indexBuilder) reset() {
 	x.values.Reset()
 	for i := range x.blockColumns {
 		x.blockColumns[i] = x.blockColumns[i][:0]
+	}
+	for kind := range x.frameLengths {
+		x.frameLengths[kind] = x.frameLengths[kind][:0]
 	}
 	x.names, x.terms, x.postings = x.names[:0], x.terms[:0], x.postings[:0]
 	x.nameIDs, x.termTable = map[string]uint32{}, frame.ResizeZeroed(x.termTable, minTermTableLength)
@@ -82,49 +80,51 @@ func (x *indexBuilder) release() {
 
 func (x *indexBuilder) countBlocks() int { return x.boundaryKeys.Len() / 2 }
 
-// addBlock indexes the next block, whose stream keys are keys.
-func (x *indexBuilder) addBlock(info Info, keys *frame.Strings) {
-	block := uint32(x.countBlocks())
-	x.previousLabels, x.blockNames = x.previousLabels[:0], x.blockNames[:0]
-	for stream := range keys.Len() {
-		x.addStream(keys.Get(stream), block)
+// countFrameKinds returns the number of kinds that the frame directory must list.
+func (x *indexBuilder) countFrameKinds() frameKind {
+	count := frameKindCount
+	for count > plainFrameCount && slices.Max(x.frameLengths[count-1]) == 0 {
+		count--
 	}
-	for _, nameID := range x.blockNames {
-		if x.names[nameID].streamCount == keys.Len() {
-			x.addPosting(nameID, nil, block)
-		}
-		x.names[nameID].streamCount = 0
-	}
+	return count
+}
+
+// addBlock indexes the next block, except for the lengths of its frames.
+func (x *indexBuilder) addBlock(info Info, keys *keyTable) {
+	x.addLabels(keys, uint32(x.countBlocks()))
 	x.boundaryKeys.Append(info.FirstKey)
 	x.boundaryKeys.Append(info.LastKey)
-	for column, value := range [blockColumnCount + 2]int64{
+	for column, value := range [blockColumnCount]int64{
 		columnMinTimestamp: info.TimeRange.Min, columnTimeSpan: info.TimeRange.Max - info.TimeRange.Min,
 		columnEntryCount: info.EntryCount, columnRawBytes: info.RawBytes,
-		blockColumnCount: info.Head.Length, blockColumnCount + 1: info.Body.Length,
 	} {
 		x.blockColumns[column] = append(x.blockColumns[column], value)
 	}
 }
 
-// addStream indexes the labels of key. Those that the previous stream has at the same position need no lookup.
-func (x *indexBuilder) addStream(key model.StreamKey, block uint32) {
-	position := 0
-	for name, value := range key.All() {
-		if position == len(x.previousLabels) {
-			x.previousLabels = append(x.previousLabels, indexLabel{nameID: x.internName(name)})
+func (x *indexBuilder) addLabels(keys *keyTable, block uint32) {
+	x.cellUseCounts = frame.ResizeZeroed(x.cellUseCounts, keys.cells.Len())
+	for _, code := range keys.codes {
+		x.cellUseCounts[code]++
+	}
+	x.blockNames = x.blockNames[:0]
+	var nameID uint32
+	for label := range keys.getLabels("") {
+		if len(x.blockNames) == 0 || x.names[nameID].name != string(label.name) {
+			nameID = x.internName(label.name)
 		}
-		label := &x.previousLabels[position]
-		if x.names[label.nameID].name != string(name) {
-			*label = indexLabel{nameID: x.internName(name)}
+		if x.names[nameID].streamCount == 0 {
+			x.blockNames = append(x.blockNames, nameID)
 		}
-		if !bytes.Equal(label.value, value) {
-			label.value = value
-			x.addPosting(label.nameID, value, block)
+		x.names[nameID].streamCount += int(x.cellUseCounts[label.code])
+		x.addPosting(nameID, label.value, block)
+	}
+	for _, nameID := range x.blockNames {
+		if x.names[nameID].streamCount == keys.streamCount {
+			x.addPosting(nameID, nil, block)
 		}
-		if x.names[label.nameID].streamCount++; x.names[label.nameID].streamCount == 1 {
-			x.blockNames = append(x.blockNames, label.nameID)
-		}
-		position++
+		x.addPosting(nameID, anyValue, block)
+		x.names[nameID].streamCount = 0
 	}
 }
 
@@ -152,6 +152,8 @@ func (x *indexBuilder) internTerm(nameID uint32, value []byte) uint32 {
 	}
 	x.terms = append(x.terms, indexTerm{nameID: nameID})
 	x.values.Append(value)
+	x.names[nameID].termCount++
+	x.names[nameID].valueBytes += len(value)
 	x.termTable[slot] = uint64(hash)<<32 | uint64(len(x.terms))
 	return uint32(len(x.terms) - 1)
 }
@@ -176,83 +178,4 @@ func (x *indexBuilder) addPosting(nameID uint32, value []byte, block uint32) {
 		term.postingCount++
 		x.postings = append(x.postings, posting{termID, block})
 	}
-}
-
-// sortTerms returns the names in order, the term IDs in the order of name and value, and the offset of each name's
-// terms in that order.
-func (x *indexBuilder) sortTerms() (names frame.Strings, termIDs, termOffsets []uint32) {
-	nameIDs, cursors := make([]uint32, len(x.names)), make([]uint32, len(x.names))
-	for nameID := range nameIDs {
-		nameIDs[nameID] = uint32(nameID)
-	}
-	slices.SortFunc(nameIDs, func(a, b uint32) int { return cmp.Compare(x.names[a].name, x.names[b].name) })
-	for _, term := range x.terms {
-		cursors[term.nameID]++
-	}
-	termOffsets = make([]uint32, len(nameIDs)+1)
-	for i, nameID := range nameIDs {
-		names.Append([]byte(x.names[nameID].name))
-		termOffsets[i+1], cursors[nameID] = termOffsets[i]+cursors[nameID], termOffsets[i]
-	}
-	termIDs = make([]uint32, len(x.terms))
-	for termID, term := range x.terms {
-		termIDs[cursors[term.nameID]] = uint32(termID)
-		cursors[term.nameID]++
-	}
-	for i := range nameIDs {
-		slices.SortFunc(termIDs[termOffsets[i]:termOffsets[i+1]], func(a, b uint32) int {
-			return bytes.Compare(x.values.Get(int(a)), x.values.Get(int(b)))
-		})
-	}
-	return names, termIDs, termOffsets
-}
-
-// encodePostings returns the postings of the terms termIDs, as gaps in varints, and the offset of each term's.
-func (x *indexBuilder) encodePostings(termIDs []uint32) (encoded []byte, offsets []uint32) {
-	blocks, ends := make([]uint32, len(x.postings)), make([]uint32, len(x.terms))
-	total := uint32(0)
-	for termID, term := range x.terms {
-		ends[termID], total = total, total+term.postingCount
-	}
-	for _, p := range x.postings {
-		blocks[ends[p.termID]] = p.block
-		ends[p.termID]++
-	}
-	encoded, offsets = make([]byte, 0, len(blocks)), make([]uint32, 1, len(termIDs)+1)
-	for _, termID := range termIDs {
-		next := uint32(0)
-		for _, block := range blocks[ends[termID]-x.terms[termID].postingCount : ends[termID]] {
-			encoded, next = binary.AppendUvarint(encoded, uint64(block-next)), block+1
-		}
-		offsets = append(offsets, uint32(len(encoded)))
-	}
-	return encoded, offsets
-}
-
-// appendIndex appends the label index to dst.
-func (x *indexBuilder) appendIndex(dst []byte, encoder *frame.Encoder, codec Codec) ([]byte, error) {
-	names, termIDs, termOffsets := x.sortTerms()
-	postings, postingOffsets := x.encodePostings(termIDs)
-	if size := max(x.boundaryKeys.Size(), names.Size(), x.values.Size(), len(postings)); size > frame.MaxFieldBytes {
-		return dst, fmt.Errorf("label index has a field of %d bytes; the limit is %d", size, frame.MaxFieldBytes)
-	}
-	var values frame.Strings
-	values.Grow(x.values.Len(), x.values.Size())
-	for _, termID := range termIDs {
-		values.Append(x.values.Get(int(termID)))
-	}
-	encoder.Begin(dst, codec.getFrameCodec())
-	encoder.WriteCount(int(codec))
-	encoder.WriteCount(x.countBlocks())
-	encoder.WriteStrings(&x.boundaryKeys)
-	for _, column := range x.blockColumns {
-		encoder.WriteColumn(column)
-	}
-	encoder.WriteBytes(postings)
-	encoder.WriteCount(names.Len())
-	encoder.WriteStrings(&names)
-	encoder.WriteOffsets(termOffsets)
-	encoder.WriteStrings(&values)
-	encoder.WriteOffsets(postingOffsets)
-	return encoder.End(), nil
 }

@@ -33,7 +33,7 @@ func checkIndex(t *testing.T, random *rand.Rand, object *testObject) {
 		if !isSelected {
 			continue
 		}
-		expectedOffsets = append(expectedOffsets, info.Body.Offset)
+		expectedOffsets = append(expectedOffsets, info.getExtent(frameHead).Offset)
 		for _, key := range keys {
 			for _, label := range key.Labels() {
 				if values[label.Name] == nil {
@@ -45,7 +45,7 @@ func checkIndex(t *testing.T, random *rand.Rand, object *testObject) {
 	}
 	selected := object.index.SelectBlocks(options)
 	for _, info := range selected {
-		actualOffsets = append(actualOffsets, info.Body.Offset)
+		actualOffsets = append(actualOffsets, info.getExtent(frameHead).Offset)
 	}
 	requireEqualSlices(t, "offsets of the selected blocks", expectedOffsets, actualOffsets)
 	requireEqualSlices(t, "label names", slices.Sorted(maps.Keys(values)), object.index.GetLabelNames(selected))

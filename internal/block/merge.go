@@ -2,6 +2,7 @@ package block
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -163,7 +164,13 @@ func (it *Iterator) seekBlock(c *cursor, mustOpen bool) error {
 			return err
 		}
 		c.block = b
-		if err := it.scanner.filterRows(b); err != nil {
+		if b.info.Codec == CodecShred && it.scanner.options.selectsAll(b.info) {
+			// Some frames only serve searches, but a merge of whole blocks must find any damage.
+			err = cmp.Or(b.fetchFrames(allFrames), verifyFrames(c.source, c.index))
+		} else {
+			err = it.scanner.filterRows(b)
+		}
+		if err != nil {
 			return err
 		}
 		if c.spans = b.Spans; c.startSpan() {
@@ -253,7 +260,7 @@ func (it *Iterator) growRun(count int) []model.Entry {
 func (it *Iterator) isCopyable(c *cursor, writer *WriterOptions) bool {
 	info := c.source.getInfo(c.index)
 	if writer.MinCopyBytes <= 0 || info.RawBytes < writer.MinCopyBytes || info.Codec != writer.Codec ||
-		!it.scanner.options.selectsAll(info) {
+		info.isVersion1() || !it.scanner.options.selectsAll(info) {
 		return false
 	}
 	if bytes.Equal(info.FirstKey, info.LastKey) {

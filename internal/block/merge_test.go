@@ -21,19 +21,11 @@ func generateSources(t *testing.T, random *rand.Rand, options ScanOptions) (sour
 		}
 		allRuns = append(allRuns, runs...)
 		blockBytes := pick(random, 1, 60, 300, DefaultBlockBytes)
-		switch record := appendRecord(nil, runs, blockBytes); random.IntN(4) {
-		case 0:
+		switch record := newTestRecord(runs, blockBytes); random.IntN(4) {
+		case 0, 1:
 			sources = append(sources, NewRecordSource(record))
-		case 1:
-			withBodies := options
-			withBodies.SkipLines = false
-			reduced, err := ReduceRecord(nil, record, withBodies)
-			requireNoError(t, err)
-			if len(reduced) > 0 {
-				sources = append(sources, NewRecordSource(reduced))
-			}
 		default:
-			object := writeTestObject(t, WriterOptions{Codec: pick(random, CodecZstd, CodecZstd, CodecMinLZ), BlockBytes: blockBytes}, runs)
+			object := writeTestObject(t, WriterOptions{Codec: pick(random, CodecZstd, CodecZstd, CodecMinLZ, CodecShred), BlockBytes: blockBytes, MinServiceBytes: pick(random, 0, 50), MinShreddedBytes: pick(random, 0, 20)}, runs)
 			blocks := object.index.SelectBlocks(options)
 			chainIndex := pick(random, len(blocks), random.IntN(len(blocks)+1))
 			source := object.newSource(blocks[:chainIndex], pick(random, 0, 200, 1<<20))

@@ -48,6 +48,11 @@ func (r *Rows) HasMetadata() bool {
 	return r.metadataNames.isUnlisted || r.metadataNames.list.Len() > 0
 }
 
+// ListMetadataNames returns the sorted metadata names of all entries of the block, or false if the head does not list them.
+func (r *Rows) ListMetadataNames() (names *frame.Strings, isComplete bool) {
+	return &r.metadataNames.list, !r.metadataNames.isUnlisted
+}
+
 // MayHaveMetadata returns false if the head shows that no entry of the block has the metadata name.
 func (r *Rows) MayHaveMetadata(name string) bool {
 	_, isFound := r.metadataNames.find(name)

@@ -6,23 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"ringlog/internal/block/frame"
 	"ringlog/internal/model"
 )
-
-// WriterOptions configures an ObjectWriter. The zero value is valid.
-type WriterOptions struct {
-	Codec Codec
-	// BlockBytes is the uncompressed size at which a block ends. The default is DefaultBlockBytes.
-	BlockBytes int
-	// MinCopyBytes, if positive, makes WriteFrom copy each block that has at least this many raw bytes, was written
-	// with Codec and overlaps no other source, instead of recompressing it. Half of BlockBytes is a good value.
-	MinCopyBytes int64
-	// IsInterleaved stores the frames of each block together, so that a key range is one read, but heads cannot be read
-	// without the bodies between them.
-	IsInterleaved bool
-}
 
 // SectionInfo describes a section that was written.
 type SectionInfo struct {
@@ -35,8 +23,12 @@ type SectionInfo struct {
 // finally call Finish. After an error, every method returns that error.
 type ObjectWriter struct {
 	options WriterOptions
-	// object holds the complete sections and the bodies of the current one, and heads holds the heads of that.
-	object, heads []byte
+	groups  [frameKindCount]int64
+	// object holds the complete sections, and the frames of group 0 of the current one. Its other frames are in
+	// pendingFrames, by block and kind, and have pendingBytes in total.
+	object        []byte
+	pendingFrames [][frameKindCount][]byte
+	pendingBytes  int64
 	sections      []model.Section
 	section       model.Section
 	builder       *builder
@@ -49,9 +41,10 @@ var errFinished = errors.New("object writer is finished")
 // NewObjectWriter returns a writer that builds an object in the memory of buffer, which may be nil.
 func NewObjectWriter(buffer []byte, options WriterOptions) *ObjectWriter {
 	options.BlockBytes = cmp.Or(options.BlockBytes, DefaultBlockBytes)
-	w := &ObjectWriter{options: options, object: buffer[:0], builder: newBuilder(options.Codec, options.BlockBytes)}
+	w := &ObjectWriter{options: options, groups: options.getFrameGroups(), object: buffer[:0]}
+	w.builder = newBuilder(options, w.writeBlock)
 	w.index = indexBuilders.Get().(*indexBuilder)
-	if options.BlockBytes < 0 || options.BlockBytes > MaxBlockBytes || options.Codec >= codecCount {
+	if options.BlockBytes < 0 || options.BlockBytes > MaxBlockBytes || options.Codec >= codecCount || options.Codec == codecSplit {
 		w.err = fmt.Errorf("invalid codec %d, or block size %d not in 1..%d", options.Codec, options.BlockBytes, MaxBlockBytes)
 	}
 	w.startSection()
@@ -60,17 +53,20 @@ func NewObjectWriter(buffer []byte, options WriterOptions) *ObjectWriter {
 
 func (w *ObjectWriter) startSection() {
 	w.section = model.Section{Offset: int64(len(w.object)), TimeRange: model.EmptyTimeRange}
-	w.heads, w.builder.lastKey = w.heads[:0], w.builder.lastKey[:0]
+	clear(w.pendingFrames)
+	w.pendingFrames = w.pendingFrames[:0]
+	w.pendingBytes = 0
+	w.builder.startSection()
 	w.index.reset()
 }
 
 // Size returns the bytes written so far, without the incomplete block and the index of the current section.
-func (w *ObjectWriter) Size() int64 { return int64(len(w.object) + len(w.heads)) }
+func (w *ObjectWriter) Size() int64 { return int64(len(w.object)) + w.pendingBytes }
 
 // WriteRun adds run to the current section. Its entries must follow, and not repeat, those already written.
 func (w *ObjectWriter) WriteRun(run model.Run) error {
 	if w.err == nil {
-		w.err = w.builder.addRun(run, w.flushBlock)
+		w.err = w.builder.addRun(run)
 	}
 	return w.err
 }
@@ -86,7 +82,7 @@ func (w *ObjectWriter) WriteFrom(it *Iterator, targetBytes int64) (hasMore bool,
 				it.err = it.skipBlock(c)
 			}
 		} else if len(it.run.Entries) > 0 {
-			w.err = w.builder.addRun(it.run, w.flushBlock)
+			w.err = w.builder.addRun(it.run)
 		}
 		w.err = cmp.Or(w.err, it.err)
 		if isExhausted := len(it.active)+len(it.waiting) == 0; isExhausted || w.err != nil {
@@ -103,55 +99,87 @@ func (w *ObjectWriter) WriteFrom(it *Iterator, targetBytes int64) (hasMore bool,
 	return false, w.err
 }
 
-func (w *ObjectWriter) flushBlock() {
-	if w.builder.isEmpty() {
-		return
+func (w *ObjectWriter) writeBlock(content *blockContent) error {
+	encoder := blockEncoders.Get().(*blockEncoder)
+	defer encoder.release()
+	if w.options.Codec != CodecShred {
+		encoder.encodePlain(content, w.options.Codec.getFrameCodec())
+	} else if err := encoder.encodeFinal(content, w.options.MinShreddedBytes); err != nil {
+		return err
 	}
-	info, headStart, bodyStart := w.builder.getInfo(), len(w.heads), len(w.object)
-	w.heads, w.object = w.builder.appendHead(w.heads), w.builder.appendBody(w.object)
-	info.Head.Length, info.Body.Length = int64(len(w.heads)-headStart), int64(len(w.object)-bodyStart)
-	w.addBlock(info, &w.builder.keys)
-	w.builder.startNextBlock()
+	w.addBlock(content.getInfo(), &encoder.keys)
+	for kind := range frameKindCount {
+		w.addFrame(kind, encoder.getFrame(kind), 0)
+	}
+	return nil
 }
 
-// copyBlock appends the unopened block of c.
+// copyBlock appends the unopened block of c. It verifies all checksums, but decodes only the keys.
 func (w *ObjectWriter) copyBlock(s *Scanner, c *cursor) error {
-	w.flushBlock()
-	info, b := c.source.getInfo(c.index), s.newRows(c.source, c.index)
-	defer b.release()
-	err := w.copyFrames(b)
-	if err == nil && bytes.Compare(info.FirstKey, w.builder.lastKey) < 0 {
-		err = fmt.Errorf("stream key %q precedes the previous key %q", info.FirstKey, w.builder.lastKey)
+	if err := w.builder.flush(); err != nil {
+		return err
 	}
-	if err != nil {
-		return fmt.Errorf("copy of %s: %w", c.source.describeBlock(c.index), err)
+	block := s.newRows(c.source, c.index)
+	defer block.release()
+	info := block.info
+	if bytes.Compare(info.FirstKey, w.builder.lastKey) < 0 {
+		return block.explainError(fmt.Errorf("stream key %q precedes the previous key %q", info.FirstKey, w.builder.lastKey))
 	}
-	w.addBlock(*info, &s.decoder.keys)
-	w.builder.lastKey, w.builder.lastTimestamp = append(w.builder.lastKey[:0], info.LastKey...), info.TimeRange.Min
+	if err := block.fetchFrames(allFrames); err != nil {
+		return block.explainError(err)
+	}
+	if err := cmp.Or(verifyFrames(c.source, c.index), block.explainError(block.decodeKeys())); err != nil {
+		return err
+	}
+	w.addBlock(*info, &block.keys)
+	for kind := range frameKindCount {
+		_, seed := info.getFrameFormat(kind)
+		w.addFrame(kind, c.source.getFrame(c.index, kind), seed)
+	}
+	w.builder.lastKey = append(w.builder.lastKey[:0], info.LastKey...)
+	w.builder.lastTimestamp = info.TimeRange.Min
 	s.stats.BlocksCopied++
 	s.stats.LinesProcessed += info.EntryCount
 	s.stats.BytesProcessed += info.RawBytes
 	return nil
 }
 
-// copyFrames appends the head and the body of b. It verifies both checksums, but decompresses only b.keys.
-func (w *ObjectWriter) copyFrames(b *Rows) error {
-	if err := b.decodeKeys(); err != nil {
-		return err
-	}
-	if _, err := b.readFrame(frameLines); err != nil {
-		return err
-	}
-	w.heads = append(w.heads, b.source.getFrame(b.Block, frameHead)...)
-	w.object = append(w.object, b.source.getFrame(b.Block, frameLines)...)
-	return nil
-}
-
-func (w *ObjectWriter) addBlock(info Info, keys *frame.Strings) {
+// addBlock starts a block, for which addFrame must then be called with each kind.
+func (w *ObjectWriter) addBlock(info Info, keys *keyTable) {
 	w.index.addBlock(info, keys)
+	w.pendingFrames = append(w.pendingFrames, [frameKindCount][]byte{})
 	w.section.TimeRange = w.section.TimeRange.Union(info.TimeRange)
 	w.section.EntryCount += info.EntryCount
 	w.section.RawBytes += info.RawBytes
+}
+
+// addFrame copies data, which may be empty, and removes seed from its checksum.
+func (w *ObjectWriter) addFrame(kind frameKind, data []byte, seed uint32) {
+	w.index.frameLengths[kind] = append(w.index.frameLengths[kind], int64(len(data)))
+	switch {
+	case len(data) == 0:
+	case w.groups[kind] == 0:
+		w.object = append(w.object, data...)
+		frame.ApplySeed(w.object, seed)
+	default:
+		data = bytes.Clone(data)
+		frame.ApplySeed(data, seed)
+		w.pendingFrames[len(w.pendingFrames)-1][kind] = data
+		w.pendingBytes += int64(len(data))
+	}
+}
+
+// placeFrames appends the pending frames to the object, and binds the checksums of the section's frames to indexSeed.
+func (w *ObjectWriter) placeFrames(groups []int64, indexSeed uint32) {
+	w.object = slices.Grow(w.object, int(w.pendingBytes))
+	end := w.section.Offset
+	for block, kind := range listFramesInOrder(groups, len(w.pendingFrames)) {
+		if length := w.index.frameLengths[kind][block]; length > 0 {
+			w.object = append(w.object, w.pendingFrames[block][kind]...)
+			end += length
+			frame.ApplySeed(w.object[:end], getFrameSeed(getBlockSeed(indexSeed, block, &w.index.blockColumns), kind))
+		}
+	}
 }
 
 // EndSection completes the current section as that of tenant, which must follow the previous tenant. A section
@@ -160,16 +188,16 @@ func (w *ObjectWriter) EndSection(tenant string) (SectionInfo, error) {
 	if count := len(w.sections); w.err == nil && count > 0 && tenant <= w.sections[count-1].Tenant {
 		w.err = fmt.Errorf("section of tenant %q does not follow that of tenant %q", tenant, w.sections[count-1].Tenant)
 	}
-	if w.err != nil {
+	if w.err == nil {
+		w.err = w.builder.flush()
+	}
+	if w.err != nil || w.section.EntryCount == 0 {
 		return SectionInfo{}, w.err
 	}
-	w.flushBlock()
-	if w.section.EntryCount == 0 {
-		return SectionInfo{}, nil
-	}
-	w.object = append(w.object, w.heads...)
-	indexOffset := len(w.object)
-	if w.object, w.err = w.index.appendIndex(w.object, &w.builder.encoder, w.options.Codec); w.err != nil {
+	groups, seed := w.groups[:w.index.countFrameKinds()], getIndexSeed(tenant)
+	w.placeFrames(groups, seed)
+	var indexOffset int
+	if w.object, indexOffset, w.err = w.index.appendIndex(w.object, w.options.Codec, groups, seed); w.err != nil {
 		return SectionInfo{}, w.err
 	}
 	w.section.Tenant = tenant
@@ -188,7 +216,7 @@ func (w *ObjectWriter) Finish() ([]byte, []model.Section, error) {
 	if w.err != nil {
 		return nil, nil, w.err
 	}
-	object, sections := appendFooter(w.object, &w.builder.encoder, w.sections), w.sections
+	object, sections := appendFooter(w.object, &w.index.encoder, w.sections), w.sections
 	w.builder.release()
 	w.index.release()
 	*w = ObjectWriter{err: errFinished}

@@ -146,7 +146,7 @@ func TestSectionSourceCoalescesReads(t *testing.T) {
 		"whole section":  {blocks, scanAll, 1 << 20, 1},
 		"heads only":     {blocks, headsOnly, 1 << 20, 1},
 		"no read-ahead":  {blocks, scanAll, 0, 2 * len(blocks)},
-		"bounded":        {blocks, scanAll, int(blocks[55].Body.Offset), 3},
+		"bounded":        {blocks, scanAll, int(blocks[55].getExtent(frameLines).Offset), 3},
 		"distant bodies": {[]Info{blocks[0], blocks[1], blocks[99]}, scanAll, 1 << 20, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -159,7 +159,7 @@ func TestSectionSourceCoalescesReads(t *testing.T) {
 			requireEqual(t, "read count", test.expectedReads, len(object.reads))
 			for _, read := range object.reads {
 				requireEqual(t, "read is within the bound", true, test.readAheadBytes == 0 || read.Length <= int64(test.readAheadBytes))
-				requireEqual(t, "read is allowed", true, test.options.NeedsBodies() || read.Offset >= blocks[0].Head.Offset)
+				requireEqual(t, "read is allowed", true, test.options.NeedsBodies() || read.Offset >= blocks[0].getExtent(frameHead).Offset)
 			}
 		})
 	}

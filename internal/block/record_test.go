@@ -2,7 +2,6 @@ package block
 
 import (
 	"bytes"
-	"errors"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -45,36 +44,20 @@ func TestMatchRecordEqualsNaiveSelection(t *testing.T) {
 		runs, options := generateRuns(random, generateKeys(random)), generateScanOptions(t, random)
 		options.LineFilter = nil
 		selected, _ := mergeNaively(runs, options)
-		isMatch, err := matchRecord(appendRecord(nil, runs, 100), options)
+		isMatch, err := matchRecord(newTestRecord(runs, 100), options)
 		requireNoError(t, err)
 		requireEqual(t, "result of matchRecord", len(selected) > 0, isMatch)
 	})
 }
 
-func TestReduceRecordRemovesUnneededBlocksAndBodies(t *testing.T) {
-	first, second := newSequentialRun(newKey("app", "a"), 0, 1, 10), newSequentialRun(newKey("app", "b"), 0, 1, 10)
-	record := appendRecord(nil, []model.Run{first, second}, 640)
-	options := ScanOptions{TimeRange: model.AllTime, Selector: model.Selector{newMatcher(t, model.MatchEqual, "app", "b")}}
-	reduced, err := ReduceRecord(nil, record, options)
-	requireNoError(t, err)
-	requireEqualSlices(t, "reduced record", AppendRecord(nil, []model.Run{second}), reduced)
-
-	options.SkipLines, options.SkipMetadata = true, true
-	heads, err := ReduceRecord(nil, record, options)
-	requireNoError(t, err)
-	if _, _, err := collectEntries([]Source{NewRecordSource(heads)}, scanAll); !errors.Is(err, ErrNoBody) {
-		t.Errorf("error of a scan of lines is %v, expected %v", err, ErrNoBody)
-	}
-
-	options.TimeRange.Min = 10
-	unchanged, err := ReduceRecord([]byte("prefix"), record, options)
-	requireNoError(t, err)
-	requireEqual(t, "result without a selected block", "prefix", string(unchanged))
-}
-
 // matchRecord reports whether record has an entry selected by the selector, the key range and the time range of
 // options. It decompresses no body.
 func matchRecord(record []byte, options ScanOptions) (isMatch bool, err error) {
-	err = visitSelectedBlocks(record, options, func(recordBlock) { isMatch = true })
+	scanner := NewScanner(options)
+	defer scanner.Close()
+	err = scanner.ScanRecord(record, func(*Rows) error {
+		isMatch = true
+		return nil
+	})
 	return isMatch, err
 }

@@ -105,20 +105,13 @@ func (p Parts) getFrames() (frames frameSet) {
 	return frames
 }
 
-// rowsPools holds the Rows of small and of large blocks apart, since a merge keeps thousands of records open.
+// rowsPools holds Rows by getSizeClass.
 var rowsPools [2]sync.Pool
-
-func getRowsPool(rawBytes int64) *sync.Pool {
-	if rawBytes > 4*DefaultBlockBytes {
-		return &rowsPools[1]
-	}
-	return &rowsPools[0]
-}
 
 // newRows returns a block of source with nothing decoded. The caller releases it.
 func (s *Scanner) newRows(source Source, index int) *Rows {
 	info := source.getInfo(index)
-	r, isReused := getRowsPool(info.RawBytes).Get().(*Rows)
+	r, isReused := rowsPools[getSizeClass(info.RawBytes)].Get().(*Rows)
 	if !isReused {
 		r = new(Rows)
 	}
@@ -140,7 +133,7 @@ func (r *Rows) release() {
 	}
 	r.scanner, r.source, r.info = nil, nil, nil
 	if size := int64(cap(r.lines.Data) + cap(r.metadata.Data)); size <= maxPooledBytes {
-		getRowsPool(size).Put(r)
+		rowsPools[getSizeClass(size)].Put(r)
 	}
 }
 
@@ -276,6 +269,11 @@ func (r *Rows) fillEntries(entries []model.Entry, from uint32, parts Parts) {
 			entry.Metadata = r.GetMetadata(row)
 		}
 	}
+}
+
+// GetIdentity returns the Origin and the Occurrence of row. It requires PartIdentity.
+func (r *Rows) GetIdentity(row uint32) (origin uint64, occurrence uint32) {
+	return r.getPush(row).origin, uint32(r.occurrences[row])
 }
 
 func (r *Rows) getPush(row uint32) push { return r.pushes[r.pushIndexes[row]] }

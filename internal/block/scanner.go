@@ -152,7 +152,23 @@ func (s *Scanner) selectRows(r *Rows) error {
 		}
 	}
 	s.stats.LinesProcessed += rowCount
-	s.stats.BytesProcessed += r.rawBytes * rowCount / int64(len(r.Timestamps))
+	return s.countProcessedBytes(r, rowCount)
+}
+
+// countProcessedBytes adds the size of the rowCount selected rows to the statistics. It estimates the size rather than
+// fetch a frame for it.
+func (s *Scanner) countProcessedBytes(r *Rows, rowCount int64) error {
+	hasSizes := r.loaded&PartSizes != 0 || len(r.source.getFrame(r.Block, frameSizes)) > 0
+	if rowCount == 0 || rowCount == int64(len(r.Timestamps)) || !hasSizes {
+		s.stats.BytesProcessed += r.rawBytes * rowCount / int64(len(r.Timestamps))
+		return nil
+	}
+	if err := r.decodeParts(PartSizes); err != nil {
+		return err
+	}
+	for _, span := range r.Spans {
+		s.stats.BytesProcessed += r.CountRawBytes(span)
+	}
 	return nil
 }
 

@@ -34,8 +34,8 @@ func NewRefSource(refs []Ref, fetch FetchFunc) *SectionSource {
 	return s
 }
 
-// NewSectionSource is NewRefSource for an object that read reads. It holds up to readAheadBytes of frames, and one call
-// of read requests at most that many bytes, or one frame if that is larger.
+// NewSectionSource is NewRefSource for an object that read reads. It holds up to readAheadBytes of frames, or those of
+// one block if that is more.
 func NewSectionSource(blocks []Info, read ReadFunc, readAheadBytes int) *SectionSource {
 	fetch := newJoiningFetchFunc(func(string) ReadFunc { return read }, int64(readAheadBytes))
 	s := newSectionSource(len(blocks), fetch, int64(readAheadBytes))
@@ -58,11 +58,17 @@ func newSectionSource(blockCount int, fetch FetchFunc, capacity int64) *SectionS
 
 // NewMemorySource is NewSectionSource for blocks that are in memory. getExtent returns a frame.
 func NewMemorySource(blocks []Info, getExtent func(Extent) ([]byte, error)) *SectionSource {
-	s := NewSectionSource(blocks, func(offset int64, dst []byte) error {
-		data, err := getExtent(Extent{offset, int64(len(dst))})
-		copy(dst, data)
-		return err
-	}, 0)
+	s := NewSectionSource(blocks, nil, 0)
+	s.fetch = func(reads []Read) error {
+		for _, read := range reads {
+			data, err := getExtent(Extent{read.Offset, int64(len(read.Data))})
+			if err != nil {
+				return err
+			}
+			copy(read.Data, data)
+		}
+		return nil
+	}
 	s.isInMemory = true
 	return s
 }

@@ -22,7 +22,7 @@ func TestFilteredMergeOfSplitBlocksEqualsReference(t *testing.T) {
 		}
 		slices.SortFunc(run.Entries, compareEntries)
 	}
-	writerOptions := WriterOptions{Codec: CodecSplit, BlockBytes: 32 << 10}
+	writerOptions := WriterOptions{Codec: CodecShred, BlockBytes: 32 << 10}
 	objects := []*testObject{writeTestObject(t, writerOptions, first), writeTestObject(t, writerOptions, second)}
 	line := string(first[1].Entries[70].Line)
 	for _, text := range []string{"absent", "method=PUT", "code=007", "v1.26", line[:13], line[60:85], line} {

@@ -132,3 +132,20 @@ func (t *termTable) hasPosting(term int, isIncluded []bool) bool {
 	}
 	return false
 }
+
+func (t *termTable) reset() {
+	t.names.Reset()
+	t.values.Reset()
+	t.termOffsets = append(t.termOffsets[:0], 0)
+	t.postingOffsets = append(t.postingOffsets[:0], 0)
+	t.postings = t.postings[:0]
+}
+
+func (t *termTable) write(encoder *frame.Encoder) {
+	encoder.WriteBytes(t.postings)
+	encoder.WriteCount(t.names.Len())
+	encoder.WriteStrings(&t.names)
+	encoder.WriteOffsets(t.termOffsets)
+	encoder.WriteStrings(&t.values)
+	encoder.WriteOffsets(t.postingOffsets)
+}

@@ -7,6 +7,9 @@ import (
 	"ringlog/internal/block/split"
 )
 
+// version1FrameCount is the length of Info.Frames in version 1.
+const version1FrameCount = 2
+
 // The layouts of a part of a body of version 1.
 const (
 	layoutPlain = iota
@@ -70,9 +73,9 @@ func (r *Rows) decodeVersion1Body(dst *shred.Strings, kind frameKind) error {
 func (l *sectionLayout) readVersion1Extents(blocks []Info) {
 	headLengths := l.decoder.ReadColumn(nil, len(blocks))
 	for i, length := range l.decoder.ReadColumn(nil, len(blocks)) {
-		blocks[i].Body = l.allocateExtent(length)
+		blocks[i].Frames = []Extent{{}, l.allocateExtent(length)}
 	}
 	for i, length := range headLengths {
-		blocks[i].Head = l.allocateExtent(length)
+		blocks[i].Frames[frameHead] = l.allocateExtent(length)
 	}
 }

@@ -111,3 +111,13 @@ func (d *Decoder) measureStrings() int {
 	}
 	return int(size)
 }
+
+// Truncate keeps the first count strings.
+func (s *Strings) Truncate(count int) {
+	if count == 0 {
+		s.Reset()
+		return
+	}
+	s.ends = s.ends[:count]
+	s.data = s.data[:s.ends[count-1]]
+}

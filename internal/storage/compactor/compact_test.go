@@ -12,6 +12,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
+	"ringlog/internal/block"
 	"ringlog/internal/bucket"
 	"ringlog/internal/model"
 	"ringlog/internal/storage/compact"
@@ -43,7 +44,7 @@ func TestCompactAllReachesTheFinalFormAndThenWritesNothing(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		resent := f.newRecord(push{"acme", 100, 10, time.Hour})
 		for range 7 {
-			f.publishRecords(resent, f.newRecord(push{"acme", 200, 10, time.Hour}), f.newRecord(push{"B.b", 2, 2, 2 * day}))
+			f.publishRecords(resent, f.newRecord(push{"acme", 200, 30, time.Hour}), f.newRecord(push{"B.b", 2, 2, 2 * day}))
 		}
 		f.flushRecords(2, resent, f.newRecord(push{"unpublished", 2, 2, time.Hour}))
 		if report := f.verifyBucket(); report.StoredEntries-report.DistinctEntries != 7000 || report.Level0ObjectCount != 1 {
@@ -95,22 +96,19 @@ func TestCompactAllMergesTheLevel0ObjectsOfAllPartitionsInOnePass(t *testing.T) 
 func TestCompactionCopiesLargeBlocksThatDoNotOverlap(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.flusher.budget.ObjectBytes = 32 << 20
-		readObject := func() []byte {
-			data, _, err := f.bucket.Get(t.Context(), f.listObjects("acme")[0].Key(), "")
-			requireNoError(t, err)
-			return data
-		}
 		earlier := f.newRecord(push{"acme", 1, 10, time.Minute})
 		time.Sleep(time.Hour)
 		f.publishRecords(f.newRecord(push{"acme", 1, 20_000, time.Minute}))
 		requireNoError(t, f.flusher.CompactAll(t.Context(), 0))
-		original := readObject()
 		f.publishRecords(earlier)
 		requireNoError(t, f.flusher.CompactAll(t.Context(), 0))
 		f.requireFinalForm()
 		// Recompression would have moved the earlier entries into the first block, and changed every block.
-		if !strings.Contains(string(readObject()), string(original[:len(original)/2])) {
-			t.Error("the compacted object does not contain the original blocks")
+		object := f.listObjects("acme")[0]
+		blocks, err := block.ReadBlockList(object.Section, merge.NewBucketReader(t.Context(), f.bucket, object.Key()))
+		requireNoError(t, err)
+		if len(blocks) != 2 || blocks[1].EntryCount != 20_000 {
+			t.Errorf("the compacted object has the blocks %+v, expected a new one and the original one", blocks)
 		}
 	})
 }

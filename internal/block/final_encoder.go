@@ -1,0 +1,162 @@
+package block
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+
+	"ringlog/internal/block/frame"
+	"ringlog/internal/block/shred"
+	"ringlog/internal/model"
+)
+
+// shredder holds the large buffers that only the encoding of a shredded block needs.
+type shredder struct {
+	shred.Encoder
+	column      shred.Strings
+	pairOffsets []uint32
+}
+
+var shredders = sync.Pool{New: func() any { return new(shredder) }}
+
+// encodeFinal encodes content as CodecShred.
+//
+// A checksum covers only the encoder's output, and the input is deleted soon after. The block is therefore decoded and
+// compared with content. If the columns fail that, the block is stored with zstd, so that a bug neither alters a line
+// nor stops the tenant's publishing.
+func (e *blockEncoder) encodeFinal(content *blockContent, minShreddedBytes int) error {
+	err := e.encodeShredded(content, max(minShreddedBytes, 1))
+	if err == nil {
+		err = e.verifyBlock(content)
+	}
+	if err == nil {
+		return nil
+	}
+	slog.Error("a block failed the verification of its columns, and is stored with zstd", "error", err)
+	e.encodePlain(content, frame.CodecZstd)
+	if err := e.verifyBlock(content); err != nil {
+		// The message must not wrap ErrCorrupt, which would blame the input.
+		return errors.New("verification of an encoded block failed: " + err.Error())
+	}
+	return nil
+}
+
+func (e *blockEncoder) encodeShredded(content *blockContent, minShreddedBytes int) error {
+	s := shredders.Get().(*shredder)
+	if content.getRawBytes() <= maxPooledBytes {
+		defer shredders.Put(s)
+	}
+	e.encodeHeadFrames(content, frame.CodecZstd)
+	if len(content.lines.Data) < minShreddedBytes {
+		e.compressFrame(frameLines, content.lines.Data)
+	} else {
+		s.Reset(content.timestamps)
+		s.AddLines(content.lines)
+		if err := e.addSections(s, firstLineFrame); err != nil {
+			return err
+		}
+	}
+	if len(content.metadata.Data) < minShreddedBytes || !e.suitsMetadataColumns(content) {
+		e.compressFrame(frameMetadata, content.metadata.Data)
+		return nil
+	}
+	e.encodeNames()
+	s.Reset(content.timestamps)
+	s.addMetadataColumns(&content.metadata, &e.metadataNames.list)
+	return e.addSections(s, firstMetadataFrame)
+}
+
+func (e *blockEncoder) addSections(s *shredder, firstFrame frameKind) error {
+	sections, err := s.Finish()
+	for index, section := range sections {
+		if len(section) > 0 {
+			e.beginFrame().WriteRaw(section)
+			e.endFrame(firstFrame + frameKind(index))
+		}
+	}
+	return err
+}
+
+// verifyBlock reads the encoded block as a query does, and returns an error unless it equals expected.
+func (e *blockEncoder) verifyBlock(expected *blockContent) error {
+	info := Info{Frames: e.extents[:], EntryCount: int64(len(expected.timestamps)), RawBytes: int64(len(expected.metadata.Data))}
+	s := NewScanner(ScanOptions{TimeRange: model.AllTime})
+	defer s.Close()
+	actual, err := s.openBlock(&recordSource{record: e.data, blocks: []Info{info}}, 0)
+	if err != nil {
+		return err
+	}
+	defer actual.release()
+	if err := actual.Load(PartMetadata | PartIdentity | PartSizes); err != nil {
+		return err
+	}
+	if column := findDifference(expected, actual); column != "" {
+		return fmt.Errorf("the decoded %s differ from the input", column)
+	}
+	return verifyLines(&expected.lines, actual)
+}
+
+var errLinesDiffer = errors.New("the decoded lines differ from the input")
+
+// verifyLines rebuilds shredded lines a few at a time, so that they stay in the CPU cache and take no memory.
+func verifyLines(expected *shred.Strings, actual *Rows) error {
+	const chunkBytes = 32 << 10
+	column, err := actual.OpenShredded()
+	if err != nil {
+		return err
+	}
+	if column == nil {
+		if err := actual.Load(PartLines); err != nil || bytes.Equal(expected.Data, actual.lines.Data) {
+			return err
+		}
+		return errLinesDiffer
+	}
+	actual.scanner.rows = actual.ListRows(actual.scanner.rows)
+	for rows := actual.scanner.rows; len(rows) > 0; {
+		count, _ := slices.BinarySearch(expected.Offsets[rows[0]:][:len(rows)], expected.Offsets[rows[0]]+chunkBytes)
+		actual.lines.Reset()
+		if err := column.AppendRows(&actual.lines, rows[:count]); err != nil {
+			return err
+		}
+		for index, row := range rows[:count] {
+			if !bytes.Equal(expected.Get(int(row)), actual.lines.Get(index)) {
+				return errLinesDiffer
+			}
+		}
+		rows = rows[count:]
+	}
+	return nil
+}
+
+// findDifference returns the name of a column, other than the lines, in which actual differs from expected, or "".
+func findDifference(expected *blockContent, actual *Rows) string {
+	switch {
+	case !slices.Equal(expected.streamOffsets, actual.streamOffsets) || !slices.Equal(expected.timestamps, actual.Timestamps):
+		return "timestamps"
+	case !slices.Equal(expected.levels, actual.Levels):
+		return "levels"
+	case !slices.Equal(expected.lines.Offsets, actual.lineOffsets):
+		return "line lengths"
+	case !bytes.Equal(expected.metadata.Data, actual.metadata.Data) || !slices.Equal(expected.metadata.Offsets, actual.metadata.Offsets) ||
+		!slices.Equal(expected.metadata.Offsets, actual.metadataOffsets):
+		return "metadata"
+	case !slices.Equal(expected.positions, actual.positions) || !slices.Equal(expected.occurrences, actual.occurrences):
+		return "positions or occurrences"
+	}
+	for row, expectedPush := range expected.pushes {
+		if actual.getPush(uint32(row)) != expectedPush {
+			return "pushes"
+		}
+	}
+	var key []byte
+	for stream := range expected.keys.Len() {
+		key = actual.keys.appendKey(key[:0], stream)
+		if !bytes.Equal(key, expected.keys.Get(stream)) {
+			return "stream keys"
+		}
+	}
+	return ""
+}
