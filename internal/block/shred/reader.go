@@ -116,9 +116,6 @@ func (r *Reader) loadDirectory() error {
 	return r.fields.End()
 }
 
-// GetTotalBytes returns the sum of the lengths of the values of all columns of the open block.
-func (r *Reader) GetTotalBytes() int { return r.totalBytes }
-
 // failf records that the block is invalid, unless r already has an error, and ends the parser's input.
 func (r *Reader) failf(format string, arguments ...any) {
 	if r.err == nil {

@@ -17,7 +17,11 @@ import (
 // checkBlock compares every way to read block with its lines.
 func checkBlock(t testing.TB, block *testBlock, encoder *Encoder, random *rand.Rand, searchCount int) {
 	t.Helper()
-	source := &MemorySource{block.encodeWith(t, encoder), block.timestamps}
+	checkSource(t, block, &MemorySource{block.encodeWith(t, encoder), block.timestamps}, random, searchCount)
+}
+
+func checkSource(t testing.TB, block *testBlock, source Source, random *rand.Rand, searchCount int) {
+	t.Helper()
 	var reader Reader
 	var decoded Strings
 	requireNoError(t, block.openColumn(t, &reader, source).AppendAll(&decoded))
@@ -204,6 +208,18 @@ func appendRandomValue(line []byte, verb byte, row int, random *rand.Rand) []byt
 	return fmt.Append(line, timestamp/1e3-int64(bits%5))
 }
 
+func expandTemplate(template string, row int, random *rand.Rand) (line []byte) {
+	for position := 0; position < len(template); position++ {
+		if template[position] == '%' {
+			position++
+			line = appendRandomValue(line, template[position], row, random)
+		} else {
+			line = append(line, template[position])
+		}
+	}
+	return line
+}
+
 // generateRandomBlock returns lines from a few random templates, whose ends may repeat or be cut off.
 func generateRandomBlock(name string, random *rand.Rand) *testBlock {
 	templates := make([][2]string, 1+random.IntN(5))
@@ -216,15 +232,7 @@ func generateRandomBlock(name string, random *rand.Rand) *testBlock {
 	maxRepeats := 1 << random.IntN(6)
 	for row := range lines {
 		parts := templates[random.IntN(1+random.IntN(len(templates)))]
-		template := parts[0] + strings.Repeat(parts[1], random.IntN(maxRepeats))
-		for position := 0; position < len(template); position++ {
-			if template[position] == '%' {
-				position++
-				lines[row] = appendRandomValue(lines[row], template[position], row, random)
-			} else {
-				lines[row] = append(lines[row], template[position])
-			}
-		}
+		lines[row] = expandTemplate(parts[0]+strings.Repeat(parts[1], random.IntN(maxRepeats)), row, random)
 		if random.IntN(50) == 0 {
 			lines[row] = lines[row][:random.IntN(len(lines[row])+1)]
 		}
