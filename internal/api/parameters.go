@@ -10,12 +10,16 @@ import (
 	"strings"
 	"time"
 
+	"ringlog/internal/query/admission"
 	"ringlog/internal/sched"
 	"ringlog/internal/status"
 )
 
 // maxFormBytes limits the body of a read request.
 const maxFormBytes = 1 << 20
+
+// A query over more than maxSearchRange is heavy.
+const maxSearchRange = 2 * time.Hour
 
 // parameters reads the parameters of a request. It keeps the first error in err, which the caller checks once after
 // reading all values. An empty value means that the parameter is absent.
@@ -94,6 +98,9 @@ func (p *parameters) getRange(defaultSince time.Duration) (start, end int64) {
 	start = p.getTime("start", p.getTimeBefore(min(end, p.now), defaultSince))
 	if end < start {
 		p.fail("end (%s) must not be before start (%s)", formatTime(end), formatTime(start))
+	}
+	if uint64(end-start) > uint64(maxSearchRange) {
+		admission.MarkHeavy(p.ctx)
 	}
 	return start, end
 }

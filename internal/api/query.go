@@ -3,11 +3,13 @@ package api
 import (
 	"errors"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
 	"ringlog/internal/logql"
 	"ringlog/internal/model"
+	"ringlog/internal/query/admission"
 	"ringlog/internal/query/logs"
 	"ringlog/internal/query/metrics"
 	"ringlog/internal/status"
@@ -101,10 +103,20 @@ func (s *server) serveInstantQuery(writer http.ResponseWriter, request *http.Req
 }
 
 func (s *server) serveMetricQuery(writer http.ResponseWriter, request *http.Request, metricRequest metrics.Request) error {
+	if isHeavyPlan(metricRequest.Query.Metric) {
+		admission.MarkHeavy(request.Context())
+	}
 	result, err := s.Querier.Metrics.QueryMetric(request.Context(), metricRequest)
 	if err != nil {
 		return err
 	}
 	streamJSON(writer, request, func(stream *jsonStream) { stream.writeMetricResult(result) })
 	return nil
+}
+
+// isHeavyPlan reports whether plan needs more of the lines than a search for literal text does.
+func isHeavyPlan(plan *logql.MetricPlan) bool {
+	return slices.ContainsFunc(plan.Leaves(), func(leaf *logql.Leaf) bool {
+		return !leaf.Pipeline.WithoutDecidedFilters().ReadsOnlyLabelsAndLength()
+	})
 }

@@ -105,7 +105,7 @@ func newServer(config Config) *server {
 	config.Clock = cmp.Or(config.Clock, clock.System)
 	s := &server{
 		Config:    config,
-		admission: admission.NewController(sched.GetCoreCount(), config.QueryTimeout),
+		admission: admission.NewController(sched.GetCoreCount()),
 		mux:       http.NewServeMux(),
 		requestDuration: promauto.With(config.Registry).NewHistogramVec(prometheus.HistogramOpts{
 			Name:    "ringlog_http_request_duration_seconds",

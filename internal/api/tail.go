@@ -77,6 +77,23 @@ func (s *server) serveTail(writer http.ResponseWriter, request *http.Request) er
 	if err := s.Clock.WaitUntilTrusted(request.Context()); err != nil {
 		return err
 	}
+	var opened *tail.Tail
+	err = s.admitRead(func(writer http.ResponseWriter, request *http.Request, tenantID string) (err error) {
+		opened, err = s.openTail(writer, request, tenantID)
+		return err
+	})(writer, request, tenantID)
+	if err != nil {
+		return err
+	}
+	defer opened.Close()
+	// Accept refuses an Origin that differs from Host, and writes its own error responses.
+	if connection, err := websocket.Accept(writer, request, &websocket.AcceptOptions{Subprotocols: []string{tailSubprotocol}}); err == nil {
+		s.runTail(request, connection, opened)
+	}
+	return nil
+}
+
+func (s *server) openTail(writer http.ResponseWriter, request *http.Request, tenantID string) (*tail.Tail, error) {
 	parameters := s.parseParameters(writer, request)
 	tailRequest := tail.Request{
 		Tenant: tenantID, Query: parameters.getQuery(),
@@ -89,19 +106,10 @@ func (s *server) serveTail(writer http.ResponseWriter, request *http.Request) er
 		parameters.fail("%s is a WebSocket endpoint, but the request has no header 'Upgrade: websocket'", request.URL.Path)
 	}
 	if parameters.err != nil {
-		return parameters.err
+		return nil, parameters.err
 	}
 	// The tail opens before the upgrade, so that it covers whatever the client pushes after the handshake.
-	opened, err := s.Tails.Open(request.Context(), tailRequest)
-	if err != nil {
-		return err
-	}
-	defer opened.Close()
-	// Accept refuses an Origin that differs from Host, and writes its own error responses.
-	if connection, err := websocket.Accept(writer, request, &websocket.AcceptOptions{Subprotocols: []string{tailSubprotocol}}); err == nil {
-		s.runTail(request, connection, opened)
-	}
-	return nil
+	return s.Tails.Open(request.Context(), tailRequest)
 }
 
 // runTail sends the messages of opened until the client disconnects or an error closes the connection.

@@ -15,8 +15,6 @@ import (
 const (
 	readHeaderTimeout = 10 * time.Second
 	idleTimeout       = 2 * time.Minute
-	// maxHeaderBytes holds a URL with the longest query, even if every byte of it is percent-encoded.
-	maxHeaderBytes = 256 << 10
 	// HTTP/2 clients assume these values until they have the server's settings.
 	maxStreamCount    = 100
 	streamWindowBytes = 64 << 10
@@ -37,7 +35,6 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, log
 			MaxReceiveBufferPerStream: streamWindowBytes, MaxReceiveBufferPerConnection: maxStreamCount * streamWindowBytes,
 		},
 		ReadHeaderTimeout: readHeaderTimeout,
-		MaxHeaderBytes:    maxHeaderBytes,
 		IdleTimeout:       idleTimeout,
 		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 	}

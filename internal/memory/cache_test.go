@@ -27,6 +27,10 @@ func TestReservationsDisplaceTheCache(t *testing.T) {
 		if actual := fillCache(); actual != fullBytes {
 			t.Errorf("expected %d cached bytes again, actual %d", fullBytes, actual)
 		}
+		manager.DisplaceCache(fullBytes)
+		if actual := manager.GetCacheBytes(); actual > fullBytes/10 {
+			t.Errorf("expected a nearly empty cache, actual %d bytes", actual)
+		}
 	})
 }
 

@@ -29,7 +29,7 @@ const (
 	PushBody
 	// Push is decoded pushes and their records, until they are acknowledged.
 	Push
-	// Replica is the records that wait for the WAL, and the index of the unflushed ones.
+	// Replica is the records that wait for the WAL. The ingester divides this reserve itself.
 	Replica
 	// Flush is the records and the object of running flushes.
 	Flush
@@ -69,8 +69,8 @@ var classTable = [classCount]classShare{
 	LocalScan:   {name: "local_scan", reserve: 2, protected: 1, maxBorrowed: 4},
 	PushBody:    {name: "push_body", reserve: 3, protected: 1, maxBorrowed: 9, hasLargeWaits: true},
 	Push:        {name: "push", reserve: 9, protected: 2, maxBorrowed: 15, hasLargeWaits: true},
-	Replica:     {name: "replica", reserve: 3, protected: 1, maxBorrowed: sharedPercent},
-	Flush:       {name: "flush", reserve: 8, maxBorrowed: 12, hasLargeWaits: true},
+	Replica:     {name: "replica", reserve: 2.5},
+	Flush:       {name: "flush", reserve: 9.5, maxBorrowed: 10.5, hasLargeWaits: true},
 	Prefetch:    {name: "prefetch", reserve: 4},
 	Publish:     {name: "publish", reserve: 10, maxBorrowed: 5, hasLargeWaits: true},
 	Compaction:  {name: "compaction", reserve: 6, maxBorrowed: 9, hasLargeWaits: true},

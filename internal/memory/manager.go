@@ -131,6 +131,19 @@ func (m *Manager) TryReserve(request Request) (_ *Reservation, isGranted bool) {
 	return reservation, reservation.TryGrow(request.Bytes)
 }
 
+// DisplaceCache counts size bytes, or stops counting them if size is negative, that their owner bounds by a quota of its own
+// because it can neither wait for them nor do without them.
+func (m *Manager) DisplaceCache(size int64) {
+	if m == nil {
+		return
+	}
+	defer m.store.applyCapacity()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.store.displacedBytes += size
+	m.store.setUnreservedBytes(m.GetBudgetBytes() - m.reservedBytes)
+}
+
 // GetUsage returns the reserved bytes and the number of waiters of class.
 func (m *Manager) GetUsage(class Class) (reservedBytes int64, waiterCount int) {
 	if m == nil {

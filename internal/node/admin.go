@@ -5,13 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 	"time"
 
 	"ringlog/internal/admin"
 	"ringlog/internal/model"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/membership"
-	"ringlog/internal/sched/cpuload"
+	"ringlog/internal/sched"
 	"ringlog/internal/status"
 	"ringlog/internal/transport"
 )
@@ -57,9 +58,22 @@ func (s *services) registerIngesterHandlers() {
 	})
 }
 
+// measureCPULoad returns the utilization of the cores during loadSampleDuration, from 0 to 1. It is only for display.
+func measureCPULoad() float64 {
+	start, startCPUTime := time.Now(), getCPUTime()
+	time.Sleep(loadSampleDuration)
+	return min((getCPUTime()-startCPUTime).Seconds()/time.Since(start).Seconds()/float64(sched.GetCoreCount()), 1)
+}
+
+func getCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
 func (s *services) measureHealth() membership.NodeHealth {
 	health := membership.NodeHealth{
-		Ready: true, CPULoad: cpuload.MeasureLoad(loadSampleDuration), CPUCount: cpuload.GetCoreCount(),
+		Ready: true, CPULoad: measureCPULoad(), CPUCount: sched.GetCoreCount(),
 		MemoryBytes: getRuntimeMemoryBytes(), MemoryLimitBytes: s.memoryLimit,
 	}
 	if err := s.CheckReadiness(); err != nil {

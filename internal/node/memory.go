@@ -39,21 +39,13 @@ func GetDefaultMemoryLimit(isLocalCluster bool) int64 {
 	return int64(limit)
 }
 
-// memoryBudgets divides a node's memory limit, in bytes.
-type memoryBudgets struct {
-	distributor, ingester, recordIndex, catalog, tail int64
-}
-
-func splitMemoryLimit(limit int64) memoryBudgets {
-	return memoryBudgets{
-		distributor: limit / 4,
-		ingester:    limit / 16,
-		// The index is large only when flushes have failed, which leaves the compactor without work.
-		recordIndex: limit / 5,
-		catalog:     limit / 64,
-		tail:        limit / 8,
-	}
-}
+// The parts of the memory limit that have their own quotas, and displace the cache as far as they are in use. The record index
+// is large only while the bucket is unreachable, when merges have no work and little can be cached.
+const (
+	recordIndexDivisor = 5
+	tailDivisor        = 8
+	catalogDivisor     = 64
+)
 
 // configureGarbageCollector makes the runtime keep the resident memory of the process under limit, and collect less
 // often while the heap is small. The variables GOMEMLIMIT and GOGC take precedence.

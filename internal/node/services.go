@@ -121,7 +121,7 @@ func (n *node) runServices(ctx context.Context) (err error) {
 	access.GetClusterMode = s.tenants.GetAuthMode
 	n.setHandler(api.NewHandler(api.Config{
 		Access: access, Node: s, Rings: s.rings, Membership: s.rings, Tenants: s.tenants, Distributor: s.distributor, Querier: s.querier,
-		Tails:     tail.New(tail.Config{Querier: s.querier, MemoryBytes: splitMemoryLimit(n.config.MemoryLimit).tail, Registerer: n.registry}),
+		Tails:     tail.New(tail.Config{Querier: s.querier, MemoryBytes: s.memoryLimit / tailDivisor, Memory: s.memory, Registerer: n.registry}),
 		Scheduler: s.scheduler, Memory: s.memory, QueryTimeout: cmp.Or(n.config.QueryTimeout, plan.DefaultTimeout),
 		DefaultDeletionDelay: n.config.DeletionDelay, Clock: s.clock, Logger: s.logger, Registry: n.registry,
 	}))
@@ -163,18 +163,19 @@ func (n *node) openResources(ctx context.Context, s *services) (err error) {
 	}
 	serverConfig := transport.ServerConfig{
 		ClusterID: s.cluster.GetRPCName(), NodeID: s.identity.ID, ListenAddress: config.RPCAddress, AdvertiseAddress: s.identity.RPCAddress,
-		TLS: tlsConfig, Logger: s.logger,
+		TLS: tlsConfig, Memory: s.memory, Logger: s.logger,
 	}
 	if s.server, err = transport.Listen(serverConfig); err != nil {
 		return fmt.Errorf("--rpc-addr: %w", err)
 	}
-	s.client = transport.NewClient(transport.ClientConfig{ClusterID: s.cluster.GetRPCName(), Local: s.server, TLS: tlsConfig, Logger: s.logger, Registerer: n.registry})
+	s.client = transport.NewClient(transport.ClientConfig{ClusterID: s.cluster.GetRPCName(), Local: s.server, TLS: tlsConfig, Memory: s.memory, Logger: s.logger, Registerer: n.registry})
 	s.peers = peer.NewNodes(s.client.IsHealthy)
 	return nil
 }
 
 func (n *node) buildServices(s *services, registration ring.Registration) (err error) {
-	budgets := splitMemoryLimit(n.config.MemoryLimit)
+	catalogBytes := s.memoryLimit / catalogDivisor
+	s.memory.DisplaceCache(catalogBytes)
 	controllerConfig := n.config.Controller
 	controllerConfig.GetTimeOfDay = s.getTimeOfDay
 	controllerConfig.ClusterID = s.cluster.ID
@@ -190,7 +191,7 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 	transport.HandleTyped(s.server, findProbeMethod, s.bucket.HasProbe)
 	environment := catalog.NewSystemEnvironment()
 	environment.Now = s.clock.Now
-	s.catalog = catalog.New(catalog.Config{Environment: &environment, Bucket: s.bucket, CacheBytes: budgets.catalog})
+	s.catalog = catalog.New(catalog.Config{Environment: &environment, Bucket: s.bucket, CacheBytes: catalogBytes})
 	s.diskCache = n.openDiskCache()
 	s.compactor = n.newCompactor(s)
 	s.registerCompactorHandlers()
@@ -205,7 +206,7 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 	if s.disk != nil {
 		if s.ingester, err = ingester.New(ingester.Config{
 			NodeID: s.identity.ID, Disk: s.disk, Registration: registration, Server: s.server, Client: s.client,
-			Rings: s.rings, Storage: s.compactor, MemoryBytes: budgets.ingester, IndexBytes: budgets.recordIndex, DiskBytes: n.config.DiskLimit,
+			Rings: s.rings, Storage: s.compactor, Memory: s.memory, IndexBytes: s.memoryLimit / recordIndexDivisor, DiskBytes: n.config.DiskLimit,
 			Membership:     ingester.Membership{ReadHolder: s.rings.ReadHolder, ReportPossibleLoss: s.rings.ReportPossibleLoss, GetTimeOfDay: s.getTimeOfDay},
 			CheckNodeFault: s.checkLocalFault, Policy: n.config.Policy, Logger: s.logger, Registerer: n.registry,
 		}); err != nil {

@@ -20,8 +20,8 @@ import (
 const (
 	// lateSearchAge is the latency target of a search.
 	lateSearchAge = time.Second
-	// A heavy query is late after 1/heavyFactor of the query timeout, and heavyFactor times as many of them may be late.
-	heavyFactor = 4
+	// A heavy query is late after heavyFactor times that age, and heavyFactor times as many of them may be late.
+	heavyFactor = 8
 	// A timer that fires more than maxTimerDelay after its time shows that the process was paused.
 	maxTimerDelay = time.Second
 )
@@ -62,11 +62,11 @@ type runningQuery struct {
 type queryKey struct{}
 
 // NewController returns the controller of a node with coreCount cores.
-func NewController(coreCount int, queryTimeout time.Duration) *Controller {
+func NewController(coreCount int) *Controller {
 	maxLateCount := coreCount + 2
 	return &Controller{
 		searches:     queryGroup{"searches", lateSearchAge, maxLateCount, map[string]int{}},
-		heavyQueries: queryGroup{"heavy queries", queryTimeout / heavyFactor, heavyFactor * maxLateCount, map[string]int{}},
+		heavyQueries: queryGroup{"heavy queries", heavyFactor * lateSearchAge, heavyFactor * maxLateCount, map[string]int{}},
 	}
 }
 
@@ -84,7 +84,7 @@ func (c *Controller) Admit(ctx context.Context, tenant string) (context.Context,
 	return ctx, nil
 }
 
-// MarkHeavy records that the query of ctx, if there is one, has planned more work than a search. If too many of its tenant's
+// MarkHeavy records that the query of ctx, if there is one, may take far longer than a search. If too many of its tenant's
 // heavy queries are late, it cancels ctx with the refusal as the cause.
 func MarkHeavy(ctx context.Context) {
 	updateQuery(ctx, func(query *runningQuery) {

@@ -12,7 +12,7 @@ import (
 // runWithQueries starts count queries of the tenant "busy" on a node with one core.
 func runWithQueries(t *testing.T, count int, test func(*testing.T, *Controller, []context.Context)) {
 	synctest.Test(t, func(t *testing.T) {
-		controller := NewController(1, time.Minute)
+		controller := NewController(1)
 		var queries []context.Context
 		for range count {
 			queries = append(queries, requireAdmission(t, controller, "busy"))

@@ -13,6 +13,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"ringlog/internal/logql"
+	"ringlog/internal/logql/syntax"
+	"ringlog/internal/memory"
 	"ringlog/internal/model"
 	"ringlog/internal/query"
 	"ringlog/internal/query/logs"
@@ -31,6 +33,7 @@ const (
 // Config configures a Service.
 type Config struct {
 	Querier *query.Services
+	Memory  *memory.Manager
 	// MemoryBytes determines how many tails the node serves at once, which is at least 2 * MaxTailsPerTenant.
 	MemoryBytes int64
 	Registerer  prometheus.Registerer
@@ -39,6 +42,7 @@ type Config struct {
 // Service opens the tails of one node. It is safe for concurrent use.
 type Service struct {
 	querier                     *query.Services
+	memory                      *memory.Manager
 	maxTailCount                int
 	openTails                   prometheus.Gauge
 	sentEntries, droppedEntries prometheus.Counter
@@ -53,7 +57,7 @@ type Service struct {
 func New(config Config) *Service {
 	factory := promauto.With(config.Registerer)
 	return &Service{
-		querier: config.Querier, maxTailCount: max(int(config.MemoryBytes/tailMemoryBytes), 2*MaxTailsPerTenant),
+		querier: config.Querier, memory: config.Memory, maxTailCount: max(int(config.MemoryBytes/tailMemoryBytes), 2*MaxTailsPerTenant),
 		tenantTailCounts: map[string]int{},
 		openTails:        factory.NewGauge(prometheus.GaugeOpts{Name: "ringlog_tail_open", Help: "Live tails that are open."}),
 		sentEntries: factory.NewCounter(prometheus.CounterOpts{
@@ -93,7 +97,17 @@ func (s *Service) Open(ctx context.Context, request Request) (*Tail, error) {
 		s.releaseSlot(request.Tenant)
 		return nil, err
 	}
-	return s.newTail(request, backlog, follower), nil
+	opened := s.newTail(request, backlog, follower)
+	opened.queryBytes = syntax.EstimateMemory(request.Query.String())
+	size := opened.queryBytes
+	for _, entry := range backlog {
+		size += int64(entryOverheadBytes + len(entry.Line) + len(entry.Metadata))
+	}
+	if !opened.reservation.TryGrow(size) {
+		opened.Close()
+		return nil, status.Errorf(status.Unavailable, "this node's tails have no memory for a query and its first entries of %d bytes; lower the limit", size)
+	}
+	return opened, nil
 }
 
 func (s *Service) startFollower(ctx context.Context, request Request) ([]logs.StoredEntry, *Follower, error) {
@@ -124,6 +138,7 @@ func (s *Service) acquireSlot(tenant string) error {
 	s.tenantTailCounts[tenant]++
 	s.tailCount++
 	s.openTails.Inc()
+	s.memory.DisplaceCache(tailMemoryBytes)
 	return nil
 }
 
@@ -136,4 +151,5 @@ func (s *Service) releaseSlot(tenant string) {
 	}
 	s.tailCount--
 	s.openTails.Dec()
+	s.memory.DisplaceCache(-tailMemoryBytes)
 }

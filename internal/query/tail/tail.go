@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"ringlog/internal/logql"
+	"ringlog/internal/memory"
 	"ringlog/internal/query/logs"
 	"ringlog/internal/recovery"
 	"ringlog/internal/status"
@@ -40,6 +41,9 @@ type Tail struct {
 	backlog     []logs.StoredEntry
 	queue       *queue
 	isResumable bool
+	// reservation holds queryBytes, and the backlog until it is sent.
+	reservation *memory.Reservation
+	queryBytes  int64
 
 	// mutex guards the remaining fields, and serializes the writers of queue.
 	mutex     sync.Mutex
@@ -51,11 +55,15 @@ func (s *Service) newTail(request Request, backlog []logs.StoredEntry, entries s
 	return &Tail{
 		service: s, tenant: request.Tenant, source: entries, backlog: backlog, queue: newQueue(request.Delay),
 		history: newHistory(backlog), processor: request.Query.Log.NewProcessor(), isResumable: request.IsResumable,
+		reservation: s.memory.NewReservation(memory.Tail, request.Tenant),
 	}
 }
 
 // Close frees the tail's share of the limits.
-func (t *Tail) Close() { t.service.releaseSlot(t.tenant) }
+func (t *Tail) Close() {
+	t.reservation.Release()
+	t.service.releaseSlot(t.tenant)
+}
 
 // Run calls send with each message, until ctx ends, send fails, or the tail cannot keep its guarantee. It returns the
 // cause. It may be called once.
@@ -76,6 +84,7 @@ func (t *Tail) readSource(ctx context.Context) error {
 			return err
 		}
 		t.backlog = nil
+		t.reservation.Shrink(t.queryBytes)
 		t.finishRead()
 		group.Go(func() error { return t.pollSource(ctx, t.source.ReadObjects) })
 		return t.pollSource(ctx, t.source.ReadRecords)

@@ -3,6 +3,7 @@ package ingester
 import (
 	"sync"
 
+	"ringlog/internal/memory"
 	"ringlog/internal/replica"
 	"ringlog/internal/status"
 )
@@ -45,15 +46,20 @@ func (q *quota) isNearlyFull() bool { return q.total >= q.limit-q.limit/4 }
 
 // capacity bounds the records that an ingester accepts (I4), fairly by tenant (I9).
 type capacity struct {
+	memory *memory.Manager
+
 	mutex              sync.Mutex
 	queue, disk, index quota
+	// displacedBytes is the part of index.total that memory knows.
+	displacedBytes int64
 }
 
-func newCapacity(queueBytes, indexBytes int64) *capacity {
+func newCapacity(queueBytes, indexBytes int64, manager *memory.Manager) *capacity {
 	return &capacity{
-		queue: quota{name: "WAL queue", code: status.Unavailable, limit: queueBytes, byTenant: map[string]int64{}},
-		index: quota{name: "record index", code: status.InsufficientStorage, limit: indexBytes, byTenant: map[string]int64{}},
-		disk:  quota{name: "disk", code: status.InsufficientStorage, byTenant: map[string]int64{}},
+		memory: manager,
+		queue:  quota{name: "WAL queue", code: status.Unavailable, limit: queueBytes, byTenant: map[string]int64{}},
+		index:  quota{name: "record index", code: status.InsufficientStorage, limit: indexBytes, byTenant: map[string]int64{}},
+		disk:   quota{name: "disk", code: status.InsufficientStorage, byTenant: map[string]int64{}},
 	}
 }
 
@@ -84,6 +90,15 @@ func (c *capacity) checkExcess() error {
 		}
 	}
 	return nil
+}
+
+// displaceCache makes the node's cache yield to the present size of the index.
+func (c *capacity) displaceCache() {
+	c.mutex.Lock()
+	addedBytes := c.index.total - c.displacedBytes
+	c.displacedBytes = c.index.total
+	c.mutex.Unlock()
+	c.memory.DisplaceCache(addedBytes)
 }
 
 func (c *capacity) dequeue(header *replica.Header) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"ringlog/internal/memory"
 	"ringlog/internal/model"
 	"ringlog/internal/replica"
 	"ringlog/internal/ring"
@@ -39,7 +40,8 @@ type Config struct {
 	// CheckNodeFault returns the node's local fault other than one of Disk, such as a wrong clock. It is optional.
 	CheckNodeFault func() error
 
-	// MemoryBytes bounds the WAL queue, and sets the default size of a flush.
+	Memory *memory.Manager
+	// MemoryBytes is four times the limit of the WAL queue, and bounds the default size of a flush. It follows from Memory by default.
 	MemoryBytes int64
 	// IndexBytes bounds the index of the unflushed records, which is large only while the bucket is unreachable.
 	IndexBytes int64
@@ -55,7 +57,7 @@ type Config struct {
 
 func (c *Config) applyDefaults() {
 	c.Membership.applyDefaults()
-	c.MemoryBytes = cmp.Or(c.MemoryBytes, 128<<20)
+	c.MemoryBytes = cmp.Or(c.MemoryBytes, 4*c.Memory.GetGuaranteedBytes(memory.Replica))
 	c.IndexBytes = cmp.Or(c.IndexBytes, c.MemoryBytes)
 	c.DiskBytes = cmp.Or(c.DiskBytes, math.MaxInt64)
 	c.CommitInterval = cmp.Or(c.CommitInterval, 4*time.Millisecond)

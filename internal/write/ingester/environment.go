@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"ringlog/internal/memory"
 	"ringlog/internal/memory/bufferpool"
 	"ringlog/internal/model"
 	"ringlog/internal/quorum"
@@ -115,10 +116,16 @@ func (p *partition) DeleteNotice(id model.ID) {
 func (p *partition) Flush(id model.ID, records []*replica.Record, done func(model.Level0Object, error)) {
 	i := p.ingester
 	runOperation(p, "flush", flushTimeout, func(ctx context.Context) (model.Level0Object, error) {
-		if err := i.flushSlots.Acquire(ctx, 1); err != nil {
+		request := memory.Request{Class: memory.Flush}
+		for _, record := range records {
+			// A flush holds the records of its largest tenant, and an object of about the size of all records.
+			request.Bytes += 2 * int64(record.Location.Length)
+		}
+		reservation, err := i.config.Memory.Reserve(ctx, request)
+		if err != nil {
 			return model.Level0Object{}, err
 		}
-		defer i.flushSlots.Release(1)
+		defer reservation.Release()
 		tenants, buffer := p.groupByTenant(records)
 		defer bufferpool.Put(buffer)
 		return i.config.Storage.Flush(ctx, p.members.ID, id, tenants)

@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"ringlog/internal/model"
 	"ringlog/internal/quorum"
 	"ringlog/internal/replica"
@@ -25,7 +23,6 @@ type Ingester struct {
 	capacity     *capacity
 	metrics      metrics
 	quorumServer quorum.Server
-	flushSlots   *semaphore.Weighted
 
 	// background is the context of tasks, the goroutines that perform the replicas' I/O. stop cancels it.
 	background context.Context
@@ -47,9 +44,8 @@ type Ingester struct {
 func New(config Config) (*Ingester, error) {
 	config.applyDefaults()
 	i := &Ingester{
-		config: config, incarnation: model.NewIncarnation(), capacity: newCapacity(config.MemoryBytes/4, config.IndexBytes),
-		flushSlots: semaphore.NewWeighted(max(1, config.MemoryBytes/(2*config.Policy.FlushBytes))),
-		stored:     map[model.PartitionID]*storedReplica{},
+		config: config, incarnation: model.NewIncarnation(), capacity: newCapacity(config.MemoryBytes/4, config.IndexBytes, config.Memory),
+		stored: map[model.PartitionID]*storedReplica{},
 	}
 	if err := i.loadDisk(); err != nil {
 		return nil, err
@@ -102,6 +98,7 @@ func (i *Ingester) startTask(task func()) {
 }
 
 func (i *Ingester) checkDiskSpace() {
+	i.capacity.displaceCache()
 	if i.config.Disk.GetFault() != nil {
 		return
 	}
