@@ -95,7 +95,7 @@ func runRandomTask(t *testing.T, manager *Manager, random *rand.Rand) {
 		reservation.TryGrow(random.Int64N(getLimit(class)))
 		time.Sleep(time.Duration(random.IntN(10)))
 		reservation.Shrink(random.Int64N(getLimit(class)))
-		if classTable[class].maxBorrowed > 0 {
+		if class > Prefetch {
 			getLimit = manager.GetGuaranteedBytes
 		}
 		manager.mutex.Lock()
