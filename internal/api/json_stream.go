@@ -1,8 +1,11 @@
 package api
 
 import (
+	"encoding/binary"
 	"io"
 	"unicode/utf8"
+
+	"ringlog/internal/jsonescape"
 )
 
 // jsonStream builds a JSON response in buffer, and sends it in chunks.
@@ -47,6 +50,18 @@ var isPlainJSONByte = func() (table [256]bool) {
 	return table
 }()
 
+// countPlainBytes returns the length of a prefix of text that satisfies isPlainJSONByte and omits at least the last byte.
+func countPlainBytes(text string) (count int) {
+	const lowBits, highBits = 0x0101010101010101, 0x8080808080808080
+	for ; count+jsonescape.WordBytes < len(text); count += jsonescape.WordBytes {
+		word := binary.LittleEndian.Uint64([]byte(text[count : count+jsonescape.WordBytes]))
+		if marks := jsonescape.MarkDelimiters(word) | (word|(word-lowBits*' '))&highBits; marks != 0 {
+			return count + jsonescape.CountPlainBytes(marks)
+		}
+	}
+	return count
+}
+
 // appendJSONString appends text as a JSON string, with U+FFFD in place of each byte that is not valid UTF-8. Unlike
 // encoding/json, it allocates nothing.
 func appendJSONString(dst []byte, text string) []byte {
@@ -54,6 +69,7 @@ func appendJSONString(dst []byte, text string) []byte {
 	dst = append(dst, '"')
 	copied := 0
 	for index := 0; index < len(text); index++ {
+		index += countPlainBytes(text[index:])
 		character := text[index]
 		if isPlainJSONByte[character] {
 			continue

@@ -53,23 +53,42 @@ type entryGroup struct {
 func groupEntries(entries []logql.Entry, isCategorized bool) []*entryGroup {
 	var groups []*entryGroup
 	groupsByLabels := map[string]*entryGroup{}
+	// Entries usually share their label sets, so most are grouped by address. An address implies the length of its set.
+	groupsByAddress := map[[2]*model.Label]*entryGroup{}
 	var encodedLabels []byte
 	for index := range entries {
 		entry := &entries[index]
-		labels := entry.Stream
+		address, hasAddress := [2]*model.Label{getFirstLabel(entry.Stream)}, isCategorized || len(entry.Parsed) == 0
 		if !isCategorized {
-			labels = entry.Labels()
+			address[1] = getFirstLabel(entry.Metadata)
 		}
-		encodedLabels = appendLabels(encodedLabels[:0], labels)
-		group := groupsByLabels[string(encodedLabels)]
-		if group == nil {
-			group = &entryGroup{encodedLabels: string(encodedLabels)}
-			groups, groupsByLabels[group.encodedLabels] = append(groups, group), group
+		group := groupsByAddress[address]
+		if group == nil || !hasAddress {
+			labels := entry.Stream
+			if !isCategorized {
+				labels = entry.Labels()
+			}
+			encodedLabels = appendLabels(encodedLabels[:0], labels)
+			if group = groupsByLabels[string(encodedLabels)]; group == nil {
+				group = &entryGroup{encodedLabels: string(encodedLabels)}
+				groups = append(groups, group)
+				groupsByLabels[group.encodedLabels] = group
+			}
+			if hasAddress {
+				groupsByAddress[address] = group
+			}
 		}
 		group.entries = append(group.entries, entry)
 	}
 	slices.SortFunc(groups, func(a, b *entryGroup) int { return strings.Compare(a.encodedLabels, b.encodedLabels) })
 	return groups
+}
+
+func getFirstLabel(labels model.Labels) *model.Label {
+	if len(labels) == 0 {
+		return nil
+	}
+	return &labels[0]
 }
 
 func (s *jsonStream) writeStreams(entries []logql.Entry, isCategorized bool) {

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os/exec"
 	"slices"
+	"strings"
 	"time"
 
 	"ringlog/internal/bench/checker"
@@ -22,8 +24,9 @@ const (
 
 type suiteSearch struct {
 	name string
-	// send executes the search as o and checks its answer. repetition counts the earlier calls.
-	send func(ctx context.Context, o *operation, repetition int) error
+	// send executes the search as o and checks its answer. repetition counts the earlier calls. It returns the CPU
+	// time of a client program that it ran.
+	send func(ctx context.Context, o *operation, repetition int) (clientTime time.Duration, err error)
 }
 
 // listWideSearches returns the suite of workload.ContentWide.
@@ -34,28 +37,46 @@ func (r *run) listWideSearches() (searches []suiteSearch) {
 	}
 	end := time.Unix(r.toTimestamp(time.Now())/1e9+1, 0)
 	for _, query := range widesuite.ListQueries(r.load, pushes) {
+		if query.IsExport() && r.local == nil {
+			continue // The program of a remote cluster is unknown.
+		}
 		expected := query.ComputeAnswer(r.load, pushes, r.Target.ParsesMessages)
-		searches = append(searches, suiteSearch{query.Name, func(ctx context.Context, o *operation, repetition int) error {
+		searches = append(searches, suiteSearch{query.Name, func(ctx context.Context, o *operation, repetition int) (clientTime time.Duration, _ error) {
+			runCommand := func(ctx context.Context, arguments ...string) (output []byte, err error) {
+				output, clientTime, err = r.runClientProgram(ctx, o.lastNode, arguments)
+				return output, err
+			}
 			var actual widesuite.Answer
 			err := r.executeOperation(ctx, o, func(ctx context.Context, node *client.Client) (err error) {
 				// Each repetition has another range, so that no cached result answers it.
-				actual, err = query.FetchAnswer(ctx, widesuite.Target{Server: getTenantClient(node, 0),
+				actual, err = query.FetchAnswer(ctx, widesuite.Target{Server: getTenantClient(node, 0), RunCommand: runCommand,
 					IsVictoriaLogs: r.Target.System == SystemVictoriaLogs, IsParsed: r.Target.ParsesMessages,
 					Start: time.Unix(r.firstTimestamp/1e9-int64(1+repetition), 0), End: end})
 				return err
 			})
 			if err != nil {
-				return err
+				return 0, err
 			}
 			var violation *checker.Violation
 			if difference := widesuite.CheckAnswer(actual, expected); difference != nil {
 				violation = &checker.Violation{Kind: checker.WrongCount, Detail: difference.Error()}
 			}
 			r.recordCheck(o, client.Query{Expression: query.Name}, violation)
-			return nil
+			return clientTime, nil
 		}})
 	}
 	return searches
+}
+
+// runClientProgram runs a command of ringlog as the largest tenant.
+func (r *run) runClientProgram(ctx context.Context, node int, arguments []string) (output []byte, cpuTime time.Duration, err error) {
+	command := exec.CommandContext(ctx, r.Target.Binary, append(arguments, "--url="+r.nodes[node].GetURL(), "--tenant="+workload.GetTenantName(0))...)
+	var messages strings.Builder
+	command.Stderr = &messages
+	if output, err = command.Output(); err != nil {
+		return nil, 0, fmt.Errorf("%s: %w: %s", command, err, &messages)
+	}
+	return output, command.ProcessState.UserTime() + command.ProcessState.SystemTime(), nil
 }
 
 // listSuiteSearches returns the searches of the suite. Each covers all lines of the largest tenant.
@@ -86,9 +107,9 @@ func (r *run) listSuiteSearches() ([]suiteSearch, error) {
 		return search
 	}
 	newSearch := func(name string, search checker.Search) suiteSearch {
-		return suiteSearch{name, func(ctx context.Context, o *operation, _ int) error {
+		return suiteSearch{name, func(ctx context.Context, o *operation, _ int) (time.Duration, error) {
 			_, err := r.executeSearch(ctx, o, search)
-			return err
+			return 0, err
 		}}
 	}
 	return []suiteSearch{
@@ -137,16 +158,19 @@ func (r *run) runSuite(ctx context.Context, stage string) error {
 // measureRepetitions repeats search until minDuration has passed, and returns its median latency and mean CPU time.
 func (r *run) measureRepetitions(ctx context.Context, search suiteSearch, firstRepetition int, minDuration time.Duration) (SearchCost, error) {
 	var latencies []time.Duration
+	var cpuSeconds float64
 	before := r.monitor.sampleCPU(ctx)
 	startTime := time.Now()
 	for len(latencies) == 0 || time.Since(startTime) < minDuration {
 		o := r.newOperation(search.name, 0, time.Now())
-		if err := search.send(ctx, o, firstRepetition+len(latencies)); err != nil {
+		clientTime, err := search.send(ctx, o, firstRepetition+len(latencies))
+		if err != nil {
 			return SearchCost{}, fmt.Errorf("search suite: %s: %w", search.name, err)
 		}
+		cpuSeconds += clientTime.Seconds()
 		latencies = append(latencies, o.endTime.Sub(o.scheduledTime))
 	}
-	cpuSeconds := sumValues(r.monitor.sampleCPU(ctx).getCPUSince(before))
+	cpuSeconds += sumValues(r.monitor.sampleCPU(ctx).getCPUSince(before))
 	slices.Sort(latencies)
 	return SearchCost{latencies[len(latencies)/2], cpuSeconds / float64(len(latencies))}, nil
 }

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -59,6 +60,9 @@ func New(config Config) (*Client, error) {
 	return &Client{config}, nil
 }
 
+// GetURL returns the base URL of the server.
+func (c *Client) GetURL() string { return c.config.URL }
+
 // WithTenant returns a Client that differs from c only in its tenant.
 func (c *Client) WithTenant(tenant string) *Client {
 	config := c.config
@@ -95,6 +99,10 @@ func (c *Client) sendRequest(ctx context.Context, request Request) ([]byte, erro
 	if request.Header != nil {
 		httpRequest.Header = request.Header.Clone()
 	}
+	if isLoopback(httpRequest.URL.Hostname()) {
+		// Compression would cost more than the rest of a large response, and save no network.
+		httpRequest.Header.Set("Accept-Encoding", "identity")
+	}
 	expectedReceipt := c.prepareHeader(httpRequest.Header, httpRequest.Method, request.Path)
 	response, err := c.config.HTTPClient.Do(httpRequest)
 	if err != nil {
@@ -111,6 +119,8 @@ func (c *Client) sendRequest(ctx context.Context, request Request) ([]byte, erro
 	}
 	return body, nil
 }
+
+func isLoopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
 
 // prepareHeader adds the tenant, the token and the request ID. It returns the receipt that the response must have.
 func (c *Client) prepareHeader(header http.Header, method, path string) (expectedReceipt string) {

@@ -10,6 +10,8 @@ import (
 	"time"
 	"unicode"
 	"unicode/utf8"
+
+	"ringlog/internal/model"
 )
 
 // OutputFormat selects how a Printer writes results.
@@ -32,6 +34,8 @@ type Printer struct {
 	writer     *bufio.Writer
 	format     OutputFormat
 	isTerminal bool
+	// streamTexts holds the text of the label sets of the current result, by the address of their first label.
+	streamTexts map[*model.Label]string
 }
 
 // NewPrinter returns a Printer that writes to writer. If isTerminal is set, it escapes control characters, so that
@@ -40,7 +44,7 @@ func NewPrinter(writer io.Writer, format OutputFormat, isTerminal bool) (*Printe
 	if format != OutputText && format != OutputRaw && format != OutputJSON {
 		return nil, fmt.Errorf("invalid output format %q: expected text, raw or json", format)
 	}
-	return &Printer{bufio.NewWriterSize(writer, 64<<10), format, isTerminal}, nil
+	return &Printer{bufio.NewWriterSize(writer, 64<<10), format, isTerminal, map[*model.Label]string{}}, nil
 }
 
 type jsonRow struct {
@@ -54,6 +58,7 @@ type jsonRow struct {
 
 // PrintResult writes the entries and samples of result, and flushes the output.
 func (p *Printer) PrintResult(result Result) error {
+	defer clear(p.streamTexts)
 	for _, entry := range result.Entries {
 		if err := p.printEntry(entry, false); err != nil {
 			return err
@@ -71,23 +76,37 @@ func (p *Printer) PrintResult(result Result) error {
 }
 
 func (p *Printer) printEntry(entry Entry, isSample bool) (err error) {
-	row := entry.Line
+	output, text := p.writer.AvailableBuffer(), entry.Line
 	switch p.format {
 	case OutputText:
-		row = time.Unix(0, entry.Timestamp).Format(textTimeLayout) + " " + entry.Labels.String() + " " + entry.Line
+		output = time.Unix(0, entry.Timestamp).AppendFormat(output, textTimeLayout)
+		output = append(p.appendText(append(output, ' '), p.formatLabels(entry.Labels)), ' ')
 	case OutputJSON:
-		if row, err = formatJSONRow(entry, isSample); err != nil {
+		if text, err = formatJSONRow(entry, isSample); err != nil {
 			return err
 		}
 	}
-	output := p.writer.AvailableBuffer()
-	if p.isTerminal {
-		output = AppendEscaped(output, row)
-	} else {
-		output = append(output, row...)
-	}
-	_, err = p.writer.Write(append(output, '\n'))
+	_, err = p.writer.Write(append(p.appendText(output, text), '\n'))
 	return err
+}
+
+func (p *Printer) appendText(dst []byte, text string) []byte {
+	if p.isTerminal {
+		return AppendEscaped(dst, text)
+	}
+	return append(dst, text...)
+}
+
+func (p *Printer) formatLabels(labels model.Labels) string {
+	if len(labels) == 0 {
+		return labels.String()
+	}
+	text, isKnown := p.streamTexts[&labels[0]]
+	if !isKnown {
+		text = labels.String()
+		p.streamTexts[&labels[0]] = text
+	}
+	return text
 }
 
 func formatJSONRow(entry Entry, isSample bool) (string, error) {

@@ -57,12 +57,27 @@ func choosePageSize(page []Entry) int {
 
 // sortEntries orders entries by timestamp, and keeps the order of each stream's equal timestamps.
 func sortEntries(entries []Entry, forward bool) {
-	slices.SortStableFunc(entries, func(a, b Entry) int {
-		if forward {
-			return cmp.Compare(a.Timestamp, b.Timestamp)
+	type sortKey struct {
+		rank  int64
+		index int
+	}
+	keys := make([]sortKey, len(entries))
+	for index := range entries {
+		keys[index] = sortKey{entries[index].Timestamp, index}
+		if !forward {
+			keys[index].rank = ^keys[index].rank
 		}
-		return cmp.Compare(b.Timestamp, a.Timestamp)
+	}
+	slices.SortFunc(keys, func(a, b sortKey) int {
+		if a.rank == b.rank {
+			return a.index - b.index
+		}
+		return cmp.Compare(a.rank, b.rank)
 	})
+	unsorted := slices.Clone(entries)
+	for index, key := range keys {
+		entries[index] = unsorted[key.index]
+	}
 }
 
 // advanceQuery changes query to select what follows a prefix of the full, sorted page, and returns that prefix.

@@ -1,14 +1,16 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 
-	"github.com/buger/jsonparser"
+	"github.com/valyala/fastjson"
 
 	"ringlog/internal/model"
 )
@@ -45,100 +47,126 @@ type Sample struct {
 	Value     float64
 }
 
-func decodeResult(body []byte) (Result, error) {
-	var result Result
-	resultType, err := jsonparser.GetString(body, "data", "resultType")
-	switch {
-	case err != nil:
-	case resultType == "streams":
-		err = forEachElement(body, result.decodeStream, "data", "result")
-	case resultType == "matrix" || resultType == "vector":
-		err = forEachElement(body, result.decodeSeries, "data", "result")
-	case resultType == "scalar":
-		result.Series = make([]Series, 1)
-		scalar, _, _, getError := jsonparser.Get(body, "data", "result")
-		err = cmp.Or(getError, result.Series[0].decodeSample(scalar))
-	default:
-		err = fmt.Errorf("unknown resultType %q", resultType)
-	}
+var parsers fastjson.ParserPool
+
+// decodeJSON calls decode with the value of body, which is valid only during the call.
+func decodeJSON(body []byte, decode func(*fastjson.Value) error) error {
+	parser := parsers.Get()
+	defer parsers.Put(parser)
+	value, err := parser.ParseBytes(body)
 	if err != nil {
+		return err
+	}
+	return decode(value)
+}
+
+func decodeResult(body []byte) (result Result, _ error) {
+	if err := decodeJSON(body, result.decodeResponse); err != nil {
 		return Result{}, fmt.Errorf("decode query response: %w", err)
 	}
-	result.IsMetric = resultType != "streams"
 	return result, nil
 }
 
-// forEachElement calls decode with each element of the array at path, until it fails. Strings are still escaped.
-func forEachElement(data []byte, decode func(element []byte) error, path ...string) error {
-	var firstError error
-	_, err := jsonparser.ArrayEach(data, func(element []byte, _ jsonparser.ValueType, _ int, err error) {
-		if firstError = cmp.Or(firstError, err); firstError == nil {
-			firstError = decode(element)
-		}
-	}, path...)
-	return cmp.Or(firstError, err)
-}
-
-// splitTuple returns the first three elements of an array that has at least two.
-func splitTuple(data []byte) (elements [3][]byte, err error) {
-	count := 0
-	err = forEachElement(data, func(element []byte) error {
-		if count < len(elements) {
-			elements[count] = element
-		}
-		count++
-		return nil
-	})
-	if err == nil && count < 2 {
-		err = errors.New("expected an array of a timestamp and a value")
+func (r *Result) decodeResponse(response *fastjson.Value) error {
+	resultType, result := string(response.GetStringBytes("data", "resultType")), response.Get("data", "result")
+	r.IsMetric = resultType != "streams"
+	switch resultType {
+	case "streams":
+		return r.decodeStreams(result)
+	case "matrix", "vector":
+		return forEachElement(result, r.decodeSeries)
+	case "scalar":
+		r.Series = make([]Series, 1)
+		return r.Series[0].decodeSample(result)
 	}
-	return elements, err
+	return fmt.Errorf("unknown resultType %q", resultType)
 }
 
-func decodeLabels(data []byte, member string) (model.Labels, error) {
-	var labels model.Labels
-	err := jsonparser.ObjectEach(data, func(name, escapedValue []byte, _ jsonparser.ValueType, _ int) error {
-		value, err := jsonparser.ParseString(escapedValue)
-		labels = append(labels, model.Label{Name: string(name), Value: value})
-		return err
-	}, member)
+// forEachElement calls decode with each element of array, until it fails.
+func forEachElement(array *fastjson.Value, decode func(element *fastjson.Value) error) error {
+	if array == nil {
+		return errors.New("an array is missing")
+	}
+	elements, err := array.Array()
+	for index := 0; err == nil && index < len(elements); index++ {
+		err = decode(elements[index])
+	}
+	return err
+}
+
+var errInvalidTuple = errors.New("expected an array of a timestamp and a value")
+
+func decodeLabels(parent *fastjson.Value, member string) (labels model.Labels, err error) {
+	object := parent.GetObject(member)
+	if object == nil {
+		return nil, fmt.Errorf("the object %q is missing", member)
+	}
+	object.Visit(func(name []byte, value *fastjson.Value) {
+		text, valueError := value.StringBytes()
+		labels = append(labels, model.Label{Name: string(name), Value: string(text)})
+		err = cmp.Or(err, valueError)
+	})
 	labels.Sort()
 	return labels, err
 }
 
-func (r *Result) decodeStream(data []byte) error {
-	labels, err := decodeLabels(data, "stream")
+func (r *Result) decodeStreams(streams *fastjson.Value) error {
+	entryCount := 0
+	for _, stream := range streams.GetArray() {
+		entryCount += len(stream.GetArray("values"))
+	}
+	r.Entries = slices.Grow(r.Entries, entryCount)
+	return forEachElement(streams, r.decodeStream)
+}
+
+func (r *Result) decodeStream(stream *fastjson.Value) error {
+	labels, err := decodeLabels(stream, "stream")
 	if err != nil {
 		return err
 	}
-	return forEachElement(data, func(tuple []byte) error {
-		elements, tupleError := splitTuple(tuple)
-		timestamp, timestampError := jsonparser.ParseInt(elements[0])
-		line, lineError := jsonparser.ParseString(elements[1])
-		r.Entries = append(r.Entries, Entry{labels, timestamp, line, elements[2]})
-		return cmp.Or(tupleError, timestampError, lineError)
-	}, "values")
+	var fields, buffer []byte
+	return forEachElement(stream.Get("values"), func(tuple *fastjson.Value) error {
+		elements := tuple.GetArray()
+		if len(elements) < 2 {
+			return errInvalidTuple
+		}
+		timestamp, timestampError := strconv.ParseInt(string(elements[0].GetStringBytes()), 10, 64)
+		line, lineError := elements[1].StringBytes()
+		entry := Entry{Labels: labels, Timestamp: timestamp, Line: string(line)}
+		if len(elements) > 2 {
+			buffer = elements[2].MarshalTo(buffer[:0])
+			if !bytes.Equal(buffer, fields) {
+				fields = bytes.Clone(buffer)
+			}
+			entry.Fields = fields
+		}
+		r.Entries = append(r.Entries, entry)
+		return cmp.Or(timestampError, lineError)
+	})
 }
 
-func (r *Result) decodeSeries(data []byte) error {
-	labels, err := decodeLabels(data, "metric")
+func (r *Result) decodeSeries(value *fastjson.Value) error {
+	labels, err := decodeLabels(value, "metric")
 	if err != nil {
 		return err
 	}
 	series := Series{Labels: labels}
-	if sample, _, _, getError := jsonparser.Get(data, "value"); getError == nil {
+	if sample := value.Get("value"); sample != nil {
 		err = series.decodeSample(sample)
 	} else {
-		err = forEachElement(data, series.decodeSample, "values")
+		err = forEachElement(value.Get("values"), series.decodeSample)
 	}
 	r.Series = append(r.Series, series)
 	return err
 }
 
-func (s *Series) decodeSample(tuple []byte) error {
-	elements, tupleError := splitTuple(tuple)
-	seconds, timestampError := strconv.ParseFloat(string(elements[0]), 64)
-	value, valueError := strconv.ParseFloat(string(elements[1]), 64)
+func (s *Series) decodeSample(tuple *fastjson.Value) error {
+	elements := tuple.GetArray()
+	if len(elements) < 2 {
+		return errInvalidTuple
+	}
+	seconds, timestampError := strconv.ParseFloat(elements[0].String(), 64)
+	value, valueError := strconv.ParseFloat(string(elements[1].GetStringBytes()), 64)
 	s.Samples = append(s.Samples, Sample{int64(math.Round(seconds*1e6)) * 1e3, value})
-	return cmp.Or(tupleError, timestampError, valueError)
+	return cmp.Or(timestampError, valueError)
 }

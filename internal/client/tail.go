@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/coder/websocket"
+	"github.com/valyala/fastjson"
 
 	"ringlog/internal/receipt"
 	"ringlog/internal/wait"
@@ -143,7 +144,8 @@ type tailFrame struct {
 
 func decodeTailFrame(data []byte) (frame tailFrame, _ error) {
 	var result Result
-	if err := cmp.Or(json.Unmarshal(data, &frame), forEachElement(data, result.decodeStream, "streams")); err != nil {
+	decodeStreams := func(message *fastjson.Value) error { return result.decodeStreams(message.Get("streams")) }
+	if err := cmp.Or(json.Unmarshal(data, &frame), decodeJSON(data, decodeStreams)); err != nil {
 		return frame, fmt.Errorf("decode tail message: %w", err)
 	}
 	frame.entries = result.Entries

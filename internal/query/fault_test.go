@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"ringlog/internal/bucket"
+	"ringlog/internal/logql"
 	"ringlog/internal/memory"
 	"ringlog/internal/query"
 	"ringlog/internal/query/labels"
@@ -112,7 +113,14 @@ func TestDamagedObjectIsNamed(t *testing.T) {
 			original, _, err := c.store.Get(t.Context(), key, "")
 			original = append([]byte(nil), mustSucceed(original, err)...)
 			damage(c, key)
-			for _, err := range runAllKinds(t.Context(), c.queriers[0]) {
+			queryErrors := runAllKinds(t.Context(), c.queriers[0])
+			if name == "corrupt head" {
+				// The index has the series of a block with one stream, but not its volume in each nanosecond.
+				_, _, queryErrors[2] = c.queriers[0].Labels.GetVolume(t.Context(), labels.VolumeRequest{
+					Tenant: testTenant, Steps: logql.Steps{Start: testStart, End: testStart + 1000, Step: 1}, Limit: 1,
+				})
+			}
+			for _, err := range queryErrors {
 				if err == nil || !strings.Contains(err.Error(), key) {
 					t.Errorf("expected an error that names %s, actual %v", key, err)
 				}

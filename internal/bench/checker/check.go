@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/buger/jsonparser"
+	"github.com/valyala/fastjson"
 
 	"ringlog/internal/bench/workload"
 	"ringlog/internal/client"
@@ -140,16 +140,15 @@ func (c *logCheck) compareLine(entry client.Entry, line workload.Line) *Violatio
 	return nil
 }
 
-// decodeMetadata returns the sorted structured metadata of entry, without detected_level. Values stay escaped: no
-// generated value needs an escape.
+// decodeMetadata returns the sorted structured metadata of entry, without detected_level.
 func decodeMetadata(entry client.Entry) (metadata model.Labels) {
 	// Fields that are absent or malformed give fewer pairs, which the comparison finds.
-	_ = jsonparser.ObjectEach(entry.Fields, func(name, value []byte, _ jsonparser.ValueType, _ int) error {
+	fields, _ := fastjson.ParseBytes(entry.Fields)
+	fields.GetObject("structuredMetadata").Visit(func(name []byte, value *fastjson.Value) {
 		if string(name) != model.DetectedLevelLabel {
-			metadata = append(metadata, model.Label{Name: string(name), Value: string(value)})
+			metadata = append(metadata, model.Label{Name: string(name), Value: string(value.GetStringBytes())})
 		}
-		return nil
-	}, "structuredMetadata")
+	})
 	metadata.Sort()
 	return metadata
 }

@@ -80,6 +80,11 @@ func listJSONQueries(needle line) []Query {
 		Query{Name: "unwrap, mean by a field", kind: kindMean, getGroup: formatStatus, getValue: line.GetSize,
 			logQL: `avg_over_time($S | json status, size="http.bytes" | unwrap size $R) by (status)`,
 		}.withJSONFields("status, http.bytes", `| stats by (status) avg(http.bytes) _value`),
+		// No line is packed, so each is parsed and then filtered unchanged.
+		{Name: "unpack", selects: workload.SubstringFilter.Matches,
+			logQL:        `sum(count_over_time($S | unpack ` + workload.SubstringFilter.LogQL + ` $R))`,
+			logsQL:       `| unpack_json fields (_entry) | format if (_entry:*) "<_entry>" | filter ` + workload.SubstringFilter.LogsQL + count,
+			parsedLogsQL: `| format if (_entry:*) "<_entry>" | filter ` + workload.SubstringFilter.LogsQL + count},
 	}
 }
 
@@ -105,6 +110,7 @@ func listLogfmtQueries() []Query {
 			logQL:  `max_over_time($S | logfmt | unwrap duration_ms $R) by (service_name)`,
 			logsQL: `| unpack_logfmt fields (duration_ms) | stats by (service_name) max(duration_ms) _value`},
 		{Name: "50,000 lines", kind: kindLines, limit: 50_000, logQL: `$S`},
+		{Name: "all lines, with the client", kind: kindExport, logQL: `$S`},
 	}
 }
 

@@ -21,6 +21,7 @@ const (
 	kindMax
 	kindMean
 	kindLines
+	kindExport
 	kindLabelNames
 	kindPodNames
 	kindSeries
@@ -78,6 +79,12 @@ func (q Query) ComputeAnswer(load *workload.Workload, pushes []workload.Push, is
 		newest := slices.SortedFunc(lines, func(a, b workload.Line) int { return cmp.Compare(b.Timestamp, a.Timestamp) })
 		for _, line := range newest[:min(len(newest), q.limit)] {
 			answer.addLine(line.Timestamp, string(load.AppendText(nil, line)), isParsed)
+		}
+	case kindExport:
+		var text []byte
+		for line := range lines {
+			text = load.AppendText(text[:0], line)
+			answer.addExportedLine(text)
 		}
 	case kindLabelNames:
 		// All streams of one format have the same names.

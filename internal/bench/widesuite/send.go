@@ -23,6 +23,8 @@ type Target struct {
 	// IsParsed means that VictoriaLogs has split the JSON lines into fields.
 	IsVictoriaLogs, IsParsed bool
 	Start, End               time.Time
+	// RunCommand runs the ringlog program against Server, and returns its output.
+	RunCommand func(ctx context.Context, arguments ...string) ([]byte, error)
 }
 
 // listPaths holds the endpoints of the kinds that list labels or streams.
@@ -71,6 +73,8 @@ func (q Query) fetchLogQLAnswer(ctx context.Context, target Target) (Answer, err
 		return q.fetchLokiList(ctx, target, url.Values{"query": {expression}})
 	case kindSeries:
 		return q.fetchLokiList(ctx, target, url.Values{"match[]": {expression}})
+	case kindExport:
+		return fetchExport(ctx, target, expression)
 	case kindLines:
 		result, err = target.Server.QueryRange(ctx,
 			client.Query{Expression: expression, Start: target.Start.UnixNano(), End: target.End.UnixNano(), Limit: q.limit})
@@ -139,6 +143,10 @@ func (q Query) addLogsQLRow(answer Answer, row []byte, isParsed bool) error {
 	var fields map[string]string
 	if err := json.Unmarshal(row, &fields); err != nil {
 		return err
+	}
+	if q.kind == kindExport {
+		answer.addExportedLine([]byte(fields["_msg"]))
+		return nil
 	}
 	if q.kind == kindLines {
 		entryTime, err := time.Parse(time.RFC3339, fields["_time"])

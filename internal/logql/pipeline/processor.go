@@ -7,7 +7,8 @@ import (
 	"ringlog/internal/textsearch"
 )
 
-// Entry is an entry as a log query returns it. Its three label sets are sorted, and share no name.
+// Entry is an entry as a log query returns it. Its three label sets are sorted, and share no name. Entries may
+// share a set, so the sets must not be modified.
 type Entry struct {
 	Timestamp int64
 	Line      string
@@ -31,6 +32,8 @@ type Processor struct {
 	full *program
 	// predicate is created by the first FilterRows.
 	predicate *predicate
+	// streams holds all labels of recently materialized streams, by key.
+	streams map[string]model.Labels
 }
 
 // NewProcessor returns a processor of p.
@@ -60,6 +63,11 @@ func (p *Processor) Materialize(entry *model.Entry) Entry {
 	if p.full == nil {
 		p.full = p.pipeline.newProgram(p.pipeline.output)
 	}
+	if len(p.full.stages) == 0 && len(entry.Metadata) == 0 {
+		if stream := p.streams[string(p.key)]; stream != nil && stream.Get(model.DetectedLevelLabel) == "" {
+			return Entry{Timestamp: entry.Timestamp, Line: string(entry.Line), Stream: stream, Metadata: levelLabels[entry.Level%model.LevelCount]}
+		}
+	}
 	p.full.state.checkpoints = p.filter.state.checkpoints
 	p.full.loader.setStream(p.key)
 	p.full.runStages(entry)
@@ -67,10 +75,41 @@ func (p *Processor) Materialize(entry *model.Entry) Entry {
 	return Entry{
 		Timestamp: entry.Timestamp,
 		Line:      string(final.line),
-		Stream:    final.copyLabels(categoryStream),
-		Metadata:  final.copyLabels(categoryMetadata),
+		Stream:    p.copyStreamLabels(final),
+		Metadata:  copyMetadata(final, entry.Level),
 		Parsed:    final.copyLabels(categoryParsed),
 	}
+}
+
+// maxSharedStreams bounds the streams whose labels a Processor remembers.
+const maxSharedStreams = 1024
+
+func (p *Processor) copyStreamLabels(final *state) model.Labels {
+	if final.countLabels(categoryStream) < len(p.full.loader.stream.labels) {
+		return final.copyLabels(categoryStream)
+	}
+	if p.streams[string(p.key)] == nil {
+		if p.streams == nil || len(p.streams) == maxSharedStreams {
+			p.streams = map[string]model.Labels{}
+		}
+		p.streams[string(p.key)] = final.copyLabels(categoryStream)
+	}
+	return p.streams[string(p.key)]
+}
+
+// levelLabels holds the metadata of an entry that was stored without any.
+var levelLabels = func() (labels [model.LevelCount]model.Labels) {
+	for level := range model.LevelCount {
+		labels[level] = model.Labels{{Name: model.DetectedLevelLabel, Value: level.String()}}
+	}
+	return labels
+}()
+
+func copyMetadata(final *state, level model.Level) model.Labels {
+	if found := final.find(levelName); found != nil && found.category == categoryMetadata && !found.isRemoved && final.countLabels(categoryMetadata) == 1 {
+		return levelLabels[level%model.LevelCount]
+	}
+	return final.copyLabels(categoryMetadata)
 }
 
 // HasLineFilter reports whether a line must contain certain text to be kept.

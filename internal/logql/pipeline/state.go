@@ -158,15 +158,33 @@ func (s *state) setError(err *stageError) {
 	}
 }
 
-// copyLabels returns the sorted labels of one category.
-func (s *state) copyLabels(category category) model.Labels {
-	var labels model.Labels
+func (s *state) countLabels(category category) (count int) {
 	for index := range s.labels {
 		if current := &s.labels[index]; current.category == category && !current.isRemoved {
-			if labels == nil {
-				labels = make(model.Labels, 0, min(len(s.labels)-index, maxUnindexedLabels))
-			}
-			labels = append(labels, model.Label{Name: string(current.name), Value: string(current.value)})
+			count++
+		}
+	}
+	return count
+}
+
+// copyLabels returns the sorted labels of one category, whose strings share one allocation.
+func (s *state) copyLabels(category category) model.Labels {
+	count, extended := 0, s.arena
+	for index := range s.labels {
+		if current := &s.labels[index]; current.category == category && !current.isRemoved {
+			extended = append(append(extended, current.name...), current.value...)
+			count++
+		}
+	}
+	if count == 0 {
+		return nil
+	}
+	labels, text := make(model.Labels, 0, count), string(s.commit(extended))
+	for index := range s.labels {
+		if current := &s.labels[index]; current.category == category && !current.isRemoved {
+			end := len(current.name) + len(current.value)
+			labels = append(labels, model.Label{Name: text[:len(current.name)], Value: text[len(current.name):end]})
+			text = text[end:]
 		}
 	}
 	labels.Sort()

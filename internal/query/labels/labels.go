@@ -3,10 +3,12 @@
 package labels
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"strings"
 
+	"ringlog/internal/block"
 	"ringlog/internal/memory"
 	"ringlog/internal/model"
 	"ringlog/internal/query/plan"
@@ -100,12 +102,12 @@ func (s *Service) GetLabelCardinalities(ctx context.Context, request Request) (m
 
 const collectProcedure wire.Procedure[valueParameters, valueResult] = 440
 
-// valueParameters asks for the projection of the streams of Selector in Cell.
+// valueParameters asks for the projection of the streams in Cell that match any of Selectors.
 type valueParameters struct {
 	Projection projection       `cbor:"1,keyasint"`
 	LabelName  string           `cbor:"2,keyasint"`
 	Volume     volumeParameters `cbor:"3,keyasint"`
-	Selector   string           `cbor:"4,keyasint"`
+	Selectors  []string         `cbor:"4,keyasint"`
 	Cell       wire.Cell        `cbor:"5,keyasint"`
 }
 
@@ -116,20 +118,34 @@ func (s *Service) queryStreams(
 	if len(selectors) == 0 {
 		selectors = []model.Selector{nil}
 	}
+	parameters.Cell = s.coordinator.GetScope(request.Tenant, selectors[0], request.TimeRange)
+	for _, selector := range selectors {
+		parameters.Selectors = append(parameters.Selectors, formatSelector(selector))
+		parameters.Cell.Keys = uniteKeyRanges(parameters.Cell.Keys, wire.NewCell(selector, request.TimeRange).Keys)
+	}
+	slices.Sort(parameters.Selectors)
+	parameters.Selectors = slices.Compact(parameters.Selectors)
 	description := plan.Request{Kind: kind, Tenant: request.Tenant, ResultClass: memory.Aggregate}
 	statistics, err = s.coordinator.Run(ctx, description, func(ctx context.Context, query *plan.Query) error {
 		set := newValueSet()
-		for _, selector := range selectors {
-			parameters.Selector = formatSelector(selector)
-			parameters.Cell = s.coordinator.GetScope(request.Tenant, selector, request.TimeRange)
-			if err := collectAllValues(ctx, query, &parameters, &set); err != nil {
-				return err
-			}
+		if err := collectAllValues(ctx, query, &parameters, &set); err != nil {
+			return err
 		}
 		result = set
 		return nil
 	})
 	return result, statistics, err
+}
+
+// uniteKeyRanges returns the smallest range that contains a and b.
+func uniteKeyRanges(a, b block.KeyRange) block.KeyRange {
+	if bytes.Compare(b.From, a.From) < 0 {
+		a.From = b.From
+	}
+	if len(b.To) == 0 || len(a.To) > 0 && bytes.Compare(b.To, a.To) > 0 {
+		a.To = b.To
+	}
+	return a
 }
 
 // formatSelector returns the text that logql.ParseSelector turns into selector.

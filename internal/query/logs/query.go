@@ -1,6 +1,7 @@
 package logs
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -40,6 +41,7 @@ func (l *logQuery) findEntries(ctx context.Context, scope wire.Cell, request *Re
 // materializeEntries runs the pipeline on the candidates, and releases each as it goes.
 func (l *logQuery) materializeEntries(pipeline *logql.Pipeline, candidates []*candidate, checkpoint func() error) ([]logql.Entry, error) {
 	processor, entries := pipeline.NewProcessor(), make([]logql.Entry, len(candidates))
+	processor.SetCheckpoint(checkpoint)
 	var size int64
 	for index, found := range candidates {
 		processor.SetStream(found.Key)
@@ -52,7 +54,7 @@ func (l *logQuery) materializeEntries(pipeline *logql.Pipeline, candidates []*ca
 		if err := l.query.ReserveResult(size); err != nil {
 			return nil, err
 		}
-		if err := checkpoint(); err != nil {
+		if err := cmp.Or(processor.Err(), checkpoint()); err != nil {
 			return nil, err
 		}
 	}

@@ -64,7 +64,7 @@ func (s *Service) ReadSources(ctx context.Context, request Request, sources []pl
 }
 
 func readPage(ctx context.Context, task *worker.Task, parameters *readParameters) (readResult, error) {
-	s, err := newEntryScan(task, &parameters.Scan)
+	s, err := newEntryScan(ctx, task, &parameters.Scan)
 	if err != nil {
 		return readResult{}, err
 	}

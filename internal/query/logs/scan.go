@@ -2,10 +2,10 @@ package logs
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"slices"
+	"sort"
 
 	"ringlog/internal/block"
 	"ringlog/internal/logql"
@@ -39,13 +39,13 @@ type scanParameters struct {
 type entryScan struct {
 	task    *worker.Task
 	options block.ScanOptions
-	// processor is nil if options select exactly the entries that the pipeline keeps.
+	// isSparse is true if the processor probably rejects whole blocks without their lines.
+	isSparse   bool
 	processor  *logql.Processor
 	collector  collector
 	identities []uint64
 
-	// The other fields are scratch buffers.
-	keep       []bool
+	// timestamps is a scratch buffer.
 	timestamps []int64
 }
 
@@ -57,30 +57,24 @@ type scanUnit struct {
 	recordIndex int
 }
 
-func newEntryScan(task *worker.Task, parameters *scanParameters) (*entryScan, error) {
+func newEntryScan(ctx context.Context, task *worker.Task, parameters *scanParameters) (*entryScan, error) {
 	query, err := logql.Parse(parameters.Query)
 	if err != nil {
 		return nil, err
 	}
 	s := &entryScan{
-		task: task, options: parameters.Cell.NewScanOptions(query.Log.Selector()), identities: parameters.Identities,
-		collector: newCollector(parameters),
+		task: task, options: query.Log.NewScanOptions(parameters.Cell.Keys, parameters.Cell.TimeRange), processor: query.Log.NewProcessor(),
+		identities: parameters.Identities, collector: newCollector(parameters),
 	}
-	if query.Log.HasLineFilter() {
-		s.options.LineFilter = query.Log.NewLineFilter()
-	}
-	if name, filter := query.Log.NewParsedLabelFilter(); filter != nil {
-		s.options.ParsedLabel, s.options.ParsedLabelFilter = name, filter
-	}
-	if !query.Log.WithoutDecidedFilters().KeepsAllEntries() {
-		s.processor = query.Log.NewProcessor()
-	}
+	s.isSparse = s.options.SkipLines
+	s.options.SkipLines, s.options.SkipMetadata, s.options.SkipIdentity = false, false, false
+	s.processor.SetCheckpoint(func() error { return task.Checkpoint(ctx) })
 	return s, nil
 }
 
 // collectEntries scans records and blocks in the order of their starts, until the others are past the cutoff.
 func collectEntries(ctx context.Context, task *worker.Task, parameters *scanParameters) (collection, error) {
-	s, err := newEntryScan(task, parameters)
+	s, err := newEntryScan(ctx, task, parameters)
 	if err != nil {
 		return collection{}, err
 	}
@@ -143,7 +137,7 @@ var errPastCutoff = errors.New("the remaining blocks are past the cutoff")
 func (s *entryScan) scanUnits(ctx context.Context, units []scanUnit) error {
 	s.options.TimeRange = s.collector.narrow(s.options.TimeRange)
 	options := s.options
-	if areMostBlocksEmpty(units, options.TimeRange) {
+	if s.isSparse || areMostBlocksEmpty(units, options.TimeRange) {
 		options.SkipLines, options.SkipMetadata, options.SkipIdentity = true, true, true
 	}
 	scanner := block.NewScanner(options)
@@ -180,9 +174,11 @@ func (s *entryScan) scanUnits(ctx context.Context, units []scanUnit) error {
 }
 
 func (s *entryScan) collectRows(ctx context.Context, rows *block.Rows) error {
-	if s.keepFirstRows(rows); len(rows.Spans) == 0 {
-		return nil
+	keepTimeRange(rows, s.collector.narrow(s.options.TimeRange))
+	if err := s.processor.FilterRows(rows); err != nil || len(rows.Spans) == 0 {
+		return err
 	}
+	s.keepFirstRows(rows)
 	if err := rows.Load(block.PartLines | block.PartMetadata | block.PartIdentity); err != nil {
 		return err
 	}
@@ -196,35 +192,36 @@ func (s *entryScan) collectRows(ctx context.Context, rows *block.Rows) error {
 
 // keepFirstRows deselects the rows that their timestamps exclude from the result, so that their lines are not rebuilt.
 func (s *entryScan) keepFirstRows(rows *block.Rows) {
-	direction, admitted := s.collector.direction, s.collector.narrow(s.options.TimeRange)
 	s.timestamps = s.timestamps[:0]
 	for _, span := range rows.Spans {
-		for _, timestamp := range rows.Timestamps[span.From:span.To] {
-			if admitted.Contains(timestamp) {
-				s.timestamps = append(s.timestamps, timestamp)
-			}
-		}
+		s.timestamps = append(s.timestamps, rows.Timestamps[span.From:span.To]...)
 	}
 	// The rows of one block are distinct entries.
-	if s.processor == nil && len(s.identities) == 0 && len(s.timestamps) > s.collector.Limit {
-		slices.SortFunc(s.timestamps, func(a, b int64) int { return direction.orient(cmp.Compare(a, b)) })
-		admitted = direction.truncate(admitted, s.timestamps[s.collector.Limit-1])
-	}
-	if admitted != s.options.TimeRange {
-		s.keep = s.keep[:0]
-		for _, timestamp := range rows.Timestamps {
-			s.keep = append(s.keep, admitted.Contains(timestamp))
+	if direction := s.collector.direction; len(s.identities) == 0 && len(s.timestamps) > s.collector.Limit {
+		slices.Sort(s.timestamps)
+		if direction == Backward {
+			slices.Reverse(s.timestamps)
 		}
-		rows.KeepRows(s.keep)
+		keepTimeRange(rows, direction.truncate(model.AllTime, s.timestamps[s.collector.Limit-1]))
 	}
+}
+
+func keepTimeRange(rows *block.Rows, timeRange model.TimeRange) {
+	kept := rows.Spans[:0]
+	for _, span := range rows.Spans {
+		timestamps := rows.Timestamps[span.From:span.To]
+		span.To = span.From + uint32(sort.Search(len(timestamps), func(index int) bool { return timestamps[index] > timeRange.Max }))
+		span.From += uint32(sort.Search(len(timestamps), func(index int) bool { return timestamps[index] >= timeRange.Min }))
+		if span.From < span.To {
+			kept = append(kept, span)
+		}
+	}
+	rows.Spans = kept
 }
 
 // collectSpan visits the rows of span in result order.
 func (s *entryScan) collectSpan(ctx context.Context, rows *block.Rows, span block.Span) error {
 	key := rows.GetKey(span.Stream)
-	if s.processor != nil {
-		s.processor.SetStream(key)
-	}
 	var ownedKey model.StreamKey
 	var entry model.Entry
 	for offset := range span.To - span.From {
@@ -236,7 +233,7 @@ func (s *entryScan) collectSpan(ctx context.Context, rows *block.Rows, span bloc
 		if !s.collector.admits(position{Timestamp: entry.Timestamp, Key: key}) || !s.collector.precedesDiscarded(key, &entry) {
 			break
 		}
-		if s.isMatch(key, &entry) {
+		if s.isListed(key, &entry) {
 			if ownedKey == nil {
 				ownedKey = bytes.Clone(key)
 			}
@@ -249,11 +246,10 @@ func (s *entryScan) collectSpan(ctx context.Context, rows *block.Rows, span bloc
 	return nil
 }
 
-func (s *entryScan) isMatch(key model.StreamKey, entry *model.Entry) bool {
-	if len(s.identities) > 0 {
-		if _, isListed := slices.BinarySearch(s.identities, StoredEntry{key, entry}.HashIdentity()); !isListed {
-			return false
-		}
+func (s *entryScan) isListed(key model.StreamKey, entry *model.Entry) bool {
+	if len(s.identities) == 0 {
+		return true
 	}
-	return s.processor == nil || s.processor.Matches(entry)
+	_, isListed := slices.BinarySearch(s.identities, StoredEntry{key, entry}.HashIdentity())
+	return isListed
 }

@@ -2,6 +2,7 @@ package logs
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 
@@ -105,7 +106,7 @@ func sumLengths(records [][]byte) (size int64) {
 
 // reduceRecords returns the task's records, without the blocks that have no entry of the selector in the cell.
 func reduceRecords(ctx context.Context, task *worker.Task, parameters *scanParameters) (records [][]byte, err error) {
-	s, err := newEntryScan(task, parameters)
+	s, err := newEntryScan(ctx, task, parameters)
 	var size int64
 	for index := 0; err == nil && index < len(task.Records); index++ {
 		err = task.VisitRecord(ctx, index, func(record []byte) error {
@@ -136,7 +137,7 @@ type windowResult struct {
 
 // readWindow merges twice for the direction Backward, because only the count shows where the window begins.
 func readWindow(ctx context.Context, task *worker.Task, parameters *windowParameters) (windowResult, error) {
-	s, err := newEntryScan(task, &parameters.Scan)
+	s, err := newEntryScan(ctx, task, &parameters.Scan)
 	if err != nil {
 		return windowResult{}, err
 	}
@@ -173,11 +174,10 @@ func (s *entryScan) mergeWindow(ctx context.Context, records [][]byte, from, to 
 	size := sumLengths(records)
 	for err == nil && iterator.Next() {
 		run := iterator.Run()
-		if s.processor != nil {
-			s.processor.SetStream(run.Key)
-		}
+		s.processor.SetStream(run.Key)
 		for index := 0; err == nil && index < len(run.Entries); index++ {
-			if err = s.task.Checkpoint(ctx); err != nil || !s.isMatch(run.Key, &run.Entries[index]) {
+			isMatch := s.isListed(run.Key, &run.Entries[index]) && s.processor.Matches(&run.Entries[index])
+			if err = cmp.Or(s.processor.Err(), s.task.Checkpoint(ctx)); err != nil || !isMatch {
 				continue
 			}
 			if from <= window.MatchCount && window.MatchCount < to {

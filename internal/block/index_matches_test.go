@@ -1,0 +1,28 @@
+package block
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+func TestIndexKnowsWhereEveryStreamMatches(t *testing.T) {
+	forEachSeed(t, 100, func(t *testing.T, random *rand.Rand) {
+		object := writeTestObject(t, WriterOptions{BlockBytes: 200}, generateRuns(random, generateKeys(random)))
+		options, blocks := scanAll, object.index.GetBlocks()
+		for range random.IntN(3) {
+			options.Selector = append(options.Selector, generateMatcher(t, random))
+		}
+		hasMatch, hasOnlyMatches := make([]bool, len(blocks)), make([]bool, len(blocks))
+		object.index.MarkMatches(options, hasMatch, hasOnlyMatches)
+		for index := range blocks {
+			var matches []bool
+			requireNoError(t, VisitStreams(object.newSource(blocks[index:index+1], 0), scanAll, Intervals{}, func(stream StreamStats) error {
+				matches = append(matches, options.Selector.Matches(stream.Key))
+				return nil
+			}))
+			requireEqual(t, "hasOnlyMatches", !slices.Contains(matches, false), hasOnlyMatches[index])
+			requireEqual(t, "hasMatch", true, hasMatch[index] || !slices.Contains(matches, true))
+		}
+	})
+}

@@ -1,0 +1,275 @@
+package pipeline
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"ringlog/internal/block"
+	"ringlog/internal/logql/syntax"
+	"ringlog/internal/model"
+)
+
+// scanFunc scans stored entries.
+type scanFunc func(options block.ScanOptions, visit func(*block.Rows) error) error
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func storeRuns(t testing.TB, codec block.Codec, runs []model.Run) scanFunc {
+	writer := block.NewObjectWriter(nil, block.WriterOptions{Codec: codec, BlockBytes: 8 << 20})
+	for _, run := range runs {
+		requireNoError(t, writer.WriteRun(run))
+	}
+	info, err := writer.EndSection("tenant")
+	requireNoError(t, err)
+	data, _, err := writer.Finish()
+	requireNoError(t, err)
+	read := block.NewBytesReader(data, 0)
+	index, err := block.ReadIndex(info.Section, read)
+	requireNoError(t, err)
+	var refs []block.Ref
+	for _, blockInfo := range index.GetBlocks() {
+		refs = append(refs, block.Ref{Info: &blockInfo})
+	}
+	return func(options block.ScanOptions, visit func(*block.Rows) error) error {
+		scanner := block.NewScanner(options)
+		defer scanner.Close()
+		return scanner.ScanBlocks(refs, block.NewFetchFunc(func(string) block.ReadFunc { return read }), visit)
+	}
+}
+
+func parseLogQuery(t testing.TB, stages string) *syntax.LogQuery {
+	tree, err := syntax.Parse(`{app="x"} ` + stages)
+	requireNoError(t, err)
+	return tree.(*syntax.LogQuery)
+}
+
+func resolveAsText(labels model.Metadata) (*string, error) { return new(string(labels)), nil }
+
+var valuePattern = regexp.MustCompile(`[:=]("[^"]*"|\w+|\[1\])`)
+
+// varyValues replaces values of line, so that lines share a shape whose fields are not constant.
+func varyValues(random *rand.Rand, line string) string {
+	return valuePattern.ReplaceAllStringFunc(line, func(match string) string {
+		switch {
+		case random.IntN(40) == 0:
+			return match[:1] + pickText(random, "", "007", "1e0", "NaN", "-", `a=2`, `x"y`, `"`, `\`, `{"a":1}`, `[1, "a"`, "1 a b", " 2", `"1"x`, "1\na=2")
+		case match[1] == '"':
+			return match[:1] + `"` + pickText(random, generateValue(random), generateValue(random), "1", "", "null", `\u0078`, `x\/y`, ` a=2 `, `\"`, `\q`) + `"`
+		case match[1] == '[':
+			return match[:1] + pickText(random, "[1]", "[2,1]", "[]", `["x", {"a":1}]`)
+		}
+		return match[:1] + pickText(random, "1", "2", "2", "1.0", "-0", "2.5", "null", "true")
+	})
+}
+
+// generateRuns gives each entry a different timestamp.
+func generateRuns(random *rand.Rand) (runs []model.Run) {
+	var templates []string
+	for range 1 + random.IntN(4) {
+		templates = append(templates, pickText(random, "", "", "", "", "", "$V: ", "[$V] ")+generateLine(random, 0)+pickText(random, "", "", "", "", "", " $V"))
+	}
+	metadataNames := []string{pickText(random, "a", "app", "A"), pickText(random, "b", "b_extracted")}[:random.IntN(3)]
+	for stream := range 1 + random.IntN(3) {
+		labels := map[string]string{"app": "x", "service_name": "x", "pod": fmt.Sprint(stream)}
+		if name := generateName(random); !model.IsErrorLabel(name) && name != "app" && random.IntN(2) == 0 {
+			labels[name] = pickText(random, "1", "2", "x")
+		}
+		run := model.Run{Key: model.AppendStreamKey(nil, model.LabelsFromMap(labels))}
+		for index := range 40 {
+			line := strings.ReplaceAll(varyValues(random, pickText(random, templates...)), "$V", pickText(random, "a", "b a", "{ a"))
+			entry := model.Entry{Timestamp: int64(100*stream + index), Line: []byte(line), Level: model.Level(random.IntN(2))}
+			for _, name := range metadataNames {
+				if random.IntN(3) == 0 {
+					entry.Metadata = model.AppendMetadataPair(entry.Metadata, name, pickText(random, "1", "2", "2", "x"))
+				}
+			}
+			run.Entries = append(run.Entries, entry)
+		}
+		runs = append(runs, run)
+	}
+	slices.SortFunc(runs, func(a, b model.Run) int { return bytes.Compare(a.Key, b.Key) })
+	return runs
+}
+
+// evaluateEntries returns the result for the timestamp of each entry that is kept, or nil after an error.
+func evaluateEntries(p *Pipeline, runs []model.Run) map[int64]string {
+	results := map[int64]string{}
+	for _, run := range runs {
+		if p.sampling == nil {
+			processor := p.NewProcessor()
+			processor.SetStream(run.Key)
+			for _, entry := range run.Entries {
+				if processor.Matches(&entry) {
+					results[entry.Timestamp] = "kept"
+				}
+			}
+			continue
+		}
+		sampler := NewSampler(p, resolveAsText)
+		sampler.SetStream(run.Key)
+		for _, entry := range run.Entries {
+			series, value, err := sampler.Sample(&entry)
+			if err != nil {
+				return nil
+			}
+			if series != nil {
+				results[entry.Timestamp] = fmt.Sprintf("%q %v", *series, value)
+			}
+		}
+	}
+	return results
+}
+
+// evaluateRows is evaluateEntries on columns.
+func evaluateRows(p *Pipeline, scan scanFunc) map[int64]string {
+	results := map[int64]string{}
+	err := scan(p.NewScanOptions(block.KeyRange{}, model.AllTime), func(rows *block.Rows) error {
+		if p.sampling == nil {
+			err := p.NewProcessor().FilterRows(rows)
+			for _, row := range rows.ListRows(nil) {
+				results[rows.Timestamps[row]] = "kept"
+			}
+			return err
+		}
+		samples, err := NewSampler(p, resolveAsText).SampleRows(rows)
+		if err != nil {
+			return err
+		}
+		for _, row := range rows.ListRows(nil) {
+			value := 0.0
+			if len(samples.Values) > 0 {
+				value = samples.Values[row]
+			}
+			results[rows.Timestamps[row]] = fmt.Sprintf("%q %v", *samples.Series[samples.SeriesIndexes[row]], value)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil
+	}
+	return results
+}
+
+func generatePipeline(random *rand.Rand) (description string, p *Pipeline, err error) {
+	description = `{app="x"} ` + pickText(random, "", "", "| json", "| json", "| logfmt", "| logfmt", "| json | logfmt | drop __error__, __error_details__",
+		`| json a, b="a[0]"`, `| json a, b="a.b"`, `!= "x"`, `!~ "a.+2"`, `|~ "a.+2"`)
+	for range random.IntN(4) {
+		description += " " + pickText(random, generateStage(random), generateStage(random), `| a="`+generateValue(random)+`"`, "| b >= 2", `| a!=""`)
+	}
+	description += pickText(random, "", ` | __error__=""`, " | drop __error__")
+	tree, err := syntax.Parse(description)
+	if err != nil {
+		return "", nil, err
+	}
+	if random.IntN(3) == 0 {
+		p, err = Compile(tree.(*syntax.LogQuery))
+		return description, p, err
+	}
+	sampling := Sampling{Grouping: syntax.Grouping{Without: random.IntN(8) == 0, Names: []string{"a", "b", generateName(random)}[:random.IntN(4)]}}
+	if random.IntN(3) == 0 {
+		sampling.Unwrap = &syntax.Unwrap{Name: generateName(random)}
+		if random.IntN(4) > 0 {
+			sampling.Unwrap.Filters = []syntax.LabelFilter{&syntax.StringFilter{Matcher: model.Matcher{Name: model.ErrorLabel}}}
+		}
+	} else {
+		sampling.CountsBytes = random.IntN(4) == 0
+	}
+	p, err = CompileSampling(tree.(*syntax.LogQuery), sampling)
+	return fmt.Sprintf("%s with %+v and unwrap %+v", description, sampling, sampling.Unwrap), p, err
+}
+
+func checkColumnsAgainstEntries(t *testing.T, seed uint64) {
+	random := rand.New(rand.NewPCG(seed, 0))
+	runs := generateRuns(random)
+	scans := []scanFunc{storeRuns(t, block.CodecMinLZ, runs), storeRuns(t, block.CodecShred, runs)}
+	for range 20 {
+		description, p, err := generatePipeline(random)
+		if err != nil {
+			continue
+		}
+		expected := evaluateEntries(p, runs)
+		for form, scan := range scans {
+			actual := evaluateRows(p, scan)
+			if (actual == nil) != (expected == nil) {
+				t.Fatalf("seed %d, form %d: %s fails: %v; expected %v", seed, form, description, actual == nil, expected == nil)
+			}
+			for _, run := range runs {
+				for _, entry := range run.Entries {
+					if actual[entry.Timestamp] != expected[entry.Timestamp] {
+						t.Fatalf("seed %d, form %d: %s on line %s, stream %s, metadata %q gives %s; expected %s", seed, form, description,
+							entry.Line, run.Key.Labels(), entry.Metadata, actual[entry.Timestamp], expected[entry.Timestamp])
+					}
+				}
+			}
+		}
+	}
+}
+
+func FuzzColumnsAgreeWithEntries(f *testing.F) {
+	for seed := range uint64(200) {
+		f.Add(seed)
+	}
+	f.Fuzz(checkColumnsAgainstEntries)
+}
+
+func storeLines(t testing.TB, count int, getLine func(index int) string) scanFunc {
+	run := model.Run{Key: model.AppendStreamKey(nil, model.LabelsFromMap(map[string]string{"app": "x", "service_name": "x"}))}
+	for index := range count {
+		run.Entries = append(run.Entries, model.Entry{
+			Timestamp: int64(index), Line: []byte(getLine(index)), Metadata: model.AppendMetadataPair(nil, "user", fmt.Sprint(index%10)),
+		})
+	}
+	return storeRuns(t, block.CodecShred, []model.Run{run})
+}
+
+func TestOrdinaryLinesAreNotRebuilt(t *testing.T) {
+	const (
+		jsonLine   = `{"msg":"took \"%[1]d\" ms", "tags":[%[1]d], "http":{"status":%[2]d}, "size":%[1]d}`
+		logfmtLine = `msg="took \"%[1]d\" ms" url=/?id=%[1]d http.status=%[2]d size=%[1]d`
+	)
+	for _, test := range []struct{ format, stages string }{
+		{jsonLine, `| json | http_status >= 500`},
+		{jsonLine, `!= "absent" | json size, code="http.status" | code="500" | __error__=""`},
+		{jsonLine, `| json | logfmt | drop __error__ | http_status >= 500 or user="x" | keep size, user`},
+		{logfmtLine, `| json | logfmt | drop __error__, __error_details__ | http_status >= 500`},
+		{"INFO worker %[1]d: " + logfmtLine, `| user=~".+" | logfmt | http_status >= 500`},
+	} {
+		scan := storeLines(t, 1000, func(index int) string { return fmt.Sprintf(test.format, index, 200+index%4*100) })
+		p, err := CompileSampling(parseLogQuery(t, test.stages), Sampling{Unwrap: &syntax.Unwrap{Name: "size"}, Grouping: syntax.Grouping{Names: []string{"user"}}})
+		requireNoError(t, err)
+		sampler, sampleCount := NewSampler(p, resolveAsText), 0
+		requireNoError(t, scan(p.NewScanOptions(block.KeyRange{}, model.AllTime), func(rows *block.Rows) error {
+			_, err := sampler.SampleRows(rows)
+			sampleCount += len(rows.ListRows(nil))
+			return err
+		}))
+		if rebuiltCount := sampler.predicate.lines.Len(); sampleCount != 250 || rebuiltCount > 0 {
+			t.Errorf("%s gives %d samples and rebuilds %d lines; expected 250 and 0", test.stages, sampleCount, rebuiltCount)
+		}
+	}
+}
+
+func TestCheckpointInterruptsOneLine(t *testing.T) {
+	errCanceled := errors.New("canceled")
+	scan := storeLines(t, 1, func(int) string { return strings.Repeat(strings.Repeat("a", 999)+" ", 1000) })
+	for _, stages := range []string{"|~ `\\w{1000}`", "| regexp `(?P<a>\\w{1000})` | a!=``", "| pattern `<a>` | a=~`.*\\w{1000}.*`"} {
+		p, err := Compile(parseLogQuery(t, stages))
+		requireNoError(t, err)
+		processor := p.NewProcessor()
+		processor.SetCheckpoint(func() error { return errCanceled })
+		if err := scan(p.NewScanOptions(block.KeyRange{}, model.AllTime), processor.FilterRows); !errors.Is(err, errCanceled) {
+			t.Errorf("%s gives the error %v; expected %v", stages, err, errCanceled)
+		}
+	}
+}
