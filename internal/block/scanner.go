@@ -23,12 +23,12 @@ type Scanner struct {
 	record                     recordSource
 
 	// The other fields are scratch buffers.
-	labelColumn                Column
-	keep, decodedRows, isMatch []bool
-	spans                      []Span
-	streams, rows, offsets     []uint32
-	key                        []byte
-	values                     []shred.Values
+	labelColumn            Column
+	keep, isMatch          []bool
+	spans                  []Span
+	streams, rows, offsets []uint32
+	key                    []byte
+	values                 []shred.Values
 }
 
 var scanners = sync.Pool{New: func() any { return new(Scanner) }}

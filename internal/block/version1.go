@@ -44,7 +44,7 @@ func (d *blockDecoder) finishVersion1Head(r *Rows) error {
 	return d.Err()
 }
 
-// decodeVersion1Body decodes the lines or the metadata into dst.Data, at least for the selected rows. dst.Offsets is set.
+// decodeVersion1Body decodes the lines or the metadata into dst.Data. dst.Offsets is set.
 func (r *Rows) decodeVersion1Body(dst *shred.Strings, kind frameKind) error {
 	d, err := r.beginFrame(frameLines)
 	if err != nil {
@@ -57,9 +57,7 @@ func (r *Rows) decodeVersion1Body(dst *shred.Strings, kind frameKind) error {
 		case layout == layoutPlain:
 			d.SkipBytes()
 		case storedKind == kind:
-			r.scanner.decodedRows = r.MarkRows(r.scanner.decodedRows)
-			lines := split.Lines{Data: dst.Data, Offsets: dst.Offsets, Timestamps: r.Timestamps}
-			if dst.Data, err = split.Decode(d.ReadSlice(), lines, split.Selection{Keep: r.scanner.decodedRows}); err != nil {
+			if dst.Data, err = split.Decode(dst.Data, d.ReadSlice(), dst.Offsets, r.Timestamps); err != nil {
 				return err
 			}
 		default:

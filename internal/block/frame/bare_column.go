@@ -12,3 +12,10 @@ func (e *Encoder) EndFields() []byte {
 	e.buffer = nil
 	return buffer
 }
+
+// DecodeColumn decodes fields, which hold one column and nothing else, into values.
+func DecodeColumn[Value Integer](d *Decoder, fields []byte, values []Value) error {
+	d.Resume(fields)
+	readColumn(d, values)
+	return d.End()
+}

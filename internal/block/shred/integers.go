@@ -20,9 +20,7 @@ func (e *Encoder) writeIntegers(section Section, values []int64) {
 // loadIntegers decodes the result of writeIntegers into values, and reports whether r has no error.
 func loadIntegers[Value frame.Integer](r *Reader, stored chunk, values []Value) bool {
 	if data := r.loadChunk(stored); r.err == nil {
-		r.fields.Resume(nil)
-		frame.ReadDeferredColumn(&r.fields, data, values)
-		r.err = r.fields.End()
+		r.err = frame.DecodeColumn(&r.fields, data, values)
 	}
 	return r.err == nil
 }
