@@ -18,6 +18,8 @@ type cursor struct {
 	key       model.StreamKey
 	timestamp int64
 	keyBuffer []byte
+	// pushKey is the key of the cursor's heap item while it is at a timestamp that several sources have.
+	pushKey pushKey
 }
 
 // hasBlock reports whether c is at a block. After the last block of a source, it moves c to the source's successor.

@@ -8,6 +8,12 @@ import (
 	"ringlog/internal/model"
 )
 
+const (
+	// A batch of ties ends after the push with which it reaches tieBatchBytes. Each tie counts tieOverheadBytes and its text.
+	tieBatchBytes    = 4 << 20
+	tieOverheadBytes = 192
+)
+
 // tie is one of the entries of a stream that share a timestamp across sources.
 type tie struct {
 	block *Rows
@@ -31,11 +37,20 @@ func compareHeadIdentities(a, b tie) int {
 
 func compareEntries(a, b model.Entry) int { return model.CompareEntries(&a, &b) }
 
-// mergeTies appends to the run all entries of the current stream that have the given timestamp, deduplicated and
-// sorted. Copies of an entry may differ in Arrival and Position, so they are found by sorting on identity.
+// mergeTies appends to the run the next batch of the current stream's entries that have the given timestamp, deduplicated
+// and sorted. Copies of an entry may differ in Arrival and Position, so they are found by sorting on identity.
 func (it *Iterator) mergeTies(timestamp int64) error {
-	if err := it.collectTies(timestamp); err != nil {
+	it.tieTimestamp = timestamp
+	hasMore, err := it.collectTies()
+	if err != nil {
 		return err
+	}
+	if err := it.applyTieHistory(hasMore); err != nil {
+		return err
+	}
+	if len(it.ties)+len(it.run.Entries) == 0 {
+		// An empty run would end the iteration.
+		it.releaseConsumed()
 	}
 	slices.SortFunc(it.ties, compareHeadIdentities)
 	start := len(it.run.Entries)
@@ -55,26 +70,37 @@ func (it *Iterator) mergeTies(timestamp int64) error {
 	return nil
 }
 
-// collectTies moves every active cursor past timestamp, and sets it.ties to the rows that they passed.
-func (it *Iterator) collectTies(timestamp int64) (err error) {
+// collectTies moves the active cursors past the next pushes at it.tieTimestamp, and sets it.ties to the rows that they passed.
+// A cursor precedes all others of its timestamp until its heap item has a key.
+func (it *Iterator) collectTies() (hasMore bool, err error) {
 	it.ties = it.ties[:0]
-	// An unopened block's lower bound may precede timestamp even though its rows do not.
-	for err == nil && len(it.active) > 0 && it.active[0].rank <= timestamp {
-		c := it.active[0].cursor
-		if c.block == nil {
+	var size int
+	var lastPush pushKey
+	// An unopened block's lower bound may precede the timestamp even though its rows do not.
+	for err == nil && len(it.active) > 0 && it.active[0].rank <= it.tieTimestamp {
+		switch c := it.active[0].cursor; {
+		case c.block == nil:
 			err = it.openTop()
-			continue
+		case it.active[0].key == nil:
+			if err := c.block.Load(PartIdentity | PartSizes); err != nil {
+				return false, err
+			}
+			c.pushKey = getPushKey(c.block, c.rows.From)
+			it.active.replaceTop(heapItem{c.timestamp, c.pushKey[:], c})
+		case size >= tieBatchBytes && c.pushKey != lastPush:
+			return true, nil
+		default:
+			lastPush = c.pushKey
+			row := c.rows.From
+			for ; row < c.rows.To && c.block.Timestamps[row] <= it.tieTimestamp && getPushKey(c.block, row) == lastPush; row++ {
+				added := newTie(c.block, row)
+				it.ties = append(it.ties, added)
+				size += tieOverheadBytes + int(added.lineLength+added.metadataLength)
+			}
+			err = it.skipRows(c, row)
 		}
-		if err := c.block.Load(PartIdentity | PartSizes); err != nil {
-			return err
-		}
-		row := c.rows.From
-		for ; row < c.rows.To && c.block.Timestamps[row] <= timestamp; row++ {
-			it.ties = append(it.ties, newTie(c.block, row))
-		}
-		err = it.skipRows(c, row)
 	}
-	return err
+	return false, err
 }
 
 // emitDistinct appends to the run the distinct entries of candidates, whose heads do not tell them apart.

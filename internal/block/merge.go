@@ -22,8 +22,10 @@ type Iterator struct {
 	isStarted       bool
 	run             model.Run
 	// consumed holds blocks that no cursor is in, but to which run may still refer.
-	consumed []*Rows
-	ties     []tie
+	consumed     []*Rows
+	ties         []tie
+	tieTimestamp int64
+	tieHistory   tieHistory
 	// stats is set by Close, which releases scanner.
 	stats Stats
 	err   error
@@ -34,7 +36,7 @@ type Iterator struct {
 //
 // A block of a section is read only when the merge reaches its first key and timestamp, and a body only when one of
 // its entries is needed. Memory is one block for each source that overlaps the current position, plus the blocks
-// that hold the current timestamp of the current stream if several sources have it.
+// of one batch of ties if several sources have the current timestamp of the current stream.
 func Merge(sources []Source, options ScanOptions) *Iterator {
 	it := &Iterator{scanner: NewScanner(options), cursors: make([]cursor, len(sources))}
 	for i, source := range sources {
@@ -111,7 +113,7 @@ func (it *Iterator) advance(writer *WriterOptions) *cursor {
 			return top
 		case top.block == nil:
 			it.err = it.openTop()
-		case len(it.active) > 1 && it.active.getSecondRank() == top.timestamp:
+		case it.tieHistory.blocks != nil, len(it.active) > 1 && it.active.getSecondRank() == top.timestamp:
 			it.err = it.mergeTies(top.timestamp)
 		default:
 			it.err = it.emitRows(top)

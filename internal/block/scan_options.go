@@ -42,7 +42,7 @@ type ScanOptions struct {
 	// advance. Any other frame costs a round trip when it is needed.
 	NeedsSizes, NeedsFields bool
 	MetadataColumns         []string
-	// OnDuplicate, if not nil, is called with each copy that Merge drops, before Next returns the entry that it kept.
+	// OnDuplicate, if not nil, is called with each copy that Merge drops.
 	OnDuplicate func(key model.StreamKey, entry *model.Entry)
 }
 

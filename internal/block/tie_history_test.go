@@ -1,0 +1,55 @@
+package block
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"ringlog/internal/model"
+)
+
+// newTiedRun returns a push of one timestamp. Pushes with the same contentID are copies.
+func newTiedRun(key model.StreamKey, contentID int, arrival int64) model.Run {
+	run, count, origin := model.Run{Key: key}, 200, uint64(contentID)
+	if contentID%2 == 0 {
+		count, origin = 1, 0
+	}
+	for position := range count {
+		line := fmt.Appendf(nil, "%d %1000d", contentID%4, position/2)
+		run.Entries = append(run.Entries, model.Entry{
+			Timestamp: 5, Line: line, Origin: origin, Arrival: arrival, Position: uint32(position), Occurrence: uint32(position % 2),
+		})
+	}
+	return run
+}
+
+func TestTiesAreMergedInBoundedBatches(t *testing.T) {
+	forEachSeed(t, 3, func(t *testing.T, random *rand.Rand) {
+		var allRuns []model.Run
+		var sources []Source
+		for range 3 {
+			var pushes []model.Run
+			for range 150 {
+				pushes = append(pushes, newTiedRun(newKey("app", pick(random, "a", "a", "b")), random.IntN(160), random.Int64N(300)))
+			}
+			runs, _ := mergeNaively(pushes, ScanOptions{TimeRange: model.AllTime})
+			object := writeTestObject(t, WriterOptions{Codec: CodecMinLZ, BlockBytes: 150_000}, runs)
+			allRuns = slices.Concat(allRuns, runs)
+			sources = append(sources, object.newSource(object.index.SelectBlocks(ScanOptions{TimeRange: model.AllTime}), 8<<10))
+		}
+		merged := Merge(sources, ScanOptions{TimeRange: model.AllTime})
+		defer merged.Close()
+		var actual []keyedEntry
+		for merged.Next() {
+			if count := len(merged.Run().Entries); count > 2*tieBatchBytes/1000 {
+				t.Errorf("a run has %d entries of 1000 bytes", count)
+			}
+			actual = append(actual, flattenRuns(merged.Run())...)
+		}
+		requireNoError(t, merged.Err())
+		expected, duplicateCount := mergeNaively(allRuns, ScanOptions{TimeRange: model.AllTime})
+		requireEqualSlices(t, "entries", flattenRuns(expected...), actual)
+		requireEqual(t, "duplicates", duplicateCount, merged.Stats().Duplicates)
+	})
+}
