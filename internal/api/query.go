@@ -116,7 +116,5 @@ func (s *server) serveMetricQuery(writer http.ResponseWriter, request *http.Requ
 
 // isHeavyPlan reports whether plan needs more of the lines than a search for literal text does.
 func isHeavyPlan(plan *logql.MetricPlan) bool {
-	return slices.ContainsFunc(plan.Leaves(), func(leaf *logql.Leaf) bool {
-		return !leaf.Pipeline.WithoutDecidedFilters().ReadsOnlyLabelsAndLength()
-	})
+	return slices.ContainsFunc(plan.Leaves(), (*logql.Leaf).ReadsLines)
 }

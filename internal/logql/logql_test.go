@@ -16,6 +16,7 @@ import (
 
 	"ringlog/internal/block"
 	"ringlog/internal/logql"
+	"ringlog/internal/logql/internal/blocktest"
 	"ringlog/internal/model"
 	"ringlog/internal/status"
 )
@@ -57,33 +58,27 @@ func makeMetadata(values map[string]string) (metadata model.Metadata) {
 	return metadata
 }
 
-func passesFilter(filter block.LineFilter, line []byte) bool {
-	keep := []bool{true}
-	filter.FilterLines(line, []uint32{0, uint32(len(line))}, keep)
-	return keep[0]
+// passesFilter reports whether a scan for pipeline delivers line.
+func passesFilter(pipeline *logql.Pipeline, line []byte) bool {
+	filter := pipeline.NewScanOptions(block.KeyRange{}, model.AllTime).LineFilter
+	return filter == nil || filter.Requirement().Match(line)
 }
 
-// scanRun returns what a scan for the pipeline delivers: only the needed columns of the entries that pass its filter.
-func scanRun(pipeline *logql.Pipeline, run model.Run) model.Run {
-	scanned := model.Run{Key: run.Key}
-	columns, filter := pipeline.WithoutDecidedFilters().Columns(), pipeline.NewLineFilter()
-	for _, entry := range run.Entries {
-		if !pipeline.Selector().Matches(run.Key) || !passesFilter(filter, entry.Line) {
-			continue
-		}
-		if !columns.Lines {
-			entry.Line = nil
-		}
-		needsMetadata := columns.AllMetadata
-		for name := range entry.Metadata.All() {
-			needsMetadata = needsMetadata || slices.Contains(columns.MetadataNames, string(name))
-		}
-		if !needsMetadata {
-			entry.Metadata = nil
-		}
-		scanned.Entries = append(scanned.Entries, entry)
+// addRun adds run to partial as entries, from a byte-compressed block, or from a shredded block, by form.
+func addRun(t testing.TB, leaf *logql.Leaf, partial *logql.Partial, run model.Run, form int) error {
+	if !leaf.Pipeline.Selector().Matches(run.Key) || len(run.Entries) == 0 {
+		return nil
 	}
-	return scanned
+	if form%3 == 2 {
+		return partial.Add(run)
+	}
+	run.Entries = slices.Clone(run.Entries)
+	for index := range run.Entries {
+		run.Entries[index].Position = uint32(index)
+		run.Entries[index].Occurrence = uint32(index)
+	}
+	scan := blocktest.StoreRuns(t, []block.Codec{block.CodecShred, block.CodecMinLZ}[form%3], run)
+	return scan(leaf.NewScanOptions(block.KeyRange{}, model.AllTime), partial.AddRows)
 }
 
 // evaluateCells computes a metric query as a cluster does, with one serialized partial for each leaf and cell.
@@ -96,9 +91,9 @@ func evaluateCells(t testing.TB, text string, steps logql.Steps, limits logql.Li
 	for _, leaf := range query.Metric.Leaves() {
 		total := leaf.NewPartial(steps, limits)
 		for _, cell := range cells {
-			partial := leaf.WithoutDecidedFilters().NewPartial(steps, limits)
-			for _, run := range cell {
-				if err := partial.Add(scanRun(leaf.Pipeline, run)); err != nil {
+			partial := leaf.NewPartial(steps, limits)
+			for index, run := range cell {
+				if err := addRun(t, leaf, partial, run, index); err != nil {
 					return logql.Result{}, err
 				}
 			}
@@ -143,7 +138,7 @@ func TestStageCases(t *testing.T) {
 			if test.Dropped {
 				return
 			}
-			if !passesFilter(pipeline.NewLineFilter(), entry.Line) {
+			if !passesFilter(pipeline, entry.Line) {
 				t.Errorf("the block filter drops %q", test.Line)
 			}
 			result := processor.Materialize(&entry)
@@ -264,11 +259,11 @@ func TestColumns(t *testing.T) {
 func TestLineFilterDecidesOnlyLiterals(t *testing.T) {
 	for stages, expected := range map[string]bool{
 		"|= `a`": false, "|= `a` or `b` |= `c`": false, "|~ `(?i).*(error|fatal).*`": false,
-		"|= `a` |= `b` |= `c` |= `d`": true, "|= `a` != `b`": true, "|~ `(?i)disk`": true, "|~ `a+b`": true, "|~ `^a`": true,
+		"|= `a` |= `b` |= `c` |= `d`": false, "|= `a` != `b`": false, "|~ `(?i)disk`": true, "|~ `a+b`": true, "|~ `^a`": true,
 		"|~ `a|`": true, "|~ `A(?i)b`": true, "|> `a<_>`": true, "|= ip(`10.0.0.1`)": true, "| decolorize |= `a`": true,
 	} {
 		leaf := parseQuery(t, `sum(rate({app="a"} `+stages+` [1m]))`).Metric.Leaves()[0]
-		if actual := leaf.WithoutDecidedFilters().Pipeline.Columns().Lines; actual != expected {
+		if actual := leaf.ReadsLines(); actual != expected {
 			t.Errorf("%s needs lines: %v; expected %v", stages, actual, expected)
 		}
 	}
@@ -391,7 +386,7 @@ func FuzzQuery(f *testing.F) {
 		}
 		processor := query.Log.NewProcessor()
 		if processor.SetStream(runs[0].Key); processor.Matches(entry) {
-			if processor.Materialize(entry); !passesFilter(query.Log.NewLineFilter(), line) {
+			if processor.Materialize(entry); !passesFilter(query.Log, line) {
 				t.Fatalf("the block filter of %s drops the matching line %q", text, line)
 			}
 		}

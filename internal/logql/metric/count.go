@@ -7,16 +7,11 @@ import (
 
 // CountsColumns reports whether l counts entries, and reads only their stream, level and metadata.
 func (l *Leaf) CountsColumns() bool {
-	return l.statistic == statisticCount && l.Pipeline.ReadsOnlyLabels()
+	return l.statistic == statisticCount && l.Pipeline.GetLineUse() == pipeline.LineUnused
 }
 
-// WithoutDecidedFilters returns the leaf for entries that have passed the line filter of l.Pipeline. The partial
-// aggregates of both leaves have the same encoding.
-func (l *Leaf) WithoutDecidedFilters() *Leaf {
-	remaining := *l
-	remaining.Pipeline = l.Pipeline.WithoutDecidedFilters()
-	return &remaining
-}
+// ReadsLines reports whether l needs more of the lines than a search for literal text does.
+func (l *Leaf) ReadsLines() bool { return l.Pipeline.GetLineUse() == pipeline.LineRead }
 
 // AddColumns counts the entries of one stream that have no metadata which the leaf reads. The leaf must satisfy
 // CountsColumns. timestamps is sorted and not empty, and levels holds a model.Level for each.

@@ -92,8 +92,8 @@ func (c *columnPlan) listEqualities() (stored, parsed []model.Label) {
 // goroutine.
 func (p *Pipeline) NewScanOptions(keys block.KeyRange, timeRange model.TimeRange) block.ScanOptions {
 	options := block.ScanOptions{Selector: p.selector, KeyRange: keys, TimeRange: timeRange}
-	if p.HasLineFilter() {
-		options.LineFilter = p.NewLineFilter()
+	if len(p.requirement) > 0 {
+		options.LineFilter = textsearch.NewBlockFilter(p.requirement)
 	}
 	output := p.output
 	if p.sampling == nil {
@@ -112,8 +112,8 @@ func (p *Pipeline) NewScanOptions(keys block.KeyRange, timeRange model.TimeRange
 	options.MetadataColumns = columns.MetadataNames
 	options.SkipLines = !plan.remainingInput.variesByEntry && !slices.ContainsFunc(plan.lineFilters, (*lineFilter).needsLine)
 	for _, planned := range plan.leading {
-		options.NeedsFields = options.NeedsFields || planned.acceptShape != nil
-		options.SkipLines = options.SkipLines && (!planned.onlyExtracts || planned.acceptShape != nil)
+		options.NeedsFields = options.NeedsFields || planned.testShape != nil
+		options.SkipLines = options.SkipLines && (!planned.onlyExtracts || planned.testShape != nil)
 	}
 	options.NeedsSizes = p.sampling != nil && p.sampling.CountsBytes
 	return options

@@ -39,7 +39,7 @@ func (j *jsonScanner) peek() byte {
 	return 0
 }
 
-func (j *jsonScanner) accept(character byte) bool {
+func (j *jsonScanner) test(character byte) bool {
 	if j.peek() != character {
 		return false
 	}
@@ -52,11 +52,11 @@ const closerDistance = 2
 
 // open enters the object or array that starts with opener, and reports whether it has an element.
 func (j *jsonScanner) open(opener byte) bool {
-	if !j.accept(opener) || j.depth == maxJSONDepth {
+	if !j.test(opener) || j.depth == maxJSONDepth {
 		j.fail()
 		return false
 	}
-	if j.accept(opener + closerDistance) {
+	if j.test(opener + closerDistance) {
 		return false
 	}
 	j.depth++
@@ -65,10 +65,10 @@ func (j *jsonScanner) open(opener byte) bool {
 
 // next follows an element of the container that starts with opener, and reports whether another one follows.
 func (j *jsonScanner) next(opener byte) bool {
-	if j.accept(',') {
+	if j.test(',') {
 		return true
 	}
-	if j.depth--; !j.accept(opener + closerDistance) {
+	if j.depth--; !j.test(opener + closerDistance) {
 		j.fail()
 	}
 	return false
@@ -82,14 +82,14 @@ func (j *jsonScanner) isValidAtEnd() bool {
 
 func (j *jsonScanner) readKey() token {
 	key := j.readString()
-	if !j.accept(':') {
+	if !j.test(':') {
 		j.fail()
 	}
 	return key
 }
 
 func (j *jsonScanner) readString() token {
-	if j.accept('"') {
+	if j.test('"') {
 		if content, ok := cutQuoted(j.data[j.position:]); ok {
 			j.position += len(content.text) + 1
 			return content

@@ -25,7 +25,7 @@ func compileParser(node *syntax.Parser) (compiledStage, error) {
 	case syntax.ParserJSON:
 		compiled.newInstance = newJSONFlattener
 		compiled.canFail = true
-		compiled.acceptShape = newJSONShapeTest(slices.ContainsFunc(node.Extractions, entersArray))
+		compiled.testShape = newJSONShapeTest(slices.ContainsFunc(node.Extractions, entersArray))
 		if len(node.Extractions) > 0 {
 			compiled.newInstance, err = compileJSONPaths(node.Extractions)
 		}
@@ -33,7 +33,7 @@ func compileParser(node *syntax.Parser) (compiledStage, error) {
 		compiled.newInstance = compileLogfmt(node)
 		compiled.canFail = node.Strict
 		if !node.Strict {
-			compiled.acceptShape = newLogfmtShapeTest(node.KeepEmpty)
+			compiled.testShape = newLogfmtShapeTest(node.KeepEmpty)
 		}
 	case syntax.ParserUnpack:
 		compiled.newInstance = newUnpacker

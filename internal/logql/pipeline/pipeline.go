@@ -33,9 +33,9 @@ type compiledStage struct {
 	onlyTests, onlyDropsErrors, setsValue bool
 	// equalities lists labels that every entry has if it passes the stage.
 	equalities []model.Label
-	// canFail is true for a parser that may set an error. acceptShape is nil unless a parser can run on shapes.
-	canFail     bool
-	acceptShape shapeTest
+	// canFail is true for a parser that may set an error. testShape is nil unless a parser can run on shapes.
+	canFail   bool
+	testShape shapeTest
 }
 
 // Pipeline is a compiled selector and its stages. It is immutable and safe for concurrent use.
@@ -150,18 +150,6 @@ func (p *Pipeline) getColumns(output demand) Columns {
 		AllMetadata:   input.allLabels,
 		MetadataNames: slices.DeleteFunc(input.getProjection().withoutLevel(), isHidden),
 	}
-}
-
-// ReadsOnlyLabels reports whether the result for an entry depends only on its stream, level and metadata.
-func (p *Pipeline) ReadsOnlyLabels() bool {
-	input := p.plan(p.output, func(compiledStage, *demand) {})
-	return !input.line && !input.variesByEntry && len(p.lineFilters) == 0
-}
-
-// ReadsOnlyStreamLabels reports whether the result is the same for all entries of a stream.
-func (p *Pipeline) ReadsOnlyStreamLabels() bool {
-	columns, input := p.Columns(), p.plan(p.output, func(compiledStage, *demand) {})
-	return p.ReadsOnlyLabels() && !columns.AllMetadata && len(columns.MetadataNames) == 0 && !input.names[model.DetectedLevelLabel]
 }
 
 // isStreamLabel reports whether every selected stream has the label name. A push always adds service_name.

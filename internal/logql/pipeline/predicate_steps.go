@@ -51,9 +51,12 @@ type columnParser struct {
 }
 
 func (p *predicate) addSteps() {
+	// lastSteps only defer rows, so they follow the steps that can still reject them.
+	var lastSteps []func() error
 	for _, filter := range p.plan.lineFilters {
 		if filter.needsLine() {
 			p.deferredFilters = append(p.deferredFilters, filter)
+			lastSteps = append(lastSteps, p.newLineFilterStep(filter))
 		} else {
 			p.steps = append(p.steps, p.newLineFilterStep(filter))
 		}
@@ -66,18 +69,21 @@ func (p *predicate) addSteps() {
 			equalities = nil
 		}
 		if planned.onlyExtracts {
-			p.steps = append(p.steps, p.newParserStep(planned))
+			parser := p.newColumnParser(planned)
+			p.steps = append(p.steps, p.newParserStep(planned, parser))
+			if after := planned.after; planned.canFail && (after.readsError || after.readsErrorDetails) {
+				p.steps = append(p.steps, func() error { return p.deferFailedRows(parser) })
+			} else if planned.canFail && after.failsOnError {
+				lastSteps = append(lastSteps, func() error { return p.deferFailedRows(parser) })
+			}
 		} else if planned.onlyTests {
 			p.steps = append(p.steps, p.newTestStep(planned))
 		}
 	}
-	// These filters defer rows, so they follow the steps that can still reject them.
-	for _, filter := range p.deferredFilters {
-		p.steps = append(p.steps, p.newLineFilterStep(filter))
-	}
 	if !p.plan.isRemainingColumnar {
-		p.steps = append(p.steps, p.deferAllRows)
+		lastSteps = []func() error{p.deferAllRows}
 	}
+	p.steps = append(p.steps, lastSteps...)
 }
 
 // searchLines sets p.marks to whether each accepted row passes filter.
@@ -126,7 +132,7 @@ func (p *predicate) newValueSearchStep(expected model.Label) func() error {
 	}
 	search := textsearch.NewBlockFilter(textsearch.Requirement{{textsearch.NewLiteral(expected.Value), textsearch.NewLiteral(escape)}})
 	column := p.findColumns(demand{names: map[string]bool{expected.Name: true}})[0]
-	readsFields := !slices.ContainsFunc(p.plan.leading, func(planned plannedStage) bool { return planned.onlyExtracts && planned.acceptShape == nil })
+	readsFields := !slices.ContainsFunc(p.plan.leading, func(planned plannedStage) bool { return planned.onlyExtracts && planned.testShape == nil })
 	return func() error {
 		isAbsent := func(row uint32) bool { return column.Codes[row] == absentCode }
 		if err := p.loadColumn(column); err != nil || !slices.ContainsFunc(p.accepted, isAbsent) {
@@ -143,35 +149,41 @@ func (p *predicate) newValueSearchStep(expected model.Label) func() error {
 	}
 }
 
-// newParserStep returns a step that only defers the rows with errors. The steps that read its labels extract them.
-func (p *predicate) newParserStep(planned plannedStage) func() error {
-	parser := &columnParser{}
-	if planned.acceptShape != nil {
-		parser.shapeParser = newShapeParser(planned.compiledStage, p.plan.labels.getProjection())
+func (p *predicate) newColumnParser(planned plannedStage) *columnParser {
+	if planned.testShape == nil {
+		return &columnParser{}
 	}
-	needed := planned.after.getProjection()
-	names := needed.withoutLevel()
+	return &columnParser{shapeParser: newShapeParser(planned.compiledStage, p.plan.labels.getProjection())}
+}
+
+// newParserStep returns a step that only adds parser to p.parsers. The steps that read its labels extract them.
+func (p *predicate) newParserStep(planned plannedStage, parser *columnParser) func() error {
+	names := planned.after.getProjection().withoutLevel()
 	return func() error {
 		// See skipParserIfStored.
-		if !planned.after.readsErrorLabels() && !slices.ContainsFunc(names, func(name string) bool { return !hasStreamLabel(p.rows, name) }) {
-			return nil
+		if planned.after.readsErrorLabels() || slices.ContainsFunc(names, func(name string) bool { return !hasStreamLabel(p.rows, name) }) {
+			parser.parsed = parser.parsed[:0]
+			p.parsers = append(p.parsers, parser)
 		}
-		parser.parsed = parser.parsed[:0]
-		p.parsers = append(p.parsers, parser)
-		if !planned.canFail || !needed.needsErrors {
-			return nil
-		}
-		if hasShapes, err := p.loadShapes(parser); !hasShapes {
-			return cmp.Or(err, p.deferAllRows())
-		}
-		p.applyOutcomes(p.shapes.RowShapes, len(p.shapes.Shapes), func(row uint32) outcome {
-			if p.parseShape(parser, p.shapes.RowShapes[row]).mayFail {
-				return outcome{verdict: verdictMaybe}
-			}
-			return outcome{verdict: verdictYes}
-		})
 		return nil
 	}
+}
+
+// deferFailedRows defers the rows for which parser may set an error.
+func (p *predicate) deferFailedRows(parser *columnParser) error {
+	if !slices.Contains(p.parsers, parser) {
+		return nil
+	}
+	if hasShapes, err := p.loadShapes(parser); !hasShapes {
+		return cmp.Or(err, p.deferAllRows())
+	}
+	p.applyOutcomes(p.shapes.RowShapes, len(p.shapes.Shapes), func(row uint32) outcome {
+		if p.parseShape(parser, p.shapes.RowShapes[row]).mayFail {
+			return outcome{verdict: verdictMaybe}
+		}
+		return outcome{verdict: verdictYes}
+	})
+	return nil
 }
 
 // loadShapes reports whether parser can run on the shapes of the current block.

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"ringlog/internal/model"
-	"ringlog/internal/textsearch"
 )
 
 // Entry is an entry as a log query returns it. Its three label sets are sorted, and share no name. Entries may
@@ -110,33 +109,4 @@ func copyMetadata(final *state, level model.Level) model.Labels {
 		return levelLabels[level%model.LevelCount]
 	}
 	return final.copyLabels(categoryMetadata)
-}
-
-// HasLineFilter reports whether a line must contain certain text to be kept.
-func (p *Pipeline) HasLineFilter() bool { return len(p.requirement) > 0 }
-
-// NewLineFilter returns a block.LineFilter for one goroutine. It drops only lines that the stages would drop, but not
-// all of them.
-func (p *Pipeline) NewLineFilter() *textsearch.BlockFilter {
-	return textsearch.NewBlockFilter(p.requirement)
-}
-
-// WithoutDecidedFilters returns the pipeline for entries that have passed NewLineFilter. It omits the filters that
-// such entries always pass, so it may not need their lines.
-func (p *Pipeline) WithoutDecidedFilters() *Pipeline {
-	remaining := *p
-	remaining.requirement = nil
-	remaining.lineFilters = slices.DeleteFunc(slices.Clone(p.lineFilters), p.isDecidedByScan)
-	return &remaining
-}
-
-// NewParsedLabelFilter returns a stricter filter than NewLineFilter, which holds for the entries that have no metadata
-// and whose stream lacks the label name. The filter may be nil.
-func (p *Pipeline) NewParsedLabelFilter() (name string, filter *textsearch.BlockFilter) {
-	return "", nil
-}
-
-// KeepsAllEntries reports whether p has no filter.
-func (p *Pipeline) KeepsAllEntries() bool {
-	return len(p.lineFilters) == 0 && !slices.ContainsFunc(p.stages, func(compiled compiledStage) bool { return compiled.isFilter })
 }

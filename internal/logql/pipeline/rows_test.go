@@ -11,40 +11,15 @@ import (
 	"testing"
 
 	"ringlog/internal/block"
+	"ringlog/internal/logql/internal/blocktest"
 	"ringlog/internal/logql/syntax"
 	"ringlog/internal/model"
 )
-
-// scanFunc scans stored entries.
-type scanFunc func(options block.ScanOptions, visit func(*block.Rows) error) error
 
 func requireNoError(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
-	}
-}
-
-func storeRuns(t testing.TB, codec block.Codec, runs []model.Run) scanFunc {
-	writer := block.NewObjectWriter(nil, block.WriterOptions{Codec: codec, BlockBytes: 8 << 20})
-	for _, run := range runs {
-		requireNoError(t, writer.WriteRun(run))
-	}
-	info, err := writer.EndSection("tenant")
-	requireNoError(t, err)
-	data, _, err := writer.Finish()
-	requireNoError(t, err)
-	read := block.NewBytesReader(data, 0)
-	index, err := block.ReadIndex(info.Section, read)
-	requireNoError(t, err)
-	var refs []block.Ref
-	for _, blockInfo := range index.GetBlocks() {
-		refs = append(refs, block.Ref{Info: &blockInfo})
-	}
-	return func(options block.ScanOptions, visit func(*block.Rows) error) error {
-		scanner := block.NewScanner(options)
-		defer scanner.Close()
-		return scanner.ScanBlocks(refs, block.NewFetchFunc(func(string) block.ReadFunc { return read }), visit)
 	}
 }
 
@@ -132,7 +107,7 @@ func evaluateEntries(p *Pipeline, runs []model.Run) map[int64]string {
 }
 
 // evaluateRows is evaluateEntries on columns.
-func evaluateRows(p *Pipeline, scan scanFunc) map[int64]string {
+func evaluateRows(p *Pipeline, scan blocktest.ScanFunc) map[int64]string {
 	results := map[int64]string{}
 	err := scan(p.NewScanOptions(block.KeyRange{}, model.AllTime), func(rows *block.Rows) error {
 		if p.sampling == nil {
@@ -192,7 +167,7 @@ func generatePipeline(random *rand.Rand) (description string, p *Pipeline, err e
 func checkColumnsAgainstEntries(t *testing.T, seed uint64) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	runs := generateRuns(random)
-	scans := []scanFunc{storeRuns(t, block.CodecMinLZ, runs), storeRuns(t, block.CodecShred, runs)}
+	scans := []blocktest.ScanFunc{blocktest.StoreRuns(t, block.CodecMinLZ, runs...), blocktest.StoreRuns(t, block.CodecShred, runs...)}
 	for range 20 {
 		description, p, err := generatePipeline(random)
 		if err != nil {
@@ -223,14 +198,14 @@ func FuzzColumnsAgreeWithEntries(f *testing.F) {
 	f.Fuzz(checkColumnsAgainstEntries)
 }
 
-func storeLines(t testing.TB, count int, getLine func(index int) string) scanFunc {
+func storeLines(t testing.TB, count int, getLine func(index int) string) blocktest.ScanFunc {
 	run := model.Run{Key: model.AppendStreamKey(nil, model.LabelsFromMap(map[string]string{"app": "x", "service_name": "x"}))}
 	for index := range count {
 		run.Entries = append(run.Entries, model.Entry{
 			Timestamp: int64(index), Line: []byte(getLine(index)), Metadata: model.AppendMetadataPair(nil, "user", fmt.Sprint(index%10)),
 		})
 	}
-	return storeRuns(t, block.CodecShred, []model.Run{run})
+	return blocktest.StoreRuns(t, block.CodecShred, run)
 }
 
 func TestOrdinaryLinesAreNotRebuilt(t *testing.T) {

@@ -66,16 +66,17 @@ func (e *exampleLine) locate(value []byte) (start, end int) {
 	return start, start + len(value)
 }
 
-// shapeTest reports whether a parser splits every line of the example's shape into the same tokens, with no field in a key.
-type shapeTest func(example *exampleLine) bool
+// shapeTest returns the length of a prefix of the example that a parser splits into the same complete tokens in every line
+// of the shape, with no field in a key.
+type shapeTest func(example *exampleLine) (length int)
 
 // newJSONShapeTest returns the test of a json stage. entersArrays is true if it extracts elements of arrays.
 func newJSONShapeTest(entersArrays bool) shapeTest {
-	return func(e *exampleLine) bool {
+	return func(e *exampleLine) (length int) {
 		if len(e.fields) > 0 {
 			scanner := jsonScanner{data: e.text[:e.fields[0].start]}
 			if first := scanner.peek(); first != 0 && first != '{' && first != '[' {
-				return true // The parser fails before the first field.
+				return len(e.text) // The parser fails before the first field.
 			}
 		}
 		fields, depth := e.fields, 0
@@ -86,7 +87,7 @@ func newJSONShapeTest(entersArrays bool) shapeTest {
 				isOpaque := field.class == shred.ClassScalar ||
 					field.class == shred.ClassArray && !entersArrays && depth+shred.MaxArrayDepth < maxJSONDepth
 				if !isOpaque || !isMemberValue(e.text[:field.start], e.text[field.end:]) {
-					return false
+					return length
 				}
 				position = field.end - 1
 				fields = fields[1:]
@@ -94,20 +95,22 @@ func newJSONShapeTest(entersArrays bool) shapeTest {
 				depth++
 			case character == '}' || character == ']':
 				depth--
+			case character == ',':
+				length = position + 1
 			case character == '"':
 				content, isClosed := cutQuoted(e.text[position+1:])
 				end := position + 1 + len(content.text)
 				if !isClosed || field.start < end {
 					if field.class != shred.ClassQuoted || field.start != position+1 || field.end != end ||
 						!isMemberValue(e.text[:position], e.text[end+1:]) {
-						return false
+						return length
 					}
 					fields = fields[1:]
 				}
 				position = end
 			}
 		}
-		return true
+		return len(e.text)
 	}
 }
 
@@ -120,7 +123,7 @@ func isMemberValue(before, after []byte) bool {
 
 // newLogfmtShapeTest returns the test of a logfmt stage that is not strict.
 func newLogfmtShapeTest(keepEmpty bool) shapeTest {
-	return func(e *exampleLine) bool {
+	return func(e *exampleLine) int {
 		fields := e.fields
 		for rest := e.text; len(fields) > 0; {
 			if rest[0] <= ' ' {
@@ -146,10 +149,10 @@ func newLogfmtShapeTest(keepEmpty bool) shapeTest {
 				default:
 				}
 				if !isOpaque {
-					return false
+					return pairStart
 				}
 			}
 		}
-		return true
+		return len(e.text)
 	}
 }

@@ -39,11 +39,12 @@ type parsedShape struct {
 
 // shapeParser runs a parser once for each shape, on an example, instead of once for each line. If the parser splits all
 // lines of the shape alike, a label whose value is a placeholder of the example has the value of that field in every line.
+// If it splits only a prefix alike, the labels from that prefix hold, since the first value of a name wins.
 // The parser that runs is the one that rows use, so the two cannot differ on names, duplicate keys or errors.
 type shapeParser struct {
-	run    stage
-	accept shapeTest
-	names  [][]byte
+	run   stage
+	test  shapeTest
+	names [][]byte
 
 	cache       map[string]*parsedShape
 	cachedBytes int
@@ -54,7 +55,7 @@ type shapeParser struct {
 
 func newShapeParser(compiled compiledStage, needed projection) *shapeParser {
 	needed.needsErrors = true
-	return &shapeParser{run: compiled.newInstance(needed), accept: compiled.acceptShape, names: needed.names, cache: map[string]*parsedShape{}}
+	return &shapeParser{run: compiled.newInstance(needed), test: compiled.testShape, names: needed.names, cache: map[string]*parsedShape{}}
 }
 
 func (p *shapeParser) parseShape(pieces []shred.Piece, shape []uint32) *parsedShape {
@@ -74,12 +75,8 @@ func (p *shapeParser) parseShape(pieces []shred.Piece, shape []uint32) *parsedSh
 }
 
 func (p *shapeParser) parseExamples(pieces []shred.Piece, shape []uint32) *parsedShape {
-	parsed := &parsedShape{mayFail: true, bindings: make([]binding, len(p.names))}
 	p.parseExample(pieces, shape, noPosition)
-	if !p.accept(&p.example) {
-		return parsed
-	}
-	parsed.mayFail = p.state.hasError()
+	parsed := &parsedShape{mayFail: p.isTruncated() || p.state.hasError(), bindings: make([]binding, len(p.names))}
 	for index, name := range p.names {
 		parsed.bindings[index] = p.getBinding(name)
 	}
@@ -98,13 +95,18 @@ func (p *shapeParser) parseExamples(pieces []shred.Piece, shape []uint32) *parse
 func (p *shapeParser) parseExample(pieces []shred.Piece, shape []uint32, blankPosition int) {
 	p.example.build(pieces, shape, blankPosition)
 	p.state.reset(nil)
-	p.state.line = p.example.text
+	p.state.line = p.example.text[:p.test(&p.example)]
 	p.run(&p.state)
 }
+
+func (p *shapeParser) isTruncated() bool { return len(p.state.line) < len(p.example.text) }
 
 // getBinding returns the binding of the label name in the example that was parsed last.
 func (p *shapeParser) getBinding(name []byte) binding {
 	value, exists := p.state.get(name)
+	if !exists && p.isTruncated() {
+		return binding{kind: bindingUnknown}
+	}
 	if !exists {
 		return binding{kind: bindingAbsent}
 	}
