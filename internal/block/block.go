@@ -53,9 +53,6 @@ const (
 	// CodecZstd in very small blocks.
 	CodecShred
 	codecCount
-
-	// CodecSplit is the former name of the densest codec.
-	CodecSplit = CodecShred
 )
 
 func (c Codec) getFrameCodec() frame.Codec {
@@ -88,16 +85,6 @@ type Info struct {
 	Frames []Extent `cbor:"7,keyasint"`
 	// ChecksumSeed binds the checksums of Frames to the tenant and to this block.
 	ChecksumSeed uint32 `cbor:"8,keyasint"`
-}
-
-// ListExtents returns the frames that hold the lines and the metadata if isBody is set, and otherwise all others.
-func (i *Info) ListExtents(isBody bool) (extents []Extent) {
-	for kind := range i.resolveFrames(allFrames).all() {
-		if isBody == (headFrames&(1<<kind) == 0) {
-			extents = append(extents, i.getExtent(kind))
-		}
-	}
-	return extents
 }
 
 // GetStoredBytes returns the size of all frames of the block.

@@ -3,7 +3,7 @@ package block
 import (
 	"bytes"
 	"fmt"
-	"sync"
+	"slices"
 
 	"ringlog/internal/block/frame"
 	"ringlog/internal/block/shred"
@@ -51,8 +51,16 @@ func (c *blockContent) addEntry(entry *model.Entry) {
 	c.positions = append(c.positions, int64(entry.Position))
 	c.occurrences = append(c.occurrences, int64(entry.Occurrence))
 	c.levels = append(c.levels, int64(entry.Level))
-	c.lines.Append(entry.Line)
-	c.metadata.Append(entry.Metadata)
+	appendString(&c.lines, entry.Line)
+	appendString(&c.metadata, entry.Metadata)
+}
+
+// appendString grows list in large steps. Growth by append would copy a large block five times.
+func appendString(list *shred.Strings, value []byte) {
+	if len(list.Data)+len(value) > cap(list.Data) {
+		list.Data = slices.Grow(list.Data, len(value)+min(len(list.Data), maxPooledBytes/8))
+	}
+	list.Append(value)
 }
 
 // addStreams adds the streams of source from firstStream on.
@@ -108,22 +116,10 @@ type builder struct {
 	movedService blockContent
 }
 
-// builderPools holds builders by getSizeClass.
-var builderPools [2]sync.Pool
-
-// getSizeClass separates the buffers for large blocks from those for small ones, of which many are in use at once.
-func getSizeClass(blockBytes int64) int {
-	if blockBytes > 4*DefaultBlockBytes {
-		return 1
-	}
-	return 0
-}
+var builders pool[builder]
 
 func newBuilder(options WriterOptions, writeBlock func(*blockContent) error) *builder {
-	b, isReused := builderPools[getSizeClass(int64(options.BlockBytes))].Get().(*builder)
-	if !isReused {
-		b = new(builder)
-	}
+	b := builders.get(options.BlockBytes)
 	b.options = options
 	b.writeBlock = writeBlock
 	b.startSection()
@@ -132,9 +128,7 @@ func newBuilder(options WriterOptions, writeBlock func(*blockContent) error) *bu
 
 func (b *builder) release() {
 	b.writeBlock = nil
-	if cap(b.lines.Data)+cap(b.metadata.Data) <= min(4*b.options.BlockBytes, maxPooledBytes) {
-		builderPools[getSizeClass(int64(b.options.BlockBytes))].Put(b)
-	}
+	builders.put(b, max(cap(b.lines.Data), cap(b.metadata.Data), b.options.BlockBytes))
 }
 
 // startSection lets the next key be any key.

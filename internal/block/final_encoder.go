@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"sync"
 
 	"ringlog/internal/block/frame"
 	"ringlog/internal/block/shred"
@@ -20,7 +19,7 @@ type shredder struct {
 	pairOffsets []uint32
 }
 
-var shredders = sync.Pool{New: func() any { return new(shredder) }}
+var shredders pool[shredder]
 
 // encodeFinal encodes content as CodecShred.
 //
@@ -45,9 +44,9 @@ func (e *blockEncoder) encodeFinal(content *blockContent, minShreddedBytes int) 
 }
 
 func (e *blockEncoder) encodeShredded(content *blockContent, minShreddedBytes int) error {
-	s := shredders.Get().(*shredder)
+	s := shredders.getLarge()
 	if content.getRawBytes() <= maxPooledBytes {
-		defer shredders.Put(s)
+		defer shredders.putLarge(s)
 	}
 	e.encodeHeadFrames(content, frame.CodecZstd)
 	if len(content.lines.Data) < minShreddedBytes {
@@ -82,7 +81,7 @@ func (e *blockEncoder) addSections(s *shredder, firstFrame frameKind) error {
 
 // verifyBlock reads the encoded block as a query does, and returns an error unless it equals expected.
 func (e *blockEncoder) verifyBlock(expected *blockContent) error {
-	info := Info{Frames: e.extents[:], EntryCount: int64(len(expected.timestamps)), RawBytes: int64(len(expected.metadata.Data))}
+	info := Info{Frames: e.extents[:], EntryCount: int64(len(expected.timestamps)), RawBytes: int64(expected.getRawBytes())}
 	s := NewScanner(ScanOptions{TimeRange: model.AllTime})
 	defer s.Close()
 	actual, err := s.openBlock(&recordSource{record: e.data, blocks: []Info{info}}, 0)

@@ -1,9 +1,6 @@
 package block
 
-import (
-	"math/bits"
-	"sync"
-)
+import "ringlog/internal/memory/bufferpool"
 
 // frameBuffer holds fetched frames of a list of blocks. It fetches the frames of many blocks in one round trip, and
 // drops all frames when it is full.
@@ -15,7 +12,7 @@ type frameBuffer struct {
 	// fetchedBlocks lists the blocks that have a frame in frames.
 	fetchedBlocks []int
 	frames        [][]byte
-	chunks        []*[]byte
+	chunks        [][]byte
 	reads         []Read
 }
 
@@ -34,9 +31,6 @@ func (b *bufferedBlock) getMissingFrames(frames frameSet) frameSet {
 	return b.Info.resolveFrames((frames|b.requested)&^b.available) &^ b.available
 }
 
-// chunkPools holds buffers by the logarithm of their capacity.
-var chunkPools [bits.UintSize]sync.Pool
-
 func (f *frameBuffer) getInfo(index int) *Info { return f.blocks[index].Info }
 
 func (f *frameBuffer) getFrame(index int, kind frameKind) []byte {
@@ -53,9 +47,7 @@ func (f *frameBuffer) close() {
 		clear(f.blocks[index].frameIndexes[:])
 	}
 	for _, chunk := range f.chunks {
-		if len(*chunk) <= maxPooledBytes {
-			chunkPools[bits.Len(uint(len(*chunk)-1))].Put(chunk)
-		}
+		bufferpool.Put(chunk)
 	}
 	f.fetchedBlocks = f.fetchedBlocks[:0]
 	f.frames, f.chunks, f.reads = nil, nil, nil
@@ -63,14 +55,10 @@ func (f *frameBuffer) close() {
 }
 
 func (f *frameBuffer) allocate(size int64) []byte {
-	sizeClass := bits.Len64(uint64(size - 1))
-	chunk, isReused := chunkPools[sizeClass].Get().(*[]byte)
-	if !isReused {
-		chunk = new(make([]byte, 1<<sizeClass))
-	}
+	chunk := bufferpool.Get(int(size))[:size]
 	f.chunks = append(f.chunks, chunk)
 	f.usedBytes += size
-	return *chunk
+	return chunk
 }
 
 // prefetch makes frames of the block indexes[0] available. If that takes a round trip, it includes the same frames of

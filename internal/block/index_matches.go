@@ -32,8 +32,3 @@ func (x *Index) MarkMatches(options ScanOptions, hasMatch, hasOnlyMatches []bool
 		hasOnlyMatches[i] = hasOnlyMatches[i] || isCandidate[i]
 	}
 }
-
-// VisitStreams is the function VisitStreams for the selected rows of r.
-func (r *Rows) VisitStreams(intervals Intervals, visit func(StreamStats) error) error {
-	return visitBlockStreams(r, intervals, visit)
-}

@@ -17,10 +17,12 @@ func TestIndexKnowsWhereEveryStreamMatches(t *testing.T) {
 		object.index.MarkMatches(options, hasMatch, hasOnlyMatches)
 		for index := range blocks {
 			var matches []bool
-			requireNoError(t, VisitStreams(object.newSource(blocks[index:index+1], 0), scanAll, Intervals{}, func(stream StreamStats) error {
+			visit := func(stream StreamStats) error {
 				matches = append(matches, options.Selector.Matches(stream.Key))
 				return nil
-			}))
+			}
+			_, err := object.scanBlocks(blocks[index:index+1], scanAll, func(rows *Rows) error { return rows.VisitStreams(Intervals{}, visit) })
+			requireNoError(t, err)
 			requireEqual(t, "hasOnlyMatches", !slices.Contains(matches, false), hasOnlyMatches[index])
 			requireEqual(t, "hasMatch", true, hasMatch[index] || !slices.Contains(matches, true))
 		}

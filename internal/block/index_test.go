@@ -17,11 +17,13 @@ func checkIndex(t *testing.T, random *rand.Rand, object *testObject) {
 	for _, info := range object.index.GetBlocks() {
 		var keys []model.StreamKey
 		actual := Info{TimeRange: model.EmptyTimeRange}
-		requireNoError(t, VisitStreams(object.newSource([]Info{info}, 0), scanAll, Intervals{}, func(stream StreamStats) error {
+		addStream := func(stream StreamStats) error {
 			keys, actual.TimeRange = append(keys, slices.Clone(stream.Key)), actual.TimeRange.Union(stream.TimeRange)
 			actual.EntryCount, actual.RawBytes = actual.EntryCount+stream.EntryCount, actual.RawBytes+stream.RawBytes
 			return nil
-		}))
+		}
+		_, err := object.scanBlocks([]Info{info}, scanAll, func(rows *Rows) error { return rows.VisitStreams(Intervals{}, addStream) })
+		requireNoError(t, err)
 		requireEqualSlices(t, "first key", keys[0], info.FirstKey)
 		requireEqualSlices(t, "last key", keys[len(keys)-1], info.LastKey)
 		requireEqual(t, "time range", actual.TimeRange, info.TimeRange)

@@ -1,25 +1,11 @@
 package block
 
-// chooseLineFilter returns the strictest filter that holds for the selected rows of r, or nil.
-func (s *Scanner) chooseLineFilter(r *Rows) LineFilter {
-	if s.options.ParsedLabelFilter == nil || r.HasMetadata() {
-		return s.options.LineFilter
-	}
-	for range r.keys.getLabels(s.options.ParsedLabel) {
-		return s.options.LineFilter
-	}
-	return s.options.ParsedLabelFilter
-}
-
 // filterRows deselects the rows that do not pass the line filter.
 func (s *Scanner) filterRows(r *Rows) error {
-	if len(r.Spans) == 0 {
+	if len(r.Spans) == 0 || s.options.LineFilter == nil {
 		return nil
 	}
-	if filter := s.chooseLineFilter(r); filter != nil {
-		return r.ApplyLineFilter(filter)
-	}
-	return nil
+	return r.ApplyLineFilter(s.options.LineFilter)
 }
 
 // ApplyLineFilter deselects the rows whose lines do not pass filter. If filter has a requirement, it rebuilds no

@@ -44,7 +44,10 @@ func TestMergeEqualsNaiveMerge(t *testing.T) {
 		options := generateScanOptions(t, random)
 		sources, runs := generateSources(t, random, options)
 		expected, duplicateCount := mergeNaively(runs, options)
+		var reportedCount int64
+		options.OnDuplicate = func(model.StreamKey, *model.Entry) { reportedCount++ }
 		actual, stats, err := collectEntries(sources, options)
+		requireEqual(t, "calls of OnDuplicate", duplicateCount, reportedCount)
 		requireNoError(t, err)
 		requireEqualSlices(t, "entries", flattenRuns(expected...), actual)
 		requireEqual(t, "duplicate count", duplicateCount, stats.Duplicates)
@@ -185,55 +188,4 @@ func TestMergeReturnsReadError(t *testing.T) {
 			t.Fatalf("error after read %d failed is %v, expected %v", failingRead, err, errRead)
 		}
 	}
-}
-
-func TestHeadScanMinusDuplicatesOfSuspectsEqualsMerge(t *testing.T) {
-	forEachSeed(t, 500, func(t *testing.T, random *rand.Rand) {
-		options, keys := generateScanOptions(t, random), generateKeys(random)
-		options.LineFilter = nil
-		var objects []*testObject
-		var runs, allRuns []model.Run
-		for i := range pick(random, 2, 3, 12) {
-			if i == 0 || random.IntN(4) > 0 {
-				runs = generateRuns(random, keys)
-			}
-			object := writeTestObject(t, WriterOptions{Codec: CodecMinLZ, BlockBytes: pick(random, 1, 60, 300, DefaultBlockBytes)}, runs)
-			objects, allRuns = append(objects, object), append(allRuns, runs...)
-		}
-		type countedEntry struct {
-			key       string
-			timestamp int64
-		}
-		counts, scanner := map[countedEntry]int{}, NewHeadScanner(options, true)
-		defer scanner.Close()
-		for _, object := range objects {
-			requireNoError(t, scanner.Scan(object.newSource(object.index.GetBlocks(), 0), func(columns Columns) error {
-				for _, timestamp := range columns.Timestamps {
-					counts[countedEntry{string(columns.Key), timestamp}]++
-				}
-				return nil
-			}))
-		}
-		suspectBlocks := make([][]Info, len(objects))
-		for _, suspect := range scanner.FindSuspects() {
-			suspectBlocks[suspect.Source] = append(suspectBlocks[suspect.Source], objects[suspect.Source].index.GetBlocks()[suspect.Block])
-		}
-		var sources []Source
-		for i, object := range objects {
-			sources = append(sources, object.newSource(suspectBlocks[i], 0))
-		}
-		options.OnDuplicate = func(key model.StreamKey, entry *model.Entry) { counts[countedEntry{string(key), entry.Timestamp}]-- }
-		_, _, err := collectEntries(sources, options)
-		requireNoError(t, err)
-
-		merged, _ := mergeNaively(allRuns, options)
-		for _, run := range merged {
-			for _, entry := range run.Entries {
-				counts[countedEntry{string(run.Key), entry.Timestamp}]--
-			}
-		}
-		for entry, count := range counts {
-			requireEqual(t, fmt.Sprintf("excess count of %+v", entry), 0, count)
-		}
-	})
 }

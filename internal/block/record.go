@@ -96,3 +96,24 @@ func (s *recordSource) getFrame(index int, kind frameKind) []byte {
 func (s *recordSource) describeBlock(index int) string {
 	return fmt.Sprintf("block %d of a record", index)
 }
+
+// ReduceRecord appends to dst a record with those blocks of record that have an entry selected by the selector, the
+// key range and the time range of options. If there is none, it returns dst unchanged. It decodes only heads.
+func ReduceRecord(dst, record []byte, options ScanOptions) ([]byte, error) {
+	s := NewScanner(ScanOptions{Selector: options.Selector, KeyRange: options.KeyRange, TimeRange: options.TimeRange})
+	defer s.Close()
+	start := len(dst)
+	err := s.ScanRecord(record, func(r *Rows) error {
+		if len(dst) == start {
+			dst = append(dst, record[0])
+		}
+		for _, extent := range r.info.Frames {
+			dst = appendSlice(dst, record[extent.Offset:extent.getEnd()])
+		}
+		return nil
+	})
+	if err != nil || len(dst) == start {
+		return dst[:start], err
+	}
+	return append(dst, recordEnd), nil
+}

@@ -61,3 +61,17 @@ func matchRecord(record []byte, options ScanOptions) (isMatch bool, err error) {
 	})
 	return isMatch, err
 }
+
+func TestReduceRecordRemovesUnselectedBlocks(t *testing.T) {
+	first, second := newSequentialRun(newKey("app", "a"), 0, 1, 10), newSequentialRun(newKey("app", "b"), 0, 1, 10)
+	record := newTestRecord([]model.Run{first, second}, 640)
+	options := ScanOptions{TimeRange: model.AllTime, Selector: model.Selector{newMatcher(t, model.MatchEqual, "app", "b")}}
+	reduced, err := ReduceRecord(nil, record, options)
+	requireNoError(t, err)
+	requireEqualSlices(t, "reduced record", AppendRecord(nil, []model.Run{second}), reduced)
+
+	options.TimeRange.Min = 10
+	unchanged, err := ReduceRecord([]byte("prefix"), record, options)
+	requireNoError(t, err)
+	requireEqual(t, "result without a selected block", "prefix", string(unchanged))
+}

@@ -3,7 +3,6 @@ package block
 import (
 	"fmt"
 	"slices"
-	"sync"
 
 	"ringlog/internal/block/frame"
 	"ringlog/internal/block/shred"
@@ -105,16 +104,12 @@ func (p Parts) getFrames() (frames frameSet) {
 	return frames
 }
 
-// rowsPools holds Rows by getSizeClass.
-var rowsPools [2]sync.Pool
+var rowsPool pool[Rows]
 
 // newRows returns a block of source with nothing decoded. The caller releases it.
 func (s *Scanner) newRows(source Source, index int) *Rows {
 	info := source.getInfo(index)
-	r, isReused := rowsPools[getSizeClass(info.RawBytes)].Get().(*Rows)
-	if !isReused {
-		r = new(Rows)
-	}
+	r := rowsPool.get(int(info.RawBytes))
 	r.Block = index
 	r.scanner = s
 	r.source = source
@@ -131,10 +126,9 @@ func (r *Rows) release() {
 	if r.scanner.current == r {
 		r.scanner.current = nil
 	}
+	size := max(cap(r.lines.Data), cap(r.metadata.Data), int(r.info.RawBytes))
 	r.scanner, r.source, r.info = nil, nil, nil
-	if size := int64(cap(r.lines.Data) + cap(r.metadata.Data)); size <= maxPooledBytes {
-		rowsPools[getSizeClass(size)].Put(r)
-	}
+	rowsPool.put(r, size)
 }
 
 // explainError adds the location of the block to err, which may be nil.

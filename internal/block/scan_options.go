@@ -25,10 +25,6 @@ type ScanOptions struct {
 	TimeRange model.TimeRange
 	// LineFilter, if not nil, selects entries by their lines.
 	LineFilter LineFilter
-	// ParsedLabelFilter, if not nil, replaces LineFilter in each block whose selected entries have no metadata, and whose
-	// selected streams lack the label ParsedLabel. It only saves work: the caller must drop what it would have dropped.
-	ParsedLabelFilter LineFilter
-	ParsedLabel       string
 	// SkipLines and SkipMetadata leave Entry.Line and Entry.Metadata nil. With both set and no LineFilter, a body is
 	// read only to decide whether entries with equal timestamps are duplicates.
 	SkipLines, SkipMetadata bool
@@ -58,14 +54,6 @@ func (o *ScanOptions) getEntryParts() (parts Parts) {
 		parts |= PartIdentity
 	}
 	return parts
-}
-
-// withSizesOnly returns the options that select the same streams and time range, and read only heads and sizes.
-func (o *ScanOptions) withSizesOnly() ScanOptions {
-	return ScanOptions{
-		Selector: o.Selector, KeyRange: o.KeyRange, TimeRange: o.TimeRange,
-		SkipLines: true, SkipMetadata: true, SkipIdentity: true, NeedsSizes: true,
-	}
 }
 
 // getRequirement returns the requirement of the line filter, or nil.

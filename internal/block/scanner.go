@@ -3,7 +3,6 @@ package block
 import (
 	"bytes"
 	"sort"
-	"sync"
 
 	"ringlog/internal/block/frame"
 	"ringlog/internal/block/shred"
@@ -31,11 +30,12 @@ type Scanner struct {
 	values                 []shred.Values
 }
 
-var scanners = sync.Pool{New: func() any { return new(Scanner) }}
+// Any scanner may meet large blocks.
+var scanners pool[Scanner]
 
 // NewScanner returns a scanner of the entries that options select. The caller must call Close.
 func NewScanner(options ScanOptions) *Scanner {
-	s := scanners.Get().(*Scanner)
+	s := scanners.getLarge()
 	s.options = options
 	s.stats = Stats{}
 	s.prefilter.isPrepared = false
@@ -51,7 +51,7 @@ func (s *Scanner) Close() {
 	s.record.record = nil
 	s.setCurrent(nil)
 	s.decoder.Resume(nil) // Drops the reference to the last frame.
-	scanners.Put(s)
+	scanners.putLarge(s)
 }
 
 func (s *Scanner) setCurrent(block *Rows) {
@@ -213,21 +213,4 @@ func (s *Scanner) applyMatcher(keys *keyTable, matcher *model.Matcher) {
 		}
 	}
 	s.streams = kept
-}
-
-// visitBlocks calls visit with each block of source that has a row selected by stream and time, and closes source.
-func (s *Scanner) visitBlocks(source Source, visit func(*Rows) error) error {
-	c := cursor{frames: s.options.getVisitFrames()}
-	defer func() { c.source.close() }()
-	if err := c.openSource(source); err != nil {
-		return err
-	}
-	for ; ; c.index++ {
-		if hasBlock, err := c.hasBlock(); !hasBlock {
-			return err
-		}
-		if err := s.visitBlock(c.source, c.index, nil, visit); err != nil {
-			return err
-		}
-	}
 }

@@ -20,8 +20,6 @@ type SectionSource struct {
 	// order holds the index of each block.
 	order    []int
 	expected frameSet
-	// isInMemory means that fetching a frame takes no round trip.
-	isInMemory bool
 }
 
 // NewRefSource returns a source for refs, which are a subsequence of the blocks of one Index. It holds up to 8 MiB of
@@ -56,23 +54,6 @@ func newSectionSource(blockCount int, fetch FetchFunc, capacity int64) *SectionS
 	return s
 }
 
-// NewMemorySource is NewSectionSource for blocks that are in memory. getExtent returns a frame.
-func NewMemorySource(blocks []Info, getExtent func(Extent) ([]byte, error)) *SectionSource {
-	s := NewSectionSource(blocks, nil, 0)
-	s.fetch = func(reads []Read) error {
-		for _, read := range reads {
-			data, err := getExtent(Extent{read.Offset, int64(len(read.Data))})
-			if err != nil {
-				return err
-			}
-			copy(read.Data, data)
-		}
-		return nil
-	}
-	s.isInMemory = true
-	return s
-}
-
 // SetReadAhead replaces the limit on the size of the frames that s holds.
 func (s *SectionSource) SetReadAhead(size int64) { s.capacity = size }
 
@@ -89,9 +70,7 @@ func (s *SectionSource) Prefetch(withBodies bool) error {
 }
 
 func (s *SectionSource) open(expected frameSet) (int, error) {
-	if !s.isInMemory {
-		s.expected = expected
-	}
+	s.expected = expected
 	return len(s.blocks), nil
 }
 

@@ -27,26 +27,18 @@ func (i Intervals) GetIndex(timestamp int64) uint64 {
 	return uint64(timestamp-i.Start) / uint64(i.Length)
 }
 
-// VisitStreams calls visit for each stream of each block of source that has an entry selected by the selector, the
-// key range and the time range of options, until visit returns an error. It reads only heads. A stream that spans
-// blocks or intervals is visited once for each, and the key is valid only during the call.
-func VisitStreams(source Source, options ScanOptions, intervals Intervals, visit func(StreamStats) error) error {
-	s := NewScanner(options.withSizesOnly())
-	defer s.Close()
-	return s.visitBlocks(source, func(b *Rows) error { return visitBlockStreams(b, intervals, visit) })
-}
-
-func visitBlockStreams(b *Rows, intervals Intervals, visit func(StreamStats) error) error {
-	if err := b.Load(PartSizes); err != nil {
+// VisitStreams calls visit for the selected rows of each stream in each of intervals, until visit returns an error.
+func (r *Rows) VisitStreams(intervals Intervals, visit func(StreamStats) error) error {
+	if err := r.Load(PartSizes); err != nil {
 		return err
 	}
-	for _, remaining := range b.Spans {
+	for _, remaining := range r.Spans {
 		for remaining.From < remaining.To {
 			rows := remaining
-			rows.To = rows.From + uint32(intervals.countFirstInterval(b.Timestamps[rows.From:rows.To]))
+			rows.To = rows.From + uint32(intervals.countFirstInterval(r.Timestamps[rows.From:rows.To]))
 			err := visit(StreamStats{
-				Key: b.GetKey(rows.Stream), TimeRange: b.getTimeRange(rows),
-				EntryCount: int64(rows.To - rows.From), RawBytes: b.CountRawBytes(rows),
+				Key: r.GetKey(rows.Stream), TimeRange: r.getTimeRange(rows),
+				EntryCount: int64(rows.To - rows.From), RawBytes: r.CountRawBytes(rows),
 			})
 			if err != nil {
 				return err

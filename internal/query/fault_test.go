@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"ringlog/internal/block"
 	"ringlog/internal/bucket"
 	"ringlog/internal/logql"
 	"ringlog/internal/memory"
@@ -100,8 +101,9 @@ func TestDamagedObjectIsNamed(t *testing.T) {
 			c.flipByte(key, summary.Offset+summary.Length-1)
 		},
 		"corrupt head": func(c *testCluster, key string) {
-			summary := c.level0Objects[0].Sections[0]
-			c.flipByte(key, summary.Offset+summary.Length-summary.IndexLength-1)
+			data, _, err := c.store.Get(t.Context(), key, "")
+			read := block.NewBytesReader(mustSucceed(data, err), 0)
+			c.flipByte(key, mustSucceed(block.ReadBlockList(c.level0Objects[0].Sections[0], read))[0].Frames[0].Offset)
 		},
 	}
 	for name, damage := range damages {

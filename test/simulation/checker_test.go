@@ -134,9 +134,7 @@ func (w *world) openSection(key string, section model.Section) (block.Source, er
 		w.blockLists[cacheKey], err = block.ReadBlockList(section, block.NewBytesReader(data, 0))
 		w.checkError(err)
 	}
-	return block.NewMemorySource(w.blockLists[cacheKey], func(extent block.Extent) ([]byte, error) {
-		return data[extent.Offset:][:extent.Length], nil
-	}), err
+	return block.NewSectionSource(w.blockLists[cacheKey], block.NewBytesReader(data, 0), 0), err
 }
 
 // checkResult checks I1, I3 and I8: the merge of sources has each unexpired entry of expected, no entry twice, and
