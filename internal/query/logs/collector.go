@@ -31,7 +31,7 @@ type collection struct {
 type collector struct {
 	collection
 	direction Direction
-	// maxBytes, if positive, is the size from which the collector lowers Limit. It keeps all entries of the first timestamp.
+	// maxBytes, if positive, is the size from which the collector lowers Limit.
 	maxBytes int64
 	// cutoff, if not nil, is a position after which no entry is needed.
 	cutoff *position
@@ -104,11 +104,10 @@ func (c *collector) compact() {
 		}
 		previousCount := len(kept)
 		kept = append(kept, c.sortTies(rest[:tieCount])...)
-		ties := kept[previousCount:]
 		rest = rest[tieCount:]
-		size += sumSizes(ties...)
-		if c.maxBytes > 0 && size >= c.maxBytes && ties[0].Entry.Timestamp != kept[0].Entry.Timestamp {
-			c.Limit = min(c.Limit, previousCount+1)
+		size += sumSizes(kept[previousCount:]...)
+		if c.maxBytes > 0 && size >= c.maxBytes {
+			c.Limit = min(c.Limit, len(kept))
 		}
 	}
 	if len(kept) >= c.Limit {

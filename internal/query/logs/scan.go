@@ -72,13 +72,23 @@ func newEntryScan(ctx context.Context, task *worker.Task, parameters *scanParame
 	return s, nil
 }
 
-// collectEntries scans records and blocks in the order of their starts, until the others are past the cutoff.
+// collectEntries returns the first entries. It lowers their limit if they are large, unless the next task would then begin at
+// the same timestamp.
 func collectEntries(ctx context.Context, task *worker.Task, parameters *scanParameters) (collection, error) {
+	found, err := scanInOrder(ctx, task, parameters, task.GetGuaranteedResultBytes())
+	if err == nil && found.Limit < parameters.Limit && found.Candidates[0].Entry.Timestamp == found.Candidates[found.Limit-1].Entry.Timestamp {
+		return scanInOrder(ctx, task, parameters, 0)
+	}
+	return found, err
+}
+
+// scanInOrder scans records and blocks in the order of their starts, until the others are past the cutoff.
+func scanInOrder(ctx context.Context, task *worker.Task, parameters *scanParameters, maxBytes int64) (collection, error) {
 	s, err := newEntryScan(ctx, task, parameters)
 	if err != nil {
 		return collection{}, err
 	}
-	s.collector.maxBytes = task.GetGuaranteedResultBytes()
+	s.collector.maxBytes = maxBytes
 	units, err := s.listUnits(ctx)
 	slices.SortFunc(units, func(a, b scanUnit) int { return parameters.Direction.comparePositions(a.start, b.start) })
 	for chunkBytes := int64(parameters.Limit) * chunkBytesPerEntry; err == nil && len(units) > 0 && s.collector.admits(units[0].start); chunkBytes *= chunkGrowth {

@@ -16,9 +16,11 @@ import (
 const (
 	// maxAttempts lets each replica of a record have one.
 	maxAttempts = model.ReplicaCount
-	// A batch is late after minHedgeDelay plus lateFactor times the median duration of the batches that began with it.
+	// A batch is late after minHedgeDelay plus lateFactor times its expected duration.
 	minHedgeDelay = 200 * time.Millisecond
 	lateFactor    = 3
+	// minWeightPerSecond is the speed of a slow scan.
+	minWeightPerSecond = 200 << 20
 	// unhealthyTimeout is how long a call outlasts the suspicion of its node, which a busy node recovers from.
 	unhealthyTimeout = 250 * time.Millisecond
 )
@@ -30,41 +32,51 @@ type outcome[Parameters, Result any] struct {
 	reply      wire.Reply[Result]
 }
 
-// durationEstimate is the longest of the first sampleCount durations.
+// durationEstimate predicts the duration of a batch from the first sampleCount that finish. The cost of a byte varies a
+// thousandfold between queries, so those of other queries would predict nothing.
 type durationEstimate struct {
 	mutex       sync.Mutex
 	sampleCount int
-	longest     time.Duration
+	maxDuration time.Duration
+	maxWeight   int64
 }
 
-func (e *durationEstimate) addSample(duration time.Duration) {
+func (e *durationEstimate) addSample(duration time.Duration, weight int64) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if e.sampleCount > 0 {
 		e.sampleCount--
-		e.longest = max(e.longest, duration)
+		e.maxDuration = max(e.maxDuration, duration)
+		e.maxWeight = max(e.maxWeight, weight)
 	}
 }
 
-func (e *durationEstimate) isLate(elapsed time.Duration) bool {
+func (e *durationEstimate) isLate(elapsed time.Duration, weight int64) bool {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	return e.sampleCount == 0 && elapsed > minHedgeDelay+lateFactor*e.longest
+	expectedSeconds := float64(weight) / minWeightPerSecond
+	if e.maxWeight > 0 {
+		// A sample's duration may be mostly latency, which does not grow with the weight.
+		expectedSeconds = max(e.maxDuration.Seconds(), min(expectedSeconds, e.maxDuration.Seconds()*float64(weight)/float64(e.maxWeight)))
+	}
+	return e.sampleCount == 0 && (elapsed-minHedgeDelay).Seconds() > lateFactor*expectedSeconds
 }
 
 // runHedged returns outcomes that together cover the sources of planned once.
 func (s *scatter[Parameters, Result]) runHedged(ctx context.Context, planned batch) ([]*outcome[Parameters, Result], error) {
 	start := time.Now()
-	defer func() { s.durations.addSample(time.Since(start)) }()
+	defer func() { s.durations.addSample(time.Since(start), s.sumWeights(planned.indexes)) }()
 	return s.runAttempts(ctx, planned, maxAttempts)
 }
 
 // runAttempts calls the node of planned. If it fails or is late, and attemptCount allows, the sources are routed again.
 func (s *scatter[Parameters, Result]) runAttempts(ctx context.Context, planned batch, attemptCount int) ([]*outcome[Parameters, Result], error) {
 	target, _ := s.router.getPeer(planned.node)
+	weight := s.sumWeights(planned.indexes)
 	return peer.Call(ctx, s.router.config.Peers, peer.Request[model.Peer]{
 		// The empty peer stands for all other nodes.
-		Targets: []model.Peer{target, {}}[:min(attemptCount, 2)], Acceptable: peer.Unreachable, IsLate: s.durations.isLate,
+		Targets: []model.Peer{target, {}}[:min(attemptCount, 2)], Acceptable: peer.Unreachable,
+		IsLate:      func(elapsed time.Duration) bool { return s.durations.isLate(elapsed, weight) },
 		IsRetryable: func(err error) bool { return status.GetCode(err) != status.InvalidArgument },
 	}, func(ctx context.Context, attempt int) (outcomes []*outcome[Parameters, Result], err error) {
 		if attempt == 0 {

@@ -68,12 +68,10 @@ func Scatter[Parameters, Result any](ctx context.Context, query *Query, job Job[
 		s.job.MinBatchWeight = DefaultMinBatchWeight
 	}
 	indexes := make([]int, len(job.Sources))
-	var weight int64
-	for index, source := range job.Sources {
+	for index := range indexes {
 		indexes[index] = index
-		weight += source.GetWeight()
 	}
-	query.planTasks(weight)
+	query.planTasks(s.sumWeights(indexes))
 	queues := s.planQueues(indexes)
 	s.batchCount = len(queues)
 	s.durations.sampleCount = len(queues) / 2
@@ -114,15 +112,19 @@ func (s *scatter[Parameters, Result]) planQueues(indexes []int) (queues [][]batc
 		if s.job.Key != nil {
 			return [][]batch{{{node, routed}}}
 		}
-		var weight int64
-		for _, index := range routed {
-			weight += s.job.Sources[index].GetWeight()
-		}
+		weight := s.sumWeights(routed)
 		// A long scan has one more queue, which computes while another waits for the bucket.
 		count := min(max(weight/s.job.MinBatchWeight, 1), int64(sched.GetCoreCount())+min(weight/maxBatchWeight, 1), int64(len(routed)))
 		queues = append(queues, divideSources(s.job.Sources, batch{node, routed}, int(count))...)
 	}
 	return queues
+}
+
+func (s *scatter[Parameters, Result]) sumWeights(indexes []int) (weight int64) {
+	for _, index := range indexes {
+		weight += s.job.Sources[index].GetWeight()
+	}
+	return weight
 }
 
 // divideSources divides whole into count queues of about equal weight, each in the order of whole.
