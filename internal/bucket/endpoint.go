@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -19,6 +20,8 @@ const (
 	// silenceTimeout is how long a read waits for an endpoint that answers no request at all. A slow endpoint still
 	// answers some, so its reads get the full timeout and their retries.
 	silenceTimeout = 6 * time.Second
+	// outageTimeout replaces silenceTimeout from the failure of such a read until the next response.
+	outageTimeout = 500 * time.Millisecond
 )
 
 var errEndpointSilent = fmt.Errorf("it has answered no request for %s", silenceTimeout)
@@ -27,8 +30,9 @@ var errEndpointSilent = fmt.Errorf("it has answered no request for %s", silenceT
 // with the server's own time, so that no wrong clock causes RequestTimeTooSkewed, and it turns every response other
 // than the store's own success into an error.
 type endpoint struct {
-	client *Client
-	signer *v4.Signer
+	client         *Client
+	signer         *v4.Signer
+	hasWaitingRead atomic.Bool
 
 	mutex sync.Mutex
 	state endpointState
@@ -40,6 +44,7 @@ type endpointState struct {
 	lastResponseTime time.Time
 	clockReading     clock.Reading
 	storeID          string
+	isSilent         bool
 }
 
 func newEndpoint(client *Client) *endpoint {
@@ -92,6 +97,7 @@ func (e *endpoint) recordResponse(header http.Header, sendTime time.Time) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.state.lastResponseTime = time.Now()
+	e.state.isSilent = false
 	e.state.storeID = header.Get(StoreIDHeader)
 	if dateErr == nil {
 		e.state.clockReading = clock.NewReading(date, time.Second, sendTime, e.state.lastResponseTime).Narrow(e.state.clockReading)
@@ -104,21 +110,39 @@ func (e *endpoint) getState() endpointState {
 	return e.state
 }
 
+// updateSilence returns the time until the endpoint counts as silent.
+func (e *endpoint) updateSilence() time.Duration {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	remaining := silenceTimeout - time.Since(e.state.lastResponseTime)
+	e.state.isSilent = remaining <= 0
+	return remaining
+}
+
 // withSilenceTimeout returns a context that ends with the cause errEndpointSilent after silenceTimeout without a
 // response to any request. The caller must call cancel.
 func (e *endpoint) withSilenceTimeout(parent context.Context) (ctx context.Context, cancel func()) {
 	ctx, cancelContext := context.WithCancelCause(parent)
 	var checkSilence func()
 	checkSilence = func() {
-		remaining := silenceTimeout - time.Since(e.getState().lastResponseTime)
+		remaining := e.updateSilence()
 		if remaining <= 0 {
 			cancelContext(errEndpointSilent)
 		} else if ctx.Err() == nil {
 			time.AfterFunc(remaining, checkSilence)
 		}
 	}
-	firstCheck := time.AfterFunc(silenceTimeout, checkSilence)
+	timeout := silenceTimeout
+	// One read at a time waits as long as ever, in case the endpoint has returned with a high latency.
+	isWaiting := e.getState().isSilent && e.hasWaitingRead.CompareAndSwap(false, true)
+	if e.getState().isSilent && !isWaiting {
+		timeout = outageTimeout
+	}
+	firstCheck := time.AfterFunc(timeout, checkSilence)
 	return ctx, func() {
+		if isWaiting {
+			e.hasWaitingRead.Store(false)
+		}
 		firstCheck.Stop()
 		cancelContext(nil)
 	}

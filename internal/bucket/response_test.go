@@ -2,6 +2,7 @@ package bucket_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -163,6 +164,17 @@ func TestReadFromSilentStoreIsNotRepeated(t *testing.T) {
 	_, _, err := client.Get(t.Context(), "a", "")
 	if status.GetCode(err) != status.Unavailable || !strings.Contains(err.Error(), "answered no request") || requestCount.Load() != 1 {
 		t.Errorf("expected one request and a silent store, actual %d requests and error %v", requestCount.Load(), err)
+	}
+
+	// Of two further reads, one fails long before the first one did.
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	failures := make(chan error, 2)
+	for range cap(failures) {
+		go func() { failures <- client.ReadRange(ctx, "a", 0, make([]byte, 1)) }()
+	}
+	if err := <-failures; !strings.Contains(err.Error(), "answered no request") {
+		t.Errorf("expected a silent store, actual error %v", err)
 	}
 }
 
