@@ -58,7 +58,7 @@ func (e *blockEncoder) encodeShredded(content *blockContent, minShreddedBytes in
 			return err
 		}
 	}
-	if len(content.metadata.Data) < minShreddedBytes || !e.suitsMetadataColumns(content) {
+	if len(content.metadata.Data) < minShreddedBytes/8 || !e.suitsMetadataColumns(content) {
 		e.compressFrame(frameMetadata, content.metadata.Data)
 		return nil
 	}

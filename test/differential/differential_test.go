@@ -35,6 +35,8 @@ const (
 	nodeCount       = 4
 	roundCount      = 6
 	queriesPerRound = 20
+	// compactedRound starts with a compaction, by when the data is large enough to be stored as columns.
+	compactedRound = 3
 )
 
 func TestClusterMatchesNaiveEvaluator(t *testing.T) {
@@ -43,7 +45,10 @@ func TestClusterMatchesNaiveEvaluator(t *testing.T) {
 		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
 			t.Parallel()
 			s := scenario{generator: newGenerator(seed), t: t, nodeURLs: nodeURLs, tenant: fmt.Sprint("seed-", seed)}
-			for range roundCount {
+			for round := range roundCount {
+				if round == compactedRound {
+					s.compact()
+				}
 				s.changeStoredData()
 				for range queriesPerRound {
 					pick(s.generator, s.verifyLogQuery, s.verifyMetricQuery, s.verifyMetricQuery)()
@@ -108,13 +113,18 @@ func (s *scenario) pushNewEntries() {
 	s.entries, s.senders = append(s.entries, entries...), append(s.senders, send)
 }
 
+func (s *scenario) compact() {
+	s.requireSuccess("/admin/flush", "", nil)
+	s.requireSuccess("/admin/compact?deletion_delay=0s", "", nil)
+}
+
 // changeStoredData spreads new entries and duplicates over replicas, level-0 objects and compacted objects.
 func (s *scenario) changeStoredData() {
 	s.pushNewEntries()
 	for range s.IntN(16) {
 		switch choice := s.IntN(30); {
 		case choice == 0:
-			s.requireSuccess("/admin/compact?deletion_delay=0s", "", nil)
+			s.compact()
 		case choice < 6:
 			s.requireSuccess("/admin/flush", "", nil)
 		case choice < 16:

@@ -76,8 +76,11 @@ func (g *generator) generateMatcher(names ...string) stage {
 	name := pick(g, names...)
 	values := map[string][]string{
 		"app": {"api", "db", "a.*", "ap", "api|db"}, "host": {"h00", "h01", "h0[1-4]", "other"}, "zone": {"east", "", ".+", "t1|west"},
-		"user": {"bob", "", "(?i)zoË", "e.e"}, "code": {"200", "[45].."}, "trace": {"t1", "", "t."},
+		"user": {"bob", "", "(?i)zoË", "e.e"}, "code": {"200", "[45].."}, "trace": {"t1", "", "t."}, "attempt": {"1", "[02]"},
 		"detected_level": {"error", "unknown", "warn|info"}, "__error__": {"", "JSONParserErr"},
+	}
+	if name == "trace_id" {
+		return newMatcher(name, pick(g, "=", "=", "!=", "=~"), pick(g, g.entries...).metadata[name])
 	}
 	return newMatcher(name, pick(g, "=", "!=", "=~", "!~"), pick(g, values[name]...))
 }
@@ -117,6 +120,7 @@ func (g *generator) generateLineFilter() stage {
 		switch operator[1] {
 		case '=':
 			operand = pick(g, "bob", "BOB", "500", "Zoë", "id=1", `"Full\"`, "GET /", "error", "")
+			operand = pick(g, operand, g.pickSubstring())
 			source = regexp.QuoteMeta(operand)
 		case '~':
 			operand = pick(g, "(?i)full", "(?i)ZOË", "^GET", `\}$`, "code.{1,2}[45]0", "bob|eve.*404", `v=-?\d\b`, "(warn)?", `^\S+$`)
@@ -182,7 +186,7 @@ func (g *generator) generateLabelFilter(depth int) stage {
 			return err != nil || compareNumbers(operator, value, threshold)
 		}}
 	default:
-		return g.generateMatcher("host", "zone", "user", "code", "trace", "detected_level", "__error__")
+		return g.generateMatcher("host", "zone", "user", "code", "trace", "trace_id", "attempt", "detected_level", "__error__")
 	}
 }
 

@@ -77,7 +77,7 @@ func (e *Encoder) compress(data []byte) int {
 	if e.codec == CodecMinLZ && len(data) <= minlz.MaxBlockSize {
 		level := minlz.LevelFastest
 		if len(data) >= minSIMDBytes {
-			level = minlz.LevelSuperFastSIMD
+			level = minlz.LevelFastestSIMD
 		}
 		e.compressed = mustSucceed(minlz.Encode(Resize(e.compressed, minlz.MaxEncodedLen(len(data))), data, level))
 		return codecIDMinLZ
