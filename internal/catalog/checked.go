@@ -60,6 +60,7 @@ func (m *Manifest) uncheckConflicts(ctx context.Context, change Change) (added, 
 	for index := range added {
 		if added[index].IsChecked && slices.ContainsFunc(unprobed, func(other Object) bool { return added[index].Overlaps(&other) }) {
 			added[index].IsChecked = false
+			added[index].IsSealed = false
 			unchecked = append(unchecked, added[index])
 		}
 	}

@@ -63,6 +63,7 @@ type rootVersion1 struct {
 
 func decodeRoot(data []byte) (root, uint64, error) {
 	if old, version, err := newCodec[rootVersion1](documentFormat).Decode(data); err == nil {
+		old.Tree.unsealChildren()
 		return root{Epoch: old.Epoch, MinEpoch: old.MinEpoch, Tree: old.Tree, Sources: old.Sources}, version, nil
 	}
 	return newCodec[root](manifestFormat).Decode(data)

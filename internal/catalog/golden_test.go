@@ -19,7 +19,7 @@ func newGoldenPage() page {
 			ID: id, Size: 1000, MinKey: []byte("a\xff"), MaxKey: []byte("b\xff"), SortedRun: 9, CreatedAt: 1_800_000_002, IsDense: true,
 			Section: model.Section{Tenant: testTenant, Offset: 1, Length: 900, IndexLength: 40, TimeRange: timeRange, EntryCount: 10, RawBytes: 3700},
 		}},
-		Children: []pageReference{{ID: id, First: sortKey{MaxTime: timeRange.Max, ID: id}, TimeRange: timeRange, ObjectCount: 5, UnsealedCount: 4}},
+		Children: []pageReference{{ID: id, First: sortKey{MaxTime: timeRange.Max, ID: id}, TimeRange: timeRange, ObjectCount: 5, UnsealedCount: 5}},
 	}
 }
 

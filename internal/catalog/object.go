@@ -39,6 +39,8 @@ type Object struct {
 	PlacementKey uint64 `cbor:"13,keyasint,omitempty"`
 	// HasEarlierCopies is set if each entry was also in a checked object, but precedes that copy in entry order (T11).
 	HasEarlierCopies bool `cbor:"14,keyasint,omitempty"`
+	// IsJoined is set if the object has the blocks of several sorted runs. They share no entry, but are not in order.
+	IsJoined bool `cbor:"15,keyasint,omitempty"`
 }
 
 // objectVersion1 is an Object in a page or a root of format 1.
@@ -53,7 +55,8 @@ type objectVersion1 struct {
 	IsDense, IsSealed bool
 }
 
-// UnmarshalCBOR decodes the map of format 2, or the array of format 1.
+// UnmarshalCBOR decodes the map of format 2, or the array of format 1. No object of format 1 is sealed, because
+// compaction must still check it.
 func (o *Object) UnmarshalCBOR(data []byte) error {
 	const arrayMajorType = 4
 	if data[0]>>5 != arrayMajorType {
@@ -64,7 +67,7 @@ func (o *Object) UnmarshalCBOR(data []byte) error {
 	err := envelope.UnmarshalCBOR(data, &old)
 	*o = Object{
 		ID: old.ID, Section: old.Section, Size: old.Size, MinKey: old.MinKey, MaxKey: old.MaxKey, SortedRun: old.SortedRun,
-		CreatedAt: old.CreatedAt, IsDense: old.IsDense, IsSealed: old.IsSealed,
+		CreatedAt: old.CreatedAt, IsDense: old.IsDense,
 	}
 	return err
 }

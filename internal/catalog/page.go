@@ -83,9 +83,17 @@ func (s *Store) readPage(ctx context.Context, key string) (*page, error) {
 	return decodePage(key, data)
 }
 
+// unsealChildren makes the references of a page of format 1 agree with Object.UnmarshalCBOR.
+func (p *page) unsealChildren() {
+	for index := range p.Children {
+		p.Children[index].UnsealedCount = p.Children[index].ObjectCount
+	}
+}
+
 func decodePage(key string, data []byte) (*page, error) {
 	loaded := new(page)
 	if decodeValue(documentFormat, data, loaded) == nil {
+		loaded.unsealChildren()
 		return loaded, nil
 	}
 	if err := decodeValue(manifestFormat, data, loaded); err != nil {

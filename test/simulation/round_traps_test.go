@@ -10,6 +10,7 @@ import (
 	"ringlog/internal/bucket"
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
+	"ringlog/internal/ring"
 	"ringlog/internal/storage/compactor"
 	"ringlog/internal/storage/flush"
 	"ringlog/internal/storage/publish"
@@ -192,4 +193,25 @@ func TestObjectOfStoppedReplicasCanBeAbandoned(t *testing.T) {
 		err = damaged.Abandon(ctx)
 	}
 	s.checkError(err)
+}
+
+// Scale-out keeps some partitions in the tenant's shard, and later moves it away from them.
+func TestT16DataIsDrainedWhenItsPartitionLeavesTheShard(t *testing.T) {
+	s := newTrap(t, 3)
+	original := s.readRing().Ring.GetReadSet("a")
+	for _, p := range original {
+		s.writeEntry(s.client, p)
+	}
+	for len(s.deployments) < maxNodes {
+		for range model.ReplicaCount {
+			s.addNode()
+		}
+		s.runFor(30 * time.Second)
+		s.require("the ring is stable", s.runUntil(time.Minute, s.isStable))
+		s.runQuery()
+	}
+	r := s.readRing().Ring
+	s.require("the tenant has left a partition that still exists", slices.ContainsFunc(original, func(p ring.Partition) bool {
+		return slices.Contains(r.Partitions, p) && !slices.Contains(r.GetReadSet("a"), p)
+	}))
 }

@@ -161,10 +161,16 @@ func (s *entryScan) mergeWindow(ctx context.Context, records [][]byte, from, to 
 		return window, err
 	}
 	var sources []block.Source
-	for _, refs := range sections {
-		source := block.NewRefSource(refs, s.task.NewFetchFunc(ctx))
-		source.SetReadAhead(mergeReadAheadBytes / int64(len(sections)))
-		sources = append(sources, source)
+	for index, refs := range sections {
+		sortedLength := max(len(refs), 1)
+		if s.task.Sections[index].IsJoined {
+			sortedLength = 1
+		}
+		for sorted := range slices.Chunk(refs, sortedLength) {
+			source := block.NewRefSource(sorted, s.task.NewFetchFunc(ctx))
+			source.SetReadAhead(mergeReadAheadBytes / int64(len(sections)))
+			sources = append(sources, source)
+		}
 	}
 	for _, record := range records {
 		sources = append(sources, block.NewRecordSource(record))

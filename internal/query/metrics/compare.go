@@ -51,7 +51,11 @@ func (c *cellQuery) compareCandidates(ctx context.Context, probed []plan.Source)
 			}
 			lists = append(lists, batch.list)
 		}
-		candidates, err = findSharedFingerprints(lists, checkpoint)
+		// The blocks of a joined object are not in order, so only the merge can order their ties.
+		mergesBlocks := func(source int) bool {
+			return c.leaf.DependsOnOrder() && sources[source].Section != nil && sources[source].Section.IsJoined
+		}
+		candidates, err = findSharedFingerprints(lists, mergesBlocks, checkpoint)
 		return err
 	})
 	if err != nil {

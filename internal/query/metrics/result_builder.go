@@ -43,6 +43,9 @@ func (b *resultBuilder) addFingerprints(rows *block.Rows, probedRange model.Time
 	if err := rows.Load(block.PartIdentity); err != nil {
 		return err
 	}
+	if b.matchesTies {
+		b.fingerprints.isRunOpen = false // A tie with the previous block is listed again.
+	}
 	for _, span := range rows.Spans {
 		key := rows.GetKey(span.Stream)
 		keyHash := probe.HashKey(key)

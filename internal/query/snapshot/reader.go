@@ -141,6 +141,7 @@ func (r *Reader) addTenantObjects(ctx context.Context, request Request, sources 
 				key := object.Key()
 				sources.Sections[key] = &Section{
 					Key: key, Summary: object.Section, FirstKey: object.MinKey, LastKey: object.MaxKey, SortedRun: object.SortedRun, Object: object,
+					IsJoined: object.IsJoined,
 				}
 			}
 		}

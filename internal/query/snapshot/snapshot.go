@@ -19,11 +19,13 @@ import (
 	"ringlog/internal/ring"
 )
 
-// Section is a tenant's data in one object. Only Key and Summary are sent to workers.
+// Section is a tenant's data in one object. Only Key, Summary and IsJoined are sent to workers.
 type Section struct {
 	_       struct{} `cbor:",toarray"`
 	Key     string
 	Summary model.Section
+	// IsJoined is set if the blocks are not in order, so that a merge needs a source for each.
+	IsJoined bool
 	// FirstKey and LastKey bound the stream keys. They are nil for a level-0 object.
 	FirstKey, LastKey []byte `cbor:"-"`
 	// SortedRun is that of a tenant object, or 0.

@@ -174,18 +174,20 @@ func (p *tenantCompaction) findWork(ctx context.Context) (hasExpiredObjects bool
 		summaries[day][object.SortedRun] = object
 	}
 	for _, day := range slices.Sorted(maps.Keys(summaries)) {
-		if selected, _ := p.selectRuns(slices.Collect(maps.Values(summaries[day])), day); len(selected) > 0 {
+		runs := merge.GroupSortedRuns(slices.Collect(maps.Values(summaries[day])))
+		needsCopy := slices.ContainsFunc(runs, needsSplit) || slices.ContainsFunc(runs, p.isJoinDue)
+		if selected, _ := p.selectRuns(runs, day); needsCopy || len(selected) > 0 {
 			days = append(days, day)
 		}
 	}
 	return len(expired) > 0, days, nil
 }
 
-func (p *tenantCompaction) selectRuns(objects []catalog.Object, day int64) (selected []merge.SortedRun, isFinal bool) {
+func (p *tenantCompaction) selectRuns(runs []merge.SortedRun, day int64) (selected []merge.SortedRun, isFinal bool) {
 	if p.isForced {
-		return selectFinalRuns(merge.GroupSortedRuns(objects), p.retained), true
+		return selectFinalRuns(runs, p.retained), true
 	}
-	return selectBackgroundRuns(merge.GroupSortedRuns(objects), day, p.startTime, p.config.Interval)
+	return selectBackgroundRuns(runs, day, p.startTime, p.config.Interval)
 }
 
 // repeatStep runs step in new transactions until it reports that nothing remains.
@@ -215,7 +217,7 @@ func (p *tenantCompaction) repeatStep(ctx context.Context,
 	return nil
 }
 
-// mergeDay runs one round of merges, each of which replaces some sorted runs of a day with one.
+// mergeDay runs a split, some joins, or some merges, each of which replaces some sorted runs of a day with one.
 func (p *tenantCompaction) mergeDay(ctx context.Context, transaction *catalog.Transaction, day int64,
 ) (hasMore bool, err error) {
 	var objects []catalog.Object
@@ -230,7 +232,11 @@ func (p *tenantCompaction) mergeDay(ctx context.Context, transaction *catalog.Tr
 			break
 		}
 	}
-	selected, isFinal := p.selectRuns(objects, day)
+	runs := merge.GroupSortedRuns(objects)
+	if hasCopied, err := p.copyRuns(ctx, transaction, runs); hasCopied {
+		return true, err
+	}
+	selected, isFinal := p.selectRuns(runs, day)
 	merges := planMerges(selected, isFinal, p.config.Budget)
 	if len(merges) == 0 {
 		return false, nil

@@ -17,7 +17,7 @@ const (
 	// firstTierBytes is the size below which all sorted runs belong to one tier.
 	firstTierBytes = 256 << 10
 	// A checked run of at least finishedRunBytes of lines is finished: encoding it again would save only a few percent.
-	finishedRunBytes = 8 << 20
+	finishedRunBytes = 2 << 20
 
 	// The delays below are in compaction intervals.
 
@@ -87,7 +87,7 @@ func isFinalForm(runs []merge.SortedRun) bool {
 }
 
 // selectFinalRuns returns the sorted runs of one day that must be rewritten to reach its final form, in which all runs
-// are checked, and have only timestamps in retained.
+// are checked and, unless they are joined, have only timestamps in retained.
 func selectFinalRuns(runs []merge.SortedRun, retained model.TimeRange) (selected []merge.SortedRun) {
 	var earlierCopies []model.TimeRange
 	for _, run := range runs {
@@ -96,7 +96,8 @@ func selectFinalRuns(runs []merge.SortedRun, retained model.TimeRange) (selected
 		}
 	}
 	for _, run := range runs {
-		if !isFinished(run) || run.TimeRange.Min < retained.Min || slices.ContainsFunc(earlierCopies, run.TimeRange.Overlaps) {
+		hasSurplusEntries := run.TimeRange.Min < retained.Min || slices.ContainsFunc(earlierCopies, run.TimeRange.Overlaps)
+		if !run.Objects[0].IsJoined && (!isFinished(run) || hasSurplusEntries) {
 			selected = append(selected, run)
 		}
 	}

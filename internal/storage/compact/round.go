@@ -49,10 +49,12 @@ func (r *mergeRound) runMerges(ctx context.Context, transaction *catalog.Transac
 // replaceRuns merges runs to one, and commits that.
 func (r *mergeRound) replaceRuns(ctx context.Context, transaction *catalog.Transaction, runs []merge.SortedRun) error {
 	var removed []catalog.Object
+	var rawBytes int64
 	for _, run := range runs {
 		removed = append(removed, run.Objects...)
+		rawBytes += run.RawBytes
 	}
-	isSealed := merge.SumRunBytes(runs) >= merge.SealedRunBytes && (r.isLast || !r.isForced)
+	isSealed := r.isLast && rawBytes >= finishedRunBytes || !r.isForced && merge.SumRunBytes(runs) >= merge.SealedRunBytes
 	// Counts rely on the summaries of checked objects, so their entries never return to the fast encoding.
 	isDense := isSealed || r.isLast || slices.ContainsFunc(runs, func(run merge.SortedRun) bool { return run.IsChecked })
 	output, err := r.config.Merger.Run(ctx, merge.Job{

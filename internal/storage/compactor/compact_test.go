@@ -12,8 +12,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
-	"ringlog/internal/block"
 	"ringlog/internal/bucket"
+	"ringlog/internal/catalog"
 	"ringlog/internal/model"
 	"ringlog/internal/storage/compact"
 	"ringlog/internal/storage/merge"
@@ -93,22 +93,18 @@ func TestCompactAllMergesTheLevel0ObjectsOfAllPartitionsInOnePass(t *testing.T) 
 	})
 }
 
-func TestCompactionCopiesLargeBlocksThatDoNotOverlap(t *testing.T) {
+func TestLateEntriesAreProbedAgainstAFinishedRunWithoutRewritingIt(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.flusher.budget.ObjectBytes = 32 << 20
-		earlier := f.newRecord(push{"acme", 1, 10, time.Minute})
-		time.Sleep(time.Hour)
-		f.publishRecords(f.newRecord(push{"acme", 1, 20_000, time.Minute}))
+		resent := f.newRecord(push{"acme", 1, 10, time.Minute})
+		f.publishRecords(resent, f.newRecord(push{"acme", 1, 10_000, time.Minute}))
 		requireNoError(t, f.flusher.CompactAll(t.Context(), 0))
-		f.publishRecords(earlier)
+		finished := f.listObjects("acme")[0]
+		f.publishRecords(resent, f.newRecord(push{"acme", 1, 10, time.Minute}))
 		requireNoError(t, f.flusher.CompactAll(t.Context(), 0))
-		f.requireFinalForm()
-		// Recompression would have moved the earlier entries into the first block, and changed every block.
-		object := f.listObjects("acme")[0]
-		blocks, err := block.ReadBlockList(object.Section, merge.NewBucketReader(t.Context(), f.bucket, object.Key()))
-		requireNoError(t, err)
-		if len(blocks) != 2 || blocks[1].EntryCount != 20_000 {
-			t.Errorf("the compacted object has the blocks %+v, expected a new one and the original one", blocks)
+		f.requireEntries(1)
+		if objects := f.listObjects("acme"); len(objects) != 2 || !catalog.AreChecked(objects) || len(f.listKeys(finished.Key())) != 1 {
+			t.Errorf("the objects are %+v, expected the finished one and another checked one", objects)
 		}
 	})
 }

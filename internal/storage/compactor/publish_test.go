@@ -38,9 +38,9 @@ func (f *fixture) requirePublished(object model.Level0Object, expected bool) {
 }
 
 func TestFlushRemovesDuplicatesWithAnyBatchSize(t *testing.T) {
-	for _, batchBytes := range []int64{1, 10 << 10, 1 << 30} {
+	for _, recordCount := range []int{1, 5, 1000} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
-			f.flusher.budget.FlushBatchBytes = batchBytes
+			f.flusher.budget.FlushBatchRecords = recordCount
 			records := []record{f.newRecord(push{"other", 1, 1, time.Minute})}
 			for range 20 {
 				records = append(records, f.newRecord(push{"acme", 10, 5, time.Minute}))

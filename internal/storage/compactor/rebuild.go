@@ -46,21 +46,14 @@ func (c *Compactor) Rebuild(ctx context.Context, key string) error {
 // describeObject sets the section and the key bounds of object from its footer and its index.
 func (c *Compactor) describeObject(ctx context.Context, object *catalog.Object) error {
 	key := object.Key()
-	sections, err := merge.ReadTenantFooter(ctx, c.store.Bucket(), key, object.Size)
+	footer, err := merge.ReadTenantFooter(ctx, c.store.Bucket(), key, object.Size)
 	if err != nil {
 		return err
 	}
-	if len(sections) != 1 || sections[0].Tenant != object.Section.Tenant {
+	if len(footer.Sections) != 1 || footer.Sections[0].Tenant != object.Section.Tenant {
 		return fmt.Errorf("object %s: %w: expected one section, of tenant %q", key, block.ErrCorrupt, object.Section.Tenant)
 	}
-	blocks, err := block.ReadBlockList(sections[0], merge.NewBucketReader(ctx, c.store.Bucket(), key))
-	if err != nil {
-		return fmt.Errorf("object %s: %w", key, err)
-	}
-	if len(blocks) == 0 {
-		return fmt.Errorf("object %s: %w: it has no blocks", key, block.ErrCorrupt)
-	}
-	object.Section = sections[0]
-	object.SetKeyBounds(blocks[0].FirstKey, blocks[len(blocks)-1].LastKey)
-	return nil
+	object.Section = footer.Sections[0]
+	object.IsJoined = footer.IsJoined
+	return merge.DescribeBlocks(object, merge.NewBucketReader(ctx, c.store.Bucket(), key))
 }

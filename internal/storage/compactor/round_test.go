@@ -171,3 +171,28 @@ func TestRoundsOfScatteredTimestampsEndChecked(t *testing.T) {
 		f.requireFinalForm()
 	})
 }
+
+func TestRoundsAreJoinedOnceAndCanBeRebuilt(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const roundCount = 4
+		time.Sleep(time.Minute)
+		f.sequence = model.LargeTenantSequence
+		f.flusher.budget.ObjectBytes = 32 << 20
+		for range roundCount {
+			f.publishRecords(f.newRecord(push{largeTenant, 30, 300, 12 * time.Second}))
+		}
+		f.runInBackground(3*time.Hour-time.Minute, f.flusher)
+		requireNoError(t, f.flusher.CompactAll(t.Context(), 0))
+		if count := len(f.listObjects(largeTenant)); count != roundCount {
+			t.Fatalf("the tenant has %d objects before 3 hours, expected %d", count, roundCount)
+		}
+		f.runInBackground(2*day, f.flusher)
+		joined, report := f.listObjects(largeTenant), f.verifyBucket()
+		entryCount, compactedCount := int64(len(f.entries[largeTenant])), int64(testutil.ToFloat64(f.flusher.metrics.compacted.Entries))
+		if len(joined) != 1 || !joined[0].IsChecked || compactedCount != entryCount || report.DistinctEntries != entryCount || report.ProblemCount > 0 {
+			t.Fatalf("compaction wrote %d entries to %+v, with the report %+v; expected %d in one checked object", compactedCount, joined, report, entryCount)
+		}
+		requireNoError(t, f.flusher.Rebuild(t.Context(), catalog.ManifestKey(largeTenant)))
+		f.requireChecked()
+	})
+}

@@ -31,9 +31,6 @@ type TenantRecords struct {
 	Read func() ([][]byte, error)
 }
 
-// storedBlockBytes approximates the size of a full block in a record.
-const storedBlockBytes = block.DefaultBlockBytes / 3
-
 // Config configures a Flusher.
 type Config struct {
 	Bucket bucket.Bucket
@@ -105,7 +102,8 @@ func (f *Flusher) Flush(ctx context.Context, partition model.PartitionID, id mod
 
 // flushTenant writes the tenant's section, and returns the number of duplicates that it dropped.
 //
-// A merge decodes a block of every source at once. Records beyond the budget are therefore merged in batches to
+// A merge decodes a block of every source at once. The size of a flush allows for the entries of those blocks, but not
+// for their overhead. Very many small records are therefore merged in batches to
 // temporary sections, of which the final merge decodes only one block each.
 func (f *Flusher) flushTenant(ctx context.Context, writer *block.ObjectWriter, tenant TenantRecords) (int64, error) {
 	records, err := tenant.Read()
@@ -115,7 +113,7 @@ func (f *Flusher) flushTenant(ctx context.Context, writer *block.ObjectWriter, t
 	var sources, batch []block.Source
 	var batchBytes, duplicateCount int64
 	for _, record := range records {
-		if batchBytes >= f.config.Budget.FlushBatchBytes {
+		if len(batch) == f.config.Budget.FlushBatchRecords {
 			source, count, err := f.mergeToMemory(ctx, tenant.Tenant, batch, batchBytes)
 			if err != nil {
 				return 0, err
@@ -124,7 +122,7 @@ func (f *Flusher) flushTenant(ctx context.Context, writer *block.ObjectWriter, t
 			batch, batchBytes = nil, 0
 		}
 		batch = append(batch, block.NewRecordSource(record))
-		batchBytes += min(int64(len(record)), storedBlockBytes) + merge.InputOverheadBytes/4
+		batchBytes += int64(len(record))
 	}
 	_, count, err := f.writeSection(ctx, writer, tenant.Tenant, append(sources, batch...))
 	return duplicateCount + count, err

@@ -38,7 +38,7 @@ const (
 	// bytesPerSummaryByte is the stored data for each byte of the block summaries that a merge keeps from an index.
 	bytesPerSummaryByte = 64
 	// encoderBlockCount approximates the buffers of a writer, in blocks.
-	encoderBlockCount = 6
+	encoderBlockCount = 3
 	// InputOverheadBytes approximates the structures of a merge input, and mergeOverheadBytes those of a merge.
 	InputOverheadBytes = 2 << 10
 	mergeOverheadBytes = 256 << 10
@@ -53,10 +53,12 @@ type Budget struct {
 	MergeBytes int64
 	// ObjectBytes is the size at which a tenant object ends at the next stream boundary.
 	ObjectBytes int64
+	// JoinBytes bounds a joined object.
+	JoinBytes int64
 	// SliceBytes bounds the input of a routine publication's merge.
 	SliceBytes int64
-	// FlushBatchBytes is the size of the records that a flush decodes at once.
-	FlushBatchBytes int64
+	// FlushBatchRecords is the number of records that a flush decodes at once.
+	FlushBatchRecords int
 	// A merge is divided into parts of at least this many input bytes.
 	ForcedPartBytes, BackgroundPartBytes int64
 	// PartBytesPerInput is the least mean size that a part reads from an input. Whatever its size, a part also reads the
@@ -73,12 +75,13 @@ func NewBudget(totalBytes int64) *Budget {
 	mergeBytes := totalBytes * 3 / 8
 	objectBytes := min(mergeBytes/6, maxObjectBytes)
 	return &Budget{
-		SlotCount:       max(1, min(sched.GetCoreCount(), int(mergeBytes/(4*objectBytes)))),
-		GroupBytes:      totalBytes / 16,
-		MergeBytes:      mergeBytes,
-		ObjectBytes:     objectBytes,
-		SliceBytes:      maxSliceBytes,
-		FlushBatchBytes: totalBytes / 16,
+		SlotCount:         max(1, min(sched.GetCoreCount(), int(mergeBytes/(4*objectBytes)))),
+		GroupBytes:        totalBytes / 16,
+		MergeBytes:        mergeBytes,
+		ObjectBytes:       objectBytes,
+		JoinBytes:         min(mergeBytes/2, 2*maxObjectBytes),
+		SliceBytes:        maxSliceBytes,
+		FlushBatchRecords: int(totalBytes / 16 / InputOverheadBytes),
 
 		ForcedPartBytes:     maxObjectBytes,
 		BackgroundPartBytes: SealedRunBytes,
@@ -96,7 +99,7 @@ func estimateInputMemory(input Input, readAheadBytes int64) (size int64) {
 	for _, stored := range input {
 		section := stored.Summary
 		decodedBytes := min(estimateDecodedBytes(section), 2*int64(getWriterOptions(stored.IsDense).BlockBytes))
-		bufferBytes := 2 * min(section.Length, readAheadBytes)
+		bufferBytes := min(stored.estimateStoredBytes(), stored.getReadAheadBytes(readAheadBytes))
 		size = max(size, InputOverheadBytes+decodedBytes+bufferBytes+section.Length/bytesPerSummaryByte)
 	}
 	return size
@@ -115,7 +118,7 @@ func (b *Budget) GetMaxFanIn(inputs []Input) int {
 
 // GetRoundFanIn returns how many level-0 sections one round can take.
 func (b *Budget) GetRoundFanIn() int {
-	inputBytes := InputOverheadBytes + 2*int64(block.FastOptions.BlockBytes) + 2*minReadAheadBytes
+	inputBytes := InputOverheadBytes + 2*int64(block.FastOptions.BlockBytes) + minReadAheadBytes
 	return int(min(max(b.MergeBytes*3/4/inputBytes, 2), MaxInputs))
 }
 

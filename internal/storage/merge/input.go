@@ -18,6 +18,8 @@ type Section struct {
 	IsDense bool          `cbor:"3,keyasint"`
 	// Blocks, if not nil, holds the blocks that the merge needs, and saves it a read of the index.
 	Blocks []block.Info `cbor:"4,keyasint,omitempty"`
+	// IsJoined is that of a tenant object.
+	IsJoined bool `cbor:"5,keyasint,omitempty"`
 	// minKey and maxKey bound the stream keys of a tenant object. They are nil for a level-0 section.
 	minKey, maxKey []byte
 	// Data holds the whole section if it has been prefetched.
@@ -110,6 +112,24 @@ func (s *Section) readBlocks(read block.ReadFunc) ([]block.Info, error) {
 	return blocks, nil
 }
 
+// loadData sets s.Data, and returns the section's blocks.
+func (s *Section) loadData(ctx context.Context, store *catalog.Store) ([]block.Info, error) {
+	s.Data = make([]byte, s.Summary.Length)
+	if err := store.Bucket().ReadRange(ctx, s.Key, s.Summary.Offset, s.Data); err != nil {
+		return nil, err
+	}
+	return s.readBlocks(block.NewBytesReader(s.Data, s.Summary.Offset))
+}
+
+// getReadAheadBytes returns the size of the reads of the section, in a merge that allows sharedBytes for each input. A
+// part of a round needs one short range of each section, and the frames of a dense block lie far apart.
+func (s *Section) getReadAheadBytes(sharedBytes int64) int64 {
+	if s.Blocks != nil || s.IsDense {
+		return maxReadAheadBytes
+	}
+	return sharedBytes
+}
+
 // sectionReader opens stored sections as sources of a merge.
 type sectionReader struct {
 	store          *catalog.Store
@@ -155,7 +175,8 @@ func (r *sectionReader) openInput(ctx context.Context, input Input, timeRange mo
 ) (*block.SectionSource, error) {
 	stored := input[0]
 	read := NewBucketReader(ctx, r.store.Bucket(), stored.Key)
-	if stored.Data == nil && stored.Blocks == nil && stored.Summary.Length <= r.readAheadBytes {
+	readAheadBytes := stored.getReadAheadBytes(r.readAheadBytes)
+	if stored.Data == nil && stored.Blocks == nil && stored.Summary.Length <= readAheadBytes {
 		stored.Data = make([]byte, stored.Summary.Length)
 		if err := read(stored.Summary.Offset, stored.Data); err != nil {
 			return nil, err
@@ -164,7 +185,6 @@ func (r *sectionReader) openInput(ctx context.Context, input Input, timeRange mo
 	// The caller of openInput already waits for the bucket, so only later reads need r.runRead.
 	runRead := runDirectly
 	readBlocks := func(offset int64, dst []byte) error { return runRead(func() error { return read(offset, dst) }) }
-	readAheadBytes := r.readAheadBytes
 	if stored.Data != nil {
 		read = block.NewBytesReader(stored.Data, stored.Summary.Offset)
 		readAheadBytes = 0
@@ -193,34 +213,3 @@ func (r *sectionReader) openInput(ctx context.Context, input Input, timeRange mo
 	}
 	return source, nil
 }
-
-// Counts describes the entries of a scan.
-type Counts struct {
-	// StoredEntries includes every copy. DistinctEntries and RawBytes count each identity once.
-	StoredEntries, DistinctEntries, RawBytes int64
-}
-
-const scanReadAheadBytes = 512 << 10
-
-// CountEntries decodes every entry of inputs in timeRange, and so finds any damage that a query would find.
-func CountEntries(ctx context.Context, store *catalog.Store, inputs []Input, timeRange model.TimeRange) (Counts, error) {
-	reader := sectionReader{store: store, readAheadBytes: scanReadAheadBytes, runRead: runDirectly}
-	sources, err := reader.openInputs(ctx, inputs, timeRange)
-	if err != nil {
-		return Counts{}, err
-	}
-	entries := block.Merge(sources, block.ScanOptions{TimeRange: timeRange})
-	defer entries.Close()
-	var counts Counts
-	for entries.Next() {
-		counts.DistinctEntries += int64(len(entries.Run().Entries))
-		for _, entry := range entries.Run().Entries {
-			counts.RawBytes += int64(len(entry.Line) + len(entry.Metadata))
-		}
-	}
-	counts.StoredEntries = entries.Stats().LinesProcessed
-	return counts, entries.Err()
-}
-
-// EstimateScanMemory returns the memory that CountEntries needs for inputs.
-func EstimateScanMemory(inputs []Input) int64 { return sumInputMemory(inputs, scanReadAheadBytes) }

@@ -26,6 +26,9 @@ type localMerge struct {
 func (m *localMerge) writeOutputs(ctx context.Context) error {
 	tenant := m.Inputs[0][0].Summary.Tenant
 	allocation := m.budget.allocateMerge(m.Inputs, getWriterOptions(m.IsDense), m.concurrency)
+	if m.Operation != OperationMerge {
+		allocation.totalBytes = copyMemoryFactor * SumInputBytes(m.Inputs)
+	}
 	memoryClass := memory.Publish
 	if m.Class == sched.Compaction {
 		memoryClass = memory.Compaction
@@ -42,6 +45,9 @@ func (m *localMerge) writeOutputs(ctx context.Context) error {
 	m.reader = sectionReader{
 		store: m.store, readAheadBytes: allocation.readAheadBytes, keyRange: m.keyRange,
 		runRead: func(read func() error) error { return m.slot.RunBlocking(ctx, read) },
+	}
+	if m.Operation != OperationMerge {
+		return m.copyBlocks(ctx)
 	}
 	if m.windows != nil || len(m.probed) > 0 {
 		return m.writeWindows(ctx)
@@ -138,7 +144,7 @@ func (m *localMerge) writeObject(ctx context.Context, entries *block.Iterator) (
 	if err != nil {
 		return false, err
 	}
-	m.buffer, err = m.uploadObject(ctx, writer, catalog.Object{IsDense: m.IsDense, IsChecked: m.IsDense})
+	m.buffer, err = m.uploadObject(ctx, writer, catalog.Object{IsChecked: m.IsDense})
 	return hasMore, err
 }
 
@@ -156,7 +162,9 @@ func (m *localMerge) uploadObject(ctx context.Context, writer *block.ObjectWrite
 	}
 	object.ID = allocated.ID
 	object.Section = info.Section
-	object.SetKeyBounds(info.FirstKey, info.LastKey)
+	if err := DescribeBlocks(&object, block.NewBytesReader(data, 0)); err != nil {
+		return nil, err
+	}
 	if object.IsChecked {
 		if data, err = appendSummary(data, &object, m.windows != nil); err != nil {
 			return nil, err

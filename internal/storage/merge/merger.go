@@ -59,6 +59,7 @@ func New(config Config) *Merger {
 type Job struct {
 	Transaction *catalog.Transaction
 	Inputs      []Input
+	Operation   Operation
 	// Replaced holds the objects of the manifest that Inputs reads.
 	Replaced []catalog.Object
 	// TimeRange selects the entries to keep.
@@ -106,6 +107,8 @@ func (m *Merger) Run(ctx context.Context, job Job) (output Output, err error) {
 		}
 	}
 	switch {
+	case job.Operation != OperationMerge:
+		output, err = m.copyInputs(ctx, job)
 	case job.Class == sched.Round:
 		output, err = m.writeRound(ctx, job)
 	case job.Workers != nil:
@@ -119,7 +122,7 @@ func (m *Merger) Run(ctx context.Context, job Job) (output Output, err error) {
 	for index := range output.Objects {
 		object := &output.Objects[index]
 		key := outputKey{job.windows.getWindow(object.Section.TimeRange.Min), object.HasEarlierCopies}
-		if runIDs[key] == 0 {
+		if runIDs[key] == 0 || job.Operation != OperationMerge {
 			runIDs[key] = max(m.environment.Random(), 1)
 		}
 		object.SortedRun = runIDs[key]

@@ -44,7 +44,7 @@ func (m *Merger) writeRound(ctx context.Context, job Job) (Output, error) {
 		}
 	}
 	builders := m.newBuilderSet(job.Inputs[0][0].Summary.Tenant, len(cells))
-	return m.writeCells(ctx, job, cells, max(len(builders.builders), 1)*max(partsPerBuilder, m.budget.SlotCount), builders.writePart)
+	return m.runParts(ctx, job.Transaction, newParts(job, cells), max(len(builders.builders), 1)*max(partsPerBuilder, m.budget.SlotCount), builders.writePart)
 }
 
 // estimatePartBytes returns what entries count toward Budget.RoundPartBytes. Even an empty line takes time to merge.
@@ -73,7 +73,7 @@ func findRoundCuts(sections []Section, partBytes int64) (cuts []mergePosition) {
 	var service model.StreamKey
 	var offset, serviceOffset, cutOffset int64
 	for _, start := range starts {
-		if prefix := start.key[:bytes.IndexByte(start.key, model.KeySeparator)+1]; !bytes.Equal(prefix, service) {
+		if prefix := GetServicePrefix(start.key); !bytes.Equal(prefix, service) {
 			service = prefix
 			serviceOffset = offset
 		}
@@ -89,6 +89,12 @@ func findRoundCuts(sections []Section, partBytes int64) (cuts []mergePosition) {
 		offset += start.size
 	}
 	return cuts
+}
+
+// GetServicePrefix returns the least key of the service of key, which may be shortened.
+func GetServicePrefix(key []byte) []byte {
+	service, _, _ := bytes.Cut(key, []byte{model.KeySeparator})
+	return key[:min(len(service)+1, len(key))]
 }
 
 // builder is a node that builds parts of a round.
@@ -158,5 +164,5 @@ func (s *builderSet) writePart(ctx context.Context, part Part, transaction *cata
 			return output, err
 		}
 	}
-	return m.runPartOnNode(ctx, m.config.NodeID, part, transaction.NewAllocator(partIndex))
+	return m.writeLocalPart(ctx, part, transaction, partIndex)
 }

@@ -79,11 +79,18 @@ func SumRunBytes(runs []SortedRun) (size int64) {
 func NewInputs(runs []SortedRun) []Input {
 	inputs := make([]Input, len(runs))
 	for index, run := range runs {
-		for _, object := range run.Objects {
-			inputs[index] = append(inputs[index], Section{
-				Key: object.Key(), Summary: object.Section, IsDense: object.IsDense, minKey: object.MinKey, maxKey: object.MaxKey,
-			})
-		}
+		inputs[index] = NewInput(run.Objects)
 	}
 	return inputs
+}
+
+// NewInput returns the sections of objects.
+func NewInput(objects []catalog.Object) (input Input) {
+	for _, object := range objects {
+		input = append(input, Section{
+			Key: object.Key(), Summary: object.Section, IsDense: object.IsDense, IsJoined: object.IsJoined,
+			minKey: object.MinKey, maxKey: object.MaxKey,
+		})
+	}
+	return input
 }

@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -14,10 +15,11 @@ import (
 )
 
 // A summary follows the footer of its object. It ends with a trailer: its length and its checksum in 4 bytes each, and
-// summaryMagic.
+// sortedMagic or joinedMagic.
 const (
-	summaryMagic        = "RLSM"
-	summaryTrailerBytes = 8 + len(summaryMagic)
+	sortedMagic         = "RLSM"
+	joinedMagic         = "RLJN"
+	summaryTrailerBytes = 8 + len(sortedMagic)
 )
 
 // appendSummary appends the summary to the finished object data, and records its location in object.
@@ -31,28 +33,62 @@ func appendSummary(data []byte, object *catalog.Object, withTimestamps bool) ([]
 	data = append(data, built...)
 	data = binary.LittleEndian.AppendUint32(data, uint32(len(built)))
 	data = binary.LittleEndian.AppendUint32(data, envelope.Checksum(built))
-	return append(data, summaryMagic...), nil
+	if object.IsJoined {
+		return append(data, joinedMagic...), nil
+	}
+	return append(data, sortedMagic...), nil
 }
 
-// ReadTenantFooter is ReadFooter for a tenant object. It verifies the checksum of the summary, if there is one.
-func ReadTenantFooter(ctx context.Context, source bucket.Bucket, key string, size int64) ([]model.Section, error) {
+// Footer is what an object says about itself.
+type Footer struct {
+	Sections []model.Section
+	IsJoined bool
+}
+
+// ReadTenantFooter is ReadFooter for an object that may have a summary. It verifies the checksum of that.
+func ReadTenantFooter(ctx context.Context, source bucket.Bucket, key string, size int64) (footer Footer, err error) {
 	var trailer [summaryTrailerBytes]byte
 	trailerOffset := size - int64(len(trailer))
 	if trailerOffset >= 0 {
 		if err := source.ReadRange(ctx, key, trailerOffset, trailer[:]); err != nil {
-			return nil, fmt.Errorf("object %s: %w", key, err)
+			return footer, err
 		}
 	}
 	length := int64(binary.LittleEndian.Uint32(trailer[:]))
-	if string(trailer[8:]) != summaryMagic || length > trailerOffset {
-		return ReadFooter(ctx, source, key, size)
+	footer.IsJoined = string(trailer[8:]) == joinedMagic
+	if (footer.IsJoined || string(trailer[8:]) == sortedMagic) && length <= trailerOffset {
+		size = trailerOffset - length
+		stored := make([]byte, length)
+		if err := source.ReadRange(ctx, key, size, stored); err != nil {
+			return footer, err
+		}
+		if envelope.Checksum(stored) != binary.LittleEndian.Uint32(trailer[4:]) {
+			return footer, fmt.Errorf("object %s: %w: the checksum of its summary is wrong", key, block.ErrCorrupt)
+		}
 	}
-	stored := make([]byte, length)
-	if err := source.ReadRange(ctx, key, trailerOffset-length, stored); err != nil {
-		return nil, fmt.Errorf("object %s: %w", key, err)
+	footer.Sections, err = ReadFooter(ctx, source, key, size)
+	return footer, err
+}
+
+// DescribeBlocks sets the key bounds and IsDense of object from its index.
+func DescribeBlocks(object *catalog.Object, read block.ReadFunc) error {
+	blocks, err := block.ReadBlockList(object.Section, read)
+	if err != nil {
+		return fmt.Errorf("object %s: %w", object.Key(), err)
 	}
-	if envelope.Checksum(stored) != binary.LittleEndian.Uint32(trailer[4:]) {
-		return nil, fmt.Errorf("object %s: %w: the checksum of its summary is wrong", key, block.ErrCorrupt)
+	if len(blocks) == 0 {
+		return fmt.Errorf("object %s: %w: it has no blocks", object.Key(), block.ErrCorrupt)
 	}
-	return ReadFooter(ctx, source, key, trailerOffset-length)
+	bounds := blocks[0]
+	for _, info := range blocks {
+		if bytes.Compare(info.FirstKey, bounds.FirstKey) < 0 {
+			bounds.FirstKey = info.FirstKey
+		}
+		if bytes.Compare(info.LastKey, bounds.LastKey) > 0 {
+			bounds.LastKey = info.LastKey
+		}
+	}
+	object.IsDense = bounds.Codec != block.FastOptions.Codec
+	object.SetKeyBounds(bounds.FirstKey, bounds.LastKey)
+	return nil
 }

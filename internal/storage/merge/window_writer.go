@@ -188,8 +188,8 @@ func (w *windowWriter) closeOutput(ctx context.Context, index int) error {
 	w.outputs = slices.Delete(w.outputs, index, index+1)
 	probed := w.findProbe(output.window)
 	_, err := w.uploadObject(ctx, output.writer, catalog.Object{
-		IsDense: w.isDense(output.outputKey), HasEarlierCopies: output.hasEarlierCopies,
-		IsChecked: probed != nil && !probed.hasFailed && !output.hasEarlierCopies,
+		HasEarlierCopies: output.hasEarlierCopies,
+		IsChecked:        probed != nil && !probed.hasFailed && !output.hasEarlierCopies,
 	})
 	return err
 }

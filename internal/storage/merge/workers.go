@@ -31,22 +31,27 @@ type Part struct {
 	// Probed holds the checked objects whose entries a dense output must omit.
 	Probed []catalog.Object `cbor:"7,keyasint,omitempty"`
 	// Windows is nil unless the part belongs to a round.
-	Windows timeWindows `cbor:"8,keyasint,omitempty"`
+	Windows   timeWindows `cbor:"8,keyasint,omitempty"`
+	Operation Operation   `cbor:"9,keyasint,omitempty"`
 }
 
-func newPart(job Job, cell mergeCell) Part {
-	part := Part{KeyRange: cell.keyRange, TimeRange: cell.timeRange.Intersect(job.TimeRange), IsDense: job.IsDense, Class: job.Class}
-	part.Inputs = selectInputs(job.Inputs, part.KeyRange, part.TimeRange)
-	part.Probed = selectObjects(job.probed, part.KeyRange, part.TimeRange)
-	part.Windows = job.windows
-	return part
+// newParts returns a part of job for each cell.
+func newParts(job Job, cells []mergeCell) (parts []Part) {
+	for _, cell := range cells {
+		timeRange := cell.timeRange.Intersect(job.TimeRange)
+		parts = append(parts, Part{
+			Inputs: selectInputs(job.Inputs, cell.keyRange, timeRange), Probed: selectObjects(job.probed, cell.keyRange, timeRange),
+			KeyRange: cell.keyRange, TimeRange: timeRange, IsDense: job.IsDense, Class: job.Class, Windows: job.windows,
+		})
+	}
+	return parts
 }
 
 // RunPart runs part on this node. Once it has returned an output, it never deletes those objects: the caller
 // commits or deletes them, and garbage collection finds them if the reply is lost.
 func (m *Merger) RunPart(ctx context.Context, part Part) (Output, error) {
 	job := Job{
-		Inputs: part.Inputs, TimeRange: part.TimeRange, IsDense: part.IsDense, Class: part.Class,
+		Inputs: part.Inputs, TimeRange: part.TimeRange, IsDense: part.IsDense, Class: part.Class, Operation: part.Operation,
 		keyRange: part.KeyRange, concurrency: m.budget.SlotCount, probed: part.Probed, windows: part.Windows,
 	}
 	if maxFanIn := m.budget.GetMaxFanIn(job.Inputs); job.Class != sched.Round && len(job.Inputs) > maxFanIn {
@@ -117,18 +122,19 @@ func (p *WorkerPool) writeParts(ctx context.Context, job Job) (Output, error) {
 	if err != nil {
 		return Output{}, err
 	}
-	return p.merger.writeCells(ctx, job, cells, p.CountSlots(), p.writePart)
+	return p.merger.runParts(ctx, job.Transaction, newParts(job, cells), p.CountSlots(), p.writePart)
 }
 
 // partWriter runs the part of a transaction's merge with the given index, on any node.
 type partWriter func(ctx context.Context, part Part, transaction *catalog.Transaction, partIndex int) (Output, error)
 
-// writeCells runs one part of job for each cell, at most maxParallel at once, and joins their outputs.
-func (m *Merger) writeCells(ctx context.Context, job Job, cells []mergeCell, maxParallel int, writePart partWriter) (Output, error) {
-	outputs := make([]Output, len(cells))
-	err := m.environment.RunUntilError(ctx, len(cells), maxParallel, func(ctx context.Context, index int) (err error) {
-		if part := newPart(job, cells[index]); len(part.Inputs) > 0 {
-			outputs[index], err = writePart(ctx, part, job.Transaction, index)
+// runParts runs the parts that have an input, at most maxParallel at once, and concatenates their outputs.
+func (m *Merger) runParts(ctx context.Context, transaction *catalog.Transaction, parts []Part, maxParallel int, writePart partWriter,
+) (Output, error) {
+	outputs := make([]Output, len(parts))
+	err := m.environment.RunUntilError(ctx, len(parts), maxParallel, func(ctx context.Context, index int) (err error) {
+		if len(parts[index].Inputs) > 0 {
+			outputs[index], err = writePart(ctx, parts[index], transaction, index)
 		}
 		return err
 	})
@@ -165,6 +171,10 @@ func (p *WorkerPool) writePart(ctx context.Context, part Part, transaction *cata
 			return output, err
 		}
 	}
+	return m.writeLocalPart(ctx, part, transaction, partIndex)
+}
+
+func (m *Merger) writeLocalPart(ctx context.Context, part Part, transaction *catalog.Transaction, partIndex int) (Output, error) {
 	return m.runPartOnNode(ctx, m.config.NodeID, part, transaction.NewAllocator(partIndex))
 }
 

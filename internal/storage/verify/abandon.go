@@ -133,17 +133,17 @@ func (o *DamagedObject) verifyContent(ctx context.Context, listed *catalog.Objec
 	if size < 0 {
 		return fmt.Errorf("object %s: %w", o.key, bucket.ErrNotFound)
 	}
-	sections, err := merge.ReadTenantFooter(ctx, o.store.Bucket(), o.key, size)
+	footer, err := merge.ReadTenantFooter(ctx, o.store.Bucket(), o.key, size)
 	if err != nil {
 		return err
 	}
 	if listed != nil {
-		if err := compareWithManifest(*listed, size, sections); err != nil {
+		if err := compareWithManifest(*listed, size, footer); err != nil {
 			return err
 		}
 	}
-	for _, section := range sections {
-		if _, err := merge.CountEntries(ctx, o.store, []merge.Input{{{Key: o.key, Summary: section}}}, model.AllTime); err != nil {
+	for _, section := range footer.Sections {
+		if _, err := merge.CountEntries(ctx, o.store, []merge.Input{{{Key: o.key, Summary: section, IsJoined: footer.IsJoined}}}, model.AllTime); err != nil {
 			return err
 		}
 	}

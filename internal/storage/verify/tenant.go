@@ -8,10 +8,8 @@ import (
 	"math"
 	"slices"
 
-	"ringlog/internal/block"
 	"ringlog/internal/bucket"
 	"ringlog/internal/catalog"
-	"ringlog/internal/memory"
 	"ringlog/internal/model"
 	"ringlog/internal/storage/merge"
 )
@@ -131,55 +129,6 @@ func (v *verifier) verifyTenant(ctx context.Context, tenant string) error {
 		}
 		start, attempt = timeRange.Max+1, 1
 	}
-}
-
-// verifyRange decodes and counts the entries in timeRange. If that fails, it finds each damaged section.
-func (v *verifier) verifyRange(ctx context.Context, timeRange model.TimeRange, objects []catalog.Object, level0Inputs []merge.Input) *rangeResult {
-	result := &rangeResult{}
-	memoryBytes := merge.EstimateScanMemory(append(merge.NewInputs(merge.GroupSortedRuns(objects)), level0Inputs...))
-	reservation, err := v.memory.Reserve(ctx, memory.Request{Class: memory.Compaction, Bytes: memoryBytes})
-	if err != nil {
-		return &rangeResult{problems: []error{err}}
-	}
-	defer reservation.Release()
-	var intact []catalog.Object
-	for _, object := range objects {
-		result.objectCount++
-		result.storedBytes += object.Size
-		sections, err := merge.ReadTenantFooter(ctx, v.store.Bucket(), object.Key(), object.Size)
-		if err == nil {
-			err = compareWithManifest(object, object.Size, sections)
-		}
-		if err != nil {
-			result.problems = append(result.problems, err)
-		} else {
-			intact = append(intact, object)
-		}
-	}
-	inputs := append(merge.NewInputs(merge.GroupSortedRuns(intact)), level0Inputs...)
-	var mergeError error
-	result.counts, mergeError = merge.CountEntries(ctx, v.store, inputs, timeRange)
-	if mergeError == nil {
-		return result
-	}
-	previousCount := len(result.problems)
-	for _, stored := range slices.Concat(inputs...) {
-		if _, err := merge.CountEntries(ctx, v.store, []merge.Input{{stored}}, timeRange); err != nil {
-			result.problems = append(result.problems, err)
-		}
-	}
-	if len(result.problems) == previousCount {
-		result.problems = append(result.problems, mergeError)
-	}
-	return result
-}
-
-// compareWithManifest returns an error unless a stored object has the size and the one section of listed.
-func compareWithManifest(listed catalog.Object, size int64, sections []model.Section) error {
-	if size != listed.Size || !slices.Equal(sections, []model.Section{listed.Section}) {
-		return fmt.Errorf("object %s: %w: it differs from its entry in the manifest", listed.Key(), block.ErrCorrupt)
-	}
-	return nil
 }
 
 func (v *verifier) listUnreferenced(ctx context.Context, tenant string) error {

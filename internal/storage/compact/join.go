@@ -1,0 +1,89 @@
+package compact
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"ringlog/internal/catalog"
+	"ringlog/internal/sched"
+	"ringlog/internal/storage/merge"
+)
+
+const (
+	// joinPeriod is the time within which the objects of one join end.
+	joinPeriod = int64(30 * time.Minute)
+	// maxJoinsPerCommit bounds the work that a failure discards.
+	maxJoinsPerCommit = 256
+)
+
+func getJoinPeriod(timestamp int64) int64 { return timestamp / joinPeriod }
+
+// isJoinDue reports whether run is finished, and old enough that searches need its time slices no longer.
+func (p *tenantCompaction) isJoinDue(run merge.SortedRun) bool {
+	cutoff := p.startTime.Add(-sliceLifetime * p.config.Interval)
+	return !p.isForced && isFinished(run) && !run.CreatedAt.After(p.startTime) && run.TimeRange.Max <= cutoff.UnixNano()
+}
+
+// planJoins divides objects into groups of at most maxBytes, whose members are close in time and start at nearby
+// services. It reorders objects.
+func planJoins(objects []catalog.Object, maxBytes int64) (groups [][]catalog.Object) {
+	slices.SortStableFunc(objects, func(a, b catalog.Object) int {
+		endA, endB := a.Section.TimeRange.Max, b.Section.TimeRange.Max
+		return cmp.Or(cmp.Compare(getJoinPeriod(endA), getJoinPeriod(endB)),
+			bytes.Compare(merge.GetServicePrefix(a.MinKey), merge.GetServicePrefix(b.MinKey)), cmp.Compare(endA, endB))
+	})
+	for len(objects) > 0 && len(groups) < maxJoinsPerCommit {
+		period := getJoinPeriod(objects[0].Section.TimeRange.Max)
+		count := 1
+		for size := objects[0].Size; count < len(objects); count++ {
+			size += objects[count].Size
+			if size > maxBytes || getJoinPeriod(objects[count].Section.TimeRange.Max) != period {
+				break
+			}
+		}
+		groups = append(groups, objects[:count])
+		objects = objects[count:]
+	}
+	return groups
+}
+
+// copyRuns performs the next split or join that runs need, and reports whether there was one.
+func (p *tenantCompaction) copyRuns(ctx context.Context, transaction *catalog.Transaction, runs []merge.SortedRun) (hasCopied bool, err error) {
+	var due []catalog.Object
+	for _, run := range runs {
+		if needsSplit(run) {
+			return true, p.copyObjects(ctx, transaction, [][]catalog.Object{run.Objects}, merge.OperationSplit)
+		}
+		if p.isJoinDue(run) {
+			due = append(due, run.Objects...)
+		}
+	}
+	if len(due) == 0 {
+		return false, nil
+	}
+	return true, p.copyObjects(ctx, transaction, planJoins(due, p.config.Budget.JoinBytes), merge.OperationJoin)
+}
+
+// needsSplit reports whether run is a joined object that a merge must check.
+func needsSplit(run merge.SortedRun) bool { return run.Objects[0].IsJoined && !run.IsChecked }
+
+func (p *tenantCompaction) copyObjects(ctx context.Context, transaction *catalog.Transaction, groups [][]catalog.Object,
+	operation merge.Operation,
+) error {
+	job := merge.Job{
+		Transaction: transaction, Replaced: slices.Concat(groups...), Operation: operation, IsSealed: operation == merge.OperationJoin,
+		Class: sched.Compaction,
+	}
+	for _, group := range groups {
+		job.Inputs = append(job.Inputs, merge.NewInput(group))
+	}
+	job.Workers = p.config.Merger.NewWorkerPool(p.tenant, merge.SumInputBytes(job.Inputs), false)
+	output, err := p.config.Merger.Run(ctx, job)
+	if err != nil {
+		return err
+	}
+	return p.commitChange(ctx, transaction, job.Replaced, output)
+}

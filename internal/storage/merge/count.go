@@ -1,0 +1,78 @@
+package merge
+
+import (
+	"context"
+	"errors"
+
+	"ringlog/internal/block"
+	"ringlog/internal/catalog"
+	"ringlog/internal/model"
+	"ringlog/internal/storage/probe"
+)
+
+const scanReadAheadBytes = 512 << 10
+
+// Counts describes the entries of a scan.
+type Counts struct {
+	// StoredEntries includes every copy. DistinctEntries and RawBytes count each identity once.
+	StoredEntries, DistinctEntries, RawBytes int64
+}
+
+// Add adds other to c.
+func (c *Counts) Add(other Counts) {
+	c.StoredEntries += other.StoredEntries
+	c.DistinctEntries += other.DistinctEntries
+	c.RawBytes += other.RawBytes
+}
+
+// EstimateScanMemory returns the memory that CountEntries needs for inputs.
+func EstimateScanMemory(inputs []Input) int64 { return sumInputMemory(inputs, scanReadAheadBytes) }
+
+// CountEntries decodes every entry of inputs in timeRange, and so finds any damage that a query would find. An entry that
+// an object in counted has is not distinct. A joined section must be the only input.
+func CountEntries(ctx context.Context, store *catalog.Store, inputs []Input, timeRange model.TimeRange, counted ...catalog.Object,
+) (counts Counts, err error) {
+	prober := probe.New(counted, func(object *catalog.Object) block.ReadFunc {
+		return NewBucketReader(ctx, store.Bucket(), object.Key())
+	}, func(run model.Run, results []probe.Result, probeError error) error {
+		for index, entry := range run.Entries {
+			if probeError == nil && results[index] == probe.Absent {
+				counts.Add(Counts{DistinctEntries: 1, RawBytes: int64(len(entry.Line) + len(entry.Metadata))})
+			}
+		}
+		return probeError
+	})
+	merges := [][]Input{inputs}
+	if len(inputs) == 1 && inputs[0][0].IsJoined {
+		if merges, err = listBlockMerges(ctx, store, inputs[0][0]); err != nil {
+			return Counts{}, err
+		}
+	}
+	reader := sectionReader{store: store, readAheadBytes: scanReadAheadBytes, runRead: runDirectly}
+	for _, inputs := range merges {
+		sources, err := reader.openInputs(ctx, inputs, timeRange)
+		if err != nil {
+			return counts, err
+		}
+		entries := block.Merge(sources, block.ScanOptions{TimeRange: timeRange})
+		for err == nil && entries.Next() {
+			err = prober.Add(entries.Run())
+		}
+		entries.Close()
+		counts.StoredEntries += entries.Stats().LinesProcessed
+		if err := errors.Join(err, entries.Err(), prober.Flush()); err != nil {
+			return counts, err
+		}
+	}
+	return counts, nil
+}
+
+// listBlockMerges reads a section, and returns the inputs of one merge for each of its blocks.
+func listBlockMerges(ctx context.Context, store *catalog.Store, stored Section) (merges [][]Input, err error) {
+	blocks, err := stored.loadData(ctx, store)
+	for index := range blocks {
+		stored.Blocks = blocks[index : index+1]
+		merges = append(merges, []Input{{stored}})
+	}
+	return merges, err
+}

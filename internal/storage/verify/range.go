@@ -1,0 +1,87 @@
+package verify
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"ringlog/internal/block"
+	"ringlog/internal/catalog"
+	"ringlog/internal/memory"
+	"ringlog/internal/model"
+	"ringlog/internal/storage/merge"
+)
+
+// verifyRange decodes and counts the entries in timeRange, and finds each damaged section.
+//
+// A day may have thousands of checked runs, which no merge could hold. Each of their objects is therefore decoded by
+// itself, and probed against those before it. That also verifies I13.
+func (v *verifier) verifyRange(ctx context.Context, timeRange model.TimeRange, objects []catalog.Object, level0Inputs []merge.Input) *rangeResult {
+	result := &rangeResult{}
+	slices.SortFunc(objects, func(a, b catalog.Object) int { return cmp.Compare(a.Section.TimeRange.Min, b.Section.TimeRange.Min) })
+	var unchecked, counted, overlapping []catalog.Object
+	for _, object := range objects {
+		result.objectCount++
+		result.storedBytes += object.Size
+		footer, err := merge.ReadTenantFooter(ctx, v.store.Bucket(), object.Key(), object.Size)
+		if err = cmp.Or(err, compareWithManifest(object, object.Size, footer)); err != nil {
+			result.problems = append(result.problems, err)
+			continue
+		}
+		if !object.IsChecked && !object.IsJoined {
+			unchecked = append(unchecked, object)
+			continue
+		}
+		overlapping = slices.DeleteFunc(overlapping, func(other catalog.Object) bool { return !other.Section.TimeRange.Overlaps(object.Section.TimeRange) })
+		counts, err := v.countEntries(ctx, []merge.Input{merge.NewInput([]catalog.Object{object})}, timeRange, overlapping...)
+		if err != nil {
+			result.problems = append(result.problems, err)
+			continue
+		}
+		result.counts.Add(counts)
+		counted = append(counted, object)
+		overlapping = append(overlapping, object)
+		if copyCount := counts.StoredEntries - counts.DistinctEntries; copyCount > 0 && catalog.AreChecked(overlapping) {
+			result.problems = append(result.problems, fmt.Errorf("object %s shares %d entries with other checked objects; run 'ringlog admin rebuild %s'",
+				object.Key(), copyCount, catalog.ManifestKey(object.Section.Tenant)))
+		}
+	}
+	v.verifyUnchecked(ctx, result, append(merge.NewInputs(merge.GroupSortedRuns(unchecked)), level0Inputs...), timeRange, counted)
+	return result
+}
+
+// verifyUnchecked adds the entries of inputs to result. If their merge fails, it finds each damaged section.
+func (v *verifier) verifyUnchecked(ctx context.Context, result *rangeResult, inputs []merge.Input, timeRange model.TimeRange, counted []catalog.Object) {
+	counts, mergeError := v.countEntries(ctx, inputs, timeRange, counted...)
+	result.counts.Add(counts)
+	if mergeError == nil {
+		return
+	}
+	previousCount := len(result.problems)
+	for _, stored := range slices.Concat(inputs...) {
+		if _, err := v.countEntries(ctx, []merge.Input{{stored}}, timeRange); err != nil {
+			result.problems = append(result.problems, err)
+		}
+	}
+	if len(result.problems) == previousCount {
+		result.problems = append(result.problems, mergeError)
+	}
+}
+
+func (v *verifier) countEntries(ctx context.Context, inputs []merge.Input, timeRange model.TimeRange, counted ...catalog.Object) (merge.Counts, error) {
+	reservation, err := v.memory.Reserve(ctx, memory.Request{Class: memory.Compaction, Bytes: merge.EstimateScanMemory(inputs)})
+	if err != nil {
+		return merge.Counts{}, err
+	}
+	defer reservation.Release()
+	return merge.CountEntries(ctx, v.store, inputs, timeRange, counted...)
+}
+
+// compareWithManifest returns an error unless a stored object has the size and the one section of listed.
+func compareWithManifest(listed catalog.Object, size int64, footer merge.Footer) error {
+	if size != listed.Size || footer.IsJoined != listed.IsJoined || !slices.Equal(footer.Sections, []model.Section{listed.Section}) {
+		return fmt.Errorf("object %s: %w: it differs from its entry in the manifest", listed.Key(), block.ErrCorrupt)
+	}
+	return nil
+}
