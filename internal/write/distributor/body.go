@@ -26,18 +26,23 @@ var errBodyTooLarge = status.Errorf(status.TooLarge, "the body exceeds the limit
 
 // pushBody is the received part of a body, and its memory.
 type pushBody struct {
-	data        []byte
-	reservation *memory.Reservation
+	data          []byte
+	reservations  []*memory.Reservation
+	reservedBytes int64
 }
 
 func (b *pushBody) release() {
 	bufferpool.Put(b.data)
-	b.reservation.Release()
+	for _, reservation := range b.reservations {
+		reservation.Release()
+	}
 }
 
 // growBody gives body room for size bytes. The timeout ends a deadlock of bodies that all wait to grow.
 func (d *Distributor) growBody(ctx context.Context, tenant string, body *pushBody, size int) error {
-	request := memory.Request{Class: memory.PushBody, Tenant: tenant, Bytes: int64(size) + pushOverheadBytes, Priority: -int64(size)}
+	// The largest bodies can exceed the class on a small node. They must not wait for all other bodies to end.
+	totalBytes := min(int64(size)+pushOverheadBytes, d.config.Memory.GetMaxBytes(memory.PushBody)*2/3)
+	request := memory.Request{Class: memory.PushBody, Tenant: tenant, Bytes: totalBytes - body.reservedBytes, Priority: -int64(size)}
 	reservation, isGranted := d.config.Memory.TryReserve(request)
 	if !isGranted {
 		waitContext, cancel := context.WithTimeout(ctx, 2*maxWindowWait)
@@ -48,8 +53,8 @@ func (d *Distributor) growBody(ctx context.Context, tenant string, body *pushBod
 		}
 	}
 	body.data = bufferpool.Grow(body.data, size)
-	body.reservation.Release()
-	body.reservation = reservation
+	body.reservations = append(body.reservations, reservation)
+	body.reservedBytes = totalBytes
 	return nil
 }
 

@@ -1,13 +1,16 @@
 package distributor
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
 	"testing"
 	"time"
 
-	"ringlog/internal/sched"
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/prometheus/common/expfmt"
+
 	"ringlog/internal/status"
 	"ringlog/internal/write/admission"
 )
@@ -110,12 +113,15 @@ func TestStalledUploadsHoldLittleMemory(t *testing.T) {
 	node.mustPush(t, encodeBody(generateLines(10, 100_000), "web"))
 }
 
-func TestDecodingNeedsASlot(t *testing.T) {
-	c := startCluster(t, 3)
-	node := c.getMembers()[0]
-	slot, err := node.config.Scheduler.Acquire(t.Context(), sched.Request{Class: sched.Scan})
-	checkNoError(t, err)
-	defer slot.Release()
-	checkCode(t, status.Unavailable, node.pushBriefly(t, testTenant))
-	checkEqual(t, 0, len(c.getStored()))
+func TestDecodingIsChargedToTheClassOfPushes(t *testing.T) {
+	node := startCluster(t, 3).getMembers()[0]
+	node.config.Scheduler.RegisterMetrics(node.registry)
+	isUncharged := func() bool {
+		exposition, err := testutil.CollectAndFormat(node.registry, expfmt.TypeTextPlain, "ringlog_scheduler_slot_seconds_total")
+		checkNoError(t, err)
+		return bytes.Contains(exposition, []byte(`{class="push"} 0`+"\n"))
+	}
+	checkEqual(t, true, isUncharged())
+	node.mustPush(t, encodeBody(generateLines(100, 100), "web"))
+	checkEqual(t, false, isUncharged())
 }

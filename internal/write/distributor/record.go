@@ -1,6 +1,8 @@
 package distributor
 
 import (
+	"time"
+
 	"ringlog/internal/block"
 	"ringlog/internal/memory/bufferpool"
 	"ringlog/internal/model"
@@ -13,6 +15,8 @@ const (
 	maxRecordBytes = 2 << 20
 	// entryOverheadBytes is what an entry counts toward maxRecordBytes besides its line and metadata.
 	entryOverheadBytes = 16
+	// An entry whose timestamp is more than maxTimestampLead after its arrival counts as being in the future.
+	maxTimestampLead = 5 * time.Second
 )
 
 // A record's RawBytes sizes flushes and scans. It counts each byte of a stream key beyond ordinaryKeyBytes
@@ -43,15 +47,44 @@ func sumRawBytes(entries []model.Entry) (byteCount int64) {
 }
 
 // encodeRecords encodes batch. The payloads come from bufferpool.
-func (d *Distributor) encodeRecords(j *pushJob, batch push.Batch, checkpoint func() error) (records []record, _ error) {
-	groups := d.assignRuns(d.config.Rings.Current(), j, batch.Runs)
+func (d *Distributor) encodeRecords(j *pushJob, batch push.Batch, checkpoint func() error) ([]record, error) {
+	current, future := splitFutureEntries(batch.Runs, time.UnixMicro(j.request.Arrival).Add(maxTimestampLead).UnixNano())
+	r := d.config.Rings.Current()
+	records, err := encodeGroups(nil, j.state.id, d.assignRuns(r, j, current), checkpoint)
+	if err != nil || len(future) == 0 {
+		return records, err
+	}
+	return encodeGroups(records, j.state.id, d.assignRuns(r, j, future), checkpoint)
+}
+
+// splitFutureEntries separates the entries after lastTimestamp. A record is not flushed before its newest timestamp, so
+// one such entry would keep all others in the WAL. It modifies runs.
+func splitFutureEntries(runs []model.Run, lastTimestamp int64) (current, future []model.Run) {
+	current = runs[:0]
+	for _, run := range runs {
+		count := len(run.Entries)
+		for count > 0 && run.Entries[count-1].Timestamp > lastTimestamp {
+			count--
+		}
+		if count > 0 {
+			current = append(current, model.Run{Key: run.Key, Entries: run.Entries[:count]})
+		}
+		if count < len(run.Entries) {
+			future = append(future, model.Run{Key: run.Key, Entries: run.Entries[count:]})
+		}
+	}
+	return current, future
+}
+
+// encodeGroups appends the records of groups, which is indexed like the tenant's shard.
+func encodeGroups(records []record, tenant string, groups [][]model.Run, checkpoint func() error) ([]record, error) {
 	for index, runs := range groups {
 		for len(runs) > 0 {
 			if err := checkpoint(); err != nil {
 				return nil, err
 			}
 			encoded := record{preferredIndex: index, isSpread: len(groups) > 1, followsPrevious: runs[0].Entries[0].Position > 0}
-			encoded.Tenant = j.state.id
+			encoded.Tenant = tenant
 			runs = encoded.encodeLeadingRuns(runs)
 			records = append(records, encoded)
 		}

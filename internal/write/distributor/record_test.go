@@ -1,8 +1,10 @@
 package distributor
 
 import (
+	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"ringlog/internal/model"
 )
@@ -18,4 +20,13 @@ func TestRawBytesCountsOnlyLongStreamKeys(t *testing.T) {
 		}
 		checkEqual(t, expected, encoded.RawBytes)
 	}
+}
+
+func TestFutureEntriesGetTheirOwnRecord(t *testing.T) {
+	c := startCluster(t, 3)
+	now := time.Now().UnixNano()
+	future := now + int64(5*time.Minute)
+	c.getMembers()[0].mustPush(t, fmt.Appendf(nil, `{"streams":[{"stream":{"app":"a"},"values":[["%d","future"],["%d","now"]]}]}`, future, now))
+	checkEqual(t, []string{"now", "future"}, c.readLines())
+	checkEqual(t, 2, len(c.getStored()))
 }
