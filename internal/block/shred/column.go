@@ -25,9 +25,11 @@ func (r *Reader) selectRow(row uint32) bool {
 
 // appendString adds the string of source with index to dst.
 func (r *Reader) appendString(dst *Strings, source node, index uint32) {
+	start := len(dst.Data)
 	dst.Data = source.appendValue(r, dst.Data, index)
 	dst.endString()
 	r.checkOutput(dst.Data)
+	r.addWork(len(dst.Data) - start)
 }
 
 // AppendRows appends the values of rows, which may have any order, to dst. It decodes only the nodes that they use, and

@@ -15,7 +15,12 @@ const (
 // to number 256, from there to 1,024, and so on. It rises because a dictionary that pays is complete at some point.
 var minRepeatedPercent = [...]int{2, 8, 25, 40}
 
-const minTotalRepeatedPercent = 12
+const (
+	minTotalRepeatedPercent = 12
+	checkpointValues        = 4096
+	// valueWork is the work for one short value, in the units of package checkpoint.
+	valueWork = 8
+)
 
 // writeDictionary writes nothing and returns false if too few values repeat.
 func (e *Encoder) writeDictionary(values []span, allowed methods) bool {
@@ -26,7 +31,13 @@ func (e *Encoder) writeDictionary(values []span, allowed methods) bool {
 	totalBytes := 0
 	for start, end, round := 0, 256, 0; start < len(values); start, end, round = end, 4*end, round+1 {
 		batch, entryCount := values[start:min(end, len(values))], len(entries)
-		entries = e.assignCodes(codes[start:], entries, batch)
+		for offset := 0; offset < len(batch); offset += checkpointValues {
+			part := batch[offset:min(offset+checkpointValues, len(batch))]
+			if !e.addWork(valueWork * len(part)) {
+				return false
+			}
+			entries = e.assignCodes(codes[start+offset:], entries, part)
+		}
 		batchBytes := sumLengths(batch)
 		totalBytes += batchBytes
 		repeatedBytes := batchBytes - sumLengths(entries[entryCount:])

@@ -1,12 +1,14 @@
 package shred
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
 
 	"ringlog/internal/block/frame"
 	"ringlog/internal/block/shred/lexer"
+	"ringlog/internal/sched/checkpoint"
 )
 
 // The types of nodes, as stored.
@@ -57,6 +59,9 @@ const (
 // Encoder encodes blocks, in memory of 2 to 7 times their size for usual lines, and about 25 times at most. The
 // zero value is ready for Reset, and reuse avoids allocation. It is not safe for concurrent use.
 type Encoder struct {
+	// Checkpoints, if not nil, lets other work run during AddLines and AddValues. Finish returns its error.
+	Checkpoints *checkpoint.Counter
+
 	timestamps              []int64
 	totalBytes, columnBytes int
 	err                     error
@@ -138,8 +143,8 @@ func (e *Encoder) Finish() (Sections, error) {
 	if e.err == nil && len(e.directory) > frame.MaxFieldBytes {
 		e.err = fmt.Errorf("directory has %d bytes; the limit is %d", len(e.directory), frame.MaxFieldBytes)
 	}
-	if e.err != nil {
-		return Sections{}, e.err
+	if err := cmp.Or(e.Checkpoints.Err(), e.err); err != nil {
+		return Sections{}, err
 	}
 	codec := frame.CodecZstd
 	if e.totalBytes >= fastDirectoryRatio*max(len(e.directory), 16<<10) {
@@ -186,6 +191,9 @@ func (e *Encoder) writeTokens(values []span, allowed methods) bool {
 // writeField is writeNode for values that are spread over the lines. It first copies them together, so that the
 // passes over them stay in the CPU cache.
 func (e *Encoder) writeField(values []span) {
+	if !e.addWork(len(values)) {
+		return
+	}
 	data := slices.Grow(e.text.Data[:0], sumLengths(values)+2*lexer.PaddingBytes)
 	for index, value := range values {
 		values[index].start = uint32(len(data))
@@ -203,6 +211,9 @@ func (e *Encoder) writeField(values []span) {
 func (e *Encoder) writeNode(values []span, allowed methods) {
 	defer e.spans.release(e.spans.used)
 	defer e.integers.release(e.integers.used)
+	if !e.addWork(len(values)) {
+		return
+	}
 	if len(values) < minStructuredValues {
 		e.writeText(values)
 		return
@@ -219,6 +230,9 @@ func (e *Encoder) writeNode(values []span, allowed methods) {
 		e.writeText(values)
 	}
 }
+
+// addWork reports whether the encoding continues. Otherwise its output is discarded.
+func (e *Encoder) addWork(work int) bool { return e.Checkpoints.AddWork(work) == nil }
 
 // exceedsPartLimit reports whether count slots are too many for one node. Each takes about 60 bytes of memory.
 func (e *Encoder) exceedsPartLimit(count int) bool { return count > max(1<<16, e.columnBytes/3) }

@@ -98,6 +98,7 @@ func (l *leaf) markPaths(s *search, before, useful states) {
 	s.isFinal = false
 	isInside := l.starts&^s.complete == 0 && l.advanceStates(s, before) == 0
 	if s.round >= l.values.getProbeRound(isInside) {
+		s.reader.addWork(valueWork * l.count)
 		s.probe = probe{search: s, leaf: l, before: before, isInside: isInside}
 		l.values.probeValues(&s.probe)
 		l.starts = s.probe.starts

@@ -2,11 +2,13 @@ package shred
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strings"
 	"testing"
 
+	"ringlog/internal/sched/checkpoint"
 	"ringlog/internal/textsearch"
 )
 
@@ -116,6 +118,42 @@ func TestInvalidArguments(t *testing.T) {
 	column := block.openColumn(t, new(Reader), block.encodeSource(t))
 	if column.ReadField(new(Values), 1000, []uint32{0}) == nil || column.AppendRows(new(Strings), []uint32{MaxRows}) == nil {
 		t.Error("a column accepts a field or a row that it does not have")
+	}
+}
+
+func TestCheckpointErrorEndsEveryCall(t *testing.T) {
+	block := generateBlock(t, "varied-long", 2, 400<<10)
+	source, requirement := block.encodeSource(t), textsearch.NewLiteral("123").Requirement()
+	var encoder Encoder
+	var reader Reader
+	for name, run := range map[string]func(*checkpoint.Counter) error{
+		"encoder": func(counter *checkpoint.Counter) error {
+			encoder.Checkpoints = counter
+			encoder.Reset(block.timestamps)
+			encoder.AddLines(block.lines)
+			_, err := encoder.Finish()
+			return err
+		},
+		"reader": func(counter *checkpoint.Counter) error {
+			reader.Checkpoints = counter
+			return readEverything(&reader, source, block.lines.Len(), requirement)
+		},
+	} {
+		for limit := 1; ; limit++ {
+			callCount := 0
+			err := run(checkpoint.NewCounter(func() error {
+				if callCount++; callCount == limit {
+					return errUnavailable
+				}
+				return nil
+			}))
+			if callCount < limit && callCount >= 10 && err == nil {
+				break
+			}
+			if !errors.Is(err, errUnavailable) {
+				t.Fatalf("%s: error is %v after %d checkpoints, expected that of checkpoint %d", name, err, callCount, limit)
+			}
+		}
 	}
 }
 

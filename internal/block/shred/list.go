@@ -14,7 +14,7 @@ func (e *Encoder) splitItems(values []span, method methods) (items []span, count
 			e.itemEnds = e.text.SplitItems(e.itemEnds, int(value.start), int(value.end))
 		}
 		counts[index] = int64(len(e.itemEnds) - previousCount)
-		if e.exceedsPartLimit(len(e.itemEnds)) {
+		if e.exceedsPartLimit(len(e.itemEnds)) || !e.addWork(value.getLength()) {
 			return nil, nil
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"ringlog/internal/block/frame"
+	"ringlog/internal/sched/checkpoint"
 )
 
 // maxDepth bounds the depth of a tree. The encoder stays well below it.
@@ -27,6 +28,9 @@ type chunk struct {
 // Reader reads one block at a time. The zero value is ready for Open, and reuse avoids allocation. It is not safe for
 // concurrent use. An error for invalid data wraps frame.ErrCorrupt.
 type Reader struct {
+	// Checkpoints, if not nil, lets other work run during long calls, which return its error.
+	Checkpoints *checkpoint.Counter
+
 	source               Source
 	rowCount, totalBytes int
 	roots                []node
@@ -223,6 +227,14 @@ func (r *Reader) loadTimestamps() bool {
 		if len(r.timestamps) != r.rowCount {
 			r.failf("block has %d timestamps for %d rows", len(r.timestamps), r.rowCount)
 		}
+	}
+	return r.err == nil
+}
+
+// addWork reports whether r has no error.
+func (r *Reader) addWork(work int) bool {
+	if r.err == nil {
+		r.err = r.Checkpoints.AddWork(work)
 	}
 	return r.err == nil
 }

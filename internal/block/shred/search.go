@@ -163,9 +163,10 @@ func (s *search) findRows(strings target, literal *textsearch.Literal, keep []bo
 	if len(literal.Text()) == 0 {
 		return copy(s.isFound, keep)
 	}
-	if s.reader.err != nil || !s.markPaths(strings.root) {
+	if !s.reader.addWork(len(s.reader.directory)) || !s.markPaths(strings.root) {
 		return 0
 	}
+	rowWork := s.reader.totalBytes / max(len(keep), 1)
 	candidates := strings.root.findCandidates(s)
 	for row := 0; row < len(keep) && s.reader.err == nil; row++ {
 		index := uint32(row)
@@ -176,6 +177,7 @@ func (s *search) findRows(strings target, literal *textsearch.Literal, keep []bo
 			continue
 		}
 		s.reader.row = uint32(row)
+		s.reader.addWork(rowWork)
 		if strings.root.matchValue(s, index, 0)&s.complete != 0 && (s.literal == literal || s.verifyValue(strings.root, index)) {
 			s.isFound[row] = true
 			foundCount++

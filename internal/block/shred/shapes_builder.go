@@ -126,7 +126,7 @@ func (e *Encoder) selectShapes(valueCount int, method, allowed methods) (order [
 		group.shapeIndex = noIndex
 		isCommon := int(group.count) >= max(minCommonCount, valueCount/maxCommonShapes)
 		isFull := b.pieces.Len() >= maxPieces || len(b.children) >= maxChildren || len(b.shapes) >= maxBytes
-		if isFull || !isCommon && method&lineMethods == 0 {
+		if isFull || !isCommon && method&lineMethods == 0 || !e.addWork(group.example.getLength()) {
 			continue
 		}
 		if method&lineMethods != 0 && group.count < minConstantFieldCount {

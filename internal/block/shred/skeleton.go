@@ -82,7 +82,7 @@ func (e *Encoder) groupValues(values []span, method methods) bool {
 	b.variables.release(0)
 	e.table.reset()
 	for position, value := range values {
-		if position == probeCount && len(b.skeletons) > maxProbeSkeletons || e.exceedsPartLimit(len(b.slots)) {
+		if position == probeCount && len(b.skeletons) > maxProbeSkeletons || e.exceedsPartLimit(len(b.slots)) || !e.addWork(value.getLength()) {
 			return false
 		}
 		firstSlot := uint32(len(b.slots))
