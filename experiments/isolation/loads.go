@@ -20,6 +20,8 @@ import (
 
 const limitsText = "limits:\n  baseline_bytes_per_second: 20000000\n"
 
+const heavyQuery = `sum by (pod) (count_over_time({app="web"} |~ "[a-c]{5}\\d{6}" [1m]))`
+
 // load is the traffic of the tenant with the load's name.
 type load struct {
 	// The tenant first gets pushCount pushes from encodeData.
@@ -36,8 +38,9 @@ var (
 )
 
 var loads = map[string]load{
-	"quiet": {},
-	"mix":   {},
+	"quiet":   {},
+	"mix":     {},
+	"compact": {},
 	"readers": {50, encodeKilobyteLines, 40, func(_ context.Context, tenant string, _ int) request {
 		sent := newQuery(tenant, `{app="web"}`, 50_000)
 		sent.stopsReading = true
@@ -58,7 +61,8 @@ var loads = map[string]load{
 		sent.header.Set("Content-Encoding", "gzip")
 		return sent
 	}},
-	"heavy": {400, encodeKilobyteLines, 100, repeatQuery(`sum by (pod) (count_over_time({app="web"} |~ "[a-c]{5}\\d{6}" [1m]))`)},
+	"heavy": {400, encodeKilobyteLines, 100, repeatQuery(heavyQuery)},
+	"scan":  {400, encodeKilobyteLines, 1, repeatQuery(heavyQuery)},
 	"peak":  {30, encodeKilobyteLines, 9, newSpreadSearch},
 	"flood": {30, encodeKilobyteLines, 0, newSpreadSearch},
 }
@@ -161,6 +165,10 @@ func (d *driver) runLoad(ctx context.Context, name string, results *outcomes) {
 			defer cancel()
 			mixedName := mixedLoads[random.IntN(len(mixedLoads))]
 			clients.Go(func() { d.runLoad(mixedContext, mixedName, results) })
+		}
+	case "compact":
+		for _, path := range []string{"/admin/cluster/flush", "/admin/compact"} {
+			d.recordRequest(context.WithoutCancel(ctx), request{path: path, header: http.Header{}, body: http.NoBody}, results)
 		}
 	case "peak":
 		d.peak = results

@@ -27,8 +27,8 @@ import (
 const (
 	memoryLimitBytes = 512 << 20
 	maxLatency       = time.Second
-	// maxLeftoverSeconds bounds the growth of readRequestSeconds in the second second after the clients have left.
-	maxLeftoverSeconds = 0.2
+	// maxLeftoverCores bounds measureRequestCores in the second second after the clients have left.
+	maxLeftoverCores = 0.2
 )
 
 var (
@@ -37,7 +37,7 @@ var (
 	basePort      = flag.Int("port", 3100, "first of the cluster's 7 ports")
 	duration      = flag.Duration("duration", 8*time.Second, "duration of each load")
 	seed          = flag.Uint64("seed", 1, "seed of the load mix")
-	loadNames     = flag.String("loads", "quiet,readers,names,series,uploads,regexp,template,gzip,heavy,ties,mix", "loads to run; also peak and flood")
+	loadNames     = flag.String("loads", "quiet,readers,names,series,uploads,regexp,template,gzip,heavy,scan,ties,compact,mix", "loads to run; also peak and flood")
 )
 
 func main() {
@@ -71,6 +71,9 @@ func runLoads(ctx context.Context) (err error) {
 }
 
 func (d *driver) measureLoad(ctx context.Context, cluster *localcluster.Cluster, name string) error {
+	for attempt := 0; attempt < 30 && d.measureRequestCores(ctx, time.Second) > maxLeftoverCores/2; {
+		attempt++
+	}
 	for _, node := range cluster.Nodes {
 		// This resets the peak of the resident memory.
 		if err := os.WriteFile(fmt.Sprintf("/proc/%d/clear_refs", node.PID), []byte("5"), 0); err != nil {
@@ -83,11 +86,9 @@ func (d *driver) measureLoad(ctx context.Context, cluster *localcluster.Cluster,
 	var tasks sync.WaitGroup
 	tasks.Go(func() { d.runLoad(loadContext, name, &costly) })
 	tasks.Go(func() { d.runBystander(loadContext, &pushes, &searches) })
-	<-loadContext.Done()
+	usedCores := d.measureRequestCores(ctx, *duration)
 	time.Sleep(time.Second)
-	leftoverSeconds := -d.readRequestSeconds(ctx)
-	time.Sleep(time.Second)
-	leftoverSeconds += d.readRequestSeconds(ctx)
+	leftoverCores := d.measureRequestCores(ctx, time.Second)
 	tasks.Wait()
 	var peakBytes uint64
 	for _, node := range cluster.Nodes {
@@ -101,8 +102,8 @@ func (d *driver) measureLoad(ctx context.Context, cluster *localcluster.Cluster,
 		}
 		peakBytes = max(peakBytes, processStatus.VmHWM)
 	}
-	fmt.Printf("%-8s peak %3d MiB, leftover %.2f s | pushes %s | searches %s | load %s\n", name, peakBytes>>20, leftoverSeconds, &pushes, &searches, &costly)
-	if peakBytes > memoryLimitBytes || leftoverSeconds > maxLeftoverSeconds || !pushes.isWithinTarget() || !searches.isWithinTarget() {
+	fmt.Printf("%-8s peak %3d MiB, %.2f cores, then %.2f | pushes %s | searches %s | load %s\n", name, peakBytes>>20, usedCores, leftoverCores, &pushes, &searches, &costly)
+	if peakBytes > memoryLimitBytes || leftoverCores > maxLeftoverCores || !pushes.isWithinTarget() || !searches.isWithinTarget() {
 		return fmt.Errorf("the load %s missed a limit", name)
 	}
 	return nil

@@ -102,6 +102,12 @@ func (d *driver) sendRequest(ctx context.Context, sent request, output io.Writer
 var cpuMetricPattern = regexp.MustCompile(
 	`(?m)^(?:process_cpu_seconds_total (\S+)|ringlog_scheduler_slot_seconds_total\{class="(?:flush|round|publish|compaction)"\} (\S+))`)
 
+func (d *driver) measureRequestCores(ctx context.Context, duration time.Duration) float64 {
+	startSeconds := d.readRequestSeconds(ctx)
+	time.Sleep(duration)
+	return (d.readRequestSeconds(ctx) - startSeconds) / duration.Seconds()
+}
+
 // readRequestSeconds returns the CPU time of all nodes, less the time of their storage work.
 func (d *driver) readRequestSeconds(ctx context.Context) (total float64) {
 	for index := range d.urls {
