@@ -1,5 +1,7 @@
 package sched
 
+import "time"
+
 // Class is a kind of work.
 type Class uint8
 
@@ -26,14 +28,17 @@ const (
 var classTable = [classCount]struct {
 	name   string
 	weight float64
+	// burst is the time for which a class that has used less than its share precedes the classes that have used theirs. Pushes
+	// therefore have strict priority unless they would starve the rest.
+	burst time.Duration
 }{
-	Push:       {"push", 16},
-	Flush:      {"flush", 12},
-	Round:      {"round", 12},
-	Search:     {"search", 6},
-	Publish:    {"publish", 4},
-	Scan:       {"scan", 1},
-	Compaction: {"compaction", 2},
+	Push:       {"push", 24, 500 * time.Millisecond},
+	Flush:      {"flush", 12, 0},
+	Round:      {"round", 12, 0},
+	Search:     {"search", 8, 20 * time.Millisecond},
+	Publish:    {"publish", 4, 0},
+	Scan:       {"scan", 2, 0},
+	Compaction: {"compaction", 2, 0},
 }
 
 func (c Class) String() string { return classTable[c].name }

@@ -3,7 +3,7 @@ package sched
 import "time"
 
 // overrunTimeout is how long all holders together may delay a waiter without reaching a checkpoint.
-const overrunTimeout = 20 * time.Millisecond
+const overrunTimeout = 10 * time.Millisecond
 
 // watchHolders starts the timer of releaseOverrunSlots, unless it runs. It requires s.mutex.
 func (s *Scheduler) watchHolders() {

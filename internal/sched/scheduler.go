@@ -49,7 +49,7 @@ type Scheduler struct {
 	isWatching        bool
 	classes           [classCount]classState
 	// virtualTime is the highest classState.virtualTime at which a class was served. A class that starts to wait is raised
-	// to it, so that idle time earns no credit.
+	// to it, less its burst, so that idle time earns no further credit.
 	virtualTime float64
 	sequence    uint64
 	// now is the time for which the process has run, as of the real time lastTick after startTime.

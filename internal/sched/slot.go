@@ -12,6 +12,8 @@ const (
 	timeSlice = time.Millisecond
 	// maxPollInterval bounds the slot time between two polls of the network.
 	maxPollInterval = 10 * time.Millisecond
+	// networkWeight is the weight, beside those of classTable, of the goroutines that hold no slot.
+	networkWeight = 16
 	// maxSearchTime is the time after which a slot of class Search continues as Scan.
 	maxSearchTime = 500 * time.Millisecond
 )
@@ -128,7 +130,7 @@ func (s *Slot) waitForTurn(ctx context.Context) error {
 	}
 	state := &scheduler.classes[class]
 	if state.queue.CountWaiters() == 0 {
-		state.virtualTime = max(state.virtualTime, scheduler.virtualTime)
+		state.virtualTime = max(state.virtualTime, scheduler.virtualTime-classTable[class].burst.Seconds()/classTable[class].weight)
 	}
 	if s.tenant == nil && max(scheduler.heldCount, int(state.queue.FindTenant(s.request.Tenant).GetHeldWeight())) < scheduler.slotCount {
 		scheduler.heldCount++
@@ -156,7 +158,7 @@ func (s *Slot) waitForTurn(ctx context.Context) error {
 }
 
 // pollNetworkIfDue lets the goroutines without a slot run, if the holders occupy every processor. It unlocks the mutex
-// meanwhile. Those goroutines mostly receive, replicate and store pushes, so their time counts at the weight of Push: the
+// meanwhile. Those goroutines mostly receive, replicate and store pushes, so their time counts at networkWeight: the
 // longer the poll takes, the later the next one is due. Otherwise a node that pushes saturate would starve every class.
 func (s *Slot) pollNetworkIfDue() (hasPolled bool) {
 	scheduler := s.scheduler
@@ -169,7 +171,7 @@ func (s *Slot) pollNetworkIfDue() (hasPolled bool) {
 	scheduler.pollNetwork()
 	scheduler.mutex.Lock()
 	scheduler.advanceClock()
-	share := time.Duration(float64(scheduler.now-start) * classTable[s.request.Class].weight / classTable[Push].weight)
+	share := time.Duration(float64(scheduler.now-start) * classTable[s.request.Class].weight / networkWeight)
 	scheduler.timeUntilPoll = min(max(share, timeSlice), maxPollInterval)
 	return true
 }

@@ -20,7 +20,7 @@ import (
 const (
 	// lateSearchAge is the latency target of a search.
 	lateSearchAge = time.Second
-	// A heavy query is late after heavyFactor times that age, and heavyFactor times as many of them may be late.
+	// A heavy query is late after heavyFactor times that age, and twice as many of them may be late.
 	heavyFactor = 8
 	// A timer that fires more than maxTimerDelay after its time shows that the process was paused.
 	maxTimerDelay = time.Second
@@ -63,10 +63,10 @@ type queryKey struct{}
 
 // NewController returns the controller of a node with coreCount cores.
 func NewController(coreCount int) *Controller {
-	maxLateCount := coreCount + 2
+	maxLateCount := coreCount + 5
 	return &Controller{
 		searches:     queryGroup{"searches", lateSearchAge, maxLateCount, map[string]int{}},
-		heavyQueries: queryGroup{"heavy queries", heavyFactor * lateSearchAge, heavyFactor * maxLateCount, map[string]int{}},
+		heavyQueries: queryGroup{"heavy queries", heavyFactor * lateSearchAge, 2 * maxLateCount, map[string]int{}},
 	}
 }
 

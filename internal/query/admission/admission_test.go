@@ -31,7 +31,7 @@ func requireAdmission(t *testing.T, controller *Controller, tenant string) conte
 }
 
 func TestLateSearchesRefuseOnlyTheirTenant(t *testing.T) {
-	runWithQueries(t, 3, func(t *testing.T, controller *Controller, queries []context.Context) {
+	runWithQueries(t, 6, func(t *testing.T, controller *Controller, queries []context.Context) {
 		time.Sleep(2 * lateSearchAge)
 		if _, err := controller.Admit(t.Context(), "busy"); status.GetCode(err) != status.RateLimited {
 			t.Errorf("expected a refusal, actual %v", err)
