@@ -59,7 +59,7 @@ func TestRangeDefaults(t *testing.T) {
 		"start=7&since=10s":  {7, now},
 	} {
 		values, _ := url.ParseQuery(query)
-		reader := &parameters{values: values, now: now * 1e9}
+		reader := &parameters{ctx: t.Context(), values: values, now: now * 1e9}
 		if start, end := reader.getRange(time.Hour); reader.err != nil || start != expectedSeconds[0]*1e9 || end != expectedSeconds[1]*1e9 {
 			t.Errorf("%q: expected %v seconds, actual %d to %d with error %v", query, expectedSeconds, start, end, reader.err)
 		}

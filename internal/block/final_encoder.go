@@ -95,13 +95,13 @@ func (e *blockEncoder) verifyBlock(expected *blockContent) error {
 	if column := findDifference(expected, actual); column != "" {
 		return fmt.Errorf("the decoded %s differ from the input", column)
 	}
-	return verifyLines(&expected.lines, actual)
+	return e.verifyLines(&expected.lines, actual)
 }
 
 var errLinesDiffer = errors.New("the decoded lines differ from the input")
 
 // verifyLines rebuilds shredded lines a few at a time, so that they stay in the CPU cache and take no memory.
-func verifyLines(expected *shred.Strings, actual *Rows) error {
+func (e *blockEncoder) verifyLines(expected *shred.Strings, actual *Rows) error {
 	const chunkBytes = 32 << 10
 	column, err := actual.OpenShredded()
 	if err != nil {
@@ -116,6 +116,7 @@ func verifyLines(expected *shred.Strings, actual *Rows) error {
 	actual.scanner.rows = actual.ListRows(actual.scanner.rows)
 	for rows := actual.scanner.rows; len(rows) > 0; {
 		count, _ := slices.BinarySearch(expected.Offsets[rows[0]:][:len(rows)], expected.Offsets[rows[0]]+chunkBytes)
+		_ = e.checkpoints.AddWork(chunkBytes) // ObjectWriter reports the error after the block.
 		actual.lines.Reset()
 		if err := column.AppendRows(&actual.lines, rows[:count]); err != nil {
 			return err

@@ -10,6 +10,7 @@ import (
 
 	"ringlog/internal/block/frame"
 	"ringlog/internal/model"
+	"ringlog/internal/sched/checkpoint"
 )
 
 // SectionInfo describes a section that was written.
@@ -22,6 +23,9 @@ type SectionInfo struct {
 // ObjectWriter builds one object in memory. For each tenant in order, call WriteRun or WriteFrom and then EndSection;
 // finally call Finish. After an error, every method returns that error.
 type ObjectWriter struct {
+	// Checkpoints, if not nil, lets other work run within the encoding of a large block. Its error ends the writing.
+	Checkpoints *checkpoint.Counter
+
 	options WriterOptions
 	groups  [frameKindCount]int64
 	// object holds the complete sections, and the frames of group 0 of the current one. Its other frames are in
@@ -102,9 +106,13 @@ func (w *ObjectWriter) WriteFrom(it *Iterator, targetBytes int64) (hasMore bool,
 func (w *ObjectWriter) writeBlock(content *blockContent) error {
 	encoder := blockEncoders.Get().(*blockEncoder)
 	defer encoder.release()
+	encoder.checkpoints = w.Checkpoints
 	if w.options.Codec != CodecShred {
 		encoder.encodePlain(content, w.options.Codec.getFrameCodec())
 	} else if err := encoder.encodeFinal(content, w.options.MinShreddedBytes); err != nil {
+		return err
+	}
+	if err := w.Checkpoints.Err(); err != nil {
 		return err
 	}
 	w.addBlock(content.getInfo(), &encoder.keys)

@@ -10,6 +10,7 @@ import (
 	"ringlog/internal/memory"
 	"ringlog/internal/model"
 	"ringlog/internal/sched"
+	"ringlog/internal/sched/checkpoint"
 )
 
 // localMerge is the state of a Job that runs on this node.
@@ -122,15 +123,16 @@ func (m *localMerge) writeSortedRun(ctx context.Context, timeRange model.TimeRan
 	return nil
 }
 
-// WriteEntries is writer.WriteFrom(entries, targetBytes), with a call of checkpoint after each run up to targetBytes.
-func WriteEntries(writer *block.ObjectWriter, entries *block.Iterator, targetBytes int64, checkpoint func() error,
+// WriteEntries is writer.WriteFrom(entries, targetBytes), with calls of yield after each run and within large blocks.
+func WriteEntries(writer *block.ObjectWriter, entries *block.Iterator, targetBytes int64, yield func() error,
 ) (hasMore bool, err error) {
+	writer.Checkpoints = checkpoint.NewCounter(yield)
 	for writer.Size() < targetBytes {
 		// With a target that is already reached, WriteFrom returns after one run or one copied block.
 		if hasMore, err = writer.WriteFrom(entries, 1); !hasMore {
 			return false, err
 		}
-		if err := checkpoint(); err != nil {
+		if err := yield(); err != nil {
 			return false, err
 		}
 	}

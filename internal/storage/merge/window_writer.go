@@ -9,6 +9,7 @@ import (
 	"ringlog/internal/block"
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
+	"ringlog/internal/sched/checkpoint"
 	"ringlog/internal/storage/probe"
 )
 
@@ -167,6 +168,7 @@ func (w *windowWriter) writeRun(ctx context.Context, key outputKey, run model.Ru
 		}
 		index = len(w.outputs)
 		w.outputs = append(w.outputs, openOutput{key, block.NewObjectWriter(nil, getWriterOptions(w.isDense(key)))})
+		w.outputs[index].writer.Checkpoints = checkpoint.NewCounter(func() error { return w.slot.Checkpoint(ctx) })
 	}
 	writer := w.outputs[index].writer
 	if err := writer.WriteRun(run); err != nil {
