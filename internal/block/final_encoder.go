@@ -10,6 +10,7 @@ import (
 	"ringlog/internal/block/frame"
 	"ringlog/internal/block/shred"
 	"ringlog/internal/model"
+	"ringlog/internal/sched/checkpoint"
 )
 
 // shredder holds the large buffers that only the encoding of a shredded block needs.
@@ -26,28 +27,31 @@ var shredders pool[shredder]
 // A checksum covers only the encoder's output, and the input is deleted soon after. The block is therefore decoded and
 // compared with content. If the columns fail that, the block is stored with zstd, so that a bug neither alters a line
 // nor stops the tenant's publishing.
-func (e *blockEncoder) encodeFinal(content *blockContent, minShreddedBytes int) error {
-	err := e.encodeShredded(content, max(minShreddedBytes, 1))
+func (e *blockEncoder) encodeFinal(content *blockContent, options *WriterOptions) error {
+	checkpoints := newCounter(options.Checkpoint)
+	err := e.encodeShredded(content, max(options.MinShreddedBytes, 1), checkpoints)
 	if err == nil {
-		err = e.verifyBlock(content)
+		err = e.verifyBlock(content, checkpoints)
 	}
-	if err == nil {
-		return nil
+	if err == nil || checkpoints.Err() != nil {
+		return checkpoints.Err()
 	}
 	slog.Error("a block failed the verification of its columns, and is stored with zstd", "error", err)
 	e.encodePlain(content, frame.CodecZstd)
-	if err := e.verifyBlock(content); err != nil {
+	if err := e.verifyBlock(content, nil); err != nil {
 		// The message must not wrap ErrCorrupt, which would blame the input.
 		return errors.New("verification of an encoded block failed: " + err.Error())
 	}
 	return nil
 }
 
-func (e *blockEncoder) encodeShredded(content *blockContent, minShreddedBytes int) error {
+func (e *blockEncoder) encodeShredded(content *blockContent, minShreddedBytes int, checkpoints *checkpoint.Counter) error {
 	s := shredders.getLarge()
 	if content.getRawBytes() <= maxPooledBytes {
 		defer shredders.putLarge(s)
 	}
+	s.Checkpoints = checkpoints
+	defer func() { s.Checkpoints = nil }()
 	e.encodeHeadFrames(content, frame.CodecZstd)
 	if len(content.lines.Data) < minShreddedBytes {
 		e.compressFrame(frameLines, content.lines.Data)
@@ -80,10 +84,11 @@ func (e *blockEncoder) addSections(s *shredder, firstFrame frameKind) error {
 }
 
 // verifyBlock reads the encoded block as a query does, and returns an error unless it equals expected.
-func (e *blockEncoder) verifyBlock(expected *blockContent) error {
+func (e *blockEncoder) verifyBlock(expected *blockContent, checkpoints *checkpoint.Counter) error {
 	info := Info{Frames: e.extents[:], EntryCount: int64(len(expected.timestamps)), RawBytes: int64(expected.getRawBytes())}
 	s := NewScanner(ScanOptions{TimeRange: model.AllTime})
 	defer s.Close()
+	s.setCheckpoints(checkpoints)
 	actual, err := s.openBlock(&recordSource{record: e.data, blocks: []Info{info}}, 0)
 	if err != nil {
 		return err

@@ -109,7 +109,7 @@ func (w *ObjectWriter) writeBlock(content *blockContent) error {
 	encoder.checkpoints = w.Checkpoints
 	if w.options.Codec != CodecShred {
 		encoder.encodePlain(content, w.options.Codec.getFrameCodec())
-	} else if err := encoder.encodeFinal(content, w.options.MinShreddedBytes); err != nil {
+	} else if err := encoder.encodeFinal(content, &w.options); err != nil {
 		return err
 	}
 	if err := w.Checkpoints.Err(); err != nil {

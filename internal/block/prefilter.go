@@ -113,6 +113,9 @@ func (p *prefilter) requestFrames(requested *frameSet, missed frameSet) {
 }
 
 func (s *Scanner) prefilterBlock(source Source, index int, result *prefilterResult) (err error) {
+	if err := s.checkpoints.AddWork(blockWork); err != nil {
+		return err
+	}
 	block := s.newRows(source, index)
 	defer block.release()
 	mayMatch := true

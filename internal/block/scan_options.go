@@ -38,6 +38,8 @@ type ScanOptions struct {
 	// advance. Any other frame costs a round trip when it is needed.
 	NeedsSizes, NeedsFields bool
 	MetadataColumns         []string
+	// Checkpoint, if not nil, is called before each block and during long decoding. Its error ends the scan.
+	Checkpoint func() error
 	// OnDuplicate, if not nil, is called with each copy that Merge drops.
 	OnDuplicate func(key model.StreamKey, entry *model.Entry)
 }

@@ -7,13 +7,15 @@ import (
 	"ringlog/internal/block/frame"
 	"ringlog/internal/block/shred"
 	"ringlog/internal/model"
+	"ringlog/internal/sched/checkpoint"
 )
 
 // Scanner decodes blocks and selects their rows. It merges nothing, so it visits every copy of an entry.
 type Scanner struct {
-	options ScanOptions
-	stats   Stats
-	decoder blockDecoder
+	options     ScanOptions
+	stats       Stats
+	decoder     blockDecoder
+	checkpoints *checkpoint.Counter
 	// current is the block whose frames were read last. The frames of other blocks may have been overwritten, so
 	// lineReader and metadataReader can be open only for this one.
 	current                    *Rows
@@ -38,6 +40,7 @@ func NewScanner(options ScanOptions) *Scanner {
 	s := scanners.getLarge()
 	s.options = options
 	s.stats = Stats{}
+	s.setCheckpoints(newCounter(options.Checkpoint))
 	s.prefilter.isPrepared = false
 	return s
 }
@@ -49,9 +52,27 @@ func (s *Scanner) Stats() Stats { return s.stats }
 func (s *Scanner) Close() {
 	s.options = ScanOptions{}
 	s.record.record = nil
+	s.setCheckpoints(nil)
 	s.setCurrent(nil)
 	s.decoder.Resume(nil) // Drops the reference to the last frame.
 	scanners.putLarge(s)
+}
+
+// blockWork is the work that a block counts as, so that a checkpoint precedes each.
+const blockWork = 1 << 20
+
+// newCounter returns nil, which never yields, if function is nil.
+func newCounter(function func() error) *checkpoint.Counter {
+	if function == nil {
+		return nil
+	}
+	return checkpoint.NewCounter(function)
+}
+
+func (s *Scanner) setCheckpoints(checkpoints *checkpoint.Counter) {
+	s.checkpoints = checkpoints
+	s.lineReader.reader.Checkpoints = checkpoints
+	s.metadataReader.reader.Checkpoints = checkpoints
 }
 
 func (s *Scanner) setCurrent(block *Rows) {
@@ -116,6 +137,9 @@ func (r *Rows) mayHaveLabels(labels []model.Label) bool {
 
 // openBlock decodes the head of a block and selects its rows by stream and time. The caller releases the block.
 func (s *Scanner) openBlock(source Source, index int) (*Rows, error) {
+	if err := s.checkpoints.AddWork(blockWork); err != nil {
+		return nil, err
+	}
 	block := s.newRows(source, index)
 	if err := block.explainError(s.selectRows(block)); err != nil {
 		block.release()
@@ -130,8 +154,8 @@ func (s *Scanner) selectRows(r *Rows) error {
 		return err
 	}
 	s.selectStreams(&r.keys)
-	if len(s.streams) == 0 {
-		return nil
+	if err := s.checkpoints.Err(); err != nil || len(s.streams) == 0 {
+		return err
 	}
 	if err := r.decodeColumns(); err != nil {
 		return err
@@ -204,7 +228,8 @@ func (s *Scanner) applyMatcher(keys *keyTable, matcher *model.Matcher) {
 	keys.fillLabelColumn(column, matcher.Name)
 	s.isMatch = frame.Resize(s.isMatch, column.Values.Len())
 	for code := range s.isMatch {
-		s.isMatch[code] = matcher.Matches(column.Values.Get(code))
+		value := column.Values.Get(code)
+		s.isMatch[code] = s.checkpoints.AddWork(len(value)) == nil && matcher.Matches(value)
 	}
 	kept := s.streams[:0]
 	for _, stream := range s.streams {

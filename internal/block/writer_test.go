@@ -66,10 +66,10 @@ func TestVerificationFindsEveryAlteredColumn(t *testing.T) {
 	} {
 		b := newBuilder(FinalOptions, func(content *blockContent) error {
 			var encoder blockEncoder
-			requireNoError(t, encoder.encodeFinal(content, 0))
+			requireNoError(t, encoder.encodeFinal(content, &WriterOptions{}))
 			requireEqual(t, "block has byte-compressed lines", false, encoder.extents[frameLines].Length > 0)
 			alter(content)
-			return encoder.verifyBlock(content)
+			return encoder.verifyBlock(content, nil)
 		})
 		for _, run := range newGoldenRuns() {
 			requireNoError(t, b.addRun(run))
@@ -143,5 +143,39 @@ func TestIndexIsSmallWithoutPostings(t *testing.T) {
 		requireEqual(t, "result of NeedsPostings", test.needsPostings, index.NeedsPostings(options))
 		requireEqual(t, "block count without postings", test.expectedCount, len(index.SelectBlocks(options)))
 		requireEqual(t, "block count with postings", test.expectedWithPostings, len(object.index.SelectBlocks(options)))
+	}
+}
+
+func TestCheckpointErrorEndsWritesAndScans(t *testing.T) {
+	runs := generateRichRuns(rand.New(rand.NewPCG(1, 1)), []model.StreamKey{newKey("app", "a")}, 1000)
+	object := writeTestObject(t, WriterOptions{Codec: CodecShred, BlockBytes: 16 << 10}, runs)
+	errCanceled := errors.New("canceled")
+	for name, run := range map[string]func(checkpoint func() error) error{
+		"write": func(checkpoint func() error) error {
+			writer := NewObjectWriter(nil, WriterOptions{Codec: CodecShred, Checkpoint: checkpoint})
+			requireNoError(t, writer.WriteRun(runs[0]))
+			_, err := writer.EndSection("tenant")
+			return err
+		},
+		"scan": func(checkpoint func() error) error {
+			options := ScanOptions{TimeRange: model.AllTime, LineFilter: substringFilter("ok"), Checkpoint: checkpoint}
+			_, err := object.scanBlocks(object.index.GetBlocks(), options, func(rows *Rows) error { return rows.Load(bodyParts) })
+			return err
+		},
+	} {
+		for failingCall, callCount := 0, 0; callCount >= failingCall; {
+			failingCall++
+			callCount = 0
+			err := run(func() error {
+				callCount++
+				if callCount == failingCall {
+					return errCanceled
+				}
+				return nil
+			})
+			if errors.Is(err, errCanceled) != (callCount == failingCall) || err == nil && callCount < 4 {
+				t.Fatalf("%s: error is %v after %d checkpoints, of which number %d fails", name, err, callCount, failingCall)
+			}
+		}
 	}
 }
