@@ -82,7 +82,8 @@ func (f *faultInjector) damageCatalog() {
 func (f *faultInjector) rebuildDocument(key string) {
 	f.startTask(nil, func() {
 		var runner *node
-		for ; f.damagedDocuments[key]; f.sleep(time.Second) {
+		isRebuilt := false
+		for ; !isRebuilt; f.sleep(time.Second) {
 			serving := f.getServingNodes()
 			if len(serving) == 0 || runner != nil && !runner.isKilled {
 				continue
@@ -92,6 +93,7 @@ func (f *faultInjector) rebuildDocument(key string) {
 				if runner.rebuildDocument(key) == nil {
 					f.countEvent("an operator rebuilds a manifest or ledger")
 					delete(f.damagedDocuments, key)
+					isRebuilt = true
 				}
 				runner = nil
 			})

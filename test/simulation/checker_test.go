@@ -29,8 +29,8 @@ type entry struct {
 	key       model.StreamKey
 	timestamp int64
 	// payload is a record of only this entry.
-	payload                    []byte
-	isAcknowledged, isUploaded bool
+	payload                                    []byte
+	isAcknowledged, isUploaded, hasCorruptCopy bool
 	// partition is the last one that acknowledged the entry.
 	partition ring.Partition
 }
@@ -180,6 +180,10 @@ func (w *world) checkCopies(e *entry) {
 		if !d.hasCaughtUp(e.partition.ID) || d.hasRecord(func(record diskRecord) bool { return record.entry == e && record.partition == e.partition.ID }) {
 			copyCount++
 		}
+	}
+	// A replica drops a corrupt copy once the ring no longer lists its partition, as after a rebuild.
+	if _, isListed := w.latestRing.Ring.GetPartition(e.partition.ID); e.hasCorruptCopy && (!isListed || w.readRing().Ring.Recovering) {
+		copyCount++
 	}
 	if copyCount < model.QuorumSize {
 		w.fail("acknowledged entry %d of partition %d has %d copies", e.index, e.partition.ID, copyCount)

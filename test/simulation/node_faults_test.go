@@ -75,6 +75,7 @@ func (f *faultInjector) corruptRecord() {
 	if d := f.drawDeployment(); f.canLoseData(d) && len(d.disk.records) > 0 {
 		position := drawElement(f.random, d.disk.getPositions()...)
 		f.logEvent("entry %d is corrupt on %s", d.disk.records[position].entry.index, d.id)
+		d.disk.records[position].entry.hasCorruptCopy = true
 		d.disk.corruptRecord(position)
 	}
 }
