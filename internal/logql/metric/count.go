@@ -19,11 +19,7 @@ func (p *Partial) AddColumns(key model.StreamKey, timestamps, levels []int64) er
 	p.setStream(key)
 	for len(timestamps) > 0 {
 		paneIndex, remaining := p.grid.getPane(timestamps[0])
-		count := len(timestamps)
-		if uint64(timestamps[count-1]-timestamps[0]) >= remaining {
-			for count = 1; uint64(timestamps[count]-timestamps[0]) < remaining; count++ {
-			}
-		}
+		count := countWithin(timestamps, remaining)
 		if paneIndex >= 0 {
 			if err := p.countLevels(paneIndex, levels[:count]); err != nil {
 				return err
@@ -32,6 +28,16 @@ func (p *Partial) AddColumns(key model.StreamKey, timestamps, levels []int64) er
 		timestamps, levels = timestamps[count:], levels[count:]
 	}
 	return p.limits.check(len(p.series), p.size)
+}
+
+// countWithin returns the number of the sorted timestamps that are less than duration after the first.
+func countWithin(timestamps []int64, duration uint64) int {
+	count := len(timestamps)
+	if uint64(timestamps[count-1]-timestamps[0]) >= duration {
+		for count = 1; uint64(timestamps[count]-timestamps[0]) < duration; count++ {
+		}
+	}
+	return count
 }
 
 func countByLevel(levels []int64) (counts [model.LevelCount]int64) {

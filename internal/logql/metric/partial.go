@@ -112,16 +112,13 @@ func (p *Partial) addToPane(paneIndex int32, key model.StreamKey, entries []mode
 			return err
 		}
 		if series != nil {
-			p.addSample(p.getPane(series, paneIndex), sample{value, entries[index].Timestamp, key})
+			pane := p.getPane(series, paneIndex)
+			p.size -= pane.getDetailSize()
+			pane.add(p.leaf.statistic, sample{value, entries[index].Timestamp, key})
+			p.size += pane.getDetailSize()
 		}
 	}
 	return nil
-}
-
-func (p *Partial) addSample(pane *summary, next sample) {
-	p.size -= pane.getDetailSize()
-	pane.add(p.leaf.statistic, next)
-	p.size += pane.getDetailSize()
 }
 
 func (p *Partial) getSeries(labels model.Metadata) (*paneSeries, error) {

@@ -1,6 +1,7 @@
 package metric
 
 import (
+	"math"
 	"slices"
 
 	"ringlog/internal/block"
@@ -77,10 +78,7 @@ func (p *Partial) addSamples(rows *block.Rows) error {
 		}
 		for from := span.From; from < span.To; {
 			paneIndex, remaining := p.grid.getPane(rows.Timestamps[from])
-			to := from + 1
-			for to < span.To && uint64(rows.Timestamps[to]-rows.Timestamps[from]) < remaining {
-				to++
-			}
+			to := from + uint32(countWithin(rows.Timestamps[from:span.To], remaining))
 			p.addPaneSamples(paneIndex, samples, from, to, rows.Timestamps, key)
 			from = to
 		}
@@ -107,12 +105,56 @@ func (p *Partial) keepRowsInWindows(rows *block.Rows) {
 }
 
 func (p *Partial) addPaneSamples(paneIndex int32, samples *pipeline.Samples[paneSeries], from, to uint32, timestamps []int64, key model.StreamKey) {
-	for row := from; row < to; row++ {
-		pane := p.getPane(samples.Series[samples.SeriesIndexes[row]], paneIndex)
-		if p.leaf.statistic == statisticCount {
-			pane.Count++
-		} else {
-			p.addSample(pane, sample{samples.Values[row], timestamps[row], key})
+	for from < to {
+		seriesIndex, end := samples.SeriesIndexes[from], from+1
+		for end < to && samples.SeriesIndexes[end] == seriesIndex {
+			end++
 		}
+		if pane := p.getPane(samples.Series[seriesIndex], paneIndex); p.leaf.statistic == statisticCount {
+			pane.Count += int64(end - from)
+		} else {
+			p.size -= pane.getDetailSize()
+			pane.addAll(p.leaf.statistic, samples.Values[from:end], timestamps[from:end], key)
+			p.size += pane.getDetailSize()
+		}
+		from = end
 	}
+}
+
+// addAll is add for one or more samples of a stream.
+func (s *summary) addAll(kind statistic, values []float64, timestamps []int64, stream []byte) {
+	reduced, isExact := 0.0, false
+	switch kind {
+	case statisticBytes, statisticSum, statisticAverage:
+		reduced, isExact = sumExactly(values)
+	case statisticMin:
+		reduced = slices.Min(values)
+		isExact = !math.IsNaN(reduced)
+	case statisticMax:
+		reduced = slices.Max(values)
+		isExact = !math.IsNaN(reduced)
+	default:
+	}
+	if isExact {
+		s.add(kind, sample{value: reduced})
+		s.Count += int64(len(values) - 1)
+		return
+	}
+	for index, value := range values {
+		s.add(kind, sample{value, timestamps[index], stream})
+	}
+}
+
+// sumExactly returns the sum of one or more values if no addition rounds, as is the case for small integers.
+func sumExactly(values []float64) (sum float64, isExact bool) {
+	sum = values[0]
+	for _, value := range values[1:] {
+		// Subtracting the larger operand from a rounded sum is exact, so it does not give the other operand.
+		total := sum + value
+		if total-sum != value || total-value != sum {
+			return 0, false
+		}
+		sum = total
+	}
+	return sum, true
 }

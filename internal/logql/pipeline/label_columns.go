@@ -26,6 +26,18 @@ type labelColumn struct {
 	index int
 	// parserCount is the number of leading predicate.parsers whose labels the column includes.
 	parserCount int
+	// If isNumeric is true, values that are stored as numbers are not turned into text. Their rows have numberCode, and an
+	// element in numbers.
+	isNumeric  bool
+	numberCode uint32
+	numbers    []float64
+}
+
+func (c *labelColumn) setNumbers(rows []uint32, numbers []float64) {
+	for position, row := range rows {
+		c.Codes[row] = c.numberCode
+		c.numbers[row] = numbers[position]
+	}
 }
 
 func (c *labelColumn) addValue(value []byte) (code uint32) {
@@ -33,7 +45,7 @@ func (c *labelColumn) addValue(value []byte) (code uint32) {
 	return uint32(c.Values.Len() - 1)
 }
 
-// addBinding returns the code of a binding other than bindingField.
+// addBinding returns the code of a binding. That of bindingField is unknownCode.
 func (c *labelColumn) addBinding(source *binding) (code uint32) {
 	switch source.kind {
 	case bindingAbsent:
@@ -57,12 +69,9 @@ func (p *predicate) loadColumn(column *labelColumn) (err error) {
 	return err
 }
 
-func (p *predicate) loadStoredLabel(column *labelColumn) (err error) {
+func (p *predicate) loadStoredLabel(column *labelColumn) error {
 	name := string(column.name)
-	if p.rows.MayHaveMetadata(name) {
-		p.deselectRejected()
-	}
-	if column.Column, err = p.rows.ReadMetadataColumn(name); err != nil {
+	if err := p.loadMetadata(column, name); err != nil {
 		return err
 	}
 	if name == model.DetectedLevelLabel {
@@ -87,6 +96,29 @@ func (p *predicate) loadStoredLabel(column *labelColumn) (err error) {
 	return nil
 }
 
+func (p *predicate) loadMetadata(column *labelColumn, name string) (err error) {
+	hasNumbers := false
+	if column.isNumeric {
+		if p.numbers, hasNumbers, err = p.rows.ReadMetadataNumbers(p.numbers, name, p.accepted); err != nil {
+			return err
+		}
+	}
+	if hasNumbers {
+		name = "" // No row has it, so the column starts empty.
+	} else if p.rows.MayHaveMetadata(name) {
+		p.deselectRejected()
+	}
+	if column.Column, err = p.rows.ReadMetadataColumn(name); err != nil || !column.isNumeric {
+		return err
+	}
+	column.numberCode = column.addValue(nil)
+	column.numbers = frame.Resize(column.numbers, len(column.Codes))
+	if hasNumbers {
+		column.setNumbers(p.accepted, p.numbers)
+	}
+	return nil
+}
+
 // hasStreamLabel reports whether every selected stream has the label name.
 func hasStreamLabel(rows *block.Rows, name string) bool {
 	streams := rows.GetLabelColumn(name)
@@ -97,7 +129,7 @@ func hasStreamLabel(rows *block.Rows, name string) bool {
 type shapeSource struct {
 	// binding is nil until a row has the shape.
 	binding *binding
-	// readIndex is an index in predicate.fieldReads for bindingField. code is that of the other kinds.
+	// readIndex is an index in predicate.fieldReads for bindingField. code is that of the other kinds, or of a blank.
 	readIndex int
 	code      uint32
 }
@@ -137,7 +169,7 @@ func (p *predicate) loadParsedLabel(column *labelColumn, parser *columnParser) e
 		}
 	}
 	for index := range p.fieldReads {
-		if err := p.readField(column, &p.fieldReads[index]); err != nil {
+		if err := p.readField(column, parser, &p.fieldReads[index]); err != nil {
 			return err
 		}
 	}
@@ -164,7 +196,17 @@ func (p *predicate) addSource(column *labelColumn, parser *columnParser, shape u
 	return shapeSource{binding: found, readIndex: index}
 }
 
-func (p *predicate) readField(column *labelColumn, read *fieldRead) error {
+func (p *predicate) readField(column *labelColumn, parser *columnParser, read *fieldRead) (err error) {
+	if column.isNumeric {
+		var hasNumbers bool
+		if p.numbers, hasNumbers, err = p.shredded.ReadNumbers(p.numbers, read.piece.Field, read.rows); err != nil {
+			return err
+		}
+		if hasNumbers {
+			column.setNumbers(read.rows, p.numbers)
+			return nil
+		}
+	}
 	if err := p.shredded.ReadField(&p.fieldValues, read.piece.Field, read.rows); err != nil {
 		return err
 	}
@@ -180,7 +222,12 @@ func (p *predicate) readField(column *labelColumn, read *fieldRead) error {
 	for position, row := range read.rows {
 		code := p.codes[p.fieldValues.Indexes[position]]
 		if code == absentCode {
-			code = column.addBinding(p.sources[p.shapes.RowShapes[row]].binding.ifBlank)
+			shape := p.shapes.RowShapes[row]
+			source := &p.sources[shape]
+			if source.code == absentCode {
+				source.code = column.addBinding(parser.parseBlank(p.shapes.Pieces, p.shapes.Shapes[shape], source.binding, column.name))
+			}
+			code = source.code
 		}
 		column.Codes[row] = code
 	}

@@ -32,9 +32,13 @@ func compileLabelFilter(node syntax.LabelFilter) (compiledStage, error) {
 			d.addName(name)
 		}
 	}
-	return compiledStage{
+	compiled := compiledStage{
 		newInstance: newSharedFactory(predicate), addInputs: addInputs, isFilter: true, onlyTests: true, equalities: listEqualities(node),
-	}, err
+	}
+	if filter, isNumeric := node.(*syntax.NumericFilter); isNumeric && filter.Type == syntax.TypeNumber {
+		compiled.testNumber = func(value float64) bool { return filter.Operator.Compare(value, filter.Value) }
+	}
+	return compiled, err
 }
 
 // compilePredicate compiles node, and appends the labels that it reads to names.

@@ -32,3 +32,8 @@ func (p *Pipeline) GetLineUse() LineUse {
 	}
 	return LineUnused
 }
+
+// KeepsAllEntries reports whether p has no filter.
+func (p *Pipeline) KeepsAllEntries() bool {
+	return len(p.lineFilters) == 0 && !slices.ContainsFunc(p.stages, func(compiled compiledStage) bool { return compiled.isFilter })
+}

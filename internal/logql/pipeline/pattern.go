@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 
 	"ringlog/internal/textsearch"
 )
@@ -97,21 +98,35 @@ func compilePatternParser(text string) (stageFactory, error) {
 		return nil, errors.New("the pattern needs a named capture, such as <status>")
 	}
 	return func(needed projection) stage {
+		narrowed := parsed.narrow(&needed)
 		return func(s *state) bool {
-			parsed.extract(s, &needed)
+			narrowed.extract(s)
 			return true
 		}
 	}, nil
 }
 
-func (p *pattern) extract(s *state, needed *projection) {
+// narrow returns the part of p up to its last needed capture, without the names of the other captures.
+func (p *pattern) narrow(needed *projection) *pattern {
+	captures, count := slices.Clone(p.captures), 0
+	for index := range captures {
+		if name := captures[index].name; name != nil && needed.includes(name) {
+			count = index + 1
+		} else {
+			captures[index].name = nil
+		}
+	}
+	return &pattern{p.prefix, captures[:count]}
+}
+
+func (p *pattern) extract(s *state) {
 	rest, hasMore := bytes.CutPrefix(s.line, p.prefix)
 	for index := 0; hasMore && index < len(p.captures); index++ {
 		current, value := &p.captures[index], rest
 		if len(current.terminator) > 0 {
 			value, rest, hasMore = bytes.Cut(rest, current.terminator)
 		}
-		if current.name != nil && needed.includes(current.name) {
+		if current.name != nil {
 			s.add(current.name, value, categoryParsed)
 		}
 	}

@@ -31,6 +31,8 @@ type compiledStage struct {
 	// onlyTests is true if the stage reads only labels, and sets none but the error labels. onlyDropsErrors is true if it has
 	// no effect on an entry without those. setsValue is true for unwrap.
 	onlyTests, onlyDropsErrors, setsValue bool
+	// testNumber, if not nil, is the stage for an entry whose one input label is the given integer below 2^53.
+	testNumber func(float64) bool
 	// equalities lists labels that every entry has if it passes the stage.
 	equalities []model.Label
 	// canFail is true for a parser that may set an error. testShape is nil unless a parser can run on shapes.

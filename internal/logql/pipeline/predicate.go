@@ -21,7 +21,7 @@ const rebuiltChunkRows = 256
 type predicate struct {
 	plan  *columnPlan
 	steps []func() error
-	// columns has an element for each of plan.labels, in the order of their projection.
+	// columns has an element for each of plan.labels, in the order of their projection, and then the numeric ones.
 	columns []*labelColumn
 	// remaining is the instance of plan.remaining, and remainingColumns its input.
 	remaining        []stage
@@ -50,6 +50,7 @@ type predicate struct {
 	codes, classes []uint32
 	classesByPair  map[uint64]uint32
 	outcomes       []outcome
+	numbers        []float64
 	sources        []shapeSource
 	fieldReads     []fieldRead
 	fieldValues    shred.Values
@@ -75,7 +76,7 @@ func (p *Pipeline) newPredicate(output demand, rowProgram *program) *predicate {
 }
 
 func (p *predicate) findColumns(inputs demand) []*labelColumn {
-	return slices.DeleteFunc(slices.Clone(p.columns), func(column *labelColumn) bool { return !inputs.names[string(column.name)] })
+	return slices.DeleteFunc(slices.Clone(p.columns), func(column *labelColumn) bool { return column.isNumeric || !inputs.names[string(column.name)] })
 }
 
 // runSteps divides the selected rows by all stages but plan.remaining.
@@ -110,6 +111,17 @@ func (p *predicate) deferRows(isDeferred func(row uint32) bool) {
 		if isDeferred(row) {
 			p.deferred = append(p.deferred, row)
 		} else {
+			kept = append(kept, row)
+		}
+	}
+	p.accepted = kept
+}
+
+// rejectRows is slices.DeleteFunc on p.accepted, but small enough to be inlined with isRejected.
+func (p *predicate) rejectRows(isRejected func(row uint32) bool) {
+	kept := p.accepted[:0]
+	for _, row := range p.accepted {
+		if !isRejected(row) {
 			kept = append(kept, row)
 		}
 	}

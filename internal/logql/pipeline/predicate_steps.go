@@ -117,7 +117,7 @@ func (p *predicate) newLineFilterStep(filter *lineFilter) func() error {
 		if filter.needsLine() {
 			p.deferRows(func(row uint32) bool { return p.marks[row] })
 		} else {
-			p.accepted = slices.DeleteFunc(p.accepted, func(row uint32) bool { return p.marks[row] == filter.negated })
+			p.rejectRows(func(row uint32) bool { return p.marks[row] == filter.negated })
 		}
 		return nil
 	}
@@ -144,7 +144,7 @@ func (p *predicate) newValueSearchStep(expected model.Label) func() error {
 		if err := p.searchLines(search); err != nil {
 			return err
 		}
-		p.accepted = slices.DeleteFunc(p.accepted, func(row uint32) bool { return !p.marks[row] && isAbsent(row) })
+		p.rejectRows(func(row uint32) bool { return !p.marks[row] && isAbsent(row) })
 		return nil
 	}
 }
@@ -215,20 +215,46 @@ func (p *predicate) parseShape(parser *columnParser, shape uint32) *parsedShape 
 // newTestStep returns the step of a label filter or of unwrap.
 func (p *predicate) newTestStep(planned plannedStage) func() error {
 	columns, run := p.findColumns(planned.getInputs()), planned.newInstance(projection{})
+	if len(columns) == 0 {
+		planned.testNumber = nil // The stage reads only error labels.
+	}
+	if planned.testNumber != nil {
+		columns[0] = &labelColumn{name: columns[0].name, index: columns[0].index, isNumeric: true}
+		p.columns = append(p.columns, columns[0])
+	}
 	evaluate := func(row uint32) outcome {
+		if planned.testNumber != nil && columns[0].Codes[row] == columns[0].numberCode {
+			return outcome{verdict: verdictYes}
+		}
 		loadLabels(&p.state, columns, row)
 		isKept := run(&p.state)
 		return outcome{verdict: getVerdict(isKept, &p.state), value: p.state.value}
 	}
 	return func() error {
-		classes, err := p.evaluateClasses(columns, evaluate)
-		if err == nil && planned.setsValue {
-			for _, row := range p.accepted {
-				p.values[row] = p.outcomes[classes[row]].value
-			}
+		if _, err := p.evaluateClasses(columns, evaluate); err != nil || len(p.accepted) == 0 {
+			return err
 		}
-		return err
+		if planned.setsValue {
+			p.setValues(columns[0])
+		} else if planned.testNumber != nil {
+			p.testNumbers(columns[0], planned.testNumber)
+		}
+		return nil
 	}
+}
+
+func (p *predicate) setValues(column *labelColumn) {
+	for _, row := range p.accepted {
+		if code := column.Codes[row]; column.isNumeric && code == column.numberCode {
+			p.values[row] = column.numbers[row]
+		} else {
+			p.values[row] = p.outcomes[code].value
+		}
+	}
+}
+
+func (p *predicate) testNumbers(column *labelColumn, test func(float64) bool) {
+	p.rejectRows(func(row uint32) bool { return column.Codes[row] == column.numberCode && !test(column.numbers[row]) })
 }
 
 // evaluateClasses calls applyOutcomes with the classes of columns, and returns them.

@@ -34,9 +34,13 @@ func resolveAsText(labels model.Metadata) (*string, error) { return new(string(l
 var valuePattern = regexp.MustCompile(`[:=]("[^"]*"|\w+|\[1\])`)
 
 // varyValues replaces values of line, so that lines share a shape whose fields are not constant.
-func varyValues(random *rand.Rand, line string) string {
+func varyValues(random *rand.Rand, line string, isNumeric bool) string {
 	return valuePattern.ReplaceAllStringFunc(line, func(match string) string {
 		switch {
+		case isNumeric && match[1] == '"':
+			return fmt.Sprintf(`%c"%02d"`, match[0], random.IntN(300))
+		case isNumeric:
+			return fmt.Sprint(match[:1], random.IntN(100_000))
 		case random.IntN(40) == 0:
 			return match[:1] + pickText(random, "", "007", "1e0", "NaN", "-", `a=2`, `x"y`, `"`, `\`, `{"a":1}`, `[1, "a"`, "1 a b", " 2", `"1"x`, "1\na=2")
 		case match[1] == '"':
@@ -54,6 +58,7 @@ func generateRuns(random *rand.Rand) (runs []model.Run) {
 	for range 1 + random.IntN(4) {
 		templates = append(templates, pickText(random, "", "", "", "", "", "$V: ", "[$V] ")+generateLine(random, 0)+pickText(random, "", "", "", "", "", " $V"))
 	}
+	isNumeric := random.IntN(4) == 0
 	metadataNames := []string{pickText(random, "a", "app", "A"), pickText(random, "b", "b_extracted")}[:random.IntN(3)]
 	for stream := range 1 + random.IntN(3) {
 		labels := map[string]string{"app": "x", "service_name": "x", "pod": fmt.Sprint(stream)}
@@ -62,10 +67,12 @@ func generateRuns(random *rand.Rand) (runs []model.Run) {
 		}
 		run := model.Run{Key: model.AppendStreamKey(nil, model.LabelsFromMap(labels))}
 		for index := range 40 {
-			line := strings.ReplaceAll(varyValues(random, pickText(random, templates...)), "$V", pickText(random, "a", "b a", "{ a"))
+			line := strings.ReplaceAll(varyValues(random, pickText(random, templates...), isNumeric), "$V", pickText(random, "a", "b a", "{ a"))
 			entry := model.Entry{Timestamp: int64(100*stream + index), Line: []byte(line), Level: model.Level(random.IntN(2))}
 			for _, name := range metadataNames {
-				if random.IntN(3) == 0 {
+				if isNumeric {
+					entry.Metadata = model.AppendMetadataPair(entry.Metadata, name, fmt.Sprint(random.IntN(500)))
+				} else if random.IntN(3) == 0 {
 					entry.Metadata = model.AppendMetadataPair(entry.Metadata, name, pickText(random, "1", "2", "2", "x"))
 				}
 			}
@@ -140,7 +147,7 @@ func generatePipeline(random *rand.Rand) (description string, p *Pipeline, err e
 	description = `{app="x"} ` + pickText(random, "", "", "| json", "| json", "| logfmt", "| logfmt", "| json | logfmt | drop __error__, __error_details__",
 		`| json a, b="a[0]"`, `| json a, b="a.b"`, `!= "x"`, `!~ "a.+2"`, `|~ "a.+2"`)
 	for range random.IntN(4) {
-		description += " " + pickText(random, generateStage(random), generateStage(random), `| a="`+generateValue(random)+`"`, "| b >= 2", `| a!=""`)
+		description += " " + pickText(random, generateStage(random), generateStage(random), `| a="`+generateValue(random)+`"`, "| b >= 2", "| a < 150", `| a!=""`)
 	}
 	description += pickText(random, "", ` | __error__=""`, " | drop __error__")
 	tree, err := syntax.Parse(description)

@@ -52,7 +52,7 @@ func CompileSampling(query *syntax.LogQuery, sampling Sampling) (*Pipeline, erro
 func compileUnwrap(unwrap *syntax.Unwrap) compiledStage {
 	name := []byte(unwrap.Name)
 	failure := newConversionError("SampleExtractionErr", unwrap.Name, unwrap.Type)
-	return compiledStage{
+	compiled := compiledStage{
 		newInstance: newSharedFactory(func(s *state) bool {
 			text, _ := s.get(name)
 			if len(text) == 0 {
@@ -69,6 +69,10 @@ func compileUnwrap(unwrap *syntax.Unwrap) compiledStage {
 		onlyTests: true,
 		setsValue: true,
 	}
+	if unwrap.Type == syntax.TypeNumber {
+		compiled.testNumber = func(float64) bool { return true }
+	}
+	return compiled
 }
 
 // SeriesResolver returns the non-nil series that has the given labels, which are valid only during the call.

@@ -1,7 +1,6 @@
 package pipeline
 
 import (
-	"bytes"
 	"encoding/binary"
 
 	"ringlog/internal/block/shred"
@@ -81,7 +80,7 @@ func newJSONShapeTest(entersArrays bool) shapeTest {
 		}
 		fields, depth := e.fields, 0
 		for position := 0; len(fields) > 0; position++ {
-			field := fields[0]
+			field := &fields[0]
 			switch character := e.text[position]; {
 			case position == field.start:
 				isOpaque := field.class == shred.ClassScalar ||
@@ -116,9 +115,12 @@ func newJSONShapeTest(entersArrays bool) shapeTest {
 
 // isMemberValue reports whether the text between before and after is the whole value of a member of a JSON object.
 func isMemberValue(before, after []byte) bool {
-	scanner := jsonScanner{data: after}
-	next := scanner.peek()
-	return bytes.HasSuffix(bytes.TrimRight(before, " "), []byte(":")) && (next == ',' || next == '}')
+	last := len(before) - 1
+	for last >= 0 && before[last] == ' ' {
+		last--
+	}
+	next := skipSpace(after, 0)
+	return last >= 0 && before[last] == ':' && next < len(after) && (after[next] == ',' || after[next] == '}')
 }
 
 // newLogfmtShapeTest returns the test of a logfmt stage that is not strict.

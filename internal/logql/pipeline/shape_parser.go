@@ -25,7 +25,7 @@ type binding struct {
 	constant []byte
 	// position is the index, in the shape, of the piece of bindingField.
 	position int
-	// ifBlank replaces a bindingField where the field has the blank of its class. It is never a bindingField.
+	// ifBlank caches the result of parseBlank.
 	ifBlank *binding
 }
 
@@ -67,29 +67,29 @@ func (p *shapeParser) parseShape(pieces []shred.Piece, shape []uint32) *parsedSh
 			clear(p.cache)
 			p.cachedBytes = 0
 		}
-		parsed = p.parseExamples(pieces, shape)
+		parsed = p.bindLabels(pieces, shape)
 		p.cache[string(p.key)] = parsed
 		p.cachedBytes += len(p.key) + bindingBytes*(1+len(p.names))
 	}
 	return parsed
 }
 
-func (p *shapeParser) parseExamples(pieces []shred.Piece, shape []uint32) *parsedShape {
+func (p *shapeParser) bindLabels(pieces []shred.Piece, shape []uint32) *parsedShape {
 	p.parseExample(pieces, shape, noPosition)
 	parsed := &parsedShape{mayFail: p.isTruncated() || p.state.hasError(), bindings: make([]binding, len(p.names))}
 	for index, name := range p.names {
 		parsed.bindings[index] = p.getBinding(name)
 	}
-	for index, name := range p.names {
-		if found := &parsed.bindings[index]; found.kind == bindingField && blanks[pieces[shape[found.position]].Class] != nil {
-			p.parseExample(pieces, shape, found.position)
-			found.ifBlank = new(p.getBinding(name))
-			if found.ifBlank.kind == bindingField {
-				found.ifBlank.kind = bindingUnknown
-			}
-		}
-	}
 	return parsed
+}
+
+// parseBlank returns the binding of the label name in the rows where the field of source has the blank of its class.
+func (p *shapeParser) parseBlank(pieces []shred.Piece, shape []uint32, source *binding, name []byte) *binding {
+	if source.ifBlank == nil {
+		p.parseExample(pieces, shape, source.position)
+		source.ifBlank = new(p.getBinding(name))
+	}
+	return source.ifBlank
 }
 
 func (p *shapeParser) parseExample(pieces []shred.Piece, shape []uint32, blankPosition int) {
