@@ -1,4 +1,5 @@
-// Package shred stores log lines losslessly as shapes and typed columns.
+// Package tokengraph stores log lines as paths through a graph of tokens, with typed columns. It is the design that
+// package shred was chosen over; journal/line-codec.md compares them.
 //
 // The tokenizer makes one pass over the lines, and deduplicates the values of each column. The stored values of a
 // column are then typed together, so that the type is decided once and the inner loops are predictable. Encodings
@@ -137,9 +138,10 @@ func (e *Encoder) writeShapes(t *tokenizer) {
 			e.writeSigned(int64(current.column.index - previousColumn))
 			previousColumn = current.column.index
 		}
-		if mode == successorsOwn {
+		switch mode {
+		case successorsOwn:
 			e.writeSuccessors(distinct, ranks, int64(current.index))
-		} else if mode == successorsPooled {
+		case successorsPooled:
 			e.writeCount(len(ranks))
 		}
 		e.numbers.release(used)

@@ -7,7 +7,7 @@
 //   - a dictionary node: each string is any string of its child;
 //   - a leaf: texts, numbers, or hexadecimal IDs.
 //
-// The encoder chooses the tree by heuristics (encoder.go, package lexer). For log lines, the root has a shape for each
+// The encoder chooses the tree by heuristics (encoder.go, sample.go, package lexer). For log lines, the root has a shape for each
 // sequence of keys and a child for each field. An array or a stack trace is a list, whose items have shapes again. A
 // reader knows none of these rules: it relies only on the four definitions above.
 //

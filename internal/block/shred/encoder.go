@@ -26,8 +26,8 @@ type span struct{ start, end, row uint32 }
 
 func (s span) getLength() int { return int(s.end - s.start) }
 
-// methods is a set of the ways in which a node may be encoded. A child has fewer than its parent, which bounds the
-// depth of the tree, and the number of passes over any byte.
+// methods is a set of the ways in which a node may be encoded. A child lacks the one that its parent used, and
+// regains a method only from a list or a phrase. That bounds the depth of the tree, and the passes over any byte.
 type methods uint16
 
 const (
