@@ -71,13 +71,7 @@ func (d *Distributor) routeInWindow(ctx context.Context, j *pushJob, burst admis
 		request.Priority = burst.BaselineMultiple
 	}
 	if !window.Acquire(ctx, request, maxWindowWait) {
-		if !burst.IsAboveBaseline {
-			// The resend is not counted twice, or it would put the tenant above its baseline.
-			d.countBytes(j.state, outcomeFailed, j.estimateRawBytes())
-			return push.Rejection{}, errOverloaded
-		}
-		d.countUndecoded(j, outcomeRateLimited)
-		return push.Rejection{}, errBurstLimited
+		return push.Rejection{}, d.refuseOverload(j, burst)
 	}
 	var latency time.Duration
 	defer func() { window.Release(request, latency) }()
@@ -89,6 +83,21 @@ func (d *Distributor) routeInWindow(ctx context.Context, j *pushJob, burst admis
 		latency = max(elapsed-getSizeTime(j.estimateRawBytes()), time.Microsecond)
 	}
 	return rejection, err
+}
+
+// refuseOverload counts a push that got no room in its window, and returns its error.
+func (d *Distributor) refuseOverload(j *pushJob, burst admission.Burst) error {
+	switch {
+	case burst.IsAboveBaseline:
+		d.countUndecoded(j, outcomeRateLimited)
+		return errBurstLimited
+	case burst.IsActive:
+		d.countUndecoded(j, outcomeFailed)
+	default:
+		// The resend is not counted twice, or it would put the tenant above its baseline.
+		d.countBytes(j.state, outcomeFailed, j.estimateRawBytes())
+	}
+	return errOverloaded
 }
 
 // admit charges a decoded push, or refuses it.
