@@ -93,9 +93,6 @@ func (c *Client) listReadSet(ctx context.Context, r *ring.Ring, tenant string, t
 		c.rings.Observe(r.Version + 1)
 		return Listing{}, err
 	}
-	if err := r.CheckReadable(); err != nil {
-		return Listing{}, err
-	}
 	readSet := r.GetReadSet(tenant)
 	responses := make([][]listResponse, len(readSet))
 	err := c.environment.RunTasks(ctx, len(readSet), func(ctx context.Context, index int) (err error) {
