@@ -132,36 +132,8 @@ func (m *Manifest) GetSourceIDs(partition model.PartitionID) model.IDSet {
 
 // ListObjects returns the objects whose time range overlaps timeRange. It reads each level of pages in parallel.
 func (m *Manifest) ListObjects(ctx context.Context, timeRange model.TimeRange) ([]Object, error) {
-	var objects []Object
-	for level := []*page{&m.snapshot.Value.Tree}; len(level) > 0; {
-		var children []ObjectID
-		for _, parent := range level {
-			for index := range parent.Objects {
-				if parent.Objects[index].Section.TimeRange.Overlaps(timeRange) {
-					objects = append(objects, parent.Objects[index])
-				}
-			}
-			for _, child := range parent.Children {
-				if child.TimeRange.Overlaps(timeRange) {
-					children = append(children, child.ID)
-				}
-			}
-		}
-		level = make([]*page, len(children))
-		err := m.store.environment.RunTasks(len(children), maxParallelPageReads, func(index int) (err error) {
-			level[index], err = m.store.getPage(ctx, m.tenant, children[index])
-			return err
-		})
-		if err != nil {
-			return nil, err
-		}
-		childObjectCount := 0
-		for _, child := range level {
-			childObjectCount += len(child.Objects)
-		}
-		objects = slices.Grow(objects, childObjectCount)
-	}
-	return objects, nil
+	objects, _, err := m.ListLeadingObjects(ctx, timeRange, ListLimit{})
+	return objects, err
 }
 
 // Filter selects objects of a manifest.

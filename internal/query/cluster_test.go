@@ -86,7 +86,7 @@ func newTestCluster(t testing.TB, nodeCount int, configure ...func(*query.Config
 		t: t, store: buckettest.NewMemory(), writer: model.NewIncarnation(), records: map[quorum.RecordKey]storedRecord{},
 		publishedThrough: math.MinInt64,
 	}
-	c.compactor = compactor.New(compactor.Config{Store: catalog.NewStore(catalog.Config{Bucket: c.store}), Logger: logger})
+	c.compactor = compactor.New(compactor.Config{Store: catalog.NewStore(catalog.Config{Bucket: c.store, PageLimits: catalog.PageLimits{RootObjects: 2, LeafObjects: 2, Children: 2}}), Logger: logger})
 	nodes := ringtest.NewNodes(nodeCount)
 	for index := range nodes {
 		server := mustSucceed(transport.Listen(transport.ServerConfig{NodeID: nodes[index].ID, ListenAddress: "127.0.0.1:0", Logger: logger}))
@@ -191,7 +191,7 @@ func (c *testCluster) pushRuns(partition int, runs ...model.Run) {
 	payload := block.AppendRecord(nil, runs)
 	listed := quorum.ListedRecord{
 		Partition: model.PartitionID(partition), ID: c.allocateID(), TimeRange: model.EmptyTimeRange, Size: int64(len(payload)),
-		Holders: []model.NodeID{c.ring.Nodes[partition].ID, c.ring.Nodes[(partition+1)%len(c.queriers)].ID},
+		Holders: []model.NodeID{c.ring.Nodes[partition%len(c.queriers)].ID, c.ring.Nodes[(partition+1)%len(c.queriers)].ID},
 	}
 	for _, run := range runs {
 		for _, entry := range run.Entries {

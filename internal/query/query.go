@@ -51,7 +51,7 @@ func New(config Config) *Services {
 	coordinator := plan.NewCoordinator(config.Config)
 	return &Services{
 		Logs: logs.NewService(coordinator), Labels: labels.NewService(coordinator),
-		Metrics: metrics.NewService(coordinator, metricsConfig),
+		Metrics:     metrics.NewService(coordinator, metricsConfig),
 		Coordinator: coordinator, Catalog: config.Catalog, Clock: cmp.Or(config.Clock, clock.System),
 	}
 }

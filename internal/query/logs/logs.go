@@ -103,7 +103,9 @@ func (s *Service) FindFirstCopies(ctx context.Context, request Request, entries 
 	}
 	var found []*candidate
 	_, err := s.runQuery(ctx, tailKind, &request, func(ctx context.Context, running *logQuery, scope wire.Cell) (err error) {
-		found, err = running.findFirstCopies(ctx, scope, entries)
+		if running.sources, err = running.query.TrackSources(ctx, scope); err == nil {
+			found, err = running.findFirstCopies(ctx, scope, entries)
+		}
 		return err
 	})
 	return convertCandidates(found), err
@@ -116,12 +118,7 @@ func (s *Service) runQuery(
 		return wire.Statistics{}, err
 	}
 	return s.coordinator.Run(ctx, request.describe(kind), func(ctx context.Context, query *plan.Query) error {
-		scope := s.getScope(request)
-		sources, err := query.TrackSources(ctx, scope)
-		if err != nil {
-			return err
-		}
-		return execute(ctx, &logQuery{service: s, query: query, text: request.Query.String(), direction: request.Direction, sources: sources}, scope)
+		return execute(ctx, &logQuery{service: s, query: query, text: request.Query.String(), direction: request.Direction}, s.getScope(request))
 	})
 }
 
@@ -130,7 +127,7 @@ func (s *Service) getScope(request *Request) wire.Cell {
 }
 
 func (r *Request) describe(kind string) plan.Request {
-	return plan.Request{Kind: kind, Tenant: r.Tenant, ResultClass: memory.LogResult}
+	return plan.Request{Kind: kind, Tenant: r.Tenant, Text: r.Query.String(), ResultClass: memory.LogResult}
 }
 
 // Validate returns an error with the code status.InvalidArgument if r is not a valid request.

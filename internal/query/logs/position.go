@@ -71,10 +71,9 @@ func (d Direction) getBestPosition(timeRange model.TimeRange, firstKey, lastKey 
 	return position{Timestamp: timeRange.Min, Key: firstKey}
 }
 
+func (d Direction) reverse() Direction { return Forward + Backward - d }
+
 // startAt returns the part of timeRange that does not precede firstTimestamp in direction d.
 func (d Direction) startAt(timeRange model.TimeRange, firstTimestamp int64) model.TimeRange {
-	if d == Backward {
-		return Forward.truncate(timeRange, firstTimestamp)
-	}
-	return Backward.truncate(timeRange, firstTimestamp)
+	return d.reverse().truncate(timeRange, firstTimestamp)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"ringlog/internal/catalog"
 	"ringlog/internal/logql"
 	"ringlog/internal/model"
 	"ringlog/internal/query/plan"
@@ -18,6 +19,8 @@ const (
 	intervalPageEntries = 5000
 	// maxCollectedSkip is the number of skipped entries that are cheaper to collect than to count by a merge.
 	maxCollectedSkip = 16
+	// windowObjectCount is the number of a manifest's objects that a query lists at a time.
+	windowObjectCount = 16 << 10
 )
 
 // logQuery finds the entries of one log query. Its methods return them in direction.
@@ -26,7 +29,8 @@ type logQuery struct {
 	query     *plan.Query
 	text      string
 	direction Direction
-	sources   *snapshot.Tracker
+	// sources covers the part of the time range that is being searched.
+	sources *snapshot.Tracker
 	// retainedBytes is the memory of the entries that earlier searches found.
 	retainedBytes int64
 }
@@ -84,7 +88,10 @@ func (l *logQuery) findAfter(ctx context.Context, bounds wire.Cell, skip, limit 
 	var ties windowResult
 	if skip > maxCollectedSkip && !bounds.TimeRange.IsEmpty() {
 		timestamp := l.direction.getFirstTimestamp(bounds.TimeRange)
-		var err error
+		err := l.trackWindow(ctx, bounds)
+		if err != nil {
+			return nil, err
+		}
 		ties, err = l.readTieWindow(ctx, wire.Cell{Keys: bounds.Keys, TimeRange: model.TimeRange{Min: timestamp, Max: timestamp}}, skip, limit)
 		if err != nil || len(ties.Candidates) == limit {
 			return ties.Candidates, err
@@ -126,14 +133,42 @@ func (l *logQuery) findSpaced(ctx context.Context, bounds wire.Cell, limit int, 
 	return found, nil
 }
 
+// trackWindow makes l.sources cover the start of bounds, which is not empty.
+func (l *logQuery) trackWindow(ctx context.Context, bounds wire.Cell) (err error) {
+	if l.sources == nil || !l.sources.GetSnapshot().TimeRange.Contains(l.direction.getFirstTimestamp(bounds.TimeRange)) {
+		limit := catalog.ListLimit{ObjectCount: int(windowObjectCount/l.service.PhaseDivisor) + 1, IsBackward: l.direction == Backward}
+		l.sources, err = l.query.TrackLeadingSources(ctx, bounds, limit)
+	}
+	return err
+}
+
 // findFirst returns the first limit entries of bounds.
-func (l *logQuery) findFirst(ctx context.Context, bounds wire.Cell, limit int) ([]*candidate, error) {
+func (l *logQuery) findFirst(ctx context.Context, bounds wire.Cell, limit int) (found []*candidate, _ error) {
+	retainedBytes := l.retainedBytes
+	defer func() { l.retainedBytes = retainedBytes }()
+	for len(found) < limit && !bounds.TimeRange.IsEmpty() {
+		if err := l.trackWindow(ctx, bounds); err != nil {
+			return nil, err
+		}
+		window := wire.Cell{Keys: bounds.Keys, TimeRange: bounds.TimeRange.Intersect(l.sources.GetSnapshot().TimeRange)}
+		l.retainedBytes = retainedBytes + sumSizes(found...)
+		added, err := l.findInWindow(ctx, window, limit-len(found))
+		if err != nil {
+			return nil, err
+		}
+		found = append(found, added...)
+		bounds = l.advance(bounds, l.direction.reverse().getFirstTimestamp(window.TimeRange), 1)
+	}
+	return found, nil
+}
+
+// findInWindow is findFirst for bounds that l.sources covers.
+func (l *logQuery) findInWindow(ctx context.Context, bounds wire.Cell, limit int) ([]*candidate, error) {
 	collected, err := l.collectFirst(ctx, scanParameters{Query: l.text, Cell: bounds, Direction: l.direction, Limit: limit})
 	if err != nil {
 		return nil, err
 	}
 	if l.direction == Backward && collected.FirstDiscarded != nil {
-		defer func(retainedBytes int64) { l.retainedBytes = retainedBytes }(l.retainedBytes)
 		return l.resolveTies(ctx, collected)
 	}
 	return collected.Candidates[:min(limit, len(collected.Candidates))], nil

@@ -19,6 +19,7 @@ import (
 
 	"ringlog/internal/catalog"
 	"ringlog/internal/clock"
+	"ringlog/internal/logql/syntax"
 	"ringlog/internal/memory"
 	"ringlog/internal/model"
 	"ringlog/internal/peer"
@@ -99,6 +100,8 @@ func NewCoordinator(config Config) *Coordinator {
 type Request struct {
 	// Kind labels the metrics.
 	Kind, Tenant string
+	// Text is the query or selector that each task compiles.
+	Text string
 	// ResultClass is memory.LogResult or memory.Aggregate.
 	ResultClass memory.Class
 }
@@ -109,7 +112,7 @@ func (c *Coordinator) Run(ctx context.Context, request Request, execute func(con
 	ctx, cancel := context.WithTimeoutCause(ctx, c.config.Timeout, status.Errorf(status.Timeout,
 		"the query exceeded the timeout of %s; shorten the time range or narrow the selector", c.config.Timeout))
 	defer cancel()
-	query := &Query{coordinator: c, tenant: request.Tenant, startTime: time.Now()}
+	query := &Query{coordinator: c, tenant: request.Tenant, compiledBytes: syntax.EstimateMemory(request.Text), startTime: time.Now()}
 	err := query.runWithRestarts(ctx, request.ResultClass, execute)
 	code := http.StatusOK
 	if err != nil {

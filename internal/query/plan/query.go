@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"ringlog/internal/catalog"
 	"ringlog/internal/memory"
 	"ringlog/internal/model"
 	"ringlog/internal/query/snapshot"
@@ -31,6 +32,7 @@ const (
 type Query struct {
 	coordinator     *Coordinator
 	tenant          string
+	compiledBytes   int64
 	startTime       time.Time
 	result, listing *memory.Reservation
 	// maxRecordCount is what listing is for.
@@ -100,8 +102,13 @@ func (q *Query) RunWithCPU(ctx context.Context, step func(checkpoint func() erro
 
 // TrackSources takes the first snapshot of scope. A query uses one tracker at a time.
 func (q *Query) TrackSources(ctx context.Context, scope wire.Cell) (*snapshot.Tracker, error) {
+	return q.TrackLeadingSources(ctx, scope, catalog.ListLimit{})
+}
+
+// TrackLeadingSources is TrackSources for the part of scope that limit allows.
+func (q *Query) TrackLeadingSources(ctx context.Context, scope wire.Cell, limit catalog.ListLimit) (*snapshot.Tracker, error) {
 	return q.coordinator.snapshots.TrackSources(ctx, snapshot.Request{
-		Tenant: q.tenant, Keys: scope.Keys, TimeRange: scope.TimeRange,
+		Tenant: q.tenant, Keys: scope.Keys, TimeRange: scope.TimeRange, Limit: limit,
 		List: func(ctx context.Context) (quorum.Listing, error) { return q.ListUnpublished(ctx, scope.TimeRange, nil) },
 	})
 }
@@ -137,7 +144,7 @@ func (q *Query) planTasks(rawBytes int64) wire.Header {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.plannedBytes += rawBytes
-	return wire.Header{Tenant: q.tenant, Priority: q.plannedBytes, IsHeavy: time.Since(q.startTime) > heavyQueryAge}
+	return wire.Header{Tenant: q.tenant, Priority: q.plannedBytes, QueryBytes: q.compiledBytes, IsHeavy: time.Since(q.startTime) > heavyQueryAge}
 }
 
 func (q *Query) addStatistics(added wire.Statistics) {

@@ -45,6 +45,8 @@ type Request struct {
 	Tenant    string
 	Keys      block.KeyRange
 	TimeRange model.TimeRange
+	// Limit lets the first snapshot shorten TimeRange, for itself and for all later ones.
+	Limit catalog.ListLimit
 	// List returns the result of quorum.Client.List for Tenant and TimeRange.
 	List func(context.Context) (quorum.Listing, error)
 }
@@ -85,7 +87,7 @@ func (r *Reader) takeSnapshot(ctx context.Context, request Request) (*Snapshot, 
 		return nil, err
 	}
 	sources := &Snapshot{
-		Ring: listing.Ring, Records: make([]*quorum.ListedRecord, len(listing.Records)),
+		TimeRange: request.TimeRange, Ring: listing.Ring, Records: make([]*quorum.ListedRecord, len(listing.Records)),
 		Sections: map[string]*Section{}, level0Partitions: map[string]model.PartitionID{},
 	}
 	for index := range listing.Records {
@@ -126,7 +128,7 @@ func (r *Reader) addTenantObjects(ctx context.Context, request Request, sources 
 		manifest, err := r.config.Catalog.GetManifest(ctx, request.Tenant, marks)
 		var objects []catalog.Object
 		if err == nil {
-			objects, err = manifest.ListObjects(ctx, request.TimeRange)
+			objects, sources.TimeRange, err = manifest.ListLeadingObjects(ctx, request.TimeRange, request.Limit)
 		}
 		if errors.Is(err, bucket.ErrNotFound) && attempt < maxAttempts {
 			r.config.Catalog.Invalidate(request.Tenant)

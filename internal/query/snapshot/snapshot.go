@@ -38,8 +38,10 @@ type Section struct {
 // Snapshot is an immutable set of sources that covers every entry of a Request that was acknowledged before the query
 // began. The sources may hold copies of each other's entries.
 type Snapshot struct {
-	Ring    *ring.Ring
-	Records []*quorum.ListedRecord
+	// TimeRange is the part of the request's range that is covered, which is all of it without a Request.Limit.
+	TimeRange model.TimeRange
+	Ring      *ring.Ring
+	Records   []*quorum.ListedRecord
 	// Sections is keyed by object key.
 	Sections map[string]*Section
 	// level0Partitions holds the partitions of the level-0 sections, by object key.

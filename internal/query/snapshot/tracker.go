@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"ringlog/internal/catalog"
 	"ringlog/internal/status"
 )
 
@@ -39,10 +40,14 @@ type Tracker struct {
 
 // TrackSources takes the first snapshot of request.
 func (r *Reader) TrackSources(ctx context.Context, request Request) (*Tracker, error) {
-	tracker := &Tracker{reader: r, request: request, latest: &Snapshot{}}
+	tracker := &Tracker{reader: r, request: request, latest: &Snapshot{TimeRange: request.TimeRange}}
 	var err error
 	if !request.TimeRange.IsEmpty() {
 		tracker.latest, err = r.takeSnapshot(ctx, request)
+	}
+	if err == nil {
+		tracker.request.TimeRange = tracker.latest.TimeRange
+		tracker.request.Limit = catalog.ListLimit{}
 	}
 	return tracker, err
 }

@@ -27,6 +27,8 @@ type Header struct {
 	Priority int64 `cbor:"2,keyasint"`
 	// IsHeavy selects the class sched.Scan instead of sched.Search.
 	IsHeavy bool `cbor:"3,keyasint,omitempty"`
+	// QueryBytes is the memory of the compiled query.
+	QueryBytes int64 `cbor:"4,keyasint"`
 }
 
 // Sources is the input of a task.

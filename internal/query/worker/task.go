@@ -69,7 +69,7 @@ func (w *Worker) newTask(header wire.Header, sources wire.Sources) (_ *Task, err
 		storedBytes = max(storedBytes, min(storedBytes+section.Summary.Length, maxScanBufferBytes))
 		t.inputBytes += indexExpansion * section.Summary.IndexLength
 	}
-	t.inputBytes += storedBytes
+	t.inputBytes += header.QueryBytes + storedBytes
 	return t, nil
 }
 

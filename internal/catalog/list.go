@@ -1,0 +1,88 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"ringlog/internal/model"
+)
+
+// ListLimit bounds a listing to the start of its time range or, with IsBackward, to its end. The zero value is no bound.
+type ListLimit struct {
+	// ObjectCount is the number of objects after which no further page is read.
+	ObjectCount int
+	IsBackward  bool
+}
+
+// getDistance returns the time from the leading end of timeRange to the first timestamp of other, which overlaps it.
+func (l ListLimit) getDistance(timeRange, other model.TimeRange) uint64 {
+	other = other.Intersect(timeRange)
+	if l.IsBackward {
+		return uint64(timeRange.Max - other.Max)
+	}
+	return uint64(other.Min - timeRange.Min)
+}
+
+// ListLeadingObjects returns a leading part of timeRange that is not empty, and the objects whose time range overlaps it.
+// Its cost follows limit, not the size of the manifest.
+func (m *Manifest) ListLeadingObjects(ctx context.Context, timeRange model.TimeRange, limit ListLimit) (_ []Object, listedRange model.TimeRange, _ error) {
+	var objects []Object
+	var unread []pageReference
+	for pages := []*page{&m.snapshot.Value.Tree}; len(pages) > 0; {
+		for _, parent := range pages {
+			objects, unread = parent.appendOverlapping(objects, unread, timeRange)
+		}
+		count := limit.selectPages(unread, timeRange, len(objects))
+		pages = make([]*page, count)
+		if err := m.store.environment.RunTasks(count, maxParallelPageReads, func(index int) (err error) {
+			pages[index], err = m.store.getPage(ctx, m.tenant, unread[index].ID)
+			return err
+		}); err != nil {
+			return nil, timeRange, err
+		}
+		unread = unread[count:]
+		objectCount := 0
+		for _, child := range pages {
+			objectCount += len(child.Objects)
+		}
+		objects = slices.Grow(objects, objectCount)
+	}
+	if len(unread) == 0 {
+		return objects, timeRange, nil
+	}
+	if limit.IsBackward {
+		timeRange.Min = unread[0].TimeRange.Max + 1
+	} else {
+		timeRange.Max = unread[0].TimeRange.Min - 1
+	}
+	return slices.DeleteFunc(objects, func(object Object) bool { return !object.Section.TimeRange.Overlaps(timeRange) }), timeRange, nil
+}
+
+func (p *page) appendOverlapping(objects []Object, children []pageReference, timeRange model.TimeRange) ([]Object, []pageReference) {
+	for index := range p.Objects {
+		if p.Objects[index].Section.TimeRange.Overlaps(timeRange) {
+			objects = append(objects, p.Objects[index])
+		}
+	}
+	for _, child := range p.Children {
+		if child.TimeRange.Overlaps(timeRange) {
+			children = append(children, child)
+		}
+	}
+	return objects, children
+}
+
+// selectPages sorts unread by distance, and returns how many of them to read after listedCount objects.
+func (l ListLimit) selectPages(unread []pageReference, timeRange model.TimeRange, listedCount int) (count int) {
+	if l.ObjectCount == 0 {
+		return len(unread)
+	}
+	slices.SortStableFunc(unread, func(a, b pageReference) int {
+		return cmp.Compare(l.getDistance(timeRange, a.TimeRange), l.getDistance(timeRange, b.TimeRange))
+	})
+	for ; count < len(unread) && (listedCount < l.ObjectCount || l.getDistance(timeRange, unread[count].TimeRange) == 0); count++ {
+		listedCount += int(unread[count].ObjectCount)
+	}
+	return count
+}
