@@ -19,6 +19,7 @@ import (
 	"ringlog/internal/query/logs"
 	"ringlog/internal/query/worker"
 	"ringlog/internal/quorum"
+	"ringlog/internal/sched"
 )
 
 // pushTies stores pushCount pushes of linesPerPush numbered lines on one timestamp of one stream.
@@ -194,5 +195,21 @@ func TestDiskCacheServesRepeatedSearchesAndSurvivesDamage(t *testing.T) {
 	}
 	if actual := search(c.queriers[2]); len(actual.Entries) != 900 || !reflect.DeepEqual(expected.Entries, actual.Entries) {
 		t.Errorf("the %d entries differ after the cached files were overwritten", len(actual.Entries))
+	}
+}
+
+func TestStalledWorkerCostsAHedgeAndItsObjectsSpread(t *testing.T) {
+	const nodeCount, objectCount = 6, 90
+	c := newTestCluster(t, nodeCount, func(config *query.Config) { config.Scheduler = sched.New(1) })
+	for index := range int64(objectCount) {
+		c.pushRuns(0, model.Run{Key: newKey("app", "web"), Entries: []model.Entry{{Timestamp: testStart + index}}})
+		c.flushPartition(0, 0)
+		c.publishPartition(0)
+	}
+	// The node still answers the transport, but runs no task.
+	defer mustSucceed(c.queriers[1].config.Scheduler.Acquire(t.Context(), sched.Request{})).Release()
+	result := mustSucceed(c.queriers[0].Logs.QueryLogs(t.Context(), newLogRequest(`{app="web"}`, logs.Backward, 1000)))
+	if len(result.Entries) != objectCount || result.Statistics.TaskCount < nodeCount+2 {
+		t.Errorf("expected %d entries and several hedges, actual %d and %+v", objectCount, len(result.Entries), result.Statistics)
 	}
 }

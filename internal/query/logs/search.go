@@ -2,6 +2,7 @@ package logs
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sort"
 
@@ -15,14 +16,16 @@ const (
 	// hundred matches, and minPhaseWeight covers all recent data of a small tenant.
 	firstPhaseEntryWeight = 1 << 20
 	minPhaseWeight        = 128 << 20
-	// A later phase is sized for phaseMargin times the missing entries, at the rate so far.
-	phaseMargin    = 1.5
-	maxPhaseGrowth = 1024
+	// A later phase reaches as far as the result would at a rate that is extentDeviations below the rate so far. It multiplies
+	// the weight of all phases by minPhaseGrowth to maxPhaseGrowth.
+	extentDeviations = 2
+	minPhaseGrowth   = 1.5
+	maxPhaseGrowth   = 1024
 	// The quotas of a phase add up to quotaMargin times the missing entries, plus minQuota for each task. A task that continues
 	// another has at least quotaGrowth times its quota.
 	quotaMargin = 1.5
 	minQuota    = 32
-	quotaGrowth = 4
+	quotaGrowth = 2
 	// minBatchWeight is higher than for a scan without a limit, because most sources of a phase are never read.
 	minBatchWeight = 64 << 20
 )
@@ -40,6 +43,8 @@ type search struct {
 	// listed is the snapshot that sources is for.
 	listed  *snapshot.Snapshot
 	sources []sourceProgress
+	// sentWeight is the weight of the sources of all phases so far.
+	sentWeight float64
 }
 
 // sourceProgress says how far the entries of a source have been collected.
@@ -55,30 +60,18 @@ type sourceProgress struct {
 // collectFirst returns a collector with the first parameters.Limit entries of parameters.Cell.
 func (l *logQuery) collectFirst(ctx context.Context, parameters scanParameters) (*collector, error) {
 	s := &search{logQuery: l, parameters: parameters, collector: newCollector(&parameters)}
-	weight := max(float64(parameters.Limit)*firstPhaseEntryWeight, minPhaseWeight) / l.service.PhaseDivisor
-	var totalWeight float64
 	for {
 		s.useSnapshot(l.sources.GetSnapshot())
-		selected, newWeight := s.selectSources(weight)
-		if len(selected) == 0 {
+		pending := s.listPending()
+		if len(pending) == 0 {
 			return &s.collector, nil
 		}
-		if err := s.runPhase(ctx, selected); err != nil {
+		if err := s.runPhase(ctx, s.selectPhase(pending)); err != nil {
 			if err := l.sources.HandleFailure(ctx, s.listed, err); err != nil {
 				return nil, err
 			}
 		}
-		totalWeight += newWeight
-		weight = max(weight, totalWeight*s.computeGrowth())
 	}
-}
-
-// computeGrowth returns the weight of the next phase over that of all earlier ones.
-func (s *search) computeGrowth() float64 {
-	if s.collector.cutoff != nil || len(s.collector.Candidates) == 0 {
-		return maxPhaseGrowth
-	}
-	return min(phaseMargin*(float64(s.collector.Limit)/float64(len(s.collector.Candidates))-1), maxPhaseGrowth)
 }
 
 // useSnapshot keeps the progress of the sources that listed still has. What was collected from the others stays valid.
@@ -106,42 +99,77 @@ func (s *search) useSnapshot(listed *snapshot.Snapshot) {
 	}
 }
 
-// selectSources returns, in result order, the first pending sources until the new ones have maxWeight, and that weight.
-func (s *search) selectSources(maxWeight float64) (selected []*sourceProgress, newWeight float64) {
+// listPending returns the sources that may have a needed entry, in result order.
+func (s *search) listPending() (pending []*sourceProgress) {
 	for index := range s.sources {
 		if source := &s.sources[index]; !source.isFinished && s.collector.admits(source.start) {
-			selected = append(selected, source)
+			pending = append(pending, source)
 		}
 	}
-	slices.SortFunc(selected, func(a, b *sourceProgress) int { return s.collector.direction.comparePositions(a.start, b.start) })
-	for index, source := range selected {
-		if newWeight >= maxWeight {
-			return selected[:index], newWeight
+	slices.SortFunc(pending, func(a, b *sourceProgress) int { return s.collector.direction.comparePositions(a.start, b.start) })
+	return pending
+}
+
+// countFinalEntries returns the number of candidates that precede start.
+func (s *search) countFinalEntries(start position) int {
+	found := s.collector.Candidates
+	return sort.Search(len(found), func(index int) bool {
+		return s.collector.direction.comparePositions(found[index].getPosition(), start) >= 0
+	})
+}
+
+// selectPhase returns those of pending that the next phase scans.
+func (s *search) selectPhase(pending []*sourceProgress) []*sourceProgress {
+	minWeight := max(float64(s.collector.Limit)*firstPhaseEntryWeight, minPhaseWeight) / s.service.PhaseDivisor
+	maxWeight := minWeight
+	if s.sentWeight > 0 {
+		minWeight, maxWeight = minPhaseGrowth*s.sentWeight, maxPhaseGrowth*s.sentWeight
+	}
+	isProbablyNeeded := s.predictExtent(pending[0].start)
+	for index, source := range pending {
+		if s.sentWeight >= maxWeight || s.sentWeight >= minWeight && !isProbablyNeeded(source.start.Timestamp) {
+			return pending[:index]
 		}
 		if source.quota == 0 {
-			newWeight += float64(source.GetWeight())
+			s.sentWeight += float64(source.GetWeight())
 		}
 	}
-	return selected, newWeight
+	return pending
+}
+
+// predictExtent extrapolates the time that the result spans from its entries before start. The margin covers the sampling
+// error of their number.
+func (s *search) predictExtent(start position) (isProbablyNeeded func(timestamp int64) bool) {
+	count := float64(s.countFinalEntries(start))
+	if count < 2 {
+		return func(int64) bool { return true }
+	}
+	getDistance := func(timestamp int64) float64 {
+		return math.Abs(float64(timestamp) - float64(s.collector.Candidates[0].Entry.Timestamp))
+	}
+	extent := getDistance(start.Timestamp) * float64(s.collector.Limit) / count * (1 + extentDeviations/math.Sqrt(count))
+	return func(timestamp int64) bool { return getDistance(timestamp) <= extent }
 }
 
 func (s *search) runPhase(ctx context.Context, selected []*sourceProgress) error {
-	direction, found := s.collector.direction, s.collector.Candidates
-	finalCount := sort.Search(len(found), func(index int) bool {
-		return direction.comparePositions(found[index].getPosition(), selected[0].start) >= 0
-	})
+	direction, missingCount := s.collector.direction, s.collector.Limit-s.countFinalEntries(selected[0].start)
+	var phaseWeight float64
 	sources := make([]plan.Source, len(selected))
 	for index, source := range selected {
 		sources[index] = source.Source
+		phaseWeight += float64(source.GetWeight())
 	}
 	defer s.collector.compact()
 	return plan.Scatter(ctx, s.query, plan.Job[scanParameters, collection]{
 		Procedure: collectProcedure, Sources: sources, MinBatchWeight: minBatchWeight,
 		Prepare: func(indexes []int, batchCount int) *scanParameters {
-			quota := int(quotaMargin*float64(s.collector.Limit-finalCount))/batchCount + int(minQuota/s.service.PhaseDivisor) + 1
+			quota, weight := 1, 0.0
 			for _, index := range indexes {
 				quota = max(quota, quotaGrowth*selected[index].quota)
+				weight += float64(selected[index].GetWeight())
 			}
+			share := max(weight/phaseWeight, 1/float64(batchCount))
+			quota = max(quota, int(quotaMargin*share*float64(missingCount)+minQuota/s.service.PhaseDivisor))
 			return s.newTaskParameters(selected[indexes[0]].start, quota)
 		},
 		Collect: func(indexes []int, parameters *scanParameters, result *collection) error {
