@@ -1,15 +1,18 @@
 package query_test
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
 	"reflect"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 
+	"ringlog/internal/bucket"
 	"ringlog/internal/memory"
 	"ringlog/internal/memory/memorytest"
 	"ringlog/internal/model"
@@ -19,7 +22,6 @@ import (
 	"ringlog/internal/query/logs"
 	"ringlog/internal/query/worker"
 	"ringlog/internal/quorum"
-	"ringlog/internal/sched"
 )
 
 // pushTies stores pushCount pushes of linesPerPush numbered lines on one timestamp of one stream.
@@ -160,13 +162,18 @@ func TestFlushDuringASearchRepeatsOnlyItsOwnRecords(t *testing.T) {
 	}
 }
 
+// exhaustScanMemory blocks every task that has a section.
+func (n *testNode) exhaustScanMemory() {
+	for tenant := range 30 {
+		memorytest.ExhaustClass(n.config.Memory, memory.Scan, fmt.Sprint(tenant))
+	}
+}
+
 func TestSearchOfRecordsWaitsForNoReaderOfTheBucket(t *testing.T) {
 	c := newTestCluster(t, 3)
 	c.pushNumberedLines(30, 10)
 	for _, q := range c.queriers {
-		for tenant := range 30 {
-			memorytest.ExhaustClass(q.config.Memory, memory.Scan, fmt.Sprint(tenant))
-		}
+		q.exhaustScanMemory()
 	}
 	countChecks["log"](t, c.queriers[0], 30, 10)
 }
@@ -200,16 +207,38 @@ func TestDiskCacheServesRepeatedSearchesAndSurvivesDamage(t *testing.T) {
 
 func TestStalledWorkerCostsAHedgeAndItsObjectsSpread(t *testing.T) {
 	const nodeCount, objectCount = 6, 90
-	c := newTestCluster(t, nodeCount, func(config *query.Config) { config.Scheduler = sched.New(1) })
+	c := newTestCluster(t, nodeCount)
 	for index := range int64(objectCount) {
 		c.pushRuns(0, model.Run{Key: newKey("app", "web"), Entries: []model.Entry{{Timestamp: testStart + index}}})
 		c.flushPartition(0, 0)
 		c.publishPartition(0)
 	}
 	// The node still answers the transport, but runs no task.
-	defer mustSucceed(c.queriers[1].config.Scheduler.Acquire(t.Context(), sched.Request{})).Release()
+	c.queriers[1].exhaustScanMemory()
 	result := mustSucceed(c.queriers[0].Logs.QueryLogs(t.Context(), newLogRequest(`{app="web"}`, logs.Backward, 1000)))
 	if len(result.Entries) != objectCount || result.Statistics.TaskCount < nodeCount+2 {
 		t.Errorf("expected %d entries and several hedges, actual %d and %+v", objectCount, len(result.Entries), result.Statistics)
+	}
+}
+
+func TestPhasesFollowTheRateOfMatches(t *testing.T) {
+	const objectCount, limit = 400, 40
+	c := newTestCluster(t, 3, disableHedges)
+	c.setPhaseDivisor(8)
+	for index := range int64(objectCount) {
+		c.pushRuns(0, model.Run{Key: newKey("app", "web"), Entries: []model.Entry{{Timestamp: testStart + index*1e9}}})
+		c.flushPartition(0, 0)
+	}
+	var mutex sync.Mutex
+	readKeys := map[string]bool{}
+	c.store.SetHook(func(_ context.Context, _ bucket.Operation, key string, apply func() error) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		readKeys[key] = true
+		return apply()
+	})
+	result := mustSucceed(c.queriers[0].Logs.QueryLogs(t.Context(), newLogRequest(`{app="web"}`, logs.Backward, limit)))
+	if len(result.Entries) != limit || len(readKeys) > 2*limit {
+		t.Errorf("expected %d entries from at most twice as many objects, actual %d from %d", limit, len(result.Entries), len(readKeys))
 	}
 }

@@ -3,7 +3,6 @@ package logs
 import (
 	"bytes"
 	"cmp"
-	"slices"
 
 	"ringlog/internal/model"
 )

@@ -21,6 +21,8 @@ const (
 	lateFactor    = 3
 	// minWeightPerSecond is the speed of a slow scan.
 	minWeightPerSecond = 200 << 20
+	// fetchTimePerByte is 10 MB/s, which a busy one-core node can spare.
+	fetchTimePerByte = 100 * time.Nanosecond
 	// unhealthyTimeout is how long a call outlasts the suspicion of its node, which a busy node recovers from.
 	unhealthyTimeout = 250 * time.Millisecond
 )
@@ -73,10 +75,17 @@ func (s *scatter[Parameters, Result]) runHedged(ctx context.Context, planned bat
 func (s *scatter[Parameters, Result]) runAttempts(ctx context.Context, planned batch, attemptCount int) ([]*outcome[Parameters, Result], error) {
 	target, _ := s.router.getPeer(planned.node)
 	weight := s.sumWeights(planned.indexes)
+	// A hedge must fetch the sections. That loads the cluster just when it is slow, so it waits at least as long as it would take.
+	var fetchTime time.Duration
+	for _, index := range planned.indexes {
+		if section := s.job.Sources[index].Section; section != nil {
+			fetchTime += time.Duration(section.Summary.Length) * fetchTimePerByte
+		}
+	}
 	return peer.Call(ctx, s.router.config.Peers, peer.Request[model.Peer]{
 		// The empty peer stands for all other nodes.
 		Targets: []model.Peer{target, {}}[:min(attemptCount, 2)], Acceptable: peer.Unreachable,
-		IsLate:      func(elapsed time.Duration) bool { return s.durations.isLate(elapsed, weight) },
+		IsLate:      func(elapsed time.Duration) bool { return s.durations.isLate(elapsed-fetchTime, weight) },
 		IsRetryable: func(err error) bool { return status.GetCode(err) != status.InvalidArgument },
 	}, func(ctx context.Context, attempt int) (outcomes []*outcome[Parameters, Result], err error) {
 		if attempt == 0 {

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -116,25 +117,51 @@ func (r *router) routeSources(sources []Source, indexes []int, key *uint64) map[
 	if key != nil {
 		return map[model.NodeID][]int{r.chooseNode(nil, key): indexes}
 	}
-	routes := map[model.NodeID][]int{}
-	var previous *quorum.ListedRecord
-	var node model.NodeID
-	for _, index := range indexes {
-		record, section := sources[index].Record, sources[index].Section
-		switch {
-		case section != nil && section.Object != nil:
-			node = r.chooseNode(nil, new(section.Object.GetPlacementKey()))
-		case section != nil:
-			// The first-ranked replica usually has flushed the level-0 object, and is asked for the partition's records anyway.
-			node = r.chooseNode(r.getReplicas(section.Partition), new(xxh3.HashString(section.Key)))
-		case previous == nil || previous.Partition != record.Partition || !slices.Equal(previous.Holders, record.Holders):
-			// A replica that was not asked for the listing usually has the record too.
-			node = r.chooseNode(slices.Concat(record.Holders, r.getReplicas(record.Partition)), nil)
+	nodes, weights := make([]model.NodeID, len(indexes)), map[model.NodeID]int64{}
+	for position, index := range indexes {
+		if section := sources[index].Section; section != nil {
+			nodes[position] = r.chooseSectionNode(section)
+			if section.Object == nil {
+				weights[nodes[position]] += section.Summary.RawBytes
+			}
 		}
-		previous = record
-		routes[node] = append(routes[node], index)
+	}
+	routes, holderChoices := map[model.NodeID][]int{}, map[holderSet]model.NodeID{}
+	for position, index := range indexes {
+		if record := sources[index].Record; record != nil {
+			set := holderSet{partition: record.Partition}
+			copy(set.holders[:], record.Holders)
+			if holderChoices[set] == "" {
+				holderChoices[set] = r.chooseRecordNode(record, weights)
+			}
+			nodes[position] = holderChoices[set]
+		}
+		routes[nodes[position]] = append(routes[nodes[position]], index)
 	}
 	return routes
+}
+
+type holderSet struct {
+	partition model.PartitionID
+	holders   [model.ReplicaCount]model.NodeID
+}
+
+func (r *router) chooseSectionNode(section *snapshot.Section) model.NodeID {
+	if section.Object != nil {
+		return r.chooseNode(nil, new(section.Object.GetPlacementKey()))
+	}
+	// The first-ranked replica usually has flushed the level-0 object.
+	return r.chooseNode(r.getReplicas(section.Partition), new(xxh3.HashString(section.Key)))
+}
+
+// chooseRecordNode prefers the holder with the least level-0 data to scan. If that is little, it is the first one, so that a
+// small search sends one request for each partition.
+func (r *router) chooseRecordNode(record *quorum.ListedRecord, level0Weights map[model.NodeID]int64) model.NodeID {
+	holders := slices.SortedStableFunc(slices.Values(record.Holders), func(a, b model.NodeID) int {
+		return cmp.Compare(level0Weights[a]/DefaultMinBatchWeight, level0Weights[b]/DefaultMinBatchWeight)
+	})
+	// A replica that was not asked for the listing usually has the record too.
+	return r.chooseNode(append(holders, r.getReplicas(record.Partition)...), nil)
 }
 
 func (r *router) getReplicas(id model.PartitionID) []model.NodeID {
@@ -168,11 +195,8 @@ func (r *router) getPenalty(id model.NodeID) int {
 	penalty, isKnown := r.penalties[id]
 	if !isKnown {
 		target, isListed := r.getPeer(id)
-		switch condition := r.config.Peers.GetCondition(target); {
-		case !isListed || condition == peer.Unreachable:
+		if !isListed || r.config.Peers.GetCondition(target) == peer.Unreachable {
 			penalty = unreachablePenalty
-		case condition == peer.Slow:
-			penalty = 1
 		}
 		r.penalties[id] = penalty
 	}
