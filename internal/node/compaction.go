@@ -27,7 +27,12 @@ var (
 	ownedTenantsMethod = transport.Method{ID: 612, Class: transport.ClassBulk}
 	// offerMethod takes a publish.Offer, and returns a publish.OfferResult.
 	offerMethod = transport.Method{ID: 613, Class: transport.ClassBulk}
+	// builderLoadMethod has no request, and returns a merge.BuilderLoad.
+	builderLoadMethod = transport.Method{ID: 614, Class: transport.ClassBulk}
 )
+
+// builderLoadTimeout is how long a round waits for a node that might build one of its parts.
+const builderLoadTimeout = 300 * time.Millisecond
 
 func (n *node) newCompactor(s *services) *compactor.Compactor {
 	return compactor.New(compactor.Config{
@@ -44,6 +49,7 @@ func (s *services) registerCompactorHandlers() {
 		return struct{}{}, s.compactor.RunTask(ctx, task)
 	})
 	transport.HandleTyped(s.server, offerMethod, s.compactor.HandleOffer)
+	transport.HandleTyped(s.server, builderLoadMethod, s.compactor.GetBuilderLoad)
 	transport.HandleTyped(s.server, mergePartMethod, s.compactor.RunMergePart)
 	transport.HandleTyped(s.server, ownedTenantsMethod, s.compactor.ListTenantsOfOwner)
 }
@@ -83,6 +89,12 @@ func (s *services) GetPlacementNode(tenant string, placementKey uint64) model.No
 
 func (s *services) HandleOffer(ctx context.Context, node model.NodeID, offer publish.Offer) (publish.OfferResult, error) {
 	return callNode[publish.OfferResult](ctx, s, node, offerMethod, offer)
+}
+
+func (s *services) GetBuilderLoad(ctx context.Context, node model.NodeID) (merge.BuilderLoad, error) {
+	ctx, cancel := context.WithTimeout(ctx, builderLoadTimeout)
+	defer cancel()
+	return callNode[merge.BuilderLoad](ctx, s, node, builderLoadMethod, struct{}{})
 }
 
 func (s *services) RunTask(ctx context.Context, node model.NodeID, task compactor.Task) error {

@@ -50,6 +50,14 @@ func (c storageCluster) RunMergePart(_ context.Context, id model.NodeID, part me
 	return callStorage(c.node, id, part, (*compactor.Compactor).RunMergePart)
 }
 
+func (c storageCluster) GetBuilderLoad(_ context.Context, id model.NodeID) (merge.BuilderLoad, error) {
+	member, _ := c.node.stored.Ring.GetNode(id)
+	return awaitNode(c.node.world, storageMessage, member.GetPeer(), func(target *node) merge.BuilderLoad {
+		load, _ := target.storage.GetBuilderLoad(context.Background(), struct{}{}) // It never fails.
+		return load
+	})
+}
+
 func (c storageCluster) ListTenantsOfOwner(_ context.Context, id, owner model.NodeID) ([]string, error) {
 	return callStorage(c.node, id, owner, (*compactor.Compactor).ListTenantsOfOwner)
 }

@@ -23,6 +23,7 @@ type Cluster interface {
 	GetPlacementNode(tenant string, placementKey uint64) model.NodeID
 	// These methods call the method with the same name on the Compactor of node.
 	HandleOffer(ctx context.Context, node model.NodeID, offer publish.Offer) (publish.OfferResult, error)
+	GetBuilderLoad(ctx context.Context, node model.NodeID) (merge.BuilderLoad, error)
 	RunTask(ctx context.Context, node model.NodeID, task Task) error
 	RunMergePart(ctx context.Context, node model.NodeID, part merge.Part) (merge.Output, error)
 	ListTenantsOfOwner(ctx context.Context, node, owner model.NodeID) ([]string, error)
@@ -85,6 +86,15 @@ func (c *Compactor) sendOffer(ctx context.Context, node model.NodeID, offer publ
 
 func (c *Compactor) runRemotePart(ctx context.Context, node model.NodeID, part merge.Part) (merge.Output, error) {
 	return c.config.Cluster.RunMergePart(ctx, node, part)
+}
+
+func (c *Compactor) readBuilderLoad(ctx context.Context, node model.NodeID) (merge.BuilderLoad, error) {
+	return c.config.Cluster.GetBuilderLoad(ctx, node)
+}
+
+// GetBuilderLoad tells the owner of a round how soon this node would finish a part.
+func (c *Compactor) GetBuilderLoad(context.Context, struct{}) (merge.BuilderLoad, error) {
+	return c.merger.GetBuilderLoad(), nil
 }
 
 // RunMergePart runs a part of another node's merge.

@@ -77,6 +77,13 @@ func (c *testCluster) HandleOffer(ctx context.Context, node model.NodeID, offer 
 	return copyThroughRPC(result), err
 }
 
+func (c *testCluster) GetBuilderLoad(ctx context.Context, node model.NodeID) (merge.BuilderLoad, error) {
+	if c.nodes[node] == nil {
+		return merge.BuilderLoad{}, errDeadNode
+	}
+	return c.nodes[node].GetBuilderLoad(ctx, struct{}{})
+}
+
 func (c *testCluster) RunTask(ctx context.Context, node model.NodeID, task Task) error {
 	if c.nodes[node] == nil {
 		return errDeadNode

@@ -101,7 +101,7 @@ func New(config Config) *Compactor {
 	c.tenantIndex.lock = c.environment.NewSemaphore(1)
 	c.collector = garbage.NewCollector(c.store, int(memoryBytes/memoryBytesPerQueuedKey), c.metrics.deletedObjects)
 	c.merger = merge.New(merge.Config{
-		Store: c.store, Budget: c.budget, NodeID: config.NodeID, ListWorkers: c.listWorkers, RunRemotePart: c.runRemotePart,
+		Store: c.store, Budget: c.budget, NodeID: config.NodeID, ListWorkers: c.listWorkers, RunRemotePart: c.runRemotePart, ReadBuilderLoad: c.readBuilderLoad,
 		GetPlacementNode: c.getPlacementNode, CacheObject: config.CacheObject, Scheduler: config.Scheduler, Memory: config.Memory,
 		Logger: config.Logger, PartCounter: c.metrics.mergeParts, RepeatedPartCounter: c.metrics.repeatedMergeParts,
 	})

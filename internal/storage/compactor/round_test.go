@@ -116,6 +116,25 @@ func TestRoundsSurviveFailedOwnersAndBuilders(t *testing.T) {
 	})
 }
 
+func TestSlowNodeBuildsFewParts(t *testing.T) {
+	runWithRounds(t, func(t *testing.T, f *fixture, cluster *testCluster) {
+		type slowKey struct{}
+		cluster.interceptPart = func(ctx context.Context, node model.NodeID, run partRunner) (merge.Output, error) {
+			return run(context.WithValue(ctx, slowKey{}, node == "2"))
+		}
+		f.bucket.SetHook(func(ctx context.Context, operation bucket.Operation, _ string, apply func() error) error {
+			if operation == bucket.OperationPut && ctx.Value(slowKey{}) == true {
+				time.Sleep(8 * time.Second)
+			}
+			return apply()
+		})
+		f.runLoad(cluster, 2*time.Minute, f.newCurrentRecords)
+		if count := testutil.ToFloat64(cluster.nodes["2"].metrics.mergeParts); count > 2 {
+			t.Errorf("the slow node built %v parts in 12 rounds, expected at most 2", count)
+		}
+	})
+}
+
 func TestRoundContinuesWhenTheCallThatRunsItIsCanceled(t *testing.T) {
 	runWithRounds(t, func(t *testing.T, f *fixture, _ *testCluster) {
 		first := []model.Level0Object{f.flushRecords(1, f.newCurrentRecords()...)}

@@ -86,7 +86,7 @@ func NewBudget(totalBytes int64) *Budget {
 		ForcedPartBytes:     maxObjectBytes,
 		BackgroundPartBytes: SealedRunBytes,
 		PartBytesPerInput:   256 << 10,
-		RoundPartBytes:      48 << 20,
+		RoundPartBytes:      32 << 20,
 	}
 }
 

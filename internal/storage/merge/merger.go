@@ -27,6 +27,8 @@ type Config struct {
 	ListWorkers func(tenant string, count int) []model.NodeID
 	// RunRemotePart calls RunPart on the Merger of node.
 	RunRemotePart func(ctx context.Context, node model.NodeID, part Part) (Output, error)
+	// ReadBuilderLoad calls GetBuilderLoad on the Merger of node. It fails if node does not answer soon.
+	ReadBuilderLoad func(ctx context.Context, node model.NodeID) (BuilderLoad, error)
 	// GetPlacementNode returns the node that scans the tenant's objects with placementKey, unless it is unreachable.
 	GetPlacementNode func(tenant string, placementKey uint64) (node model.NodeID, isReachable bool)
 	// CacheObject is called with each object that this node uploads for a round. It must not retain data.
@@ -42,6 +44,7 @@ type Merger struct {
 	store       *catalog.Store
 	environment catalog.Environment
 	budget      *Budget
+	load        loadMeter
 }
 
 // New returns a Merger.

@@ -57,6 +57,11 @@ func (m *Merger) RunPart(ctx context.Context, part Part) (Output, error) {
 	if maxFanIn := m.budget.GetMaxFanIn(job.Inputs); job.Class != sched.Round && len(job.Inputs) > maxFanIn {
 		return Output{}, fmt.Errorf("the memory limit allows a merge of %d inputs, but the part has %d", maxFanIn, len(job.Inputs))
 	}
+	if part.Class == sched.Round {
+		partBytes := sumPartBytes(part.Inputs)
+		m.load.addQueuedBytes(partBytes, m.environment.Now())
+		defer func() { m.load.addQueuedBytes(-partBytes, m.environment.Now()) }()
+	}
 	output, err := m.writeMerge(ctx, job, part.Allocator.NewObject)
 	if err == nil {
 		m.config.PartCounter.Inc()

@@ -25,8 +25,10 @@ import (
 const (
 	// DefaultRoundInterval is the time between the starts of a tenant's rounds.
 	DefaultRoundInterval = 10 * time.Second
-	// With an urgent offer or a backlog, rounds start backlogSpeedup times as often.
-	backlogSpeedup = 10
+	// Every search decodes its part of what is unpublished. A round therefore starts early once the offers have
+	// urgentRawBytes, but at most backlogSpeedup times as often.
+	urgentRawBytes = 128 << 20
+	backlogSpeedup = 5
 	// offerPollInterval is how often a waiting call checks its offer. Polling lets a simulation schedule the wait.
 	offerPollInterval = 100 * time.Millisecond
 )
@@ -43,6 +45,16 @@ type roundQueue struct {
 	isRunning bool
 	// lastStart is when the last round started or, before the first one, when the first offer arrived.
 	lastStart time.Time
+}
+
+func (q *roundQueue) isUrgent() bool {
+	var rawBytes int64
+	for _, offer := range q.offers {
+		for _, object := range offer.Objects {
+			rawBytes += object.Sections[0].RawBytes
+		}
+	}
+	return rawBytes >= urgentRawBytes || slices.ContainsFunc(q.offers, func(offer *queuedOffer) bool { return offer.IsUrgent })
 }
 
 // roundQueues holds the queue of each tenant that has had an offer within the last round interval.
@@ -112,8 +124,7 @@ func (p *Publisher) pollOffer(queue *roundQueue, own *queuedOffer) (*OfferResult
 		start--
 		remainingCount -= len(queue.offers[start].Objects)
 	}
-	isUrgent := start > 0 || slices.ContainsFunc(queue.offers, func(offer *queuedOffer) bool { return offer.IsUrgent })
-	if !isUrgent && elapsed < p.config.RoundInterval {
+	if start == 0 && !queue.isUrgent() && elapsed < p.config.RoundInterval {
 		return nil, nil
 	}
 	queue.isRunning = true
