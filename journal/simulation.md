@@ -17,7 +17,7 @@ trap tests switched rules off in those copies. A review removed T1, T4 and T6 fr
 The ingester's files, the node's start and the membership service use goroutines and the operating system, so they still
 have stand-ins. Where T5 and T6 pass through them, direct tests cover them.
 
-`scripts/check-mutations` removes each rule at each point that it passes through, 46 in all. Tests that first passed
+`scripts/check-mutations` removes each rule at each point that it passes through. Tests that first passed
 *without* their rule:
 
 - T4: the restart changed the ring version, and the reader repeated for that reason. The test now stops the controller.
@@ -34,6 +34,7 @@ have scripted tests in `regression_test.go`.
 | 1197, 1326, 2469 | 1 in 1,000 | A retired replica with a corrupt record waited for peers that had stopped answering, and pinned a WAL segment forever. | A retired replica drops damaged records: a quorum has drained without it. |
 | 9109 | 1 in 20,000 | **Safety.** A replica dropped a corrupt record because neither peer had it after a timeout. The second copy arrived later, and the writer counted both replies. | * No timeout. Each peer durably promises never to vote for that ID, and only then is the record dropped. |
 | 16068 | 1 in 20,000 | **Safety.** One copy of a record was corrupt. The other was flushed at SIGTERM, and that disk, with the only notice, was discarded. The corrupt copy was dropped as never acknowledged, and queries missed the entry until adoption. | * A replica on a new disk searches the bucket if a peer reports damage. The holder waits for its peers' notices before it drops the record. |
+| 52565 | 1 in 50,000 | **Safety.** A rebuild listed the first of a publication's two objects. The publication's PUT failed, it found that object in the manifest, and took its commit for applied. The second object's entries were lost. | A commit whose epoch has closed uploads again (`TestCommitDoesNotMistakeARebuildForItsOwnPUT`). |
 | 2259 | 1 in 20,000 | A node restarted and stopped before the ring listed its generation. It then got a partition that its marker did not cover, and which could never be retired. | * The ring adopts the generation of a stop. |
 | 2662, 9219, 14348, 15767, 40843 | 1 in 5,000 | After a registration was rolled back or deleted, a start on an empty disk repeated a generation, or got one below what its peers had seen. It never became ready. | * A process exits unless the registration, the ring and its peers all accept it. Its next start has a higher generation. |
 
@@ -47,7 +48,13 @@ These failures ended as limits in `docs/guarantees.md`, and the faults now avoid
 | 1442 | 1 in 2,000 | Only disks showed an earlier repair, so the rebuilt ring was too old for them. | The operator repeats the repair, as the nodes ask. |
 
 Other failures were the model's: nodes that did not read the lease, a SIGTERM that arrived after the faults had ended,
-and a check for copies that raced with a late publication.
+a check for copies that raced with a late publication, and two operators who rebuilt one manifest at once.
+
+## Cost
+
+On a saturated machine, a seed took 0.08 CPU-seconds with the copies, and 0.18 with the real code. Cheaper ID sets, a
+reused compressor and one decoding of each ring brought that to 0.13. The rest is flat: allocation is a fifth, and the
+CBOR of listings a sixth. A growing delay between read attempts gained at most 5%, and was dropped.
 
 **Not covered.** The WAL (which has its own power-loss test), the transport, the S3 client's handling of false 200 and 404
 responses, the lease's election, the probe of a node ID's holder, tenant settings, admission and the querier's cells.

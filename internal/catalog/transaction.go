@@ -164,6 +164,10 @@ func (t *Transaction) refreshBase(ctx context.Context) (*Manifest, error) {
 // their deletion. Adding them again would lose data (T2). That is excluded if no commit has removed an object since
 // attemptedBase, or if change removes objects itself, which applyChange would then find absent.
 func (m *Manifest) resolveAttempt(ctx context.Context, attemptedBase *Manifest, change Change) (hasApplied bool, err error) {
+	// A rebuild closes the epoch, and lists whichever of the added objects were uploaded by then.
+	if epoch := change.Add[0].ID.Epoch; epoch < m.snapshot.Value.MinEpoch {
+		return false, fmt.Errorf("%w: epoch %d was closed during a conditional PUT", ErrUploadAgain, epoch)
+	}
 	hasApplied, err = m.containsObject(ctx, &m.snapshot.Value.Tree, change.Add[0].getSortKey())
 	mayBeReplaced := m.snapshot.Value.RemovalCount != attemptedBase.snapshot.Value.RemovalCount
 	if err == nil && !hasApplied && mayBeReplaced && len(change.Remove) == 0 {
