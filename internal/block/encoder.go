@@ -4,14 +4,12 @@ import (
 	"sync"
 
 	"ringlog/internal/block/frame"
-	"ringlog/internal/sched/checkpoint"
 )
 
 const pushCacheBits = 14
 
 // blockEncoder encodes the frames of a block, with the checksum seed 0. Its results are valid until its next use.
 type blockEncoder struct {
-	checkpoints *checkpoint.Counter
 
 	// data holds the frames, and extents locates them in it.
 	data          []byte
@@ -35,7 +33,6 @@ type blockEncoder struct {
 var blockEncoders = sync.Pool{New: func() any { return new(blockEncoder) }}
 
 func (e *blockEncoder) release() {
-	e.checkpoints = nil
 	clear(e.sortedNames[:cap(e.sortedNames)])
 	if cap(e.data) <= maxPooledBytes {
 		blockEncoders.Put(e)

@@ -27,9 +27,8 @@ var shredders pool[shredder]
 // A checksum covers only the encoder's output, and the input is deleted soon after. The block is therefore decoded and
 // compared with content. If the columns fail that, the block is stored with zstd, so that a bug neither alters a line
 // nor stops the tenant's publishing.
-func (e *blockEncoder) encodeFinal(content *blockContent, options *WriterOptions) error {
-	checkpoints := newCounter(options.Checkpoint)
-	err := e.encodeShredded(content, max(options.MinShreddedBytes, 1), checkpoints)
+func (e *blockEncoder) encodeFinal(content *blockContent, minShreddedBytes int, checkpoints *checkpoint.Counter) error {
+	err := e.encodeShredded(content, max(minShreddedBytes, 1), checkpoints)
 	if err == nil {
 		err = e.verifyBlock(content, checkpoints)
 	}
@@ -100,13 +99,13 @@ func (e *blockEncoder) verifyBlock(expected *blockContent, checkpoints *checkpoi
 	if column := findDifference(expected, actual); column != "" {
 		return fmt.Errorf("the decoded %s differ from the input", column)
 	}
-	return e.verifyLines(&expected.lines, actual)
+	return verifyLines(&expected.lines, actual)
 }
 
 var errLinesDiffer = errors.New("the decoded lines differ from the input")
 
 // verifyLines rebuilds shredded lines a few at a time, so that they stay in the CPU cache and take no memory.
-func (e *blockEncoder) verifyLines(expected *shred.Strings, actual *Rows) error {
+func verifyLines(expected *shred.Strings, actual *Rows) error {
 	const chunkBytes = 32 << 10
 	column, err := actual.OpenShredded()
 	if err != nil {
@@ -121,7 +120,6 @@ func (e *blockEncoder) verifyLines(expected *shred.Strings, actual *Rows) error 
 	actual.scanner.rows = actual.ListRows(actual.scanner.rows)
 	for rows := actual.scanner.rows; len(rows) > 0; {
 		count, _ := slices.BinarySearch(expected.Offsets[rows[0]:][:len(rows)], expected.Offsets[rows[0]]+chunkBytes)
-		_ = e.checkpoints.AddWork(chunkBytes) // ObjectWriter reports the error after the block.
 		actual.lines.Reset()
 		if err := column.AppendRows(&actual.lines, rows[:count]); err != nil {
 			return err

@@ -106,13 +106,9 @@ func (w *ObjectWriter) WriteFrom(it *Iterator, targetBytes int64) (hasMore bool,
 func (w *ObjectWriter) writeBlock(content *blockContent) error {
 	encoder := blockEncoders.Get().(*blockEncoder)
 	defer encoder.release()
-	encoder.checkpoints = w.Checkpoints
 	if w.options.Codec != CodecShred {
 		encoder.encodePlain(content, w.options.Codec.getFrameCodec())
-	} else if err := encoder.encodeFinal(content, &w.options); err != nil {
-		return err
-	}
-	if err := w.Checkpoints.Err(); err != nil {
+	} else if err := encoder.encodeFinal(content, w.options.MinShreddedBytes, w.Checkpoints); err != nil {
 		return err
 	}
 	w.addBlock(content.getInfo(), &encoder.keys)

@@ -16,8 +16,6 @@ type WriterOptions struct {
 	// IsInterleaved stores the frames of each block together, so that a key range is one read, but heads cannot be read
 	// without the bodies between them.
 	IsInterleaved bool
-	// Checkpoint, if not nil, is called often while a block is shredded. Its error ends the writer.
-	Checkpoint func() error
 }
 
 // The encodings of stored data. journal/block-format-2.md has the measured alternatives.

@@ -66,7 +66,7 @@ func TestVerificationFindsEveryAlteredColumn(t *testing.T) {
 	} {
 		b := newBuilder(FinalOptions, func(content *blockContent) error {
 			var encoder blockEncoder
-			requireNoError(t, encoder.encodeFinal(content, &WriterOptions{}))
+			requireNoError(t, encoder.encodeFinal(content, 0, nil))
 			requireEqual(t, "block has byte-compressed lines", false, encoder.extents[frameLines].Length > 0)
 			alter(content)
 			return encoder.verifyBlock(content, nil)
@@ -152,7 +152,8 @@ func TestCheckpointErrorEndsWritesAndScans(t *testing.T) {
 	errCanceled := errors.New("canceled")
 	for name, run := range map[string]func(checkpoint func() error) error{
 		"write": func(checkpoint func() error) error {
-			writer := NewObjectWriter(nil, WriterOptions{Codec: CodecShred, Checkpoint: checkpoint})
+			writer := NewObjectWriter(nil, WriterOptions{Codec: CodecShred})
+			writer.Checkpoints = newCounter(checkpoint)
 			requireNoError(t, writer.WriteRun(runs[0]))
 			_, err := writer.EndSection("tenant")
 			return err

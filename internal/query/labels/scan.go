@@ -40,6 +40,7 @@ func collectValues(ctx context.Context, task *worker.Task, parameters *valuePara
 	options := block.ScanOptions{
 		KeyRange: parameters.Cell.Keys, TimeRange: parameters.Cell.TimeRange,
 		SkipLines: true, SkipMetadata: true, SkipIdentity: true, NeedsSizes: s.needsSizes(),
+		Checkpoint: func() error { return task.Checkpoint(ctx) },
 	}
 	if len(s.selectors) == 1 {
 		options.Selector = s.selectors[0]

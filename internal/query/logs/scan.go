@@ -147,6 +147,7 @@ var errPastCutoff = errors.New("the remaining blocks are past the cutoff")
 func (s *entryScan) scanUnits(ctx context.Context, units []scanUnit) error {
 	s.options.TimeRange = s.collector.narrow(s.options.TimeRange)
 	options := s.options
+	options.Checkpoint = func() error { return s.task.Checkpoint(ctx) }
 	if s.isSparse || areMostBlocksEmpty(units, options.TimeRange) {
 		options.SkipLines, options.SkipMetadata, options.SkipIdentity = true, true, true
 	}
