@@ -85,7 +85,7 @@ func generateSamples(random *rand.Rand) (runs []model.Run, samples []logql.Point
 		run := model.Run{Key: makeKey(map[string]string{"app": "a", "host": fmt.Sprint(stream)})}
 		for timestamp := int64(-60); timestamp < 100; timestamp += random.Int64N(pickOne[int64](random, 2, 30)) {
 			value := float64(random.IntN(200)-100) * pickOne(random, 0.1, 1, 1e-9, 1e17) * scale
-			run.Entries = append(run.Entries, model.Entry{Timestamp: timestamp, Line: fmt.Append(nil, "v=", value)})
+			run.Entries = append(run.Entries, model.Entry{Timestamp: timestamp, Line: fmt.Append(nil, "v=", value), Position: uint32(len(run.Entries))})
 			samples = append(samples, logql.Point{Timestamp: timestamp, Value: value})
 		}
 		runs = append(runs, run)

@@ -59,8 +59,7 @@ type paneSeries struct {
 }
 
 // Partial is the aggregate of some of the entries of one leaf. However the entries are divided among partials, the
-// merged partial is the same, provided that the entries of one stream with one timestamp go to one partial in order.
-// A partial serves one goroutine.
+// merged partial is the same. A partial serves one goroutine.
 type Partial struct {
 	leaf   *Leaf
 	steps  Steps
@@ -112,13 +111,16 @@ func (p *Partial) addToPane(paneIndex int32, key model.StreamKey, entries []mode
 			return err
 		}
 		if series != nil {
-			pane := p.getPane(series, paneIndex)
-			p.size -= pane.getDetailSize()
-			pane.add(p.leaf.statistic, sample{value, entries[index].Timestamp, key})
-			p.size += pane.getDetailSize()
+			p.addEntrySample(p.getPane(series, paneIndex), value, key, &entries[index])
 		}
 	}
 	return nil
+}
+
+func (p *Partial) addEntrySample(pane *summary, value float64, key model.StreamKey, entry *model.Entry) {
+	p.size -= pane.getDetailSize()
+	pane.add(p.leaf.statistic, sample{value, entry.Timestamp, key, getEntryOrder(entry)})
+	p.size += pane.getDetailSize()
 }
 
 func (p *Partial) getSeries(labels model.Metadata) (*paneSeries, error) {
@@ -178,7 +180,7 @@ func (p *Partial) mergeSeries(source *paneSeries) error {
 }
 
 // partialVersion is the first byte of an encoded partial. The rest is a CBOR sequence of one or more encodedPartial.
-const partialVersion = 2
+const partialVersion = 3
 
 // maxEncodedSeries bounds the series of one encodedPartial, and so the time between two checkpoints.
 const maxEncodedSeries = 512

@@ -11,7 +11,9 @@ import (
 
 // NewScanOptions returns the options of a scan whose rows go to Partial.AddRows. They serve one goroutine.
 func (l *Leaf) NewScanOptions(keys block.KeyRange, timeRange model.TimeRange) block.ScanOptions {
-	return l.Pipeline.NewScanOptions(keys, timeRange)
+	options := l.Pipeline.NewScanOptions(keys, timeRange)
+	options.SkipIdentity = !l.DependsOnOrder()
+	return options
 }
 
 // AddRows is Add for the selected rows of a block, from a scan with the options of NewScanOptions. It may deselect rows that
@@ -71,16 +73,30 @@ func (p *Partial) addSamples(rows *block.Rows) error {
 	if err != nil {
 		return err
 	}
-	var key model.StreamKey
+	if p.leaf.DependsOnOrder() && len(rows.Spans) > 0 {
+		return p.addOrderedSamples(rows, samples)
+	}
 	for _, span := range rows.Spans {
-		if p.leaf.DependsOnOrder() {
-			key = rows.GetKey(span.Stream)
-		}
 		for from := span.From; from < span.To; {
 			paneIndex, remaining := p.grid.getPane(rows.Timestamps[from])
 			to := from + uint32(countWithin(rows.Timestamps[from:span.To], remaining))
-			p.addPaneSamples(paneIndex, samples, from, to, rows.Timestamps, key)
+			p.addPaneSamples(paneIndex, samples, from, to, rows.Timestamps)
 			from = to
+		}
+	}
+	return nil
+}
+
+func (p *Partial) addOrderedSamples(rows *block.Rows, samples *pipeline.Samples[paneSeries]) error {
+	if err := rows.Load(block.PartIdentity); err != nil {
+		return err
+	}
+	for _, span := range rows.Spans {
+		for row := span.From; row < span.To; row++ {
+			entry := rows.GetEntry(row)
+			paneIndex, _ := p.grid.getPane(entry.Timestamp)
+			pane := p.getPane(samples.Series[samples.SeriesIndexes[row]], paneIndex)
+			p.addEntrySample(pane, samples.Values[row], rows.GetKey(span.Stream), &entry)
 		}
 	}
 	return nil
@@ -104,7 +120,7 @@ func (p *Partial) keepRowsInWindows(rows *block.Rows) {
 	rows.KeepRows(p.isInWindow)
 }
 
-func (p *Partial) addPaneSamples(paneIndex int32, samples *pipeline.Samples[paneSeries], from, to uint32, timestamps []int64, key model.StreamKey) {
+func (p *Partial) addPaneSamples(paneIndex int32, samples *pipeline.Samples[paneSeries], from, to uint32, timestamps []int64) {
 	for from < to {
 		seriesIndex, end := samples.SeriesIndexes[from], from+1
 		for end < to && samples.SeriesIndexes[end] == seriesIndex {
@@ -114,15 +130,15 @@ func (p *Partial) addPaneSamples(paneIndex int32, samples *pipeline.Samples[pane
 			pane.Count += int64(end - from)
 		} else {
 			p.size -= pane.getDetailSize()
-			pane.addAll(p.leaf.statistic, samples.Values[from:end], timestamps[from:end], key)
+			pane.addAll(p.leaf.statistic, samples.Values[from:end], timestamps[from:end])
 			p.size += pane.getDetailSize()
 		}
 		from = end
 	}
 }
 
-// addAll is add for one or more samples of a stream.
-func (s *summary) addAll(kind statistic, values []float64, timestamps []int64, stream []byte) {
+// addAll is add for one or more samples. kind must not depend on order.
+func (s *summary) addAll(kind statistic, values []float64, timestamps []int64) {
 	reduced, isExact := 0.0, false
 	switch kind {
 	case statisticBytes, statisticSum, statisticAverage:
@@ -141,7 +157,7 @@ func (s *summary) addAll(kind statistic, values []float64, timestamps []int64, s
 		return
 	}
 	for index, value := range values {
-		s.add(kind, sample{value, timestamps[index], stream})
+		s.add(kind, sample{value: value, timestamp: timestamps[index]})
 	}
 }
 

@@ -3,12 +3,11 @@ package metric
 import (
 	"fmt"
 	"math"
-	"slices"
 )
 
 // DependsOnOrder reports whether the order of the entries of one stream with one timestamp affects the result.
 func (l *Leaf) DependsOnOrder() bool {
-	return l.statistic == statisticFirst || l.statistic == statisticLast || l.statistic == statisticCounterRate
+	return l.statistic == statisticFirst || l.statistic == statisticLast
 }
 
 // RemoveSurplus reverses the addition of the entries of surplus, a partial of the same leaf and steps. p must keep another copy
@@ -39,23 +38,43 @@ func (s *summary) subtract(kind statistic, removed *summary) {
 	if kind.needsDetail() {
 		s.Detail.Sum.subtractSum(&removed.Detail.Sum)
 		s.Detail.Squares.subtractSum(&removed.Detail.Squares)
-		s.Detail.Values = subtractValues(s.Detail.Values, removed.Detail.Values)
+		s.Detail.removeSamples(removed.Detail)
 	}
 }
 
-// subtractValues returns the multiset values without removed, in the memory of values.
-func subtractValues(values, removed []float64) []float64 {
-	counts := make(map[uint64]int, len(removed))
-	for _, value := range removed {
-		counts[math.Float64bits(value)]++
+// listedSample is an element of detail.Values as bits, with its timestamp if there is one.
+type listedSample struct {
+	bits      uint64
+	timestamp int64
+}
+
+func (d *detail) getSample(index int) listedSample {
+	listed := listedSample{bits: math.Float64bits(d.Values[index])}
+	if len(d.Timestamps) > 0 {
+		listed.timestamp = d.Timestamps[index]
 	}
-	return slices.DeleteFunc(values, func(value float64) bool {
-		if counts[math.Float64bits(value)] == 0 {
-			return false
+	return listed
+}
+
+// removeSamples removes one listed sample for each of those of removed. It changes the order of the others.
+func (d *detail) removeSamples(removed *detail) {
+	counts := make(map[listedSample]int, len(removed.Values))
+	for index := range removed.Values {
+		counts[removed.getSample(index)]++
+	}
+	for index := len(d.Values) - 1; index >= 0; index-- {
+		if counts[d.getSample(index)] == 0 {
+			continue
 		}
-		counts[math.Float64bits(value)]--
-		return true
-	})
+		counts[d.getSample(index)]--
+		last := len(d.Values) - 1
+		d.Values[index] = d.Values[last]
+		d.Values = d.Values[:last]
+		if len(d.Timestamps) > 0 {
+			d.Timestamps[index] = d.Timestamps[last]
+			d.Timestamps = d.Timestamps[:last]
+		}
+	}
 }
 
 func (s *exactSum) subtractSum(other *exactSum) {

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"math"
+
+	"ringlog/internal/model"
 )
 
 // statistic is what a summary computes from its samples.
@@ -42,9 +44,10 @@ type summary struct {
 type detail struct {
 	_            struct{} `cbor:",toarray"`
 	Sum, Squares exactSum
-	// Timestamp and Stream belong to the first or last sample. The stream key breaks ties.
+	// Timestamp, Stream and Order belong to the first or last sample.
 	Timestamp int64
 	Stream    []byte
+	Order     entryOrder
 	// Values lists all samples for a quantile or counter rate, and Timestamps their times for a counter rate.
 	Values     []float64
 	Timestamps []int64
@@ -55,11 +58,29 @@ type sample struct {
 	value     float64
 	timestamp int64
 	stream    []byte
+	order     entryOrder
+}
+
+// entryOrder holds the fields by which model.CompareEntries orders equal timestamps, except the line and the metadata.
+type entryOrder struct {
+	_                    struct{} `cbor:",toarray"`
+	Arrival              int64
+	Origin               uint64
+	Position, Occurrence uint32
+}
+
+func getEntryOrder(entry *model.Entry) entryOrder {
+	return entryOrder{Arrival: entry.Arrival, Origin: entry.Origin, Position: entry.Position, Occurrence: entry.Occurrence}
+}
+
+func compareEntryOrders(a, b entryOrder) int {
+	return cmp.Or(cmp.Compare(a.Arrival, b.Arrival), cmp.Compare(a.Origin, b.Origin),
+		cmp.Compare(a.Position, b.Position), cmp.Compare(a.Occurrence, b.Occurrence))
 }
 
 // getDetailSize returns the approximate bytes of memory that s.Detail uses.
 func (s *summary) getDetailSize() int64 {
-	const structSize = 144
+	const structSize = 168
 	d := s.Detail
 	if d == nil {
 		return 0
@@ -115,14 +136,17 @@ func (s *summary) addExtreme(kind statistic, value float64) {
 	}
 }
 
-// addEndpoint orders samples by timestamp, then by stream, then by the order in which they are added.
+// addEndpoint orders samples by timestamp, stream, entry order and value.
 func (s *summary) addEndpoint(kind statistic, next sample) {
 	order := cmp.Compare(next.timestamp, s.Detail.Timestamp)
 	if order == 0 {
-		order = bytes.Compare(next.stream, s.Detail.Stream)
+		order = cmp.Or(bytes.Compare(next.stream, s.Detail.Stream), compareEntryOrders(next.order, s.Detail.Order), cmp.Compare(next.value, s.Value))
 	}
 	if s.Count == 0 || (order < 0) == (kind == statisticFirst) {
-		s.Value, s.Detail.Timestamp, s.Detail.Stream = next.value, next.timestamp, append(s.Detail.Stream[:0], next.stream...)
+		s.Value = next.value
+		s.Detail.Timestamp = next.timestamp
+		s.Detail.Stream = append(s.Detail.Stream[:0], next.stream...)
+		s.Detail.Order = next.order
 	}
 }
 
@@ -140,7 +164,7 @@ func (s *summary) merge(kind statistic, other *summary) {
 	case statisticMin, statisticMax:
 		s.addExtreme(kind, other.Value)
 	case statisticFirst, statisticLast:
-		s.addEndpoint(kind, sample{other.Value, other.Detail.Timestamp, other.Detail.Stream})
+		s.addEndpoint(kind, sample{other.Value, other.Detail.Timestamp, other.Detail.Stream, other.Detail.Order})
 	default:
 		s.Detail.Sum.addSum(&other.Detail.Sum)
 		s.Detail.Squares.addSum(&other.Detail.Squares)

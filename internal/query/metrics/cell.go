@@ -5,7 +5,9 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"sync/atomic"
 
+	"ringlog/internal/logql"
 	"ringlog/internal/model"
 	"ringlog/internal/query/plan"
 	"ringlog/internal/query/snapshot"
@@ -21,10 +23,10 @@ var errLimitLifted = errors.New("the cell's limit has been lifted")
 type cellQuery struct {
 	*leafQuery
 	overlay
-	// maxBytes bounds the fingerprints, and also the entries of each later round trip.
+	// maxBytes bounds the ListedBytes of each call of scatterTasks.
 	maxBytes int64
 	// heldBytes is the cell's part of the query's memory.
-	heldBytes int64
+	heldBytes atomic.Int64
 	// batches holds the results of the first round trip. A replan keeps those whose sources are all still listed.
 	batches []*scannedBatch
 }
@@ -43,7 +45,7 @@ func (c *cellQuery) aggregateCell(ctx context.Context) error {
 	}
 	defer func() {
 		c.batches = nil
-		c.reservedBytes.Add(-c.heldBytes)
+		c.reservedBytes.Add(-c.heldBytes.Load())
 		c.cellSlots.Release(1)
 	}()
 	c.maxBytes = c.CellBytes
@@ -85,14 +87,13 @@ func (c *cellQuery) runSteps(ctx context.Context) error {
 	for _, batch := range c.batches {
 		keptBytes += batch.getMemoryBytes()
 	}
-	c.reservedBytes.Add(keptBytes - c.heldBytes)
-	c.heldBytes = keptBytes
+	c.reservedBytes.Add(keptBytes - c.heldBytes.Swap(keptBytes))
 
 	probed := selectSources(c.base, c.cell)
 	if err := c.listFingerprints(ctx, probed); err != nil {
 		return err
 	}
-	return c.compareCandidates(ctx, probed)
+	return c.removeCopies(ctx, probed)
 }
 
 // listFingerprints scans the sources that no batch has. The objects of probed are those of the base that overlap the cell.
@@ -109,8 +110,8 @@ func (c *cellQuery) listFingerprints(ctx context.Context, probed []plan.Source) 
 	}, func(indexes []int, parameters *scanParameters) {
 		bounds := c.cell
 		bounds.TimeRange = getTimeRange(getSources(sources, indexes))
-		parameters.Aggregates = !c.leaf.DependsOnOrder()
-		parameters.ProbedRange = new(getTimeRange(selectSources(probed, bounds)))
+		parameters.Step = stepList
+		parameters.ProbedRange = getTimeRange(selectSources(probed, bounds))
 	})
 	c.batches = append(c.batches, batches...)
 	return err
@@ -145,7 +146,7 @@ func (c *cellQuery) scatterTasks(
 		}
 		batch := &scannedBatch{sources: getSources(job.Sources, indexes), scanResult: result}
 		batches = append(batches, batch)
-		c.heldBytes += batch.getMemoryBytes()
+		c.heldBytes.Add(batch.getMemoryBytes())
 		return c.reserveMemory(batch.getMemoryBytes())
 	}
 	err = plan.Scatter(ctx, c.query, job)
@@ -153,6 +154,25 @@ func (c *cellQuery) scatterTasks(
 }
 
 func (b *scannedBatch) getMemoryBytes() int64 { return b.ListedBytes + int64(len(b.Partial)) }
+
+func countListedBytes(batches []*scannedBatch) (size int64) {
+	for _, batch := range batches {
+		size += batch.ListedBytes
+	}
+	return size
+}
+
+func (c *cellQuery) mergeBatches(ctx context.Context, target *logql.Partial, batches []*scannedBatch) error {
+	for _, batch := range batches {
+		if batch.Partial == nil {
+			continue
+		}
+		if err := c.mergePartial(ctx, target, batch.Partial); err != nil {
+			return err
+		}
+	}
+	return nil
+}
 
 func (c *cellQuery) newSizeError(middleKey model.StreamKey) error {
 	if halves, isDivisible := c.halveCell(middleKey); isDivisible {

@@ -5,130 +5,181 @@ import (
 	"context"
 	"slices"
 
-	"ringlog/internal/block"
-	"ringlog/internal/model"
 	"ringlog/internal/query/plan"
+	"ringlog/internal/recovery"
 	"ringlog/internal/storage/probe"
 )
 
-// compareCandidates runs the second and the third round trip, and adds the cell to the leaf's partials.
-func (c *cellQuery) compareCandidates(ctx context.Context, probed []plan.Source) error {
-	var sources []plan.Source
-	var lists []*fingerprintList
-	var router *probeRouter
-	err := c.runStep(ctx, c.heldBytes, func(checkpoint func() error) (err error) {
-		for _, batch := range c.batches {
-			if batch.list == nil {
-				batch.list, err = decodeFingerprints(batch.Fingerprints, len(batch.sources))
-				batch.Fingerprints = nil
-			}
-			if err := cmp.Or(err, checkpoint()); err != nil {
-				return err
-			}
-			sources = append(sources, batch.sources...)
-			lists = append(lists, batch.list)
-		}
-		router = newProbeRouter(lists)
-		probed = slices.DeleteFunc(probed, func(source plan.Source) bool { return !router.overlapsObject(source.Section.Object) })
+// comparison is the state of the second round trip.
+type comparison struct {
+	// sources is those of the cell's batches, in order. lists has their fingerprints.
+	sources []plan.Source
+	lists   []*fingerprintList
+	// shared holds, for each of sources, its fingerprints that another one has too.
+	shared [][]probe.Fingerprint
+	// probed is the objects of the base within whose bounds router has a fingerprint.
+	probed []plan.Source
+	router *probeRouter
+
+	baseBatches, overlayBatches []*scannedBatch
+}
+
+// removeCopies runs the second and the third round trip, and adds the cell to the leaf's partials.
+func (c *cellQuery) removeCopies(ctx context.Context, probed []plan.Source) error {
+	compared := &comparison{probed: probed}
+	if err := c.runStep(ctx, c.heldBytes.Load(), func(checkpoint func() error) error { return compared.findCandidates(c.batches, checkpoint) }); err != nil {
+		return err
+	}
+	if err := c.identifyCandidates(ctx, compared); err != nil {
+		return err
+	}
+	var surplus [][]entryCopy
+	err := c.runStep(ctx, countListedBytes(compared.baseBatches)+countListedBytes(compared.overlayBatches), func(func() error) error {
+		surplus = compared.listSurplus()
 		return nil
 	})
 	if err != nil {
 		return err
 	}
-	probes, err := c.scatterTasks(ctx, plan.Job[scanParameters, scanResult]{
-		Procedure: probeProcedure, Sources: probed, MinBatchWeight: headBatchWeight,
-	}, func(indexes []int, parameters *scanParameters) {
-		parameters.Candidates = router.selectEntries(getSources(probed, indexes)).encode()
-	})
-	if err != nil {
-		return err
-	}
-	var candidates [][]probe.Fingerprint
-	err = c.runStep(ctx, c.heldBytes, func(checkpoint func() error) (err error) {
-		for _, batch := range probes {
-			if batch.list, err = decodeFingerprints(batch.Fingerprints, 1); err != nil {
-				return err
-			}
-			lists = append(lists, batch.list)
-		}
-		// The blocks of a joined object are not in order, so only the merge can order their ties.
-		mergesBlocks := func(source int) bool {
-			return c.leaf.DependsOnOrder() && sources[source].Section != nil && sources[source].Section.IsJoined
-		}
-		candidates, err = findSharedFingerprints(lists, mergesBlocks, checkpoint)
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	reads, err := c.readCandidates(ctx, sources, candidates)
-	if err != nil {
-		return err
-	}
-	return c.addBatches(ctx, slices.Concat(c.batches, probes, reads))
-}
-
-// readCandidates reads the entries of each of sources that have its candidates as fingerprints.
-func (c *cellQuery) readCandidates(ctx context.Context, sources []plan.Source, candidates [][]probe.Fingerprint) ([]*scannedBatch, error) {
-	job := plan.Job[scanParameters, scanResult]{Procedure: scanProcedure, Sources: sources}
+	job := plan.Job[scanParameters, scanResult]{Procedure: scanProcedure, Sources: compared.sources}
+	lastStep, target := stepAggregateOthers, c.total
 	if !c.leaf.DependsOnOrder() {
-		job = plan.Job[scanParameters, scanResult]{Procedure: scanProcedure, MinBatchWeight: headBatchWeight}
-		for index, source := range sources {
-			if len(candidates[index]) > 0 {
-				candidates[len(job.Sources)] = candidates[index]
-				job.Sources = append(job.Sources, source)
-			}
-		}
+		job, surplus = newSparseJob(compared.sources, surplus)
+		lastStep, target = stepAggregateSurplus, c.surplus
 	}
-	return c.scatterTasks(ctx, job, func(indexes []int, parameters *scanParameters) {
-		var fingerprints []probe.Fingerprint
+	batches, err := c.scatterTasks(ctx, job, func(indexes []int, parameters *scanParameters) {
+		parameters.Step = lastStep
 		for _, index := range indexes {
-			fingerprints = append(fingerprints, candidates[index]...)
+			parameters.Surplus = append(parameters.Surplus, surplus[index]...)
 		}
-		slices.SortFunc(fingerprints, probe.CompareFingerprints)
-		list := newFingerprintList()
-		for _, fingerprint := range fingerprints {
-			list.add(fingerprint, noKey)
-		}
-		list.endSource()
-		parameters.Aggregates = c.leaf.DependsOnOrder()
-		parameters.Candidates = list.encode()
 	})
+	if err != nil {
+		return err
+	}
+	return cmp.Or(c.mergeBatches(ctx, c.total, c.batches), c.mergeBatches(ctx, target, batches))
 }
 
-func (c *cellQuery) addBatches(ctx context.Context, batches []*scannedBatch) error {
-	var records []block.Source
-	var recordBytes int64
+// newSparseJob returns the scan of those sources that have items, and the items of each of its sources.
+func newSparseJob[Item any](sources []plan.Source, items [][]Item) (job plan.Job[scanParameters, scanResult], selected [][]Item) {
+	job = plan.Job[scanParameters, scanResult]{Procedure: scanProcedure, MinBatchWeight: headBatchWeight}
+	for index, source := range sources {
+		if len(items[index]) > 0 {
+			job.Sources = append(job.Sources, source)
+			selected = append(selected, items[index])
+		}
+	}
+	return job, selected
+}
+
+func (m *comparison) findCandidates(batches []*scannedBatch, checkpoint func() error) (err error) {
 	for _, batch := range batches {
-		for _, record := range batch.Records {
-			records = append(records, block.NewRecordSource(record))
-			recordBytes += int64(len(record))
+		if batch.list == nil {
+			batch.list, err = decodeFingerprints(batch.Fingerprints, len(batch.sources))
+			batch.Fingerprints = nil
 		}
-		if batch.Partial == nil {
-			continue
-		}
-		if err := c.mergePartial(ctx, batch.Partial); err != nil {
+		if err := cmp.Or(err, checkpoint()); err != nil {
 			return err
 		}
+		m.sources = append(m.sources, batch.sources...)
+		m.lists = append(m.lists, batch.list)
 	}
-	return c.updatePartials(ctx, recordBytes, func() error { return c.mergeRecords(records) })
+	m.router = newProbeRouter(m.lists)
+	m.probed = slices.DeleteFunc(m.probed, func(source plan.Source) bool { return !m.router.overlapsObject(source.Section.Object) })
+	m.shared, err = findSharedFingerprints(m.lists, checkpoint)
+	return err
 }
 
-// mergeRecords adds the distinct entries of records if the workers have left them out, and else notes the surplus copies.
-func (c *cellQuery) mergeRecords(records []block.Source) (err error) {
-	options := block.ScanOptions{TimeRange: model.AllTime}
-	if !c.leaf.DependsOnOrder() {
-		options.OnDuplicate = func(key model.StreamKey, entry *model.Entry) {
-			err = cmp.Or(err, c.surplus.Add(model.Run{Key: key, Entries: []model.Entry{*entry}}))
+// identifyCandidates sets the batches of m.
+func (c *cellQuery) identifyCandidates(ctx context.Context, m *comparison) error {
+	group, ctx := recovery.NewGroup(ctx)
+	group.Go(func() (err error) {
+		job := plan.Job[scanParameters, scanResult]{Procedure: probeProcedure, Sources: m.probed, MinBatchWeight: headBatchWeight}
+		m.baseBatches, err = c.scatterTasks(ctx, job, func(indexes []int, parameters *scanParameters) {
+			parameters.Candidates = m.router.selectEntries(getSources(m.probed, indexes)).encode()
+		})
+		return err
+	})
+	group.Go(func() (err error) {
+		job, shared := newSparseJob(m.sources, m.shared)
+		m.overlayBatches, err = c.scatterTasks(ctx, job, func(indexes []int, parameters *scanParameters) {
+			list := newFingerprintList()
+			for _, index := range indexes {
+				for _, fingerprint := range shared[index] {
+					list.add(fingerprint, noKey)
+				}
+			}
+			list.endSource()
+			parameters.Step = stepIdentify
+			parameters.Candidates = list.encode()
+		})
+		return err
+	})
+	return group.Wait()
+}
+
+// listSurplus returns, for each of m.sources, the copies that it must not count if it has them.
+func (m *comparison) listSurplus() [][]entryCopy {
+	surplus := make([][]entryCopy, len(m.sources))
+	m.addBaseCopies(surplus)
+	if len(m.overlayBatches) == 0 {
+		return surplus
+	}
+	indexes := make(map[plan.Source]int, len(m.sources))
+	for index, source := range m.sources {
+		indexes[source] = index
+	}
+	// firstCopies holds the copy of each entry that precedes the others seen so far. Its Source is an index in m.sources.
+	firstCopies := map[probe.Digest]*entryCopy{}
+	for _, batch := range m.overlayBatches {
+		for index := range batch.Copies {
+			later := &batch.Copies[index]
+			later.Source = indexes[batch.sources[later.Source]]
+			first := firstCopies[later.Digest]
+			if first == nil || cmp.Or(cmp.Compare(later.Arrival, first.Arrival), cmp.Compare(later.Position, first.Position)) < 0 {
+				firstCopies[later.Digest] = later
+				later = first
+			}
+			if later != nil {
+				surplus[later.Source] = append(surplus[later.Source], *later)
+			}
 		}
 	}
-	merged := block.Merge(records, options)
-	defer merged.Close()
-	for err == nil && merged.Next() {
-		if c.leaf.DependsOnOrder() {
-			err = c.total.Add(merged.Run())
-		}
-		err = cmp.Or(err, c.checkpoint())
+	return surplus
+}
+
+// addBaseCopies adds each entry that the probe found to the surplus of all sources that have its fingerprint.
+func (m *comparison) addBaseCopies(surplus [][]entryCopy) {
+	type match struct {
+		copies []entryCopy
+		// nextSource is the first source that does not have copies in its surplus yet.
+		nextSource int
 	}
-	return cmp.Or(err, merged.Err())
+	matches := map[probe.Fingerprint]*match{}
+	for _, batch := range m.baseBatches {
+		for _, found := range batch.Copies {
+			matched := matches[found.getFingerprint()]
+			if matched == nil {
+				matched = &match{}
+				matches[found.getFingerprint()] = matched
+			}
+			matched.copies = append(matched.copies, found)
+		}
+	}
+	if len(matches) == 0 {
+		return
+	}
+	filter := make(repeatFilter, len(matches))
+	for fingerprint := range matches {
+		index, mask := filter.locate(fingerprint)
+		filter[index].seen |= mask
+	}
+	for source, fingerprint := range listFingerprints(m.lists...) {
+		if index, mask := filter.locate(fingerprint); filter[index].seen&mask != mask {
+			continue
+		}
+		if matched := matches[fingerprint]; matched != nil && matched.nextSource <= source {
+			surplus[source] = append(surplus[source], matched.copies...)
+			matched.nextSource = source + 1
+		}
+	}
 }

@@ -176,8 +176,7 @@ func (f repeatFilter) locate(fingerprint probe.Fingerprint) (index, mask uint64)
 }
 
 // findSharedFingerprints returns, for each source of lists, those of its fingerprints that another source has too.
-// A source for which mergesBlocks holds also shares those that it lists twice.
-func findSharedFingerprints(lists []*fingerprintList, mergesBlocks func(source int) bool, checkpoint func() error) ([][]probe.Fingerprint, error) {
+func findSharedFingerprints(lists []*fingerprintList, checkpoint func() error) ([][]probe.Fingerprint, error) {
 	var fingerprintCount, sourceCount int
 	for _, list := range lists {
 		fingerprintCount += len(list.timestamps)
@@ -210,7 +209,7 @@ func findSharedFingerprints(lists []*fingerprintList, mergesBlocks func(source i
 		switch last, isKnown := lastSources[fingerprint]; {
 		case !isKnown:
 			lastSources[fingerprint] = occurrence{source, false}
-		case last.source != source || !last.isShared && mergesBlocks(source):
+		case last.source != source:
 			if !last.isShared {
 				shared[last.source] = append(shared[last.source], fingerprint)
 			}

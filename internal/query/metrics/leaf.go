@@ -117,19 +117,21 @@ func (l *leafQuery) aggregateBase(ctx context.Context, scope wire.Cell) error {
 	return plan.Scatter(ctx, l.query, plan.Job[scanParameters, scanResult]{
 		Procedure: scanProcedure, Sources: l.base, MinBatchWeight: l.getMinBatchWeight(),
 		Prepare: func(indexes []int, _ int) *scanParameters {
-			parameters := &scanParameters{Leaf: l.name, Cell: scope, Aggregates: true}
+			parameters := &scanParameters{Leaf: l.name, Cell: scope, Step: stepAggregateOthers}
 			for position := 0; usesSummaries && position < len(indexes); position++ {
 				object := l.base[indexes[position]].Section.Object
 				parameters.Summaries = append(parameters.Summaries, block.Extent{Offset: object.SummaryOffset, Length: object.SummaryLength})
 			}
 			return parameters
 		},
-		Collect: func(_ []int, _ *scanParameters, result *scanResult) error { return l.mergePartial(ctx, result.Partial) },
+		Collect: func(_ []int, _ *scanParameters, result *scanResult) error {
+			return l.mergePartial(ctx, l.total, result.Partial)
+		},
 	})
 }
 
-func (l *leafQuery) mergePartial(ctx context.Context, encoded []byte) error {
-	return l.updatePartials(ctx, int64(len(encoded)), func() error { return l.total.MergeBinary(encoded) })
+func (l *leafQuery) mergePartial(ctx context.Context, target *logql.Partial, encoded []byte) error {
+	return l.updatePartials(ctx, int64(len(encoded)), func() error { return target.MergeBinary(encoded) })
 }
 
 // updatePartials runs update, which adds inputBytes to l.total or l.surplus.

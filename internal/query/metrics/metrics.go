@@ -8,12 +8,12 @@
 // The overlay takes up to three round trips, while the base takes its one:
 //
 //  1. Workers aggregate the overlay, and list the fingerprints of the entries that pass the query's filters.
-//  2. Those that lie within the bounds of base objects are probed on the nodes of these objects.
-//  3. The entries whose fingerprints are in two sources are read whole. block.Merge compares their bytes, and the surplus
-//     copies are subtracted from the aggregate.
+//  2. Workers return the digests of the candidates: the entries of the overlay whose fingerprints are in two of its sources,
+//     and those of the base that a probe finds. Equal digests make a copy.
+//  3. The workers of the overlay aggregate its surplus copies, which the coordinator subtracts.
 //
-// First, last and counter rates depend on the order of equal timestamps, which no subtraction restores. They have no base,
-// equal timestamps of a stream count as equal fingerprints, and step 3 aggregates what it does not send to the merge.
+// No subtraction restores a first or last sample. Those functions have no base and aggregate nothing in step 1. Their step 3
+// aggregates everything but the surplus.
 //
 // An overlay with too many fingerprints or copies for the coordinator's memory is divided into cells. All copies of an
 // entry lie in one cell, so cells are independent.
@@ -29,6 +29,7 @@ import (
 
 	"ringlog/internal/logql"
 	"ringlog/internal/memory"
+	"ringlog/internal/query/diskcache"
 	"ringlog/internal/query/plan"
 	"ringlog/internal/query/wire"
 	"ringlog/internal/status"
@@ -40,7 +41,7 @@ const DefaultMaxSeries = 100_000
 const (
 	// maxConcurrentCells overlaps the round trips of a large overlay.
 	maxConcurrentCells = 4
-	// maxCellBytes bounds the fingerprints of a cell, and also the entries that it compares.
+	// maxCellBytes bounds the fingerprints of a cell, and also its digests.
 	maxCellBytes = 64 << 20
 )
 
@@ -49,6 +50,8 @@ type Config struct {
 	// MaxSeries bounds the series of a query.
 	MaxSeries int
 	Memory    *memory.Manager
+	// DiskCache may have digest tables.
+	DiskCache *diskcache.Cache
 }
 
 func (c Config) getLimits(checkpoint func() error) logql.Limits {

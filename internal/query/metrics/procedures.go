@@ -14,10 +14,23 @@ import (
 )
 
 const (
-	// scanProcedure does what its parameters ask for with the selected entries of its sources.
 	scanProcedure wire.Procedure[scanParameters, scanResult] = 460
-	// probeProcedure returns the Records and, as one source, the Fingerprints of the entries that agree with Candidates.
+	// probeProcedure is stepIdentify for objects of the base. Its Candidates have keys.
 	probeProcedure wire.Procedure[scanParameters, scanResult] = 461
+)
+
+// step is what scanProcedure does with the selected entries of its sources.
+type step uint8
+
+const (
+	// stepAggregateOthers returns the Partial of all but Surplus.
+	stepAggregateOthers step = iota
+	// stepList returns their Fingerprints and, unless the leaf depends on order, their Partial.
+	stepList
+	// stepIdentify returns the Copies of those whose fingerprints are among Candidates.
+	stepIdentify
+	// stepAggregateSurplus returns the Partial of Surplus.
+	stepAggregateSurplus
 )
 
 // leafName identifies a partial aggregate.
@@ -41,25 +54,25 @@ func (n leafName) parseLeaf() (*logql.Leaf, error) {
 type scanParameters struct {
 	Leaf leafName  `cbor:"1,keyasint"`
 	Cell wire.Cell `cbor:"2,keyasint"`
-	// Aggregates asks for the Partial of the entries other than the candidates.
-	Aggregates bool `cbor:"3,keyasint,omitempty"`
+	Step step      `cbor:"3,keyasint,omitempty"`
 	// Summaries, if not empty, locates the summary of each section. A length of 0 means that there is none.
 	Summaries []block.Extent `cbor:"4,keyasint,omitempty"`
-	// ProbedRange, if not nil, asks for Fingerprints, with the keys of those in this range.
-	ProbedRange *model.TimeRange `cbor:"5,keyasint,omitempty"`
-	// Candidates, if not empty, is an encoded fingerprintList, and asks for the Records of the entries that it lists.
+	// ProbedRange holds the timestamps whose Fingerprints need keys.
+	ProbedRange model.TimeRange `cbor:"5,keyasint"`
+	// Candidates is an encoded fingerprintList with one source.
 	Candidates []byte `cbor:"6,keyasint,omitempty"`
+	// Surplus is a multiset: each element stands for at most one stored copy.
+	Surplus []entryCopy `cbor:"7,keyasint,omitempty"`
 	// MaxListedBytes ends the task when ListedBytes exceeds it. The result then has only that and MiddleKey.
-	MaxListedBytes int64 `cbor:"7,keyasint,omitempty"`
+	MaxListedBytes int64 `cbor:"8,keyasint,omitempty"`
 }
 
 type scanResult struct {
 	Partial []byte `cbor:"1,keyasint,omitempty"`
 	// Fingerprints is an encoded fingerprintList with the sources that the task has read.
-	Fingerprints []byte `cbor:"2,keyasint,omitempty"`
-	// Records holds whole entries, in one record for each block, so that no record has two copies of an entry.
-	Records [][]byte `cbor:"3,keyasint,omitempty"`
-	// ListedBytes is the memory of Fingerprints and Records when they are decoded.
+	Fingerprints []byte      `cbor:"2,keyasint,omitempty"`
+	Copies       []entryCopy `cbor:"3,keyasint,omitempty"`
+	// ListedBytes is the memory of Fingerprints and Copies on the coordinator.
 	ListedBytes int64 `cbor:"4,keyasint,omitempty"`
 	// MiddleKey is a key of the cell that divides the task's entries. It is set if ListedBytes is positive.
 	MiddleKey model.StreamKey `cbor:"5,keyasint,omitempty"`
@@ -76,7 +89,7 @@ func RegisterProcedures(w *worker.Worker, config Config) {
 		return s.buildResult(s.scanSources(ctx, config))
 	})
 	worker.Handle(w, probeProcedure, func(ctx context.Context, task *worker.Task, parameters *scanParameters) (scanResult, error) {
-		b := &resultBuilder{task: task, parameters: parameters, fingerprints: newFingerprintList()}
-		return b.buildResult(probeSections(ctx, b))
+		p := &probeTask{resultBuilder: resultBuilder{task: task, parameters: parameters}, cache: config.DiskCache}
+		return p.buildResult(p.probeSections(ctx))
 	})
 }

@@ -10,49 +10,37 @@ import (
 	"ringlog/internal/storage/probe"
 )
 
-// The coordinator's memory for a merged entry without its line and metadata, and for a merged record.
-const (
-	mergedEntryBytes  = 64
-	mergedRecordBytes = 1024
-)
-
 var errTooLarge = errors.New("the task's result exceeds MaxListedBytes")
 
 // resultBuilder collects a scanResult on a worker.
 type resultBuilder struct {
-	task       *worker.Task
-	parameters *scanParameters
-	// matchesTies is passed to probe.HashRow.
-	matchesTies bool
+	task           *worker.Task
+	parameters     *scanParameters
+	dependsOnOrder bool
 
 	// partial and fingerprints are nil unless the result has them.
 	partial      *logql.Partial
 	fingerprints *fingerprintList
-	records      [][]byte
-	recordBytes  int64
-	middleKey    model.StreamKey
+	copies       []entryCopy
+	// sourceCount is the number of sources that have been read.
+	sourceCount int
+	middleKey   model.StreamKey
 	// hasSectionKey is set if middleKey is the middle of a section, which is better than that of a block.
 	hasSectionKey bool
 }
 
-// addFingerprints lists the selected rows, with the keys of those in probedRange.
-func (b *resultBuilder) addFingerprints(rows *block.Rows, probedRange model.TimeRange) error {
-	if len(rows.Spans) == 0 {
-		return nil
-	}
+// addFingerprints lists the selected rows.
+func (b *resultBuilder) addFingerprints(rows *block.Rows) error {
 	if err := rows.Load(block.PartIdentity); err != nil {
 		return err
-	}
-	if b.matchesTies {
-		b.fingerprints.isRunOpen = false // A tie with the previous block is listed again.
 	}
 	for _, span := range rows.Spans {
 		key := rows.GetKey(span.Stream)
 		keyHash := probe.HashKey(key)
 		keyNumber := int64(noKey)
 		for row := span.From; row < span.To; row++ {
-			fingerprint := probe.Fingerprint{Timestamp: rows.Timestamps[row], Hash: probe.HashRow(rows, row, keyHash, b.matchesTies)}
-			if !probedRange.Contains(fingerprint.Timestamp) {
+			fingerprint := probe.Fingerprint{Timestamp: rows.Timestamps[row], Hash: probe.HashRow(rows, row, keyHash)}
+			if !b.parameters.ProbedRange.Contains(fingerprint.Timestamp) {
 				b.fingerprints.add(fingerprint, noKey)
 				continue
 			}
@@ -62,47 +50,35 @@ func (b *resultBuilder) addFingerprints(rows *block.Rows, probedRange model.Time
 			b.fingerprints.add(fingerprint, keyNumber)
 		}
 	}
-	b.updateMiddleKey(rows)
 	return nil
 }
 
-// addRecord adds the selected rows for which isIncluded is true, of which there is at least one.
-func (b *resultBuilder) addRecord(rows *block.Rows, isIncluded []bool) error {
-	if err := rows.Load(probe.EntryParts); err != nil {
-		return err
+// addCopies lists the selected rows, of which there is at least one.
+func (b *resultBuilder) addCopies(rows *block.Rows) error {
+	return describeMarkedRows(rows, rows.MarkRows(nil), b.dependsOnOrder, func(_ uint32, described entryCopy) {
+		described.Source = b.sourceCount
+		b.copies = append(b.copies, described)
+	})
+}
+
+func (b *resultBuilder) endSource() {
+	b.sourceCount++
+	if b.fingerprints != nil {
+		b.fingerprints.endSource()
 	}
-	var runs []model.Run
-	for _, span := range rows.Spans {
-		var entries []model.Entry
-		for row := span.From; row < span.To; row++ {
-			if isIncluded[row] {
-				entry := rows.GetEntry(row)
-				entries = append(entries, entry)
-				b.recordBytes += int64(mergedEntryBytes + len(entry.Line) + len(entry.Metadata))
-			}
-		}
-		if len(entries) > 0 {
-			runs = append(runs, model.Run{Key: rows.GetKey(span.Stream), Entries: entries})
-			b.recordBytes += int64(len(rows.GetKey(span.Stream)))
-		}
-	}
-	b.records = append(b.records, block.AppendRecord(nil, runs))
-	b.recordBytes += mergedRecordBytes
-	b.updateMiddleKey(rows)
-	return nil
 }
 
 func (b *resultBuilder) updateMiddleKey(rows *block.Rows) {
-	if !b.hasSectionKey {
+	if !b.hasSectionKey && len(rows.Spans) > 0 {
 		b.middleKey = append(b.middleKey[:0], rows.GetKey(rows.Spans[len(rows.Spans)/2].Stream)...)
 	}
 }
 
 func (b *resultBuilder) getListedBytes() int64 {
 	if b.fingerprints == nil {
-		return b.recordBytes
+		return int64(entryCopyBytes * len(b.copies))
 	}
-	return b.recordBytes + b.fingerprints.getMemoryBytes()
+	return b.fingerprints.getMemoryBytes()
 }
 
 // checkSize accounts for the memory of the result.
@@ -128,7 +104,7 @@ func (b *resultBuilder) buildResult(scanError error) (result scanResult, err err
 	if scanError != nil {
 		return scanResult{}, scanError
 	}
-	result.Records = b.records
+	result.Copies = b.copies
 	if b.fingerprints != nil {
 		result.Fingerprints = b.fingerprints.encode()
 	}

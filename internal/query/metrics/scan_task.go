@@ -9,7 +9,6 @@ import (
 	"ringlog/internal/block"
 	"ringlog/internal/block/frame"
 	"ringlog/internal/memory"
-	"ringlog/internal/model"
 	"ringlog/internal/storage/probe"
 	"ringlog/internal/storage/summary"
 )
@@ -20,7 +19,9 @@ type scanTask struct {
 	summaries *memory.Cache[string, *summary.Summary]
 	// candidates is sorted.
 	candidates []probe.Fingerprint
-	marks      []bool
+	// surplusCounts holds the elements of Surplus that have not been found yet.
+	surplusCounts map[entryCopy]int
+	marks         []bool
 }
 
 func (s *scanTask) scanSources(ctx context.Context, config Config) error {
@@ -47,7 +48,7 @@ func (s *scanTask) scanSources(ctx context.Context, config Config) error {
 			return err
 		}
 	}
-	if s.partial != nil {
+	if s.partial != nil && !s.readsOnlyCandidates() {
 		s.task.AddScanStats(scanner.Stats())
 	}
 	return nil
@@ -60,37 +61,56 @@ func (s *scanTask) prepareScan(ctx context.Context, config Config) (options bloc
 	if err != nil {
 		return options, err
 	}
-	s.matchesTies = leaf.DependsOnOrder()
+	checkpoint := func() error { return s.task.Checkpoint(ctx) }
+	s.dependsOnOrder = leaf.DependsOnOrder()
 	options = leaf.NewScanOptions(cell.Keys, cell.TimeRange)
-	if parameters.Aggregates {
-		s.partial = leaf.NewPartial(parameters.Leaf.Steps, config.getLimits(func() error { return s.task.Checkpoint(ctx) }))
-	} else {
-		lineFilter := options.LineFilter
-		options = cell.NewScanOptions(options.Selector)
-		options.SkipLines = true
-		options.SkipMetadata = true
-		// Candidates are few, so the coordinator filters them.
-		if parameters.ProbedRange != nil {
-			options.LineFilter = lineFilter
+	if parameters.Step == stepIdentify || parameters.Step == stepList && s.dependsOnOrder {
+		options = block.ScanOptions{
+			Selector: options.Selector, KeyRange: cell.Keys, TimeRange: cell.TimeRange, LineFilter: options.LineFilter,
+			SkipLines: true, SkipMetadata: true,
 		}
+	} else {
+		s.partial = leaf.NewPartial(parameters.Leaf.Steps, config.getLimits(checkpoint))
 	}
-	if parameters.ProbedRange != nil {
-		s.fingerprints = newFingerprintList()
+	options.Checkpoint = checkpoint
+	if parameters.Step != stepAggregateOthers {
 		options.SkipIdentity = false
 	}
-	if len(parameters.Candidates) > 0 {
-		list, err := decodeFingerprints(parameters.Candidates, 1)
-		if err != nil {
-			return options, err
-		}
-		for _, fingerprint := range listFingerprints(list) {
-			s.candidates = append(s.candidates, fingerprint)
-		}
+	if parameters.Step == stepList {
+		s.fingerprints = newFingerprintList()
+	}
+	if err := s.decodeCandidates(); err != nil {
+		return options, err
 	}
 	if len(parameters.Summaries) > 0 {
 		return options, s.countSummaries(ctx, leaf)
 	}
 	return options, nil
+}
+
+func (s *scanTask) decodeCandidates() error {
+	if s.parameters.Step == stepIdentify {
+		list, err := decodeFingerprints(s.parameters.Candidates, 1)
+		if err != nil {
+			return err
+		}
+		for _, fingerprint := range listFingerprints(list) {
+			s.candidates = append(s.candidates, fingerprint)
+		}
+	}
+	s.surplusCounts = make(map[entryCopy]int, len(s.parameters.Surplus))
+	for _, surplus := range s.parameters.Surplus {
+		surplus.Source = 0
+		s.surplusCounts[surplus]++
+		s.candidates = append(s.candidates, surplus.getFingerprint())
+	}
+	slices.SortFunc(s.candidates, probe.CompareFingerprints)
+	return nil
+}
+
+// readsOnlyCandidates reports whether the other entries do not affect the result.
+func (s *scanTask) readsOnlyCandidates() bool {
+	return s.parameters.Step == stepIdentify || s.parameters.Step == stepAggregateSurplus
 }
 
 // selectBlocks returns the blocks to scan of each section.
@@ -99,7 +119,7 @@ func (s *scanTask) selectBlocks(ctx context.Context, options block.ScanOptions) 
 	if err != nil || len(sections) == 0 {
 		return nil, err
 	}
-	if s.partial == nil && s.fingerprints == nil {
+	if s.readsOnlyCandidates() {
 		for index, refs := range sections {
 			sections[index] = slices.DeleteFunc(refs, func(ref block.Ref) bool {
 				return len(probe.SelectTimeRange(s.candidates, ref.Info.TimeRange)) == 0
@@ -131,74 +151,47 @@ func (s *scanTask) scanSections(ctx context.Context, scanner *block.Scanner, sec
 	return err
 }
 
-func (s *scanTask) endSource() {
-	if s.fingerprints != nil {
-		s.fingerprints.endSource()
+func (s *scanTask) visitRows(ctx context.Context, rows *block.Rows) error {
+	err := s.selectRows(rows)
+	if err == nil && len(rows.Spans) > 0 && s.parameters.Step == stepIdentify {
+		err = s.addCopies(rows)
 	}
-}
-
-func (s *scanTask) visitRows(ctx context.Context, rows *block.Rows) (err error) {
-	if len(s.candidates) > 0 {
-		err = s.extractCandidates(rows)
-	}
-	if err == nil && s.partial != nil && len(rows.Spans) > 0 {
+	if err == nil && len(rows.Spans) > 0 && s.partial != nil {
 		err = s.partial.AddRows(rows)
 	}
-	if err == nil && s.fingerprints != nil {
-		err = s.addFingerprints(rows, *s.parameters.ProbedRange)
+	if err == nil && len(rows.Spans) > 0 && s.fingerprints != nil {
+		err = s.addFingerprints(rows)
 	}
-	if err != nil {
-		return err
-	}
-	return cmp.Or(s.checkSize(), s.task.Checkpoint(ctx))
+	s.updateMiddleKey(rows)
+	return cmp.Or(err, s.checkSize(), s.task.Checkpoint(ctx))
 }
 
-// extractCandidates adds the candidates among rows to the result, and deselects them.
-func (s *scanTask) extractCandidates(rows *block.Rows) error {
+// selectRows deselects the rows that the step ignores.
+func (s *scanTask) selectRows(rows *block.Rows) error {
+	if len(s.candidates) == 0 {
+		return nil
+	}
 	s.marks = frame.ResizeZeroed(s.marks, len(rows.Timestamps))
 	for _, span := range rows.Spans {
-		if err := probe.MarkRows(s.marks, rows, span, s.candidates, s.matchesTies); err != nil {
+		if err := probe.MarkRows(s.marks, rows, span, s.candidates); err != nil {
 			return err
 		}
 	}
-	if !slices.Contains(s.marks, true) {
-		return nil
-	}
-	if s.partial == nil {
+	if s.readsOnlyCandidates() {
 		rows.KeepRows(s.marks)
 	}
-	if err := s.addRecord(rows, s.marks); err != nil {
-		return err
+	if s.parameters.Step == stepIdentify || !slices.Contains(s.marks, true) {
+		return nil
 	}
-	for row, isCandidate := range s.marks {
-		s.marks[row] = !isCandidate
+	err := describeMarkedRows(rows, s.marks, s.dependsOnOrder, func(row uint32, described entryCopy) {
+		s.marks[row] = s.surplusCounts[described] > 0
+		if s.marks[row] {
+			s.surplusCounts[described]--
+		}
+	})
+	for row, isSurplus := range s.marks {
+		s.marks[row] = isSurplus == (s.parameters.Step == stepAggregateSurplus)
 	}
 	rows.KeepRows(s.marks)
-	return nil
-}
-
-// probeSections runs probeProcedure.
-func probeSections(ctx context.Context, b *resultBuilder) error {
-	list, err := decodeFingerprints(b.parameters.Candidates, 1)
-	if err != nil {
-		return err
-	}
-	set := list.buildSet()
-	indexes, err := b.task.LoadIndexes(ctx, func(*block.Index) bool { return false })
-	if err != nil {
-		return err
-	}
-	var refs []block.Ref
-	for position, index := range indexes {
-		refs = set.AppendBlocks(refs, b.task.Sections[position].Key, index.GetBlocks())
-	}
-	defer b.fingerprints.endSource()
-	var marks []bool
-	return set.VisitCandidates(refs, b.task.NewFetchFunc(ctx), func(rows *block.Rows) error {
-		if len(rows.Spans) == 0 {
-			return b.task.Checkpoint(ctx)
-		}
-		marks = rows.MarkRows(marks)
-		return cmp.Or(b.addRecord(rows, marks), b.addFingerprints(rows, model.EmptyTimeRange), b.checkSize(), b.task.Checkpoint(ctx))
-	})
+	return err
 }

@@ -5,6 +5,7 @@ package merge
 import (
 	"context"
 	"log/slog"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -44,7 +45,9 @@ type Merger struct {
 	store       *catalog.Store
 	environment catalog.Environment
 	budget      *Budget
-	load        loadMeter
+	// digestCredits, if positive, is the number of the next parts that get digest tables.
+	digestCredits atomic.Int64
+	load          loadMeter
 }
 
 // New returns a Merger.

@@ -32,7 +32,8 @@ type outputKey struct {
 // openOutput is the object of a sorted run that is being built.
 type openOutput struct {
 	outputKey
-	writer *block.ObjectWriter
+	writer      *block.ObjectWriter
+	digestTable []byte
 }
 
 // windowWriter divides merged entries among sorted runs by time window, and omits those that a checked object has (T7).
@@ -40,8 +41,9 @@ type openOutput struct {
 // run instead (T11).
 type windowWriter struct {
 	*localMerge
-	outputs []openOutput
-	probes  []*windowProbe
+	outputs         []openOutput
+	probes          []*windowProbe
+	hasDigestTables bool
 }
 
 // windowProbe is the probe of a window that has had an entry.
@@ -60,7 +62,7 @@ func (m *localMerge) writeWindows(ctx context.Context) error {
 	}
 	entries := block.Merge(sources, block.ScanOptions{KeyRange: m.keyRange, TimeRange: m.TimeRange})
 	defer entries.Close()
-	w := windowWriter{localMerge: m}
+	w := windowWriter{localMerge: m, hasDigestTables: m.consumeDigestCredit()}
 	for entries.Next() {
 		for run := entries.Run(); len(run.Entries) > 0; {
 			window := m.windows.getWindow(run.Entries[0].Timestamp)
@@ -150,6 +152,7 @@ func (w *windowWriter) writeProbedRun(ctx context.Context, window model.TimeRang
 			earlier.Entries = append(earlier.Entries, run.Entries[index])
 		case probe.Copy:
 			w.output.DuplicateCount++
+			w.digestCredits.Store(digestPartCount)
 		}
 	}
 	return errors.Join(w.writeRun(ctx, outputKey{window: window}, absent), w.writeRun(ctx, outputKey{window, true}, earlier))
@@ -167,8 +170,11 @@ func (w *windowWriter) writeRun(ctx context.Context, key outputKey, run model.Ru
 			}
 		}
 		index = len(w.outputs)
-		w.outputs = append(w.outputs, openOutput{key, block.NewObjectWriter(nil, getWriterOptions(w.isDense(key)))})
+		w.outputs = append(w.outputs, openOutput{outputKey: key, writer: block.NewObjectWriter(nil, getWriterOptions(w.isDense(key)))})
 		w.outputs[index].writer.Checkpoints = checkpoint.NewCounter(func() error { return w.slot.Checkpoint(ctx) })
+	}
+	if w.hasDigestTables {
+		w.outputs[index].digestTable = probe.AppendDigestRows(w.outputs[index].digestTable, run.Entries)
 	}
 	writer := w.outputs[index].writer
 	if err := writer.WriteRun(run); err != nil {
@@ -193,7 +199,10 @@ func (w *windowWriter) closeOutput(ctx context.Context, index int) error {
 		HasEarlierCopies: output.hasEarlierCopies,
 		IsChecked:        probed != nil && !probed.hasFailed && !output.hasEarlierCopies,
 	})
-	return err
+	if err != nil {
+		return err
+	}
+	return w.cacheDigests(ctx, output.digestTable)
 }
 
 func (w *windowWriter) closeOutputs(ctx context.Context) error {

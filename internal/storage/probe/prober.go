@@ -121,6 +121,9 @@ func (p *Prober) findCopies(runs []model.Run) ([][]Result, error) {
 	orders := make([][]int, len(runs))
 	return results, set.VisitCandidates(refs, fetch, func(rows *block.Rows) error {
 		for _, span := range rows.Spans {
+			if err := rows.Load(EntryParts); err != nil {
+				return err
+			}
 			index, _ := slices.BinarySearchFunc(runs, rows.GetKey(span.Stream), func(run model.Run, key model.StreamKey) int {
 				return bytes.Compare(run.Key, key)
 			})
@@ -164,7 +167,11 @@ func (p *Prober) selectBlocks(set Set) ([]block.Ref, block.FetchFunc, error) {
 			}
 			p.blocks[index] = blocks
 		}
-		refs = set.AppendBlocks(refs, key, p.blocks[index])
+		for blockIndex := range p.blocks[index] {
+			if info := &p.blocks[index][blockIndex]; set.Overlaps(info.FirstKey, info.LastKey, info.TimeRange) {
+				refs = append(refs, block.Ref{Object: key, Info: info})
+			}
+		}
 	}
 	return refs, block.NewFetchFunc(func(key string) block.ReadFunc { return readers[key] }), nil
 }

@@ -73,18 +73,8 @@ func (s Set) Overlaps(first, last []byte, timeRange model.TimeRange) bool {
 	})
 }
 
-// AppendBlocks appends to dst those blocks of object that may hold an entry of s.
-func (s Set) AppendBlocks(dst []block.Ref, object string, blocks []block.Info) []block.Ref {
-	for index := range blocks {
-		if info := &blocks[index]; s.Overlaps(info.FirstKey, info.LastKey, info.TimeRange) {
-			dst = append(dst, block.Ref{Object: object, Info: info})
-		}
-	}
-	return dst
-}
-
 // VisitCandidates calls visit for each block of refs. The selected rows, of which there may be none, are those with the
-// stream and the fingerprint of an entry of s, and have EntryParts loaded.
+// stream and the fingerprint of an entry of s, and have their identity loaded.
 func (s Set) VisitCandidates(refs []block.Ref, fetch block.FetchFunc, visit func(*block.Rows) error) error {
 	scanner := block.NewScanner(block.ScanOptions{TimeRange: model.AllTime, SkipLines: true, SkipMetadata: true})
 	defer scanner.Close()
@@ -104,32 +94,23 @@ func (s Set) VisitCandidates(refs []block.Ref, fetch block.FetchFunc, visit func
 			if !isFound {
 				continue
 			}
-			if err := MarkRows(keep, rows, spans[index], fingerprints, false); err != nil {
+			if err := MarkRows(keep, rows, spans[index], fingerprints); err != nil {
 				return err
 			}
 		}
 		rows.KeepRows(keep)
-		if len(rows.Spans) > 0 {
-			if err := rows.Load(EntryParts); err != nil {
-				return err
-			}
-		}
 		return visit(rows)
 	})
 }
 
-// HashRow returns the hash of the fingerprint of a row, whose identity is loaded. With matchesTies, all entries of a stream
-// that have one timestamp have one fingerprint.
-func HashRow(rows *block.Rows, row, keyHash uint32, matchesTies bool) uint32 {
-	if matchesTies {
-		return keyHash
-	}
+// HashRow returns the hash of the fingerprint of a row, whose identity is loaded.
+func HashRow(rows *block.Rows, row, keyHash uint32) uint32 {
 	origin, occurrence := rows.GetIdentity(row)
 	return hashIdentity(keyHash, origin, occurrence)
 }
 
 // MarkRows sets marks[row] for each row of span that has one of the sorted fingerprints.
-func MarkRows(marks []bool, rows *block.Rows, span block.Span, fingerprints []Fingerprint, matchesTies bool) error {
+func MarkRows(marks []bool, rows *block.Rows, span block.Span, fingerprints []Fingerprint) error {
 	for row := span.From; row < span.To; {
 		fingerprints = SelectTimeRange(fingerprints, model.TimeRange{Min: rows.Timestamps[row], Max: rows.Timestamps[span.To-1]})
 		if len(fingerprints) == 0 {
@@ -146,7 +127,7 @@ func MarkRows(marks []bool, rows *block.Rows, span block.Span, fingerprints []Fi
 		}
 		keyHash := HashKey(rows.GetKey(span.Stream))
 		for ; row < span.To && rows.Timestamps[row] == timestamp; row++ {
-			stored := Fingerprint{timestamp, HashRow(rows, row, keyHash, matchesTies)}
+			stored := Fingerprint{timestamp, HashRow(rows, row, keyHash)}
 			_, marks[row] = slices.BinarySearchFunc(fingerprints, stored, CompareFingerprints)
 		}
 	}

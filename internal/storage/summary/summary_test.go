@@ -142,6 +142,7 @@ func TestAnsweredQueries(t *testing.T) {
 		"selector that excludes all":        {full, 0, Query{Selector: model.Selector{pod, {Name: "env", Value: "test"}}}, 0},
 		"grouping by an omitted label":      {full, 0, Query{LabelNames: []string{"pod"}}, -1},
 		"grouping by metadata":              {full, 0, Query{MetadataNames: []string{"trace"}}, -1},
+		"grouping by absent metadata":       {full, 0, Query{MetadataNames: []string{"level"}}, 0},
 		"no grouping":                       {full, 0, Query{ReadsAllNames: true}, -1},
 	} {
 		test.query.TimeRange = model.AllTime

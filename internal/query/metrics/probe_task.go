@@ -1,0 +1,74 @@
+package metrics
+
+import (
+	"cmp"
+	"context"
+
+	"ringlog/internal/block"
+	"ringlog/internal/block/frame"
+	"ringlog/internal/query/diskcache"
+	"ringlog/internal/storage/probe"
+)
+
+// probeTask is a run of probeProcedure.
+type probeTask struct {
+	resultBuilder
+	cache *diskcache.Cache
+	// table is a buffer for rows of a digest table.
+	table []byte
+}
+
+func (p *probeTask) probeSections(ctx context.Context) error {
+	list, err := decodeFingerprints(p.parameters.Candidates, 1)
+	if err != nil {
+		return err
+	}
+	set := list.buildSet()
+	indexes, err := p.task.LoadIndexes(ctx, func(*block.Index) bool { return false })
+	if err != nil {
+		return err
+	}
+	var refs []block.Ref
+	// firstEntries holds, for each of refs, the number of the entries before it in its object.
+	var firstEntries []int64
+	for position, index := range indexes {
+		var entryCount int64
+		blocks := index.GetBlocks()
+		for blockIndex := range blocks {
+			if info := &blocks[blockIndex]; set.Overlaps(info.FirstKey, info.LastKey, info.TimeRange) {
+				refs = append(refs, block.Ref{Object: p.task.Sections[position].Key, Info: info})
+				firstEntries = append(firstEntries, entryCount)
+			}
+			entryCount += blocks[blockIndex].EntryCount
+		}
+	}
+	return set.VisitCandidates(refs, p.task.NewFetchFunc(ctx), func(rows *block.Rows) (err error) {
+		if len(rows.Spans) > 0 && !p.addCachedCopies(rows, refs[rows.Block].Object, firstEntries[rows.Block]) {
+			err = p.addCopies(rows)
+		}
+		p.updateMiddleKey(rows)
+		return cmp.Or(err, p.checkSize(), p.task.Checkpoint(ctx))
+	})
+}
+
+// addCachedCopies is addCopies from the digest table of object. It reports whether the cache had all rows intact.
+func (p *probeTask) addCachedCopies(rows *block.Rows, object string, firstEntry int64) bool {
+	from, to := rows.Spans[0].From, rows.Spans[len(rows.Spans)-1].To
+	p.table = frame.Resize(p.table, int(to-from)*probe.DigestRowBytes)
+	requested := diskcache.Range{Offset: (firstEntry + int64(from)) * probe.DigestRowBytes, Data: p.table}
+	if missing := p.cache.Read(probe.GetDigestTableKey(object), []diskcache.Range{requested}); len(missing) > 0 {
+		return false
+	}
+	copies := p.copies
+	for _, span := range rows.Spans {
+		for row := span.From; row < span.To; row++ {
+			digest, isValid := probe.ParseDigestRow(p.table[(row-from)*probe.DigestRowBytes:], rows.Timestamps[row])
+			if !isValid {
+				return false
+			}
+			copies = append(copies, describeRow(rows, rows.GetKey(span.Stream), row, digest, false))
+		}
+	}
+	p.copies = copies
+	return true
+}
