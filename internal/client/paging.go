@@ -16,7 +16,7 @@ const (
 	firstPageSize = 500
 	// pageBytes is the intended size of a later page: large enough for few requests, and small enough for a node
 	// with little memory.
-	pageBytes = 8 << 20
+	pageBytes = 16 << 20
 )
 
 // QueryPages yields the answer to query in pages of at most maxPageSize entries, and stops after the first error.

@@ -16,7 +16,7 @@ const (
 
 // collection is the state of a collector that is sent between nodes.
 type collection struct {
-	Candidates []*candidate `cbor:"1,keyasint,omitempty"`
+	Candidates candidateList `cbor:"1,keyasint"`
 	// FirstDiscarded, if not nil, is the first copy that was discarded at the position of the last candidate.
 	FirstDiscarded *candidate `cbor:"2,keyasint,omitempty"`
 	// Limit is the number of entries to keep.
@@ -94,7 +94,7 @@ func (c *collector) recordDiscarded(discarded *candidate) {
 
 // compact leaves the candidates distinct, in result order and within the limit, and advances the cutoff.
 func (c *collector) compact() {
-	slices.SortFunc(c.Candidates, func(a, b *candidate) int { return c.direction.comparePositions(a.getPosition(), b.getPosition()) })
+	c.Candidates.sortByPosition(c.direction)
 	kept := c.Candidates[:0]
 	var size int64
 	for rest := c.Candidates; len(rest) > 0 && len(kept) < c.Limit; {

@@ -40,13 +40,14 @@ type entryScan struct {
 	task    *worker.Task
 	options block.ScanOptions
 	// isSparse is true if the processor probably rejects whole blocks without their lines.
-	isSparse   bool
-	processor  *logql.Processor
-	collector  collector
-	identities []uint64
+	isSparse        bool
+	keepsAllEntries bool
+	processor       *logql.Processor
+	collector       collector
+	identities      []uint64
 
-	// timestamps is a scratch buffer.
-	timestamps []int64
+	// ranks is a scratch buffer.
+	ranks []int64
 }
 
 // scanUnit is a block or, if ref.Info is nil, a record.
@@ -66,6 +67,7 @@ func newEntryScan(ctx context.Context, task *worker.Task, parameters *scanParame
 		task: task, options: query.Log.NewScanOptions(parameters.Cell.Keys, parameters.Cell.TimeRange), processor: query.Log.NewProcessor(),
 		identities: parameters.Identities, collector: newCollector(parameters),
 	}
+	s.keepsAllEntries = query.Log.KeepsAllEntries() && len(s.identities) == 0
 	s.isSparse = s.options.SkipLines
 	s.options.SkipLines, s.options.SkipMetadata, s.options.SkipIdentity = false, false, false
 	s.processor.SetCheckpoint(func() error { return task.Checkpoint(ctx) })
@@ -93,7 +95,7 @@ func scanInOrder(ctx context.Context, task *worker.Task, parameters *scanParamet
 	slices.SortFunc(units, func(a, b scanUnit) int { return parameters.Direction.comparePositions(a.start, b.start) })
 	for chunkBytes := int64(parameters.Limit) * chunkBytesPerEntry; err == nil && len(units) > 0 && s.collector.admits(units[0].start); chunkBytes *= chunkGrowth {
 		count := countUnits(units, chunkBytes)
-		err = s.scanUnits(ctx, units[:count])
+		err = s.scanToHorizon(ctx, units[:count])
 		units = units[count:]
 	}
 	return s.collector.collection, err
@@ -203,17 +205,12 @@ func (s *entryScan) collectRows(ctx context.Context, rows *block.Rows) error {
 
 // keepFirstRows deselects the rows that their timestamps exclude from the result, so that their lines are not rebuilt.
 func (s *entryScan) keepFirstRows(rows *block.Rows) {
-	s.timestamps = s.timestamps[:0]
-	for _, span := range rows.Spans {
-		s.timestamps = append(s.timestamps, rows.Timestamps[span.From:span.To]...)
-	}
 	// The rows of one block are distinct entries.
-	if direction := s.collector.direction; len(s.identities) == 0 && len(s.timestamps) > s.collector.Limit {
-		slices.Sort(s.timestamps)
-		if direction == Backward {
-			slices.Reverse(s.timestamps)
-		}
-		keepTimeRange(rows, direction.truncate(model.AllTime, s.timestamps[s.collector.Limit-1]))
+	if len(s.identities) == 0 {
+		first := firstTimestamps{s.collector.direction, s.collector.Limit, s.ranks[:0]}
+		first.addRows(rows)
+		keepTimeRange(rows, first.truncate(model.AllTime))
+		s.ranks = first.ranks
 	}
 }
 
