@@ -100,6 +100,12 @@ func MarkHeavy(ctx context.Context) {
 	})
 }
 
+// IsHeavy reports whether MarkHeavy was called for the running query of ctx.
+func IsHeavy(ctx context.Context) (isHeavy bool) {
+	updateQuery(ctx, func(query *runningQuery) { isHeavy = query.group == &query.controller.heavyQueries })
+	return isHeavy
+}
+
 // MarkFinished records that the query of ctx has its result, so that a slow client does not make it late. Further calls do
 // nothing.
 func MarkFinished(ctx context.Context) { updateQuery(ctx, (*runningQuery).leaveGroup) }

@@ -200,6 +200,11 @@ func (s *entryScan) collectRows(ctx context.Context, rows *block.Rows) error {
 			return err
 		}
 	}
+	if grantedBytes := s.task.TryReserveResult(s.collector.size); grantedBytes < s.collector.size && s.collector.maxBytes > 0 {
+		// Another phase takes less time than a wait for memory.
+		s.collector.maxBytes = grantedBytes * 3 / 4
+		s.collector.compact()
+	}
 	return s.task.ReserveResult(s.collector.size)
 }
 

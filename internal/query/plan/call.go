@@ -112,7 +112,8 @@ func (s *scatter[Parameters, Result]) callNode(ctx context.Context, planned batc
 		return nil, nil
 	}
 	sources, sentIndexes := encodeSources(s.job.Sources, planned.indexes)
-	request, err := wire.Encode(wire.Request[*Parameters]{Header: s.query.planTasks(0), Sources: sources, Parameters: finished.parameters})
+	header := s.query.getHeader(s.sumWeights(planned.indexes))
+	request, err := wire.Encode(wire.Request[*Parameters]{Header: header, Sources: sources, Parameters: finished.parameters})
 	if err != nil {
 		return nil, err
 	}

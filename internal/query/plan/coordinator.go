@@ -23,6 +23,7 @@ import (
 	"ringlog/internal/memory"
 	"ringlog/internal/model"
 	"ringlog/internal/peer"
+	"ringlog/internal/query/admission"
 	"ringlog/internal/query/snapshot"
 	"ringlog/internal/query/wire"
 	"ringlog/internal/quorum"
@@ -112,7 +113,9 @@ func (c *Coordinator) Run(ctx context.Context, request Request, execute func(con
 	ctx, cancel := context.WithTimeoutCause(ctx, c.config.Timeout, status.Errorf(status.Timeout,
 		"the query exceeded the timeout of %s; shorten the time range or narrow the selector", c.config.Timeout))
 	defer cancel()
-	query := &Query{coordinator: c, tenant: request.Tenant, compiledBytes: syntax.EstimateMemory(request.Text), startTime: time.Now()}
+	query := &Query{
+		coordinator: c, tenant: request.Tenant, isHeavy: admission.IsHeavy(ctx), compiledBytes: syntax.EstimateMemory(request.Text), startTime: time.Now(),
+	}
 	err := query.runWithRestarts(ctx, request.ResultClass, execute)
 	code := http.StatusOK
 	if err != nil {

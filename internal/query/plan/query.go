@@ -16,8 +16,9 @@ import (
 )
 
 const (
-	// heavyQueryAge is the age from which the tasks of a query yield to those of searches.
-	heavyQueryAge = 3 * time.Second
+	// maxSearchAge is the age from which the tasks of a heavy query run in the class sched.Scan.
+	maxSearchAge      = time.Second
+	scanTimePerWeight = time.Nanosecond
 	// unaccountedResultBytes is the size of a result that the reservation of its HTTP request covers.
 	unaccountedResultBytes = 64 << 10
 	// A query lists one record for each budgetBytesPerUnaccountedRecord of the node's memory without a reservation.
@@ -32,19 +33,16 @@ const (
 type Query struct {
 	coordinator     *Coordinator
 	tenant          string
+	isHeavy         bool
 	compiledBytes   int64
 	startTime       time.Time
 	result, listing *memory.Reservation
 	// maxRecordCount is what listing is for.
 	maxRecordCount int
 
-	// mutex guards the remaining fields.
+	// mutex guards statistics.
 	mutex      sync.Mutex
 	statistics wire.Statistics
-	// plannedBytes is the size of all sources sent so far. It is the priority of the query's next tasks, so that within a
-	// tenant the smallest query goes first. Work counts when it is planned, not when it is done: otherwise each new heavy query
-	// would start at the head of every queue.
-	plannedBytes int64
 }
 
 // restartError makes a query wait for resultBytes and run again. A query never waits while it holds a partial result,
@@ -93,11 +91,9 @@ func (q *Query) ReserveResult(size int64) error {
 	return &restartError{restartHeadroom * size}
 }
 
-// RunWithCPU runs a step of the coordinator in a CPU slot. It precedes the query's own tasks on this node.
+// RunWithCPU runs a step of the coordinator in a CPU slot.
 func (q *Query) RunWithCPU(ctx context.Context, step func(checkpoint func() error) error) error {
-	request := q.planTasks(0).GetSlotRequest()
-	request.Priority--
-	return q.coordinator.config.Scheduler.Run(ctx, request, step)
+	return q.coordinator.config.Scheduler.Run(ctx, q.getHeader(0).GetSlotRequest(), step)
 }
 
 // TrackSources takes the first snapshot of scope. A query uses one tracker at a time.
@@ -139,12 +135,15 @@ func (q *Query) releaseListing() {
 	q.maxRecordCount = 0
 }
 
-// planTasks returns the header of tasks that together cover rawBytes.
-func (q *Query) planTasks(rawBytes int64) wire.Header {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.plannedBytes += rawBytes
-	return wire.Header{Tenant: q.tenant, Priority: q.plannedBytes, QueryBytes: q.compiledBytes, IsHeavy: time.Since(q.startTime) > heavyQueryAge}
+// getHeader returns the header of a task of the given weight. Its priority is the time by which it should finish, so that
+// within a tenant a small task overtakes a large one, but not one that has waited for longer than it takes.
+func (q *Query) getHeader(weight int64) wire.Header {
+	age := time.Since(q.startTime)
+	deadline := q.coordinator.config.Clock.Now().Add(time.Duration(weight)*scanTimePerWeight - min(age, maxSearchAge))
+	if q.isHeavy {
+		deadline = deadline.Add(q.coordinator.config.Timeout)
+	}
+	return wire.Header{Tenant: q.tenant, Priority: deadline.UnixNano(), QueryBytes: q.compiledBytes, IsHeavy: q.isHeavy && age > maxSearchAge}
 }
 
 func (q *Query) addStatistics(added wire.Statistics) {

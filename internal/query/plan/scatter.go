@@ -71,7 +71,6 @@ func Scatter[Parameters, Result any](ctx context.Context, query *Query, job Job[
 	for index := range indexes {
 		indexes[index] = index
 	}
-	query.planTasks(s.sumWeights(indexes))
 	queues := s.planQueues(indexes)
 	s.batchCount = len(queues)
 	s.durations.sampleCount = len(queues) / 2

@@ -130,6 +130,14 @@ func (t *Task) RunBlocking(ctx context.Context, operation func() error) error {
 	return t.slot.RunBlocking(ctx, operation)
 }
 
+// TryReserveResult returns the size, up to size, that a result can have without a wait for memory.
+func (t *Task) TryReserveResult(size int64) int64 {
+	if size > t.resultBytes && t.memory.TryGrow(t.inputBytes+t.blockBytes+size) {
+		t.resultBytes = size
+	}
+	return min(size, t.resultBytes)
+}
+
 // ReserveResult accounts for a result that has grown to size bytes. The handler must return its error.
 func (t *Task) ReserveResult(size int64) error {
 	if size <= t.resultBytes {
