@@ -25,7 +25,8 @@ const DefaultLimitBytes = 1 << 30
 // Request describes a reservation.
 type Request struct {
 	Class Class
-	// Tenant is empty for work that serves many tenants, which is then granted in arrival order.
+	// Tenant does not count in the classes of storage work, which have no protected part. They are served in arrival order,
+	// because the many merges of small tenants would otherwise starve those of a large one.
 	Tenant string
 	Bytes  int64
 	// Priority orders the waiters of one class and tenant, lowest first.
@@ -110,7 +111,7 @@ func (m *Manager) Reserve(ctx context.Context, request Request) (*Reservation, e
 		return reservation, nil
 	}
 	m.sequence++
-	queued := fairqueue.Request{Tenant: request.Tenant, Weight: size, Priority: request.Priority}
+	queued := fairqueue.Request{Tenant: reservation.tenant, Weight: size, Priority: request.Priority}
 	if size > m.GetGuaranteedBytes(request.Class) {
 		queued.Tier = 1
 	}

@@ -65,6 +65,19 @@ func TestPushBorrowsBeforeOlderQueries(t *testing.T) {
 	})
 }
 
+func TestSmallMergesDoNotOvertakeALargeOne(t *testing.T) {
+	runWithManager(t, func(t *testing.T, manager *Manager) {
+		size := manager.GetGuaranteedBytes(Publish)
+		holder := <-startReserve(t, manager, Publish, "first", size)
+		large, small := startReserve(t, manager, Publish, "large", size), startReserve(t, manager, Publish, "small", 1)
+		if len(small) > 0 {
+			t.Error("expected the small merge to wait")
+		}
+		holder.Release()
+		<-large
+	})
+}
+
 // synctest fails the test if all tasks wait for each other.
 func TestRandomTasksNeitherDeadlockNorExceedTheBudget(t *testing.T) {
 	runWithManager(t, func(t *testing.T, manager *Manager) {

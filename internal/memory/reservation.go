@@ -21,6 +21,9 @@ func (m *Manager) NewReservation(class Class, tenant string) *Reservation {
 	if m == nil {
 		return nil
 	}
+	if classTable[class].protected == 0 {
+		tenant = ""
+	}
 	return &Reservation{manager: m, class: class, tenant: tenant}
 }
 
