@@ -17,6 +17,7 @@ const (
 	// maxBatchWeight bounds what a hedge repeats, and maxBatchIndexBytes the stored indexes that a task holds.
 	maxBatchWeight     = 4 << 30
 	maxBatchIndexBytes = 4 << 20
+	lightWeightDivisor = 32
 	// maxRunningBatches bounds the unmerged results of one Scatter.
 	maxRunningBatches = 256
 )
@@ -28,6 +29,8 @@ type Job[Parameters, Result any] struct {
 	Sources []Source
 	// MinBatchWeight is the least weight of sources for which a further core of a node is worth a further request.
 	MinBatchWeight int64
+	// IsLight means that the tasks read few or no lines, which divides the weight of the sources by lightWeightDivisor.
+	IsLight bool
 	// Key, if not nil, keeps Sources, which must be sections, in one batch for the worker of that placement key.
 	Key *uint64
 	// Prepare returns the parameters of a batch, or nil if it is not needed any more. batchCount is the number of batches that
@@ -122,6 +125,9 @@ func (s *scatter[Parameters, Result]) planQueues(indexes []int) (queues [][]batc
 func (s *scatter[Parameters, Result]) sumWeights(indexes []int) (weight int64) {
 	for _, index := range indexes {
 		weight += s.job.Sources[index].GetWeight()
+	}
+	if s.job.IsLight {
+		return weight / lightWeightDivisor
 	}
 	return weight
 }
