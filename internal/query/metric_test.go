@@ -48,7 +48,7 @@ func TestMetricsCountEachEntryOnce(t *testing.T) {
 	for seed := range uint64(32) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			w := newMetricWorld(t, seed)
+			w := newMetricWorld(t, seed, nil)
 			streamCount, checkedPercent := choose(w.random, 1, 2, 40), choose(w.random, 0, 70, 100)
 			unit := choose(w.random, time.Nanosecond, 100*time.Millisecond, 10*time.Second, time.Hour)
 			cellBytes := choose[int64](w.random, 10<<10, 100<<10, 10<<20)
@@ -89,7 +89,7 @@ func (w *metricWorld) checkRandomQuery(t *testing.T, move func()) {
 
 // newPublishedWorld returns a world with one stream, whose entries of 100 seconds are in 10 checked runs.
 func newPublishedWorld(t *testing.T) *metricWorld {
-	w := newMetricWorld(t, 1)
+	w := newMetricWorld(t, 1, nil)
 	for index := range 100 {
 		w.sendPush(w.generatePush(1, time.Duration(index)*time.Second, time.Nanosecond), 0)
 		if index%10 == 9 {

@@ -16,6 +16,7 @@ import (
 	"ringlog/internal/logql"
 	"ringlog/internal/model"
 	"ringlog/internal/query"
+	"ringlog/internal/query/diskcache"
 	"ringlog/internal/query/metrics"
 	"ringlog/internal/query/wire"
 	"ringlog/internal/storage/probe"
@@ -35,9 +36,9 @@ type metricWorld struct {
 	readsUntilHook int
 }
 
-func newMetricWorld(t *testing.T, seed uint64) *metricWorld {
+func newMetricWorld(t *testing.T, seed uint64, cache *diskcache.Cache) *metricWorld {
 	w := &metricWorld{random: rand.New(rand.NewPCG(seed, 1)), streams: map[string][]model.Entry{}}
-	w.testCluster = newTestCluster(t, 4, func(config *query.Config) { config.Records = w })
+	w.testCluster = newTestCluster(t, 4, func(config *query.Config) { config.Records, config.DiskCache = w, cache })
 	return w
 }
 
