@@ -35,6 +35,7 @@ have scripted tests in `regression_test.go`.
 | 9109 | 1 in 20,000 | **Safety.** A replica dropped a corrupt record because neither peer had it after a timeout. The second copy arrived later, and the writer counted both replies. | * No timeout. Each peer durably promises never to vote for that ID, and only then is the record dropped. |
 | 16068 | 1 in 20,000 | **Safety.** One copy of a record was corrupt. The other was flushed at SIGTERM, and that disk, with the only notice, was discarded. The corrupt copy was dropped as never acknowledged, and queries missed the entry until adoption. | * A replica on a new disk searches the bucket if a peer reports damage. The holder waits for its peers' notices before it drops the record. |
 | 52565 | 1 in 50,000 | **Safety.** A rebuild listed the first of a publication's two objects. The publication's PUT failed, it found that object in the manifest, and took its commit for applied. The second object's entries were lost. | A commit whose epoch has closed uploads again (`TestCommitDoesNotMistakeARebuildForItsOwnPUT`). |
+| 68587 | 1 in 20,000 | Two joining processes had one generation. The controller kept polling the one that had exited. | Each report updates the address. |
 | 2259 | 1 in 20,000 | A node restarted and stopped before the ring listed its generation. It then got a partition that its marker did not cover, and which could never be retired. | * The ring adopts the generation of a stop. |
 | 2662, 9219, 14348, 15767, 40843 | 1 in 5,000 | After a registration was rolled back or deleted, a start on an empty disk repeated a generation, or got one below what its peers had seen. It never became ready. | * A process exits unless the registration, the ring and its peers all accept it. Its next start has a higher generation. |
 

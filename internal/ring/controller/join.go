@@ -58,8 +58,11 @@ func (c *Controller) HandleReport(now time.Time, r *ring.Ring, node ring.Node) (
 	}
 	isUrgent = node.Generation > known.node.Generation
 	if isUrgent {
-		known.node, known.firstReport, c.lastChange = node, now, now
+		known.firstReport = now
+		c.lastChange = now
 	}
+	// After the loss of a registration, a process at another address may have the same generation.
+	known.node = node
 	known.lastReport = now
 	c.candidates[node.ID] = known
 	return isUrgent
