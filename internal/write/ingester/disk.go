@@ -184,11 +184,7 @@ func (d *Disk) bindCluster(clusterID string) error {
 	return d.writeFile(d.getIdentityPath(), d.identity)
 }
 
-func (d *Disk) getFreeBytes() (int64, error) {
-	var info unix.Statfs_t
-	err := unix.Statfs(d.directory, &info)
-	return int64(info.Bavail * uint64(info.Bsize)), err
-}
+func (d *Disk) getFreeBytes() (int64, error) { return vfs.GetFreeBytes(d.directory) }
 
 // createReserve creates the reserve file if it is missing.
 func (d *Disk) createReserve() error {
