@@ -46,7 +46,7 @@ func getServiceKeys(selector model.Selector) KeyRange {
 
 // SelectBlocks returns, in order, the blocks that may have an entry selected by the selector, the key range and the
 // time range of options. Each matcher for whose label HasLabelValues holds is satisfied by some stream of such a block,
-// but not always by the same one.
+// but not always by the same one. An error of options.Checkpoint ends the matching early, and leaves more blocks selected.
 func (x *Index) SelectBlocks(options ScanOptions) []Info {
 	isSelected, isMatch := make([]bool, len(x.blocks)), make([]bool, len(x.blocks))
 	serviceKeys := getServiceKeys(options.Selector)
@@ -59,7 +59,7 @@ func (x *Index) SelectBlocks(options ScanOptions) []Info {
 	for _, isRegexp := range []bool{false, true} {
 		for _, matcher := range options.Selector {
 			if isRegexp == (matcher.Type == model.MatchRegexp || matcher.Type == model.MatchNotRegexp) {
-				x.getTerms(matcher.Name).matchBlocks(matcher, isSelected, isMatch)
+				x.getTerms(matcher.Name).matchBlocks(matcher, isSelected, isMatch, newCounter(options.Checkpoint))
 				isSelected, isMatch = isMatch, isSelected
 			}
 		}

@@ -228,8 +228,7 @@ func (s *Scanner) applyMatcher(keys *keyTable, matcher *model.Matcher) {
 	keys.fillLabelColumn(column, matcher.Name)
 	s.isMatch = frame.Resize(s.isMatch, column.Values.Len())
 	for code := range s.isMatch {
-		value := column.Values.Get(code)
-		s.isMatch[code] = s.checkpoints.AddWork(len(value)) == nil && matcher.Matches(value)
+		s.isMatch[code] = mayMatch(matcher, column.Values.Get(code), s.checkpoints)
 	}
 	kept := s.streams[:0]
 	for _, stream := range s.streams {

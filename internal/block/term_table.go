@@ -9,6 +9,7 @@ import (
 
 	"ringlog/internal/block/frame"
 	"ringlog/internal/model"
+	"ringlog/internal/sched/checkpoint"
 )
 
 // anyValue is the value of the term that replaces all values of a label that are in the postings frame. No label has it.
@@ -92,8 +93,9 @@ func (t *termTable) hasValues(name string) bool {
 	return from == to || !bytes.Equal(t.values.Get(to-1), anyValue)
 }
 
-// matchBlocks sets isMatch[i] if isCandidate[i] is set and a stream of block i may satisfy matcher.
-func (t *termTable) matchBlocks(matcher model.Matcher, isCandidate, isMatch []bool) {
+// matchBlocks sets isMatch[i] if isCandidate[i] is set and a stream of block i may satisfy matcher. After an error
+// of checkpoints it assumes that every value does.
+func (t *termTable) matchBlocks(matcher model.Matcher, isCandidate, isMatch []bool, checkpoints *checkpoint.Counter) {
 	from, to := t.findTerms(matcher.Name)
 	clear(isMatch)
 	if matcher.Matches(nil) {
@@ -115,13 +117,18 @@ func (t *termTable) matchBlocks(matcher model.Matcher, isCandidate, isMatch []bo
 			if !isCandidate[block] || isMatch[block] {
 				continue
 			}
-			isSatisfied = isSatisfied || matcher.Matches(t.values.Get(term))
+			isSatisfied = isSatisfied || mayMatch(&matcher, t.values.Get(term), checkpoints)
 			if !isSatisfied {
 				break
 			}
 			isMatch[block] = true
 		}
 	}
+}
+
+// mayMatch is matcher.Matches, but returns true after an error of checkpoints.
+func mayMatch(matcher *model.Matcher, value []byte, checkpoints *checkpoint.Counter) bool {
+	return checkpoints.AddWork(len(value)+len(matcher.Value)) != nil || matcher.Matches(value)
 }
 
 func (t *termTable) hasPosting(term int, isIncluded []bool) bool {

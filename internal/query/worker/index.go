@@ -97,6 +97,7 @@ func (t *Task) updateIndexes(
 
 // SelectBlocks returns, for each of t.Sections, the blocks that may have an entry that options select, in their order.
 func (t *Task) SelectBlocks(ctx context.Context, options block.ScanOptions) ([][]block.Ref, error) {
+	options.Checkpoint = func() error { return t.Checkpoint(ctx) }
 	indexes, err := t.LoadIndexes(ctx, func(index *block.Index) bool { return index.NeedsPostings(options) })
 	if err != nil {
 		return nil, err
