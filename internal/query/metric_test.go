@@ -155,3 +155,33 @@ func TestHistogramReadsSummariesAndProbesOnlyLateEntries(t *testing.T) {
 		t.Errorf("a count with one late push made %d bucket requests; expected those of one index and one head", actual)
 	}
 }
+
+func TestRepeatedFilteredCountScansOnlyNewSources(t *testing.T) {
+	const text = `sum by (detected_level) (count_over_time({service_name="s0"} |= "red" [7s]))`
+	w := newPublishedWorld(t)
+	// An object that a query scans in part must not be cached.
+	w.checkQuery(t, text, logql.Steps{Start: testStart + 25e9, End: testStart + 45e9, Step: 5e9})
+	w.checkQuery(t, text, histogramSteps)
+	if actual := w.checkQuery(t, text, logql.Steps{Start: testStart + 33e9, End: testStart + 77e9, Step: 9e9}); actual.BucketRequests != 0 {
+		t.Errorf("a repeated count made %d bucket requests; expected none", actual.BucketRequests)
+	}
+	w.sendPush(w.pushes[5], 1)
+	w.sendPush(w.generatePush(1, 50*time.Second, time.Nanosecond), 1)
+	w.checkQuery(t, text, histogramSteps)
+}
+
+func TestRetentionCutsSummariesAndCachedMatches(t *testing.T) {
+	for _, filter := range []string{"", `|= "word"`} {
+		w := newMetricWorld(t, 1, nil)
+		w.sendPush(w.generatePush(1, time.Minute, time.Nanosecond), 0)
+		kept := w.generatePush(1, 50*time.Minute, time.Nanosecond)
+		w.sendPush(kept, 0)
+		w.flushPartition(0, 0)
+		w.publishRun(0, roundLayout)
+		text, instant := `sum(count_over_time({env="prod"}`+filter+`[1h]))`, logql.Steps{Start: testRange.Max, End: testRange.Max}
+		w.checkQuery(t, text, instant)
+		w.retention = time.Since(time.Unix(0, testStart).Add(25 * time.Minute))
+		w.streams[string(kept[0].Key)] = kept[0].Entries
+		w.checkQuery(t, text, instant)
+	}
+}

@@ -28,9 +28,10 @@ type metricWorld struct {
 	*testCluster
 	random *rand.Rand
 	// streams holds the first copy of each entry, by stream key.
-	streams map[string][]model.Entry
-	pushes  [][]model.Run
-	arrival int64
+	streams   map[string][]model.Entry
+	pushes    [][]model.Run
+	arrival   int64
+	retention time.Duration
 	// beforeRead runs once, when readsUntilHook more records have been read. The cluster's mutex guards both.
 	beforeRead     func()
 	readsUntilHook int
@@ -38,7 +39,11 @@ type metricWorld struct {
 
 func newMetricWorld(t *testing.T, seed uint64, cache *diskcache.Cache) *metricWorld {
 	w := &metricWorld{random: rand.New(rand.NewPCG(seed, 1)), streams: map[string][]model.Entry{}}
-	w.testCluster = newTestCluster(t, 4, func(config *query.Config) { config.Records, config.DiskCache = w, cache })
+	w.testCluster = newTestCluster(t, 4, func(config *query.Config) {
+		config.Records = w
+		config.DiskCache = cache
+		config.GetRetention = func(string) time.Duration { return w.retention }
+	})
 	return w
 }
 
@@ -177,6 +182,7 @@ func (c *testCluster) uploadRun(transaction *catalog.Transaction, entries []mode
 		object.Section, object.SortedRun, object.IsChecked = info.Section, sortedRun, layout.isChecked
 		object.SetKeyBounds(info.FirstKey, info.LastKey)
 		if data = mustSucceed(data, err); layout.isChecked {
+			object.PlacementKey = c.allocateID().Sequence
 			object.SummaryOffset = int64(len(data))
 			data = mustSucceed(summary.Build(data, info.Section, block.NewBytesReader(data, 0), layout.withTimestamps))
 			object.SummaryLength = int64(len(data)) - object.SummaryOffset

@@ -1,6 +1,7 @@
 package metric
 
 import (
+	"ringlog/internal/block"
 	"ringlog/internal/logql/pipeline"
 	"ringlog/internal/model"
 )
@@ -104,4 +105,10 @@ func (p *Partial) AddCount(key model.StreamKey, level model.Level, timestamp, co
 		return err
 	}
 	return p.limits.check(len(p.series), p.size)
+}
+
+// IsDecidedByHead reports whether AddColumns can replace AddRows for rows.
+func (p *Partial) IsDecidedByHead(rows *block.Rows) bool {
+	p.setStream(nil)
+	return p.leaf.statistic == statisticCount && p.sampler.IsDecidedByHead(rows)
 }

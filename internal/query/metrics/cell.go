@@ -35,8 +35,9 @@ type cellQuery struct {
 type scannedBatch struct {
 	sources []plan.Source
 	*scanResult
-	// list is the decoded Fingerprints.
-	list *fingerprintList
+	// list and copies are the decoded Fingerprints and Copies.
+	list   *fingerprintList
+	copies []entryCopy
 }
 
 func (c *cellQuery) aggregateCell(ctx context.Context) error {
@@ -106,10 +107,10 @@ func (c *cellQuery) listFingerprints(ctx context.Context, probed []plan.Source) 
 	}
 	sources := slices.DeleteFunc(slices.Clone(c.sources), func(source plan.Source) bool { return isScanned[source.GetKey()] })
 	batches, err := c.scatterTasks(ctx, plan.Job[scanParameters, scanResult]{
-		Procedure: scanProcedure, Sources: sources, MinBatchWeight: c.getMinBatchWeight(),
+		Procedure: scanProcedure, Sources: sources, IsLight: c.leaf.CountsColumns(),
 	}, func(indexes []int, parameters *scanParameters) {
 		bounds := c.cell
-		bounds.TimeRange = getTimeRange(getSources(sources, indexes))
+		bounds.TimeRange = getTimeRange(getElements(sources, indexes))
 		parameters.Step = stepList
 		parameters.ProbedRange = getTimeRange(selectSources(probed, bounds))
 	})
@@ -117,10 +118,10 @@ func (c *cellQuery) listFingerprints(ctx context.Context, probed []plan.Source) 
 	return err
 }
 
-func getSources(sources []plan.Source, indexes []int) []plan.Source {
-	selected := make([]plan.Source, len(indexes))
+func getElements[Element any](elements []Element, indexes []int) []Element {
+	selected := make([]Element, len(indexes))
 	for position, index := range indexes {
-		selected[position] = sources[index]
+		selected[position] = elements[index]
 	}
 	return selected
 }
@@ -144,7 +145,11 @@ func (c *cellQuery) scatterTasks(
 		if listedBytes > c.maxBytes || result.ListedBytes > parameters.MaxListedBytes {
 			return c.newSizeError(result.MiddleKey)
 		}
-		batch := &scannedBatch{sources: getSources(job.Sources, indexes), scanResult: result}
+		copies, err := decodeCopies(result.Copies)
+		if err != nil {
+			return err
+		}
+		batch := &scannedBatch{sources: getElements(job.Sources, indexes), scanResult: result, copies: copies}
 		batches = append(batches, batch)
 		c.heldBytes.Add(batch.getMemoryBytes())
 		return c.reserveMemory(batch.getMemoryBytes())

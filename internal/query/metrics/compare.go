@@ -49,9 +49,7 @@ func (c *cellQuery) removeCopies(ctx context.Context, probed []plan.Source) erro
 	}
 	batches, err := c.scatterTasks(ctx, job, func(indexes []int, parameters *scanParameters) {
 		parameters.Step = lastStep
-		for _, index := range indexes {
-			parameters.Surplus = append(parameters.Surplus, surplus[index]...)
-		}
+		parameters.Surplus = encodeCopies(slices.Concat(getElements(surplus, indexes)...))
 	})
 	if err != nil {
 		return err
@@ -61,7 +59,7 @@ func (c *cellQuery) removeCopies(ctx context.Context, probed []plan.Source) erro
 
 // newSparseJob returns the scan of those sources that have items, and the items of each of its sources.
 func newSparseJob[Item any](sources []plan.Source, items [][]Item) (job plan.Job[scanParameters, scanResult], selected [][]Item) {
-	job = plan.Job[scanParameters, scanResult]{Procedure: scanProcedure, MinBatchWeight: headBatchWeight}
+	job = plan.Job[scanParameters, scanResult]{Procedure: scanProcedure, IsLight: true}
 	for index, source := range sources {
 		if len(items[index]) > 0 {
 			job.Sources = append(job.Sources, source)
@@ -93,9 +91,9 @@ func (m *comparison) findCandidates(batches []*scannedBatch, checkpoint func() e
 func (c *cellQuery) identifyCandidates(ctx context.Context, m *comparison) error {
 	group, ctx := recovery.NewGroup(ctx)
 	group.Go(func() (err error) {
-		job := plan.Job[scanParameters, scanResult]{Procedure: probeProcedure, Sources: m.probed, MinBatchWeight: headBatchWeight}
+		job := plan.Job[scanParameters, scanResult]{Procedure: probeProcedure, Sources: m.probed, IsLight: true}
 		m.baseBatches, err = c.scatterTasks(ctx, job, func(indexes []int, parameters *scanParameters) {
-			parameters.Candidates = m.router.selectEntries(getSources(m.probed, indexes)).encode()
+			parameters.Candidates = m.router.selectEntries(getElements(m.probed, indexes)).encode()
 		})
 		return err
 	})
@@ -103,10 +101,8 @@ func (c *cellQuery) identifyCandidates(ctx context.Context, m *comparison) error
 		job, shared := newSparseJob(m.sources, m.shared)
 		m.overlayBatches, err = c.scatterTasks(ctx, job, func(indexes []int, parameters *scanParameters) {
 			list := newFingerprintList()
-			for _, index := range indexes {
-				for _, fingerprint := range shared[index] {
-					list.add(fingerprint, noKey)
-				}
+			for _, fingerprint := range slices.Concat(getElements(shared, indexes)...) {
+				list.add(fingerprint, noKey)
 			}
 			list.endSource()
 			parameters.Step = stepIdentify
@@ -131,8 +127,8 @@ func (m *comparison) listSurplus() [][]entryCopy {
 	// firstCopies holds the copy of each entry that precedes the others seen so far. Its Source is an index in m.sources.
 	firstCopies := map[probe.Digest]*entryCopy{}
 	for _, batch := range m.overlayBatches {
-		for index := range batch.Copies {
-			later := &batch.Copies[index]
+		for index := range batch.copies {
+			later := &batch.copies[index]
 			later.Source = indexes[batch.sources[later.Source]]
 			first := firstCopies[later.Digest]
 			if first == nil || cmp.Or(cmp.Compare(later.Arrival, first.Arrival), cmp.Compare(later.Position, first.Position)) < 0 {
@@ -156,7 +152,7 @@ func (m *comparison) addBaseCopies(surplus [][]entryCopy) {
 	}
 	matches := map[probe.Fingerprint]*match{}
 	for _, batch := range m.baseBatches {
-		for _, found := range batch.Copies {
+		for _, found := range batch.copies {
 			matched := matches[found.getFingerprint()]
 			if matched == nil {
 				matched = &match{}

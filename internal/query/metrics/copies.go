@@ -3,8 +3,10 @@ package metrics
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 
 	"ringlog/internal/block"
+	"ringlog/internal/block/frame"
 	"ringlog/internal/model"
 	"ringlog/internal/storage/probe"
 )
@@ -14,7 +16,6 @@ const entryCopyBytes = 256
 
 // entryCopy describes one stored copy of an entry.
 type entryCopy struct {
-	_ struct{} `cbor:",toarray"`
 	// Timestamp and Hash are the fingerprint.
 	Timestamp int64
 	Hash      uint32
@@ -61,4 +62,52 @@ func describeMarkedRows(rows *block.Rows, marks []bool, withOrder bool, visit fu
 		}
 	}
 	return nil
+}
+
+// copyFields is the number of the integer fields of an entryCopy.
+const copyFields = 5
+
+// encodeCopies returns a frame with a column for each field, or nil if there is no copy.
+func encodeCopies(copies []entryCopy) []byte {
+	if len(copies) == 0 {
+		return nil
+	}
+	columns := make([]int64, copyFields*len(copies))
+	digests := make([]byte, 0, sha256.Size*len(copies))
+	for index, listed := range copies {
+		for field, value := range [copyFields]int64{listed.Timestamp, int64(listed.Hash), listed.Arrival, int64(listed.Position), int64(listed.Source)} {
+			columns[field*len(copies)+index] = value
+		}
+		digests = append(digests, listed.Digest[:]...)
+	}
+	encoder := encoders.Get().(*frame.Encoder)
+	defer encoders.Put(encoder)
+	encoder.Begin(nil, frame.CodecZstd)
+	encoder.WriteSlice(digests)
+	for column := range slices.Chunk(columns, len(copies)) {
+		encoder.WriteColumn(column)
+	}
+	return encoder.End()
+}
+
+func decodeCopies(data []byte) ([]entryCopy, error) {
+	if len(data) == 0 {
+		return nil, nil
+	}
+	decoder := decoders.Get().(*frame.Decoder)
+	defer decoders.Put(decoder)
+	decoder.Begin(data)
+	digests := decoder.ReadSlice()
+	copies := make([]entryCopy, len(digests)/sha256.Size)
+	var columns [copyFields][]int64
+	for field := range columns {
+		columns[field] = decoder.ReadColumn(nil, len(copies))
+	}
+	for index := range copies {
+		copies[index] = entryCopy{
+			Timestamp: columns[0][index], Hash: uint32(columns[1][index]), Digest: probe.Digest(digests[index*sha256.Size:]),
+			Arrival: columns[2][index], Position: uint32(columns[3][index]), Source: int(columns[4][index]),
+		}
+	}
+	return copies, decoder.End()
 }

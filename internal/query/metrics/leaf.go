@@ -21,8 +21,6 @@ const (
 	// maxUnscheduledBytes is the largest input that the coordinator processes without a CPU slot. Its steps are serial, so if
 	// each waited behind a scan, that wait would bound the throughput of all workers together.
 	maxUnscheduledBytes = 16 << 10
-	// headBatchWeight is plan.Job.MinBatchWeight for tasks that read few lines or none.
-	headBatchWeight = 32 * plan.DefaultMinBatchWeight
 )
 
 var errBaseReplaced = errors.New("an object of the base has left the manifest")
@@ -105,22 +103,21 @@ func (l *leafQuery) omitBase(sources []plan.Source) []plan.Source {
 	return others
 }
 
-func (l *leafQuery) getMinBatchWeight() int64 {
-	if l.leaf.CountsColumns() {
-		return headBatchWeight
-	}
-	return plan.DefaultMinBatchWeight
-}
-
 func (l *leafQuery) aggregateBase(ctx context.Context, scope wire.Cell) error {
 	usesSummaries := l.leaf.CountsColumns()
+	hasLineFilter := l.leaf.NewScanOptions(scope.Keys, scope.TimeRange).LineFilter != nil
 	return plan.Scatter(ctx, l.query, plan.Job[scanParameters, scanResult]{
-		Procedure: scanProcedure, Sources: l.base, MinBatchWeight: l.getMinBatchWeight(),
+		Procedure: scanProcedure, Sources: l.base, IsLight: usesSummaries,
 		Prepare: func(indexes []int, _ int) *scanParameters {
 			parameters := &scanParameters{Leaf: l.name, Cell: scope, Step: stepAggregateOthers}
-			for position := 0; usesSummaries && position < len(indexes); position++ {
-				object := l.base[indexes[position]].Section.Object
-				parameters.Summaries = append(parameters.Summaries, block.Extent{Offset: object.SummaryOffset, Length: object.SummaryLength})
+			for _, index := range indexes {
+				object := l.base[index].Section.Object
+				if usesSummaries {
+					parameters.Summaries = append(parameters.Summaries, block.Extent{Offset: object.SummaryOffset, Length: object.SummaryLength})
+				} else if hasLineFilter {
+					// Only the parts of rounds have a placement key. Dashboards repeat their queries over those.
+					parameters.CachesMatches = append(parameters.CachesMatches, object.PlacementKey != 0)
+				}
 			}
 			return parameters
 		},

@@ -97,7 +97,7 @@ func (s *Service) QueryMetric(ctx context.Context, request Request) (result Resu
 	if err := request.Steps.Validate(); err != nil {
 		return Result{}, err
 	}
-	description := plan.Request{Kind: "metric", Tenant: request.Tenant, ResultClass: memory.Aggregate}
+	description := plan.Request{Kind: "metric", Tenant: request.Tenant, Text: request.Query.String(), ResultClass: memory.Aggregate}
 	result.Statistics, err = s.coordinator.Run(ctx, description, func(ctx context.Context, query *plan.Query) error {
 		var partials []*logql.Partial
 		var finishedBytes int64

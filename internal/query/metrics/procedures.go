@@ -61,17 +61,20 @@ type scanParameters struct {
 	ProbedRange model.TimeRange `cbor:"5,keyasint"`
 	// Candidates is an encoded fingerprintList with one source.
 	Candidates []byte `cbor:"6,keyasint,omitempty"`
-	// Surplus is a multiset: each element stands for at most one stored copy.
-	Surplus []entryCopy `cbor:"7,keyasint,omitempty"`
+	// Surplus is a result of encodeCopies. It is a multiset: each element stands for at most one stored copy.
+	Surplus []byte `cbor:"7,keyasint,omitempty"`
 	// MaxListedBytes ends the task when ListedBytes exceeds it. The result then has only that and MiddleKey.
 	MaxListedBytes int64 `cbor:"8,keyasint,omitempty"`
+	// CachesMatches, if not empty, says for each section whether the worker should keep its matchList.
+	CachesMatches []bool `cbor:"9,keyasint,omitempty"`
 }
 
 type scanResult struct {
 	Partial []byte `cbor:"1,keyasint,omitempty"`
 	// Fingerprints is an encoded fingerprintList with the sources that the task has read.
-	Fingerprints []byte      `cbor:"2,keyasint,omitempty"`
-	Copies       []entryCopy `cbor:"3,keyasint,omitempty"`
+	Fingerprints []byte `cbor:"2,keyasint,omitempty"`
+	// Copies is a result of encodeCopies.
+	Copies []byte `cbor:"3,keyasint,omitempty"`
 	// ListedBytes is the memory of Fingerprints and Copies on the coordinator.
 	ListedBytes int64 `cbor:"4,keyasint,omitempty"`
 	// MiddleKey is a key of the cell that divides the task's entries. It is set if ListedBytes is positive.
@@ -81,8 +84,12 @@ type scanResult struct {
 // RegisterProcedures makes w run the tasks of metric queries.
 func RegisterProcedures(w *worker.Worker, config Config) {
 	summaries := memory.NewCache[string, *summary.Summary](config.Memory)
+	matchCache := memory.NewCache[matchKey, *matchList](config.Memory)
 	worker.Handle(w, scanProcedure, func(ctx context.Context, task *worker.Task, parameters *scanParameters) (scanResult, error) {
-		s := &scanTask{resultBuilder: resultBuilder{task: task, parameters: parameters}, summaries: summaries}
+		s := &scanTask{
+			resultBuilder: resultBuilder{task: task, parameters: parameters},
+			summaries:     summaries, matchCache: matchCache, newMatches: map[int]*matchList{},
+		}
 		// The task may be run again, and then needs the sections that summaries have answered.
 		sections := task.Sections
 		defer func() { task.Sections = sections }()

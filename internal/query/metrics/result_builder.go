@@ -104,7 +104,7 @@ func (b *resultBuilder) buildResult(scanError error) (result scanResult, err err
 	if scanError != nil {
 		return scanResult{}, scanError
 	}
-	result.Copies = b.copies
+	result.Copies = encodeCopies(b.copies)
 	if b.fingerprints != nil {
 		result.Fingerprints = b.fingerprints.encode()
 	}

@@ -16,7 +16,10 @@ import (
 // scanTask is a run of scanProcedure.
 type scanTask struct {
 	resultBuilder
-	summaries *memory.Cache[string, *summary.Summary]
+	summaries  *memory.Cache[string, *summary.Summary]
+	matchCache *memory.Cache[matchKey, *matchList]
+	// newMatches holds the lists that the scan builds, by the index of their section.
+	newMatches map[int]*matchList
 	// candidates is sorted.
 	candidates []probe.Fingerprint
 	// surplusCounts holds the elements of Surplus that have not been found yet.
@@ -38,6 +41,7 @@ func (s *scanTask) scanSources(ctx context.Context, config Config) error {
 	if err := s.scanSections(ctx, scanner, sections); err != nil {
 		return err
 	}
+	s.cacheMatches()
 	visit := func(rows *block.Rows) error { return s.visitRows(ctx, rows) }
 	for index := range s.task.Records {
 		err := s.task.VisitRecord(ctx, index, func(record []byte) error {
@@ -54,7 +58,7 @@ func (s *scanTask) scanSources(ctx context.Context, config Config) error {
 	return nil
 }
 
-// prepareScan interprets the parameters, and removes the sections that their summaries answer from the task.
+// prepareScan interprets the parameters, and removes the sections that need no scan from the task.
 func (s *scanTask) prepareScan(ctx context.Context, config Config) (options block.ScanOptions, err error) {
 	parameters, cell := s.parameters, s.parameters.Cell
 	leaf, err := parameters.Leaf.parseLeaf()
@@ -82,6 +86,9 @@ func (s *scanTask) prepareScan(ctx context.Context, config Config) (options bloc
 	if err := s.decodeCandidates(); err != nil {
 		return options, err
 	}
+	if len(parameters.CachesMatches) > 0 {
+		return options, s.countCachedMatches()
+	}
 	if len(parameters.Summaries) > 0 {
 		return options, s.countSummaries(ctx, leaf)
 	}
@@ -98,8 +105,12 @@ func (s *scanTask) decodeCandidates() error {
 			s.candidates = append(s.candidates, fingerprint)
 		}
 	}
-	s.surplusCounts = make(map[entryCopy]int, len(s.parameters.Surplus))
-	for _, surplus := range s.parameters.Surplus {
+	copies, err := decodeCopies(s.parameters.Surplus)
+	if err != nil {
+		return err
+	}
+	s.surplusCounts = make(map[entryCopy]int, len(copies))
+	for _, surplus := range copies {
 		surplus.Source = 0
 		s.surplusCounts[surplus]++
 		s.candidates = append(s.candidates, surplus.getFingerprint())
@@ -157,6 +168,7 @@ func (s *scanTask) visitRows(ctx context.Context, rows *block.Rows) error {
 		err = s.addCopies(rows)
 	}
 	if err == nil && len(rows.Spans) > 0 && s.partial != nil {
+		s.recordMatches(rows)
 		err = s.partial.AddRows(rows)
 	}
 	if err == nil && len(rows.Spans) > 0 && s.fingerprints != nil {

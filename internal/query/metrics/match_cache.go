@@ -1,0 +1,103 @@
+package metrics
+
+import (
+	"slices"
+
+	"ringlog/internal/block"
+	"ringlog/internal/block/frame"
+	"ringlog/internal/query/snapshot"
+)
+
+const (
+	// A matchList may take minMatchListBytes, plus one byte for each rawBytesPerListByte that it saves from a scan.
+	minMatchListBytes   = 16 << 10
+	rawBytesPerListByte = 256
+)
+
+// matchKey identifies the rows of an object that pass the selector and the line filter of a leaf.
+type matchKey struct {
+	objectKey, query string
+	leafIndex        int
+}
+
+// matchList holds what a count needs of those rows. It serves any steps, so a dashboard that repeats a filtered count scans only
+// the objects that are new. Objects are immutable, so it is never out of date.
+type matchList struct {
+	// Key i has the entries up to ends[i]. A key may repeat.
+	keys               frame.Strings
+	ends               []int
+	timestamps, levels []int64
+}
+
+func (m *matchList) addRows(rows *block.Rows) {
+	for index, span := range rows.Spans {
+		if index == 0 || span.Stream != rows.Spans[index-1].Stream {
+			m.keys.Append(rows.GetKey(span.Stream))
+			m.ends = append(m.ends, 0)
+		}
+		m.timestamps = append(m.timestamps, rows.Timestamps[span.From:span.To]...)
+		m.levels = append(m.levels, rows.Levels[span.From:span.To]...)
+		m.ends[len(m.ends)-1] = len(m.timestamps)
+	}
+}
+
+func (m *matchList) getMemoryBytes() int64 {
+	const structBytes = 256
+	return int64(structBytes + 2*m.keys.Size() + 12*cap(m.ends) + 16*cap(m.timestamps))
+}
+
+func (s *scanTask) getMatchKey(section *snapshot.Section) matchKey {
+	return matchKey{section.Key, s.parameters.Leaf.Query, s.parameters.Leaf.Index}
+}
+
+// countCachedMatches adds the sections whose matches are cached to the partial, and removes them from the task. It starts a list
+// for each of the others that the task scans whole.
+func (s *scanTask) countCachedMatches() error {
+	sections := s.task.Sections
+	s.task.Sections = nil
+	for index, section := range sections {
+		cached, isCached := s.matchCache.Get(s.getMatchKey(section))
+		if !isCached {
+			if s.parameters.CachesMatches[index] && s.parameters.Cell.TimeRange.ContainsRange(section.Summary.TimeRange) {
+				s.newMatches[len(s.task.Sections)] = &matchList{}
+			}
+			s.task.Sections = append(s.task.Sections, section)
+			continue
+		}
+		start := 0
+		for stream, end := range cached.ends {
+			if err := s.addMatches(cached.keys.Get(stream), cached.timestamps[start:end], cached.levels[start:end]); err != nil {
+				return err
+			}
+			start = end
+		}
+	}
+	return nil
+}
+
+// addMatches counts those entries of a stream that lie in the cell, which retention may have shortened.
+func (s *scanTask) addMatches(key []byte, timestamps, levels []int64) error {
+	expiredCount, _ := slices.BinarySearch(timestamps, s.parameters.Cell.TimeRange.Min)
+	return s.partial.AddColumns(key, timestamps[expiredCount:], levels[expiredCount:])
+}
+
+// recordMatches adds rows to the list of the current section, or abandons that list.
+func (s *scanTask) recordMatches(rows *block.Rows) {
+	list := s.newMatches[s.sourceCount]
+	if list == nil {
+		return
+	}
+	list.addRows(rows)
+	maxBytes := minMatchListBytes + s.task.Sections[s.sourceCount].Summary.RawBytes/rawBytesPerListByte
+	if !s.partial.IsDecidedByHead(rows) || list.getMemoryBytes() > maxBytes {
+		delete(s.newMatches, s.sourceCount)
+	}
+}
+
+// cacheMatches ends a scan that has succeeded.
+func (s *scanTask) cacheMatches() {
+	for index, list := range s.newMatches {
+		key := s.getMatchKey(s.task.Sections[index])
+		s.matchCache.Set(key, list, list.getMemoryBytes()+int64(len(key.objectKey)+len(key.query)))
+	}
+}
