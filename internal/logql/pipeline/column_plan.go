@@ -115,6 +115,9 @@ func (p *Pipeline) NewScanOptions(keys block.KeyRange, timeRange model.TimeRange
 		options.NeedsFields = options.NeedsFields || planned.testShape != nil
 		options.SkipLines = options.SkipLines && (!planned.onlyExtracts || planned.testShape != nil)
 	}
+	// The search for an ID rejects most blocks before their fields are read.
+	options.NeedsFields = options.NeedsFields &&
+		!slices.ContainsFunc(parsed, func(label model.Label) bool { return len(label.Value) >= minSearchedValueBytes })
 	options.NeedsSizes = p.sampling != nil && p.sampling.CountsBytes
 	return options
 }

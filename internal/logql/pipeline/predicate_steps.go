@@ -201,6 +201,7 @@ func (p *predicate) loadShapes(parser *columnParser) (hasShapes bool, err error)
 	}
 	if len(parser.parsed) == 0 {
 		parser.parsed = frame.ResizeZeroed(parser.parsed, len(p.shapes.Shapes))
+		parser.startBlock(len(p.shapes.Pieces))
 	}
 	return true, nil
 }
@@ -208,6 +209,7 @@ func (p *predicate) loadShapes(parser *columnParser) (hasShapes bool, err error)
 func (p *predicate) parseShape(parser *columnParser, shape uint32) *parsedShape {
 	if parser.parsed[shape] == nil {
 		parser.parsed[shape] = parser.parseShape(p.shapes.Pieces, p.shapes.Shapes[shape])
+		_ = p.state.checkpoints.AddWork(len(parser.example.text)) // The step ends with its error.
 	}
 	return parser.parsed[shape]
 }
@@ -271,19 +273,30 @@ func (p *predicate) evaluateClasses(columns []*labelColumn, evaluate func(row ui
 func (p *predicate) applyOutcomes(classes []uint32, classCount int, evaluate func(row uint32) outcome) {
 	const evaluationWork = 32
 	p.outcomes = frame.ResizeZeroed(p.outcomes, classCount)
-	outcomes, accepted, keptCount := p.outcomes, p.accepted, 0
-	for _, row := range accepted {
-		result := &outcomes[classes[row]]
-		if result.verdict == verdictPending && p.state.checkpoints.AddWork(evaluationWork) == nil {
-			*result = evaluate(row)
+	outcomes := p.outcomes
+	var hasVerdict [verdictMaybe + 1]bool
+	for rows := skipEvaluated(p.accepted, classes, outcomes); len(rows) > 0; rows = skipEvaluated(rows, classes, outcomes) {
+		if p.state.checkpoints.AddWork(evaluationWork) != nil {
+			return
 		}
-		accepted[keptCount] = row
-		if result.verdict == verdictYes {
-			keptCount++
-		}
-		if result.verdict == verdictMaybe {
-			p.deferred = append(p.deferred, row)
+		result := evaluate(rows[0])
+		outcomes[classes[rows[0]]] = result
+		hasVerdict[result.verdict] = true
+	}
+	if hasVerdict[verdictNo] {
+		p.rejectRows(func(row uint32) bool { return outcomes[classes[row]].verdict == verdictNo })
+	}
+	if hasVerdict[verdictMaybe] {
+		p.deferRows(func(row uint32) bool { return outcomes[classes[row]].verdict == verdictMaybe })
+	}
+}
+
+// skipEvaluated returns rows from the first one whose class has no outcome.
+func skipEvaluated(rows, classes []uint32, outcomes []outcome) []uint32 {
+	for position, row := range rows {
+		if outcomes[classes[row]].verdict == verdictPending {
+			return rows[position:]
 		}
 	}
-	p.accepted = accepted[:keptCount]
+	return nil
 }

@@ -1,8 +1,6 @@
 package pipeline
 
 import (
-	"encoding/binary"
-
 	"ringlog/internal/block/shred"
 )
 
@@ -44,16 +42,6 @@ func (e *exampleLine) build(pieces []shred.Piece, shape []uint32, blankPosition 
 			e.fields = append(e.fields, exampleField{start, len(e.text), position, piece.Class})
 		}
 	}
-}
-
-// appendShapeKey appends bytes that are equal for two shapes only if their literals and classes are.
-func appendShapeKey(dst []byte, pieces []shred.Piece, shape []uint32) []byte {
-	for _, index := range shape {
-		piece := &pieces[index]
-		dst = binary.AppendUvarint(append(dst, byte(piece.Class)), uint64(len(piece.Literal)))
-		dst = append(dst, piece.Literal...)
-	}
-	return dst
 }
 
 // locate returns the range of value in e.text, which is empty unless value is a non-empty slice of it.

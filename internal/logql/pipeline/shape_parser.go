@@ -2,12 +2,17 @@ package pipeline
 
 import (
 	"bytes"
+	"encoding/binary"
 
+	"ringlog/internal/block/frame"
 	"ringlog/internal/block/shred"
 )
 
-// maxCachedShapeBytes bounds the keys and bindings that a shapeParser remembers.
+// maxCachedShapeBytes bounds the keys and bindings that a shapeParser remembers between blocks.
 const maxCachedShapeBytes = 1 << 20
+
+// cacheOverheadBytes approximates the memory of a binding or of an element of a map.
+const cacheOverheadBytes = 64
 
 type bindingKind uint8
 
@@ -46,6 +51,10 @@ type shapeParser struct {
 	test  shapeTest
 	names [][]byte
 
+	// A key of cache is the IDs of the pieces of a shape. idsByPiece gives each class and literal a positive ID, and pieceIDs
+	// holds those that are known for the pieces of the current block.
+	idsByPiece  map[string]uint32
+	pieceIDs    []uint32
 	cache       map[string]*parsedShape
 	cachedBytes int
 	key         []byte
@@ -55,23 +64,47 @@ type shapeParser struct {
 
 func newShapeParser(compiled compiledStage, needed projection) *shapeParser {
 	needed.needsErrors = true
-	return &shapeParser{run: compiled.newInstance(needed), test: compiled.testShape, names: needed.names, cache: map[string]*parsedShape{}}
+	return &shapeParser{
+		run: compiled.newInstance(needed), test: compiled.testShape, names: needed.names,
+		idsByPiece: map[string]uint32{}, cache: map[string]*parsedShape{},
+	}
+}
+
+// startBlock must precede the calls of parseShape with the given number of pieces.
+func (p *shapeParser) startBlock(pieceCount int) {
+	if p.cachedBytes > maxCachedShapeBytes {
+		clear(p.cache)
+		clear(p.idsByPiece)
+		p.cachedBytes = 0
+	}
+	p.pieceIDs = frame.ResizeZeroed(p.pieceIDs, pieceCount)
 }
 
 func (p *shapeParser) parseShape(pieces []shred.Piece, shape []uint32) *parsedShape {
-	const bindingBytes = 96
-	p.key = appendShapeKey(p.key[:0], pieces, shape)
+	p.key = p.key[:0]
+	for _, index := range shape {
+		if p.pieceIDs[index] == 0 {
+			p.pieceIDs[index] = p.internPiece(&pieces[index])
+		}
+		p.key = binary.LittleEndian.AppendUint32(p.key, p.pieceIDs[index])
+	}
 	parsed := p.cache[string(p.key)]
 	if parsed == nil {
-		if p.cachedBytes > maxCachedShapeBytes {
-			clear(p.cache)
-			p.cachedBytes = 0
-		}
 		parsed = p.bindLabels(pieces, shape)
 		p.cache[string(p.key)] = parsed
-		p.cachedBytes += len(p.key) + bindingBytes*(1+len(p.names))
+		p.cachedBytes += len(p.key) + cacheOverheadBytes*(1+len(p.names))
 	}
 	return parsed
+}
+
+func (p *shapeParser) internPiece(piece *shred.Piece) (id uint32) {
+	key := append(append(p.example.text[:0], byte(piece.Class)), piece.Literal...)
+	if id = p.idsByPiece[string(key)]; id == 0 {
+		id = uint32(len(p.idsByPiece) + 1)
+		p.idsByPiece[string(key)] = id
+		p.cachedBytes += len(key) + cacheOverheadBytes
+	}
+	return id
 }
 
 func (p *shapeParser) bindLabels(pieces []shred.Piece, shape []uint32) *parsedShape {
