@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -95,6 +96,8 @@ func (f *queryFlags) buildQuery(expression string, now time.Time) (client.Query,
 }
 
 func printPages(command *cobra.Command, server *client.Client, query client.Query, printer *client.Printer) error {
+	// A page dies before the next one is read, so at the default the heap would be collected and returned several times for each.
+	defer debug.SetGCPercent(debug.SetGCPercent(300))
 	var entryCount, seriesCount int
 	for page, err := range server.QueryPages(command.Context(), query, client.MaxPageSize) {
 		if err != nil && entryCount > 0 {

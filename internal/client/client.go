@@ -79,6 +79,9 @@ type Request struct {
 	Body   []byte
 	// ExpectedStatus is the only status that means success, or 0 for any from 200 to 299.
 	ExpectedStatus int
+
+	// responseBuffer, if not nil, provides the memory of the response's body.
+	responseBuffer *bytes.Buffer
 }
 
 // Do sends request, with retries, and returns the body of its successful response.
@@ -113,11 +116,12 @@ func (c *Client) sendRequest(ctx context.Context, request Request) ([]byte, erro
 		request.ExpectedStatus != 0 && response.StatusCode != request.ExpectedStatus {
 		return nil, c.readResponseError(response)
 	}
-	body, err := io.ReadAll(response.Body)
-	if err != nil {
+	body := cmp.Or(request.responseBuffer, new(bytes.Buffer))
+	body.Reset()
+	if _, err := body.ReadFrom(response.Body); err != nil {
 		return nil, fmt.Errorf("read response from %s: %w", c.config.URL, err)
 	}
-	return body, nil
+	return body.Bytes(), nil
 }
 
 func isLoopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }

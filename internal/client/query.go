@@ -1,10 +1,12 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"net/http"
 	"net/url"
 	"strconv"
+	"sync"
 	"time"
 )
 
@@ -57,7 +59,11 @@ func (c *Client) QueryInstant(ctx context.Context, expression string, timestamp 
 	return c.sendQuery(ctx, "/loki/api/v1/query", url.Values{"query": {expression}, "time": {formatTimestamp(timestamp)}})
 }
 
+var responseBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
 func (c *Client) sendQuery(ctx context.Context, path string, parameters url.Values) (Result, error) {
+	buffer := responseBuffers.Get().(*bytes.Buffer)
+	defer responseBuffers.Put(buffer)
 	body, err := c.Do(ctx, Request{
 		Method: http.MethodPost,
 		Path:   path,
@@ -65,7 +71,8 @@ func (c *Client) sendQuery(ctx context.Context, path string, parameters url.Valu
 			"Content-Type":      {"application/x-www-form-urlencoded"},
 			encodingFlagsHeader: {categorizeLabelsFlag},
 		},
-		Body: []byte(parameters.Encode()),
+		Body:           []byte(parameters.Encode()),
+		responseBuffer: buffer,
 	})
 	if err != nil {
 		return Result{}, err

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"ringlog/internal/block"
 	"ringlog/internal/logql"
 	"ringlog/internal/model"
 	"ringlog/internal/query/labels"
@@ -31,5 +32,23 @@ func TestSeriesOfManySelectors(t *testing.T) {
 	// A stream that was scanned once for each selector would count twice.
 	if stats := mustSucceed(c.queriers[0].Labels.GetIndexStats(t.Context(), request)); stats.EntryCount != 2*selectorCount {
 		t.Errorf("the selectors give %d entries; expected %d", stats.EntryCount, 2*selectorCount)
+	}
+}
+
+func TestLabelValuesOfWholeBlocksNeedNoHead(t *testing.T) {
+	t.Parallel()
+	const streamCount = 10
+	c := newTestCluster(t, 3)
+	c.pushNumberedLines(1, streamCount)
+	key := c.flushPartition(0, 64<<10)
+	data, _, err := c.store.Get(t.Context(), key, "")
+	blocks := mustSucceed(block.ReadBlockList(c.level0Objects[0].Sections[0], block.NewBytesReader(mustSucceed(data, err), 0)))
+	c.flipByte(key, blocks[0].Frames[0].Offset)
+	request := labels.Request{Tenant: testTenant, TimeRange: testRange, Selectors: []model.Selector{mustSucceed(logql.ParseSelector(`{app=~"w.*", zone=""}`))}}
+	if values := mustSucceed(c.queriers[0].Labels.GetLabelValues(t.Context(), request, "pod")); len(values) != streamCount {
+		t.Errorf("pod has the values %q; expected %d", values, streamCount)
+	}
+	if _, err := c.queriers[0].Labels.GetSeries(t.Context(), request); err == nil {
+		t.Error("the series query succeeded; expected it to read the corrupt head")
 	}
 }

@@ -33,8 +33,10 @@ type Entry interface {
 	CopyLabels(destination map[string]string)
 }
 
-// Inputs says which parts of an entry a template reads, besides the timestamp.
+// Inputs says which parts of an entry a template reads.
 type Inputs struct {
+	// Time is true if it reads the timestamp or the clock.
+	Time            bool
 	Line, AllLabels bool
 	Labels          []string
 }
@@ -113,6 +115,7 @@ func (t *Template) instrument(node parse.Node, depth int) error {
 			t.inputs.AllLabels = true
 		}
 	case *parse.IdentifierNode:
+		t.inputs.Time = t.inputs.Time || node.Ident == "__timestamp__" || node.Ident == "now"
 		t.inputs.Line = t.inputs.Line || node.Ident == lineFunction
 	case *parse.ListNode:
 		if node != nil {

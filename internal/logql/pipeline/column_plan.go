@@ -9,6 +9,9 @@ import (
 	"ringlog/internal/textsearch"
 )
 
+// maxLeadingStages bounds the memory of a predicate, in which a stage may own a column or a cache of shapes.
+const maxLeadingStages = 16
+
 // plannedStage is a stage that affects the output, with the demand that follows it.
 type plannedStage struct {
 	compiledStage
@@ -34,7 +37,7 @@ func (p *Pipeline) planColumns(output demand) *columnPlan {
 		plan.remaining = append(plan.remaining, plannedStage{compiled, after.clone()})
 	})
 	slices.Reverse(plan.remaining)
-	for len(plan.remaining) > 0 {
+	for len(plan.remaining) > 0 && len(plan.leading) < maxLeadingStages {
 		next := plan.remaining[0]
 		if !next.onlyExtracts && !next.onlyDropsErrors && (!next.onlyTests || !plan.addLabels(next.getInputs())) {
 			break

@@ -52,7 +52,7 @@ func (d *demand) addTemplateInputs(template *linetemplate.Template) {
 	inputs := template.Inputs()
 	d.allLabels = d.allLabels || inputs.AllLabels
 	d.line = d.line || inputs.Line
-	d.variesByEntry = true
+	d.variesByEntry = d.variesByEntry || inputs.Line || inputs.Time
 	for _, name := range inputs.Labels {
 		d.addName(name)
 	}
@@ -70,7 +70,10 @@ func compileLineFormat(text string) (compiledStage, error) {
 				return true
 			}
 		},
-		addInputs: func(d *demand) { d.addTemplateInputs(template) },
+		addInputs: func(d *demand) {
+			d.addTemplateInputs(template)
+			d.variesByEntry = true // The length of the line is no longer that of the stored one.
+		},
 	}, err
 }
 

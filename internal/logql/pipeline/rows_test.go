@@ -224,6 +224,7 @@ func TestOrdinaryLinesAreNotRebuilt(t *testing.T) {
 		{jsonLine, `| json | http_status >= 500`},
 		{jsonLine, `!= "absent" | json size, code="http.status" | code="500" | __error__=""`},
 		{jsonLine, `| json | logfmt | drop __error__ | http_status >= 500 or user="x" | keep size, user`},
+		{jsonLine, `| json | label_format class="{{div .http_status 100}}xx" | class="5xx"`},
 		{logfmtLine, `| json | logfmt | drop __error__, __error_details__ | http_status >= 500`},
 		{"INFO worker %[1]d: " + logfmtLine, `| user=~".+" | logfmt | http_status >= 500`},
 	} {
