@@ -6,7 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"ringlog/internal/block"
 	"ringlog/internal/model"
+	"ringlog/internal/query/diskcache"
 	"ringlog/internal/query/placement"
 	"ringlog/internal/ring"
 	"ringlog/internal/status"
@@ -29,18 +31,24 @@ var (
 	offerMethod = transport.Method{ID: 613, Class: transport.ClassBulk}
 	// builderLoadMethod has no request, and returns a merge.BuilderLoad.
 	builderLoadMethod = transport.Method{ID: 614, Class: transport.ClassBulk}
+	// candidatesMethod takes a merge.CandidateRequest, and returns records.
+	candidatesMethod = transport.Method{ID: 615, Class: transport.ClassBulk}
 )
 
-// builderLoadTimeout is how long a round waits for a node that might build one of its parts.
-const builderLoadTimeout = 300 * time.Millisecond
+const (
+	// builderLoadTimeout is how long a round waits for a node that might build one of its parts.
+	builderLoadTimeout = 300 * time.Millisecond
+	// candidatesTimeout is how long a probe waits for a node before it reads the bucket.
+	candidatesTimeout = 2 * time.Second
+)
 
 func (n *node) newCompactor(s *services) *compactor.Compactor {
 	return compactor.New(compactor.Config{
-		Store: s.catalog.Store, Scheduler: s.scheduler, Memory: s.memory,
+		Store: s.catalog.Store, Scheduler: s.scheduler, Memory: s.memory, CacheObject: s.cacheObject, ReadCached: s.readCached,
 		ReadRetention: s.tenants.ReadRetention, ReadConfirmedTime: s.clock.ConfirmTime,
 		CompactionInterval: n.config.CompactionInterval, PublishInterval: cmp.Or(n.config.Policy.PublishAge, compactor.DefaultCompactionInterval),
 		DeletionDelay: max(n.config.DeletionDelay, time.Nanosecond), // 0 would select the default.
-		IsOwner:       s.isJobOwner, Cluster: s, CacheObject: s.cacheObject, NodeID: s.identity.ID, Logger: s.logger, Registerer: n.registry,
+		IsOwner:       s.isJobOwner, Cluster: s, NodeID: s.identity.ID, Logger: s.logger, Registerer: n.registry,
 	})
 }
 
@@ -50,6 +58,7 @@ func (s *services) registerCompactorHandlers() {
 	})
 	transport.HandleTyped(s.server, offerMethod, s.compactor.HandleOffer)
 	transport.HandleTyped(s.server, builderLoadMethod, s.compactor.GetBuilderLoad)
+	transport.HandleTyped(s.server, candidatesMethod, s.compactor.FindCandidates)
 	transport.HandleTyped(s.server, mergePartMethod, s.compactor.RunMergePart)
 	transport.HandleTyped(s.server, ownedTenantsMethod, s.compactor.ListTenantsOfOwner)
 }
@@ -95,6 +104,16 @@ func (s *services) GetBuilderLoad(ctx context.Context, node model.NodeID) (merge
 	ctx, cancel := context.WithTimeout(ctx, builderLoadTimeout)
 	defer cancel()
 	return callNode[merge.BuilderLoad](ctx, s, node, builderLoadMethod, struct{}{})
+}
+
+func (s *services) FindCandidates(ctx context.Context, node model.NodeID, request merge.CandidateRequest) ([][]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, candidatesTimeout)
+	defer cancel()
+	return callNode[[][]byte](ctx, s, node, candidatesMethod, request)
+}
+
+func (s *services) readCached(read block.Read) bool {
+	return len(s.diskCache.Read(read.Object, []diskcache.Range{{Offset: read.Offset, Data: read.Data}})) == 0
 }
 
 func (s *services) RunTask(ctx context.Context, node model.NodeID, task compactor.Task) error {

@@ -23,7 +23,7 @@ func (c *testCluster) rewriteObjects(job merge.Job, selectObjects func(*catalog.
 	job.Inputs = []merge.Input{merge.NewInput(job.Replaced)}
 	output := mustSucceed(merge.New(merge.Config{
 		Store: store, Budget: merge.NewBudget(1 << 30), PartCounter: prometheus.NewCounter(prometheus.CounterOpts{Name: "parts"}),
-		GetPlacementNode: func(string, uint64) (model.NodeID, bool) { return "", true }, CacheObject: func(string, []byte) {},
+		GetPlacementNode: func(string, uint64) (model.NodeID, bool) { return "", false }, CacheObject: func(string, []byte) {},
 	}).Run(c.t.Context(), job))
 	mustSucceed(job.Transaction.Commit(c.t.Context(), output.NewChange(job.Replaced)))
 	c.withLock(func() { c.publishCount++ })

@@ -58,6 +58,10 @@ func (c storageCluster) GetBuilderLoad(_ context.Context, id model.NodeID) (merg
 	})
 }
 
+func (c storageCluster) FindCandidates(_ context.Context, id model.NodeID, request merge.CandidateRequest) ([][]byte, error) {
+	return callStorage(c.node, id, request, (*compactor.Compactor).FindCandidates)
+}
+
 func (c storageCluster) ListTenantsOfOwner(_ context.Context, id, owner model.NodeID) ([]string, error) {
 	return callStorage(c.node, id, owner, (*compactor.Compactor).ListTenantsOfOwner)
 }

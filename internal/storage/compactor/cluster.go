@@ -24,6 +24,7 @@ type Cluster interface {
 	// These methods call the method with the same name on the Compactor of node.
 	HandleOffer(ctx context.Context, node model.NodeID, offer publish.Offer) (publish.OfferResult, error)
 	GetBuilderLoad(ctx context.Context, node model.NodeID) (merge.BuilderLoad, error)
+	FindCandidates(ctx context.Context, node model.NodeID, request merge.CandidateRequest) ([][]byte, error)
 	RunTask(ctx context.Context, node model.NodeID, task Task) error
 	RunMergePart(ctx context.Context, node model.NodeID, part merge.Part) (merge.Output, error)
 	ListTenantsOfOwner(ctx context.Context, node, owner model.NodeID) ([]string, error)
@@ -95,6 +96,18 @@ func (c *Compactor) readBuilderLoad(ctx context.Context, node model.NodeID) (mer
 // GetBuilderLoad tells the owner of a round how soon this node would finish a part.
 func (c *Compactor) GetBuilderLoad(context.Context, struct{}) (merge.BuilderLoad, error) {
 	return c.merger.GetBuilderLoad(), nil
+}
+
+func (c *Compactor) findRemoteCandidates(ctx context.Context, node model.NodeID, request merge.CandidateRequest) ([][]byte, error) {
+	if node == c.config.NodeID {
+		return c.FindCandidates(ctx, request)
+	}
+	return c.config.Cluster.FindCandidates(ctx, node, request)
+}
+
+// FindCandidates probes objects that this node has built.
+func (c *Compactor) FindCandidates(ctx context.Context, request merge.CandidateRequest) ([][]byte, error) {
+	return c.merger.FindCandidates(ctx, request)
 }
 
 // RunMergePart runs a part of another node's merge.

@@ -84,6 +84,14 @@ func (c *testCluster) GetBuilderLoad(ctx context.Context, node model.NodeID) (me
 	return c.nodes[node].GetBuilderLoad(ctx, struct{}{})
 }
 
+func (c *testCluster) FindCandidates(ctx context.Context, node model.NodeID, request merge.CandidateRequest) ([][]byte, error) {
+	// The probes of one node always fall back to the bucket.
+	if c.nodes[node] == nil || node == "1" {
+		return nil, errDeadNode
+	}
+	return c.nodes[node].FindCandidates(ctx, copyThroughRPC(request))
+}
+
 func (c *testCluster) RunTask(ctx context.Context, node model.NodeID, task Task) error {
 	if c.nodes[node] == nil {
 		return errDeadNode

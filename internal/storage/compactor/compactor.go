@@ -13,6 +13,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"ringlog/internal/block"
 	"ringlog/internal/catalog"
 	"ringlog/internal/memory"
 	"ringlog/internal/model"
@@ -61,8 +62,10 @@ type Config struct {
 	// CacheObject, if not nil, is called with each uploaded object that searches will soon read on this node: a part of a
 	// round, or a level-0 object of large tenants. It must not retain data.
 	CacheObject func(key string, data []byte)
-	Logger      *slog.Logger
-	Registerer  prometheus.Registerer
+	// ReadCached is as in merge.Config.
+	ReadCached func(read block.Read) bool
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
 }
 
 // Compactor writes and maintains the data objects of a bucket. It is safe for concurrent use.
@@ -101,7 +104,8 @@ func New(config Config) *Compactor {
 	c.tenantIndex.lock = c.environment.NewSemaphore(1)
 	c.collector = garbage.NewCollector(c.store, int(memoryBytes/memoryBytesPerQueuedKey), c.metrics.deletedObjects)
 	c.merger = merge.New(merge.Config{
-		Store: c.store, Budget: c.budget, NodeID: config.NodeID, ListWorkers: c.listWorkers, RunRemotePart: c.runRemotePart, ReadBuilderLoad: c.readBuilderLoad,
+		Store: c.store, Budget: c.budget, NodeID: config.NodeID, ListWorkers: c.listWorkers, RunRemotePart: c.runRemotePart,
+		ReadBuilderLoad: c.readBuilderLoad, FindRemoteCandidates: c.findRemoteCandidates, ReadCached: config.ReadCached,
 		GetPlacementNode: c.getPlacementNode, CacheObject: config.CacheObject, Scheduler: config.Scheduler, Memory: config.Memory,
 		Logger: config.Logger, PartCounter: c.metrics.mergeParts, RepeatedPartCounter: c.metrics.repeatedMergeParts,
 	})

@@ -32,9 +32,8 @@ func EstimateScanMemory(inputs []Input) int64 { return sumInputMemory(inputs, sc
 // an object in counted has is not distinct. A joined section must be the only input.
 func CountEntries(ctx context.Context, store *catalog.Store, inputs []Input, timeRange model.TimeRange, counted ...catalog.Object,
 ) (counts Counts, err error) {
-	prober := probe.New(counted, func(object *catalog.Object) block.ReadFunc {
-		return NewBucketReader(ctx, store.Bucket(), object.Key())
-	}, func(run model.Run, results []probe.Result, probeError error) error {
+	fetch := block.NewFetchFunc(func(key string) block.ReadFunc { return NewBucketReader(ctx, store.Bucket(), key) })
+	prober := probe.New(counted, probe.NewFinder(fetch), func(run model.Run, results []probe.Result, probeError error) error {
 		for index, entry := range run.Entries {
 			if probeError == nil && results[index] == probe.Absent {
 				counts.Add(Counts{DistinctEntries: 1, RawBytes: int64(len(entry.Line) + len(entry.Metadata))})

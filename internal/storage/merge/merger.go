@@ -30,6 +30,10 @@ type Config struct {
 	RunRemotePart func(ctx context.Context, node model.NodeID, part Part) (Output, error)
 	// ReadBuilderLoad calls GetBuilderLoad on the Merger of node. It fails if node does not answer soon.
 	ReadBuilderLoad func(ctx context.Context, node model.NodeID) (BuilderLoad, error)
+	// FindRemoteCandidates calls FindCandidates on the Merger of node, which may be this one. It fails if node is slow.
+	FindRemoteCandidates func(ctx context.Context, node model.NodeID, request CandidateRequest) ([][]byte, error)
+	// ReadCached, if not nil, fills read from what was passed to CacheObject, and reports whether it could.
+	ReadCached func(read block.Read) bool
 	// GetPlacementNode returns the node that scans the tenant's objects with placementKey, unless it is unreachable.
 	GetPlacementNode func(tenant string, placementKey uint64) (node model.NodeID, isReachable bool)
 	// CacheObject is called with each object that this node uploads for a round. It must not retain data.

@@ -16,12 +16,13 @@ import (
 const (
 	// maxOpenOutputs bounds the objects that a merge builds at once, if its entries are scattered over many days.
 	maxOpenOutputs = 64
-	// maxRoundProbeReads bounds the bucket requests that a round's part makes to probe one window, so that widely
-	// scattered timestamps cannot delay publishing.
-	maxRoundProbeReads = 256
+	// maxProbedEntries bounds the size of the objects that a round's part probes for one window, so that widely scattered
+	// timestamps cannot delay publishing. Opening an object counts as objectOverheadEntries.
+	maxProbedEntries      = 16 << 20
+	objectOverheadEntries = 4 << 10
 )
 
-var errProbeLimit = errors.New("the probe has reached its limit of bucket requests")
+var errProbeLimit = errors.New("the entries overlap too many checked objects")
 
 // outputKey names a sorted run in the output of a merge.
 type outputKey struct {
@@ -98,19 +99,30 @@ func (w *windowWriter) findProbe(window model.TimeRange) *windowProbe {
 	return nil
 }
 
+func (w *windowWriter) newFinder(ctx context.Context, probed *windowProbe) probe.Finder {
+	findInBucket := probe.NewFinder(w.newFetchFunc(ctx, w.slot, false))
+	if w.windows == nil {
+		return findInBucket
+	}
+	var entryCount int64
+	return func(objects []catalog.Object, runs []model.Run, visit func([]model.Run)) error {
+		for index := range objects {
+			entryCount += objects[index].Section.EntryCount + objectOverheadEntries
+		}
+		if entryCount > maxProbedEntries || probed.hasFailed {
+			return errProbeLimit
+		}
+		remaining, err := w.findOnBuilders(ctx, objects, runs, visit)
+		if err != nil || len(remaining) == 0 {
+			return err
+		}
+		return findInBucket(remaining, runs, visit)
+	}
+}
+
 func (w *windowWriter) addProbe(ctx context.Context, window model.TimeRange) *windowProbe {
 	probed := &windowProbe{window: window}
-	readCount := 0
-	probed.Prober = probe.New(selectObjects(w.probed, w.keyRange, window), func(object *catalog.Object) block.ReadFunc {
-		read := NewBucketReader(ctx, w.store.Bucket(), object.Key())
-		return func(offset int64, dst []byte) error {
-			if w.windows != nil && (readCount == maxRoundProbeReads || probed.hasFailed) {
-				return errProbeLimit
-			}
-			readCount++
-			return w.slot.RunBlocking(ctx, func() error { return read(offset, dst) })
-		}
-	}, func(run model.Run, results []probe.Result, probeError error) error {
+	probed.Prober = probe.New(selectObjects(w.probed, w.keyRange, window), w.newFinder(ctx, probed), func(run model.Run, results []probe.Result, probeError error) error {
 		if probeError == nil {
 			return w.writeProbedRun(ctx, window, run, results)
 		}

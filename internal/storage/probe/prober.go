@@ -3,10 +3,8 @@ package probe
 import (
 	"bytes"
 	"cmp"
-	"fmt"
 	"slices"
 
-	"ringlog/internal/block"
 	"ringlog/internal/block/frame"
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
@@ -38,12 +36,10 @@ type EmitFunc func(run model.Run, results []Result, probeError error) error
 // Prober probes the output of a merge. It works in batches, so that it reads a block once, and not once for each stream.
 type Prober struct {
 	objects []catalog.Object
-	open    func(*catalog.Object) block.ReadFunc
+	find    Finder
 	emit    EmitFunc
 	// timeRange contains the entries of all objects.
 	timeRange model.TimeRange
-	// blocks holds the block list of each object, once it is read.
-	blocks [][]block.Info
 
 	// runs is the batch. It refers to entries and to data.
 	runs    []model.Run
@@ -54,8 +50,8 @@ type Prober struct {
 }
 
 // New returns a prober of objects. It reads nothing until an entry lies within the bounds of one.
-func New(objects []catalog.Object, open func(*catalog.Object) block.ReadFunc, emit EmitFunc) *Prober {
-	p := &Prober{objects: objects, open: open, emit: emit, timeRange: model.EmptyTimeRange, blocks: make([][]block.Info, len(objects))}
+func New(objects []catalog.Object, find Finder, emit EmitFunc) *Prober {
+	p := &Prober{objects: objects, find: find, emit: emit, timeRange: model.EmptyTimeRange}
 	for index := range objects {
 		p.timeRange = p.timeRange.Union(objects[index].Section.TimeRange)
 	}
@@ -108,33 +104,28 @@ func (p *Prober) Flush() error {
 
 func (p *Prober) findCopies(runs []model.Run) ([][]Result, error) {
 	results := make([][]Result, len(runs))
-	set := make(Set, len(runs))
 	for index, run := range runs {
 		results[index] = make([]Result, len(run.Entries))
-		set[index] = newStream(run)
 	}
-	refs, fetch, err := p.selectBlocks(set)
-	if err != nil {
-		return results, err
+	set := newSet(runs)
+	objects := slices.DeleteFunc(slices.Clone(p.objects), func(object catalog.Object) bool {
+		return !set.Overlaps(object.MinKey, object.MaxKey, object.Section.TimeRange)
+	})
+	if len(objects) == 0 {
+		return results, nil
 	}
 	// orders holds, for each run with a candidate, the indexes of its entries in the order of compareIdentities.
 	orders := make([][]int, len(runs))
-	return results, set.VisitCandidates(refs, fetch, func(rows *block.Rows) error {
-		for _, span := range rows.Spans {
-			if err := rows.Load(EntryParts); err != nil {
-				return err
-			}
-			index, _ := slices.BinarySearchFunc(runs, rows.GetKey(span.Stream), func(run model.Run, key model.StreamKey) int {
-				return bytes.Compare(run.Key, key)
-			})
+	return results, p.find(objects, runs, func(storedRuns []model.Run) {
+		for _, stored := range storedRuns {
+			index, _ := slices.BinarySearchFunc(runs, stored.Key, func(run model.Run, key model.StreamKey) int { return bytes.Compare(run.Key, key) })
 			if orders[index] == nil {
 				orders[index] = sortByIdentity(runs[index].Entries)
 			}
-			for row := span.From; row < span.To; row++ {
-				markCopy(rows.GetEntry(row), runs[index].Entries, orders[index], results[index])
+			for _, entry := range stored.Entries {
+				markCopy(entry, runs[index].Entries, orders[index], results[index])
 			}
 		}
-		return nil
 	})
 }
 
@@ -147,33 +138,6 @@ func newStream(run model.Run) Stream {
 	}
 	slices.SortFunc(fingerprints, CompareFingerprints)
 	return Stream{run.Key, fingerprints}
-}
-
-// selectBlocks returns the blocks that may hold an entry of set, and the function that reads them.
-func (p *Prober) selectBlocks(set Set) ([]block.Ref, block.FetchFunc, error) {
-	var refs []block.Ref
-	readers := map[string]block.ReadFunc{}
-	for index := range p.objects {
-		object := &p.objects[index]
-		if !set.Overlaps(object.MinKey, object.MaxKey, object.Section.TimeRange) {
-			continue
-		}
-		key := object.Key()
-		readers[key] = p.open(object)
-		if p.blocks[index] == nil {
-			blocks, err := block.ReadBlockList(object.Section, readers[key])
-			if err != nil {
-				return nil, nil, fmt.Errorf("object %s: %w", key, err)
-			}
-			p.blocks[index] = blocks
-		}
-		for blockIndex := range p.blocks[index] {
-			if info := &p.blocks[index][blockIndex]; set.Overlaps(info.FirstKey, info.LastKey, info.TimeRange) {
-				refs = append(refs, block.Ref{Object: key, Info: info})
-			}
-		}
-	}
-	return refs, block.NewFetchFunc(func(key string) block.ReadFunc { return readers[key] }), nil
 }
 
 // compareIdentities returns 0 exactly if model.Entry.HasSameIdentity holds.

@@ -1,0 +1,171 @@
+package merge
+
+import (
+	"bytes"
+	"context"
+	"maps"
+	"slices"
+
+	"ringlog/internal/block"
+	"ringlog/internal/catalog"
+	"ringlog/internal/memory"
+	"ringlog/internal/model"
+	"ringlog/internal/sched"
+	"ringlog/internal/status"
+	"ringlog/internal/storage/probe"
+)
+
+// A few late or resent pushes touch most blocks of the last minutes, and reading those from the bucket costs twice as much
+// as a round's input. A round therefore sends the identities of its entries to the nodes that built the probed objects,
+// which return the few stored entries that may be copies. The bucket is the fallback.
+
+const (
+	// candidateSearchBytes approximates the memory of FindCandidates, which rebuilds few lines.
+	candidateSearchBytes = 4 << 20
+	// maxFetchGapBytes is the distance from which two reads are separate requests.
+	maxFetchGapBytes = 128 << 10
+)
+
+// CandidateRequest is a call of a probe.Finder on another node. The reply is the stored entries, as records.
+type CandidateRequest struct {
+	Objects []catalog.Object `cbor:"1,keyasint"`
+	// Identities is a record of the probed entries, without their lines and metadata.
+	Identities []byte `cbor:"2,keyasint"`
+}
+
+// newFetchFunc returns a function that reads from the disk cache, and what that lacks from the bucket, without slot.
+func (m *Merger) newFetchFunc(ctx context.Context, slot *sched.Slot, usesCache bool) block.FetchFunc {
+	fetchJoined := block.NewFetchFunc(func(key string) block.ReadFunc { return NewBucketReader(ctx, m.store.Bucket(), key) })
+	return func(reads []block.Read) error {
+		var requests [][]block.Read
+		var previous block.Read
+		for _, read := range reads {
+			if usesCache && m.config.ReadCached != nil && m.config.ReadCached(read) {
+				continue
+			}
+			if read.Object != previous.Object || read.Offset-previous.Offset-int64(len(previous.Data)) > maxFetchGapBytes {
+				requests = append(requests, nil)
+			}
+			requests[len(requests)-1] = append(requests[len(requests)-1], read)
+			previous = read
+		}
+		if len(requests) == 0 {
+			return slot.Checkpoint(ctx)
+		}
+		return slot.RunBlocking(ctx, func() error {
+			return m.environment.RunTasks(len(requests), MaxParallelReads, func(index int) error { return fetchJoined(requests[index]) })
+		})
+	}
+}
+
+// FindCandidates serves the probe of a round's part.
+func (m *Merger) FindCandidates(ctx context.Context, request CandidateRequest) (records [][]byte, err error) {
+	tenant := request.Objects[0].Section.Tenant
+	reservation, isGranted := m.config.Memory.TryReserve(memory.Request{Class: memory.Compaction, Tenant: tenant, Bytes: candidateSearchBytes})
+	if !isGranted {
+		return nil, status.Errorf(status.Unavailable, "node %s has no memory for a probe", m.config.NodeID)
+	}
+	defer reservation.Release()
+	// A part waits for this short task, so it precedes the tenant's parts on this node.
+	slot, err := m.config.Scheduler.Acquire(ctx, sched.Request{Class: sched.Round, Tenant: tenant, Priority: -1})
+	if err != nil {
+		return nil, err
+	}
+	defer slot.Release()
+	runs, err := decodeRuns(request.Identities)
+	if err != nil {
+		return nil, err
+	}
+	err = probe.NewFinder(m.newFetchFunc(ctx, slot, true))(request.Objects, runs, func(stored []model.Run) {
+		records = append(records, block.AppendRecord(nil, stored))
+		_ = slot.Checkpoint(ctx) // The next fetch returns the error.
+	})
+	return records, err
+}
+
+// decodeRuns returns one run for each stream of record.
+func decodeRuns(record []byte) (runs []model.Run, err error) {
+	entries := block.Merge([]block.Source{block.NewRecordSource(record)}, block.ScanOptions{TimeRange: model.AllTime})
+	defer entries.Close()
+	for entries.Next() {
+		run := entries.Run()
+		if len(runs) == 0 || !bytes.Equal(runs[len(runs)-1].Key, run.Key) {
+			runs = append(runs, model.Run{Key: bytes.Clone(run.Key)})
+		}
+		for _, entry := range run.Entries {
+			entry.Line = bytes.Clone(entry.Line)
+			entry.Metadata = bytes.Clone(entry.Metadata)
+			runs[len(runs)-1].Entries = append(runs[len(runs)-1].Entries, entry)
+		}
+	}
+	return runs, entries.Err()
+}
+
+// newCandidateRequest returns the request for the entries of runs that lie within the bounds of any of objects.
+func newCandidateRequest(objects []catalog.Object, runs []model.Run) CandidateRequest {
+	var selected []model.Run
+	var timeRanges []model.TimeRange
+	for _, run := range runs {
+		timeRanges = timeRanges[:0]
+		for index := range objects {
+			if object := &objects[index]; bytes.Compare(object.MinKey, run.Key) <= 0 && bytes.Compare(run.Key, object.MaxKey) <= 0 {
+				timeRanges = append(timeRanges, object.Section.TimeRange)
+			}
+		}
+		var entries []model.Entry
+		for _, entry := range run.Entries {
+			if slices.ContainsFunc(timeRanges, func(timeRange model.TimeRange) bool { return timeRange.Contains(entry.Timestamp) }) {
+				entries = append(entries, model.Entry{Timestamp: entry.Timestamp, Origin: entry.Origin, Occurrence: entry.Occurrence})
+			}
+		}
+		if entries != nil {
+			selected = append(selected, model.Run{Key: run.Key, Entries: entries})
+		}
+	}
+	return CandidateRequest{Objects: objects, Identities: block.AppendRecord(nil, selected)}
+}
+
+// findOnBuilders is a probe.Finder, except that it returns the objects that it could not search.
+func (m *localMerge) findOnBuilders(ctx context.Context, objects []catalog.Object, runs []model.Run, visit func([]model.Run),
+) (remaining []catalog.Object, err error) {
+	objectsByNode := map[model.NodeID][]catalog.Object{}
+	for _, object := range objects {
+		if node, isReachable := m.config.GetPlacementNode(object.Section.Tenant, object.PlacementKey); isReachable && object.PlacementKey != 0 {
+			objectsByNode[node] = append(objectsByNode[node], object)
+		} else {
+			remaining = append(remaining, object)
+		}
+	}
+	nodes := slices.Sorted(maps.Keys(objectsByNode))
+	requests := make([]CandidateRequest, len(nodes))
+	for index, node := range nodes {
+		requests[index] = newCandidateRequest(objectsByNode[node], runs)
+	}
+	replies := make([][][]byte, len(nodes))
+	failures := make([]error, len(nodes))
+	err = m.slot.RunBlocking(ctx, func() error {
+		return m.environment.RunTasks(len(nodes), maxParts, func(index int) error {
+			replies[index], failures[index] = m.config.FindRemoteCandidates(ctx, nodes[index], requests[index])
+			return nil
+		})
+	})
+	for index := 0; index < len(nodes) && err == nil; index++ {
+		if failures[index] != nil {
+			remaining = append(remaining, requests[index].Objects...)
+		} else {
+			err = visitRecords(replies[index], visit)
+		}
+	}
+	return remaining, err
+}
+
+func visitRecords(records [][]byte, visit func([]model.Run)) error {
+	for _, record := range records {
+		runs, err := decodeRuns(record)
+		if err != nil {
+			return err
+		}
+		visit(runs)
+	}
+	return nil
+}
