@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 
@@ -12,9 +13,9 @@ import (
 //
 // A writer lists the checked objects of a root that it has read from the bucket (T10), and omits their entries from its
 // output. Another writer may commit a copy meanwhile. The commit therefore compares the output with the root that it
-// replaces, and this is the only place that enforces I13: an object stays checked only if it was probed against every
-// checked object that overlaps it in keys and time. Otherwise it is committed unchecked, which is always safe, so two
-// writers never starve each other. A later merge checks it.
+// replaces, and this is the only place that enforces I13: an object stays checked only if no object that overlaps it in
+// keys and time has entries that became checked after the writer's read. Otherwise it is committed unchecked, which is
+// always safe, so two writers never starve each other. A later merge checks it.
 
 // ListCheckedObjects returns the checked objects that overlap timeRange, except those in excluded.
 func (m *Manifest) ListCheckedObjects(ctx context.Context, timeRange model.TimeRange, excluded []Object) ([]Object, error) {
@@ -40,29 +41,40 @@ func AreChecked(objects []Object) bool {
 // ListUncheckedObjects returns the objects that lost IsChecked in a successful Commit.
 func (t *Transaction) ListUncheckedObjects() []Object { return t.unchecked }
 
-// uncheckConflicts returns the objects that change adds to m, and those of them that lose IsChecked.
-func (m *Manifest) uncheckConflicts(ctx context.Context, change Change) (added, unchecked []Object, err error) {
+// uncheckConflicts returns the objects that change adds to m, and those of them that lose IsChecked. Their writer has
+// probed the manifest of probedVersion.
+func (m *Manifest) uncheckConflicts(ctx context.Context, change Change, probedVersion uint64) (added, unchecked []Object, err error) {
+	var unprobed []Object
+	checkedSince := m.Version() + 1
+	if len(change.Sources) == 0 && AreChecked(change.Remove) {
+		// A merge of checked objects needs no probe, because it commits only while m still lists all of them (T14). It
+		// checks no further entry, so it makes no other writer's probe outdated either.
+		checkedSince = slices.MaxFunc(change.Remove, func(a, b Object) int { return cmp.Compare(a.CheckedSince, b.CheckedSince) }).CheckedSince
+	} else if unprobed, err = m.listUnprobedObjects(ctx, change, probedVersion); err != nil {
+		return nil, nil, err
+	}
+	for _, object := range change.Add {
+		if object.IsChecked && slices.ContainsFunc(unprobed, func(other Object) bool { return object.Overlaps(&other) }) {
+			object.IsChecked = false
+			object.IsSealed = false
+			unchecked = append(unchecked, object)
+		} else if object.IsChecked {
+			object.CheckedSince = checkedSince
+		}
+		added = append(added, object)
+	}
+	return added, unchecked, nil
+}
+
+// listUnprobedObjects returns the objects in the time range of change's checked ones that have entries which became
+// checked after probedVersion.
+func (m *Manifest) listUnprobedObjects(ctx context.Context, change Change, probedVersion uint64) ([]Object, error) {
 	timeRange := model.EmptyTimeRange
 	for index := range change.Add {
 		if change.Add[index].IsChecked {
 			timeRange = timeRange.Union(change.Add[index].Section.TimeRange)
 		}
 	}
-	// A merge of checked objects needs no probe, because it commits only while m still lists all of them (T14).
-	if timeRange.IsEmpty() || len(change.Sources) == 0 && AreChecked(change.Remove) {
-		return change.Add, nil, nil
-	}
-	unprobed, err := m.ListCheckedObjects(ctx, timeRange, slices.Concat(change.Probed, change.Remove))
-	if err != nil {
-		return nil, nil, err
-	}
-	added = slices.Clone(change.Add)
-	for index := range added {
-		if added[index].IsChecked && slices.ContainsFunc(unprobed, func(other Object) bool { return added[index].Overlaps(&other) }) {
-			added[index].IsChecked = false
-			added[index].IsSealed = false
-			unchecked = append(unchecked, added[index])
-		}
-	}
-	return added, unchecked, nil
+	objects, err := m.ListCheckedObjects(ctx, timeRange, nil)
+	return slices.DeleteFunc(objects, func(object Object) bool { return object.CheckedSince <= probedVersion }), err
 }

@@ -41,6 +41,9 @@ type Object struct {
 	HasEarlierCopies bool `cbor:"14,keyasint,omitempty"`
 	// IsJoined is set if the object has the blocks of several sorted runs. They share no entry, but are not in order.
 	IsJoined bool `cbor:"15,keyasint,omitempty"`
+	// CheckedSince is a version of the manifest from which on checked objects have held all entries of this one.
+	// Commit sets it.
+	CheckedSince uint64 `cbor:"16,keyasint,omitempty"`
 }
 
 // objectVersion1 is an Object in a page or a root of format 1.

@@ -94,7 +94,8 @@ func (a *Allocator) NewObject() Object {
 
 // Change is the content of a transaction.
 type Change struct {
-	// Add holds uploaded objects that came from the transaction's NewObject, or from its allocators.
+	// Add holds uploaded objects that came from the transaction's NewObject, or from its allocators. The checked
+	// ones share no entry with each other, or with a checked object of the transaction's manifest that is not in Remove.
 	Add []Object
 	// Remove holds objects of the manifest whose unexpired entries are all in Add.
 	Remove []Object
@@ -102,8 +103,6 @@ type Change struct {
 	Sources []Source
 	// Published holds subsets of the partitions' ledgers. The manifest need not remember these sources.
 	Published map[model.PartitionID]model.IDSet
-	// Probed holds checked objects with which the checked objects of Add are known to share no entry.
-	Probed []Object
 }
 
 // Commit applies change atomically. An added object loses IsChecked if it may share an entry with a checked one (T8).
@@ -132,7 +131,7 @@ func (t *Transaction) Commit(ctx context.Context, change Change) (obsoleteKeys [
 		}
 		attemptedBase = current
 		safeChange := change
-		if safeChange.Add, t.unchecked, err = current.uncheckConflicts(ctx, change); err != nil {
+		if safeChange.Add, t.unchecked, err = current.uncheckConflicts(ctx, change, t.Version()); err != nil {
 			return nil, err
 		}
 		next, obsoleteKeys, err = current.applyChange(ctx, safeChange)

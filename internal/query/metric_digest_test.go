@@ -29,7 +29,7 @@ func (w *metricWorld) runRound(merger *merge.Merger, store *catalog.Store) {
 	job.Replaced = slices.DeleteFunc(objects, func(object catalog.Object) bool { return object.IsChecked })
 	job.Inputs = []merge.Input{merge.NewInput(job.Replaced)}
 	output := mustSucceed(merger.Run(w.t.Context(), job))
-	mustSucceed(job.Transaction.Commit(w.t.Context(), output.NewChange(job.Replaced)))
+	mustSucceed(job.Transaction.Commit(w.t.Context(), catalog.Change{Add: output.Objects, Remove: job.Replaced}))
 	w.withLock(func() { w.publishCount++ })
 }
 
@@ -40,7 +40,7 @@ func TestDigestTablesSpareLinesAndAreNeverRequired(t *testing.T) {
 	built := map[string][]byte{}
 	merger := merge.New(merge.Config{
 		Store: store, Budget: merge.NewBudget(1 << 30), PartCounter: prometheus.NewCounter(prometheus.CounterOpts{Name: "parts"}),
-		GetPlacementNode: func(string, uint64) (model.NodeID, bool) { return "", true }, Logger: slog.New(slog.DiscardHandler),
+		GetPlacementNode: func(string, uint64) (model.NodeID, bool) { return "", false }, Logger: slog.New(slog.DiscardHandler),
 		CacheObject: func(key string, data []byte) { w.withLock(func() { built[key] = bytes.Clone(data) }) },
 	})
 	// The second round finds a copy, so the third computes a table.

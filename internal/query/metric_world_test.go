@@ -143,12 +143,12 @@ func (c *testCluster) publishRun(partition int, layout runLayout) {
 		return
 	}
 	change := catalog.Change{Sources: []catalog.Source{covered}}
+	var probed []catalog.Object
 	if layout.isChecked {
-		change.Probed = mustSucceed(transaction.ListCheckedObjects(c.t.Context(), model.AllTime, nil))
+		probed = mustSucceed(transaction.ListCheckedObjects(c.t.Context(), model.AllTime, nil))
 	}
 	entries := map[probe.Result][]model.Run{}
-	open := func(object *catalog.Object) block.ReadFunc { return c.openObject(object.Key()) }
-	prober := probe.New(change.Probed, open, func(run model.Run, results []probe.Result, err error) error {
+	prober := probe.New(probed, probe.NewFinder(block.NewFetchFunc(c.openObject)), func(run model.Run, results []probe.Result, err error) error {
 		for index, entry := range run.Entries {
 			entry.Line, entry.Metadata = bytes.Clone(entry.Line), bytes.Clone(entry.Metadata)
 			entries[results[index]] = append(entries[results[index]], model.Run{Key: bytes.Clone(run.Key), Entries: []model.Entry{entry}})

@@ -25,7 +25,7 @@ func (c *testCluster) rewriteObjects(job merge.Job, selectObjects func(*catalog.
 		Store: store, Budget: merge.NewBudget(1 << 30), PartCounter: prometheus.NewCounter(prometheus.CounterOpts{Name: "parts"}),
 		GetPlacementNode: func(string, uint64) (model.NodeID, bool) { return "", false }, CacheObject: func(string, []byte) {},
 	}).Run(c.t.Context(), job))
-	mustSucceed(job.Transaction.Commit(c.t.Context(), output.NewChange(job.Replaced)))
+	mustSucceed(job.Transaction.Commit(c.t.Context(), catalog.Change{Add: output.Objects, Remove: job.Replaced}))
 	c.withLock(func() { c.publishCount++ })
 }
 

@@ -47,7 +47,7 @@ func (p *tenantCompaction) commitChange(ctx context.Context, transaction *catalo
 			return fmt.Errorf("refusing to drop %d entries: the retention was %s and is now %s", expiredEntryCount, p.retention, retention)
 		}
 	}
-	return p.config.Collector.CommitChange(ctx, transaction, output.NewChange(removed), p.deletionDelay, func() {
+	return p.config.Collector.CommitChange(ctx, transaction, catalog.Change{Add: output.Objects, Remove: removed}, p.deletionDelay, func() {
 		p.config.Metrics.AddOutput(output)
 		if expiredEntryCount == 0 {
 			return

@@ -135,6 +135,37 @@ func TestSlowNodeBuildsFewParts(t *testing.T) {
 	})
 }
 
+func TestRoundDoesNotWaitForAStalledBuilder(t *testing.T) {
+	runWithRounds(t, func(t *testing.T, f *fixture, cluster *testCluster) {
+		cluster.interceptPart = func(ctx context.Context, node model.NodeID, run partRunner) (merge.Output, error) {
+			if node == "2" {
+				<-ctx.Done()
+			}
+			return run(ctx)
+		}
+		if delay := f.runLoad(cluster, 30*time.Second, f.newCurrentRecords); delay > publish.DefaultRoundInterval+3*time.Second {
+			t.Errorf("publishing took up to %s, expected one round", delay)
+		}
+		f.requireChecked()
+	})
+}
+
+func TestCompactionOfCheckedObjectsDuringARoundCausesNoRewrite(t *testing.T) {
+	runWithRounds(t, func(t *testing.T, f *fixture, _ *testCluster) {
+		publishEntries := func() { f.publishRecords(f.newRecord(push{largeTenant, 5, 5, time.Minute})) }
+		publishEntries()
+		f.interceptOnce(bucket.OperationPut, "tenants/", func(apply func() error) error {
+			requireNoError(t, f.newCompactor().RunTask(t.Context(), Task{Tenants: []string{largeTenant}, DeletionDelay: time.Hour}))
+			return apply()
+		})
+		publishEntries()
+		f.requireChecked()
+		if count := testutil.ToFloat64(f.flusher.metrics.compacted.Entries); count > 0 {
+			t.Errorf("the owner wrote %v entries again, expected none", count)
+		}
+	})
+}
+
 func TestRoundContinuesWhenTheCallThatRunsItIsCanceled(t *testing.T) {
 	runWithRounds(t, func(t *testing.T, f *fixture, _ *testCluster) {
 		first := []model.Level0Object{f.flushRecords(1, f.newCurrentRecords()...)}

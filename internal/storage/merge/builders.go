@@ -9,6 +9,7 @@ import (
 
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
+	"ringlog/internal/peer"
 )
 
 // A round ends with its slowest part, and the nodes that take a tenant's burst are several times slower than the others.
@@ -46,16 +47,16 @@ type loadMeter struct {
 	changeTime              time.Time
 }
 
-// addQueuedBytes records the start of a part, or its end if size is negative.
-func (l *loadMeter) addQueuedBytes(size int64, now time.Time) {
+// addBytes records the start or the end of a part.
+func (l *loadMeter) addBytes(queuedBytes, builtBytes int64, now time.Time) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.queuedBytes > 0 {
 		l.busySeconds += now.Sub(l.changeTime).Abs().Seconds()
 	}
-	l.queuedBytes += size
+	l.queuedBytes += queuedBytes
 	l.changeTime = now
-	l.builtBytes += float64(max(-size, 0))
+	l.builtBytes += float64(builtBytes)
 	if l.builtBytes > speedSampleBytes {
 		l.busySeconds *= speedSampleBytes / l.builtBytes
 		l.builtBytes = speedSampleBytes
@@ -81,7 +82,8 @@ type builder struct {
 	// placementKey is one for which searches go to node.
 	placementKey uint64
 	load         BuilderLoad
-	err          error
+	hasFailed    bool
+	partIndexes  []int
 }
 
 // builderSet assigns each part of a round to the builder that would finish it first.
@@ -89,6 +91,9 @@ type builderSet struct {
 	merger   *Merger
 	mutex    sync.Mutex
 	builders []*builder
+	// durations holds the times that the finished parts took, in the order in which they finished.
+	durations []time.Duration
+	partCount int
 }
 
 // newBuilderSet returns the candidates for about partCount parts, with their loads.
@@ -111,47 +116,71 @@ func (m *Merger) newBuilderSet(ctx context.Context, tenant string, partCount int
 	return &builderSet{merger: m, builders: builders}
 }
 
-// acquireBuilder returns nil if every builder has failed.
-func (s *builderSet) acquireBuilder(partBytes int64) (selected *builder) {
+// acquireBuilder returns nil if every builder has failed, or has attempted the part already.
+func (s *builderSet) acquireBuilder(partIndex int, partBytes int64) (selected *builder) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, candidate := range s.builders {
-		if candidate.err == nil && (selected == nil || candidate.load.estimateSeconds(partBytes) < selected.load.estimateSeconds(partBytes)) {
+		isEligible := !candidate.hasFailed && !slices.Contains(candidate.partIndexes, partIndex)
+		if isEligible && (selected == nil || candidate.load.estimateSeconds(partBytes) < selected.load.estimateSeconds(partBytes)) {
 			selected = candidate
 		}
 	}
 	if selected != nil {
 		selected.load.QueuedBytes += partBytes
+		selected.partIndexes = append(selected.partIndexes, partIndex)
 	}
 	return selected
 }
 
-func (s *builderSet) releaseBuilder(released *builder, partBytes int64, err error) {
+// isLate reports whether a part has taken twice as long as it took half of the round's parts to finish. Under a general
+// overload no part is late, so that repeating parts cannot sustain it.
+func (s *builderSet) isLate(elapsed time.Duration) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	released.load.QueuedBytes -= partBytes
-	if err != nil {
-		released.err = err
+	median := (s.partCount - 1) / 2
+	return len(s.durations) > median && elapsed > max(2*s.durations[median], time.Second)
+}
+
+// attemptPart runs part on the best builder.
+func (s *builderSet) attemptPart(ctx context.Context, part Part, transaction *catalog.Transaction, partIndex int) (Output, error) {
+	partBytes := sumPartBytes(part.Inputs)
+	selected := s.acquireBuilder(partIndex, partBytes)
+	if selected == nil {
+		return Output{}, peer.ErrUnreachable
 	}
+	start := s.merger.environment.Now()
+	output, err := s.merger.runPartOnNode(ctx, selected.node, part, transaction.NewAllocator(partIndex))
+	for index := range output.Objects {
+		output.Objects[index].PlacementKey = selected.placementKey
+	}
+	duration := s.merger.environment.Now().Sub(start).Abs()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	selected.load.QueuedBytes -= partBytes
+	if err != nil {
+		selected.hasFailed = true
+	} else {
+		s.durations = append(s.durations, duration)
+	}
+	return output, err
 }
 
 // writePart is a partWriter. It returns only errors of this node, since an RPC loses the type of an error.
-func (s *builderSet) writePart(ctx context.Context, part Part, transaction *catalog.Transaction, partIndex int) (Output, error) {
-	m := s.merger
-	partBytes := sumPartBytes(part.Inputs)
-	for range maxPeerAttempts {
-		selected := s.acquireBuilder(partBytes)
-		if selected == nil {
-			break
-		}
-		output, err := m.runPartOnNode(ctx, selected.node, part, transaction.NewAllocator(partIndex))
-		s.releaseBuilder(selected, partBytes, err)
-		for index := range output.Objects {
-			output.Objects[index].PlacementKey = selected.placementKey
-		}
-		if err == nil || ctx.Err() != nil || selected.node == m.config.NodeID {
-			return output, err
-		}
+func (s *builderSet) writePart(ctx context.Context, part Part, transaction *catalog.Transaction, partIndex int) (output Output, err error) {
+	attempt := func(ctx context.Context, _ int) (Output, error) {
+		return s.attemptPart(ctx, part, transaction, partIndex)
 	}
-	return m.writeLocalPart(ctx, part, transaction, partIndex)
+	if s.merger.environment.IsSequential {
+		output, err = attempt(ctx, 0)
+	} else {
+		// The targets only number the attempts, because the best builder changes during a round.
+		output, err = peer.Call(ctx, s.merger.attempts, peer.Request[int]{
+			Targets: []int{0, 1}, Acceptable: peer.Slow, IsLate: s.isLate, IsRetryable: func(error) bool { return true },
+		}, attempt)
+	}
+	if err == nil || ctx.Err() != nil {
+		return output, err
+	}
+	return s.merger.writeLocalPart(ctx, part, transaction, partIndex)
 }

@@ -13,6 +13,7 @@ import (
 	"ringlog/internal/catalog"
 	"ringlog/internal/memory"
 	"ringlog/internal/model"
+	"ringlog/internal/peer"
 	"ringlog/internal/sched"
 )
 
@@ -52,6 +53,8 @@ type Merger struct {
 	// digestCredits, if positive, is the number of the next parts that get digest tables.
 	digestCredits atomic.Int64
 	load          loadMeter
+	// attempts holds the budget for repeating late parts.
+	attempts *peer.Table[int]
 }
 
 // New returns a Merger.
@@ -62,6 +65,7 @@ func New(config Config) *Merger {
 		store:       config.Store,
 		environment: environment,
 		budget:      config.Budget,
+		attempts:    peer.NewTable(func(int) peer.Condition { return peer.Healthy }),
 	}
 }
 
@@ -96,12 +100,6 @@ type Output struct {
 	// Objects holds every object whose upload was attempted. Those of one day are in sorted order.
 	Objects        []catalog.Object `cbor:"1,keyasint"`
 	DuplicateCount int64            `cbor:"2,keyasint"`
-	probed         []catalog.Object
-}
-
-// NewChange returns the change that commits the result of Merger.Run.
-func (o *Output) NewChange(replaced []catalog.Object) catalog.Change {
-	return catalog.Change{Add: o.Objects, Remove: replaced, Probed: o.probed}
 }
 
 // Run uploads the output of job, and returns it ready for a commit.
@@ -126,7 +124,6 @@ func (m *Merger) Run(ctx context.Context, job Job) (output Output, err error) {
 	default:
 		output, err = m.writeMerge(ctx, job, job.Transaction.NewObject)
 	}
-	output.probed = job.probed
 	runIDs := map[outputKey]uint64{}
 	createdAt := m.environment.Now().Unix()
 	for index := range output.Objects {

@@ -37,7 +37,9 @@ func (m *Merger) writeRound(ctx context.Context, job Job) (Output, error) {
 			sections = sections[len(input):]
 		}
 	}
-	return m.runParts(ctx, job.Transaction, newParts(job, cells), max(len(builders.builders), 1)*max(partsPerBuilder, m.budget.SlotCount), builders.writePart)
+	parts := slices.DeleteFunc(newParts(job, cells), func(part Part) bool { return len(part.Inputs) == 0 })
+	builders.partCount = len(parts)
+	return m.runParts(ctx, job.Transaction, parts, max(len(builders.builders), 1)*max(partsPerBuilder, m.budget.SlotCount), builders.writePart)
 }
 
 // estimatePartBytes returns what entries count toward Budget.RoundPartBytes. Even an empty line takes time to merge.

@@ -57,13 +57,15 @@ func (m *Merger) RunPart(ctx context.Context, part Part) (Output, error) {
 	if maxFanIn := m.budget.GetMaxFanIn(job.Inputs); job.Class != sched.Round && len(job.Inputs) > maxFanIn {
 		return Output{}, fmt.Errorf("the memory limit allows a merge of %d inputs, but the part has %d", maxFanIn, len(job.Inputs))
 	}
+	var roundBytes, builtBytes int64
 	if part.Class == sched.Round {
-		partBytes := sumPartBytes(part.Inputs)
-		m.load.addQueuedBytes(partBytes, m.environment.Now())
-		defer func() { m.load.addQueuedBytes(-partBytes, m.environment.Now()) }()
+		roundBytes = sumPartBytes(part.Inputs)
+		m.load.addBytes(roundBytes, 0, m.environment.Now())
+		defer func() { m.load.addBytes(-roundBytes, builtBytes, m.environment.Now()) }()
 	}
 	output, err := m.writeMerge(ctx, job, part.Allocator.NewObject)
 	if err == nil {
+		builtBytes = roundBytes
 		m.config.PartCounter.Inc()
 	}
 	return output, err

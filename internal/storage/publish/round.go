@@ -188,7 +188,7 @@ func (p *publication) recheckObjects(ctx context.Context, unchecked []catalog.Ob
 		return err
 	}
 	countOutput := func() { p.config.RecheckMetrics.AddOutput(output) }
-	return p.config.Collector.CommitChange(ctx, transaction, output.NewChange(unchecked), p.config.DeletionDelay, countOutput)
+	return p.config.Collector.CommitChange(ctx, transaction, catalog.Change{Add: output.Objects, Remove: unchecked}, p.config.DeletionDelay, countOutput)
 }
 
 func newRoundJob(transaction *catalog.Transaction, inputs []merge.Input) merge.Job {

@@ -59,9 +59,7 @@ func (p *publication) commitSections(ctx context.Context, transaction *catalog.T
 	for _, source := range merged {
 		sources.AddID(source.partition, source.id)
 	}
-	change := output.NewChange(nil)
-	change.Sources = sources.ListSources()
-	change.Published = p.published
+	change := catalog.Change{Add: output.Objects, Sources: sources.ListSources(), Published: p.published}
 	countOutput := func() { p.config.Metrics.AddOutput(output) }
 	if err := p.config.Collector.CommitChange(ctx, transaction, change, p.config.DeletionDelay, countOutput); err != nil {
 		return sections, err
