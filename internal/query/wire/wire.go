@@ -3,9 +3,10 @@
 package wire
 
 import (
+	"slices"
 	"time"
 
-	"github.com/klauspost/compress/s2"
+	"github.com/minio/minlz"
 
 	"ringlog/internal/model"
 	"ringlog/internal/query/snapshot"
@@ -91,17 +92,33 @@ func (s *Statistics) Add(added Statistics) {
 	s.MessageBytes += added.MessageBytes
 }
 
-// Encode returns a Request or a Reply as compressed CBOR. Sending a byte of log lines costs more than compressing it.
+// Encode returns a Request or a Reply as CBOR in MinLZ blocks. Sending a byte of log lines costs more than compressing it.
 func Encode(message any) ([]byte, error) {
 	data, err := transport.Marshal(message)
-	return s2.Encode(nil, data), err
+	if err != nil {
+		return nil, err
+	}
+	var blocks [][]byte
+	for chunk := range slices.Chunk(data, minlz.MaxBlockSize) {
+		compressed, err := minlz.Encode(nil, chunk, minlz.LevelFastestSIMD)
+		if err != nil {
+			return nil, err
+		}
+		blocks = append(blocks, compressed)
+	}
+	return transport.Marshal(blocks)
 }
 
 // Decode is the inverse of Encode.
-func Decode(encoded []byte, message any) error {
-	data, err := s2.Decode(nil, encoded)
-	if err != nil {
+func Decode(encoded []byte, message any) (err error) {
+	var blocks [][]byte
+	if err := transport.Unmarshal(encoded, &blocks); err != nil {
 		return err
 	}
-	return transport.Unmarshal(data, message)
+	for index, compressed := range blocks {
+		if blocks[index], err = minlz.Decode(nil, compressed); err != nil {
+			return err
+		}
+	}
+	return transport.Unmarshal(slices.Concat(blocks...), message)
 }
