@@ -56,7 +56,7 @@ func TestMessageFormats(t *testing.T) {
 	requireMessageFormat(t, "list-response", listResponse{
 		RingVersion: 9, RecordCount: 1, RecordList: records.Data, RecordIDs: goldenIDs,
 		Listing: replica.Listing{
-			Vote: goldenVote, Objects: []replica.ListedObject{{ID: goldenID, Section: goldenSection}}, Covered: goldenIDs,
+			Vote: goldenVote, Writer: goldenID.Writer, Objects: []replica.ListedObject{{ID: goldenID, Section: goldenSection}}, Covered: goldenIDs,
 			PublishedThrough: goldenRange.Min, PublishMark: 5<<32 | 1,
 		},
 	})

@@ -55,6 +55,8 @@ type ListedObject struct {
 	Partition model.PartitionID
 	ID        model.ID
 	Section   model.Section
+	// Flusher, unless it is empty, is the node that probably wrote the object, and may have it cached.
+	Flusher model.NodeID
 }
 
 // TooManyRecordsError reports that a listing exceeds the caller's limit.
@@ -133,6 +135,19 @@ func (c *Client) listReadSet(ctx context.Context, r *ring.Ring, tenant string, t
 	return listing, nil
 }
 
+// findFlusher returns the replica whose response claims the object, or else one that has not responded.
+func findFlusher(p *ring.Partition, responses []listResponse, objectID model.ID) model.NodeID {
+	candidates := p.Replicas
+	for index := range responses {
+		held := &responses[index].Listing
+		if held.Writer == objectID.Writer {
+			return p.Replicas[held.Vote.Rank]
+		}
+		candidates[held.Vote.Rank] = ""
+	}
+	return cmp.Or(candidates[:]...)
+}
+
 // addPartition adds the union of the responses of p's replicas.
 func (l *Listing) addPartition(p *ring.Partition, responses []listResponse) error {
 	if p.IsLost() {
@@ -148,7 +163,7 @@ func (l *Listing) addPartition(p *ring.Partition, responses []listResponse) erro
 		for _, object := range held.Objects {
 			if !objectIDs.Contains(object.ID) {
 				objectIDs.Add(object.ID)
-				l.Objects = append(l.Objects, ListedObject{p.ID, object.ID, object.Section})
+				l.Objects = append(l.Objects, ListedObject{p.ID, object.ID, object.Section, findFlusher(p, responses, object.ID)})
 			}
 		}
 	}

@@ -18,6 +18,8 @@ type Listing struct {
 	Vote    Vote
 	Records []*Record
 	Objects []ListedObject
+	// Writer is that of the IDs of the objects that this process has flushed.
+	Writer model.Incarnation
 	// Covered holds the IDs of records whose entries in the time range are all in Objects.
 	Covered model.IDSet
 	// PublishedThrough is at least the latest timestamp of the tenant's entries that left this replica for a manifest.
@@ -36,7 +38,7 @@ func (r *Replica) List(tenant string, timeRange model.TimeRange) Listing {
 // other calls on the replica, so a scan of a large backlog does not delay appends.
 func (r *Replica) PrepareListing(tenant string, timeRange model.TimeRange) func() Listing {
 	listing := Listing{
-		Vote: r.GetVote(), Covered: r.coveredIDs, PublishedThrough: r.state.Watermark.getBound(tenant),
+		Vote: r.GetVote(), Writer: r.config.Writer, Covered: r.coveredIDs, PublishedThrough: r.state.Watermark.getBound(tenant),
 		PublishMark: r.config.Generation<<32 | uint64(r.publishCount),
 	}
 	records, notices := r.tenantRecords[tenant], slices.Clone(r.notices)

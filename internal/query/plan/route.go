@@ -150,8 +150,11 @@ func (r *router) chooseSectionNode(section *snapshot.Section) model.NodeID {
 	if section.Object != nil {
 		return r.chooseNode(nil, new(section.Object.GetPlacementKey()))
 	}
-	// The first-ranked replica usually has flushed the level-0 object.
-	return r.chooseNode(r.getReplicas(section.Partition), new(xxh3.HashString(section.Key)))
+	replicas := r.getReplicas(section.Partition)
+	if section.Flusher != "" {
+		replicas = slices.Insert(replicas, 0, section.Flusher)
+	}
+	return r.chooseNode(replicas, new(xxh3.HashString(section.Key)))
 }
 
 // chooseRecordNode prefers the holder with the least level-0 data to scan. If that is little, it is the first one, so that a

@@ -114,7 +114,7 @@ func (r *Reader) takeSnapshot(ctx context.Context, request Request) (*Snapshot, 
 	for _, object := range level0Objects {
 		if manifest == nil || !manifest.GetSourceIDs(object.Partition).Contains(object.ID) {
 			key := catalog.Level0Key(object.Partition, object.ID)
-			sources.Sections[key] = &Section{Key: key, Summary: object.Section, Partition: object.Partition}
+			sources.Sections[key] = &Section{Key: key, Summary: object.Section, Partition: object.Partition, Flusher: object.Flusher}
 			sources.level0Partitions[key] = object.Partition
 		}
 	}

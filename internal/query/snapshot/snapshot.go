@@ -30,9 +30,10 @@ type Section struct {
 	FirstKey, LastKey []byte `cbor:"-"`
 	// SortedRun is that of a tenant object, or 0.
 	SortedRun uint64 `cbor:"-"`
-	// Object is the manifest's entry. It is nil for a level-0 object, which has a Partition instead.
+	// Object is the manifest's entry. It is nil for a level-0 object, which has the fields of its listing instead.
 	Object    *catalog.Object   `cbor:"-"`
 	Partition model.PartitionID `cbor:"-"`
+	Flusher   model.NodeID      `cbor:"-"`
 }
 
 // Snapshot is an immutable set of sources that covers every entry of a Request that was acknowledged before the query

@@ -139,7 +139,7 @@ func (f *Follower) ReadObjects(ctx context.Context, visit Visitor) error {
 // compares the digests of the others, and reads those that differ again.
 func (f *Follower) readLevel0Object(ctx context.Context, key string, visit Visitor) error {
 	object := f.objects.pending[key]
-	listed := &snapshot.Section{Key: key, Summary: object.Section, Partition: object.Partition}
+	listed := &snapshot.Section{Key: key, Summary: object.Section, Partition: object.Partition, Flusher: object.Flusher}
 	wasInterrupted := f.objects.interrupted[key]
 	// The decision for an Arrival holds for the whole object, although ReadRecords keeps adding pushes.
 	isLogged := map[int64]bool{}
