@@ -71,7 +71,7 @@ func (s *Scanner) ScanBlocks(refs []Ref, fetch FetchFunc, visit func(*Rows) erro
 				return err
 			}
 			source.missed = 0
-			if err := s.visitBlock(source, index, s.prefilter.results[index-start].matches, visit); err != nil {
+			if err := s.visitBlock(source, index, s.prefilter.results[index-start], visit); err != nil {
 				return source.wrapCorruption(index, err)
 			}
 			prediction.addMissed(source.missed)

@@ -1,12 +1,17 @@
 // Package block is the storage format and the one merge routine of flush, compaction and queries.
 //
-// A block holds entries of many streams, sorted by key and then by model.CompareEntries. Its head holds everything
-// but the lines and the structured metadata, which are in its body. A record (AppendRecord) is the blocks of one
-// push. An object (ObjectWriter) has one section of blocks for each tenant, and each section ends with a label
-// index (ParseIndex). Merge reads any mix of records and sections as one sorted sequence without duplicates.
+// A block holds entries of many streams, sorted by key and then by model.CompareEntries. It consists of frames, each of
+// which is checksummed and read by itself: a head with the keys, timestamps and levels, and others with the identities,
+// the sizes, the lines and the metadata. Recent data is byte-compressed, which is cheap to write. The final form has
+// typed columns (package shred), of which a search reads only those that can match.
 //
-// The package performs no I/O: it takes bytes or a ReadFunc. An Index is safe for concurrent use; the other types
-// are not. docs/formats/block.md and docs/formats/object.md specify the formats.
+// A record (AppendRecord) is the blocks of one push. An object (ObjectWriter) has one section of blocks for each
+// tenant, and each section ends with an index (ParseIndex). A Scanner gives the selected rows of each block as columns
+// (Rows). Merge reads any mix of records and sections, of either format version, as one sorted sequence without
+// duplicates.
+//
+// The package performs no I/O: it takes bytes, a ReadFunc or a FetchFunc. An Index is safe for concurrent use; the other
+// types are not. docs/formats/block.md and docs/formats/object.md specify the formats.
 package block
 
 import (

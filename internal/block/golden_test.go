@@ -1,6 +1,7 @@
 package block
 
 import (
+	"encoding/hex"
 	"fmt"
 	"slices"
 	"strings"
@@ -81,4 +82,19 @@ func TestIdentityColumnsAreNearlyFree(t *testing.T) {
 	if headLength > 96 {
 		t.Errorf("head, identity and sizes of one push with regular timestamps have %d bytes, expected at most 96", headLength)
 	}
+}
+
+// This record is too small to be compressed, so its bytes depend on no library. docs/formats/block.md explains them.
+func TestRecordBytes(t *testing.T) {
+	record := AppendRecord(nil, []model.Run{{Key: newKey(model.ServiceNameLabel, "a"), Entries: []model.Entry{
+		{Timestamp: 5000, Arrival: 9, Line: []byte("hi"), Level: model.LevelInfo},
+		{Timestamp: 7000, Arrival: 9, Line: []byte("bye"), Level: model.LevelInfo},
+	}}})
+	const (
+		head     = "02" + "0102" + "0200" + "0000020102010003000361ffff" + "0400" + "e8070a000400" + "0600" + "05" + "0000" + "f414811a"
+		identity = "02" + "0108000000" + "000000000000" + "f2012898"
+		sizes    = "02" + "0401020001" + "0000" + "2aabe381"
+		lines    = "02" + "0500056869627965" + "4a661ad1"
+	)
+	requireEqual(t, "record", "02"+"23"+head+"10"+identity+"0c"+sizes+"0d"+lines+"00"+"00", hex.EncodeToString(record))
 }

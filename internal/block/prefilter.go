@@ -30,8 +30,10 @@ type prefilter struct {
 
 type prefilterResult struct {
 	isExcluded bool
-	// matches is the result of the line filter for each row, or nil if that was not applied.
+	// matches is false for each row that failed, or nil if nothing applied to the block.
 	matches []bool
+	// isLineFilterApplied means that every row of matches passes the line filter.
+	isLineFilterApplied bool
 }
 
 func (p *prefilter) prepare(options *ScanOptions) {
@@ -116,17 +118,22 @@ func (s *Scanner) prefilterBlock(source Source, index int, result *prefilterResu
 	if err := s.checkpoints.AddWork(blockWork); err != nil {
 		return err
 	}
-	block := s.newRows(source, index)
+	p, block := &s.prefilter, s.newRows(source, index)
 	defer block.release()
+	s.keep = frame.Resize(s.keep, int(block.info.EntryCount))
+	frame.Fill(s.keep, true)
 	mayMatch := true
-	if s.prefilter.appliesToMetadata(block.info) {
+	if p.appliesToMetadata(block.info) {
 		mayMatch, err = s.prefilterMetadata(block)
 	}
-	if mayMatch && err == nil && s.prefilter.appliesToLines(block.info) {
-		result.matches, err = s.prefilterLines(block)
-		mayMatch = result.matches != nil
+	if mayMatch && p.appliesToLines(block.info) {
+		mayMatch, err = s.prefilterLines(block)
+		result.isLineFilterApplied = true
 	}
-	if !mayMatch && err == nil {
+	if mayMatch {
+		p.matches = append(p.matches, s.keep...)
+		result.matches = p.matches[len(p.matches)-len(s.keep):]
+	} else if err == nil {
 		result.isExcluded = true
 		s.stats.LinesProcessed += block.info.EntryCount
 		s.stats.BytesProcessed += block.info.RawBytes
@@ -134,21 +141,17 @@ func (s *Scanner) prefilterBlock(source Source, index int, result *prefilterResu
 	return block.explainError(err)
 }
 
-// prefilterLines returns the result of the line filter for each row, or nil if no row passes.
-func (s *Scanner) prefilterLines(block *Rows) ([]bool, error) {
-	p := &s.prefilter
+// prefilterLines clears s.keep for the rows that fail the line filter, and reports whether a row remains.
+func (s *Scanner) prefilterLines(block *Rows) (bool, error) {
 	reader, err := s.lineReader.open(block, firstLineFrame, 1)
 	if err != nil {
-		return nil, err
+		return false, err
 	}
-	if hasMatch, err := s.filterAllRows(block, reader.GetColumn(0), p.lineRequirement); !hasMatch {
-		return nil, err
-	}
-	p.matches = append(p.matches, s.keep...)
-	return p.matches[len(p.matches)-len(s.keep):], nil
+	return s.filterColumn(reader.GetColumn(0), s.prefilter.lineRequirement)
 }
 
-// prefilterMetadata returns false if one of ScanOptions.MetadataEquals is neither a stream label nor metadata of block.
+// prefilterMetadata clears s.keep for rows that lack one of ScanOptions.MetadataEquals, and reports whether a row remains.
+// It skips the names that a stream of block has as a label.
 func (s *Scanner) prefilterMetadata(block *Rows) (bool, error) {
 	p := &s.prefilter
 	d, err := block.beginFrame(frameNames)
@@ -172,17 +175,15 @@ func (s *Scanner) prefilterMetadata(block *Rows) (bool, error) {
 		if err != nil {
 			return false, err
 		}
-		if hasMatch, err := s.filterAllRows(block, reader.GetColumn(column), p.valueRequirements[position]); !hasMatch {
+		if hasMatch, err := s.filterColumn(reader.GetColumn(column), p.valueRequirements[position]); !hasMatch {
 			return false, err
 		}
 	}
 	return true, nil
 }
 
-// filterAllRows sets s.keep to whether requirement holds for each row of column, and reports whether it does for any.
-func (s *Scanner) filterAllRows(block *Rows, column shred.Column, requirement textsearch.Requirement) (bool, error) {
-	s.keep = frame.Resize(s.keep, int(block.info.EntryCount))
-	frame.Fill(s.keep, true)
+// filterColumn clears s.keep for the rows of column for which requirement does not hold, and reports whether a row remains.
+func (s *Scanner) filterColumn(column shred.Column, requirement textsearch.Requirement) (bool, error) {
 	if err := column.Filter(requirement, s.keep); err != nil {
 		return false, err
 	}

@@ -30,7 +30,7 @@ type ScanOptions struct {
 	SkipLines, SkipMetadata bool
 	// SkipIdentity leaves Arrival, Origin, Position and Occurrence 0. Order and deduplication do not change.
 	SkipIdentity bool
-	// MetadataEquals lets a Scanner skip each block in which one of these labels is neither a stream label nor metadata.
+	// MetadataEquals lets a Scanner skip entries in which one of these labels is neither a stream label nor metadata.
 	// It only saves work: the caller must drop the entries that lack a label.
 	MetadataEquals []model.Label
 	// NeedsSizes, NeedsFields and MetadataColumns predict that the visitor of a Scanner loads PartSizes, reads fields of
@@ -110,7 +110,7 @@ func (o *ScanOptions) selectsAll(info *Info) bool {
 // Stats counts the work of a scan.
 type Stats struct {
 	// LinesProcessed and BytesProcessed count the entries of the selected streams and time range and their raw bytes,
-	// before the line filter and deduplication.
+	// before the line filter and deduplication. A block that the prefilter excludes counts whole.
 	LinesProcessed, BytesProcessed int64
 	// Duplicates is the number of entries that were dropped as copies of another.
 	Duplicates int64

@@ -95,13 +95,13 @@ func (s *Scanner) ScanRecord(record []byte, visit func(*Rows) error) error {
 	s.record.record = record
 	blockCount, err := s.record.open(allFrames)
 	for index := 0; index < blockCount && err == nil; index++ {
-		err = s.visitBlock(&s.record, index, nil, visit)
+		err = s.visitBlock(&s.record, index, prefilterResult{}, visit)
 	}
 	return err
 }
 
-// visitBlock calls visit if the block has a selected row. matches is the result of the line filter, if it is known.
-func (s *Scanner) visitBlock(source Source, index int, matches []bool, visit func(*Rows) error) error {
+// visitBlock calls visit if the block has a selected row.
+func (s *Scanner) visitBlock(source Source, index int, prefiltered prefilterResult, visit func(*Rows) error) error {
 	block, err := s.openBlock(source, index)
 	if err != nil {
 		return err
@@ -110,10 +110,13 @@ func (s *Scanner) visitBlock(source Source, index int, matches []bool, visit fun
 	if len(block.Spans) == 0 || !block.mayHaveLabels(s.options.MetadataEquals) {
 		return nil
 	}
-	if matches != nil {
-		block.KeepRows(matches)
-	} else if err := s.filterRows(block); err != nil {
-		return err
+	if prefiltered.matches != nil {
+		block.KeepRows(prefiltered.matches)
+	}
+	if !prefiltered.isLineFilterApplied {
+		if err := s.filterRows(block); err != nil {
+			return err
+		}
 	}
 	if len(block.Spans) == 0 {
 		return nil

@@ -6,7 +6,7 @@ import (
 )
 
 // Source is a sorted sequence of blocks without duplicate entries: a record, or blocks of one section. It serves one
-// call of Merge or VisitStreams.
+// call of Merge.
 type Source interface {
 	// open returns the number of blocks. The caller expects to read the given frames of each.
 	open(expected frameSet) (int, error)

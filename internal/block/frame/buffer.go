@@ -19,8 +19,8 @@ func ResizeZeroed[Element any](buffer []Element, length int) []Element {
 	return buffer
 }
 
-// fill sets all values by copying, which is vectorized.
-func fill[Value any](values []Value, value Value) {
+// Fill sets all values by copying, which is vectorized.
+func Fill[Value any](values []Value, value Value) {
 	const initialCount = 16
 	for i := range values[:min(len(values), initialCount)] {
 		values[i] = value
@@ -29,6 +29,3 @@ func fill[Value any](values []Value, value Value) {
 		copy(values[count:], values[:count])
 	}
 }
-
-// Fill sets all values.
-func Fill[Value any](values []Value, value Value) { fill(values, value) }

@@ -50,7 +50,7 @@ func readColumn[Value Integer](d *Decoder, values []Value) {
 	}
 	zigzag := d.readUvarint()
 	minimum, planeCount := Value(zigzag>>1)^-Value(zigzag&1), d.ReadCount(8)
-	fill(values, minimum)
+	Fill(values, minimum)
 	for chunk := range slices.Chunk(values, planeChunkValues) {
 		for shift := 0; shift < 8*planeCount; shift += 8 {
 			plane := d.readPlane(len(chunk))

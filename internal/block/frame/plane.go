@@ -130,7 +130,7 @@ func (d *planeDecoder) decompress(stored []byte, count int) ([]byte, error) {
 		return nil, err
 	}
 	d.plane = Resize(d.plane, count)
-	fill(d.plane, stored[1])
+	Fill(d.plane, stored[1])
 	plane, index := d.plane, -1
 	for i, gap := range gaps {
 		if index += int(gap) + 1; index >= len(plane) {
@@ -148,7 +148,7 @@ func (d *planeDecoder) decompressDense(buffer *[]byte, stored []byte, count int)
 	}
 	*buffer = Resize(*buffer, count)
 	if len(stored) == 1 {
-		fill(*buffer, stored[0])
+		Fill(*buffer, stored[0])
 		return *buffer, nil
 	}
 	if len(stored) == 0 || stored[0] != coderIDHuffman {

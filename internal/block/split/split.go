@@ -1,4 +1,4 @@
-// Package split reads the lines of version-1 blocks, which docs/formats/block.md specifies. Nothing writes them any more.
+// Package split reads the lines of version-1 blocks, which docs/formats/block-v1.md specifies. Nothing writes them any more.
 //
 // The lines of a block are paths through a graph. Each line starts at node 0. An edge holds literal text and at most
 // one variable, and leads to a node or ends the line. A node has a column of the edges that were taken from it, and a

@@ -8,7 +8,7 @@ import (
 	"ringlog/internal/model"
 )
 
-func TestFilteredMergeOfSplitBlocksEqualsReference(t *testing.T) {
+func TestFilteredMergeOfShreddedBlocksEqualsReference(t *testing.T) {
 	// The second object has copies of a third of the entries. Another third differ only in one byte of their lines.
 	first, second := newGoldenRuns(), newGoldenRuns()
 	for _, run := range second {
