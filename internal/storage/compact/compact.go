@@ -19,7 +19,7 @@ import (
 	"ringlog/internal/storage/merge"
 )
 
-// maxPlannedObjects bounds the objects that one background round or one expiry holds in memory.
+// maxPlannedObjects bounds the objects that one background step or one expiry holds in memory.
 const maxPlannedObjects = 1 << 14
 
 // Config configures a Compactor. All fields are required.
@@ -91,8 +91,8 @@ type tenantCompaction struct {
 	retention     time.Duration
 	deletionDelay time.Duration
 	isForced      bool
-	// hasUncheckedOutput is set if a final merge found earlier copies, or another writer's checked objects.
-	hasUncheckedOutput bool
+	// needsSecondPass is set if the final merges leave unchecked objects.
+	needsSecondPass bool
 }
 
 // CompactTenant applies retention to the tenant, and merges the sorted runs of each day as far as mode asks.
@@ -112,7 +112,8 @@ func (p *tenantCompaction) run(ctx context.Context) error {
 	var failures parallel.ErrorSummary
 	failures.Add(p.loadRetention(ctx))
 	failures.Add(p.expireAndMerge(ctx))
-	if p.isForced && p.hasUncheckedOutput {
+	if p.isForced && p.needsSecondPass {
+		failures.Add(p.repeatStep(ctx, p.replaceLaterCopies))
 		failures.Add(p.expireAndMerge(ctx))
 	}
 	return failures.Err()
@@ -159,6 +160,7 @@ func (p *tenantCompaction) findWork(ctx context.Context) (hasExpiredObjects bool
 		if err != nil {
 			return false, nil, err
 		}
+		p.needsSecondPass = p.needsSecondPass || object.HasEarlierCopies
 		day := merge.GetDay(object.Section.TimeRange.Max)
 		if summaries[day] == nil {
 			summaries[day] = map[uint64]catalog.Object{}
@@ -241,11 +243,11 @@ func (p *tenantCompaction) mergeDay(ctx context.Context, transaction *catalog.Tr
 	if len(merges) == 0 {
 		return false, nil
 	}
-	round := mergeRound{
+	set := mergeSet{
 		tenantCompaction: p, timeRange: filter.TimeRange, isLast: isFinal && len(merges[0]) == len(selected),
 		workers:    p.config.Merger.NewWorkerPool(p.tenant, merge.SumRunBytes(slices.Concat(merges...)), !p.isForced),
 		commitLock: p.environment.NewSemaphore(1),
 	}
 	// A forced pass ends with the merge of everything that it listed, even if new objects keep arriving.
-	return !p.isForced || !round.isLast, round.runMerges(ctx, transaction, merges)
+	return !p.isForced || !set.isLast || isFinished(selected[0]), set.runMerges(ctx, transaction, merges)
 }

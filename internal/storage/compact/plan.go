@@ -86,31 +86,28 @@ func isFinalForm(runs []merge.SortedRun) bool {
 	return len(runs) == 0 || len(runs) == 1 && runs[0].IsChecked
 }
 
-// selectFinalRuns returns the sorted runs of one day that must be rewritten to reach its final form, in which all runs
-// are checked and, unless they are joined, have only timestamps in retained.
-func selectFinalRuns(runs []merge.SortedRun, retained model.TimeRange) (selected []merge.SortedRun) {
-	var earlierCopies []model.TimeRange
-	for _, run := range runs {
-		if run.Objects[0].HasEarlierCopies {
-			earlierCopies = append(earlierCopies, run.TimeRange)
+// selectFinalRuns returns the next sorted runs of one day to merge toward its final form, in which all runs are checked and,
+// unless they are joined, have only timestamps in retained. The result is one finished run, or all unfinished ones.
+func selectFinalRuns(runs []merge.SortedRun, retained model.TimeRange) (unfinished []merge.SortedRun) {
+	for index, run := range runs {
+		switch {
+		case run.Objects[0].IsJoined || run.Objects[0].HasEarlierCopies:
+		case !isFinished(run):
+			unfinished = append(unfinished, run)
+		case run.TimeRange.Min < retained.Min:
+			return runs[index : index+1]
 		}
 	}
-	for _, run := range runs {
-		hasSurplusEntries := run.TimeRange.Min < retained.Min || slices.ContainsFunc(earlierCopies, run.TimeRange.Overlaps)
-		if !run.Objects[0].IsJoined && (!isFinished(run) || hasSurplusEntries) {
-			selected = append(selected, run)
-		}
-	}
-	if len(selected) == 0 || isFinalForm(selected) && selected[0].TimeRange.Min >= retained.Min {
+	if len(unfinished) == 0 || isFinalForm(unfinished) && unfinished[0].TimeRange.Min >= retained.Min {
 		return nil
 	}
-	return selected
+	return unfinished
 }
 
 // planMerges returns disjoint sets of runs that one merge each can take. runs is ordered by size, and is reordered.
 //
 // With isFinal, the goal is one run: if a merge cannot take all runs, it merges only as many of the smallest as let the
-// next round do that. Otherwise each merge stays within a tier.
+// next step do that. Otherwise each merge stays within a tier.
 func planMerges(runs []merge.SortedRun, isFinal bool, budget *merge.Budget) (merges [][]merge.SortedRun) {
 	getFanIn := func(runs []merge.SortedRun) int {
 		return min(len(runs), budget.GetMaxFanIn(merge.NewInputs(runs[:min(len(runs), merge.MaxInputs)])))

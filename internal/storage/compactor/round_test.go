@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
+	"ringlog/internal/block"
 	"ringlog/internal/bucket"
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
@@ -244,5 +245,29 @@ func TestRoundsAreJoinedOnceAndCanBeRebuilt(t *testing.T) {
 		}
 		requireNoError(t, f.flusher.Rebuild(t.Context(), catalog.ManifestKey(largeTenant)))
 		f.requireChecked()
+	})
+}
+
+func TestForcedCompactionReplacesLaterCopiesAtTheSmallestFanIn(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.flusher.budget.ObjectBytes = 32 << 20
+		var originals []record
+		for index := range uint64(4) {
+			originals = append(originals, f.newRecord(push{largeTenant, 3, 1, time.Second}))
+			entries := block.Merge([]block.Source{block.NewRecordSource(originals[index].data)}, block.ScanOptions{TimeRange: model.AllTime})
+			entries.Next()
+			entries.Run().Entries[0].Arrival++
+			f.sequence = model.LargeTenantSequence + index
+			f.publishRecords(record{largeTenant, block.AppendRecord(nil, []model.Run{entries.Run()})}, f.newRecord(push{largeTenant, 30, 300, time.Second}))
+			entries.Close()
+		}
+		f.sequence = 0
+		f.publishRecords(originals...)
+		f.flusher.budget.MergeBytes = 1
+		requireNoError(t, f.flusher.CompactAll(t.Context(), 0))
+		f.requireChecked()
+		if actual, limit := testutil.ToFloat64(f.flusher.metrics.compacted.Entries), 1.01*float64(len(f.entries[largeTenant])); actual > limit {
+			t.Errorf("compaction wrote %v entries, expected at most %v", actual, limit)
+		}
 	})
 }

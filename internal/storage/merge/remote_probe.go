@@ -78,6 +78,7 @@ func (m *Merger) FindCandidates(ctx context.Context, request CandidateRequest) (
 	}
 	err = probe.NewFinder(m.newFetchFunc(ctx, slot, true))(request.Objects, runs, func(stored []model.Run) {
 		records = append(records, block.AppendRecord(nil, stored))
+		m.digestCredits.Store(digestPartCount)
 		_ = slot.Checkpoint(ctx) // The next fetch returns the error.
 	})
 	return records, err

@@ -14,8 +14,8 @@ import (
 	"ringlog/internal/storage/merge"
 )
 
-// mergeRound is merges of disjoint sorted runs of one day. They run on as many nodes as their size justifies.
-type mergeRound struct {
+// mergeSet is merges of disjoint sorted runs of one day. They run on as many nodes as their size justifies.
+type mergeSet struct {
 	*tenantCompaction
 	timeRange model.TimeRange
 	// isLast means that the only merge gives the day its final form.
@@ -26,7 +26,7 @@ type mergeRound struct {
 }
 
 // runMerges commits the first merge in transaction, and each other one in a new transaction.
-func (r *mergeRound) runMerges(ctx context.Context, transaction *catalog.Transaction, merges [][]merge.SortedRun) error {
+func (r *mergeSet) runMerges(ctx context.Context, transaction *catalog.Transaction, merges [][]merge.SortedRun) error {
 	var isSuperseded atomic.Bool
 	return r.environment.RunTasks(len(merges), r.workers.CountSlots(), func(index int) (err error) {
 		if isSuperseded.Load() {
@@ -47,7 +47,7 @@ func (r *mergeRound) runMerges(ctx context.Context, transaction *catalog.Transac
 }
 
 // replaceRuns merges runs to one, and commits that.
-func (r *mergeRound) replaceRuns(ctx context.Context, transaction *catalog.Transaction, runs []merge.SortedRun) error {
+func (r *mergeSet) replaceRuns(ctx context.Context, transaction *catalog.Transaction, runs []merge.SortedRun) error {
 	var removed []catalog.Object
 	var rawBytes int64
 	for _, run := range runs {
@@ -69,9 +69,7 @@ func (r *mergeRound) replaceRuns(ctx context.Context, transaction *catalog.Trans
 	}
 	defer r.commitLock.Release(1)
 	err = r.commitChange(ctx, transaction, removed, output)
-	if r.isLast {
-		r.hasUncheckedOutput = r.hasUncheckedOutput || len(transaction.ListUncheckedObjects()) > 0 ||
-			slices.ContainsFunc(output.Objects, func(object catalog.Object) bool { return !object.IsChecked })
-	}
+	r.needsSecondPass = r.needsSecondPass || len(transaction.ListUncheckedObjects()) > 0 ||
+		slices.ContainsFunc(output.Objects, func(object catalog.Object) bool { return object.HasEarlierCopies })
 	return err
 }
