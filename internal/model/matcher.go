@@ -61,6 +61,9 @@ func (m Matcher) Matches(value []byte) bool {
 	if m.pattern == nil {
 		return (string(value) == m.Value) == (m.Type == MatchEqual)
 	}
+	if prefix, _ := m.pattern.LiteralPrefix(); len(value) < len(prefix) || string(value[:len(prefix)]) != prefix {
+		return false
+	}
 	span := m.pattern.FindIndex(value)
 	return (span != nil && span[0] == 0 && span[1] == len(value)) == (m.Type == MatchRegexp)
 }
