@@ -1,7 +1,8 @@
 package memory
 
-// Class is a use of memory. A task that holds a reservation may wait only for a later class, on any node, and only for at
-// most that class's GetGuaranteedBytes. It gets anything else with TryReserve or TryGrow.
+// Class is a use of memory. A task that holds a reservation may wait only for a later class, on any node. Once it holds one of a
+// class after Prefetch, it waits for at most GetGuaranteedBytes, and not for the classes from Flush to Compaction. It gets
+// anything else with TryReserve or TryGrow.
 type Class uint8
 
 // The classes, in the order in which a task may wait for them.
@@ -33,7 +34,9 @@ const (
 	Replica
 	// Flush is the records and the object of running flushes.
 	Flush
-	// Publish is the merges of rounds and of other publishing.
+	// Round is the merges of large tenants' rounds.
+	Round
+	// Publish is the merges of other publishing.
 	Publish
 	// Compaction is the merges of compaction, and verification.
 	Compaction
@@ -68,16 +71,29 @@ var classTable = [classCount]classShare{
 	Scan:        {name: "scan", reserve: 6, protected: 2, maxBorrowed: 4},
 	LocalScan:   {name: "local_scan", reserve: 2, protected: 1, maxBorrowed: 4},
 	PushBody:    {name: "push_body", reserve: 3, protected: 1, maxBorrowed: 9, hasLargeWaits: true},
-	Push:        {name: "push", reserve: 9, protected: 2, maxBorrowed: 15, hasLargeWaits: true},
+	Push:        {name: "push", reserve: 8, protected: 2, maxBorrowed: 16, hasLargeWaits: true},
 	Replica:     {name: "replica", reserve: 2.5},
-	Flush:       {name: "flush", reserve: 9.5, maxBorrowed: 10.5, hasLargeWaits: true},
+	Flush:       {name: "flush", reserve: 7.5, maxBorrowed: 12.5, hasLargeWaits: true},
 	Prefetch:    {name: "prefetch", reserve: 4},
-	Publish:     {name: "publish", reserve: 10, maxBorrowed: 5, hasLargeWaits: true},
-	Compaction:  {name: "compaction", reserve: 6, maxBorrowed: 9, hasLargeWaits: true},
+	Round:       {name: "round", reserve: 10, maxBorrowed: 11, hasLargeWaits: true},
+	Publish:     {name: "publish", reserve: 5, maxBorrowed: 7, hasLargeWaits: true},
+	Compaction:  {name: "compaction", reserve: 4, maxBorrowed: 8, hasLargeWaits: true},
 	RPC:         {name: "rpc", reserve: 1, protected: 1, maxBorrowed: 8},
 }
 
-// servesPushes reports whether pushes are refused when the class has no memory.
-func (c Class) servesPushes() bool { return PushBody <= c && c <= Flush }
+// isForStorage reports whether the class serves its waiters in arrival order, whatever their tenants and sizes. The many
+// merges of small tenants would otherwise starve those of a large one.
+func (c Class) isForStorage() bool { return classTable[c].protected == 0 }
+
+// getBorrowingRank orders the classes that wait for the shared pool, lowest first.
+func (c Class) getBorrowingRank() int {
+	switch {
+	case PushBody <= c && c <= Flush:
+		return 0
+	case c == Round:
+		return 1
+	}
+	return 2
+}
 
 func (c Class) String() string { return classTable[c].name }

@@ -13,6 +13,7 @@
 package memory
 
 import (
+	"cmp"
 	"context"
 	"sync"
 
@@ -25,8 +26,7 @@ const DefaultLimitBytes = 1 << 30
 // Request describes a reservation.
 type Request struct {
 	Class Class
-	// Tenant does not count in the classes of storage work, which have no protected part. They are served in arrival order,
-	// because the many merges of small tenants would otherwise starve those of a large one.
+	// Tenant does not count in the classes of storage work.
 	Tenant string
 	Bytes  int64
 	// Priority orders the waiters of one class and tenant, lowest first.
@@ -112,7 +112,7 @@ func (m *Manager) Reserve(ctx context.Context, request Request) (*Reservation, e
 	}
 	m.sequence++
 	queued := fairqueue.Request{Tenant: reservation.tenant, Weight: size, Priority: request.Priority}
-	if size > m.GetGuaranteedBytes(request.Class) {
+	if size > m.GetGuaranteedBytes(request.Class) && !request.Class.isForStorage() {
 		queued.Tier = 1
 	}
 	waiter := state.queue.Enqueue(queued, m.sequence, 0)
@@ -185,15 +185,15 @@ func (m *Manager) isWithinBorrowLimit(class Class, size int64) bool {
 	return size <= m.classes[class].freeBytes+m.getShare(classTable[class].maxBorrowed)
 }
 
-// getBorrowableBytes returns what a request of class with the given sequence may take from the shared pool. The
-// classes that serve pushes borrow before the others, and otherwise the oldest request borrows first.
+// getBorrowableBytes returns what a request of class with the given sequence may take from the shared pool. Among
+// classes of one rank, the oldest request borrows first.
 func (m *Manager) getBorrowableBytes(class Class, sequence uint64) int64 {
 	for other := range classCount {
 		next := m.classes[other].queue.GetNext()
 		if other == class || next == nil || !m.isWithinBorrowLimit(other, next.Weight) {
 			continue
 		}
-		if isPeer := other.servesPushes() == class.servesPushes(); isPeer && next.Sequence < sequence || !isPeer && other.servesPushes() {
+		if cmp.Or(cmp.Compare(other.getBorrowingRank(), class.getBorrowingRank()), cmp.Compare(next.Sequence, sequence)) < 0 {
 			return 0
 		}
 	}

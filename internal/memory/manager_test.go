@@ -69,7 +69,7 @@ func TestSmallMergesDoNotOvertakeALargeOne(t *testing.T) {
 	runWithManager(t, func(t *testing.T, manager *Manager) {
 		size := manager.GetGuaranteedBytes(Publish)
 		holder := <-startReserve(t, manager, Publish, "first", size)
-		large, small := startReserve(t, manager, Publish, "large", size), startReserve(t, manager, Publish, "small", 1)
+		large, small := startReserve(t, manager, Publish, "large", 1<<30), startReserve(t, manager, Publish, "small", 1)
 		if len(small) > 0 {
 			t.Error("expected the small merge to wait")
 		}
@@ -99,7 +99,11 @@ func runRandomTask(t *testing.T, manager *Manager, random *rand.Rand) {
 		defer time.AfterFunc(time.Duration(random.IntN(1000)), cancel).Stop()
 	}
 	tenant, getLimit := fmt.Sprint(random.IntN(5)), manager.GetMaxBytes
+	mayHaveBorrowed := false
 	for class := Class(random.IntN(int(classCount))); class < classCount; class += Class(1 + random.IntN(6)) {
+		if mayHaveBorrowed && class.isForStorage() {
+			continue
+		}
 		reservation, err := manager.Reserve(ctx, Request{Class: class, Tenant: tenant, Bytes: getLimit(class) >> random.IntN(6)})
 		if err != nil {
 			return
@@ -109,6 +113,7 @@ func runRandomTask(t *testing.T, manager *Manager, random *rand.Rand) {
 		time.Sleep(time.Duration(random.IntN(10)))
 		reservation.Shrink(random.Int64N(getLimit(class)))
 		if class > Prefetch {
+			mayHaveBorrowed = true
 			getLimit = manager.GetGuaranteedBytes
 		}
 		manager.mutex.Lock()

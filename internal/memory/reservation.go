@@ -21,7 +21,7 @@ func (m *Manager) NewReservation(class Class, tenant string) *Reservation {
 	if m == nil {
 		return nil
 	}
-	if classTable[class].protected == 0 {
+	if class.isForStorage() {
 		tenant = ""
 	}
 	return &Reservation{manager: m, class: class, tenant: tenant}

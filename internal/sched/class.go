@@ -32,9 +32,9 @@ var classTable = [classCount]struct {
 	// therefore have strict priority unless they would starve the rest.
 	burst time.Duration
 }{
-	Push:       {"push", 24, 500 * time.Millisecond},
-	Flush:      {"flush", 12, 0},
-	Round:      {"round", 12, 0},
+	Push:       {"push", 96, 2 * time.Second},
+	Flush:      {"flush", 48, 0},
+	Round:      {"round", 50, 0},
 	Search:     {"search", 8, 20 * time.Millisecond},
 	Publish:    {"publish", 4, 0},
 	Scan:       {"scan", 2, 0},

@@ -51,19 +51,19 @@ func TestShares(t *testing.T) {
 		"one scan uses all idle cores": {2, 0, []Request{{Class: Scan}, {Class: Scan}}, []float64{1, 1}},
 		"classes share by weight": {
 			1, 0, []Request{{Class: Push}, {Class: Round}, {Class: Search}, {Class: Publish}, {Class: Compaction}},
-			[]float64{0.48, 0.24, 0.16, 0.08, 0.04},
+			[]float64{0.6, 0.31, 0.05, 0.025, 0.0125},
 		},
 		"tenants share equally, and serve their lowest priority first": {
 			1, 0, []Request{{Scan, "a", 2}, {Scan, "a", 1}, {Scan, "a", 3}, {Scan, "b", 9}}, []float64{0, 0.5, 0, 0.5},
 		},
-		"goroutines without a slot have a weight too": {1, 8 * time.Millisecond, []Request{{Class: Flush}}, []float64{12.0 / 28}},
+		"goroutines without a slot have a weight too": {1, 8 * time.Millisecond, []Request{{Class: Flush}}, []float64{0.5}},
 	} {
 		runWithScheduler(t, test.slotCount, func(t *testing.T, scheduler *Scheduler) {
 			scheduler.pollNetwork = func() { time.Sleep(test.pollTime) }
 			// Time without competition must not count later.
 			measureShares(t.Context(), scheduler, 400*time.Millisecond, test.requests[0])
-			for index, actual := range measureShares(t.Context(), scheduler, 2*time.Second, test.requests...) {
-				if math.Abs(actual-test.expected[index]) > 0.015 {
+			for index, actual := range measureShares(t.Context(), scheduler, 5*time.Second, test.requests...) {
+				if math.Abs(actual-test.expected[index]) > 0.008 {
 					t.Errorf("%s: task %d: expected a share of %.2f, actual %.2f", name, index, test.expected[index], actual)
 				}
 			}

@@ -12,7 +12,7 @@ const (
 	timeSlice = time.Millisecond
 	// maxPollInterval bounds the slot time between two polls of the network.
 	maxPollInterval = 10 * time.Millisecond
-	// networkWeight is the weight, beside those of classTable, of the goroutines that hold no slot.
+	// networkWeight is the weight, beside those of classTable, of the goroutines that hold no slot. They get at least half of the time.
 	networkWeight = 16
 	// maxSearchTime is the time after which a slot of class Search continues as Scan.
 	maxSearchTime = 500 * time.Millisecond
@@ -171,7 +171,7 @@ func (s *Slot) pollNetworkIfDue() (hasPolled bool) {
 	scheduler.pollNetwork()
 	scheduler.mutex.Lock()
 	scheduler.advanceClock()
-	share := time.Duration(float64(scheduler.now-start) * classTable[s.request.Class].weight / networkWeight)
+	share := time.Duration(float64(scheduler.now-start) * min(classTable[s.request.Class].weight/networkWeight, 1))
 	scheduler.timeUntilPoll = min(max(share, timeSlice), maxPollInterval)
 	return true
 }

@@ -88,7 +88,7 @@ type Compactor struct {
 func New(config Config) *Compactor {
 	config.CompactionInterval = cmp.Or(config.CompactionInterval, DefaultCompactionInterval)
 	config.DeletionDelay = cmp.Or(config.DeletionDelay, DefaultDeletionDelay)
-	memoryBytes := max(config.Memory.GetGuaranteedBytes(memory.Publish)/3*8, minMemoryBytes)
+	memoryBytes := max(config.Memory.GetGuaranteedBytes(memory.Round)/3*8, minMemoryBytes)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	if config.ReadRetention == nil {
 		config.ReadRetention = func(context.Context, string) (time.Duration, error) { return 0, nil }

@@ -81,7 +81,7 @@ func (m *Merger) samplePositions(ctx context.Context, inputs []Input, count int)
 func (m *Merger) readBlockList(ctx context.Context, stored Section) ([]block.Info, error) {
 	section := &stored.Summary
 	reservation, err := m.config.Memory.Reserve(ctx, memory.Request{
-		Class: memory.Prefetch, Tenant: section.Tenant, Bytes: section.IndexLength + section.Length/bytesPerSummaryByte,
+		Class: memory.Round, Priority: -1, Bytes: section.IndexLength + section.Length/bytesPerSummaryByte,
 	})
 	if err != nil {
 		return nil, err

@@ -31,7 +31,10 @@ func (m *localMerge) writeOutputs(ctx context.Context) error {
 		allocation.totalBytes = copyMemoryFactor * SumInputBytes(m.Inputs)
 	}
 	memoryClass := memory.Publish
-	if m.Class == sched.Compaction {
+	switch m.Class {
+	case sched.Round:
+		memoryClass = memory.Round
+	case sched.Compaction:
 		memoryClass = memory.Compaction
 	}
 	reservation, err := m.config.Memory.Reserve(ctx, memory.Request{Class: memoryClass, Tenant: tenant, Bytes: allocation.totalBytes})
