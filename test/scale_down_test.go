@@ -114,6 +114,31 @@ func TestScalingToZeroAndBackLosesNothing(t *testing.T) {
 	}
 }
 
+func TestObjectLostWhileScaledToZeroGivesNoShortAnswer(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{NodeCount: 3})
+	store, client := cluster.openBucket(t), cluster.getClient(t, 0, "acme")
+	client.push(newStream(labels{"app": "a"}, baseTime, "lost"))
+	cluster.flush(t)
+	keys := listKeys(t, store, "level0/")
+	requireEqual(t, 1, len(keys))
+	client.push(newStream(labels{"app": "a"}, baseTime, "kept"))
+	stopTogether(cluster.Nodes...)
+	discardDisks(t, cluster.Nodes...)
+	requireNoError(t, store.Delete(t.Context(), keys[0]))
+
+	var restart sync.WaitGroup
+	restart.Go(func() { restartProcesses(t, cluster.Nodes...) })
+	for _, node := range cluster.Nodes {
+		waitUntil(t, "the log names the object", func() bool { return strings.Contains(node.ReadLogTail(10_000), keys[0]+" is missing") })
+	}
+	client.get("query_range", `query={app="a"}`).requireStatus(http.StatusServiceUnavailable, "")
+	cluster.runAdmin(t, "verify").requireExit(1, keys[0])
+	cluster.runAdmin(t, "abandon-object", keys[0], "--confirm").requireExit(0)
+	restart.Wait()
+	requireEqual(t, []string{"kept"}, client.queryLines(`{app="a"}`))
+}
+
 func TestDisksLostAfterACrashAreReported(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, localcluster.Config{NodeCount: 3})

@@ -36,7 +36,7 @@ const loadSampleDuration = 200 * time.Millisecond
 
 var errCatchingUp = status.Errorf(status.Unavailable, "the node's replicas are catching up with their peers")
 
-func (s *services) registerIngesterHandlers() {
+func (s *services) registerIngesterHandlers(storage ingesterStorage) {
 	// A node with a local fault still gets its own calls.
 	s.server.Handle(publishMethod, func(ctx context.Context, _ []byte) ([]byte, error) {
 		if err := s.checkLocalFault(); err != nil {
@@ -54,7 +54,7 @@ func (s *services) registerIngesterHandlers() {
 		return nil, s.ingester.Flush(ctx)
 	})
 	s.server.Handle(noticesMethod, func(context.Context, []byte) ([]byte, error) {
-		return transport.Marshal(noticesResponse{s.ingester.GetNoticeIDs()})
+		return transport.Marshal(noticesResponse{storage.getNoticeIDs()})
 	})
 }
 

@@ -2,11 +2,9 @@ package node
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
-	"ringlog/internal/catalog"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/controller"
 )
@@ -46,14 +44,7 @@ func (s *services) publishForController(ctx context.Context, publication control
 			return err
 		}
 	}
-	published, err := s.catalog.ReadLedger(ctx, publication.Partition)
-	if err != nil {
-		return err
-	}
-	for id := range publication.Notices.Subtract(published).All() {
-		return fmt.Errorf("object %s is missing, but a stop marker lists it", catalog.Level0Key(publication.Partition, id))
-	}
-	return nil
+	return s.checkPublished(ctx, publication.Partition, publication.Notices)
 }
 
 func (s *services) hasRetiredData() bool { return s.ingester != nil && s.ingester.HasRetiredData() }

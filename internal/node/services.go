@@ -204,15 +204,16 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 		PartitionBytesPerSecond: cmp.Or(n.config.Controller.PartitionBytesPerSecond, controller.DefaultPartitionBytesPerSecond),
 	})
 	if s.disk != nil {
+		storage := ingesterStorage{s.compactor, s, registration.PreviousStop}
 		if s.ingester, err = ingester.New(ingester.Config{
 			NodeID: s.identity.ID, Disk: s.disk, Registration: registration, Server: s.server, Client: s.client,
-			Rings: s.rings, Storage: s.compactor, Memory: s.memory, IndexBytes: s.memoryLimit / recordIndexDivisor, DiskBytes: n.config.DiskLimit,
+			Rings: s.rings, Storage: storage, Memory: s.memory, IndexBytes: s.memoryLimit / recordIndexDivisor, DiskBytes: n.config.DiskLimit,
 			Membership:     ingester.Membership{ReadHolder: s.rings.ReadHolder, ReportPossibleLoss: s.rings.ReportPossibleLoss, GetTimeOfDay: s.getTimeOfDay},
 			CheckNodeFault: s.checkLocalFault, Policy: n.config.Policy, Logger: s.logger, Registerer: n.registry,
 		}); err != nil {
 			return err
 		}
-		s.registerIngesterHandlers()
+		s.registerIngesterHandlers(storage)
 	}
 	s.querier = n.newQuerier(s, replicas)
 	return nil

@@ -1,0 +1,62 @@
+package node
+
+import (
+	"context"
+	"fmt"
+
+	"ringlog/internal/catalog"
+	"ringlog/internal/model"
+	"ringlog/internal/ring"
+	"ringlog/internal/storage/compactor"
+)
+
+// ingesterStorage implements ingester.Storage.
+type ingesterStorage struct {
+	*compactor.Compactor
+	services *services
+	// previousStop is the stop record that this start has withdrawn, or nil.
+	previousStop *ring.Stop
+}
+
+// ListUnpublished fails if the bucket lacks an unpublished object that a stop marker names. A replica with an empty disk
+// has no other evidence of that object, and would answer without its lines (I10).
+func (s ingesterStorage) ListUnpublished(ctx context.Context, partition model.PartitionID) ([]model.Level0Object, error) {
+	expected, err := s.services.rings.Current().ReadStoppedNotices(ctx, s.services.bucket, partition)
+	if err != nil {
+		return nil, err
+	}
+	objects, err := s.Compactor.ListUnpublished(ctx, partition)
+	if err != nil {
+		return objects, err
+	}
+	var found model.IDSet
+	for _, object := range objects {
+		found.Add(object.ID)
+	}
+	// The ledger is read last, since an object that is published meanwhile may be deleted.
+	return objects, s.services.checkPublished(ctx, partition, expected.Union(s.previousStop.GetNotices(partition)).Subtract(found))
+}
+
+// checkPublished fails unless the partition's ledger has all ids, which a stop marker lists and the bucket lacks.
+func (s *services) checkPublished(ctx context.Context, partition model.PartitionID, ids model.IDSet) error {
+	if len(ids) == 0 {
+		return nil
+	}
+	published, err := s.catalog.ReadLedger(ctx, partition)
+	if err != nil {
+		return err
+	}
+	for id := range ids.Subtract(published).All() {
+		return fmt.Errorf("object %s is missing, but a stop marker lists it: restore it, or run ringlog admin abandon-object", catalog.Level0Key(partition, id))
+	}
+	return nil
+}
+
+// getNoticeIDs returns, for each partition of this node, the level-0 objects that exist unless they are published.
+func (s ingesterStorage) getNoticeIDs() map[model.PartitionID]model.IDSet {
+	ids := s.services.ingester.GetNoticeIDs()
+	for partition := range ids {
+		ids[partition] = ids[partition].Union(s.previousStop.GetNotices(partition))
+	}
+	return ids
+}
