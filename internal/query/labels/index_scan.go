@@ -22,16 +22,17 @@ type partialSection struct {
 // scanSections answers from the indexes for the blocks that are selected entirely. Of the other blocks it reads the heads,
 // unless the index shows that they have nothing that the answer lacks.
 func (s *valueScan) scanSections(ctx context.Context, scanner *block.Scanner) error {
+	selectors := relaxSelectors(s.selectors)
 	indexes, err := s.task.LoadIndexes(ctx, func(index *block.Index) bool {
 		return s.parameters.Projection == projectLabelValue && !index.HasLabelValues(s.parameters.LabelName) ||
-			slices.ContainsFunc(s.selectors, func(selector model.Selector) bool { return index.NeedsPostings(block.ScanOptions{Selector: selector}) })
+			slices.ContainsFunc(selectors, func(selector model.Selector) bool { return index.NeedsPostings(block.ScanOptions{Selector: selector}) })
 	})
 	if err != nil {
 		return err
 	}
 	var sections []partialSection
 	for position, index := range indexes {
-		whole, partial := s.divideBlocks(index)
+		whole, partial := s.divideBlocks(index, selectors)
 		s.addWholeBlocks(index, whole)
 		if len(partial) > 0 {
 			sections = append(sections, partialSection{s.task.Sections[position].Key, index, partial})
@@ -69,17 +70,17 @@ func (s *valueScan) listNeededBlocks(sections []partialSection) (refs []block.Re
 }
 
 // divideBlocks returns the selected blocks of index, by whether the index says as much about them as their heads do.
-func (s *valueScan) divideBlocks(index *block.Index) (whole, partial []block.Info) {
+func (s *valueScan) divideBlocks(index *block.Index, relaxed []model.Selector) (whole, partial []block.Info) {
 	blocks := index.GetBlocks()
 	hasMatch, hasOnlyMatches := make([]bool, len(blocks)), make([]bool, len(blocks))
-	for _, selector := range s.selectors {
+	for _, selector := range relaxed {
 		if s.checkpoints.AddWork(index.GetMemoryBytes()) != nil {
 			return nil, nil
 		}
 		index.MarkMatches(s.parameters.Cell.NewScanOptions(selector), hasMatch, hasOnlyMatches)
 	}
 	for position := range blocks {
-		if info := &blocks[position]; hasOnlyMatches[position] && s.canUseIndex(info) {
+		if info := &blocks[position]; hasOnlyMatches[position] && len(relaxed) == len(s.selectors) && s.canUseIndex(info) {
 			whole = append(whole, *info)
 		} else if hasMatch[position] {
 			partial = append(partial, *info)

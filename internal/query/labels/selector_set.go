@@ -9,6 +9,25 @@ import (
 	"ringlog/internal/sched/checkpoint"
 )
 
+// maxSeparateSelectors is the number of selectors up to which each is tested by itself against a key or an index.
+const maxSeparateSelectors = 16
+
+// relaxSelectors returns selectors if they are few, and otherwise one with the matchers that they all have.
+func relaxSelectors(selectors []model.Selector) []model.Selector {
+	if len(selectors) <= maxSeparateSelectors {
+		return selectors
+	}
+	common := slices.Clone(selectors[0])
+	for _, selector := range selectors[1:] {
+		texts := map[string]bool{}
+		for _, matcher := range selector {
+			texts[matcher.String()] = true
+		}
+		common = slices.DeleteFunc(common, func(matcher model.Matcher) bool { return !texts[matcher.String()] })
+	}
+	return []model.Selector{common}
+}
+
 // selectorSet selects the streams that match any of several selectors. It serves one goroutine.
 type selectorSet struct {
 	// byLabel holds each selector that requires a label under the name and value that the fewest others require, so that a
@@ -41,7 +60,7 @@ func newSelectorSet(selectors []model.Selector, checkpoints *checkpoint.Counter)
 		}
 	}
 	for _, selector := range selectors {
-		labels := listRequiredLabels(selector)
+		labels := slices.DeleteFunc(listRequiredLabels(selector), func(label model.Label) bool { return useCounts[label] > maxSeparateSelectors })
 		if len(labels) == 0 {
 			s.unindexed = append(s.unindexed, selector)
 			continue
