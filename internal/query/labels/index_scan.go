@@ -3,6 +3,7 @@ package labels
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 
 	"ringlog/internal/block"
@@ -74,10 +75,9 @@ func (s *valueScan) divideBlocks(index *block.Index, relaxed []model.Selector) (
 	blocks := index.GetBlocks()
 	hasMatch, hasOnlyMatches := make([]bool, len(blocks)), make([]bool, len(blocks))
 	for _, selector := range relaxed {
-		if s.checkpoints.AddWork(index.GetMemoryBytes()) != nil {
-			return nil, nil
-		}
-		index.MarkMatches(s.parameters.Cell.NewScanOptions(selector), hasMatch, hasOnlyMatches)
+		options := s.parameters.Cell.NewScanOptions(selector)
+		options.Checkpoint = func() error { return s.checkpoints.AddWork(math.MaxInt32) } // The counter keeps the error.
+		index.MarkMatches(options, hasMatch, hasOnlyMatches)
 	}
 	for position := range blocks {
 		if info := &blocks[position]; hasOnlyMatches[position] && len(relaxed) == len(s.selectors) && s.canUseIndex(info) {
