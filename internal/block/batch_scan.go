@@ -66,6 +66,7 @@ func (s *Scanner) ScanBlocks(refs []Ref, fetch FetchFunc, visit func(*Rows) erro
 		if err != nil {
 			return err
 		}
+		source.findCachedLines(s.options.LineCache, candidates)
 		for position, index := range candidates {
 			if err := source.prefetch(candidates[position:], prediction.frames); err != nil {
 				return err

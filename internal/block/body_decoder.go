@@ -102,12 +102,21 @@ func (r *Rows) readFrameBytes(dst *shred.Strings, kind frameKind) error {
 	if r.info.isVersion1() {
 		return r.decodeVersion1Body(dst, kind)
 	}
+	cacheable := r.getCacheableBlock(kind)
+	if cacheable != nil && cacheable.cachedLines != nil {
+		dst.Data = append(dst.Data, cacheable.cachedLines...)
+		return nil
+	}
 	d, err := r.beginFrame(kind)
 	if err != nil {
 		return err
 	}
 	dst.Data = d.ReadBytes(dst.Data)
-	return d.End()
+	if err := d.End(); err != nil || cacheable == nil {
+		return err
+	}
+	r.scanner.options.LineCache.OfferLines(cacheable.Object, r.info.getExtent(kind).Offset, dst.Data)
+	return nil
 }
 
 // OpenShredded returns the lines as a shredded column, whose fields can be read without rebuilding the lines. It

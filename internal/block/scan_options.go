@@ -40,6 +40,8 @@ type ScanOptions struct {
 	MetadataColumns         []string
 	// Checkpoint, if not nil, is called before each block and during long decoding. Its error ends the scan.
 	Checkpoint func() error
+	// LineCache, if not nil, serves Scanner.ScanBlocks.
+	LineCache LineCache
 	// OnDuplicate, if not nil, is called with each copy that Merge drops.
 	OnDuplicate func(key model.StreamKey, entry *model.Entry)
 }

@@ -153,7 +153,7 @@ func (s *entryScan) scanUnits(ctx context.Context, units []scanUnit) error {
 	if s.isSparse || areMostBlocksEmpty(units, options.TimeRange) {
 		options.SkipLines, options.SkipMetadata, options.SkipIdentity = true, true, true
 	}
-	scanner := block.NewScanner(options)
+	scanner := s.task.NewScanner(options)
 	defer func() {
 		s.task.AddScanStats(scanner.Stats())
 		scanner.Close()

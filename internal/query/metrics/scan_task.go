@@ -36,7 +36,7 @@ func (s *scanTask) scanSources(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	scanner := block.NewScanner(options)
+	scanner := s.task.NewScanner(options)
 	defer scanner.Close()
 	if err := s.scanSections(ctx, scanner, sections); err != nil {
 		return err

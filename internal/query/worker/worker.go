@@ -47,6 +47,7 @@ type Worker struct {
 	config  Config
 	bucket  *bucketReader
 	indexes *memory.Cache[indexKey, *block.Index]
+	lines   *memory.Cache[lineKey, []byte]
 
 	tasks, processedBytes, bucketRequests, bucketBytes prometheus.Counter
 }
@@ -58,6 +59,7 @@ func New(config Config) *Worker {
 	}
 	return &Worker{
 		config: config, bucket: newBucketReader(config.Bucket), indexes: memory.NewCache[indexKey, *block.Index](config.Memory),
+		lines:          memory.NewCache[lineKey, []byte](config.Memory),
 		tasks:          newCounter("tasks_total", "Tasks that this node ran."),
 		processedBytes: newCounter("processed_bytes_total", "Uncompressed bytes that this node scanned."),
 		bucketRequests: newCounter("bucket_requests_total", "Range reads that no cache answered."),
