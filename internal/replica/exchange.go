@@ -43,6 +43,8 @@ type Summary struct {
 
 	Flush, Publish JobSummary
 	LargePublish   JobSummary `cbor:",omitzero"`
+	// FlushTurn is as in largeTenants.
+	FlushTurn uint64 `cbor:",omitzero"`
 }
 
 // exchange is the state of sending summaries.
@@ -97,7 +99,7 @@ func (r *Replica) sendSummaries(now time.Time) {
 		Records: slices.Clone(r.recordIDs), Damaged: slices.Clone(r.damagedIDs), Notices: slices.Clone(r.noticeIDs),
 		Covered: r.coveredIDs, Watermark: r.savedState.Watermark,
 		Flush: r.flusher.summarize(now), Publish: r.publisher.summarize(now), MayHaveLostRecords: r.mayHaveLostRecords(),
-		LargePublish: r.largePublisher.summarize(now),
+		LargePublish: r.largePublisher.summarize(now), FlushTurn: r.flushTurn,
 	}
 	summary.Vote.Seen = r.savedState.Seen
 	for _, p := range r.peers {

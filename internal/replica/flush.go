@@ -79,6 +79,9 @@ func (r *Replica) startFlush(now time.Time, batch []*Record) {
 		notice.Covers.Add(record.ID)
 		notice.Placement = min(notice.Placement, record.Placement)
 	}
+	if batch[0].isLarge {
+		r.passFlushTurn()
+	}
 	started := r.flusher.start(notice.Covers, now.Add(flushTimeout))
 	r.isSummaryDue = true
 	finish := func(isStored bool) {

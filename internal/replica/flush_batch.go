@@ -41,11 +41,40 @@ func (r *Replica) selectFlushBatch(now time.Time, candidates *flushCandidates) [
 		if !hasRequest && !r.mayHaveDueRecords(now, isLarge) {
 			continue
 		}
-		if batch := r.collectDueRecords(now, r.iterateRecords(candidates.owned), isLarge, candidates); batch != nil {
+		if batch := r.collectDueRecords(now, r.iterateRecords(r.selectOwnedRecords(now, isLarge, candidates)), isLarge, candidates); batch != nil {
 			return batch
 		}
 	}
 	return r.selectBacklogBatch(now, candidates)
+}
+
+// selectOwnedRecords returns the records of which this replica flushes those of one class. While only their size can make
+// those of large tenants due, the replicas take turns. After that the rank decides, because replicas may disagree on a class.
+func (r *Replica) selectOwnedRecords(now time.Time, isLarge bool, candidates *flushCandidates) model.IDSet {
+	if !isLarge || r.flusher.hasFailed() || len(candidates.requested) > 0 || r.hasFencedData() {
+		return candidates.owned
+	}
+	for record := range filterRecords(r.recordQueue, candidates.available) {
+		if now.Sub(record.storeTime) < r.getFlushAge(isLarge) {
+			break
+		}
+		if record.isLarge {
+			return candidates.owned
+		}
+	}
+	if r.hasFlushTurn(now) {
+		return candidates.available
+	}
+	return nil
+}
+
+func (r *Replica) hasFencedData() bool {
+	for placement := range r.placementCounts {
+		if placement < r.fence {
+			return true
+		}
+	}
+	return false
 }
 
 // selectBacklogBatch takes records of a large backlog from the replica that is responsible for them. That one starts
@@ -125,12 +154,7 @@ func (r *Replica) mayHaveDueRecords(now time.Time, isLarge bool) bool {
 	if isLarge || smallFlushBytes == 0 {
 		return isLarge && r.largeFlushBytes > 0
 	}
-	for placement := range r.placementCounts {
-		if placement < r.fence {
-			return true
-		}
-	}
-	return smallFlushBytes >= r.getFlushBytes() || now.Sub(r.recordQueue[0].storeTime) >= r.config.Policy.FlushAge
+	return r.hasFencedData() || smallFlushBytes >= r.getFlushBytes() || now.Sub(r.recordQueue[0].storeTime) >= r.config.Policy.FlushAge
 }
 
 // iterateRecords yields the records in ids: oldest first if they are a large part of all records, and otherwise in ID

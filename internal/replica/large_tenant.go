@@ -35,6 +35,8 @@ type largeTenants struct {
 	largeUntil map[string]time.Time
 	// largeFlushBytes is the part of holdings.flushBytes that belongs to records with isLarge.
 	largeFlushBytes int64
+	// flushTurn orders the replicas by their last flushes of large tenants.
+	flushTurn uint64
 }
 
 // classifyRecord follows the addition of record to the holdings.
@@ -65,6 +67,25 @@ func (r *Replica) markLarge(records ...*Record) {
 			r.largeFlushBytes += record.estimateFlushBytes()
 		}
 	}
+}
+
+// hasFlushTurn reports whether this replica should flush the next full batch of large tenants. Searches scan a level-0
+// object on the node that flushed it, so taking turns spreads both loads over all three nodes.
+func (r *Replica) hasFlushTurn(now time.Time) bool {
+	return !slices.ContainsFunc(r.peers, func(p *peer) bool {
+		return p.isConnected(now) && !p.summary.Flush.IsFailing &&
+			cmp.Or(cmp.Compare(p.summary.FlushTurn, r.flushTurn), cmp.Compare(p.rank, r.config.Rank)) < 0
+	})
+}
+
+// passFlushTurn makes this replica the last in turn. The summary that says so also lists the records of its new flush.
+func (r *Replica) passFlushTurn() {
+	for _, p := range r.peers {
+		if p.summary != nil {
+			r.flushTurn = max(r.flushTurn, p.summary.FlushTurn)
+		}
+	}
+	r.flushTurn++
 }
 
 // advanceLargePublish publishes the objects of large tenants, newest first, because searches need those most. An object

@@ -111,3 +111,24 @@ func TestLargeTenantRaisesOnlyItsOwnWatermark(t *testing.T) {
 	}}, time.Unix(1, 0))
 	requireEqualSlices(t, "the bounds", []int64{watermark.getBound("large"), watermark.getBound("small")}, testRange.Max, 0)
 }
+
+func TestReplicasTakeTurnsAtFullFlushesOfALargeTenant(t *testing.T) {
+	p := newTestPartition(t)
+	appendFullBatches := func(count int) {
+		for range 2 * count {
+			p.appendEverywhere(func(header *Header) { header.RawBytes = uint32(testPolicy.FlushBytes / 2) })
+			p.runFor(time.Second)
+		}
+	}
+	for _, node := range p.nodes {
+		node.config.Policy.LargeTenantBytes = 1
+	}
+	appendFullBatches(4)
+	requireEqualSlices(t, "the flushing ranks", p.flushingRanks, 0, 1, 2, 0)
+
+	// The replica whose turn it is does nothing.
+	p.nodes[1].flusher.retryTime = p.now.Add(time.Hour)
+	appendFullBatches(4)
+	p.runFor(largeFlushAge)
+	p.requireHoldings(allRanks, 0, 0)
+}

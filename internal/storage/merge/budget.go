@@ -38,7 +38,7 @@ const (
 	// bytesPerSummaryByte is the stored data for each byte of the block summaries that a merge keeps from an index.
 	bytesPerSummaryByte = 64
 	// encoderBlockCount approximates the buffers of a writer, in blocks.
-	encoderBlockCount = 3
+	encoderBlockCount = 10
 	// InputOverheadBytes approximates the structures of a merge input, and mergeOverheadBytes those of a merge.
 	InputOverheadBytes = 2 << 10
 	mergeOverheadBytes = 256 << 10
