@@ -33,12 +33,12 @@ var classTable = [classCount]struct {
 	burst time.Duration
 }{
 	Push:       {"push", 96, 2 * time.Second},
-	Flush:      {"flush", 48, 0},
-	Round:      {"round", 50, 0},
-	Search:     {"search", 8, 20 * time.Millisecond},
-	Publish:    {"publish", 4, 0},
-	Scan:       {"scan", 2, 0},
-	Compaction: {"compaction", 2, 0},
+	Flush:      {"flush", 70, 0},
+	Round:      {"round", 70, 0},
+	Search:     {"search", 20, 20 * time.Millisecond},
+	Publish:    {"publish", 10, 0},
+	Scan:       {"scan", 3, 0},
+	Compaction: {"compaction", 4, 0},
 }
 
 func (c Class) String() string { return classTable[c].name }

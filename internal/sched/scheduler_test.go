@@ -51,7 +51,7 @@ func TestShares(t *testing.T) {
 		"one scan uses all idle cores": {2, 0, []Request{{Class: Scan}, {Class: Scan}}, []float64{1, 1}},
 		"classes share by weight": {
 			1, 0, []Request{{Class: Push}, {Class: Round}, {Class: Search}, {Class: Publish}, {Class: Compaction}},
-			[]float64{0.6, 0.31, 0.05, 0.025, 0.0125},
+			[]float64{0.48, 0.35, 0.1, 0.05, 0.02},
 		},
 		"tenants share equally, and serve their lowest priority first": {
 			1, 0, []Request{{Scan, "a", 2}, {Scan, "a", 1}, {Scan, "a", 3}, {Scan, "b", 9}}, []float64{0, 0.5, 0, 0.5},
