@@ -28,13 +28,13 @@ detects that. It does not detect a root restored from a backup: the newer object
 | A marker object for each root and ledger | Chosen |
 
 The marker costs a third PUT for each commit, and a second, parallel GET for each read of a root. An empty tenant costs
-two GETs and a LIST instead of one GET. The first publication of 300 tenants may take 80 sequential round trips; the test
-allowed 50 before. If replicas come to store required manifest versions for each tenant, those can replace the marker.
-A root of 5dcd682 has no marker until its next commit.
+two GETs and a LIST instead of one GET. The first publication of 300 tenants takes 40 sequential round trips, with 64
+tenants at once instead of 32. If replicas come to store required manifest versions for each tenant, those can replace the
+marker. One node gives the roots and ledgers of 5dcd682 their markers at its start.
 
 The simulation found two gaps. A transaction that began on the restored version committed on it and lowered the marker,
-so a commit now reads the root and the marker again. The other gap remains: if a marker's PUT failed or was overtaken, a
-rollback to a version that is not below the marker goes unnoticed.
+so a commit now reads the marker again. And if a marker's PUT failed or was overtaken, a rollback went unnoticed. That PUT
+is now conditional, and nothing is released or deleted before it has succeeded. A commit costs 3 PUTs and 3 GETs.
 
 A rebuild cannot tell live objects from replaced ones, and another node may still have the replaced ones in its deletion
 queue. It therefore rewrites the whole tenant, which also removes the duplicates.

@@ -20,9 +20,12 @@ const (
 	// placementDraws is the number of placement keys that a round draws for each part.
 	placementDraws = 4
 	// speedHalfLife is the time after which a node without parts reports twice its last speed, so that it is tried again.
-	speedHalfLife = 2 * time.Minute
+	speedHalfLife = time.Minute
 	// initialBytesPerSecond is the speed of a node that has built nothing. It is also the most that idleness restores.
 	initialBytesPerSecond = 50 << 20
+	// maxSpeedRatio bounds how much slower than the fastest candidate a node is assumed to be. A late reply, or a part that
+	// waited for an outage to end, must not leave a backlog to a few nodes.
+	maxSpeedRatio = 3
 	// speedSampleBytes is the size of the recent parts from which a speed follows.
 	speedSampleBytes = 64 << 20
 )
@@ -108,11 +111,18 @@ func (m *Merger) newBuilderSet(ctx context.Context, tenant string, partCount int
 	}
 	_ = m.environment.RunTasks(len(builders), maxParts, func(index int) error {
 		if candidate := builders[index]; candidate.node != m.config.NodeID {
-			// A late reply may be this node's fault. The zero load makes the candidate a last choice.
+			// A late reply may be this node's fault, so the candidate only counts as slow.
 			candidate.load, _ = m.config.ReadBuilderLoad(ctx, candidate.node)
 		}
 		return nil
 	})
+	var bestSpeed int64
+	for _, candidate := range builders {
+		bestSpeed = max(bestSpeed, candidate.load.BytesPerSecond)
+	}
+	for _, candidate := range builders {
+		candidate.load.BytesPerSecond = max(candidate.load.BytesPerSecond, bestSpeed/maxSpeedRatio)
+	}
 	return &builderSet{merger: m, builders: builders}
 }
 
@@ -133,13 +143,13 @@ func (s *builderSet) acquireBuilder(partIndex int, partBytes int64) (selected *b
 	return selected
 }
 
-// isLate reports whether a part has taken twice as long as it took half of the round's parts to finish. Under a general
+// isLate reports whether a part has taken twice as long as any of the half that finished first. Under a general
 // overload no part is late, so that repeating parts cannot sustain it.
 func (s *builderSet) isLate(elapsed time.Duration) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	median := (s.partCount - 1) / 2
-	return len(s.durations) > median && elapsed > max(2*s.durations[median], time.Second)
+	return len(s.durations) > median && elapsed > max(2*slices.Max(s.durations[:median+1]), time.Second)
 }
 
 // attemptPart runs part on the best builder.
