@@ -17,7 +17,6 @@ type cursor struct {
 	// key and timestamp belong to the next entry or, while block is nil, are a lower bound on it.
 	key       model.StreamKey
 	timestamp int64
-	keyBuffer []byte
 	// pushKey is the key of the cursor's heap item while it is at a timestamp that several sources have.
 	pushKey pushKey
 }
@@ -42,14 +41,23 @@ func (c *cursor) openSource(source Source) (err error) {
 	return err
 }
 
+// startBlock moves to the first span of the block that was just opened, and reports whether there is one.
+func (c *cursor) startBlock() bool {
+	c.spans = c.block.Spans
+	// A merge of many sources would find the key columns evicted from the CPU cache at each later stream.
+	for _, span := range c.spans {
+		c.block.GetKey(span.Stream)
+	}
+	return c.startSpan()
+}
+
 // startSpan moves to the next span of the open block, and reports whether there is one.
 func (c *cursor) startSpan() bool {
 	if len(c.spans) == 0 {
 		return false
 	}
 	c.rows, c.spans = c.spans[0], c.spans[1:]
-	c.keyBuffer = c.block.keys.appendKey(c.keyBuffer[:0], int(c.rows.Stream))
-	c.key = c.keyBuffer
+	c.key = c.block.GetKey(c.rows.Stream)
 	c.timestamp = c.block.Timestamps[c.rows.From]
 	return true
 }

@@ -45,6 +45,7 @@ func TestStoredFilesStayReadable(t *testing.T) {
 	for name, current := range map[string][]byte{
 		"v1.record": nil, "v1-minlz.object": nil, "v1-zstd.object": nil, "v1-split.object": nil,
 		"v2.record": newTestRecord(runs, blockBytes), "v2-minlz.object": newObject(CodecMinLZ), "v2-zstd.object": newObject(CodecZstd),
+		"v2-shred.object": newObject(CodecShred),
 	} {
 		t.Run(name, func(t *testing.T) {
 			read := readObject

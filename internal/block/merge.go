@@ -175,7 +175,7 @@ func (it *Iterator) seekBlock(c *cursor, mustOpen bool) error {
 		if err != nil {
 			return err
 		}
-		if c.spans = b.Spans; c.startSpan() {
+		if c.startBlock() {
 			return nil
 		}
 		c.block = nil
