@@ -269,3 +269,17 @@ func TestRecentLevel0LinesAreDecompressedOnce(t *testing.T) {
 		t.Errorf("expected the second search to read no lines, actual bytes of both searches %v", bucketBytes)
 	}
 }
+
+// The newest entries lie in a few of many objects, and so on a few of the workers.
+func TestUnfilteredSearchOfManyObjectsFetchesOnlyItsResult(t *testing.T) {
+	const limit, lineBytes = 300, 2000
+	c := newTestCluster(t, 8, disableHedges)
+	for seed := range byte(140) {
+		c.pushRandomLines(0, seed)
+		c.flushPartition(0, 0)
+	}
+	result := mustSucceed(c.queriers[0].Logs.QueryLogs(t.Context(), newLogRequest(`{app="web"}`, logs.Backward, limit)))
+	if len(result.Entries) != limit || result.Statistics.MessageBytes > limit*lineBytes*6/5 {
+		t.Errorf("expected %d entries for about their size, actual %d and %+v", limit, len(result.Entries), result.Statistics)
+	}
+}

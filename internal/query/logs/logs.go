@@ -68,6 +68,7 @@ func RegisterProcedures(w *worker.Worker) {
 	worker.Handle(w, reduceProcedure, reduceRecords)
 	worker.Handle(w, windowProcedure, readWindow)
 	worker.Handle(w, readProcedure, readPage)
+	worker.Handle(w, surveyProcedure, surveyHeads)
 }
 
 // QueryLogs returns the first entries of a log query.
@@ -103,7 +104,7 @@ func (s *Service) FindFirstCopies(ctx context.Context, request Request, entries 
 	}
 	var found []*candidate
 	_, err := s.runQuery(ctx, tailKind, &request, func(ctx context.Context, running *logQuery, scope wire.Cell) (err error) {
-		if running.sources, err = running.query.TrackSources(ctx, scope); err == nil {
+		if running.tracker, err = running.query.TrackSources(ctx, scope); err == nil {
 			found, err = running.findFirstCopies(ctx, scope, entries)
 		}
 		return err
@@ -118,7 +119,9 @@ func (s *Service) runQuery(
 		return wire.Statistics{}, err
 	}
 	return s.coordinator.Run(ctx, request.describe(kind), func(ctx context.Context, query *plan.Query) error {
-		return execute(ctx, &logQuery{service: s, query: query, text: request.Query.String(), direction: request.Direction}, s.getScope(request))
+		return execute(ctx, &logQuery{
+			service: s, query: query, text: request.Query.String(), direction: request.Direction, keepsAllEntries: request.Query.Log.KeepsAllEntries(),
+		}, s.getScope(request))
 	})
 }
 

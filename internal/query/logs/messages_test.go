@@ -11,4 +11,5 @@ func TestMessageEncodings(t *testing.T) {
 	wiretest.RequireGoldenMessages(t, reduceProcedure)
 	wiretest.RequireGoldenMessages(t, windowProcedure)
 	wiretest.RequireGoldenMessages(t, readProcedure)
+	wiretest.RequireGoldenMessages(t, surveyProcedure)
 }

@@ -25,12 +25,13 @@ const (
 
 // logQuery finds the entries of one log query. Its methods return them in direction.
 type logQuery struct {
-	service   *Service
-	query     *plan.Query
-	text      string
-	direction Direction
-	// sources covers the part of the time range that is being searched.
-	sources *snapshot.Tracker
+	service         *Service
+	query           *plan.Query
+	text            string
+	direction       Direction
+	keepsAllEntries bool
+	// tracker covers the part of the time range that is being searched.
+	tracker *snapshot.Tracker
 	// retainedBytes is the memory of the entries that earlier searches found.
 	retainedBytes int64
 }
@@ -133,11 +134,11 @@ func (l *logQuery) findSpaced(ctx context.Context, bounds wire.Cell, limit int, 
 	return found, nil
 }
 
-// trackWindow makes l.sources cover the start of bounds, which is not empty.
+// trackWindow makes l.tracker cover the start of bounds, which is not empty.
 func (l *logQuery) trackWindow(ctx context.Context, bounds wire.Cell) (err error) {
-	if l.sources == nil || !l.sources.GetSnapshot().TimeRange.Contains(l.direction.getFirstTimestamp(bounds.TimeRange)) {
+	if l.tracker == nil || !l.tracker.GetSnapshot().TimeRange.Contains(l.direction.getFirstTimestamp(bounds.TimeRange)) {
 		limit := catalog.ListLimit{ObjectCount: int(windowObjectCount/l.service.PhaseDivisor) + 1, IsBackward: l.direction == Backward}
-		l.sources, err = l.query.TrackLeadingSources(ctx, bounds, limit)
+		l.tracker, err = l.query.TrackLeadingSources(ctx, bounds, limit)
 	}
 	return err
 }
@@ -150,9 +151,15 @@ func (l *logQuery) findFirst(ctx context.Context, bounds wire.Cell, limit int) (
 		if err := l.trackWindow(ctx, bounds); err != nil {
 			return nil, err
 		}
-		window := wire.Cell{Keys: bounds.Keys, TimeRange: bounds.TimeRange.Intersect(l.sources.GetSnapshot().TimeRange)}
 		l.retainedBytes = retainedBytes + sumSizes(found...)
-		added, err := l.findInWindow(ctx, window, limit-len(found))
+		s := l.newSearch(scanParameters{Query: l.text, Cell: bounds, Direction: l.direction, Limit: limit - len(found)})
+		window := &s.parameters.Cell
+		window.TimeRange = window.TimeRange.Intersect(l.tracker.GetSnapshot().TimeRange)
+		var err error
+		if window.TimeRange, s.isSurveyed, err = l.surveyWindow(ctx, s.parameters); err != nil {
+			return nil, err
+		}
+		added, err := s.findExactly(ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -162,14 +169,14 @@ func (l *logQuery) findFirst(ctx context.Context, bounds wire.Cell, limit int) (
 	return found, nil
 }
 
-// findInWindow is findFirst for bounds that l.sources covers.
-func (l *logQuery) findInWindow(ctx context.Context, bounds wire.Cell, limit int) ([]*candidate, error) {
-	collected, err := l.collectFirst(ctx, scanParameters{Query: l.text, Cell: bounds, Direction: l.direction, Limit: limit})
+// findExactly is collectFirst with the order of ties resolved.
+func (s *search) findExactly(ctx context.Context) ([]*candidate, error) {
+	collected, err := s.collectFirst(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if l.direction == Backward && collected.FirstDiscarded != nil {
-		return l.resolveTies(ctx, collected)
+	if s.direction == Backward && collected.FirstDiscarded != nil {
+		return s.resolveTies(ctx, collected)
 	}
-	return collected.Candidates[:min(limit, len(collected.Candidates))], nil
+	return collected.Candidates[:min(collected.Limit, len(collected.Candidates))], nil
 }

@@ -45,6 +45,8 @@ type entryScan struct {
 	processor       *logql.Processor
 	collector       collector
 	identities      []uint64
+	// visitRows is collectRows, unless the scan needs only timestamps.
+	visitRows func(context.Context, *block.Rows) error
 
 	// ranks is a scratch buffer.
 	ranks []int64
@@ -67,6 +69,7 @@ func newEntryScan(ctx context.Context, task *worker.Task, parameters *scanParame
 		task: task, options: query.Log.NewScanOptions(parameters.Cell.Keys, parameters.Cell.TimeRange), processor: query.Log.NewProcessor(),
 		identities: parameters.Identities, collector: newCollector(parameters),
 	}
+	s.visitRows = s.collectRows
 	s.keepsAllEntries = query.Log.KeepsAllEntries() && len(s.identities) == 0
 	s.isSparse = s.options.SkipLines
 	s.options.SkipLines, s.options.SkipMetadata, s.options.SkipIdentity = false, false, false
@@ -77,28 +80,33 @@ func newEntryScan(ctx context.Context, task *worker.Task, parameters *scanParame
 // collectEntries returns the first entries. It lowers their limit if they are large, unless the next task would then begin at
 // the same timestamp.
 func collectEntries(ctx context.Context, task *worker.Task, parameters *scanParameters) (collection, error) {
-	found, err := scanInOrder(ctx, task, parameters, task.GetGuaranteedResultBytes())
+	found, err := collectUpToSize(ctx, task, parameters, task.GetGuaranteedResultBytes())
 	if err == nil && found.Limit < parameters.Limit && found.Candidates[0].Entry.Timestamp == found.Candidates[found.Limit-1].Entry.Timestamp {
-		return scanInOrder(ctx, task, parameters, 0)
+		return collectUpToSize(ctx, task, parameters, 0)
 	}
 	return found, err
 }
 
-// scanInOrder scans records and blocks in the order of their starts, until the others are past the cutoff.
-func scanInOrder(ctx context.Context, task *worker.Task, parameters *scanParameters, maxBytes int64) (collection, error) {
+func collectUpToSize(ctx context.Context, task *worker.Task, parameters *scanParameters, maxBytes int64) (collection, error) {
 	s, err := newEntryScan(ctx, task, parameters)
 	if err != nil {
 		return collection{}, err
 	}
 	s.collector.maxBytes = maxBytes
+	err = s.scanInOrder(ctx)
+	return s.collector.collection, err
+}
+
+// scanInOrder scans records and blocks in the order of their starts, until the others are past the cutoff.
+func (s *entryScan) scanInOrder(ctx context.Context) error {
 	units, err := s.listUnits(ctx)
-	slices.SortFunc(units, func(a, b scanUnit) int { return parameters.Direction.comparePositions(a.start, b.start) })
-	for chunkBytes := int64(parameters.Limit) * chunkBytesPerEntry; err == nil && len(units) > 0 && s.collector.admits(units[0].start); chunkBytes *= chunkGrowth {
+	slices.SortFunc(units, func(a, b scanUnit) int { return s.collector.direction.comparePositions(a.start, b.start) })
+	for chunkBytes := int64(s.collector.Limit) * chunkBytesPerEntry; err == nil && len(units) > 0 && s.collector.admits(units[0].start); chunkBytes *= chunkGrowth {
 		count := countUnits(units, chunkBytes)
 		err = s.scanToHorizon(ctx, units[:count])
 		units = units[count:]
 	}
-	return s.collector.collection, err
+	return err
 }
 
 // listUnits returns the task's records, and then the selected blocks of its sections, in the order of the request.
@@ -169,13 +177,13 @@ func (s *entryScan) scanUnits(ctx context.Context, units []scanUnit) error {
 			refs = append(refs, unit.ref)
 			starts = append(starts, unit.start)
 		} else if err := s.task.VisitRecord(ctx, unit.recordIndex, func(record []byte) error {
-			return scanner.ScanRecord(record, func(rows *block.Rows) error { return s.collectRows(ctx, rows) })
+			return scanner.ScanRecord(record, func(rows *block.Rows) error { return s.visitRows(ctx, rows) })
 		}); err != nil {
 			return err
 		}
 	}
 	err := scanner.ScanBlocks(refs, s.task.NewFetchFunc(ctx), func(rows *block.Rows) error {
-		if err := s.collectRows(ctx, rows); err != nil || rows.Block+1 == len(refs) || s.collector.admits(starts[rows.Block+1]) {
+		if err := s.visitRows(ctx, rows); err != nil || rows.Block+1 == len(refs) || s.collector.admits(starts[rows.Block+1]) {
 			return err
 		}
 		return errPastCutoff

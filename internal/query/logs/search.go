@@ -45,6 +45,8 @@ type search struct {
 	sources []sourceProgress
 	// sentWeight is the weight of the sources of all phases so far.
 	sentWeight float64
+	// isSurveyed means that the cell holds about as many entries as the limit, so that tasks need no quotas.
+	isSurveyed bool
 }
 
 // sourceProgress says how far the entries of a source have been collected.
@@ -57,17 +59,20 @@ type sourceProgress struct {
 	isFinished bool
 }
 
+func (l *logQuery) newSearch(parameters scanParameters) *search {
+	return &search{logQuery: l, parameters: parameters, collector: newCollector(&parameters)}
+}
+
 // collectFirst returns a collector with the first parameters.Limit entries of parameters.Cell.
-func (l *logQuery) collectFirst(ctx context.Context, parameters scanParameters) (*collector, error) {
-	s := &search{logQuery: l, parameters: parameters, collector: newCollector(&parameters)}
+func (s *search) collectFirst(ctx context.Context) (*collector, error) {
 	for {
-		s.useSnapshot(l.sources.GetSnapshot())
+		s.useSnapshot(s.tracker.GetSnapshot())
 		pending := s.listPending()
 		if len(pending) == 0 {
 			return &s.collector, nil
 		}
 		if err := s.runPhase(ctx, s.selectPhase(pending)); err != nil {
-			if err := l.sources.HandleFailure(ctx, s.listed, err); err != nil {
+			if err := s.tracker.HandleFailure(ctx, s.listed, err); err != nil {
 				return nil, err
 			}
 		}
@@ -120,6 +125,9 @@ func (s *search) countFinalEntries(start position) int {
 
 // selectPhase returns those of pending that the next phase scans.
 func (s *search) selectPhase(pending []*sourceProgress) []*sourceProgress {
+	if len(pending) == 0 {
+		return nil
+	}
 	minWeight := max(float64(s.collector.Limit)*firstPhaseEntryWeight, minPhaseWeight) / s.service.PhaseDivisor
 	maxWeight := minWeight
 	if s.sentWeight > 0 {
@@ -154,14 +162,12 @@ func (s *search) predictExtent(start position) (isProbablyNeeded func(timestamp 
 func (s *search) runPhase(ctx context.Context, selected []*sourceProgress) error {
 	direction, missingCount := s.collector.direction, s.collector.Limit-s.countFinalEntries(selected[0].start)
 	var phaseWeight float64
-	sources := make([]plan.Source, len(selected))
-	for index, source := range selected {
-		sources[index] = source.Source
+	for _, source := range selected {
 		phaseWeight += float64(source.GetWeight())
 	}
 	defer s.collector.compact()
 	return plan.Scatter(ctx, s.query, plan.Job[scanParameters, collection]{
-		Procedure: collectProcedure, Sources: sources, MinBatchWeight: minBatchWeight,
+		Procedure: collectProcedure, Sources: listSources(selected), MinBatchWeight: minBatchWeight,
 		Prepare: func(indexes []int, batchCount int) *scanParameters {
 			quota, weight := 1, 0.0
 			for _, index := range indexes {
@@ -170,6 +176,9 @@ func (s *search) runPhase(ctx context.Context, selected []*sourceProgress) error
 			}
 			share := max(weight/phaseWeight, 1/float64(batchCount))
 			quota = max(quota, int(quotaMargin*share*float64(missingCount)+minQuota/s.service.PhaseDivisor))
+			if s.isSurveyed {
+				quota = s.collector.Limit
+			}
 			return s.newTaskParameters(selected[indexes[0]].start, quota)
 		},
 		Collect: func(indexes []int, parameters *scanParameters, result *collection) error {
@@ -188,6 +197,14 @@ func (s *search) runPhase(ctx context.Context, selected []*sourceProgress) error
 			return s.reserveResult()
 		},
 	})
+}
+
+func listSources(selected []*sourceProgress) []plan.Source {
+	sources := make([]plan.Source, len(selected))
+	for index, source := range selected {
+		sources[index] = source.Source
+	}
+	return sources
 }
 
 // reserveResult accounts for the candidates. If memory is short, it first drops those beyond the limit.

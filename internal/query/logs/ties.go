@@ -56,9 +56,9 @@ func (l *logQuery) resolveTies(ctx context.Context, collected *collector) ([]*ca
 // findFirstCopies returns the earliest copy of each of entries, which lie in bounds, in forward order.
 func (l *logQuery) findFirstCopies(ctx context.Context, bounds wire.Cell, entries []StoredEntry) ([]*candidate, error) {
 	// The limit leaves room for other entries with the same hashes.
-	collected, err := l.collectFirst(ctx, scanParameters{
+	collected, err := l.newSearch(scanParameters{
 		Query: l.text, Cell: bounds, Direction: Forward, Limit: 2 * len(entries), Identities: listIdentities(entries),
-	})
+	}).collectFirst(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -69,7 +69,7 @@ func (l *logQuery) findFirstCopies(ctx context.Context, bounds wire.Cell, entrie
 // worker merges all sources, so the memory does not grow with skip.
 func (l *logQuery) readTieWindow(ctx context.Context, bounds wire.Cell, skip, limit int) (window windowResult, err error) {
 	scan := scanParameters{Query: l.text, Cell: bounds, Direction: l.direction, Limit: limit}
-	err = l.sources.RunWithReplans(ctx, func(listed *snapshot.Snapshot) error {
+	err = l.tracker.RunWithReplans(ctx, func(listed *snapshot.Snapshot) error {
 		sources := slices.DeleteFunc(plan.ListSources(listed), func(source plan.Source) bool { return !source.GetTimeRange().Overlaps(bounds.TimeRange) })
 		sections := slices.DeleteFunc(slices.Clone(sources), func(source plan.Source) bool { return source.Record != nil })
 		parameters := &windowParameters{Scan: scan, Skip: skip}
