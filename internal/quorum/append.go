@@ -24,6 +24,8 @@ type Record struct {
 	EntryCount, RawBytes int64
 	// IsAboveBaseline makes a replica that is nearly full refuse the record.
 	IsAboveBaseline bool
+	// IsLargeTenant makes the replicas flush and publish the record within seconds.
+	IsLargeTenant bool
 	// Payload is the result of block.AppendRecord.
 	Payload []byte
 }

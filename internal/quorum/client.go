@@ -39,13 +39,22 @@ type Client struct {
 
 // partitionState is what a Client remembers about a partition between requests.
 type partitionState struct {
-	// sequence is that of the latest record ID.
-	sequence uint64
+	// sequence counts the record IDs of small tenants, and largeSequence those of large ones.
+	sequence, largeSequence uint64
 	// deferredRank is appendQuorum.deferredRank until deferralExpiry.
 	deferredRank   int
 	deferralExpiry time.Time
 	// readyGenerations holds what earlier reads have shown.
 	readyGenerations replica.ReadyGenerations
+}
+
+func (s *partitionState) allocateSequence(isLargeTenant bool) uint64 {
+	if isLargeTenant {
+		s.largeSequence++
+		return model.LargeTenantSequence + s.largeSequence
+	}
+	s.sequence++
+	return s.sequence
 }
 
 // NewClient returns the client of a production process, with a new writer incarnation.
@@ -71,10 +80,10 @@ func (c *Client) updateState(r *ring.Ring, p *ring.Partition, update func(*parti
 			if _, isListed := r.GetPartition(id); isListed || id >= r.NextPartitionID {
 				return false
 			}
-			c.evictedSequence = max(c.evictedSequence, other.sequence)
+			c.evictedSequence = max(c.evictedSequence, other.sequence, other.largeSequence)
 			return true
 		})
-		state = &partitionState{sequence: c.evictedSequence, readyGenerations: p.Generations}
+		state = &partitionState{sequence: c.evictedSequence, largeSequence: c.evictedSequence, readyGenerations: p.Generations}
 		c.partitions[p.ID] = state
 	}
 	update(state)
@@ -102,8 +111,9 @@ func (c *Client) waitForRing(ctx context.Context, version uint64) (*ring.Ring, e
 // Append sends record to the replicas of p, and returns once two have synced it (I3). It does not retain
 // record.Payload. After an error, the record may still be stored.
 func (c *Client) Append(ctx context.Context, r *ring.Ring, p ring.Partition, record Record) error {
-	state := c.updateState(r, &p, func(state *partitionState) { state.sequence++ })
-	prefix := encodeAppendPrefix(r.Version, p.ID, model.ID{Writer: c.incarnation, Sequence: state.sequence}, &record)
+	id := model.ID{Writer: c.incarnation}
+	state := c.updateState(r, &p, func(state *partitionState) { id.Sequence = state.allocateSequence(record.IsLargeTenant) })
+	prefix := encodeAppendPrefix(r.Version, p.ID, id, &record)
 	method := AppendMethod
 	if record.IsAboveBaseline {
 		method = AppendExcessMethod

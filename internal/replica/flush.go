@@ -35,7 +35,11 @@ func (r *Replica) RequestFlush(done func()) (cancel func()) {
 // requested. A record is the responsibility of the first-ranked replica that holds it and can reach the bucket.
 func (r *Replica) advanceFlush(now time.Time) {
 	r.flusher.completeRequests(r.recordIDs, r.damagedIDs)
-	if len(r.recordIDs) == 0 || !r.flusher.canStart(now, r.config.Policy.FlushConcurrency) || !r.hasPeerInformation(now) {
+	if len(r.recordIDs) == 0 {
+		return
+	}
+	if !r.flusher.canStart(now, r.config.Policy.FlushConcurrency) || !r.hasPeerInformation(now) {
+		r.passFlushTurn()
 		return
 	}
 	candidates := flushCandidates{
@@ -51,13 +55,7 @@ func (r *Replica) advanceFlush(now time.Time) {
 			continue
 		}
 		candidates.available = candidates.available.Subtract(p.summary.Flush.Running)
-		if p.rank < r.config.Rank {
-			candidates.precedingPeers = append(candidates.precedingPeers, p)
-		}
-	}
-	candidates.owned = candidates.available
-	for _, p := range candidates.precedingPeers {
-		candidates.owned = candidates.owned.Subtract(p.summary.Records)
+		candidates.peers = append(candidates.peers, p)
 	}
 	if batch := r.selectFlushBatch(now, &candidates); batch != nil {
 		r.startFlush(now, batch)

@@ -21,11 +21,10 @@ const (
 
 // flushCandidates holds the records from which a flush is selected.
 type flushCandidates struct {
-	// available holds the records that no replica has flushed or is flushing. owned holds those of them that no peer in
-	// precedingPeers has.
-	available, owned model.IDSet
-	precedingPeers   []*peer
-	requested        model.IDSet
+	// available holds the records that no replica has flushed or is flushing.
+	available, requested model.IDSet
+	// peers holds the peers that can flush.
+	peers []*peer
 }
 
 // estimateFlushBytes returns what the record counts toward Policy.FlushBytes.
@@ -36,36 +35,23 @@ func (r *Record) estimateFlushBytes() int64 {
 // selectFlushBatch returns the records of the next flush, or nil if none is due. All or none of them have isLarge.
 func (r *Replica) selectFlushBatch(now time.Time, candidates *flushCandidates) []*Record {
 	isOldestLarge := r.recordQueue[0].isLarge
-	hasRequest := len(candidates.owned.Intersect(candidates.requested)) > 0
 	for _, isLarge := range [...]bool{isOldestLarge, !isOldestLarge} {
-		if !hasRequest && !r.mayHaveDueRecords(now, isLarge) {
+		if len(candidates.requested) == 0 && !r.mayHaveDueRecords(now, isLarge) {
 			continue
 		}
-		if batch := r.collectDueRecords(now, r.iterateRecords(r.selectOwnedRecords(now, isLarge, candidates)), isLarge, candidates); batch != nil {
+		owned := candidates.available
+		for _, p := range r.listPrecedingPeers(candidates, isLarge) {
+			owned = owned.Subtract(p.summary.Records)
+		}
+		if batch := r.collectDueRecords(now, r.iterateRecords(owned), isLarge, candidates); batch != nil {
 			return batch
 		}
 	}
 	return r.selectBacklogBatch(now, candidates)
 }
 
-// selectOwnedRecords returns the records of which this replica flushes those of one class. While only their size can make
-// those of large tenants due, the replicas take turns. After that the rank decides, because replicas may disagree on a class.
-func (r *Replica) selectOwnedRecords(now time.Time, isLarge bool, candidates *flushCandidates) model.IDSet {
-	if !isLarge || r.flusher.hasFailed() || len(candidates.requested) > 0 || r.hasFencedData() {
-		return candidates.owned
-	}
-	for record := range filterRecords(r.recordQueue, candidates.available) {
-		if now.Sub(record.storeTime) < r.getFlushAge(isLarge) {
-			break
-		}
-		if record.isLarge {
-			return candidates.owned
-		}
-	}
-	if r.hasFlushTurn(now) {
-		return candidates.available
-	}
-	return nil
+func (r *Replica) listPrecedingPeers(candidates *flushCandidates, isLarge bool) []*peer {
+	return slices.DeleteFunc(slices.Clone(candidates.peers), func(p *peer) bool { return !r.precedesInFlushing(p, isLarge) })
 }
 
 func (r *Replica) hasFencedData() bool {
@@ -77,15 +63,16 @@ func (r *Replica) hasFencedData() bool {
 	return false
 }
 
-// selectBacklogBatch takes records of a large backlog from the replica that is responsible for them. That one starts
-// with the oldest record, and each other one a third of the backlog later, so that they rarely select the same records.
+// selectBacklogBatch takes small tenants' records of a large backlog from the replica that is responsible for them. That one
+// starts with the oldest record, and each other one a third of the backlog later, so that they rarely select the same records.
 func (r *Replica) selectBacklogBatch(now time.Time, candidates *flushCandidates) []*Record {
+	precedingCount := len(r.listPrecedingPeers(candidates, false))
 	policy := &r.config.Policy
-	if len(candidates.precedingPeers) == 0 || r.flushBytes/int64(sharedBacklogFlushes*max(policy.FlushConcurrency, 1)) < policy.FlushBytes {
+	if precedingCount == 0 || r.flushBytes/int64(sharedBacklogFlushes*max(policy.FlushConcurrency, 1)) < policy.FlushBytes {
 		r.backlogCursor = 0
 		return nil
 	}
-	start := len(r.recordQueue) * len(candidates.precedingPeers) / model.ReplicaCount
+	start := len(r.recordQueue) * precedingCount / model.ReplicaCount
 	if r.backlogCursor > r.recordQueue[start/2].storeNumber {
 		// Continuing after the previous batch keeps the time range of each object, and the sets of IDs, short.
 		start = sort.Search(len(r.recordQueue), func(index int) bool { return r.recordQueue[index].storeNumber > r.backlogCursor })
@@ -93,7 +80,7 @@ func (r *Replica) selectBacklogBatch(now time.Time, candidates *flushCandidates)
 	r.backlogCursor = 0
 	records := filterRecords(r.recordQueue[start:], candidates.available)
 	for first := range records {
-		batch := r.collectDueRecords(now, records, first.isLarge, candidates)
+		batch := r.collectDueRecords(now, records, false, candidates)
 		if batch != nil {
 			r.backlogCursor = first.storeNumber
 		}
@@ -109,11 +96,12 @@ func (r *Replica) selectBacklogBatch(now time.Time, candidates *flushCandidates)
 func (r *Replica) collectDueRecords(now time.Time, records iter.Seq[*Record], isLarge bool, candidates *flushCandidates) []*Record {
 	timeOfDay, clockErr := r.environment.GetTimeOfDay()
 	remainingBytes := r.getFlushBytes()
+	precedingPeers := r.listPrecedingPeers(candidates, isLarge)
 	var batch []*Record
 	isDue := false
 	for record := range records {
 		mayBeInTransit := func(p *peer) bool { return p.receiveTime.Sub(record.storeTime) < deliveryTimeout }
-		if record.isLarge != isLarge || slices.ContainsFunc(candidates.precedingPeers, mayBeInTransit) {
+		if record.isLarge != isLarge || slices.ContainsFunc(precedingPeers, mayBeInTransit) {
 			continue
 		}
 		isUrgent := record.countedPlacement < r.fence || candidates.requested.Contains(record.ID)

@@ -99,7 +99,10 @@ func (r *Replica) addRecord(record *Record) {
 	if timeOfDay, err := r.environment.GetTimeOfDay(); err == nil && record.TimeRange.Max > timeOfDay.UnixNano() {
 		record.futureLead = time.Duration(record.TimeRange.Max - timeOfDay.UnixNano())
 	}
-	r.classifyRecord(record)
+	record.isLarge = record.ID.IsLargeTenantObject()
+	if record.isLarge {
+		r.largeFlushBytes += record.estimateFlushBytes()
+	}
 }
 
 // dropRecords releases those of the records ids that the replica holds, intact or damaged.

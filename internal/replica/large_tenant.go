@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"cmp"
-	"maps"
 	"slices"
 	"time"
 )
@@ -12,70 +10,32 @@ import (
 // published at once. Small tenants thus get no more sections from the frequent flushes, and a large tenant's notices are
 // released whole, by the same rule as all others (T9).
 //
-// Each replica classifies tenants by the records that it stores. The class only decides when work is done, so replicas
-// need not agree on it.
+// The distributor decides the class, and the record's ID carries it, so all replicas agree on it.
 
 const (
-	defaultLargeTenantBytes = 4 << 20
-	// largeFlushAge replaces a longer Policy.FlushAge for a large tenant. It is also the window of the classification.
+	// largeFlushAge replaces a longer Policy.FlushAge for a large tenant.
 	largeFlushAge = 5 * time.Second
-	// largeTenantLifetime is how long a tenant stays large after its last window with Policy.LargeTenantBytes.
-	largeTenantLifetime = time.Minute
 	// A publication waits for the next round of each of its tenants, so several must be able to wait together.
 	maxLargePublications   = 32
 	maxLargePublishObjects = 8
 )
 
-// largeTenants is the state of the classification.
+// largeTenants is the state of flushing large tenants.
 type largeTenants struct {
-	// windowBytes holds the bytes that each tenant has sent since windowStart.
-	windowStart time.Time
-	windowBytes map[string]int64
-	// largeUntil holds the time at which each large tenant becomes small.
-	largeUntil map[string]time.Time
 	// largeFlushBytes is the part of holdings.flushBytes that belongs to records with isLarge.
 	largeFlushBytes int64
 	// flushTurn orders the replicas by their last flushes of large tenants.
 	flushTurn uint64
 }
 
-// classifyRecord follows the addition of record to the holdings.
-func (r *Replica) classifyRecord(record *Record) {
-	now := record.storeTime
-	if r.windowBytes == nil || now.Sub(r.windowStart) >= largeFlushAge {
-		r.windowStart = now
-		r.windowBytes = map[string]int64{}
-		maps.DeleteFunc(r.largeUntil, func(_ string, until time.Time) bool { return now.After(until) })
+// precedesInFlushing reports whether p, rather than this replica, flushes the records of one class that both hold. For large
+// tenants the replicas take turns. Searches scan such an object on the node that flushed it, so that spreads both loads.
+// An outdated summary shows a turn that is too low, so two replicas never both consider themselves first.
+func (r *Replica) precedesInFlushing(p *peer, isLarge bool) bool {
+	if isLarge && p.summary.FlushTurn != r.flushTurn {
+		return p.summary.FlushTurn < r.flushTurn
 	}
-	_, wasLarge := r.largeUntil[record.Tenant]
-	r.windowBytes[record.Tenant] += record.estimateFlushBytes()
-	isAboveThreshold := r.windowBytes[record.Tenant] >= cmp.Or(r.config.Policy.LargeTenantBytes, defaultLargeTenantBytes)
-	if isAboveThreshold {
-		r.largeUntil[record.Tenant] = now.Add(largeTenantLifetime)
-	}
-	if wasLarge {
-		r.markLarge(record)
-	} else if isAboveThreshold {
-		r.markLarge(r.tenantRecords[record.Tenant]...)
-	}
-}
-
-func (r *Replica) markLarge(records ...*Record) {
-	for _, record := range records {
-		if !record.isLarge {
-			record.isLarge = true
-			r.largeFlushBytes += record.estimateFlushBytes()
-		}
-	}
-}
-
-// hasFlushTurn reports whether this replica should flush the next full batch of large tenants. Searches scan a level-0
-// object on the node that flushed it, so taking turns spreads both loads over all three nodes.
-func (r *Replica) hasFlushTurn(now time.Time) bool {
-	return !slices.ContainsFunc(r.peers, func(p *peer) bool {
-		return p.isConnected(now) && !p.summary.Flush.IsFailing &&
-			cmp.Or(cmp.Compare(p.summary.FlushTurn, r.flushTurn), cmp.Compare(p.rank, r.config.Rank)) < 0
-	})
+	return p.rank < r.config.Rank
 }
 
 // passFlushTurn makes this replica the last in turn. The summary that says so also lists the records of its new flush.

@@ -23,19 +23,19 @@ func (p *testPartition) appendEverywhere(edit func(*Header)) {
 
 func TestLargeTenantIsPublishedWithinSecondsAndWithoutSmallOnes(t *testing.T) {
 	p := newTestPartition(t)
-	for _, node := range p.nodes {
-		node.config.Policy.LargeTenantBytes = 1000
-	}
 	p.appendRecord(allRanks...)
 	for range 10 {
-		p.appendEverywhere(func(header *Header) { header.Tenant = "large" })
+		p.appendEverywhere(func(header *Header) {
+			header.Tenant = "large"
+			header.ID.Sequence += model.LargeTenantSequence
+		})
 	}
 	p.runFor(largeFlushAge + time.Second)
 	requireEqualSlices(t, "the flushing ranks", p.flushingRanks, 0)
 	requireEqualSlices(t, "the publishing ranks", p.publishingRanks, 0)
 	p.requireHoldings(allRanks, 1, 0)
 
-	p.runFor(2 * largeTenantLifetime)
+	p.runFor(2 * testPolicy.FlushAge)
 	p.flushingRanks = nil
 	p.appendEverywhere(func(header *Header) { header.Tenant = "large" })
 	p.runFor(2 * largeFlushAge)
@@ -57,16 +57,28 @@ func TestRecordIsFlushedAfterItsTimestampsOrOnRequest(t *testing.T) {
 }
 
 func TestAllReplicasShareALargeBacklog(t *testing.T) {
+	t.Run("large tenant", func(t *testing.T) { checkSharedBacklog(t, model.LargeTenantSequence) })
+	t.Run("small tenants", func(t *testing.T) { checkSharedBacklog(t, 0) })
+}
+
+func checkSharedBacklog(t *testing.T, sequenceOffset uint64) {
 	const flushCount, recordsPerFlush = 100, 4
 	p := newTestPartition(t)
 	for _, node := range p.nodes {
 		node.flusher.retryTime = p.now.Add(5 * time.Second)
 	}
 	for range flushCount * recordsPerFlush {
-		p.appendEverywhere(func(header *Header) { header.RawBytes = uint32(testPolicy.FlushBytes / recordsPerFlush) })
+		p.appendEverywhere(func(header *Header) {
+			header.RawBytes = uint32(testPolicy.FlushBytes / recordsPerFlush)
+			header.ID.Sequence += sequenceOffset
+		})
 	}
 	p.runFor(20 * time.Second)
-	p.requireHoldings(allRanks, 0, 0)
+	noticeCount := 0
+	if sequenceOffset == 0 {
+		noticeCount = len(p.flushingRanks)
+	}
+	p.requireHoldings(allRanks, 0, noticeCount)
 	counts := make([]int, model.ReplicaCount)
 	for _, rank := range p.flushingRanks {
 		counts[rank]++
@@ -116,12 +128,12 @@ func TestReplicasTakeTurnsAtFullFlushesOfALargeTenant(t *testing.T) {
 	p := newTestPartition(t)
 	appendFullBatches := func(count int) {
 		for range 2 * count {
-			p.appendEverywhere(func(header *Header) { header.RawBytes = uint32(testPolicy.FlushBytes / 2) })
+			p.appendEverywhere(func(header *Header) {
+				header.RawBytes = uint32(testPolicy.FlushBytes / 2)
+				header.ID.Sequence += model.LargeTenantSequence
+			})
 			p.runFor(time.Second)
 		}
-	}
-	for _, node := range p.nodes {
-		node.config.Policy.LargeTenantBytes = 1
 	}
 	appendFullBatches(4)
 	requireEqualSlices(t, "the flushing ranks", p.flushingRanks, 0, 1, 2, 0)

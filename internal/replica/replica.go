@@ -19,9 +19,6 @@ type Policy struct {
 	// published.
 	PublishAge   time.Duration
 	PublishBytes int64
-	// LargeTenantBytes is the size, counted as for FlushBytes, of the records that a tenant must send within
-	// largeFlushAge to be large. The default is 4 MiB.
-	LargeTenantBytes int64
 }
 
 // TickInterval is how often the environment calls Tick.
@@ -92,7 +89,6 @@ func New(config Config, environment Environment, state State, notices []*Notice)
 	r := &Replica{
 		config: config, environment: environment, state: state, savedState: state, holdings: newHoldings(),
 		startTime: now, tickTime: now, resumeTime: now, connectedTime: now,
-		largeTenants: largeTenants{largeUntil: map[string]time.Time{}},
 	}
 	for rank := range model.ReplicaCount {
 		if rank != config.Rank {

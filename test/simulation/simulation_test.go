@@ -50,12 +50,12 @@ func (w *world) drawSettings() settings {
 		policy: replica.Policy{
 			FlushAge: w.drawDuration(time.Second, 20*time.Second), FlushBytes: 256 << w.random.IntN(8),
 			PublishAge: w.drawDuration(time.Second, 30*time.Second), PublishBytes: 1024 << w.random.IntN(8),
-			FlushConcurrency: 1 + w.random.IntN(3), LargeTenantBytes: drawElement[int64](w.random, 1, 600, 600, 1<<30),
+			FlushConcurrency: 1 + w.random.IntN(3),
 		},
 		deadTimeout: w.drawDuration(5*time.Second, 30*time.Second), compactionInterval: w.drawDuration(100*time.Millisecond, 5*time.Second),
 		deletionDelay: w.drawDuration(time.Nanosecond, 3*time.Second), retention: w.drawDuration(10*time.Second, 2*time.Minute),
 		roundInterval: w.drawDuration(500*time.Millisecond, 4*time.Second), roundPartBytes: 50 << w.random.IntN(5),
-		irregularTimestampRate: 0.1, unhealthyRate: 0.3,
+		largeRecordRate: drawElement(w.random, 0, 0.5, 0.5, 1), irregularTimestampRate: 0.1, unhealthyRate: 0.3,
 	}
 }
 

@@ -41,6 +41,8 @@ type settings struct {
 	roundInterval                                             time.Duration
 	roundPartBytes                                            int64
 	irregularTimestampRate, unhealthyRate                     float64
+	// largeRecordRate is the probability that a record counts as that of a large tenant.
+	largeRecordRate float64
 }
 
 // world is one simulated cluster.

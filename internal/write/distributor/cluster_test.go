@@ -162,7 +162,7 @@ func (c *testCluster) readLines() []string {
 	var sources []block.Source
 	for _, stored := range c.getStored() {
 		sources = append(sources, block.NewRecordSource(stored.Payload))
-		actual := quorum.Record{Tenant: stored.Tenant, Placement: stored.Placement, TimeRange: model.EmptyTimeRange}
+		actual := quorum.Record{Tenant: stored.Tenant, Placement: stored.Placement, IsLargeTenant: stored.IsLargeTenant, TimeRange: model.EmptyTimeRange}
 		c.visitEntries([]block.Source{block.NewRecordSource(stored.Payload)}, func(entry model.Entry) {
 			actual.EntryCount, actual.RawBytes = actual.EntryCount+1, actual.RawBytes+int64(len(entry.Line))
 			actual.TimeRange = actual.TimeRange.Union(model.TimeRange{Min: entry.Timestamp, Max: entry.Timestamp})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"ringlog/internal/memory"
 	"ringlog/internal/memory/bufferpool"
@@ -98,7 +99,9 @@ func (d *Distributor) encode(ctx context.Context, j *pushJob, sizeLimit int) (en
 		d.refund(j)
 		return encodedPush{}, err
 	}
+	isLarge := j.state.classifySize(time.Now())
 	for index := range records {
+		records[index].IsLargeTenant = isLarge
 		records[index].IsAboveBaseline = isAboveBaseline
 		recordBytes += int64(cap(records[index].Payload))
 	}

@@ -14,6 +14,9 @@ import (
 const (
 	sweepInterval     = time.Minute
 	tenantIdleTimeout = 10 * time.Minute
+	// A tenant is large for largeTenantLifetime after its cluster-wide rate was last at least largeTenantRate bytes per second.
+	largeTenantRate     = 1 << 20
+	largeTenantLifetime = time.Minute
 )
 
 // tenantState is what a node remembers about a tenant that has pushed recently. Losing it loses no data.
@@ -28,6 +31,8 @@ type tenantState struct {
 	limiter admission.Limiter
 	// lastUsed is when the limiter was last checked, or reported to.
 	lastUsed time.Time
+	// largeUntil is when the tenant becomes small.
+	largeUntil time.Time
 	// isRenewing is set while a renewal is queued or outstanding.
 	isRenewing bool
 	// expansion is the ratio of raw bytes to body bytes in the last decoded push.
@@ -36,6 +41,16 @@ type tenantState struct {
 	width int
 	// forwardedBytes counts the bodies that were forwarded in the Unix second forwardedSecond.
 	forwardedSecond, forwardedBytes int64
+}
+
+// classifySize reports whether the tenant is large, just after a push was charged to its limiter.
+func (s *tenantState) classifySize(now time.Time) (isLarge bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.limiter.GetState().Rate >= largeTenantRate {
+		s.largeUntil = now.Add(largeTenantLifetime)
+	}
+	return now.Before(s.largeUntil)
 }
 
 func (d *Distributor) getTenant(id string) *tenantState {
