@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"ringlog/internal/block"
+	"ringlog/internal/bucket"
 	"ringlog/internal/catalog"
 	"ringlog/internal/logql"
 	"ringlog/internal/memory/memorytest"
@@ -82,11 +83,24 @@ func (c *testCluster) pushBurst(fromSecond, toSecond, flushSeconds int) {
 	}
 }
 
+func (c *testCluster) clearCaches() {
+	for _, node := range c.queriers {
+		node.config.Memory.ClearCache()
+		mustSucceed(0, c.store.List(c.t.Context(), "", func(object bucket.ObjectInfo) error {
+			node.config.DiskCache.Remove(object.Key)
+			return nil
+		}))
+	}
+}
+
 // measureHistogram counts the first seconds of the burst by level, with step edges that move.
-func (c *testCluster) measureHistogram(b *testing.B, seconds int) {
+func (c *testCluster) measureHistogram(b *testing.B, seconds int, prepareQuery func()) {
 	request := newInstantRequest(`sum by (detected_level) (count_over_time({env="prod", service_name="web"}[10s]))`)
 	var total wire.Statistics
 	for iteration := 1; b.Loop(); iteration++ {
+		b.StopTimer()
+		prepareQuery()
+		b.StartTimer()
 		start := testStart + int64(iteration)*123_456_789%10e9
 		request.Steps = logql.Steps{Start: start, End: start + int64(seconds+10)*1e9, Step: 10e9}
 		result := mustSucceed(c.queriers[iteration%len(c.queriers)].Metrics.QueryMetric(b.Context(), request))
@@ -112,12 +126,13 @@ func BenchmarkRecentHistogram(b *testing.B) {
 	c := newBurstCluster(b, true)
 	c.publishBurstRounds(890)
 	c.pushBurst(890, 905, 5)
-	c.measureHistogram(b, 905)
+	b.Run("cold", func(b *testing.B) { c.measureHistogram(b, 905, c.clearCaches) })
+	b.Run("warm", func(b *testing.B) { c.measureHistogram(b, 905, func() {}) })
 }
 
 // BenchmarkBacklogHistogram counts 5.9 million entries in 150,000 records, as after five minutes without the bucket.
 func BenchmarkBacklogHistogram(b *testing.B) {
 	c := newBurstCluster(b, false)
 	c.pushBurst(0, 300, 300)
-	c.measureHistogram(b, 300)
+	c.measureHistogram(b, 300, func() {})
 }
