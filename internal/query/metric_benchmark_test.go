@@ -27,6 +27,8 @@ const (
 	burstLineBytes       = 16
 )
 
+var burstOptions = block.WriterOptions{Codec: block.CodecZstd, BlockBytes: 5400 * burstLineBytes}
+
 func newBurstCluster(b *testing.B, hasDiskCache bool) *testCluster {
 	return newTestCluster(b, 20, func(config *query.Config) {
 		config.Memory = memorytest.NewManager(b, 3<<30)
@@ -53,7 +55,7 @@ func generateBurstPush(stream, push int) model.Run {
 // publishBurstRounds commits a checked run for each 10 s, with one object for each stream.
 func (c *testCluster) publishBurstRounds(seconds int) {
 	const roundPushes = 10 * burstPushesPerSecond
-	layout := runLayout{true, true, roundPushes, block.WriterOptions{Codec: block.CodecZstd, BlockBytes: 5400 * burstLineBytes}}
+	layout := runLayout{true, true, roundPushes, burstOptions}
 	transaction := mustSucceed(catalog.NewStore(catalog.Config{Bucket: c.store}).Begin(c.t.Context(), testTenant))
 	var change catalog.Change
 	for round := range seconds / 10 {
@@ -134,5 +136,16 @@ func BenchmarkRecentHistogram(b *testing.B) {
 func BenchmarkBacklogHistogram(b *testing.B) {
 	c := newBurstCluster(b, false)
 	c.pushBurst(0, 300, 300)
+	c.measureHistogram(b, 300, func() {})
+}
+
+// BenchmarkUncheckedHistogram counts the same entries in three unchecked runs, which all span the whole time.
+func BenchmarkUncheckedHistogram(b *testing.B) {
+	c := newBurstCluster(b, true)
+	c.pushBurst(0, 300, 5)
+	c.flushAll(0)
+	for partition := range partitionCount {
+		c.publishRun(partition, runLayout{objectEntries: 1 << 20, options: burstOptions})
+	}
 	c.measureHistogram(b, 300, func() {})
 }

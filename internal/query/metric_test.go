@@ -2,11 +2,13 @@ package query_test
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"ringlog/internal/block"
 	"ringlog/internal/logql"
+	"ringlog/internal/model"
 )
 
 const histogramQuery = `sum by (detected_level) (count_over_time({service_name="s0", env="prod"}[7s]))`
@@ -82,7 +84,7 @@ func (w *metricWorld) checkRandomQuery(t *testing.T, move func()) {
 		choose(w.random, "", "", "", ` |= "red"`, ` != "red"`, ` | trace="a"`, ` | logfmt | word="red"`)
 	step := choose(w.random, 7e9, 1e9+w.random.Int64N(10e9))
 	start := testStart - choose(w.random, 0, w.random.Int64N(1e9), -20e9)
-	w.withLock(func() { w.beforeRead, w.readsUntilHook = move, w.random.IntN(len(w.records)+3) })
+	w.runBeforeRead(w.random.IntN(8), move)
 	text := choose(w.random, rangeAggregations[0], choose(w.random, rangeAggregations...), choose(w.random, rangeAggregations...))
 	w.checkQuery(t, fmt.Sprintf(text, pipeline), logql.Steps{Start: start, End: start + 70e9, Step: step})
 }
@@ -111,6 +113,11 @@ func TestT7CopyOfCheckedEntryCountsOnce(t *testing.T) {
 	w.publishRun(2, runLayout{objectEntries: 1000, options: block.FastOptions})
 	w.checkQuery(t, histogramQuery, histogramSteps)
 
+	// A later release may derive another level.
+	w.pushes[6][0].Entries[0].Level = model.LevelFatal
+	w.sendPush(w.pushes[6], 1)
+	w.checkQuery(t, histogramQuery, histogramSteps)
+
 	// The query lists a record, and then reads a root that has its entries too.
 	w.sendPush(w.generatePush(1, 50*time.Second, time.Nanosecond), 0, 1)
 	w.afterList = func() {
@@ -128,12 +135,13 @@ func TestT12PublicationDuringCountRepeatsOnlyItsSources(t *testing.T) {
 		w.sendPush(w.generatePush(1, 101*time.Second, time.Nanosecond), 1)
 		w.sendPush(w.pushes[5], 1)
 		entryCount := w.checkQuery(t, histogramQuery, histogramSteps).ProcessedLines
-		w.readsUntilHook = readCount
-		w.beforeRead = func() {
+		var isPublished atomic.Bool
+		w.runBeforeRead(readCount, func() {
 			w.flushPartition(1, 0)
 			w.publishRun(1, roundLayout)
-		}
-		if actual := w.checkQuery(t, histogramQuery, histogramSteps).ProcessedLines; w.beforeRead != nil || actual > entryCount+40 {
+			isPublished.Store(true)
+		})
+		if actual := w.checkQuery(t, histogramQuery, histogramSteps).ProcessedLines; !isPublished.Load() || actual > entryCount+40 {
 			t.Errorf("after %d reads: processed %d of %d entries; expected a publication, and only two pushes again", readCount, actual, entryCount)
 		}
 	}

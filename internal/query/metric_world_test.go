@@ -47,6 +47,13 @@ func newMetricWorld(t *testing.T, seed uint64, cache *diskcache.Cache) *metricWo
 	return w
 }
 
+func (w *metricWorld) runBeforeRead(readCount int, hook func()) {
+	w.withLock(func() {
+		w.readsUntilHook = readCount
+		w.beforeRead = hook
+	})
+}
+
 func (w *metricWorld) ReadRecord(partition model.PartitionID, id model.ID, dst []byte) ([]byte, error) {
 	var hook func()
 	w.withLock(func() {

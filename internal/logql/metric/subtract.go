@@ -3,6 +3,7 @@ package metric
 import (
 	"fmt"
 	"math"
+	"slices"
 )
 
 // DependsOnOrder reports whether the order of the entries of one stream with one timestamp affects the result.
@@ -21,11 +22,14 @@ func (p *Partial) RemoveSurplus(surplus *Partial) error {
 		for index := range source.Panes {
 			removed := &source.Panes[index]
 			pane := p.getPane(series, removed.Pane)
-			if pane.Count <= removed.Count {
+			if pane.Count < removed.Count {
 				return fmt.Errorf("pane %d has %d samples, which is too few for %d surplus copies", pane.Pane, pane.Count, removed.Count)
 			}
 			pane.subtract(p.leaf.statistic, removed)
 		}
+		// The other copy is in another series if a release with other rules derived its level.
+		series.Panes = slices.DeleteFunc(series.Panes, func(pane summary) bool { return pane.Count == 0 })
+		series.cursor = 0
 	}
 	return nil
 }

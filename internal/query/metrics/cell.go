@@ -23,7 +23,7 @@ var errLimitLifted = errors.New("the cell's limit has been lifted")
 type cellQuery struct {
 	*leafQuery
 	overlay
-	// maxBytes bounds the ListedBytes of each call of scatterTasks.
+	// maxBytes bounds the results of each call of scatterTasks.
 	maxBytes int64
 	// heldBytes is the cell's part of the query's memory.
 	heldBytes atomic.Int64
@@ -142,6 +142,9 @@ func (c *cellQuery) scatterTasks(
 	}
 	job.Collect = func(indexes []int, parameters *scanParameters, result *scanResult) error {
 		listedBytes += result.ListedBytes
+		if len(batches) > 0 {
+			listedBytes += int64(len(result.Partial)) // Many partials may each have all series.
+		}
 		if listedBytes > c.maxBytes || result.ListedBytes > parameters.MaxListedBytes {
 			return c.newSizeError(result.MiddleKey)
 		}

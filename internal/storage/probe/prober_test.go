@@ -76,7 +76,7 @@ func (s *memoryStore) probeRuns(t *testing.T, runs []model.Run) (results []Resul
 
 func appendFormatted(dst []string, run model.Run) []string {
 	for _, entry := range run.Entries {
-		dst = append(dst, fmt.Sprint(run.Key, entry))
+		dst = append(dst, fmt.Sprint(string(run.Key), entry))
 	}
 	return dst
 }
