@@ -1,5 +1,7 @@
 # The level histogram during a burst
 
+[Exact counts without a merge](exact-counts.md) has replaced this design.
+
 **Problem.** `sum by (detected_level) (count_over_time(...))` over 15 minutes must answer within 300 ms while one service
 writes 70,000 lines a second: 63 million entries in about 700 overlapping sections and thousands of records. The count
 must be exact although an entry may be in several sources. It merged all heads on every query, at 37 to 90 ns an entry,
