@@ -38,8 +38,9 @@ Four more changes followed from the same 30-machine runs, in which the first-ran
 built as many parts as idle nodes. None was measured by itself: a round starts when 128 MiB wait; a part goes to the node
 that reports the earliest finish; a late part is hedged; and the replicas take turns at flushing.
 
-Trusting the reported speeds failed after a bucket outage: one round of 640,000 lines took about 30 s on 5 nodes.
-Speeds now differ by at most 3x within a round.
+After a bucket outage, one round of 640,000 lines took about 30 s on 5 nodes. Bounding the reported speeds to a ratio of 3
+gave 13 s for 410,000. The rest was imbalance: parts that were key ranges, or time ranges of one stream, had 5 to 132 MB
+in one round, and the small ones made the large ones look late. A part now runs from one (key, timestamp) to the next.
 
 ## After the round
 

@@ -271,3 +271,16 @@ func TestForcedCompactionReplacesLaterCopiesAtTheSmallestFanIn(t *testing.T) {
 		}
 	})
 }
+
+func TestPartsOfARoundHaveSimilarSizesWithAFewHotStreams(t *testing.T) {
+	runWithRounds(t, func(t *testing.T, f *fixture, cluster *testCluster) {
+		f.runLoad(cluster, 5*time.Second, func() []record { return []record{f.newRecord(push{largeTenant, 3, 100, time.Second})} })
+		f.requireChecked()
+		objects := f.listObjects(largeTenant)
+		for _, object := range objects {
+			if limit := int64(len(f.entries[largeTenant]) / len(objects) * 4 / 3); len(objects) != 5 || object.Section.EntryCount > limit {
+				t.Errorf("one of %d objects has %d entries, expected 5 objects with at most %d", len(objects), object.Section.EntryCount, limit)
+			}
+		}
+	})
+}

@@ -90,9 +90,10 @@ type Job struct {
 	// A part keeps only the entries in keyRange, and concurrency parts should fit in memory together.
 	keyRange    block.KeyRange
 	concurrency int
-	// probed and windows are the fields of Part with these names.
+	// probed, windows and edges are the fields of Part with these names.
 	probed  []catalog.Object
 	windows timeWindows
+	edges   streamEdges
 }
 
 // Output is the result of a merge, or of a part of one.

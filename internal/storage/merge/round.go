@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"ringlog/internal/block"
 	"ringlog/internal/model"
 )
 
@@ -20,7 +21,7 @@ func (m *Merger) writeRound(ctx context.Context, job Job) (Output, error) {
 	partCount := (rawBytes + m.budget.RoundPartBytes/2) / m.budget.RoundPartBytes
 	builders := m.newBuilderSet(ctx, sections[0].Summary.Tenant, int(min(partCount, maxParts)))
 	partCount = min(partCount, max(int64(len(builders.builders)), partCount+1)/2, maxParts)
-	cells := newCells(nil)
+	var cuts []mergePosition
 	if partCount > 1 {
 		// Each part needs a few blocks of every section, so this node reads the indexes for all of them.
 		err := m.environment.RunUntilError(ctx, len(sections), MaxParallelReads, func(ctx context.Context, index int) (err error) {
@@ -30,16 +31,65 @@ func (m *Merger) writeRound(ctx context.Context, job Job) (Output, error) {
 		if err != nil {
 			return Output{}, err
 		}
-		cells = newCells(findRoundCuts(sections, rawBytes/partCount))
+		cuts = findRoundCuts(sections, rawBytes/partCount)
 		job.Inputs = slices.Clone(job.Inputs)
 		for index, input := range job.Inputs {
 			job.Inputs[index] = sections[:len(input)]
 			sections = sections[len(input):]
 		}
 	}
-	parts := slices.DeleteFunc(newParts(job, cells), func(part Part) bool { return len(part.Inputs) == 0 })
+	parts := newRoundParts(job, cuts)
 	builders.partCount = len(parts)
 	return m.runParts(ctx, job.Transaction, parts, max(len(builders.builders), 1)*max(partsPerBuilder, m.budget.SlotCount), builders.writePart)
+}
+
+// streamEdges narrows the key range of a part within its first and its last stream, so that a part can start and end at any
+// position. A round ends with its largest part, and a few streams may have most of its entries.
+type streamEdges struct {
+	// The part has the entries of FirstKey from StartTimestamp on, and those of LastKey before EndTimestamp.
+	FirstKey       model.StreamKey `cbor:"1,keyasint,omitempty"`
+	StartTimestamp int64           `cbor:"2,keyasint,omitempty"`
+	LastKey        model.StreamKey `cbor:"3,keyasint,omitempty"`
+	EndTimestamp   int64           `cbor:"4,keyasint,omitempty"`
+}
+
+// excludes reports whether the part has no entry of key in timeRange.
+func (e *streamEdges) excludes(key model.StreamKey, timeRange model.TimeRange) bool {
+	return timeRange.Max < e.StartTimestamp && bytes.Equal(key, e.FirstKey) || timeRange.Min >= e.EndTimestamp && bytes.Equal(key, e.LastKey)
+}
+
+// trimRun returns run without the entries of other parts. It modifies run.Entries.
+func (e *streamEdges) trimRun(run model.Run) model.Run {
+	run.Entries = slices.DeleteFunc(run.Entries, func(entry model.Entry) bool {
+		return e.excludes(run.Key, model.TimeRange{Min: entry.Timestamp, Max: entry.Timestamp})
+	})
+	return run
+}
+
+// newRoundParts divides job at the sorted cuts, and omits the parts without an input.
+func newRoundParts(job Job, cuts []mergePosition) (parts []Part) {
+	var start mergePosition
+	for _, end := range append(slices.Clip(cuts), mergePosition{}) {
+		cell := mergeCell{block.KeyRange{From: start.key}, model.AllTime}
+		if end.key != nil {
+			cell.keyRange.To = append(slices.Clip(end.key), 0)
+		}
+		part := newParts(job, []mergeCell{cell})[0]
+		part.Edges = streamEdges{start.key, start.timestamp, end.key, end.timestamp}
+		for _, input := range part.Inputs {
+			for index := range input {
+				input[index].Blocks = slices.DeleteFunc(input[index].Blocks, func(info block.Info) bool {
+					return bytes.Equal(info.FirstKey, info.LastKey) && part.Edges.excludes(info.FirstKey, info.TimeRange)
+				})
+			}
+		}
+		// This removes the sections that have no block left.
+		if part.Inputs = selectInputs(part.Inputs, part.KeyRange, part.TimeRange); len(part.Inputs) > 0 {
+			parts = append(parts, part)
+		}
+		start = end
+	}
+	return parts
 }
 
 // estimatePartBytes returns what entries count toward Budget.RoundPartBytes. Even an empty line takes time to merge.

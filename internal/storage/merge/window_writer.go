@@ -65,7 +65,7 @@ func (m *localMerge) writeWindows(ctx context.Context) error {
 	defer entries.Close()
 	w := windowWriter{localMerge: m, hasDigestTables: m.consumeDigestCredit()}
 	for entries.Next() {
-		for run := entries.Run(); len(run.Entries) > 0; {
+		for run := m.edges.trimRun(entries.Run()); len(run.Entries) > 0; {
 			window := m.windows.getWindow(run.Entries[0].Timestamp)
 			count := sort.Search(len(run.Entries), func(index int) bool { return run.Entries[index].Timestamp > window.Max })
 			if err := w.addRun(ctx, window, model.Run{Key: run.Key, Entries: run.Entries[:count]}); err != nil {

@@ -33,6 +33,7 @@ type Part struct {
 	// Windows is nil unless the part belongs to a round.
 	Windows   timeWindows `cbor:"8,keyasint,omitempty"`
 	Operation Operation   `cbor:"9,keyasint,omitempty"`
+	Edges     streamEdges `cbor:"10,keyasint,omitzero"`
 }
 
 // newParts returns a part of job for each cell.
@@ -52,7 +53,7 @@ func newParts(job Job, cells []mergeCell) (parts []Part) {
 func (m *Merger) RunPart(ctx context.Context, part Part) (Output, error) {
 	job := Job{
 		Inputs: part.Inputs, TimeRange: part.TimeRange, IsDense: part.IsDense, Class: part.Class, Operation: part.Operation,
-		keyRange: part.KeyRange, concurrency: m.budget.SlotCount, probed: part.Probed, windows: part.Windows,
+		keyRange: part.KeyRange, concurrency: m.budget.SlotCount, probed: part.Probed, windows: part.Windows, edges: part.Edges,
 	}
 	if maxFanIn := m.budget.GetMaxFanIn(job.Inputs); job.Class != sched.Round && len(job.Inputs) > maxFanIn {
 		return Output{}, fmt.Errorf("the memory limit allows a merge of %d inputs, but the part has %d", maxFanIn, len(job.Inputs))
