@@ -34,7 +34,7 @@ type load struct {
 
 var (
 	tieTimestamp = time.Now().Truncate(time.Second).UnixNano()
-	mixedLoads   = []string{"readers", "names", "series", "uploads", "regexp", "template", "gzip", "heavy", "ties"}
+	mixedLoads   = []string{"readers", "names", "selector", "series", "uploads", "regexp", "template", "gzip", "heavy", "ties"}
 )
 
 var loads = map[string]load{
@@ -53,6 +53,7 @@ var loads = map[string]load{
 	"ties": {60, func(pushIndex int) []byte {
 		return encodePush("web-0", 50_000, func(index int) (int64, string) { return tieTimestamp, fmt.Sprint("line ", pushIndex, index) })
 	}, 1, repeatQuery(`{app="web"}`)},
+	"selector": {2000, encodeSmallStream, 8, repeatQuery("{pod=~`" + strings.Repeat(`(\w?){1000}`, 20) + "!`}")},
 	"uploads":  {0, nil, 40, newStalledUpload},
 	"regexp":   {8, encodeLongLine, 8, repeatQuery("{app=\"web\"} |~ `" + strings.Repeat(`\w{1000}`, 10) + "\\W`")},
 	"template": {8, encodeLongLine, 8, repeatQuery("{app=\"web\"} | line_format `{{$l := __line__}}{{range 3000}}{{substr 999999 1000000 $l}}{{end}}` |= `z`")},
