@@ -128,7 +128,7 @@ func (t *termTable) matchBlocks(matcher model.Matcher, isCandidate, isMatch []bo
 
 // mayMatch is matcher.Matches, but returns true after an error of checkpoints.
 func mayMatch(matcher *model.Matcher, value []byte, checkpoints *checkpoint.Counter) bool {
-	return checkpoints.AddWork(len(value)+len(matcher.Value)) != nil || matcher.Matches(value)
+	return matcher.MatchesWithCheckpoints(value, checkpoints) || checkpoints.Err() != nil
 }
 
 func (t *termTable) hasPosting(term int, isIncluded []bool) bool {

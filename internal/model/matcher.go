@@ -2,10 +2,12 @@ package model
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
 	"sort"
 	"strconv"
+
+	"ringlog/internal/sched/checkpoint"
+	"ringlog/internal/textsearch"
 )
 
 // MatchType is the operator of a Matcher.
@@ -27,7 +29,7 @@ type Matcher struct {
 	Name  string
 	Value string
 	// A regular expression has either pattern, or its sorted alternatives in literals.
-	pattern  *regexp.Regexp
+	pattern  *textsearch.Regexp
 	literals []string
 }
 
@@ -42,18 +44,22 @@ func NewMatcher(matchType MatchType, name, value string) (Matcher, error) {
 		slices.Sort(matcher.literals)
 		return matcher, nil
 	}
-	pattern, err := regexp.Compile(value)
+	pattern, err := textsearch.CompileAnchoredRegexp(value)
 	if err != nil {
 		return Matcher{}, fmt.Errorf("invalid regular expression for label %s: %w", name, err)
 	}
-	// The leftmost-longest match spans the whole value whenever any match does.
-	pattern.Longest()
 	matcher.pattern = pattern
 	return matcher, nil
 }
 
 // Matches reports whether the label value satisfies m.
-func (m Matcher) Matches(value []byte) bool {
+func (m Matcher) Matches(value []byte) bool { return m.MatchesWithCheckpoints(value, nil) }
+
+// MatchesWithCheckpoints is Matches, but yields through counter. Its result is void once counter has an error.
+func (m Matcher) MatchesWithCheckpoints(value []byte, counter *checkpoint.Counter) bool {
+	if counter.AddWork(1+len(value)) != nil {
+		return false
+	}
 	if m.literals != nil {
 		index := sort.Search(len(m.literals), func(index int) bool { return m.literals[index] >= string(value) })
 		return (index < len(m.literals) && m.literals[index] == string(value)) == (m.Type == MatchRegexp)
@@ -61,11 +67,7 @@ func (m Matcher) Matches(value []byte) bool {
 	if m.pattern == nil {
 		return (string(value) == m.Value) == (m.Type == MatchEqual)
 	}
-	if prefix, _ := m.pattern.LiteralPrefix(); len(value) < len(prefix) || string(value[:len(prefix)]) != prefix {
-		return false
-	}
-	span := m.pattern.FindIndex(value)
-	return (span != nil && span[0] == 0 && span[1] == len(value)) == (m.Type == MatchRegexp)
+	return m.pattern.MatchWithCheckpoints(value, counter) == (m.Type == MatchRegexp)
 }
 
 func (m Matcher) String() string { return m.Name + m.Type.String() + strconv.Quote(m.Value) }
@@ -74,9 +76,12 @@ func (m Matcher) String() string { return m.Name + m.Type.String() + strconv.Quo
 type Selector []Matcher
 
 // Matches reports whether the stream key satisfies every matcher.
-func (s Selector) Matches(key StreamKey) bool {
+func (s Selector) Matches(key StreamKey) bool { return s.MatchesWithCheckpoints(key, nil) }
+
+// MatchesWithCheckpoints is Matches, with checkpoints as in Matcher.MatchesWithCheckpoints.
+func (s Selector) MatchesWithCheckpoints(key StreamKey, counter *checkpoint.Counter) bool {
 	for i := range s {
-		if !s[i].Matches(key.Get(s[i].Name)) {
+		if !s[i].MatchesWithCheckpoints(key.Get(s[i].Name), counter) {
 			return false
 		}
 	}

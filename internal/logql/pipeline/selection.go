@@ -13,9 +13,9 @@ func compileLabelSelection(node *syntax.LabelSelection) compiledStage {
 	for _, item := range node.Items {
 		itemsByName[item.Name] = append(itemsByName[item.Name], item)
 	}
-	isNamed := func(current *label) bool {
+	isNamed := func(s *state, current *label) bool {
 		for _, item := range itemsByName[string(current.name)] {
-			if item.Matcher == nil || item.Matcher.Matches(current.value) {
+			if item.Matcher == nil || item.Matcher.MatchesWithCheckpoints(current.value, s.checkpoints) {
 				return true
 			}
 		}
@@ -24,7 +24,7 @@ func compileLabelSelection(node *syntax.LabelSelection) compiledStage {
 	run := func(s *state) bool {
 		for index := range s.labels {
 			current := &s.labels[index]
-			if isNamed(current) != node.Keep && (!node.Keep || !model.IsErrorLabel(string(current.name))) {
+			if isNamed(s, current) != node.Keep && (!node.Keep || !model.IsErrorLabel(string(current.name))) {
 				current.isRemoved = true
 			}
 		}

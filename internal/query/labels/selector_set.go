@@ -84,7 +84,7 @@ func (s *selectorSet) keepStreams(rows *block.Rows) error {
 			s.isSelected[span.Stream] = s.isSelected[span.Stream] ||
 				slices.ContainsFunc(byValue[string(column.Get(span.Stream))], func(selector model.Selector) bool {
 					key := rows.GetKey(span.Stream)
-					return s.checkpoints.AddWork(len(key)*len(selector)) == nil && selector.Matches(key)
+					return selector.MatchesWithCheckpoints(key, s.checkpoints)
 				})
 		}
 		if err := s.checkpoints.AddWork(len(rows.Spans)); err != nil {
@@ -128,7 +128,7 @@ func (s *selectorSet) applyMatcher(column *block.Column, matcher *model.Matcher)
 		if !s.isTested[code] {
 			s.isTested[code] = true
 			value := column.Get(stream)
-			s.isMatch[code] = s.checkpoints.AddWork(len(value)+len(matcher.Value)) == nil && matcher.Matches(value)
+			s.isMatch[code] = matcher.MatchesWithCheckpoints(value, s.checkpoints)
 		}
 		return !s.isMatch[code]
 	})
