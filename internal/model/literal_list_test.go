@@ -14,13 +14,14 @@ func TestMatcherAgreesWithAnchoredRegexp(t *testing.T) {
 	}
 	rapid.Check(t, func(t *rapid.T) {
 		pattern := join(t, "pattern", 6, "a", "é", "|", "|", `\.`, `\|`, ".", "(", "(?:", ")", `\`, `\d`)
-		matcher, err := NewMatcher(MatchRegexp, "name", pattern)
+		matchType := rapid.SampledFrom([]MatchType{MatchRegexp, MatchNotRegexp}).Draw(t, "type")
+		matcher, err := NewMatcher(matchType, "name", pattern)
 		if _, expectedError := regexp.Compile(pattern); (err == nil) != (expectedError == nil) {
 			t.Fatalf("expected the error %v, actual %v", expectedError, err)
 		}
 		for count := 0; err == nil && count < 20; count++ {
 			value := join(t, "value", 2, "a", "é", ".", "|", "1")
-			if expected := regexp.MustCompile(`^(?:` + pattern + `)$`).MatchString(value); matcher.Matches([]byte(value)) != expected {
+			if expected := regexp.MustCompile(`^(?:` + pattern + `)$`).MatchString(value) == (matchType == MatchRegexp); matcher.Matches([]byte(value)) != expected {
 				t.Fatalf("value %q: expected %v", value, expected)
 			}
 		}

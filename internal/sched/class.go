@@ -32,7 +32,7 @@ var classTable = [classCount]struct {
 	// therefore have strict priority unless they would starve the rest.
 	burst time.Duration
 }{
-	Push:       {"push", 96, 2 * time.Second},
+	Push:       {"push", 96, 350 * time.Millisecond},
 	Flush:      {"flush", 70, 0},
 	Round:      {"round", 70, 0},
 	Search:     {"search", 20, 20 * time.Millisecond},
