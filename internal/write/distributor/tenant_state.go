@@ -15,7 +15,8 @@ const (
 	sweepInterval     = time.Minute
 	tenantIdleTimeout = 10 * time.Minute
 	// A tenant is large for largeTenantLifetime after its cluster-wide rate was last at least largeTenantRate bytes per second.
-	largeTenantRate     = 1 << 20
+	// That rate jumps by up to 1 MiB with each renewed lease, so a lower threshold would make small tenants large.
+	largeTenantRate     = 3 << 20
 	largeTenantLifetime = time.Minute
 )
 
