@@ -84,3 +84,31 @@ The differential test found no difference in 550 seeds of 120 queries.
 
 Clock skew, loss of unsynced writes (the simulation and the WAL's tests cover it), protobuf and OTLP pushes, token
 authentication, more than 9 nodes, and every latency target, P5 included.
+
+## Second check: format 2, rounds and summaries
+
+**Method.** A new recorder, again with no code from this repository, ran 6 to 9 nodes in 3 zones at about 10,000 lines/s.
+Three of its ten tenants are published in rounds: one with 5 hot streams, one with 3,000 streams, and one with a retention
+of 130 s. Pushes are protobuf, JSON and OTLP, with irregular, binary and long lines. 8% are late or early, and about 10% are
+resent. The two bounds above apply to log queries, to counts, bytes and unwrapped sums at unaligned steps, and to series
+and tails. Recording 1 push in 200 as acknowledged without sending it gave hundreds of violations within a minute.
+
+The faults were SIGKILL of one, two or all nodes, SIGSTOP, SIGTERM, empty disks, scaling to zero, ring changes, stalled
+inbound RPC, and a paused or killed object store. Runs used default or short maintenance timers. Some used one core and
+256 MiB, the race detector, or data written by the first release.
+
+| Finding | Result |
+| --- | --- |
+| A forced compaction did not end in 150 s, in every run that reached it. One node rewrote 11.6M entries of a cluster with 2.6M. Earlier copies kept selecting finished runs that one merge could not take. | Fixed in 780d1b9 |
+| After a stop of all nodes, the loss of their disks and of the level-0 objects gave 200 with 40 of 160 lines, and a clean `verify`. | Fixed in 514aa5a: 503 until the objects are restored or abandoned |
+| A push with an `Idempotency-Key` is stored twice if it is resent across the upgrade. Other resends count once. | Not fixed. The changelog says to let agents finish first |
+| With short timers, `verify` once showed 1.001 copies for each entry after a forced compaction. Answers were exact. | Not fixed |
+| At 256 MiB, some of many concurrent queries with `limit=50000` get 503 for lack of memory. | Not fixed |
+
+No other line was lost, repeated, altered or misordered, no count left its bounds, and no node panicked.
+
+**Changed tests.** No process-level fault test has a weaker limit, and `scripts/check-mutations` detects every mutation.
+Two package tests are looser, because of new rules. Publishing may take 80 round trips instead of 50, for the version
+markers. The test of concurrent publishers collects garbage first, since a failed commit may no longer delete its uploads.
+
+**Not covered:** wrong clocks, power loss, token authentication, more than 10 nodes, and latency, including P5 and I9.
