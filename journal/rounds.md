@@ -12,10 +12,10 @@ they say otherwise.
 | Question | First design | Built | Why |
 | --- | --- | --- | --- |
 | What is checked | A sorted run, with a summary object | Each object, with the summary inside | No further PUT, and retention cannot outdate a summary |
-| Who says that a tenant is large | The distributor, by a flag | Each replica, from the records' sizes | No change of the WAL format. A trickle of a large tenant on another partition stays in level 0 for up to 30 minutes |
+| Who says that a tenant is large | The distributor, by a flag | The distributor, in the record's ID | Replicas first classified by size. Both classes then shared one ID sequence, the sets of IDs fragmented, and searches slowed from 0.25 to 1 s in 4 minutes |
 | Where its records are flushed | With all other tenants | To objects of large tenants only | Small tenants get no more sections, and a notice is released whole, by the existing ledger |
 | An offer | A hint, confirmed later from the manifest | A call that returns after the commit | One mechanism. The calls run the round, so the owner has no state or goroutine of its own |
-| A commit that finds new checked objects | Fails, and probes again | Commits the overlapping objects unchecked | No starvation. The owner then rewrites them, which is rare |
+| A commit that finds new checked objects | Fails, and probes again | Commits the overlapping objects unchecked | No starvation. The owner then probes them again, and rewrites only those with a copy |
 
 The first commit rule compared object IDs. A join during a round then looked like a new writer, and on `varied-bulk` 43% of
 the lines were encoded twice. Each object now records since which version its entries have been checked.

@@ -125,6 +125,25 @@ func TestT8SecondOwnerProbesAgain(t *testing.T) {
 	s.requireEntryCounts(2, 0)
 }
 
+// The objects of two owners overlap but share no entry, so the second one is checked without another upload.
+func TestOverlappingRoundsWriteEachEntryOnce(t *testing.T) {
+	s := newRoundTrap(t)
+	var sections [2][]*entry
+	for index := range 20 {
+		sections[index%2] = append(sections[index%2], s.addEntry("a"))
+		s.runFor(time.Millisecond)
+	}
+	waitForFirst := s.startRound(s.a, sections[0]...)
+	resume := s.pauseAfterUpload(s.a)
+	s.startRound(s.b, sections[1]...)()
+	resume()
+	waitForFirst()
+	s.requireEntryCounts(20, 0)
+	if uploads := slices.DeleteFunc(s.listKeys("tenants/a/"), func(key string) bool { return !strings.HasSuffix(key, ".data") }); len(uploads) != 2 {
+		t.Errorf("the data objects are %v, expected one of each owner", uploads)
+	}
+}
+
 // A section spans several time windows. Another one has the same time range, and is offered after its commit.
 func TestT9SectionsAreCommittedWholeAndByID(t *testing.T) {
 	s := newRoundTrap(t)

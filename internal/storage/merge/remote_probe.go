@@ -72,7 +72,7 @@ func (m *Merger) FindCandidates(ctx context.Context, request CandidateRequest) (
 		return nil, err
 	}
 	defer slot.Release()
-	runs, err := decodeRuns(request.Identities)
+	runs, err := collectRuns(block.NewRecordSource(request.Identities), false)
 	if err != nil {
 		return nil, err
 	}
@@ -84,9 +84,9 @@ func (m *Merger) FindCandidates(ctx context.Context, request CandidateRequest) (
 	return records, err
 }
 
-// decodeRuns returns one run for each stream of record.
-func decodeRuns(record []byte) (runs []model.Run, err error) {
-	entries := block.Merge([]block.Source{block.NewRecordSource(record)}, block.ScanOptions{TimeRange: model.AllTime})
+// collectRuns returns one run for each stream of source.
+func collectRuns(source block.Source, skipsBodies bool) (runs []model.Run, err error) {
+	entries := block.Merge([]block.Source{source}, block.ScanOptions{TimeRange: model.AllTime, SkipLines: skipsBodies, SkipMetadata: skipsBodies})
 	defer entries.Close()
 	for entries.Next() {
 		run := entries.Run()
@@ -162,7 +162,7 @@ func (m *localMerge) findOnBuilders(ctx context.Context, objects []catalog.Objec
 
 func visitRecords(records [][]byte, visit func([]model.Run)) error {
 	for _, record := range records {
-		runs, err := decodeRuns(record)
+		runs, err := collectRuns(block.NewRecordSource(record), false)
 		if err != nil {
 			return err
 		}

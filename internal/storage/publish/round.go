@@ -174,23 +174,6 @@ func (p *Publisher) runRound(ctx context.Context, offers []*queuedOffer) *OfferR
 	return &OfferResult{}
 }
 
-// recheckObjects rewrites the objects that a round's commit has left unchecked, because another writer had committed
-// overlapping ones. Otherwise every count would have to probe them until compaction does.
-func (p *publication) recheckObjects(ctx context.Context, unchecked []catalog.Object) error {
-	transaction, err := p.store.Begin(ctx, unchecked[0].Section.Tenant)
-	if err != nil {
-		return err
-	}
-	job := newRoundJob(transaction, merge.NewInputs(merge.GroupSortedRuns(unchecked)))
-	job.Replaced = unchecked
-	output, err := p.config.Merger.Run(ctx, job)
-	if err != nil {
-		return err
-	}
-	countOutput := func() { p.config.RecheckMetrics.AddOutput(output) }
-	return p.config.Collector.CommitChange(ctx, transaction, catalog.Change{Add: output.Objects, Remove: unchecked}, p.config.DeletionDelay, countOutput)
-}
-
 func newRoundJob(transaction *catalog.Transaction, inputs []merge.Input) merge.Job {
 	return merge.Job{Transaction: transaction, Inputs: inputs, TimeRange: model.AllTime, Class: sched.Round, IsDense: true}
 }

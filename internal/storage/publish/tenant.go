@@ -65,7 +65,7 @@ func (p *publication) commitSections(ctx context.Context, transaction *catalog.T
 		return sections, err
 	}
 	if unchecked := transaction.ListUncheckedObjects(); p.isRound && len(unchecked) > 0 {
-		if err := p.recheckObjects(ctx, unchecked); err != nil {
+		if err := p.recheckObjects(ctx, unchecked, transaction.Version()); err != nil {
 			p.config.Logger.Info("a round leaves objects unchecked until compaction", "error", err)
 		}
 	}
