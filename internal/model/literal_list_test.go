@@ -21,7 +21,7 @@ func TestMatcherAgreesWithAnchoredRegexp(t *testing.T) {
 		}
 		for count := 0; err == nil && count < 20; count++ {
 			value := join(t, "value", 2, "a", "é", ".", "|", "1")
-			if expected := regexp.MustCompile(`^(?:` + pattern + `)$`).MatchString(value) == (matchType == MatchRegexp); matcher.Matches([]byte(value)) != expected {
+			if expected := regexp.MustCompile(`^(?:`+pattern+`)$`).MatchString(value) == (matchType == MatchRegexp); matcher.Matches([]byte(value)) != expected {
 				t.Fatalf("value %q: expected %v", value, expected)
 			}
 		}
