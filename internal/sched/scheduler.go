@@ -173,7 +173,8 @@ func (s *Scheduler) grantSlots() {
 func (s *Scheduler) chargeClass(class Class, duration time.Duration) {
 	state := &s.classes[class]
 	state.slotTime += duration
-	state.virtualTime += duration.Seconds() / classTable[class].weight
+	// One tenant's overrun must not suspend its whole class for a multiple of that time.
+	state.virtualTime += min(duration, overrunTimeout).Seconds() / classTable[class].weight
 	s.timeUntilPoll -= duration
 	if !s.hasWaiters() {
 		// Time that delayed no other class is not held against this one.
