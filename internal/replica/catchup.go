@@ -13,6 +13,7 @@ const absentPeerTimeout = 10 * time.Second
 type catchUp struct {
 	// isListedInRing reports that the ring lists this generation of the node.
 	isListedInRing bool
+	isDisqualified bool
 	// hasLostTwoDisks means that every copy of a notice, and of the watermark, may be gone.
 	hasLostTwoDisks bool
 	hasReportedLoss bool
@@ -44,6 +45,16 @@ func (r *Replica) becomeReady() {
 	for _, p := range r.peers {
 		p.target = nil
 	}
+}
+
+// Disqualify reports that another process votes with this replica's generation. Neither a catch-up nor the creation of
+// the partition covers those votes, so the replica and its disk no longer count (I6). It also sends no more summaries,
+// which peers would attribute to the other process.
+func (r *Replica) Disqualify() {
+	r.isDisqualified = true
+	r.isReady = false
+	r.state.CaughtUpEpoch = ""
+	r.isStateDirty = true
 }
 
 // updateCatchUpTarget applies a new summary of p. It also finds out from it whether this disk was rolled back.
@@ -80,7 +91,7 @@ func (r *Replica) detectSecondLostDisk(p *peer) {
 // that either held then is on two replicas or is published (I6). With a complete disk, one peer is enough after
 // absentPeerTimeout. A peer's stop marker counts as its answer.
 func (r *Replica) advanceCatchUp(now time.Time) {
-	if r.isReady || r.isRetired() {
+	if r.isReady || r.isRetired() || r.isDisqualified {
 		return
 	}
 	for _, p := range r.peers {

@@ -89,7 +89,7 @@ func (r *Replica) Receive(summary Summary) {
 }
 
 func (r *Replica) sendSummaries(now time.Time) {
-	if !r.isSummaryDue {
+	if !r.isSummaryDue || r.isDisqualified {
 		return
 	}
 	r.isSummaryDue, r.hasNewRecords, r.summaryTime = false, false, now

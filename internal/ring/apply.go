@@ -9,11 +9,14 @@ import (
 
 // ApplyToReplica tells target, which is node's replica of partition id, what r says about it. It retires a replica that
 // r does not list.
-func (r *Ring) ApplyToReplica(target *replica.Replica, node model.NodeID, id model.PartitionID) {
+func (r *Ring) ApplyToReplica(target *replica.Replica, node Node, id model.PartitionID) {
 	members, isListed := r.GetPartition(id)
-	if !isListed || members.GetRank(node) < 0 {
+	if !isListed || members.GetRank(node.ID) < 0 {
 		target.Retire()
 		return
+	}
+	if r.ListsRival(node) {
+		target.Disqualify()
 	}
 	target.SetWritePlacement(r.GetWritePlacement().Number, func(tenant string) bool {
 		_, shard := r.GetWriteShard(tenant)

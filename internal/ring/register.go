@@ -16,6 +16,8 @@ const registrationPrefix = "ring/nodes/"
 // Registration identifies one start of a node.
 type Registration struct {
 	Generation uint64
+	// RPCAddress distinguishes two starts that have one generation; see Ring.ListsRival.
+	RPCAddress string
 	// PreviousStartToken is the token of the node's previous start, or empty if that is unknown or there was none.
 	PreviousStartToken string
 	// PreviousStop is the record that this start has withdrawn, or nil.
@@ -108,7 +110,7 @@ func Register(ctx context.Context, store bucket.Bucket, start Start) (Registrati
 	if found.ringDamage != nil {
 		return Registration{}, found.ringDamage
 	}
-	registration := Registration{RingVersion: found.GetVersion()}
+	registration := Registration{RPCAddress: node.RPCAddress, RingVersion: found.GetVersion()}
 	written, err := start.updateRegistration(ctx, store, func(current storedRegistration) (*storedRegistration, error) {
 		if current.StartToken == start.Token {
 			return nil, nil
@@ -126,6 +128,9 @@ func Register(ctx context.Context, store bucket.Bucket, start Start) (Registrati
 			if err := start.CheckHolder(ctx, current.getHolder()); err != nil {
 				return nil, err
 			}
+		}
+		if found.Ring.ListsRival(current.Node) {
+			current = storedRegistration{Node: current.Node}
 		}
 		registration.PreviousStop = current.Stop
 		node.Generation = max(current.Node.Generation, found.getGenerationFloor()) + 1

@@ -14,7 +14,7 @@ func (h Holder) FindRival(own Node, startToken string, r *Ring, replicas []Repli
 	if r == nil {
 		return nil
 	}
-	if listed, _ := r.GetNode(own.ID); listed.Generation == own.Generation && listed.RPCAddress != own.RPCAddress {
+	if listed, _ := r.GetNode(own.ID); r.ListsRival(own) {
 		return &listed
 	}
 	for _, status := range replicas {
@@ -24,4 +24,15 @@ func (h Holder) FindRival(own Node, startToken string, r *Ring, replicas []Repli
 		}
 	}
 	return nil
+}
+
+// ListsRival reports whether r, which may be nil, lists the generation of node for a process at another address. Writers
+// then send to that process, so the replicas, the disk and the stop markers of node prove nothing. An empty
+// node.RPCAddress is not checked.
+func (r *Ring) ListsRival(node Node) bool {
+	if r == nil || node.RPCAddress == "" {
+		return false
+	}
+	listed, _ := r.GetNode(node.ID)
+	return listed.Generation == node.Generation && listed.RPCAddress != node.RPCAddress
 }

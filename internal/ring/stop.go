@@ -70,3 +70,11 @@ func (h Holder) GetStopMarker(partition Partition) *replica.StopMarker {
 	}
 	return h.Stop.Markers[partition.ID]
 }
+
+// GetValidStopMarker is holder.GetStopMarker, but returns nil if r lists a rival of holder.
+func (r *Ring) GetValidStopMarker(holder Holder, partition Partition) *replica.StopMarker {
+	if r.ListsRival(holder.Node) {
+		return nil
+	}
+	return holder.GetStopMarker(partition)
+}

@@ -35,7 +35,7 @@ func TestRegisterGivesEachStartItsOwnGeneration(t *testing.T) {
 	store, node := buckettest.NewMemory(), ringtest.NewNodes(1)[0]
 	assertRegistration := func(token string, generation uint64, previousToken string) {
 		t.Helper()
-		expected := ring.Registration{Generation: generation, PreviousStartToken: previousToken}
+		expected := ring.Registration{Generation: generation, RPCAddress: node.RPCAddress, PreviousStartToken: previousToken}
 		if actual, err := ring.Register(t.Context(), store, ring.Start{Node: node, Token: token}); actual != expected {
 			t.Fatalf("expected %v, actual %v, %v", expected, actual, err)
 		}

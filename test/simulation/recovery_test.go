@@ -29,16 +29,22 @@ func (f *faultInjector) heal() {
 	clear(f.clockErrors[:])
 	f.endTerm(1)
 	// The nodes that were scaled down return if too few others remain.
-	r, activeCount := f.readRing().Ring, 0
-	for _, d := range f.deployments {
-		if member, isListed := r.GetNode(d.id); !d.isAbsent && isListed && member.State == ring.StateActive {
-			activeCount++
-		}
-	}
+	activeCount := f.countActiveNodes()
 	for _, d := range f.deployments {
 		d.isAbsent = d == f.destroyed || d.isAbsent && activeCount >= model.ReplicaCount
 		f.restartNode(d)
 	}
+}
+
+// countActiveNodes counts the ring's active nodes that are neither scaled down nor destroyed.
+func (w *world) countActiveNodes() (count int) {
+	r := w.readRing().Ring
+	for _, d := range w.deployments {
+		if member, isListed := r.GetNode(d.id); !d.isAbsent && isListed && member.State == ring.StateActive {
+			count++
+		}
+	}
+	return count
 }
 
 // checkRecovery checks liveness: the ring settles, pushes and queries succeed, and every entry gets published.
@@ -77,12 +83,20 @@ func (f *faultInjector) waitForStableRing() bool {
 			// A node that cannot prove its disk needs both peers, so the loss of one of them must be declared.
 			f.countEvent("an operator declares a node lost")
 			f.editRing(func(state *ring.State) error { return state.DeclareNodeLost(f.destroyed.id) })
+		case f.countActiveNodes() < model.ReplicaCount && slices.ContainsFunc(f.deployments, f.isScaledDown):
+			// The PUT of a removal has applied after heal counted the nodes.
+			f.countEvent("an operator starts a third ingester")
+			d := f.deployments[slices.IndexFunc(f.deployments, f.isScaledDown)]
+			d.isAbsent = false
+			f.restartNode(d)
 		default:
 			return false
 		}
 	}
 	return false
 }
+
+func (f *faultInjector) isScaledDown(d *deployment) bool { return d.isAbsent && d != f.destroyed }
 
 // repairRing performs admin repair-ring, and reports whether the bucket or a node has shown damage.
 func (f *faultInjector) repairRing() bool {

@@ -110,3 +110,63 @@ func (s *trap) restartAndRollBack(restartCount int) {
 	key := "ring/nodes/" + string(s.deployments[s.a].id)
 	s.checkError(s.bucket.Put(context.Background(), key, s.versions[key][0].data))
 }
+
+// A's registration is rolled back. While a second process waits for the holder that it names, the ring lists A's
+// generation, and creates partitions under it. The second process then gets that generation, on an empty disk.
+func TestRepeatedGenerationIsNotExemptFromCatchUp(t *testing.T) {
+	s := newTrap(t, 3)
+	s.restartAndRollBack(1)
+	s.startNode(s.deployments[s.a], getDuplicateHost(s.a), newDisk())
+	second := s.nodes[getDuplicateHost(s.a)]
+	s.runFor(time.Second)
+	s.electsController = true
+	s.addNode()
+	s.runFor(5 * time.Second)
+	_, err := ring.Update(context.Background(), s.bucket, func(state *ring.State) error { return state.RemoveNode(s.deployments[s.b].id) })
+	s.checkError(err)
+	s.require("the second process serves", s.runUntil(2*ring.HolderTimeout, func() bool { return second.isServing }))
+	hasNewPartition := false
+	for _, r := range second.replicas {
+		vote := r.GetVote()
+		hasNewPartition = hasNewPartition || r.members.Generations[vote.Rank] == vote.Generation
+		if vote.IsReady {
+			t.Errorf("the second process is ready in partition %d", r.members.ID)
+		}
+	}
+	if !hasNewPartition {
+		t.Error("no partition was created under the repeated generation")
+	}
+}
+
+// The ring lists A's generation for a process at another address.
+func TestReplicaWithAListedRivalDoesNotCount(t *testing.T) {
+	s := newTrap(t, 3)
+	s.stopController()
+	unlisted := s.nodes[s.a].member
+	unlisted.RPCAddress = "unlisted"
+	s.readRing().Ring.ApplyToReplica(s.getReplica(s.a).Replica, unlisted, s.partition.ID)
+	s.runFor(30 * time.Second)
+	if s.isReady(s.a) || s.getDisk(s.a).hasCaughtUp(s.partition.ID) || s.getReplica(s.a).Seal() != nil {
+		t.Error("A is ready, has a complete disk or has a stop marker")
+	}
+	if silence := s.getReplica(s.b).GetStatus().PeerSilence[0]; silence < 29*time.Second {
+		t.Errorf("B received a summary from A %v ago, expected none", silence)
+	}
+}
+
+// r is only on A, and is damaged. C stops for good with a notice in its marker, so it never aborts r, and A never drains.
+func TestPartitionWithADamagedRecordAndAStoppedReplicaIsRetired(t *testing.T) {
+	s := newTrap(t, 4)
+	s.deadTimeout = 5 * time.Second
+	s.endTerm(0)
+	s.writeEntry(s.client, s.partition)
+	s.terminateNode(s.c)
+	s.setDelaysTo(appendMessage, map[int]time.Duration{s.b: dropped})
+	s.startWrite()
+	s.getDisk(s.a).corruptRecord(s.getDisk(s.a).position - 1)
+	s.require("the partition is retired", s.runUntil(recoveryTimeout, func() bool {
+		_, isListed := s.readRing().Ring.GetPartition(s.partition.ID)
+		return !isListed
+	}))
+	s.runQuery()
+}

@@ -52,7 +52,7 @@ func (n *node) applyRing(next *ring.Ring) {
 		n.startReplica(ring.Partition{ID: id})
 	}
 	for _, r := range n.replicas {
-		next.ApplyToReplica(r.Replica, n.member.ID, r.members.ID)
+		next.ApplyToReplica(r.Replica, n.member, r.members.ID)
 	}
 }
 
@@ -232,7 +232,7 @@ func (r *nodeReplica) ListUnpublished(done func([]model.Level0Object, error)) {
 func (r *nodeReplica) ReadStopMarker(rank int, done func(*replica.StopMarker)) {
 	r.node.world.startTask(r.node.process, func() {
 		holder, _ := ring.ReadHolder(context.Background(), r.node.world.bucket, r.members.Replicas[rank]) // The replica retries.
-		done(holder.GetStopMarker(r.members))
+		done(r.node.stored.Ring.GetValidStopMarker(holder, r.members))
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"ringlog/internal/model"
 	"ringlog/internal/ring"
@@ -42,7 +43,7 @@ func (c *Controller) addStopMarkers(r *ring.Ring, replies replySet) replySet {
 	statuses := maps.Clone(replies)
 	for id, holder := range c.holders {
 		listed, _ := r.GetNode(id)
-		if holder.Stop == nil || replies.has(id) || holder.Node.Generation < listed.Generation {
+		if holder.Stop == nil || replies.has(id) || holder.Node.Generation < listed.Generation || r.ListsRival(holder.Node) {
 			continue
 		}
 		status := NodeStatus{Node: holder.Node, RingVersion: r.Version}
@@ -98,10 +99,14 @@ func (p *publications) MarkPublished(publication Publication) {
 	p.publishedNotices[publication.Partition] = p.publishedNotices[publication.Partition].Union(publication.Notices)
 }
 
+// drainTimeout is how long after a ring change publishing is left to a running quorum. One of its replicas may never
+// drain, as with a damaged record that the stopped replica cannot abort. The stop marker must then complete the quorum.
+const drainTimeout = 30 * time.Second
+
 // requestPublication publishes for a partition of a fenced placement, if its running replicas cannot drain it.
 func (d *decision) requestPublication(partition ring.Partition) {
 	isRequested := slices.ContainsFunc(d.duePublications, func(due Publication) bool { return due.Partition == partition.ID })
-	if isRequested || d.replies.hasQuorum(partition, isReady) {
+	if isRequested || d.replies.hasQuorum(partition, isReady) && d.now.Sub(d.lastChange) < drainTimeout {
 		return
 	}
 	publication := Publication{Partition: partition.ID}

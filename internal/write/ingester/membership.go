@@ -33,7 +33,9 @@ func (p *partition) GetTimeOfDay() (time.Time, error) {
 func (p *partition) ReadStopMarker(rank int, done func(*replica.StopMarker)) {
 	runOperation(p, "read_stop_marker", fetchTimeout, func(ctx context.Context) (ring.Holder, error) {
 		return p.ingester.config.Membership.ReadHolder(ctx, p.members.Replicas[rank])
-	}, func(holder ring.Holder, _ error) { done(holder.GetStopMarker(p.members)) })
+	}, func(holder ring.Holder, _ error) {
+		done(p.ingester.config.Rings.Current().GetValidStopMarker(holder, p.members))
+	})
 }
 
 func (p *partition) ReportPossibleLoss() {

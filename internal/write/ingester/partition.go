@@ -68,7 +68,9 @@ func (p *partition) getStatus() (status replica.Status) {
 func (p *partition) applyRing(next *ring.Ring) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	next.ApplyToReplica(p.replica, p.ingester.config.NodeID, p.members.ID)
+	config := &p.ingester.config
+	node := ring.Node{ID: config.NodeID, Generation: config.Registration.Generation, RPCAddress: config.Registration.RPCAddress}
+	next.ApplyToReplica(p.replica, node, p.members.ID)
 }
 
 // tick advances the replica, and reports whether it is gone for good. A retired replica keeps its state file as long
