@@ -38,6 +38,8 @@ have scripted tests in `regression_test.go`.
 | 68587 | 1 in 20,000 | Two joining processes had one generation. The controller kept polling the one that had exited. | Each report updates the address. |
 | 2259 | 1 in 20,000 | A node restarted and stopped before the ring listed its generation. It then got a partition that its marker did not cover, and which could never be retired. | * The ring adopts the generation of a stop. |
 | 2662, 9219, 14348, 15767, 40843 | 1 in 5,000 | After a registration was rolled back or deleted, a start on an empty disk repeated a generation, or got one below what its peers had seen. It never became ready. | * A process exits unless the registration, the ring and its peers all accept it. Its next start has a higher generation. |
+| 90561 | 1 in 100,000 | **Safety.** While a start waited for the holder of a rolled-back registration, the ring listed the next generation and created partitions under it. The start repeated that generation, so its empty disk needed no catch-up. | * Nothing of a process counts if the ring lists its generation at another address. A second read of the ring before the PUT was rejected: it only shortens the race. |
+| 11488, 20677, 94936 | 1 in 33,000 | A replica kept a corrupt record, because a peer had stopped for good and could not abort it. The controller left publishing to the two running replicas, so the peer's marker never counted as drained. Queries failed indefinitely. | * The controller publishes the marker's objects after 30 s. Doing so at once would repeat the replicas' work in every scale-down. |
 
 These failures ended as limits in `docs/guarantees.md`, and the faults now avoid them:
 
@@ -49,6 +51,7 @@ These failures ended as limits in `docs/guarantees.md`, and the faults now avoid
 | 1442 | 1 in 2,000 | Only disks showed an earlier repair, so the rebuilt ring was too old for them. | The operator repeats the repair, as the nodes ask. |
 
 Other failures were the model's: nodes that did not read the lease, a SIGTERM that arrived after the faults had ended,
+a removal whose PUT applied after that and left two running active ingesters (37123),
 a check for copies that raced with a late publication, and two operators who rebuilt one manifest at once.
 
 ## Cost
