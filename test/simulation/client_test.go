@@ -37,7 +37,7 @@ func (c *client) writeEntry(e *entry, p ring.Partition) error {
 	err := c.quorum.Append(context.Background(), r, p, quorum.Record{
 		Tenant: e.tenant, Placement: r.GetWritePlacement().Number, EntryCount: 1, Payload: e.payload,
 		TimeRange:     model.TimeRange{Min: e.timestamp, Max: e.timestamp},
-		IsLargeTenant: c.world.random.Float64() < c.world.settings.largeRecordRate,
+		IsLargeTenant: c.world.random.Float64() < c.world.largeRecordRate,
 	})
 	if err == nil {
 		c.world.acknowledgeEntry(e, p)
