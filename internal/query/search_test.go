@@ -223,6 +223,26 @@ func TestStalledWorkerCostsAHedgeAndItsObjectsSpread(t *testing.T) {
 	}
 }
 
+func TestSearchOutlastsAnyNumberOfUnreachableWorkers(t *testing.T) {
+	// Each coordinator has another position among the object's workers, so some find more than three of them unreachable.
+	const nodeCount = 6
+	for survivor := range nodeCount {
+		c := newTestCluster(t, nodeCount)
+		c.pushRuns(0, model.Run{Key: newKey("app", "web"), Entries: []model.Entry{{Timestamp: testStart}}})
+		c.flushPartition(0, 0)
+		c.publishPartition(0)
+		for index, server := range c.servers {
+			if index != survivor {
+				server.Close()
+			}
+		}
+		result := mustSucceed(c.queriers[survivor].Logs.QueryLogs(t.Context(), newLogRequest(`{app="web"}`, logs.Backward, 10)))
+		if len(result.Entries) != 1 {
+			t.Errorf("through node %d: expected 1 entry, actual %d", survivor, len(result.Entries))
+		}
+	}
+}
+
 func TestPhasesFollowTheRateOfMatches(t *testing.T) {
 	const objectCount, limit = 400, 40
 	c := newTestCluster(t, 3, disableHedges)

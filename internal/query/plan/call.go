@@ -72,6 +72,7 @@ func (s *scatter[Parameters, Result]) runHedged(ctx context.Context, planned bat
 }
 
 // runAttempts calls the node of planned. If it fails or is late, and attemptCount allows, the sources are routed again.
+// Finding a node unreachable costs no attempt: when a zone is cut off, some of many sources meet several such nodes in a row.
 func (s *scatter[Parameters, Result]) runAttempts(ctx context.Context, planned batch, attemptCount int) ([]*outcome[Parameters, Result], error) {
 	target, _ := s.router.getPeer(planned.node)
 	weight := s.sumWeights(planned.indexes)
@@ -82,20 +83,31 @@ func (s *scatter[Parameters, Result]) runAttempts(ctx context.Context, planned b
 			fetchTime += time.Duration(section.Summary.Length) * fetchTimePerByte
 		}
 	}
+	wasExcluded := s.router.isExcluded(planned.node)
+	// Each attempt that is not counted excludes a further node, so there are finitely many.
+	isNewlyUnreachable := func() bool { return !wasExcluded && s.router.excludeIfUnreachable(planned.node) }
 	return peer.Call(ctx, s.router.config.Peers, peer.Request[model.Peer]{
 		// The empty peer stands for all other nodes.
-		Targets: []model.Peer{target, {}}[:min(attemptCount, 2)], Acceptable: peer.Unreachable,
-		IsLate:      func(elapsed time.Duration) bool { return s.durations.isLate(elapsed-fetchTime, weight) },
-		IsRetryable: func(err error) bool { return status.GetCode(err) != status.InvalidArgument },
+		Targets: []model.Peer{target, {}}, Acceptable: peer.Unreachable,
+		IsLate: func(elapsed time.Duration) bool {
+			return attemptCount > 1 && s.durations.isLate(elapsed-fetchTime, weight)
+		},
+		IsRetryable: func(err error) bool {
+			return status.GetCode(err) != status.InvalidArgument && (attemptCount > 1 || isNewlyUnreachable())
+		},
 	}, func(ctx context.Context, attempt int) (outcomes []*outcome[Parameters, Result], err error) {
 		if attempt == 0 {
 			return s.callNode(ctx, planned)
 		}
 		s.query.coordinator.redundantAttempts.Inc()
 		s.router.addPenalty(planned.node)
+		remainingCount := attemptCount
+		if !isNewlyUnreachable() {
+			remainingCount--
+		}
 		var mutex sync.Mutex
 		err = runQueues(ctx, s.planQueues(planned.indexes), func(ctx context.Context, part batch) error {
-			finished, err := s.runAttempts(ctx, part, attemptCount-1)
+			finished, err := s.runAttempts(ctx, part, remainingCount)
 			mutex.Lock()
 			defer mutex.Unlock()
 			outcomes = append(outcomes, finished...)

@@ -110,6 +110,22 @@ func (r *router) addPenalty(id model.NodeID) {
 	r.penalties[id] = max(min(r.penalties[id]+1, maxAttempts), r.penalties[id])
 }
 
+func (r *router) isExcluded(id model.NodeID) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.penalties[id] >= unreachablePenalty
+}
+
+// excludeIfUnreachable gives an unreachable node unreachablePenalty, and reports whether id has it.
+func (r *router) excludeIfUnreachable(id model.NodeID) bool {
+	if target, _ := r.getPeer(id); !r.config.Client.IsHealthy(target) {
+		r.mutex.Lock()
+		r.penalties[id] = unreachablePenalty
+		r.mutex.Unlock()
+	}
+	return r.isExcluded(id)
+}
+
 // routeSources returns the node of each of the indexed sources. With a key, they all go to the worker for that key.
 func (r *router) routeSources(sources []Source, indexes []int, key *uint64) map[model.NodeID][]int {
 	r.mutex.Lock()

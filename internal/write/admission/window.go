@@ -71,11 +71,17 @@ func (w *Window) Acquire(ctx context.Context, request WindowRequest, timeout tim
 	w.waiters = append(w.waiters, waiter)
 	w.mutex.Unlock()
 
-	select {
-	case <-waiter.granted:
-		return true
-	case <-time.After(timeout):
-	case <-ctx.Done():
+	// A ticker drops the ticks that a paused process misses, so a pause refuses no push.
+	const tickCount = 10
+	ticker := time.NewTicker(max(timeout/tickCount, 1))
+	defer ticker.Stop()
+	for range tickCount {
+		select {
+		case <-waiter.granted:
+			return true
+		case <-ticker.C:
+		case <-ctx.Done():
+		}
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
