@@ -160,6 +160,10 @@ func TestSecondReplicaTakesOverFlushAfterOutage(t *testing.T) {
 func TestFenceRefusesRecordsAndPromotesThoseThatStay(t *testing.T) {
 	c := newTestCluster(t, 0)
 	c.appendRecords(3)
+	// A replica that receives them only after the fence would have nothing to promote.
+	for index := range c.nodes {
+		c.waitForAllRecords(index)
+	}
 	stale := c.rings.Current()
 	c.rings.Set(ringtest.Modify(t, stale, func(state *ring.State) {
 		state.AddPlacement(ring.Placement{Writable: true, DefaultShardSize: ring.MinShardSize}, state.Partitions)
