@@ -105,10 +105,10 @@ inbound RPC, and a paused or killed object store. Runs used default or short mai
 | With short timers, `verify` once showed 1.001 copies for each entry after a forced compaction. Answers were exact. | Not fixed |
 | At 256 MiB, some of many concurrent queries with `limit=50000` get 503 for lack of memory. | Not fixed |
 
-No other line was lost, repeated, altered or misordered, no count left its bounds, and no node panicked.
+No other line was lost, repeated, altered or misordered, no count left its bounds, and no node panicked. After the fixes,
+9ae7608 had no violation in 20,252 answers over 6.58 million lines.
 
 **Changed tests.** No process-level fault test has a weaker limit, and `scripts/check-mutations` detects every mutation.
-Two package tests are looser, because of new rules. Publishing may take 80 round trips instead of 50, for the version
-markers. The test of concurrent publishers collects garbage first, since a failed commit may no longer delete its uploads.
+One package test is looser, because of a new rule. The test of concurrent publishers collects garbage first, since a failed commit may no longer delete its uploads.
 
 **Not covered:** wrong clocks, power loss, token authentication, more than 10 nodes, and latency, including P5 and I9.

@@ -204,7 +204,11 @@ func TestCorruptWALIsRepairedFromPeers(t *testing.T) {
 			hasCopied := func(nodeIndex int) bool {
 				return cluster.getMetric(t, nodeIndex, "ringlog_ingester_repaired_records_total") > 0
 			}
-			waitUntil(t, "the records are copied", func() bool { return hasCopied(0) || !isIndexed && hasCopied(2) })
+			waitUntil(t, "the records are copied", func() bool {
+				// Node 0 finds the damage only by reading it, and a hedged query may read the other copies.
+				load.requireExactResults(t, 0)
+				return hasCopied(0) || !isIndexed && hasCopied(2)
+			})
 			if !isIndexed {
 				// Nothing is flushed yet, so only a copy of every dropped record can replace node 1.
 				cluster.Nodes[1].Kill()
