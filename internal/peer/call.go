@@ -88,7 +88,7 @@ func Call[Target comparable, Result any](
 			}
 			elapsed := time.Since(latest.start) >> (len(attempts) - 1)
 			isLate := elapsed >= hedgeDelay || request.IsLate != nil && request.IsLate(elapsed)
-			if nextCondition < Unreachable && (table.GetCondition(target) == Unreachable || isLate && table.trySpendHedge()) {
+			if nextCondition < Unreachable && (table.GetCondition(target) == Unreachable || isLate && table.trySpendHedge(target)) {
 				startNext()
 			}
 			poll.Reset(pollInterval)

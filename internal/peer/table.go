@@ -2,8 +2,7 @@
 //
 // A call moves to the next target at once if one fails or is unreachable. A target that is merely late gets a hedge: a
 // second attempt beside the first. When all targets are late, the cause is overload, and hedges would sustain it. So the
-// delay follows the latency of recent calls, and only a tenth of all calls may be hedged. One slow target among many can
-// therefore be hedged every time.
+// delay follows the latency of recent calls, and only a tenth of a target's calls may be hedged.
 package peer
 
 import (
@@ -32,7 +31,7 @@ const (
 	slowDuration = 1500 * time.Millisecond
 	// callsPerHedge calls earn one hedge, and at most maxSavedHedges are saved.
 	callsPerHedge  = 10
-	maxSavedHedges = 30
+	maxSavedHedges = 10
 	// idleTimeout is how long the state of an unused target is kept.
 	idleTimeout = 10 * time.Minute
 )
@@ -44,12 +43,12 @@ type Table[Target comparable] struct {
 	mutex     sync.Mutex
 	targets   map[Target]*targetState
 	lastSweep time.Time
-	// spentCallCount is the number of calls that must succeed before all hedges are earned again.
-	spentCallCount int
 }
 
 type targetState struct {
 	slowUntil, lastCall time.Time
+	// spentCallCount is the number of calls that must follow before all hedges are earned again.
+	spentCallCount int
 }
 
 // NewTable returns a table for targets whose condition is never better than the result of getReachability.
@@ -121,7 +120,7 @@ func (t *Table[Target]) updateState(target Target, update func(*targetState)) {
 func (t *Table[Target]) recordSuccess(target Target) {
 	t.updateState(target, func(state *targetState) {
 		state.slowUntil = time.Time{}
-		t.spentCallCount = max(t.spentCallCount-1, 0)
+		state.spentCallCount = max(state.spentCallCount-1, 0)
 	})
 }
 
@@ -129,13 +128,13 @@ func (t *Table[Target]) markSlow(target Target) {
 	t.updateState(target, func(state *targetState) { state.slowUntil = time.Now().Add(slowDuration) })
 }
 
-// trySpendHedge reports whether a call may be hedged, and counts the hedge if so.
-func (t *Table[Target]) trySpendHedge() bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	isAllowed := t.spentCallCount <= (maxSavedHedges-1)*callsPerHedge
-	if isAllowed {
-		t.spentCallCount += callsPerHedge
-	}
+// trySpendHedge reports whether a call to target may be hedged, and counts the hedge if so.
+func (t *Table[Target]) trySpendHedge(target Target) (isAllowed bool) {
+	t.updateState(target, func(state *targetState) {
+		isAllowed = state.spentCallCount <= (maxSavedHedges-1)*callsPerHedge
+		if isAllowed {
+			state.spentCallCount += callsPerHedge
+		}
+	})
 	return isAllowed
 }
