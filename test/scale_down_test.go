@@ -2,6 +2,7 @@ package test
 
 import (
 	"bufio"
+	"context"
 	"fmt"
 	"io"
 	"net"
@@ -127,15 +128,31 @@ func TestObjectLostWhileScaledToZeroGivesNoShortAnswer(t *testing.T) {
 	discardDisks(t, cluster.Nodes...)
 	requireNoError(t, store.Delete(t.Context(), keys[0]))
 
-	var restart sync.WaitGroup
-	restart.Go(func() { restartProcesses(t, cluster.Nodes...) })
-	for _, node := range cluster.Nodes {
-		waitUntil(t, "the log names the object", func() bool { return strings.Contains(node.ReadLogTail(10_000), keys[0]+" is missing") })
+	// The first start withdraws the stop markers, and the second must still know of the object.
+	for range 2 {
+		for _, node := range cluster.Nodes {
+			node.Kill()
+		}
+		countReports := func(node *localcluster.Process) int {
+			return strings.Count(node.ReadLogTail(100_000), keys[0]+" is missing")
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		var starts sync.WaitGroup
+		var previousCounts []int
+		for _, node := range cluster.Nodes {
+			previousCounts = append(previousCounts, countReports(node))
+		}
+		starts.Go(func() { _ = localcluster.StartProcesses(ctx, cluster.Nodes...) }) // No node becomes ready.
+		for index, node := range cluster.Nodes {
+			waitUntil(t, "the log names the object", func() bool { return countReports(node) > previousCounts[index] })
+		}
+		cancel()
+		starts.Wait()
+		client.get("query_range", `query={app="a"}`).requireStatus(http.StatusServiceUnavailable, "")
 	}
-	client.get("query_range", `query={app="a"}`).requireStatus(http.StatusServiceUnavailable, "")
 	cluster.runAdmin(t, "verify").requireExit(1, keys[0])
 	cluster.runAdmin(t, "abandon-object", keys[0], "--confirm").requireExit(0)
-	restart.Wait()
+	waitUntil(t, "queries succeed", func() bool { return client.get("query_range", `query={app="a"}`).statusCode == http.StatusOK })
 	requireEqual(t, []string{"kept"}, client.queryLines(`{app="a"}`))
 }
 

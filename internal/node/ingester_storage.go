@@ -6,7 +6,6 @@ import (
 
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
-	"ringlog/internal/ring"
 	"ringlog/internal/storage/compactor"
 )
 
@@ -14,8 +13,8 @@ import (
 type ingesterStorage struct {
 	*compactor.Compactor
 	services *services
-	// previousStop is the stop record that this start has withdrawn, or nil.
-	previousStop *ring.Stop
+	// stoppedNotices is ring.Registration.StoppedNotices.
+	stoppedNotices map[model.PartitionID]model.IDSet
 }
 
 // ListUnpublished fails if the bucket lacks an unpublished object that a stop marker names. A replica with an empty disk
@@ -34,7 +33,7 @@ func (s ingesterStorage) ListUnpublished(ctx context.Context, partition model.Pa
 		found.Add(object.ID)
 	}
 	// The ledger is read last, since an object that is published meanwhile may be deleted.
-	return objects, s.services.checkPublished(ctx, partition, expected.Union(s.previousStop.GetNotices(partition)).Subtract(found))
+	return objects, s.services.checkPublished(ctx, partition, expected.Union(s.stoppedNotices[partition]).Subtract(found))
 }
 
 // checkPublished fails unless the partition's ledger has all ids, which a stop marker lists and the bucket lacks.
@@ -56,7 +55,7 @@ func (s *services) checkPublished(ctx context.Context, partition model.Partition
 func (s ingesterStorage) getNoticeIDs() map[model.PartitionID]model.IDSet {
 	ids := s.services.ingester.GetNoticeIDs()
 	for partition := range ids {
-		ids[partition] = ids[partition].Union(s.previousStop.GetNotices(partition))
+		ids[partition] = ids[partition].Union(s.stoppedNotices[partition])
 	}
 	return ids
 }

@@ -204,7 +204,7 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 		PartitionBytesPerSecond: cmp.Or(n.config.Controller.PartitionBytesPerSecond, controller.DefaultPartitionBytesPerSecond),
 	})
 	if s.disk != nil {
-		storage := ingesterStorage{s.compactor, s, registration.PreviousStop}
+		storage := ingesterStorage{s.compactor, s, registration.StoppedNotices}
 		if s.ingester, err = ingester.New(ingester.Config{
 			NodeID: s.identity.ID, Disk: s.disk, Registration: registration, Server: s.server, Client: s.client,
 			Rings: s.rings, Storage: storage, Memory: s.memory, IndexBytes: s.memoryLimit / recordIndexDivisor, DiskBytes: n.config.DiskLimit,

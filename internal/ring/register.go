@@ -22,6 +22,8 @@ type Registration struct {
 	PreviousStartToken string
 	// PreviousStop is the record that this start has withdrawn, or nil.
 	PreviousStop *Stop
+	// StoppedNotices holds the notices of each partition's latest withdrawn stop marker.
+	StoppedNotices map[model.PartitionID]model.IDSet
 	// RingVersion is the version that the ring had before the registration. The node must use no older one.
 	RingVersion uint64
 }
@@ -32,6 +34,8 @@ type storedRegistration struct {
 	StartToken         string `json:"start_token"`
 	PreviousStartToken string `json:"previous_start_token"`
 	Stop               *Stop  `json:"stop,omitempty"`
+	// StoppedNotices outlasts further starts, because a replica with an empty disk has no other evidence of these objects.
+	StoppedNotices map[model.PartitionID]model.IDSet `json:"stopped_notices,omitempty"`
 }
 
 type registrationSnapshot = document.Snapshot[storedRegistration]
@@ -134,13 +138,17 @@ func Register(ctx context.Context, store bucket.Bucket, start Start) (Registrati
 		}
 		registration.PreviousStop = current.Stop
 		node.Generation = max(current.Node.Generation, found.getGenerationFloor()) + 1
-		return &storedRegistration{Format: formatVersion, Node: node, StartToken: start.Token, PreviousStartToken: current.StartToken}, nil
+		return &storedRegistration{
+			Format: formatVersion, Node: node, StartToken: start.Token, PreviousStartToken: current.StartToken,
+			StoppedNotices: current.collectStoppedNotices(found.Ring),
+		}, nil
 	})
 	if err != nil {
 		return Registration{}, err
 	}
 	registration.Generation = written.Node.Generation
 	registration.PreviousStartToken = written.PreviousStartToken
+	registration.StoppedNotices = written.StoppedNotices
 	return registration, nil
 }
 

@@ -35,14 +35,6 @@ func (s *Stop) HasMarker(partition model.PartitionID) bool {
 	return s != nil && s.Markers[partition] != nil
 }
 
-// GetNotices returns the level-0 objects that s, which may be nil, lists for partition.
-func (s *Stop) GetNotices(partition model.PartitionID) model.IDSet {
-	if !s.HasMarker(partition) {
-		return nil
-	}
-	return s.Markers[partition].Notices
-}
-
 // WriteStop adds stop to the registration of start. It fails if another process has taken over the node ID.
 func WriteStop(ctx context.Context, store bucket.Bucket, start Start, stop Stop) error {
 	_, err := start.updateRegistration(ctx, store, func(current storedRegistration) (*storedRegistration, error) {

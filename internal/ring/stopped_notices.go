@@ -24,3 +24,21 @@ func (r *Ring) ReadStoppedNotices(ctx context.Context, store bucket.Bucket, id m
 	}
 	return notices, nil
 }
+
+// collectStoppedNotices returns the StoppedNotices of the registration that follows s, for the partitions of r, which may be nil.
+func (s storedRegistration) collectStoppedNotices(r *Ring) map[model.PartitionID]model.IDSet {
+	if r == nil {
+		return nil
+	}
+	collected := map[model.PartitionID]model.IDSet{}
+	for _, partition := range r.GetNodePartitions(s.Node.ID) {
+		notices := s.StoppedNotices[partition.ID]
+		if s.Stop.HasMarker(partition.ID) {
+			notices = s.Stop.Markers[partition.ID].Notices
+		}
+		if len(notices) > 0 {
+			collected[partition.ID] = notices
+		}
+	}
+	return collected
+}

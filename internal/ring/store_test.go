@@ -36,7 +36,7 @@ func TestRegisterGivesEachStartItsOwnGeneration(t *testing.T) {
 	assertRegistration := func(token string, generation uint64, previousToken string) {
 		t.Helper()
 		expected := ring.Registration{Generation: generation, RPCAddress: node.RPCAddress, PreviousStartToken: previousToken}
-		if actual, err := ring.Register(t.Context(), store, ring.Start{Node: node, Token: token}); actual != expected {
+		if actual, err := ring.Register(t.Context(), store, ring.Start{Node: node, Token: token}); !reflect.DeepEqual(actual, expected) {
 			t.Fatalf("expected %v, actual %v, %v", expected, actual, err)
 		}
 	}

@@ -176,10 +176,13 @@ func (w *world) isAllPublished() bool {
 // checkFinalForm checks that a forced compaction keeps one copy of each entry, and leaves a bucket that admin verify accepts.
 func (w *world) checkFinalForm(c *client) {
 	ctx, n := context.Background(), w.getServingNodes()[0]
-	jobCount := len(w.storageJobs)
-	w.requireSuccess(c, "a forced compaction", func() error { return n.storage.CompactAll(ctx, 0) })
-	// A late push may be published beside the compaction.
-	if copyCount := w.checkPublished(); copyCount > 0 && len(w.storageJobs) == jobCount {
+	// A late push may be published beside a compaction.
+	for previousCount := -1; previousCount != w.publicationCount && w.violation == nil; {
+		w.runUntil(recoveryTimeout, func() bool { return w.isAllPublished() && !slices.ContainsFunc(w.storageJobs, (*execution).isRunning) })
+		previousCount = w.publicationCount
+		w.requireSuccess(c, "a forced compaction", func() error { return n.storage.CompactAll(ctx, 0) })
+	}
+	if copyCount := w.checkPublished(); copyCount > 0 {
 		w.fail("the manifests hold %d extra copies after a forced compaction", copyCount)
 	}
 	if report, err := verify.Run(ctx, w.checkerCatalog.Store, verify.Options{}); err != nil || report.ProblemCount > 0 {

@@ -222,6 +222,7 @@ func (r *nodeReplica) flushRecords(id model.ID, records []*replica.Record) (mode
 }
 
 func (r *nodeReplica) Publish(objects []model.Level0Object, done func(error)) {
+	r.node.world.publicationCount++
 	r.node.startStorageJob(func() { done(r.node.storage.Publish(context.Background(), objects)) })
 }
 

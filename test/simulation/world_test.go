@@ -60,7 +60,8 @@ type world struct {
 	extraDiskDelays              [firstClientHost]time.Duration
 	clockErrors                  [hostCount]time.Duration
 	// storageJobs holds the publications and the maintenance jobs of all nodes.
-	storageJobs []*execution
+	storageJobs      []*execution
+	publicationCount int
 	// handleExit is called when a process of a deployment has ended.
 	handleExit func(*deployment)
 

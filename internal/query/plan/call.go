@@ -86,9 +86,12 @@ func (s *scatter[Parameters, Result]) runAttempts(ctx context.Context, planned b
 	wasExcluded := s.router.isExcluded(planned.node)
 	// Each attempt that is not counted excludes a further node, so there are finitely many.
 	isNewlyUnreachable := func() bool { return !wasExcluded && s.router.excludeIfUnreachable(planned.node) }
+	targets := []model.Peer{target, {}} // The empty peer stands for all other nodes.
+	if attemptCount <= 1 && wasExcluded {
+		targets = targets[:1]
+	}
 	return peer.Call(ctx, s.router.config.Peers, peer.Request[model.Peer]{
-		// The empty peer stands for all other nodes.
-		Targets: []model.Peer{target, {}}, Acceptable: peer.Unreachable,
+		Targets: targets, Acceptable: peer.Unreachable,
 		IsLate: func(elapsed time.Duration) bool {
 			return attemptCount > 1 && s.durations.isLate(elapsed-fetchTime, weight)
 		},
