@@ -39,7 +39,7 @@ func TestVersion1Documents(t *testing.T) {
 		t.Errorf("v1.page is %+v, with the error %v; expected %+v", actual, err, newGoldenPage())
 	}
 	requireDocumentFormat(t, "v1.ledger", versioned[model.IDSet]{Version: 6, Value: ids})
-	requireDocumentFormat(t, "v1.marker", uint64(6))
+	requireDocumentFormat(t, "v1.marker", markedVersion{Version: 6, Hash: 7})
 }
 
 func TestRootFormats(t *testing.T) {

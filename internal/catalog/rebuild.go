@@ -22,8 +22,8 @@ func (d markedDocument[Value]) replaceValue(ctx context.Context, build func(vers
 	// The document or the marker may be the damaged object, so each only raises the version if it can be read.
 	_, storedVersion, _ := d.Codec.Decode(data)
 	markerData, markerETag, _ := d.Bucket.Get(ctx, d.marker.Key, "")
-	markedVersion, _, _ := markerCodec.Decode(markerData)
-	previous := document.Snapshot[Value]{ETag: etag, Version: max(storedVersion, markedVersion,
+	_, markerVersion, _ := markerCodec.Decode(markerData)
+	previous := document.Snapshot[Value]{ETag: etag, Version: max(storedVersion, markerVersion,
 		d.store.versions.getKnown(d.Key).version, uint64(max(0, d.store.environment.Now().UnixMicro())))}
 	value, err := build(previous.Version + 1)
 	if err != nil {
@@ -43,7 +43,7 @@ func (d markedDocument[Value]) replaceValue(ctx context.Context, build func(vers
 		return err
 	}
 	d.store.versions.observeVersion(d.Key, written.Version, markerSnapshot{ETag: markerETag})
-	return d.raiseMarker(ctx, written.Version)
+	return d.raiseMarker(ctx, written)
 }
 
 // ResetLedger replaces a partition's ledger by an empty one. Its level-0 objects that are still stored are published

@@ -44,7 +44,7 @@ func (s *Store) Begin(ctx context.Context, tenant string) (*Transaction, error) 
 	})
 	// The caller may release the sources that the root lists. Version 1 is empty.
 	if err == nil && current.Version > 1 {
-		err = s.getRootDocument(tenant).raiseMarker(ctx, current.Version)
+		err = s.getRootDocument(tenant).raiseMarker(ctx, current)
 	}
 	if err != nil {
 		return nil, err
@@ -151,7 +151,7 @@ func (t *Transaction) Commit(ctx context.Context, change Change) (obsoleteKeys [
 // Begin would succeed, and hide the damage.
 func (t *Transaction) refreshBase(ctx context.Context) (*Manifest, error) {
 	marker, err := t.store.getRootDocument(t.tenant).marker.Read(ctx, markerSnapshot{})
-	if err != nil || marker.Value <= t.Version() {
+	if err != nil || marker.Value.Version <= t.Version() {
 		return t.Manifest, err
 	}
 	return t.store.readManifest(ctx, t.tenant, t.snapshot)

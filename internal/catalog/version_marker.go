@@ -11,15 +11,20 @@ import (
 	"ringlog/internal/bucket/document"
 )
 
-// markerSnapshot has the marked version as its value.
-type markerSnapshot = document.Snapshot[uint64]
+// markedVersion identifies one version of a document.
+type markedVersion struct {
+	_             struct{} `cbor:",toarray"`
+	Version, Hash uint64
+}
 
-// markerCodec stores only the value, which grows with each write and so serves as the marker's own version.
-var markerCodec = document.Codec[uint64]{
-	Encode: func(markedVersion, _ uint64) ([]byte, error) { return encodeDocument(markedVersion) },
-	Decode: func(data []byte) (markedVersion, version uint64, err error) {
-		err = decodeValue(documentFormat, data, &markedVersion)
-		return markedVersion, markedVersion, err
+type markerSnapshot = document.Snapshot[markedVersion]
+
+// markerCodec stores only the value, whose version grows with each write and so serves as the marker's own.
+var markerCodec = document.Codec[markedVersion]{
+	Encode: func(marked markedVersion, _ uint64) ([]byte, error) { return encodeDocument(marked) },
+	Decode: func(data []byte) (marked markedVersion, version uint64, err error) {
+		err = decodeValue(documentFormat, data, &marked)
+		return marked, marked.Version, err
 	},
 }
 
@@ -60,9 +65,10 @@ func (t *versionTracker) observeVersion(key string, version uint64, marker marke
 //
 // No writer acts on a version before the marker has reached it: it neither releases the sources of that version, nor
 // deletes what it has replaced. A rollback is therefore either detected, or undoes only changes on which nothing relies.
+// A PUT that was in flight during a rollback can repeat the marked version with other content, so the marker has its hash too.
 type markedDocument[Value any] struct {
 	document.Document[Value]
-	marker document.Document[uint64]
+	marker document.Document[markedVersion]
 	store  *Store
 }
 
@@ -70,20 +76,20 @@ func newMarkedDocument[Value any](store *Store, key string, codec document.Codec
 	environment := document.Environment{Sleep: store.environment.Sleep, Random: store.environment.Random}
 	return markedDocument[Value]{
 		Document: document.Document[Value]{Bucket: store.bucket, Key: key, Codec: codec, Environment: environment},
-		marker:   document.Document[uint64]{Bucket: store.bucket, Key: markerPrefix + key, Codec: markerCodec, Environment: environment},
+		marker:   document.Document[markedVersion]{Bucket: store.bucket, Key: markerPrefix + key, Codec: markerCodec, Environment: environment},
 		store:    store,
 	}
 }
 
-// raiseMarker returns nil once the marker is at least version. It makes no request if the last read has shown that.
-func (d markedDocument[Value]) raiseMarker(ctx context.Context, version uint64) error {
-	marker, err := d.marker.Update(ctx, d.store.versions.getKnown(d.Key).marker, func(current markerSnapshot, _ bool) (*uint64, error) {
-		if current.Value >= version {
+// raiseMarker returns nil once the marker is at least the version of written. It makes no request if the last read has shown that.
+func (d markedDocument[Value]) raiseMarker(ctx context.Context, written document.Snapshot[Value]) error {
+	marker, err := d.marker.Update(ctx, d.store.versions.getKnown(d.Key).marker, func(current markerSnapshot, _ bool) (*markedVersion, error) {
+		if current.Value.Version >= written.Version {
 			return nil, nil
 		}
-		return &version, nil
+		return &markedVersion{Version: written.Version, Hash: written.Hash}, nil
 	})
-	d.store.versions.observeVersion(d.Key, version, marker)
+	d.store.versions.observeVersion(d.Key, written.Version, marker)
 	return err
 }
 
@@ -101,10 +107,13 @@ func (d markedDocument[Value]) readVerified(ctx context.Context, previous docume
 		}
 		return err
 	})
-	minVersion = max(minVersion, marker.Value)
+	minVersion = max(minVersion, marker.Value.Version)
 	if err == nil && current.Version < minVersion {
 		// The first read may have preceded the write that minVersion stems from. This one cannot.
 		current, err = d.Read(ctx, document.Snapshot[Value]{Version: minVersion})
+	}
+	if err == nil && current.Version == marker.Value.Version && current.Hash != marker.Value.Hash {
+		err = document.NewDamageError(d.Key, "has version %d, but another version with that number existed", current.Version)
 	}
 	if errors.Is(err, document.ErrDamaged) {
 		return current, fmt.Errorf("%w; restore its latest version, or run 'ringlog admin rebuild %s'", err, d.Key)
@@ -118,7 +127,7 @@ func (d markedDocument[Value]) updateAndMark(ctx context.Context, current docume
 ) (document.Snapshot[Value], error) {
 	updated, err := d.Update(ctx, current, modify)
 	if err == nil {
-		err = d.raiseMarker(ctx, updated.Version)
+		err = d.raiseMarker(ctx, updated)
 	}
 	return updated, err
 }
@@ -129,7 +138,7 @@ func (d markedDocument[Value]) readAndMark(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return d.raiseMarker(ctx, current.Version)
+	return d.raiseMarker(ctx, current)
 }
 
 // CreateMissingMarkers gives a version marker to each root and ledger that the first release wrote.

@@ -17,6 +17,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/zeebo/xxh3"
+
 	"ringlog/internal/bucket"
 	"ringlog/internal/status"
 )
@@ -42,6 +44,8 @@ type Snapshot[Value any] struct {
 	Value   Value
 	Version uint64
 	ETag    bucket.ETag
+	// Hash identifies the stored bytes. Unlike the ETag, it is the same in a copy of the bucket.
+	Hash uint64
 }
 
 // Exists reports whether the snapshot was read from or written to the bucket.
@@ -83,7 +87,7 @@ func (d Document[Value]) readWithData(ctx context.Context, known Snapshot[Value]
 	if version < known.Version {
 		return none, nil, NewDamageError(d.Key, "has version %d, but version %d of it existed", version, known.Version)
 	}
-	return Snapshot[Value]{Value: value, Version: version, ETag: etag}, data, nil
+	return Snapshot[Value]{Value: value, Version: version, ETag: etag, Hash: xxh3.Hash(data)}, data, nil
 }
 
 // Write replaces previous by value with one conditional PUT, for a caller that has its own loop. After any error the
@@ -109,5 +113,5 @@ func (d Document[Value]) putSuccessor(ctx context.Context, previous Snapshot[Val
 	if err != nil {
 		return Snapshot[Value]{}, err
 	}
-	return Snapshot[Value]{Value: value, Version: previous.Version + 1, ETag: etag}, nil
+	return Snapshot[Value]{Value: value, Version: previous.Version + 1, ETag: etag, Hash: xxh3.Hash(data)}, nil
 }
