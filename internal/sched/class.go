@@ -35,7 +35,7 @@ var classTable = [classCount]struct {
 	Push:       {"push", 96, 350 * time.Millisecond},
 	Flush:      {"flush", 70, 0},
 	Round:      {"round", 70, 0},
-	Search:     {"search", 20, 20 * time.Millisecond},
+	Search:     {"search", 70, 20 * time.Millisecond},
 	Publish:    {"publish", 10, 0},
 	Scan:       {"scan", 3, 0},
 	Compaction: {"compaction", 4, 0},

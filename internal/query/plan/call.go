@@ -16,8 +16,9 @@ import (
 const (
 	// maxAttempts lets each replica of a record have one.
 	maxAttempts = model.ReplicaCount
-	// A batch is late after minHedgeDelay plus lateFactor times its expected duration.
-	minHedgeDelay = 200 * time.Millisecond
+	// A batch is late after minHedgeDelay plus lateFactor times its expected duration. A shorter delay hedges the tasks that
+	// merely share a core with a flush or a round, and the bucket reads of those hedges overload a busy cluster.
+	minHedgeDelay = 2 * time.Second
 	lateFactor    = 3
 	// minWeightPerSecond is the speed of a slow scan.
 	minWeightPerSecond = 200 << 20
