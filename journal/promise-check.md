@@ -106,7 +106,7 @@ inbound RPC, and a paused or killed object store. Runs used default or short mai
 | At 256 MiB, some of many concurrent queries with `limit=50000` get 503 for lack of memory. | Not fixed |
 
 No other line was lost, repeated, altered or misordered, no count left its bounds, and no node panicked. After the fixes,
-9ae7608 had no violation in 20,252 answers over 6.58 million lines.
+9ae7608 had no violation in 20,252 answers over 6.58 million lines, and dc8524c none over 6.67 million.
 
 **Changed tests.** No process-level fault test has a weaker limit, and `scripts/check-mutations` detects every mutation.
 One package test is looser, because of a new rule. The test of concurrent publishers collects garbage first, since a failed commit may no longer delete its uploads.

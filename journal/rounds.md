@@ -61,3 +61,10 @@ a merge without the later copies writes the earlier ones again. It now probes fo
 
 Packs, which would keep small tenants in shared objects for hours. Their PUTs are therefore not reduced.
 Nor does the flusher write the final encoding: with 2% resends, most blocks of 8 MiB would have a copy to remove.
+
+## Who classifies a tenant
+
+At first each replica did. Large and small records then shared one series of IDs, and only the large ones were published, so every
+summary and listing had a range for each small record. On 30 one-core machines the median incident search rose from 0.25 s to 1 s
+within 5 minutes. The distributor now decides, and gives large records their own series; exchanging summaries fell by about 5% of
+all CPU. A threshold of 1 MiB/s made 35 to 50 of 300 tenants large, because each lease reports up to 1 MiB at once.

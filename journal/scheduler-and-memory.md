@@ -56,3 +56,23 @@ of the 3 cores, and 100 used 2.7. Beside those, push p99 rose from 10 to 40 ms, 
 With 2 GiB, 32,000 lines/s of 1.5 KB, and 78 to 87% of the cores in use, the unpublished backlog stayed between 11 and 15 s for 90 s.
 With 512 MiB, publishing fell behind at 29,000 lines/s and 71%, and searches then timed out. Such a node has memory for one part of a
 round at a time, and holds it while it waits for the bucket. Smaller parts on small nodes were not tried.
+
+## The weight of searches on one-core machines
+
+With a weight of 20 against 70 for flushes and rounds, 30 one-core machines were overloaded within a minute of a burst. Every search
+had a task beside a round, that task was hedged after 200 ms, and the hedges read the bucket. These are means over all queries in
+10 s, one minute into the burst, from one run each on the same machines. The last four had one budget of hedges for all peers.
+
+| Weight of searches / rounds | Least hedge delay | Log query | Metric query | Hedges a second |
+| --- | --- | --- | --- | --- |
+| 8 / 12 (8183fd3) | 200 ms | 0.13 s | 0.27 s | 0.2 |
+| 20 / 70 | 200 ms | 2.7 s | 14 s | 118 |
+| 20 / 70 | 2 s | 0.33 s | 0.69 s | 0 |
+| 70 / 70 | 200 ms | 0.12 s | 0.31 s | 0.7 |
+| 70 / 70 (chosen) | 2 s | 0.16 s | 0.36 s | 0 |
+
+Either change alone ends the overload. Both are kept, since the nodes get busier as the searched range fills.
+
+The shared budget was meant to route around one machine that pushes alone had saturated; with a budget for each peer, searches on
+that cluster timed out. It was never measured on such a machine, and it let every hedge above through, so it was reverted. One
+saturated node of the shard still slows all searches of the tenant.

@@ -41,6 +41,16 @@ func measureShares(ctx context.Context, scheduler *Scheduler, duration time.Dura
 	return shares
 }
 
+// A search waits for its slowest task, and in a burst some node of it is always in a round.
+func TestSearchGetsHalfOfACoreBesideARound(t *testing.T) {
+	runWithScheduler(t, 1, func(t *testing.T, scheduler *Scheduler) {
+		shares := measureShares(t.Context(), scheduler, maxSearchTime, Request{Class: Round}, Request{Class: Search})
+		if math.Abs(shares[1]-0.5) > 0.05 {
+			t.Errorf("expected a share of 0.5, actual %.2f", shares[1])
+		}
+	})
+}
+
 func TestShares(t *testing.T) {
 	for name, test := range map[string]struct {
 		slotCount int
@@ -50,8 +60,8 @@ func TestShares(t *testing.T) {
 	}{
 		"one scan uses all idle cores": {2, 0, []Request{{Class: Scan}, {Class: Scan}}, []float64{1, 1}},
 		"classes share by weight": {
-			1, 0, []Request{{Class: Push}, {Class: Round}, {Class: Search}, {Class: Publish}, {Class: Compaction}},
-			[]float64{0.48, 0.35, 0.1, 0.05, 0.02},
+			1, 0, []Request{{Class: Push}, {Class: Round}, {Class: Flush}, {Class: Publish}, {Class: Compaction}},
+			[]float64{0.384, 0.28, 0.28, 0.04, 0.016},
 		},
 		"tenants share equally, and serve their lowest priority first": {
 			1, 0, []Request{{Scan, "a", 2}, {Scan, "a", 1}, {Scan, "a", 3}, {Scan, "b", 9}}, []float64{0, 0.5, 0, 0.5},
