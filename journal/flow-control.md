@@ -29,3 +29,6 @@ Single runs on one-core machines, at b6acbb0.
 
 In the second scenario the burst window stayed at its minimum, and pushes waited in the scheduler behind flushes and
 rounds. Most received bytes were the bodies of pushes that were then refused.
+
+A repeat of the second scenario at 7822f7b, with 20,000 lines/s of baseline for 3 minutes, acknowledged only about 31,000 lines/s and
+produced no report before its machines were released. It was not analyzed.
