@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"sync"
 
 	"github.com/zeebo/xxh3"
 )
@@ -61,12 +62,14 @@ func (s *Sharded) List(ctx context.Context, prefix string, visit func(ObjectInfo
 		isValid bool
 	}
 	cursors := make([]cursor, len(s.shards))
+	var firstPages sync.WaitGroup
 	for i, shard := range s.shards {
 		next, stop := iter.Pull2(s.iterateShard(ctx, shard, prefix))
 		defer stop()
 		cursors[i].next = next
-		cursors[i].info, cursors[i].err, cursors[i].isValid = next()
+		firstPages.Go(func() { cursors[i].info, cursors[i].err, cursors[i].isValid = next() })
 	}
+	firstPages.Wait()
 	for {
 		var smallest *cursor
 		for i := range cursors {

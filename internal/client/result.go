@@ -9,6 +9,8 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"strings"
+	"sync"
 
 	"github.com/valyala/fastjson"
 
@@ -47,24 +49,47 @@ type Sample struct {
 	Value     float64
 }
 
-var parsers fastjson.ParserPool
+// responseDecoder holds the buffers for one response at a time. They are several times as large as the response.
+type responseDecoder struct {
+	acceptsEntryList bool
+	mediaType        string
+	body             bytes.Buffer
+	parser           fastjson.Parser
+}
+
+var responseDecoders = sync.Pool{New: func() any { return new(responseDecoder) }}
 
 // decodeJSON calls decode with the value of body, which is valid only during the call.
-func decodeJSON(body []byte, decode func(*fastjson.Value) error) error {
-	parser := parsers.Get()
-	defer parsers.Put(parser)
-	value, err := parser.ParseBytes(body)
+func (d *responseDecoder) decodeJSON(body []byte, decode func(*fastjson.Value) error) error {
+	value, err := d.parser.ParseBytes(body)
 	if err != nil {
 		return err
 	}
 	return decode(value)
 }
 
-func decodeResult(body []byte) (result Result, _ error) {
-	if err := decodeJSON(body, result.decodeResponse); err != nil {
+func (d *responseDecoder) decodeResult(body []byte) (result Result, _ error) {
+	if d.mediaType == model.EntryListMediaType {
+		return d.decodeEntryList(body)
+	}
+	if err := d.decodeJSON(body, result.decodeResponse); err != nil {
 		return Result{}, fmt.Errorf("decode query response: %w", err)
 	}
 	return result, nil
+}
+
+// lineArena lets the lines of a result share allocations.
+type lineArena struct{ chunk strings.Builder }
+
+func (a *lineArena) copyLine(line []byte) string {
+	const maxChunkBytes = 32 << 10
+	if a.chunk.Cap()-a.chunk.Len() < len(line) {
+		size := max(len(line), min(2*a.chunk.Cap(), maxChunkBytes))
+		a.chunk.Reset()
+		a.chunk.Grow(size)
+	}
+	a.chunk.Write(line)
+	return a.chunk.String()[a.chunk.Len()-len(line):]
 }
 
 func (r *Result) decodeResponse(response *fastjson.Value) error {
@@ -96,10 +121,10 @@ func forEachElement(array *fastjson.Value, decode func(element *fastjson.Value) 
 
 var errInvalidTuple = errors.New("expected an array of a timestamp and a value")
 
-func decodeLabels(parent *fastjson.Value, member string) (labels model.Labels, err error) {
-	object := parent.GetObject(member)
+func decodeLabels(parent *fastjson.Value, path ...string) (labels model.Labels, err error) {
+	object := parent.GetObject(path...)
 	if object == nil {
-		return nil, fmt.Errorf("the object %q is missing", member)
+		return nil, fmt.Errorf("the object %q is missing", strings.Join(path, "."))
 	}
 	object.Visit(func(name []byte, value *fastjson.Value) {
 		text, valueError := value.StringBytes()
@@ -116,10 +141,11 @@ func (r *Result) decodeStreams(streams *fastjson.Value) error {
 		entryCount += len(stream.GetArray("values"))
 	}
 	r.Entries = slices.Grow(r.Entries, entryCount)
-	return forEachElement(streams, r.decodeStream)
+	var lines lineArena
+	return forEachElement(streams, func(stream *fastjson.Value) error { return r.decodeStream(stream, &lines) })
 }
 
-func (r *Result) decodeStream(stream *fastjson.Value) error {
+func (r *Result) decodeStream(stream *fastjson.Value, lines *lineArena) error {
 	labels, err := decodeLabels(stream, "stream")
 	if err != nil {
 		return err
@@ -132,7 +158,7 @@ func (r *Result) decodeStream(stream *fastjson.Value) error {
 		}
 		timestamp, timestampError := strconv.ParseInt(string(elements[0].GetStringBytes()), 10, 64)
 		line, lineError := elements[1].StringBytes()
-		entry := Entry{Labels: labels, Timestamp: timestamp, Line: string(line)}
+		entry := Entry{Labels: labels, Timestamp: timestamp, Line: lines.copyLine(line)}
 		if len(elements) > 2 {
 			buffer = elements[2].MarshalTo(buffer[:0])
 			if !bytes.Equal(buffer, fields) {

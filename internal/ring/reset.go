@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"ringlog/internal/bucket"
+	"ringlog/internal/bucket/document"
 )
 
 // Reset gives a copy of a bucket a rebuilt ring of the cluster clusterID. No object names a node of the original
@@ -15,7 +16,7 @@ func Reset(ctx context.Context, store bucket.Bucket, clusterID string) error {
 	}
 	obsoleteKeys := []string{LeaseKey}
 	for id := range survey.holders {
-		obsoleteKeys = append(obsoleteKeys, registrationPrefix+string(id))
+		obsoleteKeys = append(obsoleteKeys, document.MarkerPrefix+getRegistrationKey(id), getRegistrationKey(id))
 	}
 	clear(survey.holders)
 	if survey.Ring != nil {

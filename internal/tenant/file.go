@@ -2,6 +2,7 @@ package tenant
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -35,7 +36,7 @@ func (id *ID) UnmarshalYAML(node *yaml.Node) error {
 func ParseFile(content []byte) (File, error) {
 	var file File
 	err := decodeStrictYAML(content, &file)
-	return file, err
+	return file, cmp.Or(err, file.checkNoStreamRetention())
 }
 
 // ParseOverrides parses a YAML or JSON mapping with the keys of one tenant in the configuration file.

@@ -86,8 +86,11 @@ func (l *link) send(r *request, parts [][]byte) (spaceAvailable <-chan struct{},
 	l.armWatchdog(c)
 	l.nextRequestID++
 	header := frameHeader{kind: kindRequest, method: r.method.ID, requestID: l.nextRequestID, timeout: r.timeout}
-	if spaceAvailable = c.queue.tryPush(header, parts...); spaceAvailable == nil {
-		r.link, r.id = l, header.requestID
+	if spaceAvailable = c.queue.tryPush(header, r.method.Linger, parts...); spaceAvailable == nil {
+		r.link = l
+		r.id = header.requestID
+		r.byteCounter = l.client.countRequest(r)
+		r.byteCounter.Add(float64(headerSize + sumLengths(parts)))
 		l.pending[r.id] = r
 	}
 	return spaceAvailable, nil
@@ -133,7 +136,7 @@ func (l *link) maintainConnection(ctx context.Context, c *clientConnection) {
 		c.fail(l.runConnection(c))
 		err := context.Cause(c.ctx)
 		if ctx.Err() == nil {
-			l.client.failures.Inc()
+			l.client.metrics.failures.Inc()
 			if l.markUnhealthy(err) {
 				backoff.Reset()
 			}
@@ -172,16 +175,13 @@ func (l *link) runConnection(c *clientConnection) error {
 		return err
 	}
 	context.AfterFunc(c.ctx, func() { socket.Close() })
-	stream := socket
-	if l.client.config.TLS != nil {
-		stream = tls.Client(socket, l.client.config.TLS)
-	}
+	stream := newStream(socket, l.client.config.TLS, tls.Client)
 	if err := l.exchangePrefaces(stream); err != nil {
 		return fmt.Errorf("handshake: %w", err)
 	}
 	go func() { c.fail(c.queue.writeTo(c.ctx, stream)) }()
-	l.client.openConnections.Inc()
-	defer l.client.openConnections.Dec()
+	l.client.metrics.openConnections.Inc()
+	defer l.client.metrics.openConnections.Dec()
 	l.isEstablished.Store(true)
 	defer l.isEstablished.Store(false)
 	l.markReceived()
@@ -227,6 +227,7 @@ func (l *link) receiveFrame(reader *frameReader) error {
 		return err
 	}
 	if r := l.takeRequest(header.requestID); r != nil {
+		r.byteCounter.Add(float64(headerSize + len(payload)))
 		r.finish(decodeReply(header.kind, payload))
 	}
 	return nil

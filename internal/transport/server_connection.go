@@ -51,10 +51,7 @@ func (s *Server) serveSocket(socket net.Conn) {
 		socket.Close()
 		c.queue.close()
 	})
-	stream := socket
-	if s.config.TLS != nil {
-		stream = tls.Server(socket, s.config.TLS)
-	}
+	stream := newStream(socket, s.config.TLS, tls.Server)
 	class, err := s.acceptPreface(stream)
 	if err != nil {
 		// The client logs a wrong target, once instead of at each attempt.

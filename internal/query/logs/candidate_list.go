@@ -1,12 +1,13 @@
 package logs
 
 import (
-	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
 
+	"ringlog/internal/memory/bufferpool"
 	"ringlog/internal/model"
+	"ringlog/internal/radixsort"
 )
 
 // candidateList has an encoding that costs one copy on each side, and no reflection.
@@ -23,29 +24,24 @@ const (
 	candidateHeaderBytes                                 = 49
 )
 
-// sortByPosition sorts copies of the timestamps, which saves a cache miss in each comparison.
-func (l candidateList) sortByPosition(direction Direction) {
-	type sortKey struct {
-		rank int64
-		*candidate
-	}
-	keys := make([]sortKey, len(l))
+// sortByPosition returns the candidates in the order of their positions.
+func (l candidateList) sortByPosition(direction Direction) candidateList {
+	ranks := make([]int64, len(l))
 	for index, current := range l {
-		keys[index] = sortKey{direction.getRank(current.Entry.Timestamp), current}
+		ranks[index] = direction.getRank(current.Entry.Timestamp)
 	}
-	slices.SortFunc(keys, func(a, b sortKey) int {
-		if a.rank != b.rank {
-			return cmp.Compare(a.rank, b.rank)
+	sorted, order, tieStart := make(candidateList, 0, cap(l)), radixsort.SortIndexes(ranks), 0
+	for position, index := range order {
+		sorted = append(sorted, l[index])
+		if position+1 == len(order) || ranks[order[position+1]] != ranks[index] {
+			slices.SortFunc(sorted[tieStart:], func(a, b *candidate) int { return direction.comparePositions(a.getPosition(), b.getPosition()) })
+			tieStart = len(sorted)
 		}
-		return direction.comparePositions(a.getPosition(), b.getPosition())
-	})
-	for index, key := range keys {
-		l[index] = key.candidate
 	}
+	return sorted
 }
 
-// MarshalBinary implements encoding.BinaryMarshaler.
-func (l candidateList) MarshalBinary() ([]byte, error) {
+func (l candidateList) appendEncoded(dst []byte) []byte {
 	order := binary.LittleEndian
 	indexesByKey, keyIndexes := map[string]uint32{}, make([]uint32, len(l))
 	size := 0
@@ -59,7 +55,8 @@ func (l candidateList) MarshalBinary() ([]byte, error) {
 		keyIndexes[index] = keyIndex
 		size += candidateHeaderBytes + len(current.Entry.Line) + len(current.Entry.Metadata)
 	}
-	data := make([]byte, 0, size)
+	// The spare capacity lets the next, slightly larger list use the same buffer.
+	data := bufferpool.Grow(dst, len(dst)+size+size/8)
 	for index, current := range l {
 		entry, key := &current.Entry, current.Key
 		if keyIndexes[index] != uint32(index) {
@@ -75,11 +72,10 @@ func (l candidateList) MarshalBinary() ([]byte, error) {
 		}
 		data = append(append(append(append(data, byte(entry.Level)), key...), entry.Line...), entry.Metadata...)
 	}
-	return data, nil
+	return data
 }
 
-// UnmarshalBinary implements encoding.BinaryUnmarshaler.
-func (l *candidateList) UnmarshalBinary(data []byte) error {
+func (l *candidateList) parseEncoded(data []byte) error {
 	// Neighbors share allocations. A collector discards a suffix of the list, so it retains little that it does not count.
 	const allocatedCandidates, allocatedBytes = 64, 16 << 10
 	order := binary.LittleEndian

@@ -1,6 +1,7 @@
 package logs
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 
@@ -60,7 +61,7 @@ const candidateOverheadBytes = 160
 // newCandidate copies entry. It retains key.
 func newCandidate(key model.StreamKey, entry *model.Entry) *candidate {
 	created := &candidate{Key: key, Entry: wireEntry(*entry)}
-	data := slices.Concat(entry.Line, entry.Metadata)
+	data := bytes.Join([][]byte{entry.Line, entry.Metadata}, nil) // It does not zero the memory first.
 	created.Entry.Line = data[:len(entry.Line)]
 	created.Entry.Metadata = data[len(entry.Line):]
 	return created

@@ -120,7 +120,8 @@ func (s *Service) runQuery(
 	}
 	return s.coordinator.Run(ctx, request.describe(kind), func(ctx context.Context, query *plan.Query) error {
 		return execute(ctx, &logQuery{
-			service: s, query: query, text: request.Query.String(), direction: request.Direction, keepsAllEntries: request.Query.Log.KeepsAllEntries(),
+			service: s, query: query, text: request.Query.String(), direction: request.Direction,
+			keepsAllEntries: request.Query.Log.KeepsAllEntries(), isColumnar: request.Query.Log.IsColumnar(),
 		}, s.getScope(request))
 	})
 }

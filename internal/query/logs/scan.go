@@ -12,6 +12,7 @@ import (
 	"ringlog/internal/model"
 	"ringlog/internal/query/wire"
 	"ringlog/internal/query/worker"
+	"ringlog/internal/sched/checkpoint"
 )
 
 const (
@@ -46,7 +47,8 @@ type entryScan struct {
 	collector       collector
 	identities      []uint64
 	// visitRows is collectRows, unless the scan needs only timestamps.
-	visitRows func(context.Context, *block.Rows) error
+	visitRows   func(*block.Rows) error
+	checkpoints *checkpoint.Counter
 
 	// ranks is a scratch buffer.
 	ranks []int64
@@ -70,6 +72,7 @@ func newEntryScan(ctx context.Context, task *worker.Task, parameters *scanParame
 		identities: parameters.Identities, collector: newCollector(parameters),
 	}
 	s.visitRows = s.collectRows
+	s.checkpoints = checkpoint.NewCounter(func() error { return task.Checkpoint(ctx) })
 	s.keepsAllEntries = query.Log.KeepsAllEntries() && len(s.identities) == 0
 	s.isSparse = s.options.SkipLines
 	s.options.SkipLines, s.options.SkipMetadata, s.options.SkipIdentity = false, false, false
@@ -159,7 +162,7 @@ func (s *entryScan) scanUnits(ctx context.Context, units []scanUnit) error {
 	options := s.options
 	options.Checkpoint = func() error { return s.task.Checkpoint(ctx) }
 	if s.isSparse || areMostBlocksEmpty(units, options.TimeRange) {
-		options.SkipLines, options.SkipMetadata, options.SkipIdentity = true, true, true
+		options.SkipLines, options.SkipMetadata, options.SkipIdentity, options.SkipTimes = true, true, true, true
 	}
 	scanner := s.task.NewScanner(options)
 	defer func() {
@@ -177,13 +180,13 @@ func (s *entryScan) scanUnits(ctx context.Context, units []scanUnit) error {
 			refs = append(refs, unit.ref)
 			starts = append(starts, unit.start)
 		} else if err := s.task.VisitRecord(ctx, unit.recordIndex, func(record []byte) error {
-			return scanner.ScanRecord(record, func(rows *block.Rows) error { return s.visitRows(ctx, rows) })
+			return scanner.ScanRecord(record, s.visitRows)
 		}); err != nil {
 			return err
 		}
 	}
 	err := scanner.ScanBlocks(refs, s.task.NewFetchFunc(ctx), func(rows *block.Rows) error {
-		if err := s.visitRows(ctx, rows); err != nil || rows.Block+1 == len(refs) || s.collector.admits(starts[rows.Block+1]) {
+		if err := s.visitRows(rows); err != nil || rows.Block+1 == len(refs) || s.collector.admits(starts[rows.Block+1]) {
 			return err
 		}
 		return errPastCutoff
@@ -194,9 +197,17 @@ func (s *entryScan) scanUnits(ctx context.Context, units []scanUnit) error {
 	return err
 }
 
-func (s *entryScan) collectRows(ctx context.Context, rows *block.Rows) error {
-	keepTimeRange(rows, s.collector.narrow(s.options.TimeRange))
+func (s *entryScan) collectRows(rows *block.Rows) error {
+	if timeRange := s.collector.narrow(s.options.TimeRange); !timeRange.ContainsRange(rows.GetTimeBounds()) {
+		if err := rows.Load(block.PartTimestamps); err != nil {
+			return err
+		}
+		keepTimeRange(rows, timeRange)
+	}
 	if err := s.processor.FilterRows(rows); err != nil || len(rows.Spans) == 0 {
+		return err
+	}
+	if err := rows.Load(block.PartTimestamps); err != nil {
 		return err
 	}
 	s.keepFirstRows(rows)
@@ -204,7 +215,7 @@ func (s *entryScan) collectRows(ctx context.Context, rows *block.Rows) error {
 		return err
 	}
 	for _, span := range rows.Spans {
-		if err := s.collectSpan(ctx, rows, span); err != nil {
+		if err := s.collectSpan(rows, span); err != nil {
 			return err
 		}
 	}
@@ -241,7 +252,7 @@ func keepTimeRange(rows *block.Rows, timeRange model.TimeRange) {
 }
 
 // collectSpan visits the rows of span in result order.
-func (s *entryScan) collectSpan(ctx context.Context, rows *block.Rows, span block.Span) error {
+func (s *entryScan) collectSpan(rows *block.Rows, span block.Span) error {
 	key := rows.GetKey(span.Stream)
 	var ownedKey model.StreamKey
 	var entry model.Entry
@@ -260,7 +271,7 @@ func (s *entryScan) collectSpan(ctx context.Context, rows *block.Rows, span bloc
 			}
 			s.collector.add(newCandidate(ownedKey, &entry))
 		}
-		if err := s.task.Checkpoint(ctx); err != nil {
+		if err := s.checkpoints.AddWork(len(entry.Line) + len(entry.Metadata) + candidateOverheadBytes); err != nil {
 			return err
 		}
 	}

@@ -41,6 +41,8 @@ type Tail struct {
 	backlog     []logs.StoredEntry
 	queue       *queue
 	isResumable bool
+	// deletions belongs to the sender of messages.
+	deletions deletionFilter
 	// reservation holds queryBytes, and the backlog until it is sent.
 	reservation *memory.Reservation
 	queryBytes  int64
@@ -125,7 +127,10 @@ func (t *Tail) pollSource(ctx context.Context, read func(context.Context, Visito
 func (t *Tail) sendMessages(ctx context.Context, readOutcome <-chan error, send func(Message) error) error {
 	var readError error
 	for {
-		message, isEmpty := t.queue.takeMessage(readError != nil)
+		if err := t.deletions.refreshExclusions(); err != nil {
+			return err
+		}
+		message, isEmpty := t.queue.takeMessage(readError != nil, t.deletions.exclusions)
 		switch {
 		case ctx.Err() != nil:
 			return context.Cause(ctx)

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"ringlog/internal/block"
+	"ringlog/internal/logql"
 	"ringlog/internal/memory"
 	"ringlog/internal/memory/bufferpool"
 	"ringlog/internal/query/snapshot"
@@ -34,6 +35,8 @@ type Task struct {
 	Sections []*snapshot.Section
 	// Records is grouped by partition, and has no holders.
 	Records []quorum.ListedRecord
+	// Exclusions describes the deleted entries. NewScanner applies it, and so must any other reader of the sources.
+	Exclusions block.Exclusions
 
 	worker *Worker
 	header wire.Header
@@ -53,7 +56,10 @@ type Task struct {
 }
 
 func (w *Worker) newTask(header wire.Header, sources wire.Sources) (_ *Task, err error) {
-	t := &Task{Sections: sources.Sections, worker: w, header: header, resultBytes: initialResultBytes, cachedObjects: map[string]bool{}}
+	t := &Task{worker: w, header: header, resultBytes: initialResultBytes, cachedObjects: map[string]bool{}}
+	if t.Sections, err = wire.DecodeSections(sources.Sections, header.Tenant); err != nil {
+		return nil, err
+	}
 	for _, records := range sources.Records {
 		if t.Records, err = quorum.AppendListedRecords(t.Records, records.Partition, records.List); err != nil {
 			return nil, err
@@ -65,7 +71,6 @@ func (w *Worker) newTask(header wire.Header, sources wire.Sources) (_ *Task, err
 		t.blockBytes = max(t.blockBytes, min(t.Records[index].RawBytes, 2*block.DefaultBlockBytes))
 	}
 	for _, section := range t.Sections {
-		section.Summary.Tenant = header.Tenant
 		storedBytes = max(storedBytes, min(storedBytes+section.Summary.Length, maxScanBufferBytes))
 		t.inputBytes += indexExpansion * section.Summary.IndexLength
 	}
@@ -81,7 +86,11 @@ func (t *Task) run(ctx context.Context, compute func() error) error {
 			return err
 		}
 		t.missingRecords = nil
-		err := compute()
+		var err error
+		if t.Exclusions, err = logql.CompileDeletions(t.header.Deletions); err != nil {
+			return err
+		}
+		err = compute()
 		isCorrupt := errors.Is(err, block.ErrCorrupt)
 		if isCorrupt {
 			t.evictCachedObjects()

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"ringlog/internal/catalog"
 	"ringlog/internal/model"
 	"ringlog/internal/storage/merge"
 	"ringlog/internal/storage/publish"
@@ -27,7 +28,7 @@ type Cluster interface {
 	FindCandidates(ctx context.Context, node model.NodeID, request merge.CandidateRequest) ([][]byte, error)
 	RunTask(ctx context.Context, node model.NodeID, task Task) error
 	RunMergePart(ctx context.Context, node model.NodeID, part merge.Part) (merge.Output, error)
-	ListTenantsOfOwner(ctx context.Context, node, owner model.NodeID) ([]string, error)
+	ListTenantsOfOwner(ctx context.Context, node, owner model.NodeID) ([]catalog.ListedTenant, error)
 	// DropNotices makes the reachable replicas drop their notices of published objects, so that queries stop reading
 	// those objects.
 	DropNotices(ctx context.Context)
@@ -119,12 +120,12 @@ func (c *Compactor) RunMergePart(ctx context.Context, part merge.Part) (merge.Ou
 type tenantIndex struct {
 	// lock guards the other fields, and is held while they are refreshed.
 	lock           *semaphore.Weighted
-	tenantsByOwner map[model.NodeID][]string
+	tenantsByOwner map[model.NodeID][]catalog.ListedTenant
 	listedAt       time.Time
 }
 
 // ListTenantsOfOwner returns the tenants that owner owned at the last refresh of the index. Config.Cluster must be set.
-func (c *Compactor) ListTenantsOfOwner(ctx context.Context, owner model.NodeID) ([]string, error) {
+func (c *Compactor) ListTenantsOfOwner(ctx context.Context, owner model.NodeID) ([]catalog.ListedTenant, error) {
 	index := &c.tenantIndex
 	if err := index.lock.Acquire(ctx, 1); err != nil {
 		return nil, err
@@ -135,9 +136,9 @@ func (c *Compactor) ListTenantsOfOwner(ctx context.Context, owner model.NodeID) 
 		if err != nil {
 			return nil, err
 		}
-		index.tenantsByOwner, index.listedAt = map[model.NodeID][]string{}, now
+		index.tenantsByOwner, index.listedAt = map[model.NodeID][]catalog.ListedTenant{}, now
 		for _, tenant := range tenants {
-			for _, first := range c.config.Cluster.GetOwners(formatTenantJob(tenant), 1) {
+			for _, first := range c.config.Cluster.GetOwners(formatTenantJob(tenant.ID), 1) {
 				index.tenantsByOwner[first] = append(index.tenantsByOwner[first], tenant)
 			}
 		}
@@ -146,7 +147,7 @@ func (c *Compactor) ListTenantsOfOwner(ctx context.Context, owner model.NodeID) 
 }
 
 // listOwnedTenants asks the owner of tenantIndexJob for this node's tenants, and lists the bucket only if that fails.
-func (c *Compactor) listOwnedTenants(ctx context.Context) (tenants []string, err error) {
+func (c *Compactor) listOwnedTenants(ctx context.Context) (tenants []catalog.ListedTenant, err error) {
 	cluster := c.config.Cluster
 	if cluster != nil {
 		tenants, err = cluster.ListTenantsOfOwner(ctx, c.getReachableOwner(tenantIndexJob), c.config.NodeID)
@@ -154,5 +155,5 @@ func (c *Compactor) listOwnedTenants(ctx context.Context) (tenants []string, err
 	if cluster == nil || err != nil {
 		tenants, err = c.store.ListTenants(ctx)
 	}
-	return slices.DeleteFunc(tenants, func(tenant string) bool { return !c.config.IsOwner(formatTenantJob(tenant)) }), err
+	return slices.DeleteFunc(tenants, func(tenant catalog.ListedTenant) bool { return !c.config.IsOwner(formatTenantJob(tenant.ID)) }), err
 }

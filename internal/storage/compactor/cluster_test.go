@@ -11,7 +11,9 @@ import (
 	"time"
 
 	"ringlog/internal/bucket"
+	"ringlog/internal/catalog"
 	"ringlog/internal/model"
+	"ringlog/internal/query/placement"
 	"ringlog/internal/storage/merge"
 	"ringlog/internal/storage/publish"
 	"ringlog/internal/transport"
@@ -66,6 +68,9 @@ func copyThroughRPC[Value any](value Value) (copied Value) {
 }
 
 func (c *testCluster) GetPlacementNode(_ string, placementKey uint64) model.NodeID {
+	if index := slices.IndexFunc(c.ids, func(id model.NodeID) bool { return placement.GetNodeKey(id) == placementKey }); index >= 0 {
+		return c.ids[index]
+	}
 	return c.ids[placementKey%uint64(len(c.ids))]
 }
 
@@ -116,7 +121,7 @@ func (c *testCluster) RunMergePart(ctx context.Context, node model.NodeID, part 
 	return run(ctx)
 }
 
-func (c *testCluster) ListTenantsOfOwner(ctx context.Context, node, owner model.NodeID) ([]string, error) {
+func (c *testCluster) ListTenantsOfOwner(ctx context.Context, node, owner model.NodeID) ([]catalog.ListedTenant, error) {
 	if c.nodes[node] == nil {
 		return nil, errDeadNode
 	}
@@ -124,6 +129,7 @@ func (c *testCluster) ListTenantsOfOwner(ctx context.Context, node, owner model.
 }
 
 func TestMaintenanceOfANodeIsProportionalToItsOwnTenants(t *testing.T) {
+	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		const tenantCount, nodeCount = 30_000, 10
 		for index := range tenantCount {
@@ -151,7 +157,7 @@ func TestNodeFindsNewTenantsEvenIfTheTenantIndexIsDown(t *testing.T) {
 			f.publishRecords(f.newRecord(push{tenant, 1, 1, time.Minute}), f.newRecord(push{tenant + "0", 1, 1, time.Minute}))
 			time.Sleep(DefaultCompactionInterval / tenantIndexRefreshCount)
 			actual, err := cluster.nodes["1"].listOwnedTenants(t.Context())
-			if expected = append(expected, tenant); err != nil || !slices.Equal(actual, expected) {
+			if expected = append(expected, tenant); err != nil || !slices.EqualFunc(actual, expected, func(listed catalog.ListedTenant, id string) bool { return listed.ID == id }) {
 				t.Errorf("listOwnedTenants returned %v, %v; expected %v", actual, err, expected)
 			}
 		}

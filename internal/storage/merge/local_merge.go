@@ -8,6 +8,7 @@ import (
 	"ringlog/internal/block"
 	"ringlog/internal/catalog"
 	"ringlog/internal/memory"
+	"ringlog/internal/memory/bufferpool"
 	"ringlog/internal/model"
 	"ringlog/internal/sched"
 	"ringlog/internal/sched/checkpoint"
@@ -42,7 +43,11 @@ func (m *localMerge) writeOutputs(ctx context.Context) error {
 		return err
 	}
 	defer reservation.Release()
-	if m.slot, err = m.config.Scheduler.Acquire(ctx, sched.Request{Class: m.Class, Tenant: tenant}); err != nil {
+	request := sched.Request{Class: m.Class, Tenant: tenant}
+	if m.Operation != OperationMerge {
+		request.Priority = shortTaskPriority
+	}
+	if m.slot, err = m.config.Scheduler.Acquire(ctx, request); err != nil {
 		return err
 	}
 	defer m.slot.Release()
@@ -56,7 +61,8 @@ func (m *localMerge) writeOutputs(ctx context.Context) error {
 	if m.windows != nil || len(m.probed) > 0 {
 		return m.writeWindows(ctx)
 	}
-	m.buffer = make([]byte, 0, allocation.outputBytes)
+	m.buffer = bufferpool.Get(int(allocation.outputBytes))
+	defer func() { bufferpool.Put(m.buffer) }()
 	days, err := m.findDays(ctx)
 	if err != nil {
 		return err
@@ -170,7 +176,10 @@ func (m *localMerge) uploadObject(ctx context.Context, writer *block.ObjectWrite
 	if err := DescribeBlocks(&object, block.NewBytesReader(data, 0)); err != nil {
 		return nil, err
 	}
-	if object.IsChecked {
+	if err := BuildRollup(&object, data); err != nil {
+		return nil, err
+	}
+	if object.IsChecked || object.IsJoined { // A rebuild learns IsJoined from the trailer of the summary.
 		if data, err = appendSummary(data, &object, m.windows != nil); err != nil {
 			return nil, err
 		}

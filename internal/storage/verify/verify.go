@@ -14,7 +14,7 @@ import (
 	"ringlog/internal/storage/merge"
 )
 
-const maxParallelTenants = 16
+const maxParallelTenants = 64
 
 // Options extends a verification. The zero value is valid.
 type Options struct {

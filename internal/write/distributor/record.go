@@ -50,11 +50,11 @@ func sumRawBytes(entries []model.Entry) (byteCount int64) {
 func (d *Distributor) encodeRecords(j *pushJob, batch push.Batch, checkpoint func() error) ([]record, error) {
 	current, future := splitFutureEntries(batch.Runs, time.UnixMicro(j.request.Arrival).Add(maxTimestampLead).UnixNano())
 	r := d.config.Rings.Current()
-	records, err := encodeGroups(nil, j.state.id, d.assignRuns(r, j, current), checkpoint)
+	records, err := d.encodeGroups(nil, j.state.id, d.assignRuns(r, j, current), checkpoint)
 	if err != nil || len(future) == 0 {
 		return records, err
 	}
-	return encodeGroups(records, j.state.id, d.assignRuns(r, j, future), checkpoint)
+	return d.encodeGroups(records, j.state.id, d.assignRuns(r, j, future), checkpoint)
 }
 
 // splitFutureEntries separates the entries after lastTimestamp. A record is not flushed before its newest timestamp, so
@@ -77,7 +77,11 @@ func splitFutureEntries(runs []model.Run, lastTimestamp int64) (current, future 
 }
 
 // encodeGroups appends the records of groups, which is indexed like the tenant's shard.
-func encodeGroups(records []record, tenant string, groups [][]model.Run, checkpoint func() error) ([]record, error) {
+func (d *Distributor) encodeGroups(records []record, tenant string, groups [][]model.Run, checkpoint func() error) ([]record, error) {
+	appendPayload := block.AppendRecord
+	if d.config.UsesDenseRecords {
+		appendPayload = block.AppendDenseRecord
+	}
 	for index, runs := range groups {
 		for len(runs) > 0 {
 			if err := checkpoint(); err != nil {
@@ -85,7 +89,7 @@ func encodeGroups(records []record, tenant string, groups [][]model.Run, checkpo
 			}
 			encoded := record{preferredIndex: index, isSpread: len(groups) > 1, followsPrevious: runs[0].Entries[0].Position > 0}
 			encoded.Tenant = tenant
-			runs = encoded.encodeLeadingRuns(runs)
+			runs = encoded.encodeLeadingRuns(runs, appendPayload)
 			records = append(records, encoded)
 		}
 	}
@@ -94,7 +98,7 @@ func encodeGroups(records []record, tenant string, groups [][]model.Run, checkpo
 
 // encodeLeadingRuns encodes the leading entries of runs, up to about maxRecordBytes, and returns the others. It
 // modifies runs.
-func (r *record) encodeLeadingRuns(runs []model.Run) (rest []model.Run) {
+func (r *record) encodeLeadingRuns(runs []model.Run, appendPayload func([]byte, []model.Run) []byte) (rest []model.Run) {
 	r.TimeRange = model.EmptyTimeRange
 	var size int64
 	var runCount, entryCount int
@@ -108,12 +112,13 @@ func (r *record) encodeLeadingRuns(runs []model.Run) (rest []model.Run) {
 			size += rawBytes + entryOverheadBytes
 		}
 		r.EntryCount += int64(entryCount)
+		r.Services |= model.NewServiceFilter(runs[runCount].Key)
 		r.TimeRange = r.TimeRange.Union(model.TimeRange{Min: entries[0].Timestamp, Max: entries[entryCount-1].Timestamp})
 	}
 	last := &runs[runCount-1]
 	remainder := last.Entries[entryCount:]
 	last.Entries = last.Entries[:entryCount]
-	r.Payload = block.AppendRecord(bufferpool.Get(int(size/2)), runs[:runCount])
+	r.Payload = appendPayload(bufferpool.Get(int(size/2)), runs[:runCount])
 	if len(remainder) == 0 {
 		return runs[runCount:]
 	}

@@ -29,21 +29,22 @@ type distributorGroup struct {
 }
 
 // getDistributors returns the nodes of the tenant's write shard that have the distributor role. If there are none,
-// it returns a few other nodes with that role.
+// it returns a few other nodes with that role. If they are half of the cluster, it returns all nodes with that role: a
+// forwarded body is larger than the copy of the record that it saves, and would hardly concentrate the tenant's traffic.
 func (d *Distributor) getDistributors(r *ring.Ring, state *tenantState) *distributorGroup {
 	if group := state.group.Load(); group != nil && group.ringVersion == r.Version {
 		return group
 	}
 	group := &distributorGroup{ringVersion: r.Version}
 	self, _ := r.GetNode(d.config.NodeID)
-	isMember := false
+	isMember := map[model.NodeID]bool{}
 	addMember := func(node ring.Node) {
 		member := node.GetPeer()
-		if !node.IsServing() || !node.Roles.Has(ring.RoleDistributor) || slices.Contains(group.members, member) {
+		if !node.IsServing() || !node.Roles.Has(ring.RoleDistributor) || isMember[node.ID] {
 			return
 		}
 		group.members = append(group.members, member)
-		isMember = isMember || node.ID == d.config.NodeID
+		isMember[node.ID] = true
 		// Bytes between zones are billed, and a zone's cut then strands no forwarded push.
 		if node.Zone == self.Zone {
 			group.targets = append(group.targets, member)
@@ -63,8 +64,13 @@ func (d *Distributor) getDistributors(r *ring.Ring, state *tenantState) *distrib
 			addMember(r.Nodes[(first+offset)%len(r.Nodes)])
 		}
 	}
+	if 2*len(group.members) >= len(r.Nodes) {
+		for _, node := range r.Nodes {
+			addMember(node)
+		}
+	}
 	switch {
-	case isMember:
+	case isMember[d.config.NodeID]:
 		group.targets = nil
 	case len(group.targets) == 0:
 		group.targets = group.members

@@ -15,6 +15,7 @@ import (
 
 	"ringlog/internal/model"
 	"ringlog/internal/quorum"
+	"ringlog/internal/replica"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/ringtest"
 	"ringlog/internal/storage/flush"
@@ -60,6 +61,10 @@ func (s *fakeStorage) Flush(_ context.Context, partition model.PartitionID, id m
 	}
 	s.objects, s.payloads[id], s.uploadCount = append(s.objects, object), uploaded, s.uploadCount+len(uploaded)
 	return object, nil
+}
+
+func (s *fakeStorage) Pack(ctx context.Context, request replica.PackRequest) ([]model.Level0Object, error) {
+	return nil, s.Publish(ctx, request.Objects)
 }
 
 func (s *fakeStorage) Publish(_ context.Context, objects []model.Level0Object) error {
@@ -216,7 +221,7 @@ func (c *testCluster) waitForAllRecords(rank int) {
 // checkContent reads everything that a listing and the manifest refer to.
 func (c *testCluster) checkContent() quorum.Listing {
 	c.t.Helper()
-	listing, err := c.client.List(c.t.Context(), testTenant, model.AllTime, math.MaxInt, nil)
+	listing, err := c.client.List(c.t.Context(), quorum.ListRequest{Tenant: testTenant, TimeRange: model.AllTime, MaxRecords: math.MaxInt})
 	c.check(err)
 	var objectIDs model.IDSet
 	for _, object := range listing.Objects {

@@ -79,7 +79,9 @@ func (p *partition) tick(stats wal.Stats) (isRemoved bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.replica.Tick(stats.Position)
-	p.released.removeExpired(p.Now())
+	for _, expired := range p.released.removeExpired(p.Now()) {
+		p.ingester.releaseEntry(expired)
+	}
 	switch {
 	case !p.replica.IsDrained():
 		p.drainedPosition = 0
