@@ -58,7 +58,7 @@ for each processor. With one shared list, verification in chunks, and other chan
 | bulk | 162 / 168 | 123 / 123 | 112 / 97 | 114 / 86 |
 | OTLP metadata | 123 / 80 | 105 / 63 | 95 / 49 | 85 / 40 |
 
-Lines were first shredded from 32 KiB ([later from more](line-codec-speed.md)), and metadata from 4 KiB.
+Lines are shredded from 32 KiB, and metadata from 4 KiB.
 
 **Records are cut at services of 32 KiB.** Filtering one service of *burst* fell from 2.4 to 1.1 µs a line for 1% more bytes, and
 *bulk* from 0.33 to 0.23 with 2% fewer. OTLP pushes with ten services grow by 14%. Cutting at every service failed: records

@@ -42,5 +42,3 @@ All times below are CPU milliseconds of three nodes, on a machine at load averag
   needs in all, since it stores each field by itself.
 - An export pages by time, and a block holds one service over a long time, so each of 21 pages decodes the columns of the same blocks
   again. Workers also return 1.5 times a page. One pass would need a streaming endpoint in stream order, and a sort in the client.
-
-[The fixed costs of a scan](scan-fixed-costs.md) continues with these three.

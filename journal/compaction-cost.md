@@ -1,7 +1,5 @@
 # Where to spend compression
 
-[Packs](packs.md) has the policy that replaced the size tiers.
-
 ## Problem
 
 An entry is written at the flush, at publishing, in about one tiered merge, and in the final merge. The headline number

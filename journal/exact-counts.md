@@ -64,5 +64,4 @@ profiles. Each row also has the other changes of those minutes.
   took about 60 ns an entry from level-0 objects without resends. Dividing by time before the first attempt halved the backlog's
   cost, from 6.2 s. Overlapping runs still pay for each attempt that turns out too large.
 - First and last always take that path, since no subtraction restores them.
-
-[Later changes](search-round-trips.md) replaced the digest tables by a cache, removed most replans, and shrank the third round trip.
+- About 7% of the counts of a busy tenant plan again, because a record's WAL segment is deleted between two round trips.

@@ -32,16 +32,3 @@ rounds. Most received bytes were the bodies of pushes that were then refused.
 
 A repeat of the second scenario at 7822f7b, with 20,000 lines/s of baseline for 3 minutes, acknowledged only about 31,000 lines/s and
 produced no report before its machines were released. It was not analyzed.
-
-## The mean instead of the median, and early refusals
-
-Single runs on one busy machine, with pinned nodes.
-
-| Change | Before | After |
-| --- | --- | --- |
-| The window follows the mean latency. Fair queues had kept the median low while large tenants waited. | A burst window of 5 to 6 MB, 150 pushes in the schedulers, 121 attempts without a response | 1 to 2 MB, 30 pushes, none |
-| A tenant that is not yet above its baseline goes first in the burst window | 8 of 3,579 pushes within baselines refused | None |
-| A push waits 0.5 s instead of 2.5 s while refusals continue | 69,000 to 86,000 lines/s; p99 within baselines 845 ms | 80,000 to 96,000; 327 ms |
-
-With clients that retry, early refusals doubled the refused attempts. Goodput was then 61,000 to 89,000 lines/s instead of 69,000 to
-113,000, but the machine was four times as busy, so their cost is not known.

@@ -82,8 +82,6 @@ Still at 1 to 2 GB/s: a word in base64, a phrase whose words all occur in prose,
 
 ## What failed
 
-[line-codec-speed.md](line-codec-speed.md) has the later redesign of the encoder and the decoder. Before it:
-
 The goals for encoding, 250 MB/s on long lines and 400 on bulk, are missed: it runs at 0.4 to 0.9 times the speed of zstd's
 fastest level. Cachegrind counts about 80 instructions a byte, in a dozen passes of which none has over 12%.
 Gains below are from old and new binaries that share one core at the same time, which repeats within 2%.

@@ -57,10 +57,10 @@ The blocks of a joined object overlap. A differential test found that `last_over
 Forced compaction first merged earlier copies with all runs that overlapped them. At a small fan-in that never ended, because
 a merge without the later copies writes the earlier ones again. It now probes for an object that has them.
 
-## Built later
+## Not built
 
-Packs, and [the final encoding at the flush](hot-services.md). The latter was first rejected on the guess that, with 2% resends,
-most blocks of 8 MiB would have a copy to remove. Nearly all resends are outliers in time, so they can be kept out of those blocks.
+Packs, which would keep small tenants in shared objects for hours. Their PUTs are therefore not reduced.
+Nor does the flusher write the final encoding: with 2% resends, most blocks of 8 MiB would have a copy to remove.
 
 ## Who classifies a tenant
 

@@ -88,78 +88,3 @@ A separate script then found 782 tenants exact in 14 s, and would have needed ab
 2. Repeat the production load without incident searches, with twice the stores, and for long enough to include compaction.
 3. Read a small section of a level-0 object with one request, and try larger flushes on large nodes.
 4. Spread the reconnections after a heal, and drop a push whose client has closed its connection.
-
-## Until `7bdbd10`: A burst with faults
-
-`--workload test-scale --burst 10` for 8 minutes on 100 one-core machines, at commit `7822f7b`: 97,000 lines/s from 300 tenants,
-and the incident mix. The bursting tenant's shard had 76 nodes. The latencies are through the nodes without a fault.
-
-| | Target | 190 s, with a node of the shard paused for 35 s | A zone cut off for 30 s, and the next 30 s |
-| --- | --- | --- | --- |
-| Push of the bursting tenant; of its neighbors | 250 ms | 79 ms; 100 ms | 229 ms; **258 ms** |
-| Searches of other tenants | 500 ms | **558 ms** | 1.4 s |
-| Incident searches, p50 by kind | | 0.24 to 0.50 s | 1.1 to 2.7 s |
-| Incident searches, p99 by kind | 1 s | **1.1 to 1.6 s** | 3.8 to **42 s** |
-
-No push got 429, and 4 of 255,000 burst pushes got 503, as the paused node resumed. Six incident searches got 503 during the cut,
-and their latency includes the retry. Searches took 30 s after the heal to recover. A later power loss of a node refused no push.
-There was no violation in 12,597 answers.
-
-## Until `7bdbd10`: A burst on 1,000 machines
-
-These runs used an earlier routing, which sent most of a burst to one distributor in a cluster of this size. They have
-not been repeated. Each generator used an eighth of the nodes.
-
-| During the burst | Target | 30,000 tenants, **no faults** | 300 tenants, with faults |
-| --- | --- | --- | --- |
-| Violations of P1 to P3 | 0 | 0 in 243,225 answers | 0 in 6,402 answers |
-| Accepted multiple of the baseline | 10 | **9.65** | **7.9** |
-| Push of the bursting tenant | 250 ms | **797 ms** | **1.3 to 1.6 s** |
-| Push of other tenants | 250 ms | 96 ms; neighbors **391 ms** | **195 to 258 ms** |
-| Freshness of other tenants | 5 s | 279 ms | 320 to 680 ms |
-| Incident search | 1 s | **15 s** | **30 s** |
-| Slowest push through two zones, with the third cut off | 30 s | | **53 s** |
-
-## Until `7bdbd10`: The production load
-
-30,000 tenants and 300,000,000 streams at 4,000,000 lines/s ran on 64 nodes of 4 cores, with 48 stores and 15
-generators, after a minute at nearly the same rate. A quarter of that ran on a quarter of the machines.
-
-| | Full load, 300 s | A quarter, 140 s |
-| --- | --- | --- |
-| Acknowledged | 1,199,988,720 lines, 1.8 TB | 140,000,040 lines |
-| Pushes that got 429 | **94** of 10,000,000 | 0 |
-| Push, p50 and p99 | 229 ms, **2.2 s** | 28 ms, **290 ms**; 180 ms after the first 20 s |
-| Freshness, p99 and maximum | 2.1 s, **6.3 s** | 375 ms, 653 ms |
-| Incident line search; histogram, p50 | **39 s; 33 s** | 0.8 s; **1.5 s** |
-| CPU of `ringlog serve` | 127 of 256 cores | 28 of 64 cores |
-| Lines per CPU-second, stores included | 27,916 | 30,256 |
-| Peak RSS | 4.5 GiB | 2.6 GiB |
-| Flushed; published, as a share of the rate | **88%; 66%** | 100%; 109% in the last 20 s |
-| Exact counts | **782 tenants** of 30,000 | All 7,500 tenants |
-| Other checks | 11,787 answers, no violation | 89,758 lines compared, no violation |
-
-The full load saturated the nodes. The tunnel, the kernel and the hypervisor took most of the cores that `ringlog` did
-not, and about 16 searches of the largest tenant ran at any time. Pushes go first, so flushing and publishing fell behind.
-Neither run lasted until background compaction, which begins after 15 minutes.
-
-Counting every tenant then needed millions of reads of unpublished objects. A few slow stores limited the bucket to about
-14,000 reads a second, and the check was stopped.
-
-## After hot services, packs and query admission
-
-| Run | Commit | Result |
-| --- | --- | --- |
-| 30 one-core nodes, 11 minutes | `14e2462` | Collapse at second 330. The three slowest machines reached 0% idle while most others had 10 to 35%. Every run until then also had a memory limit of 1 GiB, the default without a cgroup limit |
-| The same, 10 minutes, with a limit of 2 GiB and no fault | `242b529` | Incident p99 650 to 880 ms |
-| The same, 20 minutes | `a409118` | Incident p99 970 to 1,280 ms. Its machines were more unequal and had more steal time, and the commits were not alternated, so a regression is not ruled out |
-| 87 nodes, a zone cut and healed | `b8dfcf6`; `a409118` | Searches recovered after 20 s; after about 15 s |
-| A tenth of production, 5 minutes | `7bdbd10`; `5058e6e` | 10,400; 14,000 lines per CPU-second |
-
-The heavy queries of the 87-node run found a defect that no test had: a `topk` in passes got 500 when the data had resent lines. A review
-found it at the same time, and `b648dbd` fixes it.
-
-With 300 nodes, the logs had 19,849 reports of an unreachable peer and 25,568 of a reachable one in the two minutes after the heal. A
-sixth of the machines were saturated at first, and 2 to 3% later, so the failure outlasted the shortage of CPU. The cause is not known.
-One guess is that connections that are dropped for a late reply are opened again at once, each with a handshake. Another is that the
-tenant's query window stays at its minimum while the retries of refused searches compete for it.

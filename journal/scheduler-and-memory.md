@@ -30,7 +30,7 @@ Options that were reasoned about and not measured:
 - **A set of the entries seen on one timestamp.** It grows with the entries. A merge instead records the blocks of each origin,
   and reads them again if the origin recurs.
 
-`GOMAXPROCS` used to follow the CPU time of the process, and now follows the runnable goroutines.
+`GOMAXPROCS` used to follow the CPU time of the process, and now follows the runnable goroutines. Its gain was not measured again.
 
 ## Results
 
@@ -76,22 +76,3 @@ Either change alone ends the overload. Both are kept, since the nodes get busier
 The shared budget was meant to route around one machine that pushes alone had saturated; with a budget for each peer, searches on
 that cluster timed out. It was never measured on such a machine, and it let every hedge above through, so it was reverted. One
 saturated node of the shard still slows all searches of the tenant.
-
-## The Go runtime and the kernel
-
-Execution traces and the CPU time of each thread showed costs that no profile has. The runs are single, on one busy machine.
-
-| Finding | Change | Gain by itself |
-| --- | --- | --- |
-| The runtime's monitor thread woke 2,500 times a second, and had 10 to 14% of a node's CPU time | 1 ms of timer slack for all threads | 49,400 and 52,500 lines per CPU-second became 57,100 and 56,300. Slack for that thread alone gave 54,000 and needs a privilege; 0.3 ms gave 52,500 |
-| A one-core node kept its processor in `fdatasync` for 13% of the time | It passes the processor on first | Waiting search tasks fell from 2.1 to 0.5 on average. Without slack it costs 7% more CPU time |
-| The kernel then let the computing thread finish its slice before the syncing one | `sched_yield` at a checkpoint while a sync runs | Push p50 beside scans fell from 7 to 3 ms. A kernel slice of 0.1 ms gained nothing |
-| An upload's checksum ran for up to 35 ms | It yields after each 512 KiB | Not measured apart |
-| Half of the time of slow searches on 30 machines was spent in the queue | Searches have a burst, and short ones overtake | Not measured apart |
-| With a burst of 150 ms, each phase of a search waited 200 ms behind gzip pushes | A burst of 330 ms | The slowest search fell from 559 to 200 ms |
-| Goodput under overload followed the rounds, from 53,000 to 82,000 lines/s | Flushes and rounds share one weight, and a higher one | 54,000 to 59,000 once rounds had begun |
-
-Reusing the state of an idle tenant cut an acquisition from 610 to 390 ns, and a reservation from 550 to 310 ns.
-
-With timer slack, a fixed `GOMAXPROCS` costs about 2% in a closed loop, and `GOGC=100` 3 to 5%. Both settings stay, because with batches
-of small pushes the idle processors cost 8 to 10%.

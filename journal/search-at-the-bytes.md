@@ -39,8 +39,8 @@ do not have it.
 | Decompressed level-0 lines kept for 15 s: share of all CPU time in reading and decompressing them | 3.7% | 2.5% |
 | Phases sized by the rate of matches | No difference on two minutes of data | A search of 400 objects for the entries of 40 opens at most 80 |
 
-The cache of lines gains little on this machine, where rounds keep up. It stayed at first because decompression took 14 to 21% of all CPU
-time on 30 real machines, and was [removed later](search-round-trips.md).
+The cache of lines gains little on this machine, where rounds keep up. It stays because decompression took 14 to 21% of all CPU
+time on 30 real machines, and grows just when rounds fall behind. It has not been measured there by itself.
 
 ## What failed
 

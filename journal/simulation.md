@@ -69,7 +69,7 @@ responses, the lease's election, the probe of a node ID's holder, tenant setting
 | --- | --- | --- |
 | 8183fd3 | 5 of the 75,000 that finished | A repeated generation skipped catch-up; the controller did not publish a stop marker (3); a fault of the model |
 | dc8524c | 43488 | A manifest was deleted, and two delayed PUTs recreated its marked version. The marker now has a hash. |
-| dc8524c | 15984 | The ring was rolled back, and `remove-node` wrote the lost version number again. The ring now has a [version marker](version-markers.md). |
+| dc8524c | 15984 | **Not fixed.** The ring was rolled back, and `remove-node` wrote the lost version number again. Nodes compare only numbers, so the controller keeps its own ring and changes nothing more. |
 
 The check for one copy after a forced compaction had been skipped in every run, because the compaction's own calls counted as
 publications beside it.

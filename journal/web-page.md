@@ -33,9 +33,3 @@ legend's totals then equal the number of lines that Load more reaches.
   checks their angles.
 - One row per line, cut with an ellipsis, is denser, but hides a match beyond the first 100 characters. Lines now wrap
   to four rows.
-- A step of 1/250 of the range hid a 10-second burst in a day, since a window of 1 minute covers a sixth of 346 s. The step is now at
-  most the shortest window.
-- A resumable tail sent its position only when that had advanced by 10 s, which it does not in the first minute. A browser cannot see
-  pings, so the server now sends the position every 3 s.
-- The fields of a line come from a query with `| json` at its timestamp. Parsing in the page would need a second copy of the rules for
-  names and collisions.

@@ -80,7 +80,7 @@ Copying a record's blocks into the level-0 object was not built. A push of `bulk
 MinLZ on all three workloads, for 1.6 to 1.9 times the encoding time and twice the decoding time. On `mixed` that is
 12 bytes on each of two copies between zones, for about 1.6 µs, or 10% of the whole path. At $0.02 per GB and $0.04 per
 core-hour, the bytes cost about 25 times the CPU time. Records stay MinLZ, because CPU time is the goal and a cluster in
-one zone pays nothing for bytes. A cluster that pays for them can use [dense records](record-density.md).
+one zone pays nothing for bytes. A cluster that pays for them would gain from zstd, and there is no switch for it yet.
 
 ## Roofline and the remaining gap
 

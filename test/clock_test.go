@@ -57,15 +57,6 @@ func TestNodesWithWrongClocksUseTheCorrectedTime(t *testing.T) {
 	}
 	requireCurrentLinesSurvive(t, cluster, "acme")
 
-	// Most of these lines are flushed before the tail polls, so it must find them in objects, by their arrival time.
-	tail := cluster.getClient(t, 2, "flushed").openTail(tailedQuery)
-	flushedLines := numberLines("line ", 10)
-	for _, line := range flushedLines {
-		cluster.getClient(t, 1, "flushed").push(newStream(tailedLabels, time.Now(), line))
-		cluster.flush(t)
-	}
-	tail.requireLines(flushedLines...)
-
 	for index, expected := range wallClockErrors {
 		if actual := cluster.getMetric(t, index, "ringlog_clock_offset_seconds"); math.Abs(actual-expected.Seconds()) > 2 {
 			t.Errorf("node %d: expected the offset %s, actual %v s", index, expected, actual)

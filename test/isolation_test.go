@@ -1,13 +1,10 @@
 package test
 
 import (
-	"cmp"
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"net/http"
-	"regexp"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -22,10 +19,9 @@ const (
 	// Every name and value of the other tenant contains foreignText.
 	foreignText = "foreign"
 	// ownLine and the other tenant's line differ in length, so that counts of bytes tell them apart.
-	ownLine        = "ownfield=ownvalue"
-	allStreams     = `query={service_name=~".+"}`
-	grpcExportPath = "/opentelemetry.proto.collector.logs.v1.LogsService/Export"
-	lokiAPIPath    = "/loki/api/v1/"
+	ownLine     = "ownfield=ownvalue"
+	allStreams  = `query={service_name=~".+"}`
+	lokiAPIPath = "/loki/api/v1/"
 )
 
 // isolationCase is a request of the tenant "own", and its expected response.
@@ -41,51 +37,28 @@ func newReadCase(parameter, expectedText string) isolationCase {
 	return isolationCase{scope: "read", parameter: parameter, expectedCode: http.StatusOK, expectedText: expectedText}
 }
 
-var elasticsearchInfoCase = isolationCase{scope: "write", expectedCode: http.StatusOK, expectedText: "green"}
-
-// pathPrefixPattern matches what the keys of isolationCases omit.
-var pathPrefixPattern = regexp.MustCompile(`^/(loki/api/v1/|api/prom/|elasticsearch)`)
-
-// isolationCases must have a case for every tenant route, by its path with or without the method. The pushes store nothing.
+// isolationCases must have a case for the path of every tenant route. The pushes store nothing.
 var isolationCases = map[string]isolationCase{
-	"push":                             {scope: "write", body: `{"streams":[]}`, expectedCode: http.StatusBadRequest, expectedText: "streams"},
-	"/otlp/v1/logs":                    {scope: "write", body: `{"resourceLogs":[]}`, expectedCode: http.StatusOK, expectedText: "{}"},
-	grpcExportPath:                     {scope: "write", expectedCode: http.StatusUnsupportedMediaType, expectedText: "application/grpc"},
-	"/_bulk":                           {scope: "write", expectedCode: http.StatusOK, expectedText: `"items":[]`},
-	"/{index}/_bulk":                   {scope: "write", expectedCode: http.StatusOK, expectedText: `"items":[]`},
-	"":                                 elasticsearchInfoCase,
-	"/{$}":                             elasticsearchInfoCase,
-	"/_cluster/health":                 elasticsearchInfoCase,
-	"GET delete":                       {scope: "delete", expectedCode: http.StatusOK, expectedText: "ownRequest"},
-	"delete":                           {scope: "delete", parameter: allStreams, expectedCode: http.StatusNoContent},
-	"query_range":                      newReadCase(allStreams, ownLine),
-	"query":                            newReadCase(`query=sum(bytes_over_time({app=~".+"}[1h]))`, `"17"]`),
-	"labels":                           newReadCase("", `["app","ownlabel","service_name"]`),
-	"label":                            newReadCase(allStreams, `["app","ownlabel","service_name"]`),
-	"label/{name}/values":              newReadCase("", `["own"]`),
-	"series":                           newReadCase("match[]={}", `[{"app":"own","ownlabel":"own","service_name":"own"}]`),
-	"index/stats":                      newReadCase(allStreams, `{"bytes":17,"chunks":1,"entries":1,"streams":1}`),
-	"index/volume":                     newReadCase(allStreams, `"17"]`),
-	"index/volume_range":               newReadCase(allStreams, `"17"]`),
-	"detected_labels":                  newReadCase("", `{"label":"app","cardinality":1}`),
-	"detected_fields":                  newReadCase(allStreams, "ownfield"),
-	"detected_field/{name}/values":     newReadCase(allStreams, `["ownvalue"]`),
-	"patterns":                         newReadCase(allStreams, ownLine),
-	"format_query":                     newReadCase(allStreams, "service_name"),
-	"drilldown-limits":                 newReadCase("", `"retention_period":"30d"`),
-	"GET rules":                        newReadCase("", "ownAlert"),
-	"GET rules/{namespace}":            newReadCase("", "ownAlert"),
-	"GET rules/{namespace}/{group}":    newReadCase("", "ownAlert"),
-	"POST rules/{namespace}":           {scope: "rules", body: formatRuleGroup("added"), expectedCode: http.StatusAccepted},
-	"DELETE rules/{namespace}":         {scope: "rules", expectedCode: http.StatusAccepted},
-	"DELETE rules/{namespace}/{group}": {scope: "rules", expectedCode: http.StatusAccepted},
-	"/prometheus/api/v1/rules":         newReadCase("", "ownAlert"),
-	"/prometheus/api/v1/alerts":        newReadCase("", `"app":"own"`),
-	"tail":                             {scope: "read", parameter: allStreams, expectedCode: http.StatusSwitchingProtocols, expectedText: ownLine},
+	"push":                         {scope: "write", body: `{"streams":[]}`, expectedCode: http.StatusBadRequest, expectedText: "streams"},
+	"/otlp/v1/logs":                {scope: "write", body: `{"resourceLogs":[]}`, expectedCode: http.StatusOK, expectedText: "{}"},
+	"delete":                       {scope: "write", expectedCode: http.StatusNotImplemented, expectedText: "not implemented"},
+	"query_range":                  newReadCase(allStreams, ownLine),
+	"query":                        newReadCase(`query=sum(bytes_over_time({app=~".+"}[1h]))`, `"17"]`),
+	"labels":                       newReadCase("", `["app","ownlabel","service_name"]`),
+	"label":                        newReadCase(allStreams, `["app","ownlabel","service_name"]`),
+	"label/{name}/values":          newReadCase("", `["own"]`),
+	"series":                       newReadCase("match[]={}", `[{"app":"own","ownlabel":"own","service_name":"own"}]`),
+	"index/stats":                  newReadCase(allStreams, `{"bytes":17,"chunks":1,"entries":1,"streams":1}`),
+	"index/volume":                 newReadCase(allStreams, `"17"]`),
+	"index/volume_range":           newReadCase(allStreams, `"17"]`),
+	"detected_labels":              newReadCase("", `{"label":"app","cardinality":1}`),
+	"detected_fields":              newReadCase(allStreams, "ownfield"),
+	"detected_field/{name}/values": newReadCase(allStreams, `["ownvalue"]`),
+	"patterns":                     newReadCase(allStreams, "[]"),
+	"format_query":                 newReadCase(allStreams, "service_name"),
+	"drilldown-limits":             newReadCase("", `"retention_period":"30d"`),
+	"tail":                         {scope: "read", parameter: allStreams, expectedCode: http.StatusSwitchingProtocols, expectedText: ownLine},
 }
-
-// otherRoutePattern matches the paths of the public routes and of the operator's.
-var otherRoutePattern = regexp.MustCompile(`^/(\{\$\}|static/|ready|metrics|admin/|debug/|loki/api/v1/status/buildinfo)`)
 
 type testToken struct{ ID, Credential string }
 
@@ -116,15 +89,7 @@ func (c apiClient) sendCase(method, path string, testCase isolationCase) respons
 		}
 		return handshake
 	}
-	if path == deletePath {
-		// The time range has no lines. A cancellation needs a request, which only a permitted client can create.
-		path += "?" + encodeParameters(testCase.parameter, "start=1", "end=2")
-		if method == http.MethodDelete {
-			path += "&request_id=" + c.send(http.MethodPost, path, nil).header.Get(deleteRequestHeader)
-		}
-		return c.send(method, path, nil)
-	}
-	path = strings.NewReplacer("label/{name}", "label/app", "field/{name}", "field/ownfield", "{namespace}", method, "{group}", "group", "{$}", "").Replace(path)
+	path = strings.NewReplacer("label/{name}", "label/app", "field/{name}", "field/ownfield").Replace(path)
 	if method == http.MethodPost && testCase.scope == "read" {
 		return c.withHeader("Content-Type", "application/x-www-form-urlencoded").send(method, path, []byte(encodeParameters(testCase.parameter)))
 	}
@@ -140,13 +105,9 @@ func TestTenantsAreIsolatedOnEveryEndpoint(t *testing.T) {
 	cluster := startCluster(t, localcluster.Config{NodeCount: 3, ConfigFile: limits, ServeArguments: arguments})
 	anonymous := cluster.getClient(t, 0, "")
 	operator := anonymous.withToken(testToken{Credential: operatorCredential})
-	scopes := []string{"read", "write", "rules", "delete"}
-	tokens, tokensWithoutScope := map[string]testToken{}, map[string]testToken{}
-	for index, scope := range scopes {
-		tokens[scope] = operator.createToken("own", scope)
-		tokensWithoutScope[scope] = operator.createToken("own", slices.Delete(slices.Clone(scopes), index, index+1)...)
-	}
-	foreignToken, revokedToken := operator.createToken(foreignText, scopes...), operator.createToken("own", scopes...)
+	tokens := map[string]testToken{"read": operator.createToken("own", "read"), "write": operator.createToken("own", "write")}
+	otherScope := map[string]string{"read": "write", "write": "read"}
+	foreignToken, revokedToken := operator.createToken(foreignText, "read", "write"), operator.createToken("own", "read", "write")
 	operatorToken := operator.createToken("", "operator")
 
 	revokedTail := anonymous.withToken(revokedToken).openTail(`{app="none"}`)
@@ -160,38 +121,15 @@ func TestTenantsAreIsolatedOnEveryEndpoint(t *testing.T) {
 	anonymous.withToken(tokens["write"]).push(newStream(labels{"app": "own", "ownlabel": "own"}, baseTime, ownLine))
 	ownTail.requireLines(ownLine)
 
-	// A request neither hides another tenant's lines, nor can that tenant cancel it.
-	foreignRequestID := anonymous.withToken(foreignToken).requestDeletion(`{app="own"} != "foreign"`)
-	anonymous.withToken(tokens["delete"]).requestDeletion(`{app="ownRequest"}`)
-	anonymous.withToken(tokens["delete"]).cancelDeletion(foreignRequestID).requireStatus(http.StatusNotFound)
-
-	// Both tenants have a group with one name, in a namespace for each method.
-	storeRules := func(namespace string) {
-		for name, token := range map[string]testToken{"own": tokens["rules"], foreignText: foreignToken} {
-			group := strings.Replace(formatRuleGroup(name), name, "group", 1)
-			anonymous.withToken(token).send(http.MethodPost, lokiAPIPath+"rules/"+namespace, []byte(group)).requireStatus(http.StatusAccepted)
-		}
-	}
-	storeRules(http.MethodGet)
-	for _, token := range []testToken{tokens["read"], foreignToken} {
-		waitUntil(t, "the alert fires", func() bool {
-			return strings.Contains(string(anonymous.withToken(token).send(http.MethodGet, "/prometheus/api/v1/alerts", nil).body), "firing")
-		})
-	}
-
 	checkRoutes := func(t *testing.T) {
 		anonymous := cluster.getClient(t, 0, "")
 		for _, route := range api.ListRoutes() {
 			method, path, _ := strings.Cut(route, " ")
-			if otherRoutePattern.MatchString(path) {
+			if !strings.HasPrefix(path, lokiAPIPath) && !strings.HasPrefix(path, "/otlp/") || path == lokiAPIPath+"status/buildinfo" {
 				continue
 			}
-			name := pathPrefixPattern.ReplaceAllString(path, "")
-			testCase := cmp.Or(isolationCases[method+" "+name], isolationCases[name])
-			if method == http.MethodDelete {
-				storeRules(method)
-			}
-			if testCase.scope == "" {
+			testCase, isCovered := isolationCases[strings.TrimPrefix(path, lokiAPIPath)]
+			if !isCovered {
 				t.Fatalf("isolationCases has no case for %s", route)
 			}
 			// The other tenant goes first, to fill any cache.
@@ -199,15 +137,12 @@ func TestTenantsAreIsolatedOnEveryEndpoint(t *testing.T) {
 			token := tokens[testCase.scope]
 			for _, client := range []apiClient{anonymous.withToken(token), anonymous.withBasicAuth("own", token)} {
 				received := client.sendCase(method, path, testCase).requireStatus(testCase.expectedCode, testCase.expectedText)
-				if method == http.MethodDelete {
-					storeRules(method)
-				}
 				if strings.Contains(string(received.body), foreignText) {
 					t.Errorf("%s shows another tenant's data: %s", route, received.body)
 				}
 			}
 			for _, client := range []apiClient{
-				anonymous.withToken(tokensWithoutScope[testCase.scope]), anonymous.withToken(operatorToken),
+				anonymous.withToken(tokens[otherScope[testCase.scope]]), anonymous.withToken(operatorToken),
 				anonymous.withToken(token).withHeader("X-Scope-OrgID", foreignText), anonymous.withBasicAuth(foreignText, token),
 			} {
 				client.sendCase(method, path, testCase).requireStatus(http.StatusForbidden)

@@ -160,11 +160,7 @@ func TestPausedHolderIsSupersededAndExits(t *testing.T) {
 	cluster := startCluster(t, localcluster.Config{NodeCount: 3})
 	load, paused := newSequenceLoad(cluster), cluster.Nodes[0]
 	t.Cleanup(paused.Kill)
-	load.pushDuring(t, []int{1, 2}, func() {
-		// The other two nodes suffice for the first acknowledgements.
-		waitUntil(t, "the node holds a record", func() bool { return cluster.getMetric(t, 0, "ringlog_ingester_records") > 0 })
-		requireNoError(t, paused.Signal(syscall.SIGSTOP))
-	})
+	load.pushDuring(t, []int{1, 2}, func() { requireNoError(t, paused.Signal(syscall.SIGSTOP)) })
 	cluster.Nodes[0] = cloneNode(t, paused, t.TempDir())
 	startTime := time.Now()
 	restartProcesses(t, cluster.Nodes[0])

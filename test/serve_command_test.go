@@ -18,7 +18,7 @@ func TestTokensWithMutualTLSBetweenNodes(t *testing.T) {
 	store, err := bucket.Open(bucket.Config{URL: cluster.BucketURL, CredentialsFile: cluster.CredentialsFile})
 	requireNoError(t, err)
 	createClient := func(nodeIndex int, tenantID string, scope tenant.Scope) apiClient {
-		_, credential, err := tenant.NewRegistry(store).CreateToken(t.Context(), tenant.TokenRequest{Tenant: tenantID, Scopes: []tenant.Scope{scope}, Description: "test"})
+		_, credential, err := tenant.NewRegistry(store).CreateToken(t.Context(), tenantID, []tenant.Scope{scope}, "test")
 		requireNoError(t, err)
 		return cluster.getClient(t, nodeIndex, "").withHeader("Authorization", "Bearer "+credential)
 	}

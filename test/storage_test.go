@@ -90,7 +90,7 @@ func runWithEachDamage(t *testing.T, lines []string, repair func(cluster testClu
 	store := cluster.openBucket(t)
 	for _, prefix := range []string{"tenants/", "level0/"} {
 		for _, damage := range []string{"missing", "corrupt", "truncated"} {
-			// Each case has its own tenant, whose indexes no node has in memory.
+			// Each case has its own tenant, whose objects no node has cached.
 			client := cluster.getClient(t, 1, damage+"-"+strings.Trim(prefix, "/"))
 			previousKeys := listKeys(t, store, prefix)
 			client.push(newStream(labels{"app": "a"}, baseTime, lines...))
@@ -113,23 +113,11 @@ func runWithEachDamage(t *testing.T, lines []string, repair func(cluster testClu
 				err = store.Put(t.Context(), keys[0], damaged[:len(damaged)/4])
 			}
 			requireNoError(t, err)
-			cluster.truncateCachedObjects(t)
 			client.get("query_range", `query={app="a"}`).requireStatus(http.StatusInternalServerError, keys[0])
 			cluster.runAdmin(t, "verify").requireExit(1, keys[0])
 
 			repair(cluster, client, keys[0], original)
 			cluster.runAdmin(t, append([]string{"verify"}, cluster.getBucketArguments()...)...).requireExit(0)
-		}
-	}
-}
-
-// truncateCachedObjects makes the nodes read the bucket instead of their disk caches.
-func (c testCluster) truncateCachedObjects(t *testing.T) {
-	for _, node := range c.Nodes {
-		paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "object-cache", "*"))
-		requireNoError(t, err)
-		for _, path := range paths {
-			requireNoError(t, os.Truncate(path, 0))
 		}
 	}
 }

@@ -47,7 +47,7 @@ func addRunFlags(set *pflag.FlagSet) *runFlags {
 
 func (f *runFlags) addWorkloadFlags() {
 	set, shape := f.set, &f.config.Workload
-	set.StringVar(&f.presetName, "workload", "mixed", "[varied-]mixed, [varied-]long, [varied-]bulk, wide, otlp, small or test-scale; sets the defaults of the next 9 flags")
+	set.StringVar(&f.presetName, "workload", "mixed", "[varied-]mixed, [varied-]long, [varied-]bulk, wide, small or test-scale; sets the defaults of the next 9 flags")
 	set.IntVar(&shape.TenantCount, "tenants", 0, "number of tenants")
 	set.Float64Var(&shape.TenantSkew, "tenant-skew", 0, "Zipf exponent of the tenants' sizes")
 	set.IntVar(&shape.StreamCount, "streams", 0, "number of streams")
@@ -152,7 +152,7 @@ func (f *runFlags) buildConfig() (bench.Config, error) {
 }
 
 func (f *runFlags) applyStageDefaults(config *bench.Config) {
-	setDefault(f.set, "suite", &config.RunsSuite, config.Workload.Content == workload.ContentWide && !config.Workload.HasOnlyOTLP)
+	setDefault(f.set, "suite", &config.RunsSuite, config.Workload.Content == workload.ContentWide)
 	setDefault(f.set, "background-compaction", &config.CompactsInBackground,
 		config.Load.LinesPerSecond == 0 && len(config.Target.URLs) == 0 && !config.RunsSuite && !config.SkipsCompaction)
 	setDefault(f.set, "verify-each-stage", &config.VerifiesEachStage, !config.CompactsInBackground)
@@ -167,7 +167,6 @@ func (f *runFlags) applyStageDefaults(config *bench.Config) {
 func (f *runFlags) applyPreset(config *bench.Config, preset workload.Preset) {
 	shape, load := &config.Workload, &config.Load
 	shape.Content = preset.Content
-	shape.HasOnlyOTLP = preset.HasOnlyOTLP
 	shape.GeneratorCount = max(1, len(config.GeneratorAddresses))
 	setDefault(f.set, "tenants", &shape.TenantCount, preset.TenantCount)
 	setDefault(f.set, "tenant-skew", &shape.TenantSkew, preset.TenantSkew)

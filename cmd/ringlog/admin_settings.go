@@ -15,7 +15,7 @@ import (
 
 // settingsRegistry is implemented by *tenant.Registry on the bucket, and by *admin.Client through a node.
 type settingsRegistry interface {
-	CreateToken(ctx context.Context, request tenant.TokenRequest) (tenant.Token, string, error)
+	CreateToken(ctx context.Context, tenantID string, scopes []tenant.Scope, description string) (tenant.Token, string, error)
 	ListTokens(ctx context.Context) ([]tenant.Token, error)
 	RevokeToken(ctx context.Context, id string) error
 	ReadAuthMode(ctx context.Context) (tenant.AuthMode, error)

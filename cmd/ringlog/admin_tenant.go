@@ -67,20 +67,7 @@ func newTenantCommand(f *adminFlags) *cobra.Command {
 	for _, command := range []*cobra.Command{set, unset, applyRetention} {
 		command.Flags().BoolVar(&isConfirmed, "confirm", false, "allow a change that shortens the retention, and so deletes lines")
 	}
-	deletion := &cobra.Command{
-		Use:   "delete TENANT",
-		Short: "Delete all lines, tokens, overrides, rules and alerts of a tenant",
-		Long: "Delete all lines, overrides, rules and alerts of a tenant, and revoke its tokens. This cannot be canceled.\n" +
-			"The lines leave all answers at once, and then the bucket and the disks.",
-		Args: cobra.ExactArgs(1),
-		RunE: f.runWithClient(func(command *cobra.Command, client *admin.Client, arguments []string) error {
-			message := "Deleted the tenant. GET /admin/tenants/" + arguments[0] + "/delete shows the status processed once its lines have left the bucket and the disks."
-			return f.reportChange(command, message, client.DeleteTenant(command.Context(), arguments[0], isConfirmed))
-		}),
-	}
-	deletion.Flags().BoolVar(&isConfirmed, "confirm", false, "delete the tenant, instead of describing the consequences")
-	group := newCommandGroup("tenant", "Show and change tenants' limits, and delete tenants", list, get, set, unset, applyRetention, deletion,
-		newApplyOverridesCommand(f), newSuggestBaselinesCommand(f))
+	group := newCommandGroup("tenant", "Show and change tenants' limits", list, get, set, unset, applyRetention)
 	group.Aliases = []string{"tenants"}
 	f.addJSONFlag(group)
 	return group

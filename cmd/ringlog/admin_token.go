@@ -3,9 +3,7 @@ package main
 import (
 	"fmt"
 	"io"
-	"time"
 
-	prometheus "github.com/prometheus/common/model"
 	"github.com/spf13/cobra"
 
 	"ringlog/internal/admin"
@@ -41,9 +39,8 @@ func newTokenCommand(f *adminFlags) *cobra.Command {
 
 func newTokenCreateCommand(f *adminFlags) *cobra.Command {
 	var (
-		request    tenant.TokenRequest
-		lifetime   prometheus.Duration
-		scopeNames []string
+		tenantID, description string
+		scopeNames            []string
 	)
 	command := &cobra.Command{
 		Use:   "create --scope SCOPES [--tenant TENANT]",
@@ -56,13 +53,11 @@ func newTokenCreateCommand(f *adminFlags) *cobra.Command {
 			"    --bucket 's3://logs?endpoint=https://s3.eu-west-1.amazonaws.com&region=eu-west-1' > operator.token",
 		Args: cobra.NoArgs,
 		RunE: f.runWithRegistry(func(command *cobra.Command, registry settingsRegistry, _ []string) error {
-			if command.Flags().Changed("expires-in") {
-				request.Expires = time.Now().Add(time.Duration(lifetime))
-			}
+			var scopes []tenant.Scope
 			for _, name := range scopeNames {
-				request.Scopes = append(request.Scopes, tenant.Scope(name))
+				scopes = append(scopes, tenant.Scope(name))
 			}
-			token, credential, err := registry.CreateToken(command.Context(), request)
+			token, credential, err := registry.CreateToken(command.Context(), tenantID, scopes, description)
 			return printResult(f, command, func(output io.Writer, created admin.CreatedToken) {
 				command.PrintErrf("Created token %s. It cannot be shown again.\n", created.ID)
 				fmt.Fprintln(output, created.Credential)
@@ -70,10 +65,9 @@ func newTokenCreateCommand(f *adminFlags) *cobra.Command {
 		}),
 	}
 	flags := command.Flags()
-	flags.StringSliceVar(&scopeNames, "scope", nil, "`scopes`: any of read, write, rules and delete for a tenant; operator for /admin, /metrics and /debug/pprof")
-	flags.StringVar(&request.Tenant, "tenant", "", "tenant `ID`; an operator token has none")
-	flags.StringVar(&request.Description, "description", "", "`text` that 'list' shows")
-	flags.Var(&lifetime, "expires-in", "`duration` after which the token is refused, such as 90d (default never)")
+	flags.StringSliceVar(&scopeNames, "scope", nil, "`scopes`: read, write or read,write for a tenant; operator for /admin, /metrics and /debug/pprof")
+	flags.StringVar(&tenantID, "tenant", "", "tenant `ID`; an operator token has none")
+	flags.StringVar(&description, "description", "", "`text` that 'list' shows")
 	cobra.CheckErr(command.MarkFlagRequired("scope"))
 	return command
 }

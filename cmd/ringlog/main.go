@@ -36,7 +36,7 @@ func newRootCommand() *cobra.Command {
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see '%s --help'", err, command.CommandPath())
 	})
-	root.AddCommand(newAdminCommand(), newClusterCommand(), newExportCommand(), newImportCommand(), newLabelsCommand(), newObjstoreCommand(),
-		newPushCommand(), newQueryCommand(), newSeriesCommand(), newServeCommand(), newTailCommand(), newVersionCommand())
+	root.AddCommand(newAdminCommand(), newClusterCommand(), newObjstoreCommand(), newPushCommand(), newQueryCommand(),
+		newServeCommand(), newTailCommand(), newVersionCommand())
 	return root
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"runtime/debug"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -13,12 +12,10 @@ import (
 )
 
 type queryFlags struct {
-	*rangeFlags
-	direction        string
-	contextLineCount uint16
-	limit            int
-	step             time.Duration
-	isInstant        bool
+	since, from, to, direction string
+	limit                      int
+	step                       time.Duration
+	isInstant                  bool
 }
 
 func newQueryCommand() *cobra.Command {
@@ -36,16 +33,18 @@ before now (90m, 2d). On a terminal, control characters are printed as \uXXXX.`,
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}
 	connection := addClientFlags(command)
-	f := queryFlags{rangeFlags: addRangeFlags(command)}
+	var f queryFlags
 	flags := command.Flags()
+	flags.StringVar(&f.since, "since", "1h", "length of the range that ends at --to, as a `duration` such as 15m or 7d")
+	flags.StringVar(&f.from, "from", "", "start of the range, inclusive, as a `TIME`")
+	flags.StringVar(&f.to, "to", "", "end of the range, exclusive, as a `TIME` (default now)")
 	flags.IntVarP(&f.limit, "limit", "n", 100, "largest number of lines; 0 for all")
 	flags.StringVar(&f.direction, "direction", "backward", "backward (newest first) or forward (oldest first)")
 	newPrinter := addOutputFlag(command)
 	setFlagChoices(command, "direction", "backward", "forward")
 	flags.DurationVar(&f.step, "step", 0, "interval between the samples of a metric query (default 1/250 of the range)")
 	flags.BoolVar(&f.isInstant, "instant", false, "evaluate a metric query once, at --to")
-	flags.Uint16VarP(&f.contextLineCount, "context", "C", 0, "print each line with `N` lines of its stream before and after it")
-	command.MarkFlagsMutuallyExclusive("context", "instant")
+	command.MarkFlagsMutuallyExclusive("since", "from")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		query, err := f.buildQuery(arguments[0], time.Now())
 		if err != nil {
@@ -59,11 +58,8 @@ before now (90m, 2d). On a terminal, control characters are printed as \uXXXX.`,
 		if err != nil {
 			return err
 		}
-		if f.contextLineCount > 0 {
-			return printPages(command, server, query, f.newContextPrinter(command, server, printer))
-		}
 		if !f.isInstant {
-			return printPages(command, server, query, printer.PrintResult)
+			return printPages(command, server, query, printer)
 		}
 		result, err := server.QueryInstant(command.Context(), query.Expression, query.End)
 		if err != nil {
@@ -81,41 +77,25 @@ func (f *queryFlags) buildQuery(expression string, now time.Time) (client.Query,
 	if f.limit < 0 || f.step < 0 {
 		return client.Query{}, fmt.Errorf("--limit %d and --step %s must not be negative", f.limit, f.step)
 	}
-	query, err := f.rangeFlags.buildQuery(expression, now)
-	query.Step = f.step
-	query.Limit = f.limit
-	query.Forward = f.direction == "forward"
-	return query, err
-}
-
-// newContextPrinter returns a function that prints each entry of a page with its neighbors, in the direction of the query.
-func (f *queryFlags) newContextPrinter(command *cobra.Command, server *client.Client, printer *client.Printer) func(client.Result) error {
-	needsSeparator := false
-	return func(page client.Result) error {
-		if page.IsMetric {
-			return errors.New("--context needs a log query, not a metric query")
-		}
-		for _, entry := range page.Entries {
-			neighbors, err := server.QueryNeighbors(command.Context(), entry, int(f.contextLineCount))
-			if err != nil {
-				return err
-			}
-			if f.direction == "backward" {
-				slices.Reverse(neighbors)
-			}
-			if needsSeparator {
-				fmt.Fprintln(command.OutOrStdout(), "--")
-			}
-			needsSeparator = command.Flag("output").Value.String() != string(client.OutputJSON)
-			if err := printer.PrintResult(client.Result{Entries: neighbors}); err != nil {
-				return err
-			}
-		}
-		return nil
+	since, err := parseSinceFlag(f.since)
+	if err != nil {
+		return client.Query{}, err
 	}
+	end, endError := parseTimeFlag("to", f.to, now, now)
+	start, startError := parseTimeFlag("from", f.from, now, end.Add(-since))
+	if err := errors.Join(startError, endError); err != nil {
+		return client.Query{}, err
+	}
+	if start.After(end) {
+		return client.Query{}, fmt.Errorf("--from %s is after --to %s", start.Format(time.RFC3339), end.Format(time.RFC3339))
+	}
+	// Sub saturates, where UnixNano is undefined for a time outside the years 1678 to 2262.
+	epoch := time.Unix(0, 0)
+	return client.Query{Expression: expression, Start: max(0, int64(start.Sub(epoch))), End: max(0, int64(end.Sub(epoch))),
+		Step: f.step, Limit: f.limit, Forward: f.direction == "forward"}, nil
 }
 
-func printPages(command *cobra.Command, server *client.Client, query client.Query, printPage func(client.Result) error) error {
+func printPages(command *cobra.Command, server *client.Client, query client.Query, printer *client.Printer) error {
 	// A page dies before the next one is read, so at the default the heap would be collected and returned several times for each.
 	defer debug.SetGCPercent(debug.SetGCPercent(300))
 	var entryCount, seriesCount int
@@ -126,7 +106,7 @@ func printPages(command *cobra.Command, server *client.Client, query client.Quer
 		if err != nil {
 			return err
 		}
-		if err := printPage(page); err != nil {
+		if err := printer.PrintResult(page); err != nil {
 			return err
 		}
 		entryCount, seriesCount = entryCount+len(page.Entries), seriesCount+len(page.Series)

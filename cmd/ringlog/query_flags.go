@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"time"
 
@@ -11,7 +10,7 @@ import (
 	"ringlog/internal/client"
 )
 
-// This file holds the arguments and flags of the commands that read lines.
+// This file holds the arguments and flags of the commands query and tail.
 
 func requireOneQuery(_ *cobra.Command, arguments []string) error {
 	if len(arguments) != 1 {
@@ -58,34 +57,4 @@ func parseTimeFlag(name, value string, now, defaultTime time.Time) (time.Time, e
 		}
 	}
 	return time.Time{}, fmt.Errorf("invalid --%s %q: expected a time such as 2027-01-07T13:04:05Z, 2027-01-07 or 90m", name, value)
-}
-
-type rangeFlags struct{ since, from, to string }
-
-func addRangeFlags(command *cobra.Command) *rangeFlags {
-	f := &rangeFlags{}
-	flags := command.Flags()
-	flags.StringVar(&f.since, "since", "1h", "length of the range that ends at --to, as a `duration` such as 15m or 7d")
-	flags.StringVar(&f.from, "from", "", "start of the range, inclusive, as a `TIME`")
-	flags.StringVar(&f.to, "to", "", "end of the range, exclusive, as a `TIME` (default now)")
-	command.MarkFlagsMutuallyExclusive("since", "from")
-	return f
-}
-
-func (f *rangeFlags) buildQuery(expression string, now time.Time) (client.Query, error) {
-	since, err := parseSinceFlag(f.since)
-	if err != nil {
-		return client.Query{}, err
-	}
-	end, endError := parseTimeFlag("to", f.to, now, now)
-	start, startError := parseTimeFlag("from", f.from, now, end.Add(-since))
-	if err := errors.Join(startError, endError); err != nil {
-		return client.Query{}, err
-	}
-	if start.After(end) {
-		return client.Query{}, fmt.Errorf("--from %s is after --to %s", start.Format(time.RFC3339), end.Format(time.RFC3339))
-	}
-	// Sub saturates, where UnixNano is undefined for a time outside the years 1678 to 2262.
-	epoch := time.Unix(0, 0)
-	return client.Query{Expression: expression, Start: max(0, int64(start.Sub(epoch))), End: max(0, int64(end.Sub(epoch)))}, nil
 }

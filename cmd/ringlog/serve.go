@@ -70,7 +70,7 @@ func addNodeFlags(flags *pflag.FlagSet, config *node.Config) {
 	cobra.CheckErr(flags.MarkHidden("local-cluster"))
 	flags.StringVar(&config.OperatorTokenFile, "operator-token-file", "", "file with a token that grants access to /admin, /metrics and /debug/pprof")
 	flags.StringSliceVar(&config.AllowedHosts, "allowed-hosts", nil, "further Host `names` that --auth=header accepts on loopback, for a local gateway")
-	flags.Var((*byteSize)(&config.MemoryLimit), "memory-limit", "limit on the resident memory, at least 256MiB (default the limit of the cgroup, or else half of the machine's memory and at least 1GiB)")
+	flags.Var((*byteSize)(&config.MemoryLimit), "memory-limit", "limit on the resident memory, at least 256MiB (default the limit of the cgroup, or else 1GiB)")
 	flags.Var((*byteSize)(&config.DiskLimit), "disk-limit", "limit on the unflushed data; 0 means the free disk space")
 	flags.DurationVar(&config.Policy.FlushAge, "flush-interval", 0, "age at which data is flushed to the bucket (default 1m)")
 	flags.DurationVar(&config.Policy.PublishAge, "publish-interval", 0, "age at which flushed data is split by tenant (default 30m)")
@@ -78,12 +78,9 @@ func addNodeFlags(flags *pflag.FlagSet, config *node.Config) {
 	flags.DurationVar(&config.DeletionDelay, "deletion-delay", compactor.DefaultDeletionDelay, "how long replaced objects stay readable, which spares running queries a replan")
 	flags.IntVar(&config.Controller.ExpectedNodeCount, "expected-nodes", 0, "number of nodes for which a new cluster's first ring waits")
 	flags.DurationVar(&config.Controller.DeadTimeout, "dead-node-timeout", controller.DefaultDeadTimeout, "time after which an unreachable node is replaced")
-	flags.BoolVar(&config.UsesDenseRecords, "dense-records", false, "spend CPU time on pushes to send fewer bytes between zones")
 	flags.Var((*byteSize)(&config.Controller.PartitionBytesPerSecond), "partition-rate", "raw bytes per second that one partition takes; sizes the tenants' shards")
 	flags.DurationVar(&config.QueryTimeout, "query-timeout", plan.DefaultTimeout, "time limit of a query")
 	flags.IntVar(&config.MaxQuerySeries, "max-query-series", metrics.DefaultMaxSeries, "limit on the series of a metric query")
-	flags.StringSliceVar(&config.RuleDestinations.AlertmanagerURLs, "alertmanager-url", nil, "base `URL` of an Alertmanager that gets the alerts of rules; may be repeated")
-	flags.StringVar(&config.RuleDestinations.RemoteWriteURL, "remote-write-url", "", "`URL` that gets the samples of recording rules by Prometheus remote write")
 	flags.DurationVar(&config.WallClockError, "wall-clock-error", 0, "error to add to the wall clock, for fault tests")
 	flags.Lookup("wall-clock-error").Hidden = true
 }

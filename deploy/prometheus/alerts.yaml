@@ -79,13 +79,6 @@ groups:
         annotations:
           summary: "No node holds the controller lease, so failed nodes are not replaced."
 
-      - alert: RinglogPartitionWithoutQuorum
-        expr: ringlog_partitions_without_quorum > 0
-        for: 1m
-        labels: {severity: critical}
-        annotations:
-          summary: "{{ $labels.instance }} reaches no other replica of {{ $value }} partitions. Searches of their tenants may fail."
-
       - alert: RinglogRingChangeStalled
         expr: max(ringlog_ring_placements) > 1
         for: 1h

@@ -173,8 +173,8 @@ func (c *Client) UnsetLimits(ctx context.Context, id string, keys []string, isCo
 }
 
 // CreateToken is tenant.Registry.CreateToken.
-func (c *Client) CreateToken(ctx context.Context, request tenant.TokenRequest) (tenant.Token, string, error) {
-	created, err := decodeResponse[CreatedToken](c.send(ctx, http.MethodPost, "/tokens", nil, request))
+func (c *Client) CreateToken(ctx context.Context, tenantID string, scopes []tenant.Scope, description string) (tenant.Token, string, error) {
+	created, err := decodeResponse[CreatedToken](c.send(ctx, http.MethodPost, "/tokens", nil, TokenRequest{tenantID, scopes, description}))
 	return created.Token, created.Credential, err
 }
 

@@ -37,14 +37,6 @@ func printTable(output io.Writer, rows [][]string) {
 	table.Flush()
 }
 
-// formatTime returns "" for the zero time.
-func formatTime(instant time.Time) string {
-	if instant.IsZero() {
-		return ""
-	}
-	return instant.Format(time.RFC3339)
-}
-
 func formatBytes(size int64) string { return humanize.IBytes(uint64(size)) }
 
 // PrintRing prints a summary, the nodes, and the partitions that lack a ready replica or, with showsAllPartitions, all.
@@ -182,14 +174,17 @@ func PrintTenants(output io.Writer, list TenantList) {
 
 // PrintTokens prints one row for each token.
 func PrintTokens(output io.Writer, tokens []tenant.Token) {
-	rows := [][]string{{"ID", "TENANT", "SCOPES", "CREATED", "EXPIRES", "REVOKED", "DESCRIPTION"}}
+	rows := [][]string{{"ID", "TENANT", "SCOPES", "CREATED", "REVOKED", "DESCRIPTION"}}
 	for _, token := range tokens {
 		var scopes []string
 		for _, scope := range token.Scopes {
 			scopes = append(scopes, string(scope))
 		}
-		rows = append(rows, []string{token.ID, token.Tenant, strings.Join(scopes, ","),
-			formatTime(token.Created), formatTime(token.Expires), formatTime(token.Revoked), token.Description})
+		var revoked string
+		if !token.Revoked.IsZero() {
+			revoked = token.Revoked.Format(time.RFC3339)
+		}
+		rows = append(rows, []string{token.ID, token.Tenant, strings.Join(scopes, ","), token.Created.Format(time.RFC3339), revoked, token.Description})
 	}
 	printTable(output, rows)
 }

@@ -34,6 +34,14 @@ type TenantList struct {
 	Tenants []Tenant `json:"tenants"`
 }
 
+// TokenRequest describes a token to create.
+type TokenRequest struct {
+	// Tenant is empty for an operator token.
+	Tenant      string         `json:"tenant"`
+	Scopes      []tenant.Scope `json:"scopes"`
+	Description string         `json:"description"`
+}
+
 // CreatedToken is a new token with its credential, which cannot be retrieved later.
 type CreatedToken struct {
 	tenant.Token

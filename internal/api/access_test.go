@@ -114,18 +114,15 @@ func TestEveryRouteChecksAccess(t *testing.T) {
 		method, path, _ := strings.Cut(route, " ")
 		expectedCodes := map[string]int{"": http.StatusUnauthorized, "unknown": http.StatusUnauthorized}
 		switch {
-		case path == lokiPrefix+"/push" || path == "/otlp/v1/logs" || path == grpcExportPath ||
-			strings.HasSuffix(path, "/_bulk") || strings.HasPrefix(path, elasticsearchPrefix) || path == "/api/prom/push":
+		case path == lokiPrefix+"/push" || path == lokiPrefix+"/delete" || path == "/otlp/v1/logs" || path == "/api/prom/push":
 			expectedCodes["acme-reader"], expectedCodes["operator"] = http.StatusForbidden, http.StatusForbidden
-		case strings.Contains(path, "/rules") && method != http.MethodGet || path == lokiPrefix+"/delete":
-			expectedCodes["acme-reader"], expectedCodes["acme-writer"], expectedCodes["operator"] = http.StatusForbidden, http.StatusForbidden, http.StatusForbidden
-		case strings.HasPrefix(path, lokiPrefix) || strings.Contains(path, "/prom"):
+		case strings.HasPrefix(path, lokiPrefix):
 			expectedCodes["acme-writer"], expectedCodes["operator"] = http.StatusForbidden, http.StatusForbidden
 		default:
 			expectedCodes["acme-reader"], expectedCodes["acme-writer"] = http.StatusForbidden, http.StatusForbidden
 		}
 		for token, expected := range expectedCodes {
-			request, recorder := httptest.NewRequest(method, strings.TrimSuffix(path, "{$}"), nil), httptest.NewRecorder()
+			request, recorder := httptest.NewRequest(method, path, nil), httptest.NewRecorder()
 			request.Header.Set("Authorization", "Bearer "+token)
 			if handler.ServeHTTP(recorder, request); recorder.Code != expected {
 				t.Errorf("%s with the token %q: expected %d, actual %d", route, token, expected, recorder.Code)

@@ -30,6 +30,7 @@ func (s *server) serveNodeRemoval(writer http.ResponseWriter, request *http.Requ
 	if err := s.Membership.RemoveNode(request.Context(), id); err != nil {
 		return err
 	}
+	s.Logger.Info("an operator is removing a node", "removed_node", id)
 	writer.WriteHeader(http.StatusAccepted)
 	return nil
 }
@@ -42,6 +43,7 @@ func (s *server) serveNodeLoss(writer http.ResponseWriter, request *http.Request
 	if err := s.Membership.DeclareLost(request.Context(), id); err != nil {
 		return err
 	}
+	s.Logger.Warn("an operator declared a node lost", "lost_node", id)
 	writer.WriteHeader(http.StatusAccepted)
 	return nil
 }
@@ -80,6 +82,7 @@ func (s *server) servePartitionLoss(writer http.ResponseWriter, request *http.Re
 	if err := s.Membership.DeclarePartitionLost(request.Context(), model.PartitionID(id)); err != nil {
 		return err
 	}
+	s.Logger.Warn("an operator declared a partition lost", "partition", id)
 	writer.WriteHeader(http.StatusAccepted)
 	return nil
 }

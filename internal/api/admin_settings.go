@@ -29,6 +29,7 @@ func (s *server) serveAuthModeChange(writer http.ResponseWriter, request *http.R
 	if err := s.Tenants.SetAuthMode(request.Context(), mode, isConfirmed(request)); err != nil {
 		return err
 	}
+	s.Logger.Warn("an operator set the cluster's authentication mode", "mode", mode)
 	return s.announceChange(writer, request, "")
 }
 
@@ -36,6 +37,7 @@ func (s *server) serveRetentionChange(writer http.ResponseWriter, request *http.
 	if err := s.Tenants.ApplyRetentions(request.Context(), isConfirmed(request)); err != nil {
 		return err
 	}
+	s.Logger.Warn("an operator applied the retentions of this node's configuration")
 	return s.announceChange(writer, request, "")
 }
 
@@ -43,5 +45,6 @@ func (s *server) serveSettingsRepair(writer http.ResponseWriter, request *http.R
 	if err := s.Tenants.RepairSettings(request.Context(), isConfirmed(request)); err != nil {
 		return err
 	}
+	s.Logger.Warn("an operator repaired the settings")
 	return s.announceChange(writer, request, "")
 }

@@ -17,13 +17,9 @@ import (
 const maxAdminBodyBytes = 64 << 10
 
 func readAdminBody(writer http.ResponseWriter, request *http.Request) ([]byte, error) {
-	return readLimitedBody(writer, request, maxAdminBodyBytes)
-}
-
-func readLimitedBody(writer http.ResponseWriter, request *http.Request, maxBytes int64) ([]byte, error) {
-	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxBytes))
+	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxAdminBodyBytes))
 	if err != nil {
-		return nil, status.Errorf(status.InvalidArgument, "read the body, of at most %d bytes: %w", maxBytes, err)
+		return nil, status.Errorf(status.InvalidArgument, "read the body, of at most %d bytes: %w", maxAdminBodyBytes, err)
 	}
 	return body, nil
 }
@@ -93,6 +89,7 @@ func (s *server) updateOverrides(writer http.ResponseWriter, request *http.Reque
 	if err := s.Tenants.UpdateOverrides(request.Context(), id, isConfirmed(request), modify); err != nil {
 		return err
 	}
+	s.Logger.Info("an operator changed a tenant's limits", "tenant", id, "overrides", s.Tenants.GetOverrides(id).FormatValues())
 	if err := s.Node.AnnounceSettings(request.Context(), ""); err != nil {
 		return err
 	}
@@ -112,13 +109,13 @@ func (s *server) serveTokenCreation(writer http.ResponseWriter, request *http.Re
 	if err != nil {
 		return err
 	}
-	var requested tenant.TokenRequest
+	var requested admin.TokenRequest
 	decoder := json.NewDecoder(bytes.NewReader(body))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(&requested); err != nil {
-		return status.Errorf(status.InvalidArgument, "the body must be a JSON object with tenant, scopes, description and expires: %w", err)
+		return status.Errorf(status.InvalidArgument, "the body must be a JSON object with tenant, scopes and description: %w", err)
 	}
-	token, credential, err := s.Tenants.CreateToken(request.Context(), requested)
+	token, credential, err := s.Tenants.CreateToken(request.Context(), requested.Tenant, requested.Scopes, requested.Description)
 	if err != nil {
 		return err
 	}
@@ -131,5 +128,6 @@ func (s *server) serveTokenRevocation(writer http.ResponseWriter, request *http.
 	if err := s.Tenants.RevokeToken(request.Context(), id); err != nil {
 		return err
 	}
+	s.Logger.Info("an operator revoked a token", "id", id)
 	return s.announceChange(writer, request, id)
 }

@@ -29,9 +29,15 @@ func (s *server) serveDrilldownLimits(writer http.ResponseWriter, request *http.
 			"max_entries_limit_per_query": logs.MaxLimit,
 			"retention_period":            prometheusmodel.Duration(s.Tenants.GetLimits(tenantID).Retention).String(),
 		},
-		"pattern_ingester_enabled": true,
+		"pattern_ingester_enabled": false,
 		"version":                  version.GetInfo().Version,
 	})
+}
+
+// servePatterns answers as a Loki does that has detected no patterns, since Logs Drilldown shows any error to the user.
+func servePatterns(writer http.ResponseWriter, request *http.Request, _ string) error {
+	writeList(writer, request, nil, (*jsonStream).writeString)
+	return nil
 }
 
 func (s *server) serveFormatQuery(writer http.ResponseWriter, request *http.Request, _ string) error {
@@ -40,9 +46,13 @@ func (s *server) serveFormatQuery(writer http.ResponseWriter, request *http.Requ
 	if parameters.err == nil {
 		return writeJSON(writer, request, map[string]string{"status": "success", "data": query.String()})
 	}
-	setMediaType(writer.Header(), jsonMediaType)
+	setJSONHeaders(writer.Header())
 	writer.WriteHeader(int(status.GetCode(parameters.err)))
 	// An error means that the client has disconnected.
 	_ = json.NewEncoder(writer).Encode(map[string]string{"status": "invalid-query", "error": parameters.err.Error()})
 	return nil
+}
+
+func serveDelete(http.ResponseWriter, *http.Request, string) error {
+	return status.Errorf(status.Unimplemented, "the delete API is not implemented; entries are deleted when their retention ends")
 }

@@ -19,21 +19,13 @@ func (s *server) serveOTLPPush(writer http.ResponseWriter, request *http.Request
 	if err != nil {
 		return err
 	}
-	jsonBody := map[string]any{}
-	if rejection.Message != "" {
-		jsonBody["partialSuccess"] = map[string]string{"rejectedLogRecords": strconv.Itoa(rejection.EntryCount), "errorMessage": rejection.Message}
+	jsonBody, protobufBody := map[string]any{}, []byte(nil)
+	if message := strings.ToValidUTF8(rejection.Message, "\uFFFD"); message != "" {
+		jsonBody["partialSuccess"] = map[string]string{"rejectedLogRecords": strconv.Itoa(rejection.EntryCount), "errorMessage": message}
+		protobufBody = protowire.AppendBytes(protowire.AppendTag(nil, 1, protowire.BytesType), encodeNumberAndText(rejection.EntryCount, message))
 	}
-	writeOTLPResponse(writer, request, http.StatusOK, jsonBody, encodeExportResponse(rejection))
+	writeOTLPResponse(writer, request, http.StatusOK, jsonBody, protobufBody)
 	return nil
-}
-
-// encodeExportResponse returns an ExportLogsServiceResponse.
-func encodeExportResponse(rejection push.Rejection) []byte {
-	if rejection.Message == "" {
-		return nil
-	}
-	partialSuccess := encodeNumberAndText(rejection.EntryCount, strings.ToValidUTF8(rejection.Message, "\uFFFD"))
-	return protowire.AppendBytes(protowire.AppendTag(nil, 1, protowire.BytesType), partialSuccess)
 }
 
 // The codes of google.rpc.Status.

@@ -24,7 +24,7 @@ func (s *server) serveLokiPush(writer http.ResponseWriter, request *http.Request
 	return nil
 }
 
-// headerParser is a function such as push.ParseLokiHeaders.
+// headerParser is push.ParseLokiHeaders or push.ParseOTLPHeaders.
 type headerParser func(contentType, contentEncoding string) (push.Format, push.Encoding, error)
 
 // pushBody passes the body of request to the distributor, in the format that parseHeaders selects.
@@ -33,7 +33,7 @@ func (s *server) pushBody(request *http.Request, tenantID string, parseHeaders h
 	format, encoding, err := parseHeaders(request.Header.Get("Content-Type"), request.Header.Get("Content-Encoding"))
 	if err == nil {
 		rejection, err = s.Distributor.Push(request.Context(), distributor.Request{Tenant: tenantID, Format: format, Encoding: encoding,
-			IdempotencyKey: request.Header.Get("Idempotency-Key"), DefaultIndex: request.PathValue("index"), ContentLength: request.ContentLength, Body: request.Body})
+			IdempotencyKey: request.Header.Get("Idempotency-Key"), ContentLength: request.ContentLength, Body: request.Body})
 	}
 	if err != nil && request.Header.Get("Expect") == "" {
 		// Unless the body is read, a client that is still sending sees a reset connection instead of the status.

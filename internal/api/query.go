@@ -3,6 +3,7 @@ package api
 import (
 	"errors"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -84,12 +85,7 @@ func (s *server) serveQueryRange(writer http.ResponseWriter, request *http.Reque
 	if err != nil {
 		return err
 	}
-	writer.Header().Add("Vary", "Accept")
-	if acceptsEntryList(request) {
-		streamResponse(writer, request, model.EntryListMediaType, func(stream *jsonStream) { stream.writeEntryList(result.Entries) })
-	} else {
-		streamJSON(writer, request, func(stream *jsonStream) { stream.writeLogResult(result, requestsCategorizedLabels(request)) })
-	}
+	streamJSON(writer, request, func(stream *jsonStream) { stream.writeLogResult(result, requestsCategorizedLabels(request)) })
 	return nil
 }
 
@@ -107,7 +103,7 @@ func (s *server) serveInstantQuery(writer http.ResponseWriter, request *http.Req
 }
 
 func (s *server) serveMetricQuery(writer http.ResponseWriter, request *http.Request, metricRequest metrics.Request) error {
-	if metricRequest.Query.Metric.ReadsLines() {
+	if isHeavyPlan(metricRequest.Query.Metric) {
 		admission.MarkHeavy(request.Context())
 	}
 	result, err := s.Querier.Metrics.QueryMetric(request.Context(), metricRequest)
@@ -116,4 +112,9 @@ func (s *server) serveMetricQuery(writer http.ResponseWriter, request *http.Requ
 	}
 	streamJSON(writer, request, func(stream *jsonStream) { stream.writeMetricResult(result) })
 	return nil
+}
+
+// isHeavyPlan reports whether plan needs more of the lines than a search for literal text does.
+func isHeavyPlan(plan *logql.MetricPlan) bool {
+	return slices.ContainsFunc(plan.Leaves(), (*logql.Leaf).ReadsLines)
 }

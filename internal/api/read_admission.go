@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"net/http"
 	"slices"
@@ -29,7 +28,7 @@ const (
 // cheaper than the next, so a refusal costs little.
 func (s *server) admitRead(serve tenantHandler) tenantHandler {
 	return func(writer http.ResponseWriter, request *http.Request, tenantID string) error {
-		ctx, err := s.Admission.Admit(request.Context(), tenantID)
+		ctx, err := s.admission.Admit(request.Context(), tenantID)
 		if err != nil {
 			return err
 		}
@@ -40,21 +39,12 @@ func (s *server) admitRead(serve tenantHandler) tenantHandler {
 		if err := s.reserveQueryMemory(writer, request, tenantID); err != nil {
 			return err
 		}
-		return s.Queries.Run(request.Context(), tenantID, getActor(request), describeRequest(request), func(ctx context.Context) error {
-			return serve(writer, request.WithContext(ctx), tenantID)
-		})
-	}
-}
-
-// describeRequest returns the path and the main parameters of a request whose form has been parsed.
-func describeRequest(request *http.Request) string {
-	description := fmt.Sprintf("%.200s", request.URL.Path)
-	for _, name := range []string{"start", "end", "since", "time", "step", "limit", "query", "match[]", "match"} {
-		if value := request.Form.Get(name); value != "" {
-			description += fmt.Sprintf(" %s=%.2000s", name, value)
+		err = serve(writer, request, tenantID)
+		if err != nil && ctx.Err() != nil {
+			return context.Cause(ctx)
 		}
+		return err
 	}
-	return description
 }
 
 type slotRequestKey struct{}

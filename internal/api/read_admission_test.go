@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"io"
-	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
@@ -18,22 +17,18 @@ import (
 	"ringlog/internal/clock"
 	"ringlog/internal/memory"
 	"ringlog/internal/memory/memorytest"
-	"ringlog/internal/query/admission"
-	"ringlog/internal/query/control"
 	"ringlog/internal/sched"
 	"ringlog/internal/status"
-	"ringlog/internal/tenant"
 )
 
 func newAdmissionServer(t *testing.T) *server {
 	return newServer(Config{
 		Registry: prometheus.NewRegistry(), Clock: clock.System, Scheduler: sched.New(1), QueryTimeout: time.Minute,
-		Memory: memorytest.NewManager(t, memorytest.MinLimitBytes), Queries: &control.Registry{CountScannedBytes: func(string, int64) {}, GetLimits: func(string) tenant.Limits { return tenant.DefaultLimits }, Logger: slog.New(slog.DiscardHandler)},
-		Admission: admission.NewController(),
+		Memory: memorytest.NewManager(t, memorytest.MinLimitBytes),
 	})
 }
 
-// startRead starts a request that runs until the test ends, and returns its status if it was refused quickly, or else 0.
+// startRead starts a request that runs until the test ends, and returns its status if it was refused at once, or else 0.
 func startRead(t *testing.T, s *server, tenantID string, values url.Values) (code status.Code) {
 	request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", strings.NewReader(values.Encode()))
 	request.Header.Set("Content-Type", "application/x-www-form-urlencoded")
@@ -41,10 +36,10 @@ func startRead(t *testing.T, s *server, tenantID string, values url.Values) (cod
 	go func() {
 		result <- s.admitRead(func(_ http.ResponseWriter, request *http.Request, _ string) error {
 			<-request.Context().Done()
-			return request.Context().Err()
+			return nil
 		})(httptest.NewRecorder(), request, tenantID)
 	}()
-	time.Sleep(200 * time.Millisecond)
+	synctest.Wait()
 	if len(result) > 0 {
 		return status.GetCode(<-result)
 	}

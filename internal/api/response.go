@@ -12,7 +12,6 @@ import (
 )
 
 const (
-	jsonMediaType = "application/json"
 	// responseChunkBytes is how much of a response is buffered before it is sent.
 	responseChunkBytes = 64 << 10
 	// responseWriteTimeout limits how long a slow client keeps a result in memory.
@@ -27,22 +26,18 @@ var (
 	}}
 )
 
-func setMediaType(header http.Header, mediaType string) {
-	header.Set("Content-Type", mediaType)
+func setJSONHeaders(header http.Header) {
+	header.Set("Content-Type", "application/json")
 	header.Set("X-Content-Type-Options", "nosniff")
 }
 
 // streamJSON sends status 200 and what write appends to the stream, compressed if the client accepts gzip. Write
 // errors are ignored, since they mean that the client has disconnected.
 func streamJSON(writer http.ResponseWriter, request *http.Request, write func(*jsonStream)) {
-	streamResponse(writer, request, jsonMediaType, write)
-}
-
-func streamResponse(writer http.ResponseWriter, request *http.Request, mediaType string, write func(*jsonStream)) {
 	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(responseWriteTimeout))
 	header := writer.Header()
-	setMediaType(header, mediaType)
-	header.Add("Vary", "Accept-Encoding")
+	setJSONHeaders(header)
+	header.Set("Vary", "Accept-Encoding")
 	storage := responseBuffers.Get().(*[2 * responseChunkBytes]byte)
 	defer responseBuffers.Put(storage)
 	stream := &jsonStream{buffer: storage[:0], output: writer}

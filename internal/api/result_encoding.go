@@ -107,27 +107,21 @@ func (s *jsonStream) writeEntry(entry *logql.Entry, isCategorized bool) {
 	s.writeRaw(`",`)
 	s.writeString(entry.Line)
 	if isCategorized {
-		s.writeRaw(",")
-		s.writeFields(entry)
+		s.writeRaw(",{")
+		if len(entry.Metadata) > 0 {
+			s.writeRaw(`"structuredMetadata":`)
+			s.writeLabels(entry.Metadata)
+		}
+		if len(entry.Parsed) > 0 {
+			if len(entry.Metadata) > 0 {
+				s.writeRaw(",")
+			}
+			s.writeRaw(`"parsed":`)
+			s.writeLabels(entry.Parsed)
+		}
+		s.writeRaw("}")
 	}
 	s.writeRaw("]")
-}
-
-// writeFields writes an object with the labels of entry that are not those of its stream.
-func (s *jsonStream) writeFields(entry *logql.Entry) {
-	s.writeRaw("{")
-	if len(entry.Metadata) > 0 {
-		s.writeRaw(`"structuredMetadata":`)
-		s.writeLabels(entry.Metadata)
-	}
-	if len(entry.Parsed) > 0 {
-		if len(entry.Metadata) > 0 {
-			s.writeRaw(",")
-		}
-		s.writeRaw(`"parsed":`)
-		s.writeLabels(entry.Parsed)
-	}
-	s.writeRaw("}")
 }
 
 func (s *jsonStream) writeEncodingFlags(isCategorized bool) {

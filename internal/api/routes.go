@@ -1,6 +1,7 @@
 package api
 
 import (
+	"net/http"
 	"net/http/pprof"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -19,7 +20,9 @@ func (s *server) registerRoutes() {
 	s.handleTenant("POST "+lokiPrefix+"/push", tenant.ScopeWrite, writeTextError, s.serveLokiPush)
 	s.handleTenant("POST /api/prom/push", tenant.ScopeWrite, writeTextError, s.serveLokiPush)
 	s.handleTenant("POST /otlp/v1/logs", tenant.ScopeWrite, writeOTLPError, s.serveOTLPPush)
-	s.handleTenant("POST "+grpcExportPath, tenant.ScopeWrite, writeGRPCError, s.serveGRPCPush)
+	for _, method := range []string{http.MethodGet, http.MethodPost, http.MethodPut, http.MethodDelete} {
+		s.handleTenant(method+" "+lokiPrefix+"/delete", tenant.ScopeWrite, writeTextError, serveDelete)
+	}
 
 	s.handleRead("/query_range", s.serveQueryRange)
 	s.handleRead("/query", s.serveInstantQuery)
@@ -33,15 +36,12 @@ func (s *server) registerRoutes() {
 	s.handleRead("/detected_labels", s.serveDetectedLabels)
 	s.handleRead("/detected_fields", s.serveDetectedFields)
 	s.handleRead("/detected_field/{name}/values", s.serveDetectedFields)
-	s.handleRead("/patterns", s.servePatterns)
+	s.handleRead("/patterns", servePatterns)
 	s.handleRead("/format_query", s.serveFormatQuery)
 	s.handleRead("/drilldown-limits", s.serveDrilldownLimits)
 	// serveTail authorizes the request itself, since a browser sends its credentials as subprotocols.
 	s.handle("GET "+lokiPrefix+"/tail", writeTextError, s.serveTail)
 
-	s.registerElasticsearchRoutes()
-	s.registerRuleRoutes()
-	s.registerDeletionRoutes()
 	s.registerAdminRoutes()
 	// The metrics name tenants.
 	s.handleOperator("GET /metrics", adaptHandler(promhttp.HandlerFor(s.Registry, promhttp.HandlerOpts{}).ServeHTTP))
@@ -60,18 +60,12 @@ func (s *server) registerAdminRoutes() {
 	s.handleOperator("POST /admin/cluster/flush", s.serveClusterFlush)
 	s.handleOperator("POST /admin/compact", s.serveCompact)
 	s.registerStorageRoutes()
-	s.handleOperator("GET /admin/queries", s.serveQueryList)
-	s.handleOperator("DELETE /admin/queries/{id}", s.serveQueryCancellation)
-	s.handleOperator("GET /admin/usage/days", s.serveUsageDays)
-	s.handleOperator("GET /admin/usage/days/{day}", s.serveUsageRows)
-	s.handleOperator("POST /admin/usage/sample", s.serveUsageSample)
 
 	s.handleOperator("GET /admin/auth", s.serveAuthMode)
 	s.handleOperator("PUT /admin/auth", s.serveAuthModeChange)
 	s.handleOperator("POST /admin/settings/apply-retention", s.serveRetentionChange)
 	s.handleOperator("POST /admin/settings/repair", s.serveSettingsRepair)
 	s.handleOperator("GET /admin/tenants", s.serveTenantList)
-	s.handleOperator("PATCH /admin/tenants", s.serveOverridesFile)
 	s.handleOperator("GET /admin/tenants/{id}", s.serveTenant)
 	s.handleOperator("PATCH /admin/tenants/{id}", s.serveOverridesUpdate)
 	s.handleOperator("DELETE /admin/tenants/{id}", s.serveOverridesDeletion)

@@ -19,16 +19,13 @@ import (
 	"ringlog/internal/model"
 	"ringlog/internal/query"
 	"ringlog/internal/query/admission"
-	"ringlog/internal/query/control"
 	"ringlog/internal/query/tail"
 	"ringlog/internal/receipt"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/membership"
-	"ringlog/internal/ruler"
 	"ringlog/internal/sched"
 	"ringlog/internal/status"
 	"ringlog/internal/tenant"
-	"ringlog/internal/usage"
 	"ringlog/internal/write/distributor"
 )
 
@@ -50,12 +47,8 @@ type Node interface {
 	// AnnounceSettings makes the reachable nodes apply changed settings, and fails if one does not. The others do so at
 	// their next poll. revokedTokenID is empty unless the change is a revocation.
 	AnnounceSettings(ctx context.Context, revokedTokenID string) error
-	// AnnounceDeletions returns nil once every later query of the tenant, on any node, applies its stored delete requests.
-	AnnounceDeletions(ctx context.Context, tenantID string) error
 	// Compact returns when everything that any node flushed before the call has its final form.
 	Compact(ctx context.Context, deletionDelay time.Duration) error
-	ListQueries(ctx context.Context) (admin.QueryList, error)
-	CancelQuery(ctx context.Context, id string) error
 }
 
 // Membership is what the operator endpoints need of the ring. *membership.Service implements it.
@@ -75,10 +68,6 @@ type Config struct {
 	Tenants     *tenant.Store
 	Tails       *tail.Service
 	Querier     *query.Services
-	Admission   *admission.Controller
-	Queries     *control.Registry
-	Ruler       *ruler.Ruler
-	Usage       *usage.Service
 	Distributor *distributor.Distributor
 	// Clock defaults to clock.System.
 	Clock        clock.Source
@@ -97,6 +86,7 @@ type server struct {
 	mux             *http.ServeMux
 	requestDuration *prometheus.HistogramVec
 	routes          []string
+	admission       *admission.Controller
 }
 
 // A handler either writes a response and returns nil, or returns an error and writes nothing.
@@ -114,8 +104,9 @@ func ListRoutes() []string { return newServer(Config{Registry: prometheus.NewReg
 func newServer(config Config) *server {
 	config.Clock = cmp.Or(config.Clock, clock.System)
 	s := &server{
-		Config: config,
-		mux:    http.NewServeMux(),
+		Config:    config,
+		admission: admission.NewController(sched.GetCoreCount()),
+		mux:       http.NewServeMux(),
 		requestDuration: promauto.With(config.Registry).NewHistogramVec(prometheus.HistogramOpts{
 			Name:    "ringlog_http_request_duration_seconds",
 			Help:    "Duration of HTTP requests.",
@@ -148,7 +139,7 @@ func (s *server) handleOperator(pattern string, serve handler) {
 		if err := s.Access.authorizeOperator(request); err != nil {
 			return err
 		}
-		return s.auditChange(request, "", func() error { return serve(writer, request) })
+		return serve(writer, request)
 	})
 }
 
@@ -165,15 +156,10 @@ func (s *server) handleTenant(pattern string, scope tenant.Scope, writeError err
 		if err != nil {
 			return err
 		}
-		// A client with a token need not know its tenant.
-		writer.Header().Set(tenantHeader, tenantID)
 		if err := s.Clock.WaitUntilTrusted(request.Context()); err != nil {
 			return err
 		}
-		if scope == tenant.ScopeRead || scope == tenant.ScopeWrite {
-			return serve(writer, request, tenantID)
-		}
-		return s.auditChange(request, tenantID, func() error { return serve(writer, request, tenantID) })
+		return serve(writer, request, tenantID)
 	})
 }
 

@@ -181,9 +181,7 @@ func (c *Config) validate() error {
 		return fmt.Errorf("incident searches need varied lines; the workload has %s lines", c.Workload.Content)
 	case c.Workload.GeneratorCount > 1 && c.RunsSuite:
 		return errors.New("the search suite needs a single generator")
-	case c.Workload.HasOnlyOTLP && c.RunsSuite:
-		return errors.New("the search suite needs all formats of wide lines, not only OTLP")
-	case c.Workload.Content == workload.ContentWide && (!c.RunsSuite && !c.Workload.HasOnlyOTLP || c.hasSearches() || c.Workload.TenantCount > 1):
+	case c.Workload.Content == workload.ContentWide && (!c.RunsSuite || c.hasSearches() || c.Workload.TenantCount > 1):
 		return errors.New("wide lines need one tenant, no searches during the load, and the search suite, which verifies them")
 	case target.ParsesMessages && (target.System != SystemVictoriaLogs || c.Workload.Content != workload.ContentWide):
 		return errors.New("parsing messages needs VictoriaLogs and wide lines")

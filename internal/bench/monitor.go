@@ -28,9 +28,6 @@ const (
 	bucketRangeReadsMetric   = bucketRequestsMetric + `{operation="` + string(bucket.OperationReadRange) + `"}`
 	bucketBytesMetric        = "ringlog_bucket_bytes_total"
 	bucketWrittenBytesMetric = bucketBytesMetric + `{operation="` + string(bucket.OperationPut) + `"}`
-	rpcRequestsMetric        = "ringlog_rpc_requests_total"
-	rpcBytesMetric           = "ringlog_rpc_bytes_total"
-	interzoneBytesMetric     = rpcBytesMetric + `{zone="other"}`
 	storedBytesMetric        = "ringlog_objstore_stored_bytes"
 )
 
@@ -43,7 +40,7 @@ const (
 
 // counterMetrics are the series that a usage sums over the servers and their restarts.
 var counterMetrics = []string{level0EntriesMetric, bucketRequestsMetric, bucketReadsMetric, bucketRangeReadsMetric,
-	bucketBytesMetric, bucketWrittenBytesMetric, rpcRequestsMetric, rpcBytesMetric, interzoneBytesMetric}
+	bucketBytesMetric, bucketWrittenBytesMetric}
 
 // fetchMetrics returns the sum of the series of each counter and gauge of server, under NAME for all of them and under
 // NAME{LABEL="VALUE"} for those with that label.

@@ -215,10 +215,6 @@ func (r *Report) printSummary(table io.Writer) {
 		if stored := float64(r.StoredBytes); stored > 0 {
 			fmt.Fprintf(table, "storage\t%.1f stored bytes per line, %.3f of raw, %s\n", stored/lineCount, stored/rawBytes, humanize.Bytes(uint64(stored)))
 		}
-		if r.RPCRequests > 0 {
-			fmt.Fprintf(table, "between nodes\t%.1f bytes per line, %.1f of them between zones, in %s requests\n",
-				float64(r.RPCBytes)/lineCount, float64(r.InterzoneBytes)/lineCount, humanize.Comma(r.RPCRequests))
-		}
 		if r.Level0Entries > 0 {
 			fmt.Fprintf(table, "level 0\t%.3f copies per entry\n", float64(r.Level0Entries)/lineCount)
 		}

@@ -78,10 +78,6 @@ type ServerMeasurements struct {
 	StoredBytes   int64            `json:"stored_bytes"`
 	Level0Entries int64            `json:"level0_entries"`
 	Suite         []SuiteResult    `json:"suite"`
-	// RPCRequests, RPCBytes and InterzoneBytes are the traffic between nodes, without that of verifications and suites.
-	RPCRequests    int64 `json:"rpc_requests"`
-	RPCBytes       int64 `json:"rpc_bytes"`
-	InterzoneBytes int64 `json:"interzone_bytes"`
 }
 
 // WindowUsage is the work of the servers in one complete window.

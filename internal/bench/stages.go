@@ -88,10 +88,6 @@ func (r *run) runStage(ctx context.Context, s stage, previous usage) (current us
 		current = r.monitor.takeSample(ctx)
 		r.report.Stages = append(r.report.Stages, Stage{s.name, duration, current.getCPUSince(previous)})
 		r.report.PeakRSS = current.peakRSS
-		counts := subtractValues(current.counters, previous.counters)
-		r.report.RPCRequests += int64(counts[rpcRequestsMetric])
-		r.report.RPCBytes += int64(counts[rpcBytesMetric])
-		r.report.InterzoneBytes += int64(counts[interzoneBytesMetric])
 		return nil
 	})
 	if err == nil && hasSuite {

@@ -95,6 +95,9 @@ type Info struct {
 // GetStoredBytes returns the size of all frames of the block.
 func (i *Info) GetStoredBytes() int64 { return i.sumLengths(allFrames) }
 
+// GetHeadBytes returns the size of the frame with the stream keys, timestamps and levels.
+func (i *Info) GetHeadBytes() int64 { return i.getExtent(frameHead).Length }
+
 // GetService returns the service_name of the first stream, and whether all streams of the block have that value.
 func (i *Info) GetService() (name []byte, isOnlyService bool) {
 	name = getService(i.FirstKey)

@@ -14,16 +14,9 @@ func (r *Rows) Load(parts Parts) error {
 }
 
 func (r *Rows) decodeParts(parts Parts) error {
-	if parts&PartIdentity != 0 {
-		parts |= headParts
-	}
 	err := r.fetchFrames((parts &^ r.loaded).getFrames())
-	for part := PartTimestamps; part != 0 && err == nil; part >>= 1 {
+	for part := PartSizes; part != 0 && err == nil; part >>= 1 {
 		switch part & parts &^ r.loaded {
-		case PartTimestamps:
-			err = r.decodeTimestamps()
-		case PartLevels:
-			err = r.decodeLevels()
 		case PartSizes:
 			err = r.decodeSizes()
 		case PartIdentity:
@@ -52,7 +45,7 @@ func (r *Rows) decodeLines() error {
 	r.lines.Reset()
 	r.scanner.rows = r.ListRows(r.scanner.rows)
 	rows := r.scanner.rows
-	if len(rows) == r.rowCount {
+	if len(rows) == len(r.Timestamps) {
 		return reader.GetColumn(0).AppendAll(&r.lines)
 	}
 	if err := reader.GetColumn(0).AppendRows(&r.lines, rows); err != nil {
@@ -64,10 +57,10 @@ func (r *Rows) decodeLines() error {
 
 // spreadOffsets converts list, which has a string for each of rows, to a list with one for each row of the block.
 func (r *Rows) spreadOffsets(list *shred.Strings, rows []uint32) {
-	offsets := frame.Resize(r.scanner.offsets, r.rowCount+1)
+	offsets := frame.Resize(r.scanner.offsets, len(r.Timestamps)+1)
 	offsets[0] = 0
 	index := 0
-	for row := range r.rowCount {
+	for row := range r.Timestamps {
 		offsets[row+1] = offsets[row]
 		if index < len(rows) && int(rows[index]) == row {
 			index++
@@ -81,7 +74,7 @@ func (r *Rows) spreadOffsets(list *shred.Strings, rows []uint32) {
 func (r *Rows) decompressFrame(dst *shred.Strings, kind frameKind) error {
 	dst.Data = dst.Data[:0]
 	if kind == frameMetadata && !r.HasMetadata() {
-		dst.Offsets = frame.ResizeZeroed(dst.Offsets, r.rowCount+1)
+		dst.Offsets = frame.ResizeZeroed(dst.Offsets, len(r.Timestamps)+1)
 		return nil
 	}
 	if err := r.decodeParts(PartSizes); err != nil {
@@ -92,7 +85,7 @@ func (r *Rows) decompressFrame(dst *shred.Strings, kind frameKind) error {
 		offsets = r.metadataOffsets
 	}
 	dst.Offsets = append(dst.Offsets[:0], offsets...)
-	expectedBytes := int(offsets[r.rowCount])
+	expectedBytes := int(offsets[len(r.Timestamps)])
 	if expectedBytes == 0 {
 		return nil
 	}
@@ -109,12 +102,21 @@ func (r *Rows) readFrameBytes(dst *shred.Strings, kind frameKind) error {
 	if r.info.isVersion1() {
 		return r.decodeVersion1Body(dst, kind)
 	}
+	cacheable := r.getCacheableBlock(kind)
+	if cacheable != nil && cacheable.cachedLines != nil {
+		dst.Data = append(dst.Data, cacheable.cachedLines...)
+		return nil
+	}
 	d, err := r.beginFrame(kind)
 	if err != nil {
 		return err
 	}
 	dst.Data = d.ReadBytes(dst.Data)
-	return d.End()
+	if err := d.End(); err != nil || cacheable == nil {
+		return err
+	}
+	r.scanner.options.LineCache.OfferLines(cacheable.Object, r.info.getExtent(kind).Offset, dst.Data)
+	return nil
 }
 
 // OpenShredded returns the lines as a shredded column, whose fields can be read without rebuilding the lines. It
@@ -129,4 +131,48 @@ func (r *Rows) OpenShredded() (*shred.Column, error) {
 	}
 	column := reader.GetColumn(0)
 	return &column, nil
+}
+
+// shredReader reads the shredded lines or metadata of the current block of a Scanner. It is its own shred.Source.
+type shredReader struct {
+	reader shred.Reader
+	// block is nil unless reader is open.
+	block      *Rows
+	firstFrame frameKind
+}
+
+func (s *shredReader) open(block *Rows, firstFrame frameKind, columnCount int) (*shred.Reader, error) {
+	block.scanner.setCurrent(block)
+	if s.block == block {
+		return &s.reader, nil
+	}
+	s.block = block
+	s.firstFrame = firstFrame
+	err := s.reader.Open(s, int(block.info.EntryCount), columnCount)
+	if err != nil {
+		s.block = nil
+	}
+	return &s.reader, err
+}
+
+// ReadSection implements shred.Source.
+func (s *shredReader) ReadSection(section shred.Section) ([]byte, error) {
+	kind := s.firstFrame + frameKind(section)
+	if !s.block.info.hasFrame(kind) {
+		return nil, nil
+	}
+	return s.block.readFrame(kind)
+}
+
+// ReadTimestamps implements shred.Source. The prefilter calls it before the head is decoded.
+func (s *shredReader) ReadTimestamps() ([]int64, error) {
+	if len(s.block.Timestamps) > 0 {
+		return s.block.Timestamps, nil
+	}
+	if err := s.block.decodeKeys(); err != nil {
+		return nil, err
+	}
+	s.block.scanner.stats.HeadsDecoded++
+	err := s.block.decodeColumns()
+	return s.block.Timestamps, err
 }

@@ -24,13 +24,16 @@ type bufferedBlock struct {
 	requested frameSet
 	// frameIndexes holds 1 more than the index of each fetched frame in frameBuffer.frames.
 	frameIndexes [frameKindCount]int32
-	// local is the frames that are not fetched into the buffer. See localFrames.
-	local frameSet
+	// cachedLines, if not nil, replaces frameLines.
+	cachedLines []byte
 }
 
 // getMissingFrames returns the stored frames that must be fetched to make frames available.
 func (b *bufferedBlock) getMissingFrames(frames frameSet) frameSet {
-	return b.Info.resolveFrames((frames|b.requested)&^b.available) &^ b.available &^ b.local
+	if b.cachedLines != nil {
+		frames &^= 1 << frameLines
+	}
+	return b.Info.resolveFrames((frames|b.requested)&^b.available) &^ b.available
 }
 
 func (f *frameBuffer) getInfo(index int) *Info { return f.blocks[index].Info }

@@ -8,7 +8,7 @@ import (
 // blockDecoder holds the temporary buffers for decoding blocks.
 type blockDecoder struct {
 	frame.Decoder
-	firstTimes, arrivalLags, origins, pushCodes []int64
+	firstTimes, timeDeltas, arrivalLags, origins, pushCodes []int64
 	// keys holds the stream keys of a head of version 1.
 	keys frame.Strings
 }
@@ -48,8 +48,7 @@ func (r *Rows) decodeKeys() error {
 	return d.Err()
 }
 
-// decodeColumns decodes the rest of the head, except that it only locates the timestamps and the levels. It must directly
-// follow decodeKeys.
+// decodeColumns decodes the rest of the head. It must directly follow decodeKeys.
 func (r *Rows) decodeColumns() error {
 	d := &r.scanner.decoder
 	streamCount := r.keys.streamCount
@@ -60,16 +59,18 @@ func (r *Rows) decodeColumns() error {
 			return d.Err()
 		}
 	}
-	r.rowCount = int(r.streamOffsets[streamCount])
-	if expected := r.info.EntryCount; expected != 0 && expected != int64(r.rowCount) {
-		d.Failf("head has %d entries, but the index expects %d", r.rowCount, expected)
+	rowCount := int(r.streamOffsets[streamCount])
+	if expected := r.info.EntryCount; expected != 0 && expected != int64(rowCount) {
+		d.Failf("head has %d entries, but the index expects %d", rowCount, expected)
 	}
-	r.encodedTimestamps = d.GetUnread()
-	d.ReadCount(maxTimestampUnit)
-	d.SkipColumn(streamCount)
-	d.SkipColumn(r.rowCount - streamCount)
-	r.encodedLevels = d.GetUnread()
-	d.SkipColumn(r.rowCount)
+	d.readTimestamps(r, rowCount)
+	r.Levels = d.ReadColumn(r.Levels, rowCount)
+	for row, level := range r.Levels {
+		if uint64(level) >= uint64(model.LevelCount) {
+			d.Failf("row %d has the unknown level %d", row, level)
+			break
+		}
+	}
 	if r.info.isVersion1() {
 		return d.finishVersion1Head(r)
 	}
@@ -78,55 +79,31 @@ func (r *Rows) decodeColumns() error {
 	return d.End()
 }
 
-func (r *Rows) decodeTimestamps() error {
-	d := &r.scanner.decoder
-	d.Resume(r.encodedTimestamps)
+func (d *blockDecoder) readTimestamps(r *Rows, rowCount int) {
 	unit := int64(d.ReadCount(maxTimestampUnit))
 	d.firstTimes = d.ReadColumn(d.firstTimes, r.keys.streamCount)
-	r.timestampMemory = frame.Resize(r.timestampMemory, r.rowCount)
-	r.Timestamps = r.timestampMemory
-	// The deltas occupy the end of r.Timestamps, where each is read before a timestamp overwrites it.
-	deltas := d.ReadColumn(r.Timestamps[r.keys.streamCount:], r.rowCount-r.keys.streamCount)
+	d.timeDeltas = d.ReadColumn(d.timeDeltas, rowCount-r.keys.streamCount)
+	r.Timestamps = frame.Resize(r.Timestamps, rowCount)
+	deltas := d.timeDeltas
 	for stream, firstTime := range d.firstTimes {
 		timestamps := r.Timestamps[r.streamOffsets[stream]:r.streamOffsets[stream+1]]
-		timestamps[0] = firstTime * unit
-		if !sumDeltas(timestamps[1:], deltas, timestamps[0], unit) {
-			d.Failf("timestamps of stream %d are out of order", stream)
+		previous := firstTime * unit
+		timestamps[0] = previous
+		for i, delta := range deltas[:len(timestamps)-1] {
+			timestamp := previous + delta*unit
+			if timestamp < previous {
+				d.Failf("timestamps of stream %d are out of order", stream)
+				return
+			}
+			timestamps[i+1], previous = timestamp, timestamp
 		}
 		deltas = deltas[len(timestamps)-1:]
 	}
-	return d.Err()
-}
-
-// sumDeltas sets timestamps to the running sums of deltas times unit, and reports whether those ascend from previous.
-func sumDeltas(timestamps, deltas []int64, previous, unit int64) bool {
-	for index, delta := range deltas[:len(timestamps)] {
-		timestamp := previous + delta*unit
-		if timestamp < previous {
-			return false
-		}
-		timestamps[index] = timestamp
-		previous = timestamp
-	}
-	return true
-}
-
-func (r *Rows) decodeLevels() error {
-	d := &r.scanner.decoder
-	d.Resume(r.encodedLevels)
-	r.levelMemory = d.ReadColumn(r.levelMemory, r.rowCount)
-	r.Levels = r.levelMemory
-	for row, level := range r.Levels {
-		if uint64(level) >= uint64(model.LevelCount) {
-			return newCorruptionError("row %d has the unknown level %d", row, level)
-		}
-	}
-	return d.Err()
 }
 
 func (d *blockDecoder) readSizes(r *Rows) {
-	r.lineOffsets = d.ReadOffsets(r.lineOffsets, r.rowCount, frame.MaxFieldBytes)
-	r.metadataOffsets = d.ReadOffsets(r.metadataOffsets, r.rowCount, frame.MaxFieldBytes)
+	r.lineOffsets = d.ReadOffsets(r.lineOffsets, len(r.Timestamps), frame.MaxFieldBytes)
+	r.metadataOffsets = d.ReadOffsets(r.metadataOffsets, len(r.Timestamps), frame.MaxFieldBytes)
 }
 
 func (r *Rows) decodeSizes() error {
@@ -145,7 +122,7 @@ func (r *Rows) decodeIdentity() error {
 	} else if _, err := r.beginFrame(frameIdentity); err != nil {
 		return err
 	}
-	rowCount := r.rowCount
+	rowCount := len(r.Timestamps)
 	d.readPushes(r, rowCount)
 	r.positions = d.ReadColumn(r.positions, rowCount)
 	r.occurrences = d.ReadColumn(r.occurrences, rowCount)

@@ -150,11 +150,6 @@ func (x *Index) readBlocks(decoder *frame.Decoder, section model.Section, data [
 	for i := range columns {
 		columns[i] = decoder.ReadColumn(nil, count)
 	}
-	fastCount := 0
-	if codec == codecMixed {
-		codec = CodecShred
-		fastCount = decoder.ReadCount(count)
-	}
 	if count == 0 {
 		decoder.Failf("section has no block")
 	}
@@ -170,9 +165,6 @@ func (x *Index) readBlocks(decoder *frame.Decoder, section model.Section, data [
 			TimeRange:  model.TimeRange{Min: minTimestamp, Max: minTimestamp + columns[columnTimeSpan][i]},
 			EntryCount: columns[columnEntryCount][i], RawBytes: columns[columnRawBytes][i], Codec: codec,
 			ChecksumSeed: getBlockSeed(seed, i, &columns),
-		}
-		if i < fastCount {
-			x.blocks[i].Codec = CodecMinLZ
 		}
 		if count := x.blocks[i].EntryCount; count < 1 || count > maxBlockEntries {
 			decoder.Failf("block %d has %d entries", i, count)

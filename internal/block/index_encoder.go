@@ -95,7 +95,7 @@ func (x *indexBuilder) addTerms(table *termTable, name string, termIDs []uint32)
 }
 
 // appendIndex appends the postings frame, if there is one, and the index, which starts at indexOffset of the result.
-func (x *indexBuilder) appendIndex(dst []byte, codec Codec, finalBlockCount int, groups []int64, seed uint32) (result []byte, indexOffset int, err error) {
+func (x *indexBuilder) appendIndex(dst []byte, codec Codec, groups []int64, seed uint32) (result []byte, indexOffset int, err error) {
 	x.buildTables()
 	if size := max(x.boundaryKeys.Size(), x.smallTerms.getMemoryBytes(), x.largeTerms.getMemoryBytes()); size > frame.MaxFieldBytes {
 		return dst, 0, fmt.Errorf("label index has a part of %d bytes; the limit is %d", size, frame.MaxFieldBytes)
@@ -108,17 +108,11 @@ func (x *indexBuilder) appendIndex(dst []byte, codec Codec, finalBlockCount int,
 		frame.ApplySeed(dst, getPostingsSeed(getBlockSeed(seed, 0, &x.blockColumns)))
 	}
 	encoder.BeginVersion(dst, codec.getFrameCodec(), indexVersion)
-	if finalBlockCount > 0 {
-		codec = codecMixed
-	}
 	encoder.WriteCount(int(codec))
 	encoder.WriteCount(x.countBlocks())
 	encoder.WriteStrings(&x.boundaryKeys)
 	for _, column := range x.blockColumns {
 		encoder.WriteColumn(column)
-	}
-	if codec == codecMixed {
-		encoder.WriteCount(x.countBlocks() - finalBlockCount)
 	}
 	encoder.WriteCount(len(groups))
 	encoder.WriteColumn(groups)

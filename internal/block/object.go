@@ -35,11 +35,9 @@ type ObjectWriter struct {
 	pendingBytes  int64
 	sections      []model.Section
 	section       model.Section
-	// finalBlockCount is the number of the last blocks of a section with CodecMinLZ that have CodecShred.
-	finalBlockCount int
-	builder         *builder
-	index           *indexBuilder
-	err             error
+	builder       *builder
+	index         *indexBuilder
+	err           error
 }
 
 var errFinished = errors.New("object writer is finished")
@@ -62,7 +60,6 @@ func (w *ObjectWriter) startSection() {
 	clear(w.pendingFrames)
 	w.pendingFrames = w.pendingFrames[:0]
 	w.pendingBytes = 0
-	w.finalBlockCount = 0
 	w.builder.startSection()
 	w.index.reset()
 }
@@ -204,7 +201,7 @@ func (w *ObjectWriter) EndSection(tenant string) (SectionInfo, error) {
 	groups, seed := w.groups[:w.index.countFrameKinds()], getIndexSeed(tenant)
 	w.placeFrames(groups, seed)
 	var indexOffset int
-	if w.object, indexOffset, w.err = w.index.appendIndex(w.object, w.options.Codec, w.finalBlockCount, groups, seed); w.err != nil {
+	if w.object, indexOffset, w.err = w.index.appendIndex(w.object, w.options.Codec, groups, seed); w.err != nil {
 		return SectionInfo{}, w.err
 	}
 	w.section.Tenant = tenant

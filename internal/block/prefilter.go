@@ -3,6 +3,7 @@ package block
 import (
 	"errors"
 	"math/bits"
+	"slices"
 
 	"ringlog/internal/block/frame"
 	"ringlog/internal/block/shred"
@@ -53,10 +54,6 @@ func (p *prefilter) prepare(options *ScanOptions) {
 	}
 }
 
-func (p *prefilter) appliesTo(info *Info) bool {
-	return p.appliesToLines(info) || p.appliesToMetadata(info)
-}
-
 func (p *prefilter) appliesToLines(info *Info) bool {
 	return len(p.lineRequirement) > 0 && info.hasFrame(firstLineFrame)
 }
@@ -72,7 +69,7 @@ func (s *Scanner) selectCandidates(source *batchSource, indexes []int) ([]int, e
 	p.matches = p.matches[:0]
 	p.pending = p.pending[:0]
 	for _, index := range indexes {
-		if p.appliesTo(source.getInfo(index)) {
+		if info := source.getInfo(index); p.appliesToLines(info) || p.appliesToMetadata(info) {
 			p.pending = append(p.pending, index)
 		}
 	}
@@ -84,10 +81,7 @@ func (s *Scanner) selectCandidates(source *batchSource, indexes []int) ([]int, e
 			return nil, err
 		}
 		source.missed = 0
-		block := s.newRows(source, index)
-		result, err := s.prefilterBlock(block)
-		block.release()
-		p.results[index-indexes[0]] = result
+		err := s.prefilterBlock(source, index, &p.results[index-indexes[0]])
 		if requested := &source.blocks[index].requested; errors.Is(err, errFramesRequested) {
 			p.requestFrames(requested, source.missed)
 			p.pending = append(p.pending, index)
@@ -114,26 +108,18 @@ func (p *prefilter) requestFrames(requested *frameSet, missed frameSet) {
 		// The blocks that are tried again are no sample of all blocks.
 		p.prediction.addMissed(missed)
 	}
-	// The search for an ID whose prefix is present goes on to find its row.
-	for _, first := range [...]frameKind{firstLineFrame, firstMetadataFrame} {
-		if missed&(1<<shred.SectionIDSuffixes<<first) != 0 {
-			missed |= 1 << shred.SectionCodes << first
-		}
-	}
 	*requested |= missed
 	if bits.OnesCount32(uint32(*requested&^p.prediction.frames)) > maxRequestedFrames {
 		*requested = allFrames
 	}
 }
 
-func (s *Scanner) prefilterBlock(block *Rows) (result prefilterResult, err error) {
-	p := &s.prefilter
-	if !p.appliesTo(block.info) {
-		return result, nil
-	}
+func (s *Scanner) prefilterBlock(source Source, index int, result *prefilterResult) (err error) {
 	if err := s.checkpoints.AddWork(blockWork); err != nil {
-		return result, err
+		return err
 	}
+	p, block := &s.prefilter, s.newRows(source, index)
+	defer block.release()
 	s.keep = frame.Resize(s.keep, int(block.info.EntryCount))
 	frame.Fill(s.keep, true)
 	mayMatch := true
@@ -152,7 +138,7 @@ func (s *Scanner) prefilterBlock(block *Rows) (result prefilterResult, err error
 		s.stats.LinesProcessed += block.info.EntryCount
 		s.stats.BytesProcessed += block.info.RawBytes
 	}
-	return result, block.explainError(err)
+	return block.explainError(err)
 }
 
 // prefilterLines clears s.keep for the rows that fail the line filter, and reports whether a row remains.
@@ -201,5 +187,5 @@ func (s *Scanner) filterColumn(column shred.Column, requirement textsearch.Requi
 	if err := column.Filter(requirement, s.keep); err != nil {
 		return false, err
 	}
-	return frame.FindFlag(s.keep, 0, true) < len(s.keep), nil
+	return slices.Contains(s.keep, true), nil
 }

@@ -12,11 +12,6 @@ import (
 // recordEnd terminates a record. It takes the position of the length of a head, which is never 0.
 const recordEnd = 0
 
-// denseRecordVersion marks a record whose blocks have every kind of frame.
-const denseRecordVersion = 3
-
-var denseRecordOptions = WriterOptions{Codec: CodecShred, BlockBytes: maxSmallBytes, MinShreddedBytes: FinalOptions.MinShreddedBytes}
-
 // AppendRecord appends the record of runs to dst. The runs must be sorted by key, with unique keys, sorted entries,
 // no two entries of one identity, and no entry above MaxEntryBytes. It panics if the order or the limit is violated,
 // since such a record would be acknowledged but unreadable.
@@ -24,27 +19,14 @@ func AppendRecord(dst []byte, runs []model.Run) []byte {
 	return appendRecord(dst, runs, recordOptions)
 }
 
-// AppendDenseRecord is AppendRecord in the final encoding, which is smaller and takes several times as long.
-func AppendDenseRecord(dst []byte, runs []model.Run) []byte {
-	return appendRecord(dst, runs, denseRecordOptions)
-}
-
 func appendRecord(dst []byte, runs []model.Run, options WriterOptions) []byte {
 	encoder := blockEncoders.Get().(*blockEncoder)
 	defer encoder.release()
-	version, frameCount := byte(recordVersion), plainFrameCount
-	if options.Codec == CodecShred {
-		version, frameCount = denseRecordVersion, frameKindCount
-	}
-	dst = append(dst, version)
+	dst = append(dst, recordVersion)
 	b := newBuilder(options, func(content *blockContent) error {
-		if options.Codec != CodecShred {
-			encoder.encodePlain(content, options.Codec.getFrameCodec())
-		} else if err := encoder.encodeFinal(content, options.MinShreddedBytes, nil); err != nil {
-			return err
-		}
-		dst = slices.Grow(dst, len(encoder.data)+int(frameCount)*binary.MaxVarintLen32)
-		for kind := range frameCount {
+		encoder.encodePlain(content, options.Codec.getFrameCodec())
+		dst = slices.Grow(dst, len(encoder.data)+int(plainFrameCount)*binary.MaxVarintLen32)
+		for kind := range plainFrameCount {
 			dst = appendSlice(dst, encoder.getFrame(kind))
 		}
 		return nil
@@ -81,8 +63,6 @@ func (s *recordSource) open(frameSet) (blockCount int, err error) {
 	frameCount := int(plainFrameCount)
 	if s.record[0] == version1 {
 		frameCount = version1FrameCount
-	} else if s.record[0] == denseRecordVersion {
-		frameCount = int(frameKindCount)
 	} else if err := envelope.CheckVersion(int(s.record[0]), recordVersion); err != nil {
 		return 0, fmt.Errorf("record: %w", err)
 	}

@@ -25,15 +25,11 @@ type ScanOptions struct {
 	TimeRange model.TimeRange
 	// LineFilter, if not nil, selects entries by their lines.
 	LineFilter LineFilter
-	// Exclusions deselects the entries that are deleted.
-	Exclusions Exclusions
 	// SkipLines and SkipMetadata leave Entry.Line and Entry.Metadata nil. With both set and no LineFilter, a body is
 	// read only to decide whether entries with equal timestamps are duplicates.
 	SkipLines, SkipMetadata bool
 	// SkipIdentity leaves Arrival, Origin, Position and Occurrence 0. Order and deduplication do not change.
 	SkipIdentity bool
-	// SkipTimes, together with SkipIdentity, lets a Scanner leave Rows.Timestamps and Rows.Levels to Rows.Load.
-	SkipTimes bool
 	// MetadataEquals lets a Scanner skip entries in which one of these labels is neither a stream label nor metadata.
 	// It only saves work: the caller must drop the entries that lack a label.
 	MetadataEquals []model.Label
@@ -44,8 +40,8 @@ type ScanOptions struct {
 	MetadataColumns         []string
 	// Checkpoint, if not nil, is called before each block and during long decoding. Its error ends the scan.
 	Checkpoint func() error
-	// FindLocal, if not nil, serves Scanner.ScanBlocks.
-	FindLocal FindLocalFunc
+	// LineCache, if not nil, serves Scanner.ScanBlocks.
+	LineCache LineCache
 	// OnDuplicate, if not nil, is called with each copy that Merge drops.
 	OnDuplicate func(key model.StreamKey, entry *model.Entry)
 }
@@ -109,7 +105,7 @@ func (o *ScanOptions) NeedsBodies() bool {
 // selectsAll reports whether the options select every field of every entry of a block.
 func (o *ScanOptions) selectsAll(info *Info) bool {
 	return len(o.Selector) == 0 && o.LineFilter == nil && o.getEntryParts() == bodyParts|PartIdentity &&
-		o.TimeRange.ContainsRange(info.TimeRange) && !o.Exclusions.Overlaps(info.TimeRange) &&
+		o.TimeRange.ContainsRange(info.TimeRange) &&
 		o.KeyRange.Contains(info.FirstKey) && o.KeyRange.Contains(info.LastKey)
 }
 

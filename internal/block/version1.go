@@ -38,9 +38,9 @@ func (d *blockDecoder) finishVersion1Head(r *Rows) error {
 	d.readSizes(r)
 	r.loaded |= PartSizes
 	r.encodedIdentity = d.Suspend(r.encodedIdentity[:0])
-	r.rawBytes = r.CountRawBytes(Span{To: uint32(r.rowCount)})
+	r.rawBytes = r.CountRawBytes(Span{To: uint32(len(r.Timestamps))})
 	r.metadataNames.list.Reset()
-	r.metadataNames.isUnlisted = r.metadataOffsets[r.rowCount] > 0
+	r.metadataNames.isUnlisted = r.metadataOffsets[len(r.Timestamps)] > 0
 	return d.Err()
 }
 

@@ -31,7 +31,6 @@ type ObjectInfo struct {
 	Key      string
 	Size     int64
 	Modified time.Time
-	ETag     ETag
 }
 
 // Bucket stores objects by key. Implementations are safe for concurrent use, and their errors name the key.

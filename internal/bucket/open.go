@@ -64,9 +64,6 @@ func Open(config Config) (*Client, error) {
 	return client, nil
 }
 
-// The library also waits after its last attempt, which would delay each "not found" by up to 200 ms.
-func init() { minio.DefaultRetryUnit = 0 }
-
 func (c *Client) openEndpoint(address *url.URL) (*s3Bucket, error) {
 	endpoint := newEndpoint(c)
 	// The library gets no credentials, because endpoint signs the requests. A fixed region prevents location lookups.

@@ -2,17 +2,16 @@ package bucket
 
 import (
 	"context"
+	"crypto/md5"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"strings"
 	"sync"
-	"sync/atomic"
 
 	"github.com/minio/minio-go/v7"
-
-	"ringlog/internal/sched"
 )
 
 const (
@@ -30,8 +29,6 @@ type s3Bucket struct {
 	// prefix precedes every key. It is empty or ends with a slash.
 	prefix  string
 	metrics *s3Metrics
-	// verifiesCRC is set by selectChecksum.
-	verifiesCRC atomic.Bool
 }
 
 func (b *s3Bucket) Get(ctx context.Context, key string, cached ETag) (data []byte, etag ETag, err error) {
@@ -98,7 +95,9 @@ func (b *s3Bucket) PutIf(ctx context.Context, key string, data []byte, expected 
 }
 
 func (b *s3Bucket) uploadObject(ctx context.Context, operation Operation, key string, data []byte, options minio.PutObjectOptions) (etag ETag, err error) {
-	contentMD5 := b.addChecksum(&options, data)
+	// Content-MD5 is the one checksum that every S3 implementation verifies before it stores an object.
+	digest := md5.Sum(data)
+	contentMD5 := base64.StdEncoding.EncodeToString(digest[:])
 	options.DisableContentSha256 = true
 	err = b.runRequest(ctx, operation, key, len(data), func(ctx context.Context) (int, error) {
 		body := &revocableReader{data: data}
@@ -109,9 +108,6 @@ func (b *s3Bucket) uploadObject(ctx context.Context, operation Operation, key st
 	})
 	return etag, err
 }
-
-// yieldIntervalBytes take about a millisecond to hash or to send.
-const yieldIntervalBytes = 512 << 10
 
 // revocableReader reads data until revoke is called. net/http may go on reading a request body after the request
 // has failed, when the caller of Put is already reusing the buffer.
@@ -128,9 +124,6 @@ func (r *revocableReader) Read(dst []byte) (int, error) {
 	}
 	count := copy(dst, r.data)
 	r.data = r.data[count:]
-	if len(r.data)%yieldIntervalBytes+count >= yieldIntervalBytes {
-		sched.Yield()
-	}
 	return count, nil
 }
 
@@ -154,7 +147,7 @@ func (b *s3Bucket) List(ctx context.Context, prefix string, visit func(ObjectInf
 				if !strings.HasPrefix(object.Key, options.Prefix) {
 					return 0, fmt.Errorf("the listing has the key %q, which lacks the requested prefix", object.Key)
 				}
-				page = append(page, ObjectInfo{Key: object.Key[len(b.prefix):], Size: object.Size, Modified: object.LastModified, ETag: ETag(object.ETag)})
+				page = append(page, ObjectInfo{Key: object.Key[len(b.prefix):], Size: object.Size, Modified: object.LastModified})
 				if len(page) == listPageSize {
 					break
 				}

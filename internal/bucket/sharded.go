@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"iter"
-	"sync"
 
 	"github.com/zeebo/xxh3"
 )
@@ -62,14 +61,12 @@ func (s *Sharded) List(ctx context.Context, prefix string, visit func(ObjectInfo
 		isValid bool
 	}
 	cursors := make([]cursor, len(s.shards))
-	var firstPages sync.WaitGroup
 	for i, shard := range s.shards {
 		next, stop := iter.Pull2(s.iterateShard(ctx, shard, prefix))
 		defer stop()
 		cursors[i].next = next
-		firstPages.Go(func() { cursors[i].info, cursors[i].err, cursors[i].isValid = next() })
+		cursors[i].info, cursors[i].err, cursors[i].isValid = next()
 	}
-	firstPages.Wait()
 	for {
 		var smallest *cursor
 		for i := range cursors {

@@ -17,17 +17,14 @@ import (
 // keys and time has entries that became checked after the writer's read. Otherwise it is committed unchecked, which is
 // always safe, so two writers never starve each other. A later merge checks it.
 
-// ListCheckedObjects returns the checked objects that overlap timeRange, except those in excluded. They are sent
-// with probes, so they lack their roll-ups.
+// ListCheckedObjects returns the checked objects that overlap timeRange, except those in excluded.
 func (m *Manifest) ListCheckedObjects(ctx context.Context, timeRange model.TimeRange, excluded []Object) ([]Object, error) {
 	isExcluded := make(map[ObjectID]bool, len(excluded))
 	for index := range excluded {
 		isExcluded[excluded[index].ID] = true
 	}
-	objects, _, err := m.ListLeadingObjects(ctx, timeRange, ListLimit{}, ListFilter{SelectObject: func(object *Object) (bool, error) {
-		return object.IsChecked && !isExcluded[object.ID], nil
-	}})
-	return objects, err
+	objects, err := m.ListObjects(ctx, timeRange)
+	return slices.DeleteFunc(objects, func(object Object) bool { return !object.IsChecked || isExcluded[object.ID] }), err
 }
 
 // Overlaps reports whether the key bounds and time ranges of o and other allow a common entry.

@@ -31,6 +31,8 @@ func decodeValue(format envelope.Format, data []byte, value any) error {
 	return envelope.UnmarshalCBOR(payload, value)
 }
 
+func encodeDocument(value any) ([]byte, error) { return encodeValue(documentFormat, value) }
+
 // versioned is the stored form of a value that changes by conditional PUT.
 type versioned[Value any] struct {
 	_       struct{} `cbor:",toarray"`

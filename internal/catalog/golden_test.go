@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"ringlog/internal/bucket/buckettest"
-	"ringlog/internal/bucket/document"
 	"ringlog/internal/goldentest"
 	"ringlog/internal/model"
 )
@@ -26,7 +25,7 @@ func newGoldenPage() page {
 
 func requireDocumentFormat[Value any](t *testing.T, name string, value Value) {
 	t.Helper()
-	goldentest.RequireCodec(t, name, value, func(value Value) ([]byte, error) { return encodeValue(documentFormat, value) },
+	goldentest.RequireCodec(t, name, value, func(value Value) ([]byte, error) { return encodeDocument(value) },
 		func(data []byte) (decoded Value, err error) {
 			err = decodeValue(documentFormat, data, &decoded)
 			return decoded, err
@@ -40,7 +39,7 @@ func TestVersion1Documents(t *testing.T) {
 		t.Errorf("v1.page is %+v, with the error %v; expected %+v", actual, err, newGoldenPage())
 	}
 	requireDocumentFormat(t, "v1.ledger", versioned[model.IDSet]{Version: 6, Value: ids})
-	requireDocumentFormat(t, "v1.marker", document.History{Version: 6, Hashes: []uint64{7, 8}})
+	requireDocumentFormat(t, "v1.marker", markedVersion{Version: 6, Hash: 7})
 }
 
 func TestRootFormats(t *testing.T) {
@@ -51,7 +50,6 @@ func TestRootFormats(t *testing.T) {
 		t.Errorf("v1.root is %+v at version %d, with the error %v; expected %+v at version 6", actual, version, err, expected)
 	}
 	expected.RemovalCount = 4
-	expected.Ingestion = IngestionCounter{RawBytes: 7400, ResetVersion: 5}
 	object := &expected.Tree.Objects[0]
 	object.IsChecked = true
 	object.SummaryOffset = 950

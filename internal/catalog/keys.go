@@ -17,6 +17,8 @@ const (
 	ledgerPrefix   = "ledgers/"
 	manifestPrefix = "manifests/"
 	tenantPrefix   = "tenants/"
+	// markerPrefix precedes the key of a root or a ledger in the key of its version marker.
+	markerPrefix = "versions/"
 
 	dataSuffix = ".data"
 	pageSuffix = ".page"
@@ -51,6 +53,9 @@ func decodeTenant(component string) (string, bool) {
 func Level0Key(partition model.PartitionID, id model.ID) string {
 	return formatLevel0Prefix(partition) + id.String()
 }
+
+// IsLevel0Key reports whether key is a result of Level0Key.
+func IsLevel0Key(key string) bool { return strings.HasPrefix(key, level0Prefix) }
 
 func formatLevel0Prefix(partition model.PartitionID) string {
 	return fmt.Sprintf("%s%d/", level0Prefix, partition)

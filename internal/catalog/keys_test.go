@@ -29,12 +29,8 @@ func TestTenantIDsBecomeSafeDistinctKeys(t *testing.T) {
 			t.Errorf("Begin accepted tenant %q", tenant)
 		}
 	}
-	listed, err := store.ListTenants(t.Context())
+	actual, err := store.ListTenants(t.Context())
 	requireNoError(t, err)
-	var actual []string
-	for _, tenant := range listed {
-		actual = append(actual, tenant.ID)
-	}
 	slices.Sort(actual)
 	slices.Sort(expected)
 	if !slices.Equal(actual, expected) {

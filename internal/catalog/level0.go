@@ -13,8 +13,6 @@ type Level0Info struct {
 	bucket.ObjectInfo
 	Partition model.PartitionID
 	ID        model.ID
-	// ResolvePacks sets Descriptor for a pack descriptor.
-	Descriptor *model.PackDescriptor
 }
 
 // VisitLevel0 calls visit with the stored level-0 objects of each partition, divided by the partition's ledger. An
@@ -54,17 +52,14 @@ func (s *Store) divideByLedger(ctx context.Context, stored []Level0Info,
 	return published, unpublished, nil
 }
 
-// ListUnpublished returns the stored level-0 objects of one partition that its ledger does not list, after ResolvePacks.
+// ListUnpublished returns the stored level-0 objects of one partition that its ledger does not list.
 func (s *Store) ListUnpublished(ctx context.Context, partition model.PartitionID) (unpublished []Level0Info, err error) {
 	stored, err := s.ListPartitionLevel0(ctx, partition)
 	if err != nil {
 		return nil, err
 	}
 	_, unpublished, err = s.divideByLedger(ctx, stored)
-	if err != nil {
-		return nil, err
-	}
-	return s.ResolvePacks(ctx, unpublished)
+	return unpublished, err
 }
 
 func (s *Store) listLevel0(ctx context.Context, prefix string, visit func([]Level0Info) error) error {
@@ -80,7 +75,7 @@ func (s *Store) listLevel0(ctx context.Context, prefix string, visit func([]Leve
 			}
 			pending = nil
 		}
-		pending = append(pending, Level0Info{ObjectInfo: info, Partition: partition, ID: id})
+		pending = append(pending, Level0Info{info, partition, id})
 		return nil
 	})
 	if err != nil || len(pending) == 0 {

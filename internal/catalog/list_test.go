@@ -23,7 +23,7 @@ func TestLeadingObjectsOfHugeManifestAreCompleteAndFew(t *testing.T) {
 	for _, timeRange := range []model.TimeRange{model.AllTime, {Min: int64(100 * time.Hour), Max: int64(600 * time.Hour)}} {
 		for _, isBackward := range []bool{false, true} {
 			requestCount.Store(0)
-			objects, listedRange, err := manifest.ListLeadingObjects(t.Context(), timeRange, ListLimit{16 << 10, isBackward}, ListFilter{})
+			objects, listedRange, err := manifest.ListLeadingObjects(t.Context(), timeRange, ListLimit{16 << 10, isBackward})
 			requireNoError(t, err)
 			isLeading := isBackward && listedRange.Max == timeRange.Max || !isBackward && listedRange.Min == timeRange.Min
 			if !isLeading || len(objects) == 0 || requestCount.Load() > 25 {

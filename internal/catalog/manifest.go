@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"iter"
-	"math"
 	"slices"
 
 	"ringlog/internal/bucket"
@@ -25,7 +24,6 @@ type root struct {
 	Sources []Source
 	// RemovalCount counts the commits that have removed an object.
 	RemovalCount uint64
-	Ingestion    IngestionCounter
 }
 
 type rootSnapshot = document.Snapshot[root]
@@ -132,22 +130,9 @@ func (m *Manifest) GetSourceIDs(partition model.PartitionID) model.IDSet {
 	return m.snapshot.Value.getSourceIDs(partition)
 }
 
-// GetEarliestEnd returns at most the least TimeRange.Max of any object, or math.MaxInt64 if there is none.
-func (m *Manifest) GetEarliestEnd() int64 {
-	end := int64(math.MaxInt64)
-	tree := &m.snapshot.Value.Tree
-	if len(tree.Objects) > 0 {
-		end = tree.Objects[0].Section.TimeRange.Max
-	}
-	if len(tree.Children) > 0 {
-		end = min(end, tree.Children[0].First.MaxTime)
-	}
-	return end
-}
-
 // ListObjects returns the objects whose time range overlaps timeRange. It reads each level of pages in parallel.
 func (m *Manifest) ListObjects(ctx context.Context, timeRange model.TimeRange) ([]Object, error) {
-	objects, _, err := m.ListLeadingObjects(ctx, timeRange, ListLimit{}, ListFilter{})
+	objects, _, err := m.ListLeadingObjects(ctx, timeRange, ListLimit{})
 	return objects, err
 }
 

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 
+	"github.com/zeebo/xxh3"
+
 	"ringlog/internal/envelope"
 	"ringlog/internal/model"
 )
@@ -33,7 +35,7 @@ type Object struct {
 	// SummaryOffset and SummaryLength locate the summary of the object's entries. The length is 0 if there is none.
 	SummaryOffset int64 `cbor:"11,keyasint,omitempty"`
 	SummaryLength int64 `cbor:"12,keyasint,omitempty"`
-	// PlacementKey is placement.GetNodeKey of the node that built and cached the object in a round, or 0.
+	// PlacementKey is 0 unless the object's writer was chosen by it. Readers call GetPlacementKey.
 	PlacementKey uint64 `cbor:"13,keyasint,omitempty"`
 	// HasEarlierCopies is set if each entry was also in a checked object, but precedes that copy in entry order (T11).
 	HasEarlierCopies bool `cbor:"14,keyasint,omitempty"`
@@ -42,10 +44,6 @@ type Object struct {
 	// CheckedSince is a version of the manifest from which on checked objects have held all entries of this one.
 	// Commit sets it.
 	CheckedSince uint64 `cbor:"16,keyasint,omitempty"`
-	// Rollup is empty, or an encoded Rollup. It is set by SetRollup.
-	Rollup []byte `cbor:"17,keyasint,omitempty"`
-	// PurgeDigest is DigestDeletions of some deletions that select no entry of the object.
-	PurgeDigest uint64 `cbor:"30,keyasint,omitempty"`
 }
 
 // objectVersion1 is an Object in a page or a root of format 1.
@@ -75,6 +73,14 @@ func (o *Object) UnmarshalCBOR(data []byte) error {
 		CreatedAt: old.CreatedAt, IsDense: old.IsDense,
 	}
 	return err
+}
+
+// GetPlacementKey returns the hash from which the nodes that cache and scan the object follow.
+func (o *Object) GetPlacementKey() uint64 {
+	if o.PlacementKey != 0 {
+		return o.PlacementKey
+	}
+	return xxh3.HashSeed(o.ID.Writer[:], o.ID.Sequence)
 }
 
 // Key returns the bucket key of the object.

@@ -3,12 +3,8 @@ package catalog
 import (
 	"context"
 	"fmt"
-	"slices"
 	"unsafe"
 
-	"github.com/fxamacker/cbor/v2"
-
-	"ringlog/internal/envelope"
 	"ringlog/internal/model"
 )
 
@@ -29,18 +25,6 @@ type pageReference struct {
 	TimeRange     model.TimeRange
 	ObjectCount   int64
 	UnsealedCount int64
-	// RollupOffset and RollupLength locate the Rollup in the stored page. The length is 0 if there is none.
-	RollupOffset, RollupLength uint32
-}
-
-// UnmarshalCBOR also decodes a reference of format 1, which lacks the last two fields.
-func (r *pageReference) UnmarshalCBOR(data []byte) error {
-	const arrayOfFive, arrayOfSeven = 0x85, 0x87
-	if data[0] == arrayOfFive {
-		data = slices.Concat([]byte{arrayOfSeven}, data[1:], []byte{0, 0})
-	}
-	type referenceWithoutMethods pageReference
-	return envelope.UnmarshalCBOR(data, (*referenceWithoutMethods)(r))
 }
 
 // summarize returns a reference to p, without an ID.
@@ -74,7 +58,7 @@ func (p *page) estimateMemory() int {
 	size := cacheEntryOverheadBytes + len(p.Children)*int(unsafe.Sizeof(pageReference{}))
 	for index := range p.Objects {
 		object := &p.Objects[index]
-		size += int(unsafe.Sizeof(*object)) + len(object.Section.Tenant) + len(object.MinKey) + len(object.MaxKey) + len(object.Rollup)
+		size += int(unsafe.Sizeof(*object)) + len(object.Section.Tenant) + len(object.MinKey) + len(object.MaxKey)
 	}
 	return size
 }
@@ -112,11 +96,7 @@ func decodePage(key string, data []byte) (*page, error) {
 		loaded.unsealChildren()
 		return loaded, nil
 	}
-	payload, err := manifestFormat.Unwrap(data)
-	if err == nil {
-		_, err = envelope.UnmarshalFirstCBOR(payload, loaded) // The rest is the roll-up.
-	}
-	if err != nil {
+	if err := decodeValue(manifestFormat, data, loaded); err != nil {
 		return nil, fmt.Errorf("decode object %s: %w", key, err)
 	}
 	return loaded, nil
@@ -125,16 +105,9 @@ func decodePage(key string, data []byte) (*page, error) {
 func (s *Store) putPage(ctx context.Context, tenant string, epoch uint64, content *page) (pageReference, error) {
 	reference := content.summarize()
 	reference.ID = s.allocateID(epoch)
-	payload, err := cbor.Marshal(content)
+	data, err := encodeValue(manifestFormat, content)
 	if err != nil {
 		return reference, err
 	}
-	rollup, err := s.buildPageRollup(ctx, tenant, content)
-	if err != nil {
-		return reference, err
-	}
-	reference.RollupOffset = uint32(len(manifestFormat.Magic) + 1 + len(payload))
-	reference.RollupLength = uint32(len(rollup))
-	data := manifestFormat.Wrap(append(payload, rollup...))
 	return reference, s.bucket.Put(ctx, reference.ID.formatKey(tenant, pageSuffix), data)
 }

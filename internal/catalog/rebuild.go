@@ -21,8 +21,8 @@ func (d markedDocument[Value]) replaceValue(ctx context.Context, build func(vers
 	}
 	// The document or the marker may be the damaged object, so each only raises the version if it can be read.
 	_, storedVersion, _ := d.Codec.Decode(data)
-	markerData, markerETag, _ := d.Bucket.Get(ctx, document.MarkerPrefix+d.Key, "")
-	_, markerVersion, _ := document.MarkerCodec.Decode(markerData)
+	markerData, markerETag, _ := d.Bucket.Get(ctx, d.marker.Key, "")
+	_, markerVersion, _ := markerCodec.Decode(markerData)
 	previous := document.Snapshot[Value]{ETag: etag, Version: max(storedVersion, markerVersion,
 		d.store.versions.getKnown(d.Key).version, uint64(max(0, d.store.environment.Now().UnixMicro())))}
 	value, err := build(previous.Version + 1)
@@ -82,7 +82,7 @@ func (s *Store) ReplaceManifest(ctx context.Context, tenant string, describe fun
 			return root{}, err
 		}
 		slices.SortFunc(objects, compareObjects)
-		rebuilt := root{Epoch: epoch, MinEpoch: epoch, Ingestion: IngestionCounter{ResetVersion: version}}
+		rebuilt := root{Epoch: epoch, MinEpoch: epoch}
 		editor := treeEditor{base: s.newManifest(tenant, rootSnapshot{Value: rebuilt})}
 		rebuilt.Tree, err = editor.editRoot(ctx, objects, nil)
 		return rebuilt, err
@@ -94,9 +94,9 @@ func (s *Store) ReplaceManifest(ctx context.Context, tenant string, describe fun
 func (s *Store) ListDocuments(ctx context.Context) ([]string, []model.PartitionID, error) {
 	tenants := map[string]bool{}
 	partitions := map[model.PartitionID]bool{}
-	for _, prefix := range []string{manifestPrefix, ledgerPrefix, document.MarkerPrefix, tenantPrefix} {
+	for _, prefix := range []string{manifestPrefix, ledgerPrefix, markerPrefix, tenantPrefix} {
 		err := s.bucket.List(ctx, prefix, func(info bucket.ObjectInfo) error {
-			key := strings.TrimPrefix(info.Key, document.MarkerPrefix)
+			key := strings.TrimPrefix(info.Key, markerPrefix)
 			if tenant, isRoot := ParseManifestKey(key); isRoot {
 				tenants[tenant] = true
 			} else if tenant, isTenantObject := ParseKeyTenant(key); isTenantObject {

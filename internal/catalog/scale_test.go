@@ -66,7 +66,7 @@ func newSyntheticBucket(t testing.TB) *syntheticBucket {
 			for index := range hugeLeafObjects {
 				leaf.Objects = append(leaf.Objects, newSyntheticObject(start+index))
 			}
-			data, err := encodeValue(documentFormat, &leaf)
+			data, err := encodeDocument(&leaf)
 			requireNoError(t, err)
 			return data
 		})

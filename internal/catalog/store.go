@@ -126,19 +126,12 @@ func (s *Store) allocateID(epoch uint64) ObjectID {
 	return ObjectID{Epoch: epoch, Writer: s.environment.Incarnation, Sequence: s.lastSequence.Add(1)}
 }
 
-// ListedTenant is a tenant that has a manifest.
-type ListedTenant struct {
-	ID string `cbor:"1,keyasint"`
-	// RootETag differs between versions of the manifest.
-	RootETag bucket.ETag `cbor:"2,keyasint"`
-}
-
 // ListTenants returns the tenants that have a manifest, in key order. Every tenant with a data object has one.
-func (s *Store) ListTenants(ctx context.Context) ([]ListedTenant, error) {
-	var tenants []ListedTenant
+func (s *Store) ListTenants(ctx context.Context) ([]string, error) {
+	var tenants []string
 	err := s.bucket.List(ctx, manifestPrefix, func(info bucket.ObjectInfo) error {
 		if tenant, ok := ParseManifestKey(info.Key); ok {
-			tenants = append(tenants, ListedTenant{ID: tenant, RootETag: info.ETag})
+			tenants = append(tenants, tenant)
 		}
 		return nil
 	})

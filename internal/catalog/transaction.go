@@ -42,8 +42,8 @@ func (s *Store) Begin(ctx context.Context, tenant string) (*Transaction, error) 
 		}
 		return &root{}, nil
 	})
-	// The caller may release the sources that the root lists.
-	if err == nil {
+	// The caller may release the sources that the root lists. Version 1 is empty.
+	if err == nil && current.Version > 1 {
 		err = s.getRootDocument(tenant).raiseMarker(ctx, current)
 	}
 	if err != nil {
@@ -99,8 +99,6 @@ type Change struct {
 	Add []Object
 	// Remove holds objects of the manifest whose unexpired entries are all in Add.
 	Remove []Object
-	// DuplicateCount is the number of entries of Remove that Add omits because they are copies.
-	DuplicateCount int64
 	// Sources names the level-0 objects whose sections Add covers, with one element for each partition.
 	Sources []Source
 	// Published holds subsets of the partitions' ledgers. The manifest need not remember these sources.
@@ -152,8 +150,8 @@ func (t *Transaction) Commit(ctx context.Context, change Change) (obsoleteKeys [
 // stale root would upload pages in vain, or find that its pages have been deleted. One on a root that was set back since
 // Begin would succeed, and hide the damage.
 func (t *Transaction) refreshBase(ctx context.Context) (*Manifest, error) {
-	marker := t.store.getRootDocument(t.tenant).NewMarker()
-	if err := marker.Refresh(ctx); err != nil || marker.Known.Version <= t.Version() {
+	marker, err := t.store.getRootDocument(t.tenant).marker.Read(ctx, markerSnapshot{})
+	if err != nil || marker.Value.Version <= t.Version() {
 		return t.Manifest, err
 	}
 	return t.store.readManifest(ctx, t.tenant, t.snapshot)
@@ -191,7 +189,6 @@ func (m *Manifest) applyChange(ctx context.Context, change Change) (*root, []str
 	if len(change.Remove) > 0 {
 		next.RemovalCount++
 	}
-	next.Ingestion.RawBytes += change.getIngestedBytes()
 	editor := treeEditor{base: m}
 	var err error
 	if next.Tree, err = editor.editRoot(ctx, change.Add, change.Remove); err != nil {

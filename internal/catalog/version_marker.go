@@ -11,7 +11,22 @@ import (
 	"ringlog/internal/bucket/document"
 )
 
-type markerSnapshot = document.Snapshot[document.History]
+// markedVersion identifies one version of a document.
+type markedVersion struct {
+	_             struct{} `cbor:",toarray"`
+	Version, Hash uint64
+}
+
+type markerSnapshot = document.Snapshot[markedVersion]
+
+// markerCodec stores only the value, whose version grows with each write and so serves as the marker's own.
+var markerCodec = document.Codec[markedVersion]{
+	Encode: func(marked markedVersion, _ uint64) ([]byte, error) { return encodeDocument(marked) },
+	Decode: func(data []byte) (marked markedVersion, version uint64, err error) {
+		err = decodeValue(documentFormat, data, &marked)
+		return marked, marked.Version, err
+	},
+}
 
 // knownVersion is the highest version of a root or ledger that this process has seen, and the last marker.
 type knownVersion struct {
@@ -45,43 +60,36 @@ func (t *versionTracker) observeVersion(key string, version uint64, marker marke
 // markedDocument is a root or a ledger with its version marker.
 //
 // A root that was restored from a backup looks intact. Queries would omit the objects committed since, and garbage
-// collection would delete them, because nothing tells them from the uploads of a crashed writer. So no writer releases
-// the sources of a version, or deletes what it has replaced, before that version is marked; see document.Marker.
+// collection would delete them, because nothing tells them from the uploads of a crashed writer. A second object, the
+// marker, therefore holds a version that the document has had. It only grows, by conditional PUT.
+//
+// No writer acts on a version before the marker has reached it: it neither releases the sources of that version, nor
+// deletes what it has replaced. A rollback is therefore either detected, or undoes only changes on which nothing relies.
+// A PUT that was in flight during a rollback can repeat the marked version with other content, so the marker has its hash too.
 type markedDocument[Value any] struct {
 	document.Document[Value]
-	store *Store
+	marker document.Document[markedVersion]
+	store  *Store
 }
 
 func newMarkedDocument[Value any](store *Store, key string, codec document.Codec[Value]) markedDocument[Value] {
 	environment := document.Environment{Sleep: store.environment.Sleep, Random: store.environment.Random}
 	return markedDocument[Value]{
 		Document: document.Document[Value]{Bucket: store.bucket, Key: key, Codec: codec, Environment: environment},
+		marker:   document.Document[markedVersion]{Bucket: store.bucket, Key: markerPrefix + key, Codec: markerCodec, Environment: environment},
 		store:    store,
 	}
 }
 
-// getMarker returns the marker as this process has last seen it.
-func (d markedDocument[Value]) getMarker() *document.Marker {
-	marker := d.NewMarker()
-	marker.Known = d.store.versions.getKnown(d.Key).marker
-	if _, isRoot := ParseManifestKey(d.Key); isRoot {
-		marker.EmptyVersion = 1 // Begin creates it.
-	}
-	return marker
-}
-
-// raiseMarker returns nil once written is marked. It makes no request if the last read has shown that.
+// raiseMarker returns nil once the marker is at least the version of written. It makes no request if the last read has shown that.
 func (d markedDocument[Value]) raiseMarker(ctx context.Context, written document.Snapshot[Value]) error {
-	marker := d.getMarker()
-	err := marker.Mark(ctx, written.Version, written.Hash)
-	d.store.versions.observeVersion(d.Key, written.Version, marker.Known)
-	return d.addRepairAdvice(err)
-}
-
-func (d markedDocument[Value]) addRepairAdvice(err error) error {
-	if errors.Is(err, document.ErrDamaged) {
-		return fmt.Errorf("%w; restore its latest version, or run 'ringlog admin rebuild %s'", err, d.Key)
-	}
+	marker, err := d.marker.Update(ctx, d.store.versions.getKnown(d.Key).marker, func(current markerSnapshot, _ bool) (*markedVersion, error) {
+		if current.Value.Version >= written.Version {
+			return nil, nil
+		}
+		return &markedVersion{Version: written.Version, Hash: written.Hash}, nil
+	})
+	d.store.versions.observeVersion(d.Key, written.Version, marker)
 	return err
 }
 
@@ -90,35 +98,37 @@ func (d markedDocument[Value]) addRepairAdvice(err error) error {
 func (d markedDocument[Value]) readVerified(ctx context.Context, previous document.Snapshot[Value], minVersion uint64,
 ) (current document.Snapshot[Value], err error) {
 	minVersion = max(minVersion, d.store.versions.getKnown(d.Key).version)
-	marker := d.NewMarker()
+	var marker markerSnapshot
 	err = d.store.environment.RunTasks(2, 2, func(index int) (err error) {
 		if index == 0 {
 			current, err = d.Read(ctx, previous)
 		} else {
-			err = marker.Refresh(ctx)
+			marker, err = d.marker.Read(ctx, markerSnapshot{})
 		}
 		return err
 	})
-	minVersion = max(minVersion, marker.Known.Version)
+	minVersion = max(minVersion, marker.Value.Version)
 	if err == nil && current.Version < minVersion {
 		// The first read may have preceded the write that minVersion stems from. This one cannot.
 		current, err = d.Read(ctx, document.Snapshot[Value]{Version: minVersion})
 	}
-	if err == nil {
-		err = marker.Check(current.Version, current.Hash)
+	if err == nil && current.Version == marker.Value.Version && current.Hash != marker.Value.Hash {
+		err = document.NewDamageError(d.Key, "has version %d, but another version with that number existed", current.Version)
 	}
-	if err == nil {
-		d.store.versions.observeVersion(d.Key, current.Version, marker.Known)
+	if errors.Is(err, document.ErrDamaged) {
+		return current, fmt.Errorf("%w; restore its latest version, or run 'ringlog admin rebuild %s'", err, d.Key)
 	}
-	return current, d.addRepairAdvice(err)
+	d.store.versions.observeVersion(d.Key, current.Version, marker)
+	return current, err
 }
 
-// updateAndMark is UpdateAndMark with the marker that this process has last seen.
+// updateAndMark is Update, followed by raiseMarker.
 func (d markedDocument[Value]) updateAndMark(ctx context.Context, current document.Snapshot[Value], modify document.Modifier[Value],
 ) (document.Snapshot[Value], error) {
-	marker := d.getMarker()
-	updated, err := d.UpdateAndMark(ctx, marker, current, modify)
-	d.store.versions.observeVersion(d.Key, updated.Version, marker.Known)
+	updated, err := d.Update(ctx, current, modify)
+	if err == nil {
+		err = d.raiseMarker(ctx, updated)
+	}
 	return updated, err
 }
 
@@ -135,9 +145,9 @@ func (d markedDocument[Value]) readAndMark(ctx context.Context) error {
 func (s *Store) CreateMissingMarkers(ctx context.Context) error {
 	hasMarker := map[string]bool{}
 	var keys []string
-	for _, prefix := range []string{document.MarkerPrefix, manifestPrefix, ledgerPrefix} {
+	for _, prefix := range []string{markerPrefix, manifestPrefix, ledgerPrefix} {
 		err := s.bucket.List(ctx, prefix, func(info bucket.ObjectInfo) error {
-			if key, isMarker := strings.CutPrefix(info.Key, document.MarkerPrefix); isMarker {
+			if key, isMarker := strings.CutPrefix(info.Key, markerPrefix); isMarker {
 				hasMarker[key] = true
 			} else if !hasMarker[key] {
 				keys = append(keys, key)

@@ -80,8 +80,8 @@ type Request struct {
 	// ExpectedStatus is the only status that means success, or 0 for any from 200 to 299.
 	ExpectedStatus int
 
-	// decoder, if not nil, receives the body and the media type of the response.
-	decoder *responseDecoder
+	// responseBuffer, if not nil, provides the memory of the response's body.
+	responseBuffer *bytes.Buffer
 }
 
 // Do sends request, with retries, and returns the body of its successful response.
@@ -116,9 +116,7 @@ func (c *Client) sendRequest(ctx context.Context, request Request) ([]byte, erro
 		request.ExpectedStatus != 0 && response.StatusCode != request.ExpectedStatus {
 		return nil, c.readResponseError(response)
 	}
-	decoder := cmp.Or(request.decoder, new(responseDecoder))
-	decoder.mediaType = response.Header.Get("Content-Type")
-	body := &decoder.body
+	body := cmp.Or(request.responseBuffer, new(bytes.Buffer))
 	body.Reset()
 	if _, err := body.ReadFrom(response.Body); err != nil {
 		return nil, fmt.Errorf("read response from %s: %w", c.config.URL, err)

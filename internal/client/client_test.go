@@ -76,7 +76,7 @@ func TestTruncatedResultIsCompleteOrAnError(t *testing.T) {
 	const stream = `{"stream":{"a":"b"},"values":[["1","x"],["2","y"]]}`
 	const body = `{"data":{"resultType":"streams","result":[` + stream + `,` + stream + `]}}`
 	for length := range len(body) {
-		if result, err := new(responseDecoder).decodeResult([]byte(body[:length])); err == nil && len(result.Entries) != 4 {
+		if result, err := decodeResult([]byte(body[:length])); err == nil && len(result.Entries) != 4 {
 			t.Errorf("%s gives %d entries and no error", body[:length], len(result.Entries))
 		}
 	}

@@ -36,9 +36,6 @@ type Printer struct {
 	isTerminal bool
 	// streamTexts holds the text of the label sets of the current result, by the address of their first label.
 	streamTexts map[*model.Label]string
-	// timeText, unless it is empty, is the text of timeMilliseconds.
-	timeText         []byte
-	timeMilliseconds int64
 }
 
 // NewPrinter returns a Printer that writes to writer. If isTerminal is set, it escapes control characters, so that
@@ -47,7 +44,7 @@ func NewPrinter(writer io.Writer, format OutputFormat, isTerminal bool) (*Printe
 	if format != OutputText && format != OutputRaw && format != OutputJSON {
 		return nil, fmt.Errorf("invalid output format %q: expected text, raw or json", format)
 	}
-	return &Printer{writer: bufio.NewWriterSize(writer, 64<<10), format: format, isTerminal: isTerminal, streamTexts: map[*model.Label]string{}}, nil
+	return &Printer{bufio.NewWriterSize(writer, 64<<10), format, isTerminal, map[*model.Label]string{}}, nil
 }
 
 type jsonRow struct {
@@ -82,7 +79,7 @@ func (p *Printer) printEntry(entry Entry, isSample bool) (err error) {
 	output, text := p.writer.AvailableBuffer(), entry.Line
 	switch p.format {
 	case OutputText:
-		output = append(output, p.formatTime(time.Unix(0, entry.Timestamp))...)
+		output = time.Unix(0, entry.Timestamp).AppendFormat(output, textTimeLayout)
 		output = append(p.appendText(append(output, ' '), p.formatLabels(entry.Labels)), ' ')
 	case OutputJSON:
 		if text, err = formatJSONRow(entry, isSample); err != nil {
@@ -98,14 +95,6 @@ func (p *Printer) appendText(dst []byte, text string) []byte {
 		return AppendEscaped(dst, text)
 	}
 	return append(dst, text...)
-}
-
-func (p *Printer) formatTime(instant time.Time) []byte {
-	if len(p.timeText) == 0 || instant.UnixMilli() != p.timeMilliseconds {
-		p.timeMilliseconds = instant.UnixMilli()
-		p.timeText = instant.AppendFormat(p.timeText[:0], textTimeLayout)
-	}
-	return p.timeText
 }
 
 func (p *Printer) formatLabels(labels model.Labels) string {

@@ -35,7 +35,7 @@ func TestResponsesAreDecodedAndPrinted(t *testing.T) {
 		{"empty", `{"data":{"resultType":"streams","result":[]}}`, OutputText, false, ""},
 	}
 	for _, c := range cases {
-		result, err := new(responseDecoder).decodeResult([]byte(c.response))
+		result, err := decodeResult([]byte(c.response))
 		if err != nil {
 			t.Fatalf("%s: %v", c.name, err)
 		}
@@ -53,7 +53,7 @@ func TestMalformedResponsesAreErrors(t *testing.T) {
 		`{"data":{"resultType":"streams","result":[{"stream":{},"values":[["1"]]}]}}`,
 		`{"data":{"resultType":"matrix","result":[{"metric":{},"values":[[1,"x"]]}]}}`,
 	} {
-		if result, err := new(responseDecoder).decodeResult([]byte(response)); err == nil {
+		if result, err := decodeResult([]byte(response)); err == nil {
 			t.Errorf("%s decodes to %+v; expected an error", response, result)
 		}
 	}

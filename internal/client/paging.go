@@ -3,12 +3,9 @@ package client
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"iter"
 	"math"
 	"slices"
-
-	"ringlog/internal/radixsort"
 )
 
 // MaxPageSize is the largest limit that a server accepts.
@@ -31,19 +28,13 @@ const (
 func (c *Client) QueryPages(ctx context.Context, query Query, maxPageSize int) iter.Seq2[Result, error] {
 	return func(yield func(Result, error) bool) {
 		query, remaining := query, cmp.Or(query.Limit, math.MaxInt)
-		decoder := &responseDecoder{acceptsEntryList: true}
 		for pageSize := firstPageSize; ; {
 			query.Limit = min(pageSize, maxPageSize, remaining)
-			page, err := c.queryPage(ctx, query, decoder)
+			page, err := c.QueryRange(ctx, query)
 			sortEntries(page.Entries, query.Forward)
 			if len(page.Entries) < query.Limit || len(page.Entries) >= remaining {
 				yield(page, err)
 				return
-			}
-			if !c.config.RequiresReceipt && query.Limit < maxPageSize && page.Entries[0].Timestamp == page.Entries[query.Limit-1].Timestamp {
-				// Another server can return these entries only in one page.
-				pageSize = maxPageSize
-				continue
 			}
 			pageSize = choosePageSize(page.Entries)
 			page.Entries = advanceQuery(&query, page.Entries)
@@ -53,18 +44,6 @@ func (c *Client) QueryPages(ctx context.Context, query Query, maxPageSize int) i
 			}
 		}
 	}
-}
-
-// queryPage requires a receipt for a query with Skip, which another server would ignore.
-func (c *Client) queryPage(ctx context.Context, query Query, decoder *responseDecoder) (Result, error) {
-	config := c.config
-	config.RequiresReceipt = config.RequiresReceipt || query.Skip > 0
-	page, err := (&Client{config}).sendQuery(ctx, rangePath, query.getParameters(), decoder)
-	if err != nil && !c.config.RequiresReceipt && query.Skip > 0 {
-		err = fmt.Errorf("at least %d lines have the timestamp %s, and only Ringlog returns those in several pages; use larger pages: %w",
-			query.Skip, formatTimestamp(query.Start), err)
-	}
-	return page, err
 }
 
 // choosePageSize returns the number of entries like those of the non-empty page that take pageBytes.
@@ -78,18 +57,26 @@ func choosePageSize(page []Entry) int {
 
 // sortEntries orders entries by timestamp, and keeps the order of each stream's equal timestamps.
 func sortEntries(entries []Entry, forward bool) {
-	ranks := make([]int64, len(entries))
+	type sortKey struct {
+		rank  int64
+		index int
+	}
+	keys := make([]sortKey, len(entries))
 	for index := range entries {
-		if ranks[index] = entries[index].Timestamp; !forward {
-			ranks[index] = ^ranks[index]
+		keys[index] = sortKey{entries[index].Timestamp, index}
+		if !forward {
+			keys[index].rank = ^keys[index].rank
 		}
 	}
-	if slices.IsSorted(ranks) {
-		return
-	}
+	slices.SortFunc(keys, func(a, b sortKey) int {
+		if a.rank == b.rank {
+			return a.index - b.index
+		}
+		return cmp.Compare(a.rank, b.rank)
+	})
 	unsorted := slices.Clone(entries)
-	for position, index := range radixsort.SortIndexes(ranks) {
-		entries[position] = unsorted[index]
+	for index, key := range keys {
+		entries[index] = unsorted[key.index]
 	}
 }
 

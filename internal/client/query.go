@@ -1,13 +1,13 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"net/http"
 	"net/url"
 	"strconv"
+	"sync"
 	"time"
-
-	"ringlog/internal/model"
 )
 
 // Without this flag a stream is split by metadata, which loses the order of its equal timestamps.
@@ -15,8 +15,6 @@ const (
 	encodingFlagsHeader  = "X-Loki-Response-Encoding-Flags"
 	categorizeLabelsFlag = "categorize-labels"
 )
-
-const rangePath = "/loki/api/v1/query_range"
 
 // Query is a LogQL query over a time range.
 type Query struct {
@@ -36,10 +34,6 @@ type Query struct {
 
 // QueryRange evaluates query in one request. A query.Limit of 0 selects the server's default.
 func (c *Client) QueryRange(ctx context.Context, query Query) (Result, error) {
-	return c.sendSingleQuery(ctx, rangePath, query.getParameters())
-}
-
-func (query Query) getParameters() url.Values {
 	parameters := url.Values{
 		"query": {query.Expression},
 		"start": {formatTimestamp(query.Start)},
@@ -57,30 +51,33 @@ func (query Query) getParameters() url.Values {
 	if query.Forward {
 		parameters.Set("direction", "forward")
 	}
-	return parameters
+	return c.sendQuery(ctx, "/loki/api/v1/query_range", parameters)
 }
 
 // QueryInstant evaluates the metric query expression at timestamp, in Unix nanoseconds.
 func (c *Client) QueryInstant(ctx context.Context, expression string, timestamp int64) (Result, error) {
-	return c.sendSingleQuery(ctx, "/loki/api/v1/query", url.Values{"query": {expression}, "time": {formatTimestamp(timestamp)}})
+	return c.sendQuery(ctx, "/loki/api/v1/query", url.Values{"query": {expression}, "time": {formatTimestamp(timestamp)}})
 }
 
-func (c *Client) sendSingleQuery(ctx context.Context, path string, parameters url.Values) (Result, error) {
-	decoder := responseDecoders.Get().(*responseDecoder)
-	defer responseDecoders.Put(decoder)
-	return c.sendQuery(ctx, path, parameters, decoder)
-}
+var responseBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
-func (c *Client) sendQuery(ctx context.Context, path string, parameters url.Values, decoder *responseDecoder) (Result, error) {
-	header := http.Header{"Content-Type": {"application/x-www-form-urlencoded"}, encodingFlagsHeader: {categorizeLabelsFlag}}
-	if decoder.acceptsEntryList {
-		header.Set("Accept", model.EntryListMediaType+", application/json")
-	}
-	body, err := c.Do(ctx, Request{Method: http.MethodPost, Path: path, Header: header, Body: []byte(parameters.Encode()), decoder: decoder})
+func (c *Client) sendQuery(ctx context.Context, path string, parameters url.Values) (Result, error) {
+	buffer := responseBuffers.Get().(*bytes.Buffer)
+	defer responseBuffers.Put(buffer)
+	body, err := c.Do(ctx, Request{
+		Method: http.MethodPost,
+		Path:   path,
+		Header: http.Header{
+			"Content-Type":      {"application/x-www-form-urlencoded"},
+			encodingFlagsHeader: {categorizeLabelsFlag},
+		},
+		Body:           []byte(parameters.Encode()),
+		responseBuffer: buffer,
+	})
 	if err != nil {
 		return Result{}, err
 	}
-	return decoder.decodeResult(body)
+	return decodeResult(body)
 }
 
 // formatTimestamp uses RFC 3339, since the API reads a short integer as seconds.

@@ -9,8 +9,6 @@ import (
 	"math"
 	"slices"
 	"strconv"
-	"strings"
-	"sync"
 
 	"github.com/valyala/fastjson"
 
@@ -49,47 +47,24 @@ type Sample struct {
 	Value     float64
 }
 
-// responseDecoder holds the buffers for one response at a time. They are several times as large as the response.
-type responseDecoder struct {
-	acceptsEntryList bool
-	mediaType        string
-	body             bytes.Buffer
-	parser           fastjson.Parser
-}
-
-var responseDecoders = sync.Pool{New: func() any { return new(responseDecoder) }}
+var parsers fastjson.ParserPool
 
 // decodeJSON calls decode with the value of body, which is valid only during the call.
-func (d *responseDecoder) decodeJSON(body []byte, decode func(*fastjson.Value) error) error {
-	value, err := d.parser.ParseBytes(body)
+func decodeJSON(body []byte, decode func(*fastjson.Value) error) error {
+	parser := parsers.Get()
+	defer parsers.Put(parser)
+	value, err := parser.ParseBytes(body)
 	if err != nil {
 		return err
 	}
 	return decode(value)
 }
 
-func (d *responseDecoder) decodeResult(body []byte) (result Result, _ error) {
-	if d.mediaType == model.EntryListMediaType {
-		return d.decodeEntryList(body)
-	}
-	if err := d.decodeJSON(body, result.decodeResponse); err != nil {
+func decodeResult(body []byte) (result Result, _ error) {
+	if err := decodeJSON(body, result.decodeResponse); err != nil {
 		return Result{}, fmt.Errorf("decode query response: %w", err)
 	}
 	return result, nil
-}
-
-// lineArena lets the lines of a result share allocations.
-type lineArena struct{ chunk strings.Builder }
-
-func (a *lineArena) copyLine(line []byte) string {
-	const maxChunkBytes = 32 << 10
-	if a.chunk.Cap()-a.chunk.Len() < len(line) {
-		size := max(len(line), min(2*a.chunk.Cap(), maxChunkBytes))
-		a.chunk.Reset()
-		a.chunk.Grow(size)
-	}
-	a.chunk.Write(line)
-	return a.chunk.String()[a.chunk.Len()-len(line):]
 }
 
 func (r *Result) decodeResponse(response *fastjson.Value) error {
@@ -121,10 +96,10 @@ func forEachElement(array *fastjson.Value, decode func(element *fastjson.Value) 
 
 var errInvalidTuple = errors.New("expected an array of a timestamp and a value")
 
-func decodeLabels(parent *fastjson.Value, path ...string) (labels model.Labels, err error) {
-	object := parent.GetObject(path...)
+func decodeLabels(parent *fastjson.Value, member string) (labels model.Labels, err error) {
+	object := parent.GetObject(member)
 	if object == nil {
-		return nil, fmt.Errorf("the object %q is missing", strings.Join(path, "."))
+		return nil, fmt.Errorf("the object %q is missing", member)
 	}
 	object.Visit(func(name []byte, value *fastjson.Value) {
 		text, valueError := value.StringBytes()
@@ -141,11 +116,10 @@ func (r *Result) decodeStreams(streams *fastjson.Value) error {
 		entryCount += len(stream.GetArray("values"))
 	}
 	r.Entries = slices.Grow(r.Entries, entryCount)
-	var lines lineArena
-	return forEachElement(streams, func(stream *fastjson.Value) error { return r.decodeStream(stream, &lines) })
+	return forEachElement(streams, r.decodeStream)
 }
 
-func (r *Result) decodeStream(stream *fastjson.Value, lines *lineArena) error {
+func (r *Result) decodeStream(stream *fastjson.Value) error {
 	labels, err := decodeLabels(stream, "stream")
 	if err != nil {
 		return err
@@ -158,7 +132,7 @@ func (r *Result) decodeStream(stream *fastjson.Value, lines *lineArena) error {
 		}
 		timestamp, timestampError := strconv.ParseInt(string(elements[0].GetStringBytes()), 10, 64)
 		line, lineError := elements[1].StringBytes()
-		entry := Entry{Labels: labels, Timestamp: timestamp, Line: lines.copyLine(line)}
+		entry := Entry{Labels: labels, Timestamp: timestamp, Line: string(line)}
 		if len(elements) > 2 {
 			buffer = elements[2].MarshalTo(buffer[:0])
 			if !bytes.Equal(buffer, fields) {

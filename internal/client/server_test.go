@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"ringlog/internal/model"
-	"ringlog/internal/receipt"
 )
 
 func newTestClient(t *testing.T, policy RetryPolicy, handler http.HandlerFunc) *Client {
@@ -27,7 +26,6 @@ func newTestClient(t *testing.T, policy RetryPolicy, handler http.HandlerFunc) *
 // newLogQueryHandler answers query_range over entries, which are in forward order and have the label "stream".
 func newLogQueryHandler(entries []Entry) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
-		receipt.Issue(writer, request)
 		start, _ := time.Parse(time.RFC3339, request.FormValue("start"))
 		end, _ := time.Parse(time.RFC3339, request.FormValue("end"))
 		limit, _ := strconv.Atoi(request.FormValue("limit"))

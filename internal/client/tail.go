@@ -143,11 +143,9 @@ type tailFrame struct {
 }
 
 func decodeTailFrame(data []byte) (frame tailFrame, _ error) {
-	decoder := responseDecoders.Get().(*responseDecoder)
-	defer responseDecoders.Put(decoder)
 	var result Result
 	decodeStreams := func(message *fastjson.Value) error { return result.decodeStreams(message.Get("streams")) }
-	if err := cmp.Or(json.Unmarshal(data, &frame), decoder.decodeJSON(data, decodeStreams)); err != nil {
+	if err := cmp.Or(json.Unmarshal(data, &frame), decodeJSON(data, decodeStreams)); err != nil {
 		return frame, fmt.Errorf("decode tail message: %w", err)
 	}
 	frame.entries = result.Entries

@@ -60,8 +60,6 @@ func (c *Config) planNode(index int, bucketURL, credentialsFile string) *Process
 	id := formatNodeID(index)
 	arguments := []string{
 		"--local-cluster",
-		// Docker and Podman give containers these names for the machine's loopback. Nobody can register them in the DNS.
-		"--allowed-hosts", "host.docker.internal,host.containers.internal",
 		"--node-id", id,
 		"--zone", fmt.Sprintf("zone-%c", 'a'+index%zoneCount),
 		"--rpc-addr", formatAddress(c.BasePort + c.NodeCount + index),

@@ -25,7 +25,7 @@ func TestPartialEncoding(t *testing.T) {
 			if err != nil {
 				t.Fatalf("%s: %v", function, err)
 			}
-			goldentest.RequireBytes(t, "v4-"+function+".partial", encoded)
+			goldentest.RequireBytes(t, "v3-"+function+".partial", encoded)
 			return encoded
 		}
 		computed, decoded := leaf.NewPartial(steps, logql.Limits{}), leaf.NewPartial(steps, logql.Limits{})

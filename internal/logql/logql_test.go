@@ -259,8 +259,7 @@ func TestColumns(t *testing.T) {
 func TestLineFilterDecidesOnlyLiterals(t *testing.T) {
 	for stages, expected := range map[string]bool{
 		"|= `a`": false, "|= `a` or `b` |= `c`": false, "|~ `(?i).*(error|fatal).*`": false,
-		"|= `a` |= `b` |= `c` |= `d`": false, "|= `a` != `b`": false, "|~ `(?i)disk`": false, "!~ `(?i)disk`": true,
-		"|~ `a+b`": true, "|~ `^a`": true,
+		"|= `a` |= `b` |= `c` |= `d`": false, "|= `a` != `b`": false, "|~ `(?i)disk`": true, "|~ `a+b`": true, "|~ `^a`": true,
 		"|~ `a|`": true, "|~ `A(?i)b`": true, "|> `a<_>`": true, "|= ip(`10.0.0.1`)": true, "| decolorize |= `a`": true,
 	} {
 		leaf := parseQuery(t, `sum(rate({app="a"} `+stages+` [1m]))`).Metric.Leaves()[0]

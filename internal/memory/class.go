@@ -12,7 +12,7 @@ const (
 	// Query is a read request's parameters, compiled query and plan, until the last byte of its response. It never borrows,
 	// so its holder may wait for any size of a later class.
 	Query
-	// Prefetch is what publishing reads before a merge. Like Query, it never borrows.
+	// Prefetch is what publishing and compaction read before a merge. Like Query, it never borrows.
 	Prefetch
 	// LogResult is the entries that a coordinator has collected, until they are sent.
 	LogResult

@@ -123,12 +123,3 @@ func runRandomTask(t *testing.T, manager *Manager, random *rand.Rand) {
 		manager.mutex.Unlock()
 	}
 }
-
-func BenchmarkReserve(b *testing.B) {
-	manager := NewManager(DefaultLimitBytes)
-	defer manager.Close()
-	for b.Loop() {
-		reservation, _ := manager.Reserve(b.Context(), Request{Class: Push, Tenant: "a", Bytes: 1000})
-		reservation.Release()
-	}
-}

@@ -13,13 +13,11 @@ type Section struct {
 	RawBytes int64
 }
 
-// Level0Object is a flush, a pack or a pack descriptor of a partition. Its bucket key follows from Partition and ID.
+// Level0Object is one flush of a partition. Its bucket key follows from Partition and ID.
 type Level0Object struct {
 	Partition PartitionID `cbor:"Partition"`
 	// ID is also the ID of the notice that announces the object.
 	ID ID `cbor:"ID"`
 	// Sections is sorted by tenant.
 	Sections []Section `cbor:"Sections"`
-	// Descriptor replaces Sections in an object of DescriptorSeries.
-	Descriptor *PackDescriptor `cbor:"Descriptor,omitempty"`
 }

@@ -93,21 +93,19 @@ func (s *services) Flush(ctx context.Context) error {
 // FlushCluster implements api.Node. An acknowledged record is on two replicas, so it is enough that two replicas of
 // each partition flush.
 func (s *services) FlushCluster(ctx context.Context) (admin.FlushResult, error) {
-	current, err := s.readRing(ctx)
-	if err != nil {
+	if err := s.rings.Refresh(ctx); err != nil {
 		return admin.FlushResult{}, status.Errorf(status.Unavailable, "cannot flush: %w", err)
+	}
+	current := s.rings.Current()
+	if current == nil {
+		return admin.FlushResult{}, ring.ErrNoRing
 	}
 	responses, failures := s.callReplicas(ctx, current, flushMethod)
 	result := admin.FlushResult{FlushedNodeCount: len(responses), SkippedNodes: map[model.NodeID]string{}}
 	for id, err := range failures {
 		result.SkippedNodes[id] = err.Error()
 	}
-	return result, checkQuorums(current.Partitions, failures, "flushed")
-}
-
-// checkQuorums fails unless a quorum of each of partitions is absent from failures. action says what those replicas did.
-func checkQuorums(partitions []ring.Partition, failures map[model.NodeID]error, action string) error {
-	for _, partition := range partitions {
+	for _, partition := range current.Partitions {
 		var causes []error
 		for _, id := range partition.Replicas {
 			if failures[id] != nil {
@@ -115,10 +113,10 @@ func checkQuorums(partitions []ring.Partition, failures map[model.NodeID]error, 
 			}
 		}
 		if model.ReplicaCount-len(causes) < model.QuorumSize {
-			return status.Errorf(status.Unavailable, "no quorum of partition %d %s: %w", partition.ID, action, errors.Join(causes...))
+			return result, status.Errorf(status.Unavailable, "no quorum of partition %d flushed: %w", partition.ID, errors.Join(causes...))
 		}
 	}
-	return nil
+	return result, nil
 }
 
 // Compact implements api.Node.
@@ -126,8 +124,7 @@ func (s *services) Compact(ctx context.Context, deletionDelay time.Duration) err
 	if s.rings.Current() == nil {
 		return ring.ErrNoRing
 	}
-	compactionError := s.compactor.CompactAll(ctx, deletionDelay)
-	return errors.Join(compactionError, s.purges.SweepTenants(ctx, func(string) bool { return true }, deletionDelay))
+	return s.compactor.CompactAll(ctx, deletionDelay)
 }
 
 // getReplicaNodes returns the nodes that are a replica of any partition.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"ringlog/internal/block"
-	"ringlog/internal/catalog"
 	"ringlog/internal/model"
 	"ringlog/internal/query/diskcache"
 	"ringlog/internal/query/placement"
@@ -47,7 +46,6 @@ func (n *node) newCompactor(s *services) *compactor.Compactor {
 	return compactor.New(compactor.Config{
 		Store: s.catalog.Store, Scheduler: s.scheduler, Memory: s.memory, CacheObject: s.cacheObject, ReadCached: s.readCached,
 		ReadRetention: s.tenants.ReadRetention, ReadConfirmedTime: s.clock.ConfirmTime,
-		GetKnownRetention:  s.getRetention,
 		CompactionInterval: n.config.CompactionInterval, PublishInterval: cmp.Or(n.config.Policy.PublishAge, compactor.DefaultCompactionInterval),
 		DeletionDelay: max(n.config.DeletionDelay, time.Nanosecond), // 0 would select the default.
 		IsOwner:       s.isJobOwner, Cluster: s, NodeID: s.identity.ID, Logger: s.logger, Registerer: n.registry,
@@ -127,8 +125,8 @@ func (s *services) RunMergePart(ctx context.Context, node model.NodeID, part mer
 	return callNode[merge.Output](ctx, s, node, mergePartMethod, part)
 }
 
-func (s *services) ListTenantsOfOwner(ctx context.Context, node, owner model.NodeID) ([]catalog.ListedTenant, error) {
-	return callNode[[]catalog.ListedTenant](ctx, s, node, ownedTenantsMethod, owner)
+func (s *services) ListTenantsOfOwner(ctx context.Context, node, owner model.NodeID) ([]string, error) {
+	return callNode[[]string](ctx, s, node, ownedTenantsMethod, owner)
 }
 
 // callNode calls method on node, without a timeout for as long as node responds to the transport.

@@ -19,7 +19,6 @@ import (
 	"ringlog/internal/replica"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/controller"
-	"ringlog/internal/ruler"
 	"ringlog/internal/tenant"
 )
 
@@ -38,8 +37,6 @@ type Config struct {
 	AdvertiseAddress string
 	// ForcesRPCTLS turns on mutual TLS between nodes on a loopback RPCAddress. On other addresses it is always on.
 	ForcesRPCTLS bool
-	// UsesDenseRecords is distributor.Config.UsesDenseRecords.
-	UsesDenseRecords bool
 	// TLSCertificateFile and TLSKeyFile make HTTPAddress serve HTTPS.
 	TLSCertificateFile, TLSKeyFile string
 
@@ -64,9 +61,8 @@ type Config struct {
 	// Controller applies while this node changes the ring. Zero fields take defaults.
 	Controller controller.Config
 	// QueryTimeout and MaxQuerySeries take defaults if they are 0.
-	QueryTimeout     time.Duration
-	MaxQuerySeries   int
-	RuleDestinations ruler.Destinations
+	QueryTimeout   time.Duration
+	MaxQuerySeries int
 	// WallClockError is added to the machine's wall clock, for fault tests.
 	WallClockError time.Duration
 
@@ -101,7 +97,7 @@ func (c *Config) validate() error {
 			return fmt.Errorf("--%s must not be negative", flag)
 		}
 	}
-	return cmp.Or(c.RuleDestinations.Validate(), ring.Node{ID: c.NodeID, Zone: c.Zone, Roles: c.Roles}.Validate())
+	return ring.Node{ID: c.NodeID, Zone: c.Zone, Roles: c.Roles}.Validate()
 }
 
 // getAdvertisedRPCAddress returns the address that other nodes dial.

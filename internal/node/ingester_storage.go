@@ -31,9 +31,6 @@ func (s ingesterStorage) ListUnpublished(ctx context.Context, partition model.Pa
 	var found model.IDSet
 	for _, object := range objects {
 		found.Add(object.ID)
-		if object.Descriptor != nil {
-			found = found.Union(object.Descriptor.Replaced)
-		}
 	}
 	// The ledger is read last, since an object that is published meanwhile may be deleted.
 	return objects, s.services.checkPublished(ctx, partition, expected.Union(s.stoppedNotices[partition]).Subtract(found))

@@ -29,21 +29,14 @@ const (
 	minReleasedBytes       = 24 << 20
 )
 
-// GetDefaultMemoryLimit returns the memory limit of the process's cgroup, or else half of the machine's memory, which leaves
-// the rest to the page cache. The nodes of a local cluster share both, and get memory.DefaultLimitBytes.
+// GetDefaultMemoryLimit returns the memory limit of the process's cgroup, or memory.DefaultLimitBytes if it has none or
+// shares it with the other nodes of a local cluster.
 func GetDefaultMemoryLimit(isLocalCluster bool) int64 {
-	if isLocalCluster {
+	limit, err := memlimit.FromCgroup()
+	if err != nil || isLocalCluster {
 		return memory.DefaultLimitBytes
 	}
-	return chooseMemoryLimit(memlimit.FromCgroup, memlimit.FromSystem)
-}
-
-func chooseMemoryLimit(getCgroupBytes, getMachineBytes memlimit.Provider) int64 {
-	if cgroupBytes, err := getCgroupBytes(); err == nil {
-		return int64(cgroupBytes)
-	}
-	machineBytes, _ := getMachineBytes() // It is 0 if unknown.
-	return max(int64(machineBytes/2), memory.DefaultLimitBytes)
+	return int64(limit)
 }
 
 // The parts of the memory limit that have their own quotas, and displace the cache as far as they are in use. The record index

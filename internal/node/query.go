@@ -11,20 +11,17 @@ import (
 	"ringlog/internal/vfs"
 )
 
-// An object that this node has built leaves its disk cache when no search has read it for this long. A round replaces the
-// level-0 object of a large tenant within seconds, and a file that is deleted so soon usually never reaches the disk.
+// An object that this node has built leaves its disk cache when no search has read it for this long. A round replaces a
+// level-0 object within seconds, and a file that is deleted so soon usually never reaches the disk.
 const (
-	largeLevel0IdleTimeout = 20 * time.Second
-	smallLevel0IdleTimeout = 15 * time.Minute
-	partIdleTimeout        = 3 * time.Hour
+	level0IdleTimeout = 20 * time.Second
+	partIdleTimeout   = 3 * time.Hour
 )
 
 func (s *services) cacheObject(key string, data []byte) {
 	idleTimeout := partIdleTimeout
-	if _, id, isLevel0 := catalog.ParseLevel0Key(key); isLevel0 && id.IsLargeTenantObject() {
-		idleTimeout = largeLevel0IdleTimeout
-	} else if isLevel0 {
-		idleTimeout = smallLevel0IdleTimeout
+	if catalog.IsLevel0Key(key) {
+		idleTimeout = level0IdleTimeout
 	}
 	s.diskCache.Write(key, []diskcache.Range{{Data: data}}, idleTimeout)
 }
@@ -44,7 +41,7 @@ func (n *node) newQuerier(s *services, lister plan.Lister) *query.Services {
 	config := query.Config{
 		Config: plan.Config{
 			Self: s.server.GetPeer(), Client: s.client, Peers: s.peers, Rings: s.rings, Lister: lister, Catalog: s.catalog, Clock: s.clock,
-			GetRetention: s.getRetention, Deletions: s, Scheduler: s.scheduler, Memory: s.memory, Timeout: n.config.QueryTimeout,
+			GetRetention: s.getRetention, Scheduler: s.scheduler, Memory: s.memory, Timeout: n.config.QueryTimeout,
 			Logger: s.logger, Registerer: n.registry,
 		},
 		Server: s.server, Bucket: s.bucket.Sharded, DiskCache: s.diskCache, MaxSeries: n.config.MaxQuerySeries,

@@ -20,8 +20,6 @@ import (
 	"ringlog/internal/memory"
 	"ringlog/internal/peer"
 	"ringlog/internal/query"
-	"ringlog/internal/query/admission"
-	"ringlog/internal/query/control"
 	"ringlog/internal/query/diskcache"
 	"ringlog/internal/query/plan"
 	"ringlog/internal/query/tail"
@@ -29,13 +27,10 @@ import (
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/controller"
 	"ringlog/internal/ring/membership"
-	"ringlog/internal/ruler"
 	"ringlog/internal/sched"
 	"ringlog/internal/storage/compactor"
-	"ringlog/internal/storage/purge"
 	"ringlog/internal/tenant"
 	"ringlog/internal/transport"
-	"ringlog/internal/usage"
 	"ringlog/internal/write/distributor"
 	"ringlog/internal/write/ingester"
 )
@@ -69,11 +64,6 @@ type services struct {
 	distributor *distributor.Distributor
 	diskCache   *diskcache.Cache // Nil if its directory cannot be created.
 	querier     *query.Services
-	admission   *admission.Controller
-	queries     *control.Registry
-	ruler       *ruler.Ruler
-	purges      *purge.Service
-	usage       *usage.Service
 }
 
 // runServices starts the services, and runs them until ctx ends or one fails. The order matters: the disk's start
@@ -117,7 +107,7 @@ func (n *node) runServices(ctx context.Context) (err error) {
 	s.server.SetExclusiveMethod(nil)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.watchRegistration(ctx, n.stop) })
-	for _, run := range []func(context.Context) error{s.watchLocalFaults, s.waitUntilReady, s.rings.Run, s.clock.Run, s.compactor.Run, s.distributor.Run, s.diskCache.Run, s.ruler.Run, s.purges.Run, s.usage.Run} {
+	for _, run := range []func(context.Context) error{s.watchLocalFaults, s.waitUntilReady, s.rings.Run, s.clock.Run, s.compactor.Run, s.distributor.Run, s.diskCache.Run} {
 		group.Go(func() error { return run(ctx) })
 	}
 	group.Go(func() error { return s.tenants.Run(ctx, s) })
@@ -127,11 +117,10 @@ func (n *node) runServices(ctx context.Context) (err error) {
 	}
 	n.runningServices.Store(s)
 	access := n.access
-	access.VerifyToken = s.verifyToken
+	access.VerifyToken = s.tenants.VerifyToken
 	access.GetClusterMode = s.tenants.GetAuthMode
 	n.setHandler(api.NewHandler(api.Config{
-		Access: access, Node: s, Rings: s.rings, Membership: s.rings, Tenants: s.tenants, Distributor: s.distributor, Querier: s.querier, Admission: s.admission,
-		Ruler: s.ruler, Queries: s.queries, Usage: s.usage,
+		Access: access, Node: s, Rings: s.rings, Membership: s.rings, Tenants: s.tenants, Distributor: s.distributor, Querier: s.querier,
 		Tails:     tail.New(tail.Config{Querier: s.querier, MemoryBytes: s.memoryLimit / tailDivisor, Memory: s.memory, Registerer: n.registry}),
 		Scheduler: s.scheduler, Memory: s.memory, QueryTimeout: cmp.Or(n.config.QueryTimeout, plan.DefaultTimeout),
 		DefaultDeletionDelay: n.config.DeletionDelay, Clock: s.clock, Logger: s.logger, Registry: n.registry,
@@ -198,8 +187,6 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 		},
 		GetBaselines: s.getBaselines, MeasureHealth: s.measureHealth, Controller: controllerConfig, Logger: s.logger, Registerer: n.registry,
 	})
-	s.client.SetZoneCheck(s.isInOtherZone)
-	s.registerQuorumMetric(n.registry)
 	s.peerClocks = peerclock.NewReader(s.server, s.client, s.clock.ReadWallClock)
 	transport.HandleTyped(s.server, findProbeMethod, s.bucket.HasProbe)
 	environment := catalog.NewSystemEnvironment()
@@ -208,7 +195,6 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 	s.diskCache = n.openDiskCache()
 	s.compactor = n.newCompactor(s)
 	s.registerCompactorHandlers()
-	s.purges = n.newPurgeService(s)
 	transport.HandleTyped(s.server, probeBackMethod, s.serveProbeBack)
 	transport.HandleTyped(s.server, settingsMethod, s.serveSettings)
 	replicas := quorum.NewClient(s.client, s.rings)
@@ -216,7 +202,6 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 		NodeID: s.identity.ID, Rings: s.rings, Server: s.server, Client: s.client, Appender: replicas,
 		GetLimits: s.tenants.GetLimits, Clock: s.clock, Peers: s.peers, Scheduler: s.scheduler, Memory: s.memory, Registerer: n.registry,
 		PartitionBytesPerSecond: cmp.Or(n.config.Controller.PartitionBytesPerSecond, controller.DefaultPartitionBytesPerSecond),
-		UsesDenseRecords:        n.config.UsesDenseRecords,
 	})
 	if s.disk != nil {
 		storage := ingesterStorage{s.compactor, s, registration.StoppedNotices}
@@ -224,18 +209,13 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 			NodeID: s.identity.ID, Disk: s.disk, Registration: registration, Server: s.server, Client: s.client,
 			Rings: s.rings, Storage: storage, Memory: s.memory, IndexBytes: s.memoryLimit / recordIndexDivisor, DiskBytes: n.config.DiskLimit,
 			Membership:     ingester.Membership{ReadHolder: s.rings.ReadHolder, ReportPossibleLoss: s.rings.ReportPossibleLoss, GetTimeOfDay: s.getTimeOfDay},
-			CheckNodeFault: s.checkLocalFault, GetDeletions: s.tenants.GetDeletions, Policy: n.config.Policy, Logger: s.logger, Registerer: n.registry,
+			CheckNodeFault: s.checkLocalFault, Policy: n.config.Policy, Logger: s.logger, Registerer: n.registry,
 		}); err != nil {
 			return err
 		}
 		s.registerIngesterHandlers(storage)
 	}
-	s.admission = admission.NewClusterController(s.server, s.client, s.rings)
-	s.admission.GetMaxQueryCount = func(tenantID string) int { return s.tenants.GetLimits(tenantID).MaxConcurrentQueries }
-	s.usage = s.newUsageService(replicas)
-	s.queries = s.newQueryRegistry()
 	s.querier = n.newQuerier(s, replicas)
-	s.ruler = n.newRuler(s)
 	return nil
 }
 

@@ -133,18 +133,3 @@ func (s *services) HasData(ctx context.Context, tenantID string) (bool, error) {
 	names, err := s.querier.Labels.GetLabelNames(ctx, labels.Request{Tenant: tenantID, TimeRange: model.AllTime})
 	return len(names) > 0, err
 }
-
-// verifyToken also refuses a token that has expired by the corrected clock (I11).
-func (s *services) verifyToken(ctx context.Context, credential string) (tenant.Token, error) {
-	token, err := s.tenants.VerifyToken(ctx, credential)
-	if err != nil || token.Expires.IsZero() {
-		return token, err
-	}
-	if err := s.clock.WaitUntilTrusted(ctx); err != nil {
-		return tenant.Token{}, err
-	}
-	if s.clock.GetEarliestTime().After(token.Expires) {
-		return tenant.Token{}, status.Errorf(status.Unauthenticated, "token %s expired at %s", token.ID, token.Expires.Format(time.RFC3339))
-	}
-	return token, nil
-}

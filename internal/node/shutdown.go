@@ -11,7 +11,7 @@ import (
 //
 //  1. closes its HTTP listener, which makes it unready, and finishes the requests that it has accepted;
 //  2. refuses further records, and flushes those that it holds, until stopFlushTimeout after the signal;
-//  3. records its stop in the bucket, within stopRecordTimeout, and its scanned bytes, within saveScansTimeout;
+//  3. records its stop in the bucket, within stopRecordTimeout;
 //  4. stops its services. The WAL stays on the disk.
 //
 // All steps together stay below the 30 s after which Kubernetes sends SIGKILL.
@@ -29,7 +29,6 @@ func withGracePeriod(parent context.Context, gracePeriod time.Duration) (context
 
 // flushAndRecordStop performs steps 2 and 3, while all services run. ctx limits the flush.
 func (s *services) flushAndRecordStop(ctx context.Context) {
-	defer s.saveScansAtStop(context.WithoutCancel(ctx))
 	stop := ring.NewStop(s.rings.Current(), nil)
 	if s.ingester != nil {
 		var err error

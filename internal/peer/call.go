@@ -49,123 +49,86 @@ func Call[Target comparable, Result any](
 ) (Result, error) {
 	attemptContext, cancel := context.WithCancel(ctx)
 	defer cancel()
-	c := &call[Target, Result]{
-		ctx: attemptContext, cancel: cancel, table: table, request: request, runAttempt: runAttempt,
-		hedgeDelay: request.Latency.getHedgeDelay(time.Now(), request.MinHedgeDelay) + 2*request.SizeTime,
-		finished:   make(chan *attempt[Result], len(request.Targets)),
+	var attempts []*attempt[Result]
+	finished := make(chan *attempt[Result])
+	runningCount := 0
+	selectNext := func() (int, Condition) {
+		return table.SelectTarget(request.Targets, request.Acceptable, func(index int) bool {
+			return slices.ContainsFunc(attempts, func(started *attempt[Result]) bool { return started.targetIndex == index })
+		})
 	}
-	first := c.addAttempt()
-	if first == nil {
-		var none Result
-		return none, ErrUnreachable
+	startNext := func() {
+		index, condition := selectNext()
+		if index < 0 || condition == Unreachable && request.SkipsUnreachable {
+			return
+		}
+		started := &attempt[Result]{targetIndex: index, start: time.Now(), isRunning: true}
+		attempts = append(attempts, started)
+		runningCount++
+		go func() {
+			defer func() { finished <- started }()
+			defer recovery.RecoverTo(&started.err)
+			started.result, started.err = runAttempt(attemptContext, index)
+		}()
 	}
-	// Most calls end before their first poll, and need no second goroutine.
-	outcomes := make(chan *attempt[Result], 1)
-	supervise := func() { outcomes <- c.superviseAttempts() }
-	firstPoll := time.AfterFunc(c.getFirstPollDelay(), supervise)
-	c.run(first)
-	if firstPoll.Stop() {
-		supervise()
-	}
-	outcome := <-outcomes
-	return outcome.result, outcome.err
-}
 
-// call is the state of one Call.
-type call[Target comparable, Result any] struct {
-	// ctx ends once the result is decided.
-	ctx        context.Context
-	cancel     context.CancelFunc
-	table      *Table[Target]
-	request    Request[Target]
-	runAttempt func(ctx context.Context, targetIndex int) (Result, error)
-	hedgeDelay time.Duration
-	attempts   []*attempt[Result]
-	finished   chan *attempt[Result]
-}
-
-func (c *call[Target, Result]) getFirstPollDelay() time.Duration {
-	return min(c.hedgeDelay, pollInterval) - time.Since(c.attempts[0].start)
-}
-
-func (c *call[Target, Result]) selectNext() (int, Condition) {
-	return c.table.SelectTarget(c.request.Targets, c.request.Acceptable, func(index int) bool {
-		return slices.ContainsFunc(c.attempts, func(started *attempt[Result]) bool { return started.targetIndex == index })
-	})
-}
-
-// addAttempt returns the next attempt, which the caller must run, or nil if no target remains.
-func (c *call[Target, Result]) addAttempt() *attempt[Result] {
-	index, condition := c.selectNext()
-	if index < 0 || condition == Unreachable && c.request.SkipsUnreachable {
-		return nil
-	}
-	next := &attempt[Result]{targetIndex: index, start: time.Now(), isRunning: true}
-	c.attempts = append(c.attempts, next)
-	return next
-}
-
-func (c *call[Target, Result]) run(started *attempt[Result]) {
-	defer func() { c.finished <- started }()
-	defer recovery.RecoverTo(&started.err)
-	started.result, started.err = c.runAttempt(c.ctx, started.targetIndex)
-}
-
-func (c *call[Target, Result]) startNext() {
-	if next := c.addAttempt(); next != nil {
-		go c.run(next)
-	}
-}
-
-// superviseAttempts hedges and fails over until no attempt runs, and returns the one that decides the result.
-func (c *call[Target, Result]) superviseAttempts() (outcome *attempt[Result]) {
-	poll := time.NewTimer(c.getFirstPollDelay())
+	hedgeDelay := request.Latency.getHedgeDelay(time.Now(), request.MinHedgeDelay) + 2*request.SizeTime
+	poll := time.NewTimer(min(hedgeDelay, pollInterval))
 	defer poll.Stop()
-	for slices.ContainsFunc(c.attempts, func(started *attempt[Result]) bool { return started.isRunning }) {
+	// outcome is the attempt that decides the result, once attemptContext has ended or no attempt remains.
+	var outcome *attempt[Result]
+	for startNext(); runningCount > 0; {
 		select {
 		case <-poll.C:
-			latest := c.attempts[len(c.attempts)-1]
-			target := c.request.Targets[latest.targetIndex]
-			nextIndex, nextCondition := c.selectNext()
-			if nextIndex < 0 || c.ctx.Err() != nil {
+			latest := attempts[len(attempts)-1]
+			target := request.Targets[latest.targetIndex]
+			nextIndex, nextCondition := selectNext()
+			if nextIndex < 0 || attemptContext.Err() != nil {
 				continue
 			}
-			elapsed := time.Since(latest.start) >> (len(c.attempts) - 1)
-			isLate := elapsed >= c.hedgeDelay || c.request.IsLate != nil && c.request.IsLate(elapsed)
-			if nextCondition < Unreachable && (c.table.GetCondition(target) == Unreachable || isLate && c.table.trySpendHedge(target)) {
-				c.startNext()
+			elapsed := time.Since(latest.start) >> (len(attempts) - 1)
+			isLate := elapsed >= hedgeDelay || request.IsLate != nil && request.IsLate(elapsed)
+			if nextCondition < Unreachable && (table.GetCondition(target) == Unreachable || isLate && table.trySpendHedge(target)) {
+				startNext()
 			}
 			poll.Reset(pollInterval)
-		case ended := <-c.finished:
+		case ended := <-finished:
 			ended.isRunning = false
-			isDecided := c.ctx.Err() != nil
+			runningCount--
+			isDecided := attemptContext.Err() != nil
 			if !isDecided || outcome == nil || outcome.err != nil && ended.err == nil {
 				outcome = ended
 			}
 			switch {
 			case isDecided:
 			case ended.err == nil:
-				c.recordWinner(ended)
-				c.cancel()
-			case c.request.IsRetryable(ended.err):
-				c.table.markSlow(c.request.Targets[ended.targetIndex])
-				c.startNext()
+				recordWinner(table, &request, attempts, ended, hedgeDelay)
+				cancel()
+			case request.IsRetryable(ended.err):
+				table.markSlow(request.Targets[ended.targetIndex])
+				startNext()
 			default:
-				c.cancel()
+				cancel()
 			}
 		}
 	}
-	return outcome
+	if outcome == nil {
+		var none Result
+		return none, ErrUnreachable
+	}
+	return outcome.result, outcome.err
 }
 
-func (c *call[Target, Result]) recordWinner(winner *attempt[Result]) {
-	c.table.recordSuccess(c.request.Targets[winner.targetIndex])
-	for _, earlier := range c.attempts[:slices.Index(c.attempts, winner)] {
+func recordWinner[Target comparable, Result any](
+	table *Table[Target], request *Request[Target], attempts []*attempt[Result], winner *attempt[Result], hedgeDelay time.Duration,
+) {
+	table.recordSuccess(request.Targets[winner.targetIndex])
+	for _, earlier := range attempts[:slices.Index(attempts, winner)] {
 		if earlier.isRunning {
-			c.table.markSlow(c.request.Targets[earlier.targetIndex])
+			table.markSlow(request.Targets[earlier.targetIndex])
 		}
 	}
 	// The limit keeps a pause of either process from counting as latency.
 	now := time.Now()
-	c.request.Latency.observe(now, min(now.Sub(c.attempts[0].start), 2*c.hedgeDelay)-c.request.SizeTime)
+	request.Latency.observe(now, min(now.Sub(attempts[0].start), 2*hedgeDelay)-request.SizeTime)
 }

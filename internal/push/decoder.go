@@ -22,14 +22,12 @@ type Batch struct {
 	Rejection  Rejection
 }
 
-// Rejection describes the invalid part of a push. Its Message is empty if the whole push is valid.
+// Rejection describes the invalid part of a push. It is the zero value if the whole push is valid.
 type Rejection struct {
 	EntryCount int
 	RawBytes   int64
 	// Message has the counts of rejected and valid entries, the first cause, and its stream.
 	Message string
-	// BulkItems has one byte for each action of a bulk request, valid or not.
-	BulkItems string
 }
 
 // Decoder holds the buffers for decoding one push at a time.
@@ -78,8 +76,6 @@ func (d *Decoder) Decode(request *Request, limits Limits, sizeLimit int) (Batch,
 		d.decodeLokiJSON(message)
 	case OTLPProtobuf, OTLPJSON:
 		d.decodeOTLP(request, message)
-	case ElasticsearchBulk:
-		d.decodeBulk([]byte(request.DefaultIndex), message)
 	default:
 		return Batch{}, status.Errorf(status.Unimplemented, "unknown push format %d", request.Format)
 	}

@@ -33,18 +33,6 @@ const (
 // EstimateSize returns a sizeLimit for Decode that almost always suffices. It reads only declared sizes, and fails
 // if one exceeds MaxBodyBytes.
 func EstimateSize(request *Request) (int, error) {
-	size, err := EstimateMessageSize(request)
-	if err != nil {
-		return 0, err
-	}
-	if request.Format == OTLPProtobuf || request.Format == OTLPJSON {
-		size *= assumedOTLPRatio
-	}
-	return int(min(max(size, minSizeEstimate), MaxBodyBytes)), nil
-}
-
-// EstimateMessageSize returns about the size of the decompressed body. It fails as EstimateSize does.
-func EstimateMessageSize(request *Request) (uint64, error) {
 	size := uint64(len(request.Body))
 	hasSnappyLayer := request.Format == LokiProtobuf
 	switch {
@@ -63,7 +51,10 @@ func EstimateMessageSize(request *Request) (uint64, error) {
 	if hasSnappyLayer {
 		size *= assumedSnappyRatio
 	}
-	return size, nil
+	if request.Format == OTLPProtobuf || request.Format == OTLPJSON {
+		size *= assumedOTLPRatio
+	}
+	return int(min(max(size, minSizeEstimate), MaxBodyBytes)), nil
 }
 
 // snappyFramedMagic begins the framed format. It is not a valid start of a block.

@@ -39,9 +39,8 @@ func FuzzDecode(f *testing.F) {
 	f.Add(uint8(LokiJSON), newJSONRequest(seedStreams...).Body)
 	f.Add(uint8(OTLPProtobuf), newOTLPExampleProtobuf(f))
 	f.Add(uint8(OTLPJSON), []byte(otlpExample))
-	f.Add(uint8(ElasticsearchBulk), []byte(`{"index":{"_index":"a"}} {"@timestamp":1} {"create":{"_index":"b"}} {"a":[]}`))
 	f.Fuzz(func(t *testing.T, formatNumber uint8, message []byte) {
-		request := newRequest(Format(formatNumber)%(ElasticsearchBulk+1), message)
+		request := newRequest(Format(formatNumber)%(OTLPJSON+1), message)
 		if request.Format == LokiProtobuf {
 			request.Body = s2.EncodeSnappy(nil, message)
 		}

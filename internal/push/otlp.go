@@ -119,10 +119,8 @@ func (d *otlpDecoder) decodeResourceLogs(message []byte) {
 // beginResourceStream divides the pending pairs into stream labels and inherited metadata.
 func (d *otlpDecoder) beginResourceStream() {
 	d.mergePairs()
-	others := d.pairs[:0]
 	for _, pair := range d.pairs {
-		if !slices.Contains(labelAttributes, viewString(pair.name)) {
-			others = append(others, pair)
+		if !isLabelAttribute(pair) {
 			continue
 		}
 		if !utf8.Valid(pair.value) {
@@ -133,9 +131,13 @@ func (d *otlpDecoder) beginResourceStream() {
 	if len(d.labels) == 0 {
 		d.labels = append(d.labels, model.Label{Name: model.ServiceNameLabel, Value: unknownServiceName})
 	}
-	d.pairs = others
+	d.pairs = slices.DeleteFunc(d.pairs, isLabelAttribute)
 	d.inheritPairs()
 	d.beginStream()
+}
+
+func isLabelAttribute(pair metadataPair) bool {
+	return slices.Contains(labelAttributes, viewString(pair.name))
 }
 
 // inheritPairs moves the pending pairs out of scratch, so that they can be added to every following entry.
@@ -214,12 +216,15 @@ func (d *otlpDecoder) decodeRecord(message []byte) {
 }
 
 // addField adds a field of a record or scope as metadata.
-func (d *otlpDecoder) addField(name string, value []byte) {
+func (d *otlpDecoder) addField(name string, value []byte) { d.addPair(name, value, rankField) }
+
+// addPair is addMetadata with a copy of key.
+func (d *otlpDecoder) addPair(key string, value []byte, rank pairRank) {
 	start := len(d.scratch)
 	if len(value) > 0 && !d.hasMaxPairs() {
-		d.scratch = append(d.scratch, name...)
+		d.scratch = append(d.scratch, key...)
 	}
-	d.addMetadata(d.scratch[start:], value, rankField)
+	d.addMetadata(d.scratch[start:], value, rank)
 	d.checkSize()
 }
 
@@ -257,18 +262,12 @@ func (d *otlpDecoder) addNestedAttributes(message []byte, tag fieldTag, rank pai
 			continue
 		}
 		name, encodedValue := d.readPair(fields.bytes)
-		value := d.readValue(encodedValue)
-		if value.tag == valueMapTag {
-			d.path = append(append(d.path[:prefixLength], name...), pathSeparator)
+		d.path = append(d.path[:prefixLength], name...)
+		if value := d.readValue(encodedValue); value.tag == valueMapTag {
+			d.path = append(d.path, pathSeparator)
 			d.addNestedAttributes(value.bytes, listElementTag, rank, depth+1)
-			continue
+		} else {
+			d.addPair(viewString(d.path), d.formatValue(&d.scratch, value), rank)
 		}
-		text := d.formatValue(&d.scratch, value)
-		if start := len(d.scratch); depth > 0 && len(text) > 0 && !d.hasMaxPairs() {
-			d.scratch = append(append(d.scratch, d.path[:prefixLength]...), name...)
-			name = d.scratch[start:]
-		}
-		d.addMetadata(name, text, rank)
-		d.checkSize()
 	}
 }

@@ -1,5 +1,5 @@
-// Package push decodes the body of a Loki, OTLP or Elasticsearch push into validated, sorted runs of entries, each with
-// its identity and its derived labels. It performs no I/O.
+// Package push decodes the body of a Loki or OTLP push into validated, sorted runs of entries, each with its identity
+// and its derived labels. It performs no I/O.
 package push
 
 import (
@@ -66,7 +66,6 @@ const (
 	LokiJSON
 	OTLPProtobuf
 	OTLPJSON
-	ElasticsearchBulk
 )
 
 // Encoding is the outer compression of a body. The numbers are sent between nodes.
@@ -91,9 +90,7 @@ type Request struct {
 	KeyHash uint64
 	// Arrival is the result of NextArrival on the node that received the push from the client.
 	Arrival int64
-	// DefaultIndex is the index in the path of a bulk request.
-	DefaultIndex string
-	Body         []byte
+	Body    []byte
 }
 
 // ParseLokiHeaders returns the format and encoding that a Loki push declares.

@@ -69,9 +69,8 @@ type testNode struct {
 }
 
 type storedRecord struct {
-	listed   quorum.ListedRecord
-	payload  []byte
-	services model.ServiceFilter
+	listed  quorum.ListedRecord
+	payload []byte
 }
 
 func mustSucceed[Value any](value Value, err error) Value {
@@ -143,18 +142,18 @@ func (c *testCluster) setPhaseDivisor(divisor float64) {
 	}
 }
 
-func (c *testCluster) List(_ context.Context, request quorum.ListRequest) (quorum.Listing, error) {
+func (c *testCluster) List(_ context.Context, _ string, timeRange model.TimeRange, maxRecords int, _ quorum.Cursor) (quorum.Listing, error) {
 	c.mutex.Lock()
 	listing := quorum.Listing{Ring: c.ring, PublishedThrough: c.publishedThrough, Marks: catalog.Marks{"test": c.publishCount}}
 	for _, record := range c.records {
-		if listed := record.listed; listed.TimeRange.Overlaps(request.TimeRange) && record.services.MayContain(request.Service) {
+		if listed := record.listed; listed.TimeRange.Overlaps(timeRange) {
 			listed.Holders = slices.DeleteFunc(slices.Clone(listed.Holders), func(id model.NodeID) bool { return id == c.downNode })
 			listing.Records = append(listing.Records, listed)
 		}
 	}
 	slices.SortFunc(listing.Records, func(a, b quorum.ListedRecord) int { return model.CompareIDs(a.ID, b.ID) })
 	for _, object := range c.level0Objects {
-		if object.Sections[0].TimeRange.Overlaps(request.TimeRange) {
+		if object.Sections[0].TimeRange.Overlaps(timeRange) {
 			listing.Objects = append(listing.Objects, quorum.ListedObject{Partition: object.Partition, ID: object.ID, Section: object.Sections[0]})
 		}
 	}
@@ -164,7 +163,7 @@ func (c *testCluster) List(_ context.Context, request quorum.ListRequest) (quoru
 	if afterList != nil {
 		afterList()
 	}
-	if len(listing.Records) > request.MaxRecords {
+	if len(listing.Records) > maxRecords {
 		return quorum.Listing{}, quorum.TooManyRecordsError{RequiredLimit: len(listing.Records)}
 	}
 	return listing, nil
@@ -194,16 +193,14 @@ func (c *testCluster) pushRuns(partition int, runs ...model.Run) {
 		Partition: model.PartitionID(partition), ID: c.allocateID(), TimeRange: model.EmptyTimeRange, Size: int64(len(payload)),
 		Holders: []model.NodeID{c.ring.Nodes[partition%len(c.queriers)].ID, c.ring.Nodes[(partition+1)%len(c.queriers)].ID},
 	}
-	var services model.ServiceFilter
 	for _, run := range runs {
-		services |= model.NewServiceFilter(run.Key)
 		for _, entry := range run.Entries {
 			listed.TimeRange = listed.TimeRange.Union(model.TimeRange{Min: entry.Timestamp, Max: entry.Timestamp})
 			listed.EntryCount++
 			listed.RawBytes += int64(len(entry.Line) + len(entry.Metadata))
 		}
 	}
-	c.records[listed.GetKey()] = storedRecord{listed, payload, services}
+	c.records[listed.GetKey()] = storedRecord{listed, payload}
 }
 
 // flushPartition moves the partition's records to a level-0 object, and returns its key.

@@ -15,7 +15,6 @@ import (
 
 	"ringlog/internal/logql"
 	"ringlog/internal/model"
-	"ringlog/internal/query"
 	"ringlog/internal/query/labels"
 	"ringlog/internal/query/logs"
 )
@@ -39,9 +38,9 @@ func choose[Value any](random *rand.Rand, values ...Value) Value {
 	return values[random.IntN(len(values))]
 }
 
-func newRandomWorld(t *testing.T, seed uint64, configure ...func(*query.Config)) *randomWorld {
+func newRandomWorld(t *testing.T, seed uint64) *randomWorld {
 	random := rand.New(rand.NewPCG(seed, 0))
-	w := &randomWorld{testCluster: newTestCluster(t, 4, configure...), random: random, timestampCount: choose[int64](random, 1, 4, 50, 3000)}
+	w := &randomWorld{testCluster: newTestCluster(t, 4), random: random, timestampCount: choose[int64](random, 1, 4, 50, 3000)}
 	w.setPhaseDivisor(choose(random, 1, 1e2, 1e5))
 	var pushes [][]model.Run
 	streamCount, blockBytes := choose(random, 1, 5, 60), choose(random, 200, 1000, 0)
@@ -99,7 +98,6 @@ func (w *randomWorld) generateRuns(streamCount int, pushIndex int64) []model.Run
 
 // pushCopy stores runs with the given arrival time, and adds their new entries to the model.
 func (w *randomWorld) pushCopy(runs []model.Run, arrival int64) {
-	exclusions := w.compileExclusions()
 	for _, run := range runs {
 		for index := range run.Entries {
 			entry := &run.Entries[index]
@@ -107,7 +105,7 @@ func (w *randomWorld) pushCopy(runs []model.Run, arrival int64) {
 			isCopy := func(known referenceEntry) bool {
 				return known.entry.HasSameIdentity(entry) && bytes.Equal(known.key, run.Key)
 			}
-			if !exclusions.Contains(run.Key, entry) && !slices.ContainsFunc(w.entries, isCopy) {
+			if !slices.ContainsFunc(w.entries, isCopy) {
 				w.entries = append(w.entries, referenceEntry{run.Key, *entry})
 			}
 		}
@@ -218,20 +216,17 @@ func TestResultsMatchReference(t *testing.T) {
 	for seed := range uint64(24) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			newRandomWorld(t, seed).checkRandomQueries(t)
+			w := newRandomWorld(t, seed)
+			for round := range 24 {
+				if partition := w.random.IntN(partitionCount); round >= 12 {
+					move := choose(w.random, w.compactAll, func() { w.flushPartition(partition, 300) }, func() { w.publishPartition(partition) })
+					w.withLock(func() { w.afterList = move })
+				}
+				checks := []func(*testing.T){w.checkLogQuery, w.checkLogQuery, w.checkMetricQuery, w.checkStreamQueries}
+				for _, index := range w.random.Perm(len(checks)) {
+					checks[index](t)
+				}
+			}
 		})
-	}
-}
-
-func (w *randomWorld) checkRandomQueries(t *testing.T) {
-	for round := range 24 {
-		if partition := w.random.IntN(partitionCount); round >= 12 {
-			move := choose(w.random, w.compactAll, func() { w.flushPartition(partition, 300) }, func() { w.publishPartition(partition) })
-			w.withLock(func() { w.afterList = move })
-		}
-		checks := []func(*testing.T){w.checkLogQuery, w.checkLogQuery, w.checkMetricQuery, w.checkStreamQueries}
-		for _, index := range w.random.Perm(len(checks)) {
-			checks[index](t)
-		}
 	}
 }

@@ -1,14 +1,12 @@
 package query_test
 
 import (
-	"context"
 	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"ringlog/internal/block"
-	"ringlog/internal/bucket"
 	"ringlog/internal/logql"
 	"ringlog/internal/model"
 )
@@ -52,52 +50,48 @@ func TestMetricsCountEachEntryOnce(t *testing.T) {
 	for seed := range uint64(32) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			newMetricWorld(t, seed).checkRandomHistory(t, rangeAggregations)
+			w := newMetricWorld(t, seed, nil)
+			streamCount, checkedPercent := choose(w.random, 1, 2, 40), choose(w.random, 0, 70, 100)
+			unit := choose(w.random, time.Nanosecond, 100*time.Millisecond, 10*time.Second, time.Hour)
+			cellBytes := choose[int64](w.random, 10<<10, 100<<10, 10<<20)
+			for _, node := range w.queriers {
+				node.Metrics.CellBytes = cellBytes
+			}
+			for index := range 100 {
+				offset := time.Duration(index) * 600 * time.Millisecond
+				partitions := w.random.Perm(partitionCount)[:choose(w.random, 1, 1, 1, 1, 2)]
+				switch kind := w.random.IntN(6); {
+				case kind == 0 && index > 0:
+					w.sendPush(choose(w.random, w.pushes...), partitions...)
+				case kind == 1:
+					w.sendPush(w.generatePush(streamCount, time.Duration(w.random.Int64N(int64(offset)+1)), unit), partitions...)
+				default:
+					w.sendPush(w.generatePush(streamCount, offset, unit), partitions...)
+				}
+				if move := w.chooseMove(checkedPercent); index >= 60 {
+					w.checkRandomQuery(t, choose(w.random, nil, move))
+				} else if w.random.IntN(4) == 0 {
+					move()
+				}
+			}
 		})
 	}
 }
 
-// checkRandomHistory interleaves pushes, moves and queries. Each of formats takes a pipeline, and the first is the most frequent.
-func (w *metricWorld) checkRandomHistory(t *testing.T, formats []string) {
-	streamCount, checkedPercent := choose(w.random, 1, 2, 40), choose(w.random, 0, 70, 100)
-	unit := choose(w.random, time.Nanosecond, 100*time.Millisecond, 10*time.Second, time.Hour)
-	cellBytes := choose[int64](w.random, 10<<10, 100<<10, 10<<20)
-	for _, node := range w.queriers {
-		node.Metrics.CellBytes = cellBytes
-	}
-	for index := range 100 {
-		offset := time.Duration(index) * 600 * time.Millisecond
-		partitions := w.random.Perm(partitionCount)[:choose(w.random, 1, 1, 1, 1, 2)]
-		switch kind := w.random.IntN(6); {
-		case kind == 0 && index > 0:
-			w.sendPush(choose(w.random, w.pushes...), partitions...)
-		case kind == 1:
-			w.sendPush(w.generatePush(streamCount, time.Duration(w.random.Int64N(int64(offset)+1)), unit), partitions...)
-		default:
-			w.sendPush(w.generatePush(streamCount, offset, unit), partitions...)
-		}
-		if move := w.chooseMove(checkedPercent); index >= 60 {
-			w.checkRandomQuery(t, formats, choose(w.random, nil, move))
-		} else if w.random.IntN(4) == 0 {
-			move()
-		}
-	}
-}
-
-func (w *metricWorld) checkRandomQuery(t *testing.T, formats []string, move func()) {
+func (w *metricWorld) checkRandomQuery(t *testing.T, move func()) {
 	t.Helper()
 	pipeline := choose(w.random, `{env="prod"}`, `{service_name="s0"}`, `{service_name="s1", pod!="3"}`) +
 		choose(w.random, "", "", "", ` |= "red"`, ` != "red"`, ` | trace="a"`, ` | logfmt | word="red"`)
 	step := choose(w.random, 7e9, 1e9+w.random.Int64N(10e9))
 	start := testStart - choose(w.random, 0, w.random.Int64N(1e9), -20e9)
 	w.runBeforeRead(w.random.IntN(8), move)
-	text := choose(w.random, formats[0], choose(w.random, formats...), choose(w.random, formats...))
+	text := choose(w.random, rangeAggregations[0], choose(w.random, rangeAggregations...), choose(w.random, rangeAggregations...))
 	w.checkQuery(t, fmt.Sprintf(text, pipeline), logql.Steps{Start: start, End: start + 70e9, Step: step})
 }
 
 // newPublishedWorld returns a world with one stream, whose entries of 100 seconds are in 10 checked runs.
 func newPublishedWorld(t *testing.T) *metricWorld {
-	w := newMetricWorld(t, 1)
+	w := newMetricWorld(t, 1, nil)
 	for index := range 100 {
 		w.sendPush(w.generatePush(1, time.Duration(index)*time.Second, time.Nanosecond), 0)
 		if index%10 == 9 {
@@ -170,55 +164,6 @@ func TestHistogramReadsSummariesAndProbesOnlyLateEntries(t *testing.T) {
 	}
 }
 
-func TestCountSubtractsLateResendsWithoutAThirdRoundTrip(t *testing.T) {
-	w := newPublishedWorld(t)
-	w.sendPush(w.pushes[5], 1, 2)
-	w.sendPush(w.pushes[50], 1)
-	// A read in the third round trip would be the third of a record, or would follow the probe of the base.
-	var isReadAgain atomic.Bool
-	w.runBeforeRead(6, func() { isReadAgain.Store(true) })
-	w.checkQuery(t, histogramQuery, histogramSteps)
-	if isReadAgain.Load() {
-		t.Error("expected two reads of each of the three records")
-	}
-	identified := make(chan struct{})
-	w.runBeforeRead(5, func() { close(identified) })
-	w.store.SetHook(func(ctx context.Context, operation bucket.Operation, _ string, run func() error) error {
-		if operation != bucket.OperationReadRange {
-			return run()
-		}
-		select {
-		case <-identified:
-			return run()
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	})
-	w.checkQuery(t, histogramQuery, histogramSteps)
-}
-
-func TestRepeatedCountReadsTheLinesOfAResendOnce(t *testing.T) {
-	w := newPublishedWorld(t)
-	text, instant := `sum(count_over_time({service_name="s0"}[1h]))`, logql.Steps{Start: histogramSteps.End, End: histogramSteps.End}
-	w.sendPush(w.pushes[5], 1)
-	w.checkQuery(t, text, instant)
-	if actual := w.checkQuery(t, text, instant).BucketRequests; actual != 1 {
-		t.Errorf("the second count made %d bucket requests; expected only that of a head", actual)
-	}
-	w.sendPush(w.pushes[6], 1)
-	w.checkQuery(t, text, instant)
-}
-
-func TestCountFetchesSmallBlocksWithCopiesWhole(t *testing.T) {
-	w := newMetricWorld(t, 1)
-	w.sendPush(w.generatePush(1, time.Second, time.Nanosecond), 0, 1)
-	w.flushAll(0)
-	w.checkQuery(t, histogramQuery, histogramSteps)
-	if actual := w.checkQuery(t, histogramQuery, histogramSteps).BucketRequests; actual != 4 {
-		t.Errorf("the count made %d bucket requests; expected one for each of two objects in each of two round trips", actual)
-	}
-}
-
 func TestRepeatedFilteredCountScansOnlyNewSources(t *testing.T) {
 	const text = `sum by (detected_level) (count_over_time({service_name="s0"} |= "red" [7s]))`
 	w := newPublishedWorld(t)
@@ -235,7 +180,7 @@ func TestRepeatedFilteredCountScansOnlyNewSources(t *testing.T) {
 
 func TestRetentionCutsSummariesAndCachedMatches(t *testing.T) {
 	for _, filter := range []string{"", `|= "word"`} {
-		w := newMetricWorld(t, 1)
+		w := newMetricWorld(t, 1, nil)
 		w.sendPush(w.generatePush(1, time.Minute, time.Nanosecond), 0)
 		kept := w.generatePush(1, 50*time.Minute, time.Nanosecond)
 		w.sendPush(kept, 0)

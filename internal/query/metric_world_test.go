@@ -16,6 +16,7 @@ import (
 	"ringlog/internal/logql"
 	"ringlog/internal/model"
 	"ringlog/internal/query"
+	"ringlog/internal/query/diskcache"
 	"ringlog/internal/query/metrics"
 	"ringlog/internal/query/wire"
 	"ringlog/internal/storage/probe"
@@ -36,12 +37,13 @@ type metricWorld struct {
 	readsUntilHook int
 }
 
-func newMetricWorld(t *testing.T, seed uint64, configure ...func(*query.Config)) *metricWorld {
+func newMetricWorld(t *testing.T, seed uint64, cache *diskcache.Cache) *metricWorld {
 	w := &metricWorld{random: rand.New(rand.NewPCG(seed, 1)), streams: map[string][]model.Entry{}}
-	w.testCluster = newTestCluster(t, 4, append(configure, func(config *query.Config) {
+	w.testCluster = newTestCluster(t, 4, func(config *query.Config) {
 		config.Records = w
+		config.DiskCache = cache
 		config.GetRetention = func(string) time.Duration { return w.retention }
-	})...)
+	})
 	return w
 }
 
@@ -100,14 +102,13 @@ func compareEntries(a, b model.Entry) int { return model.CompareEntries(&a, &b) 
 
 // sendPush stores runs with a new arrival time in each of partitions, as a hedged push does.
 func (w *metricWorld) sendPush(runs []model.Run, partitions ...int) {
-	w.arrival += (600 * time.Millisecond).Microseconds()
-	exclusions := w.compileExclusions()
+	w.arrival++
 	for _, run := range runs {
 		for index := range run.Entries {
 			entry := &run.Entries[index]
 			entry.Arrival = testStart/1000 + w.arrival
 			known := w.streams[string(run.Key)]
-			if !exclusions.Contains(run.Key, entry) && !slices.ContainsFunc(known, func(other model.Entry) bool { return entry.HasSameIdentity(&other) }) {
+			if !slices.ContainsFunc(known, func(other model.Entry) bool { return entry.HasSameIdentity(&other) }) {
 				w.streams[string(run.Key)] = append(known, *entry)
 			}
 		}
@@ -154,8 +155,7 @@ func (c *testCluster) publishRun(partition int, layout runLayout) {
 		probed = mustSucceed(transaction.ListCheckedObjects(c.t.Context(), model.AllTime, nil))
 	}
 	entries := map[probe.Result][]model.Run{}
-	find := probe.NewObjectReader(block.NewFetchFunc(c.openObject)).NewFinder(probed)
-	prober := probe.New(model.AllTime, find, func(run model.Run, results []probe.Result, err error) error {
+	prober := probe.New(probed, probe.NewFinder(block.NewFetchFunc(c.openObject)), func(run model.Run, results []probe.Result, err error) error {
 		for index, entry := range run.Entries {
 			entry.Line, entry.Metadata = bytes.Clone(entry.Line), bytes.Clone(entry.Metadata)
 			entries[results[index]] = append(entries[results[index]], model.Run{Key: bytes.Clone(run.Key), Entries: []model.Entry{entry}})

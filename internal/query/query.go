@@ -46,7 +46,7 @@ func New(config Config) *Services {
 	})
 	logs.RegisterProcedures(taskRunner)
 	labels.RegisterProcedures(taskRunner)
-	metricsConfig := metrics.Config{MaxSeries: config.MaxSeries, Memory: config.Memory}
+	metricsConfig := metrics.Config{MaxSeries: config.MaxSeries, Memory: config.Memory, DiskCache: config.DiskCache}
 	metrics.RegisterProcedures(taskRunner, metricsConfig)
 	coordinator := plan.NewCoordinator(config.Config)
 	return &Services{

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -11,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/memory"
@@ -260,6 +262,31 @@ func TestPhasesFollowTheRateOfMatches(t *testing.T) {
 	result := mustSucceed(c.queriers[0].Logs.QueryLogs(t.Context(), newLogRequest(`{app="web"}`, logs.Backward, limit)))
 	if len(result.Entries) != limit || len(readKeys) > 2*limit {
 		t.Errorf("expected %d entries from at most twice as many objects, actual %d from %d", limit, len(result.Entries), len(readKeys))
+	}
+}
+
+func TestRecentLevel0LinesAreDecompressedOnce(t *testing.T) {
+	c, random := newTestCluster(t, 3, disableHedges), rand.New(rand.NewPCG(1, 0))
+	run := model.Run{Key: newKey("app", "web")}
+	// A timestamp in the future stays recent on a slow machine.
+	start := time.Now().Add(time.Hour).UnixNano()
+	for index := range int64(2000) {
+		run.Entries = append(run.Entries, model.Entry{Timestamp: start + index, Line: fmt.Appendf(nil, "n=%d; %v", index, random.Perm(100))})
+	}
+	c.pushRuns(0, run)
+	c.flushPartition(0, 32<<10)
+	var bucketBytes []int64
+	for _, index := range []int{17, 1234} {
+		request := newLogRequest(fmt.Sprintf(`{app="web"} |= "n=%d;"`, index), logs.Backward, 10)
+		request.TimeRange = model.AllTime
+		result := mustSucceed(c.queriers[0].Logs.QueryLogs(t.Context(), request))
+		if expected := string(run.Entries[index].Line); len(result.Entries) != 1 || result.Entries[0].Line != expected {
+			t.Fatalf("expected %q, actual %v", expected, result.Entries)
+		}
+		bucketBytes = append(bucketBytes, result.Statistics.BucketBytes)
+	}
+	if bucketBytes[1] > bucketBytes[0]/10 {
+		t.Errorf("expected the second search to read no lines, actual bytes of both searches %v", bucketBytes)
 	}
 }
 

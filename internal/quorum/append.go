@@ -2,7 +2,6 @@ package quorum
 
 import (
 	"errors"
-	"slices"
 
 	"ringlog/internal/model"
 	"ringlog/internal/replica"
@@ -23,13 +22,10 @@ type Record struct {
 	Placement            uint64
 	TimeRange            model.TimeRange
 	EntryCount, RawBytes int64
-	Services             model.ServiceFilter
 	// IsAboveBaseline makes a replica that is nearly full refuse the record.
 	IsAboveBaseline bool
 	// IsLargeTenant makes the replicas flush and publish the record within seconds.
 	IsLargeTenant bool
-	// IsBatched lets the record wait briefly for others to the same replica.
-	IsBatched bool
 	// Payload is the result of block.AppendRecord.
 	Payload []byte
 }
@@ -93,16 +89,6 @@ func (q *appendQuorum) addReply(reply Reply) {
 	case q.outcomes.isQuorumImpossible() || q.outcomes.answerCount == model.ReplicaCount:
 		q.finish(q.outcomes.newError("write", nil))
 	}
-}
-
-// findRankWithoutVote returns a replica that has not stored the record yet, or noRank.
-func (q *appendQuorum) findRankWithoutVote() int {
-	for rank := range model.ReplicaCount {
-		if !slices.ContainsFunc(q.votes, func(vote replica.Vote) bool { return vote.Rank == rank }) {
-			return rank
-		}
-	}
-	return noRank
 }
 
 func (q *appendQuorum) finish(err error) {

@@ -41,8 +41,6 @@ type Client struct {
 type partitionState struct {
 	// sequence counts the record IDs of small tenants, and largeSequence those of large ones.
 	sequence, largeSequence uint64
-	// lazyRank is the replica that the last quorum did not need, or noRank. See getSyncDelay.
-	lazyRank int
 	// deferredRank is appendQuorum.deferredRank until deferralExpiry.
 	deferredRank   int
 	deferralExpiry time.Time
@@ -85,7 +83,7 @@ func (c *Client) updateState(r *ring.Ring, p *ring.Partition, update func(*parti
 			c.evictedSequence = max(c.evictedSequence, other.sequence, other.largeSequence)
 			return true
 		})
-		state = &partitionState{sequence: c.evictedSequence, largeSequence: c.evictedSequence, lazyRank: noRank, readyGenerations: p.Generations}
+		state = &partitionState{sequence: c.evictedSequence, largeSequence: c.evictedSequence, readyGenerations: p.Generations}
 		c.partitions[p.ID] = state
 	}
 	update(state)
@@ -115,6 +113,7 @@ func (c *Client) waitForRing(ctx context.Context, version uint64) (*ring.Ring, e
 func (c *Client) Append(ctx context.Context, r *ring.Ring, p ring.Partition, record Record) error {
 	id := model.ID{Writer: c.incarnation}
 	state := c.updateState(r, &p, func(state *partitionState) { id.Sequence = state.allocateSequence(record.IsLargeTenant) })
+	prefix := encodeAppendPrefix(r.Version, p.ID, id, &record)
 	method := AppendMethod
 	if record.IsAboveBaseline {
 		method = AppendExcessMethod
@@ -126,8 +125,7 @@ func (c *Client) Append(ctx context.Context, r *ring.Ring, p ring.Partition, rec
 	replies := make(chan Reply, model.ReplicaCount)
 	for !machine.isDone {
 		for rank := machine.popRank(); rank != noRank; rank = machine.popRank() {
-			prefix := encodeAppendPrefix(r.Version, p.ID, id, &record, state.getSyncDelay(&record, id, rank))
-			c.environment.Send(getPeer(r, &p, rank), method.WithBatching(record.IsBatched), appendTimeout, newReplyCallback(rank, replies), prefix, record.Payload)
+			c.environment.Send(getPeer(r, &p, rank), method, appendTimeout, newReplyCallback(rank, replies), prefix, record.Payload)
 		}
 		reply, isReceived := c.environment.Receive(ctx, replies, 0)
 		if !isReceived {
@@ -140,7 +138,6 @@ func (c *Client) Append(ctx context.Context, r *ring.Ring, p ring.Partition, rec
 	}
 	switch {
 	case machine.err == nil:
-		c.updateState(r, &p, func(state *partitionState) { state.lazyRank = machine.findRankWithoutVote() })
 		return nil
 	case errors.Is(machine.err, ErrFenced):
 		if _, err := c.waitForRing(ctx, machine.ringVersion); err != nil {
@@ -156,6 +153,8 @@ func (c *Client) Append(ctx context.Context, r *ring.Ring, p ring.Partition, rec
 }
 
 const (
+	// hedgeDelay is how long a read waits for two replicas before it also asks the third.
+	hedgeDelay = 25 * time.Millisecond
 	// firstRoundTimeout bounds the first round of a read. Each later round may take twice as long.
 	firstRoundTimeout = time.Second
 	// quorumTimeout is how long a read keeps starting new rounds, to outlast a replica's restart.
@@ -163,8 +162,8 @@ const (
 	roundRetryDelay = 50 * time.Millisecond
 )
 
-// readPartition returns the responses of a read quorum of p, in the order of their arrival.
-func (c *Client) readPartition(ctx context.Context, r *ring.Ring, p *ring.Partition, request replicaListRequest) ([]listResponse, error) {
+// readPartition returns the responses of a read quorum of p, in rank order.
+func (c *Client) readPartition(ctx context.Context, r *ring.Ring, p *ring.Partition, request listRequest) ([]listResponse, error) {
 	encoded, err := transport.Marshal(request)
 	if err != nil {
 		return nil, err
@@ -173,7 +172,7 @@ func (c *Client) readPartition(ctx context.Context, r *ring.Ring, p *ring.Partit
 	timeout := firstRoundTimeout
 	for {
 		known := c.updateState(r, p, func(*partitionState) {}).readyGenerations
-		machine := newReadQuorum(r.Version, p, known)
+		machine := newReadQuorum(r.Version, p, known, func(rank int) bool { return c.environment.IsHealthy(getPeer(r, p, rank)) })
 		roundStart := c.environment.Now()
 		if err := c.runReadRound(ctx, r, &machine, encoded, timeout); err != nil {
 			return nil, err
@@ -205,16 +204,25 @@ func (c *Client) readPartition(ctx context.Context, r *ring.Ring, p *ring.Partit
 
 func (c *Client) runReadRound(ctx context.Context, r *ring.Ring, machine *readQuorum, request []byte, timeout time.Duration) error {
 	replies := make(chan Reply, model.ReplicaCount)
-	for _, rank := range machine.ranks {
-		c.environment.Send(getPeer(r, machine.outcomes.partition, rank), ListMethod, timeout, newReplyCallback(rank, replies), request)
-	}
+	hedgeTime := c.environment.Now().Add(hedgeDelay)
 	for !machine.isDone() {
-		reply, isReceived := c.environment.Receive(ctx, replies, 0)
-		if !isReceived {
-			return ctx.Err()
+		for rank := machine.popRank(); rank != noRank; rank = machine.popRank() {
+			c.environment.Send(getPeer(r, machine.outcomes.partition, rank), ListMethod, timeout, newReplyCallback(rank, replies), request)
 		}
-		if err := machine.addReply(reply); err != nil {
-			return err
+		var receiveTimeout time.Duration
+		if machine.canHedge() {
+			receiveTimeout = max(hedgeTime.Sub(c.environment.Now()), time.Nanosecond)
+		}
+		reply, isReceived := c.environment.Receive(ctx, replies, receiveTimeout)
+		switch {
+		case isReceived:
+			if err := machine.addReply(reply); err != nil {
+				return err
+			}
+		case ctx.Err() != nil:
+			return ctx.Err()
+		default:
+			machine.hedge()
 		}
 	}
 	return nil

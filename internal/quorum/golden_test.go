@@ -43,18 +43,18 @@ func requireMessageFormat[Message any](t *testing.T, name string, message Messag
 
 func TestMessageFormats(t *testing.T) {
 	goldentest.RequireBytes(t, "append-request", encodeAppendPrefix(9, 2, goldenID, &Record{
-		Tenant: "acme", Placement: 3, TimeRange: goldenRange, EntryCount: 10, RawBytes: 3700, Services: 6, Payload: make([]byte, 900),
-	}, lazySyncDelay))
+		Tenant: "acme", Placement: 3, TimeRange: goldenRange, EntryCount: 10, RawBytes: 3700, Payload: make([]byte, 900),
+	}))
 	goldentest.RequireCodec(t, "append-response", appendResponse{RingVersion: 9, IsFenced: true, Vote: goldenVote},
 		func(response appendResponse) ([]byte, error) { return response.encode(), nil },
 		func(data []byte) (appendResponse, error) { return decodeAppendResponse(data, goldenVote.Rank) })
-	requireMessageFormat(t, "list-request", replicaListRequest{
-		Partition: 2, RingVersion: 9, Tenant: "acme", TimeRange: goldenRange, MaxRecords: 1000, IsIncremental: true, KnownIDs: goldenIDs, Service: 6,
+	requireMessageFormat(t, "list-request", listRequest{
+		Partition: 2, RingVersion: 9, Tenant: "acme", TimeRange: goldenRange, MaxRecords: 1000, IsIncremental: true, KnownIDs: goldenIDs,
 	})
 	var records RecordListWriter
 	records.Add(&ListedRecord{ID: goldenID, TimeRange: goldenRange, EntryCount: 10, RawBytes: 3700, Size: 900})
 	requireMessageFormat(t, "list-response", listResponse{
-		RingVersion: 9, RecordCount: 1, RecordList: records.Data, RecordIDs: goldenIDs, Suspects: []model.NodeID{"node-1"},
+		RingVersion: 9, RecordCount: 1, RecordList: records.Data, RecordIDs: goldenIDs,
 		Listing: replica.Listing{
 			Vote: goldenVote, Writer: goldenID.Writer, Objects: []replica.ListedObject{{ID: goldenID, Section: goldenSection}}, Covered: goldenIDs,
 			PublishedThrough: goldenRange.Min, PublishMark: 5<<32 | 1,

@@ -24,12 +24,8 @@ type Listing struct {
 	PublishedThrough int64
 	// Marks says how fresh the manifest must be.
 	Marks catalog.Marks
-	// Suspects holds the nodes that some replica cannot reach, which may be the fault of that replica.
-	Suspects map[model.NodeID]bool
 	// Cursor is nil unless the request had one.
 	Cursor Cursor
-	// DeletionVersion is the highest version of the tenant's model.DeletionSet that a listed replica knows.
-	DeletionVersion uint64
 }
 
 // Cursor holds the IDs of records that need not be listed again for the same tenant and time range.
@@ -41,7 +37,7 @@ type ListedRecord struct {
 	ID                         model.ID
 	TimeRange                  model.TimeRange
 	EntryCount, RawBytes, Size int64
-	// Holders are the nodes that listed the record, in the order of their replies. The slice may be shared with other records.
+	// Holders are the nodes that listed the record. The slice may be shared with other records.
 	Holders []model.NodeID
 }
 
@@ -73,26 +69,16 @@ func (e TooManyRecordsError) Error() string {
 	return fmt.Sprintf("the listing needs a limit of %d records", e.RequiredLimit)
 }
 
-// ListRequest selects what a Listing must hold.
-type ListRequest struct {
-	Tenant    string
-	TimeRange model.TimeRange
-	// Service, unless it is zero, is the filter of one service. The listing may then omit the records without it.
-	Service model.ServiceFilter
-	// MaxRecords is divided equally among the partitions. A replica with more causes a TooManyRecordsError.
-	MaxRecords int
-	// Cursor, if not nil, makes the listing omit its records, and have the cursor for the next request.
-	Cursor Cursor
-}
-
-// List reads a quorum of each partition in the tenant's read set.
-func (c *Client) List(ctx context.Context, request ListRequest) (Listing, error) {
+// List reads a quorum of each partition in the tenant's read set. It returns a TooManyRecordsError if a replica has
+// more than its partition's equal share of maxRecords. If cursor is not nil, the listing omits its records, and has the
+// cursor for the next call.
+func (c *Client) List(ctx context.Context, tenant string, timeRange model.TimeRange, maxRecords int, cursor Cursor) (Listing, error) {
 	r := c.rings.Current()
 	if r == nil {
 		return Listing{}, ErrNoRing
 	}
 	for {
-		listing, err := c.listReadSet(ctx, r, &request)
+		listing, err := c.listReadSet(ctx, r, tenant, timeRange, maxRecords, cursor)
 		newer, isOutdated := errors.AsType[newerRingError](err)
 		if !isOutdated {
 			return listing, err
@@ -103,19 +89,20 @@ func (c *Client) List(ctx context.Context, request ListRequest) (Listing, error)
 	}
 }
 
-func (c *Client) listReadSet(ctx context.Context, r *ring.Ring, request *ListRequest) (Listing, error) {
+func (c *Client) listReadSet(ctx context.Context, r *ring.Ring, tenant string, timeRange model.TimeRange, maxRecords int, cursor Cursor) (Listing, error) {
 	if err := r.CheckReadable(); err != nil {
 		// No reply would tell this client of the ring that ends the recovery.
 		c.rings.Observe(r.Version + 1)
 		return Listing{}, err
 	}
-	readSet := r.GetReadSet(request.Tenant)
+	readSet := r.GetReadSet(tenant)
 	responses := make([][]listResponse, len(readSet))
 	err := c.environment.RunTasks(ctx, len(readSet), func(ctx context.Context, index int) (err error) {
-		responses[index], err = c.readPartition(ctx, r, &readSet[index], replicaListRequest{
-			Partition: readSet[index].ID, RingVersion: r.Version, Tenant: request.Tenant, TimeRange: request.TimeRange, Service: request.Service,
-			MaxRecords: request.MaxRecords / len(readSet), IsIncremental: request.Cursor != nil, KnownIDs: request.Cursor[readSet[index].ID],
-		})
+		request := listRequest{
+			Partition: readSet[index].ID, RingVersion: r.Version, Tenant: tenant, TimeRange: timeRange,
+			MaxRecords: maxRecords / len(readSet), IsIncremental: cursor != nil, KnownIDs: cursor[readSet[index].ID],
+		}
+		responses[index], err = c.readPartition(ctx, r, &readSet[index], request)
 		return err
 	})
 	if err != nil {
@@ -130,14 +117,14 @@ func (c *Client) listReadSet(ctx context.Context, r *ring.Ring, request *ListReq
 		largestCount = max(largestCount, partitionCount)
 		expectedCount += partitionCount
 	}
-	if largestCount > request.MaxRecords/len(readSet) {
+	if largestCount > maxRecords/len(readSet) {
 		return Listing{}, TooManyRecordsError{largestCount * len(readSet)}
 	}
 	listing := Listing{
 		Ring: r, Records: make([]ListedRecord, 0, expectedCount), PublishedThrough: r.PublishedThrough,
-		Marks: catalog.Marks{"ring": r.Version}, Suspects: map[model.NodeID]bool{},
+		Marks: catalog.Marks{"ring": r.Version},
 	}
-	if request.Cursor != nil {
+	if cursor != nil {
 		listing.Cursor = Cursor{}
 	}
 	for index := range readSet {
@@ -168,12 +155,8 @@ func (l *Listing) addPartition(p *ring.Partition, responses []listResponse) erro
 	}
 	var recordIDs, coveredIDs, objectIDs model.IDSet
 	for _, response := range responses {
-		for _, suspect := range response.Suspects {
-			l.Suspects[suspect] = true
-		}
 		held := &response.Listing
 		l.PublishedThrough = max(l.PublishedThrough, held.PublishedThrough)
-		l.DeletionVersion = max(l.DeletionVersion, response.DeletionVersion)
 		l.Marks[fmt.Sprint(p.ID, "/", held.Vote.Rank)] = held.PublishMark
 		recordIDs = recordIDs.Union(response.RecordIDs)
 		coveredIDs = coveredIDs.Union(held.Covered)

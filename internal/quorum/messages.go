@@ -3,7 +3,6 @@ package quorum
 import (
 	"encoding/binary"
 	"fmt"
-	"time"
 
 	"ringlog/internal/model"
 	"ringlog/internal/replica"
@@ -11,27 +10,23 @@ import (
 )
 
 var (
-	// AppendMethod takes the writer's ring version, Record.Services, Header.SyncDelay in milliseconds (one byte),
-	// AppendRecordKey and the payload. It returns an appendResponse.
+	// AppendMethod takes the writer's ring version, AppendRecordKey and the payload, and returns an appendResponse.
 	AppendMethod = transport.Method{ID: 200, Class: transport.ClassWrite}
-	// ListMethod takes a replicaListRequest, and returns a listResponse.
+	// ListMethod takes a listRequest, and returns a listResponse.
 	ListMethod = transport.Method{ID: 203, Class: transport.ClassBulk}
 	// AppendExcessMethod is AppendMethod for a record with IsAboveBaseline.
 	AppendExcessMethod = transport.Method{ID: 204, Class: transport.ClassWrite}
 )
 
-// The offsets of the fields of an append request that follow the ring version.
-const servicesOffset, syncDelayOffset, recordKeyOffset = 8, 16, 17
+const ringVersionBytes = 8
 
 // encodeAppendPrefix returns the part of an append request that precedes the payload.
-func encodeAppendPrefix(ringVersion uint64, partition model.PartitionID, id model.ID, record *Record, syncDelay time.Duration) []byte {
+func encodeAppendPrefix(ringVersion uint64, partition model.PartitionID, id model.ID, record *Record) []byte {
 	header := replica.Header{
 		ID: id, Tenant: record.Tenant, Placement: record.Placement, TimeRange: record.TimeRange,
 		EntryCount: uint32(record.EntryCount), RawBytes: uint32(record.RawBytes), Size: uint32(len(record.Payload)),
 	}
-	prefix := binary.LittleEndian.AppendUint64(make([]byte, 0, 128), ringVersion)
-	prefix = append(binary.LittleEndian.AppendUint64(prefix, uint64(record.Services)), byte(syncDelay.Milliseconds()))
-	return AppendRecordKey(prefix, partition, &header)
+	return AppendRecordKey(binary.LittleEndian.AppendUint64(make([]byte, 0, 128), ringVersion), partition, &header)
 }
 
 // appendResponse has a fixed binary encoding, since there are three for each record: RingVersion, Generation
@@ -74,7 +69,7 @@ func decodeAppendResponse(data []byte, rank int) (appendResponse, error) {
 	}, nil
 }
 
-type replicaListRequest struct {
+type listRequest struct {
 	Partition   model.PartitionID `cbor:"1,keyasint"`
 	RingVersion uint64            `cbor:"2,keyasint"`
 	Tenant      string            `cbor:"3,keyasint"`
@@ -83,8 +78,6 @@ type replicaListRequest struct {
 	// IsIncremental asks for RecordIDs, and for only the records that are not in KnownIDs.
 	IsIncremental bool        `cbor:"6,keyasint,omitempty"`
 	KnownIDs      model.IDSet `cbor:"7,keyasint,omitempty"`
-	// Service is ListRequest.Service.
-	Service model.ServiceFilter `cbor:"8,keyasint,omitempty"`
 }
 
 type listResponse struct {
@@ -97,10 +90,6 @@ type listResponse struct {
 	RecordList  []byte          `cbor:"4,keyasint"`
 	// RecordIDs holds the records of all tenants, because those form few ranges.
 	RecordIDs model.IDSet `cbor:"5,keyasint,omitempty"`
-	// DeletionVersion is the version from Server.GetDeletions.
-	DeletionVersion uint64 `cbor:"9,keyasint,omitempty"`
-	// Suspects holds the nodes that the replica cannot reach.
-	Suspects []model.NodeID `cbor:"7,keyasint,omitempty"`
 }
 
 // AppendRecordKey appends the partition and header of a record: its WAL key, and the prefix of an append request.

@@ -2,7 +2,9 @@ package quorum
 
 import (
 	"fmt"
+	"slices"
 
+	"ringlog/internal/model"
 	"ringlog/internal/replica"
 	"ringlog/internal/ring"
 	"ringlog/internal/transport"
@@ -13,9 +15,9 @@ type newerRingError struct{ version uint64 }
 
 func (e newerRingError) Error() string { return fmt.Sprintf("ring version %d exists", e.version) }
 
-// readQuorum is the state machine of one attempt to list one partition. The caller sends the request to each of ranks,
-// and passes each reply to addReply, until isDone. Asking all replicas at once needs no timer and no estimate of their health,
-// and the order of the replies shows which of them has time to scan.
+// readQuorum is the state machine of one attempt to list one partition. It asks two replicas, and the third if they
+// are slow or make no quorum. The caller sends the request to each rank that popRank returns, and passes each reply to
+// addReply, until isDone.
 //
 // The two listings are taken at different times. In between, a replica's catch-up may move a record from the replica
 // that is read second to the one that was read first. So only generations that were known to have caught up before the
@@ -24,22 +26,47 @@ type readQuorum struct {
 	ringVersion uint64
 	// readyGenerations is as of the start of the attempt.
 	readyGenerations replica.ReadyGenerations
-	ranks            []int
+	// ranks is in the order of asking. The first sentCount have been asked, and the first dueCount should be.
+	ranks               []int
+	sentCount, dueCount int
 	// responses are those of ready replicas, and votes those of all replicas that answered.
 	responses []listResponse
 	votes     []replica.Vote
 	outcomes  outcomes
 }
 
-func newReadQuorum(ringVersion uint64, p *ring.Partition, readyGenerations replica.ReadyGenerations) readQuorum {
-	q := readQuorum{ringVersion: ringVersion, readyGenerations: readyGenerations, outcomes: outcomes{partition: p}}
+// newReadQuorum returns an attempt that asks the ranks for which isHealthy is true first.
+func newReadQuorum(ringVersion uint64, p *ring.Partition, readyGenerations replica.ReadyGenerations, isHealthy func(rank int) bool) readQuorum {
+	var healthy, unhealthy []int
 	for rank := range p.Replicas {
-		if !p.Lost[rank] || !p.IsLost() {
-			q.ranks = append(q.ranks, rank)
+		switch {
+		case p.Lost[rank] && p.IsLost():
+		case isHealthy(rank):
+			healthy = append(healthy, rank)
+		default:
+			unhealthy = append(unhealthy, rank)
 		}
 	}
-	return q
+	ranks := slices.Concat(healthy, unhealthy)
+	return readQuorum{
+		ringVersion: ringVersion, readyGenerations: readyGenerations, ranks: ranks, dueCount: min(len(ranks), model.QuorumSize),
+		outcomes: outcomes{partition: p},
+	}
 }
+
+// popRank returns the next rank to which the request is due, or noRank.
+func (q *readQuorum) popRank() int {
+	if q.sentCount == q.dueCount {
+		return noRank
+	}
+	q.sentCount++
+	return q.ranks[q.sentCount-1]
+}
+
+func (q *readQuorum) canHedge() bool { return q.dueCount < len(q.ranks) }
+
+// hedge makes the request due to every rank.
+func (q *readQuorum) hedge() { q.dueCount = len(q.ranks) }
 
 // isDone reports whether a quorum has voted, or every replica has answered or timed out.
 func (q *readQuorum) isDone() bool {
@@ -64,15 +91,18 @@ func (q *readQuorum) addReply(reply Reply) error {
 			q.responses = append(q.responses, response)
 		}
 	}
+	if q.outcomes.failureCount > 0 || q.outcomes.answerCount == q.dueCount {
+		q.hedge()
+	}
 	return nil
 }
 
-// getResponses returns the responses, and whether they hold everything that the partition had
+// getResponses returns the responses in rank order, and whether they hold everything that the partition had
 // acknowledged and not published when the attempt started.
 func (q *readQuorum) getResponses() (responses []listResponse, isComplete bool) {
 	// An operator has given up the quorum of a lost partition. Its survivor is read until it has drained.
 	if !q.readyGenerations.HasReadQuorum(q.votes) && !q.outcomes.partition.IsLost() {
 		return nil, false
 	}
-	return q.responses, true
+	return slices.SortedFunc(slices.Values(q.responses), func(a, b listResponse) int { return a.Listing.Vote.Rank - b.Listing.Vote.Rank }), true
 }

@@ -27,10 +27,6 @@ type Server struct {
 	FindReplica func(model.PartitionID) (target *replica.Replica, lock sync.Locker, ringVersion uint64)
 	// CheckRecord returns an error if the checksums of a payload are wrong.
 	CheckRecord func(payload []byte) error
-	// ListUnhealthyPeers, if not nil, provides Listing.Suspects.
-	ListUnhealthyPeers func() []model.NodeID
-	// GetDeletions, if not nil, returns the node's copy of a tenant's deletions.
-	GetDeletions func(tenant string) model.DeletionSet
 }
 
 // NewMissingPartitionError returns the error of a node that is asked for a partition that its ring does not give it.
@@ -40,7 +36,7 @@ func NewMissingPartitionError(node model.NodeID, partition model.PartitionID, ri
 
 // HandleAppend handles AppendMethod and AppendExcessMethod. It does not block, and calls reply once.
 func (s *Server) HandleAppend(request []byte, reply func([]byte, error)) {
-	partition, header, payload, err := CutRecordKey(request[min(recordKeyOffset, len(request)):])
+	partition, header, payload, err := CutRecordKey(request[min(ringVersionBytes, len(request)):])
 	if err != nil || int(header.Size) != len(payload) {
 		reply(nil, status.Errorf(status.InvalidArgument, "append request of %d bytes is malformed", len(request)))
 		return
@@ -50,8 +46,6 @@ func (s *Server) HandleAppend(request []byte, reply func([]byte, error)) {
 		reply(nil, status.Errorf(status.Unavailable, "record %s is damaged: %w", header.ID, err))
 		return
 	}
-	header.Services = model.ServiceFilter(binary.LittleEndian.Uint64(request[servicesOffset:]))
-	header.SyncDelay = time.Duration(request[syncDelayOffset]) * time.Millisecond
 	writerVersion := binary.LittleEndian.Uint64(request)
 	target, lock, ringVersion := s.FindReplica(partition)
 	if writerVersion > ringVersion {
@@ -90,7 +84,7 @@ func classifyAppendError(err error) error {
 
 // HandleList handles ListMethod.
 func (s *Server) HandleList(ctx context.Context, encoded []byte) ([]byte, error) {
-	var request replicaListRequest
+	var request listRequest
 	if err := transport.Unmarshal(encoded, &request); err != nil {
 		return nil, status.Errorf(status.InvalidArgument, "decode a list request of %d bytes: %w", len(encoded), err)
 	}
@@ -98,13 +92,10 @@ func (s *Server) HandleList(ctx context.Context, encoded []byte) ([]byte, error)
 	if err != nil {
 		return nil, err
 	}
-	if s.ListUnhealthyPeers != nil {
-		response.Suspects = s.ListUnhealthyPeers()
-	}
 	return transport.Marshal(response)
 }
 
-func (s *Server) listReplica(ctx context.Context, request replicaListRequest) (listResponse, error) {
+func (s *Server) listReplica(ctx context.Context, request listRequest) (listResponse, error) {
 	target, lock, ringVersion := s.FindReplica(request.Partition)
 	if request.RingVersion > ringVersion {
 		s.Rings.Observe(request.RingVersion)
@@ -130,12 +121,7 @@ func (s *Server) listReplica(ctx context.Context, request replicaListRequest) (l
 	}
 	lock.Unlock()
 	response.Listing = completeListing()
-	if s.GetDeletions != nil {
-		response.DeletionVersion = s.GetDeletions(request.Tenant).Version
-	}
-	records := slices.DeleteFunc(response.Listing.Records, func(record *replica.Record) bool {
-		return !record.Services.MayContain(request.Service) || request.KnownIDs.Contains(record.ID)
-	})
+	records := slices.DeleteFunc(response.Listing.Records, func(record *replica.Record) bool { return request.KnownIDs.Contains(record.ID) })
 	response.Listing.Records = nil
 	response.RecordCount = len(records)
 	if len(records) > request.MaxRecords {

@@ -71,6 +71,7 @@ func (r *Replica) finishStore(record *Record) {
 		return
 	}
 	r.addRecord(record)
+	r.hasNewRecords = true
 }
 
 // isStored reports whether the replica holds the record or notice id, or a later form of it.

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	"ringlog/internal/model"
@@ -69,9 +68,7 @@ func (r *Replica) updateCatchUpTarget(p *peer) {
 	if p.hasSeenGeneration {
 		p.target = p.target.Intersect(p.liveIDs)
 	} else if p.summary.Vote.Seen[r.config.Rank] == r.config.Generation {
-		p.hasSeenGeneration = true
-		// A notice stands for what it covers, which one that was recovered from the bucket does not list.
-		p.target = p.summary.Records.Union(p.summary.Notices)
+		p.hasSeenGeneration, p.target = true, p.liveIDs
 	}
 }
 
@@ -151,17 +148,19 @@ func (r *Replica) scanBucket(now time.Time) {
 	r.isScanningBucket = true
 	scanNumber := r.requiredScanNumber
 	r.environment.ListUnpublished(func(objects []model.Level0Object, err error) {
-		if err != nil {
-			// The packs of a descriptor may be among the objects that are missing.
-			objects = slices.DeleteFunc(objects, func(object model.Level0Object) bool { return object.Descriptor != nil })
-		}
-		r.storeNotices(newNotices(objects), func(areStored bool) {
+		stepCount := len(objects) + 1 // Storing each notice, and the listing itself.
+		finish := joinCallbacks(stepCount, func(successCount int) {
 			r.isScanningBucket = false
-			if areStored && err == nil {
+			if successCount == stepCount {
 				r.finishedScanNumber = scanNumber
 			}
 			r.scanRetryTime = r.environment.Now().Add(retryInterval)
 			r.advance()
 		})
+		for _, object := range objects {
+			// The placement of the object's records is unknown, so it counts as the oldest.
+			r.storeNotice(&Notice{Object: object}, finish)
+		}
+		finish(err == nil)
 	})
 }

@@ -31,7 +31,6 @@
 //	stop.go      what to flush before the node exits, and what its stop marker proves
 //	flush.go     which records to upload
 //	publish.go   which notices to publish
-//	pack.go      how the smallest tenants stay in shared objects for hours
 //	state.go     when to save the State
 //	exchange.go  when to send summaries
 //

@@ -30,8 +30,6 @@ type Environment interface {
 	Flush(id model.ID, records []*Record, done func(model.Level0Object, error))
 	// Publish adds objects to their tenants' manifests.
 	Publish(objects []model.Level0Object, done func(error))
-	// Pack is Publish, except that it may replace objects with packs. It then passes those, followed by their descriptor.
-	Pack(request PackRequest, done func([]model.Level0Object, error))
 	// ListUnpublished finds the partition's unpublished level-0 objects in the bucket.
 	ListUnpublished(done func([]model.Level0Object, error))
 	// ReadStopMarker reads a peer's marker from the bucket. The result is nil if there is none, or if the read failed.

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// heartbeatInterval is the time between summaries while nothing changes but the set of records.
+	// heartbeatInterval is the time between summaries while nothing changes.
 	heartbeatInterval = time.Second
 	// peerTimeout is the silence after which a peer counts as unreachable for repair, flushing and publishing.
 	peerTimeout = 3 * time.Second
@@ -43,17 +43,16 @@ type Summary struct {
 
 	Flush, Publish JobSummary
 	LargePublish   JobSummary `cbor:",omitzero"`
-	// FlushTurn and FlushSpeed are as in largeTenants.
-	FlushTurn  uint64 `cbor:",omitzero"`
-	FlushSpeed int64  `cbor:",omitzero"`
+	// FlushTurn is as in largeTenants.
+	FlushTurn uint64 `cbor:",omitzero"`
 }
 
 // exchange is the state of sending summaries.
 type exchange struct {
 	summarySequence uint64
 	summaryTime     time.Time
-	// isSummaryDue sends summaries at the end of the current or the next event.
-	isSummaryDue bool
+	// isSummaryDue sends summaries at once, and hasNewRecords at the next tick.
+	isSummaryDue, hasNewRecords bool
 }
 
 // Receive processes a peer's summary.
@@ -93,15 +92,14 @@ func (r *Replica) sendSummaries(now time.Time) {
 	if !r.isSummaryDue || r.isDisqualified {
 		return
 	}
-	r.isSummaryDue = false
-	r.summaryTime = now
+	r.isSummaryDue, r.hasNewRecords, r.summaryTime = false, false, now
 	r.summarySequence++
 	summary := Summary{
 		Vote: r.GetVote(), Sequence: r.summarySequence, HasCompleteDisk: r.hasCompleteDisk(), Position: r.position,
 		Records: slices.Clone(r.recordIDs), Damaged: slices.Clone(r.damagedIDs), Notices: slices.Clone(r.noticeIDs),
 		Covered: r.coveredIDs, Watermark: r.savedState.Watermark,
 		Flush: r.flusher.summarize(now), Publish: r.publisher.summarize(now), MayHaveLostRecords: r.mayHaveLostRecords(),
-		LargePublish: r.largePublisher.summarize(now), FlushTurn: r.flushTurn, FlushSpeed: r.flushSpeed,
+		LargePublish: r.largePublisher.summarize(now), FlushTurn: r.flushTurn,
 	}
 	summary.Vote.Seen = r.savedState.Seen
 	for _, p := range r.peers {

@@ -57,12 +57,9 @@ func (r *Replica) advanceFlush(now time.Time) {
 		candidates.available = candidates.available.Subtract(p.summary.Flush.Running)
 		candidates.peers = append(candidates.peers, p)
 	}
-	batch := r.selectFlushBatch(now, &candidates)
-	if batch == nil || batch[0].isLarge && r.skipFlushTurn(candidates.peers) {
-		return
+	if batch := r.selectFlushBatch(now, &candidates); batch != nil {
+		r.startFlush(now, batch)
 	}
-	r.updateBacklog(len(candidates.requested) > 0)
-	r.startFlush(now, batch)
 }
 
 func (r *Replica) allocateNoticeID(isLarge bool) model.ID {
@@ -102,9 +99,6 @@ func (r *Replica) startFlush(now time.Time, batch []*Record) {
 		if err != nil {
 			finish(false)
 			return
-		}
-		if batch[0].isLarge {
-			r.recordFlushSpeed(batch, r.environment.Now().Sub(now))
 		}
 		notice.Object = object
 		r.storeNotice(notice, finish)

@@ -15,6 +15,8 @@ const (
 	probeBytes = 64 << 10
 	// decodedEntryBytes estimates the memory of a decoded entry and its stream key, without the line.
 	decodedEntryBytes = 128
+	// A backlog of sharedBacklogFlushes times what one replica flushes at once is shared by all replicas.
+	sharedBacklogFlushes = 8
 )
 
 // flushCandidates holds the records from which a flush is selected.
@@ -65,7 +67,8 @@ func (r *Replica) hasFencedData() bool {
 // starts with the oldest record, and each other one a third of the backlog later, so that they rarely select the same records.
 func (r *Replica) selectBacklogBatch(now time.Time, candidates *flushCandidates) []*Record {
 	precedingCount := len(r.listPrecedingPeers(candidates, false))
-	if precedingCount == 0 || !r.hasBacklog(backlogFlushes) {
+	policy := &r.config.Policy
+	if precedingCount == 0 || r.flushBytes/int64(sharedBacklogFlushes*max(policy.FlushConcurrency, 1)) < policy.FlushBytes {
 		r.backlogCursor = 0
 		return nil
 	}

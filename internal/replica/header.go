@@ -3,7 +3,6 @@ package replica
 import (
 	"encoding/binary"
 	"errors"
-	"time"
 
 	"ringlog/internal/model"
 )
@@ -18,10 +17,6 @@ type Header struct {
 	// RawBytes counts lines, structured metadata and an allowance for long stream keys. It serves only to size work.
 	// Size is the length of the payload.
 	EntryCount, RawBytes, Size uint32
-	// Services comes from the writer and is kept only in memory, so it is zero after a restart or a repair.
-	Services model.ServiceFilter `cbor:"-"`
-	// SyncDelay is how long the writer lets the record wait for others to share its sync. It is not stored either.
-	SyncDelay time.Duration `cbor:"-"`
 }
 
 // HeaderFixedBytes is the encoded length of a Header without the tenant ID.

@@ -25,7 +25,6 @@ type Record struct {
 // Notice announces that a level-0 object holds the entries of some records. It is immutable.
 type Notice struct {
 	Object model.Level0Object
-	// Covers holds the IDs of the records and, for a pack descriptor, also those of the notices that it replaces.
 	Covers model.IDSet
 	// Placement is the least placement of the covered records.
 	Placement uint64
@@ -34,8 +33,6 @@ type Notice struct {
 type storedNotice struct {
 	*Notice
 	storeTime time.Time
-	// size is the total length of the sections.
-	size int64
 	// countedPlacement is as in Record.
 	countedPlacement uint64
 	// After a failed publication of its object, the notice joins no batch until retryTime.
@@ -156,15 +153,7 @@ func removeRecords(queue []*Record, dropped map[*Record]bool, count int) []*Reco
 
 // addNotice indexes a durable notice, and drops the records that it covers.
 func (r *Replica) addNotice(notice *Notice, now time.Time) {
-	stored := storedNotice{Notice: notice, storeTime: now, countedPlacement: notice.Placement}
-	for _, section := range notice.Object.Sections {
-		stored.size += section.Length
-	}
-	if descriptor := notice.Object.Descriptor; descriptor != nil {
-		r.markPublished(nil, Watermark{Base: descriptor.MaxTimestamp})
-		r.publishCount++
-	}
-	r.notices = append(r.notices, stored)
+	r.notices = append(r.notices, storedNotice{Notice: notice, storeTime: now, countedPlacement: notice.Placement})
 	r.noticeIDs.Add(notice.Object.ID)
 	r.coveredIDs = r.coveredIDs.Union(notice.Covers)
 	r.countPlacement(notice.Placement, 1)
@@ -172,14 +161,14 @@ func (r *Replica) addNotice(notice *Notice, now time.Time) {
 	r.dropRecords(notice.Covers)
 }
 
-// dropPublished drops the records and notices that the saved state marks as published, and the replaced notices.
+// dropPublished drops the records and notices that the saved state marks as published.
 func (r *Replica) dropPublished() {
 	r.dropRecords(r.savedState.selectPublished(r.recordIDs.Union(r.damagedIDs)))
-	obsolete := r.savedState.selectPublished(r.noticeIDs).Union(r.noticeIDs.Intersect(r.coveredIDs))
-	if len(obsolete) == 0 {
+	published := r.savedState.selectPublished(r.noticeIDs)
+	if len(published) == 0 {
 		return
 	}
-	r.noticeIDs, r.coveredIDs = r.noticeIDs.Subtract(obsolete), nil
+	r.noticeIDs, r.coveredIDs = r.noticeIDs.Subtract(published), nil
 	r.notices = slices.DeleteFunc(r.notices, func(notice storedNotice) bool {
 		if r.noticeIDs.Contains(notice.Object.ID) {
 			r.coveredIDs = r.coveredIDs.Union(notice.Covers)
@@ -210,7 +199,7 @@ func (r *Replica) MarkDamaged(record *Record) {
 	if r.records[record.ID] == record {
 		r.recordIDs = r.recordIDs.Subtract(model.NewIDSet(record.ID))
 		r.damagedIDs.Add(record.ID)
-		r.isSummaryDue = true
+		r.hasNewRecords = true
 	}
 }
 

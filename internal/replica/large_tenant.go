@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"slices"
 	"time"
 )
@@ -19,8 +18,6 @@ const (
 	// A publication waits for the next round of each of its tenants, so several must be able to wait together.
 	maxLargePublications   = 32
 	maxLargePublishObjects = 8
-	// minTurnShare lets a slow replica measure its speed again, and flush the records that only it holds.
-	minTurnShare = 0.125
 )
 
 // largeTenants is the state of flushing large tenants.
@@ -29,10 +26,6 @@ type largeTenants struct {
 	largeFlushBytes int64
 	// flushTurn orders the replicas by their last flushes of large tenants.
 	flushTurn uint64
-	// flushSpeed is the recent speed of those flushes, in the unit of Policy.FlushBytes per second, or 0 before the first one.
-	flushSpeed int64
-	// turnCredit is the fraction of a turn that the replica has saved by skipping turns.
-	turnCredit float64
 }
 
 // precedesInFlushing reports whether p, rather than this replica, flushes the records of one class that both hold. For large
@@ -53,35 +46,6 @@ func (r *Replica) passFlushTurn() {
 		}
 	}
 	r.flushTurn++
-}
-
-// skipFlushTurn passes the turn, and reports so, unless it is time for this replica to use one. A slow or busy node delays
-// every search, so it uses a share of its turns that is the square of its speed relative to the fastest of peers.
-func (r *Replica) skipFlushTurn(peers []*peer) (hasSkipped bool) {
-	ratio := 1.0
-	for _, p := range peers {
-		if r.flushSpeed > 0 && p.summary.FlushSpeed > r.flushSpeed {
-			ratio = min(ratio, float64(r.flushSpeed)/float64(p.summary.FlushSpeed))
-		}
-	}
-	r.turnCredit += max(ratio*ratio, minTurnShare)
-	if r.turnCredit >= 1 {
-		r.turnCredit--
-		return false
-	}
-	r.passFlushTurn()
-	r.isSummaryDue = true
-	return true
-}
-
-// recordFlushSpeed averages the speed of a successful flush of batch with that of the earlier ones.
-func (r *Replica) recordFlushSpeed(batch []*Record, duration time.Duration) {
-	var flushBytes int64
-	for _, record := range batch {
-		flushBytes += record.estimateFlushBytes()
-	}
-	speed := int64(float64(flushBytes) / max(duration, time.Millisecond).Seconds())
-	r.flushSpeed = (speed + cmp.Or(r.flushSpeed, speed)) / 2
 }
 
 // advanceLargePublish publishes the objects of large tenants, newest first, because searches need those most. An object

@@ -144,25 +144,3 @@ func TestReplicasTakeTurnsAtFullFlushesOfALargeTenant(t *testing.T) {
 	p.runFor(largeFlushAge)
 	p.requireHoldings(allRanks, 0, 0)
 }
-
-func TestSlowReplicaSkipsMostOfItsFlushTurns(t *testing.T) {
-	const flushCount = 27
-	p := newTestPartition(t)
-	for range flushCount {
-		for rank, speed := range []int64{2000, 1000, 2000} {
-			p.nodes[rank].flushSpeed = speed
-			p.nodes[rank].isSummaryDue = true
-		}
-		p.runFor(time.Second)
-		p.appendEverywhere(func(header *Header) {
-			header.RawBytes = uint32(testPolicy.FlushBytes)
-			header.ID.Sequence += model.LargeTenantSequence
-		})
-		p.runFor(time.Second)
-	}
-	var counts [model.ReplicaCount]int
-	for _, rank := range p.flushingRanks {
-		counts[rank]++
-	}
-	requireEqualSlices(t, "the flushes of each rank", counts[:], 12, 3, 12)
-}

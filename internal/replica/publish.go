@@ -30,8 +30,8 @@ type PartialPublishError struct {
 func (e *PartialPublishError) Error() string { return e.Cause.Error() }
 func (e *PartialPublishError) Unwrap() error { return e.Cause }
 
-// RequestPublish calls done once the object of every notice that the replica holds now is published, or
-// replaced by packs that were already being written. cancel is as for RequestFlush.
+// RequestPublish calls done once the object of every notice that the replica holds now is published.
+// cancel is as for RequestFlush.
 func (r *Replica) RequestPublish(done func()) (cancel func()) {
 	for index := range r.notices {
 		r.notices[index].retryTime = time.Time{}
@@ -61,58 +61,73 @@ func (r *Replica) advancePublish(now time.Time) {
 		}
 		requested = requested.Union(publish.Requested)
 	}
-	batch, mayPack := r.selectPublishBatch(now, requested)
-	if mayPack {
-		started, objects := r.startAttempt(&r.publisher, now, batch)
-		r.environment.Pack(r.newPackRequest(objects), func(outputs []model.Level0Object, err error) { r.finishPack(started, batch, outputs, err) })
-	} else if batch != nil {
+	if batch := r.selectPublishBatch(now, requested); batch != nil {
 		r.startPublish(&r.publisher, now, batch)
 	}
 }
 
-func (r *Replica) startAttempt(publisher *job, now time.Time, batch []*Notice) (*attempt, []model.Level0Object) {
+// selectPublishBatch returns the oldest unpublished notices if they are due, and otherwise nil. It omits those that
+// wait for a retry, so that no number of damaged objects can fill the batch.
+func (r *Replica) selectPublishBatch(now time.Time, requested model.IDSet) []*Notice {
+	policy := &r.config.Policy
+	var batch []*Notice
+	var batchBytes int64
+	isDue := false
+	for _, notice := range r.notices {
+		if notice.Object.ID.IsLargeTenantObject() || r.state.isPublished(notice.Object.ID) || now.Before(notice.retryTime) {
+			continue
+		}
+		batch = append(batch, notice.Notice)
+		for _, section := range notice.Object.Sections {
+			batchBytes += section.Length
+		}
+		isFull := batchBytes >= policy.PublishBytes || len(batch) >= maxPublishObjects
+		isOld := now.Sub(notice.storeTime) >= policy.PublishAge
+		isDraining := notice.countedPlacement < r.fence && len(r.flusher.running) == 0
+		isDue = isDue || isFull || isOld || isDraining || requested.Contains(notice.Object.ID)
+		if batchBytes/backlogFactor >= policy.PublishBytes || len(batch)/backlogFactor >= maxPublishObjects {
+			break
+		}
+	}
+	if !isDue {
+		return nil
+	}
+	return batch
+}
+
+func (r *Replica) startPublish(publisher *job, now time.Time, batch []*Notice) {
 	var noticeIDs model.IDSet
 	objects := make([]model.Level0Object, len(batch))
 	for i, notice := range batch {
 		objects[i] = notice.Object
 		noticeIDs.Add(notice.Object.ID)
 	}
+	started := publisher.start(noticeIDs, now.Add(publishTimeout))
 	r.isSummaryDue = true
-	return publisher.start(noticeIDs, now.Add(publishTimeout)), objects
-}
-
-func (r *Replica) startPublish(publisher *job, now time.Time, batch []*Notice) {
-	started, objects := r.startAttempt(publisher, now, batch)
 	r.environment.Publish(objects, func(err error) { r.finishPublish(publisher, started, batch, err) })
 }
 
-// finishPublish counts the attempt as failed if it has published no object.
+// finishPublish drops the notices of the published objects of batch. The attempt counts as failed if there are none.
 func (r *Replica) finishPublish(publisher *job, started *attempt, batch []*Notice, err error) {
-	publishedCount := r.recordPublication(batch, err)
-	publisher.finish(started, r.environment.Now(), publishedCount > 0)
-	r.isSummaryDue = r.isSummaryDue || err != nil
-	r.advance()
-}
-
-// recordPublication marks those objects of batch as published that err allows, and defers the others.
-func (r *Replica) recordPublication(batch []*Notice, err error) (publishedCount int) {
 	now := r.environment.Now()
 	partial, isPartial := errors.AsType[*PartialPublishError](err)
-	var publishedIDs, failedIDs model.IDSet
+	var publishedIDs model.IDSet
 	var publishedObjects []model.Level0Object
 	for _, notice := range batch {
 		if err == nil || isPartial && partial.PublishedIDs[notice.Object.Partition].Contains(notice.Object.ID) {
 			publishedIDs = publishedIDs.Union(notice.Covers).Union(model.NewIDSet(notice.Object.ID))
 			publishedObjects = append(publishedObjects, notice.Object)
-		} else if isPartial {
-			failedIDs.Add(notice.Object.ID)
 		}
 	}
-	r.deferNotices(failedIDs, now)
+	if isPartial {
+		r.deferNotices(started.ids.Subtract(publishedIDs), now)
+	}
+	publisher.finish(started, now, len(publishedObjects) > 0)
 	if len(publishedObjects) > 0 {
 		r.markPublished(publishedIDs, r.state.Watermark.includeObjects(publishedObjects, now))
 	}
-	return len(publishedObjects)
+	r.isSummaryDue = r.isSummaryDue || err != nil
+	r.advance()
 }
 
 // deferNotices delays the next publication of the objects in ids, with an exponential backoff.

@@ -55,7 +55,7 @@ func (r *Replica) advanceRepair(now time.Time) {
 		if now.Sub(source.suspectTime) >= deliveryTimeout {
 			source.overdueIDs, source.suspectIDs, source.suspectTime = source.suspectIDs, missing, now
 		}
-		missingNotices := postponeDescriptors(r.selectUnknown(source.summary.Notices)).Subtract(r.noticesInProgress)
+		missingNotices := r.selectUnknown(source.summary.Notices).Subtract(r.noticesInProgress)
 		repairableRecords := r.damagedIDs.Intersect(source.summary.Records)
 		// The records of a catch-up target need not wait for deliveryTimeout.
 		missingRecords := missing.Intersect(source.overdueIDs.Union(source.target))

@@ -78,9 +78,8 @@ type Replica struct {
 	flusher, publisher, largePublisher job
 	// noticeCount and largeNoticeCount count the flushes of small and of large tenants.
 	noticeCount, largeNoticeCount uint64
-	// packCounts counts the objects of each series. Only the running attempt of publisher uses it.
-	packCounts [model.DescriptorSeries + 1]uint64
-	backlog
+	// backlogCursor is the storeNumber at which the last batch of selectBacklogBatch started, or 0.
+	backlogCursor uint64
 }
 
 // New returns a replica with the state and notices that its disk holds. The caller then passes the records in the
@@ -130,7 +129,7 @@ func (r *Replica) Tick(position uint64) {
 		r.resumeTime, r.connectedTime = now, now
 	}
 	r.tickTime, r.position = now, position
-	r.isSummaryDue = r.isSummaryDue || now.Sub(r.summaryTime) >= heartbeatInterval
+	r.isSummaryDue = r.isSummaryDue || r.hasNewRecords || now.Sub(r.summaryTime) >= heartbeatInterval
 	r.advance()
 }
 

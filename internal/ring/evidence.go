@@ -3,7 +3,6 @@ package ring
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 
 	"ringlog/internal/bucket"
@@ -84,19 +83,11 @@ func inspectRing(ctx context.Context, store bucket.Bucket, evidence ...Evidence)
 	}
 	found := &inspection{lease: lease, evidence: append(slices.Clone(evidence),
 		Evidence{Source: "object " + LeaseKey, RingVersion: lease.RingVersion}, Evidence{Source: "object " + key, PartitionID: partition})}
-	marker := newRingDocument(store).NewMarker()
-	if err := marker.Refresh(ctx); err != nil {
-		return nil, err
-	}
-	found.evidence = append(found.evidence, Evidence{Source: "object " + document.MarkerPrefix + Key, RingVersion: marker.Known.Version})
-	if found.Stored, err = ReadUnverified(ctx, store, Stored{}); err != nil {
+	if found.Stored, err = Read(ctx, store, Stored{}); err != nil {
 		return nil, err
 	}
 	for _, item := range found.evidence {
 		found.ringDamage = cmp.Or(found.ringDamage, item.checkRing(found.Stored))
-	}
-	if err := marker.Check(found.GetVersion(), found.hash); err != nil && found.ringDamage == nil {
-		found.ringDamage = fmt.Errorf("%w; %s", err, RepairAdvice)
 	}
 	return found, nil
 }

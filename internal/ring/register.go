@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/document"
 	"ringlog/internal/model"
@@ -98,9 +96,6 @@ const HolderTimeout = 10 * time.Second
 // conditional on the registration that start.CheckHolder has accepted, so of two simultaneous starts, the second checks
 // the first. The caller may retry after an error.
 //
-// The registration's version marker holds generations, each with the hash of its start token. A start succeeds only
-// once it is marked, so two processes never get one generation, even if the registration is rolled back.
-//
 // It writes nothing, and returns document.ErrDamaged, if the ring or the registration is missing or older than the data
 // directory or another object shows.
 func Register(ctx context.Context, store bucket.Bucket, start Start) (Registration, error) {
@@ -120,15 +115,8 @@ func Register(ctx context.Context, store bucket.Bucket, start Start) (Registrati
 		return Registration{}, found.ringDamage
 	}
 	registration := Registration{RPCAddress: node.RPCAddress, RingVersion: found.GetVersion()}
-	marker := newRegistrationDocument(store, node.ID, start.Environment).NewMarker()
-	if err := marker.Refresh(ctx); err != nil {
-		return Registration{}, err
-	}
-	tokenHash := xxh3.HashString(start.Token)
 	written, err := start.updateRegistration(ctx, store, func(current storedRegistration) (*storedRegistration, error) {
-		isOwn := current.StartToken == start.Token
-		isLatest := marker.Check(current.Node.Generation, xxh3.HashString(current.StartToken)) == nil
-		if isOwn && isLatest {
+		if current.StartToken == start.Token {
 			return nil, nil
 		}
 		evidence := found.getRegistrationEvidence(node.ID, start.Disk)
@@ -140,7 +128,7 @@ func Register(ctx context.Context, store bucket.Bucket, start Start) (Registrati
 			// An old registration proves nothing about the disk or about the previous start.
 			current = storedRegistration{}
 		}
-		if current.StartToken != "" && !isOwn && current.Stop == nil && start.CheckHolder != nil {
+		if current.StartToken != "" && current.Stop == nil && start.CheckHolder != nil {
 			if err := start.CheckHolder(ctx, current.getHolder()); err != nil {
 				return nil, err
 			}
@@ -148,20 +136,14 @@ func Register(ctx context.Context, store bucket.Bucket, start Start) (Registrati
 		if found.Ring.ListsRival(current.Node) {
 			current = storedRegistration{Node: current.Node}
 		}
-		if !isLatest {
-			current = storedRegistration{StoppedNotices: current.collectStoppedNotices(found.Ring)}
-		}
 		registration.PreviousStop = current.Stop
-		node.Generation = max(current.Node.Generation, marker.Known.Version, found.getGenerationFloor()) + 1
+		node.Generation = max(current.Node.Generation, found.getGenerationFloor()) + 1
 		return &storedRegistration{
 			Format: formatVersion, Node: node, StartToken: start.Token, PreviousStartToken: current.StartToken,
 			StoppedNotices: current.collectStoppedNotices(found.Ring),
 		}, nil
 	})
 	if err != nil {
-		return Registration{}, err
-	}
-	if err := marker.Mark(ctx, written.Node.Generation, tokenHash); err != nil {
 		return Registration{}, err
 	}
 	registration.Generation = written.Node.Generation
@@ -172,16 +154,7 @@ func Register(ctx context.Context, store bucket.Bucket, start Start) (Registrati
 
 // ReadHolder returns the process that last registered id, or the zero value.
 func ReadHolder(ctx context.Context, store bucket.Bucket, id model.NodeID) (Holder, error) {
-	registrationDocument := newRegistrationDocument(store, id, document.Environment{})
-	current, err := registrationDocument.Read(ctx, registrationSnapshot{})
-	if err == nil && current.Value.Stop != nil {
-		// A rollback must not bring back a stop that a later start has withdrawn.
-		marker := registrationDocument.NewMarker()
-		err = marker.Refresh(ctx)
-		if marker.Known.Version > current.Value.Node.Generation {
-			current.Value.Stop = nil
-		}
-	}
+	current, err := newRegistrationDocument(store, id, document.Environment{}).Read(ctx, registrationSnapshot{})
 	if err != nil {
 		return Holder{}, fmt.Errorf("read the registration of node %q: %w", id, err)
 	}

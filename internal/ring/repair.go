@@ -24,23 +24,19 @@ func (s *State) RaiseGenerationFloor() {
 	s.GenerationFloor += repairGap
 }
 
-// Restore replaces the bucket's ring by a successor of confirmed, unless the bucket has an intact later version.
+// Restore replaces the bucket's ring by a successor of confirmed, unless the bucket has a later version than confirmed.
 // A quorum of every partition must have confirmed it; see controller.ConfirmRing.
 func Restore(ctx context.Context, store bucket.Bucket, confirmed *Ring) (Stored, error) {
-	marker := newRingDocument(store).NewMarker()
-	if err := marker.Refresh(ctx); err != nil {
-		return Stored{}, err
-	}
-	current, err := ReadUnverified(ctx, store, Stored{})
+	current, err := Read(ctx, store, Stored{})
 	if err != nil {
 		return Stored{}, err
 	}
-	if current.GetVersion() > confirmed.Version && marker.Check(current.GetVersion(), current.hash) == nil {
+	if current.GetVersion() > confirmed.Version {
 		return Stored{}, fmt.Errorf("object %s has version %d, which the nodes have not confirmed", Key, current.GetVersion())
 	}
 	state := confirmed.Clone()
-	state.Version = max(confirmed.Version, marker.Known.Version) + repairGap
-	state.NextPartitionID += model.PartitionID(state.Version - confirmed.Version)
+	state.Version += repairGap
+	state.NextPartitionID += repairGap
 	state.RaiseGenerationFloor()
 	return writeState(ctx, store, current, state)
 }

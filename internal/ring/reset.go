@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"ringlog/internal/bucket"
-	"ringlog/internal/bucket/document"
 )
 
 // Reset gives a copy of a bucket a rebuilt ring of the cluster clusterID. No object names a node of the original
@@ -16,7 +15,7 @@ func Reset(ctx context.Context, store bucket.Bucket, clusterID string) error {
 	}
 	obsoleteKeys := []string{LeaseKey}
 	for id := range survey.holders {
-		obsoleteKeys = append(obsoleteKeys, document.MarkerPrefix+getRegistrationKey(id), getRegistrationKey(id))
+		obsoleteKeys = append(obsoleteKeys, registrationPrefix+string(id))
 	}
 	clear(survey.holders)
 	if survey.Ring != nil {

@@ -16,7 +16,6 @@ const Key = "ring/ring.json.gz"
 type Stored struct {
 	Ring *Ring
 	ETag bucket.ETag
-	hash uint64
 }
 
 // GetVersion returns the ring's version, or 0 if there is no ring.
@@ -28,11 +27,7 @@ func (s Stored) GetVersion() uint64 {
 }
 
 func (s Stored) getSnapshot() document.Snapshot[*Ring] {
-	return document.Snapshot[*Ring]{Value: s.Ring, Version: s.GetVersion(), ETag: s.ETag, Hash: s.hash}
-}
-
-func newStored(snapshot document.Snapshot[*Ring]) Stored {
-	return Stored{Ring: snapshot.Value, ETag: snapshot.ETag, hash: snapshot.Hash}
+	return document.Snapshot[*Ring]{Value: s.Ring, Version: s.GetVersion(), ETag: s.ETag}
 }
 
 func newRingDocument(store bucket.Bucket) document.Document[*Ring] {
@@ -48,32 +43,21 @@ func newRingDocument(store bucket.Bucket) document.Document[*Ring] {
 	}}
 }
 
-// Read returns the bucket's ring once its version is marked, so no two nodes ever use different rings with one version.
-// It transfers no ring if that is still known. It returns document.ErrDamaged if the ring is missing or older although
-// known or the version marker shows otherwise, or if it repeats a version.
+// Read returns the bucket's ring. It transfers nothing if that is still known. It returns document.ErrDamaged if the
+// ring is missing or older although known shows otherwise.
 func Read(ctx context.Context, store bucket.Bucket, known Stored) (Stored, error) {
-	ringDocument := newRingDocument(store)
-	current, err := ringDocument.ReadAndMark(ctx, ringDocument.NewMarker(), known.getSnapshot())
+	current, err := newRingDocument(store).Read(ctx, known.getSnapshot())
 	if err != nil {
 		return Stored{}, fmt.Errorf("read the ring: %w", err)
 	}
 	if known.Ring != nil && current.Value.ClusterID != known.Ring.ClusterID {
 		return Stored{}, fmt.Errorf("object %s went from cluster %s to cluster %s", Key, known.Ring.ClusterID, current.Value.ClusterID)
 	}
-	return newStored(current), nil
+	return Stored{current.Value, current.ETag}, nil
 }
 
-// ReadUnverified is Read without the version marker. It writes nothing, and no node may serve with the result.
-func ReadUnverified(ctx context.Context, store bucket.Bucket, known Stored) (Stored, error) {
-	current, err := newRingDocument(store).Read(ctx, known.getSnapshot())
-	if err != nil {
-		return Stored{}, fmt.Errorf("read the ring: %w", err)
-	}
-	return newStored(current), nil
-}
-
-// Write replaces previous, which Read or Write returned, by next with one conditional PUT. After an error, the write may
-// have applied or may still apply; that is equivalent to a write by a second controller, so the caller only has to read again.
+// Write replaces previous by next with one conditional PUT. After an error, the write may have applied or may still
+// apply; that is equivalent to a write by a second controller, so the caller only has to read again.
 func Write(ctx context.Context, store bucket.Bucket, previous Stored, next *Ring) (Stored, error) {
 	if next.Version != previous.GetVersion()+1 {
 		return Stored{}, fmt.Errorf("ring version %d does not follow version %d", next.Version, previous.GetVersion())
@@ -82,30 +66,17 @@ func Write(ctx context.Context, store bucket.Bucket, previous Stored, next *Ring
 }
 
 func writeAnyVersion(ctx context.Context, store bucket.Bucket, previous Stored, next *Ring) (Stored, error) {
-	ringDocument := newRingDocument(store)
-	marker := ringDocument.NewMarker()
-	written, err := ringDocument.Write(ctx, previous.getSnapshot(), next)
-	if err == nil {
-		err = marker.Refresh(ctx)
-	}
-	if err == nil {
-		err = marker.Mark(ctx, next.Version, written.Hash)
-	}
+	written, err := newRingDocument(store).Write(ctx, previous.getSnapshot(), next)
 	if err != nil {
 		return Stored{}, fmt.Errorf("write ring version %d: %w", next.Version, err)
 	}
-	return newStored(written), nil
+	return Stored{next, written.ETag}, nil
 }
 
 // Update applies edit to the bucket's ring, and retries after a conflict or a lost reply. edit must be idempotent.
 func Update(ctx context.Context, store bucket.Bucket, edit func(*State) error) (Stored, error) {
-	stored, err := Read(ctx, store, Stored{})
-	if err != nil {
-		return Stored{}, &status.Error{Code: status.Unavailable, Cause: err}
-	}
 	var editErr error
-	ringDocument := newRingDocument(store)
-	updated, err := ringDocument.UpdateAndMark(ctx, ringDocument.NewMarker(), stored.getSnapshot(), func(current document.Snapshot[*Ring], _ bool) (**Ring, error) {
+	updated, err := newRingDocument(store).ReadAndUpdate(ctx, Stored{}.getSnapshot(), func(current document.Snapshot[*Ring], _ bool) (**Ring, error) {
 		if current.Value == nil {
 			return nil, ErrNoRing
 		}
@@ -119,5 +90,5 @@ func Update(ctx context.Context, store bucket.Bucket, edit func(*State) error) (
 	if err != nil && editErr == nil {
 		err = &status.Error{Code: status.Unavailable, Cause: err}
 	}
-	return newStored(updated), err
+	return Stored{updated.Value, updated.ETag}, err
 }

@@ -19,7 +19,7 @@ func (s *Scheduler) RegisterMetrics(registerer prometheus.Registerer) {
 			return readClass(s, class, func(state *classState) float64 { return state.waitTime.Seconds() })
 		})
 		factory.NewGaugeFunc(prometheus.GaugeOpts(describe("queue_delay_seconds", "Mean age of the tasks that wait for a CPU slot.")), func() float64 {
-			return s.getQueueDelay(class).Seconds()
+			return s.GetQueueDelay(class).Seconds()
 		})
 	}
 }

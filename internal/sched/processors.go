@@ -62,7 +62,6 @@ func AdaptProcessorCount(ctx context.Context) {
 	policy := processorPolicy{maxCount: maxProcessorCount, count: minProcessors, periodStart: time.Now()}
 	ticker := time.NewTicker(sampleInterval)
 	defer ticker.Stop()
-	previousReadyCount := 0
 	for {
 		setProcessorCount(policy.count)
 		select {
@@ -71,10 +70,7 @@ func AdaptProcessorCount(ctx context.Context) {
 		case <-processorRequests:
 			policy.observeDemand(time.Now(), maxProcessorCount)
 		case <-ticker.C:
-			// A single sample may meet the release of a batch of pushes.
-			readyCount := countReadyGoroutines()
-			policy.observeDemand(time.Now(), min(readyCount, previousReadyCount))
-			previousReadyCount = readyCount
+			policy.observeDemand(time.Now(), countReadyGoroutines())
 		}
 	}
 }

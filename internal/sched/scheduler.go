@@ -3,9 +3,9 @@
 //
 // A free slot goes to the waiting class with the least time in proportion to its weight, then to that class's tenant with
 // the fewest slots and the least time, then to that tenant's lowest Request.Priority and oldest acquisition. No slot is
-// free while anything waits, so a weight is a minimum share and never a limit. Overload therefore shows as the
-// queueing delay of the tenants that cause it, on which the admission of pushes and queries acts. Unlike a CPU percentage,
-// that signal is valid under a CPU quota and with stolen time.
+// free while anything waits, so a weight is a minimum share and never a limit. One tenant's tasks finish one after
+// another, so under overload the age of its waiters shows its backlog. That queueing delay is the node's only overload
+// signal. Unlike a CPU percentage, it is valid under a CPU quota and with stolen time.
 //
 // A holder never waits for anything else: not for I/O, memory, a cache load or a second slot. It reserves memory first,
 // and wraps any other wait in Slot.RunBlocking. Slots therefore take part in no deadlock.
@@ -30,7 +30,7 @@ const maxClockStep = 50 * time.Millisecond
 type Request struct {
 	Class  Class
 	Tenant string
-	// Priority orders the waiters of one class and tenant, lowest first. In class Search it is a time in nanoseconds.
+	// Priority orders the waiters of one class and tenant, lowest first.
 	Priority int64
 }
 
@@ -67,7 +67,7 @@ type classState struct {
 
 // New returns a scheduler of slotCount slots, usually GetCoreCount.
 func New(slotCount int) *Scheduler {
-	return &Scheduler{slotCount: slotCount, startTime: time.Now(), getProcessorCount: getProcessorCount, pollNetwork: Yield}
+	return &Scheduler{slotCount: slotCount, startTime: time.Now(), getProcessorCount: getProcessorCount, pollNetwork: pollNetwork}
 }
 
 // Acquire waits for a slot, which the caller must release. It fails only with the cause of ctx.
@@ -92,9 +92,19 @@ func (s *Scheduler) Run(ctx context.Context, request Request, compute func(check
 	return compute(func() error { return slot.Checkpoint(ctx) })
 }
 
-// getQueueDelay returns the mean time for which the present waiters of class have waited, or 0 if there is none.
-func (s *Scheduler) getQueueDelay(class Class) time.Duration {
+// GetQueueDelay returns the mean time for which the present waiters of class have waited, or 0 if there is none.
+func (s *Scheduler) GetQueueDelay(class Class) time.Duration {
 	return readClass(s, class, func(state *classState) time.Duration { return state.queue.GetDelay(s.now) })
+}
+
+// GetTenantQueueDelay is GetQueueDelay for the waiters of one tenant. Other tenants' backlogs hardly raise it.
+func (s *Scheduler) GetTenantQueueDelay(class Class, tenant string) time.Duration {
+	return readClass(s, class, func(state *classState) time.Duration { return state.queue.GetTenantDelay(tenant, s.now) })
+}
+
+// CountWaiters returns the number of tasks of class that wait for a slot.
+func (s *Scheduler) CountWaiters(class Class) int {
+	return readClass(s, class, func(state *classState) int { return state.queue.CountWaiters() })
 }
 
 func readClass[Value any](s *Scheduler, class Class, read func(*classState) Value) (value Value) {
@@ -164,15 +174,10 @@ func (s *Scheduler) chargeClass(class Class, duration time.Duration) {
 	state := &s.classes[class]
 	state.slotTime += duration
 	// One tenant's overrun must not suspend its whole class for a multiple of that time.
-	charge := class.getVirtualTime(min(duration, overrunTimeout))
-	// Flushes and rounds lend each other their weights, so that the share of pushes or searches does not change with each round.
-	if class == Flush && s.classes[Round].queue.CountWaiters() == 0 || class == Round && s.classes[Flush].queue.CountWaiters() == 0 {
-		charge /= 2
-	}
-	state.virtualTime += charge
+	state.virtualTime += min(duration, overrunTimeout).Seconds() / classTable[class].weight
 	s.timeUntilPoll -= duration
 	if !s.hasWaiters() {
-		// Time that delayed no other class is not held against this one, which has its whole burst again.
-		s.virtualTime = max(s.virtualTime, state.virtualTime+class.getVirtualTime(classTable[class].burst))
+		// Time that delayed no other class is not held against this one.
+		s.virtualTime = max(s.virtualTime, state.virtualTime)
 	}
 }

@@ -42,28 +42,12 @@ func measureShares(ctx context.Context, scheduler *Scheduler, duration time.Dura
 }
 
 // A search waits for its slowest task, and in a burst some node of it is always in a round.
-func TestSearchPrecedesARoundAndThenGetsHalfOfTheCore(t *testing.T) {
-	for duration, expected := range map[time.Duration]float64{300 * time.Millisecond: 1, 600 * time.Millisecond: 0.76} {
-		runWithScheduler(t, 1, func(t *testing.T, scheduler *Scheduler) {
-			// Time without competition must not use up the burst.
-			measureShares(t.Context(), scheduler, maxSearchTime/2, Request{Class: Search})
-			shares := measureShares(t.Context(), scheduler, duration, Request{Class: Round}, Request{Class: Search})
-			if math.Abs(shares[1]-expected) > 0.03 {
-				t.Errorf("in %s: expected a share of %.2f, actual %.2f", duration, expected, shares[1])
-			}
-		})
-	}
-}
-
-func TestShortSearchOvertakesTheLongOnesOfItsTenant(t *testing.T) {
+func TestSearchGetsHalfOfACoreBesideARound(t *testing.T) {
 	runWithScheduler(t, 1, func(t *testing.T, scheduler *Scheduler) {
-		newSearch := func() Request { return Request{Class: Search, Priority: time.Now().UnixNano()} }
-		time.AfterFunc(100*time.Millisecond, func() {
-			if actual := measureShares(t.Context(), scheduler, 10*time.Millisecond, newSearch()); actual[0] < 0.85 {
-				t.Errorf("expected the whole core, actual %.2f", actual[0])
-			}
-		})
-		measureShares(t.Context(), scheduler, time.Second, newSearch(), newSearch(), newSearch(), newSearch())
+		shares := measureShares(t.Context(), scheduler, maxSearchTime, Request{Class: Round}, Request{Class: Search})
+		if math.Abs(shares[1]-0.5) > 0.05 {
+			t.Errorf("expected a share of 0.5, actual %.2f", shares[1])
+		}
 	})
 }
 
@@ -77,9 +61,8 @@ func TestShares(t *testing.T) {
 		"one scan uses all idle cores": {2, 0, []Request{{Class: Scan}, {Class: Scan}}, []float64{1, 1}},
 		"classes share by weight": {
 			1, 0, []Request{{Class: Push}, {Class: Round}, {Class: Flush}, {Class: Publish}, {Class: Compaction}},
-			[]float64{0.4, 0.26, 0.26, 0.056, 0.024},
+			[]float64{0.384, 0.28, 0.28, 0.04, 0.016},
 		},
-		"a flush has the weight of an absent round": {1, 0, []Request{{Class: Push}, {Class: Flush}}, []float64{0.435, 0.565}},
 		"tenants share equally, and serve their lowest priority first": {
 			1, 0, []Request{{Scan, "a", 2}, {Scan, "a", 1}, {Scan, "a", 3}, {Scan, "b", 9}}, []float64{0, 0.5, 0, 0.5},
 		},
@@ -89,7 +72,7 @@ func TestShares(t *testing.T) {
 			scheduler.pollNetwork = func() { time.Sleep(test.pollTime) }
 			// Time without competition must not count later.
 			measureShares(t.Context(), scheduler, 400*time.Millisecond, test.requests[0])
-			for index, actual := range measureShares(t.Context(), scheduler, time.Minute, test.requests...) {
+			for index, actual := range measureShares(t.Context(), scheduler, 5*time.Second, test.requests...) {
 				if math.Abs(actual-test.expected[index]) > 0.008 {
 					t.Errorf("%s: task %d: expected a share of %.2f, actual %.2f", name, index, test.expected[index], actual)
 				}
@@ -118,6 +101,18 @@ func TestLongSearchContinuesAsScan(t *testing.T) {
 	})
 }
 
+func TestQueueDelayShowsOnlyTheTenantWithABacklog(t *testing.T) {
+	runWithScheduler(t, 1, func(t *testing.T, scheduler *Scheduler) {
+		time.AfterFunc(time.Second, func() {
+			busy, quiet := scheduler.GetTenantQueueDelay(Scan, "busy"), scheduler.GetTenantQueueDelay(Scan, "quiet")
+			if busy < 400*time.Millisecond || quiet > timeSlice || scheduler.GetQueueDelay(Scan) < busy/2 || scheduler.GetQueueDelay(Push) != 0 {
+				t.Errorf("expected a delay for only the busy tenant, actual %s and %s", busy, quiet)
+			}
+		})
+		measureShares(t.Context(), scheduler, 2*time.Second, Request{Scan, "busy", 0}, Request{Scan, "busy", 0}, Request{Scan, "quiet", 0})
+	})
+}
+
 func TestPauseIsNeitherUsageNorDelay(t *testing.T) {
 	runWithScheduler(t, 1, func(t *testing.T, scheduler *Scheduler) {
 		slot, _ := scheduler.Acquire(t.Context(), Request{Class: Search})
@@ -128,7 +123,7 @@ func TestPauseIsNeitherUsageNorDelay(t *testing.T) {
 			}
 		}()
 		time.Sleep(35 * time.Second)
-		delay := scheduler.getQueueDelay(Search)
+		delay := scheduler.GetQueueDelay(Search)
 		cancel()
 		synctest.Wait()
 		slot.Release()
@@ -171,13 +166,5 @@ func TestProcessorCountGrowsAtOnceAndShrinksAfterAPeriod(t *testing.T) {
 		if policy.count != step.expected {
 			t.Errorf("second %d: expected %d processors, actual %d", second, step.expected, policy.count)
 		}
-	}
-}
-
-func BenchmarkAcquire(b *testing.B) {
-	scheduler := New(1)
-	for b.Loop() {
-		slot, _ := scheduler.Acquire(b.Context(), Request{Class: Push, Tenant: "a"})
-		slot.Release()
 	}
 }

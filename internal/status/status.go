@@ -59,11 +59,3 @@ func GetCode(err error) Code {
 	}
 	return Internal
 }
-
-// GetHTTPStatus returns the status that reports err, or 200 if err is nil.
-func GetHTTPStatus(err error) int {
-	if err == nil {
-		return http.StatusOK
-	}
-	return int(GetCode(err))
-}

@@ -2,7 +2,6 @@ package tenant
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -36,7 +35,7 @@ func (id *ID) UnmarshalYAML(node *yaml.Node) error {
 func ParseFile(content []byte) (File, error) {
 	var file File
 	err := decodeStrictYAML(content, &file)
-	return file, cmp.Or(err, file.checkNoStreamRetention())
+	return file, err
 }
 
 // ParseOverrides parses a YAML or JSON mapping with the keys of one tenant in the configuration file.

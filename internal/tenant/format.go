@@ -15,6 +15,8 @@ const (
 	formatVersion = 2
 	rootKey       = "settings/root.json"
 	pagePrefix    = "settings/page-"
+	// versionMarkerKey lies outside settings/, so that it outlasts the deletion or the restoration of that prefix.
+	versionMarkerKey = "cluster/settings-version.json"
 
 	// hashedPageCount bounds what one change costs: with 30,000 tenants, each node reads a page of about 500.
 	hashedPageCount = 64
@@ -48,13 +50,12 @@ type pageReference struct {
 	Version uint64 `json:"version,omitzero"`
 }
 
-// page is immutable. It holds the overrides, delete requests and tokens whose ID hashes to its index, or the recorded retentions.
+// page is immutable. It holds the overrides and the tokens whose ID hashes to its index, or the recorded retentions.
 type page struct {
 	header
 	Overrides  map[string]Overrides   `json:"overrides,omitempty"`
 	Tokens     map[string]storedToken `json:"tokens,omitempty"`
 	Retentions retentionTable         `json:"retentions,omitempty"`
-	Deletions  map[string]requestList `json:"deletions,omitempty"`
 }
 
 func getPageIndex(id string) int { return int(crc32.ChecksumIEEE([]byte(id)) % hashedPageCount) }
@@ -92,5 +93,22 @@ var rootCodec = document.Codec[root]{
 		}
 		clear(value.PageVersions[:])
 		return value, value.Version, err
+	},
+}
+
+// versionMarker shows that a root of RootVersion has existed.
+type versionMarker struct {
+	header
+	RootVersion uint64 `json:"root_version"`
+}
+
+var versionMarkerCodec = document.Codec[uint64]{
+	Encode: func(rootVersion, version uint64) ([]byte, error) {
+		return json.Marshal(versionMarker{header{formatVersion, version}, rootVersion})
+	},
+	Decode: func(data []byte) (rootVersion, version uint64, err error) {
+		var marker versionMarker
+		err = envelope.UnmarshalJSON(data, formatVersion, &marker)
+		return marker.RootVersion, marker.Version, err
 	},
 }

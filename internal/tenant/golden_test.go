@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"ringlog/internal/bucket/buckettest"
-	"ringlog/internal/bucket/document"
 	"ringlog/internal/goldentest"
 )
 
@@ -35,7 +34,7 @@ func TestEveryFormatOpensWhole(t *testing.T) {
 		requireNoError(t, store.Refresh(t.Context()))
 		checkEqual(t, Overrides{
 			BaselineBytesPerSecond: 1e6, Retention: Duration(36 * time.Hour), MaxLineBytes: 4096, MaxMetadataBytes: 1024,
-			MaxMetadataPairs: 16, Spreading: SpreadRoundRobin, DeleteRequestCancelPeriod: Duration(24 * time.Hour),
+			MaxMetadataPairs: 16, Spreading: SpreadRoundRobin,
 		}, store.GetEffectiveValues("acme"))
 		actual, _ := store.content.Load().findToken(tokenID)
 		checkEqual(t, storedToken{Hash: hash[:], Token: Token{
@@ -49,8 +48,6 @@ func TestStartMigratesFormat1ToFormat2(t *testing.T) {
 	requireNoError(t, objects.Put(t.Context(), ringKey, nil))
 	requireNoError(t, newTestStore(t, objects, writeConfigFile(t, "tenants: {other: {retention: 90d}}")).Start(t.Context(), AuthToken))
 	requireNoError(t, objects.Delete(t.Context(), ringKey))
-	// The marker holds a hash of the random page keys.
-	requireNoError(t, objects.Delete(t.Context(), document.MarkerPrefix+rootKey))
 	randomSuffix := regexp.MustCompile(`[A-Z2-7]{26}`)
 	for key, content := range readObjects(t, objects, "") {
 		goldentest.RequireBytes(t, "v2/"+randomSuffix.ReplaceAllString(key, "RANDOM"), randomSuffix.ReplaceAll(content, []byte("RANDOM")))

@@ -25,17 +25,12 @@ const (
 type Limits struct {
 	// BaselineBytesPerSecond is the tenant's ordinary rate of line and structured metadata bytes, cluster-wide.
 	BaselineBytesPerSecond int64
-	// Retention is the longest one of any stream.
-	Retention    time.Duration
-	MaxLineBytes int
+	Retention              time.Duration
+	MaxLineBytes           int
 	// MaxMetadataBytes and MaxMetadataPairs limit the structured metadata of one entry.
 	MaxMetadataBytes int
 	MaxMetadataPairs int
 	Spreading        Spreading
-	// The limits of queries are 0 if the tenant has none of its own.
-	QueryTimeout         time.Duration
-	MaxQueryBytes        int64
-	MaxConcurrentQueries int
 }
 
 var defaultOverrides = Overrides{
@@ -45,8 +40,6 @@ var defaultOverrides = Overrides{
 	MaxMetadataBytes:       64 << 10,
 	MaxMetadataPairs:       128,
 	Spreading:              SpreadLeastLoaded,
-
-	DeleteRequestCancelPeriod: Duration(24 * time.Hour),
 }
 
 // DefaultLimits applies where neither the configuration file nor an override sets a value.
@@ -60,12 +53,6 @@ type Overrides struct {
 	MaxMetadataBytes       Quantity  `yaml:"max_metadata_bytes,omitempty"        json:"max_metadata_bytes,omitzero"`
 	MaxMetadataPairs       Quantity  `yaml:"max_metadata_pairs,omitempty"        json:"max_metadata_pairs,omitzero"`
 	Spreading              Spreading `yaml:"spreading,omitempty"                 json:"spreading,omitzero"`
-	QueryTimeout           Duration  `yaml:"query_timeout,omitempty"             json:"query_timeout,omitzero"`
-	MaxQueryBytes          Quantity  `yaml:"max_query_bytes,omitempty"           json:"max_query_bytes,omitzero"`
-	MaxConcurrentQueries   Quantity  `yaml:"max_concurrent_queries,omitempty"    json:"max_concurrent_queries,omitzero"`
-
-	DeleteRequestCancelPeriod Duration        `yaml:"delete_request_cancel_period,omitempty" json:"delete_request_cancel_period,omitzero"`
-	StreamRetention           StreamRetention `yaml:"retention_stream,omitempty" json:"retention_stream,omitzero"`
 }
 
 // Merge returns o with the non-zero fields of other replacing its own.
@@ -77,25 +64,16 @@ func (o Overrides) Merge(other Overrides) Overrides {
 		MaxMetadataBytes:       cmp.Or(other.MaxMetadataBytes, o.MaxMetadataBytes),
 		MaxMetadataPairs:       cmp.Or(other.MaxMetadataPairs, o.MaxMetadataPairs),
 		Spreading:              cmp.Or(other.Spreading, o.Spreading),
-		QueryTimeout:           cmp.Or(other.QueryTimeout, o.QueryTimeout),
-		MaxQueryBytes:          cmp.Or(other.MaxQueryBytes, o.MaxQueryBytes),
-		MaxConcurrentQueries:   cmp.Or(other.MaxConcurrentQueries, o.MaxConcurrentQueries),
-
-		DeleteRequestCancelPeriod: cmp.Or(other.DeleteRequestCancelPeriod, o.DeleteRequestCancelPeriod),
-		StreamRetention:           cmp.Or(other.StreamRetention, o.StreamRetention),
 	}
 }
 
 func (o Overrides) convertToLimits() Limits {
 	return Limits{
 		BaselineBytesPerSecond: int64(o.BaselineBytesPerSecond),
-		Retention:              RetentionPolicy{o.Retention, o.StreamRetention}.getLongestPeriod(),
+		Retention:              time.Duration(o.Retention),
 		MaxLineBytes:           int(o.MaxLineBytes),
 		MaxMetadataBytes:       int(o.MaxMetadataBytes),
 		MaxMetadataPairs:       int(o.MaxMetadataPairs),
 		Spreading:              o.Spreading,
-		QueryTimeout:           time.Duration(o.QueryTimeout),
-		MaxQueryBytes:          int64(o.MaxQueryBytes),
-		MaxConcurrentQueries:   int(o.MaxConcurrentQueries),
 	}
 }

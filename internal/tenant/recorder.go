@@ -183,10 +183,8 @@ func (s *Store) recordNewTenants(ctx context.Context, cluster Cluster, configure
 				continue
 			}
 			retention := configured[tenant]
-			// A search does not find the lines that an override or a delete request hides.
-			overrides := t.getOverrides(tenant)
-			mayHideLines := overrides.Retention != 0 || overrides.StreamRetention != (StreamRetention{}) || len(t.getRequestList(tenant).Requests) > 0
-			if hasData[index] || mayHideLines {
+			// A search does not find the lines that an override hides.
+			if hasData[index] || t.getOverrides(tenant).Retention != 0 {
 				retention = max(retention, recorded.get(tenant))
 			}
 			t.editPage(retentionPageIndex).Retentions[tenant] = retention

@@ -30,6 +30,7 @@ var errSuperseded = errors.New("the settings changed during the read")
 type Registry struct {
 	bucket bucket.Bucket
 	root   document.Document[root]
+	marker document.Document[uint64]
 	// content is the newest version that was read or written.
 	content atomic.Pointer[registryContent]
 	// updateLock keeps the updates of one process from conflicting with each other.
@@ -47,6 +48,7 @@ func NewRegistry(store bucket.Bucket) *Registry {
 	r := &Registry{
 		bucket:     store,
 		root:       document.Document[root]{Bucket: store, Key: rootKey, Codec: rootCodec},
+		marker:     document.Document[uint64]{Bucket: store, Key: versionMarkerKey, Codec: versionMarkerCodec},
 		updateLock: semaphore.NewWeighted(1),
 	}
 	r.content.Store(&registryContent{})
@@ -55,12 +57,7 @@ func NewRegistry(store bucket.Bucket) *Registry {
 
 // Refresh reads the changes in the bucket. When it returns nil, lookups see every change committed before the call.
 func (r *Registry) Refresh(ctx context.Context) error {
-	previous := r.content.Load()
-	marker := r.root.NewMarker()
-	content, err := r.readContent(ctx, marker, previous)
-	if err == nil && content != previous {
-		err = marker.Mark(ctx, content.root.Version, content.root.Hash)
-	}
+	content, err := r.readContent(ctx, r.content.Load())
 	if err == nil {
 		r.advanceContent(content)
 	}
@@ -69,7 +66,7 @@ func (r *Registry) Refresh(ctx context.Context) error {
 
 // Verify reads every settings object from the bucket, and names one that is missing, corrupt or too old.
 func (r *Registry) Verify(ctx context.Context) error {
-	_, err := r.readContent(ctx, r.root.NewMarker(), newVersionBound(r.content.Load().root.Version))
+	_, err := r.readContent(ctx, newVersionBound(r.content.Load().root.Version))
 	return err
 }
 
@@ -89,10 +86,10 @@ func (r *Registry) advanceContent(content *registryContent) {
 }
 
 // readContent returns the current content, which is previous itself if the root did not change.
-func (r *Registry) readContent(ctx context.Context, marker *document.Marker, previous *registryContent) (content *registryContent, err error) {
+func (r *Registry) readContent(ctx context.Context, previous *registryContent) (content *registryContent, err error) {
 	for err = errSuperseded; errors.Is(err, errSuperseded); {
 		var current document.Snapshot[root]
-		if current, err = r.readRoot(ctx, marker, previous.root); err == nil {
+		if current, err = r.readRoot(ctx, previous.root); err == nil {
 			content, err = r.readPages(ctx, current, previous)
 		}
 	}
@@ -106,17 +103,7 @@ func (r *Registry) readContent(ctx context.Context, marker *document.Marker, pre
 }
 
 // readRoot reads the evidence of earlier roots before the root, so that a concurrent commit cannot look like damage.
-func (r *Registry) readRoot(ctx context.Context, marker *document.Marker, known document.Snapshot[root]) (document.Snapshot[root], error) {
-	if known.Exists() {
-		changed, err := r.root.Read(ctx, known)
-		if err != nil || changed.ETag == known.ETag {
-			return known, err
-		}
-		known = changed
-	}
-	if err := marker.Refresh(ctx); err != nil {
-		return known, err
-	}
+func (r *Registry) readRoot(ctx context.Context, known document.Snapshot[root]) (document.Snapshot[root], error) {
 	if !known.Exists() {
 		version, _, err := r.readVersionBound(ctx)
 		if err != nil {
@@ -124,15 +111,16 @@ func (r *Registry) readRoot(ctx context.Context, marker *document.Marker, known 
 		}
 		known.Version = max(known.Version, version)
 	}
-	current, err := r.root.Read(ctx, known)
-	if err != nil {
-		return known, err
-	}
-	return current, marker.Check(current.Version, current.Hash)
+	return r.root.Read(ctx, known)
 }
 
-// readVersionBound returns the highest version of the root that the keys of the pages show, and those keys.
+// readVersionBound returns the highest version of the root that other objects show, and the keys of all pages.
 func (r *Registry) readVersionBound(ctx context.Context) (version uint64, pageKeys []string, err error) {
+	marker, err := r.marker.Read(ctx, document.Snapshot[uint64]{})
+	if err != nil {
+		return 0, nil, err
+	}
+	version = marker.Value
 	pageKeys, err = r.listPageKeys(ctx)
 	for _, key := range pageKeys {
 		if _, pageVersion, _ := parsePageKey(key); pageVersion == 0 {
@@ -203,9 +191,12 @@ func (r *Registry) readPage(ctx context.Context, reference pageReference, target
 
 // advanceMarker records in the version marker that the root of r.content has existed.
 func (r *Registry) advanceMarker(ctx context.Context) error {
-	current := r.content.Load().root
-	if !current.Exists() {
-		return nil
-	}
-	return r.root.NewMarker().MarkBase(ctx, current.Version, current.Hash)
+	version := r.content.Load().root.Version
+	_, err := r.marker.ReadAndUpdate(ctx, document.Snapshot[uint64]{}, func(current document.Snapshot[uint64], _ bool) (*uint64, error) {
+		if current.Value >= version {
+			return nil, nil
+		}
+		return &version, nil
+	})
+	return err
 }

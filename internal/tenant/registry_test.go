@@ -37,27 +37,23 @@ func restoreObjects(t *testing.T, objects bucket.Bucket, prefix string, backup m
 }
 
 func createToken(t *testing.T, registry *Registry) (id, credential string) {
-	token, credential, err := registry.CreateToken(t.Context(), TokenRequest{Tenant: "acme", Scopes: []Scope{ScopeRead}})
+	token, credential, err := registry.CreateToken(t.Context(), "acme", []Scope{ScopeRead}, "")
 	requireNoError(t, err)
 	return token.ID, credential
 }
 
 func TestInterruptedChangeIsEqualOnAllNodesAndInTheList(t *testing.T) {
 	outcomes := map[bool]int{}
-	for requestLimit := range int64(16) {
+	for requestLimit := range int64(12) {
 		synctest.Test(t, func(t *testing.T) {
 			objects := buckettest.NewMemory()
 			running := startStore(t, objects, "")
 			id, credential := createToken(t, running.Registry)
 			time.Sleep(time.Second)
 			var requestCount atomic.Int64
-			isCommitted := false
-			objects.SetHook(func(_ context.Context, operation bucket.Operation, key string, apply func() error) error {
+			objects.SetHook(func(_ context.Context, _ bucket.Operation, _ string, apply func() error) error {
 				if requestCount.Add(1) > requestLimit {
 					return errors.New("interrupted")
-				}
-				if operation == bucket.OperationPutIf && key == rootKey {
-					isCommitted = true
 				}
 				return apply()
 			})
@@ -69,10 +65,9 @@ func TestInterruptedChangeIsEqualOnAllNodesAndInTheList(t *testing.T) {
 				_, verificationErr := store.VerifyToken(t.Context(), credential)
 				tokens, err := store.ListTokens(t.Context())
 				requireNoError(t, err)
-				checkEqual(t, isCommitted, verificationErr != nil)
-				checkEqual(t, isCommitted, !tokens[0].Revoked.IsZero())
+				checkEqual(t, revocationErr == nil, verificationErr != nil)
+				checkEqual(t, revocationErr == nil, !tokens[0].Revoked.IsZero())
 			}
-			checkEqual(t, true, isCommitted || revocationErr != nil)
 			outcomes[revocationErr == nil]++
 			// The next commit deletes whatever the interrupted one left.
 			requireNoError(t, running.SetAuthMode(t.Context(), AuthHeader, true))

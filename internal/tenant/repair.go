@@ -23,20 +23,16 @@ func (r *Registry) RepairSettings(ctx context.Context, isConfirmed bool) error {
 	if err != nil {
 		return err
 	}
-	marker := r.root.NewMarker()
-	if err := marker.Refresh(ctx); err != nil {
-		return err
-	}
 	version, pageKeys, err := r.readVersionBound(ctx)
 	if err != nil {
 		return err
 	}
 	t := &transaction{registryContent: *r.content.Load()}
-	version = max(version, marker.Known.Version, stored.Version, t.root.Version)
-	if !t.root.Exists() || t.root.Version < version || marker.Check(t.root.Version, t.root.Hash) != nil {
+	version = max(version, stored.Version, t.root.Version)
+	if !t.root.Exists() || t.root.Version < version {
 		if !isConfirmed {
-			return NewUnconfirmedError("this rebuilds the settings from the %d pages that remain in the bucket. The tokens, overrides and delete requests "+
-				"of a missing page are lost, and an older page may restore a revoked token or a canceled request, so review them afterwards. "+
+			return NewUnconfirmedError("this rebuilds the settings from the %d pages that remain in the bucket. The tokens and overrides "+
+				"of a missing page are lost, and an older page may restore a revoked token, so review both lists afterwards. "+
 				"No line expires until 'ringlog admin tenant apply-retention'", len(pageKeys))
 		}
 		t = &transaction{}
@@ -56,9 +52,6 @@ func (r *Registry) RepairSettings(ctx context.Context, isConfirmed bool) error {
 		return err
 	}
 	committed, err := r.root.Write(ctx, t.root, t.root.Value)
-	if err == nil {
-		err = marker.Mark(ctx, committed.Version, committed.Hash)
-	}
 	if err != nil {
 		// The PUT may have applied nevertheless.
 		if r.Verify(ctx) == nil {
@@ -90,7 +83,6 @@ func (r *Registry) readNewestPages(ctx context.Context, keys []string, t *transa
 		merged := t.editPage(index)
 		maps.Copy(merged.Overrides, stored.Overrides)
 		maps.Copy(merged.Retentions, stored.Retentions)
-		maps.Copy(merged.Deletions, stored.Deletions)
 		for id, token := range stored.Tokens {
 			if merged.Tokens[id].Revoked.IsZero() {
 				merged.Tokens[id] = token

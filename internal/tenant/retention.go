@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"ringlog/internal/model"
 	"ringlog/internal/status"
 )
 
@@ -114,6 +115,31 @@ func checkNotShortened(before, after *registryContent, tenants []string) error {
 	return NewUnconfirmedError("this shortens the retention %s, which deletes the older lines", strings.Join(changes, ", "))
 }
 
+// UpdateOverrides replaces the overrides of tenant, which take precedence over the configuration file, with the result
+// of modify. modify may be called several times, and must be idempotent. A shorter retention needs isConfirmed.
+func (r *Registry) UpdateOverrides(ctx context.Context, tenant string, isConfirmed bool, modify func(Overrides) (Overrides, error)) error {
+	if err := model.ValidateTenantID(tenant); err != nil {
+		return status.Errorf(status.InvalidArgument, "%w", err)
+	}
+	return r.update(ctx, func(t *transaction) error {
+		before := t.registryContent
+		next, err := modify(before.getOverrides(tenant))
+		if err != nil || next == before.getOverrides(tenant) {
+			return err
+		}
+		overrides := t.editPage(getPageIndex(tenant)).Overrides
+		if next == (Overrides{}) {
+			delete(overrides, tenant)
+		} else {
+			overrides[tenant] = next
+		}
+		if isConfirmed {
+			return nil
+		}
+		return checkNotShortened(&before, &t.registryContent, []string{tenant})
+	})
+}
+
 // ApplyRetentions replaces the recorded retentions by those of this node's file, and ends any suspension. If that
 // shortens a retention, it needs isConfirmed.
 func (s *Store) ApplyRetentions(ctx context.Context, isConfirmed bool) error {
@@ -131,7 +157,7 @@ func (s *Store) ApplyRetentions(ctx context.Context, isConfirmed bool) error {
 	})
 }
 
-// ReadRetention reads the longest retention of tenant from the bucket. Call it before each expiry, and expire nothing after an
+// ReadRetention reads the retention of tenant from the bucket. Call it before each expiry, and expire nothing after an
 // error: a node's copy may lack a change that lengthened the retention.
 func (s *Store) ReadRetention(ctx context.Context, tenant string) (time.Duration, error) {
 	if err := s.recordFile(ctx); err != nil {
@@ -140,5 +166,5 @@ func (s *Store) ReadRetention(ctx context.Context, tenant string) (time.Duration
 	if err := s.Refresh(ctx); err != nil {
 		return 0, err
 	}
-	return s.content.Load().getRetentionPolicy(tenant).getLongestPeriod(), nil
+	return time.Duration(s.content.Load().getRetention(tenant)), nil
 }

@@ -254,7 +254,7 @@ func (s *Store) ListLimits() map[string]Limits {
 // status.Unauthenticated for an invalid or revoked token. An unknown token ID waits for the next refresh, so that a
 // new token works at once on every node; if that refresh fails, the error is status.Unavailable.
 func (s *Store) VerifyToken(ctx context.Context, credential string) (Token, error) {
-	id, isWellFormed := ParseTokenID(credential)
+	id, isWellFormed := parseTokenID(credential)
 	if !isWellFormed {
 		return Token{}, errInvalidToken
 	}

@@ -150,7 +150,7 @@ func TestTokenLifecycle(t *testing.T) {
 				t.Fatalf("credential %q: expected status %d, actual error %v", credential, expected, err)
 			}
 		}
-		token, credential, err := registry.CreateToken(t.Context(), TokenRequest{Tenant: "acme", Scopes: []Scope{ScopeWrite}, Description: "agent"})
+		token, credential, err := registry.CreateToken(t.Context(), "acme", []Scope{ScopeWrite}, "agent")
 		requireNoError(t, err)
 		verified, err := store.VerifyToken(t.Context(), credential)
 		requireNoError(t, err)
@@ -219,7 +219,7 @@ func TestCreateTokenValidatesScopes(t *testing.T) {
 		{"acme", []Scope{"admin"}, false},
 		{"acme", nil, false},
 	} {
-		if _, _, err := registry.CreateToken(t.Context(), TokenRequest{Tenant: test.tenant, Scopes: test.scopes}); (err == nil) != test.isValid {
+		if _, _, err := registry.CreateToken(t.Context(), test.tenant, test.scopes, ""); (err == nil) != test.isValid {
 			t.Errorf("tenant %q, scopes %v: expected valid = %t, actual error %v", test.tenant, test.scopes, test.isValid, err)
 		}
 	}

@@ -17,16 +17,12 @@ import (
 // Scope is one permission of a token.
 type Scope string
 
-// The scopes. All but ScopeOperator apply to the token's tenant. An operator token has no tenant and no other scope.
+// The scopes. ScopeRead and ScopeWrite apply to the token's tenant. An operator token has no tenant and no other scope.
 const (
 	ScopeRead     Scope = "read"
 	ScopeWrite    Scope = "write"
-	ScopeRules    Scope = "rules"
-	ScopeDelete   Scope = "delete"
 	ScopeOperator Scope = "operator"
 )
-
-var tenantScopes = []Scope{ScopeRead, ScopeWrite, ScopeRules, ScopeDelete}
 
 // A credential, the text that a client sends, is credentialPrefix, the token ID, "_" and a random secret.
 const (
@@ -42,8 +38,6 @@ type Token struct {
 	Scopes      []Scope   `json:"scopes"`
 	Description string    `json:"description,omitzero"`
 	Created     time.Time `json:"created"`
-	// Expires is the zero time for a token without an end.
-	Expires time.Time `json:"expires,omitzero"`
 	// Revoked is the zero time while the token is valid.
 	Revoked time.Time `json:"revoked,omitzero"`
 }
@@ -61,9 +55,9 @@ func (t Token) validate() error {
 		}
 		return nil
 	}
-	isUnknown := func(scope Scope) bool { return !slices.Contains(tenantScopes, scope) }
+	isUnknown := func(scope Scope) bool { return scope != ScopeRead && scope != ScopeWrite }
 	if len(t.Scopes) == 0 || slices.ContainsFunc(t.Scopes, isUnknown) {
-		return status.Errorf(status.InvalidArgument, "scopes are %q; expected operator, or some of %q", t.Scopes, tenantScopes)
+		return status.Errorf(status.InvalidArgument, "scopes are %q; expected read, write, both, or operator", t.Scopes)
 	}
 	if err := model.ValidateTenantID(t.Tenant); err != nil {
 		return status.Errorf(status.InvalidArgument, "%w", err)
@@ -100,28 +94,19 @@ func (c *registryContent) findToken(id string) (storedToken, bool) {
 	return stored, exists
 }
 
-// ParseTokenID returns the ID that is part of credential. It does not verify the credential.
-func ParseTokenID(credential string) (id string, isWellFormed bool) {
+func parseTokenID(credential string) (id string, isWellFormed bool) {
 	rest, hasPrefix := strings.CutPrefix(credential, credentialPrefix)
 	id, _, hasSecret := strings.Cut(rest, "_")
 	return id, hasPrefix && hasSecret && len(id) == tokenIDLength
 }
 
-// TokenRequest describes a token to create.
-type TokenRequest struct {
-	// Tenant is empty for an operator token.
-	Tenant      string    `json:"tenant"`
-	Scopes      []Scope   `json:"scopes"`
-	Description string    `json:"description"`
-	Expires     time.Time `json:"expires,omitzero"`
-}
-
-// CreateToken stores a new token, and returns it with its credential, which cannot be recovered later.
-func (r *Registry) CreateToken(ctx context.Context, request TokenRequest) (Token, string, error) {
+// CreateToken stores a new token, and returns it with its credential, which cannot be recovered later. For an
+// operator token, tenant is "".
+func (r *Registry) CreateToken(ctx context.Context, tenant string, scopes []Scope, description string) (Token, string, error) {
 	var id [tokenIDLength / 2]byte
 	rand.Read(id[:])
-	token := Token{ID: hex.EncodeToString(id[:]), Tenant: request.Tenant, Scopes: slices.Compact(slices.Sorted(slices.Values(request.Scopes))),
-		Description: request.Description, Created: time.Now().UTC(), Expires: request.Expires.UTC()}
+	token := Token{ID: hex.EncodeToString(id[:]), Tenant: tenant, Scopes: slices.Compact(slices.Sorted(slices.Values(scopes))),
+		Description: description, Created: time.Now().UTC()}
 	if err := token.validate(); err != nil {
 		return Token{}, "", err
 	}

@@ -23,9 +23,7 @@ func (t *transaction) editPage(index int) *page {
 	edited := &t.pages[index]
 	if !t.isEdited[index] {
 		t.isEdited[index] = true
-		*edited = page{
-			Overrides: copyMap(edited.Overrides), Tokens: copyMap(edited.Tokens), Retentions: copyMap(edited.Retentions), Deletions: copyMap(edited.Deletions),
-		}
+		*edited = page{Overrides: copyMap(edited.Overrides), Tokens: copyMap(edited.Tokens), Retentions: copyMap(edited.Retentions)}
 	}
 	return edited
 }
@@ -34,7 +32,7 @@ func (t *transaction) editPage(index int) *page {
 func (t *transaction) rewritePages() {
 	clear(t.root.Value.Pages[:])
 	for index, current := range t.pages {
-		if len(current.Overrides)+len(current.Tokens)+len(current.Retentions)+len(current.Deletions) > 0 {
+		if len(current.Overrides)+len(current.Tokens)+len(current.Retentions) > 0 {
 			t.editPage(index)
 		}
 	}
@@ -79,7 +77,7 @@ func (r *Registry) update(ctx context.Context, modify func(*transaction) error) 
 		if err := r.Refresh(ctx); err != nil {
 			return err
 		}
-		committed, err := r.root.UpdateAndMark(ctx, r.root.NewMarker(), r.content.Load().root, runAttempt)
+		committed, err := r.root.Update(ctx, r.content.Load().root, runAttempt)
 		switch {
 		case errors.Is(err, errSuperseded):
 			continue
@@ -120,9 +118,10 @@ func (r *Registry) uploadPages(ctx context.Context, t *transaction) (keys []stri
 	return keys, nil
 }
 
-// finishCommit deletes the pages that a marked root has replaced. It ignores errors, since the next commit repeats that.
+// finishCommit ignores errors, since the change has applied, and the next commit repeats both steps.
 func (r *Registry) finishCommit(ctx context.Context, committed *registryContent) {
 	r.advanceContent(committed)
+	_ = r.advanceMarker(ctx)
 	keys, _ := r.listPageKeys(ctx)
 	r.deleteUnreferencedPages(ctx, keys)
 }

@@ -8,10 +8,10 @@ import (
 	"log/slog"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"ringlog/internal/memory"
 	"ringlog/internal/model"
@@ -48,9 +48,10 @@ type ClientConfig struct {
 // Client sends requests to other nodes. It connects on first use, and is safe for concurrent use. A request
 // reaches the node that it names or none.
 type Client struct {
-	config        ClientConfig
-	metrics       clientMetrics
-	isInOtherZone atomic.Pointer[func(model.NodeID) bool]
+	config          ClientConfig
+	openConnections prometheus.Gauge
+	failures        prometheus.Counter
+	queueRefusals   prometheus.Counter
 
 	mutex sync.RWMutex
 	// links is nil after Close.
@@ -71,7 +72,17 @@ func NewClient(config ClientConfig) *Client {
 	if config.Dial == nil {
 		config.Dial = dialTCP
 	}
-	c := &Client{config: config, metrics: newClientMetrics(config.Registerer), links: map[linkKey]*link{}}
+	metrics := promauto.With(config.Registerer)
+	c := &Client{
+		config: config,
+		links:  map[linkKey]*link{},
+		openConnections: metrics.NewGauge(prometheus.GaugeOpts{
+			Name: "ringlog_rpc_connections", Help: "Open outgoing RPC connections."}),
+		failures: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "ringlog_rpc_connection_failures_total", Help: "Outgoing RPC connections that failed or could not be opened."}),
+		queueRefusals: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "ringlog_rpc_queue_refusals_total", Help: "Requests refused because a send queue was full."}),
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.idleTimer = time.AfterFunc(config.IdleTimeout, c.removeIdleLinks)
@@ -122,7 +133,7 @@ func (c *Client) Call(ctx context.Context, peer model.Peer, method Method, parts
 func (c *Client) Send(peer model.Peer, method Method, timeout time.Duration, done func(response []byte, err error), parts ...[]byte) {
 	r := &request{peer: peer, method: method, timeout: max(timeout, 1), done: done}
 	if spaceAvailable := c.startRequest(r, parts); spaceAvailable != nil {
-		c.metrics.queueRefusals.Inc()
+		c.queueRefusals.Inc()
 		r.fail(status.Unavailable, errQueueFull)
 		return
 	}

@@ -86,11 +86,8 @@ func (l *link) send(r *request, parts [][]byte) (spaceAvailable <-chan struct{},
 	l.armWatchdog(c)
 	l.nextRequestID++
 	header := frameHeader{kind: kindRequest, method: r.method.ID, requestID: l.nextRequestID, timeout: r.timeout}
-	if spaceAvailable = c.queue.tryPush(header, r.method.Linger, parts...); spaceAvailable == nil {
-		r.link = l
-		r.id = header.requestID
-		r.byteCounter = l.client.countRequest(r)
-		r.byteCounter.Add(float64(headerSize + sumLengths(parts)))
+	if spaceAvailable = c.queue.tryPush(header, parts...); spaceAvailable == nil {
+		r.link, r.id = l, header.requestID
 		l.pending[r.id] = r
 	}
 	return spaceAvailable, nil
@@ -136,7 +133,7 @@ func (l *link) maintainConnection(ctx context.Context, c *clientConnection) {
 		c.fail(l.runConnection(c))
 		err := context.Cause(c.ctx)
 		if ctx.Err() == nil {
-			l.client.metrics.failures.Inc()
+			l.client.failures.Inc()
 			if l.markUnhealthy(err) {
 				backoff.Reset()
 			}
@@ -175,13 +172,16 @@ func (l *link) runConnection(c *clientConnection) error {
 		return err
 	}
 	context.AfterFunc(c.ctx, func() { socket.Close() })
-	stream := newStream(socket, l.client.config.TLS, tls.Client)
+	stream := socket
+	if l.client.config.TLS != nil {
+		stream = tls.Client(socket, l.client.config.TLS)
+	}
 	if err := l.exchangePrefaces(stream); err != nil {
 		return fmt.Errorf("handshake: %w", err)
 	}
 	go func() { c.fail(c.queue.writeTo(c.ctx, stream)) }()
-	l.client.metrics.openConnections.Inc()
-	defer l.client.metrics.openConnections.Dec()
+	l.client.openConnections.Inc()
+	defer l.client.openConnections.Dec()
 	l.isEstablished.Store(true)
 	defer l.isEstablished.Store(false)
 	l.markReceived()
@@ -227,7 +227,6 @@ func (l *link) receiveFrame(reader *frameReader) error {
 		return err
 	}
 	if r := l.takeRequest(header.requestID); r != nil {
-		r.byteCounter.Add(float64(headerSize + len(payload)))
 		r.finish(decodeReply(header.kind, payload))
 	}
 	return nil

@@ -6,8 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"ringlog/internal/model"
 	"ringlog/internal/status"
 )
@@ -20,10 +18,9 @@ type request struct {
 	timeout time.Duration
 	done    func([]byte, error)
 
-	// A started remote request has link, id and byteCounter; a local one with a blocking handler has cancelLocal.
+	// A started remote request has link and id; a local one with a blocking handler has cancelLocal.
 	link        *link
 	id          uint64
-	byteCounter prometheus.Counter
 	cancelLocal context.CancelFunc
 
 	isFinished atomic.Bool

@@ -51,7 +51,10 @@ func (s *Server) serveSocket(socket net.Conn) {
 		socket.Close()
 		c.queue.close()
 	})
-	stream := newStream(socket, s.config.TLS, tls.Server)
+	stream := socket
+	if s.config.TLS != nil {
+		stream = tls.Server(socket, s.config.TLS)
+	}
 	class, err := s.acceptPreface(stream)
 	if err != nil {
 		// The client logs a wrong target, once instead of at each attempt.

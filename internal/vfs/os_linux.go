@@ -4,12 +4,10 @@ import (
 	"fmt"
 
 	"golang.org/x/sys/unix"
-
-	"ringlog/internal/sched"
 )
 
 // Sync uses fdatasync, which skips the journal commit when a write changed only timestamps.
-func (f osFile) Sync() error { return withDescriptor(f, sched.SyncData) }
+func (f osFile) Sync() error { return withDescriptor(f, unix.Fdatasync) }
 
 func statPath(path string) (fileStatus, error) { return statWithoutTimes(unix.AT_FDCWD, path, 0) }
 

@@ -4,13 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
-	"time"
 
 	"ringlog/internal/envelope"
 	"ringlog/internal/vfs"
@@ -23,8 +21,8 @@ import (
 // Corruption of a value in a segment that has an index is reported by Read.
 func Open(config Config, visit func(key []byte, location Location) error) (log *Log, isIntact bool, err error) {
 	log = &Log{
-		config: config, writerSignal: wait.NewSignal(), commitTimer: time.NewTimer(math.MaxInt64), stopped: make(chan struct{}),
-		segments: map[uint64]*segment{}, position: 1, writerTasks: make(chan func()),
+		config: config, writerSignal: wait.NewSignal(), stopped: make(chan struct{}),
+		segments: map[uint64]*segment{}, position: 1,
 	}
 	if isIntact, err = log.recoverSegments(visit); err != nil {
 		return nil, false, errors.Join(fmt.Errorf("open the WAL in %s: %w", config.Directory, err), log.closeFiles())

@@ -44,7 +44,7 @@ func appendKeys(t testing.TB, log *Log, keys ...string) map[string]Location {
 	var group sync.WaitGroup
 	for _, key := range keys {
 		group.Add(1)
-		err := log.Append([]byte(key), getValue(key), 0, func(location Location, err error) {
+		err := log.Append([]byte(key), getValue(key), func(location Location, err error) {
 			if err == nil {
 				locations[key] = location
 			}

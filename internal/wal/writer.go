@@ -13,9 +13,8 @@ const (
 	indexSuffix   = ".index"
 	freeSuffix    = ".free"
 
-	// maxFreeFiles bounds the files kept for reuse. Overwriting a file halves the CPU cost of a sync, and one flush
-	// of small tenants releases the segments of a whole minute.
-	maxFreeFiles = 32
+	// maxFreeFiles bounds the files kept for reuse. Overwriting a file halves the CPU cost of a sync.
+	maxFreeFiles = 8
 	// A commit buffer of more than maxIdleBufferBytes is dropped once no commit has needed one for largeBufferLifetime.
 	maxIdleBufferBytes  = 1 << 20
 	largeBufferLifetime = 2 * time.Second
@@ -30,8 +29,6 @@ type writer struct {
 	// hasFailed is set when the bytes after active.length are unknown, so that the segment takes no more entries.
 	hasFailed    bool
 	positionFile vfs.File
-	// erasedPosition is the position at the start of the last erasure.
-	erasedPosition uint64
 }
 
 // freeFile is a released segment that is kept for reuse. It has at least length bytes.
@@ -52,14 +49,11 @@ func (l *Log) runWriter() {
 	defer close(l.stopped)
 	var current batch
 	var largeCommitTime time.Time
-	for {
-		select {
-		case <-l.writerSignal:
-		case <-l.commitTimer.C:
-		case task := <-l.writerTasks:
-			task()
-		}
-		isClosed := l.swapPending(&current)
+	for range l.writerSignal {
+		l.mutex.Lock()
+		current, l.pending = l.pending, batch{current.frames[:0], current.callbacks[:0]}
+		isClosed := l.isClosed
+		l.mutex.Unlock()
 
 		startTime := time.Now()
 		l.removeReleasedSegments()
@@ -70,10 +64,14 @@ func (l *Log) runWriter() {
 			return
 		}
 		clear(current.callbacks)
-		if len(current.frames) > maxIdleBufferBytes {
+		isLarge := len(current.frames) > maxIdleBufferBytes
+		if isLarge {
 			largeCommitTime = startTime
 		} else if cap(current.frames) > maxIdleBufferBytes && startTime.Sub(largeCommitTime) > largeBufferLifetime {
 			current.frames = nil
+		}
+		if len(current.callbacks) > 1 && !isLarge {
+			time.Sleep(l.config.CommitInterval - time.Since(startTime))
 		}
 	}
 }
@@ -96,7 +94,6 @@ func (l *Log) commit(entries batch) {
 	l.mutex.Lock()
 	active.length += uint32(len(entries.frames))
 	active.liveCount += len(entries.callbacks)
-	l.commitCount++
 	l.position += uint64(len(entries.callbacks))
 	l.totalBytes += int64(len(entries.frames))
 	l.mutex.Unlock()
@@ -126,7 +123,7 @@ func (l *Log) writeFrames(frames []byte) error {
 // would hide, and the second a deletion, after which writes still succeed.
 func (l *Log) appendDurably(active *segment, frames []byte) error {
 	path, offset := l.getPath(active.number, segmentSuffix), int64(active.length)
-	if err := l.config.FS.CheckFile(path, nil, offset); err != nil {
+	if err := l.config.FS.CheckFile(path, active.file, offset); err != nil {
 		return err
 	}
 	if _, err := active.file.WriteAt(frames, offset); err != nil {
@@ -179,7 +176,7 @@ func (l *Log) prepareSegment() error {
 func (l *Log) createSegmentFile(path string) (vfs.File, error) {
 	open := l.config.FS.Create
 	if len(l.freeFiles) > 0 && !l.freeFiles[0].isInInventory {
-		if err := l.config.FS.Rename(l.freeFiles[0].path, path); err == nil && !l.isErased(l.freeFiles[0]) {
+		if err := l.config.FS.Rename(l.freeFiles[0].path, path); err == nil {
 			open = l.config.FS.Open
 		}
 		l.setFreeFiles(l.freeFiles[1:])

@@ -1,7 +1,6 @@
 package differential
 
 import (
-	"cmp"
 	"encoding/json"
 	"fmt"
 	"regexp"
@@ -38,21 +37,12 @@ func (g *generator) addParsedLabel(e *entry, name, value string) {
 	}
 }
 
-// decodeObject keeps the first value of a repeated key that is not null.
-func (e *entry) decodeObject() map[string]any {
-	if !strings.HasPrefix(e.line, "{") || !json.Valid([]byte(e.line)) {
-		e.setError("JSONParserErr")
-		return nil
-	}
-	decoder, object := json.NewDecoder(strings.NewReader(e.line)), map[string]any{}
+// decodeObject returns the properties of the entry's line, or nil after setting the parser's error.
+func (e *entry) decodeObject() (object map[string]any) {
+	decoder := json.NewDecoder(strings.NewReader(e.line))
 	decoder.UseNumber()
-	// The line is valid, so there is no error.
-	for _, _ = decoder.Token(); decoder.More(); {
-		key, _ := decoder.Token()
-		var value any
-		if _ = decoder.Decode(&value); object[key.(string)] == nil {
-			object[key.(string)] = value
-		}
+	if decoder.Decode(&object) != nil {
+		e.setError("JSONParserErr")
 	}
 	return object
 }
@@ -72,8 +62,9 @@ func (g *generator) extractJSONPaths(e *entry) {
 	if object := e.decodeObject(); object != nil {
 		http, _ := object["http"].(map[string]any)
 		path, _ := http["path"].(string)
+		value, _ := object["v"].(json.Number)
 		g.addParsedLabel(e, "path", path)
-		g.addParsedLabel(e, "v", fmt.Sprint(cmp.Or(object["v"], "")))
+		g.addParsedLabel(e, "v", value.String())
 	}
 }
 
@@ -124,8 +115,7 @@ func (g *generator) generateParser() stage {
 	case 7:
 		return newParser("unpack", g.unpackLine)
 	case 8:
-		expression := regexp.MustCompile(pick(g, `(?P<code>[245]0\d) took (?P<took>\S+)`, `v"?[=:](?P<v>-?\d+)`, `user=(?P<user>\pL+)`,
-			`^(?:GET|PUT) /(?P<user>.*?) (?P<code>\d{3})`))
+		expression := regexp.MustCompile(pick(g, `(?P<code>[245]0\d) took (?P<took>\S+)`, `v"?[=:](?P<v>-?\d+)`, `user=(?P<user>\pL+)`))
 		return newParser(fmt.Sprintf("regexp %q", expression), func(e *entry) {
 			for index, value := range expression.FindStringSubmatch(e.line) {
 				if index > 0 {

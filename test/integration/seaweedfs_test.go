@@ -4,6 +4,7 @@ package integration
 
 import (
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 	"testing"
 
 	"ringlog/internal/localcluster/clustertest"
+	"ringlog/internal/wait/waittest"
 )
 
 const (
@@ -23,6 +25,8 @@ const (
 // startSeaweedFS starts a server that stops at the end of the test, and returns the address of its S3 API.
 func startSeaweedFS(t *testing.T) string {
 	t.Helper()
+	directory := t.TempDir()
+	requireNoError(t, os.WriteFile(filepath.Join(directory, "s3.json"), []byte(seaweedFSIdentities), 0o600))
 	// Each component needs an HTTP and a gRPC port, like a node. A bucket takes up to 7 volumes.
 	components := []string{"s3", "master", "volume", "filer"}
 	basePort, err := clustertest.FindFreeBasePort(len(components))
@@ -35,9 +39,27 @@ func startSeaweedFS(t *testing.T) string {
 		arguments = append(arguments, fmt.Sprintf("-%s.port=%d", component, basePort+2*index),
 			fmt.Sprintf("-%s.port.grpc=%d", component, basePort+2*index+1))
 	}
-	startProgram(t, "weed", map[string]string{"s3.json": seaweedFSIdentities}, arguments...)
+	var log strings.Builder
+	server := exec.CommandContext(t.Context(), findProgram(t, "weed"), arguments...)
+	server.Dir, server.Stdout, server.Stderr = directory, &log, &log
+	// The server writes log files to its temporary directory.
+	server.Env = append(os.Environ(), "TMPDIR="+directory)
+	requireNoError(t, server.Start())
+	t.Cleanup(func() {
+		_ = server.Wait() // The end of the test's context kills the server.
+		if t.Failed() {
+			t.Logf("end of the log of SeaweedFS:\n%s", log.String()[max(0, log.Len()-4000):])
+		}
+	})
+
 	address := fmt.Sprintf("127.0.0.1:%d", basePort)
-	waitForResponse(t, "http://"+address+"/healthz", "status ")
+	waittest.WaitUntil(t, clustertest.StartTimeout, "SeaweedFS answers", func() bool {
+		response, err := http.Get("http://" + address + "/healthz")
+		if err == nil {
+			response.Body.Close()
+		}
+		return err == nil
+	})
 	return address
 }
 

@@ -3,7 +3,6 @@
 package integration
 
 import (
-	"strconv"
 	"testing"
 
 	"ringlog/internal/bucket"
@@ -19,9 +18,8 @@ func TestWebPage(t *testing.T) {
 	tokenCluster := clustertest.Start(t, localcluster.Config{NodeCount: 3, ServeArguments: []string{"--auth=token"}})
 	store, err := bucket.Open(bucket.Config{URL: tokenCluster.BucketURL, CredentialsFile: tokenCluster.CredentialsFile})
 	requireNoError(t, err)
-	_, token, err := tenant.NewRegistry(store).CreateToken(t.Context(), tenant.TokenRequest{Tenant: "acme", Scopes: []tenant.Scope{tenant.ScopeRead, tenant.ScopeWrite}, Description: "test"})
+	_, token, err := tenant.NewRegistry(store).CreateToken(t.Context(), "acme", []tenant.Scope{tenant.ScopeRead, tenant.ScopeWrite}, "test")
 	requireNoError(t, err)
 	t.Log(runCommand(t, newNodeCommand(t, "--test", "--test-reporter=spec", "web.test.js"), "CHROMIUM_PATH="+findProgram(t, "chromium"),
-		"HEADER_NODE_URL="+headerCluster.Nodes[0].HTTPURL, "TOKEN_NODE_URL="+tokenCluster.Nodes[0].HTTPURL, "TOKEN="+token,
-		"FAULTY_NODE_URL="+headerCluster.Nodes[1].HTTPURL, "FAULTY_NODE_PID="+strconv.Itoa(headerCluster.Nodes[1].PID)))
+		"HEADER_NODE_URL="+headerCluster.Nodes[0].HTTPURL, "TOKEN_NODE_URL="+tokenCluster.Nodes[0].HTTPURL, "TOKEN="+token))
 }

@@ -3,6 +3,8 @@ package simulation
 import (
 	"context"
 	"errors"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -27,15 +29,25 @@ type objectStore struct {
 	// interceptBucket, if not nil, handles the other requests.
 	interceptBucket buckettest.Hook
 	// versions holds every content that a conditional PUT has stored, oldest first.
-	versions map[string][][]byte
-	// lateWriteCount is the number of writes that have yet to apply.
-	lateWriteCount int
+	versions map[string][]objectVersion
+	// users holds the executions that have sent a request for a key.
+	users map[string][]*execution
+	// lateWrites holds the senders of the writes that have yet to apply.
+	lateWrites []*execution
 	// deletedLevel0 holds the level-0 objects that the product has deleted.
 	deletedLevel0 map[model.PartitionID]model.IDSet
 }
 
+type objectVersion struct {
+	data      []byte
+	writeTime time.Duration
+}
+
 func newObjectStore() objectStore {
-	return objectStore{bucket: buckettest.NewMemory(), versions: map[string][][]byte{}, deletedLevel0: map[model.PartitionID]model.IDSet{}}
+	return objectStore{
+		bucket: buckettest.NewMemory(), versions: map[string][]objectVersion{}, users: map[string][]*execution{},
+		deletedLevel0: map[model.PartitionID]model.IDSet{},
+	}
 }
 
 // runBucketOperation is the bucket's hook.
@@ -45,16 +57,20 @@ func (w *world) runBucketOperation(ctx context.Context, operation bucket.Operati
 	}
 	apply := applyRequest
 	sender, host := w.current.execution, w.current.owner.host
+	if isCatalogKey(key) && !slices.Contains(w.users[key], sender) {
+		w.users[key] = append(slices.DeleteFunc(w.users[key], func(user *execution) bool { return !user.isRunning() }), sender)
+	}
 	isWrite := operation == bucket.OperationPut || operation == bucket.OperationPutIf || operation == bucket.OperationDelete
 	if isWrite {
 		apply = func() error { return w.applyWrite(sender, operation, key, applyRequest) }
 	}
 	applyLate := func() {
 		if isWrite {
-			w.lateWriteCount++
+			w.lateWrites = append(w.lateWrites, sender)
 			w.schedule(nil, w.drawDuration(0, 10*time.Second), func() {
 				_ = apply()
-				w.lateWriteCount--
+				index := slices.Index(w.lateWrites, sender)
+				w.lateWrites = slices.Delete(w.lateWrites, index, index+1)
 			})
 		}
 	}
@@ -101,9 +117,13 @@ func (w *world) applyWrite(sender *execution, operation bucket.Operation, key st
 		w.deletedLevel0[partition] = w.deletedLevel0[partition].Union(model.NewIDSet(id))
 	}
 	if operation == bucket.OperationPutIf {
-		w.versions[key] = append(w.versions[key], data)
+		w.versions[key] = append(w.versions[key], objectVersion{data, w.now})
 	}
 	return nil
+}
+
+func isCatalogKey(key string) bool {
+	return strings.HasPrefix(key, "manifests/") || strings.HasPrefix(key, "ledgers/")
 }
 
 func describeObject(key string, data []byte) string {

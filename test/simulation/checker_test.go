@@ -123,8 +123,8 @@ func (w *world) isExpired(e *entry) bool {
 	return retention > 0 && e.timestamp < w.getTime().Add(-retention).UnixNano()
 }
 
-// openSection reads a section with one request, and returns a source for each block.
-func (w *world) openSection(key string, section model.Section) (sources []block.Source, err error) {
+// openSection reads a section with one request.
+func (w *world) openSection(key string, section model.Section) (block.Source, error) {
 	data, etag, err := w.bucket.Get(context.Background(), key, "")
 	if err != nil {
 		return nil, err
@@ -134,10 +134,7 @@ func (w *world) openSection(key string, section model.Section) (sources []block.
 		w.blockLists[cacheKey], err = block.ReadBlockList(section, block.NewBytesReader(data, 0))
 		w.checkError(err)
 	}
-	for blocks := range slices.Chunk(w.blockLists[cacheKey], 1) {
-		sources = append(sources, block.NewSectionSource(blocks, block.NewBytesReader(data, 0), 0))
-	}
-	return sources, err
+	return block.NewSectionSource(w.blockLists[cacheKey], block.NewBytesReader(data, 0), 0), err
 }
 
 // checkResult checks I1, I3 and I8: the merge of sources has each unexpired entry of expected, no entry twice, and
@@ -205,9 +202,9 @@ func (w *world) openManifest(tenant string) (sources []block.Source) {
 		objects, err = manifest.ListObjects(ctx, model.AllTime)
 	}
 	for index := 0; index < len(objects) && err == nil; index++ {
-		var opened []block.Source
-		opened, err = w.openSection(objects[index].Key(), objects[index].Section)
-		sources = append(sources, opened...)
+		var source block.Source
+		source, err = w.openSection(objects[index].Key(), objects[index].Section)
+		sources = append(sources, source)
 	}
 	if err != nil {
 		w.fail("the manifest of tenant %s is unreadable: %v", tenant, err)
@@ -222,8 +219,8 @@ func (w *world) checkDisjointness(tenant string, objects []catalog.Object) {
 	var sources []block.Source
 	for _, object := range objects {
 		if object.IsChecked {
-			opened, _ := w.openSection(object.Key(), object.Section) // The caller has just opened it.
-			sources = append(sources, opened...)
+			source, _ := w.openSection(object.Key(), object.Section) // The caller has just opened it.
+			sources = append(sources, source)
 		} else if object.PlacementKey != 0 {
 			w.countEvent("a round's object is unchecked")
 		}

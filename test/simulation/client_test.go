@@ -64,7 +64,7 @@ func (c *client) runQuery(tenant string, timeRange model.TimeRange) error {
 	tracker, err := c.snapshots.TrackSources(ctx, snapshot.Request{
 		Tenant: tenant, TimeRange: timeRange,
 		List: func(ctx context.Context) (quorum.Listing, error) {
-			return c.quorum.List(ctx, quorum.ListRequest{Tenant: tenant, TimeRange: timeRange, MaxRecords: math.MaxInt})
+			return c.quorum.List(ctx, tenant, timeRange, math.MaxInt, nil)
 		},
 	})
 	if err != nil {
@@ -107,14 +107,14 @@ func (s *scan) readSources(sources *snapshot.Snapshot) error {
 		if s.readSections[key] {
 			continue
 		}
-		opened, err := s.openSection(key, sources.Sections[key].Summary)
+		source, err := s.openSection(key, sources.Sections[key].Summary)
 		if errors.Is(err, bucket.ErrNotFound) {
 			return &snapshot.StaleError{ObjectKey: key, Message: err.Error()}
 		} else if err != nil {
 			return err
 		}
 		s.readSections[key] = true
-		s.sources = append(s.sources, opened...)
+		s.sources = append(s.sources, source)
 	}
 	return nil
 }

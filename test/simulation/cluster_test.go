@@ -5,7 +5,6 @@ import (
 	"errors"
 	"time"
 
-	"ringlog/internal/catalog"
 	"ringlog/internal/model"
 	"ringlog/internal/query/placement"
 	"ringlog/internal/storage/compactor"
@@ -63,7 +62,7 @@ func (c storageCluster) FindCandidates(_ context.Context, id model.NodeID, reque
 	return callStorage(c.node, id, request, (*compactor.Compactor).FindCandidates)
 }
 
-func (c storageCluster) ListTenantsOfOwner(_ context.Context, id, owner model.NodeID) ([]catalog.ListedTenant, error) {
+func (c storageCluster) ListTenantsOfOwner(_ context.Context, id, owner model.NodeID) ([]string, error) {
 	return callStorage(c.node, id, owner, (*compactor.Compactor).ListTenantsOfOwner)
 }
 

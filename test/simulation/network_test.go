@@ -128,30 +128,24 @@ type quorumEnvironment struct{ *world }
 
 func (e quorumEnvironment) Now() time.Time { return e.getTime() }
 
+// IsHealthy is random, so that reads use every pair of replicas.
+func (e quorumEnvironment) IsHealthy(model.Peer) bool { return !e.drawChance(e.unhealthyRate) }
+
 func (e quorumEnvironment) Send(peer model.Peer, method transport.Method, timeout time.Duration, done func([]byte, error), parts ...[]byte) {
 	var request []byte
 	for _, part := range parts {
 		request = append(request, part...)
 	}
 	sender, kind := e.current, appendMessage
-	owner := sender.owner // A delayed request may outlive its task, which is then reused.
-	send := func() {
-		callNode(e.world, kind, owner, peer, timeout,
-			func(target *node, reply func([]byte, error)) { target.handleRequest(method, request, reply) },
-			func(response []byte, err error) {
-				done(response, err)
-				sender.interruptWait()
-			})
-	}
 	if method == quorum.ListMethod {
 		kind = listMessage
 	}
-	// The delay makes reads use every pair of replicas, at different times.
-	if kind == listMessage && e.drawChance(e.unhealthyRate) {
-		e.schedule(owner, 25*time.Millisecond, send)
-	} else {
-		send()
-	}
+	callNode(e.world, kind, sender.owner, peer, timeout,
+		func(target *node, reply func([]byte, error)) { target.handleRequest(method, request, reply) },
+		func(response []byte, err error) {
+			done(response, err)
+			sender.interruptWait()
+		})
 }
 
 func (e quorumEnvironment) Receive(ctx context.Context, replies <-chan quorum.Reply, timeout time.Duration) (quorum.Reply, bool) {

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"ringlog/internal/bucket/document"
 	"ringlog/internal/ring"
 )
 
@@ -101,8 +100,7 @@ func TestGenerationBelowWhatPeersHaveSeenIsReplaced(t *testing.T) {
 	s.require("A is ready", s.runUntil(time.Minute, s.isStable))
 }
 
-// restartAndRollBack restarts A while no controller runs, and then restores its first registration and the version
-// marker of that.
+// restartAndRollBack restarts A while no controller runs, and then restores its first registration.
 func (s *trap) restartAndRollBack(restartCount int) {
 	s.stopController()
 	for range restartCount {
@@ -110,8 +108,7 @@ func (s *trap) restartAndRollBack(restartCount int) {
 		s.waitUntilReady(s.a)
 	}
 	key := "ring/nodes/" + string(s.deployments[s.a].id)
-	s.rollBack(key, 0)
-	s.rollBack(document.MarkerPrefix+key, 0)
+	s.checkError(s.bucket.Put(context.Background(), key, s.versions[key][0].data))
 }
 
 // A's registration is rolled back. While a second process waits for the holder that it names, the ring lists A's

@@ -176,10 +176,6 @@ func (r *nodeReplica) SaveState(state replica.State, done func(error)) {
 }
 
 func (r *nodeReplica) SaveNotice(notice *replica.Notice, done func(error)) {
-	if isRefused := r.node.world.isNoticeRefused; isRefused != nil && isRefused(r.node.host, notice.Object.ID) {
-		r.node.writeDisk(func() {}, func(error) { done(errTimeout) })
-		return
-	}
 	r.node.writeDisk(func() {
 		r.removeNotice(notice.Object.ID)
 		r.node.disk.notices = append(r.node.disk.notices, notice)
@@ -228,20 +224,6 @@ func (r *nodeReplica) flushRecords(id model.ID, records []*replica.Record) (mode
 func (r *nodeReplica) Publish(objects []model.Level0Object, done func(error)) {
 	r.node.world.publicationCount++
 	r.node.startStorageJob(func() { done(r.node.storage.Publish(context.Background(), objects)) })
-}
-
-func (r *nodeReplica) Pack(request replica.PackRequest, done func([]model.Level0Object, error)) {
-	w := r.node.world
-	w.publicationCount++
-	r.node.startStorageJob(func() {
-		outputs, err := r.node.storage.Pack(context.Background(), request)
-		if len(outputs) > 0 && len(request.Series) > 1 {
-			w.countEvent("packs replace flushes")
-		} else if len(outputs) > 0 {
-			w.countEvent("a ring change rewrites packs")
-		}
-		done(outputs, err)
-	})
 }
 
 func (r *nodeReplica) ListUnpublished(done func([]model.Level0Object, error)) {

@@ -14,7 +14,6 @@ import (
 	"ringlog/internal/bucket/buckettest"
 	"ringlog/internal/model"
 	"ringlog/internal/replica"
-	"ringlog/internal/storage/publish"
 )
 
 const defaultSeedCount = 150
@@ -31,7 +30,6 @@ var regressionSeeds = []uint64{
 	40843, // A process had an earlier generation than its peers had seen.
 	52565, // A commit took a rebuilt manifest for the result of its own PUT.
 	68587, // The controller kept polling the exited one of two processes with one generation.
-	15984, // A delayed PUT repeated the version of a ring that was rolled back.
 	16068, // A damaged record was dropped although a stopped replica had flushed its other copy.
 }
 
@@ -41,7 +39,6 @@ var expectedEvents = []string{
 	"retention has removed an entry", "a stopped node's disk is discarded", "the controller publishes for stopped replicas",
 	"a start refuses a running node's ID", "a superseded process stops", "a start refuses another node's disk",
 	"a part of a round runs on a peer", "a manifest has several checked objects", "a round's object is unchecked",
-	"packs replace flushes",
 	"the controller restores the ring", "an operator rebuilds the ring",
 	"a manifest or ledger is rolled back", "an operator rebuilds a manifest or ledger",
 }
@@ -76,11 +73,6 @@ func runSeed(seed uint64) (w *world) {
 		}
 	}()
 	w.settings = w.drawSettings()
-	if seed%3 == 1 {
-		// A pack then lasts up to 72 s, which can outlive the faults. An entry has 4 bytes.
-		w.policy.PublishAge /= 10
-		w.packLimits = publish.PackLimits{TenantBytes: 8 << (seed / 3 % 3), MinTenants: 1}
-	}
 	w.startCluster(3 + w.random.IntN(4))
 	if w.violation != nil {
 		return w

@@ -75,7 +75,6 @@ func (n *node) newStorage() *compactor.Compactor {
 		Store: n.catalog.Store, NodeID: n.member.ID, IsOwner: func(string) bool { return true }, Logger: discardingLogger,
 		CompactionInterval: w.compactionInterval, DeletionDelay: w.deletionDelay, ReadConfirmedTime: n.clock.ConfirmTime,
 		Cluster: storageCluster{n}, RoundInterval: w.roundInterval, RoundPartBytes: w.roundPartBytes,
-		PackLimits: w.packLimits, GetKnownRetention: w.getRetention,
 		ReadRetention: func(_ context.Context, tenant string) (time.Duration, error) { return w.getRetention(tenant), nil },
 	})
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"ringlog/internal/bucket"
-	"ringlog/internal/bucket/document"
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
 	"ringlog/internal/ring"
@@ -30,9 +29,8 @@ type trap struct {
 }
 
 // newTrap returns a cluster whose violation fails the test.
-func newTrap(t *testing.T, nodeCount int) *trap { return startTrap(t, newWorld(1), nodeCount) }
-
-func startTrap(t *testing.T, w *world, nodeCount int) *trap {
+func newTrap(t *testing.T, nodeCount int) *trap {
+	w := newWorld(1)
 	t.Cleanup(func() {
 		w.stopTasks()
 		if w.violation != nil {
@@ -219,7 +217,7 @@ func TestT3QueryDoesNotShareAnEarlierRead(t *testing.T) {
 	s.interceptBucket = func(_ context.Context, _ bucket.Operation, key string, apply func() error) error {
 		err := apply()
 		// The version marker is the last object that a read of the manifest requests.
-		if s.current.owner == s.client.process && key == document.MarkerPrefix+catalog.ManifestKey("a") {
+		if s.current.owner == s.client.process && key == markerPrefix+catalog.ManifestKey("a") {
 			s.interceptBucket = nil
 			s.sleep(10 * time.Second)
 		}

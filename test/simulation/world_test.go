@@ -16,7 +16,6 @@ import (
 	"ringlog/internal/replica"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/controller"
-	"ringlog/internal/storage/publish"
 )
 
 var (
@@ -42,7 +41,6 @@ type settings struct {
 	roundInterval                                             time.Duration
 	roundPartBytes                                            int64
 	irregularTimestampRate, unhealthyRate                     float64
-	packLimits                                                publish.PackLimits
 	// largeRecordRate is the probability that a record counts as that of a large tenant.
 	largeRecordRate float64
 }
@@ -64,8 +62,6 @@ type world struct {
 	// storageJobs holds the publications and the maintenance jobs of all nodes.
 	storageJobs      []*execution
 	publicationCount int
-	// isNoticeRefused, if not nil, selects notices whose writes fail.
-	isNoticeRefused func(host int, id model.ID) bool
 	// handleExit is called when a process of a deployment has ended.
 	handleExit func(*deployment)
 
@@ -200,7 +196,7 @@ func (w *world) refreshLatestRing() error {
 	w.ringObject = data
 	w.runWithoutFaults(func() {
 		var stored ring.Stored
-		stored, w.ringError = ring.ReadUnverified(context.Background(), w.bucket, w.latestRing)
+		stored, w.ringError = ring.Read(context.Background(), w.bucket, w.latestRing)
 		if w.ringError == nil {
 			w.latestRing = stored
 		}

@@ -8,7 +8,6 @@ import (
 	"encoding/hex"
 	"encoding/xml"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"net/http"
 	"net/url"
@@ -89,11 +88,6 @@ func (s *Server) putObject(writer http.ResponseWriter, request *http.Request, ke
 	if contentMD5 != "" {
 		content = io.TeeReader(content, md5Hasher)
 	}
-	contentCRC := request.Header.Get("X-Amz-Checksum-Crc32c")
-	crcHasher := crc32.New(crc32.MakeTable(crc32.Castagnoli))
-	if contentCRC != "" {
-		content = io.TeeReader(content, crcHasher)
-	}
 	ifMatch := request.Header.Get("If-Match")
 	metadata, err := s.store.putObject(key, content, func(etag string) error {
 		switch {
@@ -101,8 +95,6 @@ func (s *Server) putObject(writer http.ResponseWriter, request *http.Request, ke
 			return newS3Error(http.StatusBadRequest, "XAmzContentSHA256Mismatch", "the body does not match %s", payloadHashHeader)
 		case contentMD5 != "" && contentMD5 != base64.StdEncoding.EncodeToString(md5Hasher.Sum(nil)):
 			return newS3Error(http.StatusBadRequest, "BadDigest", "the body does not match Content-MD5")
-		case contentCRC != "" && contentCRC != base64.StdEncoding.EncodeToString(crcHasher.Sum(nil)):
-			return newS3Error(http.StatusBadRequest, "BadDigest", "the body does not match X-Amz-Checksum-Crc32c")
 		case ifMatch != "" && etag == "":
 			return errNoSuchKey
 		case ifMatch != "" && !matchesETag(ifMatch, etag), matchesETag(request.Header.Get("If-None-Match"), etag):

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"iter"
 	"math"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -152,11 +151,7 @@ func (w *Workload) chooseStream(push Push, isZipf bool, point float64) (stream u
 	if w.Content == ContentWide {
 		// All lines of a push have one format, since OTLP has a request of its own.
 		source := w.newPushSource(push)
-		formatIndex := source.drawUniform(len(wideFormats))
-		if w.HasOnlyOTLP {
-			formatIndex = slices.Index(wideFormats, formatOTLP)
-		}
-		return stream - stream%uint32(len(wideFormats)) + uint32(formatIndex)
+		return stream - stream%uint32(len(wideFormats)) + uint32(source.drawUniform(len(wideFormats)))
 	}
 	return stream
 }

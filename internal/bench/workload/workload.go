@@ -25,11 +25,9 @@ const (
 
 // Config is the shape of a workload.
 type Config struct {
-	Seed    uint64  `json:"seed"`
-	Content Content `json:"content"`
-	// HasOnlyOTLP leaves out the other formats of ContentWide.
-	HasOnlyOTLP bool `json:"has_only_otlp,omitzero"`
-	TenantCount int  `json:"tenant_count"`
+	Seed        uint64  `json:"seed"`
+	Content     Content `json:"content"`
+	TenantCount int     `json:"tenant_count"`
 	// TenantSkew is the exponent of the Zipf distribution of traffic and streams over tenants; 0 is uniform.
 	TenantSkew float64 `json:"tenant_skew"`
 	// StreamCount is the number of streams over all tenants and generators.
@@ -61,7 +59,6 @@ var presets = map[string]Preset{
 	"varied-long":  {Config: newConfig(ContentVaried, 300, 230_000, 1500, 120), LineCount: 750_000},
 	"varied-bulk":  {Config: newConfig(ContentVaried, 1, 24, 375, 2500), LineCount: 3_000_000},
 	"wide":         {Config: newConfig(ContentWide, 1, 1000, 650, 1000), LineCount: 4_000_000},
-	"otlp":         {Config: newOTLPConfig(), LineCount: 2_000_000},
 	"small":        {Config: newConfig(ContentVaried, 30_000, 2_250_000, 365, 30), LinesPerSecond: 30_000},
 	"test-scale":   {Config: newConfig(ContentVaried, 300, 3_000_000, 1500, 120), LinesPerSecond: 40_000},
 }
@@ -69,12 +66,6 @@ var presets = map[string]Preset{
 func newConfig(content Content, tenantCount, streamCount, lineBytes, linesPerPush int) Config {
 	return Config{Seed: 1, Content: content, TenantCount: tenantCount, TenantSkew: 1, StreamCount: streamCount, ZipfFraction: 0.5,
 		LineBytes: lineBytes, LinesPerPush: linesPerPush, GeneratorCount: 1}
-}
-
-func newOTLPConfig() Config {
-	config := newConfig(ContentWide, 1, 1000, 650, 1000)
-	config.HasOnlyOTLP = true
-	return config
 }
 
 // GetPreset returns the preset with name, or an error that lists the names.

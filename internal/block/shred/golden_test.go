@@ -1,7 +1,6 @@
 package shred
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -9,15 +8,13 @@ import (
 	"ringlog/internal/goldentest"
 )
 
-// The file has every type of node, form of text, coding and predictor. It pins only the reader: the
-// encoder may choose any tree.
+// The file has every type of node, form of text and predictor. It pins only the reader: the encoder may choose any tree.
 func TestStoredBlockStaysReadable(t *testing.T) {
 	random, lines := rand.New(rand.NewPCG(10, 10)), make([][]byte, 300)
 	for row := range lines {
 		lines[row] = expandTemplate(`{"time":"08T%f","epoch":%e,"index":%i,"id":"%x","uuid":"%U","padded":"%p","clock":"%c","a":[%n]} `+
 			strings.Repeat("constant ", 40)+strings.Repeat(`word="%w" `, row%2)+`long=%l list="`+strings.Repeat("(%n %w), ", row%9)+`"`, row, random)
 		lines[row] = append(lines[row], " random="+drawBytes(random, 24, "ghijklmnopqrstuvwxyzGHIJKLMNOPQRSTUVWXYZ")+" text="+drawBytes(random, 60, "xy")...)
-		lines[row] = fmt.Appendf(lines[row], " trace=%016x", rand.NewPCG(uint64(row-row%3/2*2), 0).Uint64())
 	}
 	block := newTestBlock("golden", lines)
 	var current []byte

@@ -130,7 +130,7 @@ func (m *Memory) List(ctx context.Context, prefix string, visit func(bucket.Obje
 	err := m.runOperation(ctx, bucket.OperationList, prefix, func() error {
 		for key, object := range m.objects {
 			if strings.HasPrefix(key, prefix) {
-				listing = append(listing, bucket.ObjectInfo{Key: key, Size: int64(len(object.data)), Modified: object.modified, ETag: object.etag})
+				listing = append(listing, bucket.ObjectInfo{Key: key, Size: int64(len(object.data)), Modified: object.modified})
 			}
 		}
 		return nil

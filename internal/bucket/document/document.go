@@ -7,8 +7,7 @@
 //   - The status of a failed PUT proves nothing: a proxy that repeats a request answers 412 to a write that applied.
 //     Only the object decides. If version v+1 holds the bytes of a PUT based on v, that PUT applied. If it holds other
 //     bytes, the PUT never will. If the object is still at v, the PUT may apply later. Beyond v+1 the outcome is unknown.
-//   - No document is ever deleted or set back. One that is missing or older after it was seen is damaged. A Marker shows
-//     that to a process that has not seen it.
+//   - No document is ever deleted or set back. One that is missing or older after it was seen is damaged.
 //
 // The package starts no goroutine and reads no clock, so a simulation can replay it exactly.
 package document
@@ -31,14 +30,6 @@ var ErrDamaged = errors.New("the bucket is damaged")
 // NewDamageError returns an error that wraps ErrDamaged. The formatted text completes the sentence "object KEY ...".
 func NewDamageError(key, format string, arguments ...any) error {
 	return status.Errorf(status.Unavailable, "%w: object %s %s", ErrDamaged, key, fmt.Sprintf(format, arguments...))
-}
-
-// newOldVersionError describes an object whose version, which is 0 if it is missing, is below knownVersion.
-func newOldVersionError(key string, version, knownVersion uint64) error {
-	if version == 0 {
-		return NewDamageError(key, "is missing, but version %d of it existed", knownVersion)
-	}
-	return NewDamageError(key, "has version %d, but version %d of it existed", version, knownVersion)
 }
 
 // Codec converts between a value and the bytes of its object.
@@ -83,7 +74,7 @@ func (d Document[Value]) readWithData(ctx context.Context, known Snapshot[Value]
 	isMissing := errors.Is(err, bucket.ErrNotFound)
 	switch {
 	case isMissing && (known.Exists() || known.Version > 0):
-		return none, nil, newOldVersionError(d.Key, 0, known.Version)
+		return none, nil, NewDamageError(d.Key, "is missing, but version %d of it existed", known.Version)
 	case isMissing, errors.Is(err, bucket.ErrNotModified):
 		return known, nil, nil
 	case err != nil:
@@ -94,7 +85,7 @@ func (d Document[Value]) readWithData(ctx context.Context, known Snapshot[Value]
 		return none, nil, fmt.Errorf("decode object %s: %w", d.Key, err)
 	}
 	if version < known.Version {
-		return none, nil, newOldVersionError(d.Key, version, known.Version)
+		return none, nil, NewDamageError(d.Key, "has version %d, but version %d of it existed", version, known.Version)
 	}
 	return Snapshot[Value]{Value: value, Version: version, ETag: etag, Hash: xxh3.Hash(data)}, data, nil
 }

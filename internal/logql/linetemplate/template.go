@@ -43,9 +43,8 @@ type Inputs struct {
 
 // Template is a compiled template. It is immutable and safe for concurrent use.
 type Template struct {
-	tree         *parse.Tree
-	inputs       Inputs
-	getFunctions func(*Executor) template.FuncMap
+	tree   *parse.Tree
+	inputs Inputs
 	// parts is the whole template if isPlain is true, which means that it only concatenates text and labels.
 	parts   []plainPart
 	isPlain bool
@@ -60,17 +59,15 @@ type plainPart struct {
 }
 
 // Compile parses a template.
-func Compile(text string) (*Template, error) { return compile(text, (*Executor).getFunctions) }
-
-func compile(text string, getFunctions func(*Executor) template.FuncMap) (*Template, error) {
-	parsed, err := template.New("format").Funcs(getFunctions(new(Executor))).Parse(text)
+func Compile(text string) (*Template, error) {
+	parsed, err := template.New("format").Funcs(new(Executor).getFunctions()).Parse(text)
 	if err != nil {
 		return nil, err
 	}
 	if len(parsed.Templates()) > 1 {
 		return nil, errNestedTemplate
 	}
-	result := &Template{tree: parsed.Tree, getFunctions: getFunctions}
+	result := &Template{tree: parsed.Tree}
 	result.parts, result.isPlain = getPlainParts(parsed.Root)
 	return result, result.instrument(parsed.Root, 0)
 }

@@ -1,10 +1,6 @@
 package metric
 
 import (
-	"bytes"
-	"cmp"
-	"slices"
-
 	"ringlog/internal/block"
 	"ringlog/internal/logql/pipeline"
 	"ringlog/internal/model"
@@ -17,9 +13,6 @@ func (l *Leaf) CountsColumns() bool {
 
 // ReadsLines reports whether l needs more of the lines than a search for literal text does.
 func (l *Leaf) ReadsLines() bool { return l.Pipeline.GetLineUse() == pipeline.LineRead }
-
-// ReadsLines reports whether Leaf.ReadsLines holds for any leaf of p.
-func (p *Plan) ReadsLines() bool { return slices.ContainsFunc(p.Leaves(), (*Leaf).ReadsLines) }
 
 // AddColumns counts the entries of one stream that have no metadata which the leaf reads. The leaf must satisfy
 // CountsColumns. timestamps is sorted and not empty, and levels holds a model.Level for each.
@@ -88,11 +81,10 @@ func (p *Partial) addCount(paneIndex int32, level model.Level, count int64) erro
 
 func (p *Partial) setStream(key model.StreamKey) {
 	if p.sampler == nil {
-		p.sampler = pipeline.NewSampler(p.leaf.Pipeline, p.resolveSeries)
+		p.sampler = pipeline.NewSampler(p.leaf.Pipeline, p.getSeries)
 		p.sampler.SetCheckpoint(p.limits.callCheckpoint)
 	}
 	p.sampler.SetStream(key)
-	p.countedKey = p.countedKey[:0]
 }
 
 // GetPaneEnd returns the last timestamp that is in the same windows as timestamp.
@@ -108,11 +100,7 @@ func (p *Partial) AddCount(key model.StreamKey, level model.Level, timestamp, co
 	if paneIndex < 0 {
 		return nil
 	}
-	if len(key) > 0 && bytes.Equal(key, p.countedKey) {
-		return cmp.Or(p.addCount(paneIndex, level, count), p.limits.checkSize(len(p.series), p.size))
-	}
 	p.setStream(key)
-	p.countedKey = append(p.countedKey, key...)
 	if err := p.addCount(paneIndex, level, count); err != nil {
 		return err
 	}

@@ -45,21 +45,17 @@ type Point struct {
 
 // Evaluate computes the result from the merged partial of each leaf, given in the order of Leaves.
 func (p *Plan) Evaluate(ctx context.Context, steps Steps, partials []*Partial, limits Limits) (Result, error) {
+	if err := steps.Validate(); err != nil {
+		return Result{}, err
+	}
 	if len(partials) != len(p.leaves) {
 		return Result{}, fmt.Errorf("metric query has %d partials; expected %d", len(partials), len(p.leaves))
 	}
-	return p.evaluateRoot(&evaluator{ctx: ctx, steps: steps, partials: partials, limits: limits})
-}
-
-func (p *Plan) evaluateRoot(e *evaluator) (Result, error) {
-	if err := e.steps.Validate(); err != nil {
-		return Result{}, err
-	}
-	series, err := p.root(e)
+	series, err := p.root(&evaluator{ctx: ctx, steps: steps, partials: partials, limits: limits})
 	switch {
 	case err != nil:
 		return Result{}, err
-	case !e.steps.isInstant():
+	case !steps.isInstant():
 		return Result{ResultMatrix, series}, nil
 	case syntax.IsScalar(p.tree):
 		return Result{ResultScalar, series}, nil
@@ -85,11 +81,8 @@ type evaluator struct {
 	steps    Steps
 	partials []*Partial
 	limits   Limits
-	// size is the approximate bytes of memory of the vectors that are not released, and peakSize its maximum.
-	size, peakSize int64
-	// load, if not nil, replaces partials. filters has an element for each enclosing pass.
-	load    LeafLoader
-	filters []SeriesFilter
+	// size is the approximate bytes of memory of the vectors that are not released.
+	size int64
 }
 
 const pointSize = 16
@@ -168,7 +161,6 @@ func (b *vectorBuilder) add(labels model.Labels, points []Point) error {
 		b.size += getLabelsSize(labels)
 	}
 	b.size += pointSize * int64(len(points))
-	b.peakSize = max(b.peakSize, b.size)
 	return cmp.Or(b.limits.check(len(b.series), b.size), b.ctx.Err())
 }
 
@@ -193,11 +185,10 @@ func encodeLabels(labels model.Labels) string {
 	return key.String()
 }
 
-func (p *Partial) writeSeries(selected []*paneSeries, output *vectorBuilder) error {
+func (p *Partial) writeSeries(output *vectorBuilder) error {
 	var labels model.Labels
-	for _, series := range selected {
-		encoded := string(series.Labels)
-		// The names and values are substrings of encoded. They lie in series.Labels at the same offsets.
+	for encoded, series := range p.series {
+		// The names and values are substrings of the map key. They lie in series.Labels at the same offsets.
 		getSubstring := func(field []byte) string { return encoded[cap(series.Labels)-cap(field):][:len(field)] }
 		labels = labels[:0]
 		for name, value := range series.Labels.All() {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/fxamacker/cbor/v2"
@@ -11,6 +12,7 @@ import (
 	"ringlog/internal/envelope"
 	"ringlog/internal/logql/pipeline"
 	"ringlog/internal/model"
+	"ringlog/internal/status"
 )
 
 // Limits bounds one Partial, and the vectors that Evaluate holds at one time. A field that is 0 sets no limit.
@@ -30,22 +32,15 @@ func (l Limits) callCheckpoint() error {
 }
 
 func (l Limits) check(seriesCount int, size int64) error {
-	if err := l.checkSize(seriesCount, size); err != nil {
-		return err
-	}
-	return l.callCheckpoint()
-}
-
-func (l Limits) checkSize(seriesCount int, size int64) error {
 	if l.MaxSeries > 0 && seriesCount > l.MaxSeries {
-		return NewLimitError(
+		return status.Errorf(status.InvalidArgument,
 			"the query has more than %d series, the limit; aggregate with sum by (...), or select fewer streams", l.MaxSeries)
 	}
 	if l.MaxBytes > 0 && size > l.MaxBytes {
-		return NewLimitError(
+		return status.Errorf(status.InvalidArgument,
 			"the query needs more than %d bytes of memory, the limit; use fewer series, a larger step or a shorter time range", l.MaxBytes)
 	}
-	return nil
+	return l.callCheckpoint()
 }
 
 // The approximate bytes of memory that a series and a pane use, without labels and detail.
@@ -71,21 +66,11 @@ type Partial struct {
 	grid   grid
 	limits Limits
 	series map[string]*paneSeries
-	// order holds the values of series in the order of their allocation, in which they are fastest to read.
-	order []*paneSeries
-	size  int64
-	// ignored stands for the series that filters do not select. Nothing reads its panes.
-	filters []SeriesFilter
-	ignored paneSeries
+	size   int64
 	// sampler is created by the first Add.
 	sampler *pipeline.Sampler[paneSeries]
-	// countedKey is empty, or is the stream that AddCount has set in sampler.
-	countedKey model.StreamKey
-	// blockPane is the pane of all rows of the argument of AddRows, or severalPanes.
-	blockPane int32
 	// isInWindow is a scratch buffer of AddRows.
 	isInWindow []bool
-	sampleBuffers
 }
 
 // NewPartial returns an empty partial. steps must be valid, and equal for all partials of a query.
@@ -125,7 +110,7 @@ func (p *Partial) addToPane(paneIndex int32, key model.StreamKey, entries []mode
 		if err != nil {
 			return err
 		}
-		if series != nil && series != &p.ignored {
+		if series != nil {
 			p.addEntrySample(p.getPane(series, paneIndex), value, key, &entries[index])
 		}
 	}
@@ -144,7 +129,6 @@ func (p *Partial) getSeries(labels model.Metadata) (*paneSeries, error) {
 	}
 	series := &paneSeries{Labels: slices.Clone(labels)}
 	p.series[string(labels)] = series
-	p.order = append(p.order, series)
 	p.size += seriesSize + 2*int64(len(labels))
 	return series, p.limits.check(len(p.series), p.size)
 }
@@ -196,7 +180,7 @@ func (p *Partial) mergeSeries(source *paneSeries) error {
 }
 
 // partialVersion is the first byte of an encoded partial. The rest is a CBOR sequence of one or more encodedPartial.
-const partialVersion = 4
+const partialVersion = 3
 
 // maxEncodedSeries bounds the series of one encodedPartial, and so the time between two checkpoints.
 const maxEncodedSeries = 512
@@ -211,7 +195,7 @@ type encodedPartial struct {
 // MarshalBinary encodes p for MergeBinary.
 func (p *Partial) MarshalBinary() ([]byte, error) {
 	buffer := bytes.NewBuffer([]byte{partialVersion})
-	series := p.order
+	series := slices.Collect(maps.Values(p.series))
 	// An empty partial is encoded too, so that the receiver checks its steps.
 	for isFirst := true; isFirst || len(series) > 0; isFirst = false {
 		count := min(len(series), maxEncodedSeries)

@@ -49,7 +49,7 @@ type detail struct {
 	Stream    []byte
 	Order     entryOrder
 	// Values lists all samples for a quantile or counter rate, and Timestamps their times for a counter rate.
-	Values     floatList
+	Values     []float64
 	Timestamps []int64
 }
 

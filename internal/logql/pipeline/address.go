@@ -51,9 +51,6 @@ func (r addressRange) contains(text []byte) bool {
 func (r addressRange) Match(line []byte) bool {
 	isIPv4 := r.first.Is4()
 	for start := 0; start < len(line); start++ {
-		if isIPv4 {
-			start = findDottedToken(line, start)
-		}
 		end := start
 		for end < len(line) && isAddressCharacter(line[end], isIPv4) {
 			end++
@@ -66,17 +63,6 @@ func (r addressRange) Match(line []byte) bool {
 	return false
 }
 
-// findDottedToken returns the start of the digits that precede the first dot from start on, or len(line).
-func findDottedToken(line []byte, start int) int {
-	offset := bytes.IndexByte(line[start:], '.')
-	if offset < 0 {
-		return len(line)
-	}
-	for ; offset > 0 && isAddressCharacter(line[start+offset-1], true); offset-- {
-	}
-	return start + offset
-}
-
 func isAddressCharacter(character byte, isIPv4 bool) bool {
 	return '0' <= character && character <= '9' || character == '.' ||
 		!isIPv4 && (character == ':' || 'a' <= character|0x20 && character|0x20 <= 'f')
@@ -85,7 +71,7 @@ func isAddressCharacter(character byte, isIPv4 bool) bool {
 func (r addressRange) containsToken(line []byte, start, end int) bool {
 	token := bytes.Trim(line[start:end], ".")
 	if r.first.Is4() {
-		return len(token) >= len("1.1.1.1") && bytes.Count(token, []byte(".")) == 3 && r.contains(token)
+		return bytes.Count(token, []byte(".")) == 3 && r.contains(token)
 	}
 	if start > 0 && syntax.IsNameCharacter(line[start-1]) {
 		// The token starts inside a word, as in "source:2001:db8::1".

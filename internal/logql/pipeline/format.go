@@ -52,7 +52,6 @@ func (d *demand) addTemplateInputs(template *linetemplate.Template) {
 	inputs := template.Inputs()
 	d.allLabels = d.allLabels || inputs.AllLabels
 	d.line = d.line || inputs.Line
-	d.timestamp = d.timestamp || inputs.Time
 	d.variesByEntry = d.variesByEntry || inputs.Line || inputs.Time
 	for _, name := range inputs.Labels {
 		d.addName(name)
@@ -75,7 +74,6 @@ func compileLineFormat(text string) (compiledStage, error) {
 			d.addTemplateInputs(template)
 			d.variesByEntry = true // The length of the line is no longer that of the stored one.
 		},
-		formatsLine: true,
 	}, err
 }
 

@@ -20,9 +20,8 @@ type lineFilter struct {
 	// requirement holds for every line that an operand matches.
 	requirement    textsearch.Requirement
 	keepsEveryLine bool
-	// isLiteral is true if an operand matches every line for which requirement holds, unless the line has one of foldEscapes.
-	isLiteral   bool
-	foldEscapes textsearch.Clause
+	// isLiteral is true if an operand matches every line for which requirement holds.
+	isLiteral bool
 }
 
 func compileLineFilter(node *syntax.LineFilter) (*lineFilter, error) {
@@ -35,16 +34,12 @@ func compileLineFilter(node *syntax.LineFilter) (*lineFilter, error) {
 		}
 		filter.operands = append(filter.operands, matcher)
 		requirements = append(requirements, matcher.Requirement())
-		if expression, isRegexp := matcher.(*textsearch.Regexp); isRegexp {
-			filter.foldEscapes = append(filter.foldEscapes, expression.GetFoldEscapes()...)
-		}
 		if operand.Text == "" && node.Type != syntax.LinePattern && !node.Negated {
 			filter.keepsEveryLine = true
 		}
 	}
 	filter.requirement = textsearch.RequireAny(requirements...)
-	filter.isLiteral = len(filter.requirement) > 0 && !slices.ContainsFunc(filter.operands, needsMoreThanLiterals) &&
-		(!filter.negated || len(filter.foldEscapes) == 0)
+	filter.isLiteral = len(filter.requirement) > 0 && !slices.ContainsFunc(filter.operands, needsMoreThanLiterals)
 	return filter, nil
 }
 

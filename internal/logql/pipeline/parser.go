@@ -26,9 +26,7 @@ func compileParser(node *syntax.Parser) (compiledStage, error) {
 		compiled.newInstance = newJSONFlattener
 		compiled.canFail = true
 		compiled.testShape = newJSONShapeTest(slices.ContainsFunc(node.Extractions, entersArray))
-		compiled.newReducer = newFlattenerReducer
 		if len(node.Extractions) > 0 {
-			compiled.newReducer = newKeyReducerFactory(listJSONKeys(node.Extractions)...)
 			compiled.newInstance, err = compileJSONPaths(node.Extractions)
 		}
 	case syntax.ParserLogfmt:
@@ -36,13 +34,9 @@ func compileParser(node *syntax.Parser) (compiledStage, error) {
 		compiled.canFail = node.Strict
 		if !node.Strict {
 			compiled.testShape = newLogfmtShapeTest(node.KeepEmpty)
-			compiled.newReducer = newLogfmtReducer
 		}
 	case syntax.ParserUnpack:
 		compiled.newInstance = newUnpacker
-		compiled.isUnpack = true
-		compiled.testShape = newJSONShapeTest(false)
-		compiled.newReducer = newKeyReducerFactory(packedEntryKey)
 	case syntax.ParserRegexp:
 		compiled.newInstance, err = compileRegexpParser(node.Expression)
 	case syntax.ParserPattern:
@@ -94,9 +88,11 @@ func compileRegexpParser(pattern string) (stageFactory, error) {
 		return nil, errors.New("the expression needs a named group, such as (?P<status>...)")
 	}
 	return func(needed projection) stage {
-		finder := expression.NewSubmatchFinder()
 		return func(s *state) bool {
-			bounds := finder.FindSubmatchIndex(s.line, s.checkpoints)
+			if !expression.MatchWithCheckpoints(s.line, s.checkpoints) {
+				return true
+			}
+			bounds := expression.FindSubmatchIndex(s.line, s.checkpoints)
 			for group := 1; 2*group < len(bounds); group++ {
 				if bounds[2*group] >= 0 && needed.includesExtracted(names[group]) {
 					s.add(names[group], s.line[bounds[2*group]:bounds[2*group+1]], categoryParsed)

@@ -31,28 +31,13 @@ type compiledStage struct {
 	// onlyTests is true if the stage reads only labels, and sets none but the error labels. onlyDropsErrors is true if it has
 	// no effect on an entry without those. setsValue is true for unwrap.
 	onlyTests, onlyDropsErrors, setsValue bool
-	// testNumber may be nil.
-	testNumber *numberTest
+	// testNumber, if not nil, is the stage for an entry whose one input label is the given integer below 2^53.
+	testNumber func(float64) bool
 	// equalities lists labels that every entry has if it passes the stage.
 	equalities []model.Label
 	// canFail is true for a parser that may set an error. testShape is nil unless a parser can run on shapes.
 	canFail   bool
 	testShape shapeTest
-	// newReducer may be nil even if testShape is not.
-	newReducer func(*shapeParser) pieceReducer
-	// isUnpack is true for unpack, and formatsLine for line_format. lineFilter is set for a filter on a line that may have changed.
-	isUnpack, formatsLine bool
-	lineFilter            *lineFilter
-	// terms holds the operands of a label filter that is a junction.
-	terms []compiledStage
-	isOr  bool
-}
-
-// numberTest is a stage for an entry whose one input label is a number below 2^53.
-type numberTest struct {
-	threshold float64
-	// isKept holds the result for a number below, at and above threshold.
-	isKept [3]bool
 }
 
 // Pipeline is a compiled selector and its stages. It is immutable and safe for concurrent use.
@@ -115,7 +100,6 @@ func (p *Pipeline) addLineFilter(node *syntax.LineFilter, seesStoredLine bool) e
 			newInstance: newSharedFactory(func(s *state) bool { return filter.match(s.line, s.checkpoints) }),
 			addInputs:   (*demand).addLine,
 			isFilter:    true,
-			lineFilter:  filter,
 		})
 	}
 	return err
@@ -182,23 +166,13 @@ func (p *Pipeline) isStreamLabel(name string) bool {
 func (p *Pipeline) plan(output demand, visit func(compiledStage, *demand)) demand {
 	current := output.clone()
 	for _, compiled := range slices.Backward(p.stages) {
-		if compiled.affects(&current) {
-			visit(compiled, &current)
-			compiled.addInputs(&current)
+		if !compiled.isFilter && current.isEmpty() || compiled.onlyExtracts && !current.readsParsedLabels() {
+			continue
 		}
+		visit(compiled, &current)
+		compiled.addInputs(&current)
 	}
 	return current
-}
-
-// affects reports whether s can drop an entry, or change what after reads.
-func (s *compiledStage) affects(after *demand) bool {
-	switch {
-	case s.onlyExtracts:
-		return after.readsParsedLabels()
-	case s.formatsLine:
-		return after.line || after.readsErrorLabels() || after.failsOnError
-	}
-	return s.isFilter || !after.isEmpty()
 }
 
 // program is an instance of a pipeline for one goroutine and one demand.

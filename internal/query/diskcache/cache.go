@@ -26,11 +26,9 @@ const (
 	// The capacity is the space that is free or the cache's own, less reservedBytes, divided by spaceDivisor.
 	reservedBytes = 1 << 30
 	spaceDivisor  = 4
-	// maxFileCount bounds the inodes and the memory, maxOpenFiles the concurrent transfers, and maxReaders the
-	// descriptors that stay open for reading until the next trim.
+	// maxFileCount bounds the inodes and the memory, and maxOpenFiles the descriptors.
 	maxFileCount = 1 << 15
 	maxOpenFiles = 16
-	maxReaders   = 32
 	// maxRangeCount bounds the memory of the range lists of all files.
 	maxRangeCount = 1 << 19
 	trimInterval  = time.Second
@@ -64,8 +62,6 @@ type Cache struct {
 	recency                  list.List
 	usedBytes, capacityBytes int64
 	rangeCount               int
-	// openedFiles holds the files that have a reader, the oldest first.
-	openedFiles []*cachedFile
 }
 
 // cachedFile describes one object's file. Cache.mutex guards the fields after path.
@@ -74,7 +70,6 @@ type cachedFile struct {
 	// path is never used again, so a reader that races with an eviction cannot read another object's bytes.
 	path        string
 	element     *list.Element
-	reader      *os.File
 	ranges      rangeSet
 	usedBytes   int64
 	usedAt      time.Time
@@ -115,7 +110,7 @@ func (c *Cache) Read(key string, ranges []Range) (missing []Range) {
 	if c == nil {
 		return ranges
 	}
-	present := make([]Range, 0, 8)
+	var present []Range
 	c.mutex.Lock()
 	cached := c.files[key]
 	for _, requested := range ranges {
@@ -129,27 +124,11 @@ func (c *Cache) Read(key string, ranges []Range) (missing []Range) {
 		c.markUsed(cached)
 	}
 	c.mutex.Unlock()
-	if len(present) > 0 && c.readRanges(cached, present) != nil {
+	if len(present) > 0 && c.transferRanges(cached, os.O_RDONLY, present, (*os.File).ReadAt) != nil {
 		c.Remove(key)
 		return ranges
 	}
 	return missing
-}
-
-// FindPresent returns the bit 1<<i for each i below count, which is at most 32, if the cache has the range that locate(i) returns.
-func (c *Cache) FindPresent(key string, count int, locate func(index int) (offset, length int64)) (present uint32) {
-	if c == nil {
-		return 0
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	cached := c.files[key]
-	for index := 0; cached != nil && index < count; index++ {
-		if offset, length := locate(index); length > 0 && cached.ranges.contains(interval{offset, offset + length}) {
-			present |= 1 << index
-		}
-	}
-	return present
 }
 
 // Write adds ranges, which it does not retain. The object is removed when it has not been used for idleTimeout.
@@ -174,7 +153,7 @@ func (c *Cache) Write(key string, ranges []Range, idleTimeout time.Duration) {
 		cached = &cachedFile{key: key, path: filepath.Join(c.config.Directory, rand.Text()), idleTimeout: idleTimeout}
 		flags |= os.O_CREATE
 	}
-	if c.writeRanges(cached, flags, ranges) != nil {
+	if c.transferRanges(cached, flags, ranges, (*os.File).WriteAt) != nil {
 		c.Remove(key)
 		deleteFiles([]*cachedFile{cached})
 		return
@@ -194,6 +173,19 @@ func (c *Cache) Remove(key string) {
 		defer deleteFiles([]*cachedFile{cached})
 	}
 	c.mutex.Unlock()
+}
+
+func (c *Cache) transferRanges(cached *cachedFile, flags int, ranges []Range, transfer func(*os.File, []byte, int64) (int, error)) error {
+	c.openFiles <- struct{}{}
+	defer func() { <-c.openFiles }()
+	file, err := os.OpenFile(cached.path, flags, 0o600)
+	if err != nil {
+		return err
+	}
+	for index := 0; err == nil && index < len(ranges); index++ {
+		_, err = transfer(file, ranges[index].Data, ranges[index].Offset)
+	}
+	return errors.Join(err, file.Close())
 }
 
 // recordRanges makes ranges, which are written to the file of cached, visible. It returns the files to delete.
@@ -228,7 +220,6 @@ func (c *Cache) trim() {
 	defer func() { deleteFiles(evicted) }()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.closeReaders(len(c.openedFiles))
 	now := time.Now()
 	for _, cached := range c.files {
 		if now.Sub(cached.usedAt) > cached.idleTimeout {
@@ -241,6 +232,12 @@ func (c *Cache) trim() {
 		c.capacityBytes = min(c.capacityBytes, c.config.MaxBytes)
 	}
 	evicted = append(evicted, c.evictExcess()...)
+}
+
+func deleteFiles(files []*cachedFile) {
+	for _, deleted := range files {
+		_ = os.Remove(deleted.path) // The next Open deletes what remains.
+	}
 }
 
 // The remaining methods require c.mutex.

@@ -103,18 +103,3 @@ func TestConcurrentEvictionsReturnNoOtherObject(t *testing.T) {
 	group.Wait()
 	checkFileCount(t, c, len(c.files))
 }
-
-func TestReadersAreLimitedAndClosedByTrim(t *testing.T) {
-	c := openCache(t, t.TempDir(), new(int64(1<<30)))
-	for index := range 4 * maxReaders {
-		key := fmt.Sprint(index % (2 * maxReaders))
-		c.Write(key, []Range{{0, []byte("x")}}, time.Hour)
-		present := c.FindPresent(key, 3, func(length int) (int64, int64) { return 0, int64(length) })
-		if !hasObject(c, key) || present != 0b010 || len(c.openedFiles) > maxReaders {
-			t.Fatalf("object %s has the ranges %03b with %d readers; expected 010 with at most %d", key, present, len(c.openedFiles), maxReaders)
-		}
-	}
-	if c.trim(); len(c.openedFiles) > 0 {
-		t.Errorf("%d readers are open after trim; expected none", len(c.openedFiles))
-	}
-}

@@ -103,13 +103,13 @@ func (s *valueScan) listIndexedLabels(index *block.Index, blocks []block.Info) [
 
 // canUseIndex reports whether the index has the projection of a block whose streams all match.
 func (s *valueScan) canUseIndex(info *block.Info) bool {
-	if !s.parameters.Cell.TimeRange.ContainsRange(info.TimeRange) || s.task.Exclusions.Overlaps(info.TimeRange) {
+	if !s.parameters.Cell.TimeRange.ContainsRange(info.TimeRange) {
 		return false
 	}
 	volume := &s.parameters.Volume
 	_, hasOneService := info.GetService()
 	isOneSeries := slices.Equal(info.FirstKey, info.LastKey) ||
-		hasOneService && s.sumsServices()
+		hasOneService && slices.Equal(volume.Grouping.LabelNames, []string{model.ServiceNameLabel})
 	return s.listsLabels() || isOneSeries && volume.Intervals.GetIndex(info.TimeRange.Min) == volume.Intervals.GetIndex(info.TimeRange.Max)
 }
 

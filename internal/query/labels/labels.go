@@ -1,5 +1,5 @@
 // Package labels answers the queries about streams: label names and values, series, statistics and volumes. It reads
-// roll-ups, indexes and heads, and no lines. Each result is a union or a sum over the sources, in any order.
+// indexes and heads, and no lines. Each result is a union or a sum over the sources, in any order.
 package labels
 
 import (
@@ -128,7 +128,7 @@ func (s *Service) queryStreams(
 	description := plan.Request{Kind: kind, Tenant: request.Tenant, ResultClass: memory.Aggregate}
 	statistics, err = s.coordinator.Run(ctx, description, func(ctx context.Context, query *plan.Query) error {
 		set := newValueSet()
-		if err := collectAllValues(ctx, query, &parameters, selectors, &set); err != nil {
+		if err := collectAllValues(ctx, query, &parameters, &set); err != nil {
 			return err
 		}
 		result = set
@@ -158,21 +158,16 @@ func formatSelector(selector model.Selector) string {
 }
 
 // collectAllValues adds the projection of every source of parameters.Cell to set.
-func collectAllValues(ctx context.Context, query *plan.Query, parameters *valueParameters, selectors []model.Selector, set *valueSet) error {
-	rollups := newRollupScan(query, parameters, selectors)
-	var resolver snapshot.Resolver
-	if rollups.isUseful() {
-		resolver = rollups
-	}
-	tracker, err := query.TrackUnresolvedSources(ctx, parameters.Cell, resolver)
+func collectAllValues(ctx context.Context, query *plan.Query, parameters *valueParameters, set *valueSet) error {
+	tracker, err := query.TrackSources(ctx, parameters.Cell)
 	if err != nil {
 		return err
 	}
 	isFinished := map[plan.SourceKey]bool{}
-	err = tracker.RunWithReplans(ctx, func(listed *snapshot.Snapshot) error {
+	return tracker.RunWithReplans(ctx, func(listed *snapshot.Snapshot) error {
 		sources := slices.DeleteFunc(plan.ListSources(listed), func(source plan.Source) bool { return isFinished[source.GetKey()] })
 		return plan.Scatter(ctx, query, plan.Job[valueParameters, valueResult]{
-			Procedure: collectProcedure, Sources: sources, IsLight: true,
+			Procedure: collectProcedure, Sources: sources,
 			Prepare: func([]int, int) *valueParameters { return parameters },
 			Collect: func(indexes []int, _ *valueParameters, result *valueResult) error {
 				for _, index := range indexes {
@@ -183,9 +178,4 @@ func collectAllValues(ctx context.Context, query *plan.Query, parameters *valueP
 			},
 		})
 	})
-	if err != nil {
-		return err
-	}
-	set.merge(rollups.getResult())
-	return query.ReserveResult(set.size)
 }

@@ -39,7 +39,7 @@ func collectValues(ctx context.Context, task *worker.Task, parameters *valuePara
 	}
 	options := block.ScanOptions{
 		KeyRange: parameters.Cell.Keys, TimeRange: parameters.Cell.TimeRange,
-		SkipLines: true, SkipMetadata: true, SkipIdentity: true, SkipTimes: true, NeedsSizes: s.needsSizes(),
+		SkipLines: true, SkipMetadata: true, SkipIdentity: true, NeedsSizes: s.needsSizes(),
 		Checkpoint: func() error { return task.Checkpoint(ctx) },
 	}
 	if len(s.selectors) == 1 {
@@ -47,7 +47,7 @@ func collectValues(ctx context.Context, task *worker.Task, parameters *valuePara
 	} else {
 		s.union = newSelectorSet(s.selectors, s.checkpoints)
 	}
-	scanner := s.task.NewScanner(options)
+	scanner := block.NewScanner(options)
 	defer scanner.Close()
 	for index := 0; err == nil && index < len(task.Records); index++ {
 		err = task.VisitRecord(ctx, index, func(record []byte) error { return scanner.ScanRecord(record, s.addRows) })
@@ -88,7 +88,7 @@ func (s *valueScan) addRows(rows *block.Rows) (err error) {
 			err = visit(block.StreamStats{Key: rows.GetKey(rows.Spans[index].Stream)})
 		}
 	}
-	return cmp.Or(err, s.checkpoints.AddWork(rows.CountRows()))
+	return cmp.Or(err, s.checkpoints.AddWork(len(rows.Timestamps)))
 }
 
 func (s *valueScan) addStream(stream block.StreamStats) {

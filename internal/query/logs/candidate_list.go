@@ -1,13 +1,12 @@
 package logs
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
 
-	"ringlog/internal/memory/bufferpool"
 	"ringlog/internal/model"
-	"ringlog/internal/radixsort"
 )
 
 // candidateList has an encoding that costs one copy on each side, and no reflection.
@@ -24,24 +23,29 @@ const (
 	candidateHeaderBytes                                 = 49
 )
 
-// sortByPosition returns the candidates in the order of their positions.
-func (l candidateList) sortByPosition(direction Direction) candidateList {
-	ranks := make([]int64, len(l))
+// sortByPosition sorts copies of the timestamps, which saves a cache miss in each comparison.
+func (l candidateList) sortByPosition(direction Direction) {
+	type sortKey struct {
+		rank int64
+		*candidate
+	}
+	keys := make([]sortKey, len(l))
 	for index, current := range l {
-		ranks[index] = direction.getRank(current.Entry.Timestamp)
+		keys[index] = sortKey{direction.getRank(current.Entry.Timestamp), current}
 	}
-	sorted, order, tieStart := make(candidateList, 0, cap(l)), radixsort.SortIndexes(ranks), 0
-	for position, index := range order {
-		sorted = append(sorted, l[index])
-		if position+1 == len(order) || ranks[order[position+1]] != ranks[index] {
-			slices.SortFunc(sorted[tieStart:], func(a, b *candidate) int { return direction.comparePositions(a.getPosition(), b.getPosition()) })
-			tieStart = len(sorted)
+	slices.SortFunc(keys, func(a, b sortKey) int {
+		if a.rank != b.rank {
+			return cmp.Compare(a.rank, b.rank)
 		}
+		return direction.comparePositions(a.getPosition(), b.getPosition())
+	})
+	for index, key := range keys {
+		l[index] = key.candidate
 	}
-	return sorted
 }
 
-func (l candidateList) appendEncoded(dst []byte) []byte {
+// MarshalBinary implements encoding.BinaryMarshaler.
+func (l candidateList) MarshalBinary() ([]byte, error) {
 	order := binary.LittleEndian
 	indexesByKey, keyIndexes := map[string]uint32{}, make([]uint32, len(l))
 	size := 0
@@ -55,8 +59,7 @@ func (l candidateList) appendEncoded(dst []byte) []byte {
 		keyIndexes[index] = keyIndex
 		size += candidateHeaderBytes + len(current.Entry.Line) + len(current.Entry.Metadata)
 	}
-	// The spare capacity lets the next, slightly larger list use the same buffer.
-	data := bufferpool.Grow(dst, len(dst)+size+size/8)
+	data := make([]byte, 0, size)
 	for index, current := range l {
 		entry, key := &current.Entry, current.Key
 		if keyIndexes[index] != uint32(index) {
@@ -72,10 +75,11 @@ func (l candidateList) appendEncoded(dst []byte) []byte {
 		}
 		data = append(append(append(append(data, byte(entry.Level)), key...), entry.Line...), entry.Metadata...)
 	}
-	return data
+	return data, nil
 }
 
-func (l *candidateList) parseEncoded(data []byte) error {
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (l *candidateList) UnmarshalBinary(data []byte) error {
 	// Neighbors share allocations. A collector discards a suffix of the list, so it retains little that it does not count.
 	const allocatedCandidates, allocatedBytes = 64, 16 << 10
 	order := binary.LittleEndian

@@ -16,19 +16,12 @@ const (
 
 // collection is the state of a collector that is sent between nodes.
 type collection struct {
-	// Candidates is the attachment.
-	Candidates candidateList `cbor:"-"`
+	Candidates candidateList `cbor:"1,keyasint"`
 	// FirstDiscarded, if not nil, is the first copy that was discarded at the position of the last candidate.
 	FirstDiscarded *candidate `cbor:"2,keyasint,omitempty"`
 	// Limit is the number of entries to keep.
 	Limit int `cbor:"3,keyasint"`
 }
-
-// AppendAttachment implements wire.Attachment.
-func (c *collection) AppendAttachment(dst []byte) []byte { return c.Candidates.appendEncoded(dst) }
-
-// ParseAttachment implements wire.Attachment.
-func (c *collection) ParseAttachment(data []byte) error { return c.Candidates.parseEncoded(data) }
 
 // collector keeps the first Limit distinct entries of those that it is given, in any order and with any duplicates.
 //
@@ -101,7 +94,7 @@ func (c *collector) recordDiscarded(discarded *candidate) {
 
 // compact leaves the candidates distinct, in result order and within the limit, and advances the cutoff.
 func (c *collector) compact() {
-	c.Candidates = c.Candidates.sortByPosition(c.direction)
+	c.Candidates.sortByPosition(c.direction)
 	kept := c.Candidates[:0]
 	var size int64
 	for rest := c.Candidates; len(rest) > 0 && len(kept) < c.Limit; {

@@ -1,7 +1,6 @@
 package logs
 
 import (
-	"bytes"
 	"encoding/binary"
 	"slices"
 
@@ -61,7 +60,7 @@ const candidateOverheadBytes = 160
 // newCandidate copies entry. It retains key.
 func newCandidate(key model.StreamKey, entry *model.Entry) *candidate {
 	created := &candidate{Key: key, Entry: wireEntry(*entry)}
-	data := bytes.Join([][]byte{entry.Line, entry.Metadata}, nil) // It does not zero the memory first.
+	data := slices.Concat(entry.Line, entry.Metadata)
 	created.Entry.Line = data[:len(entry.Line)]
 	created.Entry.Metadata = data[len(entry.Line):]
 	return created

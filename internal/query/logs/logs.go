@@ -120,8 +120,7 @@ func (s *Service) runQuery(
 	}
 	return s.coordinator.Run(ctx, request.describe(kind), func(ctx context.Context, query *plan.Query) error {
 		return execute(ctx, &logQuery{
-			service: s, query: query, text: request.Query.String(), direction: request.Direction,
-			keepsAllEntries: request.Query.Log.KeepsAllEntries(), isColumnar: request.Query.Log.IsColumnar(),
+			service: s, query: query, text: request.Query.String(), direction: request.Direction, keepsAllEntries: request.Query.Log.KeepsAllEntries(),
 		}, s.getScope(request))
 	})
 }

@@ -11,7 +11,6 @@ import (
 	"ringlog/internal/query/plan"
 	"ringlog/internal/query/snapshot"
 	"ringlog/internal/query/wire"
-	"ringlog/internal/sched/checkpoint"
 	"ringlog/internal/status"
 )
 
@@ -31,7 +30,6 @@ type logQuery struct {
 	text            string
 	direction       Direction
 	keepsAllEntries bool
-	isColumnar      bool
 	// tracker covers the part of the time range that is being searched.
 	tracker *snapshot.Tracker
 	// retainedBytes is the memory of the entries that earlier searches found.
@@ -46,25 +44,26 @@ func (l *logQuery) findEntries(ctx context.Context, scope wire.Cell, request *Re
 }
 
 // materializeEntries runs the pipeline on the candidates, and releases each as it goes.
-func (l *logQuery) materializeEntries(pipeline *logql.Pipeline, candidates []*candidate, yield func() error) ([]logql.Entry, error) {
+func (l *logQuery) materializeEntries(pipeline *logql.Pipeline, candidates []*candidate, checkpoint func() error) ([]logql.Entry, error) {
 	processor, entries := pipeline.NewProcessor(), make([]logql.Entry, len(candidates))
-	processor.SetCheckpoint(yield)
+	processor.SetCheckpoint(checkpoint)
 	var size int64
-	checkpoints := checkpoint.NewCounter(func() error { return cmp.Or(l.query.ReserveResult(size), yield()) })
 	for index, found := range candidates {
 		processor.SetStream(found.Key)
 		entries[index] = processor.Materialize(found.getEntry())
 		candidates[index] = nil
-		previousSize := size
 		size += int64(len(entries[index].Line))
 		for _, label := range entries[index].Parsed {
 			size += int64(len(label.Name) + len(label.Value))
 		}
-		if err := cmp.Or(processor.Err(), checkpoints.AddWork(int(size-previousSize)+candidateOverheadBytes)); err != nil {
+		if err := l.query.ReserveResult(size); err != nil {
+			return nil, err
+		}
+		if err := cmp.Or(processor.Err(), checkpoint()); err != nil {
 			return nil, err
 		}
 	}
-	return entries, l.query.ReserveResult(size)
+	return entries, nil
 }
 
 func (l *logQuery) retain(candidates ...*candidate) error {

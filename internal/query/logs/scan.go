@@ -12,7 +12,6 @@ import (
 	"ringlog/internal/model"
 	"ringlog/internal/query/wire"
 	"ringlog/internal/query/worker"
-	"ringlog/internal/sched/checkpoint"
 )
 
 const (
@@ -47,8 +46,7 @@ type entryScan struct {
 	collector       collector
 	identities      []uint64
 	// visitRows is collectRows, unless the scan needs only timestamps.
-	visitRows   func(*block.Rows) error
-	checkpoints *checkpoint.Counter
+	visitRows func(context.Context, *block.Rows) error
 
 	// ranks is a scratch buffer.
 	ranks []int64
@@ -72,7 +70,6 @@ func newEntryScan(ctx context.Context, task *worker.Task, parameters *scanParame
 		identities: parameters.Identities, collector: newCollector(parameters),
 	}
 	s.visitRows = s.collectRows
-	s.checkpoints = checkpoint.NewCounter(func() error { return task.Checkpoint(ctx) })
 	s.keepsAllEntries = query.Log.KeepsAllEntries() && len(s.identities) == 0
 	s.isSparse = s.options.SkipLines
 	s.options.SkipLines, s.options.SkipMetadata, s.options.SkipIdentity = false, false, false
@@ -162,7 +159,7 @@ func (s *entryScan) scanUnits(ctx context.Context, units []scanUnit) error {
 	options := s.options
 	options.Checkpoint = func() error { return s.task.Checkpoint(ctx) }
 	if s.isSparse || areMostBlocksEmpty(units, options.TimeRange) {
-		options.SkipLines, options.SkipMetadata, options.SkipIdentity, options.SkipTimes = true, true, true, true
+		options.SkipLines, options.SkipMetadata, options.SkipIdentity = true, true, true
 	}
 	scanner := s.task.NewScanner(options)
 	defer func() {
@@ -180,13 +177,13 @@ func (s *entryScan) scanUnits(ctx context.Context, units []scanUnit) error {
 			refs = append(refs, unit.ref)
 			starts = append(starts, unit.start)
 		} else if err := s.task.VisitRecord(ctx, unit.recordIndex, func(record []byte) error {
-			return scanner.ScanRecord(record, s.visitRows)
+			return scanner.ScanRecord(record, func(rows *block.Rows) error { return s.visitRows(ctx, rows) })
 		}); err != nil {
 			return err
 		}
 	}
 	err := scanner.ScanBlocks(refs, s.task.NewFetchFunc(ctx), func(rows *block.Rows) error {
-		if err := s.visitRows(rows); err != nil || rows.Block+1 == len(refs) || s.collector.admits(starts[rows.Block+1]) {
+		if err := s.visitRows(ctx, rows); err != nil || rows.Block+1 == len(refs) || s.collector.admits(starts[rows.Block+1]) {
 			return err
 		}
 		return errPastCutoff
@@ -197,17 +194,9 @@ func (s *entryScan) scanUnits(ctx context.Context, units []scanUnit) error {
 	return err
 }
 
-func (s *entryScan) collectRows(rows *block.Rows) error {
-	if timeRange := s.collector.narrow(s.options.TimeRange); !timeRange.ContainsRange(rows.GetTimeBounds()) {
-		if err := rows.Load(block.PartTimestamps); err != nil {
-			return err
-		}
-		keepTimeRange(rows, timeRange)
-	}
+func (s *entryScan) collectRows(ctx context.Context, rows *block.Rows) error {
+	keepTimeRange(rows, s.collector.narrow(s.options.TimeRange))
 	if err := s.processor.FilterRows(rows); err != nil || len(rows.Spans) == 0 {
-		return err
-	}
-	if err := rows.Load(block.PartTimestamps); err != nil {
 		return err
 	}
 	s.keepFirstRows(rows)
@@ -215,7 +204,7 @@ func (s *entryScan) collectRows(rows *block.Rows) error {
 		return err
 	}
 	for _, span := range rows.Spans {
-		if err := s.collectSpan(rows, span); err != nil {
+		if err := s.collectSpan(ctx, rows, span); err != nil {
 			return err
 		}
 	}
@@ -252,7 +241,7 @@ func keepTimeRange(rows *block.Rows, timeRange model.TimeRange) {
 }
 
 // collectSpan visits the rows of span in result order.
-func (s *entryScan) collectSpan(rows *block.Rows, span block.Span) error {
+func (s *entryScan) collectSpan(ctx context.Context, rows *block.Rows, span block.Span) error {
 	key := rows.GetKey(span.Stream)
 	var ownedKey model.StreamKey
 	var entry model.Entry
@@ -271,7 +260,7 @@ func (s *entryScan) collectSpan(rows *block.Rows, span block.Span) error {
 			}
 			s.collector.add(newCandidate(ownedKey, &entry))
 		}
-		if err := s.checkpoints.AddWork(len(entry.Line) + len(entry.Metadata) + candidateOverheadBytes); err != nil {
+		if err := s.task.Checkpoint(ctx); err != nil {
 			return err
 		}
 	}

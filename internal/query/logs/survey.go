@@ -60,10 +60,7 @@ func surveyHeads(ctx context.Context, task *worker.Task, parameters *scanParamet
 	first := firstTimestamps{direction: parameters.Direction, limit: parameters.Limit}
 	s.isSparse = true
 	s.keepsAllEntries = false
-	s.visitRows = func(rows *block.Rows) error {
-		if err := rows.Load(block.PartTimestamps); err != nil {
-			return err
-		}
+	s.visitRows = func(_ context.Context, rows *block.Rows) error {
 		first.addRows(rows)
 		if len(first.ranks) >= first.limit {
 			s.collector.cutoff = new(first.direction.reverse().getBestPosition(first.truncate(model.AllTime), nil, nil))

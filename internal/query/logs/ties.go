@@ -175,7 +175,6 @@ func (s *entryScan) mergeWindow(ctx context.Context, records [][]byte, from, to 
 	for _, record := range records {
 		sources = append(sources, block.NewRecordSource(record))
 	}
-	s.options.Exclusions = s.task.Exclusions
 	iterator := block.Merge(sources, s.options)
 	defer iterator.Close()
 	size := sumLengths(records)

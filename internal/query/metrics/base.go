@@ -40,9 +40,16 @@ func selectBase(sources []plan.Source) []plan.Source {
 	return base
 }
 
+func getEntryCount(source plan.Source) int64 {
+	if source.Record != nil {
+		return source.Record.EntryCount
+	}
+	return source.Section.Summary.EntryCount
+}
+
 func countEntries(sources []plan.Source) (count int64) {
 	for _, source := range sources {
-		count += source.GetEntryCount()
+		count += getEntryCount(source)
 	}
 	return count
 }
@@ -71,8 +78,8 @@ type overlapCounter struct {
 func newOverlapCounter(sources []plan.Source) overlapCounter {
 	c := overlapCounter{make([]timeBound, 1, len(sources)+1), make([]timeBound, 1, len(sources)+1)}
 	for _, source := range sources {
-		c.starts = append(c.starts, timeBound{source.GetTimeRange().Min, source.GetEntryCount()})
-		c.ends = append(c.ends, timeBound{source.GetTimeRange().Max, source.GetEntryCount()})
+		c.starts = append(c.starts, timeBound{source.GetTimeRange().Min, getEntryCount(source)})
+		c.ends = append(c.ends, timeBound{source.GetTimeRange().Max, getEntryCount(source)})
 	}
 	for _, bounds := range [][]timeBound{c.starts, c.ends} {
 		slices.SortFunc(bounds[1:], func(a, b timeBound) int { return cmp.Compare(a.timestamp, b.timestamp) })

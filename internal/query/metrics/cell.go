@@ -13,8 +13,7 @@ import (
 	"ringlog/internal/query/snapshot"
 )
 
-// maxBatchSkew is the multiple of its share of a cell's memory that one task may use. That share is an equal one, or
-// follows the task's entries if they are more.
+// maxBatchSkew is the multiple of an equal share of a cell's memory that one task may use.
 const maxBatchSkew = 4
 
 // errLimitLifted repeats the unfinished steps of a cell that cannot be divided.
@@ -136,17 +135,12 @@ func (c *cellQuery) scatterTasks(
 		return nil, nil
 	}
 	var listedBytes int64
-	entryCount := countEntries(job.Sources)
 	job.Prepare = func(indexes []int, batchCount int) *scanParameters {
-		divisor := max(min(int64(batchCount), entryCount/max(countEntries(getElements(job.Sources, indexes)), 1)), 1)
-		parameters := &scanParameters{Leaf: c.name, Cell: c.cell, MaxListedBytes: min(c.maxBytes, maxBatchSkew*c.maxBytes/divisor)}
+		parameters := &scanParameters{Leaf: c.name, Cell: c.cell, MaxListedBytes: min(c.maxBytes, maxBatchSkew*c.maxBytes/int64(batchCount))}
 		prepare(indexes, parameters)
 		return parameters
 	}
 	job.Collect = func(indexes []int, parameters *scanParameters, result *scanResult) error {
-		if err := result.checkLimits(); err != nil {
-			return err
-		}
 		listedBytes += result.ListedBytes
 		if len(batches) > 0 {
 			listedBytes += int64(len(result.Partial)) // Many partials may each have all series.

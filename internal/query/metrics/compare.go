@@ -15,8 +15,8 @@ type comparison struct {
 	// sources is those of the cell's batches, in order. lists has their fingerprints.
 	sources []plan.Source
 	lists   []*fingerprintList
-	// candidates holds, for each of sources, its fingerprints that another one has too, and perhaps its late ones.
-	candidates [][]probe.Fingerprint
+	// shared holds, for each of sources, its fingerprints that another one has too.
+	shared [][]probe.Fingerprint
 	// probed is the objects of the base within whose bounds router has a fingerprint.
 	probed []plan.Source
 	router *probeRouter
@@ -27,23 +27,15 @@ type comparison struct {
 // removeCopies runs the second and the third round trip, and adds the cell to the leaf's partials.
 func (c *cellQuery) removeCopies(ctx context.Context, probed []plan.Source) error {
 	compared := &comparison{probed: probed}
-	var lateBytes int64
-	if c.leaf.CountsColumns() {
-		lateBytes = c.CellBytes / 2
-	}
-	if err := c.runStep(ctx, c.heldBytes.Load(), func(checkpoint func() error) error {
-		return compared.findCandidates(c.batches, lateBytes, checkpoint)
-	}); err != nil {
+	if err := c.runStep(ctx, c.heldBytes.Load(), func(checkpoint func() error) error { return compared.findCandidates(c.batches, checkpoint) }); err != nil {
 		return err
 	}
 	if err := c.identifyCandidates(ctx, compared); err != nil {
 		return err
 	}
 	var surplus [][]entryCopy
-	var countable []*entryCopy
 	err := c.runStep(ctx, countListedBytes(compared.baseBatches)+countListedBytes(compared.overlayBatches), func(func() error) error {
 		surplus = compared.listSurplus()
-		countable = compared.extractCountable(surplus)
 		return nil
 	})
 	if err != nil {
@@ -62,7 +54,7 @@ func (c *cellQuery) removeCopies(ctx context.Context, probed []plan.Source) erro
 	if err != nil {
 		return err
 	}
-	return cmp.Or(c.mergeBatches(ctx, c.total, c.batches), c.countSurplus(ctx, countable), c.mergeBatches(ctx, target, batches))
+	return cmp.Or(c.mergeBatches(ctx, c.total, c.batches), c.mergeBatches(ctx, target, batches))
 }
 
 // newSparseJob returns the scan of those sources that have items, and the items of each of its sources.
@@ -77,7 +69,7 @@ func newSparseJob[Item any](sources []plan.Source, items [][]Item) (job plan.Job
 	return job, selected
 }
 
-func (m *comparison) findCandidates(batches []*scannedBatch, lateBytes int64, checkpoint func() error) (err error) {
+func (m *comparison) findCandidates(batches []*scannedBatch, checkpoint func() error) (err error) {
 	for _, batch := range batches {
 		if batch.list == nil {
 			batch.list, err = decodeFingerprints(batch.Fingerprints, len(batch.sources))
@@ -91,10 +83,7 @@ func (m *comparison) findCandidates(batches []*scannedBatch, lateBytes int64, ch
 	}
 	m.router = newProbeRouter(m.lists)
 	m.probed = slices.DeleteFunc(m.probed, func(source plan.Source) bool { return !m.router.overlapsObject(source.Section.Object) })
-	m.candidates, err = findSharedFingerprints(m.lists, checkpoint)
-	if err == nil && lateBytes > 0 && len(m.probed) > 0 {
-		m.addLateCandidates(lateBytes)
-	}
+	m.shared, err = findSharedFingerprints(m.lists, checkpoint)
 	return err
 }
 
@@ -109,11 +98,11 @@ func (c *cellQuery) identifyCandidates(ctx context.Context, m *comparison) error
 		return err
 	})
 	group.Go(func() (err error) {
-		job, candidates := newSparseJob(m.sources, m.candidates)
+		job, shared := newSparseJob(m.sources, m.shared)
 		m.overlayBatches, err = c.scatterTasks(ctx, job, func(indexes []int, parameters *scanParameters) {
 			list := newFingerprintList()
-			for _, fingerprint := range slices.Concat(getElements(candidates, indexes)...) {
-				list.add(fingerprint, runRouting{})
+			for _, fingerprint := range slices.Concat(getElements(shared, indexes)...) {
+				list.add(fingerprint, noKey)
 			}
 			list.endSource()
 			parameters.Step = stepIdentify
@@ -136,7 +125,7 @@ func (m *comparison) listSurplus() [][]entryCopy {
 		indexes[source] = index
 	}
 	// firstCopies holds the copy of each entry that precedes the others seen so far. Its Source is an index in m.sources.
-	firstCopies := map[entryDigest]*entryCopy{}
+	firstCopies := map[probe.Digest]*entryCopy{}
 	for _, batch := range m.overlayBatches {
 		for index := range batch.copies {
 			later := &batch.copies[index]

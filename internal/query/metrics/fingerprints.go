@@ -17,18 +17,18 @@ const (
 	noKey = 0
 	// The coordinator's memory for a fingerprint, for a run, and for a key without its bytes.
 	fingerprintBytes = 24
-	runBytes         = 28
+	runBytes         = 20
 	keyBytes         = 96
 )
 
 // fingerprintList holds the fingerprints of some sources, in the order of their scan. A run is consecutive fingerprints of one
-// source with one hash and one runRouting. A busy stream with a fine clock is one run, and takes about 3 bytes for each entry.
+// source with one hash and one key number. A busy stream with a fine clock is one run, and takes about 3 bytes for each entry.
 type fingerprintList struct {
 	timestamps []int64
 	// Run i has the timestamps from runOffsets[i] to runOffsets[i+1].
 	runOffsets []uint32
-	// These have an element for each run.
-	hashes, keyNumbers, delayClasses []int64
+	// keyNumbers holds, for each run, noKey or 1 plus an index in keys.
+	hashes, keyNumbers []int64
 	// Source i has the runs from sourceOffsets[i] to sourceOffsets[i+1].
 	sourceOffsets []uint32
 	keys          frame.Strings
@@ -36,12 +36,6 @@ type fingerprintList struct {
 	// numbersByKey and isRunOpen serve only to build the list.
 	numbersByKey map[string]int64
 	isRunOpen    bool
-}
-
-// runRouting says what the second round trip does with a run. It is zero if the base cannot have its entries.
-type runRouting struct {
-	// keyNumber is noKey, or 1 plus an index in keys. delayClass is a result of classifyDelay.
-	keyNumber, delayClass int64
 }
 
 var (
@@ -54,7 +48,7 @@ func newFingerprintList() *fingerprintList {
 	l := fingerprintLists.Get().(*fingerprintList)
 	*l = fingerprintList{
 		timestamps: l.timestamps[:0], runOffsets: append(l.runOffsets[:0], 0), hashes: l.hashes[:0], keyNumbers: l.keyNumbers[:0],
-		delayClasses: l.delayClasses[:0], sourceOffsets: []uint32{0}, numbersByKey: map[string]int64{},
+		sourceOffsets: []uint32{0}, numbersByKey: map[string]int64{},
 	}
 	return l
 }
@@ -70,11 +64,10 @@ func (l *fingerprintList) internKey(key model.StreamKey) int64 {
 }
 
 // add appends fingerprint to the current source, unless it repeats the previous one.
-func (l *fingerprintList) add(fingerprint probe.Fingerprint, routing runRouting) {
-	if last := len(l.hashes) - 1; !l.isRunOpen || l.hashes[last] != int64(fingerprint.Hash) || routing != (runRouting{l.keyNumbers[last], l.delayClasses[last]}) {
+func (l *fingerprintList) add(fingerprint probe.Fingerprint, keyNumber int64) {
+	if last := len(l.hashes) - 1; !l.isRunOpen || l.hashes[last] != int64(fingerprint.Hash) || l.keyNumbers[last] != keyNumber {
 		l.hashes = append(l.hashes, int64(fingerprint.Hash))
-		l.keyNumbers = append(l.keyNumbers, routing.keyNumber)
-		l.delayClasses = append(l.delayClasses, routing.delayClass)
+		l.keyNumbers = append(l.keyNumbers, keyNumber)
 		l.runOffsets = append(l.runOffsets, 0)
 		l.isRunOpen = true
 	} else if l.timestamps[len(l.timestamps)-1] == fingerprint.Timestamp {
@@ -112,7 +105,6 @@ func (l *fingerprintList) encode() []byte {
 	encoder.WriteOffsets(l.runOffsets)
 	encoder.WriteColumn(l.hashes)
 	encoder.WriteColumn(l.keyNumbers)
-	encoder.WriteColumn(l.delayClasses)
 	encoder.WriteColumn(l.timestamps[:firstCount])
 	encoder.WriteColumn(l.timestamps[firstCount:])
 	encoder.WriteCount(l.keys.Len())
@@ -137,7 +129,6 @@ func decodeFingerprints(data []byte, sourceCount int) (*fingerprintList, error) 
 	l.runOffsets = decoder.ReadOffsets(nil, runCount, math.MaxInt32)
 	l.hashes = decoder.ReadColumn(nil, runCount)
 	l.keyNumbers = decoder.ReadColumn(nil, runCount)
-	l.delayClasses = decoder.ReadColumn(nil, runCount)
 	l.timestamps = make([]int64, l.runOffsets[runCount])
 	firstCount := min(len(l.timestamps), 1)
 	decoder.ReadColumn(l.timestamps, firstCount)
@@ -152,45 +143,20 @@ func decodeFingerprints(data []byte, sourceCount int) (*fingerprintList, error) 
 	return l, nil
 }
 
-// listedRun is one run of list.
-type listedRun struct {
-	list  *fingerprintList
-	index int
-}
-
-func (r listedRun) listFingerprints(yield func(probe.Fingerprint) bool) {
-	for _, timestamp := range r.list.getTimestamps(r.index) {
-		if !yield(probe.Fingerprint{Timestamp: timestamp, Hash: uint32(r.list.hashes[r.index])}) {
-			return
-		}
-	}
-}
-
-// listRuns yields each run with the index of its source among those of all lists.
-func listRuns(lists []*fingerprintList) iter.Seq2[int, listedRun] {
-	return func(yield func(int, listedRun) bool) {
+// listFingerprints yields each fingerprint with the index of its source among those of all lists.
+func listFingerprints(lists ...*fingerprintList) iter.Seq2[int, probe.Fingerprint] {
+	return func(yield func(int, probe.Fingerprint) bool) {
 		source := 0
 		for _, list := range lists {
 			for index, end := range list.sourceOffsets[1:] {
 				for run := int(list.sourceOffsets[index]); run < int(end); run++ {
-					if !yield(source, listedRun{list, run}) {
-						return
+					for _, timestamp := range list.getTimestamps(run) {
+						if !yield(source, probe.Fingerprint{Timestamp: timestamp, Hash: uint32(list.hashes[run])}) {
+							return
+						}
 					}
 				}
 				source++
-			}
-		}
-	}
-}
-
-// listFingerprints is listRuns for each fingerprint.
-func listFingerprints(lists ...*fingerprintList) iter.Seq2[int, probe.Fingerprint] {
-	return func(yield func(int, probe.Fingerprint) bool) {
-		for source, run := range listRuns(lists) {
-			for fingerprint := range run.listFingerprints {
-				if !yield(source, fingerprint) {
-					return
-				}
 			}
 		}
 	}

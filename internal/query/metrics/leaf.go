@@ -10,9 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"ringlog/internal/block"
-	"ringlog/internal/catalog"
 	"ringlog/internal/logql"
-	"ringlog/internal/logql/metric"
 	"ringlog/internal/query/plan"
 	"ringlog/internal/query/snapshot"
 	"ringlog/internal/query/wire"
@@ -40,8 +38,6 @@ type leafQuery struct {
 	cellSlots *semaphore.Weighted
 	// reservedBytes is the memory of the query.
 	reservedBytes atomic.Int64
-	// peakReplyBytes bounds the replies for the base that have waited for their merge at one time.
-	peakReplyBytes int64
 
 	// mutex guards the remaining fields.
 	mutex sync.Mutex
@@ -51,10 +47,8 @@ type leafQuery struct {
 	checkpoint func() error
 }
 
-// aggregateLeaf computes the total of the leaf with index. The query's earlier leaves take finishedBytes.
-func (s *Service) aggregateLeaf(ctx context.Context, query *plan.Query, request *Request, index int, filters []metric.SeriesFilter,
-	finishedBytes int64,
-) (*leafQuery, error) {
+// aggregateLeaf returns the aggregate of the leaf with index. The query's earlier leaves take finishedBytes.
+func (s *Service) aggregateLeaf(ctx context.Context, query *plan.Query, request *Request, index int, finishedBytes int64) (*logql.Partial, error) {
 	leaf := request.Query.Metric.Leaves()[index]
 	scope := s.coordinator.GetScope(request.Tenant, leaf.Pipeline.Selector(), leaf.GetTimeRange(request.Steps))
 	tracker, err := query.TrackSources(ctx, scope)
@@ -63,16 +57,15 @@ func (s *Service) aggregateLeaf(ctx context.Context, query *plan.Query, request 
 	}
 	for {
 		l := &leafQuery{
-			Service: s, query: query, leaf: leaf, name: leafName{request.Query.String(), index, request.Steps, filters}, tracker: tracker,
+			Service: s, query: query, leaf: leaf, name: leafName{request.Query.String(), index, request.Steps}, tracker: tracker,
 			isBase: map[plan.SourceKey]bool{}, cellSlots: semaphore.NewWeighted(maxConcurrentCells),
 		}
 		l.reservedBytes.Store(finishedBytes)
-		limits := s.config.getPassLimits(filters, func() error { return l.checkpoint() })
+		limits := s.config.getLimits(func() error { return l.checkpoint() })
 		l.total = leaf.NewPartial(request.Steps, limits)
 		l.surplus = leaf.NewPartial(request.Steps, limits)
-		l.surplus.SetFilters(filters) // countSurplus also receives the copies of the series of other passes.
 		if err := l.aggregateScope(ctx, scope); !errors.Is(err, errBaseReplaced) {
-			return l, err
+			return l.total, err
 		}
 	}
 }
@@ -113,17 +106,12 @@ func (l *leafQuery) omitBase(sources []plan.Source) []plan.Source {
 func (l *leafQuery) aggregateBase(ctx context.Context, scope wire.Cell) error {
 	usesSummaries := l.leaf.CountsColumns()
 	hasLineFilter := l.leaf.NewScanOptions(scope.Keys, scope.TimeRange).LineFilter != nil
-	var concurrency int64
 	return plan.Scatter(ctx, l.query, plan.Job[scanParameters, scanResult]{
-		Procedure: scanProcedure, Sources: l.base, IsLight: usesSummaries, ReadsColumns: l.leaf.Pipeline.IsColumnar(),
-		Prepare: func(indexes []int, batchCount int) *scanParameters {
-			concurrency = int64(batchCount)
+		Procedure: scanProcedure, Sources: l.base, IsLight: usesSummaries,
+		Prepare: func(indexes []int, _ int) *scanParameters {
 			parameters := &scanParameters{Leaf: l.name, Cell: scope, Step: stepAggregateOthers}
 			for _, index := range indexes {
 				object := l.base[index].Section.Object
-				if l.query.IsAffectedByDeletion(object) {
-					object = &catalog.Object{} // It has no summary, and its matches are not cached.
-				}
 				if usesSummaries {
 					parameters.Summaries = append(parameters.Summaries, block.Extent{Offset: object.SummaryOffset, Length: object.SummaryLength})
 				} else if hasLineFilter {
@@ -134,10 +122,6 @@ func (l *leafQuery) aggregateBase(ctx context.Context, scope wire.Cell) error {
 			return parameters
 		},
 		Collect: func(_ []int, _ *scanParameters, result *scanResult) error {
-			if err := result.checkLimits(); err != nil {
-				return err
-			}
-			l.peakReplyBytes = max(l.peakReplyBytes, concurrency*int64(len(result.Partial)))
 			return l.mergePartial(ctx, l.total, result.Partial)
 		},
 	})

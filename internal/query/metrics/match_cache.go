@@ -57,7 +57,7 @@ func (s *scanTask) countCachedMatches() error {
 	s.task.Sections = nil
 	for index, section := range sections {
 		cached, isCached := s.matchCache.Get(s.getMatchKey(section))
-		if !isCached || !s.parameters.CachesMatches[index] {
+		if !isCached {
 			if s.parameters.CachesMatches[index] && s.parameters.Cell.TimeRange.ContainsRange(section.Summary.TimeRange) {
 				s.newMatches[len(s.task.Sections)] = &matchList{}
 			}
@@ -85,10 +85,6 @@ func (s *scanTask) addMatches(key []byte, timestamps, levels []int64) error {
 func (s *scanTask) recordMatches(rows *block.Rows) {
 	list := s.newMatches[s.sourceCount]
 	if list == nil {
-		return
-	}
-	if rows.Load(block.PartTimestamps|block.PartLevels) != nil {
-		delete(s.newMatches, s.sourceCount)
 		return
 	}
 	list.addRows(rows)

@@ -10,8 +10,7 @@
 //  1. Workers aggregate the overlay, and list the fingerprints of the entries that pass the query's filters.
 //  2. Workers return the digests of the candidates: the entries of the overlay whose fingerprints are in two of its sources,
 //     and those of the base that a probe finds. Equal digests make a copy.
-//  3. The workers of the overlay aggregate its surplus copies, which the coordinator subtracts. For a plain count, the
-//     coordinator aggregates those that step 2 has described (countable.go), so this step has few tasks or none.
+//  3. The workers of the overlay aggregate its surplus copies, which the coordinator subtracts.
 //
 // No subtraction restores a first or last sample. Those functions have no base and aggregate nothing in step 1. Their step 3
 // aggregates everything but the surplus.
@@ -29,8 +28,8 @@ import (
 	"context"
 
 	"ringlog/internal/logql"
-	"ringlog/internal/logql/metric"
 	"ringlog/internal/memory"
+	"ringlog/internal/query/diskcache"
 	"ringlog/internal/query/plan"
 	"ringlog/internal/query/wire"
 	"ringlog/internal/status"
@@ -48,9 +47,11 @@ const (
 
 // Config configures a Service, and the procedures of a worker.
 type Config struct {
-	// MaxSeries bounds the series of a result, and those that a query aggregates without passes.
+	// MaxSeries bounds the series of a query.
 	MaxSeries int
 	Memory    *memory.Manager
+	// DiskCache may have digest tables.
+	DiskCache *diskcache.Cache
 }
 
 func (c Config) getLimits(checkpoint func() error) logql.Limits {
@@ -97,35 +98,21 @@ func (s *Service) QueryMetric(ctx context.Context, request Request) (result Resu
 		return Result{}, err
 	}
 	description := plan.Request{Kind: "metric", Tenant: request.Tenant, Text: request.Query.String(), ResultClass: memory.Aggregate}
-	needsPasses := false
-	result.Statistics, err = s.coordinator.Run(ctx, description, func(ctx context.Context, query *plan.Query) (err error) {
-		if !needsPasses {
-			result.Result, err = s.evaluateWhole(ctx, query, &request)
-			needsPasses = metric.IsLimitError(err) && metricPlan.SupportsPasses()
+	result.Statistics, err = s.coordinator.Run(ctx, description, func(ctx context.Context, query *plan.Query) error {
+		var partials []*logql.Partial
+		var finishedBytes int64
+		for index := range metricPlan.Leaves() {
+			partial, err := s.aggregateLeaf(ctx, query, &request, index, finishedBytes)
+			if err != nil {
+				return err
+			}
+			partials = append(partials, partial)
+			finishedBytes += partial.Size()
 		}
-		if needsPasses {
-			result.Result, err = s.evaluateInPasses(ctx, query, &request)
-		}
-		return err
-	})
-	return result, err
-}
-
-// evaluateWhole answers request with one scan for each leaf.
-func (s *Service) evaluateWhole(ctx context.Context, query *plan.Query, request *Request) (result logql.Result, err error) {
-	var partials []*logql.Partial
-	var finishedBytes int64
-	for index := range request.Query.Metric.Leaves() {
-		finished, err := s.aggregateLeaf(ctx, query, request, index, nil, finishedBytes)
-		if err != nil {
-			return result, err
-		}
-		partials = append(partials, finished.total)
-		finishedBytes += finished.total.Size()
-	}
-	err = query.RunWithCPU(ctx, func(checkpoint func() error) (err error) {
-		result, err = request.Query.Metric.Evaluate(ctx, request.Steps, partials, s.config.getLimits(checkpoint))
-		return err
+		return query.RunWithCPU(ctx, func(checkpoint func() error) (err error) {
+			result.Result, err = metricPlan.Evaluate(ctx, request.Steps, partials, s.config.getLimits(checkpoint))
+			return err
+		})
 	})
 	return result, err
 }

@@ -95,7 +95,7 @@ func (o overlay) halveTime() (halves [2]wire.Cell, spanningCount int64) {
 	halves[1].TimeRange.Min = cut + 1
 	for _, source := range o.sources {
 		if timeRange := source.GetTimeRange(); timeRange.Min <= cut && cut < timeRange.Max {
-			spanningCount += source.GetEntryCount()
+			spanningCount += getEntryCount(source)
 		}
 	}
 	return halves, spanningCount

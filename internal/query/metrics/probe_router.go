@@ -2,13 +2,13 @@ package metrics
 
 import (
 	"bytes"
+	"cmp"
 	"iter"
 	"slices"
 	"sort"
 
 	"ringlog/internal/catalog"
 	"ringlog/internal/query/plan"
-	"ringlog/internal/radixsort"
 	"ringlog/internal/storage/probe"
 )
 
@@ -17,7 +17,7 @@ import (
 type probeRouter struct {
 	// keys is sorted and distinct.
 	keys [][]byte
-	// entries is sorted by timestamp.
+	// entries is sorted by fingerprint.
 	entries []probedEntry
 }
 
@@ -60,20 +60,13 @@ func newProbeRouter(lists []*fingerprintList) *probeRouter {
 			}
 		}
 	}
-	r.sortEntries()
+	slices.SortFunc(r.entries, func(a, b probedEntry) int {
+		if a.timestamp != b.timestamp {
+			return cmp.Compare(a.timestamp, b.timestamp)
+		}
+		return cmp.Compare(a.hash, b.hash)
+	})
 	return r
-}
-
-func (r *probeRouter) sortEntries() {
-	timestamps := make([]int64, len(r.entries))
-	for index, entry := range r.entries {
-		timestamps[index] = entry.timestamp
-	}
-	sorted := make([]probedEntry, len(r.entries))
-	for position, index := range radixsort.SortIndexes(timestamps) {
-		sorted[position] = r.entries[index]
-	}
-	r.entries = sorted
 }
 
 // listEntries yields the indexes of the entries within the bounds of object.
@@ -117,10 +110,9 @@ func (r *probeRouter) selectEntries(objects []plan.Source) *fingerprintList {
 	for stream, fingerprints := range byStream {
 		if len(fingerprints) > 0 {
 			list.keys.Append(r.keys[stream])
-			slices.SortFunc(fingerprints, probe.CompareFingerprints)
 		}
 		for _, fingerprint := range fingerprints {
-			list.add(fingerprint, runRouting{keyNumber: int64(list.keys.Len())})
+			list.add(fingerprint, int64(list.keys.Len()))
 		}
 	}
 	list.endSource()

@@ -3,26 +3,19 @@ package metrics
 import (
 	"cmp"
 	"context"
-	"maps"
-	"slices"
 
 	"ringlog/internal/block"
-	"ringlog/internal/memory"
-	"ringlog/internal/model"
+	"ringlog/internal/block/frame"
+	"ringlog/internal/query/diskcache"
+	"ringlog/internal/storage/probe"
 )
-
-// blockKey identifies a block by its object and its position among the blocks of that.
-type blockKey struct {
-	objectKey string
-	index     int
-}
 
 // probeTask is a run of probeProcedure.
 type probeTask struct {
 	resultBuilder
-	// copyCache holds, by row, what the last probe of a block found. Every count finds a resend again until a round has
-	// published it, and rebuilding its lines is most of a probe.
-	copyCache *memory.Cache[blockKey, map[uint32]entryCopy]
+	cache *diskcache.Cache
+	// table is a buffer for rows of a digest table.
+	table []byte
 }
 
 func (p *probeTask) probeSections(ctx context.Context) error {
@@ -36,44 +29,46 @@ func (p *probeTask) probeSections(ctx context.Context) error {
 		return err
 	}
 	var refs []block.Ref
-	var keys []blockKey
+	// firstEntries holds, for each of refs, the number of the entries before it in its object.
+	var firstEntries []int64
 	for position, index := range indexes {
+		var entryCount int64
 		blocks := index.GetBlocks()
 		for blockIndex := range blocks {
 			if info := &blocks[blockIndex]; set.Overlaps(info.FirstKey, info.LastKey, info.TimeRange) {
 				refs = append(refs, block.Ref{Object: p.task.Sections[position].Key, Info: info})
-				keys = append(keys, blockKey{p.task.Sections[position].Key, blockIndex})
+				firstEntries = append(firstEntries, entryCount)
 			}
+			entryCount += blocks[blockIndex].EntryCount
 		}
 	}
-	return set.VisitCandidates(p.task.NewScanner, refs, p.task.NewFetchFunc(ctx), func(rows *block.Rows) (err error) {
-		p.updateMiddleKey(rows)
-		if len(rows.Spans) > 0 {
-			err = p.addCopiesWithCache(rows, keys[rows.Block])
+	return set.VisitCandidates(refs, p.task.NewFetchFunc(ctx), func(rows *block.Rows) (err error) {
+		if len(rows.Spans) > 0 && !p.addCachedCopies(rows, refs[rows.Block].Object, firstEntries[rows.Block]) {
+			err = p.addCopies(rows)
 		}
+		p.updateMiddleKey(rows)
 		return cmp.Or(err, p.checkSize(), p.task.Checkpoint(ctx))
 	})
 }
 
-// addCopiesWithCache is addCopies for rows of the block with key.
-func (p *probeTask) addCopiesWithCache(rows *block.Rows, key blockKey) error {
-	cached, _ := p.copyCache.Get(key)
-	found, isMissing := map[uint32]entryCopy{}, rows.MarkRows(nil)
-	for row, described := range cached {
-		if isMissing[row] {
-			found[row] = described
-			isMissing[row] = false
+// addCachedCopies is addCopies from the digest table of object. It reports whether the cache had all rows intact.
+func (p *probeTask) addCachedCopies(rows *block.Rows, object string, firstEntry int64) bool {
+	from, to := rows.Spans[0].From, rows.Spans[len(rows.Spans)-1].To
+	p.table = frame.Resize(p.table, int(to-from)*probe.DigestRowBytes)
+	requested := diskcache.Range{Offset: (firstEntry + int64(from)) * probe.DigestRowBytes, Data: p.table}
+	if missing := p.cache.Read(probe.GetDigestTableKey(object), []diskcache.Range{requested}); len(missing) > 0 {
+		return false
+	}
+	copies := p.copies
+	for _, span := range rows.Spans {
+		for row := span.From; row < span.To; row++ {
+			digest, isValid := probe.ParseDigestRow(p.table[(row-from)*probe.DigestRowBytes:], rows.Timestamps[row])
+			if !isValid {
+				return false
+			}
+			copies = append(copies, describeRow(rows, rows.GetKey(span.Stream), row, digest, false))
 		}
 	}
-	if rows.KeepRows(isMissing); len(rows.Spans) > 0 {
-		err := describeMarkedRows(rows, isMissing, false, func(_ model.StreamKey, row uint32, described entryCopy) { found[row] = described })
-		if err != nil {
-			return err
-		}
-		p.copyCache.Set(key, found, int64(entryCopyBytes*len(found)+len(key.objectKey)))
-	}
-	for _, row := range slices.Sorted(maps.Keys(found)) {
-		p.copies = append(p.copies, found[row])
-	}
-	return nil
+	p.copies = copies
+	return true
 }

@@ -5,7 +5,6 @@ import (
 
 	"ringlog/internal/block"
 	"ringlog/internal/logql"
-	"ringlog/internal/logql/metric"
 	"ringlog/internal/memory"
 	"ringlog/internal/model"
 	"ringlog/internal/query/wire"
@@ -39,8 +38,6 @@ type leafName struct {
 	Query string      `cbor:"1,keyasint"`
 	Index int         `cbor:"2,keyasint"`
 	Steps logql.Steps `cbor:"3,keyasint"`
-	// Filters selects the series of one pass.
-	Filters []metric.SeriesFilter `cbor:"4,keyasint,omitempty"`
 }
 
 func (n leafName) parseLeaf() (*logql.Leaf, error) {
@@ -82,15 +79,12 @@ type scanResult struct {
 	ListedBytes int64 `cbor:"4,keyasint,omitempty"`
 	// MiddleKey is a key of the cell that divides the task's entries. It is set if ListedBytes is positive.
 	MiddleKey model.StreamKey `cbor:"5,keyasint,omitempty"`
-	// LimitMessage, if not empty, is the text of a *metric.LimitError. The result then has nothing else.
-	LimitMessage string `cbor:"6,keyasint,omitempty"`
 }
 
 // RegisterProcedures makes w run the tasks of metric queries.
 func RegisterProcedures(w *worker.Worker, config Config) {
 	summaries := memory.NewCache[string, *summary.Summary](config.Memory)
 	matchCache := memory.NewCache[matchKey, *matchList](config.Memory)
-	copyCache := memory.NewCache[blockKey, map[uint32]entryCopy](config.Memory)
 	worker.Handle(w, scanProcedure, func(ctx context.Context, task *worker.Task, parameters *scanParameters) (scanResult, error) {
 		s := &scanTask{
 			resultBuilder: resultBuilder{task: task, parameters: parameters},
@@ -102,7 +96,7 @@ func RegisterProcedures(w *worker.Worker, config Config) {
 		return s.buildResult(s.scanSources(ctx, config))
 	})
 	worker.Handle(w, probeProcedure, func(ctx context.Context, task *worker.Task, parameters *scanParameters) (scanResult, error) {
-		p := &probeTask{resultBuilder: resultBuilder{task: task, parameters: parameters}, copyCache: copyCache}
+		p := &probeTask{resultBuilder: resultBuilder{task: task, parameters: parameters}, cache: config.DiskCache}
 		return p.buildResult(p.probeSections(ctx))
 	})
 }

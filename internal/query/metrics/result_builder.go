@@ -5,7 +5,6 @@ import (
 
 	"ringlog/internal/block"
 	"ringlog/internal/logql"
-	"ringlog/internal/logql/metric"
 	"ringlog/internal/model"
 	"ringlog/internal/query/worker"
 	"ringlog/internal/storage/probe"
@@ -23,8 +22,6 @@ type resultBuilder struct {
 	partial      *logql.Partial
 	fingerprints *fingerprintList
 	copies       []entryCopy
-	// copyKeyBytes is the size of the keys of copies.
-	copyKeyBytes int
 	// sourceCount is the number of sources that have been read.
 	sourceCount int
 	middleKey   model.StreamKey
@@ -44,31 +41,22 @@ func (b *resultBuilder) addFingerprints(rows *block.Rows) error {
 		for row := span.From; row < span.To; row++ {
 			fingerprint := probe.Fingerprint{Timestamp: rows.Timestamps[row], Hash: probe.HashRow(rows, row, keyHash)}
 			if !b.parameters.ProbedRange.Contains(fingerprint.Timestamp) {
-				b.fingerprints.add(fingerprint, runRouting{})
+				b.fingerprints.add(fingerprint, noKey)
 				continue
 			}
 			if keyNumber == noKey {
 				keyNumber = b.fingerprints.internKey(key)
 			}
-			b.fingerprints.add(fingerprint, runRouting{keyNumber, classifyDelay(rows.GetEntry(row))})
+			b.fingerprints.add(fingerprint, keyNumber)
 		}
 	}
 	return nil
 }
 
-// addCopies lists the selected rows, of which there is at least one. withKeys sets their Key and Level.
-func (b *resultBuilder) addCopies(rows *block.Rows, withKeys bool) error {
-	var lastKey string
-	return describeMarkedRows(rows, rows.MarkRows(nil), b.dependsOnOrder, func(key model.StreamKey, row uint32, described entryCopy) {
+// addCopies lists the selected rows, of which there is at least one.
+func (b *resultBuilder) addCopies(rows *block.Rows) error {
+	return describeMarkedRows(rows, rows.MarkRows(nil), b.dependsOnOrder, func(_ uint32, described entryCopy) {
 		described.Source = b.sourceCount
-		if withKeys {
-			if lastKey != string(key) {
-				lastKey = string(key)
-				b.copyKeyBytes += len(key)
-			}
-			described.Key = lastKey
-			described.Level = model.Level(rows.Levels[row])
-		}
 		b.copies = append(b.copies, described)
 	})
 }
@@ -88,7 +76,7 @@ func (b *resultBuilder) updateMiddleKey(rows *block.Rows) {
 
 func (b *resultBuilder) getListedBytes() int64 {
 	if b.fingerprints == nil {
-		return int64(entryCopyBytes*len(b.copies) + b.copyKeyBytes)
+		return int64(entryCopyBytes * len(b.copies))
 	}
 	return b.fingerprints.getMemoryBytes()
 }
@@ -107,9 +95,6 @@ func (b *resultBuilder) checkSize() error {
 
 // buildResult ends a task whose scan has returned scanError.
 func (b *resultBuilder) buildResult(scanError error) (result scanResult, err error) {
-	if metric.IsLimitError(scanError) {
-		return scanResult{LimitMessage: scanError.Error()}, nil
-	}
 	if size := b.getListedBytes(); size > 0 {
 		result = scanResult{ListedBytes: size, MiddleKey: b.middleKey}
 	}

@@ -9,14 +9,9 @@ import (
 	"ringlog/internal/block"
 	"ringlog/internal/block/frame"
 	"ringlog/internal/memory"
-	"ringlog/internal/model"
 	"ringlog/internal/storage/probe"
 	"ringlog/internal/storage/summary"
 )
-
-// maxPrefetchedRawBytes is the size up to which the lines of blocks that may have a candidate are fetched with their heads.
-// Otherwise each block that has one costs a further round trip to the bucket.
-const maxPrefetchedRawBytes = 32 << 20
 
 // scanTask is a run of scanProcedure.
 type scanTask struct {
@@ -30,8 +25,6 @@ type scanTask struct {
 	// surplusCounts holds the elements of Surplus that have not been found yet.
 	surplusCounts map[entryCopy]int
 	marks         []bool
-	// isDecidedByHead is set for stepIdentify.
-	isDecidedByHead func(*block.Rows) bool
 }
 
 func (s *scanTask) scanSources(ctx context.Context, config Config) error {
@@ -42,9 +35,6 @@ func (s *scanTask) scanSources(ctx context.Context, config Config) error {
 	sections, err := s.selectBlocks(ctx, options)
 	if err != nil {
 		return err
-	}
-	if s.readsOnlyCandidates() && sumRawBytes(sections) <= maxPrefetchedRawBytes {
-		options.SkipLines, options.SkipMetadata = false, false
 	}
 	scanner := s.task.NewScanner(options)
 	defer scanner.Close()
@@ -84,14 +74,11 @@ func (s *scanTask) prepareScan(ctx context.Context, config Config) (options bloc
 			SkipLines: true, SkipMetadata: true,
 		}
 	} else {
-		s.partial = s.newPartial(leaf, config, checkpoint)
+		s.partial = leaf.NewPartial(parameters.Leaf.Steps, config.getLimits(checkpoint))
 	}
 	options.Checkpoint = checkpoint
 	if parameters.Step != stepAggregateOthers {
 		options.SkipIdentity = false
-	}
-	if parameters.Step == stepIdentify {
-		s.isDecidedByHead = leaf.NewPartial(parameters.Leaf.Steps, config.getLimits(checkpoint)).IsDecidedByHead
 	}
 	if parameters.Step == stepList {
 		s.fingerprints = newFingerprintList()
@@ -124,7 +111,7 @@ func (s *scanTask) decodeCandidates() error {
 	}
 	s.surplusCounts = make(map[entryCopy]int, len(copies))
 	for _, surplus := range copies {
-		surplus.copyLocation = copyLocation{}
+		surplus.Source = 0
 		s.surplusCounts[surplus]++
 		s.candidates = append(s.candidates, surplus.getFingerprint())
 	}
@@ -157,13 +144,6 @@ func (s *scanTask) selectBlocks(ctx context.Context, options block.ScanOptions) 
 	return sections, nil
 }
 
-func sumRawBytes(sections [][]block.Ref) (size int64) {
-	for _, ref := range slices.Concat(sections...) {
-		size += ref.Info.RawBytes
-	}
-	return size
-}
-
 // scanSections scans all sections at once, so that they share round trips to the bucket.
 func (s *scanTask) scanSections(ctx context.Context, scanner *block.Scanner, sections [][]block.Ref) error {
 	// The remaining sections begin with the block at firstBlock.
@@ -185,7 +165,7 @@ func (s *scanTask) scanSections(ctx context.Context, scanner *block.Scanner, sec
 func (s *scanTask) visitRows(ctx context.Context, rows *block.Rows) error {
 	err := s.selectRows(rows)
 	if err == nil && len(rows.Spans) > 0 && s.parameters.Step == stepIdentify {
-		err = s.addCopies(rows, s.isDecidedByHead(rows))
+		err = s.addCopies(rows)
 	}
 	if err == nil && len(rows.Spans) > 0 && s.partial != nil {
 		s.recordMatches(rows)
@@ -215,7 +195,7 @@ func (s *scanTask) selectRows(rows *block.Rows) error {
 	if s.parameters.Step == stepIdentify || !slices.Contains(s.marks, true) {
 		return nil
 	}
-	err := describeMarkedRows(rows, s.marks, s.dependsOnOrder, func(_ model.StreamKey, row uint32, described entryCopy) {
+	err := describeMarkedRows(rows, s.marks, s.dependsOnOrder, func(row uint32, described entryCopy) {
 		s.marks[row] = s.surplusCounts[described] > 0
 		if s.marks[row] {
 			s.surplusCounts[described]--

@@ -10,7 +10,6 @@ import (
 	"ringlog/internal/memory/bufferpool"
 	"ringlog/internal/model"
 	"ringlog/internal/query/snapshot"
-	"ringlog/internal/sched/checkpoint"
 	"ringlog/internal/storage/summary"
 )
 
@@ -52,7 +51,6 @@ func (s *scanTask) countSummaries(ctx context.Context, leaf *logql.Leaf) error {
 	counter := summary.Counter{Query: summary.Query{
 		Selector: leaf.Pipeline.Selector(), TimeRange: s.parameters.Cell.TimeRange, Sink: sink,
 		LabelNames: leaf.Pipeline.GetLabelNames(), MetadataNames: columns.MetadataNames, ReadsAllNames: columns.AllMetadata,
-		Checkpoints: checkpoint.NewCounter(func() error { return s.task.Checkpoint(ctx) }),
 	}}
 	var answered []*summarizedSection
 	s.task.Sections = nil
@@ -82,11 +80,8 @@ func (s *scanTask) loadDirectories(ctx context.Context) (sections []*summarizedS
 	for index, extent := range s.parameters.Summaries {
 		section := &summarizedSection{Section: s.task.Sections[index], extent: extent}
 		sections = append(sections, section)
-		if extent.Length == 0 {
-			continue // A cached summary may count deleted entries (T15).
-		}
 		section.directory, _ = s.summaries.Get(section.Key)
-		if section.directory == nil {
+		if section.directory == nil && extent.Length > 0 {
 			section.reads = []block.Extent{{Length: min(extent.Length, maxPrefixBytes)}}
 			missing = append(missing, section)
 		}

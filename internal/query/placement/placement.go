@@ -1,8 +1,7 @@
 // Package placement says which nodes build, cache and search a tenant's objects.
 //
-// A part of a round names its builder, which has it cached, so a ring change moves only the parts of the nodes that leave.
-// The node of any other object follows from a hash and the ring alone, so coordinators agree on it without a directory. Two
-// nodes with different rings may disagree, which costs a read from the bucket.
+// The nodes of an object follow from its placement key and the ring alone, so the builder of a part and every coordinator
+// agree on them without a directory. Two nodes with different rings may disagree, which costs a read from the bucket.
 package placement
 
 import (
@@ -11,7 +10,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"ringlog/internal/model"
 	"ringlog/internal/ring"
 )
 
@@ -36,13 +34,10 @@ func GetWorkers(current *ring.Ring, tenant string) Workers {
 	_, shard := current.GetWriteShard(tenant)
 	workers := Workers{Nodes: current.GetWorkers(tenant, max(minWorkerCount, workersPerPartition*len(shard)))}
 	for _, node := range workers.Nodes {
-		workers.hashes = append(workers.hashes, GetNodeKey(node.ID))
+		workers.hashes = append(workers.hashes, xxh3.HashString(string(node.ID)))
 	}
 	return workers
 }
-
-// GetNodeKey returns the placement key of the objects that node builds. If node is a worker, it is the first for that key.
-func GetNodeKey(node model.NodeID) uint64 { return xxh3.HashString(string(node)) }
 
 // GetNodes returns the first count workers for key.
 func (w Workers) GetNodes(key uint64, count int) []ring.Node {
@@ -71,11 +66,10 @@ func (w Workers) FindFirst(key uint64, isEligible func(index int) bool) int {
 	return first
 }
 
-// getScore complements the finalizer of SplitMix64, which maps only 0 to 0, so a node's own key has the highest score.
-// A search computes a score for each pair of an object and a worker.
+// getScore applies the finalizer of SplitMix64. A search computes a score for each pair of an object and a worker.
 func (w Workers) getScore(index int, key uint64) uint64 {
 	score := w.hashes[index] ^ key
 	score = (score ^ score>>30) * 0xbf58476d1ce4e5b9
 	score = (score ^ score>>27) * 0x94d049bb133111eb
-	return ^(score ^ score>>31)
+	return score ^ score>>31
 }

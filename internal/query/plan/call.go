@@ -8,7 +8,6 @@ import (
 
 	"ringlog/internal/model"
 	"ringlog/internal/peer"
-	"ringlog/internal/query/control"
 	"ringlog/internal/query/wire"
 	"ringlog/internal/quorum"
 	"ringlog/internal/status"
@@ -34,7 +33,6 @@ type outcome[Parameters, Result any] struct {
 	batch
 	parameters *Parameters
 	reply      wire.Reply[Result]
-	duration   time.Duration
 }
 
 // durationEstimate predicts the duration of a batch from the first sampleCount that finish. The cost of a byte varies a
@@ -130,9 +128,8 @@ func (s *scatter[Parameters, Result]) callNode(ctx context.Context, planned batc
 		return nil, nil
 	}
 	sources, sentIndexes := encodeSources(s.job.Sources, planned.indexes)
-	header := s.query.addDeletions(s.query.getHeader(s.sumWeights(planned.indexes)))
-	isLocal := planned.node == s.router.config.Self.ID
-	request, err := wire.Encode(wire.Request[*Parameters]{Header: header, Sources: sources, Parameters: finished.parameters}, isLocal)
+	header := s.query.getHeader(s.sumWeights(planned.indexes))
+	request, err := wire.Encode(wire.Request[*Parameters]{Header: header, Sources: sources, Parameters: finished.parameters})
 	if err != nil {
 		return nil, err
 	}
@@ -140,9 +137,7 @@ func (s *scatter[Parameters, Result]) callNode(ctx context.Context, planned batc
 	target, _ := s.router.getPeer(planned.node)
 	callContext, cancel := client.WithHealthCheck(ctx, target, unhealthyTimeout)
 	defer cancel()
-	startTime := time.Now()
 	response, err := client.Call(callContext, target, s.job.Procedure.GetMethod(), request)
-	finished.duration = time.Since(startTime)
 	s.query.addStatistics(wire.Statistics{TaskCount: 1, MessageBytes: int64(len(request) + len(response))})
 	if err != nil && ctx.Err() == nil && callContext.Err() != nil {
 		err = status.Errorf(status.Unavailable, "node %s is unavailable: %v", planned.node, err)
@@ -154,10 +149,8 @@ func (s *scatter[Parameters, Result]) callNode(ctx context.Context, planned batc
 		return nil, err
 	}
 	s.query.addStatistics(finished.reply.Statistics)
-	control.GetRequest(ctx).AddScannedBytes(finished.reply.Statistics.ProcessedBytes)
-	firstRecord := slices.IndexFunc(sentIndexes, func(index int) bool { return s.job.Sources[index].Record != nil })
 	for _, position := range finished.reply.MissingRecords {
-		sentIndexes[firstRecord+position] = -1
+		sentIndexes[len(sources.Sections)+position] = -1
 	}
 	finished.indexes = slices.DeleteFunc(sentIndexes, func(index int) bool { return index < 0 })
 	return []*outcome[Parameters, Result]{finished}, nil
@@ -170,7 +163,7 @@ func encodeSources(sources []Source, indexes []int) (encoded wire.Sources, sentI
 		if record := sources[index].Record; record != nil {
 			byPartition[record.Partition] = append(byPartition[record.Partition], index)
 		} else {
-			encoded.Sections = wire.AppendSection(encoded.Sections, sources[index].Section)
+			encoded.Sections = append(encoded.Sections, sources[index].Section)
 			sentIndexes = append(sentIndexes, index)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net/http"
 	"strconv"
 	"time"
 
@@ -23,7 +24,6 @@ import (
 	"ringlog/internal/model"
 	"ringlog/internal/peer"
 	"ringlog/internal/query/admission"
-	"ringlog/internal/query/control"
 	"ringlog/internal/query/snapshot"
 	"ringlog/internal/query/wire"
 	"ringlog/internal/quorum"
@@ -38,7 +38,7 @@ const DefaultTimeout = time.Minute
 
 // Lister lists a tenant's unpublished data. *quorum.Client implements it.
 type Lister interface {
-	List(ctx context.Context, request quorum.ListRequest) (quorum.Listing, error)
+	List(ctx context.Context, tenant string, timeRange model.TimeRange, maxRecords int, cursor quorum.Cursor) (quorum.Listing, error)
 }
 
 // Config configures a Coordinator.
@@ -54,10 +54,8 @@ type Config struct {
 	Clock clock.Source
 	// GetRetention returns the age beyond which the tenant's entries are hidden, or 0 if there is none.
 	GetRetention func(tenant string) time.Duration
-	// Deletions may be nil.
-	Deletions DeletionSource
-	Scheduler *sched.Scheduler
-	Memory    *memory.Manager
+	Scheduler    *sched.Scheduler
+	Memory       *memory.Manager
 	// Timeout bounds a query.
 	Timeout    time.Duration
 	Logger     *slog.Logger
@@ -68,7 +66,6 @@ type Config struct {
 type Coordinator struct {
 	config    Config
 	snapshots *snapshot.Reader
-	suspects  *suspectFinder
 
 	queries, tasks, messageBytes *prometheus.CounterVec
 	queryDuration                *prometheus.HistogramVec
@@ -79,17 +76,14 @@ type Coordinator struct {
 func NewCoordinator(config Config) *Coordinator {
 	config.Clock = cmp.Or(config.Clock, clock.System)
 	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
-	config.Logger = cmp.Or(config.Logger, slog.Default())
-	suspects := &suspectFinder{lister: config.Lister, client: config.Client}
-	config.Lister = suspects
 	factory := promauto.With(config.Registerer)
 	describe := func(name, help string) prometheus.CounterOpts {
 		return prometheus.CounterOpts{Name: "ringlog_querier_" + name, Help: help}
 	}
 	return &Coordinator{
-		config: config, suspects: suspects,
+		config: config,
 		snapshots: snapshot.NewReader(snapshot.Config{
-			Catalog: config.Catalog, Logger: config.Logger,
+			Catalog: config.Catalog, Logger: cmp.Or(config.Logger, slog.Default()),
 			CountReplan: factory.NewCounter(describe("replans_total", "Snapshots taken because a source had disappeared.")).Inc,
 		}),
 		queries:      factory.NewCounterVec(describe("queries_total", "Queries that this node coordinated, by kind and HTTP status."), []string{"kind", "status"}),
@@ -116,24 +110,23 @@ type Request struct {
 // Run calls execute under the timeout. It calls it again, from the start, after a wait for result memory. That memory
 // stays reserved until the response to the HTTP request of ctx is sent.
 func (c *Coordinator) Run(ctx context.Context, request Request, execute func(context.Context, *Query) error) (wire.Statistics, error) {
-	timeout := cmp.Or(control.GetRequest(ctx).GetTimeout(), c.config.Timeout)
-	ctx, cancel := context.WithTimeoutCause(ctx, timeout, status.Errorf(status.Timeout,
-		"the query exceeded the timeout of %s; shorten the time range or narrow the selector", timeout))
+	ctx, cancel := context.WithTimeoutCause(ctx, c.config.Timeout, status.Errorf(status.Timeout,
+		"the query exceeded the timeout of %s; shorten the time range or narrow the selector", c.config.Timeout))
 	defer cancel()
 	query := &Query{
 		coordinator: c, tenant: request.Tenant, isHeavy: admission.IsHeavy(ctx), compiledBytes: syntax.EstimateMemory(request.Text), startTime: time.Now(),
-		trace: newTrace(ctx, c.config.Logger),
 	}
 	err := query.runWithRestarts(ctx, request.ResultClass, execute)
-	err = cmp.Or(context.Cause(ctx), err)
-	code := status.GetHTTPStatus(err)
+	code := http.StatusOK
+	if err != nil {
+		err = cmp.Or(context.Cause(ctx), err)
+		code = int(status.GetCode(err))
+	}
 	statistics := query.getStatistics()
 	c.queries.WithLabelValues(request.Kind, strconv.Itoa(code)).Inc()
 	c.tasks.WithLabelValues(request.Kind).Add(float64(statistics.TaskCount))
 	c.messageBytes.WithLabelValues(request.Kind).Add(float64(statistics.MessageBytes))
 	c.queryDuration.WithLabelValues(request.Kind).Observe(statistics.ExecutionTime.Seconds())
-	c.config.Logger.Debug("finished a query", "tenant", request.Tenant, "query", request.Text, "status", code, "duration", statistics.ExecutionTime,
-		"message_bytes", statistics.MessageBytes, "bucket_requests", statistics.BucketRequests, "steps", query.trace)
 	return statistics, err
 }
 

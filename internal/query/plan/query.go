@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"ringlog/internal/catalog"
@@ -13,15 +12,13 @@ import (
 	"ringlog/internal/query/snapshot"
 	"ringlog/internal/query/wire"
 	"ringlog/internal/quorum"
-	"ringlog/internal/sched"
 	"ringlog/internal/status"
 )
 
 const (
 	// maxSearchAge is the age from which the tasks of a heavy query run in the class sched.Scan.
-	maxSearchAge = time.Second
-	// scanTimePerWeight is several times the CPU time, so that the short round trips of a count do not each wait behind a scan.
-	scanTimePerWeight = 4 * time.Nanosecond
+	maxSearchAge      = time.Second
+	scanTimePerWeight = time.Nanosecond
 	// unaccountedResultBytes is the size of a result that the reservation of its HTTP request covers.
 	unaccountedResultBytes = 64 << 10
 	// A query lists one record for each budgetBytesPerUnaccountedRecord of the node's memory without a reservation.
@@ -30,8 +27,6 @@ const (
 	restartHeadroom = 4
 	// listedRecordBytes approximates the memory that a query holds for each listed record.
 	listedRecordBytes = 256
-	// listedObjectBytes is the same for a tenant object.
-	listedObjectBytes = 1 << 10
 )
 
 // Query is the coordinator's state of one query. Its methods are safe for concurrent use, except as noted.
@@ -41,20 +36,13 @@ type Query struct {
 	isHeavy         bool
 	compiledBytes   int64
 	startTime       time.Time
-	trace           *trace
 	result, listing *memory.Reservation
 	// maxRecordCount is what listing is for.
 	maxRecordCount int
-	// objectBytes is the part of result that the tenant objects of the latest snapshot take.
-	objectBytes atomic.Int64
 
-	deletions model.DeletionSet
-
-	// mutex guards the remaining fields.
+	// mutex guards statistics.
 	mutex      sync.Mutex
 	statistics wire.Statistics
-	// listedRange contains the time ranges of the listings.
-	listedRange model.TimeRange
 }
 
 // restartError makes a query wait for resultBytes and run again. A query never waits while it holds a partial result,
@@ -75,8 +63,6 @@ func (q *Query) runWithRestarts(ctx context.Context, class memory.Class, execute
 		if q.result, err = q.coordinator.config.Memory.Reserve(ctx, memory.Request{Class: class, Tenant: q.tenant, Bytes: size, Priority: size}); err != nil {
 			return err
 		}
-		q.deletions = q.coordinator.GetDeletions(q.tenant)
-		q.listedRange = model.EmptyTimeRange
 		err = execute(ctx, q)
 		restart, mustRestart := errors.AsType[*restartError](err)
 		if !mustRestart {
@@ -91,7 +77,6 @@ func (q *Query) runWithRestarts(ctx context.Context, class memory.Class, execute
 
 // ReserveResult accounts for a result that has grown to size bytes. It never blocks. The query must return its error.
 func (q *Query) ReserveResult(size int64) error {
-	size += q.objectBytes.Load()
 	if size <= unaccountedResultBytes {
 		return nil
 	}
@@ -111,11 +96,6 @@ func (q *Query) RunWithCPU(ctx context.Context, step func(checkpoint func() erro
 	return q.coordinator.config.Scheduler.Run(ctx, q.getHeader(0).GetSlotRequest(), step)
 }
 
-// AcquireCPU returns a CPU slot for a step that also waits for tasks. The caller must release it.
-func (q *Query) AcquireCPU(ctx context.Context) (*sched.Slot, error) {
-	return q.coordinator.config.Scheduler.Acquire(ctx, sched.Request{Class: sched.Scan, Tenant: q.tenant, Priority: q.getHeader(0).Priority})
-}
-
 // TrackSources takes the first snapshot of scope. A query uses one tracker at a time.
 func (q *Query) TrackSources(ctx context.Context, scope wire.Cell) (*snapshot.Tracker, error) {
 	return q.TrackLeadingSources(ctx, scope, catalog.ListLimit{})
@@ -123,39 +103,19 @@ func (q *Query) TrackSources(ctx context.Context, scope wire.Cell) (*snapshot.Tr
 
 // TrackLeadingSources is TrackSources for the part of scope that limit allows.
 func (q *Query) TrackLeadingSources(ctx context.Context, scope wire.Cell, limit catalog.ListLimit) (*snapshot.Tracker, error) {
-	return q.newTracker(ctx, scope, limit, nil)
-}
-
-// TrackUnresolvedSources is TrackSources without the tenant objects for which resolver has answered.
-func (q *Query) TrackUnresolvedSources(ctx context.Context, scope wire.Cell, resolver snapshot.Resolver) (*snapshot.Tracker, error) {
-	return q.newTracker(ctx, scope, catalog.ListLimit{}, resolver)
-}
-
-func (q *Query) newTracker(ctx context.Context, scope wire.Cell, limit catalog.ListLimit, resolver snapshot.Resolver) (*snapshot.Tracker, error) {
-	defer q.trace.addStep(time.Now(), "snapshot")
-	q.objectBytes.Store(0)
 	return q.coordinator.snapshots.TrackSources(ctx, snapshot.Request{
-		Tenant: q.tenant, Keys: scope.Keys, TimeRange: scope.TimeRange, Limit: limit, Resolver: resolver,
-		ReserveObjects: func(objectCount int) error {
-			q.objectBytes.Store(int64(objectCount) * listedObjectBytes)
-			return q.ReserveResult(0)
-		},
-		List: func(ctx context.Context) (quorum.Listing, error) { return q.ListUnpublished(ctx, scope, nil) },
+		Tenant: q.tenant, Keys: scope.Keys, TimeRange: scope.TimeRange, Limit: limit,
+		List: func(ctx context.Context) (quorum.Listing, error) { return q.ListUnpublished(ctx, scope.TimeRange, nil) },
 	})
 }
 
-// ListUnpublished lists the records and level-0 objects of scope. It first waits for memory if there are many: during an
+// ListUnpublished lists the tenant's records and level-0 objects. It first waits for memory if there are many: during an
 // outage of the bucket, a tenant can have millions of records. It is not safe for concurrent use.
-func (q *Query) ListUnpublished(ctx context.Context, scope wire.Cell, cursor quorum.Cursor) (quorum.Listing, error) {
+func (q *Query) ListUnpublished(ctx context.Context, timeRange model.TimeRange, cursor quorum.Cursor) (quorum.Listing, error) {
 	config := &q.coordinator.config
-	defer q.trace.addStep(time.Now(), "listing")
-	request := quorum.ListRequest{Tenant: q.tenant, TimeRange: scope.TimeRange, Service: scope.GetServiceFilter(), Cursor: cursor}
 	for {
-		request.MaxRecords = max(q.maxRecordCount, int(config.Memory.GetBudgetBytes()/budgetBytesPerUnaccountedRecord))
-		listing, err := config.Lister.List(ctx, request)
-		if err == nil {
-			return listing, q.checkDeletions(ctx, scope.TimeRange, listing.DeletionVersion)
-		}
+		maxRecords := max(q.maxRecordCount, int(config.Memory.GetBudgetBytes()/budgetBytesPerUnaccountedRecord))
+		listing, err := config.Lister.List(ctx, q.tenant, timeRange, maxRecords, cursor)
 		excess, isTooLarge := errors.AsType[quorum.TooManyRecordsError](err)
 		if !isTooLarge {
 			return listing, err

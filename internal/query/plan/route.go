@@ -2,6 +2,7 @@ package plan
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"sync"
 
@@ -15,24 +16,68 @@ import (
 	"ringlog/internal/ring"
 )
 
+// Source is either a section or a record.
+type Source struct {
+	Section *snapshot.Section
+	Record  *quorum.ListedRecord
+}
+
+// SourceKey identifies a source across snapshots.
+type SourceKey struct {
+	objectKey string
+	record    quorum.RecordKey
+}
+
+// ListSources returns the records of listed, and then its sections in the order of their keys.
+func ListSources(listed *snapshot.Snapshot) []Source {
+	sources := make([]Source, 0, len(listed.Records)+len(listed.Sections))
+	for _, record := range listed.Records {
+		sources = append(sources, Source{Record: record})
+	}
+	for _, key := range slices.Sorted(maps.Keys(listed.Sections)) {
+		sources = append(sources, Source{Section: listed.Sections[key]})
+	}
+	return sources
+}
+
+// GetKey returns the identity of s.
+func (s Source) GetKey() SourceKey {
+	if s.Record != nil {
+		return SourceKey{record: s.Record.GetKey()}
+	}
+	return SourceKey{objectKey: s.Section.Key}
+}
+
+// GetTimeRange returns the bounds of the timestamps of s.
+func (s Source) GetTimeRange() model.TimeRange {
+	if s.Record != nil {
+		return s.Record.TimeRange
+	}
+	return s.Section.Summary.TimeRange
+}
+
+// entryWeight stands for the cost of an entry without its line, and minSectionWeight for that of opening a section.
 const (
-	// requestWeight is the weight of sources that cost as much as a task without any.
-	requestWeight = 1 << 20
-	// recordGroupWeight is the unit in which the records of a partition are divided among their holders.
-	recordGroupWeight = 64 << 20
+	entryWeight      = 64
+	minSectionWeight = 1 << 20
 )
+
+// GetWeight returns the uncompressed bytes whose scan costs as much as that of s.
+func (s Source) GetWeight() int64 {
+	if s.Record != nil {
+		return s.Record.RawBytes + s.Record.EntryCount*entryWeight
+	}
+	return max(s.Section.Summary.RawBytes+s.Section.Summary.EntryCount*entryWeight, minSectionWeight)
+}
 
 // router chooses the nodes for the sources of one Scatter or Call. It is safe for concurrent use.
 //
 // Each source has a sequence of candidates, which begins with the node that has its bytes. The router takes the first one
 // that is healthy and has not been late or failed, and else the first that has been so least often.
 type router struct {
-	config   *Config
-	ring     *ring.Ring
-	suspects *suspectFinder
-	workers  func() placement.Workers
-	// builders holds the nodes of ring by their placement keys.
-	builders func() map[uint64]model.NodeID
+	config  *Config
+	ring    *ring.Ring
+	workers func() placement.Workers
 
 	mutex sync.Mutex
 	// penalties counts the late and failed tasks of each node that was considered.
@@ -46,15 +91,8 @@ func (q *Query) newRouter() *router {
 	config := &q.coordinator.config
 	current := config.Rings.Current()
 	return &router{
-		config: config, ring: current, suspects: q.coordinator.suspects, penalties: map[model.NodeID]int{},
+		config: config, ring: current, penalties: map[model.NodeID]int{},
 		workers: sync.OnceValue(func() placement.Workers { return placement.GetWorkers(current, q.tenant) }),
-		builders: sync.OnceValue(func() map[uint64]model.NodeID {
-			builders := make(map[uint64]model.NodeID, len(current.Nodes))
-			for index := range current.Nodes {
-				builders[placement.GetNodeKey(current.Nodes[index].ID)] = current.Nodes[index].ID
-			}
-			return builders
-		}),
 	}
 }
 
@@ -95,30 +133,24 @@ func (r *router) routeSources(sources []Source, indexes []int, key *uint64) map[
 	if key != nil {
 		return map[model.NodeID][]int{r.chooseNode(nil, key): indexes}
 	}
-	nodes := make([]model.NodeID, len(indexes))
-	// nodeWeights has an element for each node with a task, which is the weight of its records.
-	nodeWeights, partitionWeights := map[model.NodeID]int64{}, map[model.PartitionID]int64{}
+	nodes, weights := make([]model.NodeID, len(indexes)), map[model.NodeID]int64{}
 	for position, index := range indexes {
-		if source := sources[index]; source.Record != nil {
-			partitionWeights[source.Record.Partition] += source.GetWeight()
-		} else {
-			nodes[position] = r.chooseSectionNode(source.Section)
-			nodeWeights[nodes[position]] = 0
+		if section := sources[index].Section; section != nil {
+			nodes[position] = r.chooseSectionNode(section)
+			if section.Object == nil {
+				weights[nodes[position]] += section.Summary.RawBytes
+			}
 		}
 	}
-	routes, groups := map[model.NodeID][]int{}, map[holderSet]*recordGroup{}
+	routes, holderChoices := map[model.NodeID][]int{}, map[holderSet]model.NodeID{}
 	for position, index := range indexes {
 		if record := sources[index].Record; record != nil {
 			set := holderSet{partition: record.Partition}
 			copy(set.holders[:], record.Holders)
-			group := groups[set]
-			if group == nil || group.weight >= recordGroupWeight {
-				group = &recordGroup{node: r.chooseRecordNode(record, partitionWeights[record.Partition], nodeWeights)}
-				groups[set] = group
+			if holderChoices[set] == "" {
+				holderChoices[set] = r.chooseRecordNode(record, weights)
 			}
-			group.weight += sources[index].GetWeight()
-			nodeWeights[group.node] += sources[index].GetWeight()
-			nodes[position] = group.node
+			nodes[position] = holderChoices[set]
 		}
 		routes[nodes[position]] = append(routes[nodes[position]], index)
 	}
@@ -130,34 +162,24 @@ type holderSet struct {
 	holders   [model.ReplicaCount]model.NodeID
 }
 
-// recordGroup is consecutive records of one holderSet.
-type recordGroup struct {
-	node   model.NodeID
-	weight int64
-}
-
 func (r *router) chooseSectionNode(section *snapshot.Section) model.NodeID {
-	var holders []model.NodeID
-	if section.Object == nil {
-		holders = slices.Insert(r.getReplicas(section.Partition), 0, section.Flusher)
-	} else if section.Object.PlacementKey != 0 {
-		holders = []model.NodeID{r.builders()[section.Object.PlacementKey]}
+	if section.Object != nil {
+		return r.chooseNode(nil, new(section.Object.GetPlacementKey()))
 	}
-	return r.chooseNode(slices.DeleteFunc(holders, func(id model.NodeID) bool { return id == "" }), new(xxh3.HashString(section.Key)))
+	replicas := r.getReplicas(section.Partition)
+	if section.Flusher != "" {
+		replicas = slices.Insert(replicas, 0, section.Flusher)
+	}
+	return r.chooseNode(replicas, new(xxh3.HashString(section.Key)))
 }
 
-// chooseRecordNode prefers the holder with the fewest full groups, and then the one that answered the listing first, so the
-// scan avoids a busy node. If the records of the partition are not worth a request, it prefers a holder that has a task.
-func (r *router) chooseRecordNode(record *quorum.ListedRecord, partitionWeight int64, nodeWeights map[model.NodeID]int64) model.NodeID {
-	getCost := func(id model.NodeID) int64 {
-		weight, hasTask := nodeWeights[id]
-		if !hasTask && partitionWeight <= requestWeight {
-			return 1
-		}
-		return weight / recordGroupWeight
-	}
-	holders := slices.SortedStableFunc(slices.Values(record.Holders), func(a, b model.NodeID) int { return cmp.Compare(getCost(a), getCost(b)) })
-	// The replica whose listing was not awaited usually has the record too.
+// chooseRecordNode prefers the holder with the least level-0 data to scan. If that is little, it is the first one, so that a
+// small search sends one request for each partition.
+func (r *router) chooseRecordNode(record *quorum.ListedRecord, level0Weights map[model.NodeID]int64) model.NodeID {
+	holders := slices.SortedStableFunc(slices.Values(record.Holders), func(a, b model.NodeID) int {
+		return cmp.Compare(level0Weights[a]/DefaultMinBatchWeight, level0Weights[b]/DefaultMinBatchWeight)
+	})
+	// A replica that was not asked for the listing usually has the record too.
 	return r.chooseNode(append(holders, r.getReplicas(record.Partition)...), nil)
 }
 
@@ -192,7 +214,7 @@ func (r *router) getPenalty(id model.NodeID) int {
 	penalty, isKnown := r.penalties[id]
 	if !isKnown {
 		target, isListed := r.getPeer(id)
-		if !isListed || r.suspects.isSilent(id) || r.config.Peers.GetCondition(target) == peer.Unreachable {
+		if !isListed || r.config.Peers.GetCondition(target) == peer.Unreachable {
 			penalty = unreachablePenalty
 		}
 		r.penalties[id] = penalty

@@ -3,7 +3,6 @@ package plan
 import (
 	"context"
 	"sync"
-	"time"
 
 	"ringlog/internal/model"
 	"ringlog/internal/query/snapshot"
@@ -19,11 +18,6 @@ const (
 	maxBatchWeight     = 4 << 30
 	maxBatchIndexBytes = 4 << 20
 	lightWeightDivisor = 32
-	// columnWeightDivisor is the cost of the lines of a tenant object, in relation to that of a few of its columns.
-	columnWeightDivisor = 16
-	// unpublishedWeightFactor makes the batches of records and level-0 objects shorter, since their lines may have to be
-	// decompressed. The scheduler treats a task that computes for too long as part of a heavy query.
-	unpublishedWeightFactor = 16
 	// maxRunningBatches bounds the unmerged results of one Scatter.
 	maxRunningBatches = 256
 )
@@ -37,8 +31,6 @@ type Job[Parameters, Result any] struct {
 	MinBatchWeight int64
 	// IsLight means that the tasks read few or no lines, which divides the weight of the sources by lightWeightDivisor.
 	IsLight bool
-	// ReadsColumns means that the tasks rebuild few lines of tenant objects. IsLight implies it.
-	ReadsColumns bool
 	// Key, if not nil, keeps Sources, which must be sections, in one batch for the worker of that placement key.
 	Key *uint64
 	// Prepare returns the parameters of a batch, or nil if it is not needed any more. batchCount is the number of batches that
@@ -63,11 +55,9 @@ type scatter[Parameters, Result any] struct {
 	batchCount int
 	durations  durationEstimate
 
-	// mutex serializes the calls of job's functions, and guards the remaining fields.
+	// mutex serializes the calls of job's functions, and guards stale.
 	mutex sync.Mutex
 	stale *snapshot.StaleError
-	// lastTask is the task that was collected last.
-	lastTask taskTiming
 }
 
 // Scatter sends each node one request with the sources that it has, or one for each of its cores if they are large. The
@@ -76,7 +66,6 @@ type scatter[Parameters, Result any] struct {
 // Prepare and Collect are never called concurrently. If some sources have disappeared, Scatter collects all others, and
 // then returns a *snapshot.StaleError.
 func Scatter[Parameters, Result any](ctx context.Context, query *Query, job Job[Parameters, Result]) error {
-	startTime := time.Now()
 	s := &scatter[Parameters, Result]{job: job, query: query, router: query.newRouter()}
 	if job.MinBatchWeight == 0 {
 		s.job.MinBatchWeight = DefaultMinBatchWeight
@@ -95,7 +84,6 @@ func Scatter[Parameters, Result any](ctx context.Context, query *Query, job Job[
 		}
 		return s.collectOutcomes(outcomes)
 	})
-	query.trace.addStep(startTime, "method=%d sources=%d tasks=%d last=%s", job.Procedure, len(indexes), len(queues), s.lastTask)
 	if err == nil && s.stale != nil {
 		return s.stale
 	}
@@ -128,40 +116,24 @@ func (s *scatter[Parameters, Result]) planQueues(indexes []int) (queues [][]batc
 		}
 		weight := s.sumWeights(routed)
 		// A long scan has one more queue, which computes while another waits for the bucket.
-		count := min(max(s.estimateCPUWeight(routed)/s.job.MinBatchWeight, 1), int64(sched.GetCoreCount())+min(weight/maxBatchWeight, 1), int64(len(routed)))
-		queues = append(queues, divideSources(s.job.Sources, batch{node, routed}, int(count), maxBatchWeight*s.getWeightDivisor())...)
+		count := min(max(weight/s.job.MinBatchWeight, 1), int64(sched.GetCoreCount())+min(weight/maxBatchWeight, 1), int64(len(routed)))
+		queues = append(queues, divideSources(s.job.Sources, batch{node, routed}, int(count))...)
 	}
 	return queues
-}
-
-// estimateCPUWeight is sumWeights, with a discount for the sources of which the job reads only columns.
-func (s *scatter[Parameters, Result]) estimateCPUWeight(indexes []int) (weight int64) {
-	for position, index := range indexes {
-		sourceWeight, section := s.sumWeights(indexes[position:position+1]), s.job.Sources[index].Section
-		if section != nil && section.Object != nil && (s.job.ReadsColumns || s.job.IsLight) {
-			sourceWeight /= columnWeightDivisor
-		}
-		weight += sourceWeight
-	}
-	return weight
 }
 
 func (s *scatter[Parameters, Result]) sumWeights(indexes []int) (weight int64) {
 	for _, index := range indexes {
 		weight += s.job.Sources[index].GetWeight()
 	}
-	return weight / s.getWeightDivisor()
-}
-
-func (s *scatter[Parameters, Result]) getWeightDivisor() int64 {
 	if s.job.IsLight {
-		return lightWeightDivisor
+		return weight / lightWeightDivisor
 	}
-	return 1
+	return weight
 }
 
-// divideSources divides whole into count queues of about equal weight, each in the order of whole. A batch ends at maxWeight.
-func divideSources(sources []Source, whole batch, count int, maxWeight int64) [][]batch {
+// divideSources divides whole into count queues of about equal weight, each in the order of whole.
+func divideSources(sources []Source, whole batch, count int) [][]batch {
 	type queueSize struct{ totalWeight, batchWeight, batchIndexBytes int64 }
 	queues, sizes := make([][]batch, count), make([]queueSize, count)
 	for _, index := range whole.indexes {
@@ -172,18 +144,14 @@ func divideSources(sources []Source, whole batch, count int, maxWeight int64) []
 			}
 		}
 		size := &sizes[lightest]
-		if len(queues[lightest]) == 0 || size.batchWeight >= maxWeight || size.batchIndexBytes >= maxBatchIndexBytes {
+		if len(queues[lightest]) == 0 || size.batchWeight >= maxBatchWeight || size.batchIndexBytes >= maxBatchIndexBytes {
 			queues[lightest] = append(queues[lightest], batch{node: whole.node})
 			*size = queueSize{totalWeight: size.totalWeight}
 		}
 		last := &queues[lightest][len(queues[lightest])-1]
 		last.indexes = append(last.indexes, index)
 		size.totalWeight += sources[index].GetWeight()
-		if section := sources[index].Section; section != nil && section.Object != nil {
-			size.batchWeight += sources[index].GetWeight()
-		} else {
-			size.batchWeight += unpublishedWeightFactor * sources[index].GetWeight()
-		}
+		size.batchWeight += sources[index].GetWeight()
 		if section := sources[index].Section; section != nil {
 			size.batchIndexBytes += section.Summary.IndexLength
 		}
@@ -201,7 +169,6 @@ func (s *scatter[Parameters, Result]) collectOutcomes(outcomes []*outcome[Parame
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, finished := range outcomes {
-		s.lastTask = taskTiming{finished.node, finished.duration, finished.reply.Statistics}
 		if finished.reply.Stale != nil {
 			s.stale = finished.reply.Stale
 			continue

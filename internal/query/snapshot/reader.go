@@ -49,10 +49,6 @@ type Request struct {
 	Limit catalog.ListLimit
 	// List returns the result of quorum.Client.List for Tenant and TimeRange.
 	List func(context.Context) (quorum.Listing, error)
-	// Resolver, if not nil, omits from each snapshot the tenant objects for which it has answered.
-	Resolver Resolver
-	// ReserveObjects, if not nil, is called while the tenant objects of a snapshot grow to objectCount. Its error ends the query.
-	ReserveObjects func(objectCount int) error
 }
 
 // Reader takes the snapshots of one node's queries. It is safe for concurrent use.
@@ -118,9 +114,7 @@ func (r *Reader) takeSnapshot(ctx context.Context, request Request) (*Snapshot, 
 	for _, object := range level0Objects {
 		if manifest == nil || !manifest.GetSourceIDs(object.Partition).Contains(object.ID) {
 			key := catalog.Level0Key(object.Partition, object.ID)
-			sources.Sections[key] = &Section{
-				Key: key, Summary: object.Section, Partition: object.Partition, Flusher: object.Flusher, IsJoined: object.ID.IsLargeTenantObject(),
-			}
+			sources.Sections[key] = &Section{Key: key, Summary: object.Section, Partition: object.Partition, Flusher: object.Flusher}
 			sources.level0Partitions[key] = object.Partition
 		}
 	}
@@ -133,12 +127,8 @@ func (r *Reader) addTenantObjects(ctx context.Context, request Request, sources 
 	for attempt := 1; ; attempt++ {
 		manifest, err := r.config.Catalog.GetManifest(ctx, request.Tenant, marks)
 		var objects []catalog.Object
-		selection := objectSelection{request: &request}
 		if err == nil {
-			objects, sources.TimeRange, err = selection.listObjects(ctx, manifest)
-		}
-		if selection.reserveError != nil {
-			return nil, selection.reserveError
+			objects, sources.TimeRange, err = manifest.ListLeadingObjects(ctx, request.TimeRange, request.Limit)
 		}
 		if errors.Is(err, bucket.ErrNotFound) && attempt < maxAttempts {
 			r.config.Catalog.Invalidate(request.Tenant)
@@ -148,11 +138,13 @@ func (r *Reader) addTenantObjects(ctx context.Context, request Request, sources 
 			return nil, status.Errorf(status.Unavailable, "reading the manifest of tenant %s: %w", request.Tenant, err)
 		}
 		for index := range objects {
-			object := &objects[index]
-			key := object.Key()
-			sources.Sections[key] = &Section{
-				Key: key, Summary: object.Section, FirstKey: object.MinKey, LastKey: object.MaxKey, SortedRun: object.SortedRun, Object: object,
-				IsJoined: object.IsJoined,
+			// Empty keys are unknown bounds.
+			if object := &objects[index]; len(object.MaxKey) == 0 || request.Keys.Overlaps(object.MinKey, object.MaxKey) {
+				key := object.Key()
+				sources.Sections[key] = &Section{
+					Key: key, Summary: object.Section, FirstKey: object.MinKey, LastKey: object.MaxKey, SortedRun: object.SortedRun, Object: object,
+					IsJoined: object.IsJoined,
+				}
 			}
 		}
 		return manifest, nil

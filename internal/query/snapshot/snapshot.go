@@ -21,18 +21,19 @@ import (
 
 // Section is a tenant's data in one object. Only Key, Summary and IsJoined are sent to workers.
 type Section struct {
+	_       struct{} `cbor:",toarray"`
 	Key     string
 	Summary model.Section
 	// IsJoined is set if the blocks are not in order, so that a merge needs a source for each.
 	IsJoined bool
 	// FirstKey and LastKey bound the stream keys. They are nil for a level-0 object.
-	FirstKey, LastKey []byte
+	FirstKey, LastKey []byte `cbor:"-"`
 	// SortedRun is that of a tenant object, or 0.
-	SortedRun uint64
+	SortedRun uint64 `cbor:"-"`
 	// Object is the manifest's entry. It is nil for a level-0 object, which has the fields of its listing instead.
-	Object    *catalog.Object
-	Partition model.PartitionID
-	Flusher   model.NodeID
+	Object    *catalog.Object   `cbor:"-"`
+	Partition model.PartitionID `cbor:"-"`
+	Flusher   model.NodeID      `cbor:"-"`
 }
 
 // Snapshot is an immutable set of sources that covers every entry of a Request that was acknowledged before the query

@@ -80,7 +80,7 @@ func (t *Tail) enqueueEntries(
 			continue
 		case known == entryIsNew && t.queue.waitForSpace(waitContext):
 			t.processor.SetStream(entry.Key)
-			t.queue.addEntry(t.processor.Materialize(entry.Entry), entry)
+			t.queue.addEntry(t.processor.Materialize(entry.Entry), entry.Arrival)
 		default:
 			if err := t.queue.addDropped(entry); err != nil {
 				return nil, err

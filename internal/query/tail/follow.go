@@ -140,7 +140,7 @@ func (f *Follower) getScope() wire.Cell {
 func (f *Follower) listSources(ctx context.Context, cursor quorum.Cursor) (listing quorum.Listing, err error) {
 	request := plan.Request{Kind: "tail_listing", Tenant: f.request.Tenant, ResultClass: memory.LogResult}
 	_, err = f.querier.Coordinator.Run(ctx, request, func(ctx context.Context, running *plan.Query) (err error) {
-		listing, err = running.ListUnpublished(ctx, f.getScope(), cursor)
+		listing, err = running.ListUnpublished(ctx, f.getScope().TimeRange, cursor)
 		return err
 	})
 	return listing, err

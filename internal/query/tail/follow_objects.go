@@ -140,10 +140,6 @@ func (f *Follower) ReadObjects(ctx context.Context, visit Visitor) error {
 func (f *Follower) readLevel0Object(ctx context.Context, key string, visit Visitor) error {
 	object := f.objects.pending[key]
 	listed := &snapshot.Section{Key: key, Summary: object.Section, Partition: object.Partition, Flusher: object.Flusher}
-	if object.ID.GetSeries().IsPack() {
-		// A pack repeats flushes, of which only those since readAt may be unread.
-		return f.scanSection(ctx, listed, f.objects.readAt, func(entries []logs.StoredEntry) error { return visit(entries, true) })
-	}
 	wasInterrupted := f.objects.interrupted[key]
 	// The decision for an Arrival holds for the whole object, although ReadRecords keeps adding pushes.
 	isLogged := map[int64]bool{}

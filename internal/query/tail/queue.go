@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"ringlog/internal/block"
 	"ringlog/internal/logql"
 	"ringlog/internal/model"
 	"ringlog/internal/query/logs"
@@ -25,9 +24,8 @@ const (
 	entryOverheadBytes = 128
 	labelOverheadBytes = 32
 	timestampBytes     = 8
-	// positionInterval is the silence after which a message is sent only for its position. A browser, which cannot
-	// observe pings, detects a dead connection by the absence of these messages.
-	positionInterval = 3 * time.Second
+	// positionInterval is the progress after which a message is sent only for its position.
+	positionInterval = 10 * time.Second
 )
 
 var errTooManyDropped = status.Errorf(status.RateLimited,
@@ -54,13 +52,7 @@ type queuedEntry struct {
 	logql.Entry
 	dueTime time.Time
 	// position is that of the queue when the entry was added.
-	position int64
-	// stored is the entry before the pipeline.
-	stored logs.StoredEntry
-}
-
-func (e *queuedEntry) estimateBytes() int {
-	return max(estimateEntryBytes(&e.Entry), len(e.stored.Key)+len(e.stored.Line)+len(e.stored.Metadata))
+	arrival, position int64
 }
 
 // queue holds what waits for the client. It is safe for concurrent use.
@@ -78,8 +70,7 @@ type queue struct {
 	dropped      map[string][]int64
 	droppedBytes int
 	// Every entry with an Arrival before position has been added.
-	position         int64
-	lastPositionTime time.Time
+	position, sentPosition int64
 }
 
 func newQueue(delay time.Duration) *queue {
@@ -120,12 +111,11 @@ func (q *queue) advancePosition(position int64) {
 	q.position = max(q.position, position)
 }
 
-func (q *queue) addEntry(entry logql.Entry, stored logs.StoredEntry) {
+func (q *queue) addEntry(entry logql.Entry, arrival int64) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	queued := queuedEntry{entry, time.Now().Add(q.delay), q.position, stored}
-	q.entries = append(q.entries, queued)
-	q.entryBytes += queued.estimateBytes()
+	q.entries = append(q.entries, queuedEntry{entry, time.Now().Add(q.delay), arrival, q.position})
+	q.entryBytes += estimateEntryBytes(&entry)
 }
 
 func (q *queue) addDropped(entry logs.StoredEntry) error {
@@ -144,13 +134,10 @@ func (q *queue) addDropped(entry logs.StoredEntry) error {
 }
 
 // takeMessage removes the entries that are due, those with earlier timestamps, and some reports of drops. With
-// isFinal, every entry is due. It discards the entries that exclusions contains.
-func (q *queue) takeMessage(isFinal bool, exclusions block.Exclusions) (message Message, isEmpty bool) {
+// isFinal, every entry is due.
+func (q *queue) takeMessage(isFinal bool) (message Message, isEmpty bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if len(exclusions) > 0 {
-		q.removeExcluded(exclusions)
-	}
 	message.Entries, message.Arrivals = q.takeDueEntries(isFinal)
 	message.Dropped = q.takeDropped()
 	q.writeSignal.Notify()
@@ -160,10 +147,9 @@ func (q *queue) takeMessage(isFinal bool, exclusions block.Exclusions) (message 
 	for index := range q.entries {
 		message.Position = min(message.Position, q.entries[index].position)
 	}
-	isPositionDue := message.Position > 0 && time.Since(q.lastPositionTime) >= positionInterval
-	isEmpty = len(message.Entries) == 0 && len(message.Dropped) == 0 && !isPositionDue
-	if !isEmpty && message.Position > 0 {
-		q.lastPositionTime = time.Now()
+	isEmpty = len(message.Entries) == 0 && len(message.Dropped) == 0 && message.Position < q.sentPosition+positionInterval.Microseconds()
+	if !isEmpty {
+		q.sentPosition = max(q.sentPosition, message.Position)
 	}
 	return message, isEmpty
 }
@@ -177,8 +163,8 @@ func (q *queue) takeDueEntries(isFinal bool) (entries []logql.Entry, arrivals []
 	}
 	for _, due := range q.entries[:dueCount] {
 		entries = append(entries, due.Entry)
-		arrivals = append(arrivals, due.stored.Arrival)
-		q.entryBytes -= due.estimateBytes()
+		arrivals = append(arrivals, due.arrival)
+		q.entryBytes -= estimateEntryBytes(&due.Entry)
 	}
 	q.entries = slices.Clone(q.entries[dueCount:])
 	return entries, arrivals

@@ -98,7 +98,6 @@ func (s *Service) Open(ctx context.Context, request Request) (*Tail, error) {
 		return nil, err
 	}
 	opened := s.newTail(request, backlog, follower)
-	opened.deletions.getDeletions = func() model.DeletionSet { return s.querier.Coordinator.GetDeletions(request.Tenant) }
 	opened.queryBytes = syntax.EstimateMemory(request.Query.String())
 	size := opened.queryBytes
 	for _, entry := range backlog {

@@ -41,8 +41,6 @@ type Tail struct {
 	backlog     []logs.StoredEntry
 	queue       *queue
 	isResumable bool
-	// deletions belongs to the sender of messages.
-	deletions deletionFilter
 	// reservation holds queryBytes, and the backlog until it is sent.
 	reservation *memory.Reservation
 	queryBytes  int64
@@ -127,10 +125,7 @@ func (t *Tail) pollSource(ctx context.Context, read func(context.Context, Visito
 func (t *Tail) sendMessages(ctx context.Context, readOutcome <-chan error, send func(Message) error) error {
 	var readError error
 	for {
-		if err := t.deletions.refreshExclusions(); err != nil {
-			return err
-		}
-		message, isEmpty := t.queue.takeMessage(readError != nil, t.deletions.exclusions)
+		message, isEmpty := t.queue.takeMessage(readError != nil)
 		switch {
 		case ctx.Err() != nil:
 			return context.Cause(ctx)

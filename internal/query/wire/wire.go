@@ -3,7 +3,10 @@
 package wire
 
 import (
+	"slices"
 	"time"
+
+	"github.com/minio/minlz"
 
 	"ringlog/internal/model"
 	"ringlog/internal/query/snapshot"
@@ -18,9 +21,6 @@ func (p Procedure[Parameters, Result]) GetMethod() transport.Method {
 	return transport.Method{ID: uint16(p), Class: transport.ClassBulk}
 }
 
-// PingMethod has an empty request and response, and uses the connection of tasks.
-var PingMethod = transport.Method{ID: 400, Class: transport.ClassBulk}
-
 // Header says to whom a task's resources are charged.
 type Header struct {
 	Tenant string `cbor:"1,keyasint"`
@@ -30,14 +30,11 @@ type Header struct {
 	IsHeavy bool `cbor:"3,keyasint,omitempty"`
 	// QueryBytes is the memory of the compiled query.
 	QueryBytes int64 `cbor:"4,keyasint"`
-	// Deletions selects the entries that the task must ignore.
-	Deletions []model.Deletion `cbor:"9,keyasint,omitempty"`
 }
 
 // Sources is the input of a task.
 type Sources struct {
-	// Sections is built by AppendSection.
-	Sections []byte `cbor:"1,keyasint,omitempty"`
+	Sections []*snapshot.Section `cbor:"1,keyasint,omitempty"`
 	// Records are expected on the node that runs the task.
 	Records []PartitionRecords `cbor:"2,keyasint,omitempty"`
 }
@@ -76,7 +73,7 @@ type Statistics struct {
 	// BucketRequests and BucketBytes count the range reads that no cache answered.
 	BucketRequests int64 `cbor:"3,keyasint,omitempty"`
 	BucketBytes    int64 `cbor:"4,keyasint,omitempty"`
-	// QueueTime is the longest wait of a task for CPU slots, and ExecutionTime the duration of the query or the task.
+	// QueueTime is the longest wait of a task for CPU slots, and ExecutionTime the duration of the whole query.
 	QueueTime     time.Duration `cbor:"5,keyasint,omitempty"`
 	ExecutionTime time.Duration `cbor:"6,keyasint,omitempty"`
 	// TaskCount counts the requests to workers, and MessageBytes the size of those and of their replies.
@@ -93,4 +90,35 @@ func (s *Statistics) Add(added Statistics) {
 	s.QueueTime = max(s.QueueTime, added.QueueTime)
 	s.TaskCount += added.TaskCount
 	s.MessageBytes += added.MessageBytes
+}
+
+// Encode returns a Request or a Reply as CBOR in MinLZ blocks. Sending a byte of log lines costs more than compressing it.
+func Encode(message any) ([]byte, error) {
+	data, err := transport.Marshal(message)
+	if err != nil {
+		return nil, err
+	}
+	var blocks [][]byte
+	for chunk := range slices.Chunk(data, minlz.MaxBlockSize) {
+		compressed, err := minlz.Encode(nil, chunk, minlz.LevelFastestSIMD)
+		if err != nil {
+			return nil, err
+		}
+		blocks = append(blocks, compressed)
+	}
+	return transport.Marshal(blocks)
+}
+
+// Decode is the inverse of Encode.
+func Decode(encoded []byte, message any) (err error) {
+	var blocks [][]byte
+	if err := transport.Unmarshal(encoded, &blocks); err != nil {
+		return err
+	}
+	for index, compressed := range blocks {
+		if blocks[index], err = minlz.Decode(nil, compressed); err != nil {
+			return err
+		}
+	}
+	return transport.Unmarshal(slices.Concat(blocks...), message)
 }

@@ -25,17 +25,6 @@ type objectFetch struct {
 	missing, requests []diskcache.Range
 }
 
-// NewScanner is block.NewScanner for a scan that uses NewFetchFunc.
-func (t *Task) NewScanner(options block.ScanOptions) *block.Scanner {
-	options.FindLocal = func(key string, extents []block.Extent) uint32 {
-		return t.worker.config.DiskCache.FindPresent(key, len(extents), func(index int) (offset, length int64) {
-			return extents[index].Offset, extents[index].Length
-		})
-	}
-	options.Exclusions = t.Exclusions
-	return block.NewScanner(options)
-}
-
 // NewFetchFunc returns Fetch in the form that package block takes.
 func (t *Task) NewFetchFunc(ctx context.Context) block.FetchFunc {
 	return func(reads []block.Read) error { return t.Fetch(ctx, reads) }

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 
 	"ringlog/internal/block"
-	"ringlog/internal/logql"
 	"ringlog/internal/memory"
 	"ringlog/internal/memory/bufferpool"
 	"ringlog/internal/query/snapshot"
@@ -35,8 +34,6 @@ type Task struct {
 	Sections []*snapshot.Section
 	// Records is grouped by partition, and has no holders.
 	Records []quorum.ListedRecord
-	// Exclusions describes the deleted entries. NewScanner applies it, and so must any other reader of the sources.
-	Exclusions block.Exclusions
 
 	worker *Worker
 	header wire.Header
@@ -56,10 +53,7 @@ type Task struct {
 }
 
 func (w *Worker) newTask(header wire.Header, sources wire.Sources) (_ *Task, err error) {
-	t := &Task{worker: w, header: header, resultBytes: initialResultBytes, cachedObjects: map[string]bool{}}
-	if t.Sections, err = wire.DecodeSections(sources.Sections, header.Tenant); err != nil {
-		return nil, err
-	}
+	t := &Task{Sections: sources.Sections, worker: w, header: header, resultBytes: initialResultBytes, cachedObjects: map[string]bool{}}
 	for _, records := range sources.Records {
 		if t.Records, err = quorum.AppendListedRecords(t.Records, records.Partition, records.List); err != nil {
 			return nil, err
@@ -71,6 +65,7 @@ func (w *Worker) newTask(header wire.Header, sources wire.Sources) (_ *Task, err
 		t.blockBytes = max(t.blockBytes, min(t.Records[index].RawBytes, 2*block.DefaultBlockBytes))
 	}
 	for _, section := range t.Sections {
+		section.Summary.Tenant = header.Tenant
 		storedBytes = max(storedBytes, min(storedBytes+section.Summary.Length, maxScanBufferBytes))
 		t.inputBytes += indexExpansion * section.Summary.IndexLength
 	}
@@ -86,11 +81,7 @@ func (t *Task) run(ctx context.Context, compute func() error) error {
 			return err
 		}
 		t.missingRecords = nil
-		var err error
-		if t.Exclusions, err = logql.CompileDeletions(t.header.Deletions); err != nil {
-			return err
-		}
-		err = compute()
+		err := compute()
 		isCorrupt := errors.Is(err, block.ErrCorrupt)
 		if isCorrupt {
 			t.evictCachedObjects()

@@ -8,7 +8,6 @@ package worker
 import (
 	"context"
 	"errors"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -48,18 +47,19 @@ type Worker struct {
 	config  Config
 	bucket  *bucketReader
 	indexes *memory.Cache[indexKey, *block.Index]
+	lines   *memory.Cache[lineKey, []byte]
 
 	tasks, processedBytes, bucketRequests, bucketBytes prometheus.Counter
 }
 
 // New returns a worker without procedures.
 func New(config Config) *Worker {
-	config.Server.HandleAsync(wire.PingMethod, func(_ []byte, reply func([]byte, error)) { reply(nil, nil) })
 	newCounter := func(name, help string) prometheus.Counter {
 		return promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{Name: "ringlog_querier_" + name, Help: help})
 	}
 	return &Worker{
 		config: config, bucket: newBucketReader(config.Bucket), indexes: memory.NewCache[indexKey, *block.Index](config.Memory),
+		lines:          memory.NewCache[lineKey, []byte](config.Memory),
 		tasks:          newCounter("tasks_total", "Tasks that this node ran."),
 		processedBytes: newCounter("processed_bytes_total", "Uncompressed bytes that this node scanned."),
 		bucketRequests: newCounter("bucket_requests_total", "Range reads that no cache answered."),
@@ -74,7 +74,6 @@ type Handler[Parameters, Result any] func(ctx context.Context, task *Task, param
 func Handle[Parameters, Result any](w *Worker, procedure wire.Procedure[Parameters, Result], handle Handler[Parameters, Result]) {
 	w.config.Server.Handle(procedure.GetMethod(), func(ctx context.Context, encoded []byte) (response []byte, err error) {
 		defer recovery.RecoverTo(&err)
-		startTime := time.Now()
 		var request wire.Request[Parameters]
 		if err := wire.Decode(encoded, &request); err != nil {
 			return nil, err
@@ -96,8 +95,7 @@ func Handle[Parameters, Result any](w *Worker, procedure wire.Procedure[Paramete
 		}
 		reply.MissingRecords = task.missingRecords
 		reply.Statistics = task.getStatistics()
-		reply.Statistics.ExecutionTime = time.Since(startTime)
-		return wire.Encode(&reply, wire.IsLocal(encoded))
+		return wire.Encode(reply)
 	})
 }
 

@@ -15,8 +15,6 @@ type Queue struct {
 	// waitingTenants holds the tenants that have at least one waiter.
 	waitingTenants indexedHeap[*Tenant]
 	backlog        backlog
-	// spareTenant saves an allocation for each acquisition of a tenant that holds nothing.
-	spareTenant *Tenant
 	// virtualTime is the highest usage at which a tenant was served. A tenant that starts to wait is raised to it, so
 	// that idle time earns no credit.
 	virtualTime time.Duration
@@ -32,6 +30,7 @@ type Tenant struct {
 	// sequence is when the tenant was last served or started to wait.
 	sequence uint64
 	waiters  indexedHeap[*Waiter]
+	backlog  backlog
 }
 
 // GetHeldWeight returns 0 if t is nil.
@@ -95,6 +94,14 @@ func (q *Queue) CountWaiters() int { return q.backlog.count }
 // GetDelay returns the mean age of all waiters, or 0 if there is none.
 func (q *Queue) GetDelay(now time.Duration) time.Duration { return q.backlog.getMeanDelay(now) }
 
+// GetTenantDelay is GetDelay for the waiters of one tenant.
+func (q *Queue) GetTenantDelay(name string, now time.Duration) time.Duration {
+	if tenant := q.tenants[name]; tenant != nil {
+		return tenant.backlog.getMeanDelay(now)
+	}
+	return 0
+}
+
 // Hold records weight that the tenant was granted without waiting.
 func (q *Queue) Hold(name string, weight int64) *Tenant {
 	tenant := q.tenants[name]
@@ -102,12 +109,7 @@ func (q *Queue) Hold(name string, weight int64) *Tenant {
 		if q.tenants == nil {
 			q.tenants = map[string]*Tenant{}
 		}
-		tenant = q.spareTenant
-		q.spareTenant = nil
-		if tenant == nil {
-			tenant = new(Tenant)
-		}
-		*tenant = Tenant{name: name, usage: q.virtualTime}
+		tenant = &Tenant{name: name, usage: q.virtualTime}
 		q.tenants[name] = tenant
 	}
 	tenant.heldWeight += weight
@@ -125,7 +127,6 @@ func (q *Queue) Release(tenant *Tenant, weight int64, usage time.Duration) {
 		heap.Fix(&q.waitingTenants, tenant.index)
 	} else if tenant.heldWeight == 0 {
 		delete(q.tenants, tenant.name)
-		q.spareTenant = tenant
 	}
 	if q.backlog.count == 0 {
 		// Usage that delayed no other tenant is not held against this one.
@@ -141,6 +142,7 @@ func (q *Queue) Enqueue(request Request, sequence uint64, now time.Duration) *Wa
 		tier: request.Tier, granted: make(chan struct{}),
 	}
 	heap.Push(&tenant.waiters, waiter)
+	tenant.backlog.add(1, now)
 	q.backlog.add(1, now)
 	if len(tenant.waiters) > 1 {
 		heap.Fix(&q.waitingTenants, tenant.index)
@@ -198,6 +200,7 @@ func (q *Queue) removeWaiter(waiter *Waiter) {
 		heap.Remove(&q.waitingTenants, tenant.index)
 	}
 	heap.Remove(&tenant.waiters, waiter.index)
+	tenant.backlog.add(-1, waiter.enqueueTime)
 	q.backlog.add(-1, waiter.enqueueTime)
 	q.Release(tenant, 0, 0)
 }

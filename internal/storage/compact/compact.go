@@ -74,7 +74,7 @@ func (c *Compactor) RunExclusively(ctx context.Context, tenant string, mode Mode
 type Mode int
 
 const (
-	// Background merges the days that have many unfinished runs, or have settled.
+	// Background merges full tiers and settled days.
 	Background Mode = iota
 	// Forced gives every day its final form.
 	Forced
@@ -91,27 +91,19 @@ type tenantCompaction struct {
 	retention     time.Duration
 	deletionDelay time.Duration
 	isForced      bool
-	// needsAnotherPass is set if the final merges leave unchecked objects.
-	needsAnotherPass bool
-	// schedule describes the manifest in which the pass last looked for work.
-	schedule Schedule
+	// needsSecondPass is set if the final merges leave unchecked objects.
+	needsSecondPass bool
 }
 
 // CompactTenant applies retention to the tenant, and merges the sorted runs of each day as far as mode asks.
 func (c *Compactor) CompactTenant(ctx context.Context, tenant string, mode Mode, deletionDelay time.Duration) error {
-	_, err := c.CompactAndSchedule(ctx, tenant, mode, deletionDelay)
-	return err
-}
-
-// CompactAndSchedule is CompactTenant. Its result holds until the tenant's manifest changes, be it by this call.
-func (c *Compactor) CompactAndSchedule(ctx context.Context, tenant string, mode Mode, deletionDelay time.Duration) (Schedule, error) {
 	pass := tenantCompaction{
 		Compactor: c, tenant: tenant, retained: model.AllTime, deletionDelay: deletionDelay, isForced: mode == Forced,
 	}
 	if err := c.RunExclusively(ctx, tenant, mode, pass.run); err != nil {
-		return Schedule{}, fmt.Errorf("compact tenant %q: %w", tenant, err)
+		return fmt.Errorf("compact tenant %q: %w", tenant, err)
 	}
-	return pass.schedule, nil
+	return nil
 }
 
 func (p *tenantCompaction) run(ctx context.Context) error {
@@ -120,10 +112,8 @@ func (p *tenantCompaction) run(ctx context.Context) error {
 	var failures parallel.ErrorSummary
 	failures.Add(p.loadRetention(ctx))
 	failures.Add(p.expireAndMerge(ctx))
-	// A further pass may find earlier copies too. The limit ends the compaction of a tenant whose writers never pause.
-	for pass := 0; p.isForced && p.needsAnotherPass && pass < catalog.MaxAttempts; pass++ {
+	if p.isForced && p.needsSecondPass {
 		failures.Add(p.repeatStep(ctx, p.replaceLaterCopies))
-		p.needsAnotherPass = false
 		failures.Add(p.expireAndMerge(ctx))
 	}
 	return failures.Err()
@@ -170,7 +160,7 @@ func (p *tenantCompaction) findWork(ctx context.Context) (hasExpiredObjects bool
 		if err != nil {
 			return false, nil, err
 		}
-		p.needsAnotherPass = p.needsAnotherPass || object.HasEarlierCopies
+		p.needsSecondPass = p.needsSecondPass || object.HasEarlierCopies
 		day := merge.GetDay(object.Section.TimeRange.Max)
 		if summaries[day] == nil {
 			summaries[day] = map[uint64]catalog.Object{}
@@ -185,16 +175,14 @@ func (p *tenantCompaction) findWork(ctx context.Context) (hasExpiredObjects bool
 		}
 		summaries[day][object.SortedRun] = object
 	}
-	p.schedule = newSchedule(manifest, p.config.Interval)
 	for _, day := range slices.Sorted(maps.Keys(summaries)) {
 		runs := merge.GroupSortedRuns(slices.Collect(maps.Values(summaries[day])))
-		p.schedule.addDay(runs, day)
 		needsCopy := slices.ContainsFunc(runs, needsSplit) || slices.ContainsFunc(runs, p.isJoinDue)
 		if selected, _ := p.selectRuns(runs, day); needsCopy || len(selected) > 0 {
 			days = append(days, day)
 		}
 	}
-	return len(expired) > 0 && (p.isForced || p.schedule.isExpiryDue(p.retained.Min, p.retention)), days, nil
+	return len(expired) > 0, days, nil
 }
 
 func (p *tenantCompaction) selectRuns(runs []merge.SortedRun, day int64) (selected []merge.SortedRun, isFinal bool) {
@@ -240,8 +228,6 @@ func (p *tenantCompaction) mergeDay(ctx context.Context, transaction *catalog.Tr
 		if err != nil {
 			return false, err
 		}
-		// Another node may have written earlier copies since findWork.
-		p.needsAnotherPass = p.needsAnotherPass || object.HasEarlierCopies
 		// Any subset of a sorted run is sorted too, so a partial listing is a valid input.
 		objects = append(objects, object)
 		if !p.isForced && len(objects) == maxPlannedObjects {
@@ -262,7 +248,6 @@ func (p *tenantCompaction) mergeDay(ctx context.Context, transaction *catalog.Tr
 		workers:    p.config.Merger.NewWorkerPool(p.tenant, merge.SumRunBytes(slices.Concat(merges...)), !p.isForced),
 		commitLock: p.environment.NewSemaphore(1),
 	}
-	err = set.runMerges(ctx, transaction, merges)
 	// A forced pass ends with the merge of everything that it listed, even if new objects keep arriving.
-	return !p.isForced || !set.isLast || set.hasFastOutput || isFinished(selected[0]), err
+	return !p.isForced || !set.isLast || isFinished(selected[0]), set.runMerges(ctx, transaction, merges)
 }

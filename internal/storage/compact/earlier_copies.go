@@ -22,8 +22,8 @@ func (p *tenantCompaction) replaceLaterCopies(ctx context.Context, transaction *
 		if err != nil {
 			return false, err
 		}
-		if len(objects) > 0 && objects[0].IsJoined && objects[0].Section.RawBytes > p.config.Budget.MergeBytes/2 {
-			continue // A merge decodes all blocks of a joined object at once.
+		if len(objects) > 0 && objects[0].IsJoined {
+			continue // Removing a few copies does not justify encoding a joined object again.
 		}
 		set := mergeSet{tenantCompaction: p, timeRange: p.retained, isLast: true, commitLock: p.environment.NewSemaphore(1)}
 		return true, set.replaceRuns(ctx, transaction, merge.GroupSortedRuns(append(objects, earlier)))

@@ -21,13 +21,15 @@ const (
 
 func getJoinPeriod(timestamp int64) int64 { return timestamp / joinPeriod }
 
+// isJoinDue reports whether run is finished, and old enough that searches need its time slices no longer.
 func (p *tenantCompaction) isJoinDue(run merge.SortedRun) bool {
-	return !p.isForced && isFinished(run) && !run.CreatedAt.After(p.startTime) && !isRecent(run, p.startTime, p.config.Interval)
+	cutoff := p.startTime.Add(-sliceLifetime * p.config.Interval)
+	return !p.isForced && isFinished(run) && !run.CreatedAt.After(p.startTime) && run.TimeRange.Max <= cutoff.UnixNano()
 }
 
-// PlanJoins divides objects into groups of at most maxBytes, whose members are close in time and start at nearby
+// planJoins divides objects into groups of at most maxBytes, whose members are close in time and start at nearby
 // services. It reorders objects.
-func PlanJoins(objects []catalog.Object, maxBytes int64) (groups [][]catalog.Object) {
+func planJoins(objects []catalog.Object, maxBytes int64) (groups [][]catalog.Object) {
 	slices.SortStableFunc(objects, func(a, b catalog.Object) int {
 		endA, endB := a.Section.TimeRange.Max, b.Section.TimeRange.Max
 		return cmp.Or(cmp.Compare(getJoinPeriod(endA), getJoinPeriod(endB)),
@@ -53,7 +55,6 @@ func (p *tenantCompaction) copyRuns(ctx context.Context, transaction *catalog.Tr
 	var due []catalog.Object
 	for _, run := range runs {
 		if needsSplit(run) {
-			p.needsAnotherPass = true // Some of the blocks may have expired entirely.
 			return true, p.copyObjects(ctx, transaction, [][]catalog.Object{run.Objects}, merge.OperationSplit)
 		}
 		if p.isJoinDue(run) {
@@ -63,7 +64,7 @@ func (p *tenantCompaction) copyRuns(ctx context.Context, transaction *catalog.Tr
 	if len(due) == 0 {
 		return false, nil
 	}
-	return true, p.copyObjects(ctx, transaction, PlanJoins(due, p.config.Budget.JoinBytes), merge.OperationJoin)
+	return true, p.copyObjects(ctx, transaction, planJoins(due, p.config.Budget.JoinBytes), merge.OperationJoin)
 }
 
 // needsSplit reports whether run is a joined object that a merge must check.

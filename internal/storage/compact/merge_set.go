@@ -23,8 +23,6 @@ type mergeSet struct {
 	workers *merge.WorkerPool
 	// commitLock orders the commits, which would otherwise conflict, and delete manifest pages that the others read.
 	commitLock *semaphore.Weighted
-	// hasFastOutput is set once a merge has committed runs in the fast encoding. commitLock guards it.
-	hasFastOutput bool
 }
 
 // runMerges commits the first merge in transaction, and each other one in a new transaction.
@@ -48,26 +46,21 @@ func (r *mergeSet) runMerges(ctx context.Context, transaction *catalog.Transacti
 	})
 }
 
-// replaceRuns merges runs to one for each time slice, and commits those.
+// replaceRuns merges runs to one, and commits that.
 func (r *mergeSet) replaceRuns(ctx context.Context, transaction *catalog.Transaction, runs []merge.SortedRun) error {
 	var removed []catalog.Object
+	var rawBytes int64
 	for _, run := range runs {
 		removed = append(removed, run.Objects...)
+		rawBytes += run.RawBytes
 	}
-	inputs := merge.NewInputs(runs)
-	// A merge that finishes no entry must reduce the number of runs.
-	var cuts []int64
-	needsSecondCut := false
-	if canFinish(runs) {
-		cuts, needsSecondCut = merge.FindTimeCuts(inputs, r.config.Budget.SliceBytes)
-	}
+	isSealed := r.isLast && rawBytes >= finishedRunBytes || !r.isForced && merge.SumRunBytes(runs) >= merge.SealedRunBytes
 	// Counts rely on the summaries of checked objects, so their entries never return to the fast encoding.
-	hasCheckedRun := slices.ContainsFunc(runs, func(run merge.SortedRun) bool { return run.IsChecked })
-	isDense := hasCheckedRun || !needsSecondCut && (r.isLast || canFinish(runs))
-	output, err := r.config.Merger.RunInTimeSlices(ctx, merge.Job{
-		Transaction: transaction, Inputs: inputs, Replaced: removed, TimeRange: r.timeRange,
-		IsDense: isDense, IsSealed: isDense && canFinish(runs), Class: sched.Compaction, Workers: r.workers,
-	}, cuts)
+	isDense := isSealed || r.isLast || slices.ContainsFunc(runs, func(run merge.SortedRun) bool { return run.IsChecked })
+	output, err := r.config.Merger.Run(ctx, merge.Job{
+		Transaction: transaction, Inputs: merge.NewInputs(runs), Replaced: removed, TimeRange: r.timeRange, IsDense: isDense,
+		IsSealed: isSealed, Class: sched.Compaction, Workers: r.workers,
+	})
 	if err != nil {
 		return err
 	}
@@ -76,8 +69,7 @@ func (r *mergeSet) replaceRuns(ctx context.Context, transaction *catalog.Transac
 	}
 	defer r.commitLock.Release(1)
 	err = r.commitChange(ctx, transaction, removed, output)
-	r.hasFastOutput = r.hasFastOutput || !isDense
-	r.needsAnotherPass = r.needsAnotherPass || len(transaction.ListUncheckedObjects()) > 0 ||
+	r.needsSecondPass = r.needsSecondPass || len(transaction.ListUncheckedObjects()) > 0 ||
 		slices.ContainsFunc(output.Objects, func(object catalog.Object) bool { return object.HasEarlierCopies })
 	return err
 }

@@ -2,6 +2,7 @@ package compact
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -10,75 +11,75 @@ import (
 )
 
 const (
-	// minMergedRuns is the number of unfinished runs from which a day is merged before it has settled.
-	minMergedRuns = 8
+	// tierFanIn sorted runs of one size tier are merged into one of the next tier, which is 2^tierBits times larger.
+	tierFanIn = 1 << tierBits
+	tierBits  = 3
+	// firstTierBytes is the size below which all sorted runs belong to one tier.
+	firstTierBytes = 256 << 10
+	// A checked run of at least finishedRunBytes of lines is finished: encoding it again would save only a few percent.
+	finishedRunBytes = 2 << 20
 
 	// The delays below are in compaction intervals.
 
-	// sliceLifetime is the age of its entries until which the run of a round is neither merged nor joined.
+	// Publishing cuts a large tenant into time slices, which suit queries of recent data. A run of at least
+	// minSliceBytes therefore joins no tier until its entries are sliceLifetime old.
+	minSliceBytes = 8 << 20
 	sliceLifetime = 6
 	// settleDelay is how long a past day must receive no data before it is merged to its final form.
 	settleDelay = 2
 )
 
-// getSettleTime returns when a day gets its final form, unless it receives more than runs.
-func getSettleTime(runs []merge.SortedRun, day int64, interval time.Duration) time.Time {
+func getSizeTier(size int64) int {
+	return (bits.Len64(uint64(size/firstTierBytes)) + tierBits - 1) / tierBits
+}
+
+// selectBackgroundRuns returns the sorted runs of one day that are worth merging now, if any, and whether that gives
+// the final form. runs is ordered by size. A run that was created after now joins no tier, so that a pass with a
+// constant now ends even if runs keep arriving.
+func selectBackgroundRuns(runs []merge.SortedRun, day int64, now time.Time, interval time.Duration,
+) (selected []merge.SortedRun, isFinal bool) {
+	runs = slices.DeleteFunc(runs, isFinished)
+	if isFinalForm(runs) {
+		return nil, false
+	}
+	// A large run in the final encoding needs only a probe.
+	if index := slices.IndexFunc(runs, func(run merge.SortedRun) bool {
+		return run.IsDense && run.RawBytes >= finishedRunBytes && run.CreatedAt.Unix() < now.Unix()
+	}); index >= 0 {
+		return runs[index : index+1], true
+	}
 	lastChange := time.Unix(0, merge.GetDayRange(day).Max)
 	for _, run := range runs {
 		if run.CreatedAt.After(lastChange) {
 			lastChange = run.CreatedAt
 		}
 	}
-	return lastChange.Add(settleDelay * interval)
-}
-
-// selectBackgroundRuns returns the sorted runs of one day that are worth merging now, if any, and whether that gives
-// the final form. A run that was created after now is left out, so that a pass with a constant now ends even if runs
-// keep arriving.
-func selectBackgroundRuns(runs []merge.SortedRun, day int64, now time.Time, interval time.Duration,
-) (selected []merge.SortedRun, isFinal bool) {
-	runs = slices.DeleteFunc(slices.Clone(runs), isFinished)
-	if isFinalForm(runs) {
-		return nil, false
-	}
-	if index := slices.IndexFunc(runs, func(run merge.SortedRun) bool { return isLargeAndDense(run) && run.CreatedAt.Unix() < now.Unix() }); index >= 0 {
-		return runs[index : index+1], true // It needs only a probe.
-	}
-	if !now.Before(getSettleTime(runs, day, interval)) {
+	if now.Sub(lastChange) >= settleDelay*interval {
 		return runs, true
 	}
 	runs = slices.DeleteFunc(runs, func(run merge.SortedRun) bool {
-		// Merged, the late entries of many rounds would add half as much again to a search of ten seconds.
-		isOfRound := run.IsChecked && run.Objects[0].PlacementKey != 0
-		return run.CreatedAt.After(now) || isOfRound && isRecent(run, now, interval)
+		return run.CreatedAt.After(now) || run.Size >= minSliceBytes && run.TimeRange.Max > now.Add(-sliceLifetime*interval).UnixNano()
 	})
-	if len(runs) < minMergedRuns {
-		return nil, false
+	for _, tier := range splitByTier(runs) {
+		if len(tier) >= tierFanIn {
+			selected = append(selected, tier...)
+		}
 	}
-	return runs, false
+	return selected, false
 }
 
-// isRecent reports whether searches still need the narrow time ranges of rounds for the entries of run.
-func isRecent(run merge.SortedRun, now time.Time, interval time.Duration) bool {
-	return run.TimeRange.Max > now.Add(-sliceLifetime*interval).UnixNano()
-}
-
-func isLargeAndDense(run merge.SortedRun) bool {
-	return run.IsDense && run.RawBytes >= merge.FinishedRunBytes
-}
-
-func isFinished(run merge.SortedRun) bool {
-	return run.IsChecked && (run.RawBytes >= merge.FinishedRunBytes || run.Objects[0].IsSealed)
-}
-
-// canFinish reports whether the merge of runs is large enough to be the last one of their entries.
-func canFinish(runs []merge.SortedRun) bool {
-	var rawBytes int64
-	for _, run := range runs {
-		rawBytes += run.RawBytes
+// splitByTier cuts runs, which is ordered by size, into one slice for each size tier.
+func splitByTier(runs []merge.SortedRun) (tiers [][]merge.SortedRun) {
+	for start, end := 0, 0; start < len(runs); start = end {
+		for end < len(runs) && getSizeTier(runs[end].Size) == getSizeTier(runs[start].Size) {
+			end++
+		}
+		tiers = append(tiers, runs[start:end])
 	}
-	return rawBytes >= merge.FinishedRunBytes
+	return tiers
 }
+
+func isFinished(run merge.SortedRun) bool { return run.IsChecked && run.RawBytes >= finishedRunBytes }
 
 // isFinalForm reports whether the unfinished sorted runs of one day are at most one, which is checked.
 func isFinalForm(runs []merge.SortedRun) bool {
@@ -103,16 +104,35 @@ func selectFinalRuns(runs []merge.SortedRun, retained model.TimeRange) (unfinish
 	return unfinished
 }
 
-// planMerges returns disjoint sets of runs that one merge each can take. It orders runs by time, because neighbors in time
-// give a result that few queries overlap.
+// planMerges returns disjoint sets of runs that one merge each can take. runs is ordered by size, and is reordered.
 //
-// Without isFinal, it omits a remainder of fewer than minMergedRuns.
+// With isFinal, the goal is one run: if a merge cannot take all runs, it merges only as many of the smallest as let the
+// next step do that. Otherwise each merge stays within a tier.
 func planMerges(runs []merge.SortedRun, isFinal bool, budget *merge.Budget) (merges [][]merge.SortedRun) {
-	slices.SortStableFunc(runs, func(a, b merge.SortedRun) int { return cmp.Compare(a.TimeRange.Min, b.TimeRange.Min) })
-	for len(runs) >= minMergedRuns || isFinal && (len(runs) > 1 || len(runs) == 1 && merges == nil) {
-		count := min(len(runs), budget.GetMaxFanIn(merge.NewInputs(runs[:min(len(runs), merge.MaxInputs)])))
-		merges = append(merges, runs[:count])
-		runs = runs[count:]
+	getFanIn := func(runs []merge.SortedRun) int {
+		return min(len(runs), budget.GetMaxFanIn(merge.NewInputs(runs[:min(len(runs), merge.MaxInputs)])))
+	}
+	tiers := splitByTier(runs)
+	for _, tier := range tiers {
+		// Merging neighbors in time gives runs that few queries overlap.
+		slices.SortStableFunc(tier, func(a, b merge.SortedRun) int { return cmp.Compare(a.TimeRange.Min, b.TimeRange.Min) })
+	}
+	if !isFinal {
+		for _, tier := range tiers {
+			for len(tier) >= tierFanIn {
+				count := getFanIn(tier)
+				merges, tier = append(merges, tier[:count]), tier[count:]
+			}
+		}
+		return merges
+	}
+	excessCount := len(runs) - getFanIn(runs)
+	if excessCount == 0 && len(runs) > 0 {
+		return [][]merge.SortedRun{runs}
+	}
+	for excessCount > 0 && len(runs) > 1 {
+		count := min(getFanIn(runs), excessCount+1)
+		merges, runs, excessCount = append(merges, runs[:count]), runs[count:], excessCount-(count-1)
 	}
 	return merges
 }

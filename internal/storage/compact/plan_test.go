@@ -21,8 +21,8 @@ func TestSelectBackgroundRuns(t *testing.T) {
 		afterDayEnd   time.Duration
 		expectedCount int
 	}{
-		{"few runs", slices.Repeat([]int64{mebibyte}, 7), -time.Hour, 0},
-		{"many runs", append(slices.Repeat([]int64{mebibyte}, 8), 100*mebibyte), -time.Hour, 8},
+		{"tier not full", slices.Repeat([]int64{mebibyte}, 7), -time.Hour, 0},
+		{"tier full", append(slices.Repeat([]int64{mebibyte}, 8), 100*mebibyte), -time.Hour, 8},
 		{"day just ended", []int64{mebibyte, mebibyte}, time.Minute, 0},
 		{"day settled", []int64{mebibyte, mebibyte}, time.Hour, 2},
 		{"late data beside a finished run", []int64{mebibyte, 100 * mebibyte}, time.Hour, 1},
@@ -51,9 +51,9 @@ func TestPlanMerges(t *testing.T) {
 		expectedCounts []int
 	}{
 		{"one final merge", []int64{small, large}, true, []int{2}},
-		{"a single remaining run is not copied", slices.Repeat([]int64{small}, merge.MaxInputs+1), true, []int{merge.MaxInputs}},
-		{"a remainder waits for more runs", slices.Repeat([]int64{small}, 2*merge.MaxInputs+7), false, []int{merge.MaxInputs, merge.MaxInputs}},
-		{"sizes mix", append(slices.Repeat([]int64{small}, 9), slices.Repeat([]int64{large}, 8)...), false, []int{17}},
+		{"only the excess is merged twice", slices.Repeat([]int64{small}, 2*merge.MaxInputs), true, []int{merge.MaxInputs, 2}},
+		{"a remainder waits for its tier", slices.Repeat([]int64{small}, 2*merge.MaxInputs+7), false, []int{merge.MaxInputs, merge.MaxInputs}},
+		{"tiers do not mix", append(slices.Repeat([]int64{small}, 9), slices.Repeat([]int64{large}, 8)...), false, []int{9, 8}},
 	} {
 		var objects []catalog.Object
 		for index, size := range test.sizes {
@@ -70,6 +70,19 @@ func TestPlanMerges(t *testing.T) {
 		}
 		if !slices.Equal(counts, test.expectedCounts) {
 			t.Errorf("%s: the merges have %v runs, expected %v", test.name, counts, test.expectedCounts)
+		}
+	}
+}
+
+func TestTimeSlicesJoinATierOnlyWhenTheyAreOld(t *testing.T) {
+	written := time.Unix(3600, 0)
+	for age, expected := range map[time.Duration]int{3*time.Hour - time.Second: 0, 3 * time.Hour: tierFanIn} {
+		runs := make([]merge.SortedRun, tierFanIn)
+		for index := range runs {
+			runs[index] = merge.SortedRun{Size: 32 << 20, TimeRange: model.TimeRange{Max: written.UnixNano()}, CreatedAt: written}
+		}
+		if selected, _ := selectBackgroundRuns(runs, 0, written.Add(age), interval); len(selected) != expected {
+			t.Errorf("at the age %v, %d runs were selected, expected %d", age, len(selected), expected)
 		}
 	}
 }

@@ -14,11 +14,6 @@ import (
 // This file holds every decision to expire an entry. None rests on this node's settings or clock (I10): the retention and
 // the time come from the bucket, and a failed read expires nothing.
 
-// getExpiryDelay returns how long an expired object waits for others, with which its removal shares a commit.
-func getExpiryDelay(retention, interval time.Duration) time.Duration {
-	return min(retention/4, 12*interval)
-}
-
 // loadRetention sets p.retention and p.retained. After an error, the pass keeps every entry.
 func (p *tenantCompaction) loadRetention(ctx context.Context) error {
 	retention, err := p.config.ReadRetention(ctx, p.tenant)
@@ -52,8 +47,7 @@ func (p *tenantCompaction) commitChange(ctx context.Context, transaction *catalo
 			return fmt.Errorf("refusing to drop %d entries: the retention was %s and is now %s", expiredEntryCount, p.retention, retention)
 		}
 	}
-	change := catalog.Change{Add: output.Objects, Remove: removed, DuplicateCount: output.DuplicateCount}
-	return p.config.Collector.CommitChange(ctx, transaction, change, p.deletionDelay, func() {
+	return p.config.Collector.CommitChange(ctx, transaction, catalog.Change{Add: output.Objects, Remove: removed}, p.deletionDelay, func() {
 		p.config.Metrics.AddOutput(output)
 		if expiredEntryCount == 0 {
 			return

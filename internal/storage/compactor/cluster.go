@@ -7,7 +7,6 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"ringlog/internal/catalog"
 	"ringlog/internal/model"
 	"ringlog/internal/storage/merge"
 	"ringlog/internal/storage/publish"
@@ -28,7 +27,7 @@ type Cluster interface {
 	FindCandidates(ctx context.Context, node model.NodeID, request merge.CandidateRequest) ([][]byte, error)
 	RunTask(ctx context.Context, node model.NodeID, task Task) error
 	RunMergePart(ctx context.Context, node model.NodeID, part merge.Part) (merge.Output, error)
-	ListTenantsOfOwner(ctx context.Context, node, owner model.NodeID) ([]catalog.ListedTenant, error)
+	ListTenantsOfOwner(ctx context.Context, node, owner model.NodeID) ([]string, error)
 	// DropNotices makes the reachable replicas drop their notices of published objects, so that queries stop reading
 	// those objects.
 	DropNotices(ctx context.Context)
@@ -120,12 +119,12 @@ func (c *Compactor) RunMergePart(ctx context.Context, part merge.Part) (merge.Ou
 type tenantIndex struct {
 	// lock guards the other fields, and is held while they are refreshed.
 	lock           *semaphore.Weighted
-	tenantsByOwner map[model.NodeID][]catalog.ListedTenant
+	tenantsByOwner map[model.NodeID][]string
 	listedAt       time.Time
 }
 
 // ListTenantsOfOwner returns the tenants that owner owned at the last refresh of the index. Config.Cluster must be set.
-func (c *Compactor) ListTenantsOfOwner(ctx context.Context, owner model.NodeID) ([]catalog.ListedTenant, error) {
+func (c *Compactor) ListTenantsOfOwner(ctx context.Context, owner model.NodeID) ([]string, error) {
 	index := &c.tenantIndex
 	if err := index.lock.Acquire(ctx, 1); err != nil {
 		return nil, err
@@ -136,9 +135,9 @@ func (c *Compactor) ListTenantsOfOwner(ctx context.Context, owner model.NodeID) 
 		if err != nil {
 			return nil, err
 		}
-		index.tenantsByOwner, index.listedAt = map[model.NodeID][]catalog.ListedTenant{}, now
+		index.tenantsByOwner, index.listedAt = map[model.NodeID][]string{}, now
 		for _, tenant := range tenants {
-			for _, first := range c.config.Cluster.GetOwners(formatTenantJob(tenant.ID), 1) {
+			for _, first := range c.config.Cluster.GetOwners(formatTenantJob(tenant), 1) {
 				index.tenantsByOwner[first] = append(index.tenantsByOwner[first], tenant)
 			}
 		}
@@ -147,7 +146,7 @@ func (c *Compactor) ListTenantsOfOwner(ctx context.Context, owner model.NodeID) 
 }
 
 // listOwnedTenants asks the owner of tenantIndexJob for this node's tenants, and lists the bucket only if that fails.
-func (c *Compactor) listOwnedTenants(ctx context.Context) (tenants []catalog.ListedTenant, err error) {
+func (c *Compactor) listOwnedTenants(ctx context.Context) (tenants []string, err error) {
 	cluster := c.config.Cluster
 	if cluster != nil {
 		tenants, err = cluster.ListTenantsOfOwner(ctx, c.getReachableOwner(tenantIndexJob), c.config.NodeID)
@@ -155,5 +154,5 @@ func (c *Compactor) listOwnedTenants(ctx context.Context) (tenants []catalog.Lis
 	if cluster == nil || err != nil {
 		tenants, err = c.store.ListTenants(ctx)
 	}
-	return slices.DeleteFunc(tenants, func(tenant catalog.ListedTenant) bool { return !c.config.IsOwner(formatTenantJob(tenant.ID)) }), err
+	return slices.DeleteFunc(tenants, func(tenant string) bool { return !c.config.IsOwner(formatTenantJob(tenant)) }), err
 }

@@ -11,9 +11,7 @@ import (
 	"time"
 
 	"ringlog/internal/bucket"
-	"ringlog/internal/catalog"
 	"ringlog/internal/model"
-	"ringlog/internal/query/placement"
 	"ringlog/internal/storage/merge"
 	"ringlog/internal/storage/publish"
 	"ringlog/internal/transport"
@@ -68,9 +66,6 @@ func copyThroughRPC[Value any](value Value) (copied Value) {
 }
 
 func (c *testCluster) GetPlacementNode(_ string, placementKey uint64) model.NodeID {
-	if index := slices.IndexFunc(c.ids, func(id model.NodeID) bool { return placement.GetNodeKey(id) == placementKey }); index >= 0 {
-		return c.ids[index]
-	}
 	return c.ids[placementKey%uint64(len(c.ids))]
 }
 
@@ -121,7 +116,7 @@ func (c *testCluster) RunMergePart(ctx context.Context, node model.NodeID, part 
 	return run(ctx)
 }
 
-func (c *testCluster) ListTenantsOfOwner(ctx context.Context, node, owner model.NodeID) ([]catalog.ListedTenant, error) {
+func (c *testCluster) ListTenantsOfOwner(ctx context.Context, node, owner model.NodeID) ([]string, error) {
 	if c.nodes[node] == nil {
 		return nil, errDeadNode
 	}
@@ -129,7 +124,6 @@ func (c *testCluster) ListTenantsOfOwner(ctx context.Context, node, owner model.
 }
 
 func TestMaintenanceOfANodeIsProportionalToItsOwnTenants(t *testing.T) {
-	t.Parallel()
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		const tenantCount, nodeCount = 30_000, 10
 		for index := range tenantCount {
@@ -157,7 +151,7 @@ func TestNodeFindsNewTenantsEvenIfTheTenantIndexIsDown(t *testing.T) {
 			f.publishRecords(f.newRecord(push{tenant, 1, 1, time.Minute}), f.newRecord(push{tenant + "0", 1, 1, time.Minute}))
 			time.Sleep(DefaultCompactionInterval / tenantIndexRefreshCount)
 			actual, err := cluster.nodes["1"].listOwnedTenants(t.Context())
-			if expected = append(expected, tenant); err != nil || !slices.EqualFunc(actual, expected, func(listed catalog.ListedTenant, id string) bool { return listed.ID == id }) {
+			if expected = append(expected, tenant); err != nil || !slices.Equal(actual, expected) {
 				t.Errorf("listOwnedTenants returned %v, %v; expected %v", actual, err, expected)
 			}
 		}

@@ -21,8 +21,8 @@ import (
 
 const (
 	day = 24 * time.Hour
-	// minMergedRuns is the number of unfinished runs from which a day is merged.
-	minMergedRuns = 8
+	// tierFanIn is the number of sorted runs that fill a size tier.
+	tierFanIn = 8
 )
 
 // runInBackground calls Run on each compactor while duration passes.
@@ -57,21 +57,6 @@ func TestCompactAllReachesTheFinalFormAndThenWritesNothing(t *testing.T) {
 		if duplicates := testutil.ToFloat64(compactor.metrics.duplicates); duplicates != 7000 {
 			t.Errorf("counted %v duplicates, expected 7000", duplicates)
 		}
-
-		counter := f.countRequests(0)
-		requireNoError(t, compactor.CompactAll(t.Context(), 0))
-		if len(counter.counts) != 2 || counter.counts[bucket.OperationGet] == 0 || counter.counts[bucket.OperationList] == 0 {
-			t.Errorf("a second call sent %v, expected only GET and LIST", counter.counts)
-		}
-	})
-}
-
-func TestFinalRunIsSplitByKeyRange(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		for range 7 {
-			f.publishRecords(f.newRecord(push{"acme", 200, 30, time.Hour}))
-		}
-		requireNoError(t, f.flusher.CompactAll(t.Context(), 0))
 		objects := merge.GroupSortedRuns(f.listObjects("acme"))[0].Objects
 		for index, object := range objects[1:] {
 			if string(object.MinKey) <= string(objects[index].MaxKey) {
@@ -80,6 +65,12 @@ func TestFinalRunIsSplitByKeyRange(t *testing.T) {
 		}
 		if len(objects) < 2 {
 			t.Errorf("the day has %d objects, expected a split by key range", len(objects))
+		}
+
+		counter := f.countRequests(0)
+		requireNoError(t, compactor.CompactAll(t.Context(), 0))
+		if len(counter.counts) != 2 || counter.counts[bucket.OperationGet] == 0 || counter.counts[bucket.OperationList] == 0 {
+			t.Errorf("a second call sent %v, expected only GET and LIST", counter.counts)
 		}
 	})
 }
@@ -177,7 +168,7 @@ func TestBackgroundMaintenanceAdoptsCompactsExpiresAndCollects(t *testing.T) {
 	})
 }
 
-func TestBackgroundCompactionRewritesADayOnce(t *testing.T) {
+func TestBackgroundCompactionRewritesADayAboutTwice(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		time.Sleep(12 * time.Hour)
 		compactor := f.flusher
@@ -189,8 +180,8 @@ func TestBackgroundCompactionRewritesADayOnce(t *testing.T) {
 		f.runInBackground(3*time.Hour, compactor)
 		f.requireFinalForm()
 		ratio := testutil.ToFloat64(compactor.metrics.compacted.Entries) / testutil.ToFloat64(compactor.metrics.published.Entries)
-		if t.Logf("each entry was rewritten %.2f times", ratio); ratio > 1 {
-			t.Errorf("each entry was rewritten %.2f times, expected at most 1", ratio)
+		if t.Logf("each entry was rewritten %.2f times", ratio); ratio > 2.1 {
+			t.Errorf("each entry was rewritten %.2f times, expected at most 2.1", ratio)
 		}
 	})
 }
@@ -303,20 +294,20 @@ func TestConcurrentPublishersAndCompactorsLoseNothing(t *testing.T) {
 
 func TestBackgroundPassEndsWhileRunsKeepArriving(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		publishRuns := func() {
-			for range minMergedRuns {
+		publishTier := func() {
+			for range tierFanIn {
 				f.publishRecords(f.newRecord(push{"acme", 2, 2, time.Minute}))
 			}
 		}
-		publishRuns()
+		publishTier()
 		f.interceptOnce(bucket.OperationPut, "tenants/", func(apply func() error) error {
 			time.Sleep(time.Second)
-			publishRuns()
+			publishTier()
 			return apply()
 		})
 		requireNoError(t, f.newCompactor().tenants.CompactTenant(t.Context(), "acme", compact.Background, 0))
-		if runCount := len(merge.GroupSortedRuns(f.listObjects("acme"))); runCount != 1+minMergedRuns {
-			t.Errorf("%d sorted runs remain, expected the merged one and the %d that arrived during the pass", runCount, minMergedRuns)
+		if runCount := len(merge.GroupSortedRuns(f.listObjects("acme"))); runCount != 1+tierFanIn {
+			t.Errorf("%d sorted runs remain, expected the merged one and the %d that arrived during the pass", runCount, tierFanIn)
 		}
 	})
 }

@@ -17,7 +17,6 @@ import (
 	"ringlog/internal/catalog"
 	"ringlog/internal/memory"
 	"ringlog/internal/model"
-	"ringlog/internal/replica"
 	"ringlog/internal/sched"
 	"ringlog/internal/storage/compact"
 	"ringlog/internal/storage/flush"
@@ -47,8 +46,6 @@ type Config struct {
 	// maintenance require ReadConfirmedTime.
 	ReadRetention     func(ctx context.Context, tenant string) (time.Duration, error)
 	ReadConfirmedTime func(ctx context.Context) (time.Time, error)
-	// GetKnownRetention returns this node's copy of a retention. It only selects the tenants for ReadRetention, which requires it.
-	GetKnownRetention func(tenant string) time.Duration
 	// Cluster, if not nil, spreads work over the nodes, of which this one is NodeID.
 	Cluster Cluster
 	NodeID  model.NodeID
@@ -62,10 +59,8 @@ type Config struct {
 	RoundInterval time.Duration
 	// RoundPartBytes, if not 0, replaces that of merge.Budget.
 	RoundPartBytes int64
-	// PackLimits is as in publish.Config.
-	PackLimits publish.PackLimits
 	// CacheObject, if not nil, is called with each uploaded object that searches will soon read on this node: a part of a
-	// round, or a level-0 object. It must not retain data.
+	// round, or a level-0 object of large tenants. It must not retain data.
 	CacheObject func(key string, data []byte)
 	// ReadCached is as in merge.Config.
 	ReadCached func(read block.Read) bool
@@ -87,8 +82,6 @@ type Compactor struct {
 	budget      *merge.Budget
 	metrics     metrics
 	tenantIndex tenantIndex
-
-	compactionSchedules, collectionSchedules tenantSchedules
 }
 
 // New returns a Compactor.
@@ -99,7 +92,6 @@ func New(config Config) *Compactor {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	if config.ReadRetention == nil {
 		config.ReadRetention = func(context.Context, string) (time.Duration, error) { return 0, nil }
-		config.GetKnownRetention = func(string) time.Duration { return 0 }
 	}
 	if config.CacheObject == nil {
 		config.CacheObject = func(string, []byte) {}
@@ -118,16 +110,13 @@ func New(config Config) *Compactor {
 		Logger: config.Logger, PartCounter: c.metrics.mergeParts, RepeatedPartCounter: c.metrics.repeatedMergeParts,
 	})
 	c.Flusher = flush.New(flush.Config{
-		Bucket: c.store.Bucket(), Budget: c.budget, Scheduler: config.Scheduler, Memory: config.Memory, Logger: config.Logger,
+		Bucket: c.store.Bucket(), Budget: c.budget, Scheduler: config.Scheduler, Logger: config.Logger,
 		Metrics: c.metrics.level0, QuarantineCounter: c.metrics.quarantinedRecords, CacheObject: config.CacheObject,
-		TrackEncoding: c.merger.TrackEncoding,
 	})
 	publishConfig := publish.Config{
 		Store: c.store, Merger: c.merger, Budget: c.budget, Collector: c.collector, DeletionDelay: config.DeletionDelay,
 		Metrics: c.metrics.published, AdoptionCounter: c.metrics.adoptedObjects, RecheckMetrics: c.metrics.compacted,
 		ListOwners: c.listWorkers, SendOffer: c.sendOffer, RoundDurations: c.metrics.roundDurations, Logger: config.Logger, Memory: config.Memory,
-		PackLimits: config.PackLimits, PackLifetime: replica.PackLifetimeFactor * config.PublishInterval, PackMetrics: c.metrics.packed,
-		CacheObject:   config.CacheObject,
 		RoundInterval: min(cmp.Or(config.RoundInterval, config.PublishInterval, publish.DefaultRoundInterval), publish.DefaultRoundInterval),
 	}
 	if config.Cluster != nil {

@@ -36,28 +36,17 @@ type Task struct {
 // The tenants' owners do the work. This node repeats the part of an owner that fails.
 func (c *Compactor) CompactAll(ctx context.Context, deletionDelay time.Duration) error {
 	var failures parallel.ErrorSummary
-	failures.Add(c.ReplaceLevel0(ctx, deletionDelay))
-	listed, err := c.store.ListTenants(ctx)
-	failures.Add(err)
-	var tenants []string
-	for _, tenant := range listed {
-		tenants = append(tenants, tenant.ID)
-	}
-	if c.config.Cluster != nil {
-		tenants = c.delegateTenants(ctx, tenants, deletionDelay)
-	}
-	failures.Add(c.RunTask(ctx, Task{Tenants: tenants, DeletionDelay: deletionDelay}))
-	return failures.Err()
-}
-
-// ReplaceLevel0 publishes every level-0 object in the bucket, and deletes it after deletionDelay.
-func (c *Compactor) ReplaceLevel0(ctx context.Context, deletionDelay time.Duration) error {
-	var failures parallel.ErrorSummary
 	failures.Add(c.PublishAll(ctx))
 	if c.config.Cluster != nil {
 		c.dropNotices(ctx, failures.Err() != nil)
 	}
 	failures.Add(c.DeletePublishedLevel0(ctx, deletionDelay))
+	tenants, err := c.store.ListTenants(ctx)
+	failures.Add(err)
+	if c.config.Cluster != nil {
+		tenants = c.delegateTenants(ctx, tenants, deletionDelay)
+	}
+	failures.Add(c.RunTask(ctx, Task{Tenants: tenants, DeletionDelay: deletionDelay}))
 	return failures.Err()
 }
 

@@ -3,7 +3,6 @@ package compactor
 import (
 	"testing"
 
-	"ringlog/internal/catalog"
 	"ringlog/internal/goldentest"
 	"ringlog/internal/storage/merge"
 	"ringlog/internal/storage/publish"
@@ -11,7 +10,6 @@ import (
 
 func TestMessageFormats(t *testing.T) {
 	goldentest.RequireMessage[Task](t, "task.cbor")
-	goldentest.RequireMessage[[]catalog.ListedTenant](t, "listed_tenants.cbor")
 	goldentest.RequireMessage[merge.Part](t, "merge_part.cbor")
 	goldentest.RequireMessage[merge.Output](t, "merge_output.cbor")
 	goldentest.RequireMessage[merge.CandidateRequest](t, "candidate_request.cbor")

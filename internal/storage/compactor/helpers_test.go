@@ -77,7 +77,6 @@ func (f *fixture) newCompactorWithConfig(config Config) *Compactor {
 	if config.ReadConfirmedTime == nil {
 		config.ReadConfirmedTime = func(context.Context) (time.Time, error) { return time.Now(), nil }
 	}
-	config.GetKnownRetention = func(string) time.Duration { return f.retention }
 	config.IsOwner = func(string) bool { return true }
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	compactor := New(config)
@@ -179,23 +178,10 @@ func (f *fixture) readEntries(tenant string) map[string]int {
 	f.t.Helper()
 	copyCounts := map[string]int{}
 	for _, object := range f.listObjects(tenant) {
-		f.visitEntries(object, func(key model.StreamKey, entry model.Entry) { copyCounts[describeEntry(key, entry)]++ })
-	}
-	return copyCounts
-}
-
-// visitEntries visits the entries of object that lie in its first day.
-func (f *fixture) visitEntries(object catalog.Object, visit func(model.StreamKey, model.Entry)) {
-	f.t.Helper()
-	read := merge.NewBucketReader(f.t.Context(), f.bucket, object.Key())
-	index, err := block.ReadIndex(object.Section, read)
-	requireNoError(f.t, err)
-	sortedLength := len(index.GetBlocks())
-	if object.IsJoined {
-		sortedLength = 1
-	}
-	for blocks := range slices.Chunk(index.GetBlocks(), sortedLength) {
-		entries := block.Merge([]block.Source{block.NewSectionSource(blocks, read, 1<<20)},
+		read := merge.NewBucketReader(f.t.Context(), f.bucket, object.Key())
+		index, err := block.ReadIndex(object.Section, read)
+		requireNoError(f.t, err)
+		entries := block.Merge([]block.Source{block.NewSectionSource(index.GetBlocks(), read, 1<<20)},
 			block.ScanOptions{TimeRange: merge.GetDayRange(merge.GetDay(object.Section.TimeRange.Min))})
 		for entries.Next() {
 			run := entries.Run()
@@ -203,12 +189,13 @@ func (f *fixture) visitEntries(object catalog.Object, visit func(model.StreamKey
 				f.t.Fatalf("object %s has key %q outside its bounds", object.Key(), run.Key)
 			}
 			for _, entry := range run.Entries {
-				visit(run.Key, entry)
+				copyCounts[describeEntry(run.Key, entry)]++
 			}
 		}
 		requireNoError(f.t, entries.Err())
 		entries.Close()
 	}
+	return copyCounts
 }
 
 // requireEntries checks that the manifests hold each flushed entry within retention 1 to maxCopies times, and no other.
@@ -237,8 +224,7 @@ func (f *fixture) verifyBucket() verify.Report {
 	return report
 }
 
-// requireFinalForm checks that each entry is stored once, all runs are dense, each day has at most one unsealed run,
-// and nothing else is stored.
+// requireFinalForm checks that each entry is stored once, each day is one dense sorted run, and nothing else is stored.
 func (f *fixture) requireFinalForm() {
 	f.t.Helper()
 	f.requireEntries(1)
@@ -247,15 +233,13 @@ func (f *fixture) requireFinalForm() {
 		runsByDay := map[int64]uint64{}
 		for _, object := range f.listObjects(tenant) {
 			day := merge.GetDay(object.Section.TimeRange.Min)
-			if run, isKnown := runsByDay[day]; isKnown && run != object.SortedRun && !object.IsSealed {
-				f.t.Fatalf("day %d of tenant %s has several unsealed runs", day, tenant)
+			if run, isKnown := runsByDay[day]; isKnown && run != object.SortedRun {
+				f.t.Fatalf("day %d of tenant %s has several sorted runs", day, tenant)
 			}
 			if !object.IsDense || !object.IsChecked {
 				f.t.Fatalf("object %s has the fast encoding, or is unchecked", object.Key())
 			}
-			if !object.IsSealed {
-				runsByDay[day] = object.SortedRun
-			}
+			runsByDay[day] = object.SortedRun
 			entryCount += object.Section.EntryCount
 		}
 	}

@@ -1,11 +1,9 @@
 package compactor
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -90,8 +88,8 @@ func (c *Compactor) Maintain(ctx context.Context) error {
 		failures.Add(c.adoptOrphans(ctx))
 		failures.Add(c.DeletePublishedLevel0(ctx, c.config.DeletionDelay))
 	}
-	failures.Add(c.visitDueTenants(ctx, &c.compactionSchedules, func(tenant string) (compact.Schedule, error) {
-		return c.tenants.CompactAndSchedule(ctx, tenant, compact.Background, c.config.DeletionDelay)
+	failures.Add(c.visitOwnedTenants(ctx, func(tenant string) error {
+		return c.tenants.CompactTenant(ctx, tenant, compact.Background, c.config.DeletionDelay)
 	}))
 	return failures.Err()
 }
@@ -105,43 +103,18 @@ func (c *Compactor) adoptOrphans(ctx context.Context) error {
 	return c.AdoptLevel0(ctx, now.Add(-max(adoptionAge*c.config.CompactionInterval, 2*c.config.PublishInterval)))
 }
 
-// CollectGarbage runs one garbage collection of the tenants that this node owns, and whose manifests have changed since
-// the last one. A failed writer leaves the manifest as it was, but the repetition of its work does not.
+// CollectGarbage runs one garbage collection of the tenants that this node owns.
 func (c *Compactor) CollectGarbage(ctx context.Context) error {
-	return c.visitDueTenants(ctx, &c.collectionSchedules, func(tenant string) (schedule compact.Schedule, err error) {
+	return c.visitOwnedTenants(ctx, func(tenant string) error {
 		// Two collections during one long merge would close its epoch, and it would start again.
-		err = c.tenants.RunExclusively(ctx, tenant, compact.Background, func(ctx context.Context) error {
-			err := c.collector.CollectTenant(ctx, tenant, catalog.CollectPreviousEpochs, c.config.DeletionDelay)
-			if err == nil {
-				schedule = compact.NeverDue
-			}
-			return err
+		return c.tenants.RunExclusively(ctx, tenant, compact.Background, func(ctx context.Context) error {
+			return c.collector.CollectTenant(ctx, tenant, catalog.CollectPreviousEpochs, c.config.DeletionDelay)
 		})
-		return schedule, err
 	})
 }
 
-// tenantSchedules holds the results of the last pass over the tenants. The map is immutable.
-type tenantSchedules = atomic.Pointer[map[catalog.ListedTenant]compact.Schedule]
-
-// visitDueTenants calls visit, on one goroutine for each core, with each tenant that this node owns, unless its manifest
-// is unchanged and its schedule is not due. An idle or expired tenant thus costs no request of its own.
-func (c *Compactor) visitDueTenants(ctx context.Context, schedules *tenantSchedules, visit func(tenant string) (compact.Schedule, error)) error {
-	tenants, listError := c.listOwnedTenants(ctx)
-	previous := *cmp.Or(schedules.Load(), new(map[catalog.ListedTenant]compact.Schedule))
-	results := make([]compact.Schedule, len(tenants))
-	visitError := c.environment.RunTasks(len(tenants), sched.GetCoreCount(), func(index int) (err error) {
-		tenant := tenants[index]
-		results[index] = previous[tenant]
-		if tenant.RootETag == "" || results[index].IsDue(c.environment.Now(), c.config.GetKnownRetention(tenant.ID)) {
-			results[index], err = visit(tenant.ID)
-		}
-		return err
-	})
-	next := make(map[catalog.ListedTenant]compact.Schedule, len(tenants))
-	for index, tenant := range tenants {
-		next[tenant] = results[index]
-	}
-	schedules.Store(&next)
-	return errors.Join(listError, visitError)
+// visitOwnedTenants calls visit with each tenant that this node owns, on one goroutine for each core.
+func (c *Compactor) visitOwnedTenants(ctx context.Context, visit func(tenant string) error) error {
+	tenants, err := c.listOwnedTenants(ctx)
+	return errors.Join(err, c.environment.RunTasks(len(tenants), sched.GetCoreCount(), func(index int) error { return visit(tenants[index]) }))
 }

@@ -8,8 +8,8 @@ import (
 )
 
 type metrics struct {
-	level0, packed, published, compacted merge.StageMetrics
-	roundDurations                       prometheus.Histogram
+	level0, published, compacted merge.StageMetrics
+	roundDurations               prometheus.Histogram
 
 	duplicates, expiredObjects, adoptedObjects, deletedObjects, maintenanceErrors prometheus.Counter
 	expiredEntries, quarantinedRecords, mergeParts, repeatedMergeParts            prometheus.Counter
@@ -36,7 +36,6 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 			Buckets: []float64{1, 2.5, 5, 10, 20, 60},
 		}),
 		level0:             newStage("level0", "uploaded by flushes"),
-		packed:             newStage("packed", "uploaded as packs"),
 		published:          newStage("published", "committed by publishing"),
 		compacted:          newStage("compacted", "committed by compaction"),
 		duplicates:         duplicates,

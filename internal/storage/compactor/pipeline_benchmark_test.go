@@ -3,6 +3,7 @@ package compactor
 import (
 	"bytes"
 	"context"
+	"maps"
 	"regexp"
 	"runtime"
 	"slices"
@@ -33,33 +34,31 @@ func generateRecords(b *testing.B, presetName string) (records []record, lineCou
 	requireNoError(b, err)
 	generator, err := workload.New(preset.Config)
 	requireNoError(b, err)
+	keysByLabels := map[string]string{}
 	for ; lineCount < preset.LineCount/3; lineCount += preset.LinesPerPush {
 		index := len(records)
 		shape := workload.Push{Index: index, Tenant: generator.ChooseTenant(index, preset.TenantCount),
 			Timestamp: 1_800_000_000e9 + int64(lineCount)*10_007}
-		records = append(records, encodePush(generator, shape))
+		entriesByKey := map[string][]model.Entry{}
+		for line := range generator.GetLines(shape) {
+			text := string(generator.AppendLabels(nil, line))
+			if _, isKnown := keysByLabels[text]; !isKnown {
+				var labels model.Labels
+				for _, match := range labelPattern.FindAllStringSubmatch(text, -1) {
+					labels = append(labels, model.Label{Name: match[1], Value: match[2]})
+				}
+				keysByLabels[text] = string(model.AppendStreamKey(nil, labels))
+			}
+			entriesByKey[keysByLabels[text]] = append(entriesByKey[keysByLabels[text]], model.Entry{Timestamp: line.Timestamp,
+				Line: generator.AppendText(nil, line), Level: line.GetLevel(), Arrival: shape.Timestamp / 1000})
+		}
+		var runs []model.Run
+		for _, key := range slices.Sorted(maps.Keys(entriesByKey)) {
+			runs = append(runs, model.Run{Key: model.StreamKey(key), Entries: entriesByKey[key]})
+		}
+		records = append(records, record{workload.GetTenantName(shape.Tenant), bytes.Clone(block.AppendRecord(nil, runs))})
 	}
 	return records, lineCount
-}
-
-func encodePush(generator *workload.Workload, shape workload.Push) record {
-	entriesByLabels := map[string][]model.Entry{}
-	for line := range generator.GetLines(shape) {
-		text := string(generator.AppendLabels(nil, line))
-		entriesByLabels[text] = append(entriesByLabels[text], model.Entry{Timestamp: line.Timestamp,
-			Line: generator.AppendText(nil, line), Level: line.GetLevel(), Arrival: shape.Timestamp / 1000})
-	}
-	var runs []model.Run
-	for text, entries := range entriesByLabels {
-		var labels model.Labels
-		for _, match := range labelPattern.FindAllStringSubmatch(text, -1) {
-			labels = append(labels, model.Label{Name: match[1], Value: match[2]})
-		}
-		slices.SortFunc(entries, func(a, b model.Entry) int { return model.CompareEntries(&a, &b) })
-		runs = append(runs, model.Run{Key: model.AppendStreamKey(nil, labels), Entries: entries})
-	}
-	slices.SortFunc(runs, func(a, b model.Run) int { return bytes.Compare(a.Key, b.Key) })
-	return record{workload.GetTenantName(shape.Tenant), bytes.Clone(block.AppendRecord(nil, runs))}
 }
 
 func measureCPUTime(b *testing.B, task func()) time.Duration {
@@ -98,7 +97,7 @@ func runPipeline(b *testing.B, records []record, lineCount int, isRoutine bool) 
 
 // BenchmarkPipeline measures the path from records to the final form. journal/compaction-cost.md has its results.
 func BenchmarkPipeline(b *testing.B) {
-	for _, presetName := range []string{"varied-mixed", "varied-long", "varied-bulk"} {
+	for _, presetName := range []string{"mixed", "long", "bulk"} {
 		b.Run(presetName, func(b *testing.B) {
 			records, lineCount := generateRecords(b, presetName)
 			for _, mode := range []string{"forced", "routine"} {

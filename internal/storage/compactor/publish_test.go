@@ -232,18 +232,22 @@ func TestListUnpublishedRebuildsNotices(t *testing.T) {
 	})
 }
 
-func TestAnyMinuteOverlapsAtMostFourTimesItsEntriesAfterPublishing(t *testing.T) {
+func TestPublishCutsALargeTenantIntoTimeSlices(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		const flushesPerMinute, entriesPerFlush = 3, 2000
+		time.Sleep(time.Hour)
 		var objects []model.Level0Object
-		for range 12 * flushesPerMinute {
-			time.Sleep(time.Minute / flushesPerMinute)
-			objects = append(objects, f.flushRecords(1, f.newRecord(push{"acme", 100, entriesPerFlush / 100, time.Minute / flushesPerMinute}),
-				f.newRecord(push{"acme", 10, 1, 5 * time.Minute})))
+		for range 6 {
+			time.Sleep(time.Minute)
+			objects = append(objects, f.flushRecords(1, f.newRecord(push{"acme", 10, 10, time.Second})))
 		}
-		f.flusher.budget.SliceBytes = objects[0].Sections[0].Length
+		f.flusher.budget.SliceBytes = objects[0].Sections[0].Length * 5 / 2
 		requireNoError(t, f.flusher.Publish(t.Context(), objects))
 		f.requireEntries(1)
-		f.requireMinuteOverlap("acme", 4*flushesPerMinute*entriesPerFlush)
+		runs := merge.GroupSortedRuns(f.listObjects("acme"))
+		for _, run := range runs {
+			if span := time.Duration(run.TimeRange.Max - run.TimeRange.Min); len(runs) != 3 || span > time.Minute+time.Second {
+				t.Errorf("one of %d runs spans %v, expected 3 runs of two consecutive flushes", len(runs), span)
+			}
+		}
 	})
 }

@@ -248,38 +248,21 @@ func TestRoundsAreJoinedOnceAndCanBeRebuilt(t *testing.T) {
 	})
 }
 
-// publishEarlierCopies publishes finished runs, and then unchecked copies of some entries that precede theirs.
-func (f *fixture) publishEarlierCopies() {
-	f.flusher.budget.ObjectBytes = 32 << 20
-	var originals []record
-	for index := range uint64(4) {
-		originals = append(originals, f.newRecord(push{largeTenant, 3, 1, time.Second}))
-		entries := block.Merge([]block.Source{block.NewRecordSource(originals[index].data)}, block.ScanOptions{TimeRange: model.AllTime})
-		entries.Next()
-		entries.Run().Entries[0].Arrival++
-		f.sequence = model.LargeTenantSequence + index
-		f.publishRecords(record{largeTenant, block.AppendRecord(nil, []model.Run{entries.Run()})}, f.newRecord(push{largeTenant, 30, 300, time.Second}))
-		entries.Close()
-	}
-	f.sequence = 0
-	f.publishRecords(originals...)
-}
-
-func TestForcedCompactionReplacesLaterCopiesThatAConcurrentMergeFinds(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		f.publishEarlierCopies()
-		f.interceptOnce(bucket.OperationReadRange, "tenants/", func(apply func() error) error {
-			f.runInBackground(2*day, f.newCompactor())
-			return apply()
-		})
-		requireNoError(t, f.flusher.CompactAll(t.Context(), 0))
-		f.requireChecked()
-	})
-}
-
 func TestForcedCompactionReplacesLaterCopiesAtTheSmallestFanIn(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		f.publishEarlierCopies()
+		f.flusher.budget.ObjectBytes = 32 << 20
+		var originals []record
+		for index := range uint64(4) {
+			originals = append(originals, f.newRecord(push{largeTenant, 3, 1, time.Second}))
+			entries := block.Merge([]block.Source{block.NewRecordSource(originals[index].data)}, block.ScanOptions{TimeRange: model.AllTime})
+			entries.Next()
+			entries.Run().Entries[0].Arrival++
+			f.sequence = model.LargeTenantSequence + index
+			f.publishRecords(record{largeTenant, block.AppendRecord(nil, []model.Run{entries.Run()})}, f.newRecord(push{largeTenant, 30, 300, time.Second}))
+			entries.Close()
+		}
+		f.sequence = 0
+		f.publishRecords(originals...)
 		f.flusher.budget.MergeBytes = 1
 		requireNoError(t, f.flusher.CompactAll(t.Context(), 0))
 		f.requireChecked()

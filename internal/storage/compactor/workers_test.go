@@ -24,13 +24,13 @@ const largeTenant = "large-0"
 
 type partRunner = func(context.Context) (merge.Output, error)
 
-// runWithLargeTenant runs test on 4 nodes, with minMergedRuns sorted runs that have 20 duplicates each and a stream
+// runWithLargeTenant runs test on 4 nodes, with a full tier of sorted runs that have 20 duplicates each and a stream
 // that is larger than a part. Afterwards a healthy compaction must give the final form, without garbage.
 func runWithLargeTenant(t *testing.T, test func(t *testing.T, f *fixture, cluster *testCluster, owner *Compactor)) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		resent := f.newRecord(push{largeTenant, 10, 2, time.Hour})
 		useSmallBlocks(t)
-		for range minMergedRuns {
+		for range tierFanIn {
 			time.Sleep(time.Minute)
 			f.publishRecords(resent, f.newRecord(push{largeTenant, 1, 60, time.Minute}), f.newRecord(push{largeTenant, 20, 5, time.Hour}))
 		}
@@ -38,7 +38,7 @@ func runWithLargeTenant(t *testing.T, test func(t *testing.T, f *fixture, cluste
 		f.countRequests(time.Millisecond)
 		test(t, f, cluster, cluster.nodes["0"])
 		f.bucket.SetHook(nil)
-		f.requireEntries(minMergedRuns)
+		f.requireEntries(tierFanIn)
 		requireNoError(t, f.newCompactor().CompactAll(t.Context(), 0))
 		f.requireFinalForm()
 	})
@@ -62,7 +62,7 @@ func TestEveryNodeWritesPartsOfOneSortedRun(t *testing.T) {
 					t.Errorf("node %s wrote no part in mode %d", id, mode)
 				}
 			}
-			if actual, expected := testutil.ToFloat64(owner.metrics.duplicates), 20.0*(minMergedRuns-1); actual != expected {
+			if actual, expected := testutil.ToFloat64(owner.metrics.duplicates), 20.0*(tierFanIn-1); actual != expected {
 				t.Errorf("counted %v duplicates, expected %v", actual, expected)
 			}
 			// The next merge reads the parts as one input, and fails if they are out of order.
@@ -74,7 +74,7 @@ func TestEveryNodeWritesPartsOfOneSortedRun(t *testing.T) {
 
 func TestMergesOfOneRoundRunOnSeveralNodes(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		for range 8 * minMergedRuns {
+		for range 8 * tierFanIn {
 			f.publishRecords(f.newRecord(push{largeTenant, 10, 10, time.Hour}))
 		}
 		cluster := f.newCluster(4)
@@ -98,13 +98,13 @@ func TestMergesOfOneRoundRunOnSeveralNodes(t *testing.T) {
 
 func TestSmallMergeStaysOnItsOwnerAndSendsNoFurtherRequest(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		for range minMergedRuns {
+		for range tierFanIn {
 			f.publishRecords(f.newRecord(push{"small-0", 2, 2, time.Hour}))
 		}
 		cluster, counter := f.newCluster(4), f.countRequests(0)
 		requireNoError(t, cluster.nodes["0"].tenants.CompactTenant(t.Context(), "small-0", compact.Background, time.Hour))
 		requireRequests(t, counter, map[bucket.Operation]int{
-			bucket.OperationGet: 6, bucket.OperationReadRange: minMergedRuns, bucket.OperationPut: 1, bucket.OperationPutIf: 2,
+			bucket.OperationGet: 6, bucket.OperationReadRange: tierFanIn, bucket.OperationPut: 1, bucket.OperationPutIf: 2,
 		})
 		if lookupCount := cluster.lookupCount.Load(); lookupCount != 0 {
 			t.Errorf("looked up %d owners, expected none", lookupCount)
@@ -221,7 +221,7 @@ func TestCrashOfTheOwnerLeavesTheInputs(t *testing.T) {
 		if owner.tenants.CompactTenant(ctx, largeTenant, compact.Forced, 0) == nil {
 			t.Error("the canceled pass returned no error")
 		}
-		f.requireRunCount(minMergedRuns)
+		f.requireRunCount(tierFanIn)
 	})
 }
 
@@ -264,7 +264,7 @@ func TestDamagedInputOfADividedMergeIsNamed(t *testing.T) {
 		object := f.listObjects(largeTenant)[3]
 		defer f.corruptObject(object.Key(), object.Section.Length/2)()
 		requireErrorNaming(t, owner.tenants.CompactTenant(t.Context(), largeTenant, compact.Forced, 0), object.Key())
-		f.requireRunCount(minMergedRuns)
+		f.requireRunCount(tierFanIn)
 	})
 }
 

@@ -12,7 +12,6 @@ import (
 	"ringlog/internal/block"
 	"ringlog/internal/bucket"
 	"ringlog/internal/catalog"
-	"ringlog/internal/memory"
 	"ringlog/internal/memory/bufferpool"
 	"ringlog/internal/model"
 	"ringlog/internal/replica"
@@ -30,31 +29,18 @@ type TenantRecords struct {
 	// Read returns the payloads of the tenant's records. Flush stops using the result before it calls any Read
 	// again, so the caller may reuse one buffer.
 	Read func() ([][]byte, error)
-	// CanYield is the result of replica.Replica.CanFlushYield.
-	CanYield bool
-}
-
-// newSlotRequest returns the request for work that usually has class.
-func (t *TenantRecords) newSlotRequest(class sched.Class) sched.Request {
-	if t.CanYield {
-		class = sched.Compaction
-	}
-	return sched.Request{Class: class, Tenant: t.Tenant}
 }
 
 // Config configures a Flusher.
 type Config struct {
 	Bucket bucket.Bucket
 	Budget *merge.Budget
-	// Scheduler and Memory may be nil.
+	// Scheduler may be nil.
 	Scheduler *sched.Scheduler
-	Memory    *memory.Manager
 	Logger    *slog.Logger
 	Metrics   merge.StageMetrics
-	// CacheObject is called with each uploaded object. It must not retain data.
+	// CacheObject is called with each uploaded object of large tenants. It must not retain data.
 	CacheObject func(key string, data []byte)
-	// TrackEncoding is that of the node's merge.Merger.
-	TrackEncoding func(rawBytes int64) (finish func(error))
 	// QuarantineCounter counts the records that were uploaded without being decoded.
 	QuarantineCounter prometheus.Counter
 }
@@ -87,7 +73,7 @@ func (f *Flusher) Flush(ctx context.Context, partition model.PartitionID, id mod
 	writer := block.NewObjectWriter(bufferpool.Get(sizeHint+sizeHint/8), options)
 	var duplicateCount int64
 	for _, tenant := range tenants {
-		count, err := f.flushTenant(ctx, writer, tenant, id.IsLargeTenantObject())
+		count, err := f.flushTenant(ctx, writer, tenant)
 		if err != nil {
 			cause := fmt.Errorf("flush records of tenant %q to %s: %w", tenant.Tenant, key, err)
 			return f.quarantineRecords(ctx, partition, id, tenants, cause)
@@ -102,8 +88,14 @@ func (f *Flusher) Flush(ctx context.Context, partition model.PartitionID, id mod
 	if err := f.config.Bucket.Put(ctx, key, data); err != nil {
 		return model.Level0Object{}, err
 	}
-	f.config.CacheObject(key, data)
-	f.config.Metrics.AddObject(int64(len(data)), sections...)
+	if id.IsLargeTenantObject() {
+		f.config.CacheObject(key, data)
+	}
+	var entryCount int64
+	for _, section := range sections {
+		entryCount += section.EntryCount
+	}
+	f.config.Metrics.AddObject(entryCount, int64(len(data)))
 	f.config.Metrics.Duplicates.Add(float64(duplicateCount))
 	return model.Level0Object{Partition: partition, ID: id, Sections: sections}, nil
 }
@@ -113,7 +105,7 @@ func (f *Flusher) Flush(ctx context.Context, partition model.PartitionID, id mod
 // A merge decodes a block of every source at once. The size of a flush allows for the entries of those blocks, but not
 // for their overhead. Very many small records are therefore merged in batches to
 // temporary sections, of which the final merge decodes only one block each.
-func (f *Flusher) flushTenant(ctx context.Context, writer *block.ObjectWriter, tenant TenantRecords, isLarge bool) (int64, error) {
+func (f *Flusher) flushTenant(ctx context.Context, writer *block.ObjectWriter, tenant TenantRecords) (int64, error) {
 	records, err := tenant.Read()
 	if err != nil {
 		return 0, err
@@ -122,7 +114,7 @@ func (f *Flusher) flushTenant(ctx context.Context, writer *block.ObjectWriter, t
 	var batchBytes, duplicateCount int64
 	for _, record := range records {
 		if len(batch) == f.config.Budget.FlushBatchRecords {
-			source, count, err := f.mergeToMemory(ctx, tenant.newSlotRequest(sched.Flush), batch, batchBytes)
+			source, count, err := f.mergeToMemory(ctx, tenant.Tenant, batch, batchBytes)
 			if err != nil {
 				return 0, err
 			}
@@ -132,56 +124,15 @@ func (f *Flusher) flushTenant(ctx context.Context, writer *block.ObjectWriter, t
 		batch = append(batch, block.NewRecordSource(record))
 		batchBytes += int64(len(record))
 	}
-	sources = append(sources, batch...)
-	var count int64
-	if isLarge {
-		count, err = f.writeLargeSection(ctx, writer, tenant, sources, records)
-	} else {
-		_, count, err = f.writeSection(ctx, writer, tenant.newSlotRequest(sched.Flush), sources, nil)
-	}
+	_, count, err := f.writeSection(ctx, writer, tenant.Tenant, append(sources, batch...))
 	return duplicateCount + count, err
 }
 
-// writeLargeSection is writeSection with the hot services of records, unless the node lacks the memory for their encoding.
-func (f *Flusher) writeLargeSection(ctx context.Context, writer *block.ObjectWriter, tenant TenantRecords, sources []block.Source,
-	records [][]byte,
-) (duplicateCount int64, err error) {
-	var services hotServices
-	err = f.config.Scheduler.Run(ctx, tenant.newSlotRequest(sched.Flush), func(checkpoint func() error) (err error) {
-		services, err = findHotServices(records, f.config.Budget.GetHotServiceBytes(), checkpoint)
-		return err
-	})
-	if err != nil {
-		return 0, err
-	}
-	if len(services) > 0 {
-		if reservation, isGranted := f.reserveEncoder(tenant.Tenant); isGranted {
-			defer reservation.Release()
-			finish := f.config.TrackEncoding(services.sumRawBytes())
-			_, duplicateCount, err = f.writeSection(ctx, writer, tenant.newSlotRequest(sched.Round), sources, services)
-			finish(err)
-			return duplicateCount, err
-		}
-	}
-	_, duplicateCount, err = f.writeSection(ctx, writer, tenant.newSlotRequest(sched.Flush), sources, nil)
-	return duplicateCount, err
-}
-
-// reserveEncoder reserves the memory of the final encoding. That replaces the work of a round, so it may use either class.
-func (f *Flusher) reserveEncoder(tenant string) (_ *memory.Reservation, isGranted bool) {
-	request := memory.Request{Class: memory.Flush, Tenant: tenant, Bytes: merge.EstimateEncoderMemory(int64(block.FinalOptions.BlockBytes))}
-	if reservation, isGranted := f.config.Memory.TryReserve(request); isGranted {
-		return reservation, true
-	}
-	request.Class = memory.Round
-	return f.config.Memory.TryReserve(request)
-}
-
 // mergeToMemory merges sources to a temporary section of about sizeHint bytes, and returns a source that reads it.
-func (f *Flusher) mergeToMemory(ctx context.Context, request sched.Request, sources []block.Source, sizeHint int64,
+func (f *Flusher) mergeToMemory(ctx context.Context, tenant string, sources []block.Source, sizeHint int64,
 ) (source block.Source, duplicateCount int64, err error) {
 	writer := block.NewObjectWriter(make([]byte, 0, sizeHint), block.FastOptions)
-	section, duplicateCount, err := f.writeSection(ctx, writer, request, sources, nil)
+	section, duplicateCount, err := f.writeSection(ctx, writer, tenant, sources)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -197,21 +148,15 @@ func (f *Flusher) mergeToMemory(ctx context.Context, request sched.Request, sour
 	return block.NewSectionSource(blocks, read, 0), duplicateCount, nil
 }
 
-// writeSection merges sources into the section of request.Tenant.
-func (f *Flusher) writeSection(ctx context.Context, writer *block.ObjectWriter, request sched.Request, sources []block.Source,
-	services hotServices,
+// writeSection merges sources into one section of writer.
+func (f *Flusher) writeSection(ctx context.Context, writer *block.ObjectWriter, tenant string, sources []block.Source,
 ) (section model.Section, duplicateCount int64, err error) {
 	entries := block.Merge(sources, block.ScanOptions{TimeRange: model.AllTime})
 	defer entries.Close()
 	var info block.SectionInfo
-	err = f.config.Scheduler.Run(ctx, request, func(checkpoint func() error) (err error) {
-		if services != nil {
-			err = writeWithHotServices(writer, request.Tenant, entries, services, checkpoint)
-		} else {
-			_, err = merge.WriteEntries(writer, entries, math.MaxInt64, checkpoint)
-		}
-		if err == nil {
-			info, err = writer.EndSection(request.Tenant)
+	err = f.config.Scheduler.Run(ctx, sched.Request{Class: sched.Flush, Tenant: tenant}, func(checkpoint func() error) (err error) {
+		if _, err = merge.WriteEntries(writer, entries, math.MaxInt64, checkpoint); err == nil {
+			info, err = writer.EndSection(tenant)
 		}
 		return err
 	})

@@ -7,7 +7,6 @@ import (
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
 	"ringlog/internal/replica"
-	"ringlog/internal/sched"
 )
 
 // CheckRecord verifies the checksums of a record, so that a replica does not acknowledge one that was damaged in transit.
@@ -71,6 +70,6 @@ func (f *Flusher) decodeRecord(ctx context.Context, tenant string, payload []byt
 	if err := entries.Err(); err != nil {
 		return err
 	}
-	_, _, err := f.mergeToMemory(ctx, sched.Request{Class: sched.Flush, Tenant: tenant}, []block.Source{block.NewRecordSource(payload)}, int64(len(payload)))
+	_, _, err := f.mergeToMemory(ctx, tenant, []block.Source{block.NewRecordSource(payload)}, int64(len(payload)))
 	return err
 }

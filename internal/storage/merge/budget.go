@@ -14,9 +14,12 @@ func getWriterOptions(isDense bool) block.WriterOptions {
 }
 
 const (
-	// A search of one minute reads most of one or two time slices. With this much input in the fast encoding, two of them
-	// have less than 8 MB in the final one.
-	maxSliceBytes = 6 << 20
+	// SealedRunBytes is the input size from which a merge is the last one that background compaction does. A very large
+	// tenant therefore keeps sorted runs that are short in time, and a query for one hour does not list a whole day.
+	SealedRunBytes = 4 << 30
+	// A query of all streams over a few seconds reads most of each sorted run that covers them. Publishing therefore cuts
+	// a large tenant into time slices of at most maxSliceBytes.
+	maxSliceBytes = 32 << 20
 	// MaxParallelReads bounds the concurrent bucket requests of one step.
 	MaxParallelReads = 16
 
@@ -52,7 +55,7 @@ type Budget struct {
 	ObjectBytes int64
 	// JoinBytes bounds a joined object.
 	JoinBytes int64
-	// SliceBytes bounds the input of a time slice.
+	// SliceBytes bounds the input of a routine publication's merge.
 	SliceBytes int64
 	// FlushBatchRecords is the number of records that a flush decodes at once.
 	FlushBatchRecords int
@@ -81,15 +84,11 @@ func NewBudget(totalBytes int64) *Budget {
 		FlushBatchRecords: int(totalBytes / 16 / InputOverheadBytes),
 
 		ForcedPartBytes:     maxObjectBytes,
-		BackgroundPartBytes: 4 << 30,
+		BackgroundPartBytes: SealedRunBytes,
 		PartBytesPerInput:   256 << 10,
 		RoundPartBytes:      32 << 20,
 	}
 }
-
-// GetHotServiceBytes returns the raw size from which a flush writes a service in the final encoding. By default, that is half
-// a block: smaller blocks would slow searches down, and compress worse.
-func (b *Budget) GetHotServiceBytes() int64 { return b.RoundPartBytes / 8 }
 
 func estimateDecodedBytes(section model.Section) int64 {
 	return section.RawBytes + section.EntryCount*decodedEntryBytes
@@ -99,10 +98,7 @@ func estimateDecodedBytes(section model.Section) int64 {
 func estimateInputMemory(input Input, readAheadBytes int64) (size int64) {
 	for _, stored := range input {
 		section := stored.Summary
-		decodedBytes := estimateDecodedBytes(section)
-		if !stored.IsJoined {
-			decodedBytes = min(decodedBytes, 2*int64(getWriterOptions(stored.IsDense).BlockBytes))
-		}
+		decodedBytes := min(estimateDecodedBytes(section), 2*int64(getWriterOptions(stored.IsDense).BlockBytes))
 		bufferBytes := min(stored.estimateStoredBytes(), stored.getReadAheadBytes(readAheadBytes))
 		size = max(size, InputOverheadBytes+decodedBytes+bufferBytes+section.Length/bytesPerSummaryByte)
 	}
@@ -166,12 +162,9 @@ func (b *Budget) estimateWriterMemory(inputs []Input, options block.WriterOption
 	largestObjectBytes := b.ObjectBytes*3/2 + b.ObjectBytes/8
 	outputBytes = min(SumInputBytes(inputs), largestObjectBytes)
 	headAndIndexBytes := outputBytes / 4
-	encoderBytes := EstimateEncoderMemory(min(decodedBytes, int64(options.BlockBytes)))
+	encoderBytes := encoderBlockCount * min(decodedBytes, int64(options.BlockBytes))
 	return outputBytes, mergeOverheadBytes + encoderBytes + outputBytes + headAndIndexBytes
 }
-
-// EstimateEncoderMemory returns the memory that the encoding of a block of blockBytes needs.
-func EstimateEncoderMemory(blockBytes int64) int64 { return encoderBlockCount * blockBytes }
 
 func sumInputMemory(inputs []Input, readAheadBytes int64) (size int64) {
 	for _, input := range inputs {

@@ -2,6 +2,7 @@ package merge
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -9,7 +10,6 @@ import (
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
 	"ringlog/internal/peer"
-	"ringlog/internal/query/placement"
 )
 
 // A round ends with its slowest part, and the nodes that take a tenant's burst are several times slower than the others.
@@ -17,52 +17,96 @@ import (
 // to the nodes with time to spare.
 
 const (
-	// placementDraws is the number of workers that a round draws for each part.
+	// placementDraws is the number of placement keys that a round draws for each part.
 	placementDraws = 4
+	// speedHalfLife is the time after which a node without parts reports twice its last speed, so that it is tried again.
+	speedHalfLife = time.Minute
+	// initialBytesPerSecond is the speed of a node that has built nothing. It is also the most that idleness restores.
+	initialBytesPerSecond = 50 << 20
 	// maxSpeedRatio bounds how much slower than the fastest candidate a node is assumed to be. A late reply, or a part that
 	// waited for an outage to end, must not leave a backlog to a few nodes.
 	maxSpeedRatio = 3
-	// balancedDuration is the range of a usual search.
-	balancedDuration = 15 * time.Minute
+	// speedSampleBytes is the size of the recent parts from which a speed follows.
+	speedSampleBytes = 64 << 20
 )
+
+// BuilderLoad says how soon a node would finish a part of a round.
+type BuilderLoad struct {
+	// QueuedBytes is the size of the unfinished parts, as it counts toward Budget.RoundPartBytes.
+	QueuedBytes    int64 `cbor:"1,keyasint"`
+	BytesPerSecond int64 `cbor:"2,keyasint"`
+}
+
+func (l BuilderLoad) estimateSeconds(partBytes int64) float64 {
+	return float64(l.QueuedBytes+partBytes) / float64(max(l.BytesPerSecond, 1))
+}
+
+// loadMeter measures the BuilderLoad of this node.
+type loadMeter struct {
+	mutex       sync.Mutex
+	queuedBytes int64
+	// The node has built builtBytes in busySeconds. Both decay. changeTime is when queuedBytes last changed.
+	builtBytes, busySeconds float64
+	changeTime              time.Time
+}
+
+// addBytes records the start or the end of a part.
+func (l *loadMeter) addBytes(queuedBytes, builtBytes int64, now time.Time) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.queuedBytes > 0 {
+		l.busySeconds += now.Sub(l.changeTime).Abs().Seconds()
+	}
+	l.queuedBytes += queuedBytes
+	l.changeTime = now
+	l.builtBytes += float64(builtBytes)
+	if l.builtBytes > speedSampleBytes {
+		l.busySeconds *= speedSampleBytes / l.builtBytes
+		l.builtBytes = speedSampleBytes
+	}
+}
+
+// GetBuilderLoad returns the load of this node.
+func (m *Merger) GetBuilderLoad() BuilderLoad {
+	l := &m.load
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	// A small part mostly waits for the bucket, so missing samples count at the initial speed.
+	speed := speedSampleBytes / (l.busySeconds + (speedSampleBytes+1-l.builtBytes)/initialBytesPerSecond)
+	if l.queuedBytes == 0 && speed < initialBytesPerSecond {
+		speed = min(speed*math.Exp2(m.environment.Now().Sub(l.changeTime).Abs().Seconds()/speedHalfLife.Seconds()), initialBytesPerSecond)
+	}
+	return BuilderLoad{QueuedBytes: l.queuedBytes, BytesPerSecond: int64(speed)}
+}
 
 // builder is a node that may build parts of a round.
 type builder struct {
-	node        model.NodeID
-	load        BuilderLoad
-	hasFailed   bool
-	partIndexes []int
-	// serviceBytes holds the raw size of the recent objects that searches scan on node, by GetServicePrefix of their first keys.
-	serviceBytes map[string]int64
+	node model.NodeID
+	// placementKey is one for which searches go to node.
+	placementKey uint64
+	load         BuilderLoad
+	hasFailed    bool
+	partIndexes  []int
 }
 
-// estimateCost is least for the builder that should run part. A merge goes to the one that would finish it first. Copying is
-// quick anywhere, so a part of a hot service goes to the one that would first finish a search of that service.
-func (b *builder) estimateCost(part *Part, rawBytes int64) float64 {
-	load := b.load
-	if part.Operation == OperationJoin {
-		load.QueuedBytes = b.serviceBytes[string(GetServicePrefix(part.KeyRange.From))]
-	}
-	return load.estimateSeconds(rawBytes)
-}
-
-// builderSet assigns the parts of a round to builders.
+// builderSet assigns each part of a round to the builder that would finish it first.
 type builderSet struct {
 	merger   *Merger
 	mutex    sync.Mutex
 	builders []*builder
-	// durations holds the times that the finished parts of each operation took, in the order in which they finished.
-	durations  map[Operation][]time.Duration
-	partCounts map[Operation]int
+	// durations holds the times that the finished parts took, in the order in which they finished.
+	durations []time.Duration
+	partCount int
 }
 
 // newBuilderSet returns the candidates for about partCount parts, with their loads.
 func (m *Merger) newBuilderSet(ctx context.Context, tenant string, partCount int) *builderSet {
 	var builders []*builder
 	for range (partCount + 1) * placementDraws {
-		node, isReachable := m.config.GetPlacementNode(tenant, m.environment.Random())
+		placementKey := max(m.environment.Random(), 1)
+		node, isReachable := m.config.GetPlacementNode(tenant, placementKey)
 		if isReachable && !slices.ContainsFunc(builders, func(other *builder) bool { return other.node == node }) {
-			builders = append(builders, &builder{node: node, load: m.GetBuilderLoad(), serviceBytes: map[string]int64{}})
+			builders = append(builders, &builder{node: node, placementKey: placementKey, load: m.GetBuilderLoad()})
 		}
 	}
 	_ = m.environment.RunTasks(len(builders), maxParts, func(index int) error {
@@ -79,38 +123,21 @@ func (m *Merger) newBuilderSet(ctx context.Context, tenant string, partCount int
 	for _, candidate := range builders {
 		candidate.load.BytesPerSecond = max(candidate.load.BytesPerSecond, bestSpeed/maxSpeedRatio)
 	}
-	return &builderSet{merger: m, builders: builders, durations: map[Operation][]time.Duration{}}
-}
-
-// loadServiceBytes sets the serviceBytes of the builders from the objects of manifest that precede timestamp.
-func (s *builderSet) loadServiceBytes(ctx context.Context, manifest *catalog.Manifest, timestamp int64) {
-	buildersByKey := map[uint64]*builder{}
-	for _, candidate := range s.builders {
-		buildersByKey[placement.GetNodeKey(candidate.node)] = candidate
-	}
-	// A damaged page must not stop a round that needs it only for the balance.
-	objects, _ := manifest.ListObjects(ctx, model.TimeRange{Min: timestamp - int64(balancedDuration), Max: timestamp})
-	for index := range objects {
-		if candidate := buildersByKey[objects[index].PlacementKey]; candidate != nil {
-			candidate.serviceBytes[string(GetServicePrefix(objects[index].MinKey))] += objects[index].Section.RawBytes
-		}
-	}
+	return &builderSet{merger: m, builders: builders}
 }
 
 // acquireBuilder returns nil if every builder has failed, or has attempted the part already.
-func (s *builderSet) acquireBuilder(part *Part, partIndex int) (selected *builder) {
-	rawBytes := sumPartBytes(part.Inputs)
+func (s *builderSet) acquireBuilder(partIndex int, partBytes int64) (selected *builder) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, candidate := range s.builders {
 		isEligible := !candidate.hasFailed && !slices.Contains(candidate.partIndexes, partIndex)
-		if isEligible && (selected == nil || candidate.estimateCost(part, rawBytes) < selected.estimateCost(part, rawBytes)) {
+		if isEligible && (selected == nil || candidate.load.estimateSeconds(partBytes) < selected.load.estimateSeconds(partBytes)) {
 			selected = candidate
 		}
 	}
 	if selected != nil {
-		selected.load.QueuedBytes += part.estimateEncodedBytes()
-		selected.serviceBytes[string(GetServicePrefix(part.KeyRange.From))] += rawBytes
+		selected.load.QueuedBytes += partBytes
 		selected.partIndexes = append(selected.partIndexes, partIndex)
 	}
 	return selected
@@ -118,33 +145,33 @@ func (s *builderSet) acquireBuilder(part *Part, partIndex int) (selected *builde
 
 // isLate reports whether a part has taken twice as long as any of the half that finished first. Under a general
 // overload no part is late, so that repeating parts cannot sustain it.
-func (s *builderSet) isLate(operation Operation, elapsed time.Duration) bool {
+func (s *builderSet) isLate(elapsed time.Duration) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	median := (s.partCounts[operation] - 1) / 2
-	durations := s.durations[operation]
-	return len(durations) > median && elapsed > max(2*slices.Max(durations[:median+1]), time.Second)
+	median := (s.partCount - 1) / 2
+	return len(s.durations) > median && elapsed > max(2*slices.Max(s.durations[:median+1]), time.Second)
 }
 
 // attemptPart runs part on the best builder.
 func (s *builderSet) attemptPart(ctx context.Context, part Part, transaction *catalog.Transaction, partIndex int) (Output, error) {
-	selected := s.acquireBuilder(&part, partIndex)
+	partBytes := sumPartBytes(part.Inputs)
+	selected := s.acquireBuilder(partIndex, partBytes)
 	if selected == nil {
 		return Output{}, peer.ErrUnreachable
 	}
 	start := s.merger.environment.Now()
 	output, err := s.merger.runPartOnNode(ctx, selected.node, part, transaction.NewAllocator(partIndex))
 	for index := range output.Objects {
-		output.Objects[index].PlacementKey = placement.GetNodeKey(selected.node)
+		output.Objects[index].PlacementKey = selected.placementKey
 	}
 	duration := s.merger.environment.Now().Sub(start).Abs()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	selected.load.QueuedBytes -= part.estimateEncodedBytes()
+	selected.load.QueuedBytes -= partBytes
 	if err != nil {
 		selected.hasFailed = true
 	} else {
-		s.durations[part.Operation] = append(s.durations[part.Operation], duration)
+		s.durations = append(s.durations, duration)
 	}
 	return output, err
 }
@@ -159,8 +186,7 @@ func (s *builderSet) writePart(ctx context.Context, part Part, transaction *cata
 	} else {
 		// The targets only number the attempts, because the best builder changes during a round.
 		output, err = peer.Call(ctx, s.merger.attempts, peer.Request[int]{
-			Targets: []int{0, 1}, Acceptable: peer.Slow, IsRetryable: func(error) bool { return true },
-			IsLate: func(elapsed time.Duration) bool { return s.isLate(part.Operation, elapsed) },
+			Targets: []int{0, 1}, Acceptable: peer.Slow, IsLate: s.isLate, IsRetryable: func(error) bool { return true },
 		}, attempt)
 	}
 	if err == nil || ctx.Err() != nil {

@@ -7,7 +7,6 @@ import (
 	"ringlog/internal/block"
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
-	"ringlog/internal/sched"
 	"ringlog/internal/storage/probe"
 )
 
@@ -30,19 +29,11 @@ func (c *Counts) Add(other Counts) {
 func EstimateScanMemory(inputs []Input) int64 { return sumInputMemory(inputs, scanReadAheadBytes) }
 
 // CountEntries decodes every entry of inputs in timeRange, and so finds any damage that a query would find. An entry that
-// an object in counted has is not distinct. A joined section is decoded one block at a time if it is the only input.
+// an object in counted has is not distinct. A joined section must be the only input.
 func CountEntries(ctx context.Context, store *catalog.Store, inputs []Input, timeRange model.TimeRange, counted ...catalog.Object,
-) (Counts, error) {
-	return CountEntriesInSlot(ctx, nil, store, inputs, timeRange, counted...)
-}
-
-// CountEntriesInSlot is CountEntries for a caller that holds slot.
-func CountEntriesInSlot(ctx context.Context, slot *sched.Slot, store *catalog.Store, inputs []Input, timeRange model.TimeRange, counted ...catalog.Object,
 ) (counts Counts, err error) {
-	runRead := func(read func() error) error { return slot.RunBlocking(ctx, read) }
-	fetchDirectly := block.NewFetchFunc(func(key string) block.ReadFunc { return NewBucketReader(ctx, store.Bucket(), key) })
-	fetch := func(reads []block.Read) error { return runRead(func() error { return fetchDirectly(reads) }) }
-	prober := probe.New(getObjectTimeRange(counted), probe.NewObjectReader(fetch).NewFinder(counted), func(run model.Run, results []probe.Result, probeError error) error {
+	fetch := block.NewFetchFunc(func(key string) block.ReadFunc { return NewBucketReader(ctx, store.Bucket(), key) })
+	prober := probe.New(counted, probe.NewFinder(fetch), func(run model.Run, results []probe.Result, probeError error) error {
 		for index, entry := range run.Entries {
 			if probeError == nil && results[index] == probe.Absent {
 				counts.Add(Counts{DistinctEntries: 1, RawBytes: int64(len(entry.Line) + len(entry.Metadata))})
@@ -56,19 +47,15 @@ func CountEntriesInSlot(ctx context.Context, slot *sched.Slot, store *catalog.St
 			return Counts{}, err
 		}
 	}
-	reader := sectionReader{store: store, readAheadBytes: scanReadAheadBytes, runRead: runRead}
+	reader := sectionReader{store: store, readAheadBytes: scanReadAheadBytes, runRead: runDirectly}
 	for _, inputs := range merges {
-		var sources []block.Source
-		err := runRead(func() (err error) {
-			sources, err = reader.openInputs(ctx, inputs, timeRange)
-			return err
-		})
+		sources, err := reader.openInputs(ctx, inputs, timeRange)
 		if err != nil {
 			return counts, err
 		}
 		entries := block.Merge(sources, block.ScanOptions{TimeRange: timeRange})
 		for err == nil && entries.Next() {
-			err = errors.Join(prober.Add(entries.Run()), slot.Checkpoint(ctx))
+			err = prober.Add(entries.Run())
 		}
 		entries.Close()
 		counts.StoredEntries += entries.Stats().LinesProcessed

@@ -9,7 +9,6 @@ import (
 	"ringlog/internal/bucket"
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
-	"ringlog/internal/storage/probe"
 )
 
 // Section is a section of an object in the bucket.
@@ -30,15 +29,16 @@ type Section struct {
 // Input is one or more sections that together are sorted and have no duplicates.
 type Input []Section
 
-// estimateStoredBytes returns the size of the section, or that of s.Blocks.
-func (s *Section) estimateStoredBytes() (size int64) {
+// estimateStoredBytes returns the size of the section, or about that of s.Blocks.
+func (s *Section) estimateStoredBytes() int64 {
 	if s.Blocks == nil {
 		return s.Summary.Length
 	}
+	var entryCount int64
 	for index := range s.Blocks {
-		size += s.Blocks[index].GetStoredBytes()
+		entryCount += s.Blocks[index].EntryCount
 	}
-	return size
+	return s.Summary.Length * entryCount / s.Summary.EntryCount
 }
 
 // SumInputBytes returns the stored size of inputs.
@@ -57,22 +57,6 @@ func getInputTimeRange(inputs []Input) model.TimeRange {
 		timeRange = timeRange.Union(stored.Summary.TimeRange)
 	}
 	return timeRange
-}
-
-func getObjectTimeRange(objects []catalog.Object) model.TimeRange {
-	timeRange := model.EmptyTimeRange
-	for index := range objects {
-		timeRange = timeRange.Union(objects[index].Section.TimeRange)
-	}
-	return timeRange
-}
-
-// listRefs returns the Blocks of sections.
-func listRefs(sections []Section) (refs []block.Ref) {
-	for _, stored := range sections {
-		refs = probe.AppendRefs(refs, stored.Key, stored.Blocks)
-	}
-	return refs
 }
 
 // selectObjects returns, in a new slice, the objects that may have an entry in both ranges.
@@ -171,42 +155,24 @@ func ReadFooter(ctx context.Context, source bucket.Bucket, key string, size int6
 	return sections, nil
 }
 
-// openInputs returns the sources of the inputs that overlap timeRange. It makes their first requests in parallel.
+// openInputs returns a source for each input that overlaps timeRange. It makes their first requests in parallel.
 func (r *sectionReader) openInputs(ctx context.Context, inputs []Input, timeRange model.TimeRange,
 ) ([]block.Source, error) {
 	selected := selectInputs(inputs, r.keyRange, timeRange)
-	sources := make([][]*block.SectionSource, len(selected))
+	sources := make([]block.Source, len(selected))
 	runner := r.store.Environment().Runner
 	if !slices.ContainsFunc(selected, func(input Input) bool { return input[0].Data == nil }) {
 		runner.IsSequential = true // No input waits for the bucket.
 	}
-	err := runner.RunTasks(len(selected), MaxParallelReads, func(index int) (err error) {
+	return sources, runner.RunTasks(len(selected), MaxParallelReads, func(index int) (err error) {
 		sources[index], err = r.openInput(ctx, selected[index], timeRange)
 		return err
 	})
-	var allSources []block.Source
-	for _, source := range slices.Concat(sources...) {
-		allSources = append(allSources, source)
-	}
-	return allSources, err
 }
 
-// splitSortedRuns cuts blocks, which are some of the section's, into at least one list that a merge can read in order.
-func (s *Section) splitSortedRuns(blocks []block.Info) (runs [][]block.Info) {
-	start := 0
-	for end := 1; end < len(blocks); end++ {
-		if s.IsJoined || blocks[end].Codec != blocks[start].Codec {
-			runs = append(runs, blocks[start:end])
-			start = end
-		}
-	}
-	return append(runs, blocks[start:])
-}
-
-// openInput returns a source for each sorted run of the first section of input. If there are other sections, that is one
-// source, which opens them when the merge reaches them.
+// openInput opens the first section of input. The source opens the others when the merge reaches them.
 func (r *sectionReader) openInput(ctx context.Context, input Input, timeRange model.TimeRange,
-) (sources []*block.SectionSource, err error) {
+) (*block.SectionSource, error) {
 	stored := input[0]
 	read := NewBucketReader(ctx, r.store.Bucket(), stored.Key)
 	readAheadBytes := stored.getReadAheadBytes(r.readAheadBytes)
@@ -227,29 +193,23 @@ func (r *sectionReader) openInput(ctx context.Context, input Input, timeRange mo
 	if err != nil {
 		return nil, err
 	}
-	for _, run := range stored.splitSortedRuns(selectBlocks(blocks, r.keyRange, timeRange)) {
-		source := block.NewSectionSource(run, readBlocks, int(readAheadBytes))
-		source.Name = stored.Key
-		sources = append(sources, source)
-	}
+	source := block.NewSectionSource(selectBlocks(blocks, r.keyRange, timeRange), readBlocks, int(readAheadBytes))
+	source.Name = stored.Key
 	if stored.Data == nil {
 		// The merge would make the first reads of its inputs one after another.
-		if err := sources[0].Prefetch(true); err != nil {
+		if err := source.Prefetch(true); err != nil {
 			return nil, fmt.Errorf("object %s: %w", stored.Key, err)
 		}
 		runRead = r.runRead
 	}
 	if len(input) > 1 {
-		sources[0].Next = func() (next *block.SectionSource, err error) {
-			err = r.runRead(func() error {
-				successors, err := r.openInput(ctx, input[1:], timeRange)
-				if err == nil {
-					next = successors[0]
-				}
+		source.Next = func() (next *block.SectionSource, err error) {
+			err = r.runRead(func() (err error) {
+				next, err = r.openInput(ctx, input[1:], timeRange)
 				return err
 			})
 			return next, err
 		}
 	}
-	return sources, nil
+	return source, nil
 }

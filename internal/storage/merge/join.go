@@ -8,12 +8,11 @@ import (
 
 	"ringlog/internal/block"
 	"ringlog/internal/catalog"
-	"ringlog/internal/sched"
 )
 
 // Rounds leave a small object every few seconds, and a search of a day would make requests for each. A join copies the
 // blocks of several into one object, grouped by service, without decoding their lines. The blocks of a joined object
-// overlap, so a merge would decode all at once. A split, which is the reverse, lets merges check a joined object block by block.
+// overlap, so it cannot be merged. A split, which is the reverse, is needed only after a rebuild of the manifest.
 
 // Operation says how a Job rewrites its inputs.
 type Operation uint8
@@ -21,7 +20,7 @@ type Operation uint8
 const (
 	// OperationMerge writes sorted runs.
 	OperationMerge Operation = iota
-	// OperationJoin writes one joined object for each input. Its sections need not be sorted, and outside a round must be checked.
+	// OperationJoin writes one joined object for each input. Its sections must be checked, and need not be sorted.
 	OperationJoin
 	// OperationSplit writes one unchecked object for each block.
 	OperationSplit
@@ -44,9 +43,6 @@ func (m *Merger) copyInputs(ctx context.Context, job Job) (Output, error) {
 
 // copyBlocks uploads the blocks of the only input.
 func (m *localMerge) copyBlocks(ctx context.Context) error {
-	if m.Class == sched.Round {
-		return m.copyFinalBlocks(ctx)
-	}
 	sections := slices.Clone(m.Inputs[0])
 	blockLists := make([][]block.Info, len(sections))
 	err := m.slot.RunBlocking(ctx, func() error {
@@ -66,7 +62,10 @@ func (m *localMerge) copyBlocks(ctx context.Context) error {
 			refs = append(refs, block.Ref{Object: stored.Key, Info: &info})
 		}
 	}
-	slices.SortStableFunc(refs, compareServiceAndTime)
+	slices.SortStableFunc(refs, func(a, b block.Ref) int {
+		return cmp.Or(bytes.Compare(GetServicePrefix(a.Info.FirstKey), GetServicePrefix(b.Info.FirstKey)),
+			cmp.Compare(a.Info.TimeRange.Max, b.Info.TimeRange.Max))
+	})
 	fetch := block.NewFetchFunc(func(key string) block.ReadFunc { return readers[key] })
 	isJoin := m.Operation == OperationJoin
 	blocksPerObject := 1
@@ -80,15 +79,9 @@ func (m *localMerge) copyBlocks(ctx context.Context) error {
 				return err
 			}
 		}
-		if _, err := m.uploadObject(ctx, writer, catalog.Object{IsChecked: isJoin, IsJoined: isJoin, SortedRun: m.newSortedRunID()}); err != nil {
+		if _, err := m.uploadObject(ctx, writer, catalog.Object{IsChecked: isJoin, IsJoined: isJoin}); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// compareServiceAndTime is the order of the blocks of a joined object.
-func compareServiceAndTime(a, b block.Ref) int {
-	return cmp.Or(bytes.Compare(GetServicePrefix(a.Info.FirstKey), GetServicePrefix(b.Info.FirstKey)),
-		cmp.Compare(a.Info.TimeRange.Max, b.Info.TimeRange.Max))
 }

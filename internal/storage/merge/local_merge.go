@@ -8,7 +8,6 @@ import (
 	"ringlog/internal/block"
 	"ringlog/internal/catalog"
 	"ringlog/internal/memory"
-	"ringlog/internal/memory/bufferpool"
 	"ringlog/internal/model"
 	"ringlog/internal/sched"
 	"ringlog/internal/sched/checkpoint"
@@ -43,11 +42,7 @@ func (m *localMerge) writeOutputs(ctx context.Context) error {
 		return err
 	}
 	defer reservation.Release()
-	request := sched.Request{Class: m.Class, Tenant: tenant}
-	if m.Operation != OperationMerge {
-		request.Priority = shortTaskPriority
-	}
-	if m.slot, err = m.config.Scheduler.Acquire(ctx, request); err != nil {
+	if m.slot, err = m.config.Scheduler.Acquire(ctx, sched.Request{Class: m.Class, Tenant: tenant}); err != nil {
 		return err
 	}
 	defer m.slot.Release()
@@ -61,8 +56,7 @@ func (m *localMerge) writeOutputs(ctx context.Context) error {
 	if m.windows != nil || len(m.probed) > 0 {
 		return m.writeWindows(ctx)
 	}
-	m.buffer = bufferpool.Get(int(allocation.outputBytes))
-	defer func() { bufferpool.Put(m.buffer) }()
+	m.buffer = make([]byte, 0, allocation.outputBytes)
 	days, err := m.findDays(ctx)
 	if err != nil {
 		return err
@@ -176,10 +170,7 @@ func (m *localMerge) uploadObject(ctx context.Context, writer *block.ObjectWrite
 	if err := DescribeBlocks(&object, block.NewBytesReader(data, 0)); err != nil {
 		return nil, err
 	}
-	if err := BuildRollup(&object, data); err != nil {
-		return nil, err
-	}
-	if object.IsChecked || object.IsJoined { // A rebuild learns IsJoined from the trailer of the summary.
+	if object.IsChecked {
 		if data, err = appendSummary(data, &object, m.windows != nil); err != nil {
 			return nil, err
 		}

@@ -3,9 +3,9 @@
 package merge
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -50,7 +50,9 @@ type Merger struct {
 	store       *catalog.Store
 	environment catalog.Environment
 	budget      *Budget
-	load        loadMeter
+	// digestCredits, if positive, is the number of the next parts that get digest tables.
+	digestCredits atomic.Int64
+	load          loadMeter
 	// attempts holds the budget for repeating late parts.
 	attempts *peer.Table[int]
 }
@@ -88,9 +90,8 @@ type Job struct {
 	// A part keeps only the entries in keyRange, and concurrency parts should fit in memory together.
 	keyRange    block.KeyRange
 	concurrency int
-	// probed, copied, windows and edges are the fields of Part with these names.
+	// probed, windows and edges are the fields of Part with these names.
 	probed  []catalog.Object
-	copied  []Section
 	windows timeWindows
 	edges   streamEdges
 }
@@ -129,17 +130,15 @@ func (m *Merger) Run(ctx context.Context, job Job) (output Output, err error) {
 	for index := range output.Objects {
 		object := &output.Objects[index]
 		key := outputKey{job.windows.getWindow(object.Section.TimeRange.Min), object.HasEarlierCopies}
-		if runIDs[key] == 0 {
-			runIDs[key] = m.newSortedRunID()
+		if runIDs[key] == 0 || job.Operation != OperationMerge {
+			runIDs[key] = max(m.environment.Random(), 1)
 		}
-		object.SortedRun = cmp.Or(object.SortedRun, runIDs[key])
+		object.SortedRun = runIDs[key]
 		object.CreatedAt = createdAt
 		object.IsSealed = job.IsSealed || object.HasEarlierCopies
 	}
 	return output, err
 }
-
-func (m *Merger) newSortedRunID() uint64 { return max(m.environment.Random(), 1) }
 
 // writeMerge runs job on this node, and uploads objects from newObject. After an error it deletes them.
 func (m *Merger) writeMerge(ctx context.Context, job Job, newObject func() catalog.Object) (Output, error) {
@@ -166,19 +165,17 @@ type StageMetrics struct {
 	Objects, Entries, Bytes, Duplicates prometheus.Counter
 }
 
-// AddObject counts one object of size bytes with sections.
-func (s StageMetrics) AddObject(size int64, sections ...model.Section) {
+// AddObject counts one object.
+func (s StageMetrics) AddObject(entryCount, size int64) {
 	s.Objects.Inc()
+	s.Entries.Add(float64(entryCount))
 	s.Bytes.Add(float64(size))
-	for index := range sections {
-		s.Entries.Add(float64(sections[index].EntryCount))
-	}
 }
 
 // AddOutput counts a committed merge.
 func (s StageMetrics) AddOutput(output Output) {
 	for _, object := range output.Objects {
-		s.AddObject(object.Size, object.Section)
+		s.AddObject(object.Section.EntryCount, object.Size)
 	}
 	s.Duplicates.Add(float64(output.DuplicateCount))
 }

@@ -2,20 +2,21 @@ package merge
 
 import (
 	"context"
-	"slices"
 
+	"ringlog/internal/block"
 	"ringlog/internal/catalog"
 	"ringlog/internal/memory"
+	"ringlog/internal/model"
 	"ringlog/internal/sched"
 	"ringlog/internal/storage/probe"
 )
 
-// MayShareEntries reports whether an entry of object has the fingerprint of one in others. It reads no line.
-// The caller may hold memory of class Prefetch.
+// MayShareEntries reports whether an entry of object has the stream and the fingerprint of one in others. It reads no
+// line of object.
 func (m *Merger) MayShareEntries(ctx context.Context, object catalog.Object, others []catalog.Object) (mayShare bool, err error) {
 	section := &object.Section
 	reservation, err := m.config.Memory.Reserve(ctx, memory.Request{
-		Class: memory.Round, Tenant: section.Tenant, Bytes: section.EntryCount * decodedEntryBytes,
+		Class: memory.Prefetch, Tenant: section.Tenant, Bytes: section.EntryCount * decodedEntryBytes,
 	})
 	if err != nil {
 		return false, err
@@ -27,16 +28,17 @@ func (m *Merger) MayShareEntries(ctx context.Context, object catalog.Object, oth
 	}
 	defer slot.Release()
 	fetch := m.newFetchFunc(ctx, slot, false)
-	reader := probe.NewObjectReader(fetch)
-	otherBlocks, err := reader.ListBlocks(others)
+	read := func(offset int64, dst []byte) error {
+		return fetch([]block.Read{{Object: object.Key(), Offset: offset, Data: dst}})
+	}
+	blocks, err := block.ReadBlockList(*section, read)
 	if err != nil {
 		return false, err
 	}
-	blocks, err := reader.ListBlocks([]catalog.Object{object})
-	for probed := range slices.Chunk(blocks, probe.MaxProbedBlocks) {
-		if pairs, err := probe.FindCandidatePairs(slices.Concat(probed, otherBlocks), len(probed), fetch); len(pairs) > 0 || err != nil {
-			return true, err
-		}
+	runs, err := collectRuns(block.NewSectionSource(blocks, read, maxReadAheadBytes), true)
+	if err != nil {
+		return false, err
 	}
-	return false, err
+	err = probe.NewFinder(fetch)(others, runs, func([]model.Run) { mayShare = true })
+	return mayShare, err
 }

@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"bytes"
 	"context"
 	"maps"
 	"slices"
@@ -15,14 +16,12 @@ import (
 )
 
 // A few late or resent pushes touch most blocks of the last minutes, and reading those from the bucket costs twice as much
-// as a round's input. A round therefore sends the fingerprints of its entries to the nodes that built the probed objects,
+// as a round's input. A round therefore sends the identities of its entries to the nodes that built the probed objects,
 // which return the few stored entries that may be copies. The bucket is the fallback.
 
 const (
 	// candidateSearchBytes approximates the memory of FindCandidates, which rebuilds few lines.
 	candidateSearchBytes = 4 << 20
-	// shortTaskPriority lets a probe or a copy precede its tenant's merges on a node.
-	shortTaskPriority = -1
 	// maxFetchGapBytes is the distance from which two reads are separate requests.
 	maxFetchGapBytes = 128 << 10
 )
@@ -30,8 +29,8 @@ const (
 // CandidateRequest is a call of a probe.Finder on another node. The reply is the stored entries, as records.
 type CandidateRequest struct {
 	Objects []catalog.Object `cbor:"1,keyasint"`
-	// Fingerprints is the result of probe.Set.Encode.
-	Fingerprints []byte `cbor:"2,keyasint"`
+	// Identities is a record of the probed entries, without their lines and metadata.
+	Identities []byte `cbor:"2,keyasint"`
 }
 
 // newFetchFunc returns a function that reads from the disk cache, and what that lacks from the bucket, without slot.
@@ -67,24 +66,68 @@ func (m *Merger) FindCandidates(ctx context.Context, request CandidateRequest) (
 		return nil, status.Errorf(status.Unavailable, "node %s has no memory for a probe", m.config.NodeID)
 	}
 	defer reservation.Release()
-	slot, err := m.config.Scheduler.Acquire(ctx, sched.Request{Class: sched.Round, Tenant: tenant, Priority: shortTaskPriority})
+	// A part waits for this short task, so it precedes the tenant's parts on this node.
+	slot, err := m.config.Scheduler.Acquire(ctx, sched.Request{Class: sched.Round, Tenant: tenant, Priority: -1})
 	if err != nil {
 		return nil, err
 	}
 	defer slot.Release()
-	set, err := probe.DecodeSet(request.Fingerprints)
+	runs, err := collectRuns(block.NewRecordSource(request.Identities), false)
 	if err != nil {
 		return nil, err
 	}
-	err = probe.NewObjectReader(m.newFetchFunc(ctx, slot, true)).NewFinder(request.Objects)(set, func(stored []model.Run) error {
+	err = probe.NewFinder(m.newFetchFunc(ctx, slot, true))(request.Objects, runs, func(stored []model.Run) {
 		records = append(records, block.AppendRecord(nil, stored))
-		return slot.Checkpoint(ctx)
+		m.digestCredits.Store(digestPartCount)
+		_ = slot.Checkpoint(ctx) // The next fetch returns the error.
 	})
 	return records, err
 }
 
+// collectRuns returns one run for each stream of source.
+func collectRuns(source block.Source, skipsBodies bool) (runs []model.Run, err error) {
+	entries := block.Merge([]block.Source{source}, block.ScanOptions{TimeRange: model.AllTime, SkipLines: skipsBodies, SkipMetadata: skipsBodies})
+	defer entries.Close()
+	for entries.Next() {
+		run := entries.Run()
+		if len(runs) == 0 || !bytes.Equal(runs[len(runs)-1].Key, run.Key) {
+			runs = append(runs, model.Run{Key: bytes.Clone(run.Key)})
+		}
+		for _, entry := range run.Entries {
+			entry.Line = bytes.Clone(entry.Line)
+			entry.Metadata = bytes.Clone(entry.Metadata)
+			runs[len(runs)-1].Entries = append(runs[len(runs)-1].Entries, entry)
+		}
+	}
+	return runs, entries.Err()
+}
+
+// newCandidateRequest returns the request for the entries of runs that lie within the bounds of any of objects.
+func newCandidateRequest(objects []catalog.Object, runs []model.Run) CandidateRequest {
+	var selected []model.Run
+	var timeRanges []model.TimeRange
+	for _, run := range runs {
+		timeRanges = timeRanges[:0]
+		for index := range objects {
+			if object := &objects[index]; bytes.Compare(object.MinKey, run.Key) <= 0 && bytes.Compare(run.Key, object.MaxKey) <= 0 {
+				timeRanges = append(timeRanges, object.Section.TimeRange)
+			}
+		}
+		var entries []model.Entry
+		for _, entry := range run.Entries {
+			if slices.ContainsFunc(timeRanges, func(timeRange model.TimeRange) bool { return timeRange.Contains(entry.Timestamp) }) {
+				entries = append(entries, model.Entry{Timestamp: entry.Timestamp, Origin: entry.Origin, Occurrence: entry.Occurrence})
+			}
+		}
+		if entries != nil {
+			selected = append(selected, model.Run{Key: run.Key, Entries: entries})
+		}
+	}
+	return CandidateRequest{Objects: objects, Identities: block.AppendRecord(nil, selected)}
+}
+
 // findOnBuilders is a probe.Finder, except that it returns the objects that it could not search.
-func (m *localMerge) findOnBuilders(ctx context.Context, objects []catalog.Object, set probe.Set, visit probe.VisitFunc,
+func (m *localMerge) findOnBuilders(ctx context.Context, objects []catalog.Object, runs []model.Run, visit func([]model.Run),
 ) (remaining []catalog.Object, err error) {
 	objectsByNode := map[model.NodeID][]catalog.Object{}
 	for _, object := range objects {
@@ -97,7 +140,7 @@ func (m *localMerge) findOnBuilders(ctx context.Context, objects []catalog.Objec
 	nodes := slices.Sorted(maps.Keys(objectsByNode))
 	requests := make([]CandidateRequest, len(nodes))
 	for index, node := range nodes {
-		requests[index] = CandidateRequest{Objects: objectsByNode[node], Fingerprints: set.Encode(objectsByNode[node])}
+		requests[index] = newCandidateRequest(objectsByNode[node], runs)
 	}
 	replies := make([][][]byte, len(nodes))
 	failures := make([]error, len(nodes))
@@ -111,8 +154,19 @@ func (m *localMerge) findOnBuilders(ctx context.Context, objects []catalog.Objec
 		if failures[index] != nil {
 			remaining = append(remaining, requests[index].Objects...)
 		} else {
-			err = probe.VisitRecords(replies[index], visit)
+			err = visitRecords(replies[index], visit)
 		}
 	}
 	return remaining, err
+}
+
+func visitRecords(records [][]byte, visit func([]model.Run)) error {
+	for _, record := range records {
+		runs, err := collectRuns(block.NewRecordSource(record), false)
+		if err != nil {
+			return err
+		}
+		visit(runs)
+	}
+	return nil
 }

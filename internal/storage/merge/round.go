@@ -13,49 +13,34 @@ import (
 // partsPerBuilder lets a node compute one part while another one waits for the bucket.
 const partsPerBuilder = 2
 
-// writeRound runs job as parts, each on the node that will scan its objects. Some parts copy the final blocks of the inputs,
-// and the others merge the rest. One of those has about Budget.RoundPartBytes, or up to twice as much if they would otherwise
-// need more than half of the nodes.
+// writeRound runs job as parts, each on the node that will scan its objects. A part has about Budget.RoundPartBytes, or
+// up to twice as much if the parts would otherwise need more than half of the nodes.
 func (m *Merger) writeRound(ctx context.Context, job Job) (Output, error) {
-	tenant := job.Inputs[0][0].Summary.Tenant
-	if sumPartBytes(job.Inputs) > m.budget.GetHotServiceBytes() {
+	sections := slices.Concat(job.Inputs...)
+	rawBytes := sumPartBytes(job.Inputs)
+	partCount := (rawBytes + m.budget.RoundPartBytes/2) / m.budget.RoundPartBytes
+	builders := m.newBuilderSet(ctx, sections[0].Summary.Tenant, int(min(partCount, maxParts)))
+	partCount = min(partCount, max(int64(len(builders.builders)), partCount+1)/2, maxParts)
+	var cuts []mergePosition
+	if partCount > 1 {
 		// Each part needs a few blocks of every section, so this node reads the indexes for all of them.
-		inputs, err := m.readBlockLists(ctx, job.Inputs)
+		err := m.environment.RunUntilError(ctx, len(sections), MaxParallelReads, func(ctx context.Context, index int) (err error) {
+			sections[index].Blocks, err = m.readBlockList(ctx, sections[index])
+			return err
+		})
 		if err != nil {
 			return Output{}, err
 		}
-		job.Inputs, job.copied = separateFinalBlocks(inputs)
+		cuts = findRoundCuts(sections, rawBytes/partCount)
+		job.Inputs = slices.Clone(job.Inputs)
+		for index, input := range job.Inputs {
+			job.Inputs[index] = sections[:len(input)]
+			sections = sections[len(input):]
+		}
 	}
-	copyParts := newCopyParts(job, m.budget.ObjectBytes)
-	rawBytes := sumPartBytes(job.Inputs)
-	mergeCount := (rawBytes + m.budget.RoundPartBytes/2) / m.budget.RoundPartBytes
-	builders := m.newBuilderSet(ctx, tenant, min(int(mergeCount)+len(copyParts), maxParts))
-	if len(copyParts) > 0 {
-		builders.loadServiceBytes(ctx, job.Transaction.Manifest, getInputTimeRange([]Input{job.copied}).Max)
-	}
-	mergeCount = min(mergeCount, max(int64(len(builders.builders)), mergeCount+1)/2, maxParts)
-	var cuts []mergePosition
-	if mergeCount > 1 {
-		cuts = findRoundCuts(slices.Concat(job.Inputs...), rawBytes/mergeCount)
-	}
-	mergeParts := newRoundParts(job, cuts)
-	builders.partCounts = map[Operation]int{OperationMerge: len(mergeParts), OperationJoin: len(copyParts)}
-	maxParallel := max(len(builders.builders), 1) * max(partsPerBuilder, m.budget.SlotCount)
-	return m.runParts(ctx, job.Transaction, append(mergeParts, copyParts...), maxParallel, builders.writePart)
-}
-
-// readBlockLists returns a copy of inputs in which each section has its Blocks.
-func (m *Merger) readBlockLists(ctx context.Context, inputs []Input) (listed []Input, err error) {
-	sections := slices.Concat(inputs...)
-	err = m.environment.RunUntilError(ctx, len(sections), MaxParallelReads, func(ctx context.Context, index int) (err error) {
-		sections[index].Blocks, err = m.readBlockList(ctx, sections[index])
-		return err
-	})
-	for _, input := range inputs {
-		listed = append(listed, sections[:len(input)])
-		sections = sections[len(input):]
-	}
-	return listed, err
+	parts := newRoundParts(job, cuts)
+	builders.partCount = len(parts)
+	return m.runParts(ctx, job.Transaction, parts, max(len(builders.builders), 1)*max(partsPerBuilder, m.budget.SlotCount), builders.writePart)
 }
 
 // streamEdges narrows the key range of a part within its first and its last stream, so that a part can start and end at any

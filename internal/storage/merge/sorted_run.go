@@ -12,10 +12,6 @@ import (
 
 const dayNanoseconds = int64(24 * time.Hour)
 
-// FinishedRunBytes is the size of lines from which a merge is the last one of its entries: it writes the final encoding, and
-// no later merge reads the result.
-const FinishedRunBytes = 2 << 20
-
 // GetDay returns the number of the UTC day that contains timestamp.
 func GetDay(timestamp int64) int64 {
 	if timestamp < 0 {

@@ -8,10 +8,9 @@ import (
 	"ringlog/internal/model"
 )
 
-// windowOffsets holds the times, relative to a round's median, at which its output is cut. Each window costs every search an
-// object, so they are as wide as a search of 10 s allows. The current one spans under 20 s, so that search reads those of three
-// rounds. If 2% of the entries are late by up to 6 minutes, they add the equivalent of 7 s.
-var windowOffsets = [...]time.Duration{-3 * time.Hour, -30 * time.Minute, -6 * time.Minute, -13 * time.Second, time.Minute, 3 * time.Hour}
+// windowOffsets holds the times, relative to a round's median, at which its output is cut. A late entry then widens no
+// current block, and a search of a few seconds reads little besides them.
+var windowOffsets = [...]time.Duration{-3 * time.Hour, -16 * time.Minute, -2 * time.Minute, -16 * time.Second, time.Minute, 3 * time.Hour}
 
 // timeWindows holds, in order, the timestamps at which a new sorted run starts. One also starts with each day.
 type timeWindows []int64

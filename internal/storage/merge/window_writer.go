@@ -33,7 +33,8 @@ type outputKey struct {
 // openOutput is the object of a sorted run that is being built.
 type openOutput struct {
 	outputKey
-	writer *block.ObjectWriter
+	writer      *block.ObjectWriter
+	digestTable []byte
 }
 
 // windowWriter divides merged entries among sorted runs by time window, and omits those that a checked object has (T7).
@@ -41,8 +42,9 @@ type openOutput struct {
 // run instead (T11).
 type windowWriter struct {
 	*localMerge
-	outputs []openOutput
-	probes  []*windowProbe
+	outputs         []openOutput
+	probes          []*windowProbe
+	hasDigestTables bool
 }
 
 // windowProbe is the probe of a window that has had an entry.
@@ -61,7 +63,7 @@ func (m *localMerge) writeWindows(ctx context.Context) error {
 	}
 	entries := block.Merge(sources, block.ScanOptions{KeyRange: m.keyRange, TimeRange: m.TimeRange})
 	defer entries.Close()
-	w := windowWriter{localMerge: m}
+	w := windowWriter{localMerge: m, hasDigestTables: m.consumeDigestCredit()}
 	for entries.Next() {
 		for run := m.edges.trimRun(entries.Run()); len(run.Entries) > 0; {
 			window := m.windows.getWindow(run.Entries[0].Timestamp)
@@ -97,53 +99,39 @@ func (w *windowWriter) findProbe(window model.TimeRange) *windowProbe {
 	return nil
 }
 
-func (w *windowWriter) newFinder(ctx context.Context, probed *windowProbe, objects []catalog.Object) probe.Finder {
-	fetch := w.newFetchFunc(ctx, w.slot, false)
-	reader := probe.NewObjectReader(fetch)
+func (w *windowWriter) newFinder(ctx context.Context, probed *windowProbe) probe.Finder {
+	findInBucket := probe.NewFinder(w.newFetchFunc(ctx, w.slot, false))
 	if w.windows == nil {
-		return reader.NewFinder(objects)
+		return findInBucket
 	}
 	var entryCount int64
-	return func(set probe.Set, visit probe.VisitFunc) error {
-		selected := set.SelectObjects(objects)
-		entryCount += countProbedEntries(selected)
+	return func(objects []catalog.Object, runs []model.Run, visit func([]model.Run)) error {
+		for index := range objects {
+			entryCount += objects[index].Section.EntryCount + objectOverheadEntries
+		}
 		if entryCount > maxProbedEntries || probed.hasFailed {
 			return errProbeLimit
 		}
-		remaining, err := w.findOnBuilders(ctx, selected, set, visit)
-		if err == nil {
-			err = reader.NewFinder(remaining)(set, visit)
-		}
-		if err != nil {
+		remaining, err := w.findOnBuilders(ctx, objects, runs, visit)
+		if err != nil || len(remaining) == 0 {
 			return err
 		}
-		return set.VisitStoredRuns(listRefs(w.copied), fetch, visit)
+		return findInBucket(remaining, runs, visit)
 	}
-}
-
-// countProbedEntries returns what objects count toward maxProbedEntries.
-func countProbedEntries(objects []catalog.Object) (entryCount int64) {
-	for index := range objects {
-		entryCount += objects[index].Section.EntryCount + objectOverheadEntries
-	}
-	return entryCount
 }
 
 func (w *windowWriter) addProbe(ctx context.Context, window model.TimeRange) *windowProbe {
 	probed := &windowProbe{window: window}
-	objects := selectObjects(w.probed, w.keyRange, window)
-	timeRange := getObjectTimeRange(objects).Union(getInputTimeRange([]Input{w.copied}))
-	probed.Prober = probe.New(timeRange, w.newFinder(ctx, probed, objects), func(run model.Run, results []probe.Result, probeError error) error {
+	probed.Prober = probe.New(selectObjects(w.probed, w.keyRange, window), w.newFinder(ctx, probed), func(run model.Run, results []probe.Result, probeError error) error {
 		if probeError == nil {
-			absent, earlier := w.separateCopies(run, results)
-			return errors.Join(w.writeRun(ctx, outputKey{window: window}, absent), w.writeRun(ctx, outputKey{window, true}, earlier))
+			return w.writeProbedRun(ctx, window, run, results)
 		}
 		if w.windows == nil || ctx.Err() != nil {
 			return probeError
 		}
 		// A damaged object must not stop the publishing of its tenant.
 		if !probed.hasFailed {
-			w.logProbeFailure(probeError)
+			w.config.Logger.Info("a round leaves entries unchecked until compaction", "error", probeError)
 		}
 		probed.hasFailed = true
 		return w.writeRun(ctx, outputKey{window: window}, run)
@@ -164,14 +152,10 @@ func (w *windowWriter) addRun(ctx context.Context, window model.TimeRange, run m
 	return probed.Add(run)
 }
 
-func (m *Merger) logProbeFailure(err error) {
-	m.config.Logger.Info("a round leaves entries unchecked until compaction", "error", err)
-}
-
-// separateCopies divides run by the results of its probe, and counts the entries that it drops. It modifies run.Entries.
-func (m *localMerge) separateCopies(run model.Run, results []probe.Result) (absent, earlier model.Run) {
-	absent = model.Run{Key: run.Key, Entries: run.Entries[:0]}
-	earlier.Key = run.Key
+// writeProbedRun writes run without its copies. It reorders run.Entries.
+func (w *windowWriter) writeProbedRun(ctx context.Context, window model.TimeRange, run model.Run, results []probe.Result) error {
+	absent := model.Run{Key: run.Key, Entries: run.Entries[:0]}
+	earlier := model.Run{Key: run.Key}
 	for index, result := range results {
 		switch result {
 		case probe.Absent:
@@ -179,10 +163,11 @@ func (m *localMerge) separateCopies(run model.Run, results []probe.Result) (abse
 		case probe.EarlierCopy:
 			earlier.Entries = append(earlier.Entries, run.Entries[index])
 		case probe.Copy:
-			m.output.DuplicateCount++
+			w.output.DuplicateCount++
+			w.digestCredits.Store(digestPartCount)
 		}
 	}
-	return absent, earlier
+	return errors.Join(w.writeRun(ctx, outputKey{window: window}, absent), w.writeRun(ctx, outputKey{window, true}, earlier))
 }
 
 func (w *windowWriter) writeRun(ctx context.Context, key outputKey, run model.Run) error {
@@ -199,6 +184,9 @@ func (w *windowWriter) writeRun(ctx context.Context, key outputKey, run model.Ru
 		index = len(w.outputs)
 		w.outputs = append(w.outputs, openOutput{outputKey: key, writer: block.NewObjectWriter(nil, getWriterOptions(w.isDense(key)))})
 		w.outputs[index].writer.Checkpoints = checkpoint.NewCounter(func() error { return w.slot.Checkpoint(ctx) })
+	}
+	if w.hasDigestTables {
+		w.outputs[index].digestTable = probe.AppendDigestRows(w.outputs[index].digestTable, run.Entries)
 	}
 	writer := w.outputs[index].writer
 	if err := writer.WriteRun(run); err != nil {
@@ -223,7 +211,10 @@ func (w *windowWriter) closeOutput(ctx context.Context, index int) error {
 		HasEarlierCopies: output.hasEarlierCopies,
 		IsChecked:        probed != nil && !probed.hasFailed && !output.hasEarlierCopies,
 	})
-	return err
+	if err != nil {
+		return err
+	}
+	return w.cacheDigests(ctx, output.digestTable)
 }
 
 func (w *windowWriter) closeOutputs(ctx context.Context) error {

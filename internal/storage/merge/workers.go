@@ -34,16 +34,6 @@ type Part struct {
 	Windows   timeWindows `cbor:"8,keyasint,omitempty"`
 	Operation Operation   `cbor:"9,keyasint,omitempty"`
 	Edges     streamEdges `cbor:"10,keyasint,omitzero"`
-	// Copied holds the final blocks that other parts of the round copy, as far as they overlap this part.
-	Copied []Section `cbor:"11,keyasint,omitempty"`
-}
-
-// estimateEncodedBytes returns what the part adds to the load of a builder.
-func (p *Part) estimateEncodedBytes() int64 {
-	if p.Class != sched.Round || p.Operation != OperationMerge {
-		return 0
-	}
-	return sumPartBytes(p.Inputs)
 }
 
 // newParts returns a part of job for each cell.
@@ -53,7 +43,6 @@ func newParts(job Job, cells []mergeCell) (parts []Part) {
 		parts = append(parts, Part{
 			Inputs: selectInputs(job.Inputs, cell.keyRange, timeRange), Probed: selectObjects(job.probed, cell.keyRange, timeRange),
 			KeyRange: cell.keyRange, TimeRange: timeRange, IsDense: job.IsDense, Class: job.Class, Windows: job.windows,
-			Copied: slices.Concat(selectInputs([]Input{job.copied}, cell.keyRange, timeRange)...),
 		})
 	}
 	return parts
@@ -65,15 +54,19 @@ func (m *Merger) RunPart(ctx context.Context, part Part) (Output, error) {
 	job := Job{
 		Inputs: part.Inputs, TimeRange: part.TimeRange, IsDense: part.IsDense, Class: part.Class, Operation: part.Operation,
 		keyRange: part.KeyRange, concurrency: m.budget.SlotCount, probed: part.Probed, windows: part.Windows, edges: part.Edges,
-		copied: part.Copied,
 	}
 	if maxFanIn := m.budget.GetMaxFanIn(job.Inputs); job.Class != sched.Round && len(job.Inputs) > maxFanIn {
 		return Output{}, fmt.Errorf("the memory limit allows a merge of %d inputs, but the part has %d", maxFanIn, len(job.Inputs))
 	}
-	finish := m.TrackEncoding(part.estimateEncodedBytes())
+	var roundBytes, builtBytes int64
+	if part.Class == sched.Round {
+		roundBytes = sumPartBytes(part.Inputs)
+		m.load.addBytes(roundBytes, 0, m.environment.Now())
+		defer func() { m.load.addBytes(-roundBytes, builtBytes, m.environment.Now()) }()
+	}
 	output, err := m.writeMerge(ctx, job, part.Allocator.NewObject)
-	finish(err)
 	if err == nil {
+		builtBytes = roundBytes
 		m.config.PartCounter.Inc()
 	}
 	return output, err
@@ -153,11 +146,6 @@ func (m *Merger) runParts(ctx context.Context, transaction *catalog.Transaction,
 		}
 		return err
 	})
-	return m.concatenateOutputs(ctx, outputs, err)
-}
-
-// concatenateOutputs returns the sum of outputs or, with an error, deletes their objects.
-func (m *Merger) concatenateOutputs(ctx context.Context, outputs []Output, err error) (Output, error) {
 	var total Output
 	for _, output := range outputs {
 		total.Objects = append(total.Objects, output.Objects...)

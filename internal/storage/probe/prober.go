@@ -2,9 +2,11 @@ package probe
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"ringlog/internal/block/frame"
+	"ringlog/internal/catalog"
 	"ringlog/internal/model"
 )
 
@@ -27,38 +29,33 @@ const (
 	EarlierCopy
 )
 
-// AddCopy records a stored copy. order is model.CompareEntries of the probed entry and that copy.
-func (r *Result) AddCopy(order int) {
-	if order >= 0 {
-		*r = Copy
-	} else if *r == Absent {
-		*r = EarlierCopy
-	}
-}
-
 // EmitFunc receives a run with a result for each entry, or with the error of the probe. It may modify run.Entries, and
 // must retain neither argument.
 type EmitFunc func(run model.Run, results []Result, probeError error) error
 
 // Prober probes the output of a merge. It works in batches, so that it reads a block once, and not once for each stream.
 type Prober struct {
-	find Finder
-	emit EmitFunc
-	// timeRange contains all stored entries.
+	objects []catalog.Object
+	find    Finder
+	emit    EmitFunc
+	// timeRange contains the entries of all objects.
 	timeRange model.TimeRange
 
 	// runs is the batch. It refers to entries and to data.
-	runs       []model.Run
-	entries    []model.Entry
-	data       []byte
-	batchBytes int
+	runs    []model.Run
+	entries []model.Entry
+	data    []byte
 	// absent is the results of a run that needs no probe.
 	absent []Result
 }
 
-// New returns a prober of the stored entries that find reads, all of which lie in timeRange.
-func New(timeRange model.TimeRange, find Finder, emit EmitFunc) *Prober {
-	return &Prober{find: find, emit: emit, timeRange: timeRange}
+// New returns a prober of objects. It reads nothing until an entry lies within the bounds of one.
+func New(objects []catalog.Object, find Finder, emit EmitFunc) *Prober {
+	p := &Prober{objects: objects, find: find, emit: emit, timeRange: model.EmptyTimeRange}
+	for index := range objects {
+		p.timeRange = p.timeRange.Union(objects[index].Section.TimeRange)
+	}
+	return p
 }
 
 // Add emits the non-empty run, now or later. Runs must come in the order of a merge. Its only errors are those of emit.
@@ -79,18 +76,13 @@ func (p *Prober) Add(run model.Run) error {
 		p.entries = append(p.entries, entry)
 	}
 	last.Entries = slices.Clip(p.entries[start:])
-	if p.batchBytes+entryBytes*len(p.entries) >= maxBatchBytes {
+	if len(p.data)+entryBytes*len(p.entries) >= maxBatchBytes {
 		return p.Flush()
 	}
 	return nil
 }
 
 func (p *Prober) copyBytes(data []byte) []byte {
-	if len(data) > cap(p.data)-len(p.data) {
-		// The earlier entries keep the old buffer, so growing it would copy them in vain.
-		p.data = make([]byte, 0, max(2*cap(p.data), len(data)))
-	}
-	p.batchBytes += len(data)
 	p.data = append(p.data, data...)
 	return slices.Clip(p.data[len(p.data)-len(data):])
 }
@@ -101,7 +93,6 @@ func (p *Prober) Flush() error {
 	p.runs = p.runs[:0]
 	p.entries = p.entries[:0]
 	p.data = p.data[:0]
-	p.batchBytes = 0
 	results, probeError := p.findCopies(runs)
 	for index, run := range runs {
 		if err := p.emit(run, results[index], probeError); err != nil {
@@ -116,16 +107,68 @@ func (p *Prober) findCopies(runs []model.Run) ([][]Result, error) {
 	for index, run := range runs {
 		results[index] = make([]Result, len(run.Entries))
 	}
-	table := newIdentityTable(runs)
-	return results, p.find(NewSet(runs), func(storedRuns []model.Run) error {
+	set := newSet(runs)
+	objects := slices.DeleteFunc(slices.Clone(p.objects), func(object catalog.Object) bool {
+		return !set.Overlaps(object.MinKey, object.MaxKey, object.Section.TimeRange)
+	})
+	if len(objects) == 0 {
+		return results, nil
+	}
+	// orders holds, for each run with a candidate, the indexes of its entries in the order of compareIdentities.
+	orders := make([][]int, len(runs))
+	return results, p.find(objects, runs, func(storedRuns []model.Run) {
 		for _, stored := range storedRuns {
-			runIndex := table.findRun(stored.Key)
+			index, _ := slices.BinarySearchFunc(runs, stored.Key, func(run model.Run, key model.StreamKey) int { return bytes.Compare(run.Key, key) })
+			if orders[index] == nil {
+				orders[index] = sortByIdentity(runs[index].Entries)
+			}
 			for _, entry := range stored.Entries {
-				if index, isFound := table.findCopy(runIndex, &entry); isFound {
-					results[runIndex][index].AddCopy(model.CompareEntries(&runs[runIndex].Entries[index], &entry))
-				}
+				markCopy(entry, runs[index].Entries, orders[index], results[index])
 			}
 		}
-		return nil
 	})
+}
+
+func newStream(run model.Run) Stream {
+	keyHash := HashKey(run.Key)
+	fingerprints := make([]Fingerprint, len(run.Entries))
+	for index := range run.Entries {
+		entry := &run.Entries[index]
+		fingerprints[index] = Fingerprint{entry.Timestamp, hashIdentity(keyHash, entry.Origin, entry.Occurrence)}
+	}
+	slices.SortFunc(fingerprints, CompareFingerprints)
+	return Stream{run.Key, fingerprints}
+}
+
+// compareIdentities returns 0 exactly if model.Entry.HasSameIdentity holds.
+func compareIdentities(a, b *model.Entry) int {
+	order := cmp.Or(cmp.Compare(a.Timestamp, b.Timestamp), cmp.Compare(a.Origin, b.Origin), cmp.Compare(a.Occurrence, b.Occurrence))
+	if order != 0 {
+		return order
+	}
+	return cmp.Or(bytes.Compare(a.Line, b.Line), bytes.Compare(a.Metadata, b.Metadata))
+}
+
+func sortByIdentity(entries []model.Entry) []int {
+	order := make([]int, len(entries))
+	for index := range order {
+		order[index] = index
+	}
+	slices.SortFunc(order, func(a, b int) int { return compareIdentities(&entries[a], &entries[b]) })
+	return order
+}
+
+// markCopy sets the result of the element of entries that is a copy of stored, if there is one.
+func markCopy(stored model.Entry, entries []model.Entry, order []int, results []Result) {
+	position, isFound := slices.BinarySearchFunc(order, &stored, func(index int, stored *model.Entry) int {
+		return compareIdentities(&entries[index], stored)
+	})
+	if !isFound {
+		return
+	}
+	index := order[position]
+	results[index] = Copy
+	if model.CompareEntries(&entries[index], &stored) < 0 {
+		results[index] = EarlierCopy
+	}
 }

@@ -51,10 +51,10 @@ func (s *memoryStore) openObject(object *catalog.Object) block.ReadFunc {
 func (s *memoryStore) probeRuns(t *testing.T, runs []model.Run) (results []Result, probeErrors error) {
 	t.Helper()
 	var added, emitted []string
-	reader := NewObjectReader(block.NewFetchFunc(func(key string) block.ReadFunc {
+	find := NewFinder(block.NewFetchFunc(func(key string) block.ReadFunc {
 		return s.openObject(&s.objects[slices.IndexFunc(s.objects, func(object catalog.Object) bool { return object.Key() == key })])
 	}))
-	prober := New(model.AllTime, reader.NewFinder(s.objects), func(run model.Run, runResults []Result, err error) error {
+	prober := New(s.objects, find, func(run model.Run, runResults []Result, err error) error {
 		results = append(results, runResults...)
 		probeErrors = errors.Join(probeErrors, err)
 		emitted = appendFormatted(emitted, run)

@@ -75,8 +75,8 @@ func (s Set) Overlaps(first, last []byte, timeRange model.TimeRange) bool {
 
 // VisitCandidates calls visit for each block of refs. The selected rows, of which there may be none, are those with the
 // stream and the fingerprint of an entry of s, and have their identity loaded.
-func (s Set) VisitCandidates(newScanner func(block.ScanOptions) *block.Scanner, refs []block.Ref, fetch block.FetchFunc, visit func(*block.Rows) error) error {
-	scanner := newScanner(block.ScanOptions{TimeRange: model.AllTime, SkipLines: true, SkipMetadata: true})
+func (s Set) VisitCandidates(refs []block.Ref, fetch block.FetchFunc, visit func(*block.Rows) error) error {
+	scanner := block.NewScanner(block.ScanOptions{TimeRange: model.AllTime, SkipLines: true, SkipMetadata: true})
 	defer scanner.Close()
 	var keep []bool
 	return scanner.ScanBlocks(refs, fetch, func(rows *block.Rows) error {
@@ -88,14 +88,14 @@ func (s Set) VisitCandidates(newScanner func(block.ScanOptions) *block.Scanner, 
 			if len(fingerprints) == 0 {
 				continue
 			}
-			index, _ := slices.BinarySearchFunc(spans, stream.Key, func(span block.Span, key model.StreamKey) int {
+			index, isFound := slices.BinarySearchFunc(spans, stream.Key, func(span block.Span, key model.StreamKey) int {
 				return bytes.Compare(rows.GetKey(span.Stream), key)
 			})
-			// Deleted rows divide a stream into several spans.
-			for ; index < len(spans) && bytes.Equal(rows.GetKey(spans[index].Stream), stream.Key); index++ {
-				if err := MarkRows(keep, rows, spans[index], fingerprints); err != nil {
-					return err
-				}
+			if !isFound {
+				continue
+			}
+			if err := MarkRows(keep, rows, spans[index], fingerprints); err != nil {
+				return err
 			}
 		}
 		rows.KeepRows(keep)

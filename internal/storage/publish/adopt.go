@@ -50,14 +50,7 @@ func (p *Publisher) AdoptLevel0(ctx context.Context, cutoff time.Time) error {
 		batch, sectionCount = nil, 0
 	}
 	failures.Add(p.store.VisitLevel0(ctx, func(_, unpublished []catalog.Level0Info) error {
-		live, err := p.store.ResolvePacks(ctx, unpublished)
-		if err != nil {
-			return err
-		}
-		orphans := slices.DeleteFunc(live, func(info catalog.Level0Info) bool {
-			if info.Descriptor != nil || info.ID.GetSeries().IsPack() {
-				info.Modified = info.Modified.Add(p.config.PackLifetime)
-			}
+		orphans := slices.DeleteFunc(unpublished, func(info catalog.Level0Info) bool {
 			return !isForced && info.Modified.After(cutoff)
 		})
 		for chunk := range slices.Chunk(orphans, merge.MaxParallelReads) {
@@ -76,8 +69,8 @@ func (p *Publisher) AdoptLevel0(ctx context.Context, cutoff time.Time) error {
 	return failures.Err()
 }
 
-// ListUnpublished returns the partition's level-0 objects that are neither published nor replaced, as their footers
-// describe them. It recovers the notices of a partition whose replicas have lost them.
+// ListUnpublished returns the partition's level-0 objects that its ledger does not list, as their footers describe
+// them. It recovers the notices of a partition whose replicas have lost them.
 func (p *Publisher) ListUnpublished(ctx context.Context, partition model.PartitionID) ([]model.Level0Object, error) {
 	unpublished, err := p.store.ListUnpublished(ctx, partition)
 	if err != nil {
@@ -91,10 +84,6 @@ func (p *Publisher) readLevel0Objects(ctx context.Context, stored []catalog.Leve
 	objects := make([][]model.Level0Object, len(stored))
 	err := p.environment.RunTasks(len(stored), merge.MaxParallelReads, func(index int) error {
 		info := stored[index]
-		if info.Descriptor != nil {
-			objects[index] = []model.Level0Object{{Partition: info.Partition, ID: info.ID, Descriptor: info.Descriptor}}
-			return nil
-		}
 		sections, err := merge.ReadFooter(ctx, p.store.Bucket(), info.Key, info.Size)
 		if err == nil {
 			objects[index] = []model.Level0Object{{Partition: info.Partition, ID: info.ID, Sections: sections}}

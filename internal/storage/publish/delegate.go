@@ -79,7 +79,10 @@ func (p *publication) delegateGroups(ctx context.Context, groups []tenantGroup) 
 func (p *publication) assignGroup(group tenantGroup) (assigned []assignedGroup) {
 	sections := group.tenants[0]
 	tenant := sections[0].Summary.Tenant
-	inputs := newInputs(sections)
+	inputs := make([]merge.Input, len(sections))
+	for index, source := range sections {
+		inputs[index] = merge.Input{source.Section}
+	}
 	fanIn := p.budget.GetMaxFanIn(inputs)
 	if len(group.tenants) > 1 || group.size < 2*p.budget.ForcedPartBytes || p.isFinal && fanIn >= len(sections) {
 		return []assignedGroup{{tenantGroup: group, owner: p.config.ListOwners(tenant, 1)[0]}}

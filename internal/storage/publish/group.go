@@ -1,7 +1,6 @@
 package publish
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -24,15 +23,6 @@ func listObjects(sections []*level0Section) (objects []model.Level0Object) {
 		objects = append(objects, model.Level0Object{Partition: source.partition, ID: source.id, Sections: []model.Section{source.Summary}})
 	}
 	return objects
-}
-
-// newInputs returns one input for each of sections.
-func newInputs(sections []*level0Section) []merge.Input {
-	inputs := make([]merge.Input, len(sections))
-	for index, source := range sections {
-		inputs[index] = merge.Input{source.Section}
-	}
-	return inputs
 }
 
 // tenantGroup holds the sections of consecutive tenants, by tenant. In each object, they are contiguous.
@@ -60,7 +50,6 @@ func groupTenants(objects []model.Level0Object, maxBytes int64) []tenantGroup {
 	}
 	var groups []tenantGroup
 	for _, tenant := range slices.Sorted(maps.Keys(sectionsByTenant)) {
-		slices.SortStableFunc(sectionsByTenant[tenant], func(a, b *level0Section) int { return cmp.Compare(a.Summary.TimeRange.Max, b.Summary.TimeRange.Max) })
 		var size int64
 		for _, source := range sectionsByTenant[tenant] {
 			size += source.Summary.Length

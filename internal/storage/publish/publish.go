@@ -1,8 +1,8 @@
 // Package publish merges level-0 objects into sorted runs, commits those to the tenants' manifests, and then records the
 // level-0 objects in their ledgers. It keeps every entry: only package compact expires.
 //
-// A partition merges the sections of a small tenant itself, and keeps the smallest in shared packs for hours; see pack.go.
-// It offers those of a large tenant to that tenant's owner; see round.go.
+// A partition merges the sections of a small tenant itself, to unchecked runs in the fast encoding. It offers those of a
+// large tenant to that tenant's owner; see round.go.
 package publish
 
 import (
@@ -10,7 +10,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -51,12 +50,6 @@ type Config struct {
 	// RecheckMetrics counts the objects that a round wrote a second time, and Metrics all others.
 	Metrics, RecheckMetrics merge.StageMetrics
 	RoundDurations          prometheus.Observer
-	PackMetrics             merge.StageMetrics
-	// CacheObject is called with each uploaded pack. It must not retain data.
-	CacheObject func(key string, data []byte)
-	// PackLimits has a default. PackLifetime is the age within which replicas publish a pack.
-	PackLimits   PackLimits
-	PackLifetime time.Duration
 	// AdoptionCounter counts the objects that were published from their footers.
 	AdoptionCounter prometheus.Counter
 }
@@ -73,7 +66,6 @@ type Publisher struct {
 
 // New returns a Publisher.
 func New(config Config) *Publisher {
-	config.PackLimits = cmp.Or(config.PackLimits, defaultPackLimits)
 	return &Publisher{
 		config: config, store: config.Store, environment: config.Store.Environment(), budget: config.Budget,
 		rounds:  roundQueues{queues: map[string]*roundQueue{}},
@@ -87,27 +79,21 @@ func New(config Config) *Publisher {
 //
 // A damaged object or manifest stops no other one. The error is then a *replica.PartialPublishError.
 func (p *Publisher) Publish(ctx context.Context, objects []model.Level0Object) error {
-	arePacks := len(objects) > 0 && objects[0].ID.GetSeries().IsPack()
-	return p.publishAndRecord(ctx, objects, false, arePacks)
+	return p.publishAndRecord(ctx, objects, false, false)
 }
 
 func (p *Publisher) publishAndRecord(ctx context.Context, objects []model.Level0Object, isForced, isFinal bool) error {
 	pass := publication{Publisher: p, isForced: isForced, isFinal: isFinal, failed: catalog.Level0Set{}}
-	return pass.runOnPending(ctx, objects, pass.publishObjects)
-}
-
-// runOnPending calls publish with those of objects that no ledger lists, and tells in its error which ones are published.
-func (p *publication) runOnPending(ctx context.Context, objects []model.Level0Object, publish func(context.Context, []model.Level0Object) error) error {
-	pending, _, err := p.divideByLedgers(ctx, objects)
+	pending, _, err := pass.divideByLedgers(ctx, objects)
 	if err != nil {
 		return err
 	}
-	failure := publish(ctx, pending)
+	failure := pass.publishObjects(ctx, pending)
 	if failure == nil {
 		return nil
 	}
 	// An object is missing if another node has just published and deleted it. The ledger then shows that.
-	pending, publishedIDs, err := p.divideByLedgers(ctx, objects)
+	pending, publishedIDs, err := pass.divideByLedgers(ctx, objects)
 	if err != nil || len(pending) == 0 {
 		return err
 	}
@@ -117,8 +103,9 @@ func (p *publication) runOnPending(ctx context.Context, objects []model.Level0Ob
 // publication is one attempt to publish level-0 objects.
 type publication struct {
 	*Publisher
-	// isForced spreads the work over the cluster. isFinal means that no other publication follows for hours, so a tenant
-	// without other objects in the same days gets the final form.
+	// isForced spreads the work over the cluster, and makes no time slices.
+	// isFinal means that a forced compaction follows and no other
+	// publication, so the output should have the final form where it can.
 	isForced, isFinal bool
 	// isRound is set on the owner of a large tenant.
 	isRound bool
@@ -174,25 +161,14 @@ func (p *publication) publishObjects(ctx context.Context, objects []model.Level0
 	if err := p.publishGroups(ctx, groups); err != nil {
 		return err
 	}
-	return p.finishObjects(ctx, objects)
-}
-
-// finishObjects adds objects to their ledgers, except those with a section that has failed. It returns all failures.
-func (p *publication) finishObjects(ctx context.Context, objects []model.Level0Object) error {
 	complete := catalog.Level0Set{}
-	descriptors := map[model.PartitionID][]model.Level0Object{}
 	for _, object := range objects {
-		if object.Descriptor != nil {
-			descriptors[object.Partition] = append(descriptors[object.Partition], object)
-		} else if !p.failed[object.Partition].Contains(object.ID) {
+		if !p.failed[object.Partition].Contains(object.ID) {
 			complete.AddID(object.Partition, object.ID)
 		}
 	}
 	for _, source := range complete.ListSources() {
 		p.failures.Add(p.finishSource(ctx, source))
-	}
-	for _, partition := range slices.Sorted(maps.Keys(descriptors)) {
-		p.failures.Add(p.finishDescriptors(ctx, descriptors[partition]))
 	}
 	return p.failures.Err()
 }

@@ -8,7 +8,7 @@ import (
 	"ringlog/internal/storage/merge"
 )
 
-// recheckObjects checks the objects that a commit has left unchecked, because another writer had committed
+// recheckObjects checks the objects that a round's commit has left unchecked, because another writer had committed
 // overlapping ones after probedVersion. Otherwise every count would have to probe them until compaction does. Only those
 // that may have a copy are written again.
 func (p *publication) recheckObjects(ctx context.Context, unchecked []catalog.Object, probedVersion uint64) error {
@@ -55,6 +55,5 @@ func (p *publication) rewriteObjects(ctx context.Context, unchecked []catalog.Ob
 		return err
 	}
 	countOutput := func() { p.config.RecheckMetrics.AddOutput(output) }
-	change := catalog.Change{Add: output.Objects, Remove: unchecked, DuplicateCount: output.DuplicateCount}
-	return p.config.Collector.CommitChange(ctx, transaction, change, p.config.DeletionDelay, countOutput)
+	return p.config.Collector.CommitChange(ctx, transaction, catalog.Change{Add: output.Objects, Remove: unchecked}, p.config.DeletionDelay, countOutput)
 }

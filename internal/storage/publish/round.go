@@ -25,10 +25,9 @@ import (
 const (
 	// DefaultRoundInterval is the time between the starts of a tenant's rounds.
 	DefaultRoundInterval = 10 * time.Second
-	// A count reads the head of every unpublished entry of its service, so the interval is halved once the offers have
-	// busyRawBytes. Shorter rounds would cost more: searches and probes open an object and a block for each one.
-	busyRawBytes = 256 << 20
-	// backlogSpeedup shortens the interval for an urgent offer, and for more offers than one round can take.
+	// Every search decodes its part of what is unpublished. A round therefore starts early once the offers have
+	// urgentRawBytes, but at most backlogSpeedup times as often.
+	urgentRawBytes = 128 << 20
 	backlogSpeedup = 5
 	// offerPollInterval is how often a waiting call checks its offer. Polling lets a simulation schedule the wait.
 	offerPollInterval = 100 * time.Millisecond
@@ -48,21 +47,14 @@ type roundQueue struct {
 	lastStart time.Time
 }
 
-// getInterval returns the time for which the offers can wait after the start of the last round.
-func (q *roundQueue) getInterval(roundInterval time.Duration) time.Duration {
+func (q *roundQueue) isUrgent() bool {
 	var rawBytes int64
 	for _, offer := range q.offers {
-		if offer.IsUrgent {
-			return 0
-		}
 		for _, object := range offer.Objects {
 			rawBytes += object.Sections[0].RawBytes
 		}
 	}
-	if rawBytes >= busyRawBytes {
-		return roundInterval / 2
-	}
-	return roundInterval
+	return rawBytes >= urgentRawBytes || slices.ContainsFunc(q.offers, func(offer *queuedOffer) bool { return offer.IsUrgent })
 }
 
 // roundQueues holds the queue of each tenant that has had an offer within the last round interval.
@@ -132,7 +124,7 @@ func (p *Publisher) pollOffer(queue *roundQueue, own *queuedOffer) (*OfferResult
 		start--
 		remainingCount -= len(queue.offers[start].Objects)
 	}
-	if start == 0 && elapsed < queue.getInterval(p.config.RoundInterval) {
+	if start == 0 && !queue.isUrgent() && elapsed < p.config.RoundInterval {
 		return nil, nil
 	}
 	queue.isRunning = true

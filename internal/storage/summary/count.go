@@ -9,7 +9,6 @@ import (
 	"ringlog/internal/block"
 	"ringlog/internal/block/frame"
 	"ringlog/internal/model"
-	"ringlog/internal/sched/checkpoint"
 )
 
 // Sink receives counts.
@@ -28,8 +27,6 @@ type Query struct {
 	LabelNames, MetadataNames []string
 	ReadsAllNames             bool
 	Sink                      Sink
-	// Checkpoints, if not nil, lets other work run while Selector is matched. Count returns its error.
-	Checkpoints *checkpoint.Counter
 }
 
 // Counter answers a Query from any number of summaries. It serves one goroutine.
@@ -74,9 +71,8 @@ func (c *Counter) selectGroups(s *Summary, service int) bool {
 	for range s.groupOffsets[service+1] - s.groupOffsets[service] {
 		c.isSelected = append(c.isSelected, true)
 	}
-	serviceName := getService(s.getGroupKey(service, 0))
 	for index := range c.Selector {
-		if matcher := &c.Selector[index]; matcher.Name == model.ServiceNameLabel && !matcher.MatchesWithCheckpoints(serviceName, c.Checkpoints) {
+		if matcher := &c.Selector[index]; matcher.Name == model.ServiceNameLabel && !matcher.Matches(getService(s.getGroupKey(service, 0))) {
 			return false
 		}
 	}
@@ -84,12 +80,8 @@ func (c *Counter) selectGroups(s *Summary, service int) bool {
 		if matcher.Name == model.ServiceNameLabel || containsName(s.omittedLabels.Get(service), matcher.Name) {
 			continue
 		}
-		required := []byte(matcher.Value)
 		for group, isSelected := range c.isSelected {
-			// Finding that a key lacks a value is faster than finding the label.
-			key := s.getGroupKey(service, group)
-			c.isSelected[group] = isSelected && (matcher.Type != model.MatchEqual || bytes.Contains(key, required)) &&
-				matcher.MatchesWithCheckpoints(key.Get(matcher.Name), c.Checkpoints)
+			c.isSelected[group] = isSelected && matcher.Matches(s.getGroupKey(service, group).Get(matcher.Name))
 		}
 	}
 	return slices.Contains(c.isSelected, true)
@@ -167,7 +159,7 @@ func (c *Counter) Count(s *Summary, pages []block.Read) error {
 			return err
 		}
 	}
-	return c.Checkpoints.Err()
+	return nil
 }
 
 func (c *Counter) countPage(timestamp int64, counts []int64) error {

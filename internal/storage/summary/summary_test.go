@@ -2,7 +2,6 @@ package summary
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -14,7 +13,6 @@ import (
 	"ringlog/internal/block"
 	"ringlog/internal/goldentest"
 	"ringlog/internal/model"
-	"ringlog/internal/sched/checkpoint"
 )
 
 const testStart = int64(1_800_000_000 * time.Second)
@@ -153,21 +151,6 @@ func TestAnsweredQueries(t *testing.T) {
 			t.Errorf("%s: read %d pages with error %v; expected %d", name, pageCount, err, test.expectedPages)
 		}
 	}
-}
-
-func TestSelectorMatchingStopsAtACheckpoint(t *testing.T) {
-	section, data := buildSummary(t, generateRuns(rand.New(rand.NewPCG(1, 0)), 3000, 1), true)
-	query := Query{
-		Selector: model.Selector{{Name: model.ServiceNameLabel, Value: "absent"}}, TimeRange: model.AllTime,
-		Checkpoints: checkpoint.NewCounter(func() error { return context.Canceled }),
-	}
-	const summaryCount = 10_000
-	for range summaryCount {
-		if _, err := runQuery(section, data, query); errors.Is(err, context.Canceled) {
-			return
-		}
-	}
-	t.Errorf("expected the error of the checkpoint within %d summaries", summaryCount)
 }
 
 func TestDamageIsDetected(t *testing.T) {

@@ -70,30 +70,12 @@ func (o *DamagedObject) inspectLevel0(ctx context.Context, partition model.Parti
 		return err
 	}
 	// Without a notice, a missing object may not exist yet. Listing its ID in the ledger would lose it later.
-	if isPublished || id.GetSeries() == model.DescriptorSeries || !hasNotice && errors.Is(o.Damage, bucket.ErrNotFound) {
+	if isPublished || !hasNotice && errors.Is(o.Damage, bucket.ErrNotFound) {
 		return o.newNotLiveError()
 	}
 	o.Content = fmt.Sprintf("the unpublished lines of every tenant in one flush of partition %d", partition)
-	if id.GetSeries().IsPack() {
-		o.Content = fmt.Sprintf("the lines of one pack of partition %d, until compaction restores them from the flushes that it replaced", partition)
-	}
-	o.removeReference = func(ctx context.Context) error { return o.addToLedger(ctx, partition, id) }
+	o.removeReference = func(ctx context.Context) error { return o.store.MarkPublished(ctx, partition, model.NewIDSet(id)) }
 	return nil
-}
-
-// addToLedger adds a level-0 object to the ledger. For a pack it adds the descriptor too, which leaves the replaced objects to adoption.
-func (o *DamagedObject) addToLedger(ctx context.Context, partition model.PartitionID, id model.ID) error {
-	unpublished, err := o.store.ListUnpublished(ctx, partition)
-	if err != nil {
-		return err
-	}
-	ids := model.NewIDSet(id)
-	for _, info := range unpublished {
-		if info.Descriptor != nil && info.Descriptor.Packs.Contains(id) {
-			ids.Add(info.ID)
-		}
-	}
-	return o.store.MarkPublished(ctx, partition, ids)
 }
 
 func (o *DamagedObject) inspectTenantObject(ctx context.Context) error {

@@ -29,22 +29,8 @@ func (v *verifier) verifyLevel0(ctx context.Context, expected map[model.Partitio
 		for _, info := range published {
 			v.report.addUnreferenced(info.ObjectInfo)
 		}
-		live, err := v.store.ResolvePacks(ctx, unpublished)
-		if err != nil {
-			return err
-		}
-		var liveIDs model.IDSet
-		for _, info := range live {
-			if info.Descriptor == nil {
-				liveIDs.Add(info.ID)
-			}
-		}
 		for _, info := range unpublished {
 			found.AddID(info.Partition, info.ID)
-			if !liveIDs.Contains(info.ID) {
-				v.report.addUnreferenced(info.ObjectInfo)
-				continue
-			}
 			sections, err := merge.ReadFooter(ctx, v.store.Bucket(), info.Key, info.Size)
 			if err != nil {
 				v.reportUnlessPublished(ctx, info.Partition, info.ID, err)

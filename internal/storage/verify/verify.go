@@ -14,7 +14,7 @@ import (
 	"ringlog/internal/storage/merge"
 )
 
-const maxParallelTenants = 64
+const maxParallelTenants = 16
 
 // Options extends a verification. The zero value is valid.
 type Options struct {

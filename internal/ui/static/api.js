@@ -3,7 +3,6 @@
 import { toNanoseconds } from "./format.js";
 
 const lokiPrefix = "loki/api/v1/";
-const tenantHeader = "X-Scope-OrgID";
 
 function encodeBase64Url(text) {
   const encoded = btoa(String.fromCharCode(...new TextEncoder().encode(text)));
@@ -14,9 +13,9 @@ export function encodeRange(range) {
   return { start: toNanoseconds(range.start), end: toNanoseconds(range.end) };
 }
 
-/** Returns the entries of a categorized streams result, stream by stream. */
-export function listEntries(streams) {
-  return streams.flatMap(({ stream, values }) =>
+/** Returns the entries of a categorized streams result, newest first. Equal timestamps keep their order. */
+export function decodeEntries(streams) {
+  const entries = streams.flatMap(({ stream, values }) =>
     values.map(([timestamp, line, fields]) => ({
       timestamp: BigInt(timestamp),
       line,
@@ -24,39 +23,25 @@ export function listEntries(streams) {
       fields: { ...fields.structuredMetadata, ...fields.parsed },
     })),
   );
+  return entries.sort((first, second) => Number(second.timestamp - first.timestamp));
 }
 
-/** Sorts entries by time, "forward" or "backward". Equal timestamps keep their order. */
-export function sortEntries(entries, direction) {
-  const sign = direction === "forward" ? 1 : -1;
-  return entries.sort((first, second) => sign * Number(first.timestamp - second.timestamp));
-}
-
-export const decodeEntries = (streams, direction) => sortEntries(listEntries(streams), direction);
-
-/** Sends requests with one tenant and token. Aborting signal cancels all of them. reportTenant gets the tenant of each response. */
+/** Sends requests with one tenant and token. Aborting signal cancels all of them. */
 export class ApiClient {
-  constructor(tenant, token, signal, reportTenant) {
+  constructor(tenant, token, signal) {
     this.tenant = tenant;
     this.token = token;
     this.signal = signal;
-    this.reportTenant = reportTenant;
-  }
-
-  /** Returns a client whose requests signal cancels too. */
-  withSignal(signal) {
-    return new ApiClient(this.tenant, this.token, AbortSignal.any([this.signal, signal]), this.reportTenant);
   }
 
   async fetchJson(path, options = {}) {
     const headers = { "X-Loki-Response-Encoding-Flags": "categorize-labels" };
-    if (this.tenant) headers[tenantHeader] = this.tenant;
+    if (this.tenant) headers["X-Scope-OrgID"] = this.tenant;
     if (this.token) headers.Authorization = `Bearer ${this.token}`;
     const response = await fetch(path, { ...options, headers, signal: this.signal }).catch((error) => {
       this.signal.throwIfAborted();
       throw new Error(`The request to ${location.host} failed: ${error.message}`);
     });
-    if (response.headers.has(tenantHeader)) this.reportTenant(response.headers.get(tenantHeader));
     if (response.status === 401 && !this.token) throw new Error("A token is required. Enter it in the Token field.");
     if (!response.ok) throw new Error(`${(await response.text()).trim()} (HTTP ${response.status})`);
     return response.json();
@@ -75,6 +60,8 @@ export class ApiClient {
     const protocols = ["ringlog.v1", "ringlog.categorize-labels"];
     if (this.tenant) protocols.push(`ringlog.tenant.${encodeBase64Url(this.tenant)}`);
     if (this.token) protocols.push(`ringlog.token.${encodeBase64Url(this.token)}`);
-    return new WebSocket(url, protocols);
+    const socket = new WebSocket(url, protocols);
+    this.signal.addEventListener("abort", () => socket.close());
+    return socket;
   }
 }

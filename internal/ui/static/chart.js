@@ -1,6 +1,5 @@
-// Time charts in SVG. A chart is {range, series, times, isStacked, selectRange, selectSeries}: each series is {name,
-// color, values}, and values[index] belongs to times[index] or is undefined. A stacked chart has one bar that starts at
-// each time. selectSeries is optional.
+// Time charts in SVG. A chart is {range, series, times, isStacked, selectRange}: each series is {name, color, values},
+// and values[index] belongs to times[index] or is undefined. A stacked chart has one bar that starts at each time.
 
 import { createElement, createSvgElement } from "./dom.js";
 import { formatCompactNumber, formatNumber, formatTime } from "./format.js";
@@ -18,8 +17,8 @@ function chooseValueTicks({ series, times, isStacked }) {
   const values = isStacked
     ? times.map((_, index) => series.reduce((sum, item) => sum + (item.values[index] ?? 0), 0))
     : series.flatMap((item) => item.values.filter(Number.isFinite));
-  const low = values.reduce((result, value) => Math.min(result, value), 0);
-  const high = values.reduce((result, value) => Math.max(result, value), 0) || (low < 0 ? 0 : 1);
+  const low = Math.min(0, ...values);
+  const high = Math.max(0, ...values) || (low < 0 ? 0 : 1);
   const minInterval = Math.max((high - low) / 4, isStacked ? 1 : 0);
   const magnitude = 10 ** Math.floor(Math.log10(minInterval));
   const interval = [1, 2, 5, 10].map((factor) => factor * magnitude).find((value) => value >= minInterval);
@@ -66,29 +65,17 @@ function drawLines({ series, times }, getX, getY) {
   });
 }
 
-/** With selectSeries, the item is a button that calls it with name. */
-function createLegendItem({ name, color }, valueText, selectSeries) {
-  const content = [createElement("span", {}, name), createElement("b", {}, valueText)];
-  const attributes = { class: `swatch color-${color}` };
-  if (!selectSeries) return createElement("li", attributes, content);
-  const buttonAttributes = {
-    ...attributes,
-    type: "button",
-    title: "Show these lines",
-    click: () => selectSeries(name),
-  };
-  return createElement("li", {}, createElement("button", buttonAttributes, content));
+function createLegendItem({ name, color }, value) {
+  const valueElement = createElement("b", {}, formatNumber(value));
+  return createElement("li", { class: `swatch color-${color}` }, createElement("span", {}, name), valueElement);
 }
-
-const formatSummary = ({ summary, summaryTime }) =>
-  formatNumber(summary) + (summaryTime ? ` at ${formatTime(summaryTime)}` : "");
 
 function fillTooltip(tooltip, { series, times }, index) {
   const items = series
     .filter((item) => item.values[index] !== undefined)
     .sort((first, second) => second.values[index] - first.values[index])
     .slice(0, maxTooltipRowCount)
-    .map((item) => createLegendItem(item, formatNumber(item.values[index])));
+    .map((item) => createLegendItem(item, item.values[index]));
   tooltip.replaceChildren(formatTime(times[index]), createElement("ul", { class: "legend" }, items));
 }
 
@@ -109,14 +96,11 @@ function addPointerHandlers(svg, tooltip, chart, getX, getTime) {
     const [left, right] = getSelection(event).map(getX);
     cursor.setAttribute("x", left);
     cursor.setAttribute("width", Math.max(right - left, 1));
-    const time = getPointerTime(event) + (isStacked ? 0 : ((times[1] ?? times[0]) - times[0]) / 2);
+    const time = getPointerTime(event) + (isStacked ? 0 : (times[1] - times[0]) / 2);
     fillTooltip(
       tooltip,
       chart,
-      Math.max(
-        times.findLastIndex((value) => value <= time),
-        0,
-      ),
+      times.findLastIndex((value) => value <= time),
     );
     const isInRightHalf = right > svg.clientWidth / 2;
     tooltip.style.left = `${isInRightHalf ? right - tooltip.offsetWidth - 12 : right + 12}px`;
@@ -165,7 +149,7 @@ function drawPlot(plot, chart) {
 /** Draws chart in container, again after each resize until signal is aborted. The legend shows series[].summary. */
 export function showChart(container, chart, signal) {
   const plot = createElement("div", { class: chart.isStacked ? "plot" : "plot tall" });
-  const legendItems = chart.series.map((item) => createLegendItem(item, formatSummary(item), chart.selectSeries));
+  const legendItems = chart.series.map((item) => createLegendItem(item, item.summary));
   container.replaceChildren(plot, createElement("ul", { class: "legend" }, legendItems));
   const observer = new ResizeObserver(() => drawPlot(plot, chart));
   observer.observe(plot);

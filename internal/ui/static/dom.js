@@ -28,5 +28,3 @@ export async function reportFailure(errorElement, task) {
     if (error.name !== "AbortError") errorElement.textContent = error.message;
   }
 }
-
-export const sleep = (milliseconds) => new Promise((resolve) => setTimeout(resolve, milliseconds));

@@ -1,12 +1,7 @@
 // Numbers and times as text. Times are Unix milliseconds, and are shown in the browser's time zone.
 
 const compactFormat = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
-/** Keeps the whole integer part, and at least four significant digits. */
-const fullFormat = new Intl.NumberFormat("en", {
-  maximumSignificantDigits: 4,
-  maximumFractionDigits: 0,
-  roundingPriority: "morePrecision",
-});
+const fullFormat = new Intl.NumberFormat("en", { maximumSignificantDigits: 12 });
 const byteUnits = ["B", "KiB", "MiB", "GiB", "TiB"];
 
 export const formatNumber = (value) => fullFormat.format(value);
@@ -18,12 +13,6 @@ export const formatCount = (count, noun) => `${formatNumber(count)} ${noun}${cou
 export function formatBytes(byteCount) {
   const exponent = Math.min(Math.floor(Math.log2(Math.max(byteCount, 1)) / 10), byteUnits.length - 1);
   return `${Number((byteCount / 1024 ** exponent).toFixed(1))} ${byteUnits[exponent]}`;
-}
-
-export const formatSeconds = (milliseconds) => `${formatNumber(milliseconds / 1000)} s`;
-
-export function formatStatistics({ summary }) {
-  return `${formatBytes(summary.totalBytesProcessed)} scanned in ${formatNumber(Math.ceil(summary.execTime * 1000))} ms`;
 }
 
 /** Returns "YYYY-MM-DD hh:mm:ss.mmm". */

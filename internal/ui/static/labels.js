@@ -3,7 +3,6 @@
 import { encodeRange } from "./api.js";
 import { createElement, getElement, reportFailure } from "./dom.js";
 import { formatNumber } from "./format.js";
-import { listOtherMatchers } from "./logql.js";
 
 const maxShownValueCount = 100;
 const minFilteredValueCount = 15;
@@ -30,12 +29,11 @@ function createValueList(name, values, selectLabel) {
   return [createElement("input", { ...attributes, input: (event) => showValues(event.target.value) }), list];
 }
 
-function createLabel(name, { api, query, range }, selectLabel) {
+function createLabel(name, { api, range }, selectLabel) {
   const content = createElement("div", { class: "muted" }, "Loading…");
   const label = createElement("details", {}, createElement("summary", {}, name), content);
   const loadValues = async () => {
-    const parameters = { query: `{${listOtherMatchers(query, [name]).join(", ")}}`, ...encodeRange(range) };
-    const values = await api.fetchData(`label/${encodeURIComponent(name)}/values`, parameters);
+    const values = await api.fetchData(`label/${encodeURIComponent(name)}/values`, encodeRange(range));
     content.replaceWith(...createValueList(name, values, selectLabel));
   };
   label.addEventListener("toggle", () => reportFailure(content, loadValues), { once: true });
@@ -44,9 +42,7 @@ function createLabel(name, { api, query, range }, selectLabel) {
   return label;
 }
 
-export const clearLabels = () => labelsElement.replaceChildren();
-
-/** Lists the labels in search.range, with the values that the query's other matchers allow. A click calls selectLabel(name, value). */
+/** Lists the labels in search.range. A click on a value calls selectLabel(name, value). */
 export function showLabels(search, selectLabel) {
   return reportFailure(labelsElement, async () => {
     const names = await search.api.fetchData("labels", encodeRange(search.range));

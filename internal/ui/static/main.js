@@ -3,11 +3,11 @@
 import { ApiClient } from "./api.js";
 import { createElement, getElement } from "./dom.js";
 import { formatTime } from "./format.js";
-import { clearLabels, showLabels } from "./labels.js";
-import { convertToQuery, findShortestWindow, setMatchers } from "./logql.js";
+import { showLabels } from "./labels.js";
+import { setMatcher } from "./logql.js";
 import { followRing } from "./ring.js";
 import { showSearch } from "./search.js";
-import { encodeState, readState, resolveRange, writeState } from "./state.js";
+import { readState, resolveRange, writeState } from "./state.js";
 
 const tokenStorageKey = "ringlog.token";
 const views = ["logs", "ring"];
@@ -16,30 +16,18 @@ const queryInput = getElement("query");
 const sinceSelect = getElement("since");
 const startInput = getElement("start");
 const endInput = getElement("end");
-const directionSelect = getElement("direction");
-const stepInput = getElement("step");
 const tenantInput = getElement("tenant");
 const tokenInput = getElement("token");
 const liveButton = getElement("live");
 
 /** Cancels the requests, timers and workers of the state that is shown. */
 let abortController = new AbortController();
-let shownRange;
-/** The tenant that the server named in its last response, which a token determines. */
-let shownTenant = "";
-
-function showTenant(tenant) {
-  shownTenant = tenant;
-  tenantInput.placeholder = tenant;
-}
 
 function readControls() {
   const { start, end } = resolveRange(readState());
   return {
     tenant: tenantInput.value.trim(),
-    query: convertToQuery(queryInput.value.trim(), readState().query),
-    direction: directionSelect.value,
-    step: Number(stepInput.value),
+    query: queryInput.value.trim(),
     since: Number(sinceSelect.value),
     start: startInput.value ? Date.parse(startInput.value) : start,
     end: endInput.value ? Date.parse(endInput.value) : end,
@@ -57,12 +45,6 @@ function showControls(state, range) {
   startInput.value = formatTime(range.start);
   endInput.value = formatTime(range.end);
   getElement("custom-range").hidden = state.since > 0;
-  const isMetricQuery = Number.isFinite(findShortestWindow(state.query));
-  directionSelect.value = state.direction;
-  directionSelect.hidden = isMetricQuery || state.isLive;
-  stepInput.value = state.step || "";
-  stepInput.parentElement.hidden = !isMetricQuery;
-  getElement("fixed-link").href = encodeState({ ...state, ...range, since: 0, isLive: false });
   liveButton.setAttribute("aria-pressed", state.isLive);
   for (const view of views) {
     getElement(`${view}-tab`).setAttribute("aria-current", view === state.view);
@@ -70,50 +52,38 @@ function showControls(state, range) {
   }
 }
 
-/** position is what navigate saved in the history entry, or undefined. */
-function showState(position) {
+function showState() {
   abortController.abort();
   abortController = new AbortController();
   const state = readState();
-  const range = position?.range ?? resolveRange(state);
-  const api = new ApiClient(state.tenant, tokenInput.value.trim(), abortController.signal, showTenant);
-  if (state.tenant !== tenantInput.value.trim()) clearLabels();
-  shownRange = range;
+  const range = resolveRange(state);
+  const api = new ApiClient(state.tenant, tokenInput.value.trim(), abortController.signal);
   showControls(state, range);
   if (state.view === "ring") {
     followRing(api);
     return;
   }
-  const search = { ...state, api, range, position, navigate };
+  const search = { api, query: state.query, range, isLive: state.isLive, navigate };
   showSearch(search);
   showLabels(search, (name, value) => {
-    navigate({ query: setMatchers(readControls().query, { [name]: value }) });
+    navigate({ query: setMatcher(queryInput.value, name, value) });
     queryInput.focus();
   });
 }
 
 /** Applies the controls' values, and then changes, to the state. */
 function navigate(changes = {}) {
-  const position = { range: shownRange, rowCount: getElement("entries").childElementCount, scrollY };
-  writeState({ ...readState(), ...readControls(), ...changes }, position);
+  writeState({ ...readState(), ...readControls(), ...changes });
   showState();
-}
-
-/** Removes what belongs to the tenant that is shown. The query of a link stays while its token is entered. */
-function switchTenant(changes = {}) {
-  const hadTenant = shownTenant !== "";
-  showTenant("");
-  clearLabels();
-  navigate(hadTenant ? { query: "", isLive: false, ...changes } : {});
 }
 
 for (const view of views) getElement(`${view}-tab`).addEventListener("click", () => navigate({ view }));
 liveButton.addEventListener("click", () => navigate({ isLive: !readState().isLive }));
-for (const select of [sinceSelect, directionSelect]) select.addEventListener("change", () => navigate());
-tenantInput.addEventListener("change", () => switchTenant());
+sinceSelect.addEventListener("change", () => navigate());
+tenantInput.addEventListener("change", () => navigate());
 tokenInput.addEventListener("change", () => {
   sessionStorage.setItem(tokenStorageKey, tokenInput.value);
-  switchTenant({ tenant: "" });
+  navigate();
 });
 searchForm.addEventListener("submit", (event) => {
   event.preventDefault();
@@ -129,8 +99,7 @@ addEventListener("keydown", (event) => {
   event.preventDefault();
   queryInput.focus();
 });
-history.scrollRestoration = "manual";
-addEventListener("popstate", ({ state }) => showState(state));
+addEventListener("popstate", showState);
 
 tokenInput.value = sessionStorage.getItem(tokenStorageKey) ?? "";
 showState();

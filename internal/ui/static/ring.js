@@ -1,12 +1,10 @@
 // The ring view: the nodes, their load, and the replicas of each partition.
 
-import { createElement, createSvgElement, getElement, sleep } from "./dom.js";
-import { formatBytes, formatCount, formatNumber, formatTime } from "./format.js";
+import { createElement, createSvgElement, getElement, reportFailure } from "./dom.js";
+import { formatBytes, formatCount, formatNumber } from "./format.js";
 import { getPaletteColor } from "./series.js";
 
 const refreshInterval = 3000;
-/** How long a refresh may take before the view is marked as stale. */
-const staleDelay = 5000;
 /** The radius of the circle for each replica rank. */
 const radii = [132, 118, 104];
 const errorElement = getElement("ring-error");
@@ -105,17 +103,10 @@ function createNodeTable({ nodes }, nodeColors) {
 
 /** Shows the ring, and refreshes it while the page is visible, until api.signal is aborted. */
 export async function followRing(api) {
-  let refreshTime;
-  const markStale = (cause) => {
-    if (api.signal.aborted) return;
-    errorElement.textContent = refreshTime ? `Stale since ${formatTime(refreshTime)}. ${cause}` : cause;
-    ringElement.classList.add("stale");
-  };
-  const showRing = (ring) => {
+  const showRing = async () => {
+    const ring = await api.fetchJson("admin/ring");
     const nodeColors = new Map(ring.nodes.map((node, index) => [node.id, getPaletteColor(index)]));
-    refreshTime = Date.now();
     errorElement.textContent = "";
-    ringElement.classList.remove("stale");
     ringElement.replaceChildren(
       createSummary(ring),
       createDiagram(ring, nodeColors),
@@ -124,11 +115,7 @@ export async function followRing(api) {
   };
   ringElement.replaceChildren();
   while (!api.signal.aborted) {
-    if (!document.hidden) {
-      const staleTimer = setTimeout(markStale, staleDelay, `Waiting for ${location.host}.`);
-      await api.fetchJson("admin/ring").then(showRing, (error) => markStale(error.message));
-      clearTimeout(staleTimer);
-    }
-    await sleep(refreshInterval);
+    if (!document.hidden) await reportFailure(errorElement, showRing);
+    await new Promise((resolve) => setTimeout(resolve, refreshInterval));
   }
 }

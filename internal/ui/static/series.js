@@ -2,53 +2,33 @@
 
 import { toNanoseconds } from "./format.js";
 import { getLevel, levels } from "./levels.js";
-import { buildVolumeQuery, findShortestWindow, formatLabels } from "./logql.js";
+import { buildVolumeQuery, formatLabels } from "./logql.js";
 
-const defaultStepCount = 250;
-/** The server refuses more than 11,000 evaluations. */
-const maxStepCount = 10_999;
+const maxPointCount = 250;
 const paletteSize = 8;
 export const maxSeriesCount = 100;
 
 /** Returns the suffix of a CSS class color-*. */
 export const getPaletteColor = (index) => index % paletteSize;
 
-/**
- * Returns the evaluation times of search as {start, end, step}, in milliseconds. Unless search has a step, that is at most
- * the query's shortest window, so that no time is skipped. The last evaluation is at the end of the range.
- */
-export function chooseSteps({ query, range, step: requestedStep }) {
-  const duration = range.end - range.start;
-  const divideRange = (count) => Math.ceil(duration / count / 1000) * 1000;
-  const window = findShortestWindow(query);
-  if (window === Number.POSITIVE_INFINITY) return { ...range, step: divideRange(defaultStepCount) };
-  const step =
-    requestedStep * 1000 ||
-    Math.max(Math.min(divideRange(defaultStepCount), Math.floor(window)), divideRange(maxStepCount));
-  return { start: range.start + (duration % step), end: range.end, step };
-}
+/** Returns the step of a metric query in milliseconds. */
+export const chooseStep = ({ start, end }) => Math.ceil((end - start) / maxPointCount / 1000) * 1000;
 
 const listTimes = (start, step, length) => Array.from({ length }, (_, index) => start + index * step);
 
 const getPointIndex = (seconds, start, step) => Math.round((seconds * 1000 - start) / step);
 
-/** Returns the line chart of a matrix result. The legend shows the last value of each series, and its time if it is old. */
-export function buildMetricChart(matrix, range, { start, end, step }) {
-  const times = listTimes(start, step, Math.floor((end - start) / step) + 1);
+/** Returns the line chart of a matrix result. The legend shows the last value of each series. */
+export function buildMetricChart(matrix, range) {
+  const step = chooseStep(range);
   const series = matrix.slice(0, maxSeriesCount).map(({ metric, values: samples }, seriesIndex) => {
     const values = [];
     for (const [seconds, text] of samples) {
-      values[getPointIndex(seconds, start, step)] = Number(text.replace("Inf", "Infinity"));
+      values[getPointIndex(seconds, range.start, step)] = Number(text.replace("Inf", "Infinity"));
     }
-    const summaryTime = values.length < times.length ? times[values.length - 1] : undefined;
-    return {
-      name: formatLabels(metric),
-      color: getPaletteColor(seriesIndex),
-      values,
-      summary: values.at(-1),
-      summaryTime,
-    };
+    return { name: formatLabels(metric), color: getPaletteColor(seriesIndex), values, summary: values.at(-1) };
   });
+  const times = listTimes(range.start, step, Math.floor((range.end - range.start) / step) + 1);
   return { range, series, times, isStacked: false };
 }
 

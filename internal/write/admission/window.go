@@ -8,26 +8,16 @@ import (
 	"time"
 )
 
-const (
-	// baseLatencyPeriod is half of the time for which a Window remembers its lowest latency.
-	baseLatencyPeriod = 30 * time.Second
-	// One slow push outweighs at most maxStepCount quick ones.
-	maxStepCount = 8
-	// A timeout lasts tickCount ticks, or overloadTickCount within overloadDuration of another one. The long wait outlasts a
-	// stall. Under lasting overload it would only fill the memory with bodies that are refused in the end.
-	tickCount         = 10
-	overloadTickCount = 2
-	overloadDuration  = time.Second
-)
+// baseLatencyPeriod is half of the time for which a Window remembers its lowest latency.
+const baseLatencyPeriod = 30 * time.Second
 
 // Window is the flow control of pushes. It bounds the bytes that one node has in progress anywhere in the cluster. Under
 // overload the other pushes wait here, where they are ordered and can be refused before they have cost anything, and not
 // in the sockets and WAL queues that all tenants share (I9).
 //
 // Like a TCP congestion window, the limit shrinks with each push whose latency shows too much queueing, and grows with
-// each other one while pushes wait. It settles where the mean latency is at the target. The median would not do: queues are
-// fair by tenant, so most pushes stay quick while those of the largest tenants wait for seconds. Latency includes the queues
-// of the kernel and the network, which no receiver can measure. It is safe for concurrent use.
+// each other one while pushes wait. It settles where the median push is at the target. Latency includes the queues of
+// the kernel and the network, which no receiver can measure. It is safe for concurrent use.
 type Window struct {
 	minBytes    int64
 	targetDelay time.Duration
@@ -42,7 +32,6 @@ type Window struct {
 	// long link costs without any queueing.
 	baseLatencies [2]time.Duration
 	periodStart   time.Time
-	lastTimeout   time.Time
 }
 
 // WindowRequest describes one push.
@@ -83,9 +72,10 @@ func (w *Window) Acquire(ctx context.Context, request WindowRequest, timeout tim
 	w.mutex.Unlock()
 
 	// A ticker drops the ticks that a paused process misses, so a pause refuses no push.
+	const tickCount = 10
 	ticker := time.NewTicker(max(timeout/tickCount, 1))
 	defer ticker.Stop()
-	for tick := 0; tick < tickCount && (tick < overloadTickCount || !w.hasRecentTimeout()); tick++ {
+	for range tickCount {
 		select {
 		case <-waiter.granted:
 			return true
@@ -98,17 +88,8 @@ func (w *Window) Acquire(ctx context.Context, request WindowRequest, timeout tim
 	index := slices.Index(w.waiters, waiter)
 	if index >= 0 {
 		w.waiters = slices.Delete(w.waiters, index, index+1)
-		if ctx.Err() == nil {
-			w.lastTimeout = time.Now()
-		}
 	}
 	return index < 0
-}
-
-func (w *Window) hasRecentTimeout() bool {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	return time.Since(w.lastTimeout) < overloadDuration
 }
 
 // Release returns the bytes of request, and adjusts the limit unless latency is 0.
@@ -118,10 +99,10 @@ func (w *Window) Release(request WindowRequest, latency time.Duration) {
 	if latency > 0 {
 		w.recordLatency(latency)
 		// A push can wait for the whole of one sync before its own begins, so twice the base is no queueing yet.
-		target := w.targetDelay + 2*min(w.baseLatencies[0], w.baseLatencies[1], w.targetDelay*5)
-		if latency > target || len(w.waiters) > 0 {
-			step := max(1-latency.Seconds()/target.Seconds(), -maxStepCount) * float64(request.Bytes) / 2
-			w.limitBytes = max(w.limitBytes+int64(step), w.minBytes)
+		if latency > w.targetDelay+2*min(w.baseLatencies[0], w.baseLatencies[1], w.targetDelay*5) {
+			w.limitBytes = max(w.limitBytes-request.Bytes/2, w.minBytes)
+		} else if len(w.waiters) > 0 {
+			w.limitBytes += request.Bytes / 2
 		}
 	}
 	w.addBytes(request.Tenant, -request.Bytes)

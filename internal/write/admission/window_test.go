@@ -82,17 +82,3 @@ func TestWindowOrdersWaitersAndLimitsOneTenant(t *testing.T) {
 		}
 	})
 }
-
-func TestRefusalsAreEarlyWhileOverloadLasts(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		w, request := NewWindow(testPushBytes, testTargetDelay), WindowRequest{Tenant: "a", Bytes: testPushBytes}
-		w.Acquire(t.Context(), request, 0)
-		for index, step := range []struct{ delay, expected time.Duration }{{0, time.Second}, {0, time.Second / 5}, {overloadDuration, time.Second}} {
-			time.Sleep(step.delay)
-			start := time.Now()
-			if w.Acquire(t.Context(), request, time.Second) || time.Since(start) != step.expected {
-				t.Errorf("push %d: expected a refusal after %s, actual wait %s", index, step.expected, time.Since(start))
-			}
-		}
-	})
-}

@@ -24,7 +24,7 @@ const (
 var (
 	errBurstLimited = &status.Error{Code: status.RateLimited, RetryAfter: time.Second, Cause: errors.New(
 		"the cluster is overloaded: the tenants furthest above their baselines are temporarily limited; nothing of this push was stored")}
-	errOverloaded = status.Errorf(status.Unavailable, "the cluster is overloaded: the push waited up to %s for earlier ones to be acknowledged", maxWindowWait)
+	errOverloaded = status.Errorf(status.Unavailable, "the cluster is overloaded: the push waited %s for earlier ones to be acknowledged", maxWindowWait)
 )
 
 // getSizeTime returns the part of a request's latency that its size explains.
@@ -68,9 +68,6 @@ func (d *Distributor) routeInWindow(ctx context.Context, j *pushJob, burst admis
 	window, request := d.baselineWindow, admission.WindowRequest{Tenant: j.state.id, Bytes: j.bodyBytes + pushOverheadBytes}
 	if burst.IsActive {
 		window = d.burstWindow
-	}
-	// A few pushes are many times the baseline of a small tenant, which must not wait behind those that may be refused.
-	if burst.IsAboveBaseline {
 		request.Priority = burst.BaselineMultiple
 	}
 	if !window.Acquire(ctx, request, maxWindowWait) {

@@ -34,8 +34,6 @@ import (
 const (
 	testTenant        = "acme"
 	testPartitionRate = 8 << 20
-	// forwardingNodeCount is more than twice the nodes of the smallest shard, so that the other nodes forward.
-	forwardingNodeCount = 2*ring.MinShardSize*model.ReplicaCount + 3
 )
 
 // testCluster is distributors with real sockets, over an Appender that keeps records in memory.
@@ -107,12 +105,6 @@ func (c *testCluster) getShard() []ring.Partition {
 	return shard
 }
 
-func (c *testCluster) setShardSize(partitionCount int) {
-	c.rings.Set(ringtest.Modify(c.t, c.rings.Current(), func(state *ring.State) {
-		state.Placements[0].ShardSizes = map[string]int{testTenant: partitionCount}
-	}))
-}
-
 // getMembers returns the distributors of testTenant, coordinator first.
 func (c *testCluster) getMembers() (members []*testNode) {
 	r := c.rings.Current()
@@ -175,13 +167,7 @@ func (c *testCluster) readLines() []string {
 			actual.EntryCount, actual.RawBytes = actual.EntryCount+1, actual.RawBytes+int64(len(entry.Line))
 			actual.TimeRange = actual.TimeRange.Union(model.TimeRange{Min: entry.Timestamp, Max: entry.Timestamp})
 		})
-		runs := block.Merge([]block.Source{block.NewRecordSource(stored.Payload)}, block.ScanOptions{TimeRange: model.AllTime})
-		for runs.Next() {
-			actual.Services |= model.NewServiceFilter(runs.Run().Key)
-		}
-		runs.Close()
 		stored.Payload = nil
-		actual.IsBatched = stored.IsBatched
 		checkEqual(c.t, stored.Record, actual)
 	}
 	var lines []string
@@ -233,7 +219,7 @@ func (n *testNode) mustPush(t *testing.T, body []byte) {
 	}
 }
 
-func checkNoError(t testing.TB, err error) {
+func checkNoError(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)

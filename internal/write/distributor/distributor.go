@@ -52,9 +52,6 @@ type Config struct {
 	Clock clock.Source
 	// PartitionBytesPerSecond is the raw rate of one tenant for which one partition of its shard is used.
 	PartitionBytesPerSecond int64
-	// UsesDenseRecords trades CPU time for smaller records. It is off by default, and pays where bytes between zones are
-	// billed; see journal/record-density.md.
-	UsesDenseRecords bool
 	// Scheduler and Memory may be nil.
 	Scheduler  *sched.Scheduler
 	Memory     *memory.Manager
@@ -68,8 +65,6 @@ type Distributor struct {
 
 	burstWindow, baselineWindow *admission.Window
 	largeDecodes                *fairqueue.Semaphore
-
-	batcher batcher
 
 	tenantsMutex sync.RWMutex
 	tenants      map[string]*tenantState
@@ -124,7 +119,6 @@ type Request struct {
 	Format         push.Format
 	Encoding       push.Encoding
 	IdempotencyKey string
-	DefaultIndex   string
 	// ContentLength is the length of Body, or -1 if it is unknown.
 	ContentLength int64
 	Body          io.Reader
@@ -139,7 +133,7 @@ func (d *Distributor) Push(ctx context.Context, request Request) (push.Rejection
 	}
 	state := d.getTenant(request.Tenant)
 	j := &pushJob{state: state, limits: d.config.GetLimits(request.Tenant), bodyBytes: max(request.ContentLength, 0), request: push.Request{
-		Format: request.Format, Encoding: request.Encoding, KeyHash: push.HashIdempotencyKey(request.IdempotencyKey), DefaultIndex: request.DefaultIndex,
+		Format: request.Format, Encoding: request.Encoding, KeyHash: push.HashIdempotencyKey(request.IdempotencyKey),
 	}}
 	burst, err := d.checkRate(j)
 	if err != nil {
@@ -152,20 +146,10 @@ func (d *Distributor) Push(ctx context.Context, request Request) (push.Rejection
 	}
 	j.request.Body = body.data
 	j.bodyBytes = int64(len(body.data))
-	return repeatAfterPause(ctx, request.Format, func() (push.Rejection, error) { return d.storePush(ctx, new(*j), burst) })
-}
-
-// storePush is the part of a push that pushTimeout bounds.
-func (d *Distributor) storePush(ctx context.Context, j *pushJob, burst admission.Burst) (push.Rejection, error) {
 	// Arrival excludes the upload, so that every entry is acknowledged within pushTimeout of it. Live tail needs that.
 	j.request.Arrival = push.NextArrival(d.config.Clock.Now())
 	ctx, cancel := context.WithTimeout(ctx, pushTimeout)
 	defer cancel()
-	j.isBatched = d.batcher.begin(d.config.Clock.Now(), &j.state.sequence, isSmallPush(&j.request))
-	defer d.batcher.end(&j.state.sequence, j.isBatched)
-	if j.isBatched {
-		d.metrics.batchedPushes.Inc()
-	}
 	return d.routeInWindow(ctx, j, burst)
 }
 
@@ -184,8 +168,6 @@ type pushJob struct {
 	request push.Request
 	// bodyBytes is 0 while the length of the body is unknown.
 	bodyBytes int64
-	// isBatched is set if the push was released together with others, for whose messages its own may wait.
-	isBatched bool
 	// isAdmitted is set once this node may have stored entries. It has then charged admittedBytes.
 	isAdmitted    bool
 	admittedBytes int64

@@ -34,7 +34,7 @@ func checkCode(t *testing.T, expected status.Code, err error) {
 }
 
 func TestPushResentThroughEveryNodeIsStoredOnce(t *testing.T) {
-	c := startCluster(t, forwardingNodeCount)
+	c := startCluster(t, 12)
 	lines := append(generateLines(20, 30), "repeated", "repeated")
 	body := encodeBody(lines, "web")
 	for _, node := range c.nodes {
@@ -46,7 +46,7 @@ func TestPushResentThroughEveryNodeIsStoredOnce(t *testing.T) {
 }
 
 func TestOnlyANonMemberForwards(t *testing.T) {
-	c := startCluster(t, forwardingNodeCount)
+	c := startCluster(t, 12)
 	member, nonMember := c.getMembers()[1], c.getNonMember()
 	nonMember.forwardHedgeDelay = time.Minute // No hedge on a slow machine.
 	member.mustPush(t, encodeBody([]string{"a"}, "web"))
@@ -73,7 +73,7 @@ func TestForwardSurvivesADeadOrPausedDistributor(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := startCluster(t, forwardingNodeCount)
+			c := startCluster(t, 12)
 			node := c.getNonMember()
 			failed := c.listTargets(node)[0]
 			fail(c, failed)
@@ -86,7 +86,7 @@ func TestForwardSurvivesADeadOrPausedDistributor(t *testing.T) {
 }
 
 func TestHedgedPushWithoutTimestampsIsStoredOnce(t *testing.T) {
-	c := startCluster(t, forwardingNodeCount)
+	c := startCluster(t, 12)
 	node, isLocalAttemptStarted := c.getNonMember(), make(chan struct{})
 	c.interceptAppend = func(_ context.Context, attempt appendAttempt) error {
 		if attempt.node == node.config.NodeID {
@@ -110,7 +110,7 @@ func exhaustRate(node *testNode) {
 }
 
 func TestRefusalStoresNothing(t *testing.T) {
-	c := startCluster(t, forwardingNodeCount)
+	c := startCluster(t, 12)
 	node := c.getNonMember()
 	node.forwardHedgeDelay = time.Minute
 	exhaustRate(c.listTargets(node)[0])
@@ -123,7 +123,7 @@ func TestRefusalStoresNothing(t *testing.T) {
 }
 
 func TestNoRefusalAfterAnAttemptThatMayHaveStored(t *testing.T) {
-	c := startCluster(t, forwardingNodeCount)
+	c := startCluster(t, 12)
 	node := c.getNonMember()
 	remote := c.listTargets(node)[0]
 	node.forwardHedgeDelay = time.Minute
@@ -140,7 +140,7 @@ func TestNoRefusalAfterAnAttemptThatMayHaveStored(t *testing.T) {
 func TestRateIsSharedBetweenDistributors(t *testing.T) {
 	for _, coordinatorIndex := range []int{0, 1} {
 		t.Run(fmt.Sprint("coordinator ", coordinatorIndex), func(t *testing.T) {
-			c := startCluster(t, forwardingNodeCount)
+			c := startCluster(t, 12)
 			c.limits.BaselineBytesPerSecond = 1
 			members := c.getMembers()
 			if coordinatorIndex > 0 {

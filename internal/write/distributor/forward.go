@@ -73,11 +73,10 @@ func isFinal(code status.Code) bool { return code == status.RateLimited || isPer
 func (d *Distributor) callDistributor(ctx context.Context, target model.Peer, j *pushJob) (response forwardResponse) {
 	header, err := transport.Marshal(forwardHeader{
 		Tenant: j.state.id, Format: j.request.Format, Encoding: j.request.Encoding, KeyHash: j.request.KeyHash, Arrival: j.request.Arrival,
-		IsBatched: j.isBatched, DefaultIndex: j.request.DefaultIndex,
 	})
 	var payload []byte
 	if err == nil {
-		payload, err = d.config.Client.Call(ctx, target, forwardMethod.WithBatching(j.isBatched), binary.LittleEndian.AppendUint16(nil, uint16(len(header))), header, j.request.Body)
+		payload, err = d.config.Client.Call(ctx, target, forwardMethod, binary.LittleEndian.AppendUint16(nil, uint16(len(header))), header, j.request.Body)
 	}
 	if err == nil {
 		err = transport.Unmarshal(payload, &response)
@@ -109,15 +108,14 @@ func (d *Distributor) serveForward(ctx context.Context, message []byte) ([]byte,
 		return transport.Marshal(forwardResponse{IsDeclined: true, Code: status.Unavailable, Message: "the distributor has no memory or no ring"})
 	}
 	j := &pushJob{state: d.getTenant(header.Tenant), limits: d.config.GetLimits(header.Tenant), bodyBytes: int64(len(body)), request: push.Request{
-		Format: header.Format, Encoding: header.Encoding, KeyHash: header.KeyHash, Arrival: header.Arrival, DefaultIndex: header.DefaultIndex, Body: body,
-	}, isBatched: header.IsBatched}
+		Format: header.Format, Encoding: header.Encoding, KeyHash: header.KeyHash, Arrival: header.Arrival, Body: body,
+	}}
 	var rejection push.Rejection
 	if _, err = d.checkRate(j); err == nil {
 		rejection, err = d.process(ctx, j)
 	}
 	response := forwardResponse{
 		Message: rejection.Message, RejectedCount: rejection.EntryCount, RejectedBytes: rejection.RawBytes, AdmittedBytes: j.admittedBytes,
-		BulkItems: rejection.BulkItems,
 	}
 	d.withLimiter(j.state, time.Now(), func(limiter *admission.Limiter) { response.Limiter = new(limiter.GetState()) })
 	if err != nil {

@@ -16,13 +16,11 @@ var forwardMethod = transport.Method{ID: 300, Class: transport.ClassWrite}
 
 // A forwarded push is the length of its header as a little-endian uint16, the header in CBOR, and the body.
 type forwardHeader struct {
-	Tenant       string        `cbor:"2,keyasint"`
-	Format       push.Format   `cbor:"3,keyasint"`
-	Encoding     push.Encoding `cbor:"4,keyasint"`
-	KeyHash      uint64        `cbor:"5,keyasint,omitempty"`
-	Arrival      int64         `cbor:"6,keyasint"`
-	IsBatched    bool          `cbor:"7,keyasint,omitempty"`
-	DefaultIndex string        `cbor:"8,keyasint,omitempty"`
+	Tenant   string        `cbor:"2,keyasint"`
+	Format   push.Format   `cbor:"3,keyasint"`
+	Encoding push.Encoding `cbor:"4,keyasint"`
+	KeyHash  uint64        `cbor:"5,keyasint,omitempty"`
+	Arrival  int64         `cbor:"6,keyasint"`
 }
 
 // forwardResponse carries errors itself, which separates them from the transport's.
@@ -37,15 +35,14 @@ type forwardResponse struct {
 	IsDeclined    bool  `cbor:"7,keyasint,omitempty"`
 	AdmittedBytes int64 `cbor:"8,keyasint,omitempty"`
 	// Limiter is the distributor's view of the tenant.
-	Limiter   *admission.State `cbor:"9,keyasint,omitempty"`
-	BulkItems string           `cbor:"10,keyasint,omitempty"`
+	Limiter *admission.State `cbor:"9,keyasint,omitempty"`
 }
 
 func (r *forwardResponse) getResult() (push.Rejection, error) {
 	if r.Code != 0 {
 		return push.Rejection{}, &status.Error{Code: r.Code, RetryAfter: r.RetryAfter, Cause: errors.New(r.Message)}
 	}
-	return push.Rejection{EntryCount: r.RejectedCount, RawBytes: r.RejectedBytes, Message: r.Message, BulkItems: r.BulkItems}, nil
+	return push.Rejection{EntryCount: r.RejectedCount, RawBytes: r.RejectedBytes, Message: r.Message}, nil
 }
 
 func decodeForward(message []byte) (header forwardHeader, body []byte, err error) {

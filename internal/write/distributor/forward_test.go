@@ -10,7 +10,7 @@ import (
 // Under overload, the push's context ends before the local attempt has noticed that the remote one succeeded.
 func TestRemoteSuccessIsReportedAfterTheContextEnds(t *testing.T) {
 	for range 12 {
-		c := startCluster(t, forwardingNodeCount)
+		c := startCluster(t, 12)
 		sender := c.getNonMember()
 		ctx, cancel := context.WithCancel(t.Context())
 		localStarted := make(chan struct{})

@@ -32,7 +32,7 @@ func (n *testNode) pushBriefly(t *testing.T, tenant string) error {
 }
 
 func TestOverloadRefusesABurstFirstAndBeforeForwarding(t *testing.T) {
-	c := startCluster(t, forwardingNodeCount)
+	c := startCluster(t, 12)
 	c.limits.BaselineBytesPerSecond = 1
 	node := c.getNonMember()
 	node.forwardHedgeDelay = time.Minute
@@ -67,13 +67,13 @@ func TestSlowPushesShrinkTheWindow(t *testing.T) {
 	}()
 	c.interceptAppend = func(context.Context, appendAttempt) error { time.Sleep(time.Millisecond); return nil }
 	node.mustPush(t, encodeBody([]string{"a"}, "web"))
-	if limitBytes, _ := window.GetUsage(); limitBytes >= first.Bytes*2/5 {
+	if limitBytes, _ := window.GetUsage(); limitBytes >= first.Bytes/2 {
 		t.Errorf("the limit is still %d bytes", limitBytes)
 	}
 }
 
 func TestNodeRepeatsARefusalWithoutForwarding(t *testing.T) {
-	c := startCluster(t, forwardingNodeCount)
+	c := startCluster(t, 12)
 	node := c.getNonMember()
 	node.forwardHedgeDelay = time.Minute
 	exhaustRate(c.listTargets(node)[0])

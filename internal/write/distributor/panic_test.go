@@ -14,7 +14,7 @@ type panickingClock struct{ clock.Source }
 func (panickingClock) GetLatestTime() time.Time { panic("injected") }
 
 func TestPanicInAForwardedPushFailsOnlyThatPush(t *testing.T) {
-	c := startCluster(t, forwardingNodeCount)
+	c := startCluster(t, 12)
 	for _, node := range c.nodes {
 		node.config.Clock = panickingClock{clock.System}
 	}

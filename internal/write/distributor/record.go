@@ -50,11 +50,11 @@ func sumRawBytes(entries []model.Entry) (byteCount int64) {
 func (d *Distributor) encodeRecords(j *pushJob, batch push.Batch, checkpoint func() error) ([]record, error) {
 	current, future := splitFutureEntries(batch.Runs, time.UnixMicro(j.request.Arrival).Add(maxTimestampLead).UnixNano())
 	r := d.config.Rings.Current()
-	records, err := d.encodeGroups(nil, j.state.id, d.assignRuns(r, j, current), checkpoint)
+	records, err := encodeGroups(nil, j.state.id, d.assignRuns(r, j, current), checkpoint)
 	if err != nil || len(future) == 0 {
 		return records, err
 	}
-	return d.encodeGroups(records, j.state.id, d.assignRuns(r, j, future), checkpoint)
+	return encodeGroups(records, j.state.id, d.assignRuns(r, j, future), checkpoint)
 }
 
 // splitFutureEntries separates the entries after lastTimestamp. A record is not flushed before its newest timestamp, so
@@ -77,11 +77,7 @@ func splitFutureEntries(runs []model.Run, lastTimestamp int64) (current, future 
 }
 
 // encodeGroups appends the records of groups, which is indexed like the tenant's shard.
-func (d *Distributor) encodeGroups(records []record, tenant string, groups [][]model.Run, checkpoint func() error) ([]record, error) {
-	appendPayload := block.AppendRecord
-	if d.config.UsesDenseRecords {
-		appendPayload = block.AppendDenseRecord
-	}
+func encodeGroups(records []record, tenant string, groups [][]model.Run, checkpoint func() error) ([]record, error) {
 	for index, runs := range groups {
 		for len(runs) > 0 {
 			if err := checkpoint(); err != nil {
@@ -89,7 +85,7 @@ func (d *Distributor) encodeGroups(records []record, tenant string, groups [][]m
 			}
 			encoded := record{preferredIndex: index, isSpread: len(groups) > 1, followsPrevious: runs[0].Entries[0].Position > 0}
 			encoded.Tenant = tenant
-			runs = encoded.encodeLeadingRuns(runs, appendPayload)
+			runs = encoded.encodeLeadingRuns(runs)
 			records = append(records, encoded)
 		}
 	}
@@ -98,7 +94,7 @@ func (d *Distributor) encodeGroups(records []record, tenant string, groups [][]m
 
 // encodeLeadingRuns encodes the leading entries of runs, up to about maxRecordBytes, and returns the others. It
 // modifies runs.
-func (r *record) encodeLeadingRuns(runs []model.Run, appendPayload func([]byte, []model.Run) []byte) (rest []model.Run) {
+func (r *record) encodeLeadingRuns(runs []model.Run) (rest []model.Run) {
 	r.TimeRange = model.EmptyTimeRange
 	var size int64
 	var runCount, entryCount int
@@ -112,13 +108,12 @@ func (r *record) encodeLeadingRuns(runs []model.Run, appendPayload func([]byte, 
 			size += rawBytes + entryOverheadBytes
 		}
 		r.EntryCount += int64(entryCount)
-		r.Services |= model.NewServiceFilter(runs[runCount].Key)
 		r.TimeRange = r.TimeRange.Union(model.TimeRange{Min: entries[0].Timestamp, Max: entries[entryCount-1].Timestamp})
 	}
 	last := &runs[runCount-1]
 	remainder := last.Entries[entryCount:]
 	last.Entries = last.Entries[:entryCount]
-	r.Payload = appendPayload(bufferpool.Get(int(size/2)), runs[:runCount])
+	r.Payload = block.AppendRecord(bufferpool.Get(int(size/2)), runs[:runCount])
 	if len(remainder) == 0 {
 		return runs[runCount:]
 	}

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"ringlog/internal/block"
 	"ringlog/internal/model"
 )
 
@@ -14,7 +13,7 @@ func TestRawBytesCountsOnlyLongStreamKeys(t *testing.T) {
 	for valueBytes, expectsAllowance := range map[int]bool{500: false, 2000: true} {
 		key := model.AppendStreamKey(nil, model.Labels{{Name: "app", Value: strings.Repeat("x", valueBytes)}})
 		var encoded record
-		encoded.encodeLeadingRuns([]model.Run{{Key: key, Entries: []model.Entry{{Line: []byte("line")}}}}, block.AppendRecord)
+		encoded.encodeLeadingRuns([]model.Run{{Key: key, Entries: []model.Entry{{Line: []byte("line")}}}})
 		expected := int64(len("line"))
 		if expectsAllowance {
 			expected += longKeyWeight * int64(len(key)-ordinaryKeyBytes)

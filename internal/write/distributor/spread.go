@@ -77,7 +77,7 @@ func (d *Distributor) assignRuns(r *ring.Ring, j *pushJob, runs []model.Run) [][
 
 // listCandidatePartitions returns indexes into partitions. A record for a partition of this node crosses the network
 // twice instead of three times, so those are the only candidates while this node's share of the tenant's traffic is less
-// than one partition's. A node without any takes as many by hash, since each writer adds to a partition's sets of record IDs.
+// than one partition's.
 func (d *Distributor) listCandidatePartitions(partitions []ring.Partition, localShare float64) []int {
 	var own, all []int
 	for index, partition := range partitions {
@@ -86,11 +86,7 @@ func (d *Distributor) listCandidatePartitions(partitions []ring.Partition, local
 			own = append(own, index)
 		}
 	}
-	if len(own) == 0 {
-		first := int(xxh3.HashString(string(d.config.NodeID)) % uint64(len(all)))
-		own = slices.Concat(all[first:], all[:first])[:min(model.ReplicaCount, len(all))]
-	}
-	if localShare*float64(len(partitions)) <= float64(len(own)) {
+	if len(own) > 0 && localShare*float64(len(partitions)) <= float64(len(own)) {
 		return own
 	}
 	return all

@@ -48,7 +48,7 @@ func countAssignments(c *testCluster, node *testNode, rate float64) []int {
 }
 
 func TestHotStreamIsSpreadAndReturns(t *testing.T) {
-	c := startCluster(t, forwardingNodeCount)
+	c := startCluster(t, 12)
 	node := c.getNonMember()
 	if counts := countAssignments(c, node, burstRate); slices.Min(counts) < 160 {
 		t.Errorf("the hot runs went to %v; expected an even split", counts)
@@ -73,15 +73,8 @@ func TestDistributorUsesItsOwnPartitionsUnlessItGetsMostOfTheTraffic(t *testing.
 	}
 }
 
-func TestNodeOutsideTheShardUsesFewPartitions(t *testing.T) {
-	c := startCluster(t, 40)
-	c.setShardSize(2 * model.ReplicaCount)
-	counts := countAssignments(c, c.getNonMember(), burstRate)
-	checkEqual(t, model.ReplicaCount, len(slices.DeleteFunc(counts, func(count int) bool { return count == 0 })))
-}
-
 func TestPushIsDividedOnlyIntoLargeRecords(t *testing.T) {
-	c := startCluster(t, forwardingNodeCount)
+	c := startCluster(t, 12)
 	node := c.getNonMember()
 	node.setState(admission.State{Rate: burstRate})
 	j := &pushJob{state: node.getTenant(testTenant), limits: c.limits}

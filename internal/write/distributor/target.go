@@ -29,22 +29,21 @@ type distributorGroup struct {
 }
 
 // getDistributors returns the nodes of the tenant's write shard that have the distributor role. If there are none,
-// it returns a few other nodes with that role. If they are half of the cluster, it returns all nodes with that role: a
-// forwarded body is larger than the copy of the record that it saves, and would hardly concentrate the tenant's traffic.
+// it returns a few other nodes with that role.
 func (d *Distributor) getDistributors(r *ring.Ring, state *tenantState) *distributorGroup {
 	if group := state.group.Load(); group != nil && group.ringVersion == r.Version {
 		return group
 	}
 	group := &distributorGroup{ringVersion: r.Version}
 	self, _ := r.GetNode(d.config.NodeID)
-	isMember := map[model.NodeID]bool{}
+	isMember := false
 	addMember := func(node ring.Node) {
 		member := node.GetPeer()
-		if !node.IsServing() || !node.Roles.Has(ring.RoleDistributor) || isMember[node.ID] {
+		if !node.IsServing() || !node.Roles.Has(ring.RoleDistributor) || slices.Contains(group.members, member) {
 			return
 		}
 		group.members = append(group.members, member)
-		isMember[node.ID] = true
+		isMember = isMember || node.ID == d.config.NodeID
 		// Bytes between zones are billed, and a zone's cut then strands no forwarded push.
 		if node.Zone == self.Zone {
 			group.targets = append(group.targets, member)
@@ -64,13 +63,8 @@ func (d *Distributor) getDistributors(r *ring.Ring, state *tenantState) *distrib
 			addMember(r.Nodes[(first+offset)%len(r.Nodes)])
 		}
 	}
-	if 2*len(group.members) >= len(r.Nodes) {
-		for _, node := range r.Nodes {
-			addMember(node)
-		}
-	}
 	switch {
-	case isMember[d.config.NodeID]:
+	case isMember:
 		group.targets = nil
 	case len(group.targets) == 0:
 		group.targets = group.members

@@ -6,6 +6,7 @@ import (
 
 	"ringlog/internal/model"
 	"ringlog/internal/ring"
+	"ringlog/internal/ring/ringtest"
 )
 
 func TestNodesForwardWithinTheirZoneAndSpreadALargeTenant(t *testing.T) {
@@ -24,20 +25,13 @@ func TestNodesForwardWithinTheirZoneAndSpreadALargeTenant(t *testing.T) {
 	}
 	checkEqual(t, model.ReplicaCount, countTargets(1, 1, c.listNonMembers()...))
 
-	c.setShardSize(ring.MinShardSize + 1)
+	c.rings.Set(ringtest.Modify(t, c.rings.Current(), func(state *ring.State) {
+		state.Placements[0].ShardSizes = map[string]int{testTenant: ring.MinShardSize + 1}
+	}))
 	if actual, memberCount := countTargets(1, 1, c.listNonMembers()...), len(c.getMembers()); actual < memberCount*3/4 {
 		t.Errorf("the pushes went to %d of %d distributors; expected at least three quarters", actual, memberCount)
 	}
 	node := c.getNonMember()
 	checkEqual(t, 1, countTargets(20, 1, node))
 	checkEqual(t, len(c.listTargets(node)), countTargets(20, forwardedBytesPerTarget, node))
-}
-
-func TestNoNodeForwardsToAShardThatHasHalfOfTheCluster(t *testing.T) {
-	c := startCluster(t, 30)
-	c.setShardSize(9)
-	checkEqual(t, len(c.nodes), len(c.getMembers()))
-	for _, node := range c.nodes {
-		checkEqual(t, 0, len(c.listTargets(node)))
-	}
 }

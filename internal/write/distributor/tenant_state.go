@@ -26,7 +26,6 @@ type tenantState struct {
 	// byteCounts is indexed by outcome.
 	byteCounts [outcomeCount]atomic.Int64
 	group      atomic.Pointer[distributorGroup]
-	sequence   pushSequence
 
 	// mutex guards the fields below.
 	mutex   sync.Mutex
@@ -62,20 +61,11 @@ func (d *Distributor) getTenant(id string) *tenantState {
 	if state != nil {
 		return state
 	}
-	created := d.newTenantState(id)
 	d.tenantsMutex.Lock()
 	defer d.tenantsMutex.Unlock()
-	if d.tenants[id] == nil {
-		d.tenants[created.id] = created
-	}
-	return d.tenants[id]
-}
-
-// newTenantState takes a lease as if every node were a distributor of the tenant, so that a small tenant's first push needs no renewal.
-func (d *Distributor) newTenantState(id string) *tenantState {
-	state := &tenantState{id: strings.Clone(id), lastUsed: time.Now(), expansion: 1}
-	if r := d.config.Rings.Current(); r != nil {
-		d.withLimiter(state, state.lastUsed, func(limiter *admission.Limiter) { limiter.AdoptState(limiter.GetState(), len(r.Nodes)) })
+	if state = d.tenants[id]; state == nil {
+		state = &tenantState{id: strings.Clone(id), lastUsed: time.Now(), expansion: 1}
+		d.tenants[state.id] = state
 	}
 	return state
 }

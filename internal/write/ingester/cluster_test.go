@@ -15,7 +15,6 @@ import (
 
 	"ringlog/internal/model"
 	"ringlog/internal/quorum"
-	"ringlog/internal/replica"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/ringtest"
 	"ringlog/internal/storage/flush"
@@ -61,10 +60,6 @@ func (s *fakeStorage) Flush(_ context.Context, partition model.PartitionID, id m
 	}
 	s.objects, s.payloads[id], s.uploadCount = append(s.objects, object), uploaded, s.uploadCount+len(uploaded)
 	return object, nil
-}
-
-func (s *fakeStorage) Pack(ctx context.Context, request replica.PackRequest) ([]model.Level0Object, error) {
-	return nil, s.Publish(ctx, request.Objects)
 }
 
 func (s *fakeStorage) Publish(_ context.Context, objects []model.Level0Object) error {
@@ -221,7 +216,7 @@ func (c *testCluster) waitForAllRecords(rank int) {
 // checkContent reads everything that a listing and the manifest refer to.
 func (c *testCluster) checkContent() quorum.Listing {
 	c.t.Helper()
-	listing, err := c.client.List(c.t.Context(), quorum.ListRequest{Tenant: testTenant, TimeRange: model.AllTime, MaxRecords: math.MaxInt})
+	listing, err := c.client.List(c.t.Context(), testTenant, model.AllTime, math.MaxInt, nil)
 	c.check(err)
 	var objectIDs model.IDSet
 	for _, object := range listing.Objects {

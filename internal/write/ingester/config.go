@@ -24,7 +24,6 @@ type Storage interface {
 	CheckRecord(payload []byte) error
 	Flush(ctx context.Context, partition model.PartitionID, id model.ID, tenants []flush.TenantRecords) (model.Level0Object, error)
 	Publish(ctx context.Context, objects []model.Level0Object) error
-	Pack(ctx context.Context, request replica.PackRequest) ([]model.Level0Object, error)
 	ListUnpublished(ctx context.Context, partition model.PartitionID) ([]model.Level0Object, error)
 }
 
@@ -40,8 +39,6 @@ type Config struct {
 	Membership   Membership
 	// CheckNodeFault returns the node's local fault other than one of Disk, such as a wrong clock. It is optional.
 	CheckNodeFault func() error
-	// GetDeletions is that of quorum.Server.
-	GetDeletions func(tenant string) model.DeletionSet
 
 	Memory *memory.Manager
 	// MemoryBytes is four times the limit of the WAL queue, and bounds the default size of a flush. It follows from Memory by default.

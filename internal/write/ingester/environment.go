@@ -72,7 +72,7 @@ func (p *partition) AppendRecord(header replica.Header, payload []byte, done fun
 		return err
 	}
 	p.keyBuffer = quorum.AppendRecordKey(p.keyBuffer[:0], p.members.ID, &header)
-	err := i.log.Append(p.keyBuffer, payload, header.SyncDelay, func(location wal.Location, err error) {
+	err := i.log.Append(p.keyBuffer, payload, func(location wal.Location, err error) {
 		i.capacity.dequeue(&header)
 		if err == nil {
 			i.capacity.addStored(&header, 1)
@@ -91,6 +91,7 @@ func (p *partition) AppendRecord(header replica.Header, payload []byte, done fun
 
 func (p *partition) ReleaseRecord(record *replica.Record) {
 	p.ingester.capacity.addStored(&record.Header, -1)
+	p.ingester.releaseEntry(record.Location)
 	p.released.add(record)
 }
 
@@ -114,7 +115,6 @@ func (p *partition) DeleteNotice(id model.ID) {
 
 func (p *partition) Flush(id model.ID, records []*replica.Record, done func(model.Level0Object, error)) {
 	i := p.ingester
-	canYield := p.replica.CanFlushYield()
 	runOperation(p, "flush", flushTimeout, func(ctx context.Context) (model.Level0Object, error) {
 		request := memory.Request{Class: memory.Flush}
 		for _, record := range records {
@@ -128,9 +128,6 @@ func (p *partition) Flush(id model.ID, records []*replica.Record, done func(mode
 		defer reservation.Release()
 		tenants, buffer := p.groupByTenant(records)
 		defer bufferpool.Put(buffer)
-		for index := range tenants {
-			tenants[index].CanYield = canYield
-		}
 		return i.config.Storage.Flush(ctx, p.members.ID, id, tenants)
 	}, done)
 }
@@ -169,12 +166,6 @@ func (p *partition) readPayloads(records []*replica.Record, buffer []byte) ([][]
 func (p *partition) Publish(objects []model.Level0Object, done func(error)) {
 	runAction(p, "publish", publishTimeout, func(ctx context.Context) error {
 		return p.ingester.config.Storage.Publish(ctx, objects)
-	}, done)
-}
-
-func (p *partition) Pack(request replica.PackRequest, done func([]model.Level0Object, error)) {
-	runOperation(p, "publish", publishTimeout, func(ctx context.Context) ([]model.Level0Object, error) {
-		return p.ingester.config.Storage.Pack(ctx, request)
 	}, done)
 }
 

@@ -16,8 +16,7 @@ const maxFetchBytes = 4 << 20
 func (i *Ingester) registerHandlers() {
 	server := i.config.Server
 	i.quorumServer = quorum.Server{
-		NodeID: i.config.NodeID, Rings: i.config.Rings, FindReplica: i.findReplica, CheckRecord: i.checkRecord, GetDeletions: i.config.GetDeletions,
-		ListUnhealthyPeers: i.config.Client.ListUnhealthyPeers,
+		NodeID: i.config.NodeID, Rings: i.config.Rings, FindReplica: i.findReplica, CheckRecord: i.checkRecord,
 	}
 	server.HandleAsync(quorum.AppendMethod, i.quorumServer.HandleAppend)
 	server.HandleAsync(quorum.AppendExcessMethod, i.handleAppendExcess)

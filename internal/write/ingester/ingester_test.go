@@ -66,7 +66,7 @@ func TestEmptyDiskCatchesUpBeforeItCounts(t *testing.T) {
 	c.check(os.RemoveAll(c.nodes[0].directory))
 	c.start(0)
 
-	_, err := c.client.List(t.Context(), quorum.ListRequest{Tenant: testTenant, TimeRange: model.AllTime, MaxRecords: math.MaxInt})
+	_, err := c.client.List(t.Context(), testTenant, model.AllTime, math.MaxInt, nil)
 	if err == nil || status.GetCode(err) != status.Unavailable || !strings.Contains(err.Error(), "catching up") {
 		t.Fatalf("List with one complete replica: error = %v, expected Unavailable with the cause", err)
 	}
@@ -309,7 +309,7 @@ func TestReplicaAtTheAddressOfAnotherCountsOnce(t *testing.T) {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
 	defer cancel()
-	if _, err := c.client.List(ctx, quorum.ListRequest{Tenant: testTenant, TimeRange: model.AllTime, MaxRecords: math.MaxInt}); err == nil {
+	if _, err := c.client.List(ctx, testTenant, model.AllTime, math.MaxInt, nil); err == nil {
 		t.Error("expected no read quorum from one replica")
 	}
 }
@@ -323,7 +323,7 @@ func TestCursorOmitsRecordsThatWereListed(t *testing.T) {
 			c.appendRecords(1)
 			c.check(c.appendRecord("other", []byte("payload")))
 		}
-		listing, err := c.client.List(t.Context(), quorum.ListRequest{Tenant: testTenant, TimeRange: model.AllTime, MaxRecords: math.MaxInt, Cursor: cursor})
+		listing, err := c.client.List(t.Context(), testTenant, model.AllTime, math.MaxInt, cursor)
 		c.check(err)
 		for _, record := range listing.Records {
 			listedIDs.Add(record.ID)

@@ -41,7 +41,7 @@ func writeSyntheticWAL(t testing.TB, directory string, partitions []ring.Partiti
 		}
 		pending.Add(1)
 		key := quorum.AppendRecordKey(nil, partitions[index%len(partitions)].ID, &header)
-		if err := log.Append(key, []byte{0}, 0, func(wal.Location, error) { pending.Done() }); err != nil {
+		if err := log.Append(key, []byte{0}, func(wal.Location, error) { pending.Done() }); err != nil {
 			t.Fatal(err)
 		}
 		if index%recordsPerSegment == recordsPerSegment-1 {

@@ -79,9 +79,7 @@ func (p *partition) tick(stats wal.Stats) (isRemoved bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.replica.Tick(stats.Position)
-	for _, expired := range p.released.removeExpired(p.Now()) {
-		p.ingester.releaseEntry(expired)
-	}
+	p.released.removeExpired(p.Now())
 	switch {
 	case !p.replica.IsDrained():
 		p.drainedPosition = 0

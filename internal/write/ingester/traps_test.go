@@ -29,7 +29,7 @@ func TestT5ListingRevealsTheNodesRingVersion(t *testing.T) {
 	c.rings.Set(ringtest.Modify(t, stale, func(*ring.State) {}))
 	transportClient := transport.NewClient(transport.ClientConfig{})
 	defer transportClient.Close()
-	listing, err := quorum.NewClient(transportClient, staleProvider{c.rings, stale}).List(t.Context(), quorum.ListRequest{Tenant: testTenant, TimeRange: model.AllTime, MaxRecords: math.MaxInt})
+	listing, err := quorum.NewClient(transportClient, staleProvider{c.rings, stale}).List(t.Context(), testTenant, model.AllTime, math.MaxInt, nil)
 	c.check(err)
 	if expected := c.rings.Current().Version; listing.Ring.Version != expected {
 		t.Errorf("the listing is of ring version %d, expected %d", listing.Ring.Version, expected)

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { chromium } from "playwright-core";
 
-const { CHROMIUM_PATH, HEADER_NODE_URL, TOKEN_NODE_URL, TOKEN, FAULTY_NODE_URL, FAULTY_NODE_PID } = process.env;
+const { CHROMIUM_PATH, HEADER_NODE_URL, TOKEN_NODE_URL, TOKEN } = process.env;
 const timeout = 30_000;
 /** A whole minute, at least five minutes ago. */
 const baseTime = Math.floor(Date.now() / 60_000) * 60_000 - 300_000;
@@ -71,14 +71,7 @@ test("HTML in lines, labels and metadata stays text", async (context) => {
   await waitForTexts(page, "mark", ["<b>"]);
   await waitForTexts(page, ".line", [html]);
   await page.locator(".line").click();
-  await waitForTexts(page, ".chip", [
-    `app=${html}`,
-    `service_name=${html}`,
-    "detected_level=unknown",
-    `note=${html}`,
-    "onerror=alert(1)",
-    "src=x",
-  ]);
+  await waitForTexts(page, ".chip", [`app=${html}`, `service_name=${html}`, "detected_level=unknown", `note=${html}`]);
   assert.equal(await page.locator("#logs-view :is(img, script), .entry b").count(), 0);
 
   await enterText(page, "LogQL query", 'sum by (app) (count_over_time({app=~".+"}[1m]))');
@@ -112,9 +105,6 @@ test("labels and fields narrow the query, and the URL restores it", async (conte
 
   const sharedPage = await openPage(context, new URL(page.url()).searchParams);
   await waitForTexts(sharedPage, ".line", ["status=500"]);
-  const fixedLink = await page.getByRole("link", { name: "Fixed link" }).getAttribute("href");
-  assert.deepEqual([...new URLSearchParams(fixedLink).keys()], ["tenant", "query", "start", "end"]);
-  await waitForTexts(await openPage(context, fixedLink), ".line", ["status=500"]);
   await page.goBack();
   await waitForTexts(page, ".line", ["status=404", "status=500", "status=200"]);
 });
@@ -229,7 +219,6 @@ test("a token authorizes searches and tails, and is in no URL", async (context) 
   await page.getByRole("alert").getByText("A token is required").waitFor();
   await enterText(page, "Token", TOKEN);
   await waitForTexts(page, ".line", ["secret"]);
-  assert.equal(await page.getByLabel("Tenant").getAttribute("placeholder"), "acme");
   await page.getByRole("button", { name: "Live" }).click();
   await page.reload();
   await waitForTexts(page, "#search-status", ["Live · 1 line received"]);
@@ -251,165 +240,4 @@ test("the ring view shows each node's state and load", async (context) => {
     rotations,
     [-90, 30, 150].flatMap((angle) => Array(3).fill(`rotate(${angle})`)),
   );
-});
-
-test("a short burst shows in a day, with the step and the time of the last value", async (context) => {
-  await pushStream(
-    { tenant: "burst" },
-    { app: "a" },
-    Array.from({ length: 1800 }, (_, index) => [index, "line"]),
-  );
-  const query = 'sum(count_over_time({app="a"} != "[1s]" [1m]))';
-  const page = await openPage(context, { tenant: "burst", query, since: 86_400 });
-  await page.getByText("1 series · step 60 s ·").waitFor();
-  assert.match(await page.locator("#chart > .legend b").textContent(), /^1,800 at \d{4}-\d\d-\d\d \d\d:\d\d:\d\d$/);
-  await enterText(page, "Step in seconds", "3600");
-  await page.getByText("step 3,600 s, of which a window covers only 60 s").waitFor();
-  await page.getByText("The steps skip part of the time.").waitFor();
-  await enterText(page, "LogQL query", "vector(2) / 3");
-  await waitForTexts(page, "#chart > .legend b", ["0.6667"]);
-});
-
-test("a paused node makes the ring and the tail stale, and the tail resumes without a gap or a repeat", async (context) => {
-  const pushLine = (line) => pushStream({ tenant: "stale" }, { app: "a" }, [[(Date.now() - baseTime) * 1e6, line]]);
-  const tailPage = await openPage(context, { tenant: "stale", query: '{app="a"}', live: "1" }, FAULTY_NODE_URL);
-  const ringPage = await openPage(context, { view: "ring" }, FAULTY_NODE_URL);
-  await tailPage.locator("#live.receiving").waitFor();
-  await pushLine("before");
-  await waitForTexts(tailPage, ".line", ["before"]);
-  await ringPage.locator("table").waitFor();
-  process.kill(Number(FAULTY_NODE_PID), "SIGSTOP");
-  try {
-    await ringPage.getByRole("alert").getByText("Stale since").waitFor();
-    await tailPage.getByText("Stale, reconnecting").waitFor();
-    assert.equal(await tailPage.locator("#live.receiving").count(), 0);
-    await pushLine("during");
-  } finally {
-    process.kill(Number(FAULTY_NODE_PID), "SIGCONT");
-  }
-  await waitForTexts(tailPage, "#search-status", ["Live · 2 lines received"]);
-  await waitForTexts(tailPage, ".line", ["during", "before"]);
-  await waitForTexts(ringPage, "#ring-error", [""]);
-});
-
-test("nothing of a tenant remains after a switch", async (context) => {
-  await pushStream({ tenant: "first" }, { app: "private" }, [[0, "line"]]);
-  const page = await openPage(context, { tenant: "first" });
-  await page.getByRole("button", { name: "private" }).click();
-  await waitForTexts(page, ".line", ["line"]);
-  await page.route("**/labels", () => {});
-  await enterText(page, "Tenant", "second");
-  assert.doesNotMatch(
-    [await page.content(), await page.getByLabel("LogQL query").inputValue(), page.url()].join(),
-    /private/,
-  );
-});
-
-test("the fields of JSON and logfmt lines can be selected", async (context) => {
-  const lines = ['{"http":{"status":500},"app":"b"}', '{"http":{"status":200}}', 'user="a b" took=3ms'];
-  await pushStream(
-    { tenant: "fields" },
-    { app: "a" },
-    lines.map((line) => [0, line]),
-  );
-  const page = await openPage(context, { tenant: "fields", query: '{app="a"}' });
-  for (const [index, field] of [
-    [0, "http_status=500"],
-    [0, "app_extracted=b"],
-    [2, "user=a b"],
-  ]) {
-    await page.getByText(lines[index]).click();
-    await page.getByRole("button", { name: field }).click();
-    await waitForTexts(page, ".line", [lines[index]]);
-    await page.goBack();
-    await waitForTexts(page, ".line", lines.toReversed());
-  }
-});
-
-test("the context has the neighbors of a line in its own stream", async (context) => {
-  const lines = Array.from({ length: 150 }, (_, index) => `line ${index};`);
-  await pushStream(
-    { tenant: "context" },
-    { app: "a" },
-    lines.map((line, index) => [Math.floor(index / 40), line]),
-  );
-  await pushStream({ tenant: "context" }, { app: "a", pod: "other" }, [[1, "foreign"]]);
-  const page = await openPage(context, { tenant: "context", query: '{app="a"} |= "line 70;"' });
-  await page.locator(".line").click();
-  await page.getByRole("button", { name: "Show context" }).click();
-  await waitForTexts(page, "#context .line", lines.slice(45, 96));
-  await waitForTexts(page, "#context [aria-current] .line", ["line 70;"]);
-  await page.getByRole("button", { name: "More context" }).click();
-  await waitForTexts(page, "#context .line", lines);
-});
-
-test("the legend and plain text select lines, and label values follow the selector", async (context) => {
-  await pushStream({ tenant: "plain" }, { app: "a", pod: "a-1" }, [
-    [0, "level=error disk full"],
-    [1, 'level=info "disk" ok'],
-  ]);
-  await pushStream({ tenant: "plain" }, { app: "b", pod: "b-1" }, [[2, "\x1b[1;31mdisk\x1b[0m red"]]);
-  const page = await openPage(context, { tenant: "plain" });
-  await enterText(page, "LogQL query", "disk");
-  await waitForTexts(page, ".line", ["disk red", 'level=info "disk" ok', "level=error disk full"]);
-  await page.getByRole("button", { name: "error 1" }).click();
-  await waitForTexts(page, ".line", ["level=error disk full"]);
-  await enterText(page, "LogQL query", '{app="a"}');
-  await enterText(page, "LogQL query", '"disk" ok');
-  await waitForTexts(page, ".line", ['level=info "disk" ok']);
-  await page.locator("aside summary", { hasText: "pod" }).click();
-  await waitForTexts(page, ".values button", ["a-1", "a"]);
-});
-
-test("oldest first pages forward, reports a failed page beside its button, and Back restores the position", async (context) => {
-  const lines = Array.from({ length: 450 }, (_, index) => `line ${index};`);
-  await pushStream(
-    { tenant: "forward" },
-    { app: "a" },
-    lines.map((line, index) => [Math.floor(index / 150), line]),
-  );
-  const page = await openPage(context, { tenant: "forward", query: '{app="a"}' });
-  await page.getByLabel("Order").selectOption("Oldest first");
-  await waitForTexts(page, "#chart > .legend li", ["unknown450"]);
-  await page.route("**/query_range", (route) => route.abort(), { times: 1 });
-  await page.getByRole("button", { name: "Load more" }).click();
-  const { y } = await page.getByRole("alert").getByText("failed").boundingBox();
-  assert.ok(y > 0 && y < page.viewportSize().height, `the error is at y=${y}`);
-  await page.getByRole("button", { name: "Load more" }).click();
-  await waitForTexts(page, ".line", lines.slice(0, 400));
-
-  await page.getByText("line 300;").click();
-  await page.getByRole("button", { name: "service_name=a" }).hover();
-  const expectedScrollY = await page.evaluate(() => scrollY);
-  await page.getByRole("button", { name: "service_name=a" }).click();
-  await waitForTexts(page, ".line", lines.slice(0, 200));
-  await page.goBack();
-  await waitForTexts(page, ".line", lines.slice(0, 400));
-  assert.equal(await page.evaluate(() => scrollY), expectedScrollY);
-});
-
-test("an open line pauses the tail, and selecting text opens none", async (context) => {
-  await pushStream({ tenant: "pause" }, { app: "a" }, [[0, "the first line"]]);
-  const page = await openPage(context, { tenant: "pause", query: '{app="a"}', live: "1" });
-  const { x, y } = await page.locator(".line").boundingBox();
-  await page.mouse.move(x + 1, y + 8);
-  await page.mouse.down();
-  await page.mouse.move(x + 60, y + 8);
-  await page.mouse.up();
-  assert.equal(await page.locator(".entry[open]").count(), 0);
-  await page.locator(".entry time").click();
-  await pushStream({ tenant: "pause" }, { app: "a" }, [[1, "second"]]);
-  await waitForTexts(page, "#search-status", ["Paused while a line is open · 2 lines received"]);
-  await waitForTexts(page, ".line", ["the first line"]);
-  await page.locator(".entry time").click();
-  await waitForTexts(page, ".line", ["second", "the first line"]);
-});
-
-test("on a phone the labels are above the results", async (context) => {
-  const page = await openPage(context, {});
-  await page.setViewportSize({ width: 390, height: 800 });
-  const [labels, results] = await Promise.all(
-    ["aside", "#logs-view main"].map((selector) => page.locator(selector).boundingBox()),
-  );
-  assert.ok(labels.y < results.y, `labels at y=${labels.y}, results at y=${results.y}`);
 });

@@ -1,0 +1,5 @@
+//go:build !amd64 || purego
+
+package lexer
+
+func classifyBytes(bitmaps, data []byte) { classifyBytesPortable(bitmaps, data) }
