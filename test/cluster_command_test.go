@@ -21,7 +21,7 @@ func startClusterCommand(t *testing.T, dataDirectory string, basePort int, argum
 	t.Helper()
 	arguments = append([]string{"cluster", "--data-dir", dataDirectory, "--base-port", strconv.Itoa(basePort)}, arguments...)
 	launcher := exec.CommandContext(t.Context(), getBinaryPath(t), arguments...)
-	launcher.Stderr = os.Stderr
+	launcher.Stderr, launcher.SysProcAttr = os.Stderr, localcluster.NewProcessAttributes()
 	launcher.Cancel = func() error { return launcher.Process.Signal(syscall.SIGTERM) }
 	requireNoError(t, launcher.Start())
 	t.Cleanup(func() { _ = launcher.Wait() })
@@ -64,7 +64,7 @@ func TestClusterCommandLifecycle(t *testing.T) {
 	requireNoError(t, syscall.Kill(node.PID, syscall.SIGKILL))
 	waitUntil(t, "the killed node stops listening", func() bool { return !isListening(node) })
 	restarted := exec.CommandContext(t.Context(), node.Argv[0], node.Argv[1:]...)
-	restarted.Env, restarted.Dir = []string{}, t.TempDir()
+	restarted.Env, restarted.Dir, restarted.SysProcAttr = []string{}, t.TempDir(), localcluster.NewProcessAttributes()
 	requireNoError(t, restarted.Start())
 	waitUntil(t, "the restarted node is ready", func() bool {
 		received, err := cluster.getClient(t, 2, "").trySend(http.MethodGet, "/ready", nil)

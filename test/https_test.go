@@ -40,6 +40,7 @@ func TestCommandsWorkOverTLS(t *testing.T) {
 		return command
 	}
 	startCommand := func(command *exec.Cmd) {
+		command.SysProcAttr = localcluster.NewProcessAttributes()
 		requireNoError(t, command.Start())
 		t.Cleanup(func() { _ = command.Wait() }) // The end of ctx kills it.
 	}

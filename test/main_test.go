@@ -4,10 +4,13 @@ package test
 
 import (
 	"context"
+	"flag"
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
+	"strconv"
 	"testing"
 
 	"ringlog/internal/localcluster"
@@ -17,7 +20,13 @@ import (
 
 const startTimeout = clustertest.StartTimeout
 
-func TestMain(m *testing.M) { clustertest.Main(m) }
+func TestMain(m *testing.M) {
+	// The tests mostly wait for timeouts, so more of them run at once than a small machine has cores. -parallel overrides this.
+	if err := flag.Set("test.parallel", strconv.Itoa(max(4, runtime.GOMAXPROCS(0)))); err != nil {
+		panic(err)
+	}
+	clustertest.Main(m)
+}
 
 func getBinaryPath(t *testing.T) string {
 	t.Helper()

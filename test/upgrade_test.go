@@ -6,25 +6,31 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
+	"ringlog/internal/bench/objstore"
+	"ringlog/internal/bucket"
 	"ringlog/internal/localcluster"
 	"ringlog/internal/localcluster/clustertest"
 )
 
-// startVersion1Cluster starts a cluster on the bucket and the data directories that testdata/write-version1-fixture wrote.
-func startVersion1Cluster(t *testing.T) (cluster testCluster, directory string) {
+// startFixtureCluster starts a cluster on the bucket and the data directories that testdata/write-fixture wrote.
+func startFixtureCluster(t *testing.T, archivePath string, isBound bool) (cluster testCluster, directory string) {
 	t.Helper()
-	archive, err := zip.OpenReader("testdata/version1.zip")
+	archive, err := zip.OpenReader(archivePath)
 	requireNoError(t, err)
 	defer archive.Close()
 	directory = t.TempDir()
 	requireNoError(t, os.CopyFS(directory, archive))
 	config := localcluster.Config{
 		Executable: getBinaryPath(t), DataDirectory: directory, NodeCount: 3, ConfigFile: filepath.Join(directory, "limits.yaml"),
+	}
+	if isBound {
+		config.ExternalBucket = rebindFixtureBucket(t, directory)
 	}
 	config.BasePort, err = clustertest.FindFreeBasePort(config.NodeCount)
 	requireNoError(t, err)
@@ -39,9 +45,36 @@ func startVersion1Cluster(t *testing.T) (cluster testCluster, directory string) 
 	return cluster, directory
 }
 
+// rebindFixtureBucket serves the bucket in directory. Its cluster is bound to the URL at which the fixture was written.
+func rebindFixtureBucket(t *testing.T, directory string) *localcluster.ExternalBucket {
+	t.Helper()
+	credentialsFile := filepath.Join(directory, "credentials")
+	keyPair, err := objstore.LoadOrCreateKeyPair(credentialsFile)
+	requireNoError(t, err)
+	handler, err := objstore.Open(objstore.Config{DataDirectory: filepath.Join(directory, "objstore"), BucketName: "ringlog", KeyPair: keyPair})
+	requireNoError(t, err)
+	server := httptest.NewServer(handler)
+	t.Cleanup(func() {
+		server.Close()
+		handler.Close()
+	})
+	external := &localcluster.ExternalBucket{URL: bucket.FormatURL("ringlog", server.URL), CredentialsFile: credentialsFile}
+	runCommand(t, "admin", "rebind", "--bucket", external.URL, "--bucket-credentials-file", credentialsFile)
+	return external
+}
+
 func TestDataOfTheFirstReleaseOpensWhole(t *testing.T) {
 	t.Parallel()
-	cluster, directory := startVersion1Cluster(t)
+	requireFixtureOpensWhole(t, "testdata/version1.zip", false)
+}
+
+func TestDataOfTheSecondReleaseOpensWhole(t *testing.T) {
+	t.Parallel()
+	requireFixtureOpensWhole(t, "testdata/version2.zip", true)
+}
+
+func requireFixtureOpensWhole(t *testing.T, archivePath string, isBound bool) {
+	cluster, directory := startFixtureCluster(t, archivePath, isBound)
 	start := time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)
 	timeRange := []string{"start=" + formatTime(start), "end=" + formatTime(start.Add(time.Minute))}
 	getTokenClient := func(name string) apiClient {

@@ -1,10 +1,11 @@
 package main
 
 import (
-	"net"
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"ringlog/internal/localcluster/clustertest"
 )
 
 func TestGetFileLabels(t *testing.T) {
@@ -28,12 +29,7 @@ func TestGetFileLabels(t *testing.T) {
 }
 
 func TestClientErrorsNameTheCause(t *testing.T) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	listener.Close()
-	t.Setenv("RINGLOG_URL", "http://"+listener.Addr().String())
+	t.Setenv("RINGLOG_URL", "http://"+clustertest.FindFreeAddress(t))
 	directory := t.TempDir()
 	for expected, arguments := range map[string][]string{
 		"start a cluster with 'ringlog cluster'": {"push"},

@@ -74,7 +74,7 @@ func (p *Process) start() error {
 		return err
 	}
 	command := exec.Command(p.Argv[0], p.Argv[1:]...)
-	command.Stdout, command.Stderr, command.SysProcAttr = logFile, logFile, newProcessAttributes()
+	command.Stdout, command.Stderr, command.SysProcAttr = logFile, logFile, NewProcessAttributes()
 	started, exited := make(chan error), make(chan struct{})
 	// waitUntilReady reports an exit during the start.
 	p.isExitExpected.Store(true)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"io"
 	"log/slog"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
@@ -17,6 +16,7 @@ import (
 	"ringlog/internal/bench/objstore"
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/identity"
+	"ringlog/internal/localcluster/clustertest"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/ringtest"
 	"ringlog/internal/wait/waittest"
@@ -27,12 +27,6 @@ func requireResult[Result any](result Result, err error) Result {
 		panic(err)
 	}
 	return result
-}
-
-func findFreeAddress() string {
-	listener := requireResult(net.Listen("tcp", "127.0.0.1:0"))
-	defer listener.Close()
-	return listener.Addr().String()
 }
 
 var ringVersionMetric = regexp.MustCompile(`(?m)^ringlog_ring_version [1-9]\d*$`)
@@ -74,7 +68,8 @@ func TestT5NodeServesNoRingFromBeforeItsRegistration(t *testing.T) {
 	defer server.Close()
 
 	config := Config{
-		NodeID: "restarted", Zone: "zone", Roles: ring.AllRoles, DataDirectory: t.TempDir(), HTTPAddress: findFreeAddress(), RPCAddress: findFreeAddress(),
+		NodeID: "restarted", Zone: "zone", Roles: ring.AllRoles, DataDirectory: t.TempDir(),
+		HTTPAddress: clustertest.FindFreeAddress(t), RPCAddress: clustertest.FindFreeAddress(t),
 		BucketURL: bucket.FormatURL("logs", server.URL), BucketCredentialsFile: credentialsFile, IsLocalCluster: true,
 		MemoryLimit: 4 << 30, Logger: slog.New(slog.DiscardHandler),
 	}

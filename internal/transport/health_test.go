@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"ringlog/internal/localcluster/clustertest"
 	"ringlog/internal/model"
 	"ringlog/internal/status"
 	"ringlog/internal/transport"
@@ -141,7 +142,7 @@ func TestSlowHandlerKeepsPeerHealthyAndConnectionOpen(t *testing.T) {
 
 func TestRestartedPeerIsReconnected(t *testing.T) {
 	t.Parallel()
-	server := startEchoServer(t, transport.ServerConfig{})
+	server := startEchoServer(t, transport.ServerConfig{ListenAddress: clustertest.FindFreeAddress(t)})
 	peer, client := server.GetPeer(), transporttest.StartClient(t, transport.ClientConfig{})
 	assertEcho(t, client, peer)
 	server.Close()

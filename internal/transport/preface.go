@@ -10,7 +10,7 @@ import (
 
 const (
 	protocolMagic   = "RLRPC"
-	protocolVersion = 3
+	protocolVersion = 4
 	// prefaceHeaderSize covers the magic, the version, the class and the lengths of the two IDs.
 	prefaceHeaderSize = len(protocolMagic) + 4
 )

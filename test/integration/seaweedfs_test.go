@@ -8,10 +8,10 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"testing"
 
+	"ringlog/internal/localcluster"
 	"ringlog/internal/localcluster/clustertest"
 	"ringlog/internal/wait/waittest"
 )
@@ -41,7 +41,7 @@ func startSeaweedFS(t *testing.T) string {
 	}
 	var log strings.Builder
 	server := exec.CommandContext(t.Context(), findProgram(t, "weed"), arguments...)
-	server.Dir, server.Stdout, server.Stderr = directory, &log, &log
+	server.Dir, server.Stdout, server.Stderr, server.SysProcAttr = directory, &log, &log, localcluster.NewProcessAttributes()
 	// The server writes log files to its temporary directory.
 	server.Env = append(os.Environ(), "TMPDIR="+directory)
 	requireNoError(t, server.Start())
@@ -66,9 +66,7 @@ func startSeaweedFS(t *testing.T) string {
 func TestEndToEndTestsPassOnSeaweedFS(t *testing.T) {
 	credentialsFile := filepath.Join(t.TempDir(), "credentials")
 	requireNoError(t, os.WriteFile(credentialsFile, []byte(seaweedFSCredentials), 0o600))
-	// The tests mostly wait for timeouts, so more of them run at once than a small machine has cores.
-	parallelFlag := fmt.Sprint("-parallel=", max(4, runtime.GOMAXPROCS(0)))
-	output := runCommand(t, exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-count=1", parallelFlag, "-v", "ringlog/test"),
+	output := runCommand(t, exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-count=1", "-timeout=25m", "-v", "ringlog/test"),
 		clustertest.S3AddressVariable+"="+startSeaweedFS(t), clustertest.S3CredentialsFileVariable+"="+credentialsFile)
 	// The skipped test shows that the variables took effect.
 	for _, expected := range []string{"--- PASS: TestUserCases", "--- SKIP: TestObjectStoreFaultsChangeNoResult"} {

@@ -2,6 +2,7 @@ package identity
 
 import (
 	"errors"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -15,6 +16,7 @@ import (
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/document"
 	"ringlog/internal/goldentest"
+	"ringlog/internal/localcluster/clustertest"
 )
 
 func requireError(t *testing.T, actual, expected error) {
@@ -55,7 +57,11 @@ func (s testStores) openOnNewPort(store *url.URL, path string) (*bucket.Client, 
 		}
 		return nil
 	}
-	server := httptest.NewServer(proxy)
+	// Tests close the server and expect refusals, so no other test may get its port.
+	listener, err := net.Listen("tcp", clustertest.FindFreeAddress(s.T))
+	requireError(s.T, err, nil)
+	server := &httptest.Server{Listener: listener, Config: &http.Server{Handler: proxy}}
+	server.Start()
 	s.Cleanup(server.Close)
 	return s.openBucket(path, server.URL), server
 }

@@ -37,7 +37,7 @@ var buildPrograms = sync.OnceValue(func() error {
 		return fmt.Errorf("go env GOMOD: %w", err)
 	}
 	// The test cache tracks the directories that a test reads, but not the inputs of its child processes.
-	for _, name := range []string{"cmd", "internal"} {
+	for _, name := range []string{"cmd", "internal", "go.mod"} {
 		directory := filepath.Join(filepath.Dir(strings.TrimSpace(string(moduleFile))), name)
 		if err := filepath.WalkDir(directory, func(_ string, _ fs.DirEntry, err error) error { return err }); err != nil {
 			return err

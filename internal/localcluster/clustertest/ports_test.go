@@ -1,0 +1,15 @@
+package clustertest
+
+import "testing"
+
+func TestAssignedPortIsSkippedWhileNothingListensOnIt(t *testing.T) {
+	assignedPort, err := FindFreeBasePort(1)
+	requireNoError(t, err)
+	// Another process may start its search at any offset.
+	reservations.nextOffset = assignedPort - firstSearchedPort
+	nextPort, err := FindFreeBasePort(1)
+	requireNoError(t, err)
+	if nextPort == assignedPort {
+		t.Errorf("port %d was assigned twice", assignedPort)
+	}
+}
