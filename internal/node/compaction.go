@@ -106,10 +106,10 @@ func (s *services) GetBuilderLoad(ctx context.Context, node model.NodeID) (merge
 	return callNode[merge.BuilderLoad](ctx, s, node, builderLoadMethod, struct{}{})
 }
 
-func (s *services) FindCandidates(ctx context.Context, node model.NodeID, request merge.CandidateRequest) ([][]byte, error) {
+func (s *services) FindCandidates(ctx context.Context, node model.NodeID, request merge.CandidateRequest) ([]string, error) {
 	ctx, cancel := context.WithTimeout(ctx, candidatesTimeout)
 	defer cancel()
-	return callNode[[][]byte](ctx, s, node, candidatesMethod, request)
+	return callNode[[]string](ctx, s, node, candidatesMethod, request)
 }
 
 func (s *services) readCached(read block.Read) bool {

@@ -58,7 +58,7 @@ func (c storageCluster) GetBuilderLoad(_ context.Context, id model.NodeID) (merg
 	})
 }
 
-func (c storageCluster) FindCandidates(_ context.Context, id model.NodeID, request merge.CandidateRequest) ([][]byte, error) {
+func (c storageCluster) FindCandidates(_ context.Context, id model.NodeID, request merge.CandidateRequest) ([]string, error) {
 	return callStorage(c.node, id, request, (*compactor.Compactor).FindCandidates)
 }
 

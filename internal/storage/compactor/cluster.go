@@ -24,7 +24,7 @@ type Cluster interface {
 	// These methods call the method with the same name on the Compactor of node.
 	HandleOffer(ctx context.Context, node model.NodeID, offer publish.Offer) (publish.OfferResult, error)
 	GetBuilderLoad(ctx context.Context, node model.NodeID) (merge.BuilderLoad, error)
-	FindCandidates(ctx context.Context, node model.NodeID, request merge.CandidateRequest) ([][]byte, error)
+	FindCandidates(ctx context.Context, node model.NodeID, request merge.CandidateRequest) ([]string, error)
 	RunTask(ctx context.Context, node model.NodeID, task Task) error
 	RunMergePart(ctx context.Context, node model.NodeID, part merge.Part) (merge.Output, error)
 	ListTenantsOfOwner(ctx context.Context, node, owner model.NodeID) ([]string, error)
@@ -98,7 +98,7 @@ func (c *Compactor) GetBuilderLoad(context.Context, struct{}) (merge.BuilderLoad
 	return c.merger.GetBuilderLoad(), nil
 }
 
-func (c *Compactor) findRemoteCandidates(ctx context.Context, node model.NodeID, request merge.CandidateRequest) ([][]byte, error) {
+func (c *Compactor) findRemoteCandidates(ctx context.Context, node model.NodeID, request merge.CandidateRequest) ([]string, error) {
 	if node == c.config.NodeID {
 		return c.FindCandidates(ctx, request)
 	}
@@ -106,7 +106,7 @@ func (c *Compactor) findRemoteCandidates(ctx context.Context, node model.NodeID,
 }
 
 // FindCandidates probes objects that this node has built.
-func (c *Compactor) FindCandidates(ctx context.Context, request merge.CandidateRequest) ([][]byte, error) {
+func (c *Compactor) FindCandidates(ctx context.Context, request merge.CandidateRequest) ([]string, error) {
 	return c.merger.FindCandidates(ctx, request)
 }
 

@@ -84,7 +84,7 @@ func (c *testCluster) GetBuilderLoad(ctx context.Context, node model.NodeID) (me
 	return c.nodes[node].GetBuilderLoad(ctx, struct{}{})
 }
 
-func (c *testCluster) FindCandidates(ctx context.Context, node model.NodeID, request merge.CandidateRequest) ([][]byte, error) {
+func (c *testCluster) FindCandidates(ctx context.Context, node model.NodeID, request merge.CandidateRequest) ([]string, error) {
 	// The probes of one node always fall back to the bucket.
 	if c.nodes[node] == nil || node == "1" {
 		return nil, errDeadNode

@@ -32,7 +32,7 @@ type Config struct {
 	// ReadBuilderLoad calls GetBuilderLoad on the Merger of node. It fails if node does not answer soon.
 	ReadBuilderLoad func(ctx context.Context, node model.NodeID) (BuilderLoad, error)
 	// FindRemoteCandidates calls FindCandidates on the Merger of node, which may be this one. It fails if node is slow.
-	FindRemoteCandidates func(ctx context.Context, node model.NodeID, request CandidateRequest) ([][]byte, error)
+	FindRemoteCandidates func(ctx context.Context, node model.NodeID, request CandidateRequest) ([]string, error)
 	// ReadCached, if not nil, fills read from what was passed to CacheObject, and reports whether it could.
 	ReadCached func(read block.Read) bool
 	// GetPlacementNode returns the node that scans the tenant's objects with placementKey, unless it is unreachable.

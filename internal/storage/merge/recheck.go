@@ -6,7 +6,6 @@ import (
 	"ringlog/internal/block"
 	"ringlog/internal/catalog"
 	"ringlog/internal/memory"
-	"ringlog/internal/model"
 	"ringlog/internal/sched"
 	"ringlog/internal/storage/probe"
 )
@@ -35,10 +34,10 @@ func (m *Merger) MayShareEntries(ctx context.Context, object catalog.Object, oth
 	if err != nil {
 		return false, err
 	}
-	runs, err := collectRuns(block.NewSectionSource(blocks, read, maxReadAheadBytes), true)
+	runs, err := collectRuns(block.NewSectionSource(blocks, read, maxReadAheadBytes))
 	if err != nil {
 		return false, err
 	}
-	err = probe.NewFinder(fetch)(others, runs, func([]model.Run) { mayShare = true })
-	return mayShare, err
+	keys, err := probe.ListCandidateObjects(fetch, others, runs)
+	return len(keys) > 0, err
 }

@@ -17,16 +17,17 @@ import (
 
 // A few late or resent pushes touch most blocks of the last minutes, and reading those from the bucket costs twice as much
 // as a round's input. A round therefore sends the identities of its entries to the nodes that built the probed objects,
-// which return the few stored entries that may be copies. The bucket is the fallback.
+// which name the few objects that may have copies. Only those are read from the bucket: a disk cache can show that an object
+// lacks an entry, but not that the bucket still has it.
 
 const (
-	// candidateSearchBytes approximates the memory of FindCandidates, which rebuilds few lines.
+	// candidateSearchBytes approximates the memory of FindCandidates, which reads only heads and identities.
 	candidateSearchBytes = 4 << 20
 	// maxFetchGapBytes is the distance from which two reads are separate requests.
 	maxFetchGapBytes = 128 << 10
 )
 
-// CandidateRequest is a call of a probe.Finder on another node. The reply is the stored entries, as records.
+// CandidateRequest is a call of probe.ListCandidateObjects on another node.
 type CandidateRequest struct {
 	Objects []catalog.Object `cbor:"1,keyasint"`
 	// Identities is a record of the probed entries, without their lines and metadata.
@@ -59,7 +60,7 @@ func (m *Merger) newFetchFunc(ctx context.Context, slot *sched.Slot, usesCache b
 }
 
 // FindCandidates serves the probe of a round's part.
-func (m *Merger) FindCandidates(ctx context.Context, request CandidateRequest) (records [][]byte, err error) {
+func (m *Merger) FindCandidates(ctx context.Context, request CandidateRequest) (objectKeys []string, err error) {
 	tenant := request.Objects[0].Section.Tenant
 	reservation, isGranted := m.config.Memory.TryReserve(memory.Request{Class: memory.Compaction, Tenant: tenant, Bytes: candidateSearchBytes})
 	if !isGranted {
@@ -72,32 +73,27 @@ func (m *Merger) FindCandidates(ctx context.Context, request CandidateRequest) (
 		return nil, err
 	}
 	defer slot.Release()
-	runs, err := collectRuns(block.NewRecordSource(request.Identities), false)
+	runs, err := collectRuns(block.NewRecordSource(request.Identities))
 	if err != nil {
 		return nil, err
 	}
-	err = probe.NewFinder(m.newFetchFunc(ctx, slot, true))(request.Objects, runs, func(stored []model.Run) {
-		records = append(records, block.AppendRecord(nil, stored))
+	objectKeys, err = probe.ListCandidateObjects(m.newFetchFunc(ctx, slot, true), request.Objects, runs)
+	if len(objectKeys) > 0 {
 		m.digestCredits.Store(digestPartCount)
-		_ = slot.Checkpoint(ctx) // The next fetch returns the error.
-	})
-	return records, err
+	}
+	return objectKeys, err
 }
 
-// collectRuns returns one run for each stream of source.
-func collectRuns(source block.Source, skipsBodies bool) (runs []model.Run, err error) {
-	entries := block.Merge([]block.Source{source}, block.ScanOptions{TimeRange: model.AllTime, SkipLines: skipsBodies, SkipMetadata: skipsBodies})
+// collectRuns returns one run for each stream of source, without lines and metadata.
+func collectRuns(source block.Source) (runs []model.Run, err error) {
+	entries := block.Merge([]block.Source{source}, block.ScanOptions{TimeRange: model.AllTime, SkipLines: true, SkipMetadata: true})
 	defer entries.Close()
 	for entries.Next() {
 		run := entries.Run()
 		if len(runs) == 0 || !bytes.Equal(runs[len(runs)-1].Key, run.Key) {
 			runs = append(runs, model.Run{Key: bytes.Clone(run.Key)})
 		}
-		for _, entry := range run.Entries {
-			entry.Line = bytes.Clone(entry.Line)
-			entry.Metadata = bytes.Clone(entry.Metadata)
-			runs[len(runs)-1].Entries = append(runs[len(runs)-1].Entries, entry)
-		}
+		runs[len(runs)-1].Entries = append(runs[len(runs)-1].Entries, run.Entries...)
 	}
 	return runs, entries.Err()
 }
@@ -126,9 +122,8 @@ func newCandidateRequest(objects []catalog.Object, runs []model.Run) CandidateRe
 	return CandidateRequest{Objects: objects, Identities: block.AppendRecord(nil, selected)}
 }
 
-// findOnBuilders is a probe.Finder, except that it returns the objects that it could not search.
-func (m *localMerge) findOnBuilders(ctx context.Context, objects []catalog.Object, runs []model.Run, visit func([]model.Run),
-) (remaining []catalog.Object, err error) {
+// filterOnBuilders returns objects without those in which their builders find no candidate for an entry of runs.
+func (m *localMerge) filterOnBuilders(ctx context.Context, objects []catalog.Object, runs []model.Run) (remaining []catalog.Object, err error) {
 	objectsByNode := map[model.NodeID][]catalog.Object{}
 	for _, object := range objects {
 		if node, isReachable := m.config.GetPlacementNode(object.Section.Tenant, object.PlacementKey); isReachable && object.PlacementKey != 0 {
@@ -142,7 +137,7 @@ func (m *localMerge) findOnBuilders(ctx context.Context, objects []catalog.Objec
 	for index, node := range nodes {
 		requests[index] = newCandidateRequest(objectsByNode[node], runs)
 	}
-	replies := make([][][]byte, len(nodes))
+	replies := make([][]string, len(nodes))
 	failures := make([]error, len(nodes))
 	err = m.slot.RunBlocking(ctx, func() error {
 		return m.environment.RunTasks(len(nodes), maxParts, func(index int) error {
@@ -150,23 +145,12 @@ func (m *localMerge) findOnBuilders(ctx context.Context, objects []catalog.Objec
 			return nil
 		})
 	})
-	for index := 0; index < len(nodes) && err == nil; index++ {
-		if failures[index] != nil {
-			remaining = append(remaining, requests[index].Objects...)
-		} else {
-			err = visitRecords(replies[index], visit)
+	for index, request := range requests {
+		for _, object := range request.Objects {
+			if failures[index] != nil || slices.Contains(replies[index], object.Key()) {
+				remaining = append(remaining, object)
+			}
 		}
 	}
 	return remaining, err
-}
-
-func visitRecords(records [][]byte, visit func([]model.Run)) error {
-	for _, record := range records {
-		runs, err := collectRuns(block.NewRecordSource(record), false)
-		if err != nil {
-			return err
-		}
-		visit(runs)
-	}
-	return nil
 }

@@ -3,6 +3,7 @@ package merge
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sort"
 
@@ -45,6 +46,8 @@ type windowWriter struct {
 	outputs         []openOutput
 	probes          []*windowProbe
 	hasDigestTables bool
+	// verifiedKeys holds the keys of the probed objects that verifyProbedObject has found intact.
+	verifiedKeys map[string]bool
 }
 
 // windowProbe is the probe of a window that has had an entry.
@@ -63,7 +66,7 @@ func (m *localMerge) writeWindows(ctx context.Context) error {
 	}
 	entries := block.Merge(sources, block.ScanOptions{KeyRange: m.keyRange, TimeRange: m.TimeRange})
 	defer entries.Close()
-	w := windowWriter{localMerge: m, hasDigestTables: m.consumeDigestCredit()}
+	w := windowWriter{localMerge: m, hasDigestTables: m.consumeDigestCredit(), verifiedKeys: map[string]bool{}}
 	for entries.Next() {
 		for run := m.edges.trimRun(entries.Run()); len(run.Entries) > 0; {
 			window := m.windows.getWindow(run.Entries[0].Timestamp)
@@ -100,7 +103,7 @@ func (w *windowWriter) findProbe(window model.TimeRange) *windowProbe {
 }
 
 func (w *windowWriter) newFinder(ctx context.Context, probed *windowProbe) probe.Finder {
-	findInBucket := probe.NewFinder(w.newFetchFunc(ctx, w.slot, false))
+	findInBucket := probe.NewVerifyingFinder(w.newFetchFunc(ctx, w.slot, false), func(key string) error { return w.verifyProbedObject(ctx, key) })
 	if w.windows == nil {
 		return findInBucket
 	}
@@ -112,12 +115,32 @@ func (w *windowWriter) newFinder(ctx context.Context, probed *windowProbe) probe
 		if entryCount > maxProbedEntries || probed.hasFailed {
 			return errProbeLimit
 		}
-		remaining, err := w.findOnBuilders(ctx, objects, runs, visit)
+		remaining, err := w.filterOnBuilders(ctx, objects, runs)
 		if err != nil || len(remaining) == 0 {
 			return err
 		}
 		return findInBucket(remaining, runs, visit)
 	}
+}
+
+// verifyProbedObject returns nil if the bucket has the whole object with key, intact. An operator abandons an object
+// for damage in any of its parts, and the entries that were dropped as copies of its entries would be lost with it.
+func (w *windowWriter) verifyProbedObject(ctx context.Context, key string) error {
+	if w.verifiedKeys[key] {
+		return nil
+	}
+	object := &w.probed[slices.IndexFunc(w.probed, func(object catalog.Object) bool { return object.Key() == key })]
+	err := w.slot.RunBlocking(ctx, func() error {
+		if _, err := ReadTenantFooter(ctx, w.store.Bucket(), key, object.Size); err != nil {
+			return err
+		}
+		if err := block.VerifySection(object.Section, NewBucketReader(ctx, w.store.Bucket(), key)); err != nil {
+			return fmt.Errorf("object %s: %w", key, err)
+		}
+		return nil
+	})
+	w.verifiedKeys[key] = err == nil
+	return err
 }
 
 func (w *windowWriter) addProbe(ctx context.Context, window model.TimeRange) *windowProbe {

@@ -2,6 +2,7 @@ package probe
 
 import (
 	"fmt"
+	"slices"
 
 	"ringlog/internal/block"
 	"ringlog/internal/catalog"
@@ -14,22 +15,56 @@ type Finder func(objects []catalog.Object, runs []model.Run, visit func(stored [
 
 // NewFinder returns a Finder that reads objects with fetch, and each of their indexes only once.
 func NewFinder(fetch block.FetchFunc) Finder {
+	return NewVerifyingFinder(fetch, func(string) error { return nil })
+}
+
+// NewVerifyingFinder is NewFinder, but calls verifyObject with the key of an object each time before it passes on entries
+// of that object. An error of verifyObject ends the search.
+func NewVerifyingFinder(fetch block.FetchFunc, verifyObject func(key string) error) Finder {
 	blockLists := map[catalog.ObjectID][]block.Info{}
 	return func(objects []catalog.Object, runs []model.Run, visit func([]model.Run)) error {
-		if err := loadBlockLists(blockLists, objects, fetch); err != nil {
-			return err
+		return visitCandidateRows(blockLists, fetch, objects, runs, func(key string, rows *block.Rows) error {
+			if err := verifyObject(key); err != nil {
+				return err
+			}
+			return visitRows(rows, visit)
+		})
+	}
+}
+
+// ListCandidateObjects returns the keys of the objects in which a Finder would find an entry. It reads no line.
+func ListCandidateObjects(fetch block.FetchFunc, objects []catalog.Object, runs []model.Run) (keys []string, err error) {
+	err = visitCandidateRows(map[catalog.ObjectID][]block.Info{}, fetch, objects, runs, func(key string, _ *block.Rows) error {
+		if !slices.Contains(keys, key) {
+			keys = append(keys, key)
 		}
-		set := newSet(runs)
-		var refs []block.Ref
-		for _, object := range objects {
-			for _, info := range blockLists[object.ID] {
-				if set.Overlaps(info.FirstKey, info.LastKey, info.TimeRange) {
-					refs = append(refs, block.Ref{Object: object.Key(), Info: &info})
-				}
+		return nil
+	})
+	return keys, err
+}
+
+// visitCandidateRows calls visit for each block with a row that has the stream and the fingerprint of an entry of runs.
+func visitCandidateRows(blockLists map[catalog.ObjectID][]block.Info, fetch block.FetchFunc, objects []catalog.Object, runs []model.Run,
+	visit func(objectKey string, rows *block.Rows) error,
+) error {
+	if err := loadBlockLists(blockLists, objects, fetch); err != nil {
+		return err
+	}
+	set := newSet(runs)
+	var refs []block.Ref
+	for _, object := range objects {
+		for _, info := range blockLists[object.ID] {
+			if set.Overlaps(info.FirstKey, info.LastKey, info.TimeRange) {
+				refs = append(refs, block.Ref{Object: object.Key(), Info: &info})
 			}
 		}
-		return set.VisitCandidates(refs, fetch, func(rows *block.Rows) error { return visitRows(rows, visit) })
 	}
+	return set.VisitCandidates(refs, fetch, func(rows *block.Rows) error {
+		if len(rows.Spans) == 0 {
+			return nil
+		}
+		return visit(refs[rows.Block].Object, rows)
+	})
 }
 
 // loadBlockLists adds the lists of objects that blockLists lacks, with one call of fetch.
@@ -55,11 +90,8 @@ func loadBlockLists(blockLists map[catalog.ObjectID][]block.Info, objects []cata
 	return nil
 }
 
-// visitRows passes the selected rows to visit, if there are any.
+// visitRows passes the selected rows to visit.
 func visitRows(rows *block.Rows, visit func([]model.Run)) error {
-	if len(rows.Spans) == 0 {
-		return nil
-	}
 	if err := rows.Load(EntryParts); err != nil {
 		return err
 	}

@@ -1,0 +1,75 @@
+package compactor
+
+import (
+	"bytes"
+	"sync"
+	"testing"
+	"time"
+
+	"ringlog/internal/block"
+	"ringlog/internal/catalog"
+	"ringlog/internal/model"
+	"ringlog/internal/storage/merge"
+)
+
+// newCachingCompactor returns a compactor whose disk cache keeps every object that it builds.
+func (f *fixture) newCachingCompactor() *Compactor {
+	var objects sync.Map
+	cluster := &testCluster{ids: []model.NodeID{"0"}}
+	node := f.newCompactorWithConfig(Config{
+		Cluster: cluster, NodeID: "0",
+		CacheObject: func(key string, data []byte) { objects.Store(key, bytes.Clone(data)) },
+		ReadCached: func(read block.Read) bool {
+			data, isCached := objects.Load(read.Object)
+			return isCached && block.NewBytesReader(data.([]byte), 0)(read.Offset, read.Data) == nil
+		},
+	})
+	cluster.nodes = map[model.NodeID]*Compactor{"0": node}
+	return node
+}
+
+func TestRoundKeepsEntriesWhoseStoredCopiesAreInADamagedObject(t *testing.T) {
+	for name, damageObject := range map[string]func(*fixture, catalog.Object){
+		"intact": nil,
+		"missing": func(f *fixture, object catalog.Object) {
+			requireNoError(f.t, f.bucket.Delete(f.t.Context(), object.Key()))
+		},
+		"corrupt lines":   func(f *fixture, object catalog.Object) { f.corruptObject(object.Key(), 10) },
+		"corrupt summary": func(f *fixture, object catalog.Object) { f.corruptObject(object.Key(), object.SummaryOffset+10) },
+		"corrupt block of another service": func(f *fixture, object catalog.Object) {
+			blocks, err := block.ReadBlockList(object.Section, merge.NewBucketReader(f.t.Context(), f.bucket, object.Key()))
+			requireNoError(f.t, err)
+			f.corruptObject(object.Key(), blocks[0].Frames[0].Offset+1)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				time.Sleep(time.Hour)
+				f.sequence = model.LargeTenantSequence
+				f.flusher = f.newCachingCompactor()
+				const entryCount = 20
+				resent := f.newRecord(push{largeTenant, 4, entryCount / 4, time.Second})
+				f.publishRecords(resent, record{largeTenant, block.AppendRecord(nil, []model.Run{{
+					Key:     model.AppendStreamKey(nil, model.Labels{{Name: model.ServiceNameLabel, Value: "large"}}),
+					Entries: []model.Entry{{Timestamp: time.Now().UnixNano(), Line: bytes.Repeat([]byte("x"), block.FinalOptions.MinServiceBytes)}},
+				}})})
+				first := f.listObjects(largeTenant)[0]
+				expectedCount := int64(0)
+				if damageObject != nil {
+					damageObject(f, first)
+					expectedCount = entryCount
+				}
+				f.publishRecords(resent)
+				var actualCount int64
+				for _, object := range f.listObjects(largeTenant) {
+					if object.ID != first.ID {
+						actualCount += object.Section.EntryCount
+					}
+				}
+				if actualCount != expectedCount {
+					t.Errorf("the second round stored %d entries, expected %d", actualCount, expectedCount)
+				}
+			})
+		})
+	}
+}
