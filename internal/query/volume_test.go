@@ -1,15 +1,20 @@
 package query_test
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/google/go-cmp/cmp"
 
+	"ringlog/internal/bucket"
+	"ringlog/internal/knownbug"
 	"ringlog/internal/logql"
 	"ringlog/internal/model"
 	"ringlog/internal/query/labels"
@@ -56,4 +61,46 @@ func TestVolumesAndLabelsDoNotDependOnStorage(t *testing.T) {
 		}
 		c.flushAll(400)
 	}
+}
+
+func TestStatisticsCountEachEntryOnceAfterAReplan(t *testing.T) {
+	const recordCount, streamCount = 30, 10
+	c := newTestCluster(t, 3)
+	c.pushNumberedLines(recordCount, streamCount)
+	c.flushAll(300)
+	c.publishPartition(0)
+	c.publishPartition(1)
+	// The tenant objects are read, the level-0 object is not, and the next snapshot has all their entries in one object.
+	firstRead, compacted := sync.Once{}, make(chan struct{})
+	c.store.SetHook(func(ctx context.Context, operation bucket.Operation, key string, apply func() error) error {
+		if strings.HasPrefix(key, "level0/") {
+			go firstRead.Do(func() {
+				time.Sleep(100 * time.Millisecond) // Lets the other tasks finish. The expected result does not depend on it.
+				c.store.SetHook(nil)
+				c.publishPartition(2)
+				c.compactAll()
+				close(compacted)
+			})
+			<-compacted
+		}
+		return apply()
+	})
+	actual := mustSucceed(c.queriers[0].Labels.GetIndexStats(t.Context(), labels.Request{Tenant: testTenant, TimeRange: testRange}))
+	<-compacted
+	if actual.EntryCount != recordCount*streamCount {
+		t.Errorf("expected %d entries, actual %d", recordCount*streamCount, actual.EntryCount)
+	}
+}
+
+func TestStatisticsCountAResentEntryOnce(t *testing.T) {
+	c := newTestCluster(t, 3)
+	c.pushNumberedLines(1, 1)
+	c.pushNumberedLines(1, 1)
+	actual := mustSucceed(c.queriers[0].Labels.GetIndexStats(t.Context(), labels.Request{Tenant: testTenant, TimeRange: testRange}))
+	knownbug.Expect(t, "Statistics and volumes count copies", func() error {
+		if actual.EntryCount != 1 {
+			return fmt.Errorf("expected 1 entry, actual %d", actual.EntryCount)
+		}
+		return nil
+	})
 }

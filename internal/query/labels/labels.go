@@ -111,6 +111,10 @@ type valueParameters struct {
 	Cell       wire.Cell        `cbor:"5,keyasint"`
 }
 
+func (p *valueParameters) hasSums() bool {
+	return p.Projection == projectKeyHash || p.Projection == projectVolume
+}
+
 func (s *Service) queryStreams(
 	ctx context.Context, kind string, request Request, parameters valueParameters,
 ) (result valueSet, statistics wire.Statistics, err error) {
@@ -165,7 +169,13 @@ func collectAllValues(ctx context.Context, query *plan.Query, parameters *valueP
 	}
 	isFinished := map[plan.SourceKey]bool{}
 	return tracker.RunWithReplans(ctx, func(listed *snapshot.Snapshot) error {
-		sources := slices.DeleteFunc(plan.ListSources(listed), func(source plan.Source) bool { return isFinished[source.GetKey()] })
+		allSources := plan.ListSources(listed)
+		sources := slices.DeleteFunc(slices.Clone(allSources), func(source plan.Source) bool { return isFinished[source.GetKey()] })
+		if parameters.hasSums() && len(allSources)-len(sources) < len(isFinished) {
+			// The entries of a finished source that is no longer listed have moved to another source.
+			clear(isFinished)
+			*set, sources = newValueSet(), allSources
+		}
 		return plan.Scatter(ctx, query, plan.Job[valueParameters, valueResult]{
 			Procedure: collectProcedure, Sources: sources,
 			Prepare: func([]int, int) *valueParameters { return parameters },

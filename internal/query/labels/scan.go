@@ -60,7 +60,7 @@ func collectValues(ctx context.Context, task *worker.Task, parameters *valuePara
 }
 
 func (s *valueScan) needsSizes() bool {
-	return s.parameters.Projection == projectKeyHash || s.parameters.Projection == projectVolume
+	return s.parameters.hasSums()
 }
 
 func (s *valueScan) addRows(rows *block.Rows) (err error) {

@@ -2,6 +2,7 @@ package metrics
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"sort"
 
@@ -12,14 +13,16 @@ import (
 // selectBase returns objects of sources that share no entry with each other.
 //
 // Besides the checked objects, it takes each sorted run that overlaps none of them in time, and has more entries than all
-// other sources that it overlaps. Two such runs cannot overlap. A smaller run would not save fingerprints, since the sources
-// around it would have to be probed against it.
+// other sources that it overlaps. Each run counts whole, so two such runs cannot overlap: each would be larger than the
+// other. A smaller run would not save fingerprints, since the sources around it would have to be probed against it.
 func selectBase(sources []plan.Source) []plan.Source {
 	var checked []plan.Source
+	var groups [][]plan.Source
 	runs := map[uint64][]plan.Source{}
 	for _, source := range sources {
 		switch section := source.Section; {
 		case section == nil || section.Object == nil:
+			groups = append(groups, []plan.Source{source})
 		case section.Object.IsChecked:
 			checked = append(checked, source)
 		default:
@@ -29,11 +32,12 @@ func selectBase(sources []plan.Source) []plan.Source {
 	if len(runs) == 0 {
 		return checked
 	}
-	allEntries, checkedEntries := newOverlapCounter(sources), newOverlapCounter(checked)
+	checkedEntries := newOverlapCounter(slices.Collect(slices.Chunk(checked, 1)))
+	uncheckedEntries := newOverlapCounter(slices.AppendSeq(groups, maps.Values(runs)))
 	base := checked
 	for _, run := range runs {
 		timeRange := getTimeRange(run)
-		if checkedEntries.countOverlapping(timeRange) == 0 && 2*countEntries(run) > allEntries.countOverlapping(timeRange) {
+		if checkedEntries.countOverlapping(timeRange) == 0 && 2*countEntries(run) > uncheckedEntries.countOverlapping(timeRange) {
 			base = append(base, run...)
 		}
 	}
@@ -62,24 +66,25 @@ func getTimeRange(sources []plan.Source) model.TimeRange {
 	return timeRange
 }
 
-// timeBound is the first or the last timestamp of a source.
+// timeBound is the first or the last timestamp of a group of sources.
 type timeBound struct {
 	timestamp int64
-	// entryCount includes the sources of the preceding bounds.
+	// entryCount includes the groups of the preceding bounds.
 	entryCount int64
 }
 
-// overlapCounter counts the entries of the sources that overlap a time range, in logarithmic time.
+// overlapCounter counts the entries of the groups that overlap a time range, in logarithmic time.
 type overlapCounter struct {
 	// Both are sorted, after an initial zero element.
 	starts, ends []timeBound
 }
 
-func newOverlapCounter(sources []plan.Source) overlapCounter {
-	c := overlapCounter{make([]timeBound, 1, len(sources)+1), make([]timeBound, 1, len(sources)+1)}
-	for _, source := range sources {
-		c.starts = append(c.starts, timeBound{source.GetTimeRange().Min, getEntryCount(source)})
-		c.ends = append(c.ends, timeBound{source.GetTimeRange().Max, getEntryCount(source)})
+func newOverlapCounter(groups [][]plan.Source) overlapCounter {
+	c := overlapCounter{make([]timeBound, 1, len(groups)+1), make([]timeBound, 1, len(groups)+1)}
+	for _, group := range groups {
+		timeRange, entryCount := getTimeRange(group), countEntries(group)
+		c.starts = append(c.starts, timeBound{timeRange.Min, entryCount})
+		c.ends = append(c.ends, timeBound{timeRange.Max, entryCount})
 	}
 	for _, bounds := range [][]timeBound{c.starts, c.ends} {
 		slices.SortFunc(bounds[1:], func(a, b timeBound) int { return cmp.Compare(a.timestamp, b.timestamp) })
