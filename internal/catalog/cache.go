@@ -24,9 +24,13 @@ const maxTrackedMarks = 1 << 14
 
 // freshnessTracker orders marks, invalidations and reads on one logical clock.
 type freshnessTracker struct {
+	// getSettingsVersion may be nil. settingsVersion is its highest result.
+	getSettingsVersion func() uint64
+	settingsVersion    uint64
+
 	mutex sync.Mutex
 	clock uint64
-	// resetAt is when the maps were last cleared. It stands in for every invalidation before that.
+	// resetAt is when the maps were last cleared, or the settings changed. It stands in for every invalidation before that.
 	resetAt       uint64
 	marks         map[string]observedMark
 	invalidatedAt map[string]uint64
@@ -50,6 +54,12 @@ func (t *freshnessTracker) advanceClockLocked() uint64 {
 func (t *freshnessTracker) observeMarks(tenant string, marks Marks) uint64 {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if t.getSettingsVersion != nil {
+		if version := t.getSettingsVersion(); version > t.settingsVersion {
+			t.settingsVersion = version
+			t.resetAt = t.advanceClockLocked()
+		}
+	}
 	required := max(t.resetAt, t.invalidatedAt[tenant])
 	hasNewMark := false
 	for key, value := range marks {

@@ -86,3 +86,19 @@ func TestSharedReadIsJoinedOnlyByCallersWithOlderMarks(t *testing.T) {
 		}
 	})
 }
+
+// A longer retention must not expose lines that an expiry has removed since the manifest was cached.
+func TestChangedSettingsInvalidateCachedManifests(t *testing.T) {
+	memory := buckettest.NewMemory()
+	var settingsVersion uint64
+	reader := New(Config{Bucket: memory, GetSettingsVersion: func() uint64 { return settingsVersion }})
+	writer := newTestStore(memory, PageLimits{})
+	for settingsVersion = range 3 {
+		replaceObjects(t, writer)
+		manifest, err := reader.GetManifest(t.Context(), testTenant, nil)
+		requireNoError(t, err)
+		if actual, expected := manifest.Version(), settingsVersion+2; actual != expected {
+			t.Errorf("the manifest has version %d, expected %d", actual, expected)
+		}
+	}
+}

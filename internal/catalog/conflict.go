@@ -4,6 +4,12 @@ import (
 	"errors"
 
 	"ringlog/internal/bucket"
+	"ringlog/internal/bucket/document"
+)
+
+var (
+	errCorruptDocument = errors.New("corrupt catalog object")
+	errMissingPage     = errors.New("missing manifest page")
 )
 
 // MaxAttempts bounds the retries of a step that other writers or garbage collection invalidate.
@@ -22,4 +28,10 @@ func RetryConflicts(step func() error) error {
 			return err
 		}
 	}
+}
+
+// IsDamage reports whether err shows a root, a ledger, a marker or a page that is corrupt, or missing or older than it
+// has been. A missing page may also have been replaced, which IsConflict reports.
+func IsDamage(err error) bool {
+	return errors.Is(err, document.ErrDamaged) || errors.Is(err, errCorruptDocument) || errors.Is(err, errMissingPage)
 }

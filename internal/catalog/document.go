@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"fmt"
+
 	"github.com/fxamacker/cbor/v2"
 
 	"ringlog/internal/bucket/document"
@@ -25,10 +27,13 @@ func encodeValue(format envelope.Format, value any) ([]byte, error) {
 
 func decodeValue(format envelope.Format, data []byte, value any) error {
 	payload, err := format.Unwrap(data)
-	if err != nil {
-		return err
+	if err == nil {
+		err = envelope.UnmarshalCBOR(payload, value)
 	}
-	return envelope.UnmarshalCBOR(payload, value)
+	if err != nil {
+		return fmt.Errorf("%w: %w", errCorruptDocument, err)
+	}
+	return nil
 }
 
 func encodeDocument(value any) ([]byte, error) { return encodeValue(documentFormat, value) }

@@ -2,9 +2,11 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"unsafe"
 
+	"ringlog/internal/bucket"
 	"ringlog/internal/model"
 )
 
@@ -77,6 +79,9 @@ func (s *Store) getPage(ctx context.Context, tenant string, id ObjectID) (*page,
 
 func (s *Store) readPage(ctx context.Context, key string) (*page, error) {
 	data, _, err := s.bucket.Get(ctx, key, "")
+	if errors.Is(err, bucket.ErrNotFound) {
+		return nil, fmt.Errorf("%w: %w", errMissingPage, err)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("read manifest page: %w", err)
 	}

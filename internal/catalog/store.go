@@ -68,6 +68,9 @@ type Config struct {
 	CacheBytes int64
 	// Environment defaults to NewSystemEnvironment().
 	Environment *Environment
+	// GetSettingsVersion, if not nil, invalidates all cached roots when its result grows. A longer retention would otherwise expose the
+	// expired objects of a cached manifest.
+	GetSettingsVersion func() uint64
 	// ShareRead lets a simulation replace the goroutine of a Catalog's shared read.
 	ShareRead ReadSharer
 	// PageLimits is for tests, which need deep manifests with few objects.
@@ -101,6 +104,7 @@ func NewStore(config Config) *Store {
 		bucket:      config.Bucket,
 		environment: *config.Environment,
 		limits:      config.PageLimits,
+		freshness:   freshnessTracker{getSettingsVersion: config.GetSettingsVersion},
 		roots: newCache(config.CacheBytes/4, func(cached *cachedRoot) int {
 			return cached.snapshot.Value.estimateMemory()
 		}),

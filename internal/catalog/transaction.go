@@ -103,6 +103,9 @@ type Change struct {
 	Sources []Source
 	// Published holds subsets of the partitions' ledgers. The manifest need not remember these sources.
 	Published map[model.PartitionID]model.IDSet
+	// CheckPrecondition, if not nil, is called after each read of the root that the commit may replace. Its error ends
+	// the commit. A process that invalidates the precondition calls FenceCommits afterwards.
+	CheckPrecondition func(context.Context) error
 }
 
 // Commit applies change atomically. An added object loses IsChecked if it may share an entry with a checked one (T8).
@@ -135,6 +138,9 @@ func (t *Transaction) Commit(ctx context.Context, change Change) (obsoleteKeys [
 			return nil, err
 		}
 		next, obsoleteKeys, err = current.applyChange(ctx, safeChange)
+		if err == nil && change.CheckPrecondition != nil {
+			err = change.CheckPrecondition(ctx)
+		}
 		return next, err
 	})
 	if err != nil {

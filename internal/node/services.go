@@ -134,7 +134,11 @@ func (n *node) openResources(ctx context.Context, s *services) (err error) {
 	if s.bucket, err = bucket.Open(bucket.Config{URL: config.BucketURL, CredentialsFile: config.BucketCredentialsFile, Now: s.clock.Now, Registerer: n.registry}); err != nil {
 		return err
 	}
-	if s.tenants, err = tenant.NewStore(tenant.Config{FilePath: config.LimitsFile, Bucket: s.bucket, Logger: s.logger, Registerer: n.registry}); err != nil {
+	if s.tenants, err = tenant.NewStore(tenant.Config{
+		FilePath: config.LimitsFile, Bucket: s.bucket, Logger: s.logger, Registerer: n.registry,
+		// The settings are recorded before s.catalog exists.
+		FenceExpiries: catalog.NewStore(catalog.Config{Bucket: s.bucket}).FenceCommits,
+	}); err != nil {
 		return err
 	}
 	if config.Roles.Has(ring.RoleIngester) {
@@ -191,7 +195,7 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 	transport.HandleTyped(s.server, findProbeMethod, s.bucket.HasProbe)
 	environment := catalog.NewSystemEnvironment()
 	environment.Now = s.clock.Now
-	s.catalog = catalog.New(catalog.Config{Environment: &environment, Bucket: s.bucket, CacheBytes: catalogBytes})
+	s.catalog = catalog.New(catalog.Config{Environment: &environment, Bucket: s.bucket, CacheBytes: catalogBytes, GetSettingsVersion: s.tenants.GetVersion})
 	s.diskCache = n.openDiskCache()
 	s.compactor = n.newCompactor(s)
 	s.registerCompactorHandlers()

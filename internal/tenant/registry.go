@@ -35,6 +35,9 @@ type Registry struct {
 	content atomic.Pointer[registryContent]
 	// updateLock keeps the updates of one process from conflicting with each other.
 	updateLock *semaphore.Weighted
+	// fenceExpiries may be nil. unfenced holds the versions that updates may have replaced since its last success.
+	fenceExpiries ExpiryFencer
+	unfenced      []*registryContent
 }
 
 // registryContent is an immutable copy of one version of the settings.

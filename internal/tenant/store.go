@@ -43,6 +43,8 @@ type Config struct {
 	Bucket     bucket.Bucket
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
+	// FenceExpiries, if not nil, is called after each change that lengthens a retention.
+	FenceExpiries ExpiryFencer
 }
 
 // Store is a node's copy of the configuration file and of the Registry. Lookups perform no I/O, and return the last
@@ -79,6 +81,7 @@ type refresh struct {
 func NewStore(config Config) (*Store, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	s := &Store{Registry: NewRegistry(config.Bucket), config: config, refreshRequests: wait.NewSignal()}
+	s.fenceExpiries = config.FenceExpiries
 	s.reloadErrors = promauto.With(config.Registerer).NewCounterVec(prometheus.CounterOpts{
 		Name: "ringlog_settings_reload_errors_total",
 		Help: "Failed reloads of tenant settings, by source (file, bucket). The previous settings stay in effect.",

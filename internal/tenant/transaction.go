@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"maps"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -69,6 +70,9 @@ func (r *Registry) update(ctx context.Context, modify func(*transaction) error) 
 			last = nil
 			return nil, nil
 		}
+		if !slices.Contains(r.unfenced, content) {
+			r.unfenced = append(r.unfenced, content)
+		}
 		keys, err := r.uploadPages(ctx, last)
 		uploadedKeys = append(uploadedKeys, keys...)
 		return &last.root.Value, err
@@ -86,7 +90,11 @@ func (r *Registry) update(ctx context.Context, modify func(*transaction) error) 
 		default:
 			r.deleteUnreferencedPages(ctx, uploadedKeys)
 		}
-		return err
+		if err != nil {
+			return err
+		}
+		// The change is committed, so a client that disconnects must not cancel the fence.
+		return r.fenceLengthenedRetentions(context.WithoutCancel(ctx))
 	}
 }
 

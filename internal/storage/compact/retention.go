@@ -32,22 +32,17 @@ func (p *tenantCompaction) loadRetention(ctx context.Context) error {
 	return nil
 }
 
-// commitChange commits the replacement of removed by output. If that expires entries, it first reads the retention
-// again, because an operator may have lengthened it during a long merge.
+// commitChange commits the replacement of removed by output. If that expires entries, each attempt reads the retention
+// again after the root. A change that lengthens the retention then fences the root, so no paused attempt applies (I7).
 func (p *tenantCompaction) commitChange(ctx context.Context, transaction *catalog.Transaction, removed []catalog.Object,
 	output merge.Output,
 ) error {
 	expiredEntryCount := sumEntryCounts(removed) - sumEntryCounts(output.Objects) - output.DuplicateCount
+	change := catalog.Change{Add: output.Objects, Remove: removed}
 	if expiredEntryCount > 0 {
-		retention, err := p.config.ReadRetention(ctx, p.tenant)
-		if err != nil {
-			return fmt.Errorf("read the retention again: %w", err)
-		}
-		if retention <= 0 || retention > p.retention {
-			return fmt.Errorf("refusing to drop %d entries: the retention was %s and is now %s", expiredEntryCount, p.retention, retention)
-		}
+		change.CheckPrecondition = func(ctx context.Context) error { return p.confirmRetention(ctx, expiredEntryCount) }
 	}
-	return p.config.Collector.CommitChange(ctx, transaction, catalog.Change{Add: output.Objects, Remove: removed}, p.deletionDelay, func() {
+	return p.config.Collector.CommitChange(ctx, transaction, change, p.deletionDelay, func() {
 		p.config.Metrics.AddOutput(output)
 		if expiredEntryCount == 0 {
 			return
@@ -59,6 +54,18 @@ func (p *tenantCompaction) commitChange(ctx context.Context, transaction *catalo
 		p.config.Logger.Info("expired entries", "tenant", p.tenant, "entry_count", expiredEntryCount, "retention", p.retention,
 			"older_than", time.Unix(0, p.retained.Min).UTC())
 	})
+}
+
+// confirmRetention returns an error if the bucket has a longer retention than p.retention.
+func (p *tenantCompaction) confirmRetention(ctx context.Context, expiredEntryCount int64) error {
+	retention, err := p.config.ReadRetention(ctx, p.tenant)
+	if err != nil {
+		return fmt.Errorf("read the retention again: %w", err)
+	}
+	if retention <= 0 || retention > p.retention {
+		return fmt.Errorf("refusing to drop %d entries: the retention was %s and is now %s", expiredEntryCount, p.retention, retention)
+	}
+	return nil
 }
 
 func sumEntryCounts(objects []catalog.Object) (count int64) {

@@ -99,3 +99,23 @@ func TestAllTimersFollowTheCompactionInterval(t *testing.T) {
 		f.requireFinalForm()
 	})
 }
+
+// The expiry's conditional PUT is in flight while the retention is lengthened, and the root changes.
+func TestPausedExpiryDoesNotCommitUnderALongerRetention(t *testing.T) {
+	for name, span := range map[string]time.Duration{"whole objects": time.Hour, "merge": 4 * time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				f.publishRecords(f.newRecord(push{"acme", 10, 10, span}))
+				time.Sleep(3*time.Hour - span/2)
+				f.retention = 2 * time.Hour
+				f.interceptOnce(bucket.OperationPutIf, "manifests/", func(apply func() error) error {
+					f.retention = day
+					requireNoError(t, f.newCompactor().store.FenceCommits(t.Context(), func(string) bool { return true }))
+					return apply()
+				})
+				requireErrorNaming(t, f.flusher.CompactAll(t.Context(), 0), "retention")
+				f.requireEntries(1)
+			})
+		})
+	}
+}
