@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/base64"
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
 
@@ -23,7 +24,8 @@ const (
 	tokenSubprotocolPrefix    = "ringlog.token."
 	webSocketSubprotocolField = "Sec-WebSocket-Protocol"
 
-	resumeParameter = "resume_from"
+	resumeParameter    = "resume_from"
+	tailOpenedAtHeader = "X-Ringlog-Tail-Opened-At"
 
 	pingInterval = 3 * time.Second
 	// tailWriteTimeout is how long a client may take to read one message.
@@ -86,6 +88,7 @@ func (s *server) serveTail(writer http.ResponseWriter, request *http.Request) er
 		return err
 	}
 	defer opened.Close()
+	writer.Header().Set(tailOpenedAtHeader, strconv.FormatInt(opened.GetStartPosition(), 10))
 	// Accept refuses an Origin that differs from Host, and writes its own error responses.
 	if connection, err := websocket.Accept(writer, request, &websocket.AcceptOptions{Subprotocols: []string{tailSubprotocol}}); err == nil {
 		s.runTail(request, connection, opened)
@@ -102,6 +105,7 @@ func (s *server) openTail(writer http.ResponseWriter, request *http.Request, ten
 	}
 	tailRequest.IsResumable = request.URL.Query().Has(resumeParameter)
 	tailRequest.ResumeFrom = int64(parameters.getInteger(resumeParameter, 0, 0))
+	tailRequest.OpenedAt = int64(parameters.getInteger("opened_at", 0, 0))
 	if !strings.EqualFold(request.Header.Get("Upgrade"), "websocket") {
 		parameters.fail("%s is a WebSocket endpoint, but the request has no header 'Upgrade: websocket'", request.URL.Path)
 	}

@@ -1,11 +1,13 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -24,6 +26,7 @@ const (
 	// tailSilenceTimeout is how long a connection may carry neither a message nor one of the server's pings.
 	tailSilenceTimeout = 20 * time.Second
 	reconnectDelay     = 250 * time.Millisecond
+	tailOpenedAtHeader = "X-Ringlog-Tail-Opened-At"
 )
 
 // TailRequest asks for the newest Limit entries since Start, and then for every entry that is pushed.
@@ -34,8 +37,6 @@ type TailRequest struct {
 	Limit int
 	// Delay is how long the server holds an entry back, to order it with later ones.
 	Delay time.Duration
-
-	resumeFrom int64
 }
 
 // TailMessage is one step of a tail.
@@ -53,18 +54,14 @@ type TailMessage struct {
 func (c *Client) Tail(ctx context.Context, request TailRequest, visit func(TailMessage) error) error {
 	var position tailPosition
 	for {
-		interruption, err := c.readTail(ctx, request, func(frame tailFrame) error { return visit(position.advance(frame)) })
+		interruption, err := c.readTail(ctx, request, &position, visit)
 		if err = cmp.Or(ctx.Err(), err); err != nil {
 			return err
-		}
-		if position.arrival == 0 {
-			return fmt.Errorf("the connection ended before the earlier lines were complete: %w", interruption)
 		}
 		if err := visit(TailMessage{Interruption: interruption}); err != nil {
 			return err
 		}
 		position.prepareResume()
-		request.resumeFrom = position.arrival
 		if !wait.Sleep(ctx, reconnectDelay) {
 			return ctx.Err()
 		}
@@ -72,7 +69,9 @@ func (c *Client) Tail(ctx context.Context, request TailRequest, visit func(TailM
 }
 
 // readTail reads one connection to its end. It returns either why it ended, or an error that a new one would repeat.
-func (c *Client) readTail(ctx context.Context, request TailRequest, visit func(tailFrame) error) (interruption, err error) {
+func (c *Client) readTail(
+	ctx context.Context, request TailRequest, position *tailPosition, visit func(TailMessage) error,
+) (interruption, err error) {
 	readContext, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	// silenceTimer runs only during a read, so that a slow dial or visit does not end the connection.
@@ -81,7 +80,7 @@ func (c *Client) readTail(ctx context.Context, request TailRequest, visit func(t
 	defer silenceTimer.Stop()
 	var connection *websocket.Conn
 	if err := c.config.Retry.Do(ctx, func(ctx context.Context, _ int) (err error) {
-		connection, err = c.dialTail(ctx, request, func() { silenceTimer.Reset(tailSilenceTimeout) })
+		connection, err = c.dialTail(ctx, request, position, func() { silenceTimer.Reset(tailSilenceTimeout) })
 		return err
 	}); err != nil {
 		return nil, err
@@ -98,7 +97,10 @@ func (c *Client) readTail(ctx context.Context, request TailRequest, visit func(t
 		}
 		frame, err := decodeTailFrame(data)
 		if err == nil {
-			err = visit(frame)
+			err = visit(position.advance(frame))
+		} else if isTruncatedJSON(data) {
+			// The WebSocket library takes an EOF between two fragments for the end of the message.
+			return errors.New("the connection ended within a message"), nil
 		}
 		if err != nil {
 			return nil, err
@@ -106,10 +108,19 @@ func (c *Client) readTail(ctx context.Context, request TailRequest, visit func(t
 	}
 }
 
-func (c *Client) dialTail(ctx context.Context, request TailRequest, onPing func()) (*websocket.Conn, error) {
+func isTruncatedJSON(data []byte) bool {
+	err := json.NewDecoder(bytes.NewReader(data)).Decode(new(json.RawMessage))
+	return errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF)
+}
+
+// dialTail opens a connection at position. The first one sets position.start.
+func (c *Client) dialTail(ctx context.Context, request TailRequest, position *tailPosition, onPing func()) (*websocket.Conn, error) {
 	parameters := url.Values{
 		"query": {request.Expression}, "start": {formatTimestamp(request.Start)}, "limit": {strconv.Itoa(request.Limit)},
-		"delay_for": {FormatDuration(request.Delay)}, "resume_from": {strconv.FormatInt(request.resumeFrom, 10)},
+		"delay_for": {FormatDuration(request.Delay)}, "resume_from": {strconv.FormatInt(position.arrival, 10)},
+	}
+	if position.arrival == 0 {
+		parameters.Set("opened_at", strconv.FormatInt(position.start, 10))
 	}
 	header := http.Header{encodingFlagsHeader: {categorizeLabelsFlag}}
 	const path = "/loki/api/v1/tail"
@@ -123,6 +134,9 @@ func (c *Client) dialTail(ctx context.Context, request TailRequest, onPing func(
 	case err == nil && response.Header.Get(receipt.Header) != expectedReceipt:
 		_ = connection.CloseNow() // An error means that it is already closed.
 	case err == nil:
+		if position.start == 0 {
+			position.start, _ = strconv.ParseInt(response.Header.Get(tailOpenedAtHeader), 10, 64) // An older server has no such header.
+		}
 		connection.SetReadLimit(maxTailMessageBytes)
 		return connection, nil
 	case response == nil:

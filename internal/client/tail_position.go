@@ -9,6 +9,8 @@ import (
 // tailPosition is where a new connection resumes. The server sends every entry that arrived since then, so the position
 // remembers those that were delivered, which are those of about the last minute.
 type tailPosition struct {
+	// start is the time at which the server opened the first connection, in Unix microseconds.
+	start int64
 	// arrival is the server's last position, or 0 until the earlier entries of the request are complete.
 	arrival   int64
 	delivered []deliveredEntry

@@ -41,6 +41,8 @@ type Request struct {
 	Skip int
 	// Interval, if positive, omits each entry that is closer than Interval to the last one returned.
 	Interval time.Duration
+	// ArrivedBefore, if positive, selects only the entries with an earlier Arrival.
+	ArrivedBefore int64
 }
 
 // Result is the answer to a Request.
@@ -120,7 +122,8 @@ func (s *Service) runQuery(
 	}
 	return s.coordinator.Run(ctx, request.describe(kind), func(ctx context.Context, query *plan.Query) error {
 		return execute(ctx, &logQuery{
-			service: s, query: query, text: request.Query.String(), direction: request.Direction, keepsAllEntries: request.Query.Log.KeepsAllEntries(),
+			service: s, query: query, text: request.Query.String(), direction: request.Direction, arrivedBefore: request.ArrivedBefore,
+			keepsAllEntries: request.Query.Log.KeepsAllEntries() && request.ArrivedBefore == 0,
 		}, s.getScope(request))
 	})
 }

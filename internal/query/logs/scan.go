@@ -33,6 +33,8 @@ type scanParameters struct {
 	Cutoff *position `cbor:"5,keyasint,omitempty"`
 	// Identities, unless it is empty, is sorted and selects only the entries whose StoredEntry.HashIdentity it has.
 	Identities []uint64 `cbor:"6,keyasint,omitempty"`
+	// ArrivedBefore is that of the Request.
+	ArrivedBefore int64 `cbor:"7,keyasint,omitempty"`
 }
 
 // entryScan scans the sources of one task into a collector, which removes the duplicates.
@@ -45,6 +47,7 @@ type entryScan struct {
 	processor       *logql.Processor
 	collector       collector
 	identities      []uint64
+	arrivedBefore   int64
 	// visitRows is collectRows, unless the scan needs only timestamps.
 	visitRows func(context.Context, *block.Rows) error
 
@@ -67,10 +70,10 @@ func newEntryScan(ctx context.Context, task *worker.Task, parameters *scanParame
 	}
 	s := &entryScan{
 		task: task, options: query.Log.NewScanOptions(parameters.Cell.Keys, parameters.Cell.TimeRange), processor: query.Log.NewProcessor(),
-		identities: parameters.Identities, collector: newCollector(parameters),
+		identities: parameters.Identities, arrivedBefore: parameters.ArrivedBefore, collector: newCollector(parameters),
 	}
 	s.visitRows = s.collectRows
-	s.keepsAllEntries = query.Log.KeepsAllEntries() && len(s.identities) == 0
+	s.keepsAllEntries = query.Log.KeepsAllEntries() && s.listsAllEntries()
 	s.isSparse = s.options.SkipLines
 	s.options.SkipLines, s.options.SkipMetadata, s.options.SkipIdentity = false, false, false
 	s.processor.SetCheckpoint(func() error { return task.Checkpoint(ctx) })
@@ -219,7 +222,7 @@ func (s *entryScan) collectRows(ctx context.Context, rows *block.Rows) error {
 // keepFirstRows deselects the rows that their timestamps exclude from the result, so that their lines are not rebuilt.
 func (s *entryScan) keepFirstRows(rows *block.Rows) {
 	// The rows of one block are distinct entries.
-	if len(s.identities) == 0 {
+	if s.listsAllEntries() {
 		first := firstTimestamps{s.collector.direction, s.collector.Limit, s.ranks[:0]}
 		first.addRows(rows)
 		keepTimeRange(rows, first.truncate(model.AllTime))
@@ -267,7 +270,12 @@ func (s *entryScan) collectSpan(ctx context.Context, rows *block.Rows, span bloc
 	return nil
 }
 
+func (s *entryScan) listsAllEntries() bool { return len(s.identities) == 0 && s.arrivedBefore == 0 }
+
 func (s *entryScan) isListed(key model.StreamKey, entry *model.Entry) bool {
+	if s.arrivedBefore > 0 && entry.Arrival >= s.arrivedBefore {
+		return false
+	}
 	if len(s.identities) == 0 {
 		return true
 	}

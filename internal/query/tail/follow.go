@@ -121,6 +121,19 @@ func Resume(querier *query.Services, request logs.Request, position int64) (*Fol
 	return f, nil
 }
 
+// Reopen is Follow as if it had been called at position: its result has only entries that arrived before position, and the
+// Follower reads the others.
+func Reopen(ctx context.Context, querier *query.Services, request logs.Request, position int64) ([]logs.StoredEntry, *Follower, error) {
+	f, err := Resume(querier, request, position)
+	if err != nil {
+		return nil, nil, err
+	}
+	request.ArrivedBefore = position
+	found, err := querier.Logs.FindStored(ctx, request)
+	slices.Reverse(found)
+	return found, f, err
+}
+
 // GetPosition returns an Arrival before which every entry has been visited, or precedes the Follower.
 func (f *Follower) GetPosition() int64 {
 	f.mutex.Lock()

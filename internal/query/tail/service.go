@@ -82,6 +82,9 @@ type Request struct {
 	// IsResumable adds a Position to messages. A positive ResumeFrom is such a Position, and replaces Start and Limit.
 	IsResumable bool
 	ResumeFrom  int64
+	// OpenedAt, if positive and ResumeFrom is not, is the GetStartPosition of a tail that ended before its first Position. The
+	// new tail sends what that one would have sent.
+	OpenedAt int64
 }
 
 // Open returns a tail that covers every push that begins after Open returns. The caller must Close it.
@@ -115,11 +118,14 @@ func (s *Service) startFollower(ctx context.Context, request Request) ([]logs.St
 		Tenant: request.Tenant, Query: request.Query, TimeRange: model.TimeRange{Min: request.Start, Max: math.MaxInt64},
 		Direction: logs.Backward, Limit: request.Limit,
 	}
-	if request.ResumeFrom <= 0 {
-		return Follow(ctx, s.querier, search)
+	switch {
+	case request.ResumeFrom > 0:
+		follower, err := Resume(s.querier, search, request.ResumeFrom)
+		return nil, follower, err
+	case request.OpenedAt > 0:
+		return Reopen(ctx, s.querier, search, request.OpenedAt)
 	}
-	follower, err := Resume(s.querier, search, request.ResumeFrom)
-	return nil, follower, err
+	return Follow(ctx, s.querier, search)
 }
 
 func (s *Service) acquireSlot(tenant string) error {

@@ -59,6 +59,9 @@ func (s *Service) newTail(request Request, backlog []logs.StoredEntry, entries s
 	}
 }
 
+// GetStartPosition returns the Arrival from which the tail sends every entry. It must be called before Run.
+func (t *Tail) GetStartPosition() int64 { return t.source.GetPosition() }
+
 // Close frees the tail's share of the limits.
 func (t *Tail) Close() {
 	t.reservation.Release()
