@@ -101,3 +101,16 @@ func TestRevocationHoldsOnANodeThatCannotReadTheBucket(t *testing.T) {
 	cluster.runAdmin(t, "token", "revoke", token.ID).requireExit(0)
 	client.get("labels").requireStatus(http.StatusUnauthorized, "revoked")
 }
+
+func TestRevocationAppliesAtOnceOnARemovedNode(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{NodeCount: 4})
+	cluster.runAdmin(t, "remove-node", "node-3", "--wait").requireExit(0)
+	for range 3 {
+		token := cluster.getClient(t, 0, "").createToken("acme", "read")
+		client := cluster.getClient(t, 3, "").withToken(token)
+		client.get("labels").requireStatus(http.StatusOK)
+		cluster.runAdmin(t, "token", "revoke", token.ID).requireExit(0)
+		client.get("labels").requireStatus(http.StatusUnauthorized, "revoked")
+	}
+}

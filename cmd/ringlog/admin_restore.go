@@ -11,6 +11,7 @@ import (
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/identity"
 	"ringlog/internal/ring"
+	"ringlog/internal/tenant"
 )
 
 // runWithBucket adapts run to cobra.Command.RunE, for a command that needs no running node.
@@ -61,6 +62,9 @@ func restoreBucket(ctx context.Context, store *bucket.Client, isForced bool) (cl
 	if !isCopy && !isForced {
 		return "", errors.New("the bucket may be a cluster's own, and not a copy: it is bound to no other location; " +
 			"if no node uses it, pass --force")
+	}
+	if err := tenant.NewRegistry(store).CompleteCopy(ctx); err != nil {
+		return "", err
 	}
 	clusterID = rand.Text()
 	if err := ring.Reset(ctx, store, clusterID); err != nil {

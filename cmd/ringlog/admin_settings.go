@@ -84,7 +84,7 @@ func newRepairSettingsCommand(f *adminFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "repair-settings",
 		Short: "Rewrite the tokens, overrides and retentions after an object under settings/ was lost",
-		Long: "Rewrite the settings after an object under settings/ was deleted or replaced by an older version.\n" +
+		Long: "Rewrite the settings after an object under settings/ was deleted, corrupted or replaced by an older version.\n" +
 			"A node that has run since before the damage writes its own copy, and nothing is lost.\n" +
 			"If there is none, pass --bucket and --confirm to rebuild the settings from the objects that remain.",
 		Args: cobra.NoArgs,

@@ -117,7 +117,7 @@ func (n *node) runServices(ctx context.Context) (err error) {
 	}
 	n.runningServices.Store(s)
 	access := n.access
-	access.VerifyToken = s.tenants.VerifyToken
+	access.VerifyToken = s.verifyToken
 	access.GetClusterMode = s.tenants.GetAuthMode
 	n.setHandler(api.NewHandler(api.Config{
 		Access: access, Node: s, Rings: s.rings, Membership: s.rings, Tenants: s.tenants, Distributor: s.distributor, Querier: s.querier,

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -36,12 +37,12 @@ type settingsResponse struct {
 	IsApplied bool `cbor:"1,keyasint"`
 }
 
-// loadSettings reads the settings, and refuses a start with an --auth weaker than the cluster's. It writes nothing.
+// loadSettings reads the settings, and refuses a start with an --auth weaker than the cluster's. It changes no setting.
 func (n *node) loadSettings(ctx context.Context, s *services) error {
 	if n.config.Roles.Has(ring.RoleIngester) {
 		s.tenants.UseVersionFile(filepath.Join(n.config.DataDirectory, settingsVersionFileName), s.cluster.ID)
 	}
-	if err := n.retryStartStep(ctx, "read the tenant settings", s.tenants.Refresh); err != nil {
+	if err := n.retryStartStep(ctx, "read the tenant settings", s.tenants.Load); err != nil {
 		return err
 	}
 	if n.config.AuthMode == string(tenant.AuthHeader) && s.tenants.GetAuthMode() == tenant.AuthToken {
@@ -71,21 +72,24 @@ func (s *services) serveSettings(ctx context.Context, request settingsRequest) (
 	return settingsResponse{IsApplied: err == nil || isRevocation}, nil
 }
 
-// sendSettingsRequest calls every node of the ring that is not removed, and returns the first error of checkResult.
-func (s *services) sendSettingsRequest(ctx context.Context, request settingsRequest, checkResult func(settingsResponse, error) error) error {
-	current := s.rings.Current()
-	if current == nil {
-		return ring.ErrNoRing
+// verifyToken reads the settings first while no announcement of a revocation can reach this node.
+func (s *services) verifyToken(ctx context.Context, credential string) (tenant.Token, error) {
+	if member, isListed := s.findNode(s.identity.ID); !isListed || member.RPCAddress != s.identity.RPCAddress || s.checkLocalFault() != nil {
+		return s.tenants.VerifyTokenAfterRefresh(ctx, credential)
 	}
+	return s.tenants.VerifyToken(ctx, credential)
+}
+
+// sendSettingsRequest calls members, and returns the first error of checkResult.
+func (s *services) sendSettingsRequest(ctx context.Context, members []ring.Node, request settingsRequest,
+	checkResult func(settingsResponse, error) error,
+) error {
 	ctx, cancel := context.WithTimeout(ctx, announcementTimeout)
 	defer cancel()
 	var calls errgroup.Group
-	for _, member := range current.Nodes {
-		if member.State == ring.StateRemoved {
-			continue
-		}
+	for _, member := range members {
 		calls.Go(func() error {
-			if err := checkResult(callNode[settingsResponse](ctx, s, member.ID, settingsMethod, request)); err != nil {
+			if err := checkResult(callPeer[settingsResponse](ctx, s, member.GetPeer(), settingsMethod, request)); err != nil {
 				return fmt.Errorf("node %s: %w", member.ID, err)
 			}
 			return nil
@@ -96,14 +100,18 @@ func (s *services) sendSettingsRequest(ctx context.Context, request settingsRequ
 
 // AnnounceSettings implements api.Node.
 func (s *services) AnnounceSettings(ctx context.Context, revokedTokenID string) error {
-	// The change is committed, so a client that disconnects must not delay it.
-	err := s.sendSettingsRequest(context.WithoutCancel(ctx), settingsRequest{revokedTokenID}, func(response settingsResponse, err error) error {
+	current := s.rings.Current()
+	if current == nil {
+		return nil
+	}
+	// The change is committed, so a client that disconnects must not delay it. Removed nodes serve until they stop.
+	err := s.sendSettingsRequest(context.WithoutCancel(ctx), current.Nodes, settingsRequest{revokedTokenID}, func(response settingsResponse, err error) error {
 		if errors.Is(err, context.DeadlineExceeded) || err == nil && !response.IsApplied {
 			return errors.New("it is reachable, but has not applied the change yet")
 		}
 		return nil
 	})
-	if err != nil && !errors.Is(err, ring.ErrNoRing) {
+	if err != nil {
 		return status.Errorf(status.Unavailable, "the change is stored; repeat the command to confirm it on %w", err)
 	}
 	return nil
@@ -125,7 +133,17 @@ func (s *services) IsSettingsOwner() bool {
 
 // CheckAllNodesStarted implements tenant.Cluster.
 func (s *services) CheckAllNodesStarted(ctx context.Context) error {
-	return s.sendSettingsRequest(ctx, settingsRequest{}, func(_ settingsResponse, err error) error { return err })
+	current := s.rings.Current()
+	if current == nil {
+		return ring.ErrNoRing
+	}
+	return s.checkNodesStarted(ctx, current.Nodes)
+}
+
+// checkNodesStarted ignores the members that were removed or replaced, since they may never start.
+func (s *services) checkNodesStarted(ctx context.Context, members []ring.Node) error {
+	serving := slices.DeleteFunc(slices.Clone(members), func(member ring.Node) bool { return !member.IsServing() })
+	return s.sendSettingsRequest(ctx, serving, settingsRequest{}, func(_ settingsResponse, err error) error { return err })
 }
 
 // HasData implements tenant.Cluster.

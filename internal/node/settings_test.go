@@ -1,12 +1,38 @@
 package node
 
 import (
+	"context"
 	"testing"
 
 	"ringlog/internal/goldentest"
+	"ringlog/internal/localcluster/clustertest"
+	"ringlog/internal/ring"
+	"ringlog/internal/ring/ringtest"
+	"ringlog/internal/transport"
+	"ringlog/internal/transport/transporttest"
 )
 
 func TestSettingsMessages(t *testing.T) {
 	goldentest.RequireMessage[settingsRequest](t, "settings-request")
 	goldentest.RequireMessage[settingsResponse](t, "settings-response")
+}
+
+func TestReplacedNodeDoesNotCountAsUnstarted(t *testing.T) {
+	t.Parallel()
+	members := ringtest.NewNodes(4)
+	for index, member := range members {
+		server, _ := transporttest.Start(t, member.ID)
+		members[index].RPCAddress = server.GetAddress()
+		transport.HandleTyped(server, settingsMethod, func(context.Context, settingsRequest) (settingsResponse, error) {
+			return settingsResponse{IsApplied: true}, nil
+		})
+	}
+	members[3].RPCAddress = clustertest.FindFreeAddress(t)
+	s := &services{client: transporttest.StartClient(t, transport.ClientConfig{})}
+	for state, expectsError := range map[ring.NodeState]bool{ring.StateActive: true, ring.StateDown: false} {
+		members[3].State = state
+		if err := s.checkNodesStarted(t.Context(), members); (err != nil) != expectsError {
+			t.Errorf("with an absent node in state %v: error %v", state, err)
+		}
+	}
 }

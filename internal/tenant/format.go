@@ -1,6 +1,7 @@
 package tenant
 
 import (
+	"bytes"
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
@@ -12,9 +13,11 @@ import (
 
 // The objects are described in docs/formats/tenants.md.
 const (
-	formatVersion = 2
-	rootKey       = "settings/root.json"
-	pagePrefix    = "settings/page-"
+	formatVersion = 3
+	// markerFormatVersion is that of the version marker, and of its counterpart in the data directory.
+	markerFormatVersion = 2
+	rootKey             = "settings/root.json"
+	pagePrefix          = "settings/page-"
 	// versionMarkerKey lies outside settings/, so that it outlasts the deletion or the restoration of that prefix.
 	versionMarkerKey = "cluster/settings-version.json"
 
@@ -56,6 +59,8 @@ type page struct {
 	Overrides  map[string]Overrides   `json:"overrides,omitempty"`
 	Tokens     map[string]storedToken `json:"tokens,omitempty"`
 	Retentions retentionTable         `json:"retentions,omitempty"`
+	// ProposedRetentions holds the longest value of any file for each tenant that Retentions does not name yet.
+	ProposedRetentions retentionTable `json:"proposed_retentions,omitempty"`
 }
 
 func getPageIndex(id string) int { return int(crc32.ChecksumIEEE([]byte(id)) % hashedPageCount) }
@@ -70,22 +75,45 @@ func parsePageKey(key string) (index int, version uint64, isValid bool) {
 	return index, version, fieldCount > 0 && index >= 0 && index < pageCount
 }
 
-// decodeObject accepts the formats 1 and 2.
-func decodeObject(data []byte, value any) error {
-	var decoded header
-	if err := json.Unmarshal(data, &decoded); err != nil {
-		return err
+// formatChecksumMember returns the bytes that end an object after content.
+func formatChecksumMember(content []byte) []byte {
+	return fmt.Appendf(nil, `,"checksum":"%08x"}`, envelope.Checksum(content))
+}
+
+func encodeObject(value any) ([]byte, error) {
+	data, err := json.Marshal(value)
+	content := bytes.TrimSuffix(data, []byte("}"))
+	return append(content, formatChecksumMember(content)...), err
+}
+
+func hasValidChecksum(data []byte) bool {
+	content := data[:max(0, len(data)-len(formatChecksumMember(nil)))]
+	return bytes.Equal(data[len(content):], formatChecksumMember(content))
+}
+
+// decodeObject accepts the formats 1 to 3, and returns document.ErrDamaged if the object at key is corrupt.
+func decodeObject(key string, data []byte, value any) error {
+	var decoded struct {
+		header
+		Checksum string `json:"checksum"`
 	}
-	if err := envelope.CheckVersion(decoded.Format, formatVersion); err != nil && decoded.Format != 1 {
-		return err
+	if err := json.Unmarshal(data, &decoded); err != nil || decoded.Format < 1 {
+		return document.NewDamageError(key, "is not a settings object")
+	}
+	// The number of the format may be corrupt too.
+	if (decoded.Format == formatVersion || decoded.Checksum != "") && !hasValidChecksum(data) {
+		return document.NewDamageError(key, "does not match its checksum")
+	}
+	if decoded.Format > formatVersion {
+		return envelope.CheckVersion(decoded.Format, formatVersion)
 	}
 	return json.Unmarshal(data, value)
 }
 
 var rootCodec = document.Codec[root]{
-	Encode: func(value root, _ uint64) ([]byte, error) { return json.Marshal(value) },
+	Encode: func(value root, _ uint64) ([]byte, error) { return encodeObject(value) },
 	Decode: func(data []byte) (value root, _ uint64, err error) {
-		err = decodeObject(data, &value)
+		err = decodeObject(rootKey, data, &value)
 		for index, version := range value.PageVersions {
 			if version > 0 {
 				value.Pages[index] = pageReference{Key: fmt.Sprintf("%s%02d.json", pagePrefix, index), Version: version}
@@ -104,11 +132,11 @@ type versionMarker struct {
 
 var versionMarkerCodec = document.Codec[uint64]{
 	Encode: func(rootVersion, version uint64) ([]byte, error) {
-		return json.Marshal(versionMarker{header{formatVersion, version}, rootVersion})
+		return json.Marshal(versionMarker{header{markerFormatVersion, version}, rootVersion})
 	},
 	Decode: func(data []byte) (rootVersion, version uint64, err error) {
 		var marker versionMarker
-		err = envelope.UnmarshalJSON(data, formatVersion, &marker)
+		err = envelope.UnmarshalJSON(data, markerFormatVersion, &marker)
 		return marker.RootVersion, marker.Version, err
 	},
 }

@@ -29,7 +29,7 @@ func loadGoldenBucket(t *testing.T, directory string) *buckettest.Memory {
 func TestEveryFormatOpensWhole(t *testing.T) {
 	const tokenID, credential = "0123456789abcdef", "ringlog_0123456789abcdef_SECRET"
 	hash, created := sha256.Sum256([]byte(credential)), time.Unix(1_800_000_000, 0).UTC()
-	for _, directory := range []string{"v1", "v2"} {
+	for _, directory := range []string{"v1", "v2", "v3"} {
 		store := newTestStore(t, loadGoldenBucket(t, directory), "")
 		requireNoError(t, store.Refresh(t.Context()))
 		checkEqual(t, Overrides{
@@ -43,13 +43,32 @@ func TestEveryFormatOpensWhole(t *testing.T) {
 	}
 }
 
-func TestStartMigratesFormat1ToFormat2(t *testing.T) {
-	objects := loadGoldenBucket(t, "v1")
-	requireNoError(t, objects.Put(t.Context(), ringKey, nil))
-	requireNoError(t, newTestStore(t, objects, writeConfigFile(t, "tenants: {other: {retention: 90d}}")).Start(t.Context(), AuthToken))
-	requireNoError(t, objects.Delete(t.Context(), ringKey))
+func TestStartMigratesEarlierFormats(t *testing.T) {
 	randomSuffix := regexp.MustCompile(`[A-Z2-7]{26}`)
-	for key, content := range readObjects(t, objects, "") {
-		goldentest.RequireBytes(t, "v2/"+randomSuffix.ReplaceAllString(key, "RANDOM"), randomSuffix.ReplaceAll(content, []byte("RANDOM")))
+	for _, directory := range []string{"v1", "v2"} {
+		objects := loadGoldenBucket(t, directory)
+		requireNoError(t, objects.Put(t.Context(), ringKey, nil))
+		store := newTestStore(t, objects, writeConfigFile(t, "tenants: {other: {retention: 90d}}"))
+		requireNoError(t, store.Start(t.Context(), AuthToken))
+		requireNoError(t, objects.Delete(t.Context(), ringKey))
+		for key, content := range readObjects(t, objects, "") {
+			if key != versionMarkerKey {
+				checkEqual(t, true, hasValidChecksum(content))
+			}
+			if key == rootKey {
+				// The checksum covers the random keys.
+				decoded, _, err := rootCodec.Decode(content)
+				requireNoError(t, err)
+				for index, reference := range decoded.Pages {
+					decoded.Pages[index].Key = randomSuffix.ReplaceAllString(reference.Key, "RANDOM")
+				}
+				content, err = encodeObject(decoded)
+				requireNoError(t, err)
+			}
+			if directory == "v2" {
+				goldentest.RequireBytes(t, "v3/"+randomSuffix.ReplaceAllString(key, "RANDOM"), content)
+			}
+		}
+		checkEqual(t, Duration(90*24*time.Hour), store.content.Load().getUnsuspendedRetention("other"))
 	}
 }

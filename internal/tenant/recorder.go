@@ -25,7 +25,7 @@ const (
 type Cluster interface {
 	// IsSettingsOwner reports whether this node calls the other methods. That only saves work: any number of nodes may.
 	IsSettingsOwner() bool
-	// CheckAllNodesStarted returns nil if Store.Start has returned on every node of the ring.
+	// CheckAllNodesStarted returns nil if Store.Start has returned on every serving node of the ring.
 	CheckAllNodesStarted(ctx context.Context) error
 	// HasData reports whether tenant has any line, flushed or not.
 	HasData(ctx context.Context, tenant string) (bool, error)
@@ -61,8 +61,11 @@ func (s *Store) recordFile(ctx context.Context) error {
 
 func (s *Store) lengthenRetentions(ctx context.Context, t *transaction, file *File) error {
 	if recorded := t.getRecordedRetentions(); len(recorded) > 0 {
-		if next := recorded.lengthen(file.getRetentions()); !maps.Equal(next, recorded) {
-			t.editPage(retentionPageIndex).Retentions = next
+		configured, proposed := file.getRetentions(), t.pages[retentionPageIndex].ProposedRetentions
+		next := recorded.lengthen(configured)
+		if nextProposed := next.addProposals(proposed, configured); !maps.Equal(next, recorded) || !maps.Equal(nextProposed, proposed) {
+			edited := t.editPage(retentionPageIndex)
+			edited.Retentions, edited.ProposedRetentions = next, nextProposed
 		}
 		return nil
 	}
@@ -162,8 +165,8 @@ func (s *Store) runOwnerJobs(ctx context.Context, cluster Cluster, unrecorded re
 	})
 }
 
-// recordNewTenants records the configured retention of each tenant without data. The other tenants get a record of the
-// retention that they have, so that none is examined twice.
+// recordNewTenants records the longest proposed retention of each tenant without data. The other tenants get a record of
+// the retention that they have, so that none is examined twice.
 func (s *Store) recordNewTenants(ctx context.Context, cluster Cluster, configured retentionTable) error {
 	tenants := slices.Collect(maps.Keys(configured))
 	hasData, failures := make([]bool, len(tenants)), make([]error, len(tenants))
@@ -182,12 +185,14 @@ func (s *Store) recordNewTenants(ctx context.Context, cluster Cluster, configure
 			if failures[index] != nil || recorded[tenant] != 0 {
 				continue
 			}
-			retention := configured[tenant]
+			edited := t.editPage(retentionPageIndex)
+			retention := max(configured[tenant], edited.ProposedRetentions[tenant])
 			// A search does not find the lines that an override hides.
 			if hasData[index] || t.getOverrides(tenant).Retention != 0 {
 				retention = max(retention, recorded.get(tenant))
 			}
-			t.editPage(retentionPageIndex).Retentions[tenant] = retention
+			edited.Retentions[tenant] = retention
+			delete(edited.ProposedRetentions, tenant)
 		}
 		return nil
 	}))

@@ -183,7 +183,7 @@ func (r *Registry) readPage(ctx context.Context, reference pageReference, target
 	if err != nil {
 		return err
 	}
-	if err := decodeObject(data, target); err != nil {
+	if err := decodeObject(reference.Key, data, target); err != nil {
 		return fmt.Errorf("decode object %s: %w", reference.Key, err)
 	}
 	if target.Version < reference.Version {

@@ -151,7 +151,7 @@ func TestMissingOrOlderSettingsAreRefusedUntilRepaired(t *testing.T) {
 }
 
 func TestRepairWithoutANodeKeepsThePagesAndSuspendsTheRetention(t *testing.T) {
-	for _, directory := range []string{"v1", "v2"} {
+	for _, directory := range []string{"v1", "v2", "v3"} {
 		synctest.Test(t, func(t *testing.T) {
 			objects := loadGoldenBucket(t, directory)
 			requireError(t, NewRegistry(objects).RepairSettings(t.Context(), true), status.Conflict, "intact")

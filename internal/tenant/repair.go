@@ -5,13 +5,14 @@ import (
 	"errors"
 	"maps"
 
+	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/document"
 	"ringlog/internal/status"
 )
 
-// RepairSettings writes the settings anew if an object is missing or too old, with a version above every known one. If this
-// Registry holds the newest version, as that of a running node does, nothing is lost. Otherwise it needs isConfirmed:
-// it uses the pages that remain, and suspends the retention.
+// RepairSettings writes the settings anew if an object is missing, corrupt or too old, with a version above every known
+// one. If this Registry holds the newest version, as that of a running node does, nothing is lost. Otherwise it
+// needs isConfirmed: it uses the pages that remain, and suspends the retention.
 func (r *Registry) RepairSettings(ctx context.Context, isConfirmed bool) error {
 	if err := r.Verify(ctx); err == nil {
 		return status.Errorf(status.Conflict, "the settings are intact")
@@ -19,7 +20,7 @@ func (r *Registry) RepairSettings(ctx context.Context, isConfirmed bool) error {
 		return err
 	}
 	// The root is read first, so that the PUT fails if any commit follows the listing.
-	stored, err := r.root.Read(ctx, document.Snapshot[root]{})
+	stored, err := r.readDamagedRoot(ctx)
 	if err != nil {
 		return err
 	}
@@ -30,27 +31,89 @@ func (r *Registry) RepairSettings(ctx context.Context, isConfirmed bool) error {
 	t := &transaction{registryContent: *r.content.Load()}
 	version = max(version, stored.Version, t.root.Version)
 	if !t.root.Exists() || t.root.Version < version {
+		t = &transaction{}
+		t.root.Value.Suspension, t.root.Value.AuthMode = suspendedByRepair, AuthToken
+		if stored.Version == version && stored.Value.AuthMode == AuthHeader {
+			t.root.Value.AuthMode = AuthHeader
+		}
 		if !isConfirmed {
 			return NewUnconfirmedError("this rebuilds the settings from the %d pages that remain in the bucket. The tokens and overrides "+
-				"of a missing page are lost, and an older page may restore a revoked token, so review both lists afterwards. "+
-				"No line expires until 'ringlog admin tenant apply-retention'", len(pageKeys))
-		}
-		t = &transaction{}
-		t.root.Value.Suspension = suspendedByRepair
-		if stored.Value.AuthMode == AuthToken {
-			t.root.Value.AuthMode = AuthToken
+				"of a missing or corrupt page are lost, and an older page may restore a revoked token, so review both lists afterwards. "+
+				"The authentication mode will be %s. No line expires until 'ringlog admin tenant apply-retention'", len(pageKeys), t.root.Value.AuthMode)
 		}
 		if err := r.readNewestPages(ctx, pageKeys, t); err != nil {
 			return err
 		}
 	}
-	// A page shows only the version before its own, which may have been committed too.
-	t.root.Version = version + 1
-	t.root.ETag = stored.ETag
+	return r.commitRepair(ctx, t, stored.ETag, version)
+}
+
+// readDamagedRoot returns a corrupt root as an empty one with its ETag.
+func (r *Registry) readDamagedRoot(ctx context.Context) (document.Snapshot[root], error) {
+	lenient := r.root
+	lenient.Codec.Decode = func(data []byte) (root, uint64, error) {
+		value, version, err := rootCodec.Decode(data)
+		if errors.Is(err, document.ErrDamaged) {
+			return root{}, 0, nil
+		}
+		return value, version, err
+	}
+	return lenient.Read(ctx, document.Snapshot[root]{})
+}
+
+// CompleteCopy makes the settings readable in a copy of a bucket whose pages were copied later than its root. It keeps
+// the pages of that root if the copy has them all, and otherwise takes the newest. No node may use the copy.
+func (r *Registry) CompleteCopy(ctx context.Context) error {
+	damageErr := r.Verify(ctx)
+	if !errors.Is(damageErr, document.ErrDamaged) {
+		return damageErr
+	}
+	marker, err := r.marker.Read(ctx, document.Snapshot[uint64]{})
+	if err != nil {
+		return err
+	}
+	stored, err := r.readDamagedRoot(ctx)
+	if err != nil {
+		return err
+	}
+	// The marker is copied before the root.
+	if stored.Version < max(1, marker.Value) {
+		return damageErr
+	}
+	version, pageKeys, err := r.readVersionBound(ctx)
+	if err != nil {
+		return err
+	}
+	t := &transaction{}
+	content, err := r.readPages(ctx, stored, &registryContent{})
+	if errors.Is(err, document.ErrDamaged) {
+		t.root = stored
+		err = r.readNewestPages(ctx, pageKeys, t)
+	} else if err == nil {
+		t.registryContent = *content
+	}
+	if err != nil {
+		return err
+	}
+	for index, reference := range stored.Value.Pages {
+		if t.pages[index].Version < reference.Version {
+			return damageErr
+		}
+	}
+	return r.commitRepair(ctx, t, stored.ETag, max(version, stored.Version))
+}
+
+// commitRepair replaces the root that has etag by t. version is the highest one that is known to have existed.
+func (r *Registry) commitRepair(ctx context.Context, t *transaction, etag bucket.ETag, version uint64) error {
+	// The new pages show no more than version, so an interrupted repair leaves the evidence as it was.
+	t.root.Version, t.root.ETag = version, etag
 	t.rewritePages()
 	if _, err := r.uploadPages(ctx, t); err != nil {
 		return err
 	}
+	// The root skips a version: a page shows only the version before its own, which may have been committed too.
+	t.root.Version++
+	t.root.Value.Version++
 	committed, err := r.root.Write(ctx, t.root, t.root.Value)
 	if err != nil {
 		// The PUT may have applied nevertheless.
@@ -64,7 +127,7 @@ func (r *Registry) RepairSettings(ctx context.Context, isConfirmed bool) error {
 }
 
 // readNewestPages fills t with the highest version of each page among keys. Concurrent writers may have left several
-// pages of that version. They are merged, and a revocation in any of them holds.
+// pages of that version. They are merged, and a revocation in any of them holds. A corrupt page counts as missing.
 func (r *Registry) readNewestPages(ctx context.Context, keys []string, t *transaction) error {
 	var newestVersions [pageCount]uint64
 	for _, key := range keys {
@@ -77,10 +140,13 @@ func (r *Registry) readNewestPages(ctx context.Context, keys []string, t *transa
 			continue
 		}
 		var stored page
-		if err := r.readPage(ctx, pageReference{Key: key}, &stored); err != nil {
+		if err := r.readPage(ctx, pageReference{Key: key}, &stored); errors.Is(err, document.ErrDamaged) {
+			continue
+		} else if err != nil {
 			return err
 		}
 		merged := t.editPage(index)
+		merged.header = stored.header
 		maps.Copy(merged.Overrides, stored.Overrides)
 		maps.Copy(merged.Retentions, stored.Retentions)
 		for id, token := range stored.Tokens {

@@ -67,6 +67,17 @@ func (t retentionTable) lengthen(configured retentionTable) retentionTable {
 	return result
 }
 
+// addProposals returns proposed with the longer values of the tenants that only configured names, and without the
+// tenants that t names.
+func (t retentionTable) addProposals(proposed, configured retentionTable) retentionTable {
+	result := copyMap(proposed)
+	for tenant, retention := range configured {
+		result[tenant] = max(result[tenant], retention)
+	}
+	maps.DeleteFunc(result, func(tenant string, _ Duration) bool { return t[tenant] != 0 })
+	return result
+}
+
 func (c *registryContent) getRecordedRetentions() retentionTable {
 	return c.pages[retentionPageIndex].Retentions
 }
@@ -77,15 +88,19 @@ func (c *registryContent) getOverrides(tenant string) Overrides {
 
 // getRetention returns the retention that applies to tenant.
 func (c *registryContent) getRetention(tenant string) Duration {
-	override := c.getOverrides(tenant).Retention
 	switch c.root.Value.Suspension {
 	case "":
-		return cmp.Or(override, c.getRecordedRetentions().get(tenant))
+		return c.getUnsuspendedRetention(tenant)
 	case suspendedByUpgrade:
-		return cmp.Or(override, unlimitedRetention)
+		return cmp.Or(c.getOverrides(tenant).Retention, unlimitedRetention)
 	default:
 		return unlimitedRetention
 	}
+}
+
+// getUnsuspendedRetention returns the retention that applies to tenant once a suspension has ended.
+func (c *registryContent) getUnsuspendedRetention(tenant string) Duration {
+	return cmp.Or(c.getOverrides(tenant).Retention, c.getRecordedRetentions().get(tenant))
 }
 
 // NewUnconfirmedError refuses a change that can delete or expose data. The formatted text states its consequences.
@@ -93,7 +108,8 @@ func NewUnconfirmedError(format string, arguments ...any) error {
 	return status.Errorf(status.Conflict, "%s. Nothing was changed; to proceed, repeat with --confirm (HTTP: confirm=true)", fmt.Sprintf(format, arguments...))
 }
 
-// checkNotShortened returns an error that describes those of tenants whose retention is shorter in after than in before.
+// checkNotShortened returns an error that describes those of tenants whose retention is shorter in after than in before,
+// now or after a suspension.
 func checkNotShortened(before, after *registryContent, tenants []string) error {
 	const maxDescribedTenants = 10
 	var changes []string
@@ -102,7 +118,11 @@ func checkNotShortened(before, after *registryContent, tenants []string) error {
 		if tenant == defaultTenantKey {
 			name = "all tenants without their own"
 		}
-		if previous, next := before.getRetention(tenant), after.getRetention(tenant); next < previous {
+		previous, next := before.getRetention(tenant), after.getRetention(tenant)
+		if next >= previous {
+			previous, next = before.getUnsuspendedRetention(tenant), after.getUnsuspendedRetention(tenant)
+		}
+		if next < previous {
 			changes = append(changes, fmt.Sprintf("of %s from %s to %s", name, previous, next))
 		}
 	}

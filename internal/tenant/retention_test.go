@@ -159,3 +159,33 @@ func TestConcurrentStartsCommitOnceOnAThrottlingStore(t *testing.T) {
 		})
 	}
 }
+
+func TestChangeThatShortensARetentionAfterASuspensionNeedsConfirmation(t *testing.T) {
+	for reason, nextOverrides := range map[suspension]Overrides{suspendedByUpgrade: {}, suspendedByRepair: {Retention: Duration(24 * time.Hour)}} {
+		store := newTestStore(t, buckettest.NewMemory(), "")
+		requireNoError(t, store.Start(t.Context(), AuthToken))
+		requireNoError(t, setOverrides(t, store.Registry, "acme", Overrides{Retention: Duration(365 * 24 * time.Hour)}))
+		requireNoError(t, store.update(t.Context(), func(t *transaction) error {
+			t.root.Value.Suspension = reason
+			return nil
+		}))
+		err := store.UpdateOverrides(t.Context(), "acme", false, func(Overrides) (Overrides, error) { return nextOverrides, nil })
+		requireError(t, err, status.Conflict, `"acme" from 1y to `)
+	}
+}
+
+// followerCluster is the view of a node that is not the owner of the settings.
+type followerCluster struct{ fakeCluster }
+
+func (*followerCluster) IsSettingsOwner() bool { return false }
+
+func TestNewTenantGetsTheLongestRetentionOfAnyFile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		objects := buckettest.NewMemory()
+		owner := startStore(t, objects, writeConfigFile(t, "{}"))
+		follower := runStore(t, newTestStore(t, objects, writeConfigFile(t, "{}")), new(followerCluster))
+		replaceConfigFile(t, follower, "tenants: {new: {retention: 14d}}")
+		replaceConfigFile(t, owner, "tenants: {new: {retention: 14s}}")
+		checkRetentions(t, map[string]string{"new": "2w"}, owner, follower)
+	})
+}

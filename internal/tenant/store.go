@@ -170,16 +170,22 @@ func readFileInto(buffer *bytes.Buffer, path string) error {
 	return err
 }
 
+// Load is Refresh for a node. If the settings are damaged, it records the newest version that the node knows in the
+// marker, which may be lost or old too. That shows the damage to starting nodes and to RepairSettings.
+func (s *Store) Load(ctx context.Context) error {
+	err := s.Refresh(ctx)
+	if errors.Is(err, document.ErrDamaged) {
+		_ = s.advanceMarker(ctx) // The caller retries.
+	}
+	return err
+}
+
 func (s *Store) pollBucket(ctx context.Context) {
 	for wait.SleepInterruptibly(ctx, minBucketPollInterval+rand.N(minBucketPollInterval), s.refreshRequests) {
 		current := s.nextRefresh.Swap(&refresh{done: make(chan struct{})})
 		refreshCtx, cancel := context.WithTimeout(ctx, refreshTimeout)
-		current.err = s.Refresh(refreshCtx)
+		current.err = s.Load(refreshCtx)
 		close(current.done)
-		if errors.Is(current.err, document.ErrDamaged) {
-			// The marker may be lost too. It shows a starting node what this one knows. The next poll retries.
-			_ = s.advanceMarker(refreshCtx)
-		}
 		cancel()
 		if current.err != nil && ctx.Err() == nil {
 			s.reportReloadError("bucket", current.err)
@@ -272,6 +278,13 @@ func (s *Store) VerifyToken(ctx context.Context, credential string) (Token, erro
 		stored, _ = s.content.Load().findToken(id)
 	}
 	return stored.verify(credential)
+}
+
+// VerifyTokenAfterRefresh is VerifyToken for a node that announcements do not reach. It sees every earlier revocation
+// if the bucket answers.
+func (s *Store) VerifyTokenAfterRefresh(ctx context.Context, credential string) (Token, error) {
+	s.waitForRefresh(ctx)
+	return s.VerifyToken(ctx, credential)
 }
 
 // RejectToken applies a committed revocation of the token id, also while this node cannot read the bucket.

@@ -2,7 +2,6 @@ package tenant
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"maps"
 	"slices"
@@ -24,7 +23,10 @@ func (t *transaction) editPage(index int) *page {
 	edited := &t.pages[index]
 	if !t.isEdited[index] {
 		t.isEdited[index] = true
-		*edited = page{Overrides: copyMap(edited.Overrides), Tokens: copyMap(edited.Tokens), Retentions: copyMap(edited.Retentions)}
+		*edited = page{
+			Overrides: copyMap(edited.Overrides), Tokens: copyMap(edited.Tokens),
+			Retentions: copyMap(edited.Retentions), ProposedRetentions: copyMap(edited.ProposedRetentions),
+		}
 	}
 	return edited
 }
@@ -63,7 +65,7 @@ func (r *Registry) update(ctx context.Context, modify func(*transaction) error) 
 		if err := modify(last); err != nil {
 			return nil, err
 		}
-		if current.Value.Format == 1 {
+		if current.Exists() && current.Value.Format < formatVersion {
 			last.rewritePages()
 		}
 		if last.isEdited == [pageCount]bool{} && last.root.Value == current.Value {
@@ -113,7 +115,7 @@ func (r *Registry) uploadPages(ctx context.Context, t *transaction) (keys []stri
 		next.Pages[index] = pageReference{Key: key, Version: next.Version}
 		t.pages[index].header = next.header
 		group.Go(func() error {
-			data, err := json.Marshal(t.pages[index])
+			data, err := encodeObject(t.pages[index])
 			if err != nil {
 				return err
 			}

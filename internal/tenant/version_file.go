@@ -24,7 +24,7 @@ func (s *Store) UseVersionFile(path, clusterID string) {
 	var stored versionFile
 	data, err := os.ReadFile(path)
 	if err == nil {
-		err = envelope.UnmarshalJSON(data, formatVersion, &stored)
+		err = envelope.UnmarshalJSON(data, markerFormatVersion, &stored)
 	}
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		// As with an empty disk, the other evidence remains.
@@ -38,7 +38,7 @@ func (f *versionFile) advance(version uint64) error {
 	if f.path == "" || version <= f.Version {
 		return nil
 	}
-	data, err := json.Marshal(versionFile{header: header{formatVersion, version}, ClusterID: f.ClusterID})
+	data, err := json.Marshal(versionFile{header: header{markerFormatVersion, version}, ClusterID: f.ClusterID})
 	if err != nil {
 		return err
 	}

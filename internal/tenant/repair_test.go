@@ -1,0 +1,149 @@
+package tenant
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"ringlog/internal/bucket"
+	"ringlog/internal/bucket/buckettest"
+	"ringlog/internal/status"
+)
+
+const longRetention = 90 * 24 * time.Hour
+
+// createSettings returns a started store whose tenant acme has longRetention.
+func createSettings(t *testing.T, mode AuthMode) (*Store, *buckettest.Memory) {
+	objects := buckettest.NewMemory()
+	store := newTestStore(t, objects, "")
+	requireNoError(t, store.Start(t.Context(), mode))
+	requireNoError(t, setOverrides(t, store.Registry, "acme", Overrides{Retention: Duration(longRetention)}))
+	return store, objects
+}
+
+func TestEveryFlippedBitOfTheSettingsIsDetected(t *testing.T) {
+	_, objects := createSettings(t, AuthToken)
+	for key, content := range readObjects(t, objects, "settings/") {
+		for bit := range 8 * len(content) {
+			corrupt := bytes.Clone(content)
+			corrupt[bit/8] ^= 1 << (bit % 8)
+			requireNoError(t, objects.Put(t.Context(), key, corrupt))
+			requireError(t, NewRegistry(objects).Verify(t.Context()), status.Unavailable, key)
+		}
+		requireNoError(t, objects.Put(t.Context(), key, content))
+	}
+}
+
+func TestRepairReplacesACorruptObject(t *testing.T) {
+	for _, prefix := range []string{rootKey, pagePrefix} {
+		for _, hasRunningNode := range []bool{true, false} {
+			running, objects := createSettings(t, AuthToken)
+			for key, content := range readObjects(t, objects, prefix) {
+				requireNoError(t, objects.Put(t.Context(), key, content[:len(content)/2]))
+			}
+			repairing, expected := running.Registry, longRetention
+			if !hasRunningNode {
+				repairing, expected = NewRegistry(objects), time.Duration(unlimitedRetention)
+			}
+			requireNoError(t, repairing.RepairSettings(t.Context(), !hasRunningNode))
+			actual, err := newTestStore(t, objects, "").ReadRetention(t.Context(), "acme")
+			requireNoError(t, err)
+			checkEqual(t, expected, actual)
+		}
+	}
+}
+
+func TestRepairTrustsTheHeaderOnlyIfTheNewestRootDoes(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		prefix     string
+		isRestored bool
+		expected   AuthMode
+	}{
+		"deleted root":   {rootKey, false, AuthToken},
+		"older settings": {"settings/", true, AuthToken},
+		"deleted pages":  {pagePrefix, false, AuthHeader},
+	} {
+		t.Run(name, func(t *testing.T) {
+			store, objects := createSettings(t, AuthHeader)
+			var backup map[string][]byte
+			if testCase.isRestored {
+				backup = readObjects(t, objects, "")
+				requireNoError(t, store.SetAuthMode(t.Context(), AuthToken, true))
+			}
+			restoreObjects(t, objects, testCase.prefix, backup)
+			requireNoError(t, NewRegistry(objects).RepairSettings(t.Context(), true))
+			actual, err := NewRegistry(objects).ReadAuthMode(t.Context())
+			requireNoError(t, err)
+			checkEqual(t, testCase.expected, actual)
+		})
+	}
+}
+
+func TestRepeatedRepairStillWritesTheCopyOfTheNode(t *testing.T) {
+	running, objects := createSettings(t, AuthToken)
+	requireNoError(t, objects.Delete(t.Context(), getPageKey(running.Registry, getPageIndex("acme"))))
+	objects.SetHook(func(_ context.Context, operation bucket.Operation, _ string, apply func() error) error {
+		if operation == bucket.OperationPutIf {
+			return errors.New("outage")
+		}
+		return apply()
+	})
+	requireError(t, running.RepairSettings(t.Context(), false), status.Unavailable, "outage")
+	objects.SetHook(nil)
+	requireNoError(t, running.RepairSettings(t.Context(), false))
+	actual, err := newTestStore(t, objects, "").ReadRetention(t.Context(), "acme")
+	requireNoError(t, err)
+	checkEqual(t, longRetention, actual)
+}
+
+func TestRepairAcceptsDamageThatOnlyAWaitingNodeKnows(t *testing.T) {
+	store, objects := createSettings(t, AuthToken)
+	versionPath, backup := filepath.Join(t.TempDir(), "version"), readObjects(t, objects, "")
+	store.UseVersionFile(versionPath, "cluster")
+	createToken(t, store.Registry)
+	requireNoError(t, store.versionFile.advance(store.content.Load().root.Version))
+	restoreObjects(t, objects, "", backup)
+
+	waiting := newTestStore(t, objects, "")
+	waiting.UseVersionFile(versionPath, "cluster")
+	requireError(t, waiting.Load(t.Context()), status.Unavailable, rootKey)
+	requireNoError(t, NewRegistry(objects).RepairSettings(t.Context(), true))
+	requireNoError(t, waiting.Load(t.Context()))
+}
+
+// A backup copies the marker, the root, and finally the pages.
+func TestCopyWithPagesOfLaterVersionsIsCompleted(t *testing.T) {
+	for _, hasPagesOfRoot := range []bool{true, false} {
+		original, objects := createSettings(t, AuthHeader)
+		_, credential := createToken(t, original.Registry)
+		copied := readObjects(t, objects, "")
+		if !hasPagesOfRoot {
+			maps.DeleteFunc(copied, func(key string, _ []byte) bool { return strings.HasPrefix(key, pagePrefix) })
+		}
+		for baseline := range Quantity(3) {
+			requireNoError(t, setOverrides(t, original.Registry, "acme", Overrides{Retention: Duration(longRetention), BaselineBytesPerSecond: 1 + baseline}))
+		}
+		maps.Copy(copied, readObjects(t, objects, pagePrefix))
+		restoreObjects(t, objects, "", copied)
+
+		requireNoError(t, NewRegistry(objects).CompleteCopy(t.Context()))
+		restored := newTestStore(t, objects, "")
+		requireNoError(t, restored.Start(t.Context(), AuthToken))
+		checkEqual(t, AuthHeader, restored.GetAuthMode())
+		checkRetentions(t, map[string]string{"acme": "90d", "other": "30d"}, restored)
+		_, err := restored.VerifyToken(t.Context(), credential)
+		requireNoError(t, err)
+	}
+}
+
+func TestCopyWithoutAnyVersionOfAPageIsRefused(t *testing.T) {
+	_, objects := createSettings(t, AuthToken)
+	requireNoError(t, objects.Delete(t.Context(), slices.Min(slices.Collect(maps.Keys(readObjects(t, objects, pagePrefix))))))
+	requireError(t, NewRegistry(objects).CompleteCopy(t.Context()), status.Unavailable, "repair-settings")
+}
