@@ -31,7 +31,14 @@ func (n *node) register(ctx context.Context, s *services) (registration ring.Reg
 const maxPublicationObjects = 512
 
 // publishForController implements membership.Config.Publish.
-func (s *services) publishForController(ctx context.Context, publication controller.Publication) error {
+func (s *services) publishForController(ctx context.Context, publication controller.Publication) (latestTimestamp int64, err error) {
+	if err := s.publishLevel0Objects(ctx, publication); err != nil || !publication.NeedsLatestTimestamp {
+		return 0, err
+	}
+	return s.catalog.FindLatestTimestamp(ctx)
+}
+
+func (s *services) publishLevel0Objects(ctx context.Context, publication controller.Publication) error {
 	if publication.Partition == controller.AllPartitions {
 		return s.compactor.PublishAll(ctx)
 	}

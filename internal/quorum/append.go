@@ -53,7 +53,11 @@ type appendQuorum struct {
 }
 
 func newAppendQuorum(p *ring.Partition) appendQuorum {
-	return appendQuorum{deferredRank: noRank, votes: make([]replica.Vote, 0, model.ReplicaCount), outcomes: outcomes{partition: p}}
+	q := appendQuorum{deferredRank: noRank, isSent: p.Lost, votes: make([]replica.Vote, 0, model.ReplicaCount), outcomes: newOutcomes(p)}
+	if q.outcomes.isQuorumImpossible() {
+		q.finish(q.outcomes.newError("write", nil))
+	}
+	return q
 }
 
 // popRank returns the next rank to which the record is due, or noRank.

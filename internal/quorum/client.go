@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -119,7 +120,7 @@ func (c *Client) Append(ctx context.Context, r *ring.Ring, p ring.Partition, rec
 		method = AppendExcessMethod
 	}
 	machine := newAppendQuorum(&p)
-	if c.environment.Now().Before(state.deferralExpiry) {
+	if c.environment.Now().Before(state.deferralExpiry) && !slices.Contains(p.Lost[:], true) {
 		machine.deferredRank = state.deferredRank
 	}
 	replies := make(chan Reply, model.ReplicaCount)
@@ -139,6 +140,9 @@ func (c *Client) Append(ctx context.Context, r *ring.Ring, p ring.Partition, rec
 	switch {
 	case machine.err == nil:
 		return nil
+	case p.IsLost():
+		// No reply would tell this client of the ring that replaces p.
+		c.rings.Observe(r.Version + 1)
 	case errors.Is(machine.err, ErrFenced):
 		if _, err := c.waitForRing(ctx, machine.ringVersion); err != nil {
 			return err

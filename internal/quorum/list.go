@@ -11,6 +11,7 @@ import (
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
 	"ringlog/internal/ring"
+	"ringlog/internal/status"
 )
 
 // Listing holds everything that a tenant's replicas had acknowledged in a time range when List was called, except
@@ -96,6 +97,9 @@ func (c *Client) listReadSet(ctx context.Context, r *ring.Ring, tenant string, t
 		return Listing{}, err
 	}
 	readSet := r.GetReadSet(tenant)
+	if err := c.checkLostPartitions(ctx, r, readSet); err != nil {
+		return Listing{}, err
+	}
 	responses := make([][]listResponse, len(readSet))
 	err := c.environment.RunTasks(ctx, len(readSet), func(ctx context.Context, index int) (err error) {
 		request := listRequest{
@@ -133,6 +137,26 @@ func (c *Client) listReadSet(ctx context.Context, r *ring.Ring, tenant string, t
 		}
 	}
 	return listing, nil
+}
+
+// checkLostPartitions returns nil if the lost partitions of readSet, if any, can be read under r. They need not know the
+// next placement before it takes writes (I2), so the bucket must confirm that r is the latest ring.
+func (c *Client) checkLostPartitions(ctx context.Context, r *ring.Ring, readSet []ring.Partition) error {
+	if !slices.ContainsFunc(readSet, ring.Partition.IsLost) {
+		return nil
+	}
+	if err := c.rings.Refresh(ctx); err != nil {
+		return status.Errorf(status.Unavailable, "confirm ring version %d, which has a lost partition: %w", r.Version, err)
+	}
+	if latest := c.rings.Current(); latest.Version > r.Version {
+		return newerRingError{latest.Version}
+	}
+	for _, p := range readSet {
+		if p.IsLost() && !p.Recovered {
+			return status.Errorf(status.Unavailable, "partition %d was declared lost, and its flushed lines are still being published", p.ID)
+		}
+	}
+	return nil
 }
 
 // findFlusher returns the replica whose response claims the object, or else one that has not responded.

@@ -20,7 +20,21 @@ type outcomes struct {
 	answerCount, failureCount int
 }
 
-var errCatchingUp = errors.New("catching up after a restart")
+var (
+	errCatchingUp   = errors.New("catching up after a restart")
+	errDeclaredLost = errors.New("declared lost")
+)
+
+// newOutcomes returns outcomes in which the lost replicas of p have failed. They get no request.
+func newOutcomes(p *ring.Partition) outcomes {
+	o := outcomes{partition: p}
+	for rank, isLost := range p.Lost {
+		if isLost {
+			o.add(rank, replica.Vote{}, errDeclaredLost)
+		}
+	}
+	return o
+}
 
 func (o *outcomes) add(rank int, vote replica.Vote, err error) {
 	if err == nil && !vote.IsReady {

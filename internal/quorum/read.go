@@ -40,7 +40,7 @@ func newReadQuorum(ringVersion uint64, p *ring.Partition, readyGenerations repli
 	var healthy, unhealthy []int
 	for rank := range p.Replicas {
 		switch {
-		case p.Lost[rank] && p.IsLost():
+		case p.Lost[rank]:
 		case isHealthy(rank):
 			healthy = append(healthy, rank)
 		default:
@@ -50,7 +50,7 @@ func newReadQuorum(ringVersion uint64, p *ring.Partition, readyGenerations repli
 	ranks := slices.Concat(healthy, unhealthy)
 	return readQuorum{
 		ringVersion: ringVersion, readyGenerations: readyGenerations, ranks: ranks, dueCount: min(len(ranks), model.QuorumSize),
-		outcomes: outcomes{partition: p},
+		outcomes: newOutcomes(p),
 	}
 }
 
@@ -70,7 +70,7 @@ func (q *readQuorum) hedge() { q.dueCount = len(q.ranks) }
 
 // isDone reports whether a quorum has voted, or every replica has answered or timed out.
 func (q *readQuorum) isDone() bool {
-	return replica.HasQuorum(q.votes) || q.outcomes.answerCount == len(q.ranks)
+	return replica.HasQuorum(q.votes) || q.outcomes.answerCount == model.ReplicaCount
 }
 
 // addReply returns a newerRingError if the listing must start again under another ring.
@@ -100,9 +100,17 @@ func (q *readQuorum) addReply(reply Reply) error {
 // getResponses returns the responses in rank order, and whether they hold everything that the partition had
 // acknowledged and not published when the attempt started.
 func (q *readQuorum) getResponses() (responses []listResponse, isComplete bool) {
-	// An operator has given up the quorum of a lost partition. Its survivor is read until it has drained.
-	if !q.readyGenerations.HasReadQuorum(q.votes) && !q.outcomes.partition.IsLost() {
+	if !q.hasEnoughVotes() {
 		return nil, false
 	}
 	return slices.SortedFunc(slices.Values(q.responses), func(a, b listResponse) int { return a.Listing.Vote.Rank - b.Listing.Vote.Rank }), true
+}
+
+// hasEnoughVotes requires a read quorum. An operator has given up that of a lost partition, which is recovered: what its
+// lost replicas had flushed is in the manifests, and its survivor has the rest.
+func (q *readQuorum) hasEnoughVotes() bool {
+	if p := q.outcomes.partition; p.IsLost() {
+		return p.GetSurvivorRank() < 0 || len(q.votes) > 0 && q.votes[0].Generation == p.SurvivorGeneration
+	}
+	return q.readyGenerations.HasReadQuorum(q.votes)
 }

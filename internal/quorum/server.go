@@ -53,6 +53,9 @@ func (s *Server) HandleAppend(request []byte, reply func([]byte, error)) {
 	}
 	response := appendResponse{RingVersion: ringVersion}
 	switch {
+	case s.isDeclaredLost(partition):
+		// A writer that knows this sends no record here, so its ring is older.
+		err = replica.ErrFenced
 	case target != nil:
 		lock.Lock()
 		err = target.Append(header, payload, func(vote replica.Vote, err error) {
@@ -73,6 +76,17 @@ func (s *Server) HandleAppend(request []byte, reply func([]byte, error)) {
 	} else if err != nil {
 		reply(nil, classifyAppendError(err))
 	}
+}
+
+// isDeclaredLost reports whether the node's replica of partition id is lost. Queries do not read it, so it must not vote (I3).
+func (s *Server) isDeclaredLost(id model.PartitionID) bool {
+	r := s.Rings.Current()
+	if r == nil {
+		return false
+	}
+	partition, _ := r.GetPartition(id)
+	rank := partition.GetRank(s.NodeID)
+	return rank >= 0 && partition.Lost[rank]
 }
 
 func classifyAppendError(err error) error {

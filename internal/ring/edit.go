@@ -2,6 +2,7 @@ package ring
 
 import (
 	"reflect"
+	"slices"
 
 	"ringlog/internal/model"
 	"ringlog/internal/status"
@@ -66,20 +67,33 @@ func (s *State) DeclareNodeLost(id model.NodeID) error {
 	s.SetNodeState(index, StateLost)
 	for i, partition := range s.Partitions {
 		if rank := partition.GetRank(id); rank >= 0 {
-			s.Partitions[i].Lost[rank] = true
+			s.Partitions[i].declareReplicaLost(rank)
 		}
 	}
 	return nil
 }
 
-// DeclarePartitionLost marks all replicas of a partition as lost, so that it is replaced and retired without a quorum.
-func (s *State) DeclarePartitionLost(id model.PartitionID) error {
+func (p *Partition) declareReplicaLost(rank int) {
+	if !p.Lost[rank] {
+		p.Lost[rank] = true
+		p.Recovered = false
+	}
+}
+
+// DeclarePartitionLost marks the replicas of a partition as lost, except those on reachableNodes.
+func (s *State) DeclarePartitionLost(id model.PartitionID, reachableNodes ...model.NodeID) error {
 	index, found := s.FindPartition(id)
 	if !found {
 		return status.Errorf(status.NotFound, "the ring has no partition %d", id)
 	}
-	for rank := range model.ReplicaCount {
-		s.Partitions[index].Lost[rank] = true
+	partition := &s.Partitions[index]
+	for rank, node := range partition.Replicas {
+		if !slices.Contains(reachableNodes, node) {
+			partition.declareReplicaLost(rank)
+		}
+	}
+	if !slices.Contains(partition.Lost[:], true) {
+		return status.Errorf(status.Conflict, "every replica of partition %d is reachable, so none is lost", id)
 	}
 	return nil
 }

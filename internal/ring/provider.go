@@ -14,6 +14,8 @@ type Provider interface {
 	Current() *Ring
 	// WaitForVersion returns a ring whose version is at least version, and refreshes the ring if necessary.
 	WaitForVersion(ctx context.Context, version uint64) (*Ring, error)
+	// Refresh returns once Current is at least as new as the bucket's ring was at the time of the call.
+	Refresh(ctx context.Context) error
 	// Observe reports that version exists. It starts a refresh if necessary and never blocks.
 	Observe(version uint64)
 	// Subscribe calls notify with the current ring, if there is one, and then with each newer ring, in order and
@@ -74,6 +76,9 @@ func (p *StaticProvider) WaitForVersion(ctx context.Context, version uint64) (*R
 		}
 	}
 }
+
+// Refresh implements Provider. A static provider is always current.
+func (p *StaticProvider) Refresh(context.Context) error { return nil }
 
 // Observe implements Provider. A static provider has no source to refresh from.
 func (p *StaticProvider) Observe(uint64) {}

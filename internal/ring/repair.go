@@ -54,7 +54,8 @@ func writeState(ctx context.Context, store bucket.Bucket, previous Stored, state
 // The new ring has one placeholder partition, which is declared lost, and lists the known nodes as down. The usual
 // rules do the rest: running nodes rejoin and get new partitions, each node publishes what its disk holds of partitions
 // that the ring does not list, and the placeholder's retirement makes queries read the manifests. State.Recovering
-// refuses queries until that is done and all level-0 objects are published.
+// refuses queries until that is done, all level-0 objects are published, and each known ingester has rejoined, has
+// recorded a complete stop or is declared lost.
 func (s *Survey) Rebuild(ctx context.Context, clusterID string) (Stored, error) {
 	state := State{ClusterID: clusterID, Recovering: true}
 	nodes := map[model.NodeID]Node{}
@@ -62,8 +63,11 @@ func (s *Survey) Rebuild(ctx context.Context, clusterID string) (Stored, error) 
 		state.Version = s.Ring.Version
 		state.NextPartitionID = s.Ring.NextPartitionID
 		state.GenerationFloor = s.Ring.GenerationFloor
-		for _, node := range s.Ring.GetServingNodes() {
-			nodes[node.ID] = node
+		state.PublishedThrough = s.Ring.PublishedThrough
+		for _, node := range s.Ring.Nodes {
+			if node.Generation > 0 {
+				nodes[node.ID] = node
+			}
 		}
 	}
 	for id, holder := range s.holders {
@@ -83,7 +87,9 @@ func (s *Survey) Rebuild(ctx context.Context, clusterID string) (Stored, error) 
 	state.GenerationFloor = base
 
 	for id, node := range nodes {
-		node.State = StateDown
+		if node.IsServing() {
+			node.State = StateDown
+		}
 		node.StateVersion = state.Version
 		nodes[id] = node
 	}
@@ -107,10 +113,28 @@ func (s *State) FinishRecovery() {
 	s.Nodes = slices.DeleteFunc(s.Nodes, func(node Node) bool { return node.Generation == 0 })
 }
 
+// MayHoldUnflushedData reports whether the recovery of a rebuilt ring must wait for the node.
+func (n Node) MayHoldUnflushedData() bool {
+	return n.Roles.Has(RoleIngester) && n.State != StateRemoved && n.State != StateLost
+}
+
+// maxNamedNodes bounds the node IDs in an error message.
+const maxNamedNodes = 20
+
 // CheckReadable returns an error while the read sets of the ring may miss data.
 func (s *State) CheckReadable() error {
-	if s.Recovering {
-		return status.Errorf(status.Unavailable, "object %s was rebuilt, and the lines of its former partitions are still being published", Key)
+	if !s.Recovering {
+		return nil
 	}
-	return nil
+	var absentNodes []model.NodeID
+	for _, node := range s.Nodes {
+		if node.State == StateDown && node.MayHoldUnflushedData() && len(absentNodes) < maxNamedNodes {
+			absentNodes = append(absentNodes, node.ID)
+		}
+	}
+	advice := ""
+	if len(absentNodes) > 0 {
+		advice = fmt.Sprintf("; nodes %v may hold unflushed lines: start each, or run 'ringlog admin declare-lost --node'", absentNodes)
+	}
+	return status.Errorf(status.Unavailable, "object %s was rebuilt, and the lines of its former partitions are still being published%s", Key, advice)
 }

@@ -30,6 +30,11 @@ type Partition struct {
 	Generations [model.ReplicaCount]uint64 `json:"generations"`
 	// Lost marks the replicas whose data an operator declared lost. Their peers need not wait for them.
 	Lost [model.ReplicaCount]bool `json:"lost,omitzero"`
+	// Recovered is set in a lost partition once the level-0 objects that it had at the latest declaration are published.
+	// SurvivorGeneration is the generation of the survivor's node that started before that publication. A later one may
+	// lack the notices of objects that were flushed since, so it needs another publication.
+	Recovered          bool   `json:"recovered,omitzero"`
+	SurvivorGeneration uint64 `json:"survivor_generation,omitzero"`
 }
 
 // GetRank returns the index of node in Replicas, or -1.
@@ -47,6 +52,9 @@ func (p Partition) IsLost() bool {
 	}
 	return remaining < model.QuorumSize
 }
+
+// GetSurvivorRank returns the rank of the replica of a lost partition that is not lost, or -1.
+func (p Partition) GetSurvivorRank() int { return slices.Index(p.Lost[:], false) }
 
 // Placement maps tenants to partitions. Only Writable and FencedAt change after it is added.
 type Placement struct {

@@ -31,6 +31,8 @@ type entry struct {
 	// payload is a record of only this entry.
 	payload                                    []byte
 	isAcknowledged, isUploaded, hasCorruptCopy bool
+	// mayBeLost is set if all copies were on disks that were lost together, before the entry was uploaded.
+	mayBeLost bool
 	// partition is the last one that acknowledged the entry.
 	partition ring.Partition
 }
@@ -150,13 +152,16 @@ func (w *world) checkResult(name, tenant string, timeRange model.TimeRange, expe
 				w.fail("%s of tenant %s repeats or alters entry %d of tenant %s", name, tenant, e.index, e.tenant)
 			}
 			isReturned[e.index] = true
-			if actual.Arrival != 0 && slices.Contains(expected, e) && !w.isExpired(e) {
+			if actual.Arrival != 0 && slices.Contains(expected, e) && !w.isExpired(e) && !e.mayBeLost {
 				w.fail("%s of tenant %s orders entry %d by the arrival of its later copy", name, tenant, e.index)
 			}
 		}
 	}
 	w.checkError(merged.Err())
 	for _, e := range expected {
+		if e.mayBeLost {
+			continue
+		}
 		if !isReturned[e.index] && w.isExpired(e) {
 			w.countEvent("retention has removed an entry")
 		} else if !isReturned[e.index] {
@@ -171,13 +176,13 @@ func (w *world) checkResult(name, tenant string, timeRange model.TimeRange, expe
 
 // checkCopies checks P1: until an acknowledged entry is uploaded, two replicas hold it or are still catching up.
 func (w *world) checkCopies(e *entry) {
-	if !e.isAcknowledged || e.isUploaded {
+	if !e.isAcknowledged || e.isUploaded || w.entries[e.index].mayBeLost {
 		return
 	}
 	copyCount := 0
 	for _, id := range e.partition.Replicas {
 		d := w.getDeployment(id).disk
-		if !d.hasCaughtUp(e.partition.ID) || d.hasRecord(func(record diskRecord) bool { return record.entry == e && record.partition == e.partition.ID }) {
+		if !d.hasCaughtUp(e.partition.ID) || d.hasCopy(e) {
 			copyCount++
 		}
 	}

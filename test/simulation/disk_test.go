@@ -88,6 +88,11 @@ func (d *disk) hasRecord(isSelected func(diskRecord) bool) bool {
 	return false
 }
 
+// hasCopy reports whether the disk holds e for the partition that has acknowledged it.
+func (d *disk) hasCopy(e *entry) bool {
+	return d.hasRecord(func(record diskRecord) bool { return record.entry == e && record.partition == e.partition.ID })
+}
+
 func (d *disk) hasCorruptRecord() bool {
 	return d.hasRecord(func(record diskRecord) bool { return record.isCorrupt })
 }

@@ -8,13 +8,16 @@ import (
 )
 
 // faultInjector draws faults that the protocols must tolerate: any number of crashes, pauses, partitions and graceful
-// stops, but the loss of a disk's data only while the other replicas of its partitions are complete.
+// stops, but the loss of a disk's data only while the other replicas of its partitions are complete. The
+// exception is loseDisks, which marks the entries that it may lose.
 type faultInjector struct {
 	*world
 	// images holds an earlier state of a deployment's disk.
 	images map[*deployment]*disk
 	// destroyed is the one node that has left without a graceful stop, or nil.
 	destroyed *deployment
+	// lostNodes holds the nodes that stay absent until an operator has declared them lost.
+	lostNodes []*deployment
 	// isBucketClockWrong selects whether the bucket's clock jumps in this run, or those of the nodes.
 	isBucketClockWrong bool
 	isHealed           bool
@@ -39,6 +42,7 @@ func (f *faultInjector) getFaults() []fault {
 		{"corrupt a record", f.corruptRecord},
 		{"degrade a disk", f.degradeDisk},
 		{"destroy a node", f.destroyNode},
+		{"lose several disks", f.loseDisks},
 		{"add a node", f.addNode},
 		{"remove a node", f.removeNode},
 		{"resize a shard", f.resizeShard},

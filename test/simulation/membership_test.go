@@ -55,6 +55,8 @@ func (f *ringFollower) installRing(stored ring.Stored) {
 
 func (f *ringFollower) Current() *ring.Ring { return f.stored.Ring }
 
+func (f *ringFollower) Refresh(context.Context) error { return f.refreshRing() }
+
 func (f *ringFollower) Subscribe(notify func(*ring.Ring)) { f.subscriber = notify }
 
 func (f *ringFollower) Observe(version uint64) {
@@ -237,9 +239,14 @@ func (t *term) startPublications() {
 	t.isPublishing = true
 	t.world.startTask(t.process, func() {
 		for _, publication := range publications {
-			if t.runPublication(publication) == nil {
+			var latestTimestamp int64
+			err := t.runPublication(publication)
+			if err == nil && publication.NeedsLatestTimestamp {
+				latestTimestamp, err = t.catalog.FindLatestTimestamp(context.Background())
+			}
+			if err == nil {
 				t.world.countEvent("the controller publishes for stopped replicas")
-				t.controller.MarkPublished(publication)
+				t.controller.MarkPublished(publication, latestTimestamp)
 			}
 		}
 		t.isPublishing = false

@@ -1,9 +1,11 @@
 package simulation
 
 import (
+	"reflect"
 	"slices"
 	"time"
 
+	"ringlog/internal/model"
 	"ringlog/internal/ring"
 )
 
@@ -87,6 +89,77 @@ func (f *faultInjector) destroyNode() {
 		d.isAbsent = true
 		f.replaceDisk(d, newDisk())
 	}
+}
+
+// loseDisks destroys two or three replicas of a partition at once. An operator declares them lost, and replaces them.
+func (f *faultInjector) loseDisks() {
+	r := f.readRing().Ring
+	partition := drawElement(f.random, r.Partitions...)
+	f.random.Shuffle(len(partition.Replicas), reflect.Swapper(partition.Replicas[:]))
+	var victims []*deployment
+	for _, id := range partition.Replicas[:drawElement(f.random, 2, 2, 3)] {
+		victims = append(victims, f.getDeployment(id))
+	}
+	if f.destroyed != nil || len(f.lostNodes) > 0 || slices.ContainsFunc(victims, func(d *deployment) bool { return !f.canLoseData(d) }) {
+		return
+	}
+	f.lostNodes = victims
+	f.markLosableEntries(victims)
+	for _, d := range victims {
+		d.isAbsent = true
+		f.replaceDisk(d, newDisk())
+		delete(f.images, d)
+	}
+	usesPartition := f.drawChance(0.3)
+	f.schedule(nil, f.drawDuration(0, 5*time.Second), func() { f.declareLostNodes(usesPartition) })
+}
+
+// markLosableEntries marks the entries that are not uploaded, and that only the disks of victims hold.
+func (f *faultInjector) markLosableEntries(victims []*deployment) {
+	for _, e := range f.entries {
+		isOnVictim := slices.ContainsFunc(victims, func(d *deployment) bool {
+			return d.disk.hasRecord(func(record diskRecord) bool { return record.entry.index == e.index })
+		})
+		isOnSurvivor := e.isAcknowledged && slices.ContainsFunc(e.partition.Replicas[:], func(id model.NodeID) bool {
+			d := f.getDeployment(id)
+			return !slices.Contains(victims, d) && d.disk.hasCopy(e)
+		})
+		e.mayBeLost = e.mayBeLost || !e.isUploaded && isOnVictim && !isOnSurvivor
+	}
+}
+
+// declareLostNodes repeats admin declare-lost until the ring shows it, and then starts the nodes on their empty disks.
+func (f *faultInjector) declareLostNodes(usesPartition bool) {
+	victims := f.lostNodes
+	declare := func(state *ring.State) error {
+		var reachableNodes []model.NodeID
+		for _, d := range f.deployments {
+			if !slices.Contains(victims, d) {
+				reachableNodes = append(reachableNodes, d.id)
+			} else if !usesPartition {
+				_ = state.DeclareNodeLost(d.id) // The node is in the ring.
+			}
+		}
+		for _, partition := range state.Partitions {
+			_ = state.DeclarePartitionLost(partition.ID, reachableNodes...) // It refuses a partition without a victim.
+		}
+		return nil
+	}
+	if next, _ := f.readRing().Ring.Edit(declare); next != nil && !f.isHealed {
+		f.editRing(declare)
+		f.schedule(nil, time.Second, func() { f.declareLostNodes(usesPartition) })
+	} else if !f.isHealed {
+		f.countEvent("an operator declares a quorum lost")
+		f.schedule(nil, f.drawFaultDuration(), f.replaceLostNodes)
+	}
+}
+
+func (f *faultInjector) replaceLostNodes() {
+	for _, d := range f.lostNodes {
+		d.isAbsent = false
+		f.restartNode(d)
+	}
+	f.lostNodes = nil
 }
 
 // terminateNode sends SIGTERM, and then discards the disk. If the stop was incomplete, that counts as a lost disk. A node

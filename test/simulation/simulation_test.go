@@ -39,7 +39,7 @@ var expectedEvents = []string{
 	"retention has removed an entry", "a stopped node's disk is discarded", "the controller publishes for stopped replicas",
 	"a start refuses a running node's ID", "a superseded process stops", "a start refuses another node's disk",
 	"a part of a round runs on a peer", "a manifest has several checked objects", "a round's object is unchecked",
-	"the controller restores the ring", "an operator rebuilds the ring",
+	"the controller restores the ring", "an operator rebuilds the ring", "an operator declares a quorum lost",
 	"a manifest or ledger is rolled back", "an operator rebuilds a manifest or ledger",
 }
 

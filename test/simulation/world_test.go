@@ -180,6 +180,9 @@ func describeRing(r *ring.Ring) string {
 	text.WriteString("; partitions")
 	for _, p := range r.Partitions {
 		fmt.Fprintf(&text, " %d%v", p.ID, p.Replicas)
+		if slices.Contains(p.Lost[:], true) {
+			fmt.Fprintf(&text, " (lost %v, recovered %v)", p.Lost, p.Recovered)
+		}
 	}
 	for _, placement := range r.Placements {
 		fmt.Fprintf(&text, "; placement %d%v, writable %v", placement.Number, placement.Partitions, placement.Writable)

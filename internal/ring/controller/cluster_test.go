@@ -172,7 +172,7 @@ func (c *fakeCluster) runRound() {
 	for _, publication := range c.controller.SelectPublications() {
 		if !c.failsPublications {
 			c.ledgers[publication.Partition] = c.ledgers[publication.Partition].Union(publication.Notices)
-			c.controller.MarkPublished(publication)
+			c.controller.MarkPublished(publication, 0)
 		}
 	}
 	next, err := c.controller.Decide(c.now, c.ring, statuses, c.baselines)

@@ -102,7 +102,7 @@ func New(config Config) *Controller {
 	config.PartitionBytesPerSecond = cmp.Or(config.PartitionBytesPerSecond, DefaultPartitionBytesPerSecond)
 	return &Controller{
 		config: config, candidates: map[model.NodeID]candidate{}, lostDrains: map[model.PartitionID]drainProgress{},
-		publications: publications{publishedNotices: map[model.PartitionID]model.IDSet{}},
+		publications: publications{finishedPublications: map[publicationKey]int64{}, publishedNotices: map[model.PartitionID]model.IDSet{}},
 	}
 }
 
@@ -161,11 +161,12 @@ func (c *Controller) Decide(now time.Time, r *ring.Ring, statuses []NodeStatus, 
 	} else {
 		next, err = r.Edit(d.editRing)
 	}
+	c.forgetObsoletePublications()
 	c.previousReplies = d.repliesAndMarkers
 	c.stableVersion = 0
 	if next != nil {
 		c.lastChange = now
-	} else if r != nil && len(r.Placements) == 1 && !r.Recovering && len(c.candidates) == 0 && c.haveAllAcknowledged(r, replies) {
+	} else if r != nil && len(r.Placements) == 1 && len(c.duePublications) == 0 && len(c.candidates) == 0 && c.haveAllAcknowledged(r, replies) {
 		c.stableVersion = r.Version
 	}
 	return next, err
@@ -225,6 +226,7 @@ func (d *decision) editRing(next *ring.State) error {
 	d.updateNodes()
 	d.admitNodes()
 	d.replaceDeadNodes()
+	d.recoverLostPartitions()
 	// The steps run in reverse order of a placement's life, so that each takes one step per version.
 	d.retirePlacements()
 	d.raiseFence()

@@ -108,7 +108,11 @@ func TestPartitionsWithoutQuorumWaitForTheOperator(t *testing.T) {
 			t.Fatalf("expected placement 1 to stay live while its survivor flushes, actual %+v", c.ring.State)
 		}
 	}
-	c.runUntilSettled(3, 70*time.Second)
+	if c.runFor(10 * time.Minute); len(c.ring.Placements) != 2 {
+		t.Fatalf("expected placement 1 to stay live while its survivor holds records, actual %+v", c.ring.State)
+	}
+	c.editStatus = nil
+	c.runUntilSettled(3, 10*time.Second)
 	c.assertState(1, ring.StateLost)
 	if c.ring.PublishedThrough < c.now.UnixNano() {
 		t.Fatalf("expected queries to read the manifests after a loss, actual published timestamp %d", c.ring.PublishedThrough)

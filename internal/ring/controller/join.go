@@ -120,7 +120,11 @@ func (d *decision) isBatchComplete(waits []time.Duration) bool {
 }
 
 // finishRemovals marks the leaving nodes that hold no replica as removed, and forgets the oldest departed nodes.
+// During a recovery, a node may hold data without being a replica.
 func (d *decision) finishRemovals() {
+	if d.next.Recovering {
+		return
+	}
 	isReplica := map[model.NodeID]bool{}
 	for _, partition := range d.next.Partitions {
 		for _, id := range partition.Replicas {

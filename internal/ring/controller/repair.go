@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"ringlog/internal/model"
 	"ringlog/internal/ring"
 )
 
@@ -59,22 +60,45 @@ func (d *decision) repairRegistrations() {
 }
 
 // finishRecovery lets queries use a rebuilt ring once the data of the forgotten partitions is in manifests: their
-// level-0 objects, and what the disks of the running nodes hold. The retirement of the placeholder partition has made
-// queries read the manifests (T3).
+// level-0 objects, and what the disks of the nodes hold. The retirement of the placeholder partition has made queries
+// read the manifests (T3).
 func (d *decision) finishRecovery() {
 	if !d.next.Recovering {
-		delete(d.publishedNotices, AllPartitions)
 		return
 	}
-	d.duePublications = append(d.duePublications, Publication{Partition: AllPartitions})
-	_, isPublished := d.publishedNotices[AllPartitions]
-	isSettled := len(d.candidates) == 0 && d.now.Sub(d.lastChange) >= recoveryQuietPeriod
+	hasRemovedNode := d.removeStoppedNodes()
+	isSettled := !hasRemovedNode && len(d.candidates) == 0 && d.now.Sub(d.lastChange) >= recoveryQuietPeriod
 	mayHoldData := func(node ring.Node) bool {
 		reply := d.replies[node.ID]
-		isExpected := node.IsServing() || d.replies.has(node.ID)
+		isExpected := node.IsServing() || node.MayHoldUnflushedData() || d.replies.has(node.ID)
 		return isExpected && (reply.RingVersion < d.next.Version-1 || reply.HasRetiredData)
 	}
-	if isPublished && isSettled && !slices.ContainsFunc(d.next.Partitions, ring.Partition.IsLost) && !slices.ContainsFunc(d.next.Nodes, mayHoldData) {
+	if !isSettled || slices.ContainsFunc(d.next.Partitions, ring.Partition.IsLost) || slices.ContainsFunc(d.next.Nodes, mayHoldData) {
+		// This publication does most of the work early. A node that has not joined yet may flush after it, and then stop.
+		d.requirePublication(Publication{Partition: AllPartitions, cause: publicationCause{generationFloor: d.next.GenerationFloor}})
+		return
+	}
+	final := Publication{Partition: AllPartitions, NeedsLatestTimestamp: true, cause: publicationCause{settledVersion: d.next.Version}}
+	if latestTimestamp, isFinished := d.requirePublication(final); isFinished {
+		d.next.PublishedThrough = max(d.next.PublishedThrough, latestTimestamp)
 		d.next.FinishRecovery()
 	}
+}
+
+// removeStoppedNodes marks as removed the nodes that a recovery need not wait for, because they have flushed everything.
+// The new ring version makes the final publication follow their stop.
+func (d *decision) removeStoppedNodes() (hasRemovedNode bool) {
+	for i, node := range d.next.Nodes {
+		isAbsent := node.State == ring.StateDown || node.State == ring.StateLeaving
+		if isAbsent && d.isStopped(node.ID) && d.holders[node.ID].Stop.IsComplete() && !d.isReplica(node.ID) {
+			d.next.Nodes[i].Generation = d.holders[node.ID].Node.Generation
+			d.next.SetNodeState(i, ring.StateRemoved)
+			hasRemovedNode = true
+		}
+	}
+	return hasRemovedNode
+}
+
+func (d *decision) isReplica(id model.NodeID) bool {
+	return slices.ContainsFunc(d.next.Partitions, func(partition ring.Partition) bool { return partition.GetRank(id) >= 0 })
 }

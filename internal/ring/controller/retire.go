@@ -8,7 +8,7 @@ import (
 	"ringlog/internal/ring"
 )
 
-// lostDrainTimeout is how long the survivors of a lost partition may make no progress before it is retired anyway.
+// lostDrainTimeout is how long lost replicas that answer may make no progress before their partition is retired anyway.
 const lostDrainTimeout = time.Minute
 
 // drainProgress records when the backlog of a lost partition last changed.
@@ -26,9 +26,11 @@ func (d *decision) retirePlacements() {
 			live = append(live, placement)
 			continue
 		}
-		if err := d.raisePublishedThrough(partitions); err != nil {
+		if slices.ContainsFunc(partitions, ring.Partition.IsLost) && !d.boundLostTimestamps(placement, partitions) {
 			live = append(live, placement)
+			continue
 		}
+		d.raisePublishedThrough(partitions)
 	}
 	d.next.Placements = live
 }
@@ -75,17 +77,39 @@ func (d *decision) hasQuorumDrained(placement ring.Placement, partition ring.Par
 	return false
 }
 
-// haveSurvivorsDrained lets the reachable replicas of a lost partition publish what they hold, and the controller
-// what the others have flushed.
+// recoverLostPartitions publishes the level-0 objects of each lost partition, whose notices may be on no remaining replica,
+// and then lets queries read it (I8).
+func (d *decision) recoverLostPartitions() {
+	for i, partition := range d.next.Partitions {
+		if !partition.IsLost() {
+			continue
+		}
+		cause := publicationCause{lost: partition.Lost}
+		if rank := partition.GetSurvivorRank(); rank >= 0 {
+			cause.survivorGeneration = d.next.GetGenerations(partition)[rank]
+		}
+		if partition.Recovered && partition.SurvivorGeneration == cause.survivorGeneration {
+			continue
+		}
+		if _, isFinished := d.requirePublication(Publication{Partition: partition.ID, cause: cause}); isFinished {
+			d.next.Partitions[i].Recovered = true
+			d.next.Partitions[i].SurvivorGeneration = cause.survivorGeneration
+		}
+	}
+}
+
+// haveSurvivorsDrained reports whether a lost partition is recovered, and the replica that is not lost has published what
+// it holds. A lost replica that answers may do so too, while it makes progress.
 func (d *decision) haveSurvivorsDrained(placement ring.Placement, partition ring.Partition) bool {
-	allDrained := true
+	hasSurvivorDrained, haveLostReplicasDrained := true, true
 	var backlogBytes int64
-	for rank := range partition.Replicas {
-		if status := d.repliesAndMarkers.getReplica(partition, rank); status != nil {
-			allDrained = allDrained && hasDrained(status, placement)
+	for rank, isLost := range partition.Lost {
+		status := d.repliesAndMarkers.getReplica(partition, rank)
+		if !isLost {
+			hasSurvivorDrained = status != nil && status.Generation == partition.SurvivorGeneration && hasDrained(status, placement)
+		} else if status != nil {
+			haveLostReplicasDrained = haveLostReplicasDrained && hasDrained(status, placement)
 			backlogBytes += status.BacklogBytes
-		} else if !partition.Lost[rank] {
-			allDrained = false
 		}
 	}
 	progress, found := d.lostDrains[partition.ID]
@@ -93,21 +117,36 @@ func (d *decision) haveSurvivorsDrained(placement ring.Placement, partition ring
 		progress = drainProgress{backlogBytes, d.now}
 		d.lostDrains[partition.ID] = progress
 	}
-	_, isPublished := d.publishedNotices[partition.ID]
-	return isPublished && (allDrained || d.now.Sub(progress.changed) >= lostDrainTimeout)
+	return partition.Recovered && hasSurvivorDrained && (haveLostReplicasDrained || d.now.Sub(progress.changed) >= lostDrainTimeout)
+}
+
+// boundLostTimestamps raises PublishedThrough above what the lost ones of partitions may have published (T3), and reports
+// whether it could. A clock that was ahead may have accepted any timestamp, so the manifests are read. The time of day
+// bounds what a damaged manifest holds, and what a lost replica publishes later.
+func (d *decision) boundLostTimestamps(placement ring.Placement, partitions []ring.Partition) bool {
+	timeOfDay, err := d.getTimeOfDay()
+	if err != nil {
+		return false
+	}
+	bound := timeOfDay.Add(model.FutureTimestampBound).UnixNano()
+	// The last publication of a recovery reads the manifests.
+	if !d.next.Recovering {
+		latestTimestamp, isFinished := d.requirePublication(Publication{
+			Partition: partitions[slices.IndexFunc(partitions, ring.Partition.IsLost)].ID, NeedsLatestTimestamp: true,
+			cause: publicationCause{drainedPlacement: placement.Number},
+		})
+		if !isFinished {
+			return false
+		}
+		bound = max(bound, latestTimestamp)
+	}
+	d.next.PublishedThrough = max(d.next.PublishedThrough, bound)
+	return true
 }
 
 // raisePublishedThrough keeps queries reading the manifests for what partitions published, after they leave the read
-// sets (T3). The bound of a lost partition is unknown, so it is replaced by one on all timestamps that can have been
-// accepted so far. That fails while the time of day is uncertain.
-func (d *decision) raisePublishedThrough(partitions []ring.Partition) error {
-	if slices.ContainsFunc(partitions, ring.Partition.IsLost) {
-		timeOfDay, err := d.getTimeOfDay()
-		if err != nil {
-			return err
-		}
-		d.next.PublishedThrough = max(d.next.PublishedThrough, timeOfDay.Add(model.FutureTimestampBound).UnixNano())
-	}
+// sets (T3).
+func (d *decision) raisePublishedThrough(partitions []ring.Partition) {
 	for _, partition := range partitions {
 		for rank := range partition.Replicas {
 			if status := d.repliesAndMarkers.getReplica(partition, rank); status != nil {
@@ -115,7 +154,6 @@ func (d *decision) raisePublishedThrough(partitions []ring.Partition) error {
 			}
 		}
 	}
-	return nil
 }
 
 func (d *decision) getTimeOfDay() (time.Time, error) {

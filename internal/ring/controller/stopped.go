@@ -3,7 +3,6 @@ package controller
 import (
 	"maps"
 	"math"
-	"slices"
 	"time"
 
 	"ringlog/internal/model"
@@ -68,45 +67,13 @@ func (d *decision) isStopped(id model.NodeID) bool {
 	return d.repliesAndMarkers.has(id) && !d.replies.has(id)
 }
 
-// Publication asks the controller's node to publish level-0 objects of which no running replica may have a notice.
-type Publication struct {
-	// Partition owns the objects. AllPartitions selects every level-0 object of the bucket.
-	Partition model.PartitionID
-	// Notices holds objects that must be in the partition's ledger afterwards. If one is not, the publication has failed.
-	Notices model.IDSet
-}
-
-// AllPartitions is not the ID of any partition.
-const AllPartitions model.PartitionID = 0
-
-type publications struct {
-	// duePublications is the result of the last full round.
-	duePublications []Publication
-	// publishedNotices has a key for each partition with a finished publication.
-	publishedNotices map[model.PartitionID]model.IDSet
-}
-
-// SelectPublications returns the publications for which the ring is waiting.
-func (p *publications) SelectPublications() []Publication {
-	return slices.DeleteFunc(slices.Clone(p.duePublications), func(publication Publication) bool {
-		published, isFinished := p.publishedNotices[publication.Partition]
-		return isFinished && len(publication.Notices.Subtract(published)) == 0
-	})
-}
-
-// MarkPublished reports that a result of SelectPublications has succeeded. It may be called at any time.
-func (p *publications) MarkPublished(publication Publication) {
-	p.publishedNotices[publication.Partition] = p.publishedNotices[publication.Partition].Union(publication.Notices)
-}
-
 // drainTimeout is how long after a ring change publishing is left to a running quorum. One of its replicas may never
 // drain, as with a damaged record that the stopped replica cannot abort. The stop marker must then complete the quorum.
 const drainTimeout = 30 * time.Second
 
 // requestPublication publishes for a partition of a fenced placement, if its running replicas cannot drain it.
 func (d *decision) requestPublication(partition ring.Partition) {
-	isRequested := slices.ContainsFunc(d.duePublications, func(due Publication) bool { return due.Partition == partition.ID })
-	if isRequested || d.replies.hasQuorum(partition, isReady) && d.now.Sub(d.lastChange) < drainTimeout {
+	if d.replies.hasQuorum(partition, isReady) && d.now.Sub(d.lastChange) < drainTimeout {
 		return
 	}
 	publication := Publication{Partition: partition.ID}
@@ -115,8 +82,8 @@ func (d *decision) requestPublication(partition ring.Partition) {
 			publication.Notices = publication.Notices.Union(marker.Notices)
 		}
 	}
-	if len(publication.Notices) > 0 || partition.IsLost() {
-		d.duePublications = append(d.duePublications, publication)
+	if len(publication.Notices) > 0 {
+		d.requirePublication(publication)
 	}
 }
 

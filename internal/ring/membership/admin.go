@@ -148,8 +148,8 @@ func (s *Service) DeclareLost(ctx context.Context, id model.NodeID) error {
 	})
 }
 
-// DeclarePartitionLost replaces a partition without waiting for a quorum of it. Acknowledged lines that its reachable
-// replicas cannot publish are lost. It refuses a partition that has a quorum.
+// DeclarePartitionLost declares the unreachable replicas of a partition lost. Acknowledged lines that have no other copy
+// are lost. It refuses a partition that has a quorum.
 func (s *Service) DeclarePartitionLost(ctx context.Context, id model.PartitionID) error {
 	view, err := s.GetStatus(ctx)
 	if err != nil {
@@ -158,7 +158,13 @@ func (s *Service) DeclarePartitionLost(ctx context.Context, id model.PartitionID
 	if slices.ContainsFunc(view.Partitions, func(partition PartitionStatus) bool { return partition.ID == id && partition.HasQuorum }) {
 		return status.Errorf(status.Conflict, "partition %d has a quorum, so it is not lost", id)
 	}
-	return s.editRing(ctx, func(state *ring.State) error { return state.DeclarePartitionLost(id) })
+	var reachableNodes []model.NodeID
+	for _, node := range view.Nodes {
+		if node.Reachable {
+			reachableNodes = append(reachableNodes, node.ID)
+		}
+	}
+	return s.editRing(ctx, func(state *ring.State) error { return state.DeclarePartitionLost(id, reachableNodes...) })
 }
 
 // editRing writes the ring directly, so it works on any node, with or without a controller. The controller finds the

@@ -39,13 +39,14 @@ func (t *term) runPublications(ctx context.Context) {
 		publications := t.controller.SelectPublications()
 		t.mutex.Unlock()
 		for _, publication := range publications {
-			if err := t.service.config.Publish(ctx, publication); err != nil {
+			latestTimestamp, err := t.service.config.Publish(ctx, publication)
+			if err != nil {
 				t.service.logFailure(ctx, "cannot publish the level-0 objects of stopped or lost replicas", err)
 				wait.Sleep(ctx, maxRefreshDelay)
 				continue
 			}
 			t.mutex.Lock()
-			t.controller.MarkPublished(publication)
+			t.controller.MarkPublished(publication, latestTimestamp)
 			t.mutex.Unlock()
 			t.roundSignal.Notify()
 		}
@@ -59,7 +60,7 @@ func (s *Service) reportRetiredLostPartitions(previous, next *ring.Ring) {
 	}
 	cause := "an operator declared two of its replicas lost"
 	if previous.Recovering {
-		cause = "an operator rebuilt the ring, and nodes that have not joined it may hold lines"
+		cause = "an operator rebuilt the ring, and nodes that lost their disks or are declared lost may have held lines"
 	}
 	for _, partition := range previous.Partitions {
 		if _, isListed := next.GetPartition(partition.ID); !isListed && partition.IsLost() {

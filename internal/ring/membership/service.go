@@ -45,8 +45,8 @@ type Config struct {
 	HasRetiredData func() bool
 	// CheckFault returns the node's local fault, during which it answers no poll and is not the controller. It may be nil.
 	CheckFault func() error
-	// Publish performs a publication for the controller.
-	Publish func(context.Context, controller.Publication) error
+	// Publish performs a publication for the controller, and returns the argument of controller.Controller.MarkPublished.
+	Publish func(context.Context, controller.Publication) (latestTimestamp int64, err error)
 	// RestoreRegistration calls ring.RestoreRegistration for this start. It may be nil.
 	RestoreRegistration func(context.Context) error
 	// GetBaselines returns the baselines from which shards are sized. If it is nil, every shard has the minimum size.

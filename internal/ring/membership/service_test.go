@@ -77,7 +77,7 @@ func (c *testCluster) startNode(index int) *testNode {
 	n.Service = membership.New(membership.Config{
 		Bucket: nodeBucket{c.bucket, &n.isBucketCut}, Node: n.node, Server: server, Client: client,
 		GetStatuses: n.getStatuses, Controller: c.config,
-		Publish: func(context.Context, controller.Publication) error { return nil },
+		Publish: func(context.Context, controller.Publication) (int64, error) { return 0, nil },
 	})
 	ctx, cancel := context.WithCancel(c.t.Context())
 	var running sync.WaitGroup

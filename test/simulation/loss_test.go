@@ -1,0 +1,280 @@
+package simulation
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	"ringlog/internal/bucket"
+	"ringlog/internal/model"
+	"ringlog/internal/ring"
+)
+
+// The tests here script declare-lost and repair-ring. Each query that succeeds is checked for missing entries.
+
+func (s *trap) updateRing(edit func(*ring.State) error) {
+	_, err := ring.Update(context.Background(), s.bucket, edit)
+	s.checkError(err)
+}
+
+// declareLost declares the nodes on hosts lost, and tells the client.
+func (s *trap) declareLost(hosts ...int) {
+	for _, host := range hosts {
+		s.updateRing(func(state *ring.State) error { return state.DeclareNodeLost(s.deployments[host].id) })
+	}
+	s.checkError(s.runTask(s.client.process, time.Second, s.client.refreshRing))
+}
+
+func (s *trap) killNodes(hosts ...int) {
+	for _, host := range hosts {
+		s.killNode(s.deployments[host])
+	}
+}
+
+func (s *trap) rebuildRing() {
+	s.hasDamagedRing = true
+	survey, err := ring.NewSurvey(context.Background(), s.bucket, nil)
+	s.checkError(err)
+	_, err = survey.Rebuild(context.Background(), clusterID)
+	s.checkError(err)
+}
+
+// flushReplicas flushes the records of all running nodes, and publishes nothing.
+func (s *trap) flushReplicas() {
+	pendingCount := 0
+	for _, n := range s.getServingNodes() {
+		for _, r := range n.replicas {
+			pendingCount++
+			r.RequestFlush(func() { pendingCount-- })
+		}
+	}
+	s.require("all records are flushed", s.runUntil(time.Minute, func() bool { return pendingCount == 0 }))
+}
+
+// runQueriesFor repeats a query under the latest ring for duration. The queries may fail.
+func (s *trap) runQueriesFor(duration time.Duration) {
+	for end := s.now + duration; s.now < end && s.violation == nil; s.runFor(100 * time.Millisecond) {
+		_ = s.runTask(s.client.process, time.Minute, func() error {
+			_ = s.client.refreshRing()
+			return s.client.runQuery("a", trapRange)
+		})
+	}
+}
+
+// failTenantUploads makes each publication fail until interceptBucket is reset.
+func (s *trap) failTenantUploads() {
+	s.interceptBucket = func(_ context.Context, operation bucket.Operation, key string, apply func() error) error {
+		if (operation == bucket.OperationPut || operation == bucket.OperationPutIf) && strings.HasPrefix(key, "tenants/") {
+			return errTimeout
+		}
+		return apply()
+	}
+}
+
+// The one remaining node is too few for a new placement, so the lost partitions stay in the read set.
+func TestI8LostPartitionIsReadOnlyAfterItsObjectsArePublished(t *testing.T) {
+	s := newTrap(t, 3)
+	s.writeEntry(s.client, s.partition)
+	s.flushReplicas()
+	s.killNodes(s.a, s.b, s.c)
+	s.failTenantUploads()
+	s.declareLost(s.a, s.b, s.c)
+	s.addNode()
+	s.runQueriesFor(20 * time.Second)
+	s.interceptBucket = nil
+	s.runQuery()
+}
+
+func TestI8SurvivorOfALostPartitionIsAlwaysRead(t *testing.T) {
+	s := newTrap(t, 3)
+	s.writeEntry(s.client, s.partition)
+	s.killNodes(s.b, s.c)
+	s.declareLost(s.b, s.c)
+	s.runQuery()
+	s.nodes[s.a].pausedUntil = s.now + 8*time.Second
+	s.runQueriesFor(10 * time.Second)
+	s.runQuery()
+}
+
+// The survivor flushes after the controller's publication, and then loses the disk with the only notice.
+func TestI8RestartOfTheSurvivorNeedsAnotherPublication(t *testing.T) {
+	s := newTrap(t, 3)
+	s.writeEntry(s.client, s.partition)
+	s.killNodes(s.b, s.c)
+	s.declareLost(s.b, s.c)
+	s.runQuery()
+	s.flushReplicas()
+	s.failTenantUploads()
+	s.restartOn(s.a, newDisk())
+	s.runQueriesFor(20 * time.Second)
+	s.interceptBucket = nil
+	s.runQuery()
+}
+
+func TestI2LostPartitionIsNotRetiredWithoutItsSurvivor(t *testing.T) {
+	s := newTrap(t, 3)
+	s.deadTimeout = 5 * time.Second
+	s.writeEntry(s.client, s.partition)
+	s.killNodes(s.a, s.b, s.c)
+	s.declareLost(s.b, s.c)
+	for range 3 {
+		s.addNode()
+	}
+	s.runQueriesFor(3 * time.Minute)
+	s.restartNode(s.deployments[s.a])
+	s.require("the ring is stable", s.runUntil(recoveryTimeout, s.isStable))
+	s.runQuery()
+}
+
+// No replica of the client's read set remains to tell it of the ring in which new partitions take the writes.
+func TestI2QueryOfLostPartitionsLearnsOfTheNextPlacement(t *testing.T) {
+	s := newTrap(t, 3)
+	s.killNodes(s.a, s.b, s.c)
+	s.declareLost(s.a, s.b, s.c)
+	s.addNode()
+	s.runQuery()
+	s.addNode()
+	s.addNode()
+	s.require("the ring is stable", s.runUntil(recoveryTimeout, s.isStable))
+	writer := s.newClient(1)
+	s.writeEntry(writer, writer.stored.Ring.GetReadSet("a")[0])
+	s.runQuery()
+}
+
+// B and C were only cut off. One writer knows that they are lost while they do not, and then the reverse.
+func TestI3LostReplicaDoesNotVote(t *testing.T) {
+	s := newTrap(t, 3)
+	staleClient := s.newClient(1)
+	s.stopController()
+	s.cutCounts[s.b][bucketHost]++
+	s.cutCounts[s.c][bucketHost]++
+	s.declareLost(s.b, s.c)
+	requireRefusal := func(writer *client) {
+		partition, _ := writer.stored.Ring.GetPartition(s.partition.ID)
+		if s.runTask(writer.process, time.Minute, func() error { return writer.writeEntry(s.addEntry("a"), partition) }) == nil {
+			t.Errorf("lost replicas acknowledged a write under ring version %d", writer.stored.GetVersion())
+		}
+	}
+	requireRefusal(s.client)
+	s.cutCounts[s.b][bucketHost]--
+	s.cutCounts[s.c][bucketHost]--
+	for _, n := range s.getServingNodes() {
+		s.checkError(s.runTask(n.process, time.Second, n.refreshRing))
+	}
+	requireRefusal(staleClient)
+}
+
+// The controller has published for the partition's stop markers before, which says nothing about later objects.
+func TestI8EarlierPublicationDoesNotRetireALostPartition(t *testing.T) {
+	s := newTrap(t, 4)
+	outsider := s.nodes[0+1+2+3-s.a-s.b-s.c]
+	s.startTerm(0, outsider)
+	s.writeEntry(s.client, s.partition)
+	s.terminateNode(s.b)
+	s.terminateNode(s.c)
+	s.baselines.Tenants = map[string]int64{"a": 4}
+	s.require("the controller has published", s.runUntil(time.Minute, func() bool {
+		return s.eventCounts["the controller publishes for stopped replicas"] > 0
+	}))
+	s.restartNode(s.deployments[s.b])
+	s.restartNode(s.deployments[s.c])
+	s.require("the ring is stable", s.runUntil(time.Minute, s.isStable))
+	s.checkError(s.runTask(s.client.process, time.Second, s.client.refreshRing))
+	s.writeEntry(s.client, s.partition)
+	s.flushReplicas()
+	s.killNodes(s.a, s.b, s.c)
+	s.failTenantUploads()
+	s.declareLost(s.a, s.b, s.c)
+	s.addNode()
+	s.addNode()
+	s.runQueriesFor(time.Minute)
+	s.interceptBucket = nil
+	s.runQuery()
+}
+
+// An entry is flushed during the first recovery. Its replicas are lost, and the same controller sees the second rebuild.
+func TestI8SecondRebuildNeedsItsOwnPublication(t *testing.T) {
+	s := newTrap(t, 4)
+	s.rebuildRing()
+	s.require("the rebuilt ring has new partitions", s.runUntil(time.Minute, func() bool {
+		r := s.readRing().Ring
+		return r.Recovering && len(r.Placements) == 1 && len(r.Partitions) == 4
+	}))
+	controllerHost := s.terms[0].host
+	s.checkError(s.runTask(s.client.process, time.Second, s.client.refreshRing))
+	for _, partition := range s.client.stored.Ring.Partitions {
+		if partition.GetRank(s.deployments[controllerHost].id) < 0 {
+			s.partition = partition
+		}
+	}
+	s.writeEntry(s.client, s.partition)
+	s.flushReplicas()
+	s.require("the first recovery is in progress", s.readRing().Ring.Recovering)
+	for _, id := range s.partition.Replicas {
+		s.restartOn(s.getDeployment(id).host, newDisk())
+	}
+	s.rebuildRing()
+	s.require("the ring is stable", s.runUntil(recoveryTimeout, s.isStable))
+	s.runQueriesFor(time.Second)
+	s.runQuery()
+}
+
+// Only A and B hold the entry, and they start long after the rebuild.
+func TestI8RecoveryWaitsForNodesThatHaveNotStarted(t *testing.T) {
+	s := newTrap(t, 3)
+	s.killNodes(s.c)
+	s.writeEntry(s.client, s.partition)
+	s.killNodes(s.a, s.b)
+	s.checkError(s.bucket.Delete(context.Background(), ring.Key))
+	s.rebuildRing()
+	s.restartNode(s.deployments[s.c])
+	s.addNode()
+	s.addNode()
+	s.runQueriesFor(2 * time.Minute)
+	s.restartNode(s.deployments[s.a])
+	s.declareLost(s.b)
+	s.runQuery()
+}
+
+func TestRecoveryDoesNotWaitForNodesThatStoppedGracefully(t *testing.T) {
+	s := newTrap(t, 3)
+	s.writeEntry(s.client, s.partition)
+	for _, host := range []int{s.a, s.b, s.c} {
+		s.terminateNode(host)
+	}
+	s.checkError(s.bucket.Delete(context.Background(), ring.Key))
+	s.rebuildRing()
+	for range 3 {
+		s.addNode()
+	}
+	s.require("the ring is stable", s.runUntil(recoveryTimeout, s.isStable))
+	s.runQueriesFor(time.Second)
+	s.runQuery()
+}
+
+// A clock that was ahead has accepted the entry, so the time of day does not bound its timestamp.
+func TestT3EntryBeyondTheFutureBoundIsReadAfterALoss(t *testing.T) {
+	for _, isRebuild := range []bool{false, true} {
+		s := newTrap(t, 3)
+		e := s.addEntry("a")
+		e.timestamp = s.getTime().Add(3 * model.FutureTimestampBound).UnixNano()
+		s.encodeEntry(e, 0)
+		s.checkError(s.runTask(s.client.process, time.Minute, func() error { return s.client.writeEntry(e, s.partition) }))
+		s.flushReplicas()
+		if isRebuild {
+			s.rebuildRing()
+		} else {
+			s.killNodes(s.a, s.b, s.c)
+			s.declareLost(s.a, s.b, s.c)
+			for range 3 {
+				s.addNode()
+			}
+		}
+		s.require("the ring is stable", s.runUntil(recoveryTimeout, s.isStable))
+		s.checkError(s.runTask(s.client.process, time.Second, s.client.refreshRing))
+		s.checkError(s.runTask(s.client.process, time.Minute, func() error {
+			return s.client.runQuery("a", model.TimeRange{Min: e.timestamp, Max: e.timestamp})
+		}))
+	}
+}
