@@ -86,7 +86,8 @@ func newDeclareLostCommand(f *adminFlags) *cobra.Command {
 		Long: "Declare that the disk of a node, or the unreachable disks of a partition, will not return.\n\n" +
 			"This is needed only if two replicas of a partition are gone for good; a single dead node is replaced\n" +
 			"automatically. Searches then answer WITHOUT the acknowledged lines that only those replicas held and\n" +
-			"had not flushed. Without --confirm, the command changes nothing and states the consequences.",
+			"had not flushed. Without --confirm, the command changes nothing and states the consequences.\n\n" +
+			"If a partition has unflushed records that no replica can read, --partition gives up only those.",
 		Example: "  ringlog admin declare-lost --node node-3\n  ringlog admin declare-lost --partition 17 --confirm",
 		Args:    cobra.NoArgs,
 		RunE: f.runWithClient(func(command *cobra.Command, client *admin.Client, _ []string) (err error) {

@@ -77,7 +77,12 @@ func (s *server) servePartitionLoss(writer http.ResponseWriter, request *http.Re
 	}
 	if !isConfirmed(request) {
 		return tenant.NewUnconfirmedError("once partition %d is declared lost, searches answer without the acknowledged, unflushed lines "+
-			"that only its unreachable replicas hold", id)
+			"that only its unreachable replicas hold, or that no replica can read", id)
+	}
+	if s.Node.AbandonDamagedRecords(request.Context(), model.PartitionID(id)) {
+		s.Logger.Warn("an operator abandoned unreadable records", "partition", id)
+		writer.WriteHeader(http.StatusAccepted)
+		return nil
 	}
 	if err := s.Membership.DeclarePartitionLost(request.Context(), model.PartitionID(id)); err != nil {
 		return err

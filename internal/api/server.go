@@ -44,6 +44,8 @@ type Node interface {
 	Flush(ctx context.Context) error
 	// FlushCluster returns when every line that was acknowledged before the call is in the bucket.
 	FlushCluster(ctx context.Context) (admin.FlushResult, error)
+	// AbandonDamagedRecords drops the records of partition that no replica can read, and reports whether there were any.
+	AbandonDamagedRecords(ctx context.Context, partition model.PartitionID) bool
 	// AnnounceSettings makes the reachable nodes apply changed settings, and fails if one does not. The others do so at
 	// their next poll. revokedTokenID is empty unless the change is a revocation.
 	AnnounceSettings(ctx context.Context, revokedTokenID string) error

@@ -53,6 +53,9 @@ func (s *services) registerIngesterHandlers(storage ingesterStorage) {
 		}
 		return nil, s.ingester.Flush(ctx)
 	})
+	transport.HandleTyped(s.server, abandonRecordsMethod, func(_ context.Context, partition model.PartitionID) (int, error) {
+		return s.ingester.AbandonDamagedRecords(partition), nil
+	})
 	s.server.Handle(noticesMethod, func(context.Context, []byte) ([]byte, error) {
 		return transport.Marshal(noticesResponse{storage.getNoticeIDs()})
 	})

@@ -6,8 +6,9 @@ import (
 	"ringlog/internal/model"
 )
 
-// A damaged record that no peer holds was never acknowledged, and keeping it would fail queries forever. Its holder
-// may have voted for it, though, so it drops the record only once both peers have promised never to vote for it.
+// A damaged record that no peer holds, not even as a placeholder (damage.go), was never acknowledged, and keeping it would
+// fail queries forever. Its holder may have voted for it, though, so it drops the record only once both peers have promised
+// never to vote for it.
 //
 // The promise guards against the votes of the peers' generations in State.AbortedSeen. Once both peers have restarted,
 // every vote of this replica shows those votes to be superseded (T1), and the promise is forgotten.
@@ -40,18 +41,21 @@ func (r *Replica) selectAborted(p *peer) model.IDSet {
 	return r.savedState.Aborted.Intersect(p.summary.Damaged)
 }
 
-// dropAbortedDamage drops the damaged records that both peers have aborted. It first waits for their notices, because one
-// that was recovered from the bucket does not say which records it covers.
-func (r *Replica) dropAbortedDamage() {
-	aborted := r.damagedIDs
+// selectAbortedByPeers returns those of the damaged records ids that both peers have aborted. With shouldSkipLostPeers, it
+// omits a silent peer that was declared lost. It first waits for the peers' notices, because one that was recovered from the
+// bucket does not say which records it covers.
+func (r *Replica) selectAbortedByPeers(ids model.IDSet, shouldSkipLostPeers bool) model.IDSet {
 	for _, p := range r.peers {
-		if len(aborted) == 0 || p.summary == nil || p.summary.Vote.Seen[r.config.Rank] != r.config.Generation {
-			return
+		if shouldSkipLostPeers && p.isLost && !p.isReachable(r.environment.Now()) {
+			continue
+		}
+		if len(ids) == 0 || p.summary == nil || p.summary.Vote.Seen[r.config.Rank] != r.config.Generation {
+			return nil
 		}
 		if len(r.selectUnknown(p.summary.Notices)) > 0 {
-			return
+			return nil
 		}
-		aborted = aborted.Intersect(p.summary.Aborted)
+		ids = ids.Intersect(p.summary.Aborted)
 	}
-	r.dropRecords(aborted)
+	return ids
 }

@@ -13,18 +13,24 @@ var ErrFenced = errors.New("the record's placement is fenced")
 var errAborted = errors.New("the record arrived after another replica had lost its copy")
 
 // Restore takes over the records that were found in the WAL, oldest first, and divides them into those that the replica
-// needs and the others. It may be called once, before any other method.
-func (r *Replica) Restore(records []*Record) (kept, unneeded []*Record) {
+// needs and the others. It must be called once, before any other method. The WAL holds a repaired record twice; isReadable
+// is called to choose between such copies.
+func (r *Replica) Restore(records []*Record, isReadable func(*Record) bool) (kept, unneeded []*Record) {
 	r.records, r.recordQueue = make(map[model.ID]*Record, len(records)), make([]*Record, 0, len(records))
 	for _, record := range records {
 		if r.isStored(record.ID) {
+			if earlier := r.records[record.ID]; earlier != nil && !isReadable(earlier) {
+				earlier.Location, record.Location = record.Location, earlier.Location
+			}
 			unneeded = append(unneeded, record)
 			continue
 		}
 		record.storeTime = r.startTime
 		r.addRecord(record)
 	}
-	return slices.Clone(r.recordQueue), unneeded
+	kept = slices.Clone(r.recordQueue)
+	r.restoreDamage()
+	return kept, unneeded
 }
 
 // Append stores a writer's record. Unless it returns an error, it calls done with the replica's vote once the record

@@ -27,7 +27,7 @@ type catchUp struct {
 // peerCatchUp tracks the catch-up from one generation of a peer.
 type peerCatchUp struct {
 	// hasSeenGeneration is set once the peer has durably stored this replica's generation. target holds the IDs that
-	// the peer held then and has not since dropped as published.
+	// the peer held then, intact or damaged, and has not since dropped.
 	hasSeenGeneration bool
 	target            model.IDSet
 	// hasStopMarker replaces both: what the peer held is in the bucket.
@@ -65,11 +65,36 @@ func (r *Replica) updateCatchUpTarget(p *peer) {
 	if r.config.Disk.wasRolledBack(p.summary.ReceiverPosition) && r.hasCompleteDisk() {
 		r.state.CaughtUpEpoch, r.isStateDirty = "", true
 	}
+	heldIDs := p.liveIDs.Union(p.summary.Damaged)
 	if p.hasSeenGeneration {
-		p.target = p.target.Intersect(p.liveIDs)
+		p.target = p.target.Intersect(heldIDs)
 	} else if p.summary.Vote.Seen[r.config.Rank] == r.config.Generation {
-		p.hasSeenGeneration, p.target = true, p.liveIDs
+		p.hasSeenGeneration, p.target = true, heldIDs
 	}
+}
+
+// selectMissing returns the IDs in the target of p that the catch-up still has to copy.
+func (r *Replica) selectMissing(p *peer) model.IDSet {
+	if !p.hasSeenGeneration {
+		return nil
+	}
+	missing := r.selectUnknown(p.target)
+	if other := r.getOtherPeer(p); other.hasSeenGeneration {
+		missing = missing.Subtract(other.liveIDs)
+	}
+	if r.mayHaveLostRecords() {
+		return missing.Subtract(p.summary.Damaged.Intersect(r.damagedIDs))
+	}
+	return missing.Subtract(p.summary.Damaged)
+}
+
+// selectMissingDamaged returns the damaged records of p of which the catch-up needs a copy or a placeholder.
+func (r *Replica) selectMissingDamaged(p *peer) model.IDSet {
+	other := r.getOtherPeer(p)
+	if len(p.summary.Damaged) == 0 || !other.hasSeenGeneration && !other.hasStopMarker && !other.isLost {
+		return nil // The other peer may yet show an intact copy.
+	}
+	return r.selectMissing(p).Intersect(p.summary.Damaged)
 }
 
 // detectSecondLostDisk checks whether both this replica and p have lost their disks. A damaged record of p counts as such
@@ -81,9 +106,15 @@ func (r *Replica) detectSecondLostDisk(p *peer) {
 		r.requiredScanNumber++
 	}
 	mayHaveLostRecords := p.isLost || p.summary != nil && p.summary.MayHaveLostRecords
-	if mayHaveLostRecords && r.mayHaveLostRecords() && !r.hasReportedLoss {
+	if mayHaveLostRecords && r.mayHaveLostRecords() {
+		r.reportLossOnce("two of its replicas have lost their disks without a recorded stop")
+	}
+}
+
+func (r *Replica) reportLossOnce(cause string) {
+	if !r.hasReportedLoss {
 		r.hasReportedLoss = true
-		r.environment.ReportPossibleLoss()
+		r.environment.ReportPossibleLoss(cause)
 	}
 }
 
@@ -100,11 +131,7 @@ func (r *Replica) advanceCatchUp(now time.Time) {
 	}
 	syncedCount := 0
 	for _, p := range r.peers {
-		remaining := r.selectUnknown(p.target)
-		if other := r.getOtherPeer(p); other.hasSeenGeneration {
-			remaining = remaining.Subtract(other.liveIDs)
-		}
-		if p.hasStopMarker || p.hasSeenGeneration && len(remaining) == 0 {
+		if p.hasStopMarker || p.hasSeenGeneration && len(r.selectMissing(p)) == 0 {
 			syncedCount++
 		} else if !p.isLost && !r.canSkipPeer(p, now) {
 			return

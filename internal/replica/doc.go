@@ -27,7 +27,8 @@
 //
 //	catchup.go   when a restarted replica may count toward quorums again (I6)
 //	repair.go    what to copy from a peer
-//	abort.go     when a damaged record may be dropped
+//	damage.go    when to read a damaged record again, and when to drop it
+//	abort.go     which damaged records were never acknowledged
 //	stop.go      what to flush before the node exits, and what its stop marker proves
 //	flush.go     which records to upload
 //	publish.go   which notices to publish

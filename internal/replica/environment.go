@@ -20,6 +20,9 @@ type Environment interface {
 
 	// AppendRecord durably stores a record. It does not retain payload. If it returns an error, done is not called.
 	AppendRecord(header Header, payload []byte, done func(model.WALLocation, error)) error
+	// VerifyRecords reads records, and returns the error of each read. That of a wrong checksum or of a placeholder matches
+	// envelope.ErrCorrupt.
+	VerifyRecords(records []*Record, done func([]error))
 	// ReleaseRecord frees a record. The record may still be restored after a restart.
 	ReleaseRecord(record *Record)
 	SaveState(state State, done func(error))
@@ -34,8 +37,8 @@ type Environment interface {
 	ListUnpublished(done func([]model.Level0Object, error))
 	// ReadStopMarker reads a peer's marker from the bucket. The result is nil if there is none, or if the read failed.
 	ReadStopMarker(rank int, done func(*StopMarker))
-	// ReportPossibleLoss tells the operator that two replicas have lost disks that may have held unflushed records.
-	ReportPossibleLoss()
+	// ReportPossibleLoss tells the operator that acknowledged records may be gone.
+	ReportPossibleLoss(cause string)
 }
 
 // joinCallbacks returns a callback that calls done, with the number of successes, when it has been called count times.

@@ -19,7 +19,8 @@ type Record struct {
 	// futureLead is how far the latest timestamp was in the future at storeTime, or 0.
 	futureLead time.Duration
 	// isLarge is set if the record is flushed with those of large tenants.
-	isLarge bool
+	isLarge       bool
+	isPlaceholder bool
 }
 
 // Notice announces that a level-0 object holds the entries of some records. It is immutable.
@@ -50,7 +51,7 @@ type holdings struct {
 	lastStoreNumber uint64
 	// recordBytes and flushBytes are the sums of Size and of estimateFlushBytes.
 	recordBytes, flushBytes int64
-	// recordIDs and damagedIDs partition the keys of records. A damaged record failed its checksum: it is still
+	// recordIDs and damagedIDs partition the keys of records. The last read of a damaged record failed: it is still
 	// listed, so that a query reads it elsewhere or fails, but it does not count as a copy.
 	recordIDs, damagedIDs model.IDSet
 
@@ -121,8 +122,11 @@ func (r *Replica) dropRecords(ids model.IDSet) {
 			r.largeFlushBytes -= record.estimateFlushBytes()
 		}
 		r.countPlacement(record.countedPlacement, -1)
-		r.environment.ReleaseRecord(record)
+		if !record.isPlaceholder {
+			r.environment.ReleaseRecord(record)
+		}
 	}
+	r.isStateDirty = r.isStateDirty || len(r.damagedIDs.Intersect(ids)) > 0
 	r.recordIDs, r.damagedIDs = r.recordIDs.Subtract(ids), r.damagedIDs.Subtract(ids)
 	r.recordQueue = removeRecords(r.recordQueue, dropped, len(dropped))
 	for tenant, count := range tenantCounts {
@@ -193,15 +197,6 @@ func (r *Replica) GetNotice(id model.ID) *Notice {
 
 // GetNoticeIDs returns the IDs of the notices that the replica holds.
 func (r *Replica) GetNoticeIDs() model.IDSet { return slices.Clone(r.noticeIDs) }
-
-// MarkDamaged reports that record could not be read. The replica fetches another copy from a peer.
-func (r *Replica) MarkDamaged(record *Record) {
-	if r.records[record.ID] == record {
-		r.recordIDs = r.recordIDs.Subtract(model.NewIDSet(record.ID))
-		r.damagedIDs.Add(record.ID)
-		r.hasNewRecords = true
-	}
-}
 
 // GetRecordIDs returns the IDs of the intact records of all tenants.
 func (r *Replica) GetRecordIDs() model.IDSet { return slices.Clone(r.recordIDs) }

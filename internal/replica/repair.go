@@ -17,6 +17,8 @@ const (
 type Fetched struct {
 	Records []FetchedRecord
 	Notices []*Notice
+	// Corrupt holds the headers of the records whose read has failed with envelope.ErrCorrupt.
+	Corrupt []Header `cbor:",omitempty"`
 }
 
 // FetchedRecord is a record with its payload.
@@ -38,8 +40,6 @@ type peerRepair struct {
 // every record that is damaged here.
 func (r *Replica) advanceRepair(now time.Time) {
 	if r.isRetired() {
-		// The other replicas have drained without this one, and may no longer answer.
-		r.dropRecords(r.damagedIDs)
 		return
 	}
 	for _, source := range r.peers {
@@ -62,9 +62,8 @@ func (r *Replica) advanceRepair(now time.Time) {
 		if r.isStopping() && r.isReady {
 			missingRecords = nil // They would only have to be flushed again.
 		}
-		r.fetch(source, missingNotices, repairableRecords, missingRecords)
+		r.fetch(source, missingNotices, repairableRecords, missingRecords, r.selectMissingDamaged(source))
 	}
-	r.dropAbortedDamage()
 }
 
 // fetch requests the first maxFetchIDs of idSets from source, and stores what it returns.
@@ -99,6 +98,6 @@ func (r *Replica) fetch(source *peer, idSets ...model.IDSet) {
 				finish(false)
 			}
 		}
-		finish(false)
+		finish(r.storePlaceholders(source, fetched.Corrupt) > 0)
 	})
 }

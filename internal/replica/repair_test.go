@@ -4,6 +4,8 @@ import (
 	"errors"
 	"testing"
 	"time"
+
+	"ringlog/internal/envelope"
 )
 
 // repairTime covers the two periods of deliveryTimeout after which a record is overdue.
@@ -32,7 +34,7 @@ func TestDamagedRecordIsReplacedFromAPeer(t *testing.T) {
 	p := newTestPartition(t)
 	id := p.appendRecord(allRanks...).ID
 	damaged := p.nodes[1].GetRecord(id)
-	p.nodes[1].MarkDamaged(damaged)
+	p.nodes[1].failReads(id, envelope.ErrCorrupt)
 	p.runFor(time.Second)
 	if p.nodes[1].GetRecord(id) == damaged {
 		t.Fatal("the replica still holds the damaged copy")
@@ -43,7 +45,7 @@ func TestDamagedRecordIsReplacedFromAPeer(t *testing.T) {
 func TestDamagedOnlyCopyIsDroppedOnceNoPeerCanVoteForIt(t *testing.T) {
 	p := newTestPartition(t)
 	header := p.appendRecord(0)
-	p.nodes[0].MarkDamaged(p.nodes[0].GetRecord(header.ID))
+	p.nodes[0].failReads(header.ID, envelope.ErrCorrupt)
 	p.nodes[2].isStopped = true
 	p.runFor(2 * repairTime)
 	p.requireHoldings([]int{0}, 1, 0)
@@ -57,7 +59,7 @@ func TestDamagedOnlyCopyIsDroppedOnceNoPeerCanVoteForIt(t *testing.T) {
 
 func TestAbortIsForgottenOnceBothPeersHaveRestarted(t *testing.T) {
 	p := newTestPartition(t)
-	p.nodes[0].MarkDamaged(p.nodes[0].GetRecord(p.appendRecord(0).ID))
+	p.nodes[0].failReads(p.appendRecord(0).ID, envelope.ErrCorrupt)
 	var abortedCounts []int
 	for _, rank := range []int{0, 2} {
 		p.runFor(2 * heartbeatInterval)

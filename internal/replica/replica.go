@@ -72,6 +72,7 @@ type Replica struct {
 	peers []*peer
 	exchange
 	catchUp
+	damageCheck
 	stopState
 	largeTenants
 	// largePublisher publishes the level-0 objects of large tenants, and publisher all others.
@@ -142,6 +143,7 @@ func (r *Replica) advance() {
 	r.advanceStop(now)
 	r.advanceCatchUp(now)
 	r.advanceRepair(now)
+	r.advanceDamageCheck(now)
 	r.advanceFlush(now)
 	r.advancePublish(now)
 	r.advanceLargePublish(now)

@@ -27,6 +27,8 @@ type State struct {
 	Aborted model.IDSet
 	// AbortedSeen is Seen at the last time that a peer needed Aborted.
 	AbortedSeen [model.ReplicaCount]uint64 `cbor:",omitzero"`
+	// Damaged holds the headers of the damaged records, including placeholders. It is updated when the state is saved.
+	Damaged []Header `cbor:",omitempty"`
 }
 
 func (s *State) isPublished(id model.ID) bool {
@@ -72,6 +74,7 @@ func (r *Replica) saveState(now time.Time) {
 	if !r.isStateDirty || r.isSavingState || now.Before(r.stateRetryTime) {
 		return
 	}
+	r.state.Damaged = r.listDamagedHeaders()
 	state := r.state
 	r.isStateDirty, r.isSavingState = false, true
 	r.environment.SaveState(state, func(err error) {

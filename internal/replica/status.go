@@ -18,15 +18,17 @@ type Status struct {
 	// PeerSilence is, by rank, the time since the last summary.
 	PeerSilence [model.ReplicaCount]time.Duration
 	RecordCount int
-	RecordBytes int64
-	NoticeCount int
+	// DamagedCount is the part of RecordCount that the replica cannot read.
+	DamagedCount int
+	RecordBytes  int64
+	NoticeCount  int
 }
 
 // GetStatus returns the replica's status.
 func (r *Replica) GetStatus() Status {
 	status := Status{
 		Vote: r.GetVote(), OldestPlacement: math.MaxUint64, PublishedThrough: r.state.Watermark.getMaximum(),
-		RecordCount: len(r.records), RecordBytes: r.recordBytes, NoticeCount: len(r.notices),
+		RecordCount: len(r.records), DamagedCount: r.damagedIDs.Len(), RecordBytes: r.recordBytes, NoticeCount: len(r.notices),
 	}
 	if len(r.placementCounts) > 0 {
 		status.OldestPlacement = slices.Min(slices.Collect(maps.Keys(r.placementCounts)))

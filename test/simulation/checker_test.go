@@ -29,10 +29,12 @@ type entry struct {
 	key       model.StreamKey
 	timestamp int64
 	// payload is a record of only this entry.
-	payload                                    []byte
-	isAcknowledged, isUploaded, hasCorruptCopy bool
+	payload                    []byte
+	isAcknowledged, isUploaded bool
 	// mayBeLost is set if all copies were on disks that were lost together, before the entry was uploaded.
 	mayBeLost bool
+	// excusedNodes have dropped a corrupt copy after the retirement of its partition, or after a peer was declared lost.
+	excusedNodes []model.NodeID
 	// partition is the last one that acknowledged the entry.
 	partition ring.Partition
 }
@@ -182,13 +184,9 @@ func (w *world) checkCopies(e *entry) {
 	copyCount := 0
 	for _, id := range e.partition.Replicas {
 		d := w.getDeployment(id).disk
-		if !d.hasCaughtUp(e.partition.ID) || d.hasCopy(e) {
+		if !d.hasCaughtUp(e.partition.ID) || d.hasCopy(e) || slices.Contains(e.excusedNodes, id) {
 			copyCount++
 		}
-	}
-	// A replica drops a corrupt copy once the ring no longer lists its partition, as after a rebuild.
-	if _, isListed := w.latestRing.Ring.GetPartition(e.partition.ID); e.hasCorruptCopy && (!isListed || w.readRing().Ring.Recovering) {
-		copyCount++
 	}
 	if copyCount < model.QuorumSize {
 		w.fail("acknowledged entry %d of partition %d has %d copies", e.index, e.partition.ID, copyCount)

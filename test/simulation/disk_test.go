@@ -31,6 +31,8 @@ type disk struct {
 	identity replica.DiskIdentity
 	// walIdentity stands for the inode of the WAL, which a copy of the files changes and an image of the device keeps.
 	walIdentity string
+	// readErrorsUntil is the time until which every read of a record fails.
+	readErrorsUntil time.Duration
 }
 
 func newDisk() *disk {

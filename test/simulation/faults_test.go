@@ -40,6 +40,7 @@ func (f *faultInjector) getFaults() []fault {
 		{"empty a disk", f.emptyDisk},
 		{"restore a disk", f.restoreDisk},
 		{"corrupt a record", f.corruptRecord},
+		{"fail reads", f.failReads},
 		{"degrade a disk", f.degradeDisk},
 		{"destroy a node", f.destroyNode},
 		{"lose several disks", f.loseDisks},

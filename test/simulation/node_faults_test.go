@@ -77,8 +77,15 @@ func (f *faultInjector) corruptRecord() {
 	if d := f.drawDeployment(); f.canLoseData(d) && len(d.disk.records) > 0 {
 		position := drawElement(f.random, d.disk.getPositions()...)
 		f.logEvent("entry %d is corrupt on %s", d.disk.records[position].entry.index, d.id)
-		d.disk.records[position].entry.hasCorruptCopy = true
 		d.disk.corruptRecord(position)
+	}
+}
+
+// failReads gives one or two disks read errors that pass.
+func (f *faultInjector) failReads() {
+	until := f.now + f.drawFaultDuration()
+	for range 2 {
+		f.drawDeployment().disk.readErrorsUntil = until
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"ringlog/internal/envelope"
 	"ringlog/internal/model"
 	"ringlog/internal/replica"
 	"ringlog/internal/ring"
@@ -73,7 +74,7 @@ func (n *node) startReplica(members ring.Partition) {
 			records = append(records, &replica.Record{Header: record.header, Location: wal.Location{Segment: position}})
 		}
 	}
-	_, unneeded := r.Restore(records)
+	_, unneeded := r.Restore(records, func(record *replica.Record) bool { return r.verifyRecord(record) == nil })
 	for _, record := range unneeded {
 		delete(n.disk.records, record.Location.Segment)
 	}
@@ -116,17 +117,38 @@ func (r *nodeReplica) SendSummary(rank int, summary replica.Summary) {
 	})
 }
 
-// readEntry returns nil if record is nil, released or corrupt.
+func (r *nodeReplica) verifyRecord(record *replica.Record) error {
+	d := r.node.disk
+	switch {
+	case record.IsPlaceholder():
+		return envelope.ErrCorrupt
+	case r.node.world.now < d.readErrorsUntil:
+		r.node.world.countEvent("a read of a record fails transiently")
+		return errors.New("simulated read error")
+	case d.records[record.Location.Segment].isCorrupt:
+		return envelope.ErrCorrupt
+	}
+	return nil
+}
+
+func (r *nodeReplica) VerifyRecords(records []*replica.Record, done func([]error)) {
+	var results []error
+	for _, record := range records {
+		results = append(results, r.verifyRecord(record))
+	}
+	r.node.writeDisk(func() {}, func(error) { done(results) })
+}
+
+// readEntry returns nil if record is nil, released or unreadable.
 func (r *nodeReplica) readEntry(record *replica.Record) *entry {
 	if record == nil {
 		return nil
 	}
-	stored := r.node.disk.records[record.Location.Segment]
-	if stored.isCorrupt {
+	if r.verifyRecord(record) != nil {
 		r.MarkDamaged(record)
 		return nil
 	}
-	return stored.entry
+	return r.node.disk.records[record.Location.Segment].entry
 }
 
 // fetchHeld returns the records and notices among ids that r holds. r may be nil.
@@ -137,6 +159,8 @@ func (r *nodeReplica) fetchHeld(ids ...model.ID) (fetched replica.Fetched) {
 	for _, id := range ids {
 		if e := r.readEntry(r.GetRecord(id)); e != nil {
 			fetched.Records = append(fetched.Records, replica.FetchedRecord{Header: r.GetRecord(id).Header, Payload: e.payload})
+		} else if record := r.GetRecord(id); record != nil && errors.Is(r.verifyRecord(record), envelope.ErrCorrupt) {
+			fetched.Corrupt = append(fetched.Corrupt, record.Header)
 		} else if notice := r.GetNotice(id); notice != nil {
 			fetched.Notices = append(fetched.Notices, notice)
 		}
@@ -166,7 +190,11 @@ func (r *nodeReplica) AppendRecord(header replica.Header, payload []byte, done f
 
 // ReleaseRecord leaves some records on the disk, as a segment with other live records does.
 func (r *nodeReplica) ReleaseRecord(record *replica.Record) {
-	if r.node.world.drawChance(0.7) || r.node.disk.records[record.Location.Segment].isCorrupt {
+	stored := r.node.disk.records[record.Location.Segment]
+	if members, isListed := r.node.stored.Ring.GetPartition(r.members.ID); stored.isCorrupt && (!isListed || slices.Contains(members.Lost[:], true)) {
+		stored.entry.excusedNodes = append(stored.entry.excusedNodes, r.node.member.ID)
+	}
+	if r.node.world.drawChance(0.7) || stored.isCorrupt {
 		delete(r.node.disk.records, record.Location.Segment)
 	}
 }
@@ -238,4 +266,4 @@ func (r *nodeReplica) ReadStopMarker(rank int, done func(*replica.StopMarker)) {
 }
 
 // ReportPossibleLoss does nothing, since the checker finds every actual loss.
-func (r *nodeReplica) ReportPossibleLoss() {}
+func (r *nodeReplica) ReportPossibleLoss(string) {}

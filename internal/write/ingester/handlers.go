@@ -2,8 +2,10 @@ package ingester
 
 import (
 	"context"
+	"errors"
 	"sync"
 
+	"ringlog/internal/envelope"
 	"ringlog/internal/model"
 	"ringlog/internal/quorum"
 	"ringlog/internal/replica"
@@ -88,6 +90,8 @@ func (i *Ingester) handleFetch(_ context.Context, request fetchRequest) (fetched
 			if totalBytes += len(payload); totalBytes >= maxFetchBytes {
 				break
 			}
+		} else if errors.Is(err, envelope.ErrCorrupt) {
+			fetched.Corrupt = append(fetched.Corrupt, record.Header)
 		}
 	}
 	return fetched, nil

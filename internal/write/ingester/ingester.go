@@ -115,8 +115,11 @@ func (i *Ingester) checkDiskSpace() {
 	}
 }
 
-// Flush returns once every record that the node holds now is in the bucket.
+// Flush returns once every record that the node holds now is in the bucket. It fails if records stay unreadable.
 func (i *Ingester) Flush(ctx context.Context) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() { cancel(i.waitForLastingDamage(ctx)) }()
 	return i.waitForReplicas(ctx, "flush", (*replica.Replica).RequestFlush)
 }
 
@@ -140,7 +143,7 @@ func (i *Ingester) waitForReplicas(ctx context.Context, jobName string, request 
 		select {
 		case <-completions:
 		case <-ctx.Done():
-			return status.Errorf(status.GetCode(ctx.Err()), "%s on node %s did not finish: %w", jobName, i.config.NodeID, ctx.Err())
+			return status.Errorf(status.GetCode(context.Cause(ctx)), "%s on node %s did not finish: %w", jobName, i.config.NodeID, context.Cause(ctx))
 		case <-i.background.Done():
 			return status.Errorf(status.Unavailable, "node %s stopped before its %s finished", i.config.NodeID, jobName)
 		}

@@ -333,3 +333,25 @@ func TestCursorOmitsRecordsThatWereListed(t *testing.T) {
 		}
 	}
 }
+
+func TestRecordsThatAReplicaReceivesAfterTheFenceStillDrain(t *testing.T) {
+	c := newTestCluster(t, 0)
+	c.nodes[2].stop()
+	c.appendRecords(3)
+	c.rings.Set(ringtest.Modify(t, c.rings.Current(), func(state *ring.State) {
+		state.AddPlacement(ring.Placement{Writable: true, DefaultShardSize: ring.MinShardSize}, state.Partitions)
+		state.Fence, state.Placements[0].FencedAt = state.Version, state.Version
+	}))
+	// Without rank 1, rank 2 copies the records of the fenced placement.
+	c.nodes[1].stop()
+	c.start(2)
+	c.waitForAllRecords(2)
+	for _, rank := range []int{0, 2} {
+		c.waitUntil("the placement is drained", func() bool {
+			return c.nodes[rank].ingester.GetStatuses()[0].OldestPlacement >= c.rings.Current().Fence
+		})
+	}
+	c.start(1)
+	c.waitUntilReady(1, 2)
+	c.checkContent()
+}

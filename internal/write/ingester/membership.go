@@ -38,8 +38,8 @@ func (p *partition) ReadStopMarker(rank int, done func(*replica.StopMarker)) {
 	})
 }
 
-func (p *partition) ReportPossibleLoss() {
-	p.ingester.config.Membership.ReportPossibleLoss(p.members.ID, "two of its replicas have lost their disks without a recorded stop")
+func (p *partition) ReportPossibleLoss(cause string) {
+	p.ingester.config.Membership.ReportPossibleLoss(p.members.ID, cause)
 }
 
 // HasRetiredData reports whether the node holds unpublished data of a partition that its ring does not list.

@@ -30,6 +30,7 @@ func newMetrics(i *Ingester) metrics {
 	}
 	registerGauge("wal_bytes", "Total length of the WAL segments.", func() float64 { return float64(i.log.GetStats().Bytes) })
 	registerGauge("records", "Records that are not flushed yet.", sumReplicas(func(s replica.Status) int64 { return int64(s.RecordCount) }))
+	registerGauge("damaged_records", "Records that are not flushed yet and cannot be read.", sumReplicas(func(s replica.Status) int64 { return int64(s.DamagedCount) }))
 	registerGauge("backlog_bytes", "Size of the records that are not flushed yet.", sumReplicas(func(s replica.Status) int64 { return s.RecordBytes }))
 	registerGauge("notices", "Level-0 objects that are not published yet.", sumReplicas(func(s replica.Status) int64 { return int64(s.NoticeCount) }))
 	registerGauge("replicas_catching_up", "Replicas that count toward no quorum yet.", func() (count float64) {

@@ -1,8 +1,6 @@
 package ingester
 
 import (
-	"errors"
-	"slices"
 	"sync"
 	"time"
 
@@ -38,7 +36,7 @@ func (p *partition) startReplica(stored *storedReplica) {
 			CreationGenerations: members.Generations, Writer: i.incarnation, Disk: i.config.Disk.identity.Proof, Policy: policy,
 			HadStopMarker: i.config.Registration.PreviousStop.HasMarker(members.ID),
 		}, p, stored.state, stored.notices)
-		kept, unneeded := p.replica.Restore(stored.records)
+		kept, unneeded := p.replica.Restore(stored.records, func(record *replica.Record) bool { return p.verifyRecord(record) == nil })
 		i.capacity.addRestored(kept)
 		for _, record := range unneeded {
 			i.log.Release(record.Location)
@@ -115,18 +113,6 @@ func (p *partition) removeFile(path string) {
 			p.ingester.config.Logger.Warn("cannot remove a replica file", "error", err)
 		}
 	})
-}
-
-// readPayload appends the payload of record to dst. If the disk has lost it, the replica starts a repair.
-func (p *partition) readPayload(record *replica.Record, dst []byte) ([]byte, error) {
-	dst = slices.Grow(dst, int(record.Location.Length))
-	payload, err := p.ingester.log.Read(record.Location, dst[len(dst):])
-	if err != nil && !errors.Is(err, wal.ErrReleased) && p.ingester.background.Err() == nil {
-		p.ingester.config.Logger.Error("cannot read a record", "partition", p.members.ID, "record", record.ID, "error", err)
-		p.ingester.metrics.failures.WithLabelValues("read_record").Inc()
-		p.withLock(func() { p.replica.MarkDamaged(record) })
-	}
-	return append(dst, payload...), err
 }
 
 // hasPeers reports whether the replica knows its rank and its peers.

@@ -1,0 +1,47 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"ringlog/internal/model"
+	"ringlog/internal/ring"
+	"ringlog/internal/transport"
+)
+
+// abandonRecordsMethod takes a partition ID, and returns the result of ingester.Ingester.AbandonDamagedRecords.
+var abandonRecordsMethod = transport.Method{ID: 640, Class: transport.ClassControl}
+
+const abandonRecordsTimeout = 2 * time.Second
+
+// AbandonDamagedRecords implements api.Node. Any node may hold a replica of a partition that the ring no longer lists.
+func (s *services) AbandonDamagedRecords(ctx context.Context, id model.PartitionID) bool {
+	current := s.rings.Current()
+	if current == nil {
+		return false
+	}
+	nodes := slices.Clone(current.Nodes)
+	if partition, isListed := current.GetPartition(id); isListed {
+		nodes = slices.DeleteFunc(nodes, func(node ring.Node) bool { return partition.GetRank(node.ID) < 0 })
+	}
+	var hasAbandoned atomic.Bool
+	var calls errgroup.Group
+	calls.SetLimit(maxConcurrentCalls)
+	for _, member := range nodes {
+		calls.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, abandonRecordsTimeout)
+			defer cancel()
+			count, err := transport.CallTyped[model.PartitionID, int](ctx, s.client, member.GetPeer(), abandonRecordsMethod, id)
+			if count > 0 {
+				hasAbandoned.Store(true)
+			}
+			return err
+		})
+	}
+	_ = calls.Wait() // An unreachable replica keeps its records.
+	return hasAbandoned.Load()
+}

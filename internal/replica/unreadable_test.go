@@ -1,0 +1,128 @@
+package replica
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"ringlog/internal/envelope"
+	"ringlog/internal/knownbug"
+	"ringlog/internal/model"
+)
+
+func (p *testPartition) listRecordCounts() (counts []int) {
+	for _, node := range p.nodes {
+		counts = append(counts, len(node.List(testTenant, model.AllTime).Records))
+	}
+	return counts
+}
+
+func TestRecordIsFlushedAfterTransientReadErrorsOnBothHolders(t *testing.T) {
+	p := newTestPartition(t)
+	id := p.appendRecord(0, 1).ID
+	p.nodes[0].failReads(id, errInjected)
+	p.nodes[1].failReads(id, errInjected)
+	p.runFor(repairTime)
+	clear(p.nodes[0].disk.readErrors)
+	clear(p.nodes[1].disk.readErrors)
+	p.runFor(testPolicy.FlushAge)
+	p.requireHoldings(allRanks, 0, 1)
+}
+
+// loseOneCopyAndDamageTheOther empties the disk of rank 1, while the reads of rank 0 fail with readErr.
+func loseOneCopyAndDamageTheOther(t *testing.T, readErr error) *testPartition {
+	p := newTestPartition(t)
+	p.nodes[0].disk.readErrors[p.appendRecord(0, 1).ID] = readErr
+	p.nodes[1].restart(false)
+	p.runFor(2 * repairTime)
+	return p
+}
+
+func TestLastCopySurvivesReadErrorsDuringThePeersCatchUp(t *testing.T) {
+	p := loseOneCopyAndDamageTheOther(t, errInjected)
+	p.requireReady(1, false)
+	clear(p.nodes[0].disk.readErrors)
+	p.runFor(repairTime)
+	p.requireReady(1, true)
+	p.requireHoldings([]int{0, 1}, 1, 0)
+}
+
+func TestUnrecoverableRecordIsReportedAndListedUntilItsLossIsAccepted(t *testing.T) {
+	p := loseOneCopyAndDamageTheOther(t, envelope.ErrCorrupt)
+	p.requireReady(1, true)
+	if !p.isLossReported {
+		t.Error("no possible loss was reported")
+	}
+	for _, isSameDisk := range []bool{true, false} {
+		for _, rank := range []int{1, 0} {
+			p.nodes[rank].restart(isSameDisk)
+			p.runFor(2 * repairTime)
+			requireEqualSlices(t, "the listed records after a restart", p.listRecordCounts(), 1, 1, 0)
+		}
+	}
+	if count := p.nodes[1].AbandonDamagedRecords(); count != 1 {
+		t.Fatalf("AbandonDamagedRecords returned %d, expected 1", count)
+	}
+	p.runFor(2 * heartbeatInterval)
+	p.requireHoldings(allRanks, 0, 0)
+}
+
+func TestRecordThatAPeerMayHoldIsNotAbandoned(t *testing.T) {
+	p := newTestPartition(t)
+	id := p.appendRecord(0, 1).ID
+	p.runFor(time.Second)
+	p.nodes[0].failReads(id, envelope.ErrCorrupt)
+	p.nodes[1].isStopped = true
+	counts := []int{p.nodes[0].AbandonDamagedRecords()}
+	p.runFor(2 * peerTimeout)
+	requireEqualSlices(t, "the abandoned records beside a running and a silent holder", append(counts, p.nodes[0].AbandonDamagedRecords()), 0, 0)
+}
+
+func TestRetiredReplicaKeepsARecordThroughReadErrors(t *testing.T) {
+	p := newTestPartition(t)
+	p.nodes[0].failReads(p.appendRecord(0, 1).ID, errInjected)
+	p.nodes[1].isStopped, p.nodes[2].isStopped = true, true
+	p.nodes[0].Retire()
+	p.runFor(2 * repairTime)
+	clear(p.nodes[0].disk.readErrors)
+	p.runFor(repairTime)
+	requireEqualSlices(t, "the ranks that have flushed", p.flushingRanks, 0)
+}
+
+func TestOnlyACorruptRecordIsDroppedWhenItsOtherHolderIsDeclaredLost(t *testing.T) {
+	p := newTestPartition(t)
+	p.nodes[1].isStopped = true
+	p.nodes[0].failReads(p.appendRecord(0).ID, envelope.ErrCorrupt)
+	p.nodes[0].failReads(p.appendRecord(0).ID, errInjected)
+	p.nodes[0].SetLost([...]bool{false, true, false})
+	p.runFor(2 * repairTime)
+	p.requireHoldings([]int{0}, 1, 0)
+	if !p.isLossReported {
+		t.Error("no possible loss was reported")
+	}
+}
+
+func TestRestartKeepsTheReadableCopyOfARecord(t *testing.T) {
+	p := newTestPartition(t)
+	header := p.newHeader()
+	for _, readableSegment := range []uint64{1, 2} {
+		copies := []*Record{{Header: header, Location: model.WALLocation{Segment: 1}}, {Header: header, Location: model.WALLocation{Segment: 2}}}
+		restarted := New(p.nodes[0].config, p.nodes[0], State{}, nil)
+		kept, unneeded := restarted.Restore(copies, func(record *Record) bool { return record.Location.Segment == readableSegment })
+		requireEqualSlices(t, "the kept and the released segment", []uint64{kept[0].Location.Segment, unneeded[0].Location.Segment}, readableSegment, 3-readableSegment)
+	}
+}
+
+func TestCorruptRecordWhoseOtherHolderIsGoneStopsFailingQueries(t *testing.T) {
+	p := newTestPartition(t)
+	id := p.appendRecord(0, 1).ID
+	p.nodes[1].isStopped = true
+	p.nodes[0].failReads(id, envelope.ErrCorrupt)
+	p.runFor(10 * time.Minute)
+	knownbug.Expect(t, "A corrupt record beside a dead node needs an operator", func() error {
+		if p.nodes[0].GetStatus().DamagedCount > 0 {
+			return errors.New("the replica still lists a record that no running replica can read")
+		}
+		return nil
+	})
+}
