@@ -210,7 +210,7 @@ func BenchmarkParseIndex(b *testing.B) {
 	runFixtures(b, func(b *testing.B, f *fixture) {
 		data := f.final.getBytes(GetIndexExtent(f.final.section))
 		for b.Loop() {
-			_, err := ParseIndex(f.final.section, data)
+			_, err := ParseIndex(f.final.section, data, DefaultIndexBytes)
 			requireNoError(b, err)
 		}
 		b.ReportMetric(float64(len(data)), "index-B")

@@ -16,6 +16,7 @@ package block
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 
@@ -26,6 +27,8 @@ import (
 const (
 	// DefaultBlockBytes is the default uncompressed size of a block.
 	DefaultBlockBytes = 256 << 10
+	// DefaultIndexBytes is the default of WriterOptions.IndexBytes.
+	DefaultIndexBytes = 32 << 20
 	// MaxBlockBytes is the limit on WriterOptions.BlockBytes.
 	MaxBlockBytes = frame.MaxFieldBytes / 4
 	// MaxEntryBytes is the limit on the sum of the lengths of an entry's stream key, line and metadata.
@@ -38,6 +41,9 @@ const (
 
 // ErrCorrupt is wrapped by every error that reports invalid stored data.
 var ErrCorrupt = frame.ErrCorrupt
+
+// ErrMemoryLimit is wrapped by the error of a merge whose sources together have too many stream keys. Half as many may fit.
+var ErrMemoryLimit = errors.New("the merge exceeds its memory limit")
 
 func newCorruptionError(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %s", ErrCorrupt, fmt.Sprintf(format, arguments...))
@@ -97,6 +103,30 @@ func (i *Info) GetStoredBytes() int64 { return i.sumLengths(allFrames) }
 
 // GetHeadBytes returns the size of the frame with the stream keys, timestamps and levels.
 func (i *Info) GetHeadBytes() int64 { return i.getExtent(frameHead).Length }
+
+// EstimateDecodedBytes returns the approximate size of the lines, the metadata and the stream keys of the block.
+func (i *Info) EstimateDecodedBytes() int64 {
+	if bytes.Equal(i.FirstKey, i.LastKey) {
+		return i.RawBytes
+	}
+	keyBytes := int64(max(len(i.FirstKey), len(i.LastKey)))
+	blockBytes := max(DefaultBlockBytes, getMinBlockBytes(int(keyBytes)))
+	if i.Codec != FastOptions.Codec {
+		blockBytes = FinalOptions.BlockBytes
+	}
+	return max(i.RawBytes, min(i.RawBytes+i.EntryCount*keyBytes, int64(blockBytes)))
+}
+
+// GetKeyBytes returns the memory of FirstKey and LastKey.
+func (i *Info) GetKeyBytes() int64 { return int64(len(i.FirstKey) + len(i.LastKey)) }
+
+// SumKeyBytes returns the sum of GetKeyBytes over blocks.
+func SumKeyBytes(blocks []Info) (size int64) {
+	for index := range blocks {
+		size += blocks[index].GetKeyBytes()
+	}
+	return size
+}
 
 // GetService returns the service_name of the first stream, and whether all streams of the block have that value.
 func (i *Info) GetService() (name []byte, isOnlyService bool) {

@@ -204,7 +204,7 @@ func (b *builder) beginStream(key model.StreamKey) error {
 	b.keyColumnCount = max(b.keyColumnCount, columnCount)
 	isNewService := !bytes.Equal(getService(key), getService(b.lastKey))
 	// A nearly full block ends with its stream. A query can then cut its work there without scanning a block twice.
-	isNearlyFull := b.getSize() > b.options.BlockBytes-b.options.BlockBytes/8
+	isNearlyFull := b.getSize() > max(b.options.BlockBytes-b.options.BlockBytes/8, getMinBlockBytes(len(b.lastKey)))
 	if isNearlyFull || isNewService && b.isServiceLarge || (b.keys.Len()+1)*b.keyColumnCount > maxKeyCodes {
 		if err := b.flush(); err != nil {
 			return err
@@ -221,14 +221,25 @@ func (b *builder) beginStream(key model.StreamKey) error {
 	return nil
 }
 
+// getMinBlockBytes returns the size below which a block does not end at a key of keyBytes. An index has two keys of each
+// block, and its readers hold them all, so they must be a small part of the block.
+func getMinBlockBytes(keyBytes int) int {
+	const longKeyBytes, keysPerBlock, maxBytes = 1 << 10, 32, 2 << 20
+	if keyBytes < longKeyBytes {
+		return 0
+	}
+	return min(keysPerBlock*keyBytes, maxBytes)
+}
+
 func (b *builder) flushIfDue() error {
-	if minBytes := b.options.MinServiceBytes; minBytes > 0 && !b.isServiceLarge && b.getSize()-b.serviceOffset >= minBytes {
+	minBlockBytes := getMinBlockBytes(len(b.lastKey))
+	if minBytes := b.options.MinServiceBytes; minBytes > 0 && !b.isServiceLarge && b.getSize()-b.serviceOffset >= max(minBytes, minBlockBytes) {
 		b.isServiceLarge = true
 		if err := b.isolateService(); err != nil {
 			return err
 		}
 	}
-	if b.getSize() >= b.options.BlockBytes || len(b.timestamps) == maxBlockEntries {
+	if b.getSize() >= max(b.options.BlockBytes, minBlockBytes) || len(b.timestamps) == maxBlockEntries {
 		return b.flush()
 	}
 	return nil

@@ -156,8 +156,8 @@ func FuzzIndex(f *testing.F) {
 		if data[0] != version1 {
 			frame.ApplySeed(data, getIndexSeed(object.section.Tenant))
 		}
-		index, err := ParseIndex(object.section, data)
-		if err != nil {
+		index, err := ParseIndex(object.section, data, DefaultIndexBytes)
+		if err != nil || !index.HasLabelNames() {
 			return
 		}
 		blocks := index.SelectBlocks(ScanOptions{TimeRange: model.AllTime, Selector: model.Selector{newMatcher(t, model.MatchNotRegexp, "pod", "a")}})

@@ -11,6 +11,8 @@ type cursor struct {
 	index, blockCount int
 	// block is nil until the current block is opened.
 	block *Rows
+	// keyBytes is the memory of the stream keys of block.
+	keyBytes int64
 	// rows is the unread part of the current span, and spans holds the later spans.
 	rows  Span
 	spans []Span
@@ -45,9 +47,7 @@ func (c *cursor) openSource(source Source) (err error) {
 func (c *cursor) startBlock() bool {
 	c.spans = c.block.Spans
 	// A merge of many sources would find the key columns evicted from the CPU cache at each later stream.
-	for _, span := range c.spans {
-		c.block.GetKey(span.Stream)
-	}
+	c.block.buildKeys()
 	return c.startSpan()
 }
 

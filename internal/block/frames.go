@@ -13,6 +13,8 @@ const (
 	version1      = 1
 	recordVersion = 2
 	indexVersion  = 2
+	// termlessIndexVersion is an index that ends before its terms.
+	termlessIndexVersion = 3
 	// frameVersion is the version of every kind of block frame so far.
 	frameVersion = 2
 )

@@ -24,11 +24,15 @@ const (
 //
 // Labels such as pod have about as many values as the section has streams, and few queries select by them. Their terms
 // are stored apart, in the postings frame, so that opening a section reads and decodes little.
+//
+// Terms only save reads of heads, and their size has no bound. A writer and a reader therefore each omit those that exceed
+// their memory limit. HasLabelNames and HasLabelValues say what an index knows.
 type Index struct {
 	blocks       []Info
 	boundaryKeys frame.Strings
-	// terms has every label name. largeTerms is the content of the postings frame, or nil until WithPostings.
+	// terms has every label name, unless omitsTerms is set. largeTerms is the content of the postings frame, or nil until WithPostings.
 	terms          termTable
+	omitsTerms     bool
 	largeTerms     *termTable
 	postingsExtent Extent
 	postingsSeed   uint32
@@ -45,7 +49,7 @@ func ReadIndex(section model.Section, read ReadFunc) (*Index, error) {
 	if err != nil {
 		return nil, err
 	}
-	x, err := ParseIndex(section, data)
+	x, err := ParseIndex(section, data, DefaultIndexBytes)
 	if err != nil || x.postingsExtent.Length == 0 {
 		return x, err
 	}
@@ -53,7 +57,7 @@ func ReadIndex(section model.Section, read ReadFunc) (*Index, error) {
 	if err := read(x.postingsExtent.Offset, data); err != nil {
 		return nil, err
 	}
-	return x.WithPostings(data)
+	return x.WithPostings(data, DefaultIndexBytes)
 }
 
 // ReadBlockList is ReadIndex followed by GetBlocks, but calls read once and does not decode the labels.
@@ -83,13 +87,13 @@ func readIndexBytes(section model.Section, read ReadFunc) ([]byte, error) {
 }
 
 // ParseIndex parses data, which is the index of section. Its checksum is valid only for section.Tenant. The result
-// does not alias data.
-func ParseIndex(section model.Section, data []byte) (*Index, error) {
+// does not alias data, and omits terms that need more than maxTermBytes of memory.
+func ParseIndex(section model.Section, data []byte, maxTermBytes int64) (*Index, error) {
 	s := NewScanner(ScanOptions{})
 	defer s.Close()
 	x, decoder := new(Index), &s.decoder.Decoder
 	x.readBlocks(decoder, section, data)
-	x.terms.read(decoder, len(x.blocks))
+	x.omitsTerms = isTermless(data) || !x.terms.read(decoder, len(x.blocks), maxTermBytes)
 	if err := decoder.End(); err != nil {
 		return nil, newIndexError(section, err)
 	}
@@ -99,8 +103,9 @@ func ParseIndex(section model.Section, data []byte) (*Index, error) {
 // GetPostingsExtent returns the location of the postings frame in the object. Its length is 0 if there is none.
 func (x *Index) GetPostingsExtent() Extent { return x.postingsExtent }
 
-// WithPostings returns an index that also has the labels of the postings frame data, which it does not alias.
-func (x *Index) WithPostings(data []byte) (*Index, error) {
+// WithPostings returns an index that also has the labels of the postings frame data, which it does not alias. If they
+// need more than maxTermBytes of memory, the result has neither them nor a postings frame.
+func (x *Index) WithPostings(data []byte, maxTermBytes int64) (*Index, error) {
 	if x.postingsExtent.Length == 0 {
 		return x, nil
 	}
@@ -109,7 +114,9 @@ func (x *Index) WithPostings(data []byte) (*Index, error) {
 	complete := *x
 	complete.largeTerms = new(termTable)
 	s.decoder.BeginVersion(data, indexVersion, x.postingsSeed)
-	complete.largeTerms.read(&s.decoder.Decoder, len(x.blocks))
+	if !complete.largeTerms.read(&s.decoder.Decoder, len(x.blocks), maxTermBytes) {
+		complete.largeTerms, complete.postingsExtent = nil, Extent{}
+	}
 	if err := s.decoder.End(); err != nil {
 		return nil, fmt.Errorf("postings at offset %d: %w", x.postingsExtent.Offset, err)
 	}
@@ -133,13 +140,18 @@ func getBlockSeed(indexSeed uint32, index int, columns *[blockColumnCount][]int6
 // getPostingsSeed returns the checksum seed of the postings frame of a section whose first block has firstBlockSeed.
 func getPostingsSeed(firstBlockSeed uint32) uint32 { return getFrameSeed(firstBlockSeed, 31) }
 
+func isTermless(data []byte) bool { return len(data) > 0 && data[0] == termlessIndexVersion }
+
 // readBlocks starts to decode the index data, and stops before its terms.
 func (x *Index) readBlocks(decoder *frame.Decoder, section model.Section, data []byte) {
 	isVersion1 := len(data) > 0 && data[0] == version1
 	seed := getIndexSeed(section.Tenant)
-	if isVersion1 {
+	switch {
+	case isVersion1:
 		decoder.Begin(data)
-	} else {
+	case isTermless(data):
+		decoder.BeginVersion(data, termlessIndexVersion, seed)
+	default:
 		decoder.BeginVersion(data, indexVersion, seed)
 	}
 	dataBytes := section.Length - section.IndexLength

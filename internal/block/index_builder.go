@@ -9,7 +9,13 @@ import (
 	"ringlog/internal/block/frame"
 )
 
-const minTermTableLength = 64
+const (
+	minTermTableLength = 64
+	// The memory of a name, a term and a posting, from its first use until the index is encoded, without its text.
+	nameOverheadBytes, termOverheadBytes, postingBytes = 160, 96, 16
+	// textCopyCount is the number of copies of a name, a value or a key that exist while the index is encoded.
+	textCopyCount = 3
+)
 
 var (
 	termHashSeed  = maphash.MakeSeed()
@@ -22,6 +28,11 @@ type indexBuilder struct {
 	boundaryKeys frame.Strings
 	blockColumns [blockColumnCount][]int64
 	frameLengths [frameKindCount][]int64
+
+	// termBytes is the memory of the names, terms and postings. If it exceeds maxTermBytes, the section gets no terms.
+	termBytes, maxTermBytes int64
+	// peakBytes is the largest getMemoryBytes of any section, for which the buffers keep their capacity.
+	peakBytes int64
 
 	names   []indexName
 	nameIDs map[string]uint32
@@ -59,7 +70,8 @@ type posting struct {
 	termID, block uint32
 }
 
-func (x *indexBuilder) reset() {
+func (x *indexBuilder) reset(maxTermBytes int64) {
+	x.termBytes, x.maxTermBytes = 0, maxTermBytes
 	x.boundaryKeys.Reset()
 	x.values.Reset()
 	for i := range x.blockColumns {
@@ -73,9 +85,16 @@ func (x *indexBuilder) reset() {
 }
 
 func (x *indexBuilder) release() {
-	if 8*cap(x.termTable) <= maxPooledBytes {
+	if x.peakBytes <= maxPooledBytes {
 		indexBuilders.Put(x)
 	}
+}
+
+func (x *indexBuilder) hasTerms() bool { return x.termBytes <= x.maxTermBytes }
+
+// getMemoryBytes returns the memory that the index of the blocks so far needs until it is encoded.
+func (x *indexBuilder) getMemoryBytes() int64 {
+	return x.termBytes + textCopyCount*int64(x.boundaryKeys.Size())
 }
 
 func (x *indexBuilder) countBlocks() int { return x.boundaryKeys.Len() / 2 }
@@ -94,6 +113,7 @@ func (x *indexBuilder) addBlock(info Info, keys *keyTable) {
 	x.addLabels(keys, uint32(x.countBlocks()))
 	x.boundaryKeys.Append(info.FirstKey)
 	x.boundaryKeys.Append(info.LastKey)
+	x.peakBytes = max(x.peakBytes, x.getMemoryBytes())
 	for column, value := range [blockColumnCount]int64{
 		columnMinTimestamp: info.TimeRange.Min, columnTimeSpan: info.TimeRange.Max - info.TimeRange.Min,
 		columnEntryCount: info.EntryCount, columnRawBytes: info.RawBytes,
@@ -110,6 +130,9 @@ func (x *indexBuilder) addLabels(keys *keyTable, block uint32) {
 	x.blockNames = x.blockNames[:0]
 	var nameID uint32
 	for label := range keys.getLabels("") {
+		if !x.hasTerms() {
+			return
+		}
 		if len(x.blockNames) == 0 || x.names[nameID].name != string(label.name) {
 			nameID = x.internName(label.name)
 		}
@@ -120,6 +143,9 @@ func (x *indexBuilder) addLabels(keys *keyTable, block uint32) {
 		x.addPosting(nameID, label.value, block)
 	}
 	for _, nameID := range x.blockNames {
+		if !x.hasTerms() {
+			return
+		}
 		if x.names[nameID].streamCount == keys.streamCount {
 			x.addPosting(nameID, nil, block)
 		}
@@ -134,6 +160,7 @@ func (x *indexBuilder) internName(name []byte) uint32 {
 		nameID = uint32(len(x.names))
 		x.names = append(x.names, indexName{name: string(name)})
 		x.nameIDs[x.names[nameID].name] = nameID
+		x.termBytes += nameOverheadBytes + textCopyCount*int64(len(name))
 	}
 	return nameID
 }
@@ -152,6 +179,7 @@ func (x *indexBuilder) internTerm(nameID uint32, value []byte) uint32 {
 	}
 	x.terms = append(x.terms, indexTerm{nameID: nameID})
 	x.values.Append(value)
+	x.termBytes += termOverheadBytes + textCopyCount*int64(len(value))
 	x.names[nameID].termCount++
 	x.names[nameID].valueBytes += len(value)
 	x.termTable[slot] = uint64(hash)<<32 | uint64(len(x.terms))
@@ -177,5 +205,6 @@ func (x *indexBuilder) addPosting(nameID uint32, value []byte, block uint32) {
 		term.blockEnd = block + 1
 		term.postingCount++
 		x.postings = append(x.postings, posting{termID, block})
+		x.termBytes += postingBytes
 	}
 }

@@ -54,12 +54,10 @@ func (x *indexBuilder) groupTerms() {
 	}
 }
 
-// buildTables sets x.smallTerms and x.largeTerms. It invalidates the name IDs.
+// buildTables fills the empty x.smallTerms and x.largeTerms. It invalidates the name IDs.
 func (x *indexBuilder) buildTables() {
 	x.groupPostings()
 	x.groupTerms()
-	x.smallTerms.reset()
-	x.largeTerms.reset()
 	slices.SortFunc(x.names, func(a, b indexName) int { return cmp.Compare(a.name, b.name) })
 	for _, name := range x.names {
 		termIDs := x.sortedTerms[name.termOffset-name.termCount : name.termOffset]
@@ -96,7 +94,13 @@ func (x *indexBuilder) addTerms(table *termTable, name string, termIDs []uint32)
 
 // appendIndex appends the postings frame, if there is one, and the index, which starts at indexOffset of the result.
 func (x *indexBuilder) appendIndex(dst []byte, codec Codec, groups []int64, seed uint32) (result []byte, indexOffset int, err error) {
-	x.buildTables()
+	x.smallTerms.reset()
+	x.largeTerms.reset()
+	version := byte(termlessIndexVersion)
+	if x.hasTerms() {
+		version = indexVersion
+		x.buildTables()
+	}
 	if size := max(x.boundaryKeys.Size(), x.smallTerms.getMemoryBytes(), x.largeTerms.getMemoryBytes()); size > frame.MaxFieldBytes {
 		return dst, 0, fmt.Errorf("label index has a part of %d bytes; the limit is %d", size, frame.MaxFieldBytes)
 	}
@@ -107,7 +111,7 @@ func (x *indexBuilder) appendIndex(dst []byte, codec Codec, groups []int64, seed
 		dst = encoder.End()
 		frame.ApplySeed(dst, getPostingsSeed(getBlockSeed(seed, 0, &x.blockColumns)))
 	}
-	encoder.BeginVersion(dst, codec.getFrameCodec(), indexVersion)
+	encoder.BeginVersion(dst, codec.getFrameCodec(), version)
 	encoder.WriteCount(int(codec))
 	encoder.WriteCount(x.countBlocks())
 	encoder.WriteStrings(&x.boundaryKeys)
@@ -120,7 +124,9 @@ func (x *indexBuilder) appendIndex(dst []byte, codec Codec, groups []int64, seed
 		encoder.WriteColumn(lengths)
 	}
 	encoder.WriteCount(len(dst) - postingsOffset)
-	x.smallTerms.write(encoder)
+	if x.hasTerms() {
+		x.smallTerms.write(encoder)
+	}
 	result = encoder.End()
 	frame.ApplySeed(result, seed)
 	return result, len(dst), nil

@@ -16,14 +16,17 @@ func (x *Index) getTerms(name string) *termTable {
 	return &x.terms
 }
 
-// HasLabelValues reports whether x has the values of the label name. If not, the result of WithPostings has.
+// HasLabelNames reports whether x has the names of all labels.
+func (x *Index) HasLabelNames() bool { return !x.omitsTerms }
+
+// HasLabelValues reports whether x has the values of the label name. If not, the result of WithPostings may have them.
 func (x *Index) HasLabelValues(name string) bool {
-	return x.largeTerms != nil || x.terms.hasValues(name)
+	return !x.omitsTerms && (x.largeTerms != nil || x.terms.hasValues(name))
 }
 
 // NeedsPostings reports whether SelectBlocks may select fewer blocks after WithPostings.
 func (x *Index) NeedsPostings(options ScanOptions) bool {
-	return slices.ContainsFunc(options.Selector, func(matcher model.Matcher) bool {
+	return !x.omitsTerms && slices.ContainsFunc(options.Selector, func(matcher model.Matcher) bool {
 		return !isServiceEquality(matcher) && !x.HasLabelValues(matcher.Name)
 	})
 }
@@ -59,7 +62,7 @@ func (x *Index) SelectBlocks(options ScanOptions) []Info {
 	for _, isRegexp := range []bool{false, true} {
 		for _, matcher := range options.Selector {
 			if isRegexp == (matcher.Type == model.MatchRegexp || matcher.Type == model.MatchNotRegexp) {
-				x.getTerms(matcher.Name).matchBlocks(matcher, isSelected, isMatch, newCounter(options.Checkpoint))
+				x.matchBlocks(matcher, isSelected, isMatch, options.Checkpoint)
 				isSelected, isMatch = isMatch, isSelected
 			}
 		}
@@ -73,9 +76,21 @@ func (x *Index) SelectBlocks(options ScanOptions) []Info {
 	return blocks
 }
 
+// matchBlocks sets isMatch[i] if isCandidate[i] is set and a stream of block i may satisfy matcher.
+func (x *Index) matchBlocks(matcher model.Matcher, isCandidate, isMatch []bool, checkpoint func() error) {
+	if x.omitsTerms {
+		copy(isMatch, isCandidate)
+		return
+	}
+	x.getTerms(matcher.Name).matchBlocks(matcher, isCandidate, isMatch, newCounter(checkpoint))
+}
+
 // GetLabelNames returns the sorted label names of the streams of blocks, which is a subsequence of GetBlocks. For a
-// block that a query selects only in part, its head gives the exact answer.
+// block that a query selects only in part, its head gives the exact answer. It panics unless HasLabelNames holds.
 func (x *Index) GetLabelNames(blocks []Info) []string {
+	if x.omitsTerms {
+		panic("GetLabelNames was called on an index without terms")
+	}
 	var names []string
 	terms, isIncluded := &x.terms, x.markBlocks(blocks)
 	for i := range terms.names.Len() {
@@ -93,7 +108,7 @@ func (x *Index) GetLabelNames(blocks []Info) []string {
 // unless HasLabelValues(name) holds, since the result would be incomplete.
 func (x *Index) GetLabelValues(name string, blocks []Info) []string {
 	if !x.HasLabelValues(name) {
-		panic(fmt.Sprintf("GetLabelValues(%q) was called without WithPostings", name))
+		panic(fmt.Sprintf("GetLabelValues(%q) was called on an index without these values", name))
 	}
 	var values []string
 	terms, isIncluded := x.getTerms(name), x.markBlocks(blocks)

@@ -23,7 +23,7 @@ func (x *Index) MarkMatches(options ScanOptions, hasMatch, hasOnlyMatches []bool
 			return
 		}
 		negated.Type = negatedTypes[negated.Type]
-		x.getTerms(negated.Name).matchBlocks(negated, isCandidate, mayFail, newCounter(options.Checkpoint))
+		x.matchBlocks(negated, isCandidate, mayFail, options.Checkpoint)
 		for i := range isCandidate {
 			isCandidate[i] = isCandidate[i] && !mayFail[i]
 		}

@@ -131,6 +131,14 @@ func (t *keyTable) appendKey(dst []byte, stream int) []byte {
 	return dst
 }
 
+// sumKeyBytes returns the total length of the keys, or MaxBlockBytes if that is less.
+func (t *keyTable) sumKeyBytes() (size int) {
+	for _, code := range t.codes {
+		size += len(t.cells.Get(int(code)))
+	}
+	return min(size, MaxBlockBytes)
+}
+
 // keyLabel is a cell with a value.
 type keyLabel struct {
 	column, code int

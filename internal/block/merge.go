@@ -12,6 +12,9 @@ import (
 // targetRunEntries is the length at which a run ends, so that its entries stay in the CPU cache.
 const targetRunEntries = 1024
 
+// MinMergeSources is the number of sources that a merge takes whatever their size, so that merging always progresses.
+const MinMergeSources = 2
+
 // Iterator yields the merged entries of its sources as runs, in the order of key and model.CompareEntries. A stream
 // may span several consecutive runs.
 type Iterator struct {
@@ -26,6 +29,8 @@ type Iterator struct {
 	ties         []tie
 	tieTimestamp int64
 	tieHistory   tieHistory
+	// keyBytes is the sum of cursor.keyBytes.
+	keyBytes int64
 	// stats is set by Close, which releases scanner.
 	stats Stats
 	err   error
@@ -57,6 +62,9 @@ func (it *Iterator) Run() model.Run { return it.run }
 
 // Err returns the error that ended the iteration, if any.
 func (it *Iterator) Err() error { return it.err }
+
+// GetKeyBytes returns the memory of the stream keys of the open blocks.
+func (it *Iterator) GetKeyBytes() int64 { return it.keyBytes }
 
 // Stats returns the work done so far. It may be called after Close.
 func (it *Iterator) Stats() Stats {
@@ -176,11 +184,21 @@ func (it *Iterator) seekBlock(c *cursor, mustOpen bool) error {
 			return err
 		}
 		if c.startBlock() {
-			return nil
+			return it.setKeyBytes(c, b.getKeyMemoryBytes())
 		}
 		c.block = nil
 		b.release()
 	}
+}
+
+// setKeyBytes records the memory of the keys of the block of c.
+func (it *Iterator) setKeyBytes(c *cursor, size int64) error {
+	it.keyBytes += size - c.keyBytes
+	c.keyBytes = size
+	if limit := it.scanner.options.MaxKeyBytes; limit > 0 && it.keyBytes > limit && len(it.cursors) > MinMergeSources {
+		return fmt.Errorf("%w: the open blocks of %d sources have %d bytes of stream keys, and the limit is %d", ErrMemoryLimit, len(it.cursors), it.keyBytes, limit)
+	}
+	return nil
 }
 
 // requeueTop restores the heaps after the first active cursor has moved.
@@ -210,7 +228,8 @@ func (it *Iterator) openTop() error {
 
 // skipBlock moves the first active cursor to its next block.
 func (it *Iterator) skipBlock(c *cursor) error {
-	c.block = nil
+	it.keyBytes -= c.keyBytes
+	c.block, c.keyBytes = nil, 0
 	c.index++
 	if err := it.seekBlock(c, false); err != nil {
 		return err

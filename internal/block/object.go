@@ -45,6 +45,7 @@ var errFinished = errors.New("object writer is finished")
 // NewObjectWriter returns a writer that builds an object in the memory of buffer, which may be nil.
 func NewObjectWriter(buffer []byte, options WriterOptions) *ObjectWriter {
 	options.BlockBytes = cmp.Or(options.BlockBytes, DefaultBlockBytes)
+	options.IndexBytes = cmp.Or(options.IndexBytes, DefaultIndexBytes)
 	w := &ObjectWriter{options: options, groups: options.getFrameGroups(), object: buffer[:0]}
 	w.builder = newBuilder(options, w.writeBlock)
 	w.index = indexBuilders.Get().(*indexBuilder)
@@ -61,11 +62,32 @@ func (w *ObjectWriter) startSection() {
 	w.pendingFrames = w.pendingFrames[:0]
 	w.pendingBytes = 0
 	w.builder.startSection()
-	w.index.reset()
+	w.index.reset(2 * w.options.IndexBytes)
 }
 
 // Size returns the bytes written so far, without the incomplete block and the index of the current section.
 func (w *ObjectWriter) Size() int64 { return int64(len(w.object)) + w.pendingBytes }
+
+// IsIndexFull reports whether the index of the current section has reached WriterOptions.IndexBytes. Size says nothing about
+// that, because labels may compress without limit. A caller that can start another section should do so.
+func (w *ObjectWriter) IsIndexFull() bool { return w.index.getMemoryBytes() >= w.options.IndexBytes }
+
+// GetMemoryBytes returns the memory of the object, the incomplete block and the index of the current section.
+func (w *ObjectWriter) GetMemoryBytes() int64 {
+	const rowBytes = 56
+	return w.Size() + int64(w.builder.getSize()+rowBytes*len(w.builder.timestamps)) + w.index.getMemoryBytes()
+}
+
+// GetLabelBytes returns the memory that the index of the current section and the keys of the incomplete block need until
+// they are encoded.
+func (w *ObjectWriter) GetLabelBytes() int64 {
+	if w.err != nil {
+		return 0
+	}
+	// A key is in the builder, the key table, the encoder and its output, and again in the verification of the block.
+	const keyCopyCount = 8
+	return w.index.getMemoryBytes() + keyCopyCount*int64(w.builder.keys.Size())
+}
 
 // WriteRun adds run to the current section. Its entries must follow, and not repeat, those already written.
 func (w *ObjectWriter) WriteRun(run model.Run) error {
@@ -76,8 +98,8 @@ func (w *ObjectWriter) WriteRun(run model.Run) error {
 }
 
 // WriteFrom adds the remaining runs of it to the current section. If targetBytes is positive, it stops early: at the
-// first stream boundary after Size reaches targetBytes, or inside a stream that adds half as much again. It then
-// returns true, and the rest of it, which may turn out to be empty, can go to another writer.
+// first stream boundary after Size reaches targetBytes, or inside a stream that adds half as much again, or when
+// IsIndexFull holds. It then returns true, and the rest of it, which may turn out to be empty, can go to another writer.
 func (w *ObjectWriter) WriteFrom(it *Iterator, targetBytes int64) (hasMore bool, err error) {
 	limitBytes := int64(math.MaxInt64)
 	for w.err == nil {
@@ -91,6 +113,9 @@ func (w *ObjectWriter) WriteFrom(it *Iterator, targetBytes int64) (hasMore bool,
 		w.err = cmp.Or(w.err, it.err)
 		if isExhausted := len(it.active)+len(it.waiting) == 0; isExhausted || w.err != nil {
 			break
+		}
+		if targetBytes > 0 && w.IsIndexFull() {
+			return true, nil
 		}
 		if size := w.Size(); targetBytes > 0 && size >= targetBytes {
 			// Size grows by whole blocks, so the limit is relative to the size that passed the target.

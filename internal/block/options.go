@@ -13,6 +13,9 @@ type WriterOptions struct {
 	// MinCopyBytes, if positive, makes WriteFrom copy each block that has at least this many raw bytes, was written
 	// with Codec and overlaps no other source, instead of recompressing it. Half of BlockBytes is a good value.
 	MinCopyBytes int64
+	// IndexBytes is the memory of a section's index at which ObjectWriter.IsIndexFull holds. A section whose terms need
+	// twice as much gets none. The default is DefaultIndexBytes.
+	IndexBytes int64
 	// IsInterleaved stores the frames of each block together, so that a key range is one read, but heads cannot be read
 	// without the bodies between them.
 	IsInterleaved bool

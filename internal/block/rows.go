@@ -156,6 +156,23 @@ func (r *Rows) GetKey(stream uint32) model.StreamKey {
 	return r.builtKeys[stream]
 }
 
+// buildKeys calls GetKey for each selected stream. It allocates their memory at once, because each key would retain the
+// buffer that it was appended to.
+func (r *Rows) buildKeys() {
+	if len(r.builtKeys) == 0 {
+		r.keyBytes = slices.Grow(r.keyBytes[:0], r.keys.sumKeyBytes())
+	}
+	for _, span := range r.Spans {
+		r.GetKey(span.Stream)
+	}
+}
+
+// getKeyMemoryBytes returns the memory of the key table and of the built keys.
+func (r *Rows) getKeyMemoryBytes() int64 {
+	const offsetBytes, sliceBytes = 4, 24
+	return int64(r.keys.cells.Size() + offsetBytes*(r.keys.cells.Len()+len(r.keys.codes)) + len(r.keyBytes) + sliceBytes*len(r.builtKeys))
+}
+
 // GetLabelColumn returns the value of the stream label name for each stream.
 func (r *Rows) GetLabelColumn(name string) *Column {
 	column := r.allocateColumn()

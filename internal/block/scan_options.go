@@ -42,6 +42,8 @@ type ScanOptions struct {
 	Checkpoint func() error
 	// LineCache, if not nil, serves Scanner.ScanBlocks.
 	LineCache LineCache
+	// MaxKeyBytes, if positive, is the limit on Iterator.GetKeyBytes in a Merge of more than MinMergeSources sources.
+	MaxKeyBytes int64
 	// OnDuplicate, if not nil, is called with each copy that Merge drops.
 	OnDuplicate func(key model.StreamKey, entry *model.Entry)
 }

@@ -54,6 +54,14 @@ func newSectionSource(blockCount int, fetch FetchFunc, capacity int64) *SectionS
 	return s
 }
 
+// SumKeyBytes returns the sum of Info.GetKeyBytes over the blocks of s.
+func (s *SectionSource) SumKeyBytes() (size int64) {
+	for index := range s.blocks {
+		size += s.blocks[index].Info.GetKeyBytes()
+	}
+	return size
+}
+
 // SetReadAhead replaces the limit on the size of the frames that s holds.
 func (s *SectionSource) SetReadAhead(size int64) { s.capacity = size }
 

@@ -27,23 +27,39 @@ type termTable struct {
 	postings       []byte
 }
 
-func (t *termTable) read(decoder *frame.Decoder, blockCount int) {
+// read decodes the table, which ends its frame. If that needs more than maxBytes, it leaves t empty and returns false.
+func (t *termTable) read(decoder *frame.Decoder, blockCount int, maxBytes int64) (isRead bool) {
+	defer func() {
+		if !isRead {
+			*t = termTable{}
+			decoder.SkipRemainingFields()
+		}
+	}()
+	remainingBytes := maxBytes - int64(decoder.PeekBytesLength())
+	if remainingBytes < 0 {
+		return false
+	}
 	// Each name has a term and each term has a posting, so the size of the postings bounds both counts.
 	t.postings = decoder.ReadBytes(nil)
 	nameCount := decoder.ReadCount(len(t.postings))
-	decoder.ReadStrings(&t.names, nameCount)
+	if !decoder.ReadStringsWithin(&t.names, nameCount, &remainingBytes) {
+		return false
+	}
 	t.termOffsets = decoder.ReadOffsets(nil, nameCount, len(t.postings))
 	termCount := int(t.termOffsets[nameCount])
-	decoder.ReadStrings(&t.values, termCount)
+	if !decoder.ReadStringsWithin(&t.values, termCount, &remainingBytes) {
+		return false
+	}
 	t.postingOffsets = decoder.ReadOffsets(nil, termCount, len(t.postings))
 	for term := 0; term < termCount && decoder.Err() == nil; term++ {
 		for block := range t.getPostings(term) {
 			if block >= blockCount {
 				decoder.Failf("term %d has an invalid posting", term)
-				return
+				break
 			}
 		}
 	}
+	return true
 }
 
 // getPostings yields the blocks of a term in order. For an invalid posting it yields math.MaxInt32 and stops.

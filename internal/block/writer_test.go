@@ -124,7 +124,7 @@ func TestIndexIsSmallWithoutPostings(t *testing.T) {
 	runs = append(runs, newSequentialRun(newKey(model.ServiceNameLabel, "9"), 0, 1, 1))
 	object := writeTestObject(t, WriterOptions{MinServiceBytes: 1}, runs)
 	requireEqual(t, "index has less than 1 KiB", true, object.section.IndexLength < 1<<10)
-	index, err := ParseIndex(object.section, object.getBytes(GetIndexExtent(object.section)))
+	index, err := ParseIndex(object.section, object.getBytes(GetIndexExtent(object.section)), DefaultIndexBytes)
 	requireNoError(t, err)
 	requireEqualSlices(t, "label names", []string{"pod", model.ServiceNameLabel}, index.GetLabelNames(index.GetBlocks()))
 	requireEqual(t, "index has the pods", false, index.HasLabelValues("pod"))

@@ -46,9 +46,11 @@ type testCluster struct {
 	store     *buckettest.Memory
 	compactor *compactor.Compactor
 	ring      *ring.Ring
-	queriers  []*testNode
-	servers   []*transport.Server
-	writer    model.Incarnation
+	// indexBytes is block.WriterOptions.IndexBytes for flushes.
+	indexBytes int64
+	queriers   []*testNode
+	servers    []*transport.Server
+	writer     model.Incarnation
 
 	mutex            sync.Mutex
 	sequence         uint64
@@ -219,7 +221,7 @@ func (c *testCluster) flushPartition(partition, blockBytes int) string {
 	}
 	iterator := block.Merge(sources, block.ScanOptions{TimeRange: model.AllTime})
 	defer iterator.Close()
-	writer := block.NewObjectWriter(nil, block.WriterOptions{Codec: block.CodecMinLZ, BlockBytes: blockBytes})
+	writer := block.NewObjectWriter(nil, block.WriterOptions{Codec: block.CodecMinLZ, BlockBytes: blockBytes, IndexBytes: c.indexBytes})
 	mustSucceed(writer.WriteFrom(iterator, 0))
 	mustSucceed(writer.EndSection(testTenant))
 	data, sections, err := writer.Finish()

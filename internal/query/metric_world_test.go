@@ -191,7 +191,7 @@ func (c *testCluster) uploadRun(transaction *catalog.Transaction, entries []mode
 		if data = mustSucceed(data, err); layout.isChecked {
 			object.PlacementKey = c.allocateID().Sequence
 			object.SummaryOffset = int64(len(data))
-			data = mustSucceed(summary.Build(data, info.Section, block.NewBytesReader(data, 0), layout.withTimestamps))
+			data = mustSucceed(summary.Build(data, info.Section, block.NewBytesReader(data, 0), layout.withTimestamps, block.DefaultIndexBytes))
 			object.SummaryLength = int64(len(data)) - object.SummaryOffset
 		}
 		object.Size = int64(len(data))

@@ -12,6 +12,10 @@ import (
 // flushTimeout is how long peers leave records to a flush that has not finished.
 const flushTimeout = time.Minute
 
+// ErrBatchTooLarge is wrapped by the result of a flush that uploaded nothing, because its records together need too much
+// memory. The header of a record gives only an estimate.
+var ErrBatchTooLarge = errors.New("the records are too large for one flush")
+
 // UndecodableRecordsError is the result of a flush that uploaded nothing, because it can decode only some of its records.
 // The records in IDs need an object of their own.
 type UndecodableRecordsError struct {
@@ -93,6 +97,17 @@ func (r *Replica) startFlush(now time.Time, batch []*Record) {
 			r.flusher.finish(started, r.environment.Now(), true) // A peer would do no better.
 			r.flushHeldRecords(undecodable.IDs)
 			r.flushHeldRecords(notice.Covers.Subtract(undecodable.IDs))
+			r.advance()
+			return
+		}
+		if errors.Is(err, ErrBatchTooLarge) && len(batch) > 1 {
+			r.flusher.finish(started, r.environment.Now(), true) // A peer would do no better.
+			var firstHalf model.IDSet
+			for _, record := range batch[:len(batch)/2] {
+				firstHalf.Add(record.ID)
+			}
+			r.flushHeldRecords(firstHalf)
+			r.isSummaryDue = true
 			r.advance()
 			return
 		}

@@ -27,10 +27,13 @@ type flushCandidates struct {
 	peers []*peer
 }
 
-// estimateFlushBytes returns what the record counts toward Policy.FlushBytes.
-func (r *Record) estimateFlushBytes() int64 {
-	return int64(r.Size) + int64(r.RawBytes) + decodedEntryBytes*int64(r.EntryCount)
+// EstimateDecodedBytes returns the approximate memory of the record's decoded entries and stream keys.
+func (r *Record) EstimateDecodedBytes() int64 {
+	return int64(r.RawBytes) + decodedEntryBytes*int64(r.EntryCount)
 }
+
+// estimateFlushBytes returns what the record counts toward Policy.FlushBytes.
+func (r *Record) estimateFlushBytes() int64 { return int64(r.Size) + r.EstimateDecodedBytes() }
 
 // selectFlushBatch returns the records of the next flush, or nil if none is due. All or none of them have isLarge.
 func (r *Replica) selectFlushBatch(now time.Time, candidates *flushCandidates) []*Record {

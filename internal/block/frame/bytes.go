@@ -98,6 +98,12 @@ func (d *Decoder) readStoredBytes() (length, codecID int, stored []byte) {
 // SkipBytes passes over a byte string without decompressing it.
 func (d *Decoder) SkipBytes() { d.readStoredBytes() }
 
+// PeekBytesLength returns the decoded length of the next byte string, or 0 if that is invalid. It reads nothing.
+func (d *Decoder) PeekBytesLength() int {
+	ahead := Decoder{data: d.data}
+	return ahead.ReadCount(MaxFieldBytes)
+}
+
 // ReadBytes reads a byte string into the memory of buffer.
 func (d *Decoder) ReadBytes(buffer []byte) []byte {
 	length, codecID, stored := d.readStoredBytes()

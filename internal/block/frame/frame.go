@@ -118,6 +118,9 @@ func (d *Decoder) End() error {
 	return d.err
 }
 
+// SkipRemainingFields lets End succeed before the last field.
+func (d *Decoder) SkipRemainingFields() { d.data = nil }
+
 // Failf records a corruption error, unless d already has an error.
 func (d *Decoder) Failf(format string, arguments ...any) {
 	if d.err == nil {

@@ -76,8 +76,39 @@ func (e *Encoder) WriteStrings(list *Strings) {
 // ReadStrings replaces the content of list with count strings. After an error, list is empty.
 func (d *Decoder) ReadStrings(list *Strings, count int) {
 	list.Reset()
+	d.readStringLengths(count)
+	d.readStringBytes(list, count)
+}
+
+// stringOverheadBytes is the memory of the lengths and the offset of a string while it is decoded.
+const stringOverheadBytes = 20
+
+// ReadStringsWithin is ReadStrings, and subtracts the memory of the list from *remainingBytes. If that would become negative,
+// it returns false before it allocates the list, and the rest of the frame cannot be read.
+func (d *Decoder) ReadStringsWithin(list *Strings, count int, remainingBytes *int64) bool {
+	list.Reset()
+	if *remainingBytes -= stringOverheadBytes * int64(count); *remainingBytes < 0 {
+		return false
+	}
+	d.readStringLengths(count)
+	for i := 0; i < count && d.err == nil; i++ {
+		if uint64(d.prefixLengths[i]|d.suffixLengths[i]) >= 2*MaxFieldBytes {
+			break // measureStrings reports the error.
+		}
+		if *remainingBytes -= d.prefixLengths[i] + d.suffixLengths[i]; *remainingBytes < 0 {
+			return false
+		}
+	}
+	d.readStringBytes(list, count)
+	return true
+}
+
+func (d *Decoder) readStringLengths(count int) {
 	d.prefixLengths = d.ReadColumn(d.prefixLengths, count)
 	d.suffixLengths = d.ReadColumn(d.suffixLengths, count)
+}
+
+func (d *Decoder) readStringBytes(list *Strings, count int) {
 	d.suffixes = d.ReadBytes(d.suffixes)
 	size := d.measureStrings()
 	if d.err != nil {

@@ -16,31 +16,35 @@ const batchGrowth = 8
 // partialSection lists the blocks of a section for which the index does not suffice.
 type partialSection struct {
 	objectKey string
-	index     *block.Index
-	blocks    []block.Info
+	// index is nil unless it has the projection of blocks.
+	index  *block.Index
+	blocks []block.Info
 }
 
 // scanSections answers from the indexes for the blocks that are selected entirely. Of the other blocks it reads the heads,
 // unless the index shows that they have nothing that the answer lacks.
 func (s *valueScan) scanSections(ctx context.Context, scanner *block.Scanner) error {
 	selectors := relaxSelectors(s.selectors)
-	indexes, err := s.task.LoadIndexes(ctx, func(index *block.Index) bool {
+	var sections []partialSection
+	err := s.task.VisitIndexes(ctx, func(index *block.Index) bool {
 		return s.parameters.Projection == projectLabelValue && !index.HasLabelValues(s.parameters.LabelName) ||
 			slices.ContainsFunc(selectors, func(selector model.Selector) bool { return index.NeedsPostings(block.ScanOptions{Selector: selector}) })
-	})
-	if err != nil {
-		return err
-	}
-	var sections []partialSection
-	for position, index := range indexes {
+	}, func(position int, index *block.Index) error {
 		whole, partial := s.divideBlocks(index, selectors)
 		s.addWholeBlocks(index, whole)
 		if len(partial) > 0 {
-			sections = append(sections, partialSection{s.task.Sections[position].Key, index, partial})
+			section := partialSection{objectKey: s.task.Sections[position].Key, blocks: partial}
+			if s.hasProjection(index) && s.task.TryRetainIndex(index) {
+				section.index = index
+			} else if err := s.task.RetainBlocks(index); err != nil {
+				return err
+			}
+			sections = append(sections, section)
 		}
-		if err := cmp.Or(s.checkpoints.Err(), s.task.ReserveResult(s.size), s.task.Checkpoint(ctx)); err != nil {
-			return err
-		}
+		return cmp.Or(s.checkpoints.Err(), s.task.ReserveResult(s.size))
+	})
+	if err != nil {
+		return err
 	}
 	batchSize := len(sections)
 	if s.listsLabels() {
@@ -60,7 +64,7 @@ func (s *valueScan) listNeededBlocks(sections []partialSection) (refs []block.Re
 		return s.checkpoints.AddWork(len(value)) == nil && !isKnown
 	}
 	for _, section := range sections {
-		if s.listsLabels() && !slices.ContainsFunc(s.listIndexedLabels(section.index, section.blocks), isNew) {
+		if section.index != nil && !slices.ContainsFunc(s.listIndexedLabels(section.index, section.blocks), isNew) {
 			continue
 		}
 		for position := range section.blocks {
@@ -80,7 +84,7 @@ func (s *valueScan) divideBlocks(index *block.Index, relaxed []model.Selector) (
 		index.MarkMatches(options, hasMatch, hasOnlyMatches)
 	}
 	for position := range blocks {
-		if info := &blocks[position]; hasOnlyMatches[position] && len(relaxed) == len(s.selectors) && s.canUseIndex(info) {
+		if info := &blocks[position]; hasOnlyMatches[position] && len(relaxed) == len(s.selectors) && s.canUseIndex(index, info) {
 			whole = append(whole, *info)
 		} else if hasMatch[position] {
 			partial = append(partial, *info)
@@ -93,7 +97,13 @@ func (s *valueScan) listsLabels() bool {
 	return s.parameters.Projection == projectLabelNames || s.parameters.Projection == projectLabelValue
 }
 
-// listIndexedLabels returns the projection of all streams of blocks. It requires listsLabels.
+// hasProjection reports whether the query lists labels, and index has those.
+func (s *valueScan) hasProjection(index *block.Index) bool {
+	return s.parameters.Projection == projectLabelNames && index.HasLabelNames() ||
+		s.parameters.Projection == projectLabelValue && index.HasLabelValues(s.parameters.LabelName)
+}
+
+// listIndexedLabels returns the projection of all streams of blocks. It requires hasProjection.
 func (s *valueScan) listIndexedLabels(index *block.Index, blocks []block.Info) []string {
 	if s.parameters.Projection == projectLabelNames {
 		return index.GetLabelNames(blocks)
@@ -102,15 +112,18 @@ func (s *valueScan) listIndexedLabels(index *block.Index, blocks []block.Info) [
 }
 
 // canUseIndex reports whether the index has the projection of a block whose streams all match.
-func (s *valueScan) canUseIndex(info *block.Info) bool {
+func (s *valueScan) canUseIndex(index *block.Index, info *block.Info) bool {
 	if !s.parameters.Cell.TimeRange.ContainsRange(info.TimeRange) {
 		return false
+	}
+	if s.listsLabels() {
+		return s.hasProjection(index)
 	}
 	volume := &s.parameters.Volume
 	_, hasOneService := info.GetService()
 	isOneSeries := slices.Equal(info.FirstKey, info.LastKey) ||
 		hasOneService && slices.Equal(volume.Grouping.LabelNames, []string{model.ServiceNameLabel})
-	return s.listsLabels() || isOneSeries && volume.Intervals.GetIndex(info.TimeRange.Min) == volume.Intervals.GetIndex(info.TimeRange.Max)
+	return isOneSeries && volume.Intervals.GetIndex(info.TimeRange.Min) == volume.Intervals.GetIndex(info.TimeRange.Max)
 }
 
 // addWholeBlocks adds the projection of blocks that satisfy canUseIndex.

@@ -24,16 +24,12 @@ func (p *probeTask) probeSections(ctx context.Context) error {
 		return err
 	}
 	set := list.buildSet()
-	indexes, err := p.task.LoadIndexes(ctx, func(*block.Index) bool { return false })
-	if err != nil {
-		return err
-	}
 	var refs []block.Ref
 	// firstEntries holds, for each of refs, the number of the entries before it in its object.
 	var firstEntries []int64
-	for position, index := range indexes {
+	err = p.task.VisitIndexes(ctx, func(*block.Index) bool { return false }, func(position int, index *block.Index) error {
 		var entryCount int64
-		blocks := index.GetBlocks()
+		blocks, refCount := index.GetBlocks(), len(refs)
 		for blockIndex := range blocks {
 			if info := &blocks[blockIndex]; set.Overlaps(info.FirstKey, info.LastKey, info.TimeRange) {
 				refs = append(refs, block.Ref{Object: p.task.Sections[position].Key, Info: info})
@@ -41,6 +37,13 @@ func (p *probeTask) probeSections(ctx context.Context) error {
 			}
 			entryCount += blocks[blockIndex].EntryCount
 		}
+		if len(refs) == refCount {
+			return nil
+		}
+		return p.task.RetainBlocks(index)
+	})
+	if err != nil {
+		return err
 	}
 	return set.VisitCandidates(refs, p.task.NewFetchFunc(ctx), func(rows *block.Rows) (err error) {
 		if len(rows.Spans) > 0 && !p.addCachedCopies(rows, refs[rows.Block].Object, firstEntries[rows.Block]) {

@@ -23,8 +23,10 @@ const (
 // summarizedSection is a section of a task with the location of its summary.
 type summarizedSection struct {
 	*snapshot.Section
-	extent    block.Extent
-	directory *summary.Summary
+	extent block.Extent
+	// isAnswered means that the summary can answer the query. directory is set from then until the section is counted.
+	isAnswered bool
+	directory  *summary.Summary
 	// reads holds the parts of the summary that the current step needs.
 	reads []block.Extent
 }
@@ -42,67 +44,86 @@ func (c *countingSink) AddCount(key model.StreamKey, level model.Level, timestam
 
 // countSummaries adds the sections whose summaries can answer for leaf to the partial, and removes them from the task.
 func (s *scanTask) countSummaries(ctx context.Context, leaf *logql.Leaf) error {
-	sections, err := s.loadDirectories(ctx)
-	if err != nil {
-		return err
-	}
 	columns := leaf.Pipeline.Columns()
 	sink := &countingSink{Partial: s.partial}
 	counter := summary.Counter{Query: summary.Query{
 		Selector: leaf.Pipeline.Selector(), TimeRange: s.parameters.Cell.TimeRange, Sink: sink,
 		LabelNames: leaf.Pipeline.GetLabelNames(), MetadataNames: columns.MetadataNames, ReadsAllNames: columns.AllMetadata,
 	}}
-	var answered []*summarizedSection
+	sections := make([]*summarizedSection, len(s.parameters.Summaries))
+	for index, extent := range s.parameters.Summaries {
+		sections[index] = &summarizedSection{Section: s.task.Sections[index], extent: extent}
+	}
+	// pending holds the answered sections that wait for their pages, and pendingBytes is the memory of their directories.
+	var pending []*summarizedSection
+	var pendingBytes int64
+	countPending := func() error {
+		defer func() { pending, pendingBytes = nil, 0 }()
+		return s.fetchSummaries(ctx, pending, func(section *summarizedSection, pages []block.Read) error {
+			sink.entryCount = 0
+			err := counter.Count(section.directory, pages)
+			section.directory = nil
+			meanBytes := float64(section.Summary.RawBytes) / float64(section.Summary.EntryCount)
+			s.task.AddScanStats(block.Stats{LinesProcessed: sink.entryCount, BytesProcessed: int64(meanBytes * float64(sink.entryCount))})
+			return err
+		})
+	}
+	err := s.visitDirectories(ctx, sections, func(section *summarizedSection, directory *summary.Summary) error {
+		if section.reads, section.isAnswered = counter.ListPages(directory); !section.isAnswered {
+			return nil
+		}
+		section.directory = directory
+		pending = append(pending, section)
+		if pendingBytes += directory.GetMemoryBytes(); pendingBytes >= s.task.GetMaxIndexBytes()/2 {
+			return countPending()
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
 	s.task.Sections = nil
 	for _, section := range sections {
-		canAnswer := false
-		if section.directory != nil {
-			section.reads, canAnswer = counter.ListPages(section.directory)
-		}
-		if canAnswer {
-			answered = append(answered, section)
-		} else {
+		if !section.isAnswered {
 			s.task.Sections = append(s.task.Sections, section.Section)
 		}
 	}
-	return s.fetchSummaries(ctx, answered, func(section *summarizedSection, pages []block.Read) error {
-		sink.entryCount = 0
-		err := counter.Count(section.directory, pages)
-		meanBytes := float64(section.Summary.RawBytes) / float64(section.Summary.EntryCount)
-		s.task.AddScanStats(block.Stats{LinesProcessed: sink.entryCount, BytesProcessed: int64(meanBytes * float64(sink.entryCount))})
-		return err
-	})
+	return countPending()
 }
 
-// loadDirectories returns the sections of the task. Those without a summary have no directory.
-func (s *scanTask) loadDirectories(ctx context.Context) (sections []*summarizedSection, err error) {
+// visitDirectories calls visit for each of sections that has a summary, in any order.
+func (s *scanTask) visitDirectories(ctx context.Context, sections []*summarizedSection, visit func(*summarizedSection, *summary.Summary) error) (err error) {
 	var missing []*summarizedSection
-	for index, extent := range s.parameters.Summaries {
-		section := &summarizedSection{Section: s.task.Sections[index], extent: extent}
-		sections = append(sections, section)
-		section.directory, _ = s.summaries.Get(section.Key)
-		if section.directory == nil && extent.Length > 0 {
-			section.reads = []block.Extent{{Length: min(extent.Length, maxPrefixBytes)}}
+	for _, section := range sections {
+		if directory, isCached := s.summaries.Get(section.Key); isCached {
+			if err := visit(section, directory); err != nil {
+				return err
+			}
+		} else if section.extent.Length > 0 {
+			section.reads = []block.Extent{{Length: min(section.extent.Length, maxPrefixBytes)}}
 			missing = append(missing, section)
 		}
 	}
 	for len(missing) > 0 && err == nil {
 		var incomplete []*summarizedSection
-		err = s.fetchSummaries(ctx, missing, func(section *summarizedSection, reads []block.Read) (err error) {
+		err = s.fetchSummaries(ctx, missing, func(section *summarizedSection, reads []block.Read) error {
 			if end := min(summary.GetDirectoryEnd(reads[0].Data), section.extent.Length); end > section.reads[0].Length {
-				section.reads[0].Length = end
-				incomplete = append(incomplete, section)
+				if end <= s.task.GetMaxIndexBytes() {
+					section.reads[0].Length = end
+					incomplete = append(incomplete, section)
+				}
 				return nil
 			}
-			if section.directory, err = summary.Parse(section.Summary, reads[0].Data); err != nil {
+			directory, err := summary.Parse(section.Summary, reads[0].Data, s.task.GetMaxIndexBytes())
+			if err != nil {
 				return err
 			}
-			s.summaries.Set(section.Key, section.directory, section.directory.GetMemoryBytes()+int64(len(section.Key)))
-			return nil
+			s.summaries.Set(section.Key, directory, directory.GetMemoryBytes()+int64(len(section.Key)))
+			return visit(section, directory)
 		})
 		missing = incomplete
 	}
-	return sections, err
+	return err
 }
 
 // fetchSummaries fetches the reads of sections in few round trips, and calls visit for each section.
@@ -122,13 +143,14 @@ func (s *scanTask) fetchSummaries(ctx context.Context, sections []*summarizedSec
 		}
 		unvisited := reads
 		for _, section := range sections[:count] {
-			if err := visit(section, unvisited[:len(section.reads)]); err != nil {
+			readCount := len(section.reads) // visit may replace them.
+			if err := visit(section, unvisited[:readCount]); err != nil {
 				return explainError(section.Key, err)
 			}
 			if err := s.task.Checkpoint(ctx); err != nil {
 				return err
 			}
-			unvisited = unvisited[len(section.reads):]
+			unvisited = unvisited[readCount:]
 		}
 		for _, read := range reads {
 			bufferpool.Put(read.Data)

@@ -5,7 +5,8 @@ import (
 	"fmt"
 
 	"ringlog/internal/block"
-	"ringlog/internal/query/snapshot"
+	"ringlog/internal/memory"
+	"ringlog/internal/query/wire"
 )
 
 // maxWholeSectionBytes is the size up to which a section is fetched whole with its index, which saves the round trips of
@@ -20,97 +21,187 @@ type indexKey struct {
 // indexOverheadBytes approximates the memory of an indexKey.
 const indexOverheadBytes = 128
 
-// LoadIndexes returns the index of each of t.Sections. It includes the postings of those for which needsPostings is true.
-func (t *Task) LoadIndexes(ctx context.Context, needsPostings func(*block.Index) bool) ([]*block.Index, error) {
-	indexes := make([]*block.Index, len(t.Sections))
-	for position, section := range t.Sections {
-		indexes[position], _ = t.worker.indexes.Get(indexKey{section.Key, t.header.Tenant})
-	}
-	err := t.updateIndexes(ctx, indexes, func(section *snapshot.Section, index *block.Index) block.Extent {
-		switch {
-		case index != nil:
-			return block.Extent{}
-		case section.Summary.Length <= maxWholeSectionBytes:
-			return block.Extent{Offset: section.Summary.Offset, Length: section.Summary.Length}
-		}
-		return block.GetIndexExtent(section.Summary)
-	}, func(section *snapshot.Section, _ *block.Index, data []byte) (*block.Index, error) {
-		return block.ParseIndex(section.Summary, data[max(int64(len(data))-section.Summary.IndexLength, 0):])
-	})
-	if err == nil {
-		err = t.reserveLargestBlock(indexes)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return indexes, t.updateIndexes(ctx, indexes, func(_ *snapshot.Section, index *block.Index) block.Extent {
-		if needsPostings(index) {
-			return index.GetPostingsExtent()
-		}
-		return block.Extent{}
-	}, func(_ *snapshot.Section, index *block.Index, data []byte) (*block.Index, error) {
-		return index.WithPostings(data)
-	})
+const (
+	// maxIndexFetchBytes bounds the stored indexes of one round trip.
+	maxIndexFetchBytes = maxScanBufferBytes
+	// ordinaryBlockKeyBytes is the size of a block's first and last key that indexExpansion covers.
+	ordinaryBlockKeyBytes = 1 << 10
+)
+
+// IndexVisitor receives the index of t.Sections[position]. To keep blocks of index it calls Task.RetainBlocks, and to keep
+// index itself Task.TryRetainIndex.
+type IndexVisitor func(position int, index *block.Index) error
+
+// indexLoader is a call of VisitIndexes.
+type indexLoader struct {
+	*Task
+	needsPostings func(*block.Index) bool
+	visit         IndexVisitor
+	// pending holds the indexes that wait for their postings. They and those have pendingBytes.
+	pending      []pendingIndex
+	pendingBytes int64
 }
 
-func (t *Task) reserveLargestBlock(indexes []*block.Index) error {
-	for _, index := range indexes {
-		blocks := index.GetBlocks()
-		for position := range blocks {
-			t.blockBytes = max(t.blockBytes, blocks[position].RawBytes)
+type pendingIndex struct {
+	position int
+	index    *block.Index
+}
+
+// GetMaxIndexBytes returns the limit on the memory of the terms of one index, and on that of one summary.
+func (t *Task) GetMaxIndexBytes() int64 { return t.worker.config.Memory.GetMaxBytes(memory.Scan) / 2 }
+
+// VisitIndexes calls visit for each of t.Sections, in any order. An index includes its postings if needsPostings is true
+// for it, and if they fit in memory. The task holds few indexes at once, because nothing bounds their total size.
+func (t *Task) VisitIndexes(ctx context.Context, needsPostings func(*block.Index) bool, visit IndexVisitor) error {
+	loader := indexLoader{Task: t, needsPostings: needsPostings, visit: visit}
+	t.retainedIndexBytes = 0
+	var missing []int
+	for position, section := range t.Sections {
+		if index, isCached := t.worker.indexes.Get(indexKey{section.Key, t.header.Tenant}); !isCached {
+			missing = append(missing, position)
+		} else if err := loader.addIndex(ctx, position, index); err != nil {
+			return err
 		}
+	}
+	for len(missing) > 0 {
+		count, err := loader.loadIndexes(ctx, missing)
+		if err != nil {
+			return err
+		}
+		missing = missing[count:]
+	}
+	return loader.loadPostings(ctx)
+}
+
+// loadIndexes adds the indexes of the first count of positions, which it fetches in one round trip.
+func (l *indexLoader) loadIndexes(ctx context.Context, positions []int) (count int, err error) {
+	var reads []block.Read
+	for size := int64(0); count < len(positions) && size < maxIndexFetchBytes; count++ {
+		section := l.Sections[positions[count]]
+		extent := block.GetIndexExtent(section.Summary)
+		if section.Summary.Length <= maxWholeSectionBytes {
+			extent = block.Extent{Offset: section.Summary.Offset, Length: section.Summary.Length}
+		}
+		reads = append(reads, block.Read{Object: section.Key, Offset: extent.Offset, Data: make([]byte, extent.Length)})
+		size += extent.Length
+	}
+	if err := l.Fetch(ctx, reads); err != nil {
+		return 0, err
+	}
+	for readIndex, read := range reads {
+		position := positions[readIndex]
+		summary := l.Sections[position].Summary
+		index, err := block.ParseIndex(summary, read.Data[max(int64(len(read.Data))-summary.IndexLength, 0):], l.GetMaxIndexBytes())
+		if err != nil {
+			return 0, fmt.Errorf("object %s: %w", read.Object, err)
+		}
+		l.cacheIndex(read.Object, index)
+		if err := l.addIndex(ctx, position, index); err != nil {
+			return 0, err
+		}
+	}
+	return count, nil
+}
+
+func (t *Task) cacheIndex(objectKey string, index *block.Index) {
+	t.worker.indexes.Set(indexKey{objectKey, t.header.Tenant}, index, int64(index.GetMemoryBytes()+indexOverheadBytes))
+}
+
+// addIndex visits index, now or after its postings are loaded.
+func (l *indexLoader) addIndex(ctx context.Context, position int, index *block.Index) error {
+	postingsBytes := index.GetPostingsExtent().Length
+	if postingsBytes == 0 || postingsBytes > l.GetMaxIndexBytes() || !l.needsPostings(index) {
+		return l.visitIndex(ctx, position, index)
+	}
+	l.pending = append(l.pending, pendingIndex{position, index})
+	if l.pendingBytes += int64(index.GetMemoryBytes()) + postingsBytes; l.pendingBytes >= l.GetMaxIndexBytes()/2 {
+		return l.loadPostings(ctx)
+	}
+	return nil
+}
+
+// loadPostings fetches the postings of the pending indexes in one round trip, and visits those.
+func (l *indexLoader) loadPostings(ctx context.Context) error {
+	if err := l.reserveIndex(l.pendingBytes); err != nil {
+		return err
+	}
+	reads := make([]block.Read, len(l.pending))
+	for readIndex, pending := range l.pending {
+		extent := pending.index.GetPostingsExtent()
+		reads[readIndex] = block.Read{Object: l.Sections[pending.position].Key, Offset: extent.Offset, Data: make([]byte, extent.Length)}
+	}
+	if err := l.Fetch(ctx, reads); err != nil {
+		return err
+	}
+	for readIndex, read := range reads {
+		index, err := l.pending[readIndex].index.WithPostings(read.Data, l.GetMaxIndexBytes())
+		if err != nil {
+			return fmt.Errorf("object %s: %w", read.Object, err)
+		}
+		l.cacheIndex(read.Object, index)
+		if err := l.visitIndex(ctx, l.pending[readIndex].position, index); err != nil {
+			return err
+		}
+	}
+	l.pending, l.pendingBytes = nil, 0
+	return nil
+}
+
+func (l *indexLoader) visitIndex(ctx context.Context, position int, index *block.Index) error {
+	blocks := index.GetBlocks()
+	for blockIndex := range blocks {
+		l.blockBytes = max(l.blockBytes, blocks[blockIndex].EstimateDecodedBytes())
+	}
+	if err := l.reserveIndex(int64(index.GetMemoryBytes())); err != nil {
+		return err
+	}
+	if err := l.visit(position, index); err != nil {
+		return err
+	}
+	return l.Checkpoint(ctx)
+}
+
+// reserveIndex accounts for size bytes of parsed indexes that the task holds for a moment.
+func (t *Task) reserveIndex(size int64) error {
+	if size += t.retainedIndexBytes; size > t.indexBytes {
+		t.indexBytes = size + size/4
 	}
 	return t.growReservation()
 }
 
-// updateIndexes fetches the extents that locate returns, except empty ones for an existing index, and replaces each of their
-// indexes with the result of parse.
-func (t *Task) updateIndexes(
-	ctx context.Context, indexes []*block.Index, locate func(*snapshot.Section, *block.Index) block.Extent,
-	parse func(*snapshot.Section, *block.Index, []byte) (*block.Index, error),
-) error {
-	var reads []block.Read
-	var positions []int
-	for position, section := range t.Sections {
-		if extent := locate(section, indexes[position]); extent.Length > 0 || indexes[position] == nil {
-			reads = append(reads, block.Read{Object: section.Key, Offset: extent.Offset, Data: make([]byte, extent.Length)})
-			positions = append(positions, position)
-		}
+// TryRetainIndex reports whether the task may keep index after its visit.
+func (t *Task) TryRetainIndex(index *block.Index) bool {
+	size := t.retainedIndexBytes + int64(index.GetMemoryBytes())
+	if size > t.GetMaxIndexBytes()/2 {
+		return false
 	}
-	if err := t.Fetch(ctx, reads); err != nil {
-		return err
-	}
-	for readIndex, position := range positions {
-		section := t.Sections[position]
-		index, err := parse(section, indexes[position], reads[readIndex].Data)
-		if err != nil {
-			return fmt.Errorf("object %s: %w", section.Key, err)
-		}
-		indexes[position] = index
-		t.worker.indexes.Set(indexKey{section.Key, t.header.Tenant}, index, int64(index.GetMemoryBytes()+indexOverheadBytes))
-		if err := t.Checkpoint(ctx); err != nil {
-			return err
-		}
-	}
-	return nil
+	t.retainedIndexBytes = size
+	return true
+}
+
+// RetainBlocks accounts for keeping blocks of index after its visit. They refer to the keys of all its blocks.
+func (t *Task) RetainBlocks(index *block.Index) error {
+	blocks := index.GetBlocks()
+	t.retainedIndexBytes += max(block.SumKeyBytes(blocks)-ordinaryBlockKeyBytes*int64(len(blocks)), 0)
+	return wire.CheckResultSize(t.worker.config.Memory, t.retainedIndexBytes)
 }
 
 // SelectBlocks returns, for each of t.Sections, the blocks that may have an entry that options select, in their order.
 func (t *Task) SelectBlocks(ctx context.Context, options block.ScanOptions) ([][]block.Ref, error) {
 	options.Checkpoint = func() error { return t.Checkpoint(ctx) }
-	indexes, err := t.LoadIndexes(ctx, func(index *block.Index) bool { return index.NeedsPostings(options) })
-	if err != nil {
-		return nil, err
-	}
-	refs := make([][]block.Ref, len(indexes))
-	for position, index := range indexes {
+	refs := make([][]block.Ref, len(t.Sections))
+	err := t.VisitIndexes(ctx, func(index *block.Index) bool { return index.NeedsPostings(options) }, func(position int, index *block.Index) error {
 		blocks := index.SelectBlocks(options)
+		if len(blocks) == 0 {
+			return nil
+		}
 		for blockIndex := range blocks {
 			refs[position] = append(refs[position], block.Ref{Object: t.Sections[position].Key, Info: &blocks[blockIndex]})
 		}
-		if err := t.Checkpoint(ctx); err != nil {
-			return nil, err
-		}
+		return t.RetainBlocks(index)
+	})
+	if err != nil {
+		return nil, err
 	}
 	return refs, nil
 }

@@ -41,8 +41,10 @@ type Task struct {
 	memory *memory.Reservation
 	// The reservation is for the stored input, the largest decoded block and the result.
 	inputBytes, blockBytes, resultBytes int64
-	restartCount                        int
-	missingRecords                      []int
+	// indexBytes is the peak of the parsed indexes that the task holds. It keeps retainedIndexBytes until it ends.
+	indexBytes, retainedIndexBytes int64
+	restartCount                   int
+	missingRecords                 []int
 	// unreadableRecord is the first error of a record that this replica holds.
 	unreadableRecord error
 	// cachedObjects holds the keys of the objects that the task may have read from, or added to, the disk cache.
@@ -132,7 +134,7 @@ func (t *Task) RunBlocking(ctx context.Context, operation func() error) error {
 
 // TryReserveResult returns the size, up to size, that a result can have without a wait for memory.
 func (t *Task) TryReserveResult(size int64) int64 {
-	if size > t.resultBytes && t.memory.TryGrow(t.inputBytes+t.blockBytes+size) {
+	if size > t.resultBytes && t.memory.TryGrow(t.getMemoryBytes()-t.resultBytes+size) {
 		t.resultBytes = size
 	}
 	return min(size, t.resultBytes)
@@ -169,7 +171,9 @@ func (t *Task) growReservation() error {
 	return nil
 }
 
-func (t *Task) getMemoryBytes() int64 { return t.inputBytes + t.blockBytes + t.resultBytes }
+func (t *Task) getMemoryBytes() int64 {
+	return t.inputBytes + t.indexBytes + t.blockBytes + t.resultBytes
+}
 
 // GetGuaranteedResultBytes returns a size for which ReserveResult is never refused.
 func (t *Task) GetGuaranteedResultBytes() int64 {

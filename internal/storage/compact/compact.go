@@ -248,6 +248,7 @@ func (p *tenantCompaction) mergeDay(ctx context.Context, transaction *catalog.Tr
 		workers:    p.config.Merger.NewWorkerPool(p.tenant, merge.SumRunBytes(slices.Concat(merges...)), !p.isForced),
 		commitLock: p.environment.NewSemaphore(1),
 	}
+	err = set.runMerges(ctx, transaction, merges)
 	// A forced pass ends with the merge of everything that it listed, even if new objects keep arriving.
-	return !p.isForced || !set.isLast || isFinished(selected[0]), set.runMerges(ctx, transaction, merges)
+	return !p.isForced || !set.isLast || isFinished(selected[0]), err
 }

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"ringlog/internal/block"
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
 	"ringlog/internal/sched"
@@ -46,7 +47,7 @@ func (r *mergeSet) runMerges(ctx context.Context, transaction *catalog.Transacti
 	})
 }
 
-// replaceRuns merges runs to one, and commits that.
+// replaceRuns merges runs to one, and commits that. If their stream keys exceed the memory, it merges only the first half.
 func (r *mergeSet) replaceRuns(ctx context.Context, transaction *catalog.Transaction, runs []merge.SortedRun) error {
 	var removed []catalog.Object
 	var rawBytes int64
@@ -61,6 +62,12 @@ func (r *mergeSet) replaceRuns(ctx context.Context, transaction *catalog.Transac
 		Transaction: transaction, Inputs: merge.NewInputs(runs), Replaced: removed, TimeRange: r.timeRange, IsDense: isDense,
 		IsSealed: isSealed, Class: sched.Compaction, Workers: r.workers,
 	})
+	if errors.Is(err, block.ErrMemoryLimit) && len(runs) > block.MinMergeSources {
+		if r.isLast {
+			r.isLast = false // No other merge reads it: the last one runs alone.
+		}
+		return r.replaceRuns(ctx, transaction, runs[:(len(runs)+1)/2])
+	}
 	if err != nil {
 		return err
 	}

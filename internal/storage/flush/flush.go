@@ -3,9 +3,9 @@ package flush
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -55,12 +55,25 @@ func New(config Config) *Flusher {
 	return &Flusher{config: config}
 }
 
+// EstimateMemory returns the reservation for a flush of records. Their decoded blocks do not raise it above guaranteedBytes,
+// so that a flush does not wait for the memory that queries hold.
+func EstimateMemory(records []*replica.Record, guaranteedBytes int64) int64 {
+	var storedBytes, decodedBytes int64
+	for _, record := range records {
+		// A flush holds the records of its largest tenant, and an object of about the size of all records.
+		storedBytes += 2 * int64(record.Size)
+		decodedBytes += record.EstimateDecodedBytes()
+	}
+	return max(storedBytes, min(storedBytes+decodedBytes, guaranteedBytes))
+}
+
 // Flush merges records into one level-0 object and uploads it. tenants must be sorted and unique. The caller never
 // passes an id twice, not even after an error, since the first upload may still apply. If only some of the records
 // can be decoded, it uploads nothing and returns a *replica.UndecodableRecordsError.
 //
-// Its memory is the records of one tenant, the object, which is about as large as all records, and at most a third
-// of the budget for decoded records.
+// Its memory is the records of one tenant, the object, which is about as large as all records, one decoded block
+// of each record, and the index of one section. If the stream keys of those blocks exceed Budget.KeyBytes, it returns
+// replica.ErrBatchTooLarge.
 func (f *Flusher) Flush(ctx context.Context, partition model.PartitionID, id model.ID, tenants []TenantRecords,
 ) (model.Level0Object, error) {
 	key := catalog.Level0Key(partition, id)
@@ -68,12 +81,15 @@ func (f *Flusher) Flush(ctx context.Context, partition model.PartitionID, id mod
 	for _, tenant := range tenants {
 		sizeHint += tenant.SizeHint
 	}
-	options := block.FastOptions
+	options := f.config.Budget.GetWriterOptions(false)
 	options.IsInterleaved = id.IsLargeTenantObject() // Each part of a round then reads its key range with one request.
 	writer := block.NewObjectWriter(bufferpool.Get(sizeHint+sizeHint/8), options)
 	var duplicateCount int64
 	for _, tenant := range tenants {
 		count, err := f.flushTenant(ctx, writer, tenant)
+		if errors.Is(err, block.ErrMemoryLimit) {
+			return model.Level0Object{}, fmt.Errorf("%w: tenant %q: %w", replica.ErrBatchTooLarge, tenant.Tenant, err)
+		}
 		if err != nil {
 			cause := fmt.Errorf("flush records of tenant %q to %s: %w", tenant.Tenant, key, err)
 			return f.quarantineRecords(ctx, partition, id, tenants, cause)
@@ -131,7 +147,7 @@ func (f *Flusher) flushTenant(ctx context.Context, writer *block.ObjectWriter, t
 // mergeToMemory merges sources to a temporary section of about sizeHint bytes, and returns a source that reads it.
 func (f *Flusher) mergeToMemory(ctx context.Context, tenant string, sources []block.Source, sizeHint int64,
 ) (source block.Source, duplicateCount int64, err error) {
-	writer := block.NewObjectWriter(make([]byte, 0, sizeHint), block.FastOptions)
+	writer := block.NewObjectWriter(make([]byte, 0, sizeHint), f.config.Budget.GetWriterOptions(false))
 	section, duplicateCount, err := f.writeSection(ctx, writer, tenant, sources)
 	if err != nil {
 		return nil, 0, err
@@ -151,11 +167,11 @@ func (f *Flusher) mergeToMemory(ctx context.Context, tenant string, sources []bl
 // writeSection merges sources into one section of writer.
 func (f *Flusher) writeSection(ctx context.Context, writer *block.ObjectWriter, tenant string, sources []block.Source,
 ) (section model.Section, duplicateCount int64, err error) {
-	entries := block.Merge(sources, block.ScanOptions{TimeRange: model.AllTime})
+	entries := block.Merge(sources, block.ScanOptions{TimeRange: model.AllTime, MaxKeyBytes: f.config.Budget.KeyBytes})
 	defer entries.Close()
 	var info block.SectionInfo
 	err = f.config.Scheduler.Run(ctx, sched.Request{Class: sched.Flush, Tenant: tenant}, func(checkpoint func() error) (err error) {
-		if _, err = merge.WriteEntries(writer, entries, math.MaxInt64, checkpoint); err == nil {
+		if _, err = merge.WriteEntries(writer, entries, 0, checkpoint); err == nil {
 			info, err = writer.EndSection(tenant)
 		}
 		return err

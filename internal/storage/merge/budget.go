@@ -1,12 +1,25 @@
 package merge
 
 import (
+	"math/bits"
+
 	"ringlog/internal/block"
 	"ringlog/internal/model"
 	"ringlog/internal/sched"
 )
 
-func getWriterOptions(isDense bool) block.WriterOptions {
+// GetWriterOptions returns the options of the final encoding if isDense is set, and otherwise those of the fast one.
+func (b *Budget) GetWriterOptions(isDense bool) block.WriterOptions {
+	options := getFormatOptions(isDense)
+	options.IndexBytes = b.IndexBytes
+	if isDense && b.DenseBlockBytes < options.BlockBytes {
+		options.BlockBytes, options.MinCopyBytes = b.DenseBlockBytes, int64(b.DenseBlockBytes/2)
+	}
+	return options
+}
+
+// getFormatOptions returns the options of a writer with ample memory.
+func getFormatOptions(isDense bool) block.WriterOptions {
 	if isDense {
 		return block.FinalOptions
 	}
@@ -39,6 +52,8 @@ const (
 	bytesPerSummaryByte = 64
 	// encoderBlockCount approximates the buffers of a writer, in blocks.
 	encoderBlockCount = 10
+	// mergeBytesPerBlockByte gives a node with the default memory limit the full block size of the final encoding.
+	mergeBytesPerBlockByte = 7
 	// InputOverheadBytes approximates the structures of a merge input, and mergeOverheadBytes those of a merge.
 	InputOverheadBytes = 2 << 10
 	mergeOverheadBytes = 256 << 10
@@ -53,6 +68,12 @@ type Budget struct {
 	MergeBytes int64
 	// ObjectBytes is the size at which a tenant object ends at the next stream boundary.
 	ObjectBytes int64
+	// IndexBytes is the memory of the index at which a tenant object ends. It also bounds that of its summary.
+	IndexBytes int64
+	// KeyBytes bounds the decoded stream keys of the inputs of a merge or a flush. One that exceeds it is halved.
+	KeyBytes int64
+	// DenseBlockBytes bounds the blocks of the final encoding, whose encoder needs several times their size.
+	DenseBlockBytes int
 	// JoinBytes bounds a joined object.
 	JoinBytes int64
 	// SliceBytes bounds the input of a routine publication's merge.
@@ -79,6 +100,9 @@ func NewBudget(totalBytes int64) *Budget {
 		GroupBytes:        totalBytes / 16,
 		MergeBytes:        mergeBytes,
 		ObjectBytes:       objectBytes,
+		IndexBytes:        min(mergeBytes/4, block.DefaultIndexBytes),
+		KeyBytes:          mergeBytes * 3 / 4,
+		DenseBlockBytes:   1 << (bits.Len64(uint64(mergeBytes/mergeBytesPerBlockByte)|1) - 1),
 		JoinBytes:         min(mergeBytes/2, 2*maxObjectBytes),
 		SliceBytes:        maxSliceBytes,
 		FlushBatchRecords: int(totalBytes / 16 / InputOverheadBytes),
@@ -98,7 +122,7 @@ func estimateDecodedBytes(section model.Section) int64 {
 func estimateInputMemory(input Input, readAheadBytes int64) (size int64) {
 	for _, stored := range input {
 		section := stored.Summary
-		decodedBytes := min(estimateDecodedBytes(section), 2*int64(getWriterOptions(stored.IsDense).BlockBytes))
+		decodedBytes := min(estimateDecodedBytes(section), 2*int64(getFormatOptions(stored.IsDense).BlockBytes))
 		bufferBytes := min(stored.estimateStoredBytes(), stored.getReadAheadBytes(readAheadBytes))
 		size = max(size, InputOverheadBytes+decodedBytes+bufferBytes+section.Length/bytesPerSummaryByte)
 	}
@@ -113,7 +137,7 @@ func (b *Budget) GetMaxFanIn(inputs []Input) int {
 			break
 		}
 	}
-	return max(count, 2)
+	return max(count, block.MinMergeSources)
 }
 
 // GetRoundFanIn returns how many level-0 sections one round can take.

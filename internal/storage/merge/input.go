@@ -3,7 +3,9 @@ package merge
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
+	"sync/atomic"
 
 	"ringlog/internal/block"
 	"ringlog/internal/bucket"
@@ -136,6 +138,8 @@ type sectionReader struct {
 	readAheadBytes int64
 	// keyRange excludes the blocks that lie outside it.
 	keyRange block.KeyRange
+	// maxKeyBytes, if positive, bounds the keys of the block lists that openInputs reads.
+	maxKeyBytes int64
 	// runRead runs each bucket request that the merge makes after openInputs.
 	runRead func(read func() error) error
 }
@@ -164,10 +168,39 @@ func (r *sectionReader) openInputs(ctx context.Context, inputs []Input, timeRang
 	if !slices.ContainsFunc(selected, func(input Input) bool { return input[0].Data == nil }) {
 		runner.IsSequential = true // No input waits for the bucket.
 	}
-	return sources, runner.RunTasks(len(selected), MaxParallelReads, func(index int) (err error) {
-		sources[index], err = r.openInput(ctx, selected[index], timeRange)
-		return err
+	keys := newKeyCounter(len(selected), r.maxKeyBytes)
+	return sources, runner.RunTasks(len(selected), MaxParallelReads, func(index int) error {
+		if err := keys.addBytes(0); err != nil {
+			return err
+		}
+		source, err := r.openInput(ctx, selected[index], timeRange)
+		if err != nil {
+			return err
+		}
+		sources[index] = source
+		return keys.addBytes(source.SumKeyBytes())
 	})
+}
+
+// keyCounter bounds the keys of the block lists of a merge's inputs. It is safe for concurrent use.
+type keyCounter struct {
+	totalBytes atomic.Int64
+	maxBytes   int64
+}
+
+// newKeyCounter returns a counter without a limit if maxBytes is 0, or if a merge of inputCount inputs cannot be halved.
+func newKeyCounter(inputCount int, maxBytes int64) *keyCounter {
+	if maxBytes == 0 || inputCount <= block.MinMergeSources {
+		maxBytes = math.MaxInt64
+	}
+	return &keyCounter{maxBytes: maxBytes}
+}
+
+func (c *keyCounter) addBytes(size int64) error {
+	if total := c.totalBytes.Add(size); total > c.maxBytes {
+		return fmt.Errorf("%w: the block lists of its inputs have %d bytes of stream keys, and the limit is %d", block.ErrMemoryLimit, total, c.maxBytes)
+	}
+	return nil
 }
 
 // openInput opens the first section of input. The source opens the others when the merge reaches them.

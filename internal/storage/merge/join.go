@@ -20,7 +20,8 @@ type Operation uint8
 const (
 	// OperationMerge writes sorted runs.
 	OperationMerge Operation = iota
-	// OperationJoin writes one joined object for each input. Its sections must be checked, and need not be sorted.
+	// OperationJoin writes one joined object for each input, or several if their indexes are full. The sections must be checked,
+	// and need not be sorted.
 	OperationJoin
 	// OperationSplit writes one unchecked object for each block.
 	OperationSplit
@@ -68,16 +69,13 @@ func (m *localMerge) copyBlocks(ctx context.Context) error {
 	})
 	fetch := block.NewFetchFunc(func(key string) block.ReadFunc { return readers[key] })
 	isJoin := m.Operation == OperationJoin
-	blocksPerObject := 1
-	if isJoin {
-		blocksPerObject = len(refs)
-	}
-	for objectRefs := range slices.Chunk(refs, blocksPerObject) {
-		writer := block.NewObjectWriter(nil, block.FinalOptions)
-		for _, ref := range objectRefs {
-			if err := cmp.Or(writer.AppendBlock(ref, fetch), m.slot.Checkpoint(ctx)); err != nil {
+	for len(refs) > 0 {
+		writer := block.NewObjectWriter(nil, m.budget.GetWriterOptions(true))
+		for isFull := false; len(refs) > 0 && !isFull; refs = refs[1:] {
+			if err := cmp.Or(writer.AppendBlock(refs[0], fetch), m.memory.reserveLabels(writer.GetLabelBytes()), m.slot.Checkpoint(ctx)); err != nil {
 				return err
 			}
+			isFull = !isJoin || writer.IsIndexFull()
 		}
 		if _, err := m.uploadObject(ctx, writer, catalog.Object{IsChecked: isJoin, IsJoined: isJoin}); err != nil {
 			return err

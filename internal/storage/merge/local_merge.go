@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -22,11 +23,13 @@ type localMerge struct {
 	buffer    []byte
 	slot      *sched.Slot
 	output    Output
+	memory    mergeMemory
 }
 
-func (m *localMerge) writeOutputs(ctx context.Context) error {
+// writeOutputs reserves at least minMemoryBytes.
+func (m *localMerge) writeOutputs(ctx context.Context, minMemoryBytes int64) error {
 	tenant := m.Inputs[0][0].Summary.Tenant
-	allocation := m.budget.allocateMerge(m.Inputs, getWriterOptions(m.IsDense), m.concurrency)
+	allocation := m.budget.allocateMerge(m.Inputs, m.budget.GetWriterOptions(m.IsDense), m.concurrency)
 	if m.Operation != OperationMerge {
 		allocation.totalBytes = copyMemoryFactor * SumInputBytes(m.Inputs)
 	}
@@ -37,17 +40,18 @@ func (m *localMerge) writeOutputs(ctx context.Context) error {
 	case sched.Compaction:
 		memoryClass = memory.Compaction
 	}
-	reservation, err := m.config.Memory.Reserve(ctx, memory.Request{Class: memoryClass, Tenant: tenant, Bytes: allocation.totalBytes})
+	reservation, err := m.config.Memory.Reserve(ctx, memory.Request{Class: memoryClass, Tenant: tenant, Bytes: max(allocation.totalBytes, minMemoryBytes)})
 	if err != nil {
 		return err
 	}
 	defer reservation.Release()
+	m.memory = newMergeMemory(reservation, allocation.totalBytes, min(m.budget.MergeBytes, m.config.Memory.GetMaxBytes(memoryClass)))
 	if m.slot, err = m.config.Scheduler.Acquire(ctx, sched.Request{Class: m.Class, Tenant: tenant}); err != nil {
 		return err
 	}
 	defer m.slot.Release()
 	m.reader = sectionReader{
-		store: m.store, readAheadBytes: allocation.readAheadBytes, keyRange: m.keyRange,
+		store: m.store, readAheadBytes: allocation.readAheadBytes, keyRange: m.keyRange, maxKeyBytes: m.budget.KeyBytes,
 		runRead: func(read func() error) error { return m.slot.RunBlocking(ctx, read) },
 	}
 	if m.Operation != OperationMerge {
@@ -77,6 +81,10 @@ func (m *localMerge) openInputs(ctx context.Context, timeRange model.TimeRange) 
 	return sources, err
 }
 
+func (m *localMerge) getScanOptions(timeRange model.TimeRange) block.ScanOptions {
+	return block.ScanOptions{KeyRange: m.keyRange, TimeRange: timeRange, MaxKeyBytes: m.budget.KeyBytes}
+}
+
 // findDays returns, in order, every day in which the inputs have an entry to keep, and perhaps a few more.
 func (m *localMerge) findDays(ctx context.Context) ([]int64, error) {
 	days := map[int64]bool{}
@@ -95,11 +103,16 @@ func (m *localMerge) findDays(ctx context.Context) ([]int64, error) {
 		if err != nil {
 			return nil, err
 		}
-		entries := block.Merge(sources, block.ScanOptions{KeyRange: m.keyRange, TimeRange: m.TimeRange, SkipLines: true, SkipMetadata: true})
+		options := m.getScanOptions(m.TimeRange)
+		options.SkipLines, options.SkipMetadata = true, true
+		entries := block.Merge(sources, options)
 		defer entries.Close()
 		for entries.Next() {
 			for _, entry := range entries.Run().Entries {
 				days[GetDay(entry.Timestamp)] = true
+			}
+			if err := m.memory.reserveLabels(entries.GetKeyBytes()); err != nil {
+				return nil, err
 			}
 		}
 		if err := entries.Err(); err != nil {
@@ -115,7 +128,7 @@ func (m *localMerge) writeSortedRun(ctx context.Context, timeRange model.TimeRan
 	if err != nil {
 		return err
 	}
-	entries := block.Merge(sources, block.ScanOptions{KeyRange: m.keyRange, TimeRange: timeRange})
+	entries := block.Merge(sources, m.getScanOptions(timeRange))
 	defer entries.Close()
 	for hasMore := true; hasMore; {
 		if hasMore, err = m.writeObject(ctx, entries); err != nil {
@@ -127,10 +140,11 @@ func (m *localMerge) writeSortedRun(ctx context.Context, timeRange model.TimeRan
 }
 
 // WriteEntries is writer.WriteFrom(entries, targetBytes), with calls of yield after each run and within large blocks.
+// With a targetBytes of 0 it writes all entries.
 func WriteEntries(writer *block.ObjectWriter, entries *block.Iterator, targetBytes int64, yield func() error,
 ) (hasMore bool, err error) {
 	writer.Checkpoints = checkpoint.NewCounter(yield)
-	for writer.Size() < targetBytes {
+	for targetBytes == 0 || writer.Size() < targetBytes {
 		// With a target that is already reached, WriteFrom returns after one run or one copied block.
 		if hasMore, err = writer.WriteFrom(entries, 1); !hasMore {
 			return false, err
@@ -138,14 +152,19 @@ func WriteEntries(writer *block.ObjectWriter, entries *block.Iterator, targetByt
 		if err := yield(); err != nil {
 			return false, err
 		}
+		if targetBytes > 0 && writer.IsIndexFull() {
+			return true, nil
+		}
 	}
 	return writer.WriteFrom(entries, targetBytes)
 }
 
 // writeObject uploads the next entries as one object, unless there are none.
 func (m *localMerge) writeObject(ctx context.Context, entries *block.Iterator) (hasMore bool, err error) {
-	writer := block.NewObjectWriter(m.buffer, getWriterOptions(m.IsDense))
-	hasMore, err = WriteEntries(writer, entries, m.budget.ObjectBytes, func() error { return m.slot.Checkpoint(ctx) })
+	writer := block.NewObjectWriter(m.buffer, m.budget.GetWriterOptions(m.IsDense))
+	hasMore, err = WriteEntries(writer, entries, m.budget.ObjectBytes, func() error {
+		return cmp.Or(m.memory.reserveLabels(entries.GetKeyBytes()+writer.GetLabelBytes()), m.slot.Checkpoint(ctx))
+	})
 	if err != nil {
 		return false, err
 	}
@@ -171,7 +190,7 @@ func (m *localMerge) uploadObject(ctx context.Context, writer *block.ObjectWrite
 		return nil, err
 	}
 	if object.IsChecked {
-		if data, err = appendSummary(data, &object, m.windows != nil); err != nil {
+		if data, err = appendSummary(data, &object, m.windows != nil, m.budget.IndexBytes); err != nil {
 			return nil, err
 		}
 	}

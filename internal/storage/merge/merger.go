@@ -4,6 +4,7 @@ package merge
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync/atomic"
 
@@ -103,7 +104,8 @@ type Output struct {
 	DuplicateCount int64            `cbor:"2,keyasint"`
 }
 
-// Run uploads the output of job, and returns it ready for a commit.
+// Run uploads the output of job, and returns it ready for a commit. If the error wraps block.ErrMemoryLimit, the job has
+// more than block.MinMergeSources inputs, and the caller must repeat it with half of them.
 func (m *Merger) Run(ctx context.Context, job Job) (output Output, err error) {
 	if job.IsDense && !catalog.AreChecked(job.Replaced) {
 		timeRange := getInputTimeRange(job.Inputs).Intersect(job.TimeRange)
@@ -142,8 +144,16 @@ func (m *Merger) Run(ctx context.Context, job Job) (output Output, err error) {
 
 // writeMerge runs job on this node, and uploads objects from newObject. After an error it deletes them.
 func (m *Merger) writeMerge(ctx context.Context, job Job, newObject func() catalog.Object) (Output, error) {
+	output, err := m.attemptMerge(ctx, job, newObject, 0)
+	if errors.Is(err, errNeedsMemory) {
+		return m.attemptMerge(ctx, job, newObject, m.budget.MergeBytes)
+	}
+	return output, err
+}
+
+func (m *Merger) attemptMerge(ctx context.Context, job Job, newObject func() catalog.Object, minMemoryBytes int64) (Output, error) {
 	local := localMerge{Merger: m, Job: job, newObject: newObject}
-	if err := local.writeOutputs(ctx); err != nil {
+	if err := local.writeOutputs(ctx, minMemoryBytes); err != nil {
 		m.discardObjects(ctx, local.output.Objects)
 		return Output{}, err
 	}

@@ -24,9 +24,12 @@ func (m *Merger) writeRound(ctx context.Context, job Job) (Output, error) {
 	var cuts []mergePosition
 	if partCount > 1 {
 		// Each part needs a few blocks of every section, so this node reads the indexes for all of them.
+		keys := newKeyCounter(len(job.Inputs), m.budget.KeyBytes)
 		err := m.environment.RunUntilError(ctx, len(sections), MaxParallelReads, func(ctx context.Context, index int) (err error) {
-			sections[index].Blocks, err = m.readBlockList(ctx, sections[index])
-			return err
+			if sections[index].Blocks, err = m.readBlockList(ctx, sections[index]); err != nil {
+				return err
+			}
+			return keys.addBytes(block.SumKeyBytes(sections[index].Blocks))
 		})
 		if err != nil {
 			return Output{}, err

@@ -23,8 +23,8 @@ const (
 )
 
 // appendSummary appends the summary to the finished object data, and records its location in object.
-func appendSummary(data []byte, object *catalog.Object, withTimestamps bool) ([]byte, error) {
-	built, err := summary.Build(nil, object.Section, block.NewBytesReader(data, 0), withTimestamps)
+func appendSummary(data []byte, object *catalog.Object, withTimestamps bool, maxBytes int64) ([]byte, error) {
+	built, err := summary.Build(nil, object.Section, block.NewBytesReader(data, 0), withTimestamps, maxBytes)
 	if err != nil {
 		return nil, fmt.Errorf("summarize object %s: %w", object.Key(), err)
 	}

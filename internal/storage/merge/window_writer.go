@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -64,7 +65,7 @@ func (m *localMerge) writeWindows(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	entries := block.Merge(sources, block.ScanOptions{KeyRange: m.keyRange, TimeRange: m.TimeRange})
+	entries := block.Merge(sources, m.getScanOptions(m.TimeRange))
 	defer entries.Close()
 	w := windowWriter{localMerge: m, hasDigestTables: m.consumeDigestCredit(), verifiedKeys: map[string]bool{}}
 	for entries.Next() {
@@ -76,7 +77,7 @@ func (m *localMerge) writeWindows(ctx context.Context) error {
 			}
 			run.Entries = run.Entries[count:]
 		}
-		if err := m.slot.Checkpoint(ctx); err != nil {
+		if err := cmp.Or(m.memory.reserveLabels(entries.GetKeyBytes()+w.sumLabelBytes()), m.slot.Checkpoint(ctx)); err != nil {
 			return err
 		}
 	}
@@ -159,6 +160,7 @@ func (w *windowWriter) addProbe(ctx context.Context, window model.TimeRange) *wi
 		probed.hasFailed = true
 		return w.writeRun(ctx, outputKey{window: window}, run)
 	})
+	probed.BatchBytes = w.budget.GetWriterOptions(true).BlockBytes
 	w.probes = append(w.probes, probed)
 	return probed
 }
@@ -205,7 +207,7 @@ func (w *windowWriter) writeRun(ctx context.Context, key outputKey, run model.Ru
 			}
 		}
 		index = len(w.outputs)
-		w.outputs = append(w.outputs, openOutput{outputKey: key, writer: block.NewObjectWriter(nil, getWriterOptions(w.isDense(key)))})
+		w.outputs = append(w.outputs, openOutput{outputKey: key, writer: block.NewObjectWriter(nil, w.budget.GetWriterOptions(w.isDense(key)))})
 		w.outputs[index].writer.Checkpoints = checkpoint.NewCounter(func() error { return w.slot.Checkpoint(ctx) })
 	}
 	if w.hasDigestTables {
@@ -215,8 +217,32 @@ func (w *windowWriter) writeRun(ctx context.Context, key outputKey, run model.Ru
 	if err := writer.WriteRun(run); err != nil {
 		return err
 	}
-	if writer.Size() >= w.budget.ObjectBytes {
+	if writer.Size() >= w.budget.ObjectBytes || writer.IsIndexFull() {
 		return w.closeOutput(ctx, index)
+	}
+	return w.limitOpenOutputs(ctx)
+}
+
+func (w *windowWriter) sumLabelBytes() (size int64) {
+	for _, output := range w.outputs {
+		size += output.writer.GetLabelBytes()
+	}
+	return size
+}
+
+// limitOpenOutputs closes the largest output if several together have more memory than the merge has for its output.
+func (w *windowWriter) limitOpenOutputs(ctx context.Context) error {
+	var largestIndex int
+	var totalBytes, largestBytes int64
+	for index, output := range w.outputs {
+		size := output.writer.GetMemoryBytes()
+		totalBytes += size
+		if size > largestBytes {
+			largestIndex, largestBytes = index, size
+		}
+	}
+	if len(w.outputs) > 1 && totalBytes > w.budget.MergeBytes/2 {
+		return w.closeOutput(ctx, largestIndex)
 	}
 	return nil
 }

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// maxBatchBytes is the memory of the entries that a Prober probes at once. It is about one block in the final encoding.
-	maxBatchBytes = 8 << 20
+	// defaultBatchBytes is about one block in the final encoding.
+	defaultBatchBytes = 8 << 20
 	// entryBytes is the memory of a buffered entry without its line and metadata.
 	entryBytes = 128
 )
@@ -35,6 +35,9 @@ type EmitFunc func(run model.Run, results []Result, probeError error) error
 
 // Prober probes the output of a merge. It works in batches, so that it reads a block once, and not once for each stream.
 type Prober struct {
+	// BatchBytes is the memory of the entries that are probed at once.
+	BatchBytes int
+
 	objects []catalog.Object
 	find    Finder
 	emit    EmitFunc
@@ -51,7 +54,7 @@ type Prober struct {
 
 // New returns a prober of objects. It reads nothing until an entry lies within the bounds of one.
 func New(objects []catalog.Object, find Finder, emit EmitFunc) *Prober {
-	p := &Prober{objects: objects, find: find, emit: emit, timeRange: model.EmptyTimeRange}
+	p := &Prober{BatchBytes: defaultBatchBytes, objects: objects, find: find, emit: emit, timeRange: model.EmptyTimeRange}
 	for index := range objects {
 		p.timeRange = p.timeRange.Union(objects[index].Section.TimeRange)
 	}
@@ -76,7 +79,7 @@ func (p *Prober) Add(run model.Run) error {
 		p.entries = append(p.entries, entry)
 	}
 	last.Entries = slices.Clip(p.entries[start:])
-	if len(p.data)+entryBytes*len(p.entries) >= maxBatchBytes {
+	if len(p.data)+entryBytes*len(p.entries) >= p.BatchBytes {
 		return p.Flush()
 	}
 	return nil

@@ -2,9 +2,11 @@ package publish
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 
+	"ringlog/internal/block"
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
 	"ringlog/internal/sched"
@@ -49,6 +51,10 @@ func (p *publication) commitSections(ctx context.Context, transaction *catalog.T
 	}
 	merged, remaining := sections[:len(job.Inputs)], sections[len(job.Inputs):]
 	output, err := p.config.Merger.Run(ctx, job)
+	if half := (len(merged) + 1) / 2; errors.Is(err, block.ErrMemoryLimit) && half < len(merged) {
+		uncommitted, err := p.commitSections(ctx, transaction, sections[:half:half])
+		return slices.Concat(uncommitted, sections[half:]), err
+	}
 	if err != nil {
 		if intact := p.removeDamagedSections(ctx, merged, err); len(intact) < len(merged) {
 			return append(intact, remaining...), nil

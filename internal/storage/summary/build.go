@@ -2,6 +2,8 @@ package summary
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -17,15 +19,24 @@ const (
 	entriesPerCount = 16
 	// pageOverheadCounts is the size of a page's time range, in counts.
 	pageOverheadCounts = 12
+	// streamOverheadBytes is the memory of a stream's codes in groupStreams, and entryBytes that of an element of entries.
+	streamOverheadBytes, entryBytes = 2 * maxListedNames, 8
+	// maxPooledBytes is the memory of a part above which a builder is not reused.
+	maxPooledBytes = 8 << 20
 )
+
+var errTooLarge = errors.New("the summary exceeds its memory limit")
 
 // pageWidths holds the durations at whose multiples pages may end. The usual steps are multiples of them.
 var pageWidths = [...]time.Duration{time.Second, 5 * time.Second, 10 * time.Second, time.Minute, 5 * time.Minute, time.Hour, 24 * time.Hour}
 
-// builder collects one service at a time.
+// builder collects one part at a time: a service, or as many of its streams as fit in maxBytes.
 type builder struct {
 	summary        *Summary
 	withTimestamps bool
+	maxBytes       int64
+	// peakBytes is the memory of the largest part, for which the buffers keep their capacity.
+	peakBytes int64
 	// origin is the first timestamp of the section.
 	origin  int64
 	encoder frame.Encoder
@@ -45,8 +56,9 @@ type builder struct {
 var builders = sync.Pool{New: func() any { return &builder{metadataNames: map[string]bool{}} }}
 
 // Build appends the summary of section to dst. It reads the index and the heads. withTimestamps lets the summary answer
-// for any step edges. A section that spans over 100 days, or has an extreme number of series, gets no summary.
-func Build(dst []byte, section model.Section, read block.ReadFunc, withTimestamps bool) ([]byte, error) {
+// for any step edges. A section that spans over 100 days, or whose directory would need more than maxBytes of memory, gets no
+// summary. The streams that it groups at once take at most maxBytes too.
+func Build(dst []byte, section model.Section, read block.ReadFunc, withTimestamps bool, maxBytes int64) ([]byte, error) {
 	if uint64(section.TimeRange.Max-section.TimeRange.Min)>>(64-seriesBits) != 0 {
 		return dst, nil
 	}
@@ -63,20 +75,31 @@ func Build(dst []byte, section model.Section, read block.ReadFunc, withTimestamp
 		seed: getSeed(section), groupOffsets: []uint32{0}, seriesOffsets: []uint32{0}, pageOffsets: []uint32{0}, frameOffsets: []uint32{0},
 	}
 	b.withTimestamps = withTimestamps
+	b.maxBytes = maxBytes
 	b.origin = section.TimeRange.Min
 	b.frames = b.frames[:0]
 
 	scanner := block.NewScanner(block.ScanOptions{TimeRange: model.AllTime, SkipLines: true, SkipMetadata: true, SkipIdentity: true})
 	defer scanner.Close()
-	if err := scanner.ScanBlocks(refs, block.NewFetchFunc(func(string) block.ReadFunc { return read }), b.addRows); err != nil {
+	err = scanner.ScanBlocks(refs, block.NewFetchFunc(func(string) block.ReadFunc { return read }), b.addRows)
+	if err == nil {
+		err = b.finishService()
+	}
+	if errors.Is(err, errTooLarge) {
+		return dst, nil
+	} else if err != nil {
 		return nil, err
 	}
-	b.finishService()
-	if len(b.summary.counts) <= maxCounts {
-		dst = append(b.summary.appendDirectory(dst, &b.encoder), b.frames...)
-	}
+	start := len(dst)
+	dst = append(b.summary.appendDirectory(dst, &b.encoder), b.frames...)
 	b.summary = nil
-	builders.Put(b)
+	if b.peakBytes <= maxPooledBytes {
+		builders.Put(b)
+	}
+	if _, err := Parse(section, dst[start:], frame.MaxFieldBytes); err != nil {
+		// The message must not wrap ErrCorrupt, which would blame the input.
+		return nil, fmt.Errorf("verification of the encoded summary failed: %s", err.Error())
+	}
 	return dst, nil
 }
 
@@ -84,11 +107,17 @@ func getService(key model.StreamKey) []byte {
 	return key[:max(bytes.IndexByte(key, model.KeySeparator), 0)]
 }
 
+func (b *builder) getPartBytes() int64 {
+	return int64(b.keys.Size() + streamOverheadBytes*b.keys.Len() + entryBytes*len(b.entries))
+}
+
 func (b *builder) addRows(rows *block.Rows) error {
 	for index, span := range rows.Spans {
 		key := rows.GetKey(span.Stream)
-		if b.keys.Len() > 0 && !bytes.Equal(getService(key), getService(b.keys.Get(0))) {
-			b.finishService()
+		if b.keys.Len() > 0 && (b.getPartBytes() >= b.maxBytes || !bytes.Equal(getService(key), getService(b.keys.Get(0)))) {
+			if err := b.finishService(); err != nil {
+				return err
+			}
 		}
 		if index == 0 || b.keys.Len() == 0 {
 			b.addMetadataNames(rows)
@@ -124,11 +153,12 @@ func encodeNames(names []string) (list []byte) {
 	return list
 }
 
-// finishService adds the current service to the summary.
-func (b *builder) finishService() {
+// finishService adds the current part to the summary. Its only error is errTooLarge.
+func (b *builder) finishService() error {
 	if b.keys.Len() == 0 {
-		return
+		return nil
 	}
+	b.peakBytes = max(b.peakBytes, b.getPartBytes())
 	s := b.summary
 	groups, omittedLabels := groupStreams(&b.keys, len(b.entries), &s.groupKeys)
 	s.omittedLabels.Append(encodeNames(omittedLabels))
@@ -165,6 +195,10 @@ func (b *builder) finishService() {
 	b.entryEnds = b.entryEnds[:0]
 	b.entries = b.entries[:0]
 	clear(b.metadataNames)
+	if s.GetMemoryBytes() > b.maxBytes || len(s.counts) > maxCounts {
+		return errTooLarge
+	}
+	return nil
 }
 
 func getSeriesCode(entry uint64) uint64 { return entry & (1<<seriesBits - 1) }

@@ -105,6 +105,9 @@ func (c *Counter) isCut(page model.TimeRange) bool {
 
 // ListPages reports whether s can answer the query, and returns the parts of the stored summary that Count needs.
 func (c *Counter) ListPages(s *Summary) (pages []block.Extent, canAnswer bool) {
+	if s.isOmitted {
+		return nil, false
+	}
 	for service := range s.omittedLabels.Len() {
 		if !c.selectGroups(s, service) {
 			continue

@@ -1,6 +1,6 @@
 // Package summary counts the entries of an object by time, level and labels, without reading its blocks.
 //
-// A summary has a part for each service. The streams of a service are merged into groups by omitting the labels with the
+// A summary has one or more parts for each service. The streams of a service are merged into groups by omitting the labels with the
 // most values, and a series is a group and a level. The service's entries are sorted by time and cut into pages. The
 // directory has the time range of each page and its count for each series, so a page that lies between two step edges
 // costs no read. Pages end at round times, where dashboards put their step edges.
@@ -51,6 +51,8 @@ type Summary struct {
 	// frameOffsets locates the frame of each page, relative to directoryEnd. A page without timestamps has no frame.
 	frameOffsets []uint32
 	directoryEnd int64
+	// isOmitted means that the directory exceeded the limit of Parse. No other field is set.
+	isOmitted bool
 }
 
 // getSeed returns the value that binds the checksums of a summary to its section.
@@ -89,8 +91,8 @@ func (s *Summary) appendDirectory(dst []byte, encoder *frame.Encoder) []byte {
 }
 
 // Parse decodes the summary of section from data, which holds at least its first GetDirectoryEnd bytes. It does not
-// retain data.
-func Parse(section model.Section, data []byte) (*Summary, error) {
+// retain data. If the names and keys of the directory need more than maxBytes of memory, the result answers no query.
+func Parse(section model.Section, data []byte, maxBytes int64) (*Summary, error) {
 	s := &Summary{seed: getSeed(section), directoryEnd: GetDirectoryEnd(data)}
 	if s.directoryEnd > int64(len(data)) {
 		return nil, fmt.Errorf("%w: summary has %d bytes, but its directory ends at %d", frame.ErrCorrupt, len(data), s.directoryEnd)
@@ -99,12 +101,17 @@ func Parse(section model.Section, data []byte) (*Summary, error) {
 	decoder.BeginVersion(data[HeaderBytes:s.directoryEnd], frame.Version, s.seed)
 	limit := int(min(section.EntryCount, maxCounts))
 	serviceCount := decoder.ReadCount(limit)
-	decoder.ReadStrings(&s.omittedLabels, serviceCount)
-	decoder.ReadStrings(&s.metadataNames, serviceCount)
+	remainingBytes := min(maxBytes, frame.MaxFieldBytes)
+	if !decoder.ReadStringsWithin(&s.omittedLabels, serviceCount, &remainingBytes) ||
+		!decoder.ReadStringsWithin(&s.metadataNames, serviceCount, &remainingBytes) {
+		return &Summary{isOmitted: true}, nil
+	}
 	s.groupOffsets = decoder.ReadOffsets(nil, serviceCount, limit)
 	s.seriesOffsets = decoder.ReadOffsets(nil, serviceCount, limit)
 	s.pageOffsets = decoder.ReadOffsets(nil, serviceCount, limit)
-	decoder.ReadStrings(&s.groupKeys, int(s.groupOffsets[serviceCount]))
+	if !decoder.ReadStringsWithin(&s.groupKeys, int(s.groupOffsets[serviceCount]), &remainingBytes) {
+		return &Summary{isOmitted: true}, nil
+	}
 	s.seriesCodes = decoder.ReadColumn(nil, int(s.seriesOffsets[serviceCount]))
 	pageCount := int(s.pageOffsets[serviceCount])
 	s.pageStarts = decoder.ReadColumn(nil, pageCount)

@@ -59,6 +59,11 @@ func generateRuns(random *rand.Rand, streamCount int, unit time.Duration) (runs 
 
 func buildSummary(t testing.TB, runs []model.Run, withTimestamps bool) (model.Section, []byte) {
 	t.Helper()
+	return buildSummaryWithin(t, runs, withTimestamps, block.DefaultIndexBytes)
+}
+
+func buildSummaryWithin(t testing.TB, runs []model.Run, withTimestamps bool, maxBytes int64) (model.Section, []byte) {
+	t.Helper()
 	writer := block.NewObjectWriter(nil, block.WriterOptions{Codec: block.CodecMinLZ, BlockBytes: 16 << 10})
 	var err error
 	for _, run := range runs {
@@ -66,7 +71,7 @@ func buildSummary(t testing.TB, runs []model.Run, withTimestamps bool) (model.Se
 	}
 	info, sectionError := writer.EndSection("tenant")
 	object, _, finishError := writer.Finish()
-	data, buildError := Build(nil, info.Section, block.NewBytesReader(object, 0), withTimestamps)
+	data, buildError := Build(nil, info.Section, block.NewBytesReader(object, 0), withTimestamps, maxBytes)
 	if err := errors.Join(err, sectionError, finishError, buildError); err != nil {
 		t.Fatal(err)
 	}
@@ -75,7 +80,7 @@ func buildSummary(t testing.TB, runs []model.Run, withTimestamps bool) (model.Se
 
 // runQuery returns the number of pages that the query read, or -1 if the summary cannot answer.
 func runQuery(section model.Section, data []byte, query Query) (pageCount int, err error) {
-	parsed, err := Parse(section, data)
+	parsed, err := Parse(section, data, block.DefaultIndexBytes)
 	if err != nil {
 		return 0, err
 	}

@@ -22,7 +22,7 @@ const (
 // A record's RawBytes sizes flushes and scans. It counts each byte of a stream key beyond ordinaryKeyBytes
 // longKeyWeight times, because blocks and label indexes hold several copies of it.
 const (
-	ordinaryKeyBytes = 1 << 10
+	ordinaryKeyBytes = 256
 	longKeyWeight    = 3
 )
 

@@ -10,7 +10,7 @@ import (
 )
 
 func TestRawBytesCountsOnlyLongStreamKeys(t *testing.T) {
-	for valueBytes, expectsAllowance := range map[int]bool{500: false, 2000: true} {
+	for valueBytes, expectsAllowance := range map[int]bool{200: false, 500: true, 2000: true} {
 		key := model.AppendStreamKey(nil, model.Labels{{Name: "app", Value: strings.Repeat("x", valueBytes)}})
 		var encoded record
 		encoded.encodeLeadingRuns([]model.Run{{Key: key, Entries: []model.Entry{{Line: []byte("line")}}}})

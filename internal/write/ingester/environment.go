@@ -2,6 +2,7 @@ package ingester
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -116,12 +117,9 @@ func (p *partition) DeleteNotice(id model.ID) {
 func (p *partition) Flush(id model.ID, records []*replica.Record, done func(model.Level0Object, error)) {
 	i := p.ingester
 	runOperation(p, "flush", flushTimeout, func(ctx context.Context) (model.Level0Object, error) {
-		request := memory.Request{Class: memory.Flush}
-		for _, record := range records {
-			// A flush holds the records of its largest tenant, and an object of about the size of all records.
-			request.Bytes += 2 * int64(record.Location.Length)
-		}
-		reservation, err := i.config.Memory.Reserve(ctx, request)
+		reservation, err := i.config.Memory.Reserve(ctx, memory.Request{
+			Class: memory.Flush, Bytes: flush.EstimateMemory(records, i.config.Memory.GetGuaranteedBytes(memory.Flush)),
+		})
 		if err != nil {
 			return model.Level0Object{}, err
 		}
@@ -182,7 +180,7 @@ func runOperation[Result any](p *partition, name string, timeout time.Duration, 
 		ctx, cancel := context.WithTimeout(i.background, timeout)
 		defer cancel()
 		result, err := operation(ctx)
-		if err != nil && i.background.Err() == nil {
+		if err != nil && i.background.Err() == nil && !errors.Is(err, replica.ErrBatchTooLarge) {
 			i.config.Logger.Warn("replica operation failed and will be retried", "operation", name, "partition", p.members.ID, "error", err)
 			i.metrics.failures.WithLabelValues(name).Inc()
 		}
