@@ -1,13 +1,16 @@
 package bucket
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7/pkg/credentials"
+	"gopkg.in/ini.v1"
 )
 
 // KeyPair is a static S3 credential.
@@ -17,7 +20,7 @@ type KeyPair struct {
 
 // ReadKeyPair reads the default profile of a file in the format of ~/.aws/credentials.
 func ReadKeyPair(path string) (KeyPair, error) {
-	value, err := credentials.NewFileAWSCredentials(path, "default").GetWithContext(nil)
+	value, err := newFileCredentials(path, "default").GetWithContext(nil)
 	if err != nil {
 		return KeyPair{}, fmt.Errorf("read credentials file %s: %w", path, err)
 	}
@@ -65,11 +68,29 @@ func newFileCredentials(path, profile string) *credentials.Credentials {
 }
 
 func (p *fileProvider) RetrieveWithCredContext(context *credentials.CredContext) (credentials.Value, error) {
-	value, err := p.FileAWSCredentials.RetrieveWithCredContext(context)
+	value, err := p.readStaticKeys()
+	if value.AccessKeyID == "" || value.SecretAccessKey == "" {
+		value, err = p.FileAWSCredentials.RetrieveWithCredContext(context)
+	}
 	if err == nil {
 		p.expiry.Store(new(time.Now().Add(credentialsFileLifetime)))
 	}
 	return value, err
+}
+
+// readStaticKeys keeps "#" and ";" within a value, as the AWS tools do. The library's provider cuts the value there.
+func (p *fileProvider) readStaticKeys() (credentials.Value, error) {
+	homeDirectory, _ := os.UserHomeDir()
+	path := cmp.Or(p.Filename, os.Getenv("AWS_SHARED_CREDENTIALS_FILE"), filepath.Join(homeDirectory, ".aws", "credentials"))
+	file, err := ini.LoadSources(ini.LoadOptions{SpaceBeforeInlineComment: true, IgnoreContinuation: true}, path)
+	if err != nil {
+		return credentials.Value{}, err
+	}
+	profile := file.Section(cmp.Or(p.Profile, os.Getenv("AWS_PROFILE"), "default"))
+	return credentials.Value{
+		AccessKeyID: profile.Key("aws_access_key_id").Value(), SecretAccessKey: profile.Key("aws_secret_access_key").Value(),
+		SessionToken: profile.Key("aws_session_token").Value(),
+	}, nil
 }
 
 func (p *fileProvider) IsExpired() bool {

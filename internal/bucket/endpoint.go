@@ -31,7 +31,7 @@ var errEndpointSilent = fmt.Errorf("it has answered no request for %s", silenceT
 // than the store's own success into an error.
 type endpoint struct {
 	client         *Client
-	signer         *v4.Signer
+	signer         atomic.Pointer[keySigner]
 	hasWaitingRead atomic.Bool
 
 	mutex sync.Mutex
@@ -45,17 +45,32 @@ type endpointState struct {
 	clockReading     clock.Reading
 	storeID          string
 	isSilent         bool
+	// hasForeignDate is set while the store refuses the time in the Date header, which then comes from a gateway.
+	hasForeignDate bool
 }
 
-func newEndpoint(client *Client) *endpoint {
+// keySigner signs with one secret. The library caches the signing key by the access key ID and the date alone.
+type keySigner struct {
+	*v4.Signer
+	secretAccessKey string
+}
+
+func newEndpoint(client *Client) *endpoint { return &endpoint{client: client} }
+
+func (e *endpoint) getSigner(secretAccessKey string) *v4.Signer {
+	if current := e.signer.Load(); current != nil && current.secretAccessKey == secretAccessKey {
+		return current.Signer
+	}
 	// S3 signs the path as it is sent, unlike the other AWS services.
 	signer := v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true })
-	return &endpoint{client: client, signer: signer}
+	e.signer.Store(&keySigner{signer, secretAccessKey})
+	return signer
 }
 
 func (e *endpoint) RoundTrip(unsigned *http.Request) (*http.Response, error) {
 	request := unsigned.Clone(unsigned.Context())
-	if err := e.signRequest(request); err != nil {
+	state := e.getState()
+	if err := e.signRequest(request, state); err != nil {
 		return nil, err
 	}
 	sendTime := time.Now()
@@ -67,6 +82,9 @@ func (e *endpoint) RoundTrip(unsigned *http.Request) (*http.Response, error) {
 	if err == nil || getErrorCode(err) != "" {
 		e.recordResponse(response.Header, sendTime)
 	}
+	if getErrorCode(err) == "RequestTimeTooSkewed" && state.clockReading.IsValid() {
+		e.setForeignDate(!state.hasForeignDate)
+	}
 	if isExpiredCredential(err) {
 		e.client.credentials.Expire()
 	}
@@ -74,22 +92,23 @@ func (e *endpoint) RoundTrip(unsigned *http.Request) (*http.Response, error) {
 		response.Body.Close()
 		return nil, err
 	}
+	reportProgress(request.Context())
 	return response, nil
 }
 
-func (e *endpoint) signRequest(request *http.Request) error {
+func (e *endpoint) signRequest(request *http.Request, state endpointState) error {
 	ctx := request.Context()
 	value, err := e.client.credentials.GetWithContext(&credentials.CredContext{Client: &http.Client{Transport: e.client.connections}, Context: ctx})
 	if err != nil {
 		return fmt.Errorf("get the bucket credentials: %w", err)
 	}
 	signingTime := e.client.now()
-	if reading := e.getState().clockReading; reading.IsValid() {
-		signingTime, _ = reading.GetBounds(time.Now())
+	if state.clockReading.IsValid() && !state.hasForeignDate {
+		signingTime, _ = state.clockReading.GetBounds(time.Now())
 	}
 	request.Header.Set("X-Amz-Content-Sha256", unsignedPayload)
 	keys := aws.Credentials{AccessKeyID: value.AccessKeyID, SecretAccessKey: value.SecretAccessKey, SessionToken: value.SessionToken}
-	return e.signer.SignHTTP(ctx, keys, request, unsignedPayload, "s3", e.client.url.region, signingTime)
+	return e.getSigner(keys.SecretAccessKey).SignHTTP(ctx, keys, request, unsignedPayload, "s3", e.client.url.region, signingTime)
 }
 
 func (e *endpoint) recordResponse(header http.Header, sendTime time.Time) {
@@ -100,8 +119,15 @@ func (e *endpoint) recordResponse(header http.Header, sendTime time.Time) {
 	e.state.isSilent = false
 	e.state.storeID = header.Get(StoreIDHeader)
 	if dateErr == nil {
-		e.state.clockReading = clock.NewReading(date, time.Second, sendTime, e.state.lastResponseTime).Narrow(e.state.clockReading)
+		// Some stores round Date down, and others up.
+		e.state.clockReading = clock.NewReading(date.Add(-time.Second), 2*time.Second, sendTime, e.state.lastResponseTime).Narrow(e.state.clockReading)
 	}
+}
+
+func (e *endpoint) setForeignDate(hasForeignDate bool) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.state.hasForeignDate = hasForeignDate
 }
 
 func (e *endpoint) getState() endpointState {

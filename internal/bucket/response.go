@@ -20,6 +20,11 @@ const maxErrorBodyBytes = 64 << 10
 // credentials or a missing bucket.
 var ErrRejected = errors.New("the object store rejected the request")
 
+// throttlingCodes may come with any status, also 400.
+var throttlingCodes = []string{
+	"SlowDown", "SlowDownRead", "SlowDownWrite", "Throttling", "ThrottlingException", "RequestLimitExceeded", "RequestThrottled",
+}
+
 // responseError is a response other than the success of its request. Code is empty if the body is not an S3 error
 // document, so that the sender may be a proxy or another service. Such a response proves nothing about an object (I10).
 type responseError struct {
@@ -134,7 +139,7 @@ func classifyError(operation Operation, err error) error {
 		return ErrConditionFailed
 	case isMissing:
 		return ErrNotFound
-	case statusCode == http.StatusTooManyRequests || response.Code == "SlowDown":
+	case statusCode == http.StatusTooManyRequests || slices.Contains(throttlingCodes, response.Code):
 		return status.Errorf(status.Unavailable, "%w: %w", ErrThrottled, response)
 	case isRefusal && response.Code != "" && !isTransientRefusal(response):
 		return status.Errorf(status.Internal, "%w with %w", ErrRejected, response)

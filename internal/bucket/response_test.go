@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -199,4 +200,72 @@ func TestClientStaysWithinItsPrefix(t *testing.T) {
 	}
 	isRestricted.Store(false)
 	requireListing(t, whole, "", []string{"team a/key", "team a/verify/shard", "team ab/key"})
+}
+
+func TestThrottlingWithStatus400IsRetried(t *testing.T) {
+	t.Parallel()
+	for _, code := range []string{"Throttling", "ThrottlingException", "RequestLimitExceeded", "RequestThrottled", "SlowDownRead"} {
+		var requestCount atomic.Int64
+		client := startProxy(t, func(writer http.ResponseWriter, request *http.Request, store http.Handler) {
+			if requestCount.Add(1) == 1 {
+				writeS3Error(writer, http.StatusBadRequest, code)
+			} else {
+				store.ServeHTTP(writer, request)
+			}
+		}).openBucket(t)
+		requireError(t, client.Put(t.Context(), "a", nil), nil)
+	}
+}
+
+// The empty pages together take longer than the timeout of one request.
+func TestListingOutlastsManySlowEmptyPages(t *testing.T) {
+	t.Parallel()
+	const emptyPageCount, pageLatency = 64, 250 * time.Millisecond
+	client := startProxy(t, func(writer http.ResponseWriter, request *http.Request, _ http.Handler) {
+		pageIndex, _ := strconv.Atoi(request.URL.Query().Get("continuation-token"))
+		time.Sleep(pageLatency)
+		content := fmt.Sprintf("<IsTruncated>true</IsTruncated><NextContinuationToken>%d</NextContinuationToken>", pageIndex+1)
+		if pageIndex == emptyPageCount {
+			content = "<Contents><Key>a</Key></Contents>"
+		}
+		fmt.Fprintf(writer, "<ListBucketResult>%s</ListBucketResult>", content)
+	}).openBucket(t)
+	requireListing(t, client, "", []string{"a"})
+}
+
+// dateWriter replaces the Date header, as a gateway with its own clock does.
+type dateWriter struct {
+	http.ResponseWriter
+	offset time.Duration
+}
+
+func (w dateWriter) WriteHeader(statusCode int) {
+	w.Header().Set("Date", time.Now().Add(w.offset).UTC().Format(http.TimeFormat))
+	w.ResponseWriter.WriteHeader(statusCode)
+}
+
+func openBehindDateGateway(t *testing.T, offset time.Duration) *bucket.Client {
+	return startProxy(t, func(writer http.ResponseWriter, request *http.Request, store http.Handler) {
+		store.ServeHTTP(dateWriter{writer, offset}, request)
+	}).openBucket(t)
+}
+
+func TestWrongDateOfAGatewayFailsNoRequest(t *testing.T) {
+	t.Parallel()
+	client := openBehindDateGateway(t, 20*time.Minute)
+	for range 3 {
+		requireError(t, client.Put(t.Context(), "a", nil), nil)
+	}
+}
+
+func TestClockReadingIncludesTheTimeOfAStoreThatRoundsUp(t *testing.T) {
+	t.Parallel()
+	client := openBehindDateGateway(t, time.Second-time.Nanosecond)
+	requireError(t, client.Put(t.Context(), "a", nil), nil)
+	reading, err := client.ReadClock(t.Context(), time.Hour)
+	requireError(t, err, nil)
+	now := time.Now()
+	if earliest, latest := reading.GetBounds(now); now.Before(earliest) || now.After(latest) {
+		t.Errorf("expected bounds around %s, actual %s and %s", now, earliest, latest)
+	}
 }

@@ -153,7 +153,7 @@ func (b *s3Bucket) List(ctx context.Context, prefix string, visit func(ObjectInf
 				}
 			}
 			// The iterator ends without an error when ctx is done.
-			return 0, ctx.Err()
+			return 0, context.Cause(ctx)
 		})
 		if err != nil {
 			return err

@@ -77,7 +77,11 @@ func (b *s3Bucket) runRequest(ctx context.Context, operation Operation, key stri
 // runAttempt calls attempt with a timeout that allows for size bytes, and classifies its error.
 func (b *s3Bucket) runAttempt(ctx context.Context, operation Operation, size int, attempt attemptFunc) error {
 	startTime := time.Now()
-	attemptCtx, cancel := context.WithTimeout(ctx, baseAttemptTimeout+time.Duration(size/minBytesPerSecond)*time.Second)
+	withTimeout := context.WithTimeout
+	if operation == OperationList {
+		withTimeout = withProgressTimeout
+	}
+	attemptCtx, cancel := withTimeout(ctx, baseAttemptTimeout+time.Duration(size/minBytesPerSecond)*time.Second)
 	defer cancel()
 	byteCount, err := attempt(attemptCtx)
 	if err != nil && ctx.Err() != nil {
@@ -95,6 +99,25 @@ func (b *s3Bucket) runAttempt(ctx context.Context, operation Operation, size int
 	b.metrics.bytes.WithLabelValues(string(operation)).Add(float64(byteCount))
 	b.metrics.duration.WithLabelValues(string(operation)).Observe(time.Since(startTime).Seconds())
 	return err
+}
+
+type progressKey struct{}
+
+// withProgressTimeout is context.WithTimeout, but each reportProgress starts the timeout again. The library follows any
+// number of short or empty pages within one attempt of a listing.
+func withProgressTimeout(parent context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(parent)
+	timer := time.AfterFunc(timeout, func() { cancel(context.DeadlineExceeded) })
+	return context.WithValue(ctx, progressKey{}, func() { timer.Reset(timeout) }), func() {
+		timer.Stop()
+		cancel(nil)
+	}
+}
+
+func reportProgress(ctx context.Context) {
+	if resetTimeout, exists := ctx.Value(progressKey{}).(func()); exists {
+		resetTimeout()
+	}
 }
 
 func isTransient(err error) bool { return err != nil && status.GetCode(err) == status.Unavailable }

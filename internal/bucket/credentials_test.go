@@ -1,0 +1,37 @@
+package bucket_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"ringlog/internal/bucket"
+	"ringlog/internal/wait/waittest"
+)
+
+func writeCredentials(t *testing.T, path, keyID, secret string) {
+	t.Helper()
+	requireError(t, os.WriteFile(path, fmt.Appendf(nil, "[default]\naws_access_key_id = %s\naws_secret_access_key = %s\n", keyID, secret), 0o600), nil)
+}
+
+func TestNewSecretOfTheSameKeyApplies(t *testing.T) {
+	t.Parallel()
+	stores := startStores(t, 1)
+	writeCredentials(t, stores.credentialsFile, stores.keyPair.AccessKeyID, "mistyped")
+	client := stores.openBucket(t)
+	requireError(t, client.Put(t.Context(), "a", nil), bucket.ErrRejected)
+	writeCredentials(t, stores.credentialsFile, stores.keyPair.AccessKeyID, stores.keyPair.SecretAccessKey)
+	waittest.WaitUntil(t, 20*time.Second, "a PUT succeeds", func() bool { return client.Put(t.Context(), "a", nil) == nil })
+}
+
+func TestSecretKeepsCommentCharacters(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "credentials")
+	for text, expected := range map[string]string{"a#b;c": "a#b;c", "abc # rotated in May": "abc", `"a#b"`: "a#b", `abc\`: `abc\`} {
+		writeCredentials(t, path, "id", text)
+		if actual, err := bucket.ReadKeyPair(path); err != nil || actual.SecretAccessKey != expected {
+			t.Errorf("%s: expected the secret %q, actual %q and error %v", text, expected, actual.SecretAccessKey, err)
+		}
+	}
+}
