@@ -2,8 +2,10 @@ package main
 
 import (
 	"log/slog"
+	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -41,6 +43,10 @@ func newServeCommand() *cobra.Command {
 			// Operators send SIGHUP to reload files, which a node does by itself.
 			signal.Ignore(syscall.SIGHUP)
 			go sched.AdaptProcessorCount(command.Context())
+			signals := make(chan os.Signal, 2)
+			signal.Notify(signals, os.Interrupt, syscall.SIGTERM)
+			defer signal.Stop(signals)
+			go exitOnSecondSignal(signals, config)
 			return node.Run(command.Context(), config)
 		},
 	}
@@ -49,6 +55,17 @@ func newServeCommand() *cobra.Command {
 	addNodeFlags(flags, &config)
 	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
 	return command
+}
+
+// exitOnSecondSignal lets the second of signals terminate the process, after the warning that every exit needs.
+func exitOnSecondSignal(signals <-chan os.Signal, config node.Config) {
+	<-signals
+	second := (<-signals).(syscall.Signal)
+	signal.Reset(second)
+	terminate := func() { _ = syscall.Kill(os.Getpid(), second) } // A process may always signal itself.
+	time.AfterFunc(time.Second, terminate)                        // The disk may hang.
+	node.WarnAboutUnflushedRecords(config)
+	terminate()
 }
 
 func addNodeFlags(flags *pflag.FlagSet, config *node.Config) {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -44,6 +45,8 @@ type node struct {
 	stop     context.CancelCauseFunc
 	// runningServices is nil until the start is complete.
 	runningServices atomic.Pointer[services]
+	// finishStart is called when runningServices is set, or the start has failed or was canceled.
+	finishStart func()
 }
 
 // Run runs a node until ctx ends or a service fails. It waits for an unreachable bucket, and answers 503 meanwhile.
@@ -55,6 +58,12 @@ func Run(ctx context.Context, config Config) error {
 	if err := config.validate(); err != nil {
 		return err
 	}
+	hasFlushed := false
+	defer func() {
+		if !hasFlushed {
+			WarnAboutUnflushedRecords(config)
+		}
+	}()
 	rpcAddress, err := config.getAdvertisedRPCAddress()
 	if err != nil {
 		return err
@@ -89,15 +98,21 @@ func Run(ctx context.Context, config Config) error {
 	defer cancelFlush()
 	servicesCtx, stopServices := context.WithCancel(context.WithoutCancel(ctx))
 	group, httpCtx := errgroup.WithContext(ctx)
+	startFinished := make(chan struct{})
+	n.finishStart = sync.OnceFunc(func() { close(startFinished) })
 	group.Go(func() error {
 		defer stopServices()
 		err := httpserver.Serve(httpCtx, listener, n, config.Logger)
+		<-startFinished
 		if s := n.runningServices.Load(); s != nil && ctx.Err() != nil {
-			s.flushAndRecordStop(flushCtx)
+			hasFlushed = s.flushAndRecordStop(flushCtx, config.DataDirectory)
 		}
 		return err
 	})
-	group.Go(func() error { return n.runServices(servicesCtx) })
+	group.Go(func() error {
+		defer n.finishStart()
+		return n.runServices(httpCtx, servicesCtx)
+	})
 	if err := group.Wait(); err != nil && (ctx.Err() == nil || !errors.Is(err, context.Canceled)) {
 		return err
 	}

@@ -66,9 +66,9 @@ type services struct {
 	querier     *query.Services
 }
 
-// runServices starts the services, and runs them until ctx ends or one fails. The order matters: the disk's start
-// token goes into the registration, and the ring is read after the registration and before any request is served (T5).
-func (n *node) runServices(ctx context.Context) (err error) {
+// runServices starts the services unless startCtx ends first, and runs them until ctx ends or one fails. The order matters: the
+// disk's start token goes into the registration, and the ring is read after the registration and before any request is served (T5).
+func (n *node) runServices(startCtx, ctx context.Context) (err error) {
 	s := &services{identity: n.identity, startToken: rand.Text(), logger: n.config.Logger, memoryLimit: n.config.MemoryLimit}
 	s.clock = n.newClock(s)
 	s.scheduler = sched.New(sched.GetCoreCount())
@@ -77,7 +77,7 @@ func (n *node) runServices(ctx context.Context) (err error) {
 	s.memory.RegisterMetrics(n.registry)
 	defer s.memory.Close()
 	defer s.close()
-	if err := n.openResources(ctx, s); err != nil {
+	if err := n.openResources(startCtx, s); err != nil {
 		return err
 	}
 	// Another start of the same ID probes this process from the moment of its registration. s.close stops the server.
@@ -86,21 +86,26 @@ func (n *node) runServices(ctx context.Context) (err error) {
 	})
 	s.server.SetExclusiveMethod(&probeMethod)
 	go s.server.Run(ctx) //nolint:errcheck // It returns nil.
-	if err := n.retryStartStep(ctx, "compare the bucket with that of running nodes", s.checkPeersShareBucket); err != nil {
+	if err := n.retryStartStep(startCtx, "compare the bucket with that of running nodes", s.checkPeersShareBucket); err != nil {
 		return err
 	}
-	registration, err := n.register(ctx, s)
+	defer func() {
+		if n.runningServices.Load() == nil {
+			s.restoreStop(ctx)
+		}
+	}()
+	registration, err := n.register(startCtx, s)
 	if err != nil {
 		return err
 	}
 	s.identity.Generation = registration.Generation
-	if err := n.recordSettings(ctx, s); err != nil {
+	if err := n.recordSettings(startCtx, s); err != nil {
 		return err
 	}
 	if err := n.buildServices(s, registration); err != nil {
 		return err
 	}
-	if err := n.retryStartStep(ctx, "read the ring", s.rings.Refresh); err != nil {
+	if err := n.retryStartStep(startCtx, "read the ring", s.rings.Refresh); err != nil {
 		return err
 	}
 
@@ -116,6 +121,7 @@ func (n *node) runServices(ctx context.Context) (err error) {
 		group.Go(func() error { return s.ingester.Run(ctx) })
 	}
 	n.runningServices.Store(s)
+	n.finishStart()
 	access := n.access
 	access.VerifyToken = s.verifyToken
 	access.GetClusterMode = s.tenants.GetAuthMode

@@ -2,9 +2,11 @@ package node
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"ringlog/internal/ring"
+	"ringlog/internal/write/ingester"
 )
 
 // An orchestrator scales down with SIGTERM, and the disk may never return. A node that is told to stop therefore:
@@ -13,6 +15,9 @@ import (
 //  2. refuses further records, and flushes those that it holds, until stopFlushTimeout after the signal;
 //  3. records its stop in the bucket, within stopRecordTimeout;
 //  4. stops its services. The WAL stays on the disk.
+//
+// A start that ends before the node serves has cast no vote, so it records the stop that it has withdrawn again. Every exit
+// that may leave unflushed records logs a warning.
 //
 // All steps together stay below the 30 s after which Kubernetes sends SIGKILL.
 const (
@@ -27,8 +32,9 @@ func withGracePeriod(parent context.Context, gracePeriod time.Duration) (context
 	return ctx, cancel
 }
 
-// flushAndRecordStop performs steps 2 and 3, while all services run. ctx limits the flush.
-func (s *services) flushAndRecordStop(ctx context.Context) {
+// flushAndRecordStop performs steps 2 and 3, while all services run. ctx limits the flush. It reports whether the
+// ingester is known to have nothing left.
+func (s *services) flushAndRecordStop(ctx context.Context, dataDirectory string) (hasFlushed bool) {
 	stop := ring.NewStop(s.rings.Current(), nil)
 	if s.ingester != nil {
 		var err error
@@ -36,14 +42,39 @@ func (s *services) flushAndRecordStop(ctx context.Context) {
 		isSuperseded := s.readiness.supersession.Load() != nil
 		stop, err = s.ingester.FlushAndSeal(ctx, isSuperseded)
 		if err != nil {
-			s.logger.Error("acknowledged lines may be lost if this node's data directory is discarded", "error", err)
+			s.logger.Error("cannot finish the flush", "error", err)
 		}
+		hasFlushed = err == nil && stop.RingVersion > 0
+		if slices.ContainsFunc(s.ingester.GetStatuses(), func(status ring.ReplicaStatus) bool { return !stop.HasMarker(status.Partition) }) {
+			s.logger.Warn("a replica has not caught up or flushed, so it counts as crashed: keep this node's data directory")
+		}
+	} else {
+		stop.HasUnmarkedReplica = ingester.MayHoldUnflushedRecords(dataDirectory)
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), stopRecordTimeout)
 	defer cancel()
 	if err := ring.WriteStop(ctx, s.bucket, s.getStart(), stop); err != nil {
 		s.logger.Warn("cannot record the stop, so the cluster treats it as a crash", "error", err)
-		return
+	} else {
+		s.logger.Info("recorded the stop", "flushed_replicas", len(stop.Markers))
 	}
-	s.logger.Info("recorded the stop", "flushed_replicas", len(stop.Markers))
+	return hasFlushed
+}
+
+// restoreStop ends a start that has served no request.
+func (s *services) restoreStop(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), stopRecordTimeout)
+	defer cancel()
+	if stop, err := ring.RestoreStop(ctx, s.bucket, s.getStart()); err != nil {
+		s.logger.Warn("cannot record the stop, so the cluster treats it as a crash", "error", err)
+	} else if stop != nil {
+		s.logger.Info("recorded the previous stop again", "flushed_replicas", len(stop.Markers))
+	}
+}
+
+// WarnAboutUnflushedRecords logs an error unless the data directory is known to hold no unflushed record.
+func WarnAboutUnflushedRecords(config Config) {
+	if config.DataDirectory != "" && ingester.MayHoldUnflushedRecords(config.DataDirectory) {
+		config.Logger.Error("acknowledged lines may be lost if this node's data directory is discarded", "directory", config.DataDirectory)
+	}
 }

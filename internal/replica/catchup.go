@@ -37,7 +37,9 @@ type peerCatchUp struct {
 // hasCompleteDisk reports whether the disk holds everything that this replica has voted for.
 func (r *Replica) hasCompleteDisk() bool { return r.state.CaughtUpEpoch == r.config.Disk.Epoch }
 
-func (r *Replica) mayHaveLostRecords() bool { return !r.hasCompleteDisk() && !r.config.HadStopMarker }
+func (r *Replica) mayHaveLostRecords() bool {
+	return !r.hasCompleteDisk() && r.config.PreviousMarker == nil && r.state.MarkerEpoch != r.config.Disk.Epoch
+}
 
 func (r *Replica) becomeReady() {
 	r.isReady, r.isSummaryDue, r.isStateDirty = true, true, true
@@ -53,7 +55,7 @@ func (r *Replica) becomeReady() {
 func (r *Replica) Disqualify() {
 	r.isDisqualified = true
 	r.isReady = false
-	r.state.CaughtUpEpoch = ""
+	r.state.CaughtUpEpoch, r.state.MarkerEpoch = "", ""
 	r.isStateDirty = true
 }
 
@@ -62,8 +64,8 @@ func (r *Replica) updateCatchUpTarget(p *peer) {
 	if r.isReady {
 		return
 	}
-	if r.config.Disk.wasRolledBack(p.summary.ReceiverPosition) && r.hasCompleteDisk() {
-		r.state.CaughtUpEpoch, r.isStateDirty = "", true
+	if r.config.Disk.wasRolledBack(p.summary.ReceiverPosition) && (r.state.CaughtUpEpoch != "" || r.state.MarkerEpoch != "") {
+		r.state.CaughtUpEpoch, r.state.MarkerEpoch, r.isStateDirty = "", "", true
 	}
 	heldIDs := p.liveIDs.Union(p.summary.Damaged)
 	if p.hasSeenGeneration {

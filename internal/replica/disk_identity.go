@@ -16,6 +16,8 @@ type DiskIdentity struct {
 	Proof       Disk
 	// NodeID is empty if the first release wrote the directory. StartToken then shows the owner.
 	NodeID model.NodeID `cbor:",omitempty"`
+	// FlushedStartToken is that of a start that ended with every record in the bucket. It is emptied before a replica starts.
+	FlushedStartToken string `cbor:",omitempty"`
 	// RingVersion is that of a ring that the node has used. The bucket's ring must never be older.
 	RingVersion uint64 `cbor:",omitempty"`
 }

@@ -34,9 +34,9 @@ type Config struct {
 	// Writer makes the IDs of this incarnation's notices unique.
 	Writer model.Incarnation
 	Disk   Disk
-	// HadStopMarker reports that the node's previous start ended with a StopMarker for this partition.
-	HadStopMarker bool
-	Policy        Policy
+	// PreviousMarker is the StopMarker with which the node's previous start ended, or nil.
+	PreviousMarker *StopMarker
+	Policy         Policy
 }
 
 // Replica is one replica of one partition.
@@ -97,6 +97,9 @@ func New(config Config, environment Environment, state State, notices []*Notice)
 		}
 	}
 	r.mergeSeen(config.CreationGenerations)
+	if config.PreviousMarker != nil {
+		r.state.MarkerEpoch, r.isStateDirty = config.Disk.Epoch, true
+	}
 	for _, notice := range notices {
 		r.addNotice(notice, now)
 	}

@@ -20,6 +20,8 @@ type State struct {
 	Seen [model.ReplicaCount]uint64
 	// CaughtUpEpoch is the Disk.Epoch under which the replica last caught up.
 	CaughtUpEpoch string
+	// MarkerEpoch is the Disk.Epoch of the last start after a stop marker. That disk has every record that is not in the bucket.
+	MarkerEpoch string `cbor:",omitempty"`
 	// Published and OlderPublished hold IDs of records and notices whose entries are in manifests.
 	Published, OlderPublished model.IDSet
 	Watermark                 Watermark

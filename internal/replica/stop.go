@@ -19,7 +19,8 @@ import (
 // the marker learns what a summary or a status of the replica would say at the time of the read. Such a reader must
 // therefore follow the rules for those: Generation and Seen serve T1, and Generation serves T4. The node's next start
 // withdraws the marker before it reads the ring, so it obeys every ring that was written before the marker was read
-// (T5). Only a ready replica has a marker, so a marker never vouches for an old or empty disk (I6, T6).
+// (T5). Only a ready replica has a marker, so a marker never vouches for an old or empty disk (I6, T6). The exception is
+// a replica that had a marker at its start and has not caught up since: none of its votes has counted, so it extends that one.
 //
 // A marker is never a read vote: it cannot tell a querier of a newer ring (I2).
 
@@ -78,7 +79,10 @@ func (r *Replica) advanceStop(now time.Time) {
 	}
 }
 
-func (r *Replica) hasRecords() bool { return len(r.records) > 0 || r.storingRecordCount > 0 }
+// CountUnflushedRecords returns the number of records that the replica holds or is storing.
+func (r *Replica) CountUnflushedRecords() int { return len(r.records) + r.storingRecordCount }
+
+func (r *Replica) hasRecords() bool { return r.CountUnflushedRecords() > 0 }
 
 // IsStopComplete reports whether a stopping replica has flushed everything, and its peers have had time to learn so.
 func (r *Replica) IsStopComplete() bool {
@@ -88,15 +92,24 @@ func (r *Replica) IsStopComplete() bool {
 }
 
 // Seal ends the replica's part in the protocol: it starts no I/O, and its votes no longer count. The result is nil
-// unless the replica has caught up and flushed everything. Seal must return before the marker is written.
+// unless the replica has flushed everything, and has caught up or has Config.PreviousMarker.
+// Seal must return before the marker is written.
 func (r *Replica) Seal() *StopMarker {
 	r.isSealed = true
-	if !r.isReady || r.hasRecords() {
+	previous := r.config.PreviousMarker
+	if r.hasRecords() || !r.isReady && (previous == nil || r.isDisqualified) {
 		return nil
 	}
 	marker := &StopMarker{
 		Generation: r.config.Generation, Seen: r.state.Seen, Notices: slices.Clone(r.noticeIDs),
 		PublishedThrough: r.state.Watermark.getMaximum(),
+	}
+	if !r.isReady {
+		marker.Notices = marker.Notices.Union(r.state.selectUnpublished(previous.Notices))
+		marker.PublishedThrough = max(marker.PublishedThrough, previous.PublishedThrough)
+		for rank, generation := range previous.Seen {
+			marker.Seen[rank] = max(marker.Seen[rank], generation)
+		}
 	}
 	for _, notice := range r.notices {
 		for _, section := range notice.Object.Sections {

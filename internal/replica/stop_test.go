@@ -145,3 +145,33 @@ func TestLostWatermarkIsNotReplacedFromAWrongClock(t *testing.T) {
 	p.runFor(time.Second)
 	p.requireReady(0, true)
 }
+
+func TestReplicaThatStopsBeforeItsCatchUpKeepsItsMarker(t *testing.T) {
+	p := newTestPartition(t)
+	p.appendRecord(allRanks...)
+	p.stopGracefully(allRanks...)
+	node, previous := p.nodes[0], *p.nodes[0].marker
+	node.restart(false)
+	p.stopGracefully(0)
+	marker := node.marker
+	if marker == nil || marker.Generation != 2 || marker.Notices.Len() != 1 || marker.PublishedThrough != previous.PublishedThrough {
+		t.Errorf("the marker is %+v, expected %+v with generation 2", marker, previous)
+	}
+}
+
+func TestCrashAfterAStartWithAMarkerIsNoPossibleLoss(t *testing.T) {
+	p := newTestPartition(t)
+	p.stopGracefully(allRanks...)
+	for _, node := range p.nodes[:2] {
+		node.restart(false)
+		p.runFor(time.Second)
+		node.isStopped = true
+	}
+	for _, node := range p.nodes {
+		node.restart(true)
+	}
+	p.runFor(time.Second)
+	if p.isLossReported {
+		t.Error("a possible loss was reported")
+	}
+}

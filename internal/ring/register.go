@@ -20,7 +20,7 @@ type Registration struct {
 	RPCAddress string
 	// PreviousStartToken is the token of the node's previous start, or empty if that is unknown or there was none.
 	PreviousStartToken string
-	// PreviousStop is the record that this start has withdrawn, or nil.
+	// PreviousStop is the record that this start has withdrawn, or nil. Its markers have this start's generation.
 	PreviousStop *Stop
 	// StoppedNotices holds the notices of each partition's latest withdrawn stop marker.
 	StoppedNotices map[model.PartitionID]model.IDSet
@@ -34,6 +34,8 @@ type storedRegistration struct {
 	StartToken         string `json:"start_token"`
 	PreviousStartToken string `json:"previous_start_token"`
 	Stop               *Stop  `json:"stop,omitempty"`
+	// WithdrawnStop is Registration.PreviousStop. It stays true until a replica of this start has caught up or stored a record.
+	WithdrawnStop *Stop `json:"withdrawn_stop,omitempty"`
 	// StoppedNotices outlasts further starts, because a replica with an empty disk has no other evidence of these objects.
 	StoppedNotices map[model.PartitionID]model.IDSet `json:"stopped_notices,omitempty"`
 }
@@ -49,7 +51,11 @@ func (s storedRegistration) getVersion() uint64 {
 }
 
 func (s storedRegistration) getHolder() Holder {
-	return Holder{Node: s.Node, StartToken: s.StartToken, Stop: s.Stop}
+	holder := Holder{Node: s.Node, StartToken: s.StartToken, Stop: s.Stop}
+	if !s.Node.Roles.Has(RoleIngester) {
+		holder.inheritedStop = s.WithdrawnStop
+	}
+	return holder
 }
 
 func getRegistrationKey(id model.NodeID) string { return registrationPrefix + string(id) }
@@ -86,6 +92,8 @@ type Holder struct {
 	StartToken string
 	// Stop is nil unless the process has recorded its stop.
 	Stop *Stop
+	// inheritedStop is the stop that a process without the ingester role has withdrawn. Such a process never votes.
+	inheritedStop *Stop
 }
 
 // HolderTimeout is the time for which the holder of an ID must answer no probe before a start takes the ID over. It
@@ -136,11 +144,10 @@ func Register(ctx context.Context, store bucket.Bucket, start Start) (Registrati
 		if found.Ring.ListsRival(current.Node) {
 			current = storedRegistration{Node: current.Node}
 		}
-		registration.PreviousStop = current.Stop
 		node.Generation = max(current.Node.Generation, found.getGenerationFloor()) + 1
 		return &storedRegistration{
 			Format: formatVersion, Node: node, StartToken: start.Token, PreviousStartToken: current.StartToken,
-			StoppedNotices: current.collectStoppedNotices(found.Ring),
+			StoppedNotices: current.collectStoppedNotices(found.Ring), WithdrawnStop: current.getHolder().withdrawStop(node.Generation),
 		}, nil
 	})
 	if err != nil {
@@ -148,6 +155,7 @@ func Register(ctx context.Context, store bucket.Bucket, start Start) (Registrati
 	}
 	registration.Generation = written.Node.Generation
 	registration.PreviousStartToken = written.PreviousStartToken
+	registration.PreviousStop = written.WithdrawnStop
 	registration.StoppedNotices = written.StoppedNotices
 	return registration, nil
 }

@@ -1,6 +1,7 @@
 package ring
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -16,6 +17,8 @@ type Stop struct {
 	// RingVersion and NextPartitionID are those of the process's last ring.
 	RingVersion     uint64            `json:"ring_version"`
 	NextPartitionID model.PartitionID `json:"next_partition_id"`
+	// FirstGeneration, unless it is 0, starts a sequence of generations that have all ended with a stop, and this one ends it.
+	FirstGeneration uint64 `json:"first_generation,omitzero"`
 	// Markers has the replicas that had caught up and flushed everything.
 	Markers map[model.PartitionID]*replica.StopMarker `json:"markers,omitempty"`
 	// HasUnmarkedReplica means that the disk may hold records that are in no level-0 object.
@@ -49,23 +52,70 @@ func WriteStop(ctx context.Context, store bucket.Bucket, start Start, stop Stop)
 		if current.Stop != nil {
 			return nil, nil
 		}
-		current.Stop = &stop
+		if current.WithdrawnStop != nil {
+			stop.FirstGeneration = current.WithdrawnStop.FirstGeneration
+		}
+		current.Stop, current.WithdrawnStop = cmp.Or(current.getHolder().inheritedStop, &stop), nil
 		return &current, nil
 	})
 	return err
 }
 
+// RestoreStop writes the stop that start has withdrawn again, and returns it. The result is nil if start has not
+// registered or has withdrawn none. The process must have served no request, and must serve none later.
+func RestoreStop(ctx context.Context, store bucket.Bucket, start Start) (*Stop, error) {
+	written, err := start.updateRegistration(ctx, store, func(current storedRegistration) (*storedRegistration, error) {
+		if current.StartToken != start.Token || current.WithdrawnStop == nil {
+			return nil, nil
+		}
+		current.Stop, current.WithdrawnStop = current.WithdrawnStop, nil
+		return &current, nil
+	})
+	if err != nil || written.StartToken != start.Token {
+		return nil, err
+	}
+	return written.Stop, nil
+}
+
+// getStop returns the stop whose markers are valid, or nil.
+func (h Holder) getStop() *Stop { return cmp.Or(h.Stop, h.inheritedStop) }
+
+// HasStopMarkers reports whether the holder has recorded its stop, or keeps that of an earlier process valid.
+func (h Holder) HasStopMarkers() bool { return h.getStop() != nil }
+
+// withdrawStop returns the holder's stop, or nil, as a stop of the later generation that has not voted yet.
+func (h Holder) withdrawStop(generation uint64) *Stop {
+	if !h.HasStopMarkers() {
+		return nil
+	}
+	stop := *h.getStop()
+	stop.FirstGeneration = cmp.Or(stop.FirstGeneration, h.Node.Generation)
+	stop.Markers = maps.Clone(stop.Markers)
+	for id, marker := range stop.Markers {
+		renumbered := *marker
+		renumbered.Generation = generation
+		stop.Markers[id] = &renumbered
+	}
+	return &stop
+}
+
 // GetStopMarker returns the marker of the holder's replica of partition, or nil.
 func (h Holder) GetStopMarker(partition Partition) *replica.StopMarker {
-	rank := partition.GetRank(h.Node.ID)
-	if h.Stop == nil || rank < 0 {
+	return h.getStop().GetMarker(h.Node, partition)
+}
+
+// GetMarker returns the marker of node's replica of partition, or nil. s is a stop of node's generation, or nil.
+func (s *Stop) GetMarker(node Node, partition Partition) *replica.StopMarker {
+	rank := partition.GetRank(node.ID)
+	if s == nil || rank < 0 {
 		return nil
 	}
 	// A replica that was assigned to this generation after its last ring needed no catch-up, and never held a record.
-	if partition.ID >= h.Stop.NextPartitionID && partition.Generations[rank] == h.Node.Generation {
-		return &replica.StopMarker{Generation: h.Node.Generation, Seen: partition.Generations}
+	assigned := partition.Generations[rank]
+	if partition.ID >= s.NextPartitionID && assigned >= cmp.Or(s.FirstGeneration, node.Generation) && assigned <= node.Generation {
+		return &replica.StopMarker{Generation: node.Generation, Seen: partition.Generations}
 	}
-	return h.Stop.Markers[partition.ID]
+	return s.Markers[partition.ID]
 }
 
 // GetValidStopMarker is holder.GetStopMarker, but returns nil if r lists a rival of holder.

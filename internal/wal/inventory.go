@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -123,6 +124,18 @@ func hasNoEvidenceOfLoss(names []string) bool {
 		}
 	}
 	return hasLastSegment
+}
+
+// MayHaveEntries is false if directory is missing, or all its segments are empty.
+func MayHaveEntries(directory string) bool {
+	entries, err := os.ReadDir(directory)
+	if err != nil {
+		return !errors.Is(err, fs.ErrNotExist)
+	}
+	return slices.ContainsFunc(entries, func(entry fs.DirEntry) bool {
+		info, err := entry.Info()
+		return strings.HasSuffix(entry.Name(), segmentSuffix) && (err != nil || info.Size() > 0)
+	})
 }
 
 // CheckFiles returns vfs.ErrFileLost if the directory lacks a file that the next Open needs.

@@ -52,6 +52,7 @@ func (f *faultInjector) getFaults() []fault {
 		{"step a clock", f.stepClock},
 		{"terminate some nodes", f.terminateSomeNodes},
 		{"terminate all nodes", f.terminateAllNodes},
+		{"terminate nodes during their start", f.cancelStarts},
 		{"duplicate a node ID", f.duplicateNode},
 		{"swap two disks", f.swapDisks},
 		{"damage the ring's objects", f.damageRing},

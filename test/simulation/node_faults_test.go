@@ -204,6 +204,22 @@ func (f *faultInjector) terminateAllNodes() {
 	}
 }
 
+// cancelStarts stops all nodes, and sends each SIGTERM again early in its next start.
+func (f *faultInjector) cancelStarts() {
+	f.terminateAllNodes()
+	for _, d := range f.deployments {
+		f.terminateSuccessor(d, f.nodes[d.host])
+	}
+}
+
+func (f *faultInjector) terminateSuccessor(d *deployment, previous *node) {
+	if n := f.nodes[d.host]; n != nil && n != previous {
+		f.terminateNode(d, false)
+	} else if !f.isHealed {
+		f.schedule(nil, f.drawDuration(0, 100*time.Millisecond), func() { f.terminateSuccessor(d, previous) })
+	}
+}
+
 // duplicateNode starts a second process with a node's ID, on an empty disk or a copy. It takes the ID over only if the
 // first is silent, so the first is often paused.
 func (f *faultInjector) duplicateNode() {

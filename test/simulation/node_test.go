@@ -79,8 +79,11 @@ func (n *node) retryStartStep(step func() error) (isRunning bool) {
 			return false
 		}
 		n.world.sleep(time.Second)
+		if n.isStopping {
+			return false
+		}
 	}
-	return true
+	return !n.isStopping
 }
 
 func (n *node) register() (err error) {
@@ -128,7 +131,9 @@ func (n *node) runServices() {
 		NodeID: n.member.ID, Rings: n, FindReplica: n.findReplica, CheckRecord: n.storage.CheckRecord,
 	}
 	n.Subscribe(n.applyRing)
-	n.retryStartStep(n.refreshRing)
+	if !n.retryStartStep(n.refreshRing) {
+		return
+	}
 	n.isServing = true
 	w.logEvent("%s serves on host %d, with generation %d", n.member.ID, n.host, n.member.Generation)
 	w.repeat(n.process, replica.TickInterval, n.tickReplicas)
@@ -183,12 +188,19 @@ func (n *node) stopGracefully(done func(isComplete bool)) {
 		n.exit()
 		done(isComplete)
 	}
-	if !n.isServing {
-		finish(false)
-		return
-	}
 	w := n.world
 	w.schedule(n.process, stopTimeout, func() { finish(false) })
+	if !n.isServing {
+		n.isSealed = true
+		w.startTask(n.process, func() {
+			stop, _ := ring.RestoreStop(context.Background(), w.bucket, n.start) // After an error, the stop is a crash.
+			if stop != nil {
+				w.countEvent("a canceled start restores its stop")
+			}
+			finish(stop.IsComplete())
+		})
+		return
+	}
 	w.startTask(n.process, func() {
 		deadline := w.now + stopFlushTimeout
 		for !n.stopReplicas() && w.now < deadline {

@@ -93,7 +93,9 @@ type Controller struct {
 	isolatedSince time.Time
 	pendingTimer  placementTimer
 	fenceTimer    placementTimer
-	lostDrains    map[model.PartitionID]drainProgress
+	// formerIngesters holds the nodes that are a replica, but have restarted without the ingester role.
+	formerIngesters map[model.NodeID]bool
+	lostDrains      map[model.PartitionID]drainProgress
 }
 
 // New returns a controller that has seen nothing yet.
@@ -110,8 +112,12 @@ func New(config Config) *Controller {
 func (c *Controller) SelectTargets(now time.Time, r *ring.Ring) []ring.Node {
 	c.expireCandidates(now, r)
 	targets := map[model.NodeID]ring.Node{}
+	c.formerIngesters = map[model.NodeID]bool{}
 	if r != nil {
 		for _, node := range r.Nodes {
+			if !node.Roles.Has(ring.RoleIngester) && len(r.GetNodePartitions(node.ID)) > 0 {
+				c.formerIngesters[node.ID] = true
+			}
 			mayHoldData := r.Recovering || len(r.GetNodePartitions(node.ID)) > 0
 			if node.IsServing() || node.State == ring.StateDown && mayHoldData {
 				targets[node.ID] = node

@@ -19,12 +19,12 @@ import (
 //     published. hasQuorumDrained applies T1 and T4 to it as to any other, since a start may withdraw one marker while
 //     the next is being read.
 
-// SelectRegistrations returns the nodes whose registrations the round needs: the targets that are not in statuses, and
-// all targets of a probe.
+// SelectRegistrations returns the nodes whose registrations the round needs: the targets that are not in statuses, the
+// replicas that have lost the ingester role, and all targets of a probe.
 func (c *Controller) SelectRegistrations(statuses []NodeStatus) (ids []model.NodeID) {
 	replies := newReplySet(nil, statuses)
 	for _, target := range c.targets {
-		if !c.isFullRound || !replies.has(target.ID) {
+		if !c.isFullRound || !replies.has(target.ID) || c.formerIngesters[target.ID] {
 			ids = append(ids, target.ID)
 		}
 	}
@@ -34,7 +34,8 @@ func (c *Controller) SelectRegistrations(statuses []NodeStatus) (ids []model.Nod
 // ObserveHolder passes the result of a successful ring.ReadHolder that started after SelectTargets.
 func (c *Controller) ObserveHolder(id model.NodeID, holder ring.Holder) { c.holders[id] = holder }
 
-// addStopMarkers returns replies, with a status for each other node of r that has recorded its stop.
+// addStopMarkers returns replies, with a status for each other node of r that has recorded its stop. A node that
+// has since started without the ingester role gets the statuses of its markers too.
 func (c *Controller) addStopMarkers(r *ring.Ring, replies replySet) replySet {
 	if r == nil {
 		return replies
@@ -42,10 +43,15 @@ func (c *Controller) addStopMarkers(r *ring.Ring, replies replySet) replySet {
 	statuses := maps.Clone(replies)
 	for id, holder := range c.holders {
 		listed, _ := r.GetNode(id)
-		if holder.Stop == nil || replies.has(id) || holder.Node.Generation < listed.Generation || r.ListsRival(holder.Node) {
+		status, hasReplied := replies[id]
+		if !hasReplied {
+			status = NodeStatus{Node: holder.Node, RingVersion: r.Version}
+		}
+		isValid := !hasReplied && holder.Stop != nil ||
+			hasReplied && !holder.Node.Roles.Has(ring.RoleIngester) && holder.Node.Generation == status.Node.Generation && holder.HasStopMarkers()
+		if !isValid || holder.Node.Generation < listed.Generation || r.ListsRival(holder.Node) {
 			continue
 		}
-		status := NodeStatus{Node: holder.Node, RingVersion: r.Version}
 		for _, partition := range r.GetNodePartitions(id) {
 			replica := ring.ReplicaStatus{Partition: partition.ID, Generation: holder.Node.Generation, RingVersion: r.Version}
 			if marker := holder.GetStopMarker(partition); marker != nil {

@@ -170,17 +170,17 @@ func (d *Disk) recordStart(start replica.DiskStart) (isSame bool, err error) {
 	return isSame, d.writeFile(d.getIdentityPath(), d.identity)
 }
 
-// bindCluster ties the disk to the first cluster that uses it.
+// bindCluster ties the disk to the first cluster that uses it. It precedes the start of any replica.
 func (d *Disk) bindCluster(clusterID string) error {
 	if err := d.identity.CheckOwner(clusterID, ""); err != nil {
 		return fmt.Errorf("data directory %s %w", d.directory, err)
 	}
-	if d.identity.ClusterID == clusterID {
+	if d.identity.ClusterID == clusterID && d.identity.FlushedStartToken == "" {
 		return nil
 	}
 	d.identityMutex.Lock()
 	defer d.identityMutex.Unlock()
-	d.identity.ClusterID = clusterID
+	d.identity.ClusterID, d.identity.FlushedStartToken = clusterID, ""
 	return d.writeFile(d.getIdentityPath(), d.identity)
 }
 

@@ -9,6 +9,7 @@ import (
 	"ringlog/internal/replica"
 	"ringlog/internal/ring"
 	"ringlog/internal/wait"
+	"ringlog/internal/wal"
 )
 
 const stopPollInterval = 10 * time.Millisecond
@@ -35,14 +36,41 @@ func (i *Ingester) FlushAndSeal(ctx context.Context, shouldPublish bool) (ring.S
 	markers := map[model.PartitionID]*replica.StopMarker{}
 	recordCount := 0
 	for id, p := range current.partitions {
-		p.withLock(func() { markers[id] = p.replica.Seal() })
-		recordCount += p.getStatus().RecordCount
+		p.withLock(func() {
+			markers[id] = p.replica.Seal()
+			recordCount += p.replica.CountUnflushedRecords()
+		})
 	}
 	stop := ring.NewStop(current.ring, markers)
 	if recordCount > 0 {
 		return stop, fmt.Errorf("%d records were not flushed in time, and remain in the WAL", recordCount)
 	}
+	i.startTask(func() {
+		if err := i.config.Disk.recordFlush(); err != nil {
+			i.config.Logger.Warn("cannot record in the data directory that every record is flushed", "error", err)
+		}
+	})
 	return stop, publishErr
+}
+
+// recordFlush stores that the WAL has no unflushed record, and gets none before the next start.
+func (d *Disk) recordFlush() error {
+	d.identityMutex.Lock()
+	defer d.identityMutex.Unlock()
+	if d.GetFault() != nil {
+		return nil
+	}
+	d.identity.FlushedStartToken = d.startToken
+	return d.writeFile(d.getIdentityPath(), d.identity)
+}
+
+// MayHoldUnflushedRecords is false only if directory is known to hold no record that the bucket lacks. It takes no lock.
+func MayHoldUnflushedRecords(directory string) bool {
+	disk := &Disk{directory: directory}
+	if disk.readIdentity() == nil && disk.identity.FlushedStartToken != "" {
+		return false
+	}
+	return wal.MayHaveEntries(disk.getWALDirectory())
 }
 
 // stopReplicas stops every replica, including those of a ring that has arrived since the last call.

@@ -1,0 +1,62 @@
+package ring_test
+
+import (
+	"testing"
+
+	"ringlog/internal/bucket/buckettest"
+	"ringlog/internal/model"
+	"ringlog/internal/replica"
+	"ringlog/internal/ring"
+	"ringlog/internal/ring/ringtest"
+)
+
+func TestStartThatNeverVotesKeepsTheStopMarkers(t *testing.T) {
+	ctx, store, nodes := t.Context(), buckettest.NewMemory(), ringtest.NewNodes(model.ReplicaCount)
+	current := ringtest.NewRing(t, nodes)
+	partition, unseenPartition := current.Partitions[0], current.Partitions[0]
+	unseenPartition.ID = current.NextPartitionID
+	check := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	register := func(token string, roles ring.Roles) ring.Start {
+		start := ring.Start{Node: nodes[0], Token: token}
+		start.Node.Roles = roles
+		_, err := ring.Register(ctx, store, start)
+		check(err)
+		return start
+	}
+	// requireMarkers expects no marker if generation is 0.
+	requireMarkers := func(description string, generation uint64) {
+		t.Helper()
+		holder, err := ring.ReadHolder(ctx, store, nodes[0].ID)
+		check(err)
+		for _, members := range []ring.Partition{partition, unseenPartition} {
+			if marker := holder.GetStopMarker(members); (marker == nil) != (generation == 0) || marker != nil && marker.Generation != generation {
+				t.Fatalf("%s, the marker of partition %d is %+v, expected generation %d", description, members.ID, marker, generation)
+			}
+		}
+	}
+	first := register("first", ring.AllRoles)
+	_, err := ring.Write(ctx, store, ring.Stored{}, current)
+	check(err)
+	check(ring.WriteStop(ctx, store, first, ring.NewStop(current, map[model.PartitionID]*replica.StopMarker{partition.ID: {Generation: 1}})))
+
+	canceled := register("canceled", ring.AllRoles)
+	requireMarkers("during a start", 0)
+	_, err = ring.RestoreStop(ctx, store, canceled)
+	check(err)
+	requireMarkers("after a canceled start", 2)
+
+	querier := register("querier", ring.RoleQuerier)
+	requireMarkers("while a querier runs", 3)
+	check(ring.WriteStop(ctx, store, querier, ring.NewStop(current, nil)))
+	requireMarkers("after the querier's stop", 3)
+
+	register("crashed", ring.AllRoles)
+	_, err = ring.RestoreStop(ctx, store, register("canceled after a crash", ring.AllRoles))
+	check(err)
+	requireMarkers("after a crash", 0)
+}

@@ -1,0 +1,64 @@
+package test
+
+import (
+	"context"
+	"net/http"
+	"strings"
+	"syscall"
+	"testing"
+
+	"ringlog/internal/localcluster"
+	"ringlog/internal/localcluster/clustertest"
+)
+
+func TestStoppedIngestersThatRestartAsQueriersAreReplaced(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{NodeCount: 3, ServeArguments: []string{shortDeadTimeout}})
+	load := newSequenceLoad(cluster)
+	load.pushDuring(t, []int{0, 1, 2}, func() {})
+	stopTogether(cluster.Nodes...)
+	for _, node := range cluster.Nodes[1:] {
+		node.Argv = append(node.Argv, "--roles=querier")
+	}
+	startWithoutWaiting(cluster.Nodes...)
+	cluster.addNodes(t, 2, shortDeadTimeout)
+	load.waitForExactResults(t, 3)
+}
+
+func startWithoutWaiting(nodes ...*localcluster.Process) {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	_ = localcluster.StartProcesses(ctx, nodes...) // It returns the error of ctx.
+}
+
+func TestEveryExitWithUnflushedRecordsWarns(t *testing.T) {
+	t.Parallel()
+	clustertest.RequireObjstore(t)
+	cluster := startCluster(t, localcluster.Config{NodeCount: 3})
+	flushed, crashed, interrupted := cluster.Nodes[0], cluster.Nodes[1], cluster.Nodes[2]
+	countLogLines := func(node *localcluster.Process, text string) int {
+		return strings.Count(node.ReadLogTail(10_000), text)
+	}
+	client := cluster.getClient(t, 2, "acme")
+	client.push(newStream(labels{"app": "a"}, baseTime, "flushed"))
+	flushed.Stop()
+	client.push(newStream(labels{"app": "a"}, baseTime, "unflushed"))
+	cluster.Objstore.Kill()
+	crashed.Kill()
+
+	requireNoError(t, interrupted.Signal(syscall.SIGTERM))
+	waitUntil(t, "the node has closed its listener", func() bool {
+		response, err := http.Get(interrupted.HTTPURL + "/ready")
+		return err != nil || response.Body.Close() != nil
+	})
+	interrupted.Stop()
+	for _, node := range cluster.Nodes[:2] {
+		waitCount := countLogLines(node, "waiting for the bucket")
+		startWithoutWaiting(node)
+		waitUntil(t, "the start waits for the bucket", func() bool { return countLogLines(node, "waiting for the bucket") > waitCount })
+		node.Stop()
+	}
+	for node, expected := range map[*localcluster.Process]int{flushed: 0, crashed: 1, interrupted: 1} {
+		requireEqual(t, expected, countLogLines(node, "acknowledged lines may be lost"))
+	}
+}
