@@ -14,7 +14,7 @@ drops the first copy of an object, it verifies every checksum of that object in 
 entries in an unchecked object, and compaction fails until the object is restored or abandoned. No other writer reads a
 cache: flushes read the WAL, and merges, joins and rechecks read the bucket.
 
-**Test.** `TestRoundKeepsEntriesWhoseStoredCopiesAreInADamagedObject` in `internal/storage/compactor`.
+**Test.** `TestT10RoundKeepsEntriesWhoseStoredCopiesAreInADamagedObject` in `internal/storage/compactor`.
 
 **Cost.** A merge that finds resent entries reads each object with a copy once in full. Merges without copies read nothing
 more. The reply of the probe's RPC has changed.

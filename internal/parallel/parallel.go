@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"runtime/debug"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -19,10 +21,11 @@ type Runner struct {
 }
 
 // RunTasks calls task for each index below count, at most maxParallel at once. An error stops no other task, and the
-// result summarizes all errors.
+// result summarizes all errors. A panic of a task continues on the calling goroutine, which may recover from it.
 func (r Runner) RunTasks(count, maxParallel int, task func(index int) error) error {
 	var failures ErrorSummary
 	var tasks errgroup.Group
+	var panicText atomic.Pointer[string]
 	tasks.SetLimit(maxParallel)
 	for index := range count {
 		if r.IsSequential || count == 1 {
@@ -30,11 +33,19 @@ func (r Runner) RunTasks(count, maxParallel int, task func(index int) error) err
 			continue
 		}
 		tasks.Go(func() error {
+			defer func() {
+				if value := recover(); value != nil {
+					panicText.CompareAndSwap(nil, new(fmt.Sprintf("%v\n\n%s", value, debug.Stack())))
+				}
+			}()
 			failures.Add(task(index))
 			return nil
 		})
 	}
 	_ = tasks.Wait() // The errors are in failures.
+	if text := panicText.Load(); text != nil {
+		panic(*text)
+	}
 	return failures.Err()
 }
 

@@ -1,8 +1,8 @@
 // Package diskcache keeps byte ranges of immutable objects on the local disk.
 //
 // Each object has one sparse file, in which a range lies at its offset in the object. Only memory records which ranges are
-// present, so nothing is synced and a restart begins empty. No answer depends on the cache: every I/O error is a miss, and
-// readers verify the checksums of the object's own format.
+// present, so nothing is synced and a restart begins empty. No answer depends on the cache: every I/O error or stall is a miss,
+// and readers verify the checksums of the object's own format.
 //
 // The cache shares its file system with the WAL, whose data cannot be replaced. It therefore takes only a share of the
 // space that nothing else uses, and shrinks to nothing as that space does.
@@ -26,9 +26,8 @@ const (
 	// The capacity is the space that is free or the cache's own, less reservedBytes, divided by spaceDivisor.
 	reservedBytes = 1 << 30
 	spaceDivisor  = 4
-	// maxFileCount bounds the inodes and the memory, and maxOpenFiles the descriptors.
+	// maxFileCount bounds the inodes and the memory.
 	maxFileCount = 1 << 15
-	maxOpenFiles = 16
 	// maxRangeCount bounds the memory of the range lists of all files.
 	maxRangeCount = 1 << 19
 	trimInterval  = time.Second
@@ -53,8 +52,8 @@ type Range struct {
 
 // Cache is safe for concurrent use. A nil *Cache holds nothing.
 type Cache struct {
-	config    Config
-	openFiles chan struct{}
+	config Config
+	disk   disk
 
 	mutex sync.Mutex
 	files map[string]*cachedFile
@@ -62,6 +61,8 @@ type Cache struct {
 	recency                  list.List
 	usedBytes, capacityBytes int64
 	rangeCount               int
+	// undeleted holds the files that are not listed, and that a stalled disk could not delete.
+	undeleted []*cachedFile
 }
 
 // cachedFile describes one object's file. Cache.mutex guards the fields after path.
@@ -81,7 +82,7 @@ func Open(config Config) (*Cache, error) {
 	if err := errors.Join(os.RemoveAll(config.Directory), os.MkdirAll(config.Directory, 0o700)); err != nil {
 		return nil, err
 	}
-	c := &Cache{config: config, openFiles: make(chan struct{}, maxOpenFiles), files: map[string]*cachedFile{}}
+	c := &Cache{config: config, disk: disk{openFiles: make(chan struct{}, maxOpenFiles)}, files: map[string]*cachedFile{}}
 	c.trim()
 	promauto.With(config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "ringlog_querier_disk_cache_bytes", Help: "Size of the object ranges that are cached on the disk.",
@@ -124,11 +125,17 @@ func (c *Cache) Read(key string, ranges []Range) (missing []Range) {
 		c.markUsed(cached)
 	}
 	c.mutex.Unlock()
-	if len(present) > 0 && c.transferRanges(cached, os.O_RDONLY, present, (*os.File).ReadAt) != nil {
-		c.Remove(key)
-		return ranges
+	if len(present) == 0 {
+		return missing
 	}
-	return missing
+	err := c.disk.transferRanges(cached.path, os.O_RDONLY, present)
+	if err == nil {
+		return missing
+	}
+	if !errors.Is(err, errBusy) {
+		c.Remove(key)
+	}
+	return ranges
 }
 
 // Write adds ranges, which it does not retain. The object is removed when it has not been used for idleTimeout.
@@ -153,12 +160,12 @@ func (c *Cache) Write(key string, ranges []Range, idleTimeout time.Duration) {
 		cached = &cachedFile{key: key, path: filepath.Join(c.config.Directory, rand.Text()), idleTimeout: idleTimeout}
 		flags |= os.O_CREATE
 	}
-	if c.transferRanges(cached, flags, ranges, (*os.File).WriteAt) != nil {
+	if err := c.disk.transferRanges(cached.path, flags, ranges); err == nil {
+		c.deleteFiles(c.recordRanges(cached, isListed, ranges))
+	} else if !errors.Is(err, errBusy) {
 		c.Remove(key)
-		deleteFiles([]*cachedFile{cached})
-		return
+		c.deleteFiles([]*cachedFile{cached})
 	}
-	deleteFiles(c.recordRanges(cached, isListed, ranges))
 }
 
 // Remove forgets an object.
@@ -170,22 +177,9 @@ func (c *Cache) Remove(key string) {
 	cached := c.files[key]
 	if cached != nil {
 		c.unlistFile(cached)
-		defer deleteFiles([]*cachedFile{cached})
+		defer c.deleteFiles([]*cachedFile{cached})
 	}
 	c.mutex.Unlock()
-}
-
-func (c *Cache) transferRanges(cached *cachedFile, flags int, ranges []Range, transfer func(*os.File, []byte, int64) (int, error)) error {
-	c.openFiles <- struct{}{}
-	defer func() { <-c.openFiles }()
-	file, err := os.OpenFile(cached.path, flags, 0o600)
-	if err != nil {
-		return err
-	}
-	for index := 0; err == nil && index < len(ranges); index++ {
-		_, err = transfer(file, ranges[index].Data, ranges[index].Offset)
-	}
-	return errors.Join(err, file.Close())
 }
 
 // recordRanges makes ranges, which are written to the file of cached, visible. It returns the files to delete.
@@ -217,9 +211,10 @@ func (c *Cache) trim() {
 		_ = os.Mkdir(c.config.Directory, 0o700)
 	}
 	var evicted []*cachedFile
-	defer func() { deleteFiles(evicted) }()
+	defer func() { c.deleteFiles(evicted) }()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	evicted, c.undeleted = c.undeleted, nil
 	now := time.Now()
 	for _, cached := range c.files {
 		if now.Sub(cached.usedAt) > cached.idleTimeout {
@@ -234,9 +229,21 @@ func (c *Cache) trim() {
 	evicted = append(evicted, c.evictExcess()...)
 }
 
-func deleteFiles(files []*cachedFile) {
-	for _, deleted := range files {
-		_ = os.Remove(deleted.path) // The next Open deletes what remains.
+// deleteFiles leaves files to the next trim while the disk is stalled.
+func (c *Cache) deleteFiles(files []*cachedFile) {
+	if len(files) == 0 {
+		return
+	}
+	err := c.disk.runOperation(func(*operation) error {
+		for _, deleted := range files {
+			_ = os.Remove(deleted.path) // The next Open deletes what remains.
+		}
+		return nil
+	})
+	if errors.Is(err, errBusy) {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.undeleted = append(c.undeleted, files...)
 	}
 }
 

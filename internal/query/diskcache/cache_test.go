@@ -76,7 +76,7 @@ func TestIdleDeletedAndOldFilesAreMisses(t *testing.T) {
 	c.Write("deleted", []Range{{0, []byte("x")}}, time.Hour)
 	c.Write("old", []Range{{0, []byte("x")}}, time.Hour)
 	c.trim()
-	deleteFiles([]*cachedFile{c.files["deleted"]})
+	c.deleteFiles([]*cachedFile{c.files["deleted"]})
 	c.Write("deleted", []Range{{1, []byte("y")}}, time.Hour)
 	if hasObject(c, "idle") || hasObject(c, "deleted") || !hasObject(c, "old") {
 		t.Errorf("expected only the object old, actual %v", c.files)

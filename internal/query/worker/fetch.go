@@ -43,7 +43,11 @@ func (t *Task) Fetch(ctx context.Context, reads []block.Read) error {
 			}
 		}
 		t.cachedObjects[key] = true
-		if missing := t.worker.config.DiskCache.Read(key, ranges); len(missing) > 0 {
+		missing := ranges
+		if !t.hasSeenCorruption {
+			missing = t.worker.config.DiskCache.Read(key, ranges)
+		}
+		if len(missing) > 0 {
 			fetches = append(fetches, &objectFetch{key: key, missing: missing})
 		}
 	}

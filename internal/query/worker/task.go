@@ -49,6 +49,8 @@ type Task struct {
 	unreadableRecord error
 	// cachedObjects holds the keys of the objects that the task may have read from, or added to, the disk cache.
 	cachedObjects map[string]bool
+	// hasSeenCorruption makes Fetch read only the bucket.
+	hasSeenCorruption bool
 
 	scanned                     wire.Statistics
 	bucketRequests, bucketBytes atomic.Int64
@@ -75,10 +77,10 @@ func (w *Worker) newTask(header wire.Header, sources wire.Sources) (_ *Task, err
 	return t, nil
 }
 
-// run calls compute until it has had enough memory. It also repeats it once after corrupt data, which may have come from
-// the disk cache.
+// run calls compute until it has had enough memory. After corrupt data, which may have come from the disk cache, it repeats
+// it once without reading that cache.
 func (t *Task) run(ctx context.Context, compute func() error) error {
-	for hasSeenCorruption := false; ; t.releaseResources() {
+	for ; ; t.releaseResources() {
 		if err := t.acquireResources(ctx); err != nil {
 			return err
 		}
@@ -88,10 +90,10 @@ func (t *Task) run(ctx context.Context, compute func() error) error {
 		if isCorrupt {
 			t.evictCachedObjects()
 		}
-		if !errors.Is(err, errNeedsMemory) && (!isCorrupt || hasSeenCorruption) {
+		if !errors.Is(err, errNeedsMemory) && (!isCorrupt || t.hasSeenCorruption) {
 			return cmp.Or(err, t.unreadableRecord)
 		}
-		hasSeenCorruption = hasSeenCorruption || isCorrupt
+		t.hasSeenCorruption = t.hasSeenCorruption || isCorrupt
 	}
 }
 

@@ -28,7 +28,7 @@ func (f *fixture) newCachingCompactor() *Compactor {
 	return node
 }
 
-func TestRoundKeepsEntriesWhoseStoredCopiesAreInADamagedObject(t *testing.T) {
+func TestT10RoundKeepsEntriesWhoseStoredCopiesAreInADamagedObject(t *testing.T) {
 	for name, damageObject := range map[string]func(*fixture, catalog.Object){
 		"intact": nil,
 		"missing": func(f *fixture, object catalog.Object) {

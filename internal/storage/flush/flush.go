@@ -14,6 +14,7 @@ import (
 	"ringlog/internal/catalog"
 	"ringlog/internal/memory/bufferpool"
 	"ringlog/internal/model"
+	"ringlog/internal/recovery"
 	"ringlog/internal/replica"
 	"ringlog/internal/sched"
 	"ringlog/internal/storage/merge"
@@ -48,11 +49,13 @@ type Config struct {
 // Flusher uploads level-0 objects. It is safe for concurrent use.
 type Flusher struct {
 	config Config
+	// openRecord is block.NewRecordSource, except in tests.
+	openRecord func(payload []byte) block.Source
 }
 
 // New returns a Flusher.
 func New(config Config) *Flusher {
-	return &Flusher{config: config}
+	return &Flusher{config: config, openRecord: block.NewRecordSource}
 }
 
 // EstimateMemory returns the reservation for a flush of records. Their decoded blocks do not raise it above guaranteedBytes,
@@ -121,7 +124,8 @@ func (f *Flusher) Flush(ctx context.Context, partition model.PartitionID, id mod
 // A merge decodes a block of every source at once. The size of a flush allows for the entries of those blocks, but not
 // for their overhead. Very many small records are therefore merged in batches to
 // temporary sections, of which the final merge decodes only one block each.
-func (f *Flusher) flushTenant(ctx context.Context, writer *block.ObjectWriter, tenant TenantRecords) (int64, error) {
+func (f *Flusher) flushTenant(ctx context.Context, writer *block.ObjectWriter, tenant TenantRecords) (_ int64, err error) {
+	defer recovery.RecoverTo(&err) // The records are in the WAL of every replica, so a panic would end each in turn.
 	records, err := tenant.Read()
 	if err != nil {
 		return 0, err
@@ -137,7 +141,7 @@ func (f *Flusher) flushTenant(ctx context.Context, writer *block.ObjectWriter, t
 			sources, duplicateCount = append(sources, source), duplicateCount+count
 			batch, batchBytes = nil, 0
 		}
-		batch = append(batch, block.NewRecordSource(record))
+		batch = append(batch, f.openRecord(record))
 		batchBytes += int64(len(record))
 	}
 	_, count, err := f.writeSection(ctx, writer, tenant.Tenant, append(sources, batch...))

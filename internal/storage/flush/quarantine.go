@@ -6,6 +6,7 @@ import (
 	"ringlog/internal/block"
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
+	"ringlog/internal/recovery"
 	"ringlog/internal/replica"
 )
 
@@ -59,10 +60,11 @@ func (f *Flusher) quarantineRecords(ctx context.Context, partition model.Partiti
 	return model.Level0Object{Partition: partition, ID: id, Sections: sections}, nil
 }
 
-// decodeRecord returns an error if a flush could fail on payload. A scan decodes every block, which a writer may skip,
+// decodeRecord returns an error if a flush could fail or panic on payload. A scan decodes every block, which a writer may skip,
 // and a writer checks the order of the entries.
-func (f *Flusher) decodeRecord(ctx context.Context, tenant string, payload []byte) error {
-	entries := block.Merge([]block.Source{block.NewRecordSource(payload)}, block.ScanOptions{TimeRange: model.AllTime})
+func (f *Flusher) decodeRecord(ctx context.Context, tenant string, payload []byte) (err error) {
+	defer recovery.RecoverTo(&err)
+	entries := block.Merge([]block.Source{f.openRecord(payload)}, block.ScanOptions{TimeRange: model.AllTime})
 	defer entries.Close()
 	for entries.Next() {
 		entries.Run()
@@ -70,6 +72,6 @@ func (f *Flusher) decodeRecord(ctx context.Context, tenant string, payload []byt
 	if err := entries.Err(); err != nil {
 		return err
 	}
-	_, _, err := f.mergeToMemory(ctx, tenant, []block.Source{block.NewRecordSource(payload)}, int64(len(payload)))
+	_, _, err = f.mergeToMemory(ctx, tenant, []block.Source{f.openRecord(payload)}, int64(len(payload)))
 	return err
 }

@@ -7,6 +7,7 @@ import (
 	"ringlog/internal/block"
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
+	"ringlog/internal/recovery"
 	"ringlog/internal/storage/probe"
 )
 
@@ -32,6 +33,7 @@ func EstimateScanMemory(inputs []Input) int64 { return sumInputMemory(inputs, sc
 // an object in counted has is not distinct. A joined section must be the only input.
 func CountEntries(ctx context.Context, store *catalog.Store, inputs []Input, timeRange model.TimeRange, counted ...catalog.Object,
 ) (counts Counts, err error) {
+	defer recovery.RecoverTo(&err)
 	fetch := block.NewFetchFunc(func(key string) block.ReadFunc { return NewBucketReader(ctx, store.Bucket(), key) })
 	prober := probe.New(counted, probe.NewFinder(fetch), func(run model.Run, results []probe.Result, probeError error) error {
 		for index, entry := range run.Entries {

@@ -10,6 +10,7 @@ import (
 	"ringlog/internal/catalog"
 	"ringlog/internal/memory"
 	"ringlog/internal/model"
+	"ringlog/internal/recovery"
 	"ringlog/internal/sched"
 	"ringlog/internal/sched/checkpoint"
 )
@@ -27,7 +28,8 @@ type localMerge struct {
 }
 
 // writeOutputs reserves at least minMemoryBytes.
-func (m *localMerge) writeOutputs(ctx context.Context, minMemoryBytes int64) error {
+func (m *localMerge) writeOutputs(ctx context.Context, minMemoryBytes int64) (err error) {
+	defer recovery.RecoverTo(&err) // A failed merge is repeated on other nodes, so a panic would end each in turn.
 	tenant := m.Inputs[0][0].Summary.Tenant
 	allocation := m.budget.allocateMerge(m.Inputs, m.budget.GetWriterOptions(m.IsDense), m.concurrency)
 	if m.Operation != OperationMerge {

@@ -6,6 +6,7 @@ import (
 	"ringlog/internal/block"
 	"ringlog/internal/catalog"
 	"ringlog/internal/memory"
+	"ringlog/internal/recovery"
 	"ringlog/internal/sched"
 	"ringlog/internal/storage/probe"
 )
@@ -13,6 +14,7 @@ import (
 // MayShareEntries reports whether an entry of object has the stream and the fingerprint of one in others. It reads no
 // line of object.
 func (m *Merger) MayShareEntries(ctx context.Context, object catalog.Object, others []catalog.Object) (mayShare bool, err error) {
+	defer recovery.RecoverTo(&err)
 	section := &object.Section
 	reservation, err := m.config.Memory.Reserve(ctx, memory.Request{
 		Class: memory.Prefetch, Tenant: section.Tenant, Bytes: section.EntryCount * decodedEntryBytes,

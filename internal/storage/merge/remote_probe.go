@@ -10,6 +10,7 @@ import (
 	"ringlog/internal/catalog"
 	"ringlog/internal/memory"
 	"ringlog/internal/model"
+	"ringlog/internal/recovery"
 	"ringlog/internal/sched"
 	"ringlog/internal/status"
 	"ringlog/internal/storage/probe"
@@ -61,6 +62,7 @@ func (m *Merger) newFetchFunc(ctx context.Context, slot *sched.Slot, usesCache b
 
 // FindCandidates serves the probe of a round's part.
 func (m *Merger) FindCandidates(ctx context.Context, request CandidateRequest) (objectKeys []string, err error) {
+	defer recovery.RecoverTo(&err)
 	tenant := request.Objects[0].Section.Tenant
 	reservation, isGranted := m.config.Memory.TryReserve(memory.Request{Class: memory.Compaction, Tenant: tenant, Bytes: candidateSearchBytes})
 	if !isGranted {
