@@ -159,7 +159,10 @@ func (b *builder) addEntry(timestamp int64, line []byte) {
 	if len(b.entries) == cap(b.entries) {
 		b.entries = slices.Grow(b.entries, min(3*len(b.entries), MaxEntries-len(b.entries)))
 	}
-	b.entries = append(b.entries, model.Entry{Timestamp: timestamp, Line: line, Metadata: metadata.encoded, Arrival: b.arrival, Level: level})
+	b.entries = append(b.entries, model.Entry{
+		Timestamp: timestamp, Line: line, Metadata: metadata.encoded, Arrival: b.arrival, Level: level,
+		Origin: getLevelOrigin(&b.stream, &metadata, line),
+	})
 	b.streams[len(b.streams)-1].end = int32(len(b.entries))
 }
 

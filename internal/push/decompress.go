@@ -93,7 +93,12 @@ func (d *decompressor) decompress(request *Request, sizeLimit int) (message []by
 	} else if isStream {
 		message, err = d.inflate(message, request.Encoding, sizeLimit)
 	}
-	if err == nil && (request.Encoding == Snappy && !isStream || request.Format == LokiProtobuf) {
+	hasSnappyBlock := request.Format == LokiProtobuf
+	if request.Encoding == Snappy {
+		// The framed format may replace the block. A block that starts like a push has only 10 bytes of content.
+		hasSnappyBlock = !isStream || hasSnappyBlock && !bytes.HasPrefix(message, []byte{byte(requestStreamTag)})
+	}
+	if err == nil && hasSnappyBlock {
 		return d.decodeSnappy(message, sizeLimit)
 	}
 	return message, err

@@ -37,7 +37,22 @@ func (b *builder) buildRuns(request *Request) []model.Run {
 	return b.runs
 }
 
-// assignOrigins sets model.Entry.Origin. keyHash is 0 for a push without an idempotency key.
+// getLevelOrigin returns the origin of an entry that needs no content hash. It is 0, unless the client has sent a
+// detected_level that the entry would not have otherwise. That level is not stored as metadata, but is content.
+func getLevelOrigin(stream *currentStream, metadata *metadataSummary, line []byte) uint64 {
+	if !metadata.hasPairs || metadata.clientLevel == noLevel {
+		return 0
+	}
+	others := *metadata
+	others.clientLevel = noLevel
+	if selectLevel(stream, &others, line) == metadata.clientLevel {
+		return 0
+	}
+	return 1 + uint64(metadata.clientLevel)
+}
+
+// assignOrigins replaces the result of getLevelOrigin by the content hash where that is needed. keyHash is 0 for a push
+// without an idempotency key.
 //
 // The origin 0 makes equal entries of different pushes one entry. That is safe only if the client's clock tells its
 // events apart: it has sub-millisecond digits, and has not given this timestamp to another entry of the run. A key never
@@ -188,6 +203,9 @@ func (b *builder) hashContent(keyHash uint64) uint64 {
 		for i := range run.Entries {
 			entry := &run.Entries[i]
 			digests = appendWord(appendWord(appendWord(digests, uint64(entry.Timestamp)), xxh3.Hash(entry.Line)), xxh3.Hash(entry.Metadata))
+			if entry.Origin != 0 {
+				digests = appendWord(digests, entry.Origin)
+			}
 			if len(digests) >= maxDigestBytes {
 				digests = appendWord(digests[:0], xxh3.Hash(digests))
 			}

@@ -84,3 +84,18 @@ func TestKeyedOriginIsPartOfTheFormat(t *testing.T) {
 	entries := mustDecode(t, newKeyedRequest("key", inputEntry{Timestamp: testTime, Line: "line"}))
 	goldentest.RequireBytes(t, "keyed-origin.txt", fmt.Appendf(nil, "%016x\n", entries[0].Origin))
 }
+
+func TestLevelThatTheClientSentDistinguishesPushes(t *testing.T) {
+	for _, timestamp := range []int64{testTime, testTime + 1} {
+		newPush := func(level string) *Request {
+			return newKeyedRequest("", inputEntry{timestamp, "level=warn", pairs{"detected_level": level}})
+		}
+		origins := map[uint64]bool{}
+		for _, level := range []string{"info", "error", "warn", "error"} {
+			origins[mustDecode(t, newPush(level))[0].Origin] = true
+		}
+		checkEqual(t, 3, len(origins))
+		// A level that changes nothing leaves the identity as earlier releases stored it.
+		checkEqual(t, mustDecode(t, newPush("")), mustDecode(t, newPush("warn")))
+	}
+}

@@ -14,16 +14,26 @@ func (d *Decoder) decodeLegacyLabels() {
 	}
 }
 
-// decodeLegacyEntry reads {"ts": "RFC 3339 time", "line": "text"}.
+// decodeLegacyEntry reads {"ts": "RFC 3339 time", "line": "text"}, which may have "structuredMetadata". The JSON form of
+// protobuf omits an empty line.
 func (d *Decoder) decodeLegacyEntry() {
-	var timeText, line []byte
+	var timeText, line, unknownName []byte
 	for key := range d.json.readMembers() {
-		switch value := d.json.readText(); string(key) {
+		switch string(key) {
 		case "ts", "timestamp":
-			timeText = value
+			timeText = d.json.readText()
 		case "line":
-			line = value
+			line = d.json.readText()
+		case "structuredMetadata", "structured_metadata":
+			d.decodeLegacyMetadata()
+		default:
+			if len(d.json.readText()) > 0 {
+				unknownName = key
+			}
 		}
+	}
+	if line == nil && unknownName != nil {
+		d.invalidate(`an entry of the legacy format has no "line", but the unknown member %.100q`, unknownName)
 	}
 	parsed, err := parseRFC3339(viewString(timeText))
 	if err != nil {
@@ -31,6 +41,26 @@ func (d *Decoder) decodeLegacyEntry() {
 	}
 	// Sub saturates, where UnixNano is undefined outside the years 1678 to 2262.
 	d.addEntry(int64(parsed.Sub(time.Unix(0, 0))), line)
+}
+
+// decodeLegacyMetadata reads {"NAME": "VALUE"} or [{"name": "NAME", "value": "VALUE"}].
+func (d *Decoder) decodeLegacyMetadata() {
+	if d.json.peek() != '[' {
+		d.decodeJSONMetadata()
+		return
+	}
+	for range d.json.readElements() {
+		var name, value []byte
+		for key := range d.json.readMembers() {
+			switch text := d.json.readText(); string(key) {
+			case "name":
+				name = text
+			case "value":
+				value = text
+			}
+		}
+		d.addMetadata(name, value, rankRecord)
+	}
 }
 
 // parseRFC3339 also accepts the forms that time.Parse does not: lowercase letters, a space for T, and a leap second.

@@ -271,7 +271,7 @@ func TestParseHeaders(t *testing.T) {
 		expected                     []any
 	}{
 		{ParseLokiHeaders, "Application/JSON; charset=utf-8", "GZIP", []any{LokiJSON, Gzip}},
-		{ParseLokiHeaders, "", "snappy", []any{LokiProtobuf, Identity}},
+		{ParseLokiHeaders, "", "snappy", []any{LokiProtobuf, Snappy}},
 		{ParseLokiHeaders, "application/json", "br", []any{status.UnsupportedMediaType}},
 		{ParseOTLPHeaders, "application/x-protobuf", "", []any{OTLPProtobuf, Identity}},
 		{ParseOTLPHeaders, "text/plain", "", []any{status.UnsupportedMediaType}},

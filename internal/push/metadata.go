@@ -50,15 +50,25 @@ type metadataSummary struct {
 func (b *builder) addMetadata(key, value []byte, rank pairRank) {
 	switch {
 	case len(value) == 0:
-	case b.hasMaxPairs():
+	case !b.canAddPair(viewString(key), rank):
 		b.truncated |= truncatedMetadata
 	default:
 		b.pairs = append(b.pairs, metadataPair{b.normalizeName(key), value, viewString(key), rank})
 	}
 }
 
-func (b *builder) hasMaxPairs() bool {
-	return len(b.pairs) >= maxCollectedPairsFactor*b.limits.MaxMetadataPairs
+// canAddPair keeps room for the pairs that select the stream or the level.
+func (b *builder) canAddPair(key string, rank pairRank) bool {
+	const reservedPairCount, maxReservedKeyBytes = 64, 32
+	excess := len(b.pairs) - maxCollectedPairsFactor*b.limits.MaxMetadataPairs
+	if excess < 0 || excess >= reservedPairCount || len(key) > maxReservedKeyBytes {
+		return excess < 0
+	}
+	start := len(b.scratch)
+	defer func() { b.scratch = b.scratch[:start] }()
+	name := viewString(b.normalizeName([]byte(key)))
+	return name == model.DetectedLevelLabel || name == "severity_number" || getLevelField(name) != notLevelField ||
+		rank == rankResource && slices.Contains(labelAttributes, name)
 }
 
 // normalizeName replaces each character outside [a-zA-Z0-9_] with _. It adds the prefix key_ to a name that is then

@@ -5,12 +5,15 @@ import (
 	"cmp"
 	"encoding/hex"
 	"errors"
+	"fmt"
+	"iter"
 	"math"
 	"slices"
 	"strconv"
 	"unicode/utf8"
 
 	"ringlog/internal/model"
+	"ringlog/internal/status"
 )
 
 // The fields of ExportLogsServiceRequest and of the messages in it.
@@ -38,6 +41,11 @@ const (
 	recordSpanIDTag         = 10<<3 | bytesType
 	recordObservedTimeTag   = 11<<3 | fixed64Type
 	recordEventNameTag      = 12<<3 | bytesType
+
+	// schemaURLTag is the last known field of ResourceLogs and of ScopeLogs.
+	schemaURLTag = 3<<3 | bytesType
+	// unknownMemberTag holds a KeyValue for each JSON member that OTLP does not define. Its number is reserved by protobuf.
+	unknownMemberTag = 19000<<3 | bytesType
 )
 
 // labelAttributes lists the normalized names of the resource attributes that become stream labels.
@@ -94,10 +102,37 @@ func (d *Decoder) decodeOTLP(request *Request, message []byte) {
 func (d *otlpDecoder) decodeProtobuf(builder *builder, message []byte) {
 	d.builder = builder
 	d.acceptsMissingTimestamp = true
-	fields := d.readFields(message)
-	for fields.next() {
-		if fields.tag == exportResourceLogsTag {
-			d.decodeResourceLogs(fields.bytes)
+	for resourceLogs := range d.readChildren(message, "the export", exportResourceLogsTag, exportResourceLogsTag) {
+		d.decodeResourceLogs(resourceLogs)
+	}
+	if len(d.entries) == 0 && d.firstCause != "" {
+		d.fail(status.Errorf(status.InvalidArgument, "the export has no readable log record: %s", d.firstCause))
+	}
+}
+
+// readChildren yields each field childTag of message. Unknown fields are ignored, as OTLP requires, but one in a message
+// without children is reported: it is likely to hold the records, in another format or version.
+func (d *otlpDecoder) readChildren(message []byte, messageName string, childTag, lastKnownTag fieldTag) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		var unknownTag fieldTag
+		var unknownContent []byte
+		hasChildren := false
+		for fields := d.readFields(message); fields.next(); {
+			if fields.tag == childTag {
+				if hasChildren = true; !yield(fields.bytes) {
+					return
+				}
+			} else if fields.tag > lastKnownTag && len(fields.bytes) > 0 {
+				unknownTag, unknownContent = fields.tag, fields.bytes
+			}
+		}
+		if hasChildren || unknownTag == 0 || d.firstCause != "" {
+			return
+		}
+		d.firstCause = fmt.Sprintf("%s has no records, but the unknown field %d", messageName, unknownTag>>3)
+		if unknownTag == unknownMemberTag {
+			name, _ := d.readPair(unknownContent)
+			d.firstCause = fmt.Sprintf("%s has no records, but the unknown member %.100q", messageName, name)
 		}
 	}
 }
@@ -107,12 +142,9 @@ func (d *otlpDecoder) decodeResourceLogs(message []byte) {
 	d.inherited, d.inheritedTruncation = d.inherited[:0], 0
 	d.beginResourceStream()
 	resourcePairCount, resourceTruncation := len(d.inherited), d.inheritedTruncation
-	fields := d.readFields(message)
-	for fields.next() {
-		if fields.tag == resourceLogsScopeTag {
-			d.inherited, d.inheritedTruncation = d.inherited[:resourcePairCount], resourceTruncation
-			d.decodeScopeLogs(fields.bytes)
-		}
+	for scopeLogs := range d.readChildren(message, "a ResourceLogs", resourceLogsScopeTag, schemaURLTag) {
+		d.inherited, d.inheritedTruncation = d.inherited[:resourcePairCount], resourceTruncation
+		d.decodeScopeLogs(scopeLogs)
 	}
 }
 
@@ -166,11 +198,8 @@ func (d *otlpDecoder) decodeScopeLogs(message []byte) {
 	d.addField("scope_version", d.findField(scope, scopeVersionTag))
 	d.inheritPairs()
 	d.scratch = d.scratch[:0]
-	fields := d.readFields(message)
-	for fields.next() {
-		if fields.tag == scopeLogsRecordTag {
-			d.decodeRecord(fields.bytes)
-		}
+	for record := range d.readChildren(message, "a ScopeLogs", scopeLogsRecordTag, schemaURLTag) {
+		d.decodeRecord(record)
 	}
 }
 
@@ -206,6 +235,10 @@ func (d *otlpDecoder) decodeRecord(message []byte) {
 		d.addNumberField("observed_timestamp", observedTime)
 	}
 	d.addAttributes(message, recordAttributeTag, rankRecord)
+	if len(body) == 0 {
+		// The message of such a record may be under another name.
+		d.addAttributes(message, unknownMemberTag, rankRecord)
+	}
 	d.pairs = slices.Insert(d.pairs, 0, d.inherited...)
 	d.truncated |= d.inheritedTruncation
 	timestamp := cmp.Or(eventTime, observedTime, missingTimestamp)
@@ -221,7 +254,7 @@ func (d *otlpDecoder) addField(name string, value []byte) { d.addPair(name, valu
 // addPair is addMetadata with a copy of key.
 func (d *otlpDecoder) addPair(key string, value []byte, rank pairRank) {
 	start := len(d.scratch)
-	if len(value) > 0 && !d.hasMaxPairs() {
+	if len(value) > 0 && d.canAddPair(key, rank) {
 		d.scratch = append(d.scratch, key...)
 	}
 	d.addMetadata(d.scratch[start:], value, rank)

@@ -1,6 +1,7 @@
 package push
 
 import (
+	"bytes"
 	"encoding/base64"
 	"encoding/hex"
 	"math"
@@ -42,15 +43,20 @@ func transcodeMessage(dst []byte, s *jsonScanner, descriptor protoreflect.Messag
 	case s.peek() != '{' && descriptor == anyValueDescriptor:
 		return appendBytesField(dst, valueStringTag, s.readText())
 	}
-	fields := descriptor.Fields()
+	fields, start, hasKnownMember, hasUnknownMember := descriptor.Fields(), s.offset, false, false
 	for key := range s.readMembers() {
 		field := fields.ByJSONName(viewString(key))
 		if field == nil {
 			field = fields.ByTextName(viewString(key))
 		}
+		hasKnownMember, hasUnknownMember = hasKnownMember || field != nil, hasUnknownMember || field == nil
 		switch {
-		case field == nil || s.peek() == 'n':
+		case len(dst) > s.builder.sizeLimit:
+			s.builder.fail(getSizeError(s.builder.sizeLimit))
+		case s.peek() == 'n':
 			s.skipValue(depth)
+		case field == nil:
+			dst = transcodeUnknownMember(dst, s, descriptor, key, depth)
 		case field.IsList() && s.peek() == '[':
 			for range s.readElements() {
 				dst = transcodeField(dst, s, field, depth)
@@ -59,7 +65,27 @@ func transcodeMessage(dst []byte, s *jsonScanner, descriptor protoreflect.Messag
 			dst = transcodeField(dst, s, field, depth)
 		}
 	}
+	if descriptor == anyValueDescriptor && hasUnknownMember && !hasKnownMember {
+		return appendBytesField(dst, valueStringTag, bytes.TrimSpace(s.data[start:s.offset]))
+	}
 	return dst
+}
+
+// transcodeUnknownMember keeps the member name of a record, and only the name in a message that contains records.
+func transcodeUnknownMember(dst []byte, s *jsonScanner, parent protoreflect.MessageDescriptor, name []byte, depth int) []byte {
+	switch parent.Name() {
+	case "LogRecord":
+		return appendTextPair(dst, unknownMemberTag, name, s.readText())
+	case "LogsData", "ResourceLogs", "ScopeLogs":
+		dst = appendTextPair(dst, unknownMemberTag, name, nil)
+	}
+	s.skipValue(depth)
+	return dst
+}
+
+func appendTextPair(dst []byte, tag fieldTag, name, text []byte) []byte {
+	pair := appendBytesField(nil, pairNameTag, name)
+	return appendBytesField(dst, tag, appendBytesField(pair, pairValueTag, appendBytesField(nil, valueStringTag, text)))
 }
 
 func appendBytesField(dst []byte, tag fieldTag, value []byte) []byte {
@@ -90,9 +116,7 @@ func appendInvalidScalar(dst []byte, field protoreflect.FieldDescriptor, text []
 	case parent == anyValueDescriptor:
 		return appendBytesField(dst, valueStringTag, text)
 	case parent.Name() == "LogRecord" && field.Kind() != protoreflect.BytesKind:
-		pair := appendBytesField(nil, pairNameTag, []byte(field.Name()))
-		pair = appendBytesField(pair, pairValueTag, appendBytesField(nil, valueStringTag, text))
-		return appendBytesField(dst, recordAttributeTag, pair)
+		return appendTextPair(dst, recordAttributeTag, []byte(field.Name()), text)
 	}
 	return dst
 }

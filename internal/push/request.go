@@ -99,9 +99,6 @@ func ParseLokiHeaders(contentType, contentEncoding string) (Format, Encoding, er
 	if IsJSONContentType(contentType) {
 		return LokiJSON, encoding, err
 	}
-	if encoding == Snappy {
-		encoding = Identity
-	}
 	return LokiProtobuf, encoding, err
 }
 

@@ -154,3 +154,14 @@ func TestLegacyJSON(t *testing.T) {
 		checkEqual(t, expected, mustDecode(t, newRequest(LokiJSON, []byte(`{"streams":[`+stream+`]}`))))
 	}
 }
+
+func TestLokiProtobufInTheFramedSnappyFormat(t *testing.T) {
+	stream := newAppStream(inputEntry{Timestamp: testTime, Line: "line"})
+	block := newProtobufRequest(stream)
+	for _, body := range [][]byte{block.Body, encodeProtobufStream(nil, `{app="web"}`, stream.Entries)} {
+		format, encoding, err := ParseLokiHeaders("application/x-protobuf", "x-snappy-framed")
+		checkEqual(t, nil, err)
+		framed := compressRequest(newRequest(format, body), encoding, func(writer io.Writer) io.WriteCloser { return snappy.NewBufferedWriter(writer) })
+		checkEqual(t, mustDecode(t, block), mustDecode(t, framed))
+	}
+}
