@@ -110,7 +110,7 @@ func findClusterID(ctx context.Context, store bucket.Bucket) (string, error) {
 	if clusterID, err := identity.ReadID(ctx, store); err != nil || clusterID != "" {
 		return clusterID, err
 	}
-	stored, err := ring.Read(ctx, store, ring.Stored{})
+	stored, err := ring.ReadUnverified(ctx, store, ring.Stored{})
 	if err != nil {
 		return "", err
 	}

@@ -33,7 +33,7 @@ func (s *services) loadClusterIdentity(ctx context.Context) (err error) {
 // checkPeersShareBucket fails if a running node of the ring uses another bucket. It finds the copy that has the URL of
 // its original, as when a host name resolves to another store in another network.
 func (s *services) checkPeersShareBucket(ctx context.Context) error {
-	stored, err := ring.Read(ctx, s.bucket, ring.Stored{})
+	stored, err := ring.ReadUnverified(ctx, s.bucket, ring.Stored{})
 	if err != nil || stored.Ring == nil {
 		return err
 	}

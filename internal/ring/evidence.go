@@ -71,7 +71,7 @@ type inspection struct {
 	ringDamage error
 }
 
-// inspectRing compares the ring with evidence, with the lease and with the keys of the stored data.
+// inspectRing compares the ring with evidence, with its version marker, with the lease and with the keys of the stored data.
 func inspectRing(ctx context.Context, store bucket.Bucket, evidence ...Evidence) (*inspection, error) {
 	lease, err := ReadLease(ctx, store)
 	if err != nil {
@@ -83,9 +83,12 @@ func inspectRing(ctx context.Context, store bucket.Bucket, evidence ...Evidence)
 	}
 	found := &inspection{lease: lease, evidence: append(slices.Clone(evidence),
 		Evidence{Source: "object " + LeaseKey, RingVersion: lease.RingVersion}, Evidence{Source: "object " + key, PartitionID: partition})}
-	if found.Stored, err = Read(ctx, store, Stored{}); err != nil {
+	var marker markerObject
+	if marker, found.Stored, err = readWithMarker(ctx, store, Stored{}); err != nil {
 		return nil, err
 	}
+	found.ringDamage = marker.checkVersion(found.GetVersion(), found.hash)
+	found.evidence = append(found.evidence, marker.getEvidence())
 	for _, item := range found.evidence {
 		found.ringDamage = cmp.Or(found.ringDamage, item.checkRing(found.Stored))
 	}

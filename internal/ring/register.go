@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/document"
 	"ringlog/internal/model"
@@ -58,6 +60,16 @@ func (s storedRegistration) getHolder() Holder {
 	return holder
 }
 
+func (s storedRegistration) getMarker() versionMarker {
+	return versionMarker{Version: s.Node.Generation, Hash: xxh3.HashString(s.StartToken), Node: s.Node}
+}
+
+// isLatestStart reports whether marker shows no start that has replaced s.
+func (s storedRegistration) isLatestStart(marker markerObject) bool {
+	own := s.getMarker()
+	return marker.checkVersion(own.Version, own.Hash) == nil
+}
+
 func getRegistrationKey(id model.NodeID) string { return registrationPrefix + string(id) }
 
 func newRegistrationDocument(store bucket.Bucket, id model.NodeID, environment document.Environment) document.Document[storedRegistration] {
@@ -104,6 +116,9 @@ const HolderTimeout = 10 * time.Second
 // conditional on the registration that start.CheckHolder has accepted, so of two simultaneous starts, the second checks
 // the first. The caller may retry after an error.
 //
+// A start succeeds only once the registration's version marker has its generation and token, so no two processes get one
+// generation, even if the registration is rolled back.
+//
 // It writes nothing, and returns document.ErrDamaged, if the ring or the registration is missing or older than the data
 // directory or another object shows.
 func Register(ctx context.Context, store bucket.Bucket, start Start) (Registration, error) {
@@ -123,8 +138,13 @@ func Register(ctx context.Context, store bucket.Bucket, start Start) (Registrati
 		return Registration{}, found.ringDamage
 	}
 	registration := Registration{RPCAddress: node.RPCAddress, RingVersion: found.GetVersion()}
+	marker, err := readMarker(ctx, store, getRegistrationKey(node.ID))
+	if err != nil {
+		return Registration{}, err
+	}
 	written, err := start.updateRegistration(ctx, store, func(current storedRegistration) (*storedRegistration, error) {
-		if current.StartToken == start.Token {
+		isOwn, isLatest := current.StartToken == start.Token, current.isLatestStart(marker)
+		if isOwn && isLatest {
 			return nil, nil
 		}
 		evidence := found.getRegistrationEvidence(node.ID, start.Disk)
@@ -136,7 +156,7 @@ func Register(ctx context.Context, store bucket.Bucket, start Start) (Registrati
 			// An old registration proves nothing about the disk or about the previous start.
 			current = storedRegistration{}
 		}
-		if current.StartToken != "" && current.Stop == nil && start.CheckHolder != nil {
+		if current.StartToken != "" && !isOwn && current.Stop == nil && start.CheckHolder != nil {
 			if err := start.CheckHolder(ctx, current.getHolder()); err != nil {
 				return nil, err
 			}
@@ -144,12 +164,19 @@ func Register(ctx context.Context, store bucket.Bucket, start Start) (Registrati
 		if found.Ring.ListsRival(current.Node) {
 			current = storedRegistration{Node: current.Node}
 		}
-		node.Generation = max(current.Node.Generation, found.getGenerationFloor()) + 1
+		if !isLatest {
+			// A later start has withdrawn its stop, and may have used another disk.
+			current = storedRegistration{StoppedNotices: current.collectStoppedNotices(found.Ring)}
+		}
+		node.Generation = max(current.Node.Generation, marker.Version, found.getGenerationFloor()) + 1
 		return &storedRegistration{
 			Format: formatVersion, Node: node, StartToken: start.Token, PreviousStartToken: current.StartToken,
 			StoppedNotices: current.collectStoppedNotices(found.Ring), WithdrawnStop: current.getHolder().withdrawStop(node.Generation),
 		}, nil
 	})
+	if err == nil {
+		err = marker.markVersion(ctx, written.getMarker())
+	}
 	if err != nil {
 		return Registration{}, err
 	}
@@ -163,6 +190,14 @@ func Register(ctx context.Context, store bucket.Bucket, start Start) (Registrati
 // ReadHolder returns the process that last registered id, or the zero value.
 func ReadHolder(ctx context.Context, store bucket.Bucket, id model.NodeID) (Holder, error) {
 	current, err := newRegistrationDocument(store, id, document.Environment{}).Read(ctx, registrationSnapshot{})
+	if err == nil && current.Value.getHolder().HasStopMarkers() {
+		// A rollback must not bring back a stop that a later start has withdrawn.
+		var marker markerObject
+		if marker, err = readMarker(ctx, store, getRegistrationKey(id)); !current.Value.isLatestStart(marker) {
+			current.Value.Stop = nil
+			current.Value.WithdrawnStop = nil
+		}
+	}
 	if err != nil {
 		return Holder{}, fmt.Errorf("read the registration of node %q: %w", id, err)
 	}

@@ -24,19 +24,23 @@ func (s *State) RaiseGenerationFloor() {
 	s.GenerationFloor += repairGap
 }
 
-// Restore replaces the bucket's ring by a successor of confirmed, unless the bucket has a later version than confirmed.
-// A quorum of every partition must have confirmed it; see controller.ConfirmRing.
+// Restore replaces the bucket's ring by a successor of confirmed, unless the bucket has an intact later version, or has
+// lost a later repair. A quorum of every partition must have confirmed it; see controller.ConfirmRing.
 func Restore(ctx context.Context, store bucket.Bucket, confirmed *Ring) (Stored, error) {
-	current, err := Read(ctx, store, Stored{})
+	marker, current, err := readWithMarker(ctx, store, Stored{})
 	if err != nil {
 		return Stored{}, err
 	}
-	if current.GetVersion() > confirmed.Version {
+	if current.GetVersion() > confirmed.Version && marker.checkVersion(current.GetVersion(), current.hash) == nil {
 		return Stored{}, fmt.Errorf("object %s has version %d, which the nodes have not confirmed", Key, current.GetVersion())
 	}
+	if marker.Version >= confirmed.Version+repairGap {
+		// The partitions of a rebuilt ring take writes without a quorum of those of confirmed.
+		return Stored{}, fmt.Errorf("the nodes have not seen the repair that wrote version %d; %s", marker.Version, RepairAdvice)
+	}
 	state := confirmed.Clone()
-	state.Version += repairGap
-	state.NextPartitionID += repairGap
+	state.Version = max(confirmed.Version, marker.Version) + repairGap
+	state.NextPartitionID += model.PartitionID(state.Version - confirmed.Version)
 	state.RaiseGenerationFloor()
 	return writeState(ctx, store, current, state)
 }
@@ -70,9 +74,16 @@ func (s *Survey) Rebuild(ctx context.Context, clusterID string) (Stored, error) 
 			}
 		}
 	}
-	for id, holder := range s.holders {
-		if holder.Node.Generation > nodes[id].Generation {
-			nodes[id] = holder.Node
+	markedNodes, err := listMarkedNodes(ctx, s.store)
+	if err != nil {
+		return Stored{}, err
+	}
+	for _, holder := range s.holders {
+		markedNodes = append(markedNodes, holder.Node)
+	}
+	for _, node := range markedNodes {
+		if node.Generation > nodes[node.ID].Generation {
+			nodes[node.ID] = node
 		}
 	}
 	for _, evidence := range s.evidence {

@@ -9,6 +9,9 @@ import (
 // Reset gives a copy of a bucket a rebuilt ring of the cluster clusterID. No object names a node of the original
 // afterwards, so any three nodes can serve the copy, and none of them dials the original. It may be repeated.
 func Reset(ctx context.Context, store bucket.Bucket, clusterID string) error {
+	if err := store.List(ctx, markerPrefix+registrationPrefix, func(info bucket.ObjectInfo) error { return store.Delete(ctx, info.Key) }); err != nil {
+		return err
+	}
 	survey, err := NewSurvey(ctx, store, nil)
 	if err != nil {
 		return err

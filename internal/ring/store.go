@@ -2,6 +2,7 @@ package ring
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"ringlog/internal/bucket"
@@ -16,6 +17,12 @@ const Key = "ring/ring.json.gz"
 type Stored struct {
 	Ring *Ring
 	ETag bucket.ETag
+	// hash identifies the content. A copy of the object may have another ETag.
+	hash uint64
+}
+
+func newStored(snapshot document.Snapshot[*Ring]) Stored {
+	return Stored{Ring: snapshot.Value, ETag: snapshot.ETag, hash: snapshot.Hash}
 }
 
 // GetVersion returns the ring's version, or 0 if there is no ring.
@@ -27,7 +34,7 @@ func (s Stored) GetVersion() uint64 {
 }
 
 func (s Stored) getSnapshot() document.Snapshot[*Ring] {
-	return document.Snapshot[*Ring]{Value: s.Ring, Version: s.GetVersion(), ETag: s.ETag}
+	return document.Snapshot[*Ring]{Value: s.Ring, Version: s.GetVersion(), ETag: s.ETag, Hash: s.hash}
 }
 
 func newRingDocument(store bucket.Bucket) document.Document[*Ring] {
@@ -43,20 +50,73 @@ func newRingDocument(store bucket.Bucket) document.Document[*Ring] {
 	}}
 }
 
-// Read returns the bucket's ring. It transfers nothing if that is still known. It returns document.ErrDamaged if the
-// ring is missing or older although known shows otherwise.
-func Read(ctx context.Context, store bucket.Bucket, known Stored) (Stored, error) {
+// Read returns the bucket's ring once its version is marked, so no two nodes use different rings with one version. It
+// transfers no ring if that is still known. It returns document.ErrDamaged if the ring is missing or older although known or
+// the version marker shows otherwise, or if it repeats a version.
+func Read(ctx context.Context, store bucket.Bucket, known Stored) (stored Stored, err error) {
+	for range maxOvertakenAttempts {
+		if stored, err = readAndMark(ctx, store, known); !errors.Is(err, errMarkerAhead) {
+			break
+		}
+	}
+	return stored, err
+}
+
+// maxOvertakenAttempts bounds the repetitions of an operation whose version another writer replaces before it is marked.
+const maxOvertakenAttempts = 5
+
+func readAndMark(ctx context.Context, store bucket.Bucket, known Stored) (Stored, error) {
+	marker, current, err := readWithMarker(ctx, store, known)
+	if err == nil {
+		err = marker.checkVersion(current.GetVersion(), current.hash)
+	}
+	if err == nil {
+		err = marker.markVersion(ctx, current.getMarker())
+	}
+	if err != nil {
+		return Stored{}, err
+	}
+	return current, nil
+}
+
+// readWithMarker reads the marker first, so that an intact ring is at least as new.
+func readWithMarker(ctx context.Context, store bucket.Bucket, known Stored) (markerObject, Stored, error) {
+	marker, err := readMarker(ctx, store, Key)
+	if err != nil {
+		return marker, Stored{}, fmt.Errorf("read the version marker of the ring: %w", err)
+	}
+	current, err := ReadUnverified(ctx, store, known)
+	return marker, current, err
+}
+
+// ReadUnverified is Read without the version marker. It writes nothing, and no node may serve with the result.
+func ReadUnverified(ctx context.Context, store bucket.Bucket, known Stored) (Stored, error) {
 	current, err := newRingDocument(store).Read(ctx, known.getSnapshot())
+	if err == nil && current.Version == known.GetVersion() && current.Hash != known.hash {
+		err = newRepeatedVersionError(Key, current.Version)
+	}
 	if err != nil {
 		return Stored{}, fmt.Errorf("read the ring: %w", err)
 	}
 	if known.Ring != nil && current.Value.ClusterID != known.Ring.ClusterID {
 		return Stored{}, fmt.Errorf("object %s went from cluster %s to cluster %s", Key, known.Ring.ClusterID, current.Value.ClusterID)
 	}
-	return Stored{current.Value, current.ETag}, nil
+	return newStored(current), nil
 }
 
-// Write replaces previous by next with one conditional PUT. After an error, the write may have applied or may still
+func (s Stored) getMarker() versionMarker {
+	return versionMarker{Version: s.GetVersion(), Hash: s.hash}
+}
+
+func markRing(ctx context.Context, store bucket.Bucket, stored Stored) error {
+	marker, err := readMarker(ctx, store, Key)
+	if err != nil {
+		return err
+	}
+	return marker.markVersion(ctx, stored.getMarker())
+}
+
+// Write replaces previous, which Read or Write returned, by next. After an error, the write may have applied or may still
 // apply; that is equivalent to a write by a second controller, so the caller only has to read again.
 func Write(ctx context.Context, store bucket.Bucket, previous Stored, next *Ring) (Stored, error) {
 	if next.Version != previous.GetVersion()+1 {
@@ -67,28 +127,59 @@ func Write(ctx context.Context, store bucket.Bucket, previous Stored, next *Ring
 
 func writeAnyVersion(ctx context.Context, store bucket.Bucket, previous Stored, next *Ring) (Stored, error) {
 	written, err := newRingDocument(store).Write(ctx, previous.getSnapshot(), next)
+	stored := Stored{Ring: next, ETag: written.ETag, hash: written.Hash}
+	if err == nil {
+		err = markRing(ctx, store, stored)
+	}
 	if err != nil {
 		return Stored{}, fmt.Errorf("write ring version %d: %w", next.Version, err)
 	}
-	return Stored{next, written.ETag}, nil
+	return stored, nil
 }
 
 // Update applies edit to the bucket's ring, and retries after a conflict or a lost reply. edit must be idempotent.
-func Update(ctx context.Context, store bucket.Bucket, edit func(*State) error) (Stored, error) {
+func Update(ctx context.Context, store bucket.Bucket, edit func(*State) error) (stored Stored, err error) {
 	var editErr error
-	updated, err := newRingDocument(store).ReadAndUpdate(ctx, Stored{}.getSnapshot(), func(current document.Snapshot[*Ring], _ bool) (**Ring, error) {
-		if current.Value == nil {
-			return nil, ErrNoRing
+	for range maxOvertakenAttempts {
+		stored, err = updateAndMark(ctx, store, func(state *State) error {
+			editErr = edit(state)
+			return editErr
+		})
+		if !errors.Is(err, errMarkerAhead) {
+			break
 		}
-		var next *Ring
-		next, editErr = current.Value.Edit(edit)
-		if next == nil {
-			return nil, editErr
-		}
-		return &next, nil
-	})
+	}
 	if err != nil && editErr == nil {
 		err = &status.Error{Code: status.Unavailable, Cause: err}
 	}
-	return Stored{updated.Value, updated.ETag}, err
+	return stored, err
+}
+
+func updateAndMark(ctx context.Context, store bucket.Bucket, edit func(*State) error) (Stored, error) {
+	first, err := Read(ctx, store, Stored{})
+	if err != nil {
+		return Stored{}, err
+	}
+	updated, err := newRingDocument(store).Update(ctx, first.getSnapshot(), func(current document.Snapshot[*Ring], _ bool) (**Ring, error) {
+		if current.Value == nil {
+			return nil, ErrNoRing
+		}
+		if current.Hash != first.hash {
+			if err := markRing(ctx, store, newStored(current)); err != nil {
+				return nil, err
+			}
+		}
+		next, err := current.Value.Edit(edit)
+		if next == nil {
+			return nil, err
+		}
+		return &next, nil
+	})
+	if err == nil {
+		err = markRing(ctx, store, newStored(updated))
+	}
+	if err != nil {
+		return Stored{}, err
+	}
+	return newStored(updated), nil
 }

@@ -108,6 +108,9 @@ func (w *world) applyWrite(sender *execution, operation bucket.Operation, key st
 	if err := apply(); err != nil {
 		return err
 	}
+	if key == markerPrefix+ring.Key {
+		w.readRing() // A fault may damage the ring before the next check reads it.
+	}
 	data := w.readObject(key)
 	w.addToTrace(xxh3.HashString(key) + xxh3.Hash(data))
 	if *printsEvents {

@@ -45,9 +45,9 @@ func (f *ringFollower) refreshRing() error {
 }
 
 func (f *ringFollower) installRing(stored ring.Stored) {
-	if stored.GetVersion() > f.stored.GetVersion() {
+	if previousVersion := f.stored.GetVersion(); stored.GetVersion() >= previousVersion {
 		f.stored = stored
-		if f.subscriber != nil {
+		if f.subscriber != nil && stored.GetVersion() > previousVersion {
 			f.subscriber(stored.Ring)
 		}
 	}

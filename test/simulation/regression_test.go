@@ -100,7 +100,8 @@ func TestGenerationBelowWhatPeersHaveSeenIsReplaced(t *testing.T) {
 	s.require("A is ready", s.runUntil(time.Minute, s.isStable))
 }
 
-// restartAndRollBack restarts A while no controller runs, and then restores its first registration.
+// restartAndRollBack restarts A while no controller runs, and then restores its first registration and the version
+// marker of that.
 func (s *trap) restartAndRollBack(restartCount int) {
 	s.stopController()
 	for range restartCount {
@@ -108,7 +109,8 @@ func (s *trap) restartAndRollBack(restartCount int) {
 		s.waitUntilReady(s.a)
 	}
 	key := "ring/nodes/" + string(s.deployments[s.a].id)
-	s.checkError(s.bucket.Put(context.Background(), key, s.versions[key][0].data))
+	s.rollBack(key, 0)
+	s.rollBack(markerPrefix+key, 0)
 }
 
 // A's registration is rolled back. While a second process waits for the holder that it names, the ring lists A's

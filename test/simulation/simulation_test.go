@@ -30,6 +30,7 @@ var regressionSeeds = []uint64{
 	40843, // A process had an earlier generation than its peers had seen.
 	52565, // A commit took a rebuilt manifest for the result of its own PUT.
 	68587, // The controller kept polling the exited one of two processes with one generation.
+	15984, // An operator repeated a version of a ring that was rolled back.
 	16068, // A damaged record was dropped although a stopped replica had flushed its other copy.
 }
 

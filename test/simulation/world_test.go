@@ -3,6 +3,7 @@ package simulation
 import (
 	"bytes"
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"log/slog"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"ringlog/internal/block"
+	"ringlog/internal/bucket"
 	"ringlog/internal/model"
 	"ringlog/internal/replica"
 	"ringlog/internal/ring"
@@ -72,7 +74,7 @@ type world struct {
 	// latestRing is the latest version that readRing has seen.
 	latestRing     ring.Stored
 	hasDamagedRing bool
-	// ringError is the result of refreshLatestRing while the object has the content ringObject.
+	// ringError is the result of refreshLatestRing while the object and its marker have the content ringObject.
 	ringObject []byte
 	ringError  error
 }
@@ -190,16 +192,23 @@ func describeRing(r *ring.Ring) string {
 	return text.String()
 }
 
-// refreshLatestRing fails while the bucket's ring is missing or older than w.latestRing.
+// readOnlyBucket keeps the checks from marking a version.
+type readOnlyBucket struct{ bucket.Bucket }
+
+func (readOnlyBucket) PutIf(context.Context, string, []byte, bucket.ETag) (bucket.ETag, error) {
+	return "", errors.New("the version is not marked yet")
+}
+
+// refreshLatestRing fails while the bucket's ring is missing, older than w.latestRing or not marked.
 func (w *world) refreshLatestRing() error {
-	data := w.readObject(ring.Key)
+	data := append(w.readObject(ring.Key), w.readObject(markerPrefix+ring.Key)...)
 	if bytes.Equal(data, w.ringObject) {
 		return w.ringError
 	}
 	w.ringObject = data
 	w.runWithoutFaults(func() {
 		var stored ring.Stored
-		stored, w.ringError = ring.Read(context.Background(), w.bucket, w.latestRing)
+		stored, w.ringError = ring.Read(context.Background(), readOnlyBucket{w.bucket}, w.latestRing)
 		if w.ringError == nil {
 			w.latestRing = stored
 		}

@@ -239,7 +239,8 @@ func (s *Service) installRing(stored ring.Stored) {
 	}
 	for {
 		previous := s.stored.Load()
-		if previous.GetVersion() >= stored.GetVersion() || s.stored.CompareAndSwap(previous, &stored) {
+		// An equal version has the same content, but may have a new ETag, which the next write needs.
+		if previous.GetVersion() > stored.GetVersion() || s.stored.CompareAndSwap(previous, &stored) {
 			break
 		}
 	}

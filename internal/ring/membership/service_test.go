@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -26,6 +27,8 @@ type testCluster struct {
 	t      *testing.T
 	bucket *buckettest.Memory
 	config controller.Config
+	// servedBucket is bucket, as the services see it.
+	servedBucket bucket.Bucket
 }
 
 type testNode struct {
@@ -51,7 +54,8 @@ func (b nodeBucket) PutIf(ctx context.Context, key string, data []byte, expected
 
 func startCluster(t *testing.T, nodeCount int, config controller.Config) (*testCluster, []*testNode) {
 	t.Parallel()
-	c := &testCluster{t, buckettest.NewMemory(), config}
+	store := buckettest.NewMemory()
+	c := &testCluster{t, store, config, store}
 	start := time.Now()
 	nodes := make([]*testNode, nodeCount)
 	for i := range nodes {
@@ -75,7 +79,7 @@ func (c *testCluster) startNode(index int) *testNode {
 	}
 	n.node.Generation = registration.Generation
 	n.Service = membership.New(membership.Config{
-		Bucket: nodeBucket{c.bucket, &n.isBucketCut}, Node: n.node, Server: server, Client: client,
+		Bucket: nodeBucket{c.servedBucket, &n.isBucketCut}, Node: n.node, Server: server, Client: client,
 		GetStatuses: n.getStatuses, Controller: c.config,
 		Publish: func(context.Context, controller.Publication) (int64, error) { return 0, nil },
 	})
@@ -250,4 +254,44 @@ func TestBucketOutageKeepsTheRingAndDelaysChanges(t *testing.T) {
 		t.Fatal(err)
 	}
 	waitUntilSettled(t, nodes[:3], 3)
+}
+
+// A copy in place, as for a change of the encryption key, gives an object a new ETag.
+func TestRingChangesAfterItsObjectGetsANewETag(t *testing.T) {
+	t.Parallel()
+	store := &retaggingBucket{Memory: buckettest.NewMemory()}
+	c := &testCluster{t, store.Memory, controller.Config{ExpectedNodeCount: 3}, store}
+	nodes := []*testNode{c.startNode(0), c.startNode(1), c.startNode(2)}
+	waitUntilSettled(t, nodes, 3)
+	store.isRetagged.Store(true)
+	waitUntilSettled(t, append(nodes, c.startNode(3)), 4)
+}
+
+// retaggingBucket appends a suffix to each ETag of the ring once isRetagged is set.
+type retaggingBucket struct {
+	*buckettest.Memory
+	isRetagged atomic.Bool
+}
+
+// translateETag returns the ETag that Memory knows in place of etag, and the suffix for those that Memory returns.
+func (b *retaggingBucket) translateETag(key string, etag bucket.ETag) (translated, suffix bucket.ETag) {
+	if key != ring.Key || !b.isRetagged.Load() {
+		return etag, ""
+	}
+	if original, hasSuffix := strings.CutSuffix(string(etag), "-copy"); hasSuffix || etag == "" {
+		return bucket.ETag(original), "-copy"
+	}
+	return "outdated", "-copy"
+}
+
+func (b *retaggingBucket) Get(ctx context.Context, key string, known bucket.ETag) ([]byte, bucket.ETag, error) {
+	known, suffix := b.translateETag(key, known)
+	data, etag, err := b.Memory.Get(ctx, key, known)
+	return data, etag + suffix, err
+}
+
+func (b *retaggingBucket) PutIf(ctx context.Context, key string, data []byte, expected bucket.ETag) (bucket.ETag, error) {
+	expected, suffix := b.translateETag(key, expected)
+	etag, err := b.Memory.PutIf(ctx, key, data, expected)
+	return etag + suffix, err
 }
