@@ -5,7 +5,7 @@
 // an error cannot spread. The bucket outweighs one node but not two: with any node on its side it decides a cluster of
 // three, and alone it corrects nobody.
 //
-// If all nodes agree against the bucket, nothing shows which side is right. Now then follows the nodes, while the
+// If the bucket or any two clocks are outvoted, nothing shows which side is right. Now then follows the vote, while the
 // decisions that can lose or hide a line take whichever time is safer: see GetEarliestTime and ConfirmTime.
 //
 // Durations and timeouts do not need this package: they use the monotonic readings of time.Now.
@@ -52,6 +52,9 @@ type Clock struct {
 	config     Config
 	decision   atomic.Pointer[decision]
 	voteSignal wait.Signal
+	// lastWall and forwardStepInstant are used only by Run.
+	lastWall           Reading
+	forwardStepInstant time.Time
 }
 
 // New returns a clock that continues the current time of the wall clock until Run corrects it.
@@ -65,6 +68,7 @@ func New(config Config) *Clock {
 	}
 	c := &Clock{config: config, voteSignal: wait.NewSignal()}
 	wall := c.readWallClock()
+	c.lastWall = wall
 	c.decision.Store(&decision{selected: wall, wall: wall})
 
 	metrics := promauto.With(config.Registerer)
@@ -134,6 +138,10 @@ func (c *Clock) ConfirmTime(ctx context.Context) (time.Time, error) {
 	if err != nil {
 		return time.Time{}, fmt.Errorf("read the bucket's clock: %w", err)
 	}
-	bucketTime, _ := reading.GetBounds(c.config.ReadSystemClock())
+	wall := c.readWallClock()
+	if !wall.hasMonotonicInstant() || !reading.hasMonotonicInstant() {
+		return time.Time{}, status.Errorf(status.Unavailable, "the wall clock is or was beyond the year 2156")
+	}
+	bucketTime, _ := reading.GetBounds(wall.instant)
 	return selectEarlier(c.GetEarliestTime(), bucketTime), nil
 }

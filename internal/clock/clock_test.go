@@ -78,8 +78,8 @@ func TestVoteSelectsTheTime(t *testing.T) {
 		"a correct clock is unchanged": {errors: clockErrors{wall: small, peers: []time.Duration{0, 0}}, now: small},
 		"fast node":                    {errors: clockErrors{wall: month, peers: []time.Duration{0, 0}}},
 		"node one second slow":         {errors: clockErrors{wall: -time.Second, peers: []time.Duration{0, 0}}},
-		"two of three nodes fast":      {errors: clockErrors{wall: month, peers: []time.Duration{month, 0}}},
-		"both peers fast":              {errors: clockErrors{peers: []time.Duration{month, month}}},
+		"two of three nodes fast":      {errors: clockErrors{wall: month, peers: []time.Duration{month, 0}}, latest: month},
+		"both peers fast":              {errors: clockErrors{peers: []time.Duration{month, month}}, latest: month},
 		"fast bucket":                  {errors: clockErrors{bucket: month, peers: []time.Duration{0}}, latest: month},
 		"slow bucket":                  {errors: clockErrors{bucket: -month, peers: []time.Duration{0, 0}}, earliest: -month},
 		"all nodes fast":               {errors: clockErrors{wall: month, peers: []time.Duration{month, month}}, now: month, latest: month},
@@ -138,4 +138,62 @@ func TestDisagreementWithTheBucketNeedsAPeerOnce(t *testing.T) {
 		c.setErrorsAndWait(clockErrors{bucket: month})
 		c.assertTrusted(t, 0)
 	})
+}
+
+// The store and one peer are on one machine.
+func TestTimeThatTwoOutvotedClocksSupportKeepsLines(t *testing.T) {
+	for _, offset := range []time.Duration{month, -month} {
+		synctest.Test(t, func(t *testing.T) {
+			c := startClock(t, clockErrors{bucket: offset, peers: []time.Duration{offset, 0}})
+			assertOffset(t, "GetEarliestTime", c.GetEarliestTime(), min(0, offset), time.Second)
+			assertOffset(t, "GetLatestTime", c.GetLatestTime(), max(0, offset), time.Second)
+			confirmed, err := c.ConfirmTime(t.Context())
+			if err != nil || confirmed.After(time.Now()) {
+				t.Errorf("ConfirmTime is %s ahead, with error %v", time.Until(confirmed), err)
+			}
+		})
+	}
+}
+
+func TestReadingsFromBeforeASuspensionConfirmNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var suspension time.Duration
+		c := clock.New(clock.Config{GetWallClockError: func() time.Duration { return suspension }})
+		readClock := func() clock.Reading {
+			return clock.NewReading(time.Now().Add(suspension), time.Millisecond, time.Now(), time.Now())
+		}
+		oldReading := readClock()
+		c.ApplyVote(oldReading, []clock.Reading{oldReading, oldReading})
+		time.Sleep(time.Second)
+		suspension = time.Hour
+		c.ApplyVote(oldReading, []clock.Reading{oldReading, oldReading})
+		if c.Check() == nil {
+			t.Errorf("the clock is trusted, with the offset %s", time.Until(c.Now())-suspension)
+		}
+		for range 2 {
+			time.Sleep(time.Second)
+			c.ApplyVote(oldReading, []clock.Reading{oldReading, readClock()})
+			(&testClock{Clock: c}).assertTrusted(t, suspension)
+		}
+	})
+}
+
+// time.Now has no monotonic reading from the year 2157 on, so a step to there moves every carried reading too.
+func TestSystemClockWithoutAMonotonicReadingIsNotTrusted(t *testing.T) {
+	now := time.Now()
+	c := clock.New(clock.Config{ReadSystemClock: func() time.Time { return now }})
+	reading := clock.NewReading(now, time.Millisecond, now, now)
+	c.ApplyVote(reading, []clock.Reading{reading})
+	rightTime := now
+	now = time.Date(2159, time.January, 1, 0, 0, 0, 0, time.UTC)
+	if c.Check() == nil {
+		t.Errorf("the time %s is trusted", c.Now())
+	}
+	distortedReading := clock.NewReading(rightTime, time.Millisecond, now, now)
+	c.ApplyVote(distortedReading, []clock.Reading{distortedReading})
+	now = rightTime
+	c.ApplyVote(distortedReading, []clock.Reading{distortedReading})
+	if err := c.Check(); err != nil || c.Now().Sub(rightTime).Abs() > time.Second {
+		t.Errorf("after the step back: time %s, error %v", c.Now(), err)
+	}
 }

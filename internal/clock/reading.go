@@ -21,6 +21,12 @@ func NewReading(value time.Time, resolution time.Duration, sendTime, receiveTime
 // IsValid reports whether r is not the zero Reading.
 func (r Reading) IsValid() bool { return !r.instant.IsZero() }
 
+// hasMonotonicInstant reports false for a reading that was taken while time.Now had no monotonic part, which it lacks
+// from the year 2157 on. Such a reading cannot be carried to another instant, nor another one to its instant.
+func (r Reading) hasMonotonicInstant() bool { return r.instant.Unix() < monotonicTimeLimit }
+
+var monotonicTimeLimit = time.Date(2157, time.January, 1, 0, 0, 0, 0, time.UTC).Unix()
+
 // GetBounds returns the range of the other clock's time at instant, a result of time.Now.
 func (r Reading) GetBounds(instant time.Time) (earliest, latest time.Time) {
 	earliest = r.earliest.Add(instant.Sub(r.instant))

@@ -28,6 +28,8 @@ type decision struct {
 	selected, wall Reading
 	// bucketOffset is the bucket's clock minus the corrected time, or 0 if they agree.
 	bucketOffset time.Duration
+	// minOffset and maxOffset bound, relative to the corrected time, every time that two clocks support.
+	minOffset, maxOffset time.Duration
 	// isConfirmed is false if some clock contradicts selected, and no second clock supports it.
 	isConfirmed bool
 	isUnanimous bool
@@ -44,17 +46,18 @@ func (d *decision) correctTime(wall Reading) time.Time {
 // isTrusted reports false after a step of the wall clock, until the next vote. Such a step is right if the machine was
 // suspended, since the monotonic clock stood still meanwhile.
 func (d *decision) isTrusted(wall Reading) bool {
-	return d.isConfirmed && d.wall.agreesWith(wall.earliest, wall.instant)
+	return d.isConfirmed && wall.hasMonotonicInstant() && d.wall.agreesWith(wall.earliest, wall.instant)
 }
 
-// getBounds returns the range of the corrected time, the bucket's time and, until a vote has judged it, the wall clock.
+// getBounds returns the range of the corrected time, the bucket's time, every time that two clocks support and, until
+// a vote has judged it, the wall clock.
 func (d *decision) getBounds(wall Reading) (earliest, latest time.Time) {
 	now := d.correctTime(wall)
 	var wallOffset time.Duration
 	if !d.isTrusted(wall) {
 		wallOffset = wall.earliest.Sub(now)
 	}
-	return now.Add(min(0, d.bucketOffset, wallOffset)), now.Add(max(0, d.bucketOffset, wallOffset))
+	return now.Add(min(d.minOffset, d.bucketOffset, wallOffset)), now.Add(max(d.maxOffset, d.bucketOffset, wallOffset))
 }
 
 // countVotes selects the time with the greatest weight. Among equals it prefers the most precise reading, which is
@@ -76,6 +79,7 @@ func countVotes(wall, bucket Reading, peers []Reading) decision {
 	instant := wall.instant
 	result := decision{wall: wall}
 	bestWeight := 0
+	var supported []Reading
 	for _, candidate := range votes {
 		value := candidate.estimateTime(instant)
 		var weight, supporterCount int
@@ -85,11 +89,20 @@ func countVotes(wall, bucket Reading, peers []Reading) decision {
 				supporterCount++
 			}
 		}
+		if supporterCount > 1 {
+			supported = append(supported, candidate.Reading)
+		}
 		if weight > bestWeight {
 			bestWeight = weight
 			result.selected = Reading{instant: instant, earliest: value}
 			result.isUnanimous = supporterCount == len(votes)
 			result.isConfirmed = supporterCount > 1 || result.isUnanimous
+		}
+	}
+	for _, reading := range supported {
+		if !reading.agreesWith(result.selected.earliest, instant) {
+			offset := reading.estimateTime(instant).Sub(result.selected.earliest)
+			result.minOffset, result.maxOffset = min(result.minOffset, offset), max(result.maxOffset, offset)
 		}
 	}
 	if bucket.IsValid() && !bucket.agreesWith(result.selected.earliest, instant) {
@@ -106,6 +119,7 @@ func (c *Clock) Run(ctx context.Context) error {
 	bucketReadings := make(chan Reading, 1)
 	isReadingBucket := false
 	for {
+		c.recordForwardStep(c.readWallClock())
 		peerCtx, cancel := context.WithTimeout(ctx, sourceTimeout/2)
 		peers := c.config.ReadPeers(peerCtx)
 		cancel()
@@ -138,10 +152,45 @@ func (c *Clock) readBucket(ctx context.Context, maxAge time.Duration, previous R
 	return previous
 }
 
+// recordForwardStep notes when the wall clock has advanced by more than the monotonic one, as it does in a suspension.
+func (c *Clock) recordForwardStep(wall Reading) {
+	if !wall.hasMonotonicInstant() {
+		return
+	}
+	if wall.earliest.Sub(c.lastWall.estimateTime(wall.instant)) > tolerance {
+		c.forwardStepInstant = wall.instant
+	}
+	c.lastWall = wall
+}
+
+// selectReadings omits the readings that a suspension may have left behind: those from before the last forward step,
+// unless a later one agrees. isDecidable is false if that leaves none.
+func (c *Clock) selectReadings(bucket Reading, peers []Reading) (selectedBucket Reading, selectedPeers []Reading, isDecidable bool) {
+	isAbsent := func(reading Reading) bool { return !reading.IsValid() || !reading.hasMonotonicInstant() }
+	present := slices.DeleteFunc(append(slices.Clone(peers), bucket), isAbsent)
+	isCurrent := func(reading Reading) bool { return !reading.instant.Before(c.forwardStepInstant) }
+	isOmitted := func(reading Reading) bool {
+		return isAbsent(reading) || !isCurrent(reading) && !slices.ContainsFunc(present, func(other Reading) bool {
+			return isCurrent(other) && reading.agreesWith(other.estimateTime(other.instant), other.instant)
+		})
+	}
+	if !isOmitted(bucket) {
+		selectedBucket = bucket
+	}
+	return selectedBucket, slices.DeleteFunc(slices.Clone(peers), isOmitted), len(present) == 0 || slices.ContainsFunc(present, isCurrent)
+}
+
 // ApplyVote is one step of Run. It adopts the result of a vote, unless that would replace a confirmed time by an
 // unconfirmed one. bucket may be the zero Reading.
 func (c *Clock) ApplyVote(bucket Reading, peers []Reading) (isUnanimous bool) {
-	next := countVotes(c.readWallClock(), bucket, peers)
+	wall := c.readWallClock()
+	c.recordForwardStep(wall)
+	selectedBucket, peers, isDecidable := c.selectReadings(bucket, peers)
+	if !isDecidable || !wall.hasMonotonicInstant() {
+		return false
+	}
+	next := countVotes(wall, selectedBucket, peers)
+	next.isUnanimous = next.isUnanimous && selectedBucket.IsValid() == bucket.IsValid()
 	previous := c.decision.Load()
 	if previous.isConfirmed && !next.isConfirmed {
 		return next.isUnanimous

@@ -2,6 +2,7 @@
 package peerclock
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -67,9 +68,11 @@ func (r *Reader) ReadPeers(ctx context.Context, current *ring.Ring) []clock.Read
 	return slices.DeleteFunc(readings, func(reading clock.Reading) bool { return !reading.IsValid() })
 }
 
-// selectPeers spaces the peers evenly over nodes, since nodes with adjacent IDs often share a machine or a time server.
+// selectPeers spaces the peers evenly over the zones and within them, since the nodes of a zone, and those with adjacent
+// IDs, often share a machine or a time server.
 func selectPeers(nodes []ring.Node, ownID model.NodeID) []model.Peer {
-	ownIndex := max(0, slices.IndexFunc(nodes, func(node ring.Node) bool { return node.ID >= ownID }))
+	nodes = slices.SortedStableFunc(slices.Values(nodes), func(a, b ring.Node) int { return cmp.Compare(a.Zone, b.Zone) })
+	ownIndex := max(0, slices.IndexFunc(nodes, func(node ring.Node) bool { return node.ID == ownID }))
 	voterCount := min(len(nodes), maxPeerCount+1)
 	var peers []model.Peer
 	for voterIndex := range voterCount {
