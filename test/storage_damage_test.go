@@ -30,6 +30,7 @@ func TestMissingManifestFailsOnlyItsTenantUntilItIsRebuilt(t *testing.T) {
 	requireEqual(t, []string{"first", "second"}, intact.queryLines(`{app="a"}`))
 
 	cluster.runAdmin(t, "rebuild", "acme", "--confirm").requireExit(1, "manifests/TENANT")
+	cluster.runAdmin(t, "rebuild", "ledgers/33", "--confirm").requireExit(1, "partition 33 has never existed")
 	cluster.runAdmin(t, "rebuild", key).requireExit(1, "Nothing was changed")
 	cluster.runAdmin(t, "rebuild", key, "--confirm").requireExit(0)
 	requireEqual(t, []string{"first", "second"}, damaged.queryLines(`{app="a"}`))

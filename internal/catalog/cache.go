@@ -129,6 +129,9 @@ func (s *Store) refreshManifest(ctx context.Context, tenant string) (*Manifest, 
 	if err != nil {
 		return nil, err
 	}
+	if err := manifest.CheckCompleteness(); err != nil {
+		return nil, err
+	}
 	refreshed.snapshot = manifest.snapshot
 	s.roots.Compute(tenant, func(cached *cachedRoot, isFound bool) (*cachedRoot, otter.ComputeOp) {
 		if isFound && (cached.startedAt > refreshed.startedAt || cached.snapshot.Version > manifest.Version()) {

@@ -18,7 +18,7 @@ const MaxAttempts = 8
 // IsConflict reports whether another process may have caused err, so that a retry on the current state may succeed.
 func IsConflict(err error) bool {
 	return errors.Is(err, ErrSuperseded) || errors.Is(err, ErrUploadAgain) ||
-		errors.Is(err, bucket.ErrNotFound)
+		errors.Is(err, bucket.ErrNotFound) || errors.Is(err, errUnconfirmedVersion)
 }
 
 // RetryConflicts calls step until it returns something other than a conflict, at most MaxAttempts times.

@@ -11,9 +11,9 @@ import (
 )
 
 var (
-	// documentFormat wraps the CBOR value of a ledger, a version marker, or a page or root of the first release.
+	// documentFormat wraps the CBOR value of a ledger, or of a page, a root or a version marker of format 1.
 	documentFormat = envelope.Format{Magic: "RLC", Version: 1}
-	// manifestFormat wraps a page or a root.
+	// manifestFormat wraps a page, a root or a version marker.
 	manifestFormat = envelope.Format{Magic: "RLC", Version: 2}
 )
 

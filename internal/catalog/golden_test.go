@@ -39,7 +39,21 @@ func TestVersion1Documents(t *testing.T) {
 		t.Errorf("v1.page is %+v, with the error %v; expected %+v", actual, err, newGoldenPage())
 	}
 	requireDocumentFormat(t, "v1.ledger", versioned[model.IDSet]{Version: 6, Value: ids})
-	requireDocumentFormat(t, "v1.marker", markedVersion{Version: 6, Hash: 7})
+}
+
+func TestMarkerFormats(t *testing.T) {
+	expected := versionMarker{Version: 6, Hashes: []uint64{7}}
+	if actual, version, err := markerCodec.Decode(goldentest.Read(t, "v1.marker", nil)); err != nil || version != 6 || !reflect.DeepEqual(actual, expected) {
+		t.Errorf("v1.marker is %+v at version %d, with the error %v; expected %+v at version 6", actual, version, err, expected)
+	}
+	current := versionMarker{
+		Version: 6, Hashes: []uint64{7, 8}, Published: model.IDSet{{Writer: goldenWriter, From: 1, To: 3}}, DeferralCount: 5, CoveredDeferralCount: 4,
+	}
+	goldentest.RequireCodec(t, "v2.marker", current, func(value versionMarker) ([]byte, error) { return markerCodec.Encode(value, 0) },
+		func(data []byte) (versionMarker, error) {
+			value, _, err := markerCodec.Decode(data)
+			return value, err
+		})
 }
 
 func TestRootFormats(t *testing.T) {
@@ -65,7 +79,8 @@ func TestRootFormats(t *testing.T) {
 func TestVersion1Keys(t *testing.T) {
 	object := newGoldenPage().Objects[0]
 	for actual, expected := range map[string]string{
-		Level0Key(3, model.ID{Writer: goldenWriter, Sequence: 7}): "level0/3/30313233343536373839616263646566-7",
+		Level0Key(3, model.ID{Writer: goldenWriter, Sequence: 7}):           "level0/3/30313233343536373839616263646566-7",
+		DeferredKey("acme", 3, model.ID{Writer: goldenWriter, Sequence: 7}): "level0/deferred/acme/3/30313233343536373839616263646566-7",
 		formatLedgerKey(3):  "ledgers/3",
 		ManifestKey("acme"): "manifests/acme",
 		ManifestKey("Acme"): "manifests/b32.ifrw2zi",

@@ -11,7 +11,7 @@ type ledgerSnapshot = document.Snapshot[model.IDSet]
 
 // ReadLedger returns the IDs of the partition's published level-0 objects. The set only grows.
 func (s *Store) ReadLedger(ctx context.Context, partition model.PartitionID) (model.IDSet, error) {
-	ledger, err := s.getLedgerDocument(partition).readVerified(ctx, ledgerSnapshot{}, 0)
+	ledger, _, err := s.getLedgerDocument(partition).readVerified(ctx, ledgerSnapshot{}, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -28,7 +28,7 @@ func (s *Store) IsPublished(ctx context.Context, partition model.PartitionID, id
 // MarkPublished adds ids to the partition's ledger. The caller must first commit every section of those objects.
 func (s *Store) MarkPublished(ctx context.Context, partition model.PartitionID, ids model.IDSet) error {
 	ledgerDocument := s.getLedgerDocument(partition)
-	ledger, err := ledgerDocument.readVerified(ctx, ledgerSnapshot{}, 0)
+	ledger, _, err := ledgerDocument.readVerified(ctx, ledgerSnapshot{}, 0)
 	if err != nil {
 		return err
 	}

@@ -26,6 +26,9 @@ type root struct {
 	RemovalCount uint64
 }
 
+// emptyRootVersion is the version that Begin creates. Its content is always the same, so it needs no mark.
+const emptyRootVersion = 1
+
 type rootSnapshot = document.Snapshot[root]
 
 // Source names level-0 objects of one partition.
@@ -78,6 +81,8 @@ type Manifest struct {
 	store    *Store
 	tenant   string
 	snapshot rootSnapshot
+	// deferralCount is that of the version marker if the manifest may lack deferred sections, and otherwise 0.
+	deferralCount uint64
 }
 
 func (s *Store) newManifest(tenant string, snapshot rootSnapshot) *Manifest {
@@ -102,18 +107,22 @@ func (s *Store) readManifest(ctx context.Context, tenant string, previous rootSn
 		return nil, err
 	}
 	rootDocument := s.getRootDocument(tenant)
-	current, err := rootDocument.readVerified(ctx, previous, 0)
+	current, marker, err := rootDocument.readVerified(ctx, previous, 0)
 	if err == nil && !current.Exists() {
 		// Begin creates the root before the first upload, so any object proves that the root has existed.
 		err = s.listTenantObjects(ctx, tenant, func(ObjectID, bucket.ObjectInfo) error { return errObjectFound })
 		if errors.Is(err, errObjectFound) {
-			current, err = rootDocument.readVerified(ctx, previous, 1)
+			current, marker, err = rootDocument.readVerified(ctx, previous, 1)
 		}
 	}
 	if err != nil {
 		return nil, err
 	}
-	return s.newManifest(tenant, current), nil
+	manifest := s.newManifest(tenant, current)
+	if marker.Value.DeferralCount > marker.Value.CoveredDeferralCount {
+		manifest.deferralCount = marker.Value.DeferralCount
+	}
+	return manifest, nil
 }
 
 // Version increases with each change of the manifest. It is 0 for a tenant without a stored manifest.

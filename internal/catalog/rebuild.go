@@ -12,25 +12,51 @@ import (
 	"ringlog/internal/model"
 )
 
-// replaceValue overwrites a document in any state with the result of build, unless it changes meanwhile. The new version
-// is at least the time in microseconds, so that it exceeds every earlier one even if no record of those remains.
-func (d markedDocument[Value]) replaceValue(ctx context.Context, build func(version uint64) (Value, error)) error {
+// storedState is what the bucket holds of a document in any state.
+type storedState[Value any] struct {
+	// document has only its ETag if the object is corrupt, and so has marker.
+	document        document.Snapshot[Value]
+	marker          markerSnapshot
+	isMarkerCorrupt bool
+}
+
+// readLeniently returns the snapshot of d, or only its ETag if the object is corrupt.
+func readLeniently[Value any](ctx context.Context, d document.Document[Value]) (snapshot document.Snapshot[Value], isCorrupt bool, err error) {
 	data, etag, err := d.Bucket.Get(ctx, d.Key, "")
-	if err != nil && !errors.Is(err, bucket.ErrNotFound) {
-		return err
+	if errors.Is(err, bucket.ErrNotFound) {
+		return snapshot, false, nil
 	}
-	// The document or the marker may be the damaged object, so each only raises the version if it can be read.
-	_, storedVersion, _ := d.Codec.Decode(data)
-	markerData, markerETag, _ := d.Bucket.Get(ctx, d.marker.Key, "")
-	_, markerVersion, _ := markerCodec.Decode(markerData)
-	previous := document.Snapshot[Value]{ETag: etag, Version: max(storedVersion, markerVersion,
-		d.store.versions.getKnown(d.Key).version, uint64(max(0, d.store.environment.Now().UnixMicro())))}
-	value, err := build(previous.Version + 1)
 	if err != nil {
-		return err
+		return snapshot, false, err
 	}
+	value, version, err := d.Codec.Decode(data)
+	if err == nil {
+		snapshot = document.Snapshot[Value]{Value: value, Version: version}
+	}
+	snapshot.ETag = etag
+	return snapshot, err != nil, nil
+}
+
+func (d markedDocument[Value]) readStoredState(ctx context.Context) (state storedState[Value], err error) {
+	if state.document, _, err = readLeniently(ctx, d.Document); err == nil {
+		state.marker, state.isMarkerCorrupt, err = readLeniently(ctx, d.marker)
+	}
+	return state, err
+}
+
+// getRebuiltVersion is at least the time in microseconds, so that it exceeds every earlier version even if no record of
+// those remains.
+func (d markedDocument[Value]) getRebuiltVersion(state storedState[Value]) uint64 {
+	return 1 + max(state.document.Version, state.marker.Value.Version, d.store.versions.getKnown(d.Key).version,
+		uint64(max(0, d.store.environment.Now().UnixMicro())))
+}
+
+// replaceValue overwrites the document of state by value at version, and marks that. It returns ErrSuperseded if the
+// document has changed, also if that change was rolled back. With hasDeferral, the same write of the marker records a deferral.
+func (d markedDocument[Value]) replaceValue(ctx context.Context, state storedState[Value], version uint64, value Value, hasDeferral bool) error {
+	previous := document.Snapshot[Value]{ETag: state.document.ETag, Version: version - 1}
 	written, err := d.Update(ctx, previous, func(current document.Snapshot[Value], _ bool) (*Value, error) {
-		if current.Version != previous.Version {
+		if current.ETag != previous.ETag {
 			return nil, ErrSuperseded
 		}
 		return &value, nil
@@ -42,51 +68,42 @@ func (d markedDocument[Value]) replaceValue(ctx context.Context, build func(vers
 	if err != nil {
 		return err
 	}
-	d.store.versions.observeVersion(d.Key, written.Version, markerSnapshot{ETag: markerETag})
-	return d.raiseMarker(ctx, written)
-}
-
-// ResetLedger replaces a partition's ledger by an empty one. Its level-0 objects that are still stored are published
-// again, which only adds copies that compaction removes.
-func (s *Store) ResetLedger(ctx context.Context, partition model.PartitionID) error {
-	return s.getLedgerDocument(partition).replaceValue(ctx, func(uint64) (model.IDSet, error) { return nil, nil })
-}
-
-// ReplaceManifest replaces a tenant's manifest by one that lists each stored data object as a sorted run of its own.
-// describe sets Section and the key bounds of an object that has its key and size. The new epoch refuses every
-// transaction in progress.
-//
-// The result includes replaced objects that await their deletion, so the caller must rewrite all objects, and start
-// again if one is missing.
-func (s *Store) ReplaceManifest(ctx context.Context, tenant string, describe func(context.Context, *Object) error) error {
-	return s.getRootDocument(tenant).replaceValue(ctx, func(version uint64) (root, error) {
-		epoch := version // An epoch never exceeds the version of its root.
-		var objects []Object
-		err := s.listTenantObjects(ctx, tenant, func(id ObjectID, info bucket.ObjectInfo) error {
-			epoch = max(epoch, id.Epoch+1)
-			if strings.HasSuffix(info.Key, dataSuffix) {
-				objects = append(objects, Object{
-					ID: id, Section: model.Section{Tenant: tenant}, Size: info.Size,
-					SortedRun: max(s.environment.Random(), 1), CreatedAt: s.environment.Now().Unix(),
-				})
-			}
-			return nil
-		})
-		if err != nil {
-			return root{}, err
+	marker, _, err := readLeniently(ctx, d.marker)
+	if err != nil {
+		return err
+	}
+	hasMissedCommit := false
+	marker, err = d.marker.Update(ctx, marker, func(current markerSnapshot, _ bool) (*versionMarker, error) {
+		if current.Value.Version >= written.Version {
+			return nil, nil
 		}
-		err = s.environment.RunUntilError(ctx, len(objects), maxParallelPageReads, func(ctx context.Context, index int) error {
-			return describe(ctx, &objects[index])
-		})
-		if err != nil {
-			return root{}, err
+		hasMissedCommit = current.Value.Version > max(state.document.Version, state.marker.Value.Version)
+		next := advanceMarker(&current.Value, written)
+		if hasDeferral {
+			next.DeferralCount++
 		}
-		slices.SortFunc(objects, compareObjects)
-		rebuilt := root{Epoch: epoch, MinEpoch: epoch}
-		editor := treeEditor{base: s.newManifest(tenant, rootSnapshot{Value: rebuilt})}
-		rebuilt.Tree, err = editor.editRoot(ctx, objects, nil)
-		return rebuilt, err
+		return next, nil
 	})
+	if err != nil {
+		return err
+	}
+	d.store.versions.observeVersion(d.Key, written.Version, marker)
+	if hasMissedCommit {
+		return ErrSuperseded
+	}
+	return d.checkMarkedHash(marker, written)
+}
+
+// RebuildLedger replaces a partition's ledger by the IDs that it or its marker still lists. The other level-0 objects
+// that are stored are published again, which only adds copies that compaction removes.
+func (s *Store) RebuildLedger(ctx context.Context, partition model.PartitionID) error {
+	ledger := s.getLedgerDocument(partition)
+	state, err := ledger.readStoredState(ctx)
+	if err != nil {
+		return err
+	}
+	published := state.document.Value.Union(state.marker.Value.Published)
+	return ledger.replaceValue(ctx, state, ledger.getRebuiltVersion(state), published, false)
 }
 
 // ListDocuments returns, in order, the tenants and partitions that have or have had a root or a ledger. Unlike

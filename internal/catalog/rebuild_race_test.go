@@ -22,7 +22,7 @@ func TestCommitDoesNotMistakeARebuildForItsOwnPUT(t *testing.T) {
 		if operation == bucket.OperationPutIf {
 			memory.SetHook(nil)
 			if err := errors.Join(memory.Put(ctx, first.Key(), []byte("data")),
-				store.ReplaceManifest(ctx, "acme", func(context.Context, *Object) error { return nil })); err != nil {
+				store.RebuildManifest(ctx, "acme", func(context.Context, *Object, string) error { return nil })); err != nil {
 				t.Error(err)
 			}
 		}

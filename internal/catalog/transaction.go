@@ -42,14 +42,15 @@ func (s *Store) Begin(ctx context.Context, tenant string) (*Transaction, error) 
 		}
 		return &root{}, nil
 	})
-	// The caller may release the sources that the root lists. Version 1 is empty.
-	if err == nil && current.Version > 1 {
+	// The caller may release the sources that the root lists.
+	if err == nil && current.Version > emptyRootVersion {
 		err = s.getRootDocument(tenant).raiseMarker(ctx, current)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return &Transaction{Manifest: s.newManifest(tenant, current)}, nil
+	manifest.snapshot = current
+	return &Transaction{Manifest: manifest}, nil
 }
 
 // update changes the manifest's root, starting from m.
@@ -156,7 +157,7 @@ func (t *Transaction) Commit(ctx context.Context, change Change) (obsoleteKeys [
 // stale root would upload pages in vain, or find that its pages have been deleted. One on a root that was set back since
 // Begin would succeed, and hide the damage.
 func (t *Transaction) refreshBase(ctx context.Context) (*Manifest, error) {
-	marker, err := t.store.getRootDocument(t.tenant).marker.Read(ctx, markerSnapshot{})
+	marker, err := t.store.getRootDocument(t.tenant).readMarker(ctx)
 	if err != nil || marker.Value.Version <= t.Version() {
 		return t.Manifest, err
 	}

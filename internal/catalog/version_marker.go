@@ -4,27 +4,71 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/document"
+	"ringlog/internal/model"
+	"ringlog/internal/status"
 )
 
-// markedVersion identifies one version of a document.
-type markedVersion struct {
+// maxMarkedHashes bounds the commits of other writers between a PUT and the read of the marker that confirms it.
+const maxMarkedHashes = 32
+
+// errUnconfirmedVersion means that the marker no longer shows whether a version was marked.
+var errUnconfirmedVersion = errors.New("later versions have replaced it in its version marker")
+
+// versionMarker is the content of a marker object.
+type versionMarker struct {
+	_       struct{} `cbor:",toarray"`
+	Version uint64
+	// Hashes holds the hash of Version, and then those of the versions immediately before it.
+	Hashes []uint64
+	// Published is a copy of a ledger, from which RebuildLedger restores it.
+	Published model.IDSet
+	// DeferralCount counts the calls of RecordDeferral. The manifest covers the sections of the first CoveredDeferralCount.
+	DeferralCount, CoveredDeferralCount uint64
+}
+
+// markerVersion1 is a versionMarker of format 1.
+type markerVersion1 struct {
 	_             struct{} `cbor:",toarray"`
 	Version, Hash uint64
 }
 
-type markerSnapshot = document.Snapshot[markedVersion]
+// getHash returns the hash with which version was marked, if m still has it.
+func (m *versionMarker) getHash(version uint64) (hash uint64, isKnown bool) {
+	if version > m.Version || m.Version-version >= uint64(len(m.Hashes)) {
+		return 0, false
+	}
+	return m.Hashes[m.Version-version], true
+}
 
-// markerCodec stores only the value, whose version grows with each write and so serves as the marker's own.
-var markerCodec = document.Codec[markedVersion]{
-	Encode: func(marked markedVersion, _ uint64) ([]byte, error) { return encodeDocument(marked) },
-	Decode: func(data []byte) (marked markedVersion, version uint64, err error) {
-		err = decodeValue(documentFormat, data, &marked)
-		return marked, marked.Version, err
+// advance returns m with version, which exceeds m.Version, as the marked one.
+func (m *versionMarker) advance(version, hash uint64) *versionMarker {
+	next := *m
+	next.Version = version
+	next.Hashes = []uint64{hash}
+	if m.Version == version-1 {
+		next.Hashes = append(next.Hashes, m.Hashes[:min(len(m.Hashes), maxMarkedHashes-1)]...)
+	}
+	return &next
+}
+
+type markerSnapshot = document.Snapshot[versionMarker]
+
+// markerCodec stores only the value. Each write raises one of its counters, so their sum serves as the marker's own version.
+var markerCodec = document.Codec[versionMarker]{
+	Encode: func(marker versionMarker, _ uint64) ([]byte, error) { return encodeValue(manifestFormat, marker) },
+	Decode: func(data []byte) (marker versionMarker, version uint64, err error) {
+		var old markerVersion1
+		if decodeValue(documentFormat, data, &old) == nil {
+			return versionMarker{Version: old.Version, Hashes: []uint64{old.Hash}}, old.Version, nil
+		}
+		err = decodeValue(manifestFormat, data, &marker)
+		return marker, marker.Version + marker.DeferralCount + marker.CoveredDeferralCount, err
 	},
 }
 
@@ -63,12 +107,17 @@ func (t *versionTracker) observeVersion(key string, version uint64, marker marke
 // collection would delete them, because nothing tells them from the uploads of a crashed writer. A second object, the
 // marker, therefore holds a version that the document has had. It only grows, by conditional PUT.
 //
-// No writer acts on a version before the marker has reached it: it neither releases the sources of that version, nor
-// deletes what it has replaced. A rollback is therefore either detected, or undoes only changes on which nothing relies.
-// A PUT that was in flight during a rollback can repeat the marked version with other content, so the marker has its hash too.
+// A restored document also has its former ETag, so a PUT that was in flight applies to it, and repeats a version number with
+// other content. The marker accepts one hash for each number, and two rules make the marked versions a single sequence:
+//
+//   - A writer marks the version that its PUT replaces, before that PUT. A version above the marker's therefore descends
+//     from the marked one.
+//   - No writer acts on a version before it is marked: it neither releases its sources, nor deletes what it has replaced.
+//
+// A rollback is therefore either detected, or undoes only a change on which nothing relies.
 type markedDocument[Value any] struct {
 	document.Document[Value]
-	marker document.Document[markedVersion]
+	marker document.Document[versionMarker]
 	store  *Store
 }
 
@@ -76,29 +125,95 @@ func newMarkedDocument[Value any](store *Store, key string, codec document.Codec
 	environment := document.Environment{Sleep: store.environment.Sleep, Random: store.environment.Random}
 	return markedDocument[Value]{
 		Document: document.Document[Value]{Bucket: store.bucket, Key: key, Codec: codec, Environment: environment},
-		marker:   document.Document[markedVersion]{Bucket: store.bucket, Key: markerPrefix + key, Codec: markerCodec, Environment: environment},
+		marker:   document.Document[versionMarker]{Bucket: store.bucket, Key: markerPrefix + key, Codec: markerCodec, Environment: environment},
 		store:    store,
 	}
 }
 
-// raiseMarker returns nil once the marker is at least the version of written. It makes no request if the last read has shown that.
+func (d markedDocument[Value]) getKnownMarker() markerSnapshot {
+	return d.store.versions.getKnown(d.Key).marker
+}
+
+func (d markedDocument[Value]) readMarker(ctx context.Context) (markerSnapshot, error) {
+	marker, err := d.marker.Read(ctx, markerSnapshot{})
+	if err == nil {
+		d.store.versions.observeVersion(d.Key, marker.Value.Version, marker)
+	}
+	return marker, err
+}
+
+// advanceMarker returns marker with written, which is a later version, as the marked one.
+func advanceMarker[Value any](marker *versionMarker, written document.Snapshot[Value]) *versionMarker {
+	next := marker.advance(written.Version, written.Hash)
+	if published, isLedger := any(written.Value).(model.IDSet); isLedger {
+		next.Published = published.Union(marker.Published)
+	}
+	return next
+}
+
+// raiseMarker returns nil once written is marked, by this process or another. It makes no request if the last read has
+// shown that, and returns document.ErrDamaged if its version is marked with another hash.
 func (d markedDocument[Value]) raiseMarker(ctx context.Context, written document.Snapshot[Value]) error {
-	marker, err := d.marker.Update(ctx, d.store.versions.getKnown(d.Key).marker, func(current markerSnapshot, _ bool) (*markedVersion, error) {
+	if written.Version == 0 {
+		return nil
+	}
+	marker, err := d.marker.Update(ctx, d.getKnownMarker(), func(current markerSnapshot, _ bool) (*versionMarker, error) {
 		if current.Value.Version >= written.Version {
 			return nil, nil
 		}
-		return &markedVersion{Version: written.Version, Hash: written.Hash}, nil
+		return advanceMarker(&current.Value, written), nil
 	})
 	d.store.versions.observeVersion(d.Key, written.Version, marker)
+	if err != nil {
+		return err
+	}
+	return d.addRepairAdvice(d.checkMarkedHash(marker, written))
+}
+
+// checkMarkedHash returns nil if marker shows that snapshot, whose version does not exceed the marked one, was marked.
+func (d markedDocument[Value]) checkMarkedHash(marker markerSnapshot, snapshot document.Snapshot[Value]) error {
+	switch hash, isKnown := marker.Value.getHash(snapshot.Version); {
+	case !isKnown:
+		return status.Errorf(status.Unavailable, "cannot confirm version %d of object %s: %w", snapshot.Version, d.Key, errUnconfirmedVersion)
+	case hash != snapshot.Hash:
+		return document.NewDamageError(d.Key, "has version %d, but another version with that number existed", snapshot.Version)
+	}
+	return nil
+}
+
+// markBase is raiseMarker for the version that a PUT is about to replace. If base is too stale to be confirmed, its
+// successor cannot exceed the marker, so the raiseMarker after the PUT decides.
+func (d markedDocument[Value]) markBase(ctx context.Context, base document.Snapshot[Value]) error {
+	if _, isRoot := any(base.Value).(root); isRoot && base.Version <= emptyRootVersion {
+		return nil
+	}
+	if base.Version > d.getKnownMarker().Value.Version {
+		// The writer of base has usually marked it.
+		if _, err := d.readMarker(ctx); err != nil {
+			return err
+		}
+	}
+	if err := d.raiseMarker(ctx, base); !errors.Is(err, errUnconfirmedVersion) {
+		return err
+	}
+	return nil
+}
+
+func (d markedDocument[Value]) addRepairAdvice(err error) error {
+	if errors.Is(err, document.ErrDamaged) {
+		return fmt.Errorf("%w; restore its latest version, or run 'ringlog admin rebuild %s'", err, d.Key)
+	}
+	if errors.Is(err, errCorruptDocument) {
+		return fmt.Errorf("%w; run 'ringlog admin rebuild %s'", err, d.Key)
+	}
 	return err
 }
 
-// readVerified returns the current snapshot, or previous if that is current. It returns document.ErrDamaged if the
-// document is older than minVersion, than its marker, or than this process has seen it.
+// readVerified returns the current snapshot, or previous if that is current, and a marker that is not newer. It returns
+// document.ErrDamaged if the document is older than minVersion, than its marker, or than this process has seen it.
 func (d markedDocument[Value]) readVerified(ctx context.Context, previous document.Snapshot[Value], minVersion uint64,
-) (current document.Snapshot[Value], err error) {
+) (current document.Snapshot[Value], marker markerSnapshot, err error) {
 	minVersion = max(minVersion, d.store.versions.getKnown(d.Key).version)
-	var marker markerSnapshot
 	err = d.store.environment.RunTasks(2, 2, func(index int) (err error) {
 		if index == 0 {
 			current, err = d.Read(ctx, previous)
@@ -112,29 +227,49 @@ func (d markedDocument[Value]) readVerified(ctx context.Context, previous docume
 		// The first read may have preceded the write that minVersion stems from. This one cannot.
 		current, err = d.Read(ctx, document.Snapshot[Value]{Version: minVersion})
 	}
-	if err == nil && current.Version == marker.Value.Version && current.Hash != marker.Value.Hash {
-		err = document.NewDamageError(d.Key, "has version %d, but another version with that number existed", current.Version)
+	if err == nil && current.Exists() && current.Version == marker.Value.Version {
+		err = d.checkMarkedHash(marker, current)
 	}
-	if errors.Is(err, document.ErrDamaged) {
-		return current, fmt.Errorf("%w; restore its latest version, or run 'ringlog admin rebuild %s'", err, d.Key)
+	if err == nil {
+		d.store.versions.observeVersion(d.Key, current.Version, marker)
 	}
-	d.store.versions.observeVersion(d.Key, current.Version, marker)
-	return current, err
+	return current, marker, d.addRepairAdvice(err)
 }
 
-// updateAndMark is Update, followed by raiseMarker.
+// updateAndMark is Update for a document with a marker. After a nil error, the result is marked. The marker's hashes
+// show which failed PUTs have not applied, so modify gets mayHaveApplied only for the others.
 func (d markedDocument[Value]) updateAndMark(ctx context.Context, current document.Snapshot[Value], modify document.Modifier[Value],
 ) (document.Snapshot[Value], error) {
-	updated, err := d.Update(ctx, current, modify)
+	var attempts []document.Snapshot[Value]
+	updated, err := d.Update(ctx, current, func(base document.Snapshot[Value], mayHaveApplied bool) (*Value, error) {
+		if err := d.markBase(ctx, base); err != nil {
+			return nil, err
+		}
+		next, err := modify(base, mayHaveApplied && !d.areAllRefused(attempts, base.Version))
+		if next != nil {
+			attempts = append(attempts, document.Snapshot[Value]{Value: *next, Version: base.Version + 1})
+		}
+		return next, err
+	})
 	if err == nil {
 		err = d.raiseMarker(ctx, updated)
 	}
 	return updated, err
 }
 
+// areAllRefused reports whether the known marker shows that baseVersion descends from none of attempts.
+func (d markedDocument[Value]) areAllRefused(attempts []document.Snapshot[Value], baseVersion uint64) bool {
+	marker := d.getKnownMarker().Value
+	return !slices.ContainsFunc(attempts, func(attempt document.Snapshot[Value]) bool {
+		data, err := d.Codec.Encode(attempt.Value, attempt.Version)
+		hash, isKnown := marker.getHash(attempt.Version)
+		return attempt.Version <= baseVersion && (err != nil || !isKnown || hash == document.HashData(data))
+	})
+}
+
 // readAndMark verifies the document, and raises the marker to its version.
 func (d markedDocument[Value]) readAndMark(ctx context.Context) error {
-	current, err := d.readVerified(ctx, document.Snapshot[Value]{}, 0)
+	current, _, err := d.readVerified(ctx, document.Snapshot[Value]{}, 0)
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,8 @@ import (
 
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
+	"ringlog/internal/ring"
+	"ringlog/internal/status"
 	"ringlog/internal/storage/verify"
 	"ringlog/internal/transport"
 )
@@ -25,6 +27,16 @@ func (s *services) Verify(ctx context.Context, reportProgress func(verify.Progre
 
 // Rebuild implements api.Storage.
 func (s *services) Rebuild(ctx context.Context, key string) error {
+	if partition, isLedger := catalog.ParseLedgerKey(key); isLedger {
+		// A ledger is evidence that the ring has had its partition.
+		current := s.rings.Current()
+		if current == nil {
+			return ring.ErrNoRing
+		}
+		if partition == 0 || partition >= current.NextPartitionID {
+			return status.Errorf(status.NotFound, "partition %d has never existed: expected 1 to %d", partition, current.NextPartitionID-1)
+		}
+	}
 	return s.compactor.Rebuild(ctx, key)
 }
 

@@ -4,15 +4,12 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/buckettest"
-	"ringlog/internal/catalog"
-	"ringlog/internal/model"
 	"ringlog/internal/ring"
 )
 
@@ -29,25 +26,13 @@ type objectStore struct {
 	// interceptBucket, if not nil, handles the other requests.
 	interceptBucket buckettest.Hook
 	// versions holds every content that a conditional PUT has stored, oldest first.
-	versions map[string][]objectVersion
-	// users holds the executions that have sent a request for a key.
-	users map[string][]*execution
+	versions map[string][][]byte
 	// lateWrites holds the senders of the writes that have yet to apply.
 	lateWrites []*execution
-	// deletedLevel0 holds the level-0 objects that the product has deleted.
-	deletedLevel0 map[model.PartitionID]model.IDSet
-}
-
-type objectVersion struct {
-	data      []byte
-	writeTime time.Duration
 }
 
 func newObjectStore() objectStore {
-	return objectStore{
-		bucket: buckettest.NewMemory(), versions: map[string][]objectVersion{}, users: map[string][]*execution{},
-		deletedLevel0: map[model.PartitionID]model.IDSet{},
-	}
+	return objectStore{bucket: buckettest.NewMemory(), versions: map[string][][]byte{}}
 }
 
 // runBucketOperation is the bucket's hook.
@@ -57,9 +42,6 @@ func (w *world) runBucketOperation(ctx context.Context, operation bucket.Operati
 	}
 	apply := applyRequest
 	sender, host := w.current.execution, w.current.owner.host
-	if isCatalogKey(key) && !slices.Contains(w.users[key], sender) {
-		w.users[key] = append(slices.DeleteFunc(w.users[key], func(user *execution) bool { return !user.isRunning() }), sender)
-	}
 	isWrite := operation == bucket.OperationPut || operation == bucket.OperationPutIf || operation == bucket.OperationDelete
 	if isWrite {
 		apply = func() error { return w.applyWrite(sender, operation, key, applyRequest) }
@@ -116,17 +98,10 @@ func (w *world) applyWrite(sender *execution, operation bucket.Operation, key st
 	if *printsEvents {
 		w.logEvent("host %d: %s %s", sender.owner.host, operation, describeObject(key, data))
 	}
-	if partition, id, isLevel0 := catalog.ParseLevel0Key(key); isLevel0 && operation == bucket.OperationDelete {
-		w.deletedLevel0[partition] = w.deletedLevel0[partition].Union(model.NewIDSet(id))
-	}
 	if operation == bucket.OperationPutIf {
-		w.versions[key] = append(w.versions[key], objectVersion{data, w.now})
+		w.versions[key] = append(w.versions[key], data)
 	}
 	return nil
-}
-
-func isCatalogKey(key string) bool {
-	return strings.HasPrefix(key, "manifests/") || strings.HasPrefix(key, "ledgers/")
 }
 
 func describeObject(key string, data []byte) string {

@@ -14,7 +14,7 @@ import (
 
 func (w *world) rollBack(key string, versionIndex int) {
 	w.logEvent("%s is rolled back to write %d of %d", key, versionIndex+1, len(w.versions[key]))
-	w.checkError(w.bucket.Put(context.Background(), key, w.versions[key][versionIndex].data))
+	w.checkError(w.bucket.Put(context.Background(), key, w.versions[key][versionIndex]))
 }
 
 func (s *trap) deleteObjects(prefix string) {

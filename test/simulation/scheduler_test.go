@@ -79,7 +79,6 @@ type task struct {
 // execution is one call of a task's body.
 type execution struct {
 	owner      *process
-	startTime  time.Duration
 	isFinished bool
 }
 
@@ -184,7 +183,7 @@ func (s *scheduler) startTask(owner *process, body func()) *task {
 	s.idleTasks = s.idleTasks[:len(s.idleTasks)-1]
 	t.owner = owner
 	t.body = body
-	t.execution = &execution{owner: owner, startTime: s.now}
+	t.execution = &execution{owner: owner}
 	s.schedule(owner, 0, t.resume)
 	return t
 }

@@ -48,6 +48,9 @@ type Snapshot[Value any] struct {
 	Hash uint64
 }
 
+// HashData returns the Hash of a snapshot that is stored as data.
+func HashData(data []byte) uint64 { return xxh3.Hash(data) }
+
 // Exists reports whether the snapshot was read from or written to the bucket.
 func (s Snapshot[Value]) Exists() bool { return s.ETag != "" }
 
@@ -87,7 +90,7 @@ func (d Document[Value]) readWithData(ctx context.Context, known Snapshot[Value]
 	if version < known.Version {
 		return none, nil, NewDamageError(d.Key, "has version %d, but version %d of it existed", version, known.Version)
 	}
-	return Snapshot[Value]{Value: value, Version: version, ETag: etag, Hash: xxh3.Hash(data)}, data, nil
+	return Snapshot[Value]{Value: value, Version: version, ETag: etag, Hash: HashData(data)}, data, nil
 }
 
 // Write replaces previous by value with one conditional PUT, for a caller that has its own loop. After any error the
@@ -113,5 +116,5 @@ func (d Document[Value]) putSuccessor(ctx context.Context, previous Snapshot[Val
 	if err != nil {
 		return Snapshot[Value]{}, err
 	}
-	return Snapshot[Value]{Value: value, Version: previous.Version + 1, ETag: etag, Hash: xxh3.Hash(data)}, nil
+	return Snapshot[Value]{Value: value, Version: previous.Version + 1, ETag: etag, Hash: HashData(data)}, nil
 }

@@ -40,6 +40,7 @@ func (c *Compactor) CompactAll(ctx context.Context, deletionDelay time.Duration)
 	if c.config.Cluster != nil {
 		c.dropNotices(ctx, failures.Err() != nil)
 	}
+	failures.Add(c.PublishDeferred(ctx))
 	failures.Add(c.DeletePublishedLevel0(ctx, deletionDelay))
 	tenants, err := c.store.ListTenants(ctx)
 	failures.Add(err)

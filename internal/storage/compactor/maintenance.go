@@ -28,12 +28,18 @@ const (
 	maxDeletionInterval = 5 * time.Second
 )
 
+// deferredSectionInterval is the mean time between attempts to publish deferred sections, whose tenants' queries fail.
+const deferredSectionInterval = 15 * time.Second
+
 // Run deletes obsolete objects, and maintains the tenants that this node owns, until ctx ends.
 func (c *Compactor) Run(ctx context.Context) error {
 	var loops errgroup.Group
 	deletionInterval := min(max(c.config.DeletionDelay/2, minDeletionInterval), maxDeletionInterval)
 	loops.Go(func() error { return c.runPeriodically(ctx, deletionInterval, c.DeleteDueObjects) })
 	loops.Go(func() error { return c.runPeriodically(ctx, c.config.CompactionInterval, c.Maintain) })
+	loops.Go(func() error {
+		return c.runPeriodically(ctx, min(deferredSectionInterval, c.config.CompactionInterval), c.publishDeferredIfOwner)
+	})
 	loops.Go(func() error {
 		c.createMissingMarkers(ctx)
 		return nil
@@ -51,6 +57,13 @@ func (c *Compactor) Run(ctx context.Context) error {
 		})
 	})
 	return loops.Wait()
+}
+
+func (c *Compactor) publishDeferredIfOwner(ctx context.Context) error {
+	if !c.config.IsOwner(level0Job) {
+		return nil
+	}
+	return c.PublishDeferred(ctx)
 }
 
 // createMissingMarkers upgrades the catalog of the first release, if this node owns level0Job.

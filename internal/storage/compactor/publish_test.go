@@ -89,12 +89,12 @@ func TestPublishWithinASmallBudget(t *testing.T) {
 	})
 }
 
-func TestBrokenManifestBlocksOnlyItsTenantAndRetriesAddNoCopies(t *testing.T) {
+func TestUnreachableManifestBlocksOnlyItsTenantAndRetriesAddNoCopies(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.publishRecords(f.newRecord(push{"tenant-2", 1, 1, time.Minute}))
-		restore := f.corruptObject(catalog.ManifestKey("tenant-2"), 5)
+		f.failRequests(bucket.OperationGet, catalog.ManifestKey("tenant-2"))
 		objects := append(f.flushTenants(3, 5), f.flushTenants(1, 2)...)
-		requireErrorNaming(t, f.flusher.Publish(t.Context(), objects), catalog.ManifestKey("tenant-2"))
+		requireErrorNaming(t, f.flusher.Publish(t.Context(), objects), "tenant-2")
 		f.requirePublished(objects[0], false)
 		f.requirePublished(objects[3], true)
 		if actual, expected := len(f.readEntries("tenant-4")), len(f.entries["tenant-4"]); actual != expected {
@@ -102,8 +102,7 @@ func TestBrokenManifestBlocksOnlyItsTenantAndRetriesAddNoCopies(t *testing.T) {
 		}
 
 		objects = append(objects, f.flushTenants(2, 5)...)
-		requireErrorNaming(t, f.newCompactor().Publish(t.Context(), objects), catalog.ManifestKey("tenant-2"))
-		restore()
+		requireErrorNaming(t, f.newCompactor().Publish(t.Context(), objects), "tenant-2")
 		f.failRequests(bucket.OperationPutIf, "ledgers/")
 		requireErrorNaming(t, f.newCompactor().Publish(t.Context(), objects), "ledgers/1")
 		f.bucket.SetHook(nil)
@@ -130,7 +129,12 @@ func TestConcurrentPublishersStoreOneCopy(t *testing.T) {
 			})
 		}
 		publishers.Wait()
+		f.requireEntries(1)
 		for tenant := range f.entries {
+			// Each of the two publishers that lose may leave one upload.
+			if stored, listed := len(f.listKeys("tenants/"+tenant+"/")), len(f.listObjects(tenant)); stored > listed+2 {
+				t.Errorf("%s has %d stored objects, expected at most 2 more than the %d of its manifest", tenant, stored, listed)
+			}
 			requireNoError(t, f.flusher.collector.CollectTenant(t.Context(), tenant, catalog.CollectAllEpochs, 0))
 		}
 		f.requireEntries(1)

@@ -2,10 +2,12 @@ package compactor
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"ringlog/internal/block"
 	"ringlog/internal/catalog"
+	"ringlog/internal/memory"
 	"ringlog/internal/status"
 	"ringlog/internal/storage/compact"
 	"ringlog/internal/storage/merge"
@@ -14,8 +16,8 @@ import (
 // DescribeRebuild returns the consequences of Rebuild for key, or an error if key cannot be rebuilt.
 func DescribeRebuild(key string) (string, error) {
 	if partition, isLedger := catalog.ParseLedgerKey(key); isLedger {
-		return fmt.Sprintf("a rebuild empties the ledger of partition %d, so that its stored level-0 objects are published again. "+
-			"If a query then names a deleted level-0 object, abandon that object", partition), nil
+		return fmt.Sprintf("a rebuild restores the ledger of partition %d from its version marker. If that is damaged too, the stored "+
+			"level-0 objects are published again, and a query may name a deleted level-0 object, which you then abandon", partition), nil
 	}
 	if tenant, isRoot := catalog.ParseManifestKey(key); isRoot {
 		return fmt.Sprintf("a rebuild rewrites all stored objects of tenant %q, and searches then answer without the lines of any "+
@@ -24,23 +26,46 @@ func DescribeRebuild(key string) (string, error) {
 	return "", status.Errorf(status.InvalidArgument, "%.200q is neither manifests/TENANT nor ledgers/PARTITION", key)
 }
 
-// Rebuild replaces the missing, outdated or corrupt manifest or ledger key. It is safe to repeat, and to run beside
-// other writers. A manifest is rebuilt from all of the tenant's data objects, among which are replaced and uncommitted
-// ones, so they are then compacted to the final form, which has no duplicates.
+// Rebuild replaces the missing, outdated or corrupt manifest or ledger key. It is safe to repeat, to interrupt, and to run
+// beside other writers. A manifest is rebuilt from all of the tenant's data objects, among which are replaced and
+// uncommitted ones, so they are then compacted to the final form, which has no duplicates.
 func (c *Compactor) Rebuild(ctx context.Context, key string) error {
 	if _, err := DescribeRebuild(key); err != nil {
 		return err
 	}
-	return catalog.RetryConflicts(func() error {
-		if partition, isLedger := catalog.ParseLedgerKey(key); isLedger {
-			return c.store.ResetLedger(ctx, partition)
-		}
-		tenant, _ := catalog.ParseManifestKey(key)
-		if err := c.store.ReplaceManifest(ctx, tenant, c.describeObject); err != nil {
-			return err
-		}
-		return c.tenants.CompactTenant(ctx, tenant, compact.Forced, c.config.DeletionDelay)
-	})
+	if partition, isLedger := catalog.ParseLedgerKey(key); isLedger {
+		return catalog.RetryConflicts(func() error { return c.store.RebuildLedger(ctx, partition) })
+	}
+	tenant, _ := catalog.ParseManifestKey(key)
+	if err := c.RebuildManifest(ctx, tenant); err != nil {
+		return err
+	}
+	return errors.Join(
+		catalog.RetryConflicts(func() error { return c.PublishDeferredTenant(ctx, tenant) }),
+		c.collector.CollectTenant(ctx, tenant, catalog.CollectPreviousEpochs, c.config.DeletionDelay),
+		c.tenants.CompactTenant(ctx, tenant, compact.Forced, c.config.DeletionDelay))
+}
+
+// RebuildManifest is the first step of Rebuild. It deletes nothing, and leaves the duplicates to compaction.
+func (c *Compactor) RebuildManifest(ctx context.Context, tenant string) error {
+	return catalog.RetryConflicts(func() error { return c.store.RebuildManifest(ctx, tenant, c.copyObject) })
+}
+
+// copyObject implements catalog.ObjectCopier.
+func (c *Compactor) copyObject(ctx context.Context, object *catalog.Object, targetKey string) error {
+	if err := c.describeObject(ctx, object); err != nil {
+		return err
+	}
+	reservation, err := c.config.Memory.Reserve(ctx, memory.Request{Class: memory.Compaction, Bytes: object.Size})
+	if err != nil {
+		return err
+	}
+	defer reservation.Release()
+	data := make([]byte, object.Size)
+	if err := c.store.Bucket().ReadRange(ctx, object.Key(), 0, data); err != nil {
+		return err
+	}
+	return c.store.Bucket().Put(ctx, targetKey, data)
 }
 
 // describeObject sets the section and the key bounds of object from its footer and its index.

@@ -57,6 +57,9 @@ func (c *Collector) DeleteAfter(ctx context.Context, keys []string, delay time.D
 	return c.deleteKeys(ctx, keys)
 }
 
+// IsQueued reports whether key awaits its deletion by c.
+func (c *Collector) IsQueued(key string) bool { return c.queue.containsKey(key) }
+
 // DeleteDueObjects deletes the keys whose delay has passed.
 func (c *Collector) DeleteDueObjects(ctx context.Context) error {
 	return c.deleteKeys(ctx, c.queue.removeDueKeys(c.store.Environment().Now()))

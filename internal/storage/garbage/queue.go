@@ -42,6 +42,13 @@ func (q *deletionQueue) addKeys(keys []string, dueTime time.Time) (evictedKeys [
 	return evictedKeys
 }
 
+func (q *deletionQueue) containsKey(key string) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	_, isQueued := q.dueTimes[key]
+	return isQueued
+}
+
 // removeDueKeys returns the keys in sorted order.
 func (q *deletionQueue) removeDueKeys(now time.Time) (keys []string) {
 	q.mutex.Lock()

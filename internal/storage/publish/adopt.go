@@ -26,9 +26,18 @@ func (p *Publisher) PublishAll(ctx context.Context) error { return p.AdoptLevel0
 // DeletePublishedLevel0 deletes, after deletionDelay, every stored level-0 object that a ledger lists.
 func (p *Publisher) DeletePublishedLevel0(ctx context.Context, deletionDelay time.Duration) error {
 	return p.store.VisitLevel0(ctx, func(published, _ []catalog.Level0Info) error {
+		if len(published) == 0 {
+			return nil
+		}
 		keys := make([]string, len(published))
+		var ids model.IDSet
 		for index, info := range published {
 			keys[index] = info.Key
+			ids.Add(info.ID)
+		}
+		// The writer of the ledger may have failed before it raised the version marker.
+		if err := p.store.MarkPublished(ctx, published[0].Partition, ids); err != nil {
+			return err
 		}
 		return p.config.Collector.DeleteAfter(ctx, keys, deletionDelay)
 	})

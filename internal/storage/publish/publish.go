@@ -77,7 +77,8 @@ func New(config Config) *Publisher {
 // it returns nil, the ledgers list every object. After an error it may be called again, on any node and with any set
 // of objects: it skips the objects in a ledger, and the sections that a manifest already covers.
 //
-// A damaged object or manifest stops no other one. The error is then a *replica.PartialPublishError.
+// A damaged object stops no other one. The error is then a *replica.PartialPublishError. The sections of a tenant whose
+// manifest is damaged are deferred, which counts as success.
 func (p *Publisher) Publish(ctx context.Context, objects []model.Level0Object) error {
 	return p.publishAndRecord(ctx, objects, false, false)
 }
@@ -109,6 +110,8 @@ type publication struct {
 	isForced, isFinal bool
 	// isRound is set on the owner of a large tenant.
 	isRound bool
+	// isDeferred is set if the sections are deferred ones.
+	isDeferred bool
 	// published holds the ledgers at the start of the attempt.
 	published catalog.Level0Set
 

@@ -18,8 +18,11 @@ func (p *publication) publishTenant(ctx context.Context, sections []*level0Secti
 	tenant := sections[0].Summary.Tenant
 	for pending, conflictCount := slices.Clone(sections), 0; len(pending) > 0; {
 		transaction, err := p.store.Begin(ctx, tenant)
+		if err == nil && !p.isDeferred && transaction.CheckCompleteness() != nil {
+			err = p.coverFinishedDeferrals(ctx, tenant, transaction.Manifest)
+		}
 		if err != nil {
-			p.recordFailure(pending, err)
+			p.deferOrFail(ctx, pending, err)
 			return
 		}
 		pending = slices.DeleteFunc(pending, func(source *level0Section) bool {
@@ -35,7 +38,7 @@ func (p *publication) publishTenant(ctx context.Context, sections []*level0Secti
 		}
 		conflictCount++
 		if !catalog.IsConflict(err) || conflictCount == catalog.MaxAttempts {
-			p.recordFailure(pending, err)
+			p.deferOrFail(ctx, pending, err)
 			return
 		}
 	}

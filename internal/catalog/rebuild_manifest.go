@@ -1,0 +1,206 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"ringlog/internal/bucket"
+	"ringlog/internal/model"
+	"ringlog/internal/status"
+)
+
+// ObjectCopier sets Section, IsDense, IsJoined and the key bounds of object, which has its key and size, from the stored
+// object, and copies that to targetKey.
+type ObjectCopier func(ctx context.Context, object *Object, targetKey string) error
+
+// manifestRebuild is one attempt to rebuild a manifest.
+type manifestRebuild struct {
+	store  *Store
+	tenant string
+	// epoch is that of the copies and of the new root. It exceeds the epoch of every stored object.
+	epoch uint64
+	// pages holds the pages that were read, and nil for those of the first manifest that are missing or corrupt.
+	pages map[ObjectID]*page
+}
+
+// RebuildManifest replaces a tenant's manifest by one that has the entries of every stored data object, each object as an
+// unchecked sorted run of its own. The new epoch refuses every transaction in progress. An interrupted call changes no query.
+//
+// An object that no readable part of the manifest lists may be in a deletion queue, so the result lists a copy of it under
+// a new key. If it is deleted before it is copied, the objects that replaced it have its entries. If the root is intact,
+// writers may commit meanwhile, and their changes are applied to the result.
+//
+// It returns status.NotFound if the bucket has nothing of tenant.
+func (s *Store) RebuildManifest(ctx context.Context, tenant string, copyObject ObjectCopier) error {
+	rootDocument := s.getRootDocument(tenant)
+	state, err := rootDocument.readStoredState(ctx)
+	if err != nil {
+		return err
+	}
+	r := manifestRebuild{store: s, tenant: tenant, epoch: rootDocument.getRebuiltVersion(state), pages: map[ObjectID]*page{}}
+	var live map[ObjectID]Object
+	base, err := s.ReadManifest(ctx, tenant)
+	if err == nil {
+		live, err = r.listReadableObjects(ctx, base, true)
+	}
+	if err != nil && !IsDamage(err) {
+		return err
+	}
+	stored, err := r.listDataObjects(ctx)
+	if err != nil {
+		return err
+	}
+	deferred, err := s.ListDeferred(ctx, tenant)
+	if err != nil {
+		return err
+	}
+	if !state.document.Exists() && !state.marker.Exists() && len(stored)+len(deferred) == 0 && base != nil {
+		return status.Errorf(status.NotFound, "the bucket has no manifest and no object of tenant %q", tenant)
+	}
+	objects, err := r.collectObjects(ctx, stored, live, copyObject)
+	if err != nil {
+		return err
+	}
+	rebuilt := root{Epoch: r.epoch, MinEpoch: r.epoch}
+	if rebuilt.Tree, err = r.editTree(ctx, rebuilt, objects, nil); err != nil {
+		return err
+	}
+	// The marker may have been lost with its deferrals, and a corrupt one records none.
+	hasDeferral := len(deferred) > 0 || state.isMarkerCorrupt
+	if base == nil {
+		return rootDocument.replaceValue(ctx, state, r.epoch, rebuilt, hasDeferral)
+	}
+	return r.commitBesideWriters(ctx, rebuilt, objects, live, hasDeferral)
+}
+
+// listReadableObjects returns the objects of manifest, except those below a missing or corrupt page. Such a page is an
+// error unless isFirst, or the first call has found it.
+func (r *manifestRebuild) listReadableObjects(ctx context.Context, manifest *Manifest, isFirst bool) (map[ObjectID]Object, error) {
+	objects := map[ObjectID]Object{}
+	for pending := []*page{&manifest.snapshot.Value.Tree}; len(pending) > 0; pending = pending[1:] {
+		for _, object := range pending[0].Objects {
+			objects[object.ID] = object
+		}
+		for _, reference := range pending[0].Children {
+			child, isKnown := r.pages[reference.ID]
+			if !isKnown {
+				var err error
+				if child, err = r.store.readPage(ctx, reference.ID.formatKey(r.tenant, pageSuffix)); err != nil && (!isFirst || !IsDamage(err)) {
+					return nil, err
+				}
+				r.pages[reference.ID] = child
+			}
+			if child != nil {
+				pending = append(pending, child)
+			}
+		}
+	}
+	return objects, nil
+}
+
+// listDataObjects returns the stored data objects with their IDs and sizes, and raises r.epoch above every stored one.
+func (r *manifestRebuild) listDataObjects(ctx context.Context) (objects []Object, err error) {
+	err = r.store.listTenantObjects(ctx, r.tenant, func(id ObjectID, info bucket.ObjectInfo) error {
+		r.epoch = max(r.epoch, id.Epoch+1)
+		if strings.HasSuffix(info.Key, dataSuffix) {
+			objects = append(objects, Object{ID: id, Section: model.Section{Tenant: r.tenant}, Size: info.Size})
+		}
+		return nil
+	})
+	return objects, err
+}
+
+// collectObjects returns the elements of live that are stored, and copies of the other stored objects.
+func (r *manifestRebuild) collectObjects(ctx context.Context, stored []Object, live map[ObjectID]Object, copyObject ObjectCopier) ([]Object, error) {
+	// A copy keeps the writer and the sequence of its source, so earlier rebuilds do not multiply the work.
+	var objects []Object
+	sourcesByTarget := map[ObjectID][]Object{}
+	isListed := map[ObjectID]bool{}
+	for _, object := range stored {
+		target := ObjectID{Epoch: r.epoch, Writer: object.ID.Writer, Sequence: object.ID.Sequence}
+		if listed, isLive := live[object.ID]; isLive {
+			objects = append(objects, r.resetObject(listed))
+			isListed[target] = true
+		} else {
+			sourcesByTarget[target] = append(sourcesByTarget[target], object)
+		}
+	}
+	targets := slices.DeleteFunc(slices.SortedFunc(maps.Keys(sourcesByTarget), compareObjectIDs), func(id ObjectID) bool { return isListed[id] })
+	copies := make([][]Object, len(targets))
+	err := r.store.environment.RunUntilError(ctx, len(targets), maxParallelPageReads, func(ctx context.Context, index int) error {
+		for _, object := range sourcesByTarget[targets[index]] {
+			if err := copyObject(ctx, &object, targets[index].formatKey(r.tenant, dataSuffix)); !errors.Is(err, bucket.ErrNotFound) {
+				object.ID = targets[index]
+				copies[index] = []Object{object}
+				return err
+			}
+		}
+		return nil
+	})
+	for _, object := range slices.Concat(copies...) {
+		objects = append(objects, r.resetObject(object))
+	}
+	return objects, err
+}
+
+// resetObject returns object as an unchecked sorted run of its own.
+func (r *manifestRebuild) resetObject(object Object) Object {
+	environment := r.store.environment
+	return Object{
+		ID: object.ID, Section: object.Section, Size: object.Size, MinKey: object.MinKey, MaxKey: object.MaxKey, IsDense: object.IsDense,
+		IsJoined: object.IsJoined, SortedRun: max(environment.Random(), 1), CreatedAt: environment.Now().Unix(),
+	}
+}
+
+// editTree returns the tree of base with added and without removed, and sorts both.
+func (r *manifestRebuild) editTree(ctx context.Context, base root, added, removed []Object) (page, error) {
+	slices.SortFunc(added, compareObjects)
+	slices.SortFunc(removed, compareObjects)
+	editor := treeEditor{base: r.store.newManifest(r.tenant, rootSnapshot{Value: base})}
+	return editor.editRoot(ctx, added, removed)
+}
+
+// commitBesideWriters replaces the root by rebuilt, which lists objects, with the changes of the commits since the
+// manifest that listed live. Only those changes cost requests, so an attempt is about as short as a commit.
+func (r *manifestRebuild) commitBesideWriters(ctx context.Context, rebuilt root, objects []Object, live map[ObjectID]Object, hasDeferral bool) error {
+	const maxCommitAttempts = 40
+	for attempt := 1; ; attempt++ {
+		manifest, err := r.store.ReadManifest(ctx, r.tenant)
+		if IsDamage(err) {
+			return errors.Join(ErrSuperseded, err)
+		}
+		if err != nil {
+			return err
+		}
+		if manifest.snapshot.Value.Epoch >= r.epoch {
+			return fmt.Errorf("%w: another rebuild has reached epoch %d", ErrSuperseded, r.epoch)
+		}
+		current, err := r.listReadableObjects(ctx, manifest, false)
+		if err != nil {
+			return err
+		}
+		var added, removed []Object
+		for _, id := range slices.SortedFunc(maps.Keys(current), compareObjectIDs) {
+			if _, wasLive := live[id]; !wasLive {
+				added = append(added, r.resetObject(current[id]))
+			}
+		}
+		for _, object := range objects {
+			if _, isLive := current[object.ID]; !isLive && object.ID.Epoch < r.epoch {
+				removed = append(removed, object)
+			}
+		}
+		next := rebuilt
+		if next.Tree, err = r.editTree(ctx, rebuilt, added, removed); err != nil {
+			return err
+		}
+		err = r.store.getRootDocument(r.tenant).replaceValue(ctx, storedState[root]{document: manifest.snapshot}, max(r.epoch, manifest.Version()+1), next, hasDeferral)
+		if !errors.Is(err, ErrSuperseded) || attempt == maxCommitAttempts {
+			return err
+		}
+	}
+}

@@ -1,0 +1,124 @@
+package publish
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"ringlog/internal/block"
+	"ringlog/internal/catalog"
+	"ringlog/internal/model"
+	"ringlog/internal/parallel"
+	"ringlog/internal/storage/merge"
+)
+
+// This file writes and publishes deferred sections; see catalog/deferred.go.
+
+// deferOrFail defers the sections of one tenant if cause is damage of its manifest, and records the others as failed.
+func (p *publication) deferOrFail(ctx context.Context, sections []*level0Section, cause error) {
+	if p.isDeferred || !catalog.IsDamage(cause) {
+		p.recordFailure(sections, cause)
+		return
+	}
+	var copied []*level0Section
+	for _, source := range sections {
+		if err := p.copySection(ctx, source); err != nil {
+			p.recordFailure([]*level0Section{source}, errors.Join(cause, err))
+		} else {
+			copied = append(copied, source)
+		}
+	}
+	if len(copied) == 0 {
+		return
+	}
+	tenant := sections[0].Summary.Tenant
+	if err := p.store.RecordDeferral(ctx, tenant); err != nil {
+		p.recordFailure(copied, errors.Join(cause, err))
+		return
+	}
+	p.config.Logger.Warn("a tenant's flushed lines are deferred until its manifest is repaired", "tenant", tenant, "error", cause)
+}
+
+// copySection uploads a deferred section, unless source is damaged.
+func (p *publication) copySection(ctx context.Context, source *level0Section) error {
+	stored := source.Section
+	stored.Data = make([]byte, stored.Summary.Length)
+	if err := p.store.Bucket().ReadRange(ctx, stored.Key, stored.Summary.Offset, stored.Data); err != nil {
+		return err
+	}
+	if _, err := merge.CountEntries(ctx, p.store, []merge.Input{{stored}}, model.AllTime); err != nil {
+		return err
+	}
+	key := catalog.DeferredKey(stored.Summary.Tenant, source.partition, source.id)
+	return p.store.Bucket().Put(ctx, key, block.AppendSectionFooter(stored.Data, stored.Summary))
+}
+
+// PublishDeferred publishes the deferred sections of every tenant. It fails for a manifest that is still damaged.
+func (p *Publisher) PublishDeferred(ctx context.Context) error {
+	tenants, err := p.store.ListDeferredTenants(ctx)
+	return errors.Join(err, p.environment.RunTasks(len(tenants), maxParallelGroups, func(index int) error {
+		return p.PublishDeferredTenant(ctx, tenants[index])
+	}))
+}
+
+// PublishDeferredTenant commits the deferred sections of tenant, lets its queries resume, and schedules the deletion of
+// the sections.
+func (p *Publisher) PublishDeferredTenant(ctx context.Context, tenant string) error {
+	manifest, err := p.store.ReadManifest(ctx, tenant)
+	if err != nil {
+		return fmt.Errorf("publish the deferred sections of tenant %q: %w", tenant, err)
+	}
+	stored, err := p.listPendingDeferred(ctx, tenant)
+	if err != nil {
+		return err
+	}
+	var failures parallel.ErrorSummary
+	for batch := range slices.Chunk(stored, merge.MaxInputs) {
+		failures.Add(p.commitDeferred(ctx, batch))
+	}
+	if err := failures.Err(); err != nil {
+		return err
+	}
+	return manifest.CoverDeferrals(ctx)
+}
+
+// listPendingDeferred omits the sections that this process has committed, which await their deletion.
+func (p *Publisher) listPendingDeferred(ctx context.Context, tenant string) ([]catalog.Level0Info, error) {
+	stored, err := p.store.ListDeferred(ctx, tenant)
+	return slices.DeleteFunc(stored, func(info catalog.Level0Info) bool { return p.config.Collector.IsQueued(info.Key) }), err
+}
+
+// coverFinishedDeferrals lets the queries of tenant resume if it has no pending deferred section. That state follows if
+// a section is committed and deleted between its upload and RecordDeferral.
+func (p *Publisher) coverFinishedDeferrals(ctx context.Context, tenant string, manifest *catalog.Manifest) error {
+	stored, err := p.listPendingDeferred(ctx, tenant)
+	if err != nil || len(stored) > 0 {
+		return err
+	}
+	return manifest.CoverDeferrals(ctx)
+}
+
+// commitDeferred commits deferred sections of one tenant, and schedules the deletion of those that it has committed.
+func (p *Publisher) commitDeferred(ctx context.Context, stored []catalog.Level0Info) error {
+	pass := publication{Publisher: p, isDeferred: true, failed: catalog.Level0Set{}}
+	objects, err := p.readLevel0Objects(ctx, stored)
+	pass.failures.Add(err)
+	var sections []*level0Section
+	for _, object := range objects {
+		summary := object.Sections[0]
+		key := catalog.DeferredKey(summary.Tenant, object.Partition, object.ID)
+		sections = append(sections, &level0Section{merge.Section{Key: key, Summary: summary}, object.Partition, object.ID})
+	}
+	if len(sections) > 0 {
+		pass.publishTenant(ctx, sections, func() {})
+	}
+	var keys []string
+	for _, source := range sections {
+		if !pass.failed[source.partition].Contains(source.id) {
+			keys = append(keys, source.Key)
+		}
+	}
+	pass.failures.Add(p.config.Collector.DeleteAfter(ctx, keys, p.config.DeletionDelay))
+	return pass.failures.Err()
+}
