@@ -142,6 +142,7 @@ func (n *node) runServices() {
 	w.repeatTask(n.process, 5*time.Second, n.checkRegistration)
 	w.repeatTask(n.process, 15*time.Second, n.checkLease)
 	w.repeatTask(n.process, 2*time.Second, func() { _ = n.storage.DeleteDueObjects(context.Background()) })
+	w.repeatTask(n.process, 15*time.Second, func() { _ = n.storage.PublishDeferred(context.Background()) })
 }
 
 func (n *node) handleRequest(method transport.Method, request []byte, reply func([]byte, error)) {
