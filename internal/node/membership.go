@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"ringlog/internal/replica"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/controller"
 )
@@ -16,6 +17,7 @@ func (n *node) register(ctx context.Context, s *services) (registration ring.Reg
 	start := s.getStart()
 	start.CheckHolder = func(ctx context.Context, holder ring.Holder) error { return n.waitForHolderExit(ctx, s, holder) }
 	if s.disk != nil {
+		start.PrepareDisk = s.disk.PrepareRegistration
 		if start.Disk, err = s.disk.ReadEvidence(); err != nil {
 			return registration, err
 		}
@@ -52,6 +54,10 @@ func (s *services) publishLevel0Objects(ctx context.Context, publication control
 		}
 	}
 	return s.checkPublished(ctx, publication.Partition, publication.Notices)
+}
+
+func (s *services) writePosition(ctx context.Context, position replica.GenerationPosition) error {
+	return ring.WritePosition(ctx, s.bucket, s.identity.ID, position)
 }
 
 func (s *services) hasRetiredData() bool { return s.ingester != nil && s.ingester.HasRetiredData() }

@@ -64,14 +64,19 @@ func (r *Replica) updateCatchUpTarget(p *peer) {
 	if r.isReady {
 		return
 	}
-	if r.config.Disk.wasRolledBack(p.summary.ReceiverPosition) && (r.state.CaughtUpEpoch != "" || r.state.MarkerEpoch != "") {
-		r.state.CaughtUpEpoch, r.state.MarkerEpoch, r.isStateDirty = "", "", true
-	}
+	r.detectRollback(p.summary.ReceiverPosition)
 	heldIDs := p.liveIDs.Union(p.summary.Damaged)
 	if p.hasSeenGeneration {
 		p.target = p.target.Intersect(heldIDs)
 	} else if p.summary.Vote.Seen[r.config.Rank] == r.config.Generation {
 		p.hasSeenGeneration, p.target = true, heldIDs
+	}
+}
+
+// detectRollback compares the disk with a position of this node that a peer has seen.
+func (r *Replica) detectRollback(observed GenerationPosition) {
+	if r.config.Disk.wasRolledBack(observed) && (r.state.CaughtUpEpoch != "" || r.state.MarkerEpoch != "") {
+		r.state.CaughtUpEpoch, r.state.MarkerEpoch, r.isStateDirty = "", "", true
 	}
 }
 

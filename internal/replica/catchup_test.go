@@ -84,3 +84,29 @@ func TestTwoEmptyDisksRecoverNoticesFromTheBucket(t *testing.T) {
 		t.Errorf("PublishedThrough is %d, expected a time after %d, since the watermark was lost too", actual, p.now.UnixNano())
 	}
 }
+
+func TestT6PeerKeepsTheObservedPositionAcrossItsRestart(t *testing.T) {
+	for _, isGraceful := range []bool{false, true} {
+		p := newTestPartition(t)
+		p.nodes[0].position = 100
+		p.runFor(2 * positionSaveInterval)
+		p.nodes[0].isStopped, p.nodes[2].isStopped = true, true
+		if isGraceful {
+			p.stopGracefully(1)
+		} else {
+			p.nodes[1].restart(true)
+		}
+		p.nodes[0].position = 0
+		p.nodes[0].restart(true)
+		p.listGenerations()
+		p.runFor(3 * absentPeerTimeout)
+		p.requireReady(0, false)
+	}
+}
+
+func TestPositionOfAReplacedDiskIsNoRollback(t *testing.T) {
+	disk := Disk{}.AddStart(GenerationPosition{Generation: 2, Position: 1}, false, "epoch")
+	if disk.wasRolledBack(GenerationPosition{Generation: 1, Position: 100}) {
+		t.Error("the position of generation 1 shows a rollback of a disk that generation 2 has created")
+	}
+}

@@ -9,6 +9,10 @@ type GenerationPosition struct {
 	Generation, Position uint64
 }
 
+func (p GenerationPosition) isAfter(other GenerationPosition) bool {
+	return p.Generation > other.Generation || p.Generation == other.Generation && p.Position > other.Position
+}
+
 // Disk is what a node can prove about its disk.
 type Disk struct {
 	// Epoch is a non-empty value that changes whenever the node starts on a disk that is not provably the one, with
@@ -31,9 +35,10 @@ func (d Disk) AddStart(start GenerationPosition, isSame bool, newEpoch string) D
 	return d
 }
 
-// wasRolledBack reports whether the disk started a later generation at a position before the observed one.
+// wasRolledBack reports whether the disk started a later generation at a position before the observed one. An
+// observation from before the disk's first start is of another disk.
 func (d Disk) wasRolledBack(observed GenerationPosition) bool {
-	return slices.ContainsFunc(d.StartPositions, func(start GenerationPosition) bool {
+	return len(d.StartPositions) > 0 && observed.Generation >= d.StartPositions[0].Generation && slices.ContainsFunc(d.StartPositions, func(start GenerationPosition) bool {
 		return start.Generation > observed.Generation && start.Position < observed.Position
 	})
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 
 	"ringlog/internal/model"
 )
@@ -11,6 +12,8 @@ type DiskIdentity struct {
 	ClusterID string
 	// StartToken is the token of the last start that used this disk. The bucket holds that of the node's last start.
 	StartToken string
+	// PendingStartTokens are those of later starts on this disk that may have registered, but have not opened it.
+	PendingStartTokens []string `cbor:",omitempty"`
 	// WALIdentity differs between the WAL and a copy of it.
 	WALIdentity string
 	Proof       Disk
@@ -41,17 +44,36 @@ type DiskStart struct {
 	Token, PreviousToken string
 	Position             GenerationPosition
 	WALIdentity          string
-	// IsIntact is false if a file was missing or corrupt.
+	// WitnessedPosition is the last one that the node has stored in the bucket.
+	WitnessedPosition GenerationPosition
+	// IsIntact is false if a file was missing, corrupt or restored.
 	IsIntact bool
 }
 
+func (d *DiskIdentity) hasStartToken(token string) bool {
+	return token != "" && (token == d.StartToken || slices.Contains(d.PendingStartTokens, token))
+}
+
+// PrepareStart precedes the registration of the start with token, which replaces that with previousToken. If d is stored
+// first, a crash before RecordStart keeps the proof. It reports whether d has changed.
+func (d *DiskIdentity) PrepareStart(token, previousToken string) (isChanged bool) {
+	var pending []string
+	if d.hasStartToken(previousToken) {
+		pending = []string{previousToken, token}
+	}
+	isChanged = !slices.Equal(pending, d.PendingStartTokens)
+	d.PendingStartTokens = pending
+	return isChanged
+}
+
 // RecordStart updates d, and reports whether the disk is provably the one, with all its data, on which the node last
-// ran (I6). After a crash between the registration and the storing of d, the next start finds that it is not.
+// ran (I6).
 func (d *DiskIdentity) RecordStart(start DiskStart) (isSame bool) {
-	isSame = start.IsIntact && d.StartToken != "" && d.StartToken == start.PreviousToken && d.WALIdentity == start.WALIdentity
+	isSame = start.IsIntact && d.hasStartToken(start.PreviousToken) && d.WALIdentity == start.WALIdentity &&
+		!d.Proof.AddStart(start.Position, true, "").wasRolledBack(start.WitnessedPosition)
 	d.Proof = d.Proof.AddStart(start.Position, isSame, start.Token)
 	d.NodeID = start.NodeID
-	d.StartToken = start.Token
+	d.StartToken, d.PendingStartTokens = start.Token, nil
 	d.WALIdentity = start.WALIdentity
 	return isSame
 }

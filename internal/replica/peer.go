@@ -35,6 +35,22 @@ func (p *peer) isConnected(now time.Time) bool {
 	return !p.isIgnored && p.isReachable(now) && p.summary.IsReceiverReachable
 }
 
+func (r *Replica) getPeerPositions() (positions [model.ReplicaCount]GenerationPosition) {
+	for _, p := range r.peers {
+		positions[p.rank] = p.readyPosition
+	}
+	return positions
+}
+
+// restorePeerPositions applies positions that an earlier start has saved.
+func (r *Replica) restorePeerPositions(positions [model.ReplicaCount]GenerationPosition) {
+	for _, p := range r.peers {
+		if positions[p.rank].isAfter(p.readyPosition) {
+			p.readyPosition = positions[p.rank]
+		}
+	}
+}
+
 func (r *Replica) getOtherPeer(p *peer) *peer {
 	if r.peers[0] == p {
 		return r.peers[1]

@@ -45,10 +45,10 @@ type Replica struct {
 	environment Environment
 
 	// state is the latest state, and savedState the latest durable one. Peers are told only savedState.
-	state, savedState State
-	isStateDirty      bool
-	isSavingState     bool
-	stateRetryTime    time.Time
+	state, savedState             State
+	isStateDirty                  bool
+	isSavingState                 bool
+	stateRetryTime, stateSaveTime time.Time
 
 	holdings
 	// storingRecordCount is the number of records that are being written to the WAL.
@@ -97,7 +97,9 @@ func New(config Config, environment Environment, state State, notices []*Notice)
 		}
 	}
 	r.mergeSeen(config.CreationGenerations)
+	r.restorePeerPositions(state.PeerPositions)
 	if config.PreviousMarker != nil {
+		r.restorePeerPositions(config.PreviousMarker.PeerPositions)
 		r.state.MarkerEpoch, r.isStateDirty = config.Disk.Epoch, true
 	}
 	for _, notice := range notices {

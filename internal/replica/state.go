@@ -9,6 +9,9 @@ import (
 // retryInterval is the delay after a failed disk write or fetch.
 const retryInterval = 500 * time.Millisecond
 
+// positionSaveInterval bounds how long a peer's new WAL position stays unsaved.
+const positionSaveInterval = 2 * time.Second
+
 // maxPublishedRanges bounds State.Published. Forgetting that an ID is published can only cause a duplicate in
 // storage, if a replica that still holds the record returns later.
 const maxPublishedRanges = 4096
@@ -22,6 +25,8 @@ type State struct {
 	CaughtUpEpoch string
 	// MarkerEpoch is the Disk.Epoch of the last start after a stop marker. That disk has every record that is not in the bucket.
 	MarkerEpoch string `cbor:",omitempty"`
+	// PeerPositions holds, by rank, the readyPosition of each peer. It is updated when the state is saved.
+	PeerPositions [model.ReplicaCount]GenerationPosition `cbor:",omitzero"`
 	// Published and OlderPublished hold IDs of records and notices whose entries are in manifests.
 	Published, OlderPublished model.IDSet
 	Watermark                 Watermark
@@ -73,10 +78,12 @@ func (r *Replica) markPublished(ids model.IDSet, watermark Watermark) {
 }
 
 func (r *Replica) saveState(now time.Time) {
-	if !r.isStateDirty || r.isSavingState || now.Before(r.stateRetryTime) {
+	positions := r.getPeerPositions()
+	arePositionsDue := positions != r.state.PeerPositions && now.Sub(r.stateSaveTime) >= positionSaveInterval && !r.isRetired()
+	if !r.isStateDirty && !arePositionsDue || r.isSavingState || now.Before(r.stateRetryTime) {
 		return
 	}
-	r.state.Damaged = r.listDamagedHeaders()
+	r.state.Damaged, r.state.PeerPositions, r.stateSaveTime = r.listDamagedHeaders(), positions, now
 	state := r.state
 	r.isStateDirty, r.isSavingState = false, true
 	r.environment.SaveState(state, func(err error) {

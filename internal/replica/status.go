@@ -17,7 +17,9 @@ type Status struct {
 	PublishedThrough int64
 	// PeerSilence is, by rank, the time since the last summary.
 	PeerSilence [model.ReplicaCount]time.Duration
-	RecordCount int
+	// HasDisconnectedPeer means that a peer may not see this node's WAL position.
+	HasDisconnectedPeer bool
+	RecordCount         int
 	// DamagedCount is the part of RecordCount that the replica cannot read.
 	DamagedCount int
 	RecordBytes  int64
@@ -36,6 +38,7 @@ func (r *Replica) GetStatus() Status {
 	now := r.environment.Now()
 	for _, p := range r.peers {
 		status.PeerSilence[p.rank] = min(now.Sub(p.receiveTime), now.Sub(r.resumeTime))
+		status.HasDisconnectedPeer = status.HasDisconnectedPeer || !p.isConnected(now) && !r.isRetired()
 	}
 	return status
 }

@@ -39,6 +39,8 @@ type StopMarker struct {
 	Notices    model.IDSet                `json:"notices,omitempty"`
 	// PublishedThrough bounds the timestamps for which queries need a manifest once Notices are published (T3).
 	PublishedThrough int64 `json:"published_through"`
+	// PeerPositions is as in State (T6).
+	PeerPositions [model.ReplicaCount]GenerationPosition `json:"peer_positions,omitzero"`
 }
 
 // stopState is the state of a replica from Stop on.
@@ -102,7 +104,7 @@ func (r *Replica) Seal() *StopMarker {
 	}
 	marker := &StopMarker{
 		Generation: r.config.Generation, Seen: r.state.Seen, Notices: slices.Clone(r.noticeIDs),
-		PublishedThrough: r.state.Watermark.getMaximum(),
+		PublishedThrough: r.state.Watermark.getMaximum(), PeerPositions: r.getPeerPositions(),
 	}
 	if !r.isReady {
 		marker.Notices = marker.Notices.Union(r.state.selectUnpublished(previous.Notices))
@@ -142,6 +144,7 @@ func (r *Replica) readStopMarker(p *peer, now time.Time) {
 			return
 		}
 		p.hasStopMarker = true
+		r.detectRollback(marker.PeerPositions[r.config.Rank])
 		r.mergeSeen(marker.Seen)
 		r.markPublished(nil, Watermark{Base: marker.PublishedThrough})
 		if len(r.selectUnknown(marker.Notices)) > 0 {

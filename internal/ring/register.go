@@ -10,6 +10,7 @@ import (
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/document"
 	"ringlog/internal/model"
+	"ringlog/internal/replica"
 )
 
 // registrationPrefix is followed by the node ID.
@@ -26,6 +27,8 @@ type Registration struct {
 	PreviousStop *Stop
 	// StoppedNotices holds the notices of each partition's latest withdrawn stop marker.
 	StoppedNotices map[model.PartitionID]model.IDSet
+	// WALPosition is the result of ReadPosition.
+	WALPosition replica.GenerationPosition
 	// RingVersion is the version that the ring had before the registration. The node must use no older one.
 	RingVersion uint64
 }
@@ -86,6 +89,8 @@ type Start struct {
 	// CheckHolder returns nil once holder has exited, or has answered no probe for HolderTimeout. It is not called for a
 	// holder that has recorded its stop. If it is nil, the ID is taken over at once.
 	CheckHolder func(ctx context.Context, holder Holder) error
+	// PrepareDisk, unless it is nil, is called before each PUT, with the start token of the registration that it replaces.
+	PrepareDisk func(previousToken string) error
 	// Disk is what the data directory shows about the ring and the registration.
 	Disk        Evidence
 	Environment document.Environment
@@ -138,6 +143,9 @@ func Register(ctx context.Context, store bucket.Bucket, start Start) (Registrati
 		return Registration{}, found.ringDamage
 	}
 	registration := Registration{RPCAddress: node.RPCAddress, RingVersion: found.GetVersion()}
+	if registration.WALPosition, err = ReadPosition(ctx, store, node.ID); err != nil {
+		return Registration{}, err
+	}
 	marker, err := readMarker(ctx, store, getRegistrationKey(node.ID))
 	if err != nil {
 		return Registration{}, err
@@ -167,6 +175,11 @@ func Register(ctx context.Context, store bucket.Bucket, start Start) (Registrati
 		if !isLatest {
 			// A later start has withdrawn its stop, and may have used another disk.
 			current = storedRegistration{StoppedNotices: current.collectStoppedNotices(found.Ring)}
+		}
+		if start.PrepareDisk != nil {
+			if err := start.PrepareDisk(current.StartToken); err != nil {
+				return nil, err
+			}
 		}
 		node.Generation = max(current.Node.Generation, marker.Version, found.getGenerationFloor()) + 1
 		return &storedRegistration{

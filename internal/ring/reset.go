@@ -18,7 +18,7 @@ func Reset(ctx context.Context, store bucket.Bucket, clusterID string) error {
 	}
 	obsoleteKeys := []string{LeaseKey}
 	for id := range survey.holders {
-		obsoleteKeys = append(obsoleteKeys, registrationPrefix+string(id))
+		obsoleteKeys = append(obsoleteKeys, registrationPrefix+string(id), positionPrefix+string(id))
 	}
 	clear(survey.holders)
 	if survey.Ring != nil {

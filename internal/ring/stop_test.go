@@ -60,3 +60,13 @@ func TestStartThatNeverVotesKeepsTheStopMarkers(t *testing.T) {
 	check(err)
 	requireMarkers("after a crash", 0)
 }
+
+func TestRegistrationReturnsTheWrittenPosition(t *testing.T) {
+	store, node, expected := buckettest.NewMemory(), ringtest.NewNodes(1)[0], replica.GenerationPosition{Generation: 1, Position: 7}
+	if err := ring.WritePosition(t.Context(), store, node.ID, expected); err != nil {
+		t.Fatal(err)
+	}
+	if actual, err := ring.Register(t.Context(), store, ring.Start{Node: node, Token: "a"}); actual.WALPosition != expected {
+		t.Errorf("Register returned %+v and %v, expected the position %+v", actual, err, expected)
+	}
+}

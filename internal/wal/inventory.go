@@ -27,6 +27,9 @@ const (
 	numberBytes   = 8
 )
 
+// GetPositionPath returns the file of the log in directory that each commit overwrites in place.
+func GetPositionPath(directory string) string { return filepath.Join(directory, positionName) }
+
 func containsName(sortedNames []string, name string) bool {
 	_, isFound := slices.BinarySearch(sortedNames, name)
 	return isFound
@@ -57,7 +60,7 @@ func (l *Log) writeInventory() error {
 }
 
 func (l *Log) createPositionFile() error {
-	file, err := l.config.FS.Create(filepath.Join(l.config.Directory, positionName))
+	file, err := l.config.FS.Create(GetPositionPath(l.config.Directory))
 	if err != nil {
 		return err
 	}

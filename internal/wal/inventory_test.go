@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"testing"
 
+	"ringlog/internal/knownbug"
 	"ringlog/internal/vfs"
 	"ringlog/internal/vfs/vfstest"
 )
@@ -148,4 +149,30 @@ func TestEntryRecoveredAfterAFailedSyncIsDurable(t *testing.T) {
 		}
 		closeLog(t, log)
 	}
+}
+
+func TestWALThatIsCutAfterAPowerLossIsRecognized(t *testing.T) {
+	fs := vfstest.NewMemory()
+	log, _, _ := openLog(t, fs)
+	appendKeys(t, log, "first")
+	position, err := fs.ReadFile(GetPositionPath("wal"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	last := appendKeys(t, log, "second")["second"]
+	closeLog(t, log)
+	// The power loss undoes the unsynced write of the position.
+	writeFile(t, fs, GetPositionPath("wal"), position)
+	path := log.getPath(last.Segment, segmentSuffix)
+	content, err := fs.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	writeFile(t, fs, path, content[:last.Offset])
+	knownbug.Expect(t, "A WAL that is cut after a power loss may be trusted", func() error {
+		if checkReopenedLog(t, fs, true) {
+			return errors.New("the log counts as intact")
+		}
+		return nil
+	})
 }

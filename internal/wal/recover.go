@@ -41,6 +41,9 @@ func (l *Log) recoverSegments(visit func([]byte, Location) error) (isIntact bool
 		return false, err
 	}
 	minPosition, isIntact, err := l.checkInventory(names)
+	if err == nil && !isIntact {
+		err = l.reportDamage()
+	}
 	if err != nil {
 		return false, err
 	}
@@ -71,6 +74,9 @@ func (l *Log) recoverSegments(visit func([]byte, Location) error) (isIntact bool
 	if l.position < minPosition {
 		l.config.Logger.Error("the end of the WAL is missing or corrupt", "position", l.position, "expected_position", minPosition)
 		isIntact = false
+		if err := l.reportDamage(); err != nil {
+			return false, err
+		}
 	}
 	if err := l.createPositionFile(); err != nil {
 		return false, err
@@ -80,6 +86,13 @@ func (l *Log) recoverSegments(visit func([]byte, Location) error) (isIntact bool
 		l.writer.active, l.writer.hasFailed = empty, true
 	}
 	return isIntact, l.prepareSegment()
+}
+
+func (l *Log) reportDamage() error {
+	if l.config.ReportDamage == nil {
+		return nil
+	}
+	return l.config.ReportDamage()
 }
 
 // restoreEntries visits each entry of the valid index, and counts it as a live entry of recovered.
@@ -102,6 +115,7 @@ func (l *Log) restoreEntries(recovered *segment, index []byte, visit func([]byte
 }
 
 // selectSegments returns the numbers of the segments in names, and removes every numbered file that belongs to none.
+// It only empties a free file, whose name records a release until the next inventory is written.
 func (l *Log) selectSegments(names []string) ([]uint64, error) {
 	var numbers []uint64
 	for _, name := range names {
@@ -110,12 +124,17 @@ func (l *Log) selectSegments(names []string) ([]uint64, error) {
 		if err != nil {
 			continue
 		}
-		if "."+suffix == segmentSuffix {
+		switch path := filepath.Join(l.config.Directory, name); {
+		case "."+suffix == segmentSuffix:
 			numbers = append(numbers, number)
-		} else if "."+suffix != indexSuffix || !containsName(names, stem+segmentSuffix) {
-			if err := l.config.FS.Remove(filepath.Join(l.config.Directory, name)); err != nil {
-				return nil, err
-			}
+		case "."+suffix == freeSuffix:
+			l.freeFiles = append(l.freeFiles, freeFile{path: path, isInInventory: true})
+			err = l.truncateFreeFile(path)
+		case "."+suffix != indexSuffix || !containsName(names, stem+segmentSuffix):
+			err = l.config.FS.Remove(path)
+		}
+		if err != nil {
+			return nil, err
 		}
 	}
 	return numbers, nil
@@ -165,6 +184,9 @@ func (l *Log) recoverIndex(recovered *segment, stored indexFile, isLast bool) (i
 	isComplete = isLast && isMissing && !wasSynced(content, recovered.number, offset)
 	if !isComplete {
 		l.config.Logger.Error("WAL segment is corrupt; entries after the offset are dropped", "path", path, "offset", offset)
+		if err := l.reportDamage(); err != nil {
+			return nil, false, err
+		}
 	}
 	if offset == 0 {
 		if isMissing {

@@ -40,7 +40,10 @@ type Config struct {
 	CommitInterval time.Duration
 	// RequiresInventory is false for a directory that may come from the first release, which wrote no inventory.
 	RequiresInventory bool
-	Logger            *slog.Logger
+	// ReportDamage, unless it is nil, is called before Open changes a file of a log that is not intact. Those changes hide
+	// the damage from the next Open.
+	ReportDamage func() error
+	Logger       *slog.Logger
 }
 
 // Location is the address of a durable entry.

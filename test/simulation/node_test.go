@@ -59,6 +59,10 @@ func (w *world) startNode(d *deployment, host int, mounted *disk) {
 		Node: n.member, Token: fmt.Sprint(w.random.Uint64()), CheckHolder: n.waitForHolderExit, Disk: mounted.getEvidence(),
 		Environment: document.Environment{Sleep: w.sleepInEnvironment, Random: w.random.Uint64},
 	}
+	n.start.PrepareDisk = func(previousToken string) error {
+		mounted.identity.PrepareStart(n.start.Token, previousToken)
+		return nil
+	}
 	w.nodes[host] = n
 	w.startTask(n.process, func() {
 		if n.retryStartStep(n.register) {

@@ -10,11 +10,13 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"ringlog/internal/model"
 	"ringlog/internal/quorum"
+	"ringlog/internal/replica"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/ringtest"
 	"ringlog/internal/storage/flush"
@@ -93,7 +95,9 @@ type testNode struct {
 	address      string
 	registration ring.Registration
 	ingester     *Ingester
-	stop         func()
+	// position is the last one that the node has written to the bucket.
+	position atomic.Pointer[replica.GenerationPosition]
+	stop     func()
 }
 
 // testCluster is three ingesters on loopback sockets. Tests write to the first partition.
@@ -157,9 +161,18 @@ func (c *testCluster) start(index int) {
 	disk, err := OpenDisk(node.directory)
 	c.check(err)
 	client := transport.NewClient(transport.ClientConfig{Local: server, Logger: logger})
+	var membership Membership
+	membership.applyDefaults()
+	membership.WritePosition = func(_ context.Context, position replica.GenerationPosition) error {
+		node.position.Store(&position)
+		return nil
+	}
+	if position := node.position.Load(); position != nil {
+		node.registration.WALPosition = *position
+	}
 	ingester, err := New(Config{
 		NodeID: id, Disk: disk, Registration: node.registration, Server: server, Client: client, Rings: c.rings,
-		Storage: c.storage, DiskBytes: c.diskBytes, Logger: logger,
+		Storage: c.storage, DiskBytes: c.diskBytes, Membership: membership, Logger: logger,
 	})
 	c.check(err)
 	node.ingester, node.registration.PreviousStartToken = ingester, disk.StartToken()

@@ -42,11 +42,16 @@ type Disk struct {
 	// identityMutex guards the changes of identity after the start, and the writes of its file.
 	identityMutex sync.Mutex
 	identity      diskIdentity
+	// owner is the content of the owner file, and hasIdentityFile reports whether the start found a valid identity file.
+	owner           ownerFile
+	hasIdentityFile bool
 }
 
 // diskIdentity is the content of the identity file.
 type diskIdentity struct {
 	replica.DiskIdentity
+	// WALFingerprint is the result of readWALFingerprint at the last start.
+	WALFingerprint string `cbor:",omitempty"`
 	// ReplicaFiles names the state and notice files. Invariant: each of them exists, unless another program deleted it.
 	ReplicaFiles []string `cbor:",omitempty"`
 }
@@ -74,6 +79,9 @@ func OpenDisk(directory string) (*Disk, error) {
 	if err := disk.readIdentity(); err != nil {
 		return nil, errors.Join(err, disk.Close())
 	}
+	if err := disk.checkOrigin(); err != nil {
+		return nil, errors.Join(err, disk.Close())
+	}
 	return disk, nil
 }
 
@@ -82,15 +90,6 @@ func ReadDiskIdentity(directory string) (replica.DiskIdentity, error) {
 	disk := &Disk{directory: directory}
 	err := disk.readIdentity()
 	return disk.identity.DiskIdentity, err
-}
-
-// readIdentity treats a missing or corrupt file as that of a new directory.
-func (d *Disk) readIdentity() error {
-	err := d.readFile(d.getIdentityPath(), &d.identity)
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, envelope.ErrCorrupt) {
-		return nil
-	}
-	return err
 }
 
 // GetIdentity returns what the directory records. Until New is called, that describes the previous start.
@@ -165,6 +164,9 @@ func (d *Disk) recordStart(start replica.DiskStart) (isSame bool, err error) {
 		if d.identity.WALIdentity == directoryIdentity {
 			d.identity.WALIdentity = start.WALIdentity
 		}
+	}
+	if d.identity.WALFingerprint, err = d.readWALFingerprint(); err != nil {
+		return false, err
 	}
 	isSame = d.identity.RecordStart(start)
 	return isSame, d.writeFile(d.getIdentityPath(), d.identity)

@@ -51,7 +51,7 @@ func TestVersion1Files(t *testing.T) {
 	}
 	requireFileFormat(t, "v1.identity", diskIdentity{DiskIdentity: identity})
 	identity.NodeID = "node-0"
-	requireFileFormat(t, "v1.identity-with-node", diskIdentity{identity, []string{"2.state"}})
+	requireFileFormat(t, "v1.identity-with-node", diskIdentity{DiskIdentity: identity, ReplicaFiles: []string{"2.state"}})
 	requireFileFormat(t, "v1.state", stateFile{Partition: 2, State: replica.State{
 		Seen: goldenVote.Seen, CaughtUpEpoch: "epoch", Published: newGoldenIDs(10), OlderPublished: newGoldenIDs(20),
 		Watermark: goldenWatermark, Aborted: newGoldenIDs(30),

@@ -17,12 +17,14 @@ import (
 
 // Ingester runs the replicas of one node.
 type Ingester struct {
-	config       Config
-	incarnation  model.Incarnation
-	log          *wal.Log
-	capacity     *capacity
-	metrics      metrics
-	quorumServer quorum.Server
+	config      Config
+	incarnation model.Incarnation
+	log         *wal.Log
+	// startPosition is the WAL position at the start.
+	startPosition uint64
+	capacity      *capacity
+	metrics       metrics
+	quorumServer  quorum.Server
 
 	// background is the context of tasks, the goroutines that perform the replicas' I/O. stop cancels it.
 	background context.Context
@@ -62,6 +64,7 @@ func New(config Config) (*Ingester, error) {
 func (i *Ingester) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() { i.stop(nil) })()
 	i.startTask(i.watchDisk)
+	i.startTask(i.publishPositions)
 	ticker := time.NewTicker(replica.TickInterval)
 	defer ticker.Stop()
 	for i.background.Err() == nil {

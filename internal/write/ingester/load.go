@@ -31,22 +31,36 @@ func (i *Ingester) getStored(partition model.PartitionID) *storedReplica {
 	return i.stored[partition]
 }
 
+func (i *Ingester) getWALConfig(disk *Disk) wal.Config {
+	return wal.Config{
+		FS: vfs.OS{}, Directory: disk.getWALDirectory(), SegmentBytes: segmentBytes,
+		CommitInterval: i.config.CommitInterval, RequiresInventory: disk.hasInventories(), ReportDamage: disk.discardProof, Logger: i.config.Logger,
+	}
+}
+
 // loadDisk opens the WAL and reads all replica files into i.stored.
 func (i *Ingester) loadDisk() error {
 	disk, registration := i.config.Disk, i.config.Registration
 	if err := disk.prepareStart(); err != nil {
 		return err
 	}
+	if !disk.hasIdentityFile && disk.hasInventories() {
+		i.config.Logger.Error("the identity file is missing or corrupt", "path", disk.getIdentityPath())
+	}
+	wasOverwritten, err := disk.wasOverwritten(registration.PreviousStartToken)
+	if err == nil && wasOverwritten {
+		i.config.Logger.Warn("another program has copied or changed the WAL's files, so the node catches up from both peers")
+		err = disk.discardProof()
+	}
+	if err != nil {
+		return err
+	}
 	areFilesIntact, err := i.loadReplicaFiles()
 	if err != nil {
 		return err
 	}
-	config := wal.Config{
-		FS: vfs.OS{}, Directory: disk.getWALDirectory(), SegmentBytes: segmentBytes,
-		CommitInterval: i.config.CommitInterval, RequiresInventory: disk.hasInventories(), Logger: i.config.Logger,
-	}
 	var isWALIntact bool
-	i.log, isWALIntact, err = wal.Open(config, func(key []byte, location wal.Location) error {
+	i.log, isWALIntact, err = wal.Open(i.getWALConfig(disk), func(key []byte, location wal.Location) error {
 		partition, header, _, err := quorum.CutRecordKey(key)
 		if err == nil {
 			stored := i.getStored(partition)
@@ -58,9 +72,10 @@ func (i *Ingester) loadDisk() error {
 		return err
 	}
 	stats := i.log.GetStats()
+	i.startPosition = stats.Position
 	isSame, err := disk.recordStart(replica.DiskStart{
-		NodeID: i.config.NodeID, PreviousToken: registration.PreviousStartToken, IsIntact: areFilesIntact && isWALIntact,
-		Position: replica.GenerationPosition{Generation: registration.Generation, Position: stats.Position},
+		NodeID: i.config.NodeID, PreviousToken: registration.PreviousStartToken, IsIntact: areFilesIntact && isWALIntact && !wasOverwritten,
+		Position: replica.GenerationPosition{Generation: registration.Generation, Position: stats.Position}, WitnessedPosition: registration.WALPosition,
 	})
 	if err != nil {
 		return errors.Join(err, i.log.Close())
@@ -105,7 +120,9 @@ func (i *Ingester) loadReplicaFiles() (isIntact bool, err error) {
 		} else if errors.Is(err, envelope.ErrCorrupt) {
 			i.config.Logger.Error("removing a corrupt replica file", "path", path)
 			isIntact = false
-			err = os.Remove(path)
+			if err = disk.discardProof(); err == nil {
+				err = os.Remove(path)
+			}
 		}
 		if err != nil {
 			return false, err
@@ -117,6 +134,9 @@ func (i *Ingester) loadReplicaFiles() (isIntact bool, err error) {
 			isIntact = false
 		}
 	}
+	if !isIntact {
+		err = disk.discardProof()
+	}
 	disk.identity.ReplicaFiles = loadedNames
-	return isIntact, nil
+	return isIntact, err
 }

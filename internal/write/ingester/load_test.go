@@ -27,6 +27,10 @@ const recordsPerSegment = 570
 // writeSyntheticWAL writes recordCount records of 300 tenants and 6 writers. The segments have as many records as real
 // ones, but each payload is one byte, since a start reads none.
 func writeSyntheticWAL(t testing.TB, directory string, partitions []ring.Partition, recordCount int) {
+	disk := &Disk{directory: directory}
+	if err := disk.writeFile(disk.getIdentityPath(), diskIdentity{}); err != nil {
+		t.Fatal(err)
+	}
 	log, _, err := wal.Open(wal.Config{FS: vfs.OS{}, Directory: filepath.Join(directory, "wal"), SegmentBytes: 32 << 10, Logger: slog.Default()}, nil)
 	if err != nil {
 		t.Fatal(err)

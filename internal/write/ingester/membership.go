@@ -15,6 +15,7 @@ type Membership struct {
 	ReadHolder         func(ctx context.Context, id model.NodeID) (ring.Holder, error)
 	ReportPossibleLoss func(partition model.PartitionID, cause string)
 	GetTimeOfDay       func() (time.Time, error)
+	WritePosition      func(ctx context.Context, position replica.GenerationPosition) error
 }
 
 func (m *Membership) applyDefaults() {
@@ -22,6 +23,7 @@ func (m *Membership) applyDefaults() {
 		return
 	}
 	m.ReadHolder = func(context.Context, model.NodeID) (ring.Holder, error) { return ring.Holder{}, nil }
+	m.WritePosition = func(context.Context, replica.GenerationPosition) error { return nil }
 	m.ReportPossibleLoss = func(model.PartitionID, string) {}
 	m.GetTimeOfDay = func() (time.Time, error) { return time.Now(), nil }
 }

@@ -1,6 +1,7 @@
 package ingester
 
 import (
+	"errors"
 	"math"
 	"os"
 	"path/filepath"
@@ -36,8 +37,8 @@ func TestT5ListingRevealsTheNodesRingVersion(t *testing.T) {
 	}
 }
 
-// restoreDirectory replaces the files of disk by those in the directory image. With keepsInode, the file that identifies
-// the WAL stays, as after a rollback of the block device.
+// restoreDirectory replaces the files of disk by those in the directory image. With keepsInode, the metadata that
+// identifies the WAL stays, as after a rollback of the block device.
 func (c *testCluster) restoreDirectory(disk *Disk, image string, keepsInode bool) {
 	if keepsInode {
 		relativePath, err := filepath.Rel(disk.directory, disk.getMarkerPath())
@@ -49,6 +50,11 @@ func (c *testCluster) restoreDirectory(disk *Disk, image string, keepsInode bool
 	}
 	c.check(os.RemoveAll(disk.directory))
 	c.check(os.Rename(image, disk.directory))
+	restored := &Disk{directory: disk.directory}
+	c.check(restored.readIdentity())
+	var err error
+	restored.identity.WALFingerprint, err = restored.readWALFingerprint()
+	c.check(errors.Join(err, restored.writeFile(restored.getIdentityPath(), restored.identity)))
 }
 
 // Rank 0 restarts on an older state of its disk while rank 2 is stopped. Each case leaves one kind of evidence.

@@ -35,6 +35,11 @@ func (i *Ingester) applyRing(next *ring.Ring) {
 		i.stop(err)
 		return
 	}
+	if i.view.Load() == nil {
+		if err := i.config.Disk.saveOwner(); err != nil {
+			i.config.Logger.Warn("cannot write the owner file of the data directory", "error", err)
+		}
+	}
 	i.recordRingVersion(next.Version)
 	partitions := map[model.PartitionID]*partition{}
 	if current := i.view.Load(); current != nil {

@@ -1,0 +1,167 @@
+package ingester
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"ringlog/internal/knownbug"
+	"ringlog/internal/wal"
+)
+
+// backUpFirstRank copies the directory of the running rank 0, and then appends records that rank 2 does not see.
+func (c *testCluster) backUpFirstRank() (backup string) {
+	c.appendRecords(1)
+	c.waitForAllRecords(0)
+	c.nodes[2].stop()
+	backup = filepath.Join(c.t.TempDir(), "backup")
+	c.waitUntil("no file is replaced during the copy", func() bool {
+		return errors.Join(os.RemoveAll(backup), os.CopyFS(backup, os.DirFS(c.nodes[0].directory))) == nil
+	})
+	c.appendRecords(1)
+	c.nodes[1].stop()
+	return backup
+}
+
+func TestT6DirectoryRestoredOverItselfIsNotTheSame(t *testing.T) {
+	t.Parallel()
+	overwrite := func(path string, content []byte) error { return os.WriteFile(path, content, 0o600) }
+	replace := func(path string, content []byte) error {
+		return errors.Join(overwrite(path+".new", content), os.Rename(path+".new", path))
+	}
+	for name, method := range map[string]struct {
+		write                   func(path string, content []byte) error
+		skipsMarker, keepsTimes bool
+	}{
+		"cp -r":              {overwrite, false, false},
+		"rsync -a --inplace": {overwrite, true, true},
+		"rsync -rc":          {replace, true, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, 0)
+			backup := c.backUpFirstRank()
+			isSame := c.restartFirstRank(func(disk *Disk) {
+				// The clock of a file system advances in steps.
+				markerTime := requireInfo(t, disk.getMarkerPath()).ModTime()
+				c.waitUntil("the marker's time has passed", func() bool { return time.Since(markerTime) > 50*time.Millisecond })
+				c.check(fs.WalkDir(os.DirFS(backup), ".", func(name string, entry fs.DirEntry, err error) error {
+					path := filepath.Join(disk.directory, name)
+					if err != nil || entry.IsDir() || method.skipsMarker && path == disk.getMarkerPath() {
+						return err
+					}
+					content, err := os.ReadFile(filepath.Join(backup, name))
+					if err = errors.Join(err, method.write(path, content)); err == nil && method.keepsTimes {
+						return os.Chtimes(path, markerTime, markerTime)
+					}
+					return err
+				}))
+			})
+			if isSame {
+				t.Error("the restored directory counts as the same disk")
+			}
+		})
+	}
+}
+
+func requireInfo(t *testing.T, path string) fs.FileInfo {
+	t.Helper()
+	info, err := os.Stat(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return info
+}
+
+func TestT6SnapshotBehindThePositionInTheBucketIsNotTheSame(t *testing.T) {
+	c := newTestCluster(t, 0)
+	snapshot, node := c.backUpFirstRank(), c.nodes[0]
+	c.waitUntil("the bucket has the position", func() bool {
+		position := node.position.Load()
+		return position != nil && position.Position == node.ingester.log.GetStats().Position
+	})
+	if c.restartFirstRank(func(disk *Disk) { c.restoreDirectory(disk, snapshot, true) }) {
+		t.Error("the snapshot counts as the same disk")
+	}
+}
+
+func TestSnapshotIsRecognizedWithoutAWitnessOfTheLaterState(t *testing.T) {
+	c := newTestCluster(t, 0)
+	snapshot := c.backUpFirstRank()
+	knownbug.Expect(t, "A volume snapshot from just before a crash may be trusted", func() error {
+		if c.restartFirstRank(func(disk *Disk) {
+			c.restoreDirectory(disk, snapshot, true)
+			c.nodes[0].position.Store(nil) // The crash precedes the next write of the position.
+		}) {
+			return errors.New("the snapshot counts as the same disk")
+		}
+		return nil
+	})
+}
+
+func TestChangeOfModeAfterAGracefulStopKeepsTheProof(t *testing.T) {
+	c := newTestCluster(t, 0)
+	c.appendRecords(1)
+	_, err := c.nodes[0].ingester.FlushAndSeal(t.Context(), false)
+	c.check(err)
+	if !c.restartFirstRank(func(disk *Disk) {
+		path := wal.GetPositionPath(disk.getWALDirectory())
+		c.check(os.Chtimes(path, time.Time{}, time.Now().Add(-time.Hour)))
+		c.check(errors.Join(os.Chmod(path, 0o660), os.Chmod(disk.getMarkerPath(), 0o660)))
+	}) {
+		t.Error("the disk does not count as the same")
+	}
+}
+
+func TestStartThatEndsAfterItsRegistrationKeepsTheProofOfAnIntactDisk(t *testing.T) {
+	t.Parallel()
+	for _, scenario := range []string{"intact", "another disk ran in between", "damaged"} {
+		t.Run(scenario, func(t *testing.T) {
+			c := newTestCluster(t, 0)
+			c.appendRecords(1)
+			c.waitForAllRecords(0)
+			registration := &c.nodes[0].registration
+			isSame := c.restartFirstRank(func(previous *Disk) {
+				if scenario == "another disk ran in between" {
+					registration.PreviousStartToken = "other"
+				}
+				for range 2 {
+					disk, err := OpenDisk(previous.directory)
+					c.check(err)
+					c.check(disk.PrepareRegistration(registration.PreviousStartToken))
+					registration.PreviousStartToken = disk.StartToken()
+					if scenario == "damaged" {
+						c.check(os.Truncate(filepath.Join(disk.getWALDirectory(), "0000000000000001.segment"), 0))
+					}
+					log, _, err := wal.Open(c.nodes[0].ingester.getWALConfig(disk), func([]byte, wal.Location) error { return nil })
+					c.check(err)
+					c.check(errors.Join(log.Close(), disk.Close()))
+				}
+			})
+			if expected := scenario == "intact"; isSame != expected {
+				t.Errorf("the disk counts as the same = %v, expected %v", isSame, expected)
+			}
+		})
+	}
+}
+
+func TestDirectoryWithACorruptIdentityIsServedOnlyForItsOwner(t *testing.T) {
+	c := newTestCluster(t, 0)
+	c.appendRecords(1)
+	c.waitForAllRecords(0)
+	c.nodes[0].stop()
+	previous := c.nodes[0].ingester.config.Disk
+	c.check(os.Truncate(previous.getIdentityPath(), 10))
+	identity, err := ReadDiskIdentity(previous.directory)
+	c.check(err)
+	if identity.CheckOwner("other-cluster", "") == nil || identity.CheckOwner("", "other-node") == nil {
+		t.Errorf("the identity %+v accepts another owner", identity)
+	}
+	c.check(os.Remove(previous.getOwnerPath()))
+	if _, err := OpenDisk(previous.directory); err == nil || !strings.Contains(err.Error(), "unknown cluster") {
+		t.Errorf("OpenDisk returned %v, expected an error about an unknown cluster", err)
+	}
+}
