@@ -1,6 +1,8 @@
 package api
 
 import (
+	"encoding/base64"
+	"encoding/binary"
 	"ringlog/internal/query/logs"
 	"ringlog/internal/query/metrics"
 	"ringlog/internal/query/tail"
@@ -206,18 +208,23 @@ func (s *jsonStream) writeTailMessage(message tail.Message, isCategorized, isRes
 	s.writeRaw("}")
 }
 
-// writeTailPosition writes the position of message, and its arrivals in the order in which writeStreams writes entries.
+// writeTailPosition writes the position of message, and its copies in the order in which writeStreams writes entries.
 func (s *jsonStream) writeTailPosition(message tail.Message, isCategorized bool) {
-	arrivals := make(map[*logql.Entry]int64, len(message.Entries))
-	for index, arrival := range message.Arrivals {
-		arrivals[&message.Entries[index]] = arrival
+	copies := make(map[*logql.Entry]tail.Copy, len(message.Entries))
+	for index, stored := range message.Copies {
+		copies[&message.Entries[index]] = stored
 	}
 	var entries []*logql.Entry
 	for _, group := range groupEntries(message.Entries, isCategorized) {
 		entries = append(entries, group.entries...)
 	}
 	s.writeRaw(`,"position":` + strconv.FormatInt(message.Position, 10) + `,"arrivals":`)
-	writeArray(s, entries, func(entry *logql.Entry) { s.buffer = strconv.AppendInt(s.buffer, arrivals[entry], 10) })
+	writeArray(s, entries, func(entry *logql.Entry) { s.buffer = strconv.AppendInt(s.buffer, copies[entry].Arrival, 10) })
+	identities := make([]byte, 0, 8*len(entries))
+	for _, entry := range entries {
+		identities = binary.BigEndian.AppendUint64(identities, copies[entry].Identity)
+	}
+	s.writeRaw(`,"identities":"` + base64.StdEncoding.EncodeToString(identities) + `"`)
 }
 
 // writeDroppedEntries writes one array with an element for each timestamp of each stream.

@@ -155,8 +155,9 @@ func (r KeyRange) Contains(key model.StreamKey) bool { return r.Overlaps(key, ke
 
 // push is what the entries of one push have in common. A head stores each push once.
 type push struct {
-	arrival int64
-	origin  uint64
+	arrival     int64
+	origin      uint64
+	resendDelay int64
 }
 
 const (

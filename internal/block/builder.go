@@ -46,7 +46,7 @@ func (c *blockContent) addStream(key []byte) {
 // addEntry adds entry to the last stream.
 func (c *blockContent) addEntry(entry *model.Entry) {
 	c.streamOffsets[len(c.streamOffsets)-1]++
-	c.pushes = append(c.pushes, push{entry.Arrival, entry.Origin})
+	c.pushes = append(c.pushes, push{entry.Arrival, entry.Origin, entry.ResendDelay})
 	c.timestamps = append(c.timestamps, entry.Timestamp)
 	c.positions = append(c.positions, int64(entry.Position))
 	c.occurrences = append(c.occurrences, int64(entry.Occurrence))
@@ -71,7 +71,7 @@ func (c *blockContent) addStreams(source *blockContent, firstStream int) {
 			c.addEntry(&model.Entry{
 				Timestamp: source.timestamps[row], Line: source.lines.Get(row), Metadata: source.metadata.Get(row),
 				Origin: source.pushes[row].origin, Arrival: source.pushes[row].arrival, Level: model.Level(source.levels[row]),
-				Position: uint32(source.positions[row]), Occurrence: uint32(source.occurrences[row]),
+				Position: uint32(source.positions[row]), Occurrence: uint32(source.occurrences[row]), ResendDelay: source.pushes[row].resendDelay,
 			})
 		}
 	}

@@ -133,7 +133,14 @@ func (it *Iterator) emitDistinct(candidates []tie) error {
 			}
 		}
 	}
-	distinct := slices.CompactFunc(entries, func(a, b model.Entry) bool { return a.HasSameIdentity(&b) })
+	distinct := entries[:1]
+	for i := 1; i < len(entries); i++ {
+		if kept := &distinct[len(distinct)-1]; kept.HasSameIdentity(&entries[i]) {
+			kept.MergeCopy(&entries[i])
+		} else {
+			distinct = append(distinct, entries[i])
+		}
+	}
 	duplicateCount := len(entries) - len(distinct)
 	it.run.Entries = it.run.Entries[:len(it.run.Entries)-duplicateCount]
 	it.scanner.stats.Duplicates += int64(duplicateCount)

@@ -1,6 +1,8 @@
 package block
 
 import (
+	"slices"
+
 	"sync"
 
 	"ringlog/internal/block/frame"
@@ -26,6 +28,7 @@ type blockEncoder struct {
 	pushes                                                  []push
 	pushIndexes                                             []uint32
 	pushCodes, arrivalLags, origins, firstTimes, timeDeltas []int64
+	resendDelays                                            []int64
 	// pushCache maps the hash of a push to a probable index in pushes. A miss only stores a push twice.
 	pushCache [1 << pushCacheBits]uint16
 }
@@ -89,6 +92,9 @@ func (e *blockEncoder) encodeHeadFrames(content *blockContent, codec frame.Codec
 	e.writePushes(content)
 	output.WriteColumn(content.positions)
 	output.WriteColumn(content.occurrences)
+	if slices.Max(e.resendDelays) > 0 {
+		output.WriteColumn(e.resendDelays)
+	}
 	e.endFrame(frameIdentity)
 
 	e.beginFrame()
@@ -125,7 +131,7 @@ func (e *blockEncoder) writeTimestamps(content *blockContent) {
 
 // writePushes writes each push once, and a code for each row.
 func (e *blockEncoder) writePushes(content *blockContent) {
-	e.pushes, e.arrivalLags, e.origins = e.pushes[:0], e.arrivalLags[:0], e.origins[:0]
+	e.pushes, e.arrivalLags, e.origins, e.resendDelays = e.pushes[:0], e.arrivalLags[:0], e.origins[:0], e.resendDelays[:0]
 	e.pushIndexes = frame.Resize(e.pushIndexes, len(content.pushes))
 	for row, current := range content.pushes {
 		slot := &e.pushCache[(uint64(current.arrival)^current.origin)*mixMultiplier>>(64-pushCacheBits)]
@@ -134,6 +140,7 @@ func (e *blockEncoder) writePushes(content *blockContent) {
 			e.pushes = append(e.pushes, current)
 			e.arrivalLags = append(e.arrivalLags, current.arrival-content.timestamps[row]/nanosecondsPerMicrosecond)
 			e.origins = append(e.origins, int64(current.origin))
+			e.resendDelays = append(e.resendDelays, current.resendDelay)
 		}
 		e.pushIndexes[row] = uint32(*slot)
 	}

@@ -9,6 +9,7 @@ import (
 type blockDecoder struct {
 	frame.Decoder
 	firstTimes, timeDeltas, arrivalLags, origins, pushCodes []int64
+	resendDelays                                            []int64
 	// keys holds the stream keys of a head of version 1.
 	keys frame.Strings
 }
@@ -126,6 +127,12 @@ func (r *Rows) decodeIdentity() error {
 	d.readPushes(r, rowCount)
 	r.positions = d.ReadColumn(r.positions, rowCount)
 	r.occurrences = d.ReadColumn(r.occurrences, rowCount)
+	if d.Err() == nil && d.HasFields() && !r.info.isVersion1() {
+		d.resendDelays = d.ReadColumn(d.resendDelays, len(d.origins))
+		for index := range r.pushes {
+			r.pushes[index].resendDelay = d.resendDelays[index]
+		}
+	}
 	return d.End()
 }
 
@@ -143,7 +150,7 @@ func (d *blockDecoder) readPushes(r *Rows, rowCount int) {
 	for row, index := range r.pushIndexes {
 		if int(index) == len(r.pushes) {
 			arrival := r.Timestamps[row]/nanosecondsPerMicrosecond + d.arrivalLags[index]
-			r.pushes = append(r.pushes, push{arrival, uint64(d.origins[index])})
+			r.pushes = append(r.pushes, push{arrival: arrival, origin: uint64(d.origins[index])})
 		}
 	}
 }

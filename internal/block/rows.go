@@ -81,7 +81,7 @@ type Parts uint8
 const (
 	PartLines Parts = 1 << iota
 	PartMetadata
-	// PartIdentity is Arrival, Origin, Position and Occurrence.
+	// PartIdentity is Arrival, ResendDelay, Origin, Position and Occurrence.
 	PartIdentity
 	// PartSizes is the lengths of the line and of the metadata.
 	PartSizes
@@ -270,7 +270,7 @@ func (r *Rows) fillEntries(entries []model.Entry, from uint32, parts Parts) {
 		*entry = model.Entry{Timestamp: r.Timestamps[row], Level: model.Level(r.Levels[row])}
 		if parts&PartIdentity != 0 {
 			entryPush := r.getPush(row)
-			entry.Arrival, entry.Origin = entryPush.arrival, entryPush.origin
+			entry.Arrival, entry.Origin, entry.ResendDelay = entryPush.arrival, entryPush.origin, entryPush.resendDelay
 			entry.Position, entry.Occurrence = uint32(r.positions[row]), uint32(r.occurrences[row])
 		}
 		if parts&PartLines != 0 {
@@ -285,6 +285,11 @@ func (r *Rows) fillEntries(entries []model.Entry, from uint32, parts Parts) {
 // GetIdentity returns the Origin and the Occurrence of row. It requires PartIdentity.
 func (r *Rows) GetIdentity(row uint32) (origin uint64, occurrence uint32) {
 	return r.getPush(row).origin, uint32(r.occurrences[row])
+}
+
+// GetLastArrival is model.Entry.GetLastArrival of row. It requires PartIdentity.
+func (r *Rows) GetLastArrival(row uint32) int64 {
+	return r.getPush(row).arrival + r.getPush(row).resendDelay
 }
 
 func (r *Rows) getPush(row uint32) push { return r.pushes[r.pushIndexes[row]] }

@@ -28,7 +28,7 @@ type ScanOptions struct {
 	// SkipLines and SkipMetadata leave Entry.Line and Entry.Metadata nil. With both set and no LineFilter, a body is
 	// read only to decide whether entries with equal timestamps are duplicates.
 	SkipLines, SkipMetadata bool
-	// SkipIdentity leaves Arrival, Origin, Position and Occurrence 0. Order and deduplication do not change.
+	// SkipIdentity leaves Arrival, ResendDelay, Origin, Position and Occurrence 0. Order and deduplication do not change.
 	SkipIdentity bool
 	// MetadataEquals lets a Scanner skip entries in which one of these labels is neither a stream label nor metadata.
 	// It only saves work: the caller must drop the entries that lack a label.
@@ -134,7 +134,7 @@ func (o *ScanOptions) clearSkippedFields(entries []model.Entry) {
 			entry.Metadata = nil
 		}
 		if o.SkipIdentity {
-			entry.Arrival, entry.Origin, entry.Position, entry.Occurrence = 0, 0, 0, 0
+			entry.Arrival, entry.ResendDelay, entry.Origin, entry.Position, entry.Occurrence = 0, 0, 0, 0, 0
 		}
 	}
 }

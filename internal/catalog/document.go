@@ -13,8 +13,10 @@ import (
 var (
 	// documentFormat wraps the CBOR value of a ledger, or of a page, a root or a version marker of format 1.
 	documentFormat = envelope.Format{Magic: "RLC", Version: 1}
-	// manifestFormat wraps a page, a root or a version marker.
+	// manifestFormat wraps a page, a version marker, or a root of format 2.
 	manifestFormat = envelope.Format{Magic: "RLC", Version: 2}
+	// rootFormat wraps a root.
+	rootFormat = envelope.Format{Magic: "RLC", Version: 3}
 )
 
 func encodeValue(format envelope.Format, value any) ([]byte, error) {
@@ -66,16 +68,28 @@ type rootVersion1 struct {
 	Sources         []Source
 }
 
+// rootVersion2 is a root without SourceCount.
+type rootVersion2 struct {
+	_               struct{} `cbor:",toarray"`
+	Epoch, MinEpoch uint64
+	Tree            page
+	Sources         []Source
+	RemovalCount    uint64
+}
+
 func decodeRoot(data []byte) (root, uint64, error) {
+	if old, version, err := newCodec[rootVersion2](manifestFormat).Decode(data); err == nil {
+		return root{Epoch: old.Epoch, MinEpoch: old.MinEpoch, Tree: old.Tree, Sources: old.Sources, RemovalCount: old.RemovalCount}, version, nil
+	}
 	if old, version, err := newCodec[rootVersion1](documentFormat).Decode(data); err == nil {
 		old.Tree.unsealChildren()
 		return root{Epoch: old.Epoch, MinEpoch: old.MinEpoch, Tree: old.Tree, Sources: old.Sources}, version, nil
 	}
-	return newCodec[root](manifestFormat).Decode(data)
+	return newCodec[root](rootFormat).Decode(data)
 }
 
 var (
-	rootCodec   = document.Codec[root]{Encode: newCodec[root](manifestFormat).Encode, Decode: decodeRoot}
+	rootCodec   = document.Codec[root]{Encode: newCodec[root](rootFormat).Encode, Decode: decodeRoot}
 	ledgerCodec = newCodec[model.IDSet](documentFormat)
 )
 

@@ -69,7 +69,11 @@ func TestRootFormats(t *testing.T) {
 	object.SummaryOffset = 950
 	object.SummaryLength = 42
 	object.PlacementKey = 77
-	goldentest.RequireCodec(t, "v2.root", expected, func(value root) ([]byte, error) { return rootCodec.Encode(value, 6) },
+	if actual, version, err = rootCodec.Decode(goldentest.Read(t, "v2.root", nil)); err != nil || version != 6 || !reflect.DeepEqual(actual, expected) {
+		t.Errorf("v2.root is %+v at version %d, with the error %v; expected %+v at version 6", actual, version, err, expected)
+	}
+	expected.SourceCount = 8
+	goldentest.RequireCodec(t, "v3.root", expected, func(value root) ([]byte, error) { return rootCodec.Encode(value, 6) },
 		func(data []byte) (root, error) {
 			value, _, err := rootCodec.Decode(data)
 			return value, err

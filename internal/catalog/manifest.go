@@ -24,6 +24,8 @@ type root struct {
 	Sources []Source
 	// RemovalCount counts the commits that have removed an object.
 	RemovalCount uint64
+	// SourceCount counts the IDs that commits have added to Sources.
+	SourceCount uint64
 }
 
 // emptyRootVersion is the version that Begin creates. Its content is always the same, so it needs no mark.
@@ -63,7 +65,9 @@ const maxSources = 1024
 func (r *root) addSources(added []Source, published map[model.PartitionID]model.IDSet) (hasNewID bool) {
 	for _, source := range added {
 		known := r.getSourceIDs(source.Partition)
-		hasNewID = hasNewID || len(source.IDs.Subtract(known)) > 0
+		newCount := source.IDs.Subtract(known).Len()
+		r.SourceCount += uint64(newCount)
+		hasNewID = hasNewID || newCount > 0
 		source.IDs = source.IDs.Union(known.Subtract(published[source.Partition]))
 		r.Sources = append(slices.DeleteFunc(slices.Clone(r.Sources), func(other Source) bool {
 			return other.Partition == source.Partition
@@ -132,6 +136,21 @@ func (m *Manifest) Version() uint64 { return m.snapshot.Version }
 // partitions. The caller must not modify the result.
 func (m *Manifest) ListSources() (sources []Source, isComplete bool) {
 	return m.snapshot.Value.Sources, len(m.snapshot.Value.Sources) < maxSources
+}
+
+// ListSourcesSince returns level-0 objects that were committed after previous. If isComplete, every entry of m is in
+// previous or in one of them.
+func (m *Manifest) ListSourcesSince(previous *Manifest) (added []Source, isComplete bool) {
+	current, earlier := &m.snapshot.Value, &previous.snapshot.Value
+	expectedCount := earlier.SourceCount
+	for _, source := range current.Sources {
+		if source.IDs = source.IDs.Subtract(earlier.getSourceIDs(source.Partition)); len(source.IDs) > 0 {
+			added = append(added, source)
+			expectedCount += uint64(source.IDs.Len())
+		}
+	}
+	// A rebuild restarts the count, and changes the epoch.
+	return added, current.SourceCount == expectedCount && current.Epoch == earlier.Epoch
 }
 
 // GetSourceIDs returns level-0 objects of the partition whose entries the manifest is known to cover.

@@ -135,7 +135,7 @@ func (c *Client) dialTail(ctx context.Context, request TailRequest, position *ta
 		_ = connection.CloseNow() // An error means that it is already closed.
 	case err == nil:
 		if position.start == 0 {
-			position.start, _ = strconv.ParseInt(response.Header.Get(tailOpenedAtHeader), 10, 64) // An older server has no such header.
+			position.start, _ = strconv.ParseInt(response.Header.Get(tailOpenedAtHeader), 10, 64) // Without it, the tail opens anew.
 		}
 		connection.SetReadLimit(maxTailMessageBytes)
 		return connection, nil
@@ -150,8 +150,10 @@ type tailFrame struct {
 	entries []Entry
 	// Arrivals has an element for each of entries.
 	Arrivals []int64 `json:"arrivals"`
-	Position int64   `json:"position"`
-	Dropped  []struct {
+	// Identities has identityBytes for each of entries.
+	Identities []byte `json:"identities"`
+	Position   int64  `json:"position"`
+	Dropped    []struct {
 		Timestamp int64 `json:"timestamp,string"`
 	} `json:"dropped_entries"`
 }
@@ -163,8 +165,9 @@ func decodeTailFrame(data []byte) (frame tailFrame, _ error) {
 		return frame, fmt.Errorf("decode tail message: %w", err)
 	}
 	frame.entries = result.Entries
-	if len(frame.entries) != len(frame.Arrivals) {
-		return frame, fmt.Errorf("a tail message has %d entries but %d arrivals", len(frame.entries), len(frame.Arrivals))
+	if len(frame.entries) != len(frame.Arrivals) || len(frame.Identities) != identityBytes*len(frame.entries) {
+		return frame, fmt.Errorf("a tail message has %d entries but %d arrivals and %d identities; the server may be an older release",
+			len(frame.entries), len(frame.Arrivals), len(frame.Identities)/identityBytes)
 	}
 	return frame, nil
 }

@@ -1,41 +1,52 @@
 package client
 
 import (
+	"encoding/binary"
 	"slices"
+)
 
-	"github.com/zeebo/xxh3"
+const (
+	identityBytes = 8
+	// identityGenerationSize is the least number of entries before the position that a tailPosition remembers.
+	identityGenerationSize = 500_000
 )
 
 // tailPosition is where a new connection resumes. The server sends every entry that arrived since then, so the position
-// remembers those that were delivered, which are those of about the last minute.
+// remembers those that were delivered, which are those of about the last minute. It also remembers earlier ones, because
+// an entry arrives again if its push is resent.
 type tailPosition struct {
 	// start is the time at which the server opened the first connection, in Unix microseconds.
 	start int64
 	// arrival is the server's last position, or 0 until the earlier entries of the request are complete.
 	arrival   int64
 	delivered []deliveredEntry
-	// resent counts, by hash, the delivered entries that the current connection has yet to send again. resentTimes counts
-	// them by timestamp, which is all that a report of a drop has.
-	resent      map[uint64]int
+	// resent holds the identities of delivered at the start of the current connection. resentTimes counts by timestamp, which
+	// is all that a report of a drop has, those that the connection has yet to send or report.
+	resent      map[uint64]bool
 	resentTimes map[int64]int
+	// recent and older are two generations of the identities of all delivered entries.
+	recent, older map[uint64]bool
 }
 
 type deliveredEntry struct {
 	timestamp, arrival int64
-	hash               uint64
+	identity           uint64
 }
 
 // advance returns the part of frame that was not delivered before.
 func (p *tailPosition) advance(frame tailFrame) (message TailMessage) {
 	for index, entry := range frame.entries {
-		hash := xxh3.HashStringSeed(entry.Labels.String()+string(entry.Fields)+entry.Line, uint64(entry.Timestamp))
-		if p.resent[hash] > 0 {
-			p.resent[hash]--
+		identity := binary.BigEndian.Uint64(frame.Identities[identityBytes*index:])
+		if p.resent[identity] {
 			message.DroppedCount += p.countOmission(entry.Timestamp)
-			continue
+		} else if !p.recent[identity] && !p.older[identity] {
+			message.Entries = append(message.Entries, entry)
 		}
-		p.delivered = append(p.delivered, deliveredEntry{entry.Timestamp, frame.Arrivals[index], hash})
-		message.Entries = append(message.Entries, entry)
+		p.delivered = append(p.delivered, deliveredEntry{entry.Timestamp, frame.Arrivals[index], identity})
+		if p.recent == nil || len(p.recent) == identityGenerationSize {
+			p.older, p.recent = p.recent, map[uint64]bool{}
+		}
+		p.recent[identity] = true
 	}
 	sortEntries(message.Entries, true)
 	for _, dropped := range frame.Dropped {
@@ -58,11 +69,17 @@ func (p *tailPosition) countOmission(timestamp int64) int {
 }
 
 func (p *tailPosition) prepareResume() {
-	p.delivered = slices.DeleteFunc(p.delivered, func(entry deliveredEntry) bool { return entry.arrival < p.arrival })
-	p.resent = map[uint64]int{}
+	p.resent = map[uint64]bool{}
 	p.resentTimes = map[int64]int{}
-	for _, entry := range p.delivered {
-		p.resent[entry.hash]++
-		p.resentTimes[entry.timestamp]++
-	}
+	p.delivered = slices.DeleteFunc(p.delivered, func(entry deliveredEntry) bool {
+		if entry.arrival < p.arrival {
+			return true
+		}
+		isRepeated := p.resent[entry.identity]
+		if !isRepeated {
+			p.resent[entry.identity] = true
+			p.resentTimes[entry.timestamp]++
+		}
+		return isRepeated
+	})
 }

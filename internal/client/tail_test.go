@@ -14,7 +14,7 @@ import (
 )
 
 func TestTailReconnectsAfterATruncatedMessage(t *testing.T) {
-	const message = `{"streams":[{"stream":{},"values":[["1","line"]]}],"arrivals":[30],"position":20}`
+	const message = `{"streams":[{"stream":{},"values":[["1","line"]]}],"arrivals":[30],"identities":"AAAAAAAAAAE=","position":20}`
 	var connectionCount atomic.Int32
 	client := newTestClient(t, RetryPolicy{}, func(writer http.ResponseWriter, request *http.Request) {
 		receipt.Issue(writer, request)

@@ -21,6 +21,8 @@ type Entry struct {
 	Origin uint64
 	// Arrival is when a distributor received the push, in Unix microseconds. All entries of a push share it.
 	Arrival int64
+	// ResendDelay is the time in microseconds from Arrival to that of the latest copy that a merge has removed, or 0.
+	ResendDelay int64
 	// Position is the index of the entry among the entries of its run that have the same Timestamp.
 	Position uint32
 	// Occurrence is the index of the entry among the otherwise identical entries of its run.
@@ -45,6 +47,14 @@ func CompareEntries(a, b *Entry) int {
 func (e *Entry) HasSameIdentity(other *Entry) bool {
 	return e.Timestamp == other.Timestamp && e.Origin == other.Origin && e.Occurrence == other.Occurrence &&
 		bytes.Equal(e.Line, other.Line) && bytes.Equal(e.Metadata, other.Metadata)
+}
+
+// GetLastArrival returns the latest Arrival of e and of the copies that it has replaced.
+func (e *Entry) GetLastArrival() int64 { return e.Arrival + e.ResendDelay }
+
+// MergeCopy records in e that it replaces removed, which has the same identity and no earlier Arrival.
+func (e *Entry) MergeCopy(removed *Entry) {
+	e.ResendDelay = max(e.ResendDelay, removed.GetLastArrival()-e.Arrival)
 }
 
 // Run is a sequence of entries of one stream, sorted by CompareEntries.

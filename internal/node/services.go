@@ -127,7 +127,7 @@ func (n *node) runServices(startCtx, ctx context.Context) (err error) {
 	access.GetClusterMode = s.tenants.GetAuthMode
 	n.setHandler(api.NewHandler(api.Config{
 		Access: access, Node: s, Rings: s.rings, Membership: s.rings, Tenants: s.tenants, Distributor: s.distributor, Querier: s.querier,
-		Tails:     tail.New(tail.Config{Querier: s.querier, MemoryBytes: s.memoryLimit / tailDivisor, Memory: s.memory, Registerer: n.registry}),
+		Tails:     tail.New(tail.Config{Querier: s.querier, MemoryBytes: s.memoryLimit / tailDivisor, Memory: s.memory, Scheduler: s.scheduler, Registerer: n.registry}),
 		Scheduler: s.scheduler, Memory: s.memory, QueryTimeout: cmp.Or(n.config.QueryTimeout, plan.DefaultTimeout),
 		DefaultDeletionDelay: n.config.DeletionDelay, Clock: s.clock, Logger: s.logger, Registry: n.registry,
 	}))

@@ -109,6 +109,9 @@ func (d *Decoder) BeginVersion(data []byte, version byte, seed uint32) {
 // Err returns the first error since Begin.
 func (d *Decoder) Err() error { return d.err }
 
+// HasFields reports whether the frame has a field that was not read.
+func (d *Decoder) HasFields() bool { return len(d.data) > 0 }
+
 // End returns the first error since Begin. Fields that were not read are an error.
 func (d *Decoder) End() error {
 	if len(d.data) > 0 {

@@ -19,8 +19,8 @@ const (
 	offsetTimestamp, offsetOrigin, offsetArrival         = 0, 8, 16
 	offsetPosition, offsetOccurrence, offsetKeyIndex     = 24, 28, 32
 	offsetKeyBytes, offsetLineBytes, offsetMetadataBytes = 36, 40, 44
-	offsetLevel                                          = 48
-	candidateHeaderBytes                                 = 49
+	offsetResendDelay, offsetLevel                       = 48, 56
+	candidateHeaderBytes                                 = 57
 )
 
 // sortByPosition sorts copies of the timestamps, which saves a cache miss in each comparison.
@@ -73,6 +73,7 @@ func (l candidateList) MarshalBinary() ([]byte, error) {
 		} {
 			data = order.AppendUint32(data, field)
 		}
+		data = order.AppendUint64(data, uint64(entry.ResendDelay))
 		data = append(append(append(append(data, byte(entry.Level)), key...), entry.Line...), entry.Metadata...)
 	}
 	return data, nil
@@ -112,7 +113,8 @@ func (l *candidateList) UnmarshalBinary(data []byte) error {
 			Timestamp: int64(order.Uint64(header[offsetTimestamp:])), Origin: order.Uint64(header[offsetOrigin:]),
 			Arrival: int64(order.Uint64(header[offsetArrival:])), Position: order.Uint32(header[offsetPosition:]),
 			Occurrence: order.Uint32(header[offsetOccurrence:]), Level: model.Level(header[offsetLevel]),
-			Line: buffer[keyEnd:lineEnd:lineEnd], Metadata: buffer[lineEnd:end:end],
+			ResendDelay: int64(order.Uint64(header[offsetResendDelay:])),
+			Line:        buffer[keyEnd:lineEnd:lineEnd], Metadata: buffer[lineEnd:end:end],
 		}}
 		*l = append(*l, decoded)
 		decoded.Key = (*l)[keyIndex].Key

@@ -11,7 +11,7 @@ import (
 
 func TestCandidateListRoundTrip(t *testing.T) {
 	expected := candidateList{
-		{Key: []byte("a"), Entry: wireEntry{-1, []byte("line"), []byte("metadata"), 1 << 63, 2, 3, 4, 5}},
+		{Key: []byte("a"), Entry: wireEntry{-1, []byte("line"), []byte("metadata"), 1 << 63, 2, 6, 3, 4, 5}},
 		{Key: []byte("b"), Entry: wireEntry{Line: make([]byte, 20_000)}},
 		{Key: []byte("a")},
 	}

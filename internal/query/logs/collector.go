@@ -137,7 +137,15 @@ func (c *collector) sortTies(ties []*candidate) []*candidate {
 		return cmp.Or(cmp.Compare(a.Origin, b.Origin), cmp.Compare(a.Occurrence, b.Occurrence),
 			bytes.Compare(a.Line, b.Line), bytes.Compare(a.Metadata, b.Metadata), model.CompareEntries(a, b))
 	})
-	ties = slices.CompactFunc(ties, func(a, b *candidate) bool { return a.getEntry().HasSameIdentity(b.getEntry()) })
+	distinct := ties[:1]
+	for _, tie := range ties[1:] {
+		if kept := distinct[len(distinct)-1].getEntry(); kept.HasSameIdentity(tie.getEntry()) {
+			kept.MergeCopy(tie.getEntry())
+		} else {
+			distinct = append(distinct, tie)
+		}
+	}
+	ties = distinct
 	slices.SortFunc(ties, func(a, b *candidate) int {
 		return c.direction.orient(model.CompareEntries(a.getEntry(), b.getEntry()))
 	})

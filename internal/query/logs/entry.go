@@ -44,14 +44,15 @@ type candidate struct {
 
 // wireEntry is model.Entry with a compact encoding.
 type wireEntry struct {
-	Timestamp  int64          `cbor:"1,keyasint"`
-	Line       []byte         `cbor:"2,keyasint"`
-	Metadata   model.Metadata `cbor:"3,keyasint,omitempty"`
-	Origin     uint64         `cbor:"4,keyasint,omitempty"`
-	Arrival    int64          `cbor:"5,keyasint"`
-	Position   uint32         `cbor:"6,keyasint,omitempty"`
-	Occurrence uint32         `cbor:"7,keyasint,omitempty"`
-	Level      model.Level    `cbor:"8,keyasint,omitempty"`
+	Timestamp   int64          `cbor:"1,keyasint"`
+	Line        []byte         `cbor:"2,keyasint"`
+	Metadata    model.Metadata `cbor:"3,keyasint,omitempty"`
+	Origin      uint64         `cbor:"4,keyasint,omitempty"`
+	Arrival     int64          `cbor:"5,keyasint"`
+	ResendDelay int64          `cbor:"9,keyasint,omitempty"`
+	Position    uint32         `cbor:"6,keyasint,omitempty"`
+	Occurrence  uint32         `cbor:"7,keyasint,omitempty"`
+	Level       model.Level    `cbor:"8,keyasint,omitempty"`
 }
 
 // candidateOverheadBytes approximates the memory of a candidate beyond its variable fields.

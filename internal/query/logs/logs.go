@@ -41,8 +41,8 @@ type Request struct {
 	Skip int
 	// Interval, if positive, omits each entry that is closer than Interval to the last one returned.
 	Interval time.Duration
-	// ArrivedBefore, if positive, selects only the entries with an earlier Arrival.
-	ArrivedBefore int64
+	// Arrivals, if not nil, selects only the copies whose Arrival or last arrival it contains.
+	Arrivals *model.TimeRange
 }
 
 // Result is the answer to a Request.
@@ -69,7 +69,7 @@ func RegisterProcedures(w *worker.Worker) {
 	worker.Handle(w, collectProcedure, collectEntries)
 	worker.Handle(w, reduceProcedure, reduceRecords)
 	worker.Handle(w, windowProcedure, readWindow)
-	worker.Handle(w, readProcedure, readPage)
+	worker.Handle(w, readProcedure, readSources)
 	worker.Handle(w, surveyProcedure, surveyHeads)
 }
 
@@ -99,6 +99,7 @@ func (s *Service) FindStored(ctx context.Context, request Request) ([]StoredEntr
 }
 
 // FindFirstCopies returns, for each of entries, which request's query keeps, its stored copy with the earliest Arrival.
+// The last arrival of that is the latest of all copies.
 func (s *Service) FindFirstCopies(ctx context.Context, request Request, entries []StoredEntry) ([]StoredEntry, error) {
 	request.TimeRange = model.EmptyTimeRange
 	for _, entry := range entries {
@@ -122,8 +123,8 @@ func (s *Service) runQuery(
 	}
 	return s.coordinator.Run(ctx, request.describe(kind), func(ctx context.Context, query *plan.Query) error {
 		return execute(ctx, &logQuery{
-			service: s, query: query, text: request.Query.String(), direction: request.Direction, arrivedBefore: request.ArrivedBefore,
-			keepsAllEntries: request.Query.Log.KeepsAllEntries() && request.ArrivedBefore == 0,
+			service: s, query: query, text: request.Query.String(), direction: request.Direction, arrivals: request.Arrivals,
+			keepsAllEntries: request.Query.Log.KeepsAllEntries() && request.Arrivals == nil,
 		}, s.getScope(request))
 	})
 }

@@ -30,7 +30,7 @@ type logQuery struct {
 	text            string
 	direction       Direction
 	keepsAllEntries bool
-	arrivedBefore   int64
+	arrivals        *model.TimeRange
 	// tracker covers the part of the time range that is being searched.
 	tracker *snapshot.Tracker
 	// retainedBytes is the memory of the entries that earlier searches found.
@@ -153,7 +153,7 @@ func (l *logQuery) findFirst(ctx context.Context, bounds wire.Cell, limit int) (
 			return nil, err
 		}
 		l.retainedBytes = retainedBytes + sumSizes(found...)
-		s := l.newSearch(scanParameters{Query: l.text, Cell: bounds, Direction: l.direction, Limit: limit - len(found), ArrivedBefore: l.arrivedBefore})
+		s := l.newSearch(scanParameters{Query: l.text, Cell: bounds, Direction: l.direction, Limit: limit - len(found), Arrivals: l.arrivals})
 		window := &s.parameters.Cell
 		window.TimeRange = window.TimeRange.Intersect(l.tracker.GetSnapshot().TimeRange)
 		var err error

@@ -1,81 +1,295 @@
 package logs
 
 import (
+	"bytes"
 	"context"
+	"maps"
 	"math"
+	"slices"
 
+	"ringlog/internal/block"
+	"ringlog/internal/model"
 	"ringlog/internal/query/plan"
 	"ringlog/internal/query/wire"
 	"ringlog/internal/query/worker"
+	"ringlog/internal/quorum"
 )
 
 const (
 	readProcedure wire.Procedure[readParameters, readResult] = 423
-	// PageBytes is about the size of the entries that ReadSources passes to its visitor at once.
+	// PageBytes is about the size of the records that a caller of ReadSources should pass at once.
 	PageBytes = 2 << 20
+	// pushSummaryBytes approximates the memory of one element of readResult.Pushes.
+	pushSummaryBytes = 64
 )
 
-// readParameters asks for all entries of Scan in the task's records and blocks from the index FirstUnit on.
+// ArrivalFilter selects entries by model.Entry.GetLastArrival.
+type ArrivalFilter struct {
+	// First is the least arrival.
+	First int64 `cbor:"1,keyasint"`
+	// An entry with an arrival before Start is selected only if its timestamp is after HistoryEnd.
+	Start      int64 `cbor:"2,keyasint"`
+	HistoryEnd int64 `cbor:"3,keyasint"`
+	// Only, unless it is empty, is sorted and has all the selected arrivals.
+	Only []int64 `cbor:"4,keyasint,omitempty"`
+}
+
+func (f *ArrivalFilter) selects(arrival, timestamp int64) bool {
+	_, isListed := slices.BinarySearch(f.Only, arrival)
+	return arrival >= f.First && (arrival >= f.Start || timestamp > f.HistoryEnd) && (isListed || len(f.Only) == 0)
+}
+
+// PushSummary describes the entries of one source that have one last arrival.
+type PushSummary struct {
+	_       struct{} `cbor:",toarray"`
+	Arrival int64
+	// Digest is the sum of their HashIdentity.
+	Digest uint64
+	// Bytes is about their size in a result.
+	Bytes int64
+}
+
+// readMode selects the field of readResult that a task fills.
+type readMode uint8
+
+const (
+	readEntries readMode = iota
+	readPushes
+	readArrivalRanges
+)
+
+// readParameters asks about the entries of Scan that Filter selects, from the position From on and before End.
 type readParameters struct {
-	Scan      scanParameters `cbor:"1,keyasint"`
-	FirstUnit int            `cbor:"2,keyasint"`
+	Scan   scanParameters  `cbor:"1,keyasint"`
+	Mode   readMode        `cbor:"2,keyasint"`
+	Filter ArrivalFilter   `cbor:"3,keyasint"`
+	From   arrivalPosition `cbor:"4,keyasint"`
+	End    arrivalPosition `cbor:"5,keyasint"`
+	// MaxBytes, if positive, is the size from which the task lowers End.
+	MaxBytes int64 `cbor:"6,keyasint"`
 }
 
-// readResult has the entries before the index NextUnit, which is 0 at the end.
+// readResult refers to a source by its index among the task's sections, followed by Records.
 type readResult struct {
-	Candidates []*candidate `cbor:"1,keyasint"`
-	NextUnit   int          `cbor:"2,keyasint"`
+	Records []resultRecord `cbor:"1,keyasint"`
+	// Candidates has all the entries before End. SourceIndexes has an element for each.
+	Candidates    candidateList   `cbor:"2,keyasint"`
+	SourceIndexes []int           `cbor:"3,keyasint"`
+	End           arrivalPosition `cbor:"4,keyasint"`
+	Pushes        []PushSummary   `cbor:"5,keyasint"`
+	// ArrivalRanges has an element for each source. It may include entries that the pipeline rejects.
+	ArrivalRanges []model.TimeRange `cbor:"6,keyasint"`
 }
 
-// ReadSources passes every entry of request's query and time range in sources to visit, a page at a time. sources is one
-// section, or records of about PageBytes, which make one page. If a source is gone, the error is a *snapshot.StaleError.
-func (s *Service) ReadSources(ctx context.Context, request Request, sources []plan.Source, visit func([]StoredEntry) error) error {
-	parameters := readParameters{Scan: scanParameters{Query: request.Query.String(), Cell: s.getScope(&request), Direction: Forward, Limit: math.MaxInt32}}
-	for {
-		var page readResult
-		var staleError error
-		_, err := s.coordinator.Run(ctx, request.describe(tailKind), func(ctx context.Context, query *plan.Query) error {
-			err := plan.Scatter(ctx, query, plan.Job[readParameters, readResult]{
-				Procedure: readProcedure, Sources: sources,
-				Prepare: func([]int, int) *readParameters { return &parameters },
-				Collect: func(_ []int, _ *readParameters, result *readResult) error {
-					page = readResult{append(page.Candidates, result.Candidates...), result.NextUnit}
-					return nil
-				},
-			})
-			if plan.IsStale(err) {
-				// A flush is not a failure that the query metrics should count.
-				staleError = err
-				return nil
-			}
-			return err
-		})
-		if err == nil && staleError != nil {
-			return staleError
+type resultRecord struct {
+	_         struct{} `cbor:",toarray"`
+	Partition model.PartitionID
+	ID        model.ID
+}
+
+// resolveSources returns the element of sources for each source index of r, or nil for a record that the node lacked.
+// indexes is the argument of plan.Job.Collect.
+func (r *readResult) resolveSources(sources []plan.Source, indexes []int) (resolved []*plan.Source) {
+	records := map[quorum.RecordKey]*plan.Source{}
+	for _, index := range indexes {
+		if source := &sources[index]; source.Record != nil {
+			records[source.Record.GetKey()] = source
+		} else {
+			resolved = append(resolved, source)
 		}
-		if err == nil {
-			err = visit(convertCandidates(page.Candidates))
-		}
-		if err != nil || page.NextUnit == 0 {
-			return err
-		}
-		parameters.FirstUnit = page.NextUnit
+	}
+	for _, record := range r.Records {
+		resolved = append(resolved, records[quorum.RecordKey{Partition: record.Partition, ID: record.ID}])
+	}
+	return resolved
+}
+
+func (s *Service) newReadParameters(request *Request, mode readMode, filter ArrivalFilter) readParameters {
+	return readParameters{
+		Scan: scanParameters{Query: request.Query.String(), Cell: s.getScope(request), Direction: Forward, Limit: math.MaxInt32},
+		Mode: mode, Filter: filter, From: getPushStart(filter.First), End: getPushStart(math.MaxInt64),
 	}
 }
 
-func readPage(ctx context.Context, task *worker.Task, parameters *readParameters) (readResult, error) {
+// runRead runs execute as a query. A source that is gone is not a failure that the query metrics should count.
+func (s *Service) runRead(ctx context.Context, request *Request, execute func(context.Context, *plan.Query) error) (readError error) {
+	_, err := s.coordinator.Run(ctx, request.describe(tailKind), func(ctx context.Context, query *plan.Query) error {
+		if readError = execute(ctx, query); plan.IsStale(readError) {
+			return nil
+		}
+		return readError
+	})
+	if err != nil {
+		return err
+	}
+	return readError
+}
+
+// ReadSources returns every entry of request's query and time range in sources that filter selects, in the order of an
+// ArrivalPage. If a source is gone, the error is a *snapshot.StaleError.
+func (s *Service) ReadSources(ctx context.Context, request Request, filter ArrivalFilter, sources []plan.Source) (page ArrivalPage, _ error) {
+	err := s.runRead(ctx, &request, func(ctx context.Context, query *plan.Query) (err error) {
+		page, err = collectPage(ctx, query, s.newReadParameters(&request, readEntries, filter), sources)
+		return err
+	})
+	return page, err
+}
+
+// SummarizePushes is ReadSources for one source, with a summary in place of the entries of each last arrival.
+func (s *Service) SummarizePushes(ctx context.Context, request Request, filter ArrivalFilter, source plan.Source) (pushes []PushSummary, _ error) {
+	parameters := s.newReadParameters(&request, readPushes, filter)
+	err := s.runRead(ctx, &request, func(ctx context.Context, query *plan.Query) error {
+		return plan.Scatter(ctx, query, plan.Job[readParameters, readResult]{
+			Procedure: readProcedure, Sources: []plan.Source{source},
+			Prepare: func([]int, int) *readParameters { return &parameters },
+			Collect: func(_ []int, _ *readParameters, result *readResult) error {
+				pushes = result.Pushes
+				return nil
+			},
+		})
+	})
+	return pushes, err
+}
+
+func collectPage(ctx context.Context, query *plan.Query, parameters readParameters, sources []plan.Source) (ArrivalPage, error) {
+	page := ArrivalPage{from: parameters.From, end: parameters.End, maxBytes: parameters.MaxBytes}
+	err := plan.Scatter(ctx, query, plan.Job[readParameters, readResult]{
+		Procedure: readProcedure, Sources: sources,
+		Prepare: func([]int, int) *readParameters {
+			narrowed := parameters
+			narrowed.End = page.end
+			return &narrowed
+		},
+		Collect: func(indexes []int, _ *readParameters, result *readResult) error {
+			resolved := result.resolveSources(sources, indexes)
+			page.end = slices.MinFunc([]arrivalPosition{page.end, result.End}, compareArrivalPositions)
+			for index, found := range result.Candidates {
+				added := newSourcedEntry(StoredEntry{found.Key, found.getEntry()})
+				added.Source = resolved[result.SourceIndexes[index]]
+				page.addEntry(added)
+			}
+			return query.ReserveResult(page.size)
+		},
+	})
+	page.compact()
+	return page, err
+}
+
+// sourceRead is the worker's state of a readProcedure.
+type sourceRead struct {
+	*entryScan
+	parameters *readParameters
+	page       ArrivalPage
+	pushes     map[int64]PushSummary
+	// arrivalRanges has an element for each source so far. The last one is being scanned.
+	arrivalRanges []model.TimeRange
+}
+
+func readSources(ctx context.Context, task *worker.Task, parameters *readParameters) (result readResult, _ error) {
 	s, err := newEntryScan(ctx, task, &parameters.Scan)
 	if err != nil {
-		return readResult{}, err
+		return result, err
 	}
-	units, err := s.listUnits(ctx)
-	for next := parameters.FirstUnit; err == nil && next < len(units); {
-		if s.collector.size >= PageBytes/2 && len(task.Records) == 0 {
-			return readResult{s.collector.Candidates, next}, nil
+	r := &sourceRead{entryScan: s, parameters: parameters, pushes: map[int64]PushSummary{}, page: ArrivalPage{
+		from: parameters.From, end: parameters.End, maxBytes: min(parameters.MaxBytes, max(task.GetGuaranteedResultBytes()/2, 1)),
+	}}
+	s.visitRows = r.readRows
+	s.isSparse = s.isSparse || parameters.Mode == readArrivalRanges
+	sections, err := task.SelectBlocks(ctx, s.options)
+	if err != nil {
+		return result, err
+	}
+	unitsBySource := make([][]scanUnit, len(sections))
+	for index, refs := range sections {
+		for _, ref := range refs {
+			unitsBySource[index] = append(unitsBySource[index], scanUnit{ref: ref})
 		}
-		count := countUnits(units[next:], PageBytes)
-		err = s.scanUnits(ctx, units[next:][:count])
-		next += count
 	}
-	return readResult{Candidates: s.collector.Candidates}, err
+	for index, record := range task.Records {
+		unitsBySource = append(unitsBySource, []scanUnit{{recordIndex: index}})
+		result.Records = append(result.Records, resultRecord{Partition: record.Partition, ID: record.ID})
+	}
+	for _, units := range unitsBySource {
+		r.arrivalRanges = append(r.arrivalRanges, model.EmptyTimeRange)
+		if err := s.scanUnits(ctx, units); err != nil {
+			return result, err
+		}
+	}
+	r.page.compact()
+	for _, entry := range r.page.Entries {
+		result.Candidates = append(result.Candidates, &candidate{Key: entry.Key, Entry: wireEntry(*entry.Entry)})
+		result.SourceIndexes = append(result.SourceIndexes, entry.sourceIndex)
+	}
+	result.End, result.Pushes = r.page.end, slices.Collect(maps.Values(r.pushes))
+	if parameters.Mode == readArrivalRanges {
+		result.ArrivalRanges = r.arrivalRanges
+	}
+	return result, nil
+}
+
+func (r *sourceRead) readRows(ctx context.Context, rows *block.Rows) error {
+	keepTimeRange(rows, r.options.TimeRange)
+	if err := rows.Load(block.PartIdentity); err != nil {
+		return err
+	}
+	r.keepSelectedRows(rows)
+	if len(rows.Spans) == 0 || r.parameters.Mode == readArrivalRanges {
+		return r.task.Checkpoint(ctx)
+	}
+	if err := r.processor.FilterRows(rows); err != nil || len(rows.Spans) == 0 {
+		return err
+	}
+	if err := rows.Load(block.PartLines | block.PartMetadata); err != nil {
+		return err
+	}
+	var key model.StreamKey
+	for _, span := range rows.Spans {
+		if !bytes.Equal(key, rows.GetKey(span.Stream)) {
+			key = bytes.Clone(rows.GetKey(span.Stream))
+		}
+		for row := span.From; row < span.To; row++ {
+			r.addEntry(key, new(rows.GetEntry(row)))
+			if err := r.task.Checkpoint(ctx); err != nil {
+				return err
+			}
+		}
+	}
+	return r.task.ReserveResult(r.page.size + pushSummaryBytes*int64(len(r.pushes)))
+}
+
+// keepSelectedRows deselects the rows that their arrivals exclude, so that their lines are not read.
+func (r *sourceRead) keepSelectedRows(rows *block.Rows) {
+	arrivalRange := &r.arrivalRanges[len(r.arrivalRanges)-1]
+	var kept []block.Span
+	for _, span := range rows.Spans {
+		for row := span.From; row < span.To; row++ {
+			arrival := rows.GetLastArrival(row)
+			if arrival < r.page.from.Arrival || arrival > r.page.end.Arrival || !r.parameters.Filter.selects(arrival, rows.Timestamps[row]) {
+				continue
+			}
+			*arrivalRange = arrivalRange.Union(model.TimeRange{Min: arrival, Max: arrival})
+			if last := len(kept) - 1; last >= 0 && kept[last].Stream == span.Stream && kept[last].To == row {
+				kept[last].To++
+			} else {
+				kept = append(kept, block.Span{Stream: span.Stream, From: row, To: row + 1})
+			}
+		}
+	}
+	rows.Spans = append(rows.Spans[:0], kept...)
+}
+
+// addEntry retains key, but not entry.
+func (r *sourceRead) addEntry(key model.StreamKey, entry *model.Entry) {
+	added := newSourcedEntry(StoredEntry{key, entry})
+	if r.parameters.Mode == readPushes {
+		push := r.pushes[entry.GetLastArrival()]
+		push.Arrival = entry.GetLastArrival()
+		push.Digest += added.Identity
+		push.Bytes += added.getSize()
+		r.pushes[push.Arrival] = push
+	} else if r.page.admits(&added) {
+		added.Entry = newCandidate(key, entry).getEntry()
+		added.sourceIndex = len(r.arrivalRanges) - 1
+		r.page.addEntry(added)
+	}
 }

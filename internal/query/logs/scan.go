@@ -33,8 +33,8 @@ type scanParameters struct {
 	Cutoff *position `cbor:"5,keyasint,omitempty"`
 	// Identities, unless it is empty, is sorted and selects only the entries whose StoredEntry.HashIdentity it has.
 	Identities []uint64 `cbor:"6,keyasint,omitempty"`
-	// ArrivedBefore is that of the Request.
-	ArrivedBefore int64 `cbor:"7,keyasint,omitempty"`
+	// Arrivals is that of the Request.
+	Arrivals *model.TimeRange `cbor:"7,keyasint,omitempty"`
 }
 
 // entryScan scans the sources of one task into a collector, which removes the duplicates.
@@ -47,7 +47,7 @@ type entryScan struct {
 	processor       *logql.Processor
 	collector       collector
 	identities      []uint64
-	arrivedBefore   int64
+	arrivals        *model.TimeRange
 	// visitRows is collectRows, unless the scan needs only timestamps.
 	visitRows func(context.Context, *block.Rows) error
 
@@ -70,7 +70,7 @@ func newEntryScan(ctx context.Context, task *worker.Task, parameters *scanParame
 	}
 	s := &entryScan{
 		task: task, options: query.Log.NewScanOptions(parameters.Cell.Keys, parameters.Cell.TimeRange), processor: query.Log.NewProcessor(),
-		identities: parameters.Identities, arrivedBefore: parameters.ArrivedBefore, collector: newCollector(parameters),
+		identities: parameters.Identities, arrivals: parameters.Arrivals, collector: newCollector(parameters),
 	}
 	s.visitRows = s.collectRows
 	s.keepsAllEntries = query.Log.KeepsAllEntries() && s.listsAllEntries()
@@ -270,10 +270,10 @@ func (s *entryScan) collectSpan(ctx context.Context, rows *block.Rows, span bloc
 	return nil
 }
 
-func (s *entryScan) listsAllEntries() bool { return len(s.identities) == 0 && s.arrivedBefore == 0 }
+func (s *entryScan) listsAllEntries() bool { return len(s.identities) == 0 && s.arrivals == nil }
 
 func (s *entryScan) isListed(key model.StreamKey, entry *model.Entry) bool {
-	if s.arrivedBefore > 0 && entry.Arrival >= s.arrivedBefore {
+	if s.arrivals != nil && !s.arrivals.Contains(entry.Arrival) && !s.arrivals.Contains(entry.GetLastArrival()) {
 		return false
 	}
 	if len(s.identities) == 0 {

@@ -68,7 +68,7 @@ func (l *logQuery) findFirstCopies(ctx context.Context, bounds wire.Cell, entrie
 // readTieWindow returns up to limit of the entries of bounds, which has one timestamp, that follow the first skip. One
 // worker merges all sources, so the memory does not grow with skip.
 func (l *logQuery) readTieWindow(ctx context.Context, bounds wire.Cell, skip, limit int) (window windowResult, err error) {
-	scan := scanParameters{Query: l.text, Cell: bounds, Direction: l.direction, Limit: limit, ArrivedBefore: l.arrivedBefore}
+	scan := scanParameters{Query: l.text, Cell: bounds, Direction: l.direction, Limit: limit, Arrivals: l.arrivals}
 	err = l.tracker.RunWithReplans(ctx, func(listed *snapshot.Snapshot) error {
 		sources := slices.DeleteFunc(plan.ListSources(listed), func(source plan.Source) bool { return !source.GetTimeRange().Overlaps(bounds.TimeRange) })
 		sections := slices.DeleteFunc(slices.Clone(sources), func(source plan.Source) bool { return source.Record != nil })

@@ -2,92 +2,161 @@ package tail
 
 import (
 	"context"
-	"maps"
 	"slices"
-	"time"
+	"sync"
 
+	"ringlog/internal/model"
 	"ringlog/internal/query/logs"
+	"ringlog/internal/query/plan"
 )
 
-// newVisitor returns the visitor of one read of the source. It enqueues each entry once, and waits at most maxClientWait
-// in all for the client.
-func (t *Tail) newVisitor(ctx context.Context) Visitor {
-	remainingWait := maxClientWait
-	enqueue := func(entries []logs.StoredEntry, decision entryStatus) ([]logs.StoredEntry, error) {
-		start := time.Now()
-		defer func() { remainingWait -= time.Since(start) }()
-		waitContext, cancel := context.WithTimeout(ctx, remainingWait)
-		defer cancel()
-		return t.enqueueEntries(waitContext, entries, decision)
+// duplicateFilter knows which entries a Follower has passed on.
+//
+// Invariant: each such entry is in the history, or else in the passedRange of an element of pushes that has the arrival of
+// one of its copies, unless pushes has evicted that element.
+type duplicateFilter struct {
+	// mutex serializes visitPage, and guards history and lastReadID.
+	mutex      sync.Mutex
+	history    *history
+	pushes     pushLog
+	lastReadID uint32
+}
+
+// pushPart is a loggedPush whose entries are being decided.
+type pushPart struct {
+	loggedPush
+	isRead bool
+	// lastEntry is the last one that digest includes.
+	lastEntry *pageEntry
+}
+
+// pageEntry is an entry of a page with one last arrival, which may be in several parts.
+type pageEntry struct {
+	*logs.SourcedEntry
+	parts  []*pushPart
+	id     entryID
+	status entryStatus
+}
+
+// visitPage passes on the entries of page that were not passed on before. source is nil unless page belongs to a replay.
+// An error that is not from visit changes no state.
+func (f *Follower) visitPage(ctx context.Context, page *logs.ArrivalPage, source *replay, visit Visitor) error {
+	filter := &f.duplicates
+	filter.mutex.Lock()
+	defer filter.mutex.Unlock()
+	filter.lastReadID++
+	readID := filter.lastReadID
+	if source != nil {
+		if source.readID == 0 {
+			source.readID = readID
+		}
+		readID = source.readID
 	}
-	return func(entries []logs.StoredEntry, isReread bool) error {
-		undecided, err := enqueue(entries, entryIsUndecided)
-		if err == nil && len(undecided) > 0 && !isReread {
-			var originals []logs.StoredEntry
-			originals, undecided = t.findOriginals(ctx, undecided)
-			_, err = enqueue(originals, entryIsNew)
-		}
-		if err == nil && len(undecided) > 0 {
-			_, err = enqueue(undecided, entryIsUndecidable)
-		}
+	entries, parts := filter.groupEntries(page, readID)
+	undecided := filter.decideFromMemory(entries, f.getProgress().completeArrival)
+	// A replay can wait for the store. Otherwise the entries stay undecided, so that they do not delay current ones.
+	if err := f.decideFromStore(ctx, undecided); err != nil && (source != nil || ctx.Err() != nil) {
 		return err
 	}
+
+	batch, isPassed := Batch{IsReplay: source != nil}, map[uint64]bool{}
+	for _, entry := range entries {
+		if entry.status == entryIsRepeated || isPassed[entry.Identity] {
+			continue
+		}
+		isPassed[entry.Identity] = true
+		if entry.status == entryIsNew {
+			batch.Entries = append(batch.Entries, entry.StoredEntry)
+		} else {
+			batch.Undecided = append(batch.Undecided, entry.StoredEntry)
+		}
+		filter.history.addEntry(entry.id)
+		part := entry.parts[0]
+		part.passedDigest += entry.Identity
+		part.passedRange = part.passedRange.Union(newPointRange(entry.Timestamp))
+	}
+	for _, part := range parts {
+		filter.pushes.addPush(part.loggedPush)
+	}
+	return visit(batch)
 }
 
-// findOriginals decides entries that were not read before, but whose timestamps are older than the history. Each is
-// either late or resent, and the store knows which: a resent entry has a copy with an earlier Arrival.
-func (t *Tail) findOriginals(ctx context.Context, entries []logs.StoredEntry) (originals, undecided []logs.StoredEntry) {
-	// The entries of one push are close in time, so each search reads little.
-	pushes := map[int64][]logs.StoredEntry{}
-	for _, entry := range entries {
-		pushes[entry.Arrival] = append(pushes[entry.Arrival], entry)
-	}
-	for _, arrival := range slices.Sorted(maps.Keys(pushes)) {
-		stored, _ := t.source.FindFirstCopies(ctx, pushes[arrival]) // After an error, the entries stay undecided.
-		firstArrivals := make(map[uint64]int64, len(stored))
-		for _, entry := range stored {
-			firstArrivals[entry.HashIdentity()] = entry.Arrival
-		}
-		for _, entry := range pushes[arrival] {
-			if firstArrival, isFound := firstArrivals[entry.HashIdentity()]; !isFound {
-				undecided = append(undecided, entry)
-			} else if firstArrival >= arrival {
-				originals = append(originals, entry)
+// groupEntries returns the entries of page, and a part for each last arrival and source. All tenant objects are one source.
+func (d *duplicateFilter) groupEntries(page *logs.ArrivalPage, readID uint32) (entries []*pageEntry, parts []*pushPart) {
+	for rest := page.Entries; len(rest) > 0; {
+		arrival, firstPart, partsBySource := rest[0].GetLastArrival(), len(parts), map[*plan.Source]*pushPart{}
+		var entry *pageEntry
+		var pushDigest uint64
+		for ; len(rest) > 0 && rest[0].GetLastArrival() == arrival; rest = rest[1:] {
+			if entry == nil || entry.Identity != rest[0].Identity {
+				entry = &pageEntry{SourcedEntry: &rest[0]}
+				entries = append(entries, entry)
+				pushDigest += entry.Identity
+			}
+			source := rest[0].Source
+			if source.Section != nil && source.Section.Object != nil {
+				source = nil
+			}
+			part := partsBySource[source]
+			if part == nil {
+				part = d.newPart(arrival, source, readID, page.HasWholePush(arrival))
+				partsBySource[source] = part
+				parts = append(parts, part)
+			}
+			if part.lastEntry != entry {
+				part.lastEntry = entry
+				part.digest += entry.Identity
+				entry.parts = append(entry.parts, part)
 			}
 		}
+		isPushRead := d.pushes.hasRead(publishedPartition, arrival, pushDigest)
+		for _, part := range parts[firstPart:] {
+			part.isRead = isPushRead || d.pushes.hasRead(part.partition, arrival, part.digest)
+		}
 	}
-	return originals, undecided
+	return entries, parts
 }
 
-// enqueueEntries queues the entries that are new. Once waitContext has ended, it drops those that do not fit. The entries
-// that the history cannot decide get the status decision; if that is entryIsUndecided, it returns them.
-func (t *Tail) enqueueEntries(
-	waitContext context.Context, entries []logs.StoredEntry, decision entryStatus,
-) (undecided []logs.StoredEntry, _ error) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for _, entry := range entries {
-		id := computeEntryID(entry)
-		known := t.history.getStatus(id)
-		if known == entryIsUndecided {
-			known = decision
+// newPart returns a part without entries. source is nil for tenant objects.
+func (d *duplicateFilter) newPart(arrival int64, source *plan.Source, readID uint32, isWhole bool) *pushPart {
+	part := &pushPart{loggedPush: loggedPush{
+		arrival: arrival, passedRange: model.EmptyTimeRange, historyIndex: d.history.addedCount, partition: publishedPartition, readID: readID,
+	}}
+	switch {
+	case source == nil:
+	case source.Section != nil:
+		part.partition = source.Section.Partition
+	default:
+		part.partition = source.Record.Partition
+		if isWhole {
+			part.readID = wholeRecordReadID
 		}
-		switch {
-		case known == entryIsRepeated:
+	}
+	return part
+}
+
+// decideFromMemory sets the status of entries, and returns those that stay undecided.
+func (d *duplicateFilter) decideFromMemory(entries []*pageEntry, completeArrival int64) (undecided []*pageEntry) {
+	isResent := map[*pushPart]bool{}
+	for _, entry := range entries {
+		entry.status = entryIsRepeated
+		if slices.ContainsFunc(entry.parts, func(part *pushPart) bool { return part.isRead }) {
 			continue
-		case known == entryIsUndecided:
+		}
+		entry.id = computeEntryID(entry.SourcedEntry)
+		if entry.status = d.history.getStatus(entry.id); entry.status != entryIsUndecided {
+			continue
+		}
+		part := entry.parts[0]
+		if _, isKnown := isResent[part]; !isKnown {
+			isResent[part] = d.pushes.hasPassed(part.digest)
+		}
+		// An attempt before completeArrival is either read, or was never acknowledged.
+		if isResent[part] || part.arrival < completeArrival {
+			entry.status = entryIsRepeated
+		} else {
 			undecided = append(undecided, entry)
-			continue
-		case known == entryIsNew && t.queue.waitForSpace(waitContext):
-			t.processor.SetStream(entry.Key)
-			t.queue.addEntry(t.processor.Materialize(entry.Entry), entry.Arrival)
-		default:
-			if err := t.queue.addDropped(entry); err != nil {
-				return nil, err
-			}
-			t.service.droppedEntries.Inc()
 		}
-		t.history.addEntry(id)
 	}
-	return undecided, nil
+	return undecided
 }

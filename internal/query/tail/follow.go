@@ -1,6 +1,7 @@
 package tail
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -13,147 +14,170 @@ import (
 	"ringlog/internal/query"
 	"ringlog/internal/query/logs"
 	"ringlog/internal/query/plan"
-	"ringlog/internal/query/wire"
 	"ringlog/internal/quorum"
 )
 
 const (
-	// maxVisibilityDelay bounds the time from an entry's Arrival to the acknowledgment of its push, plus the difference
-	// between the corrected clocks of two nodes.
+	// maxVisibilityDelay bounds the time from the Arrival of one attempt of a push to the acknowledgment of that attempt,
+	// plus the difference between the corrected clocks of two nodes. An attempt that failed can become visible at any time.
 	maxVisibilityDelay = time.Minute
 	// concurrentBatchCount is the number of batches of records that a Follower reads at once.
 	concurrentBatchCount = 4
 )
 
-// Visitor receives the entries of a Follower. Without isReread, an entry is a copy of one that was passed before
-// only if a client has sent it again. With it, the Follower could not tell whether it has read these entries before.
-type Visitor func(entries []logs.StoredEntry, isReread bool) error
+// Batch holds entries that a Follower has not passed before.
+type Batch struct {
+	Entries []logs.StoredEntry
+	// Undecided holds the entries for which the Follower cannot tell. They must be reported, and not sent.
+	Undecided []logs.StoredEntry
+	// IsReplay means that the Follower is behind and reads stored data, so that waiting for the client costs no memory.
+	IsReplay bool
+}
 
-// Follower reads, at least once, each entry of a log query that is pushed after Follow began, whatever its timestamp.
+// Visitor receives the entries of a Follower. Its calls are serialized. After an error the Follower must not be used.
+type Visitor func(Batch) error
+
+// Limits bounds the memory of a Follower. A field that is 0 has its default.
+type Limits struct {
+	// GenerationSize is the number of entries in each generation of the history.
+	GenerationSize int
+	// LoggedPushCount is the number of elements of the log of pushes.
+	LoggedPushCount int
+	// MissedBytes is the size of the missed entries of level-0 objects from which they are replayed in pages.
+	MissedBytes int64
+}
+
+// Follower reads each entry of a log query that is pushed after Follow began, whatever its timestamp, and passes it on once.
+// journal/tail-completeness.md has the rules.
 //
 // ReadRecords finds nearly all of them, as records that the previous listing did not have. A record can be flushed before
-// it is read, so ReadObjects scans each new level-0 object for the pushes that pushLog lacks. Only if an object was
-// published or deleted before it was read does it search the tenant's manifest. One goroutine may call ReadRecords while
-// another calls ReadObjects, so that a slow bucket does not delay the records.
+// it is read, so ReadObjects compares each new level-0 object with the pushes that were read. Unless the manifest proves
+// that every published object was listed, it replays all sources from the position on. One goroutine may call ReadRecords
+// while another calls ReadObjects, so that a slow bucket does not delay the records.
 type Follower struct {
 	querier *query.Services
 	// request covers all time.
 	request logs.Request
-	// An entry that arrived before startTime and has a timestamp up to historyEnd was stored too early to be followed.
-	startTime  time.Time
-	historyEnd int64
-	pushes     pushLog
-	// firstArrival is the position of Resume, or 0.
-	firstArrival int64
+	// filter excludes the entries that precede the Follower.
+	filter         logs.ArrivalFilter
+	maxMissedBytes int64
 
-	// cursor is that of the last listing that ReadRecords read completely; readRecords has those of the last listing.
-	cursor      quorum.Cursor
-	readRecords map[quorum.RecordKey]bool
+	records    followedRecords
+	objects    followedObjects
+	duplicates duplicateFilter
 
-	// mutex guards progress, and the writes of objects.readAt.
+	// mutex guards progress.
 	mutex    sync.Mutex
 	progress followProgress
-
-	objects followedObjects
 }
 
-// followedObject is a level-0 object, and the marks of the first listing that had it.
-type followedObject struct {
-	quorum.ListedObject
-	marks catalog.Marks
-}
-
-// followProgress tells ReadObjects where the entries are that ReadRecords did not read.
+// followProgress is the state that ReadRecords and ReadObjects share.
 type followProgress struct {
 	// objects holds the level-0 objects of all listings since ReadObjects last took them, by key.
-	objects map[string]followedObject
-	marks   catalog.Marks
+	objects map[string]quorum.ListedObject
+	// marks holds the highest marks of all listings. It is nil before the first, and never modified.
+	marks catalog.Marks
 	// Every record that was acknowledged before recordsReadAt is either read or in an object.
 	recordsReadAt time.Time
+	// Every acknowledged attempt with an Arrival before completeArrival is read, or precedes the Follower.
+	completeArrival int64
+	// isReplaying makes ReadRecords only list, so that entries are passed on in the order of their arrivals.
+	isReplaying bool
+	// replayedSources holds the sources that the last complete replay has read. It is never modified.
+	replayedSources map[plan.SourceKey]bool
 }
 
-func newFollower(querier *query.Services, request logs.Request, startTime time.Time) *Follower {
-	f := &Follower{querier: querier, request: request, startTime: startTime, historyEnd: request.TimeRange.Min - 1, readRecords: map[quorum.RecordKey]bool{}}
-	f.request.TimeRange = model.AllTime
-	return f
+func newFollower(querier *query.Services, request logs.Request, filter logs.ArrivalFilter, limits Limits) *Follower {
+	request.TimeRange = model.AllTime
+	return &Follower{
+		querier: querier, request: request, filter: filter, maxMissedBytes: cmp.Or(limits.MissedBytes, 4*logs.PageBytes),
+		records: followedRecords{initial: quorum.Cursor{}, cursor: quorum.Cursor{}},
+		objects: followedObjects{pending: map[string]quorum.ListedObject{}, listed: catalog.Level0Set{}},
+		duplicates: duplicateFilter{
+			history: newHistory(cmp.Or(limits.GenerationSize, generationSize)),
+			pushes:  pushLog{maxCount: cmp.Or(limits.LoggedPushCount, maxLoggedPushes)},
+		},
+		progress: followProgress{completeArrival: filter.First},
+	}
 }
 
 // Follow returns the result of request, which must be logs.Backward, oldest first, and a Follower of what comes after it.
-func Follow(ctx context.Context, querier *query.Services, request logs.Request) ([]logs.StoredEntry, *Follower, error) {
+func Follow(ctx context.Context, querier *query.Services, request logs.Request, limits Limits) ([]logs.StoredEntry, *Follower, error) {
 	if err := request.Validate(); err != nil {
 		return nil, nil, err
 	}
-	f := newFollower(querier, request, querier.Clock.Now())
+	startTime := querier.Clock.Now()
+	f := newFollower(querier, request, logs.ArrivalFilter{
+		First: startTime.Add(-maxVisibilityDelay).UnixMicro(), Start: startTime.UnixMicro(), HistoryEnd: request.TimeRange.Min - 1,
+	}, limits)
 	// The listing precedes the search, so that an entry which arrives between them is read twice rather than never.
 	listing, err := f.listSources(ctx, quorum.Cursor{})
 	if err != nil {
 		return nil, nil, err
 	}
-	f.cursor = listing.Cursor
-	for index := range listing.Records {
-		f.readRecords[listing.Records[index].GetKey()] = true
-	}
-	f.progress = followProgress{marks: listing.Marks, recordsReadAt: f.startTime}
-	f.skipStoredObjects(ctx, listing)
-	found, err := querier.Logs.FindStored(ctx, request)
-	if err != nil {
-		return nil, nil, err
-	}
-	slices.Reverse(found)
+	f.progress.marks, f.progress.recordsReadAt = listing.Marks, startTime
+	f.records.skipListing(&listing)
+	f.skipStoredObjects(ctx, &listing)
+	found, err := f.findBacklog(ctx, request)
 	if len(found) == request.Limit {
-		f.historyEnd = found[0].Timestamp
+		f.filter.HistoryEnd = found[0].Timestamp
 	}
-	return found, f, nil
+	return found, f, err
 }
 
-// Resume returns a Follower of each entry of request's query whose Arrival is at least position, whatever its timestamp.
-// position comes from GetPosition, on any node.
-func Resume(querier *query.Services, request logs.Request, position int64) (*Follower, error) {
+// Resume returns a Follower of each entry of request's query whose last arrival is at least position, whatever its
+// timestamp. position comes from GetPosition, on any node.
+func Resume(querier *query.Services, request logs.Request, position int64, limits Limits) (*Follower, error) {
 	if err := request.Validate(); err != nil {
 		return nil, err
 	}
-	f := newFollower(querier, request, time.UnixMicro(position))
-	f.firstArrival = position
-	f.historyEnd = math.MaxInt64
-	f.progress.recordsReadAt = f.startTime
-	f.objects = newFollowedObjects(catalog.Marks{}, f.startTime)
-	f.objects.mustReadManifest = true
+	f := newFollower(querier, request, logs.ArrivalFilter{First: position, Start: position, HistoryEnd: math.MaxInt64}, limits)
+	f.objects.hasGap, f.progress.isReplaying = true, true
 	return f, nil
 }
 
 // Reopen is Follow as if it had been called at position: its result has only entries that arrived before position, and the
 // Follower reads the others.
-func Reopen(ctx context.Context, querier *query.Services, request logs.Request, position int64) ([]logs.StoredEntry, *Follower, error) {
-	f, err := Resume(querier, request, position)
+func Reopen(ctx context.Context, querier *query.Services, request logs.Request, position int64, limits Limits) ([]logs.StoredEntry, *Follower, error) {
+	f, err := Resume(querier, request, position, limits)
 	if err != nil {
 		return nil, nil, err
 	}
-	request.ArrivedBefore = position
-	found, err := querier.Logs.FindStored(ctx, request)
-	slices.Reverse(found)
+	request.Arrivals = &model.TimeRange{Min: math.MinInt64, Max: position - 1}
+	found, err := f.findBacklog(ctx, request)
 	return found, f, err
 }
 
-// GetPosition returns an Arrival before which every entry has been visited, or precedes the Follower.
+func (f *Follower) findBacklog(ctx context.Context, request logs.Request) ([]logs.StoredEntry, error) {
+	found, err := f.querier.Logs.FindStored(ctx, request)
+	slices.Reverse(found)
+	f.duplicates.history.setBacklog(found)
+	return found, err
+}
+
+// GetPosition returns an Arrival before which every acknowledged attempt has been visited, or precedes the Follower.
 func (f *Follower) GetPosition() int64 {
+	return max(f.filter.Start, f.getProgress().completeArrival)
+}
+
+// getProgress returns a copy whose objects must not be used.
+func (f *Follower) getProgress() followProgress {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return max(f.startTime.UnixMicro(), f.objects.readAt.Add(-maxVisibilityDelay).UnixMicro())
+	return f.progress
 }
 
-// FindFirstCopies returns, for each of entries, its stored copy with the earliest Arrival.
-func (f *Follower) FindFirstCopies(ctx context.Context, entries []logs.StoredEntry) ([]logs.StoredEntry, error) {
-	return f.querier.Logs.FindFirstCopies(ctx, f.request, entries)
-}
-
-func (f *Follower) getScope() wire.Cell {
-	return f.querier.Coordinator.GetScope(f.request.Tenant, f.request.Query.Log.Selector(), model.AllTime)
+func (f *Follower) updateProgress(update func(*followProgress)) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	update(&f.progress)
 }
 
 func (f *Follower) listSources(ctx context.Context, cursor quorum.Cursor) (listing quorum.Listing, err error) {
 	request := plan.Request{Kind: "tail_listing", Tenant: f.request.Tenant, ResultClass: memory.LogResult}
+	scope := f.querier.Coordinator.GetScope(f.request.Tenant, f.request.Query.Log.Selector(), model.AllTime)
 	_, err = f.querier.Coordinator.Run(ctx, request, func(ctx context.Context, running *plan.Query) (err error) {
-		listing, err = running.ListUnpublished(ctx, f.getScope().TimeRange, cursor)
+		listing, err = running.ListUnpublished(ctx, scope.TimeRange, cursor)
 		return err
 	})
 	return listing, err

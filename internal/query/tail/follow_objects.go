@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
 	"ringlog/internal/catalog"
-	"ringlog/internal/model"
 	"ringlog/internal/query/logs"
 	"ringlog/internal/query/plan"
 	"ringlog/internal/query/snapshot"
@@ -17,27 +17,17 @@ import (
 
 // followedObjects is the state of Follower.ReadObjects.
 type followedObjects struct {
-	// pending holds the level-0 objects that are listed and not read yet, by key. interrupted has the keys of those whose
-	// reading has begun.
-	pending     map[string]quorum.ListedObject
-	interrupted map[string]bool
-	// readLevel0 holds the level-0 objects whose entries are all read, or precede the Follower.
-	readLevel0 level0Set
-	// mustReadManifest is set if a level-0 object was deleted before it was read, or a read of the manifest failed.
-	mustReadManifest bool
-	// readTenantObjects holds the keys that the last search of the manifest read.
-	readTenantObjects map[string]bool
-	// marks holds the highest marks for which the manifest was checked. Data enters it only when a mark increases.
+	// listed holds the level-0 objects of all listings. pending holds those that are not read yet, by key.
+	listed  catalog.Level0Set
+	pending map[string]quorum.ListedObject
+	// Unless hasGap is set, every entry of manifest is in an object of listed, or precedes the Follower or its last replay.
+	// manifest is nil until it has been read.
+	manifest *catalog.Manifest
+	hasGap   bool
+	// marks holds the highest marks for which manifest was read. Data leaves the listings only when a mark increases.
 	marks catalog.Marks
-	// Every entry that was acknowledged before readAt is read.
-	readAt time.Time
-}
-
-func newFollowedObjects(marks catalog.Marks, readAt time.Time) followedObjects {
-	return followedObjects{
-		pending: map[string]quorum.ListedObject{}, interrupted: map[string]bool{}, readLevel0: level0Set{},
-		readTenantObjects: map[string]bool{}, marks: marks, readAt: readAt,
-	}
+	// replay is nil unless one is in progress.
+	replay *replay
 }
 
 func (o *followedObjects) hasNewMark(marks catalog.Marks) bool {
@@ -49,173 +39,156 @@ func (o *followedObjects) hasNewMark(marks catalog.Marks) bool {
 	return false
 }
 
-// level0Set is a set of level-0 objects.
-type level0Set map[model.PartitionID]model.IDSet
-
-func (s level0Set) addObject(object quorum.ListedObject) {
-	ids := s[object.Partition]
-	ids.Add(object.ID)
-	s[object.Partition] = ids
-}
-
-func (s level0Set) addSources(sources []catalog.Source) {
-	for _, source := range sources {
-		s[source.Partition] = slices.Clone(s[source.Partition].Union(source.IDs))
+// mergeMarks returns the highest of each mark, in a new map.
+func mergeMarks(a, b catalog.Marks) catalog.Marks {
+	merged := make(catalog.Marks, len(a))
+	maps.Copy(merged, a)
+	for name, value := range b {
+		merged[name] = max(merged[name], value)
 	}
+	return merged
 }
 
 // skipStoredObjects starts the state with the objects of the first listing and the manifest as read.
-func (f *Follower) skipStoredObjects(ctx context.Context, listing quorum.Listing) {
-	f.objects = newFollowedObjects(maps.Clone(listing.Marks), f.startTime)
+func (f *Follower) skipStoredObjects(ctx context.Context, listing *quorum.Listing) {
+	f.objects.marks = listing.Marks
 	for _, object := range listing.Objects {
-		f.objects.readLevel0.addObject(object)
+		f.objects.listed.AddID(object.Partition, object.ID)
 	}
-	// A tail opens without the bucket too. It then searches the manifest once, at the next publication.
+	// A tail opens without the bucket too. It then replays once, at the next publication.
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	if manifest, err := f.querier.Catalog.GetManifest(ctx, f.request.Tenant, listing.Marks); err == nil {
-		sources, _ := manifest.ListSources()
-		f.objects.readLevel0.addSources(sources)
+		f.objects.manifest = manifest
 	}
 }
 
-// ReadObjects passes to visit the entries of new objects that ReadRecords has missed. After an error it can be called
-// again.
+// ReadObjects passes to visit the entries of new objects that ReadRecords has missed. After an error that is not from
+// visit, it can be called again.
 func (f *Follower) ReadObjects(ctx context.Context, visit Visitor) error {
-	f.mutex.Lock()
-	progress := f.progress
-	f.progress.objects = nil
-	f.mutex.Unlock()
-
 	state := &f.objects
-	// A manifest names only the sources of each partition's latest publication. If those were listed before any mark rose,
-	// no object can have been flushed and published between two listings.
-	expectedSources := level0Set{}
-	for partition, ids := range state.readLevel0 {
-		expectedSources[partition] = slices.Clone(ids)
+	if f.getProgress().marks == nil {
+		return nil
 	}
-	for key, object := range progress.objects {
-		if !state.readLevel0[object.Partition].Contains(object.ID) {
-			state.pending[key] = object.ListedObject
-		}
-		if !state.hasNewMark(object.marks) {
-			expectedSources.addObject(object.ListedObject)
-		}
+	defer f.updateProgress(func(progress *followProgress) { progress.isReplaying = false })
+	if state.replay != nil {
+		return f.continueReplay(ctx, visit)
 	}
-	for _, key := range slices.SortedFunc(maps.Keys(state.pending), func(a, b string) int {
-		return cmp.Compare(state.pending[a].Section.TimeRange.Max, state.pending[b].Section.TimeRange.Max)
-	}) {
-		err := f.readLevel0Object(ctx, key, visit)
-		if plan.IsStale(err) {
-			// A level-0 object is deleted only after it is published.
-			f.querier.Catalog.Invalidate(f.request.Tenant)
-			state.mustReadManifest = true
-		} else if err != nil {
+	readAt, err := f.trackObjects(ctx)
+	if err != nil {
+		return err
+	}
+	keys := slices.SortedFunc(maps.Keys(state.pending), func(a, b string) int {
+		return cmp.Or(cmp.Compare(state.pending[a].Section.TimeRange.Max, state.pending[b].Section.TimeRange.Max), cmp.Compare(a, b))
+	})
+	firstMissedArrival := int64(math.MaxInt64)
+	for _, key := range keys {
+		if state.hasGap {
+			break
+		}
+		// Once one object needs a replay, that also reads the later ones.
+		firstUnread, err := f.readLevel0Object(ctx, key, firstMissedArrival == math.MaxInt64, visit)
+		switch {
+		case plan.IsStale(err):
+			state.hasGap = true
+		case err != nil:
+			return err
+		case firstUnread == math.MaxInt64:
+			delete(state.pending, key)
+		default:
+			firstMissedArrival = min(firstMissedArrival, firstUnread)
+		}
+		if _, err := f.trackObjects(ctx); err != nil {
 			return err
 		}
-		state.readLevel0.addObject(state.pending[key])
-		delete(state.pending, key)
-		delete(state.interrupted, key)
 	}
-	if state.hasNewMark(progress.marks) || state.mustReadManifest {
-		if err := f.readManifest(ctx, progress.marks, expectedSources, visit); err != nil {
-			// A compaction may have replaced an object or a page of the cached manifest.
-			f.querier.Catalog.Invalidate(f.request.Tenant)
-			state.mustReadManifest = true
-			return err
-		}
-		for name, value := range progress.marks {
-			state.marks[name] = max(state.marks[name], value)
-		}
-		state.mustReadManifest = false
+	switch {
+	case state.hasGap:
+		f.startFullReplay()
+	case firstMissedArrival < math.MaxInt64:
+		f.startReplay(firstMissedArrival, readAt, keys)
+	default:
+		f.advancePosition(readAt, math.MaxInt64)
+		return nil
 	}
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	state.readAt = progress.recordsReadAt
-	return nil
+	return f.continueReplay(ctx, visit)
 }
 
-// readLevel0Object passes the entries of the pushes that f.pushes lacks to visit. Two pushes may have one Arrival, so it
-// compares the digests of the others, and reads those that differ again.
-func (f *Follower) readLevel0Object(ctx context.Context, key string, visit Visitor) error {
-	object := f.objects.pending[key]
-	listed := &snapshot.Section{Key: key, Summary: object.Section, Partition: object.Partition, Flusher: object.Flusher}
-	wasInterrupted := f.objects.interrupted[key]
-	// The decision for an Arrival holds for the whole object, although ReadRecords keeps adding pushes.
-	isLogged := map[int64]bool{}
-	missed, skipped := pushDigests{}, pushDigests{}
-	err := f.scanSection(ctx, listed, f.startTime, func(entries []logs.StoredEntry) error {
-		entries = slices.DeleteFunc(entries, func(entry logs.StoredEntry) bool {
-			if _, isDecided := isLogged[entry.Arrival]; !isDecided {
-				isLogged[entry.Arrival] = f.pushes.mayContain(entry.Arrival)
-			}
-			if isLogged[entry.Arrival] {
-				skipped[entry.Arrival] += entry.HashIdentity()
-			}
-			return isLogged[entry.Arrival]
+// advancePosition records that every attempt is read which was acknowledged before readAt and arrived before nextArrival.
+func (f *Follower) advancePosition(readAt time.Time, nextArrival int64) {
+	f.updateProgress(func(progress *followProgress) {
+		progress.completeArrival = max(progress.completeArrival, min(readAt.Add(-maxVisibilityDelay).UnixMicro(), nextArrival))
+	})
+}
+
+// trackObjects takes the objects of the listings, and compares the manifest with them. Afterwards, every attempt that was
+// acknowledged before readAt is read or in a pending object, unless hasGap is set.
+//
+// A manifest names only the latest publications of a partition, so a long read must call it often to avoid a gap.
+func (f *Follower) trackObjects(ctx context.Context) (readAt time.Time, _ error) {
+	state := &f.objects
+	progress := f.takeListedObjects()
+	if !state.hasNewMark(progress.marks) {
+		return progress.recordsReadAt, nil
+	}
+	manifest, err := f.querier.Catalog.GetManifest(ctx, f.request.Tenant, progress.marks)
+	if err != nil {
+		return readAt, err
+	}
+	f.takeListedObjects()
+	switch {
+	case state.manifest == nil:
+		state.manifest, state.hasGap = manifest, true
+	case manifest.Version() > state.manifest.Version():
+		added, isComplete := manifest.ListSourcesSince(state.manifest)
+		hasUnlistedSource := slices.ContainsFunc(added, func(source catalog.Source) bool {
+			return len(source.IDs.Subtract(state.listed[source.Partition])) > 0
 		})
-		missed.addEntries(entries)
-		f.objects.interrupted[key] = true
-		return visit(entries, wasInterrupted)
-	})
-	if err != nil {
-		return err
+		state.manifest, state.hasGap = manifest, state.hasGap || !isComplete || hasUnlistedSource
 	}
-	maps.DeleteFunc(skipped, func(arrival int64, digest uint64) bool { return f.pushes.hasRead(object.Partition, arrival, digest) })
-	f.pushes.addDigests(object.Partition, missed)
-	if len(skipped) == 0 {
-		return nil
-	}
-	return f.scanSection(ctx, listed, f.objects.readAt, func(entries []logs.StoredEntry) error {
-		return visit(slices.DeleteFunc(entries, func(entry logs.StoredEntry) bool { return skipped[entry.Arrival] == 0 }), true)
-	})
+	state.marks = progress.marks
+	return progress.recordsReadAt, nil
 }
 
-// readManifest reads the tenant's new objects, unless the manifest shows that they hold only entries of expectedSources.
-func (f *Follower) readManifest(
-	ctx context.Context, marks catalog.Marks, expectedSources level0Set, visit Visitor,
-) error {
-	state, scope := &f.objects, f.getScope()
-	manifest, err := f.querier.Catalog.GetManifest(ctx, f.request.Tenant, marks)
-	if err != nil {
-		return err
-	}
-	sources, isComplete := manifest.ListSources()
-	hasUnreadSource := slices.ContainsFunc(sources, func(source catalog.Source) bool {
-		return len(source.IDs.Subtract(expectedSources[source.Partition])) > 0
-	})
-	if isComplete && !hasUnreadSource && !state.mustReadManifest {
-		return nil
-	}
-	objects, err := manifest.ListObjects(ctx, scope.TimeRange)
-	if err != nil {
-		return err
-	}
-	listedKeys := map[string]bool{}
-	for _, object := range objects {
-		if object.CreatedAt < state.readAt.Add(-maxVisibilityDelay).Unix() || !scope.OverlapsKeys(object.MinKey, object.MaxKey) {
-			continue
+func (f *Follower) takeListedObjects() (taken followProgress) {
+	f.updateProgress(func(progress *followProgress) { taken, progress.objects = *progress, nil })
+	for key, object := range taken.objects {
+		if !f.objects.listed[object.Partition].Contains(object.ID) {
+			f.objects.listed.AddID(object.Partition, object.ID)
+			f.objects.pending[key] = object
 		}
-		listed := &snapshot.Section{Key: object.Key(), Summary: object.Section, Object: &object}
-		if !state.readTenantObjects[listed.Key] {
-			if err := f.scanSection(ctx, listed, state.readAt, func(entries []logs.StoredEntry) error { return visit(entries, true) }); err != nil {
-				return err
-			}
-		}
-		state.readTenantObjects[listed.Key] = true
-		listedKeys[listed.Key] = true
 	}
-	state.readTenantObjects = listedKeys
-	state.readLevel0.addSources(sources)
-	return nil
+	return taken
 }
 
-// scanSection passes the entries that may have been acknowledged after readAt to visit.
-func (f *Follower) scanSection(ctx context.Context, listed *snapshot.Section, readAt time.Time, visit func([]logs.StoredEntry) error) error {
-	oldestArrival, startArrival := readAt.Add(-maxVisibilityDelay).UnixMicro(), f.startTime.UnixMicro()
-	return f.querier.Logs.ReadSources(ctx, f.request, []plan.Source{{Section: listed}}, func(entries []logs.StoredEntry) error {
-		return visit(slices.DeleteFunc(entries, func(entry logs.StoredEntry) bool {
-			return entry.Arrival < oldestArrival || entry.Arrival < startArrival && entry.Timestamp <= f.historyEnd
-		}))
+// readLevel0Object finds the pushes of a pending object that are not read. If mayVisit is set and they fit in one page, it
+// passes them to visit. Otherwise it returns their first arrival, which is math.MaxInt64 if none is left.
+func (f *Follower) readLevel0Object(ctx context.Context, key string, mayVisit bool, visit Visitor) (firstUnread int64, _ error) {
+	object, progress := f.objects.pending[key], f.getProgress()
+	source := plan.Source{Section: &snapshot.Section{Key: key, Summary: object.Section, Partition: object.Partition, Flusher: object.Flusher}}
+	if progress.replayedSources[source.GetKey()] {
+		return math.MaxInt64, nil
+	}
+	pushes, err := f.querier.Logs.SummarizePushes(ctx, f.request, f.filter, source)
+	pushes = slices.DeleteFunc(pushes, func(push logs.PushSummary) bool {
+		return f.duplicates.pushes.hasRead(object.Partition, push.Arrival, push.Digest) ||
+			push.Arrival < progress.completeArrival && !f.duplicates.pushes.isComplete(push.Arrival)
 	})
+	if err != nil || len(pushes) == 0 {
+		return math.MaxInt64, err
+	}
+	filter, size := f.filter, int64(0)
+	for _, push := range pushes {
+		filter.Only = append(filter.Only, push.Arrival)
+		size += push.Bytes
+	}
+	slices.Sort(filter.Only)
+	if !mayVisit || size > f.maxMissedBytes {
+		return filter.Only[0], nil
+	}
+	page, err := f.querier.Logs.ReadSources(ctx, f.request, filter, []plan.Source{source})
+	if err == nil {
+		err = f.visitPage(ctx, &page, nil, visit)
+	}
+	return math.MaxInt64, err
 }

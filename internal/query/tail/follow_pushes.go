@@ -1,100 +1,109 @@
 package tail
 
 import (
+	"math"
 	"slices"
 	"sort"
 	"sync"
 
 	"ringlog/internal/model"
-	"ringlog/internal/query/logs"
 )
 
-// maxLoggedPushes bounds a pushLog to 1.5 MiB.
-const maxLoggedPushes = 1 << 16
+const (
+	// maxLoggedPushes bounds a pushLog to 3.5 MiB.
+	maxLoggedPushes = 1 << 16
+	// publishedPartition is the partition of the entries of tenant objects.
+	publishedPartition model.PartitionID = math.MaxUint32
+	// wholeRecordReadID is the readID of whole records. Two records of one attempt are equal or share no entry.
+	wholeRecordReadID = 0
+)
 
-// pushDigests holds, by Arrival, the sum of the HashIdentity of some entries.
-type pushDigests map[int64]uint64
-
-func (d pushDigests) addEntries(entries []logs.StoredEntry) {
-	for _, entry := range entries {
-		d[entry.Arrival] += entry.HashIdentity()
-	}
-}
-
-// loggedPush is the entries with one Arrival that one read found in one partition.
+// loggedPush is the entries with one last arrival that one read found in one source. A digest is a sum of HashIdentity.
 type loggedPush struct {
-	arrival   int64
-	digest    uint64
-	partition model.PartitionID
+	arrival int64
+	// digest covers all of the entries. passedDigest and passedRange cover those that the read passed on, so no entry is
+	// in the passedDigest of two elements.
+	digest, passedDigest uint64
+	passedRange          model.TimeRange
+	// historyIndex is the number of entries that the history had received before the read.
+	historyIndex int64
+	partition    model.PartitionID
+	// An entry that one read decides is in no earlier element with its arrival and its readID, unless the digests are equal.
+	readID uint32
 }
 
 // pushLog remembers what a Follower has read, with one element for each push instead of each entry, so that it recognizes
-// those entries after their flush at any rate of lines. The zero value is empty. It is safe for concurrent use.
+// those entries after their flush at any rate of lines. It is safe for concurrent use.
 type pushLog struct {
+	maxCount int
+
 	mutex sync.Mutex
 	// pushes is sorted by arrival. It may lack pushes with an arrival below firstCompleteArrival.
 	pushes               []loggedPush
 	firstCompleteArrival int64
 }
 
-// findLocked returns the pushes with arrival, and the index after them.
-func (l *pushLog) findLocked(arrival int64) (found []loggedPush, end int) {
-	start := sort.Search(len(l.pushes), func(index int) bool { return l.pushes[index].arrival >= arrival })
-	for end = start; end < len(l.pushes) && l.pushes[end].arrival == arrival; {
-		end++
-	}
+// findLocked returns the pushes with an arrival in arrivals, and the index after them.
+func (l *pushLog) findLocked(arrivals model.TimeRange) (found []loggedPush, end int) {
+	start := sort.Search(len(l.pushes), func(index int) bool { return l.pushes[index].arrival >= arrivals.Min })
+	end = sort.Search(len(l.pushes), func(index int) bool { return l.pushes[index].arrival > arrivals.Max })
 	return l.pushes[start:end], end
 }
 
-func (l *pushLog) addDigests(partition model.PartitionID, digests pushDigests) {
+func newPointRange(value int64) model.TimeRange { return model.TimeRange{Min: value, Max: value} }
+
+func (l *pushLog) addPush(added loggedPush) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for arrival, digest := range digests {
-		if len(l.pushes) == maxLoggedPushes {
-			const evictedCount = maxLoggedPushes / 8
-			l.firstCompleteArrival = max(l.firstCompleteArrival, l.pushes[evictedCount-1].arrival+1)
-			l.pushes = slices.Delete(l.pushes, 0, evictedCount)
-		}
-		added := loggedPush{arrival, digest, partition}
-		if found, end := l.findLocked(arrival); !slices.Contains(found, added) {
-			l.pushes = slices.Insert(l.pushes, end, added)
-		}
+	found, end := l.findLocked(newPointRange(added.arrival))
+	if added.passedRange.IsEmpty() && slices.ContainsFunc(found, func(logged loggedPush) bool {
+		return logged.digest == added.digest && logged.partition == added.partition
+	}) {
+		return
+	}
+	if l.pushes = slices.Insert(l.pushes, end, added); len(l.pushes) >= l.maxCount {
+		evictedCount := max(l.maxCount/8, 1)
+		l.firstCompleteArrival = max(l.firstCompleteArrival, l.pushes[evictedCount-1].arrival+1)
+		l.pushes = slices.Delete(l.pushes, 0, evictedCount)
 	}
 }
 
-// mayContain reports whether entries with arrival may have been read, in any partition.
-func (l *pushLog) mayContain(arrival int64) bool {
+// isComplete reports whether the log has every element that was added with arrival or a later one.
+func (l *pushLog) isComplete(arrival int64) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	found, _ := l.findLocked(arrival)
-	return len(found) > 0 || arrival < l.firstCompleteArrival
+	return arrival >= l.firstCompleteArrival
 }
 
-// selectRepeated returns the arrivals of digests whose entries one earlier read has found too.
-func (l *pushLog) selectRepeated(digests pushDigests) map[int64]bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	repeated := map[int64]bool{}
-	for arrival, digest := range digests {
-		found, _ := l.findLocked(arrival)
-		repeated[arrival] = slices.ContainsFunc(found, func(logged loggedPush) bool { return logged.digest == digest })
-	}
-	return repeated
-}
-
-// hasRead reports whether digest is that of one read in any partition, or of all reads in partition together.
+// hasRead reports whether digest is that of one element with arrival, of all those in partition, or of all their passed entries.
 func (l *pushLog) hasRead(partition model.PartitionID, arrival int64, digest uint64) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	found, _ := l.findLocked(arrival)
-	var sum uint64
+	found, _ := l.findLocked(newPointRange(arrival))
+	var partitionDigest, passedDigest uint64
 	for _, logged := range found {
 		if logged.digest == digest {
 			return true
 		}
 		if logged.partition == partition {
-			sum += logged.digest
+			partitionDigest += logged.digest
 		}
+		passedDigest += logged.passedDigest
 	}
-	return sum == digest
+	return partitionDigest == digest || passedDigest == digest
+}
+
+// hasPassed reports whether one read of any arrival has passed on exactly the entries of digest.
+func (l *pushLog) hasPassed(digest uint64) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.ContainsFunc(l.pushes, func(logged loggedPush) bool { return logged.passedDigest == digest })
+}
+
+// listPushes returns the elements with an arrival in arrivals that have passed on an entry.
+func (l *pushLog) listPushes(arrivals model.TimeRange) []loggedPush {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	found, _ := l.findLocked(arrivals)
+	return slices.DeleteFunc(slices.Clone(found), func(logged loggedPush) bool { return logged.passedRange.IsEmpty() })
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
@@ -14,52 +15,73 @@ import (
 	"ringlog/internal/recovery"
 )
 
-// ReadRecords passes the entries of the records that it has not read before to visit. After an error it can be
-// called again.
+// clockTolerance is how long before the start of a Follower the Arrival of a later push may lie, on another node's clock.
+const clockTolerance = 5 * time.Second
+
+// followedRecords is the state of Follower.ReadRecords. A replica that lags can list a record again at any time, so this
+// state only saves reads.
+type followedRecords struct {
+	// initial holds the records that precede the Follower.
+	initial quorum.Cursor
+	// cursor is that of the last listing that was read completely; read has the records of the last listing that are read.
+	cursor quorum.Cursor
+	read   map[quorum.RecordKey]bool
+}
+
+func (r *followedRecords) skipListing(listing *quorum.Listing) {
+	r.cursor = listing.Cursor
+	for _, record := range listing.Records {
+		ids := r.initial[record.Partition]
+		ids.Add(record.ID)
+		r.initial[record.Partition] = ids
+	}
+}
+
+// ReadRecords passes the entries of the records that it has not read before to visit. After an error that is not from
+// visit, it can be called again.
 func (f *Follower) ReadRecords(ctx context.Context, visit Visitor) error {
 	listedAt := f.querier.Clock.Now()
-	listing, err := f.listSources(ctx, f.cursor)
+	listing, err := f.listSources(ctx, f.records.cursor)
 	if err != nil {
 		return err
 	}
-	isComplete := true
-	for batches := range slices.Chunk(f.batchUnreadRecords(&listing), concurrentBatchCount) {
-		err := f.readBatches(ctx, batches, visit)
-		if plan.IsStale(err) {
-			// The next listing has these records again, or the object that replaced them.
-			isComplete = false
+	f.updateProgress(func(progress *followProgress) {
+		progress.marks = mergeMarks(progress.marks, listing.Marks)
+		if progress.objects == nil {
+			progress.objects = map[string]quorum.ListedObject{}
+		}
+		for _, object := range listing.Objects {
+			progress.objects[catalog.Level0Key(object.Partition, object.ID)] = object
+		}
+	})
+	var staleError error
+	for batches := range slices.Chunk(f.records.batchUnread(&listing, f.getProgress().replayedSources), concurrentBatchCount) {
+		if f.getProgress().isReplaying {
+			return nil
+		}
+		// After a stale error, the next listing has the records again, or the object that replaced them.
+		if err := f.readBatches(ctx, batches, visit); plan.IsStale(err) {
+			staleError = err
 		} else if err != nil {
 			return err
 		}
 	}
-
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if isComplete {
-		f.cursor = listing.Cursor
-		f.progress.recordsReadAt = listedAt
+	if staleError == nil {
+		f.records.cursor = listing.Cursor
+		f.updateProgress(func(progress *followProgress) { progress.recordsReadAt = listedAt })
 	}
-	f.progress.marks = listing.Marks
-	if f.progress.objects == nil {
-		f.progress.objects = map[string]followedObject{}
-	}
-	for _, object := range listing.Objects {
-		key := catalog.Level0Key(object.Partition, object.ID)
-		if _, isListed := f.progress.objects[key]; !isListed {
-			f.progress.objects[key] = followedObject{object, listing.Marks}
-		}
-	}
-	return nil
+	return staleError
 }
 
-// batchUnreadRecords returns the records of listing that are not read yet, oldest first, and forgets those that it lacks.
-func (f *Follower) batchUnreadRecords(listing *quorum.Listing) (batches [][]plan.Source) {
+// batchUnread returns the records of listing that are not read yet, oldest first, and forgets those that it lacks.
+func (r *followedRecords) batchUnread(listing *quorum.Listing, replayed map[plan.SourceKey]bool) (batches [][]plan.Source) {
 	var unread []*quorum.ListedRecord
-	previouslyRead := f.readRecords
-	f.readRecords = make(map[quorum.RecordKey]bool, len(listing.Records))
+	previouslyRead := r.read
+	r.read = make(map[quorum.RecordKey]bool, len(listing.Records))
 	for index := range listing.Records {
-		if record := &listing.Records[index]; previouslyRead[record.GetKey()] {
-			f.readRecords[record.GetKey()] = true
+		record := &listing.Records[index]
+		if previouslyRead[record.GetKey()] || r.initial[record.Partition].Contains(record.ID) || replayed[plan.Source{Record: record}.GetKey()] {
+			r.read[record.GetKey()] = true
 		} else {
 			unread = append(unread, record)
 		}
@@ -85,42 +107,30 @@ func (f *Follower) batchUnreadRecords(listing *quorum.Listing) (batches [][]plan
 
 // readBatches reads batches concurrently, and visits those that it could read in their order.
 func (f *Follower) readBatches(ctx context.Context, batches [][]plan.Source, visit Visitor) error {
-	results, failures := make([][]logs.StoredEntry, len(batches)), make([]error, len(batches))
+	filter := f.filter
+	filter.Start -= clockTolerance.Microseconds()
+	pages, failures := make([]logs.ArrivalPage, len(batches)), make([]error, len(batches))
 	var group sync.WaitGroup
 	for index, sources := range batches {
 		group.Go(func() {
 			defer recovery.RecoverTo(&failures[index])
-			failures[index] = f.querier.Logs.ReadSources(ctx, f.request, sources, func(entries []logs.StoredEntry) error {
-				results[index] = append(results[index], entries...)
-				return nil
-			})
+			pages[index], failures[index] = f.querier.Logs.ReadSources(ctx, f.request, filter, sources)
 		})
 	}
 	group.Wait()
 	for index, err := range failures {
-		if err == nil {
-			err = f.visitBatch(batches[index], results[index], visit)
+		if plan.IsStale(err) {
+			continue
 		}
-		if err != nil && !plan.IsStale(err) {
+		if err == nil {
+			err = f.visitPage(ctx, &pages[index], nil, visit)
+		}
+		if err != nil {
 			return err
+		}
+		for _, source := range batches[index] {
+			f.records.read[source.Record.GetKey()] = true
 		}
 	}
 	return cmp.Or(failures...)
-}
-
-// visitBatch passes on the entries of records, which are of one partition, and marks those as read.
-func (f *Follower) visitBatch(records []plan.Source, entries []logs.StoredEntry, visit Visitor) error {
-	entries = slices.DeleteFunc(entries, func(entry logs.StoredEntry) bool { return entry.Arrival < f.firstArrival })
-	digests := pushDigests{}
-	digests.addEntries(entries)
-	// A distributor sends a record to a second partition if the first is slow.
-	repeated := f.pushes.selectRepeated(digests)
-	if err := visit(slices.DeleteFunc(entries, func(entry logs.StoredEntry) bool { return repeated[entry.Arrival] }), false); err != nil {
-		return err
-	}
-	f.pushes.addDigests(records[0].Record.Partition, digests)
-	for _, source := range records {
-		f.readRecords[source.Record.GetKey()] = true
-	}
-	return nil
 }

@@ -41,28 +41,30 @@ const (
 	entryIsRepeated
 	// entryIsUndecided means that the entry is either new or a copy of one that the history has evicted.
 	entryIsUndecided
-	// entryIsUndecidable means that the store cannot tell either. The entry is reported as dropped.
-	entryIsUndecidable
 )
 
 // history recognizes copies of entries in bounded memory. Of evicted entries it keeps only the time ranges, so that it
 // never takes a copy for a new entry.
 type history struct {
+	generationSize int
 	// generations is oldest first.
 	generations []generation
 	evicted     *timeRanges
-	// backlog holds the sorted identities of the entries that a query found. The follower does not know that they were
-	// read, so they are never evicted.
+	// The history has evicted the first evictedCount of addedCount entries.
+	addedCount, evictedCount int64
+	// backlog holds the sorted identities of the entries that a query found. No logged push has them, so they are never evicted.
 	backlog []uint64
 }
 
-func newHistory(backlog []logs.StoredEntry) *history {
-	created := &history{evicted: newTimeRanges()}
+func newHistory(generationSize int) *history {
+	return &history{generationSize: generationSize, evicted: newTimeRanges()}
+}
+
+func (h *history) setBacklog(backlog []logs.StoredEntry) {
 	for _, entry := range backlog {
-		created.backlog = append(created.backlog, entry.HashIdentity())
+		h.backlog = append(h.backlog, entry.HashIdentity())
 	}
-	slices.Sort(created.backlog)
-	return created
+	slices.Sort(h.backlog)
 }
 
 // entryID is what a history needs of an entry.
@@ -71,8 +73,8 @@ type entryID struct {
 	timestamp              int64
 }
 
-func computeEntryID(entry logs.StoredEntry) entryID {
-	return entryID{xxh3.Hash(entry.Key) % streamBucketCount, entry.HashIdentity(), entry.Timestamp}
+func computeEntryID(entry *logs.SourcedEntry) entryID {
+	return entryID{xxh3.Hash(entry.Key) % streamBucketCount, entry.Identity, entry.Timestamp}
 }
 
 func (h *history) getStatus(id entryID) entryStatus {
@@ -83,27 +85,29 @@ func (h *history) getStatus(id entryID) entryStatus {
 			}
 		}
 	}
-	if !h.evicted[id.streamBucket].Contains(id.timestamp) {
-		return entryIsNew
-	}
 	if _, isPresent := slices.BinarySearch(h.backlog, id.identity); isPresent {
 		return entryIsRepeated
+	}
+	if !h.evicted[id.streamBucket].Contains(id.timestamp) {
+		return entryIsNew
 	}
 	return entryIsUndecided
 }
 
 func (h *history) addEntry(id entryID) {
+	h.addedCount++
 	newest := h.getWritableGeneration()
 	newest.identities[id.identity] = struct{}{}
 	newest.ranges[id.streamBucket] = newest.ranges[id.streamBucket].Union(model.TimeRange{Min: id.timestamp, Max: id.timestamp})
 }
 
 func (h *history) getWritableGeneration() generation {
-	if count := len(h.generations); count == 0 || len(h.generations[count-1].identities) == generationSize {
+	if count := len(h.generations); count == 0 || len(h.generations[count-1].identities) == h.generationSize {
 		if count == maxGenerations {
 			for bucket, timeRange := range h.generations[0].ranges {
 				h.evicted[bucket] = h.evicted[bucket].Union(timeRange)
 			}
+			h.evictedCount += int64(h.generationSize)
 			h.generations = slices.Delete(h.generations, 0, 1)
 		}
 		h.generations = append(h.generations, generation{map[uint64]struct{}{}, newTimeRanges()})

@@ -35,11 +35,19 @@ var errTooManyDropped = status.Errorf(status.RateLimited,
 type Message struct {
 	// Entries is in timestamp order.
 	Entries []logql.Entry
-	// Arrivals holds the Arrival of each of Entries.
-	Arrivals []int64
-	Dropped  []DroppedStream
+	// Copies has an element for each of Entries.
+	Copies  []Copy
+	Dropped []DroppedStream
 	// Position, unless it is 0, is an Arrival before which every entry is in this message or an earlier one.
 	Position int64
+}
+
+// Copy tells a client that resumes whether it has received an entry before.
+type Copy struct {
+	// Arrival is the last arrival. A resume from a later position sends the entry only if it is pushed again.
+	Arrival int64
+	// Identity is equal for all copies of the entry.
+	Identity uint64
 }
 
 // DroppedStream reports entries of one stream that were not sent.
@@ -52,7 +60,8 @@ type queuedEntry struct {
 	logql.Entry
 	dueTime time.Time
 	// position is that of the queue when the entry was added.
-	arrival, position int64
+	position int64
+	copy     Copy
 }
 
 // queue holds what waits for the client. It is safe for concurrent use.
@@ -87,15 +96,21 @@ func estimateEntryBytes(entry *logql.Entry) int {
 	return size
 }
 
-// waitForSpace reports whether the queue had space before ctx ended.
-func (q *queue) waitForSpace(ctx context.Context) bool {
-	for {
-		q.mutex.Lock()
-		isFull := q.entryBytes >= maxQueueBytes
-		q.mutex.Unlock()
-		if !isFull {
-			return true
-		}
+func (q *queue) hasSpace() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.entryBytes < maxQueueBytes
+}
+
+func (q *queue) hasSpaceForDropped() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.droppedBytes < maxDroppedBytes
+}
+
+// waitUntil reports whether isReady, which only takeMessage makes true, held before ctx ended.
+func (q *queue) waitUntil(ctx context.Context, isReady func() bool) bool {
+	for !isReady() {
 		q.readSignal.Notify()
 		select {
 		case <-q.writeSignal:
@@ -103,6 +118,7 @@ func (q *queue) waitForSpace(ctx context.Context) bool {
 			return false
 		}
 	}
+	return true
 }
 
 func (q *queue) advancePosition(position int64) {
@@ -111,10 +127,10 @@ func (q *queue) advancePosition(position int64) {
 	q.position = max(q.position, position)
 }
 
-func (q *queue) addEntry(entry logql.Entry, arrival int64) {
+func (q *queue) addEntry(entry logql.Entry, stored Copy) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.entries = append(q.entries, queuedEntry{entry, time.Now().Add(q.delay), arrival, q.position})
+	q.entries = append(q.entries, queuedEntry{entry, time.Now().Add(q.delay), q.position, stored})
 	q.entryBytes += estimateEntryBytes(&entry)
 }
 
@@ -138,7 +154,7 @@ func (q *queue) addDropped(entry logs.StoredEntry) error {
 func (q *queue) takeMessage(isFinal bool) (message Message, isEmpty bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	message.Entries, message.Arrivals = q.takeDueEntries(isFinal)
+	message.Entries, message.Copies = q.takeDueEntries(isFinal)
 	message.Dropped = q.takeDropped()
 	q.writeSignal.Notify()
 	if len(q.dropped) == 0 {
@@ -155,7 +171,7 @@ func (q *queue) takeMessage(isFinal bool) (message Message, isEmpty bool) {
 }
 
 // takeDueEntries requires q.mutex. In a full queue, every entry is due.
-func (q *queue) takeDueEntries(isFinal bool) (entries []logql.Entry, arrivals []int64) {
+func (q *queue) takeDueEntries(isFinal bool) (entries []logql.Entry, copies []Copy) {
 	slices.SortStableFunc(q.entries, func(a, b queuedEntry) int { return cmp.Compare(a.Timestamp, b.Timestamp) })
 	dueCount, now := len(q.entries), time.Now()
 	for !isFinal && q.entryBytes < maxQueueBytes && dueCount > 0 && q.entries[dueCount-1].dueTime.After(now) {
@@ -163,11 +179,11 @@ func (q *queue) takeDueEntries(isFinal bool) (entries []logql.Entry, arrivals []
 	}
 	for _, due := range q.entries[:dueCount] {
 		entries = append(entries, due.Entry)
-		arrivals = append(arrivals, due.arrival)
+		copies = append(copies, due.copy)
 		q.entryBytes -= estimateEntryBytes(&due.Entry)
 	}
 	q.entries = slices.Clone(q.entries[dueCount:])
-	return entries, arrivals
+	return entries, copies
 }
 
 // takeDropped requires q.mutex. It removes the reports of up to maxDroppedPerMessage entries.

@@ -1,4 +1,4 @@
-// Package tail turns the entries of a Follower, which may repeat, into the messages of a live tail: each entry
+// Package tail turns the entries of a Follower into the messages of a live tail: each entry
 // is sent at most once, and one that is not sent is reported as dropped. The memory of a tail is bounded, however
 // slowly its client reads.
 package tail
@@ -18,6 +18,7 @@ import (
 	"ringlog/internal/model"
 	"ringlog/internal/query"
 	"ringlog/internal/query/logs"
+	"ringlog/internal/sched"
 	"ringlog/internal/status"
 )
 
@@ -32,8 +33,9 @@ const (
 
 // Config configures a Service.
 type Config struct {
-	Querier *query.Services
-	Memory  *memory.Manager
+	Querier   *query.Services
+	Memory    *memory.Manager
+	Scheduler *sched.Scheduler
 	// MemoryBytes determines how many tails the node serves at once, which is at least 2 * MaxTailsPerTenant.
 	MemoryBytes int64
 	Registerer  prometheus.Registerer
@@ -43,6 +45,7 @@ type Config struct {
 type Service struct {
 	querier                     *query.Services
 	memory                      *memory.Manager
+	scheduler                   *sched.Scheduler
 	maxTailCount                int
 	openTails                   prometheus.Gauge
 	sentEntries, droppedEntries prometheus.Counter
@@ -58,8 +61,8 @@ func New(config Config) *Service {
 	factory := promauto.With(config.Registerer)
 	return &Service{
 		querier: config.Querier, memory: config.Memory, maxTailCount: max(int(config.MemoryBytes/tailMemoryBytes), 2*MaxTailsPerTenant),
-		tenantTailCounts: map[string]int{},
-		openTails:        factory.NewGauge(prometheus.GaugeOpts{Name: "ringlog_tail_open", Help: "Live tails that are open."}),
+		scheduler: config.Scheduler, tenantTailCounts: map[string]int{},
+		openTails: factory.NewGauge(prometheus.GaugeOpts{Name: "ringlog_tail_open", Help: "Live tails that are open."}),
 		sentEntries: factory.NewCounter(prometheus.CounterOpts{
 			Name: "ringlog_tail_sent_entries_total", Help: "Entries that live tails sent.",
 		}),
@@ -120,12 +123,12 @@ func (s *Service) startFollower(ctx context.Context, request Request) ([]logs.St
 	}
 	switch {
 	case request.ResumeFrom > 0:
-		follower, err := Resume(s.querier, search, request.ResumeFrom)
+		follower, err := Resume(s.querier, search, request.ResumeFrom, Limits{})
 		return nil, follower, err
 	case request.OpenedAt > 0:
-		return Reopen(ctx, s.querier, search, request.OpenedAt)
+		return Reopen(ctx, s.querier, search, request.OpenedAt, Limits{})
 	}
-	return Follow(ctx, s.querier, search)
+	return Follow(ctx, s.querier, search, Limits{})
 }
 
 func (s *Service) acquireSlot(tenant string) error {

@@ -2,7 +2,6 @@ package tail
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -19,7 +18,7 @@ const (
 	pollInterval = 200 * time.Millisecond
 	// maxClientWait is how long one read of the source waits for a slow client before it drops entries.
 	maxClientWait = 2 * time.Second
-	// failureTimeout is how long a tail may go without a complete read of the source, because reads fail or fall behind.
+	// failureTimeout is how long a tail may go without a complete read of the source or a page of a replay, because reads fail or fall behind.
 	failureTimeout = time.Minute
 )
 
@@ -29,7 +28,6 @@ var errTooSlow = status.Errorf(status.Timeout, "the tail cannot keep up; narrow 
 type source interface {
 	ReadRecords(ctx context.Context, visit Visitor) error
 	ReadObjects(ctx context.Context, visit Visitor) error
-	FindFirstCopies(ctx context.Context, entries []logs.StoredEntry) ([]logs.StoredEntry, error)
 	GetPosition() int64
 }
 
@@ -46,15 +44,16 @@ type Tail struct {
 	queryBytes  int64
 
 	// mutex guards the remaining fields, and serializes the writers of queue.
-	mutex     sync.Mutex
-	history   *history
-	processor *logql.Processor
+	mutex sync.Mutex
+	// backpressureEnd is when polls begin to drop entries again.
+	backpressureEnd time.Time
+	processor       *logql.Processor
 }
 
 func (s *Service) newTail(request Request, backlog []logs.StoredEntry, entries source) *Tail {
 	return &Tail{
 		service: s, tenant: request.Tenant, source: entries, backlog: backlog, queue: newQueue(request.Delay),
-		history: newHistory(backlog), processor: request.Query.Log.NewProcessor(), isResumable: request.IsResumable,
+		processor: request.Query.Log.NewProcessor(), isResumable: request.IsResumable,
 		reservation: s.memory.NewReservation(memory.Tail, request.Tenant),
 	}
 }
@@ -83,7 +82,7 @@ func (t *Tail) readSource(ctx context.Context) error {
 	group, ctx := recovery.NewGroup(ctx)
 	group.Go(func() error {
 		// The backlog is already in memory, so dropping it would save nothing.
-		if _, err := t.enqueueEntries(ctx, t.backlog, entryIsNew); err != nil {
+		if err := (&poll{tail: t, hasBackpressure: true}).enqueueEntries(ctx, t.backlog); err != nil {
 			return err
 		}
 		t.backlog = nil
@@ -105,20 +104,19 @@ func (t *Tail) finishRead() {
 
 // pollSource calls read once in each pollInterval, and enqueues what it visits. It retries after temporary errors.
 func (t *Tail) pollSource(ctx context.Context, read func(context.Context, Visitor) error) error {
-	for lastSuccess := time.Now(); ; {
+	for lastProgress := time.Now(); ; {
 		if !wait.Sleep(ctx, pollInterval) {
 			return context.Cause(ctx)
 		}
-		readContext, cancel := context.WithTimeoutCause(ctx, failureTimeout, errTooSlow)
-		err := read(readContext, t.newVisitor(readContext))
-		cancel()
-		t.finishRead()
-		switch {
-		case err == nil:
-			lastSuccess = time.Now()
-		case status.GetCode(err) == status.InvalidArgument || errors.Is(err, errTooManyDropped):
+		current := &poll{tail: t, progressTime: lastProgress}
+		err := read(ctx, func(batch Batch) error { return current.visitBatch(ctx, batch) })
+		if status.GetCode(err) == status.InvalidArgument || isVisitError(err) {
 			return err
-		case time.Since(lastSuccess) >= failureTimeout:
+		}
+		t.finishRead()
+		if lastProgress = current.progressTime; err == nil {
+			lastProgress = time.Now()
+		} else if time.Since(lastProgress) >= failureTimeout {
 			return fmt.Errorf("entries of the last minutes are missing: %w", err)
 		}
 	}

@@ -5,7 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"ringlog/internal/logql"
 	"ringlog/internal/model"
 	"ringlog/internal/query/logs"
+	"ringlog/internal/sched"
 	"ringlog/internal/status"
 )
 
@@ -36,39 +38,38 @@ type fakeSource struct {
 
 func (s fakeSource) ReadRecords(_ context.Context, visit Visitor) error {
 	entries, err := s.readRecords()
-	return cmp.Or(visit(entries, false), err)
+	return cmp.Or(visit(Batch{Entries: entries}), err)
 }
 
 func (fakeSource) GetPosition() int64 { return 0 }
 
 func (fakeSource) ReadObjects(context.Context, Visitor) error { return nil }
 
-func (fakeSource) FindFirstCopies(context.Context, []logs.StoredEntry) ([]logs.StoredEntry, error) {
-	return nil, nil
+func newTestTail(t *testing.T, text string, source source) *Tail {
+	query, err := logql.Parse(text)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return New(Config{Scheduler: sched.New(1)}).newTail(Request{Query: query, IsResumable: true}, nil, source)
 }
 
 // runTail runs a tail for duration, and returns its error.
 func runTail(t *testing.T, duration time.Duration, source source, send func(Message) error) error {
-	query, err := logql.Parse(`{app="a"}`)
-	if err != nil {
-		t.Fatal(err)
-	}
 	ctx, cancel := context.WithTimeout(t.Context(), duration)
 	defer cancel()
-	return New(Config{}).newTail(Request{Query: query}, nil, source).Run(ctx, send)
+	return newTestTail(t, `{app="a"}`, source).Run(ctx, send)
 }
 
-func TestNoEntryIsSentTwiceOrOmittedSilently(t *testing.T) {
+func TestEntriesThatASlowClientMissesAreReported(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const entryCount, batchSize = 2 * historyCapacity, generationSize
-		random, readCount := rand.New(rand.NewPCG(1, 2)), 0
+		readCount := 0
 		source := fakeSource{func() ([]logs.StoredEntry, error) {
 			if readCount == entryCount {
 				return nil, nil
 			}
 			readCount += batchSize
-			// The copies are of any age, so the history has evicted some of them.
-			return append(newEntries(readCount-batchSize, batchSize), newEntries(random.IntN(readCount-100), 100)...), nil
+			return newEntries(readCount-batchSize, batchSize), nil
 		}}
 		sentCounts, isDropped, messageCount := make([]int, entryCount), make([]bool, entryCount), 0
 		err := runTail(t, time.Hour, source, func(message Message) error {
@@ -90,7 +91,7 @@ func TestNoEntryIsSentTwiceOrOmittedSilently(t *testing.T) {
 		}
 		unsentCount := 0
 		for timestamp, count := range sentCounts {
-			if count > 1 || count == 0 && !isDropped[timestamp] {
+			if count > 1 || (count == 0) != isDropped[timestamp] {
 				t.Fatalf("entry %d was sent %d times, and dropped is %t", timestamp, count, isDropped[timestamp])
 			}
 			unsentCount += 1 - count
@@ -144,7 +145,7 @@ func TestTailOutlastsOnlyShortFailures(t *testing.T) {
 }
 
 func TestHistoryTellsApartWhatTheStoreDoes(t *testing.T) {
-	known := newHistory(nil)
+	known := newHistory(generationSize)
 	for index, testCase := range []struct {
 		entry    model.Entry
 		expected entryStatus
@@ -157,7 +158,8 @@ func TestHistoryTellsApartWhatTheStoreDoes(t *testing.T) {
 		{model.Entry{Line: []byte("a")}, entryIsNew},
 		{model.Entry{Metadata: []byte("a")}, entryIsNew},
 	} {
-		id := computeEntryID(logs.StoredEntry{Key: testKey, Entry: &testCase.entry})
+		stored := logs.StoredEntry{Key: testKey, Entry: &testCase.entry}
+		id := computeEntryID(&logs.SourcedEntry{StoredEntry: stored, Identity: stored.HashIdentity()})
 		if actual := known.getStatus(id); actual != testCase.expected {
 			t.Errorf("case %d: expected %d, actual %d", index, testCase.expected, actual)
 		}
@@ -182,40 +184,76 @@ func TestFewTenantsCannotTakeAllTails(t *testing.T) {
 	}
 }
 
-// storedSource is a fakeSource whose store has entries.
-type storedSource struct {
-	fakeSource
-	stored []logs.StoredEntry
+// replaySource replays pages once, and then has one batch of records in each poll, up to recordBatchCount.
+type replaySource struct {
+	pageCount, recordBatchCount int
+	position, entryCount        atomic.Int64
 }
 
-func (s storedSource) FindFirstCopies(context.Context, []logs.StoredEntry) ([]logs.StoredEntry, error) {
-	return s.stored, nil
+const replayBatchSize = 20_000
+
+func (s *replaySource) newBatch(isReplay bool) Batch {
+	return Batch{Entries: newEntries(int(s.entryCount.Add(replayBatchSize))-replayBatchSize, replayBatchSize), IsReplay: isReplay}
 }
 
-func TestLateEntriesAreSentAndResentOnesAreNotReported(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		first := newEntries(0, 2*historyCapacity)
-		late := logs.StoredEntry{Key: testKey, Entry: &model.Entry{Timestamp: 5, Line: []byte("late"), Arrival: 1}}
-		resent := logs.StoredEntry{Key: testKey, Entry: &model.Entry{Timestamp: 6, Line: []byte("line"), Arrival: 1}}
-		reads := [][]logs.StoredEntry{first, {late, resent}}
-		source := storedSource{stored: []logs.StoredEntry{first[5], late, first[6]}}
-		source.readRecords = func() (entries []logs.StoredEntry, _ error) {
-			if len(reads) > 0 {
-				entries = reads[0]
-				reads = reads[1:]
-			}
-			return entries, nil
+func (s *replaySource) GetPosition() int64 { return s.position.Load() }
+
+func (s *replaySource) ReadObjects(_ context.Context, visit Visitor) error {
+	for s.position.Load() < int64(s.pageCount) {
+		if err := visit(s.newBatch(true)); err != nil {
+			return err
 		}
-		sentCounts, droppedCount := map[string]int{}, 0
-		err := runTail(t, time.Minute, source, func(message Message) error {
-			for _, entry := range message.Entries {
-				sentCounts[entry.Line]++
-			}
+		s.position.Add(1)
+	}
+	return nil
+}
+
+func (s *replaySource) ReadRecords(_ context.Context, visit Visitor) error {
+	if s.position.Load() < int64(s.pageCount) || s.recordBatchCount == 0 {
+		return nil
+	}
+	s.recordBatchCount--
+	return visit(s.newBatch(false))
+}
+
+func TestReplayWaitsForTheClientAndAdvancesThePosition(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := &replaySource{pageCount: 5, recordBatchCount: 2}
+		sentCount, droppedCount, positions := 0, 0, map[int64]bool{}
+		err := runTail(t, time.Hour, source, func(message Message) error {
+			sentCount += len(message.Entries)
 			droppedCount += len(message.Dropped)
+			positions[message.Position] = true
+			time.Sleep(failureTimeout / 4)
 			return nil
 		})
-		if !errors.Is(err, context.DeadlineExceeded) || sentCounts["line"] != len(first) || sentCounts["late"] != 1 || droppedCount != 0 {
-			t.Errorf("expected %d lines and one late line; actual %v, %d drops and error %v", len(first), sentCounts, droppedCount, err)
+		if expected := 7 * replayBatchSize; !errors.Is(err, context.DeadlineExceeded) || sentCount != expected || droppedCount != 0 {
+			t.Errorf("expected %d entries, actual %d, %d reports of drops and the error %v", expected, sentCount, droppedCount, err)
+		}
+		if len(positions) < source.pageCount {
+			t.Errorf("expected a position for each of %d pages, actual %v", source.pageCount, positions)
 		}
 	})
+}
+
+func TestPipelineStopsWhenTheClientHasLeft(t *testing.T) {
+	entries := newEntries(0, 1)
+	entries[0].Line = []byte(strings.Repeat("x", 1_000_000) + "Q")
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	// The pattern takes minutes for this line.
+	opened := newTestTail(t, `{app="a"} | regexp "(?P<field>`+strings.Repeat("(?:.?){1000}", 5)+`)Q"`, fakeSource{func() ([]logs.StoredEntry, error) {
+		time.AfterFunc(100*time.Millisecond, cancel)
+		return entries, nil
+	}})
+	outcome := make(chan error, 1)
+	go func() { outcome <- opened.Run(ctx, func(Message) error { return nil }) }()
+	select {
+	case err := <-outcome:
+		if !errors.Is(err, context.Canceled) {
+			t.Errorf("expected %v, actual %v", context.Canceled, err)
+		}
+	case <-time.After(20 * time.Second):
+		t.Error("the tail still runs 20 s after its client has left")
+	}
 }

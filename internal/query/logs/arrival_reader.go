@@ -1,0 +1,141 @@
+package logs
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"ringlog/internal/model"
+	"ringlog/internal/query/plan"
+	"ringlog/internal/query/snapshot"
+)
+
+const (
+	// arrivalPageBytes is about the largest size of a page. Each page scans the sources that overlap it again.
+	arrivalPageBytes = 8 << 20
+	// arrivalPageWeight is the weight of sources after which a page ends, however few entries it has.
+	arrivalPageWeight = 64 << 20
+	// maxClockError bounds the time by which the CreatedAt of an object precedes the arrival of one of its entries.
+	maxClockError = time.Minute
+)
+
+// ArrivalReader reads a log query in the order of last arrivals, a page at a time. It finds every entry that was acknowledged
+// before the first page, wherever it moves meanwhile. An entry is in several pages only if its copies have different
+// last arrivals.
+type ArrivalReader struct {
+	service *Service
+	request Request
+	filter  ArrivalFilter
+	next    arrivalPosition
+	// sources is from the last snapshot, unless mustList is set. firstSources is from the first one that gave a page.
+	sources, firstSources []plan.Source
+	mustList, hasRead     bool
+	// arrivalRanges bounds the arrivals of the unread entries of each source that was surveyed.
+	arrivalRanges map[plan.SourceKey]model.TimeRange
+}
+
+// NewArrivalReader returns a reader of the entries of request's query and time range that filter selects.
+func (s *Service) NewArrivalReader(request Request, filter ArrivalFilter) *ArrivalReader {
+	return &ArrivalReader{
+		service: s, request: request, filter: filter, next: getPushStart(filter.First), mustList: true,
+		arrivalRanges: map[plan.SourceKey]model.TimeRange{},
+	}
+}
+
+// GetNextArrival returns the arrival before which every entry is read. It is math.MaxInt64 at the end.
+func (r *ArrivalReader) GetNextArrival() int64 { return r.next.Arrival }
+
+// ListFirstSources returns the sources of the first page's snapshot. The reader finds every acknowledged entry of those.
+func (r *ArrivalReader) ListFirstSources() []plan.Source { return r.firstSources }
+
+// ReadPage passes the next page, which may be empty, to visit. After any error, the next call reads that page again.
+func (r *ArrivalReader) ReadPage(ctx context.Context, visit func(*ArrivalPage) error) error {
+	var page ArrivalPage
+	err := r.service.runRead(ctx, &r.request, func(ctx context.Context, query *plan.Query) (err error) {
+		if !r.mustList {
+			if page, err = r.scanSources(ctx, query); !plan.IsStale(err) {
+				return err
+			}
+		}
+		scope := r.service.getScope(&r.request)
+		tracker, err := query.TrackSources(ctx, scope)
+		if err != nil {
+			return err
+		}
+		return tracker.RunWithReplans(ctx, func(listed *snapshot.Snapshot) (err error) {
+			oldestCreation := time.UnixMicro(r.next.Arrival).Add(-maxClockError).Unix()
+			r.sources = slices.DeleteFunc(plan.ListSources(listed), func(source plan.Source) bool {
+				return source.Section != nil && source.Section.Object != nil && source.Section.Object.CreatedAt < oldestCreation
+			})
+			page, err = r.scanSources(ctx, query)
+			return err
+		})
+	})
+	if r.mustList = err != nil; err != nil {
+		return err
+	}
+	if err := visit(&page); err != nil {
+		return err
+	}
+	if !r.hasRead {
+		r.firstSources, r.hasRead = r.sources, true
+	}
+	r.next = page.end
+	return nil
+}
+
+// scanSources returns the next page of r.sources.
+func (r *ArrivalReader) scanSources(ctx context.Context, query *plan.Query) (ArrivalPage, error) {
+	if err := r.surveySources(ctx, query); err != nil {
+		return ArrivalPage{}, err
+	}
+	getRange := func(source plan.Source) model.TimeRange {
+		return r.arrivalRanges[source.GetKey()].Intersect(model.TimeRange{Min: r.next.Arrival, Max: math.MaxInt64})
+	}
+	pending := slices.DeleteFunc(slices.Clone(r.sources), func(source plan.Source) bool { return getRange(source).IsEmpty() })
+	slices.SortStableFunc(pending, func(a, b plan.Source) int { return cmp.Compare(getRange(a).Min, getRange(b).Min) })
+	parameters := r.service.newReadParameters(&r.request, readEntries, r.filter)
+	parameters.From, parameters.MaxBytes = r.next, int64(arrivalPageBytes/r.service.PhaseDivisor)+1
+	var weight int64
+	for index, source := range pending {
+		if first := getRange(source).Min; float64(weight) >= arrivalPageWeight/r.service.PhaseDivisor && first > getRange(pending[index-1]).Min {
+			pending, parameters.End = pending[:index], getPushStart(first)
+			break
+		}
+		// A source that continues from the last page does not count, so that it is scanned for a full page.
+		if getRange(source).Min > r.next.Arrival {
+			weight += source.GetWeight()
+		}
+	}
+	return collectPage(ctx, query, parameters, pending)
+}
+
+// surveySources finds the arrival ranges that are not known yet. It keeps its progress after an error.
+func (r *ArrivalReader) surveySources(ctx context.Context, query *plan.Query) error {
+	previous := r.arrivalRanges
+	r.arrivalRanges = make(map[plan.SourceKey]model.TimeRange, len(r.sources))
+	var unknown []plan.Source
+	for _, source := range r.sources {
+		if arrivalRange, isKnown := previous[source.GetKey()]; isKnown {
+			r.arrivalRanges[source.GetKey()] = arrivalRange
+		} else {
+			unknown = append(unknown, source)
+		}
+	}
+	parameters := r.service.newReadParameters(&r.request, readArrivalRanges, r.filter)
+	parameters.From = r.next
+	return plan.Scatter(ctx, query, plan.Job[readParameters, readResult]{
+		Procedure: readProcedure, Sources: unknown, IsLight: true,
+		Prepare: func([]int, int) *readParameters { return &parameters },
+		Collect: func(indexes []int, _ *readParameters, result *readResult) error {
+			for index, source := range result.resolveSources(unknown, indexes) {
+				if source != nil {
+					r.arrivalRanges[source.GetKey()] = result.ArrivalRanges[index]
+				}
+			}
+			return nil
+		},
+	})
+}

@@ -1,0 +1,96 @@
+package tail
+
+import (
+	"context"
+	"slices"
+
+	"ringlog/internal/model"
+	"ringlog/internal/query/logs"
+)
+
+// copyLookup decides the entries of one page that the history may have evicted.
+type copyLookup struct {
+	follower *Follower
+	// pushes caches pushLog.listPushes, and passedEntries caches findPassedEntries.
+	pushes        map[model.TimeRange][]loggedPush
+	passedEntries map[int64]map[uint64]bool
+}
+
+// decideFromStore sets the status of entries. The store has the first and the last arrival of an entry's copies, but not
+// which of them became visible first. So an entry is new only if no read of an arrival between them can have passed it on.
+func (f *Follower) decideFromStore(ctx context.Context, entries []*pageEntry) error {
+	lookup := copyLookup{f, map[model.TimeRange][]loggedPush{}, map[int64]map[uint64]bool{}}
+	for chunk := range slices.Chunk(entries, logs.MaxLimit) {
+		copies := make([]logs.StoredEntry, len(chunk))
+		for index, entry := range chunk {
+			copies[index] = entry.StoredEntry
+		}
+		stored, err := f.querier.Logs.FindFirstCopies(ctx, f.request, copies)
+		if err != nil {
+			return err
+		}
+		arrivalsByIdentity := make(map[uint64]model.TimeRange, len(stored))
+		for _, entry := range stored {
+			arrivalsByIdentity[entry.HashIdentity()] = model.TimeRange{Min: entry.Arrival, Max: entry.GetLastArrival()}
+		}
+		for _, entry := range chunk {
+			arrivals := model.TimeRange{Min: entry.Arrival, Max: entry.GetLastArrival()}
+			if storedArrivals, isStored := arrivalsByIdentity[entry.Identity]; isStored {
+				arrivals = arrivals.Union(storedArrivals)
+			}
+			entry.status = lookup.decideEntry(ctx, entry, arrivals)
+		}
+	}
+	return ctx.Err()
+}
+
+func (l *copyLookup) listPushes(arrivals model.TimeRange) []loggedPush {
+	if _, isCached := l.pushes[arrivals]; !isCached {
+		l.pushes[arrivals] = l.follower.duplicates.pushes.listPushes(arrivals)
+	}
+	return l.pushes[arrivals]
+}
+
+func (l *copyLookup) decideEntry(ctx context.Context, entry *pageEntry, arrivals model.TimeRange) entryStatus {
+	filter, part := &l.follower.duplicates, entry.parts[0]
+	mayHavePassed := func(logged loggedPush) bool {
+		isDisjoint := logged.arrival == part.arrival && logged.readID == part.readID
+		return !isDisjoint && logged.historyIndex < filter.history.evictedCount && logged.passedRange.Contains(entry.Timestamp)
+	}
+	if filter.pushes.isComplete(arrivals.Min) && !slices.ContainsFunc(l.listPushes(arrivals), mayHavePassed) {
+		return entryIsNew
+	}
+	for _, arrival := range [...]int64{arrivals.Min, arrivals.Max} {
+		if slices.ContainsFunc(l.listPushes(newPointRange(arrival)), mayHavePassed) && l.findPassedEntries(ctx, arrival)[entry.Identity] {
+			return entryIsRepeated
+		}
+	}
+	return entryIsUndecided
+}
+
+// findPassedEntries returns the identities of the stored entries with arrival, if their digest proves that all of them were
+// passed on. Otherwise, also after an error, it returns nil.
+func (l *copyLookup) findPassedEntries(ctx context.Context, arrival int64) map[uint64]bool {
+	if identities, isCached := l.passedEntries[arrival]; isCached {
+		return identities
+	}
+	request := l.follower.request
+	request.TimeRange, request.Arrivals = model.EmptyTimeRange, new(newPointRange(arrival))
+	request.Direction, request.Limit = logs.Forward, logs.MaxLimit
+	var difference uint64
+	for _, logged := range l.listPushes(newPointRange(arrival)) {
+		request.TimeRange = request.TimeRange.Union(logged.passedRange)
+		difference += logged.passedDigest
+	}
+	stored, err := l.follower.querier.Logs.FindStored(ctx, request)
+	identities := make(map[uint64]bool, len(stored))
+	for _, entry := range stored {
+		identities[entry.HashIdentity()] = true
+		difference -= entry.HashIdentity()
+	}
+	if err != nil || difference != 0 {
+		identities = nil
+	}
+	l.passedEntries[arrival] = identities
+	return identities
+}

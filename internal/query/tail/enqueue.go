@@ -1,0 +1,114 @@
+package tail
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"ringlog/internal/query/logs"
+	"ringlog/internal/sched"
+)
+
+// backpressurePeriod is how long after a delay a tail waits for its client without a limit. A poll that then waits for long
+// extends it, so that the tail drops nothing while it catches up.
+const backpressurePeriod = 2 * maxClientWait
+
+// visitError is an error after which entries that the Follower has passed on are neither queued nor reported.
+type visitError struct{ error }
+
+func (e visitError) Unwrap() error { return e.error }
+
+func isVisitError(err error) bool {
+	_, isVisitError := errors.AsType[visitError](err)
+	return isVisitError
+}
+
+// poll is one read of the source.
+type poll struct {
+	tail *Tail
+	// progressTime is when a read last succeeded or passed on a page of a replay, plus the waits with backpressure since.
+	progressTime                time.Time
+	hasVisited, hasBackpressure bool
+	// clientWait is how long the poll has waited for space in the queue.
+	clientWait time.Duration
+}
+
+// visitBatch queues the entries of batch. Without backpressure, it drops those that do not fit once the poll has waited
+// maxClientWait.
+func (p *poll) visitBatch(ctx context.Context, batch Batch) error {
+	t := p.tail
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	// A pause or failed reads leave more entries than the client can take at once.
+	isDelayed := batch.IsReplay || !p.hasVisited && time.Since(p.progressTime) > backpressurePeriod
+	p.hasVisited = true
+	p.hasBackpressure = p.hasBackpressure || isDelayed || time.Now().Before(t.backpressureEnd)
+	if !p.hasBackpressure && time.Since(p.progressTime) > failureTimeout {
+		return visitError{errTooSlow}
+	}
+	t.finishRead()
+	previousWait := p.clientWait
+	if err := cmp.Or(p.enqueueEntries(ctx, batch.Entries), p.reportEntries(ctx, batch.Undecided)); err != nil {
+		return visitError{err}
+	}
+	if batch.IsReplay {
+		p.progressTime = time.Now()
+	} else if p.hasBackpressure {
+		p.progressTime = p.progressTime.Add(p.clientWait - previousWait)
+	}
+	if isDelayed || p.hasBackpressure && p.clientWait > maxClientWait/2 {
+		t.backpressureEnd = time.Now().Add(backpressurePeriod)
+	}
+	return nil
+}
+
+// waitForClient reports whether isReady, which is a condition of the queue, held within the limit of the poll.
+func (p *poll) waitForClient(ctx context.Context, isReady func() bool) bool {
+	start := time.Now()
+	defer func() { p.clientWait += time.Since(start) }()
+	if !p.hasBackpressure {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, maxClientWait-p.clientWait)
+		defer cancel()
+	}
+	return p.tail.queue.waitUntil(ctx, isReady)
+}
+
+// enqueueEntries requires p.tail.mutex. It runs the pipeline in a CPU slot, which it releases while it waits for the client.
+func (p *poll) enqueueEntries(ctx context.Context, entries []logs.StoredEntry) error {
+	t := p.tail
+	for len(entries) > 0 && p.waitForClient(ctx, t.queue.hasSpace) {
+		request := sched.Request{Class: sched.Search, Tenant: t.tenant, Priority: time.Now().UnixNano()}
+		if err := t.service.scheduler.Run(ctx, request, func(checkpoint func() error) error {
+			t.processor.SetCheckpoint(checkpoint)
+			for ; len(entries) > 0 && t.queue.hasSpace(); entries = entries[1:] {
+				t.processor.SetStream(entries[0].Key)
+				materialized := t.processor.Materialize(entries[0].Entry)
+				if err := cmp.Or(t.processor.Err(), checkpoint()); err != nil {
+					return err
+				}
+				t.queue.addEntry(materialized, Copy{entries[0].GetLastArrival(), entries[0].HashIdentity()})
+			}
+			return nil
+		}); err != nil {
+			return err
+		}
+	}
+	return p.reportEntries(ctx, entries)
+}
+
+// reportEntries reports entries as dropped.
+func (p *poll) reportEntries(ctx context.Context, entries []logs.StoredEntry) error {
+	t := p.tail
+	for _, entry := range entries {
+		if p.hasBackpressure {
+			p.waitForClient(ctx, t.queue.hasSpaceForDropped)
+		}
+		if err := cmp.Or(context.Cause(ctx), t.queue.addDropped(entry)); err != nil {
+			return err
+		}
+		t.service.droppedEntries.Inc()
+	}
+	return nil
+}

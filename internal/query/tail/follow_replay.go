@@ -1,0 +1,71 @@
+package tail
+
+import (
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"ringlog/internal/query/logs"
+	"ringlog/internal/query/plan"
+)
+
+// replay reads all sources of the tenant in the order of arrivals, so that the position advances with each page.
+type replay struct {
+	reader *logs.ArrivalReader
+	// At the end, every attempt that was acknowledged before readAt is read, and so are the pending objects with objectKeys.
+	readAt     time.Time
+	objectKeys []string
+	// isFull means that the replay begins at the position.
+	isFull bool
+	// endArrival is after every arrival of the reader's first sources.
+	endArrival int64
+	// readID is that of the pushes that the replay logs.
+	readID uint32
+}
+
+// startFullReplay closes the gap: it starts a replay of every attempt that may be unread.
+func (f *Follower) startFullReplay() {
+	f.objects.hasGap = false
+	f.startReplay(math.MinInt64, f.querier.Clock.Now(), slices.Collect(maps.Keys(f.objects.pending)))
+	f.objects.replay.isFull = true
+}
+
+func (f *Follower) startReplay(firstArrival int64, readAt time.Time, objectKeys []string) {
+	filter := f.filter
+	filter.First = max(firstArrival, f.getProgress().completeArrival)
+	f.objects.replay = &replay{
+		reader: f.querier.Logs.NewArrivalReader(f.request, filter), readAt: readAt, objectKeys: objectKeys, endArrival: math.MaxInt64,
+	}
+}
+
+// continueReplay reads the remaining pages. After an error it continues with the page that failed.
+func (f *Follower) continueReplay(ctx context.Context, visit Visitor) error {
+	current := f.objects.replay
+	f.updateProgress(func(progress *followProgress) { progress.isReplaying = current.isFull })
+	for current.reader.GetNextArrival() < current.endArrival {
+		if err := current.reader.ReadPage(ctx, func(page *logs.ArrivalPage) error {
+			current.endArrival = min(current.endArrival, f.querier.Clock.Now().Add(maxVisibilityDelay).UnixMicro())
+			return f.visitPage(ctx, page, current, visit)
+		}); err != nil {
+			return err
+		}
+		f.advancePosition(current.readAt, current.reader.GetNextArrival())
+		if _, err := f.trackObjects(ctx); err != nil {
+			return err
+		}
+	}
+	for _, key := range current.objectKeys {
+		delete(f.objects.pending, key)
+	}
+	if current.isFull {
+		replayed := map[plan.SourceKey]bool{}
+		for _, source := range current.reader.ListFirstSources() {
+			replayed[source.GetKey()] = true
+		}
+		f.updateProgress(func(progress *followProgress) { progress.replayedSources = replayed })
+	}
+	f.objects.replay = nil
+	return nil
+}
