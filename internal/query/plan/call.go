@@ -26,6 +26,8 @@ const (
 	fetchTimePerByte = 100 * time.Nanosecond
 	// unhealthyTimeout is how long a call outlasts the suspicion of its node, which a busy node recovers from.
 	unhealthyTimeout = 250 * time.Millisecond
+	// maxEagerReplyBytes is the size of the first replies of a Scatter, which are decoded concurrently.
+	maxEagerReplyBytes = 4 << 20
 )
 
 // outcome is the reply for a batch, whose indexes omit the missing records.
@@ -33,6 +35,9 @@ type outcome[Parameters, Result any] struct {
 	batch
 	parameters *Parameters
 	reply      wire.Reply[Result]
+	// response is nil once it is decoded to reply. Until then, indexes has sectionCount sections, and then all records.
+	response     []byte
+	sectionCount int
 }
 
 // durationEstimate predicts the duration of a batch from the first sampleCount that finish. The cost of a byte varies a
@@ -143,17 +148,43 @@ func (s *scatter[Parameters, Result]) callNode(ctx context.Context, planned batc
 		err = status.Errorf(status.Unavailable, "node %s is unavailable: %v", planned.node, err)
 	}
 	if err == nil {
-		err = wire.Decode(response, &finished.reply)
+		finished.indexes, finished.sectionCount = sentIndexes, len(sources.Sections)
+		err = s.receiveResponse(finished, response)
 	}
 	if err != nil {
 		return nil, err
 	}
+	return []*outcome[Parameters, Result]{finished}, nil
+}
+
+// receiveResponse decodes response at once, or leaves that to collectOutcomes, which decodes one at a time. Each reply may
+// be as large as a whole result, and only what is collected is reserved.
+func (s *scatter[Parameters, Result]) receiveResponse(finished *outcome[Parameters, Result], response []byte) error {
+	size, err := wire.MeasureDecodedBytes(response)
+	if err != nil {
+		return err
+	}
+	finished.response = response
+	if s.receivedBytes.Add(size) > maxEagerReplyBytes {
+		return nil
+	}
+	return s.decodeReply(finished)
+}
+
+func (s *scatter[Parameters, Result]) decodeReply(finished *outcome[Parameters, Result]) error {
+	if finished.response == nil {
+		return nil
+	}
+	if err := wire.Decode(finished.response, &finished.reply); err != nil {
+		return err
+	}
+	finished.response = nil
 	s.query.addStatistics(finished.reply.Statistics)
 	for _, position := range finished.reply.MissingRecords {
-		sentIndexes[len(sources.Sections)+position] = -1
+		finished.indexes[finished.sectionCount+position] = -1
 	}
-	finished.indexes = slices.DeleteFunc(sentIndexes, func(index int) bool { return index < 0 })
-	return []*outcome[Parameters, Result]{finished}, nil
+	finished.indexes = slices.DeleteFunc(finished.indexes, func(index int) bool { return index < 0 })
+	return nil
 }
 
 // encodeSources also returns indexes in the order of the request: first the sections, and then the records.

@@ -3,6 +3,7 @@ package plan
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"ringlog/internal/model"
 	"ringlog/internal/query/snapshot"
@@ -54,6 +55,8 @@ type scatter[Parameters, Result any] struct {
 	router     *router
 	batchCount int
 	durations  durationEstimate
+	// receivedBytes is the decoded size of all replies so far.
+	receivedBytes atomic.Int64
 
 	// mutex serializes the calls of job's functions, and guards stale.
 	mutex sync.Mutex
@@ -168,7 +171,11 @@ func (s *scatter[Parameters, Result]) prepareBatch(indexes []int) *Parameters {
 func (s *scatter[Parameters, Result]) collectOutcomes(outcomes []*outcome[Parameters, Result]) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, finished := range outcomes {
+	for position, finished := range outcomes {
+		outcomes[position] = nil // Only one of the results stays in memory.
+		if err := s.decodeReply(finished); err != nil {
+			return err
+		}
 		if finished.reply.Stale != nil {
 			s.stale = finished.reply.Stale
 			continue

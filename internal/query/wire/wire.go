@@ -109,16 +109,40 @@ func Encode(message any) ([]byte, error) {
 	return transport.Marshal(blocks)
 }
 
-// Decode is the inverse of Encode.
-func Decode(encoded []byte, message any) (err error) {
-	var blocks [][]byte
+// MeasureDecodedBytes returns the size of the CBOR that Decode would decompress.
+func MeasureDecodedBytes(encoded []byte) (int64, error) {
+	_, size, err := splitBlocks(encoded)
+	return int64(size), err
+}
+
+func splitBlocks(encoded []byte) (blocks [][]byte, decodedBytes int, err error) {
 	if err := transport.Unmarshal(encoded, &blocks); err != nil {
+		return nil, 0, err
+	}
+	for _, compressed := range blocks {
+		length, err := minlz.DecodedLen(compressed)
+		if err != nil {
+			return nil, 0, err
+		}
+		decodedBytes += length
+	}
+	return blocks, decodedBytes, nil
+}
+
+// Decode is the inverse of Encode.
+func Decode(encoded []byte, message any) error {
+	blocks, size, err := splitBlocks(encoded)
+	if err != nil {
 		return err
 	}
-	for index, compressed := range blocks {
-		if blocks[index], err = minlz.Decode(nil, compressed); err != nil {
+	data := make([]byte, 0, size)
+	for _, compressed := range blocks {
+		// The block is decoded in place, so append copies it onto itself.
+		decoded, err := minlz.Decode(data[len(data):size], compressed)
+		if err != nil {
 			return err
 		}
+		data = append(data, decoded...)
 	}
-	return transport.Unmarshal(slices.Concat(blocks...), message)
+	return transport.Unmarshal(data, message)
 }

@@ -6,6 +6,7 @@ import (
 	"ringlog/internal/block"
 	"ringlog/internal/catalog"
 	"ringlog/internal/memory"
+	"ringlog/internal/model"
 	"ringlog/internal/recovery"
 	"ringlog/internal/sched"
 	"ringlog/internal/storage/probe"
@@ -36,10 +37,13 @@ func (m *Merger) MayShareEntries(ctx context.Context, object catalog.Object, oth
 	if err != nil {
 		return false, err
 	}
-	runs, err := collectRuns(block.NewSectionSource(blocks, read, maxReadAheadBytes))
-	if err != nil {
-		return false, err
-	}
-	keys, err := probe.ListCandidateObjects(fetch, others, runs)
-	return len(keys) > 0, err
+	err = visitRunBatches(block.NewSectionSource(blocks, read, maxReadAheadBytes), m.budget.IndexBytes, func(runs []model.Run) error {
+		if mayShare {
+			return nil
+		}
+		keys, err := probe.ListCandidateObjects(fetch, others, runs)
+		mayShare = len(keys) > 0
+		return err
+	})
+	return mayShare, err
 }

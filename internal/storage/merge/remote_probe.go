@@ -75,29 +75,42 @@ func (m *Merger) FindCandidates(ctx context.Context, request CandidateRequest) (
 		return nil, err
 	}
 	defer slot.Release()
-	runs, err := collectRuns(block.NewRecordSource(request.Identities))
-	if err != nil {
-		return nil, err
-	}
-	objectKeys, err = probe.ListCandidateObjects(m.newFetchFunc(ctx, slot, true), request.Objects, runs)
+	err = visitRunBatches(block.NewRecordSource(request.Identities), m.budget.IndexBytes, func(runs []model.Run) error {
+		keys, err := probe.ListCandidateObjects(m.newFetchFunc(ctx, slot, true), request.Objects, runs)
+		objectKeys = append(objectKeys, keys...)
+		return err
+	})
 	if len(objectKeys) > 0 {
 		m.digestCredits.Store(digestPartCount)
 	}
 	return objectKeys, err
 }
 
-// collectRuns returns one run for each stream of source, without lines and metadata.
-func collectRuns(source block.Source) (runs []model.Run, err error) {
+// visitRunBatches passes one run for each stream of source to visit, without lines and metadata, in batches with about
+// maxKeyBytes of stream keys.
+func visitRunBatches(source block.Source, maxKeyBytes int64, visit func([]model.Run) error) error {
+	var runs []model.Run
+	var keyBytes int64
 	entries := block.Merge([]block.Source{source}, block.ScanOptions{TimeRange: model.AllTime, SkipLines: true, SkipMetadata: true})
 	defer entries.Close()
 	for entries.Next() {
 		run := entries.Run()
 		if len(runs) == 0 || !bytes.Equal(runs[len(runs)-1].Key, run.Key) {
+			if keyBytes >= maxKeyBytes {
+				if err := visit(runs); err != nil {
+					return err
+				}
+				runs, keyBytes = nil, 0
+			}
 			runs = append(runs, model.Run{Key: bytes.Clone(run.Key)})
+			keyBytes += int64(len(run.Key))
 		}
 		runs[len(runs)-1].Entries = append(runs[len(runs)-1].Entries, run.Entries...)
 	}
-	return runs, entries.Err()
+	if err := entries.Err(); err != nil {
+		return err
+	}
+	return visit(runs)
 }
 
 // newCandidateRequest returns the request for the entries of runs that lie within the bounds of any of objects.

@@ -9,11 +9,19 @@ import (
 	"ringlog/internal/model"
 )
 
+const (
+	// objectsPerBatch is the number of objects whose indexes are fetched in one round trip.
+	objectsPerBatch = 64
+	// maxRetainedKeyBytes bounds the keys of the block lists that a Finder keeps from one batch for later ones.
+	maxRetainedKeyBytes = 8 << 20
+)
+
 // Finder passes to visit the entries of objects that have the stream and the fingerprint of an entry of runs. It reads no
 // line or metadata of runs. Both lists of runs are sorted by key, with distinct keys, and visit must not retain its own.
 type Finder func(objects []catalog.Object, runs []model.Run, visit func(stored []model.Run)) error
 
-// NewFinder returns a Finder that reads objects with fetch, and each of their indexes only once.
+// NewFinder returns a Finder that reads objects with fetch. It reads each of their indexes only once, unless their keys
+// exceed maxRetainedKeyBytes.
 func NewFinder(fetch block.FetchFunc) Finder {
 	return NewVerifyingFinder(fetch, func(string) error { return nil })
 }
@@ -47,24 +55,37 @@ func ListCandidateObjects(fetch block.FetchFunc, objects []catalog.Object, runs 
 func visitCandidateRows(blockLists map[catalog.ObjectID][]block.Info, fetch block.FetchFunc, objects []catalog.Object, runs []model.Run,
 	visit func(objectKey string, rows *block.Rows) error,
 ) error {
-	if err := loadBlockLists(blockLists, objects, fetch); err != nil {
-		return err
-	}
 	set := newSet(runs)
-	var refs []block.Ref
-	for _, object := range objects {
-		for _, info := range blockLists[object.ID] {
-			if set.Overlaps(info.FirstKey, info.LastKey, info.TimeRange) {
-				refs = append(refs, block.Ref{Object: object.Key(), Info: &info})
+	for batch := range slices.Chunk(objects, objectsPerBatch) {
+		if err := loadBlockLists(blockLists, batch, fetch); err != nil {
+			return err
+		}
+		var refs []block.Ref
+		for _, object := range batch {
+			for _, info := range blockLists[object.ID] {
+				if set.Overlaps(info.FirstKey, info.LastKey, info.TimeRange) {
+					refs = append(refs, block.Ref{Object: object.Key(), Info: &info})
+				}
 			}
 		}
-	}
-	return set.VisitCandidates(refs, fetch, func(rows *block.Rows) error {
-		if len(rows.Spans) == 0 {
-			return nil
+		err := set.VisitCandidates(refs, fetch, func(rows *block.Rows) error {
+			if len(rows.Spans) == 0 {
+				return nil
+			}
+			return visit(refs[rows.Block].Object, rows)
+		})
+		if err != nil {
+			return err
 		}
-		return visit(refs[rows.Block].Object, rows)
-	})
+		var keyBytes int64
+		for _, blocks := range blockLists {
+			keyBytes += block.SumKeyBytes(blocks)
+		}
+		if keyBytes > maxRetainedKeyBytes {
+			clear(blockLists)
+		}
+	}
+	return nil
 }
 
 // loadBlockLists adds the lists of objects that blockLists lacks, with one call of fetch.
