@@ -102,6 +102,8 @@ func (r *Replica) storeNotice(notice *Notice, done func(isStored bool)) {
 			r.addNotice(notice, r.environment.Now())
 			r.dropPublished()
 			r.isSummaryDue = true
+		} else {
+			r.saveErrorTime = r.environment.Now()
 		}
 		done(err == nil)
 	})

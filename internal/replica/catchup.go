@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"ringlog/internal/model"
@@ -39,6 +40,17 @@ func (r *Replica) hasCompleteDisk() bool { return r.state.CaughtUpEpoch == r.con
 
 func (r *Replica) mayHaveLostRecords() bool {
 	return !r.hasCompleteDisk() && r.config.PreviousMarker == nil && r.state.MarkerEpoch != r.config.Disk.Epoch
+}
+
+func (r *Replica) mayHaveUnreadableRecords() bool {
+	return r.config.HasUnreadableFiles && r.mayHaveLostRecords()
+}
+
+// mayShareUnreadableRecords reports whether this replica and p may both lack a record that one of them has in an unreadable
+// file. An I/O error is no loss, so neither catches up before an operator has repaired or removed the file.
+func (r *Replica) mayShareUnreadableRecords(p *peer) bool {
+	return p.summary != nil && !p.isLost &&
+		(r.mayHaveUnreadableRecords() && p.summary.MayHaveLostRecords || r.mayHaveLostRecords() && p.summary.HasUnreadableRecords)
 }
 
 func (r *Replica) becomeReady() {
@@ -129,7 +141,7 @@ func (r *Replica) reportLossOnce(cause string) {
 // that either held then is on two replicas or is published (I6). With a complete disk, one peer is enough after
 // absentPeerTimeout. A peer's stop marker counts as its answer.
 func (r *Replica) advanceCatchUp(now time.Time) {
-	if r.isReady || r.isRetired() || r.isDisqualified {
+	if r.isReady || r.isRetired() || r.isDisqualified || slices.ContainsFunc(r.peers, r.mayShareUnreadableRecords) {
 		return
 	}
 	for _, p := range r.peers {

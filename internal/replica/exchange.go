@@ -24,6 +24,8 @@ type Summary struct {
 	HasCompleteDisk bool
 	// MayHaveLostRecords is set if the disk is not complete, and the previous incarnation left no stop marker.
 	MayHaveLostRecords bool `cbor:",omitempty"`
+	// HasUnreadableRecords is set if the records that it may have lost may be in files that a later start can read.
+	HasUnreadableRecords bool `cbor:",omitempty"`
 	// Position is the sender's WAL position. ReceiverPosition is the receiver's, as of its last summary as a ready replica.
 	Position         uint64
 	ReceiverPosition GenerationPosition
@@ -102,6 +104,11 @@ func (r *Replica) sendSummaries(now time.Time) {
 		LargePublish: r.largePublisher.summarize(now), FlushTurn: r.flushTurn,
 	}
 	summary.Vote.Seen = r.savedState.Seen
+	summary.HasUnreadableRecords = r.mayHaveUnreadableRecords()
+	if now.Sub(r.saveErrorTime) < peerTimeout {
+		// On a full disk, the replica neither learns of new objects nor drops the notices of published ones.
+		summary.Publish.IsFailing, summary.LargePublish.IsFailing = true, true
+	}
 	for _, p := range r.peers {
 		summary := summary
 		summary.ReceiverPosition = p.readyPosition

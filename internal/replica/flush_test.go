@@ -145,3 +145,19 @@ func TestRetiredReplicaPublishesWithoutPeers(t *testing.T) {
 	requireEqualSlices(t, "the values of IsDrained", []bool{wasDrained, p.nodes[2].IsDrained()}, false, true)
 	requireEqualSlices(t, "the publishing ranks", p.publishingRanks, 2)
 }
+
+func TestPeerWithAFullDiskDoesNotBlockPublishing(t *testing.T) {
+	p := newTestPartition(t)
+	for _, isFull := range []bool{false, true} {
+		p.nodes[0].failsNoticeWrites, p.nodes[0].failsStateWrites = isFull, isFull
+		p.appendRecord(1, 2)
+		p.nodes[1].RequestFlush(func() {})
+		p.runFor(repairTime)
+	}
+	isPublished := false
+	p.nodes[1].RequestPublish(func() { isPublished = true })
+	p.runFor(repairTime)
+	if !isPublished {
+		t.Error("rank 1 has not published its notices")
+	}
+}

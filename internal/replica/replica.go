@@ -36,7 +36,9 @@ type Config struct {
 	Disk   Disk
 	// PreviousMarker is the StopMarker with which the node's previous start ended, or nil.
 	PreviousMarker *StopMarker
-	Policy         Policy
+	// HasUnreadableFiles means that the start has skipped files with I/O errors. Disk is then not the same.
+	HasUnreadableFiles bool
+	Policy             Policy
 }
 
 // Replica is one replica of one partition.
@@ -49,6 +51,9 @@ type Replica struct {
 	isStateDirty                  bool
 	isSavingState                 bool
 	stateRetryTime, stateSaveTime time.Time
+
+	// saveErrorTime is when a notice or the state last failed to be saved, or zero.
+	saveErrorTime time.Time
 
 	holdings
 	// storingRecordCount is the number of records that are being written to the WAL.

@@ -89,7 +89,8 @@ func (r *Replica) saveState(now time.Time) {
 	r.environment.SaveState(state, func(err error) {
 		r.isSavingState = false
 		if err != nil {
-			r.isStateDirty, r.stateRetryTime = true, r.environment.Now().Add(retryInterval)
+			r.saveErrorTime = r.environment.Now()
+			r.isStateDirty, r.stateRetryTime = true, r.saveErrorTime.Add(retryInterval)
 			return
 		}
 		r.savedState, r.isSummaryDue = state, true

@@ -126,3 +126,17 @@ func TestCorruptRecordWhoseOtherHolderIsGoneStopsFailingQueries(t *testing.T) {
 		return nil
 	})
 }
+
+func TestReplicaWithUnreadableFilesCatchesUpOnlyFromCompletePeers(t *testing.T) {
+	p := newTestPartition(t)
+	p.nodes[0].hasUnreadableFiles = true
+	p.nodes[0].restart(false)
+	p.runFor(repairTime)
+	p.requireReady(0, true)
+
+	p.nodes[0].restart(false)
+	p.nodes[1].restart(false)
+	p.runFor(3 * absentPeerTimeout)
+	p.requireReady(0, false)
+	p.requireReady(1, false)
+}

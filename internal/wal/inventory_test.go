@@ -176,3 +176,33 @@ func TestWALThatIsCutAfterAPowerLossIsRecognized(t *testing.T) {
 		return nil
 	})
 }
+
+// unreadableFS fails each ReadFile of path with an I/O error.
+type unreadableFS struct {
+	vfs.FS
+	path string
+}
+
+func (f unreadableFS) ReadFile(path string) ([]byte, error) {
+	if path == f.path {
+		return nil, syscall.EIO
+	}
+	return f.FS.ReadFile(path)
+}
+
+func TestUnreadableSegmentIsSkippedAndKept(t *testing.T) {
+	fs := vfstest.NewMemory()
+	log, last := openFilledLog(t, fs)
+	closeLog(t, log)
+	log, entries, isIntact := openLog(t, unreadableFS{fs, log.getPath(last.Segment, segmentSuffix)})
+	if _, isFound := entries["key-39"]; isIntact || isFound || !log.HasSkippedSegments() {
+		t.Errorf("isIntact is %t and the last entry is found = %t, expected a skipped segment", isIntact, isFound)
+	}
+	appendKeys(t, log, "later")
+	closeLog(t, log)
+	log, entries, _ = openLog(t, fs)
+	defer closeLog(t, log)
+	if len(entries) != 41 {
+		t.Errorf("once the segment is readable, the log has %d entries, expected 41", len(entries))
+	}
+}

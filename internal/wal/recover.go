@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
+	"time"
 
 	"ringlog/internal/envelope"
 	"ringlog/internal/vfs"
@@ -62,10 +64,12 @@ func (l *Log) recoverSegments(visit func([]byte, Location) error) (isIntact bool
 		for i, stored := range l.readIndexFiles(group) {
 			recovered, isLast := l.segments[group[i]], group[i] == numbers[len(numbers)-1]
 			index, isComplete, err := l.recoverIndex(recovered, stored, isLast)
-			if err != nil {
-				return false, err
+			if errors.Is(err, errUnreadable) {
+				err = l.skipSegment(recovered, minPosition, err)
+			} else if err == nil {
+				err = l.restoreEntries(recovered, index, visit)
 			}
-			if err := l.restoreEntries(recovered, index, visit); err != nil {
+			if err != nil {
 				return false, err
 			}
 			isIntact = isIntact && isComplete
@@ -87,6 +91,38 @@ func (l *Log) recoverSegments(visit func([]byte, Location) error) (isIntact bool
 	}
 	return isIntact, l.prepareSegment()
 }
+
+// errUnreadable marks a lasting I/O error in a segment or its index.
+var errUnreadable = errors.New("the WAL segment is unreadable")
+
+const (
+	maxReadAttempts = 4
+	readRetryDelay  = 250 * time.Millisecond
+)
+
+// retryRead repeats read while it fails with an I/O error. It then adds errUnreadable to the error.
+func retryRead(read func() error) error {
+	for attempt := 1; ; attempt++ {
+		if err := read(); !errors.Is(err, syscall.EIO) {
+			return err
+		} else if attempt == maxReadAttempts {
+			return fmt.Errorf("%w: %w", errUnreadable, err)
+		}
+		time.Sleep(readRetryDelay)
+	}
+}
+
+// skipSegment omits an unreadable segment from the log. Its files stay, and the next Open tries them again.
+func (l *Log) skipSegment(skipped *segment, minPosition uint64, cause error) error {
+	l.config.Logger.Error("skipping a WAL segment; restart the node once it is readable, or delete it to give up its records", "error", cause)
+	l.hasSkippedSegments = true
+	l.position = max(l.position, skipped.number+1, minPosition)
+	delete(l.segments, skipped.number)
+	return errors.Join(l.reportDamage(), skipped.file.Close())
+}
+
+// HasSkippedSegments reports whether Open has omitted a segment because of I/O errors. The log was then not intact.
+func (l *Log) HasSkippedSegments() bool { return l.hasSkippedSegments }
 
 func (l *Log) reportDamage() error {
 	if l.config.ReportDamage == nil {
@@ -154,11 +190,12 @@ func (l *Log) readIndexFiles(numbers []uint64) []indexFile {
 	var reads sync.WaitGroup
 	for i, number := range numbers {
 		reads.Go(func() {
-			index, err := vfs.ReadChecked(l.config.FS, l.getPath(number, indexSuffix), formatVersion)
-			if err == nil {
-				err = checkIndex(index, l.segments[number].file)
-			}
-			files[i] = indexFile{index, err}
+			files[i].err = retryRead(func() (err error) {
+				if files[i].index, err = vfs.ReadChecked(l.config.FS, l.getPath(number, indexSuffix), formatVersion); err != nil {
+					return err
+				}
+				return checkIndex(files[i].index, l.segments[number].file)
+			})
 		})
 	}
 	reads.Wait()
@@ -170,11 +207,14 @@ func (l *Log) recoverIndex(recovered *segment, stored indexFile, isLast bool) (i
 	indexPath, path := l.getPath(recovered.number, indexSuffix), l.getPath(recovered.number, segmentSuffix)
 	isMissing := errors.Is(stored.err, fs.ErrNotExist)
 	if !isMissing && !errors.Is(stored.err, envelope.ErrCorrupt) {
-		return stored.index, true, stored.err
+		return stored.index, stored.err == nil, stored.err
 	}
 
-	content, err := l.config.FS.ReadFile(path)
-	if err != nil {
+	var content []byte
+	if err := retryRead(func() (err error) {
+		content, err = l.config.FS.ReadFile(path)
+		return err
+	}); err != nil {
 		return nil, false, err
 	}
 	index, lastCommitOffset, offset, err := buildIndex(content, recovered.number)

@@ -85,6 +85,9 @@ type Log struct {
 	freeFiles []freeFile
 	isClosed  bool
 
+	// hasSkippedSegments is constant after Open.
+	hasSkippedSegments bool
+
 	writer writer
 }
 

@@ -50,6 +50,8 @@ type capacity struct {
 
 	mutex              sync.Mutex
 	queue, disk, index quota
+	// isWALNearlyFull is set if the WAL's segments fill three quarters of the space that they may take.
+	isWALNearlyFull bool
 	// displacedBytes is the part of index.total that memory knows.
 	displacedBytes int64
 }
@@ -132,16 +134,20 @@ func (c *capacity) addRestored(records []*replica.Record) {
 	}
 }
 
-// isNearlyFull reports whether records fill three quarters of the disk limit or of the index limit.
+// isNearlyFull reports whether records fill three quarters of the disk limit or of the index limit, or keep WAL
+// segments that do.
 func (c *capacity) isNearlyFull() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.disk.total > 0 && (c.disk.isNearlyFull() || c.index.isNearlyFull())
+	return c.disk.total > 0 && (c.disk.isNearlyFull() || c.index.isNearlyFull() || c.isWALNearlyFull)
 }
 
-// setDiskLimit lets the WAL grow by freeBytes less the reserve, up to maxBytes in all.
-func (c *capacity) setDiskLimit(freeBytes, maxBytes int64) {
+// setDiskUsage lets the WAL, whose segments have walBytes, grow by freeBytes less the reserve, up to maxBytes in all.
+func (c *capacity) setDiskUsage(walBytes, freeBytes, maxBytes int64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.disk.limit = max(0, min(maxBytes, c.disk.total+freeBytes-minFreeDiskBytes))
+	// One unflushed record keeps its whole segment. No flush frees the active segment, and the one before it is usually in use.
+	segments := quota{total: walBytes - 2*segmentBytes, limit: min(maxBytes, walBytes+freeBytes-minFreeDiskBytes)}
+	c.isWALNearlyFull = segments.total > 0 && segments.isNearlyFull()
 }

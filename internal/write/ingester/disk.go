@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"github.com/fxamacker/cbor/v2"
 	"golang.org/x/sys/unix"
@@ -35,6 +36,9 @@ type Disk struct {
 	lockFile   *os.File
 	startToken string
 	fault      diskFault
+	// isStalled is the last result of checkStalls.
+	isStalled                 atomic.Bool
+	walProgress, fileProgress writeProgress
 
 	// removalMutex keeps a removal from overtaking the write of the same replica file. It precedes identityMutex.
 	removalMutex sync.RWMutex
@@ -110,6 +114,9 @@ func (d *Disk) getReplicaDirectory() string { return filepath.Join(d.directory, 
 func (d *Disk) getIdentityPath() string     { return filepath.Join(d.directory, "identity") }
 func (d *Disk) getReservePath() string      { return filepath.Join(d.directory, "reserve") }
 
+// getStartReservePath names a second reserve, which only a start gives up.
+func (d *Disk) getStartReservePath() string { return filepath.Join(d.directory, "start-reserve") }
+
 // getMarkerPath names an empty file that is never modified, so that its vfs.GetFileIdentity is constant.
 func (d *Disk) getMarkerPath() string { return filepath.Join(d.getWALDirectory(), "marker") }
 
@@ -123,8 +130,8 @@ func (d *Disk) getNoticePath(partition model.PartitionID, id model.ID) string {
 
 // prepareStart creates what a new directory lacks.
 func (d *Disk) prepareStart() error {
-	// A start writes a few small files, even on a full disk. The reserve is created again when there is room.
-	if err := removeIfPresent(d.getReservePath()); err != nil {
+	// A start writes a few small files, even on a full disk. The reserves are created again when there is room.
+	if err := errors.Join(removeIfPresent(d.getReservePath()), removeIfPresent(d.getStartReservePath())); err != nil {
 		return err
 	}
 	for _, path := range []string{d.getWALDirectory(), d.getReplicaDirectory()} {
@@ -188,12 +195,23 @@ func (d *Disk) bindCluster(clusterID string) error {
 
 func (d *Disk) getFreeBytes() (int64, error) { return vfs.GetFreeBytes(d.directory) }
 
-// createReserve creates the reserve file if it is missing.
-func (d *Disk) createReserve() error {
-	if _, err := os.Stat(d.getReservePath()); !errors.Is(err, fs.ErrNotExist) {
+// createReserves creates the reserve files that are missing or short, if freeBytes allow it. On a full disk, the reserve for
+// the next start gets half of what this one has left.
+func (d *Disk) createReserves(freeBytes int64) error {
+	if freeBytes > minFreeDiskBytes {
+		return errors.Join(createFileOfSize(d.getStartReservePath(), reserveFileBytes), createFileOfSize(d.getReservePath(), reserveFileBytes))
+	}
+	if _, err := os.Stat(d.getStartReservePath()); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return os.WriteFile(d.getReservePath(), make([]byte, reserveFileBytes), 0o600)
+	return createFileOfSize(d.getStartReservePath(), min(reserveFileBytes, freeBytes/2))
+}
+
+func createFileOfSize(path string, size int64) error {
+	if info, err := os.Stat(path); err == nil && info.Size() >= size {
+		return nil
+	}
+	return os.WriteFile(path, make([]byte, size), 0o600)
 }
 
 func (d *Disk) writeFile(path string, value any) error {
@@ -201,6 +219,8 @@ func (d *Disk) writeFile(path string, value any) error {
 	if err != nil {
 		return err
 	}
+	d.fileProgress.startedCount.Add(1)
+	defer d.fileProgress.finishedCount.Add(1)
 	err = vfs.WriteChecked(vfs.OS{}, path, diskFormatVersion, data)
 	if errors.Is(err, unix.ENOSPC) && os.Remove(d.getReservePath()) == nil {
 		return vfs.WriteChecked(vfs.OS{}, path, diskFormatVersion, data)

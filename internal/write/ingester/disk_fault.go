@@ -38,7 +38,7 @@ type diskFault struct {
 	deferredChanges []func() error
 }
 
-// GetFault returns nil unless the disk has failed a write or lost a file.
+// GetFault returns nil unless the disk has failed or stalled a write, or lost a file.
 func (d *Disk) GetFault() error {
 	d.fault.mutex.Lock()
 	defer d.fault.mutex.Unlock()
@@ -138,7 +138,7 @@ func (i *Ingester) watchDisk() {
 		if errors.Is(fault, vfs.ErrFileLost) {
 			return
 		}
-		if fault != nil && disk.isWritable() {
+		if fault != nil && !disk.isStalled.Load() && disk.isWritable() {
 			disk.fault.applyDeferredChanges()
 		}
 	}

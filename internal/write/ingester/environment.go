@@ -73,7 +73,10 @@ func (p *partition) AppendRecord(header replica.Header, payload []byte, done fun
 		return err
 	}
 	p.keyBuffer = quorum.AppendRecordKey(p.keyBuffer[:0], p.members.ID, &header)
+	progress := &i.config.Disk.walProgress
+	progress.startedCount.Add(1)
 	err := i.log.Append(p.keyBuffer, payload, func(location wal.Location, err error) {
+		progress.finishedCount.Add(1)
 		i.capacity.dequeue(&header)
 		if err == nil {
 			i.capacity.addStored(&header, 1)
@@ -85,6 +88,7 @@ func (p *partition) AppendRecord(header replica.Header, payload []byte, done fun
 		p.withLock(func() { done(location, err) })
 	})
 	if err != nil {
+		progress.finishedCount.Add(1)
 		i.capacity.dequeue(&header)
 	}
 	return err

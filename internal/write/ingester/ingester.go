@@ -64,6 +64,7 @@ func New(config Config) (*Ingester, error) {
 func (i *Ingester) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() { i.stop(nil) })()
 	i.startTask(i.watchDisk)
+	i.startTask(i.watchStalls)
 	i.startTask(i.publishPositions)
 	ticker := time.NewTicker(replica.TickInterval)
 	defer ticker.Stop()
@@ -108,10 +109,9 @@ func (i *Ingester) checkDiskSpace() {
 	freeBytes, err := i.config.Disk.getFreeBytes()
 	if err == nil {
 		// Without the reusable space, an empty WAL could keep its own disk full forever.
-		i.capacity.setDiskLimit(freeBytes+i.log.GetStats().ReusableBytes, i.config.DiskBytes)
-		if freeBytes > minFreeDiskBytes {
-			err = i.config.Disk.createReserve()
-		}
+		stats := i.log.GetStats()
+		i.capacity.setDiskUsage(stats.Bytes, freeBytes+stats.ReusableBytes, i.config.DiskBytes)
+		err = i.config.Disk.createReserves(freeBytes)
 	}
 	if err != nil {
 		i.config.Logger.Warn("cannot check the free disk space", "error", err)

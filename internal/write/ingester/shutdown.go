@@ -2,6 +2,7 @@ package ingester
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -26,6 +27,7 @@ func (i *Ingester) FlushAndSeal(ctx context.Context, shouldPublish bool) (ring.S
 	if shouldPublish {
 		publishErr = i.Publish(ctx)
 	}
+	wasReady := i.IsReady()
 	i.viewMutex.Lock()
 	defer i.viewMutex.Unlock()
 	i.isSealed = true
@@ -44,6 +46,9 @@ func (i *Ingester) FlushAndSeal(ctx context.Context, shouldPublish bool) (ring.S
 	stop := ring.NewStop(current.ring, markers)
 	if recordCount > 0 {
 		return stop, fmt.Errorf("%d records were not flushed in time, and remain in the WAL", recordCount)
+	}
+	if i.log.HasSkippedSegments() && !wasReady {
+		return stop, errors.New("the WAL has an unreadable segment, and the node has not caught up with its peers")
 	}
 	i.startTask(func() {
 		if err := i.config.Disk.recordFlush(); err != nil {
