@@ -14,10 +14,12 @@ the index builder and the open blocks of a merge hold them decoded.
 - A flush or a merge whose inputs have too many keys is repeated with half of them.
 - A merge grows its reservation with its labels, or restarts with a larger one. A flush reserves its decoded blocks, and a
   record counts its keys from 256 bytes on.
-- A query holds a few indexes at a time, and ignores terms above its limit. It held all indexes of its task.
+- A query holds a few indexes at a time, ignores terms above its limit, and keeps only bounds on long keys. It held all
+  indexes of its task.
 
 **Tests.** `TestMergesOfManyLabelsAreHalvedAndEndObjectsByTheirIndex`, `TestFlushOfTooManyLabelsAsksForFewerRecords`,
-`TestMergeOfManyLabelsWaitsForItsMemory`, `TestBatchThatIsTooLargeIsHalved`, `TestReaderOmitsTermsAboveItsLimit` and
+`TestMergeOfManyLabelsWaitsForItsMemory`, `TestBatchThatIsTooLargeIsHalved`, `TestReaderOmitsTermsAboveItsLimit`,
+`TestScansDoNotHoldTheLongKeysOfAllBlocks` and
 `TestAnswersDoNotDependOnTheTermsOfAnIndex`.
 
 **Cost.** An index without terms has the new version 3, which earlier releases refuse. Such a tenant has more and smaller

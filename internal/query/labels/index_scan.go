@@ -8,6 +8,7 @@ import (
 
 	"ringlog/internal/block"
 	"ringlog/internal/model"
+	"ringlog/internal/query/worker"
 )
 
 // batchGrowth is the ratio of the sections in one round trip for heads to those in the previous one.
@@ -36,8 +37,8 @@ func (s *valueScan) scanSections(ctx context.Context, scanner *block.Scanner) er
 			section := partialSection{objectKey: s.task.Sections[position].Key, blocks: partial}
 			if s.hasProjection(index) && s.task.TryRetainIndex(index) {
 				section.index = index
-			} else if err := s.task.RetainBlocks(index); err != nil {
-				return err
+			} else {
+				worker.ShortenKeys(index, partial)
 			}
 			sections = append(sections, section)
 		}

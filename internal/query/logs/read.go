@@ -195,7 +195,7 @@ func readSources(ctx context.Context, task *worker.Task, parameters *readParamet
 	}}
 	s.visitRows = r.readRows
 	s.isSparse = s.isSparse || parameters.Mode == readArrivalRanges
-	sections, err := task.SelectBlocks(ctx, s.options)
+	sections, err := task.SelectBlocksToScan(ctx, s.options)
 	if err != nil {
 		return result, err
 	}

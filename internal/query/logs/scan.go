@@ -115,7 +115,7 @@ func (s *entryScan) scanInOrder(ctx context.Context) error {
 // listUnits returns the task's records, and then the selected blocks of its sections, in the order of the request.
 func (s *entryScan) listUnits(ctx context.Context) ([]scanUnit, error) {
 	s.options.TimeRange = s.collector.narrow(s.options.TimeRange)
-	sections, err := s.task.SelectBlocks(ctx, s.options)
+	sections, err := s.task.SelectBlocksToScan(ctx, s.options)
 	direction := s.collector.direction
 	var units []scanUnit
 	for index := range s.task.Records {

@@ -126,7 +126,7 @@ func (s *scanTask) readsOnlyCandidates() bool {
 
 // selectBlocks returns the blocks to scan of each section.
 func (s *scanTask) selectBlocks(ctx context.Context, options block.ScanOptions) ([][]block.Ref, error) {
-	sections, err := s.task.SelectBlocks(ctx, options)
+	sections, err := s.task.SelectBlocksToScan(ctx, options)
 	if err != nil || len(sections) == 0 {
 		return nil, err
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"ringlog/internal/block"
+	"ringlog/internal/catalog"
 	"ringlog/internal/memory"
 	"ringlog/internal/query/wire"
 )
@@ -181,13 +182,45 @@ func (t *Task) TryRetainIndex(index *block.Index) bool {
 
 // RetainBlocks accounts for keeping blocks of index after its visit. They refer to the keys of all its blocks.
 func (t *Task) RetainBlocks(index *block.Index) error {
-	blocks := index.GetBlocks()
-	t.retainedIndexBytes += max(block.SumKeyBytes(blocks)-ordinaryBlockKeyBytes*int64(len(blocks)), 0)
+	t.retainedIndexBytes += sumExcessKeyBytes(index)
 	return wire.CheckResultSize(t.worker.config.Memory, t.retainedIndexBytes)
+}
+
+func sumExcessKeyBytes(index *block.Index) int64 {
+	blocks := index.GetBlocks()
+	return max(block.SumKeyBytes(blocks)-ordinaryBlockKeyBytes*int64(len(blocks)), 0)
 }
 
 // SelectBlocks returns, for each of t.Sections, the blocks that may have an entry that options select, in their order.
 func (t *Task) SelectBlocks(ctx context.Context, options block.ScanOptions) ([][]block.Ref, error) {
+	return t.selectBlocks(ctx, options, func(index *block.Index, _ []block.Info) error { return t.RetainBlocks(index) })
+}
+
+// SelectBlocksToScan is SelectBlocks, with ShortenKeys. The result suits a block.Scanner, and not block.Merge.
+func (t *Task) SelectBlocksToScan(ctx context.Context, options block.ScanOptions) ([][]block.Ref, error) {
+	return t.selectBlocks(ctx, options, func(index *block.Index, blocks []block.Info) error {
+		ShortenKeys(index, blocks)
+		return nil
+	})
+}
+
+// ShortenKeys replaces the keys of blocks, which are copies of those of index, with short bounds if index has long keys. They
+// then need no RetainBlocks.
+func ShortenKeys(index *block.Index, blocks []block.Info) {
+	if sumExcessKeyBytes(index) == 0 {
+		return
+	}
+	for position := range blocks {
+		var bounds catalog.Object
+		info := &blocks[position]
+		bounds.SetKeyBounds(info.FirstKey, info.LastKey)
+		info.FirstKey, info.LastKey = bounds.MinKey, bounds.MaxKey
+	}
+}
+
+// selectBlocks calls retainBlocks with the selected blocks of each index that has any.
+func (t *Task) selectBlocks(ctx context.Context, options block.ScanOptions, retainBlocks func(*block.Index, []block.Info) error,
+) ([][]block.Ref, error) {
 	options.Checkpoint = func() error { return t.Checkpoint(ctx) }
 	refs := make([][]block.Ref, len(t.Sections))
 	err := t.VisitIndexes(ctx, func(index *block.Index) bool { return index.NeedsPostings(options) }, func(position int, index *block.Index) error {
@@ -198,7 +231,7 @@ func (t *Task) SelectBlocks(ctx context.Context, options block.ScanOptions) ([][
 		for blockIndex := range blocks {
 			refs[position] = append(refs[position], block.Ref{Object: t.Sections[position].Key, Info: &blocks[blockIndex]})
 		}
-		return t.RetainBlocks(index)
+		return retainBlocks(index, blocks)
 	})
 	if err != nil {
 		return nil, err
