@@ -112,6 +112,7 @@ func TestMissingIdentityNeedsRebind(t *testing.T) {
 	client.push(newStream(labels{"app": "a"}, baseTime, "line"))
 	requireNoError(t, cluster.openBucket(t).Delete(t.Context(), "cluster/id.json"))
 	cluster.runAdmin(t, "verify").requireExit(1, "cluster/id.json")
+	cluster.runAdmin(t, append([]string{"rebind"}, cluster.getBucketArguments()...)...).requireExit(1, "a cluster runs on this bucket")
 	for _, node := range cluster.Nodes {
 		node.Kill()
 	}

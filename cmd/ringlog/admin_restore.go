@@ -1,17 +1,23 @@
 package main
 
 import (
+	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/identity"
+	"ringlog/internal/catalog"
+	"ringlog/internal/memory"
 	"ringlog/internal/ring"
+	"ringlog/internal/ring/controller"
+	"ringlog/internal/storage/compactor"
 	"ringlog/internal/tenant"
+	"ringlog/internal/wait"
 )
 
 // runWithBucket adapts run to cobra.Command.RunE, for a command that needs no running node.
@@ -34,11 +40,12 @@ func newRestoreCommand(f *adminFlags) *cobra.Command {
 		Use:   "restore --bucket URL [--force]",
 		Short: "Make a copy of a bucket a cluster of its own",
 		Long: "Give a copy of a bucket a new cluster ID, a new certificate authority and a ring without nodes.\n" +
-			"Three or more nodes with empty data directories then serve its lines, and never contact the original cluster.",
+			"Three or more nodes with empty data directories then serve its lines, and never contact the original cluster.\n" +
+			"No node starts until the command has finished. If it is interrupted, repeat it.",
 		Example: "  ringlog admin restore --bucket 's3://logs-copy?endpoint=https://s3.eu-west-1.amazonaws.com'",
 		Args:    cobra.NoArgs,
 		RunE: f.runWithBucket(func(command *cobra.Command, store *bucket.Client) error {
-			clusterID, err := restoreBucket(command.Context(), store, isForced)
+			clusterID, err := restoreBucket(command, store, isForced)
 			if err == nil {
 				fmt.Fprintf(command.OutOrStdout(), "The bucket now belongs to cluster %s. Start at least 3 nodes with empty data directories.\n", clusterID)
 			}
@@ -46,41 +53,83 @@ func newRestoreCommand(f *adminFlags) *cobra.Command {
 		}),
 	}
 	f.addBucketFlags(command)
-	command.Flags().BoolVar(&isForced, "force", false, "restore a bucket that is not provably a copy; the unflushed lines of its nodes are lost")
+	command.Flags().BoolVar(&isForced, "force", false, "restore a bucket that is in use, or not provably a copy; the unflushed lines of its nodes are lost")
 	return command
 }
 
-// restoreBucket writes the identity last, so that no node starts on a copy whose restore was interrupted.
-func restoreBucket(ctx context.Context, store *bucket.Client, isForced bool) (clusterID string, err error) {
+func restoreBucket(command *cobra.Command, store *bucket.Client, isForced bool) (clusterID string, err error) {
+	ctx := command.Context()
 	if _, err := findClusterID(ctx, store); err != nil {
 		return "", err
 	}
-	isCopy, err := identity.IsCopy(ctx, store)
-	if err != nil {
-		return "", err
+	checkUnused := func(isCopy bool) error {
+		if isForced {
+			return nil
+		}
+		if !isCopy {
+			return errors.New("the bucket may be a cluster's own, and not a copy: it is bound to no other location, or that does not answer; " +
+				"if no node uses it, pass --force")
+		}
+		// Another bucket name may still be an alias of the original.
+		return checkLeaseUnchanged(command, store, leaseRenewalTimeout)
 	}
-	if !isCopy && !isForced {
-		return "", errors.New("the bucket may be a cluster's own, and not a copy: it is bound to no other location; " +
-			"if no node uses it, pass --force")
+	return identity.Restore(ctx, store, checkUnused, func(store bucket.Bucket, clusterID string) error {
+		if err := tenant.NewRegistry(store).CompleteCopy(ctx); err != nil {
+			return err
+		}
+		manager := memory.NewManager(memory.DefaultLimitBytes)
+		defer manager.Close()
+		rebuiltTenants, err := compactor.New(compactor.Config{Store: catalog.NewStore(catalog.Config{Bucket: store}), Memory: manager}).CompleteCopy(ctx)
+		if err != nil {
+			return err
+		}
+		for _, rebuilt := range rebuiltTenants {
+			command.PrintErrf("The copy had no manifest of tenant %q, so one was built from its objects.\n", rebuilt)
+		}
+		return ring.Reset(ctx, store, clusterID)
+	})
+}
+
+const (
+	// leaseRenewalTimeout is the time within which a running controller renews its lease.
+	leaseRenewalTimeout = 2*controller.LeaseRenewalInterval + time.Second
+	// leaseTakeoverTimeout is the time within which another running node replaces a controller that has failed.
+	leaseTakeoverTimeout = controller.LeaseDuration + 2*controller.LeaseCheckInterval
+)
+
+// checkLeaseUnchanged returns an error if a node writes the controller's lease within duration.
+func checkLeaseUnchanged(command *cobra.Command, store bucket.Bucket, duration time.Duration) error {
+	const pollInterval = 500 * time.Millisecond
+	ctx := command.Context()
+	command.PrintErrf("Checking for %s that no node uses the bucket.\n", duration)
+	var firstETag bucket.ETag
+	for elapsed := time.Duration(0); ; elapsed += pollInterval {
+		_, etag, err := store.Get(ctx, ring.LeaseKey, "")
+		if err != nil && !errors.Is(err, bucket.ErrNotFound) {
+			return err
+		}
+		if elapsed == 0 {
+			firstETag = etag
+		}
+		if etag != firstETag {
+			return fmt.Errorf("a cluster runs on this bucket: object %s has just changed; stop all of its nodes, or pass --force", ring.LeaseKey)
+		}
+		if elapsed >= duration || !wait.Sleep(ctx, pollInterval) {
+			return ctx.Err()
+		}
 	}
-	if err := tenant.NewRegistry(store).CompleteCopy(ctx); err != nil {
-		return "", err
-	}
-	clusterID = rand.Text()
-	if err := ring.Reset(ctx, store, clusterID); err != nil {
-		return "", err
-	}
-	return clusterID, identity.Rebind(ctx, store, clusterID)
 }
 
 func newRebindCommand(f *adminFlags) *cobra.Command {
 	var fallbackClusterID string
+	var isForced bool
 	command := &cobra.Command{
-		Use:   "rebind --bucket URL",
+		Use:   "rebind --bucket URL [--force]",
 		Short: "Bind a stopped cluster to a bucket URL, with a new certificate authority",
 		Long: "Bind a cluster to the bucket at URL, and give it a new certificate authority. Its data directories stay valid.\n" +
 			"Use it after the bucket has moved, if an object under cluster/ is lost, or to replace the authority.\n" +
-			"Stop all nodes first: a node that starts afterwards cannot talk to one that started before.",
+			"Stop all nodes first: a node that starts afterwards cannot talk to one that started before.\n" +
+			"The command first watches the bucket for 15 s, and refuses one on which a node runs.",
 		Example: "  ringlog admin rebind --bucket 's3://logs?endpoint=https://new-store.example.com'",
 		Args:    cobra.NoArgs,
 		RunE: f.runWithBucket(func(command *cobra.Command, store *bucket.Client) error {
@@ -90,6 +139,11 @@ func newRebindCommand(f *adminFlags) *cobra.Command {
 			} else if err != nil {
 				return err
 			}
+			if !isForced {
+				if err := checkLeaseUnchanged(command, store, leaseTakeoverTimeout); err != nil {
+					return err
+				}
+			}
 			if err := identity.Rebind(command.Context(), store, clusterID); err != nil {
 				return err
 			}
@@ -98,6 +152,7 @@ func newRebindCommand(f *adminFlags) *cobra.Command {
 		}),
 	}
 	f.addBucketFlags(command)
+	command.Flags().BoolVar(&isForced, "force", false, "do not check that all nodes are stopped")
 	command.Flags().StringVar(&fallbackClusterID, "cluster-id", "", "`ID` that the nodes' logs name, if no object of the bucket records it")
 	return command
 }
@@ -105,17 +160,14 @@ func newRebindCommand(f *adminFlags) *cobra.Command {
 var errNoCluster = errors.New("the bucket has neither a cluster ID nor a ring; check the name and the prefix in --bucket, " +
 	"or run `ringlog admin rebind --cluster-id ID`")
 
-// findClusterID returns the ID that the identity records, or else that of the ring.
+// findClusterID returns the ID that the ring records, which is that of the data directories, or else that of the identity.
 func findClusterID(ctx context.Context, store bucket.Bucket) (string, error) {
+	stored, ringError := ring.ReadUnverified(ctx, store, ring.Stored{})
+	if ringError == nil && stored.Ring != nil {
+		return stored.Ring.ClusterID, nil
+	}
 	if clusterID, err := identity.ReadID(ctx, store); err != nil || clusterID != "" {
 		return clusterID, err
 	}
-	stored, err := ring.ReadUnverified(ctx, store, ring.Stored{})
-	if err != nil {
-		return "", err
-	}
-	if stored.Ring == nil {
-		return "", errNoCluster
-	}
-	return stored.Ring.ClusterID, nil
+	return "", cmp.Or(ringError, errNoCluster)
 }

@@ -16,7 +16,6 @@ import (
 	"ringlog/internal/bucket/identity"
 	"ringlog/internal/catalog"
 	"ringlog/internal/memory"
-	"ringlog/internal/storage/compactor"
 	"ringlog/internal/storage/verify"
 	"ringlog/internal/tenant"
 	"ringlog/internal/wait"
@@ -55,14 +54,18 @@ func newCompactCommand(f *adminFlags) *cobra.Command {
 		Example: "  ringlog admin flush && ringlog admin compact --deletion-delay 0s",
 		Args:    cobra.NoArgs,
 		RunE: f.runWithClient(func(command *cobra.Command, client *admin.Client, _ []string) error {
-			if err := client.Compact(command.Context(), deletionDelay); err != nil {
+			var requestedDelay *time.Duration
+			if command.Flags().Changed("deletion-delay") {
+				requestedDelay = &deletionDelay
+			}
+			if err := client.Compact(command.Context(), requestedDelay); err != nil {
 				return err
 			}
 			fmt.Fprintln(command.OutOrStdout(), "Compacted.")
 			return nil
 		}),
 	}
-	command.Flags().DurationVar(&deletionDelay, "deletion-delay", compactor.DefaultDeletionDelay, "how long replaced objects stay readable for running queries")
+	command.Flags().DurationVar(&deletionDelay, "deletion-delay", 0, "how long replaced objects stay readable for running queries and backups (default: the node's --deletion-delay)")
 	return command
 }
 
@@ -148,9 +151,9 @@ func newRebuildCommand(f *adminFlags) *cobra.Command {
 	return f.completeRepairCommand((*admin.Client).Rebuild, "Rebuilt.", &cobra.Command{
 		Use:   "rebuild KEY [--confirm]",
 		Short: "Rebuild a missing, outdated or corrupt manifest or ledger",
-		Long: "Rebuild manifests/TENANT from the tenant's stored objects, or reset ledgers/PARTITION.\n\n" +
+		Long: "Rebuild manifests/TENANT from the tenant's stored objects, or ledgers/PARTITION from its version marker.\n\n" +
 			"A rebuild of a manifest also replaces its pages, and rewrites all of the tenant's data to remove duplicates.\n" +
-			"If it is interrupted, repeat it. Without --confirm, the command changes nothing and states the consequences.",
+			"It is safe to interrupt and to repeat. Without --confirm, the command changes nothing and states the consequences.",
 		Example: "  ringlog admin rebuild manifests/acme --confirm",
 	})
 }

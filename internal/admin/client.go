@@ -116,8 +116,11 @@ func (c *Client) FlushCluster(ctx context.Context) (FlushResult, error) {
 }
 
 // Compact returns when all flushed data has its final form.
-func (c *Client) Compact(ctx context.Context, deletionDelay time.Duration) error {
-	parameters := url.Values{"deletion_delay": {client.FormatDuration(deletionDelay)}}
+func (c *Client) Compact(ctx context.Context, deletionDelay *time.Duration) error {
+	parameters := url.Values{}
+	if deletionDelay != nil { // Otherwise the node's --deletion-delay applies.
+		parameters.Set("deletion_delay", client.FormatDuration(*deletionDelay))
+	}
 	_, err := c.send(ctx, http.MethodPost, "/compact", parameters, nil)
 	return err
 }

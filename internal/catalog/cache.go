@@ -92,7 +92,7 @@ func (t *freshnessTracker) getTime() uint64 {
 	return t.clock
 }
 
-// cachedRoot is a root, and when the read that returned it started, on the logical clock and on the wall clock.
+// cachedRoot is a root, and when the read that returned it started, on the logical clock and on the monotonic clock.
 type cachedRoot struct {
 	snapshot  rootSnapshot
 	startedAt uint64
@@ -113,14 +113,14 @@ func (s *Store) Invalidate(tenant string) { s.freshness.invalidate(tenant) }
 // getCachedManifest returns nil unless the cache has an unexpired root whose read started at or after required.
 func (s *Store) getCachedManifest(tenant string, required uint64) *Manifest {
 	cached, ok := s.roots.GetIfPresent(tenant)
-	if !ok || cached.startedAt < required || s.environment.Now().Sub(cached.readTime) >= ManifestTTL {
+	if !ok || cached.startedAt < required || s.environment.MonotonicNow().Sub(cached.readTime) >= ManifestTTL {
 		return nil
 	}
 	return s.newManifest(tenant, cached.snapshot)
 }
 
 func (s *Store) refreshManifest(ctx context.Context, tenant string) (*Manifest, error) {
-	refreshed := &cachedRoot{startedAt: s.freshness.getTime(), readTime: s.environment.Now()}
+	refreshed := &cachedRoot{startedAt: s.freshness.getTime(), readTime: s.environment.MonotonicNow()}
 	var previous rootSnapshot
 	if cached, ok := s.roots.GetIfPresent(tenant); ok {
 		previous = cached.snapshot

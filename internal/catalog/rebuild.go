@@ -129,3 +129,24 @@ func (s *Store) ListDocuments(ctx context.Context) ([]string, []model.PartitionI
 	}
 	return slices.Sorted(maps.Keys(tenants)), slices.Sorted(maps.Keys(partitions)), nil
 }
+
+// ListTenantsWithoutDocuments returns the tenants that have objects, but neither a root nor a version marker.
+func (s *Store) ListTenantsWithoutDocuments(ctx context.Context) (tenants []string, err error) {
+	isSeen := map[string]bool{}
+	for _, prefix := range []string{manifestPrefix, markerPrefix + manifestPrefix, tenantPrefix} {
+		err := s.bucket.List(ctx, prefix, func(info bucket.ObjectInfo) error {
+			if tenant, isRoot := ParseManifestKey(strings.TrimPrefix(info.Key, markerPrefix)); isRoot {
+				isSeen[tenant] = true
+			} else if tenant, isTenantObject := ParseKeyTenant(info.Key); isTenantObject && !isSeen[tenant] {
+				if _, isSeen[tenant] = parseObjectKey(tenant, info.Key); isSeen[tenant] {
+					tenants = append(tenants, tenant)
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return tenants, nil
+}

@@ -24,6 +24,8 @@ type Environment struct {
 	// Incarnation is part of every key that the Store allocates. No other Store may have the same one.
 	Incarnation model.Incarnation
 	Now         func() time.Time
+	// MonotonicNow measures durations, which a step of Now must not change. It defaults to Now.
+	MonotonicNow func() time.Time
 	// Sleep returns after duration, or with the error of ctx.
 	Sleep  func(ctx context.Context, duration time.Duration) error
 	Random func() uint64
@@ -36,9 +38,10 @@ const maxParallelPageReads = 64
 // NewSystemEnvironment returns the environment of a production process, with a new incarnation.
 func NewSystemEnvironment() Environment {
 	return Environment{
-		Incarnation: model.NewIncarnation(),
-		Now:         time.Now,
-		Random:      rand.Uint64,
+		Incarnation:  model.NewIncarnation(),
+		Now:          time.Now,
+		MonotonicNow: time.Now,
+		Random:       rand.Uint64,
 		Sleep: func(ctx context.Context, duration time.Duration) error {
 			wait.Sleep(ctx, duration)
 			return ctx.Err()
@@ -97,12 +100,16 @@ func NewStore(config Config) *Store {
 	if config.Environment == nil {
 		config.Environment = new(NewSystemEnvironment())
 	}
+	environment := *config.Environment
+	if environment.MonotonicNow == nil {
+		environment.MonotonicNow = environment.Now
+	}
 	if config.PageLimits == (PageLimits{}) {
 		config.PageLimits = defaultPageLimits
 	}
 	return &Store{
 		bucket:      config.Bucket,
-		environment: *config.Environment,
+		environment: environment,
 		limits:      config.PageLimits,
 		freshness:   freshnessTracker{getSettingsVersion: config.GetSettingsVersion},
 		roots: newCache(config.CacheBytes/4, func(cached *cachedRoot) int {

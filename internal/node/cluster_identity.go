@@ -37,6 +37,9 @@ func (s *services) checkPeersShareBucket(ctx context.Context) error {
 	if err != nil || stored.Ring == nil {
 		return err
 	}
+	if err := identity.CheckRingClusterID(s.cluster.ID, stored.Ring.ClusterID); err != nil {
+		return err
+	}
 	peers := slices.DeleteFunc(stored.Ring.GetServingNodes(), func(peer ring.Node) bool { return peer.ID == s.identity.ID })
 	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
 	peers = peers[:min(len(peers), model.ReplicaCount)]

@@ -35,6 +35,8 @@ type storedID struct {
 	ID                   string            `json:"id"`
 	AuthorityFingerprint string            `json:"authority"`
 	Locations            []bucket.Location `json:"locations"`
+	// RestoredAuthorityVersion is 0 unless a restore is unfinished. It is the version that its authority gets.
+	RestoredAuthorityVersion uint64 `json:"restored_authority_version,omitempty"`
 }
 
 func (s storedID) isBound() bool { return len(s.Locations) > 0 }

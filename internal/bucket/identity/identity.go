@@ -8,6 +8,7 @@
 package identity
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -102,19 +103,36 @@ func Rebind(ctx context.Context, store *bucket.Client, id string) error {
 	if err != nil {
 		return err
 	}
-	binding, err := prepareBinding(ctx, store, id, replaced.Version+1)
-	if err != nil {
-		return err
-	}
-	_, err = newIDDocument(store).ReadAndUpdate(ctx, idSnapshot{}, func(idSnapshot, bool) (*storedID, error) { return &binding, nil })
+	return bindIdentity(ctx, store, id, replaced.Version+1, storedID.checkNotRestoring)
+}
+
+// bindIdentity replaces the identity, unless checkCurrent refuses it. Each attempt reads the authority after the
+// identity, so the last of several concurrent calls names the last authority.
+func bindIdentity(ctx context.Context, store *bucket.Client, id string, minAuthorityVersion uint64, checkCurrent func(storedID) error) error {
+	_, err := newIDDocument(store).ReadAndUpdate(ctx, idSnapshot{}, func(current idSnapshot, _ bool) (*storedID, error) {
+		if err := checkCurrent(current.Value); err != nil {
+			return nil, err
+		}
+		binding, err := prepareBinding(ctx, store, id, minAuthorityVersion)
+		return &binding, err
+	})
 	return err
+}
+
+// CheckRingClusterID returns document.ErrDamaged if the ring names another cluster than clusterID, which the identity
+// records. A data directory would take the ring's ID, and its next start would be refused.
+func CheckRingClusterID(clusterID, ringClusterID string) error {
+	if clusterID == ringClusterID {
+		return nil
+	}
+	return document.NewDamageError(idKey, "names cluster %s, but the ring names cluster %s; %s", clusterID, ringClusterID, repairAdvice)
 }
 
 // readOrProveAbsence returns the zero snapshot only if nothing shows that the bucket had an identity.
 func readOrProveAbsence(ctx context.Context, store bucket.Bucket, diskClusterID string) (idSnapshot, error) {
 	stored, err := newIDDocument(store).Read(ctx, idSnapshot{})
 	if err != nil || stored.Exists() {
-		return stored, err
+		return stored, cmp.Or(err, stored.Value.checkNotRestoring())
 	}
 	if diskClusterID != "" {
 		return stored, document.NewDamageError(idKey, "is missing, but the data directory belongs to cluster %s; check --bucket, %s",
@@ -129,7 +147,7 @@ func readOrProveAbsence(ctx context.Context, store bucket.Bucket, diskClusterID 
 	if err == nil && !stored.Exists() {
 		err = document.NewDamageError(idKey, "is missing, but object %s exists; %s", evidenceKey, repairAdvice)
 	}
-	return stored, err
+	return stored, cmp.Or(err, stored.Value.checkNotRestoring())
 }
 
 // findEvidence returns a key under evidencePrefixes, or "".
@@ -161,8 +179,8 @@ func bindFirstLocation(ctx context.Context, store *bucket.Client, unbound idSnap
 		return unbound, err
 	}
 	return newIDDocument(store).Update(ctx, unbound, func(current idSnapshot, _ bool) (*storedID, error) {
-		if current.Value.isBound() {
-			return nil, nil
+		if current.Value.isBound() || current.Value.isRestoring() {
+			return nil, current.Value.checkNotRestoring()
 		}
 		return &binding, nil
 	})

@@ -203,6 +203,6 @@ func requireGoldenCodec[Value any](t *testing.T, name string, value Value, codec
 
 func TestStoredFormats(t *testing.T) {
 	location := bucket.Location{Path: "logs/team", Endpoints: []string{"https://store.example"}, StoreID: "1@2"}
-	requireGoldenCodec(t, "v2-id.json", storedID{"ID", "0123456789abcdef", []bucket.Location{location}}, newIDDocument(nil).Codec)
+	requireGoldenCodec(t, "v2-id.json", storedID{ID: "ID", AuthorityFingerprint: "0123456789abcdef", Locations: []bucket.Location{location}}, newIDDocument(nil).Codec)
 	requireGoldenCodec(t, "v2-ca.json", Authority{[]byte("DER"), make([]byte, 32)}, newAuthorityDocument(nil).Codec)
 }

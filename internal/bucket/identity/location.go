@@ -2,7 +2,6 @@ package identity
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -14,16 +13,26 @@ import (
 // maxLocations bounds the list in the identity. A location that was dropped is tested again when it is next used.
 const maxLocations = 16
 
-// IsCopy reports whether the bucket holds an identity that is bound to another bucket.
-func IsCopy(ctx context.Context, store *bucket.Client) (bool, error) {
-	stored, err := newIDDocument(store).Read(ctx, idSnapshot{})
-	if err != nil || !stored.Value.isBound() {
+// relation is what is known about a bucket and the one to which its identity is bound.
+type relation int
+
+const (
+	relationUnknown relation = iota
+	relationSame
+	relationCopy
+)
+
+// isProvenCopy reports whether store provably is not the bucket to which stored is bound.
+func isProvenCopy(ctx context.Context, store *bucket.Client, stored storedID) (bool, error) {
+	if !stored.isBound() {
+		return false, nil
+	}
+	location, err := store.ReadLocation(ctx)
+	if err != nil {
 		return false, err
 	}
-	if _, err = checkLocation(ctx, store, stored); errors.Is(err, bucket.ErrUnsafe) {
-		return true, nil
-	}
-	return false, err
+	found, err := compareBuckets(ctx, store, location, stored.Locations)
+	return found == relationCopy, err
 }
 
 // checkLocation returns the location of store, and bucket.ErrUnsafe unless that is the bucket to which stored is bound.
@@ -32,8 +41,8 @@ func checkLocation(ctx context.Context, store *bucket.Client, stored idSnapshot)
 	if err != nil {
 		return location, err
 	}
-	isSame, err := isSameBucket(ctx, store, location, stored.Value.Locations)
-	if err == nil && !isSame {
+	found, err := compareBuckets(ctx, store, location, stored.Value.Locations)
+	if err == nil && found != relationSame {
 		err = fmt.Errorf("%w: cluster %s is bound to %s, and %s is not provably the same bucket; if it is a copy, run "+
 			"`ringlog admin restore` on it; if the bucket has moved, stop all nodes and run `ringlog admin rebind`",
 			bucket.ErrUnsafe, stored.Value.ID, stored.Value.Locations[0], location)
@@ -45,8 +54,8 @@ func checkLocation(ctx context.Context, store *bucket.Client, stored idSnapshot)
 func recordLocation(ctx context.Context, store bucket.Bucket, stored idSnapshot, location bucket.Location) error {
 	_, err := newIDDocument(store).Update(ctx, stored, func(current idSnapshot, _ bool) (*storedID, error) {
 		next := current.Value
-		if isListed(location, next.Locations) {
-			return nil, nil
+		if isListed(location, next.Locations) || next.isRestoring() {
+			return nil, next.checkNotRestoring()
 		}
 		next.Locations = slices.Concat(next.Locations[max(0, len(next.Locations)+1-maxLocations):], []bucket.Location{location})
 		return &next, nil
@@ -58,10 +67,10 @@ func isListed(location bucket.Location, listed []bucket.Location) bool {
 	return slices.ContainsFunc(listed, func(other bucket.Location) bool { return other.String() == location.String() })
 }
 
-// isSameBucket reports whether location, which is that of store, provably names the bucket at one of listed.
-func isSameBucket(ctx context.Context, store *bucket.Client, location bucket.Location, listed []bucket.Location) (bool, error) {
+// compareBuckets returns the relation of location, which is that of store, to the bucket at listed.
+func compareBuckets(ctx context.Context, store *bucket.Client, location bucket.Location, listed []bucket.Location) (relation, error) {
 	if isListed(location, listed) {
-		return true, nil
+		return relationSame, nil
 	}
 	var undecidedEndpoints []string
 	for _, other := range listed {
@@ -70,27 +79,35 @@ func isSameBucket(ctx context.Context, store *bucket.Client, location bucket.Loc
 		case other.StoreID == "" || location.StoreID == "":
 			undecidedEndpoints = append(undecidedEndpoints, other.Endpoints[0])
 		case other.StoreID == location.StoreID:
-			return true, nil
+			return relationSame, nil
 		}
 	}
 	if len(undecidedEndpoints) == 0 {
-		return false, nil
+		return relationCopy, nil
 	}
-	var isVisible atomic.Bool
+	var isVisible, isAbsent atomic.Bool
 	err := store.WithProbe(ctx, func(probeName string) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		var reads sync.WaitGroup
 		for _, endpoint := range undecidedEndpoints {
 			reads.Go(func() {
-				// An endpoint that fails gives no proof, like one that lacks the object.
-				if hasProbe, _ := store.HasProbeAt(ctx, endpoint, probeName); hasProbe {
+				// An endpoint that fails gives no proof.
+				if hasProbe, err := store.HasProbeAt(ctx, endpoint, probeName); hasProbe {
 					isVisible.Store(true)
 					cancel()
+				} else if err == nil {
+					isAbsent.Store(true)
 				}
 			})
 		}
 		reads.Wait()
 	})
-	return isVisible.Load(), err
+	switch {
+	case isVisible.Load():
+		return relationSame, err
+	case isAbsent.Load():
+		return relationCopy, err
+	}
+	return relationUnknown, err
 }

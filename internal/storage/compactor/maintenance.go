@@ -46,11 +46,15 @@ func (c *Compactor) Run(ctx context.Context) error {
 	})
 	// Collection has its own loop, because listing a very large tenant takes longer than a compaction interval.
 	loops.Go(func() error {
-		intervalCount := 0
+		// It takes two collections to find the keys that a restart has removed from the deletion queue, or that it has refused.
+		const recoveryCollectionCount = 2
+		intervalCount, lastRecoveryInterval := 0, recoveryCollectionCount
 		return c.runPeriodically(ctx, c.config.CompactionInterval, func(ctx context.Context) error {
+			if c.collector.TakeOverflow() {
+				lastRecoveryInterval = intervalCount + recoveryCollectionCount
+			}
 			intervalCount++
-			// A restart empties the deletion queue, and it takes two collections to find those keys again.
-			if intervalCount > 2 && intervalCount%collectionPeriod != 0 {
+			if intervalCount > lastRecoveryInterval && intervalCount%collectionPeriod != 0 {
 				return nil
 			}
 			return c.CollectGarbage(ctx)

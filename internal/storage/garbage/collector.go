@@ -1,8 +1,8 @@
 // Package garbage deletes the objects that commits have replaced, and those that failed writers have left.
 //
-// A replaced object waits in a queue in memory for the deletion delay. The delay only spares running queries a replan,
-// so a full queue deletes its oldest keys early. The bucket itself is the durable record of what remains to be deleted:
-// CollectTenant finds the keys that a restart removed from the queue.
+// A replaced object waits in a queue in memory for the deletion delay, on which backups rely, so nothing is deleted
+// early. The bucket itself is the durable record of what remains to be deleted: CollectTenant finds the keys that a
+// restart removed from the queue, and those that a full queue refused.
 package garbage
 
 import (
@@ -52,21 +52,24 @@ func (c *Collector) CommitChange(ctx context.Context, transaction *catalog.Trans
 // DeleteAfter deletes keys, which nothing may refer to again, before it returns if delay is 0, and otherwise later.
 func (c *Collector) DeleteAfter(ctx context.Context, keys []string, delay time.Duration) error {
 	if delay > 0 {
-		keys = c.queue.addKeys(keys, c.store.Environment().Now().Add(delay))
+		c.queue.addKeys(keys, c.store.Environment().MonotonicNow().Add(delay))
+		return nil
 	}
 	return c.deleteKeys(ctx, keys)
 }
+
+// TakeOverflow reports whether the queue has refused a key since the last call.
+func (c *Collector) TakeOverflow() bool { return c.queue.hasOverflowed.Swap(false) }
 
 // IsQueued reports whether key awaits its deletion by c.
 func (c *Collector) IsQueued(key string) bool { return c.queue.containsKey(key) }
 
 // DeleteDueObjects deletes the keys whose delay has passed.
 func (c *Collector) DeleteDueObjects(ctx context.Context) error {
-	return c.deleteKeys(ctx, c.queue.removeDueKeys(c.store.Environment().Now()))
+	return c.deleteKeys(ctx, c.queue.removeDueKeys(c.store.Environment().MonotonicNow()))
 }
 
-// deleteKeys stops at the first error, and queues the remaining keys again. Only if the bucket refuses deletions while
-// the queue is full are keys left to CollectTenant.
+// deleteKeys stops at the first error, and queues the remaining keys again.
 func (c *Collector) deleteKeys(ctx context.Context, keys []string) error {
 	if len(keys) == 0 {
 		return nil
@@ -74,7 +77,7 @@ func (c *Collector) deleteKeys(ctx context.Context, keys []string) error {
 	environment := c.store.Environment()
 	return environment.RunUntilError(ctx, len(keys), maxParallelDeletes, func(ctx context.Context, index int) error {
 		if err := c.store.Bucket().Delete(ctx, keys[index]); err != nil {
-			c.queue.addKeys(keys[index:index+1], environment.Now())
+			c.queue.addKeys(keys[index:index+1], environment.MonotonicNow())
 			return err
 		}
 		c.deletionCounter.Inc()

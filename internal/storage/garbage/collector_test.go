@@ -3,50 +3,55 @@ package garbage
 import (
 	"context"
 	"errors"
-	"strconv"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/buckettest"
 	"ringlog/internal/catalog"
 )
 
-func TestNeitherAFullQueueNorAFailedRequestLosesAKey(t *testing.T) {
+func TestNothingIsDeletedEarlyAndNoKeyIsLost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const keyCount, capacity = 45_000, 1 << 15
-		memory := buckettest.NewMemory()
-		collector := NewCollector(catalog.NewStore(catalog.Config{Bucket: memory}), capacity, prometheus.NewCounter(prometheus.CounterOpts{}))
-		var deletionCount atomic.Int64
-		var isFailing atomic.Bool
-		memory.SetHook(func(context.Context, bucket.Operation, string, func() error) error {
-			if isFailing.Load() {
-				return errors.New("injected fault")
-			}
-			deletionCount.Add(1)
-			return nil
-		})
-		for index := range keyCount {
-			if err := collector.DeleteAfter(t.Context(), []string{strconv.Itoa(index)}, time.Minute); err != nil {
-				t.Fatal(err)
+		const objectCount, capacity, tenant = 50, 32, "acme"
+		ctx, memory := t.Context(), buckettest.NewMemory()
+		environment := catalog.NewSystemEnvironment()
+		var clockStep time.Duration
+		environment.Now = func() time.Time { return time.Now().Add(clockStep) }
+		store := catalog.NewStore(catalog.Config{Bucket: memory, Environment: &environment})
+		deletionCounter := prometheus.NewCounter(prometheus.CounterOpts{})
+		collector := NewCollector(store, capacity, deletionCounter)
+		requireDeletions := func(expected int, err error) {
+			t.Helper()
+			if actual := int(testutil.ToFloat64(deletionCounter)); actual != expected || err != nil {
+				t.Fatalf("deleted %d objects with the error %v, expected %d", actual, err, expected)
 			}
 		}
-		if actual := len(collector.queue.dueTimes); actual > capacity || actual < capacity*7/8 {
-			t.Errorf("the queue holds %d keys, expected nearly %d", actual, capacity)
+		transaction, err := store.Begin(ctx, tenant)
+		requireDeletions(0, err)
+		for range objectCount {
+			object := transaction.NewObject()
+			requireDeletions(0, errors.Join(memory.Put(ctx, object.Key(), nil), collector.DeleteAfter(ctx, []string{object.Key()}, time.Minute)))
 		}
+		clockStep = time.Hour
+		requireDeletions(0, collector.DeleteDueObjects(ctx))
+
 		time.Sleep(time.Minute)
-		for _, expectsError := range []bool{true, false} {
-			isFailing.Store(expectsError)
-			if err := collector.DeleteDueObjects(t.Context()); (err != nil) != expectsError {
-				t.Fatalf("DeleteDueObjects returned %v, with expectsError %v", err, expectsError)
-			}
+		memory.SetHook(func(context.Context, bucket.Operation, string, func() error) error {
+			return errors.New("injected fault")
+		})
+		if collector.DeleteDueObjects(ctx) == nil {
+			t.Fatal("DeleteDueObjects succeeded, although the bucket fails")
 		}
-		if actual := deletionCount.Load(); actual != keyCount {
-			t.Errorf("deleted %d keys, expected %d", actual, keyCount)
-		}
+		memory.SetHook(nil)
+		requireDeletions(capacity, collector.DeleteDueObjects(ctx))
+
+		requireDeletions(capacity, collector.CollectTenant(ctx, tenant, catalog.CollectAllEpochs, time.Minute))
+		time.Sleep(time.Minute)
+		requireDeletions(objectCount, collector.DeleteDueObjects(ctx))
 	})
 }

@@ -1,45 +1,31 @@
 package garbage
 
 import (
-	"cmp"
-	"maps"
 	"slices"
-	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
-// evictionDivisor selects the share of a full queue that is evicted at once, which amortizes the sorting.
-const evictionDivisor = 16
-
 // deletionQueue holds obsolete keys until their deletion delay has passed.
 type deletionQueue struct {
-	capacity int
-	mutex    sync.Mutex
-	dueTimes map[string]time.Time
+	capacity      int
+	hasOverflowed atomic.Bool
+	mutex         sync.Mutex
+	dueTimes      map[string]time.Time
 }
 
-// addKeys queues keys for dueTime, or for their earlier time if they are queued already. If that exceeds the capacity, it
-// removes and returns the keys that are due first.
-func (q *deletionQueue) addKeys(keys []string, dueTime time.Time) (evictedKeys []string) {
+// addKeys queues keys for dueTime, or for their earlier time if they are queued already. It omits those beyond the capacity.
+func (q *deletionQueue) addKeys(keys []string, dueTime time.Time) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for _, key := range keys {
-		if queuedTime, isQueued := q.dueTimes[key]; !isQueued || dueTime.Before(queuedTime) {
+		if queuedTime, isQueued := q.dueTimes[key]; !isQueued && len(q.dueTimes) >= q.capacity {
+			q.hasOverflowed.Store(true)
+		} else if !isQueued || dueTime.Before(queuedTime) {
 			q.dueTimes[key] = dueTime
 		}
 	}
-	if len(q.dueTimes) <= q.capacity {
-		return nil
-	}
-	queuedKeys := slices.SortedFunc(maps.Keys(q.dueTimes), func(a, b string) int {
-		return cmp.Or(q.dueTimes[a].Compare(q.dueTimes[b]), strings.Compare(a, b))
-	})
-	evictedKeys = queuedKeys[:len(queuedKeys)-q.capacity+q.capacity/evictionDivisor]
-	for _, key := range evictedKeys {
-		delete(q.dueTimes, key)
-	}
-	return evictedKeys
 }
 
 func (q *deletionQueue) containsKey(key string) bool {

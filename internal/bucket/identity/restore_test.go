@@ -1,0 +1,60 @@
+package identity
+
+import (
+	"errors"
+	"testing"
+
+	"ringlog/internal/bucket"
+	"ringlog/internal/bucket/document"
+)
+
+var errRefused = errors.New("injected refusal")
+
+func requireCopy(isCopy bool) error {
+	if !isCopy {
+		return errRefused
+	}
+	return nil
+}
+
+func prepareNothing(bucket.Bucket, string) error { return nil }
+
+func TestBucketIsNoCopyIfItsListedEndpointFails(t *testing.T) {
+	stores := newTestStores(t)
+	stores.hidesStoreID = true
+	store := stores.startStore()
+	original, endpoint := stores.openOnNewPort(store, "logs")
+	requireLoad(t, original)
+	copied, _ := stores.openOnNewPort(stores.startStore(), "logs")
+	copyIdentity(t, original, copied)
+	_, err := Restore(t.Context(), copied, requireCopy, prepareNothing)
+	requireError(t, err, nil)
+
+	alias, _ := stores.openOnNewPort(store, "logs")
+	for range 2 {
+		_, err = Restore(t.Context(), alias, requireCopy, prepareNothing)
+		requireError(t, err, errRefused)
+		endpoint.Close()
+	}
+}
+
+func TestUnfinishedRestoreStartsNoNodeAndIsContinued(t *testing.T) {
+	ctx, store := t.Context(), newTestStores(t).createBucket()
+	original := requireLoad(t, store)
+	var innerID string
+	outerID, err := Restore(ctx, store, func(bool) error { return nil }, func(restoring bucket.Bucket, _ string) (err error) {
+		_, err = Load(ctx, store, "")
+		for _, err := range []error{err, VerifyStored(ctx, store), Rebind(ctx, store, original.ID)} {
+			requireError(t, err, document.ErrDamaged)
+		}
+		innerID, err = Restore(ctx, store, requireCopy, prepareNothing)
+		requireError(t, err, nil)
+		_, err = restoring.PutIf(ctx, "ring/ring.json.gz", nil, "")
+		requireError(t, err, errRestoreFinished)
+		return nil
+	})
+	requireError(t, err, nil)
+	if actual := requireLoad(t, store).ID; actual != innerID || actual != outerID || actual == original.ID {
+		t.Errorf("cluster %s was restored as %s; expected the new ID that both commands returned, %s and %s", original.ID, actual, innerID, outerID)
+	}
+}
