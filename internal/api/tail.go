@@ -90,8 +90,9 @@ func (s *server) serveTail(writer http.ResponseWriter, request *http.Request) er
 	defer opened.Close()
 	writer.Header().Set(tailOpenedAtHeader, strconv.FormatInt(opened.GetStartPosition(), 10))
 	// Accept refuses an Origin that differs from Host, and writes its own error responses.
-	if connection, err := websocket.Accept(writer, request, &websocket.AcceptOptions{Subprotocols: []string{tailSubprotocol}}); err == nil {
-		s.runTail(request, connection, opened)
+	output := &tailOutput{ResponseWriter: writer}
+	if connection, err := websocket.Accept(output, request, &websocket.AcceptOptions{Subprotocols: []string{tailSubprotocol}}); err == nil {
+		s.runTail(request, connection, output, opened)
 	}
 	return nil
 }
@@ -117,7 +118,7 @@ func (s *server) openTail(writer http.ResponseWriter, request *http.Request, ten
 }
 
 // runTail sends the messages of opened until the client disconnects or an error closes the connection.
-func (s *server) runTail(request *http.Request, connection *websocket.Conn, opened *tail.Tail) {
+func (s *server) runTail(request *http.Request, connection *websocket.Conn, output *tailOutput, opened *tail.Tail) {
 	// The end of a context that a read or write uses closes the connection without a reason.
 	connectionContext := connection.CloseRead(context.WithoutCancel(request.Context()))
 	ctx, cancel := context.WithCancelCause(connectionContext)
@@ -129,14 +130,23 @@ func (s *server) runTail(request *http.Request, connection *websocket.Conn, open
 	err := opened.Run(ctx, func(message tail.Message) error {
 		writeContext, cancelWrite := context.WithTimeout(connectionContext, tailWriteTimeout)
 		defer cancelWrite()
-		output, err := connection.Writer(writeContext, websocket.MessageText)
+		fragments, err := connection.Writer(writeContext, websocket.MessageText)
 		if err != nil {
 			return err
 		}
-		stream := &jsonStream{output: output}
+		stream := &jsonStream{output: writerFunc(func(data []byte) (int, error) {
+			if err := output.waitForWrites(writeContext); err != nil {
+				return 0, err
+			}
+			return fragments.Write(data)
+		})}
 		stream.writeTailMessage(message, isCategorized, isResumable)
 		stream.flush()
-		return output.Close()
+		// After a failed write, the message must not be completed.
+		if err := output.waitForWrites(writeContext); err != nil {
+			return err
+		}
+		return fragments.Close()
 	})
 	reason := err.Error()
 	// An error means that the connection is already closed.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 )
@@ -52,7 +53,8 @@ func (p *tailPosition) advance(frame tailFrame) (message TailMessage) {
 	for _, dropped := range frame.Dropped {
 		message.DroppedCount += p.countOmission(dropped.Timestamp)
 	}
-	p.arrival = max(p.arrival, frame.Position)
+	// A position decreases only if the cluster's time was corrected backward.
+	p.arrival = cmp.Or(frame.Position, p.arrival)
 	for len(p.delivered) > 0 && p.delivered[0].arrival < p.arrival {
 		p.delivered = p.delivered[1:]
 	}

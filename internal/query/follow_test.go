@@ -329,3 +329,22 @@ func TestResumedFollowerReadsABlockWithManyEntriesAndLongLabels(t *testing.T) {
 	f.resumeFollower()
 	f.requireLines(slices.Repeat([]string{"line"}, 60_000)...)
 }
+
+func TestFollowerContinuesAfterTheTimeIsCorrectedBackward(t *testing.T) {
+	f := newFollowTest(t)
+	f.requireLines(f.pushRange(0, 10, 1)...)
+	f.clock.advance(2 * time.Minute)
+	f.requireLines()
+	expected := f.pushRange(0, 20, 1)
+	f.clock.advance(-time.Hour)
+	expected = append(expected, f.pushRange(0, 30, 1)...)
+	if lines, err := f.readLines(); err == nil {
+		t.Errorf("expected an error that closes the tail, actual %q", lines)
+	}
+	f.clock.advance(time.Minute)
+	f.resumeFollower()
+	f.requireLines(expected...)
+	f.requireLines(f.pushRange(0, 40, 1)...)
+	f.flushAll(300)
+	f.requireLines()
+}

@@ -32,11 +32,14 @@ type ArrivalFilter struct {
 	HistoryEnd int64 `cbor:"3,keyasint"`
 	// Only, unless it is empty, is sorted and has all the selected arrivals.
 	Only []int64 `cbor:"4,keyasint,omitempty"`
+	// Excluded holds arrivals that are not selected.
+	Excluded model.TimeRange `cbor:"5,keyasint"`
 }
 
 func (f *ArrivalFilter) selects(arrival, timestamp int64) bool {
 	_, isListed := slices.BinarySearch(f.Only, arrival)
-	return arrival >= f.First && (arrival >= f.Start || timestamp > f.HistoryEnd) && (isListed || len(f.Only) == 0)
+	return arrival >= f.First && (arrival >= f.Start || timestamp > f.HistoryEnd) && (isListed || len(f.Only) == 0) &&
+		!f.Excluded.Contains(arrival)
 }
 
 // PushSummary describes the entries of one source that have one last arrival.

@@ -14,14 +14,14 @@ import (
 // extends it, so that the tail drops nothing while it catches up.
 const backpressurePeriod = 2 * maxClientWait
 
-// visitError is an error after which entries that the Follower has passed on are neither queued nor reported.
-type visitError struct{ error }
+// finalError closes a tail, because a further read would leave entries neither sent nor reported.
+type finalError struct{ error }
 
-func (e visitError) Unwrap() error { return e.error }
+func (e finalError) Unwrap() error { return e.error }
 
-func isVisitError(err error) bool {
-	_, isVisitError := errors.AsType[visitError](err)
-	return isVisitError
+func isFinalError(err error) bool {
+	_, isFinalError := errors.AsType[finalError](err)
+	return isFinalError
 }
 
 // poll is one read of the source.
@@ -45,12 +45,12 @@ func (p *poll) visitBatch(ctx context.Context, batch Batch) error {
 	p.hasVisited = true
 	p.hasBackpressure = p.hasBackpressure || isDelayed || time.Now().Before(t.backpressureEnd)
 	if !p.hasBackpressure && time.Since(p.progressTime) > failureTimeout {
-		return visitError{errTooSlow}
+		return finalError{errTooSlow}
 	}
 	t.finishRead()
 	previousWait := p.clientWait
 	if err := cmp.Or(p.enqueueEntries(ctx, batch.Entries), p.reportEntries(ctx, batch.Undecided)); err != nil {
-		return visitError{err}
+		return finalError{err}
 	}
 	if batch.IsReplay {
 		p.progressTime = time.Now()

@@ -15,15 +15,22 @@ import (
 	"ringlog/internal/query/logs"
 	"ringlog/internal/query/plan"
 	"ringlog/internal/quorum"
+	"ringlog/internal/status"
 )
 
 const (
 	// maxVisibilityDelay bounds the time from the Arrival of one attempt of a push to the acknowledgment of that attempt,
 	// plus the difference between the corrected clocks of two nodes. An attempt that failed can become visible at any time.
 	maxVisibilityDelay = time.Minute
+	// maxPositionLead is how far a position from another node may lie after the clock, unless that was corrected backward.
+	maxPositionLead = time.Second
+	// correctionLookback is how far a resume from a position before such a correction reads back.
+	correctionLookback = 10 * time.Minute
 	// concurrentBatchCount is the number of batches of records that a Follower reads at once.
 	concurrentBatchCount = 4
 )
+
+var errClockCorrected = finalError{status.Errorf(status.Unavailable, "the cluster's time was corrected backward; reconnect for the later entries")}
 
 // Batch holds entries that a Follower has not passed before.
 type Batch struct {
@@ -61,6 +68,8 @@ type Follower struct {
 	// filter excludes the entries that precede the Follower.
 	filter         logs.ArrivalFilter
 	maxMissedBytes int64
+	// futurePosition, unless it is 0, is a position of Resume from before the time was corrected backward.
+	futurePosition int64
 
 	records    followedRecords
 	objects    followedObjects
@@ -131,7 +140,12 @@ func Resume(querier *query.Services, request logs.Request, position int64, limit
 	if err := request.Validate(); err != nil {
 		return nil, err
 	}
+	var futurePosition int64
+	if now := querier.Clock.Now(); position > now.Add(maxPositionLead).UnixMicro() {
+		futurePosition, position = position, now.Add(-correctionLookback).UnixMicro()
+	}
 	f := newFollower(querier, request, logs.ArrivalFilter{First: position, Start: position, HistoryEnd: math.MaxInt64}, limits)
+	f.futurePosition = futurePosition
 	f.objects.hasGap, f.progress.isReplaying = true, true
 	return f, nil
 }
@@ -158,6 +172,13 @@ func (f *Follower) findBacklog(ctx context.Context, request logs.Request) ([]log
 // GetPosition returns an Arrival before which every acknowledged attempt has been visited, or precedes the Follower.
 func (f *Follower) GetPosition() int64 {
 	return max(f.filter.Start, f.getProgress().completeArrival)
+}
+
+// getFilter returns f.filter without the arrivals that can only be from before a futurePosition.
+func (f *Follower) getFilter() logs.ArrivalFilter {
+	filter := f.filter
+	filter.Excluded = model.TimeRange{Min: f.querier.Clock.Now().Add(maxVisibilityDelay).UnixMicro(), Max: f.futurePosition - 1}
+	return filter
 }
 
 // getProgress returns a copy whose objects must not be used.

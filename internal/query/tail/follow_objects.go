@@ -169,7 +169,8 @@ func (f *Follower) readLevel0Object(ctx context.Context, key string, mayVisit bo
 	if progress.replayedSources[source.GetKey()] {
 		return math.MaxInt64, nil
 	}
-	pushes, err := f.querier.Logs.SummarizePushes(ctx, f.request, f.filter, source)
+	filter := f.getFilter()
+	pushes, err := f.querier.Logs.SummarizePushes(ctx, f.request, filter, source)
 	pushes = slices.DeleteFunc(pushes, func(push logs.PushSummary) bool {
 		return f.duplicates.pushes.hasRead(object.Partition, push.Arrival, push.Digest) ||
 			push.Arrival < progress.completeArrival && !f.duplicates.pushes.isComplete(push.Arrival)
@@ -177,7 +178,7 @@ func (f *Follower) readLevel0Object(ctx context.Context, key string, mayVisit bo
 	if err != nil || len(pushes) == 0 {
 		return math.MaxInt64, err
 	}
-	filter, size := f.filter, int64(0)
+	var size int64
 	for _, push := range pushes {
 		filter.Only = append(filter.Only, push.Arrival)
 		size += push.Bytes

@@ -37,10 +37,13 @@ func (r *followedRecords) skipListing(listing *quorum.Listing) {
 	}
 }
 
-// ReadRecords passes the entries of the records that it has not read before to visit. After an error that is not from
-// visit, it can be called again.
+// ReadRecords passes the entries of the records that it has not read before to visit. After an error that is neither final
+// nor from visit, it can be called again.
 func (f *Follower) ReadRecords(ctx context.Context, visit Visitor) error {
 	listedAt := f.querier.Clock.Now()
+	if f.GetPosition() > listedAt.Add(maxPositionLead).UnixMicro() {
+		return errClockCorrected
+	}
 	listing, err := f.listSources(ctx, f.records.cursor)
 	if err != nil {
 		return err
@@ -107,7 +110,7 @@ func (r *followedRecords) batchUnread(listing *quorum.Listing, replayed map[plan
 
 // readBatches reads batches concurrently, and visits those that it could read in their order.
 func (f *Follower) readBatches(ctx context.Context, batches [][]plan.Source, visit Visitor) error {
-	filter := f.filter
+	filter := f.getFilter()
 	filter.Start -= clockTolerance.Microseconds()
 	pages, failures := make([]logs.ArrivalPage, len(batches)), make([]error, len(batches))
 	var group sync.WaitGroup

@@ -33,7 +33,7 @@ func (f *Follower) startFullReplay() {
 }
 
 func (f *Follower) startReplay(firstArrival int64, readAt time.Time, objectKeys []string) {
-	filter := f.filter
+	filter := f.getFilter()
 	filter.First = max(firstArrival, f.getProgress().completeArrival)
 	f.objects.replay = &replay{
 		reader: f.querier.Logs.NewArrivalReader(f.request, filter), readAt: readAt, objectKeys: objectKeys, endArrival: math.MaxInt64,
@@ -46,7 +46,9 @@ func (f *Follower) continueReplay(ctx context.Context, visit Visitor) error {
 	f.updateProgress(func(progress *followProgress) { progress.isReplaying = current.isFull })
 	for current.reader.GetNextArrival() < current.endArrival {
 		if err := current.reader.ReadPage(ctx, func(page *logs.ArrivalPage) error {
-			current.endArrival = min(current.endArrival, f.querier.Clock.Now().Add(maxVisibilityDelay).UnixMicro())
+			if f.futurePosition == 0 {
+				current.endArrival = min(current.endArrival, f.querier.Clock.Now().Add(maxVisibilityDelay).UnixMicro())
+			}
 			return f.visitPage(ctx, page, current, visit)
 		}); err != nil {
 			return err

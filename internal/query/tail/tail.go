@@ -110,7 +110,7 @@ func (t *Tail) pollSource(ctx context.Context, read func(context.Context, Visito
 		}
 		current := &poll{tail: t, progressTime: lastProgress}
 		err := read(ctx, func(batch Batch) error { return current.visitBatch(ctx, batch) })
-		if status.GetCode(err) == status.InvalidArgument || isVisitError(err) {
+		if status.GetCode(err) == status.InvalidArgument || isFinalError(err) {
 			return err
 		}
 		t.finishRead()
