@@ -32,7 +32,7 @@ entry is reported if no push is repeated or divided. Both passed with `-follow-s
 
 Rules 1 and 4 need the store to keep the arrivals of an entry's copies. It loses one in three cases:
 
-- A round of a large tenant omits a copy of a published entry, and does not rewrite that entry.
+- A round of a large tenant, or a compaction, omits a copy of an entry that a checked object has, and does not rewrite that entry.
 - A merge of more than 4 MiB on one timestamp of one stream has written the first copy before it reads the last.
 - A failed attempt that the tail has sent is only on a replica that no longer answers.
 

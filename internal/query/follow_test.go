@@ -348,3 +348,14 @@ func TestFollowerContinuesAfterTheTimeIsCorrectedBackward(t *testing.T) {
 	f.flushAll(300)
 	f.requireLines()
 }
+
+func TestFollowerRecognizesFlushedPushesThatItsLogHasEvicted(t *testing.T) {
+	f := newFollowTestWithLimits(t, tail.Limits{GenerationSize: 1, LoggedPushCount: 8})
+	for index := range int64(60) {
+		f.requireLines(f.pushRange(0, 100+2*index, 2)...)
+		if index%20 == 19 {
+			f.flushAll(300)
+			f.requireLines()
+		}
+	}
+}

@@ -127,7 +127,7 @@ func (d *duplicateFilter) newPart(arrival int64, source *plan.Source, readID uin
 	case source.Section != nil:
 		part.partition = source.Section.Partition
 	default:
-		part.partition = source.Record.Partition
+		part.partition, part.isUnflushed = source.Record.Partition, true
 		if isWhole {
 			part.readID = wholeRecordReadID
 		}

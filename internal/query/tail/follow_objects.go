@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"ringlog/internal/catalog"
-	"ringlog/internal/query/logs"
 	"ringlog/internal/query/plan"
 	"ringlog/internal/query/snapshot"
 	"ringlog/internal/quorum"
@@ -171,12 +170,11 @@ func (f *Follower) readLevel0Object(ctx context.Context, key string, mayVisit bo
 	}
 	filter := f.getFilter()
 	pushes, err := f.querier.Logs.SummarizePushes(ctx, f.request, filter, source)
-	pushes = slices.DeleteFunc(pushes, func(push logs.PushSummary) bool {
-		return f.duplicates.pushes.hasRead(object.Partition, push.Arrival, push.Digest) ||
-			push.Arrival < progress.completeArrival && !f.duplicates.pushes.isComplete(push.Arrival)
-	})
-	if err != nil || len(pushes) == 0 {
+	if err != nil {
 		return math.MaxInt64, err
+	}
+	if pushes = f.duplicates.pushes.selectUnread(object.Partition, pushes, progress.completeArrival); len(pushes) == 0 {
+		return math.MaxInt64, nil
 	}
 	var size int64
 	for _, push := range pushes {

@@ -1,16 +1,19 @@
 package tail
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"sort"
 	"sync"
+	"time"
 
 	"ringlog/internal/model"
+	"ringlog/internal/query/logs"
 )
 
 const (
-	// maxLoggedPushes bounds a pushLog to 3.5 MiB.
+	// maxLoggedPushes bounds a pushLog to 4 MiB.
 	maxLoggedPushes = 1 << 16
 	// publishedPartition is the partition of the entries of tenant objects.
 	publishedPartition model.PartitionID = math.MaxUint32
@@ -27,7 +30,9 @@ type loggedPush struct {
 	passedRange          model.TimeRange
 	// historyIndex is the number of entries that the history had received before the read.
 	historyIndex int64
-	partition    model.PartitionID
+	// isUnflushed is set for a record, until a level-0 object has the entries.
+	isUnflushed bool
+	partition   model.PartitionID
 	// An entry that one read decides is in no earlier element with its arrival and its readID, unless the digests are equal.
 	readID uint32
 }
@@ -41,6 +46,18 @@ type pushLog struct {
 	// pushes is sorted by arrival. It may lack pushes with an arrival below firstCompleteArrival.
 	pushes               []loggedPush
 	firstCompleteArrival int64
+	// evictedDigests holds the sums of the digests of the evicted elements with isUnflushed.
+	evictedDigests map[pushGroup]uint64
+}
+
+// pushGroup is the pushes of one partition that arrived in one second.
+type pushGroup struct {
+	partition model.PartitionID
+	second    int64
+}
+
+func getPushGroup(partition model.PartitionID, arrival int64) pushGroup {
+	return pushGroup{partition, time.UnixMicro(arrival).Unix()}
 }
 
 // findLocked returns the pushes with an arrival in arrivals, and the index after them.
@@ -62,10 +79,49 @@ func (l *pushLog) addPush(added loggedPush) {
 		return
 	}
 	if l.pushes = slices.Insert(l.pushes, end, added); len(l.pushes) >= l.maxCount {
-		evictedCount := max(l.maxCount/8, 1)
-		l.firstCompleteArrival = max(l.firstCompleteArrival, l.pushes[evictedCount-1].arrival+1)
-		l.pushes = slices.Delete(l.pushes, 0, evictedCount)
+		l.evictLocked(l.pushes[l.maxCount/8].arrival)
 	}
+}
+
+func (l *pushLog) evictLocked(lastArrival int64) {
+	if l.evictedDigests == nil {
+		l.evictedDigests = map[pushGroup]uint64{}
+	}
+	evicted, end := l.findLocked(model.TimeRange{Min: math.MinInt64, Max: lastArrival})
+	for _, logged := range evicted {
+		if logged.isUnflushed {
+			l.evictedDigests[getPushGroup(logged.partition, logged.arrival)] += logged.digest
+		}
+	}
+	l.firstCompleteArrival = max(l.firstCompleteArrival, lastArrival+1)
+	l.pushes = slices.Delete(l.pushes, 0, end)
+}
+
+// selectUnread returns those of the pushes of a level-0 object that may have an unread entry of an acknowledged attempt, or
+// that the log shows to be unread. Every acknowledged attempt before completeArrival is read.
+func (l *pushLog) selectUnread(partition model.PartitionID, pushes []logs.PushSummary, completeArrival int64) []logs.PushSummary {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	evictedDigests := map[pushGroup]uint64{}
+	pushes = slices.DeleteFunc(pushes, func(push logs.PushSummary) bool {
+		found, _ := l.findLocked(newPointRange(push.Arrival))
+		for index := range found {
+			found[index].isUnflushed = found[index].isUnflushed && found[index].partition != partition
+		}
+		isRead := hasDigest(found, partition, push.Digest)
+		if !isRead && push.Arrival < l.firstCompleteArrival {
+			evictedDigests[getPushGroup(partition, push.Arrival)] += push.Digest
+		}
+		return isRead
+	})
+	pushes = slices.DeleteFunc(pushes, func(push logs.PushSummary) bool {
+		group := getPushGroup(partition, push.Arrival)
+		return push.Arrival < l.firstCompleteArrival && (push.Arrival < completeArrival || evictedDigests[group] == l.evictedDigests[group])
+	})
+	maps.DeleteFunc(l.evictedDigests, func(group pushGroup, digest uint64) bool {
+		return digest == evictedDigests[group] || group.second < time.UnixMicro(completeArrival).Unix()
+	})
+	return pushes
 }
 
 // isComplete reports whether the log has every element that was added with arrival or a later one.
@@ -80,6 +136,10 @@ func (l *pushLog) hasRead(partition model.PartitionID, arrival int64, digest uin
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	found, _ := l.findLocked(newPointRange(arrival))
+	return hasDigest(found, partition, digest)
+}
+
+func hasDigest(found []loggedPush, partition model.PartitionID, digest uint64) bool {
 	var partitionDigest, passedDigest uint64
 	for _, logged := range found {
 		if logged.digest == digest {
