@@ -5,6 +5,8 @@ import (
 	"math"
 
 	"github.com/dustin/go-humanize"
+
+	"ringlog/internal/model"
 )
 
 // byteSize is a flag value such as 512MiB or 2GB.
@@ -20,7 +22,7 @@ func (s *byteSize) String() string {
 }
 
 func (s *byteSize) Set(text string) error {
-	value, err := humanize.ParseBytes(text)
+	value, err := model.ParseByteSize(text)
 	if err != nil || value > math.MaxInt64 {
 		return fmt.Errorf("%q is not a size such as 512MiB or 2GB", text)
 	}

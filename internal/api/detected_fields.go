@@ -1,6 +1,8 @@
 package api
 
 import (
+	"cmp"
+	"context"
 	"maps"
 	"net/http"
 	"slices"
@@ -8,9 +10,13 @@ import (
 	"strings"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"ringlog/internal/logql"
+	"ringlog/internal/memory"
 	"ringlog/internal/model"
 	"ringlog/internal/query/logs"
+	"ringlog/internal/query/plan"
 )
 
 const (
@@ -18,6 +24,11 @@ const (
 	// maxSampledLines bounds the parameter line_limit, and maxSampledValues the distinct values of all fields together.
 	maxSampledLines  = 5000
 	maxSampledValues = 200_000
+	// The names and paths of the fields may take from minFieldBytes to maxFieldBytes, by the size of the entries.
+	minFieldBytes, maxFieldBytes         = 1 << 20, 16 << 20
+	fieldOverheadBytes, pathElementBytes = 256, 16
+	// maxExtractionBytes bounds the memory of logql.ExtractFields for a line of an ordinary length.
+	maxExtractionBytes = 32 << 20
 )
 
 // fieldType is the narrowest type that all sampled values of a field have.
@@ -41,30 +52,66 @@ type detectedField struct {
 	Parsers  []string `json:"parsers"`
 	JSONPath []string `json:"jsonPath,omitempty"`
 
-	values map[string]struct{}
+	valueHashes map[uint64]struct{}
 }
 
-// fieldSample holds the fields of some entries, by name.
+// fieldSample holds the fields of some entries, by name. It shares no memory with what a parser has extracted.
 type fieldSample struct {
-	fields     map[string]*detectedField
-	valueCount int
+	fields map[string]*detectedField
+	// listedValues holds the values of the field listedName.
+	listedName   string
+	listedValues map[string]struct{}
+	valueCount   int
+	// remainingBytes is the room for further fields.
+	remainingBytes int
 }
 
-func sampleFields(entries []logql.Entry) map[string]*detectedField {
-	sample := fieldSample{fields: map[string]*detectedField{}}
-	for _, entry := range entries {
-		for _, label := range entry.Metadata {
-			sample.addValue("", logql.Field{Name: label.Name, Value: label.Value})
-		}
-		parser, fields := logql.ExtractFields([]byte(entry.Line))
-		for _, field := range fields {
-			if entry.Stream.Get(field.Name) != "" || entry.Metadata.Get(field.Name) != "" {
-				field.Name += model.CollisionSuffix
-			}
-			sample.addValue(parser, field)
-		}
+// sampleFields parses entries within the memory, the CPU share and the deadline of the request of ctx.
+func (s *server) sampleFields(ctx context.Context, entries []logql.Entry, listedName string) (*fieldSample, error) {
+	// The factors are the most that a byte of input can need: as a new field, and as part of a flattened name.
+	const fieldFactor, extractionFactor = 32, 128
+	var totalBytes, maxBytes int
+	for index := range entries {
+		size := entries[index].EstimateBytes()
+		totalBytes, maxBytes = totalBytes+size, max(maxBytes, size)
 	}
-	return sample.fields
+	sample := &fieldSample{
+		fields: map[string]*detectedField{}, listedName: listedName, listedValues: map[string]struct{}{},
+		remainingBytes: min(minFieldBytes+fieldFactor*totalBytes, maxFieldBytes),
+	}
+	slotRequest := getSlotRequest(ctx)
+	slotRequest.Priority = 0
+	ctx, cancel := plan.WithQueryDeadline(ctx, s.QueryTimeout)
+	defer cancel()
+	reservation, err := s.Memory.Reserve(ctx, memory.Request{
+		Class: memory.Aggregate, Tenant: slotRequest.Tenant, Bytes: int64(sample.remainingBytes + min(extractionFactor*maxBytes, maxExtractionBytes)),
+	})
+	if err != nil {
+		return nil, err
+	}
+	reservation.ReleaseAfterResponse(ctx)
+	return sample, s.Scheduler.Run(ctx, slotRequest, func(checkpoint func() error) error {
+		for index := 0; index < len(entries) && sample.valueCount < maxSampledValues; index++ {
+			if err := cmp.Or(context.Cause(ctx), checkpoint()); err != nil {
+				return err
+			}
+			sample.addEntry(&entries[index])
+		}
+		return nil
+	})
+}
+
+func (s *fieldSample) addEntry(entry *logql.Entry) {
+	for _, label := range entry.Metadata {
+		s.addValue("", logql.Field{Name: label.Name, Value: label.Value})
+	}
+	parser, fields := logql.ExtractFields([]byte(entry.Line))
+	for _, field := range fields {
+		if entry.Stream.Get(field.Name) != "" || entry.Metadata.Get(field.Name) != "" {
+			field.Name += model.CollisionSuffix
+		}
+		s.addValue(parser, field)
+	}
 }
 
 // addValue ignores empty values, and all values once the sample is full. parser is "" for structured metadata.
@@ -74,8 +121,12 @@ func (s *fieldSample) addValue(parser string, extracted logql.Field) {
 	}
 	field := s.fields[extracted.Name]
 	if field == nil {
-		field = &detectedField{Label: extracted.Name, values: map[string]struct{}{}}
-		s.fields[extracted.Name] = field
+		if s.remainingBytes <= 0 && extracted.Name != s.listedName {
+			return
+		}
+		field = &detectedField{Label: strings.Clone(extracted.Name), valueHashes: map[uint64]struct{}{}}
+		s.fields[field.Label] = field
+		s.remainingBytes -= fieldOverheadBytes + 2*len(field.Label) + pathElementBytes*len(extracted.JSONPath)
 	}
 	if parser != "" && !slices.Contains(field.Parsers, parser) {
 		field.Parsers = append(field.Parsers, parser)
@@ -84,8 +135,12 @@ func (s *fieldSample) addValue(parser string, extracted logql.Field) {
 	if field.JSONPath == nil {
 		field.JSONPath = extracted.JSONPath
 	}
-	if _, isKnown := field.values[extracted.Value]; !isKnown {
-		field.values[extracted.Value] = struct{}{}
+	hash := xxh3.HashString(extracted.Value)
+	if _, isKnown := field.valueHashes[hash]; !isKnown {
+		field.valueHashes[hash] = struct{}{}
+		if field.Label == s.listedName {
+			s.listedValues[strings.Clone(extracted.Value)] = struct{}{}
+		}
 		field.Cardinality++
 		field.Type = uniteTypes(field.Type, detectType(extracted.Value))
 		s.valueCount++
@@ -145,14 +200,14 @@ func (s *server) serveDetectedFields(writer http.ResponseWriter, request *http.R
 	if err != nil {
 		return err
 	}
-	fields := sampleFields(result.Entries)
-	if name := request.PathValue("name"); name != "" {
-		values := []string{}
-		if field := fields[name]; field != nil {
-			values = getFirstKeys(field.values, limit)
-		}
-		return writeJSON(writer, request, map[string]any{"values": values, "limit": limit})
+	sample, err := s.sampleFields(request.Context(), result.Entries, request.PathValue("name"))
+	if err != nil {
+		return err
 	}
+	if sample.listedName != "" {
+		return writeJSON(writer, request, map[string]any{"values": append([]string{}, getFirstKeys(sample.listedValues, limit)...), "limit": limit})
+	}
+	fields := sample.fields
 	listed := []*detectedField{}
 	for _, name := range getFirstKeys(fields, limit) {
 		listed = append(listed, fields[name])

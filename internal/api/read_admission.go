@@ -11,6 +11,7 @@ import (
 	"ringlog/internal/logql/syntax"
 	"ringlog/internal/memory"
 	"ringlog/internal/query/admission"
+	"ringlog/internal/query/plan"
 	"ringlog/internal/sched"
 	"ringlog/internal/status"
 )
@@ -28,7 +29,7 @@ const (
 // cheaper than the next, so a refusal costs little.
 func (s *server) admitRead(serve tenantHandler) tenantHandler {
 	return func(writer http.ResponseWriter, request *http.Request, tenantID string) error {
-		ctx, err := s.admission.Admit(request.Context(), tenantID)
+		ctx, err := s.admission.Admit(plan.WithQueryStart(request.Context()), tenantID)
 		if err != nil {
 			return err
 		}

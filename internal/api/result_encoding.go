@@ -9,12 +9,15 @@ import (
 	"ringlog/internal/query/wire"
 
 	"bytes"
+	"cmp"
 	"fmt"
 	"net/http"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"ringlog/internal/logql"
 	"ringlog/internal/model"
@@ -44,20 +47,65 @@ func appendLabels(dst []byte, labels model.Labels) []byte {
 
 func (s *jsonStream) writeLabels(labels model.Labels) { s.buffer = appendLabels(s.buffer, labels) }
 
-// entryGroup is one element of a streams result.
+// entryGroup is one element of a streams result. It shares the labels of its first entry, since a copy for each group
+// could take more memory than the result.
 type entryGroup struct {
-	encodedLabels string
-	entries       []*logql.Entry
+	labels  labelSets
+	entries []*logql.Entry
+}
+
+// labelSets holds sorted sets that share no name.
+type labelSets [3]model.Labels
+
+// takeFirst removes and returns the label with the least name, or nil if there is none.
+func (s *labelSets) takeFirst() *model.Label {
+	var least *model.Labels
+	for index := range s {
+		if len(s[index]) > 0 && (least == nil || s[index][0].Name < (*least)[0].Name) {
+			least = &s[index]
+		}
+	}
+	if least == nil {
+		return nil
+	}
+	first := &(*least)[0]
+	*least = (*least)[1:]
+	return first
+}
+
+func (s labelSets) appendUnion(dst model.Labels) model.Labels {
+	for label := s.takeFirst(); label != nil; label = s.takeFirst() {
+		dst = append(dst, *label)
+	}
+	return dst
+}
+
+// compareLabelSets puts a union after its extensions.
+func compareLabelSets(a, b labelSets) int {
+	for {
+		x, y := a.takeFirst(), b.takeFirst()
+		switch {
+		case x == nil && y == nil:
+			return 0
+		case x == nil:
+			return 1
+		case y == nil:
+			return -1
+		case x != y && *x != *y:
+			return cmp.Or(strings.Compare(x.Name, y.Name), strings.Compare(x.Value, y.Value))
+		}
+	}
 }
 
 // groupEntries groups entries by their stream labels if isCategorized, and otherwise by all their labels. Each group
 // keeps the order of entries, and the groups are sorted by their labels.
 func groupEntries(entries []logql.Entry, isCategorized bool) []*entryGroup {
 	var groups []*entryGroup
-	groupsByLabels := map[string]*entryGroup{}
+	groupsByLabels := map[xxh3.Uint128]*entryGroup{}
 	// Entries usually share their label sets, so most are grouped by address. An address implies the length of its set.
 	groupsByAddress := map[[2]*model.Label]*entryGroup{}
 	var encodedLabels []byte
+	var union model.Labels
 	for index := range entries {
 		entry := &entries[index]
 		address, hasAddress := [2]*model.Label{getFirstLabel(entry.Stream)}, isCategorized || len(entry.Parsed) == 0
@@ -66,15 +114,17 @@ func groupEntries(entries []logql.Entry, isCategorized bool) []*entryGroup {
 		}
 		group := groupsByAddress[address]
 		if group == nil || !hasAddress {
-			labels := entry.Stream
+			labels := labelSets{entry.Stream}
 			if !isCategorized {
-				labels = entry.Labels()
+				labels = labelSets{entry.Stream, entry.Metadata, entry.Parsed}
 			}
-			encodedLabels = appendLabels(encodedLabels[:0], labels)
-			if group = groupsByLabels[string(encodedLabels)]; group == nil {
-				group = &entryGroup{encodedLabels: string(encodedLabels)}
+			union = labels.appendUnion(union[:0])
+			encodedLabels = appendLabels(encodedLabels[:0], union)
+			hash := xxh3.Hash128(encodedLabels)
+			if group = groupsByLabels[hash]; group == nil {
+				group = &entryGroup{labels: labels}
 				groups = append(groups, group)
-				groupsByLabels[group.encodedLabels] = group
+				groupsByLabels[hash] = group
 			}
 			if hasAddress {
 				groupsByAddress[address] = group
@@ -82,7 +132,7 @@ func groupEntries(entries []logql.Entry, isCategorized bool) []*entryGroup {
 		}
 		group.entries = append(group.entries, entry)
 	}
-	slices.SortFunc(groups, func(a, b *entryGroup) int { return strings.Compare(a.encodedLabels, b.encodedLabels) })
+	slices.SortFunc(groups, func(a, b *entryGroup) int { return compareLabelSets(a.labels, b.labels) })
 	return groups
 }
 
@@ -94,9 +144,11 @@ func getFirstLabel(labels model.Labels) *model.Label {
 }
 
 func (s *jsonStream) writeStreams(entries []logql.Entry, isCategorized bool) {
+	var union model.Labels
 	writeArray(s, groupEntries(entries, isCategorized), func(group *entryGroup) {
 		s.writeRaw(`{"stream":`)
-		s.writeRaw(group.encodedLabels)
+		union = group.labels.appendUnion(union[:0])
+		s.writeLabels(union)
 		s.writeRaw(`,"values":`)
 		writeArray(s, group.entries, func(entry *logql.Entry) { s.writeEntry(entry, isCategorized) })
 		s.writeRaw("}")

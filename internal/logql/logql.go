@@ -52,8 +52,13 @@ type Query struct {
 }
 
 // Parse parses and compiles a query.
-func Parse(text string) (*Query, error) {
-	tree, err := syntax.Parse(text)
+func Parse(text string) (*Query, error) { return parseQuery(text, syntax.MaxQueryBytes) }
+
+// ParseCanonical is Parse for the result of Query.String, which may be longer than the client's text.
+func ParseCanonical(text string) (*Query, error) { return parseQuery(text, syntax.MaxCanonicalBytes) }
+
+func parseQuery(text string, maxBytes int) (*Query, error) {
+	tree, err := syntax.ParseWithLimit(text, maxBytes)
 	if err != nil {
 		return nil, classifyError(err)
 	}
@@ -74,7 +79,16 @@ func (q *Query) String() string { return syntax.Format(q.tree) }
 
 // ParseSelector parses a selector without stages. Unlike one in a query, it may be {} or match every stream.
 func ParseSelector(text string) (model.Selector, error) {
-	selector, err := syntax.ParseSelector(text)
+	return parseSelector(text, syntax.MaxQueryBytes)
+}
+
+// ParseCanonicalSelector is ParseSelector for a selector that a node has formatted.
+func ParseCanonicalSelector(text string) (model.Selector, error) {
+	return parseSelector(text, syntax.MaxCanonicalBytes)
+}
+
+func parseSelector(text string, maxBytes int) (model.Selector, error) {
+	selector, err := syntax.ParseSelectorWithLimit(text, maxBytes)
 	if err != nil {
 		return nil, classifyError(err)
 	}
@@ -85,6 +99,9 @@ func classifyError(err error) error { return &status.Error{Code: status.InvalidA
 
 // ExtractFields returns the fields of a JSON or logfmt line, sorted by name. See pipeline.ExtractFields.
 func ExtractFields(line []byte) (parser string, fields []Field) { return pipeline.ExtractFields(line) }
+
+// EstimateLabelBytes approximates the memory of labels.
+func EstimateLabelBytes(labels model.Labels) int { return pipeline.EstimateLabelBytes(labels) }
 
 // ParseBytes parses a size such as "5 MiB", as label filters and unwrap do.
 func ParseBytes(text string) (float64, error) { return syntax.ParseValue(syntax.TypeBytes, text) }

@@ -6,9 +6,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	prometheusmodel "github.com/prometheus/common/model"
 	"go.yaml.in/yaml/v3"
+
+	"ringlog/internal/model"
 )
 
 // maxQuantity keeps products of a quantity and a burst factor far from overflow.
@@ -22,7 +23,7 @@ func (q *Quantity) UnmarshalYAML(node *yaml.Node) error {
 	value, err := strconv.ParseFloat(strings.ReplaceAll(node.Value, "_", ""), 64)
 	if err != nil {
 		var size uint64
-		size, err = humanize.ParseBytes(node.Value)
+		size, err = model.ParseByteSize(node.Value)
 		value = float64(size)
 	}
 	if isInRange := value >= 1 && value <= maxQuantity; err != nil || !isInRange {

@@ -43,7 +43,7 @@ func (e *Executor) getFunctions() template.FuncMap {
 		"urlencode":  url.QueryEscape,
 		"urldecode":  url.QueryUnescape,
 		"fromJson":   e.decodeJSON,
-		"trimAll":    func(characters, text string) string { return strings.Trim(text, characters) },
+		"trimAll":    func(characters, text string) string { return e.trimBothEnds(text, characters) },
 		"trimPrefix": func(prefix, text string) string { return strings.TrimPrefix(text, prefix) },
 		"trimSuffix": func(suffix, text string) string { return strings.TrimSuffix(text, suffix) },
 		"replace":    func(old, replacement, text string) string { return e.replace(text, old, replacement, -1) },
@@ -66,7 +66,9 @@ func (e *Executor) getFunctions() template.FuncMap {
 		"toDateInZone": e.parseTimeInZone,
 
 		"ToLower": strings.ToLower, "ToUpper": strings.ToUpper, "Replace": e.replace,
-		"Trim": strings.Trim, "TrimLeft": strings.TrimLeft, "TrimRight": strings.TrimRight,
+		"Trim":       e.trimBothEnds,
+		"TrimLeft":   func(text, characters string) string { return e.trim(strings.TrimLeftFunc, text, characters) },
+		"TrimRight":  func(text, characters string) string { return e.trim(strings.TrimRightFunc, text, characters) },
 		"TrimPrefix": strings.TrimPrefix, "TrimSuffix": strings.TrimSuffix, "TrimSpace": strings.TrimSpace,
 
 		"printf": e.formatValues,
@@ -77,6 +79,20 @@ func (e *Executor) getFunctions() template.FuncMap {
 	maps.Copy(functions, numberFunctions)
 	maps.Copy(functions, timeFunctions)
 	return functions
+}
+
+func (e *Executor) trimBothEnds(text, characters string) string {
+	return e.trim(strings.TrimFunc, text, characters)
+}
+
+// trim looks characters up in a set. strings.Trim searches them for each character of text, unless all are ASCII.
+func (e *Executor) trim(trimFunction func(string, func(rune) bool) string, text, characters string) string {
+	e.charge(len(characters))
+	isTrimmed := map[rune]bool{}
+	for _, character := range characters {
+		isTrimmed[character] = true
+	}
+	return trimFunction(text, func(character rune) bool { return isTrimmed[character] })
 }
 
 func decodeBase64(text string) (string, error) {

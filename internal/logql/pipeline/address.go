@@ -73,7 +73,7 @@ func (r addressRange) containsToken(line []byte, start, end int) bool {
 	if r.first.Is4() {
 		return bytes.Count(token, []byte(".")) == 3 && r.contains(token)
 	}
-	if start > 0 && syntax.IsNameCharacter(line[start-1]) {
+	if start > 0 && syntax.IsNameCharacter(line[start-1]) && !endsWithEscapeSequence(line[:start]) {
 		// The token starts inside a word, as in "source:2001:db8::1".
 		_, token, _ = bytes.Cut(token, []byte(":"))
 	} else if !bytes.HasPrefix(token, []byte("::")) {
@@ -83,6 +83,18 @@ func (r addressRange) containsToken(line []byte, start, end int) bool {
 		token = bytes.TrimSuffix(token, []byte(":"))
 	}
 	return (bytes.Contains(token, []byte("::")) || bytes.Count(token, []byte(":")) >= 6) && r.contains(token)
+}
+
+// endsWithEscapeSequence reports whether text ends in a color code, or in the escaped form of a line break or tab.
+func endsWithEscapeSequence(text []byte) bool {
+	before := text[:len(text)-1]
+	switch text[len(before)] {
+	case 'm', 'K':
+		return bytes.HasSuffix(bytes.TrimRight(before, "0123456789;"), []byte("["))
+	case 'n', 'r', 't':
+		return bytes.HasSuffix(before, []byte(`\`))
+	}
+	return false
 }
 
 // Requirement returns the leading octets that all addresses of an IPv4 range share. They have only one spelling.

@@ -13,17 +13,19 @@ type Field struct {
 }
 
 // ExtractFields returns what the json stage extracts from line if it is a JSON object, and otherwise what the logfmt
-// stage does. parser is "json" or "logfmt", or "" if there are no fields.
+// stage does. parser is "json" or "logfmt", or "" if there are no fields. The fields past the label limit are omitted.
 func ExtractFields(line []byte) (parser string, fields []Field) {
 	paths := map[string][]string{}
+	parser, s := string(syntax.ParserJSON), &state{}
+	s.startLine(line)
 	flattener := jsonFlattener{needed: projection{all: true, needsErrors: true}, observe: func(name []byte, keys [][]byte) {
 		if paths[string(name)] == nil {
 			for _, key := range keys {
 				paths[string(name)] = append(paths[string(name)], string(key))
+				s.extractedBytes += len(key) + LabelOverheadBytes
 			}
 		}
 	}}
-	parser, s := string(syntax.ParserJSON), &state{line: line}
 	if flattener.run(s); s.hasError() {
 		parser, paths = string(syntax.ParserLogfmt), nil
 		s.reset(nil)

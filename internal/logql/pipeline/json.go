@@ -35,7 +35,7 @@ func (f *jsonFlattener) run(s *state) bool {
 	return true
 }
 
-// flattenObject reports whether it stopped because the projection is complete.
+// flattenObject reports whether it stopped because the projection is complete or the labels exceed their limit.
 func (f *jsonFlattener) flattenObject(s *state) bool {
 	scanner, prefixLength, depth := &f.scanner, len(f.name), f.scanner.depth
 	for hasMore := scanner.open('{'); hasMore; hasMore = scanner.next('{') {
@@ -65,11 +65,12 @@ func (f *jsonFlattener) flattenObject(s *state) bool {
 		if first == '[' || first == 'n' || scanner.hasFailed || !f.needed.includesExtracted(f.name) {
 			continue
 		}
-		s.add(s.store(f.name), value.decode(s), categoryParsed)
-		if f.observe != nil {
+		if arenaLength := len(s.arena); !s.add(s.store(f.name), value.decode(s), categoryParsed) {
+			s.arena = s.arena[:arenaLength]
+		} else if f.observe != nil {
 			f.observe(f.name, f.keys)
 		}
-		if f.needed.isComplete(s) {
+		if f.needed.isComplete(s) || s.isOverLimit() {
 			return true
 		}
 	}
@@ -127,6 +128,9 @@ func compileJSONPaths(extractions []syntax.Extraction) (stageFactory, error) {
 		return func(s *state) bool {
 			for index, name := range names {
 				if needed.includes(name) {
+					if s.isOverLimit() || s.checkpoints.AddWork(len(s.line)) != nil {
+						return true
+					}
 					if value, ok := findJSONValue(s, paths[index]); ok {
 						s.add(name, value, categoryParsed)
 					}

@@ -173,7 +173,9 @@ func (p *predicate) loadParsedLabel(column *labelColumn, parser *columnParser) e
 			return err
 		}
 	}
-	if slices.Contains(codes, unknownCode) {
+	if p.exceedsColumnLimit() {
+		p.deferRows(func(uint32) bool { return true })
+	} else if slices.Contains(codes, unknownCode) {
 		p.deferRows(func(row uint32) bool { return codes[row] == unknownCode })
 	}
 	return nil

@@ -133,7 +133,8 @@ func (l *loader) load(s *state, entry *model.Entry) {
 		l.loadStream()
 	}
 	s.reset(l.stream.labels)
-	s.line, s.timestamp = entry.Line, entry.Timestamp
+	s.startLine(entry.Line)
+	s.timestamp = entry.Timestamp
 	if l.needsLevel {
 		s.add(levelName, levelValues[entry.Level%model.LevelCount], categoryMetadata)
 	}

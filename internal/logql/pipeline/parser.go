@@ -19,6 +19,7 @@ func compileParser(node *syntax.Parser) (compiledStage, error) {
 			d.hasParser = true
 		},
 		onlyExtracts: node.Type != syntax.ParserUnpack,
+		isParser:     true,
 	}
 	var err error
 	switch node.Type {

@@ -35,9 +35,16 @@ type compiledStage struct {
 	testNumber func(float64) bool
 	// equalities lists labels that every entry has if it passes the stage.
 	equalities []model.Label
+	// isParser is also true for unpack, which replaces the line.
+	isParser bool
 	// canFail is true for a parser that may set an error. testShape is nil unless a parser can run on shapes.
 	canFail   bool
 	testShape shapeTest
+}
+
+// affectsOnlyLabels reports whether, for the demand after, the stage has no effect but to add labels.
+func (s *compiledStage) affectsOnlyLabels(after *demand) bool {
+	return s.onlyExtracts || s.isParser && !after.line
 }
 
 // Pipeline is a compiled selector and its stages. It is immutable and safe for concurrent use.
@@ -166,7 +173,7 @@ func (p *Pipeline) isStreamLabel(name string) bool {
 func (p *Pipeline) plan(output demand, visit func(compiledStage, *demand)) demand {
 	current := output.clone()
 	for _, compiled := range slices.Backward(p.stages) {
-		if !compiled.isFilter && current.isEmpty() || compiled.onlyExtracts && !current.readsParsedLabels() {
+		if !compiled.isFilter && current.isEmpty() || compiled.affectsOnlyLabels(&current) && !current.readsParsedLabels() {
 			continue
 		}
 		visit(compiled, &current)
@@ -189,7 +196,7 @@ func (p *Pipeline) newProgram(output demand) *program {
 	input := p.plan(output, func(compiled compiledStage, after *demand) {
 		needed := after.getProjection()
 		instance := compiled.newInstance(needed)
-		if compiled.onlyExtracts && !after.readsErrorLabels() {
+		if compiled.affectsOnlyLabels(after) && !after.readsErrorLabels() {
 			instance = skipParserIfStored(instance, needed.names)
 		}
 		result.stages = append(result.stages, instance)
@@ -225,7 +232,8 @@ func (p *program) matchLine(line []byte) bool {
 	return matchAll(p.lineFilters, line, p.state.checkpoints)
 }
 
-// runStages runs everything but lineFilters, and leaves the result in p.state.
+// runStages runs everything but lineFilters, and leaves the result in p.state. As with other errors, an entry whose labels
+// exceed the limit is kept.
 func (p *program) runStages(entry *model.Entry) bool {
 	p.loader.load(&p.state, entry)
 	return runAll(p.stages, &p.state)
@@ -235,6 +243,9 @@ func runAll(stages []stage, s *state) bool {
 	for _, run := range stages {
 		if s.checkpoints.AddWork(len(s.line)) != nil || !run(s) {
 			return false
+		}
+		if s.isOverLimit() {
+			break
 		}
 	}
 	return true

@@ -22,6 +22,19 @@ func (e Entry) Labels() model.Labels {
 	return labels
 }
 
+// EstimateBytes approximates the memory of e, without its stream labels, which many entries share.
+func (e *Entry) EstimateBytes() int {
+	return len(e.Line) + EstimateLabelBytes(e.Metadata) + EstimateLabelBytes(e.Parsed)
+}
+
+// EstimateLabelBytes approximates the memory of labels.
+func EstimateLabelBytes(labels model.Labels) (size int) {
+	for _, label := range labels {
+		size += len(label.Name) + len(label.Value) + LabelOverheadBytes
+	}
+	return size
+}
+
 // Processor evaluates a log query on entries. It serves one goroutine.
 type Processor struct {
 	pipeline *Pipeline
@@ -71,6 +84,10 @@ func (p *Processor) Materialize(entry *model.Entry) Entry {
 	p.full.loader.setStream(p.key)
 	p.full.runStages(entry)
 	final := &p.full.state
+	if final.isOverLimit() {
+		p.full.loader.load(final, entry)
+		final.setError(errLabelLimit)
+	}
 	return Entry{
 		Timestamp: entry.Timestamp,
 		Line:      string(final.line),

@@ -82,6 +82,8 @@ type SeriesResolver[Series any] func(labels model.Metadata) (*Series, error)
 type Sampler[Series any] struct {
 	*program
 	pipeline *Pipeline
+	// filter is created for the first entry that exceeds the label limit.
+	filter *program
 	// predicate is created for the first block.
 	predicate   *predicate
 	samples     Samples[Series]
@@ -214,6 +216,9 @@ func (s *Sampler[Series]) evaluate(entry *model.Entry) (*Series, float64, error)
 	if !s.runStages(entry) {
 		return nil, 0, nil
 	}
+	if s.state.isOverLimit() {
+		return nil, 0, s.checkOversizedEntry(entry)
+	}
 	if s.state.hasError() {
 		kind, _ := s.state.get(errorName)
 		details, _ := s.state.get(errorDetailsName)
@@ -226,6 +231,20 @@ func (s *Sampler[Series]) evaluate(entry *model.Entry) (*Series, float64, error)
 		return series, float64(len(s.state.line)), err
 	}
 	return series, s.state.value, err
+}
+
+// checkOversizedEntry returns the error for an entry whose labels exceed the limit, unless the filters drop it. They may
+// need few of its labels, as they do on columns.
+func (s *Sampler[Series]) checkOversizedEntry(entry *model.Entry) error {
+	if s.filter == nil {
+		s.filter = s.pipeline.newProgram(demand{})
+	}
+	s.filter.state.checkpoints = s.state.checkpoints
+	s.filter.loader.setStream(s.loader.key)
+	if !s.filter.runStages(entry) {
+		return nil
+	}
+	return status.Errorf(status.InvalidArgument, "pipeline error: %s (%s) in stream %.500s", errLabelLimit.kind, errLabelLimit.details, s.loader.key.Labels())
 }
 
 // encodeSeriesLabels omits labels with empty values, which are equivalent to missing ones.

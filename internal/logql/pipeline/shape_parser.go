@@ -132,7 +132,9 @@ func (p *shapeParser) parseExample(pieces []shred.Piece, shape []uint32, blankPo
 	p.run(&p.state)
 }
 
-func (p *shapeParser) isTruncated() bool { return len(p.state.line) < len(p.example.text) }
+func (p *shapeParser) isTruncated() bool {
+	return len(p.state.line) < len(p.example.text) || p.state.isOverLimit()
+}
 
 // getBinding returns the binding of the label name in the example that was parsed last.
 func (p *shapeParser) getBinding(name []byte) binding {
@@ -152,5 +154,6 @@ func (p *shapeParser) getBinding(name []byte) binding {
 			return binding{kind: bindingUnknown}
 		}
 	}
+	p.cachedBytes += len(value)
 	return binding{kind: bindingConstant, constant: bytes.Clone(value)}
 }

@@ -50,12 +50,14 @@ type state struct {
 	index map[string]int
 	// arena holds the names, values and lines that are not substrings of the entry. It is only appended to.
 	arena []byte
+	// extractedBytes is the size of the labels that parsers have added, and storedLineBytes that of the line before any stage.
+	extractedBytes, storedLineBytes int
 	// checkpoints may be nil.
 	checkpoints *checkpoint.Counter
 }
 
 func (s *state) reset(labels []label) {
-	s.labels, s.arena = append(s.labels[:0], labels...), s.arena[:0]
+	s.labels, s.arena, s.extractedBytes = append(s.labels[:0], labels...), s.arena[:0], 0
 	if len(s.index) > 0 {
 		clear(s.index)
 	}
@@ -121,8 +123,11 @@ func (s *state) remove(name []byte) {
 }
 
 // add adds a stored or extracted label. It renames a label whose name is reserved or stored, and keeps the first
-// of two extracted values.
-func (s *state) add(name, value []byte, category category) {
+// of two extracted values. It reports whether it has added the label.
+func (s *state) add(name, value []byte, category category) bool {
+	if category == categoryParsed && s.isOverLimit() {
+		return false
+	}
 	found := s.find(name)
 	for found != nil && found.isStored || model.IsErrorLabel(string(name)) {
 		name = s.commit(append(append(s.arena, name...), model.CollisionSuffix...))
@@ -132,7 +137,13 @@ func (s *state) add(name, value []byte, category category) {
 		s.labels = append(s.labels, label{name: name, value: value, category: category, isStored: category != categoryParsed})
 	} else if found.isRemoved {
 		found.value, found.isRemoved = value, false
+	} else {
+		return false
 	}
+	if category == categoryParsed {
+		s.extractedBytes += len(name) + len(value) + LabelOverheadBytes
+	}
+	return true
 }
 
 // isSettled reports whether no parser can change any of the labels names.

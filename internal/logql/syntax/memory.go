@@ -20,7 +20,7 @@ var regexpIntroducers = []string{"|~", "!~", "=~", "regexp", ","}
 // EstimateMemory approximates the bytes that a query or selector needs once it is compiled, at a fraction of that cost. It
 // reports no errors, which parsing does.
 func EstimateMemory(text string) int64 {
-	if len(text) > MaxQueryBytes {
+	if len(text) > MaxCanonicalBytes {
 		return 0
 	}
 	tokens, _ := tokenize(text)

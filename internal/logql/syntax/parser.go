@@ -12,6 +12,8 @@ import (
 // The limits of a query.
 const (
 	MaxQueryBytes = 64 << 10
+	// MaxCanonicalBytes bounds the result of Format for a valid query. It adds spaces and escapes, and spells operators out.
+	MaxCanonicalBytes = 8 * MaxQueryBytes
 	// MaxDepth is the limit on nested parentheses and function calls.
 	MaxDepth = 100
 	// MaxStages is the limit on the stages of one pipeline.
@@ -44,8 +46,11 @@ func newError(text string, offset int, message string) *Error {
 }
 
 // Parse parses a log query or a metric query.
-func Parse(text string) (Expr, error) {
-	return parseAll(text, func(p *parser) Expr {
+func Parse(text string) (Expr, error) { return ParseWithLimit(text, MaxQueryBytes) }
+
+// ParseWithLimit is Parse for a text of up to maxBytes.
+func ParseWithLimit(text string, maxBytes int) (Expr, error) {
+	return parseAll(text, maxBytes, func(p *parser) Expr {
 		distance := 0
 		for p.peek(distance).is("(") {
 			distance++
@@ -59,7 +64,12 @@ func Parse(text string) (Expr, error) {
 
 // ParseSelector parses a selector alone. Unlike a selector in a query, it may be empty or match every stream.
 func ParseSelector(text string) (model.Selector, error) {
-	return parseAll(text, (*parser).parseMatchers)
+	return ParseSelectorWithLimit(text, MaxQueryBytes)
+}
+
+// ParseSelectorWithLimit is ParseSelector for a text of up to maxBytes.
+func ParseSelectorWithLimit(text string, maxBytes int) (model.Selector, error) {
+	return parseAll(text, maxBytes, (*parser).parseMatchers)
 }
 
 // parser is a recursive descent parser. Its methods report an error by panicking with an *Error, which parseAll
@@ -73,9 +83,9 @@ type parser struct {
 	templateCount           int
 }
 
-func parseAll[Result any](text string, parse func(*parser) Result) (result Result, err error) {
-	if len(text) > MaxQueryBytes {
-		return result, fmt.Errorf("query has %d bytes; the limit is %d", len(text), MaxQueryBytes)
+func parseAll[Result any](text string, maxBytes int, parse func(*parser) Result) (result Result, err error) {
+	if len(text) > maxBytes {
+		return result, fmt.Errorf("query has %d bytes; the limit is %d", len(text), maxBytes)
 	}
 	tokens, err := tokenize(text)
 	if err != nil {

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/dustin/go-humanize"
+	"ringlog/internal/model"
 )
 
 const (
@@ -89,7 +89,7 @@ func ParseValue(valueType ValueType, text string) (float64, error) {
 		duration, err := time.ParseDuration(text)
 		return duration.Seconds(), err
 	case TypeBytes:
-		size, err := humanize.ParseBytes(text)
+		size, err := model.ParseByteSize(text)
 		return float64(size), err
 	default:
 		return strconv.ParseFloat(text, 64)

@@ -89,3 +89,8 @@
 - {query: '$S | logfmt | unwrap duration(took)', error: 'unwrap is valid only in a range function such as sum_over_time'}
 - {query: 'sum($U)', error: 'unwrap is valid only in a range function'}
 - {query: 'variants(count_over_time($S[5m]), bytes_over_time($S[5m])) of ($S[5m])', error: 'variants is not supported'}
+
+# unpack is a parser like the others, unless the line is read.
+- {query: 'sum by (app) (count_over_time($S | unpack [1m]))', expected: '{app="a"} 4'}
+- {query: 'sum(count_over_time($S | unpack [1m]))', expected: '{} 4'}
+- {query: 'sum by (app) (bytes_over_time($S | unpack [1m]))', error: 'pipeline error: JSONParserErr'}

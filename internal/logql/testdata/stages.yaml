@@ -119,3 +119,12 @@
 - {line: 'path=/items?page=2 key=YQ== size=5" status=200', stages: '| logfmt', labels: {path: '/items?page=2', key: YQ==, size: '5"', status: "200"}}
 - {line: 'path=/items?page=2', stages: '| logfmt --strict', labels: {__error__: LogfmtParserErr}}
 - {line: 'elapsed=7', stages: '| regexp `took=(?P<ms>\d+)|elapsed=(?P<ms>\d+)(?P<unit>s)?`', labels: {ms: "7", unit: ""}}
+
+# Decimal sizes are exact.
+- {line: 'a=2.01kB b=8.2GB c=1.005KB', stages: '| logfmt | a == 2010B and b >= 8200MB and c == 1005B', labels: {a: 2.01kB, b: 8.2GB, c: 1.005KB}}
+- {line: 'a=8200000', stages: '| logfmt | a > 8.2MB', dropped: true}
+
+# A color code is not part of an address.
+- {line: "peer=\e[31m2001:db8::7\e[0m", stages: '|= ip("2001:db8::/32")'}
+- {line: "peer=\e[31m2001:db8::7\e[0m", stages: '|= ip("db8::7")', dropped: true}
+- {line: "\e[1;31m::1\e[0m", stages: '|= ip("::1")'}

@@ -152,7 +152,7 @@ func uniteKeyRanges(a, b block.KeyRange) block.KeyRange {
 	return a
 }
 
-// formatSelector returns the text that logql.ParseSelector turns into selector.
+// formatSelector returns the text that logql.ParseCanonicalSelector turns into selector.
 func formatSelector(selector model.Selector) string {
 	matchers := make([]string, len(selector))
 	for index, matcher := range selector {

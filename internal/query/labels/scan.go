@@ -31,7 +31,7 @@ func collectValues(ctx context.Context, task *worker.Task, parameters *valuePara
 		checkpoints: checkpoint.NewCounter(func() error { return task.Checkpoint(ctx) }),
 	}
 	for _, text := range parameters.Selectors {
-		selector, err := logql.ParseSelector(text)
+		selector, err := logql.ParseCanonicalSelector(text)
 		if err := cmp.Or(err, task.Checkpoint(ctx)); err != nil {
 			return valueResult{}, err
 		}

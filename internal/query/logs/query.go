@@ -53,10 +53,7 @@ func (l *logQuery) materializeEntries(pipeline *logql.Pipeline, candidates []*ca
 		processor.SetStream(found.Key)
 		entries[index] = processor.Materialize(found.getEntry())
 		candidates[index] = nil
-		size += int64(len(entries[index].Line))
-		for _, label := range entries[index].Parsed {
-			size += int64(len(label.Name) + len(label.Value))
-		}
+		size += int64(entries[index].EstimateBytes())
 		if err := l.query.ReserveResult(size); err != nil {
 			return nil, err
 		}

@@ -64,7 +64,7 @@ type scanUnit struct {
 }
 
 func newEntryScan(ctx context.Context, task *worker.Task, parameters *scanParameters) (*entryScan, error) {
-	query, err := logql.Parse(parameters.Query)
+	query, err := logql.ParseCanonical(parameters.Query)
 	if err != nil {
 		return nil, err
 	}

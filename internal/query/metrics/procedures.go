@@ -41,7 +41,7 @@ type leafName struct {
 }
 
 func (n leafName) parseLeaf() (*logql.Leaf, error) {
-	parsed, err := logql.Parse(n.Query)
+	parsed, err := logql.ParseCanonical(n.Query)
 	if err != nil {
 		return nil, err
 	}

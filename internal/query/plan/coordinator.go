@@ -110,8 +110,7 @@ type Request struct {
 // Run calls execute under the timeout. It calls it again, from the start, after a wait for result memory. That memory
 // stays reserved until the response to the HTTP request of ctx is sent.
 func (c *Coordinator) Run(ctx context.Context, request Request, execute func(context.Context, *Query) error) (wire.Statistics, error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, c.config.Timeout, status.Errorf(status.Timeout,
-		"the query exceeded the timeout of %s; shorten the time range or narrow the selector", c.config.Timeout))
+	ctx, cancel := WithQueryDeadline(ctx, c.config.Timeout)
 	defer cancel()
 	query := &Query{
 		coordinator: c, tenant: request.Tenant, isHeavy: admission.IsHeavy(ctx), compiledBytes: syntax.EstimateMemory(request.Text), startTime: time.Now(),

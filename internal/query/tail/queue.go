@@ -20,9 +20,8 @@ const (
 	maxDroppedBytes = 2 << 20
 	// maxDroppedPerMessage bounds the entries that one message reports as dropped.
 	maxDroppedPerMessage = 1000
-	// entryOverheadBytes and labelOverheadBytes approximate the memory of an entry and a label beyond their text.
+	// entryOverheadBytes approximates the memory of an entry beyond its line and labels.
 	entryOverheadBytes = 128
-	labelOverheadBytes = 32
 	timestampBytes     = 8
 	// positionInterval is the progress after which a message is sent only for its position.
 	positionInterval = 10 * time.Second
@@ -87,13 +86,7 @@ func newQueue(delay time.Duration) *queue {
 }
 
 func estimateEntryBytes(entry *logql.Entry) int {
-	size := entryOverheadBytes + len(entry.Line)
-	for _, labels := range [...]model.Labels{entry.Stream, entry.Metadata, entry.Parsed} {
-		for _, label := range labels {
-			size += labelOverheadBytes + len(label.Name) + len(label.Value)
-		}
-	}
-	return size
+	return entryOverheadBytes + entry.EstimateBytes() + logql.EstimateLabelBytes(entry.Stream)
 }
 
 func (q *queue) hasSpace() bool {

@@ -1,0 +1,87 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"ringlog/internal/logql"
+	"ringlog/internal/memory"
+	"ringlog/internal/memory/memorytest"
+	"ringlog/internal/query/plan"
+	"ringlog/internal/status"
+)
+
+// runAdmitted calls serve with the context of an admitted read request.
+func runAdmitted(t *testing.T, s *server, serve func(ctx context.Context) error) error {
+	return s.admitRead(func(_ http.ResponseWriter, request *http.Request, _ string) error {
+		return serve(request.Context())
+	})(httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil), "acme")
+}
+
+func TestFieldSampleEndsAtTheQueryDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newAdmissionServer(t)
+		err := runAdmitted(t, s, func(ctx context.Context) error {
+			time.Sleep(s.QueryTimeout + time.Second)
+			_, err := s.sampleFields(ctx, []logql.Entry{{Line: "a=1"}}, "")
+			return err
+		})
+		if status.GetCode(err) != status.Timeout {
+			t.Errorf("expected a timeout, actual error %v", err)
+		}
+	})
+}
+
+func TestFieldSampleStaysWithinItsReservation(t *testing.T) {
+	entries := make([]logql.Entry, 10)
+	for entryIndex := range entries {
+		line := []byte(`{"` + strings.Repeat("k", 1000) + `":{"last":1`)
+		for index := range 3000 {
+			line = fmt.Appendf(line, `,"%d-%d":1`, entryIndex, index)
+		}
+		entries[entryIndex].Line = string(line) + "}}"
+	}
+	s := newAdmissionServer(t)
+	err := runAdmitted(t, s, func(ctx context.Context) error {
+		sample, err := s.sampleFields(ctx, entries, "")
+		if err != nil {
+			return err
+		}
+		var nameBytes int64
+		for name := range sample.fields {
+			nameBytes += int64(len(name))
+		}
+		if reservedBytes, _ := s.Memory.GetUsage(memory.Aggregate); nameBytes == 0 || nameBytes > reservedBytes {
+			t.Errorf("the names take %d bytes, and %d are reserved", nameBytes, reservedBytes)
+		}
+		return nil
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+func TestQueryTimeoutIncludesTheWaitForMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, startTime := newAdmissionServer(t), time.Now()
+		time.AfterFunc(s.QueryTimeout/2, memorytest.ExhaustClass(s.Memory, memory.Query, "acme").Release)
+		err := runAdmitted(t, s, func(ctx context.Context) error {
+			if time.Since(startTime) == 0 {
+				t.Error("the request did not wait")
+			}
+			ctx, cancel := plan.WithQueryDeadline(ctx, s.QueryTimeout)
+			defer cancel()
+			<-ctx.Done()
+			return context.Cause(ctx)
+		})
+		if elapsed := time.Since(startTime); status.GetCode(err) != status.Timeout || elapsed != s.QueryTimeout {
+			t.Errorf("expected a timeout after %s, actual error %v after %s", s.QueryTimeout, err, elapsed)
+		}
+	})
+}

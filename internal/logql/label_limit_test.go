@@ -1,0 +1,107 @@
+package logql_test
+
+import (
+	"fmt"
+	"runtime"
+	"strings"
+	"testing"
+
+	"ringlog/internal/logql"
+	"ringlog/internal/model"
+)
+
+// joinNumbered joins count copies of format, each with its index.
+func joinNumbered(format string, count int) string {
+	parts := make([]string, count)
+	for index := range parts {
+		parts[index] = fmt.Sprintf(format, index)
+	}
+	return strings.Join(parts, ",")
+}
+
+var (
+	largeValueLine = `{"x":"\n` + strings.Repeat("v", 500_000) + `","z":"1"}`
+	longNamesLine  = `{"` + strings.Repeat("k", 1000) + `":{` + joinNumbered(`"%x":1`, 100_000) + `},"z":"1"}`
+)
+
+func measureAllocation(run func()) uint64 {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	run()
+	runtime.ReadMemStats(&after)
+	return after.TotalAlloc - before.TotalAlloc
+}
+
+func TestLabelsOfOneEntryNeedBoundedMemory(t *testing.T) {
+	const maxAllocatedBytes = 128 << 20
+	for name, test := range map[string]struct{ line, stages string }{
+		"paths":         {largeValueLine, `| json ` + joinNumbered(`a%d="x"`, 800)},
+		"logfmt":        {"x=" + strings.Repeat("v", 500_000), `| logfmt ` + joinNumbered(`a%d="x"`, 800)},
+		"long names":    {longNamesLine, `| json`},
+		"many parsers":  {largeValueLine, strings.Repeat(`| unpack `, 250)},
+		"nested groups": {strings.Repeat("v", 200_000), "| regexp `" + strings.ReplaceAll(joinNumbered(`(?P<a%d>`, 90), ",", "") + ".*" + strings.Repeat(")", 90) + "`"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			entry := model.Entry{Timestamp: second, Line: []byte(test.line)}
+			processor := parseQuery(t, `{app="a"}`+test.stages).Log.NewProcessor()
+			processor.SetStream(makeKey(map[string]string{"app": "a"}))
+			var result logql.Entry
+			allocatedBytes := measureAllocation(func() { result = processor.Materialize(&entry) })
+			if kind := result.Parsed.Get(model.ErrorLabel); kind != "LabelLimitErr" || result.Line != test.line || allocatedBytes > maxAllocatedBytes {
+				t.Errorf("expected the line with LabelLimitErr, actual error %q, %d labels and %d allocated bytes", kind, len(result.Parsed), allocatedBytes)
+			}
+		})
+	}
+	if allocatedBytes := measureAllocation(func() { logql.ExtractFields([]byte(longNamesLine)) }); allocatedBytes > maxAllocatedBytes {
+		t.Errorf("ExtractFields allocated %d bytes", allocatedBytes)
+	}
+}
+
+func TestLabelLimitGivesOneResultOnRowsAndColumns(t *testing.T) {
+	repeatedKeyLine := `{"` + strings.Repeat("k", 1000) + `":{` + strings.Repeat(`"a":1,`, 50_000) + `"a":1},"z":"1"}`
+	manyNames := joinNumbered("a%d", 40)
+	for index, test := range []struct {
+		line, query    string
+		expectedSeries int
+		expectsError   bool
+	}{
+		{line: longNamesLine, query: `count_over_time({app="a"} | json [1m])`, expectsError: true},
+		{line: longNamesLine, query: `count_over_time({app="a"} | json | z="2" [1m])`},
+		{line: longNamesLine, query: `sum by (z) (count_over_time({app="a"} | json | z="1" [1m]))`, expectedSeries: 1},
+		{line: repeatedKeyLine, query: `count_over_time({app="a"} | json [1m])`, expectedSeries: 1},
+		{line: largeValueLine, query: `sum by (` + manyNames + `) (count_over_time({app="a"} | json ` + joinNumbered(`a%d="x"`, 40) + ` [1m]))`, expectsError: true},
+	} {
+		run := model.Run{Key: makeKey(map[string]string{"app": "a"}), Entries: []model.Entry{{Timestamp: second, Line: []byte(test.line)}}}
+		// evaluateCells selects the form of a run by its index.
+		for form := range 3 {
+			result, err := evaluateCells(t, test.query, logql.Steps{Start: second, End: second}, logql.Limits{}, append(make([]model.Run, form), run))
+			if isLimitError := err != nil && strings.Contains(err.Error(), "LabelLimitErr"); isLimitError != test.expectsError || len(result.Series) != test.expectedSeries {
+				t.Errorf("case %d, form %d: %d series, error %.200v", index, form, len(result.Series), err)
+			}
+		}
+	}
+}
+
+func TestCanonicalTextOfTheLongestQueryIsAccepted(t *testing.T) {
+	selector := "{a=`" + strings.Repeat("\x01", 60_000) + "`}"
+	for _, text := range []string{`{app="a"} | logfmt | ` + joinNumbered("a=%d", 8000), selector} {
+		if _, err := logql.ParseCanonical(parseQuery(t, text).String()); err != nil {
+			t.Errorf("%.40q: %v", text, err)
+		}
+	}
+	if _, err := logql.ParseCanonicalSelector(parseQuery(t, selector).String()); err != nil {
+		t.Error(err)
+	}
+}
+
+// A search of each character of the text in the set would take minutes.
+func TestTrimFunctionsTakeLinearTime(t *testing.T) {
+	entry := model.Entry{Line: []byte(strings.Repeat("é", 400_000) + "x")}
+	for _, call := range []string{"trimAll $set __line__", "Trim __line__ $set", "TrimLeft __line__ $set"} {
+		processor := parseQuery(t, "{app=\"a\"} | line_format `{{$set := print (repeat 400000 \"ü\") \"é\"}}{{"+call+"}}`").Log.NewProcessor()
+		processor.SetStream(makeKey(map[string]string{"app": "a"}))
+		if actual := processor.Materialize(&entry); actual.Line != "x" {
+			t.Errorf("%s: line %.20q, labels %v", call, actual.Line, actual.Parsed)
+		}
+	}
+}

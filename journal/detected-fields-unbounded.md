@@ -1,0 +1,13 @@
+# `/detected_fields` parsed outside the timeout, the scheduler and the memory budget
+
+**Found by** an independent tester on memory (stress/S7) and a reviewer (review/D2), both models.
+
+**How it showed.** One request over 20 nested lines took a 1 GiB node to 1,173 MiB, and one answered after 62 s with a timeout of
+3 s.
+
+**Cause.** The sampling ran after the log query had returned, and kept every extracted text alive.
+
+**Fix.** It runs in a CPU slot, under the request's deadline and with a reservation. It keeps hashes of values, except for the
+field whose values are requested, and stops when the sample is full. The names of the fields have a documented budget.
+
+**Tests.** `TestFieldSampleEndsAtTheQueryDeadline`, `TestFieldSampleStaysWithinItsReservation`.

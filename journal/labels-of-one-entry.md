@@ -1,0 +1,20 @@
+# One query over one line took a node past 6 GB
+
+**Found by** an independent tester on memory (stress/S12) and a reviewer (review/D1), both models.
+
+**How it showed.** `| json a="x", b="x", ...` with 7,000 names over a value of 1 MB, or `| json` over 120,000 fields below a long
+key, exhausted the memory of every replica.
+
+**Cause.** Only templates had a limit for one entry. Parsers copied every name and value before anything was counted.
+
+**Fix.** The extracted labels of an entry are limited to 8 MiB plus twice its line, counted before they are copied. A log query
+returns such an entry unparsed, with `LabelLimitErr`; a metric query fails. The error is not visible to filters, because they run
+on the few labels that they name, and on columns. For the same reason a metric query first runs only the filters on such an entry,
+and a block whose columns could exceed the limit is evaluated by rows. Rows and columns can still differ if the labels that the
+*filters* name exceed the limit, which takes at least ten copies of a value of 1 MB: columns may then drop an entry that rows
+report.
+
+**Tests.** `TestLabelsOfOneEntryNeedBoundedMemory` (up to 4.5 GB allocated without the fix),
+`TestLabelLimitGivesOneResultOnRowsAndColumns`.
+
+**Cost.** A comparison for each extracted label.
