@@ -53,6 +53,9 @@ func (s *services) serveProbeBack(ctx context.Context, request probeBackRequest)
 	if err == nil && !s.client.IsHealthy(sender) {
 		err = errors.New("not all connections are established yet")
 	}
+	if fault := s.readiness.connectivityFault.Load(); err != nil && fault != nil {
+		return probeBackResponse{}, *fault // The failure says nothing about the sender.
+	}
 	if err != nil {
 		return probeBackResponse{Failure: err.Error()}, nil //nolint:nilerr // The sender must tell it from a failed RPC.
 	}

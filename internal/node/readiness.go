@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -25,19 +24,21 @@ const (
 // readiness is the state behind /ready, which tells a rolling update that it may stop the next node.
 //
 // A node becomes ready once it counts in every quorum that the ring expects of it: its replicas have caught up, and its
-// peers reach it. After that, only a shutdown or a local fault ends readiness. Any other cause, such as overload or a
-// ring change, holds on many nodes at once, and a load balancer would take them all out.
+// peers reach it. After that, only a shutdown, a local fault or a one-way block ends readiness. Any other cause, such as
+// overload or a ring change, holds on many nodes at once, and a load balancer would take them all out.
 type readiness struct {
 	// startError is what the start waits for. It holds nil from the moment that the node was first ready.
 	startError atomic.Pointer[error]
 	// supersession is set once another process has the node's ID.
 	supersession atomic.Pointer[error]
+	// connectivityFault is set while RPC connections work in only one direction.
+	connectivityFault atomic.Pointer[error]
 }
 
 // CheckReadiness implements api.Node.
 func (s *services) CheckReadiness() error {
 	// A wrong clock does not isolate the node: its replicas do not depend on it, and it needs its peers to recover.
-	if err := cmp.Or(s.checkLocalFault(), s.clock.Check()); err != nil {
+	if err := cmp.Or(s.checkRingFault(), s.clock.Check()); err != nil {
 		return err
 	}
 	if err := s.readiness.startError.Load(); err != nil {
@@ -55,6 +56,15 @@ func (s *services) checkLocalFault() error {
 		return s.disk.GetFault()
 	}
 	return nil
+}
+
+// checkRingFault returns the reason, if any, for which the node is unready, answers no poll and is not the controller. A
+// one-way block does not suspend the RPC server, since the node must notice its end.
+func (s *services) checkRingFault() error {
+	if err := s.readiness.connectivityFault.Load(); err != nil {
+		return cmp.Or(s.checkLocalFault(), *err)
+	}
+	return s.checkLocalFault()
 }
 
 // watchLocalFaults suspends the RPC server during each local fault, until ctx ends.
@@ -111,41 +121,42 @@ func (s *services) checkStart(ctx context.Context) error {
 // selectProbingPeers returns the other replicas of the partitions of id, or a few random nodes if it has none.
 func selectProbingPeers(current *ring.Ring, id model.NodeID) []ring.Node {
 	partitions := current.GetNodePartitions(id)
-	peers := slices.DeleteFunc(current.GetServingNodes(), func(other ring.Node) bool {
-		isReplica := slices.ContainsFunc(partitions, func(partition ring.Partition) bool { return partition.GetRank(other.ID) >= 0 })
-		return other.ID == id || len(partitions) > 0 && !isReplica
-	})
-	if len(partitions) > 0 {
-		return peers
+	if len(partitions) == 0 {
+		return selectRandomPeers(current, id, model.ReplicaCount)
 	}
-	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
-	return peers[:min(len(peers), model.ReplicaCount)]
+	return slices.DeleteFunc(current.GetServingNodes(), func(other ring.Node) bool {
+		return other.ID == id || !slices.ContainsFunc(partitions, func(partition ring.Partition) bool { return partition.GetRank(other.ID) >= 0 })
+	})
 }
 
-// checkAdvertisedAddress asks peers to probe this node. At least one must answer, and all that do must succeed. A dead
-// peer therefore does not keep the node from starting.
+// checkAdvertisedAddress asks peers to probe this node. At least one must answer, and all that do must succeed, unless they
+// know that they reach nobody. A dead or blocked peer therefore does not keep the node from starting.
 func (s *services) checkAdvertisedAddress(ctx context.Context, peers []ring.Node) error {
+	reachedCount, failures := s.requestProbes(ctx, peers)
+	if reachedCount+len(failures) == 0 {
+		return fmt.Errorf("no peer has reached this node at its advertised address %s", s.identity.RPCAddress)
+	}
+	return errors.Join(failures...)
+}
+
+// requestProbes asks peers to probe this node. It returns how many have reached it, and an error for each other one that has answered.
+func (s *services) requestProbes(ctx context.Context, peers []ring.Node) (reachedCount int, failures []error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*probeTimeout)
 	defer cancel()
 	request := probeBackRequest{NodeID: s.identity.ID, Address: s.identity.RPCAddress, StartToken: s.startToken}
-	failures := make([]error, len(peers))
-	var hasAnswer atomic.Bool
+	failures = make([]error, len(peers))
+	var successCount atomic.Int64
 	var calls sync.WaitGroup
 	for index, peer := range peers {
 		calls.Go(func() {
 			response, err := callPeer[probeBackResponse](ctx, s, peer.GetPeer(), probeBackMethod, request)
-			if err != nil {
-				return
-			}
-			hasAnswer.Store(true)
-			if !response.IsReached {
+			if err == nil && response.IsReached {
+				successCount.Add(1)
+			} else if err == nil {
 				failures[index] = fmt.Errorf("node %s does not reach this node at its advertised address %s: %s", peer.ID, request.Address, response.Failure)
 			}
 		})
 	}
 	calls.Wait()
-	if !hasAnswer.Load() {
-		return fmt.Errorf("no peer has reached this node at its advertised address %s", request.Address)
-	}
-	return errors.Join(failures...)
+	return int(successCount.Load()), slices.DeleteFunc(failures, func(err error) bool { return err == nil })
 }

@@ -112,7 +112,7 @@ func (n *node) runServices(startCtx, ctx context.Context) (err error) {
 	s.server.SetExclusiveMethod(nil)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.watchRegistration(ctx, n.stop) })
-	for _, run := range []func(context.Context) error{s.watchLocalFaults, s.waitUntilReady, s.rings.Run, s.clock.Run, s.compactor.Run, s.distributor.Run, s.diskCache.Run} {
+	for _, run := range []func(context.Context) error{s.watchLocalFaults, s.watchConnectivity, s.waitUntilReady, s.rings.Run, s.clock.Run, s.compactor.Run, s.distributor.Run, s.diskCache.Run} {
 		group.Go(func() error { return run(ctx) })
 	}
 	group.Go(func() error { return s.tenants.Run(ctx, s) })
@@ -191,7 +191,7 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 	controllerConfig.ClusterID = s.cluster.ID
 	s.rings = membership.New(membership.Config{
 		Bucket: s.bucket, Node: s.identity, Server: s.server, Client: s.client, GetStatuses: s.getReplicaStatuses,
-		CheckFault: s.checkLocalFault, MinRingVersion: registration.RingVersion, HasRetiredData: s.hasRetiredData, Publish: s.publishForController,
+		CheckFault: s.checkRingFault, MinRingVersion: registration.RingVersion, HasRetiredData: s.hasRetiredData, Publish: s.publishForController,
 		RestoreRegistration: func(ctx context.Context) error {
 			return ring.RestoreRegistration(ctx, s.bucket, s.getStart(), registration)
 		},

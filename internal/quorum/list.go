@@ -125,7 +125,7 @@ func (c *Client) listReadSet(ctx context.Context, r *ring.Ring, tenant string, t
 		return Listing{}, TooManyRecordsError{largestCount * len(readSet)}
 	}
 	listing := Listing{
-		Ring: r, Records: make([]ListedRecord, 0, expectedCount), PublishedThrough: r.PublishedThrough,
+		Ring: r, Records: make([]ListedRecord, 0, expectedCount), PublishedThrough: r.GetPublishedThrough(tenant),
 		Marks: catalog.Marks{"ring": r.Version},
 	}
 	if cursor != nil {

@@ -77,7 +77,7 @@ func (r *Replica) Receive(summary Summary) {
 	sender.summary, sender.receiveTime = &summary, now
 	sender.liveIDs = summary.Records.Union(summary.Covered).Union(summary.Notices)
 	if summary.IsReceiverReachable {
-		r.connectedTime = now
+		r.connectedTime, sender.connectedTime = now, now
 	}
 	if vote.IsReady {
 		sender.readyPosition = GenerationPosition{vote.Generation, summary.Position}

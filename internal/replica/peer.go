@@ -19,6 +19,8 @@ type peer struct {
 	summary     *Summary
 	liveIDs     model.IDSet
 	receiveTime time.Time
+	// connectedTime is the receiveTime of the last summary with IsReceiverReachable.
+	connectedTime time.Time
 	// readyPosition is from the last summary in which the peer was ready. It is sent back, so that the peer can
 	// detect a rollback of its disk (T6).
 	readyPosition GenerationPosition

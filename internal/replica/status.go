@@ -13,9 +13,11 @@ import (
 type Status struct {
 	Vote
 	// OldestPlacement is the least placement of any unpublished data, or math.MaxUint64 if there is none.
-	OldestPlacement  uint64
-	PublishedThrough int64
-	// PeerSilence is, by rank, the time since the last summary.
+	OldestPlacement uint64
+	// PublishedThrough bounds the published timestamps, except those of the tenants in FuturePublishedThrough.
+	PublishedThrough       int64
+	FuturePublishedThrough map[string]int64
+	// PeerSilence is, by rank, the time since the last summary which showed that the peer receives those of this replica.
 	PeerSilence [model.ReplicaCount]time.Duration
 	// HasDisconnectedPeer means that a peer may not see this node's WAL position.
 	HasDisconnectedPeer bool
@@ -29,15 +31,16 @@ type Status struct {
 // GetStatus returns the replica's status.
 func (r *Replica) GetStatus() Status {
 	status := Status{
-		Vote: r.GetVote(), OldestPlacement: math.MaxUint64, PublishedThrough: r.state.Watermark.getMaximum(),
+		Vote: r.GetVote(), OldestPlacement: math.MaxUint64,
 		RecordCount: len(r.records), DamagedCount: r.damagedIDs.Len(), RecordBytes: r.recordBytes, NoticeCount: len(r.notices),
 	}
 	if len(r.placementCounts) > 0 {
 		status.OldestPlacement = slices.Min(slices.Collect(maps.Keys(r.placementCounts)))
 	}
 	now := r.environment.Now()
+	status.PublishedThrough, status.FuturePublishedThrough = r.state.Watermark.SplitAt(now)
 	for _, p := range r.peers {
-		status.PeerSilence[p.rank] = min(now.Sub(p.receiveTime), now.Sub(r.resumeTime))
+		status.PeerSilence[p.rank] = min(now.Sub(p.connectedTime), now.Sub(r.resumeTime))
 		status.HasDisconnectedPeer = status.HasDisconnectedPeer || !p.isConnected(now) && !r.isRetired()
 	}
 	return status

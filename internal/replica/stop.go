@@ -41,6 +41,12 @@ type StopMarker struct {
 	PublishedThrough int64 `json:"published_through"`
 	// PeerPositions is as in State (T6).
 	PeerPositions [model.ReplicaCount]GenerationPosition `json:"peer_positions,omitzero"`
+	// FuturePublishedThrough holds the later bounds of tenants with future timestamps.
+	FuturePublishedThrough map[string]int64 `json:"future_published_through,omitempty"`
+}
+
+func (m *StopMarker) getWatermark() Watermark {
+	return Watermark{Base: m.PublishedThrough, Tenants: m.FuturePublishedThrough}
 }
 
 // stopState is the state of a replica from Stop on.
@@ -102,22 +108,21 @@ func (r *Replica) Seal() *StopMarker {
 	if r.hasRecords() || !r.isReady && (previous == nil || r.isDisqualified) {
 		return nil
 	}
-	marker := &StopMarker{
-		Generation: r.config.Generation, Seen: r.state.Seen, Notices: slices.Clone(r.noticeIDs),
-		PublishedThrough: r.state.Watermark.getMaximum(), PeerPositions: r.getPeerPositions(),
-	}
+	marker := &StopMarker{Generation: r.config.Generation, Seen: r.state.Seen, Notices: slices.Clone(r.noticeIDs), PeerPositions: r.getPeerPositions()}
+	watermark := r.state.Watermark
 	if !r.isReady {
 		marker.Notices = marker.Notices.Union(r.state.selectUnpublished(previous.Notices))
-		marker.PublishedThrough = max(marker.PublishedThrough, previous.PublishedThrough)
+		watermark = watermark.merge(previous.getWatermark())
 		for rank, generation := range previous.Seen {
 			marker.Seen[rank] = max(marker.Seen[rank], generation)
 		}
 	}
-	for _, notice := range r.notices {
-		for _, section := range notice.Object.Sections {
-			marker.PublishedThrough = max(marker.PublishedThrough, section.TimeRange.Max)
-		}
+	objects := make([]model.Level0Object, len(r.notices))
+	for index, notice := range r.notices {
+		objects[index] = notice.Object
 	}
+	now := r.environment.Now()
+	marker.PublishedThrough, marker.FuturePublishedThrough = watermark.includeObjects(objects, now).SplitAt(now)
 	return marker
 }
 
@@ -146,7 +151,7 @@ func (r *Replica) readStopMarker(p *peer, now time.Time) {
 		p.hasStopMarker = true
 		r.detectRollback(marker.PeerPositions[r.config.Rank])
 		r.mergeSeen(marker.Seen)
-		r.markPublished(nil, Watermark{Base: marker.PublishedThrough})
+		r.markPublished(nil, marker.getWatermark())
 		if len(r.selectUnknown(marker.Notices)) > 0 {
 			r.requiredScanNumber++
 		}

@@ -58,7 +58,10 @@ func TestFutureTimestampRaisesOnlyItsTenantsWatermark(t *testing.T) {
 	}}}
 	initial := Watermark{Base: 50}
 	merged := initial.merge(initial.includeObjects(objects, time.Unix(0, 100)))
-	requireEqualSlices(t, "the bounds", []int64{merged.getBound("past"), merged.getBound("other"), merged.getBound("future"), merged.getMaximum()}, 90, 90, 500, 500)
+	requireEqualSlices(t, "the bounds", []int64{merged.getBound("past"), merged.getBound("other"), merged.getBound("future")}, 90, 90, 500)
+	base, futureBounds := merged.SplitAt(time.Unix(0, 100))
+	maximum, _ := merged.SplitAt(time.Unix(0, 500))
+	requireEqualSlices(t, "the split bounds", []int64{base, futureBounds["future"], maximum}, 90, 500, 500)
 	requireEqualSlices(t, "the results of isAtLeast", []bool{merged.isAtLeast(initial), Watermark{Base: 90}.isAtLeast(merged)}, true, false)
 	if len(merged.Tenants) != 1 {
 		t.Errorf("the tenants with a bound of their own are %v, expected only future", merged.Tenants)

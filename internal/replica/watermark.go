@@ -17,12 +17,20 @@ type Watermark struct {
 
 func (w Watermark) getBound(tenant string) int64 { return max(w.Base, w.Tenants[tenant]) }
 
-func (w Watermark) getMaximum() int64 {
-	maximum := w.Base
-	for _, timestamp := range w.Tenants {
-		maximum = max(maximum, timestamp)
+// SplitAt returns one bound for all tenants, and the later bounds of those that have published timestamps after now.
+func (w Watermark) SplitAt(now time.Time) (base int64, futureBounds map[string]int64) {
+	base = w.Base
+	for tenant, timestamp := range w.Tenants {
+		if timestamp <= max(now.UnixNano(), w.Base) {
+			base = max(base, timestamp)
+			continue
+		}
+		if futureBounds == nil {
+			futureBounds = map[string]int64{}
+		}
+		futureBounds[tenant] = timestamp
 	}
-	return maximum
+	return base, futureBounds
 }
 
 // isAtLeast reports whether w is at least other for every tenant.

@@ -37,6 +37,7 @@ func (t *lookupTables) build(state *State) {
 			t.placements[i].add(partition, mixBits(uint64(partition.Token)+1))
 		}
 	}
+	hasCompactor := slices.ContainsFunc(state.Nodes, func(node Node) bool { return node.State == StateActive && node.Roles.Has(RoleCompactor) })
 	for _, node := range state.Nodes {
 		if node.State != StateActive {
 			continue
@@ -45,7 +46,7 @@ func (t *lookupTables) build(state *State) {
 		if node.Roles.Has(RoleQuerier) {
 			t.workers.add(node, hash)
 		}
-		if node.Roles.Has(RoleCompactor) {
+		if node.Roles.Has(RoleCompactor) || !hasCompactor {
 			t.owners.add(node, hash)
 		}
 	}
@@ -69,7 +70,7 @@ func (r *Ring) GetWorkers(tenant string, count int) []Node {
 }
 
 // GetFirstOwners returns the first count active compactors, in the order in which they are responsible for the
-// background job key.
+// background job key. Without an active compactor, every active node counts as one, so that retention continues.
 func (r *Ring) GetFirstOwners(key string, count int) []Node {
 	return r.lookups.owners.selectFirst(xxh3.HashString(key), count)
 }

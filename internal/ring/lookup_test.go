@@ -135,3 +135,15 @@ func BenchmarkGetWriteShard(b *testing.B) {
 		})
 	}
 }
+
+func TestJobsHaveOwnersWithoutACompactor(t *testing.T) {
+	nodes := ringtest.NewNodes(4)
+	for index := range nodes[1:] {
+		nodes[1+index].Roles = ring.RoleIngester
+	}
+	before := ringtest.NewRing(t, nodes)
+	after := ringtest.Modify(t, before, func(state *ring.State) { state.SetNodeState(0, ring.StateDown) })
+	if beforeCount, afterCount := len(before.GetFirstOwners("key", 4)), len(after.GetFirstOwners("key", 4)); beforeCount != 1 || afterCount != 3 {
+		t.Errorf("a job has %d owners with a compactor and %d without, expected 1 and 3", beforeCount, afterCount)
+	}
+}

@@ -21,8 +21,10 @@ type ReplicaStatus struct {
 	OldestPlacement uint64 `json:"oldest_placement" cbor:"6,keyasint"`
 	// PublishedThrough is the latest timestamp that the replica knows to be published.
 	PublishedThrough int64 `json:"published_through" cbor:"7,keyasint"`
-	// PeerSilence is the time since the last message from each peer.
+	// PeerSilence is the time since each peer last had contact with the replica in both directions.
 	PeerSilence [model.ReplicaCount]time.Duration `json:"peer_silence" cbor:"8,keyasint"`
 	// BacklogBytes is the size of the records that are not flushed yet.
 	BacklogBytes int64 `json:"backlog_bytes" cbor:"9,keyasint"`
+	// FuturePublishedThrough replaces PublishedThrough for the tenants that have published future timestamps.
+	FuturePublishedThrough map[string]int64 `json:"future_published_through,omitempty" cbor:"10,keyasint,omitempty"`
 }

@@ -84,8 +84,11 @@ type State struct {
 	// Fence makes replicas refuse records whose placement number is lower.
 	Fence uint64 `json:"fence"`
 	// PublishedThrough is the latest timestamp that the replicas of any retired placement had published.
-	PublishedThrough int64             `json:"published_through"`
-	NextPartitionID  model.PartitionID `json:"next_partition_id"`
+	PublishedThrough int64 `json:"published_through"`
+	// FuturePublishedThrough holds the later bounds of tenants that had published future timestamps, so that the recent
+	// queries of the others need no manifest.
+	FuturePublishedThrough map[string]int64  `json:"future_published_through,omitempty"`
+	NextPartitionID        model.PartitionID `json:"next_partition_id"`
 	// GenerationFloor is set by a repair. It exceeds every generation that was used before, so a node whose generation
 	// is below it may replace its missing or old registration.
 	GenerationFloor uint64 `json:"generation_floor,omitzero"`
@@ -102,6 +105,7 @@ type State struct {
 // Clone returns a copy of s that shares no memory with it.
 func (s *State) Clone() State {
 	clone := *s
+	clone.FuturePublishedThrough = maps.Clone(s.FuturePublishedThrough)
 	clone.Nodes = slices.Clone(s.Nodes)
 	clone.Partitions = slices.Clone(s.Partitions)
 	clone.Placements = slices.Clone(s.Placements)
@@ -110,6 +114,11 @@ func (s *State) Clone() State {
 		clone.Placements[i].ShardSizes = maps.Clone(placement.ShardSizes)
 	}
 	return clone
+}
+
+// GetPublishedThrough returns the latest timestamp of tenant that the replicas of any retired placement had published.
+func (s *State) GetPublishedThrough(tenant string) int64 {
+	return max(s.PublishedThrough, s.FuturePublishedThrough[tenant])
 }
 
 // FindNode returns the index at which Nodes holds id, or would hold it.

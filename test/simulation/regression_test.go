@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"ringlog/internal/model"
 	"ringlog/internal/ring"
 )
 
@@ -171,4 +172,113 @@ func TestPartitionWithADamagedRecordAndAStoppedReplicaIsRetired(t *testing.T) {
 		return !isListed
 	}))
 	s.runQuery()
+}
+
+// A's summaries reach its peers, but nothing reaches A.
+func TestNodeThatAcceptsNoConnectionIsReplaced(t *testing.T) {
+	s := newTrap(t, 4)
+	s.deadTimeout = 10 * time.Second
+	s.startTerm(0, s.nodes[s.b])
+	for host := range firstClientHost {
+		s.cutCounts[host][s.a]++
+	}
+	s.require("A has no partition", s.runUntil(time.Minute, func() bool {
+		return len(s.readRing().Ring.GetNodePartitions(s.deployments[s.a].id)) == 0
+	}))
+}
+
+// Another tenant's entry has a future timestamp. Its partitions are retired, either by running replicas or by stop markers.
+func TestFutureTimestampOfOneTenantNeedsNoManifestOfAnother(t *testing.T) {
+	for _, usesStopMarkers := range []bool{false, true} {
+		s := newTrap(t, 3)
+		s.deadTimeout = 5 * time.Second
+		s.endTerm(0)
+		future := s.addEntry("b")
+		future.timestamp = s.getTime().Add(9 * time.Minute).UnixNano()
+		s.encodeEntry(future, 0)
+		s.checkError(s.runTask(s.client.process, time.Minute, func() error { return s.client.writeEntry(future, s.partition) }))
+		for _, host := range []int{s.a, s.b, s.c} {
+			if usesStopMarkers {
+				s.terminateNode(host)
+			}
+			s.addNode()
+		}
+		s.runFor(10 * time.Second)
+		if !usesStopMarkers {
+			s.updateRing(func(state *ring.State) error { return state.RemoveNode(s.deployments[s.a].id) })
+		}
+		s.require("the partition is retired", s.runUntil(recoveryTimeout, func() bool {
+			_, isListed := s.readRing().Ring.GetPartition(s.partition.ID)
+			return !isListed && s.isStable()
+		}))
+		s.runFor(5 * time.Second)
+		s.client = s.newClient(1)
+		recent := model.TimeRange{Min: s.getTime().UnixNano(), Max: model.AllTime.Max}
+		runQuery := func(tenant string) {
+			s.checkError(s.runTask(s.client.process, time.Minute, func() error { return s.client.runQuery(tenant, recent) }))
+		}
+		runQuery("b")
+		s.cutCounts[s.client.host][bucketHost]++
+		runQuery("a")
+	}
+}
+
+// The dead timeout is an hour, but the stopped replicas leave each partition without a read quorum.
+func TestStoppedQuorumIsReplacedBeforeTheDeadTimeout(t *testing.T) {
+	s := newTrap(t, 6)
+	s.writeEntry(s.client, s.partition)
+	s.terminateNode(s.a)
+	s.runFor(time.Minute)
+	if listed, _ := s.readRing().Ring.GetNode(s.deployments[s.a].id); listed.State != ring.StateActive {
+		t.Errorf("one stopped replica is %s, expected that it stays active", listed.State)
+	}
+	s.terminateNode(s.b)
+	s.require("the ring is stable", s.runUntil(20*time.Second, s.isStable))
+	s.runQuery()
+}
+
+// C has been replaced while it was cut off, and holds a record that it can no longer read.
+func TestReplacedReplicaDropsADamagedRecord(t *testing.T) {
+	s := newTrap(t, 4)
+	s.deadTimeout = 5 * time.Second
+	s.startTerm(0, s.nodes[s.a])
+	s.writeEntry(s.client, s.partition)
+	s.runFor(time.Second)
+	s.killNodes(s.c)
+	s.getDisk(s.c).corruptRecord(s.getDisk(s.c).getPositions()[0])
+	s.require("the ring is stable without C", s.runUntil(recoveryTimeout, func() bool {
+		return len(s.readRing().Ring.GetNodePartitions(s.deployments[s.c].id)) == 0 && s.isStable()
+	}))
+	s.restartNode(s.deployments[s.c])
+	s.require("C holds nothing", s.runUntil(recoveryTimeout, func() bool { return s.isStable() && s.isAllPublished() }))
+	s.runQuery()
+}
+
+// C is replaced while it is cut off. No peer sends it a summary afterwards, and the controller no longer polls it.
+func TestNodeWithoutPartitionsLearnsThatItWasReplaced(t *testing.T) {
+	s := newTrap(t, 4)
+	s.deadTimeout = 5 * time.Second
+	s.startTerm(0, s.nodes[s.a])
+	id := s.deployments[s.c].id
+	s.updateRing(func(state *ring.State) error {
+		index, _ := state.FindNode(id)
+		state.Nodes[index].Roles = ring.RoleQuerier
+		return nil
+	})
+	s.require("C has no replica", s.runUntil(recoveryTimeout, func() bool { return len(s.nodes[s.c].replicas) == 0 }))
+	for host := range hostCount {
+		s.cutCounts[host][s.c]++
+	}
+	hasState := func(expected ring.NodeState) func() bool {
+		return func() bool {
+			listed, _ := s.readRing().Ring.GetNode(id)
+			return listed.State == expected
+		}
+	}
+	s.require("C is down", s.runUntil(recoveryTimeout, hasState(ring.StateDown)))
+	s.runFor(5 * time.Second)
+	for host := range hostCount {
+		s.cutCounts[host][s.c]--
+	}
+	s.require("C is active again", s.runUntil(recoveryTimeout, hasState(ring.StateActive)))
 }

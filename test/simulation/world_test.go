@@ -248,7 +248,7 @@ func (w *world) runTask(owner *process, timeout time.Duration, body func() error
 func (w *world) isStable() bool {
 	err := w.refreshLatestRing()
 	r := w.latestRing.Ring
-	if err != nil || r == nil || len(r.Placements) > 1 || r.Recovering {
+	if err != nil || r == nil || len(r.Placements) > 1 || r.Recovering || slices.ContainsFunc(r.Partitions, ring.Partition.IsLost) {
 		return false
 	}
 	for _, p := range r.Partitions {

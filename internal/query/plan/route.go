@@ -96,11 +96,13 @@ func (q *Query) newRouter() *router {
 	}
 }
 
+// getPeer returns the process that answers listings for node id. If another one has taken over this node's ID, that is
+// the other one.
 func (r *router) getPeer(id model.NodeID) (_ model.Peer, isListed bool) {
-	if id == r.config.Self.ID {
+	node, isListed := r.ring.GetNode(id)
+	if id == r.config.Self.ID && (!isListed || node.GetPeer() == r.config.Self || r.config.Peers.GetCondition(node.GetPeer()) == peer.Unreachable) {
 		return r.config.Self, true
 	}
-	node, isListed := r.ring.GetNode(id)
 	return node.GetPeer(), isListed
 }
 

@@ -37,6 +37,23 @@ func (d *decision) trackReachability(r *ring.Ring) {
 	}
 }
 
+// stoppedQuorumTimeout replaces the dead timeout for a node that has recorded its stop, if one of its partitions has no running
+// quorum and therefore fails queries. Each start of a node restarts it, so that a cluster that starts gradually keeps its layout.
+const stoppedQuorumTimeout = 5 * time.Second
+
+// findNodesWithoutRunningQuorum returns the replicas of the partitions of which no quorum has replied.
+func (d *decision) findNodesWithoutRunningQuorum() map[model.NodeID]bool {
+	found := map[model.NodeID]bool{}
+	for _, partition := range d.next.Partitions {
+		if !d.replies.hasQuorumOfEvery([]ring.Partition{partition}) {
+			for _, id := range partition.Replicas {
+				found[id] = true
+			}
+		}
+	}
+	return found
+}
+
 // replaceDeadNodes marks dead nodes as down, which makes addPlacement replace their partitions.
 func (d *decision) replaceDeadNodes() {
 	if len(d.unreachableSince) == 0 {
@@ -45,6 +62,7 @@ func (d *decision) replaceDeadNodes() {
 	reachableCount, zoneOutages := d.surveyIngesters()
 	isClusterOutage := !d.isolatedSince.IsZero() || d.countUnreachablePartitions() > maxLaggingPartitions
 	silences := d.getPeerSilences()
+	lacksRunningQuorum := d.findNodesWithoutRunningQuorum()
 	for i, node := range d.next.Nodes {
 		since, isUnreachable := d.unreachableSince[node.ID]
 		if !isUnreachable || node.State != ring.StateActive {
@@ -65,6 +83,7 @@ func (d *decision) replaceDeadNodes() {
 			silence = unreachableFor
 		}
 		isDead := silence >= d.config.DeadTimeout && unreachableFor >= d.config.DeadTimeout/2
+		isDead = isDead || lacksRunningQuorum[node.ID] && d.isStopped(node.ID) && min(unreachableFor, d.now.Sub(d.lastChange)) >= stoppedQuorumTimeout
 		if isDead && (!isIngester || reachableCount >= model.ReplicaCount) {
 			d.next.SetNodeState(i, ring.StateDown)
 		}

@@ -44,6 +44,14 @@ func HasSilentPeer(replicas []ring.ReplicaStatus) bool {
 	})
 }
 
+// HasConnectedPeer reports whether any of these replicas has recently had contact with a peer.
+func HasConnectedPeer(replicas []ring.ReplicaStatus) bool {
+	return slices.ContainsFunc(replicas, func(status ring.ReplicaStatus) bool {
+		// The least silence is that of the replica itself.
+		return slices.Sorted(slices.Values(status.PeerSilence[:]))[1] < suspicionSilence
+	})
+}
+
 // HandleReport records that node asked for attention: it needs admission or has a silent peer.
 // The next round polls every node. A report alone changes nothing, since the controller acts only on replies to polls.
 // The result is true if the next round should start early.

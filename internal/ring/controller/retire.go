@@ -1,10 +1,12 @@
 package controller
 
 import (
+	"maps"
 	"slices"
 	"time"
 
 	"ringlog/internal/model"
+	"ringlog/internal/replica"
 	"ringlog/internal/ring"
 )
 
@@ -147,13 +149,20 @@ func (d *decision) boundLostTimestamps(placement ring.Placement, partitions []ri
 // raisePublishedThrough keeps queries reading the manifests for what partitions published, after they leave the read
 // sets (T3).
 func (d *decision) raisePublishedThrough(partitions []ring.Partition) {
+	futureBounds := map[string]int64{}
+	maps.Copy(futureBounds, d.next.FuturePublishedThrough)
 	for _, partition := range partitions {
 		for rank := range partition.Replicas {
 			if status := d.repliesAndMarkers.getReplica(partition, rank); status != nil {
 				d.next.PublishedThrough = max(d.next.PublishedThrough, status.PublishedThrough)
+				for tenant, timestamp := range status.FuturePublishedThrough {
+					futureBounds[tenant] = max(futureBounds[tenant], timestamp)
+				}
 			}
 		}
 	}
+	// A bound that has passed applies to all tenants, so the ring does not grow. That is safe on any clock.
+	d.next.PublishedThrough, d.next.FuturePublishedThrough = replica.Watermark{Base: d.next.PublishedThrough, Tenants: futureBounds}.SplitAt(d.now)
 }
 
 func (d *decision) getTimeOfDay() (time.Time, error) {

@@ -58,6 +58,7 @@ func (c *Controller) addStopMarkers(r *ring.Ring, replies replySet) replySet {
 				replica.Ready = true
 				replica.SeenGenerations = marker.Seen
 				replica.PublishedThrough = marker.PublishedThrough
+				replica.FuturePublishedThrough = marker.FuturePublishedThrough
 				if len(marker.Notices.Subtract(c.publishedNotices[partition.ID])) == 0 {
 					replica.OldestPlacement = math.MaxUint64
 				}

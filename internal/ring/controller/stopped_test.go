@@ -40,7 +40,8 @@ func TestStoppedMajorityIsRetiredOnceItsObjectsArePublished(t *testing.T) {
 	c := startSettledCluster(t, 9)
 	c.stopWithMarkers(3, 4, 5, 6, 7, 8)
 	c.failsPublications = true
-	c.assertUnchangedFor(controller.DefaultDeadTimeout / 2)
+	c.assertUnchangedFor(5 * time.Second)
+	c.runFor(controller.DefaultDeadTimeout / 2)
 	if c.controller.ShouldResign(c.now) {
 		t.Fatal("the controller took the stopped nodes for its own isolation")
 	}

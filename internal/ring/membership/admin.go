@@ -134,7 +134,27 @@ func (s *Service) pollCluster(ctx context.Context, r *ring.Ring) ([]NodeStatus, 
 
 // RemoveNode starts the graceful removal of a node. The node may be stopped once its state is ring.StateRemoved.
 func (s *Service) RemoveNode(ctx context.Context, id model.NodeID) error {
-	return s.editRing(ctx, func(state *ring.State) error { return state.RemoveNode(id) })
+	return s.editRing(ctx, func(state *ring.State) error {
+		node, _ := state.GetNode(id)
+		if err := state.RemoveNode(id); err != nil || !node.IsActiveIngester() {
+			return err
+		}
+		return s.checkRemainingIngesters(ctx, state, id)
+	})
+}
+
+// checkRemainingIngesters fails unless enough active ingesters of state answer to take over the partitions of node removedID.
+// An ingester that has crashed or stopped stays active until the dead timeout.
+func (s *Service) checkRemainingIngesters(ctx context.Context, state *ring.State, removedID model.NodeID) error {
+	ingesters := slices.DeleteFunc(slices.Clone(state.Nodes), func(node ring.Node) bool { return !node.IsActiveIngester() })
+	reachableCount := 0
+	for batch := range slices.Chunk(ingesters, maxConcurrentCalls) {
+		if reachableCount += len(s.pollNodes(ctx, batch, 0)); reachableCount >= model.ReplicaCount {
+			return nil
+		}
+	}
+	return status.Errorf(status.Conflict, "cannot remove node %q: %d reachable ingesters would remain, and the cluster needs %d",
+		removedID, reachableCount, model.ReplicaCount)
 }
 
 // DeclareLost declares that the data of a node will never return. Acknowledged lines that have no other copy are

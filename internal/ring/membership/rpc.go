@@ -38,6 +38,9 @@ type reportRequest struct {
 }
 
 func (s *Service) handlePoll(ctx context.Context, request versionMessage) (controller.NodeStatus, error) {
+	if request.RingVersion > 0 && s.term.Load() == nil {
+		s.remotePollCount.Add(1)
+	}
 	if err := s.config.CheckFault(); err != nil {
 		return controller.NodeStatus{}, err
 	}

@@ -75,6 +75,9 @@ type Service struct {
 	// term is not nil while this node runs the controller.
 	term atomic.Pointer[term]
 
+	// remotePollCount counts the polls that have arrived while another node ran the controller.
+	remotePollCount atomic.Uint64
+
 	possibleLosses prometheus.Counter
 }
 
@@ -179,6 +182,9 @@ func (s *Service) Observe(version uint64) {
 		s.refreshSignal.Notify()
 	}
 }
+
+// GetRemotePollCount returns a counter that grows while a controller on another node reaches this one.
+func (s *Service) GetRemotePollCount() uint64 { return s.remotePollCount.Load() }
 
 // HasJoined reports whether the current ring lists this node at its current RPC address.
 func (s *Service) HasJoined() bool {

@@ -295,3 +295,13 @@ func (b *retaggingBucket) PutIf(ctx context.Context, key string, data []byte, ex
 	etag, err := b.Memory.PutIf(ctx, key, data, expected)
 	return etag + suffix, err
 }
+
+func TestRemovalDoesNotCountADeadIngester(t *testing.T) {
+	c, nodes := startCluster(t, 4, controller.Config{ExpectedNodeCount: 4})
+	holder, others := c.splitByController(nodes)
+	others[0].stop()
+	assertCode(t, holder.RemoveNode(t.Context(), others[1].node.ID), status.Conflict)
+	if err := holder.RemoveNode(t.Context(), others[0].node.ID); err != nil {
+		t.Fatalf("expected the removal of the dead node to succeed, actual %v", err)
+	}
+}

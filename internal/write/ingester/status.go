@@ -44,6 +44,6 @@ func NewReplicaStatus(partition model.PartitionID, ringVersion uint64, status re
 	return ring.ReplicaStatus{
 		Partition: partition, Ready: status.IsReady, Generation: status.Generation, SeenGenerations: status.Seen,
 		RingVersion: ringVersion, OldestPlacement: status.OldestPlacement, PublishedThrough: status.PublishedThrough,
-		PeerSilence: status.PeerSilence, BacklogBytes: status.RecordBytes,
+		FuturePublishedThrough: status.FuturePublishedThrough, PeerSilence: status.PeerSilence, BacklogBytes: status.RecordBytes,
 	}
 }

@@ -1,0 +1,103 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"ringlog/internal/model"
+	"ringlog/internal/ring"
+	"ringlog/internal/ring/controller"
+	"ringlog/internal/wait"
+)
+
+const (
+	connectivityCheckInterval = 2 * time.Second
+	// idleConnectivityCheckInterval applies to a node without replicas, which has no summaries to show a block.
+	idleConnectivityCheckInterval = 15 * time.Second
+	// blockedCheckCount is the number of checks that must show a one-way block.
+	blockedCheckCount = 3
+	// connectivityPeerCount is the number of nodes that one check asks.
+	connectivityPeerCount = 6
+)
+
+var errNoOutboundRPC = errors.New("the ring controller reaches this node, but this node opens no RPC connection to any peer")
+
+// connectivityDetector decides whether a node's RPC connections work in only one direction. The others see such a node
+// alive, although it cannot do its work. A node that is cut off altogether cannot tell that from an outage of its peers.
+type connectivityDetector struct {
+	// suspicion is the direction that the checks have shown since the last success, and suspicionCount their number.
+	suspicion      error
+	suspicionCount int
+	// pollCount is the argument of the previous call of observeCheck.
+	pollCount uint64
+}
+
+// observeCheck takes the results of requestProbes and of membership.Service.GetRemotePollCount. A check that shows neither
+// a success nor a direction leaves an existing fault in place, since the controller stops polling a node that it has replaced.
+func (d *connectivityDetector) observeCheck(reachedCount int, failures []error, pollCount uint64) {
+	wasPolled := pollCount > d.pollCount
+	d.pollCount = pollCount
+	switch {
+	case reachedCount > 0:
+		d.suspicion, d.suspicionCount = nil, 0
+	case len(failures) >= model.QuorumSize && !wasPolled:
+		// One peer alone may be the blocked node.
+		d.suspicion = fmt.Errorf("this node accepts no RPC connection: %w", failures[0])
+		d.suspicionCount++
+	case len(failures) == 0 && wasPolled:
+		d.suspicion = errNoOutboundRPC
+		d.suspicionCount++
+	case d.getFault() == nil:
+		d.suspicionCount = max(d.suspicionCount-1, 0)
+	}
+}
+
+func (d *connectivityDetector) getFault() error {
+	if d.suspicionCount < blockedCheckCount {
+		return nil
+	}
+	return d.suspicion
+}
+
+// watchConnectivity maintains readiness.connectivityFault until ctx ends. It sends nothing while a replica has a connected peer.
+func (s *services) watchConnectivity(ctx context.Context) error {
+	var detector connectivityDetector
+	for checkTime := time.Now(); wait.Sleep(ctx, connectivityCheckInterval); {
+		current, replicas := s.rings.Current(), s.getReplicaStatuses()
+		isIdle := len(replicas) == 0 && detector.suspicionCount == 0 && time.Since(checkTime) < idleConnectivityCheckInterval
+		if current == nil || isIdle {
+			continue
+		}
+		checkTime = time.Now()
+		reachedCount, failures := 1, []error(nil)
+		if detector.getFault() != nil || !controller.HasConnectedPeer(replicas) {
+			reachedCount, failures = s.requestProbes(ctx, selectRandomPeers(current, s.identity.ID, connectivityPeerCount))
+		}
+		detector.observeCheck(reachedCount, failures, s.rings.GetRemotePollCount())
+		if ctx.Err() == nil {
+			s.setConnectivityFault(detector.getFault())
+		}
+	}
+	return nil
+}
+
+func (s *services) setConnectivityFault(fault error) {
+	if fault == nil {
+		if s.readiness.connectivityFault.Swap(nil) != nil {
+			s.logger.Info("RPC connections work in both directions again")
+		}
+	} else if s.readiness.connectivityFault.Swap(&fault) == nil {
+		s.logger.Error("RPC connections work in only one direction, so the node counts as dead", "error", fault)
+	}
+}
+
+// selectRandomPeers returns at most peerCount serving nodes other than id.
+func selectRandomPeers(current *ring.Ring, id model.NodeID, peerCount int) []ring.Node {
+	peers := slices.DeleteFunc(current.GetServingNodes(), func(other ring.Node) bool { return other.ID == id })
+	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+	return peers[:min(len(peers), peerCount)]
+}
