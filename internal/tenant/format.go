@@ -123,20 +123,3 @@ var rootCodec = document.Codec[root]{
 		return value, value.Version, err
 	},
 }
-
-// versionMarker shows that a root of RootVersion has existed.
-type versionMarker struct {
-	header
-	RootVersion uint64 `json:"root_version"`
-}
-
-var versionMarkerCodec = document.Codec[uint64]{
-	Encode: func(rootVersion, version uint64) ([]byte, error) {
-		return json.Marshal(versionMarker{header{markerFormatVersion, version}, rootVersion})
-	},
-	Decode: func(data []byte) (rootVersion, version uint64, err error) {
-		var marker versionMarker
-		err = envelope.UnmarshalJSON(data, markerFormatVersion, &marker)
-		return marker.RootVersion, marker.Version, err
-	},
-}

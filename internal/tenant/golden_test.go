@@ -52,7 +52,10 @@ func TestStartMigratesEarlierFormats(t *testing.T) {
 		requireNoError(t, store.Start(t.Context(), AuthToken))
 		requireNoError(t, objects.Delete(t.Context(), ringKey))
 		for key, content := range readObjects(t, objects, "") {
-			if key != versionMarkerKey {
+			if key == versionMarkerKey {
+				// The hash covers the random keys.
+				content = regexp.MustCompile(`,"root_hash":"\d+"`).ReplaceAll(content, nil)
+			} else {
 				checkEqual(t, true, hasValidChecksum(content))
 			}
 			if key == rootKey {

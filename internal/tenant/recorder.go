@@ -42,7 +42,8 @@ func (s *Store) Start(ctx context.Context, mode AuthMode) error {
 		return err
 	}
 	s.recordedFile.Store(file)
-	return s.advanceMarker(ctx)
+	_, err = s.advanceMarker(ctx, s.content.Load().root)
+	return err
 }
 
 // recordFile records the retentions of the file if it was reloaded. Each content is recorded once, so a node with an

@@ -1,6 +1,7 @@
 package tenant
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,7 +31,7 @@ var errSuperseded = errors.New("the settings changed during the read")
 type Registry struct {
 	bucket bucket.Bucket
 	root   document.Document[root]
-	marker document.Document[uint64]
+	marker document.Document[versionMarker]
 	// content is the newest version that was read or written.
 	content atomic.Pointer[registryContent]
 	// updateLock keeps the updates of one process from conflicting with each other.
@@ -51,7 +52,7 @@ func NewRegistry(store bucket.Bucket) *Registry {
 	r := &Registry{
 		bucket:     store,
 		root:       document.Document[root]{Bucket: store, Key: rootKey, Codec: rootCodec},
-		marker:     document.Document[uint64]{Bucket: store, Key: versionMarkerKey, Codec: versionMarkerCodec},
+		marker:     document.Document[versionMarker]{Bucket: store, Key: versionMarkerKey, Codec: versionMarkerCodec},
 		updateLock: semaphore.NewWeighted(1),
 	}
 	r.content.Store(&registryContent{})
@@ -119,11 +120,11 @@ func (r *Registry) readRoot(ctx context.Context, known document.Snapshot[root]) 
 
 // readVersionBound returns the highest version of the root that other objects show, and the keys of all pages.
 func (r *Registry) readVersionBound(ctx context.Context) (version uint64, pageKeys []string, err error) {
-	marker, err := r.marker.Read(ctx, document.Snapshot[uint64]{})
+	marker, err := r.readMarker(ctx)
 	if err != nil {
 		return 0, nil, err
 	}
-	version = marker.Value
+	version = marker.RootVersion
 	pageKeys, err = r.listPageKeys(ctx)
 	for _, key := range pageKeys {
 		if _, pageVersion, _ := parsePageKey(key); pageVersion == 0 {
@@ -151,6 +152,13 @@ func (r *Registry) readPages(ctx context.Context, current document.Snapshot[root
 	if current.ETag == previous.root.ETag {
 		return previous, nil
 	}
+	marker, err := r.readMarker(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(newVersionMarker(previous.root).checkContent(current), r.checkRoot(ctx, marker, current)); err != nil {
+		return nil, err
+	}
 	content := &registryContent{root: current}
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentRequests)
@@ -161,7 +169,7 @@ func (r *Registry) readPages(ctx context.Context, current document.Snapshot[root
 			group.Go(func() error { return r.readPage(groupCtx, reference, &content.pages[index]) })
 		}
 	}
-	err := group.Wait()
+	err = group.Wait()
 	if errors.Is(err, document.ErrDamaged) {
 		// A page is deleted as soon as a newer root has replaced it.
 		latest, readErr := r.root.Read(ctx, current)
@@ -190,16 +198,4 @@ func (r *Registry) readPage(ctx context.Context, reference pageReference, target
 		return document.NewDamageError(reference.Key, "has version %d, but %s requires %d", target.Version, rootKey, reference.Version)
 	}
 	return nil
-}
-
-// advanceMarker records in the version marker that the root of r.content has existed.
-func (r *Registry) advanceMarker(ctx context.Context) error {
-	version := r.content.Load().root.Version
-	_, err := r.marker.ReadAndUpdate(ctx, document.Snapshot[uint64]{}, func(current document.Snapshot[uint64], _ bool) (*uint64, error) {
-		if current.Value >= version {
-			return nil, nil
-		}
-		return &version, nil
-	})
-	return err
 }

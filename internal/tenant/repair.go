@@ -28,12 +28,16 @@ func (r *Registry) RepairSettings(ctx context.Context, isConfirmed bool) error {
 	if err != nil {
 		return err
 	}
+	marker, err := r.readMarker(ctx)
+	if err != nil {
+		return err
+	}
 	t := &transaction{registryContent: *r.content.Load()}
 	version = max(version, stored.Version, t.root.Version)
-	if !t.root.Exists() || t.root.Version < version {
+	if !t.root.Exists() || t.root.Version < version || marker.checkContent(t.root) != nil {
 		t = &transaction{}
 		t.root.Value.Suspension, t.root.Value.AuthMode = suspendedByRepair, AuthToken
-		if stored.Version == version && stored.Value.AuthMode == AuthHeader {
+		if stored.Version == version && marker.checkContent(stored) == nil && stored.Value.AuthMode == AuthHeader {
 			t.root.Value.AuthMode = AuthHeader
 		}
 		if !isConfirmed {
@@ -68,7 +72,7 @@ func (r *Registry) CompleteCopy(ctx context.Context) error {
 	if !errors.Is(damageErr, document.ErrDamaged) {
 		return damageErr
 	}
-	marker, err := r.marker.Read(ctx, document.Snapshot[uint64]{})
+	marker, err := r.readMarker(ctx)
 	if err != nil {
 		return err
 	}
@@ -77,7 +81,7 @@ func (r *Registry) CompleteCopy(ctx context.Context) error {
 		return err
 	}
 	// The marker is copied before the root.
-	if stored.Version < max(1, marker.Value) {
+	if stored.Version < max(1, marker.RootVersion) || marker.checkContent(stored) != nil {
 		return damageErr
 	}
 	version, pageKeys, err := r.readVersionBound(ctx)
@@ -122,8 +126,7 @@ func (r *Registry) commitRepair(ctx context.Context, t *transaction, etag bucket
 		}
 		return status.Errorf(status.Unavailable, "write the settings: %w", err)
 	}
-	r.finishCommit(ctx, &registryContent{root: committed, pages: t.pages})
-	return nil
+	return r.finishCommit(ctx, &registryContent{root: committed, pages: t.pages})
 }
 
 // readNewestPages fills t with the highest version of each page among keys. Concurrent writers may have left several

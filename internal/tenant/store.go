@@ -175,7 +175,7 @@ func readFileInto(buffer *bytes.Buffer, path string) error {
 func (s *Store) Load(ctx context.Context) error {
 	err := s.Refresh(ctx)
 	if errors.Is(err, document.ErrDamaged) {
-		_ = s.advanceMarker(ctx) // The caller retries.
+		_, _ = s.advanceMarker(ctx, s.content.Load().root) // The caller retries.
 	}
 	return err
 }

@@ -88,7 +88,7 @@ func (r *Registry) update(ctx context.Context, modify func(*transaction) error) 
 		case errors.Is(err, errSuperseded):
 			continue
 		case err == nil && last != nil:
-			r.finishCommit(ctx, &registryContent{root: committed, pages: last.pages})
+			err = r.finishCommit(ctx, &registryContent{root: committed, pages: last.pages})
 		default:
 			r.deleteUnreferencedPages(ctx, uploadedKeys)
 		}
@@ -128,12 +128,16 @@ func (r *Registry) uploadPages(ctx context.Context, t *transaction) (keys []stri
 	return keys, nil
 }
 
-// finishCommit ignores errors, since the change has applied, and the next commit repeats both steps.
-func (r *Registry) finishCommit(ctx context.Context, committed *registryContent) {
+// finishCommit fails only if the change has applied to a root that was set back. The next commit repeats its other steps.
+func (r *Registry) finishCommit(ctx context.Context, committed *registryContent) error {
+	marker, _ := r.advanceMarker(ctx, committed.root)
+	if err := r.checkRoot(ctx, marker, committed.root); errors.Is(err, document.ErrDamaged) {
+		return err
+	}
 	r.advanceContent(committed)
-	_ = r.advanceMarker(ctx)
 	keys, _ := r.listPageKeys(ctx)
 	r.deleteUnreferencedPages(ctx, keys)
+	return nil
 }
 
 // deleteUnreferencedPages collects the garbage among keys. Only the root of a page's own version can introduce it, so a
