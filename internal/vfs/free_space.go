@@ -6,5 +6,5 @@ import "golang.org/x/sys/unix"
 func GetFreeBytes(path string) (int64, error) {
 	var info unix.Statfs_t
 	err := unix.Statfs(path, &info)
-	return int64(info.Bavail * uint64(info.Bsize)), err
+	return int64(info.Bavail * getBlockUnit(&info)), err
 }

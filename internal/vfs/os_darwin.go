@@ -30,3 +30,6 @@ func statDescriptor(descriptor int) (fileStatus, error) {
 func newFileStatus(info *unix.Stat_t) fileStatus {
 	return fileStatus{device: uint64(info.Dev), inode: info.Ino, size: info.Size}
 }
+
+// getBlockUnit returns the unit of the block counts.
+func getBlockUnit(info *unix.Statfs_t) uint64 { return uint64(info.Bsize) }

@@ -41,3 +41,6 @@ func formatIdentity(info *unix.Statx_t) string {
 	}
 	return fmt.Sprintf("%d@%d.%09d", info.Ino, timestamp.Sec, timestamp.Nsec)
 }
+
+// getBlockUnit returns the unit of the block counts. Bsize is the preferred size of a transfer, which may be far larger.
+func getBlockUnit(info *unix.Statfs_t) uint64 { return uint64(info.Frsize) }

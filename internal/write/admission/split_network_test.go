@@ -1,0 +1,24 @@
+package admission
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"ringlog/internal/knownbug"
+)
+
+// Each side of the split has its own coordinator.
+func TestSidesOfASplitNetworkShareOneRate(t *testing.T) {
+	var totalFactor float64
+	for range 2 {
+		acceptedFactor, _ := newSimulation(1_000_000, 44_000, 1, 1).offer(10, time.Minute)
+		totalFactor += acceptedFactor
+	}
+	knownbug.Expect(t, "A split network admits the rate on each side", func() error {
+		if totalFactor > 15 {
+			return fmt.Errorf("%.1f times the baseline was accepted", totalFactor)
+		}
+		return nil
+	})
+}
