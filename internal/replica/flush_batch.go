@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"ringlog/internal/model"
+	"ringlog/internal/push"
 )
 
 const (
@@ -17,6 +18,8 @@ const (
 	decodedEntryBytes = 128
 	// A backlog of sharedBacklogFlushes times what one replica flushes at once is shared by all replicas.
 	sharedBacklogFlushes = 8
+	// maxFutureLead is the longest wait for a timestamp. It allows for a difference between the clocks of the nodes.
+	maxFutureLead = push.MaxFutureSkew + time.Minute
 )
 
 // flushCandidates holds the records from which a flush is selected.
@@ -108,7 +111,7 @@ func (r *Replica) collectDueRecords(now time.Time, records iter.Seq[*Record], is
 			continue
 		}
 		isUrgent := record.countedPlacement < r.fence || candidates.requested.Contains(record.ID)
-		if !isUrgent && clockErr == nil && record.TimeRange.Max > timeOfDay.UnixNano() {
+		if !isUrgent && clockErr == nil && record.waitsForTimestamps(now, timeOfDay) {
 			continue
 		}
 		batch = append(batch, record)
@@ -116,12 +119,25 @@ func (r *Replica) collectDueRecords(now time.Time, records iter.Seq[*Record], is
 		if remainingBytes <= 0 {
 			return batch
 		}
-		isDue = isDue || isUrgent || now.Sub(record.storeTime) >= r.getFlushAge(isLarge)+record.futureLead
+		isDue = isDue || isUrgent || now.Sub(record.storeTime) >= r.getFlushAge(isLarge)+limitFutureLead(record.futureLead)
 	}
 	if !isDue {
 		return nil
 	}
 	return batch
+}
+
+// waitsForTimestamps reports whether the record has a timestamp that will soon have passed. now is monotonic.
+func (r *Record) waitsForTimestamps(now, timeOfDay time.Time) bool {
+	return limitFutureLead(time.Unix(0, r.TimeRange.Max).Sub(timeOfDay)) > 0 && now.Sub(r.storeTime) < maxFutureLead
+}
+
+// limitFutureLead returns 0 for a lead that only a wrong clock can have accepted. It may last for any time.
+func limitFutureLead(lead time.Duration) time.Duration {
+	if lead > maxFutureLead {
+		return 0
+	}
+	return lead
 }
 
 func (r *Replica) getFlushBytes() int64 {

@@ -36,3 +36,21 @@ func TestBatchThatIsTooLargeIsHalved(t *testing.T) {
 		t.Errorf("the records %v are not flushed", p.nodes[0].recordIDs)
 	}
 }
+
+func TestFlushWaitsOnlyForTimestampsThatAPushMayHave(t *testing.T) {
+	// A lead of an hour remains after a clock that was ahead has been corrected.
+	for lead, expectedDelay := range map[time.Duration]time.Duration{5 * time.Minute: 5 * time.Minute, time.Hour: 0} {
+		p := newTestPartition(t)
+		header := p.newHeader()
+		header.TimeRange.Max = p.now.Add(lead).UnixNano()
+		for _, rank := range allRanks {
+			if err := p.appendHeader(rank, header); err != nil {
+				t.Fatal(err)
+			}
+		}
+		p.runFor(expectedDelay + testPolicy.FlushAge/2)
+		p.requireHoldings(allRanks, 1, 0)
+		p.runFor(testPolicy.FlushAge)
+		p.requireHoldings(allRanks, 0, 1)
+	}
+}

@@ -44,7 +44,7 @@ func TestLargeTenantIsPublishedWithinSecondsAndWithoutSmallOnes(t *testing.T) {
 
 func TestRecordIsFlushedAfterItsTimestampsOrOnRequest(t *testing.T) {
 	p := newTestPartition(t)
-	for _, lead := range []time.Duration{0, 3 * time.Minute, time.Hour} {
+	for _, lead := range []time.Duration{0, 3 * time.Minute, 10 * time.Minute} {
 		p.appendEverywhere(func(header *Header) { header.TimeRange.Max = p.now.Add(lead).UnixNano() })
 	}
 	p.runFor(3 * time.Minute)
