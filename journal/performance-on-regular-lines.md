@@ -34,7 +34,7 @@ three nodes and syncs three replicas. VictoriaLogs has one copy, and does not sy
 | The same for cold latency | 10 of 15 | **Missed** | The same, and reads from the object store |
 | Substring scan of plain blocks at 1 GB per CPU-second | 1.2 to 1.9 | Met | |
 | Scan of split blocks for rare text at 4 GB per CPU-second | 4.2 to 7.7 | Met for blocks; a whole search **misses** it on `mixed` (2.6) | Heads, which hold the keys of many small streams |
-| Incident search p99 of 300 ms during a tenfold burst | 143 to 211 ms on one machine; 0.4 to 0.5 s [on 100](../docs/scaling.md#a-burst-with-faults) | Met on one machine, **missed** on 100 | Waiting for the slowest of up to 24 one-core workers |
+| Incident search p99 of 300 ms during a tenfold burst | 143 to 211 ms on one machine; 0.4 to 0.5 s [on 100](scaling-measurements.md#a-burst-with-faults) | Met on one machine, **missed** on 100 | Waiting for the slowest of up to 24 one-core workers |
 | Push p99 of 50 ms at 70% of the peak, with a node killed | 18.9 to 20.0 ms | Met | |
 | First 1,000 lines of a service over 30 days in 1 s | 201 to 288 ms | Met | |
 

@@ -44,3 +44,15 @@ stopped three of its eight runs. Measure a peer alternately, on the same machine
 Its ingestion was measured again at a wait of 1%, three times in one session, and the docs have those figures. The contended runs had
 given 9,900, 4,600 and 21,400 lines per CPU-second on `varied-mixed`, `varied-long` and `varied-bulk`, which overstated Ringlog's
 ratios as 2.5, 2.2 and 2.6. One run of Ringlog in that session gave 26,200, 10,300 and 70,300. The peer's suite was not repeated.
+
+## Conditions of the published figures
+
+For `9e84515`, up to five benchmarks ran side by side on different ports, and used 10 to 14 cores on average. During the search runs of
+VictoriaLogs, the virtual CPUs waited for their host for 22 to 30% of the CPU time, against about 1% in all other runs. Its third
+unparsed run was stopped before its last two queries.
+
+Of the two incident runs, `dc8524c` and `14e2462`: in the first run a node of the shard lost power at minute 16; until minute 15, other tenants' searches met
+their target. That run used 13 to 16 cores, or 6,800 lines per CPU-second with searches and without compaction.
+
+A search costs more as its 15-minute range fills. On one core, the median also jumped from 0.5 s to over 3 s in the sixth minute,
+for a cause that is not known. Searches then time out instead of being refused early.

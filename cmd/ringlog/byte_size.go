@@ -15,6 +15,9 @@ type byteSize int64
 func (s *byteSize) Type() string { return "size" }
 
 func (s *byteSize) String() string {
+	if *s == 0 {
+		return "0" // The help omits this default.
+	}
 	if *s%humanize.MByte == 0 {
 		return humanize.Bytes(uint64(*s))
 	}
