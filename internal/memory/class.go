@@ -2,7 +2,7 @@ package memory
 
 // Class is a use of memory. A task that holds a reservation may wait only for a later class, on any node. Once it holds one of a
 // class after Prefetch, it waits for at most GetGuaranteedBytes, and not for the classes from Flush to Compaction. It gets
-// anything else with TryReserve or TryGrow.
+// anything else with TryReserve or TryGrow. Reservation.Grow is the one exception.
 type Class uint8
 
 // The classes, in the order in which a task may wait for them.
@@ -18,7 +18,7 @@ const (
 	LogResult
 	// Aggregate is every other result. It is apart from LogResult, so that a search never waits for a long aggregation.
 	Aggregate
-	// Tail is the queues and histories of live tails.
+	// Tail is the queues and histories of live tails. It never borrows: a tail would keep the shared pool from ever being free.
 	Tail
 	// Listing is a coordinator's lists of records and objects.
 	Listing
@@ -48,6 +48,9 @@ const (
 // sharedPercent is the part of the budget from which classes borrow beyond their reserves.
 const sharedPercent = 22
 
+// maxOverdraftPercent bounds what all classes together take from each other's unused reserves.
+const maxOverdraftPercent = 30
+
 // classShare gives the sizes of a class, in percent of the budget.
 type classShare struct {
 	name string
@@ -57,6 +60,9 @@ type classShare struct {
 	protected float64
 	// maxBorrowed bounds what the class takes from the shared pool.
 	maxBorrowed float64
+	// isolated is what the tenants of the class get together, whatever one further tenant holds of the class and of the shared
+	// pool. What the class lacks for that is an overdraft on the unused reserves of other classes.
+	isolated float64
 	// hasLargeWaits lets one reservation wait for reserve plus maxBorrowed. Otherwise it may wait only for reserve.
 	hasLargeWaits bool
 }
@@ -64,13 +70,13 @@ type classShare struct {
 var classTable = [classCount]classShare{
 	QueuedQuery: {name: "queued_query", reserve: 1.5, protected: 0.5},
 	Query:       {name: "query", reserve: 4, protected: 1.5},
-	LogResult:   {name: "log_result", reserve: 2, protected: 2, maxBorrowed: sharedPercent, hasLargeWaits: true},
-	Aggregate:   {name: "aggregate", reserve: 2, protected: 0.5, maxBorrowed: sharedPercent, hasLargeWaits: true},
-	Tail:        {name: "tail", reserve: 1, protected: 0.5, maxBorrowed: 8},
+	LogResult:   {name: "log_result", reserve: 2, protected: 2, maxBorrowed: sharedPercent, isolated: 6, hasLargeWaits: true},
+	Aggregate:   {name: "aggregate", reserve: 2, protected: 0.5, maxBorrowed: sharedPercent, isolated: 6, hasLargeWaits: true},
+	Tail:        {name: "tail", reserve: 1, protected: 0.5, isolated: 9},
 	Listing:     {name: "listing", reserve: 1, protected: 0.5, maxBorrowed: 12, hasLargeWaits: true},
-	Scan:        {name: "scan", reserve: 6, protected: 2, maxBorrowed: 4},
-	LocalScan:   {name: "local_scan", reserve: 2, protected: 1, maxBorrowed: 4},
-	PushBody:    {name: "push_body", reserve: 3, protected: 1, maxBorrowed: 9, hasLargeWaits: true},
+	Scan:        {name: "scan", reserve: 6, protected: 2, maxBorrowed: 4, isolated: 6},
+	LocalScan:   {name: "local_scan", reserve: 2, protected: 1, maxBorrowed: 4, isolated: 2},
+	PushBody:    {name: "push_body", reserve: 3, protected: 1, maxBorrowed: 9, isolated: 4, hasLargeWaits: true},
 	Push:        {name: "push", reserve: 8, protected: 2, maxBorrowed: 16, hasLargeWaits: true},
 	Replica:     {name: "replica", reserve: 2.5},
 	Flush:       {name: "flush", reserve: 7.5, maxBorrowed: 12.5, hasLargeWaits: true},

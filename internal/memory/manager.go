@@ -4,10 +4,13 @@
 // budget, and the cache takes a part of whatever is not reserved at the moment. Within a class, the tenant that would hold
 // the least is served first. A fair order is not enough where holders stay for seconds, so a class also has a protected
 // part, of which a tenant gets only so much that its total in the class is at most half of what is free there.
+// That part is too small for a whole task or result. So if one tenant holds a class or the pool, the others overdraw the
+// reserves that other classes do not use, up to GetIsolatedBytes. All reservations together stay within the budget.
 //
 // There is no deadlock if every task obeys the rule on Class. A request within GetGuaranteedBytes needs only that the
 // holders of its own class finish, and those wait only for later classes. A larger request also needs the shared pool, but
 // its task holds nothing of that pool, it queues behind the smaller ones, and other classes stop borrowing while it waits.
+// An overdraft delays a request only while all reserves are in use, including those of the classes that wait for nothing.
 //
 // A nil *Manager grants a nil *Reservation at once and caches nothing, which suits the deterministic simulation.
 package memory
@@ -43,7 +46,9 @@ type Manager struct {
 	sequence uint64
 	// freeSharedBytes is the part of the shared pool that no class has borrowed.
 	freeSharedBytes int64
-	reservedBytes   int64
+	// freeUnprotectedBytes is the shared pool and the reserves of all classes, less their use and all overdrafts.
+	freeUnprotectedBytes          int64
+	reservedBytes, overdraftBytes int64
 }
 
 type classState struct {
@@ -60,7 +65,9 @@ func NewManager(limitBytes int64) *Manager {
 	m := &Manager{limitBytes: limitBytes}
 	m.store = newCacheStore(m.GetBudgetBytes())
 	m.freeSharedBytes = m.getShare(sharedPercent)
+	m.freeUnprotectedBytes = m.freeSharedBytes
 	for class, share := range classTable {
+		m.freeUnprotectedBytes += m.getShare(share.reserve)
 		m.classes[class] = classState{
 			freeBytes: m.getShare(share.reserve), freeProtectedBytes: m.getShare(share.protected),
 			pending: map[*fairqueue.Waiter]*Reservation{},
@@ -84,6 +91,10 @@ func (m *Manager) GetBudgetBytes() int64 {
 // GetGuaranteedBytes returns the size of a reservation that is granted whatever the other classes hold.
 func (m *Manager) GetGuaranteedBytes(class Class) int64 { return m.getShare(classTable[class].reserve) }
 
+// GetIsolatedBytes returns the size of a reservation that is granted whatever one other tenant holds. It is 0 for a class
+// that has only its protected part for that.
+func (m *Manager) GetIsolatedBytes(class Class) int64 { return m.getShare(classTable[class].isolated) }
+
 // GetMaxBytes returns the size of the largest reservation that Reserve makes.
 func (m *Manager) GetMaxBytes(class Class) int64 {
 	if share := classTable[class]; share.hasLargeWaits {
@@ -102,25 +113,7 @@ func (m *Manager) Reserve(ctx context.Context, request Request) (*Reservation, e
 		return nil, context.Cause(ctx)
 	}
 	reservation := m.NewReservation(request.Class, request.Tenant)
-	size := min(request.Bytes, m.GetMaxBytes(request.Class))
-	defer m.store.applyCapacity()
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	state := &m.classes[request.Class]
-	if size <= 0 || state.queue.CountWaiters() == 0 && m.tryAllocate(reservation, size) {
-		return reservation, nil
-	}
-	m.sequence++
-	queued := fairqueue.Request{Tenant: reservation.tenant, Weight: size, Priority: request.Priority}
-	if size > m.GetGuaranteedBytes(request.Class) && !request.Class.isForStorage() {
-		queued.Tier = 1
-	}
-	waiter := state.queue.Enqueue(queued, m.sequence, 0)
-	state.pending[waiter] = reservation
-	defer delete(state.pending, waiter)
-	m.grantWaiters()
-	if err := state.queue.Wait(ctx, waiter, &m.mutex); err != nil {
-		m.grantWaiters()
+	if err := reservation.Grow(ctx, min(request.Bytes, m.GetMaxBytes(request.Class)), request.Priority); err != nil {
 		return nil, err
 	}
 	return reservation, nil
@@ -181,6 +174,29 @@ func (m *Manager) IsDelayingOthers(tenant string) bool {
 
 // The remaining methods require m.mutex.
 
+// waitForBytes adds size bytes to reservation. It unlocks m.mutex while it waits.
+func (m *Manager) waitForBytes(ctx context.Context, reservation *Reservation, size, priority int64) error {
+	class := reservation.class
+	state := &m.classes[class]
+	if size <= 0 || state.queue.CountWaiters() == 0 && m.tryAllocate(reservation, size) {
+		return nil
+	}
+	m.sequence++
+	queued := fairqueue.Request{Tenant: reservation.tenant, Weight: size, Priority: priority}
+	if size > max(m.GetGuaranteedBytes(class), m.GetIsolatedBytes(class)) && !class.isForStorage() {
+		queued.Tier = 1
+	}
+	waiter := state.queue.Enqueue(queued, m.sequence, 0)
+	state.pending[waiter] = reservation
+	defer delete(state.pending, waiter)
+	m.grantWaiters()
+	err := state.queue.Wait(ctx, waiter, &m.mutex)
+	if err != nil {
+		m.grantWaiters()
+	}
+	return err
+}
+
 func (m *Manager) isWithinBorrowLimit(class Class, size int64) bool {
 	return size <= m.classes[class].freeBytes+m.getShare(classTable[class].maxBorrowed)
 }
@@ -205,18 +221,29 @@ func (m *Manager) allocate(reservation *Reservation, size, totalBytes int64, seq
 	state := &m.classes[reservation.class]
 	fitsProtectedPart := totalBytes <= state.freeProtectedBytes/2
 	switch {
-	case fitsProtectedPart && state.queue.CountWaiters() > 0:
+	case fitsProtectedPart && (state.queue.CountWaiters() > 0 || size > m.freeUnprotectedBytes):
 		// The reserve drains for the waiters.
-		m.resizeReservation(reservation, 0, size)
+		m.resizeReservation(reservation, reservedParts{protectedBytes: size})
+	case size > m.freeUnprotectedBytes:
+		return false
 	case size <= state.freeBytes,
 		m.isWithinBorrowLimit(reservation.class, size) && size <= max(state.freeBytes, 0)+m.getBorrowableBytes(reservation.class, sequence):
-		m.resizeReservation(reservation, size, 0)
+		m.resizeReservation(reservation, reservedParts{ordinaryBytes: size})
 	case fitsProtectedPart:
-		m.resizeReservation(reservation, 0, size)
+		m.resizeReservation(reservation, reservedParts{protectedBytes: size})
+	case m.canOverdraw(reservation, size, totalBytes):
+		m.resizeReservation(reservation, reservedParts{overdraftBytes: size})
 	default:
 		return false
 	}
 	return true
+}
+
+// canOverdraw reports whether the class, without its largest other holder, stays within its isolated size.
+func (m *Manager) canOverdraw(reservation *Reservation, size, totalBytes int64) bool {
+	state, isolatedBytes := &m.classes[reservation.class], m.GetIsolatedBytes(reservation.class)
+	return totalBytes <= isolatedBytes && m.overdraftBytes+size <= m.getShare(maxOverdraftPercent) &&
+		state.reservedBytes+size-state.queue.GetLargestOtherWeight(reservation.tenant) <= isolatedBytes
 }
 
 // tryAllocate is allocate for a request that does not wait. It overtakes only waiters whose tenants would hold more.
@@ -230,16 +257,19 @@ func (m *Manager) tryAllocate(reservation *Reservation, size int64) bool {
 	return true
 }
 
-// resizeReservation adds the given sizes, which may be negative, to the two parts of reservation.
-func (m *Manager) resizeReservation(reservation *Reservation, ordinaryBytes, protectedBytes int64) {
+// resizeReservation adds the sizes in added, which may be negative, to the parts of reservation.
+func (m *Manager) resizeReservation(reservation *Reservation, added reservedParts) {
 	state := &m.classes[reservation.class]
-	reservation.ordinaryBytes += ordinaryBytes
-	reservation.protectedBytes += protectedBytes
-	m.freeSharedBytes += min(state.freeBytes-ordinaryBytes, 0) - min(state.freeBytes, 0)
-	state.freeBytes -= ordinaryBytes
-	state.freeProtectedBytes -= protectedBytes
-	state.reservedBytes += ordinaryBytes + protectedBytes
-	m.reservedBytes += ordinaryBytes + protectedBytes
+	reservation.ordinaryBytes += added.ordinaryBytes
+	reservation.protectedBytes += added.protectedBytes
+	reservation.overdraftBytes += added.overdraftBytes
+	m.freeSharedBytes += min(state.freeBytes-added.ordinaryBytes, 0) - min(state.freeBytes, 0)
+	state.freeBytes -= added.ordinaryBytes
+	state.freeProtectedBytes -= added.protectedBytes
+	m.freeUnprotectedBytes -= added.ordinaryBytes + added.overdraftBytes
+	m.overdraftBytes += added.overdraftBytes
+	state.reservedBytes += added.sumBytes()
+	m.reservedBytes += added.sumBytes()
 	m.store.setUnreservedBytes(m.GetBudgetBytes() - m.reservedBytes)
 }
 

@@ -11,10 +11,15 @@ type Reservation struct {
 	manager *Manager
 	class   Class
 	tenant  string
-	// protectedBytes is from the protected part of the class, and ordinaryBytes from its reserve or the shared pool. The
-	// manager's mutex guards them.
-	ordinaryBytes, protectedBytes int64
+	// The manager's mutex guards reservedParts.
+	reservedParts
 }
+
+// reservedParts divides a size by its source: ordinaryBytes is from the reserve of the class or the shared pool,
+// protectedBytes from the protected part, and overdraftBytes from the unused reserves of other classes.
+type reservedParts struct{ ordinaryBytes, protectedBytes, overdraftBytes int64 }
+
+func (p reservedParts) sumBytes() int64 { return p.ordinaryBytes + p.protectedBytes + p.overdraftBytes }
 
 // NewReservation returns a reservation of 0 bytes.
 func (m *Manager) NewReservation(class Class, tenant string) *Reservation {
@@ -34,7 +39,7 @@ func (r *Reservation) GetBytes() int64 {
 	}
 	r.manager.mutex.Lock()
 	defer r.manager.mutex.Unlock()
-	return r.ordinaryBytes + r.protectedBytes
+	return r.sumBytes()
 }
 
 // TryGrow raises the size to totalBytes, and reports whether the reservation now has at least that size. It never blocks,
@@ -48,8 +53,21 @@ func (r *Reservation) TryGrow(totalBytes int64) bool {
 	defer m.store.applyCapacity()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	size := totalBytes - r.ordinaryBytes - r.protectedBytes
+	size := totalBytes - r.sumBytes()
 	return size <= 0 || m.tryAllocate(r, size)
+}
+
+// Grow waits until the size is totalBytes, and fails only with the cause of ctx. Holders that all wait to grow deadlock, so a
+// caller whose reservation is not empty must have another way to finish, and then cancel ctx.
+func (r *Reservation) Grow(ctx context.Context, totalBytes, priority int64) error {
+	if r == nil {
+		return nil
+	}
+	m := r.manager
+	defer m.store.applyCapacity()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.waitForBytes(ctx, r, totalBytes-r.sumBytes(), priority)
 }
 
 // Shrink lowers the size to at most totalBytes.
@@ -61,12 +79,15 @@ func (r *Reservation) Shrink(totalBytes int64) {
 	defer m.store.applyCapacity()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	size := r.ordinaryBytes + r.protectedBytes - max(totalBytes, 0)
+	size := r.sumBytes() - max(totalBytes, 0)
 	if size <= 0 {
 		return
 	}
-	protectedBytes := min(size, r.protectedBytes)
-	m.resizeReservation(r, protectedBytes-size, -protectedBytes)
+	overdraftBytes := min(size, r.overdraftBytes)
+	protectedBytes := min(size-overdraftBytes, r.protectedBytes)
+	m.resizeReservation(r, reservedParts{
+		ordinaryBytes: overdraftBytes + protectedBytes - size, protectedBytes: -protectedBytes, overdraftBytes: -overdraftBytes,
+	})
 	queue := &m.classes[r.class].queue
 	queue.Release(queue.FindTenant(r.tenant), size, 0)
 	m.grantWaiters()

@@ -88,6 +88,10 @@ func (q *Query) ReserveResult(size int64) error {
 	if q.result.TryGrow(size) {
 		return nil
 	}
+	// A larger request could wait for as long as one other tenant reads a result.
+	if isolatedBytes := q.coordinator.config.Memory.GetIsolatedBytes(memory.LogResult); size <= isolatedBytes/2 {
+		return &restartError{min(restartHeadroom*size, isolatedBytes)}
+	}
 	return &restartError{restartHeadroom * size}
 }
 

@@ -88,6 +88,16 @@ func (b *backlog) getMeanDelay(now time.Duration) time.Duration {
 // FindTenant returns nil if the tenant holds nothing and waits for nothing.
 func (q *Queue) FindTenant(name string) *Tenant { return q.tenants[name] }
 
+// GetLargestOtherWeight returns the most that one tenant other than name holds. It takes linear time.
+func (q *Queue) GetLargestOtherWeight(name string) (weight int64) {
+	for _, tenant := range q.tenants {
+		if tenant.name != name {
+			weight = max(weight, tenant.heldWeight)
+		}
+	}
+	return weight
+}
+
 // CountWaiters returns the number of waiters of all tenants.
 func (q *Queue) CountWaiters() int { return q.backlog.count }
 

@@ -1,0 +1,51 @@
+package memory
+
+import "testing"
+
+// exhaustClass reserves all that tenant can get of class, and leaves a further request of it waiting.
+func exhaustClass(t *testing.T, manager *Manager, class Class, tenant string) {
+	reservation := manager.NewReservation(class, tenant)
+	for step := manager.GetBudgetBytes(); step > 0; {
+		if !reservation.TryGrow(reservation.GetBytes() + step) {
+			step /= 2
+		}
+	}
+	startReserve(t, manager, class, tenant, 1<<20)
+}
+
+func TestOrdinaryWorkFitsWhateverOneTenantHolds(t *testing.T) {
+	// The manager has the smallest limit. A task over published data asks for 8 MiB of input and a block of 8 MiB.
+	requests := map[Class]int64{LogResult: 8 << 20, Aggregate: 8 << 20, Tail: 3 << 20, Scan: 17 << 20, LocalScan: 3 << 20, PushBody: 4 << 20}
+	for firstClass := range requests {
+		runWithManager(t, func(t *testing.T, manager *Manager) {
+			// The first class gets the shared pool.
+			exhaustClass(t, manager, firstClass, "heavy")
+			for class := range Replica {
+				exhaustClass(t, manager, class, "heavy")
+			}
+			for class, size := range requests {
+				granted := startReserve(t, manager, class, "other", size)
+				if len(granted) == 0 {
+					t.Fatalf("%s filled first: %d bytes of %s wait", firstClass, size, class)
+				}
+				if _, isGranted := manager.TryReserve(Request{Class: class, Tenant: "third", Bytes: manager.GetIsolatedBytes(class)}); isGranted {
+					t.Errorf("%s filled first: the other tenants together exceed their share of %s", firstClass, class)
+				}
+				(<-granted).Release()
+			}
+		})
+	}
+}
+
+func TestTailDoesNotBlockTheLargestReservation(t *testing.T) {
+	for class := range classCount {
+		runWithManager(t, func(t *testing.T, manager *Manager) {
+			if _, isGranted := manager.TryReserve(Request{Class: Tail, Tenant: "tailer", Bytes: 14 << 20}); !isGranted {
+				t.Fatal("expected memory for the tail")
+			}
+			if len(startReserve(t, manager, class, "other", 1<<30)) == 0 {
+				t.Errorf("the largest reservation of %s waits for a tail", class)
+			}
+		})
+	}
+}
