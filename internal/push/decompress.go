@@ -30,17 +30,31 @@ const (
 	minSizeEstimate  = 4 << 10
 )
 
-// EstimateSize returns a sizeLimit for Decode that almost always suffices. It reads only declared sizes, and fails
+// sizeGrowthFactor raises a size that did not suffice.
+const sizeGrowthFactor = 4
+
+// RaiseSizeLimit returns the sizeLimit to try after ErrSizeUnderestimated.
+func RaiseSizeLimit(sizeLimit int) int { return min(sizeLimit*sizeGrowthFactor, MaxBodyBytes) }
+
+// estimateInflatedBytes returns the likely size of a body with a stream encoding after that is removed.
+func estimateInflatedBytes(body []byte, encoding Encoding) int {
+	size := uint64(len(body)) * assumedStreamRatio
+	if encoding == Gzip && len(body) >= 4 {
+		// The trailer of a truncated stream is arbitrary, so only decompression tells 413 from 400.
+		const maxDeflateRatio = 1032
+		size = min(uint64(binary.LittleEndian.Uint32(body[len(body)-4:])), uint64(len(body))*maxDeflateRatio)
+	}
+	return int(min(size, MaxBodyBytes))
+}
+
+// EstimateSize returns a sizeLimit for Decode that usually suffices. It reads only declared sizes, and fails
 // if one exceeds MaxBodyBytes.
 func EstimateSize(request *Request) (int, error) {
 	size := uint64(len(request.Body))
 	hasSnappyLayer := request.Format == LokiProtobuf
 	switch {
-	case request.Encoding == Gzip && size >= 4:
-		// The trailer of a truncated stream is arbitrary, so only decompression tells 413 from 400.
-		size = min(uint64(binary.LittleEndian.Uint32(request.Body[size-4:])), MaxBodyBytes)
 	case hasStreamEncoding(request):
-		size = min(size*assumedStreamRatio, MaxBodyBytes)
+		size = uint64(estimateInflatedBytes(request.Body, request.Encoding))
 	case request.Encoding == Snappy, hasSnappyLayer:
 		size, _ = binary.Uvarint(request.Body)
 		hasSnappyLayer = false
@@ -108,15 +122,19 @@ func (d *decompressor) decompress(request *Request, sizeLimit int) (message []by
 var zstdDecoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecodeAllCapLimit(true))
 
 func (d *decompressor) decodeZstd(body []byte, sizeLimit int) ([]byte, error) {
-	d.inflated = resizeBuffer(d.inflated, sizeLimit)
-	message, err := zstdDecoder.DecodeAll(body, d.inflated[:0:sizeLimit])
-	if errors.Is(err, zstd.ErrDecoderSizeExceeded) {
-		return nil, getSizeError(sizeLimit)
+	for size := max(estimateInflatedBytes(body, Zstd), minSizeEstimate); ; size *= sizeGrowthFactor {
+		size = min(size, sizeLimit)
+		d.inflated = resizeBuffer(d.inflated, size)
+		message, err := zstdDecoder.DecodeAll(body, d.inflated[:0:size])
+		switch {
+		case err == nil:
+			return message, nil
+		case !errors.Is(err, zstd.ErrDecoderSizeExceeded):
+			return nil, newEncodingError(err)
+		case size == sizeLimit:
+			return nil, getSizeError(sizeLimit)
+		}
 	}
-	if err != nil {
-		return nil, newEncodingError(err)
-	}
-	return message, nil
 }
 
 func newEncodingError(cause error) error {
@@ -144,9 +162,14 @@ func (d *decompressor) inflate(body []byte, encoding Encoding, sizeLimit int) ([
 	if errors.Is(err, io.EOF) {
 		err = io.ErrUnexpectedEOF
 	}
-	d.inflated = resizeBuffer(d.inflated, sizeLimit+1)
+	d.inflated = resizeBuffer(d.inflated, min(max(estimateInflatedBytes(body, encoding), minSizeEstimate), sizeLimit)+1)
 	length := 0
 	for err == nil && length <= sizeLimit {
+		if length == len(d.inflated) {
+			filled := d.inflated
+			d.inflated = resizeBuffer(filled, min(length*sizeGrowthFactor, sizeLimit+1))
+			copy(d.inflated, filled)
+		}
 		var count int
 		count, err = reader.Read(d.inflated[length:])
 		length += count

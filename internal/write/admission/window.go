@@ -24,6 +24,8 @@ type Window struct {
 
 	mutex                 sync.Mutex
 	limitBytes, heldBytes int64
+	// ordinaryBytes is the part of heldBytes that is not for oversized pushes.
+	ordinaryBytes int64
 	// tenantBytes divides heldBytes. It has no zero values.
 	tenantBytes map[string]int64
 	// waiters is in arrival order.
@@ -62,7 +64,7 @@ func (w *Window) GetUsage() (limitBytes int64, waiterCount int) {
 // Acquire waits until it holds request.Bytes, however many. It returns false if timeout passes or ctx ends first.
 func (w *Window) Acquire(ctx context.Context, request WindowRequest, timeout time.Duration) bool {
 	w.mutex.Lock()
-	if w.hasRoom() && w.isBelowShare(request.Tenant) {
+	if (w.hasRoomBesideOversized(request) || w.hasRoom()) && w.isBelowShare(request.Tenant) {
 		w.addBytes(request.Tenant, request.Bytes)
 		w.mutex.Unlock()
 		return true
@@ -124,6 +126,9 @@ func (w *Window) recordLatency(latency time.Duration) {
 
 func (w *Window) addBytes(tenant string, byteCount int64) {
 	w.heldBytes += byteCount
+	if !w.isOversized(max(byteCount, -byteCount)) {
+		w.ordinaryBytes += byteCount
+	}
 	w.tenantBytes[tenant] += byteCount
 	if w.tenantBytes[tenant] == 0 {
 		delete(w.tenantBytes, tenant)
@@ -134,6 +139,15 @@ func (w *Window) addBytes(tenant string, byteCount int64) {
 func (w *Window) getShareBytes() int64 { return w.limitBytes * 3 / 4 }
 
 func (w *Window) isBelowShare(tenant string) bool { return w.tenantBytes[tenant] < w.getShareBytes() }
+
+// isOversized reports whether one push of byteCount takes a tenant's whole share of the smallest limit.
+func (w *Window) isOversized(byteCount int64) bool { return byteCount >= w.minBytes*3/4 }
+
+// hasRoomBesideOversized reports whether request is an ordinary push that fits if the oversized pushes of all tenants together
+// count as one share. Those take seconds, and would otherwise close the window of a node whose cores are idle.
+func (w *Window) hasRoomBesideOversized(request WindowRequest) bool {
+	return !w.isOversized(request.Bytes) && w.ordinaryBytes < w.limitBytes-w.getShareBytes()
+}
 
 func (w *Window) hasRoom() bool {
 	if w.heldBytes < w.limitBytes {
@@ -148,10 +162,11 @@ func (w *Window) hasRoom() bool {
 
 // grantWaiters restores the invariant that no waiter could be granted.
 func (w *Window) grantWaiters() {
-	for len(w.waiters) > 0 && w.hasRoom() {
-		next := -1
+	for len(w.waiters) > 0 {
+		next, hasRoom := -1, w.hasRoom()
 		for index, waiter := range w.waiters {
-			if w.isBelowShare(waiter.Tenant) && (next < 0 || w.compareWaiters(waiter, w.waiters[next]) < 0) {
+			isEligible := (hasRoom || w.hasRoomBesideOversized(waiter.WindowRequest)) && w.isBelowShare(waiter.Tenant)
+			if isEligible && (next < 0 || w.compareWaiters(waiter, w.waiters[next]) < 0) {
 				next = index
 			}
 		}

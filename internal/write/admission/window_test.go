@@ -82,3 +82,22 @@ func TestWindowOrdersWaitersAndLimitsOneTenant(t *testing.T) {
 		}
 	})
 }
+
+func TestOversizedPushesLeaveRoomForOrdinaryOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := NewWindow(4*testPushBytes, testTargetDelay)
+		acquire := func(tenant string, byteCount int64) bool {
+			return w.Acquire(t.Context(), WindowRequest{Tenant: tenant, Bytes: byteCount}, time.Second)
+		}
+		if !acquire("large1", 100*testPushBytes) || !acquire("large2", 100*testPushBytes) || acquire("large3", 100*testPushBytes) {
+			t.Fatal("expected two oversized pushes to close the window for a third")
+		}
+		if !acquire("small1", testPushBytes) || acquire("small2", testPushBytes) {
+			t.Fatal("expected ordinary pushes to get a quarter of the window")
+		}
+		time.AfterFunc(time.Millisecond, func() { w.Release(WindowRequest{Tenant: "small1", Bytes: testPushBytes}, 0) })
+		if !acquire("small2", testPushBytes) {
+			t.Error("expected a waiting ordinary push to follow the released one")
+		}
+	})
+}

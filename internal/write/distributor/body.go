@@ -5,113 +5,198 @@ import (
 	"errors"
 	"io"
 	"os"
+	"sync/atomic"
+	"time"
 
 	"ringlog/internal/memory"
 	"ringlog/internal/memory/bufferpool"
 	"ringlog/internal/push"
 	"ringlog/internal/sched/fairqueue"
 	"ringlog/internal/status"
+	"ringlog/internal/wait"
 )
 
 const (
-	// A body's buffer starts with at most initialBodyBytes, and grows by bodyGrowthFactor when it is full. A client that
-	// stalls therefore holds memory only in proportion to what it has sent, whatever length it declares.
+	// A body is read into segments, each as large as all earlier ones, from initialBodyBytes to maxSegmentBytes. A client that
+	// stalls therefore holds memory for what it has sent and one segment, whatever length it declares.
 	initialBodyBytes = 32 << 10
-	bodyGrowthFactor = 8
+	maxSegmentBytes  = 256 << 10
 	// pushOverheadBytes is reserved for the connection and goroutines of each push.
 	pushOverheadBytes = 32 << 10
+	// While memory is scarce, an upload waits for it up to the next multiple of waitStepBytes, so that it completes some
+	// uploads instead of adding a segment to all. It returns what it has not filled after unusedMemoryTimeout.
+	waitStepBytes       = 2 << 20
+	unusedMemoryTimeout = time.Second
+	// overflowDelay is how long an upload waits for its class alone.
+	overflowDelay = 10 * time.Millisecond
+	// bodyMemoryTimeout bounds one wait for memory.
+	bodyMemoryTimeout = 7 * time.Second
 )
 
 var errBodyTooLarge = status.Errorf(status.TooLarge, "the body exceeds the limit of %d bytes; send smaller batches", push.MaxBodyBytes)
 
 // pushBody is the received part of a body, and its memory.
+//
+// Bodies that fill their class and all wait to grow would deadlock. So a body that has started also waits for a permit of
+// Distributor.bodyOverflow for its whole remainder, which it then reads outside the class and without a further wait.
 type pushBody struct {
-	data          []byte
-	reservations  []*memory.Reservation
-	reservedBytes int64
+	distributor *Distributor
+	tenant      string
+	// maxBytes is the declared length, or else one byte more than the limit.
+	maxBytes      int64
+	receivedBytes int64
+	segments      [][]byte
+
+	reservation *memory.Reservation
+	// shrinkTimer returns the unused part of reservation, which is all beyond usedBytes.
+	shrinkTimer *time.Timer
+	usedBytes   atomic.Int64
+	overflow    fairqueue.Permit
+	// overflowBytes is the weight of overflow, or 0 without a permit.
+	overflowBytes int64
+}
+
+func (d *Distributor) newPushBody(request Request) *pushBody {
+	body := &pushBody{
+		distributor: d, tenant: request.Tenant, maxBytes: request.ContentLength,
+		reservation: d.config.Memory.NewReservation(memory.PushBody, request.Tenant),
+	}
+	if request.ContentLength < 0 {
+		body.maxBytes = push.MaxBodyBytes + 1
+	}
+	return body
 }
 
 func (b *pushBody) release() {
-	bufferpool.Put(b.data)
-	for _, reservation := range b.reservations {
-		reservation.Release()
+	for _, segment := range b.segments {
+		bufferpool.Put(segment)
+	}
+	b.stopShrinkTimer()
+	b.reservation.Release()
+	b.releaseOverflow()
+}
+
+func (b *pushBody) stopShrinkTimer() {
+	if b.shrinkTimer != nil {
+		b.shrinkTimer.Stop()
 	}
 }
 
-// growBody gives body room for size bytes. The timeout ends a deadlock of bodies that all wait to grow.
-func (d *Distributor) growBody(ctx context.Context, tenant string, body *pushBody, size int) error {
-	// The largest bodies can exceed the class on a small node. They must not wait for all other bodies to end.
-	totalBytes := min(int64(size)+pushOverheadBytes, d.config.Memory.GetMaxBytes(memory.PushBody)*2/3)
-	request := memory.Request{Class: memory.PushBody, Tenant: tenant, Bytes: totalBytes - body.reservedBytes, Priority: -int64(size)}
-	reservation, isGranted := d.config.Memory.TryReserve(request)
-	if !isGranted {
-		waitContext, cancel := context.WithTimeout(ctx, 2*maxWindowWait)
-		defer cancel()
-		var err error
-		if reservation, err = d.config.Memory.Reserve(waitContext, request); err != nil {
-			return status.Errorf(status.Unavailable, "no memory for %d bytes of the push on this node: %w", size, err)
+func (b *pushBody) releaseOverflow() {
+	if b.overflowBytes > 0 {
+		b.distributor.config.Memory.DisplaceCache(-b.overflowBytes)
+		b.overflowBytes = 0
+		b.overflow.Release()
+	}
+}
+
+// readAll returns the body of request, which is valid until release. The caller releases b, also after an error.
+func (b *pushBody) readAll(ctx context.Context, request Request) (_ []byte, err error) {
+	if request.ContentLength > push.MaxBodyBytes {
+		return nil, errBodyTooLarge
+	}
+	for {
+		size := min(max(b.receivedBytes, initialBodyBytes), maxSegmentBytes, b.maxBytes-b.receivedBytes)
+		if err = b.reserveSegment(ctx, size); err != nil {
+			return nil, err
+		}
+		segment := bufferpool.Get(int(size))
+		for int64(len(segment)) < size && err == nil {
+			var count int
+			count, err = request.Body.Read(segment[len(segment):size])
+			segment = segment[:len(segment)+count]
+		}
+		b.segments = append(b.segments, segment)
+		b.receivedBytes += int64(len(segment))
+		switch {
+		case b.receivedBytes > push.MaxBodyBytes:
+			return nil, errBodyTooLarge
+		case b.receivedBytes == request.ContentLength, errors.Is(err, io.EOF) && request.ContentLength < 0:
+			b.releaseUnusedMemory()
+			return b.joinSegments(), nil
+		case errors.Is(err, os.ErrDeadlineExceeded):
+			return nil, status.Errorf(status.Unavailable, "timeout after %d bytes of the body", b.receivedBytes)
+		case err != nil:
+			// A proxy may have cut the body, and agents never retry a 400.
+			return nil, status.Errorf(status.Unavailable, "the body ended after %d bytes: %w", b.receivedBytes, err)
 		}
 	}
-	body.data = bufferpool.Grow(body.data, size)
-	body.reservations = append(body.reservations, reservation)
-	body.reservedBytes = totalBytes
+}
+
+// reserveSegment makes room for size more bytes.
+func (b *pushBody) reserveSegment(ctx context.Context, size int64) error {
+	if b.overflowBytes > 0 {
+		return nil
+	}
+	totalBytes := b.receivedBytes + size + pushOverheadBytes
+	b.usedBytes.Store(totalBytes)
+	// An upload that overtook the waiters segment by segment would take the memory that they need to finish, and so would
+	// the first segments of hundreds of uploads that start together.
+	manager := b.distributor.config.Memory
+	classBytes, waiterCount := manager.GetUsage(memory.PushBody)
+	isScarce := waiterCount > 0 || b.receivedBytes == 0 && classBytes > manager.GetGuaranteedBytes(memory.PushBody)
+	if b.reservation.GetBytes() >= totalBytes || !isScarce && b.reservation.TryGrow(totalBytes) {
+		return nil
+	}
+	b.stopShrinkTimer()
+	stepEnd := (b.receivedBytes/waitStepBytes + 1) * waitStepBytes
+	if err := b.waitForMemory(ctx, min(stepEnd, b.maxBytes)+pushOverheadBytes); err != nil {
+		return status.Errorf(status.Unavailable, "no memory for the push on this node after %d bytes of the body: %w", b.receivedBytes, err)
+	}
+	b.shrinkTimer = time.AfterFunc(unusedMemoryTimeout, func() { b.reservation.Shrink(b.usedBytes.Load()) })
 	return nil
 }
 
-// readBody reads the body of request. The caller releases body, also after an error.
-func (d *Distributor) readBody(ctx context.Context, request Request, body *pushBody) (err error) {
-	if request.ContentLength > push.MaxBodyBytes {
-		return errBodyTooLarge
+// waitForMemory returns when the reservation has totalBytes, or when b has a permit for its remainder.
+func (b *pushBody) waitForMemory(ctx context.Context, totalBytes int64) error {
+	ctx, cancel := context.WithTimeout(ctx, bodyMemoryTimeout)
+	defer cancel()
+	if b.receivedBytes == 0 {
+		return b.reservation.Grow(ctx, totalBytes, 0)
 	}
-	for {
-		size := push.MaxBodyBytes + 1
-		if request.ContentLength >= 0 {
-			size = int(request.ContentLength)
-		}
-		for size > initialBodyBytes && size/bodyGrowthFactor > len(body.data) {
-			size /= bodyGrowthFactor
-		}
-		if err = d.growBody(ctx, request.Tenant, body, size); err != nil {
-			return err
-		}
-		for len(body.data) < size && err == nil {
-			var count int
-			count, err = request.Body.Read(body.data[len(body.data):size])
-			body.data = body.data[:len(body.data)+count]
-		}
-		switch {
-		case len(body.data) > push.MaxBodyBytes:
-			return errBodyTooLarge
-		case int64(len(body.data)) == request.ContentLength, errors.Is(err, io.EOF) && request.ContentLength < 0:
-			return nil
-		case errors.Is(err, os.ErrDeadlineExceeded):
-			return status.Errorf(status.Unavailable, "timeout after %d bytes of the body", len(body.data))
-		case err != nil:
-			// A proxy may have cut the body, and agents never retry a 400.
-			return status.Errorf(status.Unavailable, "the body ended after %d bytes: %w", len(body.data), err)
-		}
+	growResult := make(chan error)
+	go func() {
+		err := b.reservation.Grow(ctx, totalBytes, -b.receivedBytes)
+		cancel()
+		growResult <- err
+	}()
+	// A wait for the class is usually short, and a slow client would keep the permit for long.
+	remainingBytes, isPermitted := b.maxBytes-b.receivedBytes, false
+	if wait.Sleep(ctx, overflowDelay) {
+		var err error
+		b.overflow, err = b.distributor.bodyOverflow.Acquire(ctx, fairqueue.Request{Tenant: b.tenant, Weight: remainingBytes})
+		isPermitted = err == nil
+	}
+	cancel()
+	if err := <-growResult; err == nil || !isPermitted {
+		b.overflow.Release()
+		return err
+	}
+	b.overflowBytes = remainingBytes
+	b.distributor.config.Memory.DisplaceCache(remainingBytes)
+	return nil
+}
+
+// releaseUnusedMemory fits the reservation to the complete body.
+func (b *pushBody) releaseUnusedMemory() {
+	b.stopShrinkTimer()
+	totalBytes := b.receivedBytes + pushOverheadBytes
+	b.usedBytes.Store(totalBytes)
+	b.reservation.Shrink(totalBytes)
+	if b.overflowBytes > 0 && b.reservation.TryGrow(totalBytes) {
+		b.releaseOverflow()
 	}
 }
 
-// reserveDecodeMemory waits for the memory to decode a push of at most sizeLimit bytes. The holder of a body may wait
-// only for the guaranteed size, so larger pushes are decoded one at a time, until the caller releases turn.
-func (d *Distributor) reserveDecodeMemory(
-	ctx context.Context, tenant string, sizeLimit int,
-) (reservation *memory.Reservation, turn fairqueue.Permit, err error) {
-	size := push.EstimateMemory(sizeLimit)
-	// Half of the guaranteed size stays for the small pushes of other tenants.
-	sharedSize := d.config.Memory.GetGuaranteedBytes(memory.Push) / 2
-	if size > sharedSize {
-		if turn, err = d.largeDecodes.Acquire(ctx, fairqueue.Request{Tenant: tenant}); err != nil {
-			return nil, turn, err
+// joinSegments replaces the segments with one, and returns it.
+func (b *pushBody) joinSegments() []byte {
+	if len(b.segments) > 1 {
+		joined := bufferpool.Get(int(b.receivedBytes))
+		for _, segment := range b.segments {
+			joined = append(joined, segment...)
+			bufferpool.Put(segment)
 		}
+		b.segments = [][]byte{joined}
 	}
-	reservation, err = d.config.Memory.Reserve(ctx, memory.Request{Class: memory.Push, Tenant: tenant, Bytes: min(size, sharedSize)})
-	if err != nil {
-		turn.Release()
-		return nil, turn, err
-	}
-	// If this fails, the excess comes from the margin between the budget and the memory limit.
-	reservation.TryGrow(size)
-	return reservation, turn, nil
+	return b.segments[0]
 }

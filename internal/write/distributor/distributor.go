@@ -64,7 +64,7 @@ type Distributor struct {
 	metrics metrics
 
 	burstWindow, baselineWindow *admission.Window
-	largeDecodes                *fairqueue.Semaphore
+	largeDecodes, bodyOverflow  *fairqueue.Semaphore
 
 	tenantsMutex sync.RWMutex
 	tenants      map[string]*tenantState
@@ -85,6 +85,7 @@ func New(config Config) *Distributor {
 		burstWindow:       admission.NewWindow(minBurstWindowBytes*coreCount, burstTargetDelay),
 		baselineWindow:    admission.NewWindow(minBaselineWindowBytes*coreCount, baselineTargetDelay),
 		largeDecodes:      fairqueue.New(fairqueue.Config{Capacity: 1}),
+		bodyOverflow:      fairqueue.New(fairqueue.Config{Capacity: push.MaxBodyBytes}),
 		tenants:           map[string]*tenantState{},
 		renewals:          make(chan *tenantState, maxQueuedRenewals),
 		forwardHedgeDelay: minForwardHedgeDelay,
@@ -139,13 +140,12 @@ func (d *Distributor) Push(ctx context.Context, request Request) (push.Rejection
 	if err != nil {
 		return push.Rejection{}, err
 	}
-	var body pushBody
+	body := d.newPushBody(request)
 	defer body.release()
-	if err := d.readBody(ctx, request, &body); err != nil {
+	if j.request.Body, err = body.readAll(ctx, request); err != nil {
 		return push.Rejection{}, err
 	}
-	j.request.Body = body.data
-	j.bodyBytes = int64(len(body.data))
+	j.bodyBytes = int64(len(j.request.Body))
 	// Arrival excludes the upload, so that every entry is acknowledged within pushTimeout of it. Live tail needs that.
 	j.request.Arrival = push.NextArrival(d.config.Clock.Now())
 	ctx, cancel := context.WithTimeout(ctx, pushTimeout)

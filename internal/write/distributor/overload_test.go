@@ -16,8 +16,8 @@ import (
 )
 
 func fillWindow(t *testing.T, window *admission.Window) {
-	for _, tenant := range []string{"a", "b"} {
-		checkEqual(t, true, window.Acquire(t.Context(), admission.WindowRequest{Tenant: tenant, Bytes: 1 << 40}, 0))
+	for index := 0; window.Acquire(t.Context(), admission.WindowRequest{Tenant: fmt.Sprint(index), Bytes: 64 << 10}, 0); {
+		index++
 	}
 }
 

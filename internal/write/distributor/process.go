@@ -11,6 +11,7 @@ import (
 	"ringlog/internal/push"
 	"ringlog/internal/recovery"
 	"ringlog/internal/sched"
+	"ringlog/internal/sched/fairqueue"
 	"ringlog/internal/status"
 )
 
@@ -22,8 +23,9 @@ func (d *Distributor) process(ctx context.Context, j *pushJob) (_ push.Rejection
 	if err == nil {
 		encoded, err = d.encode(ctx, j, sizeLimit)
 	}
-	if errors.Is(err, push.ErrSizeUnderestimated) {
-		encoded, err = d.encode(ctx, j, push.MaxBodyBytes)
+	for errors.Is(err, push.ErrSizeUnderestimated) {
+		sizeLimit = push.RaiseSizeLimit(sizeLimit)
+		encoded, err = d.encode(ctx, j, sizeLimit)
 	}
 	if err != nil {
 		if isPermanent(status.GetCode(err)) {
@@ -106,4 +108,27 @@ func (d *Distributor) encode(ctx context.Context, j *pushJob, sizeLimit int) (en
 		recordBytes += int64(cap(records[index].Payload))
 	}
 	return encodedPush{records: records, rejection: batch.Rejection, entryCount: batch.EntryCount, reservation: reservation}, nil
+}
+
+// reserveDecodeMemory waits for the memory to decode a push of at most sizeLimit bytes. The holder of a body may wait
+// only for the guaranteed size, so larger pushes are decoded one at a time, until the caller releases turn.
+func (d *Distributor) reserveDecodeMemory(
+	ctx context.Context, tenant string, sizeLimit int,
+) (reservation *memory.Reservation, turn fairqueue.Permit, err error) {
+	size := push.EstimateMemory(sizeLimit)
+	// Half of the guaranteed size stays for the small pushes of other tenants.
+	sharedSize := d.config.Memory.GetGuaranteedBytes(memory.Push) / 2
+	if size > sharedSize {
+		if turn, err = d.largeDecodes.Acquire(ctx, fairqueue.Request{Tenant: tenant}); err != nil {
+			return nil, turn, err
+		}
+	}
+	reservation, err = d.config.Memory.Reserve(ctx, memory.Request{Class: memory.Push, Tenant: tenant, Bytes: min(size, sharedSize)})
+	if err != nil {
+		turn.Release()
+		return nil, turn, err
+	}
+	// If this fails, the excess comes from the margin between the budget and the memory limit.
+	reservation.TryGrow(size)
+	return reservation, turn, nil
 }
