@@ -6,11 +6,31 @@ import (
 	"ringlog/internal/status"
 )
 
-// classifyCancellation keeps status.Canceled only if the client has left. Any other cancellation is the cluster's, and
-// agents do not retry a 499.
+// classifyCancellation keeps status.Canceled only if the client has closed its connection. Any other cancellation is the
+// cluster's.
 func classifyCancellation(request *http.Request, err error) error {
 	if status.GetCode(err) == status.Canceled && request.Context().Err() == nil {
 		return &status.Error{Code: status.Unavailable, Cause: err}
 	}
 	return err
+}
+
+// hideCanceledStatus sends 503 where handler, and so its metrics, have 499. A client that has closed only its sending side
+// looks like one that has left, but reads the response, and agents do not retry a 499.
+func hideCanceledStatus(handler http.Handler) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		handler.ServeHTTP(canceledStatusWriter{writer}, request)
+	}
+}
+
+type canceledStatusWriter struct{ http.ResponseWriter }
+
+// Unwrap serves http.ResponseController.
+func (w canceledStatusWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+func (w canceledStatusWriter) WriteHeader(code int) {
+	if code == int(status.Canceled) {
+		code = prepareErrorResponse(w.Header(), &status.Error{Code: status.Unavailable})
+	}
+	w.ResponseWriter.WriteHeader(code)
 }

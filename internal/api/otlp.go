@@ -15,7 +15,7 @@ import (
 
 // serveOTLPPush answers with an ExportLogsServiceResponse.
 func (s *server) serveOTLPPush(writer http.ResponseWriter, request *http.Request, tenantID string) error {
-	rejection, err := s.pushBody(request, tenantID, push.ParseOTLPHeaders)
+	rejection, err := s.pushBody(writer, request, tenantID, push.ParseOTLPHeaders)
 	if err != nil {
 		return err
 	}

@@ -13,7 +13,7 @@ import (
 const maxDiscardedBytes = 256 << 20
 
 func (s *server) serveLokiPush(writer http.ResponseWriter, request *http.Request, tenantID string) error {
-	rejection, err := s.pushBody(request, tenantID, push.ParseLokiHeaders)
+	rejection, err := s.pushBody(writer, request, tenantID, push.ParseLokiHeaders)
 	if err != nil {
 		return err
 	}
@@ -28,12 +28,13 @@ func (s *server) serveLokiPush(writer http.ResponseWriter, request *http.Request
 type headerParser func(contentType, contentEncoding string) (push.Format, push.Encoding, error)
 
 // pushBody passes the body of request to the distributor, in the format that parseHeaders selects.
-func (s *server) pushBody(request *http.Request, tenantID string, parseHeaders headerParser) (push.Rejection, error) {
+func (s *server) pushBody(writer http.ResponseWriter, request *http.Request, tenantID string, parseHeaders headerParser) (push.Rejection, error) {
 	var rejection push.Rejection
 	format, encoding, err := parseHeaders(request.Header.Get("Content-Type"), request.Header.Get("Content-Encoding"))
 	if err == nil {
 		rejection, err = s.Distributor.Push(request.Context(), distributor.Request{Tenant: tenantID, Format: format, Encoding: encoding,
-			IdempotencyKey: request.Header.Get("Idempotency-Key"), ContentLength: request.ContentLength, Body: request.Body})
+			IdempotencyKey: request.Header.Get("Idempotency-Key"), ContentLength: request.ContentLength,
+			Body: s.newUploadReader(writer, request.Body)})
 	}
 	if err != nil && request.Header.Get("Expect") == "" {
 		// Unless the body is read, a client that is still sending sees a reset connection instead of the status.

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"time"
 
+	"ringlog/internal/httpserver"
 	"ringlog/internal/memory/bufferpool"
 	"ringlog/internal/query/admission"
 	"ringlog/internal/sched"
@@ -27,6 +28,8 @@ type scheduledResponse struct {
 	chunk  []byte
 	slot   *sched.Slot
 	err    error
+	// start is the time of the first Write.
+	start time.Time
 }
 
 // scheduleResponse wraps a handler that admitRead calls.
@@ -55,6 +58,7 @@ func (r *scheduledResponse) Write(data []byte) (int, error) {
 	}
 	if r.chunk == nil {
 		admission.MarkFinished(r.ctx)
+		r.start = time.Now()
 	}
 	for rest := data; len(rest) > 0; {
 		if len(r.chunk) == scheduledChunkBytes {
@@ -86,15 +90,19 @@ func (r *scheduledResponse) sendChunk() {
 	r.abortOnError()
 }
 
-// interruptStalledWrite ends the write in progress as soon as another tenant waits for memory, unless ctx ends first.
+// interruptStalledWrite ends the write in progress as soon as another tenant waits for memory or the response has
+// timed out. It returns when ctx ends.
 func (r *scheduledResponse) interruptStalledWrite(ctx context.Context) {
-	for !r.server.Memory.IsDelayingOthers(getSlotRequest(ctx).Tenant) {
+	for !r.server.Memory.IsDelayingOthers(getSlotRequest(ctx).Tenant) && time.Since(r.start) < responseWriteTimeout {
 		if !wait.Sleep(ctx, stallTimeout/5) {
 			return
 		}
 	}
 	// An error means that the connection is already closed.
 	_ = http.NewResponseController(r.ResponseWriter).SetWriteDeadline(time.Now())
+	for wait.Sleep(ctx, stallTimeout/5) {
+		httpserver.CloseBlockedConnection(ctx, stallTimeout)
+	}
 }
 
 func (r *scheduledResponse) abortOnError() {

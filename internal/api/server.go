@@ -15,6 +15,7 @@ import (
 
 	"ringlog/internal/admin"
 	"ringlog/internal/clock"
+	"ringlog/internal/httpserver"
 	"ringlog/internal/memory"
 	"ringlog/internal/model"
 	"ringlog/internal/query"
@@ -31,7 +32,7 @@ import (
 
 const (
 	lokiPrefix = "/loki/api/v1"
-	// requestBodyTimeout limits how long a client may take to send a body.
+	// requestBodyTimeout limits how long a client may take to send a body. A push earns more time; see uploadReader.
 	requestBodyTimeout = time.Minute
 )
 
@@ -158,6 +159,9 @@ func (s *server) handleTenant(pattern string, scope tenant.Scope, writeError err
 		if err != nil {
 			return err
 		}
+		if err := httpserver.AdmitTenant(request.Context(), tenantID); err != nil {
+			return err
+		}
 		if err := s.Clock.WaitUntilTrusted(request.Context()); err != nil {
 			return err
 		}
@@ -168,7 +172,7 @@ func (s *server) handleTenant(pattern string, scope tenant.Scope, writeError err
 func (s *server) handle(pattern string, writeError errorWriter, serve handler) {
 	s.routes = append(s.routes, pattern)
 	duration := s.requestDuration.MustCurryWith(prometheus.Labels{"route": pattern})
-	s.mux.Handle(pattern, promhttp.InstrumentHandlerDuration(duration, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	s.mux.Handle(pattern, hideCanceledStatus(promhttp.InstrumentHandlerDuration(duration, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		// A shared cache does not know that the tenant and the token are part of a response's key.
 		writer.Header().Set("Cache-Control", "no-store")
 		receipt.Issue(writer, request)
@@ -183,7 +187,7 @@ func (s *server) handle(pattern string, writeError errorWriter, serve handler) {
 			}
 			writeError(writer, request, err)
 		}
-	})))
+	}))))
 }
 
 func (s *server) serveReadiness(writer http.ResponseWriter, _ *http.Request) error {

@@ -3,11 +3,9 @@ package httpserver
 import (
 	"context"
 	"crypto/tls"
-	"fmt"
 	"io"
 	"net"
 	"net/http"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -26,8 +24,11 @@ func getUptime() time.Duration { return time.Since(processStart) }
 type connection struct {
 	*net.TCPConn
 	listener *limitedListener
-	// workingCount is the number of handlers that are running and are not reading a body.
+	// workingCount is the number of handlers that are running and are not waiting for their client.
 	workingCount atomic.Int64
+	// requestWeight is the connection's part of limitedListener.requestWeight.
+	requestWeight atomic.Int64
+	head          headCounter
 	// lastProgress and writeStart are readings of getUptime. writeStart is 0 outside Write.
 	lastProgress, writeStart atomic.Int64
 }
@@ -62,7 +63,20 @@ func (c *connection) isWaitingForServer() (isReady bool) {
 	return isReady
 }
 
+func (c *connection) Read(buffer []byte) (int, error) {
+	count, err := c.TCPConn.Read(buffer)
+	c.updateHead(func(head *headCounter) { head.readBytes += int64(count) })
+	c.listener.enforceHeadBudget()
+	return count, err
+}
+
 func (c *connection) Write(data []byte) (int, error) {
+	c.updateHead(func(head *headCounter) {
+		// An HTTP/2 client sends window updates throughout a response.
+		if head.exemptBytes > 0 {
+			head.readBytes = 0
+		}
+	})
 	c.writeStart.Store(int64(getUptime()))
 	defer c.writeStart.Store(0)
 	return c.TCPConn.Write(data)
@@ -72,7 +86,7 @@ func (c *connection) Close() error {
 	err := c.TCPConn.Close()
 	c.listener.mutex.Lock()
 	defer c.listener.mutex.Unlock()
-	delete(c.listener.connections, c)
+	c.listener.removeConnection(c)
 	return err
 }
 
@@ -93,46 +107,62 @@ func (b *trackedBody) Read(buffer []byte) (int, error) {
 	defer b.connection.workingCount.Add(1)
 	count, err := b.ReadCloser.Read(buffer)
 	b.byteCount += count
+	if count > 0 {
+		b.connection.resetHead(0)
+	}
 	return count, err
+}
+
+// trackedWriter makes the time in which an HTTP/2 handler waits for the client's window count as the client's.
+type trackedWriter struct {
+	http.ResponseWriter
+	connection *connection
+}
+
+// Unwrap serves http.ResponseController.
+func (w *trackedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+func (w *trackedWriter) Write(data []byte) (int, error) {
+	w.connection.recordProgress()
+	w.connection.workingCount.Add(-1)
+	defer w.connection.workingCount.Add(1)
+	return w.ResponseWriter.Write(data)
+}
+
+// Flush implements http.Flusher.
+func (w *trackedWriter) Flush() {
+	w.connection.recordProgress()
+	w.connection.workingCount.Add(-1)
+	defer w.connection.workingCount.Add(1)
+	_ = http.NewResponseController(w.ResponseWriter).Flush() // An error means that the client is gone.
 }
 
 type connectionKey struct{}
 
 func addConnectionToContext(ctx context.Context, socket net.Conn) context.Context {
+	if tracked := findConnection(socket); tracked != nil {
+		return context.WithValue(ctx, connectionKey{}, tracked)
+	}
+	return ctx
+}
+
+// findConnection returns nil unless socket is from a limitedListener.
+func findConnection(socket net.Conn) *connection {
 	if encrypted, isTLS := socket.(*tls.Conn); isTLS {
 		socket = encrypted.NetConn()
 	}
-	return context.WithValue(ctx, connectionKey{}, socket)
+	tracked, _ := socket.(*connection)
+	return tracked
 }
 
-// trackRequests applies the limits of a limitedListener to the requests on its connections.
-func trackRequests(handler http.Handler) http.HandlerFunc {
-	return func(writer http.ResponseWriter, request *http.Request) {
-		current, isTracked := request.Context().Value(connectionKey{}).(*connection)
-		if !isTracked {
-			handler.ServeHTTP(writer, request)
-			return
-		}
-		current.workingCount.Add(1)
-		defer current.workingCount.Add(-1)
-		defer current.recordProgress()
-
-		listener := current.listener
-		count, limit, kind := &listener.requestCount, listener.maxByMemory, "requests"
-		if strings.EqualFold(request.Header.Get("Upgrade"), "websocket") {
-			count, limit, kind = &listener.webSocketCount, int64(listener.getConnectionLimit()/2), "WebSockets"
-		} else if listener.isClientWaiting.Load() {
-			writer.Header().Set("Connection", "close")
-		}
-		defer count.Add(-1)
-		if count.Add(1) > limit {
-			writer.Header().Set("Retry-After", "1")
-			http.Error(writer, fmt.Sprintf("this node's memory and open files suffice for %d concurrent %s", limit, kind), http.StatusServiceUnavailable)
-			return
-		}
-		// The server inspects the type of the original request's body.
-		tracked := *request
-		tracked.Body = &trackedBody{ReadCloser: request.Body, connection: current}
-		handler.ServeHTTP(writer, &tracked)
+// CloseBlockedConnection closes the connection of the request of ctx if one write to it has lasted for timeout. A write
+// deadline does not suffice on HTTP/2, where it only queues a reset of the stream behind that write.
+func CloseBlockedConnection(ctx context.Context, timeout time.Duration) {
+	current, isTracked := ctx.Value(connectionKey{}).(*connection)
+	if !isTracked {
+		return
+	}
+	if start := current.writeStart.Load(); start != 0 && getUptime()-time.Duration(start) >= timeout && !current.isWaitingForServer() {
+		current.Close()
 	}
 }

@@ -33,6 +33,7 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, log
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams: maxStreamCount, MaxReadFrameSize: streamWindowBytes,
 			MaxReceiveBufferPerStream: streamWindowBytes, MaxReceiveBufferPerConnection: maxStreamCount * streamWindowBytes,
+			WriteByteTimeout: idleTimeout,
 		},
 		ReadHeaderTimeout: readHeaderTimeout,
 		IdleTimeout:       idleTimeout,
@@ -42,6 +43,7 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, log
 	server.Protocols.SetHTTP2(true)
 	server.Protocols.SetUnencryptedHTTP2(true)
 	closeNewConnectionsAtShutdown(server)
+	resetHeadsOfIdleConnections(server)
 	result := make(chan error, 1)
 	go func() { result <- server.Serve(listener) }()
 	select {
@@ -72,6 +74,17 @@ func closeNewConnectionsAtShutdown(server *http.Server) {
 			socket.(net.Conn).Close()
 		}
 	})
+}
+
+// resetHeadsOfIdleConnections keeps the discarded rest of a body from counting as the head of the next request.
+func resetHeadsOfIdleConnections(server *http.Server) {
+	previousHook := server.ConnState
+	server.ConnState = func(socket net.Conn, state http.ConnState) {
+		previousHook(socket, state)
+		if tracked := findConnection(socket); tracked != nil && state == http.StateIdle {
+			tracked.resetHead(0)
+		}
+	}
 }
 
 // IsLoopback reports whether address, a host with an optional port, is localhost or a loopback IP address. It resolves

@@ -49,12 +49,17 @@ type limitedListener struct {
 	maxByMemory  int64
 	getFileLimit func() int64
 
-	requestCount, webSocketCount atomic.Int64
-	isClientWaiting, isClosed    atomic.Bool
+	// requestWeight and webSocketCount sum trackedRequest.weight, and headBytes sums headCounter.chargedBytes.
+	requestWeight, webSocketCount, headBytes atomic.Int64
+	isClientWaiting, isClosed                atomic.Bool
 
-	mutex       sync.Mutex
-	connections map[*connection]struct{}
-	lastReport  time.Time
+	mutex                       sync.Mutex
+	connections                 map[*connection]struct{}
+	lastReport, lastRequestScan time.Time
+
+	tenantsMutex sync.Mutex
+	// tenantWeights has no zero values.
+	tenantWeights map[string]int64
 }
 
 // Listen returns a listener for Serve that limits its connections.
@@ -66,7 +71,7 @@ func Listen(config ListenConfig) (net.Listener, error) {
 	}
 	listener := &limitedListener{
 		TCPListener: inner.(*net.TCPListener), logger: logger, maxByMemory: config.MemoryLimit / memoryBytesPerConnection,
-		getFileLimit: getFileLimit, connections: map[*connection]struct{}{},
+		getFileLimit: getFileLimit, connections: map[*connection]struct{}{}, tenantWeights: map[string]int64{},
 	}
 	if config.CertificateFile == "" && config.KeyFile == "" {
 		return listener, nil
@@ -136,27 +141,44 @@ func (l *limitedListener) evictIfFull() bool {
 		l.logger.Warn("the limit on HTTP connections is reached, so idle ones are closed; it follows from --memory-limit and the limit on open files",
 			"connections", limit, "open_files_limit", l.getFileLimit())
 	}
-	type stall struct {
-		connection *connection
-		duration   time.Duration
-	}
-	var stalls []stall
-	now := getUptime()
-	for candidate := range l.connections {
-		if duration := candidate.getStallDuration(now); duration >= majorityStallTimeout {
-			stalls = append(stalls, stall{candidate, duration})
-		}
-	}
-	slices.SortFunc(stalls, func(a, b stall) int { return cmp.Compare(b.duration, a.duration) })
+	stalls := l.listStalls(majorityStallTimeout)
 	for index, longest := range stalls {
 		isMajority := len(stalls)-index > (limit-int(l.webSocketCount.Load()))/2
 		if len(l.connections) < limit-limit/evictionDivisor || !isMajority && longest.duration < stallTimeout {
 			break
 		}
 		if !longest.connection.isWaitingForServer() {
-			delete(l.connections, longest.connection)
-			longest.connection.TCPConn.Close()
+			l.evictConnection(longest.connection)
 		}
 	}
 	return len(l.connections) < limit
+}
+
+// The remaining methods require l.mutex.
+
+type stall struct {
+	connection *connection
+	duration   time.Duration
+}
+
+// listStalls returns the connections that have kept the server waiting for at least minDuration, longest first.
+func (l *limitedListener) listStalls(minDuration time.Duration) (stalls []stall) {
+	now := getUptime()
+	for candidate := range l.connections {
+		if duration := candidate.getStallDuration(now); duration >= minDuration {
+			stalls = append(stalls, stall{candidate, duration})
+		}
+	}
+	slices.SortFunc(stalls, func(a, b stall) int { return cmp.Compare(b.duration, a.duration) })
+	return stalls
+}
+
+func (l *limitedListener) evictConnection(evicted *connection) {
+	l.removeConnection(evicted)
+	evicted.TCPConn.Close()
+}
+
+func (l *limitedListener) removeConnection(closed *connection) {
+	delete(l.connections, closed)
+	closed.updateHead(func(head *headCounter) { head.isClosed = true })
 }
