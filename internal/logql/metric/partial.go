@@ -22,6 +22,8 @@ type Limits struct {
 	// Checkpoint, if not nil, is called about once for each series that is processed. It may block to let other work
 	// run, and its error ends the operation.
 	Checkpoint func() error
+	// ReserveBytes, if not nil, is called with each size that is within MaxBytes. Its error ends the operation.
+	ReserveBytes func(size int64) error
 }
 
 func (l Limits) callCheckpoint() error {
@@ -39,6 +41,11 @@ func (l Limits) check(seriesCount int, size int64) error {
 	if l.MaxBytes > 0 && size > l.MaxBytes {
 		return status.Errorf(status.InvalidArgument,
 			"the query needs more than %d bytes of memory, the limit; use fewer series, a larger step or a shorter time range", l.MaxBytes)
+	}
+	if l.ReserveBytes != nil {
+		if err := l.ReserveBytes(size); err != nil {
+			return err
+		}
 	}
 	return l.callCheckpoint()
 }

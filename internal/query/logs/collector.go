@@ -51,9 +51,7 @@ func (c *collector) admits(at position) bool {
 
 // precedesDiscarded reports whether a copy precedes FirstDiscarded, if there is one.
 func (c *collector) precedesDiscarded(key model.StreamKey, entry *model.Entry) bool {
-	return c.FirstDiscarded == nil || cmp.Or(
-		c.direction.comparePositions(position{Timestamp: entry.Timestamp, Key: key}, c.FirstDiscarded.getPosition()),
-		c.direction.orient(model.CompareEntries(entry, c.FirstDiscarded.getEntry()))) < 0
+	return c.FirstDiscarded == nil || c.direction.compareCopies(StoredEntry{key, entry}, c.FirstDiscarded.getStored()) < 0
 }
 
 // narrow returns the part of timeRange that the cutoff admits.
@@ -105,9 +103,10 @@ func (c *collector) compact() {
 		previousCount := len(kept)
 		kept = append(kept, c.sortTies(rest[:tieCount])...)
 		rest = rest[tieCount:]
-		size += sumSizes(kept[previousCount:]...)
-		if c.maxBytes > 0 && size >= c.maxBytes {
-			c.Limit = min(c.Limit, len(kept))
+		for index := previousCount; c.maxBytes > 0 && index < min(len(kept), c.Limit); index++ {
+			if size += sumSizes(kept[index]); size >= c.maxBytes {
+				c.Limit = index + 1
+			}
 		}
 	}
 	if len(kept) >= c.Limit {

@@ -67,7 +67,12 @@ func newCandidate(key model.StreamKey, entry *model.Entry) *candidate {
 	return created
 }
 
+// clone returns a candidate that does not keep the memory of the neighbors of c.
+func (c *candidate) clone() *candidate { return newCandidate(slices.Clone(c.Key), c.getEntry()) }
+
 func (c *candidate) getEntry() *model.Entry { return (*model.Entry)(&c.Entry) }
+
+func (c *candidate) getStored() StoredEntry { return StoredEntry{c.Key, c.getEntry()} }
 
 func (c *candidate) getPosition() position { return position{Timestamp: c.Entry.Timestamp, Key: c.Key} }
 
@@ -81,7 +86,7 @@ func sumSizes(candidates ...*candidate) (size int64) {
 func convertCandidates(candidates []*candidate) []StoredEntry {
 	entries := make([]StoredEntry, len(candidates))
 	for index, found := range candidates {
-		entries[index] = StoredEntry{found.Key, found.getEntry()}
+		entries[index] = found.getStored()
 	}
 	return entries
 }

@@ -76,14 +76,12 @@ func RegisterProcedures(w *worker.Worker) {
 // QueryLogs returns the first entries of a log query.
 func (s *Service) QueryLogs(ctx context.Context, request Request) (result Result, err error) {
 	result.Statistics, err = s.runQuery(ctx, logKind, &request, func(ctx context.Context, running *logQuery, scope wire.Cell) error {
-		found, err := running.findEntries(ctx, scope, &request)
-		if err != nil || len(found) == 0 {
-			return err
+		output := materializer{logQuery: running, pipeline: request.Query.Log}
+		err := running.findEntries(ctx, scope, &request, func(page []*candidate) error { return output.addPage(ctx, page) })
+		if err == nil {
+			result.Entries = output.entries
 		}
-		return running.query.RunWithCPU(ctx, func(checkpoint func() error) (err error) {
-			result.Entries, err = running.materializeEntries(request.Query.Log, found, checkpoint)
-			return err
-		})
+		return err
 	})
 	return result, err
 }
@@ -91,11 +89,18 @@ func (s *Service) QueryLogs(ctx context.Context, request Request) (result Result
 // FindStored is QueryLogs for a live tail, which needs the entries as they are stored.
 func (s *Service) FindStored(ctx context.Context, request Request) ([]StoredEntry, error) {
 	var found []*candidate
-	_, err := s.runQuery(ctx, tailKind, &request, func(ctx context.Context, running *logQuery, scope wire.Cell) (err error) {
-		found, err = running.findEntries(ctx, scope, &request)
-		return err
+	_, err := s.runQuery(ctx, tailKind, &request, func(ctx context.Context, running *logQuery, scope wire.Cell) error {
+		found = nil
+		return running.findEntries(ctx, scope, &request, func(page []*candidate) error {
+			found = append(found, page...)
+			running.retainedBytes += sumSizes(page...)
+			return running.query.ReserveResult(running.retainedBytes)
+		})
 	})
-	return convertCandidates(found), err
+	if err != nil {
+		return nil, err
+	}
+	return convertCandidates(found), nil
 }
 
 // FindFirstCopies returns, for each of entries, which request's query keeps, its stored copy with the earliest Arrival.
@@ -108,7 +113,7 @@ func (s *Service) FindFirstCopies(ctx context.Context, request Request, entries 
 	var found []*candidate
 	_, err := s.runQuery(ctx, tailKind, &request, func(ctx context.Context, running *logQuery, scope wire.Cell) (err error) {
 		if running.tracker, err = running.query.TrackSources(ctx, scope); err == nil {
-			found, err = running.findFirstCopies(ctx, scope, entries)
+			found, err = running.findFirstCopies(ctx, scope, listIdentities(entries))
 		}
 		return err
 	})

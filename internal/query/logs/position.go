@@ -33,6 +33,14 @@ func (d Direction) comparePositions(a, b position) int {
 	return d.orient(bytes.Compare(a.Key, b.Key))
 }
 
+// compareCopies refines comparePositions to the order of stored copies.
+func (d Direction) compareCopies(a, b StoredEntry) int {
+	if order := d.comparePositions(position{Timestamp: a.Timestamp, Key: a.Key}, position{Timestamp: b.Timestamp, Key: b.Key}); order != 0 {
+		return order
+	}
+	return d.orient(model.CompareEntries(a.Entry, b.Entry))
+}
+
 // orient turns the result of an ascending comparison into one in direction d.
 func (d Direction) orient(order int) int {
 	if d == Backward {

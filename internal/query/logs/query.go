@@ -1,12 +1,11 @@
 package logs
 
 import (
-	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"ringlog/internal/catalog"
-	"ringlog/internal/logql"
 	"ringlog/internal/model"
 	"ringlog/internal/query/plan"
 	"ringlog/internal/query/snapshot"
@@ -17,8 +16,12 @@ import (
 const (
 	// intervalPageEntries is the least number of entries that a query with an interval reads at a time.
 	intervalPageEntries = 5000
+	// minSeekCount searches for one entry take about as long as a page of intervalPageEntries.
+	minSeekCount = 8
 	// maxCollectedSkip is the number of skipped entries that are cheaper to collect than to count by a merge.
 	maxCollectedSkip = 16
+	// minPageDivisor gives the least size of a page, as a part of the largest result.
+	minPageDivisor = 8
 	// windowObjectCount is the number of a manifest's objects that a query lists at a time.
 	windowObjectCount = 16 << 10
 )
@@ -37,36 +40,15 @@ type logQuery struct {
 	retainedBytes int64
 }
 
-func (l *logQuery) findEntries(ctx context.Context, scope wire.Cell, request *Request) ([]*candidate, error) {
+// pageVisitor takes the next entries of the result, and adds what it keeps of them to retainedBytes. It alone refuses a result
+// for its size, so the answer does not depend on which other entries a search has held.
+type pageVisitor func([]*candidate) error
+
+func (l *logQuery) findEntries(ctx context.Context, scope wire.Cell, request *Request, visit pageVisitor) error {
 	if request.Interval > 0 {
-		return l.findSpaced(ctx, scope, request.Limit, request.Interval)
+		return l.findSpaced(ctx, scope, request.Limit, request.Interval, visit)
 	}
-	return l.findAfter(ctx, scope, request.Skip, request.Limit)
-}
-
-// materializeEntries runs the pipeline on the candidates, and releases each as it goes.
-func (l *logQuery) materializeEntries(pipeline *logql.Pipeline, candidates []*candidate, checkpoint func() error) ([]logql.Entry, error) {
-	processor, entries := pipeline.NewProcessor(), make([]logql.Entry, len(candidates))
-	processor.SetCheckpoint(checkpoint)
-	var size int64
-	for index, found := range candidates {
-		processor.SetStream(found.Key)
-		entries[index] = processor.Materialize(found.getEntry())
-		candidates[index] = nil
-		size += int64(entries[index].EstimateBytes())
-		if err := l.query.ReserveResult(size); err != nil {
-			return nil, err
-		}
-		if err := cmp.Or(processor.Err(), checkpoint()); err != nil {
-			return nil, err
-		}
-	}
-	return entries, nil
-}
-
-func (l *logQuery) retain(candidates ...*candidate) error {
-	l.retainedBytes += sumSizes(candidates...)
-	return l.query.ReserveResult(l.retainedBytes)
+	return l.findAfter(ctx, scope, request.Skip, request.Limit, visit)
 }
 
 // advance returns the part of bounds that is at least distance, which is positive, past timestamp.
@@ -82,54 +64,95 @@ func (l *logQuery) advance(bounds wire.Cell, timestamp, distance int64) wire.Cel
 	return bounds
 }
 
-// findAfter returns up to limit entries that follow the first skip.
-func (l *logQuery) findAfter(ctx context.Context, bounds wire.Cell, skip, limit int) ([]*candidate, error) {
-	var ties windowResult
-	if skip > maxCollectedSkip && !bounds.TimeRange.IsEmpty() {
-		timestamp := l.direction.getFirstTimestamp(bounds.TimeRange)
-		err := l.trackWindow(ctx, bounds)
+// findAfter visits up to limit entries that follow the first skip.
+func (l *logQuery) findAfter(ctx context.Context, bounds wire.Cell, skip, limit int, visit pageVisitor) error {
+	for mergesTies := skip > maxCollectedSkip; limit > 0 && !bounds.TimeRange.IsEmpty(); {
+		var page []*candidate
+		var err error
+		if mergesTies {
+			page, bounds, skip, err = l.mergeFirstTies(ctx, bounds, skip, limit)
+			mergesTies = false
+		} else {
+			page, bounds, mergesTies, err = l.findWholeTimestamps(ctx, bounds, skip, limit)
+			skippedCount := min(skip, len(page))
+			page, skip = slices.Delete(page, 0, skippedCount), skip-skippedCount
+		}
+		if err == nil {
+			limit -= len(page)
+			err = visit(page)
+		}
 		if err != nil {
-			return nil, err
+			return err
 		}
-		ties, err = l.readTieWindow(ctx, wire.Cell{Keys: bounds.Keys, TimeRange: model.TimeRange{Min: timestamp, Max: timestamp}}, skip, limit)
-		if err != nil || len(ties.Candidates) == limit {
-			return ties.Candidates, err
-		}
-		if skip = max(skip-ties.MatchCount, 0); skip > MaxLimit {
-			return nil, status.Errorf(status.InvalidArgument,
-				"skip exceeds the %d entries at the first timestamp of the range by more than %d", ties.MatchCount, MaxLimit)
-		}
-		bounds = l.advance(bounds, timestamp, 1)
 	}
-	rest, err := l.findFirst(ctx, bounds, skip+limit-len(ties.Candidates))
-	return append(ties.Candidates, rest[min(skip, len(rest)):]...), err
+	return nil
 }
 
-// findSpaced returns up to limit entries, each the first that is at least interval past the previous one.
-func (l *logQuery) findSpaced(ctx context.Context, bounds wire.Cell, limit int, interval time.Duration) ([]*candidate, error) {
-	var found []*candidate
-	for pageLimit := limit; len(found) < limit; {
-		page, err := l.findFirst(ctx, bounds, pageLimit)
+// mergeFirstTies returns up to limit entries of the first timestamp of bounds that follow the first skip, and what remains
+// of bounds and skip.
+func (l *logQuery) mergeFirstTies(ctx context.Context, bounds wire.Cell, skip, limit int) (_ []*candidate, rest wire.Cell, remainingSkip int, _ error) {
+	if err := l.trackWindow(ctx, bounds); err != nil {
+		return nil, rest, 0, err
+	}
+	timestamp := l.direction.getFirstTimestamp(bounds.TimeRange)
+	ties, err := l.readTieWindow(ctx, wire.Cell{Keys: bounds.Keys, TimeRange: model.TimeRange{Min: timestamp, Max: timestamp}}, skip, limit)
+	if remainingSkip = max(skip-ties.MatchCount, 0); err == nil && remainingSkip > MaxLimit {
+		err = status.Errorf(status.InvalidArgument,
+			"skip exceeds the %d entries at the first timestamp of the range by more than %d", ties.MatchCount, MaxLimit)
+	}
+	return ties.Candidates, l.advance(bounds, timestamp, 1), remainingSkip, err
+}
+
+// findWholeTimestamps returns the first skip+limit entries of bounds. If they are too large, the page ends before a timestamp,
+// at which rest begins. mustMerge means that the entries of that timestamp alone are too large.
+func (l *logQuery) findWholeTimestamps(ctx context.Context, bounds wire.Cell, skip, limit int) (page []*candidate, rest wire.Cell, mustMerge bool, err error) {
+	page, isTruncated, err := l.findFirst(ctx, bounds, skip+limit)
+	if err != nil || !isTruncated {
+		return page, wire.Cell{TimeRange: model.EmptyTimeRange}, false, err
+	}
+	lastTimestamp := page[len(page)-1].Entry.Timestamp
+	bounds.TimeRange = l.direction.startAt(bounds.TimeRange, lastTimestamp)
+	if page[0].Entry.Timestamp == lastTimestamp {
+		// The merge would fail in the same way, at a higher cost.
+		return nil, bounds, true, l.query.ReserveResult(l.retainedBytes + sumSizes(page[min(skip, len(page)):]...))
+	}
+	return slices.DeleteFunc(page, func(found *candidate) bool { return found.Entry.Timestamp == lastTimestamp }), bounds, false, nil
+}
+
+// findSpaced visits up to limit entries, each the first that is at least interval past the previous one.
+func (l *logQuery) findSpaced(ctx context.Context, bounds wire.Cell, limit int, interval time.Duration, visit pageVisitor) error {
+	// Where an interval has a whole page of entries, seeking to each entry reads less than paging through all of them. A page
+	// follows seekCount seeks, to find out whether that is still so. Their number doubles each time that it is.
+	seekCount, remainingSeekCount := 0, 0
+	for missingCount, pageLimit := limit, limit; missingCount > 0; {
+		page, isTruncated, err := l.findFirst(ctx, bounds, pageLimit)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		previousCount := len(found)
+		var spaced []*candidate
 		for _, next := range page {
-			if len(found) < limit && bounds.TimeRange.Contains(next.Entry.Timestamp) {
-				found, bounds = append(found, next), l.advance(bounds, next.Entry.Timestamp, int64(interval))
+			if missingCount > 0 && bounds.TimeRange.Contains(next.Entry.Timestamp) {
+				spaced, bounds = append(spaced, next.clone()), l.advance(bounds, next.Entry.Timestamp, int64(interval))
+				missingCount--
 			}
 		}
-		if err := l.retain(found[previousCount:]...); err != nil || len(page) < pageLimit {
-			return found, err
+		if err := visit(spaced); err != nil || len(page) < pageLimit && !isTruncated {
+			return err
 		}
-		// If a whole page lay within one interval, seeking to each entry reads less than paging through all of them.
-		if pageLimit > 1 && len(found) == previousCount+1 {
-			pageLimit = 1
-		} else if pageLimit > 1 {
-			pageLimit = max(limit, intervalPageEntries)
+		switch {
+		case remainingSeekCount > 0:
+			remainingSeekCount--
+		case len(spaced) <= max(len(page)/intervalPageEntries, 1):
+			seekCount = max(2*seekCount, minSeekCount)
+			remainingSeekCount = seekCount
+		default:
+			seekCount = 0
+		}
+		if pageLimit = 1; remainingSeekCount == 0 {
+			pageLimit = max(missingCount, intervalPageEntries)
 		}
 	}
-	return found, nil
+	return nil
 }
 
 // trackWindow makes l.tracker cover the start of bounds, which is not empty.
@@ -141,30 +164,34 @@ func (l *logQuery) trackWindow(ctx context.Context, bounds wire.Cell) (err error
 	return err
 }
 
-// findFirst returns the first limit entries of bounds.
-func (l *logQuery) findFirst(ctx context.Context, bounds wire.Cell, limit int) (found []*candidate, _ error) {
+// findFirst returns the first limit entries of bounds. If isTruncated, it has returned fewer, but at least one, because they
+// would not have fit beside the retained entries.
+func (l *logQuery) findFirst(ctx context.Context, bounds wire.Cell, limit int) (found []*candidate, isTruncated bool, _ error) {
+	maxBytes := l.query.GetMaxResultBytes()
+	maxBytes = max(maxBytes+1, l.retainedBytes+maxBytes/minPageDivisor)
 	retainedBytes := l.retainedBytes
 	defer func() { l.retainedBytes = retainedBytes }()
-	for len(found) < limit && !bounds.TimeRange.IsEmpty() {
+	for len(found) < limit && !isTruncated && !bounds.TimeRange.IsEmpty() {
 		if err := l.trackWindow(ctx, bounds); err != nil {
-			return nil, err
+			return nil, false, err
 		}
 		l.retainedBytes = retainedBytes + sumSizes(found...)
 		s := l.newSearch(scanParameters{Query: l.text, Cell: bounds, Direction: l.direction, Limit: limit - len(found), Arrivals: l.arrivals})
+		s.collector.maxBytes = max(maxBytes-l.retainedBytes, 1)
 		window := &s.parameters.Cell
 		window.TimeRange = window.TimeRange.Intersect(l.tracker.GetSnapshot().TimeRange)
 		var err error
 		if window.TimeRange, s.isSurveyed, err = l.surveyWindow(ctx, s.parameters); err != nil {
-			return nil, err
+			return nil, false, err
 		}
 		added, err := s.findExactly(ctx)
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
-		found = append(found, added...)
+		found, isTruncated = append(found, added...), s.collector.Limit < s.parameters.Limit
 		bounds = l.advance(bounds, l.direction.reverse().getFirstTimestamp(window.TimeRange), 1)
 	}
-	return found, nil
+	return found, isTruncated, nil
 }
 
 // findExactly is collectFirst with the order of ties resolved.

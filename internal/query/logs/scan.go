@@ -35,6 +35,8 @@ type scanParameters struct {
 	Identities []uint64 `cbor:"6,keyasint,omitempty"`
 	// Arrivals is that of the Request.
 	Arrivals *model.TimeRange `cbor:"7,keyasint,omitempty"`
+	// After, if not nil, selects only the copies that follow it.
+	After *candidate `cbor:"8,keyasint,omitempty"`
 }
 
 // entryScan scans the sources of one task into a collector, which removes the duplicates.
@@ -48,6 +50,7 @@ type entryScan struct {
 	collector       collector
 	identities      []uint64
 	arrivals        *model.TimeRange
+	after           *candidate
 	// visitRows is collectRows, unless the scan needs only timestamps.
 	visitRows func(context.Context, *block.Rows) error
 
@@ -70,7 +73,7 @@ func newEntryScan(ctx context.Context, task *worker.Task, parameters *scanParame
 	}
 	s := &entryScan{
 		task: task, options: query.Log.NewScanOptions(parameters.Cell.Keys, parameters.Cell.TimeRange), processor: query.Log.NewProcessor(),
-		identities: parameters.Identities, arrivals: parameters.Arrivals, collector: newCollector(parameters),
+		identities: parameters.Identities, arrivals: parameters.Arrivals, after: parameters.After, collector: newCollector(parameters),
 	}
 	s.visitRows = s.collectRows
 	s.keepsAllEntries = query.Log.KeepsAllEntries() && s.listsAllEntries()
@@ -80,22 +83,13 @@ func newEntryScan(ctx context.Context, task *worker.Task, parameters *scanParame
 	return s, nil
 }
 
-// collectEntries returns the first entries. It lowers their limit if they are large, unless the next task would then begin at
-// the same timestamp.
+// collectEntries returns the first entries. It lowers their limit if they are large.
 func collectEntries(ctx context.Context, task *worker.Task, parameters *scanParameters) (collection, error) {
-	found, err := collectUpToSize(ctx, task, parameters, task.GetGuaranteedResultBytes())
-	if err == nil && found.Limit < parameters.Limit && found.Candidates[0].Entry.Timestamp == found.Candidates[found.Limit-1].Entry.Timestamp {
-		return collectUpToSize(ctx, task, parameters, 0)
-	}
-	return found, err
-}
-
-func collectUpToSize(ctx context.Context, task *worker.Task, parameters *scanParameters, maxBytes int64) (collection, error) {
 	s, err := newEntryScan(ctx, task, parameters)
 	if err != nil {
 		return collection{}, err
 	}
-	s.collector.maxBytes = maxBytes
+	s.collector.maxBytes = task.GetGuaranteedResultBytes()
 	err = s.scanInOrder(ctx)
 	return s.collector.collection, err
 }
@@ -216,7 +210,7 @@ func (s *entryScan) collectRows(ctx context.Context, rows *block.Rows) error {
 		s.collector.maxBytes = grantedBytes * 3 / 4
 		s.collector.compact()
 	}
-	return s.task.ReserveResult(s.collector.size)
+	return s.task.ReserveWorkingMemory(s.collector.size)
 }
 
 // keepFirstRows deselects the rows that their timestamps exclude from the result, so that their lines are not rebuilt.
@@ -270,10 +264,15 @@ func (s *entryScan) collectSpan(ctx context.Context, rows *block.Rows, span bloc
 	return nil
 }
 
-func (s *entryScan) listsAllEntries() bool { return len(s.identities) == 0 && s.arrivals == nil }
+func (s *entryScan) listsAllEntries() bool {
+	return len(s.identities) == 0 && s.arrivals == nil && s.after == nil
+}
 
 func (s *entryScan) isListed(key model.StreamKey, entry *model.Entry) bool {
 	if s.arrivals != nil && !s.arrivals.Contains(entry.Arrival) && !s.arrivals.Contains(entry.GetLastArrival()) {
+		return false
+	}
+	if s.after != nil && s.collector.direction.compareCopies(StoredEntry{key, entry}, s.after.getStored()) <= 0 {
 		return false
 	}
 	if len(s.identities) == 0 {

@@ -54,6 +54,8 @@ type sourceProgress struct {
 	plan.Source
 	// start precedes or equals every entry that is not collected.
 	start position
+	// after, if not nil, precedes every copy that is not collected. It ended a task whose entries all had one timestamp.
+	after *candidate
 	// quota is that of the task that ended at start, or 0.
 	quota      int
 	isFinished bool
@@ -97,7 +99,7 @@ func (s *search) useSnapshot(listed *snapshot.Snapshot) {
 			firstKey, lastKey = source.Section.FirstKey, source.Section.LastKey
 		}
 		if progress := previous[source.GetKey()]; progress != nil {
-			s.sources = append(s.sources, sourceProgress{source, progress.start, progress.quota, progress.isFinished})
+			s.sources = append(s.sources, sourceProgress{source, progress.start, progress.after, progress.quota, progress.isFinished})
 		} else if timeRange := source.GetTimeRange().Intersect(s.parameters.Cell.TimeRange); !timeRange.IsEmpty() && s.parameters.Cell.OverlapsKeys(firstKey, lastKey) {
 			s.sources = append(s.sources, sourceProgress{Source: source, start: s.collector.direction.getBestPosition(timeRange, firstKey, lastKey)})
 		}
@@ -107,7 +109,8 @@ func (s *search) useSnapshot(listed *snapshot.Snapshot) {
 // listPending returns the sources that may have a needed entry, in result order.
 func (s *search) listPending() (pending []*sourceProgress) {
 	for index := range s.sources {
-		if source := &s.sources[index]; !source.isFinished && s.collector.admits(source.start) {
+		if source := &s.sources[index]; !source.isFinished && s.collector.admits(source.start) &&
+			(source.after == nil || s.collector.precedesDiscarded(source.after.Key, source.after.getEntry())) {
 			pending = append(pending, source)
 		}
 	}
@@ -179,15 +182,19 @@ func (s *search) runPhase(ctx context.Context, selected []*sourceProgress) error
 			if s.isSurveyed {
 				quota = s.collector.Limit
 			}
-			return s.newTaskParameters(selected[indexes[0]].start, quota)
+			return s.newTaskParameters(selected[indexes[0]].start, s.findResumePoint(selected, indexes), quota)
 		},
 		Collect: func(indexes []int, parameters *scanParameters, result *collection) error {
 			// No entry after the first limit of one task is needed.
-			isFinished := len(result.Candidates) < result.Limit || result.Limit == s.collector.Limit
+			isFinished := len(result.Candidates) < result.Limit || result.Limit >= s.collector.Limit
+			var after *candidate
+			if !isFinished && result.Candidates[0].Entry.Timestamp == result.Candidates[result.Limit-1].Entry.Timestamp {
+				after = result.Candidates[result.Limit-1].clone()
+			}
 			for _, index := range indexes {
 				selected[index].isFinished = isFinished
 				if !isFinished {
-					selected[index].advance(direction, result.Candidates[result.Limit-1].getPosition(), parameters.Limit)
+					selected[index].advance(direction, result.Candidates[result.Limit-1].getPosition(), after, parameters.Limit)
 				}
 			}
 			if !isFinished {
@@ -197,6 +204,22 @@ func (s *search) runPhase(ctx context.Context, selected []*sourceProgress) error
 			return s.reserveResult()
 		},
 	})
+}
+
+// findResumePoint returns the copy after which a task for the indexed sources begins, or nil if it begins with the whole
+// timestamp of their first start. Without it, a task would make no progress among entries that exceed its memory.
+func (s *search) findResumePoint(selected []*sourceProgress, indexes []int) (first *candidate) {
+	timestamp := selected[indexes[0]].start.Timestamp
+	for _, index := range indexes {
+		switch source := selected[index]; {
+		case source.start.Timestamp != timestamp:
+		case source.after == nil || source.after.Entry.Timestamp != timestamp:
+			return nil
+		case first == nil || s.collector.direction.compareCopies(source.after.getStored(), first.getStored()) < 0:
+			first = source.after
+		}
+	}
+	return first
 }
 
 func listSources(selected []*sourceProgress) []plan.Source {
@@ -213,23 +236,27 @@ func (s *search) reserveResult() error {
 		return nil
 	}
 	s.collector.compact()
-	return s.query.ReserveResult(s.retainedBytes + s.collector.size)
+	return s.query.ReserveWorkingMemory(s.retainedBytes + s.collector.size)
 }
 
 // newTaskParameters returns nil if no entry from start on is needed.
-func (s *search) newTaskParameters(start position, quota int) *scanParameters {
+func (s *search) newTaskParameters(start position, after *candidate, quota int) *scanParameters {
 	if !s.collector.admits(start) {
 		return nil
 	}
 	parameters := s.parameters
 	parameters.Cell = wire.Cell{Keys: parameters.Cell.Keys, TimeRange: parameters.Direction.startAt(parameters.Cell.TimeRange, start.Timestamp)}
-	parameters.Limit = min(quota, parameters.Limit)
+	parameters.Limit = min(quota, s.collector.Limit)
+	parameters.After = after
 	parameters.Cutoff = s.collector.cutoff
 	return &parameters
 }
 
-func (p *sourceProgress) advance(direction Direction, start position, quota int) {
+func (p *sourceProgress) advance(direction Direction, start position, after *candidate, quota int) {
 	p.quota = quota
+	if after != nil && (p.after == nil || direction.compareCopies(p.after.getStored(), after.getStored()) < 0) {
+		p.after = after
+	}
 	if direction.comparePositions(p.start, start) < 0 {
 		p.start = start
 	}

@@ -40,7 +40,7 @@ func (l *logQuery) surveyWindow(ctx context.Context, parameters scanParameters) 
 		Prepare: func([]int, int) *scanParameters { return &parameters },
 		Collect: func(_ []int, _ *scanParameters, ranks *[]int64) error {
 			first.ranks = append(first.ranks, *ranks...)
-			return l.query.ReserveResult(l.retainedBytes + 8*int64(len(first.ranks)))
+			return l.query.ReserveWorkingMemory(l.retainedBytes + 8*int64(len(first.ranks)))
 		},
 	})
 	if err != nil && !plan.IsStale(err) {

@@ -12,6 +12,7 @@ import (
 	"ringlog/internal/query/snapshot"
 	"ringlog/internal/query/wire"
 	"ringlog/internal/query/worker"
+	"ringlog/internal/status"
 )
 
 const (
@@ -33,10 +34,11 @@ func (l *logQuery) resolveTies(ctx context.Context, collected *collector) ([]*ca
 		Keys:      block.KeyRange{From: last.Key, To: append(slices.Clip(last.Key), 0)},
 		TimeRange: model.TimeRange{Min: last.Timestamp, Max: last.Timestamp},
 	}
-	if err := l.retain(found...); err != nil {
-		return nil, err
-	}
-	ties, err := l.findFirstCopies(ctx, bounds, convertCandidates(found[firstTie:]))
+	identities := listIdentities(convertCandidates(found[firstTie:]))
+	// The earliest copies replace the ties, so that memory never holds both.
+	clear(found[firstTie:])
+	l.retainedBytes += sumSizes(found[:firstTie]...)
+	ties, err := l.findFirstCopies(ctx, bounds, identities)
 	if err != nil {
 		return nil, err
 	}
@@ -53,11 +55,11 @@ func (l *logQuery) resolveTies(ctx context.Context, collected *collector) ([]*ca
 	return append(found[:firstTie], ties[:min(neededCount, len(ties))]...), nil
 }
 
-// findFirstCopies returns the earliest copy of each of entries, which lie in bounds, in forward order.
-func (l *logQuery) findFirstCopies(ctx context.Context, bounds wire.Cell, entries []StoredEntry) ([]*candidate, error) {
+// findFirstCopies returns the earliest copy of each entry of bounds with one of the sorted identities, in forward order.
+func (l *logQuery) findFirstCopies(ctx context.Context, bounds wire.Cell, identities []uint64) ([]*candidate, error) {
 	// The limit leaves room for other entries with the same hashes.
 	collected, err := l.newSearch(scanParameters{
-		Query: l.text, Cell: bounds, Direction: Forward, Limit: 2 * len(entries), Identities: listIdentities(entries),
+		Query: l.text, Cell: bounds, Direction: Forward, Limit: 2 * len(identities), Identities: identities,
 	}).collectFirst(ctx)
 	if err != nil {
 		return nil, err
@@ -73,28 +75,56 @@ func (l *logQuery) readTieWindow(ctx context.Context, bounds wire.Cell, skip, li
 		sources := slices.DeleteFunc(plan.ListSources(listed), func(source plan.Source) bool { return !source.GetTimeRange().Overlaps(bounds.TimeRange) })
 		sections := slices.DeleteFunc(slices.Clone(sources), func(source plan.Source) bool { return source.Record != nil })
 		parameters := &windowParameters{Scan: scan, Skip: skip}
-		size := l.retainedBytes
+		var recordBytes int64
 		if err := plan.Scatter(ctx, l.query, plan.Job[scanParameters, [][]byte]{
 			Procedure: reduceProcedure, Sources: sources[:len(sources)-len(sections)],
 			Prepare: func([]int, int) *scanParameters { return &scan },
 			Collect: func(_ []int, _ *scanParameters, records *[][]byte) error {
 				parameters.Records = append(parameters.Records, *records...)
-				size += sumLengths(*records)
-				return l.query.ReserveResult(size)
+				recordBytes += sumLengths(*records)
+				if err := checkTieRecordSize(recordBytes, l.query.GetMaxResultBytes()); err != nil {
+					return err
+				}
+				return l.query.ReserveWorkingMemory(l.retainedBytes + recordBytes)
 			},
 		}); err != nil {
 			return err
 		}
-		return plan.Scatter(ctx, l.query, plan.Job[windowParameters, windowResult]{
-			Procedure: windowProcedure, Sources: sections, Key: new(uint64(bounds.TimeRange.Min)),
-			Prepare: func([]int, int) *windowParameters { return parameters },
-			Collect: func(_ []int, _ *windowParameters, result *windowResult) error {
-				window = *result
-				return l.retain(result.Candidates...)
-			},
-		})
+		window, err = l.readTiePages(ctx, sections, *parameters, recordBytes)
+		return err
 	})
 	return window, err
+}
+
+// readTiePages reads the window of parameters in replies of a bounded size. They all come from one snapshot, in which no
+// entry changes its index.
+func (l *logQuery) readTiePages(ctx context.Context, sections []plan.Source, parameters windowParameters, recordBytes int64) (window windowResult, err error) {
+	size := l.retainedBytes
+	for isComplete := false; err == nil && !isComplete; {
+		page := parameters
+		page.Skip += len(window.Candidates)
+		page.Scan.Limit -= len(window.Candidates)
+		err = plan.Scatter(ctx, l.query, plan.Job[windowParameters, windowResult]{
+			Procedure: windowProcedure, Sources: sections, Key: new(uint64(page.Scan.Cell.TimeRange.Min)),
+			Prepare: func([]int, int) *windowParameters { return &page },
+			Collect: func(_ []int, _ *windowParameters, result *windowResult) error {
+				window = windowResult{result.MatchCount, append(window.Candidates, result.Candidates...)}
+				size += sumSizes(result.Candidates...)
+				return cmp.Or(l.query.ReserveResult(size), l.query.ReserveWorkingMemory(size+recordBytes))
+			},
+		})
+		isComplete = len(window.Candidates) >= min(parameters.Scan.Limit, window.MatchCount-parameters.Skip)
+	}
+	return window, err
+}
+
+// checkTieRecordSize bounds the compressed records that travel to the worker of a merge. A retry succeeds after their flush.
+func checkTieRecordSize(size, maxResultBytes int64) error {
+	if size > maxResultBytes/2 {
+		return status.Errorf(status.Unavailable,
+			"the unflushed entries of one timestamp exceed %d compressed bytes; retry when they are flushed", maxResultBytes/2)
+	}
+	return nil
 }
 
 func sumLengths(records [][]byte) (size int64) {
@@ -116,6 +146,9 @@ func reduceRecords(ctx context.Context, task *worker.Task, parameters *scanParam
 			}
 			records = append(records, reduced)
 			size += int64(len(reduced))
+			if err := checkTieRecordSize(size, task.GetMaxResultBytes()); err != nil {
+				return err
+			}
 			return task.ReserveResult(size)
 		})
 	}
@@ -154,7 +187,8 @@ func readWindow(ctx context.Context, task *worker.Task, parameters *windowParame
 	return window, err
 }
 
-// mergeWindow returns the matching entries whose index in ascending order is in [from, to).
+// mergeWindow returns the matching entries whose index in ascending order is in [from, to). If they are large, it returns only
+// the first ones in the direction of the query, and at least one.
 func (s *entryScan) mergeWindow(ctx context.Context, records [][]byte, from, to int) (window windowResult, err error) {
 	sections, err := s.task.SelectBlocks(ctx, s.options)
 	if err != nil {
@@ -177,7 +211,8 @@ func (s *entryScan) mergeWindow(ctx context.Context, records [][]byte, from, to 
 	}
 	iterator := block.Merge(sources, s.options)
 	defer iterator.Close()
-	size := sumLengths(records)
+	recordBytes, maxBytes := sumLengths(records), s.task.GetMaxResultBytes()/minPageDivisor
+	var size int64
 	for err == nil && iterator.Next() {
 		run := iterator.Run()
 		s.processor.SetStream(run.Key)
@@ -186,11 +221,15 @@ func (s *entryScan) mergeWindow(ctx context.Context, records [][]byte, from, to 
 			if err = cmp.Or(s.processor.Err(), s.task.Checkpoint(ctx)); err != nil || !isMatch {
 				continue
 			}
-			if from <= window.MatchCount && window.MatchCount < to {
+			if from <= window.MatchCount && window.MatchCount < to && (size <= maxBytes || s.collector.direction == Backward) {
 				added := newCandidate(bytes.Clone(run.Key), &run.Entries[index])
 				window.Candidates = append(window.Candidates, added)
 				size += sumSizes(added)
-				err = s.task.ReserveResult(size)
+				for s.collector.direction == Backward && size-sumSizes(window.Candidates[0]) > maxBytes {
+					size -= sumSizes(window.Candidates[0])
+					window.Candidates[0], window.Candidates = nil, window.Candidates[1:]
+				}
+				err = s.task.ReserveWorkingMemory(recordBytes + size)
 			}
 			window.MatchCount++
 		}

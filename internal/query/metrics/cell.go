@@ -11,6 +11,7 @@ import (
 	"ringlog/internal/model"
 	"ringlog/internal/query/plan"
 	"ringlog/internal/query/snapshot"
+	"ringlog/internal/query/wire"
 )
 
 // maxBatchSkew is the multiple of an equal share of a cell's memory that one task may use.
@@ -72,7 +73,7 @@ func (c *cellQuery) setSnapshot(listed *snapshot.Snapshot) error {
 	if len(others)+len(c.base) != len(sources) {
 		return errBaseReplaced
 	}
-	c.overlay = overlay{c.cell, listed, selectSources(others, c.cell)}
+	c.listed, c.sources = listed, selectSources(others, c.cell)
 	isListed := map[plan.SourceKey]bool{}
 	for _, source := range c.sources {
 		isListed[source.GetKey()] = true
@@ -136,7 +137,7 @@ func (c *cellQuery) scatterTasks(
 	}
 	var listedBytes int64
 	job.Prepare = func(indexes []int, batchCount int) *scanParameters {
-		parameters := &scanParameters{Leaf: c.name, Cell: c.cell, MaxListedBytes: min(c.maxBytes, maxBatchSkew*c.maxBytes/int64(batchCount))}
+		parameters := &scanParameters{Leaf: c.name, Cell: c.cell, Shard: c.shard, MaxListedBytes: min(c.maxBytes, maxBatchSkew*c.maxBytes/int64(batchCount))}
 		prepare(indexes, parameters)
 		return parameters
 	}
@@ -184,7 +185,10 @@ func (c *cellQuery) mergeBatches(ctx context.Context, target *logql.Partial, bat
 
 func (c *cellQuery) newSizeError(middleKey model.StreamKey) error {
 	if halves, isDivisible := c.halveCell(middleKey); isDivisible {
-		return &cellSizeError{halves}
+		return &cellSizeError{halves, [2]entryShard{c.shard, c.shard}}
+	}
+	if shards, isDivisible := c.shard.halve(countEntries(c.sources)); isDivisible {
+		return &cellSizeError{[2]wire.Cell{c.cell, c.cell}, shards}
 	}
 	return errLimitLifted
 }

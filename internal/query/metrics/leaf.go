@@ -86,7 +86,9 @@ func (l *leafQuery) aggregateScope(ctx context.Context, scope wire.Cell) error {
 		}
 		return nil
 	})
-	group.Go(func() error { return l.aggregateOverlay(groupContext, overlay{scope, listed, l.omitBase(sources)}) })
+	group.Go(func() error {
+		return l.aggregateOverlay(groupContext, overlay{cell: scope, listed: listed, sources: l.omitBase(sources)})
+	})
 	if err := group.Wait(); err != nil {
 		return err
 	}
@@ -153,5 +155,5 @@ func (l *leafQuery) runStep(ctx context.Context, inputBytes int64, step func(che
 }
 
 func (l *leafQuery) reserveMemory(addedBytes int64) error {
-	return l.query.ReserveResult(l.reservedBytes.Add(addedBytes))
+	return l.query.ReserveWorkingMemory(l.reservedBytes.Add(addedBytes))
 }

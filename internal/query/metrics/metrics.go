@@ -16,7 +16,7 @@
 // aggregates everything but the surplus.
 //
 // An overlay with too many fingerprints or copies for the coordinator's memory is divided into cells. All copies of an
-// entry lie in one cell, so cells are independent.
+// entry lie in one cell, so cells are independent. A cell with one key and one timestamp is divided into shards.
 //
 // The base is chosen once, from one manifest root. After a flush or a publication, the overlay is whatever the new snapshot
 // has besides that base, checked or not, so no sum of the base is lost or repeated (T12). The leaf starts again only if an
@@ -56,7 +56,7 @@ type Config struct {
 
 func (c Config) getLimits(checkpoint func() error) logql.Limits {
 	return logql.Limits{
-		MaxSeries: cmp.Or(c.MaxSeries, DefaultMaxSeries), MaxBytes: c.Memory.GetMaxBytes(memory.Aggregate) / 2, Checkpoint: checkpoint,
+		MaxSeries: cmp.Or(c.MaxSeries, DefaultMaxSeries), MaxBytes: c.Memory.GetMaxBytes(memory.Aggregate), Checkpoint: checkpoint,
 	}
 }
 
@@ -108,9 +108,14 @@ func (s *Service) QueryMetric(ctx context.Context, request Request) (result Resu
 			}
 			partials = append(partials, partial)
 			finishedBytes += partial.Size()
+			if err := query.ReserveResult(finishedBytes); err != nil {
+				return err
+			}
 		}
 		return query.RunWithCPU(ctx, func(checkpoint func() error) (err error) {
-			result.Result, err = metricPlan.Evaluate(ctx, request.Steps, partials, s.config.getLimits(checkpoint))
+			limits := s.config.getLimits(checkpoint)
+			limits.ReserveBytes = func(size int64) error { return query.ReserveWorkingMemory(finishedBytes + size) }
+			result.Result, err = metricPlan.Evaluate(ctx, request.Steps, partials, limits)
 			return err
 		})
 	})

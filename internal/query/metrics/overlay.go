@@ -17,12 +17,16 @@ import (
 // overlay is the sources of a snapshot that overlap a cell and are not in the base.
 type overlay struct {
 	cell    wire.Cell
+	shard   entryShard
 	listed  *snapshot.Snapshot
 	sources []plan.Source
 }
 
-// cellSizeError means that a cell must be replaced by its halves.
-type cellSizeError struct{ halves [2]wire.Cell }
+// cellSizeError means that a cell must be replaced by its halves, each with its shard.
+type cellSizeError struct {
+	halves [2]wire.Cell
+	shards [2]entryShard
+}
 
 func (*cellSizeError) Error() string { return "the cell has too many entries" }
 
@@ -34,24 +38,25 @@ func (l *leafQuery) aggregateOverlay(ctx context.Context, whole overlay) error {
 	c := &cellQuery{leafQuery: l, overlay: whole}
 	// Only a scan tells how many entries the query selects. A cut that few sources span costs less than finding out.
 	halves, spanningCount := whole.halveTime()
+	shards := [2]entryShard{whole.shard, whole.shard}
 	if entryCount := countEntries(whole.sources); entryCount*fingerprintBytes <= l.CellBytes || spanningCount > entryCount/8 {
 		err := c.aggregateCell(ctx)
 		tooLarge, mustDivide := errors.AsType[*cellSizeError](err)
 		if !mustDivide {
 			return err
 		}
-		halves = tooLarge.halves
+		halves, shards = tooLarge.halves, tooLarge.shards
 	}
 	group, ctx := recovery.NewGroup(ctx)
-	for _, half := range halves {
-		part := c.restrictTo(half)
+	for index, half := range halves {
+		part := c.restrictTo(half, shards[index])
 		group.Go(func() error { return l.aggregateOverlay(ctx, part) })
 	}
 	return group.Wait()
 }
 
-func (o overlay) restrictTo(cell wire.Cell) overlay {
-	return overlay{cell, o.listed, selectSources(o.sources, cell)}
+func (o overlay) restrictTo(cell wire.Cell, shard entryShard) overlay {
+	return overlay{cell, shard, o.listed, selectSources(o.sources, cell)}
 }
 
 // selectSources returns the sources whose bounds overlap cell.

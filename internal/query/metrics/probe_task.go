@@ -46,7 +46,7 @@ func (p *probeTask) probeSections(ctx context.Context) error {
 		return err
 	}
 	return set.VisitCandidates(refs, p.task.NewFetchFunc(ctx), func(rows *block.Rows) (err error) {
-		if len(rows.Spans) > 0 && !p.addCachedCopies(rows, refs[rows.Block].Object, firstEntries[rows.Block]) {
+		if err = p.keepShardRows(rows); err == nil && len(rows.Spans) > 0 && !p.addCachedCopies(rows, refs[rows.Block].Object, firstEntries[rows.Block]) {
 			err = p.addCopies(rows)
 		}
 		p.updateMiddleKey(rows)

@@ -67,6 +67,8 @@ type scanParameters struct {
 	MaxListedBytes int64 `cbor:"8,keyasint,omitempty"`
 	// CachesMatches, if not empty, says for each section whether the worker should keep its matchList.
 	CachesMatches []bool `cbor:"9,keyasint,omitempty"`
+	// Shard restricts Cell.
+	Shard entryShard `cbor:"10,keyasint"`
 }
 
 type scanResult struct {

@@ -27,6 +27,8 @@ type resultBuilder struct {
 	middleKey   model.StreamKey
 	// hasSectionKey is set if middleKey is the middle of a section, which is better than that of a block.
 	hasSectionKey bool
+	// isInShard is a scratch buffer.
+	isInShard []bool
 }
 
 // addFingerprints lists the selected rows.
@@ -90,7 +92,7 @@ func (b *resultBuilder) checkSize() error {
 	if b.partial != nil {
 		size += b.partial.Size()
 	}
-	return b.task.ReserveResult(size)
+	return b.task.ReserveWorkingMemory(size)
 }
 
 // buildResult ends a task whose scan has returned scanError.

@@ -163,7 +163,10 @@ func (s *scanTask) scanSections(ctx context.Context, scanner *block.Scanner, sec
 }
 
 func (s *scanTask) visitRows(ctx context.Context, rows *block.Rows) error {
-	err := s.selectRows(rows)
+	err := s.keepShardRows(rows)
+	if err == nil {
+		err = s.selectRows(rows)
+	}
 	if err == nil && len(rows.Spans) > 0 && s.parameters.Step == stepIdentify {
 		err = s.addCopies(rows)
 	}

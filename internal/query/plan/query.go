@@ -25,6 +25,9 @@ const (
 	budgetBytesPerUnaccountedRecord = 64 << 10
 	// restartHeadroom is the multiple of a result's size that a restart reserves, which bounds the restarts.
 	restartHeadroom = 4
+	// maxWorkingFactor is the multiple of the largest result that a query may hold while it computes one: an aggregate, its
+	// surplus copies, and the replies that are not merged yet.
+	maxWorkingFactor = 3
 	// listedRecordBytes approximates the memory that a query holds for each listed record.
 	listedRecordBytes = 256
 )
@@ -40,9 +43,11 @@ type Query struct {
 	// maxRecordCount is what listing is for.
 	maxRecordCount int
 
-	// mutex guards statistics.
+	// mutex guards the remaining fields.
 	mutex      sync.Mutex
 	statistics wire.Statistics
+	// excessBytes is the peak of the working memory beyond the largest reservation.
+	excessBytes int64
 }
 
 // restartError makes a query wait for resultBytes and run again. A query never waits while it holds a partial result,
@@ -64,6 +69,8 @@ func (q *Query) runWithRestarts(ctx context.Context, class memory.Class, execute
 			return err
 		}
 		err = execute(ctx, q)
+		q.coordinator.config.Memory.DisplaceCache(-q.excessBytes)
+		q.excessBytes = 0
 		restart, mustRestart := errors.AsType[*restartError](err)
 		if !mustRestart {
 			return err
@@ -93,6 +100,28 @@ func (q *Query) ReserveResult(size int64) error {
 		return &restartError{min(restartHeadroom*size, isolatedBytes)}
 	}
 	return &restartError{restartHeadroom * size}
+}
+
+// GetMaxResultBytes returns the size above which ReserveResult refuses the query.
+func (q *Query) GetMaxResultBytes() int64 { return wire.GetMaxResultBytes(q.coordinator.config.Memory) }
+
+// ReserveWorkingMemory is ReserveResult for the result together with intermediate data. The size of that depends on how the
+// entries are stored, so it may exceed GetMaxResultBytes. The excess displaces the cache. A query with an excess holds the whole
+// shared pool, so a node has only one.
+func (q *Query) ReserveWorkingMemory(size int64) error {
+	maxBytes := q.GetMaxResultBytes()
+	if size > maxWorkingFactor*maxBytes {
+		return q.ReserveResult(size)
+	}
+	if err := q.ReserveResult(min(size, maxBytes)); err != nil || size <= maxBytes {
+		return err
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	addedBytes := max(size-maxBytes-q.excessBytes, 0)
+	q.coordinator.config.Memory.DisplaceCache(addedBytes)
+	q.excessBytes += addedBytes
+	return nil
 }
 
 // RunWithCPU runs a step of the coordinator in a CPU slot.

@@ -17,9 +17,12 @@ func (h Header) GetSlotRequest() sched.Request {
 	return request
 }
 
+// GetMaxResultBytes returns the limit on the result of a query.
+func GetMaxResultBytes(manager *memory.Manager) int64 { return manager.GetMaxBytes(memory.LogResult) }
+
 // CheckResultSize returns the error of a query whose result, or a task's part of it, can never fit in the memory of manager.
 func CheckResultSize(manager *memory.Manager, size int64) error {
-	if maxBytes := manager.GetMaxBytes(memory.LogResult); size > maxBytes {
+	if maxBytes := GetMaxResultBytes(manager); size > maxBytes {
 		return status.Errorf(status.InvalidArgument,
 			"the result needs more than %s of memory; narrow the query, lower its limit, or raise the node's memory limit",
 			humanize.IBytes(uint64(maxBytes)))

@@ -51,6 +51,9 @@ type Task struct {
 	cachedObjects map[string]bool
 	// hasSeenCorruption makes Fetch read only the bucket.
 	hasSeenCorruption bool
+	// hasPermit means that the task holds Worker.oversizePermit, for a result with excessBytes beyond its reservation.
+	hasPermit   bool
+	excessBytes int64
 
 	scanned                     wire.Statistics
 	bucketRequests, bucketBytes atomic.Int64
@@ -111,6 +114,9 @@ func (t *Task) getMemoryClass() memory.Class {
 }
 
 func (t *Task) acquireResources(ctx context.Context) (err error) {
+	if err := t.waitForPermit(ctx); err != nil {
+		return err
+	}
 	config := &t.worker.config
 	t.memory, err = config.Memory.Reserve(ctx, memory.Request{
 		Class: t.getMemoryClass(), Tenant: t.header.Tenant, Bytes: t.getMemoryBytes(), Priority: t.header.Priority,
@@ -124,6 +130,7 @@ func (t *Task) acquireResources(ctx context.Context) (err error) {
 func (t *Task) releaseResources() {
 	t.slot.Release()
 	t.memory.Release()
+	t.releasePermit()
 }
 
 // Checkpoint lets other work use the CPU. A handler calls it at least once per millisecond, and stops on an error.
@@ -167,8 +174,8 @@ func (t *Task) growReservation() error {
 		return errNeedsMemory
 	}
 	// Waiting would not yield more. The task has the whole reserve of its class, which must do for its bounded input.
-	if t.resultBytes > 2*t.memory.GetBytes() {
-		return status.Errorf(status.Unavailable, "no memory is free for a partial result of %d bytes", t.resultBytes)
+	if t.isOversized(t.memory.GetBytes()) {
+		return t.coverExcess(t.memory.GetBytes())
 	}
 	return nil
 }
@@ -177,7 +184,7 @@ func (t *Task) getMemoryBytes() int64 {
 	return t.inputBytes + t.indexBytes + t.blockBytes + t.resultBytes
 }
 
-// GetGuaranteedResultBytes returns a size for which ReserveResult is never refused.
+// GetGuaranteedResultBytes returns a size of a result that fits in the reserve of every class of tasks.
 func (t *Task) GetGuaranteedResultBytes() int64 {
 	return t.worker.config.Memory.GetGuaranteedBytes(memory.LocalScan) / 2
 }

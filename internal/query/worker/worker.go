@@ -11,6 +11,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
 
 	"ringlog/internal/block"
 	"ringlog/internal/bucket"
@@ -48,6 +49,8 @@ type Worker struct {
 	bucket  *bucketReader
 	indexes *memory.Cache[indexKey, *block.Index]
 	lines   *memory.Cache[lineKey, []byte]
+	// oversizePermit is described in oversized_result.go.
+	oversizePermit *semaphore.Weighted
 
 	tasks, processedBytes, bucketRequests, bucketBytes prometheus.Counter
 }
@@ -60,6 +63,7 @@ func New(config Config) *Worker {
 	return &Worker{
 		config: config, bucket: newBucketReader(config.Bucket), indexes: memory.NewCache[indexKey, *block.Index](config.Memory),
 		lines:          memory.NewCache[lineKey, []byte](config.Memory),
+		oversizePermit: semaphore.NewWeighted(1),
 		tasks:          newCounter("tasks_total", "Tasks that this node ran."),
 		processedBytes: newCounter("processed_bytes_total", "Uncompressed bytes that this node scanned."),
 		bucketRequests: newCounter("bucket_requests_total", "Range reads that no cache answered."),
