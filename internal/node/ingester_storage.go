@@ -36,6 +36,12 @@ func (s ingesterStorage) ListUnpublished(ctx context.Context, partition model.Pa
 	return objects, s.services.checkPublished(ctx, partition, expected.Union(s.stoppedNotices[partition]).Subtract(found))
 }
 
+// FindLatestTimestamp reads only the manifests of the tenants that may have used partition.
+func (s ingesterStorage) FindLatestTimestamp(ctx context.Context, partition model.PartitionID) (int64, error) {
+	current := s.services.rings.Current()
+	return s.services.catalog.FindLatestTimestamp(ctx, func(tenant string) bool { return current == nil || current.IsInReadSet(tenant, partition) })
+}
+
 // checkPublished fails unless the partition's ledger has all ids, which a stop marker lists and the bucket lacks.
 func (s *services) checkPublished(ctx context.Context, partition model.PartitionID, ids model.IDSet) error {
 	if len(ids) == 0 {

@@ -37,7 +37,7 @@ func (s *services) publishForController(ctx context.Context, publication control
 	if err := s.publishLevel0Objects(ctx, publication); err != nil || !publication.NeedsLatestTimestamp {
 		return 0, err
 	}
-	return s.catalog.FindLatestTimestamp(ctx)
+	return s.catalog.FindLatestTimestamp(ctx, nil)
 }
 
 func (s *services) publishLevel0Objects(ctx context.Context, publication controller.Publication) error {

@@ -179,7 +179,8 @@ func (r *Replica) SetLost(isLost [model.ReplicaCount]bool) {
 }
 
 // scanBucket stores a notice for each unpublished level-0 object in the bucket. After the loss of two disks it also
-// replaces the watermark, by a bound on all timestamps that can have been accepted so far.
+// replaces the watermark, by a bound on all timestamps that can have been accepted so far. A clock that was ahead may
+// have accepted any timestamp, so that also needs the manifests.
 func (r *Replica) scanBucket(now time.Time) {
 	if r.isScanningBucket || now.Before(r.scanRetryTime) {
 		return
@@ -194,7 +195,7 @@ func (r *Replica) scanBucket(now time.Time) {
 	r.isScanningBucket = true
 	scanNumber := r.requiredScanNumber
 	r.environment.ListUnpublished(func(objects []model.Level0Object, err error) {
-		stepCount := len(objects) + 1 // Storing each notice, and the listing itself.
+		stepCount := len(objects) + 2 // Storing each notice, the listing itself, and restoreWatermark.
 		finish := joinCallbacks(stepCount, func(successCount int) {
 			r.isScanningBucket = false
 			if successCount == stepCount {
@@ -208,5 +209,19 @@ func (r *Replica) scanBucket(now time.Time) {
 			r.storeNotice(&Notice{Object: object}, finish)
 		}
 		finish(err == nil)
+		r.restoreWatermark(finish)
+	})
+}
+
+func (r *Replica) restoreWatermark(done func(isRestored bool)) {
+	if !r.hasLostTwoDisks {
+		done(true)
+		return
+	}
+	r.environment.FindLatestTimestamp(func(timestamp int64, err error) {
+		if err == nil {
+			r.markPublished(nil, Watermark{Base: timestamp})
+		}
+		done(err == nil)
 	})
 }

@@ -35,6 +35,8 @@ type Environment interface {
 	Publish(objects []model.Level0Object, done func(error))
 	// ListUnpublished finds the partition's unpublished level-0 objects in the bucket.
 	ListUnpublished(done func([]model.Level0Object, error))
+	// FindLatestTimestamp finds the latest timestamp in the manifests of the tenants whose read set has the partition.
+	FindLatestTimestamp(done func(int64, error))
 	// ReadStopMarker reads a peer's marker from the bucket. The result is nil if there is none, or if the read failed.
 	ReadStopMarker(rank int, done func(*StopMarker))
 	// ReportPossibleLoss tells the operator that acknowledged records may be gone.

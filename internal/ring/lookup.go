@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
+
+	"ringlog/internal/model"
 )
 
 // shardCacheSize is the number of slots of the direct-mapped shard cache. A collision costs one recomputation.
@@ -62,6 +64,11 @@ func (r *Ring) GetWriteShard(tenant string) (placement uint64, preferenceOrder [
 // GetReadSet returns the union of the tenant's shards in all live placements, sorted by ID.
 func (r *Ring) GetReadSet(tenant string) []Partition {
 	return r.getTenantShard(tenant).readSet
+}
+
+// IsInReadSet reports whether the tenant's queries read partition id.
+func (r *Ring) IsInReadSet(tenant string, id model.PartitionID) bool {
+	return slices.ContainsFunc(r.GetReadSet(tenant), func(partition Partition) bool { return partition.ID == id })
 }
 
 // GetWorkers returns the tenant's first count active queriers, in preference order.

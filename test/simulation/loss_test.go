@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"ringlog/internal/bucket"
+	"ringlog/internal/catalog"
 	"ringlog/internal/model"
 	"ringlog/internal/ring"
 )
@@ -255,26 +256,60 @@ func TestRecoveryDoesNotWaitForNodesThatStoppedGracefully(t *testing.T) {
 
 // A clock that was ahead has accepted the entry, so the time of day does not bound its timestamp.
 func TestT3EntryBeyondTheFutureBoundIsReadAfterALoss(t *testing.T) {
-	for _, isRebuild := range []bool{false, true} {
+	for _, loseWatermarks := range []func(*trap){
+		(*trap).rebuildRing,
+		func(s *trap) {
+			s.killNodes(s.a, s.b, s.c)
+			s.declareLost(s.a, s.b, s.c)
+			for range 3 {
+				s.addNode()
+			}
+		},
+		func(s *trap) {
+			s.getReplica(s.a).flushAndPublish()
+			s.require("the entry is published", s.runUntil(time.Minute, s.isAllPublished))
+			for _, host := range []int{s.a, s.b, s.c} {
+				s.restartOn(host, newDisk())
+			}
+		},
+	} {
 		s := newTrap(t, 3)
 		e := s.addEntry("a")
 		e.timestamp = s.getTime().Add(3 * model.FutureTimestampBound).UnixNano()
 		s.encodeEntry(e, 0)
 		s.checkError(s.runTask(s.client.process, time.Minute, func() error { return s.client.writeEntry(e, s.partition) }))
 		s.flushReplicas()
-		if isRebuild {
-			s.rebuildRing()
-		} else {
-			s.killNodes(s.a, s.b, s.c)
-			s.declareLost(s.a, s.b, s.c)
-			for range 3 {
-				s.addNode()
-			}
-		}
+		loseWatermarks(s)
 		s.require("the ring is stable", s.runUntil(recoveryTimeout, s.isStable))
 		s.checkError(s.runTask(s.client.process, time.Second, s.client.refreshRing))
 		s.checkError(s.runTask(s.client.process, time.Minute, func() error {
 			return s.client.runQuery("a", model.TimeRange{Min: e.timestamp, Max: e.timestamp})
 		}))
+	}
+}
+
+func TestDamagedManifestOfOneTenantDoesNotBlockARecovery(t *testing.T) {
+	for _, isDeleted := range []bool{false, true} {
+		s, ctx := newTrap(t, 3), context.Background()
+		pushEntries := func() {
+			for _, tenant := range []string{"a", "b"} {
+				s.checkError(s.runTask(s.client.process, time.Minute, func() error { return s.client.writeEntry(s.addEntry(tenant), s.partition) }))
+			}
+		}
+		pushEntries()
+		s.getReplica(s.a).flushAndPublish()
+		s.require("the entries are published", s.runUntil(time.Minute, s.isAllPublished))
+		pushEntries()
+		if key := catalog.ManifestKey("b"); isDeleted {
+			s.checkError(s.bucket.Delete(ctx, key))
+		} else {
+			s.checkError(s.bucket.Put(ctx, key, []byte("corrupt")))
+		}
+		s.rebuildRing()
+		s.require("the ring is stable", s.runUntil(recoveryTimeout, s.isStable))
+		s.runQuery()
+		if s.runTask(s.client.process, time.Minute, func() error { return s.client.runQuery("b", trapRange) }) == nil {
+			t.Error("a query of the tenant with the damaged manifest succeeded")
+		}
 	}
 }

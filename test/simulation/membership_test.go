@@ -242,7 +242,7 @@ func (t *term) startPublications() {
 			var latestTimestamp int64
 			err := t.runPublication(publication)
 			if err == nil && publication.NeedsLatestTimestamp {
-				latestTimestamp, err = t.catalog.FindLatestTimestamp(context.Background())
+				latestTimestamp, err = t.catalog.FindLatestTimestamp(context.Background(), nil)
 			}
 			if err == nil {
 				t.world.countEvent("the controller publishes for stopped replicas")

@@ -258,6 +258,11 @@ func (r *nodeReplica) ListUnpublished(done func([]model.Level0Object, error)) {
 	r.node.world.startTask(r.node.process, func() { done(r.node.storage.ListUnpublished(context.Background(), r.members.ID)) })
 }
 
+func (r *nodeReplica) FindLatestTimestamp(done func(int64, error)) {
+	isSelected := func(tenant string) bool { return r.node.stored.Ring.IsInReadSet(tenant, r.members.ID) }
+	r.node.world.startTask(r.node.process, func() { done(r.node.catalog.FindLatestTimestamp(context.Background(), isSelected)) })
+}
+
 func (r *nodeReplica) ReadStopMarker(rank int, done func(*replica.StopMarker)) {
 	r.node.world.startTask(r.node.process, func() {
 		holder, _ := ring.ReadHolder(context.Background(), r.node.world.bucket, r.members.Replicas[rank]) // The replica retries.

@@ -81,6 +81,10 @@ func (s *fakeStorage) ListUnpublished(_ context.Context, partition model.Partiti
 	}), nil
 }
 
+func (*fakeStorage) FindLatestTimestamp(context.Context, model.PartitionID) (int64, error) {
+	return 0, nil
+}
+
 func (s *fakeStorage) getPayloads(ids model.IDSet) (payloads []string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

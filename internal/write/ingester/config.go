@@ -25,6 +25,7 @@ type Storage interface {
 	Flush(ctx context.Context, partition model.PartitionID, id model.ID, tenants []flush.TenantRecords) (model.Level0Object, error)
 	Publish(ctx context.Context, objects []model.Level0Object) error
 	ListUnpublished(ctx context.Context, partition model.PartitionID) ([]model.Level0Object, error)
+	FindLatestTimestamp(ctx context.Context, partition model.PartitionID) (int64, error)
 }
 
 // Config configures an Ingester. Zero limits and durations take defaults.

@@ -177,6 +177,16 @@ func (p *partition) ListUnpublished(done func([]model.Level0Object, error)) {
 	}, done)
 }
 
+// FindLatestTimestamp implements replica.Environment.
+func (p *partition) FindLatestTimestamp(done func(int64, error)) {
+	runOperation(p, "find_latest_timestamp", manifestScanTimeout, func(ctx context.Context) (int64, error) {
+		return p.ingester.config.Storage.FindLatestTimestamp(ctx, p.members.ID)
+	}, done)
+}
+
+// manifestScanTimeout allows one read for each of tens of thousands of tenants.
+const manifestScanTimeout = 10 * time.Minute
+
 // runOperation calls operation on a new goroutine, and then done with the partition's lock held.
 func runOperation[Result any](p *partition, name string, timeout time.Duration, operation func(context.Context) (Result, error), done func(Result, error)) {
 	i := p.ingester
