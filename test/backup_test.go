@@ -76,7 +76,7 @@ func TestBackupsOfABusyClusterRestoreEveryFlushedLine(t *testing.T) {
 		for _, prefixes := range listBackupSteps() {
 			copyObjects(t, production.openBucket(t), copied, prefixes)
 			if name == "changing-ring" && prefixes[0] == "versions/" {
-				production.runAdmin(t, "remove-node", string(production.Nodes[3].ID), "--wait").requireExit(0)
+				production.runAdmin(t, "remove-node", production.Nodes[3].ID, "--wait").requireExit(0)
 			}
 			changeCluster()
 		}
