@@ -127,6 +127,7 @@ func TestObjectLostWhileScaledToZeroGivesNoShortAnswer(t *testing.T) {
 	stopTogether(cluster.Nodes...)
 	discardDisks(t, cluster.Nodes...)
 	requireNoError(t, store.Delete(t.Context(), keys[0]))
+	cluster.runAdmin(t, append([]string{"verify"}, cluster.getBucketArguments()...)...).requireExit(1, keys[0])
 
 	// The first start withdraws the stop markers, and the second must still know of the object.
 	for range 2 {

@@ -76,8 +76,8 @@ func newVerifyCommand(f *adminFlags) *cobra.Command {
 		Long: "Read and decode every live object of the bucket, and change nothing. The cluster may be running.\n" +
 			"This includes the cluster's identity, ring and settings.\n" +
 			"The exit status is 1 if an object is missing, outdated or corrupt, and the output names it.\n\n" +
-			"With --bucket, this process does the work instead of a node. It cannot detect a missing level-0 object,\n" +
-			"since only the replicas know of those.",
+			"With --bucket, this process does the work instead of a node. It detects a missing level-0 object only\n" +
+			"if a replica that knows of it has stopped cleanly.",
 		Example: "  ringlog admin verify\n  ringlog admin verify --json --bucket 's3://logs?endpoint=https://s3.eu-west-1.amazonaws.com&region=eu-west-1'",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

@@ -107,7 +107,13 @@ type Change struct {
 	// CheckPrecondition, if not nil, is called after each read of the root that the commit may replace. Its error ends
 	// the commit. A process that invalidates the precondition calls FenceCommits afterwards.
 	CheckPrecondition func(context.Context) error
+	// isContended keeps the added objects in the root, and leaves their pages to the next commit.
+	isContended bool
 }
+
+// maxAttemptsWithPages bounds the attempts of a commit that move its objects to pages. Those take so long that a
+// series of small commits would win every time.
+const maxAttemptsWithPages = 2
 
 // Commit applies change atomically. An added object loses IsChecked if it may share an entry with a checked one (T8).
 // It returns the keys that became unreferenced, which the caller may delete after
@@ -126,6 +132,7 @@ func (t *Transaction) Commit(ctx context.Context, change Change) (obsoleteKeys [
 		return nil, err
 	}
 	attemptedBase := base
+	attemptCount := 0
 	_, err = base.update(ctx, func(current *Manifest, mayHaveApplied bool) (next *root, err error) {
 		// A change without additions is safe to apply again: if the first PUT applied, it fails with ErrSuperseded.
 		if mayHaveApplied && len(change.Add) > 0 {
@@ -134,7 +141,9 @@ func (t *Transaction) Commit(ctx context.Context, change Change) (obsoleteKeys [
 			}
 		}
 		attemptedBase = current
+		attemptCount++
 		safeChange := change
+		safeChange.isContended = attemptCount > maxAttemptsWithPages
 		if safeChange.Add, t.unchecked, err = current.uncheckConflicts(ctx, change, t.Version()); err != nil {
 			return nil, err
 		}
@@ -196,7 +205,7 @@ func (m *Manifest) applyChange(ctx context.Context, change Change) (*root, []str
 	if len(change.Remove) > 0 {
 		next.RemovalCount++
 	}
-	editor := treeEditor{base: m}
+	editor := treeEditor{base: m, isContended: change.isContended}
 	var err error
 	if next.Tree, err = editor.editRoot(ctx, change.Add, change.Remove); err != nil {
 		return nil, nil, err

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"context"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -226,4 +227,25 @@ func TestCommitRefusesARootThatWasSetBackSinceBegin(t *testing.T) {
 	if _, err := transaction.Commit(t.Context(), Change{Add: []Object{object}}); !errors.Is(err, document.ErrDamaged) {
 		t.Errorf("Commit returned %v, expected ErrDamaged", err)
 	}
+}
+
+// Another writer commits whenever the transaction uploads a page.
+func TestLargeCommitIsNotStarvedBySmallOnes(t *testing.T) {
+	memory := buckettest.NewMemory()
+	store, otherStore := newTestStore(memory, smallPageLimits), newTestStore(memory, smallPageLimits)
+	transaction := beginTransaction(t, store)
+	var added, others []Object
+	for range 20 {
+		added = append(added, uploadObject(t, transaction, model.TimeRange{Min: 1, Max: 2}))
+	}
+	memory.SetHook(func(_ context.Context, operation bucket.Operation, key string, apply func() error) error {
+		if operation == bucket.OperationPut && strings.Contains(key, store.environment.Incarnation.String()) {
+			others = []Object{replaceObjects(t, otherStore, others...)}
+		}
+		return apply()
+	})
+	_, err := transaction.Commit(t.Context(), Change{Add: added})
+	requireNoError(t, err)
+	memory.SetHook(nil)
+	requireObjects(t, store, slices.Concat(added, others, []Object{replaceObjects(t, store)})...)
 }

@@ -8,9 +8,13 @@ import (
 	"ringlog/internal/model"
 )
 
+const contendedRootLeafCount = 8
+
 // treeEditor derives a new tree from a manifest. It uploads the changed pages and shares all others.
 type treeEditor struct {
 	base *Manifest
+	// isContended lets the root list as many objects as contendedRootLeafCount leaves.
+	isContended bool
 	// replacedPages holds the keys of the pages that the new tree no longer refers to.
 	replacedPages []string
 }
@@ -26,7 +30,7 @@ func (e *treeEditor) editRoot(ctx context.Context, added, removed []Object) (pag
 	}
 	recent, removedFromLeaves := applyEdits(tree.Objects, added, removed)
 	var addedToLeaves []Object
-	if len(recent) > limits.RootObjects {
+	if len(recent) > limits.RootObjects && (!e.isContended || len(recent) > contendedRootLeafCount*limits.LeafObjects) {
 		recent, addedToLeaves = nil, recent
 	}
 	edited, err := e.editPage(ctx, &page{Children: tree.Children}, addedToLeaves, removedFromLeaves)

@@ -91,7 +91,7 @@ type tenantCompaction struct {
 	retention     time.Duration
 	deletionDelay time.Duration
 	isForced      bool
-	// needsSecondPass is set if the final merges leave unchecked objects.
+	// needsSecondPass is set if the final merges or a split leave unchecked objects.
 	needsSecondPass bool
 }
 
@@ -177,7 +177,7 @@ func (p *tenantCompaction) findWork(ctx context.Context) (hasExpiredObjects bool
 	}
 	for _, day := range slices.Sorted(maps.Keys(summaries)) {
 		runs := merge.GroupSortedRuns(slices.Collect(maps.Values(summaries[day])))
-		needsCopy := slices.ContainsFunc(runs, needsSplit) || slices.ContainsFunc(runs, p.isJoinDue)
+		needsCopy := slices.ContainsFunc(runs, p.needsSplit) || slices.ContainsFunc(runs, p.isJoinDue)
 		if selected, _ := p.selectRuns(runs, day); needsCopy || len(selected) > 0 {
 			days = append(days, day)
 		}

@@ -23,7 +23,8 @@ func (p *tenantCompaction) replaceLaterCopies(ctx context.Context, transaction *
 			return false, err
 		}
 		if len(objects) > 0 && objects[0].IsJoined {
-			continue // Removing a few copies does not justify encoding a joined object again.
+			// The final merge of its blocks drops the later copies.
+			return true, p.splitObjects(ctx, transaction, objects)
 		}
 		set := mergeSet{tenantCompaction: p, timeRange: p.retained, isLast: true, commitLock: p.environment.NewSemaphore(1)}
 		return true, set.replaceRuns(ctx, transaction, merge.GroupSortedRuns(append(objects, earlier)))

@@ -54,8 +54,8 @@ func planJoins(objects []catalog.Object, maxBytes int64) (groups [][]catalog.Obj
 func (p *tenantCompaction) copyRuns(ctx context.Context, transaction *catalog.Transaction, runs []merge.SortedRun) (hasCopied bool, err error) {
 	var due []catalog.Object
 	for _, run := range runs {
-		if needsSplit(run) {
-			return true, p.copyObjects(ctx, transaction, [][]catalog.Object{run.Objects}, merge.OperationSplit)
+		if p.needsSplit(run) {
+			return true, p.splitObjects(ctx, transaction, run.Objects)
 		}
 		if p.isJoinDue(run) {
 			due = append(due, run.Objects...)
@@ -67,8 +67,17 @@ func (p *tenantCompaction) copyRuns(ctx context.Context, transaction *catalog.Tr
 	return true, p.copyObjects(ctx, transaction, planJoins(due, p.config.Budget.JoinBytes), merge.OperationJoin)
 }
 
-// needsSplit reports whether run is a joined object that a merge must check.
-func needsSplit(run merge.SortedRun) bool { return run.Objects[0].IsJoined && !run.IsChecked }
+// needsSplit reports whether run is a joined object that a merge must check, or from which a forced pass must drop
+// expired entries.
+func (p *tenantCompaction) needsSplit(run merge.SortedRun) bool {
+	return run.Objects[0].IsJoined && (!run.IsChecked || p.isForced && run.TimeRange.Min < p.retained.Min)
+}
+
+// splitObjects replaces joined objects by unchecked sorted runs.
+func (p *tenantCompaction) splitObjects(ctx context.Context, transaction *catalog.Transaction, objects []catalog.Object) error {
+	p.needsSecondPass = true // No merge takes the blocks that have expired entirely.
+	return p.copyObjects(ctx, transaction, [][]catalog.Object{objects}, merge.OperationSplit)
+}
 
 func (p *tenantCompaction) copyObjects(ctx context.Context, transaction *catalog.Transaction, groups [][]catalog.Object,
 	operation merge.Operation,

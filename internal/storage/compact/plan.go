@@ -86,8 +86,8 @@ func isFinalForm(runs []merge.SortedRun) bool {
 	return len(runs) == 0 || len(runs) == 1 && runs[0].IsChecked
 }
 
-// selectFinalRuns returns the next sorted runs of one day to merge toward its final form, in which all runs are checked and,
-// unless they are joined, have only timestamps in retained. The result is one finished run, or all unfinished ones.
+// selectFinalRuns returns the next sorted runs of one day to merge toward its final form, in which all runs are checked and
+// have only timestamps in retained. Joined objects need a split first. The result is one finished run, or all unfinished ones.
 func selectFinalRuns(runs []merge.SortedRun, retained model.TimeRange) (unfinished []merge.SortedRun) {
 	for index, run := range runs {
 		switch {

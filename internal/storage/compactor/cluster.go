@@ -40,6 +40,8 @@ const (
 
 	// maxOwnerCandidates is how many of a job's owners may be unreachable before this node takes the job.
 	maxOwnerCandidates = 3
+	// maxBackgroundOwners is how many of a background job's owners may run it. The failure of a zone leaves one of them.
+	maxBackgroundOwners = 16
 	// tenantIndexRefreshCount is how often the tenants are listed in one compaction interval.
 	tenantIndexRefreshCount = 3
 )
@@ -61,6 +63,39 @@ func (c *Compactor) listReachableOwners(job string, count int) (owners []model.N
 // getReachableOwner returns the node that should run job.
 func (c *Compactor) getReachableOwner(job string) model.NodeID {
 	return c.listReachableOwners(job, maxOwnerCandidates)[0]
+}
+
+// ownerSelector finds the nodes that run background jobs. It calls each node at most once, because a node that was
+// not used recently counts as reachable. It is not safe for concurrent use.
+type ownerSelector struct {
+	*Compactor
+	isResponsive map[model.NodeID]bool
+}
+
+func (c *Compactor) newOwnerSelector() ownerSelector {
+	return ownerSelector{c, map[model.NodeID]bool{c.config.NodeID: true}}
+}
+
+// cutAtResponsiveNode returns owners up to and including the first one that responds.
+func (s ownerSelector) cutAtResponsiveNode(ctx context.Context, owners []model.NodeID) []model.NodeID {
+	for index, node := range owners {
+		if _, isKnown := s.isResponsive[node]; !isKnown {
+			s.isResponsive[node] = s.config.Cluster.IsReachable(node) && s.config.Cluster.RunTask(ctx, node, Task{}) == nil
+		}
+		if s.isResponsive[node] {
+			return owners[:index+1]
+		}
+	}
+	return owners
+}
+
+// shouldRunJob reports whether this node is the first owner of job that responds.
+func (s ownerSelector) shouldRunJob(ctx context.Context, job string) bool {
+	if isFirst := s.config.IsOwner(job); isFirst || s.config.Cluster == nil {
+		return isFirst
+	}
+	owners := s.config.Cluster.GetOwners(job, maxBackgroundOwners)
+	return slices.Contains(owners, s.config.NodeID) && slices.Contains(s.cutAtResponsiveNode(ctx, owners), s.config.NodeID)
 }
 
 // listWorkers returns at least one and at most count nodes for work on tenant. The first one is its owner.
@@ -123,7 +158,7 @@ type tenantIndex struct {
 	listedAt       time.Time
 }
 
-// ListTenantsOfOwner returns the tenants that owner owned at the last refresh of the index. Config.Cluster must be set.
+// ListTenantsOfOwner returns the tenants that owner had to consider at the last refresh of the index. Config.Cluster must be set.
 func (c *Compactor) ListTenantsOfOwner(ctx context.Context, owner model.NodeID) ([]string, error) {
 	index := &c.tenantIndex
 	if err := index.lock.Acquire(ctx, 1); err != nil {
@@ -136,9 +171,11 @@ func (c *Compactor) ListTenantsOfOwner(ctx context.Context, owner model.NodeID) 
 			return nil, err
 		}
 		index.tenantsByOwner, index.listedAt = map[model.NodeID][]string{}, now
+		selector := c.newOwnerSelector()
 		for _, tenant := range tenants {
-			for _, first := range c.config.Cluster.GetOwners(formatTenantJob(tenant), 1) {
-				index.tenantsByOwner[first] = append(index.tenantsByOwner[first], tenant)
+			// An owner that does not respond to this node keeps its tenants too, since the next owner may reach it.
+			for _, node := range selector.cutAtResponsiveNode(ctx, c.config.Cluster.GetOwners(formatTenantJob(tenant), maxBackgroundOwners)) {
+				index.tenantsByOwner[node] = append(index.tenantsByOwner[node], tenant)
 			}
 		}
 	}
@@ -154,5 +191,6 @@ func (c *Compactor) listOwnedTenants(ctx context.Context) (tenants []string, err
 	if cluster == nil || err != nil {
 		tenants, err = c.store.ListTenants(ctx)
 	}
-	return slices.DeleteFunc(tenants, func(tenant string) bool { return !c.config.IsOwner(formatTenantJob(tenant)) }), err
+	selector := c.newOwnerSelector()
+	return slices.DeleteFunc(tenants, func(tenant string) bool { return !selector.shouldRunJob(ctx, formatTenantJob(tenant)) }), err
 }

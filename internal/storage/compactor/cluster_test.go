@@ -27,6 +27,8 @@ type testCluster struct {
 	// interceptPart, if not nil, replaces each call of RunMergePart. run makes the call.
 	interceptPart func(ctx context.Context, node model.NodeID, run func(context.Context) (merge.Output, error)) (merge.Output, error)
 	lookupCount   atomic.Int64
+	// isTenantIndexDown fails each call of ListTenantsOfOwner.
+	isTenantIndexDown bool
 }
 
 // newCluster returns nodes with IDs from "0" that have one slot each, and divide merges of a few KiB.
@@ -117,7 +119,7 @@ func (c *testCluster) RunMergePart(ctx context.Context, node model.NodeID, part 
 }
 
 func (c *testCluster) ListTenantsOfOwner(ctx context.Context, node, owner model.NodeID) ([]string, error) {
-	if c.nodes[node] == nil {
+	if c.nodes[node] == nil || c.isTenantIndexDown {
 		return nil, errDeadNode
 	}
 	return c.nodes[node].ListTenantsOfOwner(ctx, owner)
@@ -136,7 +138,7 @@ func TestMaintenanceOfANodeIsProportionalToItsOwnTenants(t *testing.T) {
 		}
 		// One LIST is of the tenants, and two are of the level-0 objects.
 		requireRequests(t, counter, map[bucket.Operation]int{bucket.OperationList: 3, bucket.OperationGet: tenantCount})
-		if actual, expected := cluster.lookupCount.Load(), int64(2*tenantCount+2*nodeCount); actual != expected {
+		if actual, expected := cluster.lookupCount.Load(), int64(2*tenantCount+3*nodeCount-1); actual != expected {
 			t.Errorf("a pass of all nodes looked up %d owners, expected %d", actual, expected)
 		}
 	})
@@ -157,7 +159,7 @@ func TestNodeFindsNewTenantsEvenIfTheTenantIndexIsDown(t *testing.T) {
 		}
 		addTenantAndCompare("a1")
 		addTenantAndCompare("b1")
-		delete(cluster.nodes, "0")
+		cluster.isTenantIndexDown = true
 		addTenantAndCompare("c1")
 	})
 }
@@ -170,5 +172,23 @@ func TestGarbageCollectionOfANodeReadsOnlyItsOwnTenants(t *testing.T) {
 			requireNoError(t, node.CollectGarbage(t.Context()))
 		}
 		requireRequests(t, counter, map[bucket.Operation]int{bucket.OperationList: 1 + 30, bucket.OperationGet: 2 * 30})
+	})
+}
+
+func TestJobsOfADeadOwnerRunOnTheNextOne(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		requireNoError(t, f.flusher.Publish(t.Context(), f.flushTenants(1, 6)))
+		orphan := f.flushRecords(2, f.newRecord(push{"tenant-0", 1, 1, time.Minute}))
+		cluster := f.newCluster(6)
+		for _, id := range cluster.ids[:4] {
+			delete(cluster.nodes, id)
+		}
+		f.retention = day
+		time.Sleep(2 * day)
+		for _, node := range cluster.nodes {
+			requireNoError(t, node.Maintain(t.Context()))
+		}
+		f.requirePublished(orphan, true)
+		f.requireEntries(1)
 	})
 }

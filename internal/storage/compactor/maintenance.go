@@ -64,7 +64,7 @@ func (c *Compactor) Run(ctx context.Context) error {
 }
 
 func (c *Compactor) publishDeferredIfOwner(ctx context.Context) error {
-	if !c.config.IsOwner(level0Job) {
+	if !c.newOwnerSelector().shouldRunJob(ctx, level0Job) {
 		return nil
 	}
 	return c.PublishDeferred(ctx)
@@ -73,7 +73,7 @@ func (c *Compactor) publishDeferredIfOwner(ctx context.Context) error {
 // createMissingMarkers upgrades the catalog of the first release, if this node owns level0Job.
 func (c *Compactor) createMissingMarkers(ctx context.Context) {
 	const retryInterval = time.Minute
-	for c.config.IsOwner(level0Job) {
+	for c.newOwnerSelector().shouldRunJob(ctx, level0Job) {
 		err := c.store.CreateMissingMarkers(ctx)
 		if err == nil || c.environment.Sleep(ctx, retryInterval) != nil {
 			return
@@ -101,7 +101,7 @@ func (c *Compactor) DeleteDueObjects(ctx context.Context) error {
 // Maintain runs one pass of adoption, retention and background compaction over the jobs that this node owns.
 func (c *Compactor) Maintain(ctx context.Context) error {
 	var failures parallel.ErrorSummary
-	if c.config.IsOwner(level0Job) {
+	if c.newOwnerSelector().shouldRunJob(ctx, level0Job) {
 		failures.Add(c.adoptOrphans(ctx))
 		failures.Add(c.DeletePublishedLevel0(ctx, c.config.DeletionDelay))
 	}

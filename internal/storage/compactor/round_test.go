@@ -284,3 +284,36 @@ func TestPartsOfARoundHaveSimilarSizesWithAFewHotStreams(t *testing.T) {
 		}
 	})
 }
+
+func TestForcedCompactionRemovesExpiredEntriesAndLaterCopiesFromJoinedObjects(t *testing.T) {
+	for _, isExpiry := range []bool{true, false} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			time.Sleep(time.Minute)
+			f.flusher.budget.ObjectBytes = 32 << 20
+			original := f.newRecord(push{largeTenant, 1, 1, time.Second})
+			entries := block.Merge([]block.Source{block.NewRecordSource(original.data)}, block.ScanOptions{TimeRange: model.AllTime})
+			defer entries.Close()
+			entries.Next()
+			entries.Run().Entries[0].Arrival++
+			f.sequence = model.LargeTenantSequence
+			f.publishRecords(record{largeTenant, block.AppendRecord(nil, []model.Run{entries.Run()})}, f.newRecord(push{largeTenant, 30, 300, 12 * time.Second}))
+			cutoff := time.Now().Add(-6 * time.Second)
+			f.publishRecords(f.newRecord(push{largeTenant, 30, 300, 12 * time.Second}))
+			f.runInBackground(5*time.Hour, f.flusher)
+			if objects := f.listObjects(largeTenant); len(objects) != 1 || !objects[0].IsJoined {
+				t.Fatalf("the tenant has %d objects, expected a joined one", len(objects))
+			}
+			if isExpiry {
+				f.retention = time.Since(cutoff)
+			} else {
+				f.sequence = 0
+				f.publishRecords(original)
+			}
+			requireNoError(t, f.flusher.CompactAll(t.Context(), 0))
+			f.requireChecked()
+			if report := f.verifyBucket(); report.StoredEntries != report.DistinctEntries {
+				t.Errorf("%d entries are stored, expected %d", report.StoredEntries, report.DistinctEntries)
+			}
+		})
+	}
+}

@@ -12,7 +12,7 @@ import (
 
 // Rounds leave a small object every few seconds, and a search of a day would make requests for each. A join copies the
 // blocks of several into one object, grouped by service, without decoding their lines. The blocks of a joined object
-// overlap, so it cannot be merged. A split, which is the reverse, is needed only after a rebuild of the manifest.
+// overlap, so it cannot be merged. A split, which is the reverse, is needed only by a rebuild or a forced compaction.
 
 // Operation says how a Job rewrites its inputs.
 type Operation uint8

@@ -35,6 +35,8 @@ func FindDamagedObject(ctx context.Context, store *catalog.Store, key string, ex
 	var err error
 	if partition, id, isLevel0 := catalog.ParseLevel0Key(key); isLevel0 {
 		err = object.inspectLevel0(ctx, partition, id, expectedLevel0[partition].Contains(id))
+	} else if tenant, _, _, isDeferred := catalog.ParseDeferredKey(key); isDeferred {
+		err = object.inspectDeferred(ctx, tenant)
 	} else {
 		err = object.inspectTenantObject(ctx)
 	}
@@ -75,6 +77,16 @@ func (o *DamagedObject) inspectLevel0(ctx context.Context, partition model.Parti
 	}
 	o.Content = fmt.Sprintf("the unpublished lines of every tenant in one flush of partition %d", partition)
 	o.removeReference = func(ctx context.Context) error { return o.store.MarkPublished(ctx, partition, model.NewIDSet(id)) }
+	return nil
+}
+
+// inspectDeferred inspects a deferred section, to which nothing refers.
+func (o *DamagedObject) inspectDeferred(ctx context.Context, tenant string) error {
+	if o.Damage = o.verifyContent(ctx, nil); errors.Is(o.Damage, bucket.ErrNotFound) {
+		return o.newNotLiveError()
+	}
+	o.Content = fmt.Sprintf("the lines of tenant %q in one flush", tenant)
+	o.removeReference = func(context.Context) error { return nil }
 	return nil
 }
 
@@ -143,7 +155,7 @@ func (o *DamagedObject) verifyContent(ctx context.Context, listed *catalog.Objec
 		}
 	}
 	for _, section := range footer.Sections {
-		if _, err := merge.CountEntries(ctx, o.store, []merge.Input{{{Key: o.key, Summary: section, IsJoined: footer.IsJoined}}}, model.AllTime); err != nil {
+		if err := (&verifier{store: o.store}).verifySection(ctx, merge.Section{Key: o.key, Summary: section, IsJoined: footer.IsJoined}); err != nil {
 			return err
 		}
 	}

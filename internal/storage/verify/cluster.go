@@ -6,7 +6,10 @@ import (
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/identity"
+	"ringlog/internal/catalog"
+	"ringlog/internal/model"
 	"ringlog/internal/ring"
+	"ringlog/internal/storage/merge"
 	"ringlog/internal/tenant"
 )
 
@@ -34,4 +37,22 @@ func compareClusterIDs(ctx context.Context, store bucket.Bucket) error {
 		return nil
 	}
 	return identity.CheckRingClusterID(clusterID, stored.Ring.ClusterID)
+}
+
+// addStoppedNotices adds the level-0 objects that stop markers name to expected. It ignores an object that it cannot
+// read, which findProblems reports.
+func addStoppedNotices(ctx context.Context, store *catalog.Store, expected catalog.Level0Set) {
+	stored, _ := ring.ReadUnverified(ctx, store.Bucket(), ring.Stored{})
+	if stored.Ring == nil {
+		return
+	}
+	partitions := stored.Ring.Partitions
+	notices := make([]model.IDSet, len(partitions))
+	_ = store.Environment().RunTasks(len(partitions), merge.MaxParallelReads, func(index int) (err error) {
+		notices[index], err = stored.Ring.ReadStoppedNotices(ctx, store.Bucket(), partitions[index].ID)
+		return err
+	})
+	for index, partition := range partitions {
+		expected[partition.ID] = expected[partition.ID].Union(notices[index])
+	}
 }

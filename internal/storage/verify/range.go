@@ -25,7 +25,10 @@ func (v *verifier) verifyRange(ctx context.Context, timeRange model.TimeRange, o
 		result.objectCount++
 		result.storedBytes += object.Size
 		footer, err := merge.ReadTenantFooter(ctx, v.store.Bucket(), object.Key(), object.Size)
-		if err = cmp.Or(err, compareWithManifest(object, object.Size, footer)); err != nil {
+		if err = cmp.Or(err, compareWithManifest(object, object.Size, footer)); err == nil {
+			err = v.verifyIndex(ctx, merge.Section{Key: object.Key(), Summary: object.Section})
+		}
+		if err != nil {
 			result.problems = append(result.problems, err)
 			continue
 		}
@@ -76,6 +79,27 @@ func (v *verifier) countEntries(ctx context.Context, inputs []merge.Input, timeR
 	}
 	defer reservation.Release()
 	return merge.CountEntries(ctx, v.store, inputs, timeRange, counted...)
+}
+
+// verifyIndex decodes the terms and postings of a section, which only queries read.
+func (v *verifier) verifyIndex(ctx context.Context, section merge.Section) error {
+	reservation, err := v.memory.Reserve(ctx, memory.Request{Class: memory.Compaction, Bytes: merge.EstimateScanMemory([]merge.Input{{section}})})
+	if err != nil {
+		return err
+	}
+	defer reservation.Release()
+	if _, err := block.ReadIndex(section.Summary, merge.NewBucketReader(ctx, v.store.Bucket(), section.Key)); err != nil {
+		return fmt.Errorf("object %s: %w", section.Key, err)
+	}
+	return nil
+}
+
+// verifySection decodes the entries and the index of a section.
+func (v *verifier) verifySection(ctx context.Context, section merge.Section) error {
+	if _, err := v.countEntries(ctx, []merge.Input{{section}}, model.AllTime); err != nil {
+		return err
+	}
+	return v.verifyIndex(ctx, section)
 }
 
 // compareWithManifest returns an error unless a stored object has the size and the one section of listed.

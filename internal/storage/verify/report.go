@@ -2,6 +2,8 @@ package verify
 
 import (
 	"errors"
+	"slices"
+	"strings"
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/storage/merge"
@@ -52,6 +54,16 @@ type rangeResult struct {
 
 func (r *rangeResult) hasMissingObject() bool {
 	return errors.Is(errors.Join(r.problems...), bucket.ErrNotFound)
+}
+
+// removeMissingObjects removes the problems that report the absence of one of keys, and reports whether there was one.
+func (r *rangeResult) removeMissingObjects(keys map[string]bool) bool {
+	previousCount := len(r.problems)
+	r.problems = slices.DeleteFunc(r.problems, func(problem error) bool {
+		words := strings.FieldsFunc(problem.Error(), func(character rune) bool { return strings.ContainsRune(" :,\"\n", character) })
+		return errors.Is(problem, bucket.ErrNotFound) && slices.ContainsFunc(words, func(word string) bool { return keys[word] })
+	})
+	return len(r.problems) < previousCount
 }
 
 func (r *Report) addRange(result *rangeResult) {

@@ -16,10 +16,27 @@ import (
 
 // tenantSnapshot is where a tenant's entries were stored at one moment.
 type tenantSnapshot struct {
-	manifestVersion uint64
-	objectsByDay    map[int64][]catalog.Object
+	objectsByDay map[int64][]catalog.Object
 	// level0Inputs holds the level-0 sections that the manifest does not cover.
 	level0Inputs []merge.Input
+	// incompleteness is not nil if the manifest may lack deferred sections.
+	incompleteness error
+}
+
+// maxRangeAttempts bounds how often a time range is decoded because its objects were replaced.
+const maxRangeAttempts = 3
+
+func (s *tenantSnapshot) listKeys() map[string]bool {
+	keys := map[string]bool{}
+	for _, objects := range s.objectsByDay {
+		for index := range objects {
+			keys[objects[index].Key()] = true
+		}
+	}
+	for _, input := range s.level0Inputs {
+		keys[input[0].Key] = true
+	}
+	return keys
 }
 
 // verifyLevel0 reads the footers of the unpublished level-0 objects. Their entries are verified with their tenants.
@@ -75,7 +92,7 @@ func (v *verifier) readSnapshot(ctx context.Context, tenant string) (snapshot te
 		if err != nil {
 			return err
 		}
-		snapshot = tenantSnapshot{manifestVersion: manifest.Version(), objectsByDay: map[int64][]catalog.Object{}}
+		snapshot = tenantSnapshot{incompleteness: manifest.CheckCompleteness(), objectsByDay: map[int64][]catalog.Object{}}
 		for _, stored := range v.level0Sections[tenant] {
 			if !ledgers[stored.partition].Contains(stored.id) && !manifest.GetSourceIDs(stored.partition).Contains(stored.id) {
 				snapshot.level0Inputs = append(snapshot.level0Inputs, merge.Input{stored.Section})
@@ -110,15 +127,26 @@ func (v *verifier) verifyTenant(ctx context.Context, tenant string) error {
 	if err != nil {
 		return err
 	}
+	if snapshot.incompleteness != nil {
+		v.report.addProblem(snapshot.incompleteness)
+	}
+	for _, stored := range v.level0Sections[tenant] {
+		if err := v.verifyIndex(ctx, stored.Section); err != nil && v.hasReadableEntries(ctx, stored.Section) {
+			v.reportUnlessPublished(ctx, stored.partition, stored.id, err)
+		}
+	}
 	for start, attempt := int64(math.MinInt64), 1; ; {
 		timeRange, objects := snapshot.getNextRange(start)
 		result := v.verifyRange(ctx, timeRange, objects, snapshot.level0Inputs)
-		if result.hasMissingObject() && attempt < catalog.MaxAttempts {
-			previous := snapshot
+		if result.hasMissingObject() {
+			previousKeys := snapshot.listKeys()
 			if snapshot, err = v.readSnapshot(ctx, tenant); err != nil {
 				return err
 			}
-			if snapshot.manifestVersion != previous.manifestVersion || len(snapshot.level0Inputs) != len(previous.level0Inputs) {
+			currentKeys := snapshot.listKeys()
+			maps.DeleteFunc(previousKeys, func(key string, _ bool) bool { return currentKeys[key] })
+			// A repetition makes the counts complete, but a day may be compacted faster than it is decoded.
+			if result.removeMissingObjects(previousKeys) && attempt < maxRangeAttempts {
 				attempt++
 				continue
 			}
@@ -129,6 +157,33 @@ func (v *verifier) verifyTenant(ctx context.Context, tenant string) error {
 		}
 		start, attempt = timeRange.Max+1, 1
 	}
+}
+
+// hasReadableEntries reports whether verifyRange finds no damage in section.
+func (v *verifier) hasReadableEntries(ctx context.Context, section merge.Section) bool {
+	_, err := v.countEntries(ctx, []merge.Input{{section}}, model.AllTime)
+	return err == nil
+}
+
+// verifyDeferred decodes the deferred sections. One that is missing has been published since the listing.
+func (v *verifier) verifyDeferred(ctx context.Context) error {
+	tenants, err := v.store.ListDeferredTenants(ctx)
+	for _, tenant := range tenants {
+		stored, err := v.store.ListDeferred(ctx, tenant)
+		if err != nil {
+			return err
+		}
+		for _, info := range stored {
+			sections, err := merge.ReadFooter(ctx, v.store.Bucket(), info.Key, info.Size)
+			for _, section := range sections {
+				err = errors.Join(err, v.verifySection(ctx, merge.Section{Key: info.Key, Summary: section}))
+			}
+			if err != nil && !errors.Is(err, bucket.ErrNotFound) {
+				v.report.addProblem(err)
+			}
+		}
+	}
+	return err
 }
 
 func (v *verifier) listUnreferenced(ctx context.Context, tenant string) error {

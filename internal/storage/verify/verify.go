@@ -18,8 +18,8 @@ const maxParallelTenants = 16
 
 // Options extends a verification. The zero value is valid.
 type Options struct {
-	// ExpectedLevel0 holds the level-0 objects for which replicas had notices before the call. The bucket alone does not
-	// show their absence.
+	// ExpectedLevel0 holds the level-0 objects for which replicas had notices before the call. The bucket shows their
+	// absence only if those replicas have stopped.
 	ExpectedLevel0 catalog.Level0Set
 	// Cluster, if not nil, extends the verification to the objects that describe the cluster.
 	Cluster *Cluster
@@ -60,12 +60,18 @@ type level0Section struct {
 func Run(ctx context.Context, store *catalog.Store, options Options) (Report, error) {
 	environment := store.Environment()
 	total := verifier{store: store, memory: options.Memory, level0Sections: map[string][]level0Section{}}
+	expectedLevel0 := catalog.Level0Set{}
+	maps.Copy(expectedLevel0, options.ExpectedLevel0)
 	if options.Cluster != nil {
+		addStoppedNotices(ctx, store, expectedLevel0)
 		for _, err := range options.Cluster.findProblems(ctx, store.Bucket()) {
 			total.report.addProblem(err)
 		}
 	}
-	if err := total.verifyLevel0(ctx, options.ExpectedLevel0); err != nil {
+	if err := total.verifyLevel0(ctx, expectedLevel0); err != nil {
+		total.report.addProblem(err)
+	}
+	if err := total.verifyDeferred(ctx); err != nil {
 		total.report.addProblem(err)
 	}
 	tenants, partitions, err := store.ListDocuments(ctx)
