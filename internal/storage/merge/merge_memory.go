@@ -6,7 +6,7 @@ import (
 	"ringlog/internal/memory"
 )
 
-// errNeedsMemory restarts a merge with the largest reservation. A merge that waited while it held memory could deadlock.
+// errNeedsMemory restarts a merge with a larger reservation. A merge that waited while it held memory could deadlock.
 var errNeedsMemory = errors.New("the merge must wait for memory")
 
 // mergeMemory is the reservation of a running merge. Nothing that describes a section gives the decoded size of its labels,
@@ -19,6 +19,12 @@ type mergeMemory struct {
 
 func newMergeMemory(reservation *memory.Reservation, estimatedBytes, maxBytes int64) mergeMemory {
 	return mergeMemory{reservation: reservation, baseBytes: estimatedBytes / 2, reservedBytes: reservation.GetBytes(), maxBytes: maxBytes}
+}
+
+// getRestartBytes returns the reservation for the attempt after errNeedsMemory. One with maxBytes is the last.
+func (m *mergeMemory) getRestartBytes() int64 {
+	const growthFactor = 4
+	return min(growthFactor*m.reservedBytes, m.maxBytes)
 }
 
 // reserveLabels accounts for labelBytes of decoded labels. Budget.KeyBytes and Budget.IndexBytes bound them.

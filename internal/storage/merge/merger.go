@@ -144,20 +144,18 @@ func (m *Merger) Run(ctx context.Context, job Job) (output Output, err error) {
 
 // writeMerge runs job on this node, and uploads objects from newObject. After an error it deletes them.
 func (m *Merger) writeMerge(ctx context.Context, job Job, newObject func() catalog.Object) (Output, error) {
-	output, err := m.attemptMerge(ctx, job, newObject, 0)
-	if errors.Is(err, errNeedsMemory) {
-		return m.attemptMerge(ctx, job, newObject, m.budget.MergeBytes)
-	}
-	return output, err
-}
-
-func (m *Merger) attemptMerge(ctx context.Context, job Job, newObject func() catalog.Object, minMemoryBytes int64) (Output, error) {
-	local := localMerge{Merger: m, Job: job, newObject: newObject}
-	if err := local.writeOutputs(ctx, minMemoryBytes); err != nil {
+	for minMemoryBytes := int64(0); ; {
+		local := localMerge{Merger: m, Job: job, newObject: newObject}
+		err := local.writeOutputs(ctx, minMemoryBytes)
+		if err == nil {
+			return local.output, nil
+		}
 		m.discardObjects(ctx, local.output.Objects)
-		return Output{}, err
+		if !errors.Is(err, errNeedsMemory) {
+			return Output{}, err
+		}
+		minMemoryBytes = local.memory.getRestartBytes()
 	}
-	return local.output, nil
 }
 
 // discardObjects deletes the uploads of a failed merge. Run never returns them, so no conditional PUT can name them.
