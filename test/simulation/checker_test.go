@@ -31,7 +31,9 @@ type entry struct {
 	// payload is a record of only this entry.
 	payload                    []byte
 	isAcknowledged, isUploaded bool
-	// mayBeLost is set if all copies were on disks that were lost together, before the entry was uploaded.
+	// flushingPartitions have uploaded a copy. One that has not acknowledged the entry may be the only holder of that notice.
+	flushingPartitions []model.PartitionID
+	// mayBeLost is set if all copies were on disks that were lost together, before its partition uploaded the entry.
 	mayBeLost bool
 	// excusedNodes have dropped a corrupt copy after the retirement of its partition, or after a peer was declared lost.
 	excusedNodes []model.NodeID

@@ -121,7 +121,7 @@ func (f *faultInjector) loseDisks() {
 	f.schedule(nil, f.drawDuration(0, 5*time.Second), func() { f.declareLostNodes(usesPartition) })
 }
 
-// markLosableEntries marks the entries that are not uploaded, and that only the disks of victims hold.
+// markLosableEntries marks the entries that their partitions have not flushed, and that only the disks of victims hold.
 func (f *faultInjector) markLosableEntries(victims []*deployment) {
 	for _, e := range f.entries {
 		isOnVictim := slices.ContainsFunc(victims, func(d *deployment) bool {
@@ -131,7 +131,8 @@ func (f *faultInjector) markLosableEntries(victims []*deployment) {
 			d := f.getDeployment(id)
 			return !slices.Contains(victims, d) && d.disk.hasCopy(e)
 		})
-		e.mayBeLost = e.mayBeLost || !e.isUploaded && isOnVictim && !isOnSurvivor
+		isFlushed := e.isAcknowledged && slices.Contains(e.flushingPartitions, e.partition.ID)
+		e.mayBeLost = e.mayBeLost || !isFlushed && isOnVictim && !isOnSurvivor
 	}
 }
 

@@ -244,7 +244,10 @@ func (r *nodeReplica) flushRecords(id model.ID, records []*replica.Record) (mode
 	}
 	object, err := r.node.storage.Flush(context.Background(), r.members.ID, id, input)
 	for _, e := range entries {
-		e.isUploaded = e.isUploaded || err == nil
+		if err == nil {
+			e.isUploaded = true
+			e.flushingPartitions = append(e.flushingPartitions, r.members.ID)
+		}
 	}
 	return object, err
 }
