@@ -54,8 +54,13 @@ func (s *server) describeNodeLoss(ctx context.Context, id model.NodeID) error {
 	if err != nil {
 		return err
 	}
-	if _, isFound := cluster.FindNode(id); !isFound {
+	index, isFound := cluster.FindNode(id)
+	if !isFound {
 		return status.Errorf(status.NotFound, "the ring has no node %q", id)
+	}
+	if cluster.Recovering && cluster.Nodes[index].MayHoldUnflushedData() {
+		return tenant.NewUnconfirmedError("the ring was rebuilt, and its recovery waits for node %q. Once the node is declared lost, "+
+			"searches answer without the acknowledged, unflushed lines that only lost nodes held", id)
 	}
 	var affected []string
 	for _, partition := range cluster.Partitions {
