@@ -121,15 +121,17 @@ func (f *faultInjector) loseDisks() {
 	f.schedule(nil, f.drawDuration(0, 5*time.Second), func() { f.declareLostNodes(usesPartition) })
 }
 
-// markLosableEntries marks the entries that their partitions have not flushed, and that only the disks of victims hold.
+// markLosableEntries marks the entries that their partitions have not flushed, and that only the disks of victims and
+// of replicas that are already lost hold.
 func (f *faultInjector) markLosableEntries(victims []*deployment) {
 	for _, e := range f.entries {
 		isOnVictim := slices.ContainsFunc(victims, func(d *deployment) bool {
 			return d.disk.hasRecord(func(record diskRecord) bool { return record.entry.index == e.index })
 		})
+		partition, _ := f.readRing().Ring.GetPartition(e.partition.ID)
 		isOnSurvivor := e.isAcknowledged && slices.ContainsFunc(e.partition.Replicas[:], func(id model.NodeID) bool {
 			d := f.getDeployment(id)
-			return !slices.Contains(victims, d) && d.disk.hasCopy(e)
+			return !slices.Contains(victims, d) && !partition.Lost[e.partition.GetRank(id)] && d.disk.hasCopy(e)
 		})
 		isFlushed := e.isAcknowledged && slices.Contains(e.flushingPartitions, e.partition.ID)
 		e.mayBeLost = e.mayBeLost || !isFlushed && isOnVictim && !isOnSurvivor
@@ -140,6 +142,9 @@ func (f *faultInjector) markLosableEntries(victims []*deployment) {
 func (f *faultInjector) declareLostNodes(usesPartition bool) {
 	victims := f.lostNodes
 	declare := func(state *ring.State) error {
+		if slices.ContainsFunc(victims, func(d *deployment) bool { return f.nodes[d.host] != nil }) {
+			return nil // The command refuses a node that is reachable.
+		}
 		var reachableNodes []model.NodeID
 		for _, d := range f.deployments {
 			if !slices.Contains(victims, d) {
