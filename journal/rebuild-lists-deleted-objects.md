@@ -11,7 +11,7 @@ followed to be faster. Each new attempt listed what the previous one had replace
 **Fix.** The rebuild copies each object that no readable part of the manifest lists to a key of the new epoch, and lists the copy.
 No queue can hold such a key, so the manifest is valid from its commit on, and the rewrite only removes duplicates.
 
-**Test.** `TestInterruptedRebuildListsNoObjectThatAwaitsDeletion`.
+**Tests.** `TestInterruptedRebuildListsNoObjectThatAwaitsDeletion`, `TestCopiesOfAnInterruptedRebuildAreCollected`.
 
 **Cost.** If the root is lost, one node copies all of the tenant's data before its queries resume. The bucket holds both until
 garbage collection deletes the originals.

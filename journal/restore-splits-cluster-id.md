@@ -12,6 +12,6 @@ that failed in between, left different IDs, and nothing compared them.
 another command continues it with the same ID. A paused command's writes are refused once the restore is finished. A start and
 `verify` compare the two IDs, and `admin rebind` gives the identity that of the ring.
 
-**Test.** `TestUnfinishedRestoreStartsNoNodeAndIsContinued`.
+**Tests.** `TestUnfinishedRestoreStartsNoNodeAndIsContinued`, `TestClusterIDThatDiffersFromTheRingNeedsRebind`.
 
 **Cost.** `cluster/id.json` has one more optional field.

@@ -8,10 +8,12 @@ import (
 	"os/exec"
 	"regexp"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
 	"ringlog/internal/bucket"
+	"ringlog/internal/bucket/identity"
 	"ringlog/internal/localcluster"
 	"ringlog/internal/localcluster/clustertest"
 )
@@ -125,4 +127,33 @@ func TestMissingIdentityNeedsRebind(t *testing.T) {
 	cluster.runAdmin(t, append([]string{"rebind"}, cluster.getBucketArguments()...)...).requireExit(0)
 	requireNoError(t, <-startResult)
 	requireEqual(t, []string{"line"}, client.queryLines(`{app="a"}`))
+}
+
+// An interrupted restore of an earlier release left different IDs in the ring and in the identity.
+func TestClusterIDThatDiffersFromTheRingNeedsRebind(t *testing.T) {
+	t.Parallel()
+	const problem = "but the ring names cluster"
+	cluster := startCluster(t, localcluster.Config{NodeCount: 3})
+	client := cluster.getClient(t, 0, "acme")
+	for _, node := range cluster.Nodes {
+		node.Kill()
+	}
+	discardDisks(t, cluster.Nodes[0])
+	store, err := bucket.Open(bucket.Config{URL: cluster.BucketURL, CredentialsFile: cluster.CredentialsFile})
+	requireNoError(t, err)
+	requireNoError(t, identity.Rebind(t.Context(), store, "other"))
+	cluster.runAdmin(t, append([]string{"verify"}, cluster.getBucketArguments()...)...).requireExit(1, problem)
+
+	ctx, cancel := context.WithCancel(t.Context())
+	var start sync.WaitGroup
+	start.Go(func() { _ = localcluster.StartProcesses(ctx, cluster.Nodes[0]) }) // The node does not become ready.
+	waitUntil(t, "the node names both IDs", func() bool {
+		answer, err := client.trySend(http.MethodGet, "/ready", nil)
+		return err == nil && strings.Contains(string(answer.body), problem)
+	})
+	cancel()
+	start.Wait()
+	cluster.Nodes[0].Kill()
+	cluster.runAdmin(t, append([]string{"rebind", "--force"}, cluster.getBucketArguments()...)...).requireExit(0)
+	restartProcesses(t, cluster.Nodes...)
 }

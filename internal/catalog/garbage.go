@@ -5,6 +5,7 @@ import (
 	"errors"
 	"hash/maphash"
 	"slices"
+	"time"
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/model"
@@ -83,7 +84,7 @@ const (
 var errObjectFound = errors.New("object found")
 
 // CollectGarbage calls visit with keys of the tenant that no present or future manifest refers to. The caller may
-// delete them at any later time, and waits for the deletion delay only for the sake of running queries.
+// delete them at any later time, and waits for the deletion delay only for the sake of running queries and backups.
 //
 // It first closes epochs by conditional PUT, and then reports the objects of closed epochs that the resulting
 // manifest does not refer to. A commit before that PUT is in that manifest, and a commit after it is refused (I7).
@@ -103,21 +104,37 @@ func (s *Store) CollectGarbage(ctx context.Context, tenant string, mode Collecti
 	if mode == CollectAllEpochs {
 		minEpoch = nextEpoch
 	}
-	manifest, err = manifest.update(ctx, func(current *Manifest, _ bool) (*root, error) {
-		next := current.snapshot.Value
-		if next.Epoch >= nextEpoch && next.MinEpoch >= minEpoch {
-			return nil, nil
-		}
-		next.Epoch, next.MinEpoch = max(next.Epoch, nextEpoch), max(next.MinEpoch, minEpoch)
-		return &next, nil
-	})
-	if err != nil {
+	if manifest, err = manifest.raiseEpochs(ctx, nextEpoch, minEpoch); err != nil {
 		return err
 	}
-	return manifest.ListUnreferenced(ctx, func(id ObjectID, info bucket.ObjectInfo) error {
-		if id.Epoch >= manifest.snapshot.Value.MinEpoch {
-			return nil
+	var abandonedEpoch uint64
+	err = manifest.ListUnreferenced(ctx, func(id ObjectID, info bucket.ObjectInfo) error {
+		if id.Epoch < manifest.snapshot.Value.MinEpoch {
+			return visit(info.Key)
 		}
-		return visit(info.Key)
+		if s.environment.Now().Sub(info.Modified) > abandonedRebuildAge {
+			abandonedEpoch = max(abandonedEpoch, id.Epoch)
+		}
+		return nil
+	})
+	if err == nil && abandonedEpoch > manifest.snapshot.Value.Epoch {
+		_, err = manifest.raiseEpochs(ctx, abandonedEpoch+1, 0)
+	}
+	return err
+}
+
+// abandonedRebuildAge is the age from which the copies of a rebuild, whose epoch is far above the manifest's, are assumed
+// to be abandoned. The next collection then closes their epoch. A rebuild that is still running starts again.
+const abandonedRebuildAge = 24 * time.Hour
+
+// raiseEpochs returns a successor of m whose root has at least the given Epoch and MinEpoch.
+func (m *Manifest) raiseEpochs(ctx context.Context, epoch, minEpoch uint64) (*Manifest, error) {
+	return m.update(ctx, func(current *Manifest, _ bool) (*root, error) {
+		next := current.snapshot.Value
+		if next.Epoch >= epoch && next.MinEpoch >= minEpoch {
+			return nil, nil
+		}
+		next.Epoch, next.MinEpoch = max(next.Epoch, epoch), max(next.MinEpoch, minEpoch)
+		return &next, nil
 	})
 }

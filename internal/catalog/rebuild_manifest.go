@@ -41,7 +41,8 @@ func (s *Store) RebuildManifest(ctx context.Context, tenant string, copyObject O
 	if err != nil {
 		return err
 	}
-	r := manifestRebuild{store: s, tenant: tenant, epoch: rootDocument.getRebuiltVersion(state), pages: map[ObjectID]*page{}}
+	epoch := max(rootDocument.getRebuiltVersion(state), state.document.Value.Epoch+1)
+	r := manifestRebuild{store: s, tenant: tenant, epoch: epoch, pages: map[ObjectID]*page{}}
 	var live map[ObjectID]Object
 	base, err := s.ReadManifest(ctx, tenant)
 	if err == nil {
@@ -177,7 +178,7 @@ func (r *manifestRebuild) commitBesideWriters(ctx context.Context, rebuilt root,
 			return err
 		}
 		if manifest.snapshot.Value.Epoch >= r.epoch {
-			return fmt.Errorf("%w: another rebuild has reached epoch %d", ErrSuperseded, r.epoch)
+			return fmt.Errorf("%w: the manifest has reached epoch %d", ErrSuperseded, r.epoch)
 		}
 		current, err := r.listReadableObjects(ctx, manifest, false)
 		if err != nil {

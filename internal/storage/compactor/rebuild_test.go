@@ -97,3 +97,17 @@ func TestRebuiltLedgerListsTheObjectsThatWerePublishedAndDeleted(t *testing.T) {
 		}
 	})
 }
+
+func TestCopiesOfAnInterruptedRebuildAreCollected(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		for range 2 {
+			f.publishRecords(f.newRecord(push{"acme", 2, 5, time.Minute}))
+		}
+		requireNoError(t, f.flusher.CompactAll(t.Context(), time.Minute))
+		f.failRequests(bucket.OperationPutIf, "manifests/")
+		requireErrorNaming(t, f.flusher.Rebuild(t.Context(), "manifests/acme"), "manifests/acme")
+		f.bucket.SetHook(nil)
+		f.runInBackground(2*day, f.flusher)
+		f.requireFinalForm()
+	})
+}
