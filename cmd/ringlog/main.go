@@ -4,11 +4,14 @@ package main
 import (
 	"context"
 	"fmt"
+	"io"
 	"os"
 	"os/signal"
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"ringlog/internal/redact"
 )
 
 func main() {
@@ -16,9 +19,14 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
 	if err := newRootCommand().ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "ringlog:", err)
+		printError(os.Stderr, err)
 		os.Exit(1)
 	}
+}
+
+// printError redacts tokens, since an error may quote a misplaced argument.
+func printError(output io.Writer, err error) {
+	fmt.Fprintln(output, "ringlog:", redact.Tokens(err.Error()))
 }
 
 func newRootCommand() *cobra.Command {

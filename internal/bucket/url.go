@@ -10,6 +10,8 @@ import (
 	"strings"
 
 	"github.com/minio/minio-go/v7/pkg/s3utils"
+
+	"ringlog/internal/redact"
 )
 
 const (
@@ -32,14 +34,14 @@ type bucketURL struct {
 func parseBucketURL(text string) (bucketURL, error) {
 	parsed, err := url.Parse(text)
 	if err != nil || parsed.Scheme != "s3" || parsed.Host == "" || parsed.User != nil {
-		return bucketURL{}, fmt.Errorf("bucket URL %q does not have the form s3://NAME[/PREFIX]?endpoint=URL", text)
+		return bucketURL{}, fmt.Errorf("bucket URL %q does not have the form s3://NAME[/PREFIX]?endpoint=URL", redact.URL(text))
 	}
 	if err := s3utils.CheckValidBucketName(parsed.Host); err != nil {
 		return bucketURL{}, fmt.Errorf("bucket name %q: %w", parsed.Host, err)
 	}
 	parameters, err := url.ParseQuery(parsed.RawQuery)
 	if err != nil {
-		return bucketURL{}, fmt.Errorf("bucket URL %q: %w", text, err)
+		return bucketURL{}, fmt.Errorf("bucket URL %q: %w", redact.URL(text), err)
 	}
 	for name := range parameters {
 		if name != "endpoint" && name != "region" && name != "instance_metadata" {
@@ -55,7 +57,7 @@ func parseBucketURL(text string) (bucketURL, error) {
 		return bucketURL{}, fmt.Errorf("bucket URL parameter instance_metadata: %w", err)
 	}
 	if len(parameters["endpoint"]) == 0 {
-		return bucketURL{}, fmt.Errorf("bucket URL %q has no endpoint parameter; for Amazon S3, add ?endpoint=https://s3.REGION.amazonaws.com", text)
+		return bucketURL{}, fmt.Errorf("bucket URL %q has no endpoint parameter; for Amazon S3, add ?endpoint=https://s3.REGION.amazonaws.com", redact.URL(text))
 	}
 	for _, endpointText := range parameters["endpoint"] {
 		endpoint, err := parseEndpoint(endpointText)
@@ -87,7 +89,7 @@ func parseEndpoint(text string) (*url.URL, error) {
 	defaultPorts := map[string]string{"http": ":80", "https": ":443"}
 	endpoint, err := url.Parse(text)
 	if err != nil || defaultPorts[endpoint.Scheme] == "" || endpoint.Host == "" || len(endpoint.Path) > 1 {
-		return nil, fmt.Errorf("bucket endpoint %q does not have the form http[s]://HOST[:PORT]", text)
+		return nil, fmt.Errorf("bucket endpoint %q does not have the form http[s]://HOST[:PORT]", redact.URL(text))
 	}
 	return &url.URL{Scheme: endpoint.Scheme, Host: strings.TrimSuffix(strings.ToLower(endpoint.Host), defaultPorts[endpoint.Scheme])}, nil
 }

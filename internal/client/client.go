@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"ringlog/internal/receipt"
+	"ringlog/internal/redact"
 	"ringlog/internal/status"
 )
 
@@ -50,7 +51,7 @@ type Client struct {
 func New(config Config) (*Client, error) {
 	parsed, err := url.Parse(config.URL)
 	if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Host == "" || strings.ContainsAny(config.URL, "?#") {
-		return nil, fmt.Errorf("invalid URL %q: expected http://HOST:PORT or https://HOST:PORT", config.URL)
+		return nil, fmt.Errorf("invalid URL %q: expected http://HOST:PORT or https://HOST:PORT", redact.URL(config.URL))
 	}
 	config.URL = strings.TrimRight(config.URL, "/")
 	// net/http follows a redirect with a GET, whose success says nothing about the original request.
@@ -97,7 +98,7 @@ func (c *Client) sendRequest(ctx context.Context, request Request) ([]byte, erro
 	httpRequest, err := http.NewRequestWithContext(ctx, request.Method, c.config.URL+request.Path,
 		bytes.NewReader(request.Body))
 	if err != nil {
-		return nil, status.Errorf(status.InvalidArgument, "build request: %w", err)
+		return nil, status.Errorf(status.InvalidArgument, "build request: %w", removeURL(err))
 	}
 	if request.Header != nil {
 		httpRequest.Header = request.Header.Clone()
@@ -119,7 +120,7 @@ func (c *Client) sendRequest(ctx context.Context, request Request) ([]byte, erro
 	body := cmp.Or(request.responseBuffer, new(bytes.Buffer))
 	body.Reset()
 	if _, err := body.ReadFrom(response.Body); err != nil {
-		return nil, fmt.Errorf("read response from %s: %w", c.config.URL, err)
+		return nil, fmt.Errorf("read response from %s: %w", redact.URL(c.config.URL), err)
 	}
 	return body.Bytes(), nil
 }
@@ -142,11 +143,16 @@ func (c *Client) prepareHeader(header http.Header, method, path string) (expecte
 	return receipt.Request(header, method, path)
 }
 
-func (c *Client) newNoResponseError(err error) error {
+// removeURL returns the cause of a *url.Error, whose own message may have credentials.
+func removeURL(err error) error {
 	if urlError, ok := errors.AsType[*url.Error](err); ok {
-		err = urlError.Err
+		return urlError.Err
 	}
-	return fmt.Errorf("no response from %s: %w", c.config.URL, err)
+	return err
+}
+
+func (c *Client) newNoResponseError(err error) error {
+	return fmt.Errorf("no response from %s: %w", redact.URL(c.config.URL), removeURL(err))
 }
 
 // readResponseError returns the error for a response that does not mean success.
@@ -157,7 +163,7 @@ func (c *Client) readResponseError(response *http.Response) error {
 			detail = fmt.Sprintf("with a redirect to %.300q", location)
 		}
 		return status.Errorf(http.StatusMisdirectedRequest, "%s answered %d %s %s, which is not Ringlog's response; check the URL and any gateway",
-			c.config.URL, response.StatusCode, http.StatusText(response.StatusCode), detail)
+			redact.URL(c.config.URL), response.StatusCode, http.StatusText(response.StatusCode), detail)
 	}
 	// The status alone identifies the failure if the body cannot be read.
 	message, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes))
