@@ -2,14 +2,17 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"net/http"
 
 	"github.com/spf13/cobra"
 
 	"ringlog/internal/admin"
 	"ringlog/internal/bucket"
 	"ringlog/internal/client"
+	"ringlog/internal/status"
 )
 
 // adminFlags holds the flags that the subcommands of `ringlog admin` share.
@@ -48,10 +51,15 @@ func newCommandGroup(name, summary string, subcommands ...*cobra.Command) *cobra
 	return command
 }
 
-// newClient returns a client that makes one attempt without a timeout: a compaction or a verification can take hours.
+// newClient returns a client that retries only if no node answered: an operator needs a node's own error at once.
 func (f *adminFlags) newClient() (*admin.Client, error) {
 	config := f.connection.getConfig()
-	config.Tenant, config.Retry = "", client.RetryPolicy{}
+	reportRetry := config.Retry.ShouldRetry
+	config.Tenant, config.Retry.Timeout = "", defaultRetryTimeout
+	config.Retry.ShouldRetry = func(err error) bool {
+		response, hasResponse := errors.AsType[*status.Error](err)
+		return (!hasResponse || response.Code == http.StatusBadGateway) && reportRetry(err)
+	}
 	httpClient, err := client.New(config)
 	return admin.NewClient(httpClient), err
 }

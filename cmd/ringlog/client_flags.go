@@ -19,8 +19,9 @@ import (
 const (
 	defaultServerURL = "http://127.0.0.1:3100"
 	dialTimeout      = 10 * time.Second
-	// attemptTimeout is longer than the server's query timeout, whose error names the cause better.
-	attemptTimeout = 2 * time.Minute
+	// silenceTimeout is twice the time in which a node answers a push.
+	silenceTimeout      = 15 * time.Second
+	defaultRetryTimeout = time.Minute
 )
 
 // clientFlags holds the flags of every command that calls the HTTP API.
@@ -36,7 +37,7 @@ func addClientFlags(command *cobra.Command) *clientFlags {
 	flags.StringVar(&f.url, "url", "", "base `URL` of a node (default $RINGLOG_URL, or "+defaultServerURL+")")
 	flags.StringVar(&f.tenant, "tenant", "", "tenant `ID` (default $RINGLOG_TENANT, or the server's choice)")
 	flags.StringVar(&f.token, "token", "", "access `token` (default $RINGLOG_TOKEN)")
-	flags.DurationVar(&f.retryTimeout, "retry-timeout", time.Minute, "how long to retry a failed request")
+	flags.DurationVar(&f.retryTimeout, "retry-timeout", defaultRetryTimeout, "how long to retry a request after its first failure")
 	return f
 }
 
@@ -44,7 +45,8 @@ func addClientFlags(command *cobra.Command) *clientFlags {
 // server that was never reached is not retried, since the likely cause is a wrong URL.
 func (f *clientFlags) getConfig() client.Config {
 	var hasConnected atomic.Bool
-	transport := http.DefaultTransport.(*http.Transport).Clone()
+	// A custom dialer selects HTTP/1.1. Over HTTP/2, a retry would reuse the connection to a silent node.
+	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, TLSHandshakeTimeout: dialTimeout, IdleConnTimeout: time.Minute}
 	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 		connection, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, network, address)
 		if err == nil {
@@ -64,7 +66,7 @@ func (f *clientFlags) getConfig() client.Config {
 		URL:        cmp.Or(f.url, os.Getenv("RINGLOG_URL"), defaultServerURL),
 		Tenant:     cmp.Or(f.tenant, os.Getenv("RINGLOG_TENANT")),
 		Token:      cmp.Or(f.token, os.Getenv("RINGLOG_TOKEN")),
-		Retry:      client.RetryPolicy{Timeout: f.retryTimeout, AttemptTimeout: attemptTimeout, ShouldRetry: shouldRetry},
+		Retry:      client.RetryPolicy{Timeout: f.retryTimeout, SilenceTimeout: silenceTimeout, ShouldRetry: shouldRetry},
 		HTTPClient: &http.Client{Transport: transport},
 
 		RequiresReceipt: true,

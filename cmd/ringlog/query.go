@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"ringlog/internal/client"
+	"ringlog/internal/logql"
 )
 
 type queryFlags struct {
@@ -42,7 +43,7 @@ before now (90m, 2d). On a terminal, control characters are printed as \uXXXX.`,
 	flags.StringVar(&f.direction, "direction", "backward", "backward (newest first) or forward (oldest first)")
 	newPrinter := addOutputFlag(command)
 	setFlagChoices(command, "direction", "backward", "forward")
-	flags.DurationVar(&f.step, "step", 0, "interval between the samples of a metric query (default 1/250 of the range)")
+	flags.DurationVar(&f.step, "step", 0, "interval between the samples of a metric query (default 1/250 of the range, at most the window)")
 	flags.BoolVar(&f.isInstant, "instant", false, "evaluate a metric query once, at --to")
 	command.MarkFlagsMutuallyExclusive("since", "from")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -59,6 +60,10 @@ before now (90m, 2d). On a terminal, control characters are printed as \uXXXX.`,
 			return err
 		}
 		if !f.isInstant {
+			// The server reports an invalid query.
+			if parsed, err := logql.Parse(query.Expression); err == nil && parsed.Metric != nil {
+				return printSeries(command, server, query, parsed.Metric, printer)
+			}
 			return printPages(command, server, query, printer)
 		}
 		result, err := server.QueryInstant(command.Context(), query.Expression, query.End)
@@ -98,7 +103,7 @@ func (f *queryFlags) buildQuery(expression string, now time.Time) (client.Query,
 func printPages(command *cobra.Command, server *client.Client, query client.Query, printer *client.Printer) error {
 	// A page dies before the next one is read, so at the default the heap would be collected and returned several times for each.
 	defer debug.SetGCPercent(debug.SetGCPercent(300))
-	var entryCount, seriesCount int
+	entryCount := 0
 	for page, err := range server.QueryPages(command.Context(), query, client.MaxPageSize) {
 		if err != nil && entryCount > 0 {
 			return fmt.Errorf("the output is incomplete after %d lines: %w", entryCount, err)
@@ -109,13 +114,17 @@ func printPages(command *cobra.Command, server *client.Client, query client.Quer
 		if err := printer.PrintResult(page); err != nil {
 			return err
 		}
-		entryCount, seriesCount = entryCount+len(page.Entries), seriesCount+len(page.Series)
+		entryCount += len(page.Entries)
 	}
-	if entryCount+seriesCount == 0 {
-		command.PrintErrf("No results from %s to %s. Use --since or --from for a longer range.\n",
-			time.Unix(0, query.Start).Format(time.RFC3339), time.Unix(0, query.End).Format(time.RFC3339))
-	} else if entryCount == query.Limit && seriesCount == 0 && !command.Flags().Changed("limit") {
+	if entryCount == 0 {
+		printEmptyResultNotice(command, query)
+	} else if entryCount == query.Limit && !command.Flags().Changed("limit") {
 		command.PrintErrf("Stopped at the default limit of %d lines. Use --limit 0 for all.\n", query.Limit)
 	}
 	return nil
+}
+
+func printEmptyResultNotice(command *cobra.Command, query client.Query) {
+	command.PrintErrf("No results from %s to %s. Use --since or --from for a longer range.\n",
+		time.Unix(0, query.Start).Format(time.RFC3339), time.Unix(0, query.End).Format(time.RFC3339))
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"time"
 
@@ -18,7 +19,14 @@ import (
 	"ringlog/internal/wait"
 )
 
-const removalPollInterval = 500 * time.Millisecond
+const (
+	removalPollInterval = 500 * time.Millisecond
+	// processingTime bounds each request but a POST: a flush, a compaction or a verification can take hours.
+	processingTime = 45 * time.Second
+)
+
+// repeatablePosts holds the paths of the POST requests that may be executed twice, and on another node.
+var repeatablePosts = []string{"/cluster/flush", "/compact", "/verify"}
 
 // Client calls the operator endpoints of one node.
 type Client struct {
@@ -28,29 +36,39 @@ type Client struct {
 // NewClient returns a Client that sends its requests through httpClient.
 func NewClient(httpClient *client.Client) *Client { return &Client{httpClient} }
 
-// send encodes body as JSON unless it is nil, and returns the body of the response.
-func (c *Client) send(ctx context.Context, method, path string, parameters url.Values, body any) (_ []byte, err error) {
-	request := client.Request{Method: method, Path: "/admin" + path}
+// newRequest encodes body as JSON unless it is nil.
+func newRequest(method, path string, parameters url.Values, body any) (request client.Request, err error) {
+	request = client.Request{Method: method, Path: "/admin" + path, ProcessingTime: processingTime}
+	if method == http.MethodPost {
+		request.ProcessingTime, request.IsUnrepeatable = client.UnlimitedProcessingTime, !slices.Contains(repeatablePosts, path)
+	}
 	if len(parameters) > 0 {
 		request.Path += "?" + parameters.Encode()
 	}
 	if body != nil {
 		request.Header = http.Header{"Content-Type": {"application/json"}}
-		if request.Body, err = json.Marshal(body); err != nil {
-			return nil, err
-		}
+		request.Body, err = json.Marshal(body)
+	}
+	return request, err
+}
+
+// send returns the body of the response.
+func (c *Client) send(ctx context.Context, method, path string, parameters url.Values, body any) ([]byte, error) {
+	request, err := newRequest(method, path, parameters, body)
+	if err != nil {
+		return nil, err
 	}
 	return c.http.Do(ctx, request)
 }
 
-func decodeResponse[Response any](body []byte, err error) (response Response, _ error) {
-	if err != nil {
-		return response, err
+// fetchJSON is send for a response in JSON.
+func fetchJSON[Response any](ctx context.Context, c *Client, method, path string, parameters url.Values, body any) (response Response, _ error) {
+	request, err := newRequest(method, path, parameters, body)
+	if err == nil {
+		request.Decode = func(body []byte) error { return json.Unmarshal(body, &response) }
+		_, err = c.http.Do(ctx, request)
 	}
-	if err := json.Unmarshal(body, &response); err != nil {
-		return response, fmt.Errorf("decode the response: %w", err)
-	}
-	return response, nil
+	return response, err
 }
 
 func encodeConfirmation(isConfirmed bool) url.Values {
@@ -59,7 +77,7 @@ func encodeConfirmation(isConfirmed bool) url.Values {
 
 // GetRing returns the ring, and what each node reports.
 func (c *Client) GetRing(ctx context.Context) (membership.ClusterStatus, error) {
-	return decodeResponse[membership.ClusterStatus](c.send(ctx, http.MethodGet, "/ring", nil, nil))
+	return fetchJSON[membership.ClusterStatus](ctx, c, http.MethodGet, "/ring", nil, nil)
 }
 
 // RemoveNode starts the graceful removal of a node.
@@ -112,7 +130,7 @@ func (c *Client) FlushNode(ctx context.Context) error {
 
 // FlushCluster returns when every line that was acknowledged before the call is in the bucket.
 func (c *Client) FlushCluster(ctx context.Context) (FlushResult, error) {
-	return decodeResponse[FlushResult](c.send(ctx, http.MethodPost, "/cluster/flush", nil, nil))
+	return fetchJSON[FlushResult](ctx, c, http.MethodPost, "/cluster/flush", nil, nil)
 }
 
 // Compact returns when all flushed data has its final form.
@@ -127,12 +145,12 @@ func (c *Client) Compact(ctx context.Context, deletionDelay *time.Duration) erro
 
 // Verify makes the node read every live object of the bucket. id names the call for GetVerifyProgress.
 func (c *Client) Verify(ctx context.Context, id string) (verify.Report, error) {
-	return decodeResponse[verify.Report](c.send(ctx, http.MethodPost, "/verify", url.Values{"id": {id}}, nil))
+	return fetchJSON[verify.Report](ctx, c, http.MethodPost, "/verify", url.Values{"id": {id}}, nil)
 }
 
 // GetVerifyProgress describes the running call of Verify with the given id.
 func (c *Client) GetVerifyProgress(ctx context.Context, id string) (verify.Progress, error) {
-	return decodeResponse[verify.Progress](c.send(ctx, http.MethodGet, "/verify/progress", url.Values{"id": {id}}, nil))
+	return fetchJSON[verify.Progress](ctx, c, http.MethodGet, "/verify/progress", url.Values{"id": {id}}, nil)
 }
 
 // AbandonObject discards the lines of a missing or corrupt object. Without isConfirmed, it changes nothing, and its error
@@ -155,35 +173,35 @@ func (c *Client) repairObject(ctx context.Context, path, key string, isConfirmed
 
 // ListTenants returns the default limits, and the tenants that have settings of their own.
 func (c *Client) ListTenants(ctx context.Context) (TenantList, error) {
-	return decodeResponse[TenantList](c.send(ctx, http.MethodGet, "/tenants", nil, nil))
+	return fetchJSON[TenantList](ctx, c, http.MethodGet, "/tenants", nil, nil)
 }
 
 // GetTenant returns the settings of any tenant.
 func (c *Client) GetTenant(ctx context.Context, id string) (Tenant, error) {
-	return decodeResponse[Tenant](c.send(ctx, http.MethodGet, "/tenants/"+url.PathEscape(id), nil, nil))
+	return fetchJSON[Tenant](ctx, c, http.MethodGet, "/tenants/"+url.PathEscape(id), nil, nil)
 }
 
 // SetLimits overrides limits of a tenant. A change that shortens its retention needs isConfirmed.
 func (c *Client) SetLimits(ctx context.Context, id string, changes tenant.Overrides, isConfirmed bool) (Tenant, error) {
-	return decodeResponse[Tenant](c.send(ctx, http.MethodPatch, "/tenants/"+url.PathEscape(id), encodeConfirmation(isConfirmed), changes))
+	return fetchJSON[Tenant](ctx, c, http.MethodPatch, "/tenants/"+url.PathEscape(id), encodeConfirmation(isConfirmed), changes)
 }
 
 // UnsetLimits removes the overrides named by keys, or all if there is no key. isConfirmed is as in SetLimits.
 func (c *Client) UnsetLimits(ctx context.Context, id string, keys []string, isConfirmed bool) (Tenant, error) {
 	parameters := encodeConfirmation(isConfirmed)
 	parameters["key"] = keys
-	return decodeResponse[Tenant](c.send(ctx, http.MethodDelete, "/tenants/"+url.PathEscape(id), parameters, nil))
+	return fetchJSON[Tenant](ctx, c, http.MethodDelete, "/tenants/"+url.PathEscape(id), parameters, nil)
 }
 
 // CreateToken is tenant.Registry.CreateToken.
 func (c *Client) CreateToken(ctx context.Context, tenantID string, scopes []tenant.Scope, description string) (tenant.Token, string, error) {
-	created, err := decodeResponse[CreatedToken](c.send(ctx, http.MethodPost, "/tokens", nil, TokenRequest{tenantID, scopes, description}))
+	created, err := fetchJSON[CreatedToken](ctx, c, http.MethodPost, "/tokens", nil, TokenRequest{tenantID, scopes, description})
 	return created.Token, created.Credential, err
 }
 
 // ListTokens is tenant.Registry.ListTokens.
 func (c *Client) ListTokens(ctx context.Context) ([]tenant.Token, error) {
-	return decodeResponse[[]tenant.Token](c.send(ctx, http.MethodGet, "/tokens", nil, nil))
+	return fetchJSON[[]tenant.Token](ctx, c, http.MethodGet, "/tokens", nil, nil)
 }
 
 // RevokeToken is tenant.Registry.RevokeToken.

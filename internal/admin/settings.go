@@ -14,7 +14,7 @@ type Auth struct {
 
 // ReadAuthMode is tenant.Registry.ReadAuthMode.
 func (c *Client) ReadAuthMode(ctx context.Context) (tenant.AuthMode, error) {
-	auth, err := decodeResponse[Auth](c.send(ctx, http.MethodGet, "/auth", nil, nil))
+	auth, err := fetchJSON[Auth](ctx, c, http.MethodGet, "/auth", nil, nil)
 	return auth.Mode, err
 }
 

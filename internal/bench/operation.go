@@ -47,8 +47,11 @@ func (r *run) newOperation(kind string, tenant int, scheduledTime time.Time) *op
 
 // executeOperation calls send with one node after another until it succeeds or may not be retried.
 func (r *run) executeOperation(ctx context.Context, o *operation, send func(context.Context, *client.Client) error) error {
-	policy := client.RetryPolicy{Timeout: r.Load.RetryTimeout, AttemptTimeout: o.attemptTimeout,
-		ShouldRetry: func(err error) bool { return o.retriesRefusals || status.GetCode(err) != status.RateLimited }}
+	// Unlike RetryPolicy.Timeout, the retry timeout of a benchmark includes the first attempt.
+	deadline := time.Now().Add(r.Load.RetryTimeout)
+	policy := client.RetryPolicy{Timeout: r.Load.RetryTimeout, AttemptTimeout: o.attemptTimeout, ShouldRetry: func(err error) bool {
+		return time.Now().Before(deadline) && (o.retriesRefusals || status.GetCode(err) != status.RateLimited)
+	}}
 	err := policy.Do(ctx, func(attemptContext context.Context, attemptIndex int) error {
 		o.lastNode = (o.firstNode + attemptIndex) % len(r.nodes)
 		err := send(attemptContext, r.nodes[o.lastNode])

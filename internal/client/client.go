@@ -80,14 +80,38 @@ type Request struct {
 	Body   []byte
 	// ExpectedStatus is the only status that means success, or 0 for any from 200 to 299.
 	ExpectedStatus int
+	// ProcessingTime is how long the server may work before its response, beyond RetryPolicy.SilenceTimeout.
+	ProcessingTime time.Duration
+	// IsUnrepeatable prevents retries, because a second execution would have another effect or result.
+	IsUnrepeatable bool
+	// Decode, unless it is nil, is called with the body of a successful response. Its error is retried: a proxy that ends
+	// a response by closing the connection makes a cut one look complete.
+	Decode func(body []byte) error
 
 	// responseBuffer, if not nil, provides the memory of the response's body.
 	responseBuffer *bytes.Buffer
+	transfer       *responseTransfer
 }
+
+// responseTransfer limits and measures the time in which the body of a response arrives.
+type responseTransfer struct {
+	// maxDuration is 0 for no limit.
+	maxDuration, duration time.Duration
+}
+
+var errIncompleteResponse = errors.New("incomplete response")
 
 // Do sends request, with retries, and returns the body of its successful response.
 func (c *Client) Do(ctx context.Context, request Request) (body []byte, err error) {
-	err = c.config.Retry.Do(ctx, func(ctx context.Context, _ int) error {
+	policy := c.config.Retry
+	if request.IsUnrepeatable {
+		policy.Timeout = 0
+	}
+	err = policy.Do(ctx, func(ctx context.Context, attemptIndex int) error {
+		if attemptIndex > 0 {
+			// A load balancer may choose the node once for each connection.
+			c.config.HTTPClient.CloseIdleConnections()
+		}
 		body, err = c.sendRequest(ctx, request)
 		return err
 	})
@@ -108,19 +132,36 @@ func (c *Client) sendRequest(ctx context.Context, request Request) ([]byte, erro
 		httpRequest.Header.Set("Accept-Encoding", "identity")
 	}
 	expectedReceipt := c.prepareHeader(httpRequest.Header, httpRequest.Method, request.Path)
+	timer := getSilenceTimer(ctx)
+	timer.reset(request.ProcessingTime + time.Duration(len(request.Body)/minUploadBytesPerSecond)*time.Second)
 	response, err := c.config.HTTPClient.Do(httpRequest)
 	if err != nil {
 		return nil, c.newNoResponseError(err)
 	}
 	defer response.Body.Close()
+	timer.reset(0)
 	if response.StatusCode/100 != 2 || response.Header.Get(receipt.Header) != expectedReceipt ||
 		request.ExpectedStatus != 0 && response.StatusCode != request.ExpectedStatus {
 		return nil, c.readResponseError(response)
 	}
+	return c.readBody(progressReader{reader: response.Body, timer: timer}, request)
+}
+
+// readBody reads and decodes the body of a successful response to request.
+func (c *Client) readBody(reader progressReader, request Request) ([]byte, error) {
+	startTime, transfer := time.Now(), cmp.Or(request.transfer, new(responseTransfer))
+	if transfer.maxDuration > 0 {
+		reader.deadline = startTime.Add(transfer.maxDuration)
+	}
 	body := cmp.Or(request.responseBuffer, new(bytes.Buffer))
 	body.Reset()
-	if _, err := body.ReadFrom(response.Body); err != nil {
-		return nil, fmt.Errorf("read response from %s: %w", redact.URL(c.config.URL), err)
+	_, err := body.ReadFrom(reader)
+	transfer.duration = time.Since(startTime)
+	if err == nil && request.Decode != nil {
+		err = request.Decode(body.Bytes())
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w from %s: %w", errIncompleteResponse, redact.URL(c.config.URL), err)
 	}
 	return body.Bytes(), nil
 }
@@ -165,8 +206,11 @@ func (c *Client) readResponseError(response *http.Response) error {
 		return status.Errorf(http.StatusMisdirectedRequest, "%s answered %d %s %s, which is not Ringlog's response; check the URL and any gateway",
 			redact.URL(c.config.URL), response.StatusCode, http.StatusText(response.StatusCode), detail)
 	}
-	// The status alone identifies the failure if the body cannot be read.
-	message, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes))
+	message, err := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes))
+	if err != nil && response.StatusCode == http.StatusBadRequest {
+		// Only the message tells which lines were rejected, or that a page is too large. Other statuses need none.
+		return c.newNoResponseError(err)
+	}
 	retryAfterSeconds, _ := strconv.Atoi(response.Header.Get("Retry-After"))
 	return &status.Error{
 		Code:       status.Code(response.StatusCode),

@@ -8,51 +8,52 @@ import (
 	"slices"
 )
 
-// MaxPageSize is the largest limit that a server accepts.
-const MaxPageSize = 50_000
-
-const (
-	// firstPageSize is small, since the length of the lines is not known yet.
-	firstPageSize = 500
-	// pageBytes is the intended size of a later page: large enough for few requests, and small enough for a node
-	// with little memory.
-	pageBytes = 16 << 20
-)
-
-// QueryPages yields the answer to query in pages of at most maxPageSize entries, and stops after the first error.
+// QueryPages yields the answer to a log query in pages of at most maxPageSize entries, and stops after the first error.
 // Within and across pages, entries are in the direction of the query, with no gap and no repetition. A query.Limit
-// of 0 means no limit. The answer to a metric query is one page.
+// of 0 means no limit.
 //
 // A full page may hold only some of the entries with its last timestamp, so those are left to the next request,
-// which begins at that timestamp. If the whole page has one timestamp, the next request skips the page instead.
+// which begins at that timestamp. If the whole page has one timestamp, readTies continues it.
 func (c *Client) QueryPages(ctx context.Context, query Query, maxPageSize int) iter.Seq2[Result, error] {
 	return func(yield func(Result, error) bool) {
-		query, remaining := query, cmp.Or(query.Limit, math.MaxInt)
-		for pageSize := firstPageSize; ; {
-			query.Limit = min(pageSize, maxPageSize, remaining)
-			page, err := c.QueryRange(ctx, query)
-			sortEntries(page.Entries, query.Forward)
-			if len(page.Entries) < query.Limit || len(page.Entries) >= remaining {
+		query := query
+		query.Limit = cmp.Or(query.Limit, math.MaxInt)
+		yieldEntries := func(entries []Entry) bool {
+			entries = entries[:min(len(entries), query.Limit)]
+			query.Limit -= len(entries)
+			return yield(Result{Entries: entries}, nil) && query.Limit > 0
+		}
+		fetcher := pageFetcher{client: c, nextSize: firstPageSize, sizeLimit: maxPageSize, maxSize: maxPageSize}
+		for shouldContinue := true; shouldContinue; {
+			page, isFull, err := fetcher.fetchPage(ctx, query)
+			if !isFull || len(page.Entries) >= query.Limit {
 				yield(page, err)
 				return
 			}
-			pageSize = choosePageSize(page.Entries)
-			page.Entries = advanceQuery(&query, page.Entries)
-			remaining -= len(page.Entries)
-			if !yield(page, nil) {
-				return
+			lastTimestamp := page.Entries[len(page.Entries)-1].Timestamp
+			ties := query
+			ties.Start, ties.End = lastTimestamp, lastTimestamp+1
+			if index := slices.IndexFunc(page.Entries, func(e Entry) bool { return e.Timestamp == lastTimestamp }); index > 0 {
+				query.resumeAt(ties.Start, ties.End)
+				shouldContinue = yieldEntries(page.Entries[:index])
+				continue
 			}
+			if shouldContinue, err = fetcher.readTies(ctx, ties, page.Entries, yieldEntries); err != nil {
+				yield(Result{}, err)
+			}
+			query.resumeAt(ties.End, ties.Start)
+			shouldContinue = shouldContinue && query.Start < query.End
 		}
 	}
 }
 
-// choosePageSize returns the number of entries like those of the non-empty page that take pageBytes.
-func choosePageSize(page []Entry) int {
-	byteCount := 0
-	for _, entry := range page {
-		byteCount += entryOverheadBytes + len(entry.Line) + len(entry.Fields)
+// resumeAt sets the bound at which q begins: Start if it is forward, and End otherwise.
+func (q *Query) resumeAt(start, end int64) {
+	if q.Forward {
+		q.Start = start
+	} else {
+		q.End = end
 	}
-	return max(1, pageBytes/(byteCount/len(page)))
 }
 
 // sortEntries orders entries by timestamp, and keeps the order of each stream's equal timestamps.
@@ -78,19 +79,4 @@ func sortEntries(entries []Entry, forward bool) {
 	for index, key := range keys {
 		entries[index] = unsorted[key.index]
 	}
-}
-
-// advanceQuery changes query to select what follows a prefix of the full, sorted page, and returns that prefix.
-func advanceQuery(query *Query, page []Entry) []Entry {
-	lastTimestamp := page[len(page)-1].Timestamp
-	if query.Forward && query.Start != lastTimestamp {
-		query.Start, query.Skip = lastTimestamp, 0
-	} else if !query.Forward && query.End != lastTimestamp+1 {
-		query.End, query.Skip = lastTimestamp+1, 0
-	}
-	if index := slices.IndexFunc(page, func(e Entry) bool { return e.Timestamp == lastTimestamp }); index > 0 {
-		return page[:index]
-	}
-	query.Skip += len(page)
-	return page
 }

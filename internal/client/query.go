@@ -16,6 +16,12 @@ const (
 	categorizeLabelsFlag = "categorize-labels"
 )
 
+const (
+	rangePath = "/loki/api/v1/query_range"
+	// queryProcessingTime is longer than the server's query timeout, whose error names the cause better.
+	queryProcessingTime = 105 * time.Second
+)
+
 // Query is a LogQL query over a time range.
 type Query struct {
 	Expression string
@@ -34,37 +40,41 @@ type Query struct {
 
 // QueryRange evaluates query in one request. A query.Limit of 0 selects the server's default.
 func (c *Client) QueryRange(ctx context.Context, query Query) (Result, error) {
+	return c.sendQuery(ctx, rangePath, query.getParameters(), nil)
+}
+
+func (q *Query) getParameters() url.Values {
 	parameters := url.Values{
-		"query": {query.Expression},
-		"start": {formatTimestamp(query.Start)},
-		"end":   {formatTimestamp(query.End)},
+		"query": {q.Expression},
+		"start": {formatTimestamp(q.Start)},
+		"end":   {formatTimestamp(q.End)},
 	}
-	if query.Step > 0 {
-		parameters.Set("step", FormatDuration(query.Step))
+	if q.Step > 0 {
+		parameters.Set("step", FormatDuration(q.Step))
 	}
-	if query.Limit > 0 {
-		parameters.Set("limit", strconv.Itoa(query.Limit))
+	if q.Limit > 0 {
+		parameters.Set("limit", strconv.Itoa(q.Limit))
 	}
-	if query.Skip > 0 {
-		parameters.Set("skip", strconv.Itoa(query.Skip))
+	if q.Skip > 0 {
+		parameters.Set("skip", strconv.Itoa(q.Skip))
 	}
-	if query.Forward {
+	if q.Forward {
 		parameters.Set("direction", "forward")
 	}
-	return c.sendQuery(ctx, "/loki/api/v1/query_range", parameters)
+	return parameters
 }
 
 // QueryInstant evaluates the metric query expression at timestamp, in Unix nanoseconds.
 func (c *Client) QueryInstant(ctx context.Context, expression string, timestamp int64) (Result, error) {
-	return c.sendQuery(ctx, "/loki/api/v1/query", url.Values{"query": {expression}, "time": {formatTimestamp(timestamp)}})
+	return c.sendQuery(ctx, "/loki/api/v1/query", url.Values{"query": {expression}, "time": {formatTimestamp(timestamp)}}, nil)
 }
 
 var responseBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
-func (c *Client) sendQuery(ctx context.Context, path string, parameters url.Values) (Result, error) {
+func (c *Client) sendQuery(ctx context.Context, path string, parameters url.Values, transfer *responseTransfer) (result Result, _ error) {
 	buffer := responseBuffers.Get().(*bytes.Buffer)
 	defer responseBuffers.Put(buffer)
-	body, err := c.Do(ctx, Request{
+	_, err := c.Do(ctx, Request{
 		Method: http.MethodPost,
 		Path:   path,
 		Header: http.Header{
@@ -72,12 +82,15 @@ func (c *Client) sendQuery(ctx context.Context, path string, parameters url.Valu
 			encodingFlagsHeader: {categorizeLabelsFlag},
 		},
 		Body:           []byte(parameters.Encode()),
+		ProcessingTime: queryProcessingTime,
+		Decode: func(body []byte) (err error) {
+			result, err = decodeResult(body)
+			return err
+		},
 		responseBuffer: buffer,
+		transfer:       transfer,
 	})
-	if err != nil {
-		return Result{}, err
-	}
-	return decodeResult(body)
+	return result, err
 }
 
 // formatTimestamp uses RFC 3339, since the API reads a short integer as seconds.

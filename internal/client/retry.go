@@ -18,23 +18,35 @@ const (
 
 // RetryPolicy repeats an operation that fails with a retryable error. The zero value makes one attempt.
 type RetryPolicy struct {
-	// Timeout is the time after the first attempt began at which no further attempt begins.
+	// Timeout is the time after the first failure at which no further attempt begins.
 	Timeout time.Duration
 	// AttemptTimeout bounds each attempt, unless it is 0.
 	AttemptTimeout time.Duration
+	// SilenceTimeout ends an attempt whose server sends nothing for that long, unless it is 0. It doubles after each
+	// such attempt, in case the server or the link is only slow.
+	SilenceTimeout time.Duration
 	// ShouldRetry, unless it is nil, is called before each retry and can prevent it.
 	ShouldRetry func(err error) bool
+
+	// isFinal, unless it is nil, selects errors that the caller handles in place of a retry.
+	isFinal func(err error) bool
 }
 
 // Do calls operation until it succeeds, its error is not retryable, or p.Timeout has passed, and returns the last
 // error. Between attempts it waits for the server's Retry-After, or else for an exponential backoff with jitter.
 func (p RetryPolicy) Do(ctx context.Context, operation func(ctx context.Context, attemptIndex int) error) error {
-	deadline := time.Now().Add(p.Timeout)
+	var deadline time.Time
 	backoff := wait.Backoff{Min: minBackoff, Max: maxBackoff}
 	for attemptIndex := 0; ; attemptIndex++ {
 		err := p.runAttempt(ctx, attemptIndex, operation)
-		if err == nil || ctx.Err() != nil || !IsRetryable(err) {
+		if err == nil || ctx.Err() != nil || !IsRetryable(err) || p.isFinal != nil && p.isFinal(err) {
 			return err
+		}
+		if attemptIndex == 0 {
+			deadline = time.Now().Add(p.Timeout)
+		}
+		if errors.Is(err, errSilence) {
+			p.SilenceTimeout *= 2
 		}
 		maxDelay := backoff.Next()
 		delay := maxDelay/2 + rand.N(maxDelay/2)
@@ -54,6 +66,11 @@ func (p RetryPolicy) runAttempt(ctx context.Context, index int, operation func(c
 	if p.AttemptTimeout > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, p.AttemptTimeout)
+		defer cancel()
+	}
+	if p.SilenceTimeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = withSilenceTimer(ctx, p.SilenceTimeout)
 		defer cancel()
 	}
 	return operation(ctx, index)

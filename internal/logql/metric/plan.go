@@ -4,7 +4,9 @@ package metric
 
 import (
 	"fmt"
+	"math"
 	"regexp"
+	"time"
 
 	"ringlog/internal/logql/pipeline"
 	"ringlog/internal/logql/syntax"
@@ -53,6 +55,15 @@ func Compile(tree syntax.Expr) (*Plan, error) {
 
 // Leaves returns the leaves of p, in an order that depends only on the query.
 func (p *Plan) Leaves() []*Leaf { return p.leaves }
+
+// GetShortestWindow returns the shortest range of a range aggregation, or the largest duration if there is none.
+func (p *Plan) GetShortestWindow() time.Duration {
+	window := time.Duration(math.MaxInt64)
+	for _, leaf := range p.leaves {
+		window = min(window, leaf.node.Range)
+	}
+	return window
+}
 
 func (p *Plan) compile(tree syntax.Expr) (operator, error) {
 	if syntax.IsScalar(tree) {

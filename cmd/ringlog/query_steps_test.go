@@ -1,0 +1,38 @@
+package main
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"ringlog/internal/receipt"
+)
+
+func TestDefaultStepsCoverTheWholeRange(t *testing.T) {
+	const end = "2027-01-07T12:00:00Z"
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		receipt.Issue(writer, request)
+		fmt.Fprintf(writer, `{"data":{"resultType":"matrix","result":[{"metric":{"steps":"%s %s %s"},"values":[[1,"1"]]}]}}`,
+			request.FormValue("start"), request.FormValue("end"), request.FormValue("step"))
+	}))
+	t.Cleanup(server.Close)
+	for _, test := range []struct {
+		arguments, expectedStart, expectedStep string
+		skipsLines                             bool
+	}{
+		{`count_over_time({a="b"}[1m]) --since 24h`, "2027-01-06T12:00:00Z", "60", false},
+		{`count_over_time({a="b"}[1h]) --since 24h`, "2027-01-06T12:02:30Z", "345", false},
+		{`rate({a="[1s]"}[5m])/rate({a="b"}[7s]) --since 1h`, "2027-01-07T11:00:02Z", "7", false},
+		{`vector(1) --since 10s`, "2027-01-07T11:59:50Z", "1", false},
+		{`count_over_time({a="b"}[1m]) --since 30d`, "2026-12-08T12:00:00Z", "10368", true},
+		{`count_over_time({a="b"}[1m]) --since 1h --step 7m`, "2027-01-07T11:00:00Z", "420", true},
+	} {
+		output, messages, err := runCommandLine(t, "", strings.Fields("query --url "+server.URL+" --to "+end+" "+test.arguments)...)
+		expected := fmt.Sprintf(`"%s %s %s"`, test.expectedStart, end, test.expectedStep)
+		if err != nil || !strings.Contains(output, expected) || strings.Contains(messages, "are not counted") != test.skipsLines {
+			t.Errorf("%s: printed %q and %q, error %v; expected the steps %s", test.arguments, output, messages, err, expected)
+		}
+	}
+}

@@ -1,0 +1,74 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"math"
+	"strings"
+	"time"
+
+	"ringlog/internal/status"
+)
+
+// MaxPageSize is the largest limit that a server accepts.
+const MaxPageSize = 50_000
+
+const (
+	// firstPageSize is small, since the length of the lines is not known yet.
+	firstPageSize = 500
+	// pageBytes is the intended size of a later page: large enough for few requests, and small enough for a node
+	// with little memory.
+	pageBytes = 16 << 20
+	// pageTransferTime is the intended time in which a page arrives. One that exceeds maxPageTransferTime is abandoned.
+	pageTransferTime, maxPageTransferTime = 10 * time.Second, 30 * time.Second
+)
+
+// pageFetcher requests the pages of one log query, and adapts their size to the lines, the server and the link.
+type pageFetcher struct {
+	client *Client
+	// nextSize is the estimate from the last page. sizeLimit falls after a failure, and recovers slowly up to maxSize.
+	nextSize, sizeLimit, maxSize int
+}
+
+// fetchPage returns a sorted prefix of the answer to query, and whether more entries may follow it.
+func (f *pageFetcher) fetchPage(ctx context.Context, query Query) (page Result, isFull bool, err error) {
+	query.Limit = min(query.Limit, f.nextSize, f.sizeLimit)
+	for {
+		var transfer responseTransfer
+		config := f.client.config
+		if query.Limit > 1 {
+			transfer.maxDuration = maxPageTransferTime
+			config.Retry.isFinal = func(err error) bool { return needsSmallerPage(err, query.Limit) }
+		}
+		page, err = (&Client{config}).sendQuery(ctx, rangePath, query.getParameters(), &transfer)
+		if err != nil && ctx.Err() == nil && query.Limit > 1 && needsSmallerPage(err, query.Limit) {
+			query.Limit = max(1, query.Limit/4)
+			f.sizeLimit = query.Limit
+			continue
+		}
+		sortEntries(page.Entries, query.Forward)
+		if isFull = len(page.Entries) >= query.Limit; isFull {
+			f.nextSize = choosePageSize(page.Entries, transfer.duration)
+			f.sizeLimit = min(f.maxSize, f.sizeLimit+f.sizeLimit/4+1)
+		}
+		return page, isFull, err
+	}
+}
+
+// needsSmallerPage reports whether the size of a page of limit entries may be the cause of err.
+func needsSmallerPage(err error, limit int) bool {
+	code := status.GetCode(err)
+	return errors.Is(err, errIncompleteResponse) || code == status.Timeout && limit > firstPageSize ||
+		code == status.InvalidArgument && strings.Contains(err.Error(), "the result needs more than")
+}
+
+// choosePageSize returns the number of entries like those of the non-empty page that take at most pageBytes and
+// pageTransferTime.
+func choosePageSize(page []Entry, transferTime time.Duration) int {
+	byteCount := 0
+	for _, entry := range page {
+		byteCount += entryOverheadBytes + len(entry.Line) + len(entry.Fields)
+	}
+	factor := math.Min(pageBytes/float64(byteCount), pageTransferTime.Seconds()/transferTime.Seconds())
+	return max(1, int(factor*float64(len(page))))
+}
