@@ -103,6 +103,7 @@ func (m *followModel) changeCluster() {
 
 // readFollower polls once. The cluster also changes between the batches.
 func (m *followModel) readFollower() {
+	remainingChangeCount := 3
 	visit := func(batch tail.Batch) error {
 		for index, entry := range slices.Concat(batch.Entries, batch.Undecided) {
 			line := string(entry.Line)
@@ -113,7 +114,8 @@ func (m *followModel) readFollower() {
 			}
 			m.passed[line] = true
 		}
-		if !m.isActive && m.random.IntN(3) == 0 {
+		if !m.isActive && remainingChangeCount > 0 && m.random.IntN(3) == 0 {
+			remainingChangeCount--
 			m.isActive = true
 			m.changeCluster()
 			m.isActive = false
@@ -129,7 +131,8 @@ func (m *followModel) readFollower() {
 
 func runFollowModel(t *testing.T, seed uint64, hasRetries bool) *followModel {
 	random := rand.New(rand.NewPCG(seed, 1))
-	limits := tail.Limits{GenerationSize: 1, MissedBytes: 1 + random.Int64N(3000)}
+	pageBytes := []int64{500, 3000, 8 << 20}[random.IntN(3)]
+	limits := tail.Limits{GenerationSize: 1, GetPageBytes: func() int64 { return pageBytes }}
 	if hasRetries && seed%3 == 0 {
 		limits.LoggedPushCount = 32
 	}
@@ -137,7 +140,9 @@ func runFollowModel(t *testing.T, seed uint64, hasRetries bool) *followModel {
 		followTest: newFollowTestWithLimits(t, limits), random: random, hasRetries: hasRetries,
 		passed: map[string]bool{}, sent: map[string]bool{}, undecided: map[string]bool{},
 	}
-	m.setPhaseDivisor([]float64{1, 3000, 20_000}[random.IntN(3)])
+	if pageBytes > 1<<20 && seed%2 == 0 {
+		m.setPhaseDivisor(20_000)
+	}
 	for range 30 {
 		// Many steps between two polls are a pause.
 		for range []int{1, 1, 3, 12}[random.IntN(4)] {

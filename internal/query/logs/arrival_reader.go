@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// arrivalPageBytes is about the largest size of a page. Each page scans the sources that overlap it again.
-	arrivalPageBytes = 8 << 20
 	// arrivalPageWeight is the weight of sources after which a page ends, however few entries it has.
 	arrivalPageWeight = 64 << 20
 	// maxClockError bounds the time by which the CreatedAt of an object precedes the arrival of one of its entries.
@@ -50,12 +48,13 @@ func (r *ArrivalReader) GetNextArrival() int64 { return r.next.Arrival }
 // ListFirstSources returns the sources of the first page's snapshot. The reader finds every acknowledged entry of those.
 func (r *ArrivalReader) ListFirstSources() []plan.Source { return r.firstSources }
 
-// ReadPage passes the next page, which may be empty, to visit. After any error, the next call reads that page again.
-func (r *ArrivalReader) ReadPage(ctx context.Context, visit func(*ArrivalPage) error) error {
+// ReadPage passes the next page, which has from 0 to about maxBytes, to visit. Each page scans the sources that overlap it
+// again. After any error, the next call reads the same entries.
+func (r *ArrivalReader) ReadPage(ctx context.Context, maxBytes int64, visit func(*ArrivalPage) error) error {
 	var page ArrivalPage
 	err := r.service.runRead(ctx, &r.request, func(ctx context.Context, query *plan.Query) (err error) {
 		if !r.mustList {
-			if page, err = r.scanSources(ctx, query); !plan.IsStale(err) {
+			if page, err = r.scanSources(ctx, query, maxBytes); !plan.IsStale(err) {
 				return err
 			}
 		}
@@ -69,7 +68,7 @@ func (r *ArrivalReader) ReadPage(ctx context.Context, visit func(*ArrivalPage) e
 			r.sources = slices.DeleteFunc(plan.ListSources(listed), func(source plan.Source) bool {
 				return source.Section != nil && source.Section.Object != nil && source.Section.Object.CreatedAt < oldestCreation
 			})
-			page, err = r.scanSources(ctx, query)
+			page, err = r.scanSources(ctx, query, maxBytes)
 			return err
 		})
 	})
@@ -87,7 +86,7 @@ func (r *ArrivalReader) ReadPage(ctx context.Context, visit func(*ArrivalPage) e
 }
 
 // scanSources returns the next page of r.sources.
-func (r *ArrivalReader) scanSources(ctx context.Context, query *plan.Query) (ArrivalPage, error) {
+func (r *ArrivalReader) scanSources(ctx context.Context, query *plan.Query, maxBytes int64) (ArrivalPage, error) {
 	if err := r.surveySources(ctx, query); err != nil {
 		return ArrivalPage{}, err
 	}
@@ -97,7 +96,7 @@ func (r *ArrivalReader) scanSources(ctx context.Context, query *plan.Query) (Arr
 	pending := slices.DeleteFunc(slices.Clone(r.sources), func(source plan.Source) bool { return getRange(source).IsEmpty() })
 	slices.SortStableFunc(pending, func(a, b plan.Source) int { return cmp.Compare(getRange(a).Min, getRange(b).Min) })
 	parameters := r.service.newReadParameters(&r.request, readEntries, r.filter)
-	parameters.From, parameters.MaxBytes = r.next, int64(arrivalPageBytes/r.service.PhaseDivisor)+1
+	parameters.From, parameters.MaxBytes = r.next, int64(float64(maxBytes)/r.service.PhaseDivisor)+1
 	var weight int64
 	for index, source := range pending {
 		if first := getRange(source).Min; float64(weight) >= arrivalPageWeight/r.service.PhaseDivisor && first > getRange(pending[index-1]).Min {

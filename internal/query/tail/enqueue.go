@@ -10,7 +10,7 @@ import (
 	"ringlog/internal/sched"
 )
 
-// backpressurePeriod is how long after a delay a tail waits for its client without a limit. A poll that then waits for long
+// backpressurePeriod is how long after a delay a tail reads only as fast as its client. A poll that then waits for long
 // extends it, so that the tail drops nothing while it catches up.
 const backpressurePeriod = 2 * maxClientWait
 
@@ -30,12 +30,14 @@ type poll struct {
 	// progressTime is when a read last succeeded or passed on a page of a replay, plus the waits with backpressure since.
 	progressTime                time.Time
 	hasVisited, hasBackpressure bool
+	// neverDrops makes backpressure wait for a client that has stalled too. isStalled is the outcome of the last wait.
+	neverDrops, isStalled bool
 	// clientWait is how long the poll has waited for space in the queue.
 	clientWait time.Duration
 }
 
 // visitBatch queues the entries of batch. Without backpressure, it drops those that do not fit once the poll has waited
-// maxClientWait.
+// maxClientWait in all. With it, each wait may take that long, or any time while the tail resumes.
 func (p *poll) visitBatch(ctx context.Context, batch Batch) error {
 	t := p.tail
 	t.mutex.Lock()
@@ -47,6 +49,8 @@ func (p *poll) visitBatch(ctx context.Context, batch Batch) error {
 	if !p.hasBackpressure && time.Since(p.progressTime) > failureTimeout {
 		return finalError{errTooSlow}
 	}
+	t.isResuming = t.isResuming && (p.hasBackpressure || t.backpressureEnd.IsZero())
+	p.neverDrops = t.isResuming
 	t.finishRead()
 	previousWait := p.clientWait
 	if err := cmp.Or(p.enqueueEntries(ctx, batch.Entries), p.reportEntries(ctx, batch.Undecided)); err != nil {
@@ -63,22 +67,32 @@ func (p *poll) visitBatch(ctx context.Context, batch Batch) error {
 	return nil
 }
 
-// waitForClient reports whether isReady, which is a condition of the queue, held within the limit of the poll.
+// waitForClient reports whether isReady, which is a condition of the queue, held before ctx ended.
 func (p *poll) waitForClient(ctx context.Context, isReady func() bool) bool {
 	start := time.Now()
 	defer func() { p.clientWait += time.Since(start) }()
-	if !p.hasBackpressure {
+	return p.tail.queue.waitUntil(ctx, isReady)
+}
+
+// waitForSpace reports whether the queue had space for an entry within the limit of the poll.
+func (p *poll) waitForSpace(ctx context.Context) bool {
+	if !p.neverDrops {
+		timeout := maxClientWait - p.clientWait
+		if p.hasBackpressure && !p.isStalled {
+			timeout = maxClientWait
+		}
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, maxClientWait-p.clientWait)
+		ctx, cancel = context.WithTimeout(ctx, timeout)
 		defer cancel()
 	}
-	return p.tail.queue.waitUntil(ctx, isReady)
+	p.isStalled = !p.waitForClient(ctx, p.tail.queue.hasSpace)
+	return !p.isStalled
 }
 
 // enqueueEntries requires p.tail.mutex. It runs the pipeline in a CPU slot, which it releases while it waits for the client.
 func (p *poll) enqueueEntries(ctx context.Context, entries []logs.StoredEntry) error {
 	t := p.tail
-	for len(entries) > 0 && p.waitForClient(ctx, t.queue.hasSpace) {
+	for len(entries) > 0 && p.waitForSpace(ctx) {
 		request := sched.Request{Class: sched.Search, Tenant: t.tenant, Priority: time.Now().UnixNano()}
 		if err := t.service.scheduler.Run(ctx, request, func(checkpoint func() error) error {
 			t.processor.SetCheckpoint(checkpoint)

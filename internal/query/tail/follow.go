@@ -28,6 +28,8 @@ const (
 	correctionLookback = 10 * time.Minute
 	// concurrentBatchCount is the number of batches of records that a Follower reads at once.
 	concurrentBatchCount = 4
+	// The range of Limits.GetPageBytes on a node.
+	minPageBytes, maxPageBytes = 1 << 20, 8 << 20
 )
 
 var errClockCorrected = finalError{status.Errorf(status.Unavailable, "the cluster's time was corrected backward; reconnect for the later entries")}
@@ -50,8 +52,8 @@ type Limits struct {
 	GenerationSize int
 	// LoggedPushCount is the number of elements of the log of pushes.
 	LoggedPushCount int
-	// MissedBytes is the size of the missed entries of level-0 objects from which they are replayed in pages.
-	MissedBytes int64
+	// GetPageBytes returns the size of the entries of objects that the Follower may hold at once.
+	GetPageBytes func() int64
 }
 
 // Follower reads each entry of a log query that is pushed after Follow began, whatever its timestamp, and passes it on once.
@@ -66,8 +68,8 @@ type Follower struct {
 	// request covers all time.
 	request logs.Request
 	// filter excludes the entries that precede the Follower.
-	filter         logs.ArrivalFilter
-	maxMissedBytes int64
+	filter       logs.ArrivalFilter
+	getPageBytes func() int64
 	// futurePosition, unless it is 0, is a position of Resume from before the time was corrected backward.
 	futurePosition int64
 
@@ -98,8 +100,11 @@ type followProgress struct {
 
 func newFollower(querier *query.Services, request logs.Request, filter logs.ArrivalFilter, limits Limits) *Follower {
 	request.TimeRange = model.AllTime
+	if limits.GetPageBytes == nil {
+		limits.GetPageBytes = func() int64 { return maxPageBytes }
+	}
 	return &Follower{
-		querier: querier, request: request, filter: filter, maxMissedBytes: cmp.Or(limits.MissedBytes, 4*logs.PageBytes),
+		querier: querier, request: request, filter: filter, getPageBytes: limits.GetPageBytes,
 		records: followedRecords{initial: quorum.Cursor{}, cursor: quorum.Cursor{}},
 		objects: followedObjects{pending: map[string]quorum.ListedObject{}, listed: catalog.Level0Set{}},
 		duplicates: duplicateFilter{

@@ -182,7 +182,7 @@ func (f *Follower) readLevel0Object(ctx context.Context, key string, mayVisit bo
 		size += push.Bytes
 	}
 	slices.Sort(filter.Only)
-	if !mayVisit || size > f.maxMissedBytes {
+	if !mayVisit || size > f.getPageBytes() {
 		return filter.Only[0], nil
 	}
 	page, err := f.querier.Logs.ReadSources(ctx, f.request, filter, []plan.Source{source})

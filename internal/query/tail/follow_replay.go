@@ -45,7 +45,7 @@ func (f *Follower) continueReplay(ctx context.Context, visit Visitor) error {
 	current := f.objects.replay
 	f.updateProgress(func(progress *followProgress) { progress.isReplaying = current.isFull })
 	for current.reader.GetNextArrival() < current.endArrival {
-		if err := current.reader.ReadPage(ctx, func(page *logs.ArrivalPage) error {
+		if err := current.reader.ReadPage(ctx, f.getPageBytes(), func(page *logs.ArrivalPage) error {
 			if f.futurePosition == 0 {
 				current.endArrival = min(current.endArrival, f.querier.Clock.Now().Add(maxVisibilityDelay).UnixMicro())
 			}

@@ -46,6 +46,7 @@ type Service struct {
 	querier                     *query.Services
 	memory                      *memory.Manager
 	scheduler                   *sched.Scheduler
+	memoryBytes                 int64
 	maxTailCount                int
 	openTails                   prometheus.Gauge
 	sentEntries, droppedEntries prometheus.Counter
@@ -61,7 +62,7 @@ func New(config Config) *Service {
 	factory := promauto.With(config.Registerer)
 	return &Service{
 		querier: config.Querier, memory: config.Memory, maxTailCount: max(int(config.MemoryBytes/tailMemoryBytes), 2*MaxTailsPerTenant),
-		scheduler: config.Scheduler, tenantTailCounts: map[string]int{},
+		scheduler: config.Scheduler, memoryBytes: config.MemoryBytes, tenantTailCounts: map[string]int{},
 		openTails: factory.NewGauge(prometheus.GaugeOpts{Name: "ringlog_tail_open", Help: "Live tails that are open."}),
 		sentEntries: factory.NewCounter(prometheus.CounterOpts{
 			Name: "ringlog_tail_sent_entries_total", Help: "Entries that live tails sent.",
@@ -121,14 +122,22 @@ func (s *Service) startFollower(ctx context.Context, request Request) ([]logs.St
 		Tenant: request.Tenant, Query: request.Query, TimeRange: model.TimeRange{Min: request.Start, Max: math.MaxInt64},
 		Direction: logs.Backward, Limit: request.Limit,
 	}
+	limits := Limits{GetPageBytes: s.getPageBytes}
 	switch {
 	case request.ResumeFrom > 0:
-		follower, err := Resume(s.querier, search, request.ResumeFrom, Limits{})
+		follower, err := Resume(s.querier, search, request.ResumeFrom, limits)
 		return nil, follower, err
 	case request.OpenedAt > 0:
-		return Reopen(ctx, s.querier, search, request.OpenedAt, Limits{})
+		return Reopen(ctx, s.querier, search, request.OpenedAt, limits)
 	}
-	return Follow(ctx, s.querier, search, Limits{})
+	return Follow(ctx, s.querier, search, limits)
+}
+
+// getPageBytes divides half of the tails' memory among the open ones, because all of them may replay at once.
+func (s *Service) getPageBytes() int64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return min(max(s.memoryBytes/2/int64(max(s.tailCount, 1)), minPageBytes), maxPageBytes)
 }
 
 func (s *Service) acquireSlot(tenant string) error {

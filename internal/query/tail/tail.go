@@ -47,13 +47,16 @@ type Tail struct {
 	mutex sync.Mutex
 	// backpressureEnd is when polls begin to drop entries again.
 	backpressureEnd time.Time
-	processor       *logql.Processor
+	// isResuming is set from a reconnection until the tail has caught up.
+	isResuming bool
+	processor  *logql.Processor
 }
 
 func (s *Service) newTail(request Request, backlog []logs.StoredEntry, entries source) *Tail {
 	return &Tail{
 		service: s, tenant: request.Tenant, source: entries, backlog: backlog, queue: newQueue(request.Delay),
 		processor: request.Query.Log.NewProcessor(), isResumable: request.IsResumable,
+		isResuming:  request.ResumeFrom > 0 || request.OpenedAt > 0,
 		reservation: s.memory.NewReservation(memory.Tail, request.Tenant),
 	}
 }
@@ -82,7 +85,7 @@ func (t *Tail) readSource(ctx context.Context) error {
 	group, ctx := recovery.NewGroup(ctx)
 	group.Go(func() error {
 		// The backlog is already in memory, so dropping it would save nothing.
-		if err := (&poll{tail: t, hasBackpressure: true}).enqueueEntries(ctx, t.backlog); err != nil {
+		if err := (&poll{tail: t, neverDrops: true}).enqueueEntries(ctx, t.backlog); err != nil {
 			return err
 		}
 		t.backlog = nil

@@ -220,7 +220,11 @@ func TestReplayWaitsForTheClientAndAdvancesThePosition(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source := &replaySource{pageCount: 5, recordBatchCount: 2}
 		sentCount, droppedCount, positions := 0, 0, map[int64]bool{}
-		err := runTail(t, time.Hour, source, func(message Message) error {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		resumed := newTestTail(t, `{app="a"}`, source)
+		resumed.isResuming = true
+		err := resumed.Run(ctx, func(message Message) error {
 			sentCount += len(message.Entries)
 			droppedCount += len(message.Dropped)
 			positions[message.Position] = true
@@ -234,6 +238,25 @@ func TestReplayWaitsForTheClientAndAdvancesThePosition(t *testing.T) {
 			t.Errorf("expected a position for each of %d pages, actual %v", source.pageCount, positions)
 		}
 	})
+}
+
+func TestConnectedTailThatIsBehindDropsOnlyForAStalledClient(t *testing.T) {
+	for messageTime, expectsDrops := range map[time.Duration]bool{maxClientWait * 3 / 4: false, 5 * maxClientWait: true} {
+		synctest.Test(t, func(t *testing.T) {
+			sentCount, droppedCount := 0, 0
+			err := runTail(t, time.Hour, &replaySource{pageCount: 5, recordBatchCount: 2}, func(message Message) error {
+				sentCount += len(message.Entries)
+				for _, stream := range message.Dropped {
+					droppedCount += len(stream.Timestamps)
+				}
+				time.Sleep(messageTime)
+				return nil
+			})
+			if !errors.Is(err, context.DeadlineExceeded) || sentCount+droppedCount != 7*replayBatchSize || (droppedCount > 0) != expectsDrops {
+				t.Errorf("%s for each message: %d entries were sent and %d dropped, with the error %v", messageTime, sentCount, droppedCount, err)
+			}
+		})
+	}
 }
 
 func TestPipelineStopsWhenTheClientHasLeft(t *testing.T) {
