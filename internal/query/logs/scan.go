@@ -90,6 +90,9 @@ func collectEntries(ctx context.Context, task *worker.Task, parameters *scanPara
 		return collection{}, err
 	}
 	s.collector.maxBytes = task.GetGuaranteedResultBytes()
+	if parameters.After != nil {
+		s.collector.maxBytes = task.GetMaxResultBytes() / tiePageDivisor
+	}
 	err = s.scanInOrder(ctx)
 	return s.collector.collection, err
 }
@@ -205,7 +208,7 @@ func (s *entryScan) collectRows(ctx context.Context, rows *block.Rows) error {
 			return err
 		}
 	}
-	if grantedBytes := s.task.TryReserveResult(s.collector.size); grantedBytes < s.collector.size && s.collector.maxBytes > 0 {
+	if grantedBytes := s.task.TryReserveResult(s.collector.size); grantedBytes < s.collector.size && s.collector.maxBytes > 0 && s.after == nil {
 		// Another phase takes less time than a wait for memory.
 		s.collector.maxBytes = grantedBytes * 3 / 4
 		s.collector.compact()

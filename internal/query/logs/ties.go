@@ -20,6 +20,9 @@ const (
 	windowProcedure wire.Procedure[windowParameters, windowResult] = 422
 	// mergeReadAheadBytes is shared by the sections of a merge.
 	mergeReadAheadBytes = 8 << 20
+	// tiePageDivisor gives the size of a reply within one timestamp, as a part of the largest result. Each reply reads all
+	// entries of the timestamp again, so a wait for memory costs less than smaller replies.
+	tiePageDivisor = 4
 )
 
 // resolveTies returns the first entries of a backward search that has discarded ties.
@@ -211,7 +214,7 @@ func (s *entryScan) mergeWindow(ctx context.Context, records [][]byte, from, to 
 	}
 	iterator := block.Merge(sources, s.options)
 	defer iterator.Close()
-	recordBytes, maxBytes := sumLengths(records), s.task.GetMaxResultBytes()/minPageDivisor
+	recordBytes, maxBytes := sumLengths(records), s.task.GetMaxResultBytes()/tiePageDivisor
 	var size int64
 	for err == nil && iterator.Next() {
 		run := iterator.Run()

@@ -3,6 +3,8 @@
 package wire
 
 import (
+	"encoding/binary"
+	"fmt"
 	"slices"
 	"time"
 
@@ -92,21 +94,31 @@ func (s *Statistics) Add(added Statistics) {
 	s.MessageBytes += added.MessageBytes
 }
 
+// Each block follows its little-endian length. maxBlockOverheadBytes covers that and the growth of incompressible data.
+const (
+	blockLengthBytes      = 4
+	maxBlockOverheadBytes = 16
+)
+
 // Encode returns a Request or a Reply as CBOR in MinLZ blocks. Sending a byte of log lines costs more than compressing it.
 func Encode(message any) ([]byte, error) {
 	data, err := transport.Marshal(message)
 	if err != nil {
 		return nil, err
 	}
-	var blocks [][]byte
+	encoded := make([]byte, 0, len(data)+(len(data)/minlz.MaxBlockSize+1)*maxBlockOverheadBytes)
 	for chunk := range slices.Chunk(data, minlz.MaxBlockSize) {
-		compressed, err := minlz.Encode(nil, chunk, minlz.LevelFastestSIMD)
+		// The block is encoded in place, so append copies it onto itself.
+		compressed, err := minlz.Encode(encoded[len(encoded)+blockLengthBytes:cap(encoded)], chunk, minlz.LevelFastestSIMD)
 		if err != nil {
 			return nil, err
 		}
-		blocks = append(blocks, compressed)
+		encoded = append(binary.LittleEndian.AppendUint32(encoded, uint32(len(compressed))), compressed...)
 	}
-	return transport.Marshal(blocks)
+	if len(encoded) < cap(encoded)/2 {
+		return slices.Clone(encoded), nil
+	}
+	return encoded, nil
 }
 
 // MeasureDecodedBytes returns the size of the CBOR that Decode would decompress.
@@ -116,10 +128,12 @@ func MeasureDecodedBytes(encoded []byte) (int64, error) {
 }
 
 func splitBlocks(encoded []byte) (blocks [][]byte, decodedBytes int, err error) {
-	if err := transport.Unmarshal(encoded, &blocks); err != nil {
-		return nil, 0, err
-	}
-	for _, compressed := range blocks {
+	for rest := encoded; len(rest) > 0; {
+		if len(rest) < blockLengthBytes || int64(binary.LittleEndian.Uint32(rest)) > int64(len(rest)-blockLengthBytes) {
+			return nil, 0, fmt.Errorf("block %d of a query message is truncated at %d bytes", len(blocks), len(rest))
+		}
+		compressed := rest[blockLengthBytes:][:binary.LittleEndian.Uint32(rest)]
+		blocks, rest = append(blocks, compressed), rest[blockLengthBytes+len(compressed):]
 		length, err := minlz.DecodedLen(compressed)
 		if err != nil {
 			return nil, 0, err
