@@ -12,6 +12,12 @@ import (
 // pollInterval is the time between two checks of a running attempt's target.
 const pollInterval = 50 * time.Millisecond
 
+// An attempt is overdue when it has run for overdueFactor times as long as makes it late, and for minOverdueTime.
+const (
+	overdueFactor  = 4
+	minOverdueTime = 5 * time.Second
+)
+
 // ErrUnreachable means that no attempt was made.
 var ErrUnreachable = status.Errorf(status.Unavailable, "no target of the call is reachable")
 
@@ -29,6 +35,8 @@ type Request[Target comparable] struct {
 	MinHedgeDelay, SizeTime time.Duration
 	// IsLate, if not nil, replaces those three fields, for a call that can be compared with concurrent ones.
 	IsLate func(elapsed time.Duration) bool
+	// IsKnownSlow, if not nil, reports whether the first target has proved slower than the others. Its hedge needs no budget.
+	IsKnownSlow func() bool
 	// IsRetryable reports whether another target might succeed after err.
 	IsRetryable func(err error) bool
 }
@@ -73,6 +81,9 @@ func Call[Target comparable, Result any](
 	}
 
 	hedgeDelay := request.Latency.getHedgeDelay(time.Now(), request.MinHedgeDelay) + 2*request.SizeTime
+	isLate := func(elapsed time.Duration) bool {
+		return elapsed >= hedgeDelay || request.IsLate != nil && request.IsLate(elapsed)
+	}
 	poll := time.NewTimer(min(hedgeDelay, pollInterval))
 	defer poll.Stop()
 	// outcome is the attempt that decides the result, once attemptContext has ended or no attempt remains.
@@ -87,8 +98,9 @@ func Call[Target comparable, Result any](
 				continue
 			}
 			elapsed := time.Since(latest.start) >> (len(attempts) - 1)
-			isLate := elapsed >= hedgeDelay || request.IsLate != nil && request.IsLate(elapsed)
-			if nextCondition < Unreachable && (table.GetCondition(target) == Unreachable || isLate && table.trySpendHedge(target)) {
+			isExempt := elapsed >= minOverdueTime && isLate(elapsed/overdueFactor) ||
+				latest.targetIndex == 0 && request.IsKnownSlow != nil && request.IsKnownSlow()
+			if nextCondition < Unreachable && (table.GetCondition(target) == Unreachable || isLate(elapsed) && (isExempt || table.trySpendHedge(target))) {
 				startNext()
 			}
 			poll.Reset(pollInterval)

@@ -88,6 +88,18 @@ func TestHedgesStopUnderOverloadButFailoverDoesNot(t *testing.T) {
 	})
 }
 
+func TestOverdueCallIsHedgedWithoutBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table, stalled := newFakeTable(), &fakeTarget{delay: time.Hour}
+		for number := range 3 * maxSavedHedges {
+			time.Sleep(slowDuration)
+			if index, elapsed, _ := callTargets(table, new(Latency), stalled, &fakeTarget{}); index != 1 || elapsed > 5*time.Second {
+				t.Fatalf("call %d: expected target 1 within 5s, actual target %d after %v", number, index, elapsed)
+			}
+		}
+	})
+}
+
 func TestHedgeDelayFollowsTheLatency(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		latency, first, second := new(Latency), &fakeTarget{delay: time.Second}, &fakeTarget{delay: time.Second}

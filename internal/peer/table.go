@@ -2,7 +2,8 @@
 //
 // A call moves to the next target at once if one fails or is unreachable. A target that is merely late gets a hedge: a
 // second attempt beside the first. When all targets are late, the cause is overload, and hedges would sustain it. So the
-// delay follows the latency of recent calls, and only a tenth of a target's calls may be hedged.
+// delay follows the latency of recent calls, and only a tenth of a target's calls may be hedged. A call that is overdue, far
+// later than that, is always hedged: a target that answers pings but no calls earns no hedges.
 package peer
 
 import (

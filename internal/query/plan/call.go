@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"ringlog/internal/model"
@@ -38,6 +39,7 @@ type outcome[Parameters, Result any] struct {
 	// response is nil once it is decoded to reply. Until then, indexes has sectionCount sections, and then all records.
 	response     []byte
 	sectionCount int
+	decodedBytes int64
 }
 
 // durationEstimate predicts the duration of a batch from the first sampleCount that finish. The cost of a byte varies a
@@ -47,6 +49,16 @@ type durationEstimate struct {
 	sampleCount int
 	maxDuration time.Duration
 	maxWeight   int64
+}
+
+// countSamples returns half of the queues, but no more than finish while any one node is stalled.
+func countSamples(queues [][]batch) int {
+	count, countsByNode := len(queues)/2, map[model.NodeID]int{}
+	for _, queue := range queues {
+		countsByNode[queue[0].node]++
+		count = min(count, len(queues)-countsByNode[queue[0].node])
+	}
+	return count
 }
 
 func (e *durationEstimate) addSample(duration time.Duration, weight int64) {
@@ -96,16 +108,20 @@ func (s *scatter[Parameters, Result]) runAttempts(ctx context.Context, planned b
 	if attemptCount <= 1 && wasExcluded {
 		targets = targets[:1]
 	}
+	slowWorkers := &s.query.coordinator.slowWorkers
+	var hasFirstEnded atomic.Bool
 	return peer.Call(ctx, s.router.config.Peers, peer.Request[model.Peer]{
 		Targets: targets, Acceptable: peer.Unreachable,
 		IsLate: func(elapsed time.Duration) bool {
 			return attemptCount > 1 && s.durations.isLate(elapsed-fetchTime, weight)
 		},
+		IsKnownSlow: func() bool { return slowWorkers.isSuspect(planned.node) },
 		IsRetryable: func(err error) bool {
 			return status.GetCode(err) != status.InvalidArgument && (attemptCount > 1 || isNewlyUnreachable())
 		},
 	}, func(ctx context.Context, attempt int) (outcomes []*outcome[Parameters, Result], err error) {
 		if attempt == 0 {
+			defer hasFirstEnded.Store(true)
 			return s.callNode(ctx, planned)
 		}
 		s.query.coordinator.redundantAttempts.Inc()
@@ -122,6 +138,9 @@ func (s *scatter[Parameters, Result]) runAttempts(ctx context.Context, planned b
 			outcomes = append(outcomes, finished...)
 			return err
 		})
+		if err == nil && !hasFirstEnded.Load() && !s.router.isExcluded(planned.node) {
+			slowWorkers.markSlow(planned.node, len(s.router.ring.Nodes))
+		}
 		return outcomes, err
 	})
 }
@@ -164,7 +183,7 @@ func (s *scatter[Parameters, Result]) receiveResponse(finished *outcome[Paramete
 	if err != nil {
 		return err
 	}
-	finished.response = response
+	finished.response, finished.decodedBytes = response, size
 	if s.receivedBytes.Add(size) > maxEagerReplyBytes {
 		return nil
 	}

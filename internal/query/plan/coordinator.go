@@ -64,8 +64,9 @@ type Config struct {
 
 // Coordinator starts the queries of one node. It is safe for concurrent use.
 type Coordinator struct {
-	config    Config
-	snapshots *snapshot.Reader
+	config      Config
+	snapshots   *snapshot.Reader
+	slowWorkers slowWorkers
 
 	queries, tasks, messageBytes *prometheus.CounterVec
 	queryDuration                *prometheus.HistogramVec

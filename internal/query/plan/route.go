@@ -78,6 +78,8 @@ type router struct {
 	config  *Config
 	ring    *ring.Ring
 	workers func() placement.Workers
+	// avoided is the slow workers. It has no influence on which nodes are asked for a record, only on their order.
+	avoided map[model.NodeID]bool
 
 	mutex sync.Mutex
 	// penalties counts the late and failed tasks of each node that was considered.
@@ -91,7 +93,7 @@ func (q *Query) newRouter() *router {
 	config := &q.coordinator.config
 	current := config.Rings.Current()
 	return &router{
-		config: config, ring: current, penalties: map[model.NodeID]int{},
+		config: config, ring: current, penalties: map[model.NodeID]int{}, avoided: q.coordinator.slowWorkers.listAvoided(),
 		workers: sync.OnceValue(func() placement.Workers { return placement.GetWorkers(current, q.tenant) }),
 	}
 }
@@ -179,7 +181,8 @@ func (r *router) chooseSectionNode(section *snapshot.Section) model.NodeID {
 // small search sends one request for each partition.
 func (r *router) chooseRecordNode(record *quorum.ListedRecord, level0Weights map[model.NodeID]int64) model.NodeID {
 	holders := slices.SortedStableFunc(slices.Values(record.Holders), func(a, b model.NodeID) int {
-		return cmp.Compare(level0Weights[a]/DefaultMinBatchWeight, level0Weights[b]/DefaultMinBatchWeight)
+		return cmp.Or(cmp.Compare(r.getSlowPenalty(a), r.getSlowPenalty(b)),
+			cmp.Compare(level0Weights[a]/DefaultMinBatchWeight, level0Weights[b]/DefaultMinBatchWeight))
 	})
 	// A replica that was not asked for the listing usually has the record too.
 	return r.chooseNode(append(holders, r.getReplicas(record.Partition)...), nil)
@@ -195,7 +198,9 @@ func (r *router) getReplicas(id model.PartitionID) []model.NodeID {
 // chooseNode chooses among replicas and, unless key is nil, the workers for key and this node. It requires r.mutex.
 func (r *router) chooseNode(replicas []model.NodeID, key *uint64) model.NodeID {
 	for maxPenalty := 0; ; maxPenalty++ {
-		isEligible := func(id model.NodeID) bool { return r.getPenalty(id) <= maxPenalty }
+		isEligible := func(id model.NodeID) bool {
+			return r.getPenalty(id) <= maxPenalty && (key == nil || r.getSlowPenalty(id) <= maxPenalty)
+		}
 		if index := slices.IndexFunc(replicas, isEligible); index >= 0 {
 			return replicas[index]
 		}
@@ -210,6 +215,13 @@ func (r *router) chooseNode(replicas []model.NodeID, key *uint64) model.NodeID {
 			return r.config.Self.ID
 		}
 	}
+}
+
+func (r *router) getSlowPenalty(id model.NodeID) int {
+	if r.avoided[id] {
+		return 1
+	}
+	return 0
 }
 
 func (r *router) getPenalty(id model.NodeID) int {

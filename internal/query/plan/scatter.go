@@ -79,7 +79,7 @@ func Scatter[Parameters, Result any](ctx context.Context, query *Query, job Job[
 	}
 	queues := s.planQueues(indexes)
 	s.batchCount = len(queues)
-	s.durations.sampleCount = len(queues) / 2
+	s.durations.sampleCount = countSamples(queues)
 	err := runQueues(ctx, queues, func(ctx context.Context, planned batch) error {
 		outcomes, err := s.runHedged(ctx, planned)
 		if err != nil {
@@ -173,6 +173,12 @@ func (s *scatter[Parameters, Result]) collectOutcomes(outcomes []*outcome[Parame
 	defer s.mutex.Unlock()
 	for position, finished := range outcomes {
 		outcomes[position] = nil // Only one of the results stays in memory.
+		if finished.decodedBytes > maxEagerReplyBytes {
+			// Decoding makes copies, so a query whose result does not fit now must find that out first.
+			if err := s.query.ReserveWorkingMemory(finished.decodedBytes); err != nil {
+				return err
+			}
+		}
 		if err := s.decodeReply(finished); err != nil {
 			return err
 		}
