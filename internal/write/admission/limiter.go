@@ -183,7 +183,13 @@ func (l *Limiter) consumeTokens(report Report) {
 func (l *Limiter) IsRenewalDue() bool {
 	isStale := l.GetState().Rate > maxLeaseBytes && l.updated.Sub(l.renewed) > maxRenewalInterval
 	byteCount := max(l.unreported.OfferedBytes, l.unreported.AdmittedBytes)
-	return l.hasUnreportedRefusal || byteCount > l.lease || byteCount > 0 && isStale
+	return l.hasUnreportedRefusal || byteCount > l.lease || -l.unreported.AdmittedBytes > l.lease || byteCount > 0 && isStale
+}
+
+// NeedsRefresh reports whether a push of byteCount exceeds every lease, while this copy is too old to know the tenant's tokens.
+// Each node would otherwise admit one such push from a full copy of its own.
+func (l *Limiter) NeedsRefresh(byteCount int64) bool {
+	return byteCount > maxLeaseBytes && l.updated.Sub(l.renewed) > maxRenewalInterval
 }
 
 // BeginRenewal returns the report for the coordinator. It is not repeated if the renewal fails.

@@ -61,6 +61,13 @@ func (w *Window) GetUsage() (limitBytes int64, waiterCount int) {
 	return w.limitBytes, len(w.waiters)
 }
 
+// GetBaseLatency returns the lowest recent latency.
+func (w *Window) GetBaseLatency() time.Duration {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return min(w.baseLatencies[0], w.baseLatencies[1])
+}
+
 // Acquire waits until it holds request.Bytes, however many. It returns false if timeout passes or ctx ends first.
 func (w *Window) Acquire(ctx context.Context, request WindowRequest, timeout time.Duration) bool {
 	w.mutex.Lock()
@@ -99,7 +106,6 @@ func (w *Window) Release(request WindowRequest, latency time.Duration) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if latency > 0 {
-		w.recordLatency(latency)
 		// A push can wait for the whole of one sync before its own begins, so twice the base is no queueing yet.
 		if latency > w.targetDelay+2*min(w.baseLatencies[0], w.baseLatencies[1], w.targetDelay*5) {
 			w.limitBytes = max(w.limitBytes-request.Bytes/2, w.minBytes)
@@ -111,9 +117,11 @@ func (w *Window) Release(request WindowRequest, latency time.Duration) {
 	w.grantWaiters()
 }
 
-// The remaining methods require w.mutex.
-
-func (w *Window) recordLatency(latency time.Duration) {
+// RecordLatency offers the whole latency of a stored push as the base. Any other push may have waited for no disk, and would
+// make all stored ones look late.
+func (w *Window) RecordLatency(latency time.Duration) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	if w.periodStart.IsZero() {
 		w.baseLatencies[0] = latency
 	}
@@ -123,6 +131,8 @@ func (w *Window) recordLatency(latency time.Duration) {
 	}
 	w.baseLatencies[0] = min(w.baseLatencies[0], latency)
 }
+
+// The remaining methods require w.mutex.
 
 func (w *Window) addBytes(tenant string, byteCount int64) {
 	w.heldBytes += byteCount

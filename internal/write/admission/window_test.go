@@ -32,6 +32,7 @@ func offerPushes(t *testing.T, interval, serviceTime, baseLatency time.Duration)
 			time.Sleep(serviceTime)
 			latencies = append(latencies, time.Since(start))
 			<-server
+			w.RecordLatency(time.Since(start))
 			w.Release(request, time.Since(start))
 		})
 	}

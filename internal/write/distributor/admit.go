@@ -78,8 +78,11 @@ func (d *Distributor) routeInWindow(ctx context.Context, j *pushJob, burst admis
 	start := time.Now()
 	rejection, err := d.route(ctx, j)
 	// A refusal or a missing quorum says nothing about queueing.
-	if err == nil || ctx.Err() != nil {
+	if isStored := err == nil && j.hasEntries; isStored || ctx.Err() != nil {
 		elapsed := time.Since(start)
+		if isStored {
+			window.RecordLatency(elapsed)
+		}
 		latency = max(elapsed-getSizeTime(j.estimateRawBytes()), time.Microsecond)
 	}
 	return rejection, err
@@ -107,7 +110,7 @@ func (d *Distributor) admit(j *pushJob, rawBytes int64) (isAboveBaseline bool, e
 		if err = limiter.Check(); err == nil {
 			limiter.Charge(rawBytes)
 			j.admittedBytes = rawBytes
-			j.isAdmitted = true
+			j.isAdmitted, j.hasEntries = true, true
 		} else {
 			d.countBytes(j.state, outcomeRateLimited, rawBytes)
 		}
@@ -120,5 +123,8 @@ func (d *Distributor) admit(j *pushJob, rawBytes int64) (isAboveBaseline bool, e
 
 // refund reverses this node's charge for a push that another node, or the client's resend, is charged for.
 func (d *Distributor) refund(j *pushJob) {
-	d.withLimiter(j.state, time.Now(), func(limiter *admission.Limiter) { limiter.Refund(j.admittedBytes) })
+	d.withLimiter(j.state, time.Now(), func(limiter *admission.Limiter) {
+		limiter.Refund(j.admittedBytes)
+		d.queueRenewalIfDue(j.state)
+	})
 }

@@ -71,9 +71,9 @@ type Distributor struct {
 	// renewals holds the tenants whose lease is due for renewal.
 	renewals chan *tenantState
 
-	partitions                    *peer.Table[ring.Partition]
-	forwardLatency, appendLatency peer.Latency
-	forwardHedgeDelay             time.Duration
+	partitions                        *peer.Table[ring.Partition]
+	forwardLatency, appendLatency     peer.Latency
+	forwardHedgeDelay, refreshTimeout time.Duration
 }
 
 // New returns a distributor, and registers its RPC methods. Every node runs one, whatever its roles.
@@ -89,6 +89,7 @@ func New(config Config) *Distributor {
 		tenants:           map[string]*tenantState{},
 		renewals:          make(chan *tenantState, maxQueuedRenewals),
 		forwardHedgeDelay: minForwardHedgeDelay,
+		refreshTimeout:    defaultRefreshTimeout,
 	}
 	d.partitions = peer.NewTable(d.getReachability)
 	d.metrics = newMetrics(d)
@@ -171,6 +172,8 @@ type pushJob struct {
 	// isAdmitted is set once this node may have stored entries. It has then charged admittedBytes.
 	isAdmitted    bool
 	admittedBytes int64
+	// hasEntries is set once this node or a distributor has admitted valid entries.
+	hasEntries bool
 }
 
 // isPermanent reports whether code means that the push is invalid on every node and at any time.

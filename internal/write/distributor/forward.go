@@ -49,6 +49,7 @@ func (d *Distributor) forward(ctx context.Context, target model.Peer, j *pushJob
 		}
 		return rejection, localError
 	})
+	j.hasEntries = j.hasEntries || remote.AdmittedBytes > 0
 	// A 429 promises that nothing was stored, so it needs that promise from both attempts.
 	switch {
 	case remote.Code == 0 && j.isAdmitted && localError == nil:

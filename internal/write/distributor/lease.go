@@ -14,6 +14,8 @@ const (
 	renewalInterval   = 100 * time.Millisecond
 	renewalTimeout    = 500 * time.Millisecond
 	maxQueuedRenewals = 8192
+	// defaultRefreshTimeout bounds what a silent coordinator adds to the latency of a large push.
+	defaultRefreshTimeout = 250 * time.Millisecond
 )
 
 var renewMethod = transport.Method{ID: 301, Class: transport.ClassControl}
@@ -101,6 +103,29 @@ func (d *Distributor) sendRenewals(coordinator model.Peer, batch []renewal) {
 			item.state.isRenewing = false
 			d.queueRenewalIfDue(item.state)
 		})
+	}
+}
+
+// refreshStaleLimiter adopts the coordinator's state before a large push of about byteCount. Without a reply, this node's own
+// copy decides.
+func (d *Distributor) refreshStaleLimiter(ctx context.Context, state *tenantState, byteCount int64) {
+	var needsRefresh bool
+	d.withLimiter(state, time.Now(), func(limiter *admission.Limiter) { needsRefresh = limiter.NeedsRefresh(byteCount) })
+	if !needsRefresh {
+		return
+	}
+	distributors := d.getDistributors(d.config.Rings.Current(), state).members
+	coordinator, isRemote := d.findFirstAvailable(distributors)
+	if !isRemote {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, d.refreshTimeout)
+	defer cancel()
+	request := renewalRequest{Reports: map[string]admission.Report{state.id: {}}}
+	response, err := transport.CallTyped[renewalRequest, renewalResponse](ctx, d.config.Client, coordinator, renewMethod, request)
+	d.metrics.renewals.WithLabelValues(describeResult(err)).Inc()
+	if current, exists := response.States[state.id]; exists {
+		d.withLimiter(state, time.Now(), func(limiter *admission.Limiter) { limiter.AdoptState(current, len(distributors)) })
 	}
 }
 

@@ -125,3 +125,18 @@ func TestDecodingIsChargedToTheClassOfPushes(t *testing.T) {
 	node.mustPush(t, encodeBody(generateLines(100, 100), "web"))
 	checkEqual(t, false, isUncharged())
 }
+
+func TestPushThatStoresNothingDoesNotLowerTheBaseLatency(t *testing.T) {
+	const syncTime = 20 * time.Millisecond
+	c := startCluster(t, 12)
+	c.interceptAppend = func(context.Context, appendAttempt) error { time.Sleep(syncTime); return nil }
+	for _, node := range []*testNode{c.getMembers()[0], c.getNonMember()} {
+		rejection, err := node.Push(t.Context(), newRequest([]byte(`{"streams":[{"stream":{"app":"web"},"values":[["1","expired"]]}]}`)))
+		checkNoError(t, err)
+		checkEqual(t, 1, rejection.EntryCount)
+		node.mustPush(t, encodeBody(generateLines(2, 1_000_000), "web"))
+		if actual := node.baselineWindow.GetBaseLatency(); actual < syncTime {
+			t.Errorf("expected a base latency of at least %s, actual %s", syncTime, actual)
+		}
+	}
+}

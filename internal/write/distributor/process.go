@@ -21,6 +21,7 @@ func (d *Distributor) process(ctx context.Context, j *pushJob) (_ push.Rejection
 	sizeLimit, err := push.EstimateSize(&j.request)
 	var encoded encodedPush
 	if err == nil {
+		d.refreshStaleLimiter(ctx, j.state, int64(sizeLimit))
 		encoded, err = d.encode(ctx, j, sizeLimit)
 	}
 	for errors.Is(err, push.ErrSizeUnderestimated) {
@@ -64,11 +65,11 @@ func (e *encodedPush) release() {
 
 // encode is the part of a push that needs CPU. It waits for the tenant's turn, and holds no decoded data afterwards.
 func (d *Distributor) encode(ctx context.Context, j *pushJob, sizeLimit int) (encodedPush, error) {
-	reservation, turn, err := d.reserveDecodeMemory(ctx, j.state.id, sizeLimit)
+	reservation, endTurn, err := d.reserveDecodeMemory(ctx, j.state.id, sizeLimit)
 	if err != nil {
 		return encodedPush{}, newUnavailableError(fmt.Errorf("wait for memory to decode the push: %w", err))
 	}
-	defer turn.Release()
+	defer endTurn()
 	var recordBytes int64
 	defer func() { reservation.Shrink(recordBytes) }()
 	slot, err := d.config.Scheduler.Acquire(ctx, sched.Request{Class: sched.Push, Tenant: j.state.id})
@@ -111,24 +112,31 @@ func (d *Distributor) encode(ctx context.Context, j *pushJob, sizeLimit int) (en
 }
 
 // reserveDecodeMemory waits for the memory to decode a push of at most sizeLimit bytes. The holder of a body may wait
-// only for the guaranteed size, so larger pushes are decoded one at a time, until the caller releases turn.
+// only for the guaranteed size, so larger pushes are decoded one at a time, until the caller calls endTurn.
 func (d *Distributor) reserveDecodeMemory(
 	ctx context.Context, tenant string, sizeLimit int,
-) (reservation *memory.Reservation, turn fairqueue.Permit, err error) {
+) (reservation *memory.Reservation, endTurn func(), err error) {
 	size := push.EstimateMemory(sizeLimit)
 	// Half of the guaranteed size stays for the small pushes of other tenants.
 	sharedSize := d.config.Memory.GetGuaranteedBytes(memory.Push) / 2
+	var turn fairqueue.Permit
 	if size > sharedSize {
 		if turn, err = d.largeDecodes.Acquire(ctx, fairqueue.Request{Tenant: tenant}); err != nil {
-			return nil, turn, err
+			return nil, nil, err
 		}
 	}
 	reservation, err = d.config.Memory.Reserve(ctx, memory.Request{Class: memory.Push, Tenant: tenant, Bytes: min(size, sharedSize)})
 	if err != nil {
 		turn.Release()
-		return nil, turn, err
+		return nil, nil, err
 	}
-	// If this fails, the excess comes from the margin between the budget and the memory limit.
-	reservation.TryGrow(size)
-	return reservation, turn, nil
+	if reservation.TryGrow(size) {
+		return reservation, turn.Release, nil
+	}
+	// The excess comes from the cache, and from the margin between the budget and the memory limit.
+	d.config.Memory.DisplaceCache(size - sharedSize)
+	return reservation, func() {
+		d.config.Memory.DisplaceCache(sharedSize - size)
+		turn.Release()
+	}, nil
 }
