@@ -239,10 +239,17 @@ func (b *builder) flushIfDue() error {
 			return err
 		}
 	}
-	if b.getSize() >= max(b.options.BlockBytes, minBlockBytes) || len(b.timestamps) == maxBlockEntries {
+	if b.getSize() >= max(b.options.BlockBytes, minBlockBytes) || len(b.timestamps) == getMaxEntries(b.options.BlockBytes) {
 		return b.flush()
 	}
 	return nil
+}
+
+// getMaxEntries returns the entries at which a block ends. A reader holds some 50 bytes of columns for each entry, however short,
+// and reserves twice blockBytes.
+func getMaxEntries(blockBytes int) int {
+	const bytesPerEntry = 32
+	return min(max(blockBytes, DefaultBlockBytes)/bytesPerEntry, maxBlockEntries)
 }
 
 // isolateService writes the services that precede the last one as a block of their own.

@@ -35,6 +35,16 @@ func compareHeadIdentities(a, b tie) int {
 		cmp.Compare(a.lineLength, b.lineLength), cmp.Compare(a.metadataLength, b.metadataLength))
 }
 
+// countHeadIdentities takes ties in the order of compareHeadIdentities.
+func countHeadIdentities(ties []tie) (count int) {
+	for index := range ties {
+		if index == 0 || compareHeadIdentities(ties[index-1], ties[index]) != 0 {
+			count++
+		}
+	}
+	return count
+}
+
 func compareEntries(a, b model.Entry) int { return model.CompareEntries(&a, &b) }
 
 // mergeTies appends to the run the next batch of the current stream's entries that have the given timestamp, deduplicated
@@ -54,6 +64,10 @@ func (it *Iterator) mergeTies(timestamp int64) error {
 	}
 	slices.SortFunc(it.ties, compareHeadIdentities)
 	start := len(it.run.Entries)
+	if len(it.ties) > cap(it.run.Entries)-start {
+		// A batch holds a whole push. Growing in steps would leave four times its entries as garbage.
+		it.run.Entries = slices.Grow(it.run.Entries, countHeadIdentities(it.ties))
+	}
 	for ties := it.ties; len(ties) > 0; {
 		count := 1
 		for count < len(ties) && compareHeadIdentities(ties[0], ties[count]) == 0 {

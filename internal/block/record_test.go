@@ -75,3 +75,17 @@ func TestReduceRecordRemovesUnselectedBlocks(t *testing.T) {
 	requireNoError(t, err)
 	requireEqual(t, "result without a selected block", "prefix", string(unchanged))
 }
+
+// Merges and scans reserve twice the block size for each open block.
+func TestBlockOfEmptyLinesDecodesWithinItsReservation(t *testing.T) {
+	const decodedBytesPerEntry = 50
+	run := model.Run{Key: newKey("app", "web"), Entries: make([]model.Entry, maxBlockEntries)}
+	for index := range run.Entries {
+		run.Entries[index].Position, run.Entries[index].Occurrence = uint32(index), uint32(index)
+	}
+	for _, info := range writeTestObject(t, FastOptions, []model.Run{run}).index.GetBlocks() {
+		if actual := info.EntryCount * decodedBytesPerEntry; actual > 2*DefaultBlockBytes {
+			t.Fatalf("a block of %d entries decodes to %d bytes", info.EntryCount, actual)
+		}
+	}
+}

@@ -2,7 +2,6 @@ package push
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	prometheusmodel "github.com/prometheus/common/model"
@@ -157,7 +156,7 @@ func (b *builder) addEntry(timestamp int64, line []byte) {
 		b.streams = append(b.streams, streamObject{key: b.stream.key, start: int32(len(b.entries))})
 	}
 	if len(b.entries) == cap(b.entries) {
-		b.entries = slices.Grow(b.entries, min(3*len(b.entries), MaxEntries-len(b.entries)))
+		b.entries = growEntries(b.entries)
 	}
 	b.entries = append(b.entries, model.Entry{
 		Timestamp: timestamp, Line: line, Metadata: metadata.encoded, Arrival: b.arrival, Level: level,

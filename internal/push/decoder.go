@@ -46,9 +46,11 @@ func AcquireDecoder() *Decoder { return decoderPool.Get().(*Decoder) }
 // Release invalidates the last Batch and returns d to the pool.
 func (d *Decoder) Release() {
 	retainedBytes := cap(d.inflated) + cap(d.snappyOutput) + cap(d.json.unescaped) + cap(d.otlp.transcoded) + cap(d.storage) +
-		cap(d.scratch) + (cap(d.entries)+cap(d.regrouped))*entryBytes
+		cap(d.scratch) + cap(d.otlp.inheritedText) + (cap(d.entries)+cap(d.regrouped))*entryBytes
 	if retainedBytes <= maxRetainedBytes && d.sizeLimit <= maxRetainedBytes {
 		decoderPool.Put(d)
+	} else {
+		releaseEntries(d.entries)
 	}
 }
 

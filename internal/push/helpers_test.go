@@ -126,8 +126,9 @@ func decodeBatch(decoder *Decoder, request *Request) (Batch, error) {
 		return Batch{}, err
 	}
 	batch, err := decoder.Decode(request, defaultLimits, sizeLimit)
-	if errors.Is(err, ErrSizeUnderestimated) {
-		return decoder.Decode(request, defaultLimits, MaxBodyBytes)
+	for errors.Is(err, ErrSizeUnderestimated) {
+		sizeLimit = RaiseSizeLimit(sizeLimit)
+		batch, err = decoder.Decode(request, defaultLimits, sizeLimit)
 	}
 	return batch, err
 }

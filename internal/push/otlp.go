@@ -66,6 +66,8 @@ type otlpDecoder struct {
 	*builder
 	// inherited holds the metadata of the current resource, followed by that of the current scope.
 	inherited []metadataPair
+	// inheritedText is the buffer of inherited. Each entry has its own copy, so the next resource or scope reuses it.
+	inheritedText []byte
 	// inheritedTruncation holds what was truncated in the current resource and scope.
 	inheritedTruncation truncatedParts
 	// path is the flattened name of the attribute being read.
@@ -139,11 +141,11 @@ func (d *otlpDecoder) readChildren(message []byte, messageName string, childTag,
 
 func (d *otlpDecoder) decodeResourceLogs(message []byte) {
 	d.addAttributes(d.findField(message, resourceLogsResourceTag), resourceAttributeTag, rankResource)
-	d.inherited, d.inheritedTruncation = d.inherited[:0], 0
+	d.inherited, d.inheritedText, d.inheritedTruncation = d.inherited[:0], d.inheritedText[:0], 0
 	d.beginResourceStream()
-	resourcePairCount, resourceTruncation := len(d.inherited), d.inheritedTruncation
+	resourcePairCount, resourceTextBytes, resourceTruncation := len(d.inherited), len(d.inheritedText), d.inheritedTruncation
 	for scopeLogs := range d.readChildren(message, "a ResourceLogs", resourceLogsScopeTag, schemaURLTag) {
-		d.inherited, d.inheritedTruncation = d.inherited[:resourcePairCount], resourceTruncation
+		d.inherited, d.inheritedText, d.inheritedTruncation = d.inherited[:resourcePairCount], d.inheritedText[:resourceTextBytes], resourceTruncation
 		d.decodeScopeLogs(scopeLogs)
 	}
 }
@@ -178,17 +180,17 @@ func (d *otlpDecoder) inheritPairs() {
 	d.truncatePairs(d.limits.MaxMetadataPairs, d.limits.MaxMetadataBytes)
 	for _, pair := range d.pairs {
 		// The name loses a collision suffix, since a record may still override the key.
-		key := d.store([]byte(pair.key))
-		d.inherited = append(d.inherited, metadataPair{d.store(d.normalizeName(key)), d.store(pair.value), viewString(key), pair.rank})
+		key := d.storeInherited([]byte(pair.key))
+		d.inherited = append(d.inherited, metadataPair{d.storeInherited(d.normalizeName(key)), d.storeInherited(pair.value), viewString(key), pair.rank})
 	}
 	d.inheritedTruncation |= d.truncated
 	d.pairs, d.truncated = d.pairs[:0], 0
 	d.checkSize()
 }
 
-func (d *otlpDecoder) store(text []byte) []byte {
-	d.storage = append(d.storage, text...)
-	return slices.Clip(d.storage[len(d.storage)-len(text):])
+func (d *otlpDecoder) storeInherited(text []byte) []byte {
+	d.inheritedText = append(d.inheritedText, text...)
+	return slices.Clip(d.inheritedText[len(d.inheritedText)-len(text):])
 }
 
 func (d *otlpDecoder) decodeScopeLogs(message []byte) {
