@@ -42,8 +42,8 @@ func (p *publication) deferOrFail(ctx context.Context, sections []*level0Section
 
 // copySection uploads a deferred section, unless source is damaged.
 func (p *publication) copySection(ctx context.Context, source *level0Section) error {
-	stored := source.Section
-	stored.Data = make([]byte, stored.Summary.Length)
+	// The prefetch of another tenant may be writing source.Data.
+	stored := merge.Section{Key: source.Key, Summary: source.Summary, Data: make([]byte, source.Summary.Length)}
 	if err := p.store.Bucket().ReadRange(ctx, stored.Key, stored.Summary.Offset, stored.Data); err != nil {
 		return err
 	}
