@@ -21,9 +21,9 @@ func startClusterCommand(t *testing.T, dataDirectory string, basePort int, argum
 	t.Helper()
 	arguments = append([]string{"cluster", "--data-dir", dataDirectory, "--base-port", strconv.Itoa(basePort)}, arguments...)
 	launcher := exec.CommandContext(t.Context(), getBinaryPath(t), arguments...)
-	launcher.Stderr, launcher.SysProcAttr = os.Stderr, localcluster.NewProcessAttributes()
+	launcher.Stderr = os.Stderr
 	launcher.Cancel = func() error { return launcher.Process.Signal(syscall.SIGTERM) }
-	requireNoError(t, launcher.Start())
+	requireNoError(t, localcluster.StartCommand(launcher))
 	t.Cleanup(func() { _ = launcher.Wait() })
 	cluster := testCluster{&localcluster.Cluster{}}
 	waitUntil(t, "cluster.json exists", func() bool {
@@ -64,8 +64,8 @@ func TestClusterCommandLifecycle(t *testing.T) {
 	requireNoError(t, syscall.Kill(node.PID, syscall.SIGKILL))
 	waitUntil(t, "the killed node stops listening", func() bool { return !isListening(node) })
 	restarted := exec.CommandContext(t.Context(), node.Argv[0], node.Argv[1:]...)
-	restarted.Env, restarted.Dir, restarted.SysProcAttr = []string{}, t.TempDir(), localcluster.NewProcessAttributes()
-	requireNoError(t, restarted.Start())
+	restarted.Env, restarted.Dir = []string{}, t.TempDir()
+	requireNoError(t, localcluster.StartCommand(restarted))
 	waitUntil(t, "the restarted node is ready", func() bool {
 		received, err := cluster.getClient(t, 2, "").trySend(http.MethodGet, "/ready", nil)
 		return err == nil && received.statusCode == http.StatusOK

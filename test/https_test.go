@@ -40,8 +40,7 @@ func TestCommandsWorkOverTLS(t *testing.T) {
 		return command
 	}
 	startCommand := func(command *exec.Cmd) {
-		command.SysProcAttr = localcluster.NewProcessAttributes()
-		requireNoError(t, command.Start())
+		requireNoError(t, localcluster.StartCommand(command))
 		t.Cleanup(func() { _ = command.Wait() }) // The end of ctx kills it.
 	}
 	startCommand(newCommand("serve", "--node-id=tls", "--roles=querier", "--data-dir", t.TempDir(), "--auth=token",

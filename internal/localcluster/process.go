@@ -10,7 +10,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -74,27 +73,20 @@ func (p *Process) start() error {
 		return err
 	}
 	command := exec.Command(p.Argv[0], p.Argv[1:]...)
-	command.Stdout, command.Stderr, command.SysProcAttr = logFile, logFile, NewProcessAttributes()
-	started, exited := make(chan error), make(chan struct{})
+	command.Stdout, command.Stderr = logFile, logFile
+	if err := StartCommand(command); err != nil {
+		return err
+	}
+	exited := make(chan struct{})
 	// waitUntilReady reports an exit during the start.
 	p.isExitExpected.Store(true)
 	go func() {
-		// The parent-death signal is sent when the thread that started the child exits.
-		runtime.LockOSThread()
 		defer close(exited)
-		err := command.Start()
-		started <- err
-		if err != nil {
-			return
-		}
 		_ = command.Wait()
 		if !p.isExitExpected.Load() {
 			p.getLogger().Warn("process exited and is not restarted", "id", p.ID, "state", command.ProcessState.String(), "log", p.GetLogPath())
 		}
 	}()
-	if err := <-started; err != nil {
-		return err
-	}
 	p.command, p.exited, p.PID = command, exited, command.Process.Pid
 	return nil
 }

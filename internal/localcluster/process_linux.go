@@ -2,8 +2,8 @@ package localcluster
 
 import "syscall"
 
-// NewProcessAttributes makes the kernel kill a child whose launcher was killed. The child has its own process group,
+// newProcessAttributes makes the kernel kill a child whose launcher was killed. The child has its own process group,
 // so that Ctrl-C reaches only the launcher, which stops the object store after the nodes have flushed.
-func NewProcessAttributes() *syscall.SysProcAttr {
+func newProcessAttributes() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 }

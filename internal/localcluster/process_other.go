@@ -4,6 +4,6 @@ package localcluster
 
 import "syscall"
 
-// NewProcessAttributes gives the child its own process group. Only Linux has a parent-death signal, so the children of
+// newProcessAttributes gives the child its own process group. Only Linux has a parent-death signal, so the children of
 // a killed launcher keep their ports, which the next start reports.
-func NewProcessAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
+func newProcessAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }

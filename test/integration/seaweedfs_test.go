@@ -41,10 +41,10 @@ func startSeaweedFS(t *testing.T) string {
 	}
 	var log strings.Builder
 	server := exec.CommandContext(t.Context(), findProgram(t, "weed"), arguments...)
-	server.Dir, server.Stdout, server.Stderr, server.SysProcAttr = directory, &log, &log, localcluster.NewProcessAttributes()
+	server.Dir, server.Stdout, server.Stderr = directory, &log, &log
 	// The server writes log files to its temporary directory.
 	server.Env = append(os.Environ(), "TMPDIR="+directory)
-	requireNoError(t, server.Start())
+	requireNoError(t, localcluster.StartCommand(server))
 	t.Cleanup(func() {
 		_ = server.Wait() // The end of the test's context kills the server.
 		if t.Failed() {
