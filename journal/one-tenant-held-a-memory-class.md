@@ -11,10 +11,13 @@ other classes could not borrow while it waited.
 
 **Fix.** A class has an isolated size, which its tenants get together whatever one further tenant holds. What the class lacks for it
 is an overdraft on the unused reserves of other classes, and all reservations still stay within the budget. Tails take only such
-overdrafts. Restarting a heavy task would have lost its work at each search, and disconnecting a steady reader would have let two
+overdrafts. A restarted query gives up headroom that would make it wait for one reader or for uploads, and a request that uploads
+prevent stops no other class from borrowing. Restarting a heavy task would have lost its work at each search, and disconnecting a steady reader would have let two
 exports end each other.
 
-**Test.** `TestOrdinaryWorkFitsWhateverOneTenantHolds` and `TestTailDoesNotBlockTheLargestReservation` in `internal/memory`.
+**Test.** `TestOrdinaryWorkFitsWhateverOneTenantHolds`, `TestTailDoesNotBlockTheLargestReservation` and
+`TestRequestThatASlowUploadPreventsBlocksNoOtherClass` in `internal/memory`; `TestRestartDoesNotWaitForOneReaderOrUpload` in
+`internal/query/plan`.
 
 **Cost.** If all reserves are in use at once, a class can wait for a part of its own. A result above the isolated size still waits
 for a slow reader.

@@ -49,3 +49,18 @@ func TestTailDoesNotBlockTheLargestReservation(t *testing.T) {
 		})
 	}
 }
+
+func TestRequestThatASlowUploadPreventsBlocksNoOtherClass(t *testing.T) {
+	runWithManager(t, func(t *testing.T, manager *Manager) {
+		upload := <-startReserve(t, manager, PushBody, "uploader", 1<<30)
+		largest := startReserve(t, manager, LogResult, "exporter", 1<<30)
+		publish := startReserve(t, manager, Publish, "", 1<<30)
+		if len(largest) > 0 || len(publish) == 0 {
+			t.Fatalf("expected only the merge to be granted, actual %d results and %d merges", len(largest), len(publish))
+		}
+		(<-publish).Release()
+		(<-startReserve(t, manager, Aggregate, "other", manager.GetAttainableBytes(Aggregate))).Release()
+		upload.Release()
+		<-largest
+	})
+}

@@ -103,6 +103,16 @@ func (m *Manager) GetMaxBytes(class Class) int64 {
 	return m.GetGuaranteedBytes(class)
 }
 
+// GetAttainableBytes is GetMaxBytes without the part of the shared pool that uploads hold now, which can take minutes to end.
+func (m *Manager) GetAttainableBytes(class Class) int64 {
+	if m == nil {
+		return m.GetMaxBytes(class)
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.getAttainableBytes(class)
+}
+
 // getShare rounds so that the share of a sum is the sum of the shares.
 func (m *Manager) getShare(percent float64) int64 { return m.GetBudgetBytes() / 200 * int64(2*percent) }
 
@@ -197,16 +207,21 @@ func (m *Manager) waitForBytes(ctx context.Context, reservation *Reservation, si
 	return err
 }
 
+func (m *Manager) getAttainableBytes(class Class) int64 {
+	borrowedByUploads := max(-m.classes[PushBody].freeBytes, 0)
+	return min(m.GetMaxBytes(class), m.GetGuaranteedBytes(class)+m.getShare(sharedPercent)-borrowedByUploads)
+}
+
 func (m *Manager) isWithinBorrowLimit(class Class, size int64) bool {
 	return size <= m.classes[class].freeBytes+m.getShare(classTable[class].maxBorrowed)
 }
 
 // getBorrowableBytes returns what a request of class with the given sequence may take from the shared pool. Among
-// classes of one rank, the oldest request borrows first.
+// classes of one rank, the oldest request borrows first, unless it must wait for uploads anyway.
 func (m *Manager) getBorrowableBytes(class Class, sequence uint64) int64 {
 	for other := range classCount {
 		next := m.classes[other].queue.GetNext()
-		if other == class || next == nil || !m.isWithinBorrowLimit(other, next.Weight) {
+		if other == class || next == nil || !m.isWithinBorrowLimit(other, next.Weight) || next.Weight > m.getAttainableBytes(other) {
 			continue
 		}
 		if cmp.Or(cmp.Compare(other.getBorrowingRank(), class.getBorrowingRank()), cmp.Compare(next.Sequence, sequence)) < 0 {

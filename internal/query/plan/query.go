@@ -95,11 +95,18 @@ func (q *Query) ReserveResult(size int64) error {
 	if q.result.TryGrow(size) {
 		return nil
 	}
-	// A larger request could wait for as long as one other tenant reads a result.
-	if isolatedBytes := q.coordinator.config.Memory.GetIsolatedBytes(memory.LogResult); size <= isolatedBytes/2 {
-		return &restartError{min(restartHeadroom*size, isolatedBytes)}
+	return &restartError{getRestartBytes(q.coordinator.config.Memory, size)}
+}
+
+// getRestartBytes adds headroom to size, but not so much that the query would wait for one other tenant's reader or for an upload.
+// Both classes of results have the same sizes.
+func getRestartBytes(manager *memory.Manager, size int64) int64 {
+	for _, limitBytes := range []int64{manager.GetIsolatedBytes(memory.LogResult), manager.GetAttainableBytes(memory.LogResult)} {
+		if size+size/4 <= limitBytes {
+			return min(restartHeadroom*size, limitBytes)
+		}
 	}
-	return &restartError{restartHeadroom * size}
+	return restartHeadroom * size
 }
 
 // GetMaxResultBytes returns the size above which ReserveResult refuses the query.
