@@ -21,7 +21,7 @@ type Encoding struct {
 	codec encoding.Encoding
 }
 
-const rawName = "raw"
+const rawName, utf16LEName = "raw", "UTF-16LE"
 
 // UTF8 is the default Encoding.
 var UTF8 = Encoding{name: "UTF-8", byteOrderMark: "\xef\xbb\xbf"}
@@ -31,7 +31,7 @@ var unicodeEncodings = []Encoding{
 	UTF8,
 	{"UTF-32LE", "\xff\xfe\x00\x00", utf32.UTF32(utf32.LittleEndian, utf32.IgnoreBOM)},
 	{"UTF-32BE", "\x00\x00\xfe\xff", utf32.UTF32(utf32.BigEndian, utf32.IgnoreBOM)},
-	{"UTF-16LE", "\xff\xfe", unicode.UTF16(unicode.LittleEndian, unicode.IgnoreBOM)},
+	{utf16LEName, "\xff\xfe", unicode.UTF16(unicode.LittleEndian, unicode.IgnoreBOM)},
 	{"UTF-16BE", "\xfe\xff", unicode.UTF16(unicode.BigEndian, unicode.IgnoreBOM)},
 }
 
@@ -40,12 +40,15 @@ func ParseEncoding(name string) (Encoding, error) {
 	if name == rawName {
 		return Encoding{name: rawName}, nil
 	}
+	codec, err := htmlindex.Get(name)
+	if err == nil {
+		name, err = htmlindex.Name(codec)
+	}
 	for _, candidate := range unicodeEncodings {
 		if strings.EqualFold(name, candidate.name) {
 			return candidate, nil
 		}
 	}
-	codec, err := htmlindex.Get(name)
 	if err != nil {
 		return Encoding{}, fmt.Errorf("unknown encoding %q: expected a name such as utf-8, utf-16le, windows-1252 or gbk, or raw", name)
 	}
@@ -67,15 +70,25 @@ func (e Encoding) describeInvalidLine(line []byte, isTerminated bool) string {
 	switch {
 	case bytes.IndexByte(line, 0) >= 0:
 		return "it has a NUL byte, as binary data and UTF-16 without a byte order mark do"
-	case e.codec == nil && !utf8.Valid(line), e.codec != nil && bytes.ContainsRune(line, utf8.RuneError):
+	case !utf8.Valid(line):
 		return "it has an invalid byte sequence"
-	case e.codec == nil || isTerminated || e.byteOrderMark == "":
-		return ""
-	}
-	// Any even number of ASCII bytes is valid UTF-16, but decodes to no line ending.
-	source, _ := e.codec.NewEncoder().Bytes(line)
-	if UTF8.describeInvalidLine(source, false) == "" && bytes.ContainsAny(source, " \n") {
+	case e.name == utf16LEName && e.hasAppendedText(line, isTerminated):
 		return "ASCII or UTF-8 text was appended"
 	}
 	return ""
+}
+
+// hasAppendedText reports whether a line of UTF-16LE has the line ending of a program that writes single bytes. A code
+// unit whose second byte is LF is in the Gurmukhi block, from U+0A00.
+func (e Encoding) hasAppendedText(line []byte, isTerminated bool) bool {
+	// These are unassigned: CR LF, and the LF of UTF-16 after an odd number of appended bytes.
+	if bytes.Contains(line, []byte("\u0A0D")) || bytes.Contains(line, []byte("\u0A00")) {
+		return true
+	}
+	firstCharacter, _ := utf8.DecodeRune(line)
+	if isTerminated || firstCharacter>>8 == '\n' {
+		return false
+	}
+	source, _ := e.codec.NewEncoder().Bytes(line)
+	return bytes.HasSuffix(source, []byte("\n")) && UTF8.describeInvalidLine(source, false) == ""
 }

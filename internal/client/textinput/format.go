@@ -65,12 +65,12 @@ func TrimCompressionExtension(name string) string {
 	return name
 }
 
-// decompress removes the compression layers of source, and refuses a known format that does not hold one text.
-func decompress(source io.Reader) (*bufio.Reader, error) {
+// decompress removes the compression layers of source. Unless isRaw, it refuses a known format that does not hold one text.
+func decompress(source io.Reader, isRaw bool) (*bufio.Reader, error) {
 	for range maxCompressionLayers + 1 {
 		reader := bufio.NewReader(&stickyErrorReader{reader: source})
 		format := findBinaryFormat(reader)
-		if format == nil {
+		if format == nil || isRaw && format.newReader == nil {
 			return reader, nil
 		}
 		if format.newReader == nil {

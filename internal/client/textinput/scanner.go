@@ -9,6 +9,9 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"unicode/utf8"
+
+	"golang.org/x/text/transform"
 )
 
 const (
@@ -35,7 +38,7 @@ type Line struct {
 // ReadLines yields the lines of input, and stops after the first error.
 func ReadLines(input io.Reader, encoding Encoding) iter.Seq2[Line, error] {
 	return func(yield func(Line, error) bool) {
-		reader, err := decompress(input)
+		reader, err := decompress(input, encoding.name == rawName)
 		if err == nil {
 			err = scanLines(reader, encoding.applyByteOrderMark(reader), yield)
 		}
@@ -47,7 +50,7 @@ func ReadLines(input io.Reader, encoding Encoding) iter.Seq2[Line, error] {
 
 func scanLines(reader io.Reader, encoding Encoding, yield func(Line, error) bool) error {
 	if encoding.codec != nil {
-		reader = encoding.codec.NewDecoder().Reader(reader)
+		reader = transform.NewReader(reader, newDecoder(encoding.codec))
 	}
 	source := &stickyErrorReader{reader: reader}
 	splitter := lineSplitter{isRaw: encoding.name == rawName}
@@ -67,7 +70,11 @@ func scanLines(reader io.Reader, encoding Encoding, yield func(Line, error) bool
 		} else if !splitter.isRaw {
 			// Concatenated files have a byte order mark each.
 			line.Text = bytes.TrimPrefix(line.Text, []byte(UTF8.byteOrderMark))
-			if cause := encoding.describeInvalidLine(line.Text, !splitter.isAtEnd); cause != "" {
+			text := line.Text
+			if splitter.isBeforeHole {
+				text = trimIncompleteCharacter(text)
+			}
+			if cause := encoding.describeInvalidLine(text, !splitter.isAtEnd); cause != "" {
 				return fmt.Errorf("line %d is not %s text: %s; name the encoding with --encoding, or store the bytes with --encoding raw",
 					number, encoding.name, cause)
 			}
@@ -85,6 +92,16 @@ func scanLines(reader io.Reader, encoding Encoding, yield func(Line, error) bool
 	return nil
 }
 
+// trimIncompleteCharacter returns text without a UTF-8 sequence at its end that lacks its last bytes.
+func trimIncompleteCharacter(text []byte) []byte {
+	for start := max(0, len(text)-utf8.UTFMax+1); start < len(text); start++ {
+		if !utf8.FullRune(text[start:]) {
+			return text[:start]
+		}
+	}
+	return text
+}
+
 // lineSplitter holds the state of a bufio.SplitFunc.
 type lineSplitter struct {
 	// isRaw makes holes and a CR without an LF ordinary bytes.
@@ -96,6 +113,8 @@ type lineSplitter struct {
 	isInHole      bool
 	// isTooLong is set once the start of the current line is discarded, and isAtEnd for a last line without an ending.
 	isTooLong, isAtEnd bool
+	// isBeforeHole is set for a line that a hole ends, possibly within a character.
+	isBeforeHole bool
 }
 
 // splitLine returns the first line of data, or a nil token if it needs more data.
@@ -106,11 +125,11 @@ func (s *lineSplitter) splitLine(data []byte, atEOF bool) (advance int, token []
 		s.isInHole = len(data) == 0
 	}
 	start := s.searchedBytes
-	s.searchedBytes = 0
+	s.searchedBytes, s.isBeforeHole = 0, false
 	end := s.findLineEnding(data, start, atEOF)
 	if !s.isRaw && start < end {
 		if offset := bytes.Index(data[start:end], innerHole); offset >= 0 {
-			end = start + offset
+			end, s.isBeforeHole = start+offset, true
 			if bytes.ContainsFunc(data[:end], isBinaryControl) {
 				// The run pads a binary record. The token keeps a NUL byte, so that it is refused.
 				end++
