@@ -13,12 +13,12 @@ const (
 )
 
 // findLevelField returns the level in a level field of JSON or logfmt text, or noLevel. The first top-level field with
-// a level name takes precedence over nested fields, and over numbers, whose meaning differs between libraries.
+// a level name takes precedence over numbers, whose meaning differs between libraries. Nested fields come last.
 //
 // The line is not parsed. Every field name contains one of four rare characters, so a vectorized search for each finds
 // the candidates, and only the text before a candidate is checked for nesting and quoting.
 func findLevelField(line string) model.Level {
-	fallbackLevel := noLevel
+	numberLevel, nestedLevel, numbers := noLevel, noLevel, numberParser{line: line}
 	for _, letter := range [...]byte{'v', 'V', 'Y', '@'} {
 		var syntax syntaxCursor
 		for offset := 1; offset < len(line)-1; offset++ {
@@ -42,16 +42,20 @@ func findLevelField(line string) model.Level {
 			if value == "" || syntax.advanceTo(line, start) || isJSON && (syntax.depth < 1 || syntax.depth > maxLevelFieldDepth) {
 				continue
 			}
-			level := parseLevel(value)
-			if level != noLevel && (!isJSON || syntax.depth == 1) {
+			switch level, isNested := parseLevel(value), isJSON && syntax.depth > 1; {
+			case !isNested && level != noLevel:
 				return level
-			}
-			if fallbackLevel == noLevel {
-				fallbackLevel = min(level, selectNumbering(line, field, isJSON).parseNumber(value))
+			case !isNested && numberLevel == noLevel:
+				numberLevel = numbers.parseNumber(field, value, isJSON)
+			case isNested && nestedLevel == noLevel:
+				nestedLevel = min(level, numbers.parseNumber(field, value, isJSON))
 			}
 		}
 	}
-	return fallbackLevel
+	if numberLevel != noLevel {
+		return numberLevel
+	}
+	return nestedLevel
 }
 
 // mayBeInLevelField reports whether letter and its neighbors are "eve" or "lvl" in any case, or end "PRIORITY", or
@@ -64,19 +68,28 @@ func mayBeInLevelField(before, letter, after byte) bool {
 	return before == 'T' || before == '"' && after == 'l'
 }
 
-// selectNumbering corrects the meaning of a number in field for the format of line.
-func selectNumbering(line string, field levelField, isJSON bool) levelField {
+// numberParser parses the numbers in the level fields of one line.
+type numberParser struct {
+	line string
+	// isNotGELF is set once the line was searched in vain, so that it is searched only once.
+	isNotGELF bool
+}
+
+// parseNumber returns the level of a number in field, corrected for the format of the line.
+func (p *numberParser) parseNumber(field levelField, value string, isJSON bool) model.Level {
 	const headerBytes = 256
-	header := line[:min(len(line), headerBytes)]
+	header := p.line[:min(len(p.line), headerBytes)]
 	if firstToken, _, _ := strings.Cut(skipSpace(header), " "); !isJSON && !strings.Contains(firstToken, "=") {
 		// The line is not logfmt, but text such as "battery level=50".
-		return namesOnlyField
+		return noLevel
 	}
-	if field == pinoField && strings.Contains(header, `"short_message"`) {
-		// GELF
-		return syslogField
+	// The numbers of pino and of GELF do not overlap.
+	if level := syslogField.parseNumber(value); level != noLevel && field == pinoField && !p.isNotGELF {
+		if p.isNotGELF = !strings.Contains(p.line, `"short_message"`); !p.isNotGELF {
+			return level
+		}
 	}
-	return field
+	return field.parseNumber(value)
 }
 
 // findNameBounds returns the field name around offset, cut one byte beyond the longest level field on each side.

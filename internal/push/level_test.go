@@ -62,6 +62,8 @@ func TestLevelsOfRealFormats(t *testing.T) {
 			`{"log":"E0107 10:00:00.000000 1 a.go:4] x\n"}`, `{"level":50,"msg":"disk offline"}`, `loss=inf step failed with error`,
 			`PRIORITY=3`, `<3>[    1.5] ata1: reset failed`, `fail: Program[0]`, `ERRO[0000] x`, `GET /info returned an error`,
 			`/src/a.c:10:error: x`, `{"version":"1.1","short_message":"x","level":3}`,
+			`{"_request":"` + strings.Repeat("x", 300) + `","short_message":"x","level":3}`, `{"job":{"level":"debug"},"level":50}`,
+			`{"level":50,"input":{"short_message":"x"}}`,
 		},
 		"critical": {`{"PRIORITY":"1"}`, `kern  :alert : [    1.5] x`, `[crit] 7#7: x`},
 		"fatal":    {`2027/01/07 10:00:00 [emerg] 7#7: bind() failed`, `panic: runtime error`, `{"level":60}`, `{"severity":"EMERGENCY"}`},
