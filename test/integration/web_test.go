@@ -11,7 +11,7 @@ import (
 	"ringlog/internal/tenant"
 )
 
-// TestWebPage runs node/web.test.js against one cluster for each value of --auth.
+// TestWebPage runs node/web*.test.js against one cluster for each value of --auth.
 func TestWebPage(t *testing.T) {
 	t.Parallel()
 	headerCluster := clustertest.Start(t, localcluster.Config{NodeCount: 3})
@@ -20,6 +20,7 @@ func TestWebPage(t *testing.T) {
 	requireNoError(t, err)
 	_, token, err := tenant.NewRegistry(store).CreateToken(t.Context(), "acme", []tenant.Scope{tenant.ScopeRead, tenant.ScopeWrite}, "test")
 	requireNoError(t, err)
-	t.Log(runCommand(t, newNodeCommand(t, "--test", "--test-reporter=spec", "web.test.js"), "CHROMIUM_PATH="+findProgram(t, "chromium"),
+	t.Log(runCommand(t, newNodeCommand(t, "--test", "--test-reporter=spec", "--test-concurrency=1",
+		"web.test.js", "web_accuracy.test.js", "web_faults.test.js"), "CHROMIUM_PATH="+findProgram(t, "chromium"),
 		"HEADER_NODE_URL="+headerCluster.Nodes[0].HTTPURL, "TOKEN_NODE_URL="+tokenCluster.Nodes[0].HTTPURL, "TOKEN="+token))
 }

@@ -3,6 +3,8 @@
 import { toNanoseconds } from "./format.js";
 
 const lokiPrefix = "loki/api/v1/";
+/** In milliseconds. It is longer than the server's query timeout, whose error names the cause better. */
+const defaultTimeout = 120_000;
 
 function encodeBase64Url(text) {
   const encoded = btoa(String.fromCharCode(...new TextEncoder().encode(text)));
@@ -34,17 +36,28 @@ export class ApiClient {
     this.signal = signal;
   }
 
-  async fetchJson(path, options = {}) {
+  /** Fails unless the whole response arrives within timeout milliseconds. */
+  async fetchJson(path, { timeout = defaultTimeout, ...options } = {}) {
     const headers = { "X-Loki-Response-Encoding-Flags": "categorize-labels" };
     if (this.tenant) headers["X-Scope-OrgID"] = this.tenant;
     if (this.token) headers.Authorization = `Bearer ${this.token}`;
-    const response = await fetch(path, { ...options, headers, signal: this.signal }).catch((error) => {
+    const timeoutController = new AbortController();
+    const timer = setTimeout(() => timeoutController.abort(new Error(`no answer within ${timeout / 1000} s`)), timeout);
+    const signal = AbortSignal.any([this.signal, timeoutController.signal]);
+    let response;
+    let body;
+    try {
+      response = await fetch(path, { ...options, headers, signal });
+      body = await response.text();
+    } catch (error) {
       this.signal.throwIfAborted();
-      throw new Error(`The request to ${location.host} failed: ${error.message}`);
-    });
+      throw new Error(`The request to ${location.host} failed: ${(signal.reason ?? error).message}`);
+    } finally {
+      clearTimeout(timer);
+    }
     if (response.status === 401 && !this.token) throw new Error("A token is required. Enter it in the Token field.");
-    if (!response.ok) throw new Error(`${(await response.text()).trim()} (HTTP ${response.status})`);
-    return response.json();
+    if (!response.ok) throw new Error(`${body.trim()} (HTTP ${response.status})`);
+    return JSON.parse(body);
   }
 
   /** Returns the member "data" of a read endpoint's response. */

@@ -2,9 +2,11 @@
 // and values[index] belongs to times[index] or is undefined. A stacked chart has one bar that starts at each time.
 
 import { createElement, createSvgElement } from "./dom.js";
-import { formatCompactNumber, formatNumber, formatTime } from "./format.js";
+import { formatCompactNumber, formatExactTime, formatNumber, formatTime } from "./format.js";
 
 const margin = { left: 48, right: 12, top: 10, bottom: 22 };
+/** An upper bound for the width of a character of an axis label. */
+const characterWidth = 8;
 const minTickSpacing = 110;
 const maxTooltipRowCount = 12;
 const day = 86_400_000;
@@ -17,8 +19,8 @@ function chooseValueTicks({ series, times, isStacked }) {
   const values = isStacked
     ? times.map((_, index) => series.reduce((sum, item) => sum + (item.values[index] ?? 0), 0))
     : series.flatMap((item) => item.values.filter(Number.isFinite));
-  const low = Math.min(0, ...values);
-  const high = Math.max(0, ...values) || (low < 0 ? 0 : 1);
+  const low = values.reduce((result, value) => Math.min(result, value), 0);
+  const high = values.reduce((result, value) => Math.max(result, value), 0) || (low < 0 ? 0 : 1);
   const minInterval = Math.max((high - low) / 4, isStacked ? 1 : 0);
   const magnitude = 10 ** Math.floor(Math.log10(minInterval));
   const interval = [1, 2, 5, 10].map((factor) => factor * magnitude).find((value) => value >= minInterval);
@@ -76,7 +78,7 @@ function fillTooltip(tooltip, { series, times }, index) {
     .sort((first, second) => second.values[index] - first.values[index])
     .slice(0, maxTooltipRowCount)
     .map((item) => createLegendItem(item, item.values[index]));
-  tooltip.replaceChildren(formatTime(times[index]), createElement("ul", { class: "legend" }, items));
+  tooltip.replaceChildren(formatExactTime(times[index]), createElement("ul", { class: "legend" }, items));
 }
 
 /** Shows the values under the pointer, and calls chart.selectRange with whole seconds after a drag. */
@@ -96,12 +98,9 @@ function addPointerHandlers(svg, tooltip, chart, getX, getTime) {
     const [left, right] = getSelection(event).map(getX);
     cursor.setAttribute("x", left);
     cursor.setAttribute("width", Math.max(right - left, 1));
-    const time = getPointerTime(event) + (isStacked ? 0 : (times[1] - times[0]) / 2);
-    fillTooltip(
-      tooltip,
-      chart,
-      times.findLastIndex((value) => value <= time),
-    );
+    const time = getPointerTime(event) + (isStacked ? 0 : ((times[1] ?? times[0]) - times[0]) / 2);
+    const index = times.findLastIndex((value) => value <= time);
+    fillTooltip(tooltip, chart, Math.max(index, 0));
     const isInRightHalf = right > svg.clientWidth / 2;
     tooltip.style.left = `${isInRightHalf ? right - tooltip.offsetWidth - 12 : right + 12}px`;
   });
@@ -117,22 +116,19 @@ function addPointerHandlers(svg, tooltip, chart, getX, getTime) {
 function drawPlot(plot, chart) {
   const { clientWidth: width, clientHeight: height } = plot;
   const { start, end } = chart.range;
-  const [plotWidth, plotHeight] = [width - margin.left - margin.right, height - margin.top - margin.bottom];
-  if (plotWidth <= 0) return;
   const ticks = chooseValueTicks(chart);
-  const getX = (time) => margin.left + ((time - start) / (end - start)) * plotWidth;
-  const getTime = (x) => start + ((x - margin.left) / plotWidth) * (end - start);
+  const left = Math.max(margin.left, ...ticks.map((value) => (formatCompactNumber(value).length + 1) * characterWidth));
+  const [plotWidth, plotHeight] = [width - left - margin.right, height - margin.top - margin.bottom];
+  if (plotWidth <= 0) return;
+  const getX = (time) => left + ((time - start) / (end - start)) * plotWidth;
+  const getTime = (x) => start + ((x - left) / plotWidth) * (end - start);
   const getY = (value) => margin.top + ((ticks.at(-1) - value) / (ticks.at(-1) - ticks[0])) * plotHeight;
   const svg = createSvgElement(
     "svg",
     { width, height, role: "img", "aria-label": `Chart from ${formatTime(start)} to ${formatTime(end)}` },
     ticks.flatMap((value) => [
-      createSvgElement("path", { class: "grid", d: `M${margin.left},${Math.round(getY(value)) + 0.5}h${plotWidth}` }),
-      createSvgElement(
-        "text",
-        { x: margin.left - 8, y: getY(value) + 4, "text-anchor": "end" },
-        formatCompactNumber(value),
-      ),
+      createSvgElement("path", { class: "grid", d: `M${left},${Math.round(getY(value)) + 0.5}h${plotWidth}` }),
+      createSvgElement("text", { x: left - 8, y: getY(value) + 4, "text-anchor": "end" }, formatCompactNumber(value)),
     ]),
     chooseTimeTicks(chart.range, plotWidth)
       .filter(({ time }) => getX(time) < width - minTickSpacing / 3)

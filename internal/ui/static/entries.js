@@ -33,7 +33,7 @@ export function createRowFactory({ query, api, navigate }) {
       createElement("dd", {}, String(entry.timestamp)),
     );
   return (entry) => {
-    const level = getLevel(entry.fields);
+    const level = getLevel({ ...entry.labels, ...entry.fields });
     const line = createElement("span", { class: "line" }, entry.line);
     highlighter.markMatches(line);
     const summary = createElement(

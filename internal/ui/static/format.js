@@ -1,12 +1,18 @@
 // Numbers and times as text. Times are Unix milliseconds, and are shown in the browser's time zone.
 
 const compactFormat = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
-const fullFormat = new Intl.NumberFormat("en", { maximumSignificantDigits: 12 });
+const fullFormat = new Intl.NumberFormat("en", { maximumSignificantDigits: 17 });
 const byteUnits = ["B", "KiB", "MiB", "GiB", "TiB"];
 
-export const formatNumber = (value) => fullFormat.format(value);
+const needsExponent = (value, low, high) =>
+  Number.isFinite(value) && value !== 0 && (Math.abs(value) < low || Math.abs(value) >= high);
 
-export const formatCompactNumber = (value) => compactFormat.format(value);
+/** Returns every digit of value. */
+export const formatNumber = (value) =>
+  needsExponent(value, 1e-6, 1e21) ? value.toExponential() : fullFormat.format(value);
+
+export const formatCompactNumber = (value) =>
+  needsExponent(value, 1e-3, 1e15) ? Number(value.toPrecision(3)).toExponential() : compactFormat.format(value);
 
 export const formatCount = (count, noun) => `${formatNumber(count)} ${noun}${count === 1 ? "" : "s"}`;
 
@@ -23,6 +29,9 @@ export function formatPreciseTime(time) {
 
 /** Returns "YYYY-MM-DD hh:mm:ss". */
 export const formatTime = (time) => formatPreciseTime(time).slice(0, 19);
+
+/** Returns formatTime(time), with the milliseconds unless they are 0. */
+export const formatExactTime = (time) => formatPreciseTime(time).replace(/\.000$/, "");
 
 /** Returns a BigInt, because a number cannot hold Unix nanoseconds exactly. */
 export const toNanoseconds = (time) => BigInt(time) * 1_000_000n;

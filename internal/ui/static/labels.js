@@ -44,6 +44,8 @@ function createLabel(name, { api, range }, selectLabel) {
 
 /** Lists the labels in search.range. A click on a value calls selectLabel(name, value). */
 export function showLabels(search, selectLabel) {
+  // The labels that are shown may be those of another tenant.
+  labelsElement.replaceChildren(createMessage("Loading…"));
   return reportFailure(labelsElement, async () => {
     const names = await search.api.fetchData("labels", encodeRange(search.range));
     labelsElement.replaceChildren(...names.map((name) => createLabel(name, search, selectLabel)));

@@ -2,6 +2,18 @@
 
 const tokenPattern = /"(?:[^"\\]|\\.)*"|`[^`]*`|#.*|[|!=][=~]|\w+|\S/g;
 const escapedCharacters = { a: "\x07", b: "\b", f: "\f", n: "\n", r: "\r", t: "\t", v: "\v" };
+const unitMilliseconds = {
+  ns: 1e-6,
+  us: 1e-3,
+  µs: 1e-3,
+  ms: 1,
+  s: 1000,
+  m: 60_000,
+  h: 3_600_000,
+  d: 86_400_000,
+  w: 604_800_000,
+  y: 31_536_000_000,
+};
 
 function splitTokens(query) {
   const tokens = Array.from(query.matchAll(tokenPattern), (match) => ({
@@ -67,7 +79,24 @@ function appendStage(query, stage) {
   return `${query.slice(0, end)} | ${stage}${query.slice(end)}`;
 }
 
-export const appendLabelFilter = (query, name, value) => appendStage(query, formatMatcher(name, value));
+export function appendLabelFilter(query, name, value) {
+  if (!value.includes("\ufffd")) return appendStage(query, formatMatcher(name, value));
+  // The API returns an invalid byte as U+FFFD. Only in a regular expression does that character match the byte.
+  const pattern = value.replace(/[\\^$.*+?()[\]{}|]/g, "\\$&");
+  return appendStage(query, `${name}=~${JSON.stringify(pattern)}`);
+}
+
+/** Returns the shortest range in brackets in milliseconds, or Infinity if query has none. */
+export function findShortestWindow(query) {
+  const code = splitTokens(query).map((token) => (isString(token) ? '""' : token.text));
+  const windows = Array.from(code.join("").matchAll(/\[(.*?)\]/g), ([, duration]) =>
+    Array.from(duration.matchAll(/([\d.]+)([^\d.]+)/g)).reduce(
+      (sum, [, count, unit]) => sum + count * unitMilliseconds[unit],
+      0,
+    ),
+  );
+  return Math.min(...windows.filter((window) => window > 0));
+}
 
 /** Returns the metric query that counts the lines of a log query by level, in windows of step milliseconds. */
 export function buildVolumeQuery(query, step) {

@@ -2,7 +2,7 @@
 
 import { ApiClient } from "./api.js";
 import { createElement, getElement } from "./dom.js";
-import { formatTime } from "./format.js";
+import { formatExactTime } from "./format.js";
 import { showLabels } from "./labels.js";
 import { setMatcher } from "./logql.js";
 import { followRing } from "./ring.js";
@@ -23,14 +23,27 @@ const liveButton = getElement("live");
 /** Cancels the requests, timers and workers of the state that is shown. */
 let abortController = new AbortController();
 
+/** Maps each time input to the {time, text} that it was given. A local time is ambiguous when the clocks go back. */
+const shownTimes = new Map();
+
+function showTime(input, time) {
+  input.step = time % 1000 === 0 ? 1 : 0.001;
+  input.value = formatExactTime(time);
+  shownTimes.set(input, { time, text: input.value });
+}
+
+function readTime(input) {
+  const { time, text } = shownTimes.get(input);
+  return input.value && input.value !== text ? Date.parse(input.value) : time;
+}
+
 function readControls() {
-  const { start, end } = resolveRange(readState());
   return {
     tenant: tenantInput.value.trim(),
     query: queryInput.value.trim(),
     since: Number(sinceSelect.value),
-    start: startInput.value ? Date.parse(startInput.value) : start,
-    end: endInput.value ? Date.parse(endInput.value) : end,
+    start: readTime(startInput),
+    end: readTime(endInput),
   };
 }
 
@@ -42,8 +55,8 @@ function showControls(state, range) {
     sinceSelect.prepend(createElement("option", { value: since }, `Last ${since} seconds`));
   }
   sinceSelect.value = since;
-  startInput.value = formatTime(range.start);
-  endInput.value = formatTime(range.end);
+  showTime(startInput, range.start);
+  showTime(endInput, range.end);
   getElement("custom-range").hidden = state.since > 0;
   liveButton.setAttribute("aria-pressed", state.isLive);
   for (const view of views) {
@@ -64,7 +77,12 @@ function showState() {
     return;
   }
   const search = { api, query: state.query, range, isLive: state.isLive, navigate };
-  showSearch(search);
+  showSearch(search, state.error).then(() => {
+    if (!state.isLive || state.query === "" || state.error || api.signal.aborted) return;
+    // The tail has ended, or could not start.
+    writeState({ ...state, isLive: false }, { replacesEntry: true });
+    liveButton.setAttribute("aria-pressed", false);
+  });
   showLabels(search, (name, value) => {
     navigate({ query: setMatcher(queryInput.value, name, value) });
     queryInput.focus();

@@ -5,6 +5,8 @@ import { formatBytes, formatCount, formatNumber } from "./format.js";
 import { getPaletteColor } from "./series.js";
 
 const refreshInterval = 3000;
+/** A node waits up to 3 seconds for the bucket and its peers. */
+const requestTimeout = 8000;
 /** The radius of the circle for each replica rank. */
 const radii = [132, 118, 104];
 const errorElement = getElement("ring-error");
@@ -101,10 +103,13 @@ function createNodeTable({ nodes }, nodeColors) {
   return createElement("div", { class: "panel table" }, table);
 }
 
-/** Shows the ring, and refreshes it while the page is visible, until api.signal is aborted. */
+/** Shows the ring, and refreshes it while the page is visible, until api.signal is aborted. An old ring is removed. */
 export async function followRing(api) {
   const showRing = async () => {
-    const ring = await api.fetchJson("admin/ring");
+    const ring = await api.fetchJson("admin/ring", { timeout: requestTimeout }).catch((error) => {
+      if (!api.signal.aborted) ringElement.replaceChildren();
+      throw error;
+    });
     const nodeColors = new Map(ring.nodes.map((node, index) => [node.id, getPaletteColor(index)]));
     errorElement.textContent = "";
     ringElement.replaceChildren(
@@ -115,7 +120,8 @@ export async function followRing(api) {
   };
   ringElement.replaceChildren();
   while (!api.signal.aborted) {
-    if (!document.hidden) await reportFailure(errorElement, showRing);
+    if (document.hidden) ringElement.replaceChildren();
+    else await reportFailure(errorElement, showRing);
     await new Promise((resolve) => setTimeout(resolve, refreshInterval));
   }
 }

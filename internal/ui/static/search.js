@@ -1,14 +1,15 @@
 // The results of the query box. A search is {api, query, range, isLive, navigate}.
 
-import { decodeEntries, encodeRange } from "./api.js";
+import { encodeRange } from "./api.js";
 import { showChart } from "./chart.js";
 import { createElement, getElement, reportFailure } from "./dom.js";
 import { createRowFactory } from "./entries.js";
 import { formatBytes, formatCount, formatNumber } from "./format.js";
-import { buildMetricChart, chooseStep, fetchVolumeChart, maxSeriesCount } from "./series.js";
+import { fetchPage, PageReader } from "./pages.js";
+import { buildMetricChart, chooseSteps, fetchVolumeChart, maxSeriesCount } from "./series.js";
 import { followTail } from "./tail.js";
 
-const pageSize = 200;
+const slowAnswerDelay = 10_000;
 const chartElement = getElement("chart");
 const errorElement = getElement("search-error");
 const statusElement = getElement("search-status");
@@ -28,36 +29,28 @@ function formatStatistics({ summary }) {
   return `${formatBytes(summary.totalBytesProcessed)} scanned in ${formatNumber(Math.ceil(summary.execTime * 1000))} ms`;
 }
 
-function showMetricResult(search, { result, stats }) {
+function showMetricResult(search, { result, stats }, steps) {
   const limitText = result.length > maxSeriesCount ? `, of which the first ${maxSeriesCount} are drawn` : "";
   statusElement.textContent = `${formatNumber(result.length)} series${limitText} · ${formatStatistics(stats)}`;
-  showZoomableChart(search, buildMetricChart(result, search.range));
+  showZoomableChart(search, buildMetricChart(result, search.range, steps));
 }
 
 async function showLogResult(search, firstPage) {
-  const { api, query, range } = search;
+  const { api } = search;
   const createRow = createRowFactory(search);
-  // The next page starts after the skipCount entries with lastTimestamp that are already shown.
-  let lastTimestamp;
-  let skipCount = 0;
-  const appendPage = ({ result, stats }) => {
-    const entries = decodeEntries(result);
-    for (const entry of entries) {
-      skipCount = entry.timestamp === lastTimestamp ? skipCount + 1 : 1;
-      lastTimestamp = entry.timestamp;
-    }
-    entriesElement.append(...entries.map(createRow));
-    loadMoreButton.hidden = entries.length < pageSize;
+  const reader = new PageReader(search);
+  const appendPage = (page) => {
+    entriesElement.append(...reader.takeNewEntries(page).map(createRow));
+    loadMoreButton.hidden = !reader.hasMore;
     const lineCount = formatCount(entriesElement.childElementCount, "line");
-    statusElement.textContent = `${loadMoreButton.hidden ? "" : "Newest "}${lineCount} · ${formatStatistics(stats)}`;
+    statusElement.textContent = `${loadMoreButton.hidden ? "" : "Newest "}${lineCount} · ${formatStatistics(page.stats)}`;
   };
   let isLoading = false;
   const loadNextPage = async () => {
     if (isLoading) return;
     isLoading = true;
     errorElement.textContent = "";
-    const parameters = { query, ...encodeRange(range), end: lastTimestamp + 1n, skip: skipCount, limit: pageSize };
-    await reportFailure(errorElement, async () => appendPage(await api.fetchData("query_range", parameters)));
+    await reportFailure(errorElement, async () => appendPage(await reader.fetchNextPage()));
     isLoading = false;
   };
   loadMoreButton.addEventListener("click", loadNextPage, { signal: api.signal });
@@ -68,29 +61,53 @@ async function showLogResult(search, firstPage) {
   await reportFailure(chartElement, async () => showZoomableChart(search, await fetchVolumeChart(search)));
 }
 
+/** Returns the result of the promise answer, and shows meanwhile that the page is waiting. */
+async function waitForAnswer(answer, signal) {
+  statusElement.textContent = "Searching…";
+  const timer = setTimeout(() => {
+    statusElement.textContent = `Searching… The node has given no answer for over ${slowAnswerDelay / 1000} s.`;
+  }, slowAnswerDelay);
+  try {
+    return await answer;
+  } finally {
+    clearTimeout(timer);
+    if (!signal.aborted) statusElement.textContent = "";
+  }
+}
+
 async function runSearch(search) {
   const { api, query, range, isLive } = search;
   if (range.end <= range.start) throw new Error("The end of the time range must be after its start.");
-  statusElement.textContent = "Searching…";
+  const steps = chooseSteps(search);
+  const parameters = { query, ...encodeRange(steps), step: `${steps.step}ms` };
   // A tail starts with a query too, because a browser hides the reason for a refused WebSocket.
-  const parameters = { query, ...encodeRange(range), step: `${chooseStep(range)}ms`, limit: isLive ? 1 : pageSize };
-  const data = await api.fetchData("query_range", parameters).finally(() => {
-    if (!api.signal.aborted) statusElement.textContent = "";
-  });
+  const answer =
+    isLive || Number.isFinite(steps.window)
+      ? api.fetchData("query_range", { ...parameters, limit: 1 })
+      : fetchPage(api, parameters);
+  const data = await waitForAnswer(answer, api.signal);
   const isLogQuery = data.resultType === "streams";
   if (isLive && !isLogQuery) throw new Error("Live mode needs a log query, not a metric query.");
-  if (isLive) await followTail(search, entriesElement, statusElement);
-  else if (data.result.length === 0) showNotice("No results", "Nothing matches the query in this time range.");
-  else if (isLogQuery) await showLogResult(search, data);
-  else showMetricResult(search, data);
+  if (isLive) return followTail(search, entriesElement, statusElement, errorElement);
+  if (steps.step > steps.window) {
+    showNotice(
+      "The steps skip lines",
+      `The step of ${formatNumber(steps.step / 1000)} s exceeds the window of ${formatNumber(steps.window / 1000)} s, so lines between the windows are not counted. Use a longer window or a shorter time range.`,
+    );
+  } else if (data.result.length === 0) showNotice("No results", "Nothing matches the query in this time range.");
+  if (data.result.length === 0) return;
+  if (isLogQuery) await showLogResult(search, data);
+  else showMetricResult(search, data, steps);
 }
 
-export async function showSearch(search) {
+/** Returns when nothing more will be shown for search. urlError, unless it is empty, is shown in its place. */
+export async function showSearch(search, urlError) {
   for (const element of [chartElement, errorElement, statusElement, noticeElement, entriesElement]) {
     element.replaceChildren();
   }
   loadMoreButton.hidden = true;
-  if (search.query.trim() === "")
+  if (urlError) errorElement.textContent = urlError;
+  else if (search.query.trim() === "")
     showNotice("Search your logs", "Select a label value, or type a LogQL query and press Enter.");
   else await reportFailure(errorElement, () => runSearch(search));
 }

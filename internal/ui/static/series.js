@@ -2,33 +2,44 @@
 
 import { toNanoseconds } from "./format.js";
 import { getLevel, levels } from "./levels.js";
-import { buildVolumeQuery, formatLabels } from "./logql.js";
+import { buildVolumeQuery, findShortestWindow, formatLabels } from "./logql.js";
 
-const maxPointCount = 250;
+const defaultStepCount = 250;
+/** The limit of the server. */
+const maxStepCount = 11_000;
 const paletteSize = 8;
 export const maxSeriesCount = 100;
 
 /** Returns the suffix of a CSS class color-*. */
 export const getPaletteColor = (index) => index % paletteSize;
 
-/** Returns the step of a metric query in milliseconds. */
-export const chooseStep = ({ start, end }) => Math.ceil((end - start) / maxPointCount / 1000) * 1000;
+/**
+ * Returns the evaluation times of a query as {start, end, step, window}, in milliseconds. The last is at the end of the
+ * range. The step is at most the query's shortest window, if maxStepCount allows that, so that each line is in a window.
+ */
+export function chooseSteps({ query, range }) {
+  const duration = range.end - range.start;
+  const window = findShortestWindow(query);
+  let step = Math.ceil(duration / defaultStepCount / 1000) * 1000;
+  if (window < step && duration / Math.floor(window) <= maxStepCount) step = Math.floor(window);
+  // A query without a window is a constant or a log query, whose range must not change.
+  return { start: range.start + (Number.isFinite(window) ? duration % step : 0), end: range.end, step, window };
+}
 
 const listTimes = (start, step, length) => Array.from({ length }, (_, index) => start + index * step);
 
 const getPointIndex = (seconds, start, step) => Math.round((seconds * 1000 - start) / step);
 
 /** Returns the line chart of a matrix result. The legend shows the last value of each series. */
-export function buildMetricChart(matrix, range) {
-  const step = chooseStep(range);
+export function buildMetricChart(matrix, range, { start, end, step }) {
   const series = matrix.slice(0, maxSeriesCount).map(({ metric, values: samples }, seriesIndex) => {
     const values = [];
     for (const [seconds, text] of samples) {
-      values[getPointIndex(seconds, range.start, step)] = Number(text.replace("Inf", "Infinity"));
+      values[getPointIndex(seconds, start, step)] = Number(text.replace("Inf", "Infinity"));
     }
     return { name: formatLabels(metric), color: getPaletteColor(seriesIndex), values, summary: values.at(-1) };
   });
-  const times = listTimes(range.start, step, Math.floor((range.end - range.start) / step) + 1);
+  const times = listTimes(start, step, Math.floor((end - start) / step) + 1);
   return { range, series, times, isStacked: false };
 }
 
@@ -40,9 +51,9 @@ export async function fetchVolumeChart({ api, query, range }) {
   // A window includes its end and a log query excludes it, so each evaluation is one nanosecond early.
   const { result } = await api.fetchData("query_range", {
     query: buildVolumeQuery(query, step),
-    start: toNanoseconds(range.start + step) - 1n,
+    start: toNanoseconds(range.start) + toNanoseconds(duration) / BigInt(barCount) - 1n,
     end: toNanoseconds(range.end) - 1n,
-    step: `${step}ms`,
+    step: step / 1000,
   });
   const series = levels.map((level) => ({ name: level, color: level, values: [], summary: 0 }));
   for (const { metric, values: samples } of result) {

@@ -1,32 +1,47 @@
 // The page's state, which is exactly what its URL holds. The token is not part of it.
 //
 // A state is {view, tenant, query, isLive, since, start, end}. The time range is the last `since` seconds or, if
-// `since` is 0, from `start` to `end` in Unix milliseconds. Both are whole seconds.
+// `since` is 0, from `start` to `end` in Unix milliseconds. readState adds `error`, which
+// describes an invalid range and is otherwise empty.
 
 const defaultSince = 900;
 
+const timePattern = /^\d{4}-\d\d-\d\d([T ]\d\d:\d\d(:\d\d(\.\d{1,3}0*)?)?(Z|[+-]\d\d:\d\d)?)?$/i;
+
+/** Returns NaN unless text is a time in whole milliseconds. */
 function parseTime(text) {
-  return Math.floor(Date.parse(text) / 1000) * 1000;
+  // A query string decodes the unescaped + of an offset as a space.
+  const restored = text?.replace(/(:[\d.]+) (\d\d:\d\d)$/, "$1+$2");
+  return timePattern.test(restored) ? Date.parse(restored) : Number.NaN;
 }
 
 export function readState() {
   const parameters = new URLSearchParams(location.search);
   const [start, end] = [parseTime(parameters.get("start")), parseTime(parameters.get("end"))];
   const since = Math.floor(Number(parameters.get("since")));
-  const relativeSince = since > 0 && since < Date.now() / 1000 ? since : defaultSince;
+  const isSinceValid = since > 0 && since < Date.now() / 1000;
+  const isFixed = !Number.isNaN(start) && !Number.isNaN(end);
+  let error = "";
+  if (!isFixed && (parameters.has("start") || parameters.has("end"))) {
+    error = "start and end in the URL must both be times such as 2027-01-07T13:04:05.678Z, in whole milliseconds.";
+  } else if (!isFixed && parameters.has("since") && !isSinceValid) {
+    error = "since in the URL must be a positive number of seconds.";
+  }
+  const relativeSince = isSinceValid ? since : defaultSince;
   return {
     view: parameters.get("view") === "ring" ? "ring" : "logs",
     tenant: parameters.get("tenant") ?? "",
     query: parameters.get("query") ?? "",
     isLive: parameters.has("live"),
-    since: Number.isNaN(start) || Number.isNaN(end) ? relativeSince : 0,
+    since: isFixed ? 0 : relativeSince,
     start,
     end,
+    error,
   };
 }
 
-/** Adds a history entry, unless the URL already holds state. */
-export function writeState(state) {
+/** Adds a history entry, or replaces the current one, unless the URL already holds state. */
+export function writeState(state, { replacesEntry = false } = {}) {
   const parameters = {
     view: state.view === "ring" && "ring",
     tenant: state.tenant,
@@ -37,7 +52,7 @@ export function writeState(state) {
     end: !state.since && new Date(state.end).toISOString(),
   };
   const search = `?${new URLSearchParams(Object.entries(parameters).filter(([, value]) => value))}`;
-  if (search !== location.search) history.pushState(null, "", search);
+  if (search !== location.search) history[replacesEntry ? "replaceState" : "pushState"](null, "", search);
 }
 
 /** Returns the time range of state at this moment, as {start, end}. */

@@ -1,18 +1,40 @@
 import { decodeEntries } from "./api.js";
+import { getElement } from "./dom.js";
 import { createRowFactory } from "./entries.js";
 import { formatCount, formatNumber, toNanoseconds } from "./format.js";
 
 const initialRowCount = 100;
 const maxRowCount = 1000;
+/** A page cannot see pings, but with resume_from the server sends its position every 10 seconds. */
+const silenceTimeout = 15_000;
+const liveButton = getElement("live");
 
 /** Puts the new entries of search at the top of entriesElement. Rejects when the connection closes. */
-export function followTail(search, entriesElement, statusElement) {
+export function followTail(search, entriesElement, statusElement, errorElement) {
   const { api, query, range } = search;
   const createRow = createRowFactory(search);
-  const socket = api.openTail({ query, start: toNanoseconds(range.start), limit: initialRowCount });
+  const socket = api.openTail({ query, start: toNanoseconds(range.start), limit: initialRowCount, resume_from: 0 });
   let receivedCount = 0;
   let droppedCount = 0;
+  let silenceTimer;
+  const showDisconnected = () => {
+    clearTimeout(silenceTimer);
+    liveButton.classList.remove("connected");
+    statusElement.textContent = "";
+  };
+  const restartSilenceTimer = () => {
+    clearTimeout(silenceTimer);
+    silenceTimer = setTimeout(() => {
+      showDisconnected();
+      errorElement.textContent = `The node has sent nothing for ${silenceTimeout / 1000} s, so new lines may be missing. Press Run to reconnect.`;
+    }, silenceTimeout);
+  };
+  restartSilenceTimer();
+  api.signal.addEventListener("abort", showDisconnected);
   const showStatus = () => {
+    restartSilenceTimer();
+    liveButton.classList.add("connected");
+    errorElement.textContent = "";
     const parts = ["Live", `${formatCount(receivedCount, "line")} received`];
     if (receivedCount > maxRowCount) parts.push(`the last ${formatNumber(maxRowCount)} are shown`);
     if (droppedCount > 0) parts.push(`at least ${formatCount(droppedCount, "line")} dropped by the server`);
@@ -32,8 +54,8 @@ export function followTail(search, entriesElement, statusElement) {
   return new Promise((_, reject) => {
     socket.addEventListener("close", ({ reason }) => {
       if (api.signal.aborted) return reject(api.signal.reason);
-      statusElement.textContent = "";
-      reject(new Error(`The live tail ended: ${reason || "the connection was closed"}. Press Run to reconnect.`));
+      showDisconnected();
+      reject(new Error(`The live tail ended: ${reason || "the connection was closed"}. Select Live to reconnect.`));
     });
   });
 }

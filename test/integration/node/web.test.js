@@ -1,64 +1,10 @@
-// Tests the built-in web page in headless Chromium. web_test.go starts the clusters and sets the variables.
+// Tests the functions of the web page.
 
 import assert from "node:assert/strict";
-import { after, test } from "node:test";
-import { chromium } from "playwright-core";
+import { test } from "node:test";
+import { baseRange, baseTime, enterText, openPage, pushStream, waitForTexts } from "./web_driver.js";
 
-const { CHROMIUM_PATH, HEADER_NODE_URL, TOKEN_NODE_URL, TOKEN } = process.env;
-const timeout = 30_000;
-/** A whole minute, at least five minutes ago. */
-const baseTime = Math.floor(Date.now() / 60_000) * 60_000 - 300_000;
-const baseRange = { start: new Date(baseTime).toISOString(), end: new Date(baseTime + 60_000).toISOString() };
-
-const browser = await chromium.launch({ executablePath: CHROMIUM_PATH });
-after(() => browser.close());
-
-/** Each of values is [offset from baseTime in nanoseconds, line], with optional structured metadata. */
-async function pushStream({ url = HEADER_NODE_URL, tenant, token = "" }, stream, values) {
-  const encodeValue = ([offset, ...rest]) => [String(BigInt(baseTime) * 1_000_000n + BigInt(offset)), ...rest];
-  const response = await fetch(`${url}/loki/api/v1/push`, {
-    method: "POST",
-    headers: { "Content-Type": "application/json", "X-Scope-OrgID": tenant, Authorization: `Bearer ${token}` },
-    body: JSON.stringify({ streams: [{ stream, values: values.map(encodeValue) }] }),
-  });
-  assert.equal(response.status, 204, await response.text());
-}
-
-/** Opens the page. The test fails on a script error, a dialog, a policy violation or a request to another origin. */
-async function openPage(context, parameters, url = HEADER_NODE_URL) {
-  const page = await browser.newPage({ timezoneId: "Asia/Kolkata" });
-  page.setDefaultTimeout(timeout);
-  const problems = [];
-  page.on("pageerror", (error) => problems.push(error.stack));
-  page.on("dialog", (dialog) => problems.push(`dialog: ${dialog.message()}`));
-  page.on(
-    "console",
-    (message) => /Content Security Policy|Trusted/.test(message.text()) && problems.push(message.text()),
-  );
-  page.on("request", (request) => request.url().startsWith(`${url}/`) || problems.push(`request: ${request.url()}`));
-  context.after(async () => {
-    await page.close();
-    assert.deepEqual(problems, []);
-  });
-  await page.goto(`${url}/?${new URLSearchParams(parameters)}`);
-  return page;
-}
-
-/** Waits until the elements of selector have exactly the expected texts. */
-async function waitForTexts(page, selector, expected) {
-  const deadline = Date.now() + timeout;
-  for (;;) {
-    const actual = await page.locator(selector).allTextContents();
-    if (Date.now() > deadline) return assert.deepEqual(actual, expected);
-    if (JSON.stringify(actual) === JSON.stringify(expected)) return;
-    await page.waitForTimeout(20);
-  }
-}
-
-async function enterText(page, label, text) {
-  await page.getByLabel(label, { exact: true }).fill(text);
-  await page.keyboard.press("Enter");
-}
+const { TOKEN_NODE_URL, TOKEN } = process.env;
 
 test("HTML in lines, labels and metadata stays text", async (context) => {
   const html = `<img src=x onerror="alert(1)"><script>alert(2)</script><b>bold</b> &amp; \\`;
@@ -213,7 +159,7 @@ test("the live tail shows each line of its tenant once", async (context) => {
 
 test("a token authorizes searches and tails, and is in no URL", async (context) => {
   await pushStream({ url: TOKEN_NODE_URL, tenant: "acme", token: TOKEN }, { app: "a" }, [[0, "secret"]]);
-  const page = await openPage(context, { query: '{app="a"}' }, TOKEN_NODE_URL);
+  const page = await openPage(context, { query: '{app="a"}' }, { url: TOKEN_NODE_URL });
   const urls = [];
   for (const event of ["request", "websocket", "framenavigated"]) page.on(event, (source) => urls.push(source.url()));
   await page.getByRole("alert").getByText("A token is required").waitFor();

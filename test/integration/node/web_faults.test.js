@@ -1,0 +1,81 @@
+// Tests the web page while its node is silent or gone. The browser's routes stand for the faults, and its clock is advanced.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { enterText, openPage, pushStream, waitForTexts } from "./web_driver.js";
+
+const neverRespond = () => {};
+const installClock = (page) => page.clock.install();
+
+/** Opens a live tail whose messages come from the returned socket. */
+async function openLivePage(context) {
+  let setSocket;
+  const socket = new Promise((resolve) => {
+    setSocket = resolve;
+  });
+  const prepare = async (page) => {
+    await installClock(page);
+    await page.routeWebSocket(/tail/, setSocket);
+  };
+  const page = await openPage(context, { query: '{app="a"}', live: "1" }, { prepare });
+  await waitForTexts(page, "#search-status", ["Live · 0 lines received"]);
+  return { page, socket: await socket };
+}
+
+test("Live warns while its node is silent", async (context) => {
+  const { page, socket } = await openLivePage(context);
+  await page.clock.fastForward(20_000);
+  await page.getByRole("alert").getByText("has sent nothing").waitFor();
+  assert.equal(await page.locator("#live.connected").count(), 0);
+  socket.send('{"streams":[]}');
+  await page.locator("#live.connected").waitFor();
+  await waitForTexts(page, "#search-error", [""]);
+});
+
+test("Live is off after its connection ends, and after an invalid query", async (context) => {
+  const { page, socket } = await openLivePage(context);
+  await socket.close();
+  await page.getByRole("alert").getByText("The live tail ended").waitFor();
+  await page.getByRole("button", { name: "Live", pressed: false }).waitFor();
+  await page.getByRole("button", { name: "Live" }).click();
+  await page.locator("#live.connected").waitFor();
+  await enterText(page, "LogQL query", "{");
+  await page.getByRole("button", { name: "Live", pressed: false }).waitFor();
+  assert.equal(await page.locator("#live.connected").count(), 0);
+});
+
+for (const [state, handleRequest] of [
+  ["silent", neverRespond],
+  ["gone", (route) => route.abort()],
+]) {
+  test(`the ring is removed when its node is ${state}`, async (context) => {
+    const page = await openPage(context, { view: "ring" }, { prepare: installClock });
+    await page.locator(".badge").first().waitFor();
+    await page.route("**/admin/ring", handleRequest);
+    await page.waitForRequest("**/admin/ring");
+    await page.clock.fastForward(10_000);
+    await waitForTexts(page, ".badge", []);
+    await page.getByRole("alert").getByText("The request to").waitFor();
+    await page.unrouteAll();
+    await page.locator(".badge").first().waitFor();
+  });
+}
+
+test("a search on a silent node warns, and then fails", async (context) => {
+  const page = await openPage(context, {}, { prepare: installClock });
+  await page.route("**/query_range", neverRespond);
+  await enterText(page, "LogQL query", '{app="a"}');
+  await page.clock.fastForward(10_000);
+  await page.getByRole("status").getByText("no answer").waitFor();
+  await page.clock.fastForward(120_000);
+  await page.getByRole("alert").getByText("no answer within 120 s").waitFor();
+});
+
+test("the labels of a tenant are removed when another is entered", async (context) => {
+  await pushStream({ tenant: "first" }, { app: "private" }, [[0, "line"]]);
+  const page = await openPage(context, { tenant: "first" });
+  await page.getByRole("button", { name: "private" }).waitFor();
+  await page.route("**/labels", neverRespond);
+  await enterText(page, "Tenant", "second");
+  await waitForTexts(page, "#labels", ["Loading…"]);
+});
