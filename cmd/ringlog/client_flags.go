@@ -42,7 +42,7 @@ func addClientFlags(command *cobra.Command) *clientFlags {
 }
 
 // getConfig returns the client configuration of the flags and the environment. Retries are reported on stderr. A
-// server that was never reached is not retried, since the likely cause is a wrong URL.
+// server that was never reached is retried only with an explicit --retry-timeout, since the likely cause is a wrong URL.
 func (f *clientFlags) getConfig() client.Config {
 	var hasConnected atomic.Bool
 	// A custom dialer selects HTTP/1.1. Over HTTP/2, a retry would reuse the connection to a silent node.
@@ -57,10 +57,11 @@ func (f *clientFlags) getConfig() client.Config {
 		return connection, err
 	}
 	shouldRetry := func(err error) bool {
-		if hasConnected.Load() {
+		isRetried := hasConnected.Load() || f.command.Flags().Changed("retry-timeout")
+		if isRetried {
 			f.command.PrintErrf("ringlog: retrying after: %v\n", err)
 		}
-		return hasConnected.Load()
+		return isRetried
 	}
 	return client.Config{
 		URL:        cmp.Or(f.url, os.Getenv("RINGLOG_URL"), defaultServerURL),

@@ -82,3 +82,10 @@ func TestRetryUsesANewConnection(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestExplicitRetryTimeoutCoversANodeThatIsDownAtTheStart(t *testing.T) {
+	// No server can listen on port 0.
+	if _, messages, _ := runCommandLine(t, "line\n", "push", "--retry-timeout", "1s", "--url", "http://127.0.0.1:0"); !strings.Contains(messages, "retrying") {
+		t.Errorf("the command printed %q; expected a retry", messages)
+	}
+}

@@ -2,7 +2,8 @@
 import pino from "pino";
 
 const [host, ...messages] = process.argv.slice(2);
-const options = { host, labels: { app: "checkout" }, headers: { "X-Scope-OrgID": "acme" } };
+const batching = { interval: 1, maxBufferSize: 0 };
+const options = { host, labels: { app: "checkout" }, headers: { "X-Scope-OrgID": "acme" }, batching };
 const transport = pino.transport({ target: "pino-loki", options });
 const logger = pino({ base: undefined }, transport);
 for (const message of messages) logger.warn(message);
