@@ -3,6 +3,8 @@ package test
 import (
 	"context"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -61,4 +63,20 @@ func TestEveryExitWithUnflushedRecordsWarns(t *testing.T) {
 	for node, expected := range map[*localcluster.Process]int{flushed: 0, crashed: 1, interrupted: 1} {
 		requireEqual(t, expected, countLogLines(node, "acknowledged lines may be lost"))
 	}
+}
+
+// Opening a named pipe blocks, like any access to a stalled disk.
+func TestNodeOnAStalledDiskWarnsAndExitsAfterSIGTERM(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{NodeCount: 3})
+	node := cluster.Nodes[0]
+	cluster.getClient(t, 0, "acme").push(newStream(labels{"app": "a"}, baseTime, "unflushed"))
+	node.Kill()
+	identityPath := filepath.Join(node.DataDirectory, "identity")
+	requireNoError(t, os.Remove(identityPath))
+	requireNoError(t, syscall.Mkfifo(identityPath, 0o600))
+	startWithoutWaiting(node)
+	waitUntil(t, "the node has started", func() bool { return strings.Count(node.ReadLogTail(10_000), "msg=starting") == 2 })
+	requireNoError(t, node.Signal(syscall.SIGTERM))
+	waitUntil(t, "the node warns", func() bool { return strings.Contains(node.ReadLogTail(10), "acknowledged lines may be lost") })
 }

@@ -57,15 +57,20 @@ func newServeCommand() *cobra.Command {
 	return command
 }
 
-// exitOnSecondSignal lets the second of signals terminate the process, after the warning that every exit needs.
+// stopTimeout ends a stop that hangs, as on a stalled disk, before an orchestrator sends SIGKILL at 30 s.
+const stopTimeout = 29 * time.Second
+
+// exitOnSecondSignal lets the second of signals, or stopTimeout after the first, terminate the process after the warning
+// that every exit needs.
 func exitOnSecondSignal(signals <-chan os.Signal, config node.Config) {
-	<-signals
-	second := (<-signals).(syscall.Signal)
-	signal.Reset(second)
-	terminate := func() { _ = syscall.Kill(os.Getpid(), second) } // A process may always signal itself.
-	time.AfterFunc(time.Second, terminate)                        // The disk may hang.
+	received := <-signals
+	select {
+	case received = <-signals:
+	case <-time.After(stopTimeout):
+	}
 	node.WarnAboutUnflushedRecords(config)
-	terminate()
+	signal.Reset(received)
+	_ = syscall.Kill(os.Getpid(), received.(syscall.Signal)) // A process may always signal itself.
 }
 
 func addNodeFlags(flags *pflag.FlagSet, config *node.Config) {

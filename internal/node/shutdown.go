@@ -74,7 +74,15 @@ func (s *services) restoreStop(ctx context.Context) {
 
 // WarnAboutUnflushedRecords logs an error unless the data directory is known to hold no unflushed record.
 func WarnAboutUnflushedRecords(config Config) {
-	if config.DataDirectory != "" && ingester.MayHoldUnflushedRecords(config.DataDirectory) {
+	const diskTimeout = 500 * time.Millisecond
+	result := make(chan bool, 1)
+	go func() { result <- config.DataDirectory != "" && ingester.MayHoldUnflushedRecords(config.DataDirectory) }()
+	mayHoldRecords := true
+	select {
+	case mayHoldRecords = <-result:
+	case <-time.After(diskTimeout):
+	}
+	if mayHoldRecords {
 		config.Logger.Error("acknowledged lines may be lost if this node's data directory is discarded", "directory", config.DataDirectory)
 	}
 }

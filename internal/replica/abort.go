@@ -33,12 +33,17 @@ func (r *Replica) forgetObsoleteAborts() {
 	}
 }
 
-// selectAborted returns the damaged records of p about which its current generation has a durable promise.
+// selectAborted returns the damaged records of p about which its current generation has a durable promise. It omits
+// those that another replica holds: this one may have copied them since, or have lost its vote with its disk.
 func (r *Replica) selectAborted(p *peer) model.IDSet {
 	if r.savedState.AbortedSeen[p.rank] != r.savedState.Seen[p.rank] {
 		return nil
 	}
-	return r.savedState.Aborted.Intersect(p.summary.Damaged)
+	aborted := r.savedState.Aborted.Intersect(p.summary.Damaged).Subtract(r.recordIDs).Subtract(r.damagedIDs)
+	if other := r.getOtherPeer(p); other.summary != nil && !other.isLost {
+		return aborted.Subtract(other.summary.Records).Subtract(other.summary.Damaged)
+	}
+	return aborted
 }
 
 // selectAbortedByPeers returns those of the damaged records ids that both peers have aborted. With shouldSkipLostPeers, it

@@ -140,3 +140,26 @@ func TestReplicaWithUnreadableFilesCatchesUpOnlyFromCompletePeers(t *testing.T) 
 	p.requireReady(0, false)
 	p.requireReady(1, false)
 }
+
+// Rank 2 aborts the record during the first read error, and then copies it. Rank 1 has lost its vote with its disk.
+func TestAbortOfARecordThatWasCopiedLaterDropsNoCopy(t *testing.T) {
+	p := newTestPartition(t)
+	id := p.appendRecord(0, 1).ID
+	p.nodes[1].isStopped = true
+	p.nodes[0].failReads(id, errInjected)
+	p.runFor(2 * repairTime)
+	clear(p.nodes[0].disk.readErrors)
+	p.runFor(2 * repairTime)
+	p.nodes[1].restart(false)
+	p.runFor(repairTime)
+	p.requireReady(1, true)
+	p.requireHoldings([]int{0, 2}, 1, 0)
+
+	p.nodes[0].failReads(id, errInjected)
+	p.nodes[2].failReads(id, errInjected)
+	p.runFor(repairTime)
+	clear(p.nodes[0].disk.readErrors)
+	clear(p.nodes[2].disk.readErrors)
+	p.runFor(repairTime)
+	p.requireHoldings([]int{0, 2}, 1, 0)
+}

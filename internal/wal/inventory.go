@@ -59,8 +59,13 @@ func (l *Log) writeInventory() error {
 	return nil
 }
 
+// createPositionFile overwrites a valid file in place, so that a crash never leaves it empty.
 func (l *Log) createPositionFile() error {
-	file, err := l.config.FS.Create(GetPositionPath(l.config.Directory))
+	openFile := l.config.FS.Open
+	if positions, _ := l.readNumbers(positionName); len(positions) != 1 {
+		openFile = l.config.FS.Create
+	}
+	file, err := openFile(GetPositionPath(l.config.Directory))
 	if err != nil {
 		return err
 	}

@@ -206,3 +206,27 @@ func TestUnreadableSegmentIsSkippedAndKept(t *testing.T) {
 		t.Errorf("once the segment is readable, the log has %d entries, expected 41", len(entries))
 	}
 }
+
+func TestStartThatIsInterruptedAtAnyChangeKeepsTheLogIntact(t *testing.T) {
+	for changeLimit, isInterrupted := 0, true; isInterrupted; changeLimit++ {
+		fs := vfstest.NewMemory()
+		log, _ := openFilledLog(t, fs)
+		closeLog(t, log)
+		changeCount := 0
+		fs.SetHook(func() error {
+			if changeCount++; changeCount > changeLimit {
+				return errors.New("the process has ended")
+			}
+			return nil
+		})
+		config := Config{FS: fs, Directory: "wal", RequiresInventory: true, Logger: slog.New(slog.DiscardHandler)}
+		log, _, err := Open(config, func([]byte, Location) error { return nil })
+		if isInterrupted = err != nil; !isInterrupted {
+			_ = log.Close() // The hook fails it.
+		}
+		fs.SetHook(func() error { return nil })
+		if !checkReopenedLog(t, fs, true) {
+			t.Fatalf("the log is not intact after a start that ended after %d changes", changeLimit)
+		}
+	}
+}
