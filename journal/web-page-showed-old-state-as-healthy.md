@@ -11,6 +11,7 @@ the page.
 **Fix.** Each request has a timeout, and a failed refresh removes the ring. The tail asks for positions, which arrive every 10
 seconds, and Live is green only while they do. It turns off when the tail ends or cannot start.
 
-**Tests.** `web_faults.test.js`.
+**Tests.** `web_faults.test.js`, `TestIdleTailSendsHeartbeatsWhileItsReadsSucceed`.
 
-**Cost.** Each frame of the page's tail has the fields for resuming.
+**Cost.** Each frame of the page's tail has the fields for resuming, and an idle tail with `resume_from` gets a frame every 10
+seconds.

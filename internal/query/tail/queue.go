@@ -25,6 +25,8 @@ const (
 	timestampBytes     = 8
 	// positionInterval is the progress after which a message is sent only for its position.
 	positionInterval = 10 * time.Second
+	// heartbeatInterval is the time after which a resumable tail repeats its position, since a browser cannot see pings.
+	heartbeatInterval = 10 * time.Second
 )
 
 var errTooManyDropped = status.Errorf(status.RateLimited,
@@ -79,6 +81,7 @@ type queue struct {
 	droppedBytes int
 	// Every entry with an Arrival before position has been added.
 	position, sentPosition int64
+	heartbeatTime          time.Time
 }
 
 func newQueue(delay time.Duration) *queue {
@@ -120,6 +123,13 @@ func (q *queue) advancePosition(position int64) {
 	q.position = max(q.position, position)
 }
 
+// postponeHeartbeat keeps a tail whose reads fail from looking healthy.
+func (q *queue) postponeHeartbeat() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.heartbeatTime = time.Now().Add(heartbeatInterval)
+}
+
 func (q *queue) addEntry(entry logql.Entry, stored Copy) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -157,8 +167,9 @@ func (q *queue) takeMessage(isFinal bool) (message Message, isEmpty bool) {
 		message.Position = min(message.Position, q.entries[index].position)
 	}
 	isEmpty = len(message.Entries) == 0 && len(message.Dropped) == 0 && message.Position < q.sentPosition+positionInterval.Microseconds()
+	isEmpty = isEmpty && (q.sentPosition == 0 || time.Now().Before(q.heartbeatTime))
 	if !isEmpty {
-		q.sentPosition = max(q.sentPosition, message.Position)
+		q.sentPosition, q.heartbeatTime = max(q.sentPosition, message.Position), time.Now().Add(heartbeatInterval)
 	}
 	return message, isEmpty
 }

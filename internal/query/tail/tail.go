@@ -116,6 +116,9 @@ func (t *Tail) pollSource(ctx context.Context, read func(context.Context, Visito
 		if status.GetCode(err) == status.InvalidArgument || isFinalError(err) {
 			return err
 		}
+		if err != nil {
+			t.queue.postponeHeartbeat()
+		}
 		t.finishRead()
 		if lastProgress = current.progressTime; err == nil {
 			lastProgress = time.Now()

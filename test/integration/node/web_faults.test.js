@@ -79,3 +79,13 @@ test("the labels of a tenant are removed when another is entered", async (contex
   await enterText(page, "Tenant", "second");
   await waitForTexts(page, "#labels", ["Loading…"]);
 });
+
+test("an idle tail receives frames from a healthy node", async (context) => {
+  let frameCount = 0;
+  const prepare = (page) => page.on("websocket", (socket) => socket.on("framereceived", () => frameCount++));
+  const page = await openPage(context, { tenant: "idle", query: '{app="a"}', live: "1" }, { prepare });
+  for (const deadline = Date.now() + 45_000; frameCount < 2; await page.waitForTimeout(100)) {
+    assert.ok(Date.now() < deadline, `${frameCount} frames arrived in 45 s`);
+  }
+  await page.locator("#live.connected").waitFor();
+});
