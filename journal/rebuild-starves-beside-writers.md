@@ -8,7 +8,8 @@
 discarded all of its work.
 
 **Fix.** The rebuild builds its tree once. Each attempt at the PUT applies only the changes that writers have committed since.
+The rewrite that follows runs on the tenant's owner. On another node, it competed with other merges, and could end with 500.
 
-**Test.** `TestRebuildsFinishBesideWritersAndEachOther`.
+**Tests.** `TestRebuildsFinishBesideWritersAndEachOther`, `TestRebuildLeavesTheRewriteToTheOwner`.
 
 **Cost.** The rebuild holds the readable pages of the manifest in memory.

@@ -44,11 +44,17 @@ func (c *Compactor) CompactAll(ctx context.Context, deletionDelay time.Duration)
 	failures.Add(c.DeletePublishedLevel0(ctx, deletionDelay))
 	tenants, err := c.store.ListTenants(ctx)
 	failures.Add(err)
+	failures.Add(c.compactOnOwners(ctx, tenants, deletionDelay))
+	return failures.Err()
+}
+
+// compactOnOwners rewrites tenants to their final form. An owner runs one pass over a tenant at a time, so concurrent
+// calls do not supersede each other's merges.
+func (c *Compactor) compactOnOwners(ctx context.Context, tenants []string, deletionDelay time.Duration) error {
 	if c.config.Cluster != nil {
 		tenants = c.delegateTenants(ctx, tenants, deletionDelay)
 	}
-	failures.Add(c.RunTask(ctx, Task{Tenants: tenants, DeletionDelay: deletionDelay}))
-	return failures.Err()
+	return c.RunTask(ctx, Task{Tenants: tenants, DeletionDelay: deletionDelay})
 }
 
 // dropNotices has a timeout after a failed publication, because replicas keep the notices of damaged objects.

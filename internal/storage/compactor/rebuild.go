@@ -9,7 +9,6 @@ import (
 	"ringlog/internal/catalog"
 	"ringlog/internal/memory"
 	"ringlog/internal/status"
-	"ringlog/internal/storage/compact"
 	"ringlog/internal/storage/merge"
 )
 
@@ -43,7 +42,7 @@ func (c *Compactor) Rebuild(ctx context.Context, key string) error {
 	return errors.Join(
 		catalog.RetryConflicts(func() error { return c.PublishDeferredTenant(ctx, tenant) }),
 		c.collector.CollectTenant(ctx, tenant, catalog.CollectPreviousEpochs, c.config.DeletionDelay),
-		c.tenants.CompactTenant(ctx, tenant, compact.Forced, c.config.DeletionDelay))
+		c.compactOnOwners(ctx, []string{tenant}, c.config.DeletionDelay))
 }
 
 // RebuildManifest is the first step of Rebuild. It deletes nothing, and leaves the duplicates to compaction.

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
+
 	"ringlog/internal/bucket"
 	"ringlog/internal/status"
 )
@@ -109,5 +111,18 @@ func TestCopiesOfAnInterruptedRebuildAreCollected(t *testing.T) {
 		f.bucket.SetHook(nil)
 		f.runInBackground(2*day, f.flusher)
 		f.requireFinalForm()
+	})
+}
+
+// A rewrite on another node would compete with the owner's compaction, and with that of a second rebuild.
+func TestRebuildLeavesTheRewriteToTheOwner(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		requireNoError(t, f.flusher.Publish(t.Context(), f.flushTenants(1, 1)))
+		cluster := f.newCluster(2)
+		requireNoError(t, cluster.nodes["1"].Rebuild(t.Context(), "manifests/tenant-0"))
+		if testutil.ToFloat64(cluster.nodes["0"].metrics.compacted.Entries) == 0 {
+			t.Error("the tenant's owner has committed no merge")
+		}
+		f.requireEntries(1)
 	})
 }
