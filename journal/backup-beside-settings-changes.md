@@ -12,3 +12,7 @@ each index. Mixing old and new pages could give a retention that never applied. 
 version, it refuses and names `repair-settings`. This also restores backups that 7bdbd10 took.
 
 **Tests.** `TestCopyWithPagesOfLaterVersionsIsCompleted`, `TestCopyWithoutAnyVersionOfAPageIsRefused`.
+
+**Follow-up.** An independent tester (a model), on this fix, found that a page that an earlier backup had left could revive a
+removed override, and so delete lines. Pages that are not newer than the root count only if it names them.
+`TestCompletedCopyIgnoresAPageThatItsRootHasDropped`.

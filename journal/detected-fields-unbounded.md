@@ -11,3 +11,8 @@
 field whose values are requested, and stops when the sample is full. The names of the fields have a documented budget.
 
 **Tests.** `TestFieldSampleEndsAtTheQueryDeadline`, `TestFieldSampleStaysWithinItsReservation`.
+
+**Follow-up.** An independent tester (a model), on this fix, found that the first version deadlocked: it waited for a worst-case
+reservation from the shared pool, of which its own entries held a part. The sample now reserves what it really takes, without
+waiting, and gets 429 if that fails. The memory for parsing one line is bounded by the label limit and the CPU slots, as in a
+task. `TestFieldSampleDoesNotWaitForTheMemoryOfItsOwnEntries`.

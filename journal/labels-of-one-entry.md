@@ -18,3 +18,7 @@ report.
 `TestLabelLimitGivesOneResultOnRowsAndColumns`.
 
 **Cost.** A comparison for each extracted label.
+
+**Follow-up.** An independent tester (a model), on this fix, found that `| __error__=""` did not skip such an entry. It now does
+in a metric query. In a log query the error is still set after the filters, as the documents say: they would otherwise have to
+extract all labels of every line.

@@ -13,3 +13,7 @@ lengthen the record after it appears was the alternative, but lines could expire
 **Tests.** `TestNewTenantGetsTheLongestRetentionOfAnyFile`.
 
 **Cost.** One more write of the settings for each new value, and the member `proposed_retentions` of format 3.
+
+**Follow-up.** An independent tester (a model), on this fix, found that a section in the owner's file alone still applied. A
+proposal now needs the files of two nodes. `TestFileOfOneNodeDoesNotSetTheRetentionOfANewTenant`;
+`TestFileSetsTheRetentionOnlyOfATenantWithoutData` got a second node.

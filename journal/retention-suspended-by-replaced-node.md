@@ -9,3 +9,7 @@
 **Fix.** It waits for the serving nodes.
 
 **Tests.** `TestReplacedNodeDoesNotCountAsUnstarted`.
+
+**Follow-up.** An independent tester (a model), on this fix, found that a node that merely started late became `down`, which ended
+the suspension and deleted the lines that only its file kept. The root records the ring version at which the suspension began, and
+only nodes that were `down` by then are ignored.

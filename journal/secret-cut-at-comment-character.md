@@ -10,3 +10,6 @@
 go to the S3 library.
 
 **Tests.** `TestSecretKeepsCommentCharacters`.
+
+**Follow-up.** An independent tester (a model), on this fix, found that a comment after a tab became part of the secret. Any white
+space now starts one.

@@ -10,3 +10,7 @@ answered that the settings were intact.
 **Fix.** A waiting node raises it too (`Store.Load`).
 
 **Tests.** `TestRepairAcceptsDamageThatOnlyAWaitingNodeKnows`.
+
+**Follow-up.** An independent tester (a model), on this fix, found that one flipped bit in a node's version file now reached the
+marker, and stopped every start. The file has a checksum, and one without a checksum stops only its own node.
+`TestFlippedBitInAVersionFileOrMarkerDamagesNothing`, `TestVersionFileWithoutAChecksumStopsOnlyItsNode`.

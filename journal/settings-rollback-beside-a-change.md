@@ -13,3 +13,7 @@ compares its own copy.
 **Tests.** `TestRollbackBesideAChangeInFlightIsDetected`.
 
 **Cost.** One more GET for each node and change of the settings.
+
+**Follow-up.** An independent tester (a model), on this fix, found that a corrupt marker now kept running nodes from reading any
+change, and that nothing repaired it. The marker has a checksum, and a corrupt one counts as missing.
+`TestFlippedBitInAVersionFileOrMarkerDamagesNothing`.

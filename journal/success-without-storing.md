@@ -15,3 +15,7 @@ rejected, and its metadata is read.
 
 **Tests.** `TestExportWithOnlyUnknownContentIsRefused`, `TestUnknownContentBesideRecordsIsReportedOnlyWhereItReplacesThem`,
 `TestContentInAnUnknownFormIsKept`, `TestLegacyEntryWithAnotherMemberThanLineIsRejected`.
+
+**Follow-up.** An independent tester (a model), on this fix, found that an empty unknown member got 400, and that legacy metadata
+of a wrong type failed the whole push. The first is ignored, and the second rejects its entry.
+`TestLegacyMetadataOfAnotherTypeRejectsOnlyItsEntry`.

@@ -17,6 +17,7 @@ import (
 	"ringlog/internal/model"
 	"ringlog/internal/query/logs"
 	"ringlog/internal/query/plan"
+	"ringlog/internal/status"
 )
 
 const (
@@ -24,11 +25,9 @@ const (
 	// maxSampledLines bounds the parameter line_limit, and maxSampledValues the distinct values of all fields together.
 	maxSampledLines  = 5000
 	maxSampledValues = 200_000
-	// The names and paths of the fields may take from minFieldBytes to maxFieldBytes, by the size of the entries.
-	minFieldBytes, maxFieldBytes         = 1 << 20, 16 << 20
-	fieldOverheadBytes, pathElementBytes = 256, 16
-	// maxExtractionBytes bounds the memory of logql.ExtractFields for a line of an ordinary length.
-	maxExtractionBytes = 32 << 20
+	// maxFieldBytes bounds the names and paths of the fields, with their overheads.
+	maxFieldBytes                                            = 16 << 20
+	fieldOverheadBytes, pathElementBytes, valueOverheadBytes = 256, 16, 16
 )
 
 // fieldType is the narrowest type that all sampled values of a field have.
@@ -62,33 +61,19 @@ type fieldSample struct {
 	listedName   string
 	listedValues map[string]struct{}
 	valueCount   int
-	// remainingBytes is the room for further fields.
-	remainingBytes int
+	// fieldBytes and valueBytes approximate the memory of the sample.
+	fieldBytes, valueBytes int
 }
 
-// sampleFields parses entries within the memory, the CPU share and the deadline of the request of ctx.
+// sampleFields parses entries within the memory, the CPU share and the deadline of the request of ctx. It never waits for
+// memory, since the entries may hold what it would wait for.
 func (s *server) sampleFields(ctx context.Context, entries []logql.Entry, listedName string) (*fieldSample, error) {
-	// The factors are the most that a byte of input can need: as a new field, and as part of a flattened name.
-	const fieldFactor, extractionFactor = 32, 128
-	var totalBytes, maxBytes int
-	for index := range entries {
-		size := entries[index].EstimateBytes()
-		totalBytes, maxBytes = totalBytes+size, max(maxBytes, size)
-	}
-	sample := &fieldSample{
-		fields: map[string]*detectedField{}, listedName: listedName, listedValues: map[string]struct{}{},
-		remainingBytes: min(minFieldBytes+fieldFactor*totalBytes, maxFieldBytes),
-	}
+	sample := &fieldSample{fields: map[string]*detectedField{}, listedName: listedName, listedValues: map[string]struct{}{}}
 	slotRequest := getSlotRequest(ctx)
 	slotRequest.Priority = 0
 	ctx, cancel := plan.WithQueryDeadline(ctx, s.QueryTimeout)
 	defer cancel()
-	reservation, err := s.Memory.Reserve(ctx, memory.Request{
-		Class: memory.Aggregate, Tenant: slotRequest.Tenant, Bytes: int64(sample.remainingBytes + min(extractionFactor*maxBytes, maxExtractionBytes)),
-	})
-	if err != nil {
-		return nil, err
-	}
+	reservation := s.Memory.NewReservation(memory.Aggregate, slotRequest.Tenant)
 	reservation.ReleaseAfterResponse(ctx)
 	return sample, s.Scheduler.Run(ctx, slotRequest, func(checkpoint func() error) error {
 		for index := 0; index < len(entries) && sample.valueCount < maxSampledValues; index++ {
@@ -96,6 +81,9 @@ func (s *server) sampleFields(ctx context.Context, entries []logql.Entry, listed
 				return err
 			}
 			sample.addEntry(&entries[index])
+			if size := sample.fieldBytes + sample.valueBytes; !reservation.TryGrow(int64(size - baseQueryBytes)) {
+				return status.Errorf(status.RateLimited, "no memory is free for %d bytes of fields; retry, or lower line_limit", size)
+			}
 		}
 		return nil
 	})
@@ -121,12 +109,12 @@ func (s *fieldSample) addValue(parser string, extracted logql.Field) {
 	}
 	field := s.fields[extracted.Name]
 	if field == nil {
-		if s.remainingBytes <= 0 && extracted.Name != s.listedName {
+		if s.fieldBytes >= maxFieldBytes && extracted.Name != s.listedName {
 			return
 		}
 		field = &detectedField{Label: strings.Clone(extracted.Name), valueHashes: map[uint64]struct{}{}}
 		s.fields[field.Label] = field
-		s.remainingBytes -= fieldOverheadBytes + 2*len(field.Label) + pathElementBytes*len(extracted.JSONPath)
+		s.fieldBytes += fieldOverheadBytes + 2*len(field.Label) + pathElementBytes*len(extracted.JSONPath)
 	}
 	if parser != "" && !slices.Contains(field.Parsers, parser) {
 		field.Parsers = append(field.Parsers, parser)
@@ -138,7 +126,9 @@ func (s *fieldSample) addValue(parser string, extracted logql.Field) {
 	hash := xxh3.HashString(extracted.Value)
 	if _, isKnown := field.valueHashes[hash]; !isKnown {
 		field.valueHashes[hash] = struct{}{}
+		s.valueBytes += valueOverheadBytes
 		if field.Label == s.listedName {
+			s.valueBytes += len(extracted.Value)
 			s.listedValues[strings.Clone(extracted.Value)] = struct{}{}
 		}
 		field.Cardinality++

@@ -85,3 +85,17 @@ func TestQueryTimeoutIncludesTheWaitForMemory(t *testing.T) {
 		}
 	})
 }
+
+func TestFieldSampleDoesNotWaitForTheMemoryOfItsOwnEntries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newAdmissionServer(t)
+		defer memorytest.ExhaustClass(s.Memory, memory.LogResult, "acme").Release()
+		err := runAdmitted(t, s, func(ctx context.Context) error {
+			_, err := s.sampleFields(ctx, []logql.Entry{{Line: "a=" + strings.Repeat("x", 500_000)}}, "")
+			return err
+		})
+		if err != nil {
+			t.Error(err)
+		}
+	})
+}

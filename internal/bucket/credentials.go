@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -82,16 +84,20 @@ func (p *fileProvider) RetrieveWithCredContext(context *credentials.CredContext)
 func (p *fileProvider) readStaticKeys() (credentials.Value, error) {
 	homeDirectory, _ := os.UserHomeDir()
 	path := cmp.Or(p.Filename, os.Getenv("AWS_SHARED_CREDENTIALS_FILE"), filepath.Join(homeDirectory, ".aws", "credentials"))
-	file, err := ini.LoadSources(ini.LoadOptions{SpaceBeforeInlineComment: true, IgnoreContinuation: true}, path)
+	file, err := ini.LoadSources(ini.LoadOptions{IgnoreInlineComment: true, PreserveSurroundedQuote: true, IgnoreContinuation: true}, path)
 	if err != nil {
 		return credentials.Value{}, err
 	}
 	profile := file.Section(cmp.Or(p.Profile, os.Getenv("AWS_PROFILE"), "default"))
+	getValue := func(name string) string {
+		return strings.Trim(inlineComment.ReplaceAllString(profile.Key(name).Value(), ""), `"'`)
+	}
 	return credentials.Value{
-		AccessKeyID: profile.Key("aws_access_key_id").Value(), SecretAccessKey: profile.Key("aws_secret_access_key").Value(),
-		SessionToken: profile.Key("aws_session_token").Value(),
+		AccessKeyID: getValue("aws_access_key_id"), SecretAccessKey: getValue("aws_secret_access_key"), SessionToken: getValue("aws_session_token"),
 	}, nil
 }
+
+var inlineComment = regexp.MustCompile(`\s+[#;].*`)
 
 func (p *fileProvider) IsExpired() bool {
 	expiry := p.expiry.Load()

@@ -68,6 +68,8 @@ func TestLabelLimitGivesOneResultOnRowsAndColumns(t *testing.T) {
 		{line: longNamesLine, query: `count_over_time({app="a"} | json [1m])`, expectsError: true},
 		{line: longNamesLine, query: `count_over_time({app="a"} | json | z="2" [1m])`},
 		{line: longNamesLine, query: `sum by (z) (count_over_time({app="a"} | json | z="1" [1m]))`, expectedSeries: 1},
+		{line: longNamesLine, query: `count_over_time({app="a"} | json | __error__="" [1m])`},
+		{line: longNamesLine, query: `count_over_time({app="a"} | json | __error__!="" [1m])`},
 		{line: repeatedKeyLine, query: `count_over_time({app="a"} | json [1m])`, expectedSeries: 1},
 		{line: largeValueLine, query: `sum by (` + manyNames + `) (count_over_time({app="a"} | json ` + joinNumbered(`a%d="x"`, 40) + ` [1m]))`, expectsError: true},
 	} {

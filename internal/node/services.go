@@ -141,6 +141,7 @@ func (n *node) openResources(ctx context.Context, s *services) (err error) {
 		return err
 	}
 	if s.tenants, err = tenant.NewStore(tenant.Config{
+		NodeID: s.identity.ID, ReadRingVersion: s.readRingVersion,
 		FilePath: config.LimitsFile, Bucket: s.bucket, Logger: s.logger, Registerer: n.registry,
 		// The settings are recorded before s.catalog exists.
 		FenceExpiries: catalog.NewStore(catalog.Config{Bucket: s.bucket}).FenceCommits,

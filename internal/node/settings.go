@@ -132,18 +132,28 @@ func (s *services) IsSettingsOwner() bool {
 }
 
 // CheckAllNodesStarted implements tenant.Cluster.
-func (s *services) CheckAllNodesStarted(ctx context.Context) error {
+func (s *services) CheckAllNodesStarted(ctx context.Context, ringVersion uint64) error {
 	current := s.rings.Current()
 	if current == nil {
 		return ring.ErrNoRing
 	}
-	return s.checkNodesStarted(ctx, current.Nodes)
+	return s.checkNodesStarted(ctx, current.Nodes, ringVersion)
 }
 
-// checkNodesStarted ignores the members that were removed or replaced, since they may never start.
-func (s *services) checkNodesStarted(ctx context.Context, members []ring.Node) error {
-	serving := slices.DeleteFunc(slices.Clone(members), func(member ring.Node) bool { return !member.IsServing() })
-	return s.sendSettingsRequest(ctx, serving, settingsRequest{}, func(_ settingsResponse, err error) error { return err })
+func (s *services) readRingVersion(ctx context.Context) (uint64, error) {
+	stored, err := ring.Read(ctx, s.bucket, ring.Stored{})
+	if err != nil || stored.Ring == nil {
+		return 0, err
+	}
+	return stored.Ring.Version, nil
+}
+
+// checkNodesStarted ignores the members that may never start. One that was replaced after ringVersion may just be late.
+func (s *services) checkNodesStarted(ctx context.Context, members []ring.Node, ringVersion uint64) error {
+	expected := slices.DeleteFunc(slices.Clone(members), func(member ring.Node) bool {
+		return !member.IsServing() && (member.State != ring.StateDown || member.StateVersion <= ringVersion)
+	})
+	return s.sendSettingsRequest(ctx, expected, settingsRequest{}, func(_ settingsResponse, err error) error { return err })
 }
 
 // HasData implements tenant.Cluster.

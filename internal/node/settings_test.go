@@ -29,10 +29,15 @@ func TestReplacedNodeDoesNotCountAsUnstarted(t *testing.T) {
 	}
 	members[3].RPCAddress = clustertest.FindFreeAddress(t)
 	s := &services{client: transporttest.StartClient(t, transport.ClientConfig{})}
-	for state, expectsError := range map[ring.NodeState]bool{ring.StateActive: true, ring.StateDown: false} {
-		members[3].State = state
-		if err := s.checkNodesStarted(t.Context(), members); (err != nil) != expectsError {
-			t.Errorf("with an absent node in state %v: error %v", state, err)
+	const upgradeRingVersion = 5
+	for _, test := range []struct {
+		state        ring.NodeState
+		stateVersion uint64
+		expectsError bool
+	}{{ring.StateActive, 1, true}, {ring.StateDown, 5, false}, {ring.StateDown, 6, true}, {ring.StateRemoved, 6, false}} {
+		members[3].State, members[3].StateVersion = test.state, test.stateVersion
+		if err := s.checkNodesStarted(t.Context(), members, upgradeRingVersion); (err != nil) != test.expectsError {
+			t.Errorf("with an absent node in state %v since version %d: error %v", test.state, test.stateVersion, err)
 		}
 	}
 }

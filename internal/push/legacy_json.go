@@ -46,10 +46,15 @@ func (d *Decoder) decodeLegacyEntry() {
 // decodeLegacyMetadata reads {"NAME": "VALUE"} or [{"name": "NAME", "value": "VALUE"}].
 func (d *Decoder) decodeLegacyMetadata() {
 	if d.json.peek() != '[' {
-		d.decodeJSONMetadata()
+		if d.expectMetadataObject() {
+			d.decodeJSONMetadata()
+		}
 		return
 	}
 	for range d.json.readElements() {
+		if !d.expectMetadataObject() {
+			continue
+		}
 		var name, value []byte
 		for key := range d.json.readMembers() {
 			switch text := d.json.readText(); string(key) {
@@ -61,6 +66,16 @@ func (d *Decoder) decodeLegacyMetadata() {
 		}
 		d.addMetadata(name, value, rankRecord)
 	}
+}
+
+// expectMetadataObject skips any other value than an object or null, and then invalidates the entry.
+func (d *Decoder) expectMetadataObject() bool {
+	if first := d.json.peek(); first == '{' || first == 'n' {
+		return true
+	}
+	d.json.skipValue(1)
+	d.invalidate("structured metadata is not an object")
+	return false
 }
 
 // parseRFC3339 also accepts the forms that time.Parse does not: lowercase letters, a space for T, and a leap second.

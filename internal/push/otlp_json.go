@@ -77,7 +77,10 @@ func transcodeUnknownMember(dst []byte, s *jsonScanner, parent protoreflect.Mess
 	case "LogRecord":
 		return appendTextPair(dst, unknownMemberTag, name, s.readText())
 	case "LogsData", "ResourceLogs", "ScopeLogs":
-		dst = appendTextPair(dst, unknownMemberTag, name, nil)
+		if len(bytes.Trim(s.readText(), "[]{} \t\r\n")) == 0 {
+			return dst
+		}
+		return appendTextPair(dst, unknownMemberTag, name, nil)
 	}
 	s.skipValue(depth)
 	return dst

@@ -35,6 +35,7 @@ func TestExportWithOnlyUnknownContentIsRefused(t *testing.T) {
 func TestUnknownContentBesideRecordsIsReportedOnlyWhereItReplacesThem(t *testing.T) {
 	for body, expectsRejection := range map[string]bool{
 		`{"resourceLogs": [{"scopeLogs": [` + otlpScopeJSON + `]}, {"instrumentationLibraryLogs": [` + otlpScopeJSON + `]}]}`: true,
+		`{"resourceLogs": [{"scopeLogs": [` + otlpScopeJSON + `]}, {"instrumentationLibraryLogs": [ ]}]}`:                     false,
 		`{"future": 1, "resourceLogs": [{"future": [1], "scopeLogs": [` + otlpScopeJSON + `, {"schemaUrl": "a"}]}, {}]}`:      false,
 	} {
 		entries, rejection, err := decodeEntries(newRequest(OTLPJSON, []byte(body)))
@@ -77,4 +78,11 @@ func TestLabelsAndLevelSurviveTooManyAttributes(t *testing.T) {
 		"resource": {"attributes": [`+attributes+`{"key": "service.name", "value": {"stringValue": "checkout"}}]},
 		"scopeLogs": [{"logRecords": [{"attributes": [`+attributes+`{"key": "level", "value": {"stringValue": "error"}}]}]}]}]}`)))[0]
 	checkEqual(t, []string{`{service_name="checkout"}`, "error"}, []string{entry.Labels, entry.Level})
+}
+
+func TestLegacyMetadataOfAnotherTypeRejectsOnlyItsEntry(t *testing.T) {
+	for _, metadata := range []string{`"text"`, `[1]`} {
+		_, rejection, err := decodeEntries(newLegacyRequest(`, "line": "a", "structuredMetadata": ` + metadata))
+		checkEqual(t, []any{1, nil}, []any{rejection.EntryCount, err})
+	}
 }

@@ -14,10 +14,8 @@ import (
 // The objects are described in docs/formats/tenants.md.
 const (
 	formatVersion = 3
-	// markerFormatVersion is that of the version marker, and of its counterpart in the data directory.
-	markerFormatVersion = 2
-	rootKey             = "settings/root.json"
-	pagePrefix          = "settings/page-"
+	rootKey       = "settings/root.json"
+	pagePrefix    = "settings/page-"
 	// versionMarkerKey lies outside settings/, so that it outlasts the deletion or the restoration of that prefix.
 	versionMarkerKey = "cluster/settings-version.json"
 
@@ -39,9 +37,11 @@ type header struct {
 type root struct {
 	header
 	// AuthMode is empty until the first node starts.
-	AuthMode   AuthMode                 `json:"auth_mode,omitzero"`
-	Suspension suspension               `json:"retention_suspended,omitzero"`
-	Pages      [pageCount]pageReference `json:"pages"`
+	AuthMode   AuthMode   `json:"auth_mode,omitzero"`
+	Suspension suspension `json:"retention_suspended,omitzero"`
+	// UpgradeRingVersion is the version of the ring when suspendedByUpgrade began.
+	UpgradeRingVersion uint64                   `json:"upgrade_ring_version,omitzero"`
+	Pages              [pageCount]pageReference `json:"pages"`
 	// PageVersions replaces Pages in format 1, whose pages have fixed keys and count their own versions.
 	PageVersions [hashedPageCount]uint64 `json:"page_versions,omitzero"`
 }
@@ -59,8 +59,8 @@ type page struct {
 	Overrides  map[string]Overrides   `json:"overrides,omitempty"`
 	Tokens     map[string]storedToken `json:"tokens,omitempty"`
 	Retentions retentionTable         `json:"retentions,omitempty"`
-	// ProposedRetentions holds the longest value of any file for each tenant that Retentions does not name yet.
-	ProposedRetentions retentionTable `json:"proposed_retentions,omitempty"`
+	// ProposedRetentions holds the tenants that a file names, but Retentions does not yet.
+	ProposedRetentions map[string]proposal `json:"proposed_retentions,omitempty"`
 }
 
 func getPageIndex(id string) int { return int(crc32.ChecksumIEEE([]byte(id)) % hashedPageCount) }

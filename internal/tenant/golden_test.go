@@ -2,6 +2,7 @@ package tenant
 
 import (
 	"crypto/sha256"
+	"errors"
 	"io/fs"
 	"os"
 	"regexp"
@@ -52,11 +53,15 @@ func TestStartMigratesEarlierFormats(t *testing.T) {
 		requireNoError(t, store.Start(t.Context(), AuthToken))
 		requireNoError(t, objects.Delete(t.Context(), ringKey))
 		for key, content := range readObjects(t, objects, "") {
+			checkEqual(t, true, hasValidChecksum(content))
 			if key == versionMarkerKey {
 				// The hash covers the random keys.
-				content = regexp.MustCompile(`,"root_hash":"\d+"`).ReplaceAll(content, nil)
-			} else {
-				checkEqual(t, true, hasValidChecksum(content))
+				marker, _, err := versionMarkerCodec.Decode(content)
+				requireNoError(t, err)
+				checkEqual(t, store.content.Load().root.Hash, marker.RootHash)
+				marker.RootHash = 0
+				content, err = encodeObject(marker)
+				requireNoError(t, err)
 			}
 			if key == rootKey {
 				// The checksum covers the random keys.
@@ -72,6 +77,15 @@ func TestStartMigratesEarlierFormats(t *testing.T) {
 				goldentest.RequireBytes(t, "v3/"+randomSuffix.ReplaceAllString(key, "RANDOM"), content)
 			}
 		}
-		checkEqual(t, Duration(90*24*time.Hour), store.content.Load().getUnsuspendedRetention("other"))
+		migrated, expected := NewRegistry(objects), NewRegistry(loadGoldenBucket(t, "v2"))
+		requireNoError(t, errors.Join(migrated.Refresh(t.Context()), expected.Refresh(t.Context())))
+		listValues := func(content *registryContent) []any {
+			values := []any{content.root.Value.AuthMode, content.root.Value.Suspension}
+			for _, current := range content.pages {
+				values = append(values, current.Overrides, current.Tokens, current.Retentions)
+			}
+			return values
+		}
+		checkEqual(t, listValues(expected.content.Load()), listValues(migrated.content.Load()))
 	}
 }

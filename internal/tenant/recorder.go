@@ -25,8 +25,9 @@ const (
 type Cluster interface {
 	// IsSettingsOwner reports whether this node calls the other methods. That only saves work: any number of nodes may.
 	IsSettingsOwner() bool
-	// CheckAllNodesStarted returns nil if Store.Start has returned on every serving node of the ring.
-	CheckAllNodesStarted(ctx context.Context) error
+	// CheckAllNodesStarted returns nil if Store.Start has returned on every node of the ring, except those that had
+	// left or been replaced by the ring of ringVersion.
+	CheckAllNodesStarted(ctx context.Context, ringVersion uint64) error
 	// HasData reports whether tenant has any line, flushed or not.
 	HasData(ctx context.Context, tenant string) (bool, error)
 }
@@ -36,7 +37,11 @@ func (s *Store) Start(ctx context.Context, mode AuthMode) error {
 	file := s.file.Load()
 	err := s.update(ctx, func(t *transaction) error {
 		t.root.Value.AuthMode = cmp.Or(t.root.Value.AuthMode, mode)
-		return s.lengthenRetentions(ctx, t, file)
+		err := s.lengthenRetentions(ctx, t, file)
+		if next := &t.root.Value; err == nil && next.Suspension == suspendedByUpgrade && next.UpgradeRingVersion == 0 && s.config.ReadRingVersion != nil {
+			next.UpgradeRingVersion, err = s.config.ReadRingVersion(ctx)
+		}
+		return err
 	})
 	if err != nil {
 		return err
@@ -64,7 +69,7 @@ func (s *Store) lengthenRetentions(ctx context.Context, t *transaction, file *Fi
 	if recorded := t.getRecordedRetentions(); len(recorded) > 0 {
 		configured, proposed := file.getRetentions(), t.pages[retentionPageIndex].ProposedRetentions
 		next := recorded.lengthen(configured)
-		if nextProposed := next.addProposals(proposed, configured); !maps.Equal(next, recorded) || !maps.Equal(nextProposed, proposed) {
+		if nextProposed := next.addProposals(proposed, s.config.NodeID, configured); !maps.Equal(next, recorded) || !maps.Equal(nextProposed, proposed) {
 			edited := t.editPage(retentionPageIndex)
 			edited.Retentions, edited.ProposedRetentions = next, nextProposed
 		}
@@ -116,7 +121,7 @@ func (s *Store) runRecorder(ctx context.Context, cluster Cluster) {
 type comparison struct {
 	file    *File
 	content *registryContent
-	// unrecorded holds those of the tenants that may be new.
+	// unrecorded holds those of the tenants that may be new, and that the files of two nodes name.
 	unrecorded retentionTable
 	// unappliedCount is the number of the others, which need ApplyRetentions.
 	unappliedCount int
@@ -130,8 +135,13 @@ func (s *Store) compareWithFile(previous comparison) comparison {
 	current := comparison{file: file, content: content, unrecorded: retentionTable{}}
 	recorded, configured := content.getRecordedRetentions(), file.getRetentions()
 	for tenant, retention := range configured {
-		if recorded[tenant] == 0 && retention < recorded.get(tenant) {
+		if recorded[tenant] != 0 || retention >= recorded.get(tenant) {
+			continue
+		}
+		if proposed, exists := content.pages[retentionPageIndex].ProposedRetentions[tenant]; exists && proposed.OnlyNode == "" {
 			current.unrecorded[tenant] = retention
+		} else if content.getOverrides(tenant).Retention == 0 {
+			current.unappliedCount++
 		}
 	}
 	for tenant, retention := range recorded {
@@ -155,7 +165,7 @@ func (s *Store) runOwnerJobs(ctx context.Context, cluster Cluster, unrecorded re
 	if !isUpgrading {
 		return s.recordNewTenants(ctx, cluster, unrecorded)
 	}
-	if err := cluster.CheckAllNodesStarted(ctx); err != nil {
+	if err := cluster.CheckAllNodesStarted(ctx, s.content.Load().root.Value.UpgradeRingVersion); err != nil {
 		return fmt.Errorf("no line expires until every node has recorded its retentions: %w", err)
 	}
 	return s.update(ctx, func(t *transaction) error {
@@ -187,7 +197,7 @@ func (s *Store) recordNewTenants(ctx context.Context, cluster Cluster, configure
 				continue
 			}
 			edited := t.editPage(retentionPageIndex)
-			retention := max(configured[tenant], edited.ProposedRetentions[tenant])
+			retention := max(configured[tenant], edited.ProposedRetentions[tenant].Retention)
 			// A search does not find the lines that an override hides.
 			if hasData[index] || t.getOverrides(tenant).Retention != 0 {
 				retention = max(retention, recorded.get(tenant))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"slices"
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/document"
@@ -92,7 +93,11 @@ func (r *Registry) CompleteCopy(ctx context.Context) error {
 	content, err := r.readPages(ctx, stored, &registryContent{})
 	if errors.Is(err, document.ErrDamaged) {
 		t.root = stored
-		err = r.readNewestPages(ctx, pageKeys, t)
+		// An earlier backup may have left pages that the root has dropped.
+		err = r.readNewestPages(ctx, slices.DeleteFunc(pageKeys, func(key string) bool {
+			index, pageVersion, _ := parsePageKey(key)
+			return pageVersion <= stored.Version && key != stored.Value.Pages[index].Key
+		}), t)
 	} else if err == nil {
 		t.registryContent = *content
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -146,4 +147,55 @@ func TestCopyWithoutAnyVersionOfAPageIsRefused(t *testing.T) {
 	_, objects := createSettings(t, AuthToken)
 	requireNoError(t, objects.Delete(t.Context(), slices.Min(slices.Collect(maps.Keys(readObjects(t, objects, pagePrefix))))))
 	requireError(t, NewRegistry(objects).CompleteCopy(t.Context()), status.Unavailable, "repair-settings")
+}
+
+func TestFlippedBitInAVersionFileOrMarkerDamagesNothing(t *testing.T) {
+	store, objects := createSettings(t, AuthHeader)
+	versionPath := filepath.Join(t.TempDir(), "version")
+	store.UseVersionFile(versionPath, "cluster")
+	requireNoError(t, store.versionFile.advance(store.content.Load().root.Version))
+	file, err := os.ReadFile(versionPath)
+	requireNoError(t, err)
+	marker := readObjects(t, objects, versionMarkerKey)[versionMarkerKey]
+	flipBit := func(content []byte, bit int) []byte {
+		corrupt := bytes.Clone(content)
+		corrupt[bit/8%len(content)] ^= 1 << (bit % 8)
+		return corrupt
+	}
+	for bit := range 8 * max(len(file), len(marker)) {
+		requireNoError(t, os.WriteFile(versionPath, flipBit(file, bit), 0o600))
+		requireNoError(t, objects.Put(t.Context(), versionMarkerKey, flipBit(marker, bit)))
+		restarted := newTestStore(t, objects, "")
+		restarted.UseVersionFile(versionPath, "cluster")
+		requireNoError(t, restarted.Load(t.Context()))
+		requireNoError(t, restarted.Start(t.Context(), AuthHeader))
+	}
+}
+
+func TestVersionFileWithoutAChecksumStopsOnlyItsNode(t *testing.T) {
+	_, objects := createSettings(t, AuthHeader)
+	waiting := newTestStore(t, objects, "")
+	waiting.UseVersionFile(writeConfigFile(t, `{"format":2,"version":6,"cluster_id":"cluster"}`), "cluster")
+	requireError(t, waiting.Load(t.Context()), status.Unavailable, rootKey)
+	requireNoError(t, NewRegistry(objects).Verify(t.Context()))
+}
+
+func TestCompletedCopyIgnoresAPageThatItsRootHasDropped(t *testing.T) {
+	original, objects := createSettings(t, AuthToken)
+	stalePages := readObjects(t, objects, pagePrefix)
+	requireNoError(t, original.UpdateOverrides(t.Context(), "acme", true, func(Overrides) (Overrides, error) { return Overrides{}, nil }))
+	requireNoError(t, original.update(t.Context(), func(t *transaction) error {
+		t.rewritePages()
+		return nil
+	}))
+	requireNoError(t, setOverrides(t, original.Registry, "other", Overrides{MaxLineBytes: 1}))
+	copied := readObjects(t, objects, "")
+	maps.DeleteFunc(copied, func(key string, _ []byte) bool { return strings.HasPrefix(key, pagePrefix) })
+	requireNoError(t, setOverrides(t, original.Registry, "other", Overrides{MaxLineBytes: 2}))
+	maps.Copy(copied, stalePages)
+	maps.Copy(copied, readObjects(t, objects, pagePrefix))
+	restoreObjects(t, objects, "", copied)
+
+	requireNoError(t, NewRegistry(objects).CompleteCopy(t.Context()))
+	checkRetentions(t, map[string]string{"acme": "30d"}, newTestStore(t, objects, ""))
 }

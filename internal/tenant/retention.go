@@ -67,14 +67,26 @@ func (t retentionTable) lengthen(configured retentionTable) retentionTable {
 	return result
 }
 
-// addProposals returns proposed with the longer values of the tenants that only configured names, and without the
-// tenants that t names.
-func (t retentionTable) addProposals(proposed, configured retentionTable) retentionTable {
+// proposal is what the files say about a tenant that has no recorded retention yet.
+type proposal struct {
+	// Retention is the longest value of any file.
+	Retention Duration `json:"retention"`
+	// OnlyNode is the node whose file names the tenant. It is empty once a second file does.
+	OnlyNode model.NodeID `json:"only_node,omitzero"`
+}
+
+// addProposals returns proposed with the values that the file of node configures, and without the tenants that t names.
+func (t retentionTable) addProposals(proposed map[string]proposal, node model.NodeID, configured retentionTable) map[string]proposal {
 	result := copyMap(proposed)
 	for tenant, retention := range configured {
-		result[tenant] = max(result[tenant], retention)
+		previous, exists := result[tenant]
+		next := proposal{Retention: max(previous.Retention, retention)}
+		if !exists || previous.OnlyNode == node {
+			next.OnlyNode = node
+		}
+		result[tenant] = next
 	}
-	maps.DeleteFunc(result, func(tenant string, _ Duration) bool { return t[tenant] != 0 })
+	maps.DeleteFunc(result, func(tenant string, _ proposal) bool { return t[tenant] != 0 })
 	return result
 }
 

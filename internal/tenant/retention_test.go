@@ -82,6 +82,7 @@ func TestOnlyAConfirmedCommandShortensARetention(t *testing.T) {
 func TestFileSetsTheRetentionOnlyOfATenantWithoutData(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := startStore(t, buckettest.NewMemory(), writeConfigFile(t, "limits: {retention: 10d}"))
+		runStore(t, newTestStore(t, store.bucket, store.config.FilePath), new(followerCluster))
 		replaceConfigFile(t, store, "")
 		replaceConfigFile(t, store, "limits: {retention: 10d}\ntenants: {acme: {retention: 1h}, new: {retention: 1h}}")
 		checkRetentions(t, map[string]string{"acme": "10d", "new": "1h"}, store)
@@ -187,5 +188,15 @@ func TestNewTenantGetsTheLongestRetentionOfAnyFile(t *testing.T) {
 		replaceConfigFile(t, follower, "tenants: {new: {retention: 14d}}")
 		replaceConfigFile(t, owner, "tenants: {new: {retention: 14s}}")
 		checkRetentions(t, map[string]string{"new": "2w"}, owner, follower)
+	})
+}
+
+func TestFileOfOneNodeDoesNotSetTheRetentionOfANewTenant(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := startStore(t, buckettest.NewMemory(), writeConfigFile(t, "{}"))
+		replaceConfigFile(t, store, "tenants: {new: {retention: 14s}}")
+		replaceConfigFile(t, store, "tenants: {new: {retention: 15s}}")
+		checkRetentions(t, map[string]string{"new": "30d"}, store)
+		checkEqual(t, 1.0, testutil.ToFloat64(store.unappliedRetentions))
 	})
 }

@@ -19,6 +19,7 @@ import (
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/document"
+	"ringlog/internal/model"
 	"ringlog/internal/status"
 	"ringlog/internal/wait"
 )
@@ -38,6 +39,9 @@ const (
 
 // Config configures a Store.
 type Config struct {
+	NodeID model.NodeID
+	// ReadRingVersion returns the version of the ring in the bucket, or 0 without one. It may be nil.
+	ReadRingVersion func(context.Context) (uint64, error)
 	// FilePath is the configuration file, or "" for none.
 	FilePath   string
 	Bucket     bucket.Bucket
@@ -174,8 +178,8 @@ func readFileInto(buffer *bytes.Buffer, path string) error {
 // marker, which may be lost or old too. That shows the damage to starting nodes and to RepairSettings.
 func (s *Store) Load(ctx context.Context) error {
 	err := s.Refresh(ctx)
-	if errors.Is(err, document.ErrDamaged) {
-		_, _ = s.advanceMarker(ctx, s.content.Load().root) // The caller retries.
+	if known := s.content.Load().root; errors.Is(err, document.ErrDamaged) && (known.Exists() || s.versionFile.hadChecksum) {
+		_, _ = s.advanceMarker(ctx, known) // The caller retries.
 	}
 	return err
 }

@@ -2,6 +2,7 @@ package tenant
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -16,6 +17,7 @@ import (
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/buckettest"
+	"ringlog/internal/model"
 	"ringlog/internal/status"
 )
 
@@ -31,7 +33,7 @@ type fakeCluster struct{ isNodeMissing atomic.Bool }
 
 func (*fakeCluster) IsSettingsOwner() bool { return true }
 
-func (c *fakeCluster) CheckAllNodesStarted(context.Context) error {
+func (c *fakeCluster) CheckAllNodesStarted(context.Context, uint64) error {
 	if c.isNodeMissing.Load() {
 		return errors.New("a node is missing")
 	}
@@ -43,7 +45,7 @@ func (*fakeCluster) HasData(_ context.Context, tenant string) (bool, error) {
 }
 
 func newTestStore(t *testing.T, objects bucket.Bucket, filePath string) *Store {
-	store, err := NewStore(Config{FilePath: filePath, Bucket: objects, Logger: slog.New(slog.DiscardHandler)})
+	store, err := NewStore(Config{NodeID: model.NodeID(rand.Text()), FilePath: filePath, Bucket: objects, Logger: slog.New(slog.DiscardHandler)})
 	requireNoError(t, err)
 	return store
 }

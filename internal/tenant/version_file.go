@@ -1,12 +1,10 @@
 package tenant
 
 import (
-	"encoding/json"
 	"errors"
 	"os"
 
 	"ringlog/internal/atomicfile"
-	"ringlog/internal/envelope"
 )
 
 // versionFile records on a node's disk the newest version of the root that the node has read.
@@ -15,6 +13,8 @@ type versionFile struct {
 	ClusterID string `json:"cluster_id"`
 	// path is empty on a node without a data directory.
 	path string
+	// hadChecksum is set if the version that UseVersionFile has read cannot be corrupt.
+	hadChecksum bool
 }
 
 // UseVersionFile makes s refuse settings older than those that the file at path records for the cluster clusterID, and
@@ -24,13 +24,14 @@ func (s *Store) UseVersionFile(path, clusterID string) {
 	var stored versionFile
 	data, err := os.ReadFile(path)
 	if err == nil {
-		err = envelope.UnmarshalJSON(data, markerFormatVersion, &stored)
+		err = decodeObject(path, data, &stored)
 	}
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		// As with an empty disk, the other evidence remains.
 		s.config.Logger.Warn("ignoring an unreadable file", "path", path, "error", err)
 	} else if stored.ClusterID == clusterID {
 		s.advanceContent(newVersionBound(stored.Version))
+		s.versionFile.hadChecksum = stored.Format == formatVersion
 	}
 }
 
@@ -38,7 +39,7 @@ func (f *versionFile) advance(version uint64) error {
 	if f.path == "" || version <= f.Version {
 		return nil
 	}
-	data, err := json.Marshal(versionFile{header: header{markerFormatVersion, version}, ClusterID: f.ClusterID})
+	data, err := encodeObject(versionFile{header: header{formatVersion, version}, ClusterID: f.ClusterID})
 	if err != nil {
 		return err
 	}

@@ -2,10 +2,9 @@ package tenant
 
 import (
 	"context"
-	"encoding/json"
+	"errors"
 
 	"ringlog/internal/bucket/document"
-	"ringlog/internal/envelope"
 )
 
 // versionMarker shows that a root of RootVersion has existed.
@@ -20,11 +19,14 @@ type versionMarker struct {
 
 var versionMarkerCodec = document.Codec[versionMarker]{
 	Encode: func(marker versionMarker, version uint64) ([]byte, error) {
-		marker.header = header{markerFormatVersion, version}
-		return json.Marshal(marker)
+		marker.header = header{formatVersion, version}
+		return encodeObject(marker)
 	},
 	Decode: func(data []byte) (marker versionMarker, version uint64, err error) {
-		err = envelope.UnmarshalJSON(data, markerFormatVersion, &marker)
+		// A corrupt marker counts as a missing one, and the next start or change replaces it.
+		if err = decodeObject(versionMarkerKey, data, &marker); errors.Is(err, document.ErrDamaged) {
+			return versionMarker{}, 0, nil
+		}
 		return marker, marker.Version, err
 	},
 }

@@ -233,8 +233,8 @@ func (s *Sampler[Series]) evaluate(entry *model.Entry) (*Series, float64, error)
 	return series, s.state.value, err
 }
 
-// checkOversizedEntry returns the error for an entry whose labels exceed the limit, unless the filters drop it. They may
-// need few of its labels, as they do on columns.
+// checkOversizedEntry returns the error for an entry whose labels exceed the limit, unless the filters drop it, either
+// as they do on columns or for its error. They may need few of its labels.
 func (s *Sampler[Series]) checkOversizedEntry(entry *model.Entry) error {
 	if s.filter == nil {
 		s.filter = s.pipeline.newProgram(demand{})
@@ -242,6 +242,11 @@ func (s *Sampler[Series]) checkOversizedEntry(entry *model.Entry) error {
 	s.filter.state.checkpoints = s.state.checkpoints
 	s.filter.loader.setStream(s.loader.key)
 	if !s.filter.runStages(entry) {
+		return nil
+	}
+	s.filter.loader.load(&s.filter.state, entry)
+	s.filter.state.setError(errLabelLimit)
+	if !runAll(s.filter.stages, &s.filter.state) {
 		return nil
 	}
 	return status.Errorf(status.InvalidArgument, "pipeline error: %s (%s) in stream %.500s", errLabelLimit.kind, errLabelLimit.details, s.loader.key.Labels())
