@@ -29,7 +29,7 @@ const (
 // cheaper than the next, so a refusal costs little.
 func (s *server) admitRead(serve tenantHandler) tenantHandler {
 	return func(writer http.ResponseWriter, request *http.Request, tenantID string) error {
-		ctx, err := s.admission.Admit(plan.WithQueryStart(request.Context()), tenantID)
+		ctx, err := s.Admission.Admit(plan.WithQueryStart(request.Context()), tenantID)
 		if err != nil {
 			return err
 		}

@@ -28,7 +28,7 @@ func newAdmissionServer(t *testing.T) *server {
 	})
 }
 
-// startRead starts a request that runs until the test ends, and returns its status if it was refused at once, or else 0.
+// startRead starts a request that runs until the test ends, and returns its status if it was refused quickly, or else 0.
 func startRead(t *testing.T, s *server, tenantID string, values url.Values) (code status.Code) {
 	request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", strings.NewReader(values.Encode()))
 	request.Header.Set("Content-Type", "application/x-www-form-urlencoded")
@@ -36,10 +36,10 @@ func startRead(t *testing.T, s *server, tenantID string, values url.Values) (cod
 	go func() {
 		result <- s.admitRead(func(_ http.ResponseWriter, request *http.Request, _ string) error {
 			<-request.Context().Done()
-			return nil
+			return request.Context().Err()
 		})(httptest.NewRecorder(), request, tenantID)
 	}()
-	synctest.Wait()
+	time.Sleep(200 * time.Millisecond)
 	if len(result) > 0 {
 		return status.GetCode(<-result)
 	}

@@ -72,6 +72,8 @@ type Config struct {
 	Tails       *tail.Service
 	Querier     *query.Services
 	Distributor *distributor.Distributor
+	// Admission defaults to a controller without other nodes.
+	Admission *admission.Controller
 	// Clock defaults to clock.System.
 	Clock        clock.Source
 	Scheduler    *sched.Scheduler
@@ -89,7 +91,6 @@ type server struct {
 	mux             *http.ServeMux
 	requestDuration *prometheus.HistogramVec
 	routes          []string
-	admission       *admission.Controller
 }
 
 // A handler either writes a response and returns nil, or returns an error and writes nothing.
@@ -106,10 +107,10 @@ func ListRoutes() []string { return newServer(Config{Registry: prometheus.NewReg
 
 func newServer(config Config) *server {
 	config.Clock = cmp.Or(config.Clock, clock.System)
+	config.Admission = cmp.Or(config.Admission, admission.NewController())
 	s := &server{
-		Config:    config,
-		admission: admission.NewController(sched.GetCoreCount()),
-		mux:       http.NewServeMux(),
+		Config: config,
+		mux:    http.NewServeMux(),
 		requestDuration: promauto.With(config.Registry).NewHistogramVec(prometheus.HistogramOpts{
 			Name:    "ringlog_http_request_duration_seconds",
 			Help:    "Duration of HTTP requests.",

@@ -20,6 +20,7 @@ import (
 	"ringlog/internal/memory"
 	"ringlog/internal/peer"
 	"ringlog/internal/query"
+	"ringlog/internal/query/admission"
 	"ringlog/internal/query/diskcache"
 	"ringlog/internal/query/plan"
 	"ringlog/internal/query/tail"
@@ -64,6 +65,7 @@ type services struct {
 	distributor *distributor.Distributor
 	diskCache   *diskcache.Cache // Nil if its directory cannot be created.
 	querier     *query.Services
+	admission   *admission.Controller
 }
 
 // runServices starts the services unless startCtx ends first, and runs them until ctx ends or one fails. The order matters: the
@@ -129,7 +131,7 @@ func (n *node) runServices(startCtx, ctx context.Context) (err error) {
 		Access: access, Node: s, Rings: s.rings, Membership: s.rings, Tenants: s.tenants, Distributor: s.distributor, Querier: s.querier,
 		Tails:     tail.New(tail.Config{Querier: s.querier, MemoryBytes: s.memoryLimit / tailDivisor, Memory: s.memory, Scheduler: s.scheduler, Registerer: n.registry}),
 		Scheduler: s.scheduler, Memory: s.memory, QueryTimeout: cmp.Or(n.config.QueryTimeout, plan.DefaultTimeout),
-		DefaultDeletionDelay: n.config.DeletionDelay, Clock: s.clock, Logger: s.logger, Registry: n.registry,
+		DefaultDeletionDelay: n.config.DeletionDelay, Clock: s.clock, Admission: s.admission, Logger: s.logger, Registry: n.registry,
 	}))
 	return group.Wait()
 }
@@ -230,6 +232,7 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 		s.registerIngesterHandlers(storage)
 	}
 	s.querier = n.newQuerier(s, replicas)
+	s.admission = admission.NewClusterController(s.server, s.client, s.rings)
 	return nil
 }
 

@@ -1,0 +1,174 @@
+package admission
+
+import (
+	"maps"
+	"math"
+	"sync"
+	"time"
+
+	"ringlog/internal/status"
+)
+
+const (
+	// minLimit queries keep a tenant's workers busy if they are slow enough to be late. It is also a browser's number of connections.
+	minLimit = 6
+	// With these steps, a window in which all queries are late halves in the time that they take, and it settles where a
+	// fifth of them are.
+	limitDecrement = 0.5
+	limitIncrement = 0.125
+	// A backlog may end by itself: it may be a dashboard's panels, or follow from a fault. For its first graceQueryCount queries,
+	// the limit is therefore at least burstQueryCount.
+	burstQueryCount = 32
+	graceQueryCount = 64
+	// A backlog has ended when the window is nearly empty, and has refused nothing for recoveryTime.
+	recoveryTime = 5 * time.Second
+	// leaseTimeout frees the leases of a coordinator that has crashed or is paused.
+	leaseTimeout = 3 * renewalInterval
+)
+
+type windowKey struct {
+	Tenant  string `cbor:"1,keyasint"`
+	IsHeavy bool   `cbor:"2,keyasint,omitempty"`
+}
+
+type leaseEvent uint8
+
+const (
+	eventAcquire leaseEvent = iota
+	eventRenew
+	eventRelease
+)
+
+// leaseUpdate is the message from a query's coordinator to its tenant's owner.
+type leaseUpdate struct {
+	Window windowKey  `cbor:"1,keyasint"`
+	ID     uint64     `cbor:"2,keyasint"`
+	Event  leaseEvent `cbor:"3,keyasint"`
+	IsLate bool       `cbor:"4,keyasint,omitempty"`
+	// CoordinatorID is random for each process.
+	CoordinatorID uint64 `cbor:"5,keyasint"`
+}
+
+type lease struct {
+	renewalTime   time.Time
+	isLate        bool
+	coordinatorID uint64
+	// position is the number of leases that the window had before this one.
+	position int
+}
+
+// window limits the running queries of one tenant and kind. Like a TCP congestion window, it has no limit until queries are
+// late. It then shrinks with each query that becomes late, and grows with each one that finishes in time.
+type window struct {
+	leases map[uint64]lease
+	limit  float64
+	// The counts are those since the last backlog ended.
+	admissionCount, refusalCount int
+	refusalTime                  time.Time
+}
+
+// applyUpdate returns false if it refuses or revokes a lease.
+func (w *window) applyUpdate(update leaseUpdate, now time.Time) bool {
+	held, exists := w.leases[update.ID]
+	if !exists {
+		held.position = len(w.leases)
+	}
+	switch {
+	case update.Event == eventAcquire && !w.tryAdmit(update.CoordinatorID, now):
+		return false
+	case update.Event == eventRelease:
+		if !update.IsLate {
+			w.limit += limitIncrement
+		}
+		delete(w.leases, update.ID)
+		return true
+	case w.isRevocable(held):
+		w.shrinkLimit()
+		delete(w.leases, update.ID)
+		return false
+	case update.IsLate && !held.isLate:
+		w.shrinkLimit()
+	}
+	w.leases[update.ID] = lease{now, update.IsLate, update.CoordinatorID, held.position}
+	return true
+}
+
+func (w *window) shrinkLimit() {
+	// A late query among few is slow by its own cost.
+	if len(w.leases) > minLimit {
+		w.limit = max(min(w.limit, float64(len(w.leases)))-limitDecrement, minLimit)
+	}
+}
+
+// isRevocable reports whether held is among the excess of a sudden overload. All queries of its first second are admitted,
+// because none is late yet, and they can take a minute. Many refusals distinguish that overload from one large batch.
+func (w *window) isRevocable(held lease) bool {
+	return held.isLate && held.position >= burstQueryCount && w.refusalCount >= burstQueryCount && float64(len(w.leases)) > w.limit+burstQueryCount
+}
+
+// countCompetingLeases omits the leases of the other coordinator that has the most. Those of a slow node would otherwise fill
+// the window, and refuse the tenant on all nodes.
+func (w *window) countCompetingLeases(coordinatorID uint64) int {
+	counts, maxCount := map[uint64]int{}, 0
+	for _, held := range w.leases {
+		if held.coordinatorID != coordinatorID {
+			counts[held.coordinatorID]++
+			maxCount = max(maxCount, counts[held.coordinatorID])
+		}
+	}
+	return len(w.leases) - maxCount
+}
+
+func (w *window) tryAdmit(coordinatorID uint64, now time.Time) bool {
+	if len(w.leases) == 0 {
+		w.limit = math.Inf(1)
+	}
+	if len(w.leases) < minLimit/2 && now.Sub(w.refusalTime) >= recoveryTime {
+		w.admissionCount = 0
+		w.refusalCount = 0
+	}
+	isWithinBurst := w.admissionCount < graceQueryCount && len(w.leases) < burstQueryCount
+	if !isWithinBurst && float64(len(w.leases)) >= w.limit && float64(w.countCompetingLeases(coordinatorID)) >= w.limit {
+		w.refusalTime = now
+		w.refusalCount++
+		return false
+	}
+	w.admissionCount++
+	return true
+}
+
+// windowTable holds the windows that have leases or a backlog. It is safe for concurrent use.
+type windowTable struct {
+	mutex     sync.Mutex
+	windows   map[windowKey]*window
+	lastSweep time.Time
+}
+
+func (t *windowTable) applyUpdate(update leaseUpdate) error {
+	now := time.Now()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if now.Sub(t.lastSweep) >= renewalInterval {
+		t.removeExpiredLeases(now)
+	}
+	current := t.windows[update.Window]
+	if current == nil {
+		current = &window{leases: map[uint64]lease{}, limit: math.Inf(1)}
+		t.windows[update.Window] = current
+	}
+	if !current.applyUpdate(update, now) {
+		return status.Errorf(status.RateLimited, "tenant %s has %d running queries of this kind, which is all that the cluster can answer in time; retry later",
+			update.Window.Tenant, len(current.leases))
+	}
+	return nil
+}
+
+func (t *windowTable) removeExpiredLeases(now time.Time) {
+	t.lastSweep = now
+	for key, current := range t.windows {
+		maps.DeleteFunc(current.leases, func(_ uint64, held lease) bool { return now.Sub(held.renewalTime) >= leaseTimeout })
+		if len(current.leases) == 0 && now.Sub(current.refusalTime) >= recoveryTime {
+			delete(t.windows, key)
+		}
+	}
+}
