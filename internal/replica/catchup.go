@@ -98,6 +98,10 @@ func (r *Replica) selectMissing(p *peer) model.IDSet {
 		return nil
 	}
 	missing := r.selectUnknown(p.target)
+	if len(r.selectUnknown(p.summary.Notices)) == 0 {
+		// A notice from scanBucket has no Covers, but its object holds those records too.
+		missing = missing.Subtract(p.summary.Covered)
+	}
 	if other := r.getOtherPeer(p); other.hasSeenGeneration {
 		missing = missing.Subtract(other.liveIDs)
 	}

@@ -110,3 +110,38 @@ func TestPositionOfAReplacedDiskIsNoRollback(t *testing.T) {
 		t.Error("the position of generation 1 shows a rollback of a disk that generation 2 has created")
 	}
 }
+
+// Rank 2 alone knows which records the notice covers, and a peer that has the notice never fetches it again.
+func TestNoticeFromTheBucketSatisfiesTheCatchUpForItsRecords(t *testing.T) {
+	p := newTestPartition(t)
+	p.appendRecord(allRanks...)
+	p.runFor(testPolicy.FlushAge + time.Second)
+	p.requireHoldings(allRanks, 0, 1)
+	p.nodes[2].isStopped = true
+	for _, node := range p.nodes[:2] {
+		node.restart(false)
+		node.storeNotice(&Notice{Object: p.unpublished[0]}, func(bool) {})
+	}
+	p.runEvents()
+	p.nodes[2].restart(true)
+	p.runFor(3 * heartbeatInterval)
+	for _, rank := range allRanks {
+		p.requireReady(rank, true)
+	}
+	p.requireHoldings(allRanks, 0, 1)
+}
+
+// After rank 0 has lost its disk, only rank 1 has the notice.
+func TestCatchUpWaitsForTheNoticeOfCoveredRecords(t *testing.T) {
+	p := newTestPartition(t)
+	p.appendRecord(0, 1)
+	p.nodes[2].failsNoticeWrites = true
+	p.runFor(testPolicy.FlushAge + time.Second)
+	p.nodes[0].restart(false)
+	p.nodes[0].failsNoticeWrites = true
+	p.runFor(3 * heartbeatInterval)
+	p.requireReady(0, false)
+	p.nodes[0].failsNoticeWrites = false
+	p.runFor(3 * heartbeatInterval)
+	p.requireReady(0, true)
+}

@@ -49,6 +49,20 @@ func (m *StopMarker) getWatermark() Watermark {
 	return Watermark{Base: m.PublishedThrough, Tenants: m.FuturePublishedThrough}
 }
 
+// ApplyTo returns state with what the stopped replica knew. isComplete is false if a disk with state and notices lacks an
+// object of the marker. Otherwise that disk lists all that the replica has voted for, even if it is an older copy (T6).
+func (m *StopMarker) ApplyTo(state State, notices []*Notice) (updated State, isComplete bool) {
+	var noticeIDs model.IDSet
+	for _, notice := range notices {
+		noticeIDs.Add(notice.Object.ID)
+	}
+	state.Watermark = state.Watermark.merge(m.getWatermark())
+	for rank, generation := range m.Seen {
+		state.Seen[rank] = max(state.Seen[rank], generation)
+	}
+	return state, len(state.selectUnpublished(m.Notices.Subtract(noticeIDs))) == 0
+}
+
 // stopState is the state of a replica from Stop on.
 type stopState struct {
 	// stopTime is zero before Stop.

@@ -74,6 +74,31 @@ func (d *Disk) wasOverwritten(previousToken string) (bool, error) {
 	return d.identity.WALFingerprint != "" && d.identity.WALFingerprint != fingerprint, err
 }
 
+// detectOverwrite is Disk.wasOverwritten, after loadReplicaFiles. A release that wrote no WALFingerprint recorded a complete
+// flush only in its stop markers, which do not show whether the files are those of the stop. Such a directory counts as
+// unchanged if every replica has a marker and all of its notices. The state files then take over the rest of the markers.
+func (i *Ingester) detectOverwrite() (bool, error) {
+	disk, stop := i.config.Disk, i.config.Registration.PreviousStop
+	wasOverwritten, err := disk.wasOverwritten(i.config.Registration.PreviousStartToken)
+	if err != nil || !wasOverwritten || disk.identity.WALFingerprint != "" || stop == nil {
+		return wasOverwritten, err
+	}
+	for id, stored := range i.stored {
+		if !stop.HasMarker(id) {
+			return true, nil
+		}
+		state, isComplete := stop.Markers[id].ApplyTo(stored.state, stored.notices)
+		if !isComplete {
+			return true, nil
+		}
+		stored.state = state
+		if err := disk.writeFile(disk.getStatePath(id), stateFile{Partition: id, State: state}); err != nil {
+			return true, err
+		}
+	}
+	return false, nil
+}
+
 // publishPositions stores the WAL position in the bucket while a peer cannot see it.
 func (i *Ingester) publishPositions() {
 	written := replica.GenerationPosition{Generation: i.config.Registration.Generation, Position: i.startPosition}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"ringlog/internal/knownbug"
+	"ringlog/internal/model"
 	"ringlog/internal/wal"
 )
 
@@ -113,6 +114,47 @@ func TestChangeOfModeAfterAGracefulStopKeepsTheProof(t *testing.T) {
 		c.check(errors.Join(os.Chmod(path, 0o660), os.Chmod(disk.getMarkerPath(), 0o660)))
 	}) {
 		t.Error("the disk does not count as the same")
+	}
+}
+
+// Such a release wrote neither WALFingerprint nor FlushedStartToken, and its stop does not say whether it is complete.
+func TestT6ChangeOfModeAfterAStopOfAnEarlierReleaseNeedsMatchingMarkers(t *testing.T) {
+	t.Parallel()
+	for _, scenario := range []string{"complete stop", "crash", "partial stop", "copy without a notice", "current release"} {
+		t.Run(scenario, func(t *testing.T) {
+			c := newClusterWithAllFiles(t)
+			stop, err := c.nodes[0].ingester.FlushAndSeal(t.Context(), false)
+			c.check(err)
+			marker := stop.Markers[c.partition.ID]
+			marker.PublishedThrough = 1000
+			c.nodes[0].registration.PreviousStop = &stop
+			switch scenario {
+			case "crash":
+				c.nodes[0].registration.PreviousStop = nil
+			case "partial stop":
+				delete(stop.Markers, c.partition.ID)
+			case "copy without a notice":
+				marker.Notices.Add(model.ID{Sequence: 1})
+			}
+			isSame := c.restartFirstRank(func(disk *Disk) {
+				identity := disk.identity
+				identity.FlushedStartToken = ""
+				if scenario != "current release" {
+					identity.WALFingerprint = ""
+				}
+				c.check(disk.writeFile(disk.getIdentityPath(), identity))
+				c.check(os.Chtimes(wal.GetPositionPath(disk.getWALDirectory()), time.Time{}, time.Now().Add(-time.Hour)))
+			})
+			if expected := scenario == "complete stop"; isSame != expected {
+				t.Fatalf("the disk counts as the same = %v, expected %v", isSame, expected)
+			}
+			var file stateFile
+			disk := c.nodes[0].ingester.config.Disk
+			c.check(disk.readFile(disk.getStatePath(c.partition.ID), &file))
+			if actual := file.State.Watermark.Base; isSame && actual != marker.PublishedThrough {
+				t.Errorf("the stored watermark is %d, expected that of the marker, %d", actual, marker.PublishedThrough)
+			}
+		})
 	}
 }
 

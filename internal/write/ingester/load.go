@@ -47,15 +47,15 @@ func (i *Ingester) loadDisk() error {
 	if !disk.hasIdentityFile && disk.hasInventories() {
 		i.config.Logger.Error("the identity file is missing or corrupt", "path", disk.getIdentityPath())
 	}
-	wasOverwritten, err := disk.wasOverwritten(registration.PreviousStartToken)
+	areFilesIntact, err := i.loadReplicaFiles()
+	if err != nil {
+		return err
+	}
+	wasOverwritten, err := i.detectOverwrite()
 	if err == nil && wasOverwritten {
 		i.config.Logger.Warn("another program has copied or changed the WAL's files, so the node catches up from both peers")
 		err = disk.discardProof()
 	}
-	if err != nil {
-		return err
-	}
-	areFilesIntact, err := i.loadReplicaFiles()
 	if err != nil {
 		return err
 	}
