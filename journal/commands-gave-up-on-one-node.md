@@ -10,8 +10,9 @@ so one that a proxy cut without an error was final. A retry reused the connectio
 
 **Fix.** An attempt ends after a time without progress, and the retry time starts at the first failure. Decoding is part of the
 attempt. Commands use HTTP/1.1, and a retry opens a new connection. `admin` retries the requests that may run twice.
+A node answers 503, not 400, if the form body of a query is cut or times out.
 
 **Tests.** `TestRequestIsRetriedAfterASilentNode`, `TestTailIsDialedAgainAfterASilentNode`,
-`TestCommandsSurviveAConnectionThatIsCutAtAnyByte`, `TestRetryUsesANewConnection`.
+`TestCommandsSurviveAConnectionThatIsCutAtAnyByte`, `TestRetryUsesANewConnection`, `TestIncompleteFormBodyIsRetryable`.
 
 **Cost.** A gateway must accept HTTP/1.1. An `admin` request that may take hours still waits for a paused node to resume.

@@ -15,4 +15,4 @@ and uses a page only if the count is unchanged after it.
 the same timestamp".
 
 **Cost.** For a timestamp with more than a page of lines, the command keeps a hash of each. If some are identical, it makes one
-more request for each page, and a logarithmic number to count them.
+more request for each page, and about 35 to count them, and another for each 50,000.

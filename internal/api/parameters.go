@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
+	"os"
 	"strconv"
 	"strings"
 	"time"
@@ -39,6 +41,8 @@ func (s *server) parseParameters(writer http.ResponseWriter, request *http.Reque
 	err := request.ParseForm()
 	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
 		err = status.Errorf(status.TooLarge, "the form body exceeds the limit of %d bytes", maxFormBytes)
+	} else if errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, os.ErrDeadlineExceeded) {
+		err = status.Errorf(status.Unavailable, "the form body is incomplete: %w", err)
 	} else if err != nil {
 		err = status.Errorf(status.InvalidArgument, "invalid parameter encoding: %w", err)
 	}

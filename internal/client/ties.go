@@ -75,7 +75,8 @@ func (c *Client) countEntries(ctx context.Context, query Query, minCount int) (i
 		case len(result.Entries) == 0:
 			maxCount = query.Skip
 		default:
-			minCount, stride = query.Skip+1, max(2*stride, 1)
+			// A server refuses a skip that is more than MaxPageSize beyond the entries.
+			minCount, stride = query.Skip+1, min(max(2*stride, 1), MaxPageSize)
 		}
 	}
 	return minCount, nil

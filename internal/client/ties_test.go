@@ -1,6 +1,7 @@
 package client
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -41,6 +42,25 @@ func TestPushBetweenPagesOfOneTimestampRepeatsNoLine(t *testing.T) {
 			if actual[line] < minCounts[line] || actual[line] > maxCount {
 				t.Fatalf("line %q was returned %d times; expected %d to %d", line, actual[line], minCounts[line], maxCount)
 			}
+		}
+	}
+}
+
+func TestCountingEntriesStaysWithinTheServersLimitOnSkip(t *testing.T) {
+	for _, count := range []int{1, 2, 1000, 140_000, 1_000_000} {
+		client := newTestClient(t, RetryPolicy{}, func(writer http.ResponseWriter, request *http.Request) {
+			skip, _ := strconv.Atoi(request.FormValue("skip"))
+			switch {
+			case skip > count+MaxPageSize:
+				writer.WriteHeader(http.StatusBadRequest)
+			case skip < count:
+				fmt.Fprint(writer, `{"data":{"resultType":"streams","result":[{"stream":{},"values":[["1","x"]]}]}}`)
+			default:
+				fmt.Fprint(writer, `{"data":{"resultType":"streams","result":[]}}`)
+			}
+		})
+		if actual, err := client.countEntries(t.Context(), Query{}, 1); actual != count || err != nil {
+			t.Errorf("counted %d entries, error %v; expected %d", actual, err, count)
 		}
 	}
 }
