@@ -10,7 +10,7 @@ Nothing tied a conditional PUT in flight to the settings either.
 
 **Fix.** Each attempt reads the retention after the root (`Change.CheckPrecondition`). A change of the settings that lengthens
 a retention then gives each affected root a new version (`FenceCommits`), so a PUT in flight fails, and its retry is refused.
-If the fence fails, the change returns 503, and the node's next change of the settings repeats the fence.
+If the fence fails, the change returns 503; see [pending-fence.md](pending-fence.md).
 
 **Tests.** `TestPausedExpiryDoesNotCommitUnderALongerRetention`, `TestLengtheningFencesExpiriesUntilThatSucceeds`.
 

@@ -12,8 +12,13 @@ import (
 
 // A level-0 object holds sections of many tenants, and its partition cannot retire before the ledger lists it. If one
 // tenant's manifest is damaged, its section is therefore deferred: it is copied to an object of its own, the tenant's
-// version marker records that, and the ledger lists the level-0 object. The tenant's queries then fail until its manifest
-// covers every deferred section, whichever way it is repaired.
+// version marker names it, and the ledger lists the level-0 object. The tenant's queries then fail until its manifest
+// covers every deferred section, whichever way it is repaired. A section is deleted only after the marker has stopped naming
+// it, so a named one that is not stored is lost.
+
+// maxCoveredRanges bounds versionMarker.Covered, apart from its last addition. A writer whose RecordSections is delayed
+// beyond that reports a section as lost that is not.
+const maxCoveredRanges = 128
 
 // deferredPrefix is below level0Prefix, so that a backup copies both kinds of objects at the same points.
 const deferredPrefix = level0Prefix + "deferred/"
@@ -55,26 +60,90 @@ func (s *Store) ListDeferredTenants(ctx context.Context) (tenants []string, err 
 	return tenants, err
 }
 
-// RecordDeferral makes GetManifest fail for tenant until a later CoverDeferrals. The caller has uploaded the sections.
-func (s *Store) RecordDeferral(ctx context.Context, tenant string) error {
+// updateMarker applies modify to the tenant's version marker, and stores the result if modify returns true.
+func (s *Store) updateMarker(ctx context.Context, tenant string, modify func(*versionMarker) bool) error {
 	_, err := s.getRootDocument(tenant).marker.ReadAndUpdate(ctx, markerSnapshot{}, func(current markerSnapshot, _ bool) (*versionMarker, error) {
-		current.Value.DeferralCount++
+		if !modify(&current.Value) {
+			return nil, nil
+		}
 		return &current.Value, nil
 	})
+	return err
+}
+
+// ignoreCorruption is for an update of a marker. Every read of a corrupt one fails until a rebuild replaces it, and that
+// records a deferral.
+func ignoreCorruption(err error) error {
 	if errors.Is(err, errCorruptDocument) {
-		// Every read fails until a rebuild replaces the marker, and that records a deferral.
 		return nil
 	}
 	return err
 }
 
+// RecordDeferral makes GetManifest fail for tenant until a later CoverDeferrals.
+func (s *Store) RecordDeferral(ctx context.Context, tenant string) error {
+	return ignoreCorruption(s.updateMarker(ctx, tenant, func(marker *versionMarker) bool {
+		marker.DeferralCount++
+		return true
+	}))
+}
+
+// RecordSections makes GetManifest fail for tenant until CoverSections has been called for sections, which the caller has
+// uploaded. That call may precede this one.
+func (s *Store) RecordSections(ctx context.Context, tenant string, sections Level0Set) error {
+	return ignoreCorruption(s.updateMarker(ctx, tenant, func(marker *versionMarker) bool {
+		marker.Deferred = newLevel0Set(marker.Deferred).addAll(sections).removeAll(newLevel0Set(marker.Covered)).ListSources()
+		marker.SectionUpdateCount++
+		return true
+	}))
+}
+
+// CoverSections records that the deferred sections of tenant are committed or abandoned. They may then be deleted.
+func (s *Store) CoverSections(ctx context.Context, tenant string, sections Level0Set) error {
+	if len(sections) == 0 {
+		return nil
+	}
+	return ignoreCorruption(s.updateMarker(ctx, tenant, func(marker *versionMarker) bool {
+		covered := newLevel0Set(marker.Covered).addAll(sections)
+		if covered.countRanges() > maxCoveredRanges {
+			covered = sections
+		}
+		marker.Deferred, marker.Covered = newLevel0Set(marker.Deferred).removeAll(sections).ListSources(), covered.ListSources()
+		marker.SectionUpdateCount++
+		return true
+	}))
+}
+
+// ListMissingSections returns the deferred sections that the marker of tenant names, but that are not stored.
+func (s *Store) ListMissingSections(ctx context.Context, tenant string) (Level0Set, error) {
+	before, err := s.getRootDocument(tenant).readMarker(ctx)
+	if err != nil || len(before.Value.Deferred) == 0 {
+		return nil, err
+	}
+	stored, err := s.ListDeferred(ctx, tenant)
+	if err != nil {
+		return nil, err
+	}
+	after, err := s.getRootDocument(tenant).readMarker(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// A section that was covered during the listing may have been deleted.
+	present := newLevel0Set(before.Value.Deferred).removeAll(newLevel0Set(after.Value.Deferred))
+	for _, info := range stored {
+		present.AddID(info.Partition, info.ID)
+	}
+	return newLevel0Set(before.Value.Deferred).removeAll(present), nil
+}
+
 // CheckCompleteness returns document.ErrDamaged if m may lack deferred sections.
 func (m *Manifest) CheckCompleteness() error {
-	if m.deferralCount == 0 {
+	if m.deferralCount == 0 && len(m.deferred) == 0 {
 		return nil
 	}
 	key := ManifestKey(m.tenant)
-	return document.NewDamageError(key, "lacks the lines that were flushed while it was damaged; if that lasts, run 'ringlog admin rebuild %s'", key)
+	return document.NewDamageError(key,
+		"lacks the lines that were flushed while it was damaged; if that lasts, 'ringlog admin verify' names the cause, or run 'ringlog admin rebuild %s'", key)
 }
 
 // CoverDeferrals records that the manifest covers the deferrals that preceded the read of m. The caller has since listed
@@ -83,12 +152,9 @@ func (m *Manifest) CoverDeferrals(ctx context.Context) error {
 	if m.deferralCount == 0 {
 		return nil
 	}
-	_, err := m.store.getRootDocument(m.tenant).marker.ReadAndUpdate(ctx, markerSnapshot{}, func(current markerSnapshot, _ bool) (*versionMarker, error) {
-		if current.Value.CoveredDeferralCount >= m.deferralCount || current.Value.DeferralCount < m.deferralCount {
-			return nil, nil
-		}
-		current.Value.CoveredDeferralCount = m.deferralCount
-		return &current.Value, nil
+	return m.store.updateMarker(ctx, m.tenant, func(marker *versionMarker) bool {
+		isUncovered := marker.CoveredDeferralCount < m.deferralCount && marker.DeferralCount >= m.deferralCount
+		marker.CoveredDeferralCount = m.deferralCount
+		return isUncovered
 	})
-	return err
 }

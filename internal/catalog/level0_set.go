@@ -31,3 +31,36 @@ func (s Level0Set) ListSources() (sources []Source) {
 	}
 	return sources
 }
+
+func newLevel0Set(sources []Source) Level0Set {
+	set := Level0Set{}
+	for _, source := range sources {
+		set[source.Partition] = source.IDs
+	}
+	return set
+}
+
+// addAll adds the objects of other to s, and returns s.
+func (s Level0Set) addAll(other Level0Set) Level0Set {
+	for partition, ids := range other {
+		s[partition] = s[partition].Union(ids)
+	}
+	return s
+}
+
+// removeAll removes the objects of other from s, and returns s.
+func (s Level0Set) removeAll(other Level0Set) Level0Set {
+	for partition, ids := range other {
+		if s[partition] = s[partition].Subtract(ids); len(s[partition]) == 0 {
+			delete(s, partition)
+		}
+	}
+	return s
+}
+
+func (s Level0Set) countRanges() (rangeCount int) {
+	for _, ids := range s {
+		rangeCount += len(ids)
+	}
+	return rangeCount
+}

@@ -87,6 +87,8 @@ type Manifest struct {
 	snapshot rootSnapshot
 	// deferralCount is that of the version marker if the manifest may lack deferred sections, and otherwise 0.
 	deferralCount uint64
+	// deferred is the Deferred of the version marker.
+	deferred []Source
 }
 
 func (s *Store) newManifest(tenant string, snapshot rootSnapshot) *Manifest {
@@ -123,6 +125,7 @@ func (s *Store) readManifest(ctx context.Context, tenant string, previous rootSn
 		return nil, err
 	}
 	manifest := s.newManifest(tenant, current)
+	manifest.deferred = marker.Value.Deferred
 	if marker.Value.DeferralCount > marker.Value.CoveredDeferralCount {
 		manifest.deferralCount = marker.Value.DeferralCount
 	}

@@ -28,8 +28,13 @@ type versionMarker struct {
 	Hashes []uint64
 	// Published is a copy of a ledger, from which RebuildLedger restores it.
 	Published model.IDSet
-	// DeferralCount counts the calls of RecordDeferral. The manifest covers the sections of the first CoveredDeferralCount.
+	// DeferralCount counts the rebuilds and restores after which Deferred may lack a stored section. The manifest covers the
+	// sections of the first CoveredDeferralCount.
 	DeferralCount, CoveredDeferralCount uint64
+	// Deferred names the deferred sections that the manifest may lack. Covered names recent ones that it has, or that were abandoned.
+	Deferred, Covered []Source
+	// SectionUpdateCount counts the changes of Deferred and Covered.
+	SectionUpdateCount uint64
 }
 
 // markerVersion1 is a versionMarker of format 1.
@@ -68,7 +73,7 @@ var markerCodec = document.Codec[versionMarker]{
 			return versionMarker{Version: old.Version, Hashes: []uint64{old.Hash}}, old.Version, nil
 		}
 		err = decodeValue(manifestFormat, data, &marker)
-		return marker, marker.Version + marker.DeferralCount + marker.CoveredDeferralCount, err
+		return marker, marker.Version + marker.DeferralCount + marker.CoveredDeferralCount + marker.SectionUpdateCount, err
 	},
 }
 

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"ringlog/internal/bucket/buckettest"
@@ -37,4 +39,78 @@ func TestLengtheningFencesExpiriesUntilThatSucceeds(t *testing.T) {
 	if expected := []string{"acme"}; !slices.Equal(fenced, expected) {
 		t.Errorf("fenced %v, expected %v", fenced, expected)
 	}
+}
+
+func setAcmeRetention(store *Store, retention time.Duration) error {
+	return store.UpdateOverrides(context.Background(), "acme", true, func(Overrides) (Overrides, error) {
+		return Overrides{Retention: Duration(retention)}, nil
+	})
+}
+
+// newStoreAfterFailedFence returns a second node's Store, after the first node has stored a longer retention without a fence.
+func newStoreAfterFailedFence(t *testing.T, isFenced *atomic.Bool) *Store {
+	memory := buckettest.NewMemory()
+	first, second := newTestStore(t, memory, ""), newTestStore(t, memory, "")
+	first.fenceExpiries = func(context.Context, func(string) bool) error { return errors.New("injected fault") }
+	second.fenceExpiries = func(_ context.Context, isSelected func(string) bool) error {
+		isFenced.Store(isSelected("acme"))
+		return nil
+	}
+	requireNoError(t, setAcmeRetention(first, time.Hour))
+	if setAcmeRetention(first, 2*time.Hour) == nil {
+		t.Fatal("the lengthening succeeded without a fence")
+	}
+	return second
+}
+
+func TestLengtheningThatIsRepeatedThroughAnotherNodeFencesExpiries(t *testing.T) {
+	var isFenced atomic.Bool
+	requireNoError(t, setAcmeRetention(newStoreAfterFailedFence(t, &isFenced), 2*time.Hour))
+	if !isFenced.Load() {
+		t.Error("the repeated lengthening succeeded without a fence")
+	}
+}
+
+type settingsOwner struct{ Cluster }
+
+func (settingsOwner) IsSettingsOwner() bool { return true }
+
+func TestOwnerFinishesTheFenceOfAnotherNodeOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isFenced atomic.Bool
+		store := newStoreAfterFailedFence(t, &isFenced)
+		go func() { _ = store.Run(t.Context(), settingsOwner{}) }()
+		for _, expected := range []bool{true, false} {
+			time.Sleep(PropagationTime)
+			if actual := isFenced.Swap(false); actual != expected {
+				t.Fatalf("fenced: %v, expected %v", actual, expected)
+			}
+		}
+	})
+}
+
+func TestStalledFenceDelaysNoStartAndNoOtherChange(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := newTestStore(t, buckettest.NewMemory(), "")
+		requireNoError(t, store.Start(t.Context(), ""))
+		var callCount atomic.Int64
+		store.fenceExpiries = func(context.Context, func(string) bool) error {
+			callCount.Add(1)
+			time.Sleep(time.Minute)
+			return nil
+		}
+		start := time.Now()
+		requireNoError(t, store.applyFile([]byte("limits: {retention: 90d}")))
+		requireNoError(t, store.Start(t.Context(), ""))
+		go func() { _ = store.Run(t.Context(), settingsOwner{}) }()
+		time.Sleep(time.Second)
+		requireNoError(t, store.update(t.Context(), func(t *transaction) error {
+			t.editPage(0).Overrides["acme"] = Overrides{Retention: Duration(time.Hour)}
+			return nil
+		}))
+		if elapsed := time.Since(start); elapsed > time.Second || callCount.Load() != 1 {
+			t.Errorf("the changes ended after %s, beside %d fences; expected 1s and 1", elapsed, callCount.Load())
+		}
+		time.Sleep(2 * time.Minute)
+	})
 }

@@ -41,6 +41,7 @@ type root struct {
 	Suspension suspension `json:"retention_suspended,omitzero"`
 	// UpgradeRingVersion is the version of the ring when suspendedByUpgrade began.
 	UpgradeRingVersion uint64                   `json:"upgrade_ring_version,omitzero"`
+	PendingFence       pendingFence             `json:"pending_fence,omitzero"`
 	Pages              [pageCount]pageReference `json:"pages"`
 	// PageVersions replaces Pages in format 1, whose pages have fixed keys and count their own versions.
 	PageVersions [hashedPageCount]uint64 `json:"page_versions,omitzero"`

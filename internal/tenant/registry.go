@@ -36,9 +36,10 @@ type Registry struct {
 	content atomic.Pointer[registryContent]
 	// updateLock keeps the updates of one process from conflicting with each other.
 	updateLock *semaphore.Weighted
-	// fenceExpiries may be nil. unfenced holds the versions that updates may have replaced since its last success.
+	// fenceExpiries may be nil.
 	fenceExpiries ExpiryFencer
-	unfenced      []*registryContent
+	// lengthenedVersion is the version of the last pendingFence that this Registry has tried to commit.
+	lengthenedVersion atomic.Uint64
 }
 
 // registryContent is an immutable copy of one version of the settings.

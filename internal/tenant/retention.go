@@ -153,7 +153,7 @@ func (r *Registry) UpdateOverrides(ctx context.Context, tenant string, isConfirm
 	if err := model.ValidateTenantID(tenant); err != nil {
 		return status.Errorf(status.InvalidArgument, "%w", err)
 	}
-	return r.update(ctx, func(t *transaction) error {
+	err := r.update(ctx, func(t *transaction) error {
 		before := t.registryContent
 		next, err := modify(before.getOverrides(tenant))
 		if err != nil || next == before.getOverrides(tenant) {
@@ -170,13 +170,17 @@ func (r *Registry) UpdateOverrides(ctx context.Context, tenant string, isConfirm
 		}
 		return checkNotShortened(&before, &t.registryContent, []string{tenant})
 	})
+	if err != nil {
+		return err
+	}
+	return r.finishFence(ctx, tenant)
 }
 
 // ApplyRetentions replaces the recorded retentions by those of this node's file, and ends any suspension. If that
 // shortens a retention, it needs isConfirmed.
 func (s *Store) ApplyRetentions(ctx context.Context, isConfirmed bool) error {
 	configured := s.file.Load().getRetentions()
-	return s.update(ctx, func(t *transaction) error {
+	err := s.update(ctx, func(t *transaction) error {
 		before := t.registryContent
 		t.editPage(retentionPageIndex).Retentions = configured
 		t.root.Value.Suspension = ""
@@ -187,6 +191,10 @@ func (s *Store) ApplyRetentions(ctx context.Context, isConfirmed bool) error {
 		maps.Copy(named, configured)
 		return checkNotShortened(&before, &t.registryContent, slices.Sorted(maps.Keys(named)))
 	})
+	if err != nil {
+		return err
+	}
+	return s.finishFence(ctx, defaultTenantKey)
 }
 
 // ReadRetention reads the retention of tenant from the bucket. Call it before each expiry, and expire nothing after an

@@ -123,6 +123,7 @@ func (s *Store) Run(ctx context.Context, cluster Cluster) error {
 	var group sync.WaitGroup
 	defer group.Wait()
 	group.Go(func() { s.runRecorder(ctx, cluster) })
+	group.Go(func() { s.runFencer(ctx, cluster) })
 	if s.config.FilePath != "" {
 		group.Go(func() { s.pollFile(ctx) })
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -72,8 +71,8 @@ func (r *Registry) update(ctx context.Context, modify func(*transaction) error) 
 			last = nil
 			return nil, nil
 		}
-		if !slices.Contains(r.unfenced, content) {
-			r.unfenced = append(r.unfenced, content)
+		if last.addPendingFence(content) {
+			r.lengthenedVersion.Store(last.root.Value.PendingFence.Version)
 		}
 		keys, err := r.uploadPages(ctx, last)
 		uploadedKeys = append(uploadedKeys, keys...)
@@ -92,11 +91,7 @@ func (r *Registry) update(ctx context.Context, modify func(*transaction) error) 
 		default:
 			r.deleteUnreferencedPages(ctx, uploadedKeys)
 		}
-		if err != nil {
-			return err
-		}
-		// The change is committed, so a client that disconnects must not cancel the fence.
-		return r.fenceLengthenedRetentions(context.WithoutCancel(ctx))
+		return err
 	}
 }
 

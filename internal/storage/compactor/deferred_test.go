@@ -2,6 +2,7 @@ package compactor
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"ringlog/internal/bucket/document"
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
+	"ringlog/internal/storage/verify"
 )
 
 const damagedTenant = "tenant-0"
@@ -92,4 +94,67 @@ func TestSectionThatIsDeferredAfterARebuildIsNotOmitted(t *testing.T) {
 		f.requireQueryable(damagedTenant, true)
 		f.requireEntries(1)
 	})
+}
+
+// corruptDocument publishes lines of damagedTenant, corrupts its object with prefix, and returns the function that restores that.
+func (f *fixture) corruptDocument(prefix string) (restore func()) {
+	f.t.Helper()
+	requireNoError(f.t, f.flusher.Publish(f.t.Context(), f.flushTenants(1, 1)))
+	return f.corruptObject(prefix+damagedTenant, 5)
+}
+
+func TestSectionThatIsPublishedAndDeletedBeforeItIsRecordedFailsNoQuery(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		restore := f.corruptDocument("manifests/")
+		objects := f.flushTenants(1, 1)
+		f.interceptOnce(bucket.OperationPut, "level0/deferred/", func(apply func() error) error {
+			err := apply()
+			restore()
+			other := f.newCompactor()
+			requireNoError(t, other.PublishDeferred(t.Context()))
+			time.Sleep(2 * other.config.DeletionDelay)
+			requireNoError(t, other.DeleteDueObjects(t.Context()))
+			return err
+		})
+		requireNoError(t, f.flusher.Publish(t.Context(), objects))
+		if keys := f.listKeys("level0/deferred/"); len(keys) > 0 {
+			t.Fatalf("%v are not deleted", keys)
+		}
+		f.runInBackground(time.Minute, f.newCompactor())
+		f.requireQueryable(damagedTenant, true)
+		f.requireEntries(1)
+	})
+}
+
+func TestLostDeferredSectionFailsQueriesUntilItIsGivenUp(t *testing.T) {
+	for _, scenario := range []string{"missing, abandoned", "missing, rebuilt", "corrupt, abandoned"} {
+		t.Run(scenario, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				restore := f.corruptDocument("manifests/")
+				for range 2 {
+					requireNoError(t, f.flusher.Publish(t.Context(), f.flushTenants(1, 1)))
+				}
+				key := f.listKeys("level0/deferred/")[0]
+				if strings.HasPrefix(scenario, "missing") {
+					requireNoError(t, f.bucket.Delete(t.Context(), key))
+				} else {
+					requireNoError(t, f.bucket.Put(t.Context(), key, []byte("corrupt")))
+				}
+				restore()
+				f.runInBackground(time.Minute, f.newCompactor())
+				f.requireQueryable(damagedTenant, false)
+				if report, err := verify.Run(t.Context(), f.flusher.store, verify.Options{}); err != nil || !strings.Contains(fmt.Sprint(report.Problems), key) {
+					t.Errorf("the verification returned %+v and %v, expected a problem with %s", report, err, key)
+				}
+				if strings.HasSuffix(scenario, "rebuilt") {
+					requireNoError(t, f.newCompactor().Rebuild(t.Context(), catalog.ManifestKey(damagedTenant)))
+				} else {
+					object, err := verify.FindDamagedObject(t.Context(), f.flusher.store, key, nil)
+					requireNoError(t, err)
+					requireNoError(t, object.Abandon(t.Context()))
+				}
+				f.requireQueryable(damagedTenant, true)
+			})
+		})
+	}
 }

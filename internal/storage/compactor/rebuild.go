@@ -40,9 +40,19 @@ func (c *Compactor) Rebuild(ctx context.Context, key string) error {
 		return err
 	}
 	return errors.Join(
+		c.abandonMissingSections(ctx, tenant),
 		catalog.RetryConflicts(func() error { return c.PublishDeferredTenant(ctx, tenant) }),
 		c.collector.CollectTenant(ctx, tenant, catalog.CollectPreviousEpochs, c.config.DeletionDelay),
 		c.compactOnOwners(ctx, []string{tenant}, c.config.DeletionDelay))
+}
+
+// abandonMissingSections gives up the deferred sections that are missing, as a rebuild does with every data object.
+func (c *Compactor) abandonMissingSections(ctx context.Context, tenant string) error {
+	missing, err := c.store.ListMissingSections(ctx, tenant)
+	if err != nil {
+		return err
+	}
+	return c.store.CoverSections(ctx, tenant, missing)
 }
 
 // RebuildManifest is the first step of Rebuild. It deletes nothing, and leaves the duplicates to compaction.

@@ -33,7 +33,7 @@ func (p *publication) deferOrFail(ctx context.Context, sections []*level0Section
 		return
 	}
 	tenant := sections[0].Summary.Tenant
-	if err := p.store.RecordDeferral(ctx, tenant); err != nil {
+	if err := p.store.RecordSections(ctx, tenant, collectSources(copied)); err != nil {
 		p.recordFailure(copied, errors.Join(cause, err))
 		return
 	}
@@ -75,7 +75,7 @@ func (p *Publisher) PublishDeferredTenant(ctx context.Context, tenant string) er
 	}
 	var failures parallel.ErrorSummary
 	for batch := range slices.Chunk(stored, merge.MaxInputs) {
-		failures.Add(p.commitDeferred(ctx, batch))
+		failures.Add(p.commitDeferred(ctx, tenant, batch))
 	}
 	if err := failures.Err(); err != nil {
 		return err
@@ -90,7 +90,7 @@ func (p *Publisher) listPendingDeferred(ctx context.Context, tenant string) ([]c
 }
 
 // coverFinishedDeferrals lets the queries of tenant resume if it has no pending deferred section. That state follows if
-// a section is committed and deleted between its upload and RecordDeferral.
+// a rebuild or a restore has recorded a deferral, and has not covered it.
 func (p *Publisher) coverFinishedDeferrals(ctx context.Context, tenant string, manifest *catalog.Manifest) error {
 	stored, err := p.listPendingDeferred(ctx, tenant)
 	if err != nil || len(stored) > 0 {
@@ -100,7 +100,7 @@ func (p *Publisher) coverFinishedDeferrals(ctx context.Context, tenant string, m
 }
 
 // commitDeferred commits deferred sections of one tenant, and schedules the deletion of those that it has committed.
-func (p *Publisher) commitDeferred(ctx context.Context, stored []catalog.Level0Info) error {
+func (p *Publisher) commitDeferred(ctx context.Context, tenant string, stored []catalog.Level0Info) error {
 	pass := publication{Publisher: p, isDeferred: true, failed: catalog.Level0Set{}}
 	objects, err := p.readLevel0Objects(ctx, stored)
 	pass.failures.Add(err)
@@ -113,11 +113,13 @@ func (p *Publisher) commitDeferred(ctx context.Context, stored []catalog.Level0I
 	if len(sections) > 0 {
 		pass.publishTenant(ctx, sections, func() {})
 	}
+	sections = slices.DeleteFunc(sections, func(source *level0Section) bool { return pass.failed[source.partition].Contains(source.id) })
+	if err := p.store.CoverSections(ctx, tenant, collectSources(sections)); err != nil {
+		return errors.Join(err, pass.failures.Err())
+	}
 	var keys []string
 	for _, source := range sections {
-		if !pass.failed[source.partition].Contains(source.id) {
-			keys = append(keys, source.Key)
-		}
+		keys = append(keys, source.Key)
 	}
 	pass.failures.Add(p.config.Collector.DeleteAfter(ctx, keys, p.config.DeletionDelay))
 	return pass.failures.Err()

@@ -64,11 +64,7 @@ func (p *publication) commitSections(ctx context.Context, transaction *catalog.T
 		}
 		return sections, err
 	}
-	sources := catalog.Level0Set{}
-	for _, source := range merged {
-		sources.AddID(source.partition, source.id)
-	}
-	change := catalog.Change{Add: output.Objects, Sources: sources.ListSources(), Published: p.published}
+	change := catalog.Change{Add: output.Objects, Sources: collectSources(merged).ListSources(), Published: p.published}
 	countOutput := func() { p.config.Metrics.AddOutput(output) }
 	if err := p.config.Collector.CommitChange(ctx, transaction, change, p.config.DeletionDelay, countOutput); err != nil {
 		return sections, err
@@ -79,6 +75,14 @@ func (p *publication) commitSections(ctx context.Context, transaction *catalog.T
 		}
 	}
 	return remaining, nil
+}
+
+func collectSources(sections []*level0Section) catalog.Level0Set {
+	sources := catalog.Level0Set{}
+	for _, source := range sections {
+		sources.AddID(source.partition, source.id)
+	}
+	return sources
 }
 
 // removeDamagedSections decodes each section that the error of their merge names, records those that fail again, and

@@ -35,8 +35,8 @@ func FindDamagedObject(ctx context.Context, store *catalog.Store, key string, ex
 	var err error
 	if partition, id, isLevel0 := catalog.ParseLevel0Key(key); isLevel0 {
 		err = object.inspectLevel0(ctx, partition, id, expectedLevel0[partition].Contains(id))
-	} else if tenant, _, _, isDeferred := catalog.ParseDeferredKey(key); isDeferred {
-		err = object.inspectDeferred(ctx, tenant)
+	} else if tenant, partition, id, isDeferred := catalog.ParseDeferredKey(key); isDeferred {
+		err = object.inspectDeferred(ctx, tenant, partition, id)
 	} else {
 		err = object.inspectTenantObject(ctx)
 	}
@@ -80,13 +80,20 @@ func (o *DamagedObject) inspectLevel0(ctx context.Context, partition model.Parti
 	return nil
 }
 
-// inspectDeferred inspects a deferred section, to which nothing refers.
-func (o *DamagedObject) inspectDeferred(ctx context.Context, tenant string) error {
+func (o *DamagedObject) inspectDeferred(ctx context.Context, tenant string, partition model.PartitionID, id model.ID) error {
 	if o.Damage = o.verifyContent(ctx, nil); errors.Is(o.Damage, bucket.ErrNotFound) {
-		return o.newNotLiveError()
+		missing, err := o.store.ListMissingSections(ctx, tenant)
+		if err != nil {
+			return err
+		}
+		if !missing[partition].Contains(id) {
+			return o.newNotLiveError()
+		}
 	}
 	o.Content = fmt.Sprintf("the lines of tenant %q in one flush", tenant)
-	o.removeReference = func(context.Context) error { return nil }
+	o.removeReference = func(ctx context.Context) error {
+		return o.store.CoverSections(ctx, tenant, catalog.Level0Set{partition: model.NewIDSet(id)})
+	}
 	return nil
 }
 

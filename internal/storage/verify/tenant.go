@@ -129,6 +129,9 @@ func (v *verifier) verifyTenant(ctx context.Context, tenant string) error {
 	}
 	if snapshot.incompleteness != nil {
 		v.report.addProblem(snapshot.incompleteness)
+		if err := v.reportMissingSections(ctx, tenant); err != nil {
+			return err
+		}
 	}
 	for _, stored := range v.level0Sections[tenant] {
 		if err := v.verifyIndex(ctx, stored.Section); err != nil && v.hasReadableEntries(ctx, stored.Section) {
@@ -165,7 +168,17 @@ func (v *verifier) hasReadableEntries(ctx context.Context, section merge.Section
 	return err == nil
 }
 
-// verifyDeferred decodes the deferred sections. One that is missing has been published since the listing.
+func (v *verifier) reportMissingSections(ctx context.Context, tenant string) error {
+	missing, err := v.store.ListMissingSections(ctx, tenant)
+	for _, source := range missing.ListSources() {
+		for id := range source.IDs.All() {
+			v.report.addProblem(fmt.Errorf("object %s: %w", catalog.DeferredKey(tenant, source.Partition, id), bucket.ErrNotFound))
+		}
+	}
+	return err
+}
+
+// verifyDeferred decodes the stored deferred sections. One that is missing may have been published since the listing.
 func (v *verifier) verifyDeferred(ctx context.Context) error {
 	tenants, err := v.store.ListDeferredTenants(ctx)
 	for _, tenant := range tenants {
