@@ -8,6 +8,7 @@ recovered. Read errors of 6 s on both holders then dropped the record for good, 
 **Cause.** The third replica had promised never to vote for the record, and still reported that after it had copied it. The
 replica with the new disk made the same promise, although it may have voted before.
 
-**Fix.** A replica reports no abort of a record that it holds, or that the other peer was last known to hold.
+**Fix.** A replica reports no abort of a record that it holds, or that the other peer was last known to hold. After a
+restart it reports none until it has heard from the other peer.
 
-**Tests.** `TestAbortOfARecordThatWasCopiedLaterDropsNoCopy`.
+**Tests.** `TestAbortOfARecordThatWasCopiedLaterDropsNoCopy` and `TestReplicaReportsNoAbortOfARecordThatAnotherReplicaMayHold`.

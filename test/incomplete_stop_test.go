@@ -3,14 +3,20 @@ package test
 import (
 	"context"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
 
+	"ringlog/internal/bench/objstore"
+	"ringlog/internal/bucket"
 	"ringlog/internal/localcluster"
 	"ringlog/internal/localcluster/clustertest"
+	"ringlog/internal/vfs"
 )
 
 func TestStoppedIngestersThatRestartAsQueriersAreReplaced(t *testing.T) {
@@ -79,4 +85,26 @@ func TestNodeOnAStalledDiskWarnsAndExitsAfterSIGTERM(t *testing.T) {
 	waitUntil(t, "the node has started", func() bool { return strings.Count(node.ReadLogTail(10_000), "msg=starting") == 2 })
 	requireNoError(t, node.Signal(syscall.SIGTERM))
 	waitUntil(t, "the node warns", func() bool { return strings.Contains(node.ReadLogTail(10), "acknowledged lines may be lost") })
+}
+
+// The write that ties the disk to the ring is the last step of a start. A directory in place of its temporary file fails it.
+func TestStartThatFailsAtItsFirstRingRestoresTheStopMarkers(t *testing.T) {
+	t.Parallel()
+	clustertest.RequireObjstore(t)
+	cluster := startCluster(t, localcluster.Config{NodeCount: 3})
+	node := cluster.Nodes[0]
+	node.Stop()
+	target, err := url.Parse(cluster.Objstore.HTTPURL)
+	requireNoError(t, err)
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if strings.Count(node.ReadLogTail(10_000), "opened the WAL") == 2 {
+			_ = os.Mkdir(filepath.Join(node.DataDirectory, "identity"+vfs.TemporarySuffix), 0o700) // It exists after the first request.
+		}
+		httputil.NewSingleHostReverseProxy(target).ServeHTTP(writer, request)
+	}))
+	t.Cleanup(proxy.Close)
+	node.Argv = append(node.Argv, "--bucket", bucket.FormatURL(objstore.DefaultBucketName, proxy.URL))
+	startWithoutWaiting(node)
+	waitUntil(t, "the start fails", func() bool { return strings.Contains(node.ReadLogTail(10_000), "is a directory") })
+	requireEqual(t, true, strings.Contains(node.ReadLogTail(10_000), "recorded the previous stop again"))
 }

@@ -110,6 +110,9 @@ func (n *node) runServices(startCtx, ctx context.Context) (err error) {
 	if err := n.retryStartStep(startCtx, "read the ring", s.rings.Refresh); err != nil {
 		return err
 	}
+	if s.ingester != nil && s.ingester.GetError() != nil {
+		return s.ingester.GetError()
+	}
 
 	s.server.SetExclusiveMethod(nil)
 	group, ctx := errgroup.WithContext(ctx)

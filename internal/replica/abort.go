@@ -34,16 +34,20 @@ func (r *Replica) forgetObsoleteAborts() {
 }
 
 // selectAborted returns the damaged records of p about which its current generation has a durable promise. It omits
-// those that another replica holds: this one may have copied them since, or have lost its vote with its disk.
+// those that another replica may hold: this one may have copied them since, or have lost its vote with its disk.
 func (r *Replica) selectAborted(p *peer) model.IDSet {
 	if r.savedState.AbortedSeen[p.rank] != r.savedState.Seen[p.rank] {
 		return nil
 	}
 	aborted := r.savedState.Aborted.Intersect(p.summary.Damaged).Subtract(r.recordIDs).Subtract(r.damagedIDs)
-	if other := r.getOtherPeer(p); other.summary != nil && !other.isLost {
+	switch other := r.getOtherPeer(p); {
+	case other.isLost:
+		return aborted
+	case other.summary == nil:
+		return nil // p may still have the other peer's abort from before its copy.
+	default:
 		return aborted.Subtract(other.summary.Records).Subtract(other.summary.Damaged)
 	}
-	return aborted
 }
 
 // selectAbortedByPeers returns those of the damaged records ids that both peers have aborted. With shouldSkipLostPeers, it

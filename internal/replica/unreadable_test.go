@@ -163,3 +163,30 @@ func TestAbortOfARecordThatWasCopiedLaterDropsNoCopy(t *testing.T) {
 	p.runFor(repairTime)
 	p.requireHoldings([]int{0, 2}, 1, 0)
 }
+
+func TestReplicaReportsNoAbortOfARecordThatAnotherReplicaMayHold(t *testing.T) {
+	p := newTestPartition(t)
+	id := p.appendRecord(0, 1).ID
+	p.nodes[1].isStopped = true
+	p.nodes[0].failReads(id, errInjected)
+	p.runFor(2 * repairTime)
+	clear(p.nodes[0].disk.readErrors)
+	p.runFor(2 * repairTime)
+	p.nodes[1].restart(false)
+	p.runFor(repairTime)
+	requireNoAbort := func(description string) {
+		t.Helper()
+		p.runFor(repairTime)
+		for _, peer := range p.nodes[0].peers {
+			if len(peer.summary.Aborted) > 0 {
+				t.Fatalf("%s, rank %d reports an abort of the record that rank 2 holds", description, peer.rank)
+			}
+		}
+	}
+	p.nodes[0].failReads(id, errInjected)
+	p.nodes[2].failReads(id, errInjected)
+	requireNoAbort("while both copies are unreadable")
+	p.nodes[2].isStopped = true
+	p.nodes[1].restart(true)
+	requireNoAbort("after a restart without rank 2")
+}

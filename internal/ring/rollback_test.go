@@ -7,6 +7,7 @@ import (
 	"ringlog/internal/bucket/buckettest"
 	"ringlog/internal/bucket/document"
 	"ringlog/internal/goldentest"
+	"ringlog/internal/knownbug"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/ringtest"
 )
@@ -45,6 +46,32 @@ func TestI10OperatorCannotEditARingThatWasRolledBack(t *testing.T) {
 	if _, err := ring.Update(ctx, store, func(state *ring.State) error { return state.RemoveNode("node-1") }); !errors.Is(err, document.ErrDamaged) {
 		t.Errorf("the edit returned error %v, expected ErrDamaged", err)
 	}
+}
+
+// The reader is a node with an empty disk, while no other node runs and nothing is flushed.
+func TestRingThatIsRolledBackWithItsVersionMarkerIsDetected(t *testing.T) {
+	ctx, store := t.Context(), buckettest.NewMemory()
+	nodes := ringtest.NewNodes(5)
+	_, err := ring.Write(ctx, store, ring.Stored{}, ringtest.NewRing(t, nodes))
+	requireNoError(t, err)
+	backup := map[string][]byte{}
+	for _, key := range []string{ring.Key, "versions/" + ring.Key} {
+		backup[key], _, err = store.Get(ctx, key, "")
+		requireNoError(t, err)
+	}
+	_, err = ring.Update(ctx, store, func(state *ring.State) error { return state.RemoveNode("node-0") })
+	requireNoError(t, err)
+	for key, content := range backup {
+		requireNoError(t, store.Put(ctx, key, content))
+	}
+	knownbug.Expect(t, "A ring that is restored together with its version markers may be trusted", func() error {
+		_, err := ring.Register(ctx, store, ring.Start{Node: newGoldenNode("new", ring.StateActive), Token: "first"})
+		if errors.Is(err, document.ErrDamaged) {
+			return nil
+		}
+		requireNoError(t, err)
+		return errors.New("a node has started under the old ring")
+	})
 }
 
 // The controller writes the next version between the operator's PUT and that of its marker.

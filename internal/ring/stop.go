@@ -52,8 +52,10 @@ func WriteStop(ctx context.Context, store bucket.Bucket, start Start, stop Stop)
 		if current.Stop != nil {
 			return nil, nil
 		}
-		if current.WithdrawnStop != nil {
-			stop.FirstGeneration = current.WithdrawnStop.FirstGeneration
+		if withdrawn := current.WithdrawnStop; withdrawn != nil && stop.RingVersion == 0 {
+			stop = *withdrawn // Without a ring, the process has started no replica.
+		} else if withdrawn != nil {
+			stop.FirstGeneration = withdrawn.FirstGeneration
 		}
 		current.Stop, current.WithdrawnStop = cmp.Or(current.getHolder().inheritedStop, &stop), nil
 		return &current, nil

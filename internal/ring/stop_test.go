@@ -1,6 +1,7 @@
 package ring_test
 
 import (
+	"errors"
 	"testing"
 
 	"ringlog/internal/bucket/buckettest"
@@ -68,5 +69,29 @@ func TestRegistrationReturnsTheWrittenPosition(t *testing.T) {
 	}
 	if actual, err := ring.Register(t.Context(), store, ring.Start{Node: node, Token: "a"}); actual.WALPosition != expected {
 		t.Errorf("Register returned %+v and %v, expected the position %+v", actual, err, expected)
+	}
+}
+
+// The empty stop of such a process would mark every partition that was assigned since FirstGeneration as empty.
+func TestStopWithoutARingKeepsThePreviousMarkers(t *testing.T) {
+	ctx, store, nodes := t.Context(), buckettest.NewMemory(), ringtest.NewNodes(model.ReplicaCount)
+	current := ringtest.NewRing(t, nodes)
+	marked, unmarked := current.Partitions[0], current.Partitions[1]
+	first, second := ring.Start{Node: nodes[0], Token: "first"}, ring.Start{Node: nodes[0], Token: "second"}
+	_, firstErr := ring.Register(ctx, store, first)
+	_, writeErr := ring.Write(ctx, store, ring.Stored{}, current)
+	stopErr := ring.WriteStop(ctx, store, first, ring.NewStop(current, map[model.PartitionID]*replica.StopMarker{
+		marked.ID: {Generation: 1, PublishedThrough: 7}, unmarked.ID: nil,
+	}))
+	_, secondErr := ring.Register(ctx, store, second)
+	if err := errors.Join(firstErr, writeErr, stopErr, secondErr, ring.WriteStop(ctx, store, second, ring.NewStop(nil, nil))); err != nil {
+		t.Fatal(err)
+	}
+	holder, err := ring.ReadHolder(ctx, store, nodes[0].ID)
+	if marker := holder.GetStopMarker(marked); err != nil || marker == nil || marker.PublishedThrough != 7 {
+		t.Errorf("the marker is %+v with error %v, expected that of the first stop", marker, err)
+	}
+	if marker := holder.GetStopMarker(unmarked); marker != nil {
+		t.Errorf("the replica that has never flushed has the marker %+v, expected none", marker)
 	}
 }

@@ -7,15 +7,23 @@ import (
 	"strings"
 	"testing"
 
+	"ringlog/internal/knownbug"
 	"ringlog/internal/recovery"
 	"ringlog/internal/status"
 	"ringlog/internal/transport"
 	"ringlog/internal/transport/transporttest"
 )
 
+const handlerVariable = "RINGLOG_TEST_PANICKING_HANDLER"
+
+func runPanickingHandler(t *testing.T, name string) (output []byte, err error) {
+	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestHandlerPanicEndsTheProcess$")
+	child.Env = append(os.Environ(), handlerVariable+"="+name)
+	return child.CombinedOutput()
+}
+
 // The test runs itself in a child process, which calls the handler that handlerVariable names.
 func TestHandlerPanicEndsTheProcess(t *testing.T) {
-	const handlerVariable = "RINGLOG_TEST_PANICKING_HANDLER"
 	methods := map[string]transport.Method{"blocking": methodTest, "async": methodTestAsync}
 	if method, isChild := methods[os.Getenv(handlerVariable)]; isChild {
 		server, _ := transporttest.Start(t, "a")
@@ -26,12 +34,18 @@ func TestHandlerPanicEndsTheProcess(t *testing.T) {
 		return
 	}
 	for name := range methods {
-		child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
-		child.Env = append(os.Environ(), handlerVariable+"="+name)
-		if output, err := child.CombinedOutput(); err == nil || !strings.Contains(string(output), "panic: broken invariant") {
+		if output, err := runPanickingHandler(t, name); err == nil || !strings.Contains(string(output), "panic: broken invariant") {
 			t.Errorf("%s handler: expected the panic to end the process, actual error %v and output %q", name, err, output)
 		}
 	}
+}
+
+// A fix must first discard the state that the handler may have left inconsistent, which only the end of the process does now.
+func TestNodeSurvivesAPanicInAProtocolHandler(t *testing.T) {
+	knownbug.Expect(t, "A panic in a protocol's RPC handler ends the node", func() error {
+		_, err := runPanickingHandler(t, "blocking")
+		return err
+	})
 }
 
 func TestRecoveredHandlerPanicBecomesError(t *testing.T) {

@@ -56,6 +56,8 @@ type history struct {
 	blockLists     map[sectionKey][]block.Info
 	// damagedDocuments holds the keys of the manifests and ledgers that a fault has damaged, until they are rebuilt.
 	damagedDocuments map[string]bool
+	// lossReportCounts counts the calls of ReportPossibleLoss.
+	lossReportCounts map[replicaKey]int
 	// eventCounts shows which paths the run has taken.
 	eventCounts map[string]int
 	violation   error

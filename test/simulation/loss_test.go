@@ -8,6 +8,7 @@ import (
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/catalog"
+	"ringlog/internal/knownbug"
 	"ringlog/internal/model"
 	"ringlog/internal/ring"
 )
@@ -312,4 +313,31 @@ func TestDamagedManifestOfOneTenantDoesNotBlockARecovery(t *testing.T) {
 			t.Error("a query of the tenant with the damaged manifest succeeded")
 		}
 	}
+}
+
+// Neither the writer nor the lost replicas can read the declaration, and the record does not reach the survivor.
+func TestLostReplicasWithAnOldRingAcknowledgeNoWriteThatQueriesOmit(t *testing.T) {
+	s := newTrap(t, 3)
+	staleClient := s.newClient(1)
+	s.stopController()
+	staleHosts := []int{s.b, s.c, staleClient.host}
+	for _, host := range staleHosts {
+		s.cutCounts[host][bucketHost]++
+	}
+	s.declareLost(s.b, s.c)
+	s.setDelaysTo(appendMessage, map[int]time.Duration{s.a: dropped})
+	_ = s.runTask(staleClient.process, time.Minute, func() error { return staleClient.writeEntry(s.addEntry("a"), s.partition) })
+	for _, host := range staleHosts {
+		s.cutCounts[host][bucketHost]--
+	}
+	s.electsController = true
+	if s.violation != nil {
+		return
+	}
+	knownbug.Expect(t, "Replicas that are declared lost while they run can acknowledge a push", func() error {
+		s.runQueriesFor(time.Minute)
+		violation := s.violation
+		s.violation = nil
+		return violation
+	})
 }

@@ -273,5 +273,13 @@ func (r *nodeReplica) ReadStopMarker(rank int, done func(*replica.StopMarker)) {
 	})
 }
 
-// ReportPossibleLoss does nothing, since the checker finds every actual loss.
-func (r *nodeReplica) ReportPossibleLoss(string) {}
+// replicaKey identifies a replica across the starts of its node.
+type replicaKey struct {
+	node      model.NodeID
+	partition model.PartitionID
+}
+
+func (r *nodeReplica) getKey() replicaKey { return replicaKey{r.node.member.ID, r.members.ID} }
+
+// ReportPossibleLoss excuses nothing: the checker finds every actual loss.
+func (r *nodeReplica) ReportPossibleLoss(string) { r.node.world.lossReportCounts[r.getKey()]++ }

@@ -84,7 +84,7 @@ func newWorld(seed uint64) *world {
 		scheduler: scheduler{random: rand.New(rand.NewPCG(seed, 0))}, handleExit: func(*deployment) {}, electsController: true,
 		history: history{
 			entriesByPayload: map[string]*entry{}, blockLists: map[sectionKey][]block.Info{}, eventCounts: map[string]int{},
-			damagedDocuments: map[string]bool{},
+			damagedDocuments: map[string]bool{}, lossReportCounts: map[replicaKey]int{},
 		},
 		settings: settings{
 			policy:      replica.Policy{FlushAge: time.Hour, FlushBytes: 1 << 20, PublishAge: time.Hour, PublishBytes: 1 << 20},

@@ -40,6 +40,8 @@ type outcome[Parameters, Result any] struct {
 	response     []byte
 	sectionCount int
 	decodedBytes int64
+	// missingIndex is the index in Job.Sources of one of reply.MissingRecords, if there are any.
+	missingIndex int
 }
 
 // durationEstimate predicts the duration of a batch from the first sampleCount that finish. The cost of a byte varies a
@@ -200,6 +202,7 @@ func (s *scatter[Parameters, Result]) decodeReply(finished *outcome[Parameters, 
 	finished.response = nil
 	s.query.addStatistics(finished.reply.Statistics)
 	for _, position := range finished.reply.MissingRecords {
+		finished.missingIndex = finished.indexes[finished.sectionCount+position]
 		finished.indexes[finished.sectionCount+position] = -1
 	}
 	finished.indexes = slices.DeleteFunc(finished.indexes, func(index int) bool { return index < 0 })

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"ringlog/internal/query/wire"
+	"ringlog/internal/quorum"
 )
 
 func TestLargeRepliesAreDecodedOneAtATime(t *testing.T) {
@@ -14,6 +15,8 @@ func TestLargeRepliesAreDecodedOneAtATime(t *testing.T) {
 		t.Fatal(err)
 	}
 	s := &scatter[int, []byte]{query: &Query{}}
+	s.job.Sources = make([]Source, 8)
+	s.job.Sources[6].Record = &quorum.ListedRecord{}
 	var outcomes []*outcome[int, []byte]
 	for range replyCount {
 		finished := &outcome[int, []byte]{batch: batch{indexes: []int{5, 6, 7}}, sectionCount: 1}

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"sync/atomic"
 
@@ -188,7 +189,10 @@ func (s *scatter[Parameters, Result]) collectOutcomes(outcomes []*outcome[Parame
 		}
 		// A missing object takes precedence, because the next snapshot must know of it.
 		if len(finished.reply.MissingRecords) > 0 && s.stale == nil {
-			s.stale = &snapshot.StaleError{Message: "node " + string(finished.node) + " does not hold a listed record"}
+			record := s.job.Sources[finished.missingIndex].Record
+			// finished.node may be a healthy replica that was asked because the holders have failed.
+			s.stale = &snapshot.StaleError{Message: fmt.Sprintf("record %s of partition %d cannot be read from the nodes that list it, %v",
+				record.ID, record.Partition, record.Holders)}
 		}
 		if err := s.job.Collect(finished.indexes, finished.parameters, &finished.reply.Result); err != nil {
 			return err

@@ -99,6 +99,12 @@ func TestFaultyDiskDefersItsChangesUntilItWorks(t *testing.T) {
 	if err != nil || !errors.Is(disk.GetFault(), unix.EIO) {
 		t.Fatalf("expected deferred changes and a fault, actual %v and the fault %v", err, disk.GetFault())
 	}
+	// The release must wait for its notice on a full disk too (I5).
+	writeErr = unix.ENOSPC
+	disk.fault.applyDeferredChanges()
+	if len(disk.fault.deferredChanges) != 2 || disk.GetFault() == nil {
+		t.Fatalf("on a full disk, expected 2 deferred changes and a fault, actual %d and %v", len(disk.fault.deferredChanges), disk.GetFault())
+	}
 	writeErr = nil
 	disk.fault.applyDeferredChanges()
 	if expected := []string{"notice", "release"}; !slices.Equal(applied, expected) || disk.GetFault() != nil {

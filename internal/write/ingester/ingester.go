@@ -92,6 +92,9 @@ func (i *Ingester) Run(ctx context.Context) error {
 	return errors.Join(cause, i.log.Close())
 }
 
+// GetError returns nil until the ingester has stopped or failed, as it does if its first ring cannot be tied to the disk.
+func (i *Ingester) GetError() error { return context.Cause(i.background) }
+
 // startTask runs task on a goroutine that Run waits for, unless the ingester is stopping.
 func (i *Ingester) startTask(task func()) {
 	i.taskMutex.Lock()

@@ -28,7 +28,7 @@ func (i *Ingester) getPartitions() []*partition {
 func (i *Ingester) applyRing(next *ring.Ring) {
 	i.viewMutex.Lock()
 	defer i.viewMutex.Unlock()
-	if i.isSealed {
+	if i.isSealed || i.GetError() != nil {
 		return
 	}
 	if err := i.config.Disk.bindCluster(next.ClusterID); err != nil {
