@@ -93,8 +93,7 @@ func (s *services) Flush(ctx context.Context) error {
 	return s.ingester.Flush(ctx)
 }
 
-// FlushCluster implements api.Node. An acknowledged record is on two replicas, so it is enough that two replicas of
-// each partition flush.
+// FlushCluster implements api.Node.
 func (s *services) FlushCluster(ctx context.Context) (admin.FlushResult, error) {
 	if err := s.rings.Refresh(ctx); err != nil {
 		return admin.FlushResult{}, status.Errorf(status.Unavailable, "cannot flush: %w", err)
@@ -103,15 +102,28 @@ func (s *services) FlushCluster(ctx context.Context) (admin.FlushResult, error) 
 	if current == nil {
 		return admin.FlushResult{}, ring.ErrNoRing
 	}
+	return s.flushReplicas(ctx, current)
+}
+
+var errDeclaredLost = errors.New("the replica was declared lost")
+
+// flushReplicas succeeds if two replicas of each partition flush, since an acknowledged record is on two. A lost replica
+// may lack what it has voted for, and a rebuilt ring does not name the partitions that absent nodes hold.
+func (s *services) flushReplicas(ctx context.Context, current *ring.Ring) (admin.FlushResult, error) {
 	responses, failures := s.callReplicas(ctx, current, flushMethod)
 	result := admin.FlushResult{FlushedNodeCount: len(responses), SkippedNodes: map[model.NodeID]string{}}
 	for id, err := range failures {
 		result.SkippedNodes[id] = err.Error()
 	}
+	if err := current.CheckReadable(); err != nil {
+		return result, status.Errorf(status.Unavailable, "cannot confirm the flush: %w", err)
+	}
 	for _, partition := range current.Partitions {
 		var causes []error
-		for _, id := range partition.Replicas {
-			if failures[id] != nil {
+		for rank, id := range partition.Replicas {
+			if partition.Lost[rank] {
+				causes = append(causes, fmt.Errorf("%s: %w", id, errDeclaredLost))
+			} else if failures[id] != nil {
 				causes = append(causes, fmt.Errorf("%s: %w", id, failures[id]))
 			}
 		}

@@ -37,6 +37,9 @@ func (s *services) callReplicas(ctx context.Context, current *ring.Ring, method 
 	quorumCount := 0
 	return s.callEachNode(ctx, getReplicaNodes(current), method, func(id model.NodeID) {
 		for _, partition := range current.GetNodePartitions(id) {
+			if partition.Lost[partition.GetRank(id)] {
+				continue
+			}
 			successCounts[partition.ID]++
 			if successCounts[partition.ID] == model.QuorumSize {
 				quorumCount++

@@ -20,11 +20,11 @@ const (
 	idleConnectivityCheckInterval = 15 * time.Second
 	// blockedCheckCount is the number of checks that must show a one-way block.
 	blockedCheckCount = 3
-	// connectivityPeerCount is the number of nodes that one check asks.
+	// connectivityPeerCount is the number of random nodes that one check asks.
 	connectivityPeerCount = 6
 )
 
-var errNoOutboundRPC = errors.New("the ring controller reaches this node, but this node opens no RPC connection to any peer")
+var errNoOutboundRPC = errors.New("the ring controller reaches this node, but this node opens no RPC connection to it or to other peers")
 
 // connectivityDetector decides whether a node's RPC connections work in only one direction. The others see such a node
 // alive, although it cannot do its work. A node that is cut off altogether cannot tell that from an outage of its peers.
@@ -32,15 +32,20 @@ type connectivityDetector struct {
 	// suspicion is the direction that the checks have shown since the last success, and suspicionCount their number.
 	suspicion      error
 	suspicionCount int
-	// pollCount is the argument of the previous call of observeCheck.
-	pollCount uint64
+	// pollCount is the argument of the previous call of observeCheck, and wasUnanswered reports that no peer answered then.
+	pollCount     uint64
+	wasUnanswered bool
 }
 
-// observeCheck takes the results of requestProbes and of membership.Service.GetRemotePollCount. A check that shows neither
-// a success nor a direction leaves an existing fault in place, since the controller stops polling a node that it has replaced.
+// observeCheck takes the results of requestProbes, and that of membership.Service.GetRemotePollCount from before. A check that
+// shows neither a success nor a direction leaves an existing fault in place, since the controller stops polling a node that it
+// has replaced.
 func (d *connectivityDetector) observeCheck(reachedCount int, failures []error, pollCount uint64) {
 	wasPolled := pollCount > d.pollCount
-	d.pollCount = pollCount
+	isUnanswered := reachedCount+len(failures) == 0
+	// The sender of a poll before the first unanswered check may have stopped since.
+	isPollerUnreachable := wasPolled && d.wasUnanswered && isUnanswered
+	d.pollCount, d.wasUnanswered = pollCount, isUnanswered
 	switch {
 	case reachedCount > 0:
 		d.suspicion, d.suspicionCount = nil, 0
@@ -48,7 +53,8 @@ func (d *connectivityDetector) observeCheck(reachedCount int, failures []error, 
 		// One peer alone may be the blocked node.
 		d.suspicion = fmt.Errorf("this node accepts no RPC connection: %w", failures[0])
 		d.suspicionCount++
-	case len(failures) == 0 && wasPolled:
+	case isPollerUnreachable, isUnanswered && d.suspicionCount > 0 && errors.Is(d.suspicion, errNoOutboundRPC):
+		// One poll is enough, since those of a large cluster are rare.
 		d.suspicion = errNoOutboundRPC
 		d.suspicionCount++
 	case d.getFault() == nil:
@@ -68,16 +74,18 @@ func (s *services) watchConnectivity(ctx context.Context) error {
 	var detector connectivityDetector
 	for checkTime := time.Now(); wait.Sleep(ctx, connectivityCheckInterval); {
 		current, replicas := s.rings.Current(), s.getReplicaStatuses()
-		isIdle := len(replicas) == 0 && detector.suspicionCount == 0 && time.Since(checkTime) < idleConnectivityCheckInterval
-		if current == nil || isIdle {
+		isSuspect := detector.suspicionCount > 0 || detector.wasUnanswered
+		isIdle := len(replicas) == 0 && !isSuspect && time.Since(checkTime) < idleConnectivityCheckInterval
+		// During a local fault, the node refuses probes on purpose.
+		if current == nil || isIdle || s.checkLocalFault() != nil {
 			continue
 		}
 		checkTime = time.Now()
-		reachedCount, failures := 1, []error(nil)
+		reachedCount, failures, pollCount := 1, []error(nil), s.rings.GetRemotePollCount()
 		if detector.getFault() != nil || !controller.HasConnectedPeer(replicas) {
-			reachedCount, failures = s.requestProbes(ctx, selectRandomPeers(current, s.identity.ID, connectivityPeerCount))
+			reachedCount, failures = s.requestProbes(ctx, selectConnectivityPeers(current, s.identity, s.rings.GetLastPoller()))
 		}
-		detector.observeCheck(reachedCount, failures, s.rings.GetRemotePollCount())
+		detector.observeCheck(reachedCount, failures, pollCount)
 		if ctx.Err() == nil {
 			s.setConnectivityFault(detector.getFault())
 		}
@@ -93,6 +101,21 @@ func (s *services) setConnectivityFault(fault error) {
 	} else if s.readiness.connectivityFault.Swap(&fault) == nil {
 		s.logger.Error("RPC connections work in only one direction, so the node counts as dead", "error", fault)
 	}
+}
+
+// selectConnectivityPeers returns the nodes that one check of self asks. poller, which may be nil, is the only one that is known
+// to have run lately. The others are in other zones if possible, since a firewall often blocks a zone as a whole.
+func selectConnectivityPeers(current *ring.Ring, self ring.Node, poller *ring.Node) []ring.Node {
+	peers := selectRandomPeers(current, self.ID, len(current.Nodes))
+	remotePeers := slices.DeleteFunc(slices.Clone(peers), func(other ring.Node) bool { return other.Zone == self.Zone })
+	if len(remotePeers) >= model.QuorumSize {
+		peers = remotePeers
+	}
+	peers = peers[:min(len(peers), connectivityPeerCount)]
+	if poller == nil || slices.ContainsFunc(peers, func(other ring.Node) bool { return other.GetPeer() == poller.GetPeer() }) {
+		return peers
+	}
+	return append(peers, *poller)
 }
 
 // selectRandomPeers returns at most peerCount serving nodes other than id.

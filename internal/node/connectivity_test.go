@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 
@@ -26,6 +27,7 @@ func TestOnlyAOneWayBlockIsAConnectivityFault(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			var detector connectivityDetector
 			var pollCount uint64
+			detector.observeCheck(0, nil, pollCount)
 			for range blockedCheckCount {
 				if fault := detector.getFault(); fault != nil {
 					t.Fatalf("expected no fault before %d checks, actual %v", blockedCheckCount, fault)
@@ -43,6 +45,43 @@ func TestOnlyAOneWayBlockIsAConnectivityFault(t *testing.T) {
 				t.Errorf("expected a success to end the fault, actual %v", detector.getFault())
 			}
 		})
+	}
+}
+
+func TestOutboundBlockNeedsOnePollBetweenTwoUnansweredChecks(t *testing.T) {
+	for name, test := range map[string]struct {
+		pollCounts []uint64
+		isFault    bool
+	}{
+		"a large cluster polls rarely":          {[]uint64{0, 0, 0, 1, 1, 1}, true},
+		"the controller stops after its poll":   {[]uint64{1, 1, 1, 1, 1, 1}, false},
+		"the connection is not established yet": {[]uint64{0, 0, 0, 0, 1, 1}, false},
+	} {
+		var detector connectivityDetector
+		for _, pollCount := range test.pollCounts {
+			detector.observeCheck(0, nil, pollCount)
+		}
+		if fault := detector.getFault(); (fault != nil) != test.isFault {
+			t.Errorf("%s: expected a fault = %t, actual %v", name, test.isFault, fault)
+		}
+	}
+}
+
+func TestConnectivityCheckAsksThePollerAndOtherZones(t *testing.T) {
+	members := ringtest.NewNodes(36)
+	current, self, poller := ringtest.NewRing(t, members), members[0], members[1]
+	for range 20 {
+		peers := selectConnectivityPeers(current, self, &poller)
+		if !slices.ContainsFunc(peers, func(peer ring.Node) bool { return peer.ID == poller.ID }) ||
+			slices.ContainsFunc(peers, func(peer ring.Node) bool { return peer.Zone == self.Zone }) {
+			t.Fatalf("expected %s and no node of zone %s, actual %v", poller.ID, self.Zone, peers)
+		}
+	}
+	for index := range members {
+		members[index].Zone = self.Zone
+	}
+	if peers := selectConnectivityPeers(ringtest.NewRing(t, members), self, nil); len(peers) != connectivityPeerCount {
+		t.Errorf("in a cluster with one zone, expected %d peers, actual %d", connectivityPeerCount, len(peers))
 	}
 }
 

@@ -49,7 +49,7 @@ func (s *services) flushAndRecordStop(ctx context.Context, dataDirectory string)
 			s.logger.Warn("a replica has not caught up or flushed, so it counts as crashed: keep this node's data directory")
 		}
 	} else {
-		stop.HasUnmarkedReplica = ingester.MayHoldUnflushedRecords(dataDirectory)
+		stop.IsFlushed = !ingester.MayHoldUnflushedRecords(dataDirectory)
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), stopRecordTimeout)
 	defer cancel()

@@ -34,7 +34,8 @@ func (s *State) SetNodeState(index int, state NodeState) {
 	}
 }
 
-// RemoveNode starts the graceful removal of a node. It refuses to leave too few ingesters.
+// RemoveNode starts the graceful removal of a node. It refuses to leave too few ingesters, and to remove an absent node for
+// which a recovery waits.
 func (s *State) RemoveNode(id model.NodeID) error {
 	index, found := s.FindNode(id)
 	if !found {
@@ -43,6 +44,10 @@ func (s *State) RemoveNode(id model.NodeID) error {
 	node := s.Nodes[index]
 	if node.State != StateActive && node.State != StateDown {
 		return nil
+	}
+	if s.Recovering && node.State == StateDown && node.MayHoldUnflushedData() {
+		return status.Errorf(status.Conflict, "cannot remove node %q: the ring was rebuilt, and the node may hold unflushed lines; "+
+			"start it, or run 'ringlog admin declare-lost --node %s'", id, id)
 	}
 	otherCount := 0
 	for _, other := range s.Nodes {

@@ -139,13 +139,15 @@ func (s *State) CheckReadable() error {
 	}
 	var absentNodes []model.NodeID
 	for _, node := range s.Nodes {
-		if node.State == StateDown && node.MayHoldUnflushedData() && len(absentNodes) < maxNamedNodes {
+		// A leaving node may have stopped, and does not become StateDown then.
+		mayBeAbsent := node.State == StateDown || node.State == StateLeaving
+		if mayBeAbsent && node.MayHoldUnflushedData() && len(absentNodes) < maxNamedNodes {
 			absentNodes = append(absentNodes, node.ID)
 		}
 	}
 	advice := ""
 	if len(absentNodes) > 0 {
-		advice = fmt.Sprintf("; nodes %v may hold unflushed lines: start each, or run 'ringlog admin declare-lost --node'", absentNodes)
+		advice = fmt.Sprintf("; nodes %v may hold unflushed lines: start each that is not running, or run 'ringlog admin declare-lost --node'", absentNodes)
 	}
 	return status.Errorf(status.Unavailable, "object %s was rebuilt, and the lines of its former partitions are still being published%s", Key, advice)
 }

@@ -21,8 +21,8 @@ type Stop struct {
 	FirstGeneration uint64 `json:"first_generation,omitzero"`
 	// Markers has the replicas that had caught up and flushed everything.
 	Markers map[model.PartitionID]*replica.StopMarker `json:"markers,omitempty"`
-	// HasUnmarkedReplica means that the disk may hold records that are in no level-0 object.
-	HasUnmarkedReplica bool `json:"has_unmarked_replica,omitzero"`
+	// IsFlushed means that every record of the disk is in a level-0 object. Earlier releases never set it.
+	IsFlushed bool `json:"flushed,omitzero"`
 }
 
 // NewStop returns the stop of a process whose last ring is r, which may be nil. sealed holds each replica's result of Seal.
@@ -32,11 +32,11 @@ func NewStop(r *Ring, sealed map[model.PartitionID]*replica.StopMarker) Stop {
 	}
 	markers := maps.Clone(sealed)
 	maps.DeleteFunc(markers, func(_ model.PartitionID, marker *replica.StopMarker) bool { return marker == nil })
-	return Stop{RingVersion: r.Version, NextPartitionID: r.NextPartitionID, Markers: markers, HasUnmarkedReplica: len(markers) < len(sealed)}
+	return Stop{RingVersion: r.Version, NextPartitionID: r.NextPartitionID, Markers: markers, IsFlushed: len(markers) == len(sealed)}
 }
 
 // IsComplete reports whether s, which may be nil, shows that the bucket has all records of the node's disk.
-func (s *Stop) IsComplete() bool { return s != nil && s.RingVersion > 0 && !s.HasUnmarkedReplica }
+func (s *Stop) IsComplete() bool { return s != nil && s.RingVersion > 0 && s.IsFlushed }
 
 // HasMarker reports whether s, which may be nil, has a marker for partition.
 func (s *Stop) HasMarker(partition model.PartitionID) bool {

@@ -1,6 +1,7 @@
 package ring_test
 
 import (
+	"encoding/json"
 	"errors"
 	"testing"
 
@@ -93,5 +94,19 @@ func TestStopWithoutARingKeepsThePreviousMarkers(t *testing.T) {
 	}
 	if marker := holder.GetStopMarker(unmarked); marker != nil {
 		t.Errorf("the replica that has never flushed has the marker %+v, expected none", marker)
+	}
+}
+
+// That release recorded a stop also if the flush had failed.
+func TestStopOfAnEarlierReleaseIsNotComplete(t *testing.T) {
+	var stop ring.Stop
+	if err := json.Unmarshal([]byte(`{"ring_version":1,"next_partition_id":4}`), &stop); err != nil || stop.IsComplete() {
+		t.Errorf("the stop %+v with error %v counts as complete", stop, err)
+	}
+	current := ringtest.NewRing(t, ringtest.NewNodes(model.ReplicaCount))
+	for _, marker := range []*replica.StopMarker{nil, {}} {
+		if stop = ring.NewStop(current, map[model.PartitionID]*replica.StopMarker{1: marker}); stop.IsComplete() != (marker != nil) {
+			t.Errorf("with the marker %v, IsComplete is %t", marker, stop.IsComplete())
+		}
 	}
 }

@@ -34,7 +34,9 @@ type entry struct {
 	// flushingPartitions have uploaded a copy. One that has not acknowledged the entry may be the only holder of that notice.
 	flushingPartitions []model.PartitionID
 	// mayBeLost is set if all copies were on disks that were lost together, before its partition uploaded the entry.
+	// lossCount counts those losses. A first acknowledgement of an attempt that started after the last one clears mayBeLost.
 	mayBeLost bool
+	lossCount int
 	// excusedNodes have dropped a corrupt copy after the retirement of its partition, or after a peer was declared lost.
 	excusedNodes []model.NodeID
 	// partition is the last one that acknowledged the entry.
@@ -158,7 +160,7 @@ func (w *world) checkResult(name, tenant string, timeRange model.TimeRange, expe
 				w.fail("%s of tenant %s repeats or alters entry %d of tenant %s", name, tenant, e.index, e.tenant)
 			}
 			isReturned[e.index] = true
-			if actual.Arrival != 0 && slices.Contains(expected, e) && !w.isExpired(e) && !e.mayBeLost {
+			if actual.Arrival != 0 && slices.Contains(expected, e) && !w.isExpired(e) && e.lossCount == 0 {
 				w.fail("%s of tenant %s orders entry %d by the arrival of its later copy", name, tenant, e.index)
 			}
 		}

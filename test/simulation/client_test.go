@@ -33,13 +33,14 @@ func (w *world) newClient(index int) *client {
 
 // writeEntry makes one attempt to store e in p, under the client's ring.
 func (c *client) writeEntry(e *entry, p ring.Partition) error {
-	r := c.stored.Ring
+	r, lossCount := c.stored.Ring, e.lossCount
 	err := c.quorum.Append(context.Background(), r, p, quorum.Record{
 		Tenant: e.tenant, Placement: r.GetWritePlacement().Number, EntryCount: 1, Payload: e.payload,
 		TimeRange:     model.TimeRange{Min: e.timestamp, Max: e.timestamp},
 		IsLargeTenant: c.world.random.Float64() < c.world.largeRecordRate,
 	})
 	if err == nil {
+		e.mayBeLost = e.mayBeLost && (e.isAcknowledged || e.lossCount > lossCount)
 		c.world.acknowledgeEntry(e, p)
 	}
 	return err

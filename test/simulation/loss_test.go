@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -340,4 +341,32 @@ func TestLostReplicasWithAnOldRingAcknowledgeNoWriteThatQueriesOmit(t *testing.T
 		s.violation = nil
 		return violation
 	})
+}
+
+// The canceled start gives the survivor's stop a generation that the ring has never listed.
+func TestLostPartitionIsRetiredAfterACanceledStartOfItsAbsentSurvivor(t *testing.T) {
+	s := newTrap(t, 3)
+	s.deadTimeout = 5 * time.Second
+	s.endTerm(0)
+	s.writeEntry(s.client, s.partition)
+	survivor, start := s.deployments[s.a], ring.Start{Node: s.nodes[s.a].member, Token: "canceled"}
+	s.terminateNode(s.a)
+	survivor.isAbsent = true
+	for range 3 {
+		s.addNode()
+	}
+	s.require("the survivor is down", s.runUntil(recoveryTimeout, func() bool {
+		listed, _ := s.readRing().Ring.GetNode(survivor.id)
+		return listed.State == ring.StateDown
+	}))
+	s.killNodes(s.b, s.c)
+	_, registerErr := ring.Register(t.Context(), s.bucket, start)
+	_, restoreErr := ring.RestoreStop(t.Context(), s.bucket, start)
+	s.checkError(errors.Join(registerErr, restoreErr))
+	s.declareLost(s.b, s.c)
+	s.require("the partition is retired", s.runUntil(recoveryTimeout, func() bool {
+		_, isListed := s.readRing().Ring.GetPartition(s.partition.ID)
+		return !isListed
+	}))
+	s.runQuery()
 }

@@ -134,7 +134,10 @@ func (f *faultInjector) markLosableEntries(victims []*deployment) {
 			return !slices.Contains(victims, d) && !partition.Lost[e.partition.GetRank(id)] && d.disk.hasCopy(e)
 		})
 		isFlushed := e.isAcknowledged && slices.Contains(e.flushingPartitions, e.partition.ID)
-		e.mayBeLost = e.mayBeLost || !isFlushed && isOnVictim && !isOnSurvivor
+		if !isFlushed && isOnVictim && !isOnSurvivor {
+			e.mayBeLost = true
+			e.lossCount++
+		}
 	}
 }
 

@@ -83,10 +83,12 @@ func (c *Controller) expireCandidates(now time.Time, r *ring.Ring) {
 }
 
 // updateNodes records the new addresses and generations of restarted nodes without delay. That includes a node that
-// has stopped again, since its stop covers only the new partitions that are created under its generation.
+// has stopped again, since its stop covers only the new partitions that are created under its generation, and the
+// stop of a lost partition's survivor counts only with the listed generation.
 func (d *decision) updateNodes() {
 	for i, node := range d.next.Nodes {
-		if updated := d.repliesAndMarkers[node.ID].Node; node.IsServing() && updated.Generation > node.Generation {
+		isUpdatable := node.IsServing() || node.State == ring.StateDown && d.isStopped(node.ID)
+		if updated := d.repliesAndMarkers[node.ID].Node; isUpdatable && updated.Generation > node.Generation {
 			updated.State, updated.StateVersion = node.State, node.StateVersion
 			d.next.Nodes[i] = updated
 		}

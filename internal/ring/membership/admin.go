@@ -82,7 +82,7 @@ func (s *Service) GetStatus(ctx context.Context) (ClusterStatus, error) {
 
 // collectHealth sets the NodeHealth of each reachable node.
 func (s *Service) collectHealth(ctx context.Context, nodes []NodeStatus) {
-	callEach(ctx, len(nodes), func(ctx context.Context, i int) {
+	callEach(ctx, len(nodes), rpcTimeout, func(ctx context.Context, i int) {
 		if !nodes[i].Reachable {
 			return
 		}

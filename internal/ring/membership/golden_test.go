@@ -9,6 +9,7 @@ import (
 
 func TestMessages(t *testing.T) {
 	goldentest.RequireMessage[versionMessage](t, "version.cbor")
+	goldentest.RequireMessage[pollRequest](t, "poll-request.cbor")
 	goldentest.RequireMessage[reportRequest](t, "report-request.cbor")
 	goldentest.RequireMessage[controller.NodeStatus](t, "poll-response.cbor")
 	goldentest.RequireMessage[NodeHealth](t, "health-response.cbor")

@@ -15,8 +15,8 @@ func (t *term) readRegistrations(ctx context.Context, statuses []controller.Node
 	t.mutex.Lock()
 	ids := t.controller.SelectRegistrations(statuses)
 	t.mutex.Unlock()
-	callEach(ctx, len(ids), func(ctx context.Context, index int) {
-		holder, err := t.service.ReadHolder(ctx, ids[index])
+	callEach(ctx, len(ids), bucketTimeout, func(callContext context.Context, index int) {
+		holder, err := t.service.ReadHolder(callContext, ids[index])
 		if err != nil {
 			t.service.logFailure(ctx, "cannot read a registration", err)
 			return

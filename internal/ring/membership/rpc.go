@@ -32,13 +32,19 @@ type versionMessage struct {
 	RingVersion uint64 `cbor:"1,keyasint"`
 }
 
+type pollRequest struct {
+	RingVersion uint64    `cbor:"1,keyasint"`
+	Sender      ring.Node `cbor:"2,keyasint"`
+}
+
 type reportRequest struct {
 	Node        ring.Node `cbor:"1,keyasint"`
 	RingVersion uint64    `cbor:"2,keyasint"`
 }
 
-func (s *Service) handlePoll(ctx context.Context, request versionMessage) (controller.NodeStatus, error) {
-	if request.RingVersion > 0 && s.term.Load() == nil {
+func (s *Service) handlePoll(ctx context.Context, request pollRequest) (controller.NodeStatus, error) {
+	if request.RingVersion > 0 && s.term.Load() == nil && request.Sender.ID != s.config.Node.ID {
+		s.lastPoller.Store(&request.Sender)
 		s.remotePollCount.Add(1)
 	}
 	if err := s.config.CheckFault(); err != nil {
@@ -63,9 +69,9 @@ func (s *Service) handlePoll(ctx context.Context, request versionMessage) (contr
 // pollNodes polls nodes concurrently, and returns the replies in the order of nodes.
 func (s *Service) pollNodes(ctx context.Context, nodes []ring.Node, ringVersion uint64) []controller.NodeStatus {
 	replies := make([]controller.NodeStatus, len(nodes))
-	callEach(ctx, len(nodes), func(ctx context.Context, i int) {
-		reply, err := transport.CallTyped[versionMessage, controller.NodeStatus](
-			ctx, s.config.Client, nodes[i].GetPeer(), methodPoll, versionMessage{ringVersion})
+	callEach(ctx, len(nodes), rpcTimeout, func(ctx context.Context, i int) {
+		reply, err := transport.CallTyped[pollRequest, controller.NodeStatus](
+			ctx, s.config.Client, nodes[i].GetPeer(), methodPoll, pollRequest{ringVersion, s.config.Node})
 		if err == nil {
 			replies[i] = reply
 			s.requireVersion(reply.RingVersion)
@@ -77,13 +83,13 @@ func (s *Service) pollNodes(ctx context.Context, nodes []ring.Node, ringVersion 
 // maxConcurrentCalls bounds the handshakes in progress. With one for each of 1,000 nodes, none finishes in time.
 const maxConcurrentCalls = 96
 
-// callEach runs call for each index below count, each with its own rpcTimeout.
-func callEach(ctx context.Context, count int, call func(ctx context.Context, index int)) {
+// callEach runs call for each index below count, each with its own timeout.
+func callEach(ctx context.Context, count int, timeout time.Duration, call func(ctx context.Context, index int)) {
 	var calls errgroup.Group
 	calls.SetLimit(maxConcurrentCalls)
 	for index := range count {
 		calls.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, rpcTimeout)
+			ctx, cancel := context.WithTimeout(ctx, timeout)
 			defer cancel()
 			call(ctx, index)
 			return nil

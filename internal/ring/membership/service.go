@@ -75,8 +75,9 @@ type Service struct {
 	// term is not nil while this node runs the controller.
 	term atomic.Pointer[term]
 
-	// remotePollCount counts the polls that have arrived while another node ran the controller.
+	// remotePollCount counts the polls that have arrived while another node ran the controller. lastPoller sent the last.
 	remotePollCount atomic.Uint64
+	lastPoller      atomic.Pointer[ring.Node]
 
 	possibleLosses prometheus.Counter
 }
@@ -185,6 +186,9 @@ func (s *Service) Observe(version uint64) {
 
 // GetRemotePollCount returns a counter that grows while a controller on another node reaches this one.
 func (s *Service) GetRemotePollCount() uint64 { return s.remotePollCount.Load() }
+
+// GetLastPoller returns the sender of the last poll that GetRemotePollCount has counted, or nil.
+func (s *Service) GetLastPoller() *ring.Node { return s.lastPoller.Load() }
 
 // HasJoined reports whether the current ring lists this node at its current RPC address.
 func (s *Service) HasJoined() bool {

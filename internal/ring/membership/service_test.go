@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -14,11 +15,13 @@ import (
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/buckettest"
 	"ringlog/internal/model"
+	"ringlog/internal/replica"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/controller"
 	"ringlog/internal/ring/membership"
 	"ringlog/internal/status"
 	"ringlog/internal/transport/transporttest"
+	"ringlog/internal/wait"
 	"ringlog/internal/wait/waittest"
 )
 
@@ -304,4 +307,38 @@ func TestRemovalDoesNotCountADeadIngester(t *testing.T) {
 	if err := holder.RemoveNode(t.Context(), others[0].node.ID); err != nil {
 		t.Fatalf("expected the removal of the dead node to succeed, actual %v", err)
 	}
+}
+
+// Reading a registration with a stop takes two requests.
+func TestControllerReadsStopMarkersFromASlowBucket(t *testing.T) {
+	c, nodes := startCluster(t, 3, controller.Config{ExpectedNodeCount: 3})
+	holder, others := c.splitByController(nodes)
+	for _, n := range others {
+		n.stop()
+		markers := map[model.PartitionID]*replica.StopMarker{}
+		for _, partition := range n.Current().Partitions {
+			markers[partition.ID] = &replica.StopMarker{Generation: n.node.Generation, Seen: partition.Generations}
+		}
+		if err := ring.WriteStop(t.Context(), c.bucket, ring.Start{Node: n.node, Token: n.node.RPCAddress}, ring.NewStop(n.Current(), markers)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	c.bucket.SetHook(func(ctx context.Context, operation bucket.Operation, key string, apply func() error) error {
+		isOfStoppedNode := slices.ContainsFunc(others, func(n *testNode) bool { return strings.HasSuffix(key, "/"+string(n.node.ID)) })
+		if operation == bucket.OperationGet && isOfStoppedNode && !wait.Sleep(ctx, 800*time.Millisecond) {
+			return ctx.Err()
+		}
+		return apply()
+	})
+	waitUntilSettled(t, []*testNode{c.startNode(3), c.startNode(4), holder}, 3)
+	waitUntil(t, "the stopped nodes are replaced", func() bool { return len(holder.Current().GetNodePartitions(others[0].node.ID)) == 0 })
+}
+
+func TestNodeKnowsWhichControllerHasPolledIt(t *testing.T) {
+	c, nodes := startCluster(t, 3, controller.Config{ExpectedNodeCount: 3})
+	holder, others := c.splitByController(nodes)
+	waitUntil(t, "the node has a poll of the controller", func() bool {
+		poller := others[0].GetLastPoller()
+		return poller != nil && poller.GetPeer() == holder.node.GetPeer()
+	})
 }

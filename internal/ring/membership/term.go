@@ -141,7 +141,8 @@ func (t *term) runRound(ctx context.Context) error {
 		return err
 	}
 
-	bucketContext, cancel := context.WithTimeout(ctx, bucketTimeout)
+	// With its version marker, a write takes three requests in sequence.
+	bucketContext, cancel := context.WithTimeout(ctx, 2*bucketTimeout)
 	defer cancel()
 	// A failed write may have applied, and a loss is better reported twice than never.
 	s.reportRetiredLostPartitions(stored.Ring, next)
