@@ -6,12 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"ringlog/internal/catalog"
 	"ringlog/internal/knownbug"
 	"ringlog/internal/model"
 	"ringlog/internal/query/logs"
-	"ringlog/internal/sched"
-	"ringlog/internal/storage/merge"
+	"ringlog/internal/query/tail"
 )
 
 func TestFailedAttemptDoesNotReorderEqualTimestamps(t *testing.T) {
@@ -37,29 +35,50 @@ func TestFailedAttemptDoesNotReorderEqualTimestamps(t *testing.T) {
 	})
 }
 
-// publishByRound publishes a partition, and rewrites the new objects as a round does.
-func (f *followTest) publishByRound(partition int) {
-	f.flushAll(300)
-	f.publishPartition(partition)
-	f.rewriteObjects(merge.Job{TimeRange: model.AllTime, IsDense: true, Class: sched.Round}, func(manifest *catalog.Manifest) []catalog.Object {
-		return slices.DeleteFunc(mustSucceed(manifest.ListObjects(f.t.Context(), model.AllTime)), func(object catalog.Object) bool { return object.IsDense })
-	})
-}
-
-func TestFollowerFindsARetryThatARoundOmits(t *testing.T) {
-	f := newFollowTest(t)
-	f.clock.advance(2 * time.Minute)
-	f.requireLines()
-	f.pushLine(0, 1, 1)
-	f.publishByRound(0)
-	f.pushLine(0, f.getArrivalOffset(), 1)
-	f.publishByRound(0)
-	f.resumeFollower()
-	lines := mustSucceed(f.readLines())
-	knownbug.Expect(t, "tail omits a late retry of a large tenant", func() error {
-		if !slices.Equal(lines, []string{"1"}) {
-			return fmt.Errorf("expected the retried line, actual %q", lines)
+// expectLines marks as the known issue issueName that the next read does not return expected.
+func (f *followTest) expectLines(issueName string, expected ...string) {
+	f.t.Helper()
+	actual := mustSucceed(f.readLines())
+	knownbug.Expect(f.t, issueName, func() error {
+		if !slices.Equal(expected, actual) {
+			return fmt.Errorf("expected %q, actual %q", expected, actual)
 		}
 		return nil
 	})
+}
+
+func TestFollowerOmitsADividedRetryOfAnAttemptThatTheStoreHasLost(t *testing.T) {
+	f := newFollowTestWithLimits(t, tinyHistory)
+	f.pushLine(0, f.getArrivalOffset(), 1, 2)
+	f.requireLines("1", "2")
+	f.withLock(func() { clear(f.records) }) // The only replica with the failed attempt stops.
+	f.requireLines(f.pushRange(0, 100, 40)...)
+	arrivalOffset := f.getArrivalOffset()
+	f.pushLine(0, arrivalOffset, 1)
+	f.pushLine(1, arrivalOffset, 2)
+	f.expectLines("tail repeats a divided retry")
+}
+
+func TestFollowerReportsNoSentEntryThatIsResentAfterManyPushes(t *testing.T) {
+	f := newFollowTestWithLimits(t, tail.Limits{GenerationSize: 1, LoggedPushCount: 8})
+	for number := range int64(40) {
+		f.requireLines(f.pushRange(0, 100+number, 1)...)
+	}
+	f.pushRange(0, 100, 1)
+	f.expectLines("tail reports a sent line as dropped")
+}
+
+func TestLateResumeAfterABackwardCorrectionOmitsNoEntry(t *testing.T) {
+	for name, delay := range map[string]time.Duration{"before the position": 11 * time.Minute, "after the position": time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			f := newFollowTest(t)
+			f.clock.advance(2 * time.Minute)
+			f.requireLines()
+			f.clock.advance(-time.Hour)
+			expected := f.pushRange(0, 30, 1)
+			f.clock.advance(delay)
+			f.resumeFollower()
+			f.expectLines("tail after a clock correction", expected...)
+		})
+	}
 }
