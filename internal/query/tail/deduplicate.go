@@ -3,6 +3,7 @@ package tail
 import (
 	"context"
 	"slices"
+	"sort"
 	"sync"
 
 	"ringlog/internal/model"
@@ -15,11 +16,13 @@ import (
 // Invariant: each such entry is in the history, or else in the passedRange of an element of pushes that has the arrival of
 // one of its copies, unless pushes has evicted that element.
 type duplicateFilter struct {
-	// mutex serializes visitPage, and guards history and lastReadID.
+	// mutex serializes visitPage, and guards history, lastReadID and lastPassedPush.
 	mutex      sync.Mutex
 	history    *history
 	pushes     pushLog
 	lastReadID uint32
+	// lastPassedPush is the last result of findPassedEntries, which serves the further pages of that push.
+	lastPassedPush []uint64
 }
 
 // pushPart is a loggedPush whose entries are being decided.
@@ -152,11 +155,21 @@ func (d *duplicateFilter) decideFromMemory(entries []*pageEntry, completeArrival
 			isResent[part] = d.pushes.hasPassed(part.digest)
 		}
 		// An attempt before completeArrival is either read, or was never acknowledged.
-		if isResent[part] || part.arrival < completeArrival {
+		if isResent[part] || part.arrival < completeArrival || containsIdentity(d.lastPassedPush, entry.Identity) {
 			entry.status = entryIsRepeated
 		} else {
 			undecided = append(undecided, entry)
 		}
 	}
-	return undecided
+	if len(undecided) == 0 {
+		return nil
+	}
+	evictedRanges := d.pushes.listPassedRanges(d.history.evictedCount)
+	return slices.DeleteFunc(undecided, func(entry *pageEntry) bool {
+		index := sort.Search(len(evictedRanges), func(index int) bool { return evictedRanges[index].Max >= entry.Timestamp })
+		if index == len(evictedRanges) || !evictedRanges[index].Contains(entry.Timestamp) {
+			entry.status = entryIsNew
+		}
+		return entry.status == entryIsNew
+	})
 }

@@ -13,13 +13,13 @@ type copyLookup struct {
 	follower *Follower
 	// pushes caches pushLog.listPushes, and passedEntries caches findPassedEntries.
 	pushes        map[model.TimeRange][]loggedPush
-	passedEntries map[int64]map[uint64]bool
+	passedEntries map[int64][]uint64
 }
 
 // decideFromStore sets the status of entries. The store has the first and the last arrival of an entry's copies, but not
 // which of them became visible first. So an entry is new only if no read of an arrival between them can have passed it on.
 func (f *Follower) decideFromStore(ctx context.Context, entries []*pageEntry) error {
-	lookup := copyLookup{f, map[model.TimeRange][]loggedPush{}, map[int64]map[uint64]bool{}}
+	lookup := copyLookup{f, map[model.TimeRange][]loggedPush{}, map[int64][]uint64{}}
 	for chunk := range slices.Chunk(entries, logs.MaxLimit) {
 		copies := make([]logs.StoredEntry, len(chunk))
 		for index, entry := range chunk {
@@ -61,16 +61,16 @@ func (l *copyLookup) decideEntry(ctx context.Context, entry *pageEntry, arrivals
 		return entryIsNew
 	}
 	for _, arrival := range [...]int64{arrivals.Min, arrivals.Max} {
-		if slices.ContainsFunc(l.listPushes(newPointRange(arrival)), mayHavePassed) && l.findPassedEntries(ctx, arrival)[entry.Identity] {
+		if slices.ContainsFunc(l.listPushes(newPointRange(arrival)), mayHavePassed) && containsIdentity(l.findPassedEntries(ctx, arrival), entry.Identity) {
 			return entryIsRepeated
 		}
 	}
 	return entryIsUndecided
 }
 
-// findPassedEntries returns the identities of the stored entries with arrival, if their digest proves that all of them were
+// findPassedEntries returns the sorted identities of the stored entries with arrival, if their digest proves that all of them were
 // passed on. Otherwise, also after an error, it returns nil.
-func (l *copyLookup) findPassedEntries(ctx context.Context, arrival int64) map[uint64]bool {
+func (l *copyLookup) findPassedEntries(ctx context.Context, arrival int64) []uint64 {
 	if identities, isCached := l.passedEntries[arrival]; isCached {
 		return identities
 	}
@@ -82,15 +82,20 @@ func (l *copyLookup) findPassedEntries(ctx context.Context, arrival int64) map[u
 		request.TimeRange = request.TimeRange.Union(logged.passedRange)
 		difference += logged.passedDigest
 	}
-	stored, err := l.follower.querier.Logs.FindStored(ctx, request)
-	identities := make(map[uint64]bool, len(stored))
-	for _, entry := range stored {
-		identities[entry.HashIdentity()] = true
-		difference -= entry.HashIdentity()
+	identities, err := l.follower.querier.Logs.FindIdentities(ctx, request)
+	for _, identity := range identities {
+		difference -= identity
 	}
 	if err != nil || difference != 0 {
 		identities = nil
+	} else {
+		l.follower.duplicates.lastPassedPush = identities
 	}
 	l.passedEntries[arrival] = identities
 	return identities
+}
+
+func containsIdentity(sorted []uint64, identity uint64) bool {
+	_, isPresent := slices.BinarySearch(sorted, identity)
+	return isPresent
 }

@@ -26,6 +26,8 @@ const (
 	maxPositionLead = time.Second
 	// correctionLookback is how far a resume from a position before such a correction reads back.
 	correctionLookback = 10 * time.Minute
+	// replayStallTimeout is how long the records wait for a replay that gets no page, such as while the bucket is down.
+	replayStallTimeout = 5 * time.Second
 	// concurrentBatchCount is the number of batches of records that a Follower reads at once.
 	concurrentBatchCount = 4
 	// The range of Limits.GetPageBytes on a node.
@@ -94,6 +96,8 @@ type followProgress struct {
 	completeArrival int64
 	// isReplaying makes ReadRecords only list, so that entries are passed on in the order of their arrivals.
 	isReplaying bool
+	// objectWaitStart is since when ReadObjects has tried to read the bucket without a page or a success, or else zero.
+	objectWaitStart time.Time
 	// replayedSources holds the sources that the last complete replay has read. It is never modified.
 	replayedSources map[plan.SourceKey]bool
 }
@@ -109,7 +113,7 @@ func newFollower(querier *query.Services, request logs.Request, filter logs.Arri
 		objects: followedObjects{pending: map[string]quorum.ListedObject{}, listed: catalog.Level0Set{}},
 		duplicates: duplicateFilter{
 			history: newHistory(cmp.Or(limits.GenerationSize, generationSize)),
-			pushes:  pushLog{maxCount: cmp.Or(limits.LoggedPushCount, maxLoggedPushes)},
+			pushes:  pushLog{maxCount: cmp.Or(limits.LoggedPushCount, maxLoggedPushes), evictedRange: model.EmptyTimeRange},
 		},
 		progress: followProgress{completeArrival: filter.First},
 	}

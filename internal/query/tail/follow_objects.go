@@ -64,12 +64,18 @@ func (f *Follower) skipStoredObjects(ctx context.Context, listing *quorum.Listin
 
 // ReadObjects passes to visit the entries of new objects that ReadRecords has missed. After an error that is not from
 // visit, it can be called again.
-func (f *Follower) ReadObjects(ctx context.Context, visit Visitor) error {
+func (f *Follower) ReadObjects(ctx context.Context, visit Visitor) (err error) {
 	state := &f.objects
 	if f.getProgress().marks == nil {
 		return nil
 	}
-	defer f.updateProgress(func(progress *followProgress) { progress.isReplaying = false })
+	f.startObjectWait()
+	defer func() {
+		f.updateProgress(func(progress *followProgress) { progress.isReplaying = false })
+		if err == nil {
+			f.endObjectWait()
+		}
+	}()
 	if state.replay != nil {
 		return f.continueReplay(ctx, visit)
 	}

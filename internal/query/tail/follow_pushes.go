@@ -1,6 +1,7 @@
 package tail
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -48,6 +49,8 @@ type pushLog struct {
 	firstCompleteArrival int64
 	// evictedDigests holds the sums of the digests of the evicted elements with isUnflushed.
 	evictedDigests map[pushGroup]uint64
+	// evictedRange contains the passedRange of every evicted element.
+	evictedRange model.TimeRange
 }
 
 // pushGroup is the pushes of one partition that arrived in one second.
@@ -89,6 +92,7 @@ func (l *pushLog) evictLocked(lastArrival int64) {
 	}
 	evicted, end := l.findLocked(model.TimeRange{Min: math.MinInt64, Max: lastArrival})
 	for _, logged := range evicted {
+		l.evictedRange = l.evictedRange.Union(logged.passedRange)
 		if logged.isUnflushed {
 			l.evictedDigests[getPushGroup(logged.partition, logged.arrival)] += logged.digest
 		}
@@ -166,4 +170,27 @@ func (l *pushLog) listPushes(arrivals model.TimeRange) []loggedPush {
 	defer l.mutex.Unlock()
 	found, _ := l.findLocked(arrivals)
 	return slices.DeleteFunc(slices.Clone(found), func(logged loggedPush) bool { return logged.passedRange.IsEmpty() })
+}
+
+// listPassedRanges returns sorted, disjoint ranges that contain the timestamps of the first entryCount entries that were passed on.
+func (l *pushLog) listPassedRanges(entryCount int64) []model.TimeRange {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	ranges := []model.TimeRange{l.evictedRange}
+	for _, logged := range l.pushes {
+		if logged.historyIndex < entryCount {
+			ranges = append(ranges, logged.passedRange)
+		}
+	}
+	ranges = slices.DeleteFunc(ranges, model.TimeRange.IsEmpty)
+	slices.SortFunc(ranges, func(a, b model.TimeRange) int { return cmp.Compare(a.Min, b.Min) })
+	merged := ranges[:0]
+	for _, next := range ranges {
+		if last := len(merged) - 1; last >= 0 && merged[last].Overlaps(next) {
+			merged[last] = merged[last].Union(next)
+		} else {
+			merged = append(merged, next)
+		}
+	}
+	return merged
 }

@@ -59,7 +59,7 @@ func (f *Follower) ReadRecords(ctx context.Context, visit Visitor) error {
 	})
 	var staleError error
 	for batches := range slices.Chunk(f.records.batchUnread(&listing, f.getProgress().replayedSources), concurrentBatchCount) {
-		if f.getProgress().isReplaying {
+		if f.shouldWaitForReplay() {
 			return nil
 		}
 		// After a stale error, the next listing has the records again, or the object that replaced them.

@@ -46,6 +46,8 @@ func (f *Follower) continueReplay(ctx context.Context, visit Visitor) error {
 	f.updateProgress(func(progress *followProgress) { progress.isReplaying = current.isFull })
 	for current.reader.GetNextArrival() < current.endArrival {
 		if err := current.reader.ReadPage(ctx, f.getPageBytes(), func(page *logs.ArrivalPage) error {
+			f.endObjectWait()
+			defer f.startObjectWait()
 			if f.futurePosition == 0 {
 				current.endArrival = min(current.endArrival, f.querier.Clock.Now().Add(maxVisibilityDelay).UnixMicro())
 			}
@@ -70,4 +72,22 @@ func (f *Follower) continueReplay(ctx context.Context, visit Visitor) error {
 	}
 	f.objects.replay = nil
 	return nil
+}
+
+func (f *Follower) startObjectWait() {
+	f.updateProgress(func(progress *followProgress) {
+		if progress.objectWaitStart.IsZero() {
+			progress.objectWaitStart = f.querier.Clock.Now()
+		}
+	})
+}
+
+func (f *Follower) endObjectWait() {
+	f.updateProgress(func(progress *followProgress) { progress.objectWaitStart = time.Time{} })
+}
+
+// shouldWaitForReplay reports whether ReadRecords leaves the records to a replay.
+func (f *Follower) shouldWaitForReplay() bool {
+	progress := f.getProgress()
+	return progress.isReplaying && (progress.objectWaitStart.IsZero() || f.querier.Clock.Now().Sub(progress.objectWaitStart) < replayStallTimeout)
 }

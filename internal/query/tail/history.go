@@ -85,7 +85,7 @@ func (h *history) getStatus(id entryID) entryStatus {
 			}
 		}
 	}
-	if _, isPresent := slices.BinarySearch(h.backlog, id.identity); isPresent {
+	if containsIdentity(h.backlog, id.identity) {
 		return entryIsRepeated
 	}
 	if !h.evicted[id.streamBucket].Contains(id.timestamp) {

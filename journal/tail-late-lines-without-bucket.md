@@ -1,0 +1,14 @@
+# A tail dropped late lines while the bucket was down
+
+**Found by** an independent tester (a model), on the live tail.
+
+**Symptom.** A tail that had sent 130,000 lines reported new lines with older timestamps as dropped while the bucket was down. Current lines came 11 s late.
+
+**Cause.** For every entry among evicted timestamps, the tail asked the store for other copies, although its log of pushes could exclude most.
+
+**Fix.** An entry is new if its timestamp lies in no push with an evicted entry. That needs no read. An entry inside such a push still needs
+the bucket: without it, the entry is reported as dropped, and the failed read delays the tail.
+
+**Test.** `TestFollowerNeedsNoBucketForALateEntryBetweenEarlierPushes`.
+
+**Cost.** A page with an entry among evicted timestamps sorts the log of pushes.
