@@ -157,13 +157,15 @@ func FuzzIndex(f *testing.F) {
 			frame.ApplySeed(data, getIndexSeed(object.section.Tenant))
 		}
 		index, err := ParseIndex(object.section, data, DefaultIndexBytes)
-		if err != nil || !index.HasLabelNames() {
+		if err != nil {
 			return
 		}
 		blocks := index.SelectBlocks(ScanOptions{TimeRange: model.AllTime, Selector: model.Selector{newMatcher(t, model.MatchNotRegexp, "pod", "a")}})
-		for _, name := range index.GetLabelNames(blocks) {
-			if index.HasLabelValues(name) {
-				index.GetLabelValues(name, blocks)
+		if index.HasLabelNames() {
+			for _, name := range index.GetLabelNames(blocks) {
+				if index.HasLabelValues(name) {
+					index.GetLabelValues(name, blocks)
+				}
 			}
 		}
 		for _, info := range blocks {

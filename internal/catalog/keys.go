@@ -140,3 +140,9 @@ func parseObjectKey(tenant, key string) (ObjectID, bool) {
 	id := ObjectID{Epoch: epoch, Writer: parsed.Writer, Sequence: parsed.Sequence}
 	return id, id.formatKey(tenant, suffix) == key
 }
+
+// IsDataKey reports whether key is that of a data object of tenant.
+func IsDataKey(tenant, key string) bool {
+	_, isValid := parseObjectKey(tenant, key)
+	return isValid && strings.HasSuffix(key, dataSuffix)
+}

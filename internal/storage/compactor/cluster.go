@@ -2,11 +2,13 @@ package compactor
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"ringlog/internal/bucket"
 	"ringlog/internal/model"
 	"ringlog/internal/storage/merge"
 	"ringlog/internal/storage/publish"
@@ -44,6 +46,10 @@ const (
 	maxBackgroundOwners = 16
 	// tenantIndexRefreshCount is how often the tenants are listed in one compaction interval.
 	tenantIndexRefreshCount = 3
+
+	// bucketProbeKey is never written.
+	bucketProbeKey      = "cluster/probe"
+	bucketProbeInterval = 10 * time.Second
 )
 
 // formatTenantJob returns the job of retention, compaction and garbage collection of a tenant.
@@ -76,11 +82,24 @@ func (c *Compactor) newOwnerSelector() ownerSelector {
 	return ownerSelector{c, map[model.NodeID]bool{c.config.NodeID: true}}
 }
 
-// cutAtResponsiveNode returns owners up to and including the first one that responds.
+// probeBucket returns nil if a request to the bucket has succeeded within bucketProbeInterval, or succeeds now.
+func (c *Compactor) probeBucket(ctx context.Context) error {
+	now := c.environment.MonotonicNow()
+	if last := c.lastBucketProbe.Load(); last != nil && now.Sub(*last) < bucketProbeInterval {
+		return nil
+	}
+	if _, _, err := c.store.Bucket().Get(ctx, bucketProbeKey, ""); err != nil && !errors.Is(err, bucket.ErrNotFound) {
+		return err
+	}
+	c.lastBucketProbe.Store(&now)
+	return nil
+}
+
+// cutAtResponsiveNode returns owners up to and including the first one that responds, and can read the bucket.
 func (s ownerSelector) cutAtResponsiveNode(ctx context.Context, owners []model.NodeID) []model.NodeID {
 	for index, node := range owners {
 		if _, isKnown := s.isResponsive[node]; !isKnown {
-			s.isResponsive[node] = s.config.Cluster.IsReachable(node) && s.config.Cluster.RunTask(ctx, node, Task{}) == nil
+			s.isResponsive[node] = s.config.Cluster.IsReachable(node) && s.config.Cluster.RunTask(ctx, node, Task{IsProbe: true}) == nil
 		}
 		if s.isResponsive[node] {
 			return owners[:index+1]

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"ringlog/internal/bucket"
+	"ringlog/internal/bucket/buckettest"
+	"ringlog/internal/catalog"
 	"ringlog/internal/model"
 	"ringlog/internal/storage/merge"
 	"ringlog/internal/storage/publish"
@@ -136,8 +138,8 @@ func TestMaintenanceOfANodeIsProportionalToItsOwnTenants(t *testing.T) {
 		for _, node := range cluster.nodes {
 			requireNoError(t, node.Maintain(t.Context()))
 		}
-		// One LIST is of the tenants, and two are of the level-0 objects.
-		requireRequests(t, counter, map[bucket.Operation]int{bucket.OperationList: 3, bucket.OperationGet: tenantCount})
+		// One LIST is of the tenants, and two are of the level-0 objects. Each node probes the bucket once.
+		requireRequests(t, counter, map[bucket.Operation]int{bucket.OperationList: 3, bucket.OperationGet: tenantCount + nodeCount})
 		if actual, expected := cluster.lookupCount.Load(), int64(2*tenantCount+3*nodeCount-1); actual != expected {
 			t.Errorf("a pass of all nodes looked up %d owners, expected %d", actual, expected)
 		}
@@ -171,7 +173,8 @@ func TestGarbageCollectionOfANodeReadsOnlyItsOwnTenants(t *testing.T) {
 		for _, node := range cluster.nodes {
 			requireNoError(t, node.CollectGarbage(t.Context()))
 		}
-		requireRequests(t, counter, map[bucket.Operation]int{bucket.OperationList: 1 + 30, bucket.OperationGet: 2 * 30})
+		// The node with the tenant index makes the 9 others probe the bucket.
+		requireRequests(t, counter, map[bucket.Operation]int{bucket.OperationList: 1 + 30, bucket.OperationGet: 2*30 + 9})
 	})
 }
 
@@ -188,6 +191,24 @@ func TestJobsOfADeadOwnerRunOnTheNextOne(t *testing.T) {
 		for _, node := range cluster.nodes {
 			requireNoError(t, node.Maintain(t.Context()))
 		}
+		f.requirePublished(orphan, true)
+		f.requireEntries(1)
+	})
+}
+
+func TestJobsOfAnOwnerWithoutTheBucketRunOnTheNextOne(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		requireNoError(t, f.flusher.Publish(t.Context(), f.flushTenants(1, 1)))
+		orphan := f.flushRecords(2, f.newRecord(push{"tenant-0", 1, 1, time.Minute}))
+		cluster, unreachable := f.newCluster(2), buckettest.NewMemory()
+		cluster.nodes["0"] = f.newCompactorWithConfig(Config{Store: catalog.NewStore(catalog.Config{Bucket: unreachable})})
+		requireNoError(t, cluster.nodes["1"].Maintain(t.Context()))
+		unreachable.SetHook(func(context.Context, bucket.Operation, string, func() error) error {
+			return errors.New("injected fault")
+		})
+		f.retention = day
+		time.Sleep(2 * day)
+		requireNoError(t, cluster.nodes["1"].Maintain(t.Context()))
 		f.requirePublished(orphan, true)
 		f.requireEntries(1)
 	})

@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -82,6 +83,8 @@ type Compactor struct {
 	budget      *merge.Budget
 	metrics     metrics
 	tenantIndex tenantIndex
+	// lastBucketProbe is the start of the last successful probeBucket.
+	lastBucketProbe atomic.Pointer[time.Time]
 }
 
 // New returns a Compactor.

@@ -10,6 +10,7 @@ import (
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/document"
 	"ringlog/internal/catalog"
+	"ringlog/internal/knownbug"
 	"ringlog/internal/model"
 	"ringlog/internal/storage/verify"
 )
@@ -157,4 +158,38 @@ func TestLostDeferredSectionFailsQueriesUntilItIsGivenUp(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRestoredVersionMarkerOmitsNoDeferredSection(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		restore := f.corruptDocument("versions/manifests/")
+		requireNoError(t, f.flusher.Publish(t.Context(), f.flushTenants(1, 1)))
+		restore()
+		knownbug.Expect(t, "version marker restored by hand", func() error {
+			if _, err := f.newCompactor().store.GetManifest(t.Context(), damagedTenant, nil); err == nil {
+				return errors.New("GetManifest succeeds without the deferred section")
+			}
+			return nil
+		})
+	})
+}
+
+func TestCorruptObjectOfADamagedManifestIsAbandonedBeforeTheRebuild(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.publishRecords(f.newRecord(push{damagedTenant, 5, 40, 30 * day}))
+		corruptKey := f.listObjects(damagedTenant)[0].Key()
+		requireNoError(t, f.bucket.Put(t.Context(), corruptKey, []byte("corrupt")))
+		requireNoError(t, f.bucket.Delete(t.Context(), catalog.ManifestKey(damagedTenant)))
+		for _, key := range f.listKeys("tenants/") {
+			object, err := verify.FindDamagedObject(t.Context(), f.flusher.store, key, nil)
+			if (err == nil) != (key == corruptKey) {
+				t.Fatalf("FindDamagedObject of %s returned %v; only %s is corrupt", key, err, corruptKey)
+			}
+			if err == nil {
+				requireNoError(t, object.Abandon(t.Context()))
+			}
+		}
+		requireNoError(t, f.newCompactor().Rebuild(t.Context(), catalog.ManifestKey(damagedTenant)))
+		f.requireQueryable(damagedTenant, true)
+	})
 }

@@ -27,6 +27,8 @@ type Task struct {
 	// Tenants holds the tenants to rewrite to their final form.
 	Tenants       []string      `cbor:"2,keyasint"`
 	DeletionDelay time.Duration `cbor:"3,keyasint"`
+	// IsProbe makes the task only check that the node can read the bucket.
+	IsProbe bool `cbor:"4,keyasint,omitempty"`
 }
 
 // CompactAll publishes every level-0 object in the bucket, applies retention, and rewrites every tenant to its final
@@ -111,6 +113,9 @@ func (c *Compactor) delegateTasks(ctx context.Context, tasks map[model.NodeID]Ta
 
 // RunTask does a part of a CompactAll. It returns nil only if all of the task is committed.
 func (c *Compactor) RunTask(ctx context.Context, task Task) error {
+	if task.IsProbe {
+		return c.probeBucket(ctx)
+	}
 	publishError := c.Publisher.RunTask(ctx, task.Publication)
 	return errors.Join(publishError, c.environment.RunTasks(len(task.Tenants), maxParallelTenants, func(index int) error {
 		err := c.tenants.CompactTenant(ctx, task.Tenants[index], compact.Forced, task.DeletionDelay)

@@ -32,6 +32,14 @@ func EstimateScanMemory(inputs []Input) int64 { return sumInputMemory(inputs, sc
 // CountEntries decodes every entry of inputs in timeRange, and so finds any damage that a query would find. An entry that
 // an object in counted has is not distinct. A joined section must be the only input.
 func CountEntries(ctx context.Context, store *catalog.Store, inputs []Input, timeRange model.TimeRange, counted ...catalog.Object,
+) (Counts, error) {
+	return CountEntriesWithin(ctx, store, inputs, timeRange, 0, counted...)
+}
+
+// CountEntriesWithin is CountEntries with the limit maxKeyBytes, if positive, on each of the stream keys of the block lists and of the
+// open blocks. More than block.MinMergeSources inputs that exceed it give block.ErrMemoryLimit.
+func CountEntriesWithin(ctx context.Context, store *catalog.Store, inputs []Input, timeRange model.TimeRange, maxKeyBytes int64,
+	counted ...catalog.Object,
 ) (counts Counts, err error) {
 	defer recovery.RecoverTo(&err)
 	fetch := block.NewFetchFunc(func(key string) block.ReadFunc { return NewBucketReader(ctx, store.Bucket(), key) })
@@ -49,13 +57,13 @@ func CountEntries(ctx context.Context, store *catalog.Store, inputs []Input, tim
 			return Counts{}, err
 		}
 	}
-	reader := sectionReader{store: store, readAheadBytes: scanReadAheadBytes, runRead: runDirectly}
+	reader := sectionReader{store: store, readAheadBytes: scanReadAheadBytes, runRead: runDirectly, maxKeyBytes: maxKeyBytes}
 	for _, inputs := range merges {
 		sources, err := reader.openInputs(ctx, inputs, timeRange)
 		if err != nil {
 			return counts, err
 		}
-		entries := block.Merge(sources, block.ScanOptions{TimeRange: timeRange})
+		entries := block.Merge(sources, block.ScanOptions{TimeRange: timeRange, MaxKeyBytes: maxKeyBytes})
 		for err == nil && entries.Next() {
 			err = prober.Add(entries.Run())
 		}

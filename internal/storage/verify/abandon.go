@@ -102,6 +102,20 @@ func (o *DamagedObject) inspectTenantObject(ctx context.Context) error {
 	if !isTenantKey {
 		return o.newNotLiveError()
 	}
+	err := o.inspectListedObject(ctx, tenant)
+	if !catalog.IsDamage(err) || !catalog.IsDataKey(tenant, o.key) {
+		return err
+	}
+	// A rebuild lists every stored object, and fails on a corrupt one.
+	if o.Damage = o.verifyContent(ctx, nil); errors.Is(o.Damage, bucket.ErrNotFound) {
+		return err
+	}
+	o.Content = fmt.Sprintf("an unknown number of lines of tenant %q, whose manifest is damaged", tenant)
+	o.removeReference = func(context.Context) error { return nil }
+	return nil
+}
+
+func (o *DamagedObject) inspectListedObject(ctx context.Context, tenant string) error {
 	manifest, err := o.store.ReadManifest(ctx, tenant)
 	if err != nil {
 		return err

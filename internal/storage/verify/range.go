@@ -3,7 +3,9 @@ package verify
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"ringlog/internal/block"
@@ -72,13 +74,35 @@ func (v *verifier) verifyUnchecked(ctx context.Context, result *rangeResult, inp
 	}
 }
 
+// countEntries repeats a merge whose labels exceed its reservation with the largest one, and then as two merges, whose
+// common entries count as distinct.
 func (v *verifier) countEntries(ctx context.Context, inputs []merge.Input, timeRange model.TimeRange, counted ...catalog.Object) (merge.Counts, error) {
-	reservation, err := v.memory.Reserve(ctx, memory.Request{Class: memory.Compaction, Bytes: merge.EstimateScanMemory(inputs)})
+	counts, err := v.countWithMemory(ctx, inputs, timeRange, merge.EstimateScanMemory(inputs), counted)
+	if errors.Is(err, block.ErrMemoryLimit) {
+		counts, err = v.countWithMemory(ctx, inputs, timeRange, math.MaxInt64, counted)
+	}
+	if !errors.Is(err, block.ErrMemoryLimit) || len(inputs) <= block.MinMergeSources {
+		return counts, err
+	}
+	counts = merge.Counts{}
+	for half := range slices.Chunk(inputs, (len(inputs)+1)/2) {
+		halfCounts, err := v.countEntries(ctx, half, timeRange, counted...)
+		if counts.Add(halfCounts); err != nil {
+			return counts, err
+		}
+	}
+	return counts, nil
+}
+
+// countWithMemory reserves up to memoryBytes, and lets the stream keys take half of that.
+func (v *verifier) countWithMemory(ctx context.Context, inputs []merge.Input, timeRange model.TimeRange, memoryBytes int64, counted []catalog.Object,
+) (merge.Counts, error) {
+	reservation, err := v.memory.Reserve(ctx, memory.Request{Class: memory.Compaction, Bytes: memoryBytes})
 	if err != nil {
 		return merge.Counts{}, err
 	}
 	defer reservation.Release()
-	return merge.CountEntries(ctx, v.store, inputs, timeRange, counted...)
+	return merge.CountEntriesWithin(ctx, v.store, inputs, timeRange, reservation.GetBytes()/2, counted...)
 }
 
 // verifyIndex decodes the terms and postings of a section, which only queries read.
