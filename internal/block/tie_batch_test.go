@@ -25,7 +25,7 @@ func TestMergeBoundsABatchOfOnePushOnOneTimestamp(t *testing.T) {
 		actual = max(actual, len(iterator.Run().Entries))
 	}
 	requireNoError(t, iterator.Err())
-	knownbug.Expect(t, "Many lines of one push on one timestamp", func() error {
+	knownbug.Expect(t, "Many lines of one push on one timestamp can exceed the memory limit", func() error {
 		if actual > maxBatchEntries {
 			return fmt.Errorf("expected batches of at most %d entries, actual %d", maxBatchEntries, actual)
 		}

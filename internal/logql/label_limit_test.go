@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"ringlog/internal/knownbug"
 	"ringlog/internal/logql"
 	"ringlog/internal/model"
 )
@@ -55,6 +56,18 @@ func TestLabelsOfOneEntryNeedBoundedMemory(t *testing.T) {
 	if allocatedBytes := measureAllocation(func() { logql.ExtractFields([]byte(longNamesLine)) }); allocatedBytes > maxAllocatedBytes {
 		t.Errorf("ExtractFields allocated %d bytes", allocatedBytes)
 	}
+}
+
+func TestErrorFilterOfALogQueryDropsAnEntryAboveTheLabelLimit(t *testing.T) {
+	entry := model.Entry{Timestamp: second, Line: []byte(longNamesLine)}
+	processor := parseQuery(t, `{app="a"} | json | __error__=""`).Log.NewProcessor()
+	processor.SetStream(makeKey(map[string]string{"app": "a"}))
+	knownbug.Expect(t, "Filters of a log query do not see LabelLimitErr", func() error {
+		if kind := processor.Materialize(&entry).Parsed.Get(model.ErrorLabel); processor.Matches(&entry) && kind != "" {
+			return fmt.Errorf("the filter keeps an entry with %s", kind)
+		}
+		return nil
+	})
 }
 
 func TestLabelLimitGivesOneResultOnRowsAndColumns(t *testing.T) {

@@ -75,7 +75,7 @@ func TestCorruptDeferredSectionIsReportedAndCanBeAbandoned(t *testing.T) {
 func TestVerificationWithoutReplicasDetectsAMissingLevel0Object(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		requireNoError(t, f.bucket.Delete(t.Context(), catalog.Level0Key(1, f.flushTenants(3, 1)[1].ID)))
-		knownbug.Expect(t, "verify --bucket and the level-0 objects of running nodes", func() error {
+		knownbug.Expect(t, "verify --bucket misses some lost objects", func() error {
 			if f.verifyBucket().ProblemCount == 0 {
 				return errors.New("verification found no problem")
 			}
