@@ -64,16 +64,19 @@ func (c *connection) isWaitingForServer() (isReady bool) {
 }
 
 func (c *connection) Read(buffer []byte) (int, error) {
+	if c.listener.isOverHeadBudget() {
+		c.waitForHeadBudget()
+		buffer = buffer[:min(len(buffer), headBytesPerConnection)]
+	}
 	count, err := c.TCPConn.Read(buffer)
 	c.updateHead(func(head *headCounter) { head.readBytes += int64(count) })
-	c.listener.enforceHeadBudget()
 	return count, err
 }
 
 func (c *connection) Write(data []byte) (int, error) {
 	c.updateHead(func(head *headCounter) {
-		// An HTTP/2 client sends window updates throughout a response.
-		if head.exemptBytes > 0 {
+		// An HTTP/2 client sends window updates throughout a response, and the server sends them for the data that it discards.
+		if head.exemptBytes > 0 || head.hasTenant {
 			head.readBytes = 0
 		}
 	})

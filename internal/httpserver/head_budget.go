@@ -11,6 +11,10 @@ import (
 // parsed form of a head can be 15 times as large.
 const headBytesPerConnection = 4 << 10
 
+// headPollCount polls, a second in all, let handlers claim the input that was the body of an HTTP/2 stream. Unlike a deadline,
+// a count does not expire while the process is suspended.
+const headPollCount = 200
+
 // headCounter counts what a connection has read since a handler last consumed its input. net/http keeps that in memory, up to
 // 1 MiB for each connection, before anything can authenticate it.
 type headCounter struct {
@@ -22,6 +26,8 @@ type headCounter struct {
 	chargedBytes int64
 	start        time.Duration
 	isClosed     bool
+	// hasTenant is set once AdmitTenant has admitted a request of the connection.
+	hasTenant bool
 }
 
 // updateHead calls update with the counter's mutex held, and charges the result to the listener.
@@ -52,12 +58,42 @@ func (c *connection) resetHead(addedExemptBytes int64) {
 	})
 }
 
-// enforceHeadBudget closes the connections with the oldest large heads while all heads exceed their budget.
-func (l *limitedListener) enforceHeadBudget() {
-	budgetBytes := l.maxByMemory * headBytesPerConnection
-	if l.headBytes.Load() <= budgetBytes {
-		return
+func (l *limitedListener) getHeadBudgetBytes() int64 { return l.maxByMemory * headBytesPerConnection }
+
+func (l *limitedListener) isOverHeadBudget() bool { return l.headBytes.Load() > l.getHeadBudgetBytes() }
+
+// waitForHeadBudget blocks while the connection has a large head and all heads exceed their budget. The bodies of HTTP/2
+// streams count as heads until their handlers run, so only what stays charged throughout such a wait is evicted.
+func (c *connection) waitForHeadBudget() {
+	listener := c.listener
+	waitStart := getUptime()
+	for pollCount := 0; listener.isOverHeadBudget(); pollCount++ {
+		var isLarge, isConfirmed bool
+		c.updateHead(func(head *headCounter) {
+			isLarge, isConfirmed = head.chargedBytes > headBytesPerConnection, listener.isConfirmedHead(head)
+		})
+		if !isLarge {
+			return
+		}
+		if pollCount >= headPollCount {
+			listener.headConfirmationTime.Store(max(listener.headConfirmationTime.Load(), int64(waitStart)))
+			isConfirmed, pollCount, waitStart = true, 0, getUptime()
+		}
+		if isConfirmed {
+			listener.enforceHeadBudget()
+		} else {
+			time.Sleep(capacityPollInterval)
+		}
 	}
+}
+
+func (l *limitedListener) isConfirmedHead(head *headCounter) bool {
+	return int64(head.start) <= l.headConfirmationTime.Load()
+}
+
+// enforceHeadBudget closes the connections with the oldest large confirmed heads while all heads exceed their budget.
+func (l *limitedListener) enforceHeadBudget() {
+	budgetBytes := l.getHeadBudgetBytes()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.headBytes.Load() <= budgetBytes {
@@ -70,7 +106,7 @@ func (l *limitedListener) enforceHeadBudget() {
 	var heads []largeHead
 	for candidate := range l.connections {
 		candidate.updateHead(func(head *headCounter) {
-			if head.chargedBytes > headBytesPerConnection {
+			if head.chargedBytes > headBytesPerConnection && l.isConfirmedHead(head) {
 				heads = append(heads, largeHead{candidate, head.start})
 			}
 		})

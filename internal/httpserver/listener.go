@@ -52,6 +52,8 @@ type limitedListener struct {
 	// requestWeight and webSocketCount sum trackedRequest.weight, and headBytes sums headCounter.chargedBytes.
 	requestWeight, webSocketCount, headBytes atomic.Int64
 	isClientWaiting, isClosed                atomic.Bool
+	// headConfirmationTime is the uptime at which the latest full wait of waitForHeadBudget began.
+	headConfirmationTime atomic.Int64
 
 	mutex                       sync.Mutex
 	connections                 map[*connection]struct{}

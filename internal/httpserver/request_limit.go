@@ -158,6 +158,7 @@ func AdmitTenant(ctx context.Context, tenant string) error {
 	request.tenant = tenant
 	request.exemptBytes += streamExemptBytes
 	request.connection.resetHead(streamExemptBytes)
+	request.connection.updateHead(func(head *headCounter) { head.hasTenant = true })
 	return nil
 }
 
