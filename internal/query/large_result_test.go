@@ -215,3 +215,28 @@ func TestMetricQueryHasTheWholeResultLimitInEachState(t *testing.T) {
 	})
 	c.waitUntilIdle(func() bool { return true })
 }
+
+func TestSmallResultIsReturnedAfterAResendOfLargeTies(t *testing.T) {
+	const tieCount, timestampCount = 1000, 3
+	c := newSmallCluster(t)
+	getOffset := func(number int) time.Duration { return time.Duration(number/tieCount) * time.Second }
+	c.pushPaddedLines(0, timestampCount*tieCount, 3000, getOffset)
+	// The copies arrive after all other lines of their timestamp, so only a merge can order the ties.
+	for timestampIndex := range timestampCount {
+		run := model.Run{Key: newKey("app", "web")}
+		for number := timestampIndex * tieCount; number < timestampIndex*tieCount+100; number++ {
+			run.Entries = append(run.Entries, model.Entry{
+				Timestamp: testStart + 1 + int64(getOffset(number)), Arrival: timestampCount * tieCount, Origin: 1, Position: uint32(number),
+				Line: fmt.Appendf(nil, "%06d%s", number, bytes.Repeat([]byte("x"), 3000)),
+			})
+		}
+		c.flushAll(0)
+		c.pushRuns(0, run)
+	}
+	c.runInEachState(func(state string) {
+		spaced, skipping := newLogRequest(`{app="web"}`, logs.Backward, timestampCount), newLogRequest(`{app="web"}`, logs.Backward, 7)
+		spaced.Interval, skipping.Skip = time.Second, 1800
+		c.checkLineNumbers(state, spaced, timestampCount*tieCount-1, -tieCount)
+		c.checkLineNumbers(state, skipping, timestampCount*tieCount-1-skipping.Skip, -1)
+	})
+}

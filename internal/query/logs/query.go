@@ -95,7 +95,7 @@ func (l *logQuery) mergeFirstTies(ctx context.Context, bounds wire.Cell, skip, l
 		return nil, rest, 0, err
 	}
 	timestamp := l.direction.getFirstTimestamp(bounds.TimeRange)
-	ties, err := l.readTieWindow(ctx, wire.Cell{Keys: bounds.Keys, TimeRange: model.TimeRange{Min: timestamp, Max: timestamp}}, skip, limit)
+	ties, err := l.readTieWindow(ctx, wire.Cell{Keys: bounds.Keys, TimeRange: model.TimeRange{Min: timestamp, Max: timestamp}}, skip, limit, 0)
 	if remainingSkip = max(skip-ties.MatchCount, 0); err == nil && remainingSkip > MaxLimit {
 		err = status.Errorf(status.InvalidArgument,
 			"skip exceeds the %d entries at the first timestamp of the range by more than %d", ties.MatchCount, MaxLimit)

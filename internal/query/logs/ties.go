@@ -28,7 +28,7 @@ const (
 // resolveTies returns the first entries of a backward search that has discarded ties.
 //
 // It looks up the earliest copy of each tie that was kept. Unless a client has sent one of them again much later, they all
-// still precede what was discarded. Otherwise only a merge can order the ties.
+// still precede what was discarded. Otherwise only a merge can order the ties. That lowers collected.Limit if they are large.
 func (l *logQuery) resolveTies(ctx context.Context, collected *collector) ([]*candidate, error) {
 	last := collected.FirstDiscarded.getPosition()
 	found := collected.Candidates
@@ -40,7 +40,8 @@ func (l *logQuery) resolveTies(ctx context.Context, collected *collector) ([]*ca
 	identities := listIdentities(convertCandidates(found[firstTie:]))
 	// The earliest copies replace the ties, so that memory never holds both.
 	clear(found[firstTie:])
-	l.retainedBytes += sumSizes(found[:firstTie]...)
+	leadingBytes := sumSizes(found[:firstTie]...)
+	l.retainedBytes += leadingBytes
 	ties, err := l.findFirstCopies(ctx, bounds, identities)
 	if err != nil {
 		return nil, err
@@ -49,11 +50,15 @@ func (l *logQuery) resolveTies(ctx context.Context, collected *collector) ([]*ca
 	ties = slices.DeleteFunc(ties, func(tie *candidate) bool { return !collected.precedesDiscarded(tie.Key, tie.getEntry()) })
 	neededCount := collected.Limit - firstTie
 	if len(ties) < neededCount {
-		window, err := l.readTieWindow(ctx, bounds, 0, neededCount)
+		clear(ties)
+		maxBytes := max(collected.maxBytes-leadingBytes, 1)
+		window, err := l.readTieWindow(ctx, bounds, 0, neededCount, maxBytes)
 		if err != nil {
 			return nil, err
 		}
-		ties = window.Candidates
+		if ties = window.Candidates; sumSizes(ties...) >= maxBytes {
+			collected.Limit = firstTie + len(ties)
+		}
 	}
 	return append(found[:firstTie], ties[:min(neededCount, len(ties))]...), nil
 }
@@ -71,8 +76,9 @@ func (l *logQuery) findFirstCopies(ctx context.Context, bounds wire.Cell, identi
 }
 
 // readTieWindow returns up to limit of the entries of bounds, which has one timestamp, that follow the first skip. One
-// worker merges all sources, so the memory does not grow with skip.
-func (l *logQuery) readTieWindow(ctx context.Context, bounds wire.Cell, skip, limit int) (window windowResult, err error) {
+// worker merges all sources, so the memory does not grow with skip. If maxBytes is positive, the entries are intermediate
+// data, and end with the one that reaches that size. Otherwise they are all part of the result.
+func (l *logQuery) readTieWindow(ctx context.Context, bounds wire.Cell, skip, limit int, maxBytes int64) (window windowResult, err error) {
 	scan := scanParameters{Query: l.text, Cell: bounds, Direction: l.direction, Limit: limit, Arrivals: l.arrivals}
 	err = l.tracker.RunWithReplans(ctx, func(listed *snapshot.Snapshot) error {
 		sources := slices.DeleteFunc(plan.ListSources(listed), func(source plan.Source) bool { return !source.GetTimeRange().Overlaps(bounds.TimeRange) })
@@ -93,7 +99,7 @@ func (l *logQuery) readTieWindow(ctx context.Context, bounds wire.Cell, skip, li
 		}); err != nil {
 			return err
 		}
-		window, err = l.readTiePages(ctx, sections, *parameters, recordBytes)
+		window, err = l.readTiePages(ctx, sections, *parameters, recordBytes, maxBytes)
 		return err
 	})
 	return window, err
@@ -101,8 +107,9 @@ func (l *logQuery) readTieWindow(ctx context.Context, bounds wire.Cell, skip, li
 
 // readTiePages reads the window of parameters in replies of a bounded size. They all come from one snapshot, in which no
 // entry changes its index.
-func (l *logQuery) readTiePages(ctx context.Context, sections []plan.Source, parameters windowParameters, recordBytes int64) (window windowResult, err error) {
-	size := l.retainedBytes
+func (l *logQuery) readTiePages(ctx context.Context, sections []plan.Source, parameters windowParameters, recordBytes, maxBytes int64) (window windowResult, err error) {
+	var size int64
+	isFull := func() bool { return maxBytes > 0 && size >= maxBytes }
 	for isComplete := false; err == nil && !isComplete; {
 		page := parameters
 		page.Skip += len(window.Candidates)
@@ -111,12 +118,20 @@ func (l *logQuery) readTiePages(ctx context.Context, sections []plan.Source, par
 			Procedure: windowProcedure, Sources: sections, Key: new(uint64(page.Scan.Cell.TimeRange.Min)),
 			Prepare: func([]int, int) *windowParameters { return &page },
 			Collect: func(_ []int, _ *windowParameters, result *windowResult) error {
-				window = windowResult{result.MatchCount, append(window.Candidates, result.Candidates...)}
-				size += sumSizes(result.Candidates...)
-				return cmp.Or(l.query.ReserveResult(size), l.query.ReserveWorkingMemory(size+recordBytes))
+				window.MatchCount = result.MatchCount
+				for index := 0; index < len(result.Candidates) && !isFull(); index++ {
+					window.Candidates = append(window.Candidates, result.Candidates[index])
+					size += sumSizes(result.Candidates[index])
+				}
+				if maxBytes == 0 {
+					if err := l.query.ReserveResult(l.retainedBytes + size); err != nil {
+						return err
+					}
+				}
+				return l.query.ReserveWorkingMemory(l.retainedBytes + size + recordBytes)
 			},
 		})
-		isComplete = len(window.Candidates) >= min(parameters.Scan.Limit, window.MatchCount-parameters.Skip)
+		isComplete = isFull() || len(window.Candidates) >= min(parameters.Scan.Limit, window.MatchCount-parameters.Skip)
 	}
 	return window, err
 }
