@@ -1,10 +1,12 @@
 package distributor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -29,6 +31,8 @@ const (
 	unusedMemoryTimeout = time.Second
 	// overflowDelay is how long an upload waits for its class alone.
 	overflowDelay = 10 * time.Millisecond
+	// secondaryOverflowDelay is how long it waits before it also tries the secondary part of the overflowPool.
+	secondaryOverflowDelay = 100 * time.Millisecond
 	// bodyMemoryTimeout bounds one wait for memory.
 	bodyMemoryTimeout = 7 * time.Second
 )
@@ -38,7 +42,8 @@ var errBodyTooLarge = status.Errorf(status.TooLarge, "the body exceeds the limit
 // pushBody is the received part of a body, and its memory.
 //
 // Bodies that fill their class and all wait to grow would deadlock. So a body that has started also waits for a permit of
-// Distributor.bodyOverflow for its whole remainder, which it then reads outside the class and without a further wait.
+// Distributor.bodyOverflow for its whole remainder, which it then reads outside the class and without a further wait. Only
+// a body of unknown length can get a permit for less.
 type pushBody struct {
 	distributor *Distributor
 	tenant      string
@@ -51,9 +56,9 @@ type pushBody struct {
 	// shrinkTimer returns the unused part of reservation, which is all beyond usedBytes.
 	shrinkTimer *time.Timer
 	usedBytes   atomic.Int64
-	overflow    fairqueue.Permit
-	// overflowBytes is the weight of overflow, or 0 without a permit.
-	overflowBytes int64
+	// overflow covers the body from the offset overflowStart on.
+	overflow      overflowPermit
+	overflowStart int64
 }
 
 func (d *Distributor) newPushBody(request Request) *pushBody {
@@ -82,13 +87,7 @@ func (b *pushBody) stopShrinkTimer() {
 	}
 }
 
-func (b *pushBody) releaseOverflow() {
-	if b.overflowBytes > 0 {
-		b.distributor.config.Memory.DisplaceCache(-b.overflowBytes)
-		b.overflowBytes = 0
-		b.overflow.Release()
-	}
-}
+func (b *pushBody) releaseOverflow() { b.distributor.bodyOverflow.releasePermit(&b.overflow) }
 
 // readAll returns the body of request, which is valid until release. The caller releases b, also after an error.
 func (b *pushBody) readAll(ctx context.Context, request Request) (_ []byte, err error) {
@@ -125,7 +124,7 @@ func (b *pushBody) readAll(ctx context.Context, request Request) (_ []byte, err 
 
 // reserveSegment makes room for size more bytes.
 func (b *pushBody) reserveSegment(ctx context.Context, size int64) error {
-	if b.overflowBytes > 0 {
+	if b.overflow.part != nil && b.receivedBytes+size <= b.overflowStart+b.overflow.request.Weight {
 		return nil
 	}
 	totalBytes := b.receivedBytes + size + pushOverheadBytes
@@ -136,6 +135,7 @@ func (b *pushBody) reserveSegment(ctx context.Context, size int64) error {
 	classBytes, waiterCount := manager.GetUsage(memory.PushBody)
 	isScarce := waiterCount > 0 || b.receivedBytes == 0 && classBytes > manager.GetGuaranteedBytes(memory.PushBody)
 	if b.reservation.GetBytes() >= totalBytes || !isScarce && b.reservation.TryGrow(totalBytes) {
+		b.releaseOverflow()
 		return nil
 	}
 	b.stopShrinkTimer()
@@ -147,33 +147,48 @@ func (b *pushBody) reserveSegment(ctx context.Context, size int64) error {
 	return nil
 }
 
-// waitForMemory returns when the reservation has totalBytes, or when b has a permit for its remainder.
+// waitForMemory returns when the reservation has totalBytes, or when b has a new permit of the overflowPool.
 func (b *pushBody) waitForMemory(ctx context.Context, totalBytes int64) error {
 	ctx, cancel := context.WithTimeout(ctx, bodyMemoryTimeout)
 	defer cancel()
 	if b.receivedBytes == 0 {
 		return b.reservation.Grow(ctx, totalBytes, 0)
 	}
-	growResult := make(chan error)
-	go func() {
-		err := b.reservation.Grow(ctx, totalBytes, -b.receivedBytes)
-		cancel()
-		growResult <- err
-	}()
-	// A wait for the class is usually short, and a slow client would keep the permit for long.
-	remainingBytes, isPermitted := b.maxBytes-b.receivedBytes, false
-	if wait.Sleep(ctx, overflowDelay) {
-		var err error
-		b.overflow, err = b.distributor.bodyOverflow.Acquire(ctx, fairqueue.Request{Tenant: b.tenant, Weight: remainingBytes})
-		isPermitted = err == nil
+	var primary, secondary overflowPermit
+	var waits sync.WaitGroup
+	pool, replacedCount := b.distributor.bodyOverflow, 1
+	if b.overflow.part == nil {
+		b.overflowStart, replacedCount = b.receivedBytes, 0
 	}
+	// A wait for the class is usually short, and a slow client would keep a permit for long.
+	startWait := func(result *overflowPermit, part *overflowPart, delay time.Duration, size int64) {
+		waits.Go(func() {
+			if wait.Sleep(ctx, delay) {
+				*result = pool.acquirePermit(ctx, part, fairqueue.Request{Tenant: b.tenant, Weight: size}, replacedCount)
+				cancel()
+			}
+		})
+	}
+	remainingBytes, secondaryBytes := b.maxBytes-b.overflowStart, pool.manager.GetIsolatedBytes(memory.PushBody)
+	startWait(&primary, &pool.primary, overflowDelay, remainingBytes)
+	if replacedCount == 0 && (remainingBytes <= secondaryBytes || b.maxBytes > push.MaxBodyBytes) {
+		startWait(&secondary, &pool.secondary, secondaryOverflowDelay, min(remainingBytes, secondaryBytes))
+	}
+	err := b.reservation.Grow(ctx, totalBytes, -b.receivedBytes)
 	cancel()
-	if err := <-growResult; err == nil || !isPermitted {
-		b.overflow.Release()
+	waits.Wait()
+	if primary.part != nil {
+		pool.releasePermit(&secondary)
+	}
+	granted := cmp.Or(primary, secondary)
+	if err != nil && granted.part == nil {
 		return err
 	}
-	b.overflowBytes = remainingBytes
-	b.distributor.config.Memory.DisplaceCache(remainingBytes)
+	b.releaseOverflow()
+	b.overflow = granted
+	if err == nil {
+		b.releaseOverflow()
+	}
 	return nil
 }
 
@@ -183,7 +198,7 @@ func (b *pushBody) releaseUnusedMemory() {
 	totalBytes := b.receivedBytes + pushOverheadBytes
 	b.usedBytes.Store(totalBytes)
 	b.reservation.Shrink(totalBytes)
-	if b.overflowBytes > 0 && b.reservation.TryGrow(totalBytes) {
+	if b.overflow.part != nil && b.reservation.TryGrow(totalBytes) {
 		b.releaseOverflow()
 	}
 }

@@ -15,7 +15,6 @@ import (
 
 	"ringlog/internal/memory"
 	"ringlog/internal/push"
-	"ringlog/internal/sched/fairqueue"
 )
 
 // pacedReader yields remainingBytes at bytesPerSecond.
@@ -36,7 +35,7 @@ func runWithUploads(t *testing.T, test func(*testing.T, *Distributor)) {
 	manager := memory.NewManager(256 << 20)
 	defer manager.Close()
 	synctest.Test(t, func(t *testing.T) {
-		test(t, &Distributor{config: Config{Memory: manager}, bodyOverflow: fairqueue.New(fairqueue.Config{Capacity: push.MaxBodyBytes})})
+		test(t, &Distributor{config: Config{Memory: manager}, bodyOverflow: newOverflowPool(manager)})
 		if actual, _ := manager.GetUsage(memory.PushBody); actual != 0 {
 			t.Errorf("expected no reserved bytes after the uploads, actual %d", actual)
 		}
@@ -44,7 +43,10 @@ func runWithUploads(t *testing.T, test func(*testing.T, *Distributor)) {
 }
 
 func uploadBody(t *testing.T, d *Distributor, tenant string, reader pacedReader, isChunked bool) error {
-	request := Request{Tenant: tenant, ContentLength: int64(reader.remainingBytes), Body: &reader}
+	return readBody(t, d, Request{Tenant: tenant, ContentLength: int64(reader.remainingBytes), Body: &reader}, isChunked)
+}
+
+func readBody(t *testing.T, d *Distributor, request Request, isChunked bool) error {
 	if isChunked {
 		request.ContentLength = -1
 	}
@@ -164,5 +166,35 @@ func TestUnderestimatedPushAllocatesByItsRealSize(t *testing.T) {
 	runtime.ReadMemStats(&after)
 	if actual := (after.TotalAlloc - before.TotalAlloc) / pushCount; actual > push.MaxBodyBytes/2 {
 		t.Errorf("a push of %d bytes allocates %d", compressed.Len(), actual)
+	}
+}
+
+func TestUploadsOfSeveralTenantsFinishWhileASlowTenantHoldsTheOverflow(t *testing.T) {
+	for _, isSlowChunked := range []bool{false, true} {
+		for _, isChunked := range []bool{false, true} {
+			runWithUploads(t, func(t *testing.T, d *Distributor) {
+				var slowUploads, uploads sync.WaitGroup
+				for range 10 {
+					slowUploads.Go(func() {
+						for start := time.Now(); time.Since(start) < 30*time.Second; time.Sleep(time.Second) {
+							body := io.MultiReader(&pacedReader{2 << 20, 100 << 20}, &pacedReader{6 << 20, 200 << 10})
+							_ = readBody(t, d, Request{Tenant: "slow", ContentLength: 8 << 20, Body: body}, isSlowChunked)
+						}
+					})
+				}
+				for range 20 {
+					time.Sleep(time.Second)
+					for index := range 4 {
+						uploads.Go(func() {
+							if err := uploadBody(t, d, fmt.Sprint(index), pacedReader{4 << 20, 12 << 20}, isChunked); err != nil {
+								t.Errorf("isSlowChunked %t, isChunked %t: %v", isSlowChunked, isChunked, err)
+							}
+						})
+					}
+					uploads.Wait()
+				}
+				slowUploads.Wait()
+			})
+		}
 	}
 }

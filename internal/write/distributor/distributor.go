@@ -64,7 +64,8 @@ type Distributor struct {
 	metrics metrics
 
 	burstWindow, baselineWindow *admission.Window
-	largeDecodes, bodyOverflow  *fairqueue.Semaphore
+	largeDecodes                *fairqueue.Semaphore
+	bodyOverflow                *overflowPool
 
 	tenantsMutex sync.RWMutex
 	tenants      map[string]*tenantState
@@ -85,7 +86,7 @@ func New(config Config) *Distributor {
 		burstWindow:       admission.NewWindow(minBurstWindowBytes*coreCount, burstTargetDelay),
 		baselineWindow:    admission.NewWindow(minBaselineWindowBytes*coreCount, baselineTargetDelay),
 		largeDecodes:      fairqueue.New(fairqueue.Config{Capacity: 1}),
-		bodyOverflow:      fairqueue.New(fairqueue.Config{Capacity: push.MaxBodyBytes}),
+		bodyOverflow:      newOverflowPool(config.Memory),
 		tenants:           map[string]*tenantState{},
 		renewals:          make(chan *tenantState, maxQueuedRenewals),
 		forwardHedgeDelay: minForwardHedgeDelay,
