@@ -82,3 +82,14 @@ func TestLateResumeAfterABackwardCorrectionOmitsNoEntry(t *testing.T) {
 		})
 	}
 }
+
+func TestFollowerNeedsNoBucketForALateEntryWithinAnEarlierPush(t *testing.T) {
+	f := newFollowTestWithLimits(t, tinyHistory)
+	f.pushLine(0, f.getArrivalOffset(), 10, 12)
+	f.requireLines("10", "12")
+	f.requireLines(f.pushRange(0, 100, 40)...)
+	f.flushAll(300)
+	f.requireLines()
+	f.failBucket()
+	f.expectLines("tail drops late lines without the bucket", f.pushRange(0, 11, 1)...)
+}

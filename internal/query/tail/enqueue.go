@@ -50,6 +50,9 @@ func (p *poll) visitBatch(ctx context.Context, batch Batch) error {
 		return finalError{errTooSlow}
 	}
 	t.isResuming = t.isResuming && (p.hasBackpressure || t.backpressureEnd.IsZero())
+	if p.isFallingBehind(batch) {
+		return finalError{errTooSlow}
+	}
 	p.neverDrops = t.isResuming
 	t.finishRead()
 	previousWait := p.clientWait
@@ -65,6 +68,19 @@ func (p *poll) visitBatch(ctx context.Context, batch Batch) error {
 		t.backpressureEnd = time.Now().Add(backpressurePeriod)
 	}
 	return nil
+}
+
+// isFallingBehind reports whether backpressure has added failureTimeout to the lag of a tail that does not resume.
+func (p *poll) isFallingBehind(batch Batch) bool {
+	t := p.tail
+	if !p.hasBackpressure || t.isResuming || time.Since(t.backpressureEnd) > failureTimeout {
+		t.recordLag, t.replayLag = lagMeter{}, lagMeter{}
+		return false
+	}
+	if batch.IsReplay {
+		return t.replayLag.measureGrowth(batch) > failureTimeout
+	}
+	return t.recordLag.measureGrowth(batch) > failureTimeout
 }
 
 // waitForClient reports whether isReady, which is a condition of the queue, held before ctx ended.

@@ -49,7 +49,9 @@ type Tail struct {
 	backpressureEnd time.Time
 	// isResuming is set from a reconnection until the tail has caught up.
 	isResuming bool
-	processor  *logql.Processor
+	// recordLag and replayLag cover the current period of backpressure. Records can be current while a replay is behind.
+	recordLag, replayLag lagMeter
+	processor            *logql.Processor
 }
 
 func (s *Service) newTail(request Request, backlog []logs.StoredEntry, entries source) *Tail {
