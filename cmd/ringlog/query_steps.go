@@ -1,6 +1,7 @@
 package main
 
 import (
+	"math"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -31,6 +32,10 @@ func printSeries(command *cobra.Command, server *client.Client, query client.Que
 		steps = applyDefaultStep(query, window)
 	}
 	result, err := server.QueryRange(command.Context(), steps)
+	if fewerSteps := applyDefaultStep(query, math.MaxInt64); query.Step == 0 && fewerSteps.Step > steps.Step && client.IsTooLarge(err) {
+		steps = fewerSteps
+		result, err = server.QueryRange(command.Context(), steps)
+	}
 	if err != nil {
 		return err
 	}

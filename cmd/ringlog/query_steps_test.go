@@ -36,3 +36,25 @@ func TestDefaultStepsCoverTheWholeRange(t *testing.T) {
 		}
 	}
 }
+
+func TestDefaultStepIsLongerIfTheResultExceedsTheMemoryLimit(t *testing.T) {
+	for _, subject := range []string{"query", "result"} {
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			receipt.Issue(writer, request)
+			if request.FormValue("step") == "60" {
+				http.Error(writer, "the "+subject+" needs more than 38 MiB of memory", http.StatusBadRequest)
+				return
+			}
+			fmt.Fprint(writer, `{"data":{"resultType":"matrix","result":[{"metric":{"a":"b"},"values":[[1,"1"]]}]}}`)
+		}))
+		t.Cleanup(server.Close)
+		arguments := []string{"query", "--url", server.URL, "--since", "7d", `rate({a="b"}[1m])`}
+		output, messages, err := runCommandLine(t, "", arguments...)
+		if err != nil || output == "" || !strings.Contains(messages, "step of 40m19s exceeds the window") {
+			t.Errorf("printed %q and %q, error %v; expected a result and the notice", output, messages, err)
+		}
+		if _, _, err := runCommandLine(t, "", append(arguments, "--step", "1m")...); err == nil {
+			t.Error("expected an error with --step 1m")
+		}
+	}
+}

@@ -57,9 +57,13 @@ func (f *pageFetcher) fetchPage(ctx context.Context, query Query) (page Result, 
 
 // needsSmallerPage reports whether the size of a page of limit entries may be the cause of err.
 func needsSmallerPage(err error, limit int) bool {
-	code := status.GetCode(err)
-	return errors.Is(err, errIncompleteResponse) || code == status.Timeout && limit > firstPageSize ||
-		code == status.InvalidArgument && strings.Contains(err.Error(), "the result needs more than")
+	return errors.Is(err, errIncompleteResponse) || status.GetCode(err) == status.Timeout && limit > firstPageSize || IsTooLarge(err)
+}
+
+// IsTooLarge reports whether err is the refusal of a query that exceeds the server's memory limit.
+func IsTooLarge(err error) bool {
+	return status.GetCode(err) == status.InvalidArgument &&
+		(strings.Contains(err.Error(), "the result needs more than") || strings.Contains(err.Error(), "the query needs more than"))
 }
 
 // choosePageSize returns the number of entries like those of the non-empty page that take at most pageBytes and

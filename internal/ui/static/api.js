@@ -78,3 +78,6 @@ export class ApiClient {
     return socket;
   }
 }
+
+/** Reports whether error is the refusal of a query that exceeds the node's memory limit. */
+export const isTooLarge = (error) => /the (result|query) needs more than/.test(error.message);

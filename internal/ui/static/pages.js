@@ -1,6 +1,6 @@
 // The pages of a log query.
 
-import { decodeEntries, encodeRange } from "./api.js";
+import { decodeEntries, encodeRange, isTooLarge } from "./api.js";
 
 const pageSize = 200;
 
@@ -14,7 +14,7 @@ export async function fetchPage(api, parameters, repeatCount = 0) {
     try {
       return { ...(await api.fetchData("query_range", { ...parameters, limit })), limit };
     } catch (error) {
-      if (size === 1 || !error.message.includes("the result needs more than")) throw error;
+      if (size === 1 || !isTooLarge(error)) throw error;
     }
   }
 }

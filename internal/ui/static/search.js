@@ -6,7 +6,7 @@ import { createElement, getElement, reportFailure } from "./dom.js";
 import { createRowFactory } from "./entries.js";
 import { formatBytes, formatCount, formatNumber } from "./format.js";
 import { fetchPage, PageReader } from "./pages.js";
-import { buildMetricChart, chooseSteps, fetchVolumeChart, maxSeriesCount } from "./series.js";
+import { buildMetricChart, chooseSteps, fetchMatrix, fetchVolumeChart, maxSeriesCount } from "./series.js";
 import { followTail } from "./tail.js";
 
 const slowAnswerDelay = 10_000;
@@ -78,14 +78,14 @@ async function waitForAnswer(answer, signal) {
 async function runSearch(search) {
   const { api, query, range, isLive } = search;
   if (range.end <= range.start) throw new Error("The end of the time range must be after its start.");
-  const steps = chooseSteps(search);
-  const parameters = { query, ...encodeRange(steps), step: `${steps.step}ms` };
+  const defaultSteps = chooseSteps(search);
   // A tail starts with a query too, because a browser hides the reason for a refused WebSocket.
   const answer =
-    isLive || Number.isFinite(steps.window)
-      ? api.fetchData("query_range", { ...parameters, limit: 1 })
-      : fetchPage(api, parameters);
+    isLive || Number.isFinite(defaultSteps.window)
+      ? fetchMatrix(search)
+      : fetchPage(api, { query, ...encodeRange(defaultSteps), step: `${defaultSteps.step}ms` });
   const data = await waitForAnswer(answer, api.signal);
+  const steps = data.steps ?? defaultSteps;
   const isLogQuery = data.resultType === "streams";
   if (isLive && !isLogQuery) throw new Error("Live mode needs a log query, not a metric query.");
   if (isLive) return followTail(search, entriesElement, statusElement, errorElement);

@@ -1,5 +1,6 @@
 // Turns the results of metric queries into charts.
 
+import { encodeRange, isTooLarge } from "./api.js";
 import { toNanoseconds } from "./format.js";
 import { getLevel, levels } from "./levels.js";
 import { buildVolumeQuery, findShortestWindow, formatLabels } from "./logql.js";
@@ -15,15 +16,31 @@ export const getPaletteColor = (index) => index % paletteSize;
 
 /**
  * Returns the evaluation times of a query as {start, end, step, window}, in milliseconds. The last is at the end of the
- * range. The step is at most the query's shortest window, if maxStepCount allows that, so that each line is in a window.
+ * range. The step is at most the query's shortest window, if stepLimit allows that, so that each line is in a window.
  */
-export function chooseSteps({ query, range }) {
+export function chooseSteps({ query, range }, stepLimit = maxStepCount) {
   const duration = range.end - range.start;
   const window = findShortestWindow(query);
   let step = Math.ceil(duration / defaultStepCount / 1000) * 1000;
-  if (window < step && duration / Math.floor(window) <= maxStepCount) step = Math.floor(window);
+  if (window < step && duration / Math.floor(window) <= stepLimit) step = Math.floor(window);
   // A query without a window is a constant or a log query, whose range must not change.
   return { start: range.start + (Number.isFinite(window) ? duration % step : 0), end: range.end, step, window };
+}
+
+/** Returns the data of query_range with its steps, which are fewer if the node has no memory for those of chooseSteps. */
+export async function fetchMatrix(search) {
+  const fetchSteps = async (steps) => {
+    const parameters = { query: search.query, ...encodeRange(steps), step: `${steps.step}ms`, limit: 1 };
+    return { ...(await search.api.fetchData("query_range", parameters)), steps };
+  };
+  const steps = chooseSteps(search);
+  const fewerSteps = chooseSteps(search, defaultStepCount);
+  try {
+    return await fetchSteps(steps);
+  } catch (error) {
+    if (fewerSteps.step === steps.step || !isTooLarge(error)) throw error;
+    return fetchSteps(fewerSteps);
+  }
 }
 
 const listTimes = (start, step, length) => Array.from({ length }, (_, index) => start + index * step);

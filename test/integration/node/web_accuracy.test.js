@@ -25,6 +25,19 @@ test("the steps of a metric query cover the range, or say that they do not", asy
   assert.equal(await page.getByText("Nothing matches").count(), 0);
 });
 
+test("a chart that is too large for the node has fewer steps, and says so", async (context) => {
+  const rejectShortSteps = (route) =>
+    new URLSearchParams(route.request().postData()).get("step") === "60000ms"
+      ? route.fulfill({ status: 400, body: "the query needs more than 40265280 bytes of memory" })
+      : route.continue();
+  const prepare = (page) => page.route("**/query_range", rejectShortSteps);
+  const range = { start: formatTime(baseTime - 86_400_000), end: formatTime(baseTime) };
+  const query = 'sum(rate({app="a"}[1m])) or vector(3)';
+  const page = await openPage(context, { tenant: "fewer-steps", query, ...range }, { prepare });
+  await page.locator("#search-notice").getByText("The step of 346 s exceeds").waitFor();
+  await waitForTexts(page, "#chart > .legend li", ["{}3"]);
+});
+
 test("values are exact, and the labels of the axis are whole", async (context) => {
   const page = await openPage(context, {});
   for (const [value, expected] of [
