@@ -108,3 +108,15 @@ func TestStartThatFailsAtItsFirstRingRestoresTheStopMarkers(t *testing.T) {
 	waitUntil(t, "the start fails", func() bool { return strings.Contains(node.ReadLogTail(10_000), "is a directory") })
 	requireEqual(t, true, strings.Contains(node.ReadLogTail(10_000), "recorded the previous stop again"))
 }
+
+func TestCrashedIngesterThatRestartsAsAQuerierReportsItsWAL(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{NodeCount: 3})
+	node := cluster.Nodes[2]
+	cluster.Nodes[1].Kill()
+	cluster.getClient(t, 0, "acme").push(newStream(labels{"app": "a"}, baseTime, "unflushed"))
+	node.Kill()
+	node.Argv = append(node.Argv, "--roles=querier")
+	startWithoutWaiting(cluster.Nodes[1:]...)
+	waitUntil(t, "the ring lists the WAL", func() bool { return cluster.getRing(t).Nodes[2].HasUnflushedWAL })
+}

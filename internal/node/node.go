@@ -21,6 +21,7 @@ import (
 	"ringlog/internal/httpserver"
 	"ringlog/internal/ring"
 	"ringlog/internal/wait"
+	"ringlog/internal/write/ingester"
 )
 
 const (
@@ -81,6 +82,7 @@ func Run(ctx context.Context, config Config) error {
 		identity: ring.Node{
 			ID: config.NodeID, Zone: config.Zone, Roles: config.Roles,
 			RPCAddress: rpcAddress, HTTPAddress: getAdvertisedHTTPAddress(listenAddress, rpcAddress),
+			HasUnflushedWAL: !config.Roles.Has(ring.RoleIngester) && config.DataDirectory != "" && ingester.MayHoldUnflushedRecords(config.DataDirectory),
 		},
 		registry: prometheus.NewRegistry(),
 	}

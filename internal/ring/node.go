@@ -21,6 +21,8 @@ type Node struct {
 	State      NodeState `json:"state" cbor:"7,keyasint"`
 	// StateVersion is the ring version that set State.
 	StateVersion uint64 `json:"state_version,omitzero" cbor:"8,keyasint"`
+	// HasUnflushedWAL is set if the node lacks the ingester role, but its data directory may hold records of an earlier start.
+	HasUnflushedWAL bool `json:"has_unflushed_wal,omitzero" cbor:"9,keyasint,omitempty"`
 }
 
 var nodeIDPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,252}$`)

@@ -126,7 +126,7 @@ func (s *State) FinishRecovery() {
 
 // MayHoldUnflushedData reports whether the recovery of a rebuilt ring must wait for the node.
 func (n Node) MayHoldUnflushedData() bool {
-	return n.Roles.Has(RoleIngester) && n.State != StateRemoved && n.State != StateLost
+	return (n.Roles.Has(RoleIngester) || n.HasUnflushedWAL) && n.State != StateRemoved && n.State != StateLost
 }
 
 // maxNamedNodes bounds the node IDs in an error message.
@@ -141,13 +141,13 @@ func (s *State) CheckReadable() error {
 	for _, node := range s.Nodes {
 		// A leaving node may have stopped, and does not become StateDown then.
 		mayBeAbsent := node.State == StateDown || node.State == StateLeaving
-		if mayBeAbsent && node.MayHoldUnflushedData() && len(absentNodes) < maxNamedNodes {
+		if (mayBeAbsent || node.HasUnflushedWAL) && node.MayHoldUnflushedData() && len(absentNodes) < maxNamedNodes {
 			absentNodes = append(absentNodes, node.ID)
 		}
 	}
 	advice := ""
 	if len(absentNodes) > 0 {
-		advice = fmt.Sprintf("; nodes %v may hold unflushed lines: start each that is not running, or run 'ringlog admin declare-lost --node'", absentNodes)
+		advice = fmt.Sprintf("; nodes %v may hold unflushed lines: start each with the ingester role, or run 'ringlog admin declare-lost --node'", absentNodes)
 	}
 	return status.Errorf(status.Unavailable, "object %s was rebuilt, and the lines of its former partitions are still being published%s", Key, advice)
 }

@@ -370,3 +370,27 @@ func TestLostPartitionIsRetiredAfterACanceledStartOfItsAbsentSurvivor(t *testing
 	}))
 	s.runQuery()
 }
+
+// The holders crash, and start without the ingester role. They are absent again at the rebuild.
+func TestI8RecoveryWaitsForNodesThatHaveLostTheIngesterRole(t *testing.T) {
+	s := newTrap(t, 3)
+	s.writeEntry(s.client, s.partition)
+	hosts := []int{s.a, s.b, s.c}
+	for _, host := range hosts {
+		start := ring.Start{Node: s.nodes[host].member, Token: "querier"}
+		start.Node.Roles, start.Node.HasUnflushedWAL = ring.RoleQuerier, true
+		s.killNodes(host)
+		_, err := ring.Register(t.Context(), s.bucket, start)
+		s.checkError(err)
+	}
+	s.checkError(s.bucket.Delete(t.Context(), ring.Key))
+	s.rebuildRing()
+	for range 3 {
+		s.addNode()
+	}
+	s.runQueriesFor(time.Minute)
+	for _, host := range hosts {
+		s.restartNode(s.deployments[host])
+	}
+	s.runQuery()
+}

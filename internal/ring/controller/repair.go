@@ -71,7 +71,8 @@ func (d *decision) finishRecovery() {
 	mayHoldData := func(node ring.Node) bool {
 		reply := d.replies[node.ID]
 		isExpected := node.IsServing() || node.MayHoldUnflushedData() || d.replies.has(node.ID)
-		return isExpected && (reply.RingVersion < d.next.Version-1 || reply.HasRetiredData)
+		return isExpected && (reply.RingVersion < d.next.Version-1 || reply.HasRetiredData) ||
+			node.HasUnflushedWAL && node.MayHoldUnflushedData()
 	}
 	if !isSettled || slices.ContainsFunc(d.next.Partitions, ring.Partition.IsLost) || slices.ContainsFunc(d.next.Nodes, mayHoldData) {
 		// This publication does most of the work early. A node that has not joined yet may flush after it, and then stop.
