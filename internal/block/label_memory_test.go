@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -109,5 +110,29 @@ func TestMergeRefusesSourcesWithTooManyKeys(t *testing.T) {
 		if _, _, err := collectEntries(sources, options); !errors.Is(err, test.expected) {
 			t.Errorf("a merge of %d sources within %d bytes returned %v, expected %v", test.sourceCount, test.maxKeyBytes, err, test.expected)
 		}
+	}
+}
+
+func TestKeysOfALargeBlockAreBuiltOnceAndNotPooled(t *testing.T) {
+	const streamCount, valueBytes = 4000, 1000
+	object := writeTestObject(t, WriterOptions{BlockBytes: 8 << 20}, newUniqueRuns(streamCount, valueBytes))
+	var visited *Rows
+	var before, after runtime.MemStats
+	_, err := object.scanBlocks(object.index.GetBlocks(), scanAll, func(rows *Rows) error {
+		requireEqual(t, "stream count", streamCount, rows.CountStreams())
+		visited = rows
+		runtime.ReadMemStats(&before)
+		for _, span := range rows.Spans {
+			rows.GetKey(span.Stream)
+		}
+		runtime.ReadMemStats(&after)
+		return nil
+	})
+	requireNoError(t, err)
+	if actual, limit := after.TotalAlloc-before.TotalAlloc, uint64(2*streamCount*valueBytes); actual > limit {
+		t.Errorf("GetKey allocated %d bytes, expected at most %d", actual, limit)
+	}
+	if actual := cap(visited.keyBytes) + visited.keys.cells.Size(); actual > maxSmallBytes {
+		t.Errorf("a pooled block retains %d bytes of keys, expected at most %d", actual, maxSmallBytes)
 	}
 }

@@ -127,6 +127,10 @@ func (r *Rows) release() {
 		r.scanner.current = nil
 	}
 	size := max(cap(r.lines.Data), cap(r.metadata.Data), int(r.info.RawBytes))
+	if size <= maxSmallBytes && cap(r.keyBytes)+r.keys.cells.Size() > maxSmallBytes {
+		// A merge would otherwise hold such buffers for each of its small blocks.
+		r.keys, r.builtKeys, r.keyBytes = keyTable{}, nil, nil
+	}
 	r.scanner, r.source, r.info = nil, nil, nil
 	rowsPool.put(r, size)
 }
@@ -142,6 +146,15 @@ func (r *Rows) explainError(err error) error {
 // CountStreams returns the number of streams of the block, selected or not.
 func (r *Rows) CountStreams() int { return r.keys.streamCount }
 
+// maxGrownKeyBytes is the size of the built keys from which GetKey allocates memory for all keys at once, because each key
+// retains the buffer that it was appended to.
+const maxGrownKeyBytes = 64 << 10
+
+// AppendKey appends the key of a stream to dst. Unlike GetKey, it retains nothing.
+func (r *Rows) AppendKey(dst []byte, stream uint32) model.StreamKey {
+	return r.keys.appendKey(dst, int(stream))
+}
+
 // GetKey returns the key of a stream. GetLabelColumn is cheaper for a few labels of many streams.
 func (r *Rows) GetKey(stream uint32) model.StreamKey {
 	if len(r.builtKeys) == 0 {
@@ -152,6 +165,9 @@ func (r *Rows) GetKey(stream uint32) model.StreamKey {
 		start := len(r.keyBytes)
 		r.keyBytes = r.keys.appendKey(r.keyBytes, int(stream))
 		r.builtKeys[stream] = slices.Clip(r.keyBytes[start:])
+		if start < maxGrownKeyBytes && len(r.keyBytes) >= maxGrownKeyBytes {
+			r.keyBytes = slices.Grow(r.keyBytes, max(r.keys.sumKeyBytes()-len(r.keyBytes), 0))
+		}
 	}
 	return r.builtKeys[stream]
 }

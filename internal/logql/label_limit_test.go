@@ -120,3 +120,26 @@ func TestTrimFunctionsTakeLinearTime(t *testing.T) {
 		}
 	}
 }
+
+func measureLiveBytes() int64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc)
+}
+
+func TestParserRetainsNoOutgrownBuffers(t *testing.T) {
+	// The names take 7 MB, and their index as much again.
+	const maxLiveBytes = 20 << 20
+	entry := model.Entry{Timestamp: second, Line: []byte(`{"` + strings.Repeat("k", 1000) + `":{` + joinNumbered(`"%x":1`, 7000) + `}}`)}
+	processor := parseQuery(t, `{app="a"} | json`).Log.NewProcessor()
+	processor.SetStream(makeKey(map[string]string{"app": "a"}))
+	initialBytes := measureLiveBytes()
+	if actual := len(processor.Materialize(&entry).Parsed); actual != 7000 {
+		t.Fatalf("expected 7000 labels, actual %d", actual)
+	}
+	if actual := measureLiveBytes() - initialBytes; actual > maxLiveBytes {
+		t.Errorf("expected at most %d live bytes, actual %d", maxLiveBytes, actual)
+	}
+	runtime.KeepAlive(processor)
+}

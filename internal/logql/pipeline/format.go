@@ -35,7 +35,7 @@ func (t *templateInput) CopyLabels(destination map[string]string) {
 
 // renderTemplate returns the output of a template, or sets the error labels and returns false.
 func renderTemplate(executor *linetemplate.Executor, s *state) ([]byte, bool) {
-	if len(s.arena) > maxComputedBytes {
+	if s.getArenaBytes() > maxComputedBytes {
 		s.setError(errTooMuchOutput)
 		return nil, false
 	}

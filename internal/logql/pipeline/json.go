@@ -65,8 +65,8 @@ func (f *jsonFlattener) flattenObject(s *state) bool {
 		if first == '[' || first == 'n' || scanner.hasFailed || !f.needed.includesExtracted(f.name) {
 			continue
 		}
-		if arenaLength := len(s.arena); !s.add(s.store(f.name), value.decode(s), categoryParsed) {
-			s.arena = s.arena[:arenaLength]
+		if arenaBytes := s.getArenaBytes(); !s.add(s.store(f.name), value.decode(s), categoryParsed) {
+			s.truncateArena(arenaBytes)
 		} else if f.observe != nil {
 			f.observe(f.name, f.keys)
 		}

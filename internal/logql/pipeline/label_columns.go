@@ -217,7 +217,7 @@ func (p *predicate) readField(column *labelColumn, parser *columnParser, read *f
 	p.codes = frame.ResizeZeroed(p.codes, dictionary.Len())
 	for index := range p.codes {
 		if text := dictionary.Get(index); blank == nil || !bytes.Equal(text, blank) {
-			p.state.arena = p.state.arena[:0]
+			p.state.truncateArena(0)
 			p.codes[index] = column.addValue(token{text, hasEscapes}.decode(&p.state))
 		}
 	}

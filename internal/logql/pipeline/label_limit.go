@@ -19,7 +19,7 @@ func (s *state) startLine(line []byte) { s.line, s.storedLineBytes = line, len(l
 // isOverLimit also counts the arena, which holds the decoded and copied text of every stage.
 func (s *state) isOverLimit() bool {
 	limit := maxLabelBytes + 2*s.storedLineBytes
-	return s.extractedBytes > limit || len(s.arena) > limit+maxComputedBytes+maxComputedBytes/2
+	return s.extractedBytes > limit || s.getArenaBytes() > limit+maxComputedBytes+maxComputedBytes/2
 }
 
 // exceedsColumnLimit reports whether the columns hold too much for the rows of the block to be decided on them.

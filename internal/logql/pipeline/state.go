@@ -2,6 +2,7 @@ package pipeline
 
 import (
 	"bytes"
+	"strings"
 
 	"ringlog/internal/model"
 	"ringlog/internal/sched/checkpoint"
@@ -9,6 +10,10 @@ import (
 
 // maxUnindexedLabels is the number of labels up to which a linear search is used.
 const maxUnindexedLabels = 48
+
+// arenaChunkBytes is the length from which an arena continues in a new buffer. If it grew instead, the labels would retain each
+// outgrown copy.
+const arenaChunkBytes = 256 << 10
 
 var (
 	errorName        = []byte(model.ErrorLabel)
@@ -50,6 +55,8 @@ type state struct {
 	index map[string]int
 	// arena holds the names, values and lines that are not substrings of the entry. It is only appended to.
 	arena []byte
+	// retiredArenaBytes is the length of the chunks that precede arena.
+	retiredArenaBytes int
 	// extractedBytes is the size of the labels that parsers have added, and storedLineBytes that of the line before any stage.
 	extractedBytes, storedLineBytes int
 	// checkpoints may be nil.
@@ -57,7 +64,8 @@ type state struct {
 }
 
 func (s *state) reset(labels []label) {
-	s.labels, s.arena, s.extractedBytes = append(s.labels[:0], labels...), s.arena[:0], 0
+	s.labels, s.extractedBytes = append(s.labels[:0], labels...), 0
+	s.truncateArena(0)
 	if len(s.index) > 0 {
 		clear(s.index)
 	}
@@ -70,7 +78,19 @@ func (s *state) store(text []byte) []byte { return s.commit(append(s.arena, text
 func (s *state) commit(extended []byte) []byte {
 	appended := extended[len(s.arena):len(extended):len(extended)]
 	s.arena = extended
+	if len(extended) >= arenaChunkBytes {
+		s.retiredArenaBytes += len(extended)
+		s.arena = make([]byte, 0, arenaChunkBytes+arenaChunkBytes/16)
+	}
 	return appended
+}
+
+func (s *state) getArenaBytes() int { return s.retiredArenaBytes + len(s.arena) }
+
+// truncateArena discards what was committed since getArenaBytes returned size.
+func (s *state) truncateArena(size int) {
+	s.retiredArenaBytes = min(s.retiredArenaBytes, size)
+	s.arena = s.arena[:size-s.retiredArenaBytes]
 }
 
 // find returns the label name, even if it is removed, or nil.
@@ -180,22 +200,26 @@ func (s *state) countLabels(category category) (count int) {
 
 // copyLabels returns the sorted labels of one category, whose strings share one allocation.
 func (s *state) copyLabels(category category) model.Labels {
-	count, extended := 0, s.arena
+	count, size := 0, 0
 	for index := range s.labels {
 		if current := &s.labels[index]; current.category == category && !current.isRemoved {
-			extended = append(append(extended, current.name...), current.value...)
+			size += len(current.name) + len(current.value)
 			count++
 		}
 	}
 	if count == 0 {
 		return nil
 	}
-	labels, text := make(model.Labels, 0, count), string(s.commit(extended))
+	var builder strings.Builder
+	builder.Grow(size)
+	labels := make(model.Labels, 0, count)
 	for index := range s.labels {
 		if current := &s.labels[index]; current.category == category && !current.isRemoved {
-			end := len(current.name) + len(current.value)
-			labels = append(labels, model.Label{Name: text[:len(current.name)], Value: text[len(current.name):end]})
-			text = text[end:]
+			start := builder.Len()
+			builder.Write(current.name)
+			builder.Write(current.value)
+			text := builder.String()[start:]
+			labels = append(labels, model.Label{Name: text[:len(current.name)], Value: text[len(current.name):]})
 		}
 	}
 	labels.Sort()

@@ -112,8 +112,9 @@ func (b *builder) getPartBytes() int64 {
 }
 
 func (b *builder) addRows(rows *block.Rows) error {
+	var key model.StreamKey
 	for index, span := range rows.Spans {
-		key := rows.GetKey(span.Stream)
+		key = rows.AppendKey(key[:0], span.Stream)
 		if b.keys.Len() > 0 && (b.getPartBytes() >= b.maxBytes || !bytes.Equal(getService(key), getService(b.keys.Get(0)))) {
 			if err := b.finishService(); err != nil {
 				return err
