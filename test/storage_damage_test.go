@@ -26,6 +26,9 @@ func TestMissingManifestFailsOnlyItsTenantUntilItIsRebuilt(t *testing.T) {
 
 	damaged.get("query_range", `query={app="a"}`).requireStatus(http.StatusServiceUnavailable, key)
 	cluster.runAdmin(t, "compact", "--deletion-delay=0s").requireExit(1, key)
+	if len(listKeys(t, store, "level0/deferred/acme/")) == 0 {
+		t.Error("no section of acme is deferred, so its level-0 object stays unpublished")
+	}
 	cluster.runAdmin(t, "verify").requireExit(1, key)
 	requireEqual(t, []string{"first", "second"}, intact.queryLines(`{app="a"}`))
 
