@@ -86,16 +86,22 @@ func (r *Registry) finishFence(ctx context.Context, tenant string) error {
 
 // runFencer finishes each pending fence that this node has committed and, on the settings' owner, every other one.
 func (s *Store) runFencer(ctx context.Context, cluster Cluster) {
-	for delay := time.Duration(0); wait.Sleep(ctx, max(delay, recordInterval)); {
+	// delay and retryTime apply only to the fence with failedVersion.
+	var failedVersion uint64
+	var delay time.Duration
+	var retryTime time.Time
+	for wait.Sleep(ctx, recordInterval) {
 		version := s.getPendingFence().Version
-		if version == 0 || version != s.lengthenedVersion.Load() && !cluster.IsSettingsOwner() {
+		if version != failedVersion {
+			delay, retryTime = 0, time.Time{}
+		}
+		if version == 0 || time.Now().Before(retryTime) || version != s.lengthenedVersion.Load() && !cluster.IsSettingsOwner() {
 			continue
 		}
-		if err := s.finishFence(ctx, defaultTenantKey); err == nil {
-			delay = 0
-		} else if ctx.Err() == nil {
+		if err := s.finishFence(ctx, defaultTenantKey); err != nil && ctx.Err() == nil {
 			s.reportReloadError("bucket", err)
 			delay = min(max(2*delay, minFenceRetryDelay), maxFenceRetryDelay)
+			failedVersion, retryTime = version, time.Now().Add(delay)
 		}
 	}
 }

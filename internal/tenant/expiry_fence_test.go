@@ -114,3 +114,28 @@ func TestStalledFenceDelaysNoStartAndNoOtherChange(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 	})
 }
+
+func TestRetryDelayOfAFailedFenceDelaysNoLaterFence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isFailing, isFenced atomic.Bool
+		store := newTestStore(t, buckettest.NewMemory(), "")
+		store.fenceExpiries = func(context.Context, func(string) bool) error {
+			if isFailing.Load() {
+				return errors.New("injected fault")
+			}
+			isFenced.Store(true)
+			return nil
+		}
+		requireNoError(t, store.Start(t.Context(), ""))
+		go func() { _ = store.Run(t.Context(), settingsOwner{}) }()
+		isFailing.Store(true)
+		requireNoError(t, store.applyFile([]byte("limits: {retention: 60d}")))
+		time.Sleep(5 * time.Minute)
+		isFailing.Store(false)
+		requireNoError(t, store.applyFile([]byte("limits: {retention: 90d}")))
+		time.Sleep(time.Second)
+		if !isFenced.Load() {
+			t.Error("the second lengthening is not fenced within 1 s")
+		}
+	})
+}
