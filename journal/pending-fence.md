@@ -11,7 +11,8 @@ node, which succeeded, and a delayed expiry then deleted the lines. Also, while 
 **Fix.** The commit of a longer retention sets `pending_fence` in the settings' root, and a second commit clears it after the fence.
 `tenant set` and `apply-retention` wait for a pending fence through any node. The committing node and the settings' owner also run it in the
 background. No fence holds the lock, and a start or a reload of the file does not wait for it. The delay after a failure
-applies only to that fence: a second tester showed that a first version of this fix let it postpone the next one.
+applies only to that fence: a second tester showed that a first version of this fix let it postpone the next one. A repair that
+suspends the retentions sets `pending_fence` too (`TestRepairThatSuspendsTheRetentionsLeavesAFencePending`).
 
 **Tests.** `TestLengtheningThatIsRepeatedThroughAnotherNodeFencesExpiries`, `TestOwnerFinishesTheFenceOfAnotherNodeOnce`,
 `TestStalledFenceDelaysNoStartAndNoOtherChange`, `TestRetryDelayOfAFailedFenceDelaysNoLaterFence`.

@@ -139,3 +139,14 @@ func TestRetryDelayOfAFailedFenceDelaysNoLaterFence(t *testing.T) {
 		}
 	})
 }
+
+func TestRepairThatSuspendsTheRetentionsLeavesAFencePending(t *testing.T) {
+	memory := buckettest.NewMemory()
+	requireNoError(t, setAcmeRetention(newTestStore(t, memory, ""), time.Hour))
+	requireNoError(t, memory.Delete(t.Context(), rootKey))
+	registry := NewRegistry(memory)
+	requireNoError(t, registry.RepairSettings(t.Context(), true))
+	if pending := registry.getPendingFence(); !pending.coversTenant("acme") {
+		t.Errorf("the pending fence is %+v, expected one for all tenants", pending)
+	}
+}

@@ -38,6 +38,8 @@ func (r *Registry) RepairSettings(ctx context.Context, isConfirmed bool) error {
 	if !t.root.Exists() || t.root.Version < version || marker.checkContent(t.root) != nil {
 		t = &transaction{}
 		t.root.Value.Suspension, t.root.Value.AuthMode = suspendedByRepair, AuthToken
+		// The suspension lengthens every retention.
+		t.root.Value.PendingFence = pendingFence{Version: version + 1}
 		if stored.Version == version && marker.checkContent(stored) == nil && stored.Value.AuthMode == AuthHeader {
 			t.root.Value.AuthMode = AuthHeader
 		}
