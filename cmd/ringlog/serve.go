@@ -60,6 +60,9 @@ func newServeCommand() *cobra.Command {
 // stopTimeout ends a stop that hangs, as on a stalled disk, before an orchestrator sends SIGKILL at 30 s.
 const stopTimeout = 29 * time.Second
 
+// warningTimeout bounds the last warning, since the log may be blocked.
+const warningTimeout = 900 * time.Millisecond
+
 // exitOnSecondSignal lets the second of signals, or stopTimeout after the first, terminate the process after the warning
 // that every exit needs.
 func exitOnSecondSignal(signals <-chan os.Signal, config node.Config) {
@@ -68,9 +71,11 @@ func exitOnSecondSignal(signals <-chan os.Signal, config node.Config) {
 	case received = <-signals:
 	case <-time.After(stopTimeout):
 	}
-	node.WarnAboutUnflushedRecords(config)
 	signal.Reset(received)
-	_ = syscall.Kill(os.Getpid(), received.(syscall.Signal)) // A process may always signal itself.
+	terminate := func() { _ = syscall.Kill(os.Getpid(), received.(syscall.Signal)) } // A process may always signal itself.
+	time.AfterFunc(warningTimeout, terminate)
+	node.WarnAboutUnflushedRecords(config)
+	terminate()
 }
 
 func addNodeFlags(flags *pflag.FlagSet, config *node.Config) {

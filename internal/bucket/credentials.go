@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -90,14 +89,17 @@ func (p *fileProvider) readStaticKeys() (credentials.Value, error) {
 	}
 	profile := file.Section(cmp.Or(p.Profile, os.Getenv("AWS_PROFILE"), "default"))
 	getValue := func(name string) string {
-		return strings.Trim(inlineComment.ReplaceAllString(profile.Key(name).Value(), ""), `"'`)
+		return quotedValue.ReplaceAllString(inlineComment.ReplaceAllString(profile.Key(name).Value(), ""), "$1$2")
 	}
 	return credentials.Value{
 		AccessKeyID: getValue("aws_access_key_id"), SecretAccessKey: getValue("aws_secret_access_key"), SessionToken: getValue("aws_session_token"),
 	}, nil
 }
 
-var inlineComment = regexp.MustCompile(`\s+[#;].*`)
+var (
+	inlineComment = regexp.MustCompile(`\s+[#;].*`)
+	quotedValue   = regexp.MustCompile(`^(?:"(.*)"|'(.*)')$`)
+)
 
 func (p *fileProvider) IsExpired() bool {
 	expiry := p.expiry.Load()

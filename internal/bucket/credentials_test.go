@@ -28,7 +28,8 @@ func TestNewSecretOfTheSameKeyApplies(t *testing.T) {
 
 func TestSecretKeepsCommentCharacters(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "credentials")
-	for text, expected := range map[string]string{"a#b;c": "a#b;c", "abc # rotated in May": "abc", "abc\t# note": "abc", `"abc" ; note`: "abc", `"a#b"`: "a#b", `abc\`: `abc\`} {
+	for text, expected := range map[string]string{"a#b;c": "a#b;c", "abc # rotated in May": "abc", "abc\t# note": "abc", `"abc" ; note`: "abc", `"a#b"`: "a#b", `abc\`: `abc\`,
+		`abc'`: `abc'`, `'"abc"'`: `"abc"`} {
 		writeCredentials(t, path, "id", text)
 		if actual, err := bucket.ReadKeyPair(path); err != nil || actual.SecretAccessKey != expected {
 			t.Errorf("%s: expected the secret %q, actual %q and error %v", text, expected, actual.SecretAccessKey, err)

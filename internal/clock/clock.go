@@ -37,7 +37,7 @@ const (
 type Config struct {
 	// ReadBucket returns a reading of the bucket's clock that is at most maxAge old.
 	ReadBucket func(ctx context.Context, maxAge time.Duration) (Reading, error)
-	// ReadPeers returns readings of ReadWallClock on other nodes.
+	// ReadPeers returns readings of ReadWallClock on other nodes, with the zero Reading for each that has never answered.
 	ReadPeers func(ctx context.Context) []Reading
 	// ReadSystemClock replaces time.Now, for a simulation.
 	ReadSystemClock func() time.Time
@@ -69,7 +69,7 @@ func New(config Config) *Clock {
 	c := &Clock{config: config, voteSignal: wait.NewSignal()}
 	wall := c.readWallClock()
 	c.lastWall = wall
-	c.decision.Store(&decision{selected: wall, wall: wall})
+	c.decision.Store(&decision{selected: wall, wall: wall, lacksPeerReading: config.ReadPeers != nil})
 
 	metrics := promauto.With(config.Registerer)
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{
@@ -123,17 +123,34 @@ func (c *Clock) Check() error {
 
 // WaitUntilTrusted is Check that allows the time of one vote, so that a step of the wall clock fails no request.
 func (c *Clock) WaitUntilTrusted(ctx context.Context) error {
+	return waitForVote(ctx, sourceTimeout, c.Check)
+}
+
+// waitForVote repeats check until it succeeds or timeout has passed.
+func waitForVote(ctx context.Context, timeout time.Duration, check func() error) error {
 	const pollInterval = 10 * time.Millisecond
-	err := c.Check()
-	for waitTime := time.Duration(0); err != nil && waitTime < sourceTimeout && wait.Sleep(ctx, pollInterval); waitTime += pollInterval {
-		err = c.Check()
+	err := check()
+	for waitTime := time.Duration(0); err != nil && waitTime < timeout && wait.Sleep(ctx, pollInterval); waitTime += pollInterval {
+		err = check()
 	}
 	return err
+}
+
+// checkPeerReading fails, and starts a vote, while only the node's and the bucket's clocks are known. They may be one clock.
+func (c *Clock) checkPeerReading() error {
+	if !c.decision.Load().lacksPeerReading {
+		return nil
+	}
+	c.voteSignal.Notify()
+	return status.Errorf(status.Unavailable, "the clock of no other node has been read")
 }
 
 // ConfirmTime returns a time that is later than neither Now nor a fresh reading of the bucket's clock. Code that deletes
 // or expires data uses it, and does nothing after an error.
 func (c *Clock) ConfirmTime(ctx context.Context) (time.Time, error) {
+	if err := waitForVote(ctx, 2*sourceTimeout, c.checkPeerReading); err != nil {
+		return time.Time{}, err
+	}
 	reading, err := c.config.ReadBucket(ctx, maxConfirmationAge)
 	if err != nil {
 		return time.Time{}, fmt.Errorf("read the bucket's clock: %w", err)

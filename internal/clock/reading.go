@@ -25,6 +25,8 @@ func (r Reading) IsValid() bool { return !r.instant.IsZero() }
 // from the year 2157 on. Such a reading cannot be carried to another instant, nor another one to its instant.
 func (r Reading) hasMonotonicInstant() bool { return r.instant.Unix() < monotonicTimeLimit }
 
+func (r Reading) isAbsent() bool { return !r.IsValid() || !r.hasMonotonicInstant() }
+
 var monotonicTimeLimit = time.Date(2157, time.January, 1, 0, 0, 0, 0, time.UTC).Unix()
 
 // GetBounds returns the range of the other clock's time at instant, a result of time.Now.

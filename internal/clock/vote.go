@@ -28,11 +28,22 @@ type decision struct {
 	selected, wall Reading
 	// bucketOffset is the bucket's clock minus the corrected time, or 0 if they agree.
 	bucketOffset time.Duration
-	// minOffset and maxOffset bound, relative to the corrected time, every time that two clocks support.
+	// minOffset and maxOffset bound, relative to the corrected time, every time that two clocks support, and every reading
+	// that selectReadings has omitted.
 	minOffset, maxOffset time.Duration
 	// isConfirmed is false if some clock contradicts selected, and no second clock supports it.
 	isConfirmed bool
 	isUnanimous bool
+	// lacksPeerReading is set if the node has peers, and has no reading of any.
+	lacksPeerReading bool
+}
+
+// extendBounds makes minOffset and maxOffset include the time of reading.
+func (d *decision) extendBounds(reading Reading) {
+	if !reading.agreesWith(d.selected.earliest, d.selected.instant) {
+		offset := reading.estimateTime(d.selected.instant).Sub(d.selected.earliest)
+		d.minOffset, d.maxOffset = min(d.minOffset, offset), max(d.maxOffset, offset)
+	}
 }
 
 // correctTime returns the corrected time at the instant of wall, a reading of the wall clock.
@@ -100,10 +111,7 @@ func countVotes(wall, bucket Reading, peers []Reading) decision {
 		}
 	}
 	for _, reading := range supported {
-		if !reading.agreesWith(result.selected.earliest, instant) {
-			offset := reading.estimateTime(instant).Sub(result.selected.earliest)
-			result.minOffset, result.maxOffset = min(result.minOffset, offset), max(result.maxOffset, offset)
-		}
+		result.extendBounds(reading)
 	}
 	if bucket.IsValid() && !bucket.agreesWith(result.selected.earliest, instant) {
 		result.bucketOffset = bucket.estimateTime(instant).Sub(result.selected.earliest)
@@ -115,7 +123,7 @@ func countVotes(wall, bucket Reading, peers []Reading) decision {
 func (c *Clock) Run(ctx context.Context) error {
 	// The bucket is read in the background, so that its outage delays no vote. The last reading counts meanwhile.
 	bucket := c.readBucket(ctx, maxBucketReadingAge, Reading{})
-	c.ApplyVote(bucket, nil)
+	c.ApplyVote(bucket, []Reading{{}}) // No peer has been read yet.
 	bucketReadings := make(chan Reading, 1)
 	isReadingBucket := false
 	for {
@@ -166,11 +174,10 @@ func (c *Clock) recordForwardStep(wall Reading) {
 // selectReadings omits the readings that a suspension may have left behind: those from before the last forward step,
 // unless a later one agrees. isDecidable is false if that leaves none.
 func (c *Clock) selectReadings(bucket Reading, peers []Reading) (selectedBucket Reading, selectedPeers []Reading, isDecidable bool) {
-	isAbsent := func(reading Reading) bool { return !reading.IsValid() || !reading.hasMonotonicInstant() }
-	present := slices.DeleteFunc(append(slices.Clone(peers), bucket), isAbsent)
+	present := slices.DeleteFunc(append(slices.Clone(peers), bucket), Reading.isAbsent)
 	isCurrent := func(reading Reading) bool { return !reading.instant.Before(c.forwardStepInstant) }
 	isOmitted := func(reading Reading) bool {
-		return isAbsent(reading) || !isCurrent(reading) && !slices.ContainsFunc(present, func(other Reading) bool {
+		return reading.isAbsent() || !isCurrent(reading) && !slices.ContainsFunc(present, func(other Reading) bool {
 			return isCurrent(other) && reading.agreesWith(other.estimateTime(other.instant), other.instant)
 		})
 	}
@@ -181,15 +188,22 @@ func (c *Clock) selectReadings(bucket Reading, peers []Reading) (selectedBucket 
 }
 
 // ApplyVote is one step of Run. It adopts the result of a vote, unless that would replace a confirmed time by an
-// unconfirmed one. bucket may be the zero Reading.
+// unconfirmed one. A clock that has not answered has the zero Reading.
 func (c *Clock) ApplyVote(bucket Reading, peers []Reading) (isUnanimous bool) {
 	wall := c.readWallClock()
 	c.recordForwardStep(wall)
-	selectedBucket, peers, isDecidable := c.selectReadings(bucket, peers)
+	selectedBucket, selectedPeers, isDecidable := c.selectReadings(bucket, peers)
 	if !isDecidable || !wall.hasMonotonicInstant() {
 		return false
 	}
-	next := countVotes(wall, selectedBucket, peers)
+	next := countVotes(wall, selectedBucket, selectedPeers)
+	// An omitted reading is right if the step was no suspension.
+	for _, reading := range append(slices.Clone(peers), bucket) {
+		if !reading.isAbsent() && reading != selectedBucket && !slices.Contains(selectedPeers, reading) {
+			next.extendBounds(reading)
+		}
+	}
+	next.lacksPeerReading = len(peers) > 0 && len(slices.DeleteFunc(slices.Clone(peers), Reading.isAbsent)) == 0
 	next.isUnanimous = next.isUnanimous && selectedBucket.IsValid() == bucket.IsValid()
 	previous := c.decision.Load()
 	if previous.isConfirmed && !next.isConfirmed {

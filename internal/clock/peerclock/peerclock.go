@@ -39,10 +39,11 @@ func NewReader(server *transport.Server, client *transport.Client, readWallClock
 	return &Reader{nodeID: server.GetPeer().ID, client: client}
 }
 
-// ReadPeers returns the readings of a few nodes of current, which may be nil.
+// ReadPeers returns the readings of a few nodes of current, which may be nil. A peer that has never answered, or is
+// not known yet, has the zero Reading.
 func (r *Reader) ReadPeers(ctx context.Context, current *ring.Ring) []clock.Reading {
 	if current == nil {
-		return nil
+		return []clock.Reading{{}}
 	}
 	peers := selectPeers(current.GetServingNodes(), r.nodeID)
 	readings := make([]clock.Reading, len(peers))
@@ -65,7 +66,7 @@ func (r *Reader) ReadPeers(ctx context.Context, current *ring.Ring) []clock.Read
 	for index, peer := range peers {
 		r.readings[peer.ID] = readings[index]
 	}
-	return slices.DeleteFunc(readings, func(reading clock.Reading) bool { return !reading.IsValid() })
+	return readings
 }
 
 // selectPeers spaces the peers evenly over the zones and within them, since the nodes of a zone, and those with adjacent
