@@ -24,7 +24,7 @@ func TestMergeOfManyTiesKeepsTheLastArrival(t *testing.T) {
 	merged := Merge(sources, options)
 	defer merged.Close()
 	requireEqual(t, "the result of Next", true, merged.Next())
-	knownbug.Expect(t, "tail omits a late retry among equal timestamps", func() error {
+	knownbug.Expect(t, "A tail omits a late retry among equal timestamps", func() error {
 		if actual := merged.Run().Entries[0].GetLastArrival(); actual != retryArrival {
 			return fmt.Errorf("the last arrival is %d, expected %d", actual, retryArrival)
 		}

@@ -27,7 +27,7 @@ func TestFailedAttemptDoesNotReorderEqualTimestamps(t *testing.T) {
 	pushLine("retried", 3)
 	expected := queryLines()
 	pushLine("retried", 1) // The only replica with the failed attempt returns.
-	knownbug.Expect(t, "equal timestamps after a failed push", func() error {
+	knownbug.Expect(t, "Equal timestamps can swap after a failed push", func() error {
 		if actual := queryLines(); !slices.Equal(expected, actual) {
 			return fmt.Errorf("expected %q, actual %q", expected, actual)
 		}
@@ -56,7 +56,7 @@ func TestFollowerOmitsADividedRetryOfAnAttemptThatTheStoreHasLost(t *testing.T) 
 	arrivalOffset := f.getArrivalOffset()
 	f.pushLine(0, arrivalOffset, 1)
 	f.pushLine(1, arrivalOffset, 2)
-	f.expectLines("tail repeats a divided retry")
+	f.expectLines("A tail repeats a divided retry")
 }
 
 func TestFollowerReportsNoSentEntryThatIsResentAfterManyPushes(t *testing.T) {
@@ -65,7 +65,7 @@ func TestFollowerReportsNoSentEntryThatIsResentAfterManyPushes(t *testing.T) {
 		f.requireLines(f.pushRange(0, 100+number, 1)...)
 	}
 	f.pushRange(0, 100, 1)
-	f.expectLines("tail reports a sent line as dropped")
+	f.expectLines("A tail reports a sent line as dropped")
 }
 
 func TestLateResumeAfterABackwardCorrectionOmitsNoEntry(t *testing.T) {
@@ -78,7 +78,7 @@ func TestLateResumeAfterABackwardCorrectionOmitsNoEntry(t *testing.T) {
 			expected := f.pushRange(0, 30, 1)
 			f.clock.advance(delay)
 			f.resumeFollower()
-			f.expectLines("tail after a clock correction", expected...)
+			f.expectLines("A late resume omits lines after a clock correction", expected...)
 		})
 	}
 }
@@ -91,5 +91,5 @@ func TestFollowerNeedsNoBucketForALateEntryWithinAnEarlierPush(t *testing.T) {
 	f.flushAll(300)
 	f.requireLines()
 	f.failBucket()
-	f.expectLines("tail drops late lines without the bucket", f.pushRange(0, 11, 1)...)
+	f.expectLines("A tail drops late lines without the bucket", f.pushRange(0, 11, 1)...)
 }

@@ -165,7 +165,7 @@ func TestRestoredVersionMarkerOmitsNoDeferredSection(t *testing.T) {
 		restore := f.corruptDocument("versions/manifests/")
 		requireNoError(t, f.flusher.Publish(t.Context(), f.flushTenants(1, 1)))
 		restore()
-		knownbug.Expect(t, "version marker restored by hand", func() error {
+		knownbug.Expect(t, "A version marker that is restored by hand hides lines", func() error {
 			if _, err := f.newCompactor().store.GetManifest(t.Context(), damagedTenant, nil); err == nil {
 				return errors.New("GetManifest succeeds without the deferred section")
 			}
