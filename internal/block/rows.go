@@ -166,7 +166,9 @@ func (r *Rows) GetKey(stream uint32) model.StreamKey {
 		r.keyBytes = r.keys.appendKey(r.keyBytes, int(stream))
 		r.builtKeys[stream] = slices.Clip(r.keyBytes[start:])
 		if start < maxGrownKeyBytes && len(r.keyBytes) >= maxGrownKeyBytes {
-			r.keyBytes = slices.Grow(r.keyBytes, max(r.keys.sumKeyBytes()-len(r.keyBytes), 0))
+			if size := r.keys.sumKeyBytes(); size > cap(r.keyBytes) {
+				r.keyBytes = append(make([]byte, 0, size), r.keyBytes...)
+			}
 		}
 	}
 	return r.builtKeys[stream]
