@@ -3,7 +3,7 @@
 **Found by** the maintainers, by reading, and then shown in the simulation.
 
 **How it shows.** An operator declares two replicas lost that still run, but reach neither the bucket nor the survivor. A node with
-an equally old ring gets their two votes and acknowledges a push. Queries read only the survivor, and omit those lines.
+an equally old ring gets their two votes and acknowledges a push. Queries read only the survivor, and omit those lines until it can copy them.
 
 **Cause.** A declaration takes effect on a node only once that node reads it.
 

@@ -36,8 +36,8 @@ type peerRepair struct {
 	suspectTime            time.Time
 }
 
-// advanceRepair copies every notice that this replica lacks, every record that only one reachable replica holds, and
-// every record that is damaged here.
+// advanceRepair copies every notice that this replica lacks, every record that only one reachable replica or only lost
+// ones hold, and every record that is damaged here.
 func (r *Replica) advanceRepair(now time.Time) {
 	if r.isRetired() {
 		return
@@ -47,9 +47,12 @@ func (r *Replica) advanceRepair(now time.Time) {
 			continue
 		}
 		missing := r.selectUnknown(source.summary.Records)
-		if other := r.getOtherPeer(source); other.isReachable(now) {
+		switch other := r.getOtherPeer(source); {
+		case source.isLost && other.isLost:
+			// Queries read only this replica, so the peers' copies do not count.
+		case other.isReachable(now):
 			missing = missing.Subtract(other.liveIDs)
-		} else if now.Sub(r.resumeTime) < peerTimeout {
+		case now.Sub(r.resumeTime) < peerTimeout:
 			missing = nil // The other peer has not had time to answer.
 		}
 		if now.Sub(source.suspectTime) >= deliveryTimeout {

@@ -69,3 +69,13 @@ func TestAbortIsForgottenOnceBothPeersHaveRestarted(t *testing.T) {
 	}
 	requireEqualSlices(t, "the aborted IDs after each restart", abortedCounts, 1, 0)
 }
+
+func TestSurvivorCopiesTheRecordsThatBothLostReplicasHold(t *testing.T) {
+	p := newTestPartition(t)
+	p.appendRecord(1, 2)
+	p.runFor(repairTime)
+	p.requireHoldings([]int{0}, 0, 0)
+	p.nodes[0].SetLost([...]bool{false, true, true})
+	p.runFor(repairTime)
+	p.requireHoldings([]int{0}, 1, 0)
+}

@@ -327,6 +327,7 @@ func TestLostReplicasWithAnOldRingAcknowledgeNoWriteThatQueriesOmit(t *testing.T
 	}
 	s.declareLost(s.b, s.c)
 	s.setDelaysTo(appendMessage, map[int]time.Duration{s.a: dropped})
+	s.dropFetchesFrom(s.a)
 	_ = s.runTask(staleClient.process, time.Minute, func() error { return staleClient.writeEntry(s.addEntry("a"), s.partition) })
 	for _, host := range staleHosts {
 		s.cutCounts[host][bucketHost]--

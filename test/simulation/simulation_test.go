@@ -27,11 +27,12 @@ var (
 var regressionSeeds = []uint64{
 	2259,                     // A stopped node got a partition that its stop marker did not cover.
 	2662, 9219, 14348, 15767, // Two processes had one generation.
-	40843, // A process had an earlier generation than its peers had seen.
-	52565, // A commit took a rebuilt manifest for the result of its own PUT.
-	68587, // The controller kept polling the exited one of two processes with one generation.
-	15984, // An operator repeated a version of a ring that was rolled back.
-	16068, // A damaged record was dropped although a stopped replica had flushed its other copy.
+	40843,  // A process had an earlier generation than its peers had seen.
+	52565,  // A commit took a rebuilt manifest for the result of its own PUT.
+	68587,  // The controller kept polling the exited one of two processes with one generation.
+	15984,  // An operator repeated a version of a ring that was rolled back.
+	16068,  // A damaged record was dropped although a stopped replica had flushed its other copy.
+	202976, // A survivor did not copy the records that both lost replicas held.
 }
 
 // expectedEvents must each occur in the default seeds, which shows that the faults and the workload have an effect.
