@@ -14,3 +14,6 @@ it has a reading of one.
 **Tests.** `TestReadingsFromBeforeAForwardStepKeepLines`, `TestExpiryNeedsTheReadingOfAPeer`.
 
 **Cost.** A node that starts while all others are down applies no retention and collects no garbage.
+
+**Follow-up.** An independent tester (a model), on this fix, found that the reading of a single peer permitted the expiry even if it
+contradicted the time. The latest peer now bounds it. `TestExpiryUsesNoTimeAfterThatOfEveryPeer`.

@@ -79,3 +79,14 @@ func TestTimeCatchesUpAfterAPauseInABucketOutage(t *testing.T) {
 		})
 	})
 }
+
+func TestExpiryUsesNoTimeAfterThatOfEveryPeer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startClock(t, clockErrors{wall: month, bucket: month, peers: []time.Duration{0}})
+		confirmed, err := c.ConfirmTime(t.Context())
+		if err != nil {
+			t.Fatal(err)
+		}
+		assertOffset(t, "ConfirmTime", confirmed, 0, time.Second)
+	})
+}

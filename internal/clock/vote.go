@@ -36,6 +36,8 @@ type decision struct {
 	isUnanimous bool
 	// lacksPeerReading is set if the node has peers, and has no reading of any.
 	lacksPeerReading bool
+	// latestPeer is the reading of the peer with the latest time, or the zero Reading.
+	latestPeer Reading
 }
 
 // extendBounds makes minOffset and maxOffset include the time of reading.
@@ -203,7 +205,12 @@ func (c *Clock) ApplyVote(bucket Reading, peers []Reading) (isUnanimous bool) {
 			next.extendBounds(reading)
 		}
 	}
-	next.lacksPeerReading = len(peers) > 0 && len(slices.DeleteFunc(slices.Clone(peers), Reading.isAbsent)) == 0
+	if presentPeers := slices.DeleteFunc(slices.Clone(peers), Reading.isAbsent); len(presentPeers) > 0 {
+		next.latestPeer = slices.MaxFunc(presentPeers, func(a, b Reading) int {
+			return a.estimateTime(wall.instant).Compare(b.estimateTime(wall.instant))
+		})
+	}
+	next.lacksPeerReading = len(peers) > 0 && !next.latestPeer.IsValid()
 	next.isUnanimous = next.isUnanimous && selectedBucket.IsValid() == bucket.IsValid()
 	previous := c.decision.Load()
 	if previous.isConfirmed && !next.isConfirmed {
