@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"ringlog/internal/knownbug"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/ringtest"
 )
@@ -83,6 +84,21 @@ func TestConnectivityCheckAsksThePollerAndOtherZones(t *testing.T) {
 	if peers := selectConnectivityPeers(ringtest.NewRing(t, members), self, nil); len(peers) != connectivityPeerCount {
 		t.Errorf("in a cluster with one zone, expected %d peers, actual %d", connectivityPeerCount, len(peers))
 	}
+}
+
+// The former controller shares the zone, so its probe succeeds while those of all other zones fail.
+func TestInboundBlockOfTheZoneOfTheLastPollerIsDetected(t *testing.T) {
+	var detector connectivityDetector
+	failure := errors.New("injected probe failure")
+	for range 2 * blockedCheckCount {
+		detector.observeCheck(1, slices.Repeat([]error{failure}, connectivityPeerCount), 0)
+	}
+	knownbug.Expect(t, "An inbound block of the controller's zone leaves its other nodes ready", func() error {
+		if detector.getFault() == nil {
+			return errors.New("the detector reports no fault")
+		}
+		return nil
+	})
 }
 
 func TestPeerWithoutOutboundRPCDoesNotKeepANodeUnready(t *testing.T) {

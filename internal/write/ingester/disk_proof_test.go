@@ -117,6 +117,27 @@ func TestChangeOfModeAfterAGracefulStopKeepsTheProof(t *testing.T) {
 	}
 }
 
+func TestChangeOfModeAfterACanceledStartKeepsTheProof(t *testing.T) {
+	c := newTestCluster(t, 0)
+	c.appendRecords(1)
+	_, err := c.nodes[0].ingester.FlushAndSeal(t.Context(), false)
+	c.check(err)
+	registration := &c.nodes[0].registration
+	isSame := c.restartFirstRank(func(previous *Disk) {
+		disk, err := OpenDisk(previous.directory)
+		c.check(err)
+		c.check(errors.Join(disk.PrepareRegistration(registration.PreviousStartToken), disk.Close()))
+		registration.PreviousStartToken = disk.StartToken()
+		c.check(os.Chtimes(wal.GetPositionPath(disk.getWALDirectory()), time.Time{}, time.Now().Add(-time.Hour)))
+	})
+	knownbug.Expect(t, "A change of owner can look like a restore", func() error {
+		if !isSame {
+			return errors.New("the disk does not count as the same")
+		}
+		return nil
+	})
+}
+
 // Such a release wrote neither WALFingerprint nor FlushedStartToken, and its stop does not say whether it is complete.
 func TestT6ChangeOfModeAfterAStopOfAnEarlierReleaseNeedsMatchingMarkers(t *testing.T) {
 	t.Parallel()

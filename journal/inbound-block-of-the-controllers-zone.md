@@ -1,0 +1,13 @@
+# An inbound block of the controller's zone leaves its other nodes ready
+
+**Found by** an independent tester (a model), on the fixes of replicas and the ring.
+
+**How it showed.** Other zones could not connect to that of the controller. The controller became unready, but its neighbor was
+still ready after 55 s. Its answers were correct.
+
+**Cause.** A check always probes the last poller. That is the former controller, in the same zone, and one success clears the
+suspicion.
+
+**Fix.** None yet. The lead is not to count a success in the own zone against failures in the others.
+
+**Tests.** `TestInboundBlockOfTheZoneOfTheLastPollerIsDetected`, an expected failure.
