@@ -33,11 +33,10 @@ entry is reported if no push is repeated or divided. Both passed with `-follow-s
 Rules 1 and 4 need the store to keep the arrivals of an entry's copies. It loses one in three cases:
 
 - A round of a large tenant, or a compaction, omits a copy of an entry that a checked object has, and does not rewrite that entry.
-  It keeps the retries that a tail needs; see [late-retry-in-a-round.md](late-retry-in-a-round.md).
+  An attempt to keep such copies failed; see [late-retry-in-a-round.md](late-retry-in-a-round.md).
 - A merge of more than 4 MiB on one timestamp of one stream has written the first copy before it reads the last.
 - A failed attempt that the tail has sent is only on a replica that no longer answers.
 
-The second can hide a retry from a tail that is disconnected, if the failed attempt is over a minute older and appears meanwhile
-(`TestMergeOfManyTiesKeepsTheLastArrival`). By reading, so can the first if a page of a replay ends between two attempts that are under 45 s apart,
-and the failed one appears and is published first before the next page is read. All three can make a tail repeat an entry that its history has evicted,
+The first two can hide a retry from a tail that is disconnected, if the failed attempt is over a minute older and appears meanwhile
+(`TestMergeOfManyTiesKeepsTheLastArrival`). All three can make a tail repeat an entry that its history has evicted,
 if the two attempts were divided differently among the partitions (`TestFollowerOmitsADividedRetryOfAnAttemptThatTheStoreHasLost`). Both tests are expected failures.

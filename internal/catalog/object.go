@@ -37,8 +37,7 @@ type Object struct {
 	SummaryLength int64 `cbor:"12,keyasint,omitempty"`
 	// PlacementKey is 0 unless the object's writer was chosen by it. Readers call GetPlacementKey.
 	PlacementKey uint64 `cbor:"13,keyasint,omitempty"`
-	// HasEarlierCopies is set if each entry was also in a checked object, but precedes that copy in entry order (T11),
-	// or is a retry that a tail needs.
+	// HasEarlierCopies is set if each entry was also in a checked object, but precedes that copy in entry order (T11).
 	HasEarlierCopies bool `cbor:"14,keyasint,omitempty"`
 	// IsJoined is set if the object has the blocks of several sorted runs. They share no entry, but are not in order.
 	IsJoined bool `cbor:"15,keyasint,omitempty"`

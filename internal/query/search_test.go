@@ -260,6 +260,9 @@ func TestPhasesFollowTheRateOfMatches(t *testing.T) {
 		return apply()
 	})
 	result := mustSucceed(c.queriers[0].Logs.QueryLogs(t.Context(), newLogRequest(`{app="web"}`, logs.Backward, limit)))
+	// A canceled read may still be running.
+	mutex.Lock()
+	defer mutex.Unlock()
 	if len(result.Entries) != limit || len(readKeys) > 2*limit {
 		t.Errorf("expected %d entries from at most twice as many objects, actual %d from %d", limit, len(result.Entries), len(readKeys))
 	}

@@ -41,7 +41,7 @@ type openOutput struct {
 
 // windowWriter divides merged entries among sorted runs by time window, and omits those that a checked object has (T7).
 // An entry that precedes its checked copy in entry order must replace that one in results, so it goes to an unchecked
-// run instead (T11). So does a probe.LateRetry.
+// run instead (T11).
 type windowWriter struct {
 	*localMerge
 	outputs         []openOutput
@@ -109,7 +109,7 @@ func (w *windowWriter) newFinder(ctx context.Context, probed *windowProbe) probe
 		return findInBucket
 	}
 	var entryCount int64
-	return func(objects []catalog.Object, runs []model.Run, visit probe.VisitFunc) error {
+	return func(objects []catalog.Object, runs []model.Run, visit func([]model.Run)) error {
 		for index := range objects {
 			entryCount += objects[index].Section.EntryCount + objectOverheadEntries
 		}
@@ -185,7 +185,7 @@ func (w *windowWriter) writeProbedRun(ctx context.Context, window model.TimeRang
 		switch result {
 		case probe.Absent:
 			absent.Entries = append(absent.Entries, run.Entries[index])
-		case probe.EarlierCopy, probe.LateRetry:
+		case probe.EarlierCopy:
 			earlier.Entries = append(earlier.Entries, run.Entries[index])
 		case probe.Copy:
 			w.output.DuplicateCount++

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
-	"time"
 
 	"ringlog/internal/block/frame"
 	"ringlog/internal/catalog"
@@ -16,10 +15,6 @@ const (
 	defaultBatchBytes = 8 << 20
 	// entryBytes is the memory of a buffered entry without its line and metadata.
 	entryBytes = 128
-	// maxCopyDelay is the minute by which a tail's position lags, less the timeout of a push and the difference between two clocks.
-	// A position can pass an unread copy only if that became visible more than maxCopyDelay after its arrival, and it precedes
-	// an unread acknowledged copy only if that arrived more than maxCopyDelay later.
-	maxCopyDelay = 45 * time.Second
 )
 
 // Result says whether the probed objects have an entry.
@@ -32,8 +27,6 @@ const (
 	Copy
 	// EarlierCopy means that an object has the entry, but the probed copy is the one that results must show (T11).
 	EarlierCopy
-	// LateRetry means that an object has the entry, but that a tail may find it only by the arrival of the probed copy.
-	LateRetry
 )
 
 // EmitFunc receives a run with a result for each entry, or with the error of the probe. It may modify run.Entries, and
@@ -126,14 +119,14 @@ func (p *Prober) findCopies(runs []model.Run) ([][]Result, error) {
 	}
 	// orders holds, for each run with a candidate, the indexes of its entries in the order of compareIdentities.
 	orders := make([][]int, len(runs))
-	return results, p.find(objects, runs, func(object *catalog.Object, storedRuns []model.Run) {
+	return results, p.find(objects, runs, func(storedRuns []model.Run) {
 		for _, stored := range storedRuns {
 			index, _ := slices.BinarySearchFunc(runs, stored.Key, func(run model.Run, key model.StreamKey) int { return bytes.Compare(run.Key, key) })
 			if orders[index] == nil {
 				orders[index] = sortByIdentity(runs[index].Entries)
 			}
 			for _, entry := range stored.Entries {
-				markCopy(object, entry, runs[index].Entries, orders[index], results[index])
+				markCopy(entry, runs[index].Entries, orders[index], results[index])
 			}
 		}
 	})
@@ -168,8 +161,8 @@ func sortByIdentity(entries []model.Entry) []int {
 	return order
 }
 
-// markCopy sets the result of the element of entries that is a copy of stored, an entry of object, if there is one.
-func markCopy(object *catalog.Object, stored model.Entry, entries []model.Entry, order []int, results []Result) {
+// markCopy sets the result of the element of entries that is a copy of stored, if there is one.
+func markCopy(stored model.Entry, entries []model.Entry, order []int, results []Result) {
 	position, isFound := slices.BinarySearchFunc(order, &stored, func(index int, stored *model.Entry) int {
 		return compareIdentities(&entries[index], stored)
 	})
@@ -177,13 +170,8 @@ func markCopy(object *catalog.Object, stored model.Entry, entries []model.Entry,
 		return
 	}
 	index := order[position]
-	deadline := stored.GetLastArrival() + maxCopyDelay.Microseconds()
-	switch {
-	case model.CompareEntries(&entries[index], &stored) < 0:
+	results[index] = Copy
+	if model.CompareEntries(&entries[index], &stored) < 0 {
 		results[index] = EarlierCopy
-	case entries[index].GetLastArrival() > deadline && time.Unix(object.CreatedAt, 0).UnixMicro() > deadline:
-		results[index] = LateRetry
-	default:
-		results[index] = Copy
 	}
 }
