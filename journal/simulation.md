@@ -73,3 +73,10 @@ responses, the lease's election, the probe of a node ID's holder, tenant setting
 
 The check for one copy after a forced compaction had been skipped in every run, because the compaction's own calls counted as
 publications beside it.
+
+## 20,000 seeds with the restored faults
+
+At `b9e7483`, seeds 300000 to 319999 pass, except 300240. There two replicas of a partition lose their disks and are declared lost, and
+the survivor loses its disk 7 s later. A query then misses an entry. That is beyond P1, but the model does not excuse it, so it counted
+a remaining copy, probably on the lost replicas. Whether the product or the model is wrong was not established. Seed 202976, of the same
+kind, was fixed by letting the survivor copy what both lost replicas hold; queries do not wait for that copy.
