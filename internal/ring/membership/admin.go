@@ -161,7 +161,7 @@ func (s *Service) checkRemainingIngesters(ctx context.Context, state *ring.State
 // lost. It refuses a node that is reachable.
 func (s *Service) DeclareLost(ctx context.Context, id model.NodeID) error {
 	return s.editRing(ctx, func(state *ring.State) error {
-		if node, found := state.GetNode(id); found && node.State != ring.StateLost && len(s.pollNodes(ctx, []ring.Node{node}, 0)) > 0 {
+		if node, found := state.GetNode(id); found && node.State != ring.StateLost && s.isRunning(ctx, node) {
 			return status.Errorf(status.Conflict, "node %q is reachable: remove it instead of declaring it lost", id)
 		}
 		return state.DeclareNodeLost(id)
@@ -178,13 +178,22 @@ func (s *Service) DeclarePartitionLost(ctx context.Context, id model.PartitionID
 	if slices.ContainsFunc(view.Partitions, func(partition PartitionStatus) bool { return partition.ID == id && partition.HasQuorum }) {
 		return status.Errorf(status.Conflict, "partition %d has a quorum, so it is not lost", id)
 	}
+	partition, _ := view.GetPartition(id)
 	var reachableNodes []model.NodeID
 	for _, node := range view.Nodes {
-		if node.Reachable {
+		if node.Reachable || partition.GetRank(node.ID) >= 0 && s.isRunning(ctx, node.Node) {
 			reachableNodes = append(reachableNodes, node.ID)
 		}
 	}
 	return s.editRing(ctx, func(state *ring.State) error { return state.DeclarePartitionLost(id, reachableNodes...) })
+}
+
+// isRunning reports whether node answers. A poll does not show that: a node with a one-way block refuses it, but has its records.
+func (s *Service) isRunning(ctx context.Context, node ring.Node) bool {
+	ctx, cancel := context.WithTimeout(ctx, rpcTimeout)
+	defer cancel()
+	_, err := transport.CallTyped[struct{}, NodeHealth](ctx, s.config.Client, node.GetPeer(), methodHealth, struct{}{})
+	return err == nil
 }
 
 // editRing writes the ring directly, so it works on any node, with or without a controller. The controller finds the

@@ -41,6 +41,8 @@ type testNode struct {
 	stop func()
 	// isBucketCut makes the node's writes fail, so that stop cannot release the lease.
 	isBucketCut atomic.Bool
+	// hasFault makes the node refuse polls, as during a one-way block.
+	hasFault atomic.Bool
 }
 
 type nodeBucket struct {
@@ -83,7 +85,7 @@ func (c *testCluster) startNode(index int) *testNode {
 	n.node.Generation = registration.Generation
 	n.Service = membership.New(membership.Config{
 		Bucket: nodeBucket{c.servedBucket, &n.isBucketCut}, Node: n.node, Server: server, Client: client,
-		GetStatuses: n.getStatuses, Controller: c.config,
+		GetStatuses: n.getStatuses, CheckFault: n.checkFault, Controller: c.config,
 		Publish: func(context.Context, controller.Publication) (int64, error) { return 0, nil },
 	})
 	ctx, cancel := context.WithCancel(c.t.Context())
@@ -100,6 +102,13 @@ func (c *testCluster) startNode(index int) *testNode {
 	}
 	c.t.Cleanup(n.stop)
 	return n
+}
+
+func (n *testNode) checkFault() error {
+	if n.hasFault.Load() {
+		return errors.New("injected one-way block")
+	}
+	return nil
 }
 
 func (n *testNode) getStatuses() (statuses []ring.ReplicaStatus) {
@@ -230,6 +239,24 @@ func TestDeclareLostReplacesPartitionsWithoutQuorum(t *testing.T) {
 	if actual := holder.Current().GetNodePartitions(others[0].node.ID); len(actual) != 0 {
 		t.Fatalf("expected the lost node to have no partitions, actual %v", actual)
 	}
+}
+
+func TestRunningNodeThatRefusesPollsIsNotDeclaredLost(t *testing.T) {
+	c, nodes := startCluster(t, 3, controller.Config{ExpectedNodeCount: 3})
+	holder, others := c.splitByController(nodes)
+	faulty, dead := others[0], others[1]
+	faulty.hasFault.Store(true)
+	dead.stop()
+	if err := holder.DeclarePartitionLost(t.Context(), 1); err != nil {
+		t.Fatal(err)
+	}
+	partition, _ := holder.Current().GetPartition(1)
+	for rank, id := range partition.Replicas {
+		if expected := id == dead.node.ID; partition.Lost[rank] != expected {
+			t.Errorf("the replica on %s is lost = %t, expected %t", id, partition.Lost[rank], expected)
+		}
+	}
+	assertCode(t, holder.DeclareLost(t.Context(), faulty.node.ID), status.Conflict)
 }
 
 func TestBucketOutageKeepsTheRingAndDelaysChanges(t *testing.T) {
