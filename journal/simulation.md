@@ -76,7 +76,4 @@ publications beside it.
 
 ## 20,000 seeds with the restored faults
 
-At `b9e7483`, seeds 300000 to 319999 pass, except 300240. There two replicas of a partition lose their disks and are declared lost, and
-the survivor loses its disk 7 s later. A query then misses an entry. That is beyond P1, but the model does not excuse it, so it counted
-a remaining copy, probably on the lost replicas. Whether the product or the model is wrong was not established. Seed 202976, of the same
-kind, was fixed by letting the survivor copy what both lost replicas hold; queries do not wait for that copy.
+At `b9e7483`, seeds 300000 to 319999 pass, except 300240. The product was wrong: [a survivor was read before its copy](survivor-read-before-its-copy.md).

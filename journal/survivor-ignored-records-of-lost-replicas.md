@@ -7,7 +7,6 @@ lost its disk too. Queries omitted those records, although two running replicas 
 
 **Cause.** A replica copies no record that both of its peers hold, but queries read only the survivor of a lost partition.
 
-**Fix.** A survivor copies every record that a lost replica offers. Queries do not wait for that, since the operator has given up
-what only the lost replicas hold, and they may never return.
+**Fix.** A survivor copies every record that a lost replica offers. Queries [wait for that copy](survivor-read-before-its-copy.md).
 
 **Tests.** `TestSurvivorCopiesTheRecordsThatBothLostReplicasHold`.

@@ -105,6 +105,7 @@ func (c *Client) listReadSet(ctx context.Context, r *ring.Ring, tenant string, t
 		request := listRequest{
 			Partition: readSet[index].ID, RingVersion: r.Version, Tenant: tenant, TimeRange: timeRange,
 			MaxRecords: maxRecords / len(readSet), IsIncremental: cursor != nil, KnownIDs: cursor[readSet[index].ID],
+			IsLost: readSet[index].IsLost(),
 		}
 		responses[index], err = c.readPartition(ctx, r, &readSet[index], request)
 		return err

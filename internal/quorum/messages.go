@@ -78,6 +78,8 @@ type listRequest struct {
 	// IsIncremental asks for RecordIDs, and for only the records that are not in KnownIDs.
 	IsIncremental bool        `cbor:"6,keyasint,omitempty"`
 	KnownIDs      model.IDSet `cbor:"7,keyasint,omitempty"`
+	// IsLost means that the partition is lost, so the reader asks no other replica.
+	IsLost bool `cbor:"8,keyasint,omitempty"`
 }
 
 type listResponse struct {

@@ -129,6 +129,12 @@ func (s *Server) listReplica(ctx context.Context, request listRequest) (listResp
 		return response, NewMissingPartitionError(s.NodeID, request.Partition, ringVersion)
 	}
 	lock.Lock()
+	if request.IsLost {
+		if rank, isFound := target.FindUncopiedPeer(); isFound {
+			lock.Unlock()
+			return response, s.newUncopiedError(request.Partition, rank)
+		}
+	}
 	completeListing := target.PrepareListing(request.Tenant, request.TimeRange)
 	if request.IsIncremental {
 		response.RecordIDs = target.GetRecordIDs()
@@ -149,4 +155,9 @@ func (s *Server) listReplica(ctx context.Context, request listRequest) (listResp
 	}
 	response.RecordList = writer.Data
 	return response, nil
+}
+
+func (s *Server) newUncopiedError(id model.PartitionID, rank int) error {
+	partition, _ := s.Rings.Current().GetPartition(id) // A node with a replica has a ring.
+	return status.Errorf(status.Unavailable, "copying the records of the lost replica on node %s; stop that node to give them up", partition.Replicas[rank])
 }

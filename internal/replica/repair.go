@@ -69,6 +69,22 @@ func (r *Replica) advanceRepair(now time.Time) {
 	}
 }
 
+// FindUncopiedPeer returns the rank of a peer that has offered data which this replica lacks, or that has not had time to answer
+// since the start. It ignores a peer that has been silent for absentPeerTimeout. Queries read only the survivor of a lost
+// partition, so they wait for its copy (I8).
+func (r *Replica) FindUncopiedPeer() (rank int, isFound bool) {
+	now := r.environment.Now()
+	for _, p := range r.peers {
+		if now.Sub(p.receiveTime) >= absentPeerTimeout {
+			continue
+		}
+		if p.summary == nil || len(r.selectUnknown(p.summary.Records.Union(p.summary.Notices))) > 0 {
+			return p.rank, true
+		}
+	}
+	return 0, false
+}
+
 // fetch requests the first maxFetchIDs of idSets from source, and stores what it returns.
 func (r *Replica) fetch(source *peer, idSets ...model.IDSet) {
 	var ids []model.ID

@@ -65,6 +65,16 @@ func (s *trap) runQueriesFor(duration time.Duration) {
 	}
 }
 
+// failFlushes makes each flush fail until interceptBucket is reset.
+func (s *trap) failFlushes() {
+	s.interceptBucket = func(_ context.Context, operation bucket.Operation, key string, apply func() error) error {
+		if operation == bucket.OperationPut && strings.HasPrefix(key, "level0/") {
+			return errTimeout
+		}
+		return apply()
+	}
+}
+
 // failTenantUploads makes each publication fail until interceptBucket is reset.
 func (s *trap) failTenantUploads() {
 	s.interceptBucket = func(_ context.Context, operation bucket.Operation, key string, apply func() error) error {
@@ -316,9 +326,9 @@ func TestDamagedManifestOfOneTenantDoesNotBlockARecovery(t *testing.T) {
 	}
 }
 
-// Neither the writer nor the lost replicas can read the declaration, and the record does not reach the survivor.
-func TestLostReplicasWithAnOldRingAcknowledgeNoWriteThatQueriesOmit(t *testing.T) {
-	s := newTrap(t, 3)
+// writeToRunningLostReplicas declares B and C lost, and writes a record that does not reach A. Neither they nor the writer can
+// read the declaration before that.
+func (s *trap) writeToRunningLostReplicas() {
 	staleClient := s.newClient(1)
 	s.stopController()
 	staleHosts := []int{s.b, s.c, staleClient.host}
@@ -327,12 +337,58 @@ func TestLostReplicasWithAnOldRingAcknowledgeNoWriteThatQueriesOmit(t *testing.T
 	}
 	s.declareLost(s.b, s.c)
 	s.setDelaysTo(appendMessage, map[int]time.Duration{s.a: dropped})
-	s.dropFetchesFrom(s.a)
 	_ = s.runTask(staleClient.process, time.Minute, func() error { return staleClient.writeEntry(s.addEntry("a"), s.partition) })
 	for _, host := range staleHosts {
 		s.cutCounts[host][bucketHost]--
 	}
 	s.electsController = true
+}
+
+func TestI8SurvivorIsNotReadWithoutARecordThatLostReplicasOffer(t *testing.T) {
+	s := newTrap(t, 3)
+	s.dropFetchesFrom(s.a)
+	s.writeToRunningLostReplicas()
+	s.runQueriesFor(time.Minute)
+	s.dropFetchesFrom()
+	s.runQuery()
+}
+
+// The lost replicas return on empty disks, and copy the entry. The survivor then loses its disk, and hears from them late.
+func TestI8SurvivorWithANewDiskIsReadAfterItsCopyFromLostReplicas(t *testing.T) {
+	s := newTrap(t, 3)
+	s.writeEntry(s.client, s.partition)
+	s.killNodes(s.b, s.c)
+	s.declareLost(s.b, s.c)
+	s.runQuery()
+	s.stopController()
+	s.restartOn(s.b, newDisk())
+	s.restartOn(s.c, newDisk())
+	s.waitUntilReady(s.b)
+	s.waitUntilReady(s.c)
+	s.failFlushes()
+	s.setDelaysTo(summaryMessage, map[int]time.Duration{s.a: dropped})
+	s.dropFetchesFrom(s.a)
+	s.restartOn(s.a, newDisk())
+	s.electsController = true
+	s.runQueriesFor(8 * time.Second)
+	s.setDelaysTo(summaryMessage, nil)
+	s.runQueriesFor(20 * time.Second)
+	s.dropFetchesFrom()
+	s.runQuery()
+}
+
+func TestSurvivorWithANewDiskIsReadIfTheLostReplicasStaySilent(t *testing.T) {
+	s := newTrap(t, 3)
+	s.killNodes(s.b, s.c)
+	s.declareLost(s.b, s.c)
+	s.restartOn(s.a, newDisk())
+	s.runQuery()
+}
+
+func TestLostReplicasWithAnOldRingAcknowledgeNoWriteThatQueriesOmit(t *testing.T) {
+	s := newTrap(t, 3)
+	s.setDelaysTo(summaryMessage, map[int]time.Duration{s.a: dropped})
+	s.writeToRunningLostReplicas()
 	if s.violation != nil {
 		return
 	}

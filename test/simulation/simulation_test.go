@@ -33,6 +33,7 @@ var regressionSeeds = []uint64{
 	15984,  // An operator repeated a version of a ring that was rolled back.
 	16068,  // A damaged record was dropped although a stopped replica had flushed its other copy.
 	202976, // A survivor did not copy the records that both lost replicas held.
+	300240, // A survivor with a new disk was read before it had copied the records of the lost replicas.
 }
 
 // expectedEvents must each occur in the default seeds, which shows that the faults and the workload have an effect.
