@@ -10,7 +10,7 @@ user types. Neither may cost a scan of the lines, or memory that grows with the 
 | Option | Result |
 | --- | --- |
 | Volume as `sum by (…) (bytes_over_time(…))` | Not built: exact, but it decompresses every line |
-| Volume from block heads, which hold the length of each entry | Chosen. It counts unmerged copies twice |
+| Volume from block heads, which hold the length of each entry | Chosen. Unmerged copies are [found and subtracted](statistics-counted-copies.md) |
 | Also from the index alone, for a block with one service in one step | Chosen. It serves label names and values with a selector on `service_name` too |
 | Count streams in a set of hashes | Replaced: at 56 bytes a stream, it would reach the 19 MiB result limit of a 256 MiB node near 350,000 streams |
 | Count streams and label values with the 8,192 smallest hashes | Chosen. At most about 150 KB for each count; it gave 232,287 for at most 230,000 streams |

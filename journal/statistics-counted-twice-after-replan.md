@@ -9,6 +9,5 @@
 **Fix.** The sums start again if the new snapshot lacks a finished source. `TestStatisticsCountEachEntryOnceAfterAReplan` gave 400
 for 300 without it.
 
-**Still open** (K16, and the second case of Q5). The sums count every stored copy. A paused replica still holds records that the
-others have published, so a pause makes copies as a resend does. Comparing marks before and after the listing would not help, since
-that replica's record is listed either way. An exact answer needs the comparison of copies that metric queries do.
+The sums also [counted every stored copy](statistics-counted-copies.md). The fix for that has replaced this one: the sums start again only if
+an object of their base has left the manifest.

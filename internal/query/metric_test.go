@@ -44,10 +44,14 @@ func (w *metricWorld) chooseMove(checkedPercent int) func() {
 	}
 }
 
-// TestMetricsCountEachEntryOnce has resent, hedged and late pushes and coarse clocks in records, level-0 objects, checked
-// runs and unchecked runs, which move between the steps of a query.
 func TestMetricsCountEachEntryOnce(t *testing.T) {
-	for seed := range uint64(32) {
+	checkRandomWorlds(t, 32, (*metricWorld).checkRandomQuery)
+}
+
+// checkRandomWorlds has resent, hedged and late pushes and coarse clocks in records, level-0 objects, checked runs and
+// unchecked runs. check runs move, if that is not nil, between the steps of its query.
+func checkRandomWorlds(t *testing.T, seedCount uint64, check func(w *metricWorld, t *testing.T, move func())) {
+	for seed := range seedCount {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			w := newMetricWorld(t, seed, nil)
@@ -69,7 +73,7 @@ func TestMetricsCountEachEntryOnce(t *testing.T) {
 					w.sendPush(w.generatePush(streamCount, offset, unit), partitions...)
 				}
 				if move := w.chooseMove(checkedPercent); index >= 60 {
-					w.checkRandomQuery(t, choose(w.random, nil, move))
+					check(w, t, choose(w.random, nil, move))
 				} else if w.random.IntN(4) == 0 {
 					move()
 				}

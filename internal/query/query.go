@@ -46,12 +46,12 @@ func New(config Config) *Services {
 	})
 	logs.RegisterProcedures(taskRunner)
 	labels.RegisterProcedures(taskRunner)
-	metricsConfig := metrics.Config{MaxSeries: config.MaxSeries, Memory: config.Memory, DiskCache: config.DiskCache}
+	metricsConfig := metrics.Config{MaxSeries: config.MaxSeries, Memory: config.Memory, DiskCache: config.DiskCache, NewSum: labels.NewSum}
 	metrics.RegisterProcedures(taskRunner, metricsConfig)
 	coordinator := plan.NewCoordinator(config.Config)
+	metricService := metrics.NewService(coordinator, metricsConfig)
 	return &Services{
-		Logs: logs.NewService(coordinator), Labels: labels.NewService(coordinator),
-		Metrics:     metrics.NewService(coordinator, metricsConfig),
+		Logs: logs.NewService(coordinator), Labels: labels.NewService(coordinator, metricService), Metrics: metricService,
 		Coordinator: coordinator, Catalog: config.Catalog, Clock: cmp.Or(config.Clock, clock.System),
 	}
 }

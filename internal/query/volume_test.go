@@ -14,7 +14,6 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"ringlog/internal/bucket"
-	"ringlog/internal/knownbug"
 	"ringlog/internal/logql"
 	"ringlog/internal/model"
 	"ringlog/internal/query/labels"
@@ -97,10 +96,51 @@ func TestStatisticsCountAResentEntryOnce(t *testing.T) {
 	c.pushNumberedLines(1, 1)
 	c.pushNumberedLines(1, 1)
 	actual := mustSucceed(c.queriers[0].Labels.GetIndexStats(t.Context(), labels.Request{Tenant: testTenant, TimeRange: testRange}))
-	knownbug.Expect(t, "Statistics and volumes count copies", func() error {
-		if actual.EntryCount != 1 {
-			return fmt.Errorf("expected 1 entry, actual %d", actual.EntryCount)
+	if actual.EntryCount != 1 {
+		t.Errorf("expected 1 entry, actual %d", actual.EntryCount)
+	}
+}
+
+// checkSums compares the statistics and the volume of a random selector and range with those of the distinct entries.
+func (w *metricWorld) checkSums(t *testing.T, move func()) {
+	t.Helper()
+	selector := mustSucceed(logql.ParseSelector(choose(w.random, `{}`, `{service_name="s0"}`, `{service_name="s1", pod!="3"}`)))
+	steps := logql.Steps{Start: testStart + choose[int64](w.random, 0, 5e9), Step: choose[int64](w.random, 7e9, 70e9)}
+	steps.End = steps.Start + 70e9
+	timeRange := model.TimeRange{Min: steps.Start, Max: steps.End - 1}
+	labelName := choose(w.random, model.ServiceNameLabel, "pod")
+	var expectedStats labels.IndexStats
+	expectedBytes := map[string]float64{}
+	for text, entries := range w.streams {
+		key, previousCount := model.StreamKey(text), expectedStats.EntryCount
+		for _, entry := range entries {
+			if selector.Matches(key) && timeRange.Contains(entry.Timestamp) {
+				size := len(entry.Line) + len(entry.Metadata)
+				expectedStats.EntryCount++
+				expectedStats.RawBytes += int64(size)
+				expectedBytes[fmt.Sprintf("%s %d", key.Get(labelName), entry.Timestamp+steps.Step-(entry.Timestamp-steps.Start)%steps.Step)] += float64(size)
+			}
 		}
-		return nil
+		expectedStats.StreamCount += min(expectedStats.EntryCount-previousCount, 1)
+	}
+	service := choose(w.random, w.queriers...).Labels
+	w.runBeforeRead(w.random.IntN(16), move)
+	actualStats := mustSucceed(service.GetIndexStats(t.Context(), labels.Request{Tenant: testTenant, Selectors: []model.Selector{selector}, TimeRange: timeRange}))
+	actualStats.BlockCount = 0
+	series, _, err := service.GetVolume(t.Context(), labels.VolumeRequest{
+		Tenant: testTenant, Selector: selector, Steps: steps, Limit: 100, Grouping: labels.VolumeGrouping{LabelNames: []string{labelName}},
 	})
+	actualBytes := map[string]float64{}
+	for _, result := range mustSucceed(series, err) {
+		for _, point := range result.Points {
+			actualBytes[fmt.Sprint(result.Labels.Get(labelName), " ", point.Timestamp)] = point.Value
+		}
+	}
+	if difference := cmp.Diff([]any{expectedStats, expectedBytes}, []any{actualStats, actualBytes}); difference != "" {
+		t.Fatalf("%v %+v: -expected +actual:\n%s", selector, steps, difference)
+	}
+}
+
+func TestStatisticsAndVolumesCountEachEntryOnce(t *testing.T) {
+	checkRandomWorlds(t, 12, (*metricWorld).checkSums)
 }

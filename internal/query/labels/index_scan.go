@@ -54,7 +54,7 @@ func (s *valueScan) scanSections(ctx context.Context, scanner *block.Scanner) er
 	for ; len(sections) > 0 && err == nil; batchSize *= batchGrowth {
 		batch := sections[:min(batchSize, len(sections))]
 		sections = sections[len(batch):]
-		err = cmp.Or(scanner.ScanBlocks(s.listNeededBlocks(batch), s.task.NewFetchFunc(ctx), s.addRows), s.checkpoints.Err())
+		err = cmp.Or(scanner.ScanBlocks(s.listNeededBlocks(batch), s.task.NewFetchFunc(ctx), s.AddRows), s.checkpoints.Err())
 	}
 	return err
 }

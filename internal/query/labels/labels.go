@@ -1,5 +1,6 @@
 // Package labels answers the queries about streams: label names and values, series, statistics and volumes. It reads
-// indexes and heads, and no lines. Each result is a union or a sum over the sources, in any order.
+// indexes and heads, and only the lines of entries that may be copies. Each result is a union or a sum over the sources, in
+// any order.
 package labels
 
 import (
@@ -11,6 +12,7 @@ import (
 	"ringlog/internal/block"
 	"ringlog/internal/memory"
 	"ringlog/internal/model"
+	"ringlog/internal/query/metrics"
 	"ringlog/internal/query/plan"
 	"ringlog/internal/query/snapshot"
 	"ringlog/internal/query/wire"
@@ -25,7 +27,7 @@ type Request struct {
 	TimeRange model.TimeRange
 }
 
-// IndexStats estimates the data that a Request selects.
+// IndexStats describes the data that a Request selects.
 type IndexStats struct {
 	StreamCount int64 `cbor:"1,keyasint"`
 	BlockCount  int64 `cbor:"2,keyasint"`
@@ -36,10 +38,13 @@ type IndexStats struct {
 // Service coordinates the queries. It is safe for concurrent use.
 type Service struct {
 	coordinator *plan.Coordinator
+	metrics     *metrics.Service
 }
 
-// NewService returns a service whose queries run on coordinator.
-func NewService(coordinator *plan.Coordinator) *Service { return &Service{coordinator} }
+// NewService returns a service whose queries run on coordinator. The workers of metricService must have NewSum.
+func NewService(coordinator *plan.Coordinator, metricService *metrics.Service) *Service {
+	return &Service{coordinator, metricService}
+}
 
 // RegisterProcedures makes w run the tasks of the queries.
 func RegisterProcedures(w *worker.Worker) { worker.Handle(w, collectProcedure, collectValues) }
@@ -80,7 +85,7 @@ func (s *Service) GetSeries(ctx context.Context, request Request) ([]model.Label
 	return series, err
 }
 
-// GetIndexStats counts the selected data without reading lines. It counts every stored copy of an entry.
+// GetIndexStats counts the selected data. Each entry counts once.
 func (s *Service) GetIndexStats(ctx context.Context, request Request) (IndexStats, error) {
 	set, _, err := s.queryStreams(ctx, "stats", request, valueParameters{Projection: projectKeyHash})
 	if streams := set.sketches[streamsSketchName]; streams != nil {
@@ -131,8 +136,11 @@ func (s *Service) queryStreams(
 	parameters.Selectors = slices.Compact(parameters.Selectors)
 	description := plan.Request{Kind: kind, Tenant: request.Tenant, ResultClass: memory.Aggregate}
 	statistics, err = s.coordinator.Run(ctx, description, func(ctx context.Context, query *plan.Query) error {
-		set := newValueSet()
-		if err := collectAllValues(ctx, query, &parameters, &set); err != nil {
+		set, collect := newValueSet(), collectAllValues
+		if parameters.hasSums() {
+			collect = s.sumDistinctEntries
+		}
+		if err := collect(ctx, query, &parameters, &set); err != nil {
 			return err
 		}
 		result = set
@@ -169,23 +177,24 @@ func collectAllValues(ctx context.Context, query *plan.Query, parameters *valueP
 	}
 	isFinished := map[plan.SourceKey]bool{}
 	return tracker.RunWithReplans(ctx, func(listed *snapshot.Snapshot) error {
-		allSources := plan.ListSources(listed)
-		sources := slices.DeleteFunc(slices.Clone(allSources), func(source plan.Source) bool { return isFinished[source.GetKey()] })
-		if parameters.hasSums() && len(allSources)-len(sources) < len(isFinished) {
-			// The entries of a finished source that is no longer listed have moved to another source.
-			clear(isFinished)
-			*set, sources = newValueSet(), allSources
-		}
-		return plan.Scatter(ctx, query, plan.Job[valueParameters, valueResult]{
-			Procedure: collectProcedure, Sources: sources,
-			Prepare: func([]int, int) *valueParameters { return parameters },
-			Collect: func(indexes []int, _ *valueParameters, result *valueResult) error {
-				for _, index := range indexes {
-					isFinished[sources[index].GetKey()] = true
-				}
-				set.merge(*result)
-				return query.ReserveResult(set.size)
-			},
+		sources := slices.DeleteFunc(plan.ListSources(listed), func(source plan.Source) bool { return isFinished[source.GetKey()] })
+		return scatterProjection(ctx, query, parameters, sources, func(indexes []int, result *valueResult) error {
+			for _, index := range indexes {
+				isFinished[sources[index].GetKey()] = true
+			}
+			set.merge(*result)
+			return query.ReserveResult(set.size)
 		})
+	})
+}
+
+// scatterProjection calls collect with the projection of each batch of sources.
+func scatterProjection(
+	ctx context.Context, query *plan.Query, parameters *valueParameters, sources []plan.Source, collect func(indexes []int, result *valueResult) error,
+) error {
+	return plan.Scatter(ctx, query, plan.Job[valueParameters, valueResult]{
+		Procedure: collectProcedure, Sources: sources,
+		Prepare: func([]int, int) *valueParameters { return parameters },
+		Collect: func(indexes []int, _ *valueParameters, result *valueResult) error { return collect(indexes, result) },
 	})
 }

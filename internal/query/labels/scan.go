@@ -25,7 +25,8 @@ type valueScan struct {
 	buffer      []byte
 }
 
-func collectValues(ctx context.Context, task *worker.Task, parameters *valueParameters) (_ valueResult, err error) {
+// newValueScan also returns the options of the scan whose rows AddRows takes.
+func newValueScan(ctx context.Context, task *worker.Task, parameters *valueParameters) (*valueScan, block.ScanOptions, error) {
 	s := &valueScan{
 		valueSet: newValueSet(), task: task, parameters: parameters,
 		checkpoints: checkpoint.NewCounter(func() error { return task.Checkpoint(ctx) }),
@@ -33,7 +34,7 @@ func collectValues(ctx context.Context, task *worker.Task, parameters *valuePara
 	for _, text := range parameters.Selectors {
 		selector, err := logql.ParseCanonicalSelector(text)
 		if err := cmp.Or(err, task.Checkpoint(ctx)); err != nil {
-			return valueResult{}, err
+			return nil, block.ScanOptions{}, err
 		}
 		s.selectors = append(s.selectors, selector)
 	}
@@ -47,10 +48,18 @@ func collectValues(ctx context.Context, task *worker.Task, parameters *valuePara
 	} else {
 		s.union = newSelectorSet(s.selectors, s.checkpoints)
 	}
+	return s, options, nil
+}
+
+func collectValues(ctx context.Context, task *worker.Task, parameters *valueParameters) (valueResult, error) {
+	s, options, err := newValueScan(ctx, task, parameters)
+	if err != nil {
+		return valueResult{}, err
+	}
 	scanner := block.NewScanner(options)
 	defer scanner.Close()
 	for index := 0; err == nil && index < len(task.Records); index++ {
-		err = task.VisitRecord(ctx, index, func(record []byte) error { return scanner.ScanRecord(record, s.addRows) })
+		err = task.VisitRecord(ctx, index, func(record []byte) error { return scanner.ScanRecord(record, s.AddRows) })
 	}
 	if err == nil {
 		err = s.scanSections(ctx, scanner)
@@ -63,7 +72,8 @@ func (s *valueScan) needsSizes() bool {
 	return s.parameters.hasSums()
 }
 
-func (s *valueScan) addRows(rows *block.Rows) (err error) {
+// AddRows adds the projection of the selected rows, and deselects those that match no selector.
+func (s *valueScan) AddRows(rows *block.Rows) (err error) {
 	if s.union != nil {
 		if err := s.union.keepStreams(rows); err != nil || len(rows.Spans) == 0 {
 			return err

@@ -24,7 +24,7 @@ type VolumeGrouping struct {
 }
 
 // VolumeRequest asks for the Limit largest series of bytes. The bytes are those of lines and structured metadata, and
-// every stored copy of an entry counts.
+// each entry counts once.
 type VolumeRequest struct {
 	Tenant   string
 	Selector model.Selector
@@ -44,8 +44,7 @@ type volumeParameters struct {
 // index of its interval in intervalIndexBytes. That suffices because logql.Steps.Validate allows fewer than 65,536 steps.
 const intervalIndexBytes = 2
 
-// GetVolume returns the series, largest first, with a point at the end of each interval that has entries. It reads no
-// lines.
+// GetVolume returns the series, largest first, with a point at the end of each interval that has entries.
 func (s *Service) GetVolume(ctx context.Context, request VolumeRequest) ([]logql.Series, wire.Statistics, error) {
 	steps := request.Steps
 	if steps.Step != 0 {

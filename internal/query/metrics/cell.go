@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"ringlog/internal/logql"
 	"ringlog/internal/model"
 	"ringlog/internal/query/plan"
 	"ringlog/internal/query/snapshot"
@@ -108,7 +107,7 @@ func (c *cellQuery) listFingerprints(ctx context.Context, probed []plan.Source) 
 	}
 	sources := slices.DeleteFunc(slices.Clone(c.sources), func(source plan.Source) bool { return isScanned[source.GetKey()] })
 	batches, err := c.scatterTasks(ctx, plan.Job[scanParameters, scanResult]{
-		Procedure: scanProcedure, Sources: sources, IsLight: c.leaf.CountsColumns(),
+		Procedure: scanProcedure, Sources: sources, IsLight: c.isLight,
 	}, func(indexes []int, parameters *scanParameters) {
 		bounds := c.cell
 		bounds.TimeRange = getTimeRange(getElements(sources, indexes))
@@ -137,7 +136,9 @@ func (c *cellQuery) scatterTasks(
 	}
 	var listedBytes int64
 	job.Prepare = func(indexes []int, batchCount int) *scanParameters {
-		parameters := &scanParameters{Leaf: c.name, Cell: c.cell, Shard: c.shard, MaxListedBytes: min(c.maxBytes, maxBatchSkew*c.maxBytes/int64(batchCount))}
+		parameters := &scanParameters{
+			Leaf: c.name, Sum: c.sumParameters, Cell: c.cell, Shard: c.shard, MaxListedBytes: min(c.maxBytes, maxBatchSkew*c.maxBytes/int64(batchCount)),
+		}
 		prepare(indexes, parameters)
 		return parameters
 	}
@@ -171,7 +172,7 @@ func countListedBytes(batches []*scannedBatch) (size int64) {
 	return size
 }
 
-func (c *cellQuery) mergeBatches(ctx context.Context, target *logql.Partial, batches []*scannedBatch) error {
+func (c *cellQuery) mergeBatches(ctx context.Context, target mergedAggregate, batches []*scannedBatch) error {
 	for _, batch := range batches {
 		if batch.Partial == nil {
 			continue

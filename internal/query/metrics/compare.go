@@ -43,7 +43,7 @@ func (c *cellQuery) removeCopies(ctx context.Context, probed []plan.Source) erro
 	}
 	job := plan.Job[scanParameters, scanResult]{Procedure: scanProcedure, Sources: compared.sources}
 	lastStep, target := stepAggregateOthers, c.total
-	if !c.leaf.DependsOnOrder() {
+	if !c.dependsOnOrder {
 		job, surplus = newSparseJob(compared.sources, surplus)
 		lastStep, target = stepAggregateSurplus, c.surplus
 	}

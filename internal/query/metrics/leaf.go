@@ -25,12 +25,22 @@ const (
 
 var errBaseReplaced = errors.New("an object of the base has left the manifest")
 
-// leafQuery computes the partial aggregate of one leaf with one base.
+// mergedAggregate is an aggregate on the coordinator: a *logql.Partial or a Sum.
+type mergedAggregate interface {
+	Size() int64
+	MergeBinary(encoded []byte) error
+}
+
+// leafQuery computes the partial aggregate of one leaf, or a Sum, with one base.
 type leafQuery struct {
 	*Service
-	query   *plan.Query
-	leaf    *logql.Leaf
-	name    leafName
+	query *plan.Query
+	// Either name or sumParameters is set.
+	name          leafName
+	sumParameters []byte
+	// isLight means that the aggregate needs few or no lines.
+	dependsOnOrder, isLight bool
+
 	tracker *snapshot.Tracker
 	base    []plan.Source
 	isBase  map[plan.SourceKey]bool
@@ -42,7 +52,7 @@ type leafQuery struct {
 	// mutex guards the remaining fields.
 	mutex sync.Mutex
 	// total has every copy of an entry, and surplus all but one.
-	total, surplus *logql.Partial
+	total, surplus mergedAggregate
 	// checkpoint belongs to the CPU slot of the running update.
 	checkpoint func() error
 }
@@ -56,24 +66,34 @@ func (s *Service) aggregateLeaf(ctx context.Context, query *plan.Query, request 
 		return nil, err
 	}
 	for {
-		l := &leafQuery{
-			Service: s, query: query, leaf: leaf, name: leafName{request.Query.String(), index, request.Steps}, tracker: tracker,
-			isBase: map[plan.SourceKey]bool{}, cellSlots: semaphore.NewWeighted(maxConcurrentCells),
-		}
+		l := s.newLeafQuery(query, tracker)
+		l.name = leafName{request.Query.String(), index, request.Steps}
+		l.dependsOnOrder, l.isLight = leaf.DependsOnOrder(), leaf.CountsColumns()
 		l.reservedBytes.Store(finishedBytes)
 		limits := s.config.getLimits(func() error { return l.checkpoint() })
-		l.total = leaf.NewPartial(request.Steps, limits)
-		l.surplus = leaf.NewPartial(request.Steps, limits)
-		if err := l.aggregateScope(ctx, scope); !errors.Is(err, errBaseReplaced) {
-			return l.total, err
+		total, surplus := leaf.NewPartial(request.Steps, limits), leaf.NewPartial(request.Steps, limits)
+		l.total, l.surplus = total, surplus
+		err := l.aggregateScope(ctx, scope, func(ctx context.Context, scope wire.Cell) error { return l.aggregateBase(ctx, leaf, scope) })
+		if err == nil {
+			err = l.updatePartials(ctx, surplus.Size(), func() error { return total.RemoveSurplus(surplus) })
+		}
+		if !errors.Is(err, errBaseReplaced) {
+			return total, err
 		}
 	}
 }
 
-func (l *leafQuery) aggregateScope(ctx context.Context, scope wire.Cell) error {
+func (s *Service) newLeafQuery(query *plan.Query, tracker *snapshot.Tracker) *leafQuery {
+	return &leafQuery{
+		Service: s, query: query, tracker: tracker, isBase: map[plan.SourceKey]bool{}, cellSlots: semaphore.NewWeighted(maxConcurrentCells),
+	}
+}
+
+// aggregateScope chooses the base, and fills l.total and l.surplus. aggregateBase adds l.base to l.total.
+func (l *leafQuery) aggregateScope(ctx context.Context, scope wire.Cell, aggregateBase func(context.Context, wire.Cell) error) error {
 	listed := l.tracker.GetSnapshot()
 	sources := plan.ListSources(listed)
-	if !l.leaf.DependsOnOrder() {
+	if !l.dependsOnOrder {
 		l.base = selectBase(sources)
 	}
 	for _, source := range l.base {
@@ -81,7 +101,7 @@ func (l *leafQuery) aggregateScope(ctx context.Context, scope wire.Cell) error {
 	}
 	group, groupContext := recovery.NewGroup(ctx)
 	group.Go(func() error {
-		if err := l.aggregateBase(groupContext, scope); err != nil {
+		if err := aggregateBase(groupContext, scope); err != nil {
 			return cmp.Or(l.tracker.HandleFailure(groupContext, listed, err), errBaseReplaced)
 		}
 		return nil
@@ -89,10 +109,7 @@ func (l *leafQuery) aggregateScope(ctx context.Context, scope wire.Cell) error {
 	group.Go(func() error {
 		return l.aggregateOverlay(groupContext, overlay{cell: scope, listed: listed, sources: l.omitBase(sources)})
 	})
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	return l.updatePartials(ctx, l.surplus.Size(), func() error { return l.total.RemoveSurplus(l.surplus) })
+	return group.Wait()
 }
 
 func (l *leafQuery) omitBase(sources []plan.Source) []plan.Source {
@@ -105,9 +122,9 @@ func (l *leafQuery) omitBase(sources []plan.Source) []plan.Source {
 	return others
 }
 
-func (l *leafQuery) aggregateBase(ctx context.Context, scope wire.Cell) error {
-	usesSummaries := l.leaf.CountsColumns()
-	hasLineFilter := l.leaf.NewScanOptions(scope.Keys, scope.TimeRange).LineFilter != nil
+func (l *leafQuery) aggregateBase(ctx context.Context, leaf *logql.Leaf, scope wire.Cell) error {
+	usesSummaries := leaf.CountsColumns()
+	hasLineFilter := leaf.NewScanOptions(scope.Keys, scope.TimeRange).LineFilter != nil
 	return plan.Scatter(ctx, l.query, plan.Job[scanParameters, scanResult]{
 		Procedure: scanProcedure, Sources: l.base, IsLight: usesSummaries,
 		Prepare: func(indexes []int, _ int) *scanParameters {
@@ -129,7 +146,7 @@ func (l *leafQuery) aggregateBase(ctx context.Context, scope wire.Cell) error {
 	})
 }
 
-func (l *leafQuery) mergePartial(ctx context.Context, target *logql.Partial, encoded []byte) error {
+func (l *leafQuery) mergePartial(ctx context.Context, target mergedAggregate, encoded []byte) error {
 	return l.updatePartials(ctx, int64(len(encoded)), func() error { return target.MergeBinary(encoded) })
 }
 

@@ -78,7 +78,7 @@ func (s *scanTask) countCachedMatches() error {
 // addMatches counts those entries of a stream that lie in the cell, which retention may have shortened.
 func (s *scanTask) addMatches(key []byte, timestamps, levels []int64) error {
 	expiredCount, _ := slices.BinarySearch(timestamps, s.parameters.Cell.TimeRange.Min)
-	return s.partial.AddColumns(key, timestamps[expiredCount:], levels[expiredCount:])
+	return s.leafPartial.AddColumns(key, timestamps[expiredCount:], levels[expiredCount:])
 }
 
 // recordMatches adds rows to the list of the current section, or abandons that list.
@@ -89,7 +89,7 @@ func (s *scanTask) recordMatches(rows *block.Rows) {
 	}
 	list.addRows(rows)
 	maxBytes := minMatchListBytes + s.task.Sections[s.sourceCount].Summary.RawBytes/rawBytesPerListByte
-	if !s.partial.IsDecidedByHead(rows) || list.getMemoryBytes() > maxBytes {
+	if !s.leafPartial.IsDecidedByHead(rows) || list.getMemoryBytes() > maxBytes {
 		delete(s.newMatches, s.sourceCount)
 	}
 }

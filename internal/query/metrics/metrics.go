@@ -52,6 +52,8 @@ type Config struct {
 	Memory    *memory.Manager
 	// DiskCache may have digest tables.
 	DiskCache *diskcache.Cache
+	// NewSum serves the tasks of ComputeSum.
+	NewSum SumFactory
 }
 
 func (c Config) getLimits(checkpoint func() error) logql.Limits {

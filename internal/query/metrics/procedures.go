@@ -69,6 +69,8 @@ type scanParameters struct {
 	CachesMatches []bool `cbor:"9,keyasint,omitempty"`
 	// Shard restricts Cell.
 	Shard entryShard `cbor:"10,keyasint"`
+	// Sum, if not empty, is SumRequest.Parameters, and replaces Leaf.
+	Sum []byte `cbor:"11,keyasint,omitempty"`
 }
 
 type scanResult struct {

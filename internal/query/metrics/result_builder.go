@@ -4,7 +4,6 @@ import (
 	"errors"
 
 	"ringlog/internal/block"
-	"ringlog/internal/logql"
 	"ringlog/internal/model"
 	"ringlog/internal/query/worker"
 	"ringlog/internal/storage/probe"
@@ -19,7 +18,7 @@ type resultBuilder struct {
 	dependsOnOrder bool
 
 	// partial and fingerprints are nil unless the result has them.
-	partial      *logql.Partial
+	partial      RowAggregate
 	fingerprints *fingerprintList
 	copies       []entryCopy
 	// sourceCount is the number of sources that have been read.

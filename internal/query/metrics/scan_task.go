@@ -8,6 +8,7 @@ import (
 
 	"ringlog/internal/block"
 	"ringlog/internal/block/frame"
+	"ringlog/internal/logql"
 	"ringlog/internal/memory"
 	"ringlog/internal/storage/probe"
 	"ringlog/internal/storage/summary"
@@ -16,8 +17,10 @@ import (
 // scanTask is a run of scanProcedure.
 type scanTask struct {
 	resultBuilder
-	summaries  *memory.Cache[string, *summary.Summary]
-	matchCache *memory.Cache[matchKey, *matchList]
+	// leafPartial is partial if the task has a leaf. Only such a task has summaries or cached matches.
+	leafPartial *logql.Partial
+	summaries   *memory.Cache[string, *summary.Summary]
+	matchCache  *memory.Cache[matchKey, *matchList]
 	// newMatches holds the lists that the scan builds, by the index of their section.
 	newMatches map[int]*matchList
 	// candidates is sorted.
@@ -61,20 +64,24 @@ func (s *scanTask) scanSources(ctx context.Context, config Config) error {
 // prepareScan interprets the parameters, and removes the sections that need no scan from the task.
 func (s *scanTask) prepareScan(ctx context.Context, config Config) (options block.ScanOptions, err error) {
 	parameters, cell := s.parameters, s.parameters.Cell
-	leaf, err := parameters.Leaf.parseLeaf()
+	checkpoint := func() error { return s.task.Checkpoint(ctx) }
+	var leaf *logql.Leaf
+	if len(parameters.Sum) > 0 {
+		s.partial, options, err = config.NewSum(ctx, s.task, parameters.Sum, cell)
+	} else if leaf, err = parameters.Leaf.parseLeaf(); err == nil {
+		s.dependsOnOrder = leaf.DependsOnOrder()
+		s.leafPartial = leaf.NewPartial(parameters.Leaf.Steps, config.getLimits(checkpoint))
+		s.partial, options = s.leafPartial, leaf.NewScanOptions(cell.Keys, cell.TimeRange)
+	}
 	if err != nil {
 		return options, err
 	}
-	checkpoint := func() error { return s.task.Checkpoint(ctx) }
-	s.dependsOnOrder = leaf.DependsOnOrder()
-	options = leaf.NewScanOptions(cell.Keys, cell.TimeRange)
 	if parameters.Step == stepIdentify || parameters.Step == stepList && s.dependsOnOrder {
 		options = block.ScanOptions{
 			Selector: options.Selector, KeyRange: cell.Keys, TimeRange: cell.TimeRange, LineFilter: options.LineFilter,
 			SkipLines: true, SkipMetadata: true,
 		}
-	} else {
-		s.partial = leaf.NewPartial(parameters.Leaf.Steps, config.getLimits(checkpoint))
+		s.partial = nil
 	}
 	options.Checkpoint = checkpoint
 	if parameters.Step != stepAggregateOthers {

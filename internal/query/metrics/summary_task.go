@@ -45,7 +45,7 @@ func (c *countingSink) AddCount(key model.StreamKey, level model.Level, timestam
 // countSummaries adds the sections whose summaries can answer for leaf to the partial, and removes them from the task.
 func (s *scanTask) countSummaries(ctx context.Context, leaf *logql.Leaf) error {
 	columns := leaf.Pipeline.Columns()
-	sink := &countingSink{Partial: s.partial}
+	sink := &countingSink{Partial: s.leafPartial}
 	counter := summary.Counter{Query: summary.Query{
 		Selector: leaf.Pipeline.Selector(), TimeRange: s.parameters.Cell.TimeRange, Sink: sink,
 		LabelNames: leaf.Pipeline.GetLabelNames(), MetadataNames: columns.MetadataNames, ReadsAllNames: columns.AllMetadata,

@@ -1,0 +1,68 @@
+package metrics
+
+import (
+	"context"
+	"errors"
+
+	"ringlog/internal/block"
+	"ringlog/internal/query/plan"
+	"ringlog/internal/query/wire"
+	"ringlog/internal/query/worker"
+)
+
+// This file counts each entry once in a sum that another package defines, in place of a leaf's logql.Partial.
+
+// RowAggregate is the aggregate of one task, on a worker.
+type RowAggregate interface {
+	// AddRows adds the selected rows. It deselects those that it ignores.
+	AddRows(rows *block.Rows) error
+	Size() int64
+	MarshalBinary() ([]byte, error)
+}
+
+// SumFactory returns an empty aggregate for SumRequest.Parameters, and the options of its scan of cell.
+type SumFactory func(ctx context.Context, task *worker.Task, parameters []byte, cell wire.Cell) (RowAggregate, block.ScanOptions, error)
+
+// Sum is the total of the RowAggregates, on the coordinator. The order of additions and subtractions must not affect it.
+type Sum interface {
+	mergedAggregate
+	// SubtractBinary removes a RowAggregate of surplus copies.
+	SubtractBinary(encoded []byte) error
+	Reset()
+}
+
+// SumRequest describes a Sum over the distinct entries of Scope.
+type SumRequest struct {
+	Scope wire.Cell
+	// Parameters is passed to Config.NewSum on the workers. It must not be empty.
+	Parameters []byte
+	Sum        Sum
+	// AddBase adds all entries of base, whose objects share none. It changes Sum only in a function that it passes to update.
+	AddBase func(ctx context.Context, base []plan.Source, update func(func() error) error) error
+}
+
+// surplusSum subtracts from a Sum what is merged into it.
+type surplusSum struct{ total Sum }
+
+func (s surplusSum) Size() int64                      { return 0 }
+func (s surplusSum) MergeBinary(encoded []byte) error { return s.total.SubtractBinary(encoded) }
+
+// ComputeSum sets request.Sum, as part of query.
+func (s *Service) ComputeSum(ctx context.Context, query *plan.Query, request SumRequest) error {
+	tracker, err := query.TrackSources(ctx, request.Scope)
+	if err != nil {
+		return err
+	}
+	for {
+		request.Sum.Reset()
+		l := s.newLeafQuery(query, tracker)
+		l.sumParameters, l.isLight = request.Parameters, true
+		l.total, l.surplus = request.Sum, surplusSum{request.Sum}
+		err := l.aggregateScope(ctx, request.Scope, func(ctx context.Context, _ wire.Cell) error {
+			return request.AddBase(ctx, l.base, func(update func() error) error { return l.updatePartials(ctx, 0, update) })
+		})
+		if !errors.Is(err, errBaseReplaced) {
+			return err
+		}
+	}
+}
