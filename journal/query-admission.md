@@ -22,6 +22,5 @@ commit 3a9f2a9. There, the searches of one saturated coordinator could fill it, 
 **Cost.** A new RPC method: two calls for each query over 150 ms, and one for each further second. A tenant with many slow searches
 gets 429 sooner. The first 64 queries of a backlog still wait, up to 35 s in that run. The run on 30 machines was not repeated.
 
-**Further costs**, from an independent review (a model). A pause of the node now makes its running searches late: with 40 of them and a pause of
-35 s, the tenant's next search got 429, which the former rule excluded. A running heavy query can be canceled. The test of heavy queries does not
-assert the cause of that cancellation, nor that another tenant's heavy query is admitted.
+**Further costs**, from an independent review (a model). A sudden overload can cancel a running heavy query. Queries that wait for
+a fault to end count like slow ones, so a client that keeps adding queries then gets 429. [A pause made searches late](pause-made-searches-late.md).

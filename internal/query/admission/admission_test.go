@@ -23,6 +23,7 @@ type testCluster struct {
 
 	mutex                             sync.Mutex
 	answerLatencies, refusalLatencies []time.Duration
+	refusalCauses                     []error
 }
 
 func newTestCluster(nodeCount int) *testCluster {
@@ -58,6 +59,7 @@ func (c *testCluster) startQuery(ctx context.Context, cost time.Duration, isHeav
 			c.answerLatencies = append(c.answerLatencies, time.Since(start))
 		} else {
 			c.refusalLatencies = append(c.refusalLatencies, time.Since(start))
+			c.refusalCauses = append(c.refusalCauses, context.Cause(ctx))
 		}
 	})
 }
@@ -175,6 +177,41 @@ func TestHeavyQueriesRefuseOnlyHeavyQueriesOfTheirTenant(t *testing.T) {
 		cluster.queries.Wait()
 		if len(cluster.refusalLatencies) == 0 {
 			t.Error("expected refusals of heavy queries")
+		}
+		for _, cause := range cluster.refusalCauses {
+			if status.GetCode(cause) != status.RateLimited {
+				t.Fatalf("expected the cause RateLimited, actual %v", cause)
+			}
+		}
+	})
+}
+
+func TestLateHeavyQueriesRefuseOnlyNewHeavyQueriesOfTheirTenant(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		controller := NewController()
+		startHeavyQuery := func(tenant string) context.Context {
+			ctx, err := controller.Admit(t.Context(), tenant)
+			if err != nil {
+				t.Fatal(err)
+			}
+			MarkHeavy(ctx)
+			return ctx
+		}
+		var admitted []context.Context
+		for range 100 {
+			admitted = append(admitted, startHeavyQuery("busy"))
+		}
+		time.Sleep(20 * time.Second)
+		refused := startHeavyQuery("busy")
+		admitted = append(admitted, startHeavyQuery("other"))
+		time.Sleep(20 * time.Second)
+		if err := context.Cause(refused); err == nil || status.GetCode(err) != status.RateLimited {
+			t.Errorf("expected the cause RateLimited for the new query, actual %v", err)
+		}
+		for index, ctx := range admitted {
+			if err := context.Cause(ctx); err != nil {
+				t.Errorf("query %d of %d ended with %v", index, len(admitted), err)
+			}
 		}
 	})
 }

@@ -22,6 +22,8 @@ const (
 	// renewalInterval is also the age at which a search is late. A heavy query is late after heavyRenewalCount renewals.
 	renewalInterval   = time.Second
 	heavyRenewalCount = 8
+	// A renewal that is over maxRenewalDelay behind its time shows that the process was paused.
+	maxRenewalDelay = time.Second
 	// ownerCandidateCount leaves a tenant a reachable owner while a zone is lost, almost always.
 	ownerCandidateCount = 6
 )
@@ -95,12 +97,19 @@ func (c *Controller) acquireLease(ctx context.Context, key windowKey, refuse fun
 	}
 }
 
-// renewLease releases the lease when ctx ends. It measures the query's age in renewals, so a pause of the process counts as one.
+// renewLease releases the lease when ctx ends. It measures the query's age in renewals, and a pause of the process resets that age.
 func (c *Controller) renewLease(ctx context.Context, update leaseUpdate, start time.Time) (refusal error) {
 	update.Event = eventRenew
+	lateCount := 1
+	if update.Window.IsHeavy {
+		lateCount = heavyRenewalCount
+	}
 	for count := 1; wait.SleepUntil(ctx, start.Add(renewalInterval)); count++ {
+		if time.Since(start) > renewalInterval+maxRenewalDelay {
+			count = 0
+		}
 		start = time.Now()
-		update.IsLate = !update.Window.IsHeavy || count >= heavyRenewalCount
+		update.IsLate = update.IsLate || count >= lateCount
 		if refusal := c.notifyOwner(update); refusal != nil {
 			return refusal
 		}
