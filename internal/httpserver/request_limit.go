@@ -18,6 +18,8 @@ const (
 	headerOverheadBytes = 64
 	// streamExemptBytes covers the unread body of an HTTP/2 stream, with its framing.
 	streamExemptBytes = 2 * streamWindowBytes
+	// The last 1/protectedDivisor of the limit is for the tenants that have less than 1/protectedDivisor of what is free.
+	protectedDivisor = 8
 )
 
 // trackedRequest is a request that counts toward the limit of its listener. It belongs to the goroutine of its handler.
@@ -26,7 +28,7 @@ type trackedRequest struct {
 	weight     int64
 	// exemptBytes is its part of headCounter.exemptBytes.
 	exemptBytes int64
-	// tenant is empty until AdmitTenant succeeds.
+	// tenant is empty until AdmitTenant has charged the request.
 	tenant string
 }
 
@@ -144,7 +146,8 @@ func (l *limitedListener) evictStalledRequests() (evictedWeight int64) {
 }
 
 // AdmitTenant charges the request of ctx to tenant until its handler returns. It fails with status.RateLimited if the tenant
-// would have over three quarters of the listener's requests. A handler calls it at most once.
+// would have over three quarters of the listener's requests, and with status.Unavailable if the remaining ones are for tenants
+// that have fewer. A handler calls it at most once.
 func AdmitTenant(ctx context.Context, tenant string) error {
 	request, isTracked := ctx.Value(requestKey{}).(*trackedRequest)
 	if !isTracked {
@@ -156,9 +159,27 @@ func AdmitTenant(ctx context.Context, tenant string) error {
 		return status.Errorf(status.RateLimited, "tenant %s has reached its limit of %d concurrent requests on this node", tenant, limit)
 	}
 	request.tenant = tenant
+	if err := listener.checkProtectedPart(tenant, request.weight); err != nil {
+		return err
+	}
 	request.exemptBytes += streamExemptBytes
 	request.connection.resetHead(streamExemptBytes)
 	request.connection.updateHead(func(head *headCounter) { head.hasTenant = true })
+	return nil
+}
+
+// checkProtectedPart takes a request of the given weight that is already counted.
+func (l *limitedListener) checkProtectedPart(tenant string, weight int64) error {
+	freeWeight := l.maxByMemory - l.requestWeight.Load() + weight
+	if freeWeight > l.maxByMemory/protectedDivisor {
+		return nil
+	}
+	l.tenantsMutex.Lock()
+	defer l.tenantsMutex.Unlock()
+	if heldWeight := l.tenantWeights[tenant] - weight; heldWeight > 0 && heldWeight*protectedDivisor >= freeWeight {
+		return status.Errorf(status.Unavailable, "this node's memory suffices for %d concurrent requests, and tenant %s has its share with %d",
+			l.maxByMemory, tenant, heldWeight)
+	}
 	return nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -46,25 +47,29 @@ func (s *limitedServer) ServeHTTP(writer http.ResponseWriter, request *http.Requ
 	}
 }
 
-// startRequests starts count HTTP/2 requests, each after the server has received the previous one.
+// startRequests starts count HTTP/2 requests, each after the previous one runs or is refused. It replaces
+// {index} in target with the index of each.
 func (s *limitedServer) startRequests(count int, target string, isStalled bool) {
 	transport := &http.Transport{Protocols: new(http.Protocols)}
 	transport.Protocols.SetUnencryptedHTTP2(true)
-	for range count {
-		request, err := http.NewRequestWithContext(s.t.Context(), http.MethodPost, "http://"+s.address+target, nil)
+	for index := range count {
+		url := "http://" + s.address + strings.ReplaceAll(target, "{index}", strconv.Itoa(index))
+		request, err := http.NewRequestWithContext(s.t.Context(), http.MethodPost, url, nil)
 		requireNoError(s.t, err)
 		if isStalled {
 			reader, writer := io.Pipe()
 			context.AfterFunc(s.t.Context(), func() { writer.Close() })
 			request.Body = reader
 		}
-		expected := s.runningCount.Load() + s.refusedCount.Load() + 1
+		expected := s.runningCount.Load() + 1
+		var hasEnded atomic.Bool
 		go func() {
+			defer hasEnded.Store(true)
 			if response, err := transport.RoundTrip(request); err == nil {
 				response.Body.Close()
 			}
 		}()
-		for deadline := time.Now().Add(time.Minute); s.runningCount.Load()+s.refusedCount.Load() < expected; time.Sleep(100 * time.Microsecond) {
+		for deadline := time.Now().Add(time.Minute); s.runningCount.Load() < expected && !hasEnded.Load(); time.Sleep(100 * time.Microsecond) {
 			if time.Now().After(deadline) {
 				s.t.Fatalf("request %d did not reach the handler", expected)
 			}
@@ -93,7 +98,7 @@ func TestLargeHeadCountsAsSeveralRequests(t *testing.T) {
 func TestReadinessAnswersAtTheRequestLimit(t *testing.T) {
 	server := startLimitedServer(t)
 	for index := range 2 {
-		server.startRequests(testRequestLimit/2, fmt.Sprintf("/tenant%d?work", index), false)
+		server.startRequests(testRequestLimit/2, fmt.Sprintf("/tenant%d-{index}?work", index), false)
 	}
 	if server.sendRequest("/other") == nil {
 		t.Error("expected a refusal at the limit")
@@ -107,7 +112,7 @@ func TestStalledRequestsOfSeveralTenantsYieldToActiveOnes(t *testing.T) {
 	t.Parallel()
 	server := startLimitedServer(t)
 	server.startRequests(testRequestLimit/2, "/first?work", false)
-	server.startRequests(testRequestLimit/2, "/second", true)
+	server.startRequests(testRequestLimit/2, "/second{index}", true)
 	waittest.WaitUntil(t, 30*time.Second, "another tenant is served", func() bool { return server.sendRequest("/other") == nil })
 }
 
