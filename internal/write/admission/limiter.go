@@ -5,6 +5,7 @@ package admission
 import (
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"time"
 
 	"ringlog/internal/status"
@@ -51,6 +52,8 @@ type State struct {
 	BaselineTokens float64
 	// Rate is the recently admitted bytes per second.
 	Rate float64
+	// CopyID identifies the Limiter that this State is from.
+	CopyID uint64
 }
 
 // Report is what a distributor tells the coordinator when it renews its lease.
@@ -58,6 +61,10 @@ type Report struct {
 	_ struct{} `cbor:",toarray"`
 	// OfferedBytes and AdmittedBytes count from the previous Report. A refund can make AdmittedBytes negative.
 	OfferedBytes, AdmittedBytes int64
+	// SourceID is 0 unless the distributor has refused the tenant since its copy was last full. Tokens is then those of that
+	// copy, and SourceID the CopyID of the last State that accounts for its earlier reports.
+	SourceID uint64
+	Tokens   float64
 }
 
 // Limiter is one node's copy of a tenant's State. It is not safe for concurrent use.
@@ -66,7 +73,15 @@ type Report struct {
 // from its own copy, and holds a lease: a number of bytes that it may admit before it renews the lease by reporting
 // them to the coordinator, which replies with its State. A late or lost renewal never causes a refusal; bytes that
 // were admitted in excess become negative Tokens, which delay later pushes.
+//
+// A coordinator that has restarted or taken over may have a full copy. It learns from the reports that a tenant has used up
+// its allowance.
 type Limiter struct {
+	// id is random. sourceID is that of the adopted State, or id while there is none since the last Report.
+	id, sourceID uint64
+	// isOverLimit is set from a refusal until the first bucket is full.
+	isOverLimit bool
+
 	baseline               float64
 	updated                time.Time
 	tokens, baselineTokens float64
@@ -91,6 +106,8 @@ func (l *Limiter) Advance(now time.Time, baseline int64) {
 	capacity := l.getCapacity()
 	if isNew {
 		l.updated, l.tokens, l.baselineTokens = now, capacity, baselineBurstShare*capacity
+		l.id = rand.Uint64() | 1
+		l.sourceID = l.id
 	} else if capacity > previousCapacity {
 		l.tokens += capacity - previousCapacity
 		l.baselineTokens += baselineBurstShare * (capacity - previousCapacity)
@@ -98,6 +115,7 @@ func (l *Limiter) Advance(now time.Time, baseline int64) {
 	seconds := max(now.Sub(l.updated).Seconds(), 0)
 	l.tokens = min(l.tokens+seconds*refillFactor*l.baseline, capacity)
 	l.baselineTokens = min(l.baselineTokens+seconds*baselineRefillFactor*l.baseline, baselineBurstShare*capacity)
+	l.isOverLimit = l.isOverLimit && !l.IsFull()
 	decay := math.Exp(-seconds / RateTimeConstant.Seconds())
 	l.localRate *= decay
 	// The coordinator's figure stands until the next renewal is overdue.
@@ -111,7 +129,7 @@ func (l *Limiter) Advance(now time.Time, baseline int64) {
 
 // GetState returns this node's view of the tenant.
 func (l *Limiter) GetState() State {
-	return State{Tokens: l.tokens, BaselineTokens: l.baselineTokens, Rate: l.localRate + l.remoteRate}
+	return State{Tokens: l.tokens, BaselineTokens: l.baselineTokens, Rate: l.localRate + l.remoteRate, CopyID: l.id}
 }
 
 // GetBaselineMultiple returns the tenant's recent cluster-wide rate as a multiple of its baseline.
@@ -147,6 +165,7 @@ func (l *Limiter) Check() error {
 		return nil
 	}
 	l.hasUnreportedRefusal = true
+	l.isOverLimit = true
 	seconds := min(-l.tokens/(refillFactor*l.baseline), time.Hour.Seconds())
 	return &status.Error{Code: status.RateLimited, RetryAfter: time.Duration(seconds * float64(time.Second)), Cause: fmt.Errorf(
 		"rate limit exceeded: the limit is %.0f bytes per second, %d times the baseline of %.0f; nothing of this push was stored",
@@ -192,15 +211,30 @@ func (l *Limiter) NeedsRefresh(byteCount int64) bool {
 	return byteCount > maxLeaseBytes && l.updated.Sub(l.renewed) > maxRenewalInterval
 }
 
+// GetEmptyReport returns a report without bytes, which only asks for the coordinator's State.
+func (l *Limiter) GetEmptyReport() Report {
+	if !l.isOverLimit {
+		return Report{}
+	}
+	return Report{SourceID: l.sourceID, Tokens: l.tokens}
+}
+
 // BeginRenewal returns the report for the coordinator. It is not repeated if the renewal fails.
 func (l *Limiter) BeginRenewal() (report Report) {
-	report, l.unreported, l.hasUnreportedRefusal = l.unreported, Report{}, false
+	report = l.GetEmptyReport()
+	report.OfferedBytes, report.AdmittedBytes = l.unreported.OfferedBytes, l.unreported.AdmittedBytes
+	l.unreported, l.hasUnreportedRefusal = Report{}, false
+	l.sourceID = l.id
 	return report
 }
 
 // ServeRenewal, on the coordinator, applies the report of another distributor.
 func (l *Limiter) ServeRenewal(report Report) State {
 	l.consumeTokens(report)
+	if report.SourceID != 0 && report.SourceID != l.id {
+		// A deficit may be that of a push that failed with the former coordinator, which nobody refunds.
+		l.tokens = min(l.tokens, max(report.Tokens, 0))
+	}
 	l.remoteRate += float64(max(report.AdmittedBytes, 0)) / RateTimeConstant.Seconds()
 	return l.GetState()
 }
@@ -208,6 +242,7 @@ func (l *Limiter) ServeRenewal(report Report) State {
 // AdoptState adopts the state of a node that knows more of the tenant's traffic, and takes a new lease as one of distributorCount distributors.
 func (l *Limiter) AdoptState(state State, distributorCount int) {
 	l.tokens, l.baselineTokens = state.Tokens, state.BaselineTokens
+	l.sourceID = state.CopyID
 	l.consumeTokens(l.unreported)
 	l.remoteRate = max(state.Rate-l.localRate, 0)
 	l.lease = int64(min(leasedShare*max(state.Tokens, 0)/float64(distributorCount), maxLeaseBytes))

@@ -59,10 +59,11 @@ func (d *Distributor) renewLeases(first *tenantState) {
 	for _, state := range states {
 		distributors := d.getDistributors(r, state).members
 		coordinator, isRemote := d.findFirstAvailable(distributors)
-		state.mutex.Lock()
-		report := state.limiter.BeginRenewal()
-		state.isRenewing = isRemote
-		state.mutex.Unlock()
+		var report admission.Report
+		d.withLimiter(state, time.Now(), func(limiter *admission.Limiter) {
+			report = limiter.BeginRenewal()
+			state.isRenewing = isRemote
+		})
 		if isRemote {
 			batches[coordinator] = append(batches[coordinator], renewal{state, report, len(distributors)})
 		}
@@ -110,7 +111,10 @@ func (d *Distributor) sendRenewals(coordinator model.Peer, batch []renewal) {
 // copy decides.
 func (d *Distributor) refreshStaleLimiter(ctx context.Context, state *tenantState, byteCount int64) {
 	var needsRefresh bool
-	d.withLimiter(state, time.Now(), func(limiter *admission.Limiter) { needsRefresh = limiter.NeedsRefresh(byteCount) })
+	var report admission.Report
+	d.withLimiter(state, time.Now(), func(limiter *admission.Limiter) {
+		needsRefresh, report = limiter.NeedsRefresh(byteCount), limiter.GetEmptyReport()
+	})
 	if !needsRefresh {
 		return
 	}
@@ -121,7 +125,7 @@ func (d *Distributor) refreshStaleLimiter(ctx context.Context, state *tenantStat
 	}
 	ctx, cancel := context.WithTimeout(ctx, d.refreshTimeout)
 	defer cancel()
-	request := renewalRequest{Reports: map[string]admission.Report{state.id: {}}}
+	request := renewalRequest{Reports: map[string]admission.Report{state.id: report}}
 	response, err := transport.CallTyped[renewalRequest, renewalResponse](ctx, d.config.Client, coordinator, renewMethod, request)
 	d.metrics.renewals.WithLabelValues(describeResult(err)).Inc()
 	if current, exists := response.States[state.id]; exists {

@@ -1,0 +1,22 @@
+# Restarts let a small tenant exceed its rate
+
+**Found by** two independent testers (models), in recorded runs under faults.
+
+**How it showed.** A tenant with a baseline of 20 KB/s that offered 30 times that got 13 to 18 times. Without faults it got 11.9
+times, which is the rate and the allowance of 4 MiB.
+
+**Cause.** A restarted coordinator has a full token bucket, and so has one that was paused or idle before it took over. The other
+distributors adopted that state, so each change of the coordinator granted the allowance again.
+
+**Fix.** A distributor that has refused the tenant reports its own tokens, and which copy they derive from. A coordinator with
+another copy takes the lower number. It takes no deficit, which may be that of a failed push, and nothing from a node that has not
+refused the tenant. So a tenant within its limit is not affected.
+
+**What remains.** The state is only in memory. If all distributors that have refused the tenant restart together, or the client
+leaves them at that moment, it gets the allowance once more. Starting with an empty bucket would instead refuse the backlog that
+agents send after a restart.
+
+**Tests.** `TestRestartsOfTheCoordinatorDoNotRefillTheAllowance` (16 to 20 times before, at most 11 after),
+`TestRestartsRefuseNothingWithinTenTimesTheBaseline` and `TestStaleCopyPassesOnNoRefundedCharge` in `internal/write/admission`.
+
+**Cost.** Three more fields in RPC messages.
