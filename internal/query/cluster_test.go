@@ -33,6 +33,7 @@ import (
 	"ringlog/internal/status"
 	"ringlog/internal/storage/compactor"
 	"ringlog/internal/transport"
+	"ringlog/internal/transport/transporttest"
 )
 
 const (
@@ -91,14 +92,14 @@ func newTestCluster(t testing.TB, nodeCount int, configure ...func(*query.Config
 	c.compactor = compactor.New(compactor.Config{Store: catalog.NewStore(catalog.Config{Bucket: c.store, PageLimits: catalog.PageLimits{RootObjects: 2, LeafObjects: 2, Children: 2}}), Logger: logger})
 	nodes := ringtest.NewNodes(nodeCount)
 	for index := range nodes {
-		server := mustSucceed(transport.Listen(transport.ServerConfig{NodeID: nodes[index].ID, ListenAddress: "127.0.0.1:0", Logger: logger}))
+		server := mustSucceed(transport.Listen(transport.ServerConfig{ClusterID: transporttest.GetClusterID(t), NodeID: nodes[index].ID, ListenAddress: "127.0.0.1:0", Logger: logger}))
 		go func() { _ = server.Run(t.Context()) }()
 		t.Cleanup(server.Close)
 		c.servers, nodes[index].RPCAddress = append(c.servers, server), server.GetAddress()
 	}
 	c.ring = ringtest.NewRing(t, nodes)
 	for _, server := range c.servers {
-		client := transport.NewClient(transport.ClientConfig{Local: server, Logger: logger, Dial: c.dialNode})
+		client := transport.NewClient(transport.ClientConfig{ClusterID: transporttest.GetClusterID(t), Local: server, Logger: logger, Dial: c.dialNode})
 		t.Cleanup(client.Close)
 		config := query.Config{
 			Config: plan.Config{

@@ -2,6 +2,9 @@
 package transporttest
 
 import (
+	"cmp"
+	"fmt"
+	"os"
 	"testing"
 
 	"ringlog/internal/model"
@@ -16,9 +19,14 @@ func Start(t testing.TB, node model.NodeID) (*transport.Server, *transport.Clien
 	return server, StartClient(t, transport.ClientConfig{Local: server})
 }
 
+// GetClusterID returns the default ClusterID, which no other running test has. With it, a call for a closed server cannot reach a server
+// of another test that has the same node ID and has since been assigned the port.
+func GetClusterID(t testing.TB) string { return fmt.Sprintf("%d-%p", os.Getpid(), t) }
+
 // StartServer returns a running server, which is closed when the test ends.
 func StartServer(t testing.TB, config transport.ServerConfig) *transport.Server {
 	t.Helper()
+	config.ClusterID = cmp.Or(config.ClusterID, GetClusterID(t))
 	server, err := transport.Listen(config)
 	if err != nil {
 		t.Fatal(err)
@@ -35,6 +43,7 @@ func StartServer(t testing.TB, config transport.ServerConfig) *transport.Server 
 
 // StartClient returns a client, which is closed when the test ends.
 func StartClient(t testing.TB, config transport.ClientConfig) *transport.Client {
+	config.ClusterID = cmp.Or(config.ClusterID, GetClusterID(t))
 	client := transport.NewClient(config)
 	t.Cleanup(client.Close)
 	return client

@@ -21,6 +21,7 @@ import (
 	"ringlog/internal/ring/ringtest"
 	"ringlog/internal/storage/flush"
 	"ringlog/internal/transport"
+	"ringlog/internal/transport/transporttest"
 	"ringlog/internal/wait/waittest"
 )
 
@@ -132,7 +133,7 @@ func newTestCluster(t *testing.T, diskBytes int64) *testCluster {
 	for index, member := range members {
 		c.nodes[c.partition.GetRank(member.ID)] = nodes[index]
 	}
-	transportClient := transport.NewClient(transport.ClientConfig{})
+	transportClient := transport.NewClient(transport.ClientConfig{ClusterID: transporttest.GetClusterID(t)})
 	t.Cleanup(transportClient.Close)
 	c.client = quorum.NewClient(transportClient, c.rings)
 	return c
@@ -152,7 +153,7 @@ func (c *testCluster) start(index int) {
 	if current != nil {
 		id = c.partition.Replicas[index]
 	}
-	server, err := transport.Listen(transport.ServerConfig{NodeID: id, ListenAddress: "127.0.0.1:0", Logger: logger})
+	server, err := transport.Listen(transport.ServerConfig{ClusterID: transporttest.GetClusterID(c.t), NodeID: id, ListenAddress: "127.0.0.1:0", Logger: logger})
 	c.check(err)
 	node.address = server.GetAddress()
 	node.registration.Generation++
@@ -164,7 +165,7 @@ func (c *testCluster) start(index int) {
 	}
 	disk, err := OpenDisk(node.directory)
 	c.check(err)
-	client := transport.NewClient(transport.ClientConfig{Local: server, Logger: logger})
+	client := transport.NewClient(transport.ClientConfig{ClusterID: transporttest.GetClusterID(c.t), Local: server, Logger: logger})
 	var membership Membership
 	membership.applyDefaults()
 	membership.WritePosition = func(_ context.Context, position replica.GenerationPosition) error {

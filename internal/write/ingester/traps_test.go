@@ -2,6 +2,7 @@ package ingester
 
 import (
 	"errors"
+	"io/fs"
 	"math"
 	"os"
 	"path/filepath"
@@ -9,9 +10,11 @@ import (
 
 	"ringlog/internal/model"
 	"ringlog/internal/quorum"
+	"ringlog/internal/replica"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/ringtest"
 	"ringlog/internal/transport"
+	"ringlog/internal/transport/transporttest"
 )
 
 // The simulation checks the rules of docs/guarantees.md. These tests check that the ingester gives them their inputs.
@@ -28,7 +31,7 @@ func TestT5ListingRevealsTheNodesRingVersion(t *testing.T) {
 	c := newTestCluster(t, 0)
 	stale := c.rings.Current()
 	c.rings.Set(ringtest.Modify(t, stale, func(*ring.State) {}))
-	transportClient := transport.NewClient(transport.ClientConfig{})
+	transportClient := transport.NewClient(transport.ClientConfig{ClusterID: transporttest.GetClusterID(t)})
 	defer transportClient.Close()
 	listing, err := quorum.NewClient(transportClient, staleProvider{c.rings, stale}).List(t.Context(), testTenant, model.AllTime, math.MaxInt, nil)
 	c.check(err)
@@ -57,6 +60,16 @@ func (c *testCluster) restoreDirectory(disk *Disk, image string, keepsInode bool
 	c.check(errors.Join(err, restored.writeFile(restored.getIdentityPath(), restored.identity)))
 }
 
+// readState returns the state that rank has saved for the first partition, or the zero value if there is none.
+func (c *testCluster) readState(rank int) replica.State {
+	var file stateFile
+	disk := c.nodes[rank].ingester.config.Disk
+	if err := disk.readFile(disk.getStatePath(c.partition.ID), &file); !errors.Is(err, fs.ErrNotExist) {
+		c.check(err)
+	}
+	return file.State
+}
+
 // Rank 0 restarts on an older state of its disk while rank 2 is stopped. Each case leaves one kind of evidence.
 func TestT6RolledBackDiskIsNotComplete(t *testing.T) {
 	t.Parallel()
@@ -65,9 +78,7 @@ func TestT6RolledBackDiskIsNotComplete(t *testing.T) {
 			c := newTestCluster(t, 0)
 			node, image := c.nodes[0], filepath.Join(t.TempDir(), "image")
 			hasCompleteDisk := func() bool {
-				var file stateFile
-				disk := node.ingester.config.Disk
-				return disk.readFile(disk.getStatePath(c.partition.ID), &file) == nil && file.State.CaughtUpEpoch == disk.GetIdentity().Proof.Epoch
+				return c.readState(0).CaughtUpEpoch == node.ingester.config.Disk.GetIdentity().Proof.Epoch
 			}
 			c.waitUntil("the disk is complete", hasCompleteDisk)
 			var imageToken string
@@ -79,14 +90,15 @@ func TestT6RolledBackDiskIsNotComplete(t *testing.T) {
 				c.waitUntilReady(0)
 				c.appendRecords(3)
 				c.waitForAllRecords(0)
-				// The summary that announces the notice has the WAL position of this tick, or a later one.
-				node.ingester.tickPartitions()
 				c.check(node.ingester.Flush(t.Context()))
-				c.waitUntil("rank 1 has the notice", func() bool { return len(c.nodes[1].ingester.GetNoticeIDs()[c.partition.ID]) > 0 })
+				c.waitUntil("rank 1 has seen a position after that of the image", func() bool {
+					return c.readState(1).PeerPositions[0].Position > node.ingester.startPosition
+				})
 			}
 			c.nodes[2].stop()
 			isSame := c.restartFirstRank(func(disk *Disk) {
 				c.restoreDirectory(disk, image, evidence != "inode")
+				node.position.Store(nil) // A position in the bucket would be a second kind of evidence.
 				if evidence != "start token" {
 					node.registration.PreviousStartToken = imageToken // As if the image had been taken during the last run.
 				}
