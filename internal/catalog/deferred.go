@@ -71,10 +71,27 @@ func (s *Store) updateMarker(ctx context.Context, tenant string, modify func(*ve
 	return err
 }
 
-// ignoreCorruption is for an update of a marker. Every read of a corrupt one fails until a rebuild replaces it, and that
-// records a deferral.
-func ignoreCorruption(err error) error {
-	if errors.Is(err, errCorruptDocument) {
+// recordInMarker applies modify, which records a deferral, to the tenant's version marker. If that is corrupt, the root
+// records the deferral instead, so that it also holds if an earlier marker is restored.
+func (s *Store) recordInMarker(ctx context.Context, tenant string, modify func(*versionMarker)) error {
+	err := s.updateMarker(ctx, tenant, func(marker *versionMarker) bool {
+		modify(marker)
+		return true
+	})
+	if !errors.Is(err, errCorruptDocument) {
+		return err
+	}
+	// The replaced version cannot be marked. The root therefore advances by one version at most: one that was rolled back
+	// cannot overtake its marker.
+	_, err = s.getRootDocument(tenant).ReadAndUpdate(ctx, rootSnapshot{}, func(current rootSnapshot, _ bool) (*root, error) {
+		if !current.Exists() || current.Value.DeferralVersion == current.Version {
+			return nil, nil
+		}
+		current.Value.DeferralVersion = current.Version + 1
+		return &current.Value, nil
+	})
+	if IsDamage(err) {
+		// Every read fails until a rebuild replaces both objects, and that records a deferral.
 		return nil
 	}
 	return err
@@ -82,20 +99,16 @@ func ignoreCorruption(err error) error {
 
 // RecordDeferral makes GetManifest fail for tenant until a later CoverDeferrals.
 func (s *Store) RecordDeferral(ctx context.Context, tenant string) error {
-	return ignoreCorruption(s.updateMarker(ctx, tenant, func(marker *versionMarker) bool {
-		marker.DeferralCount++
-		return true
-	}))
+	return s.recordInMarker(ctx, tenant, func(marker *versionMarker) { marker.DeferralCount++ })
 }
 
 // RecordSections makes GetManifest fail for tenant until CoverSections has been called for sections, which the caller has
 // uploaded. That call may precede this one.
 func (s *Store) RecordSections(ctx context.Context, tenant string, sections Level0Set) error {
-	return ignoreCorruption(s.updateMarker(ctx, tenant, func(marker *versionMarker) bool {
+	return s.recordInMarker(ctx, tenant, func(marker *versionMarker) {
 		marker.Deferred = newLevel0Set(marker.Deferred).addAll(sections).removeAll(newLevel0Set(marker.Covered)).ListSources()
 		marker.SectionUpdateCount++
-		return true
-	}))
+	})
 }
 
 // CoverSections records that the deferred sections of tenant are committed or abandoned. They may then be deleted.
@@ -103,7 +116,7 @@ func (s *Store) CoverSections(ctx context.Context, tenant string, sections Level
 	if len(sections) == 0 {
 		return nil
 	}
-	return ignoreCorruption(s.updateMarker(ctx, tenant, func(marker *versionMarker) bool {
+	err := s.updateMarker(ctx, tenant, func(marker *versionMarker) bool {
 		covered := newLevel0Set(marker.Covered).addAll(sections)
 		if covered.countRanges() > maxCoveredRanges {
 			covered = sections
@@ -111,7 +124,12 @@ func (s *Store) CoverSections(ctx context.Context, tenant string, sections Level
 		marker.Deferred, marker.Covered = newLevel0Set(marker.Deferred).removeAll(sections).ListSources(), covered.ListSources()
 		marker.SectionUpdateCount++
 		return true
-	}))
+	})
+	if errors.Is(err, errCorruptDocument) {
+		// A rebuild forgets the names, and a restored marker that has them fails the queries.
+		return nil
+	}
+	return err
 }
 
 // ListMissingSections returns the deferred sections that the marker of tenant names, but that are not stored.
@@ -151,6 +169,12 @@ func (m *Manifest) CheckCompleteness() error {
 func (m *Manifest) CoverDeferrals(ctx context.Context) error {
 	if m.deferralCount == 0 {
 		return nil
+	}
+	if m.Version() > 0 && m.snapshot.Value.DeferralVersion == m.Version() {
+		// The marker then counts the root's deferral, and the root can record another one.
+		if err := m.advanceVersion(ctx); err != nil {
+			return err
+		}
 	}
 	return m.store.updateMarker(ctx, m.tenant, func(marker *versionMarker) bool {
 		isUncovered := marker.CoveredDeferralCount < m.deferralCount && marker.DeferralCount >= m.deferralCount

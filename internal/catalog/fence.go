@@ -17,16 +17,22 @@ func (s *Store) FenceCommits(ctx context.Context, isSelected func(tenant string)
 	return s.environment.RunTasks(len(tenants), maxParallelPageReads, func(index int) error {
 		manifest, err := s.ReadManifest(ctx, tenants[index])
 		if err == nil {
-			_, err = manifest.update(ctx, func(current *Manifest, _ bool) (*root, error) {
-				if current.Version() > manifest.Version() {
-					return nil, nil
-				}
-				return &current.snapshot.Value, nil
-			})
+			err = manifest.advanceVersion(ctx)
 		}
 		if IsDamage(err) {
 			return nil
 		}
 		return err
 	})
+}
+
+// advanceVersion gives the root a new version with the same content, unless it is already newer than m.
+func (m *Manifest) advanceVersion(ctx context.Context) error {
+	_, err := m.update(ctx, func(current *Manifest, _ bool) (*root, error) {
+		if current.Version() > m.Version() {
+			return nil, nil
+		}
+		return &current.snapshot.Value, nil
+	})
+	return err
 }

@@ -75,6 +75,7 @@ func TestRootFormats(t *testing.T) {
 		t.Errorf("v2.root is %+v at version %d, with the error %v; expected %+v at version 6", actual, version, err, expected)
 	}
 	expected.SourceCount = 8
+	expected.DeferralVersion = 5
 	goldentest.RequireCodec(t, "v3.root", expected, func(value root) ([]byte, error) { return rootCodec.Encode(value, 6) },
 		func(data []byte) (root, error) {
 			value, _, err := rootCodec.Decode(data)

@@ -26,6 +26,9 @@ type root struct {
 	RemovalCount uint64
 	// SourceCount counts the IDs that commits have added to Sources.
 	SourceCount uint64
+	// DeferralVersion is the latest version that recorded a deferral because the version marker was corrupt. A marker
+	// counts that deferral when it reaches this version.
+	DeferralVersion uint64
 }
 
 // emptyRootVersion is the version that Begin creates. Its content is always the same, so it needs no mark.
@@ -126,8 +129,8 @@ func (s *Store) readManifest(ctx context.Context, tenant string, previous rootSn
 	}
 	manifest := s.newManifest(tenant, current)
 	manifest.deferred = marker.Value.Deferred
-	if marker.Value.DeferralCount > marker.Value.CoveredDeferralCount {
-		manifest.deferralCount = marker.Value.DeferralCount
+	if count := marker.Value.countDeferrals(&current.Value); count > marker.Value.CoveredDeferralCount {
+		manifest.deferralCount = count
 	}
 	return manifest, nil
 }

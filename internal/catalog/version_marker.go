@@ -28,7 +28,7 @@ type versionMarker struct {
 	Hashes []uint64
 	// Published is a copy of a ledger, from which RebuildLedger restores it.
 	Published model.IDSet
-	// DeferralCount counts the rebuilds and restores after which Deferred may lack a stored section. The manifest covers the
+	// DeferralCount counts the rebuilds, restores and corruptions after which Deferred may lack a stored section. The manifest covers the
 	// sections of the first CoveredDeferralCount.
 	DeferralCount, CoveredDeferralCount uint64
 	// Deferred names the deferred sections that the manifest may lack. Covered names recent ones that it has, or that were abandoned.
@@ -60,6 +60,14 @@ func (m *versionMarker) advance(version, hash uint64) *versionMarker {
 		next.Hashes = append(next.Hashes, m.Hashes[:min(len(m.Hashes), maxMarkedHashes-1)]...)
 	}
 	return &next
+}
+
+// countDeferrals returns DeferralCount, with the deferral that only current records, if there is one.
+func (m *versionMarker) countDeferrals(current *root) uint64 {
+	if current.DeferralVersion > m.Version {
+		return m.DeferralCount + 1
+	}
+	return m.DeferralCount
 }
 
 type markerSnapshot = document.Snapshot[versionMarker]
@@ -152,6 +160,8 @@ func advanceMarker[Value any](marker *versionMarker, written document.Snapshot[V
 	next := marker.advance(written.Version, written.Hash)
 	if published, isLedger := any(written.Value).(model.IDSet); isLedger {
 		next.Published = published.Union(marker.Published)
+	} else if current, isRoot := any(written.Value).(root); isRoot {
+		next.DeferralCount = marker.countDeferrals(&current)
 	}
 	return next
 }

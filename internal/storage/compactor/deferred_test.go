@@ -3,6 +3,7 @@ package compactor
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -10,7 +11,6 @@ import (
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/document"
 	"ringlog/internal/catalog"
-	"ringlog/internal/knownbug"
 	"ringlog/internal/model"
 	"ringlog/internal/storage/verify"
 )
@@ -43,9 +43,6 @@ func (f *fixture) requireQueryable(tenant string, expected bool) {
 func TestDamagedManifestDelaysNoLevel0ObjectAndLosesNoSection(t *testing.T) {
 	for _, prefix := range []string{"manifests/", "versions/manifests/", "page"} {
 		for _, repair := range []string{"rebuild", "restore"} {
-			if repair == "restore" && strings.HasPrefix(prefix, "versions/") {
-				continue // The only repair of a marker is a rebuild.
-			}
 			t.Run(prefix+" "+repair, func(t *testing.T) {
 				runWithFixture(t, func(t *testing.T, f *fixture) {
 					f.publishRecords(f.newRecord(push{damagedTenant, 5, 40, 30 * day}))
@@ -162,15 +159,49 @@ func TestLostDeferredSectionFailsQueriesUntilItIsGivenUp(t *testing.T) {
 
 func TestRestoredVersionMarkerOmitsNoDeferredSection(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		restore := f.corruptDocument("versions/manifests/")
-		requireNoError(t, f.flusher.Publish(t.Context(), f.flushTenants(1, 1)))
-		restore()
-		knownbug.Expect(t, "A version marker that is restored by hand hides lines", func() error {
-			if _, err := f.newCompactor().store.GetManifest(t.Context(), damagedTenant, nil); err == nil {
-				return errors.New("GetManifest succeeds without the deferred section")
+		for _, isAbandoned := range []bool{false, true, false} {
+			if len(f.listKeys("versions/manifests/")) == 0 {
+				requireNoError(t, f.flusher.Publish(t.Context(), f.flushTenants(1, 1)))
 			}
-			return nil
-		})
+			restore := f.corruptObject("versions/manifests/"+damagedTenant, 5)
+			previousKeys := f.listKeys("level0/deferred/")
+			for range 2 {
+				requireNoError(t, f.flusher.Publish(t.Context(), f.flushTenants(1, 1)))
+			}
+			restore()
+			f.requireQueryable(damagedTenant, false)
+			if isAbandoned {
+				// The deferral then ends without a commit of sections.
+				for _, key := range f.listKeys("level0/deferred/") {
+					if !slices.Contains(previousKeys, key) {
+						requireNoError(t, f.bucket.Delete(t.Context(), key))
+					}
+				}
+			}
+			f.runInBackground(time.Minute, f.newCompactor())
+			f.requireQueryable(damagedTenant, true)
+		}
+	})
+}
+
+func TestDeferralBesideACorruptVersionMarkerHidesNoRollbackOfTheRoot(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		key := catalog.ManifestKey(damagedTenant)
+		requireNoError(t, f.flusher.Publish(t.Context(), f.flushTenants(1, 1)))
+		oldRoot, _, err := f.bucket.Get(t.Context(), key, "")
+		requireNoError(t, err)
+		restore := f.corruptDocument("versions/manifests/")
+		requireNoError(t, f.bucket.Put(t.Context(), key, oldRoot))
+		for range 3 {
+			requireNoError(t, f.newCompactor().Publish(t.Context(), f.flushTenants(1, 1)))
+		}
+		restore()
+		if _, err := f.newCompactor().store.ReadManifest(t.Context(), damagedTenant); !errors.Is(err, document.ErrDamaged) {
+			t.Fatalf("ReadManifest returned %v, expected ErrDamaged", err)
+		}
+		requireNoError(t, f.newCompactor().Rebuild(t.Context(), key))
+		f.requireQueryable(damagedTenant, true)
+		f.requireEntries(1)
 	})
 }
 
