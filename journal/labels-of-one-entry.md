@@ -8,8 +8,8 @@ key, exhausted the memory of every replica.
 **Cause.** Only templates had a limit for one entry. Parsers copied every name and value before anything was counted.
 
 **Fix.** The extracted labels of an entry are limited to 8 MiB plus twice its line, counted before they are copied. A log query
-returns such an entry unparsed, with `LabelLimitErr`; a metric query fails. The error is not visible to filters, because they run
-on the few labels that they name, and on columns. For the same reason a metric query first runs only the filters on such an entry,
+returns such an entry unparsed, with `LabelLimitErr`; a metric query fails. Filters run
+on the few labels that they name, and on columns. For that reason a metric query first runs only the filters on such an entry,
 and a block whose columns could exceed the limit is evaluated by rows. Rows and columns can still differ if the labels that the
 *filters* name exceed the limit, which takes at least ten copies of a value of 1 MB: columns may then drop an entry that rows
 report.
@@ -19,6 +19,4 @@ report.
 
 **Cost.** A comparison for each extracted label.
 
-**Follow-up.** An independent tester (a model), on this fix, found that `| __error__=""` did not skip such an entry. It now does
-in a metric query. In a log query the error is still set after the filters, as the documents say: they would otherwise have to
-extract all labels of every line.
+**Follow-up.** An independent tester (a model), on this fix, found that `| __error__=""` did not skip such an entry. [Filters now see the error](filters-missed-label-limit.md).

@@ -10,10 +10,9 @@ detected_level="error"` missed its lines.
 hides the metadata of its name.
 
 **Fix.** The whole line is searched once, if a number is a syslog severity. A top-level number precedes nested fields. The page
-reads a level in any case. The filter remains open: a fix would change a stream label that selectors use.
+reads a level in any case. The filter has [a fix of its own](stream-label-hid-the-level.md).
 
 **Tests.** `TestLevelsOfRealFormats`, and the browser test "a stream label gives the level of its lines".
-`TestLevelFilterMatchesAStreamWithItsOwnSpellingOfTheLevel` is expected to fail.
 
 **Cost.** Stored entries keep their level. Such a line can be stored twice if it has the metadata `detected_level` and is resent
 across the upgrade.

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"ringlog/internal/knownbug"
 	"ringlog/internal/logql"
 	"ringlog/internal/model"
 )
@@ -58,16 +57,44 @@ func TestLabelsOfOneEntryNeedBoundedMemory(t *testing.T) {
 	}
 }
 
-func TestErrorFilterOfALogQueryDropsAnEntryAboveTheLabelLimit(t *testing.T) {
-	entry := model.Entry{Timestamp: second, Line: []byte(longNamesLine)}
-	processor := parseQuery(t, `{app="a"} | json | __error__=""`).Log.NewProcessor()
-	processor.SetStream(makeKey(map[string]string{"app": "a"}))
-	knownbug.Expect(t, "Filters of a log query do not see LabelLimitErr", func() error {
-		if kind := processor.Materialize(&entry).Parsed.Get(model.ErrorLabel); processor.Matches(&entry) && kind != "" {
-			return fmt.Errorf("the filter keeps an entry with %s", kind)
+func TestErrorFiltersSeeTheLabelLimit(t *testing.T) {
+	// Each field of denseLine takes the fewest bytes for its name.
+	denseLine := `{"` + strings.Repeat("k", 1000) + `":{` + joinNumbered(`"%x":1`, 9000) + `},"z":"1"}`
+	for _, test := range []struct {
+		line, stages string
+		isKept       bool
+	}{
+		{longNamesLine, `| json | __error__=""`, false},
+		{longNamesLine, `| json | __error__!=""`, true},
+		{longNamesLine, `| json | z="1" | __error__="LabelLimitErr"`, true},
+		{longNamesLine, `| json | z="2" | __error__="LabelLimitErr"`, false},
+		{longNamesLine, `| json | z="1" and __error_details__=~".*8 MiB.*"`, true},
+		{longNamesLine, `|= "absent" | json | __error__!=""`, false},
+		{longNamesLine, `| __error__="" | json`, true},
+		{longNamesLine, `| json z | __error__="" | json`, true},
+		{longNamesLine, `| json z | __error__!=""`, false},
+		{longNamesLine, `| json | drop __error__ | __error__=""`, true},
+		{denseLine, `| json | __error__!=""`, true},
+		{`{"z":"1"}`, `| json | __error__!=""`, false},
+		{largeValueLine, `| json | __error__=""`, true},
+		{largeValueLine, `| json ` + joinNumbered(`a%d="x"`, 40) + ` | __error__=""`, false},
+		{`{"x":"` + strings.Repeat("v", 12_000) + `"}`, `| json ` + joinNumbered(`a%d="x"`, 800) + ` | __error__!=""`, true},
+		{"v", "| line_format `x={{repeat 500000 __line__}}` | logfmt " + joinNumbered(`a%d="x"`, 40) + ` | __error__!=""`, true},
+	} {
+		run := model.Run{Key: makeKey(map[string]string{"app": "a"}), Entries: []model.Entry{{Timestamp: second, Line: []byte(test.line)}}}
+		processor := parseQuery(t, `{app="a"}`+test.stages).Log.NewProcessor()
+		processor.SetStream(run.Key)
+		if actual := processor.Matches(&run.Entries[0]); actual != test.isKept {
+			t.Errorf("%.80s keeps a line of %d bytes: %v, expected %v", test.stages, len(test.line), actual, test.isKept)
 		}
-		return nil
-	})
+		for form := range 3 {
+			query := `sum(count_over_time({app="a"}` + test.stages + ` | drop __error__ [1m]))`
+			result, err := evaluateCells(t, query, logql.Steps{Start: second, End: second}, logql.Limits{}, append(make([]model.Run, form), run))
+			if actual := len(result.Series) > 0; actual != test.isKept || err != nil {
+				t.Errorf("%.100s in form %d counts a line of %d bytes: %v, with the error %.200v; expected %v", query, form, len(test.line), actual, err, test.isKept)
+			}
+		}
+	}
 }
 
 func TestLabelLimitGivesOneResultOnRowsAndColumns(t *testing.T) {
@@ -82,7 +109,9 @@ func TestLabelLimitGivesOneResultOnRowsAndColumns(t *testing.T) {
 		{line: longNamesLine, query: `count_over_time({app="a"} | json | z="2" [1m])`},
 		{line: longNamesLine, query: `sum by (z) (count_over_time({app="a"} | json | z="1" [1m]))`, expectedSeries: 1},
 		{line: longNamesLine, query: `count_over_time({app="a"} | json | __error__="" [1m])`},
-		{line: longNamesLine, query: `count_over_time({app="a"} | json | __error__!="" [1m])`},
+		{line: longNamesLine, query: `count_over_time({app="a"} | json | __error__!="" [1m])`, expectsError: true},
+		{line: longNamesLine, query: `count_over_time({app="a"} | json | __error__!="" and z="1" | drop __error__ [1m])`, expectsError: true},
+		{line: longNamesLine, query: `count_over_time({app="a"} | json | keep z [1m])`, expectedSeries: 1},
 		{line: repeatedKeyLine, query: `count_over_time({app="a"} | json [1m])`, expectedSeries: 1},
 		{line: largeValueLine, query: `sum by (` + manyNames + `) (count_over_time({app="a"} | json ` + joinNumbered(`a%d="x"`, 40) + ` [1m]))`, expectsError: true},
 	} {

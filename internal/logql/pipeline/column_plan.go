@@ -105,6 +105,7 @@ func (p *Pipeline) NewScanOptions(keys block.KeyRange, timeRange model.TimeRange
 	plan := p.planColumns(output)
 	stored, parsed := plan.listEqualities()
 	options.MetadataEquals = stored
+	options.NeedsSizes = p.sampling != nil && p.sampling.CountsBytes || p.newLimitCheck() != nil
 	if p.sampling == nil && len(parsed) == 0 {
 		// A log query probably returns rows of each block that the scan visits.
 		return options
@@ -121,6 +122,5 @@ func (p *Pipeline) NewScanOptions(keys block.KeyRange, timeRange model.TimeRange
 	// The search for an ID rejects most blocks before their fields are read.
 	options.NeedsFields = options.NeedsFields &&
 		!slices.ContainsFunc(parsed, func(label model.Label) bool { return len(label.Value) >= minSearchedValueBytes })
-	options.NeedsSizes = p.sampling != nil && p.sampling.CountsBytes
 	return options
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/big"
+	"slices"
 	"unsafe"
 
 	"ringlog/internal/logql/syntax"
@@ -34,6 +35,7 @@ func compileLabelFilter(node syntax.LabelFilter) (compiledStage, error) {
 	}
 	compiled := compiledStage{
 		newInstance: newSharedFactory(predicate), addInputs: addInputs, isFilter: true, onlyTests: true, equalities: listEqualities(node),
+		testsError: comparesErrorLabel(node),
 	}
 	if filter, isNumeric := node.(*syntax.NumericFilter); isNumeric && filter.Type == syntax.TypeNumber {
 		compiled.testNumber = func(value float64) bool { return filter.Operator.Compare(value, filter.Value) }
@@ -63,22 +65,39 @@ func compilePredicate(node syntax.LabelFilter, names *[]string) (stage, error) {
 	}
 }
 
+func comparesErrorLabel(node syntax.LabelFilter) bool {
+	if junction, isJunction := node.(*syntax.Junction); isJunction {
+		return slices.ContainsFunc(junction.Terms, comparesErrorLabel)
+	}
+	filter, isStringFilter := node.(*syntax.StringFilter)
+	return isStringFilter && model.IsErrorLabel(filter.Matcher.Name)
+}
+
 func compileStringFilter(matcher model.Matcher) (stage, error) {
 	name := []byte(matcher.Name)
+	matchValue := func(_ *state, value []byte) bool { return matcher.Matches(value) }
 	if matcher.Type == model.MatchRegexp || matcher.Type == model.MatchNotRegexp {
 		// A filter runs for every entry, so it is worth the automaton that a selector does without.
 		expression, err := textsearch.CompileAnchoredRegexp(matcher.Value)
 		if err != nil {
 			return nil, err
 		}
-		return func(s *state) bool {
-			value, _ := s.get(name)
+		matchValue = func(s *state, value []byte) bool {
 			return expression.MatchWithCheckpoints(value, s.checkpoints) == (matcher.Type == model.MatchRegexp)
-		}, nil
+		}
 	}
+	isPositive := matcher.Type == model.MatchEqual || matcher.Type == model.MatchRegexp
 	return func(s *state) bool {
-		value, _ := s.get(name)
-		return matcher.Matches(value)
+		found := s.find(name)
+		if found == nil || found.isRemoved {
+			return matchValue(s, nil)
+		}
+		isMatch := matchValue(s, found.value)
+		if found.hidesLevel && isMatch != isPositive {
+			// A positive filter needs either of the two values, and a negative one both.
+			return matchValue(s, levelValues[found.level])
+		}
+		return isMatch
 	}, nil
 }
 

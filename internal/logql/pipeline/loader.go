@@ -61,6 +61,8 @@ type loader struct {
 	// values holds the included values of the loaded stream, or its whole key if all labels are included.
 	values, nextValues []byte
 	stream             state
+	// hasLevelLabel is true if stream has detected_level.
+	hasLevelLabel bool
 	// version changes whenever the included stream labels do. It is 0 before the first stream.
 	version uint64
 }
@@ -104,6 +106,7 @@ func (l *loader) loadStream() {
 			l.stream.add(name, value, categoryStream)
 		}
 	}
+	l.hasLevelLabel = l.stream.find(levelName) != nil
 }
 
 func (l *loader) addAllStreamLabels(key model.StreamKey) {
@@ -135,6 +138,10 @@ func (l *loader) load(s *state, entry *model.Entry) {
 	s.reset(l.stream.labels)
 	s.startLine(entry.Line)
 	s.timestamp = entry.Timestamp
+	if l.hasLevelLabel {
+		found := s.find(levelName)
+		found.hidesLevel, found.level = true, entry.Level%model.LevelCount
+	}
 	if l.needsLevel {
 		s.add(levelName, levelValues[entry.Level%model.LevelCount], categoryMetadata)
 	}

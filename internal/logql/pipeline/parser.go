@@ -3,6 +3,7 @@ package pipeline
 import (
 	"errors"
 	"slices"
+	"strings"
 	"unicode/utf8"
 
 	"ringlog/internal/logql/syntax"
@@ -18,8 +19,9 @@ func compileParser(node *syntax.Parser) (compiledStage, error) {
 			d.addLine()
 			d.hasParser = true
 		},
-		onlyExtracts: node.Type != syntax.ParserUnpack,
-		isParser:     true,
+		onlyExtracts:   node.Type != syntax.ParserUnpack,
+		isParser:       true,
+		labelExpansion: fieldExpansion + copyExpansion*(len(node.Extractions)+strings.Count(node.Expression, "(")),
 	}
 	var err error
 	switch node.Type {

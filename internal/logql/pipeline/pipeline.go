@@ -40,6 +40,12 @@ type compiledStage struct {
 	// canFail is true for a parser that may set an error. testShape is nil unless a parser can run on shapes.
 	canFail   bool
 	testShape shapeTest
+	// testsError is true for a label filter that compares an error label with a text.
+	testsError bool
+	// labelExpansion bounds the bytes of labels that a parser adds for each byte of the line.
+	labelExpansion int
+	// index is that in Pipeline.stages. It is set by plan.
+	index int
 }
 
 // affectsOnlyLabels reports whether, for the demand after, the stage has no effect but to add labels.
@@ -172,7 +178,8 @@ func (p *Pipeline) isStreamLabel(name string) bool {
 // the demand on the stored entry.
 func (p *Pipeline) plan(output demand, visit func(compiledStage, *demand)) demand {
 	current := output.clone()
-	for _, compiled := range slices.Backward(p.stages) {
+	for index, compiled := range slices.Backward(p.stages) {
+		compiled.index = index
 		if !compiled.isFilter && current.isEmpty() || compiled.affectsOnlyLabels(&current) && !current.readsParsedLabels() {
 			continue
 		}
@@ -189,10 +196,14 @@ type program struct {
 	stages        []stage
 	state         state
 	variesByEntry bool
+	// limitCheck is nil unless a filter must see whether the labels exceed their limit.
+	limitCheck *limitCheck
+	// compiled has an element for each of stages.
+	compiled []compiledStage
 }
 
 func (p *Pipeline) newProgram(output demand) *program {
-	result := &program{lineFilters: p.lineFilters}
+	result := &program{lineFilters: p.lineFilters, limitCheck: p.newLimitCheck()}
 	input := p.plan(output, func(compiled compiledStage, after *demand) {
 		needed := after.getProjection()
 		instance := compiled.newInstance(needed)
@@ -200,7 +211,9 @@ func (p *Pipeline) newProgram(output demand) *program {
 			instance = skipParserIfStored(instance, needed.names)
 		}
 		result.stages = append(result.stages, instance)
+		result.compiled = append(result.compiled, compiled)
 	})
+	slices.Reverse(result.compiled)
 	slices.Reverse(result.stages)
 	result.loader, result.variesByEntry = newLoader(input.getProjection()), input.variesByEntry
 	return result
@@ -233,9 +246,12 @@ func (p *program) matchLine(line []byte) bool {
 }
 
 // runStages runs everything but lineFilters, and leaves the result in p.state. As with other errors, an entry whose labels
-// exceed the limit is kept.
+// exceed the limit is kept, unless a filter drops it for that error.
 func (p *program) runStages(entry *model.Entry) bool {
 	p.loader.load(&p.state, entry)
+	if p.limitCheck != nil {
+		return p.runWithLimitCheck(entry)
+	}
 	return runAll(p.stages, &p.state)
 }
 

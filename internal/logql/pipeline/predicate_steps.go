@@ -61,6 +61,12 @@ func (p *predicate) addSteps() {
 			p.steps = append(p.steps, p.newLineFilterStep(filter))
 		}
 	}
+	if slices.ContainsFunc(slices.Concat(p.plan.leading, p.plan.remaining), plannedStage.testsLevel) {
+		p.steps = append(p.steps, p.deferHiddenLevels)
+	}
+	if check := p.program.limitCheck; check != nil {
+		p.steps = append(p.steps, func() error { return p.deferLongLines(check.maxSafeLineBytes) })
+	}
 	_, equalities := p.plan.listEqualities()
 	for _, planned := range p.plan.leading {
 		if planned.onlyExtracts && len(equalities) > 0 {
@@ -84,6 +90,24 @@ func (p *predicate) addSteps() {
 		lastSteps = []func() error{p.deferAllRows}
 	}
 	p.steps = append(p.steps, lastSteps...)
+}
+
+func (s plannedStage) testsLevel() bool {
+	return s.onlyTests && s.getInputs().names[model.DetectedLevelLabel]
+}
+
+// deferHiddenLevels defers the rows of the streams that have the label detected_level. Its column lacks their levels.
+func (p *predicate) deferHiddenLevels() error {
+	streams, spans := p.rows.GetLabelColumn(model.DetectedLevelLabel), p.rows.Spans
+	if slices.ContainsFunc(spans, func(span block.Span) bool { return streams.Codes[span.Stream] != absentCode }) {
+		p.deferRows(func(row uint32) bool {
+			for row >= spans[0].To {
+				spans = spans[1:]
+			}
+			return streams.Codes[spans[0].Stream] != absentCode
+		})
+	}
+	return nil
 }
 
 // searchLines sets p.marks to whether each accepted row passes filter.

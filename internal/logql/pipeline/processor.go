@@ -72,8 +72,10 @@ func (p *Processor) Matches(entry *model.Entry) bool {
 
 // Materialize returns the final line and all labels of an entry that Matches. The result does not alias entry.
 func (p *Processor) Materialize(entry *model.Entry) Entry {
-	if p.full == nil {
-		p.full = p.pipeline.newProgram(p.pipeline.output)
+	if p.full == nil && p.filter.limitCheck != nil {
+		p.full = p.filter.limitCheck.getFullProgram()
+	} else if p.full == nil {
+		p.full = p.pipeline.newFullProgram()
 	}
 	if len(p.full.stages) == 0 && len(entry.Metadata) == 0 {
 		if stream := p.streams[string(p.key)]; stream != nil && stream.Get(model.DetectedLevelLabel) == "" {

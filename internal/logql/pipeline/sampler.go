@@ -213,11 +213,12 @@ func (s *Sampler[Series]) readsMetadata(entry *model.Entry) bool {
 }
 
 func (s *Sampler[Series]) evaluate(entry *model.Entry) (*Series, float64, error) {
-	if !s.runStages(entry) {
-		return nil, 0, nil
-	}
+	isKept := s.runStages(entry)
 	if s.state.isOverLimit() {
 		return nil, 0, s.checkOversizedEntry(entry)
+	}
+	if !isKept {
+		return nil, 0, nil
 	}
 	if s.state.hasError() {
 		kind, _ := s.state.get(errorName)
@@ -233,20 +234,16 @@ func (s *Sampler[Series]) evaluate(entry *model.Entry) (*Series, float64, error)
 	return series, s.state.value, err
 }
 
-// checkOversizedEntry returns the error for an entry whose labels exceed the limit, unless the filters drop it, either
-// as they do on columns or for its error. They may need few of its labels.
+// checkOversizedEntry returns the error for an entry whose labels exceed the limit, unless the filters drop it. They
+// may need few of its labels.
 func (s *Sampler[Series]) checkOversizedEntry(entry *model.Entry) error {
 	if s.filter == nil {
 		s.filter = s.pipeline.newProgram(demand{})
+		s.filter.limitCheck = s.limitCheck
 	}
 	s.filter.state.checkpoints = s.state.checkpoints
 	s.filter.loader.setStream(s.loader.key)
 	if !s.filter.runStages(entry) {
-		return nil
-	}
-	s.filter.loader.load(&s.filter.state, entry)
-	s.filter.state.setError(errLabelLimit)
-	if !runAll(s.filter.stages, &s.filter.state) {
 		return nil
 	}
 	return status.Errorf(status.InvalidArgument, "pipeline error: %s (%s) in stream %.500s", errLabelLimit.kind, errLabelLimit.details, s.loader.key.Labels())

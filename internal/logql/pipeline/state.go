@@ -41,6 +41,9 @@ type label struct {
 	// isStored is true if the entry was stored with a label of this name. It survives changes and removal.
 	isStored  bool
 	isRemoved bool
+	// hidesLevel is true for an unchanged stream label detected_level. A filter on it also tests level, which is the entry's.
+	hidesLevel bool
+	level      model.Level
 }
 
 // state is the line and the labels of the entry that is passing through the stages. Names and values alias the
@@ -130,7 +133,7 @@ func (s *state) get(name []byte) ([]byte, bool) {
 // set gives the label name a computed value.
 func (s *state) set(name, value []byte) {
 	if found := s.find(name); found != nil {
-		found.value, found.category, found.isRemoved = value, categoryParsed, false
+		found.value, found.category, found.isRemoved, found.hidesLevel = value, categoryParsed, false, false
 	} else {
 		s.labels = append(s.labels, label{name: name, value: value, category: categoryParsed})
 	}
