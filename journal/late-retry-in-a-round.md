@@ -1,4 +1,4 @@
-# A resumed tail omits a retry that a round has dropped as a copy
+# A resumed tail omitted a retry that a round had dropped as a copy
 
 **Found by** the author of the tail's rules (a model), by reading, and shown by a test.
 
@@ -7,11 +7,15 @@
 **Cause.** A tail selects entries by their last arrival. A round or a compaction drops an entry that a checked object has, without rewriting that
 object. If the failed attempt became visible late and was published first, only its arrival remained, which the tail's position had passed.
 
-**Failed attempt.** `231ce69` kept such a copy in the unchecked objects that hold earlier copies (T11), if it arrived, and the checked object was
-written, over 45 s after the stored arrival. Queries stayed exact. An independent tester (a model), on that fix, found two new bugs that need no fault:
-each second import added a copy that no background pass removed, so `/index/stats` gave 80,000 and 120,000 for 40,000 entries, and one
-`admin compact` left 1.95 copies. The fix was undone, since the old bug needs a rare fault and a disconnected tail.
+**Fix.** Such a copy is kept, in the unchecked objects that hold earlier copies (T11), if it arrived over 45 s after the stored one. It is still dropped
+if the stored one was published within 45 s of its arrival, since no position can have passed that unread. The next background compaction merges these
+objects with the checked ones, which keeps both arrivals in one entry. It first splits a joined object, and checks its blocks.
 
-**Lead.** Keep the copy only for as long as a tail can resume before it, or merge it in the background.
+**First attempt.** `231ce69` only kept the copies. An independent tester (a model), on that fix, found that each second import then added a copy for good,
+and that one `admin compact` left 1.95 copies, because the copies of a split object were checked before its blocks. It was undone until the merge existed.
 
-**Test.** `TestFollowerFindsARetryWhoseFailedAttemptIsInACheckedObject`, an expected failure.
+**Tests.** `TestFollowerFindsARetryWhoseFailedAttemptIsInACheckedObject`, `TestOneCompactionMergesALateResendAndKeepsItsArrival`,
+`TestCompactionRewritesACheckedObjectOnceForManyLateResends` and `TestRoundDropsALateResendOfEntriesThatWerePublishedOnTime`.
+
+**Cost.** Such a resend is stored twice until the next compaction pass, which encodes the objects with its copies again, and a joined one twice. So does an
+earlier copy (T11), which only `admin compact` merged before. A manifest's object has a new optional field.

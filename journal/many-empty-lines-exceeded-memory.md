@@ -10,9 +10,11 @@ beyond its class did not displace the cache.
 
 **Fix.** A block of the fast encoding ends at 8,192 entries. The decoder grows to exact capacities and reuses its largest buffer until it is
 collected, a merge sizes a batch of ties once, and the excess of a decode displaces the cache. The peaks were then 232 and 251 MiB.
-A merge still holds all entries of one push, stream and timestamp at once, 130 bytes each, without a reservation.
+A merge still held all entries of one push, stream and timestamp at once, 130 bytes each, without a reservation, and reached 257 MiB beside
+heavy queries. It now ends a batch of 4 MiB within a push too, at a multiple of 8,192 positions.
 
-**Test.** `TestBlockOfEmptyLinesDecodesWithinItsReservation` in `internal/block`, and `TestDecodeOfManyEntriesAllocatesWithinItsEstimate` in
+**Test.** `TestBlockOfEmptyLinesDecodesWithinItsReservation` and `TestMergeBoundsABatchOfOnePushOnOneTimestamp` in `internal/block`, and `TestDecodeOfManyEntriesAllocatesWithinItsEstimate` in
 `internal/push`.
 
-**Cost.** Unpublished lines of under 32 bytes make up to 8 times as many blocks. The format is unchanged.
+**Cost.** Unpublished lines of under 32 bytes make up to 8 times as many blocks. The format is unchanged. If such a push is in two
+sources, each of its batches reads the other copy again.

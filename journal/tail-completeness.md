@@ -30,13 +30,7 @@ entry is reported if no push is repeated or divided. Both passed with `-follow-s
 
 ## What remains
 
-Rules 1 and 4 need the store to keep the arrivals of an entry's copies. It loses one in three cases:
-
-- A round of a large tenant, or a compaction, omits a copy of an entry that a checked object has, and does not rewrite that entry.
-  An attempt to keep such copies failed; see [late-retry-in-a-round.md](late-retry-in-a-round.md).
-- A merge of more than 4 MiB on one timestamp of one stream has written the first copy before it reads the last.
-- A failed attempt that the tail has sent is only on a replica that no longer answers.
-
-The first two can hide a retry from a tail that is disconnected, if the failed attempt is over a minute older and appears meanwhile
-(`TestMergeOfManyTiesKeepsTheLastArrival`). All three can make a tail repeat an entry that its history has evicted,
-if the two attempts were divided differently among the partitions (`TestFollowerOmitsADividedRetryOfAnAttemptThatTheStoreHasLost`). Both tests are expected failures.
+Rules 1 and 4 need the store to keep the arrivals of an entry's copies, as [rounds](late-retry-in-a-round.md) and
+[merges of many ties](late-retry-among-equal-timestamps.md) do. It loses one if a failed attempt that the tail has sent is only on a replica that no longer answers.
+A tail can then repeat an entry that its history has evicted, if the two attempts were divided differently among the partitions
+(`TestFollowerOmitsADividedRetryOfAnAttemptThatTheStoreHasLost`, an expected failure).

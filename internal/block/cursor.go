@@ -1,10 +1,16 @@
 package block
 
-import "ringlog/internal/model"
+import (
+	"slices"
+
+	"ringlog/internal/model"
+)
 
 // cursor is a position in a source.
 type cursor struct {
 	source Source
+	// successors holds the sources after source that peekSuccessor has returned.
+	successors []Source
 	// frames is what the scan expects to read of each block.
 	frames frameSet
 	// index is the current block. The cursor is exhausted when it equals blockCount.
@@ -26,15 +32,28 @@ type cursor struct {
 // hasBlock reports whether c is at a block. After the last block of a source, it moves c to the source's successor.
 func (c *cursor) hasBlock() (bool, error) {
 	for c.index == c.blockCount {
-		successor, err := c.source.getSuccessor()
+		successor, err := c.peekSuccessor(c.source, 0)
 		if successor == nil || err != nil {
 			return false, err
 		}
+		c.successors = slices.Delete(c.successors, 0, 1)
 		if err := c.openSource(successor); err != nil {
 			return false, err
 		}
 	}
 	return true, nil
+}
+
+// peekSuccessor returns the source after previous, or nil. index is 0 for c.source, and grows by one with each successor.
+func (c *cursor) peekSuccessor(previous Source, index int) (Source, error) {
+	if index == len(c.successors) {
+		successor, err := previous.getSuccessor()
+		if successor == nil || err != nil {
+			return nil, err
+		}
+		c.successors = append(c.successors, successor)
+	}
+	return c.successors[index], nil
 }
 
 func (c *cursor) openSource(source Source) (err error) {

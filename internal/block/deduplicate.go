@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// A batch of ties ends after the push with which it reaches tieBatchBytes. Each tie counts tieOverheadBytes and its text.
+	// A batch of ties ends after the pushKey with which it reaches tieBatchBytes. Each tie counts tieOverheadBytes and its text.
 	tieBatchBytes    = 4 << 20
 	tieOverheadBytes = 192
 )
@@ -21,6 +21,8 @@ type tie struct {
 	// The parts of the identity that the head holds. Only ties that agree in all of them can be duplicates.
 	occurrence, lineLength, metadataLength uint32
 	origin                                 uint64
+	// resendDelay is the time from the entry's arrival to the last one of its copies in later batches, or 0.
+	resendDelay int64
 }
 
 func newTie(b *Rows, row uint32) tie {
@@ -65,7 +67,7 @@ func (it *Iterator) mergeTies(timestamp int64) error {
 	slices.SortFunc(it.ties, compareHeadIdentities)
 	start := len(it.run.Entries)
 	if len(it.ties) > cap(it.run.Entries)-start {
-		// A batch holds a whole push. Growing in steps would leave four times its entries as garbage.
+		// Growing in steps would leave four times the batch's entries as garbage.
 		it.run.Entries = slices.Grow(it.run.Entries, countHeadIdentities(it.ties))
 	}
 	for ties := it.ties; len(ties) > 0; {
@@ -132,6 +134,7 @@ func (it *Iterator) emitDistinct(candidates []tie) error {
 			return err
 		}
 		candidate.block.fillEntries(entries[i:i+1], candidate.row, parts)
+		entries[i].ResendDelay = max(entries[i].ResendDelay, candidate.resendDelay)
 	}
 	if !mayHaveDuplicates {
 		return nil

@@ -121,7 +121,7 @@ func (it *Iterator) advance(writer *WriterOptions) *cursor {
 			return top
 		case top.block == nil:
 			it.err = it.openTop()
-		case it.tieHistory.blocks != nil, len(it.active) > 1 && it.active.getSecondRank() == top.timestamp:
+		case it.tieHistory.blockIndexes != nil, len(it.active) > 1 && it.active.getSecondRank() == top.timestamp:
 			it.err = it.mergeTies(top.timestamp)
 		default:
 			it.err = it.emitRows(top)

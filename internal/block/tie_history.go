@@ -11,41 +11,36 @@ import (
 	"ringlog/internal/model"
 )
 
-// pushKey orders the entries of one timestamp by Arrival and Origin, as model.CompareEntries does.
-type pushKey [16]byte
+// positionsPerPushKey is the number of entries of one push and timestamp that a batch does not divide.
+const positionsPerPushKey = 1 << 13
+
+// pushKey orders the entries of one timestamp by Arrival, Origin and a range of Position, as model.CompareEntries does.
+type pushKey [20]byte
 
 func getPushKey(b *Rows, row uint32) (key pushKey) {
 	push := &b.pushes[b.pushIndexes[row]]
 	binary.BigEndian.PutUint64(key[:], uint64(push.arrival)^1<<63)
 	binary.BigEndian.PutUint64(key[8:], push.origin)
+	binary.BigEndian.PutUint32(key[16:], uint32(b.positions[row])/positionsPerPushKey)
 	return key
 }
 
-// tieHistory lets a merge take any number of entries on one timestamp in batches of whole pushes. A copy may arrive long after
-// the first one, so the history records which blocks hold the entries of each origin, and a batch that repeats an origin
-// reads those blocks again. Its memory grows with the pushes, not with their entries.
+func comparePushKeys(a, b pushKey) int { return bytes.Compare(a[:], b[:]) }
+
+// tieHistory lets a merge take any number of entries on one timestamp in batches. A copy may arrive long after the first
+// one, so the history records in advance which blocks hold the entries of each origin, and a batch whose origin is also in
+// another source reads those blocks again. Its memory grows with the pushes, not with their entries.
 type tieHistory struct {
-	// blocks is by getHistoryKey. It is nil unless a further batch of the current timestamp follows.
-	blocks map[uint64][]blockLocation
-	// lastPush ends the previous batch.
-	lastPush pushKey
+	// blockIndexes holds indexes in blocks, by getHistoryKey. It is nil unless a further batch of the current timestamp follows.
+	blockIndexes map[uint64][]int32
+	blocks       []tieBlock
 }
 
-type blockLocation struct {
-	source Source
-	index  int
-}
-
-// tieIdentity identifies an entry among those of one stream and timestamp.
-type tieIdentity struct {
-	origin         uint64
-	occurrence     uint32
-	line, metadata string
-}
-
-func loadTieIdentity(b *Rows, row uint32) (tieIdentity, error) {
-	entry, err := loadEntry(b, row)
-	return tieIdentity{entry.Origin, entry.Occurrence, string(entry.Line), string(entry.Metadata)}, err
+// tieBlock locates a block, and bounds the keys of its rows at the current stream and timestamp.
+type tieBlock struct {
+	source      Source
+	index       int
+	first, last pushKey
 }
 
 func loadEntry(b *Rows, row uint32) (model.Entry, error) {
@@ -58,68 +53,188 @@ func loadEntry(b *Rows, row uint32) (model.Entry, error) {
 	return entries[0], err
 }
 
-// getHistoryKey returns a value that all copies of an entry share. Unrelated entries have the origin 0, so their lines count.
-func getHistoryKey(candidate tie) (uint64, error) {
-	if candidate.origin != 0 {
-		return candidate.origin, nil
-	}
-	entry, err := loadEntry(candidate.block, candidate.row)
-	return xxh3.HashSeed(entry.Line, xxh3.Hash(entry.Metadata)), err
+// hashTieIdentity returns a value that copies among the entries of one stream and timestamp share.
+func hashTieIdentity(entry *model.Entry) uint64 {
+	return xxh3.HashSeed(entry.Line, xxh3.HashSeed(entry.Metadata, entry.Origin)+uint64(entry.Occurrence))
 }
 
-// applyTieHistory removes from it.ties the copies of earlier batches' entries, and records the rest if hasMore is set.
-func (it *Iterator) applyTieHistory(hasMore bool) error {
-	history := &it.tieHistory
-	if history.blocks == nil && !hasMore {
-		return nil
+// getHistoryKey returns a value that all copies of an entry share. Unrelated entries have the origin 0, so their lines count.
+func getHistoryKey(b *Rows, row uint32) (uint64, error) {
+	if origin := b.pushes[b.pushIndexes[row]].origin; origin != 0 {
+		return origin, nil
 	}
-	last := it.ties[len(it.ties)-1]
-	if err := it.dropEarlierCopies(); err != nil || !hasMore {
-		history.blocks = nil
-		return err
+	entry, err := loadEntry(b, row)
+	return hashTieIdentity(&entry), err
+}
+
+// applyTieHistory removes from it.ties the copies of earlier batches' entries, and gives the rest the arrivals of their
+// copies in later batches.
+func (it *Iterator) applyTieHistory(hasMore bool) (err error) {
+	if it.tieHistory.blockIndexes == nil {
+		if !hasMore {
+			return nil
+		}
+		err = it.buildTieHistory()
 	}
-	if history.blocks == nil {
-		history.blocks = map[uint64][]blockLocation{}
+	if err == nil {
+		err = it.compareOtherBatches()
 	}
-	history.lastPush = getPushKey(last.block, last.row)
-	for _, kept := range it.ties {
-		key, err := getHistoryKey(kept)
-		if err != nil {
+	if !hasMore {
+		it.tieHistory = tieHistory{}
+	}
+	return err
+}
+
+// buildTieHistory records the blocks of the first batch, and all later ones with the current stream and timestamp.
+func (it *Iterator) buildTieHistory() error {
+	it.tieHistory.blockIndexes = map[uint64][]int32{}
+	for _, b := range it.consumed {
+		if _, err := it.recordTieBlock(b); err != nil {
 			return err
 		}
-		if location := (blockLocation{kept.block.source, kept.block.Block}); !slices.Contains(history.blocks[key], location) {
-			history.blocks[key] = append(history.blocks[key], location)
+	}
+	for index := range it.cursors {
+		c := &it.cursors[index]
+		if c.block != nil {
+			if _, err := it.recordTieBlock(c.block); err != nil {
+				return err
+			}
+		}
+		if c.index < c.blockCount && c.timestamp <= it.tieTimestamp && bytes.Equal(c.key, it.run.Key) {
+			if err := it.recordUnopenedBlocks(c); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
 }
 
-func (it *Iterator) dropEarlierCopies() error {
-	candidates, isKeyListed := map[tieIdentity][]*tie{}, map[uint64]bool{}
-	var locations []blockLocation
-	for index := range it.ties {
-		candidate := &it.ties[index]
-		key, err := getHistoryKey(*candidate)
-		if err == nil && it.tieHistory.blocks[key] == nil {
+// recordUnopenedBlocks records the blocks of c that it has not opened yet, up to the end of the current timestamp.
+func (it *Iterator) recordUnopenedBlocks(c *cursor) (err error) {
+	source, index, blockCount := c.source, c.index, c.blockCount
+	if c.block != nil {
+		if isLast, _ := it.visitTies(c.block, func(uint32) error { return nil }); isLast {
+			return nil
+		}
+		index++
+	}
+	for successorIndex, isLast := 0, false; err == nil && !isLast; {
+		if index == blockCount {
+			if source, err = c.peekSuccessor(source, successorIndex); source == nil || err != nil {
+				return err
+			}
+			successorIndex, index = successorIndex+1, 0
+			blockCount, err = source.open(c.frames)
 			continue
 		}
-		identity, loadError := loadTieIdentity(candidate.block, candidate.row)
-		if err := cmp.Or(err, loadError); err != nil {
+		if info := source.getInfo(index); info.FirstKey != nil &&
+			cmp.Or(bytes.Compare(info.FirstKey, it.run.Key), cmp.Compare(info.TimeRange.Min, it.tieTimestamp)) > 0 {
+			return nil
+		}
+		err = it.visitTieBlock(source, index, func(b *Rows) (err error) {
+			isLast, err = it.recordTieBlock(b)
+			return err
+		})
+		index++
+	}
+	return err
+}
+
+// recordTieBlock adds b to the history, and reports whether it has an entry after the current stream and timestamp.
+func (it *Iterator) recordTieBlock(b *Rows) (isLast bool, _ error) {
+	history := &it.tieHistory
+	blockIndex := int32(len(history.blocks))
+	return it.visitTies(b, func(row uint32) error {
+		if err := b.Load(PartIdentity); err != nil {
 			return err
 		}
-		candidates[identity] = append(candidates[identity], candidate)
-		if !isKeyListed[key] {
-			isKeyListed[key] = true
-			locations = append(locations, it.tieHistory.blocks[key]...)
+		if len(history.blocks) == int(blockIndex) {
+			history.blocks = append(history.blocks, tieBlock{source: b.source, index: b.Block, first: getPushKey(b, row)})
 		}
-	}
-	isCompared := map[blockLocation]bool{}
-	for _, location := range locations {
-		if isCompared[location] {
+		history.blocks[blockIndex].last = getPushKey(b, row)
+		key, err := getHistoryKey(b, row)
+		if indexes := history.blockIndexes[key]; len(indexes) == 0 || indexes[len(indexes)-1] != blockIndex {
+			history.blockIndexes[key] = append(indexes, blockIndex)
+		}
+		return err
+	})
+}
+
+// visitTies calls visit with each row of b at the current stream and timestamp, and reports whether b has a later one.
+func (it *Iterator) visitTies(b *Rows, visit func(row uint32) error) (hasLaterRow bool, _ error) {
+	var key []byte
+	for _, span := range b.Spans {
+		key = b.keys.appendKey(key[:0], int(span.Stream))
+		if order := bytes.Compare(key, it.run.Key); order > 0 {
+			return true, nil
+		} else if order < 0 {
 			continue
 		}
-		isCompared[location] = true
-		if err := it.dropCopiesOfBlock(location, candidates); err != nil {
+		for row := b.findRow(span, it.tieTimestamp); row < span.To; row++ {
+			if b.Timestamps[row] != it.tieTimestamp {
+				return true, nil
+			}
+			if err := visit(row); err != nil {
+				return false, err
+			}
+		}
+	}
+	return false, nil
+}
+
+// visitTieBlock opens a block that a cursor opens too, so its entries do not count as processed.
+func (it *Iterator) visitTieBlock(source Source, index int, visit func(*Rows) error) error {
+	stats := &it.scanner.stats
+	lineCount, byteCount := stats.LinesProcessed, stats.BytesProcessed
+	b, err := it.scanner.openBlock(source, index)
+	if err != nil {
+		return err
+	}
+	defer b.release()
+	stats.LinesProcessed, stats.BytesProcessed = lineCount, byteCount
+	return visit(b)
+}
+
+// tieBatch is the range of keys of it.ties, and those of them that may have a copy outside it, by hashTieIdentity.
+type tieBatch struct {
+	first, last pushKey
+	candidates  map[uint64][]*tie
+}
+
+func (it *Iterator) compareOtherBatches() error {
+	first, last := it.ties[0], it.ties[len(it.ties)-1]
+	batch := tieBatch{getPushKey(first.block, first.row), getPushKey(last.block, last.row), map[uint64][]*tie{}}
+	type sourceKey struct {
+		source Source
+		key    uint64
+	}
+	hasOtherBlocks, isSelected := map[sourceKey]bool{}, make([]bool, len(it.tieHistory.blocks))
+	for index := range it.ties {
+		candidate := &it.ties[index]
+		key, err := getHistoryKey(candidate.block, candidate.row)
+		if err != nil {
+			return err
+		}
+		isCandidate, isKnown := hasOtherBlocks[sourceKey{candidate.block.source, key}]
+		if !isKnown {
+			isCandidate = it.tieHistory.selectBlocks(key, candidate.block.source, &batch, isSelected)
+			hasOtherBlocks[sourceKey{candidate.block.source, key}] = isCandidate
+		}
+		if !isCandidate {
+			continue
+		}
+		entry, err := loadEntry(candidate.block, candidate.row)
+		if err != nil {
+			return err
+		}
+		identity := hashTieIdentity(&entry)
+		batch.candidates[identity] = append(batch.candidates[identity], candidate)
+	}
+	for index, other := range it.tieHistory.blocks {
+		if !isSelected[index] {
+			continue
+		}
+		if err := it.visitTieBlock(other.source, other.index, func(b *Rows) error { return it.compareBlock(b, &batch) }); err != nil {
 			return err
 		}
 	}
@@ -127,40 +242,50 @@ func (it *Iterator) dropEarlierCopies() error {
 	return nil
 }
 
-// dropCopiesOfBlock clears the block of each candidate that an earlier batch took from location.
-func (it *Iterator) dropCopiesOfBlock(location blockLocation, candidates map[tieIdentity][]*tie) error {
-	b, err := it.scanner.openBlock(location.source, location.index)
-	if err != nil {
-		return err
-	}
-	defer b.release()
-	if err := b.Load(PartIdentity); err != nil {
-		return err
-	}
-	for _, span := range b.Spans {
-		if !bytes.Equal(b.keys.appendKey(nil, int(span.Stream)), it.run.Key) {
-			continue
-		}
-		for row := b.findRow(span, it.tieTimestamp); row < span.To && b.Timestamps[row] == it.tieTimestamp; row++ {
-			if key := getPushKey(b, row); bytes.Compare(key[:], it.tieHistory.lastPush[:]) > 0 {
-				break
-			}
-			identity, err := loadTieIdentity(b, row)
-			if err != nil {
-				return err
-			}
-			for _, duplicate := range candidates[identity] {
-				it.dropDuplicate(duplicate)
-			}
-			delete(candidates, identity)
+// selectBlocks sets isSelected for the blocks that may have a copy, outside batch, of an entry of source with key. It
+// reports whether there is one. A source has no duplicates of its own.
+func (h *tieHistory) selectBlocks(key uint64, source Source, batch *tieBatch, isSelected []bool) (hasBlock bool) {
+	for _, index := range h.blockIndexes[key] {
+		other := &h.blocks[index]
+		if other.source != source && (comparePushKeys(other.first, batch.first) < 0 || comparePushKeys(other.last, batch.last) > 0) {
+			isSelected[index], hasBlock = true, true
 		}
 	}
-	return nil
+	return hasBlock
 }
 
-func (it *Iterator) dropDuplicate(duplicate *tie) {
+// compareBlock clears the block of each candidate that has a copy in b before batch, and raises the resendDelay of each
+// that has one after batch.
+func (it *Iterator) compareBlock(b *Rows, batch *tieBatch) error {
+	_, err := it.visitTies(b, func(row uint32) error {
+		other, err := loadEntry(b, row)
+		if err != nil {
+			return err
+		}
+		key := getPushKey(b, row)
+		isEarlier := comparePushKeys(key, batch.first) < 0
+		if !isEarlier && comparePushKeys(key, batch.last) <= 0 {
+			return nil
+		}
+		for _, candidate := range batch.candidates[hashTieIdentity(&other)] {
+			if candidate.block == nil {
+				continue
+			}
+			switch entry, _ := loadEntry(candidate.block, candidate.row); { // compareOtherBatches has loaded it.
+			case !entry.HasSameIdentity(&other):
+			case isEarlier:
+				it.dropDuplicate(candidate, entry)
+			default:
+				candidate.resendDelay = max(candidate.resendDelay, other.GetLastArrival()-entry.Arrival)
+			}
+		}
+		return nil
+	})
+	return err
+}
+
+func (it *Iterator) dropDuplicate(duplicate *tie, entry model.Entry) {
 	if report := it.scanner.options.OnDuplicate; report != nil {
-		entry, _ := loadEntry(duplicate.block, duplicate.row) // dropEarlierCopies has loaded it.
 		report(it.run.Key, &entry)
 	}
 	it.scanner.stats.Duplicates++

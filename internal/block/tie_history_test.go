@@ -38,12 +38,25 @@ func TestTiesAreMergedInBoundedBatches(t *testing.T) {
 			allRuns = slices.Concat(allRuns, runs)
 			sources = append(sources, object.newSource(object.index.SelectBlocks(ScanOptions{TimeRange: model.AllTime}), 8<<10))
 		}
+		type identity struct {
+			key, line  string
+			origin     uint64
+			occurrence uint32
+		}
+		lastArrivals := map[identity]int64{}
+		for _, e := range flattenRuns(allRuns...) {
+			id := identity{e.Key, e.Line, e.Origin, e.Occurrence}
+			lastArrivals[id] = max(lastArrivals[id], e.Arrival)
+		}
 		merged := Merge(sources, ScanOptions{TimeRange: model.AllTime})
 		defer merged.Close()
 		var actual []keyedEntry
 		for merged.Next() {
 			if count := len(merged.Run().Entries); count > 2*tieBatchBytes/1000 {
 				t.Errorf("a run has %d entries of 1000 bytes", count)
+			}
+			for _, e := range merged.Run().Entries {
+				requireEqual(t, "the last arrival", lastArrivals[identity{string(merged.Run().Key), string(e.Line), e.Origin, e.Occurrence}], e.GetLastArrival())
 			}
 			actual = append(actual, flattenRuns(merged.Run())...)
 		}

@@ -37,13 +37,16 @@ type Object struct {
 	SummaryLength int64 `cbor:"12,keyasint,omitempty"`
 	// PlacementKey is 0 unless the object's writer was chosen by it. Readers call GetPlacementKey.
 	PlacementKey uint64 `cbor:"13,keyasint,omitempty"`
-	// HasEarlierCopies is set if each entry was also in a checked object, but precedes that copy in entry order (T11).
+	// HasEarlierCopies is set if each entry was also in a checked object, but precedes that copy in entry order (T11),
+	// or is a retry that a tail needs.
 	HasEarlierCopies bool `cbor:"14,keyasint,omitempty"`
 	// IsJoined is set if the object has the blocks of several sorted runs. They share no entry, but are not in order.
 	IsJoined bool `cbor:"15,keyasint,omitempty"`
 	// CheckedSince is a version of the manifest from which on checked objects have held all entries of this one.
 	// Commit sets it.
 	CheckedSince uint64 `cbor:"16,keyasint,omitempty"`
+	// IsPublishedOnTime is set if each entry was published before a tail's position could pass its last arrival.
+	IsPublishedOnTime bool `cbor:"17,keyasint,omitempty"`
 }
 
 // objectVersion1 is an Object in a page or a root of format 1.

@@ -35,7 +35,7 @@ func TestFollowerFindsARetryWhoseFailedAttemptIsInACheckedObject(t *testing.T) {
 					f.compactAll()
 				}
 				f.resumeFollower()
-				f.expectLines("A tail omits a late retry of a compacted attempt", "1")
+				f.requireLines("1")
 			})
 		}
 	}

@@ -22,6 +22,9 @@ import (
 // maxPlannedObjects bounds the objects that one background step or one expiry holds in memory.
 const maxPlannedObjects = 1 << 14
 
+// maxExtraPasses bounds the passes with which a forced compaction checks the objects that its first one has left unchecked.
+const maxExtraPasses = 3
+
 // Config configures a Compactor. All fields are required.
 type Config struct {
 	Store     *catalog.Store
@@ -93,12 +96,18 @@ type tenantCompaction struct {
 	isForced      bool
 	// needsSecondPass is set if the final merges or a split leave unchecked objects.
 	needsSecondPass bool
+	// hasEarlierCopies is set if the pass has listed or committed an object with that field. writtenCopies holds the latter.
+	hasEarlierCopies bool
+	writtenCopies    map[catalog.ObjectID]bool
+	// splitDay, unless it is nil, is a day whose unfinished runs need the final merge in any mode.
+	splitDay *int64
 }
 
 // CompactTenant applies retention to the tenant, and merges the sorted runs of each day as far as mode asks.
 func (c *Compactor) CompactTenant(ctx context.Context, tenant string, mode Mode, deletionDelay time.Duration) error {
 	pass := tenantCompaction{
 		Compactor: c, tenant: tenant, retained: model.AllTime, deletionDelay: deletionDelay, isForced: mode == Forced,
+		writtenCopies: map[catalog.ObjectID]bool{},
 	}
 	if err := c.RunExclusively(ctx, tenant, mode, pass.run); err != nil {
 		return fmt.Errorf("compact tenant %q: %w", tenant, err)
@@ -112,9 +121,16 @@ func (p *tenantCompaction) run(ctx context.Context) error {
 	var failures parallel.ErrorSummary
 	failures.Add(p.loadRetention(ctx))
 	failures.Add(p.expireAndMerge(ctx))
-	if p.isForced && p.needsSecondPass {
-		failures.Add(p.repeatStep(ctx, p.replaceLaterCopies))
-		failures.Add(p.expireAndMerge(ctx))
+	if !p.isForced && p.hasEarlierCopies {
+		failures.Add(p.mergeStoredCopies(ctx))
+	}
+	// A further pass may leave copies too. The limit ends the compaction of a tenant whose writers never pause.
+	for passCount := 0; p.isForced && (p.needsSecondPass || p.hasEarlierCopies) && passCount < maxExtraPasses; passCount++ {
+		failures.Add(p.mergeStoredCopies(ctx))
+		p.needsSecondPass, p.hasEarlierCopies = false, false
+		if failures.Add(p.expireAndMerge(ctx)); failures.Err() != nil {
+			break
+		}
 	}
 	return failures.Err()
 }
@@ -160,7 +176,7 @@ func (p *tenantCompaction) findWork(ctx context.Context) (hasExpiredObjects bool
 		if err != nil {
 			return false, nil, err
 		}
-		p.needsSecondPass = p.needsSecondPass || object.HasEarlierCopies
+		p.hasEarlierCopies = p.hasEarlierCopies || object.HasEarlierCopies
 		day := merge.GetDay(object.Section.TimeRange.Max)
 		if summaries[day] == nil {
 			summaries[day] = map[uint64]catalog.Object{}
@@ -188,6 +204,9 @@ func (p *tenantCompaction) findWork(ctx context.Context) (hasExpiredObjects bool
 func (p *tenantCompaction) selectRuns(runs []merge.SortedRun, day int64) (selected []merge.SortedRun, isFinal bool) {
 	if p.isForced {
 		return selectFinalRuns(runs, p.retained), true
+	}
+	if p.splitDay != nil {
+		return selectFinalRuns(runs, model.AllTime), true
 	}
 	return selectBackgroundRuns(runs, day, p.startTime, p.config.Interval)
 }
@@ -228,6 +247,8 @@ func (p *tenantCompaction) mergeDay(ctx context.Context, transaction *catalog.Tr
 		if err != nil {
 			return false, err
 		}
+		// Another node may have written such an object since findWork.
+		p.hasEarlierCopies = p.hasEarlierCopies || object.HasEarlierCopies
 		// Any subset of a sorted run is sorted too, so a partial listing is a valid input.
 		objects = append(objects, object)
 		if !p.isForced && len(objects) == maxPlannedObjects {
@@ -250,5 +271,5 @@ func (p *tenantCompaction) mergeDay(ctx context.Context, transaction *catalog.Tr
 	}
 	err = set.runMerges(ctx, transaction, merges)
 	// A forced pass ends with the merge of everything that it listed, even if new objects keep arriving.
-	return !p.isForced || !set.isLast || isFinished(selected[0]), err
+	return !p.isForced && p.splitDay == nil || !set.isLast || isFinished(selected[0]), err
 }

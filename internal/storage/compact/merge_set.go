@@ -76,7 +76,11 @@ func (r *mergeSet) replaceRuns(ctx context.Context, transaction *catalog.Transac
 	}
 	defer r.commitLock.Release(1)
 	err = r.commitChange(ctx, transaction, removed, output)
-	r.needsSecondPass = r.needsSecondPass || len(transaction.ListUncheckedObjects()) > 0 ||
-		slices.ContainsFunc(output.Objects, func(object catalog.Object) bool { return object.HasEarlierCopies })
+	r.needsSecondPass = r.needsSecondPass || len(transaction.ListUncheckedObjects()) > 0
+	for _, object := range output.Objects {
+		if object.HasEarlierCopies {
+			r.hasEarlierCopies, r.writtenCopies[object.ID] = true, true
+		}
+	}
 	return err
 }

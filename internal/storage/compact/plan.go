@@ -38,7 +38,7 @@ func getSizeTier(size int64) int {
 // constant now ends even if runs keep arriving.
 func selectBackgroundRuns(runs []merge.SortedRun, day int64, now time.Time, interval time.Duration,
 ) (selected []merge.SortedRun, isFinal bool) {
-	runs = slices.DeleteFunc(runs, isFinished)
+	runs = slices.DeleteFunc(runs, func(run merge.SortedRun) bool { return isFinished(run) || run.HasEarlierCopies })
 	if isFinalForm(runs) {
 		return nil, false
 	}
@@ -91,7 +91,7 @@ func isFinalForm(runs []merge.SortedRun) bool {
 func selectFinalRuns(runs []merge.SortedRun, retained model.TimeRange) (unfinished []merge.SortedRun) {
 	for index, run := range runs {
 		switch {
-		case run.Objects[0].IsJoined || run.Objects[0].HasEarlierCopies:
+		case run.Objects[0].IsJoined || run.HasEarlierCopies:
 		case !isFinished(run):
 			unfinished = append(unfinished, run)
 		case run.TimeRange.Min < retained.Min:

@@ -3,9 +3,11 @@ package merge
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"ringlog/internal/block"
 	"ringlog/internal/catalog"
+	"ringlog/internal/memory"
 	"ringlog/internal/model"
 	"ringlog/internal/recovery"
 	"ringlog/internal/storage/probe"
@@ -40,6 +42,30 @@ func CountEntries(ctx context.Context, store *catalog.Store, inputs []Input, tim
 // open blocks. More than block.MinMergeSources inputs that exceed it give block.ErrMemoryLimit.
 func CountEntriesWithin(ctx context.Context, store *catalog.Store, inputs []Input, timeRange model.TimeRange, maxKeyBytes int64,
 	counted ...catalog.Object,
+) (Counts, error) {
+	return countEntries(ctx, store, inputs, timeRange, maxKeyBytes, counted, nil)
+}
+
+// ListSharingObjects returns those of others that have an entry of object.
+func (m *Merger) ListSharingObjects(ctx context.Context, object catalog.Object, others []catalog.Object) ([]catalog.Object, error) {
+	inputs := []Input{NewInput([]catalog.Object{object})}
+	// The prober holds a batch of object's entries, and one block of others.
+	probeBytes := 4 * int64(m.budget.GetWriterOptions(true).BlockBytes)
+	reservation, err := m.config.Memory.Reserve(ctx, memory.Request{
+		Class: memory.Compaction, Tenant: object.Section.Tenant, Bytes: min(EstimateScanMemory(inputs)+probeBytes, m.budget.MergeBytes),
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer reservation.Release()
+	isShared := map[catalog.ObjectID]bool{}
+	_, err = countEntries(ctx, m.store, inputs, model.AllTime, 0, others, func(other *catalog.Object) { isShared[other.ID] = true })
+	return slices.DeleteFunc(slices.Clone(others), func(other catalog.Object) bool { return !isShared[other.ID] }), err
+}
+
+// countEntries is CountEntriesWithin. onCopy is probe.Prober.OnCopy.
+func countEntries(ctx context.Context, store *catalog.Store, inputs []Input, timeRange model.TimeRange, maxKeyBytes int64,
+	counted []catalog.Object, onCopy func(*catalog.Object),
 ) (counts Counts, err error) {
 	defer recovery.RecoverTo(&err)
 	fetch := block.NewFetchFunc(func(key string) block.ReadFunc { return NewBucketReader(ctx, store.Bucket(), key) })
@@ -51,6 +77,7 @@ func CountEntriesWithin(ctx context.Context, store *catalog.Store, inputs []Inpu
 		}
 		return probeError
 	})
+	prober.OnCopy = onCopy
 	merges := [][]Input{inputs}
 	if len(inputs) == 1 && inputs[0][0].IsJoined {
 		if merges, err = listBlockMerges(ctx, store, inputs[0][0]); err != nil {

@@ -20,8 +20,9 @@ type Section struct {
 	IsDense bool          `cbor:"3,keyasint"`
 	// Blocks, if not nil, holds the blocks that the merge needs, and saves it a read of the index.
 	Blocks []block.Info `cbor:"4,keyasint,omitempty"`
-	// IsJoined is that of a tenant object.
-	IsJoined bool `cbor:"5,keyasint,omitempty"`
+	// IsJoined and IsPublishedOnTime are those of a tenant object.
+	IsJoined          bool `cbor:"5,keyasint,omitempty"`
+	IsPublishedOnTime bool `cbor:"6,keyasint,omitempty"`
 	// minKey and maxKey bound the stream keys of a tenant object. They are nil for a level-0 section.
 	minKey, maxKey []byte
 	// Data holds the whole section if it has been prefetched.

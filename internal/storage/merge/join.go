@@ -69,6 +69,7 @@ func (m *localMerge) copyBlocks(ctx context.Context) error {
 	})
 	fetch := block.NewFetchFunc(func(key string) block.ReadFunc { return readers[key] })
 	isJoin := m.Operation == OperationJoin
+	isOnTime := !slices.ContainsFunc(sections, func(stored Section) bool { return !stored.IsPublishedOnTime })
 	for len(refs) > 0 {
 		writer := block.NewObjectWriter(nil, m.budget.GetWriterOptions(true))
 		for isFull := false; len(refs) > 0 && !isFull; refs = refs[1:] {
@@ -77,7 +78,7 @@ func (m *localMerge) copyBlocks(ctx context.Context) error {
 			}
 			isFull = !isJoin || writer.IsIndexFull()
 		}
-		if _, err := m.uploadObject(ctx, writer, catalog.Object{IsChecked: isJoin, IsJoined: isJoin}); err != nil {
+		if _, err := m.uploadObject(ctx, writer, catalog.Object{IsChecked: isJoin, IsJoined: isJoin, IsPublishedOnTime: isOnTime}); err != nil {
 			return err
 		}
 	}

@@ -137,7 +137,7 @@ func (m *Merger) Run(ctx context.Context, job Job) (output Output, err error) {
 		}
 		object.SortedRun = runIDs[key]
 		object.CreatedAt = createdAt
-		object.IsSealed = job.IsSealed || object.HasEarlierCopies
+		object.IsSealed = job.IsSealed && !object.HasEarlierCopies
 	}
 	return output, err
 }

@@ -38,7 +38,8 @@ type SortedRun struct {
 	Size      int64
 	TimeRange model.TimeRange
 	CreatedAt time.Time
-	IsDense   bool
+	// IsDense and HasEarlierCopies are those of each object.
+	IsDense, HasEarlierCopies bool
 	// IsChecked is set if all objects are checked.
 	IsChecked bool
 	RawBytes  int64
@@ -54,6 +55,7 @@ func GroupSortedRuns(objects []catalog.Object) []SortedRun {
 		if index == 0 || object.SortedRun != objects[index-1].SortedRun {
 			runs = append(runs, SortedRun{
 				TimeRange: model.EmptyTimeRange, CreatedAt: time.Unix(object.CreatedAt, 0), IsDense: object.IsDense, IsChecked: true,
+				HasEarlierCopies: object.HasEarlierCopies,
 			})
 		}
 		run := &runs[len(runs)-1]
@@ -89,7 +91,7 @@ func NewInput(objects []catalog.Object) (input Input) {
 	for _, object := range objects {
 		input = append(input, Section{
 			Key: object.Key(), Summary: object.Section, IsDense: object.IsDense, IsJoined: object.IsJoined,
-			minKey: object.MinKey, maxKey: object.MaxKey,
+			IsPublishedOnTime: object.IsPublishedOnTime, minKey: object.MinKey, maxKey: object.MaxKey,
 		})
 	}
 	return input

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sort"
 
@@ -37,11 +38,13 @@ type openOutput struct {
 	outputKey
 	writer      *block.ObjectWriter
 	digestTable []byte
+	// firstArrival is the earliest of the entries' last arrivals.
+	firstArrival int64
 }
 
 // windowWriter divides merged entries among sorted runs by time window, and omits those that a checked object has (T7).
 // An entry that precedes its checked copy in entry order must replace that one in results, so it goes to an unchecked
-// run instead (T11).
+// run instead (T11). So does a probe.LateRetry.
 type windowWriter struct {
 	*localMerge
 	outputs         []openOutput
@@ -109,7 +112,7 @@ func (w *windowWriter) newFinder(ctx context.Context, probed *windowProbe) probe
 		return findInBucket
 	}
 	var entryCount int64
-	return func(objects []catalog.Object, runs []model.Run, visit func([]model.Run)) error {
+	return func(objects []catalog.Object, runs []model.Run, visit probe.VisitFunc) error {
 		for index := range objects {
 			entryCount += objects[index].Section.EntryCount + objectOverheadEntries
 		}
@@ -185,7 +188,7 @@ func (w *windowWriter) writeProbedRun(ctx context.Context, window model.TimeRang
 		switch result {
 		case probe.Absent:
 			absent.Entries = append(absent.Entries, run.Entries[index])
-		case probe.EarlierCopy:
+		case probe.EarlierCopy, probe.LateRetry:
 			earlier.Entries = append(earlier.Entries, run.Entries[index])
 		case probe.Copy:
 			w.output.DuplicateCount++
@@ -207,13 +210,19 @@ func (w *windowWriter) writeRun(ctx context.Context, key outputKey, run model.Ru
 			}
 		}
 		index = len(w.outputs)
-		w.outputs = append(w.outputs, openOutput{outputKey: key, writer: block.NewObjectWriter(nil, w.budget.GetWriterOptions(w.isDense(key)))})
+		w.outputs = append(w.outputs, openOutput{
+			outputKey: key, writer: block.NewObjectWriter(nil, w.budget.GetWriterOptions(w.isDense(key))), firstArrival: math.MaxInt64,
+		})
 		w.outputs[index].writer.Checkpoints = checkpoint.NewCounter(func() error { return w.slot.Checkpoint(ctx) })
 	}
 	if w.hasDigestTables {
 		w.outputs[index].digestTable = probe.AppendDigestRows(w.outputs[index].digestTable, run.Entries)
 	}
-	writer := w.outputs[index].writer
+	output := &w.outputs[index]
+	for entryIndex := range run.Entries {
+		output.firstArrival = min(output.firstArrival, run.Entries[entryIndex].GetLastArrival())
+	}
+	writer := output.writer
 	if err := writer.WriteRun(run); err != nil {
 		return err
 	}
@@ -257,8 +266,9 @@ func (w *windowWriter) closeOutput(ctx context.Context, index int) error {
 	w.outputs = slices.Delete(w.outputs, index, index+1)
 	probed := w.findProbe(output.window)
 	_, err := w.uploadObject(ctx, output.writer, catalog.Object{
-		HasEarlierCopies: output.hasEarlierCopies,
-		IsChecked:        probed != nil && !probed.hasFailed && !output.hasEarlierCopies,
+		HasEarlierCopies:  output.hasEarlierCopies,
+		IsChecked:         probed != nil && !probed.hasFailed && !output.hasEarlierCopies,
+		IsPublishedOnTime: output.firstArrival >= w.environment.Now().Add(-probe.MaxCopyDelay).UnixMicro(),
 	})
 	if err != nil {
 		return err

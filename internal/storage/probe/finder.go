@@ -18,7 +18,10 @@ const (
 
 // Finder passes to visit the entries of objects that have the stream and the fingerprint of an entry of runs. It reads no
 // line or metadata of runs. Both lists of runs are sorted by key, with distinct keys, and visit must not retain its own.
-type Finder func(objects []catalog.Object, runs []model.Run, visit func(stored []model.Run)) error
+type Finder func(objects []catalog.Object, runs []model.Run, visit VisitFunc) error
+
+// VisitFunc receives entries of object.
+type VisitFunc func(object *catalog.Object, stored []model.Run)
 
 // NewFinder returns a Finder that reads objects with fetch. It reads each of their indexes only once, unless their keys
 // exceed maxRetainedKeyBytes.
@@ -30,20 +33,20 @@ func NewFinder(fetch block.FetchFunc) Finder {
 // of that object. An error of verifyObject ends the search.
 func NewVerifyingFinder(fetch block.FetchFunc, verifyObject func(key string) error) Finder {
 	blockLists := map[catalog.ObjectID][]block.Info{}
-	return func(objects []catalog.Object, runs []model.Run, visit func([]model.Run)) error {
-		return visitCandidateRows(blockLists, fetch, objects, runs, func(key string, rows *block.Rows) error {
-			if err := verifyObject(key); err != nil {
+	return func(objects []catalog.Object, runs []model.Run, visit VisitFunc) error {
+		return visitCandidateRows(blockLists, fetch, objects, runs, func(object *catalog.Object, rows *block.Rows) error {
+			if err := verifyObject(object.Key()); err != nil {
 				return err
 			}
-			return visitRows(rows, visit)
+			return visitRows(object, rows, visit)
 		})
 	}
 }
 
 // ListCandidateObjects returns the keys of the objects in which a Finder would find an entry. It reads no line.
 func ListCandidateObjects(fetch block.FetchFunc, objects []catalog.Object, runs []model.Run) (keys []string, err error) {
-	err = visitCandidateRows(map[catalog.ObjectID][]block.Info{}, fetch, objects, runs, func(key string, _ *block.Rows) error {
-		if !slices.Contains(keys, key) {
+	err = visitCandidateRows(map[catalog.ObjectID][]block.Info{}, fetch, objects, runs, func(object *catalog.Object, _ *block.Rows) error {
+		if key := object.Key(); !slices.Contains(keys, key) {
 			keys = append(keys, key)
 		}
 		return nil
@@ -53,7 +56,7 @@ func ListCandidateObjects(fetch block.FetchFunc, objects []catalog.Object, runs 
 
 // visitCandidateRows calls visit for each block with a row that has the stream and the fingerprint of an entry of runs.
 func visitCandidateRows(blockLists map[catalog.ObjectID][]block.Info, fetch block.FetchFunc, objects []catalog.Object, runs []model.Run,
-	visit func(objectKey string, rows *block.Rows) error,
+	visit func(object *catalog.Object, rows *block.Rows) error,
 ) error {
 	set := newSet(runs)
 	for batch := range slices.Chunk(objects, objectsPerBatch) {
@@ -61,10 +64,12 @@ func visitCandidateRows(blockLists map[catalog.ObjectID][]block.Info, fetch bloc
 			return err
 		}
 		var refs []block.Ref
-		for _, object := range batch {
+		var refObjects []*catalog.Object
+		for index, object := range batch {
 			for _, info := range blockLists[object.ID] {
 				if set.Overlaps(info.FirstKey, info.LastKey, info.TimeRange) {
 					refs = append(refs, block.Ref{Object: object.Key(), Info: &info})
+					refObjects = append(refObjects, &batch[index])
 				}
 			}
 		}
@@ -72,7 +77,7 @@ func visitCandidateRows(blockLists map[catalog.ObjectID][]block.Info, fetch bloc
 			if len(rows.Spans) == 0 {
 				return nil
 			}
-			return visit(refs[rows.Block].Object, rows)
+			return visit(refObjects[rows.Block], rows)
 		})
 		if err != nil {
 			return err
@@ -112,7 +117,7 @@ func loadBlockLists(blockLists map[catalog.ObjectID][]block.Info, objects []cata
 }
 
 // visitRows passes the selected rows to visit.
-func visitRows(rows *block.Rows, visit func([]model.Run)) error {
+func visitRows(object *catalog.Object, rows *block.Rows, visit VisitFunc) error {
 	if err := rows.Load(EntryParts); err != nil {
 		return err
 	}
@@ -123,7 +128,7 @@ func visitRows(rows *block.Rows, visit func([]model.Run)) error {
 			runs[index].Entries = append(runs[index].Entries, rows.GetEntry(row))
 		}
 	}
-	visit(runs)
+	visit(object, runs)
 	return nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"time"
 
 	"ringlog/internal/block/frame"
 	"ringlog/internal/catalog"
@@ -15,6 +16,10 @@ const (
 	defaultBatchBytes = 8 << 20
 	// entryBytes is the memory of a buffered entry without its line and metadata.
 	entryBytes = 128
+	// MaxCopyDelay is the minute by which a tail's position lags, less the timeout of a push and the difference between two clocks.
+	// A position can pass an unread copy only if that became visible more than MaxCopyDelay after its arrival, and it precedes
+	// an unread acknowledged copy only if that arrived more than MaxCopyDelay later.
+	MaxCopyDelay = 45 * time.Second
 )
 
 // Result says whether the probed objects have an entry.
@@ -27,6 +32,8 @@ const (
 	Copy
 	// EarlierCopy means that an object has the entry, but the probed copy is the one that results must show (T11).
 	EarlierCopy
+	// LateRetry means that an object has the entry, but that a tail may find it only by the arrival of the probed copy.
+	LateRetry
 )
 
 // EmitFunc receives a run with a result for each entry, or with the error of the probe. It may modify run.Entries, and
@@ -37,6 +44,8 @@ type EmitFunc func(run model.Run, results []Result, probeError error) error
 type Prober struct {
 	// BatchBytes is the memory of the entries that are probed at once.
 	BatchBytes int
+	// OnCopy, if not nil, is called for each probed entry that object has.
+	OnCopy func(object *catalog.Object)
 
 	objects []catalog.Object
 	find    Finder
@@ -119,14 +128,16 @@ func (p *Prober) findCopies(runs []model.Run) ([][]Result, error) {
 	}
 	// orders holds, for each run with a candidate, the indexes of its entries in the order of compareIdentities.
 	orders := make([][]int, len(runs))
-	return results, p.find(objects, runs, func(storedRuns []model.Run) {
+	return results, p.find(objects, runs, func(object *catalog.Object, storedRuns []model.Run) {
 		for _, stored := range storedRuns {
 			index, _ := slices.BinarySearchFunc(runs, stored.Key, func(run model.Run, key model.StreamKey) int { return bytes.Compare(run.Key, key) })
 			if orders[index] == nil {
 				orders[index] = sortByIdentity(runs[index].Entries)
 			}
 			for _, entry := range stored.Entries {
-				markCopy(entry, runs[index].Entries, orders[index], results[index])
+				if markCopy(object, entry, runs[index].Entries, orders[index], results[index]) && p.OnCopy != nil {
+					p.OnCopy(object)
+				}
 			}
 		}
 	})
@@ -161,17 +172,23 @@ func sortByIdentity(entries []model.Entry) []int {
 	return order
 }
 
-// markCopy sets the result of the element of entries that is a copy of stored, if there is one.
-func markCopy(stored model.Entry, entries []model.Entry, order []int, results []Result) {
+// markCopy sets the result of the element of entries that is a copy of stored, an entry of object, and reports whether there is one.
+func markCopy(object *catalog.Object, stored model.Entry, entries []model.Entry, order []int, results []Result) bool {
 	position, isFound := slices.BinarySearchFunc(order, &stored, func(index int, stored *model.Entry) int {
 		return compareIdentities(&entries[index], stored)
 	})
 	if !isFound {
-		return
+		return false
 	}
 	index := order[position]
-	results[index] = Copy
-	if model.CompareEntries(&entries[index], &stored) < 0 {
+	deadline := stored.GetLastArrival() + MaxCopyDelay.Microseconds()
+	switch {
+	case model.CompareEntries(&entries[index], &stored) < 0:
 		results[index] = EarlierCopy
+	case entries[index].GetLastArrival() > deadline && !object.IsPublishedOnTime && time.Unix(object.CreatedAt, 0).UnixMicro() > deadline:
+		results[index] = LateRetry
+	default:
+		results[index] = Copy
 	}
+	return true
 }

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"ringlog/internal/block"
 	"ringlog/internal/catalog"
@@ -171,5 +172,24 @@ func TestCostFollowsProbedEntries(t *testing.T) {
 	results, err = store.probeRuns(t, []model.Run{run})
 	if err != nil || slices.ContainsFunc(results, func(result Result) bool { return result != Copy }) {
 		t.Errorf("a stored entry is not reported as a copy; the error is %v", err)
+	}
+}
+
+func TestOnlyALateRetryOfACopyThatWasStoredLateIsKept(t *testing.T) {
+	for _, test := range []struct {
+		storageDelay, retryDelay, mergedRetryDelay time.Duration
+		expected                                   Result
+	}{
+		{time.Minute, time.Minute, 0, LateRetry},
+		{MaxCopyDelay, time.Hour, 0, Copy},
+		{time.Hour, MaxCopyDelay, 0, Copy},
+		{time.Hour, time.Minute, time.Minute, Copy},
+	} {
+		results := []Result{Absent}
+		markCopy(&catalog.Object{CreatedAt: int64(test.storageDelay.Seconds())}, model.Entry{ResendDelay: test.mergedRetryDelay.Microseconds()},
+			[]model.Entry{{Arrival: test.retryDelay.Microseconds()}}, []int{0}, results)
+		if results[0] != test.expected {
+			t.Errorf("%+v has the result %d", test, results[0])
+		}
 	}
 }
