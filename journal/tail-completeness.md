@@ -32,5 +32,4 @@ entry is reported if no push is repeated or divided. Both passed with `-follow-s
 
 Rules 1 and 4 need the store to keep the arrivals of an entry's copies, as [rounds](late-retry-in-a-round.md) and
 [merges of many ties](late-retry-among-equal-timestamps.md) do. It loses one if a failed attempt that the tail has sent is only on a replica that no longer answers.
-A tail can then repeat an entry that its history has evicted, if the two attempts were divided differently among the partitions
-(`TestFollowerOmitsADividedRetryOfAnAttemptThatTheStoreHasLost`, an expected failure).
+A tail therefore [remembers such entries separately](tail-repeated-a-divided-retry.md).

@@ -7,7 +7,8 @@
 **Cause.** For every entry among evicted timestamps, the tail asked the store for other copies, although its log of pushes could exclude most.
 
 **Fix.** An entry is new if its timestamp lies in no push with an evicted entry. That needs no read. An entry inside such a push still needs
-the bucket: without it, the entry is reported as dropped, and the failed read delays the tail.
+the bucket: without it, the entry is reported as dropped, and the failed read delays the tail. That has no fix in bounded memory, since only the
+store can tell such an entry from a copy. Waiting for the bucket would stop the position, and close the tail after a minute.
 
 **Test.** `TestFollowerNeedsNoBucketForALateEntryBetweenEarlierPushes`.
 

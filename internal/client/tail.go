@@ -122,6 +122,9 @@ func (c *Client) dialTail(ctx context.Context, request TailRequest, position *ta
 	if position.arrival == 0 {
 		parameters.Set("opened_at", strconv.FormatInt(position.start, 10))
 	}
+	if age := position.getAge(); age > 0 {
+		parameters.Set("position_age", FormatDuration(age))
+	}
 	header := http.Header{encodingFlagsHeader: {categorizeLabelsFlag}}
 	const path = "/loki/api/v1/tail"
 	expectedReceipt := c.prepareHeader(header, http.MethodGet, path)
@@ -136,6 +139,7 @@ func (c *Client) dialTail(ctx context.Context, request TailRequest, position *ta
 	case err == nil:
 		if position.start == 0 {
 			position.start, _ = strconv.ParseInt(response.Header.Get(tailOpenedAtHeader), 10, 64) // Without it, the tail opens anew.
+			position.receiptTime = time.Now()
 		}
 		connection.SetReadLimit(maxTailMessageBytes)
 		return connection, nil

@@ -1,9 +1,9 @@
 package client
 
 import (
-	"cmp"
 	"encoding/binary"
 	"slices"
+	"time"
 )
 
 const (
@@ -19,8 +19,10 @@ type tailPosition struct {
 	// start is the time at which the server opened the first connection, in Unix microseconds.
 	start int64
 	// arrival is the server's last position, or 0 until the earlier entries of the request are complete.
-	arrival   int64
-	delivered []deliveredEntry
+	arrival int64
+	// receiptTime is when the client received arrival, or else start.
+	receiptTime time.Time
+	delivered   []deliveredEntry
 	// resent holds the identities of delivered at the start of the current connection. resentTimes counts by timestamp, which
 	// is all that a report of a drop has, those that the connection has yet to send or report.
 	resent      map[uint64]bool
@@ -54,11 +56,22 @@ func (p *tailPosition) advance(frame tailFrame) (message TailMessage) {
 		message.DroppedCount += p.countOmission(dropped.Timestamp)
 	}
 	// A position decreases only if the cluster's time was corrected backward.
-	p.arrival = cmp.Or(frame.Position, p.arrival)
+	if frame.Position != 0 {
+		p.arrival, p.receiptTime = frame.Position, time.Now()
+	}
 	for len(p.delivered) > 0 && p.delivered[0].arrival < p.arrival {
 		p.delivered = p.delivered[1:]
 	}
 	return message
+}
+
+// getAge returns the whole seconds since p.receiptTime, or 0 if there is none. The monotonic clock stops while the machine
+// is suspended, and the wall clock may be corrected backward together with the cluster's, so the larger result counts.
+func (p *tailPosition) getAge() time.Duration {
+	if p.receiptTime.IsZero() {
+		return 0
+	}
+	return max(time.Since(p.receiptTime), time.Since(p.receiptTime.Round(0))).Truncate(time.Second)
 }
 
 // countOmission returns 1 once more entries with timestamp were omitted than earlier connections have delivered.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/coder/websocket"
 
@@ -44,5 +45,23 @@ func TestTailReconnectsAfterATruncatedMessage(t *testing.T) {
 	})
 	if !errors.Is(err, context.Canceled) || !slices.Equal(lines, []string{"line"}) {
 		t.Errorf("expected one line, actual %q and the error %v", lines, err)
+	}
+}
+
+func TestTailResumesWithTheAgeOfItsPosition(t *testing.T) {
+	ages := make(chan string, 1)
+	client := newTestClient(t, RetryPolicy{}, func(writer http.ResponseWriter, request *http.Request) {
+		ages <- request.URL.Query().Get("position_age")
+		writer.WriteHeader(http.StatusBadRequest)
+	})
+	var position tailPosition
+	position.advance(tailFrame{Position: 20})
+	position.receiptTime = position.receiptTime.Add(-time.Hour)
+	position.advance(tailFrame{}) // A frame without a position does not renew it.
+	if _, err := client.dialTail(t.Context(), TailRequest{}, &position, func() {}); err == nil {
+		t.Fatal("expected the status 400")
+	}
+	if age, err := time.ParseDuration(<-ages + "s"); err != nil || age < time.Hour || age > 2*time.Hour {
+		t.Errorf("position_age is %s with the error %v, expected an hour", age, err)
 	}
 }

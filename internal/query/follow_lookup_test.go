@@ -85,3 +85,35 @@ func TestResumedFollowerReadsRecordsWhileItsReplayWaitsForTheBucket(t *testing.T
 	close(isReleased)
 	mustSucceed(0, <-outcome)
 }
+
+func TestResumeWithTheTrueAgeOfItsPositionRepeatsNoEarlierEntry(t *testing.T) {
+	f := newFollowTest(t)
+	f.pushRange(0, 10, 1)
+	f.clock.advance(time.Second)
+	f.openFollower()
+	f.clock.advance(10 * time.Hour)
+	f.resumeWithAge(10*time.Hour + 10*time.Second) // The client's clock is fast by 0.03%.
+	f.requireLines(f.pushRange(0, 20, 1)...)
+}
+
+func TestReplayShowsProgressWhileItSurveysManyObjects(t *testing.T) {
+	const objectCount = 6
+	f := newFollowTest(t)
+	f.setPhaseDivisor(2000)
+	for number := range int64(objectCount) {
+		f.pushRange(0, 10+number, 1)
+		f.flushAll(300)
+	}
+	f.resumeFollower()
+	var emptyBatchCount, entryCount int
+	visit := func(batch tail.Batch) error {
+		if entryCount += len(batch.Entries); entryCount == 0 && batch.IsReplay {
+			emptyBatchCount++
+		}
+		return nil
+	}
+	mustSucceed(0, errors.Join(f.follower.ReadRecords(t.Context(), visit), f.follower.ReadObjects(t.Context(), visit)))
+	if emptyBatchCount < objectCount-1 || entryCount != objectCount {
+		t.Errorf("expected %d entries after a batch for each surveyed object, actual %d after %d batches", objectCount, entryCount, emptyBatchCount)
+	}
+}

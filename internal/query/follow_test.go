@@ -66,8 +66,10 @@ func (f *followTest) openFollower() {
 	f.arrival = f.clock.now.Load()
 }
 
-func (f *followTest) resumeFollower() {
-	f.follower = mustSucceed(tail.Resume(f.queriers[0].Services, f.request, f.follower.GetPosition(), f.limits))
+func (f *followTest) resumeFollower() { f.resumeWithAge(0) }
+
+func (f *followTest) resumeWithAge(positionAge time.Duration) {
+	f.follower = mustSucceed(tail.Resume(f.queriers[0].Services, f.request, f.follower.GetPosition(), positionAge, f.limits))
 }
 
 // pushLine stores one record with a line for each of numbers, which are ascending.

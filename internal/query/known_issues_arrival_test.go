@@ -48,15 +48,36 @@ func (f *followTest) expectLines(issueName string, expected ...string) {
 }
 
 func TestFollowerOmitsADividedRetryOfAnAttemptThatTheStoreHasLost(t *testing.T) {
-	f := newFollowTestWithLimits(t, tinyHistory)
-	f.pushLine(0, f.getArrivalOffset(), 1, 2)
-	f.requireLines("1", "2")
-	f.withLock(func() { clear(f.records) }) // The only replica with the failed attempt stops.
-	f.requireLines(f.pushRange(0, 100, 40)...)
-	arrivalOffset := f.getArrivalOffset()
-	f.pushLine(0, arrivalOffset, 1)
-	f.pushLine(1, arrivalOffset, 2)
-	f.expectLines("A tail repeats a divided retry")
+	for _, hasLaggingReplica := range []bool{false, true} {
+		f := newFollowTestWithLimits(t, tinyHistory)
+		f.pushLine(0, f.getArrivalOffset(), 1, 2)
+		f.keepOneHolder()
+		f.requireLines("1", "2")
+		f.withLock(func() { clear(f.records) }) // The only replica with the failed attempt stops.
+		expected := f.pushRange(0, 100, 40)
+		if hasLaggingReplica {
+			f.keepOneHolder()
+		}
+		f.requireLines(expected...)
+		arrivalOffset := f.getArrivalOffset()
+		f.pushLine(0, arrivalOffset, 1)
+		f.pushLine(1, arrivalOffset, 2)
+		if hasLaggingReplica {
+			f.expectLines("A tail repeats a divided retry")
+		} else {
+			f.requireLines()
+		}
+	}
+}
+
+// keepOneHolder leaves each record on one replica.
+func (f *followTest) keepOneHolder() {
+	f.withLock(func() {
+		for key, record := range f.records {
+			record.listed.Holders = record.listed.Holders[:1]
+			f.records[key] = record
+		}
+	})
 }
 
 func TestFollowerReportsNoSentEntryThatIsResentAfterManyPushes(t *testing.T) {
@@ -77,8 +98,13 @@ func TestLateResumeAfterABackwardCorrectionOmitsNoEntry(t *testing.T) {
 			f.clock.advance(-time.Hour)
 			expected := f.pushRange(0, 30, 1)
 			f.clock.advance(delay)
-			f.resumeFollower()
-			f.expectLines("A late resume omits lines after a clock correction", expected...)
+			closed := f.follower
+			f.resumeWithAge(delay)
+			f.requireLines(expected...)
+			f.requireLines(f.pushRange(0, 40, 1)...)
+			f.follower = closed
+			f.resumeFollower() // The client passes no position_age.
+			f.expectLines("A late resume omits lines after a clock correction", append(expected, "40")...)
 		})
 	}
 }

@@ -15,6 +15,8 @@ import (
 const (
 	// arrivalPageWeight is the weight of sources after which a page ends, however few entries it has.
 	arrivalPageWeight = 64 << 20
+	// maxSurveyedSections is the number of sections after whose survey a page ends without entries, so that the caller sees progress.
+	maxSurveyedSections = 1024
 	// maxClockError bounds the time by which the CreatedAt of an object precedes the arrival of one of its entries.
 	maxClockError = time.Minute
 )
@@ -87,8 +89,8 @@ func (r *ArrivalReader) ReadPage(ctx context.Context, maxBytes int64, visit func
 
 // scanSources returns the next page of r.sources.
 func (r *ArrivalReader) scanSources(ctx context.Context, query *plan.Query, maxBytes int64) (ArrivalPage, error) {
-	if err := r.surveySources(ctx, query); err != nil {
-		return ArrivalPage{}, err
+	if isComplete, err := r.surveySources(ctx, query); err != nil || !isComplete {
+		return ArrivalPage{from: r.next, end: r.next}, err
 	}
 	getRange := func(source plan.Source) model.TimeRange {
 		return r.arrivalRanges[source.GetKey()].Intersect(model.TimeRange{Min: r.next.Arrival, Max: math.MaxInt64})
@@ -111,21 +113,24 @@ func (r *ArrivalReader) scanSources(ctx context.Context, query *plan.Query, maxB
 	return collectPage(ctx, query, parameters, pending)
 }
 
-// surveySources finds the arrival ranges that are not known yet. It keeps its progress after an error.
-func (r *ArrivalReader) surveySources(ctx context.Context, query *plan.Query) error {
+// surveySources finds arrival ranges that are not known yet, and reports whether those are all. It keeps its progress after an error.
+func (r *ArrivalReader) surveySources(ctx context.Context, query *plan.Query) (isComplete bool, _ error) {
 	previous := r.arrivalRanges
 	r.arrivalRanges = make(map[plan.SourceKey]model.TimeRange, len(r.sources))
 	var unknown []plan.Source
+	sectionCount, maxCount := 0, int(maxSurveyedSections/r.service.PhaseDivisor)+1
 	for _, source := range r.sources {
 		if arrivalRange, isKnown := previous[source.GetKey()]; isKnown {
 			r.arrivalRanges[source.GetKey()] = arrivalRange
-		} else {
+		} else if source.Section == nil {
+			unknown = append(unknown, source)
+		} else if sectionCount++; sectionCount <= maxCount {
 			unknown = append(unknown, source)
 		}
 	}
 	parameters := r.service.newReadParameters(&r.request, readArrivalRanges, r.filter)
 	parameters.From = r.next
-	return plan.Scatter(ctx, query, plan.Job[readParameters, readResult]{
+	return sectionCount <= maxCount, plan.Scatter(ctx, query, plan.Job[readParameters, readResult]{
 		Procedure: readProcedure, Sources: unknown, IsLight: true,
 		Prepare: func([]int, int) *readParameters { return &parameters },
 		Collect: func(indexes []int, _ *readParameters, result *readResult) error {

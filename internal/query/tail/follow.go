@@ -24,7 +24,9 @@ const (
 	maxVisibilityDelay = time.Minute
 	// maxPositionLead is how far a position from another node may lie after the clock, unless that was corrected backward.
 	maxPositionLead = time.Second
-	// correctionLookback is how far a resume from a position before such a correction reads back.
+	// clockDriftDivisor gives the part of a position's age by which the client's clock may have drifted.
+	clockDriftDivisor = 1000
+	// correctionLookback is how far a resume from a position before such a correction reads back, beyond the position's age.
 	correctionLookback = 10 * time.Minute
 	// replayStallTimeout is how long the records wait for a replay that gets no page, such as while the bucket is down.
 	replayStallTimeout = 5 * time.Second
@@ -112,8 +114,9 @@ func newFollower(querier *query.Services, request logs.Request, filter logs.Arri
 		records: followedRecords{initial: quorum.Cursor{}, cursor: quorum.Cursor{}},
 		objects: followedObjects{pending: map[string]quorum.ListedObject{}, listed: catalog.Level0Set{}},
 		duplicates: duplicateFilter{
-			history: newHistory(cmp.Or(limits.GenerationSize, generationSize)),
-			pushes:  pushLog{maxCount: cmp.Or(limits.LoggedPushCount, maxLoggedPushes), evictedRange: model.EmptyTimeRange},
+			history:      newHistory(cmp.Or(limits.GenerationSize, generationSize)),
+			unreplicated: newHistory(cmp.Or(limits.GenerationSize, generationSize/2)),
+			pushes:       pushLog{maxCount: cmp.Or(limits.LoggedPushCount, maxLoggedPushes), evictedRange: model.EmptyTimeRange},
 		},
 		progress: followProgress{completeArrival: filter.First},
 	}
@@ -144,14 +147,14 @@ func Follow(ctx context.Context, querier *query.Services, request logs.Request, 
 }
 
 // Resume returns a Follower of each entry of request's query whose last arrival is at least position, whatever its
-// timestamp. position comes from GetPosition, on any node.
-func Resume(querier *query.Services, request logs.Request, position int64, limits Limits) (*Follower, error) {
+// timestamp. position comes from GetPosition, on any node, at least positionAge ago.
+func Resume(querier *query.Services, request logs.Request, position int64, positionAge time.Duration, limits Limits) (*Follower, error) {
 	if err := request.Validate(); err != nil {
 		return nil, err
 	}
 	var futurePosition int64
-	if now := querier.Clock.Now(); position > now.Add(maxPositionLead).UnixMicro() {
-		futurePosition, position = position, now.Add(-correctionLookback).UnixMicro()
+	if issueTime := querier.Clock.Now().Add(-positionAge); position > issueTime.Add(maxPositionLead+positionAge/clockDriftDivisor).UnixMicro() {
+		futurePosition, position = position, issueTime.Add(-correctionLookback).UnixMicro()
 	}
 	f := newFollower(querier, request, logs.ArrivalFilter{First: position, Start: position, HistoryEnd: math.MaxInt64}, limits)
 	f.futurePosition = futurePosition
@@ -161,8 +164,9 @@ func Resume(querier *query.Services, request logs.Request, position int64, limit
 
 // Reopen is Follow as if it had been called at position: its result has only entries that arrived before position, and the
 // Follower reads the others.
-func Reopen(ctx context.Context, querier *query.Services, request logs.Request, position int64, limits Limits) ([]logs.StoredEntry, *Follower, error) {
-	f, err := Resume(querier, request, position, limits)
+func Reopen(ctx context.Context, querier *query.Services, request logs.Request, position int64, positionAge time.Duration, limits Limits,
+) ([]logs.StoredEntry, *Follower, error) {
+	f, err := Resume(querier, request, position, positionAge, limits)
 	if err != nil {
 		return nil, nil, err
 	}

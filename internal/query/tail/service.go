@@ -89,12 +89,18 @@ type Request struct {
 	// OpenedAt, if positive and ResumeFrom is not, is the GetStartPosition of a tail that ended before its first Position. The
 	// new tail sends what that one would have sent.
 	OpenedAt int64
+	// PositionAge is the time since the client received ResumeFrom or OpenedAt, or 0. It shows whether the cluster's time
+	// was corrected backward meanwhile.
+	PositionAge time.Duration
 }
 
 // Open returns a tail that covers every push that begins after Open returns. The caller must Close it.
 func (s *Service) Open(ctx context.Context, request Request) (*Tail, error) {
 	if request.Delay < 0 || request.Delay > MaxDelay {
 		return nil, status.Errorf(status.InvalidArgument, "delay_for is %s; it must be from 0s to %s", request.Delay, MaxDelay)
+	}
+	if request.PositionAge < 0 {
+		return nil, status.Errorf(status.InvalidArgument, "position_age is %s; it must not be negative", request.PositionAge)
 	}
 	if err := s.acquireSlot(request.Tenant); err != nil {
 		return nil, err
@@ -125,10 +131,10 @@ func (s *Service) startFollower(ctx context.Context, request Request) ([]logs.St
 	limits := Limits{GetPageBytes: s.getPageBytes}
 	switch {
 	case request.ResumeFrom > 0:
-		follower, err := Resume(s.querier, search, request.ResumeFrom, limits)
+		follower, err := Resume(s.querier, search, request.ResumeFrom, request.PositionAge, limits)
 		return nil, follower, err
 	case request.OpenedAt > 0:
-		return Reopen(ctx, s.querier, search, request.OpenedAt, limits)
+		return Reopen(ctx, s.querier, search, request.OpenedAt, request.PositionAge, limits)
 	}
 	return Follow(ctx, s.querier, search, limits)
 }

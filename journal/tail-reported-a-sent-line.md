@@ -1,0 +1,16 @@
+# A tail reports a line that it has sent, if it is resent much later
+
+**Found by** the author of the tail's rules (a model), with the model test. This is open.
+
+**Symptom.** A push is resent after 57,000 further pushes. The tail has sent its lines, and now reports them as dropped.
+
+**Cause.** The tail has evicted the lines and the digest of their push. The store shows an earlier copy, but that may be an acknowledged attempt, which the tail
+has sent, or a failed one that appeared late, which it has not. A tail's memory is bounded, so for enough pushes it has the same state in both cases.
+
+| Option | Why not |
+| --- | --- |
+| Omit the lines | The retry of a failed attempt would be omitted silently. |
+| Send them | A resend would be sent twice. |
+| Keep one digest of all evicted pushes, and compare it with the store | Each such resend would read everything that the tail has sent. |
+
+**Test.** `TestFollowerReportsNoSentEntryThatIsResentAfterManyPushes`, an expected failure.
