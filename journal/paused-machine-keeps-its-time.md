@@ -1,4 +1,4 @@
-# A machine that is paused during a bucket outage keeps its old time
+# A machine that was paused during a bucket outage kept its old time
 
 **Found by** an independent tester (a model), on the fixes of clocks and settings.
 
@@ -7,7 +7,12 @@ with 200 and no lines.
 
 **Cause.** The monotonic clock carries the store's last reading, which thus repeats the node's own time and outvotes two peers.
 
-**Fix.** None yet. To the node, the pause looks like a step of both peers. The lead is to omit the store's reading from the vote
-once a read of it has failed and two peers contradict it.
+**Fix.** When the latest peer's clock steps forward, the time is trusted only if a reading from after the step agrees with it.
+Following the peers was rejected: to the node, the pause looks like a wrong step of both peers, in which case that gives the wrong
+answer. 503 is right in both cases. The vote is unchanged, and so are the times by which lines are accepted and expired.
 
-**Tests.** `TestTimeCatchesUpAfterAPauseInABucketOutage`, an expected failure.
+**Tests.** `TestTimeIsNotTrustedAfterAPauseInABucketOutage`, `TestPauseBetweenTheRepliesOfTwoPeersIsNoticed` and
+`TestStepOfPeersLeavesATimeTrustedThatAnotherClockConfirms`.
+
+**Cost.** With fewer than three peers, such a node is unready until the bucket returns or its clock is set and a peer confirms it. So is a
+node whose peers all step forward during an outage. A pause that stops every clock stays unnoticed until a peer answers the next vote, normally within 2 s.

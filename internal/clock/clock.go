@@ -55,6 +55,7 @@ type Clock struct {
 	// lastWall and forwardStepInstant are used only by Run.
 	lastWall           Reading
 	forwardStepInstant time.Time
+	pauseDetector      pauseDetector
 }
 
 // New returns a clock that continues the current time of the wall clock until Run corrects it.
@@ -113,10 +114,14 @@ func (c *Clock) GetLatestTime() time.Time {
 
 // Check returns an error with the code status.Unavailable while Now cannot be trusted, and then starts a vote.
 func (c *Clock) Check() error {
-	if c.decision.Load().isTrusted(c.readWallClock()) {
+	mayBePaused := c.pauseDetector.mayBePaused.Load()
+	if !mayBePaused && c.decision.Load().isTrusted(c.readWallClock()) {
 		return nil
 	}
 	c.voteSignal.Notify()
+	if mayBePaused {
+		return status.Errorf(status.Unavailable, "the clock of a peer has stepped forward, as after a pause of this machine, and no clock has confirmed the time since")
+	}
 	return status.Errorf(status.Unavailable, "no second clock confirms the time; the wall clock differs from the corrected time by %s",
 		c.getWallClockOffset().Round(time.Second))
 }

@@ -2,13 +2,12 @@ package clock_test
 
 import (
 	"context"
-	"fmt"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"ringlog/internal/clock"
-	"ringlog/internal/knownbug"
 )
 
 func readClockWithOffset(offset time.Duration) clock.Reading {
@@ -66,18 +65,58 @@ func TestExpiryNeedsTheReadingOfAPeer(t *testing.T) {
 }
 
 // A hypervisor's pause stops both clocks of a machine, and so the store's retained reading too.
-func TestTimeCatchesUpAfterAPauseInABucketOutage(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := startClock(t, clockErrors{peers: []time.Duration{0, 0}})
-		c.setErrorsAndWait(clockErrors{peers: []time.Duration{time.Hour, time.Hour}, isBucketDown: true})
-		time.Sleep(time.Minute)
-		knownbug.Expect(t, "A machine that is paused during a bucket outage keeps its old time", func() error {
-			if lag := time.Hour - time.Until(c.Now()); c.Check() == nil && lag > time.Second {
-				return fmt.Errorf("the trusted time is %s behind", lag)
+func TestTimeIsNotTrustedAfterAPauseInABucketOutage(t *testing.T) {
+	for _, peerCount := range []int{1, 2} {
+		synctest.Test(t, func(t *testing.T) {
+			c := startClock(t, clockErrors{peers: make([]time.Duration, peerCount)})
+			laterPeers := slices.Repeat([]time.Duration{time.Hour}, peerCount)
+			c.setErrorsAndWait(clockErrors{peers: laterPeers, isBucketDown: true})
+			for range 2 {
+				if c.Check() == nil {
+					t.Errorf("with %d peers, the time is trusted, and is %s behind", peerCount, time.Hour-time.Until(c.Now()))
+				}
+				assertOffset(t, "GetEarliestTime", c.GetEarliestTime(), 0, time.Second)
+				time.Sleep(time.Minute)
 			}
-			return nil
+			c.setErrorsAndWait(clockErrors{bucket: time.Hour, peers: laterPeers})
+			c.assertTrusted(t, time.Hour)
 		})
+	}
+}
+
+func TestPauseBetweenTheRepliesOfTwoPeersIsNoticed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, bucket := clock.New(clock.Config{}), readClockWithOffset(0)
+		for _, offsets := range [][2]time.Duration{{0, 0}, {0, time.Hour}, {time.Hour, time.Hour}} {
+			time.Sleep(time.Second)
+			c.ApplyVote(bucket, []clock.Reading{readClockWithOffset(offsets[0]), readClockWithOffset(offsets[1])})
+			if err := c.Check(); (err == nil) != (offsets[0] == 0) {
+				t.Errorf("with the offsets %v of the peers, Check returned %v", offsets, err)
+			}
+		}
 	})
+}
+
+func TestStepOfPeersLeavesATimeTrustedThatAnotherClockConfirms(t *testing.T) {
+	for name, test := range map[string]struct {
+		steps  []clockErrors
+		offset time.Duration
+	}{
+		"one peer steps in an outage":     {[]clockErrors{{peers: []time.Duration{0, 0}}, {peers: []time.Duration{0, month}, isBucketDown: true}}, 0},
+		"the peers step before an outage": {[]clockErrors{{peers: []time.Duration{0, 0}}, {peers: []time.Duration{month, month}}, {peers: []time.Duration{month, month}, isBucketDown: true}}, 0},
+		"the peers step back":             {[]clockErrors{{peers: []time.Duration{0, 0}}, {peers: []time.Duration{-month, -month}, isBucketDown: true}}, 0},
+		"three peers outvote a pause":     {[]clockErrors{{peers: []time.Duration{0, 0, 0}}, {peers: []time.Duration{month, month, month}, isBucketDown: true}}, month},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := startClock(t, test.steps[0])
+				for _, step := range test.steps[1:] {
+					c.setErrorsAndWait(step)
+				}
+				c.assertTrusted(t, test.offset)
+			})
+		})
+	}
 }
 
 func TestExpiryUsesNoTimeAfterThatOfEveryPeer(t *testing.T) {

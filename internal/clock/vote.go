@@ -212,11 +212,14 @@ func (c *Clock) ApplyVote(bucket Reading, peers []Reading) (isUnanimous bool) {
 	}
 	next.lacksPeerReading = len(peers) > 0 && !next.latestPeer.IsValid()
 	next.isUnanimous = next.isUnanimous && selectedBucket.IsValid() == bucket.IsValid()
+	c.pauseDetector.recordVote(wall.instant, next.latestPeer)
 	previous := c.decision.Load()
 	if previous.isConfirmed && !next.isConfirmed {
+		c.pauseDetector.checkSupport(previous.selected, append(selectedPeers, selectedBucket))
 		return next.isUnanimous
 	}
 	c.decision.Store(&next)
+	c.pauseDetector.checkSupport(next.selected, append(selectedPeers, selectedBucket))
 	wallOffset := next.wall.earliest.Sub(next.selected.earliest)
 	previousWallOffset := previous.wall.earliest.Sub(previous.selected.earliest)
 	if max((wallOffset-previousWallOffset).Abs(), (next.bucketOffset-previous.bucketOffset).Abs()) > tolerance {
