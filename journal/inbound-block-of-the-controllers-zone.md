@@ -1,4 +1,4 @@
-# An inbound block of the controller's zone leaves its other nodes ready
+# An inbound block of the controller's zone left its other nodes ready
 
 **Found by** an independent tester (a model), on the fixes of replicas and the ring.
 
@@ -8,6 +8,7 @@ still ready after 55 s. Its answers were correct.
 **Cause.** A check always probes the last poller. That is the former controller, in the same zone, and one success clears the
 suspicion.
 
-**Fix.** None yet. The lead is not to count a success in the own zone against failures in the others.
+**Fix.** A success within the node's zone does not count if two probes from other zones have failed and no poll has arrived since
+the previous check.
 
-**Tests.** `TestInboundBlockOfTheZoneOfTheLastPollerIsDetected`, an expected failure.
+**Tests.** `TestInboundBlockOfTheZoneOfTheLastPollerIsDetected`.

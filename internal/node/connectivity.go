@@ -62,6 +62,16 @@ func (d *connectivityDetector) observeCheck(reachedCount int, failures []error, 
 	}
 }
 
+// observeProbes is observeCheck for a node in zone. Once polls have ceased, a success within the zone does not outweigh the failures
+// of other zones: it comes from a former controller behind the same block.
+func (d *connectivityDetector) observeProbes(zone string, results []probeResult, pollCount uint64) {
+	reachedCount, failures := countProbeResults(slices.DeleteFunc(slices.Clone(results), func(result probeResult) bool { return result.zone == zone }))
+	if len(failures) < model.QuorumSize || pollCount > d.pollCount {
+		reachedCount, failures = countProbeResults(results)
+	}
+	d.observeCheck(reachedCount, failures, pollCount)
+}
+
 func (d *connectivityDetector) getFault() error {
 	if d.suspicionCount < blockedCheckCount {
 		return nil
@@ -73,24 +83,31 @@ func (d *connectivityDetector) getFault() error {
 func (s *services) watchConnectivity(ctx context.Context) error {
 	var detector connectivityDetector
 	for checkTime := time.Now(); wait.Sleep(ctx, connectivityCheckInterval); {
-		current, replicas := s.rings.Current(), s.getReplicaStatuses()
 		isSuspect := detector.suspicionCount > 0 || detector.wasUnanswered
-		isIdle := len(replicas) == 0 && !isSuspect && time.Since(checkTime) < idleConnectivityCheckInterval
-		// During a local fault, the node refuses probes on purpose.
-		if current == nil || isIdle || s.checkLocalFault() != nil {
-			continue
-		}
-		checkTime = time.Now()
-		reachedCount, failures, pollCount := 1, []error(nil), s.rings.GetRemotePollCount()
-		if detector.getFault() != nil || !controller.HasConnectedPeer(replicas) {
-			reachedCount, failures = s.requestProbes(ctx, selectConnectivityPeers(current, s.identity, s.rings.GetLastPoller()))
-		}
-		detector.observeCheck(reachedCount, failures, pollCount)
-		if ctx.Err() == nil {
-			s.setConnectivityFault(detector.getFault())
+		if isSuspect || time.Since(checkTime) >= idleConnectivityCheckInterval || len(s.getReplicaStatuses()) > 0 {
+			if now := time.Now(); s.checkConnectivity(ctx, &detector) {
+				checkTime = now
+			}
 		}
 	}
 	return nil
+}
+
+// checkConnectivity runs one check, unless the node has no ring or has a local fault, during which it refuses probes on purpose.
+func (s *services) checkConnectivity(ctx context.Context, detector *connectivityDetector) (hasRun bool) {
+	current := s.rings.Current()
+	if current == nil || s.checkLocalFault() != nil {
+		return false
+	}
+	results, pollCount := []probeResult{{isReached: true}}, s.rings.GetRemotePollCount()
+	if detector.getFault() != nil || !controller.HasConnectedPeer(s.getReplicaStatuses()) {
+		results = s.collectProbeResults(ctx, selectConnectivityPeers(current, s.identity, s.rings.GetLastPoller()))
+	}
+	detector.observeProbes(s.identity.Zone, results, pollCount)
+	if ctx.Err() == nil {
+		s.setConnectivityFault(detector.getFault())
+	}
+	return true
 }
 
 func (s *services) setConnectivityFault(fault error) {

@@ -2,13 +2,17 @@ package node
 
 import (
 	"errors"
+	"log/slog"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
-	"ringlog/internal/knownbug"
+	"ringlog/internal/bucket/buckettest"
 	"ringlog/internal/ring"
+	"ringlog/internal/ring/membership"
 	"ringlog/internal/ring/ringtest"
+	"ringlog/internal/wait/waittest"
 )
 
 func TestOnlyAOneWayBlockIsAConnectivityFault(t *testing.T) {
@@ -88,16 +92,60 @@ func TestConnectivityCheckAsksThePollerAndOtherZones(t *testing.T) {
 
 // The former controller shares the zone, so its probe succeeds while those of all other zones fail.
 func TestInboundBlockOfTheZoneOfTheLastPollerIsDetected(t *testing.T) {
-	var detector connectivityDetector
 	failure := errors.New("injected probe failure")
-	for range 2 * blockedCheckCount {
-		detector.observeCheck(1, slices.Repeat([]error{failure}, connectivityPeerCount), 0)
-	}
-	knownbug.Expect(t, "An inbound block of the controller's zone leaves its other nodes ready", func() error {
-		if detector.getFault() == nil {
-			return errors.New("the detector reports no fault")
+	localSuccess, localFailure := probeResult{zone: "own", isReached: true}, probeResult{zone: "own", failure: failure}
+	remoteSuccess, remoteFailure := probeResult{zone: "other", isReached: true}, probeResult{zone: "other", failure: failure}
+	for name, test := range map[string]struct {
+		results           []probeResult
+		isPolled, isFault bool
+	}{
+		"other zones fail":           {[]probeResult{localSuccess, remoteFailure, remoteFailure}, false, true},
+		"the controller still polls": {[]probeResult{localSuccess, remoteFailure, remoteFailure}, true, false},
+		"another zone succeeds":      {[]probeResult{localSuccess, remoteFailure, remoteFailure, remoteSuccess}, false, false},
+		"one remote peer fails":      {[]probeResult{localSuccess, remoteFailure, {zone: "other"}}, false, false},
+		"the cluster has one zone":   {[]probeResult{localSuccess, localFailure, localFailure}, false, false},
+	} {
+		var detector connectivityDetector
+		var pollCount uint64
+		for range blockedCheckCount {
+			if test.isPolled {
+				pollCount++
+			}
+			detector.observeProbes("own", test.results, pollCount)
 		}
-		return nil
+		if fault := detector.getFault(); (fault != nil) != test.isFault {
+			t.Errorf("%s: expected a fault = %t, actual %v", name, test.isFault, fault)
+		}
+	}
+}
+
+func TestLocalFaultIsNoConnectivityFault(t *testing.T) {
+	members := ringtest.NewNodes(3)
+	self := startProbedNode(t, members[0], "self")
+	members[0] = self.identity
+	for index := 1; index < len(members); index++ {
+		members[index] = startProbedNode(t, members[index], "peer").identity
+	}
+	store := buckettest.NewMemory()
+	self.logger = slog.New(slog.DiscardHandler)
+	self.rings = membership.New(membership.Config{Bucket: store, Node: self.identity, Server: self.server, Client: self.client})
+	_, err := ring.Write(t.Context(), store, ring.Stored{}, ringtest.NewRing(t, members))
+	if err = errors.Join(err, self.rings.Refresh(t.Context())); err != nil {
+		t.Fatal(err)
+	}
+	localFault := errors.New("injected local fault")
+	self.readiness.supersession.Store(&localFault)
+	self.server.SetSuspended(true)
+	var detector connectivityDetector
+	for range blockedCheckCount {
+		self.checkConnectivity(t.Context(), &detector)
+	}
+	if fault := self.readiness.connectivityFault.Load(); fault != nil {
+		t.Fatalf("expected no connectivity fault during a local fault, actual %v", *fault)
+	}
+	self.readiness.supersession.Store(nil)
+	waittest.WaitUntil(t, time.Minute, "the refused probes are a fault without a local one", func() bool {
+		return self.checkConnectivity(t.Context(), &detector) && self.readiness.connectivityFault.Load() != nil
 	})
 }
 

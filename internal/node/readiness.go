@@ -141,22 +141,42 @@ func (s *services) checkAdvertisedAddress(ctx context.Context, peers []ring.Node
 
 // requestProbes asks peers to probe this node. It returns how many have reached it, and an error for each other one that has answered.
 func (s *services) requestProbes(ctx context.Context, peers []ring.Node) (reachedCount int, failures []error) {
+	return countProbeResults(s.collectProbeResults(ctx, peers))
+}
+
+// probeResult is the outcome of one peer's probe of this node. A peer that has not answered has neither isReached nor failure.
+type probeResult struct {
+	zone      string
+	isReached bool
+	failure   error
+}
+
+func countProbeResults(results []probeResult) (reachedCount int, failures []error) {
+	for _, result := range results {
+		if result.isReached {
+			reachedCount++
+		} else if result.failure != nil {
+			failures = append(failures, result.failure)
+		}
+	}
+	return reachedCount, failures
+}
+
+func (s *services) collectProbeResults(ctx context.Context, peers []ring.Node) []probeResult {
 	ctx, cancel := context.WithTimeout(ctx, 2*probeTimeout)
 	defer cancel()
 	request := probeBackRequest{NodeID: s.identity.ID, Address: s.identity.RPCAddress, StartToken: s.startToken}
-	failures = make([]error, len(peers))
-	var successCount atomic.Int64
+	results := make([]probeResult, len(peers))
 	var calls sync.WaitGroup
 	for index, peer := range peers {
 		calls.Go(func() {
 			response, err := callPeer[probeBackResponse](ctx, s, peer.GetPeer(), probeBackMethod, request)
-			if err == nil && response.IsReached {
-				successCount.Add(1)
-			} else if err == nil {
-				failures[index] = fmt.Errorf("node %s does not reach this node at its advertised address %s: %s", peer.ID, request.Address, response.Failure)
+			results[index] = probeResult{zone: peer.Zone, isReached: err == nil && response.IsReached}
+			if err == nil && !response.IsReached {
+				results[index].failure = fmt.Errorf("node %s does not reach this node at its advertised address %s: %s", peer.ID, request.Address, response.Failure)
 			}
 		})
 	}
 	calls.Wait()
-	return int(successCount.Load()), slices.DeleteFunc(failures, func(err error) bool { return err == nil })
+	return results
 }
