@@ -23,6 +23,8 @@ type Stop struct {
 	Markers map[model.PartitionID]*replica.StopMarker `json:"markers,omitempty"`
 	// IsFlushed means that every record of the disk is in a level-0 object. Earlier releases never set it.
 	IsFlushed bool `json:"flushed,omitzero"`
+	// WriteStop sets StartToken with IsFlushed. A stop that a later start records again keeps it, which shows that no start has voted since.
+	StartToken string `json:"start_token,omitzero"`
 }
 
 // NewStop returns the stop of a process whose last ring is r, which may be nil. sealed holds each replica's result of Seal.
@@ -51,6 +53,9 @@ func WriteStop(ctx context.Context, store bucket.Bucket, start Start, stop Stop)
 		}
 		if current.Stop != nil {
 			return nil, nil
+		}
+		if stop.IsFlushed {
+			stop.StartToken = start.Token
 		}
 		if withdrawn := current.WithdrawnStop; withdrawn != nil && stop.RingVersion == 0 {
 			stop = *withdrawn // Without a ring, the process has started no replica.

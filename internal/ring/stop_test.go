@@ -30,6 +30,13 @@ func TestStartThatNeverVotesKeepsTheStopMarkers(t *testing.T) {
 		check(err)
 		return start
 	}
+	requireStopToken := func(expected string) {
+		t.Helper()
+		holder, err := ring.ReadHolder(ctx, store, nodes[0].ID)
+		if check(err); holder.Stop.StartToken != expected {
+			t.Fatalf("the stop has the start token %q, expected %q", holder.Stop.StartToken, expected)
+		}
+	}
 	// requireMarkers expects no marker if generation is 0.
 	requireMarkers := func(description string, generation uint64) {
 		t.Helper()
@@ -56,6 +63,10 @@ func TestStartThatNeverVotesKeepsTheStopMarkers(t *testing.T) {
 	requireMarkers("while a querier runs", 3)
 	check(ring.WriteStop(ctx, store, querier, ring.NewStop(current, nil)))
 	requireMarkers("after the querier's stop", 3)
+	requireStopToken("first")
+
+	check(ring.WriteStop(ctx, store, register("second", ring.AllRoles), ring.NewStop(current, nil)))
+	requireStopToken("second")
 
 	register("crashed", ring.AllRoles)
 	_, err = ring.RestoreStop(ctx, store, register("canceled after a crash", ring.AllRoles))

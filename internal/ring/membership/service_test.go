@@ -259,6 +259,20 @@ func TestRunningNodeThatRefusesPollsIsNotDeclaredLost(t *testing.T) {
 	assertCode(t, holder.DeclareLost(t.Context(), faulty.node.ID), status.Conflict)
 }
 
+// A write of the ring takes three requests, so it may take longer than the 5 s of one.
+func TestRingIsWrittenToASlowBucket(t *testing.T) {
+	t.Parallel()
+	store := buckettest.NewMemory()
+	store.SetHook(func(ctx context.Context, operation bucket.Operation, key string, apply func() error) error {
+		if operation == bucket.OperationPutIf && key == ring.Key && !wait.Sleep(ctx, 5500*time.Millisecond) {
+			return ctx.Err()
+		}
+		return apply()
+	})
+	c := &testCluster{t, store, controller.Config{ExpectedNodeCount: 3}, store}
+	waitUntilSettled(t, []*testNode{c.startNode(0), c.startNode(1), c.startNode(2)}, 3)
+}
+
 func TestBucketOutageKeepsTheRingAndDelaysChanges(t *testing.T) {
 	c, nodes := startCluster(t, 4, controller.Config{ExpectedNodeCount: 4})
 	c.bucket.SetHook(func(context.Context, bucket.Operation, string, func() error) error {

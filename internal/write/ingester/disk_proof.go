@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"ringlog/internal/replica"
+	"ringlog/internal/ring"
 	"ringlog/internal/vfs"
 	"ringlog/internal/wait"
 	"ringlog/internal/wal"
@@ -58,16 +59,18 @@ func (d *Disk) readWALFingerprint() (string, error) {
 	return fmt.Sprint(marker.ModificationTime.UnixNano(), "/", position.Inode), errors.Join(markerErr, positionErr)
 }
 
-// wasOverwritten reports whether another program may have written the WAL since the start with previousToken. A change of
-// owner or mode looks the same, so the change time is ignored if that start has flushed everything.
-func (d *Disk) wasOverwritten(previousToken string) (bool, error) {
+// wasOverwritten reports whether another program may have written the WAL since the start that registration replaced. A change
+// of owner or mode looks the same, so the change time is ignored if the last start that may have voted has flushed everything.
+func (d *Disk) wasOverwritten(registration ring.Registration) (bool, error) {
 	position, err := vfs.GetMetadata(wal.GetPositionPath(d.getWALDirectory()))
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil // wal.Open decides whether the directory needs the file.
 	} else if err != nil {
 		return false, err
 	}
-	if position.WasChangedAfterWrite() && d.identity.FlushedStartToken != previousToken {
+	flushedToken, stop := d.identity.FlushedStartToken, registration.PreviousStop
+	isFlushed := flushedToken == registration.PreviousStartToken || flushedToken != "" && stop != nil && stop.StartToken == flushedToken
+	if position.WasChangedAfterWrite() && !isFlushed {
 		return true, nil
 	}
 	fingerprint, err := d.readWALFingerprint()
@@ -79,7 +82,7 @@ func (d *Disk) wasOverwritten(previousToken string) (bool, error) {
 // unchanged if every replica has a marker and all of its notices. The state files then take over the rest of the markers.
 func (i *Ingester) detectOverwrite() (bool, error) {
 	disk, stop := i.config.Disk, i.config.Registration.PreviousStop
-	wasOverwritten, err := disk.wasOverwritten(i.config.Registration.PreviousStartToken)
+	wasOverwritten, err := disk.wasOverwritten(i.config.Registration)
 	if err != nil || !wasOverwritten || disk.identity.WALFingerprint != "" || stop == nil {
 		return wasOverwritten, err
 	}

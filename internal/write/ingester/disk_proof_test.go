@@ -11,6 +11,7 @@ import (
 
 	"ringlog/internal/knownbug"
 	"ringlog/internal/model"
+	"ringlog/internal/vfs"
 	"ringlog/internal/wal"
 )
 
@@ -117,18 +118,48 @@ func TestChangeOfModeAfterAGracefulStopKeepsTheProof(t *testing.T) {
 	}
 }
 
-func TestChangeOfModeAfterACanceledStartKeepsTheProof(t *testing.T) {
+// A copy of the directory from during the second start looks the same. Only the stop shows that this start has not voted since.
+func TestT6ChangeOfModeAfterALaterStartKeepsTheProofOnlyIfThatWasCanceled(t *testing.T) {
+	t.Parallel()
+	for _, scenario := range []string{"canceled", "stopped", "crashed"} {
+		t.Run(scenario, func(t *testing.T) {
+			c := newTestCluster(t, 0)
+			c.appendRecords(1)
+			stop, err := c.nodes[0].ingester.FlushAndSeal(t.Context(), false)
+			c.check(err)
+			registration := &c.nodes[0].registration
+			isSame := c.restartFirstRank(func(previous *Disk) {
+				disk, err := OpenDisk(previous.directory)
+				c.check(err)
+				c.check(errors.Join(disk.PrepareRegistration(registration.PreviousStartToken), disk.Close()))
+				registration.PreviousStartToken, registration.PreviousStop = disk.StartToken(), &stop
+				switch scenario {
+				case "canceled":
+					stop.StartToken = previous.StartToken()
+				case "stopped":
+					stop.StartToken = disk.StartToken()
+				case "crashed":
+					registration.PreviousStop = nil
+				}
+				c.check(os.Chtimes(wal.GetPositionPath(disk.getWALDirectory()), time.Time{}, time.Now().Add(-time.Hour)))
+			})
+			if expected := scenario == "canceled"; isSame != expected {
+				t.Errorf("the disk counts as the same = %t, expected %t", isSame, expected)
+			}
+		})
+	}
+}
+
+func TestChangeOfModeAfterACrashKeepsTheProof(t *testing.T) {
 	c := newTestCluster(t, 0)
 	c.appendRecords(1)
-	_, err := c.nodes[0].ingester.FlushAndSeal(t.Context(), false)
-	c.check(err)
-	registration := &c.nodes[0].registration
-	isSame := c.restartFirstRank(func(previous *Disk) {
-		disk, err := OpenDisk(previous.directory)
-		c.check(err)
-		c.check(errors.Join(disk.PrepareRegistration(registration.PreviousStartToken), disk.Close()))
-		registration.PreviousStartToken = disk.StartToken()
-		c.check(os.Chtimes(wal.GetPositionPath(disk.getWALDirectory()), time.Time{}, time.Now().Add(-time.Hour)))
+	isSame := c.restartFirstRank(func(disk *Disk) {
+		path := wal.GetPositionPath(disk.getWALDirectory())
+		c.waitUntil("the change time is later than the last write", func() bool {
+			c.check(os.Chmod(path, 0o660))
+			metadata, err := vfs.GetMetadata(path)
+			return err == nil && metadata.WasChangedAfterWrite()
+		})
 	})
 	knownbug.Expect(t, "A change of owner can look like a restore", func() error {
 		if !isSame {

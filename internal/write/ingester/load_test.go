@@ -92,6 +92,35 @@ func TestStartRestoresEveryRecordOfManySegments(t *testing.T) {
 	startOnDisk(t, directory, current, recordCount)
 }
 
+// Only a wrong checksum shows corruption. The read of a directory stands in for any other failed read, such as one with EIO.
+func TestUnreadableFileEndsTheStartAndIsKept(t *testing.T) {
+	t.Parallel()
+	for _, pattern := range []string{"identity", "wal/owner", "wal/inventory", "replicas/*.state", "replicas/*.notice"} {
+		t.Run(pattern, func(t *testing.T) {
+			c := newClusterWithAllFiles(t)
+			node := c.nodes[0]
+			isSame := c.restartFirstRank(func(previous *Disk) {
+				paths, _ := filepath.Glob(filepath.Join(previous.directory, pattern))
+				savedPath := filepath.Join(t.TempDir(), "saved")
+				c.check(errors.Join(os.Rename(paths[0], savedPath), os.Mkdir(paths[0], 0o700)))
+				disk, err := OpenDisk(previous.directory)
+				if err == nil {
+					config := node.ingester.config
+					config.Disk, config.Registration = disk, node.registration
+					err = errors.Join((&Ingester{config: config, stored: map[model.PartitionID]*storedReplica{}}).loadDisk(), disk.Close())
+				}
+				if !errors.Is(err, unix.EISDIR) {
+					t.Fatalf("the start returned %v, expected the error of the read", err)
+				}
+				c.check(errors.Join(os.Remove(paths[0]), os.Rename(savedPath, paths[0])))
+			})
+			if !isSame {
+				t.Error("once the file is readable, the disk does not count as the same")
+			}
+		})
+	}
+}
+
 func evictFromPageCache(b *testing.B, pattern string) {
 	paths, _ := filepath.Glob(pattern)
 	for _, path := range paths {
