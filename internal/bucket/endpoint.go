@@ -30,7 +30,9 @@ var errEndpointSilent = fmt.Errorf("it has answered no request for %s", silenceT
 // with the server's own time, so that no wrong clock causes RequestTimeTooSkewed, and it turns every response other
 // than the store's own success into an error.
 type endpoint struct {
-	client         *Client
+	client *Client
+	// regionalHost, if not empty, replaces the host that the library has chosen.
+	regionalHost   string
 	signer         atomic.Pointer[keySigner]
 	hasWaitingRead atomic.Bool
 
@@ -69,6 +71,9 @@ func (e *endpoint) getSigner(secretAccessKey string) *v4.Signer {
 
 func (e *endpoint) RoundTrip(unsigned *http.Request) (*http.Response, error) {
 	request := unsigned.Clone(unsigned.Context())
+	if e.regionalHost != "" {
+		request.Host, request.URL.Host = e.regionalHost, e.regionalHost
+	}
 	state := e.getState()
 	if err := e.signRequest(request, state); err != nil {
 		return nil, err

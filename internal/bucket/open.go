@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
 	"github.com/prometheus/client_golang/prometheus"
 )
 
@@ -66,6 +68,7 @@ func Open(config Config) (*Client, error) {
 
 func (c *Client) openEndpoint(address *url.URL) (*s3Bucket, error) {
 	endpoint := newEndpoint(c)
+	endpoint.regionalHost = c.url.getRegionalHost(address)
 	// The library gets no credentials, because endpoint signs the requests. A fixed region prevents location lookups.
 	// MaxRetries counts attempts: 1 disables the library's retries.
 	core, err := minio.NewCore(address.Host, &minio.Options{
@@ -75,5 +78,18 @@ func (c *Client) openEndpoint(address *url.URL) (*s3Bucket, error) {
 	if err != nil {
 		return nil, fmt.Errorf("bucket endpoint %s: %w", address, err)
 	}
+	core.SetS3EnableDualstack(strings.Contains(address.Host, "dualstack."))
 	return &s3Bucket{core: core, endpoint: endpoint, name: c.url.name, prefix: c.url.prefix, metrics: c.metrics}, nil
+}
+
+// getRegionalHost returns the host of the requests if address is an Amazon endpoint of u.region, and otherwise "". The
+// library replaces such a host from its table of regions, and that of an unknown region by the host of us-east-1.
+func (u bucketURL) getRegionalHost(address *url.URL) string {
+	if !strings.HasPrefix(address.Host, "s3.") || !s3utils.IsAmazonEndpoint(*address) || s3utils.GetRegionFromURL(*address) != u.region {
+		return ""
+	}
+	if s3utils.IsVirtualHostSupported(*address, u.name) {
+		return u.name + "." + address.Host
+	}
+	return address.Host
 }
