@@ -6,8 +6,9 @@
 
 **Cause.** The next owner takes a job only if the earlier ones fail a probe. The probe was an empty task, which never used the bucket.
 
-**Fix.** The probe reads the bucket, unless one has succeeded on that node within 10 s. A node that can read but not write still keeps its jobs.
+**Fix.** The probe reads the bucket, unless one has succeeded on that node within 10 s. It also sends a conditional PUT that cannot apply, so a node that
+can read but not write fails it too. The node that divides the tenants among their owners probes itself as well.
 
-**Test.** `TestJobsOfAnOwnerWithoutTheBucketRunOnTheNextOne`.
+**Tests.** `TestJobsOfAnOwnerWithoutTheBucketRunOnTheNextOne`, `TestJobsOfAnOwnerThatCannotWriteRunOnTheNextOne`.
 
-**Cost.** At most about one GET in 10 s on a probed node. The task's RPC message has a new field.
+**Cost.** At most about one GET and one refused PUT in 10 s on a probed node. The task's RPC message has a new field.

@@ -47,8 +47,9 @@ const (
 	// tenantIndexRefreshCount is how often the tenants are listed in one compaction interval.
 	tenantIndexRefreshCount = 3
 
-	// bucketProbeKey is never written.
+	// bucketProbeKey is never written, because no object has bucketProbeETag.
 	bucketProbeKey      = "cluster/probe"
+	bucketProbeETag     = "00000000000000000000000000000000"
 	bucketProbeInterval = 10 * time.Second
 )
 
@@ -82,7 +83,7 @@ func (c *Compactor) newOwnerSelector() ownerSelector {
 	return ownerSelector{c, map[model.NodeID]bool{c.config.NodeID: true}}
 }
 
-// probeBucket returns nil if a request to the bucket has succeeded within bucketProbeInterval, or succeeds now.
+// probeBucket returns nil if the bucket has accepted a read and a write within bucketProbeInterval, or accepts them now.
 func (c *Compactor) probeBucket(ctx context.Context) error {
 	now := c.environment.MonotonicNow()
 	if last := c.lastBucketProbe.Load(); last != nil && now.Sub(*last) < bucketProbeInterval {
@@ -91,11 +92,15 @@ func (c *Compactor) probeBucket(ctx context.Context) error {
 	if _, _, err := c.store.Bucket().Get(ctx, bucketProbeKey, ""); err != nil && !errors.Is(err, bucket.ErrNotFound) {
 		return err
 	}
+	// A store checks the permission before the condition.
+	if _, err := c.store.Bucket().PutIf(ctx, bucketProbeKey, []byte("probe"), bucketProbeETag); err != nil && !errors.Is(err, bucket.ErrConditionFailed) {
+		return err
+	}
 	c.lastBucketProbe.Store(&now)
 	return nil
 }
 
-// cutAtResponsiveNode returns owners up to and including the first one that responds, and can read the bucket.
+// cutAtResponsiveNode returns owners up to and including the first one that responds, and can read and write the bucket.
 func (s ownerSelector) cutAtResponsiveNode(ctx context.Context, owners []model.NodeID) []model.NodeID {
 	for index, node := range owners {
 		if _, isKnown := s.isResponsive[node]; !isKnown {
@@ -191,6 +196,7 @@ func (c *Compactor) ListTenantsOfOwner(ctx context.Context, owner model.NodeID) 
 		}
 		index.tenantsByOwner, index.listedAt = map[model.NodeID][]string{}, now
 		selector := c.newOwnerSelector()
+		selector.isResponsive[c.config.NodeID] = c.probeBucket(ctx) == nil
 		for _, tenant := range tenants {
 			// An owner that does not respond to this node keeps its tenants too, since the next owner may reach it.
 			for _, node := range selector.cutAtResponsiveNode(ctx, c.config.Cluster.GetOwners(formatTenantJob(tenant), maxBackgroundOwners)) {

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"ringlog/internal/bucket"
-	"ringlog/internal/bucket/buckettest"
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
 	"ringlog/internal/storage/merge"
@@ -139,7 +138,7 @@ func TestMaintenanceOfANodeIsProportionalToItsOwnTenants(t *testing.T) {
 			requireNoError(t, node.Maintain(t.Context()))
 		}
 		// One LIST is of the tenants, and two are of the level-0 objects. Each node probes the bucket once.
-		requireRequests(t, counter, map[bucket.Operation]int{bucket.OperationList: 3, bucket.OperationGet: tenantCount + nodeCount})
+		requireRequests(t, counter, map[bucket.Operation]int{bucket.OperationList: 3, bucket.OperationGet: tenantCount + nodeCount, bucket.OperationPutIf: nodeCount})
 		if actual, expected := cluster.lookupCount.Load(), int64(2*tenantCount+3*nodeCount-1); actual != expected {
 			t.Errorf("a pass of all nodes looked up %d owners, expected %d", actual, expected)
 		}
@@ -173,8 +172,8 @@ func TestGarbageCollectionOfANodeReadsOnlyItsOwnTenants(t *testing.T) {
 		for _, node := range cluster.nodes {
 			requireNoError(t, node.CollectGarbage(t.Context()))
 		}
-		// The node with the tenant index makes the 9 others probe the bucket.
-		requireRequests(t, counter, map[bucket.Operation]int{bucket.OperationList: 1 + 30, bucket.OperationGet: 2*30 + 9})
+		// The node with the tenant index makes all 10 probe the bucket.
+		requireRequests(t, counter, map[bucket.Operation]int{bucket.OperationList: 1 + 30, bucket.OperationGet: 2*30 + 10, bucket.OperationPutIf: 10})
 	})
 }
 
@@ -196,16 +195,58 @@ func TestJobsOfADeadOwnerRunOnTheNextOne(t *testing.T) {
 	})
 }
 
+// faultyBucket is one node's view of a bucket.
+type faultyBucket struct {
+	bucket.Bucket
+	failsReads, failsWrites bool
+}
+
+func runUnlessFailing(isFailing bool, request func() error) error {
+	if isFailing {
+		return errors.New("injected fault")
+	}
+	return request()
+}
+
+func (b *faultyBucket) Get(ctx context.Context, key string, cached bucket.ETag) (data []byte, etag bucket.ETag, err error) {
+	err = runUnlessFailing(b.failsReads, func() error {
+		data, etag, err = b.Bucket.Get(ctx, key, cached)
+		return err
+	})
+	return data, etag, err
+}
+
+func (b *faultyBucket) List(ctx context.Context, prefix string, visit func(bucket.ObjectInfo) error) error {
+	return runUnlessFailing(b.failsReads, func() error { return b.Bucket.List(ctx, prefix, visit) })
+}
+
+func (b *faultyBucket) PutIf(ctx context.Context, key string, data []byte, expected bucket.ETag) (etag bucket.ETag, err error) {
+	err = runUnlessFailing(b.failsWrites, func() error {
+		etag, err = b.Bucket.PutIf(ctx, key, data, expected)
+		return err
+	})
+	return etag, err
+}
+
 func TestJobsOfAnOwnerWithoutTheBucketRunOnTheNextOne(t *testing.T) {
+	requireJobsToLeaveTheOwner(t, true)
+}
+
+func TestJobsOfAnOwnerThatCannotWriteRunOnTheNextOne(t *testing.T) {
+	requireJobsToLeaveTheOwner(t, false)
+}
+
+// requireJobsToLeaveTheOwner makes the commits of the first owner of all jobs fail, and with failsReads also its reads.
+func requireJobsToLeaveTheOwner(t *testing.T, failsReads bool) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		requireNoError(t, f.flusher.Publish(t.Context(), f.flushTenants(1, 1)))
 		orphan := f.flushRecords(2, f.newRecord(push{"tenant-0", 1, 1, time.Minute}))
-		cluster, unreachable := f.newCluster(2), buckettest.NewMemory()
-		cluster.nodes["0"] = f.newCompactorWithConfig(Config{Store: catalog.NewStore(catalog.Config{Bucket: unreachable})})
+		cluster, unreachable := f.newCluster(2), &faultyBucket{Bucket: f.bucket}
+		config := cluster.nodes["0"].config
+		config.Store = catalog.NewStore(catalog.Config{Bucket: unreachable})
+		cluster.nodes["0"] = f.newCompactorWithConfig(config)
 		requireNoError(t, cluster.nodes["1"].Maintain(t.Context()))
-		unreachable.SetHook(func(context.Context, bucket.Operation, string, func() error) error {
-			return errors.New("injected fault")
-		})
+		unreachable.failsReads, unreachable.failsWrites = failsReads, true
 		f.retention = day
 		time.Sleep(2 * day)
 		requireNoError(t, cluster.nodes["1"].Maintain(t.Context()))
