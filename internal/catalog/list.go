@@ -34,11 +34,8 @@ func (m *Manifest) ListLeadingObjects(ctx context.Context, timeRange model.TimeR
 			objects, unread = parent.appendOverlapping(objects, unread, timeRange)
 		}
 		count := limit.selectPages(unread, timeRange, len(objects))
-		pages = make([]*page, count)
-		if err := m.store.environment.RunTasks(count, maxParallelPageReads, func(index int) (err error) {
-			pages[index], err = m.store.getPage(ctx, m.tenant, unread[index].ID)
-			return err
-		}); err != nil {
+		var err error
+		if pages, err = m.getPages(ctx, unread[:count]); err != nil {
 			return nil, timeRange, err
 		}
 		unread = unread[count:]
@@ -57,6 +54,15 @@ func (m *Manifest) ListLeadingObjects(ctx context.Context, timeRange model.TimeR
 		timeRange.Max = unread[0].TimeRange.Min - 1
 	}
 	return slices.DeleteFunc(objects, func(object Object) bool { return !object.Section.TimeRange.Overlaps(timeRange) }), timeRange, nil
+}
+
+func (m *Manifest) getPages(ctx context.Context, references []pageReference) ([]*page, error) {
+	pages := make([]*page, len(references))
+	err := m.store.environment.RunTasks(len(references), maxParallelPageReads, func(index int) (err error) {
+		pages[index], err = m.store.getPage(ctx, m.tenant, references[index].ID)
+		return err
+	})
+	return pages, err
 }
 
 func (p *page) appendOverlapping(objects []Object, children []pageReference, timeRange model.TimeRange) ([]Object, []pageReference) {

@@ -2,23 +2,25 @@ package query_test
 
 import (
 	"context"
-	"fmt"
+	"errors"
+	"strings"
 	"testing"
+	"time"
 
 	"ringlog/internal/catalog"
-	"ringlog/internal/knownbug"
 	"ringlog/internal/memory"
 	"ringlog/internal/model"
 	"ringlog/internal/query/plan"
 	"ringlog/internal/query/wire"
+	"ringlog/internal/status"
 )
 
 // A metric or label query lists all objects of its time range at once.
 func TestListedObjectsAreWithinTheMemoryBudget(t *testing.T) {
-	const objectCount, minObjectBytes = 20_000, 256
+	const maxObjectCount = smallLimitBytes / 4 >> 10
 	c := newSmallCluster(t)
 	transaction := mustSucceed(catalog.NewStore(catalog.Config{Bucket: c.store}).Begin(t.Context(), testTenant))
-	objects := make([]catalog.Object, objectCount)
+	objects := make([]catalog.Object, maxObjectCount+1)
 	for index := range objects {
 		timestamp := testStart + int64(index)
 		objects[index] = transaction.NewObject()
@@ -26,15 +28,40 @@ func TestListedObjectsAreWithinTheMemoryBudget(t *testing.T) {
 	}
 	mustSucceed(transaction.Commit(t.Context(), catalog.Change{Add: objects}))
 	c.publishedThrough = testRange.Max
-	q, request := c.queriers[0], plan.Request{Tenant: testTenant, ResultClass: memory.Aggregate}
-	knownbug.Expect(t, "Long metric and label queries of a very large tenant exceed the memory limit", func() (excess error) {
-		mustSucceed(q.Coordinator.Run(t.Context(), request, func(ctx context.Context, running *plan.Query) error {
-			count := len(mustSucceed(running.TrackSources(ctx, wire.Cell{TimeRange: testRange})).GetSnapshot().Sections)
-			if reservedBytes, _ := q.config.Memory.GetUsage(memory.Listing); reservedBytes < int64(count)*minObjectBytes {
-				excess = fmt.Errorf("the query holds %d objects with a reservation of %d bytes", count, reservedBytes)
+	// listObjects calls whileListed in a query that holds the first count objects.
+	listObjects := func(ctx context.Context, count int, whileListed func()) error {
+		request := plan.Request{Tenant: testTenant, ResultClass: memory.Aggregate}
+		_, err := c.queriers[0].Coordinator.Run(ctx, request, func(ctx context.Context, running *plan.Query) error {
+			tracker, err := running.TrackSources(ctx, wire.Cell{TimeRange: model.TimeRange{Min: testStart, Max: testStart + int64(count) - 1}})
+			if err != nil {
+				return err
 			}
+			if actual := len(tracker.GetSnapshot().Sections); actual != count {
+				t.Errorf("expected %d objects, actual %d", count, actual)
+			}
+			whileListed()
 			return nil
-		}))
-		return excess
-	})
+		})
+		return err
+	}
+	err := listObjects(t.Context(), len(objects), func() {})
+	if err == nil || status.GetCode(err) != status.InvalidArgument || !strings.Contains(err.Error(), "memory limit") {
+		t.Errorf("expected a refusal that names the limit, actual %v", err)
+	}
+	const largeCount = maxObjectCount * 3 / 4
+	for range 2 {
+		err := listObjects(t.Context(), largeCount, func() {
+			if err := listObjects(t.Context(), 100, func() {}); err != nil {
+				t.Errorf("a small query failed beside a large one: %v", err)
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+			defer cancel()
+			if err := listObjects(ctx, largeCount, func() {}); !errors.Is(err, context.DeadlineExceeded) {
+				t.Errorf("expected a second large query to wait, actual %v", err)
+			}
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
 
 	"ringlog/internal/catalog"
 	"ringlog/internal/clock"
@@ -67,6 +68,8 @@ type Coordinator struct {
 	config      Config
 	snapshots   *snapshot.Reader
 	slowWorkers slowWorkers
+	// listQuota is described in list_memory.go.
+	listQuota *semaphore.Weighted
 
 	queries, tasks, messageBytes *prometheus.CounterVec
 	queryDuration                *prometheus.HistogramVec
@@ -82,7 +85,8 @@ func NewCoordinator(config Config) *Coordinator {
 		return prometheus.CounterOpts{Name: "ringlog_querier_" + name, Help: help}
 	}
 	return &Coordinator{
-		config: config,
+		config:    config,
+		listQuota: semaphore.NewWeighted(getListQuotaBytes(config.Memory)),
 		snapshots: snapshot.NewReader(snapshot.Config{
 			Catalog: config.Catalog, Logger: cmp.Or(config.Logger, slog.Default()),
 			CountReplan: factory.NewCounter(describe("replans_total", "Snapshots taken because a source had disappeared.")).Inc,

@@ -21,27 +21,22 @@ const (
 	scanTimePerWeight = time.Nanosecond
 	// unaccountedResultBytes is the size of a result that the reservation of its HTTP request covers.
 	unaccountedResultBytes = 64 << 10
-	// A query lists one record for each budgetBytesPerUnaccountedRecord of the node's memory without a reservation.
-	budgetBytesPerUnaccountedRecord = 64 << 10
 	// restartHeadroom is the multiple of a result's size that a restart reserves, which bounds the restarts.
 	restartHeadroom = 4
 	// maxWorkingFactor is the multiple of the largest result that a query may hold while it computes one: an aggregate, its
 	// surplus copies, and the replies that are not merged yet.
 	maxWorkingFactor = 3
-	// listedRecordBytes approximates the memory that a query holds for each listed record.
-	listedRecordBytes = 256
 )
 
 // Query is the coordinator's state of one query. Its methods are safe for concurrent use, except as noted.
 type Query struct {
-	coordinator     *Coordinator
-	tenant          string
-	isHeavy         bool
-	compiledBytes   int64
-	startTime       time.Time
-	result, listing *memory.Reservation
-	// maxRecordCount is what listing is for.
-	maxRecordCount int
+	coordinator   *Coordinator
+	tenant        string
+	isHeavy       bool
+	compiledBytes int64
+	startTime     time.Time
+	result        *memory.Reservation
+	lists         listMemory
 
 	// mutex guards the remaining fields.
 	mutex      sync.Mutex
@@ -143,10 +138,15 @@ func (q *Query) TrackSources(ctx context.Context, scope wire.Cell) (*snapshot.Tr
 
 // TrackLeadingSources is TrackSources for the part of scope that limit allows.
 func (q *Query) TrackLeadingSources(ctx context.Context, scope wire.Cell, limit catalog.ListLimit) (*snapshot.Tracker, error) {
-	return q.coordinator.snapshots.TrackSources(ctx, snapshot.Request{
+	request := snapshot.Request{
 		Tenant: q.tenant, Keys: scope.Keys, TimeRange: scope.TimeRange, Limit: limit,
 		List: func(ctx context.Context) (quorum.Listing, error) { return q.ListUnpublished(ctx, scope.TimeRange, nil) },
-	})
+	}
+	if limit.ObjectCount == 0 {
+		request.ReserveObjects = q.reserveObjects
+		request.UnaccountedObjectCount = getUnaccountedSourceCount(q.coordinator.config.Memory)
+	}
+	return q.coordinator.snapshots.TrackSources(ctx, request)
 }
 
 // ListUnpublished lists the tenant's records and level-0 objects. It first waits for memory if there are many: during an
@@ -154,25 +154,16 @@ func (q *Query) TrackLeadingSources(ctx context.Context, scope wire.Cell, limit 
 func (q *Query) ListUnpublished(ctx context.Context, timeRange model.TimeRange, cursor quorum.Cursor) (quorum.Listing, error) {
 	config := &q.coordinator.config
 	for {
-		maxRecords := max(q.maxRecordCount, int(config.Memory.GetBudgetBytes()/budgetBytesPerUnaccountedRecord))
+		maxRecords := max(q.lists.maxRecordCount, int(getUnaccountedSourceCount(config.Memory)))
 		listing, err := config.Lister.List(ctx, q.tenant, timeRange, maxRecords, cursor)
 		excess, isTooLarge := errors.AsType[quorum.TooManyRecordsError](err)
 		if !isTooLarge {
 			return listing, err
 		}
-		q.releaseListing()
-		// More records arrive during the wait.
-		q.maxRecordCount = excess.RequiredLimit + excess.RequiredLimit/4
-		size := int64(q.maxRecordCount) * listedRecordBytes
-		if q.listing, err = config.Memory.Reserve(ctx, memory.Request{Class: memory.Listing, Tenant: q.tenant, Bytes: size, Priority: size}); err != nil {
+		if err := q.reserveRecords(ctx, excess.RequiredLimit); err != nil {
 			return quorum.Listing{}, err
 		}
 	}
-}
-
-func (q *Query) releaseListing() {
-	q.listing.Release()
-	q.maxRecordCount = 0
 }
 
 // getHeader returns the header of a task of the given weight. Its priority is the time by which it should finish, so that

@@ -49,6 +49,10 @@ type Request struct {
 	Limit catalog.ListLimit
 	// List returns the result of quorum.Client.List for Tenant and TimeRange.
 	List func(context.Context) (quorum.Listing, error)
+	// ReserveObjects, if not nil, is called before a listing of over UnaccountedObjectCount objects, with an upper bound of their
+	// number. Its error is that of the snapshot. It disregards Limit.
+	ReserveObjects         func(ctx context.Context, count int64) error
+	UnaccountedObjectCount int64
 }
 
 // Reader takes the snapshots of one node's queries. It is safe for concurrent use.
@@ -126,6 +130,15 @@ func (r *Reader) addTenantObjects(ctx context.Context, request Request, sources 
 	const maxAttempts = 3
 	for attempt := 1; ; attempt++ {
 		manifest, err := r.config.Catalog.GetManifest(ctx, request.Tenant, marks)
+		var count int64
+		if err == nil && request.ReserveObjects != nil {
+			count, err = manifest.EstimateObjectCount(ctx, request.TimeRange, request.UnaccountedObjectCount)
+		}
+		if count > request.UnaccountedObjectCount {
+			if err := request.ReserveObjects(ctx, count); err != nil {
+				return nil, err
+			}
+		}
 		var objects []catalog.Object
 		if err == nil {
 			objects, sources.TimeRange, err = manifest.ListLeadingObjects(ctx, request.TimeRange, request.Limit)
