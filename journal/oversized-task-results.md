@@ -13,4 +13,4 @@ Other such tasks release everything and wait for the permit. The refusal is gone
 
 **Tests.** `TestLineOfAlmostTheResultLimitIsReturnedToConcurrentQueries`, `TestMetricQueryHasTheWholeResultLimitInEachState`.
 
-**Cost.** Such tasks run one after another on a node, in arrival order over all tenants.
+**Cost.** Such tasks run one after another on a node. [Tenants take turns](oversized-results-queued-behind-one-tenant.md).

@@ -27,7 +27,20 @@ func (s *jsonStream) flushFullChunk() {
 
 func (s *jsonStream) writeRaw(text string) { s.buffer = append(s.buffer, text...) }
 
-func (s *jsonStream) writeString(text string) { s.buffer = appendJSONString(s.buffer, text) }
+// writeString sends a long text in chunks, since its escaped form can have six times its size.
+func (s *jsonStream) writeString(text string) {
+	s.writeRaw(`"`)
+	for len(text) > responseChunkBytes+utf8.UTFMax {
+		end := responseChunkBytes
+		for end < responseChunkBytes+utf8.UTFMax-1 && !utf8.RuneStart(text[end]) {
+			end++
+		}
+		s.buffer = appendEscapedText(s.buffer, text[:end])
+		s.flush()
+		text = text[end:]
+	}
+	s.buffer = append(appendEscapedText(s.buffer, text), '"')
+}
 
 // writeArray writes elements as a JSON array.
 func writeArray[Element any](stream *jsonStream, elements []Element, writeElement func(Element)) {
@@ -65,8 +78,11 @@ func countPlainBytes(text string) (count int) {
 // appendJSONString appends text as a JSON string, with U+FFFD in place of each byte that is not valid UTF-8. Unlike
 // encoding/json, it allocates nothing.
 func appendJSONString(dst []byte, text string) []byte {
+	return append(appendEscapedText(append(dst, '"'), text), '"')
+}
+
+func appendEscapedText(dst []byte, text string) []byte {
 	const hexDigits = "0123456789abcdef"
-	dst = append(dst, '"')
 	copied := 0
 	for index := 0; index < len(text); index++ {
 		index += countPlainBytes(text[index:])
@@ -95,5 +111,5 @@ func appendJSONString(dst []byte, text string) []byte {
 			dst = append(dst, '\\', character)
 		}
 	}
-	return append(append(dst, text[copied:]...), '"')
+	return append(dst, text[copied:]...)
 }

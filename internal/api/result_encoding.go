@@ -45,7 +45,20 @@ func appendLabels(dst []byte, labels model.Labels) []byte {
 	return append(dst, '}')
 }
 
-func (s *jsonStream) writeLabels(labels model.Labels) { s.buffer = appendLabels(s.buffer, labels) }
+// writeLabels is appendLabels in chunks. A parsed label may be as long as its line.
+func (s *jsonStream) writeLabels(labels model.Labels) {
+	s.writeRaw("{")
+	for index, label := range labels {
+		if index > 0 {
+			s.writeRaw(",")
+		}
+		s.writeString(label.Name)
+		s.writeRaw(":")
+		s.writeString(label.Value)
+		s.flushFullChunk()
+	}
+	s.writeRaw("}")
+}
 
 // entryGroup is one element of a streams result. It shares the labels of its first entry, since a copy for each group
 // could take more memory than the result.

@@ -16,7 +16,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/sync/semaphore"
 
 	"ringlog/internal/catalog"
 	"ringlog/internal/clock"
@@ -30,6 +29,7 @@ import (
 	"ringlog/internal/quorum"
 	"ringlog/internal/ring"
 	"ringlog/internal/sched"
+	"ringlog/internal/sched/fairqueue"
 	"ringlog/internal/status"
 	"ringlog/internal/transport"
 )
@@ -69,7 +69,7 @@ type Coordinator struct {
 	snapshots   *snapshot.Reader
 	slowWorkers slowWorkers
 	// listQuota is described in list_memory.go.
-	listQuota *semaphore.Weighted
+	listQuota *fairqueue.Semaphore
 
 	queries, tasks, messageBytes *prometheus.CounterVec
 	queryDuration                *prometheus.HistogramVec
@@ -86,7 +86,7 @@ func NewCoordinator(config Config) *Coordinator {
 	}
 	return &Coordinator{
 		config:    config,
-		listQuota: semaphore.NewWeighted(getListQuotaBytes(config.Memory)),
+		listQuota: fairqueue.New(fairqueue.Config{Capacity: getListQuotaBytes(config.Memory)}),
 		snapshots: snapshot.NewReader(snapshot.Config{
 			Catalog: config.Catalog, Logger: cmp.Or(config.Logger, slog.Default()),
 			CountReplan: factory.NewCounter(describe("replans_total", "Snapshots taken because a source had disappeared.")).Inc,

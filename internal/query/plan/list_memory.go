@@ -6,6 +6,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"ringlog/internal/memory"
+	"ringlog/internal/sched/fairqueue"
 	"ringlog/internal/status"
 )
 
@@ -36,6 +37,7 @@ type listMemory struct {
 	maxObjectCount int64
 	// quotaBytes is its part of Coordinator.listQuota, of which recordQuotaBytes is for records.
 	quotaBytes, recordQuotaBytes int64
+	permit                       fairqueue.Permit
 }
 
 // reserveRecords waits for the memory of count records.
@@ -72,12 +74,12 @@ func (q *Query) reserveObjects(ctx context.Context, count int64) error {
 	return q.acquireListQuota(ctx)
 }
 
-func (q *Query) acquireListQuota(ctx context.Context) error {
+func (q *Query) acquireListQuota(ctx context.Context) (err error) {
 	q.releaseListQuota()
 	manager := q.coordinator.config.Memory
 	size := min(q.lists.recordQuotaBytes+q.lists.maxObjectCount*listedObjectBytes, getListQuotaBytes(manager))
-	if q.coordinator.listQuota.Acquire(ctx, size) != nil {
-		return context.Cause(ctx)
+	if q.lists.permit, err = q.coordinator.listQuota.Acquire(ctx, fairqueue.Request{Tenant: q.tenant, Weight: size}); err != nil {
+		return err
 	}
 	q.lists.quotaBytes = size
 	manager.DisplaceCache(size)
@@ -87,7 +89,7 @@ func (q *Query) acquireListQuota(ctx context.Context) error {
 func (q *Query) releaseListQuota() {
 	if size := q.lists.quotaBytes; size > 0 {
 		q.coordinator.config.Memory.DisplaceCache(-size)
-		q.coordinator.listQuota.Release(size)
+		q.lists.permit.Release()
 		q.lists.quotaBytes = 0
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"ringlog/internal/memory/memorytest"
 	"ringlog/internal/model"
 	"ringlog/internal/quorum"
+	"ringlog/internal/sched/fairqueue"
 )
 
 func TestQueryWithALargeResultListsABacklog(t *testing.T) {
@@ -25,7 +26,7 @@ func TestQueryWithALargeResultListsABacklog(t *testing.T) {
 		if err != nil {
 			t.Error(err)
 		}
-		if !coordinator.listQuota.TryAcquire(getListQuotaBytes(manager)) {
+		if _, isGranted := coordinator.listQuota.TryAcquire(fairqueue.Request{Weight: getListQuotaBytes(manager)}); !isGranted {
 			t.Error("the query has not released its quota")
 		}
 	})

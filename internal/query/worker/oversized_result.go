@@ -4,22 +4,23 @@ import (
 	"context"
 
 	"ringlog/internal/query/wire"
+	"ringlog/internal/sched/fairqueue"
 )
 
 // A task can wait only for the reserve of its class, but its result may be as large as that of a query: one long line, or a
 // partial aggregate with all series. One task of a node at a time holds the permit for such a result, whose excess displaces
-// the cache. A task waits for the permit only while it holds nothing else.
+// the cache. A task waits for the permit only while it holds nothing else, and the waiting tenants take turns.
 
 // isOversized reports whether the result needs the permit, beside a reservation of reservedBytes.
 func (t *Task) isOversized(reservedBytes int64) bool { return t.resultBytes > 2*reservedBytes }
 
 // waitForPermit takes the permit if an earlier run has shown that the task needs it.
-func (t *Task) waitForPermit(ctx context.Context) error {
+func (t *Task) waitForPermit(ctx context.Context) (err error) {
 	maxBytes := t.worker.config.Memory.GetMaxBytes(t.getMemoryClass())
 	if !t.isOversized(maxBytes) {
 		return nil
 	}
-	if err := t.worker.oversizePermit.Acquire(ctx, 1); err != nil {
+	if t.permit, err = t.worker.oversizePermit.Acquire(ctx, fairqueue.Request{Tenant: t.header.Tenant}); err != nil {
 		return err
 	}
 	t.hasPermit = true
@@ -28,7 +29,10 @@ func (t *Task) waitForPermit(ctx context.Context) error {
 
 // coverExcess accounts for the part of an oversized result that exceeds reservedBytes. It never blocks.
 func (t *Task) coverExcess(reservedBytes int64) error {
-	if t.hasPermit = t.hasPermit || t.worker.oversizePermit.TryAcquire(1); !t.hasPermit {
+	if !t.hasPermit {
+		t.permit, t.hasPermit = t.worker.oversizePermit.TryAcquire(fairqueue.Request{Tenant: t.header.Tenant})
+	}
+	if !t.hasPermit {
 		return errNeedsMemory
 	}
 	t.setExcessBytes(max(min(t.resultBytes, t.GetMaxResultBytes())-reservedBytes, 0))
@@ -38,7 +42,7 @@ func (t *Task) coverExcess(reservedBytes int64) error {
 func (t *Task) releasePermit() {
 	if t.hasPermit {
 		t.setExcessBytes(0)
-		t.worker.oversizePermit.Release(1)
+		t.permit.Release()
 		t.hasPermit = false
 	}
 }

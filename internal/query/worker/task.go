@@ -14,6 +14,7 @@ import (
 	"ringlog/internal/query/wire"
 	"ringlog/internal/quorum"
 	"ringlog/internal/sched"
+	"ringlog/internal/sched/fairqueue"
 	"ringlog/internal/status"
 )
 
@@ -53,6 +54,7 @@ type Task struct {
 	hasSeenCorruption bool
 	// hasPermit means that the task holds Worker.oversizePermit, for a result with excessBytes beyond its reservation.
 	hasPermit   bool
+	permit      fairqueue.Permit
 	excessBytes int64
 
 	scanned                     wire.Statistics

@@ -11,7 +11,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/sync/semaphore"
 
 	"ringlog/internal/block"
 	"ringlog/internal/bucket"
@@ -22,6 +21,7 @@ import (
 	"ringlog/internal/query/wire"
 	"ringlog/internal/recovery"
 	"ringlog/internal/sched"
+	"ringlog/internal/sched/fairqueue"
 	"ringlog/internal/transport"
 )
 
@@ -50,7 +50,7 @@ type Worker struct {
 	indexes *memory.Cache[indexKey, *block.Index]
 	lines   *memory.Cache[lineKey, []byte]
 	// oversizePermit is described in oversized_result.go.
-	oversizePermit *semaphore.Weighted
+	oversizePermit *fairqueue.Semaphore
 
 	tasks, processedBytes, bucketRequests, bucketBytes prometheus.Counter
 }
@@ -63,7 +63,7 @@ func New(config Config) *Worker {
 	return &Worker{
 		config: config, bucket: newBucketReader(config.Bucket), indexes: memory.NewCache[indexKey, *block.Index](config.Memory),
 		lines:          memory.NewCache[lineKey, []byte](config.Memory),
-		oversizePermit: semaphore.NewWeighted(1),
+		oversizePermit: fairqueue.New(fairqueue.Config{Capacity: 1}),
 		tasks:          newCounter("tasks_total", "Tasks that this node ran."),
 		processedBytes: newCounter("processed_bytes_total", "Uncompressed bytes that this node scanned."),
 		bucketRequests: newCounter("bucket_requests_total", "Range reads that no cache answered."),

@@ -59,6 +59,15 @@ func (s *Semaphore) Acquire(ctx context.Context, request Request) (Permit, error
 	return Permit{s, waiter}, nil
 }
 
+// TryAcquire is Acquire if that would not wait, and otherwise returns false.
+func (s *Semaphore) TryAcquire(request Request) (_ Permit, isGranted bool) {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	// Queue.Wait prefers a grant to the end of its context.
+	permit, err := s.Acquire(ctx, request)
+	return permit, err == nil
+}
+
 // Release returns the weight. Further calls do nothing.
 func (p *Permit) Release() {
 	s := p.semaphore

@@ -1,0 +1,37 @@
+package worker
+
+import (
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"ringlog/internal/bucket"
+	"ringlog/internal/bucket/buckettest"
+	"ringlog/internal/query/wire"
+)
+
+func TestTenantsTakeTurnsWithOversizedResults(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		worker := New(Config{Bucket: bucket.NewSharded(buckettest.NewMemory())})
+		var order []string
+		var tasks sync.WaitGroup
+		for _, tenant := range append(slices.Repeat([]string{"busy"}, 10), "other") {
+			task := &Task{worker: worker, header: wire.Header{Tenant: tenant}, resultBytes: wire.GetMaxResultBytes(nil)}
+			tasks.Go(func() {
+				if err := task.waitForPermit(t.Context()); err != nil {
+					t.Error(err)
+				}
+				defer task.releasePermit()
+				order = append(order, tenant)
+				time.Sleep(time.Second)
+			})
+			synctest.Wait()
+		}
+		tasks.Wait()
+		if actual := slices.Index(order, "other"); actual > 2 {
+			t.Errorf("the other tenant waited for %d tasks, expected at most 2", actual)
+		}
+	})
+}

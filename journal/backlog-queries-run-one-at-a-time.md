@@ -1,0 +1,14 @@
+# Queries over a large backlog run one at a time (open)
+
+**Found by** a developer (a model), after a bucket outage.
+
+**How it shows.** With 136,000 unflushed records of a tenant, a node of 256 MiB runs one query over them at a time. The answers are
+correct.
+
+**Cause.** A coordinator reserves 256 bytes for each listed record, and a quarter more for new ones: 41 MiB. Its class of memory
+has 21 MiB, so the query holds all of it.
+
+**Why it stays.** Admitting more queries would exceed the memory limit instead. A fix needs a listing in parts, which changes the
+read quorum's protocol. It was not tried.
+
+**Test.** `TestQueriesOverABacklogRunConcurrently` is expected to fail.

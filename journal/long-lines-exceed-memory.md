@@ -1,0 +1,24 @@
+# Very long lines exceed the memory limit (open)
+
+**Found by** a developer (a model), with `max_line_bytes` raised from its default of 1 MiB.
+
+**How it shows.** Three nodes of 256 MiB, each client querying one line twice. The table has the highest peak of one run.
+
+| Line | Clients | Queries | Publishing, with one client |
+| --- | --- | --- | --- |
+| 30 MiB | 1 | 239 MiB | 321 MiB |
+| 30 MiB | 9 | 330 MiB | |
+| 15 MiB | 24 | 345 MiB | |
+| 8 MiB | 24 | 255 MiB | |
+| 4 MiB | 24 | 193 MiB | |
+
+With the default, 36 clients that each queried 30 lines of 1 MiB reached 213 MiB.
+
+**Cause.** A line cannot be divided, and a query copies it about twelve times: the record, block, candidate, three steps of the
+encoding and the send queue on the worker, and the reply, its decoding and the result on the coordinator. Two of those are reserved.
+
+**What was tried.** A task took the node's permit for oversized results before it decoded such a line, and the response was sent in
+chunks. Nine clients still reached 298 MiB, and 24 reached 427 MiB, so the first change was dropped. One query alone nearly fills the
+node, so no ordering of queries suffices: the codecs and the RPC layer would have to stream a line.
+
+**Test.** `TestUndecodedRepliesAreReserved` is expected to fail.
