@@ -7,6 +7,9 @@ produces such a record.
 
 **Cause.** The record has valid checksums, so all replicas hold the same bytes and no repair can help.
 
-**Why it stays.** The only automatic way out is to drop acknowledged lines, and queries would then omit them silently.
+**Why no fix is possible.** A query that needs the record can return its lines, omit them, or fail. No node can decode them, so it cannot return them.
+Omitting them is the silent loss of acknowledged lines. So it fails, until someone decides to give the lines up, or installs a release that decodes them. The quarantine
+keeps the bytes for that, and lets the flushes of all other records continue. Decoding each record before its acknowledgement would not end the case: a later release, or
+the flush's writer, could still fail on it.
 
 **Tests.** `TestUndecodableRecordNeedsNoOperator` is expected to fail.

@@ -11,5 +11,4 @@
 
 **Test.** `TestObjectLostWhileScaledToZeroGivesNoShortAnswer`.
 
-**Left.** With `--bucket`, the notices of running or crashed nodes stay unknown. The bucket does not record them: a gap in a
-writer's sequences may also be a failed flush. `TestVerificationWithoutReplicasDetectsAMissingLevel0Object` is an expected failure.
+**Left.** With `--bucket`, the notices of running or crashed nodes are known [only in part](verify-missed-unpublished-objects.md).

@@ -50,6 +50,7 @@ func TestMarkerFormats(t *testing.T) {
 		Version: 6, Hashes: []uint64{7, 8}, Published: model.IDSet{{Writer: goldenWriter, From: 1, To: 3}}, DeferralCount: 5, CoveredDeferralCount: 4,
 		Deferred: []Source{{Partition: 3, IDs: model.IDSet{{Writer: goldenWriter, From: 4, To: 5}}}},
 		Covered:  []Source{{Partition: 2, IDs: model.IDSet{{Writer: goldenWriter, From: 6, To: 7}}}}, SectionUpdateCount: 9,
+		Missing: model.IDSet{{Writer: goldenWriter, From: 8, To: 9}},
 	}
 	goldentest.RequireCodec(t, "v2.marker", current, func(value versionMarker) ([]byte, error) { return markerCodec.Encode(value, 0) },
 		func(data []byte) (versionMarker, error) {

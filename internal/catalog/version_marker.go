@@ -33,8 +33,10 @@ type versionMarker struct {
 	DeferralCount, CoveredDeferralCount uint64
 	// Deferred names the deferred sections that the manifest may lack. Covered names recent ones that it has, or that were abandoned.
 	Deferred, Covered []Source
-	// SectionUpdateCount counts the changes of Deferred and Covered.
+	// SectionUpdateCount counts the changes of Deferred and Covered, and the additions to Missing.
 	SectionUpdateCount uint64
+	// Missing names the level-0 objects that a publisher has not found, and that Published lacks.
+	Missing model.IDSet
 }
 
 // markerVersion1 is a versionMarker of format 1.
@@ -160,6 +162,7 @@ func advanceMarker[Value any](marker *versionMarker, written document.Snapshot[V
 	next := marker.advance(written.Version, written.Hash)
 	if published, isLedger := any(written.Value).(model.IDSet); isLedger {
 		next.Published = published.Union(marker.Published)
+		next.Missing = marker.Missing.Subtract(next.Published)
 	} else if current, isRoot := any(written.Value).(root); isRoot {
 		next.DeferralCount = marker.countDeferrals(&current)
 	}

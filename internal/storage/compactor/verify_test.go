@@ -11,6 +11,7 @@ import (
 	"ringlog/internal/bucket"
 	"ringlog/internal/catalog"
 	"ringlog/internal/knownbug"
+	"ringlog/internal/model"
 	"ringlog/internal/storage/verify"
 )
 
@@ -82,4 +83,43 @@ func TestVerificationWithoutReplicasDetectsAMissingLevel0Object(t *testing.T) {
 			return nil
 		})
 	})
+}
+
+func TestVerificationWithoutReplicasReportsAnObjectThatAPublicationHasMissed(t *testing.T) {
+	for _, repair := range []string{"restore", "abandon"} {
+		for kind, firstSequence := range map[string]uint64{"shared": 1000, "large": model.LargeTenantSequence} {
+			t.Run(kind+" "+repair, func(t *testing.T) {
+				runWithFixture(t, func(t *testing.T, f *fixture) {
+					var objects []model.Level0Object
+					for index := range uint64(3) {
+						id := model.ID{Writer: f.writer, Sequence: firstSequence + index}
+						object, err := f.flusher.Flush(t.Context(), 1, id, groupRecords([]record{f.newRecord(push{"acme", 1, 1, time.Minute})}))
+						requireNoError(t, err)
+						objects = append(objects, object)
+					}
+					key := catalog.Level0Key(1, objects[1].ID)
+					data, _, err := f.bucket.Get(t.Context(), key, "")
+					requireNoError(t, errors.Join(err, f.bucket.Delete(t.Context(), key)))
+					requireErrorNaming(t, f.flusher.Publish(t.Context(), objects), key)
+					if problems := f.verifyBucket().Problems; len(problems) != 1 || !strings.Contains(problems[0], key) {
+						t.Fatalf("the problems are %q, expected one that names %s", problems, key)
+					}
+					if repair == "restore" {
+						requireNoError(t, f.bucket.Put(t.Context(), key, data))
+					} else {
+						found, err := verify.FindDamagedObject(t.Context(), f.flusher.store, key, nil)
+						requireNoError(t, err)
+						requireNoError(t, found.Abandon(t.Context()))
+					}
+					if problems := f.verifyBucket().Problems; len(problems) > 0 {
+						t.Errorf("the problems after the repair are %q", problems)
+					}
+					requireNoError(t, f.flusher.Publish(t.Context(), objects))
+					if missing, err := f.flusher.store.ListMissingLevel0(t.Context()); err != nil || len(missing[1]) > 0 {
+						t.Errorf("ListMissingLevel0 returned %v and %v, expected no object", missing, err)
+					}
+				})
+			})
+		}
+	}
 }

@@ -8,6 +8,7 @@ package publish
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -98,7 +99,7 @@ func (p *Publisher) publishAndRecord(ctx context.Context, objects []model.Level0
 	if err != nil || len(pending) == 0 {
 		return err
 	}
-	return &replica.PartialPublishError{PublishedIDs: publishedIDs, Cause: failure}
+	return &replica.PartialPublishError{PublishedIDs: publishedIDs, Cause: errors.Join(failure, pass.recordMissingObjects(ctx, pending))}
 }
 
 // publication is one attempt to publish level-0 objects.

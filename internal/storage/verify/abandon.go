@@ -65,6 +65,11 @@ func (o *DamagedObject) newNotLiveError() error {
 }
 
 func (o *DamagedObject) inspectLevel0(ctx context.Context, partition model.PartitionID, id model.ID, hasNotice bool) error {
+	missing, err := o.store.ReadMissingLevel0(ctx, partition)
+	if err != nil {
+		return err
+	}
+	hasNotice = hasNotice || missing.Contains(id)
 	o.Damage = o.verifyContent(ctx, nil)
 	// The ledger is read second, since an object that is published meanwhile may be deleted.
 	isPublished, err := o.store.IsPublished(ctx, partition, id)

@@ -19,7 +19,7 @@ const maxParallelTenants = 16
 // Options extends a verification. The zero value is valid.
 type Options struct {
 	// ExpectedLevel0 holds the level-0 objects for which replicas had notices before the call. The bucket shows their
-	// absence only if those replicas have stopped.
+	// absence only if those replicas have stopped, or a publication has missed them.
 	ExpectedLevel0 catalog.Level0Set
 	// Cluster, if not nil, extends the verification to the objects that describe the cluster.
 	Cluster *Cluster
@@ -67,6 +67,13 @@ func Run(ctx context.Context, store *catalog.Store, options Options) (Report, er
 		for _, err := range options.Cluster.findProblems(ctx, store.Bucket()) {
 			total.report.addProblem(err)
 		}
+	}
+	missingLevel0, err := store.ListMissingLevel0(ctx)
+	if err != nil {
+		total.report.addProblem(err)
+	}
+	for partition, ids := range missingLevel0 {
+		expectedLevel0[partition] = expectedLevel0[partition].Union(ids)
 	}
 	if err := total.verifyLevel0(ctx, expectedLevel0); err != nil {
 		total.report.addProblem(err)

@@ -1,0 +1,56 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"strings"
+
+	"ringlog/internal/bucket"
+	"ringlog/internal/model"
+)
+
+// Only the notices of replicas show that an unpublished level-0 object must exist. A publisher that misses one therefore names
+// it in the version marker of its ledger, where a verification without those replicas finds it.
+
+// RecordMissingLevel0 names level-0 objects that have existed, and are not stored, until the ledger lists them.
+func (s *Store) RecordMissingLevel0(ctx context.Context, partition model.PartitionID, ids model.IDSet) error {
+	_, err := s.getLedgerDocument(partition).marker.ReadAndUpdate(ctx, markerSnapshot{}, func(current markerSnapshot, _ bool) (*versionMarker, error) {
+		marker := &current.Value
+		added := ids.Subtract(marker.Published).Subtract(marker.Missing)
+		if len(added) == 0 {
+			return nil, nil
+		}
+		marker.Missing = marker.Missing.Union(added)
+		marker.SectionUpdateCount++
+		return marker, nil
+	})
+	return err
+}
+
+// ReadMissingLevel0 returns what RecordMissingLevel0 has named for partition. An object may have been restored or published
+// since. A corrupt marker names none, and fails ReadLedger.
+func (s *Store) ReadMissingLevel0(ctx context.Context, partition model.PartitionID) (model.IDSet, error) {
+	marker, err := s.getLedgerDocument(partition).marker.Read(ctx, markerSnapshot{})
+	if errors.Is(err, errCorruptDocument) {
+		return nil, nil
+	}
+	return marker.Value.Missing, err
+}
+
+// ListMissingLevel0 is ReadMissingLevel0 for every partition.
+func (s *Store) ListMissingLevel0(ctx context.Context) (Level0Set, error) {
+	var partitions []model.PartitionID
+	err := s.bucket.List(ctx, markerPrefix+ledgerPrefix, func(info bucket.ObjectInfo) error {
+		if partition, isLedger := ParseLedgerKey(strings.TrimPrefix(info.Key, markerPrefix)); isLedger {
+			partitions = append(partitions, partition)
+		}
+		return nil
+	})
+	sources := make([]Source, len(partitions))
+	err = errors.Join(err, s.environment.RunTasks(len(partitions), maxParallelPageReads, func(index int) (err error) {
+		sources[index].Partition = partitions[index]
+		sources[index].IDs, err = s.ReadMissingLevel0(ctx, partitions[index])
+		return err
+	}))
+	return newLevel0Set(sources), err
+}
