@@ -156,7 +156,7 @@ func (r *Replica) advanceCatchUp(now time.Time) {
 	for _, p := range r.peers {
 		if p.hasStopMarker || p.hasSeenGeneration && len(r.selectMissing(p)) == 0 {
 			syncedCount++
-		} else if !p.isLost && !r.canSkipPeer(p, now) {
+		} else if !r.canSkipPeer(p, now) {
 			return
 		}
 	}
@@ -170,12 +170,23 @@ func (r *Replica) advanceCatchUp(now time.Time) {
 	r.becomeReady()
 }
 
-// canSkipPeer reports whether catch-up may end without p, which is silent or does not store this generation.
+// canSkipPeer reports whether catch-up may end without p, which is silent or does not store this generation. A lost peer
+// that runs may hold the only other copy of a record that this replica has lost, so it gets the same timeout.
 func (r *Replica) canSkipPeer(p *peer, now time.Time) bool {
-	return r.hasCompleteDisk() && (now.Sub(p.receiveTime) >= absentPeerTimeout || now.Sub(r.startTime) >= 2*absentPeerTimeout)
+	if other := r.getOtherPeer(p); p.isLost {
+		// A lost node joins again by a restart. Without one, what the other peer reports may be from before its loss.
+		hasRestarted := r.state.Seen[p.rank] > r.config.CreationGenerations[p.rank]
+		isRunning := p.isReachable(now) || hasRestarted && other.isReachable(now) && other.summary.IsThirdReplicaReachable
+		return r.hasCompleteDisk() || !isRunning || r.isPeerOverdue(p, now)
+	}
+	return r.hasCompleteDisk() && r.isPeerOverdue(p, now)
 }
 
-// SetLost marks, by rank, the replicas whose data an operator has declared lost. Catch-up does not wait for them.
+func (r *Replica) isPeerOverdue(p *peer, now time.Time) bool {
+	return now.Sub(p.receiveTime) >= absentPeerTimeout || now.Sub(r.startTime) >= 2*absentPeerTimeout
+}
+
+// SetLost marks, by rank, the replicas whose data an operator has declared lost. Catch-up can end without them.
 func (r *Replica) SetLost(isLost [model.ReplicaCount]bool) {
 	for _, p := range r.peers {
 		p.isLost = isLost[p.rank]

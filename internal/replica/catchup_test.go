@@ -21,6 +21,24 @@ func TestEmptyDiskIsReadyOnlyAfterBothPeersAndTheCopy(t *testing.T) {
 	p.requireHoldings([]int{0}, 1, 0)
 }
 
+func TestEmptyDiskWaitsForARunningLostPeerUntilTheTimeout(t *testing.T) {
+	for _, doesPeerAnswer := range []bool{false, true} {
+		p := newTestPartition(t)
+		p.nodes[1].restart(true)
+		p.runFor(heartbeatInterval)
+		p.nodes[1].unreachablePeer = p.nodes[0]
+		p.nodes[0].restart(false)
+		p.nodes[0].SetLost([...]bool{false, true, false})
+		p.runFor(absentPeerTimeout - 3*heartbeatInterval)
+		p.requireReady(0, false)
+		if doesPeerAnswer {
+			p.nodes[1].unreachablePeer = nil
+		}
+		p.runFor(3 * heartbeatInterval)
+		p.requireReady(0, true)
+	}
+}
+
 func TestSameDiskNeedsOnlyOnePeerAfterTheTimeout(t *testing.T) {
 	p := newTestPartition(t)
 	p.nodes[1].isStopped = true

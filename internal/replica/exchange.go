@@ -31,6 +31,8 @@ type Summary struct {
 	ReceiverPosition GenerationPosition
 	// IsReceiverReachable reports whether the sender has recently had a summary from the receiver.
 	IsReceiverReachable bool
+	// IsThirdReplicaReachable is the same for the replica that is neither the sender nor the receiver.
+	IsThirdReplicaReachable bool `cbor:",omitempty"`
 
 	// Records and Notices hold the IDs of what the sender has durably stored, and Damaged those of the records that
 	// it can no longer read.
@@ -113,6 +115,7 @@ func (r *Replica) sendSummaries(now time.Time) {
 		summary := summary
 		summary.ReceiverPosition = p.readyPosition
 		summary.IsReceiverReachable = p.isReachable(now)
+		summary.IsThirdReplicaReachable = r.getOtherPeer(p).isReachable(now)
 		if p.summary != nil {
 			summary.Aborted = r.selectAborted(p)
 			summary.Published = r.savedState.selectPublished(p.liveIDs.Union(p.summary.Damaged))

@@ -370,9 +370,8 @@ func TestI8SurvivorWithANewDiskIsReadAfterItsCopyFromLostReplicas(t *testing.T) 
 	s.dropFetchesFrom(s.a)
 	s.restartOn(s.a, newDisk())
 	s.electsController = true
-	s.runQueriesFor(8 * time.Second)
-	s.setDelaysTo(summaryMessage, nil)
-	s.runQueriesFor(20 * time.Second)
+	s.schedule(nil, 7*time.Second, func() { s.setDelaysTo(summaryMessage, nil) })
+	s.runQueriesFor(30 * time.Second)
 	s.dropFetchesFrom()
 	s.runQuery()
 }

@@ -34,6 +34,7 @@ var regressionSeeds = []uint64{
 	16068,  // A damaged record was dropped although a stopped replica had flushed its other copy.
 	202976, // A survivor did not copy the records that both lost replicas held.
 	300240, // A survivor with a new disk was read before it had copied the records of the lost replicas.
+	402244, // A replica with a new disk caught up without a lost peer that had returned.
 }
 
 // expectedEvents must each occur in the default seeds, which shows that the faults and the workload have an effect.
