@@ -17,4 +17,4 @@ heavy queries. It now ends a batch of 4 MiB within a push too, at a multiple of 
 `internal/push`.
 
 **Cost.** Unpublished lines of under 32 bytes make up to 8 times as many blocks. The format is unchanged. If such a push is in two
-sources, each of its batches reads the other copy again.
+sources, a merge reads it up to four times, and holds 8 bytes for each of its entries to locate their copies. Two copies of 400,000 lines merge in 1.0 to 1.7 s.

@@ -29,7 +29,7 @@ func TestMergeBoundsABatchOfOnePushOnOneTimestamp(t *testing.T) {
 }
 
 func TestMergeRemovesTheResendOfAPushThatSpansBatches(t *testing.T) {
-	const entryCount, resendDelay = 3 * tieBatchBytes / tieOverheadBytes, 7
+	const entryCount, resendDelay = 6 * tieBatchBytes / tieOverheadBytes, 7
 	var sources []Source
 	for _, arrival := range []int64{1, 1, 1 + resendDelay} {
 		run := model.Run{Key: newKey("app", "web"), Entries: make([]model.Entry, entryCount)}
@@ -52,6 +52,10 @@ func TestMergeRemovesTheResendOfAPushThatSpansBatches(t *testing.T) {
 	requireNoError(t, iterator.Err())
 	requireEqual(t, "entries", entryCount, actualCount)
 	requireEqual(t, "processed lines", 3*entryCount, iterator.Stats().LinesProcessed)
+	// The history and the fingerprints of each attempt read all blocks, and each batch those of its copies.
+	if actual, limit := iterator.Stats().HeadsDecoded, int64(7*3*entryCount/positionsPerPushKey); actual > limit {
+		t.Errorf("the merge opened %d blocks, expected at most %d", actual, limit)
+	}
 }
 
 func TestMergeOfManyTiesKeepsTheLastArrival(t *testing.T) {

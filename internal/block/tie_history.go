@@ -29,18 +29,22 @@ func comparePushKeys(a, b pushKey) int { return bytes.Compare(a[:], b[:]) }
 
 // tieHistory lets a merge take any number of entries on one timestamp in batches. A copy may arrive long after the first
 // one, so the history records in advance which blocks hold the entries of each origin, and a batch whose origin is also in
-// another source reads those blocks again. Its memory grows with the pushes, not with their entries.
+// another source reads those blocks again. Its memory grows with the pushes, and by 8 bytes with each entry of the current one.
 type tieHistory struct {
 	// blockIndexes holds indexes in blocks, by getHistoryKey. It is nil unless a further batch of the current timestamp follows.
 	blockIndexes map[uint64][]int32
 	blocks       []tieBlock
+	// isLarge holds the origins of which a push has several pushKeys. fingerprints holds those of them that the last batch needed.
+	isLarge      map[uint64]bool
+	fingerprints map[uint64]tieFingerprints
 }
 
-// tieBlock locates a block, and bounds the keys of its rows at the current stream and timestamp.
+// tieBlock locates up to positionsPerPushKey rows of a block at the current stream and timestamp, and bounds their keys.
 type tieBlock struct {
-	source      Source
-	index       int
-	first, last pushKey
+	source            Source
+	index             int
+	firstRow, lastRow uint32
+	first, last       pushKey
 }
 
 func loadEntry(b *Rows, row uint32) (model.Entry, error) {
@@ -87,7 +91,7 @@ func (it *Iterator) applyTieHistory(hasMore bool) (err error) {
 
 // buildTieHistory records the blocks of the first batch, and all later ones with the current stream and timestamp.
 func (it *Iterator) buildTieHistory() error {
-	it.tieHistory.blockIndexes = map[uint64][]int32{}
+	it.tieHistory = tieHistory{blockIndexes: map[uint64][]int32{}, isLarge: map[uint64]bool{}}
 	for _, b := range it.consumed {
 		if _, err := it.recordTieBlock(b); err != nil {
 			return err
@@ -143,18 +147,22 @@ func (it *Iterator) recordUnopenedBlocks(c *cursor) (err error) {
 // recordTieBlock adds b to the history, and reports whether it has an entry after the current stream and timestamp.
 func (it *Iterator) recordTieBlock(b *Rows) (isLast bool, _ error) {
 	history := &it.tieHistory
-	blockIndex := int32(len(history.blocks))
+	blockIndex := int32(-1)
 	return it.visitTies(b, func(row uint32) error {
 		if err := b.Load(PartIdentity); err != nil {
 			return err
 		}
-		if len(history.blocks) == int(blockIndex) {
-			history.blocks = append(history.blocks, tieBlock{source: b.source, index: b.Block, first: getPushKey(b, row)})
+		if blockIndex < 0 || row-history.blocks[blockIndex].firstRow >= positionsPerPushKey {
+			blockIndex = int32(len(history.blocks))
+			history.blocks = append(history.blocks, tieBlock{source: b.source, index: b.Block, firstRow: row, first: getPushKey(b, row)})
 		}
-		history.blocks[blockIndex].last = getPushKey(b, row)
+		history.blocks[blockIndex].lastRow, history.blocks[blockIndex].last = row, getPushKey(b, row)
 		key, err := getHistoryKey(b, row)
 		if indexes := history.blockIndexes[key]; len(indexes) == 0 || indexes[len(indexes)-1] != blockIndex {
 			history.blockIndexes[key] = append(indexes, blockIndex)
+		}
+		if b.positions[row] >= positionsPerPushKey && b.pushes[b.pushIndexes[row]].origin != 0 {
+			history.isLarge[key] = true
 		}
 		return err
 	})
@@ -195,32 +203,77 @@ func (it *Iterator) visitTieBlock(source Source, index int, visit func(*Rows) er
 	return visit(b)
 }
 
+// visitTieEntries calls visit with each entry of the elements of the history's blocks that have the ascending indexes.
+func (it *Iterator) visitTieEntries(indexes []int32, visit func(blockIndex int32, key pushKey, entry model.Entry)) (err error) {
+	blocks := it.tieHistory.blocks
+	for len(indexes) > 0 && err == nil {
+		opened := &blocks[indexes[0]]
+		err = it.visitTieBlock(opened.source, opened.index, func(b *Rows) error {
+			for ; len(indexes) > 0 && blocks[indexes[0]].source == opened.source && blocks[indexes[0]].index == opened.index; indexes = indexes[1:] {
+				for row := blocks[indexes[0]].firstRow; row <= blocks[indexes[0]].lastRow; row++ {
+					entry, err := loadEntry(b, row)
+					if err != nil {
+						return err
+					}
+					visit(indexes[0], getPushKey(b, row), entry)
+				}
+			}
+			return nil
+		})
+	}
+	return err
+}
+
 // tieBatch is the range of keys of it.ties, and those of them that may have a copy outside it, by hashTieIdentity.
 type tieBatch struct {
 	first, last pushKey
 	candidates  map[uint64][]*tie
+	// isSelected is set for each element of tieHistory.blocks that may have such a copy.
+	isSelected []bool
 }
 
 func (it *Iterator) compareOtherBatches() error {
 	first, last := it.ties[0], it.ties[len(it.ties)-1]
-	batch := tieBatch{getPushKey(first.block, first.row), getPushKey(last.block, last.row), map[uint64][]*tie{}}
+	batch := tieBatch{
+		first: getPushKey(first.block, first.row), last: getPushKey(last.block, last.row),
+		candidates: map[uint64][]*tie{}, isSelected: make([]bool, len(it.tieHistory.blocks)),
+	}
+	if err := it.findCandidates(&batch); err != nil {
+		return err
+	}
+	var selected []int32
+	for index, isSelected := range batch.isSelected {
+		if isSelected {
+			selected = append(selected, int32(index))
+		}
+	}
+	err := it.visitTieEntries(selected, func(_ int32, key pushKey, other model.Entry) { it.compareEntry(&batch, key, &other) })
+	it.ties = slices.DeleteFunc(it.ties, func(candidate tie) bool { return candidate.block == nil })
+	return err
+}
+
+// findCandidates sets batch.candidates and batch.isSelected.
+func (it *Iterator) findCandidates(batch *tieBatch) error {
 	type sourceKey struct {
 		source Source
 		key    uint64
 	}
-	hasOtherBlocks, isSelected := map[sourceKey]bool{}, make([]bool, len(it.tieHistory.blocks))
+	history, otherBlocks := &it.tieHistory, map[sourceKey][]int32{}
+	previous := history.fingerprints
+	history.fingerprints = map[uint64]tieFingerprints{}
 	for index := range it.ties {
 		candidate := &it.ties[index]
+		source := candidate.block.source
 		key, err := getHistoryKey(candidate.block, candidate.row)
 		if err != nil {
 			return err
 		}
-		isCandidate, isKnown := hasOtherBlocks[sourceKey{candidate.block.source, key}]
+		indexes, isKnown := otherBlocks[sourceKey{source, key}]
 		if !isKnown {
-			isCandidate = it.tieHistory.selectBlocks(key, candidate.block.source, &batch, isSelected)
-			hasOtherBlocks[sourceKey{candidate.block.source, key}] = isCandidate
+			indexes = history.keepOtherBlocks(slices.Clone(history.blockIndexes[key]), source, batch)
+			otherBlocks[sourceKey{source, key}] = indexes
 		}
-		if !isCandidate {
+		if len(indexes) == 0 {
 			continue
 		}
 		entry, err := loadEntry(candidate.block, candidate.row)
@@ -228,60 +281,62 @@ func (it *Iterator) compareOtherBatches() error {
 			return err
 		}
 		identity := hashTieIdentity(&entry)
-		batch.candidates[identity] = append(batch.candidates[identity], candidate)
-	}
-	for index, other := range it.tieHistory.blocks {
-		if !isSelected[index] {
-			continue
+		if history.isLarge[key] {
+			if err := it.loadFingerprints(key, previous); err != nil {
+				return err
+			}
+			indexes = history.keepOtherBlocks(history.fingerprints[key].appendBlockIndexes(nil, identity), source, batch)
 		}
-		if err := it.visitTieBlock(other.source, other.index, func(b *Rows) error { return it.compareBlock(b, &batch) }); err != nil {
-			return err
+		for _, blockIndex := range indexes {
+			batch.isSelected[blockIndex] = true
+		}
+		if len(indexes) > 0 {
+			batch.candidates[identity] = append(batch.candidates[identity], candidate)
 		}
 	}
-	it.ties = slices.DeleteFunc(it.ties, func(candidate tie) bool { return candidate.block == nil })
 	return nil
 }
 
-// selectBlocks sets isSelected for the blocks that may have a copy, outside batch, of an entry of source with key. It
-// reports whether there is one. A source has no duplicates of its own.
-func (h *tieHistory) selectBlocks(key uint64, source Source, batch *tieBatch, isSelected []bool) (hasBlock bool) {
-	for _, index := range h.blockIndexes[key] {
-		other := &h.blocks[index]
-		if other.source != source && (comparePushKeys(other.first, batch.first) < 0 || comparePushKeys(other.last, batch.last) > 0) {
-			isSelected[index], hasBlock = true, true
-		}
+// loadFingerprints adds those of origin to the history, from previous if that has them.
+func (it *Iterator) loadFingerprints(origin uint64, previous map[uint64]tieFingerprints) (err error) {
+	current := it.tieHistory.fingerprints
+	if current[origin] == nil {
+		current[origin] = previous[origin]
 	}
-	return hasBlock
+	if current[origin] == nil {
+		current[origin], err = it.readFingerprints(origin)
+	}
+	return err
 }
 
-// compareBlock clears the block of each candidate that has a copy in b before batch, and raises the resendDelay of each
-// that has one after batch.
-func (it *Iterator) compareBlock(b *Rows, batch *tieBatch) error {
-	_, err := it.visitTies(b, func(row uint32) error {
-		other, err := loadEntry(b, row)
-		if err != nil {
-			return err
-		}
-		key := getPushKey(b, row)
-		isEarlier := comparePushKeys(key, batch.first) < 0
-		if !isEarlier && comparePushKeys(key, batch.last) <= 0 {
-			return nil
-		}
-		for _, candidate := range batch.candidates[hashTieIdentity(&other)] {
-			if candidate.block == nil {
-				continue
-			}
-			switch entry, _ := loadEntry(candidate.block, candidate.row); { // compareOtherBatches has loaded it.
-			case !entry.HasSameIdentity(&other):
-			case isEarlier:
-				it.dropDuplicate(candidate, entry)
-			default:
-				candidate.resendDelay = max(candidate.resendDelay, other.GetLastArrival()-entry.Arrival)
-			}
-		}
-		return nil
+// keepOtherBlocks removes from indexes the blocks that can have no copy, outside batch, of an entry of source. A source has
+// no duplicates of its own.
+func (h *tieHistory) keepOtherBlocks(indexes []int32, source Source, batch *tieBatch) []int32 {
+	return slices.DeleteFunc(indexes, func(index int32) bool {
+		other := &h.blocks[index]
+		return other.source == source || comparePushKeys(other.first, batch.first) >= 0 && comparePushKeys(other.last, batch.last) <= 0
 	})
-	return err
+}
+
+// compareEntry finds the candidates that are copies of other. It clears their block if key precedes batch, and raises their
+// resendDelay if it follows batch.
+func (it *Iterator) compareEntry(batch *tieBatch, key pushKey, other *model.Entry) {
+	isEarlier := comparePushKeys(key, batch.first) < 0
+	if !isEarlier && comparePushKeys(key, batch.last) <= 0 {
+		return
+	}
+	for _, candidate := range batch.candidates[hashTieIdentity(other)] {
+		if candidate.block == nil {
+			continue
+		}
+		switch entry, _ := loadEntry(candidate.block, candidate.row); { // findCandidates has loaded it.
+		case !entry.HasSameIdentity(other):
+		case isEarlier:
+			it.dropDuplicate(candidate, entry)
+		default:
+			candidate.resendDelay = max(candidate.resendDelay, other.GetLastArrival()-entry.Arrival)
+		}
+	}
 }
 
 func (it *Iterator) dropDuplicate(duplicate *tie, entry model.Entry) {
