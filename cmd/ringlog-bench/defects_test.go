@@ -1,11 +1,13 @@
 package main
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -83,8 +85,10 @@ func TestRunFailsForEachDefect(t *testing.T) {
 	for _, c := range []struct {
 		name, arguments, pathSuffix string
 		intercept                   interceptor
-		expectedError               string
-		expectedOutput              []string
+		// expectedError is a regular expression. In expectedOutput, $1 is its first group: searches are sent until the
+		// last push returns, so their number varies.
+		expectedError  string
+		expectedOutput []string
 	}{
 		{"lost push", closedLoop, "/push", storeSeventhPushInOtherTenant, "2 answers were wrong", []string{"wrong count", "missing line"}},
 		{"altered line", closedLoop, "/query_range", alterOneLine, "answers were wrong", []string{"altered line"}},
@@ -93,17 +97,21 @@ func TestRunFailsForEachDefect(t *testing.T) {
 		{"failed push that was stored", closedLoop + " --retry-timeout 0s", "/push", failRequests(http.StatusServiceUnavailable, true, isSeventh),
 			"push: 1 operations of quiet tenants failed", []string{"resent failed push quiet 1 0", "acknowledged 1,000 lines", "0 violations"}},
 		{"failed searches", openLoop, "/query_range", failRequests(http.StatusBadRequest, false, func(int64) bool { return true }),
-			"incident rare: 1 operations of quiet tenants failed", []string{"incident rare quiet 0 1 0 0 1 inf inf inf inf"}},
+			`incident rare: ([1-9]\d*) operations of quiet tenants failed`, []string{"incident rare quiet 0 $1 0 0 $1 inf inf inf inf"}},
 		{"refused push", openLoop, "/push", failRequests(http.StatusTooManyRequests, false, isSeventh), "refused within 10x", []string{"acknowledged 1,000 lines"}},
 		{"slow pushes", openLoop, "/push", delayRequest, "push: p99 is", nil},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			output, err := runBench(t, slices.Concat(smallWorkload, strings.Fields(c.arguments), []string{"--verify-each-stage=false",
 				"--skip-compaction", "--urls", startProxies(t, cluster, c.pathSuffix, c.intercept)})...)
-			if err == nil || !strings.Contains(err.Error(), c.expectedError) {
-				t.Errorf("the error is %v; expected %s", err, c.expectedError)
+			errorPattern := regexp.MustCompile(c.expectedError)
+			match := errorPattern.FindString(fmt.Sprint(err))
+			if match == "" {
+				t.Fatalf("the error is %v; expected %s", err, c.expectedError)
 			}
-			expectOutput(t, output, c.expectedOutput...)
+			for _, template := range c.expectedOutput {
+				expectOutput(t, output, errorPattern.ReplaceAllString(match, template))
+			}
 			if c.pathSuffix == "/metrics" && strings.Contains(output, "per CPU-second") {
 				t.Errorf("the output has a cost in spite of missing measurements:\n%s", output)
 			}
