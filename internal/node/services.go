@@ -216,7 +216,8 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 	replicas := quorum.NewClient(s.client, s.rings)
 	s.distributor = distributor.New(distributor.Config{
 		NodeID: s.identity.ID, Rings: s.rings, Server: s.server, Client: s.client, Appender: replicas,
-		GetLimits: s.tenants.GetLimits, Clock: s.clock, Peers: s.peers, Scheduler: s.scheduler, Memory: s.memory, Registerer: n.registry,
+		GetLimits: s.tenants.GetLimits, EnsureCurrentLimits: s.tenants.EnsureCurrent,
+		Clock: s.clock, Peers: s.peers, Scheduler: s.scheduler, Memory: s.memory, Registerer: n.registry,
 		PartitionBytesPerSecond: cmp.Or(n.config.Controller.PartitionBytesPerSecond, controller.DefaultPartitionBytesPerSecond),
 	})
 	if s.disk != nil {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -34,6 +35,8 @@ type Registry struct {
 	marker document.Document[versionMarker]
 	// content is the newest version that was read or written.
 	content atomic.Pointer[registryContent]
+	// refreshTime is the start of the Refresh that has succeeded last.
+	refreshTime atomic.Pointer[time.Time]
 	// updateLock keeps the updates of one process from conflicting with each other.
 	updateLock *semaphore.Weighted
 	// fenceExpiries may be nil.
@@ -62,9 +65,11 @@ func NewRegistry(store bucket.Bucket) *Registry {
 
 // Refresh reads the changes in the bucket. When it returns nil, lookups see every change committed before the call.
 func (r *Registry) Refresh(ctx context.Context) error {
+	startTime := time.Now()
 	content, err := r.readContent(ctx, r.content.Load())
 	if err == nil {
 		r.advanceContent(content)
+		r.refreshTime.Store(&startTime)
 	}
 	return err
 }

@@ -127,7 +127,9 @@ func (s *Service) queryStreams(
 	if len(selectors) == 0 {
 		selectors = []model.Selector{nil}
 	}
-	parameters.Cell = s.coordinator.GetScope(request.Tenant, selectors[0], request.TimeRange)
+	if parameters.Cell, err = s.coordinator.GetScope(ctx, request.Tenant, selectors[0], request.TimeRange); err != nil {
+		return result, statistics, err
+	}
 	for _, selector := range selectors {
 		parameters.Selectors = append(parameters.Selectors, formatSelector(selector))
 		parameters.Cell.Keys = uniteKeyRanges(parameters.Cell.Keys, wire.NewCell(selector, request.TimeRange).Keys)

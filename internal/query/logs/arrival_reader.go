@@ -60,7 +60,7 @@ func (r *ArrivalReader) ReadPage(ctx context.Context, maxBytes int64, visit func
 				return err
 			}
 		}
-		scope := r.service.getScope(&r.request)
+		scope := r.service.getTailScope(&r.request)
 		tracker, err := query.TrackSources(ctx, scope)
 		if err != nil {
 			return err

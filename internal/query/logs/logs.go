@@ -127,15 +127,19 @@ func (s *Service) runQuery(
 		return wire.Statistics{}, err
 	}
 	return s.coordinator.Run(ctx, request.describe(kind), func(ctx context.Context, query *plan.Query) error {
+		scope, err := s.coordinator.GetScope(ctx, request.Tenant, request.Query.Log.Selector(), request.TimeRange)
+		if err != nil {
+			return err
+		}
 		return execute(ctx, &logQuery{
 			service: s, query: query, text: request.Query.String(), direction: request.Direction, arrivals: request.Arrivals,
 			keepsAllEntries: request.Query.Log.KeepsAllEntries() && request.Arrivals == nil,
-		}, s.getScope(request))
+		}, scope)
 	})
 }
 
-func (s *Service) getScope(request *Request) wire.Cell {
-	return s.coordinator.GetScope(request.Tenant, request.Query.Log.Selector(), request.TimeRange)
+func (s *Service) getTailScope(request *Request) wire.Cell {
+	return s.coordinator.GetTailScope(request.Tenant, request.Query.Log.Selector(), request.TimeRange)
 }
 
 func (r *Request) describe(kind string) plan.Request {

@@ -60,7 +60,10 @@ type leafQuery struct {
 // aggregateLeaf returns the aggregate of the leaf with index. The query's earlier leaves take finishedBytes.
 func (s *Service) aggregateLeaf(ctx context.Context, query *plan.Query, request *Request, index int, finishedBytes int64) (*logql.Partial, error) {
 	leaf := request.Query.Metric.Leaves()[index]
-	scope := s.coordinator.GetScope(request.Tenant, leaf.Pipeline.Selector(), leaf.GetTimeRange(request.Steps))
+	scope, err := s.coordinator.GetScope(ctx, request.Tenant, leaf.Pipeline.Selector(), leaf.GetTimeRange(request.Steps))
+	if err != nil {
+		return nil, err
+	}
 	tracker, err := query.TrackSources(ctx, scope)
 	if err != nil {
 		return nil, err

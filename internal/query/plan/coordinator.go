@@ -55,8 +55,10 @@ type Config struct {
 	Clock clock.Source
 	// GetRetention returns the age beyond which the tenant's entries are hidden, or 0 if there is none.
 	GetRetention func(tenant string) time.Duration
-	Scheduler    *sched.Scheduler
-	Memory       *memory.Manager
+	// Settings is the source of GetRetention. It is nil if that never changes.
+	Settings  Settings
+	Scheduler *sched.Scheduler
+	Memory    *memory.Manager
 	// Timeout bounds a query.
 	Timeout    time.Duration
 	Logger     *slog.Logger
@@ -132,14 +134,6 @@ func (c *Coordinator) Run(ctx context.Context, request Request, execute func(con
 	c.messageBytes.WithLabelValues(request.Kind).Add(float64(statistics.MessageBytes))
 	c.queryDuration.WithLabelValues(request.Kind).Observe(statistics.ExecutionTime.Seconds())
 	return statistics, err
-}
-
-// GetScope returns a cell that contains every entry that selector matches in timeRange, unless it has expired.
-func (c *Coordinator) GetScope(tenant string, selector model.Selector, timeRange model.TimeRange) wire.Cell {
-	if retention := c.config.GetRetention(tenant); retention > 0 {
-		timeRange.Min = max(timeRange.Min, c.config.Clock.GetEarliestTime().UnixNano()-int64(retention))
-	}
-	return wire.NewCell(selector, timeRange)
 }
 
 // IsStale reports whether err is a *snapshot.StaleError.

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -42,8 +43,9 @@ type testCluster struct {
 	rings *ring.StaticProvider
 	nodes map[model.NodeID]*testNode
 	// limits and interceptAppend must not change while a push runs.
-	limits          tenant.Limits
-	interceptAppend func(ctx context.Context, attempt appendAttempt) error
+	limits             tenant.Limits
+	interceptAppend    func(ctx context.Context, attempt appendAttempt) error
+	isRetentionDoubled atomic.Bool
 
 	mutex  sync.Mutex
 	stored []appendAttempt
@@ -90,7 +92,7 @@ func startCluster(t *testing.T, nodeCount int) *testCluster {
 		members[i].RPCAddress = server.GetAddress()
 		node := &testNode{server: server, registry: prometheus.NewPedanticRegistry()}
 		node.Distributor = New(Config{NodeID: member.ID, Rings: c.rings, Server: server, Client: client, Appender: testAppender{c, member.ID},
-			GetLimits: func(string) tenant.Limits { return c.limits }, Peers: peer.NewNodes(client.IsHealthy),
+			GetLimits: c.getLimits, Peers: peer.NewNodes(client.IsHealthy),
 			PartitionBytesPerSecond: testPartitionRate, Scheduler: sched.New(1), Memory: memory.NewManager(256 << 20), Registerer: node.registry})
 		t.Cleanup(node.config.Memory.Close)
 		c.nodes[member.ID] = node
@@ -98,6 +100,14 @@ func startCluster(t *testing.T, nodeCount int) *testCluster {
 	}
 	c.rings.Set(ringtest.NewRing(t, members))
 	return c
+}
+
+func (c *testCluster) getLimits(string) tenant.Limits {
+	limits := c.limits
+	if c.isRetentionDoubled.Load() {
+		limits.Retention *= 2
+	}
+	return limits
 }
 
 func (c *testCluster) getShard() []ring.Partition {

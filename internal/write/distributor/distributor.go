@@ -48,6 +48,8 @@ type Config struct {
 	Peers     *peer.Nodes
 	Appender  Appender
 	GetLimits func(tenant string) tenant.Limits
+	// EnsureCurrentLimits is as tenant.Registry.EnsureCurrent. It is nil if the limits never change.
+	EnsureCurrentLimits func(ctx context.Context) error
 	// Clock defaults to clock.System.
 	Clock clock.Source
 	// PartitionBytesPerSecond is the raw rate of one tenant for which one partition of its shard is used.

@@ -36,7 +36,13 @@ func (d *Distributor) process(ctx context.Context, j *pushJob) (_ push.Rejection
 	}
 	defer encoded.release()
 
-	if err := d.appendRecords(ctx, encoded.records); err != nil {
+	if encoded.hasExpiredEntries {
+		err = d.confirmRetention(ctx, j)
+	}
+	if err == nil {
+		err = d.appendRecords(ctx, encoded.records)
+	}
+	if err != nil {
 		d.countBytes(j.state, outcomeFailed, j.admittedBytes)
 		d.refund(j)
 		return push.Rejection{}, err
@@ -48,12 +54,29 @@ func (d *Distributor) process(ctx context.Context, j *pushJob) (_ push.Rejection
 	return encoded.rejection, nil
 }
 
+// confirmRetention fails unless the retention under which j was decoded still applies. A client does not resend a
+// line that was refused for its age.
+func (d *Distributor) confirmRetention(ctx context.Context, j *pushJob) error {
+	if d.config.EnsureCurrentLimits == nil {
+		return nil
+	}
+	if err := d.config.EnsureCurrentLimits(ctx); err != nil {
+		return newUnavailableError(err)
+	}
+	if d.config.GetLimits(j.state.id).Retention > j.limits.Retention {
+		return newUnavailableError(errors.New("the retention was lengthened during the push"))
+	}
+	return nil
+}
+
 // encodedPush is an admitted push. It does not alias the decoder or the body.
 type encodedPush struct {
 	records     []record
 	rejection   push.Rejection
 	entryCount  int
 	reservation *memory.Reservation
+	// hasExpiredEntries reports that rejection depends on the retention.
+	hasExpiredEntries bool
 }
 
 func (e *encodedPush) release() {
@@ -91,7 +114,7 @@ func (d *Distributor) encode(ctx context.Context, j *pushJob, sizeLimit int) (en
 		EarliestTime: d.config.Clock.GetEarliestTime(), LatestTime: d.config.Clock.GetLatestTime(), Checkpoint: checkpoint,
 	}, sizeLimit)
 	if err != nil || batch.EntryCount == 0 {
-		return encodedPush{rejection: batch.Rejection}, err
+		return encodedPush{rejection: batch.Rejection, hasExpiredEntries: batch.HasExpiredEntries}, err
 	}
 	isAboveBaseline, err := d.admit(j, batch.RawBytes)
 	if err != nil {
@@ -108,7 +131,10 @@ func (d *Distributor) encode(ctx context.Context, j *pushJob, sizeLimit int) (en
 		records[index].IsAboveBaseline = isAboveBaseline
 		recordBytes += int64(cap(records[index].Payload))
 	}
-	return encodedPush{records: records, rejection: batch.Rejection, entryCount: batch.EntryCount, reservation: reservation}, nil
+	return encodedPush{
+		records: records, rejection: batch.Rejection, entryCount: batch.EntryCount, reservation: reservation,
+		hasExpiredEntries: batch.HasExpiredEntries,
+	}, nil
 }
 
 // reserveDecodeMemory waits for the memory to decode a push of at most sizeLimit bytes. The holder of a body may wait

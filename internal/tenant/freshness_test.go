@@ -1,0 +1,31 @@
+package tenant
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"ringlog/internal/bucket"
+	"ringlog/internal/bucket/buckettest"
+	"ringlog/internal/status"
+)
+
+func TestOutdatedSettingsAreReadAgainOrReported(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		objects := buckettest.NewMemory()
+		store := newTestStore(t, objects, "")
+		requireNoError(t, store.Start(t.Context(), AuthToken))
+		requireNoError(t, store.Refresh(t.Context()))
+		requireNoError(t, setOverrides(t, NewRegistry(objects), "acme", Overrides{Retention: Duration(365 * 24 * time.Hour)}))
+		objects.SetHook(func(context.Context, bucket.Operation, string, func() error) error { return errors.New("outage") })
+		requireNoError(t, store.EnsureCurrent(t.Context()))
+
+		time.Sleep(PropagationTime)
+		requireError(t, store.EnsureCurrent(t.Context()), status.Unavailable, "outage")
+		objects.SetHook(nil)
+		requireNoError(t, store.EnsureCurrent(t.Context()))
+		checkRetentions(t, map[string]string{"acme": "1y"}, store)
+	})
+}

@@ -1,0 +1,36 @@
+package distributor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"ringlog/internal/status"
+)
+
+func TestOutdatedRetentionRejectsNoLinePermanently(t *testing.T) {
+	c := startCluster(t, 3)
+	node := c.getMembers()[0]
+	oldBody := fmt.Appendf(nil, `{"streams":[{"stream":{"app":"a"},"values":[["%d","old"]]}]}`, time.Now().Add(-c.limits.Retention-time.Hour).UnixNano())
+	pushOldLine := func(ensureCurrentLimits func(context.Context) error) (rejectedCount int, code status.Code) {
+		node.config.EnsureCurrentLimits = ensureCurrentLimits
+		rejection, err := node.Push(t.Context(), newRequest(oldBody))
+		return rejection.EntryCount, status.GetCode(err)
+	}
+
+	rejectedCount, _ := pushOldLine(func(context.Context) error { return nil })
+	checkEqual(t, 1, rejectedCount)
+	_, code := pushOldLine(func(context.Context) error { return errors.New("outage") })
+	checkEqual(t, status.Unavailable, code)
+	node.mustPush(t, encodeBody([]string{"new"}, "a"))
+
+	_, code = pushOldLine(func(context.Context) error {
+		c.isRetentionDoubled.Store(true)
+		return nil
+	})
+	checkEqual(t, status.Unavailable, code)
+	node.mustPush(t, oldBody)
+	checkEqual(t, 2, len(c.readLines()))
+}

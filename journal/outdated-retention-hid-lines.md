@@ -1,0 +1,18 @@
+# A node with an outdated retention hid and refused lines
+
+**Found by** an independent tester (a model), on a recorded check of all promises.
+
+**How it showed.** While a node was paused or cut off from the bucket, the retention was lengthened and older lines were pushed.
+That node then answered 200 without them, and refused such lines with 400, which clients do not retry.
+
+**Cause.** Only expiries read the retention from the bucket. Queries and pushes used the node's copy, however old.
+
+**Fix.** Before the retention shortens a query or rejects a line, a copy that is older than 5 s is read again, and the request
+gets 503 if that fails. A tail must go on without the bucket, so it ignores such a retention. Reading the settings for each such
+request would also close the first 5 s, but costs a bucket request for each.
+
+**Tests.** `TestOutdatedRetentionHidesNoEntry`, `TestTailSendsAnEntryBeforeAnOutdatedRetention`,
+`TestOutdatedRetentionRejectsNoLinePermanently` and `TestOutdatedSettingsAreReadAgainOrReported`.
+
+**Cost.** Without the bucket, a push with an expired line gets 503 instead of 400. So does a query that starts before the
+retention, which nearly always needs the manifest anyway.
