@@ -17,3 +17,13 @@ of random histories, while flushes and publications move the sources.
 **Cost.** Over unchecked data, such as the last seconds or a backlog, these requests cost about as much as `count_over_time`: they read the
 identities of the entries, and the lines of possible copies, in up to three round trips. `chunks` counts a block again for each cell of a divided
 backlog that has entries in it. The request of RPC methods 460 and 461 has a new field.
+
+Single runs with 150,000 streams and 1.8 million lines, on three nodes of 256 MiB that shared four cores:
+
+| Request | Flushed, before | Flushed, after | Compacted, before | Compacted, after |
+| --- | --- | --- | --- | --- |
+| `index/stats` | 0.13 s | 1.07 s | 0.07 s | 0.10 s |
+| `index/volume` by `service_name` | 0.01 s | 1.01 s | under 0.01 s | 0.03 s |
+| `index/volume` by `pod` | 1.41 s | 2.11 s | 0.64 s | 0.66 s |
+
+With 2.8 million uncompacted lines, six concurrent clients got their statistics after 6 to 19 s instead of 0.4 s. Memory peaked at 205 MiB.
