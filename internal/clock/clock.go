@@ -150,7 +150,7 @@ func (c *Clock) checkPeerReading() error {
 	return status.Errorf(status.Unavailable, "the clock of no other node has been read")
 }
 
-// ConfirmTime returns a time that is not later than Now, a fresh reading of the bucket's clock, or the latest peer. Code that deletes
+// ConfirmTime returns a time that is not later than GetEarliestTime or a fresh reading of the bucket's clock. Code that deletes
 // or expires data uses it, and does nothing after an error.
 func (c *Clock) ConfirmTime(ctx context.Context) (time.Time, error) {
 	if err := waitForVote(ctx, 2*sourceTimeout, c.checkPeerReading); err != nil {
@@ -165,9 +165,5 @@ func (c *Clock) ConfirmTime(ctx context.Context) (time.Time, error) {
 		return time.Time{}, status.Errorf(status.Unavailable, "the wall clock is or was beyond the year 2156")
 	}
 	bucketTime, _ := reading.GetBounds(wall.instant)
-	confirmed := selectEarlier(c.GetEarliestTime(), bucketTime)
-	if peer := c.decision.Load().latestPeer; peer.IsValid() && !peer.agreesWith(confirmed, wall.instant) {
-		confirmed = selectEarlier(confirmed, peer.estimateTime(wall.instant))
-	}
-	return confirmed, nil
+	return selectEarlier(c.GetEarliestTime(), bucketTime), nil
 }

@@ -129,3 +129,25 @@ func TestExpiryUsesNoTimeAfterThatOfEveryPeer(t *testing.T) {
 		assertOffset(t, "ConfirmTime", confirmed, 0, time.Second)
 	})
 }
+
+// The store runs on the machine of one of the two nodes.
+func TestLineExpiresOnlyByATimeThatTwoNodesHaveReached(t *testing.T) {
+	for name, errors := range map[string]clockErrors{
+		"the peer's machine is fast":  {bucket: month, peers: []time.Duration{month}},
+		"the node's machine is fast":  {wall: month, bucket: month, peers: []time.Duration{0}},
+		"one slow node delays no one": {wall: -month, peers: []time.Duration{0, 0}},
+		"one slow peer delays no one": {peers: []time.Duration{0, -month}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := startClock(t, errors)
+				confirmed, err := c.ConfirmTime(t.Context())
+				if err != nil {
+					t.Fatal(err)
+				}
+				assertOffset(t, "ConfirmTime", confirmed, 0, time.Second)
+				assertOffset(t, "GetEarliestTime", c.GetEarliestTime(), 0, time.Second)
+			})
+		})
+	}
+}

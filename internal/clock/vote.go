@@ -29,15 +29,13 @@ type decision struct {
 	// bucketOffset is the bucket's clock minus the corrected time, or 0 if they agree.
 	bucketOffset time.Duration
 	// minOffset and maxOffset bound, relative to the corrected time, every time that two clocks support, and every reading
-	// that selectReadings has omitted.
+	// that selectReadings has omitted. minOffset also bounds the second latest clock of a node.
 	minOffset, maxOffset time.Duration
 	// isConfirmed is false if some clock contradicts selected, and no second clock supports it.
 	isConfirmed bool
 	isUnanimous bool
 	// lacksPeerReading is set if the node has peers, and has no reading of any.
 	lacksPeerReading bool
-	// latestPeer is the reading of the peer with the latest time, or the zero Reading.
-	latestPeer Reading
 }
 
 // extendBounds makes minOffset and maxOffset include the time of reading.
@@ -205,14 +203,19 @@ func (c *Clock) ApplyVote(bucket Reading, peers []Reading) (isUnanimous bool) {
 			next.extendBounds(reading)
 		}
 	}
+	var latestPeer Reading
 	if presentPeers := slices.DeleteFunc(slices.Clone(peers), Reading.isAbsent); len(presentPeers) > 0 {
-		next.latestPeer = slices.MaxFunc(presentPeers, func(a, b Reading) int {
-			return a.estimateTime(wall.instant).Compare(b.estimateTime(wall.instant))
-		})
+		compareTimes := func(a, b Reading) int { return a.estimateTime(wall.instant).Compare(b.estimateTime(wall.instant)) }
+		latestPeer = slices.MaxFunc(presentPeers, compareTimes)
+		// The store may share the clock of the latest node, so a line is old only by a time that a second node has reached.
+		nodes := slices.SortedFunc(slices.Values(append(presentPeers, wall)), compareTimes)
+		if secondLatest := nodes[len(nodes)-2]; compareTimes(secondLatest, next.selected) < 0 {
+			next.extendBounds(secondLatest)
+		}
 	}
-	next.lacksPeerReading = len(peers) > 0 && !next.latestPeer.IsValid()
+	next.lacksPeerReading = len(peers) > 0 && !latestPeer.IsValid()
 	next.isUnanimous = next.isUnanimous && selectedBucket.IsValid() == bucket.IsValid()
-	c.pauseDetector.recordVote(wall.instant, next.latestPeer)
+	c.pauseDetector.recordVote(wall.instant, latestPeer)
 	previous := c.decision.Load()
 	if previous.isConfirmed && !next.isConfirmed {
 		c.pauseDetector.checkSupport(previous.selected, append(selectedPeers, selectedBucket))
