@@ -37,7 +37,8 @@ func addClientFlags(command *cobra.Command) *clientFlags {
 	flags.StringVar(&f.url, "url", "", "base `URL` of a node (default $RINGLOG_URL, or "+defaultServerURL+")")
 	flags.StringVar(&f.tenant, "tenant", "", "tenant `ID` (default $RINGLOG_TENANT, or the server's choice)")
 	flags.StringVar(&f.token, "token", "", "access `token` (default $RINGLOG_TOKEN)")
-	flags.DurationVar(&f.retryTimeout, "retry-timeout", defaultRetryTimeout, "how long to retry a request after its first failure")
+	f.retryTimeout = defaultRetryTimeout
+	flags.Var((*durationFlag)(&f.retryTimeout), "retry-timeout", "how long to retry a request after its first failure")
 	return f
 }
 

@@ -170,7 +170,15 @@ func pushFile(command *cobra.Command, server *client.Client, path string, encodi
 		fmt.Fprintln(report.progress, "Reading lines from the terminal; end with Ctrl-D.")
 	}
 	report.hasStatusLine = isTerminal(report.progress) && !isTerminal(input)
-	err := server.PushLines(command.Context(), textinput.ReadLines(input, encoding), labels, report)
+	pushLines := func(ctx context.Context) error {
+		return server.PushLines(ctx, textinput.ReadLines(input, encoding), labels, report)
+	}
+	var err error
+	if isPipe(input) {
+		err = runUntilDrained(command.Context(), report.progress, pushLines)
+	} else {
+		err = pushLines(command.Context())
+	}
 	report.setStatusLine("")
 	if err != nil {
 		return fmt.Errorf("%s: %s, then: %w", report.name, report.formatTotals(), err)

@@ -43,7 +43,7 @@ before now (90m, 2d). On a terminal, control characters are printed as \uXXXX.`,
 	flags.StringVar(&f.direction, "direction", "backward", "backward (newest first) or forward (oldest first)")
 	newPrinter := addOutputFlag(command)
 	setFlagChoices(command, "direction", "backward", "forward")
-	flags.DurationVar(&f.step, "step", 0, "interval between the samples of a metric query (default 1/250 of the range, at most the window)")
+	flags.Var((*durationFlag)(&f.step), "step", "interval between the samples of a metric query (default 1/250 of the range, at most the window)")
 	flags.BoolVar(&f.isInstant, "instant", false, "evaluate a metric query once, at --to")
 	command.MarkFlagsMutuallyExclusive("since", "from")
 	command.RunE = func(command *cobra.Command, arguments []string) error {

@@ -28,6 +28,8 @@ func TestDefaultStepsCoverTheWholeRange(t *testing.T) {
 		{`vector(1) --since 10s`, "2027-01-07T11:59:50Z", "1", false},
 		{`count_over_time({a="b"}[1m]) --since 30d`, "2026-12-08T12:00:00Z", "10368", true},
 		{`count_over_time({a="b"}[1m]) --since 1h --step 7m`, "2027-01-07T11:00:00Z", "420", true},
+		{`count_over_time({a="b"}[1d]) --since 7d --step 1d --retry-timeout 1w`, "2026-12-31T12:00:00Z", "86400", false},
+		{`count_over_time({a="b"}[1d]) --since 1h --step 1.5m`, "2027-01-07T11:00:00Z", "90", false},
 	} {
 		output, messages, err := runCommandLine(t, "", strings.Fields("query --url "+server.URL+" --to "+end+" "+test.arguments)...)
 		expected := fmt.Sprintf(`"%s %s %s"`, test.expectedStart, end, test.expectedStep)
@@ -37,12 +39,14 @@ func TestDefaultStepsCoverTheWholeRange(t *testing.T) {
 	}
 }
 
-func TestDefaultStepIsLongerIfTheResultExceedsTheMemoryLimit(t *testing.T) {
-	for _, subject := range []string{"query", "result"} {
+func TestDefaultStepIsLongerIfTheResultExceedsALimit(t *testing.T) {
+	for _, refusal := range []string{
+		"the query needs more than 38 MiB of memory", "the result needs more than 38 MiB of memory", "the query has more than 100000 series",
+	} {
 		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			receipt.Issue(writer, request)
 			if request.FormValue("step") == "60" {
-				http.Error(writer, "the "+subject+" needs more than 38 MiB of memory", http.StatusBadRequest)
+				http.Error(writer, refusal, http.StatusBadRequest)
 				return
 			}
 			fmt.Fprint(writer, `{"data":{"resultType":"matrix","result":[{"metric":{"a":"b"},"values":[[1,"1"]]}]}}`)

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
-	"strings"
+	"regexp"
 	"time"
 
 	"ringlog/internal/status"
@@ -60,10 +60,11 @@ func needsSmallerPage(err error, limit int) bool {
 	return errors.Is(err, errIncompleteResponse) || status.GetCode(err) == status.Timeout && limit > firstPageSize || IsTooLarge(err)
 }
 
-// IsTooLarge reports whether err is the refusal of a query that exceeds the server's memory limit.
+var sizeLimitPattern = regexp.MustCompile(`the (result|query) needs more than|the query has more than \d+ series`)
+
+// IsTooLarge reports whether err is the refusal of a query that exceeds the server's limit of memory or of series.
 func IsTooLarge(err error) bool {
-	return status.GetCode(err) == status.InvalidArgument &&
-		(strings.Contains(err.Error(), "the result needs more than") || strings.Contains(err.Error(), "the query needs more than"))
+	return status.GetCode(err) == status.InvalidArgument && sizeLimitPattern.MatchString(err.Error())
 }
 
 // choosePageSize returns the number of entries like those of the non-empty page that take at most pageBytes and

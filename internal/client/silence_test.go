@@ -1,14 +1,21 @@
 package client
 
 import (
+	"bufio"
 	"context"
 	"io"
 	"net"
 	"net/http"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/coder/websocket"
+
+	"ringlog/internal/receipt"
 )
 
 // pipeListener accepts the in-memory connections of dial.
@@ -101,5 +108,51 @@ func TestTailIsDialedAgainAfterASilentNode(t *testing.T) {
 		if err := client.Tail(t.Context(), TailRequest{}, func(TailMessage) error { return nil }); requestCount.Load() != 2 {
 			t.Errorf("%d requests, error %v; expected 2", requestCount.Load(), err)
 		}
+	})
+}
+
+// slowConnection writes 4 KiB in each second.
+type slowConnection struct{ net.Conn }
+
+func (c slowConnection) Write(data []byte) (int, error) {
+	for part := range slices.Chunk(data, 4<<10) {
+		time.Sleep(time.Second)
+		if _, err := c.Conn.Write(part); err != nil {
+			return 0, err
+		}
+	}
+	return len(data), nil
+}
+
+// slowResponseWriter returns a slowConnection from Hijack.
+type slowResponseWriter struct{ http.ResponseWriter }
+
+func (w slowResponseWriter) Hijack() (net.Conn, *bufio.ReadWriter, error) {
+	connection, buffers, err := http.NewResponseController(w.ResponseWriter).Hijack()
+	if err == nil {
+		buffers.Writer.Reset(slowConnection{connection})
+	}
+	return connection, buffers, err
+}
+
+func TestTailReceivesAMessageThatTakesMinutes(t *testing.T) {
+	line := strings.Repeat("x", 1<<20)
+	runWithFakeNetwork(t, RetryPolicy{}, func(writer http.ResponseWriter, request *http.Request) {
+		receipt.Issue(writer, request)
+		connection, err := websocket.Accept(slowResponseWriter{writer}, request, nil)
+		if err != nil {
+			t.Error(err)
+			return
+		}
+		defer func() { _ = connection.CloseNow() }()
+		message := `{"streams":[{"stream":{},"values":[["1","` + line + `"]]}],"arrivals":[30],"identities":"AAAAAAAAAAE="}`
+		_ = connection.Write(request.Context(), websocket.MessageText, []byte(message))
+	}, func(t *testing.T, client *Client) {
+		_ = client.Tail(t.Context(), TailRequest{}, func(message TailMessage) error {
+			if len(message.Entries) != 1 || message.Entries[0].Line != line {
+				t.Errorf("%d entries and the interruption %v, expected the line", len(message.Entries), message.Interruption)
+			}
+			return io.EOF
+		})
 	})
 }

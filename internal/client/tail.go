@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"time"
 
@@ -23,8 +24,9 @@ import (
 const (
 	// maxTailMessageBytes is well above what a server sends at once.
 	maxTailMessageBytes = 256 << 20
-	// tailSilenceTimeout is how long a connection may carry neither a message nor one of the server's pings.
+	// tailSilenceTimeout is how long a connection may carry neither a part of a message nor one of the server's pings.
 	tailSilenceTimeout = 20 * time.Second
+	tailReadBytes      = 8 << 10
 	reconnectDelay     = 250 * time.Millisecond
 	tailOpenedAtHeader = "X-Ringlog-Tail-Opened-At"
 )
@@ -74,22 +76,22 @@ func (c *Client) readTail(
 ) (interruption, err error) {
 	readContext, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	// silenceTimer runs only during a read, so that a slow dial or visit does not end the connection.
-	silenceTimer := time.AfterFunc(tailSilenceTimeout, func() { cancel(fmt.Errorf("the server was silent for %s", tailSilenceTimeout)) })
-	silenceTimer.Stop()
-	defer silenceTimer.Stop()
+	// timer runs only during a read, so that a slow dial or visit does not end the connection.
+	timer := time.AfterFunc(tailSilenceTimeout, func() { cancel(fmt.Errorf("the server was silent for %s", tailSilenceTimeout)) })
+	timer.Stop()
+	defer timer.Stop()
 	var connection *websocket.Conn
 	if err := c.config.Retry.Do(ctx, func(ctx context.Context, _ int) (err error) {
-		connection, err = c.dialTail(ctx, request, position, func() { silenceTimer.Reset(tailSilenceTimeout) })
+		connection, err = c.dialTail(ctx, request, position, func() { timer.Reset(tailSilenceTimeout) })
 		return err
 	}); err != nil {
 		return nil, err
 	}
 	defer func() { _ = connection.CloseNow() }() // An error means that it is already closed.
 	for {
-		silenceTimer.Reset(tailSilenceTimeout)
-		_, data, err := connection.Read(readContext)
-		silenceTimer.Stop()
+		timer.Reset(tailSilenceTimeout)
+		data, err := readMessage(readContext, connection, &silenceTimer{timer, tailSilenceTimeout})
+		timer.Stop()
 		if closing, isClosed := errors.AsType[websocket.CloseError](err); isClosed {
 			return fmt.Errorf("the server closed the connection: %s", AppendEscaped(nil, closing.Reason)), nil
 		} else if err != nil {
@@ -106,6 +108,26 @@ func (c *Client) readTail(
 			return nil, err
 		}
 	}
+}
+
+// readMessage resets timer whenever a part of the message arrives.
+func readMessage(ctx context.Context, connection *websocket.Conn, timer *silenceTimer) ([]byte, error) {
+	_, message, err := connection.Reader(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// A read returns only when its buffer is full, so io.ReadAll would reset timer too rarely.
+	var data []byte
+	for err == nil {
+		var count int
+		data = slices.Grow(data, tailReadBytes)
+		count, err = progressReader{reader: message, timer: timer}.Read(data[len(data):][:tailReadBytes])
+		data = data[:len(data)+count]
+	}
+	if err == io.EOF { //nolint:errorlint // A wrapped EOF is the end of the connection, not of the message.
+		return data, nil
+	}
+	return nil, err
 }
 
 func isTruncatedJSON(data []byte) bool {

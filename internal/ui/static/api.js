@@ -79,5 +79,6 @@ export class ApiClient {
   }
 }
 
-/** Reports whether error is the refusal of a query that exceeds the node's memory limit. */
-export const isTooLarge = (error) => /the (result|query) needs more than/.test(error.message);
+/** Reports whether error is the refusal of a query that exceeds the node's limit of memory or of series. */
+export const isTooLarge = (error) =>
+  /the (result|query) (needs more than|has more than \d+ series)/.test(error.message);

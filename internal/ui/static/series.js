@@ -70,7 +70,8 @@ export async function fetchVolumeChart({ api, query, range }) {
     query: buildVolumeQuery(query, step),
     start: toNanoseconds(range.start) + toNanoseconds(duration) / BigInt(barCount) - 1n,
     end: toNanoseconds(range.end) - 1n,
-    step: step / 1000,
+    // As a float of seconds, a step of months is inexact by some nanoseconds.
+    step: Number.isInteger(step) ? `${step}ms` : step / 1000,
   });
   const series = levels.map((level) => ({ name: level, color: level, values: [], summary: 0 }));
   for (const { metric, values: samples } of result) {

@@ -26,16 +26,26 @@ test("the steps of a metric query cover the range, or say that they do not", asy
 });
 
 test("a chart that is too large for the node has fewer steps, and says so", async (context) => {
-  const rejectShortSteps = (route) =>
-    new URLSearchParams(route.request().postData()).get("step") === "60000ms"
-      ? route.fulfill({ status: 400, body: "the query needs more than 40265280 bytes of memory" })
-      : route.continue();
-  const prepare = (page) => page.route("**/query_range", rejectShortSteps);
-  const range = { start: formatTime(baseTime - 86_400_000), end: formatTime(baseTime) };
-  const query = 'sum(rate({app="a"}[1m])) or vector(3)';
-  const page = await openPage(context, { tenant: "fewer-steps", query, ...range }, { prepare });
-  await page.locator("#search-notice").getByText("The step of 346 s exceeds").waitFor();
-  await waitForTexts(page, "#chart > .legend li", ["{}3"]);
+  for (const body of ["the query needs more than 40265280 bytes of memory", "the query has more than 100000 series"]) {
+    const rejectShortSteps = (route) =>
+      new URLSearchParams(route.request().postData()).get("step") === "60000ms"
+        ? route.fulfill({ status: 400, body })
+        : route.continue();
+    const prepare = (page) => page.route("**/query_range", rejectShortSteps);
+    const range = { start: formatTime(baseTime - 86_400_000), end: formatTime(baseTime) };
+    const query = 'sum(rate({app="a"}[1m])) or vector(3)';
+    const page = await openPage(context, { tenant: "fewer-steps", query, ...range }, { prepare });
+    await page.locator("#search-notice").getByText("The step of 346 s exceeds").waitFor();
+    await waitForTexts(page, "#chart > .legend li", ["{}3"]);
+  }
+});
+
+test("the histogram of a range of decades has its last bar", async (context) => {
+  await pushStream({ tenant: "decades" }, { app: "a" }, [[1, "line"]]);
+  // A fiftieth of this range is 17029440.1 s, which becomes longer as a float.
+  const range = { start: formatTime(baseTime + 60_000 - 851_472_005_000), end: formatTime(baseTime + 60_000) };
+  const page = await openPage(context, { tenant: "decades", query: '{app="a"}', ...range });
+  await waitForTexts(page, "#chart > .legend b", ["1"]);
 });
 
 test("values are exact, and the labels of the axis are whole", async (context) => {

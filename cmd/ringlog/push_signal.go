@@ -1,0 +1,39 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"ringlog/internal/wait"
+)
+
+// drainTimeout is how long a pipe is read after a signal.
+const drainTimeout = 30 * time.Second
+
+func isPipe(input io.Reader) bool {
+	file, isFile := input.(*os.File)
+	if !isFile {
+		return false
+	}
+	info, err := file.Stat()
+	return err == nil && info.Mode()&(os.ModeNamedPipe|os.ModeSocket) != 0
+}
+
+// runUntilDrained calls push with a context that ends drainTimeout after ctx. A signal to a pipeline also reaches the
+// program that writes the lines, which has its last ones still to write. The result is an error if ctx has ended.
+func runUntilDrained(ctx context.Context, progress io.Writer, push func(context.Context) error) error {
+	drainContext, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
+	defer cancel(nil)
+	defer context.AfterFunc(ctx, func() {
+		fmt.Fprintf(progress, "Pushing until the input ends, for at most %s. A second signal exits at once.\n", drainTimeout)
+		wait.Sleep(drainContext, drainTimeout)
+		cancel(fmt.Errorf("%w, and the input was not stored within %s", context.Cause(ctx), drainTimeout))
+	})()
+	if err := push(drainContext); err != nil {
+		return err
+	}
+	return context.Cause(ctx)
+}

@@ -1,0 +1,15 @@
+# A signal dropped the last lines of a pipe
+
+**Found by** an independent tester (a model), on clients and connectors.
+
+**How it showed.** Ctrl-C or `systemctl stop` signals both processes of `app | ringlog push`. The command exited at once, without
+its pending batch, and the application got EPIPE for the lines of its shutdown.
+
+**Cause.** The first signal canceled the push.
+
+**Fix.** After a signal, a pipe is pushed until it ends, for at most 30 s. The exit status stays 1, since a writer such as `cat`
+was interrupted too.
+
+**Tests.** `TestPushStoresTheRestOfAPipeAfterASignal` and `TestPipeThatStaysOpenEndsAfterTheDrainTimeout`.
+
+**Cost.** A signal to `ringlog push` alone takes up to 30 s to end it, unless it is repeated.
