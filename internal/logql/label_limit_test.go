@@ -79,6 +79,7 @@ func TestErrorFiltersSeeTheLabelLimit(t *testing.T) {
 		{largeValueLine, `| json | __error__=""`, true},
 		{largeValueLine, `| json ` + joinNumbered(`a%d="x"`, 40) + ` | __error__=""`, false},
 		{`{"x":"` + strings.Repeat("v", 12_000) + `"}`, `| json ` + joinNumbered(`a%d="x"`, 800) + ` | __error__!=""`, true},
+		{"x=" + strings.Repeat("v", 12_000), `| logfmt ` + joinNumbered(`a%d="x"`, 800) + ` | __error__!=""`, true},
 		{"v", "| line_format `x={{repeat 500000 __line__}}` | logfmt " + joinNumbered(`a%d="x"`, 40) + ` | __error__!=""`, true},
 	} {
 		run := model.Run{Key: makeKey(map[string]string{"app": "a"}), Entries: []model.Entry{{Timestamp: second, Line: []byte(test.line)}}}
