@@ -17,8 +17,9 @@ import (
 )
 
 const (
-	// maxOpenOutputs bounds the objects that a merge builds at once, if its entries are scattered over many days.
-	maxOpenOutputs = 64
+	// maxWindowsPerPass bounds the windows whose objects a merge builds at once. Entries come in stream order, so a window
+	// stays open until the end of a pass over the inputs, and further windows need further passes.
+	maxWindowsPerPass = 64
 	// maxProbedEntries bounds the size of the objects that a round's part probes for one window, so that widely scattered
 	// timestamps cannot delay publishing. Opening an object counts as objectOverheadEntries.
 	maxProbedEntries      = 16 << 20
@@ -62,38 +63,70 @@ type windowProbe struct {
 	hasFailed bool
 }
 
-// writeWindows uploads the output of a merge that has time windows or objects to probe, in one pass over its inputs.
+// writeWindows uploads the output of a merge that has time windows or objects to probe. The first pass over its inputs
+// writes the first maxWindowsPerPass windows that it meets, and lists the others.
 func (m *localMerge) writeWindows(ctx context.Context) error {
-	sources, err := m.openInputs(ctx, m.TimeRange)
+	w := windowWriter{localMerge: m, hasDigestTables: m.consumeDigestCredit(), verifiedKeys: map[string]bool{}}
+	isInFirstPass := map[model.TimeRange]bool{}
+	var remaining []model.TimeRange
+	duplicateCount, err := w.runPass(ctx, m.TimeRange, func(window model.TimeRange) bool {
+		if _, isKnown := isInFirstPass[window]; !isKnown {
+			isInFirstPass[window] = len(isInFirstPass) < maxWindowsPerPass
+			if !isInFirstPass[window] {
+				remaining = append(remaining, window)
+			}
+		}
+		return isInFirstPass[window]
+	})
 	if err != nil {
 		return err
 	}
-	entries := block.Merge(sources, m.getScanOptions(m.TimeRange))
+	m.output.DuplicateCount += duplicateCount
+	slices.SortFunc(remaining, func(a, b model.TimeRange) int { return cmp.Compare(a.Min, b.Min) })
+	for windows := range slices.Chunk(remaining, maxWindowsPerPass) {
+		timeRange := windows[0].Union(windows[len(windows)-1]).Intersect(m.TimeRange)
+		if _, err := w.runPass(ctx, timeRange, func(window model.TimeRange) bool { return !isInFirstPass[window] }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// runPass uploads the entries of timeRange whose windows are selected. duplicateCount is that among the inputs in all of
+// timeRange.
+func (w *windowWriter) runPass(ctx context.Context, timeRange model.TimeRange, isSelected func(window model.TimeRange) bool,
+) (duplicateCount int64, err error) {
+	sources, err := w.openInputs(ctx, timeRange)
+	if err != nil {
+		return 0, err
+	}
+	entries := block.Merge(sources, w.getScanOptions(timeRange))
 	defer entries.Close()
-	w := windowWriter{localMerge: m, hasDigestTables: m.consumeDigestCredit(), verifiedKeys: map[string]bool{}}
+	w.probes = nil
 	for entries.Next() {
-		for run := m.edges.trimRun(entries.Run()); len(run.Entries) > 0; {
-			window := m.windows.getWindow(run.Entries[0].Timestamp)
+		for run := w.edges.trimRun(entries.Run()); len(run.Entries) > 0; {
+			window := w.windows.getWindow(run.Entries[0].Timestamp)
 			count := sort.Search(len(run.Entries), func(index int) bool { return run.Entries[index].Timestamp > window.Max })
-			if err := w.addRun(ctx, window, model.Run{Key: run.Key, Entries: run.Entries[:count]}); err != nil {
-				return err
+			if isSelected(window) {
+				if err := w.addRun(ctx, window, model.Run{Key: run.Key, Entries: run.Entries[:count]}); err != nil {
+					return 0, err
+				}
 			}
 			run.Entries = run.Entries[count:]
 		}
-		if err := cmp.Or(m.memory.reserveLabels(entries.GetKeyBytes()+w.sumLabelBytes()), m.slot.Checkpoint(ctx)); err != nil {
-			return err
+		if err := cmp.Or(w.memory.reserveLabels(entries.GetKeyBytes()+w.sumLabelBytes()), w.slot.Checkpoint(ctx)); err != nil {
+			return 0, err
 		}
 	}
 	if err := entries.Err(); err != nil {
-		return err
+		return 0, err
 	}
-	m.output.DuplicateCount += entries.Stats().Duplicates
 	for _, probed := range w.probes {
 		if err := probed.Flush(); err != nil {
-			return err
+			return 0, err
 		}
 	}
-	return w.closeOutputs(ctx)
+	return entries.Stats().Duplicates, w.closeOutputs(ctx)
 }
 
 // findProbe returns nil if window has no probe.
@@ -204,11 +237,6 @@ func (w *windowWriter) writeRun(ctx context.Context, key outputKey, run model.Ru
 	}
 	index := slices.IndexFunc(w.outputs, func(output openOutput) bool { return output.outputKey == key })
 	if index < 0 {
-		if len(w.outputs) == maxOpenOutputs {
-			if err := w.closeOutputs(ctx); err != nil {
-				return err
-			}
-		}
 		index = len(w.outputs)
 		w.outputs = append(w.outputs, openOutput{
 			outputKey: key, writer: block.NewObjectWriter(nil, w.budget.GetWriterOptions(w.isDense(key))), firstArrival: math.MaxInt64,
