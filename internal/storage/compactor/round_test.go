@@ -299,7 +299,9 @@ func TestForcedCompactionRemovesExpiredEntriesAndLaterCopiesFromJoinedObjects(t 
 			f.publishRecords(record{largeTenant, block.AppendRecord(nil, []model.Run{entries.Run()})}, f.newRecord(push{largeTenant, 30, 300, 12 * time.Second}))
 			cutoff := time.Now().Add(-6 * time.Second)
 			f.publishRecords(f.newRecord(push{largeTenant, 30, 300, 12 * time.Second}))
-			f.runInBackground(5*time.Hour, f.flusher)
+			// A pass between the times at which the two runs are due would join each by itself.
+			time.Sleep(4 * time.Hour)
+			f.runInBackground(time.Hour, f.flusher)
 			if objects := f.listObjects(largeTenant); len(objects) != 1 || !objects[0].IsJoined {
 				t.Fatalf("the tenant has %d objects, expected a joined one", len(objects))
 			}
