@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -174,6 +175,24 @@ func TestVerificationDuringCompactionFindsNoProblem(t *testing.T) {
 	})
 }
 
+// readRecordsOfFirstNode queries until node 0 has read a damaged record, which is how it finds the damage. Queries prefer the
+// holder of the lowest rank, so node 1 is paused meanwhile.
+func (l sequenceLoad) readRecordsOfFirstNode(t *testing.T) {
+	t.Helper()
+	requireNoError(t, l.cluster.Nodes[1].Signal(syscall.SIGSTOP))
+	defer func() { requireNoError(t, l.cluster.Nodes[1].Signal(syscall.SIGCONT)) }()
+	queryCount := 0
+	waitUntil(t, "node 0 has read a damaged record", func() bool {
+		if strings.Contains(l.cluster.Nodes[0].ReadLogTail(1000), "cannot read a record") {
+			return true
+		}
+		// The query fails if it needs a damaged record.
+		l.cluster.getClient(t, 0, l.writers[queryCount%len(l.writers)].tenant).get("query_range", `query={app="sequence"}`, "limit=50000")
+		queryCount++
+		return false
+	})
+}
+
 func TestCorruptWALIsRepairedFromPeers(t *testing.T) {
 	t.Parallel()
 	for name, isIndexed := range map[string]bool{"sealed segment": true, "last segment": false} {
@@ -204,8 +223,10 @@ func TestCorruptWALIsRepairedFromPeers(t *testing.T) {
 			hasCopied := func(nodeIndex int) bool {
 				return cluster.getMetric(t, nodeIndex, "ringlog_ingester_repaired_records_total") > 0
 			}
+			if isIndexed {
+				load.readRecordsOfFirstNode(t)
+			}
 			waitUntil(t, "the records are copied", func() bool {
-				// Node 0 finds the damage only by reading it, and a hedged query may read the other copies.
 				load.requireExactResults(t, 0)
 				return hasCopied(0) || !isIndexed && hasCopied(2)
 			})
