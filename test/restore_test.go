@@ -3,6 +3,7 @@ package test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"os/exec"
@@ -18,7 +19,7 @@ import (
 	"ringlog/internal/localcluster/clustertest"
 )
 
-// copyBucket copies the result of transform for each object to the prefix drill of the same bucket.
+// copyBucket is copyBucketObjects for a running cluster.
 func (c testCluster) copyBucket(t *testing.T, transform func([]byte) []byte) localcluster.ExternalBucket {
 	t.Helper()
 	// The nodes are paused, so that the copy is of one instant.
@@ -26,12 +27,21 @@ func (c testCluster) copyBucket(t *testing.T, transform func([]byte) []byte) loc
 		requireNoError(t, node.Signal(syscall.SIGSTOP))
 		defer func() { requireNoError(t, node.Signal(syscall.SIGCONT)) }()
 	}
+	return c.copyBucketObjects(t, transform)
+}
+
+// copyBucketObjects copies the result of transform for each object to the prefix drill of the same bucket.
+func (c testCluster) copyBucketObjects(t *testing.T, transform func([]byte) []byte) localcluster.ExternalBucket {
+	t.Helper()
 	external := localcluster.ExternalBucket{URL: strings.Replace(c.BucketURL, "?", "/drill?", 1), CredentialsFile: c.CredentialsFile}
 	original := c.openBucket(t)
 	copied, err := bucket.Open(bucket.Config{URL: external.URL, CredentialsFile: external.CredentialsFile})
 	requireNoError(t, err)
 	for _, key := range listKeys(t, original, "") {
 		data, _, err := original.Get(t.Context(), key, "")
+		if errors.Is(err, bucket.ErrNotFound) {
+			continue // The store has applied a DELETE that was in flight.
+		}
 		requireNoError(t, err)
 		requireNoError(t, copied.Put(t.Context(), key, transform(data)))
 	}
@@ -156,4 +166,45 @@ func TestClusterIDThatDiffersFromTheRingNeedsRebind(t *testing.T) {
 	cluster.Nodes[0].Kill()
 	cluster.runAdmin(t, append([]string{"rebind", "--force"}, cluster.getBucketArguments()...)...).requireExit(0)
 	restartProcesses(t, cluster.Nodes...)
+}
+
+func TestDirectoryThatRanOnTheOldBucketAfterAMoveIsRefused(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{NodeCount: 3})
+	client := cluster.getClient(t, 0, "acme")
+	client.push(newStream(labels{"app": "a"}, baseTime, "line"))
+	for _, node := range cluster.Nodes {
+		node.Kill()
+	}
+	moved := cluster.copyBucketObjects(t, bytes.Clone)
+	cluster.runAdmin(t, "rebind", "--force", "--bucket", moved.URL, "--bucket-credentials-file", moved.CredentialsFile).requireExit(0)
+	setBucket := func(node *localcluster.Process, url string) { node.Argv = append(node.Argv, "--bucket", url) }
+	requireRefusal := func(node *localcluster.Process) {
+		t.Helper()
+		ctx, cancel := context.WithTimeout(t.Context(), startTimeout)
+		defer cancel()
+		if err := localcluster.StartProcesses(ctx, node); err == nil || !strings.Contains(err.Error(), "has run on another copy") {
+			t.Fatalf("expected %s to refuse its directory, actual error %v", node.ID, err)
+		}
+	}
+
+	stale := cluster.Nodes[2]
+	ctx, cancel := context.WithCancel(t.Context())
+	var start sync.WaitGroup
+	start.Go(func() { _ = localcluster.StartProcesses(ctx, stale) }) // The node has no peers, so it may stay unready.
+	waitUntil(t, "the node has opened its WAL again", func() bool { return strings.Count(stale.ReadLogTail(1000), "opened the WAL") == 2 })
+	cancel()
+	start.Wait()
+	stale.Kill()
+	for _, node := range cluster.Nodes {
+		setBucket(node, moved.URL)
+	}
+	requireRefusal(stale)
+	discardDisks(t, stale)
+	restartProcesses(t, cluster.Nodes...)
+	requireEqual(t, []string{"line"}, client.queryLines(`{app="a"}`))
+
+	cluster.Nodes[0].Kill()
+	setBucket(cluster.Nodes[0], cluster.BucketURL)
+	requireRefusal(cluster.Nodes[0])
 }

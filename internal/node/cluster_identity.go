@@ -30,6 +30,22 @@ func (s *services) loadClusterIdentity(ctx context.Context) (err error) {
 	return err
 }
 
+// checkDirectoryBucket fails if the data directory has run on another copy of the bucket, as after a move and a start
+// with the former --bucket. Both copies have the cluster ID that the directory records.
+func (n *node) checkDirectoryBucket(ctx context.Context, s *services) error {
+	if s.disk == nil {
+		return nil
+	}
+	holder, err := ring.ReadHolder(ctx, s.bucket, s.identity.ID)
+	recorded := s.disk.GetIdentity()
+	if err != nil || !recorded.HasRunOnOtherBucket(s.cluster.GetRPCName(), holder.Node.Generation, holder.StartToken) {
+		return err
+	}
+	return fmt.Errorf("%w: data directory %s has run on another copy of this bucket, as cluster %s instead of %s; correct --bucket if it "+
+		"names the location before a move; otherwise keep the directory and that copy, and start with an empty directory while the node's peers are running",
+		errIDConflict, n.config.DataDirectory, recorded.RPCName, s.cluster.GetRPCName())
+}
+
 // checkPeersShareBucket fails if a running node of the ring uses another bucket. It finds the copy that has the URL of
 // its original, as when a host name resolves to another store in another network.
 func (s *services) checkPeersShareBucket(ctx context.Context) error {

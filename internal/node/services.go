@@ -168,6 +168,9 @@ func (n *node) openResources(ctx context.Context, s *services) (err error) {
 	if err := n.retryStartStep(ctx, "load the cluster's identity", s.loadClusterIdentity); err != nil {
 		return err
 	}
+	if err := n.retryStartStep(ctx, "compare the data directory with the bucket", func(ctx context.Context) error { return n.checkDirectoryBucket(ctx, s) }); err != nil {
+		return err
+	}
 	if err := n.loadSettings(ctx, s); err != nil {
 		return err
 	}
@@ -223,7 +226,7 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 	if s.disk != nil {
 		storage := ingesterStorage{s.compactor, s, registration.StoppedNotices}
 		if s.ingester, err = ingester.New(ingester.Config{
-			NodeID: s.identity.ID, Disk: s.disk, Registration: registration, Server: s.server, Client: s.client,
+			NodeID: s.identity.ID, RPCName: s.cluster.GetRPCName(), Disk: s.disk, Registration: registration, Server: s.server, Client: s.client,
 			Rings: s.rings, Storage: storage, Memory: s.memory, IndexBytes: s.memoryLimit / recordIndexDivisor, DiskBytes: n.config.DiskLimit,
 			Membership: ingester.Membership{
 				ReadHolder: s.rings.ReadHolder, ReportPossibleLoss: s.rings.ReportPossibleLoss, GetTimeOfDay: s.getTimeOfDay,

@@ -23,6 +23,8 @@ type DiskIdentity struct {
 	FlushedStartToken string `cbor:",omitempty"`
 	// RingVersion is that of a ring that the node has used. The bucket's ring must never be older.
 	RingVersion uint64 `cbor:",omitempty"`
+	// RPCName is that of the cluster at the last start. It differs between the buckets before and after a move.
+	RPCName string `cbor:",omitempty"`
 }
 
 // CheckOwner returns an error if the directory belongs to another cluster or node. An empty argument is not checked.
@@ -37,9 +39,23 @@ func (d *DiskIdentity) CheckOwner(clusterID string, nodeID model.NodeID) error {
 	return nil
 }
 
+// HasRunOnOtherBucket reports whether the last start used another copy of the bucket, after the copies had diverged.
+// The cluster of this bucket has rpcName, and the node's registration in it has generation and token.
+//
+// The notices and published IDs of such a directory describe objects of the other copy. Peers would adopt them, and drop
+// their own records and notices.
+func (d *DiskIdentity) HasRunOnOtherBucket(rpcName string, generation uint64, token string) bool {
+	starts := d.Proof.StartPositions
+	if d.RPCName == "" || d.RPCName == rpcName || len(starts) == 0 || token == "" {
+		return false
+	}
+	return starts[len(starts)-1].Generation >= generation && !d.hasStartToken(token)
+}
+
 // DiskStart is what a registered start has found on its disk.
 type DiskStart struct {
-	NodeID model.NodeID
+	NodeID  model.NodeID
+	RPCName string
 	// Token is this start's, and PreviousToken that of the registration which it replaced.
 	Token, PreviousToken string
 	Position             GenerationPosition
@@ -72,7 +88,7 @@ func (d *DiskIdentity) RecordStart(start DiskStart) (isSame bool) {
 	isSame = start.IsIntact && d.hasStartToken(start.PreviousToken) && d.WALIdentity == start.WALIdentity &&
 		!d.Proof.AddStart(start.Position, true, "").wasRolledBack(start.WitnessedPosition)
 	d.Proof = d.Proof.AddStart(start.Position, isSame, start.Token)
-	d.NodeID = start.NodeID
+	d.NodeID, d.RPCName = start.NodeID, start.RPCName
 	d.StartToken, d.PendingStartTokens = start.Token, nil
 	d.WALIdentity = start.WALIdentity
 	return isSame

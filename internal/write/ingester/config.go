@@ -31,6 +31,7 @@ type Storage interface {
 // Config configures an Ingester. Zero limits and durations take defaults.
 type Config struct {
 	NodeID       model.NodeID
+	RPCName      string // The result of identity.Identity.GetRPCName, which Disk records.
 	Disk         *Disk
 	Registration ring.Registration
 	Server       *transport.Server

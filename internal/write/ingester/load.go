@@ -76,6 +76,7 @@ func (i *Ingester) loadDisk() error {
 	isSame, err := disk.recordStart(replica.DiskStart{
 		NodeID: i.config.NodeID, PreviousToken: registration.PreviousStartToken, IsIntact: areFilesIntact && isWALIntact && !wasOverwritten,
 		Position: replica.GenerationPosition{Generation: registration.Generation, Position: stats.Position}, WitnessedPosition: registration.WALPosition,
+		RPCName: i.config.RPCName,
 	})
 	if err != nil {
 		return errors.Join(err, i.log.Close())
