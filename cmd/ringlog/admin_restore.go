@@ -77,14 +77,25 @@ func restoreBucket(command *cobra.Command, store *bucket.Client, isForced bool) 
 		if err := tenant.NewRegistry(store).CompleteCopy(ctx); err != nil {
 			return err
 		}
-		manager := memory.NewManager(memory.DefaultLimitBytes)
-		defer manager.Close()
-		rebuiltTenants, err := compactor.New(compactor.Config{Store: catalog.NewStore(catalog.Config{Bucket: store}), Memory: manager}).CompleteCopy(ctx)
+		isSuspended, err := tenant.NewRegistry(store).SuspendUnrecordedRetentions(ctx)
 		if err != nil {
 			return err
 		}
-		for _, rebuilt := range rebuiltTenants {
+		if isSuspended {
+			command.PrintErrln("The copy does not record the original's retentions, so no line expires. Start the nodes with the original's " +
+				"--config, and then run 'ringlog admin tenant apply-retention'.")
+		}
+		manager := memory.NewManager(memory.DefaultLimitBytes)
+		defer manager.Close()
+		report, err := compactor.New(compactor.Config{Store: catalog.NewStore(catalog.Config{Bucket: store}), Memory: manager}).CompleteCopy(ctx)
+		if err != nil {
+			return err
+		}
+		for _, rebuilt := range report.RebuiltTenants {
 			command.PrintErrf("The copy had no manifest of tenant %q, so one was built from its objects.\n", rebuilt)
+		}
+		for _, key := range report.CorruptKeys {
+			command.PrintErrf("Object %s is corrupt. Once the nodes run, 'ringlog admin verify' shows whether they need it.\n", key)
 		}
 		return ring.Reset(ctx, store, clusterID)
 	})

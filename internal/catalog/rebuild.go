@@ -106,6 +106,39 @@ func (s *Store) RebuildLedger(ctx context.Context, partition model.PartitionID) 
 	return ledger.replaceValue(ctx, state, ledger.getRebuiltVersion(state), published, false)
 }
 
+// UnmarkPublished rebuilds a partition's ledger without ids, and removes them from its marker. No node may use the bucket,
+// since nodes rely on a ledger that only grows. If it is interrupted, it must be repeated.
+func (s *Store) UnmarkPublished(ctx context.Context, partition model.PartitionID, ids model.IDSet) error {
+	ledger := s.getLedgerDocument(partition)
+	state, err := ledger.readStoredState(ctx)
+	if err != nil {
+		return err
+	}
+	published := state.document.Value.Union(state.marker.Value.Published).Subtract(ids)
+	if err := ledger.replaceValue(ctx, state, ledger.getRebuiltVersion(state), published, false); err != nil {
+		return err
+	}
+	_, err = ledger.marker.ReadAndUpdate(ctx, markerSnapshot{}, func(current markerSnapshot, _ bool) (*versionMarker, error) {
+		current.Value.Published = current.Value.Published.Subtract(ids)
+		current.Value.SectionUpdateCount++
+		return &current.Value, nil
+	})
+	return err
+}
+
+// VisitStoredLevel0 calls visit with the stored level-0 objects of each partition that has any. It reads no ledger.
+func (s *Store) VisitStoredLevel0(ctx context.Context, visit func([]Level0Info) error) error {
+	var partitions [][]Level0Info
+	err := s.listLevel0(ctx, level0Prefix, func(stored []Level0Info) error {
+		partitions = append(partitions, stored)
+		return nil
+	})
+	for index := 0; err == nil && index < len(partitions); index++ {
+		err = visit(partitions[index])
+	}
+	return err
+}
+
 // ListDocuments returns, in order, the tenants and partitions that have or have had a root or a ledger. Unlike
 // ListTenants, it lists every object of the catalog.
 func (s *Store) ListDocuments(ctx context.Context) ([]string, []model.PartitionID, error) {

@@ -145,7 +145,7 @@ func (s *State) CheckReadable() error {
 			absentNodes = append(absentNodes, node.ID)
 		}
 	}
-	advice := ""
+	advice := "; if that lasts, 'ringlog admin verify' names the cause"
 	if len(absentNodes) > 0 {
 		advice = fmt.Sprintf("; nodes %v may hold unflushed lines: start each with the ingester role, or run 'ringlog admin declare-lost --node'", absentNodes)
 	}

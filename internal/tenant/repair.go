@@ -114,6 +114,18 @@ func (r *Registry) CompleteCopy(ctx context.Context) error {
 	return r.commitRepair(ctx, t, stored.ETag, max(version, stored.Version))
 }
 
+// SuspendUnrecordedRetentions suspends the retention in a copy of a bucket until ApplyRetentions, unless the copy records the
+// files of all nodes of the original. The nodes of the copy may have other files. It reports whether the retention is suspended.
+func (r *Registry) SuspendUnrecordedRetentions(ctx context.Context) (isSuspended bool, err error) {
+	err = r.update(ctx, func(t *transaction) error {
+		if isSuspended = len(t.getRecordedRetentions()) == 0 || t.root.Value.Suspension != ""; isSuspended {
+			t.root.Value.Suspension = suspendedByRepair
+		}
+		return nil
+	})
+	return isSuspended, err
+}
+
 // commitRepair replaces the root that has etag by t. version is the highest one that is known to have existed.
 func (r *Registry) commitRepair(ctx context.Context, t *transaction, etag bucket.ETag, version uint64) error {
 	// The new pages show no more than version, so an interrupted repair leaves the evidence as it was.

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"ringlog/internal/bucket"
@@ -198,4 +199,27 @@ func TestCompletedCopyIgnoresAPageThatItsRootHasDropped(t *testing.T) {
 
 	requireNoError(t, NewRegistry(objects).CompleteCopy(t.Context()))
 	checkRetentions(t, map[string]string{"acme": "30d"}, newTestStore(t, objects, ""))
+}
+
+func TestCopyWithoutRecordedRetentionsExpiresNothingUntilTheyAreApplied(t *testing.T) {
+	for _, objects := range []*buckettest.Memory{buckettest.NewMemory(), loadGoldenBucket(t, "v1")} {
+		synctest.Test(t, func(t *testing.T) {
+			requireNoError(t, objects.Put(t.Context(), ringKey, nil))
+			for range 2 {
+				isSuspended, err := NewRegistry(objects).SuspendUnrecordedRetentions(t.Context())
+				requireNoError(t, err)
+				checkEqual(t, true, isSuspended)
+			}
+			restored := startStore(t, objects, "")
+			time.Sleep(time.Minute)
+			checkRetentions(t, map[string]string{"other": "200y"}, restored)
+			requireError(t, restored.ApplyRetentions(t.Context(), false), status.Conflict, "--confirm")
+			requireNoError(t, restored.ApplyRetentions(t.Context(), true))
+			checkRetentions(t, map[string]string{"other": "30d"}, restored)
+
+			isSuspended, err := NewRegistry(objects).SuspendUnrecordedRetentions(t.Context())
+			requireNoError(t, err)
+			checkEqual(t, false, isSuspended)
+		})
+	}
 }

@@ -43,15 +43,45 @@ func (p *publication) deferOrFail(ctx context.Context, sections []*level0Section
 // copySection uploads a deferred section, unless source is damaged.
 func (p *publication) copySection(ctx context.Context, source *level0Section) error {
 	// The prefetch of another tenant may be writing source.Data.
-	stored := merge.Section{Key: source.Key, Summary: source.Summary, Data: make([]byte, source.Summary.Length)}
-	if err := p.store.Bucket().ReadRange(ctx, stored.Key, stored.Summary.Offset, stored.Data); err != nil {
+	stored, err := p.readSection(ctx, source.Key, source.Summary)
+	if err != nil {
 		return err
 	}
 	if _, err := merge.CountEntries(ctx, p.store, []merge.Input{{stored}}, model.AllTime); err != nil {
 		return err
 	}
-	key := catalog.DeferredKey(stored.Summary.Tenant, source.partition, source.id)
+	return p.uploadDeferredSection(ctx, source.partition, source.id, stored)
+}
+
+func (p *Publisher) readSection(ctx context.Context, key string, summary model.Section) (merge.Section, error) {
+	stored := merge.Section{Key: key, Summary: summary, Data: make([]byte, summary.Length)}
+	return stored, p.store.Bucket().ReadRange(ctx, key, summary.Offset, stored.Data)
+}
+
+func (p *Publisher) uploadDeferredSection(ctx context.Context, partition model.PartitionID, id model.ID, stored merge.Section) error {
+	key := catalog.DeferredKey(stored.Summary.Tenant, partition, id)
 	return p.store.Bucket().Put(ctx, key, block.AppendSectionFooter(stored.Data, stored.Summary))
+}
+
+// DeferObject defers every section of a level-0 object, intact or not, and adds the object to its ledger, unless that lists
+// it. A corrupt section then fails only the queries of its tenant.
+func (p *Publisher) DeferObject(ctx context.Context, object model.Level0Object) error {
+	if isPublished, err := p.store.IsPublished(ctx, object.Partition, object.ID); err != nil || isPublished {
+		return err
+	}
+	for _, summary := range object.Sections {
+		stored, err := p.readSection(ctx, catalog.Level0Key(object.Partition, object.ID), summary)
+		if err != nil {
+			return err
+		}
+		if err := p.uploadDeferredSection(ctx, object.Partition, object.ID, stored); err != nil {
+			return err
+		}
+		if err := p.store.RecordSections(ctx, summary.Tenant, catalog.Level0Set{object.Partition: model.NewIDSet(object.ID)}); err != nil {
+			return err
+		}
+	}
+	return p.store.MarkPublished(ctx, object.Partition, model.NewIDSet(object.ID))
 }
 
 // PublishDeferred publishes the deferred sections of every tenant. It fails for a manifest that is still damaged.
