@@ -135,6 +135,7 @@ func (c *cellQuery) scatterTasks(
 		return nil, nil
 	}
 	var listedBytes int64
+	var origins originRange
 	job.Prepare = func(indexes []int, batchCount int) *scanParameters {
 		parameters := &scanParameters{
 			Leaf: c.name, Sum: c.sumParameters, Cell: c.cell, Shard: c.shard, MaxListedBytes: min(c.maxBytes, maxBatchSkew*c.maxBytes/int64(batchCount)),
@@ -144,11 +145,12 @@ func (c *cellQuery) scatterTasks(
 	}
 	job.Collect = func(indexes []int, parameters *scanParameters, result *scanResult) error {
 		listedBytes += result.ListedBytes
+		origins.addRange(result.Origins)
 		if len(batches) > 0 {
 			listedBytes += int64(len(result.Partial)) // Many partials may each have all series.
 		}
 		if listedBytes > c.maxBytes || result.ListedBytes > parameters.MaxListedBytes {
-			return c.newSizeError(result.MiddleKey)
+			return c.newSizeError(result.MiddleKey, origins)
 		}
 		copies, err := decodeCopies(result.Copies)
 		if err != nil {
@@ -184,11 +186,11 @@ func (c *cellQuery) mergeBatches(ctx context.Context, target mergedAggregate, ba
 	return nil
 }
 
-func (c *cellQuery) newSizeError(middleKey model.StreamKey) error {
+func (c *cellQuery) newSizeError(middleKey model.StreamKey, origins originRange) error {
 	if halves, isDivisible := c.halveCell(middleKey); isDivisible {
 		return &cellSizeError{halves, [2]entryShard{c.shard, c.shard}}
 	}
-	if shards, isDivisible := c.shard.halve(countEntries(c.sources)); isDivisible {
+	if shards, isDivisible := c.shard.halve(origins, countEntries(c.sources)); isDivisible {
 		return &cellSizeError{[2]wire.Cell{c.cell, c.cell}, shards}
 	}
 	return errLimitLifted

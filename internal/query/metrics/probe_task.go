@@ -7,6 +7,7 @@ import (
 	"ringlog/internal/block"
 	"ringlog/internal/block/frame"
 	"ringlog/internal/query/diskcache"
+	"ringlog/internal/query/worker"
 	"ringlog/internal/storage/probe"
 )
 
@@ -29,24 +30,31 @@ func (p *probeTask) probeSections(ctx context.Context) error {
 	var firstEntries []int64
 	err = p.task.VisitIndexes(ctx, func(*block.Index) bool { return false }, func(position int, index *block.Index) error {
 		var entryCount int64
-		blocks, refCount := index.GetBlocks(), len(refs)
+		var selected []block.Info
+		objectKey, blocks := p.task.Sections[position].Key, index.GetBlocks()
 		for blockIndex := range blocks {
-			if info := &blocks[blockIndex]; set.Overlaps(info.FirstKey, info.LastKey, info.TimeRange) {
-				refs = append(refs, block.Ref{Object: p.task.Sections[position].Key, Info: info})
+			info := &blocks[blockIndex]
+			if set.Overlaps(info.FirstKey, info.LastKey, info.TimeRange) && !p.isOutsideShard(block.Ref{Object: objectKey, Info: info}) {
+				selected = append(selected, *info)
 				firstEntries = append(firstEntries, entryCount)
 			}
-			entryCount += blocks[blockIndex].EntryCount
+			entryCount += info.EntryCount
 		}
-		if len(refs) == refCount {
-			return nil
+		worker.ShortenKeys(index, selected)
+		for blockIndex := range selected {
+			refs = append(refs, block.Ref{Object: objectKey, Info: &selected[blockIndex]})
 		}
-		return p.task.RetainBlocks(index)
+		return nil
 	})
 	if err != nil {
 		return err
 	}
 	return set.VisitCandidates(refs, p.task.NewFetchFunc(ctx), func(rows *block.Rows) (err error) {
-		if err = p.keepShardRows(rows); err == nil && len(rows.Spans) > 0 && !p.addCachedCopies(rows, refs[rows.Block].Object, firstEntries[rows.Block]) {
+		if err := cmp.Or(p.cacheOrigins(refs[rows.Block], rows), p.keepShardRows(rows)); err != nil {
+			return err
+		}
+		p.addOrigins(rows)
+		if len(rows.Spans) > 0 && !p.addCachedCopies(rows, refs[rows.Block].Object, firstEntries[rows.Block]) {
 			err = p.addCopies(rows)
 		}
 		p.updateMiddleKey(rows)

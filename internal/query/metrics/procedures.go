@@ -63,7 +63,7 @@ type scanParameters struct {
 	Candidates []byte `cbor:"6,keyasint,omitempty"`
 	// Surplus is a result of encodeCopies. It is a multiset: each element stands for at most one stored copy.
 	Surplus []byte `cbor:"7,keyasint,omitempty"`
-	// MaxListedBytes ends the task when ListedBytes exceeds it. The result then has only that and MiddleKey.
+	// MaxListedBytes ends the task when ListedBytes exceeds it. The result then has only that, MiddleKey and Origins.
 	MaxListedBytes int64 `cbor:"8,keyasint,omitempty"`
 	// CachesMatches, if not empty, says for each section whether the worker should keep its matchList.
 	CachesMatches []bool `cbor:"9,keyasint,omitempty"`
@@ -83,15 +83,18 @@ type scanResult struct {
 	ListedBytes int64 `cbor:"4,keyasint,omitempty"`
 	// MiddleKey is a key of the cell that divides the task's entries. It is set if ListedBytes is positive.
 	MiddleKey model.StreamKey `cbor:"5,keyasint,omitempty"`
+	// Origins bounds the origins of the listed entries, if those have one timestamp.
+	Origins originRange `cbor:"6,keyasint,omitzero"`
 }
 
 // RegisterProcedures makes w run the tasks of metric queries.
 func RegisterProcedures(w *worker.Worker, config Config) {
 	summaries := memory.NewCache[string, *summary.Summary](config.Memory)
 	matchCache := memory.NewCache[matchKey, *matchList](config.Memory)
+	blockOrigins := memory.NewCache[blockKey, []uint64](config.Memory)
 	worker.Handle(w, scanProcedure, func(ctx context.Context, task *worker.Task, parameters *scanParameters) (scanResult, error) {
 		s := &scanTask{
-			resultBuilder: resultBuilder{task: task, parameters: parameters},
+			resultBuilder: resultBuilder{task: task, parameters: parameters, blockOrigins: blockOrigins},
 			summaries:     summaries, matchCache: matchCache, newMatches: map[int]*matchList{},
 		}
 		// The task may be run again, and then needs the sections that summaries have answered.
@@ -100,7 +103,7 @@ func RegisterProcedures(w *worker.Worker, config Config) {
 		return s.buildResult(s.scanSources(ctx, config))
 	})
 	worker.Handle(w, probeProcedure, func(ctx context.Context, task *worker.Task, parameters *scanParameters) (scanResult, error) {
-		p := &probeTask{resultBuilder: resultBuilder{task: task, parameters: parameters}, cache: config.DiskCache}
+		p := &probeTask{resultBuilder: resultBuilder{task: task, parameters: parameters, blockOrigins: blockOrigins}, cache: config.DiskCache}
 		return p.buildResult(p.probeSections(ctx))
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"ringlog/internal/block"
+	"ringlog/internal/memory"
 	"ringlog/internal/model"
 	"ringlog/internal/query/worker"
 	"ringlog/internal/storage/probe"
@@ -26,6 +27,9 @@ type resultBuilder struct {
 	middleKey   model.StreamKey
 	// hasSectionKey is set if middleKey is the middle of a section, which is better than that of a block.
 	hasSectionKey bool
+	origins       originRange
+	// blockOrigins holds the origins of the blocks that a task with a shard has read.
+	blockOrigins *memory.Cache[blockKey, []uint64]
 	// isInShard is a scratch buffer.
 	isInShard []bool
 }
@@ -97,7 +101,7 @@ func (b *resultBuilder) checkSize() error {
 // buildResult ends a task whose scan has returned scanError.
 func (b *resultBuilder) buildResult(scanError error) (result scanResult, err error) {
 	if size := b.getListedBytes(); size > 0 {
-		result = scanResult{ListedBytes: size, MiddleKey: b.middleKey}
+		result = scanResult{ListedBytes: size, MiddleKey: b.middleKey, Origins: b.origins}
 	}
 	if errors.Is(scanError, errTooLarge) {
 		return result, nil

@@ -137,12 +137,10 @@ func (s *scanTask) selectBlocks(ctx context.Context, options block.ScanOptions) 
 	if err != nil || len(sections) == 0 {
 		return nil, err
 	}
-	if s.readsOnlyCandidates() {
-		for index, refs := range sections {
-			sections[index] = slices.DeleteFunc(refs, func(ref block.Ref) bool {
-				return len(probe.SelectTimeRange(s.candidates, ref.Info.TimeRange)) == 0
-			})
-		}
+	for index, refs := range sections {
+		sections[index] = slices.DeleteFunc(refs, func(ref block.Ref) bool {
+			return s.isOutsideShard(ref) || s.readsOnlyCandidates() && len(probe.SelectTimeRange(s.candidates, ref.Info.TimeRange)) == 0
+		})
 	}
 	if longest := slices.MaxFunc(sections, func(a, b []block.Ref) int { return cmp.Compare(len(a), len(b)) }); len(longest) > 1 {
 		s.middleKey = bytes.Clone(longest[len(longest)/2].Info.FirstKey)
@@ -160,6 +158,9 @@ func (s *scanTask) scanSections(ctx context.Context, scanner *block.Scanner, sec
 			firstBlock += len(sections[0])
 			sections = sections[1:]
 			s.endSource()
+		}
+		if err := s.cacheOrigins(sections[0][rows.Block-firstBlock], rows); err != nil {
+			return err
 		}
 		return s.visitRows(ctx, rows)
 	})
@@ -183,6 +184,9 @@ func (s *scanTask) visitRows(ctx context.Context, rows *block.Rows) error {
 	}
 	if err == nil && len(rows.Spans) > 0 && s.fingerprints != nil {
 		err = s.addFingerprints(rows)
+	}
+	if err == nil && (s.fingerprints != nil || s.parameters.Step == stepIdentify) {
+		s.addOrigins(rows)
 	}
 	s.updateMiddleKey(rows)
 	return cmp.Or(err, s.checkSize(), s.task.Checkpoint(ctx))
