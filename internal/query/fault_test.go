@@ -3,6 +3,7 @@ package query_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"ringlog/internal/bucket"
 	"ringlog/internal/logql"
 	"ringlog/internal/memory"
+	"ringlog/internal/model"
 	"ringlog/internal/query"
 	"ringlog/internal/query/labels"
 	"ringlog/internal/query/logs"
@@ -190,5 +192,30 @@ func (c *testCluster) waitUntilIdle(isDone func() bool) {
 		if time.Now().After(deadline) {
 			c.t.Fatalf("the cluster is not idle: it holds permits of weight %d", heldWeight)
 		}
+	}
+}
+
+// The copies make a task scan its sources a second time.
+func TestRecordDisappearsFromASearchOverCopies(t *testing.T) {
+	const lineCount, limit = 40, 20
+	c := newTestCluster(t, 3)
+	pushAllLines := func() {
+		run := model.Run{Key: newKey("app", "web")}
+		for number := range int64(lineCount) {
+			run.Entries = append(run.Entries, model.Entry{Timestamp: testStart + number, Line: fmt.Append(nil, number)})
+		}
+		for partition := range partitionCount {
+			c.pushRuns(partition, run)
+		}
+	}
+	for range 12 {
+		pushAllLines()
+		c.flushAll(1 << 20)
+	}
+	pushAllLines()
+	c.afterList = func() { c.flushAll(1 << 20) }
+	result, err := c.queriers[0].Logs.QueryLogs(t.Context(), newLogRequest(`{app="web"}`, logs.Forward, limit))
+	if err != nil || len(result.Entries) != limit {
+		t.Errorf("%d entries and the error %v, expected %d entries", len(result.Entries), err, limit)
 	}
 }

@@ -8,6 +8,7 @@ package worker
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -97,7 +98,9 @@ func Handle[Parameters, Result any](w *Worker, procedure wire.Procedure[Paramete
 		} else if err != nil {
 			return nil, err
 		}
-		reply.MissingRecords = task.missingRecords
+		// A handler may visit a record several times.
+		slices.Sort(task.missingRecords)
+		reply.MissingRecords = slices.Compact(task.missingRecords)
 		reply.Statistics = task.getStatistics()
 		return wire.Encode(reply)
 	})

@@ -192,10 +192,12 @@ func (l *Limiter) Refund(byteCount int64) {
 	l.unreported.AdmittedBytes -= byteCount
 }
 
-// consumeTokens bounds the deficit of the second bucket, so that a tenant is within its baseline soon after a burst ends.
+// consumeTokens bounds the deficit of the second bucket, so that a tenant is within its baseline soon after a burst ends. The
+// bound is at least the bytes of report, or a burst in rare, large pushes would be within the baseline before each.
 func (l *Limiter) consumeTokens(report Report) {
+	offeredBytes := float64(report.OfferedBytes)
 	l.tokens -= float64(report.AdmittedBytes)
-	l.baselineTokens = max(l.baselineTokens-float64(report.OfferedBytes), -2*l.baseline)
+	l.baselineTokens = max(l.baselineTokens-offeredBytes, min(-2*l.baseline, -offeredBytes, l.baselineTokens))
 }
 
 // IsRenewalDue reports whether the coordinator should hear from this node.

@@ -124,6 +124,23 @@ func TestBurstStartsBeforeTheTenantIsAboveItsBaseline(t *testing.T) {
 	}
 }
 
+func TestBatchesCountAgainstTheBaselineUntilTheyAreRepaid(t *testing.T) {
+	const baseline = 200_000
+	for _, test := range []struct{ factor, intervalSeconds int64 }{{9, 5}, {5, 3}, {3, 60}, {1, 45}, {1, 600}} {
+		var limiter Limiter
+		var burst Burst
+		for index := range int64(20) {
+			limiter.Advance(startTime.Add(time.Duration(index*test.intervalSeconds)*time.Second), baseline)
+			burst = limiter.GetBurst()
+			limiter.Offer(test.factor * test.intervalSeconds * baseline)
+			limiter.Charge(test.factor * test.intervalSeconds * baseline)
+		}
+		if expected := test.factor > 1; burst.IsActive != expected || burst.IsAboveBaseline != expected {
+			t.Errorf("with %+v, the burst before a push is %+v", test, burst)
+		}
+	}
+}
+
 func TestRefundReachesTheCoordinator(t *testing.T) {
 	var coordinator, other Limiter
 	coordinator.Advance(startTime, 1000)
