@@ -6,6 +6,8 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+
+	"ringlog/internal/localcluster/clustertest"
 )
 
 // runCommandLine returns the standard output of a command, and its standard error as main prints it.
@@ -34,13 +36,11 @@ func TestErrorsContainNoSecret(t *testing.T) {
 		}
 	}))
 	t.Cleanup(server.Close)
-	closedServer := httptest.NewServer(nil)
-	closedServer.Close()
-	host := server.Listener.Addr().String()
+	host, closedHost := server.Listener.Addr().String(), clustertest.FindFreeAddress(t)
 
 	commandLines := []string{"push -token=" + token, "admin token revoke " + token + " --url " + server.URL}
 	for _, url := range []string{
-		"http://acme:SECRET@" + host, "http://SECRET@" + host, "http://acme:SECRET@" + closedServer.Listener.Addr().String(),
+		"http://acme:SECRET@" + host, "http://SECRET@" + host, "http://acme:SECRET@" + closedHost,
 		"acme:SECRET@" + host, "http://acme:SECRET/x@" + host, "http://acme:%%SECRET@" + host, "http://acme:x#SECRET@" + host,
 		server.URL + "?token=SECRET", server.URL + "?user=a@b&token=SECRET",
 	} {
@@ -49,7 +49,7 @@ func TestErrorsContainNoSecret(t *testing.T) {
 		}
 	}
 	for _, url := range []string{
-		"s3://key:SECRET@logs?endpoint=" + closedServer.URL, "s3:/logs?secret_key=SECRET", "s3://logs?endpoint=http://key:SECRET@" + host + ";",
+		"s3://key:SECRET@logs?endpoint=http://" + closedHost, "s3:/logs?secret_key=SECRET", "s3://logs?endpoint=http://key:SECRET@" + host + ";",
 		"s3://logs?endpoint=key:SECRET@" + host,
 	} {
 		commandLines = append(commandLines, "admin token list --bucket "+url)
