@@ -73,8 +73,8 @@ func (m *Manifest) ListUnreferenced(ctx context.Context, visit func(ObjectID, bu
 type CollectionMode int
 
 const (
-	// CollectPreviousEpochs spares transactions that began since the previous collection. Garbage is therefore
-	// reported by the second collection after its upload.
+	// CollectPreviousEpochs spares transactions that began since the previous collection, or that have uploaded an object
+	// since the Store's previous one. Garbage is therefore reported by the second collection after its epoch's last upload.
 	CollectPreviousEpochs CollectionMode = iota
 	// CollectAllEpochs reports all garbage, and makes every transaction in progress fail with ErrUploadAgain.
 	CollectAllEpochs
@@ -94,13 +94,25 @@ func (s *Store) CollectGarbage(ctx context.Context, tenant string, mode Collecti
 	if err != nil || manifest.Version() == 0 {
 		return err
 	}
-	// Most tenants have no garbage, and then need no PUT.
-	err = manifest.ListUnreferenced(ctx, func(ObjectID, bucket.ObjectInfo) error { return errObjectFound })
-	if !errors.Is(err, errObjectFound) {
-		return err
-	}
 	minEpoch := manifest.snapshot.Value.Epoch
 	nextEpoch := minEpoch + 1
+	previousUpload, hasPreviousUpload := s.lastUploads.LoadAndDelete(tenant)
+	hasUnreferenced := false
+	err = manifest.ListUnreferenced(ctx, func(id ObjectID, info bucket.ObjectInfo) error {
+		hasUnreferenced = true
+		if !hasPreviousUpload || mode == CollectAllEpochs {
+			return errObjectFound
+		}
+		// A transaction that takes longer than two collections would otherwise never commit.
+		if id.Epoch >= manifest.snapshot.Value.MinEpoch && info.Modified.After(previousUpload.(time.Time)) {
+			minEpoch = min(minEpoch, id.Epoch)
+		}
+		return nil
+	})
+	// Most tenants have no garbage, and then need no PUT.
+	if !hasUnreferenced || err != nil && !errors.Is(err, errObjectFound) {
+		return err
+	}
 	if mode == CollectAllEpochs {
 		minEpoch = nextEpoch
 	}
@@ -108,15 +120,22 @@ func (s *Store) CollectGarbage(ctx context.Context, tenant string, mode Collecti
 		return err
 	}
 	var abandonedEpoch uint64
+	var lastUpload time.Time
 	err = manifest.ListUnreferenced(ctx, func(id ObjectID, info bucket.ObjectInfo) error {
 		if id.Epoch < manifest.snapshot.Value.MinEpoch {
 			return visit(info.Key)
+		}
+		if info.Modified.After(lastUpload) {
+			lastUpload = info.Modified
 		}
 		if s.environment.Now().Sub(info.Modified) > abandonedRebuildAge {
 			abandonedEpoch = max(abandonedEpoch, id.Epoch)
 		}
 		return nil
 	})
+	if err == nil && !lastUpload.IsZero() {
+		s.lastUploads.Store(tenant, lastUpload)
+	}
 	if err == nil && abandonedEpoch > manifest.snapshot.Value.Epoch {
 		_, err = manifest.raiseEpochs(ctx, abandonedEpoch+1, 0)
 	}

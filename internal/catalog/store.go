@@ -8,6 +8,7 @@ package catalog
 import (
 	"context"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -90,6 +91,8 @@ type Store struct {
 	versions     versionTracker
 	roots        *otter.Cache[string, *cachedRoot]
 	pages        *otter.Cache[string, *page]
+	// lastUploads maps a tenant to the latest modification time of the unreferenced objects that its last collection spared.
+	lastUploads sync.Map
 }
 
 // NewStore returns a Store. It starts no goroutine.

@@ -1,10 +1,15 @@
 package compactor
 
 import (
+	"context"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
+	"ringlog/internal/bucket"
+	"ringlog/internal/catalog"
 	"ringlog/internal/model"
 )
 
@@ -25,5 +30,53 @@ func TestRoundOverManyDaysWritesOneObjectForEachDay(t *testing.T) {
 		}
 		requireNoError(t, f.flusher.CompactAll(t.Context(), 0))
 		f.requireFinalForm()
+	})
+}
+
+func TestPublicationThatOutlastsManyCollectionsIsCommitted(t *testing.T) {
+	for _, sequence := range []uint64{0, model.LargeTenantSequence} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			f.sequence = sequence
+			object := f.flushRecords(1, f.newRecord(push{largeTenant, 2, 100, 40 * day}))
+			f.bucket.SetHook(func(_ context.Context, operation bucket.Operation, key string, apply func() error) error {
+				if operation == bucket.OperationPut && strings.HasSuffix(key, ".data") {
+					time.Sleep(7 * time.Second)
+				}
+				return apply()
+			})
+			result := make(chan error, 1)
+			go func() { result <- f.flusher.Publish(t.Context(), []model.Level0Object{object}) }()
+			for collector := f.newCompactor(); len(result) == 0; time.Sleep(time.Minute) {
+				requireNoError(t, collector.CollectGarbage(t.Context()))
+			}
+			requireNoError(t, <-result)
+			f.requireEntries(1)
+		})
+	}
+}
+
+func TestUploadsOfAStoppedWriterAreCollected(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		transaction, err := f.flusher.store.Begin(t.Context(), largeTenant)
+		requireNoError(t, err)
+		listGarbage := func() (keys []string) {
+			time.Sleep(time.Minute)
+			requireNoError(t, f.flusher.store.CollectGarbage(t.Context(), largeTenant, catalog.CollectPreviousEpochs, func(key string) error {
+				keys = append(keys, key)
+				return nil
+			}))
+			return keys
+		}
+		const uploadCount = 4
+		for range uploadCount {
+			object := transaction.NewObject()
+			requireNoError(t, f.bucket.Put(t.Context(), object.Key(), []byte("data")))
+			if keys := listGarbage(); len(keys) > 0 {
+				t.Fatalf("the collection reported %v while their writer uploads", keys)
+			}
+		}
+		if keys := listGarbage(); len(keys) != uploadCount {
+			t.Errorf("the collection reported %v, expected %d keys", keys, uploadCount)
+		}
 	})
 }
