@@ -13,8 +13,9 @@ object only if it was copied before them, and nothing in a copy shows that order
 again. That also repairs a corrupt or outdated ledger. A replica that lacks both the manifest and the level-0 object cannot be
 completed, so `docs/backup.md` requires a replica that has caught up.
 
-The documented backup also used `aws s3 sync` for ledgers and manifests. The tester noted that it may skip a changed object of the
-same size, which gives the same state. The steps now copy those prefixes with `cp --recursive`.
+The documented backup also used `aws s3 sync` for ledgers and manifests. The tester suspected, and a run of the AWS CLI confirmed, that
+a repeated `sync` to a directory skips a changed object of the same size. The steps now copy those prefixes with `cp --recursive`,
+which copied it. A restore cannot detect a manifest that is as outdated as its marker, so the changelog asks for a new backup.
 
 **Test.** `TestCopyKeepsEveryEntryWhateverTheAgeOfItsLedger` and `TestCorruptLedgerOfACopyIsRebuilt` in `internal/storage/compactor`.
 
