@@ -8,7 +8,7 @@ still ready after 55 s. Its answers were correct.
 **Cause.** A check always probes the last poller. That is the former controller, in the same zone, and one success clears the
 suspicion.
 
-**Fix.** A success within the node's zone does not count if two probes from other zones have failed and no poll has arrived since
+**Fix.** A success within the node's zone does not count if probes from two other zones have failed and no poll has arrived since
 the previous check.
 
 **Tests.** `TestInboundBlockOfTheZoneOfTheLastPollerIsDetected`.

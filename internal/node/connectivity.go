@@ -63,12 +63,19 @@ func (d *connectivityDetector) observeCheck(reachedCount int, failures []error, 
 }
 
 // observeProbes is observeCheck for a node in zone. Once polls have ceased, a success within the zone does not outweigh the failures
-// of other zones: it comes from a former controller behind the same block.
+// of two other zones: it comes from a former controller behind the same block. One zone alone may be the blocked one.
 func (d *connectivityDetector) observeProbes(zone string, results []probeResult, pollCount uint64) {
-	reachedCount, failures := countProbeResults(slices.DeleteFunc(slices.Clone(results), func(result probeResult) bool { return result.zone == zone }))
-	if len(failures) < model.QuorumSize || pollCount > d.pollCount {
-		reachedCount, failures = countProbeResults(results)
+	remoteResults := slices.DeleteFunc(slices.Clone(results), func(result probeResult) bool { return result.zone == zone })
+	failedZones := map[string]bool{}
+	for _, result := range remoteResults {
+		if result.failure != nil {
+			failedZones[result.zone] = true
+		}
 	}
+	if len(failedZones) >= model.QuorumSize && pollCount <= d.pollCount {
+		results = remoteResults
+	}
+	reachedCount, failures := countProbeResults(results)
 	d.observeCheck(reachedCount, failures, pollCount)
 }
 
@@ -121,12 +128,15 @@ func (s *services) setConnectivityFault(fault error) {
 }
 
 // selectConnectivityPeers returns the nodes that one check of self asks. poller, which may be nil, is the only one that is known
-// to have run lately. The others are in other zones if possible, since a firewall often blocks a zone as a whole.
+// to have run lately. The others are in two or more other zones if possible, since a firewall often blocks a zone as a whole.
 func selectConnectivityPeers(current *ring.Ring, self ring.Node, poller *ring.Node) []ring.Node {
 	peers := selectRandomPeers(current, self.ID, len(current.Nodes))
 	remotePeers := slices.DeleteFunc(slices.Clone(peers), func(other ring.Node) bool { return other.Zone == self.Zone })
 	if len(remotePeers) >= model.QuorumSize {
 		peers = remotePeers
+	}
+	if index := slices.IndexFunc(peers, func(other ring.Node) bool { return other.Zone != peers[0].Zone }); index > 0 {
+		peers[1], peers[index] = peers[index], peers[1]
 	}
 	peers = peers[:min(len(peers), connectivityPeerCount)]
 	if poller == nil || slices.ContainsFunc(peers, func(other ring.Node) bool { return other.GetPeer() == poller.GetPeer() }) {

@@ -90,18 +90,31 @@ func TestConnectivityCheckAsksThePollerAndOtherZones(t *testing.T) {
 	}
 }
 
+func TestConnectivityCheckAsksTwoOtherZones(t *testing.T) {
+	members := ringtest.NewNodes(36)
+	current := ringtest.NewRing(t, members)
+	for range 2000 {
+		peers := selectConnectivityPeers(current, members[0], nil)
+		if !slices.ContainsFunc(peers, func(peer ring.Node) bool { return peer.Zone != peers[0].Zone }) {
+			t.Fatalf("expected peers of two zones, actual %v", peers)
+		}
+	}
+}
+
 // The former controller shares the zone, so its probe succeeds while those of all other zones fail.
 func TestInboundBlockOfTheZoneOfTheLastPollerIsDetected(t *testing.T) {
 	failure := errors.New("injected probe failure")
 	localSuccess, localFailure := probeResult{zone: "own", isReached: true}, probeResult{zone: "own", failure: failure}
 	remoteSuccess, remoteFailure := probeResult{zone: "other", isReached: true}, probeResult{zone: "other", failure: failure}
+	thirdZoneFailure := probeResult{zone: "third", failure: failure}
 	for name, test := range map[string]struct {
 		results           []probeResult
 		isPolled, isFault bool
 	}{
-		"other zones fail":           {[]probeResult{localSuccess, remoteFailure, remoteFailure}, false, true},
-		"the controller still polls": {[]probeResult{localSuccess, remoteFailure, remoteFailure}, true, false},
-		"another zone succeeds":      {[]probeResult{localSuccess, remoteFailure, remoteFailure, remoteSuccess}, false, false},
+		"other zones fail":           {[]probeResult{localSuccess, remoteFailure, thirdZoneFailure}, false, true},
+		"only one other zone fails":  {[]probeResult{localSuccess, remoteFailure, remoteFailure, {zone: "third"}}, false, false},
+		"the controller still polls": {[]probeResult{localSuccess, remoteFailure, thirdZoneFailure}, true, false},
+		"another zone succeeds":      {[]probeResult{localSuccess, remoteFailure, thirdZoneFailure, remoteSuccess}, false, false},
 		"one remote peer fails":      {[]probeResult{localSuccess, remoteFailure, {zone: "other"}}, false, false},
 		"the cluster has one zone":   {[]probeResult{localSuccess, localFailure, localFailure}, false, false},
 	} {
