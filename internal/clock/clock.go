@@ -120,7 +120,7 @@ func (c *Clock) Check() error {
 	}
 	c.voteSignal.Notify()
 	if mayBePaused {
-		return status.Errorf(status.Unavailable, "the clock of a peer has stepped forward, as after a pause of this machine, and no clock has confirmed the time since")
+		return status.Errorf(status.Unavailable, "the clocks of peers have stepped forward, as after a pause of this machine, and no clock has confirmed the time since")
 	}
 	return status.Errorf(status.Unavailable, "no second clock confirms the time; the wall clock differs from the corrected time by %s",
 		c.getWallClockOffset().Round(time.Second))

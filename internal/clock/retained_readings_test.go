@@ -2,12 +2,13 @@ package clock_test
 
 import (
 	"context"
-	"slices"
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"ringlog/internal/clock"
+	"ringlog/internal/knownbug"
 )
 
 func readClockWithOffset(offset time.Duration) clock.Reading {
@@ -66,20 +67,53 @@ func TestExpiryNeedsTheReadingOfAPeer(t *testing.T) {
 
 // A hypervisor's pause stops both clocks of a machine, and so the store's retained reading too.
 func TestTimeIsNotTrustedAfterAPauseInABucketOutage(t *testing.T) {
-	for _, peerCount := range []int{1, 2} {
-		synctest.Test(t, func(t *testing.T) {
-			c := startClock(t, clockErrors{peers: make([]time.Duration, peerCount)})
-			laterPeers := slices.Repeat([]time.Duration{time.Hour}, peerCount)
-			c.setErrorsAndWait(clockErrors{peers: laterPeers, isBucketDown: true})
-			for range 2 {
-				if c.Check() == nil {
-					t.Errorf("with %d peers, the time is trusted, and is %s behind", peerCount, time.Hour-time.Until(c.Now()))
-				}
-				assertOffset(t, "GetEarliestTime", c.GetEarliestTime(), 0, time.Second)
-				time.Sleep(time.Minute)
+	synctest.Test(t, func(t *testing.T) {
+		c := startClock(t, clockErrors{peers: []time.Duration{0, 0}})
+		laterPeers := []time.Duration{time.Hour, time.Hour}
+		c.setErrorsAndWait(clockErrors{peers: laterPeers, isBucketDown: true})
+		for range 2 {
+			if c.Check() == nil {
+				t.Errorf("the time is trusted, and is %s behind", time.Hour-time.Until(c.Now()))
 			}
-			c.setErrorsAndWait(clockErrors{bucket: time.Hour, peers: laterPeers})
-			c.assertTrusted(t, time.Hour)
+			assertOffset(t, "GetEarliestTime", c.GetEarliestTime(), 0, time.Second)
+			time.Sleep(time.Minute)
+		}
+		c.setErrorsAndWait(clockErrors{bucket: time.Hour, peers: laterPeers})
+		c.assertTrusted(t, time.Hour)
+	})
+}
+
+// The node gets the same readings as after a wrong step of the later peers.
+func TestTimeIsNotTrustedAfterAPauseThatFewPeersShow(t *testing.T) {
+	for issue, peers := range map[string][]time.Duration{
+		"A paused machine with one peer keeps its old time":     {time.Hour},
+		"Machines that are paused together keep their old time": {0, time.Hour, time.Hour},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			c := startClock(t, clockErrors{peers: make([]time.Duration, len(peers))})
+			c.setErrorsAndWait(clockErrors{peers: peers, isBucketDown: true})
+			knownbug.Expect(t, issue, func() error {
+				if lag := time.Hour - time.Until(c.Now()); c.Check() == nil && lag > time.Second {
+					return fmt.Errorf("the trusted time is %s behind", lag)
+				}
+				return nil
+			})
+		})
+	}
+}
+
+func TestStepOfTheOnlyRunningPeerLeavesTheTimeTrustedInABucketOutage(t *testing.T) {
+	for _, offsets := range [][2]time.Duration{{0, 700 * time.Millisecond}, {0, month}, {-month, -time.Hour}, {-month, month}} {
+		synctest.Test(t, func(t *testing.T) {
+			c, bucket, deadPeer := clock.New(clock.Config{}), readClockWithOffset(0), readClockWithOffset(0)
+			for _, offset := range offsets {
+				time.Sleep(time.Second)
+				c.ApplyVote(bucket, []clock.Reading{deadPeer, readClockWithOffset(offset)})
+				if err := c.Check(); err != nil {
+					t.Errorf("with the offsets %v of the running peer, Check returned %v", offsets, err)
+				}
+				assertOffset(t, "Now", c.Now(), 0, time.Millisecond)
+			}
 		})
 	}
 }

@@ -203,19 +203,21 @@ func (c *Clock) ApplyVote(bucket Reading, peers []Reading) (isUnanimous bool) {
 			next.extendBounds(reading)
 		}
 	}
-	var latestPeer Reading
-	if presentPeers := slices.DeleteFunc(slices.Clone(peers), Reading.isAbsent); len(presentPeers) > 0 {
-		compareTimes := func(a, b Reading) int { return a.estimateTime(wall.instant).Compare(b.estimateTime(wall.instant)) }
-		latestPeer = slices.MaxFunc(presentPeers, compareTimes)
+	presentPeers := slices.DeleteFunc(slices.Clone(peers), Reading.isAbsent)
+	compareTimes := func(a, b Reading) int { return a.estimateTime(wall.instant).Compare(b.estimateTime(wall.instant)) }
+	if len(presentPeers) > 0 {
 		// The store may share the clock of the latest node, so a line is old only by a time that a second node has reached.
 		nodes := slices.SortedFunc(slices.Values(append(presentPeers, wall)), compareTimes)
 		if secondLatest := nodes[len(nodes)-2]; compareTimes(secondLatest, next.selected) < 0 {
 			next.extendBounds(secondLatest)
 		}
 	}
-	next.lacksPeerReading = len(peers) > 0 && !latestPeer.IsValid()
+	next.lacksPeerReading = len(peers) > 0 && len(presentPeers) == 0
 	next.isUnanimous = next.isUnanimous && selectedBucket.IsValid() == bucket.IsValid()
-	c.pauseDetector.recordVote(wall.instant, latestPeer)
+	if len(presentPeers) > 1 {
+		slices.SortFunc(presentPeers, compareTimes)
+		c.pauseDetector.recordVote(wall.instant, presentPeers[len(presentPeers)-2])
+	}
 	previous := c.decision.Load()
 	if previous.isConfirmed && !next.isConfirmed {
 		c.pauseDetector.checkSupport(previous.selected, append(selectedPeers, selectedBucket))
