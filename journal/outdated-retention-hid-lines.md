@@ -11,8 +11,19 @@ That node then answered 200 without them, and refused such lines with 400, which
 gets 503 if that fails. A tail must go on without the bucket, so it ignores such a retention. Reading the settings for each such
 request would also close the first 5 s, but costs a bucket request for each.
 
-**Tests.** `TestOutdatedRetentionHidesNoEntry`, `TestTailSendsAnEntryBeforeAnOutdatedRetention`,
+**Tests.** `TestOutdatedRetentionHidesNoEntry`, `TestTailReportsAnEntryBeforeAnOutdatedRetention`,
 `TestOutdatedRetentionRejectsNoLinePermanently` and `TestOutdatedSettingsAreReadAgainOrReported`.
 
 **Cost.** Without the bucket, a push with an expired line gets 503 instead of 400. So does a query that starts before the
 retention, which nearly always needs the manifest anyway.
+
+**Faults of the first fix**, found by an independent tester (a model) of that change:
+
+| Fault | Correction |
+| --- | --- |
+| A resumed tail sent expired lines during a bucket outage | It reports them as dropped |
+| A push with one expired line stored none of its valid ones | They are stored before the 503 |
+| Damaged settings gave 503, although a running node keeps its copy | They cannot change, so the copy counts as current (`TestNodeKeepsItsCopyOfDamagedSettings`) |
+| A suspension stops the monotonic clock, so an old copy looked recent | The wall clock counts too. Go has no fake for one clock alone, so only the tester's script shows this |
+
+A pause by a hypervisor stops both clocks. The copy is then trusted until the next poll, at most 5 s later.

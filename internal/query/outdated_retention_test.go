@@ -85,11 +85,11 @@ func TestRangeWithinAnOutdatedRetentionNeedsNoSettings(t *testing.T) {
 	}
 }
 
-func TestTailSendsAnEntryBeforeAnOutdatedRetention(t *testing.T) {
+func TestTailReportsAnEntryBeforeAnOutdatedRetention(t *testing.T) {
 	f := &followTest{clock: &manualClock{Source: clock.System}, request: newLogRequest(`{app="web"}`, logs.Backward, 100)}
 	f.clock.now.Store(time.Now().Add(-24 * time.Hour).UnixMicro())
 	f.testCluster = newTestCluster(t, 3, new(outdatedSettings).configure, func(config *query.Config) { config.Clock = f.clock })
 	f.request.TimeRange.Min = testRange.Max - 1
 	f.openFollower()
-	f.requireLines(f.pushRange(0, 1, 1)...)
+	f.requireLines(f.pushRange(0, 1, 1)[0] + "?")
 }

@@ -2,15 +2,19 @@ package tenant
 
 import (
 	"context"
+	"errors"
 	"time"
 
+	"ringlog/internal/bucket/document"
 	"ringlog/internal/status"
 )
 
-// IsCurrent reports whether lookups see every change that was committed more than PropagationTime ago.
+// IsCurrent reports whether lookups see every change that was committed more than PropagationTime ago. Damaged settings
+// cannot change, so the copy from before the damage counts as current.
 func (r *Registry) IsCurrent() bool {
 	refreshTime := r.refreshTime.Load()
-	return refreshTime != nil && time.Since(*refreshTime) < PropagationTime
+	// Only the wall clock counts a suspension of the machine.
+	return refreshTime != nil && max(time.Since(*refreshTime), time.Since(refreshTime.Round(0))) < PropagationTime
 }
 
 // EnsureCurrent refreshes the settings unless IsCurrent. Call it before the retention hides or refuses a line: an older
@@ -21,7 +25,7 @@ func (r *Registry) EnsureCurrent(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, PropagationTime)
 	defer cancel()
-	if err := r.Refresh(ctx); err != nil {
+	if err := r.Refresh(ctx); err != nil && !errors.Is(err, document.ErrDamaged) {
 		return status.Errorf(status.Unavailable, "the request has timestamps before the retention, which this node cannot confirm: %w", err)
 	}
 	return nil

@@ -29,3 +29,14 @@ func TestOutdatedSettingsAreReadAgainOrReported(t *testing.T) {
 		checkRetentions(t, map[string]string{"acme": "1y"}, store)
 	})
 }
+
+func TestNodeKeepsItsCopyOfDamagedSettings(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		objects := buckettest.NewMemory()
+		store := newTestStore(t, objects, "")
+		requireNoError(t, store.Start(t.Context(), AuthToken))
+		requireNoError(t, objects.Delete(t.Context(), rootKey))
+		time.Sleep(PropagationTime)
+		requireNoError(t, store.EnsureCurrent(t.Context()))
+	})
+}

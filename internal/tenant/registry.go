@@ -35,7 +35,7 @@ type Registry struct {
 	marker document.Document[versionMarker]
 	// content is the newest version that was read or written.
 	content atomic.Pointer[registryContent]
-	// refreshTime is the start of the Refresh that has succeeded last.
+	// refreshTime is the start of the last Refresh that has read the settings, or found them damaged.
 	refreshTime atomic.Pointer[time.Time]
 	// updateLock keeps the updates of one process from conflicting with each other.
 	updateLock *semaphore.Weighted
@@ -69,6 +69,8 @@ func (r *Registry) Refresh(ctx context.Context) error {
 	content, err := r.readContent(ctx, r.content.Load())
 	if err == nil {
 		r.advanceContent(content)
+	}
+	if err == nil || errors.Is(err, document.ErrDamaged) {
 		r.refreshTime.Store(&startTime)
 	}
 	return err

@@ -65,13 +65,14 @@ func (f *Follower) visitPage(ctx context.Context, page *logs.ArrivalPage, source
 		return err
 	}
 
+	retained := f.querier.Coordinator.ApplyRetention(f.request.Tenant, model.AllTime)
 	batch, isPassed := Batch{IsReplay: source != nil}, map[uint64]bool{}
 	for _, entry := range entries {
 		if entry.status == entryIsRepeated || isPassed[entry.Identity] {
 			continue
 		}
 		isPassed[entry.Identity] = true
-		if entry.status == entryIsNew {
+		if entry.status == entryIsNew && retained.Contains(entry.Timestamp) {
 			batch.Entries = append(batch.Entries, entry.StoredEntry)
 		} else {
 			batch.Undecided = append(batch.Undecided, entry.StoredEntry)

@@ -41,7 +41,7 @@ var errClockCorrected = finalError{status.Errorf(status.Unavailable, "the cluste
 // Batch holds entries that a Follower has not passed before.
 type Batch struct {
 	Entries []logs.StoredEntry
-	// Undecided holds the entries for which the Follower cannot tell. They must be reported, and not sent.
+	// Undecided holds the entries for which the Follower cannot tell, or which may have expired. They must be reported, and not sent.
 	Undecided []logs.StoredEntry
 	// IsReplay means that the Follower is behind and reads stored data, so that waiting for the client costs no memory.
 	IsReplay bool

@@ -36,20 +36,19 @@ func (d *Distributor) process(ctx context.Context, j *pushJob) (_ push.Rejection
 	}
 	defer encoded.release()
 
-	if encoded.hasExpiredEntries {
-		err = d.confirmRetention(ctx, j)
-	}
-	if err == nil {
-		err = d.appendRecords(ctx, encoded.records)
-	}
-	if err != nil {
+	if err := d.appendRecords(ctx, encoded.records); err != nil {
 		d.countBytes(j.state, outcomeFailed, j.admittedBytes)
 		d.refund(j)
 		return push.Rejection{}, err
 	}
 	d.countBytes(j.state, outcomeAccepted, j.admittedBytes)
-	d.countBytes(j.state, outcomeInvalid, encoded.rejection.RawBytes)
 	d.metrics.acceptedEntries.Add(float64(encoded.entryCount))
+	if encoded.hasExpiredEntries {
+		if err := d.confirmRetention(ctx, j); err != nil {
+			return push.Rejection{}, err
+		}
+	}
+	d.countBytes(j.state, outcomeInvalid, encoded.rejection.RawBytes)
 	d.metrics.rejectedEntries.Add(float64(encoded.rejection.EntryCount))
 	return encoded.rejection, nil
 }

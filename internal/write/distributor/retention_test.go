@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,24 +14,26 @@ import (
 func TestOutdatedRetentionRejectsNoLinePermanently(t *testing.T) {
 	c := startCluster(t, 3)
 	node := c.getMembers()[0]
-	oldBody := fmt.Appendf(nil, `{"streams":[{"stream":{"app":"a"},"values":[["%d","old"]]}]}`, time.Now().Add(-c.limits.Retention-time.Hour).UnixNano())
+	oldBody := fmt.Appendf(nil, `{"streams":[{"stream":{"app":"a"},"values":[["%d","old"],["%d","valid"]]}]}`,
+		time.Now().Add(-c.limits.Retention-time.Hour).UnixNano(), time.Now().UnixNano())
 	pushOldLine := func(ensureCurrentLimits func(context.Context) error) (rejectedCount int, code status.Code) {
 		node.config.EnsureCurrentLimits = ensureCurrentLimits
 		rejection, err := node.Push(t.Context(), newRequest(oldBody))
 		return rejection.EntryCount, status.GetCode(err)
 	}
 
-	rejectedCount, _ := pushOldLine(func(context.Context) error { return nil })
-	checkEqual(t, 1, rejectedCount)
 	_, code := pushOldLine(func(context.Context) error { return errors.New("outage") })
 	checkEqual(t, status.Unavailable, code)
+	checkEqual(t, []string{"valid"}, c.readLines())
 	node.mustPush(t, encodeBody([]string{"new"}, "a"))
 
+	rejectedCount, _ := pushOldLine(func(context.Context) error { return nil })
+	checkEqual(t, 1, rejectedCount)
 	_, code = pushOldLine(func(context.Context) error {
 		c.isRetentionDoubled.Store(true)
 		return nil
 	})
 	checkEqual(t, status.Unavailable, code)
 	node.mustPush(t, oldBody)
-	checkEqual(t, 2, len(c.readLines()))
+	checkEqual(t, []string{"new", "old", "valid"}, slices.Sorted(slices.Values(c.readLines())))
 }
