@@ -37,6 +37,9 @@ func (r *run) runReaders(scheduleContext, ctx context.Context) {
 			return
 		}
 		push := r.history.GetAcknowledgedPush(rand.IntN(acknowledgedCount))
+		if push.Timestamp-r.load.GetPushSpan() < r.firstTimestamp {
+			return // The push is from a generator that started earlier than this one.
+		}
 		search := checker.Search{Tenant: push.Tenant, IsOwnClusterOnly: true, Limit: searchLimit, Forward: index%2 == 0,
 			Start: max(r.firstTimestamp, push.Timestamp-int64(readRange)), End: push.Timestamp}
 		if search.Forward {
