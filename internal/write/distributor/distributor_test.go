@@ -87,12 +87,20 @@ func TestForwardSurvivesADeadOrPausedDistributor(t *testing.T) {
 
 func TestHedgedPushWithoutTimestampsIsStoredOnce(t *testing.T) {
 	c := startCluster(t, 12)
-	node, isLocalAttemptStarted := c.getNonMember(), make(chan struct{})
+	node := c.getNonMember()
+	// Each attempt waits for the other, since the first to finish cancels the other.
+	isLocalAttemptStarted, isRemoteAttemptStarted := make(chan struct{}), make(chan struct{})
 	c.interceptAppend = func(_ context.Context, attempt appendAttempt) error {
+		own, other := isRemoteAttemptStarted, isLocalAttemptStarted
 		if attempt.node == node.config.NodeID {
-			close(isLocalAttemptStarted)
+			own, other = other, own
 		}
-		<-isLocalAttemptStarted
+		close(own)
+		select {
+		case <-other:
+		case <-time.After(time.Minute):
+			t.Errorf("only %s made an attempt", attempt.node)
+		}
 		return nil
 	}
 	request := newRequest([]byte(`{"resourceLogs":[{"scopeLogs":[{"logRecords":[{"body":{"stringValue":"a"}}]}]}]}`))
