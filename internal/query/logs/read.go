@@ -184,8 +184,9 @@ type sourceRead struct {
 	parameters *readParameters
 	page       ArrivalPage
 	pushes     map[int64]PushSummary
-	// arrivalRanges has an element for each source so far. The last one is being scanned.
+	// arrivalRanges has an element for each source. sourceIndex is that of the one that is being scanned.
 	arrivalRanges []model.TimeRange
+	sourceIndex   int
 }
 
 func readSources(ctx context.Context, task *worker.Task, parameters *readParameters) (result readResult, _ error) {
@@ -196,27 +197,16 @@ func readSources(ctx context.Context, task *worker.Task, parameters *readParamet
 	r := &sourceRead{entryScan: s, parameters: parameters, pushes: map[int64]PushSummary{}, page: ArrivalPage{
 		from: parameters.From, end: parameters.End, maxBytes: min(parameters.MaxBytes, max(task.GetGuaranteedResultBytes()/2, 1)),
 	}}
-	s.visitRows = r.readRows
 	s.isSparse = s.isSparse || parameters.Mode == readArrivalRanges
 	sections, err := task.SelectBlocksToScan(ctx, s.options)
 	if err != nil {
 		return result, err
 	}
-	unitsBySource := make([][]scanUnit, len(sections))
-	for index, refs := range sections {
-		for _, ref := range refs {
-			unitsBySource[index] = append(unitsBySource[index], scanUnit{ref: ref})
-		}
+	if err := r.scanSources(ctx, sections); err != nil {
+		return result, err
 	}
-	for index, record := range task.Records {
-		unitsBySource = append(unitsBySource, []scanUnit{{recordIndex: index}})
+	for _, record := range task.Records {
 		result.Records = append(result.Records, resultRecord{Partition: record.Partition, ID: record.ID})
-	}
-	for _, units := range unitsBySource {
-		r.arrivalRanges = append(r.arrivalRanges, model.EmptyTimeRange)
-		if err := s.scanUnits(ctx, units); err != nil {
-			return result, err
-		}
 	}
 	r.page.compact()
 	for _, entry := range r.page.Entries {
@@ -228,6 +218,34 @@ func readSources(ctx context.Context, task *worker.Task, parameters *readParamet
 		result.ArrivalRanges = r.arrivalRanges
 	}
 	return result, nil
+}
+
+// scanSources scans the blocks of sections, and then the task's records. All blocks are in one scan, so that they share round trips
+// to the bucket.
+func (r *sourceRead) scanSources(ctx context.Context, sections [][]block.Ref) error {
+	r.arrivalRanges = slices.Repeat([]model.TimeRange{model.EmptyTimeRange}, len(sections)+len(r.task.Records))
+	var units []scanUnit
+	var sourceIndexes []int
+	for index, refs := range sections {
+		for _, ref := range refs {
+			units, sourceIndexes = append(units, scanUnit{ref: ref}), append(sourceIndexes, index)
+		}
+	}
+	r.visitRows = func(ctx context.Context, rows *block.Rows) error {
+		r.sourceIndex = sourceIndexes[rows.Block]
+		return r.readRows(ctx, rows)
+	}
+	if err := r.scanUnits(ctx, units); err != nil {
+		return err
+	}
+	r.visitRows = r.readRows
+	for index := range r.task.Records {
+		r.sourceIndex = len(sections) + index
+		if err := r.scanUnits(ctx, []scanUnit{{recordIndex: index}}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (r *sourceRead) readRows(ctx context.Context, rows *block.Rows) error {
@@ -262,7 +280,7 @@ func (r *sourceRead) readRows(ctx context.Context, rows *block.Rows) error {
 
 // keepSelectedRows deselects the rows that their arrivals exclude, so that their lines are not read.
 func (r *sourceRead) keepSelectedRows(rows *block.Rows) {
-	arrivalRange := &r.arrivalRanges[len(r.arrivalRanges)-1]
+	arrivalRange := &r.arrivalRanges[r.sourceIndex]
 	var kept []block.Span
 	for _, span := range rows.Spans {
 		for row := span.From; row < span.To; row++ {
@@ -292,7 +310,7 @@ func (r *sourceRead) addEntry(key model.StreamKey, entry *model.Entry) {
 		r.pushes[push.Arrival] = push
 	} else if r.page.admits(&added) {
 		added.Entry = newCandidate(key, entry).getEntry()
-		added.sourceIndex = len(r.arrivalRanges) - 1
+		added.sourceIndex = r.sourceIndex
 		r.page.addEntry(added)
 	}
 }
