@@ -13,3 +13,7 @@ was interrupted too.
 **Tests.** `TestPushStoresTheRestOfAPipeAfterASignal` and `TestPipeThatStaysOpenEndsAfterTheDrainTimeout`.
 
 **Cost.** A signal to `ringlog push` alone takes up to 30 s to end it, unless it is repeated.
+
+**Faults of the first fix**, found by an independent tester (a model) of that change. After Ctrl-C, `cat FILE | ringlog push` stored the
+line in which `cat` was killed; the end of the input after a signal now counts as a read error, which discards an unfinished line. With
+`2>&1 | tee`, the notice of the drain ended the command by SIGPIPE, which it now ignores (`TestDrainSurvivesAClosedStandardError`).

@@ -171,7 +171,7 @@ func pushFile(command *cobra.Command, server *client.Client, path string, encodi
 	}
 	report.hasStatusLine = isTerminal(report.progress) && !isTerminal(input)
 	pushLines := func(ctx context.Context) error {
-		return server.PushLines(ctx, textinput.ReadLines(input, encoding), labels, report)
+		return server.PushLines(ctx, textinput.ReadLines(interruptedReader{command.Context(), input}, encoding), labels, report)
 	}
 	var err error
 	if isPipe(input) {

@@ -2,9 +2,12 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"ringlog/internal/wait"
@@ -22,12 +25,29 @@ func isPipe(input io.Reader) bool {
 	return err == nil && info.Mode()&(os.ModeNamedPipe|os.ModeSocket) != 0
 }
 
+// interruptedReader returns the cause of ctx instead of an EOF that follows its end. The writer may have been killed within a
+// line, and a line that ends in an error is not pushed.
+type interruptedReader struct {
+	ctx    context.Context
+	reader io.Reader
+}
+
+func (r interruptedReader) Read(buffer []byte) (int, error) {
+	count, err := r.reader.Read(buffer)
+	if errors.Is(err, io.EOF) && r.ctx.Err() != nil {
+		err = context.Cause(r.ctx)
+	}
+	return count, err
+}
+
 // runUntilDrained calls push with a context that ends drainTimeout after ctx. A signal to a pipeline also reaches the
 // program that writes the lines, which has its last ones still to write. The result is an error if ctx has ended.
 func runUntilDrained(ctx context.Context, progress io.Writer, push func(context.Context) error) error {
 	drainContext, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer cancel(nil)
 	defer context.AfterFunc(ctx, func() {
+		// The signal may have ended the reader of standard error too.
+		signal.Ignore(syscall.SIGPIPE)
 		fmt.Fprintf(progress, "Pushing until the input ends, for at most %s. A second signal exits at once.\n", drainTimeout)
 		wait.Sleep(drainContext, drainTimeout)
 		cancel(fmt.Errorf("%w, and the input was not stored within %s", context.Cause(ctx), drainTimeout))

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"os/exec"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -34,7 +35,7 @@ func TestPushStoresTheRestOfAPipeAfterASignal(t *testing.T) {
 		defer application.Close()
 		fmt.Fprintln(application, "a line before the signal")
 		<-ctx.Done()
-		fmt.Fprintln(application, "a line of the shutdown")
+		fmt.Fprint(application, "a line of the shutdown\na line that the signal has cu")
 	}()
 	command := newRootCommand()
 	command.SetArgs([]string{"push", "--quiet", "--url", server.URL})
@@ -57,4 +58,39 @@ func TestPipeThatStaysOpenEndsAfterTheDrainTimeout(t *testing.T) {
 			t.Errorf("error %v after %s, expected an error after %s", err, time.Since(startTime), expected)
 		}
 	})
+}
+
+func TestDrainSurvivesAClosedStandardError(t *testing.T) {
+	if os.Getenv("RINGLOG_TEST_DRAIN") != "" {
+		ctx, cancel := context.WithCancel(t.Context())
+		cancel()
+		noticeWritten := make(chan struct{})
+		_ = runUntilDrained(ctx, notifyingWriter{os.Stderr, noticeWritten}, func(context.Context) error {
+			<-noticeWritten
+			return nil
+		})
+		return
+	}
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	reader.Close()
+	defer writer.Close()
+	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$") //nolint:gosec // It is this test.
+	child.Env, child.Stderr = append(os.Environ(), "RINGLOG_TEST_DRAIN=1"), writer
+	if err := child.Run(); err != nil {
+		t.Errorf("the process ended with %v, expected it to finish the push", err)
+	}
+}
+
+// notifyingWriter closes written after its only write.
+type notifyingWriter struct {
+	io.Writer
+	written chan struct{}
+}
+
+func (w notifyingWriter) Write(data []byte) (int, error) {
+	defer close(w.written)
+	return w.Writer.Write(data)
 }
