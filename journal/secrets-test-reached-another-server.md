@@ -8,4 +8,6 @@
 
 **Fix.** The address comes from `clustertest.FindFreeAddress`, which reserves a port below the ephemeral range.
 
-**Tests.** That test, with unchanged assertions.
+`TestClosedPortAndOtherNodeShowAnAbsentPeer` once got a connection at a closed server's port too, and has the same fix.
+
+**Tests.** Both tests, with unchanged assertions.

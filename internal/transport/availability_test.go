@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"ringlog/internal/localcluster/clustertest"
 	"ringlog/internal/model"
 	"ringlog/internal/transport"
 	"ringlog/internal/transport/transporttest"
@@ -34,7 +35,7 @@ func TestSuspendedServerIsUnhealthyUntilItResumes(t *testing.T) {
 
 func TestClosedPortAndOtherNodeShowAnAbsentPeer(t *testing.T) {
 	running, _ := transporttest.Start(t, "running")
-	stopped, _ := transporttest.Start(t, "stopped")
+	stopped := transporttest.StartServer(t, transport.ServerConfig{NodeID: "stopped", ListenAddress: clustertest.FindFreeAddress(t)})
 	stopped.Close()
 	client := transporttest.StartClient(t, transport.ClientConfig{})
 	for _, peer := range []model.Peer{stopped.GetPeer(), {ID: "stopped", Address: running.GetAddress()}} {
