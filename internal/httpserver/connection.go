@@ -31,6 +31,8 @@ type connection struct {
 	head          headCounter
 	// lastProgress and writeStart are readings of getUptime. writeStart is 0 outside Write.
 	lastProgress, writeStart atomic.Int64
+	// isReading is true during Read.
+	isReading atomic.Bool
 }
 
 func (c *connection) recordProgress() { c.lastProgress.Store(int64(getUptime())) }
@@ -46,11 +48,13 @@ func (c *connection) getStallDuration(now time.Duration) time.Duration {
 	return now - time.Duration(c.lastProgress.Load())
 }
 
-// isWaitingForServer reports whether the socket is ready, so that a stall is due to the server's lack of CPU time.
+// isWaitingForServer reports whether the socket is ready or unused, so that a stall is due to the server's lack of CPU time.
 func (c *connection) isWaitingForServer() (isReady bool) {
 	request := []unix.PollFd{{Events: unix.POLLIN}}
 	if c.writeStart.Load() != 0 {
 		request[0].Events = unix.POLLOUT
+	} else if !c.isReading.Load() {
+		return true
 	}
 	// An error means that the socket is closed.
 	if socket, err := c.SyscallConn(); err == nil {
@@ -64,11 +68,13 @@ func (c *connection) isWaitingForServer() (isReady bool) {
 }
 
 func (c *connection) Read(buffer []byte) (int, error) {
+	c.isReading.Store(true)
 	if c.listener.isOverHeadBudget() {
 		c.waitForHeadBudget()
 		buffer = buffer[:min(len(buffer), headBytesPerConnection)]
 	}
 	count, err := c.TCPConn.Read(buffer)
+	c.isReading.Store(false)
 	c.updateHead(func(head *headCounter) { head.readBytes += int64(count) })
 	return count, err
 }

@@ -1,11 +1,13 @@
 package httpserver
 
 import (
+	"bufio"
 	"context"
 	"crypto/ed25519"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -103,10 +105,10 @@ func TestStalledClientsYieldToActiveOnes(t *testing.T) {
 }
 
 func TestActiveClientsBeyondTheLimitAreServedBesideWebSockets(t *testing.T) {
-	url := "http://" + startServer(t, "").Addr().String()
+	address := startServer(t, "").Addr().String()
 	var sockets []*websocket.Conn
 	for index := range testConnectionLimit {
-		socket, response, err := websocket.Dial(t.Context(), url+"/websocket", nil) //nolint:bodyclose // Dial closes it.
+		socket, response, err := websocket.Dial(t.Context(), "http://"+address+"/websocket", nil) //nolint:bodyclose // Dial closes it.
 		if index < testConnectionLimit/2 {
 			requireNoError(t, err)
 			socket.CloseRead(t.Context())
@@ -115,9 +117,22 @@ func TestActiveClientsBeyondTheLimitAreServedBesideWebSockets(t *testing.T) {
 			t.Fatalf("WebSocket %d: expected status 503, actual error %v", index, err)
 		}
 	}
+	// Each client sends its request before the next connects. Clients that all get no CPU between the two steps are stalled.
 	var group errgroup.Group
 	for range 4 * testConnectionLimit {
-		group.Go(func() error { return sendRequest(new(http.Transport), url, "HTTP/1.1") })
+		socket, err := net.Dial("tcp", address)
+		requireNoError(t, err)
+		defer socket.Close()
+		requireNoError(t, socket.SetDeadline(time.Now().Add(time.Minute)))
+		_, err = io.WriteString(socket, "POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 4\r\n\r\nbody")
+		requireNoError(t, err)
+		group.Go(func() error {
+			const expected = "HTTP/1.1 200 OK\r\n"
+			if actual, err := bufio.NewReader(socket).ReadString('\n'); actual != expected {
+				return errors.Join(fmt.Errorf("expected %q, actual %q", expected, actual), err)
+			}
+			return nil
+		})
 	}
 	requireNoError(t, group.Wait())
 	for _, socket := range sockets {
@@ -188,5 +203,29 @@ func TestShutdownFinishesRequestsAndClosesConnectionsWithoutOne(t *testing.T) {
 		transport.Protocols.SetHTTP1(protocol == "HTTP/1.1")
 		transport.Protocols.SetUnencryptedHTTP2(true)
 		requireNoError(t, sendRequest(transport, "http://"+listener.Addr().String(), protocol))
+	}
+}
+
+// No goroutine serves these connections after the read, as when the server lacks CPU time.
+func TestClientWhoseRequestAwaitsItsHandlerIsNotStalled(t *testing.T) {
+	listener, err := Listen(ListenConfig{Address: "127.0.0.1:0", MemoryLimit: testConnectionLimit * memoryBytesPerConnection, Logger: discardLogger})
+	requireNoError(t, err)
+	defer listener.Close()
+	const request = "GET / HTTP/1.1\r\nHost: a\r\n\r\n"
+	for range testConnectionLimit {
+		socket, err := net.Dial("tcp", listener.Addr().String())
+		requireNoError(t, err)
+		defer socket.Close()
+		_, err = io.WriteString(socket, request)
+		requireNoError(t, err)
+		accepted, err := listener.Accept()
+		requireNoError(t, err)
+		defer accepted.Close()
+		_, err = io.ReadFull(accepted, make([]byte, len(request)))
+		requireNoError(t, err)
+	}
+	time.Sleep(majorityStallTimeout)
+	if listener.(*limitedListener).evictIfFull() {
+		t.Error("a connection was closed, although its client had sent a whole request")
 	}
 }

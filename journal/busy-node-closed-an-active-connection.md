@@ -1,0 +1,18 @@
+# A node without CPU time closed the connections of active clients
+
+**Found by** a developer (a model), who ran the tests with random delays at each lock.
+
+**How it showed.** A client of `TestActiveClientsBeyondTheLimitAreServedBesideWebSockets` got EOF. With 200 test processes on 4
+cores, 135 of 2,000 runs failed.
+
+**Cause.** At the connection limit, a node closes connections once most have kept it waiting for 50 ms. It spared those with
+unread data, but not those whose request it had read and had not yet passed to a handler. The test had a fault too: its 32 clients
+connected at once, and most of them could get no CPU for 50 ms before they sent their requests.
+
+**Fix.** A connection counts as stalled only while the node reads from it or writes to it. In the test, each client sends its
+request before the next connects.
+
+**What remains.** Under the same load, 20 of 2,000 runs still fail. The probable cause is a server thread that loses the CPU for
+50 ms inside a read, or between a handler and its response. The client then gets no acknowledgement and must retry.
+
+**Tests.** `TestClientWhoseRequestAwaitsItsHandlerIsNotStalled`, which fails without the fix.
