@@ -20,13 +20,22 @@ import (
 	"ringlog/internal/wait"
 )
 
+// openBucket refuses a URL whose endpoints differ from the bucket's in number or order, since writes would reach the wrong ones.
+func (f *adminFlags) openBucket(ctx context.Context) (*bucket.Client, error) {
+	store, err := bucket.Open(f.bucket)
+	if err != nil {
+		return nil, err
+	}
+	return store, store.CheckShardOrder(ctx)
+}
+
 // runWithBucket adapts run to cobra.Command.RunE, for a command that needs no running node.
 func (f *adminFlags) runWithBucket(run func(*cobra.Command, *bucket.Client) error) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, _ []string) error {
 		if f.bucket.URL == "" {
 			return errors.New("--bucket is required")
 		}
-		store, err := bucket.Open(f.bucket)
+		store, err := f.openBucket(command.Context())
 		if err != nil {
 			return err
 		}
@@ -95,7 +104,11 @@ func restoreBucket(command *cobra.Command, store *bucket.Client, isForced bool) 
 			command.PrintErrf("The copy had no manifest of tenant %q, so one was built from its objects.\n", rebuilt)
 		}
 		for _, key := range report.CorruptKeys {
-			command.PrintErrf("Object %s is corrupt. Once the nodes run, 'ringlog admin verify' shows whether they need it.\n", key)
+			if catalog.IsLevel0Key(key) {
+				command.PrintErrf("Object %s is corrupt. Once the nodes run, 'ringlog admin verify' shows whether they need it.\n", key)
+			} else {
+				command.PrintErrf("Object %s is corrupt, and no manifest lists it. If the copy's manifest is outdated, its lines may be missing.\n", key)
+			}
 		}
 		return ring.Reset(ctx, store, clusterID)
 	})

@@ -8,7 +8,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"ringlog/internal/admin"
-	"ringlog/internal/bucket"
 	"ringlog/internal/tenant"
 	"ringlog/internal/wait"
 )
@@ -29,7 +28,7 @@ func (f *adminFlags) runWithRegistry(run func(*cobra.Command, settingsRegistry, 
 		if f.bucket.URL == "" {
 			return run(command, client, arguments)
 		}
-		store, err := bucket.Open(f.bucket)
+		store, err := f.openBucket(command.Context())
 		if err != nil {
 			return err
 		}

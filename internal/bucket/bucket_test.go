@@ -15,6 +15,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"ringlog/internal/bench/objstore"
 	"ringlog/internal/bucket"
@@ -241,6 +243,27 @@ func (b unconditionalBucket) PutIf(ctx context.Context, key string, data []byte,
 func TestVerifyDetectsIgnoredConditions(t *testing.T) {
 	client := bucket.NewSharded(buckettest.NewMemory(), unconditionalBucket{buckettest.NewMemory()})
 	requireError(t, client.Verify(t.Context()), bucket.ErrUnsafe)
+}
+
+// nonAtomicBucket checks the condition of PutIf by a read, and writes later.
+type nonAtomicBucket struct{ bucket.Bucket }
+
+func (b nonAtomicBucket) PutIf(ctx context.Context, key string, data []byte, expected bucket.ETag) (bucket.ETag, error) {
+	if _, etag, _ := b.Get(ctx, key, ""); etag != expected {
+		return "", bucket.ErrConditionFailed
+	}
+	time.Sleep(time.Millisecond)
+	if err := b.Put(ctx, key, data); err != nil {
+		return "", err
+	}
+	_, etag, err := b.Get(ctx, key, "")
+	return etag, err
+}
+
+func TestVerifyDetectsConditionsThatAreNotAtomic(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		requireError(t, bucket.NewSharded(nonAtomicBucket{buckettest.NewMemory()}).Verify(t.Context()), bucket.ErrUnsafe)
+	})
 }
 
 func TestOpenNamesTheCauseOfBadConfiguration(t *testing.T) {

@@ -6,6 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -17,11 +20,15 @@ const (
 	verificationPrefix = "verify/"
 	shardMarkerKey     = verificationPrefix + "shard"
 	probeKeyPrefix     = verificationPrefix + "probe-"
+
+	concurrentProbeCount = 3
+	// concurrentProbeTimeout bounds the wait for a store that makes the losers wait for a lock, as SeaweedFS does for seconds.
+	concurrentProbeTimeout = 500 * time.Millisecond
 )
 
 func isVerificationKey(key string) bool { return strings.HasPrefix(key, verificationPrefix) }
 
-// Verify proves that each shard honors conditional PUT, and has the index and the shard count that it had when it was
+// Verify tests that each shard honors conditional PUT, and has the index and the shard count that it had when it was
 // first used. It returns ErrUnsafe if not; after an error other than ErrUnsafe or ErrRejected, a retry may succeed.
 func (s *Sharded) Verify(ctx context.Context) error {
 	var group errgroup.Group
@@ -30,10 +37,28 @@ func (s *Sharded) Verify(ctx context.Context) error {
 			if err := probeConditionalPut(ctx, shard); err != nil {
 				return err
 			}
-			return verifyShardMarker(ctx, shard, fmt.Sprintf("v1 endpoint %d of %d", index+1, len(s.shards)))
+			return verifyShardMarker(ctx, shard, s.formatShardMarker(index))
 		})
 	}
 	return group.Wait()
+}
+
+// CheckShardOrder is the part of Verify that needs no write. It accepts a shard that has never been used.
+func (s *Sharded) CheckShardOrder(ctx context.Context) error {
+	for index, shard := range s.shards {
+		stored, _, err := shard.Get(ctx, shardMarkerKey, "")
+		if err == nil {
+			err = compareShardMarker(s.formatShardMarker(index), string(stored))
+		}
+		if err != nil && !errors.Is(err, ErrNotFound) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Sharded) formatShardMarker(index int) string {
+	return fmt.Sprintf("v1 endpoint %d of %d", index+1, len(s.shards))
 }
 
 // probeConditionalPut judges each PUT by the object's content afterwards, since the status of a failed one proves nothing.
@@ -61,6 +86,31 @@ func probeConditionalPut(ctx context.Context, bucket Bucket) (err error) {
 			return fmt.Errorf("%w: %s", ErrUnsafe, step.defect)
 		}
 	}
+	return probeAtomicity(ctx, bucket, key)
+}
+
+// probeAtomicity replaces one version of key by concurrent PUTs, of which at most one may succeed. It ignores their errors,
+// since a store may refuse or throttle concurrent writes. A store whose race is brief can pass it by chance.
+func probeAtomicity(ctx context.Context, bucket Bucket, key string) error {
+	_, etag, err := bucket.Get(ctx, key, "")
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, concurrentProbeTimeout)
+	defer cancel()
+	var successCount atomic.Int64
+	var puts sync.WaitGroup
+	for index := range concurrentProbeCount {
+		puts.Go(func() {
+			if _, err := bucket.PutIf(ctx, key, fmt.Append(nil, "concurrent ", index), etag); err == nil {
+				successCount.Add(1)
+			}
+		})
+	}
+	puts.Wait()
+	if count := successCount.Load(); count > 1 {
+		return fmt.Errorf("%w: its conditional PUT is not atomic: %d concurrent PUTs with one If-Match header succeeded", ErrUnsafe, count)
+	}
 	return nil
 }
 
@@ -81,9 +131,16 @@ func verifyShardMarker(ctx context.Context, shard Bucket, expected string) error
 	if errors.Is(err, ErrNotFound) {
 		actual, _, err = putAndReadBack(ctx, shard, shardMarkerKey, expected, "")
 	}
-	if err == nil && actual != expected {
+	if err != nil {
+		return err
+	}
+	return compareShardMarker(expected, actual)
+}
+
+func compareShardMarker(expected, actual string) error {
+	if actual != expected {
 		return fmt.Errorf("%w: the bucket URL configures %q, but that endpoint was first used as %q; "+
 			"the number and order of endpoints must not change", ErrUnsafe, expected, actual)
 	}
-	return err
+	return nil
 }
