@@ -36,15 +36,15 @@ func newRemoveNodeCommand(f *adminFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "remove-node NODE...",
 		Short: "Move the partitions of nodes to other nodes, so that they can be stopped",
-		Long: "Move the partitions of nodes to other nodes. Pushes and searches continue.\n" +
+		Long: "Move the partitions of nodes to other nodes. Pushes and searches continue. If one node is refused, none leaves.\n" +
 			"Stop a node once its state is 'removed'. If it is started again, it rejoins the cluster.",
 		Example: "  ringlog admin remove-node node-4 node-5 --wait",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: f.runWithClient(func(command *cobra.Command, client *admin.Client, ids []string) error {
+			if err := client.RemoveNode(command.Context(), model.NodeID(ids[0]), ids[1:]...); err != nil {
+				return err
+			}
 			for _, id := range ids {
-				if err := client.RemoveNode(command.Context(), model.NodeID(id)); err != nil {
-					return err
-				}
 				fmt.Fprintf(command.OutOrStdout(), "%s is leaving.\n", id)
 			}
 			if !shouldWait {

@@ -80,9 +80,16 @@ func (c *Client) GetRing(ctx context.Context) (membership.ClusterStatus, error) 
 	return fetchJSON[membership.ClusterStatus](ctx, c, http.MethodGet, "/ring", nil, nil)
 }
 
-// RemoveNode starts the graceful removal of a node.
-func (c *Client) RemoveNode(ctx context.Context, id model.NodeID) error {
-	_, err := c.send(ctx, http.MethodPost, "/nodes/"+url.PathEscape(string(id))+"/remove", nil, nil)
+// OtherNodeParameter names a further node of a removal.
+const OtherNodeParameter = "other_node"
+
+// RemoveNode starts the graceful removal of node id. If that or the removal of one of otherIDs is refused, none starts.
+func (c *Client) RemoveNode(ctx context.Context, id model.NodeID, otherIDs ...string) error {
+	var parameters url.Values
+	if len(otherIDs) > 0 {
+		parameters = url.Values{OtherNodeParameter: otherIDs}
+	}
+	_, err := c.send(ctx, http.MethodPost, "/nodes/"+url.PathEscape(string(id))+"/remove", parameters, nil)
 	return err
 }
 
@@ -101,12 +108,26 @@ func (c *Client) WaitForRemoval(ctx context.Context, id model.NodeID, report fun
 		case cluster.Nodes[index].State != ring.StateLeaving:
 			return fmt.Errorf("node %q is %s, not leaving", id, cluster.Nodes[index].State)
 		default:
-			report(fmt.Sprintf("%s is a replica of %d partitions", id, cluster.Nodes[index].ReplicaCount))
+			report(describeRemoval(cluster.Nodes[index], cluster.Recovering))
 		}
 		if !wait.Sleep(ctx, removalPollInterval) {
 			return fmt.Errorf("the removal of node %q continues: %w", id, ctx.Err())
 		}
 	}
+}
+
+// describeRemoval returns what the removal of a leaving node waits for.
+func describeRemoval(node membership.NodeStatus, isRecovering bool) string {
+	switch {
+	case node.ReplicaCount > 0:
+		return fmt.Sprintf("%s is a replica of %d partitions", node.ID, node.ReplicaCount)
+	case isRecovering && !node.Reachable && node.MayHoldUnflushedData():
+		return fmt.Sprintf("the ring was rebuilt, and %s is unreachable and may hold unflushed lines: start it, "+
+			"or run 'ringlog admin declare-lost --node %s'", node.ID, node.ID)
+	case isRecovering:
+		return fmt.Sprintf("the ring was rebuilt, and %s stays until the lines of the former partitions are published", node.ID)
+	}
+	return fmt.Sprintf("%s has no partitions left, and the controller has yet to record its removal", node.ID)
 }
 
 // DeclareNodeLost declares that the disk of a node will not return. Without isConfirmed, it changes nothing, and its

@@ -26,11 +26,16 @@ func (s *server) serveRing(writer http.ResponseWriter, request *http.Request) er
 }
 
 func (s *server) serveNodeRemoval(writer http.ResponseWriter, request *http.Request) error {
-	id := model.NodeID(request.PathValue("id"))
-	if err := s.Membership.RemoveNode(request.Context(), id); err != nil {
+	ids := []model.NodeID{model.NodeID(request.PathValue("id"))}
+	for _, id := range request.URL.Query()[admin.OtherNodeParameter] {
+		ids = append(ids, model.NodeID(id))
+	}
+	if err := s.Membership.RemoveNode(request.Context(), ids...); err != nil {
 		return err
 	}
-	s.Logger.Info("an operator is removing a node", "removed_node", id)
+	for _, id := range ids {
+		s.Logger.Info("an operator is removing a node", "removed_node", id)
+	}
 	writer.WriteHeader(http.StatusAccepted)
 	return nil
 }

@@ -57,7 +57,7 @@ type Node interface {
 // Membership is what the operator endpoints need of the ring. *membership.Service implements it.
 type Membership interface {
 	GetStatus(ctx context.Context) (membership.ClusterStatus, error)
-	RemoveNode(ctx context.Context, id model.NodeID) error
+	RemoveNode(ctx context.Context, ids ...model.NodeID) error
 	DeclareLost(ctx context.Context, id model.NodeID) error
 	DeclarePartitionLost(ctx context.Context, id model.PartitionID) error
 }

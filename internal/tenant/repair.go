@@ -44,7 +44,8 @@ func (r *Registry) RepairSettings(ctx context.Context, isConfirmed bool) error {
 			t.root.Value.AuthMode = AuthHeader
 		}
 		if !isConfirmed {
-			return NewUnconfirmedError("this rebuilds the settings from the %d pages that remain in the bucket. The tokens and overrides "+
+			return NewUnconfirmedError("first try the command through each node that has run since before the damage, since one with the newest "+
+				"settings loses nothing. Otherwise this rebuilds the settings from the %d pages that remain in the bucket. The tokens and overrides "+
 				"of a missing or corrupt page are lost, and an older page may restore a revoked token, so review both lists afterwards. "+
 				"The authentication mode will be %s. No line expires until 'ringlog admin tenant apply-retention'", len(pageKeys), t.root.Value.AuthMode)
 		}

@@ -223,3 +223,13 @@ func TestCopyWithoutRecordedRetentionsExpiresNothingUntilTheyAreApplied(t *testi
 		})
 	}
 }
+
+func TestUnconfirmedRepairAdvisesTheOtherNodesFirst(t *testing.T) {
+	objects := buckettest.NewMemory()
+	outdated, current := NewRegistry(objects), NewRegistry(objects)
+	requireNoError(t, setOverrides(t, outdated, "acme", Overrides{MaxLineBytes: 1}))
+	requireNoError(t, setOverrides(t, current, "acme", Overrides{MaxLineBytes: 2}))
+	requireNoError(t, objects.Delete(t.Context(), rootKey))
+	requireError(t, outdated.RepairSettings(t.Context(), false), status.Conflict, "through each node")
+	requireNoError(t, current.RepairSettings(t.Context(), false))
+}

@@ -132,14 +132,22 @@ func (s *Service) pollCluster(ctx context.Context, r *ring.Ring) ([]NodeStatus, 
 	return nodes, partitions
 }
 
-// RemoveNode starts the graceful removal of a node. The node may be stopped once its state is ring.StateRemoved.
-func (s *Service) RemoveNode(ctx context.Context, id model.NodeID) error {
+// RemoveNode starts the graceful removal of all nodes in ids, or of none. A node may be stopped once its state is ring.StateRemoved.
+func (s *Service) RemoveNode(ctx context.Context, ids ...model.NodeID) error {
 	return s.editRing(ctx, func(state *ring.State) error {
-		node, _ := state.GetNode(id)
-		if err := state.RemoveNode(id); err != nil || !node.IsActiveIngester() {
-			return err
+		var lastIngester model.NodeID
+		for _, id := range ids {
+			if node, _ := state.GetNode(id); node.IsActiveIngester() {
+				lastIngester = id
+			}
+			if err := state.RemoveNode(id); err != nil {
+				return err
+			}
 		}
-		return s.checkRemainingIngesters(ctx, state, id)
+		if lastIngester == "" {
+			return nil
+		}
+		return s.checkRemainingIngesters(ctx, state, lastIngester)
 	})
 }
 

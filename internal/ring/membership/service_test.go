@@ -350,6 +350,15 @@ func TestRemovalDoesNotCountADeadIngester(t *testing.T) {
 	}
 }
 
+func TestRefusedRemovalOfSeveralNodesRemovesNone(t *testing.T) {
+	_, nodes := startCluster(t, 4, controller.Config{ExpectedNodeCount: 4})
+	assertCode(t, nodes[0].RemoveNode(t.Context(), "node-1", "node-2"), status.Conflict)
+	assertCode(t, nodes[0].RemoveNode(t.Context(), "node-1", "absent"), status.NotFound)
+	if node, _ := nodes[0].Current().GetNode("node-1"); node.State != ring.StateActive {
+		t.Fatalf("expected state active, actual %v", node.State)
+	}
+}
+
 // Reading a registration with a stop takes two requests.
 func TestControllerReadsStopMarkersFromASlowBucket(t *testing.T) {
 	c, nodes := startCluster(t, 3, controller.Config{ExpectedNodeCount: 3})

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"ringlog/internal/block"
 	"ringlog/internal/catalog"
 	"ringlog/internal/memory"
+	"ringlog/internal/model"
 	"ringlog/internal/status"
 	"ringlog/internal/storage/merge"
 )
@@ -21,6 +23,9 @@ func DescribeRebuild(key string) (string, error) {
 	if tenant, isRoot := catalog.ParseManifestKey(key); isRoot {
 		return fmt.Sprintf("a rebuild rewrites all stored objects of tenant %q, and searches then answer without the lines of any "+
 			"data object that is missing from the bucket", tenant), nil
+	}
+	if tenant, hasPrefix := strings.CutPrefix(key, "manifests/"); hasPrefix && model.ValidateTenantID(tenant) == nil {
+		return "", status.Errorf(status.InvalidArgument, "the manifest of tenant %q has the key %s", tenant, catalog.ManifestKey(tenant))
 	}
 	return "", status.Errorf(status.InvalidArgument, "%.200q is neither manifests/TENANT nor ledgers/PARTITION", key)
 }

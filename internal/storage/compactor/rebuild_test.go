@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"ringlog/internal/bucket"
+	"ringlog/internal/catalog"
 	"ringlog/internal/status"
 )
 
@@ -125,4 +126,9 @@ func TestRebuildLeavesTheRewriteToTheOwner(t *testing.T) {
 		}
 		f.requireEntries(1)
 	})
+}
+
+func TestRebuildNamesTheKeyOfATenantWithCapitals(t *testing.T) {
+	_, err := DescribeRebuild("manifests/Default")
+	requireErrorNaming(t, err, catalog.ManifestKey("Default"))
 }
