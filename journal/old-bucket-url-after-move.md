@@ -13,7 +13,7 @@ that start nor a later one, the node exits before it registers. The same check r
 the new one.
 
 **What remains.** The first start on the old bucket is accepted: nothing there shows the move, and a peer with another authority
-does not show which of the two is outdated. A copy that was finished before the nodes stopped is not detected by this check.
+does not show which of the two is outdated. [Another check](move-copied-before-the-stop.md) finds a copy that ended too early.
 
 **Test.** `TestDirectoryThatRanOnTheOldBucketAfterAMoveIsRefused` in `test`, and `TestI10DirectoryIsBoundToTheBucketOfItsLastStart` in
 `internal/replica`.

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"sync"
@@ -207,4 +209,46 @@ func TestDirectoryThatRanOnTheOldBucketAfterAMoveIsRefused(t *testing.T) {
 	cluster.Nodes[0].Kill()
 	setBucket(cluster.Nodes[0], cluster.BucketURL)
 	requireRefusal(cluster.Nodes[0])
+}
+
+func TestMoveWhoseCopyEndedBeforeAPublicationIsRefused(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{NodeCount: 3, ServeArguments: []string{"--publish-interval", "1s"}})
+	client := cluster.getClient(t, 0, "acme")
+	moved := cluster.copyBucket(t, bytes.Clone)
+	client.push(newStream(labels{"app": "a"}, baseTime, "line"))
+	cluster.runAdmin(t, "flush").requireExit(0)
+	var witness *localcluster.Process
+	waitUntil(t, "a replica has recorded the publication", func() bool {
+		for _, witness = range cluster.Nodes {
+			paths, _ := filepath.Glob(filepath.Join(witness.DataDirectory, "replicas", "*.state"))
+			for _, path := range paths {
+				if state, _ := os.ReadFile(path); bytes.Contains(state, []byte("LastPublishedNotices")) {
+					return true
+				}
+			}
+		}
+		return false
+	})
+	for _, node := range cluster.Nodes {
+		node.Kill()
+		node.Argv = append(node.Argv, "--bucket", moved.URL)
+	}
+	rebindArguments := []string{"rebind", "--force", "--bucket", moved.URL, "--bucket-credentials-file", moved.CredentialsFile}
+	cluster.runAdmin(t, rebindArguments...).requireExit(0)
+	ctx, cancel := context.WithTimeout(t.Context(), startTimeout)
+	defer cancel()
+	if err := localcluster.StartProcesses(ctx, witness); err == nil || !strings.Contains(err.Error(), "was copied before the node stopped") {
+		t.Fatalf("expected %s to refuse the bucket, actual error %v", witness.ID, err)
+	}
+
+	copied, err := bucket.Open(bucket.Config{URL: moved.URL, CredentialsFile: moved.CredentialsFile})
+	requireNoError(t, err)
+	for _, key := range listKeys(t, copied, "") {
+		requireNoError(t, copied.Delete(t.Context(), key))
+	}
+	cluster.copyBucketObjects(t, bytes.Clone)
+	cluster.runAdmin(t, rebindArguments...).requireExit(0)
+	restartProcesses(t, cluster.Nodes...)
+	requireEqual(t, []string{"line"}, client.queryLines(`{app="a"}`))
 }

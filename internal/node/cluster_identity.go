@@ -11,6 +11,7 @@ import (
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/identity"
+	"ringlog/internal/catalog"
 	"ringlog/internal/model"
 	"ringlog/internal/ring"
 	"ringlog/internal/transport"
@@ -38,12 +39,40 @@ func (n *node) checkDirectoryBucket(ctx context.Context, s *services) error {
 	}
 	holder, err := ring.ReadHolder(ctx, s.bucket, s.identity.ID)
 	recorded := s.disk.GetIdentity()
-	if err != nil || !recorded.HasRunOnOtherBucket(s.cluster.GetRPCName(), holder.Node.Generation, holder.StartToken) {
+	if err != nil || recorded.RPCName == "" || recorded.RPCName == s.cluster.GetRPCName() {
 		return err
+	}
+	if !recorded.HasRunOnOtherBucket(s.cluster.GetRPCName(), holder.Node.Generation, holder.StartToken) {
+		return n.checkMoveIsComplete(ctx, s)
 	}
 	return fmt.Errorf("%w: data directory %s has run on another copy of this bucket, as cluster %s instead of %s; correct --bucket if it "+
 		"names the location before a move; otherwise keep the directory and that copy, and start with an empty directory while the node's peers are running",
 		errIDConflict, n.config.DataDirectory, recorded.RPCName, s.cluster.GetRPCName())
+}
+
+// checkMoveIsComplete fails if the bucket lacks a publication that the data directory records, because it was copied
+// before the node stopped. The replicas have dropped the notices of those objects, so no query would miss their lines.
+func (n *node) checkMoveIsComplete(ctx context.Context, s *services) error {
+	noticesByPartition, err := s.disk.ReadLastPublishedNotices()
+	if err != nil {
+		return err
+	}
+	store := catalog.NewStore(catalog.Config{Bucket: s.bucket})
+	for partition, notices := range noticesByPartition {
+		ledger, err := store.ReadLedger(ctx, partition)
+		if catalog.IsDamage(err) {
+			continue // Its repair needs a running node, and the node's own reads report the damage.
+		}
+		if err != nil {
+			return err
+		}
+		for id := range notices.Subtract(ledger).All() {
+			return fmt.Errorf("%w: data directory %s records the publication of object %s, which this bucket lacks, so it was copied before "+
+				"the node stopped; stop all nodes, copy the former bucket to an empty one, and run 'ringlog admin rebind' on that",
+				errIDConflict, n.config.DataDirectory, catalog.Level0Key(partition, id))
+		}
+	}
+	return nil
 }
 
 // checkPeersShareBucket fails if a running node of the ring uses another bucket. It finds the copy that has the URL of

@@ -30,6 +30,8 @@ type State struct {
 	// Published and OlderPublished hold IDs of records and notices whose entries are in manifests.
 	Published, OlderPublished model.IDSet
 	Watermark                 Watermark
+	// LastPublishedNotices holds the notice IDs of the last addition to Published that had any. The ledger lists them.
+	LastPublishedNotices model.IDSet `cbor:",omitempty"`
 	// Aborted holds IDs of records for which the replica never votes, so that a peer may drop its damaged copy.
 	Aborted model.IDSet
 	// AbortedSeen is Seen at the last time that a peer needed Aborted.
@@ -69,6 +71,9 @@ func (r *Replica) markPublished(ids model.IDSet, watermark Watermark) {
 	}
 	if len(r.state.selectUnpublished(ids)) == 0 {
 		return
+	}
+	if notices := r.state.selectUnpublished(ids).Intersect(r.noticeIDs); len(notices) > 0 {
+		r.state.LastPublishedNotices = notices
 	}
 	if len(r.state.Published) > maxPublishedRanges {
 		r.state.Published, r.state.OlderPublished = nil, r.state.Published

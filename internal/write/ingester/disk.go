@@ -103,6 +103,27 @@ func (d *Disk) GetIdentity() replica.DiskIdentity {
 	return d.identity.DiskIdentity
 }
 
+// ReadLastPublishedNotices returns replica.State.LastPublishedNotices of each partition whose state file is intact.
+func (d *Disk) ReadLastPublishedNotices() (map[model.PartitionID]model.IDSet, error) {
+	entries, err := os.ReadDir(d.getReplicaDirectory())
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	notices := map[model.PartitionID]model.IDSet{}
+	for _, entry := range entries {
+		if filepath.Ext(entry.Name()) != stateSuffix {
+			continue
+		}
+		var file stateFile
+		if err := d.readFile(filepath.Join(d.getReplicaDirectory(), entry.Name()), &file); err == nil {
+			notices[file.Partition] = file.State.LastPublishedNotices
+		} else if !errors.Is(err, envelope.ErrCorrupt) {
+			return nil, err
+		}
+	}
+	return notices, nil
+}
+
 // StartToken returns the random token of this start, for ring.Register.
 func (d *Disk) StartToken() string { return d.startToken }
 
