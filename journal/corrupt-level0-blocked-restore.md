@@ -11,9 +11,13 @@ published" without end. The error named neither the object nor a next step.
 publisher does for a damaged manifest, and lists the object in its ledger. The intact sections are then published, and only the
 tenant of the corrupt one gets 503.
 
-**What remains.** A corrupt footer hides which tenants are affected, so all get 503 until the object is restored or abandoned. So
-they do for any corrupt unpublished object after `repair-ring --rebuild`, where a deferral would prevent its repair from a backup. The
-error now says that `admin verify` names the cause.
+The recovery after `repair-ring --rebuild` had the same cause, and now does the same when its publication fails. A backup still repairs
+the section: its whole level-0 object may be copied to the deferred key.
 
-**Test.** `TestCorruptUnpublishedSectionOfACopyFailsOnlyItsTenant` and `TestCorruptPublishedObjectOfACopyFailsNoQuery` in
-`internal/storage/compactor`.
+**What remains (open).** A corrupt footer gives all tenants 503 until the object is restored or abandoned. No fix is possible in this
+format: only the footer and the notices have the tenant IDs and the bounds of the sections, and a restored cluster has no notices. Any
+tenant may therefore have lines in the object, and serving one could omit them without an error. The error names `admin verify`.
+
+**Test.** `TestCorruptUnpublishedSectionOfACopyFailsOnlyItsTenant`, `TestCorruptPublishedObjectOfACopyFailsNoQuery` and
+`TestCorruptSectionDelaysOnlyItsTenantInARecovery` in `internal/storage/compactor`. `TestCorruptFooterDelaysOnlyItsTenantsInARecovery`
+is expected to fail.

@@ -21,4 +21,7 @@ encoding and the send queue on the worker, and the reply, its decoding and the r
 chunks. Nine clients still reached 298 MiB, and 24 reached 427 MiB, so the first change was dropped. One query alone nearly fills the
 node, so no ordering of queries suffices: the codecs and the RPC layer would have to stream a line.
 
-**Test.** `TestUndecodedRepliesAreReserved` is expected to fail.
+Publishing reserves memory for blocks of the usual size. At its upload, the merge of one line of 30 MiB holds 67 MiB with a
+reservation of 16 MiB.
+
+**Test.** `TestUndecodedRepliesAreReserved` and `TestPublicationOfAVeryLongLineIsReserved` are expected to fail.

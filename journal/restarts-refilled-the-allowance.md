@@ -21,5 +21,6 @@ run each. A second tenant that offered 9.5 times got no 429.
 
 **Tests.** `TestRestartsOfTheCoordinatorDoNotRefillTheAllowance` (16 to 20 times before, at most 11 after),
 `TestRestartsRefuseNothingWithinTenTimesTheBaseline` and `TestStaleCopyPassesOnNoRefundedCharge` in `internal/write/admission`.
+`TestRestartOfAllDistributorsDoesNotRefillTheAllowance` shows what remains, and is expected to fail.
 
 **Cost.** Three more fields in RPC messages.

@@ -10,12 +10,12 @@ publication but not yet its manifest.
 object only if it was copied before them, and nothing in a copy shows that order.
 
 **Fix.** `admin restore` removes every intact stored level-0 object from its ledger and the ledger's marker, so the nodes publish it
-again. That also repairs a corrupt or outdated ledger. A replica that lacks both the manifest and the level-0 object cannot be
+again. That also repairs a corrupt or outdated ledger. A replica that lacks both the data objects and the level-0 object cannot be
 completed, so `docs/backup.md` requires a replica that has caught up.
 
 The documented backup also used `aws s3 sync` for ledgers and manifests. The tester suspected, and a run of the AWS CLI confirmed, that
 a repeated `sync` to a directory skips a changed object of the same size. The steps now copy those prefixes with `cp --recursive`,
-which copied it. A restore cannot detect a manifest that is as outdated as its marker, so the changelog asks for a new backup.
+which copied it. A restore [completes such a manifest](restore-trusted-outdated-manifest.md).
 
 **Test.** `TestCopyKeepsEveryEntryWhateverTheAgeOfItsLedger` and `TestCorruptLedgerOfACopyIsRebuilt` in `internal/storage/compactor`.
 

@@ -124,7 +124,7 @@ func (r *manifestRebuild) collectObjects(ctx context.Context, stored []Object, l
 	for _, object := range stored {
 		target := ObjectID{Epoch: r.epoch, Writer: object.ID.Writer, Sequence: object.ID.Sequence}
 		if listed, isLive := live[object.ID]; isLive {
-			objects = append(objects, r.resetObject(listed))
+			objects = append(objects, r.store.resetObject(listed))
 			isListed[target] = true
 		} else {
 			sourcesByTarget[target] = append(sourcesByTarget[target], object)
@@ -143,14 +143,14 @@ func (r *manifestRebuild) collectObjects(ctx context.Context, stored []Object, l
 		return nil
 	})
 	for _, object := range slices.Concat(copies...) {
-		objects = append(objects, r.resetObject(object))
+		objects = append(objects, r.store.resetObject(object))
 	}
 	return objects, err
 }
 
 // resetObject returns object as an unchecked sorted run of its own.
-func (r *manifestRebuild) resetObject(object Object) Object {
-	environment := r.store.environment
+func (s *Store) resetObject(object Object) Object {
+	environment := s.environment
 	return Object{
 		ID: object.ID, Section: object.Section, Size: object.Size, MinKey: object.MinKey, MaxKey: object.MaxKey, IsDense: object.IsDense,
 		IsJoined: object.IsJoined, SortedRun: max(environment.Random(), 1), CreatedAt: environment.Now().Unix(),
@@ -187,7 +187,7 @@ func (r *manifestRebuild) commitBesideWriters(ctx context.Context, rebuilt root,
 		var added, removed []Object
 		for _, id := range slices.SortedFunc(maps.Keys(current), compareObjectIDs) {
 			if _, wasLive := live[id]; !wasLive {
-				added = append(added, r.resetObject(current[id]))
+				added = append(added, r.store.resetObject(current[id]))
 			}
 		}
 		for _, object := range objects {

@@ -42,7 +42,7 @@ func (s *services) publishForController(ctx context.Context, publication control
 
 func (s *services) publishLevel0Objects(ctx context.Context, publication controller.Publication) error {
 	if publication.Partition == controller.AllPartitions {
-		return s.compactor.PublishAll(ctx)
+		return s.compactor.RecoverLevel0(ctx)
 	}
 	objects, err := s.compactor.ListUnpublished(ctx, publication.Partition)
 	if err != nil {

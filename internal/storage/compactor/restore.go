@@ -3,25 +3,27 @@ package compactor
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"ringlog/internal/block"
 	"ringlog/internal/catalog"
 	"ringlog/internal/memory"
 	"ringlog/internal/model"
 	"ringlog/internal/storage/merge"
+	"ringlog/internal/storage/verify"
 )
 
 // CopyReport is the result of CompleteCopy.
 type CopyReport struct {
 	// RebuiltTenants had objects, but no manifest.
 	RebuiltTenants []string
-	// CorruptKeys names the corrupt level-0 objects.
+	// CorruptKeys names the corrupt level-0 objects, and the corrupt data objects that no manifest lists.
 	CorruptKeys []string
 }
 
 // CompleteCopy makes the catalog in a backup of a running cluster consistent, before any node uses it. A backup copies
 // the data after the manifests and their markers, so it lacks the manifest of a tenant that was first published in
-// between, and the markers may lack deferrals.
+// between, and the markers may lack deferrals. A manifest may also be outdated together with its marker.
 func (c *Compactor) CompleteCopy(ctx context.Context) (report CopyReport, err error) {
 	tenants, err := c.store.ListTenantsWithoutDocuments(ctx)
 	if err != nil {
@@ -34,6 +36,9 @@ func (c *Compactor) CompleteCopy(ctx context.Context) (report CopyReport, err er
 		} else if !errors.Is(err, block.ErrCorrupt) {
 			return report, err
 		}
+	}
+	if report.CorruptKeys, err = c.adoptUnlistedObjects(ctx); err != nil {
+		return report, err
 	}
 	err = c.store.VisitStoredLevel0(ctx, func(stored []catalog.Level0Info) error {
 		corruptKeys, err := c.resetLedger(ctx, stored)
@@ -51,6 +56,64 @@ func (c *Compactor) CompleteCopy(ctx context.Context) (report CopyReport, err er
 	})
 }
 
+// adoptUnlistedObjects calls catalog.Store.AdoptUnlistedObjects for every tenant. The queries of a tenant with a damaged
+// manifest fail until a rebuild, which lists every object.
+func (c *Compactor) adoptUnlistedObjects(ctx context.Context) ([]string, error) {
+	tenants, err := c.store.ListTenants(ctx)
+	if err != nil {
+		return nil, err
+	}
+	corruptKeys := make([][]string, len(tenants))
+	err = c.environment.RunUntilError(ctx, len(tenants), maxParallelTenants, func(ctx context.Context, index int) error {
+		err := catalog.RetryConflicts(func() (err error) {
+			corruptKeys[index], err = c.store.AdoptUnlistedObjects(ctx, tenants[index], c.copyIntactObject)
+			return err
+		})
+		if catalog.IsDamage(err) {
+			return nil
+		}
+		return err
+	})
+	return slices.Concat(corruptKeys...), err
+}
+
+// copyIntactObject is copyObject, but first decodes every entry.
+func (c *Compactor) copyIntactObject(ctx context.Context, object *catalog.Object, targetKey string) error {
+	if err := c.describeObject(ctx, object); err != nil {
+		return err
+	}
+	if err := verify.CheckSection(ctx, c.store, c.config.Memory, merge.NewInput([]catalog.Object{*object})[0]); err != nil {
+		return err
+	}
+	return c.copyObject(ctx, object, targetKey)
+}
+
+// RecoverLevel0 is PublishAll for the recovery of a rebuilt ring, during which no tenant is served. It defers the sections
+// of a corrupt object, so that only the tenant of a corrupt section waits for an operator.
+func (c *Compactor) RecoverLevel0(ctx context.Context) error {
+	publishError := c.PublishAll(ctx)
+	if publishError == nil {
+		return nil
+	}
+	hasDeferred := false
+	err := c.store.VisitLevel0(ctx, func(_, unpublished []catalog.Level0Info) error {
+		corrupt, err := c.findCorruptObjects(ctx, unpublished)
+		if err != nil {
+			return err
+		}
+		hasDeferred = hasDeferred || slices.ContainsFunc(corrupt, func(object model.Level0Object) bool { return len(object.Sections) > 0 })
+		return c.deferObjects(ctx, corrupt)
+	})
+	if err != nil || !hasDeferred {
+		return errors.Join(publishError, err)
+	}
+	// It fails for the corrupt sections, and the background job repeats it for the others.
+	if err := c.PublishDeferred(ctx); err != nil {
+		c.config.Logger.Warn("the recovery leaves deferred sections unpublished", "error", err)
+	}
+	return c.PublishAll(ctx)
+}
+
 // resetLedger removes the intact ones of a partition's stored level-0 objects from its ledger, and returns the keys of the
 // others. Nothing shows whether the ledger was copied before the manifests, so it does not prove that they cover an object.
 // A second publication only adds copies, which compaction removes.
@@ -58,38 +121,51 @@ func (c *Compactor) CompleteCopy(ctx context.Context) (report CopyReport, err er
 // No tenant of a restored cluster is served until the ledgers list every object. A corrupt one therefore stays listed, or
 // has its sections deferred. Only a corrupt footer, which hides the affected tenants, needs an operator.
 func (c *Compactor) resetLedger(ctx context.Context, stored []catalog.Level0Info) (corruptKeys []string, err error) {
-	sections, isCorrupt := make([][]model.Section, len(stored)), make([]bool, len(stored))
-	err = c.environment.RunUntilError(ctx, len(stored), merge.MaxParallelReads, func(ctx context.Context, index int) error {
-		footer, err := c.verifyLevel0Object(ctx, stored[index])
-		if !errors.Is(err, block.ErrCorrupt) {
-			return err
-		}
-		sections[index], isCorrupt[index] = footer, true
-		return nil
-	})
+	corrupt, err := c.findCorruptObjects(ctx, stored)
 	if err != nil {
 		return nil, err
 	}
-	var intact model.IDSet
-	for index, info := range stored {
-		if isCorrupt[index] {
-			corruptKeys = append(corruptKeys, info.Key)
-		} else {
-			intact.Add(info.ID)
-		}
+	var storedIDs, corruptIDs model.IDSet
+	for _, info := range stored {
+		storedIDs.Add(info.ID)
 	}
-	partition := stored[0].Partition
-	if err := catalog.RetryConflicts(func() error { return c.store.UnmarkPublished(ctx, partition, intact) }); err != nil {
+	for _, object := range corrupt {
+		corruptIDs.Add(object.ID)
+		corruptKeys = append(corruptKeys, catalog.Level0Key(object.Partition, object.ID))
+	}
+	err = catalog.RetryConflicts(func() error { return c.store.UnmarkPublished(ctx, stored[0].Partition, storedIDs.Subtract(corruptIDs)) })
+	if err != nil {
 		return nil, err
 	}
-	for index, info := range stored {
-		if len(sections[index]) > 0 {
-			if err := c.DeferObject(ctx, model.Level0Object{Partition: partition, ID: info.ID, Sections: sections[index]}); err != nil {
-				return nil, err
-			}
+	return corruptKeys, c.deferObjects(ctx, corrupt)
+}
+
+// findCorruptObjects returns the corrupt ones of stored. One whose footer is corrupt has no sections.
+func (c *Compactor) findCorruptObjects(ctx context.Context, stored []catalog.Level0Info) ([]model.Level0Object, error) {
+	corrupt := make([][]model.Level0Object, len(stored))
+	err := c.environment.RunUntilError(ctx, len(stored), merge.MaxParallelReads, func(ctx context.Context, index int) error {
+		info := stored[index]
+		sections, err := c.verifyLevel0Object(ctx, info)
+		if !errors.Is(err, block.ErrCorrupt) {
+			return err
+		}
+		corrupt[index] = []model.Level0Object{{Partition: info.Partition, ID: info.ID, Sections: sections}}
+		return nil
+	})
+	return slices.Concat(corrupt...), err
+}
+
+// deferObjects calls DeferObject for those of objects that have sections.
+func (c *Compactor) deferObjects(ctx context.Context, objects []model.Level0Object) error {
+	for _, object := range objects {
+		if len(object.Sections) == 0 {
+			continue
+		}
+		if err := c.DeferObject(ctx, object); err != nil {
+			return err
 		}
 	}
-	return corruptKeys, nil
+	return nil
 }
 
 // verifyLevel0Object decodes every entry of the object. It returns the sections of an intact footer, also with an error.

@@ -1,10 +1,13 @@
 package compactor
 
 import (
+	"path"
+	"strings"
 	"testing"
 	"time"
 
 	"ringlog/internal/catalog"
+	"ringlog/internal/knownbug"
 )
 
 // completeCopyAndPublish does what admin restore and the nodes of the restored cluster do, and returns the first result.
@@ -90,6 +93,123 @@ func TestCorruptUnpublishedSectionOfACopyFailsOnlyItsTenant(t *testing.T) {
 		requireErrorNaming(t, f.flusher.PublishDeferred(t.Context()), catalog.DeferredKey(damagedTenant, 1, object.ID))
 		f.requireQueryable("tenant-1", true)
 		delete(f.entries, damagedTenant)
+		f.requireEntries(1)
+	})
+}
+
+func TestCopyKeepsEveryEntryIfManifestAndMarkerAreOutdated(t *testing.T) {
+	for _, isCompacted := range []bool{false, true} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			requireNoError(t, f.flusher.Publish(t.Context(), f.flushTenants(2, 2)))
+			outdated := map[string][]byte{}
+			for _, key := range append(f.listKeys("manifests/"), append(f.listKeys("versions/manifests/"), f.listKeys("tenants/")...)...) {
+				outdated[key] = f.readObject(key)
+			}
+			requireNoError(t, f.flusher.Publish(t.Context(), f.flushTenants(2, 2)))
+			requireNoError(t, f.flusher.DeletePublishedLevel0(t.Context(), 0))
+			maxCopies := 1
+			if isCompacted {
+				requireNoError(t, f.flusher.CompactAll(t.Context(), 0))
+				maxCopies = 2
+			}
+			for key, data := range outdated {
+				requireNoError(t, f.bucket.Put(t.Context(), key, data))
+			}
+
+			f.completeCopyAndPublish()
+			f.requireEntries(maxCopies)
+			requireNoError(t, f.flusher.CompactAll(t.Context(), 0))
+			f.requireFinalForm()
+		})
+	}
+}
+
+// A backup that is repeated onto one copy keeps every replaced object.
+func TestCopyAdoptsNoObjectOfAClosedEpoch(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		requireNoError(t, f.flusher.Publish(t.Context(), f.flushTenants(2, 1)))
+		key := f.listKeys("tenants/")[0]
+		replaced := f.readObject(key)
+		requireNoError(t, f.flusher.Publish(t.Context(), f.flushTenants(2, 1)))
+		requireNoError(t, f.flusher.CompactAll(t.Context(), 0))
+		requireNoError(t, f.bucket.Put(t.Context(), key, replaced))
+		requireNoError(t, f.flusher.store.CollectGarbage(t.Context(), damagedTenant, catalog.CollectAllEpochs, func(string) error { return nil }))
+		f.completeCopyAndPublish()
+		f.requireEntries(1)
+	})
+}
+
+// storeCorruptUnlistedObject compacts damagedTenant, and stores one of the replaced objects again, with a corrupt block.
+func (f *fixture) storeCorruptUnlistedObject() (key string, intact []byte) {
+	f.t.Helper()
+	requireNoError(f.t, f.flusher.Publish(f.t.Context(), f.flushTenants(2, 1)))
+	key = f.listKeys("tenants/")[0]
+	intact = f.readObject(key)
+	requireNoError(f.t, f.flusher.Publish(f.t.Context(), f.flushTenants(2, 1)))
+	requireNoError(f.t, f.flusher.DeletePublishedLevel0(f.t.Context(), 0))
+	requireNoError(f.t, f.flusher.CompactAll(f.t.Context(), 0))
+	transaction, err := f.flusher.store.Begin(f.t.Context(), damagedTenant)
+	requireNoError(f.t, err)
+	object := transaction.NewObject()
+	key = object.Key()
+	requireNoError(f.t, f.bucket.Put(f.t.Context(), key, intact))
+	f.corruptObject(key, 40)
+	return key, intact
+}
+
+func TestCorruptUnlistedObjectOfACopyIsNamedAndFailsNoQuery(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		key, _ := f.storeCorruptUnlistedObject()
+		if report := f.completeCopyAndPublish(); len(report.CorruptKeys) != 1 || report.CorruptKeys[0] != key {
+			t.Fatalf("report is %+v, expected the corrupt key %s", report, key)
+		}
+		f.requireEntries(1)
+	})
+}
+
+func TestCorruptCopyOfARebuildIsRepairedByItsSource(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		key, intact := f.storeCorruptUnlistedObject()
+		_, writerAndSequence, _ := strings.Cut(path.Base(key), "-")
+		requireErrorNaming(t, f.flusher.Rebuild(t.Context(), catalog.ManifestKey(damagedTenant)), writerAndSequence)
+		for _, object := range f.listObjects(damagedTenant) {
+			if strings.HasSuffix(object.Key(), writerAndSequence) {
+				requireNoError(t, f.bucket.Put(t.Context(), object.Key(), intact))
+			}
+		}
+		requireNoError(t, f.flusher.CompactAll(t.Context(), 0))
+		f.requireEntries(1)
+	})
+}
+
+func TestCorruptSectionDelaysOnlyItsTenantInARecovery(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		object := f.flushTenants(2, 3)[0]
+		key := catalog.Level0Key(1, object.ID)
+		backup := f.readObject(key)
+		f.corruptObject(key, object.Sections[1].Offset+40)
+		requireNoError(t, f.flusher.RecoverLevel0(t.Context()))
+		f.requireQueryable("tenant-0", true)
+		f.requireQueryable("tenant-1", false)
+		f.requireQueryable("tenant-2", true)
+
+		requireNoError(t, f.bucket.Put(t.Context(), catalog.DeferredKey("tenant-1", 1, object.ID), backup))
+		requireNoError(t, f.flusher.PublishDeferred(t.Context()))
+		f.requireQueryable("tenant-1", true)
+		f.requireEntries(2)
+	})
+}
+
+func TestCorruptFooterDelaysOnlyItsTenantsInARecovery(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		key := catalog.Level0Key(1, f.flushTenants(2, 2)[0].ID)
+		restore := f.corruptObject(key, int64(len(f.readObject(key))-1))
+		_, err := f.newCompactor().CompleteCopy(t.Context())
+		requireNoError(t, err)
+		f.flusher = f.newCompactor()
+		knownbug.Expect(t, "A corrupt footer stops a recovery", func() error { return f.flusher.RecoverLevel0(t.Context()) })
+		restore()
+		requireNoError(t, f.flusher.RecoverLevel0(t.Context()))
 		f.requireEntries(1)
 	})
 }

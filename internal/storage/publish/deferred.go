@@ -136,9 +136,14 @@ func (p *Publisher) commitDeferred(ctx context.Context, tenant string, stored []
 	pass.failures.Add(err)
 	var sections []*level0Section
 	for _, object := range objects {
-		summary := object.Sections[0]
-		key := catalog.DeferredKey(summary.Tenant, object.Partition, object.ID)
-		sections = append(sections, &level0Section{merge.Section{Key: key, Summary: summary}, object.Partition, object.ID})
+		// An operator may have replaced a corrupt section by the whole level-0 object from a backup.
+		key := catalog.DeferredKey(tenant, object.Partition, object.ID)
+		index := slices.IndexFunc(object.Sections, func(summary model.Section) bool { return summary.Tenant == tenant })
+		if index < 0 {
+			pass.failures.Add(fmt.Errorf("object %s: %w: it has no section of tenant %q", key, block.ErrCorrupt, tenant))
+			continue
+		}
+		sections = append(sections, &level0Section{merge.Section{Key: key, Summary: object.Sections[index]}, object.Partition, object.ID})
 	}
 	if len(sections) > 0 {
 		pass.publishTenant(ctx, sections, func() {})

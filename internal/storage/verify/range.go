@@ -126,6 +126,11 @@ func (v *verifier) verifySection(ctx context.Context, section merge.Section) err
 	return v.verifyIndex(ctx, section)
 }
 
+// CheckSection decodes the entries and the index of a section, within the limits of manager.
+func CheckSection(ctx context.Context, store *catalog.Store, manager *memory.Manager, section merge.Section) error {
+	return (&verifier{store: store, memory: manager}).verifySection(ctx, section)
+}
+
 // compareWithManifest returns an error unless a stored object has the size and the one section of listed.
 func compareWithManifest(listed catalog.Object, size int64, footer merge.Footer) error {
 	if size != listed.Size || footer.IsJoined != listed.IsJoined || !slices.Equal(footer.Sections, []model.Section{listed.Section}) {

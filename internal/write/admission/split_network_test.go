@@ -22,3 +22,20 @@ func TestSidesOfASplitNetworkShareOneRate(t *testing.T) {
 		return nil
 	})
 }
+
+func TestRestartOfAllDistributorsDoesNotRefillTheAllowance(t *testing.T) {
+	s := newSimulation(20_000, 10_000, 3, 3)
+	s.offer(30, time.Minute)
+	if acceptedFactor, _ := s.offer(30, time.Minute); acceptedFactor > 11 {
+		t.Fatalf("without a restart, %.1f times the baseline was accepted", acceptedFactor)
+	}
+	for index := range s.limiters {
+		s.limiters[index] = new(Limiter)
+	}
+	knownbug.Expect(t, "A joint restart refills the allowance", func() error {
+		if acceptedFactor, _ := s.offer(30, time.Minute); acceptedFactor > 11 {
+			return fmt.Errorf("%.1f times the baseline was accepted", acceptedFactor)
+		}
+		return nil
+	})
+}

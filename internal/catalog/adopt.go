@@ -1,0 +1,63 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	"ringlog/internal/block"
+	"ringlog/internal/bucket"
+	"ringlog/internal/model"
+)
+
+// AdoptUnlistedObjects adds to the tenant's manifest a copy of each stored data object that a later version may have
+// listed: those that it does not list, and whose epoch it has not closed. Replaced and uncommitted objects are among them,
+// and only add duplicates. It then closes their epochs, so that a second call copies nothing.
+//
+// It skips corrupt objects, and returns their keys.
+func (s *Store) AdoptUnlistedObjects(ctx context.Context, tenant string, copyObject ObjectCopier) (corruptKeys []string, err error) {
+	manifest, err := s.ReadManifest(ctx, tenant)
+	if err != nil {
+		return nil, err
+	}
+	var unlisted []Object
+	nextEpoch := manifest.snapshot.Value.Epoch + 1
+	err = manifest.ListUnreferenced(ctx, func(id ObjectID, info bucket.ObjectInfo) error {
+		if id.Epoch >= manifest.snapshot.Value.MinEpoch && strings.HasSuffix(info.Key, dataSuffix) {
+			unlisted = append(unlisted, Object{ID: id, Section: model.Section{Tenant: tenant}, Size: info.Size})
+			nextEpoch = max(nextEpoch, id.Epoch+1)
+		}
+		return nil
+	})
+	if err != nil || len(unlisted) == 0 {
+		return nil, err
+	}
+	// The copies get an epoch of their own, which stays open.
+	if manifest, err = manifest.raiseEpochs(ctx, nextEpoch, 0); err != nil {
+		return nil, err
+	}
+	transaction := &Transaction{Manifest: manifest}
+	copies, corrupt := make([][]Object, len(unlisted)), make([][]string, len(unlisted))
+	err = s.environment.RunUntilError(ctx, len(unlisted), maxParallelPageReads, func(ctx context.Context, index int) error {
+		object, target := unlisted[index], transaction.NewObject()
+		switch err := copyObject(ctx, &object, target.Key()); {
+		case err == nil:
+			object.ID = target.ID
+			copies[index] = []Object{s.resetObject(object)}
+		case errors.Is(err, block.ErrCorrupt):
+			corrupt[index] = []string{object.Key()}
+		case !errors.Is(err, bucket.ErrNotFound):
+			return err
+		}
+		return nil
+	})
+	if added := slices.Concat(copies...); err == nil && len(added) > 0 {
+		// Garbage collection deletes the replaced pages.
+		_, err = transaction.Commit(ctx, Change{Add: added})
+	}
+	if err == nil {
+		_, err = manifest.raiseEpochs(ctx, nextEpoch, nextEpoch)
+	}
+	return slices.Concat(corrupt...), err
+}

@@ -1,0 +1,57 @@
+package compactor
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+
+	"ringlog/internal/block"
+	"ringlog/internal/bucket"
+	"ringlog/internal/knownbug"
+	"ringlog/internal/memory"
+	"ringlog/internal/memory/memorytest"
+	"ringlog/internal/model"
+)
+
+// measureLiveHeapBytes collects twice, which also empties each sync.Pool.
+func measureLiveHeapBytes() int64 {
+	runtime.GC()
+	runtime.GC()
+	var statistics runtime.MemStats
+	runtime.ReadMemStats(&statistics)
+	return int64(statistics.HeapAlloc)
+}
+
+func TestPublicationOfAVeryLongLineIsReserved(t *testing.T) {
+	f := newFixture(t)
+	line := make([]byte, 30<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(line)
+	run := model.Run{
+		Key:     model.AppendStreamKey(nil, model.Labels{{Name: "pod", Value: "a"}}),
+		Entries: []model.Entry{{Timestamp: time.Now().UnixNano(), Line: line}},
+	}
+	object := f.flushRecords(1, record{"acme", block.AppendRecord(nil, []model.Run{run})})
+	manager := memorytest.NewManager(t, memorytest.MinLimitBytes)
+	publisher := New(Config{Store: f.flusher.store, Memory: manager})
+
+	var liveBytes, reservedBytes int64
+	initialBytes := measureLiveHeapBytes()
+	f.bucket.SetHook(func(_ context.Context, operation bucket.Operation, key string, apply func() error) error {
+		if operation == bucket.OperationPut && strings.HasSuffix(key, ".data") {
+			liveBytes = measureLiveHeapBytes() - initialBytes
+			reservedBytes, _ = manager.GetUsage(memory.Publish)
+		}
+		return apply()
+	})
+	requireNoError(t, publisher.Publish(t.Context(), []model.Level0Object{object}))
+	knownbug.Expect(t, "Publishing a very long line exceeds the memory limit", func() error {
+		if liveBytes > reservedBytes {
+			return fmt.Errorf("the merge holds %d bytes at its upload, with a reservation of %d", liveBytes, reservedBytes)
+		}
+		return nil
+	})
+}
