@@ -17,5 +17,7 @@ and that one `admin compact` left 1.95 copies, because the copies of a split obj
 **Tests.** `TestFollowerFindsARetryWhoseFailedAttemptIsInACheckedObject`, `TestOneCompactionMergesALateResendAndKeepsItsArrival`,
 `TestCompactionRewritesACheckedObjectOnceForManyLateResends` and `TestRoundDropsALateResendOfEntriesThatWerePublishedOnTime`.
 
-**Cost.** Such a resend is stored twice until the next compaction pass, which encodes the objects with its copies again, and a joined one twice. So does an
-earlier copy (T11), which only `admin compact` merged before. A manifest's object has a new optional field.
+**Cost.** Such a resend is stored twice until the next compaction pass, which encodes the objects with its copies again. So does an
+earlier copy (T11), which only `admin compact` merged before. After a late second import of 2 to 4 million lines, an independent tester (a model) measured
+that compaction wrote 7 to 15 times the imported lines, and ended within 206 s. The likely cause is that a merge fits few objects, so that
+a checked object is rewritten several times. A manifest's object has a new optional field.

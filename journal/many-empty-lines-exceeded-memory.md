@@ -17,5 +17,5 @@ heavy queries. It now ends a batch of 4 MiB within a push too, at a multiple of 
 `internal/push`.
 
 **Cost.** Unpublished lines of under 32 bytes make up to 8 times as many blocks. The format is unchanged. If such a push is in two
-sources, a merge reads it up to four times, and holds 8 bytes for each of its entries to locate their copies. Two copies of 400,000 lines merge in 1.0 to 1.7 s.
+sources, a merge reads it [up to four times](repeated-push-stalled-the-flush.md). With the first version of this fix, two copies of 400,000 lines merged in 1.0 to 1.7 s.
 For 32 such pushes, `admin compact` took 21 s instead of 15 s (one run each). Beside heavy queries, the peak was 207 and 211 MiB instead of 246 MiB.

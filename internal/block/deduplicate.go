@@ -21,7 +21,7 @@ type tie struct {
 	// The parts of the identity that the head holds. Only ties that agree in all of them can be duplicates.
 	occurrence, lineLength, metadataLength uint32
 	origin                                 uint64
-	// resendDelay is the time from the entry's arrival to the last one of its copies in later batches, or 0.
+	// resendDelay is the time from the entry's arrival to the last one of its copies, or 0 without a tieHistory.
 	resendDelay int64
 }
 

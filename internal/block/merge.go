@@ -29,6 +29,8 @@ type Iterator struct {
 	ties         []tie
 	tieTimestamp int64
 	tieHistory   tieHistory
+	// tieIdentity is the buffer of hashTieIdentity.
+	tieIdentity []byte
 	// keyBytes is the sum of cursor.keyBytes.
 	keyBytes int64
 	// stats is set by Close, which releases scanner.
@@ -121,7 +123,7 @@ func (it *Iterator) advance(writer *WriterOptions) *cursor {
 			return top
 		case top.block == nil:
 			it.err = it.openTop()
-		case it.tieHistory.blockIndexes != nil, len(it.active) > 1 && it.active.getSecondRank() == top.timestamp:
+		case it.tieHistory.origins != nil, len(it.active) > 1 && it.active.getSecondRank() == top.timestamp:
 			it.err = it.mergeTies(top.timestamp)
 		default:
 			it.err = it.emitRows(top)
@@ -173,7 +175,7 @@ func (it *Iterator) seekBlock(c *cursor, mustOpen bool) error {
 		if err != nil {
 			return err
 		}
-		c.block = b
+		c.block, b.cursor = b, c
 		if b.info.Codec == CodecShred && it.scanner.options.selectsAll(b.info) {
 			// Some frames only serve searches, but a merge of whole blocks must find any damage.
 			err = cmp.Or(b.fetchFrames(allFrames), verifyFrames(c.source, c.index))

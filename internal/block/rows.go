@@ -24,6 +24,8 @@ type Rows struct {
 	scanner *Scanner
 	source  Source
 	info    *Info
+	// cursor is the cursor of a merge that has opened the block, or nil.
+	cursor *cursor
 
 	keys keyTable
 	// builtKeys holds each key that GetKey has built, or nil. They refer to keyBytes.
@@ -131,7 +133,7 @@ func (r *Rows) release() {
 		// A merge would otherwise hold such buffers for each of its small blocks.
 		r.keys, r.builtKeys, r.keyBytes = keyTable{}, nil, nil
 	}
-	r.scanner, r.source, r.info = nil, nil, nil
+	r.scanner, r.source, r.info, r.cursor = nil, nil, nil, nil
 	rowsPool.put(r, size)
 }
 

@@ -1,6 +1,8 @@
 package block
 
 import (
+	"math/rand/v2"
+	"strconv"
 	"testing"
 
 	"ringlog/internal/model"
@@ -52,7 +54,7 @@ func TestMergeRemovesTheResendOfAPushThatSpansBatches(t *testing.T) {
 	requireNoError(t, iterator.Err())
 	requireEqual(t, "entries", entryCount, actualCount)
 	requireEqual(t, "processed lines", 3*entryCount, iterator.Stats().LinesProcessed)
-	// The history and the fingerprints of each attempt read all blocks, and each batch those of its copies.
+	// The cursors, the history and the comparison of the attempts each read all blocks.
 	if actual, limit := iterator.Stats().HeadsDecoded, int64(7*3*entryCount/positionsPerPushKey); actual > limit {
 		t.Errorf("the merge opened %d blocks, expected at most %d", actual, limit)
 	}
@@ -89,4 +91,83 @@ func TestMergeOfManyTiesKeepsTheLastArrival(t *testing.T) {
 	}
 	requireNoError(t, merged.Err())
 	requireEqual(t, "entries", (pushCount+2)*len(pushes[0].Entries), entryCount)
+}
+
+func TestMergeOfManyCopiesOnOneTimestampOpensEachBlockABoundedNumberOfTimes(t *testing.T) {
+	const copyCount, entryCount, maxOpensPerBlock = 60, positionsPerPushKey + 100, 5
+	// Each function returns the origin of a copy, and the range of its lines.
+	for name, getCopy := range map[string]func(index int) (origin uint64, from, to int){
+		"one push":           func(int) (uint64, int, int) { return 1, 0, entryCount },
+		"alternating pushes": func(index int) (uint64, int, int) { return uint64(1 + index%7), 0, entryCount },
+		"growing parts":      func(index int) (uint64, int, int) { return uint64(1 + index%4), 0, entryCount + index },
+		"overlapping parts":  func(index int) (uint64, int, int) { return 0, 50 * index, 50*index + entryCount },
+	} {
+		t.Run(name, func(t *testing.T) {
+			type identity struct {
+				origin uint64
+				line   string
+			}
+			expected := map[identity]model.TimeRange{}
+			var sources []Source
+			for _, index := range rand.New(rand.NewPCG(1, 2)).Perm(copyCount) {
+				origin, from, to := getCopy(index)
+				run, arrival := model.Run{Key: newKey("app", "web")}, int64(index)
+				for number := from; number < to; number++ {
+					line := strconv.Itoa(number)
+					run.Entries = append(run.Entries, model.Entry{Arrival: arrival, Origin: origin, Position: uint32(number - from), Line: []byte(line)})
+					arrivals, isKnown := expected[identity{origin, line}]
+					if !isKnown {
+						arrivals.Min = arrival
+					}
+					expected[identity{origin, line}] = model.TimeRange{Min: min(arrivals.Min, arrival), Max: max(arrivals.Max, arrival)}
+				}
+				sources = append(sources, NewRecordSource(AppendRecord(nil, []model.Run{run})))
+			}
+			iterator := Merge(sources, scanAll)
+			defer iterator.Close()
+			for iterator.Next() {
+				for _, entry := range iterator.Run().Entries {
+					id := identity{entry.Origin, string(entry.Line)}
+					if arrivals, isKnown := expected[id]; !isKnown || arrivals != (model.TimeRange{Min: entry.Arrival, Max: entry.GetLastArrival()}) {
+						t.Fatalf("the merge returned %+v, expected it once with the arrivals %v", entry, arrivals)
+					}
+					delete(expected, id)
+				}
+			}
+			requireNoError(t, iterator.Err())
+			requireEqual(t, "missing entries", 0, len(expected))
+			blockCount := 0
+			for _, source := range sources {
+				blockCount += len(source.(*recordSource).blocks)
+			}
+			if actual, limit := iterator.Stats().HeadsDecoded, int64(maxOpensPerBlock*blockCount); actual > limit {
+				t.Errorf("the merge opened %d blocks, expected at most %d", actual, limit)
+			}
+		})
+	}
+}
+
+func TestMergeRemovesACopyWithTheSameArrivalAndAnotherPosition(t *testing.T) {
+	const entryCount = 2 * tieBatchBytes / tieOverheadBytes
+	var sources []Source
+	for _, firstPosition := range []uint32{2 * entryCount, 0} {
+		run := model.Run{Key: newKey("app", "web"), Entries: make([]model.Entry, entryCount)}
+		for index := range run.Entries {
+			run.Entries[index] = model.Entry{Origin: 1, Position: firstPosition + uint32(index), Occurrence: uint32(index)}
+		}
+		sources = append(sources, NewRecordSource(AppendRecord(nil, []model.Run{run})))
+	}
+	iterator := Merge(sources, scanAll)
+	defer iterator.Close()
+	var actualCount uint32
+	for iterator.Next() {
+		for _, entry := range iterator.Run().Entries {
+			if entry.Position != actualCount {
+				t.Fatalf("entry %d has the position %d", actualCount, entry.Position)
+			}
+			actualCount++
+		}
+	}
+	requireNoError(t, iterator.Err())
+	requireEqual(t, "entries", entryCount, actualCount)
 }

@@ -66,3 +66,29 @@ func TestTiesAreMergedInBoundedBatches(t *testing.T) {
 		requireEqual(t, "duplicates", duplicateCount, merged.Stats().Duplicates)
 	})
 }
+
+func TestFilteredMergeOfManyTiesEqualsReference(t *testing.T) {
+	forEachSeed(t, 2, func(t *testing.T, random *rand.Rand) {
+		options := ScanOptions{TimeRange: model.AllTime, LineFilter: substringFilter("1")}
+		var allRuns []model.Run
+		var sources []Source
+		for _, codec := range []Codec{CodecMinLZ, CodecMinLZ, CodecShred} {
+			var pushes []model.Run
+			for range 80 {
+				push := newTiedRun(newKey("app", "a"), random.IntN(120), random.Int64N(300))
+				if random.IntN(4) == 0 {
+					push.Entries = push.Entries[random.IntN(len(push.Entries)):]
+				}
+				pushes = append(pushes, push)
+			}
+			runs, _ := mergeNaively(pushes, scanAll)
+			object := writeTestObject(t, WriterOptions{Codec: codec, BlockBytes: 150_000}, runs)
+			allRuns = slices.Concat(allRuns, runs)
+			sources = append(sources, object.newSource(object.index.SelectBlocks(options), 8<<10))
+		}
+		expected, _ := mergeNaively(allRuns, options)
+		actual, _, err := collectEntries(sources, options)
+		requireNoError(t, err)
+		requireEqualSlices(t, "entries", flattenRuns(expected...), actual)
+	})
+}
