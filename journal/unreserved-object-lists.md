@@ -14,4 +14,5 @@ reserved nothing for them.
 **Test.** `TestListedObjectsAreWithinTheMemoryBudget`, `TestObjectsOfHugeManifestAreCountedInFewRequests`.
 
 **Cost.** A query over more than 262,144 objects for each GiB is refused, even if an idle node could have held them. That is 29 hours
-of that tenant. Large queries wait for the quota. Answering them needs windows, as log queries have.
+of that tenant. Large queries wait for the quota
+([but not ordinary ones](object-lists-delayed-other-tenants.md)). Answering them needs windows, as log queries have.

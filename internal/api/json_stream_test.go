@@ -4,7 +4,20 @@ import (
 	"bytes"
 	"strings"
 	"testing"
+
+	"ringlog/internal/model"
 )
+
+func appendLabels(dst []byte, labels model.Labels) []byte {
+	dst = append(dst, '{')
+	for index, label := range labels {
+		if index > 0 {
+			dst = append(dst, ',')
+		}
+		dst = appendJSONString(append(appendJSONString(dst, label.Name), ':'), label.Value)
+	}
+	return append(dst, '}')
+}
 
 func TestLongStringIsSentInChunks(t *testing.T) {
 	for _, unit := range []string{"\x00", "x", "é", "€", "😀", "\x80", "😀\x80\x80", "\xf0\x9f"} {

@@ -34,18 +34,7 @@ func requestsCategorizedLabels(request *http.Request) bool {
 	return slices.Contains(splitHeaderValues(request.Header, encodingFlagsHeader), categorizeLabelsFlag)
 }
 
-func appendLabels(dst []byte, labels model.Labels) []byte {
-	dst = append(dst, '{')
-	for index, label := range labels {
-		if index > 0 {
-			dst = append(dst, ',')
-		}
-		dst = appendJSONString(append(appendJSONString(dst, label.Name), ':'), label.Value)
-	}
-	return append(dst, '}')
-}
-
-// writeLabels is appendLabels in chunks. A parsed label may be as long as its line.
+// writeLabels writes a JSON object in chunks. A parsed label may be as long as its line.
 func (s *jsonStream) writeLabels(labels model.Labels) {
 	s.writeRaw("{")
 	for index, label := range labels {
@@ -117,7 +106,9 @@ func groupEntries(entries []logql.Entry, isCategorized bool) []*entryGroup {
 	groupsByLabels := map[xxh3.Uint128]*entryGroup{}
 	// Entries usually share their label sets, so most are grouped by address. An address implies the length of its set.
 	groupsByAddress := map[[2]*model.Label]*entryGroup{}
-	var encodedLabels []byte
+	// The JSON of parsed labels can take tens of megabytes, so it is hashed in chunks.
+	hasher := xxh3.New()
+	encoder := jsonStream{output: hasher}
 	var union model.Labels
 	for index := range entries {
 		entry := &entries[index]
@@ -132,8 +123,10 @@ func groupEntries(entries []logql.Entry, isCategorized bool) []*entryGroup {
 				labels = labelSets{entry.Stream, entry.Metadata, entry.Parsed}
 			}
 			union = labels.appendUnion(union[:0])
-			encodedLabels = appendLabels(encodedLabels[:0], union)
-			hash := xxh3.Hash128(encodedLabels)
+			hasher.Reset()
+			encoder.writeLabels(union)
+			encoder.flush()
+			hash := hasher.Sum128()
 			if group = groupsByLabels[hash]; group == nil {
 				group = &entryGroup{labels: labels}
 				groups = append(groups, group)

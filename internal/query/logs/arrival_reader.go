@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"ringlog/internal/catalog"
 	"ringlog/internal/model"
 	"ringlog/internal/query/plan"
 	"ringlog/internal/query/snapshot"
@@ -61,15 +62,13 @@ func (r *ArrivalReader) ReadPage(ctx context.Context, maxBytes int64, visit func
 			}
 		}
 		scope := r.service.getTailScope(&r.request)
-		tracker, err := query.TrackSources(ctx, scope)
+		oldestCreation := time.UnixMicro(r.next.Arrival).Add(-maxClockError).Unix()
+		tracker, err := query.TrackTailSources(ctx, scope, func(object *catalog.Object) bool { return object.CreatedAt >= oldestCreation })
 		if err != nil {
 			return err
 		}
 		return tracker.RunWithReplans(ctx, func(listed *snapshot.Snapshot) (err error) {
-			oldestCreation := time.UnixMicro(r.next.Arrival).Add(-maxClockError).Unix()
-			r.sources = slices.DeleteFunc(plan.ListSources(listed), func(source plan.Source) bool {
-				return source.Section != nil && source.Section.Object != nil && source.Section.Object.CreatedAt < oldestCreation
-			})
+			r.sources = plan.ListSources(listed)
 			page, err = r.scanSources(ctx, query, maxBytes)
 			return err
 		})

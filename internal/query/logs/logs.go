@@ -7,8 +7,10 @@ package logs
 import (
 	"context"
 	"math"
+	"slices"
 	"time"
 
+	"ringlog/internal/catalog"
 	"ringlog/internal/logql"
 	"ringlog/internal/memory"
 	"ringlog/internal/model"
@@ -107,12 +109,19 @@ func (s *Service) FindStored(ctx context.Context, request Request) ([]StoredEntr
 // The last arrival of that is the latest of all copies.
 func (s *Service) FindFirstCopies(ctx context.Context, request Request, entries []StoredEntry) ([]StoredEntry, error) {
 	request.TimeRange = model.EmptyTimeRange
-	for _, entry := range entries {
+	timestamps := make([]int64, len(entries))
+	for index, entry := range entries {
 		request.TimeRange = request.TimeRange.Union(model.TimeRange{Min: entry.Timestamp, Max: entry.Timestamp})
+		timestamps[index] = entry.Timestamp
+	}
+	slices.Sort(timestamps)
+	mayHaveCopy := func(object *catalog.Object) bool {
+		index, _ := slices.BinarySearch(timestamps, object.Section.TimeRange.Min)
+		return index < len(timestamps) && timestamps[index] <= object.Section.TimeRange.Max
 	}
 	var found []*candidate
 	_, err := s.runQuery(ctx, tailKind, &request, func(ctx context.Context, running *logQuery, scope wire.Cell) (err error) {
-		if running.tracker, err = running.query.TrackSources(ctx, scope); err == nil {
+		if running.tracker, err = running.query.TrackTailSources(ctx, scope, mayHaveCopy); err == nil {
 			found, err = running.findFirstCopies(ctx, scope, listIdentities(entries))
 		}
 		return err

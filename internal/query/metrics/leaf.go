@@ -53,8 +53,9 @@ type leafQuery struct {
 	mutex sync.Mutex
 	// total has every copy of an entry, and surplus all but one.
 	total, surplus mergedAggregate
-	// checkpoint belongs to the CPU slot of the running update.
-	checkpoint func() error
+	// checkpoint belongs to the CPU slot of the running update. It is a separate allocation, so that a finished partial, which
+	// refers to it, does not keep the sources of its leaf.
+	checkpoint *func() error
 }
 
 // aggregateLeaf returns the aggregate of the leaf with index. The query's earlier leaves take finishedBytes.
@@ -73,7 +74,8 @@ func (s *Service) aggregateLeaf(ctx context.Context, query *plan.Query, request 
 		l.name = leafName{request.Query.String(), index, request.Steps}
 		l.dependsOnOrder, l.isLight = leaf.DependsOnOrder(), leaf.CountsColumns()
 		l.reservedBytes.Store(finishedBytes)
-		limits := s.config.getLimits(func() error { return l.checkpoint() })
+		checkpoint := l.checkpoint
+		limits := s.config.getLimits(func() error { return (*checkpoint)() })
 		total, surplus := leaf.NewPartial(request.Steps, limits), leaf.NewPartial(request.Steps, limits)
 		l.total, l.surplus = total, surplus
 		err := l.aggregateScope(ctx, scope, func(ctx context.Context, scope wire.Cell) error { return l.aggregateBase(ctx, leaf, scope) })
@@ -89,6 +91,7 @@ func (s *Service) aggregateLeaf(ctx context.Context, query *plan.Query, request 
 func (s *Service) newLeafQuery(query *plan.Query, tracker *snapshot.Tracker) *leafQuery {
 	return &leafQuery{
 		Service: s, query: query, tracker: tracker, isBase: map[plan.SourceKey]bool{}, cellSlots: semaphore.NewWeighted(maxConcurrentCells),
+		checkpoint: new(func() error),
 	}
 }
 
@@ -159,10 +162,10 @@ func (l *leafQuery) updatePartials(ctx context.Context, inputBytes int64, update
 	defer l.mutex.Unlock()
 	previousBytes := l.total.Size() + l.surplus.Size()
 	err := l.runStep(ctx, inputBytes, func(checkpoint func() error) error {
-		l.checkpoint = checkpoint
+		*l.checkpoint = checkpoint
 		return update()
 	})
-	l.checkpoint = func() error { return nil }
+	*l.checkpoint = func() error { return nil }
 	return cmp.Or(err, l.reserveMemory(l.total.Size()+l.surplus.Size()-previousBytes))
 }
 

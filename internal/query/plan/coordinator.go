@@ -29,7 +29,6 @@ import (
 	"ringlog/internal/quorum"
 	"ringlog/internal/ring"
 	"ringlog/internal/sched"
-	"ringlog/internal/sched/fairqueue"
 	"ringlog/internal/status"
 	"ringlog/internal/transport"
 )
@@ -71,7 +70,7 @@ type Coordinator struct {
 	snapshots   *snapshot.Reader
 	slowWorkers slowWorkers
 	// listQuota is described in list_memory.go.
-	listQuota *fairqueue.Semaphore
+	listQuota *listQuota
 
 	queries, tasks, messageBytes *prometheus.CounterVec
 	queryDuration                *prometheus.HistogramVec
@@ -88,7 +87,7 @@ func NewCoordinator(config Config) *Coordinator {
 	}
 	return &Coordinator{
 		config:    config,
-		listQuota: fairqueue.New(fairqueue.Config{Capacity: getListQuotaBytes(config.Memory)}),
+		listQuota: newListQuota(getListQuotaBytes(config.Memory), getListAllowanceBytes(config.Memory)),
 		snapshots: snapshot.NewReader(snapshot.Config{
 			Catalog: config.Catalog, Logger: cmp.Or(config.Logger, slog.Default()),
 			CountReplan: factory.NewCounter(describe("replans_total", "Snapshots taken because a source had disappeared.")).Inc,

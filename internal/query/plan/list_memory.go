@@ -6,7 +6,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"ringlog/internal/memory"
-	"ringlog/internal/sched/fairqueue"
+	"ringlog/internal/query/snapshot"
 	"ringlog/internal/status"
 )
 
@@ -20,10 +20,18 @@ const (
 	// listedRecordBytes and listedObjectBytes approximate the memory that a query holds for each listed source.
 	listedRecordBytes = 256
 	listedObjectBytes = 1 << 10
+	// replanHeadroomDivisor sizes the room for a replan, which finds a few more objects and should not wait again.
+	replanHeadroomDivisor = 16
 )
 
 // getListQuotaBytes returns a quarter of the memory limit.
 func getListQuotaBytes(manager *memory.Manager) int64 { return manager.GetBudgetBytes() / 5 * 2 }
+
+// getListAllowanceBytes returns what a tenant may hold without waiting for others: half the quota, and the headroom of reserveObjects.
+func getListAllowanceBytes(manager *memory.Manager) int64 {
+	size := getListQuotaBytes(manager) / 2
+	return size + size/replanHeadroomDivisor
+}
 
 func getUnaccountedSourceCount(manager *memory.Manager) int64 {
 	return manager.GetBudgetBytes() / budgetBytesPerUnaccountedSource
@@ -37,7 +45,7 @@ type listMemory struct {
 	maxObjectCount int64
 	// quotaBytes is its part of Coordinator.listQuota, of which recordQuotaBytes is for records.
 	quotaBytes, recordQuotaBytes int64
-	permit                       fairqueue.Permit
+	grant                        *listGrant
 }
 
 // reserveRecords waits for the memory of count records.
@@ -59,6 +67,14 @@ func (q *Query) reserveRecords(ctx context.Context, count int) (err error) {
 	return q.acquireListQuota(ctx)
 }
 
+func (q *Query) newObjectBudget() *snapshot.ObjectBudget {
+	manager := q.coordinator.config.Memory
+	maxCount := getListQuotaBytes(manager) / listedObjectBytes
+	return &snapshot.ObjectBudget{
+		Reserve: q.reserveObjects, UnaccountedCount: getUnaccountedSourceCount(manager), MaxEstimatedCount: maxCount / 2, MaxCount: maxCount,
+	}
+}
+
 // reserveObjects waits for the memory of count objects, or refuses a query for which the node can never have it.
 func (q *Query) reserveObjects(ctx context.Context, count int64) error {
 	quotaBytes := getListQuotaBytes(q.coordinator.config.Memory)
@@ -69,8 +85,7 @@ func (q *Query) reserveObjects(ctx context.Context, count int64) error {
 	if count <= q.lists.maxObjectCount {
 		return nil
 	}
-	// A replan, which finds a few more objects, should not wait again.
-	q.lists.maxObjectCount = count + count/16
+	q.lists.maxObjectCount = count + count/replanHeadroomDivisor
 	return q.acquireListQuota(ctx)
 }
 
@@ -78,7 +93,7 @@ func (q *Query) acquireListQuota(ctx context.Context) (err error) {
 	q.releaseListQuota()
 	manager := q.coordinator.config.Memory
 	size := min(q.lists.recordQuotaBytes+q.lists.maxObjectCount*listedObjectBytes, getListQuotaBytes(manager))
-	if q.lists.permit, err = q.coordinator.listQuota.Acquire(ctx, fairqueue.Request{Tenant: q.tenant, Weight: size}); err != nil {
+	if q.lists.grant, err = q.coordinator.listQuota.acquireBytes(ctx, q.tenant, size); err != nil {
 		return err
 	}
 	q.lists.quotaBytes = size
@@ -89,7 +104,7 @@ func (q *Query) acquireListQuota(ctx context.Context) (err error) {
 func (q *Query) releaseListQuota() {
 	if size := q.lists.quotaBytes; size > 0 {
 		q.coordinator.config.Memory.DisplaceCache(-size)
-		q.lists.permit.Release()
+		q.coordinator.listQuota.releaseGrant(q.lists.grant)
 		q.lists.quotaBytes = 0
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"ringlog/internal/memory/memorytest"
 	"ringlog/internal/model"
 	"ringlog/internal/quorum"
-	"ringlog/internal/sched/fairqueue"
 )
 
 func TestQueryWithALargeResultListsABacklog(t *testing.T) {
@@ -26,7 +25,7 @@ func TestQueryWithALargeResultListsABacklog(t *testing.T) {
 		if err != nil {
 			t.Error(err)
 		}
-		if _, isGranted := coordinator.listQuota.TryAcquire(fairqueue.Request{Weight: getListQuotaBytes(manager)}); !isGranted {
+		if quota := coordinator.listQuota; quota.sharedBytes != 0 || len(quota.tenantBytes) != 0 {
 			t.Error("the query has not released its quota")
 		}
 	})

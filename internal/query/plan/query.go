@@ -138,15 +138,26 @@ func (q *Query) TrackSources(ctx context.Context, scope wire.Cell) (*snapshot.Tr
 
 // TrackLeadingSources is TrackSources for the part of scope that limit allows.
 func (q *Query) TrackLeadingSources(ctx context.Context, scope wire.Cell, limit catalog.ListLimit) (*snapshot.Tracker, error) {
-	request := snapshot.Request{
-		Tenant: q.tenant, Keys: scope.Keys, TimeRange: scope.TimeRange, Limit: limit,
-		List: func(ctx context.Context) (quorum.Listing, error) { return q.ListUnpublished(ctx, scope.TimeRange, nil) },
-	}
-	if limit.ObjectCount == 0 {
-		request.ReserveObjects = q.reserveObjects
-		request.UnaccountedObjectCount = getUnaccountedSourceCount(q.coordinator.config.Memory)
+	request := q.newSnapshotRequest(scope)
+	if request.Limit = limit; limit.ObjectCount == 0 {
+		request.Budget = q.newObjectBudget()
 	}
 	return q.coordinator.snapshots.TrackSources(ctx, request)
+}
+
+// TrackTailSources is TrackSources for a live tail, with only the manifest's objects that isNeeded selects. A tail has no range
+// to shorten, so its objects are never a reason to refuse or delay it.
+func (q *Query) TrackTailSources(ctx context.Context, scope wire.Cell, isNeeded func(*catalog.Object) bool) (*snapshot.Tracker, error) {
+	request := q.newSnapshotRequest(scope)
+	request.IsNeeded = isNeeded
+	return q.coordinator.snapshots.TrackSources(ctx, request)
+}
+
+func (q *Query) newSnapshotRequest(scope wire.Cell) snapshot.Request {
+	return snapshot.Request{
+		Tenant: q.tenant, Keys: scope.Keys, TimeRange: scope.TimeRange,
+		List: func(ctx context.Context) (quorum.Listing, error) { return q.ListUnpublished(ctx, scope.TimeRange, nil) },
+	}
 }
 
 // ListUnpublished lists the tenant's records and level-0 objects. It first waits for memory if there are many: during an

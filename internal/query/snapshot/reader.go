@@ -49,10 +49,10 @@ type Request struct {
 	Limit catalog.ListLimit
 	// List returns the result of quorum.Client.List for Tenant and TimeRange.
 	List func(context.Context) (quorum.Listing, error)
-	// ReserveObjects, if not nil, is called before a listing of over UnaccountedObjectCount objects, with an upper bound of their
-	// number. Its error is that of the snapshot. It disregards Limit.
-	ReserveObjects         func(ctx context.Context, count int64) error
-	UnaccountedObjectCount int64
+	// IsNeeded, if not nil, selects among the manifest's objects. The others take no memory.
+	IsNeeded func(*catalog.Object) bool
+	// Budget may be nil. It disregards Limit.
+	Budget *ObjectBudget
 }
 
 // Reader takes the snapshots of one node's queries. It is safe for concurrent use.
@@ -125,23 +125,23 @@ func (r *Reader) takeSnapshot(ctx context.Context, request Request) (*Snapshot, 
 	return sources, nil
 }
 
-// addTenantObjects adds to sources the objects of a manifest that is fresh enough for marks, and returns that manifest.
+// addTenantObjects adds to sources, which has no sections, the objects of a manifest that is fresh enough for marks. It returns that manifest.
 func (r *Reader) addTenantObjects(ctx context.Context, request Request, sources *Snapshot, marks catalog.Marks) (*catalog.Manifest, error) {
 	const maxAttempts = 3
 	for attempt := 1; ; attempt++ {
 		manifest, err := r.config.Catalog.GetManifest(ctx, request.Tenant, marks)
-		var count int64
-		if err == nil && request.ReserveObjects != nil {
-			count, err = manifest.EstimateObjectCount(ctx, request.TimeRange, request.UnaccountedObjectCount)
-		}
-		if count > request.UnaccountedObjectCount {
-			if err := request.ReserveObjects(ctx, count); err != nil {
-				return nil, err
+		if err == nil && request.Budget != nil {
+			var count int64
+			if count, err = request.countObjects(ctx, manifest); err == nil && count > request.Budget.UnaccountedCount {
+				if err := request.Budget.Reserve(ctx, count); err != nil {
+					return nil, err
+				}
 			}
 		}
-		var objects []catalog.Object
 		if err == nil {
-			objects, sources.TimeRange, err = manifest.ListLeadingObjects(ctx, request.TimeRange, request.Limit)
+			// A failed attempt may have added objects of another manifest.
+			clear(sources.Sections)
+			err = request.addObjects(ctx, manifest, sources)
 		}
 		if errors.Is(err, bucket.ErrNotFound) && attempt < maxAttempts {
 			r.config.Catalog.Invalidate(request.Tenant)
@@ -149,16 +149,6 @@ func (r *Reader) addTenantObjects(ctx context.Context, request Request, sources 
 		}
 		if err != nil {
 			return nil, status.Errorf(status.Unavailable, "reading the manifest of tenant %s: %w", request.Tenant, err)
-		}
-		for index := range objects {
-			// Empty keys are unknown bounds.
-			if object := &objects[index]; len(object.MaxKey) == 0 || request.Keys.Overlaps(object.MinKey, object.MaxKey) {
-				key := object.Key()
-				sources.Sections[key] = &Section{
-					Key: key, Summary: object.Section, FirstKey: object.MinKey, LastKey: object.MaxKey, SortedRun: object.SortedRun, Object: object,
-					IsJoined: object.IsJoined,
-				}
-			}
 		}
 		return manifest, nil
 	}

@@ -1,0 +1,102 @@
+package plan
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"testing/synctest"
+
+	"ringlog/internal/knownbug"
+	"ringlog/internal/memory/memorytest"
+)
+
+// quotaObjectCount is the number of objects in the quota of the smallest node.
+const quotaObjectCount = memorytest.MinLimitBytes / 4 / listedObjectBytes
+
+// listingQuery is a query that waits for the memory of its objects, and then holds it until finish.
+type listingQuery struct {
+	isGranted bool
+	finish    func()
+}
+
+// runQuotaTest calls check with a function that starts a listingQuery, and returns when that is granted or blocked.
+func runQuotaTest(t *testing.T, check func(t *testing.T, startQuery func(tenant string, objectCount int64) *listingQuery)) {
+	manager := memorytest.NewManager(t, memorytest.MinLimitBytes)
+	synctest.Test(t, func(t *testing.T) {
+		coordinator := NewCoordinator(Config{Memory: manager})
+		check(t, func(tenant string, objectCount int64) *listingQuery {
+			ctx, cancel := context.WithCancel(t.Context())
+			started := &listingQuery{finish: func() { cancel(); synctest.Wait() }}
+			t.Cleanup(started.finish)
+			go func() {
+				query := &Query{coordinator: coordinator, tenant: tenant}
+				defer query.releaseListing()
+				started.isGranted = query.reserveObjects(ctx, objectCount) == nil
+				<-ctx.Done()
+			}()
+			synctest.Wait()
+			return started
+		})
+	})
+}
+
+func TestListsOfOtherTenantsDoNotDelayAnOrdinaryList(t *testing.T) {
+	runQuotaTest(t, func(t *testing.T, startQuery func(string, int64) *listingQuery) {
+		startQuery("busy", quotaObjectCount)
+		for _, tenant := range []string{"first", "second", "third"} {
+			startQuery(tenant, quotaObjectCount)
+			if !startQuery(tenant, quotaObjectCount/2).isGranted {
+				t.Errorf("%s: a list of half the quota waits for other tenants", tenant)
+			}
+			if startQuery(tenant, quotaObjectCount/4).isGranted {
+				t.Errorf("%s: a list was granted beyond the quota and the tenant's allowance", tenant)
+			}
+		}
+	})
+}
+
+func TestOverlappingSmallListsDoNotStarveALargeOne(t *testing.T) {
+	runQuotaTest(t, func(t *testing.T, startQuery func(string, int64) *listingQuery) {
+		first := startQuery("small", quotaObjectCount/8)
+		large := startQuery("large", quotaObjectCount)
+		second := startQuery("small", quotaObjectCount/8)
+		first.finish()
+		if !large.isGranted || !second.isGranted {
+			t.Errorf("expected both lists to be granted, actual %t for the large one and %t for the small one", large.isGranted, second.isGranted)
+		}
+	})
+}
+
+func TestTenantsAlternateInTheListQuota(t *testing.T) {
+	runQuotaTest(t, func(t *testing.T, startQuery func(string, int64) *listingQuery) {
+		var queries []*listingQuery
+		for _, tenant := range []string{"busy", "busy", "busy", "busy", "other"} {
+			queries = append(queries, startQuery(tenant, quotaObjectCount))
+		}
+		// The first waiter gives up.
+		queries[1].finish()
+		for _, index := range []int{0, 2, 4, 3} {
+			if !queries[index].isGranted {
+				t.Fatalf("query %d waits in its turn", index)
+			}
+			queries[index].finish()
+		}
+	})
+}
+
+func TestListsOfManyTenantsAreWithinTheMemoryLimit(t *testing.T) {
+	grantedCount := 0
+	runQuotaTest(t, func(_ *testing.T, startQuery func(string, int64) *listingQuery) {
+		for index := range 16 {
+			if startQuery(fmt.Sprint("tenant", index), quotaObjectCount/2).isGranted {
+				grantedCount++
+			}
+		}
+	})
+	knownbug.Expect(t, "Long queries of many very large tenants exceed the memory limit", func() error {
+		if size := grantedCount * quotaObjectCount / 2 * listedObjectBytes; size > memorytest.MinLimitBytes {
+			return fmt.Errorf("%d queries hold %d bytes of lists", grantedCount, size)
+		}
+		return nil
+	})
+}

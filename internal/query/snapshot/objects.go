@@ -1,0 +1,65 @@
+package snapshot
+
+import (
+	"context"
+
+	"ringlog/internal/catalog"
+)
+
+// ObjectBudget accounts for the memory of a list of objects.
+type ObjectBudget struct {
+	// Reserve is called before a listing of over UnaccountedCount objects, with an upper bound of their number. Its error is that
+	// of the snapshot.
+	Reserve          func(ctx context.Context, count int64) error
+	UnaccountedCount int64
+	// An estimate above MaxEstimatedCount is replaced by the number of selected objects, unless that exceeds MaxCount.
+	MaxEstimatedCount, MaxCount int64
+}
+
+func (r *Request) selectsObject(object *catalog.Object) bool {
+	// Empty keys are unknown bounds.
+	return (len(object.MaxKey) == 0 || r.Keys.Overlaps(object.MinKey, object.MaxKey)) && (r.IsNeeded == nil || r.IsNeeded(object))
+}
+
+// countObjects returns an upper bound of the number of objects that r selects. It requires r.Budget.
+func (r *Request) countObjects(ctx context.Context, manifest *catalog.Manifest) (int64, error) {
+	estimate, err := manifest.EstimateObjectCount(ctx, r.TimeRange, r.Budget.UnaccountedCount)
+	if err != nil || estimate <= r.Budget.MaxEstimatedCount {
+		return estimate, err
+	}
+	var count int64
+	err = manifest.VisitObjects(ctx, r.TimeRange, func(object *catalog.Object) bool {
+		if r.selectsObject(object) {
+			count++
+		}
+		return count <= r.Budget.MaxCount
+	})
+	if count > r.Budget.MaxCount {
+		return estimate, err
+	}
+	return count, err
+}
+
+// addObjects adds the objects that r selects to sources, and shortens its time range to the part that they cover.
+func (r *Request) addObjects(ctx context.Context, manifest *catalog.Manifest, sources *Snapshot) error {
+	addObject := func(listed *catalog.Object) bool {
+		if r.selectsObject(listed) {
+			object := new(*listed)
+			key := object.Key()
+			sources.Sections[key] = &Section{
+				Key: key, Summary: object.Section, FirstKey: object.MinKey, LastKey: object.MaxKey, SortedRun: object.SortedRun, Object: object,
+				IsJoined: object.IsJoined,
+			}
+		}
+		return true
+	}
+	if r.Limit.ObjectCount == 0 {
+		return manifest.VisitObjects(ctx, r.TimeRange, addObject)
+	}
+	objects, listedRange, err := manifest.ListLeadingObjects(ctx, r.TimeRange, r.Limit)
+	for index := range objects {
+		addObject(&objects[index])
+	}
+	sources.TimeRange = listedRange
+	return err
+}
