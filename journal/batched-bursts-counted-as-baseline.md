@@ -18,3 +18,8 @@ under overload.
 
 **What remains.** In one rerun on a saturated machine, the small tenant got 12 refusals in 150 pushes instead of 99, the first of
 them as the bursts began. The size of a tenant's first compressed push is unknown until it is decoded. The README lists this under overload.
+
+**A fault of the fix**, found by an independent tester (a model) of that change. The size of a refused push is estimated by the
+compression ratio of the last one. After a push in gzip, a refused uncompressed one counted 42 times, and the deeper deficit kept the
+tenant above its baseline for minutes. The ratio now applies only to the same format and encoding
+(`TestCompressionRatioAppliesOnlyToBodiesOfTheSameEncoding`).

@@ -60,7 +60,28 @@ func (d *Distributor) countUndecoded(j *pushJob, result outcome) {
 func (j *pushJob) estimateRawBytes() int64 {
 	j.state.mutex.Lock()
 	defer j.state.mutex.Unlock()
-	return int64(float64(j.bodyBytes) * j.state.expansion)
+	if j.state.expansion.bodyType != j.getBodyType() {
+		return j.bodyBytes
+	}
+	return int64(float64(j.bodyBytes) * j.state.expansion.ratio)
+}
+
+type bodyType struct {
+	format   push.Format
+	encoding push.Encoding
+}
+
+// expansion is the ratio of raw bytes to body bytes in a push. It says nothing about bodies of another type.
+type expansion struct {
+	bodyType bodyType
+	ratio    float64
+}
+
+func (j *pushJob) getBodyType() bodyType { return bodyType{j.request.Format, j.request.Encoding} }
+
+// recordExpansion requires j.state.mutex.
+func (j *pushJob) recordExpansion(rawBytes int64) {
+	j.state.expansion = expansion{j.getBodyType(), float64(rawBytes) / float64(j.bodyBytes)}
 }
 
 // routeInWindow is route within the node's flow control.
@@ -106,7 +127,7 @@ func (d *Distributor) refuseOverload(j *pushJob, burst admission.Burst) error {
 // admit charges a decoded push, or refuses it.
 func (d *Distributor) admit(j *pushJob, rawBytes int64) (isAboveBaseline bool, err error) {
 	d.withLimiter(j.state, time.Now(), func(limiter *admission.Limiter) {
-		j.state.expansion = float64(rawBytes) / float64(j.bodyBytes)
+		j.recordExpansion(rawBytes)
 		if err = limiter.Check(); err == nil {
 			limiter.Charge(rawBytes)
 			j.admittedBytes = rawBytes

@@ -89,7 +89,7 @@ func (d *Distributor) callDistributor(ctx context.Context, target model.Peer, j 
 		d.withLimiter(j.state, time.Now(), func(limiter *admission.Limiter) {
 			limiter.AdoptState(*response.Limiter, len(d.config.Rings.Current().Nodes))
 			if response.AdmittedBytes > 0 {
-				j.state.expansion = float64(response.AdmittedBytes) / float64(j.bodyBytes)
+				j.recordExpansion(response.AdmittedBytes)
 			}
 		})
 	}

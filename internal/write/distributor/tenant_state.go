@@ -36,8 +36,8 @@ type tenantState struct {
 	largeUntil time.Time
 	// isRenewing is set while a renewal is queued or outstanding.
 	isRenewing bool
-	// expansion is the ratio of raw bytes to body bytes in the last decoded push.
-	expansion float64
+	// expansion is that of the last decoded push.
+	expansion expansion
 	// width is the number of leading partitions of the shard that are in use.
 	width int
 	// forwardedBytes counts the bodies that were forwarded in the Unix second forwardedSecond.
@@ -64,7 +64,7 @@ func (d *Distributor) getTenant(id string) *tenantState {
 	d.tenantsMutex.Lock()
 	defer d.tenantsMutex.Unlock()
 	if state = d.tenants[id]; state == nil {
-		state = &tenantState{id: strings.Clone(id), lastUsed: time.Now(), expansion: 1}
+		state = &tenantState{id: strings.Clone(id), lastUsed: time.Now(), expansion: expansion{ratio: 1}}
 		d.tenants[state.id] = state
 	}
 	return state
