@@ -162,6 +162,7 @@ func (c *Client) dialTail(ctx context.Context, request TailRequest, position *ta
 		if position.start == 0 {
 			position.start, _ = strconv.ParseInt(response.Header.Get(tailOpenedAtHeader), 10, 64) // Without it, the tail opens anew.
 			position.receiptTime = time.Now()
+			position.setBase(position.start, position.receiptTime)
 		}
 		connection.SetReadLimit(maxTailMessageBytes)
 		return connection, nil

@@ -10,6 +10,10 @@ const (
 	identityBytes = 8
 	// identityGenerationSize is the least number of entries before the position that a tailPosition remembers.
 	identityGenerationSize = 500_000
+	// positionLag is the least age of a position that a server sends, except for the one at which the tail has opened.
+	positionLag = time.Minute
+	// clockDriftDivisor gives the part of a period by which the client's clock may drift from the cluster's.
+	clockDriftDivisor = 1000
 )
 
 // tailPosition is where a new connection resumes. The server sends every entry that arrived since then, so the position
@@ -20,9 +24,12 @@ type tailPosition struct {
 	start int64
 	// arrival is the server's last position, or 0 until the earlier entries of the request are complete.
 	arrival int64
-	// receiptTime is when the client received arrival, or else start.
+	// receiptTime is when the client received arrival, or else start, less the time for which that waited in the socket.
 	receiptTime time.Time
-	delivered   []deliveredEntry
+	// The current connection sent basePosition at baseTime or earlier. baseTime is zero before it has sent a position.
+	basePosition int64
+	baseTime     time.Time
+	delivered    []deliveredEntry
 	// resent holds the identities of delivered at the start of the current connection. resentTimes counts by timestamp, which
 	// is all that a report of a drop has, those that the connection has yet to send or report.
 	resent      map[uint64]bool
@@ -57,12 +64,36 @@ func (p *tailPosition) advance(frame tailFrame) (message TailMessage) {
 	}
 	// A position decreases only if the cluster's time was corrected backward.
 	if frame.Position != 0 {
-		p.arrival, p.receiptTime = frame.Position, time.Now()
+		p.arrival, p.receiptTime = frame.Position, p.estimateReceiptTime(frame.Position)
 	}
 	for len(p.delivered) > 0 && p.delivered[0].arrival < p.arrival {
 		p.delivered = p.delivered[1:]
 	}
 	return message
+}
+
+// setBase records that the current connection has sent position by now.
+func (p *tailPosition) setBase(position int64, now time.Time) {
+	if position == p.start {
+		position -= positionLag.Microseconds()
+	}
+	p.basePosition, p.baseTime = position, now
+}
+
+// estimateReceiptTime returns when position would have been read if the output had never been blocked. A position advances no
+// faster than the time, so the one of the connection that was read with the least delay shows that.
+func (p *tailPosition) estimateReceiptTime(position int64) time.Time {
+	now := time.Now()
+	if !p.baseTime.IsZero() {
+		progress := time.Duration(position-p.basePosition) * time.Microsecond
+		if delay := now.Sub(p.baseTime) - progress - progress/clockDriftDivisor; delay >= 0 {
+			return now.Add(-delay)
+		}
+	}
+	if p.baseTime.IsZero() || position != p.start {
+		p.setBase(position, now)
+	}
+	return now
 }
 
 // getAge returns the whole seconds since p.receiptTime, or 0 if there is none. The monotonic clock stops while the machine
@@ -84,6 +115,7 @@ func (p *tailPosition) countOmission(timestamp int64) int {
 }
 
 func (p *tailPosition) prepareResume() {
+	p.baseTime = time.Time{}
 	p.resent = map[uint64]bool{}
 	p.resentTimes = map[int64]int{}
 	p.delivered = slices.DeleteFunc(p.delivered, func(entry deliveredEntry) bool {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/coder/websocket"
@@ -46,6 +47,28 @@ func TestTailReconnectsAfterATruncatedMessage(t *testing.T) {
 	if !errors.Is(err, context.Canceled) || !slices.Equal(lines, []string{"line"}) {
 		t.Errorf("expected one line, actual %q and the error %v", lines, err)
 	}
+}
+
+func TestAgeOfAPositionIncludesItsTimeInTheSocket(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		position := tailPosition{start: time.Now().UnixMicro()}
+		position.setBase(position.start, time.Now())
+		requireAge := func(elapsed, progress, expected time.Duration) {
+			t.Helper()
+			time.Sleep(elapsed)
+			position.advance(tailFrame{Position: position.start + progress.Microseconds()})
+			if actual := position.getAge(); actual != expected {
+				t.Errorf("the position at %s has the age %s, expected %s", progress, actual, expected)
+			}
+		}
+		requireAge(30*time.Second, 0, 0)
+		requireAge(70*time.Second, 0, 39*time.Second) // The output was blocked.
+		requireAge(0, 40*time.Second, 0)
+		requireAge(24*time.Hour+10*time.Second, 24*time.Hour+40*time.Second, 0) // The client's clock has drifted.
+		requireAge(200*time.Second, 24*time.Hour+50*time.Second, 189*time.Second)
+		position.prepareResume()
+		requireAge(time.Second, time.Hour, 0)
+	})
 }
 
 func TestTailResumesWithTheAgeOfItsPosition(t *testing.T) {
