@@ -40,3 +40,17 @@ func TestFollowerFindsARetryWhoseFailedAttemptIsInACheckedObject(t *testing.T) {
 		}
 	}
 }
+
+func TestResumeFromTheFirstMinuteFindsARetryOfAnAttemptFromBeforeTheTail(t *testing.T) {
+	f := newFollowTest(t)
+	f.requireLines()
+	f.pushLine(0, -time.Second.Microseconds(), 1) // The failed attempt appears after the client has disconnected.
+	f.publishDensely(0, sched.Round)
+	f.pushLine(0, f.getArrivalOffset(), 1)
+	f.publishDensely(0, sched.Round)
+	connected := f.follower
+	f.resumeFollower()
+	f.expectLines("A resume from a tail's first minute omits a retry", "1")
+	f.follower = connected
+	f.requireLines("1")
+}
