@@ -27,3 +27,6 @@ Single runs with 150,000 streams and 1.8 million lines, on three nodes of 256 Mi
 | `index/volume` by `pod` | 1.41 s | 2.11 s | 0.64 s | 0.66 s |
 
 With 2.8 million uncompacted lines, six concurrent clients got their statistics after 6 to 19 s instead of 0.4 s. Memory peaked at 205 MiB.
+
+An independent tester (a model), on this fix, sent 12 concurrent `/index/volume` requests over 15 million unpublished lines in 5,000 streams, without copies.
+They took 20 to 49 s, against 0.5 to 3.9 s in `7bdbd10`, on three nodes that shared four cores. None failed, but the query timeout is 60 s.

@@ -216,6 +216,18 @@ func (b *faultyBucket) Get(ctx context.Context, key string, cached bucket.ETag) 
 	return data, etag, err
 }
 
+func (b *faultyBucket) ReadRange(ctx context.Context, key string, offset int64, dst []byte) error {
+	return runUnlessFailing(b.failsReads, func() error { return b.Bucket.ReadRange(ctx, key, offset, dst) })
+}
+
+func (b *faultyBucket) Put(ctx context.Context, key string, data []byte) error {
+	return runUnlessFailing(b.failsWrites, func() error { return b.Bucket.Put(ctx, key, data) })
+}
+
+func (b *faultyBucket) Delete(ctx context.Context, key string) error {
+	return runUnlessFailing(b.failsWrites, func() error { return b.Bucket.Delete(ctx, key) })
+}
+
 func (b *faultyBucket) List(ctx context.Context, prefix string, visit func(bucket.ObjectInfo) error) error {
 	return runUnlessFailing(b.failsReads, func() error { return b.Bucket.List(ctx, prefix, visit) })
 }
@@ -236,7 +248,7 @@ func TestJobsOfAnOwnerThatCannotWriteRunOnTheNextOne(t *testing.T) {
 	requireJobsToLeaveTheOwner(t, false)
 }
 
-// requireJobsToLeaveTheOwner makes the commits of the first owner of all jobs fail, and with failsReads also its reads.
+// requireJobsToLeaveTheOwner makes the writes of the first owner of all jobs fail, and with failsReads also its reads.
 func requireJobsToLeaveTheOwner(t *testing.T, failsReads bool) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		requireNoError(t, f.flusher.Publish(t.Context(), f.flushTenants(1, 1)))
