@@ -82,7 +82,14 @@ func (p *Partial) addCount(paneIndex int32, level model.Level, count int64) erro
 func (p *Partial) setStream(key model.StreamKey) {
 	if p.sampler == nil {
 		p.sampler = pipeline.NewSampler(p.leaf.Pipeline, p.getSeries)
-		p.sampler.SetCheckpoint(p.limits.callCheckpoint)
+		p.sampler.SetCheckpoint(func() error {
+			if p.limits.ReserveLabels != nil {
+				if err := p.limits.ReserveLabels(p.sampler.GetLabelBytes()); err != nil {
+					return err
+				}
+			}
+			return p.limits.callCheckpoint()
+		})
 	}
 	p.sampler.SetStream(key)
 }

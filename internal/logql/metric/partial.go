@@ -24,6 +24,9 @@ type Limits struct {
 	Checkpoint func() error
 	// ReserveBytes, if not nil, is called with each size that is within MaxBytes. Its error ends the operation.
 	ReserveBytes func(size int64) error
+	// ReserveLabels, if not nil, is called with the memory for the labels of one entry, before each Checkpoint of the stages.
+	// Its error ends the operation.
+	ReserveLabels func(size int64) error
 }
 
 func (l Limits) callCheckpoint() error {

@@ -77,6 +77,21 @@ func (f *jsonFlattener) flattenObject(s *state) bool {
 	return false
 }
 
+// measureJSONNames reads an object, and returns an upper bound of what flattenObject counts for it, without the values.
+// prefixBytes is the length of the object's own name.
+func measureJSONNames(scanner *jsonScanner, prefixBytes int) (size int) {
+	for hasMore := scanner.open('{'); hasMore; hasMore = scanner.next('{') {
+		nameBytes := prefixBytes + len("_") + len(scanner.readKey().text)
+		if scanner.peek() == '{' {
+			size += measureJSONNames(scanner, nameBytes)
+		} else {
+			scanner.readValue()
+			size += min(nameBytes, maxNameBytes) + LabelOverheadBytes
+		}
+	}
+	return size
+}
+
 // pathElement is an object key, or an array index if opener is '['.
 type pathElement struct {
 	opener byte

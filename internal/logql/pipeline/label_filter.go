@@ -12,7 +12,7 @@ import (
 	"ringlog/internal/textsearch"
 )
 
-// viewAsString returns text as a string without copying it. The string must not outlive the calling function.
+// viewAsString returns text as a string without copying it. The string must not be used after text has changed.
 func viewAsString(text []byte) string { return unsafe.String(unsafe.SliceData(text), len(text)) }
 
 func parseValue(valueType syntax.ValueType, text []byte) (float64, bool) {
@@ -35,7 +35,7 @@ func compileLabelFilter(node syntax.LabelFilter) (compiledStage, error) {
 	}
 	compiled := compiledStage{
 		newInstance: newSharedFactory(predicate), addInputs: addInputs, isFilter: true, onlyTests: true, equalities: listEqualities(node),
-		testsError: comparesErrorLabel(node),
+		testsError: comparesErrorLabel(node), neverSelectsErrors: !maySelectErrors(node),
 	}
 	if filter, isNumeric := node.(*syntax.NumericFilter); isNumeric && filter.Type == syntax.TypeNumber {
 		compiled.testNumber = func(value float64) bool { return filter.Operator.Compare(value, filter.Value) }
@@ -71,6 +71,19 @@ func comparesErrorLabel(node syntax.LabelFilter) bool {
 	}
 	filter, isStringFilter := node.(*syntax.StringFilter)
 	return isStringFilter && model.IsErrorLabel(filter.Matcher.Name)
+}
+
+// maySelectErrors reports whether an error can make node true.
+func maySelectErrors(node syntax.LabelFilter) bool {
+	switch node := node.(type) {
+	case *syntax.Junction:
+		return slices.ContainsFunc(node.Terms, maySelectErrors)
+	case *syntax.StringFilter:
+		return model.IsErrorLabel(node.Matcher.Name) && (node.Matcher.Type != model.MatchEqual || node.Matcher.Value != "")
+	case *syntax.NumericFilter:
+		return false
+	}
+	return true
 }
 
 func compileStringFilter(matcher model.Matcher) (stage, error) {

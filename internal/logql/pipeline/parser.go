@@ -21,7 +21,8 @@ func compileParser(node *syntax.Parser) (compiledStage, error) {
 		},
 		onlyExtracts:   node.Type != syntax.ParserUnpack,
 		isParser:       true,
-		labelExpansion: fieldExpansion + copyExpansion*(len(node.Extractions)+strings.Count(node.Expression, "(")),
+		flattensJSON:   node.Type == syntax.ParserJSON && len(node.Extractions) == 0,
+		labelExpansion: copyExpansion * (len(node.Extractions) + strings.Count(node.Expression, "(")),
 	}
 	var err error
 	switch node.Type {
@@ -35,11 +36,13 @@ func compileParser(node *syntax.Parser) (compiledStage, error) {
 	case syntax.ParserLogfmt:
 		compiled.newInstance = compileLogfmt(node)
 		compiled.canFail = node.Strict
+		compiled.labelExpansion += flatNameExpansion
 		if !node.Strict {
 			compiled.testShape = newLogfmtShapeTest(node.KeepEmpty)
 		}
 	case syntax.ParserUnpack:
 		compiled.newInstance = newUnpacker
+		compiled.labelExpansion += flatNameExpansion
 	case syntax.ParserRegexp:
 		compiled.newInstance, err = compileRegexpParser(node.Expression)
 	case syntax.ParserPattern:

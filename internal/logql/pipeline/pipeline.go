@@ -42,8 +42,12 @@ type compiledStage struct {
 	testShape shapeTest
 	// testsError is true for a label filter that compares an error label with a text.
 	testsError bool
-	// labelExpansion bounds the bytes of labels that a parser adds for each byte of the line.
+	// neverSelectsErrors is true for a label filter that keeps an entry with an error only if it would keep it without.
+	neverSelectsErrors bool
+	// labelExpansion bounds the bytes of labels that a parser adds for each byte of the line, apart from the names of one
+	// that flattensJSON.
 	labelExpansion int
+	flattensJSON   bool
 	// index is that in Pipeline.stages. It is set by plan.
 	index int
 }
@@ -198,21 +202,26 @@ type program struct {
 	variesByEntry bool
 	// limitCheck is nil unless a filter must see whether the labels exceed their limit.
 	limitCheck *limitCheck
+	// extractsAll is true if each parser produces all its labels. exceedingIndex is the result of limitCheck for the current entry.
+	extractsAll    bool
+	exceedingIndex int
 	// compiled has an element for each of stages.
 	compiled []compiledStage
 }
 
 func (p *Pipeline) newProgram(output demand) *program {
-	result := &program{lineFilters: p.lineFilters, limitCheck: p.newLimitCheck()}
+	result := &program{lineFilters: p.lineFilters, limitCheck: p.newLimitCheck(), extractsAll: true, exceedingIndex: noStage}
 	input := p.plan(output, func(compiled compiledStage, after *demand) {
 		needed := after.getProjection()
 		instance := compiled.newInstance(needed)
+		result.extractsAll = result.extractsAll && needed.all
 		if compiled.affectsOnlyLabels(after) && !after.readsErrorLabels() {
 			instance = skipParserIfStored(instance, needed.names)
 		}
 		result.stages = append(result.stages, instance)
 		result.compiled = append(result.compiled, compiled)
 	})
+	result.extractsAll = result.extractsAll && len(result.stages) == len(p.stages)
 	slices.Reverse(result.compiled)
 	slices.Reverse(result.stages)
 	result.loader, result.variesByEntry = newLoader(input.getProjection()), input.variesByEntry

@@ -64,9 +64,8 @@ func (p *predicate) addSteps() {
 	if slices.ContainsFunc(slices.Concat(p.plan.leading, p.plan.remaining), plannedStage.testsLevel) {
 		p.steps = append(p.steps, p.deferHiddenLevels)
 	}
-	if check := p.program.limitCheck; check != nil {
-		p.steps = append(p.steps, func() error { return p.deferLongLines(check.maxSafeLineBytes) })
-	}
+	// check is nil once its step is added.
+	check := p.program.limitCheck
 	_, equalities := p.plan.listEqualities()
 	for _, planned := range p.plan.leading {
 		if planned.onlyExtracts && len(equalities) > 0 {
@@ -83,8 +82,14 @@ func (p *predicate) addSteps() {
 				lastSteps = append(lastSteps, func() error { return p.deferFailedRows(parser) })
 			}
 		} else if planned.onlyTests {
+			if check != nil && planned.index >= check.selectorIndex {
+				p.steps, check = append(p.steps, p.newLimitStep(check)), nil
+			}
 			p.steps = append(p.steps, p.newTestStep(planned))
 		}
+	}
+	if check != nil {
+		lastSteps = append(lastSteps, p.newLimitStep(check))
 	}
 	if !p.plan.isRemainingColumnar {
 		lastSteps = []func() error{p.deferAllRows}

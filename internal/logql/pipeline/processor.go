@@ -59,6 +59,9 @@ func (p *Processor) SetCheckpoint(yield func() error) { p.filter.SetCheckpoint(y
 // Err returns the first error of the checkpoint function, after which the results of Matches and Materialize are void.
 func (p *Processor) Err() error { return p.filter.Err() }
 
+// GetLabelBytes approximates the memory for the labels that Matches and FilterRows extract. The checkpoint function may call it.
+func (p *Processor) GetLabelBytes() int64 { return p.filter.GetLabelBytes() }
+
 // SetStream sets the stream of the entries that follow. key must stay valid while they are processed.
 func (p *Processor) SetStream(key model.StreamKey) {
 	p.key = key

@@ -239,11 +239,10 @@ func (s *Sampler[Series]) evaluate(entry *model.Entry) (*Series, float64, error)
 func (s *Sampler[Series]) checkOversizedEntry(entry *model.Entry) error {
 	if s.filter == nil {
 		s.filter = s.pipeline.newProgram(demand{})
-		s.filter.limitCheck = s.limitCheck
 	}
 	s.filter.state.checkpoints = s.state.checkpoints
 	s.filter.loader.setStream(s.loader.key)
-	if !s.filter.runStages(entry) {
+	if !s.filter.runWithLimitError(entry, s.exceedingIndex) {
 		return nil
 	}
 	return status.Errorf(status.InvalidArgument, "pipeline error: %s (%s) in stream %.500s", errLabelLimit.kind, errLabelLimit.details, s.loader.key.Labels())

@@ -38,6 +38,8 @@ type binding struct {
 type parsedShape struct {
 	// mayFail is false if the parser sets no error.
 	mayFail bool
+	// jsonNameBytes is the result of measureJSONNames. It is set only if the parser extracts no label.
+	jsonNameBytes int
 	// bindings is parallel to shapeParser.names.
 	bindings []binding
 }
@@ -110,6 +112,9 @@ func (p *shapeParser) internPiece(piece *shred.Piece) (id uint32) {
 func (p *shapeParser) bindLabels(pieces []shred.Piece, shape []uint32) *parsedShape {
 	p.parseExample(pieces, shape, noPosition)
 	parsed := &parsedShape{mayFail: p.isTruncated() || p.state.hasError(), bindings: make([]binding, len(p.names))}
+	if len(p.names) == 0 {
+		parsed.jsonNameBytes = measureJSONNames(&jsonScanner{data: p.example.text}, 0)
+	}
 	for index, name := range p.names {
 		parsed.bindings[index] = p.getBinding(name)
 	}

@@ -54,7 +54,8 @@ type state struct {
 	// value is the sample value that unwrap parsed.
 	value  float64
 	labels []label
-	// index maps names to indexes of labels once there are more than maxUnindexedLabels. It covers a prefix of labels.
+	// index maps names to indexes of labels once there are more than maxUnindexedLabels. It covers a prefix of labels,
+	// whose names its keys alias.
 	index map[string]int
 	// arena holds the names, values and lines that are not substrings of the entry. It is only appended to.
 	arena []byte
@@ -114,7 +115,7 @@ func (s *state) findIndexed(name []byte) *label {
 		s.index = map[string]int{}
 	}
 	for index := len(s.index); index < len(s.labels); index++ {
-		s.index[string(s.labels[index].name)] = index
+		s.index[viewAsString(s.labels[index].name)] = index
 	}
 	if index, ok := s.index[string(name)]; ok {
 		return &s.labels[index]

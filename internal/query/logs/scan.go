@@ -79,7 +79,12 @@ func newEntryScan(ctx context.Context, task *worker.Task, parameters *scanParame
 	s.keepsAllEntries = query.Log.KeepsAllEntries() && s.listsAllEntries()
 	s.isSparse = s.options.SkipLines
 	s.options.SkipLines, s.options.SkipMetadata, s.options.SkipIdentity = false, false, false
-	s.processor.SetCheckpoint(func() error { return task.Checkpoint(ctx) })
+	s.processor.SetCheckpoint(func() error {
+		if err := task.ReserveLabels(s.processor.GetLabelBytes()); err != nil {
+			return err
+		}
+		return task.Checkpoint(ctx)
+	})
 	return s, nil
 }
 

@@ -70,7 +70,9 @@ func (s *scanTask) prepareScan(ctx context.Context, config Config) (options bloc
 		s.partial, options, err = config.NewSum(ctx, s.task, parameters.Sum, cell)
 	} else if leaf, err = parameters.Leaf.parseLeaf(); err == nil {
 		s.dependsOnOrder = leaf.DependsOnOrder()
-		s.leafPartial = leaf.NewPartial(parameters.Leaf.Steps, config.getLimits(checkpoint))
+		limits := config.getLimits(checkpoint)
+		limits.ReserveLabels = s.task.ReserveLabels
+		s.leafPartial = leaf.NewPartial(parameters.Leaf.Steps, limits)
 		s.partial, options = s.leafPartial, leaf.NewScanOptions(cell.Keys, cell.TimeRange)
 	}
 	if err != nil {

@@ -25,6 +25,8 @@ const (
 	indexExpansion = 4
 	// initialResultBytes is reserved for the result of every task.
 	initialResultBytes = 256 << 10
+	// unaccountedLabelBytes is the memory for the labels of one entry that needs no reservation.
+	unaccountedLabelBytes = 512 << 10
 )
 
 // errNeedsMemory restarts a task with a larger reservation. Tasks that waited while they held memory could deadlock.
@@ -40,8 +42,8 @@ type Task struct {
 	header wire.Header
 	slot   *sched.Slot
 	memory *memory.Reservation
-	// The reservation is for the stored input, the largest decoded block and the result.
-	inputBytes, blockBytes, resultBytes int64
+	// The reservation is for the stored input, the largest decoded block, the labels of one entry and the result.
+	inputBytes, blockBytes, labelBytes, resultBytes int64
 	// indexBytes is the peak of the parsed indexes that the task holds. It keeps retainedIndexBytes until it ends.
 	indexBytes, retainedIndexBytes int64
 	restartCount                   int
@@ -168,6 +170,15 @@ func (t *Task) ReserveResult(size int64) error {
 	return err
 }
 
+// ReserveLabels accounts for size bytes of labels that a pipeline has extracted from one entry. The handler must return its error.
+func (t *Task) ReserveLabels(size int64) error {
+	if size <= max(t.labelBytes, unaccountedLabelBytes) {
+		return nil
+	}
+	t.labelBytes = size + size/4
+	return t.growReservation()
+}
+
 func (t *Task) growReservation() error {
 	if t.memory.TryGrow(t.getMemoryBytes()) {
 		return nil
@@ -183,7 +194,7 @@ func (t *Task) growReservation() error {
 }
 
 func (t *Task) getMemoryBytes() int64 {
-	return t.inputBytes + t.indexBytes + t.blockBytes + t.resultBytes
+	return t.inputBytes + t.indexBytes + t.blockBytes + t.labelBytes + t.resultBytes
 }
 
 // GetGuaranteedResultBytes returns a size of a result that fits in the reserve of every class of tasks.
