@@ -12,7 +12,7 @@ publisher does for a damaged manifest, and lists the object in its ledger. The i
 tenant of the corrupt one gets 503.
 
 The recovery after `repair-ring --rebuild` had the same cause, and now does the same when its publication fails. A backup still repairs
-the section: its whole level-0 object may be copied to the deferred key.
+the section: its whole level-0 object may be copied to the deferred key, or [to its own](restore-deleted-a-repaired-object.md).
 
 **What remains (open).** A corrupt footer gives all tenants 503 until the object is restored or abandoned. No fix is possible in this
 format: only the footer and the notices have the tenant IDs and the bounds of the sections, and a restored cluster has no notices. Any

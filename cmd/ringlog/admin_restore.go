@@ -105,7 +105,7 @@ func restoreBucket(command *cobra.Command, store *bucket.Client, isForced bool) 
 		}
 		for _, key := range report.CorruptKeys {
 			if catalog.IsLevel0Key(key) {
-				command.PrintErrf("Object %s is corrupt. Once the nodes run, 'ringlog admin verify' shows whether they need it.\n", key)
+				command.PrintErrf("Object %s is corrupt; copy it again if you can. Once the nodes run, 'ringlog admin verify' shows whether they need it.\n", key)
 			} else {
 				command.PrintErrf("Object %s is corrupt, and no manifest lists it. If the copy's manifest is outdated, its lines may be missing.\n", key)
 			}

@@ -1,6 +1,7 @@
 package compactor
 
 import (
+	"fmt"
 	"path"
 	"strings"
 	"testing"
@@ -8,6 +9,8 @@ import (
 
 	"ringlog/internal/catalog"
 	"ringlog/internal/knownbug"
+	"ringlog/internal/model"
+	"ringlog/internal/storage/verify"
 )
 
 // completeCopyAndPublish does what admin restore and the nodes of the restored cluster do, and returns the first result.
@@ -211,5 +214,72 @@ func TestCorruptFooterDelaysOnlyItsTenantsInARecovery(t *testing.T) {
 		restore()
 		requireNoError(t, f.flusher.RecoverLevel0(t.Context()))
 		f.requireEntries(1)
+	})
+}
+
+func TestAbandoningTheCorruptSectionOfACopyResumesQueries(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		object := f.flushTenants(2, 2)[0]
+		f.corruptObject(catalog.Level0Key(1, object.ID), object.Sections[0].Offset+40)
+		f.completeCopyAndPublish()
+		damaged, err := verify.FindDamagedObject(t.Context(), f.flusher.store, catalog.DeferredKey(damagedTenant, 1, object.ID), nil)
+		requireNoError(t, err)
+		requireNoError(t, damaged.Abandon(t.Context()))
+		f.requireQueryable(damagedTenant, true)
+		requireNoError(t, f.flusher.DeletePublishedLevel0(t.Context(), 0))
+		if keys := f.listKeys("level0/1/"); len(keys) > 0 {
+			t.Fatalf("%v are still stored", keys)
+		}
+	})
+}
+
+func TestCorruptObjectOfACopyCanBeCopiedAgain(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		object := f.flushTenants(2, 2)[0]
+		restore := f.corruptObject(catalog.Level0Key(1, object.ID), object.Sections[0].Offset+40)
+		f.completeCopyAndPublish()
+		restore()
+		requireNoError(t, f.flusher.DeletePublishedLevel0(t.Context(), 0))
+		f.runInBackground(time.Minute, f.newCompactor())
+		f.requireQueryable(damagedTenant, true)
+		f.requireEntries(1)
+	})
+}
+
+func TestCopyKeepsTheIntactSectionsOfACorruptObjectInANewerLedger(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		object := f.flushTenants(1, 2)[0]
+		requireNoError(t, f.flusher.store.MarkPublished(t.Context(), 1, model.NewIDSet(object.ID)))
+		f.corruptObject(catalog.Level0Key(1, object.ID), object.Sections[0].Offset+40)
+		f.completeCopyAndPublish()
+		requireNoError(t, f.flusher.PublishDeferred(t.Context()))
+		delete(f.entries, damagedTenant)
+		f.requireEntries(1)
+	})
+}
+
+func TestRepeatedBackupRestoresNoExpiredEntry(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		object := f.flushTenants(1, 1)[0]
+		key := catalog.Level0Key(1, object.ID)
+		firstBackup := f.readObject(key)
+		time.Sleep(3 * day)
+		f.retention = day
+		requireNoError(t, f.flusher.CompactAll(t.Context(), 0))
+		if entries := f.readEntries(damagedTenant); len(entries) > 0 {
+			t.Fatalf("%d entries have not expired", len(entries))
+		}
+		f.retention = 30 * day
+		// The next commit drops object from the sources of the root.
+		requireNoError(t, f.flusher.Publish(t.Context(), f.flushTenants(1, 1)))
+		expectedCount := len(f.readEntries(damagedTenant))
+		requireNoError(t, f.bucket.Put(t.Context(), key, firstBackup))
+		f.completeCopyAndPublish()
+		knownbug.Expect(t, "A repeated backup restores expired lines", func() error {
+			if entries := f.readEntries(damagedTenant); len(entries) > expectedCount {
+				return fmt.Errorf("%d expired entries have returned", len(entries)-expectedCount)
+			}
+			return nil
+		})
 	})
 }

@@ -60,6 +60,8 @@ func TestCorruptDeferredSectionIsReportedAndCanBeAbandoned(t *testing.T) {
 		requireNoError(t, f.bucket.Delete(t.Context(), rootKey))
 		requireNoError(t, f.flusher.Publish(t.Context(), f.flushTenants(1, 1)))
 		key := f.listKeys("level0/deferred/")[0]
+		// A stored level-0 object would repair the section.
+		requireNoError(t, f.newCompactor().DeletePublishedLevel0(t.Context(), 0))
 		f.corruptObject(key, 10)
 		requireErrorNaming(t, f.flusher.Rebuild(t.Context(), rootKey), key)
 		f.requireQueryable(damagedTenant, false)

@@ -23,24 +23,38 @@ const (
 // the final form. It deletes nothing before the configured delay.
 func (p *Publisher) PublishAll(ctx context.Context) error { return p.AdoptLevel0(ctx, time.Time{}) }
 
-// DeletePublishedLevel0 deletes, after deletionDelay, every stored level-0 object that a ledger lists.
+// DeletePublishedLevel0 deletes, after deletionDelay, every stored level-0 object that a ledger lists, except those with a
+// corrupt deferred section.
 func (p *Publisher) DeletePublishedLevel0(ctx context.Context, deletionDelay time.Duration) error {
-	return p.store.VisitLevel0(ctx, func(published, _ []catalog.Level0Info) error {
-		if len(published) == 0 {
-			return nil
+	var failures parallel.ErrorSummary
+	listed := catalog.Level0Set{}
+	failures.Add(p.store.VisitLevel0(ctx, func(published, _ []catalog.Level0Info) error {
+		for _, info := range published {
+			listed.AddID(info.Partition, info.ID)
 		}
-		keys := make([]string, len(published))
-		var ids model.IDSet
-		for index, info := range published {
-			keys[index] = info.Key
-			ids.Add(info.ID)
+		return nil
+	}))
+	if len(listed) == 0 {
+		return failures.Err()
+	}
+	// A section is deferred before the ledger lists its object, so this follows the reads of the ledgers.
+	kept, err := p.selectObjectsToKeep(ctx, listed)
+	if err != nil {
+		return errors.Join(err, failures.Err())
+	}
+	for _, source := range listed.ListSources() {
+		var keys []string
+		for id := range source.IDs.Subtract(kept[source.Partition]).All() {
+			keys = append(keys, catalog.Level0Key(source.Partition, id))
 		}
 		// The writer of the ledger may have failed before it raised the version marker.
-		if err := p.store.MarkPublished(ctx, published[0].Partition, ids); err != nil {
-			return err
+		err := p.store.MarkPublished(ctx, source.Partition, source.IDs)
+		if err == nil {
+			err = p.config.Collector.DeleteAfter(ctx, keys, deletionDelay)
 		}
-		return p.config.Collector.DeleteAfter(ctx, keys, deletionDelay)
-	})
+		failures.Add(err)
+	}
+	return failures.Err()
 }
 
 // AdoptLevel0 publishes the unpublished level-0 objects that were stored up to cutoff. With the zero time, for

@@ -43,14 +43,20 @@ func (p *publication) deferOrFail(ctx context.Context, sections []*level0Section
 // copySection uploads a deferred section, unless source is damaged.
 func (p *publication) copySection(ctx context.Context, source *level0Section) error {
 	// The prefetch of another tenant may be writing source.Data.
-	stored, err := p.readSection(ctx, source.Key, source.Summary)
+	stored, err := p.readIntactSection(ctx, source.Key, source.Summary)
 	if err != nil {
 		return err
 	}
-	if _, err := merge.CountEntries(ctx, p.store, []merge.Input{{stored}}, model.AllTime); err != nil {
-		return err
-	}
 	return p.uploadDeferredSection(ctx, source.partition, source.id, stored)
+}
+
+// readIntactSection is readSection, and decodes every entry.
+func (p *Publisher) readIntactSection(ctx context.Context, key string, summary model.Section) (merge.Section, error) {
+	stored, err := p.readSection(ctx, key, summary)
+	if err == nil {
+		_, err = merge.CountEntries(ctx, p.store, []merge.Input{{stored}}, model.AllTime)
+	}
+	return stored, err
 }
 
 func (p *Publisher) readSection(ctx context.Context, key string, summary model.Section) (merge.Section, error) {
@@ -63,25 +69,12 @@ func (p *Publisher) uploadDeferredSection(ctx context.Context, partition model.P
 	return p.store.Bucket().Put(ctx, key, block.AppendSectionFooter(stored.Data, stored.Summary))
 }
 
-// DeferObject defers every section of a level-0 object, intact or not, and adds the object to its ledger, unless that lists
-// it. A corrupt section then fails only the queries of its tenant.
-func (p *Publisher) DeferObject(ctx context.Context, object model.Level0Object) error {
-	if isPublished, err := p.store.IsPublished(ctx, object.Partition, object.ID); err != nil || isPublished {
-		return err
+func findTenantSection(sections []model.Section, tenant, key string) (model.Section, error) {
+	index := slices.IndexFunc(sections, func(summary model.Section) bool { return summary.Tenant == tenant })
+	if index < 0 {
+		return model.Section{}, fmt.Errorf("object %s: %w: it has no section of tenant %q", key, block.ErrCorrupt, tenant)
 	}
-	for _, summary := range object.Sections {
-		stored, err := p.readSection(ctx, catalog.Level0Key(object.Partition, object.ID), summary)
-		if err != nil {
-			return err
-		}
-		if err := p.uploadDeferredSection(ctx, object.Partition, object.ID, stored); err != nil {
-			return err
-		}
-		if err := p.store.RecordSections(ctx, summary.Tenant, catalog.Level0Set{object.Partition: model.NewIDSet(object.ID)}); err != nil {
-			return err
-		}
-	}
-	return p.store.MarkPublished(ctx, object.Partition, model.NewIDSet(object.ID))
+	return sections[index], nil
 }
 
 // PublishDeferred publishes the deferred sections of every tenant. It fails for a manifest that is still damaged.
@@ -138,15 +131,18 @@ func (p *Publisher) commitDeferred(ctx context.Context, tenant string, stored []
 	for _, object := range objects {
 		// An operator may have replaced a corrupt section by the whole level-0 object from a backup.
 		key := catalog.DeferredKey(tenant, object.Partition, object.ID)
-		index := slices.IndexFunc(object.Sections, func(summary model.Section) bool { return summary.Tenant == tenant })
-		if index < 0 {
-			pass.failures.Add(fmt.Errorf("object %s: %w: it has no section of tenant %q", key, block.ErrCorrupt, tenant))
+		summary, err := findTenantSection(object.Sections, tenant, key)
+		if err != nil {
+			pass.failures.Add(err)
 			continue
 		}
-		sections = append(sections, &level0Section{merge.Section{Key: key, Summary: object.Sections[index]}, object.Partition, object.ID})
+		sections = append(sections, &level0Section{merge.Section{Key: key, Summary: summary}, object.Partition, object.ID})
 	}
 	if len(sections) > 0 {
 		pass.publishTenant(ctx, sections, func() {})
+	}
+	if len(pass.failed) > 0 {
+		pass.failures.Add(p.replaceCorruptDeferred(ctx, tenant, pass.failed))
 	}
 	sections = slices.DeleteFunc(sections, func(source *level0Section) bool { return pass.failed[source.partition].Contains(source.id) })
 	if err := p.store.CoverSections(ctx, tenant, collectSources(sections)); err != nil {

@@ -57,7 +57,29 @@ func (o *DamagedObject) Abandon(ctx context.Context) error {
 	if err := o.removeReference(ctx); err != nil {
 		return err
 	}
-	return o.store.Bucket().Delete(ctx, o.key)
+	if err := o.store.Bucket().Delete(ctx, o.key); err != nil {
+		return err
+	}
+	if tenant, _, _, isDeferred := catalog.ParseDeferredKey(o.key); isDeferred {
+		return o.coverDeferrals(ctx, tenant)
+	}
+	return nil
+}
+
+// coverDeferrals lets the queries of tenant resume if it has no deferred section left. The publication of deferred sections
+// does that otherwise, but finds only the tenants that have one.
+func (o *DamagedObject) coverDeferrals(ctx context.Context, tenant string) error {
+	manifest, err := o.store.ReadManifest(ctx, tenant)
+	if catalog.IsDamage(err) {
+		return nil // Its rebuild covers them.
+	}
+	if err != nil {
+		return err
+	}
+	if stored, err := o.store.ListDeferred(ctx, tenant); err != nil || len(stored) > 0 {
+		return err
+	}
+	return manifest.CoverDeferrals(ctx)
 }
 
 func (o *DamagedObject) newNotLiveError() error {
