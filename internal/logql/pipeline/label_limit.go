@@ -43,9 +43,8 @@ func (p *predicate) exceedsColumnLimit() bool {
 func (p *predicate) newLimitStep(check *limitCheck) func() error {
 	// The parser extracts no label. It only tells whether the keys are the same in all lines of a shape.
 	parser := &columnParser{shapeParser: newShapeParser(compiledStage{newInstance: newJSONFlattener, testShape: newJSONShapeTest(false)}, projection{})}
-	maxLineBytes := check.maxSafeLineBytes
 	return func() error {
-		isLong := func(row uint32) bool { return p.rows.GetLineBytes(row) > maxLineBytes }
+		isLong := func(row uint32) bool { return p.rows.GetLineBytes(row) > check.maxSafeLineBytes }
 		if err := p.rows.Load(block.PartSizes); err != nil || !slices.ContainsFunc(p.accepted, isLong) {
 			return err
 		}

@@ -61,9 +61,9 @@ func TestErrorFilterExtractsAllLabelsOnlyIfTheyCanChangeTheResult(t *testing.T) 
 }
 
 func TestColumnsSeeTheLabelLimitOfASharedShape(t *testing.T) {
-	// The lines are below maxSafeBytes with their values, but not with their names.
-	scan := storeLines(t, 4, func(index int) string { return formatWideLine(index, 1000, 9000) })
-	for stages, expected := range map[string]int{`| json | __error__=""`: 0, `| json | __error__!=""`: 4, `| json | __error__!="" | id="2"`: 1} {
+	// The lines are below maxSafeBytes with their values, but not with their names. From 16 lines on, the constant fields are literals of a shape.
+	scan := storeLines(t, 20, func(index int) string { return formatWideLine(index, 1000, 9000) })
+	for stages, expected := range map[string]int{`| json | __error__=""`: 0, `| json | __error__!=""`: 20, `| json | __error__!="" | id="2"`: 1} {
 		p, err := Compile(parseLogQuery(t, stages))
 		requireNoError(t, err)
 		if actual := evaluateRows(p, scan); actual == nil || len(actual) != expected {
