@@ -125,9 +125,7 @@ func TestCorruptRecordIsRepairedFromPeer(t *testing.T) {
 	c.waitForAllRecords(0)
 	record := c.checkContent().Records[2]
 	paths, _ := filepath.Glob(filepath.Join(c.nodes[0].directory, "wal", "*.segment"))
-	content, err := os.ReadFile(paths[0])
-	c.check(err)
-	c.check(os.WriteFile(paths[0], bytes.ReplaceAll(content, []byte("payload"), []byte("garbage")), 0o600))
+	c.corruptPayloads(0)
 
 	read := func() ([]byte, error) { return c.nodes[0].ingester.ReadRecord(record.Partition, record.ID, nil) }
 	if _, err := read(); err == nil || !strings.Contains(err.Error(), paths[0]) {
