@@ -52,7 +52,7 @@ func TestSmallLimitReadsLittle(t *testing.T) {
 // TestShortRangeOverLongBlocksReadsFewBodies has blocks that each span an hour, and a range that holds three entries.
 func TestShortRangeOverLongBlocksReadsFewBodies(t *testing.T) {
 	const streamCount, lineBytes, expectedCount = 2000, 10_000, 3
-	c, random := newTestCluster(t, 3), rand.NewChaCha8([32]byte{})
+	c, random := newTestCluster(t, 3, disableHedges), rand.NewChaCha8([32]byte{})
 	var runs []model.Run
 	for stream, second := range rand.New(random).Perm(streamCount) {
 		entry := model.Entry{Timestamp: testStart + int64(second)*int64(time.Second), Line: make([]byte, lineBytes)}
@@ -115,7 +115,7 @@ func (c *testCluster) pushRandomLines(partition int, seed byte) {
 func TestCountReadsOnlyBodiesOfDuplicates(t *testing.T) {
 	const pushCount, pushBytes = 40, 200_000
 	for _, duplicateCount := range []int64{2, pushCount} {
-		c := newTestCluster(t, 3)
+		c := newTestCluster(t, 3, disableHedges)
 		for seed := range byte(pushCount) {
 			if c.pushRandomLines(0, seed); int64(seed) < duplicateCount {
 				c.pushRandomLines(1+int(seed)%2, seed)

@@ -42,6 +42,7 @@ func newMetricWorld(t *testing.T, seed uint64, cache *diskcache.Cache) *metricWo
 	w.testCluster = newTestCluster(t, 4, func(config *query.Config) {
 		config.Records = w
 		config.DiskCache = cache
+		config.MinReadHedgeDelay = time.Hour // A hedge would count as a bucket request.
 		config.GetRetention = func(string) time.Duration { return w.retention }
 	})
 	return w

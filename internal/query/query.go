@@ -2,6 +2,8 @@
 package query
 
 import (
+	"time"
+
 	"cmp"
 
 	"ringlog/internal/bucket"
@@ -25,6 +27,8 @@ type Config struct {
 	DiskCache *diskcache.Cache
 	// MaxSeries bounds the series of a metric query. The default is metrics.DefaultMaxSeries.
 	MaxSeries int
+	// MinReadHedgeDelay is that of worker.Config.
+	MinReadHedgeDelay time.Duration
 }
 
 // Services answer the queries that a node receives.
@@ -42,7 +46,7 @@ type Services struct {
 func New(config Config) *Services {
 	taskRunner := worker.New(worker.Config{
 		Server: config.Server, Records: config.Records, Bucket: config.Bucket, DiskCache: config.DiskCache,
-		Scheduler: config.Scheduler, Memory: config.Memory, Registerer: config.Registerer,
+		Scheduler: config.Scheduler, Memory: config.Memory, Registerer: config.Registerer, MinReadHedgeDelay: config.MinReadHedgeDelay,
 	})
 	logs.RegisterProcedures(taskRunner)
 	labels.RegisterProcedures(taskRunner)

@@ -117,8 +117,9 @@ func (r countingReader) ReadRecord(partition model.PartitionID, id model.ID, dst
 	return r.RecordReader.ReadRecord(partition, id, dst)
 }
 
-// disableHedges makes the number of tasks independent of the machine's load. The empty peer is the target of each hedge.
+// disableHedges makes the numbers of tasks and reads independent of the machine's load. The empty peer is the target of each hedge.
 func disableHedges(config *query.Config) {
+	config.MinReadHedgeDelay = time.Hour
 	config.Peers = peer.NewNodes(func(target model.Peer) bool { return target != model.Peer{} })
 }
 

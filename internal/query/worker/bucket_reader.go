@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -17,8 +18,8 @@ import (
 const (
 	// maxShardRequests lets a cold query read some hundred objects in a few round trips. Further reads queue by tenant here,
 	// instead of in the store.
-	maxShardRequests = 64
-	minHedgeDelay    = 50 * time.Millisecond
+	maxShardRequests     = 64
+	defaultMinHedgeDelay = 50 * time.Millisecond
 	// minBytesPerSecond is the transfer rate that does not make a read late.
 	minBytesPerSecond = 20 << 20
 )
@@ -30,10 +31,14 @@ type bucketReader struct {
 	requests []*fairqueue.Semaphore
 	shards   *peer.Table[int]
 	latency  peer.Latency
+	// minHedgeDelay is Config.MinReadHedgeDelay.
+	minHedgeDelay time.Duration
 }
 
-func newBucketReader(store *bucket.Sharded) *bucketReader {
+func newBucketReader(config Config) *bucketReader {
+	store := config.Bucket
 	r := &bucketReader{store: store, shards: peer.NewTable(func(int) peer.Condition { return peer.Healthy })}
+	r.minHedgeDelay = cmp.Or(config.MinReadHedgeDelay, defaultMinHedgeDelay)
 	for range store.GetShardCount() {
 		r.requests = append(r.requests, fairqueue.New(fairqueue.Config{Capacity: maxShardRequests}))
 	}
@@ -49,7 +54,7 @@ func (r *bucketReader) readExtent(ctx context.Context, task *Task, key string, e
 	}
 	defer permit.Release()
 	data, err := peer.Call(ctx, r.shards, peer.Request[int]{
-		Targets: []int{shard, shard}, Latency: &r.latency, MinHedgeDelay: minHedgeDelay,
+		Targets: []int{shard, shard}, Latency: &r.latency, MinHedgeDelay: r.minHedgeDelay,
 		SizeTime: time.Duration(extent.Length) * time.Second / minBytesPerSecond,
 		// Package bucket has retried already.
 		IsRetryable: func(error) bool { return false },

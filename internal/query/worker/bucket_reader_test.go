@@ -24,7 +24,7 @@ func TestReadsOfATenantDoNotFillTheBucketQueue(t *testing.T) {
 			time.Sleep(latency)
 			return apply()
 		})
-		reader := newBucketReader(bucket.NewSharded(store))
+		reader := newBucketReader(Config{Bucket: bucket.NewSharded(store)})
 		readByte := func(tenant string) {
 			_, _ = reader.readExtent(t.Context(), &Task{header: wire.Header{Tenant: tenant}}, "key", block.Extent{Length: 1})
 		}

@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -42,6 +43,8 @@ type Config struct {
 	Scheduler  *sched.Scheduler
 	Memory     *memory.Manager
 	Registerer prometheus.Registerer
+	// MinReadHedgeDelay is the least time after which a bucket read is hedged. The default is defaultMinHedgeDelay.
+	MinReadHedgeDelay time.Duration
 }
 
 // Worker holds what the tasks of one node share.
@@ -62,7 +65,7 @@ func New(config Config) *Worker {
 		return promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{Name: "ringlog_querier_" + name, Help: help})
 	}
 	return &Worker{
-		config: config, bucket: newBucketReader(config.Bucket), indexes: memory.NewCache[indexKey, *block.Index](config.Memory),
+		config: config, bucket: newBucketReader(config), indexes: memory.NewCache[indexKey, *block.Index](config.Memory),
 		lines:          memory.NewCache[lineKey, []byte](config.Memory),
 		oversizePermit: fairqueue.New(fairqueue.Config{Capacity: 1}),
 		tasks:          newCounter("tasks_total", "Tasks that this node ran."),
