@@ -26,4 +26,8 @@ retention, which nearly always needs the manifest anyway.
 | Damaged settings gave 503, although a running node keeps its copy | They cannot change, so the copy counts as current (`TestNodeKeepsItsCopyOfDamagedSettings`) |
 | A suspension stops the monotonic clock, so an old copy looked recent | The wall clock counts too. Go has no fake for one clock alone, so only the tester's script shows this |
 
+A second tester found two faults of those corrections. Damage confirmed a copy although the root or the marker showed a newer
+version (`TestDamagedSettingsDoNotConfirmAnOlderCopy`). And each retry of a push with an unconfirmed retention used up the tenant's
+rate; it now counts only against the baseline (`TestPushWithAnUnconfirmedRetentionUsesNoAllowance`).
+
 A pause by a hypervisor stops both clocks. The copy is then trusted until the next poll, at most 5 s later.

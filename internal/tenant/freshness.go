@@ -10,7 +10,7 @@ import (
 )
 
 // IsCurrent reports whether lookups see every change that was committed more than PropagationTime ago. Damaged settings
-// cannot change, so the copy from before the damage counts as current.
+// cannot change, so a copy of their newest version stays current.
 func (r *Registry) IsCurrent() bool {
 	refreshTime := r.refreshTime.Load()
 	// Only the wall clock counts a suspension of the machine.
@@ -25,8 +25,16 @@ func (r *Registry) EnsureCurrent(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, PropagationTime)
 	defer cancel()
-	if err := r.Refresh(ctx); err != nil && !errors.Is(err, document.ErrDamaged) {
+	if err := r.Refresh(ctx); err != nil && !r.IsCurrent() {
 		return status.Errorf(status.Unavailable, "the request has timestamps before the retention, which this node cannot confirm: %w", err)
 	}
 	return nil
+}
+
+// hasNewestVersion reports whether neither the root nor the version marker, unless it is damaged, is newer than r.content.
+func (r *Registry) hasNewestVersion(ctx context.Context) bool {
+	marker, markerErr := r.readMarker(ctx)
+	stored, rootErr := r.root.Read(ctx, document.Snapshot[root]{})
+	hasAnswered := func(err error) bool { return err == nil || errors.Is(err, document.ErrDamaged) }
+	return hasAnswered(markerErr) && hasAnswered(rootErr) && max(marker.RootVersion, stored.Version) <= r.GetVersion()
 }

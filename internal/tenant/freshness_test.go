@@ -40,3 +40,18 @@ func TestNodeKeepsItsCopyOfDamagedSettings(t *testing.T) {
 		requireNoError(t, store.EnsureCurrent(t.Context()))
 	})
 }
+
+func TestDamagedSettingsDoNotConfirmAnOlderCopy(t *testing.T) {
+	for _, damaged := range []string{"root", "page"} {
+		synctest.Test(t, func(t *testing.T) {
+			objects := buckettest.NewMemory()
+			store, other := newTestStore(t, objects, ""), NewRegistry(objects)
+			requireNoError(t, store.Start(t.Context(), AuthToken))
+			requireNoError(t, setOverrides(t, other, "acme", Overrides{Retention: Duration(365 * 24 * time.Hour)}))
+			key := map[string]string{"root": rootKey, "page": getPageKey(other, getPageIndex("acme"))}[damaged]
+			requireNoError(t, objects.Delete(t.Context(), key))
+			time.Sleep(PropagationTime)
+			requireError(t, store.EnsureCurrent(t.Context()), status.Unavailable, key)
+		})
+	}
+}

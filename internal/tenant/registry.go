@@ -35,7 +35,7 @@ type Registry struct {
 	marker document.Document[versionMarker]
 	// content is the newest version that was read or written.
 	content atomic.Pointer[registryContent]
-	// refreshTime is the start of the last Refresh that has read the settings, or found them damaged.
+	// refreshTime is the start of the last Refresh that has read the settings, or found no newer ones than content.
 	refreshTime atomic.Pointer[time.Time]
 	// updateLock keeps the updates of one process from conflicting with each other.
 	updateLock *semaphore.Weighted
@@ -70,7 +70,7 @@ func (r *Registry) Refresh(ctx context.Context) error {
 	if err == nil {
 		r.advanceContent(content)
 	}
-	if err == nil || errors.Is(err, document.ErrDamaged) {
+	if err == nil || errors.Is(err, document.ErrDamaged) && r.hasNewestVersion(ctx) {
 		r.refreshTime.Store(&startTime)
 	}
 	return err

@@ -45,6 +45,9 @@ func (d *Distributor) process(ctx context.Context, j *pushJob) (_ push.Rejection
 	d.metrics.acceptedEntries.Add(float64(encoded.entryCount))
 	if encoded.hasExpiredEntries {
 		if err := d.confirmRetention(ctx, j); err != nil {
+			// The resend is charged instead. The stored copy counts against the baseline, since it takes disk space.
+			d.refund(j)
+			d.offerBytes(j.state, j.admittedBytes)
 			return push.Rejection{}, err
 		}
 	}

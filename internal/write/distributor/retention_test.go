@@ -5,11 +5,28 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"ringlog/internal/status"
 )
+
+func TestPushWithAnUnconfirmedRetentionUsesNoAllowance(t *testing.T) {
+	c := startCluster(t, 3)
+	c.limits.BaselineBytesPerSecond = 1
+	node := c.getMembers()[0]
+	node.config.EnsureCurrentLimits = func(context.Context) error { return errors.New("outage") }
+	body := fmt.Appendf(nil, `{"streams":[{"stream":{"app":"a"},"values":[["1000000000000000000","old"],["%d","%s"]]}]}`,
+		time.Now().UnixNano(), strings.Repeat("x", 500_000))
+	for range 20 {
+		_, err := node.Push(t.Context(), newRequest(body))
+		checkCode(t, status.Unavailable, err)
+	}
+	// The copies still take disk space, so they count against the baseline.
+	stored := c.getStored()
+	checkEqual(t, true, stored[len(stored)-1].IsAboveBaseline)
+}
 
 func TestOutdatedRetentionRejectsNoLinePermanently(t *testing.T) {
 	c := startCluster(t, 3)
