@@ -1,12 +1,15 @@
 package worker
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
 	"fmt"
 
 	"ringlog/internal/block"
 	"ringlog/internal/catalog"
 	"ringlog/internal/memory"
+	"ringlog/internal/model"
 	"ringlog/internal/query/wire"
 )
 
@@ -29,7 +32,7 @@ const (
 	ordinaryBlockKeyBytes = 1 << 10
 )
 
-// IndexVisitor receives the index of t.Sections[position]. To keep blocks of index it calls Task.RetainBlocks, and to keep
+// IndexVisitor receives the index of t.Sections[position]. To keep blocks of index it calls ShortenKeys, and to keep
 // index itself Task.TryRetainIndex.
 type IndexVisitor func(position int, index *block.Index) error
 
@@ -180,9 +183,27 @@ func (t *Task) TryRetainIndex(index *block.Index) bool {
 	return true
 }
 
-// RetainBlocks accounts for keeping blocks of index after its visit. They refer to the keys of all its blocks.
-func (t *Task) RetainBlocks(index *block.Index) error {
-	t.retainedIndexBytes += sumExcessKeyBytes(index)
+// retainBlocks accounts for keeping blocks, which are copies of those of index, after its visit. If index has long keys, it
+// replaces those of blocks with equal ones from keysByDigest, so that the task holds each distinct key once, and no other key.
+func (t *Task) retainBlocks(index *block.Index, blocks []block.Info, keysByDigest map[[sha256.Size]byte]model.StreamKey) error {
+	excessBytes := sumExcessKeyBytes(index)
+	if excessBytes == 0 {
+		return nil
+	}
+	var addedBytes int64
+	internKey := func(key model.StreamKey) model.StreamKey {
+		digest := sha256.Sum256(key)
+		if _, isInterned := keysByDigest[digest]; !isInterned {
+			keysByDigest[digest] = bytes.Clone(key)
+			addedBytes += int64(len(key))
+		}
+		return keysByDigest[digest]
+	}
+	for position := range blocks {
+		info := &blocks[position]
+		info.FirstKey, info.LastKey = internKey(info.FirstKey), internKey(info.LastKey)
+	}
+	t.retainedIndexBytes += min(addedBytes, excessBytes)
 	return wire.CheckResultSize(t.worker.config.Memory, t.retainedIndexBytes)
 }
 
@@ -193,7 +214,10 @@ func sumExcessKeyBytes(index *block.Index) int64 {
 
 // SelectBlocks returns, for each of t.Sections, the blocks that may have an entry that options select, in their order.
 func (t *Task) SelectBlocks(ctx context.Context, options block.ScanOptions) ([][]block.Ref, error) {
-	return t.selectBlocks(ctx, options, func(index *block.Index, _ []block.Info) error { return t.RetainBlocks(index) })
+	keysByDigest := map[[sha256.Size]byte]model.StreamKey{}
+	return t.selectBlocks(ctx, options, func(index *block.Index, blocks []block.Info) error {
+		return t.retainBlocks(index, blocks, keysByDigest)
+	})
 }
 
 // SelectBlocksToScan is SelectBlocks, with ShortenKeys. The result suits a block.Scanner, and not block.Merge.
@@ -205,7 +229,7 @@ func (t *Task) SelectBlocksToScan(ctx context.Context, options block.ScanOptions
 }
 
 // ShortenKeys replaces the keys of blocks, which are copies of those of index, with short bounds if index has long keys. They
-// then need no RetainBlocks.
+// then need no retainBlocks.
 func ShortenKeys(index *block.Index, blocks []block.Info) {
 	if sumExcessKeyBytes(index) == 0 {
 		return
