@@ -8,6 +8,9 @@ took it for unreachable and marked its replica lost, together with the dead ones
 
 **Cause.** Both commands used the poll to decide whether a node runs.
 
-**Fix.** They also send the health request, which such a node answers. A node that accepts no connection at all still counts as unreachable.
+**Fix.** They also send the health request, which such a node answers.
 
-**Tests.** `TestRunningNodeThatRefusesPollsIsNotDeclaredLost`.
+**What remains (open).** A node with an inbound block accepts no connection, so it still counts as unreachable. An independent tester (a model), on
+this fix, declared such a node lost in 2 of 2 runs. No fix was tried.
+
+**Tests.** `TestRunningNodeThatRefusesPollsIsNotDeclaredLost`. `TestRunningNodeThatAcceptsNoConnectionIsNotDeclaredLost` is expected to fail.

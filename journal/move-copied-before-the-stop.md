@@ -15,6 +15,7 @@ exits unless the ledgers list them. `State.Published` could not serve, since it 
 settings is not detected. If a ledger and its marker were both lost and rebuilt, and the partition has published nothing since, a
 `rebind` is followed by a wrong refusal; the nodes then need empty directories.
 
-**Test.** `TestMoveWhoseCopyEndedBeforeAPublicationIsRefused` in `test`.
+**Test.** `TestMoveWhoseCopyEndedBeforeAPublicationIsRefused` in `test`. `TestMoveWhoseCopyLacksAChangeOfTheSettingsIsRefused`, in which a
+revoked token returns, and `TestMoveAfterTheRebuildOfALostLedgerIsAccepted` in `internal/node` are expected to fail. No fix of either was tried.
 
 **Cost.** A state file has one more optional key. The first start after a `rebind` reads the ledgers of the node's partitions.

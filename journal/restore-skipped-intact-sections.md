@@ -7,8 +7,12 @@ The lines of the other tenants were missing after the restore.
 
 **Cause.** A corrupt object stayed in its ledger, so nothing published it.
 
-**Fix.** The restore defers its intact sections. The corrupt section is still assumed to be published, and the command names the object.
+**Fix.** The restore defers its intact sections.
+
+**What remains (open).** The corrupt section is still assumed to be published. The command names the object, but the tenant's queries
+succeed without those lines. No fix was tried.
 
 **Test.** `TestCopyKeepsTheIntactSectionsOfACorruptObjectInANewerLedger` in `internal/storage/compactor`.
+`TestCorruptSectionInANewerLedgerFailsTheQueriesOfItsTenant` is expected to fail.
 
 **Cost.** Those tenants get 503 until the nodes have published the sections.

@@ -8,7 +8,7 @@ an equally old ring gets their two votes and acknowledges a push. Queries read o
 **Cause.** A declaration takes effect on a node only once that node reads it.
 
 **What is fixed.** Once the survivor hears from either replica, [queries wait for its copy](survivor-read-before-its-copy.md).
-`declare-lost` also [refuses a node with a one-way block](declare-lost-marked-a-running-node.md).
+`declare-lost` also [refuses a node with an outbound block](declare-lost-marked-a-running-node.md).
 
 **Why the rest has no fix.** Take a network that separates the writer and two replicas from the bucket and the third replica. The three
 see the same messages whether or not an operator has declared anything. Without a declaration, this is an outage of the bucket and of one node,

@@ -14,6 +14,7 @@ import (
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/buckettest"
+	"ringlog/internal/knownbug"
 	"ringlog/internal/model"
 	"ringlog/internal/replica"
 	"ringlog/internal/ring"
@@ -39,6 +40,8 @@ type testNode struct {
 	node ring.Node
 	// stop shuts the node down, and returns when it has stopped.
 	stop func()
+	// closeServer ends the inbound connections. The node keeps its client and the bucket.
+	closeServer func()
 	// isBucketCut makes the node's writes fail, so that stop cannot release the lease.
 	isBucketCut atomic.Bool
 	// hasFault makes the node refuse polls, as during a one-way block.
@@ -95,6 +98,7 @@ func (c *testCluster) startNode(index int) *testNode {
 			c.t.Error(err)
 		}
 	})
+	n.closeServer = server.Close
 	n.stop = func() {
 		cancel()
 		server.Close()
@@ -257,6 +261,21 @@ func TestRunningNodeThatRefusesPollsIsNotDeclaredLost(t *testing.T) {
 		}
 	}
 	assertCode(t, holder.DeclareLost(t.Context(), faulty.node.ID), status.Conflict)
+}
+
+func TestRunningNodeThatAcceptsNoConnectionIsNotDeclaredLost(t *testing.T) {
+	c, nodes := startCluster(t, 3, controller.Config{ExpectedNodeCount: 3})
+	holder, others := c.splitByController(nodes)
+	blocked := others[0]
+	blocked.closeServer()
+	knownbug.Expect(t, "declare-lost accepts a running node with an inbound block", func() error {
+		err := holder.DeclareLost(t.Context(), blocked.node.ID)
+		if err == nil {
+			return fmt.Errorf("the running node %s was declared lost", blocked.node.ID)
+		}
+		assertCode(t, err, status.Conflict)
+		return nil
+	})
 }
 
 // A write of the ring takes three requests, so it may take longer than the 5 s of one.

@@ -258,6 +258,25 @@ func TestCopyKeepsTheIntactSectionsOfACorruptObjectInANewerLedger(t *testing.T) 
 	})
 }
 
+func TestCorruptSectionInANewerLedgerFailsTheQueriesOfItsTenant(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		requireNoError(t, f.flusher.Publish(t.Context(), f.flushTenants(1, 2)))
+		object := f.flushTenants(1, 2)[0]
+		requireNoError(t, f.flusher.store.MarkPublished(t.Context(), 1, model.NewIDSet(object.ID)))
+		f.corruptObject(catalog.Level0Key(1, object.ID), object.Sections[0].Offset+40)
+		f.completeCopyAndPublish()
+		knownbug.Expect(t, "A restore can omit the lines of a corrupt object", func() error {
+			if _, err := f.newCompactor().store.GetManifest(t.Context(), damagedTenant, nil); err != nil {
+				return nil
+			}
+			if actualCount, expectedCount := len(f.readEntries(damagedTenant)), len(f.entries[damagedTenant]); actualCount < expectedCount {
+				return fmt.Errorf("%s can be queried, and has %d of %d entries", damagedTenant, actualCount, expectedCount)
+			}
+			return nil
+		})
+	})
+}
+
 func TestRepeatedBackupRestoresNoExpiredEntry(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		object := f.flushTenants(1, 1)[0]

@@ -87,6 +87,32 @@ func TestVerificationWithoutReplicasDetectsAMissingLevel0Object(t *testing.T) {
 	})
 }
 
+func TestVerificationWithoutReplicasReportsAMissingObjectAfterTheRebuildOfItsMarker(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		objects := f.flushTenants(3, 1)
+		key := catalog.Level0Key(1, objects[1].ID)
+		requireNoError(t, f.bucket.Delete(t.Context(), key))
+		isReported := func() bool { return strings.Contains(strings.Join(f.verifyBucket().Problems, "\n"), key) }
+		publishAndRequireReport := func() {
+			t.Helper()
+			requireErrorNaming(t, f.flusher.Publish(t.Context(), objects), key)
+			if !isReported() {
+				t.Fatalf("verification does not name %s after a failed publication", key)
+			}
+		}
+		publishAndRequireReport()
+		f.corruptObject("versions/ledgers/1", 5)
+		requireNoError(t, f.flusher.Rebuild(t.Context(), "ledgers/1"))
+		knownbug.Expect(t, "verify --bucket misses some lost objects", func() error {
+			if !isReported() {
+				return errors.New("verification no longer names " + key)
+			}
+			return nil
+		})
+		publishAndRequireReport()
+	})
+}
+
 func TestVerificationWithoutReplicasReportsAnObjectThatAPublicationHasMissed(t *testing.T) {
 	for _, repair := range []string{"restore", "abandon"} {
 		for kind, firstSequence := range map[string]uint64{"shared": 1000, "large": model.LargeTenantSequence} {

@@ -1,0 +1,142 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http/httptest"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"ringlog/internal/bench/objstore"
+	"ringlog/internal/bucket"
+	"ringlog/internal/bucket/identity"
+	"ringlog/internal/catalog"
+	"ringlog/internal/knownbug"
+	"ringlog/internal/localcluster/clustertest"
+	"ringlog/internal/model"
+	"ringlog/internal/replica"
+	"ringlog/internal/ring"
+	"ringlog/internal/tenant"
+	"ringlog/internal/vfs"
+	"ringlog/internal/wait/waittest"
+	"ringlog/internal/write/ingester"
+)
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+type servedBucket struct {
+	*bucket.Client
+	config bucket.Config
+}
+
+func startBucket(t *testing.T) servedBucket {
+	credentialsFile := filepath.Join(t.TempDir(), "credentials")
+	handler := requireResult(objstore.Open(objstore.Config{
+		DataDirectory: t.TempDir(), BucketName: "logs", KeyPair: requireResult(objstore.LoadOrCreateKeyPair(credentialsFile)),
+	}))
+	server := httptest.NewServer(handler)
+	t.Cleanup(func() {
+		server.Close()
+		requireNoError(t, handler.Close())
+	})
+	config := bucket.Config{URL: bucket.FormatURL("logs", server.URL), CredentialsFile: credentialsFile}
+	return servedBucket{requireResult(bucket.Open(config)), config}
+}
+
+// runUntilAccepted runs a node until directory records the authority of store, or returns the error of an earlier exit.
+func runUntilAccepted(t *testing.T, store servedBucket, directory string) (exitError error) {
+	ctx, cancel := context.WithCancel(t.Context())
+	expectedName := requireResult(identity.Load(ctx, store.Client, "")).GetRPCName()
+	config := Config{
+		NodeID: "moved", Zone: "zone", Roles: ring.AllRoles, DataDirectory: directory,
+		HTTPAddress: clustertest.FindFreeAddress(t), RPCAddress: clustertest.FindFreeAddress(t),
+		BucketURL: store.config.URL, BucketCredentialsFile: store.config.CredentialsFile, IsLocalCluster: true,
+		MemoryLimit: 4 << 30, Logger: slog.New(slog.DiscardHandler),
+	}
+	exit := make(chan error, 1)
+	go func() {
+		exit <- Run(ctx, config)
+		close(exit)
+	}()
+	defer func() {
+		cancel()
+		<-exit
+	}()
+	waittest.WaitUntil(t, time.Minute, "the node accepts the bucket or exits", func() bool {
+		select {
+		case exitError = <-exit:
+			return true
+		default:
+			recorded, err := ingester.ReadDiskIdentity(directory)
+			return err == nil && recorded.RPCName == expectedName
+		}
+	})
+	return exitError
+}
+
+func TestMoveWhoseCopyLacksAChangeOfTheSettingsIsRefused(t *testing.T) {
+	ctx, directory := t.Context(), t.TempDir()
+	original, moved := startBucket(t), startBucket(t)
+	clusterID := requireResult(identity.Load(ctx, original.Client, "")).ID
+	copyObjects := func(isSettingsPass bool) {
+		requireNoError(t, original.List(ctx, "", func(info bucket.ObjectInfo) error {
+			if strings.Contains(info.Key, "settings") != isSettingsPass {
+				return nil
+			}
+			data, _, err := original.Get(ctx, info.Key, "")
+			if errors.Is(err, bucket.ErrNotFound) {
+				return nil // A request of the stopped node has deleted its probe.
+			}
+			return errors.Join(err, moved.Put(ctx, info.Key, data))
+		}))
+	}
+	registry := tenant.NewRegistry(original.Client)
+	token, _, err := registry.CreateToken(ctx, "acme", []tenant.Scope{tenant.ScopeRead}, "")
+	requireNoError(t, err)
+	copyObjects(true)
+	requireNoError(t, registry.RevokeToken(ctx, token.ID))
+	requireNoError(t, runUntilAccepted(t, original, directory))
+	copyObjects(false)
+	requireNoError(t, identity.Rebind(ctx, moved.Client, clusterID))
+
+	knownbug.Expect(t, "A move can undo a change of the settings", func() error {
+		if runUntilAccepted(t, moved, directory) == nil && len(requireResult(tenant.NewRegistry(moved.Client).ListTokens(ctx))) > 0 {
+			return fmt.Errorf("the node accepted a bucket that has the revoked token %s", token.ID)
+		}
+		return nil
+	})
+}
+
+func TestMoveAfterTheRebuildOfALostLedgerIsAccepted(t *testing.T) {
+	ctx, directory, store := t.Context(), t.TempDir(), startBucket(t)
+	published := model.NewIDSet(model.ID{Sequence: 1})
+	ledgers := catalog.NewStore(catalog.Config{Bucket: store.Client})
+	requireNoError(t, ledgers.MarkPublished(ctx, 1, published))
+	disk := requireResult(ingester.OpenDisk(directory))
+	defer disk.Close()
+	stateFile := requireResult(cbor.Marshal(map[string]any{"Partition": 1, "State": replica.State{LastPublishedNotices: published}}))
+	requireNoError(t, vfs.OS{}.MakeDirectory(filepath.Join(directory, "replicas")))
+	requireNoError(t, vfs.WriteChecked(vfs.OS{}, filepath.Join(directory, "replicas", "1.state"), 1, stateFile))
+	checkMove := func() error { return new(node).checkMoveIsComplete(ctx, &services{bucket: store.Client, disk: disk}) }
+	requireNoError(t, checkMove())
+
+	requireNoError(t, errors.Join(store.Delete(ctx, "ledgers/1"), store.Delete(ctx, "versions/ledgers/1"), ledgers.RebuildLedger(ctx, 1)))
+	knownbug.Expect(t, "A rebuilt ledger can look like an incomplete move", func() error {
+		err := checkMove()
+		if !errors.Is(err, errIDConflict) {
+			requireNoError(t, err)
+		}
+		return err
+	})
+}
