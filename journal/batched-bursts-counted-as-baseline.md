@@ -21,5 +21,5 @@ them as the bursts began. The size of a tenant's first compressed push is unknow
 
 **A fault of the fix**, found by an independent tester (a model) of that change. The size of a refused push is estimated by the
 compression ratio of the last one. After a push in gzip, a refused uncompressed one counted 42 times, and the deeper deficit kept the
-tenant above its baseline for minutes. The ratio now applies only to the same format and encoding
+tenant above its baseline for minutes. The ratio now applies only to the same format and encoding, and up to the size of that push
 (`TestCompressionRatioAppliesOnlyToBodiesOfTheSameEncoding`).

@@ -17,3 +17,6 @@ was interrupted too.
 **Faults of the first fix**, found by an independent tester (a model) of that change. After Ctrl-C, `cat FILE | ringlog push` stored the
 line in which `cat` was killed; the end of the input after a signal now counts as a read error, which discards an unfinished line. With
 `2>&1 | tee`, the notice of the drain ended the command by SIGPIPE, which it now ignores (`TestDrainSurvivesAClosedStandardError`).
+
+A second tester saw the end of the input arrive before the signal in 22 of 80 runs, and complete lines that end in CR discarded. Only an
+end within a line now counts as an error, and it waits 100 ms for the signal (`TestEndOfAPipeWithinALineWaitsForASignal`).

@@ -171,10 +171,11 @@ func pushFile(command *cobra.Command, server *client.Client, path string, encodi
 	}
 	report.hasStatusLine = isTerminal(report.progress) && !isTerminal(input)
 	pushLines := func(ctx context.Context) error {
-		return server.PushLines(ctx, textinput.ReadLines(interruptedReader{command.Context(), input}, encoding), labels, report)
+		return server.PushLines(ctx, textinput.ReadLines(input, encoding), labels, report)
 	}
 	var err error
 	if isPipe(input) {
+		input = &interruptedReader{ctx: command.Context(), reader: input}
 		err = runUntilDrained(command.Context(), report.progress, pushLines)
 	} else {
 		err = pushLines(command.Context())

@@ -25,16 +25,23 @@ func isPipe(input io.Reader) bool {
 	return err == nil && info.Mode()&(os.ModeNamedPipe|os.ModeSocket) != 0
 }
 
-// interruptedReader returns the cause of ctx instead of an EOF that follows its end. The writer may have been killed within a
-// line, and a line that ends in an error is not pushed.
+// signalDelay is how long after the writer's exit a signal to the whole pipeline may reach this process.
+const signalDelay = 100 * time.Millisecond
+
+// interruptedReader returns the cause of ctx instead of an EOF within a line, if a signal has ended ctx. The writer may have been
+// killed there, and a line that ends in an error is not pushed.
 type interruptedReader struct {
-	ctx    context.Context
-	reader io.Reader
+	ctx          context.Context
+	reader       io.Reader
+	isWithinLine bool
 }
 
-func (r interruptedReader) Read(buffer []byte) (int, error) {
+func (r *interruptedReader) Read(buffer []byte) (int, error) {
 	count, err := r.reader.Read(buffer)
-	if errors.Is(err, io.EOF) && r.ctx.Err() != nil {
+	if count > 0 {
+		r.isWithinLine = buffer[count-1] != '\n' && buffer[count-1] != '\r'
+	}
+	if errors.Is(err, io.EOF) && r.isWithinLine && !wait.Sleep(r.ctx, signalDelay) {
 		err = context.Cause(r.ctx)
 	}
 	return count, err

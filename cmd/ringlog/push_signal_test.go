@@ -94,3 +94,19 @@ func (w notifyingWriter) Write(data []byte) (int, error) {
 	defer close(w.written)
 	return w.Writer.Write(data)
 }
+
+func TestEndOfAPipeWithinALineWaitsForASignal(t *testing.T) {
+	for _, test := range []struct {
+		input         string
+		signalDelay   time.Duration
+		isInterrupted bool
+	}{{"a\nb", time.Millisecond, true}, {"a\nb", time.Hour, false}, {"a\n", 0, false}, {"a\rb\r", 0, false}} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), test.signalDelay)
+			defer cancel()
+			if _, err := io.ReadAll(&interruptedReader{ctx: ctx, reader: strings.NewReader(test.input)}); (err != nil) != test.isInterrupted {
+				t.Errorf("%+v: the error is %v", test, err)
+			}
+		})
+	}
+}

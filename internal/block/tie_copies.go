@@ -2,10 +2,9 @@ package block
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"encoding/binary"
 	"slices"
-
-	"github.com/zeebo/xxh3"
 
 	"ringlog/internal/model"
 )
@@ -16,6 +15,9 @@ const (
 	keptEntriesPerAttempt = 16
 	maxEvictableEntries   = 1 << 16
 )
+
+// tieDigest is the first 128 bits of a SHA-256 digest, or a sum of such.
+type tieDigest struct{ high, low uint64 }
 
 // tieOrigin describes the entries of one origin at the current stream and timestamp.
 type tieOrigin struct {
@@ -30,14 +32,14 @@ type tieOrigin struct {
 	// as for the origin 0, or if a source has only a part of a push. Then entries describes each, or is nil if not loaded.
 	summary            tieAttempt
 	hasUnequalAttempts bool
-	entries            map[xxh3.Uint128]tieCopies
+	entries            map[tieDigest]tieCopies
 }
 
 // tieAttempt summarizes the entries of one cursor, arrival and origin.
 type tieAttempt struct {
 	arrival, lastArrival int64
 	// identitySum is the sum of the entries' hashes. positionSum weights each hash by the entry's position.
-	identitySum xxh3.Uint128
+	identitySum tieDigest
 	positionSum uint64
 }
 
@@ -52,11 +54,12 @@ func (c *tieCopies) compareEntry(entry *model.Entry) int {
 }
 
 // hashTieIdentity returns a value that only the copies among the entries of one stream, timestamp and origin share.
-func (it *Iterator) hashTieIdentity(entry *model.Entry) xxh3.Uint128 {
+func (it *Iterator) hashTieIdentity(entry *model.Entry) tieDigest {
 	data := binary.LittleEndian.AppendUint32(it.tieIdentity[:0], entry.Occurrence)
 	data = binary.LittleEndian.AppendUint32(data, uint32(len(entry.Line)))
 	it.tieIdentity = append(append(data, entry.Line...), entry.Metadata...)
-	return xxh3.Hash128(it.tieIdentity)
+	digest := sha256.Sum256(it.tieIdentity)
+	return tieDigest{binary.LittleEndian.Uint64(digest[:]), binary.LittleEndian.Uint64(digest[8:])}
 }
 
 func (o *tieOrigin) addAttempt(attempt tieAttempt) {
@@ -96,9 +99,9 @@ func (it *Iterator) compareAttempts(origins map[uint64]*tieOrigin) error {
 			lastCursor, lastOrigin, attempt = c, origin, tieAttempt{arrival: entry.Arrival, lastArrival: entry.GetLastArrival()}
 		}
 		hash := it.hashTieIdentity(entry)
-		attempt.identitySum.Hi += hash.Hi
-		attempt.identitySum.Lo += hash.Lo
-		attempt.positionSum += hash.Lo * uint64(entry.Position)
+		attempt.identitySum.high += hash.high
+		attempt.identitySum.low += hash.low
+		attempt.positionSum += hash.low * uint64(entry.Position)
 		if entry.GetLastArrival() != attempt.lastArrival {
 			origin.hasUnequalAttempts = true
 		}
@@ -119,7 +122,7 @@ func (it *Iterator) loadTieEntries(origins map[uint64]*tieOrigin) error {
 	for value, origin := range origins {
 		isNeeded[origin] = true
 		if origin.hasUnequalAttempts && origin.entries == nil {
-			missing[value], origin.entries = origin, map[xxh3.Uint128]tieCopies{}
+			missing[value], origin.entries = origin, map[tieDigest]tieCopies{}
 		}
 	}
 	if len(missing) > 0 && history.evictableEntryCount > maxEvictableEntries {

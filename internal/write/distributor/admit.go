@@ -68,7 +68,8 @@ func (j *pushJob) estimateRawBytes() int64 {
 	if j.state.expansion.bodyType != j.getBodyType() {
 		return j.bodyBytes
 	}
-	return int64(float64(j.bodyBytes) * j.state.expansion.ratio)
+	// A larger body may come from another client, with a far lower ratio.
+	return min(int64(float64(j.bodyBytes)*j.state.expansion.ratio), max(j.bodyBytes, j.state.expansion.rawBytes))
 }
 
 type bodyType struct {
@@ -80,13 +81,14 @@ type bodyType struct {
 type expansion struct {
 	bodyType bodyType
 	ratio    float64
+	rawBytes int64
 }
 
 func (j *pushJob) getBodyType() bodyType { return bodyType{j.request.Format, j.request.Encoding} }
 
 // recordExpansion requires j.state.mutex.
 func (j *pushJob) recordExpansion(rawBytes int64) {
-	j.state.expansion = expansion{j.getBodyType(), float64(rawBytes) / float64(j.bodyBytes)}
+	j.state.expansion = expansion{j.getBodyType(), float64(rawBytes) / float64(j.bodyBytes), rawBytes}
 }
 
 // routeInWindow is route within the node's flow control.

@@ -28,4 +28,7 @@ func TestCompressionRatioAppliesOnlyToBodiesOfTheSameEncoding(t *testing.T) {
 		t.Errorf("the estimate for the same body is %d bytes, expected 100,000", actual)
 	}
 	checkEqual(t, request.ContentLength, estimateRawBytes(newRequest(nil).Encoding))
+	// A larger body may have a far lower ratio.
+	request.ContentLength *= 50
+	checkEqual(t, int64(100_000), estimateRawBytes(push.Gzip))
 }
