@@ -1,7 +1,7 @@
 # What the correctness fixes cost
 
 `7bdbd10` against `c8d1501`, alternately on an idle virtual machine with 32 AMD EPYC cores, three runs each. Figures are medians, with
-ranges. The fixes after `c8d1501` were not measured. Each fix's own file has its cost in availability and in requests to the bucket.
+ranges. Each fix's own file has its cost in availability and in requests to the bucket.
 
 ```sh
 ringlog-bench --workload varied-mixed --lines 2000000 --suite
@@ -22,3 +22,22 @@ ringlog-bench --workload test-scale --rate 20000 --nodes 12 --objstore-latency 2
 
 The medians of ingestion are 1.5% and 5% lower, and that of the slowest search is 25% higher. Each lies within the range of `7bdbd10`, so
 three runs do not show a difference.
+
+## After the later fixes
+
+The same commands and method. The first run is of `d3a82a8`, and the burst of `823e49e`.
+
+| Run | Figure | `7bdbd10` | With the fixes |
+| --- | --- | --- | --- |
+| First | Lines per CPU-second | 39,301 (39,155–40,968) | 39,040 (38,060–39,833) |
+| | Push p99 | 12.2 ms (11.7–13.0) | 13.2 ms (12.7–14.9) |
+| | Stored bytes per line | 74.7 | 74.8 |
+| | CPU ms of warm searches on compacted data, as above | 32, 112, 109, 246, 10, 19 | 34, 109, 110, 233, 10, 20 |
+| Burst | Lines per CPU-second | 9,195 (8,506–11,071) | 9,716 (8,363–9,811) |
+| | Push p99 in the burst | 15.2 ms (12.0–15.8) | 13.0 ms (12.0–15.5) |
+| | p99 of the slowest incident search | 143 ms (107–211) | 208 ms (179–275) |
+| | Refused pushes; wrong answers | 0; 0 | 0; 0 |
+| | Duration of the whole run, with its verification | 107 s (103–113) | 120 s (111–123) |
+
+The ranges overlap, but the slowest search, which is the maximum of about 390, has had the higher median in both comparisons. The cause of
+the longer run was not examined. Neither benchmark isolates `/index/stats` or `/index/volume`, which are much slower on data that is not compacted.

@@ -112,3 +112,12 @@ No other line was lost, repeated, altered or misordered, no count left its bound
 One package test is looser, because of a new rule. The test of concurrent publishers collects garbage first, since a failed commit may no longer delete its uploads.
 
 **Not covered:** wrong clocks, power loss, token authentication, more than 10 nodes, and latency, including P5 and I9.
+
+## A recorded run against every promise
+
+An independent tester (a model) recorded five nodes in token mode under kills, pauses, network cuts, power losses, disk faults, wrong clocks
+and bucket faults, with resends, pushes of 30 MB, resumed tails, and changing tokens and retentions. Separate scenarios covered isolation
+and the operator's tools. At `b5b0a2e`, 299 faults lost no line, and showed three bugs: an [outdated retention](outdated-retention-hid-lines.md),
+[batched bursts](batched-bursts-counted-as-baseline.md) and [a panic](second-scan-of-a-missing-record-panicked.md). At `823e49e`, one run passed
+all 31,619 checks, of 122 promises. Those of the API and the command line are mostly spot checks without faults. Eleven promises were not
+checked, among them those on scale, deployment and the browser.

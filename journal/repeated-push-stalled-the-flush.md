@@ -14,6 +14,6 @@ and searches share this merge. With 1,500 copies, `admin flush` and the stop eac
 **Tests.** `TestMergeOfManyCopiesOnOneTimestampOpensEachBlockABoundedNumberOfTimes` has equal, alternating and partly overlapping pushes.
 `TestFilteredMergeOfManyTiesEqualsReference` and `TestMergeRemovesACopyWithTheSameArrivalAndAnotherPosition` check the results.
 
-**Cost.** Among over 4 MiB on one stream and timestamp, a copy in another batch is recognized by a 128-bit hash instead of its bytes. An origin with unequal
+**Cost.** Among over 4 MiB on one stream and timestamp, a copy in another batch is recognized by 128 bits of its SHA-256 digest instead of its bytes. An origin with unequal
 attempts holds 40 bytes and a map's overhead for each distinct entry. Beyond 65,536 entries, large tables are evicted, so large pushes
 that alternate, and of which some source has only a part, can be read repeatedly.

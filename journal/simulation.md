@@ -77,3 +77,5 @@ publications beside it.
 ## 20,000 seeds with the restored faults
 
 At `b9e7483`, seeds 300000 to 319999 pass, except 300240. The product was wrong: [a survivor was read before its copy](survivor-read-before-its-copy.md).
+
+After that fix, seeds 500000 to 599999 pass: 20,000 each at `02b4d84`, `d68ead7`, `3d9b9d2`, `9ab2204` and `519e3fc`.
