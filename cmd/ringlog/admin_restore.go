@@ -107,7 +107,8 @@ func restoreBucket(command *cobra.Command, store *bucket.Client, isForced bool) 
 			if catalog.IsLevel0Key(key) {
 				command.PrintErrf("Object %s is corrupt; copy it again if you can. Once the nodes run, 'ringlog admin verify' shows whether they need it.\n", key)
 			} else {
-				command.PrintErrf("Object %s is corrupt, and no manifest lists it. If the copy's manifest is outdated, its lines may be missing.\n", key)
+				command.PrintErrf("Object %s is corrupt, and no manifest lists it. If the copy's manifest is outdated, its lines may be missing. "+
+					"Copy it again if you can, and repeat this command before any node starts.\n", key)
 			}
 		}
 		return ring.Reset(ctx, store, clusterID)

@@ -15,7 +15,7 @@ import (
 // listed: those that it does not list, and whose epoch it has not closed. Replaced and uncommitted objects are among them,
 // and only add duplicates. It then closes their epochs, so that a second call copies nothing.
 //
-// It skips corrupt objects, and returns their keys.
+// It skips corrupt objects, and returns their keys. It then closes no epoch, so that a call after their repair adopts them.
 func (s *Store) AdoptUnlistedObjects(ctx context.Context, tenant string, copyObject ObjectCopier) (corruptKeys []string, err error) {
 	manifest, err := s.ReadManifest(ctx, tenant)
 	if err != nil {
@@ -56,8 +56,9 @@ func (s *Store) AdoptUnlistedObjects(ctx context.Context, tenant string, copyObj
 		// Garbage collection deletes the replaced pages.
 		_, err = transaction.Commit(ctx, Change{Add: added})
 	}
-	if err == nil {
+	corruptKeys = slices.Concat(corrupt...)
+	if err == nil && len(corruptKeys) == 0 {
 		_, err = manifest.raiseEpochs(ctx, nextEpoch, nextEpoch)
 	}
-	return slices.Concat(corrupt...), err
+	return corruptKeys, err
 }

@@ -1,12 +1,17 @@
 package compactor
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"path"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"ringlog/internal/bucket"
 	"ringlog/internal/catalog"
 	"ringlog/internal/knownbug"
 	"ringlog/internal/model"
@@ -300,5 +305,78 @@ func TestRepeatedBackupRestoresNoExpiredEntry(t *testing.T) {
 			}
 			return nil
 		})
+	})
+}
+
+// publishUnderOutdatedManifests publishes twice, and then restores the manifests and markers of the first publication.
+// It returns the keys of the data objects of the second.
+func (f *fixture) publishUnderOutdatedManifests() []string {
+	f.t.Helper()
+	requireNoError(f.t, f.flusher.Publish(f.t.Context(), f.flushTenants(2, 1)))
+	outdated := map[string][]byte{}
+	for _, key := range slices.Concat(f.listKeys("manifests/"), f.listKeys("versions/manifests/"), f.listKeys("tenants/")) {
+		outdated[key] = f.readObject(key)
+	}
+	requireNoError(f.t, f.flusher.Publish(f.t.Context(), f.flushTenants(2, 1)))
+	requireNoError(f.t, f.flusher.DeletePublishedLevel0(f.t.Context(), 0))
+	for key, data := range outdated {
+		requireNoError(f.t, f.bucket.Put(f.t.Context(), key, data))
+	}
+	return slices.DeleteFunc(f.listDataKeys(), func(key string) bool { return outdated[key] != nil })
+}
+
+func (f *fixture) listDataKeys() []string {
+	return slices.DeleteFunc(f.listKeys("tenants/"), func(key string) bool { return !strings.HasSuffix(key, ".data") })
+}
+
+func TestRepeatedRestoreAdoptsARepairedObject(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		repair := f.corruptObject(f.publishUnderOutdatedManifests()[0], 40)
+		for range 2 {
+			report, err := f.newCompactor().CompleteCopy(t.Context())
+			requireNoError(t, err)
+			if len(report.CorruptKeys) != 1 {
+				t.Fatalf("report is %+v, expected one corrupt key", report)
+			}
+		}
+		repair()
+		f.completeCopyAndPublish()
+		f.requireEntries(2)
+		requireNoError(t, f.flusher.CompactAll(t.Context(), 0))
+		f.requireEntries(1)
+	})
+}
+
+func TestFailedRestoresDoNotMultiplyTheCopies(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.publishUnderOutdatedManifests()
+		var uploadCounts []int
+		for range 3 {
+			initialCount := len(f.listDataKeys())
+			var hasUploaded atomic.Bool
+			f.bucket.SetHook(func(_ context.Context, operation bucket.Operation, key string, apply func() error) error {
+				if strings.HasPrefix(key, "manifests/") && operation != bucket.OperationGet && hasUploaded.Load() {
+					return errors.New("injected failure of the commit")
+				}
+				if operation == bucket.OperationPut && strings.HasSuffix(key, ".data") {
+					hasUploaded.Store(true)
+				}
+				return apply()
+			})
+			if _, err := f.newCompactor().CompleteCopy(t.Context()); err == nil {
+				t.Fatal("CompleteCopy succeeded, expected its commit to fail")
+			}
+			f.bucket.SetHook(nil)
+			uploadCounts = append(uploadCounts, len(f.listDataKeys())-initialCount)
+		}
+		knownbug.Expect(t, "Each failed restore can double the work of the next", func() error {
+			if uploadCounts[2] > uploadCounts[0] {
+				return fmt.Errorf("the attempts uploaded %v data objects", uploadCounts)
+			}
+			return nil
+		})
+		f.completeCopyAndPublish()
+		requireNoError(t, f.flusher.CompactAll(t.Context(), 0))
+		f.requireEntries(1)
 	})
 }
