@@ -68,7 +68,9 @@ func (n *node) checkMoveIsComplete(ctx context.Context, s *services) error {
 		}
 		for id := range notices.Subtract(ledger).All() {
 			return fmt.Errorf("%w: data directory %s records the publication of object %s, which this bucket lacks, so it was copied before "+
-				"the node stopped; stop all nodes, copy the former bucket to an empty one, and run 'ringlog admin rebind' on that",
+				"the node stopped; other nodes may have accepted pushes on this bucket, so stop all nodes with SIGTERM, and keep it and their directories: "+
+				"'ringlog admin restore' on a copy of it recovers those lines; then copy the former bucket to a new, empty one, and run "+
+				"'ringlog admin rebind' on that (see docs/backup.md)",
 				errIDConflict, n.config.DataDirectory, catalog.Level0Key(partition, id))
 		}
 	}

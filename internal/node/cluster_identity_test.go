@@ -118,16 +118,57 @@ func TestMoveWhoseCopyLacksAChangeOfTheSettingsIsRefused(t *testing.T) {
 	})
 }
 
-func TestMoveAfterTheRebuildOfALostLedgerIsAccepted(t *testing.T) {
+// openDiskWithState returns a new data directory whose replica of partition 1 has state.
+func openDiskWithState(t *testing.T, state replica.State) *ingester.Disk {
+	directory := t.TempDir()
+	disk := requireResult(ingester.OpenDisk(directory))
+	t.Cleanup(func() { requireNoError(t, disk.Close()) })
+	stateFile := requireResult(cbor.Marshal(map[string]any{"Partition": 1, "State": state}))
+	requireNoError(t, vfs.OS{}.MakeDirectory(filepath.Join(directory, "replicas")))
+	requireNoError(t, vfs.WriteChecked(vfs.OS{}, filepath.Join(directory, "replicas", "1.state"), 1, stateFile))
+	return disk
+}
+
+func TestIncompleteMoveIsRefusedByEveryNode(t *testing.T) {
 	ctx, directory, store := t.Context(), t.TempDir(), startBucket(t)
+	clusterID := requireResult(identity.Load(ctx, store.Client, "")).ID
+	requireNoError(t, runUntilAccepted(t, store, directory))
+	requireNoError(t, identity.Rebind(ctx, store.Client, clusterID))
+	witness := openDiskWithState(t, replica.State{LastPublishedNotices: model.NewIDSet(model.ID{Sequence: 1})})
+	if err := new(node).checkMoveIsComplete(ctx, &services{bucket: store.Client, disk: witness}); !errors.Is(err, errIDConflict) {
+		t.Fatalf("the check of a replica that records the missing publication returned %v, expected %v", err, errIDConflict)
+	}
+	knownbug.Expect(t, "Only some nodes refuse an incomplete move", func() error {
+		err := runUntilAccepted(t, store, directory)
+		if err == nil {
+			return errors.New("a node accepted the bucket that its peer has refused")
+		}
+		if !errors.Is(err, errIDConflict) {
+			t.Fatal(err)
+		}
+		return nil
+	})
+}
+
+func TestIncompleteMoveIsRefusedWithTheStateOfAnEarlierRelease(t *testing.T) {
+	// Earlier releases write Published, but not LastPublishedNotices.
+	disk := openDiskWithState(t, replica.State{Published: model.NewIDSet(model.ID{Sequence: 1})})
+	knownbug.Expect(t, "A move during the upgrade is not checked", func() error {
+		err := new(node).checkMoveIsComplete(t.Context(), &services{bucket: startBucket(t).Client, disk: disk})
+		if errors.Is(err, errIDConflict) {
+			return nil
+		}
+		requireNoError(t, err)
+		return errors.New("the node accepted a bucket without the publication that its replica records")
+	})
+}
+
+func TestMoveAfterTheRebuildOfALostLedgerIsAccepted(t *testing.T) {
+	ctx, store := t.Context(), startBucket(t)
 	published := model.NewIDSet(model.ID{Sequence: 1})
 	ledgers := catalog.NewStore(catalog.Config{Bucket: store.Client})
 	requireNoError(t, ledgers.MarkPublished(ctx, 1, published))
-	disk := requireResult(ingester.OpenDisk(directory))
-	defer disk.Close()
-	stateFile := requireResult(cbor.Marshal(map[string]any{"Partition": 1, "State": replica.State{LastPublishedNotices: published}}))
-	requireNoError(t, vfs.OS{}.MakeDirectory(filepath.Join(directory, "replicas")))
-	requireNoError(t, vfs.WriteChecked(vfs.OS{}, filepath.Join(directory, "replicas", "1.state"), 1, stateFile))
+	disk := openDiskWithState(t, replica.State{LastPublishedNotices: published})
 	checkMove := func() error { return new(node).checkMoveIsComplete(ctx, &services{bucket: store.Client, disk: disk}) }
 	requireNoError(t, checkMove())
 
