@@ -1,0 +1,46 @@
+package query_test
+
+import (
+	"fmt"
+	"runtime"
+	"strings"
+	"testing"
+
+	"ringlog/internal/knownbug"
+	"ringlog/internal/model"
+)
+
+// measureCountAllocation stores lineCount lines with distinct timestamps twice, in a stream with a label of labelBytes, and
+// returns the bytes that the process allocates during their count.
+func measureCountAllocation(t *testing.T, lineCount, labelBytes int) int64 {
+	c := newTestCluster(t, 3, disableHedges)
+	for partition := range 2 {
+		run := model.Run{Key: newKey("app", "web", "padding", strings.Repeat("x", labelBytes))}
+		for position := range lineCount {
+			run.Entries = append(run.Entries, model.Entry{
+				Timestamp: testStart + 1 + int64(position), Arrival: int64(partition), Position: uint32(position), Line: []byte("line"),
+			})
+		}
+		c.pushRuns(partition, run)
+		c.flushPartition(partition, 1<<20)
+	}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	result := mustSucceed(c.queriers[0].Metrics.QueryMetric(t.Context(), newInstantRequest(`sum(count_over_time({app="web"}[1h]))`)))
+	runtime.ReadMemStats(&after)
+	if actual := result.Series[0].Points[0].Value; actual != float64(lineCount) {
+		t.Errorf("the count is %v, expected %d", actual, lineCount)
+	}
+	return int64(after.TotalAlloc - before.TotalAlloc)
+}
+
+// The test is not parallel, since it measures the allocations of the process.
+func TestCountOfResentLinesDoesNotCopyTheLabelsForEachLine(t *testing.T) {
+	const lineCount, labelBytes = 4000, 40_000
+	knownbug.Expect(t, "A count of resent lines with long labels times out", func() error {
+		if actual := measureCountAllocation(t, lineCount, labelBytes) / lineCount; actual > labelBytes/2 {
+			return fmt.Errorf("the count allocates %d bytes for each line, with %d bytes of labels", actual, labelBytes)
+		}
+		return nil
+	})
+}
