@@ -13,6 +13,4 @@ then holds at most half of the quota's size. Within the quota, waiting tenants a
 **Test.** `TestListsOfOtherTenantsDoNotDelayAnOrdinaryList`, `TestOverlappingSmallListsDoNotStarveALargeOne`,
 `TestTenantsAlternateInTheListQuota`.
 
-**Cost.** The lists of a node are bounded by the quota plus about an eighth of `--memory-limit` for each tenant, so many very large tenants
-together can exceed the limit (`TestListsOfManyTenantsAreWithinTheMemoryLimit`, which is expected to fail). While a query holds its whole
-list, a fixed total means that some tenant waits or is refused. Having both needs windows, as log queries have.
+**Cost.** The grants beyond the quota [have a total](list-allowances-had-no-total.md), so several busy tenants can still delay another.

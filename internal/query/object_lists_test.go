@@ -11,6 +11,7 @@ import (
 	"weak"
 
 	"ringlog/internal/catalog"
+	"ringlog/internal/knownbug"
 	"ringlog/internal/memory"
 	"ringlog/internal/model"
 	"ringlog/internal/query"
@@ -23,9 +24,13 @@ import (
 // newOversizedTenant returns a cluster whose tenant has more objects than a query may list. They were created long ago, have
 // the stream {service_name="old"} and the timestamps after testStart + 100, and cannot be read.
 func newOversizedTenant(t *testing.T) *testCluster {
+	return newTenantWithObjects(t, smallLimitBytes/4>>10+1)
+}
+
+func newTenantWithObjects(t *testing.T, objectCount int) *testCluster {
 	c := newSmallCluster(t)
 	transaction := mustSucceed(catalog.NewStore(catalog.Config{Bucket: c.store}).Begin(t.Context(), testTenant))
-	objects, key := make([]catalog.Object, smallLimitBytes/4>>10+1), []byte(newKey("service_name", "old"))
+	objects, key := make([]catalog.Object, objectCount), []byte(newKey("service_name", "old"))
 	for index := range objects {
 		timestamp := testStart + 101 + int64(index)
 		objects[index] = transaction.NewObject()
@@ -73,6 +78,37 @@ func TestOversizedTenantIsRefusedOnlyForTheObjectsThatAQueryNeeds(t *testing.T) 
 			t.Error(err)
 		}
 	})
+}
+
+func TestSelectorWithoutObjectsDoesNotWaitForTheListQuota(t *testing.T) {
+	// Two lists of all objects fit in the quota, and a third does not.
+	c := newTenantWithObjects(t, smallLimitBytes/4>>10*3/8)
+	runWithSources := func(ctx context.Context, selector string, run func() error) error {
+		scope := wire.NewCell(newLogRequest(selector, logs.Forward, 1).Query.Log.Selector(), testRange)
+		description := plan.Request{Tenant: testTenant, ResultClass: memory.Aggregate}
+		_, err := c.queriers[0].Coordinator.Run(ctx, description, func(ctx context.Context, running *plan.Query) error {
+			if _, err := running.TrackSources(ctx, scope); err != nil {
+				return err
+			}
+			return run()
+		})
+		return err
+	}
+	var smallQueryError error
+	runSmallQuery := func() error {
+		ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+		defer cancel()
+		smallQueryError = runWithSources(ctx, `{service_name="web"}`, func() error { return nil })
+		if smallQueryError != nil && ctx.Err() == nil {
+			return smallQueryError
+		}
+		return nil
+	}
+	const largeSelector = `{service_name="old"}`
+	if err := runWithSources(t.Context(), largeSelector, func() error { return runWithSources(t.Context(), largeSelector, runSmallQuery) }); err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, "A query of a small service waits for its tenant's long queries", func() error { return smallQueryError })
 }
 
 // retentionLister counts, before each listing, the earlier lists of records that are still reachable.

@@ -89,6 +89,8 @@ func (p *Processor) Materialize(entry *model.Entry) Entry {
 	p.full.loader.setStream(p.key)
 	p.full.runStages(entry)
 	final := &p.full.state
+	// The caller may wait indefinitely for its next entry.
+	defer final.reset(nil)
 	if final.isOverLimit() {
 		p.full.loader.load(final, entry)
 		final.setError(errLabelLimit)

@@ -11,6 +11,9 @@ import (
 // maxUnindexedLabels is the number of labels up to which a linear search is used.
 const maxUnindexedLabels = 48
 
+// maxReusedLabels is the largest capacity of state.labels that reset keeps.
+const maxReusedLabels = 4096
+
 // arenaChunkBytes is the length from which an arena continues in a new buffer. If it grew instead, the labels would retain each
 // outgrown copy.
 const arenaChunkBytes = 256 << 10
@@ -68,6 +71,10 @@ type state struct {
 }
 
 func (s *state) reset(labels []label) {
+	// Stale elements of s.labels would keep the retired chunks reachable.
+	if s.retiredArenaBytes > 0 || cap(s.labels) > maxReusedLabels {
+		s.labels, s.index = nil, nil
+	}
 	s.labels, s.extractedBytes = append(s.labels[:0], labels...), 0
 	s.truncateArena(0)
 	if len(s.index) > 0 {

@@ -27,7 +27,7 @@ const (
 // getListQuotaBytes returns a quarter of the memory limit.
 func getListQuotaBytes(manager *memory.Manager) int64 { return manager.GetBudgetBytes() / 5 * 2 }
 
-// getListAllowanceBytes returns what a tenant may hold without waiting for others: half the quota, and the headroom of reserveObjects.
+// getListAllowanceBytes returns what a tenant may hold beyond the quota: half the quota, and the headroom of reserveObjects.
 func getListAllowanceBytes(manager *memory.Manager) int64 {
 	size := getListQuotaBytes(manager) / 2
 	return size + size/replanHeadroomDivisor

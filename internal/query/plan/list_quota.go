@@ -6,15 +6,20 @@ import (
 	"sync"
 )
 
+// maxAllowanceCount bounds the grants beyond the capacity, in allowances. One tenant can hold the capacity and one allowance,
+// which leaves another allowance for the other tenants.
+const maxAllowanceCount = 2
+
 // listQuota bounds the memory of lists. Tenants take turns in its capacity. A request that would wait is granted beyond the
-// capacity if its tenant then holds at most allowanceBytes, so such a request never waits for another tenant.
+// capacity if its tenant then holds at most allowanceBytes, and all such grants fit in maxAllowanceCount allowances.
 type listQuota struct {
 	capacityBytes, allowanceBytes int64
 
 	// mutex guards the remaining fields.
 	mutex sync.Mutex
-	// sharedBytes is the used part of the capacity. tenantBytes also includes the grants beyond it.
+	// sharedBytes is the used part of the capacity, and excessBytes the sum of the grants beyond it. tenantBytes includes both.
 	sharedBytes int64
+	excessBytes int64
 	tenantBytes map[string]int64
 	waiters     []*listGrant
 }
@@ -56,6 +61,7 @@ func (l *listQuota) releaseGrant(grant *listGrant) {
 		l.waiters = slices.Delete(l.waiters, index, index+1)
 	} else {
 		l.sharedBytes -= grant.sharedBytes
+		l.excessBytes -= grant.size - grant.sharedBytes
 		if l.tenantBytes[grant.tenant] -= grant.size; l.tenantBytes[grant.tenant] == 0 {
 			delete(l.tenantBytes, grant.tenant)
 		}
@@ -81,7 +87,7 @@ func (l *listQuota) grantWaiters() {
 		l.waiters = slices.Concat(others, own)
 	}
 	for index, waiter := range l.waiters {
-		if l.tenantBytes[waiter.tenant]+waiter.size <= l.allowanceBytes {
+		if l.tenantBytes[waiter.tenant]+waiter.size <= l.allowanceBytes && l.excessBytes+waiter.size <= maxAllowanceCount*l.allowanceBytes {
 			l.applyGrant(waiter)
 			l.waiters = slices.Delete(l.waiters, index, index+1)
 			l.grantWaiters()
@@ -92,6 +98,7 @@ func (l *listQuota) grantWaiters() {
 
 func (l *listQuota) applyGrant(grant *listGrant) {
 	l.sharedBytes += grant.sharedBytes
+	l.excessBytes += grant.size - grant.sharedBytes
 	l.tenantBytes[grant.tenant] += grant.size
 	close(grant.granted)
 }

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"testing"
 	"testing/synctest"
@@ -43,7 +44,7 @@ func runQuotaTest(t *testing.T, check func(t *testing.T, startQuery func(tenant 
 func TestListsOfOtherTenantsDoNotDelayAnOrdinaryList(t *testing.T) {
 	runQuotaTest(t, func(t *testing.T, startQuery func(string, int64) *listingQuery) {
 		startQuery("busy", quotaObjectCount)
-		for _, tenant := range []string{"first", "second", "third"} {
+		for _, tenant := range []string{"first", "second"} {
 			startQuery(tenant, quotaObjectCount)
 			if !startQuery(tenant, quotaObjectCount/2).isGranted {
 				t.Errorf("%s: a list of half the quota waits for other tenants", tenant)
@@ -93,10 +94,39 @@ func TestListsOfManyTenantsAreWithinTheMemoryLimit(t *testing.T) {
 			}
 		}
 	})
-	knownbug.Expect(t, "Long queries of many very large tenants exceed the memory limit", func() error {
-		if size := grantedCount * quotaObjectCount / 2 * listedObjectBytes; size > memorytest.MinLimitBytes {
-			return fmt.Errorf("%d queries hold %d bytes of lists", grantedCount, size)
+	if expected := 1 + maxAllowanceCount; grantedCount != expected {
+		t.Errorf("expected %d lists of half the quota to be granted, actual %d", expected, grantedCount)
+	}
+}
+
+func TestReleasedAllowanceIsGrantedToAWaitingTenant(t *testing.T) {
+	runQuotaTest(t, func(t *testing.T, startQuery func(string, int64) *listingQuery) {
+		startQuery("busy", quotaObjectCount)
+		first := startQuery("first", quotaObjectCount/2)
+		startQuery("second", quotaObjectCount/2)
+		third := startQuery("third", quotaObjectCount/2)
+		knownbug.Expect(t, "Long queries of several large tenants delay others", func() error {
+			if !third.isGranted {
+				return errors.New("a list of half the quota waits for three other tenants")
+			}
+			return nil
+		})
+		first.finish()
+		if !third.isGranted {
+			t.Error("a list waits although an allowance is free")
 		}
-		return nil
+	})
+}
+
+func TestOneTenantLeavesAnAllowanceForOthers(t *testing.T) {
+	runQuotaTest(t, func(t *testing.T, startQuery func(string, int64) *listingQuery) {
+		first := startQuery("other", quotaObjectCount)
+		for range 32 {
+			startQuery("busy", quotaObjectCount/8)
+		}
+		first.finish()
+		if !startQuery("other", quotaObjectCount/2).isGranted {
+			t.Error("a list of half the quota waits for one other tenant")
+		}
 	})
 }
