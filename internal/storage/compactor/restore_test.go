@@ -62,6 +62,32 @@ func TestCopyKeepsEveryEntryWhateverTheAgeOfItsLedger(t *testing.T) {
 	}
 }
 
+// Only the level-0 objects of this copy have the entries of the last publication.
+func TestCopyKeepsEveryEntryIfOnlyItsLedgerHasAPublication(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		requireNoError(t, f.flusher.Publish(t.Context(), f.flushTenants(2, 2)))
+		objects := f.flushTenants(2, 2)
+		copied := map[string][]byte{}
+		for _, key := range f.listKeys("") {
+			copied[key] = f.readObject(key)
+		}
+		requireNoError(t, f.flusher.Publish(t.Context(), objects))
+		for _, key := range f.listKeys("") {
+			if strings.Contains(key, "ledgers/") {
+				continue
+			}
+			if data, isCopied := copied[key]; isCopied {
+				requireNoError(t, f.bucket.Put(t.Context(), key, data))
+			} else {
+				requireNoError(t, f.bucket.Delete(t.Context(), key))
+			}
+		}
+
+		f.completeCopyAndPublish()
+		f.requireEntries(1)
+	})
+}
+
 func TestCorruptLedgerOfACopyIsRebuilt(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		requireNoError(t, f.flusher.Publish(t.Context(), f.flushTenants(1, 2)))
