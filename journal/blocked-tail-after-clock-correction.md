@@ -14,3 +14,7 @@ the further delay of a later one to `position_age`.
 **Test.** `TestAgeOfAPositionIncludesItsTimeInTheSocket`.
 
 **Cost.** If the cluster's time falls behind the client's monotonic clock by over a minute during one connection, the next one reads 10 more minutes.
+
+**Open.** A second tester showed the omission for a correction in the tail's first minute. `setBase` subtracts `positionLag` from the opening
+position, so its age is up to a minute too low. The untried fix keeps the dial's `receiptTime` for that position. The expected failure is
+`TestAgeOfTheOpeningPositionIncludesTheTimeOfABlockedOutput`.

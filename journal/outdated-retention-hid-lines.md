@@ -31,3 +31,6 @@ version (`TestDamagedSettingsDoNotConfirmAnOlderCopy`). And each retry of a push
 rate; it now counts only against the baseline (`TestPushWithAnUnconfirmedRetentionUsesNoAllowance`).
 
 A pause by a hypervisor stops both clocks. The copy is then trusted until the next poll, at most 5 s later.
+
+**Open.** A third tester set the root back to the version of an outdated node. `readPages` returns on an equal ETag before it reads the
+marker, so that confirms the node's copy. No fix was tried. The expected failure is `TestRootThatWasSetBackDoesNotConfirmACopyOfItsVersion`.

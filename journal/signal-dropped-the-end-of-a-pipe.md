@@ -20,3 +20,6 @@ line in which `cat` was killed; the end of the input after a signal now counts a
 
 A second tester saw the end of the input arrive before the signal in 22 of 80 runs, and complete lines that end in CR discarded. Only an
 end within a line now counts as an error, and it waits 100 ms for the signal (`TestEndOfAPipeWithinALineWaitsForASignal`).
+
+**Open.** A third tester showed that an end after a CR now counts as the end of a line also in input whose lines end in LF. The scanner
+knows the line ending, so it should decide. The expected failure is `TestSignalAfterACarriageReturnWithinALineIsAnInterruption`.

@@ -14,6 +14,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"ringlog/internal/knownbug"
 	"ringlog/internal/receipt"
 )
 
@@ -109,4 +110,15 @@ func TestEndOfAPipeWithinALineWaitsForASignal(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestSignalAfterACarriageReturnWithinALineIsAnInterruption(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	knownbug.Expect(t, "A signal can cut a pushed line at a CR", func() error {
+		if _, err := io.ReadAll(&interruptedReader{ctx: ctx, reader: strings.NewReader("a\n10%\r")}); err == nil {
+			return errors.New("the unfinished line counts as complete")
+		}
+		return nil
+	})
 }

@@ -9,6 +9,7 @@ import (
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/buckettest"
+	"ringlog/internal/knownbug"
 	"ringlog/internal/status"
 )
 
@@ -54,4 +55,25 @@ func TestDamagedSettingsDoNotConfirmAnOlderCopy(t *testing.T) {
 			requireError(t, store.EnsureCurrent(t.Context()), status.Unavailable, key)
 		})
 	}
+}
+
+func TestRootThatWasSetBackDoesNotConfirmACopyOfItsVersion(t *testing.T) {
+	var confirmationErr error
+	synctest.Test(t, func(t *testing.T) {
+		objects := buckettest.NewMemory()
+		store := newTestStore(t, objects, "")
+		requireNoError(t, store.Start(t.Context(), AuthToken))
+		oldRoot, _, err := objects.Get(t.Context(), rootKey, "")
+		requireNoError(t, err)
+		requireNoError(t, setOverrides(t, NewRegistry(objects), "acme", Overrides{Retention: Duration(365 * 24 * time.Hour)}))
+		requireNoError(t, objects.Put(t.Context(), rootKey, oldRoot))
+		time.Sleep(PropagationTime)
+		confirmationErr = store.EnsureCurrent(t.Context())
+	})
+	knownbug.Expect(t, "A settings root that is set back confirms an outdated retention", func() error {
+		if confirmationErr == nil {
+			return errors.New("the copy counts as current")
+		}
+		return nil
+	})
 }
