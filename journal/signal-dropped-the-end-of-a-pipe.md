@@ -21,5 +21,6 @@ line in which `cat` was killed; the end of the input after a signal now counts a
 A second tester saw the end of the input arrive before the signal in 22 of 80 runs, and complete lines that end in CR discarded. Only an
 end within a line now counts as an error, and it waits 100 ms for the signal (`TestEndOfAPipeWithinALineWaitsForASignal`).
 
-**Open.** A third tester showed that an end after a CR now counts as the end of a line also in input whose lines end in LF. The scanner
-knows the line ending, so it should decide. The expected failure is `TestSignalAfterACarriageReturnWithinALineIsAnInterruption`.
+A third tester showed that an end after a CR then counted as the end of a line also in input whose lines end in LF, and that short input with
+CR endings lost its complete lines. The reader of the pipe had judged by the last byte. Now the scanner, which knows the encoding and the line
+ending, marks a last line without an ending, and only that line is omitted (the same test).

@@ -170,12 +170,11 @@ func pushFile(command *cobra.Command, server *client.Client, path string, encodi
 		fmt.Fprintln(report.progress, "Reading lines from the terminal; end with Ctrl-D.")
 	}
 	report.hasStatusLine = isTerminal(report.progress) && !isTerminal(input)
-	pushLines := func(ctx context.Context) error {
-		return server.PushLines(ctx, textinput.ReadLines(input, encoding), labels, report)
-	}
+	lines := textinput.ReadLines(input, encoding)
+	pushLines := func(ctx context.Context) error { return server.PushLines(ctx, lines, labels, report) }
 	var err error
 	if isPipe(input) {
-		input = &interruptedReader{ctx: command.Context(), reader: input}
+		lines = omitInterruptedLine(command.Context(), lines)
 		err = runUntilDrained(command.Context(), report.progress, pushLines)
 	} else {
 		err = pushLines(command.Context())

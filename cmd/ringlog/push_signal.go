@@ -2,14 +2,15 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"os"
 	"os/signal"
 	"syscall"
 	"time"
 
+	"ringlog/internal/client/textinput"
 	"ringlog/internal/wait"
 )
 
@@ -28,23 +29,19 @@ func isPipe(input io.Reader) bool {
 // signalDelay is how long after the writer's exit a signal to the whole pipeline may reach this process.
 const signalDelay = 100 * time.Millisecond
 
-// interruptedReader returns the cause of ctx instead of an EOF within a line, if a signal has ended ctx. The writer may have been
-// killed there, and a line that ends in an error is not pushed.
-type interruptedReader struct {
-	ctx          context.Context
-	reader       io.Reader
-	isWithinLine bool
-}
-
-func (r *interruptedReader) Read(buffer []byte) (int, error) {
-	count, err := r.reader.Read(buffer)
-	if count > 0 {
-		r.isWithinLine = buffer[count-1] != '\n' && buffer[count-1] != '\r'
+// omitInterruptedLine yields the cause of ctx instead of a last line without an ending, if a signal has ended ctx. The writer may
+// have been killed within that line.
+func omitInterruptedLine(ctx context.Context, lines iter.Seq2[textinput.Line, error]) iter.Seq2[textinput.Line, error] {
+	return func(yield func(textinput.Line, error) bool) {
+		for line, err := range lines {
+			if line.IsUnterminated && !wait.Sleep(ctx, signalDelay) {
+				line, err = textinput.Line{}, context.Cause(ctx)
+			}
+			if !yield(line, err) {
+				return
+			}
+		}
 	}
-	if errors.Is(err, io.EOF) && r.isWithinLine && !wait.Sleep(r.ctx, signalDelay) {
-		err = context.Cause(r.ctx)
-	}
-	return count, err
 }
 
 // runUntilDrained calls push with a context that ends drainTimeout after ctx. A signal to a pipeline also reaches the

@@ -9,12 +9,13 @@ import (
 	"net/http/httptest"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"ringlog/internal/knownbug"
+	"ringlog/internal/client/textinput"
 	"ringlog/internal/receipt"
 )
 
@@ -100,25 +101,31 @@ func TestEndOfAPipeWithinALineWaitsForASignal(t *testing.T) {
 	for _, test := range []struct {
 		input         string
 		signalDelay   time.Duration
+		expectedLines []string
 		isInterrupted bool
-	}{{"a\nb", time.Millisecond, true}, {"a\nb", time.Hour, false}, {"a\n", 0, false}, {"a\rb\r", 0, false}} {
+	}{
+		{"a\nb", time.Millisecond, []string{"a"}, true},
+		{"a\nb", time.Hour, []string{"a", "b"}, false},
+		{"a\n", 0, []string{"a"}, false},
+		{"a\rb\r", 0, []string{"a", "b"}, false},
+		{"a\n10%\r", 0, []string{"a"}, true},
+		{"a\rb\rc", 0, []string{"a", "b"}, true},
+		{"a\nb\xc3", 0, []string{"a"}, true},
+		{"\xff\xfea\x00\r\x00b\x00\r\x00", 0, []string{"a", "b"}, false},
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), test.signalDelay)
 			defer cancel()
-			if _, err := io.ReadAll(&interruptedReader{ctx: ctx, reader: strings.NewReader(test.input)}); (err != nil) != test.isInterrupted {
-				t.Errorf("%+v: the error is %v", test, err)
+			var actualLines []string
+			var lastError error
+			for line, err := range omitInterruptedLine(ctx, textinput.ReadLines(strings.NewReader(test.input), textinput.UTF8)) {
+				if lastError = err; err == nil {
+					actualLines = append(actualLines, string(line.Text))
+				}
+			}
+			if !slices.Equal(actualLines, test.expectedLines) || (lastError != nil) != test.isInterrupted || test.isInterrupted && !errors.Is(lastError, ctx.Err()) {
+				t.Errorf("%#v: actual lines %q, error %v", test, actualLines, lastError)
 			}
 		})
 	}
-}
-
-func TestSignalAfterACarriageReturnWithinALineIsAnInterruption(t *testing.T) {
-	ctx, cancel := context.WithCancel(t.Context())
-	cancel()
-	knownbug.Expect(t, "A signal can cut a pushed line at a CR", func() error {
-		if _, err := io.ReadAll(&interruptedReader{ctx: ctx, reader: strings.NewReader("a\n10%\r")}); err == nil {
-			return errors.New("the unfinished line counts as complete")
-		}
-		return nil
-	})
 }

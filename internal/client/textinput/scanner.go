@@ -33,6 +33,8 @@ type Line struct {
 	Number int
 	// IsTooLong is set, and Text is empty, if the line exceeds MaxLineBytes.
 	IsTooLong bool
+	// IsUnterminated is set for a last line without an ending, also beside the error that it is not text.
+	IsUnterminated bool
 }
 
 // ReadLines yields the lines of input, and stops after the first error.
@@ -67,7 +69,9 @@ func scanLines(reader io.Reader, encoding Encoding, yield func(Line, error) bool
 		if splitter.isTooLong || len(line.Text) > MaxLineBytes {
 			line = Line{Number: number, IsTooLong: true}
 			splitter.isTooLong = false
-		} else if !splitter.isRaw {
+		}
+		line.IsUnterminated = splitter.isAtEnd
+		if !line.IsTooLong && !splitter.isRaw {
 			// Concatenated files have a byte order mark each.
 			line.Text = bytes.TrimPrefix(line.Text, []byte(UTF8.byteOrderMark))
 			text := line.Text
@@ -75,8 +79,9 @@ func scanLines(reader io.Reader, encoding Encoding, yield func(Line, error) bool
 				text = trimIncompleteCharacter(text)
 			}
 			if cause := encoding.describeInvalidLine(text, !splitter.isAtEnd); cause != "" {
-				return fmt.Errorf("line %d is not %s text: %s; name the encoding with --encoding, or store the bytes with --encoding raw",
-					number, encoding.name, cause)
+				yield(Line{IsUnterminated: line.IsUnterminated}, fmt.Errorf(
+					"line %d is not %s text: %s; name the encoding with --encoding, or store the bytes with --encoding raw", number, encoding.name, cause))
+				return nil
 			}
 			if splitter.isAtEnd && len(line.Text) == 0 {
 				continue
