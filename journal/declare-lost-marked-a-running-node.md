@@ -8,9 +8,14 @@ took it for unreachable and marked its replica lost, together with the dead ones
 
 **Cause.** Both commands used the poll to decide whether a node runs.
 
-**Fix.** They also send the health request, which such a node answers.
+**Fix.** They also send a request that such a node answers.
 
-**What remains (open).** A node with an inbound block accepts no connection, so it still counts as unreachable. An independent tester (a model), on
-this fix, declared such a node lost in 2 of 2 runs. No fix was tried.
+**Fault of the first fix.** A node with an inbound block accepts no connection, so it still counted as unreachable. An independent tester (a model), on
+this fix, declared such a node lost in 2 of 2 runs. That node asks its peers for probes every few seconds, so they know that it runs. Both commands now
+ask every serving node whether two such probes have failed in a row, the last within 10 s. A node that is cut off in both directions cannot be told
+from a dead one.
 
-**Tests.** `TestRunningNodeThatRefusesPollsIsNotDeclaredLost`. `TestRunningNodeThatAcceptsNoConnectionIsNotDeclaredLost` is expected to fail.
+**Tests.** `TestRunningNodeThatRefusesPollsIsNotDeclaredLost`, `TestRunningNodeThatAcceptsNoConnectionIsNotDeclaredLost`,
+`TestPeerNoticesANodeThatCallsItAndAcceptsNoConnection` and `TestPeerIsBlockedWhileItsProbesFailRepeatedly`.
+
+**Cost.** One RPC method. After a blocked node is stopped, `declare-lost` refuses it for up to 10 s.

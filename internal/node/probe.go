@@ -50,6 +50,7 @@ func probeProcess(ctx context.Context, client *transport.Client, peer model.Peer
 func (s *services) serveProbeBack(ctx context.Context, request probeBackRequest) (probeBackResponse, error) {
 	sender := model.Peer{ID: request.NodeID, Address: request.Address}
 	_, err := probeProcess(ctx, s.client, sender, request.StartToken)
+	s.readiness.probeFailures.RecordProbe(sender.ID, err == nil)
 	if err == nil && !s.client.IsHealthy(sender) {
 		err = errors.New("not all connections are established yet")
 	}

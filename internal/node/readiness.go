@@ -12,6 +12,7 @@ import (
 
 	"ringlog/internal/model"
 	"ringlog/internal/ring"
+	"ringlog/internal/ring/membership"
 	"ringlog/internal/wait"
 )
 
@@ -33,6 +34,8 @@ type readiness struct {
 	supersession atomic.Pointer[error]
 	// connectivityFault is set while RPC connections work in only one direction.
 	connectivityFault atomic.Pointer[error]
+	// probeFailures has the results of the probes that peers have asked for.
+	probeFailures membership.ProbeFailures
 }
 
 // CheckReadiness implements api.Node.

@@ -3,11 +3,13 @@ package node
 import (
 	"context"
 	"testing"
+	"time"
 
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/ringtest"
 	"ringlog/internal/transport"
 	"ringlog/internal/transport/transporttest"
+	"ringlog/internal/wait/waittest"
 )
 
 func startProbedNode(t *testing.T, member ring.Node, startToken string) *services {
@@ -42,4 +44,14 @@ func TestPeersMustReachThisProcessAtItsAdvertisedAddress(t *testing.T) {
 			t.Errorf("%s: expected isReached %t, actual error %v", name, test.isReached, err)
 		}
 	}
+}
+
+func TestPeerNoticesANodeThatCallsItAndAcceptsNoConnection(t *testing.T) {
+	members := ringtest.NewNodes(2)
+	blocked, witness := startProbedNode(t, members[0], "blocked"), startProbedNode(t, members[1], "witness")
+	blocked.server.Close()
+	waittest.WaitUntil(t, time.Minute, "the witness reports the block", func() bool {
+		blocked.requestProbes(t.Context(), []ring.Node{witness.identity})
+		return witness.readiness.probeFailures.IsBlocked(blocked.identity.ID)
+	})
 }

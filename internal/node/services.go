@@ -201,6 +201,7 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 	s.rings = membership.New(membership.Config{
 		Bucket: s.bucket, Node: s.identity, Server: s.server, Client: s.client, GetStatuses: s.getReplicaStatuses,
 		CheckFault: s.checkRingFault, MinRingVersion: registration.RingVersion, HasRetiredData: s.hasRetiredData, Publish: s.publishForController,
+		IsBlockedPeer: s.readiness.probeFailures.IsBlocked,
 		RestoreRegistration: func(ctx context.Context) error {
 			return ring.RestoreRegistration(ctx, s.bucket, s.getStart(), registration)
 		},

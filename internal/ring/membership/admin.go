@@ -169,8 +169,8 @@ func (s *Service) checkRemainingIngesters(ctx context.Context, state *ring.State
 // lost. It refuses a node that is reachable.
 func (s *Service) DeclareLost(ctx context.Context, id model.NodeID) error {
 	return s.editRing(ctx, func(state *ring.State) error {
-		if node, found := state.GetNode(id); found && node.State != ring.StateLost && s.isRunning(ctx, node) {
-			return status.Errorf(status.Conflict, "node %q is reachable: remove it instead of declaring it lost", id)
+		if node, found := state.GetNode(id); found && node.State != ring.StateLost && s.isRunning(ctx, node, state.Nodes) {
+			return status.Errorf(status.Conflict, "node %q is reachable, or has called a peer within the last seconds: remove it instead of declaring it lost", id)
 		}
 		return state.DeclareNodeLost(id)
 	})
@@ -189,19 +189,11 @@ func (s *Service) DeclarePartitionLost(ctx context.Context, id model.PartitionID
 	partition, _ := view.GetPartition(id)
 	var reachableNodes []model.NodeID
 	for _, node := range view.Nodes {
-		if node.Reachable || partition.GetRank(node.ID) >= 0 && s.isRunning(ctx, node.Node) {
+		if node.Reachable || partition.GetRank(node.ID) >= 0 && s.isRunning(ctx, node.Node, view.State.Nodes) {
 			reachableNodes = append(reachableNodes, node.ID)
 		}
 	}
 	return s.editRing(ctx, func(state *ring.State) error { return state.DeclarePartitionLost(id, reachableNodes...) })
-}
-
-// isRunning reports whether node answers. A poll does not show that: a node with a one-way block refuses it, but has its records.
-func (s *Service) isRunning(ctx context.Context, node ring.Node) bool {
-	ctx, cancel := context.WithTimeout(ctx, rpcTimeout)
-	defer cancel()
-	_, err := transport.CallTyped[struct{}, NodeHealth](ctx, s.config.Client, node.GetPeer(), methodHealth, struct{}{})
-	return err == nil
 }
 
 // editRing writes the ring directly, so it works on any node, with or without a controller. The controller finds the

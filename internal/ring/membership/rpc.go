@@ -20,6 +20,8 @@ var (
 	methodReport = transport.Method{ID: 101, Class: transport.ClassControl}
 	// methodHealth returns a node's NodeHealth.
 	methodHealth = transport.Method{ID: 102, Class: transport.ClassControl}
+	// methodIsBlocked takes a node ID, and returns the result of Config.IsBlockedPeer.
+	methodIsBlocked = transport.Method{ID: 103, Class: transport.ClassControl}
 )
 
 const (

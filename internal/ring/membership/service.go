@@ -53,6 +53,8 @@ type Config struct {
 	GetBaselines func() controller.Baselines
 	// MeasureHealth serves GetStatus. If it is nil, the node reports the zero value.
 	MeasureHealth func() NodeHealth
+	// IsBlockedPeer is ProbeFailures.IsBlocked. It may be nil.
+	IsBlockedPeer func(model.NodeID) bool
 	// Controller applies while this node holds the lease. An empty ClusterID is replaced by a random one.
 	Controller controller.Config
 	Logger     *slog.Logger
@@ -109,6 +111,9 @@ func New(config Config) *Service {
 	transport.HandleTyped(config.Server, methodPoll, s.handlePoll)
 	transport.HandleTyped(config.Server, methodReport, s.handleReport)
 	transport.HandleTyped(config.Server, methodHealth, func(context.Context, struct{}) (NodeHealth, error) { return config.MeasureHealth(), nil })
+	transport.HandleTyped(config.Server, methodIsBlocked, func(_ context.Context, id model.NodeID) (bool, error) {
+		return config.IsBlockedPeer != nil && config.IsBlockedPeer(id), nil
+	})
 	s.registerMetrics()
 	return s
 }

@@ -14,7 +14,6 @@ import (
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/buckettest"
-	"ringlog/internal/knownbug"
 	"ringlog/internal/model"
 	"ringlog/internal/replica"
 	"ringlog/internal/ring"
@@ -46,6 +45,8 @@ type testNode struct {
 	isBucketCut atomic.Bool
 	// hasFault makes the node refuse polls, as during a one-way block.
 	hasFault atomic.Bool
+	// blockedPeer, unless it is nil, calls the node and accepts no connection.
+	blockedPeer atomic.Pointer[model.NodeID]
 }
 
 type nodeBucket struct {
@@ -89,7 +90,8 @@ func (c *testCluster) startNode(index int) *testNode {
 	n.Service = membership.New(membership.Config{
 		Bucket: nodeBucket{c.servedBucket, &n.isBucketCut}, Node: n.node, Server: server, Client: client,
 		GetStatuses: n.getStatuses, CheckFault: n.checkFault, Controller: c.config,
-		Publish: func(context.Context, controller.Publication) (int64, error) { return 0, nil },
+		IsBlockedPeer: func(id model.NodeID) bool { peer := n.blockedPeer.Load(); return peer != nil && *peer == id },
+		Publish:       func(context.Context, controller.Publication) (int64, error) { return 0, nil },
 	})
 	ctx, cancel := context.WithCancel(c.t.Context())
 	var running sync.WaitGroup
@@ -268,14 +270,12 @@ func TestRunningNodeThatAcceptsNoConnectionIsNotDeclaredLost(t *testing.T) {
 	holder, others := c.splitByController(nodes)
 	blocked := others[0]
 	blocked.closeServer()
-	knownbug.Expect(t, "declare-lost accepts a running node with an inbound block", func() error {
-		err := holder.DeclareLost(t.Context(), blocked.node.ID)
-		if err == nil {
-			return fmt.Errorf("the running node %s was declared lost", blocked.node.ID)
-		}
-		assertCode(t, err, status.Conflict)
-		return nil
-	})
+	others[1].blockedPeer.Store(&blocked.node.ID)
+	assertCode(t, holder.DeclareLost(t.Context(), blocked.node.ID), status.Conflict)
+	others[1].blockedPeer.Store(nil)
+	if err := holder.DeclareLost(t.Context(), blocked.node.ID); err != nil {
+		t.Errorf("the node no longer calls a peer, but was not declared lost: %v", err)
+	}
 }
 
 // A write of the ring takes three requests, so it may take longer than the 5 s of one.
