@@ -14,8 +14,10 @@ tenant of the corrupt one gets 503.
 The recovery after `repair-ring --rebuild` had the same cause, and now does the same when its publication fails. A backup still repairs
 the section: its whole level-0 object may be copied to the deferred key, or [to its own](restore-deleted-a-repaired-object.md).
 
-**What remains (open).** A corrupt footer gives all tenants 503 until the object is restored or abandoned. No fix is possible in this
-format: only the footer and the notices have the tenant IDs and the bounds of the sections, and a restored cluster has no notices. Any
+`admin restore` [refuses to finish](restore-omitted-corrupt-lines.md) while an object has a corrupt footer, and names it.
+
+**What remains (open).** After `repair-ring --rebuild`, a corrupt footer gives all tenants 503 until the object is restored or abandoned. The
+bucket allows no other result: only the footer has the tenant IDs and the bounds of the sections, and a truncation removes it whole. Any
 tenant may therefore have lines in the object, and serving one could omit them without an error. The error names `admin verify`.
 
 **Test.** `TestCorruptUnpublishedSectionOfACopyFailsOnlyItsTenant`, `TestCorruptPublishedObjectOfACopyFailsNoQuery` and

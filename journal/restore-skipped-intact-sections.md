@@ -9,10 +9,8 @@ The lines of the other tenants were missing after the restore.
 
 **Fix.** The restore defers its intact sections.
 
-**What remains (open).** The corrupt section is still assumed to be published. The command names the object, but the tenant's queries
-succeed without those lines. No fix was tried.
+The corrupt section itself was still assumed to be published, so [its tenant's queries omitted it](restore-omitted-corrupt-lines.md).
 
 **Test.** `TestCopyKeepsTheIntactSectionsOfACorruptObjectInANewerLedger` in `internal/storage/compactor`.
-`TestCorruptSectionInANewerLedgerFailsTheQueriesOfItsTenant` is expected to fail.
 
 **Cost.** Those tenants get 503 until the nodes have published the sections.

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -104,12 +106,14 @@ func restoreBucket(command *cobra.Command, store *bucket.Client, isForced bool) 
 			command.PrintErrf("The copy had no manifest of tenant %q, so one was built from its objects.\n", rebuilt)
 		}
 		for _, key := range report.CorruptKeys {
-			if catalog.IsLevel0Key(key) {
+			if !slices.Contains(report.UnresolvedKeys, key) {
 				command.PrintErrf("Object %s is corrupt; copy it again if you can. Once the nodes run, 'ringlog admin verify' shows whether they need it.\n", key)
-			} else {
-				command.PrintErrf("Object %s is corrupt, and no manifest lists it. If the copy's manifest is outdated, its lines may be missing. "+
-					"Copy it again if you can, and repeat this command before any node starts.\n", key)
 			}
+		}
+		if len(report.UnresolvedKeys) > 0 {
+			return fmt.Errorf("the restore is unfinished, because no other object provably has the lines of these corrupt ones: %s; "+
+				"copy each again, or delete it from the copy to give up the lines that only it has, and repeat this command",
+				strings.Join(report.UnresolvedKeys, ", "))
 		}
 		return ring.Reset(ctx, store, clusterID)
 	})

@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"strings"
 
@@ -21,11 +22,13 @@ func (s *Store) AdoptUnlistedObjects(ctx context.Context, tenant string, copyObj
 	if err != nil {
 		return nil, err
 	}
-	var unlisted []Object
+	// A copy keeps the writer and the sequence of its source, so the copies of a failed call do not multiply the work.
+	unlisted := map[ObjectID][]Object{}
 	nextEpoch := manifest.snapshot.Value.Epoch + 1
 	err = manifest.ListUnreferenced(ctx, func(id ObjectID, info bucket.ObjectInfo) error {
 		if id.Epoch >= manifest.snapshot.Value.MinEpoch && strings.HasSuffix(info.Key, dataSuffix) {
-			unlisted = append(unlisted, Object{ID: id, Section: model.Section{Tenant: tenant}, Size: info.Size})
+			origin := ObjectID{Writer: id.Writer, Sequence: id.Sequence}
+			unlisted[origin] = append(unlisted[origin], Object{ID: id, Section: model.Section{Tenant: tenant}, Size: info.Size})
 			nextEpoch = max(nextEpoch, id.Epoch+1)
 		}
 		return nil
@@ -38,17 +41,22 @@ func (s *Store) AdoptUnlistedObjects(ctx context.Context, tenant string, copyObj
 		return nil, err
 	}
 	transaction := &Transaction{Manifest: manifest}
-	copies, corrupt := make([][]Object, len(unlisted)), make([][]string, len(unlisted))
-	err = s.environment.RunUntilError(ctx, len(unlisted), maxParallelPageReads, func(ctx context.Context, index int) error {
-		object, target := unlisted[index], transaction.NewObject()
-		switch err := copyObject(ctx, &object, target.Key()); {
-		case err == nil:
-			object.ID = target.ID
-			copies[index] = []Object{s.resetObject(object)}
-		case errors.Is(err, block.ErrCorrupt):
-			corrupt[index] = []string{object.Key()}
-		case !errors.Is(err, bucket.ErrNotFound):
-			return err
+	origins := slices.SortedFunc(maps.Keys(unlisted), compareObjectIDs)
+	copies, corrupt := make([][]Object, len(origins)), make([][]string, len(origins))
+	err = s.environment.RunUntilError(ctx, len(origins), maxParallelPageReads, func(ctx context.Context, index int) error {
+		target := origins[index]
+		target.Epoch = nextEpoch
+		for _, object := range unlisted[origins[index]] {
+			switch err := copyObject(ctx, &object, target.formatKey(tenant, dataSuffix)); {
+			case err == nil:
+				object.ID = target
+				copies[index], corrupt[index] = []Object{s.resetObject(object)}, nil
+				return nil
+			case errors.Is(err, block.ErrCorrupt):
+				corrupt[index] = append(corrupt[index], object.Key())
+			case !errors.Is(err, bucket.ErrNotFound):
+				return err
+			}
 		}
 		return nil
 	})

@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 
 	"ringlog/internal/bucket"
@@ -58,6 +59,37 @@ func (s *Store) ListDeferredTenants(ctx context.Context) (tenants []string, err 
 		return nil
 	})
 	return tenants, err
+}
+
+// ListTenantsWithDeferrals is ListDeferredTenants, and adds the tenants whose deferred sections are all missing. It reads the
+// version marker of every tenant.
+func (s *Store) ListTenantsWithDeferrals(ctx context.Context) ([]string, error) {
+	var marked []string
+	err := s.bucket.List(ctx, markerPrefix+manifestPrefix, func(info bucket.ObjectInfo) error {
+		if tenant, isRoot := ParseManifestKey(strings.TrimPrefix(info.Key, markerPrefix)); isRoot {
+			marked = append(marked, tenant)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	named := make([][]string, len(marked))
+	err = s.environment.RunUntilError(ctx, len(marked), maxParallelPageReads, func(ctx context.Context, index int) error {
+		// A corrupt marker names no section.
+		marker, _, err := readLeniently(ctx, s.getRootDocument(marked[index]).marker)
+		if len(marker.Value.Deferred) > 0 {
+			named[index] = []string{marked[index]}
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	tenants, err := s.ListDeferredTenants(ctx)
+	tenants = append(tenants, slices.Concat(named...)...)
+	slices.Sort(tenants)
+	return slices.Compact(tenants), err
 }
 
 // updateMarker applies modify to the tenant's version marker, and stores the result if modify returns true.

@@ -132,6 +132,8 @@ func TestLostDeferredSectionFailsQueriesUntilItIsGivenUp(t *testing.T) {
 				for range 2 {
 					requireNoError(t, f.flusher.Publish(t.Context(), f.flushTenants(1, 1)))
 				}
+				// A stored level-0 object would repair the section.
+				requireNoError(t, f.newCompactor().DeletePublishedLevel0(t.Context(), 0))
 				key := f.listKeys("level0/deferred/")[0]
 				if strings.HasPrefix(scenario, "missing") {
 					requireNoError(t, f.bucket.Delete(t.Context(), key))

@@ -51,8 +51,12 @@ func (c *Compactor) Rebuild(ctx context.Context, key string) error {
 		c.compactOnOwners(ctx, []string{tenant}, c.config.DeletionDelay))
 }
 
-// abandonMissingSections gives up the deferred sections that are missing, as a rebuild does with every data object.
+// abandonMissingSections gives up the deferred sections that are missing, as a rebuild does with every data object, unless
+// a stored level-0 object has them.
 func (c *Compactor) abandonMissingSections(ctx context.Context, tenant string) error {
+	if _, _, err := c.RepairDeferred(ctx, tenant, nil); err != nil {
+		return err
+	}
 	missing, err := c.store.ListMissingSections(ctx, tenant)
 	if err != nil {
 		return err

@@ -19,6 +19,9 @@ type CopyReport struct {
 	RebuiltTenants []string
 	// CorruptKeys names the corrupt level-0 objects, and the corrupt data objects that no manifest lists.
 	CorruptKeys []string
+	// UnresolvedKeys names those of CorruptKeys whose lines queries may need, although no tenant's queries can be made to fail
+	// for them: the data objects, and the level-0 objects with a corrupt footer. No node may use the bucket while it has one.
+	UnresolvedKeys []string
 }
 
 // CompleteCopy makes the catalog in a backup of a running cluster consistent, before any node uses it. A backup copies
@@ -40,9 +43,16 @@ func (c *Compactor) CompleteCopy(ctx context.Context) (report CopyReport, err er
 	if report.CorruptKeys, err = c.adoptUnlistedObjects(ctx); err != nil {
 		return report, err
 	}
+	report.UnresolvedKeys = slices.Clone(report.CorruptKeys)
 	err = c.store.VisitStoredLevel0(ctx, func(stored []catalog.Level0Info) error {
-		corruptKeys, err := c.resetLedger(ctx, stored)
-		report.CorruptKeys = append(report.CorruptKeys, corruptKeys...)
+		corrupt, err := c.resetLedger(ctx, stored)
+		for _, object := range corrupt {
+			key := catalog.Level0Key(object.Partition, object.ID)
+			report.CorruptKeys = append(report.CorruptKeys, key)
+			if len(object.Sections) == 0 {
+				report.UnresolvedKeys = append(report.UnresolvedKeys, key)
+			}
+		}
 		return err
 	})
 	if err != nil {
@@ -114,13 +124,13 @@ func (c *Compactor) RecoverLevel0(ctx context.Context) error {
 	return c.PublishAll(ctx)
 }
 
-// resetLedger removes the intact ones of a partition's stored level-0 objects from its ledger, and returns the keys of the
+// resetLedger removes the intact ones of a partition's stored level-0 objects from its ledger, and returns the
 // others. Nothing shows whether the ledger was copied before the manifests, so it does not prove that they cover an object.
 // A second publication only adds copies, which compaction removes.
 //
-// No tenant of a restored cluster is served until the ledgers list every object. A corrupt one therefore stays listed, or
-// has its sections deferred. Only a corrupt footer, which hides the affected tenants, needs an operator.
-func (c *Compactor) resetLedger(ctx context.Context, stored []catalog.Level0Info) (corruptKeys []string, err error) {
+// No tenant of a restored cluster is served until the ledgers list every object. A corrupt one therefore has its sections
+// deferred, unless its footer is corrupt too, which hides the affected tenants.
+func (c *Compactor) resetLedger(ctx context.Context, stored []catalog.Level0Info) ([]model.Level0Object, error) {
 	corrupt, err := c.findCorruptObjects(ctx, stored)
 	if err != nil {
 		return nil, err
@@ -131,13 +141,12 @@ func (c *Compactor) resetLedger(ctx context.Context, stored []catalog.Level0Info
 	}
 	for _, object := range corrupt {
 		corruptIDs.Add(object.ID)
-		corruptKeys = append(corruptKeys, catalog.Level0Key(object.Partition, object.ID))
 	}
 	err = catalog.RetryConflicts(func() error { return c.store.UnmarkPublished(ctx, stored[0].Partition, storedIDs.Subtract(corruptIDs)) })
 	if err != nil {
 		return nil, err
 	}
-	return corruptKeys, c.deferObjects(ctx, corrupt)
+	return corrupt, c.deferObjects(ctx, corrupt)
 }
 
 // findCorruptObjects returns the corrupt ones of stored. One whose footer is corrupt has no sections.

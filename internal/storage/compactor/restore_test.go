@@ -108,8 +108,9 @@ func TestCorruptPublishedObjectOfACopyFailsNoQuery(t *testing.T) {
 				offset = int64(len(f.readObject(key)) - 1)
 			}
 			f.corruptObject(key, offset)
-			if report := f.completeCopyAndPublish(); len(report.CorruptKeys) != 1 || report.CorruptKeys[0] != key {
-				t.Fatalf("report is %+v, expected the corrupt key %s", report, key)
+			report := f.completeCopyAndPublish()
+			if !slices.Equal(report.CorruptKeys, []string{key}) || slices.Contains(report.UnresolvedKeys, key) != isFooterCorrupt {
+				t.Fatalf("report is %+v, expected the corrupt key %s, unresolved: %t", report, key, isFooterCorrupt)
 			}
 			f.requireQueryable(damagedTenant, true)
 			f.requireEntries(1)
@@ -194,8 +195,9 @@ func (f *fixture) storeCorruptUnlistedObject() (key string, intact []byte) {
 func TestCorruptUnlistedObjectOfACopyIsNamedAndFailsNoQuery(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		key, _ := f.storeCorruptUnlistedObject()
-		if report := f.completeCopyAndPublish(); len(report.CorruptKeys) != 1 || report.CorruptKeys[0] != key {
-			t.Fatalf("report is %+v, expected the corrupt key %s", report, key)
+		report := f.completeCopyAndPublish()
+		if !slices.Equal(report.CorruptKeys, []string{key}) || !slices.Equal(report.UnresolvedKeys, []string{key}) {
+			t.Fatalf("report is %+v, expected the corrupt and unresolved key %s", report, key)
 		}
 		f.requireEntries(1)
 	})
@@ -238,9 +240,6 @@ func TestCorruptFooterDelaysOnlyItsTenantsInARecovery(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		key := catalog.Level0Key(1, f.flushTenants(2, 2)[0].ID)
 		restore := f.corruptObject(key, int64(len(f.readObject(key))-1))
-		_, err := f.newCompactor().CompleteCopy(t.Context())
-		requireNoError(t, err)
-		f.flusher = f.newCompactor()
 		knownbug.Expect(t, "A corrupt footer stops a recovery", func() error { return f.flusher.RecoverLevel0(t.Context()) })
 		restore()
 		requireNoError(t, f.flusher.RecoverLevel0(t.Context()))
@@ -283,7 +282,8 @@ func TestCopyKeepsTheIntactSectionsOfACorruptObjectInANewerLedger(t *testing.T) 
 		requireNoError(t, f.flusher.store.MarkPublished(t.Context(), 1, model.NewIDSet(object.ID)))
 		f.corruptObject(catalog.Level0Key(1, object.ID), object.Sections[0].Offset+40)
 		f.completeCopyAndPublish()
-		requireNoError(t, f.flusher.PublishDeferred(t.Context()))
+		requireErrorNaming(t, f.flusher.PublishDeferred(t.Context()), catalog.DeferredKey(damagedTenant, 1, object.ID))
+		f.requireQueryable("tenant-1", true)
 		delete(f.entries, damagedTenant)
 		f.requireEntries(1)
 	})
@@ -294,17 +294,28 @@ func TestCorruptSectionInANewerLedgerFailsTheQueriesOfItsTenant(t *testing.T) {
 		requireNoError(t, f.flusher.Publish(t.Context(), f.flushTenants(1, 2)))
 		object := f.flushTenants(1, 2)[0]
 		requireNoError(t, f.flusher.store.MarkPublished(t.Context(), 1, model.NewIDSet(object.ID)))
-		f.corruptObject(catalog.Level0Key(1, object.ID), object.Sections[0].Offset+40)
+		restore := f.corruptObject(catalog.Level0Key(1, object.ID), object.Sections[0].Offset+40)
 		f.completeCopyAndPublish()
-		knownbug.Expect(t, "A restore can omit the lines of a corrupt object", func() error {
-			if _, err := f.newCompactor().store.GetManifest(t.Context(), damagedTenant, nil); err != nil {
-				return nil
-			}
-			if actualCount, expectedCount := len(f.readEntries(damagedTenant)), len(f.entries[damagedTenant]); actualCount < expectedCount {
-				return fmt.Errorf("%s can be queried, and has %d of %d entries", damagedTenant, actualCount, expectedCount)
-			}
-			return nil
-		})
+		f.runInBackground(time.Minute, f.newCompactor())
+		f.requireQueryable(damagedTenant, false)
+		restore()
+		f.runInBackground(time.Minute, f.newCompactor())
+		f.requireQueryable(damagedTenant, true)
+		f.requireEntries(1)
+	})
+}
+
+func TestRestoreKeepsTheIntactDeferredCopyOfACorruptSection(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		restore := f.corruptDocument("manifests/")
+		object := f.flushTenants(1, 1)[0]
+		requireNoError(t, f.flusher.Publish(t.Context(), []model.Level0Object{object}))
+		restore()
+		f.corruptObject(catalog.Level0Key(1, object.ID), 40)
+		f.completeCopyAndPublish()
+		requireNoError(t, f.flusher.PublishDeferred(t.Context()))
+		f.requireQueryable(damagedTenant, true)
+		f.requireEntries(1)
 	})
 }
 
@@ -395,12 +406,9 @@ func TestFailedRestoresDoNotMultiplyTheCopies(t *testing.T) {
 			f.bucket.SetHook(nil)
 			uploadCounts = append(uploadCounts, len(f.listDataKeys())-initialCount)
 		}
-		knownbug.Expect(t, "Each failed restore can double the work of the next", func() error {
-			if uploadCounts[2] > uploadCounts[0] {
-				return fmt.Errorf("the attempts uploaded %v data objects", uploadCounts)
-			}
-			return nil
-		})
+		if uploadCounts[2] > uploadCounts[0] {
+			t.Errorf("the attempts uploaded %v data objects", uploadCounts)
+		}
 		f.completeCopyAndPublish()
 		requireNoError(t, f.flusher.CompactAll(t.Context(), 0))
 		f.requireEntries(1)

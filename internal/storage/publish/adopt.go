@@ -24,7 +24,7 @@ const (
 func (p *Publisher) PublishAll(ctx context.Context) error { return p.AdoptLevel0(ctx, time.Time{}) }
 
 // DeletePublishedLevel0 deletes, after deletionDelay, every stored level-0 object that a ledger lists, except those with a
-// corrupt deferred section.
+// missing or corrupt deferred section, which it repairs if it can.
 func (p *Publisher) DeletePublishedLevel0(ctx context.Context, deletionDelay time.Duration) error {
 	var failures parallel.ErrorSummary
 	listed := catalog.Level0Set{}
@@ -38,7 +38,7 @@ func (p *Publisher) DeletePublishedLevel0(ctx context.Context, deletionDelay tim
 		return failures.Err()
 	}
 	// A section is deferred before the ledger lists its object, so this follows the reads of the ledgers.
-	kept, err := p.selectObjectsToKeep(ctx, listed)
+	kept, err := p.repairAllDeferred(ctx, listed)
 	if err != nil {
 		return errors.Join(err, failures.Err())
 	}

@@ -3,6 +3,7 @@ package publish
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	"ringlog/internal/block"
@@ -12,8 +13,8 @@ import (
 	"ringlog/internal/storage/merge"
 )
 
-// DeferObject also defers corrupt sections, under keys that no backup has. Their level-0 object is therefore kept, and a
-// section is copied from it again once an operator has restored it.
+// A backup may have a level-0 object, but not its deferred sections. The object is therefore kept while one of those is missing
+// or corrupt, and the section is copied from it again once an operator has restored it.
 
 // readTenantSection returns the tenant's section of a level-0 or deferred object, or block.ErrCorrupt unless it is intact.
 func (p *Publisher) readTenantSection(ctx context.Context, tenant string, info catalog.Level0Info) (merge.Section, error) {
@@ -28,8 +29,17 @@ func (p *Publisher) readTenantSection(ctx context.Context, tenant string, info c
 	return p.readIntactSection(ctx, info.Key, summary)
 }
 
-// listCorruptDeferred returns the corrupt deferred sections of tenant that are in candidates.
-func (p *Publisher) listCorruptDeferred(ctx context.Context, tenant string, candidates catalog.Level0Set) (corrupt []catalog.Level0Info, _ error) {
+// listDamagedDeferred returns the missing deferred sections of tenant, and the corrupt ones that are in candidates.
+func (p *Publisher) listDamagedDeferred(ctx context.Context, tenant string, candidates catalog.Level0Set) (catalog.Level0Set, error) {
+	missing, err := p.store.ListMissingSections(ctx, tenant)
+	if err != nil && !catalog.IsDamage(err) {
+		return nil, err
+	}
+	damaged := catalog.Level0Set{}
+	maps.Copy(damaged, missing)
+	if len(candidates) == 0 {
+		return damaged, nil
+	}
 	stored, err := p.store.ListDeferred(ctx, tenant)
 	if err != nil {
 		return nil, err
@@ -39,82 +49,87 @@ func (p *Publisher) listCorruptDeferred(ctx context.Context, tenant string, cand
 			continue
 		}
 		if _, err := p.readTenantSection(ctx, tenant, info); errors.Is(err, block.ErrCorrupt) {
-			corrupt = append(corrupt, info)
+			damaged.AddID(info.Partition, info.ID)
 		} else if err != nil && !errors.Is(err, bucket.ErrNotFound) {
 			return nil, err
 		}
 	}
-	return corrupt, nil
+	return damaged, nil
 }
 
-// selectObjectsToKeep returns those of published that have a corrupt deferred section.
-func (p *Publisher) selectObjectsToKeep(ctx context.Context, published catalog.Level0Set) (catalog.Level0Set, error) {
-	tenants, err := p.store.ListDeferredTenants(ctx)
+// RepairDeferred copies the tenant's missing deferred sections, and the corrupt ones in candidates, from the level-0 objects that
+// have them intact. It returns the sections that it has found damaged, and whether it has repaired one.
+func (p *Publisher) RepairDeferred(ctx context.Context, tenant string, candidates catalog.Level0Set,
+) (damaged catalog.Level0Set, hasRepaired bool, err error) {
+	if damaged, err = p.listDamagedDeferred(ctx, tenant, candidates); err != nil {
+		return nil, false, err
+	}
+	for _, source := range damaged.ListSources() {
+		stored, err := p.store.ListPartitionLevel0(ctx, source.Partition)
+		if err != nil {
+			return nil, false, err
+		}
+		for _, info := range stored {
+			if !source.IDs.Contains(info.ID) {
+				continue
+			}
+			section, err := p.readTenantSection(ctx, tenant, info)
+			if errors.Is(err, block.ErrCorrupt) || errors.Is(err, bucket.ErrNotFound) {
+				continue
+			}
+			if err == nil {
+				err = p.uploadDeferredSection(ctx, info.Partition, info.ID, section)
+			}
+			if err != nil {
+				return nil, false, err
+			}
+			hasRepaired = true
+		}
+	}
+	return damaged, hasRepaired, nil
+}
+
+// repairAllDeferred calls RepairDeferred for every tenant, and publishes what that repairs. It returns the level-0 objects that
+// must be kept, because it has found a deferred section of theirs damaged.
+func (p *Publisher) repairAllDeferred(ctx context.Context, published catalog.Level0Set) (catalog.Level0Set, error) {
+	tenants, err := p.store.ListTenantsWithDeferrals(ctx)
 	if err != nil {
 		return nil, err
 	}
 	kept := catalog.Level0Set{}
 	for _, tenant := range tenants {
-		corrupt, err := p.listCorruptDeferred(ctx, tenant, published)
+		damaged, hasRepaired, err := p.RepairDeferred(ctx, tenant, published)
 		if err != nil {
 			return nil, err
 		}
-		for _, info := range corrupt {
-			kept.AddID(info.Partition, info.ID)
+		for partition, ids := range damaged {
+			kept[partition] = kept[partition].Union(ids)
+		}
+		if !hasRepaired {
+			continue
+		}
+		if err := p.PublishDeferredTenant(ctx, tenant); err != nil {
+			p.config.Logger.Warn("a repaired deferred section is not yet published", "tenant", tenant, "error", err)
 		}
 	}
 	return kept, nil
 }
 
-// replaceCorruptDeferred copies each corrupt section in failed from its level-0 object, if that has it intact. The next
-// attempt publishes it.
-func (p *Publisher) replaceCorruptDeferred(ctx context.Context, tenant string, failed catalog.Level0Set) error {
-	corrupt, err := p.listCorruptDeferred(ctx, tenant, failed)
-	if err != nil {
-		return err
-	}
-	for _, deferred := range corrupt {
-		stored, err := p.store.ListPartitionLevel0(ctx, deferred.Partition)
-		if err != nil {
-			return err
-		}
-		index := slices.IndexFunc(stored, func(info catalog.Level0Info) bool { return info.ID == deferred.ID })
-		if index < 0 {
-			continue
-		}
-		section, err := p.readTenantSection(ctx, tenant, stored[index])
-		if err == nil {
-			err = p.uploadDeferredSection(ctx, deferred.Partition, deferred.ID, section)
-		}
-		if err != nil && !errors.Is(err, block.ErrCorrupt) {
-			return err
-		}
-	}
-	return nil
-}
-
 // DeferObject defers the sections of a corrupt level-0 object, and adds the object to its ledger. A corrupt section then
-// fails only the queries of its tenant. If the ledger lists the object already, it omits the corrupt sections: the manifests
-// have them, unless they are older than the ledger.
+// fails only the queries of its tenant.
 func (p *Publisher) DeferObject(ctx context.Context, object model.Level0Object) error {
-	isPublished, err := p.store.IsPublished(ctx, object.Partition, object.ID)
-	if err != nil {
-		return err
-	}
-	readSection := p.readSection
-	if isPublished {
-		readSection = p.readIntactSection
-	}
-	err = p.environment.RunUntilError(ctx, len(object.Sections), merge.MaxParallelReads, func(ctx context.Context, index int) error {
+	err := p.environment.RunUntilError(ctx, len(object.Sections), merge.MaxParallelReads, func(ctx context.Context, index int) error {
 		summary := object.Sections[index]
-		stored, err := readSection(ctx, catalog.Level0Key(object.Partition, object.ID), summary)
-		if errors.Is(err, block.ErrCorrupt) && isPublished {
-			return nil
+		stored, err := p.readIntactSection(ctx, catalog.Level0Key(object.Partition, object.ID), summary)
+		if errors.Is(err, block.ErrCorrupt) {
+			if isCommitted, err := p.isSectionCommitted(ctx, summary.Tenant, object); isCommitted || err != nil {
+				return err
+			}
+			err = p.uploadUnlessDeferred(ctx, object, stored)
+		} else if err == nil {
+			err = p.uploadDeferredSection(ctx, object.Partition, object.ID, stored)
 		}
 		if err != nil {
-			return err
-		}
-		if err := p.uploadDeferredSection(ctx, object.Partition, object.ID, stored); err != nil {
 			return err
 		}
 		return p.store.RecordSections(ctx, summary.Tenant, catalog.Level0Set{object.Partition: model.NewIDSet(object.ID)})
@@ -123,4 +138,23 @@ func (p *Publisher) DeferObject(ctx context.Context, object model.Level0Object) 
 		return err
 	}
 	return p.store.MarkPublished(ctx, object.Partition, model.NewIDSet(object.ID))
+}
+
+// isSectionCommitted reports whether the manifest of tenant proves that it covers object. A ledger does not: in a copy of the
+// bucket, it may be newer than the manifest.
+func (p *Publisher) isSectionCommitted(ctx context.Context, tenant string, object model.Level0Object) (bool, error) {
+	manifest, err := p.store.ReadManifest(ctx, tenant)
+	if catalog.IsDamage(err) {
+		return false, nil
+	}
+	return err == nil && manifest.GetSourceIDs(object.Partition).Contains(object.ID), err
+}
+
+// uploadUnlessDeferred keeps a stored deferred object, which may have the corrupt section intact.
+func (p *Publisher) uploadUnlessDeferred(ctx context.Context, object model.Level0Object, corrupt merge.Section) error {
+	stored, err := p.store.ListDeferred(ctx, corrupt.Summary.Tenant)
+	if err != nil || slices.ContainsFunc(stored, func(info catalog.Level0Info) bool { return info.Partition == object.Partition && info.ID == object.ID }) {
+		return err
+	}
+	return p.uploadDeferredSection(ctx, object.Partition, object.ID, corrupt)
 }

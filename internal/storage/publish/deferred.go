@@ -92,6 +92,11 @@ func (p *Publisher) PublishDeferredTenant(ctx context.Context, tenant string) er
 	if err != nil {
 		return fmt.Errorf("publish the deferred sections of tenant %q: %w", tenant, err)
 	}
+	if manifest.CheckCompleteness() != nil {
+		if _, _, err := p.RepairDeferred(ctx, tenant, nil); err != nil {
+			return err
+		}
+	}
 	stored, err := p.listPendingDeferred(ctx, tenant)
 	if err != nil {
 		return err
@@ -141,11 +146,19 @@ func (p *Publisher) commitDeferred(ctx context.Context, tenant string, stored []
 	if len(sections) > 0 {
 		pass.publishTenant(ctx, sections, func() {})
 	}
-	if len(pass.failed) > 0 {
-		pass.failures.Add(p.replaceCorruptDeferred(ctx, tenant, pass.failed))
-	}
 	sections = slices.DeleteFunc(sections, func(source *level0Section) bool { return pass.failed[source.partition].Contains(source.id) })
-	if err := p.store.CoverSections(ctx, tenant, collectSources(sections)); err != nil {
+	committed, uncommitted := collectSources(sections), catalog.Level0Set{}
+	for _, info := range stored {
+		if !committed[info.Partition].Contains(info.ID) {
+			uncommitted.AddID(info.Partition, info.ID)
+		}
+	}
+	if len(uncommitted) > 0 {
+		// The next attempt publishes what this repairs.
+		_, _, err := p.RepairDeferred(ctx, tenant, uncommitted)
+		pass.failures.Add(err)
+	}
+	if err := p.store.CoverSections(ctx, tenant, committed); err != nil {
 		return errors.Join(err, pass.failures.Err())
 	}
 	var keys []string
