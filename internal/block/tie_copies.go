@@ -25,14 +25,18 @@ type tieOrigin struct {
 	blockIndexes []int32
 	// isShared is set if several sources have the origin. Otherwise it has no copies.
 	isShared bool
-	// compareAttempts sets the fields from attemptCount to hasUnequalAttempts.
-	attemptCount int
-	isCompared   bool
+	// compareAttempts sets the fields from attemptCount to hasUnequalAttempts. entryCount includes copies.
+	attemptCount            int
+	entryCount, maxPosition uint32
+	isCompared              bool
 	// summary is the earliest attempt, with the last arrival of all. It holds for every entry unless hasUnequalAttempts is set,
-	// as for the origin 0, or if a source has only a part of a push. Then entries describes each, or is nil if not loaded.
+	// as for the origin 0, or if a source has only a part of a push. Then ranges or entries describes each, once loaded.
 	summary            tieAttempt
 	hasUnequalAttempts bool
-	entries            map[tieDigest]tieCopies
+	// loadTieRanges sets isComparedByPosition and ranges.
+	isComparedByPosition bool
+	ranges               tieRanges
+	entries              map[tieDigest]tieCopies
 }
 
 // tieAttempt summarizes the entries of one cursor, arrival and origin.
@@ -91,12 +95,16 @@ func (it *Iterator) compareAttempts(origins map[uint64]*tieOrigin) error {
 	var lastCursor *cursor
 	var lastOrigin *tieOrigin
 	var attempt tieAttempt
-	blockCount, err := it.visitTieEntries(origins, func(c *cursor, origin *tieOrigin, entry *model.Entry) {
+	blockCount, err := it.visitTieEntries(origins, true, func(c *cursor, origin *tieOrigin, entry *model.Entry) {
 		if c != lastCursor || origin != lastOrigin || entry.Arrival != attempt.arrival {
 			if lastOrigin != nil {
 				lastOrigin.addAttempt(attempt)
 			}
 			lastCursor, lastOrigin, attempt = c, origin, tieAttempt{arrival: entry.Arrival, lastArrival: entry.GetLastArrival()}
+		}
+		origin.entryCount, origin.maxPosition = origin.entryCount+1, max(origin.maxPosition, entry.Position)
+		if origin.hasUnequalAttempts {
+			return
 		}
 		hash := it.hashTieIdentity(entry)
 		attempt.identitySum.high += hash.high
@@ -116,12 +124,17 @@ func (it *Iterator) compareAttempts(origins map[uint64]*tieOrigin) error {
 	return err
 }
 
-// loadTieEntries sets tieOrigin.entries for those of the current batch's origins that have unequal attempts.
+// loadTieEntries sets tieOrigin.ranges or entries for those of the current batch's origins that have unequal attempts.
 func (it *Iterator) loadTieEntries(origins map[uint64]*tieOrigin) error {
 	history, missing, isNeeded := &it.tieHistory, map[uint64]*tieOrigin{}, map[*tieOrigin]bool{}
 	for value, origin := range origins {
 		isNeeded[origin] = true
-		if origin.hasUnequalAttempts && origin.entries == nil {
+		if origin.shouldLoadRanges() {
+			if err := it.loadTieRanges(value, origin); err != nil {
+				return err
+			}
+		}
+		if origin.hasUnequalAttempts && origin.ranges == nil && origin.entries == nil {
 			missing[value], origin.entries = origin, map[tieDigest]tieCopies{}
 		}
 	}
@@ -134,7 +147,7 @@ func (it *Iterator) loadTieEntries(origins map[uint64]*tieOrigin) error {
 			return !isNeeded[origin]
 		})
 	}
-	_, err := it.visitTieEntries(missing, func(_ *cursor, origin *tieOrigin, entry *model.Entry) {
+	_, err := it.visitTieEntries(missing, true, func(_ *cursor, origin *tieOrigin, entry *model.Entry) {
 		hash := it.hashTieIdentity(entry)
 		copies, isKnown := origin.entries[hash]
 		if !isKnown {
@@ -190,7 +203,10 @@ func (it *Iterator) dropLaterCopies() error {
 func (it *Iterator) applyCopies(candidate *tie, origin *tieOrigin) error {
 	arrival := candidate.block.getPush(candidate.row).arrival
 	isLater, lastArrival := origin.summary.arrival < arrival, origin.summary.lastArrival
-	if origin.hasUnequalAttempts {
+	if origin.ranges != nil {
+		copies := origin.ranges[origin.ranges.findRange(uint32(candidate.block.positions[candidate.row]))]
+		isLater, lastArrival = copies.arrival < arrival, copies.lastArrival
+	} else if origin.hasUnequalAttempts {
 		entry, err := loadEntry(candidate.block, candidate.row)
 		if err != nil {
 			return err

@@ -193,8 +193,8 @@ func (it *Iterator) visitTieBlock(source Source, index int, visit func(*Rows) er
 	return visit(b)
 }
 
-// visitTieEntries calls visit with each selected entry of origins, cursor by cursor, and returns the number of blocks read.
-func (it *Iterator) visitTieEntries(origins map[uint64]*tieOrigin, visit func(*cursor, *tieOrigin, *model.Entry)) (int, error) {
+// visitTieEntries calls visit with each entry of origins, cursor by cursor, and returns the number of blocks read.
+func (it *Iterator) visitTieEntries(origins map[uint64]*tieOrigin, appliesLineFilter bool, visit func(*cursor, *tieOrigin, *model.Entry)) (int, error) {
 	var indexes []int32
 	for _, origin := range origins {
 		indexes = append(indexes, origin.blockIndexes...)
@@ -205,11 +205,12 @@ func (it *Iterator) visitTieEntries(origins map[uint64]*tieOrigin, visit func(*c
 	for _, index := range indexes {
 		location := it.tieHistory.blocks[index]
 		if err := it.visitTieBlock(location.source, location.index, func(b *Rows) error {
-			err := it.scanner.filterRows(b)
-			if err != nil {
-				return err
+			if appliesLineFilter {
+				if err := it.scanner.filterRows(b); err != nil {
+					return err
+				}
 			}
-			_, err = it.visitTies(b, func(row uint32) (err error) {
+			_, err := it.visitTies(b, func(row uint32) (err error) {
 				if err := b.Load(PartIdentity); err != nil {
 					return err
 				}
