@@ -7,7 +7,6 @@ import (
 
 	"ringlog/internal/block"
 	"ringlog/internal/block/frame"
-	"ringlog/internal/model"
 	"ringlog/internal/storage/probe"
 )
 
@@ -32,15 +31,38 @@ func (c *entryCopy) getFingerprint() probe.Fingerprint {
 	return probe.Fingerprint{Timestamp: c.Timestamp, Hash: c.Hash}
 }
 
+// hashedKey represents a stream key in describeRow, whose cost must not depend on the length of the labels.
+type hashedKey struct {
+	hash   uint32
+	digest probe.Digest
+}
+
+// keyHasher hashes each stream key of one block once.
+type keyHasher struct {
+	rows     *block.Rows
+	stream   uint32
+	isHashed bool
+	key      hashedKey
+}
+
+// hashKey takes streams in ascending order.
+func (h *keyHasher) hashKey(stream uint32) *hashedKey {
+	if !h.isHashed || stream != h.stream {
+		key := h.rows.GetKey(stream)
+		h.stream, h.isHashed, h.key = stream, true, hashedKey{probe.HashKey(key), sha256.Sum256(key)}
+	}
+	return &h.key
+}
+
 // describeRow returns the copy in row, without its Source. contentDigest is the result of probe.HashContent.
-func describeRow(rows *block.Rows, key model.StreamKey, row uint32, contentDigest probe.Digest, withOrder bool) entryCopy {
+func describeRow(rows *block.Rows, key *hashedKey, row uint32, contentDigest probe.Digest, withOrder bool) entryCopy {
 	entry := rows.GetEntry(row)
 	identity := append(make([]byte, 0, 512), contentDigest[:]...)
 	identity = binary.LittleEndian.AppendUint64(identity, uint64(entry.Timestamp))
 	identity = binary.LittleEndian.AppendUint64(identity, entry.Origin)
 	identity = binary.LittleEndian.AppendUint32(identity, entry.Occurrence)
 	described := entryCopy{
-		Timestamp: entry.Timestamp, Hash: probe.HashRow(rows, row, probe.HashKey(key)), Digest: sha256.Sum256(append(identity, key...)),
+		Timestamp: entry.Timestamp, Hash: probe.HashRow(rows, row, key.hash), Digest: sha256.Sum256(append(identity, key.digest[:]...)),
 	}
 	if withOrder {
 		described.Arrival = entry.Arrival
@@ -54,10 +76,11 @@ func describeMarkedRows(rows *block.Rows, marks []bool, withOrder bool, visit fu
 	if err := rows.Load(probe.EntryParts); err != nil {
 		return err
 	}
+	hasher := keyHasher{rows: rows}
 	for _, span := range rows.Spans {
 		for row := span.From; row < span.To; row++ {
 			if marks[row] {
-				visit(row, describeRow(rows, rows.GetKey(span.Stream), row, probe.HashContent(new(rows.GetEntry(row))), withOrder))
+				visit(row, describeRow(rows, hasher.hashKey(span.Stream), row, probe.HashContent(new(rows.GetEntry(row))), withOrder))
 			}
 		}
 	}

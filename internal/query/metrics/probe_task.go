@@ -70,14 +70,14 @@ func (p *probeTask) addCachedCopies(rows *block.Rows, object string, firstEntry 
 	if missing := p.cache.Read(probe.GetDigestTableKey(object), []diskcache.Range{requested}); len(missing) > 0 {
 		return false
 	}
-	copies := p.copies
+	copies, hasher := p.copies, keyHasher{rows: rows}
 	for _, span := range rows.Spans {
 		for row := span.From; row < span.To; row++ {
 			digest, isValid := probe.ParseDigestRow(p.table[(row-from)*probe.DigestRowBytes:], rows.Timestamps[row])
 			if !isValid {
 				return false
 			}
-			copies = append(copies, describeRow(rows, rows.GetKey(span.Stream), row, digest, false))
+			copies = append(copies, describeRow(rows, hasher.hashKey(span.Stream), row, digest, false))
 		}
 	}
 	p.copies = copies

@@ -1,12 +1,10 @@
 package query_test
 
 import (
-	"fmt"
 	"runtime"
 	"strings"
 	"testing"
 
-	"ringlog/internal/knownbug"
 	"ringlog/internal/model"
 )
 
@@ -37,10 +35,7 @@ func measureCountAllocation(t *testing.T, lineCount, labelBytes int) int64 {
 // The test is not parallel, since it measures the allocations of the process.
 func TestCountOfResentLinesDoesNotCopyTheLabelsForEachLine(t *testing.T) {
 	const lineCount, labelBytes = 4000, 40_000
-	knownbug.Expect(t, "A count of resent lines with long labels times out", func() error {
-		if actual := measureCountAllocation(t, lineCount, labelBytes) / lineCount; actual > labelBytes/2 {
-			return fmt.Errorf("the count allocates %d bytes for each line, with %d bytes of labels", actual, labelBytes)
-		}
-		return nil
-	})
+	if actual := measureCountAllocation(t, lineCount, labelBytes) / lineCount; actual > labelBytes/2 {
+		t.Errorf("the count allocates %d bytes for each line, with %d bytes of labels", actual, labelBytes)
+	}
 }
