@@ -2,13 +2,12 @@ package query_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 
-	"ringlog/internal/knownbug"
 	"ringlog/internal/model"
 	"ringlog/internal/query/logs"
-	"ringlog/internal/status"
 )
 
 func newLongKey(number int) model.StreamKey {
@@ -55,11 +54,42 @@ func TestTiesOfManyStreamsWithLongKeysAreMerged(t *testing.T) {
 	for index := range streamCount {
 		c.flushTies(newLongKey(index), index*linesPerStream, (index+1)*linesPerStream)
 	}
-	knownbug.Expect(t, "Paging through ties with long labels can get 400", func() error {
-		err := c.querySkippedTie(logs.Forward, skip, skip)
-		if err != nil && status.GetCode(err) != status.InvalidArgument {
-			t.Errorf("the query failed with %v, expected status 400 or success", err)
+	if err := c.querySkippedTie(logs.Forward, skip, skip); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestTiesWithLongKeysKeepTheirOrderAcrossKeyRanges(t *testing.T) {
+	const streamCount, lineCount, pageLength = 120, 2 * 120, 23
+	c, random := newSmallCluster(t), rand.New(rand.NewPCG(1, 2))
+	pushLine := func(number int) {
+		entry := model.Entry{Timestamp: testStart, Arrival: int64(number), Line: fmt.Appendf(nil, "%d", number)}
+		c.pushRuns(0, model.Run{Key: newLongKey(number * streamCount / lineCount), Entries: []model.Entry{entry}})
+	}
+	// Each object has distant streams and a copy. The last lines stay unflushed.
+	for index, number := range random.Perm(lineCount) {
+		pushLine(number)
+		if index%3 == 0 && index < lineCount-5 {
+			pushLine(random.IntN(lineCount))
+			c.flushPartition(0, 0)
 		}
-		return err
-	})
+	}
+	for skip := 1; skip < lineCount; skip += pageLength {
+		direction := []logs.Direction{logs.Forward, logs.Backward}[skip%2]
+		request := newLogRequest(`{app="web"}`, direction, pageLength)
+		request.TimeRange, request.Skip = model.TimeRange{Min: testStart, Max: testStart}, skip
+		entries := mustSucceed(c.queriers[0].Logs.QueryLogs(t.Context(), request)).Entries
+		if expected := min(pageLength, lineCount-skip); len(entries) != expected {
+			t.Fatalf("skip=%d: the page has %d entries, expected %d", skip, len(entries), expected)
+		}
+		for index, entry := range entries {
+			expected := skip + index
+			if direction == logs.Backward {
+				expected = lineCount - 1 - expected
+			}
+			if entry.Line != fmt.Sprint(expected) {
+				t.Fatalf("skip=%d: entry %d is the line %s, expected %d", skip, index, entry.Line, expected)
+			}
+		}
+	}
 }

@@ -18,8 +18,6 @@ import (
 const (
 	reduceProcedure wire.Procedure[scanParameters, [][]byte]       = 421
 	windowProcedure wire.Procedure[windowParameters, windowResult] = 422
-	// mergeReadAheadBytes is shared by the sections of a merge.
-	mergeReadAheadBytes = 8 << 20
 	// tiePageDivisor gives the size of a reply within one timestamp, as a part of the largest result. Each reply reads all
 	// entries of the timestamp again, so a wait for memory costs less than smaller replies.
 	tiePageDivisor = 4
@@ -208,29 +206,18 @@ func readWindow(ctx context.Context, task *worker.Task, parameters *windowParame
 // mergeWindow returns the matching entries whose index in ascending order is in [from, to). If they are large, it returns only
 // the first ones in the direction of the query, and at least one.
 func (s *entryScan) mergeWindow(ctx context.Context, records [][]byte, from, to int) (window windowResult, err error) {
-	sections, err := s.task.SelectBlocks(ctx, s.options)
-	if err != nil {
-		return window, err
-	}
-	var sources []block.Source
-	for index, refs := range sections {
-		sortedLength := max(len(refs), 1)
-		if s.task.Sections[index].IsJoined {
-			sortedLength = 1
-		}
-		for sorted := range slices.Chunk(refs, sortedLength) {
-			source := block.NewRefSource(sorted, s.task.NewFetchFunc(ctx))
-			source.SetReadAhead(mergeReadAheadBytes / int64(len(sections)))
-			sources = append(sources, source)
-		}
-	}
-	for _, record := range records {
-		sources = append(sources, block.NewRecordSource(record))
-	}
-	iterator := block.Merge(sources, s.options)
-	defer iterator.Close()
-	recordBytes, maxBytes := sumLengths(records), s.task.GetMaxResultBytes()/tiePageDivisor
-	var size int64
+	recordBytes := sumLengths(records)
+	err = s.task.VisitBlocksToMerge(ctx, s.options, func(options block.ScanOptions, sections [][]block.Ref) error {
+		iterator := block.Merge(s.task.NewMergeSources(ctx, sections, records), options)
+		defer iterator.Close()
+		return s.extendWindow(ctx, &window, iterator, from, to, recordBytes)
+	})
+	return window, err
+}
+
+// extendWindow continues mergeWindow with the entries of iterator, which follow those that window has counted.
+func (s *entryScan) extendWindow(ctx context.Context, window *windowResult, iterator *block.Iterator, from, to int, recordBytes int64) (err error) {
+	size, maxBytes := sumSizes(window.Candidates...), s.task.GetMaxResultBytes()/tiePageDivisor
 	for err == nil && iterator.Next() {
 		run := iterator.Run()
 		s.processor.SetStream(run.Key)
@@ -253,8 +240,5 @@ func (s *entryScan) mergeWindow(ctx context.Context, records [][]byte, from, to 
 		}
 	}
 	s.task.AddScanStats(iterator.Stats())
-	if err != nil {
-		return window, err
-	}
-	return window, iterator.Err()
+	return cmp.Or(err, iterator.Err())
 }

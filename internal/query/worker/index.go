@@ -1,16 +1,13 @@
 package worker
 
 import (
-	"bytes"
 	"context"
-	"crypto/sha256"
 	"fmt"
 
 	"ringlog/internal/block"
 	"ringlog/internal/catalog"
 	"ringlog/internal/memory"
 	"ringlog/internal/model"
-	"ringlog/internal/query/wire"
 )
 
 // maxWholeSectionBytes is the size up to which a section is fetched whole with its index, which saves the round trips of
@@ -183,44 +180,13 @@ func (t *Task) TryRetainIndex(index *block.Index) bool {
 	return true
 }
 
-// retainBlocks accounts for keeping blocks, which are copies of those of index, after its visit. If index has long keys, it
-// replaces those of blocks with equal ones from keysByDigest, so that the task holds each distinct key once, and no other key.
-func (t *Task) retainBlocks(index *block.Index, blocks []block.Info, keysByDigest map[[sha256.Size]byte]model.StreamKey) error {
-	excessBytes := sumExcessKeyBytes(index)
-	if excessBytes == 0 {
-		return nil
-	}
-	var addedBytes int64
-	internKey := func(key model.StreamKey) model.StreamKey {
-		digest := sha256.Sum256(key)
-		if _, isInterned := keysByDigest[digest]; !isInterned {
-			keysByDigest[digest] = bytes.Clone(key)
-			addedBytes += int64(len(key))
-		}
-		return keysByDigest[digest]
-	}
-	for position := range blocks {
-		info := &blocks[position]
-		info.FirstKey, info.LastKey = internKey(info.FirstKey), internKey(info.LastKey)
-	}
-	t.retainedIndexBytes += min(addedBytes, excessBytes)
-	return wire.CheckResultSize(t.worker.config.Memory, t.retainedIndexBytes)
-}
-
 func sumExcessKeyBytes(index *block.Index) int64 {
 	blocks := index.GetBlocks()
 	return max(block.SumKeyBytes(blocks)-ordinaryBlockKeyBytes*int64(len(blocks)), 0)
 }
 
-// SelectBlocks returns, for each of t.Sections, the blocks that may have an entry that options select, in their order.
-func (t *Task) SelectBlocks(ctx context.Context, options block.ScanOptions) ([][]block.Ref, error) {
-	keysByDigest := map[[sha256.Size]byte]model.StreamKey{}
-	return t.selectBlocks(ctx, options, func(index *block.Index, blocks []block.Info) error {
-		return t.retainBlocks(index, blocks, keysByDigest)
-	})
-}
-
-// SelectBlocksToScan is SelectBlocks, with ShortenKeys. The result suits a block.Scanner, and not block.Merge.
+// SelectBlocksToScan returns, for each of t.Sections, the blocks that may have an entry that options select, in their order.
+// It applies ShortenKeys, so the result suits a block.Scanner, and not block.Merge.
 func (t *Task) SelectBlocksToScan(ctx context.Context, options block.ScanOptions) ([][]block.Ref, error) {
 	return t.selectBlocks(ctx, options, func(index *block.Index, blocks []block.Info) error {
 		ShortenKeys(index, blocks)
@@ -235,11 +201,15 @@ func ShortenKeys(index *block.Index, blocks []block.Info) {
 		return
 	}
 	for position := range blocks {
-		var bounds catalog.Object
 		info := &blocks[position]
-		bounds.SetKeyBounds(info.FirstKey, info.LastKey)
-		info.FirstKey, info.LastKey = bounds.MinKey, bounds.MaxKey
+		info.FirstKey, info.LastKey = getKeyBounds(info)
 	}
+}
+
+func getKeyBounds(info *block.Info) (minKey, maxKey model.StreamKey) {
+	var bounds catalog.Object
+	bounds.SetKeyBounds(info.FirstKey, info.LastKey)
+	return bounds.MinKey, bounds.MaxKey
 }
 
 // selectBlocks calls retainBlocks with the selected blocks of each index that has any.

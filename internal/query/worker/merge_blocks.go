@@ -1,0 +1,97 @@
+package worker
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"maps"
+	"slices"
+
+	"ringlog/internal/block"
+	"ringlog/internal/model"
+)
+
+// mergeReadAheadBytes is shared by the sections of a merge.
+const mergeReadAheadBytes = 8 << 20
+
+// errTooManyKeys divides the key range of VisitBlocksToMerge.
+var errTooManyKeys = errors.New("the keys of the selected blocks exceed their memory limit")
+
+// MergeVisitor receives, for each of Task.Sections, the blocks that may have an entry that options select, in their order.
+type MergeVisitor func(options block.ScanOptions, sections [][]block.Ref) error
+
+// VisitBlocksToMerge calls visit for consecutive parts of options.KeyRange, in ascending order. A merge needs the whole keys of
+// its blocks, so there are several parts if those keys are many and long.
+func (t *Task) VisitBlocksToMerge(ctx context.Context, options block.ScanOptions, visit MergeVisitor) error {
+	keysByDigest := map[[sha256.Size]byte]model.StreamKey{}
+	sections, err := t.selectBlocks(ctx, options, func(index *block.Index, blocks []block.Info) error {
+		return t.retainBlocks(index, blocks, options.KeyRange, keysByDigest)
+	})
+	if err == nil {
+		return visit(options, sections)
+	}
+	if !errors.Is(err, errTooManyKeys) {
+		return err
+	}
+	middleKey := slices.SortedFunc(maps.Values(keysByDigest), slices.Compare)[len(keysByDigest)/2]
+	clear(keysByDigest)
+	lower, upper := options, options
+	lower.KeyRange.To, upper.KeyRange.From = middleKey, middleKey
+	if err := t.VisitBlocksToMerge(ctx, lower, visit); err != nil {
+		return err
+	}
+	return t.VisitBlocksToMerge(ctx, upper, visit)
+}
+
+// retainBlocks accounts for keeping blocks, which are copies of those of index, after its visit. If index has long keys, it
+// replaces those in keyRange with equal ones from keysByDigest, so that the task holds each once, and the others with short bounds.
+//
+// A bound does not disturb a merge: of sorted blocks that overlap keyRange, only the first can begin before it.
+func (t *Task) retainBlocks(index *block.Index, blocks []block.Info, keyRange block.KeyRange, keysByDigest map[[sha256.Size]byte]model.StreamKey) error {
+	excessBytes := sumExcessKeyBytes(index)
+	if excessBytes == 0 {
+		return nil
+	}
+	var addedBytes int64
+	replaceKey := func(key, bound model.StreamKey) model.StreamKey {
+		if !keyRange.Contains(key) {
+			return bound
+		}
+		digest := sha256.Sum256(key)
+		if _, isInterned := keysByDigest[digest]; !isInterned {
+			keysByDigest[digest] = bytes.Clone(key)
+			addedBytes += int64(len(key))
+		}
+		return keysByDigest[digest]
+	}
+	for position := range blocks {
+		info := &blocks[position]
+		minKey, maxKey := getKeyBounds(info)
+		info.FirstKey, info.LastKey = replaceKey(info.FirstKey, minKey), replaceKey(info.LastKey, maxKey)
+	}
+	// The open blocks of the merge hold these keys again.
+	if t.retainedIndexBytes += min(addedBytes, excessBytes); t.retainedIndexBytes > t.GetMaxResultBytes()/2 && len(keysByDigest) > 1 {
+		return errTooManyKeys
+	}
+	return nil
+}
+
+// NewMergeSources returns the sources of a merge of records and of sections, which a MergeVisitor has received.
+func (t *Task) NewMergeSources(ctx context.Context, sections [][]block.Ref, records [][]byte) (sources []block.Source) {
+	for index, refs := range sections {
+		sortedLength := max(len(refs), 1)
+		if t.Sections[index].IsJoined {
+			sortedLength = 1
+		}
+		for sorted := range slices.Chunk(refs, sortedLength) {
+			source := block.NewRefSource(sorted, t.NewFetchFunc(ctx))
+			source.SetReadAhead(mergeReadAheadBytes / int64(len(sections)))
+			sources = append(sources, source)
+		}
+	}
+	for _, record := range records {
+		sources = append(sources, block.NewRecordSource(record))
+	}
+	return sources
+}
