@@ -8,11 +8,10 @@ in each of 120 objects. A log query with `skip=200` and `limit=1` got "the resul
 **Cause.** A merge of ties needs the whole first and last key of each block. It kept those of all blocks of each object that it read,
 although most were equal or not selected, and counted them toward the limit on a result.
 
-**Fix.** It keeps only the keys of the selected blocks, and each distinct key once. No query is charged more than before.
+**Fix.** It keeps only the keys of the selected blocks, and each distinct key once. If those still exceed half of the limit, the worker
+halves the range of keys, and merges the halves one after the other. Keys outside the current range are replaced with short bounds.
 
-**Test.** `TestTiesOfFewStreamsWithLongKeysAreMergedFromManyBlocks`.
+**Test.** `TestTiesOfFewStreamsWithLongKeysAreMergedFromManyBlocks`, `TestTiesOfManyStreamsWithLongKeysAreMerged`, and
+`TestTiesWithLongKeysKeepTheirOrderAcrossKeyRanges` for the order.
 
-**Cost.** A merge hashes two keys for each selected block of an object with long keys.
-
-**Still open.** The query gets 400 if the distinct keys alone exceed the limit. A fix needs a merge that orders blocks by short bounds,
-and was not tried for lack of time. `TestTiesOfManyStreamsWithLongKeysAreMerged` is expected to fail.
+**Cost.** A merge hashes two keys for each selected block of an object with long keys. It reads a block once for each range that it overlaps.
