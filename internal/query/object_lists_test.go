@@ -11,7 +11,6 @@ import (
 	"weak"
 
 	"ringlog/internal/catalog"
-	"ringlog/internal/knownbug"
 	"ringlog/internal/memory"
 	"ringlog/internal/model"
 	"ringlog/internal/query"
@@ -94,21 +93,12 @@ func TestSelectorWithoutObjectsDoesNotWaitForTheListQuota(t *testing.T) {
 		})
 		return err
 	}
-	var smallQueryError error
-	runSmallQuery := func() error {
-		ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
-		defer cancel()
-		smallQueryError = runWithSources(ctx, `{service_name="web"}`, func() error { return nil })
-		if smallQueryError != nil && ctx.Err() == nil {
-			return smallQueryError
-		}
-		return nil
-	}
+	// The large queries end only after the small one, so a wait for the quota would last until the query timeout.
+	runSmallQuery := func() error { return runWithSources(t.Context(), `{service_name="web"}`, func() error { return nil }) }
 	const largeSelector = `{service_name="old"}`
 	if err := runWithSources(t.Context(), largeSelector, func() error { return runWithSources(t.Context(), largeSelector, runSmallQuery) }); err != nil {
 		t.Fatal(err)
 	}
-	knownbug.Expect(t, "A query of a small service waits for its tenant's long queries", func() error { return smallQueryError })
 }
 
 // retentionLister counts, before each listing, the earlier lists of records that are still reachable.

@@ -1,10 +1,8 @@
 package pipeline
 
 import (
-	"fmt"
 	"testing"
 
-	"ringlog/internal/knownbug"
 	"ringlog/internal/model"
 )
 
@@ -35,10 +33,7 @@ func TestLabelsOfAMaterializedEntryAreReportedAtCheckpoints(t *testing.T) {
 		return nil
 	})
 	entry := processor.Materialize(&model.Entry{Line: []byte(formatWideLine(1, 900, 8000))})
-	knownbug.Expect(t, "Log queries that parse very wide lines exceed the memory limit", func() error {
-		if size := int64(entry.EstimateBytes()); reportedBytes < size/2 {
-			return fmt.Errorf("the processor built an entry of %d bytes, and reported %d", size, reportedBytes)
-		}
-		return nil
-	})
+	if size := int64(entry.EstimateBytes()); reportedBytes < size/2 {
+		t.Errorf("the processor built an entry of %d bytes, and reported %d", size, reportedBytes)
+	}
 }

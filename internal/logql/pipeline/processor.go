@@ -59,8 +59,14 @@ func (p *Processor) SetCheckpoint(yield func() error) { p.filter.SetCheckpoint(y
 // Err returns the first error of the checkpoint function, after which the results of Matches and Materialize are void.
 func (p *Processor) Err() error { return p.filter.Err() }
 
-// GetLabelBytes approximates the memory for the labels that Matches and FilterRows extract. The checkpoint function may call it.
-func (p *Processor) GetLabelBytes() int64 { return p.filter.GetLabelBytes() }
+// GetLabelBytes approximates the memory for the labels of the current entry, including the copy that Materialize makes. The
+// checkpoint function may call it.
+func (p *Processor) GetLabelBytes() int64 {
+	if p.full == nil {
+		return p.filter.GetLabelBytes()
+	}
+	return p.filter.state.getMemoryBytes() + p.full.state.getMemoryBytes() + int64(p.full.state.extractedBytes)
+}
 
 // SetStream sets the stream of the entries that follow. key must stay valid while they are processed.
 func (p *Processor) SetStream(key model.StreamKey) {
@@ -91,6 +97,9 @@ func (p *Processor) Materialize(entry *model.Entry) Entry {
 	final := &p.full.state
 	// The caller may wait indefinitely for its next entry.
 	defer final.reset(nil)
+	if p.Err() != nil {
+		return Entry{}
+	}
 	if final.isOverLimit() {
 		p.full.loader.load(final, entry)
 		final.setError(errLabelLimit)

@@ -14,6 +14,10 @@ const maxUnindexedLabels = 48
 // maxReusedLabels is the largest capacity of state.labels that reset keeps.
 const maxReusedLabels = 4096
 
+// maxUnreportedLabelBytes is the size of an entry's extracted labels from which each further one counts toward a checkpoint, at
+// which the caller reserves their memory.
+const maxUnreportedLabelBytes = 64 << 10
+
 // arenaChunkBytes is the length from which an arena continues in a new buffer. If it grew instead, the labels would retain each
 // outgrown copy.
 const arenaChunkBytes = 256 << 10
@@ -156,7 +160,8 @@ func (s *state) remove(name []byte) {
 // add adds a stored or extracted label. It renames a label whose name is reserved or stored, and keeps the first
 // of two extracted values. It reports whether it has added the label.
 func (s *state) add(name, value []byte, category category) bool {
-	if category == categoryParsed && s.isOverLimit() {
+	size := len(name) + len(value) + LabelOverheadBytes
+	if category == categoryParsed && (s.isOverLimit() || s.extractedBytes+size > maxUnreportedLabelBytes && s.checkpoints.AddWork(size) != nil) {
 		return false
 	}
 	found := s.find(name)

@@ -1,11 +1,11 @@
 package logs
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
 	"ringlog/internal/logql"
+	"ringlog/internal/query/plan"
 )
 
 // materializer turns the pages of one query into its result.
@@ -23,21 +23,35 @@ func (m *materializer) addPage(ctx context.Context, candidates []*candidate) err
 		return nil
 	}
 	m.entries = slices.Grow(m.entries, len(candidates))
-	return m.query.RunWithCPU(ctx, func(checkpoint func() error) error {
-		processor := m.pipeline.NewProcessor()
-		processor.SetCheckpoint(checkpoint)
-		for index, found := range candidates {
-			processor.SetStream(found.Key)
-			entry := processor.Materialize(found.getEntry())
-			m.entries = append(m.entries, entry)
-			candidates[index] = nil
-			m.storedBytes += sumSizes(found) + int64(len(entry.Line)-len(found.Entry.Line))
-			m.decodedBytes += int64(entry.EstimateBytes())
-			m.retainedBytes = max(m.storedBytes, m.decodedBytes)
-			if err := cmp.Or(m.query.ReserveResult(m.retainedBytes), processor.Err(), checkpoint()); err != nil {
-				return err
+	processor, index := m.pipeline.NewProcessor(), 0
+	return m.query.RunWithLabelMemory(ctx, func(labels *plan.LabelMemory) error {
+		return m.query.RunWithCPU(ctx, func(checkpoint func() error) error {
+			processor.SetCheckpoint(labels.WrapCheckpoint(processor.GetLabelBytes, checkpoint))
+			for ; index < len(candidates); index++ {
+				if err := m.addEntry(processor, candidates[index]); err != nil {
+					return err
+				}
+				candidates[index] = nil
+				labels.Release()
+				if err := checkpoint(); err != nil {
+					return err
+				}
 			}
-		}
-		return nil
+			return nil
+		})
 	})
+}
+
+// addEntry changes nothing if a checkpoint of processor fails.
+func (m *materializer) addEntry(processor *logql.Processor, found *candidate) error {
+	processor.SetStream(found.Key)
+	entry := processor.Materialize(found.getEntry())
+	if err := processor.Err(); err != nil {
+		return err
+	}
+	m.entries = append(m.entries, entry)
+	m.storedBytes += sumSizes(found) + int64(len(entry.Line)-len(found.Entry.Line))
+	m.decodedBytes += int64(entry.EstimateBytes())
+	m.retainedBytes = max(m.storedBytes, m.decodedBytes)
+	return m.query.ReserveResult(m.retainedBytes)
 }

@@ -12,7 +12,8 @@ type ObjectBudget struct {
 	// of the snapshot.
 	Reserve          func(ctx context.Context, count int64) error
 	UnaccountedCount int64
-	// An estimate above MaxEstimatedCount is replaced by the number of selected objects, unless that exceeds MaxCount.
+	// An estimate above MaxEstimatedCount is replaced by the number of selected objects, unless that exceeds MaxCount. For a
+	// request with bounded Keys, which the estimate ignores, so is one above UnaccountedCount.
 	MaxEstimatedCount, MaxCount int64
 }
 
@@ -24,7 +25,8 @@ func (r *Request) selectsObject(object *catalog.Object) bool {
 // countObjects returns an upper bound of the number of objects that r selects. It requires r.Budget.
 func (r *Request) countObjects(ctx context.Context, manifest *catalog.Manifest) (int64, error) {
 	estimate, err := manifest.EstimateObjectCount(ctx, r.TimeRange, r.Budget.UnaccountedCount)
-	if err != nil || estimate <= r.Budget.MaxEstimatedCount {
+	hasKeyBounds := len(r.Keys.From) > 0 || len(r.Keys.To) > 0
+	if err != nil || estimate <= r.Budget.UnaccountedCount || estimate <= r.Budget.MaxEstimatedCount && !hasKeyBounds {
 		return estimate, err
 	}
 	var count int64

@@ -6,13 +6,22 @@ import (
 	"errors"
 	"time"
 
+	"ringlog/internal/memory"
 	"ringlog/internal/query/logs"
+	"ringlog/internal/query/plan"
 	"ringlog/internal/sched"
+	"ringlog/internal/status"
 )
 
 // backpressurePeriod is how long after a delay a tail reads only as fast as its client. A poll that then waits for long
 // extends it, so that the tail drops nothing while it catches up.
 const backpressurePeriod = 2 * maxClientWait
+
+// entryMemoryTimeout bounds the wait for the memory of an entry that is larger than the queue. Other tails hold it until their
+// clients have read such entries.
+const entryMemoryTimeout = 10 * time.Second
+
+var errNeedsEntryMemory = errors.New("the tail must wait for the memory of an entry")
 
 // finalError closes a tail, because a further read would leave entries neither sent nor reported.
 type finalError struct{ error }
@@ -32,6 +41,8 @@ type poll struct {
 	hasVisited, hasBackpressure bool
 	// neverDrops makes backpressure wait for a client that has stalled too. isStalled is the outcome of the last wait.
 	neverDrops, isStalled bool
+	// lacksMemory is true if the last wait for the memory of an entry timed out.
+	lacksMemory bool
 	// clientWait is how long the poll has waited for space in the queue.
 	clientWait time.Duration
 }
@@ -105,27 +116,89 @@ func (p *poll) waitForSpace(ctx context.Context) bool {
 	return !p.isStalled
 }
 
-// enqueueEntries requires p.tail.mutex. It runs the pipeline in a CPU slot, which it releases while it waits for the client.
+// waitForEntryMemory reports whether reservation grew to size in time. A poll that never drops fails instead.
+func (p *poll) waitForEntryMemory(ctx context.Context, reservation *memory.Reservation, size int64) (isGranted bool, _ error) {
+	timeout := entryMemoryTimeout
+	if p.neverDrops {
+		timeout = failureTimeout
+	} else if p.lacksMemory {
+		timeout = 0
+	}
+	waitContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	// The tail's previous entry may hold the memory.
+	p.tail.queue.readSignal.Notify()
+	p.lacksMemory = reservation.Grow(waitContext, size, 0) != nil
+	if p.lacksMemory && p.neverDrops {
+		return false, cmp.Or(context.Cause(ctx), status.Errorf(status.Unavailable, "this node's tails have no memory for an entry of %d bytes", size))
+	}
+	return !p.lacksMemory, nil
+}
+
+// enqueueEntries requires p.tail.mutex. It runs the pipeline in a CPU slot, which it releases while it waits for the client or
+// for memory.
 func (p *poll) enqueueEntries(ctx context.Context, entries []logs.StoredEntry) error {
 	t := p.tail
+	next := &entryMemory{}
+	defer func() { next.reservation.Release() }()
 	for len(entries) > 0 && p.waitForSpace(ctx) {
 		request := sched.Request{Class: sched.Search, Tenant: t.tenant, Priority: time.Now().UnixNano()}
-		if err := t.service.scheduler.Run(ctx, request, func(checkpoint func() error) error {
-			t.processor.SetCheckpoint(checkpoint)
-			for ; len(entries) > 0 && t.queue.hasSpace(); entries = entries[1:] {
-				t.processor.SetStream(entries[0].Key)
-				materialized := t.processor.Materialize(entries[0].Entry)
-				if err := cmp.Or(t.processor.Err(), checkpoint()); err != nil {
-					return err
+		err := plan.RunWithLabelMemory(ctx, t.service.memory, t.tenant, func(labels *plan.LabelMemory) error {
+			return t.service.scheduler.Run(ctx, request, func(checkpoint func() error) error {
+				t.processor.SetCheckpoint(labels.WrapCheckpoint(t.processor.GetLabelBytes, checkpoint))
+				for ; len(entries) > 0 && t.queue.hasSpace(); entries = entries[1:] {
+					if err := t.enqueueEntry(entries[0], next); err != nil {
+						return err
+					}
+					labels.Release()
+					if err := checkpoint(); err != nil {
+						return err
+					}
 				}
-				t.queue.addEntry(materialized, Copy{entries[0].GetLastArrival(), entries[0].HashIdentity()})
+				return nil
+			})
+		})
+		if errors.Is(err, errNeedsEntryMemory) {
+			var isGranted bool
+			if isGranted, err = p.waitForEntryMemory(ctx, next.reservation, next.requiredBytes); err == nil && !isGranted {
+				entries, err = entries[1:], p.reportEntries(ctx, entries[:1])
 			}
-			return nil
-		}); err != nil {
+		}
+		if err != nil {
 			return err
 		}
 	}
 	return p.reportEntries(ctx, entries)
+}
+
+// entryMemory is the memory for the next entry, if that is larger than the queue.
+type entryMemory struct {
+	reservation   *memory.Reservation
+	requiredBytes int64
+}
+
+// enqueueEntry requires t.mutex and a CPU slot. If it returns errNeedsEntryMemory, the caller grows next and calls it again.
+func (t *Tail) enqueueEntry(stored logs.StoredEntry, next *entryMemory) error {
+	t.processor.SetStream(stored.Key)
+	entry := t.processor.Materialize(stored.Entry)
+	if err := t.processor.Err(); err != nil {
+		return err
+	}
+	var reservation *memory.Reservation
+	if size := int64(estimateEntryBytes(&entry)); size > maxQueueBytes {
+		if next.reservation == nil {
+			next.reservation = t.service.memory.NewReservation(memory.Tail, t.tenant)
+		}
+		// The limit leaves room for the tail's own first entries and for the queries of other tails, so that every entry can fit.
+		next.requiredBytes = min(size, t.service.memory.GetIsolatedBytes(memory.Tail)*2/3-t.reservation.GetBytes())
+		if !next.reservation.TryGrow(next.requiredBytes) {
+			next.reservation.Release()
+			return errNeedsEntryMemory
+		}
+		reservation, next.reservation = next.reservation, nil
+	}
+	t.queue.addEntry(entry, Copy{stored.GetLastArrival(), stored.HashIdentity()}, reservation)
+	return nil
 }
 
 // reportEntries reports entries as dropped.

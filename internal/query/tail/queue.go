@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"ringlog/internal/logql"
+	"ringlog/internal/memory"
 	"ringlog/internal/model"
 	"ringlog/internal/query/logs"
 	"ringlog/internal/status"
@@ -41,6 +42,8 @@ type Message struct {
 	Dropped []DroppedStream
 	// Position, unless it is 0, is an Arrival before which every entry is in this message or an earlier one.
 	Position int64
+	// reservation is that of an entry that is larger than the queue, or nil.
+	reservation *memory.Reservation
 }
 
 // Copy tells a client that resumes whether it has received an entry before.
@@ -76,6 +79,8 @@ type queue struct {
 	mutex      sync.Mutex
 	entries    []queuedEntry
 	entryBytes int
+	// reservation is that of the last entry, if it is larger than the queue. The queue is then full, and the next message takes all.
+	reservation *memory.Reservation
 	// dropped holds timestamps by stream key.
 	dropped      map[string][]int64
 	droppedBytes int
@@ -130,11 +135,19 @@ func (q *queue) postponeHeartbeat() {
 	q.heartbeatTime = time.Now().Add(heartbeatInterval)
 }
 
-func (q *queue) addEntry(entry logql.Entry, stored Copy) {
+func (q *queue) addEntry(entry logql.Entry, stored Copy, reservation *memory.Reservation) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.entries = append(q.entries, queuedEntry{entry, time.Now().Add(q.delay), q.position, stored})
 	q.entryBytes += estimateEntryBytes(&entry)
+	q.reservation = reservation
+}
+
+// releaseMemory ends the reservation of an entry that will not be sent.
+func (q *queue) releaseMemory() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.reservation.Release()
 }
 
 func (q *queue) addDropped(entry logs.StoredEntry) error {
@@ -158,6 +171,7 @@ func (q *queue) takeMessage(isFinal bool) (message Message, isEmpty bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	message.Entries, message.Copies = q.takeDueEntries(isFinal)
+	message.reservation, q.reservation = q.reservation, nil
 	message.Dropped = q.takeDropped()
 	q.writeSignal.Notify()
 	if len(q.dropped) == 0 {

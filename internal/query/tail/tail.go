@@ -69,6 +69,7 @@ func (t *Tail) GetStartPosition() int64 { return t.source.GetPosition() }
 // Close frees the tail's share of the limits.
 func (t *Tail) Close() {
 	t.reservation.Release()
+	t.queue.releaseMemory()
 	t.service.releaseSlot(t.tenant)
 }
 
@@ -133,8 +134,11 @@ func (t *Tail) pollSource(ctx context.Context, read func(context.Context, Visito
 // sendMessages sends what is due. After readOutcome has delivered an error, it sends the rest and returns that error.
 func (t *Tail) sendMessages(ctx context.Context, readOutcome <-chan error, send func(Message) error) error {
 	var readError error
+	var reservation *memory.Reservation
+	defer func() { reservation.Release() }()
 	for {
 		message, isEmpty := t.queue.takeMessage(readError != nil)
+		reservation = message.reservation
 		switch {
 		case ctx.Err() != nil:
 			return context.Cause(ctx)
@@ -142,6 +146,7 @@ func (t *Tail) sendMessages(ctx context.Context, readOutcome <-chan error, send 
 			if err := send(message); err != nil {
 				return err
 			}
+			reservation.Release()
 			t.service.sentEntries.Add(float64(len(message.Entries)))
 		case readError != nil:
 			return readError

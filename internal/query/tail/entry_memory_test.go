@@ -1,0 +1,91 @@
+package tail
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"ringlog/internal/logql"
+	"ringlog/internal/memory"
+	"ringlog/internal/memory/memorytest"
+	"ringlog/internal/query/logs"
+	"ringlog/internal/sched"
+)
+
+// wideTail is a tail whose source has two lines with 8 MB of labels each, and then an ordinary one.
+type wideTail struct {
+	sentCount, droppedCount int
+	stop                    func()
+}
+
+// startWideTail returns a tail whose client takes readTime for each message.
+func startWideTail(t *testing.T, service *Service, tenant string, readTime time.Duration) *wideTail {
+	var fields []string
+	for index := range 8000 {
+		fields = append(fields, fmt.Sprintf(`"%x":1`, index))
+	}
+	entries := newEntries(0, 3)
+	entries[0].Line = fmt.Appendf(nil, `{"%s":{%s}}`, strings.Repeat("k", 1000), strings.Join(fields, ","))
+	entries[1].Line = entries[0].Line
+	query, err := logql.Parse(`{app="a"} | json`)
+	if err != nil {
+		t.Fatal(err)
+	}
+	opened := service.newTail(Request{Tenant: tenant, Query: query}, nil, fakeSource{func() (batch []logs.StoredEntry, _ error) {
+		batch, entries = entries, nil
+		return batch, nil
+	}})
+	ctx, cancel := context.WithCancel(t.Context())
+	started := &wideTail{stop: func() { cancel(); synctest.Wait() }}
+	go func() {
+		defer opened.Close()
+		_ = opened.Run(ctx, func(message Message) error {
+			started.sentCount += len(message.Entries)
+			for _, stream := range message.Dropped {
+				started.droppedCount += len(stream.Timestamps)
+			}
+			select {
+			case <-time.After(readTime):
+			case <-ctx.Done():
+			}
+			return nil
+		})
+	}()
+	return started
+}
+
+func TestEntriesLargerThanTheQueueAreReservedUntilTheyAreSent(t *testing.T) {
+	manager := memorytest.NewManager(t, memorytest.MinLimitBytes)
+	synctest.Test(t, func(t *testing.T) {
+		service := New(Config{Memory: manager, Scheduler: sched.New(1)})
+		var tails []*wideTail
+		start := func(tenant string, readTime time.Duration) *wideTail {
+			if err := service.acquireSlot(tenant); err != nil {
+				t.Fatal(err)
+			}
+			tails = append(tails, startWideTail(t, service, tenant, readTime))
+			time.Sleep(2 * entryMemoryTimeout)
+			synctest.Wait()
+			return tails[len(tails)-1]
+		}
+		start("stalled", time.Hour)
+		start("stalled", time.Hour)
+		sibling, other := start("stalled", time.Millisecond), start("other", time.Millisecond)
+		// 14 MiB are for the tails of one tenant.
+		if sibling.sentCount != 1 || sibling.droppedCount != 2 {
+			t.Errorf("beside its tenant's stalled tails, a tail sent %d entries and dropped %d; expected 1 and 2", sibling.sentCount, sibling.droppedCount)
+		}
+		if other.sentCount != 3 {
+			t.Errorf("the tail of another tenant sent %d entries; expected 3", other.sentCount)
+		}
+		for _, started := range tails {
+			started.stop()
+		}
+		if reservedBytes, _ := manager.GetUsage(memory.Tail); reservedBytes != 0 {
+			t.Errorf("the closed tails hold %d bytes", reservedBytes)
+		}
+	})
+}
