@@ -24,7 +24,7 @@ retention, which nearly always needs the manifest anyway.
 | A resumed tail sent expired lines during a bucket outage | It reports them as dropped |
 | A push with one expired line stored none of its valid ones | They are stored before the 503 |
 | Damaged settings gave 503, although a running node keeps its copy | They cannot change, so the copy counts as current (`TestNodeKeepsItsCopyOfDamagedSettings`) |
-| A suspension stops the monotonic clock, so an old copy looked recent | The wall clock counts too. Go has no fake for one clock alone, so only the tester's script shows this |
+| A suspension stops the monotonic clock, so an old copy looked recent | The wall clock counts too (`TestSettingsAreReadAgainAfterASuspensionOfTheMachine`) |
 
 A second tester found two faults of those corrections. Damage confirmed a copy although the root or the marker showed a newer
 version (`TestDamagedSettingsDoNotConfirmAnOlderCopy`). And each retry of a push with an unconfirmed retention used up the tenant's
@@ -32,5 +32,4 @@ rate; it now counts only against the baseline (`TestPushWithAnUnconfirmedRetenti
 
 A pause by a hypervisor stops both clocks. The copy is then trusted until the next poll, at most 5 s later.
 
-**Open.** A third tester set the root back to the version of an outdated node. `readPages` returns on an equal ETag before it reads the
-marker, so that confirms the node's copy. No fix was tried. The expected failure is `TestRootThatWasSetBackDoesNotConfirmACopyOfItsVersion`.
+A third tester found that [a root that was set back](settings-root-set-back.md) confirmed an outdated copy.

@@ -31,10 +31,12 @@ func (r *Registry) EnsureCurrent(ctx context.Context) error {
 	return nil
 }
 
-// hasNewestVersion reports whether neither the root nor the version marker, unless it is damaged, is newer than r.content.
+// hasNewestVersion reports whether neither the root nor the version marker, unless it is damaged, is newer than r.content,
+// and the marker names no other content of that version.
 func (r *Registry) hasNewestVersion(ctx context.Context) bool {
 	marker, markerErr := r.readMarker(ctx)
 	stored, rootErr := r.root.Read(ctx, document.Snapshot[root]{})
 	hasAnswered := func(err error) bool { return err == nil || errors.Is(err, document.ErrDamaged) }
-	return hasAnswered(markerErr) && hasAnswered(rootErr) && max(marker.RootVersion, stored.Version) <= r.GetVersion()
+	known := r.content.Load().root
+	return hasAnswered(markerErr) && hasAnswered(rootErr) && max(marker.RootVersion, stored.Version) <= known.Version && marker.checkContent(known) == nil
 }

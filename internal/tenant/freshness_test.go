@@ -3,13 +3,13 @@ package tenant
 import (
 	"context"
 	"errors"
+	"reflect"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/buckettest"
-	"ringlog/internal/knownbug"
 	"ringlog/internal/status"
 )
 
@@ -58,22 +58,48 @@ func TestDamagedSettingsDoNotConfirmAnOlderCopy(t *testing.T) {
 }
 
 func TestRootThatWasSetBackDoesNotConfirmACopyOfItsVersion(t *testing.T) {
-	var confirmationErr error
-	synctest.Test(t, func(t *testing.T) {
-		objects := buckettest.NewMemory()
-		store := newTestStore(t, objects, "")
-		requireNoError(t, store.Start(t.Context(), AuthToken))
-		oldRoot, _, err := objects.Get(t.Context(), rootKey, "")
-		requireNoError(t, err)
-		requireNoError(t, setOverrides(t, NewRegistry(objects), "acme", Overrides{Retention: Duration(365 * 24 * time.Hour)}))
-		requireNoError(t, objects.Put(t.Context(), rootKey, oldRoot))
-		time.Sleep(PropagationTime)
-		confirmationErr = store.EnsureCurrent(t.Context())
-	})
-	knownbug.Expect(t, "A settings root that is set back confirms an outdated retention", func() error {
-		if confirmationErr == nil {
-			return errors.New("the copy counts as current")
-		}
-		return nil
-	})
+	for _, hasCommitAfterRollback := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			objects := buckettest.NewMemory()
+			store := newTestStore(t, objects, "")
+			requireNoError(t, store.Start(t.Context(), AuthToken))
+			oldRoot, _, err := objects.Get(t.Context(), rootKey, "")
+			requireNoError(t, err)
+			requireNoError(t, setOverrides(t, NewRegistry(objects), "acme", Overrides{Retention: Duration(365 * 24 * time.Hour)}))
+			requireNoError(t, objects.Put(t.Context(), rootKey, oldRoot))
+			if hasCommitAfterRollback {
+				// The store's copy gets the version of the marker, but other content.
+				content := *store.content.Load()
+				content.root, err = store.root.Write(t.Context(), content.root, content.root.Value)
+				requireNoError(t, err)
+				store.advanceContent(&content)
+			}
+			// The node polls without a gap, and has missed only the announcement.
+			requireError(t, store.Refresh(t.Context()), status.Unavailable, rootKey)
+			time.Sleep(PropagationTime)
+			requireError(t, store.EnsureCurrent(t.Context()), status.Unavailable, rootKey)
+		})
+	}
+}
+
+// getTimeBeforeSuspension returns a reading of time.Now from before a suspension of duration, which only the wall clock
+// has counted. Package time has no function that changes one of the two readings.
+func getTimeBeforeSuspension(t *testing.T, duration time.Duration) time.Time {
+	now := time.Now()
+	before := now.Add(-duration)
+	*(*int64)(reflect.ValueOf(&before).Elem().FieldByName("ext").Addr().UnsafePointer()) += int64(duration)
+	if now.Sub(before) != 0 || now.Round(0).Sub(before) != duration {
+		t.Fatalf("the layout of time.Time has changed: %v is not %v with an earlier wall clock", before, now)
+	}
+	return before
+}
+
+func TestSettingsAreReadAgainAfterASuspensionOfTheMachine(t *testing.T) {
+	objects := buckettest.NewMemory()
+	store := newTestStore(t, objects, "")
+	requireNoError(t, store.Start(t.Context(), AuthToken))
+	requireNoError(t, setOverrides(t, NewRegistry(objects), "acme", Overrides{Retention: Duration(365 * 24 * time.Hour)}))
+	store.refreshTime.Store(new(getTimeBeforeSuspension(t, time.Hour)))
+	requireNoError(t, store.EnsureCurrent(t.Context()))
+	checkRetentions(t, map[string]string{"acme": "1y"}, store)
 }

@@ -157,15 +157,16 @@ func (r *Registry) listPageKeys(ctx context.Context) (keys []string, err error) 
 
 // readPages returns the content of current. It reads only the pages that previous lacks.
 func (r *Registry) readPages(ctx context.Context, current document.Snapshot[root], previous *registryContent) (*registryContent, error) {
-	if current.ETag == previous.root.ETag {
-		return previous, nil
-	}
+	// An unchanged root needs the marker too, since it may have been set back after a change that previous lacks.
 	marker, err := r.readMarker(ctx)
 	if err != nil {
 		return nil, err
 	}
 	if err := cmp.Or(newVersionMarker(previous.root).checkContent(current), r.checkRoot(ctx, marker, current)); err != nil {
 		return nil, err
+	}
+	if current.ETag == previous.root.ETag {
+		return previous, nil
 	}
 	content := &registryContent{root: current}
 	group, groupCtx := errgroup.WithContext(ctx)

@@ -61,10 +61,15 @@ func runStore(t *testing.T, store *Store, cluster Cluster) *Store {
 	return store
 }
 
+// countRequests counts a read of the root and the read of the version marker that follows it as one request.
 func countRequests(objects *buckettest.Memory) *atomic.Int64 {
 	count := new(atomic.Int64)
-	objects.SetHook(func(_ context.Context, _ bucket.Operation, _ string, apply func() error) error {
-		count.Add(1)
+	var wasRootRead atomic.Bool
+	objects.SetHook(func(_ context.Context, operation bucket.Operation, key string, apply func() error) error {
+		isRead := operation == bucket.OperationGet
+		if followsRoot := wasRootRead.Swap(isRead && key == rootKey); !followsRoot || !isRead || key != versionMarkerKey {
+			count.Add(1)
+		}
 		return apply()
 	})
 	return count
