@@ -6,12 +6,27 @@
 pushes. The error and `docs/backup.md` advised only to repeat the move. After that, queries answered 200 without those 6 lines,
 which existed only in the incomplete copy.
 
-**Cause.** `checkMoveIsComplete` sees only the partitions of its own node.
+**Cause.** Each node judged the copy from its own data directory. That shows only its partitions, and comes too late for the nodes that
+start earlier. The same premise left [a move during the upgrade](move-during-the-upgrade-unchecked.md) and
+[a change of the settings](move-copied-before-the-stop.md) unchecked.
 
-**Change.** The error and the document now say to stop the nodes with SIGTERM, to keep the incomplete copy, and to restore a copy of
-it. In one run of the tester's case with those steps, the restored cluster returned 6 of 6 lines, and the moved cluster all others.
+**Fix.** `admin rebind` decides, before any node can start. It compares the copy with the former bucket, whose URL the copy records:
+immutable objects by key and size, and all others by content. `--force` does not skip that. If the former bucket rejects its
+credentials, it requires that the copy has the recorded stop of each serving ingester, which is that node's last write.
 
-**Still open.** The other nodes still accept pushes, and those lines end up in a separate cluster. No fix was tried, for lack of
-time. `admin rebind` could refuse a copy in which a serving ingester has no recorded stop, before any node starts.
+**What remains, and why.** Any copy passes if the former bucket is gone or unreachable, and one that has the stops passes if that bucket
+rejects the credentials. The command warns, and only the nodes' own checks apply. An early copy equals, in every object, the complete
+copy of a cluster that was killed at that time, so only the data directories can show the difference. These remedies were rejected:
 
-**Test.** `TestIncompleteMoveIsRefusedByEveryNode` in `internal/node` is expected to fail.
+| Remedy | Why not |
+| --- | --- |
+| Always require the stops | It was built, and refused the documented steps of `7bdbd10` on the stored fixture of that release, which has a node without a stop. |
+| A node that refuses records it in the bucket | Nodes that started earlier have already acknowledged pushes. And one old directory that returns months later would keep every node from starting. |
+| No node serves until all have checked | One dead node, or nodes that start one after another, would block the cluster. |
+
+**Tests.** `TestIncompleteMoveIsRefusedBeforeAnyNodeStarts` and `TestMoveWithoutAccessToTheFormerBucketNeedsTheStopOfEachIngester` in `cmd/ringlog`,
+and `TestMoveWhoseCopyEndedBeforeAPublicationIsRefused` in `test`. `TestIncompleteMoveWithoutAComparisonIsRefusedByEveryNode` in
+`internal/node` is expected to fail.
+
+**Cost.** After a move, `admin rebind` lists both buckets and reads their mutable objects, and keeps a hash of each data object in
+memory. If nodes were killed and the former bucket rejects the request, it needs other credentials or `--force`.

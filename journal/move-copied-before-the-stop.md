@@ -11,11 +11,14 @@ of the published objects, so nothing missed them.
 **Fix.** A replica's state has the IDs of the notices that were published last. At the first start under another authority, a node
 exits unless the ledgers list them. `State.Published` could not serve, since it also has the IDs of records.
 
-**What remains.** A copy that lacks only unpublished objects is accepted, and queries name those. One that lacks only a change of the
-settings is not detected. If a ledger and its marker were both lost and rebuilt, and the partition has published nothing since, a
-`rebind` is followed by a wrong refusal; the nodes then need empty directories.
+**Faults of that fix**, found by reading:
 
-**Test.** `TestMoveWhoseCopyEndedBeforeAPublicationIsRefused` in `test`. `TestMoveWhoseCopyLacksAChangeOfTheSettingsIsRefused`, in which a
-revoked token returns, and `TestMoveAfterTheRebuildOfALostLedgerIsAccepted` in `internal/node` are expected to fail. No fix of either was tried.
+| Fault | Correction |
+| --- | --- |
+| A copy that lacked only a change of the settings was accepted, so a revoked token worked again | [`admin rebind` compares the copy with the former bucket](incomplete-move-refused-by-some-nodes.md). The nodes' check now matters only if it cannot. |
+| A ledger that was lost with its marker and rebuilt lacks its earlier IDs, so a node refused a complete copy | Only a rebuild writes an empty ledger, so the check takes that for no evidence. A node that was down from before the loss until after later publications and the move is still refused, and needs an empty directory. |
+
+**Test.** `TestMoveWhoseCopyEndedBeforeAPublicationIsRefused` in `test`, the case `revocation` of `TestIncompleteMoveIsRefusedBeforeAnyNodeStarts`
+in `cmd/ringlog`, and `TestMoveAfterTheRebuildOfALostLedgerIsAccepted` in `internal/node`.
 
 **Cost.** A state file has one more optional key. The first start after a `rebind` reads the ledgers of the node's partitions.

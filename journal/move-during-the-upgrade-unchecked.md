@@ -8,6 +8,10 @@
 **Cause.** [The check](move-copied-before-the-stop.md) reads `State.LastPublishedNotices`, which earlier releases do not write.
 Their `State.Published` also has the IDs of records, which no ledger lists.
 
-**Still open.** No fix was tried, for lack of time. The upgrade steps and `docs/backup.md` say not to combine a move with the upgrade.
+**Fix.** [`admin rebind` compares the copy with the former bucket](incomplete-move-refused-by-some-nodes.md). That reads no data
+directory, so the release that wrote it does not matter.
 
-**Test.** `TestIncompleteMoveIsRefusedWithTheStateOfAnEarlierRelease` in `internal/node` is expected to fail.
+**What remains.** If the former bucket cannot be read, the nodes' own check still has nothing to read in such a directory. A bucket of
+`5dcd682` records no location, so its copy is compared only if `admin rebind` is run with `--former-bucket`.
+
+**Test.** `TestIncompleteMoveIsRefusedBeforeAnyNodeStarts` in `cmd/ringlog`, which has no data directory at all.

@@ -12,10 +12,17 @@ published IDs, which described the old bucket, and dropped their own records.
 that start nor a later one, the node exits before it registers. The same check refuses the old URL to a directory that has run on
 the new one.
 
-**What remains.** The first start on the old bucket is accepted: nothing there shows the move, and a peer with another authority
-does not show which of the two is outdated. [Another check](move-copied-before-the-stop.md) finds a copy that ended too early.
+That left the first start on the old bucket, where nothing showed the move. `admin rebind` now writes a marker there, once it has
+[compared the two](incomplete-move-refused-by-some-nodes.md), and nodes exit with the new URL. The marker is an object of its own that
+names the retired authority: a changed `cluster/id.json` could be replicated over that of the new bucket.
 
-**Test.** `TestDirectoryThatRanOnTheOldBucketAfterAMoveIsRefused` in `test`, and `TestI10DirectoryIsBoundToTheBucketOfItsLastStart` in
-`internal/replica`.
+**What remains, and why it has no fix.** If the command cannot write to the old bucket, it warns, and the first start there is accepted.
+That bucket and the directory are then exactly as before the move, and a peer with another authority does not show which of the two
+is outdated.
 
-**Cost.** The file `identity` has one more optional key, and a start makes one more GET. The refused node needs an empty directory.
+**Test.** `TestDirectoryThatRanOnTheOldBucketAfterAMoveIsRefused` in `test`, `TestI10DirectoryIsBoundToTheBucketOfItsLastStart` in
+`internal/replica`, and `TestFormerBucketIsRefusedAfterAMove` in `cmd/ringlog`. `TestFormerBucketIsRefusedAfterAMoveWithoutAccessToIt`
+is expected to fail.
+
+**Cost.** The file `identity` has one more optional key, and a start makes two more GETs. The refused node needs an empty directory. To
+abandon a move, `admin rebind` must run on the old bucket.

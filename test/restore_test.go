@@ -179,7 +179,7 @@ func TestDirectoryThatRanOnTheOldBucketAfterAMoveIsRefused(t *testing.T) {
 		node.Kill()
 	}
 	moved := cluster.copyBucketObjects(t, bytes.Clone)
-	cluster.runAdmin(t, "rebind", "--force", "--bucket", moved.URL, "--bucket-credentials-file", moved.CredentialsFile).requireExit(0)
+	cluster.runAdmin(t, "rebind", "--force", "--former-bucket=none", "--bucket", moved.URL, "--bucket-credentials-file", moved.CredentialsFile).requireExit(0)
 	setBucket := func(node *localcluster.Process, url string) { node.Argv = append(node.Argv, "--bucket", url) }
 	requireRefusal := func(node *localcluster.Process) {
 		t.Helper()
@@ -235,7 +235,8 @@ func TestMoveWhoseCopyEndedBeforeAPublicationIsRefused(t *testing.T) {
 		node.Argv = append(node.Argv, "--bucket", moved.URL)
 	}
 	rebindArguments := []string{"rebind", "--force", "--bucket", moved.URL, "--bucket-credentials-file", moved.CredentialsFile}
-	cluster.runAdmin(t, rebindArguments...).requireExit(0)
+	cluster.runAdmin(t, rebindArguments...).requireExit(1, "differs from the former bucket")
+	cluster.runAdmin(t, append(rebindArguments, "--former-bucket=none")...).requireExit(0)
 	ctx, cancel := context.WithTimeout(t.Context(), startTimeout)
 	defer cancel()
 	if err := localcluster.StartProcesses(ctx, witness); err == nil || !strings.Contains(err.Error(), "was copied before the node stopped") {

@@ -59,7 +59,7 @@ func rebindFixtureBucket(t *testing.T, directory string) *localcluster.ExternalB
 		handler.Close()
 	})
 	external := &localcluster.ExternalBucket{URL: bucket.FormatURL("ringlog", server.URL), CredentialsFile: credentialsFile}
-	runCommand(t, "admin", "rebind", "--bucket", external.URL, "--bucket-credentials-file", credentialsFile)
+	runCommand(t, "admin", "rebind", "--former-bucket=none", "--bucket", external.URL, "--bucket-credentials-file", credentialsFile)
 	return external
 }
 

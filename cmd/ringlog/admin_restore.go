@@ -151,6 +151,7 @@ func checkLeaseUnchanged(command *cobra.Command, store bucket.Bucket, duration t
 
 func newRebindCommand(f *adminFlags) *cobra.Command {
 	var fallbackClusterID string
+	var formerConfig bucket.Config
 	var isForced bool
 	command := &cobra.Command{
 		Use:   "rebind --bucket URL [--force]",
@@ -158,7 +159,8 @@ func newRebindCommand(f *adminFlags) *cobra.Command {
 		Long: "Bind a cluster to the bucket at URL, and give it a new certificate authority. Its data directories stay valid.\n" +
 			"Use it after the bucket has moved, if an object under cluster/ is lost, or to replace the authority.\n" +
 			"Stop all nodes first: a node that starts afterwards cannot talk to one that started before.\n" +
-			"The command first watches the bucket for 15 s, and refuses one on which a node runs.",
+			"The command first watches the bucket for 15 s, and refuses one on which a node runs.\n" +
+			"After a move, it refuses a copy that differs from the former bucket, and then makes nodes refuse the former one.",
 		Example: "  ringlog admin rebind --bucket 's3://logs?endpoint=https://new-store.example.com'",
 		Args:    cobra.NoArgs,
 		RunE: f.runWithBucket(func(command *cobra.Command, store *bucket.Client) error {
@@ -173,6 +175,12 @@ func newRebindCommand(f *adminFlags) *cobra.Command {
 					return err
 				}
 			}
+			if formerConfig.URL != "" {
+				formerConfig.CredentialsFile = cmp.Or(formerConfig.CredentialsFile, f.bucket.CredentialsFile)
+			}
+			if err := (moveCheck{command, store, clusterID, formerConfig, isForced}).run(command.Context()); err != nil {
+				return err
+			}
 			if err := identity.Rebind(command.Context(), store, clusterID); err != nil {
 				return err
 			}
@@ -182,6 +190,8 @@ func newRebindCommand(f *adminFlags) *cobra.Command {
 	}
 	f.addBucketFlags(command)
 	command.Flags().BoolVar(&isForced, "force", false, "do not check that all nodes are stopped")
+	command.Flags().StringVar(&formerConfig.URL, "former-bucket", "", "`URL` of the bucket before the move, or 'none' to compare nothing (default: the URL that the copy records)")
+	command.Flags().StringVar(&formerConfig.CredentialsFile, "former-bucket-credentials-file", "", "credentials `file` of the former bucket (default: the credentials of --bucket)")
 	command.Flags().StringVar(&fallbackClusterID, "cluster-id", "", "`ID` that the nodes' logs name, if no object of the bucket records it")
 	return command
 }

@@ -21,6 +21,7 @@ import (
 	"ringlog/internal/bench/objstore"
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/buckettest"
+	"ringlog/internal/knownbug"
 	"ringlog/internal/status"
 )
 
@@ -263,6 +264,31 @@ func (b nonAtomicBucket) PutIf(ctx context.Context, key string, data []byte, exp
 func TestVerifyDetectsConditionsThatAreNotAtomic(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		requireError(t, bucket.NewSharded(nonAtomicBucket{buckettest.NewMemory()}).Verify(t.Context()), bucket.ErrUnsafe)
+	})
+}
+
+// jitteredBucket delays each PutIf 10 ms longer than the previous one, as the network may.
+type jitteredBucket struct {
+	bucket.Bucket
+	putCount atomic.Int64
+}
+
+func (b *jitteredBucket) PutIf(ctx context.Context, key string, data []byte, expected bucket.ETag) (bucket.ETag, error) {
+	time.Sleep(time.Duration(b.putCount.Add(1)) * 10 * time.Millisecond)
+	return b.Bucket.PutIf(ctx, key, data, expected)
+}
+
+func TestVerifyDetectsARaceThatIsShorterThanTheJitter(t *testing.T) {
+	var verifyErr error
+	synctest.Test(t, func(t *testing.T) {
+		verifyErr = bucket.NewSharded(&jitteredBucket{Bucket: nonAtomicBucket{buckettest.NewMemory()}}).Verify(t.Context())
+	})
+	knownbug.Expect(t, "A store whose conditional PUT has a brief race may be accepted", func() error {
+		if verifyErr == nil {
+			return errors.New("the store was accepted")
+		}
+		requireError(t, verifyErr, bucket.ErrUnsafe)
+		return nil
 	})
 }
 

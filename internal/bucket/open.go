@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -46,11 +47,33 @@ func Open(config Config) (*Client, error) {
 	if config.Now == nil {
 		config.Now = time.Now
 	}
-	client := &Client{url: parsedURL, now: config.Now, metrics: newS3Metrics(config.Registerer)}
-	client.connections = newPooledTransport(config.Now, len(parsedURL.endpoints))
-	if client.credentials, err = selectCredentials(config, parsedURL.allowsInstanceMetadata); err != nil {
+	selected, err := selectCredentials(config, parsedURL.allowsInstanceMetadata)
+	if err != nil {
 		return nil, err
 	}
+	return newClient(parsedURL, selected, config)
+}
+
+// OpenLocation returns a client of another bucket. It uses the credentials of c if credentialsFile is empty, and the region
+// of c unless the first endpoint of location names one.
+func (c *Client) OpenLocation(location Location, credentialsFile string) (*Client, error) {
+	parsedURL, err := parseBucketURL(location.String())
+	if err != nil {
+		return nil, err
+	}
+	parsedURL.region = cmp.Or(s3utils.GetRegionFromURL(*parsedURL.endpoints[0]), c.url.region)
+	config, selected := Config{CredentialsFile: credentialsFile, Now: c.now}, c.credentials
+	if credentialsFile != "" {
+		if selected, err = selectCredentials(config, false); err != nil {
+			return nil, err
+		}
+	}
+	return newClient(parsedURL, selected, config)
+}
+
+func newClient(parsedURL bucketURL, selected *credentials.Credentials, config Config) (*Client, error) {
+	client := &Client{url: parsedURL, now: config.Now, credentials: selected, metrics: newS3Metrics(config.Registerer)}
+	client.connections = newPooledTransport(config.Now, len(parsedURL.endpoints))
 	var shards []Bucket
 	for index, endpoint := range parsedURL.endpoints {
 		shard, err := client.openEndpoint(endpoint)

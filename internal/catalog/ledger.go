@@ -18,6 +18,16 @@ func (s *Store) ReadLedger(ctx context.Context, partition model.PartitionID) (mo
 	return ledger.Value, nil
 }
 
+// FindMissingPublications returns the IDs in published that the partition's ledger lacks. A ledger that exists and is empty
+// was rebuilt after its loss, so it shows nothing about them, and the result is empty.
+func (s *Store) FindMissingPublications(ctx context.Context, partition model.PartitionID, published model.IDSet) (model.IDSet, error) {
+	ledger, _, err := s.getLedgerDocument(partition).readVerified(ctx, ledgerSnapshot{}, 0)
+	if err != nil || ledger.Exists() && len(ledger.Value) == 0 {
+		return nil, err
+	}
+	return published.Subtract(ledger.Value), nil
+}
+
 // IsPublished reports whether the level-0 object is in its partition's ledger. If it is, every manifest that is read
 // from the bucket afterwards covers the object's entries, and the object may be deleted.
 func (s *Store) IsPublished(ctx context.Context, partition model.PartitionID, id model.ID) (bool, error) {

@@ -52,6 +52,7 @@ func (n *node) checkDirectoryBucket(ctx context.Context, s *services) error {
 
 // checkMoveIsComplete fails if the bucket lacks a publication that the data directory records, because it was copied
 // before the node stopped. The replicas have dropped the notices of those objects, so no query would miss their lines.
+// It matters only if `admin rebind` could not compare the copy with the former bucket.
 func (n *node) checkMoveIsComplete(ctx context.Context, s *services) error {
 	noticesByPartition, err := s.disk.ReadLastPublishedNotices()
 	if err != nil {
@@ -59,14 +60,14 @@ func (n *node) checkMoveIsComplete(ctx context.Context, s *services) error {
 	}
 	store := catalog.NewStore(catalog.Config{Bucket: s.bucket})
 	for partition, notices := range noticesByPartition {
-		ledger, err := store.ReadLedger(ctx, partition)
+		missing, err := store.FindMissingPublications(ctx, partition, notices)
 		if catalog.IsDamage(err) {
 			continue // Its repair needs a running node, and the node's own reads report the damage.
 		}
 		if err != nil {
 			return err
 		}
-		for id := range notices.Subtract(ledger).All() {
+		for id := range missing.All() {
 			return fmt.Errorf("%w: data directory %s records the publication of object %s, which this bucket lacks, so it was copied before "+
 				"the node stopped; other nodes may have accepted pushes on this bucket, so stop all nodes with SIGTERM, and keep it and their directories: "+
 				"'ringlog admin restore' on a copy of it recovers those lines; then copy the former bucket to a new, empty one, and run "+

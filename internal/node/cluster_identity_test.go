@@ -3,11 +3,9 @@ package node
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net/http/httptest"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -22,7 +20,6 @@ import (
 	"ringlog/internal/model"
 	"ringlog/internal/replica"
 	"ringlog/internal/ring"
-	"ringlog/internal/tenant"
 	"ringlog/internal/vfs"
 	"ringlog/internal/wait/waittest"
 	"ringlog/internal/write/ingester"
@@ -85,39 +82,6 @@ func runUntilAccepted(t *testing.T, store servedBucket, directory string) (exitE
 	return exitError
 }
 
-func TestMoveWhoseCopyLacksAChangeOfTheSettingsIsRefused(t *testing.T) {
-	ctx, directory := t.Context(), t.TempDir()
-	original, moved := startBucket(t), startBucket(t)
-	clusterID := requireResult(identity.Load(ctx, original.Client, "")).ID
-	copyObjects := func(isSettingsPass bool) {
-		requireNoError(t, original.List(ctx, "", func(info bucket.ObjectInfo) error {
-			if strings.Contains(info.Key, "settings") != isSettingsPass {
-				return nil
-			}
-			data, _, err := original.Get(ctx, info.Key, "")
-			if errors.Is(err, bucket.ErrNotFound) {
-				return nil // A request of the stopped node has deleted its probe.
-			}
-			return errors.Join(err, moved.Put(ctx, info.Key, data))
-		}))
-	}
-	registry := tenant.NewRegistry(original.Client)
-	token, _, err := registry.CreateToken(ctx, "acme", []tenant.Scope{tenant.ScopeRead}, "")
-	requireNoError(t, err)
-	copyObjects(true)
-	requireNoError(t, registry.RevokeToken(ctx, token.ID))
-	requireNoError(t, runUntilAccepted(t, original, directory))
-	copyObjects(false)
-	requireNoError(t, identity.Rebind(ctx, moved.Client, clusterID))
-
-	knownbug.Expect(t, "A move can undo a change of the settings", func() error {
-		if runUntilAccepted(t, moved, directory) == nil && len(requireResult(tenant.NewRegistry(moved.Client).ListTokens(ctx))) > 0 {
-			return fmt.Errorf("the node accepted a bucket that has the revoked token %s", token.ID)
-		}
-		return nil
-	})
-}
-
 // openDiskWithState returns a new data directory whose replica of partition 1 has state.
 func openDiskWithState(t *testing.T, state replica.State) *ingester.Disk {
 	directory := t.TempDir()
@@ -129,7 +93,8 @@ func openDiskWithState(t *testing.T, state replica.State) *ingester.Disk {
 	return disk
 }
 
-func TestIncompleteMoveIsRefusedByEveryNode(t *testing.T) {
+// identity.Rebind is what `admin rebind` does if it cannot read the former bucket.
+func TestIncompleteMoveWithoutAComparisonIsRefusedByEveryNode(t *testing.T) {
 	ctx, directory, store := t.Context(), t.TempDir(), startBucket(t)
 	clusterID := requireResult(identity.Load(ctx, store.Client, "")).ID
 	requireNoError(t, runUntilAccepted(t, store, directory))
@@ -138,7 +103,7 @@ func TestIncompleteMoveIsRefusedByEveryNode(t *testing.T) {
 	if err := new(node).checkMoveIsComplete(ctx, &services{bucket: store.Client, disk: witness}); !errors.Is(err, errIDConflict) {
 		t.Fatalf("the check of a replica that records the missing publication returned %v, expected %v", err, errIDConflict)
 	}
-	knownbug.Expect(t, "Only some nodes refuse an incomplete move", func() error {
+	knownbug.Expect(t, "Only some nodes refuse a copy that rebind could not compare", func() error {
 		err := runUntilAccepted(t, store, directory)
 		if err == nil {
 			return errors.New("a node accepted the bucket that its peer has refused")
@@ -147,19 +112,6 @@ func TestIncompleteMoveIsRefusedByEveryNode(t *testing.T) {
 			t.Fatal(err)
 		}
 		return nil
-	})
-}
-
-func TestIncompleteMoveIsRefusedWithTheStateOfAnEarlierRelease(t *testing.T) {
-	// Earlier releases write Published, but not LastPublishedNotices.
-	disk := openDiskWithState(t, replica.State{Published: model.NewIDSet(model.ID{Sequence: 1})})
-	knownbug.Expect(t, "A move during the upgrade is not checked", func() error {
-		err := new(node).checkMoveIsComplete(t.Context(), &services{bucket: startBucket(t).Client, disk: disk})
-		if errors.Is(err, errIDConflict) {
-			return nil
-		}
-		requireNoError(t, err)
-		return errors.New("the node accepted a bucket without the publication that its replica records")
 	})
 }
 
@@ -173,11 +125,5 @@ func TestMoveAfterTheRebuildOfALostLedgerIsAccepted(t *testing.T) {
 	requireNoError(t, checkMove())
 
 	requireNoError(t, errors.Join(store.Delete(ctx, "ledgers/1"), store.Delete(ctx, "versions/ledgers/1"), ledgers.RebuildLedger(ctx, 1)))
-	knownbug.Expect(t, "A rebuilt ledger can look like an incomplete move", func() error {
-		err := checkMove()
-		if !errors.Is(err, errIDConflict) {
-			requireNoError(t, err)
-		}
-		return err
-	})
+	requireNoError(t, checkMove())
 }

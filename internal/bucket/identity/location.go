@@ -35,7 +35,8 @@ func isProvenCopy(ctx context.Context, store *bucket.Client, stored storedID) (b
 	return found == relationCopy, err
 }
 
-// checkLocation returns the location of store, and bucket.ErrUnsafe unless that is the bucket to which stored is bound.
+// checkLocation returns the location of store, and bucket.ErrUnsafe unless that is the bucket to which stored is bound,
+// and the cluster has not moved away from it.
 func checkLocation(ctx context.Context, store *bucket.Client, stored idSnapshot) (bucket.Location, error) {
 	location, err := store.ReadLocation(ctx)
 	if err != nil {
@@ -46,6 +47,9 @@ func checkLocation(ctx context.Context, store *bucket.Client, stored idSnapshot)
 		err = fmt.Errorf("%w: cluster %s is bound to %s, and %s is not provably the same bucket; if it is a copy, run "+
 			"`ringlog admin restore` on it; if the bucket has moved, stop all nodes and run `ringlog admin rebind`",
 			bucket.ErrUnsafe, stored.Value.ID, stored.Value.Locations[0], location)
+	}
+	if err == nil {
+		err = checkNotMoved(ctx, store, stored.Value)
 	}
 	return location, err
 }
