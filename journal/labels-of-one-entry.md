@@ -10,9 +10,8 @@ key, exhausted the memory of every replica.
 **Fix.** The extracted labels of an entry are limited to 8 MiB plus twice its line, counted before they are copied. A log query
 returns such an entry unparsed, with `LabelLimitErr`; a metric query fails. Filters run
 on the few labels that they name, and on columns. For that reason a metric query first runs only the filters on such an entry,
-and a block whose columns could exceed the limit is evaluated by rows. Rows and columns can still differ if the labels that the
-*filters* name exceed the limit, which takes at least ten copies of a value of 1 MB: columns may then drop an entry that rows
-report.
+and a block whose columns could exceed the limit is evaluated by rows. So is a line that is long enough for the labels of the
+[filters themselves](columns-dropped-an-entry-over-the-label-limit.md) to exceed it.
 
 **Tests.** `TestLabelsOfOneEntryNeedBoundedMemory` (up to 4.5 GB allocated without the fix),
 `TestLabelLimitGivesOneResultOnRowsAndColumns`.

@@ -119,6 +119,9 @@ func TestLabelLimitGivesOneResultOnRowsAndColumns(t *testing.T) {
 		{line: longNamesLine, query: `count_over_time({app="a"} | json | keep z [1m])`, expectedSeries: 1},
 		{line: repeatedKeyLine, query: `count_over_time({app="a"} | json [1m])`, expectedSeries: 1},
 		{line: largeValueLine, query: `sum by (` + manyNames + `) (count_over_time({app="a"} | json ` + joinNumbered(`a%d="x"`, 40) + ` [1m]))`, expectsError: true},
+		// The labels that the filters need exceed the limit, although the first filter alone would drop the entry.
+		{line: largeValueLine, query: `count_over_time({app="a"} | json ` + joinNumbered(`a%d="x"`, 40) + ` | a0="absent" | ` + joinNumbered(`a%d!=""`, 40) + ` [1m])`, expectsError: true},
+		{line: longNamesLine, query: `count_over_time({app="a"} | json | z="absent" | ` + joinNumbered(`a%d=""`, 70) + ` [1m])`, expectsError: true},
 	} {
 		run := model.Run{Key: makeKey(map[string]string{"app": "a"}), Entries: []model.Entry{{Timestamp: second, Line: []byte(test.line)}}}
 		// evaluateCells selects the form of a run by its index.

@@ -29,6 +29,10 @@ type columnPlan struct {
 	isRemainingColumnar bool
 	// labels lists the labels that are read as columns.
 	labels demand
+	// If defersLongLines is true, a line over maxLineBytes must be decided by rows, on which its labels may exceed their limit
+	// before the first filter runs.
+	defersLongLines bool
+	maxLineBytes    int
 }
 
 func (p *Pipeline) planColumns(output demand) *columnPlan {
@@ -46,6 +50,7 @@ func (p *Pipeline) planColumns(output demand) *columnPlan {
 		plan.remaining = plan.remaining[1:]
 		plan.remainingInput = next.after
 	}
+	plan.maxLineBytes, plan.defersLongLines = p.boundFilteredLineBytes()
 	plan.isRemainingColumnar = !plan.remainingInput.variesByEntry && plan.addLabels(plan.remainingInput)
 	return plan
 }
@@ -105,7 +110,7 @@ func (p *Pipeline) NewScanOptions(keys block.KeyRange, timeRange model.TimeRange
 	plan := p.planColumns(output)
 	stored, parsed := plan.listEqualities()
 	options.MetadataEquals = stored
-	options.NeedsSizes = p.sampling != nil && p.sampling.CountsBytes || p.newLimitCheck() != nil
+	options.NeedsSizes = p.sampling != nil && p.sampling.CountsBytes || p.newLimitCheck() != nil || plan.defersLongLines
 	if p.sampling == nil && len(parsed) == 0 {
 		// A log query probably returns rows of each block that the scan visits.
 		return options

@@ -39,6 +39,33 @@ func (p *predicate) exceedsColumnLimit() bool {
 	return size > maxColumnBytes
 }
 
+// boundFilteredLineBytes returns a length of lines up to which the labels that the filters need cannot exceed the limit. hasBound is
+// false if they never can, since they copy each part of the line at most twice.
+func (p *Pipeline) boundFilteredLineBytes() (lineBytes int, hasBound bool) {
+	expansion := 0
+	p.plan(demand{}, func(compiled compiledStage, after *demand) {
+		switch {
+		case !compiled.isParser:
+		case !after.allLabels:
+			expansion += max(min(len(after.names), compiled.extractionCount), 1)
+		case compiled.flattensJSON:
+			expansion += copyExpansion + nestedNameExpansion
+		default:
+			expansion += copyExpansion + compiled.labelExpansion
+		}
+	})
+	return maxSafeBytes / max(expansion, 1), expansion > 2
+}
+
+// deferLongRows defers the rows whose lines exceed maxBytes.
+func (p *predicate) deferLongRows(maxBytes int) error {
+	if err := p.rows.Load(block.PartSizes); err != nil {
+		return err
+	}
+	p.deferRows(func(row uint32) bool { return p.rows.GetLineBytes(row) > maxBytes })
+	return nil
+}
+
 // newLimitStep returns a step that defers the rows whose labels could exceed the limit.
 func (p *predicate) newLimitStep(check *limitCheck) func() error {
 	// The parser extracts no label. It only tells whether the keys are the same in all lines of a shape.

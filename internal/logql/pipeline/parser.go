@@ -14,15 +14,17 @@ import (
 const maxNameBytes = 1024
 
 func compileParser(node *syntax.Parser) (compiledStage, error) {
+	extractionCount := len(node.Extractions) + strings.Count(node.Expression, "(")
 	compiled := compiledStage{
 		addInputs: func(d *demand) {
 			d.addLine()
 			d.hasParser = true
 		},
-		onlyExtracts:   node.Type != syntax.ParserUnpack,
-		isParser:       true,
-		flattensJSON:   node.Type == syntax.ParserJSON && len(node.Extractions) == 0,
-		labelExpansion: copyExpansion * (len(node.Extractions) + strings.Count(node.Expression, "(")),
+		onlyExtracts:    node.Type != syntax.ParserUnpack,
+		isParser:        true,
+		flattensJSON:    node.Type == syntax.ParserJSON && len(node.Extractions) == 0,
+		labelExpansion:  copyExpansion * extractionCount,
+		extractionCount: extractionCount,
 	}
 	var err error
 	switch node.Type {

@@ -48,6 +48,8 @@ type compiledStage struct {
 	// that flattensJSON.
 	labelExpansion int
 	flattensJSON   bool
+	// extractionCount bounds the named extractions and groups of a parser, each of which may copy the whole line.
+	extractionCount int
 	// index is that in Pipeline.stages. It is set by plan.
 	index int
 }

@@ -67,7 +67,11 @@ func (p *predicate) addSteps() {
 	// check is nil once its step is added.
 	check := p.program.limitCheck
 	_, equalities := p.plan.listEqualities()
+	defersLongLines := p.plan.defersLongLines
 	for _, planned := range p.plan.leading {
+		if planned.onlyExtracts && defersLongLines {
+			p.steps, defersLongLines = append(p.steps, func() error { return p.deferLongRows(p.plan.maxLineBytes) }), false
+		}
 		if planned.onlyExtracts && len(equalities) > 0 {
 			longest := slices.MaxFunc(equalities, func(a, b model.Label) int { return cmp.Compare(len(a.Value), len(b.Value)) })
 			p.steps = append(p.steps, p.newValueSearchStep(longest))
