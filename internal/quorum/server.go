@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"ringlog/internal/model"
+	"ringlog/internal/recovery"
 	"ringlog/internal/replica"
 	"ringlog/internal/ring"
 	"ringlog/internal/status"
@@ -97,7 +98,8 @@ func classifyAppendError(err error) error {
 }
 
 // HandleList handles ListMethod.
-func (s *Server) HandleList(ctx context.Context, encoded []byte) ([]byte, error) {
+func (s *Server) HandleList(ctx context.Context, encoded []byte) (_ []byte, err error) {
+	defer recovery.RecoverTo(&err) // A listing changes no state, and a query sends it to each replica in turn.
 	var request listRequest
 	if err := transport.Unmarshal(encoded, &request); err != nil {
 		return nil, status.Errorf(status.InvalidArgument, "decode a list request of %d bytes: %w", len(encoded), err)
@@ -128,18 +130,10 @@ func (s *Server) listReplica(ctx context.Context, request listRequest) (listResp
 	if target == nil {
 		return response, NewMissingPartitionError(s.NodeID, request.Partition, ringVersion)
 	}
-	lock.Lock()
-	if request.IsLost {
-		if rank, isFound := target.FindUncopiedPeer(); isFound {
-			lock.Unlock()
-			return response, s.newUncopiedError(request.Partition, rank)
-		}
+	completeListing, err := s.prepareListing(target, lock, request, &response)
+	if err != nil {
+		return response, err
 	}
-	completeListing := target.PrepareListing(request.Tenant, request.TimeRange)
-	if request.IsIncremental {
-		response.RecordIDs = target.GetRecordIDs()
-	}
-	lock.Unlock()
 	response.Listing = completeListing()
 	records := slices.DeleteFunc(response.Listing.Records, func(record *replica.Record) bool { return request.KnownIDs.Contains(record.ID) })
 	response.Listing.Records = nil
@@ -155,6 +149,21 @@ func (s *Server) listReplica(ctx context.Context, request listRequest) (listResp
 	}
 	response.RecordList = writer.Data
 	return response, nil
+}
+
+// prepareListing is the part of listReplica that holds lock, which it also releases after a panic.
+func (s *Server) prepareListing(target *replica.Replica, lock sync.Locker, request listRequest, response *listResponse) (func() replica.Listing, error) {
+	lock.Lock()
+	defer lock.Unlock()
+	if request.IsLost {
+		if rank, isFound := target.FindUncopiedPeer(); isFound {
+			return nil, s.newUncopiedError(request.Partition, rank)
+		}
+	}
+	if request.IsIncremental {
+		response.RecordIDs = target.GetRecordIDs()
+	}
+	return target.PrepareListing(request.Tenant, request.TimeRange), nil
 }
 
 func (s *Server) newUncopiedError(id model.PartitionID, rank int) error {

@@ -1,8 +1,8 @@
 // Package recovery turns a panic into the error of one request.
 //
 // It is only for work that owns all the state that it changes, such as the evaluation of a query. A node also stores other
-// tenants' records, so a bug that one input triggers must not end it. A panic in a protocol is never recovered: its state
-// may be inconsistent, and a restart is safe.
+// tenants' records, so a bug that one input triggers must not end it. A panic in a step that changes a protocol's state is never
+// recovered: that state may be inconsistent, and a restart is safe.
 package recovery
 
 import (

@@ -13,11 +13,14 @@ import (
 	"ringlog/internal/status"
 )
 
-const damagedPayload = "damaged in transit"
+const damagedPayload, panickingPayload = "damaged in transit", "makes its check panic"
 
 func (*fakeStorage) CheckRecord(payload []byte) error {
 	if string(payload) == damagedPayload {
 		return block.ErrCorrupt
+	}
+	if string(payload) == panickingPayload {
+		panic("injected")
 	}
 	return nil
 }

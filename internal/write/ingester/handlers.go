@@ -8,6 +8,7 @@ import (
 	"ringlog/internal/envelope"
 	"ringlog/internal/model"
 	"ringlog/internal/quorum"
+	"ringlog/internal/recovery"
 	"ringlog/internal/replica"
 	"ringlog/internal/transport"
 )
@@ -36,9 +37,9 @@ func (i *Ingester) handleAppendExcess(request []byte, reply func([]byte, error))
 	i.quorumServer.HandleAppend(request, reply)
 }
 
-func (i *Ingester) checkRecord(payload []byte) error {
-	err := i.config.Storage.CheckRecord(payload)
-	if err != nil {
+func (i *Ingester) checkRecord(payload []byte) (err error) {
+	defer recovery.RecoverTo(&err) // Every replica gets the payload, so a panic would end all of them.
+	if err = i.config.Storage.CheckRecord(payload); err != nil {
 		i.metrics.failures.WithLabelValues("check_record").Inc()
 	}
 	return err
