@@ -13,5 +13,9 @@ collection saw. It compares only the bucket's modification times, and only to cl
 
 **Test.** `TestPublicationThatOutlastsManyCollectionsIsCommitted` and `TestUploadsOfAStoppedWriterAreCollected`.
 
-**Cost.** Garbage can stay for one more collection, and such a collection lists the tenant twice in full. A writer that uploads
-nothing between two collections still starts again.
+**Cost.** Garbage can stay for one more collection, and such a collection lists the tenant twice in full.
+
+**What remains (open).** A writer that finishes no upload between two collections starts again. In the bucket it looks like one that has crashed,
+whose uploads must be collected, so a longer wait would only move the limit. A heartbeat of each transaction would tell them apart, and was not
+tried. At the default interval the pause must exceed 15 minutes, and no line is lost.
+`TestPublicationThatUploadsNothingBetweenTwoCollectionsIsCommitted` is expected to fail.

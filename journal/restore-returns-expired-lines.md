@@ -1,15 +1,22 @@
-# The restore of a repeated backup returns expired lines (open)
+# The restore of a repeated backup returned expired lines
 
 **Found by** an independent tester (a model), on the fix for [ledgers that are newer than the manifests](restore-trusted-newer-ledger.md).
 
-**How it shows.** Backup, a shorter retention, `admin compact`, the former retention, and a second backup onto the same copy. The
-original has 5 lines, and the restored cluster 105. Earlier releases return 5.
+**How it showed.** Backup, a shorter retention, `admin compact`, the former retention, and a second backup onto the same copy. The
+original had 5 lines, and the restored cluster 105. Earlier releases return 5.
 
 **Cause.** A restore publishes every stored level-0 object again, also those of earlier runs, and adopts unlisted data objects.
 
-**Why it stays.** A copy has the same objects in two cases: the manifest lacks the lines because they expired, or because it is older
-than the ledger. Neither records what would tell them apart, and the times of a copy's objects are those of the copying. A root would
-have to record its expiries, and a publication apply them; that was not attempted. Undoing the fix would lose unexpired lines without
-an error, which is worse.
+Nothing showed whether a manifest lacks their lines because they have expired, or because it is outdated.
 
-**Test.** `TestRepeatedBackupRestoresNoExpiredEntry` in `internal/storage/compactor` is expected to fail.
+**Fix.** A commit that expires entries records its cutoff and its time in the root. The restore removes the entries that are older than such a
+cutoff, and had arrived by that time, from published level-0 objects, deferred sections and adopted copies. Old lines that were pushed
+after the retention was lengthened are kept, and so are unpublished objects.
+
+**What remains (open).** Earlier releases recorded no expiry, so their copies have the same objects in both cases, and no fix is possible. The
+restore keeps those lines, since dropping them could lose unexpired ones.
+
+**Test.** `TestRepeatedBackupRestoresNoExpiredEntry` and `restore_expired_test.go` in `internal/storage/compactor`.
+`TestRestoreReturnsNoEntryThatAnEarlierReleaseHasExpired` is expected to fail.
+
+**Cost.** One more field in a root of format 3. A restore reads each manifest and level-0 footer once more, and rewrites the affected objects in the copy.

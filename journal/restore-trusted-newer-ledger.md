@@ -19,5 +19,5 @@ which copied it. A restore [completes such a manifest](restore-trusted-outdated-
 
 **Test.** `TestCopyKeepsEveryEntryWhateverTheAgeOfItsLedger` and `TestCorruptLedgerOfACopyIsRebuilt` in `internal/storage/compactor`.
 
-**Cost.** The command reads all of `level0/`, and the recovery publishes it all. Lines in those objects that had expired return if
-the retention has been lengthened since.
+**Cost.** The command reads all of `level0/`, and the recovery publishes it all. It must first
+[remove the expired lines](restore-returns-expired-lines.md).

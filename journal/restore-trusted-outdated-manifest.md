@@ -16,4 +16,4 @@ all cannot be restored.
 `TestCorruptUnlistedObjectOfACopyIsNamedAndFailsNoQuery` in `internal/storage/compactor`.
 
 **Cost.** A restore lists the objects of every tenant, and copies those that were replaced since the last garbage collection. Until
-compaction, queries read those duplicates. Their expired lines return if the retention has been lengthened since.
+compaction, queries read those duplicates. The copies [omit expired lines](restore-returns-expired-lines.md).

@@ -16,10 +16,11 @@ them apart. Two ways around that were rejected:
 - Asking the ring's nodes gives false problems on a backup, whose ring names the original's nodes, and still misses crashed ones.
 - Recording each flush in a second object before its notice would make every flush depend on a conditional PUT, and a corrupt record would stop the flushes.
 
-An independent tester (a model), on this fix, found that the rebuild of a ledger whose marker is corrupt forgets the named objects, since only the marker
-has them. The next failed publication names them again. No fix was tried.
+An independent tester (a model), on this fix, found that the rebuild of a ledger whose marker is corrupt forgot the named objects, since only the marker
+has them. The rebuild now asks the replicas for their notices, and names the missing objects again.
 
-**Tests.** `TestVerificationWithoutReplicasReportsAnObjectThatAPublicationHasMissed`. `TestVerificationWithoutReplicasDetectsAMissingLevel0Object` and
-`TestVerificationWithoutReplicasReportsAMissingObjectAfterTheRebuildOfItsMarker` are expected failures for what is left.
+**Tests.** `TestVerificationWithoutReplicasReportsAnObjectThatAPublicationHasMissed` and
+`TestVerificationWithoutReplicasReportsAMissingObjectAfterTheRebuildOfItsMarker`. `TestVerificationWithoutReplicasDetectsAMissingLevel0Object` is an expected
+failure for what is left.
 
 **Cost.** One more field in a marker of format 2. A failed publication reads one byte of each object that has failed.

@@ -5,7 +5,7 @@ import (
 	"ringlog/internal/model"
 )
 
-// AppendSectionFooter makes data, which holds the stored bytes of section, an object with only that section.
-func AppendSectionFooter(data []byte, section model.Section) []byte {
-	return appendFooter(data, new(frame.Encoder), []model.Section{section})
+// AppendSectionFooter makes data, which holds the stored bytes of sections in their order, an object with only those sections.
+func AppendSectionFooter(data []byte, sections ...model.Section) []byte {
+	return appendFooter(data, new(frame.Encoder), sections)
 }

@@ -16,7 +16,8 @@ import (
 // listed: those that it does not list, and whose epoch it has not closed. Replaced and uncommitted objects are among them,
 // and only add duplicates. It then closes their epochs, so that a second call copies nothing.
 //
-// It skips corrupt objects, and returns their keys. It then closes no epoch, so that a call after their repair adopts them.
+// It omits an object that copyObject leaves without entries. It skips corrupt objects, and returns their keys.
+// It then closes no epoch, so that a call after their repair adopts them.
 func (s *Store) AdoptUnlistedObjects(ctx context.Context, tenant string, copyObject ObjectCopier) (corruptKeys []string, err error) {
 	manifest, err := s.ReadManifest(ctx, tenant)
 	if err != nil {
@@ -48,6 +49,9 @@ func (s *Store) AdoptUnlistedObjects(ctx context.Context, tenant string, copyObj
 		target.Epoch = nextEpoch
 		for _, object := range unlisted[origins[index]] {
 			switch err := copyObject(ctx, &object, target.formatKey(tenant, dataSuffix)); {
+			case err == nil && object.Section.EntryCount == 0:
+				corrupt[index] = nil
+				return nil
 			case err == nil:
 				object.ID = target
 				copies[index], corrupt[index] = []Object{s.resetObject(object)}, nil

@@ -66,7 +66,7 @@ func (s *Store) RebuildManifest(ctx context.Context, tenant string, copyObject O
 	if err != nil {
 		return err
 	}
-	rebuilt := root{Epoch: r.epoch, MinEpoch: r.epoch}
+	rebuilt := root{Epoch: r.epoch, MinEpoch: r.epoch, Expiries: state.document.Value.Expiries}
 	if rebuilt.Tree, err = r.editTree(ctx, rebuilt, objects, nil); err != nil {
 		return err
 	}
@@ -196,6 +196,7 @@ func (r *manifestRebuild) commitBesideWriters(ctx context.Context, rebuilt root,
 			}
 		}
 		next := rebuilt
+		next.Expiries = manifest.GetExpiries()
 		if next.Tree, err = r.editTree(ctx, rebuilt, added, removed); err != nil {
 			return err
 		}

@@ -104,6 +104,8 @@ type Change struct {
 	Sources []Source
 	// Published holds subsets of the partitions' ledgers. The manifest need not remember these sources.
 	Published map[model.PartitionID]model.IDSet
+	// Expiry is not nil if the change removes expired entries.
+	Expiry *Expiry
 	// CheckPrecondition, if not nil, is called after each read of the root that the commit may replace. Its error ends
 	// the commit. A process that invalidates the precondition calls FenceCommits afterwards.
 	CheckPrecondition func(context.Context) error
@@ -204,6 +206,9 @@ func (m *Manifest) applyChange(ctx context.Context, change Change) (*root, []str
 	}
 	if len(change.Remove) > 0 {
 		next.RemovalCount++
+	}
+	if change.Expiry != nil {
+		next.Expiries = next.Expiries.addExpiry(*change.Expiry)
 	}
 	editor := treeEditor{base: m, isContended: change.isContended}
 	var err error

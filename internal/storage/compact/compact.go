@@ -90,8 +90,10 @@ type tenantCompaction struct {
 	tenant    string
 	startTime time.Time
 	// retained holds the timestamps that retention kept at the start of the pass.
-	retained      model.TimeRange
-	retention     time.Duration
+	retained  model.TimeRange
+	retention time.Duration
+	// expiry is recorded by each commit that removes expired entries.
+	expiry        catalog.Expiry
 	deletionDelay time.Duration
 	isForced      bool
 	// needsSecondPass is set if the final merges or a split leave unchecked objects.

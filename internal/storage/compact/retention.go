@@ -14,7 +14,7 @@ import (
 // This file holds every decision to expire an entry. None rests on this node's settings or clock (I10): the retention and
 // the time come from the bucket, and a failed read expires nothing.
 
-// loadRetention sets p.retention and p.retained. After an error, the pass keeps every entry.
+// loadRetention sets p.retention, p.retained and p.expiry. After an error, the pass keeps every entry.
 func (p *tenantCompaction) loadRetention(ctx context.Context) error {
 	retention, err := p.config.ReadRetention(ctx, p.tenant)
 	if err != nil {
@@ -29,6 +29,10 @@ func (p *tenantCompaction) loadRetention(ctx context.Context) error {
 	}
 	p.retention = retention
 	p.retained.Min = now.UnixNano() - int64(retention)
+	// The confirmed time is a lower bound. Within its uncertainty, the local clock compares better with arrivals.
+	const maxConfirmedTimeLag = 2 * time.Second
+	lag := min(max(p.environment.Now().Sub(now), 0), maxConfirmedTimeLag)
+	p.expiry = catalog.Expiry{MinTimestamp: p.retained.Min, Time: now.Add(lag).UnixMicro()}
 	return nil
 }
 
@@ -40,6 +44,7 @@ func (p *tenantCompaction) commitChange(ctx context.Context, transaction *catalo
 	expiredEntryCount := sumEntryCounts(removed) - sumEntryCounts(output.Objects) - output.DuplicateCount
 	change := catalog.Change{Add: output.Objects, Remove: removed}
 	if expiredEntryCount > 0 {
+		change.Expiry = &p.expiry
 		change.CheckPrecondition = func(ctx context.Context) error { return p.confirmRetention(ctx, expiredEntryCount) }
 	}
 	return p.config.Collector.CommitChange(ctx, transaction, change, p.deletionDelay, func() {

@@ -47,6 +47,8 @@ type Config struct {
 	// maintenance require ReadConfirmedTime.
 	ReadRetention     func(ctx context.Context, tenant string) (time.Duration, error)
 	ReadConfirmedTime func(ctx context.Context) (time.Time, error)
+	// ListNotices, if not nil, returns the level-0 objects for which reachable replicas have notices.
+	ListNotices func(ctx context.Context) (map[model.PartitionID]model.IDSet, error)
 	// Cluster, if not nil, spreads work over the nodes, of which this one is NodeID.
 	Cluster Cluster
 	NodeID  model.NodeID

@@ -10,6 +10,7 @@ import (
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/catalog"
+	"ringlog/internal/knownbug"
 	"ringlog/internal/model"
 )
 
@@ -33,26 +34,37 @@ func TestRoundOverManyDaysWritesOneObjectForEachDay(t *testing.T) {
 	})
 }
 
+// publishBesideCollections publishes 40 days of entries, with uploads that take uploadDuration each, beside a collection every minute.
+func (f *fixture) publishBesideCollections(uploadDuration time.Duration) error {
+	object := f.flushRecords(1, f.newRecord(push{largeTenant, 2, 100, 40 * day}))
+	f.bucket.SetHook(func(_ context.Context, operation bucket.Operation, key string, apply func() error) error {
+		if operation == bucket.OperationPut && strings.HasSuffix(key, ".data") {
+			time.Sleep(uploadDuration)
+		}
+		return apply()
+	})
+	result := make(chan error, 1)
+	go func() { result <- f.flusher.Publish(f.t.Context(), []model.Level0Object{object}) }()
+	for collector := f.newCompactor(); len(result) == 0; time.Sleep(time.Minute) {
+		requireNoError(f.t, collector.CollectGarbage(f.t.Context()))
+	}
+	return <-result
+}
+
 func TestPublicationThatOutlastsManyCollectionsIsCommitted(t *testing.T) {
 	for _, sequence := range []uint64{0, model.LargeTenantSequence} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			f.sequence = sequence
-			object := f.flushRecords(1, f.newRecord(push{largeTenant, 2, 100, 40 * day}))
-			f.bucket.SetHook(func(_ context.Context, operation bucket.Operation, key string, apply func() error) error {
-				if operation == bucket.OperationPut && strings.HasSuffix(key, ".data") {
-					time.Sleep(7 * time.Second)
-				}
-				return apply()
-			})
-			result := make(chan error, 1)
-			go func() { result <- f.flusher.Publish(t.Context(), []model.Level0Object{object}) }()
-			for collector := f.newCompactor(); len(result) == 0; time.Sleep(time.Minute) {
-				requireNoError(t, collector.CollectGarbage(t.Context()))
-			}
-			requireNoError(t, <-result)
+			requireNoError(t, f.publishBesideCollections(7*time.Second))
 			f.requireEntries(1)
 		})
 	}
+}
+
+func TestPublicationThatUploadsNothingBetweenTwoCollectionsIsCommitted(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		knownbug.Expect(t, "A slow publication starts again", func() error { return f.publishBesideCollections(150 * time.Second) })
+	})
 }
 
 func TestUploadsOfAStoppedWriterAreCollected(t *testing.T) {

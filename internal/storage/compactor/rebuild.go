@@ -8,7 +8,6 @@ import (
 
 	"ringlog/internal/block"
 	"ringlog/internal/catalog"
-	"ringlog/internal/memory"
 	"ringlog/internal/model"
 	"ringlog/internal/status"
 	"ringlog/internal/storage/merge"
@@ -38,7 +37,7 @@ func (c *Compactor) Rebuild(ctx context.Context, key string) error {
 		return err
 	}
 	if partition, isLedger := catalog.ParseLedgerKey(key); isLedger {
-		return catalog.RetryConflicts(func() error { return c.store.RebuildLedger(ctx, partition) })
+		return c.rebuildLedger(ctx, partition)
 	}
 	tenant, _ := catalog.ParseManifestKey(key)
 	if err := c.RebuildManifest(ctx, tenant); err != nil {
@@ -49,6 +48,19 @@ func (c *Compactor) Rebuild(ctx context.Context, key string) error {
 		catalog.RetryConflicts(func() error { return c.PublishDeferredTenant(ctx, tenant) }),
 		c.collector.CollectTenant(ctx, tenant, catalog.CollectPreviousEpochs, c.config.DeletionDelay),
 		c.compactOnOwners(ctx, []string{tenant}, c.config.DeletionDelay))
+}
+
+// rebuildLedger also names the missing level-0 objects again, which a corrupt version marker has lost.
+func (c *Compactor) rebuildLedger(ctx context.Context, partition model.PartitionID) error {
+	err := catalog.RetryConflicts(func() error { return c.store.RebuildLedger(ctx, partition) })
+	if err != nil || c.config.ListNotices == nil {
+		return err
+	}
+	notices, err := c.config.ListNotices(ctx)
+	if err != nil {
+		return err
+	}
+	return c.RecordMissing(ctx, catalog.Level0Set{partition: notices[partition]})
 }
 
 // abandonMissingSections gives up the deferred sections that are missing, as a rebuild does with every data object, unless
@@ -74,15 +86,11 @@ func (c *Compactor) copyObject(ctx context.Context, object *catalog.Object, targ
 	if err := c.describeObject(ctx, object); err != nil {
 		return err
 	}
-	reservation, err := c.config.Memory.Reserve(ctx, memory.Request{Class: memory.Compaction, Bytes: object.Size})
+	data, reservation, err := c.readWholeObject(ctx, object.Key(), object.Size, 1)
 	if err != nil {
 		return err
 	}
 	defer reservation.Release()
-	data := make([]byte, object.Size)
-	if err := c.store.Bucket().ReadRange(ctx, object.Key(), 0, data); err != nil {
-		return err
-	}
 	return c.store.Bucket().Put(ctx, targetKey, data)
 }
 

@@ -7,7 +7,6 @@ import (
 
 	"ringlog/internal/block"
 	"ringlog/internal/catalog"
-	"ringlog/internal/memory"
 	"ringlog/internal/model"
 	"ringlog/internal/storage/merge"
 	"ringlog/internal/storage/verify"
@@ -40,7 +39,11 @@ func (c *Compactor) CompleteCopy(ctx context.Context) (report CopyReport, err er
 			return report, err
 		}
 	}
-	if report.CorruptKeys, err = c.adoptUnlistedObjects(ctx); err != nil {
+	expiries, err := c.removeExpiredEntries(ctx)
+	if err != nil {
+		return report, err
+	}
+	if report.CorruptKeys, err = c.adoptUnlistedObjects(ctx, expiries); err != nil {
 		return report, err
 	}
 	report.UnresolvedKeys = slices.Clone(report.CorruptKeys)
@@ -68,15 +71,18 @@ func (c *Compactor) CompleteCopy(ctx context.Context) (report CopyReport, err er
 
 // adoptUnlistedObjects calls catalog.Store.AdoptUnlistedObjects for every tenant. The queries of a tenant with a damaged
 // manifest fail until a rebuild, which lists every object.
-func (c *Compactor) adoptUnlistedObjects(ctx context.Context) ([]string, error) {
+func (c *Compactor) adoptUnlistedObjects(ctx context.Context, expiries tenantExpiries) ([]string, error) {
 	tenants, err := c.store.ListTenants(ctx)
 	if err != nil {
 		return nil, err
 	}
 	corruptKeys := make([][]string, len(tenants))
 	err = c.environment.RunUntilError(ctx, len(tenants), maxParallelTenants, func(ctx context.Context, index int) error {
+		copyObject := func(ctx context.Context, object *catalog.Object, targetKey string) error {
+			return c.copyIntactObject(ctx, object, targetKey, expiries[tenants[index]])
+		}
 		err := catalog.RetryConflicts(func() (err error) {
-			corruptKeys[index], err = c.store.AdoptUnlistedObjects(ctx, tenants[index], c.copyIntactObject)
+			corruptKeys[index], err = c.store.AdoptUnlistedObjects(ctx, tenants[index], copyObject)
 			return err
 		})
 		if catalog.IsDamage(err) {
@@ -87,15 +93,15 @@ func (c *Compactor) adoptUnlistedObjects(ctx context.Context) ([]string, error) 
 	return slices.Concat(corruptKeys...), err
 }
 
-// copyIntactObject is copyObject, but first decodes every entry.
-func (c *Compactor) copyIntactObject(ctx context.Context, object *catalog.Object, targetKey string) error {
+// copyIntactObject is copyUnexpiredEntries, but first decodes every entry.
+func (c *Compactor) copyIntactObject(ctx context.Context, object *catalog.Object, targetKey string, expiries catalog.Expiries) error {
 	if err := c.describeObject(ctx, object); err != nil {
 		return err
 	}
 	if err := verify.CheckSection(ctx, c.store, c.config.Memory, merge.NewInput([]catalog.Object{*object})[0]); err != nil {
 		return err
 	}
-	return c.copyObject(ctx, object, targetKey)
+	return c.copyUnexpiredEntries(ctx, object, targetKey, expiries)
 }
 
 // RecoverLevel0 is PublishAll for the recovery of a rebuilt ring, during which no tenant is served. It defers the sections
@@ -183,16 +189,12 @@ func (c *Compactor) verifyLevel0Object(ctx context.Context, info catalog.Level0I
 	if err != nil {
 		return nil, err
 	}
-	reservation, err := c.config.Memory.Reserve(ctx, memory.Request{Class: memory.Compaction, Bytes: info.Size})
+	// One request serves all sections, of which an object may have thousands.
+	data, reservation, err := c.readWholeObject(ctx, info.Key, info.Size, 1)
 	if err != nil {
 		return nil, err
 	}
 	defer reservation.Release()
-	// One request serves all sections, of which an object may have thousands.
-	data := make([]byte, info.Size)
-	if err := c.store.Bucket().ReadRange(ctx, info.Key, 0, data); err != nil {
-		return nil, err
-	}
 	for _, summary := range sections {
 		section := merge.Section{Key: info.Key, Summary: summary, Data: data[summary.Offset:][:summary.Length]}
 		if _, err := merge.CountEntries(ctx, c.store, []merge.Input{{section}}, model.AllTime); err != nil {

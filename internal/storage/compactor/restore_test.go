@@ -3,7 +3,6 @@ package compactor
 import (
 	"context"
 	"errors"
-	"fmt"
 	"path"
 	"slices"
 	"strings"
@@ -268,6 +267,9 @@ func TestCorruptObjectOfACopyCanBeCopiedAgain(t *testing.T) {
 		object := f.flushTenants(2, 2)[0]
 		restore := f.corruptObject(catalog.Level0Key(1, object.ID), object.Sections[0].Offset+40)
 		f.completeCopyAndPublish()
+		if keys := f.listKeys("level0/1/"); len(keys) != 1 {
+			t.Fatalf("%v are stored, expected only the corrupt object", keys)
+		}
 		restore()
 		requireNoError(t, f.flusher.DeletePublishedLevel0(t.Context(), 0))
 		f.runInBackground(time.Minute, f.newCompactor())
@@ -336,12 +338,9 @@ func TestRepeatedBackupRestoresNoExpiredEntry(t *testing.T) {
 		expectedCount := len(f.readEntries(damagedTenant))
 		requireNoError(t, f.bucket.Put(t.Context(), key, firstBackup))
 		f.completeCopyAndPublish()
-		knownbug.Expect(t, "A repeated backup restores expired lines", func() error {
-			if entries := f.readEntries(damagedTenant); len(entries) > expectedCount {
-				return fmt.Errorf("%d expired entries have returned", len(entries)-expectedCount)
-			}
-			return nil
-		})
+		if entries := f.readEntries(damagedTenant); len(entries) != expectedCount {
+			t.Errorf("the restored tenant has %d entries, expected %d", len(entries), expectedCount)
+		}
 	})
 }
 

@@ -102,13 +102,13 @@ func TestVerificationWithoutReplicasReportsAMissingObjectAfterTheRebuildOfItsMar
 		}
 		publishAndRequireReport()
 		f.corruptObject("versions/ledgers/1", 5)
-		requireNoError(t, f.flusher.Rebuild(t.Context(), "ledgers/1"))
-		knownbug.Expect(t, "verify --bucket misses some lost objects", func() error {
-			if !isReported() {
-				return errors.New("verification no longer names " + key)
-			}
-			return nil
-		})
+		listNotices := func(context.Context) (map[model.PartitionID]model.IDSet, error) {
+			return catalog.Level0Set{1: model.NewIDSet(objects[0].ID, objects[1].ID, objects[2].ID)}, nil
+		}
+		requireNoError(t, f.newCompactorWithConfig(Config{ListNotices: listNotices}).Rebuild(t.Context(), "ledgers/1"))
+		if problems := f.verifyBucket().Problems; len(problems) != 1 || !isReported() {
+			t.Errorf("the problems after the rebuild are %q, expected one that names %s", problems, key)
+		}
 		publishAndRequireReport()
 	})
 }

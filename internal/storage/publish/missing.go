@@ -9,24 +9,34 @@ import (
 	"ringlog/internal/model"
 )
 
-// recordMissingObjects names those of unpublished that have failed and are not stored; see catalog/missing_level0.go. It ends at
-// the first error of the bucket, and the next attempt to publish them calls it again.
+// recordMissingObjects calls RecordMissing for those of unpublished that have failed. The next attempt to publish them calls it again.
 func (p *publication) recordMissingObjects(ctx context.Context, unpublished []model.Level0Object) error {
-	missing := catalog.Level0Set{}
+	failed := catalog.Level0Set{}
 	for _, object := range unpublished {
-		if !p.failed[object.Partition].Contains(object.ID) {
-			continue
-		}
-		err := p.store.Bucket().ReadRange(ctx, catalog.Level0Key(object.Partition, object.ID), 0, make([]byte, 1))
-		if errors.Is(err, bucket.ErrNotFound) {
-			missing.AddID(object.Partition, object.ID)
-		} else if err != nil {
-			break
+		if p.failed[object.Partition].Contains(object.ID) {
+			failed.AddID(object.Partition, object.ID)
 		}
 	}
-	for _, source := range missing.ListSources() {
-		if err := p.store.RecordMissingLevel0(ctx, source.Partition, source.IDs); err != nil {
-			return err
+	return p.RecordMissing(ctx, failed)
+}
+
+// RecordMissing names those of uploaded that are not stored; see catalog/missing_level0.go. It ends at the first error of the bucket.
+func (p *Publisher) RecordMissing(ctx context.Context, uploaded catalog.Level0Set) error {
+	for _, source := range uploaded.ListSources() {
+		var missing model.IDSet
+		var failure error
+		for id := range source.IDs.All() {
+			if err := p.store.Bucket().ReadRange(ctx, catalog.Level0Key(source.Partition, id), 0, make([]byte, 1)); errors.Is(err, bucket.ErrNotFound) {
+				missing.Add(id)
+			} else if failure = err; err != nil {
+				break
+			}
+		}
+		if len(missing) > 0 {
+			failure = errors.Join(failure, p.store.RecordMissingLevel0(ctx, source.Partition, missing))
+		}
+		if failure != nil {
+			return failure
 		}
 	}
 	return nil

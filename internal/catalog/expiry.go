@@ -1,0 +1,47 @@
+package catalog
+
+import (
+	"slices"
+
+	"ringlog/internal/model"
+)
+
+// Expiry records a commit that has removed expired entries. A copy of the bucket may still have those in obsolete objects, and a
+// longer retention would not remove them again.
+type Expiry struct {
+	_ struct{} `cbor:",toarray"`
+	// MinTimestamp is the oldest timestamp that the retention kept at Time.
+	MinTimestamp int64
+	// Time is in Unix microseconds, like model.Entry.Arrival.
+	Time int64
+}
+
+// Expiries holds no element that another one implies, so it has several only after the retention has been lengthened.
+type Expiries []Expiry
+
+func (e Expiry) implies(other Expiry) bool {
+	return e.MinTimestamp >= other.MinTimestamp && e.Time >= other.Time
+}
+
+// addExpiry returns e with added. It does not modify e.
+func (e Expiries) addExpiry(added Expiry) Expiries {
+	if slices.ContainsFunc(e, func(known Expiry) bool { return known.implies(added) }) {
+		return e
+	}
+	return append(slices.DeleteFunc(slices.Clone(e), added.implies), added)
+}
+
+// MayCover reports whether CoversEntry can hold for an entry in timeRange.
+func (e Expiries) MayCover(timeRange model.TimeRange) bool {
+	return slices.ContainsFunc(e, func(expiry Expiry) bool { return timeRange.Min < expiry.MinTimestamp })
+}
+
+// CoversEntry reports whether entry had arrived, and was older than the retention, at one of the expiries.
+func (e Expiries) CoversEntry(entry *model.Entry) bool {
+	return slices.ContainsFunc(e, func(expiry Expiry) bool {
+		return entry.Timestamp < expiry.MinTimestamp && entry.GetLastArrival() < expiry.Time
+	})
+}
+
+// GetExpiries returns the expiries that commits have recorded. The caller must not modify the result.
+func (m *Manifest) GetExpiries() Expiries { return m.snapshot.Value.Expiries }
