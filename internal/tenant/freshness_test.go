@@ -101,5 +101,5 @@ func TestSettingsAreReadAgainAfterASuspensionOfTheMachine(t *testing.T) {
 	requireNoError(t, setOverrides(t, NewRegistry(objects), "acme", Overrides{Retention: Duration(365 * 24 * time.Hour)}))
 	store.refreshTime.Store(new(getTimeBeforeSuspension(t, time.Hour)))
 	requireNoError(t, store.EnsureCurrent(t.Context()))
-	checkRetentions(t, map[string]string{"acme": "1y"}, store)
+	checkEqual(t, 365*24*time.Hour, store.GetLimits("acme").Retention)
 }
