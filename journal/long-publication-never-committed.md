@@ -11,11 +11,12 @@ collection, but publishing runs on other nodes.
 **Fix.** A background collection leaves an epoch open if it has an unreferenced object that is newer than all that the previous
 collection saw. It compares only the bucket's modification times, and only to close fewer epochs, so safety still needs no clock.
 
-**Test.** `TestPublicationThatOutlastsManyCollectionsIsCommitted` and `TestUploadsOfAStoppedWriterAreCollected`.
+A writer that finished no upload between two collections was still refused in every attempt, since it looks like one that has crashed. A
+refused publication now repeats its merge in a later epoch, which outlasts twice as many collections as the refused attempt has seen, and at
+most 1,024. A forced collection and a rebuild skip as many epochs, so they still refuse every transaction.
 
-**Cost.** Garbage can stay for one more collection, and such a collection lists the tenant twice in full.
+**Test.** `TestPublicationThatOutlastsManyCollectionsIsCommitted`, `TestPublicationThatUploadsNothingBetweenTwoCollectionsIsCommitted` and
+`TestUploadsOfAStoppedWriterAreCollected` in `internal/storage/compactor`, and `TestExtendedTransactionOutlastsOnlyBackgroundCollections` in `internal/catalog`.
 
-**What remains (open).** A writer that finishes no upload between two collections starts again. In the bucket it looks like one that has crashed,
-whose uploads must be collected, so a longer wait would only move the limit. A heartbeat of each transaction would tell them apart, and was not
-tried. At the default interval the pause must exceed 15 minutes, and no line is lost.
-`TestPublicationThatUploadsNothingBetweenTwoCollectionsIsCommitted` is expected to fail.
+**Cost.** Garbage can stay for one more collection, and such a collection lists the tenant twice in full. A writer that pauses for so long
+merges twice, and if its second attempt crashes, those uploads can stay for a day longer.

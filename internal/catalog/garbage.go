@@ -114,6 +114,7 @@ func (s *Store) CollectGarbage(ctx context.Context, tenant string, mode Collecti
 		return err
 	}
 	if mode == CollectAllEpochs {
+		nextEpoch += maxEpochLead
 		minEpoch = nextEpoch
 	}
 	if manifest, err = manifest.raiseEpochs(ctx, nextEpoch, minEpoch); err != nil {

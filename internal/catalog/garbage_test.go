@@ -66,3 +66,26 @@ func TestBackgroundCollectionSparesATransactionInProgress(t *testing.T) {
 	collectGarbage(t, store, CollectPreviousEpochs)
 	requireObjects(t, store, object)
 }
+
+func TestExtendedTransactionOutlastsOnlyBackgroundCollections(t *testing.T) {
+	for mode, expectedError := range map[CollectionMode]error{CollectPreviousEpochs: nil, CollectAllEpochs: ErrUploadAgain} {
+		store := newTestStore(buckettest.NewMemory(), PageLimits{})
+		uploadAndPause := func(transaction *Transaction, mode CollectionMode) (deletedKeys []string, err error) {
+			object := uploadObject(t, transaction, model.TimeRange{Min: 1, Max: 2})
+			for range 2 {
+				deletedKeys = append(deletedKeys, collectGarbage(t, store, mode)...)
+			}
+			_, err = transaction.Commit(t.Context(), Change{Add: []Object{object}})
+			return deletedKeys, err
+		}
+		refused := beginTransaction(t, store)
+		if _, err := uploadAndPause(refused, CollectPreviousEpochs); !errors.Is(err, ErrUploadAgain) {
+			t.Fatalf("the first commit returned %v, expected ErrUploadAgain", err)
+		}
+		transaction := beginTransaction(t, store)
+		transaction.ExtendEpoch(refused)
+		if deletedKeys, err := uploadAndPause(transaction, mode); !errors.Is(err, expectedError) || (len(deletedKeys) > 0) != (err != nil) {
+			t.Errorf("mode %d: the commit returned %v after the deletion of %v, expected %v", mode, err, deletedKeys, expectedError)
+		}
+	}
+}

@@ -112,7 +112,7 @@ func ParseKeyTenant(key string) (string, bool) {
 // ObjectID names a data object or a manifest page of one tenant. No ID is used twice.
 type ObjectID struct {
 	_ struct{} `cbor:",toarray"`
-	// Epoch is the epoch of the tenant's manifest, as the writer read it before the upload.
+	// Epoch is the epoch of the tenant's manifest, as the writer read it before the upload, or a later one.
 	Epoch    uint64
 	Writer   model.Incarnation
 	Sequence uint64

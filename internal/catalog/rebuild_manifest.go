@@ -41,7 +41,7 @@ func (s *Store) RebuildManifest(ctx context.Context, tenant string, copyObject O
 	if err != nil {
 		return err
 	}
-	epoch := max(rootDocument.getRebuiltVersion(state), state.document.Value.Epoch+1)
+	epoch := max(rootDocument.getRebuiltVersion(state), state.document.Value.Epoch+maxEpochLead+1)
 	r := manifestRebuild{store: s, tenant: tenant, epoch: epoch, pages: map[ObjectID]*page{}}
 	var live map[ObjectID]Object
 	base, err := s.ReadManifest(ctx, tenant)

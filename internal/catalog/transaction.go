@@ -25,6 +25,8 @@ type Transaction struct {
 	// Manifest is the manifest as Begin read it.
 	*Manifest
 	isFinished bool
+	// epochLead is how far the epoch of new object IDs exceeds that of Manifest.
+	epochLead uint64
 	// unchecked holds the objects that the last attempt of Commit added without their IsChecked.
 	unchecked []Object
 }
@@ -65,10 +67,23 @@ func (m *Manifest) update(ctx context.Context, modify func(current *Manifest, ma
 	return m.store.newManifest(m.tenant, updated), nil
 }
 
+// maxEpochLead bounds Transaction.epochLead. Whoever must refuse every transaction in progress skips as many epochs.
+const maxEpochLead = 1024
+
+// ExtendEpoch lets t outlast twice as many background collections as have run since the start of refused, whose work it repeats.
+// Each of those raises the epoch by one, and cannot tell a slow writer from one that has crashed. It must precede NewObject.
+func (t *Transaction) ExtendEpoch(refused *Transaction) {
+	if epoch := t.snapshot.Value.Epoch; epoch > refused.snapshot.Value.Epoch {
+		t.epochLead = min(2*(epoch-refused.snapshot.Value.Epoch), maxEpochLead)
+	}
+}
+
+func (t *Transaction) getEpoch() uint64 { return t.snapshot.Value.Epoch + t.epochLead }
+
 // NewObject returns an object with a new ID and with Section.Tenant set, which determine its key. Only this
 // transaction may add it.
 func (t *Transaction) NewObject() Object {
-	return Object{ID: t.store.allocateID(t.snapshot.Value.Epoch), Section: model.Section{Tenant: t.tenant}}
+	return Object{ID: t.store.allocateID(t.getEpoch()), Section: model.Section{Tenant: t.tenant}}
 }
 
 // Allocator is Transaction.NewObject for a writer in another process. It can be sent in an RPC, but only once.
@@ -80,7 +95,7 @@ type Allocator struct {
 // NewAllocator returns an allocator whose sequences follow those of every lower partIndex. Its ObjectID.Writer is new,
 // so a paused writer cannot overwrite the objects of a later attempt at the same part.
 func (t *Transaction) NewAllocator(partIndex int) Allocator {
-	id := ObjectID{Epoch: t.snapshot.Value.Epoch, Sequence: uint64(partIndex) << 32}
+	id := ObjectID{Epoch: t.getEpoch(), Sequence: uint64(partIndex) << 32}
 	binary.BigEndian.PutUint64(id.Writer[:8], t.store.environment.Random())
 	binary.BigEndian.PutUint64(id.Writer[8:], t.store.environment.Random())
 	return Allocator{Tenant: t.tenant, NextID: id}

@@ -10,7 +10,6 @@ import (
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/catalog"
-	"ringlog/internal/knownbug"
 	"ringlog/internal/model"
 )
 
@@ -63,7 +62,8 @@ func TestPublicationThatOutlastsManyCollectionsIsCommitted(t *testing.T) {
 
 func TestPublicationThatUploadsNothingBetweenTwoCollectionsIsCommitted(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		knownbug.Expect(t, "A slow publication starts again", func() error { return f.publishBesideCollections(150 * time.Second) })
+		requireNoError(t, f.publishBesideCollections(150*time.Second))
+		f.requireEntries(1)
 	})
 }
 

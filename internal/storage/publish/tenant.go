@@ -16,6 +16,7 @@ import (
 // publishTenant commits the sections of one tenant, with one transaction for each merge, and records those that fail.
 func (p *publication) publishTenant(ctx context.Context, sections []*level0Section, prefetch func()) {
 	tenant := sections[0].Summary.Tenant
+	var refused *catalog.Transaction
 	for pending, conflictCount := slices.Clone(sections), 0; len(pending) > 0; {
 		transaction, err := p.store.Begin(ctx, tenant)
 		if err == nil && !p.isDeferred && transaction.CheckCompleteness() != nil {
@@ -31,10 +32,16 @@ func (p *publication) publishTenant(ctx context.Context, sections []*level0Secti
 		if len(pending) == 0 {
 			return
 		}
+		if refused != nil {
+			transaction.ExtendEpoch(refused)
+		}
 		prefetch()
 		pending, err = p.commitSections(ctx, transaction, pending)
 		if err == nil {
 			continue
+		}
+		if errors.Is(err, catalog.ErrUploadAgain) {
+			refused = transaction
 		}
 		conflictCount++
 		if !catalog.IsConflict(err) || conflictCount == catalog.MaxAttempts {
