@@ -5,7 +5,10 @@ import (
 	"crypto/rand"
 	"errors"
 	"strings"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"ringlog/internal/clock"
 )
@@ -55,22 +58,46 @@ func (c *Client) readEndpointState(ctx context.Context, maxAge time.Duration) (e
 	return endpoint.getState(), nil
 }
 
-// WithProbe stores an object with a random name while it calls use. Whoever finds it has this bucket, and not a copy.
+// WithProbe stores an object with a random name on each endpoint while it calls use. Whoever finds it there has that
+// endpoint's store, and not a copy.
 func (c *Client) WithProbe(ctx context.Context, use func(probeName string)) error {
 	probeName := rand.Text()
-	if err := c.firstShard.Put(ctx, probeKeyPrefix+probeName, []byte("probe")); err != nil {
+	if err := c.runOnShards(func(shard Bucket) error { return shard.Put(ctx, probeKeyPrefix+probeName, []byte("probe")) }); err != nil {
 		return err
 	}
 	use(probeName)
-	return c.firstShard.Delete(ctx, probeKeyPrefix+probeName)
+	return c.runOnShards(func(shard Bucket) error { return shard.Delete(ctx, probeKeyPrefix+probeName) })
 }
 
-// HasProbe reports whether the bucket has the object of WithProbe.
+// HasProbe reports whether every endpoint has the object of WithProbe.
 func (c *Client) HasProbe(ctx context.Context, probeName string) (bool, error) {
-	return hasObject(ctx, c.firstShard, probeKeyPrefix+probeName)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var isAbsent atomic.Bool
+	err := c.runOnShards(func(shard Bucket) error {
+		hasProbe, err := hasObject(ctx, shard, probeKeyPrefix+probeName)
+		if err == nil && !hasProbe {
+			isAbsent.Store(true)
+			cancel()
+		}
+		return err
+	})
+	if isAbsent.Load() {
+		return false, nil
+	}
+	return err == nil, err
 }
 
-// HasProbeAt is HasProbe for the bucket with the same name and prefix at another endpoint.
+// runOnShards calls run concurrently for each shard, and returns the first error.
+func (c *Client) runOnShards(run func(shard Bucket) error) error {
+	var group errgroup.Group
+	for _, shard := range c.shards {
+		group.Go(func() error { return run(shard) })
+	}
+	return group.Wait()
+}
+
+// HasProbeAt reports whether the bucket with the same name and prefix at endpoint has the object of WithProbe.
 func (c *Client) HasProbeAt(ctx context.Context, endpoint, probeName string) (bool, error) {
 	address, err := parseEndpoint(endpoint)
 	if err != nil {

@@ -71,47 +71,83 @@ func isListed(location bucket.Location, listed []bucket.Location) bool {
 	return slices.ContainsFunc(listed, func(other bucket.Location) bool { return other.String() == location.String() })
 }
 
-// compareBuckets returns the relation of location, which is that of store, to the bucket at listed.
+// compareBuckets returns the relation of location, which is that of store, to the bucket at listed. It is relationSame only
+// if that holds for every endpoint, and relationCopy only if it holds for none.
 func compareBuckets(ctx context.Context, store *bucket.Client, location bucket.Location, listed []bucket.Location) (relation, error) {
 	if isListed(location, listed) {
 		return relationSame, nil
 	}
-	var undecidedEndpoints []string
+	relations := make([]relation, len(location.Endpoints))
+	undecidedEndpoints := make([][]string, len(relations))
+	for index := range relations {
+		relations[index], undecidedEndpoints[index] = compareEndpoint(location, index, listed)
+	}
+	var err error
+	if slices.Contains(relations, relationUnknown) {
+		err = store.WithProbe(ctx, func(probeName string) {
+			var probes sync.WaitGroup
+			for index, endpoints := range undecidedEndpoints {
+				if relations[index] == relationUnknown {
+					probes.Go(func() { relations[index] = probeEndpoints(ctx, store, probeName, endpoints) })
+				}
+			}
+			probes.Wait()
+		})
+	}
+	switch {
+	case !slices.ContainsFunc(relations, func(found relation) bool { return found != relationSame }):
+		return relationSame, err
+	case relations[0] == relationCopy && !slices.Contains(relations, relationSame):
+		return relationCopy, err
+	}
+	return relationUnknown, err
+}
+
+// compareEndpoint returns the relation of the endpoint at index to those of listed. With relationUnknown, it returns the
+// listed endpoints that a probe must test.
+func compareEndpoint(location bucket.Location, index int, listed []bucket.Location) (found relation, undecidedEndpoints []string) {
 	for _, other := range listed {
 		switch {
 		case other.Path != location.Path || len(other.Endpoints) != len(location.Endpoints):
-		case other.StoreID == "" || location.StoreID == "":
-			undecidedEndpoints = append(undecidedEndpoints, other.Endpoints[0])
-		case other.StoreID == location.StoreID:
+		case index == 0 && other.StoreID != "" && location.StoreID != "":
+			if other.StoreID == location.StoreID {
+				return relationSame, nil
+			}
+		case other.Endpoints[index] == location.Endpoints[index]:
 			return relationSame, nil
+		default:
+			undecidedEndpoints = append(undecidedEndpoints, other.Endpoints[index])
 		}
 	}
 	if len(undecidedEndpoints) == 0 {
 		return relationCopy, nil
 	}
+	return relationUnknown, undecidedEndpoints
+}
+
+// probeEndpoints returns the relation of endpoints, which are names of one store, to a store that has the probe probeName.
+func probeEndpoints(ctx context.Context, store *bucket.Client, probeName string, endpoints []string) relation {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	var isVisible, isAbsent atomic.Bool
-	err := store.WithProbe(ctx, func(probeName string) {
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		var reads sync.WaitGroup
-		for _, endpoint := range undecidedEndpoints {
-			reads.Go(func() {
-				// An endpoint that fails gives no proof.
-				if hasProbe, err := store.HasProbeAt(ctx, endpoint, probeName); hasProbe {
-					isVisible.Store(true)
-					cancel()
-				} else if err == nil {
-					isAbsent.Store(true)
-				}
-			})
-		}
-		reads.Wait()
-	})
+	var reads sync.WaitGroup
+	for _, endpoint := range endpoints {
+		reads.Go(func() {
+			// An endpoint that fails gives no proof.
+			if hasProbe, err := store.HasProbeAt(ctx, endpoint, probeName); hasProbe {
+				isVisible.Store(true)
+				cancel()
+			} else if err == nil {
+				isAbsent.Store(true)
+			}
+		})
+	}
+	reads.Wait()
 	switch {
 	case isVisible.Load():
-		return relationSame, err
+		return relationSame
 	case isAbsent.Load():
-		return relationCopy, err
+		return relationCopy
 	}
-	return relationUnknown, err
+	return relationUnknown
 }
