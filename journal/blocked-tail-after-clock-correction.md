@@ -15,6 +15,7 @@ the further delay of a later one to `position_age`.
 
 **Cost.** If the cluster's time falls behind the client's monotonic clock by over a minute during one connection, the next one reads 10 more minutes.
 
-**Open.** A second tester showed the omission for a correction in the tail's first minute. `setBase` subtracts `positionLag` from the opening
-position, so its age is up to a minute too low. The untried fix keeps the dial's `receiptTime` for that position. The expected failure is
-`TestAgeOfTheOpeningPositionIncludesTheTimeOfABlockedOutput`.
+**The first minute.** A second tester (a model) showed the omission for a correction of 40 s just after the tail opened. The server repeats the opening
+position for a minute, and the client took each repetition for a new position, so its age was up to a minute too low. That position now keeps the
+time of the first handshake (`TestAgeOfTheOpeningPositionIncludesTheTimeOfABlockedOutput`). After any correction of over a second in
+that minute, a reconnection within it also reads 10 more minutes.

@@ -8,8 +8,11 @@
 
 **Fix.** An entry is new if its timestamp lies in no push with an evicted entry. That needs no read. An entry inside such a push still needs
 the bucket: without it, the entry is reported as dropped, and the failed read delays the tail. That has no fix in bounded memory, since only the
-store can tell such an entry from a copy. Waiting for the bucket would stop the position, and close the tail after a minute.
+store can tell such an entry from a copy. Any summary of fixed size is equal for two large sets of sent lines, of which only one has the entry.
 
-**Test.** `TestFollowerNeedsNoBucketForALateEntryBetweenEarlierPushes`.
+**Attempt.** Failing the read until the bucket returns also withheld a current line that was pushed after the late one, and a tail whose reads fail
+closes after a minute. That replaces one reported line by the loss of the whole tail for the outage, so it was undone.
+
+**Tests.** `TestFollowerNeedsNoBucketForALateEntryBetweenEarlierPushes`. `TestFollowerNeedsNoBucketForALateEntryWithinAnEarlierPush` is an expected failure.
 
 **Cost.** A page with an entry among evicted timestamps sorts the log of pushes.

@@ -10,10 +10,10 @@ list applied to the tenant's size. The lookup of first copies did the same betwe
 objects that a query's `service_name` excludes.
 
 **Fix.** A snapshot selects objects while it reads the manifest, 64 pages at a time, and keeps only those. A tail selects by creation
-time or by its entries' timestamps, and reserves nothing for them. Before a query is refused, or waits for other tenants, its selected
+time or by its entries' timestamps, and takes none of the quota for them. Before a query is refused, or waits for other tenants, its selected
 objects are counted.
 
 **Test.** `TestOversizedTenantIsRefusedOnlyForTheObjectsThatAQueryNeeds`.
 
 **Cost.** A query whose range has over half the quota reads its manifest pages twice. A replay still reads every page of the retention,
-and the objects since its position have no reservation.
+and [reserves the objects since its position](tail-listed-objects-without-a-reservation.md).

@@ -9,7 +9,7 @@ has sent, or a failed one that appeared late, which it has not. A tail's memory 
 
 | Option | Why not |
 | --- | --- |
-| Omit the lines | The retry of a failed attempt would be omitted silently. |
+| Omit the lines | Tried. It passes the test, but the retry of a failed attempt is then omitted silently, as `TestFollowerReportsARetryWhoseFailedAttemptAppearsAfterManyPushes` showed. |
 | Send them | A resend would be sent twice. |
 | Keep one digest of all evicted pushes, and compare it with the store | Each such resend would read everything that the tail has sent. |
 

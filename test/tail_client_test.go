@@ -18,7 +18,9 @@ type tailMessage struct {
 		Stream labels
 		Values [][]any
 	}
-	Dropped []droppedEntry `json:"dropped_entries"`
+	Dropped    []droppedEntry `json:"dropped_entries"`
+	Position   int64
+	HistoryEnd string `json:"history_end"`
 }
 
 type droppedEntry struct {

@@ -2,6 +2,7 @@ package test
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"slices"
 	"testing"
@@ -47,4 +48,19 @@ func TestTailRecoversFromADisconnectionBeforeItsFirstPosition(t *testing.T) {
 	})
 	requireEqual(t, context.Canceled.Error(), err.Error())
 	requireEqual(t, []string{"backlog", "pushed 1", "pushed 2"}, actual)
+
+	t.Log("A resume with history_end reads the earlier entries after that timestamp again.")
+	writer.push(newStream(tailedLabels, baseTime.Add(2*time.Second), "newest"))
+	opened := writer.openTail(tailedQuery, fmt.Sprint("start=", baseTime.UnixNano()), "limit=2", "resume_from=0")
+	var message tailMessage
+	for message.Position == 0 {
+		message = opened.readMessage()
+	}
+	writer.push(newStream(tailedLabels, baseTime, "after the position"))
+	resumed := writer.openTail(tailedQuery, fmt.Sprint("resume_from=", message.Position), "history_end="+message.HistoryEnd)
+	requireEqual(t, formatTime(baseTime.Add(time.Second)), message.HistoryEnd)
+	for actual = nil; !slices.Contains(actual, "after the position"); {
+		actual = append(actual, resumed.readLines(1)...)
+	}
+	requireEqual(t, []string{"after the position", "newest"}, slices.Sorted(slices.Values(actual)))
 }

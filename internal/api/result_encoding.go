@@ -276,6 +276,9 @@ func (s *jsonStream) writeTailPosition(message tail.Message, isCategorized bool)
 	for _, group := range groupEntries(message.Entries, isCategorized) {
 		entries = append(entries, group.entries...)
 	}
+	if message.HistoryEnd != nil {
+		s.writeRaw(`,"history_end":"` + strconv.FormatInt(*message.HistoryEnd, 10) + `"`)
+	}
 	s.writeRaw(`,"position":` + strconv.FormatInt(message.Position, 10) + `,"arrivals":`)
 	writeArray(s, entries, func(entry *logql.Entry) { s.buffer = strconv.AppendInt(s.buffer, copies[entry].Arrival, 10) })
 	identities := make([]byte, 0, 8*len(entries))

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"encoding/base64"
+	"math"
 	"net/http"
 	"strconv"
 	"strings"
@@ -107,7 +108,12 @@ func (s *server) openTail(writer http.ResponseWriter, request *http.Request, ten
 	tailRequest.IsResumable = request.URL.Query().Has(resumeParameter)
 	tailRequest.ResumeFrom = int64(parameters.getInteger(resumeParameter, 0, 0))
 	tailRequest.OpenedAt = int64(parameters.getInteger("opened_at", 0, 0))
-	tailRequest.PositionAge = parameters.getDuration("position_age", 0)
+	if parameters.values.Get("position_age") != "" {
+		tailRequest.PositionAge = new(parameters.getDuration("position_age", 0))
+	}
+	if parameters.values.Get("history_end") != "" {
+		tailRequest.HistoryEnd = new(int64(parameters.getInteger("history_end", 0, math.MinInt)))
+	}
 	if !strings.EqualFold(request.Header.Get("Upgrade"), "websocket") {
 		parameters.fail("%s is a WebSocket endpoint, but the request has no header 'Upgrade: websocket'", request.URL.Path)
 	}

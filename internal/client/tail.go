@@ -140,12 +140,13 @@ func (c *Client) dialTail(ctx context.Context, request TailRequest, position *ta
 	parameters := url.Values{
 		"query": {request.Expression}, "start": {formatTimestamp(request.Start)}, "limit": {strconv.Itoa(request.Limit)},
 		"delay_for": {FormatDuration(request.Delay)}, "resume_from": {strconv.FormatInt(position.arrival, 10)},
+		"position_age": {FormatDuration(position.getAge())},
 	}
 	if position.arrival == 0 {
 		parameters.Set("opened_at", strconv.FormatInt(position.start, 10))
 	}
-	if age := position.getAge(); age > 0 {
-		parameters.Set("position_age", FormatDuration(age))
+	if position.historyEnd != "" {
+		parameters.Set("history_end", position.historyEnd)
 	}
 	header := http.Header{encodingFlagsHeader: {categorizeLabelsFlag}}
 	const path = "/loki/api/v1/tail"
@@ -180,6 +181,7 @@ type tailFrame struct {
 	// Identities has identityBytes for each of entries.
 	Identities []byte `json:"identities"`
 	Position   int64  `json:"position"`
+	HistoryEnd string `json:"history_end"`
 	Dropped    []struct {
 		Timestamp int64 `json:"timestamp,string"`
 	} `json:"dropped_entries"`

@@ -24,6 +24,8 @@ type tailPosition struct {
 	start int64
 	// arrival is the server's last position, or 0 until the earlier entries of the request are complete.
 	arrival int64
+	// historyEnd is the history_end of the frame with arrival, if it had one.
+	historyEnd string
 	// receiptTime is when the client received arrival, or else start, less the time for which that waited in the socket.
 	receiptTime time.Time
 	// The current connection sent basePosition at baseTime or earlier. baseTime is zero before it has sent a position.
@@ -64,7 +66,11 @@ func (p *tailPosition) advance(frame tailFrame) (message TailMessage) {
 	}
 	// A position decreases only if the cluster's time was corrected backward.
 	if frame.Position != 0 {
-		p.arrival, p.receiptTime = frame.Position, p.estimateReceiptTime(frame.Position)
+		p.arrival, p.historyEnd = frame.Position, frame.HistoryEnd
+		// The server repeats start for a minute, but it is as old as the first handshake.
+		if receiptTime := p.estimateReceiptTime(frame.Position); frame.Position != p.start {
+			p.receiptTime = receiptTime
+		}
 	}
 	for len(p.delivered) > 0 && p.delivered[0].arrival < p.arrival {
 		p.delivered = p.delivered[1:]

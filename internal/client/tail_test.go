@@ -51,7 +51,7 @@ func TestTailReconnectsAfterATruncatedMessage(t *testing.T) {
 
 func TestAgeOfAPositionIncludesItsTimeInTheSocket(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		position := tailPosition{start: time.Now().UnixMicro()}
+		position := tailPosition{start: time.Now().UnixMicro(), receiptTime: time.Now()}
 		position.setBase(position.start, time.Now())
 		requireAge := func(elapsed, progress, expected time.Duration) {
 			t.Helper()
@@ -61,8 +61,8 @@ func TestAgeOfAPositionIncludesItsTimeInTheSocket(t *testing.T) {
 				t.Errorf("the position at %s has the age %s, expected %s", progress, actual, expected)
 			}
 		}
-		requireAge(30*time.Second, 0, 0)
-		requireAge(70*time.Second, 0, 39*time.Second) // The output was blocked.
+		requireAge(30*time.Second, 0, 30*time.Second)
+		requireAge(70*time.Second, 0, 100*time.Second) // The output was blocked.
 		requireAge(0, 40*time.Second, 0)
 		requireAge(24*time.Hour+10*time.Second, 24*time.Hour+40*time.Second, 0) // The client's clock has drifted.
 		requireAge(200*time.Second, 24*time.Hour+50*time.Second, 189*time.Second)

@@ -1,12 +1,14 @@
 package query_test
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
 
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
+	"ringlog/internal/query/tail"
 	"ringlog/internal/sched"
 	"ringlog/internal/storage/merge"
 )
@@ -41,16 +43,48 @@ func TestFollowerFindsARetryWhoseFailedAttemptIsInACheckedObject(t *testing.T) {
 	}
 }
 
+// storeDroppedRetry stores an attempt from before the Follower, and then a retry that a round drops as a copy.
+func (f *followTest) storeDroppedRetry(number int64) {
+	f.pushLine(0, -time.Second.Microseconds(), number)
+	f.publishDensely(0, sched.Round)
+	f.pushLine(0, f.getArrivalOffset(), number)
+	f.publishDensely(0, sched.Round)
+}
+
 func TestResumeFromTheFirstMinuteFindsARetryOfAnAttemptFromBeforeTheTail(t *testing.T) {
 	f := newFollowTest(t)
 	f.requireLines()
-	f.pushLine(0, -time.Second.Microseconds(), 1) // The failed attempt appears after the client has disconnected.
-	f.publishDensely(0, sched.Round)
-	f.pushLine(0, f.getArrivalOffset(), 1)
-	f.publishDensely(0, sched.Round)
+	f.storeDroppedRetry(1)
 	connected := f.follower
-	f.resumeFollower()
-	f.expectLines("A resume from a tail's first minute omits a retry", "1")
+	f.resumeWithHistoryEnd()
+	f.resumeWithHistoryEnd() // The second connection has ended before its first read.
+	f.requireLines("1")
 	f.follower = connected
 	f.requireLines("1")
+	f.resumeFollower() // The client passes no history_end.
+	f.expectLines("A resume from a tail's first minute omits a retry", "1")
+}
+
+func TestReopenedFollowerFindsARetryOfAnAttemptFromBeforeTheTail(t *testing.T) {
+	f := newFollowTest(t)
+	_, reopened, err := tail.Reopen(t.Context(), f.queriers[0].Services, f.request, tail.ResumePoint{Position: f.arrival}, f.limits)
+	f.follower = mustSucceed(reopened, err)
+	f.storeDroppedRetry(1)
+	f.requireLines("1")
+}
+
+func TestResumeFromTheFirstMinuteSendsNoEntryBeyondTheLimit(t *testing.T) {
+	f := newFollowTest(t)
+	const first = int64(time.Minute)
+	f.pushRange(0, first, 3)
+	f.clock.advance(time.Second)
+	f.request.Limit = 1
+	f.openFollower()
+	f.resumeWithHistoryEnd()
+	// The replay lacks the record, and a lagging replica then lists it.
+	lagging := maps.Clone(f.records)
+	f.flushAll(300)
+	f.requireLines()
+	f.records = lagging
+	f.requireLines(f.pushRange(1, first-1, 1)...)
 }

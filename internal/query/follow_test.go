@@ -69,7 +69,17 @@ func (f *followTest) openFollower() {
 func (f *followTest) resumeFollower() { f.resumeWithAge(0) }
 
 func (f *followTest) resumeWithAge(positionAge time.Duration) {
-	f.follower = mustSucceed(tail.Resume(f.queriers[0].Services, f.request, f.follower.GetPosition(), positionAge, f.limits))
+	mustSucceed(0, f.resumeAt(tail.ResumePoint{Position: f.follower.GetPosition(), Age: &positionAge}))
+}
+
+func (f *followTest) resumeWithHistoryEnd() {
+	position := f.follower.GetPosition()
+	mustSucceed(0, f.resumeAt(tail.ResumePoint{Position: position, HistoryEnd: f.follower.GetHistoryEnd(position)}))
+}
+
+func (f *followTest) resumeAt(point tail.ResumePoint) (err error) {
+	f.follower, err = tail.Resume(f.queriers[0].Services, f.request, point, f.limits)
+	return err
 }
 
 // pushLine stores one record with a line for each of numbers, which are ascending.

@@ -10,6 +10,7 @@ import (
 	"ringlog/internal/model"
 	"ringlog/internal/query/logs"
 	"ringlog/internal/query/tail"
+	"ringlog/internal/status"
 )
 
 func TestFailedAttemptDoesNotReorderEqualTimestamps(t *testing.T) {
@@ -63,9 +64,39 @@ func TestFollowerOmitsADividedRetryOfAnAttemptThatTheStoreHasLost(t *testing.T) 
 		f.pushLine(0, arrivalOffset, 1)
 		f.pushLine(1, arrivalOffset, 2)
 		if hasLaggingReplica {
-			f.expectLines("A tail repeats a divided retry")
+			f.requireLines("1?", "2?")
 		} else {
 			f.requireLines()
+		}
+	}
+}
+
+func TestFollowerDoubtsOnlyTheEntriesWithinALostAttempt(t *testing.T) {
+	// The attempt stays in the log of pushes, is kept by an eviction, and is evicted.
+	for _, loggedPushCount := range []int{0, 32, 8} {
+		for _, isLost := range []bool{false, true} {
+			f := newFollowTestWithLimits(t, tail.Limits{GenerationSize: 1, LoggedPushCount: loggedPushCount})
+			f.pushLine(0, f.getArrivalOffset(), 1, 3)
+			f.keepOneHolder()
+			f.requireLines("1", "3")
+			if isLost {
+				f.withLock(func() { clear(f.records) })
+			}
+			expected := f.pushRange(1, 100, 40)
+			f.keepOneHolder()
+			f.requireLines(expected...)
+			for number := range int64(40) {
+				f.requireLines(f.pushRange(1, 200+number, 1)...)
+			}
+			if isLost {
+				f.pushRange(0, 1, 1)
+				f.requireLines("1?")
+			} else if loggedPushCount != 8 {
+				f.requireLines(f.pushRange(0, 2, 1)...)
+			}
+			if loggedPushCount != 8 {
+				f.requireLines(f.pushRange(0, 50, 1)...)
+			}
 		}
 	}
 }
@@ -89,6 +120,20 @@ func TestFollowerReportsNoSentEntryThatIsResentAfterManyPushes(t *testing.T) {
 	f.expectLines("A tail reports a sent line as dropped")
 }
 
+// As in the previous test, the store has a copy whose arrival the Follower has evicted. But this entry was never sent.
+func TestFollowerReportsARetryWhoseFailedAttemptAppearsAfterManyPushes(t *testing.T) {
+	f := newFollowTestWithLimits(t, tail.Limits{GenerationSize: 1, LoggedPushCount: 8})
+	failedOffset := f.getArrivalOffset()
+	for number := range int64(40) {
+		f.requireLines(f.pushRange(0, 100+2*number, 1)...)
+	}
+	f.clock.advance(2 * time.Minute)
+	f.requireLines()
+	f.pushLine(0, failedOffset, 101)
+	f.pushRange(0, 101, 1)
+	f.requireLines("101?")
+}
+
 func TestLateResumeAfterABackwardCorrectionOmitsNoEntry(t *testing.T) {
 	for name, delay := range map[string]time.Duration{"before the position": 11 * time.Minute, "after the position": time.Hour} {
 		t.Run(name, func(t *testing.T) {
@@ -98,12 +143,18 @@ func TestLateResumeAfterABackwardCorrectionOmitsNoEntry(t *testing.T) {
 			f.clock.advance(-time.Hour)
 			expected := f.pushRange(0, 30, 1)
 			f.clock.advance(delay)
-			closed := f.follower
+			position := f.follower.GetPosition()
 			f.resumeWithAge(delay)
 			f.requireLines(expected...)
 			f.requireLines(f.pushRange(0, 40, 1)...)
-			f.follower = closed
-			f.resumeFollower() // The client passes no position_age.
+			err := f.resumeAt(tail.ResumePoint{Position: position}) // The client passes no position_age.
+			if position > f.clock.now.Load() {
+				if status.GetCode(err) != status.InvalidArgument {
+					t.Errorf("expected the refusal of a position in the future, actual %v", err)
+				}
+				return
+			}
+			mustSucceed(0, err)
 			f.expectLines("A late resume omits lines after a clock correction", append(expected, "40")...)
 		})
 	}

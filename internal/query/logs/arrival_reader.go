@@ -8,9 +8,11 @@ import (
 	"time"
 
 	"ringlog/internal/catalog"
+	"ringlog/internal/memory"
 	"ringlog/internal/model"
 	"ringlog/internal/query/plan"
 	"ringlog/internal/query/snapshot"
+	"ringlog/internal/status"
 )
 
 const (
@@ -20,17 +22,25 @@ const (
 	maxSurveyedSections = 1024
 	// maxClockError bounds the time by which the CreatedAt of an object precedes the arrival of one of its entries.
 	maxClockError = time.Minute
+	// An ArrivalReader reserves replayedObjectBytes for each tenant object after the first objectsPerReservation, in steps of that count.
+	replayedObjectBytes   = 1 << 10
+	objectsPerReservation = 1024
 )
+
+var errTooManyObjects = status.Errorf(status.Unavailable, "this node has no memory to list the objects since the position; open a new tail")
 
 // ArrivalReader reads a log query in the order of last arrivals, a page at a time. It finds every entry that was acknowledged
 // before the first page, wherever it moves meanwhile. An entry is in several pages only if its copies have different
 // last arrivals.
 type ArrivalReader struct {
+	// Reservation, unless it is nil, covers the list of objects. Its owner releases it after the last page.
+	Reservation *memory.Reservation
+
 	service *Service
 	request Request
 	filter  ArrivalFilter
 	next    arrivalPosition
-	// sources is from the last snapshot, unless mustList is set. firstSources is from the first one that gave a page.
+	// sources is from the last snapshot, unless mustList is set. firstSources is the unpublished part of the first one that gave a page.
 	sources, firstSources []plan.Source
 	mustList, hasRead     bool
 	// arrivalRanges bounds the arrivals of the unread entries of each source that was surveyed.
@@ -48,7 +58,7 @@ func (s *Service) NewArrivalReader(request Request, filter ArrivalFilter) *Arriv
 // GetNextArrival returns the arrival before which every entry is read. It is math.MaxInt64 at the end.
 func (r *ArrivalReader) GetNextArrival() int64 { return r.next.Arrival }
 
-// ListFirstSources returns the sources of the first page's snapshot. The reader finds every acknowledged entry of those.
+// ListFirstSources returns the records and level-0 sections of the first page's snapshot. The reader finds every acknowledged entry of those.
 func (r *ArrivalReader) ListFirstSources() []plan.Source { return r.firstSources }
 
 // ReadPage passes the next page, which has from 0 to about maxBytes, to visit. Each page scans the sources that overlap it
@@ -61,17 +71,8 @@ func (r *ArrivalReader) ReadPage(ctx context.Context, maxBytes int64, visit func
 				return err
 			}
 		}
-		scope := r.service.getTailScope(&r.request)
-		oldestCreation := time.UnixMicro(r.next.Arrival).Add(-maxClockError).Unix()
-		tracker, err := query.TrackTailSources(ctx, scope, func(object *catalog.Object) bool { return object.CreatedAt >= oldestCreation })
-		if err != nil {
-			return err
-		}
-		return tracker.RunWithReplans(ctx, func(listed *snapshot.Snapshot) (err error) {
-			r.sources = plan.ListSources(listed)
-			page, err = r.scanSources(ctx, query, maxBytes)
-			return err
-		})
+		page, err = r.scanNewSnapshot(ctx, query, maxBytes)
+		return err
 	})
 	if r.mustList = err != nil; err != nil {
 		return err
@@ -80,10 +81,46 @@ func (r *ArrivalReader) ReadPage(ctx context.Context, maxBytes int64, visit func
 		return err
 	}
 	if !r.hasRead {
-		r.firstSources, r.hasRead = r.sources, true
+		r.hasRead = true
+		for _, source := range r.sources {
+			if source.Section == nil || source.Section.Object == nil {
+				r.firstSources = append(r.firstSources, source)
+			}
+		}
 	}
 	r.next = page.end
 	return nil
+}
+
+// scanNewSnapshot replaces r.sources, and returns their next page.
+func (r *ArrivalReader) scanNewSnapshot(ctx context.Context, query *plan.Query, maxBytes int64) (page ArrivalPage, _ error) {
+	r.sources = nil
+	oldestCreation := time.UnixMicro(r.next.Arrival).Add(-maxClockError).Unix()
+	objectCount, hasMemory := int64(0), true
+	tracker, err := query.TrackTailSources(ctx, r.service.getTailScope(&r.request), func(object *catalog.Object) bool {
+		if object.CreatedAt < oldestCreation || !hasMemory {
+			return false
+		}
+		if objectCount++; objectCount%objectsPerReservation == 0 {
+			hasMemory = r.Reservation.TryGrow(objectCount * replayedObjectBytes)
+		}
+		return hasMemory
+	})
+	if err != nil {
+		return page, err
+	}
+	err = tracker.RunWithReplans(ctx, func(listed *snapshot.Snapshot) (err error) {
+		if !hasMemory {
+			// Other tails may need what this one has reserved so far.
+			r.sources, r.arrivalRanges = nil, nil
+			r.Reservation.Release()
+			return errTooManyObjects
+		}
+		r.sources, objectCount = plan.ListSources(listed), 0
+		page, err = r.scanSources(ctx, query, maxBytes)
+		return err
+	})
+	return page, err
 }
 
 // scanSources returns the next page of r.sources.

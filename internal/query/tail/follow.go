@@ -36,7 +36,22 @@ const (
 	minPageBytes, maxPageBytes = 1 << 20, 8 << 20
 )
 
-var errClockCorrected = finalError{status.Errorf(status.Unavailable, "the cluster's time was corrected backward; reconnect for the later entries")}
+var (
+	errClockCorrected = finalError{status.Errorf(status.Unavailable, "the cluster's time was corrected backward; reconnect for the later entries")}
+	errUnknownAge     = status.Errorf(status.InvalidArgument,
+		"the position is after the cluster's time, as after a backward correction, so the entries since then cannot be selected; "+
+			"pass position_age, or query the range and open a new tail")
+)
+
+// ResumePoint is what a client knows of the tail that it continues.
+type ResumePoint struct {
+	// Position comes from GetPosition, on any node.
+	Position int64
+	// Age, unless it is nil, is at most the time since then. It shows whether the cluster's time was corrected backward meanwhile.
+	Age *time.Duration
+	// HistoryEnd is the result of GetHistoryEnd for Position.
+	HistoryEnd *int64
+}
 
 // Batch holds entries that a Follower has not passed before.
 type Batch struct {
@@ -58,6 +73,8 @@ type Limits struct {
 	LoggedPushCount int
 	// GetPageBytes returns the size of the entries of objects that the Follower may hold at once.
 	GetPageBytes func() int64
+	// ObjectReservation covers the list of objects of a replay, while that runs. The caller releases it after the last read.
+	ObjectReservation *memory.Reservation
 }
 
 // Follower reads each entry of a log query that is pushed after Follow began, whatever its timestamp, and passes it on once.
@@ -112,11 +129,13 @@ func newFollower(querier *query.Services, request logs.Request, filter logs.Arri
 	return &Follower{
 		querier: querier, request: request, filter: filter, getPageBytes: limits.GetPageBytes,
 		records: followedRecords{initial: quorum.Cursor{}, cursor: quorum.Cursor{}},
-		objects: followedObjects{pending: map[string]quorum.ListedObject{}, listed: catalog.Level0Set{}},
+		objects: followedObjects{pending: map[string]quorum.ListedObject{}, listed: catalog.Level0Set{}, reservation: limits.ObjectReservation},
 		duplicates: duplicateFilter{
 			history:      newHistory(cmp.Or(limits.GenerationSize, generationSize)),
 			unreplicated: newHistory(cmp.Or(limits.GenerationSize, generationSize/2)),
-			pushes:       pushLog{maxCount: cmp.Or(limits.LoggedPushCount, maxLoggedPushes), evictedRange: model.EmptyTimeRange},
+			pushes: pushLog{
+				maxCount: cmp.Or(limits.LoggedPushCount, maxLoggedPushes), evictedRange: model.EmptyTimeRange, lostRange: model.EmptyTimeRange,
+			},
 		},
 		progress: followProgress{completeArrival: filter.First},
 	}
@@ -128,9 +147,8 @@ func Follow(ctx context.Context, querier *query.Services, request logs.Request, 
 		return nil, nil, err
 	}
 	startTime := querier.Clock.Now()
-	f := newFollower(querier, request, logs.ArrivalFilter{
-		First: startTime.Add(-maxVisibilityDelay).UnixMicro(), Start: startTime.UnixMicro(), HistoryEnd: request.TimeRange.Min - 1,
-	}, limits)
+	f := newFollower(querier, request, newOpeningFilter(startTime.UnixMicro(), request.TimeRange.Min-1), limits)
+	f.records.startTolerance = clockTolerance
 	// The listing precedes the search, so that an entry which arrives between them is read twice rather than never.
 	listing, err := f.listSources(ctx, quorum.Cursor{})
 	if err != nil {
@@ -140,37 +158,48 @@ func Follow(ctx context.Context, querier *query.Services, request logs.Request, 
 	f.records.skipListing(&listing)
 	f.skipStoredObjects(ctx, &listing)
 	found, err := f.findBacklog(ctx, request)
-	if len(found) == request.Limit {
-		f.filter.HistoryEnd = found[0].Timestamp
-	}
 	return found, f, err
 }
 
-// Resume returns a Follower of each entry of request's query whose last arrival is at least position, whatever its
-// timestamp. position comes from GetPosition, on any node, at least positionAge ago.
-func Resume(querier *query.Services, request logs.Request, position int64, positionAge time.Duration, limits Limits) (*Follower, error) {
+// newOpeningFilter returns the filter of a tail that has opened at start. Unlike a later position, start does not lag, so an
+// earlier attempt may be unread. The store may drop the retry of that as a copy (probe.MaxCopyDelay).
+func newOpeningFilter(start, historyEnd int64) logs.ArrivalFilter {
+	return logs.ArrivalFilter{First: start - maxVisibilityDelay.Microseconds(), Start: start, HistoryEnd: historyEnd}
+}
+
+// Resume returns a Follower of each entry of request's query whose last arrival is at least point.Position, whatever its timestamp.
+func Resume(querier *query.Services, request logs.Request, point ResumePoint, limits Limits) (*Follower, error) {
 	if err := request.Validate(); err != nil {
 		return nil, err
 	}
-	var futurePosition int64
-	if issueTime := querier.Clock.Now().Add(-positionAge); position > issueTime.Add(maxPositionLead+positionAge/clockDriftDivisor).UnixMicro() {
-		futurePosition, position = position, issueTime.Add(-correctionLookback).UnixMicro()
+	filter := logs.ArrivalFilter{First: point.Position, Start: point.Position, HistoryEnd: math.MaxInt64}
+	if point.HistoryEnd != nil {
+		filter = newOpeningFilter(point.Position, *point.HistoryEnd)
 	}
-	f := newFollower(querier, request, logs.ArrivalFilter{First: position, Start: position, HistoryEnd: math.MaxInt64}, limits)
+	var futurePosition int64
+	age := *cmp.Or(point.Age, new(time.Duration))
+	if issueTime := querier.Clock.Now().Add(-age); point.Position > issueTime.Add(maxPositionLead+age/clockDriftDivisor).UnixMicro() {
+		if point.Age == nil {
+			return nil, errUnknownAge
+		}
+		start := issueTime.Add(-correctionLookback).UnixMicro()
+		futurePosition, filter = point.Position, logs.ArrivalFilter{First: start, Start: start, HistoryEnd: math.MaxInt64}
+	}
+	f := newFollower(querier, request, filter, limits)
 	f.futurePosition = futurePosition
 	f.objects.hasGap, f.progress.isReplaying = true, true
 	return f, nil
 }
 
-// Reopen is Follow as if it had been called at position: its result has only entries that arrived before position, and the
+// Reopen is Follow as if it had been called at point.Position: its result has only entries that arrived before that, and the
 // Follower reads the others.
-func Reopen(ctx context.Context, querier *query.Services, request logs.Request, position int64, positionAge time.Duration, limits Limits,
-) ([]logs.StoredEntry, *Follower, error) {
-	f, err := Resume(querier, request, position, positionAge, limits)
+func Reopen(ctx context.Context, querier *query.Services, request logs.Request, point ResumePoint, limits Limits) ([]logs.StoredEntry, *Follower, error) {
+	point.HistoryEnd = new(request.TimeRange.Min - 1)
+	f, err := Resume(querier, request, point, limits)
 	if err != nil {
 		return nil, nil, err
 	}
-	request.Arrivals = &model.TimeRange{Min: math.MinInt64, Max: position - 1}
+	request.Arrivals = &model.TimeRange{Min: math.MinInt64, Max: point.Position - 1}
 	found, err := f.findBacklog(ctx, request)
 	return found, f, err
 }
@@ -179,7 +208,19 @@ func (f *Follower) findBacklog(ctx context.Context, request logs.Request) ([]log
 	found, err := f.querier.Logs.FindStored(ctx, request)
 	slices.Reverse(found)
 	f.duplicates.history.setBacklog(found)
+	if len(found) == request.Limit {
+		f.filter.HistoryEnd = found[0].Timestamp
+	}
 	return found, err
+}
+
+// GetHistoryEnd returns nil unless position is the one at which the tail has opened. Entries that arrived before that precede
+// the tail only up to the returned timestamp.
+func (f *Follower) GetHistoryEnd(position int64) *int64 {
+	if position != f.filter.Start || f.filter.First == f.filter.Start {
+		return nil
+	}
+	return new(f.filter.HistoryEnd)
 }
 
 // GetPosition returns an Arrival before which every acknowledged attempt has been visited, or precedes the Follower.

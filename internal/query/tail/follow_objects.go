@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"ringlog/internal/catalog"
+	"ringlog/internal/memory"
 	"ringlog/internal/query/plan"
 	"ringlog/internal/query/snapshot"
 	"ringlog/internal/quorum"
@@ -26,7 +27,8 @@ type followedObjects struct {
 	// marks holds the highest marks for which manifest was read. Data leaves the listings only when a mark increases.
 	marks catalog.Marks
 	// replay is nil unless one is in progress.
-	replay *replay
+	replay      *replay
+	reservation *memory.Reservation
 }
 
 func (o *followedObjects) hasNewMark(marks catalog.Marks) bool {

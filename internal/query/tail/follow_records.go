@@ -23,6 +23,8 @@ const clockTolerance = 5 * time.Second
 type followedRecords struct {
 	// initial holds the records that precede the Follower.
 	initial quorum.Cursor
+	// startTolerance is clockTolerance if initial was listed, and otherwise 0.
+	startTolerance time.Duration
 	// cursor is that of the last listing that was read completely; read has the records of the last listing that are read.
 	cursor quorum.Cursor
 	read   map[quorum.RecordKey]bool
@@ -111,7 +113,7 @@ func (r *followedRecords) batchUnread(listing *quorum.Listing, replayed map[plan
 // readBatches reads batches concurrently, and visits those that it could read in their order.
 func (f *Follower) readBatches(ctx context.Context, batches [][]plan.Source, visit Visitor) error {
 	filter := f.getFilter()
-	filter.Start -= clockTolerance.Microseconds()
+	filter.Start -= f.records.startTolerance.Microseconds()
 	pages, failures := make([]logs.ArrivalPage, len(batches)), make([]error, len(batches))
 	var group sync.WaitGroup
 	for index, sources := range batches {

@@ -38,6 +38,7 @@ func (f *Follower) startReplay(firstArrival int64, readAt time.Time, objectKeys 
 	f.objects.replay = &replay{
 		reader: f.querier.Logs.NewArrivalReader(f.request, filter), readAt: readAt, objectKeys: objectKeys, endArrival: math.MaxInt64,
 	}
+	f.objects.replay.reader.Reservation = f.objects.reservation
 }
 
 // continueReplay reads the remaining pages. After an error it continues with the page that failed.
@@ -71,6 +72,7 @@ func (f *Follower) continueReplay(ctx context.Context, visit Visitor) error {
 		f.updateProgress(func(progress *followProgress) { progress.replayedSources = replayed })
 	}
 	f.objects.replay = nil
+	f.objects.reservation.Release()
 	return nil
 }
 

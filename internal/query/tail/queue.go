@@ -44,6 +44,8 @@ type Message struct {
 	Position int64
 	// reservation is that of an entry that is larger than the queue, or nil.
 	reservation *memory.Reservation
+	// HistoryEnd is the source's GetHistoryEnd for Position.
+	HistoryEnd *int64
 }
 
 // Copy tells a client that resumes whether it has received an entry before.

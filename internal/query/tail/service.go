@@ -89,9 +89,10 @@ type Request struct {
 	// OpenedAt, if positive and ResumeFrom is not, is the GetStartPosition of a tail that ended before its first Position. The
 	// new tail sends what that one would have sent.
 	OpenedAt int64
-	// PositionAge is the time since the client received ResumeFrom or OpenedAt, or 0. It shows whether the cluster's time
-	// was corrected backward meanwhile.
-	PositionAge time.Duration
+	// PositionAge, unless it is nil, is the time since the client received ResumeFrom or OpenedAt.
+	PositionAge *time.Duration
+	// HistoryEnd is that of the message with ResumeFrom.
+	HistoryEnd *int64
 }
 
 // Open returns a tail that covers every push that begins after Open returns. The caller must Close it.
@@ -99,18 +100,20 @@ func (s *Service) Open(ctx context.Context, request Request) (*Tail, error) {
 	if request.Delay < 0 || request.Delay > MaxDelay {
 		return nil, status.Errorf(status.InvalidArgument, "delay_for is %s; it must be from 0s to %s", request.Delay, MaxDelay)
 	}
-	if request.PositionAge < 0 {
-		return nil, status.Errorf(status.InvalidArgument, "position_age is %s; it must not be negative", request.PositionAge)
+	if request.PositionAge != nil && *request.PositionAge < 0 {
+		return nil, status.Errorf(status.InvalidArgument, "position_age is %s; it must not be negative", *request.PositionAge)
 	}
 	if err := s.acquireSlot(request.Tenant); err != nil {
 		return nil, err
 	}
-	backlog, follower, err := s.startFollower(ctx, request)
+	limits := Limits{GetPageBytes: s.getPageBytes, ObjectReservation: s.memory.NewReservation(memory.Tail, request.Tenant)}
+	backlog, follower, err := s.startFollower(ctx, request, limits)
 	if err != nil {
 		s.releaseSlot(request.Tenant)
 		return nil, err
 	}
 	opened := s.newTail(request, backlog, follower)
+	opened.objectReservation = limits.ObjectReservation
 	opened.queryBytes = syntax.EstimateMemory(request.Query.String())
 	size := opened.queryBytes
 	for _, entry := range backlog {
@@ -123,18 +126,17 @@ func (s *Service) Open(ctx context.Context, request Request) (*Tail, error) {
 	return opened, nil
 }
 
-func (s *Service) startFollower(ctx context.Context, request Request) ([]logs.StoredEntry, *Follower, error) {
+func (s *Service) startFollower(ctx context.Context, request Request, limits Limits) ([]logs.StoredEntry, *Follower, error) {
 	search := logs.Request{
 		Tenant: request.Tenant, Query: request.Query, TimeRange: model.TimeRange{Min: request.Start, Max: math.MaxInt64},
 		Direction: logs.Backward, Limit: request.Limit,
 	}
-	limits := Limits{GetPageBytes: s.getPageBytes}
 	switch {
 	case request.ResumeFrom > 0:
-		follower, err := Resume(s.querier, search, request.ResumeFrom, request.PositionAge, limits)
+		follower, err := Resume(s.querier, search, ResumePoint{Position: request.ResumeFrom, Age: request.PositionAge, HistoryEnd: request.HistoryEnd}, limits)
 		return nil, follower, err
 	case request.OpenedAt > 0:
-		return Reopen(ctx, s.querier, search, request.OpenedAt, request.PositionAge, limits)
+		return Reopen(ctx, s.querier, search, ResumePoint{Position: request.OpenedAt, Age: request.PositionAge}, limits)
 	}
 	return Follow(ctx, s.querier, search, limits)
 }

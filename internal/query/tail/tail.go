@@ -29,6 +29,7 @@ type source interface {
 	ReadRecords(ctx context.Context, visit Visitor) error
 	ReadObjects(ctx context.Context, visit Visitor) error
 	GetPosition() int64
+	GetHistoryEnd(position int64) *int64
 }
 
 // Tail is one live tail.
@@ -42,6 +43,8 @@ type Tail struct {
 	// reservation holds queryBytes, and the backlog until it is sent.
 	reservation *memory.Reservation
 	queryBytes  int64
+	// objectReservation is the source's Limits.ObjectReservation.
+	objectReservation *memory.Reservation
 
 	// mutex guards the remaining fields, and serializes the writers of queue.
 	mutex sync.Mutex
@@ -70,6 +73,7 @@ func (t *Tail) GetStartPosition() int64 { return t.source.GetPosition() }
 func (t *Tail) Close() {
 	t.reservation.Release()
 	t.queue.releaseMemory()
+	t.objectReservation.Release()
 	t.service.releaseSlot(t.tenant)
 }
 
@@ -143,6 +147,7 @@ func (t *Tail) sendMessages(ctx context.Context, readOutcome <-chan error, send 
 		case ctx.Err() != nil:
 			return context.Cause(ctx)
 		case !isEmpty:
+			message.HistoryEnd = t.source.GetHistoryEnd(message.Position)
 			if err := send(message); err != nil {
 				return err
 			}

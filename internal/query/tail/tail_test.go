@@ -43,6 +43,8 @@ func (s fakeSource) ReadRecords(_ context.Context, visit Visitor) error {
 
 func (fakeSource) GetPosition() int64 { return 0 }
 
+func (fakeSource) GetHistoryEnd(int64) *int64 { return nil }
+
 func (fakeSource) ReadObjects(context.Context, Visitor) error { return nil }
 
 func newTestTail(t *testing.T, text string, source source) *Tail {
@@ -195,6 +197,8 @@ const replayBatchSize = 20_000
 func (s *replaySource) newBatch(isReplay bool) Batch {
 	return Batch{Entries: newEntries(int(s.entryCount.Add(replayBatchSize))-replayBatchSize, replayBatchSize), IsReplay: isReplay}
 }
+
+func (*replaySource) GetHistoryEnd(int64) *int64 { return nil }
 
 func (s *replaySource) GetPosition() int64 { return s.position.Load() }
 
