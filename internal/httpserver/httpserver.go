@@ -18,6 +18,8 @@ const (
 	// HTTP/2 clients assume these values until they have the server's settings.
 	maxStreamCount    = 100
 	streamWindowBytes = 64 << 10
+	// maxFrameBytes is the smallest that HTTP/2 allows. Each connection keeps a buffer for its largest frame.
+	maxFrameBytes = 16 << 10
 	// shutdownTimeout is how long requests in progress may take once the server stops.
 	shutdownTimeout = 10 * time.Second
 )
@@ -31,7 +33,7 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, log
 		Protocols:   new(http.Protocols),
 		// The connection's window covers all streams, so that requests that wait for memory do not block the others' bodies.
 		HTTP2: &http.HTTP2Config{
-			MaxConcurrentStreams: maxStreamCount, MaxReadFrameSize: streamWindowBytes,
+			MaxConcurrentStreams: maxStreamCount, MaxReadFrameSize: maxFrameBytes,
 			MaxReceiveBufferPerStream: streamWindowBytes, MaxReceiveBufferPerConnection: maxStreamCount * streamWindowBytes,
 			WriteByteTimeout: idleTimeout,
 		},

@@ -7,12 +7,14 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"path/filepath"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"ringlog/internal/knownbug"
+	"ringlog/internal/memory"
 )
 
 const roundTripTime = 100 * time.Millisecond
@@ -80,6 +82,35 @@ func TestLargeUploadOverADistantLinkTakesFewRoundTrips(t *testing.T) {
 	knownbug.Expect(t, "HTTP/2 pushes are slow over distant links", func() error {
 		if actual := measureUploadTime(t, true); actual > maxDuration {
 			return fmt.Errorf("the upload took %s, expected at most %s", actual, maxDuration)
+		}
+		return nil
+	})
+}
+
+func TestEncryptedConnectionsFitBesideTheMemoryBudget(t *testing.T) {
+	const limitBytes = testConnectionLimit * memoryBytesPerConnection
+	manager := memory.NewManager(limitBytes)
+	defer manager.Close()
+	certificateFile := filepath.Join(t.TempDir(), "tls.pem")
+	writeCertificate(t, certificateFile)
+	var connectionBytes int64
+	listener, err := Listen(ListenConfig{
+		Address: "127.0.0.1:0", CertificateFile: certificateFile, KeyFile: certificateFile, MemoryLimit: limitBytes, Logger: discardLogger,
+		DisplaceCache: func(size int64) { connectionBytes += size },
+	})
+	requireNoError(t, err)
+	defer listener.Close()
+	for range testConnectionLimit {
+		socket, err := net.Dial("tcp", listener.Addr().String())
+		requireNoError(t, err)
+		defer socket.Close()
+		accepted, err := listener.Accept()
+		requireNoError(t, err)
+		defer accepted.Close()
+	}
+	knownbug.Expect(t, "Thousands of HTTPS connections can exceed the memory limit", func() error {
+		if totalBytes := connectionBytes + manager.GetBudgetBytes(); totalBytes > limitBytes {
+			return fmt.Errorf("the connections and the budget take %d bytes, and the limit is %d", totalBytes, limitBytes)
 		}
 		return nil
 	})

@@ -14,8 +14,10 @@ import (
 )
 
 const (
-	// memoryBytesPerConnection is the part of the memory limit that admits one connection, which uses far less.
+	// memoryBytesPerConnection is the part of the memory limit that admits one connection.
 	memoryBytesPerConnection = 128 << 10
+	// These are the buffers and goroutine stacks that an HTTP/2 connection keeps between its requests.
+	cleartextConnectionBytes, encryptedConnectionBytes = 48 << 10, 96 << 10
 	// stallTimeout is how long a client may keep the server waiting while another one needs its connection.
 	stallTimeout = 2 * time.Second
 	// majorityStallTimeout replaces stallTimeout while most connections have waited that long. The listen queue may then
@@ -34,7 +36,9 @@ type ListenConfig struct {
 	CertificateFile, KeyFile string
 	// MemoryLimit is that of the process, in bytes.
 	MemoryLimit int64
-	Logger      *slog.Logger
+	// DisplaceCache is that of memory.Manager. It may be nil.
+	DisplaceCache func(size int64)
+	Logger        *slog.Logger
 }
 
 // limitedListener leaves half of the process's file descriptors to its own work, however many clients connect.
@@ -48,6 +52,9 @@ type limitedListener struct {
 	// maxByMemory limits both the connections and the requests, of which an HTTP/2 connection has many.
 	maxByMemory  int64
 	getFileLimit func() int64
+	// displaceCache, which may be nil, gets connectionBytes for each element of connections.
+	displaceCache   func(size int64)
+	connectionBytes int64
 
 	// requestWeight and webSocketCount sum trackedRequest.weight, and headBytes sums headCounter.chargedBytes.
 	requestWeight, webSocketCount, headBytes atomic.Int64
@@ -74,10 +81,12 @@ func Listen(config ListenConfig) (net.Listener, error) {
 	listener := &limitedListener{
 		TCPListener: inner.(*net.TCPListener), logger: logger, maxByMemory: config.MemoryLimit / memoryBytesPerConnection,
 		getFileLimit: getFileLimit, connections: map[*connection]struct{}{}, tenantWeights: map[string]int64{},
+		displaceCache: config.DisplaceCache, connectionBytes: cleartextConnectionBytes,
 	}
 	if config.CertificateFile == "" && config.KeyFile == "" {
 		return listener, nil
 	}
+	listener.connectionBytes = encryptedConnectionBytes
 	loader := &certificateLoader{certificateFile: config.CertificateFile, keyFile: config.KeyFile, logger: logger}
 	if err := loader.loadCertificate(); err != nil {
 		listener.Close()
@@ -121,6 +130,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.connections[accepted] = struct{}{}
+	l.addConnectionMemory(1)
 	return accepted, nil
 }
 
@@ -181,6 +191,15 @@ func (l *limitedListener) evictConnection(evicted *connection) {
 }
 
 func (l *limitedListener) removeConnection(closed *connection) {
+	if _, isOpen := l.connections[closed]; isOpen {
+		l.addConnectionMemory(-1)
+	}
 	delete(l.connections, closed)
 	closed.updateHead(func(head *headCounter) { head.isClosed = true })
+}
+
+func (l *limitedListener) addConnectionMemory(connectionCount int64) {
+	if l.displaceCache != nil {
+		l.displaceCache(connectionCount * l.connectionBytes)
+	}
 }

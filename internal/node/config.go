@@ -15,6 +15,7 @@ import (
 
 	"ringlog/internal/api"
 	"ringlog/internal/httpserver"
+	"ringlog/internal/memory"
 	"ringlog/internal/model"
 	"ringlog/internal/replica"
 	"ringlog/internal/ring"
@@ -130,9 +131,10 @@ func getAdvertisedHTTPAddress(listenAddress *net.TCPAddr, rpcAddress string) str
 
 func (c *Config) usesRPCTLS() bool { return c.ForcesRPCTLS || !httpserver.IsLoopback(c.RPCAddress) }
 
-func (c *Config) listenHTTP() (net.Listener, error) {
+func (c *Config) listenHTTP(manager *memory.Manager) (net.Listener, error) {
 	return httpserver.Listen(httpserver.ListenConfig{
 		Address: c.HTTPAddress, CertificateFile: c.TLSCertificateFile, KeyFile: c.TLSKeyFile, MemoryLimit: c.MemoryLimit, Logger: c.Logger,
+		DisplaceCache: manager.DisplaceCache,
 	})
 }
 

@@ -19,6 +19,7 @@ import (
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/document"
 	"ringlog/internal/httpserver"
+	"ringlog/internal/memory"
 	"ringlog/internal/ring"
 	"ringlog/internal/wait"
 	"ringlog/internal/write/ingester"
@@ -35,6 +36,7 @@ type node struct {
 	identity ring.Node
 	access   api.Access
 	registry *prometheus.Registry
+	memory   *memory.Manager
 	handler  atomic.Pointer[http.Handler]
 
 	// hasDefaultID is set if --node-id is absent.
@@ -69,7 +71,9 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	listener, err := config.listenHTTP()
+	manager := memory.NewManager(config.MemoryLimit)
+	defer manager.Close()
+	listener, err := config.listenHTTP(manager)
 	if err != nil {
 		return err
 	}
@@ -84,7 +88,7 @@ func Run(ctx context.Context, config Config) error {
 			RPCAddress: rpcAddress, HTTPAddress: getAdvertisedHTTPAddress(listenAddress, rpcAddress),
 			HasUnflushedWAL: !config.Roles.Has(ring.RoleIngester) && config.DataDirectory != "" && ingester.MayHoldUnflushedRecords(config.DataDirectory),
 		},
-		registry: prometheus.NewRegistry(),
+		registry: prometheus.NewRegistry(), memory: manager,
 	}
 	if n.access, err = config.loadAccess(listenAddress); err != nil {
 		return err

@@ -75,9 +75,8 @@ func (n *node) runServices(startCtx, ctx context.Context) (err error) {
 	s.clock = n.newClock(s)
 	s.scheduler = sched.New(sched.GetCoreCount())
 	s.scheduler.RegisterMetrics(n.registry)
-	s.memory = memory.NewManager(n.config.MemoryLimit)
+	s.memory = n.memory
 	s.memory.RegisterMetrics(n.registry)
-	defer s.memory.Close()
 	defer s.close()
 	if err := n.openResources(startCtx, s); err != nil {
 		return err
