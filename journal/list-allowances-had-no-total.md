@@ -12,5 +12,10 @@ In one run, the same load peaked at 204 MiB, and the slowest search took 0.65 s.
 **Test.** `TestListsOfManyTenantsAreWithinTheMemoryLimit`, `TestOneTenantLeavesAnAllowanceForOthers`.
 
 **Cost.** Several tenants with long queries can use up both allowances, and another tenant's large list then waits for its turn
-(the expected failure in `TestReleasedAllowanceIsGrantedToAWaitingTenant`). While a query holds its whole list, a fixed total means
-that some tenant waits or is refused. Having both needs windows, as log queries have.
+(the expected failure in `TestReleasedAllowanceIsGrantedToAWaitingTenant`).
+
+**Why that stays.** In that test, three tenants hold half of the memory limit in lists, and a fourth asks for another eighth. Each further allowance
+only moves the wait to the next tenant, and without a total the node exceeded its limit, as above. So while a query holds its whole list,
+some tenant waits or is refused. Ending a holder instead fails or repeats a query that may be nearly done.
+Windows of time, as log queries have, do not bound the list of a metric query: compaction divides a period by stream key, so all its objects overlap
+in time, and each window would read them again. That needs a planner over keys and time, which was not built.
