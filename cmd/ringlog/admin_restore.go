@@ -126,7 +126,9 @@ const (
 	leaseTakeoverTimeout = controller.LeaseDuration + 2*controller.LeaseCheckInterval
 )
 
-// checkLeaseUnchanged returns an error if a node writes the controller's lease within duration.
+var errClusterRunning = errors.New("a cluster runs on this bucket")
+
+// checkLeaseUnchanged returns errClusterRunning if a node writes the controller's lease within duration.
 func checkLeaseUnchanged(command *cobra.Command, store bucket.Bucket, duration time.Duration) error {
 	const pollInterval = 500 * time.Millisecond
 	ctx := command.Context()
@@ -141,7 +143,7 @@ func checkLeaseUnchanged(command *cobra.Command, store bucket.Bucket, duration t
 			firstETag = etag
 		}
 		if etag != firstETag {
-			return fmt.Errorf("a cluster runs on this bucket: object %s has just changed; stop all of its nodes, or pass --force", ring.LeaseKey)
+			return fmt.Errorf("%w: object %s has just changed; stop all of its nodes, or pass --force", errClusterRunning, ring.LeaseKey)
 		}
 		if elapsed >= duration || !wait.Sleep(ctx, pollInterval) {
 			return ctx.Err()

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
@@ -32,7 +33,16 @@ func (f *adminFlags) runWithRegistry(run func(*cobra.Command, settingsRegistry, 
 		if err != nil {
 			return err
 		}
-		return run(command, tenant.NewRegistry(store), arguments)
+		registry := tenant.NewRegistry(store)
+		registry.CheckConversion = func() error {
+			err := checkLeaseUnchanged(command, store, leaseRenewalTimeout)
+			if errors.Is(err, errClusterRunning) {
+				return errors.New("nodes of an earlier release run on this bucket, and could not read the change; " +
+					"nothing was changed: use that release's command, or upgrade the cluster first")
+			}
+			return err
+		}
+		return run(command, registry, arguments)
 	})
 }
 

@@ -30,6 +30,10 @@ var errSuperseded = errors.New("the settings changed during the read")
 // it is older than the version marker, than the node's disk shows, or than one that this Registry has read. A missing
 // root counts as empty settings only if none of these, and no page, shows that one existed.
 type Registry struct {
+	// CheckConversion, unless it is nil, may refuse a change that would convert settings of an earlier release, whose nodes could
+	// not read the result.
+	CheckConversion func() error
+
 	bucket bucket.Bucket
 	root   document.Document[root]
 	marker document.Document[versionMarker]

@@ -53,6 +53,9 @@ func (r *Registry) RepairSettings(ctx context.Context, isConfirmed bool) error {
 			return err
 		}
 	}
+	if err := r.checkConversion(stored.Value); err != nil {
+		return err
+	}
 	return r.commitRepair(ctx, t, stored.ETag, version)
 }
 

@@ -5,12 +5,14 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 	"strings"
 	"time"
 
 	"ringlog/internal/model"
 	"ringlog/internal/status"
+	"ringlog/internal/wait"
 )
 
 // The retention that refuses, hides and deletes lines comes only from the bucket: it is the tenant's override, or else
@@ -179,8 +181,11 @@ func (r *Registry) UpdateOverrides(ctx context.Context, tenant string, isConfirm
 // ApplyRetentions replaces the recorded retentions by those of this node's file, and ends any suspension. If that
 // shortens a retention, it needs isConfirmed.
 func (s *Store) ApplyRetentions(ctx context.Context, isConfirmed bool) error {
-	configured := s.file.Load().getRetentions()
-	err := s.update(ctx, func(t *transaction) error {
+	configured, err := s.waitForFileRetentions(ctx)
+	if err != nil {
+		return err
+	}
+	err = s.update(ctx, func(t *transaction) error {
 		before := t.registryContent
 		t.editPage(retentionPageIndex).Retentions = configured
 		t.root.Value.Suspension = ""
@@ -195,6 +200,32 @@ func (s *Store) ApplyRetentions(ctx context.Context, isConfirmed bool) error {
 		return err
 	}
 	return s.finishFence(ctx, defaultTenantKey)
+}
+
+// waitForFileRetentions returns the retentions of the file on disk, once pollFile has loaded them.
+func (s *Store) waitForFileRetentions(ctx context.Context) (retentionTable, error) {
+	const maxPollCount = 5
+	for range maxPollCount {
+		loaded := s.file.Load().getRetentions()
+		if s.config.FilePath == "" {
+			return loaded, nil
+		}
+		content, err := os.ReadFile(s.config.FilePath)
+		var file File
+		if err == nil {
+			file, err = ParseFile(content)
+		}
+		if err != nil {
+			return nil, status.Errorf(status.Conflict, "configuration file %s: %w", s.config.FilePath, err)
+		}
+		if maps.Equal(file.getRetentions(), loaded) {
+			return loaded, nil
+		}
+		if !wait.Sleep(ctx, filePollInterval) {
+			return nil, context.Cause(ctx)
+		}
+	}
+	return nil, status.Errorf(status.Conflict, "the node has not loaded the retentions of %s: the file is empty or keeps changing", s.config.FilePath)
 }
 
 // ReadRetention reads the retention of tenant from the bucket. Call it before each expiry, and expire nothing after an

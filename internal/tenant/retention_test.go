@@ -200,3 +200,18 @@ func TestFileOfOneNodeDoesNotSetTheRetentionOfANewTenant(t *testing.T) {
 		checkEqual(t, 1.0, testutil.ToFloat64(store.unappliedRetentions))
 	})
 }
+
+func TestApplyRetentionsUsesTheFileOnDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		path := writeConfigFile(t, "limits: {retention: 60d}")
+		store := startStore(t, buckettest.NewMemory(), path)
+		for content, expectedError := range map[string]string{"limits: {retention: [}": path, "": "is empty"} {
+			requireNoError(t, os.WriteFile(path, []byte(content), 0o600))
+			requireError(t, store.ApplyRetentions(t.Context(), true), status.Conflict, expectedError)
+		}
+		requireNoError(t, os.WriteFile(path, []byte("limits: {retention: 7d}"), 0o600))
+		requireNoError(t, store.ApplyRetentions(t.Context(), true))
+		time.Sleep(time.Minute)
+		checkRetentions(t, map[string]string{"acme": "1w"}, store)
+	})
+}

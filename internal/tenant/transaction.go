@@ -82,6 +82,9 @@ func (r *Registry) update(ctx context.Context, modify func(*transaction) error) 
 		if err := r.Refresh(ctx); err != nil {
 			return err
 		}
+		if err := r.checkConversion(r.content.Load().root.Value); err != nil {
+			return err
+		}
 		committed, err := r.root.Update(ctx, r.content.Load().root, runAttempt)
 		switch {
 		case errors.Is(err, errSuperseded):
@@ -93,6 +96,13 @@ func (r *Registry) update(ctx context.Context, modify func(*transaction) error) 
 		}
 		return err
 	}
+}
+
+func (r *Registry) checkConversion(stored root) error {
+	if r.CheckConversion == nil || stored.Format == 0 || stored.Format >= formatVersion {
+		return nil
+	}
+	return r.CheckConversion()
 }
 
 // uploadPages stores the edited pages of t, and makes t.root.Value the next root, which refers to them.

@@ -1,0 +1,15 @@
+# A command with `--bucket` converted the settings of a running earlier release
+
+**Found by** an independent tester (a model), on the operator's tools.
+
+**How it showed.** With the new binary installed and the nodes of 7bdbd10 still running, `admin token revoke --bucket` reported
+success. The nodes could not read the new format, so the token stayed valid, and a restarted node stayed unready.
+
+**Cause.** Each change of the settings rewrites an older format, and the command did not ask who reads it.
+
+**Fix.** Before such a conversion, the command watches the controller's lease, and refuses if a node renews it. Nodes of this
+release convert the settings at their start, so a cluster that runs on an older format is an earlier release.
+
+**Tests.** `TestSettingsOfARunningEarlierReleaseAreNotConverted`.
+
+**Cost.** The first change on the bucket of a stopped earlier release waits for that check.
