@@ -105,6 +105,10 @@ func restoreBucket(command *cobra.Command, store *bucket.Client, isForced bool) 
 		for _, rebuilt := range report.RebuiltTenants {
 			command.PrintErrf("The copy had no manifest of tenant %q, so one was built from its objects.\n", rebuilt)
 		}
+		for _, key := range report.MissingKeys {
+			command.PrintErrf("Object %s is missing, as after a backup that ended early. Queries that need it fail until you copy it again, or run "+
+				"'ringlog admin abandon-object', which keeps those of its lines that older objects of the copy have.\n", key)
+		}
 		for _, key := range report.CorruptKeys {
 			if !slices.Contains(report.UnresolvedKeys, key) {
 				command.PrintErrf("Object %s is corrupt; copy it again if you can. Once the nodes run, 'ringlog admin verify' shows whether they need it.\n", key)

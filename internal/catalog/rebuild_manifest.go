@@ -14,7 +14,7 @@ import (
 )
 
 // ObjectCopier sets Section, IsDense, IsJoined and the key bounds of object, which has its key and size, from the stored
-// object, and copies that to targetKey.
+// object, and copies that to targetKey. It may omit entries that are not needed, and leaves Section empty if it copies none.
 type ObjectCopier func(ctx context.Context, object *Object, targetKey string) error
 
 // manifestRebuild is one attempt to rebuild a manifest.
@@ -135,8 +135,9 @@ func (r *manifestRebuild) collectObjects(ctx context.Context, stored []Object, l
 	err := r.store.environment.RunUntilError(ctx, len(targets), maxParallelPageReads, func(ctx context.Context, index int) error {
 		for _, object := range sourcesByTarget[targets[index]] {
 			if err := copyObject(ctx, &object, targets[index].formatKey(r.tenant, dataSuffix)); !errors.Is(err, bucket.ErrNotFound) {
-				object.ID = targets[index]
-				copies[index] = []Object{object}
+				if object.ID = targets[index]; object.Section.EntryCount > 0 {
+					copies[index] = []Object{object}
+				}
 				return err
 			}
 		}

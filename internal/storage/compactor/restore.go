@@ -16,6 +16,8 @@ import (
 type CopyReport struct {
 	// RebuiltTenants had objects, but no manifest.
 	RebuiltTenants []string
+	// MissingKeys names the data objects that a manifest lists, and that the copy lacks.
+	MissingKeys []string
 	// CorruptKeys names the corrupt level-0 objects, and the corrupt data objects that no manifest lists.
 	CorruptKeys []string
 	// UnresolvedKeys names those of CorruptKeys whose lines queries may need, although no tenant's queries can be made to fail
@@ -43,7 +45,7 @@ func (c *Compactor) CompleteCopy(ctx context.Context) (report CopyReport, err er
 	if err != nil {
 		return report, err
 	}
-	if report.CorruptKeys, err = c.adoptUnlistedObjects(ctx, expiries); err != nil {
+	if report.MissingKeys, report.CorruptKeys, err = c.adoptUnlistedObjects(ctx, expiries); err != nil {
 		return report, err
 	}
 	report.UnresolvedKeys = slices.Clone(report.CorruptKeys)
@@ -69,20 +71,17 @@ func (c *Compactor) CompleteCopy(ctx context.Context) (report CopyReport, err er
 	})
 }
 
-// adoptUnlistedObjects calls catalog.Store.AdoptUnlistedObjects for every tenant. The queries of a tenant with a damaged
-// manifest fail until a rebuild, which lists every object.
-func (c *Compactor) adoptUnlistedObjects(ctx context.Context, expiries tenantExpiries) ([]string, error) {
+// adoptUnlistedObjects calls adoptTenantObjects for every tenant. The queries of a tenant with a damaged manifest fail until a
+// rebuild, which lists every object.
+func (c *Compactor) adoptUnlistedObjects(ctx context.Context, expiries tenantExpiries) (missingKeys, corruptKeys []string, _ error) {
 	tenants, err := c.store.ListTenants(ctx)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	corruptKeys := make([][]string, len(tenants))
+	missing, corrupt := make([][]string, len(tenants)), make([][]string, len(tenants))
 	err = c.environment.RunUntilError(ctx, len(tenants), maxParallelTenants, func(ctx context.Context, index int) error {
-		copyObject := func(ctx context.Context, object *catalog.Object, targetKey string) error {
-			return c.copyIntactObject(ctx, object, targetKey, expiries[tenants[index]])
-		}
 		err := catalog.RetryConflicts(func() (err error) {
-			corruptKeys[index], err = c.store.AdoptUnlistedObjects(ctx, tenants[index], copyObject)
+			missing[index], corrupt[index], err = c.adoptTenantObjects(ctx, tenants[index], expiries[tenants[index]])
 			return err
 		})
 		if catalog.IsDamage(err) {
@@ -90,18 +89,46 @@ func (c *Compactor) adoptUnlistedObjects(ctx context.Context, expiries tenantExp
 		}
 		return err
 	})
-	return slices.Concat(corruptKeys...), err
+	return slices.Concat(missing...), slices.Concat(corrupt...), err
 }
 
-// copyIntactObject is copyUnexpiredEntries, but first decodes every entry.
-func (c *Compactor) copyIntactObject(ctx context.Context, object *catalog.Object, targetKey string, expiries catalog.Expiries) error {
-	if err := c.describeObject(ctx, object); err != nil {
-		return err
+// adoptTenantObjects adopts the intact objects that a later manifest may have listed. If a repeated backup has ended early, the manifest
+// is newer than the data instead, so it also adopts the objects that a missing one may have replaced. That stays listed, and fails its
+// queries, because nothing shows that they have all of its entries.
+func (c *Compactor) adoptTenantObjects(ctx context.Context, tenant string, expiries catalog.Expiries) (missingKeys, corruptKeys []string, _ error) {
+	manifest, err := c.store.ReadManifest(ctx, tenant)
+	if err != nil {
+		return nil, nil, err
 	}
-	if err := verify.CheckSection(ctx, c.store, c.config.Memory, merge.NewInput([]catalog.Object{*object})[0]); err != nil {
-		return err
+	missing, err := manifest.ListMissingObjects(ctx)
+	if len(missing) > 0 || catalog.IsDamage(err) {
+		// A source that the root names may be the only stored object with its entries.
+		var clearError error
+		if manifest, clearError = manifest.ClearSources(ctx); clearError != nil {
+			return nil, nil, clearError
+		}
 	}
-	return c.copyUnexpiredEntries(ctx, object, targetKey, expiries)
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, object := range missing {
+		missingKeys = append(missingKeys, object.Key())
+	}
+	corruptKeys, err = manifest.AdoptUnlistedObjects(ctx, len(missing) > 0, func(ctx context.Context, object *catalog.Object, targetKey string) error {
+		if err := c.describeObject(ctx, object); err != nil {
+			return err
+		}
+		overlapsObject := func(other catalog.Object) bool { return other.Section.TimeRange.Overlaps(object.Section.TimeRange) }
+		if manifest.IsEpochClosed(object.ID) && !slices.ContainsFunc(missing, overlapsObject) {
+			object.Section = model.Section{}
+			return nil
+		}
+		if err := verify.CheckSection(ctx, c.store, c.config.Memory, merge.NewInput([]catalog.Object{*object})[0]); err != nil {
+			return err
+		}
+		return c.copyUnexpiredEntries(ctx, object, targetKey, expiries)
+	})
+	return missingKeys, corruptKeys, err
 }
 
 // RecoverLevel0 is PublishAll for the recovery of a rebuilt ring, during which no tenant is served. It defers the sections

@@ -99,9 +99,7 @@ func (c *Compactor) rewriteLevel0Object(ctx context.Context, info catalog.Level0
 	for _, summary := range sections {
 		stored := merge.Section{Key: info.Key, Summary: summary, Data: data[summary.Offset:][:summary.Length]}
 		kept, err := merge.RemoveExpired(ctx, c.store, stored, expiries[summary.Tenant])
-		if errors.Is(err, block.ErrCorrupt) {
-			kept = stored
-		} else if err != nil {
+		if err != nil {
 			return err
 		}
 		hasExpired = hasExpired || kept.Summary != summary
@@ -118,10 +116,14 @@ func (c *Compactor) rewriteLevel0Object(ctx context.Context, info catalog.Level0
 	return c.store.Bucket().Put(ctx, info.Key, block.AppendSectionFooter(rewritten, keptSections...))
 }
 
-// copyUnexpiredEntries is copyObject for an object that describeObject has described. If all entries have expired, it uploads
+// copyUnexpiredEntries copies an object that describeObject has described to targetKey. If all entries have expired, it uploads
 // nothing, and leaves object with an empty section.
 func (c *Compactor) copyUnexpiredEntries(ctx context.Context, object *catalog.Object, targetKey string, expiries catalog.Expiries) error {
-	data, reservation, err := c.readWholeObject(ctx, object.Key(), object.Size, rewriteMemoryFactor)
+	memoryFactor := int64(1)
+	if expiries.MayCover(object.Section.TimeRange) {
+		memoryFactor = rewriteMemoryFactor
+	}
+	data, reservation, err := c.readWholeObject(ctx, object.Key(), object.Size, memoryFactor)
 	if err != nil {
 		return err
 	}

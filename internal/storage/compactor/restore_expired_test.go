@@ -148,3 +148,26 @@ func TestRestoreRemovesTheExpiredEntriesOfAJoinedObject(t *testing.T) {
 		f.requireFinalForm()
 	})
 }
+
+func TestRebuildReturnsNoExpiredEntry(t *testing.T) {
+	for _, isRootLost := range []bool{false, true} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			rootKey := catalog.ManifestKey(damagedTenant)
+			f.publishRecords(f.newRecord(push{damagedTenant, 3, 100, 4 * day}))
+			f.expireAndLengthen(damagedTenant, day+day/2)
+			if !isRootLost {
+				requireNoError(t, f.flusher.Rebuild(t.Context(), rootKey))
+				f.requireEntries(1)
+				return
+			}
+			requireNoError(t, f.bucket.Delete(t.Context(), rootKey))
+			requireNoError(t, f.flusher.Rebuild(t.Context(), rootKey))
+			knownbug.Expect(t, "The rebuild of a damaged manifest can return expired lines", func() error {
+				if count := len(f.readEntries(damagedTenant)) - len(f.entries[damagedTenant]); count > 0 {
+					return fmt.Errorf("%d expired entries have returned", count)
+				}
+				return nil
+			})
+		})
+	}
+}

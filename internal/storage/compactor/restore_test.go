@@ -173,6 +173,44 @@ func TestCopyAdoptsNoObjectOfAClosedEpoch(t *testing.T) {
 	})
 }
 
+func TestRestoreOfAnInterruptedBackupKeepsTheEntriesOfTheEarlierOne(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.publishRecords(f.newRecord(push{damagedTenant, 3, 2, time.Minute}))
+		requireNoError(t, f.flusher.CompactAll(t.Context(), 0))
+		f.flushTenants(1, 1)
+		copiedData := f.readObjects("tenants/", "level0/")
+		requireNoError(t, f.flusher.CompactAll(t.Context(), 0))
+		missingKey := f.listObjects(damagedTenant)[0].Key()
+		requireNoError(t, f.bucket.Delete(t.Context(), missingKey))
+		f.putObjects(copiedData)
+		// It closes the epoch of the earlier backup's object.
+		requireNoError(t, f.flusher.store.CollectGarbage(t.Context(), damagedTenant, catalog.CollectAllEpochs, func(string) error { return nil }))
+
+		report := f.completeCopyAndPublish()
+		if !slices.Equal(report.MissingKeys, []string{missingKey}) {
+			t.Errorf("report is %+v, expected the missing key %s", report, missingKey)
+		}
+		requireNoError(t, f.flusher.collector.CollectTenant(t.Context(), damagedTenant, catalog.CollectAllEpochs, 0))
+		damaged, err := verify.FindDamagedObject(t.Context(), f.flusher.store, missingKey, nil)
+		requireNoError(t, err)
+		requireNoError(t, damaged.Abandon(t.Context()))
+		requireNoError(t, f.flusher.CompactAll(t.Context(), 0))
+		f.requireFinalForm()
+	})
+}
+
+func TestRestoreOfABackupWithoutItsLastPagesKeepsTheEntriesOfItsLevel0Objects(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.publishRecords(f.newRecord(push{damagedTenant, 3, 100, 40 * day}))
+		for _, key := range f.listKeys("tenants/") {
+			requireNoError(t, f.bucket.Delete(t.Context(), key))
+		}
+		f.completeCopyAndPublish()
+		requireNoError(t, f.flusher.Rebuild(t.Context(), catalog.ManifestKey(damagedTenant)))
+		f.requireEntries(1)
+	})
+}
+
 // storeCorruptUnlistedObject compacts damagedTenant, and stores one of the replaced objects again, with a corrupt block.
 func (f *fixture) storeCorruptUnlistedObject() (key string, intact []byte) {
 	f.t.Helper()

@@ -12,11 +12,19 @@ import (
 )
 
 // RemoveExpired returns stored, whose Data must be set, without the entries that expiries cover. The result has the fast
-// encoding, unless it is stored itself, and may be empty.
-func RemoveExpired(ctx context.Context, store *catalog.Store, stored Section, expiries catalog.Expiries) (_ Section, err error) {
+// encoding, unless it is stored itself, and may be empty. A corrupt section is returned unchanged.
+func RemoveExpired(ctx context.Context, store *catalog.Store, stored Section, expiries catalog.Expiries) (Section, error) {
 	if !expiries.MayCover(stored.Summary.TimeRange) {
 		return stored, nil
 	}
+	kept, err := writeUnexpired(ctx, store, stored, expiries)
+	if errors.Is(err, block.ErrCorrupt) {
+		return stored, nil
+	}
+	return kept, err
+}
+
+func writeUnexpired(ctx context.Context, store *catalog.Store, stored Section, expiries catalog.Expiries) (_ Section, err error) {
 	defer recovery.RecoverTo(&err)
 	inputs := []Input{{stored}}
 	if stored.IsJoined {
