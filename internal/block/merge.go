@@ -29,8 +29,7 @@ type Iterator struct {
 	ties         []tie
 	tieTimestamp int64
 	tieHistory   tieHistory
-	// tieIdentity is the buffer of hashTieIdentity.
-	tieIdentity []byte
+	tieHasher    model.IdentityHasher
 	// keyBytes is the sum of cursor.keyBytes.
 	keyBytes int64
 	// stats is set by Close, which releases scanner.

@@ -2,8 +2,6 @@ package block
 
 import (
 	"cmp"
-	"crypto/sha256"
-	"encoding/binary"
 	"slices"
 
 	"ringlog/internal/model"
@@ -17,7 +15,7 @@ const (
 )
 
 // tieDigest is the first 128 bits of a SHA-256 digest, or a sum of such.
-type tieDigest struct{ high, low uint64 }
+type tieDigest = model.IdentitySum
 
 // tieOrigin describes the entries of one origin at the current stream and timestamp.
 type tieOrigin struct {
@@ -55,15 +53,6 @@ type tieCopies struct {
 
 func (c *tieCopies) compareEntry(entry *model.Entry) int {
 	return cmp.Or(cmp.Compare(c.arrival, entry.Arrival), cmp.Compare(c.position, entry.Position))
-}
-
-// hashTieIdentity returns a value that only the copies among the entries of one stream, timestamp and origin share.
-func (it *Iterator) hashTieIdentity(entry *model.Entry) tieDigest {
-	data := binary.LittleEndian.AppendUint32(it.tieIdentity[:0], entry.Occurrence)
-	data = binary.LittleEndian.AppendUint32(data, uint32(len(entry.Line)))
-	it.tieIdentity = append(append(data, entry.Line...), entry.Metadata...)
-	digest := sha256.Sum256(it.tieIdentity)
-	return tieDigest{binary.LittleEndian.Uint64(digest[:]), binary.LittleEndian.Uint64(digest[8:])}
 }
 
 func (o *tieOrigin) addAttempt(attempt tieAttempt) {
@@ -106,10 +95,9 @@ func (it *Iterator) compareAttempts(origins map[uint64]*tieOrigin) error {
 		if origin.hasUnequalAttempts {
 			return
 		}
-		hash := it.hashTieIdentity(entry)
-		attempt.identitySum.high += hash.high
-		attempt.identitySum.low += hash.low
-		attempt.positionSum += hash.low * uint64(entry.Position)
+		hash := it.tieHasher.HashEntry(entry)
+		attempt.identitySum.Add(hash)
+		attempt.positionSum += hash.Low * uint64(entry.Position)
 		if entry.GetLastArrival() != attempt.lastArrival {
 			origin.hasUnequalAttempts = true
 		}
@@ -148,7 +136,7 @@ func (it *Iterator) loadTieEntries(origins map[uint64]*tieOrigin) error {
 		})
 	}
 	_, err := it.visitTieEntries(missing, true, func(_ *cursor, origin *tieOrigin, entry *model.Entry) {
-		hash := it.hashTieIdentity(entry)
+		hash := it.tieHasher.HashEntry(entry)
 		copies, isKnown := origin.entries[hash]
 		if !isKnown {
 			copies.lastArrival = entry.Arrival
@@ -211,7 +199,7 @@ func (it *Iterator) applyCopies(candidate *tie, origin *tieOrigin) error {
 		if err != nil {
 			return err
 		}
-		copies, isKnown := origin.entries[it.hashTieIdentity(&entry)]
+		copies, isKnown := origin.entries[it.tieHasher.HashEntry(&entry)]
 		if !isKnown {
 			return newCorruptionError("%s has other entries when it is read again", candidate.block.source.describeBlock(candidate.block.Block))
 		}

@@ -71,7 +71,7 @@ func (it *Iterator) loadTieRanges(value uint64, origin *tieOrigin) error {
 			ranges.addPart(part, endPosition)
 			part = tieCopies{arrival: entry.Arrival, lastArrival: entry.GetLastArrival(), position: entry.Position}
 		}
-		hash, previous := it.hashTieIdentity(entry), digests[entry.Position]
+		hash, previous := it.tieHasher.HashEntry(entry), digests[entry.Position]
 		isValid = (previous == tieDigest{} || previous == hash) && len(ranges) <= maxTieRanges
 		digests[entry.Position], endPosition = hash, entry.Position+1
 	})
@@ -85,6 +85,6 @@ func (it *Iterator) loadTieRanges(value uint64, origin *tieOrigin) error {
 // hasRepeatedDigest ignores zero values. It overwrites digests.
 func hasRepeatedDigest(digests []tieDigest) bool {
 	digests = slices.DeleteFunc(digests, func(digest tieDigest) bool { return digest == tieDigest{} })
-	slices.SortFunc(digests, func(a, b tieDigest) int { return cmp.Or(cmp.Compare(a.high, b.high), cmp.Compare(a.low, b.low)) })
+	slices.SortFunc(digests, func(a, b tieDigest) int { return cmp.Or(cmp.Compare(a.High, b.High), cmp.Compare(a.Low, b.Low)) })
 	return len(slices.Compact(digests)) < len(digests)
 }

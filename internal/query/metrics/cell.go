@@ -19,7 +19,7 @@ const maxBatchSkew = 4
 // errLimitLifted repeats the unfinished steps of a cell that cannot be divided.
 var errLimitLifted = errors.New("the cell's limit has been lifted")
 
-// cellQuery aggregates the overlay in one cell. It changes the leaf's partials only when it has read everything.
+// cellQuery aggregates the overlay in one cell. It adds an origin to the leaf's partials only when it has read all of it.
 type cellQuery struct {
 	*leafQuery
 	overlay
@@ -83,13 +83,27 @@ func (c *cellQuery) setSnapshot(listed *snapshot.Snapshot) error {
 	return nil
 }
 
-func (c *cellQuery) runSteps(ctx context.Context) error {
+// releaseResults ends the reservation of all results but c.batches.
+func (c *cellQuery) releaseResults() {
 	keptBytes := int64(0)
 	for _, batch := range c.batches {
 		keptBytes += batch.getMemoryBytes()
 	}
 	c.reservedBytes.Add(keptBytes - c.heldBytes.Swap(keptBytes))
+}
 
+func (c *cellQuery) runSteps(ctx context.Context) error {
+	if cell, isComparable := c.getTieCell(); isComparable {
+		c.batches = nil
+		c.releaseResults()
+		unequalOrigins, err := c.aggregateAttempts(ctx, cell)
+		if err != nil || len(unequalOrigins) == 0 {
+			return err
+		}
+		// The other origins are in the partials, so a replan or a division covers only these.
+		c.shard.Origins = unequalOrigins
+	}
+	c.releaseResults()
 	probed := selectSources(c.base, c.cell)
 	if err := c.listFingerprints(ctx, probed); err != nil {
 		return err

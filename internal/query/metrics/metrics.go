@@ -16,7 +16,8 @@
 // aggregates everything but the surplus.
 //
 // An overlay with too many fingerprints or copies for the coordinator's memory is divided into cells. All copies of an
-// entry lie in one cell, so cells are independent. A cell with one key and one timestamp is divided into shards.
+// entry lie in one cell, so cells are independent. A cell with one key and one timestamp compares whole pushes first
+// (attempts.go), and is divided into shards.
 //
 // The base is chosen once, from one manifest root. After a flush or a publication, the overlay is whatever the new snapshot
 // has besides that base, checked or not, so no sum of the base is lost or repeated (T12). The leaf starts again only if an

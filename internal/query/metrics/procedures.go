@@ -31,6 +31,11 @@ const (
 	stepIdentify
 	// stepAggregateSurplus returns the Partial of Surplus.
 	stepAggregateSurplus
+	// stepListParts returns their Parts, and stepHashParts includes the sums of those.
+	stepListParts
+	stepHashParts
+	// stepAggregateParts returns the Partial of those in Parts.
+	stepAggregateParts
 )
 
 // leafName identifies a partial aggregate.
@@ -71,6 +76,8 @@ type scanParameters struct {
 	Shard entryShard `cbor:"10,keyasint"`
 	// Sum, if not empty, is SumRequest.Parameters, and replaces Leaf.
 	Sum []byte `cbor:"11,keyasint,omitempty"`
+	// Parts is a result of encodeParts. Its parts are disjoint.
+	Parts []byte `cbor:"12,keyasint,omitempty"`
 }
 
 type scanResult struct {
@@ -79,12 +86,14 @@ type scanResult struct {
 	Fingerprints []byte `cbor:"2,keyasint,omitempty"`
 	// Copies is a result of encodeCopies.
 	Copies []byte `cbor:"3,keyasint,omitempty"`
-	// ListedBytes is the memory of Fingerprints and Copies on the coordinator.
+	// ListedBytes is the memory of Fingerprints, Copies and Parts on the coordinator.
 	ListedBytes int64 `cbor:"4,keyasint,omitempty"`
 	// MiddleKey is a key of the cell that divides the task's entries. It is set if ListedBytes is positive.
 	MiddleKey model.StreamKey `cbor:"5,keyasint,omitempty"`
 	// Origins bounds the origins of the listed entries, if those have one timestamp.
 	Origins originRange `cbor:"6,keyasint,omitzero"`
+	// Parts is a result of encodeParts.
+	Parts []byte `cbor:"7,keyasint,omitempty"`
 }
 
 // RegisterProcedures makes w run the tasks of metric queries.

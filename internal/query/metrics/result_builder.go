@@ -22,6 +22,7 @@ type resultBuilder struct {
 	partial      RowAggregate
 	fingerprints *fingerprintList
 	copies       []entryCopy
+	parts        []pushPart
 	// sourceCount is the number of sources that have been read.
 	sourceCount int
 	middleKey   model.StreamKey
@@ -81,7 +82,7 @@ func (b *resultBuilder) updateMiddleKey(rows *block.Rows) {
 
 func (b *resultBuilder) getListedBytes() int64 {
 	if b.fingerprints == nil {
-		return int64(entryCopyBytes * len(b.copies))
+		return int64(entryCopyBytes*len(b.copies) + pushPartBytes*len(b.parts))
 	}
 	return b.fingerprints.getMemoryBytes()
 }
@@ -109,7 +110,7 @@ func (b *resultBuilder) buildResult(scanError error) (result scanResult, err err
 	if scanError != nil {
 		return scanResult{}, scanError
 	}
-	result.Copies = encodeCopies(b.copies)
+	result.Copies, result.Parts = encodeCopies(b.copies), encodeParts(b.parts)
 	if b.fingerprints != nil {
 		result.Fingerprints = b.fingerprints.encode()
 	}

@@ -28,6 +28,8 @@ type scanTask struct {
 	// surplusCounts holds the elements of Surplus that have not been found yet.
 	surplusCounts map[entryCopy]int
 	marks         []bool
+	// countedParts holds the elements of Parts. Each Source is that of the rows that the task has kept for it.
+	countedParts map[attemptKey][]pushPart
 }
 
 func (s *scanTask) scanSources(ctx context.Context, config Config) error {
@@ -78,7 +80,7 @@ func (s *scanTask) prepareScan(ctx context.Context, config Config) (options bloc
 	if err != nil {
 		return options, err
 	}
-	if parameters.Step == stepIdentify || parameters.Step == stepList && s.dependsOnOrder {
+	if parameters.Step == stepIdentify || s.listsParts() || parameters.Step == stepList && s.dependsOnOrder {
 		options = block.ScanOptions{
 			Selector: options.Selector, KeyRange: cell.Keys, TimeRange: cell.TimeRange, LineFilter: options.LineFilter,
 			SkipLines: true, SkipMetadata: true,
@@ -92,7 +94,7 @@ func (s *scanTask) prepareScan(ctx context.Context, config Config) (options bloc
 	if parameters.Step == stepList {
 		s.fingerprints = newFingerprintList()
 	}
-	if err := s.decodeCandidates(); err != nil {
+	if err := cmp.Or(s.decodeCandidates(), s.decodeCountedParts()); err != nil {
 		return options, err
 	}
 	if len(parameters.CachesMatches) > 0 {
@@ -126,6 +128,10 @@ func (s *scanTask) decodeCandidates() error {
 	}
 	slices.SortFunc(s.candidates, probe.CompareFingerprints)
 	return nil
+}
+
+func (s *scanTask) listsParts() bool {
+	return s.parameters.Step == stepListParts || s.parameters.Step == stepHashParts
 }
 
 // readsOnlyCandidates reports whether the other entries do not affect the result.
@@ -180,6 +186,9 @@ func (s *scanTask) visitRows(ctx context.Context, rows *block.Rows) error {
 	if err == nil && len(rows.Spans) > 0 && s.parameters.Step == stepIdentify {
 		err = s.addCopies(rows)
 	}
+	if err == nil && len(rows.Spans) > 0 && s.listsParts() {
+		err = s.addParts(rows)
+	}
 	if err == nil && len(rows.Spans) > 0 && s.partial != nil {
 		s.recordMatches(rows)
 		err = s.partial.AddRows(rows)
@@ -187,7 +196,7 @@ func (s *scanTask) visitRows(ctx context.Context, rows *block.Rows) error {
 	if err == nil && len(rows.Spans) > 0 && s.fingerprints != nil {
 		err = s.addFingerprints(rows)
 	}
-	if err == nil && (s.fingerprints != nil || s.parameters.Step == stepIdentify) {
+	if err == nil && (s.fingerprints != nil || s.parameters.Step == stepIdentify || s.listsParts()) {
 		s.addOrigins(rows)
 	}
 	s.updateMiddleKey(rows)
@@ -196,6 +205,9 @@ func (s *scanTask) visitRows(ctx context.Context, rows *block.Rows) error {
 
 // selectRows deselects the rows that the step ignores.
 func (s *scanTask) selectRows(rows *block.Rows) error {
+	if s.parameters.Step == stepAggregateParts {
+		return s.keepCountedRows(rows)
+	}
 	if len(s.candidates) == 0 {
 		return nil
 	}

@@ -23,6 +23,8 @@ type entryShard struct {
 	BitCount             uint8
 	Index                uint64
 	MinOrigin, EndOrigin uint64
+	// Origins, unless it is empty, is sorted and excludes all other origins.
+	Origins []uint64
 }
 
 // halve cuts at origins, which are those of the entries that exceeded the limit. A shard of one origin is cut by hash, which
@@ -33,7 +35,7 @@ func (s entryShard) halve(origins originRange, entryCount int64) (halves [2]entr
 	if cut == s.MinOrigin {
 		cut++
 	}
-	if origins.HasOrigins && cut > s.MinOrigin && s.containsOrigin(cut) {
+	if origins.HasOrigins && cut > s.MinOrigin && s.isWithinBounds(cut) {
 		halves[0].EndOrigin, halves[1].MinOrigin = cut, cut
 		return halves, true
 	}
@@ -42,9 +44,19 @@ func (s entryShard) halve(origins originRange, entryCount int64) (halves [2]entr
 	return halves, entryCount>>s.BitCount >= minShardEntries
 }
 
-func (s entryShard) boundsOrigins() bool { return s.MinOrigin > 0 || s.EndOrigin > 0 }
+func (s entryShard) boundsOrigins() bool {
+	return s.MinOrigin > 0 || s.EndOrigin > 0 || len(s.Origins) > 0
+}
 
 func (s entryShard) containsOrigin(origin uint64) bool {
+	if !s.isWithinBounds(origin) {
+		return false
+	}
+	_, isListed := slices.BinarySearch(s.Origins, origin)
+	return isListed || len(s.Origins) == 0
+}
+
+func (s entryShard) isWithinBounds(origin uint64) bool {
 	return origin >= s.MinOrigin && (s.EndOrigin == 0 || origin < s.EndOrigin)
 }
 

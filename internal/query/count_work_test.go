@@ -9,10 +9,12 @@ import (
 	"ringlog/internal/model"
 )
 
+const smallTieCount, largeTieCount = 2000, 8000
+
 // measureScansPerLine stores lineCount lines with one timestamp twice, and returns how often their count scans each line.
-func measureScansPerLine(t *testing.T, lineCount, linesPerOrigin, blockBytes int) float64 {
+func measureScansPerLine(t *testing.T, lineCount, linesPerOrigin, blockBytes int, cellBytes int64) float64 {
 	c := newTestCluster(t, 3, disableHedges)
-	c.queriers[0].Metrics.CellBytes = 256 << 10
+	c.queriers[0].Metrics.CellBytes = cellBytes
 	for partition := range 2 {
 		random := rand.New(rand.NewPCG(1, 2))
 		for pushIndex := range lineCount / linesPerOrigin {
@@ -34,22 +36,30 @@ func measureScansPerLine(t *testing.T, lineCount, linesPerOrigin, blockBytes int
 	return float64(result.Statistics.ProcessedLines) / float64(lineCount)
 }
 
+// checkLinearWork returns an error if four times the lines double the scans of each line, which they do only if the work grows
+// faster than n log n.
+func checkLinearWork(t *testing.T, linesPerOrigin, blockBytes int, cellBytes int64) error {
+	smallScans := measureScansPerLine(t, smallTieCount, min(linesPerOrigin, smallTieCount), blockBytes, cellBytes)
+	largeScans := measureScansPerLine(t, largeTieCount, linesPerOrigin, blockBytes, cellBytes)
+	if largeScans > 2*smallScans {
+		return fmt.Errorf("each of %d lines is scanned %.0f times, and each of %d lines %.0f times", smallTieCount, smallScans, largeTieCount, largeScans)
+	}
+	return nil
+}
+
 func TestWorkOfACountIsLinearInResentTies(t *testing.T) {
-	const smallCount, largeCount = 2000, 8000
 	for name, test := range map[string]struct{ linesPerOrigin, blockBytes int }{
 		"small pushes": {10, 32 << 10},
-		"one origin":   {largeCount, 4 << 10},
+		"one origin":   {largeTieCount, 4 << 10},
 	} {
 		t.Run(name, func(t *testing.T) {
-			knownbug.Expect(t, "A count of millions of resent ties times out", func() error {
-				smallScans := measureScansPerLine(t, smallCount, min(test.linesPerOrigin, smallCount), test.blockBytes)
-				largeScans := measureScansPerLine(t, largeCount, test.linesPerOrigin, test.blockBytes)
-				// Four times the lines double the scans of each line only if the work grows faster than n log n.
-				if largeScans > 2*smallScans {
-					return fmt.Errorf("each of %d lines is scanned %.0f times, and each of %d lines %.0f times", smallCount, smallScans, largeCount, largeScans)
-				}
-				return nil
-			})
+			if err := checkLinearWork(t, test.linesPerOrigin, test.blockBytes, 256<<10); err != nil {
+				t.Error(err)
+			}
 		})
 	}
+}
+
+func TestWorkOfACountIsLinearInResentPushesOfOneLine(t *testing.T) {
+	knownbug.Expect(t, "A count of very many resent pushes on one timestamp can time out", func() error { return checkLinearWork(t, 1, 32<<10, 64<<10) })
 }
