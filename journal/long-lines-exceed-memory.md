@@ -21,7 +21,12 @@ encoding and the send queue on the worker, and the reply, its decoding and the r
 chunks. Nine clients still reached 298 MiB, and 24 reached 427 MiB, so the first change was dropped. One query alone nearly fills the
 node, so no ordering of queries suffices: the codecs and the RPC layer would have to stream a line.
 
-Publishing reserves memory for blocks of the usual size. At its upload, the merge of one line of 30 MiB holds 67 MiB with a
-reservation of 16 MiB.
+**Partly fixed for publishing.** The final encoding allocated 18 times the size of such a line. A block with a line over 4 MiB is now
+stored with zstd instead of in columns, into a buffer that is allocated once. Compacting a line of 30 MiB peaked at 372 and 374 MiB before,
+and at 227 to 258 MiB in four runs since. The cost is that a search decompresses such a block whole.
+`TestFinalEncodingCopiesAVeryLongLineFewTimes` shows the change.
+
+No reservation can cover the rest. At its upload, a merge holds its input and its output, 67 MiB for that line, and a node of 256 MiB
+grants publishing less than the size of the line. The codecs and the upload would have to stream it.
 
 **Test.** `TestUndecodedRepliesAreReserved` and `TestPublicationOfAVeryLongLineIsReserved` are expected to fail.

@@ -22,6 +22,19 @@ type shredder struct {
 
 var shredders pool[shredder]
 
+// maxShreddedLineBytes is the length above which the lines of a block are stored with zstd. Shredding and its verification
+// copy a line about ten times, and a long line cannot be divided among blocks.
+const maxShreddedLineBytes = 4 << 20
+
+func hasVeryLongLine(lines *shred.Strings) bool {
+	for row := 1; len(lines.Data) > maxShreddedLineBytes && row < len(lines.Offsets); row++ {
+		if lines.Offsets[row]-lines.Offsets[row-1] > maxShreddedLineBytes {
+			return true
+		}
+	}
+	return false
+}
+
 // encodeFinal encodes content as CodecShred.
 //
 // A checksum covers only the encoder's output, and the input is deleted soon after. The block is therefore decoded and
@@ -52,7 +65,7 @@ func (e *blockEncoder) encodeShredded(content *blockContent, minShreddedBytes in
 	s.Checkpoints = checkpoints
 	defer func() { s.Checkpoints = nil }()
 	e.encodeHeadFrames(content, frame.CodecZstd)
-	if len(content.lines.Data) < minShreddedBytes {
+	if len(content.lines.Data) < minShreddedBytes || hasVeryLongLine(&content.lines) {
 		e.compressFrame(frameLines, content.lines.Data)
 	} else {
 		s.Reset(content.timestamps)

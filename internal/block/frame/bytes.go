@@ -72,6 +72,10 @@ func (e *Encoder) WriteBytes(data []byte) {
 	e.WriteSlice(stored)
 }
 
+// minPreallocatedBytes exceeds every block without a very long line. Growing the output of zstd in steps would leave four times
+// its size as garbage.
+const minPreallocatedBytes = 12 << 20
+
 // compress sets e.compressed and returns its codec ID.
 func (e *Encoder) compress(data []byte) int {
 	if e.codec == CodecMinLZ && len(data) <= minlz.MaxBlockSize {
@@ -83,6 +87,9 @@ func (e *Encoder) compress(data []byte) int {
 		return codecIDMinLZ
 	}
 	encoder := zstdEncoders.Get().(*zstd.Encoder)
+	if len(data) > minPreallocatedBytes {
+		e.compressed = Resize(e.compressed, encoder.MaxEncodedSize(len(data)))
+	}
 	e.compressed = encoder.EncodeAll(data, e.compressed[:0])
 	zstdEncoders.Put(encoder)
 	return codecIDZstd
