@@ -16,4 +16,4 @@ now takes 26 CPU seconds.
 
 **Cost.** The request and the reply of a metric task have new fields. The work is still quadratic in the lines that have one origin,
 which the size of a push bounds unless each line came alone with a fine clock. Each shard still reads the origins of all unflushed
-records. [Small pushes still time out](count-of-ties-in-small-pushes-times-out.md).
+records. [Small pushes needed another fix](count-of-ties-in-small-pushes-times-out.md).
