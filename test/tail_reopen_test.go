@@ -59,8 +59,10 @@ func TestTailRecoversFromADisconnectionBeforeItsFirstPosition(t *testing.T) {
 	writer.push(newStream(tailedLabels, baseTime, "after the position"))
 	resumed := writer.openTail(tailedQuery, fmt.Sprint("resume_from=", message.Position), "history_end="+message.HistoryEnd)
 	requireEqual(t, formatTime(baseTime.Add(time.Second)), message.HistoryEnd)
-	for actual = nil; !slices.Contains(actual, "after the position"); {
-		actual = append(actual, resumed.readLines(1)...)
+	// The two lines may come in either order, and heartbeats never end.
+	actual = nil
+	for messageCount := 0; len(actual) < 2 && messageCount < 10; messageCount++ {
+		actual = append(actual, resumed.readMessage().getLines()...)
 	}
 	requireEqual(t, []string{"after the position", "newest"}, slices.Sorted(slices.Values(actual)))
 }
