@@ -63,3 +63,28 @@ func TestWorkOfACountIsLinearInResentTies(t *testing.T) {
 func TestWorkOfACountIsLinearInResentPushesOfOneLine(t *testing.T) {
 	knownbug.Expect(t, "A count of very many resent pushes on one timestamp can time out", func() error { return checkLinearWork(t, 1, 32<<10, 64<<10) })
 }
+
+func TestCountComparesAPushWholeIfItsRecordsAlternateBetweenPartitions(t *testing.T) {
+	const lineCount, recordLength = 8000, 2000
+	c := newTestCluster(t, 3, disableHedges)
+	c.queriers[0].Metrics.CellBytes = 256 << 10
+	for arrival := range int64(2) {
+		for index := range lineCount / recordLength {
+			run := model.Run{Key: newKey("app", "web")}
+			for position := index * recordLength; position < (index+1)*recordLength; position++ {
+				run.Entries = append(run.Entries, model.Entry{
+					Timestamp: testStart + 1, Arrival: arrival, Origin: 1, Position: uint32(position), Line: fmt.Appendf(nil, "line %05d", position),
+				})
+			}
+			c.pushRuns(index%2, run)
+		}
+		c.flushAll(4 << 10)
+	}
+	result := mustSucceed(c.queriers[0].Metrics.QueryMetric(t.Context(), newInstantRequest(`sum(count_over_time({app="web"}[1h]))`)))
+	if actual := result.Series[0].Points[0].Value; actual != lineCount {
+		t.Errorf("the count is %v, expected %d", actual, lineCount)
+	}
+	if actual, limit := result.Statistics.ProcessedLines/lineCount, int64(20); actual > limit {
+		t.Errorf("the count scanned each line %d times, expected at most %d", actual, limit)
+	}
+}

@@ -15,12 +15,13 @@ func (w *metricWorld) generateTiedPush(lineCount int) model.Run {
 	if lineCount == 1 {
 		origin = choose(w.random, 0, origin)
 	}
-	occurrences := map[string]uint32{}
+	// The gaps are those of rejected entries.
+	occurrences, stride := map[string]uint32{}, choose(w.random, 1, 100, 100, 2000)
 	for position := range lineCount {
 		number := w.random.IntN(10)
 		line := fmt.Sprintf("word=%s n=%d.1", choose(w.random, "red", "green"), number)
 		run.Entries = append(run.Entries, model.Entry{
-			Timestamp: testStart + int64(25*time.Second), Origin: origin, Position: uint32(position), Occurrence: occurrences[line],
+			Timestamp: testStart + int64(25*time.Second), Origin: origin, Position: uint32(position * stride), Occurrence: occurrences[line],
 			Line: []byte(line), Level: model.Level(number % 3),
 		})
 		occurrences[line]++

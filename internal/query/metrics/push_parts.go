@@ -8,10 +8,15 @@ import (
 	"ringlog/internal/storage/probe"
 )
 
-// pushPartBytes is the coordinator's memory for a pushPart.
-const pushPartBytes = 64
+const (
+	// pushPartBytes is the coordinator's memory for a pushPart.
+	pushPartBytes = 64
+	// A pushPart ends at a gap above maxPositionGap, which may be a record of another source. Smaller gaps do not end it, since
+	// a line filter would otherwise leave a part for each entry.
+	maxPositionGap = 1 << 10
+)
 
-// pushPart describes the selected entries of one attempt in one source, in a cell with one key and one timestamp.
+// pushPart describes consecutive selected entries of one attempt in one source, in a cell with one key and one timestamp.
 type pushPart struct {
 	Origin  uint64
 	Arrival int64
@@ -48,7 +53,8 @@ func (b *resultBuilder) addParts(rows *block.Rows) error {
 	for _, span := range rows.Spans {
 		for row := span.From; row < span.To; row++ {
 			entry, last, source := rows.GetEntry(row), len(b.parts)-1, int32(b.sourceCount)
-			if last < 0 || b.parts[last].Origin != entry.Origin || b.parts[last].Arrival != entry.Arrival || b.parts[last].Source != source {
+			if last < 0 || b.parts[last].Origin != entry.Origin || b.parts[last].Arrival != entry.Arrival || b.parts[last].Source != source ||
+				entry.Position > b.parts[last].MaxPosition+maxPositionGap {
 				b.parts = append(b.parts, pushPart{Origin: entry.Origin, Arrival: entry.Arrival, MinPosition: entry.Position, Source: source})
 			}
 			part := &b.parts[len(b.parts)-1]
