@@ -10,14 +10,16 @@ which are hashes, so it read nearly every block. The number of shards grew with 
 
 **Fix.** A cell with one stream and timestamp compares whole attempts. Workers return one sum of digests for each attempt in each source.
 If all attempts of a push have the same sum, one of them counts. Only the other pushes are compared entry by entry. The count now takes 3 s
-and 4 CPU seconds, and 25 s in pushes of 250,000 (one run each). A merge on one worker was considered instead, but it holds a block of
+and 4 CPU seconds, and 17 to 25 s in pushes of 250,000. A merge on one worker was considered instead, but it holds a block of
 every object, and these lines were in 64.
 
-**Test.** `TestWorkOfACountIsLinearInResentTies`, and `TestMetricsCountEachTieOfDividedAndPartialAttemptsOnce` for the results.
+**Test.** `TestWorkOfACountIsLinearInResentTies`, `TestCountComparesAPushWholeIfItsRecordsAlternateBetweenPartitions`, and
+`TestMetricsCountEachTieOfDividedAndPartialAttemptsOnce` for the results.
 
 **Cost.** Metric tasks have three new steps. Attempts are compared by sums of 128 bits of SHA-256, as in a merge.
 
 **Still open.** A shard holds about 39,000 attempts on a node of 256 MiB, so the work is quadratic in the number of pushes on one timestamp.
-It also is in the lines of a push of which one attempt is stored only in part. Finding copies with bounded memory takes either repeated passes
+It also is in the lines of a push of which one attempt is stored only in part, after a failure or while publishing removes its copies.
+Finding copies with bounded memory takes either repeated passes
 or temporary files, which queries do not have. No timeout was measured since the fix. `TestWorkOfACountIsLinearInResentPushesOfOneLine` is
 expected to fail.
