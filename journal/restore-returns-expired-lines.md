@@ -13,6 +13,11 @@ Nothing showed whether a manifest lacks their lines because they have expired, o
 cutoff, and had arrived by that time, from published level-0 objects, deferred sections and adopted copies. Old lines that were pushed
 after the retention was lengthened are kept, and so are unpublished objects.
 
+**Fault of the first fix**, found by an independent tester (a model) of that change. A pass keeps an object that also has unexpired lines, and a longer
+retention makes its old lines live again. The record covered them, so a restore or a rebuild from an outdated root dropped them. Each commit now lowers
+the cutoffs to the oldest listed timestamp (`TestRecordedExpiryCoversNoListedEntry`). Expired lines above that can return, which is the smaller harm. A root
+that was copied between the expiry and the publication of such lines still covers them; they were then older than a confirmed retention.
+
 **What remains (open).** Earlier releases recorded no expiry, so their copies have the same objects in both cases, and no fix is possible. The
 restore keeps those lines, since dropping them could lose unexpired ones.
 

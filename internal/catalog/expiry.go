@@ -10,7 +10,7 @@ import (
 // longer retention would not remove them again.
 type Expiry struct {
 	_ struct{} `cbor:",toarray"`
-	// MinTimestamp is the oldest timestamp that the retention kept at Time.
+	// MinTimestamp is the oldest timestamp that the retention kept at Time, or an older one that the manifest has listed since.
 	MinTimestamp int64
 	// Time is in Unix microseconds, like model.Entry.Arrival.
 	Time int64
@@ -29,6 +29,16 @@ func (e Expiries) addExpiry(added Expiry) Expiries {
 		return e
 	}
 	return append(slices.DeleteFunc(slices.Clone(e), added.implies), added)
+}
+
+// limitTo returns e without its part from oldestListedTimestamp on. A pass leaves some expired entries, as in an object that also
+// has others, and a longer retention makes those live again.
+func (e Expiries) limitTo(oldestListedTimestamp int64) (limited Expiries) {
+	for _, expiry := range e {
+		expiry.MinTimestamp = min(expiry.MinTimestamp, oldestListedTimestamp)
+		limited = limited.addExpiry(expiry)
+	}
+	return limited
 }
 
 // MayCover reports whether CoversEntry can hold for an entry in timeRange.

@@ -222,13 +222,15 @@ func (m *Manifest) applyChange(ctx context.Context, change Change) (*root, []str
 	if len(change.Remove) > 0 {
 		next.RemovalCount++
 	}
-	if change.Expiry != nil {
-		next.Expiries = next.Expiries.addExpiry(*change.Expiry)
-	}
 	editor := treeEditor{base: m, isContended: change.isContended}
 	var err error
 	if next.Tree, err = editor.editRoot(ctx, change.Add, change.Remove); err != nil {
 		return nil, nil, err
 	}
+	expiries := slices.Clip(next.Expiries)
+	if change.Expiry != nil {
+		expiries = append(expiries, *change.Expiry)
+	}
+	next.Expiries = expiries.limitTo(next.Tree.summarize().TimeRange.Min)
 	return &next, editor.replacedPages, nil
 }

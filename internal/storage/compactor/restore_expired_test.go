@@ -171,3 +171,30 @@ func TestRebuildReturnsNoExpiredEntry(t *testing.T) {
 		})
 	}
 }
+
+func TestRecordedExpiryCoversNoListedEntry(t *testing.T) {
+	for _, isPublishedLater := range []bool{false, true} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			f.publishRecords(f.newRecord(push{damagedTenant, 3, 100, 4 * day}))
+			survivor := f.flushRecords(1, f.newRecord(push{damagedTenant, 3, 100, 4 * day}))
+			removed := f.listObjects(damagedTenant)
+			publishSurvivor := func() { requireNoError(t, f.flusher.Publish(t.Context(), []model.Level0Object{survivor})) }
+			if !isPublishedLater {
+				publishSurvivor()
+			}
+			transaction, err := f.flusher.store.Begin(t.Context(), damagedTenant)
+			requireNoError(t, err)
+			expiry := catalog.Expiry{MinTimestamp: time.Now().UnixNano(), Time: time.Now().UnixMicro() + 1}
+			_, err = transaction.Commit(t.Context(), catalog.Change{Remove: removed, Expiry: &expiry})
+			requireNoError(t, err)
+			if isPublishedLater {
+				publishSurvivor()
+			}
+			manifest, err := f.flusher.store.ReadManifest(t.Context(), damagedTenant)
+			requireNoError(t, err)
+			if expiries := manifest.GetExpiries(); len(expiries) != 1 || expiries.MayCover(survivor.Sections[0].TimeRange) {
+				t.Errorf("with isPublishedLater %t, the expiries are %v, expected one below %v", isPublishedLater, expiries, survivor.Sections[0].TimeRange)
+			}
+		})
+	}
+}
