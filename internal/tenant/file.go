@@ -50,11 +50,32 @@ var unknownFieldPattern = regexp.MustCompile(`field (.*) not found in type \S+`)
 // misleadingTextPattern finds what editors and web pages add, and the parser's syntax errors do not name.
 var misleadingTextPattern = regexp.MustCompile("(?m)^ *\t|^```|\u00a0")
 
+// textKeyDocument decodes into target with every key as text. The decoder would silently skip a key such as null or ~.
+type textKeyDocument struct{ target any }
+
+func (d *textKeyDocument) UnmarshalYAML(decode func(any) error) error {
+	var reference nodeReference
+	if err := decode(&reference); err != nil {
+		return err
+	}
+	retagNullKeys(reference.node)
+	return decode(d.target)
+}
+
+func retagNullKeys(node *yaml.Node) {
+	for index, child := range node.Content {
+		if node.Kind == yaml.MappingNode && index%2 == 0 && child.Tag == "!!null" {
+			child.Tag = "!!str"
+		}
+		retagNullKeys(child)
+	}
+}
+
 // decodeStrictYAML decodes at most one non-empty document into target, and rejects unknown keys.
 func decodeStrictYAML(content []byte, target any) error {
 	decoder := yaml.NewDecoder(bytes.NewReader(content))
 	decoder.KnownFields(true)
-	err := decoder.Decode(target)
+	err := decoder.Decode(&textKeyDocument{target})
 	for err == nil {
 		var document yaml.Node
 		if err = decoder.Decode(&document); err == nil && document.Content[0].Tag != "!!null" {

@@ -1,6 +1,7 @@
 package tenant
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -57,6 +58,24 @@ func TestParseFileErrorsNameTheLine(t *testing.T) {
 	} {
 		if _, err := ParseFile([]byte(content)); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%q: expected an error with %q, actual %v", content, expected, err)
+		}
+	}
+}
+
+func TestUnquotedTenantIDEqualsQuotedOne(t *testing.T) {
+	for _, id := range []string{"null", "Null", "NULL", "~", "true", "off", "1e3", "010", "0x1f", "1_000", "1.50", ".inf", ".nan", "2027-01-08"} {
+		for _, format := range []string{
+			"tenants:\n  %s: {retention: 1d}",
+			"tenants:\n  <<: {%s: {retention: 1d}}",
+			"tenants:\n  <<: [{a: {}}, {<<: {%s: {retention: 1d}}}]",
+			"limits:\n  %s: 1d",
+			"%s: {retention: 1d}",
+		} {
+			expected, expectedError := ParseFile(fmt.Appendf(nil, format, `"`+id+`"`))
+			actual, actualError := ParseFile(fmt.Appendf(nil, format, id))
+			if fmt.Sprint(expectedError) != fmt.Sprint(actualError) || !cmp.Equal(expected, actual) {
+				t.Errorf("%q with %s: expected %v and error %v, actual %v and error %v", format, id, expected, expectedError, actual, actualError)
+			}
 		}
 	}
 }
