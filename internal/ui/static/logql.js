@@ -98,7 +98,7 @@ export function findShortestWindow(query) {
   return Math.min(...windows.filter((window) => window > 0));
 }
 
-/** Returns the metric query that counts the lines of a log query by level, in windows of step milliseconds. */
-export function buildVolumeQuery(query, step) {
-  return `sum by (detected_level) (count_over_time(${appendStage(query, "drop __error__")}\n[${step}ms]))`;
+/** Returns the metric query that counts the lines of a log query by grouping, in windows of step milliseconds. */
+export function buildVolumeQuery(query, step, grouping) {
+  return `sum by (${grouping}) (count_over_time(${appendStage(query, "drop __error__")}\n[${step}ms]))`;
 }

@@ -2,7 +2,7 @@
 
 import { encodeRange, isTooLarge } from "./api.js";
 import { toNanoseconds } from "./format.js";
-import { getLevel, levels } from "./levels.js";
+import { getLevel, hasCustomLevel, levels } from "./levels.js";
 import { buildVolumeQuery, findShortestWindow, formatLabels } from "./logql.js";
 
 const defaultStepCount = 250;
@@ -66,13 +66,19 @@ export async function fetchVolumeChart({ api, query, range }) {
   const barCount = duration % 60 === 0 ? 60 : 50;
   const step = duration / barCount;
   // A window includes its end and a log query excludes it, so each evaluation is one nanosecond early.
-  const { result } = await api.fetchData("query_range", {
-    query: buildVolumeQuery(query, step),
+  const steps = {
     start: toNanoseconds(range.start) + toNanoseconds(duration) / BigInt(barCount) - 1n,
     end: toNanoseconds(range.end) - 1n,
     // As a float of seconds, a step of months is inexact by some nanoseconds.
     step: Number.isInteger(step) ? `${step}ms` : step / 1000,
-  });
+  };
+  const fetchCounts = async (grouping) =>
+    (await api.fetchData("query_range", { query: buildVolumeQuery(query, step, grouping), ...steps })).result;
+  let result = await fetchCounts("detected_level");
+  // Grouping by detected_level_extracted reads every line, so it is used only where it can change the result.
+  if (result.some(({ metric }) => hasCustomLevel(metric))) {
+    result = await fetchCounts("detected_level, detected_level_extracted");
+  }
   const series = levels.map((level) => ({ name: level, color: level, values: [], summary: 0 }));
   for (const { metric, values: samples } of result) {
     const item = series[levels.indexOf(getLevel(metric))];

@@ -148,3 +148,14 @@ test("a stream label gives the level of its lines", async (context) => {
   await waitForTexts(page, ".level", ["error"]);
   await waitForTexts(page, "#chart > .legend li", ["error1"]);
 });
+
+test("lines have their detected level, whatever a stream label detected_level calls it", async (context) => {
+  const account = { tenant: "level-label" };
+  await pushStream(account, { app: "a", detected_level: "WARNING" }, [[1, "first"]]);
+  await pushStream(account, { app: "a", detected_level: "ERROR" }, [[2, "second"]]);
+  await pushStream(account, { app: "a", detected_level: "audit" }, [[3, "third"]]);
+  await pushStream(account, { app: "a" }, [[4, "level=warn"]]);
+  const page = await openPage(context, { ...account, query: '{app="a"}', ...baseRange });
+  await waitForTexts(page, "#chart > .legend li", ["error1", "warn2", "unknown1"]);
+  await waitForTexts(page, ".level", ["warn", "", "error", "warn"]);
+});
