@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// batchBytes is the size at which reading pauses until the lines are taken for a push.
-	batchBytes = 1 << 20
+	// batchBytes bounds a push of several lines. With its labels, it stays below the 1 MiB that nginx accepts by default.
+	batchBytes = 960 << 10
 	// entryOverheadBytes approximates the encoded size of an empty line.
 	entryOverheadBytes = 20
 	// batchDelay is the longest time that a line waits for others to share its push.
@@ -137,7 +137,7 @@ func (q *lineQueue) readLines(lines iter.Seq2[textinput.Line, error]) error {
 	return nil
 }
 
-// addLine adds line to the batch, waits while the batch is full, and reports whether the queue is still open.
+// addLine waits until line fits in the batch, adds it, and reports whether the queue is still open.
 func (q *lineQueue) addLine(timestamp int64, line textinput.Line) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -145,16 +145,17 @@ func (q *lineQueue) addLine(timestamp int64, line textinput.Line) bool {
 		q.pending.unreadNumbers = append(q.pending.unreadNumbers, line.Number)
 		return !q.isClosed
 	}
+	for len(q.pending.lines) > 0 && !q.isClosed &&
+		q.pending.byteCount+len(line.Text)+(len(q.pending.lines)+1)*entryOverheadBytes > batchBytes {
+		q.fullSignal.Notify()
+		q.spaceCondition.Wait()
+	}
 	if len(q.pending.lines) == 0 {
 		q.encoder.StartStream(q.labels)
 	}
 	q.encoder.AddEntry(timestamp, line.Text)
 	q.pending.lines = append(q.pending.lines, batchedLine{line.Number, len(line.Text)})
 	q.pending.byteCount += len(line.Text)
-	for q.pending.byteCount+len(q.pending.lines)*entryOverheadBytes >= batchBytes && !q.isClosed {
-		q.fullSignal.Notify()
-		q.spaceCondition.Wait()
-	}
 	return !q.isClosed
 }
 

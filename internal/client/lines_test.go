@@ -1,6 +1,7 @@
 package client
 
 import (
+	"crypto/rand"
 	"io"
 	"net/http"
 	"slices"
@@ -99,5 +100,32 @@ func TestPushLinesSendsBeforeInputEnds(t *testing.T) {
 	writer.Close()
 	if err := <-result; err != nil {
 		t.Error(err)
+	}
+}
+
+// The default client_max_body_size of nginx is 1 MiB.
+func TestPushLinesKeepsIncompressibleBodiesWithinOneMebibyte(t *testing.T) {
+	client := newTestClient(t, RetryPolicy{}, func(writer http.ResponseWriter, request *http.Request) {
+		if size, _ := io.Copy(io.Discard, request.Body); size > 1<<20 {
+			writer.WriteHeader(http.StatusRequestEntityTooLarge)
+			return
+		}
+		writer.WriteHeader(http.StatusNoContent)
+	})
+	for _, lineBytes := range []int{76, 10_000, 700_000} {
+		lineCount := 3 << 20 / lineBytes
+		lines := func(yield func(textinput.Line, error) bool) {
+			for number := 1; number <= lineCount; number++ {
+				text := make([]byte, lineBytes)
+				_, _ = rand.Read(text)
+				if !yield(textinput.Line{Number: number, Text: text}, nil) {
+					return
+				}
+			}
+		}
+		var counter lineCounter
+		if err := client.PushLines(t.Context(), lines, newStreamLabels("a"), &counter); err != nil || counter.storedCount != lineCount {
+			t.Errorf("lines of %d bytes: stored %d of %d, with error %v", lineBytes, counter.storedCount, lineCount, err)
+		}
 	}
 }
