@@ -7,8 +7,6 @@ import (
 	"strings"
 	"sync"
 	"time"
-
-	"github.com/klauspost/compress/gzip"
 )
 
 const (
@@ -18,13 +16,7 @@ const (
 	responseWriteTimeout = 2 * time.Minute
 )
 
-var (
-	responseBuffers = sync.Pool{New: func() any { return new([2 * responseChunkBytes]byte) }}
-	gzipWriters     = sync.Pool{New: func() any {
-		compressor, _ := gzip.NewWriterLevel(nil, gzip.BestSpeed) // The level is valid.
-		return compressor
-	}}
-)
+var responseBuffers = sync.Pool{New: func() any { return new([2 * responseChunkBytes]byte) }}
 
 func setJSONHeaders(header http.Header) {
 	header.Set("Content-Type", "application/json")
@@ -43,10 +35,8 @@ func streamJSON(writer http.ResponseWriter, request *http.Request, write func(*j
 	stream := &jsonStream{buffer: storage[:0], output: writer}
 	if acceptsGzip(request) {
 		header.Set("Content-Encoding", "gzip")
-		compressor := gzipWriters.Get().(*gzip.Writer)
-		defer gzipWriters.Put(compressor)
-		compressor.Reset(writer)
-		defer compressor.Close()
+		compressor := newGzipOutput(writer)
+		defer compressor.writeTrailer()
 		stream.output = compressor
 	}
 	write(stream)

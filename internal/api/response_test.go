@@ -1,13 +1,17 @@
 package api
 
 import (
+	"bytes"
 	"compress/gzip"
+	"crypto/rand"
 	"encoding/json"
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 	"unicode/utf8"
@@ -63,4 +67,70 @@ func TestRetryAfterIsFromOneToFiveSeconds(t *testing.T) {
 			t.Errorf("%s: expected 429 with %s, actual %d with %s", delay, expected, statusCode, actual)
 		}
 	}
+}
+
+// stalledWriter blocks in its first Write of more than a gzip header, until resume is closed.
+type stalledWriter struct {
+	http.ResponseWriter
+	reportStall func()
+	resume      <-chan struct{}
+}
+
+func (w stalledWriter) Write(data []byte) (int, error) {
+	if len(data) > 100 {
+		w.reportStall()
+		<-w.resume
+	}
+	return len(data), nil
+}
+
+func TestStalledGzipResponsesHoldNoCompressor(t *testing.T) {
+	const responseCount, maxBytesPerResponse = 100, 4 * responseChunkBytes
+	measureHeap := func() int64 {
+		// A sync.Pool keeps its items for one collection.
+		runtime.GC()
+		runtime.GC()
+		var statistics runtime.MemStats
+		runtime.ReadMemStats(&statistics)
+		return int64(statistics.HeapAlloc)
+	}
+	lines := make([]string, 10_000)
+	for index := range lines {
+		lines[index] = rand.Text()
+	}
+	request := httptest.NewRequest(http.MethodGet, "/", nil)
+	request.Header.Set("Accept-Encoding", "gzip")
+	var stalls, responses sync.WaitGroup
+	resume, initialBytes := make(chan struct{}), measureHeap()
+	stalls.Add(responseCount)
+	for range responseCount {
+		writer := stalledWriter{httptest.NewRecorder(), sync.OnceFunc(stalls.Done), resume}
+		responses.Go(func() { writeList(writer, request, lines, (*jsonStream).writeString) })
+	}
+	stalls.Wait()
+	if actual := (measureHeap() - initialBytes) / responseCount; actual > maxBytesPerResponse {
+		t.Errorf("expected at most %d bytes for each response, actual %d", maxBytesPerResponse, actual)
+	}
+	close(resume)
+	responses.Wait()
+}
+
+func TestGzipOutputRoundTrip(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var compressed, expected bytes.Buffer
+		output := newGzipOutput(&compressed)
+		for _, size := range rapid.SliceOfN(rapid.IntRange(0, 5*responseChunkBytes), 0, 4).Draw(t, "sizes") {
+			data := bytes.Repeat([]byte(rand.Text()), size/20+1)[:size]
+			expected.Write(data)
+			_, _ = output.Write(data)
+		}
+		output.writeTrailer()
+		reader, err := gzip.NewReader(&compressed)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if actual, err := io.ReadAll(reader); err != nil || !bytes.Equal(expected.Bytes(), actual) {
+			t.Fatalf("decoded %d of %d bytes, with error %v", len(actual), expected.Len(), err)
+		}
+	})
 }
