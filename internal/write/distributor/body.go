@@ -51,6 +51,8 @@ type pushBody struct {
 	maxBytes      int64
 	receivedBytes int64
 	segments      [][]byte
+	// memoryWaitTime is the sum of the waits for memory.
+	memoryWaitTime time.Duration
 
 	reservation *memory.Reservation
 	// shrinkTimer returns the unused part of reservation, which is all beyond usedBytes.
@@ -149,6 +151,7 @@ func (b *pushBody) reserveSegment(ctx context.Context, size int64) error {
 
 // waitForMemory returns when the reservation has totalBytes, or when b has a new permit of the overflowPool.
 func (b *pushBody) waitForMemory(ctx context.Context, totalBytes int64) error {
+	defer func(start time.Time) { b.memoryWaitTime += time.Since(start) }(time.Now())
 	ctx, cancel := context.WithTimeout(ctx, bodyMemoryTimeout)
 	defer cancel()
 	if b.receivedBytes == 0 {

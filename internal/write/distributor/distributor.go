@@ -9,7 +9,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -154,7 +156,29 @@ func (d *Distributor) Push(ctx context.Context, request Request) (push.Rejection
 	j.request.Arrival = push.NextArrival(d.config.Clock.Now())
 	ctx, cancel := context.WithTimeout(ctx, pushTimeout)
 	defer cancel()
+	if body.memoryWaitTime > 0 {
+		return d.routeWithQuorumTimeout(ctx, j, burst, pushTimeout-body.memoryWaitTime)
+	}
 	return d.routeInWindow(ctx, j, burst)
+}
+
+// routeWithQuorumTimeout is routeInWindow, but gives up after timeout if no partition of the tenant's shard is then reachable.
+// Otherwise the push keeps the deadline of ctx: under overload, a shorter one would abort pushes that are about to succeed.
+func (d *Distributor) routeWithQuorumTimeout(ctx context.Context, j *pushJob, burst admission.Burst, timeout time.Duration) (push.Rejection, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(timeout, func() {
+		_, shard := d.config.Rings.Current().GetWriteShard(j.state.id)
+		if !slices.ContainsFunc(shard, func(partition ring.Partition) bool { return d.getReachability(partition) != peer.Unreachable }) {
+			cancel(errNoQuorum)
+		}
+	})
+	defer timer.Stop()
+	rejection, err := d.routeInWindow(ctx, j, burst)
+	if errors.Is(err, context.Canceled) && errors.Is(context.Cause(ctx), errNoQuorum) {
+		err = newUnavailableError(fmt.Errorf("write not acknowledged: %w", errNoQuorum))
+	}
+	return rejection, err
 }
 
 // route processes a push here or on one of the tenant's distributors.
