@@ -10,6 +10,14 @@ success. The nodes could not read the new format, so the token stayed valid, and
 **Fix.** Before such a conversion, the command watches the controller's lease, and refuses if a node renews it. Nodes of this
 release convert the settings at their start, so a cluster that runs on an older format is an earlier release.
 
-**Tests.** `TestSettingsOfARunningEarlierReleaseAreNotConverted`.
+**Faults of that fix**, found by an independent tester (a model):
 
-**Cost.** The first change on the bucket of a stopped earlier release waits for that check.
+| Fault | Correction |
+| --- | --- |
+| The watch of 5 s ended before another node replaced a crashed controller | It lasts 15 s, as a takeover may. |
+| `repair-settings` skipped the check if the root was missing or corrupt | It also takes the format from the version marker and the pages. |
+| So did any change on `5dcd682` nodes that had written no root | Without settings, an identity without locations shows that release. |
+
+**Tests.** `TestSettingsOfARunningEarlierReleaseAreNotConverted`, and the other tests of `cmd/ringlog/admin_settings_test.go`.
+
+**Cost.** The first change on the bucket of a stopped earlier release waits 15 s for that check.

@@ -20,5 +20,6 @@ exits unless the ledgers list them. `State.Published` could not serve, since it 
 
 **Test.** `TestMoveWhoseCopyEndedBeforeAPublicationIsRefused` in `test`, the case `revocation` of `TestIncompleteMoveIsRefusedBeforeAnyNodeStarts`
 in `cmd/ringlog`, and `TestMoveAfterTheRebuildOfALostLedgerIsAccepted` in `internal/node`.
+`TestMoveWithoutAComparisonKeepsTheLastChangeOfTheSettings` is expected to fail: nothing in the copy or a data directory shows that change.
 
 **Cost.** A state file has one more optional key. The first start after a `rebind` reads the ledgers of the node's partitions.

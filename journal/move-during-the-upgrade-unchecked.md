@@ -14,4 +14,9 @@ directory, so the release that wrote it does not matter.
 **What remains.** If the former bucket cannot be read, the nodes' own check still has nothing to read in such a directory. A bucket of
 `5dcd682` records no location, so its copy is compared only if `admin rebind` is run with `--former-bucket`.
 
-**Test.** `TestIncompleteMoveIsRefusedBeforeAnyNodeStarts` in `cmd/ringlog`, which has no data directory at all.
+**Fault of that fix**, found by an independent tester (a model). Without that flag, the command bound an early copy of a `5dcd682` bucket
+without a warning, and a count was 200 with 100 of 200 lines. It took "no former location" for "no move". It now warns of such a bucket,
+and without `--force` refuses one that lacks the stop of an ingester. With the flag, it also marks the unbound former bucket, which it had skipped.
+
+**Test.** `TestIncompleteMoveIsRefusedBeforeAnyNodeStarts` in `cmd/ringlog`, which has no data directory at all, and
+`TestMoveOfTheFirstReleaseNeedsTheFormerURL`.

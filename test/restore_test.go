@@ -249,7 +249,15 @@ func TestMoveWhoseCopyEndedBeforeAPublicationIsRefused(t *testing.T) {
 		requireNoError(t, copied.Delete(t.Context(), key))
 	}
 	cluster.copyBucketObjects(t, bytes.Clone)
-	cluster.runAdmin(t, rebindArguments...).requireExit(0)
+	cluster.runAdmin(t, rebindArguments...).requireExit(0, "Marked the former bucket")
 	restartProcesses(t, cluster.Nodes...)
 	requireEqual(t, []string{"line"}, client.queryLines(`{app="a"}`))
+
+	witness.Kill()
+	witness.Argv = append(witness.Argv, "--bucket", cluster.BucketURL)
+	ctx, cancel = context.WithTimeout(t.Context(), startTimeout)
+	defer cancel()
+	if err := localcluster.StartProcesses(ctx, witness); err == nil || !strings.Contains(err.Error(), "has moved to") {
+		t.Fatalf("expected %s to refuse the former bucket, actual error %v", witness.ID, err)
+	}
 }

@@ -23,6 +23,8 @@ const (
 // errUnverifiedCopy means that the former bucket could not show that the copy is complete.
 var errUnverifiedCopy = errors.New("the copy was not compared with the former bucket")
 
+var errUnknownFormerURL = errors.New("the bucket records no former URL")
+
 // moveCheck decides whether the bucket that `admin rebind` binds is a complete copy. A node cannot: it knows only its own
 // partitions, and other nodes may have accepted pushes by the time that it starts.
 type moveCheck struct {
@@ -34,32 +36,46 @@ type moveCheck struct {
 	isForced     bool
 }
 
+// formerBucket is one name of the bucket before the move.
+type formerBucket struct {
+	*bucket.Client
+	url string
+}
+
 // run returns an error if the copy is known or likely to be incomplete. If the former bucket confirms it, run retires that bucket.
 func (m moveCheck) run(ctx context.Context) error {
 	candidates, err := m.openFormerBuckets(ctx)
-	if err != nil || len(candidates) == 0 {
-		return m.checkUnverifiedCopy(ctx, err)
+	if err != nil {
+		return m.checkUnverifiedCopy(ctx, err, "URL")
+	}
+	if len(candidates) == 0 {
+		return m.checkWithoutFormerLocation(ctx)
 	}
 	var causes []error
 	for _, former := range candidates {
-		err := m.compareAndRetire(ctx, former)
-		if errors.Is(err, identity.ErrIncompleteCopy) {
+		err := m.compareWithFormer(ctx, former.Client)
+		switch {
+		case err == nil:
+			return m.retireFormer(ctx, former)
+		case errors.Is(err, errClusterRunning):
+			return fmt.Errorf("nodes run on the former bucket %s, so nothing was changed; stop them, copy the objects again, and repeat "+
+				"this command; to use a copy beside the original, run `ringlog admin restore` on it", former.url)
+		case errors.Is(err, identity.ErrIncompleteCopy):
 			return fmt.Errorf("%w; stop all nodes, copy the objects again, and repeat this command; if the former bucket is itself "+
 				"damaged or outdated, pass --former-bucket %s", err, noFormerBucket)
-		}
-		if !errors.Is(err, errUnverifiedCopy) || m.formerConfig.URL != "" {
-			return err
+		case !errors.Is(err, errUnverifiedCopy) || m.formerConfig.URL != "":
+			return fmt.Errorf("%w; to bind the copy without a comparison, pass --former-bucket %s", err, noFormerBucket)
 		}
 		causes = append(causes, err)
 	}
-	return m.checkUnverifiedCopy(ctx, errors.Join(causes...))
+	return m.checkUnverifiedCopy(ctx, errors.Join(causes...), "'"+candidates[0].url+"'")
 }
 
 // openFormerBuckets returns a client for each name of the former bucket, and none if no move is known.
-func (m moveCheck) openFormerBuckets(ctx context.Context) ([]*bucket.Client, error) {
+func (m moveCheck) openFormerBuckets(ctx context.Context) ([]formerBucket, error) {
 	if m.formerConfig.URL != "" && m.formerConfig.URL != noFormerBucket {
 		former, err := bucket.Open(m.formerConfig)
-		return []*bucket.Client{former}, err
+		return []formerBucket{{former, m.formerConfig.URL}}, err
 	}
 	locations, err := identity.FindFormerLocations(ctx, m.store)
 	if err != nil || len(locations) == 0 {
@@ -68,17 +84,48 @@ func (m moveCheck) openFormerBuckets(ctx context.Context) ([]*bucket.Client, err
 	if m.formerConfig.URL == noFormerBucket {
 		return nil, errUnverifiedCopy
 	}
-	candidates := make([]*bucket.Client, len(locations))
+	candidates := make([]formerBucket, len(locations))
 	for index, location := range locations {
-		if candidates[index], err = m.store.OpenLocation(location, m.formerConfig.CredentialsFile); err != nil {
+		candidates[index].url = location.String()
+		if candidates[index].Client, err = m.store.OpenLocation(location, m.formerConfig.CredentialsFile); err != nil {
 			return nil, err
 		}
 	}
 	return candidates, nil
 }
 
-// compareAndRetire returns errUnverifiedCopy if former does not answer, or no longer has the cluster.
-func (m moveCheck) compareAndRetire(ctx context.Context, former *bucket.Client) error {
+// checkWithoutFormerLocation handles an identity that is missing, unbound, or bound to m.store, as after an earlier rebind.
+func (m moveCheck) checkWithoutFormerLocation(ctx context.Context) error {
+	if m.formerConfig.URL == noFormerBucket {
+		return nil
+	}
+	if m.formerConfig.CredentialsFile != "" {
+		return fmt.Errorf("%w, for example because this command has bound it before; with --former-bucket-credentials-file, "+
+			"also pass --former-bucket URL", errUnknownFormerURL)
+	}
+	isUnbound, err := identity.IsUnbound(ctx, m.store)
+	if err != nil {
+		return err
+	}
+	if isUnbound {
+		return m.checkUnverifiedCopy(ctx, fmt.Errorf("%w: %w", errUnverifiedCopy, errUnknownFormerURL), "URL")
+	}
+	storedID, err := identity.ReadID(ctx, m.store)
+	if err != nil {
+		return err
+	}
+	reason := "The cluster is already bound to this bucket"
+	if storedID == "" {
+		reason = "Warning: the bucket has lost the record of its URL"
+	}
+	m.command.PrintErrf("%s, so nothing is compared. If it is a copy on which no node has started, repeat this command with "+
+		"--former-bucket URL.\n", reason)
+	return nil
+}
+
+// compareWithFormer returns errUnverifiedCopy if former does not answer, or no longer has the cluster, and errClusterRunning if
+// nodes use it. m.isForced covers only the nodes of m.store.
+func (m moveCheck) compareWithFormer(ctx context.Context, former *bucket.Client) error {
 	readCtx, cancel := context.WithTimeout(ctx, formerBucketTimeout)
 	defer cancel()
 	var formerID string
@@ -101,19 +148,39 @@ func (m moveCheck) compareAndRetire(ctx context.Context, former *bucket.Client) 
 	if err != nil {
 		return err
 	}
+	// A replica of a running cluster's bucket also passes the comparison.
+	if checkStopsRecorded(ctx, former) != nil {
+		m.command.PrintErrln("The former bucket does not record the stop of every ingester.")
+		if err := checkLeaseUnchanged(m.command, former, leaseTakeoverTimeout); err != nil {
+			return err
+		}
+	}
+	// A node may have started meanwhile.
+	return identity.CompareRing(ctx, former, m.store)
+}
+
+// retireFormer precedes the binding, so that an interrupted command can be repeated with the same flags.
+func (m moveCheck) retireFormer(ctx context.Context, former formerBucket) error {
 	target, err := m.store.ReadLocation(ctx)
 	if err != nil {
 		return err
 	}
-	if err := identity.MarkMoved(ctx, former, target); err != nil {
-		m.command.PrintErrf("The former bucket could not be marked as moved: %v. Change --bucket on every node before you start any.\n", err)
+	if err := m.store.WithProbe(ctx, func(string) {}); err != nil {
+		return fmt.Errorf("a test write to %s failed, so neither bucket was changed: %w", target, err)
 	}
+	if err := identity.MarkMoved(ctx, former, target); err != nil {
+		m.command.PrintErrf("Warning: the former bucket could not be marked as moved: %v. Repeat this command with --former-bucket '%s' "+
+			"before any node starts, or change --bucket on every node before you start any.\n", err, former.url)
+		return nil
+	}
+	m.command.PrintErrf("Marked the former bucket %s as moved: no node starts on it until `ringlog admin rebind` runs there.\n", former.url)
 	return nil
 }
 
-// checkUnverifiedCopy returns cause unless that is errUnverifiedCopy. If the former bucket has rejected the request, other
-// credentials may allow the comparison, so a copy that looks early is refused. If it is gone, no better copy can be made.
-func (m moveCheck) checkUnverifiedCopy(ctx context.Context, cause error) error {
+// checkUnverifiedCopy returns cause unless that is errUnverifiedCopy. If the former bucket has rejected the request or its URL is
+// unknown, a flag may allow the comparison, so a copy that looks early is refused. If it is gone, no better copy can be made.
+// formerURL is the value of --former-bucket that the warning suggests.
+func (m moveCheck) checkUnverifiedCopy(ctx context.Context, cause error, formerURL string) error {
 	if !errors.Is(cause, errUnverifiedCopy) {
 		return cause
 	}
@@ -122,9 +189,14 @@ func (m moveCheck) checkUnverifiedCopy(ctx context.Context, cause error) error {
 			return fmt.Errorf("%w, and %w; pass --former-bucket-credentials-file to compare them, or --force if the copy "+
 				"was finished after all nodes had exited", err, cause)
 		}
+		if errors.Is(cause, errUnknownFormerURL) && !m.isForced {
+			return fmt.Errorf("%w, and %w; pass --former-bucket URL to compare them, or --former-bucket %s if the bucket has not "+
+				"moved, or the former one is gone", err, cause, noFormerBucket)
+		}
 		m.command.PrintErrf("Warning: %v.\n", err)
 	}
-	m.command.PrintErrf("Warning: %v. Keep agents away until every node is ready, and change --bucket on every node before you start any.\n", cause)
+	m.command.PrintErrf("Warning: %v. To compare them, repeat this command with --former-bucket %s before any node starts. Otherwise keep "+
+		"agents away until every node is ready, and change --bucket on every node before you start any.\n", cause, formerURL)
 	return nil
 }
 

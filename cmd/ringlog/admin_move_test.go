@@ -1,17 +1,23 @@
 package main
 
 import (
+	"context"
+	"crypto/rand"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"ringlog/internal/bench/objstore"
 	"ringlog/internal/bucket"
+	"ringlog/internal/bucket/buckettest"
 	"ringlog/internal/bucket/identity"
 	"ringlog/internal/catalog"
 	"ringlog/internal/knownbug"
@@ -20,6 +26,7 @@ import (
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/ringtest"
 	"ringlog/internal/tenant"
+	"ringlog/internal/wait"
 )
 
 func requireErrorIs(t *testing.T, actual, expected error) {
@@ -80,11 +87,62 @@ func (m testMove) copyObjects(prefix string) (keys []string) {
 }
 
 func (b servedBucket) runRebind(t *testing.T, arguments ...string) error {
+	return b.runAdmin(t, io.Discard, append([]string{"rebind", "--force"}, arguments...)...)
+}
+
+func (b servedBucket) runAdmin(t *testing.T, errorOutput io.Writer, arguments ...string) error {
 	command := newAdminCommand()
 	command.SetOut(io.Discard)
-	command.SetErr(io.Discard)
-	command.SetArgs(append([]string{"rebind", "--force", "--bucket", b.config.URL, "--bucket-credentials-file", b.config.CredentialsFile}, arguments...))
+	command.SetErr(errorOutput)
+	command.SetArgs(append(arguments, "--bucket", b.config.URL, "--bucket-credentials-file", b.config.CredentialsFile))
 	return command.ExecuteContext(t.Context())
+}
+
+func requireErrorContains(t *testing.T, actual error, expected string) {
+	t.Helper()
+	if actual == nil || !strings.Contains(actual.Error(), expected) {
+		t.Fatalf("expected an error with %q, actual %v", expected, actual)
+	}
+}
+
+// outputCallback is an io.Writer that passes each message to itself.
+type outputCallback func(message string)
+
+func (c outputCallback) Write(data []byte) (int, error) {
+	c(string(data))
+	return len(data), nil
+}
+
+// startLeaseRenewal writes the lease as a running controller does, until the test ends.
+func startLeaseRenewal(t *testing.T, store bucket.Bucket) {
+	var renewal sync.WaitGroup
+	t.Cleanup(renewal.Wait)
+	renewal.Go(func() {
+		for wait.Sleep(t.Context(), 50*time.Millisecond) {
+			// A canceled request could outlast the server. The next renewal repeats a failed one.
+			_ = store.Put(context.WithoutCancel(t.Context()), ring.LeaseKey, []byte(rand.Text()))
+		}
+	})
+}
+
+// registerNodes writes a ring of three nodes that have recorded no stop.
+func registerNodes(t *testing.T, store bucket.Bucket) (starts []ring.Start, clusterID string) {
+	nodes := ringtest.NewNodes(3)
+	for _, node := range nodes {
+		start := ring.Start{Node: node, Token: string(node.ID)}
+		_, err := ring.Register(t.Context(), store, start)
+		requireErrorIs(t, err, nil)
+		starts = append(starts, start)
+	}
+	written := ringtest.NewRing(t, nodes)
+	_, err := ring.Write(t.Context(), store, ring.Stored{}, written)
+	requireErrorIs(t, err, nil)
+	return starts, written.ClusterID
+}
+
+// writeUnboundIdentity writes the identity of the first release.
+func writeUnboundIdentity(t *testing.T, store bucket.Bucket, clusterID string) {
+	requireErrorIs(t, store.Put(t.Context(), "cluster/id.json", fmt.Appendf(nil, `{"format":1,"id":%q}`, clusterID)), nil)
 }
 
 // loadIdentity performs the step by which each node accepts or refuses the bucket.
@@ -156,16 +214,7 @@ func TestMoveIsComparedWithAFormerBucketThatHasOtherCredentials(t *testing.T) {
 func TestMoveWithoutAccessToTheFormerBucketNeedsTheStopOfEachIngester(t *testing.T) {
 	m, ctx := newTestMove(t), t.Context()
 	m.target = startBucket(t, filepath.Join(t.TempDir(), "credentials"))
-	var starts []ring.Start
-	nodes := ringtest.NewNodes(3)
-	for _, node := range nodes {
-		start := ring.Start{Node: node, Token: string(node.ID)}
-		_, err := ring.Register(ctx, m.former.Client, start)
-		requireErrorIs(t, err, nil)
-		starts = append(starts, start)
-	}
-	_, err := ring.Write(ctx, m.former.Client, ring.Stored{}, ringtest.NewRing(t, nodes))
-	requireErrorIs(t, err, nil)
+	starts, _ := registerNodes(t, m.former.Client)
 	m.copyObjects("")
 	check := moveCheck{command: newAdminCommand(), store: m.target.Client, clusterID: m.clusterID}
 	check.command.SetErr(io.Discard)
@@ -213,4 +262,129 @@ func TestFormerBucketIsRefusedAfterAMoveWithoutAccessToIt(t *testing.T) {
 		requireErrorIs(t, err, bucket.ErrUnsafe)
 		return nil
 	})
+}
+
+func TestForcedMoveDoesNotRetireABucketWithRunningNodes(t *testing.T) {
+	m := newTestMove(t)
+	_, clusterID := registerNodes(t, m.former.Client)
+	requireErrorIs(t, identity.Rebind(t.Context(), m.former.Client, clusterID), nil)
+	m.copyObjects("")
+	// The copy is current during the comparison, as a replica is.
+	err := m.target.runAdmin(t, outputCallback(func(message string) {
+		if strings.Contains(message, "that no node uses the bucket") {
+			startLeaseRenewal(t, m.former.Client)
+		}
+	}), "rebind", "--force")
+	requireErrorContains(t, err, "nodes run on the former bucket")
+	requireErrorIs(t, m.former.loadIdentity(t), nil)
+	requireErrorIs(t, m.target.loadIdentity(t), bucket.ErrUnsafe)
+}
+
+// startProxy returns the bucket b at another URL. Its requests first pass intercept, which returns a status code, or 0 to forward them.
+func (b servedBucket) startProxy(t *testing.T, intercept func(*http.Request) int) servedBucket {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if statusCode := intercept(request); statusCode != 0 {
+			writer.WriteHeader(statusCode)
+			return
+		}
+		b.server.Config.Handler.ServeHTTP(writer, request)
+	}))
+	t.Cleanup(server.Close)
+	proxied := b
+	proxied.config.URL = bucket.FormatURL("logs", server.URL)
+	return proxied
+}
+
+func TestMoveIsRefusedIfANodeStartsDuringTheComparison(t *testing.T) {
+	m := newTestMove(t)
+	m.copyObjects("")
+	target := m.target.startProxy(t, func(request *http.Request) int {
+		if request.URL.Query().Get("prefix") == "tenants/" {
+			if _, err := ring.Register(t.Context(), m.former.Client, ring.Start{Node: ringtest.NewNodes(1)[0], Token: rand.Text()}); err != nil {
+				t.Error(err)
+			}
+		}
+		return 0
+	})
+	requireErrorIs(t, target.runRebind(t), identity.ErrIncompleteCopy)
+	requireErrorIs(t, m.former.loadIdentity(t), nil)
+}
+
+func TestMoveToAReadOnlyBucketDoesNotRetireTheFormerOne(t *testing.T) {
+	m := newTestMove(t)
+	m.copyObjects("")
+	target := m.target.startProxy(t, func(request *http.Request) int {
+		if request.Method == http.MethodPut {
+			return http.StatusForbidden
+		}
+		return 0
+	})
+	requireErrorContains(t, target.runRebind(t), "neither bucket was changed")
+	requireErrorIs(t, m.former.loadIdentity(t), nil)
+}
+
+func TestRepeatedRebindDoesNotIgnoreTheFormerCredentials(t *testing.T) {
+	m := newTestMove(t)
+	m.target = startBucket(t, filepath.Join(t.TempDir(), "credentials"))
+	m.copyObjects("")
+	requireErrorIs(t, m.former.Put(t.Context(), "level0/1/object", []byte("lines")), nil)
+	var output strings.Builder
+	requireErrorIs(t, m.target.runAdmin(t, &output, "rebind", "--force"), nil)
+	if expected := "--former-bucket '" + m.former.config.URL + "'"; !strings.Contains(output.String(), expected) {
+		t.Errorf("expected a warning with %s, actual output %q", expected, &output)
+	}
+	credentialsFlag := "--former-bucket-credentials-file=" + m.former.config.CredentialsFile
+	requireErrorContains(t, m.target.runRebind(t, credentialsFlag), "also pass --former-bucket URL")
+	requireErrorIs(t, m.target.runRebind(t, credentialsFlag, "--former-bucket", m.former.config.URL), identity.ErrIncompleteCopy)
+}
+
+func TestMoveOfTheFirstReleaseNeedsTheFormerURL(t *testing.T) {
+	m, ctx := newTestMove(t), t.Context()
+	starts, clusterID := registerNodes(t, m.former.Client)
+	writeUnboundIdentity(t, m.former.Client, clusterID)
+	m.copyObjects("")
+	for _, start := range starts {
+		requireErrorIs(t, ring.WriteStop(ctx, m.former.Client, start, ring.Stop{}), nil)
+	}
+	var output strings.Builder
+	check := moveCheck{command: newAdminCommand(), store: m.target.Client, clusterID: clusterID}
+	check.command.SetErr(&output)
+	requireErrorContains(t, check.run(ctx), "pass --former-bucket URL")
+	requireErrorIs(t, m.target.runRebind(t, "--former-bucket", m.former.config.URL), identity.ErrIncompleteCopy)
+
+	m.copyObjects("")
+	requireErrorIs(t, check.run(ctx), nil)
+	if !strings.Contains(output.String(), "Warning: the copy was not compared") {
+		t.Errorf("expected a warning, actual output %q", &output)
+	}
+	requireErrorIs(t, m.target.runRebind(t, "--former-bucket", m.former.config.URL), nil)
+	requireErrorIs(t, m.former.loadIdentity(t), bucket.ErrUnsafe)
+	m.copyObjects("cluster/moved-")
+	requireErrorIs(t, m.target.loadIdentity(t), nil)
+	requireErrorIs(t, m.former.runRebind(t), nil)
+	requireErrorIs(t, m.former.loadIdentity(t), nil)
+}
+
+func TestCommandsRefuseTheFormerBucketAfterAMove(t *testing.T) {
+	m, ctx := newTestMove(t), t.Context()
+	cluster, err := identity.Load(ctx, m.former.Client, "")
+	requireErrorIs(t, err, nil)
+	token, _, err := tenant.NewRegistry(m.former.Client).CreateToken(ctx, "acme", []tenant.Scope{tenant.ScopeRead}, "")
+	requireErrorIs(t, err, nil)
+	m.copyObjects("")
+	requireErrorIs(t, m.target.runRebind(t), nil)
+	requireErrorContains(t, m.former.runAdmin(t, io.Discard, "token", "revoke", token.ID), "has moved")
+	requireErrorContains(t, cluster.Verify(ctx, m.former.Client), "has moved")
+	requireErrorIs(t, m.target.runAdmin(t, io.Discard, "token", "list"), nil)
+
+	requireErrorIs(t, m.target.Put(ctx, "cluster/id.json", []byte("corrupt")), nil)
+	requireErrorIs(t, m.target.runAdmin(t, io.Discard, "token", "list"), nil)
+}
+
+func TestComparisonIgnoresDirectoryMarkers(t *testing.T) {
+	former := buckettest.NewMemory()
+	for _, key := range []string{"ring/", "tenants/acme/"} {
+		requireErrorIs(t, former.Put(t.Context(), key, nil), nil)
+	}
+	requireErrorIs(t, identity.CompareCopy(t.Context(), former, buckettest.NewMemory()), nil)
 }

@@ -166,7 +166,7 @@ func newRebindCommand(f *adminFlags) *cobra.Command {
 			"Use it after the bucket has moved, if an object under cluster/ is lost, or to replace the authority.\n" +
 			"Stop all nodes first: a node that starts afterwards cannot talk to one that started before.\n" +
 			"The command first watches the bucket for 15 s, and refuses one on which a node runs.\n" +
-			"After a move, it refuses a copy that differs from the former bucket, and then makes nodes refuse the former one.",
+			"After a move, it refuses if the copy differs from the former bucket or nodes run there, and then makes nodes refuse the former one.",
 		Example: "  ringlog admin rebind --bucket 's3://logs?endpoint=https://new-store.example.com'",
 		Args:    cobra.NoArgs,
 		RunE: f.runWithBucket(func(command *cobra.Command, store *bucket.Client) error {
@@ -195,7 +195,7 @@ func newRebindCommand(f *adminFlags) *cobra.Command {
 		}),
 	}
 	f.addBucketFlags(command)
-	command.Flags().BoolVar(&isForced, "force", false, "do not check that all nodes are stopped")
+	command.Flags().BoolVar(&isForced, "force", false, "do not check that the nodes of this bucket are stopped")
 	command.Flags().StringVar(&formerConfig.URL, "former-bucket", "", "`URL` of the bucket before the move, or 'none' to compare nothing (default: the URL that the copy records)")
 	command.Flags().StringVar(&formerConfig.CredentialsFile, "former-bucket-credentials-file", "", "credentials `file` of the former bucket (default: the credentials of --bucket)")
 	command.Flags().StringVar(&fallbackClusterID, "cluster-id", "", "`ID` that the nodes' logs name, if no object of the bucket records it")

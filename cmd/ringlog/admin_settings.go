@@ -9,6 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"ringlog/internal/admin"
+	"ringlog/internal/bucket"
+	"ringlog/internal/bucket/identity"
 	"ringlog/internal/tenant"
 	"ringlog/internal/wait"
 )
@@ -33,17 +35,28 @@ func (f *adminFlags) runWithRegistry(run func(*cobra.Command, settingsRegistry, 
 		if err != nil {
 			return err
 		}
-		registry := tenant.NewRegistry(store)
-		registry.CheckConversion = func() error {
-			err := checkLeaseUnchanged(command, store, leaseRenewalTimeout)
-			if errors.Is(err, errClusterRunning) {
-				return errors.New("nodes of an earlier release run on this bucket, and could not read the change; " +
-					"nothing was changed: use that release's command, or upgrade the cluster first")
-			}
+		if err := identity.CheckNotMoved(command.Context(), store); err != nil {
 			return err
 		}
+		registry := tenant.NewRegistry(store)
+		registry.CheckConversion = func(storedFormat int) error { return checkEarlierReleaseStopped(command, store, storedFormat) }
 		return run(command, registry, arguments)
 	})
+}
+
+// checkEarlierReleaseStopped implements tenant.Registry.CheckConversion. Only the first release runs without settings.
+func checkEarlierReleaseStopped(command *cobra.Command, store bucket.Bucket, storedFormat int) error {
+	if storedFormat == 0 {
+		if isUnbound, err := identity.IsUnbound(command.Context(), store); err != nil || !isUnbound {
+			return err
+		}
+	}
+	err := checkLeaseUnchanged(command, store, leaseTakeoverTimeout)
+	if errors.Is(err, errClusterRunning) {
+		return errors.New("nodes of an earlier release run on this bucket, and could not read the change; " +
+			"nothing was changed: use that release's command, or upgrade the cluster first")
+	}
+	return err
 }
 
 // reportChange prints message once the nodes have applied a change. With --bucket, they learn of it only by polling.

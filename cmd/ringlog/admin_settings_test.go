@@ -2,59 +2,79 @@ package main
 
 import (
 	"bytes"
-	"context"
-	"crypto/rand"
 	"io"
 	"io/fs"
 	"os"
-	"strings"
-	"sync"
+	"path/filepath"
+	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
-	"ringlog/internal/bucket"
+	"ringlog/internal/bucket/buckettest"
+	"ringlog/internal/bucket/identity"
 	"ringlog/internal/ring"
-	"ringlog/internal/wait"
+	"ringlog/internal/ring/controller"
 )
 
-func TestSettingsOfARunningEarlierReleaseAreNotConverted(t *testing.T) {
-	const rootKey = "settings/root.json"
-	store, endpoints, credentialsFile := startTestBucket(t, 1)
-	files := os.DirFS("../../internal/tenant/testdata/v2")
+const settingsRootKey = "settings/root.json"
+
+// startBucketWithSettings serves the golden settings of version, such as "v2", except for omittedKeys.
+func startBucketWithSettings(t *testing.T, version string, omittedKeys ...string) servedBucket {
+	store := startBucket(t, filepath.Join(t.TempDir(), "credentials"))
+	files := os.DirFS("../../internal/tenant/testdata/" + version)
 	keys, _ := fs.Glob(files, "*/*") // The pattern is valid.
 	for _, key := range keys {
 		content, err := fs.ReadFile(files, key)
-		if err == nil {
-			err = store.Put(t.Context(), key, content)
-		}
-		if err != nil {
-			t.Fatal(err)
+		requireErrorIs(t, err, nil)
+		if !slices.Contains(omittedKeys, key) {
+			requireErrorIs(t, store.Put(t.Context(), key, content), nil)
 		}
 	}
-	ctx, stopCluster := context.WithCancel(t.Context())
-	var renewal sync.WaitGroup
-	defer renewal.Wait()
-	defer stopCluster()
-	renewal.Go(func() {
-		for wait.Sleep(ctx, 50*time.Millisecond) {
-			_ = store.Put(ctx, ring.LeaseKey, []byte(rand.Text())) // The next renewal repeats a failed one.
-		}
-	})
-	runTokenCommand := func(arguments ...string) error {
-		command := newAdminCommand()
-		command.SetOut(io.Discard)
+	return store
+}
+
+func TestSettingsOfARunningEarlierReleaseAreNotConverted(t *testing.T) {
+	store := startBucketWithSettings(t, "v2")
+	expected, _, err := store.Get(t.Context(), settingsRootKey, "")
+	requireErrorIs(t, err, nil)
+	startLeaseRenewal(t, store.Client)
+	requireErrorIs(t, store.runAdmin(t, io.Discard, "token", "list"), nil)
+	requireErrorContains(t, store.runAdmin(t, io.Discard, "token", "revoke", "0123456789abcdef"), "earlier release")
+	if actual, _, err := store.Get(t.Context(), settingsRootKey, ""); err != nil || !bytes.Equal(actual, expected) {
+		t.Errorf("object %s has changed, or the read failed: %v", settingsRootKey, err)
+	}
+}
+
+func TestRepairDoesNotConvertTheSettingsOfARunningEarlierRelease(t *testing.T) {
+	for _, omittedKeys := range [][]string{{settingsRootKey}, {settingsRootKey, "cluster/settings-version.json"}} {
+		store := startBucketWithSettings(t, "v2", omittedKeys...)
+		startLeaseRenewal(t, store.Client)
+		requireErrorContains(t, store.runAdmin(t, io.Discard, "repair-settings", "--confirm"), "earlier release")
+	}
+}
+
+func TestRunningFirstReleaseGetsNoSettingsOfANewerFormat(t *testing.T) {
+	store := startBucket(t, filepath.Join(t.TempDir(), "credentials"))
+	writeUnboundIdentity(t, store.Client, "ID")
+	startLeaseRenewal(t, store.Client)
+	requireErrorContains(t, store.runAdmin(t, io.Discard, "token", "create", "--scope", "operator"), "earlier release")
+
+	requireErrorIs(t, identity.Rebind(t.Context(), store.Client, "ID"), nil)
+	requireErrorIs(t, store.runAdmin(t, io.Discard, "token", "create", "--scope", "operator"), nil)
+}
+
+func TestEarlierReleaseIsDetectedDuringATakeoverOfTheController(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, command := buckettest.NewMemory(), newAdminCommand()
+		command.SetContext(t.Context())
 		command.SetErr(io.Discard)
-		command.SetArgs(append(append([]string{"token"}, arguments...), "--bucket", bucket.FormatURL("logs", endpoints...), "--bucket-credentials-file", credentialsFile))
-		return command.ExecuteContext(t.Context())
-	}
-	if err := runTokenCommand("list"); err != nil {
-		t.Errorf("token list returned %v", err)
-	}
-	if err := runTokenCommand("revoke", "0123456789abcdef"); err == nil || !strings.Contains(err.Error(), "earlier release") {
-		t.Errorf("token revoke returned %v, expected a refusal", err)
-	}
-	expected, _ := fs.ReadFile(files, rootKey)
-	if actual, _, err := store.Get(t.Context(), rootKey, ""); err != nil || !bytes.Equal(actual, expected) {
-		t.Errorf("object %s has changed, or the read failed: %v", rootKey, err)
-	}
+		takeover := time.AfterFunc(controller.LeaseDuration+controller.LeaseCheckInterval, func() {
+			if err := store.Put(t.Context(), ring.LeaseKey, []byte("successor")); err != nil {
+				t.Error(err)
+			}
+		})
+		defer takeover.Stop()
+		requireErrorContains(t, checkEarlierReleaseStopped(command, store, 2), "earlier release")
+	})
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/http/httptest"
 	"path/filepath"
@@ -20,6 +21,7 @@ import (
 	"ringlog/internal/model"
 	"ringlog/internal/replica"
 	"ringlog/internal/ring"
+	"ringlog/internal/tenant"
 	"ringlog/internal/vfs"
 	"ringlog/internal/wait/waittest"
 	"ringlog/internal/write/ingester"
@@ -126,4 +128,31 @@ func TestMoveAfterTheRebuildOfALostLedgerIsAccepted(t *testing.T) {
 
 	requireNoError(t, errors.Join(store.Delete(ctx, "ledgers/1"), store.Delete(ctx, "versions/ledgers/1"), ledgers.RebuildLedger(ctx, 1)))
 	requireNoError(t, checkMove())
+}
+
+func TestMoveWithoutAComparisonKeepsTheLastChangeOfTheSettings(t *testing.T) {
+	ctx, directory := t.Context(), t.TempDir()
+	original, moved := startBucket(t), startBucket(t)
+	clusterID := requireResult(identity.Load(ctx, original.Client, "")).ID
+	registry := tenant.NewRegistry(original.Client)
+	token, _, err := registry.CreateToken(ctx, "acme", []tenant.Scope{tenant.ScopeRead}, "")
+	requireNoError(t, err)
+	requireNoError(t, runUntilAccepted(t, original, directory))
+	requireNoError(t, original.List(ctx, "", func(info bucket.ObjectInfo) error {
+		data, _, err := original.Get(ctx, info.Key, "")
+		if errors.Is(err, bucket.ErrNotFound) {
+			return nil // A request of the stopped node has deleted its probe.
+		}
+		return errors.Join(err, moved.Put(ctx, info.Key, data))
+	}))
+	// No data directory records this change, as with one in the last second before the stop.
+	requireNoError(t, registry.RevokeToken(ctx, token.ID))
+	requireNoError(t, identity.Rebind(ctx, moved.Client, clusterID))
+
+	knownbug.Expect(t, "Only some nodes refuse a copy that rebind could not compare", func() error {
+		if runUntilAccepted(t, moved, directory) == nil && len(requireResult(tenant.NewRegistry(moved.Client).ListTokens(ctx))) > 0 {
+			return fmt.Errorf("the node accepted a bucket that has the revoked token %s", token.ID)
+		}
+		return nil
+	})
 }

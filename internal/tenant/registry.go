@@ -31,8 +31,8 @@ var errSuperseded = errors.New("the settings changed during the read")
 // root counts as empty settings only if none of these, and no page, shows that one existed.
 type Registry struct {
 	// CheckConversion, unless it is nil, may refuse a change that would convert settings of an earlier release, whose nodes could
-	// not read the result.
-	CheckConversion func() error
+	// not read the result. storedFormat is 0 if no object shows the format.
+	CheckConversion func(storedFormat int) error
 
 	bucket bucket.Bucket
 	root   document.Document[root]

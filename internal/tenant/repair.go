@@ -53,7 +53,12 @@ func (r *Registry) RepairSettings(ctx context.Context, isConfirmed bool) error {
 			return err
 		}
 	}
-	if err := r.checkConversion(stored.Value); err != nil {
+	// The root may be missing, corrupt, or from before the upgrade.
+	storedFormat := max(stored.Value.Format, marker.Format)
+	for _, remaining := range t.pages {
+		storedFormat = max(storedFormat, remaining.Format)
+	}
+	if err := r.checkConversion(storedFormat); err != nil {
 		return err
 	}
 	return r.commitRepair(ctx, t, stored.ETag, version)

@@ -82,7 +82,7 @@ func (r *Registry) update(ctx context.Context, modify func(*transaction) error) 
 		if err := r.Refresh(ctx); err != nil {
 			return err
 		}
-		if err := r.checkConversion(r.content.Load().root.Value); err != nil {
+		if err := r.checkConversion(r.content.Load().root.Value.Format); err != nil {
 			return err
 		}
 		committed, err := r.root.Update(ctx, r.content.Load().root, runAttempt)
@@ -98,11 +98,11 @@ func (r *Registry) update(ctx context.Context, modify func(*transaction) error) 
 	}
 }
 
-func (r *Registry) checkConversion(stored root) error {
-	if r.CheckConversion == nil || stored.Format == 0 || stored.Format >= formatVersion {
+func (r *Registry) checkConversion(storedFormat int) error {
+	if r.CheckConversion == nil || storedFormat >= formatVersion {
 		return nil
 	}
-	return r.CheckConversion()
+	return r.CheckConversion(storedFormat)
 }
 
 // uploadPages stores the edited pages of t, and makes t.root.Value the next root, which refers to them.

@@ -74,7 +74,7 @@ func Read(ctx context.Context, store *bucket.Client) (Identity, error) {
 	return Identity{ID: stored.Value.ID, Authority: authority}, err
 }
 
-// Verify returns document.ErrDamaged unless the bucket holds the objects of i.
+// Verify returns document.ErrDamaged unless the bucket holds the objects of i, and bucket.ErrUnsafe if it is marked as moved.
 func (i Identity) Verify(ctx context.Context, store bucket.Bucket) error {
 	stored, err := newIDDocument(store).Read(ctx, idSnapshot{})
 	if err != nil {
@@ -83,8 +83,10 @@ func (i Identity) Verify(ctx context.Context, store bucket.Bucket) error {
 	if stored.Value.ID != i.ID || stored.Value.AuthorityFingerprint != i.Authority.getFingerprint() {
 		return document.NewDamageError(idKey, "is missing, or is not that of the running cluster %s; %s", i.GetRPCName(), repairAdvice)
 	}
-	_, err = readAuthority(ctx, store, stored.Value)
-	return err
+	if _, err = readAuthority(ctx, store, stored.Value); err != nil {
+		return err
+	}
+	return checkNotMoved(ctx, store, stored.Value)
 }
 
 // ReadID returns the cluster ID, or "" if its object is missing.
@@ -173,6 +175,8 @@ func bindFirstLocation(ctx context.Context, store *bucket.Client, unbound idSnap
 	id := unbound.Value.ID
 	if !unbound.Exists() {
 		id = rand.Text()
+	} else if err := checkNotMoved(ctx, store, unbound.Value); err != nil {
+		return unbound, err
 	}
 	binding, err := prepareBinding(ctx, store, id, 1)
 	if err != nil {

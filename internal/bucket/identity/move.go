@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/maphash"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -13,8 +14,8 @@ import (
 )
 
 const (
-	// moveMarkerPrefix is followed by the fingerprint of the authority that a move has retired. A marker that is
-	// replicated to the new bucket has no effect there, and neither has one that precedes a Rebind.
+	// moveMarkerPrefix is followed by the fingerprint of the authority that a move has retired, which is empty in an unbound
+	// identity. A marker that is replicated to the new bucket has no effect there, and neither has one that precedes a Rebind.
 	moveMarkerPrefix = "cluster/moved-"
 
 	maxConcurrentComparisons = 16
@@ -25,6 +26,12 @@ var ErrIncompleteCopy = errors.New("the copy differs from the former bucket")
 
 // immutablePrefixes hold objects whose keys determine their content.
 var immutablePrefixes = []string{"level0/", "tenants/"}
+
+// IsUnbound reports whether store has the identity of the first release, which records no location.
+func IsUnbound(ctx context.Context, store bucket.Bucket) (bool, error) {
+	stored, err := newIDDocument(store).Read(ctx, idSnapshot{})
+	return stored.Exists() && !stored.Value.isBound() && !stored.Value.isRestoring(), err
+}
 
 // FindFormerLocations returns the locations to which the identity in store is bound, the latest first. The result is empty
 // if they name store itself, or if the identity is missing or unbound.
@@ -60,6 +67,16 @@ func CompareCopy(ctx context.Context, former, target bucket.Bucket) error {
 	return nil
 }
 
+// CompareRing is CompareCopy for the objects under ring/, which each start of a node changes first.
+func CompareRing(ctx context.Context, former, target bucket.Bucket) error {
+	return compareContents(ctx, former, target, "ring/")
+}
+
+// isDirectoryMarker reports whether info is the empty object that some tools store for a directory, and others do not copy.
+func isDirectoryMarker(info bucket.ObjectInfo) bool {
+	return info.Size == 0 && strings.HasSuffix(info.Key, "/")
+}
+
 // compareListings keeps one hash for each object of target, since two stores may list keys in different orders.
 func compareListings(ctx context.Context, former, target bucket.Bucket, prefix string) error {
 	seed := maphash.MakeSeed()
@@ -74,7 +91,7 @@ func compareListings(ctx context.Context, former, target bucket.Bucket, prefix s
 		return err
 	}
 	return former.List(ctx, prefix, func(info bucket.ObjectInfo) error {
-		if !isCopied[hashObject(info)] {
+		if !isCopied[hashObject(info)] && !isDirectoryMarker(info) {
 			return fmt.Errorf("%w: object %s is missing, or does not have %d bytes", ErrIncompleteCopy, info.Key, info.Size)
 		}
 		return nil
@@ -85,7 +102,9 @@ func compareContents(ctx context.Context, former, target bucket.Bucket, prefix s
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentComparisons)
 	listErr := former.List(ctx, prefix, func(info bucket.ObjectInfo) error {
-		group.Go(func() error { return compareObject(groupCtx, former, target, info.Key) })
+		if !isDirectoryMarker(info) {
+			group.Go(func() error { return compareObject(groupCtx, former, target, info.Key) })
+		}
 		return groupCtx.Err()
 	})
 	if err := group.Wait(); err != nil {
@@ -112,10 +131,22 @@ func compareObject(ctx context.Context, former, target bucket.Bucket, key string
 // MarkMoved makes nodes refuse former until its next Rebind or Restore. Their error names target.
 func MarkMoved(ctx context.Context, former bucket.Bucket, target bucket.Location) error {
 	stored, err := newIDDocument(former).Read(ctx, idSnapshot{})
-	if err != nil || !stored.Value.isBound() {
+	if err != nil {
 		return err
 	}
 	return former.Put(ctx, moveMarkerPrefix+stored.Value.AuthorityFingerprint, []byte(target.String()))
+}
+
+// CheckNotMoved returns bucket.ErrUnsafe if MarkMoved has retired store. A missing or corrupt identity shows no move.
+func CheckNotMoved(ctx context.Context, store bucket.Bucket) error {
+	data, _, err := store.Get(ctx, idKey, "")
+	if err != nil && !errors.Is(err, bucket.ErrNotFound) {
+		return err
+	}
+	if stored, _, err := newIDDocument(store).Codec.Decode(data); err == nil && !stored.isRestoring() {
+		return checkNotMoved(ctx, store, stored)
+	}
+	return nil
 }
 
 // checkNotMoved returns bucket.ErrUnsafe if MarkMoved has retired the identity stored.
