@@ -136,3 +136,22 @@ func TestKeysOfALargeBlockAreBuiltOnceAndNotPooled(t *testing.T) {
 		t.Errorf("a pooled block retains %d bytes of keys, expected at most %d", actual, maxSmallBytes)
 	}
 }
+
+func TestMergeCountsTheKeyMemoryOfPartlySelectedBlocks(t *testing.T) {
+	const streamCount, selectedCount, valueBytes = 40, 3, 40 << 10
+	var runs []model.Run
+	for index := range streamCount {
+		runs = append(runs, newSequentialRun(newKey("a", strings.Repeat("x", valueBytes), "id", fmt.Sprintf("%02d", index)), 0, 1, 1))
+	}
+	object := writeTestObject(t, WriterOptions{BlockBytes: 8 << 20}, runs)
+	options := ScanOptions{TimeRange: model.AllTime, KeyRange: KeyRange{To: runs[selectedCount].Key}}
+	entries := Merge([]Source{object.newSource(object.index.GetBlocks(), 0)}, options)
+	defer entries.Close()
+	// Two collections empty the pools, whose buffers may have any capacity.
+	runtime.GC()
+	runtime.GC()
+	requireEqual(t, "Next", true, entries.Next())
+	if allocated := int64(cap(entries.cursors[0].block.keyBytes)); allocated > entries.GetKeyBytes() {
+		t.Errorf("the open block has %d bytes for its keys, expected at most GetKeyBytes=%d", allocated, entries.GetKeyBytes())
+	}
+}

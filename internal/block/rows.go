@@ -164,10 +164,10 @@ func (r *Rows) GetKey(stream uint32) model.StreamKey {
 		r.keyBytes = r.keyBytes[:0]
 	}
 	if r.builtKeys[stream] == nil {
-		start := len(r.keyBytes)
+		start, capacity := len(r.keyBytes), cap(r.keyBytes)
 		r.keyBytes = r.keys.appendKey(r.keyBytes, int(stream))
 		r.builtKeys[stream] = slices.Clip(r.keyBytes[start:])
-		if start < maxGrownKeyBytes && len(r.keyBytes) >= maxGrownKeyBytes {
+		if cap(r.keyBytes) > capacity && len(r.keyBytes) >= maxGrownKeyBytes {
 			if size := r.keys.sumKeyBytes(); size > cap(r.keyBytes) {
 				r.keyBytes = append(make([]byte, 0, size), r.keyBytes...)
 			}
@@ -180,11 +180,24 @@ func (r *Rows) GetKey(stream uint32) model.StreamKey {
 // buffer that it was appended to.
 func (r *Rows) buildKeys() {
 	if len(r.builtKeys) == 0 {
-		r.keyBytes = slices.Grow(r.keyBytes[:0], r.keys.sumKeyBytes())
+		r.keyBytes = slices.Grow(r.keyBytes[:0], r.sumSelectedKeyBytes())
 	}
 	for _, span := range r.Spans {
 		r.GetKey(span.Stream)
 	}
+}
+
+// sumSelectedKeyBytes returns the total length of the keys of the selected streams, or MaxBlockBytes if that is less.
+func (r *Rows) sumSelectedKeyBytes() (size int) {
+	for column := range r.keys.countColumns() {
+		codes := r.keys.getCodes(column)
+		for index, span := range r.Spans {
+			if index == 0 || span.Stream != r.Spans[index-1].Stream {
+				size += len(r.keys.cells.Get(int(codes[span.Stream])))
+			}
+		}
+	}
+	return min(size, MaxBlockBytes)
 }
 
 // getKeyMemoryBytes returns the memory of the key table and of the built keys.

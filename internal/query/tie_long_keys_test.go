@@ -6,8 +6,10 @@ import (
 	"strings"
 	"testing"
 
+	"ringlog/internal/knownbug"
 	"ringlog/internal/model"
 	"ringlog/internal/query/logs"
+	"ringlog/internal/status"
 )
 
 func newLongKey(number int) model.StreamKey {
@@ -91,5 +93,33 @@ func TestTiesWithLongKeysKeepTheirOrderAcrossKeyRanges(t *testing.T) {
 				t.Fatalf("skip=%d: entry %d is the line %s, expected %d", skip, index, entry.Line, expected)
 			}
 		}
+	}
+}
+
+// flushInterleavedTies stores 8 streams with long keys in each object. The keys of any two objects alternate, and each line is
+// the index of its stream in the order of keys.
+func (c *testCluster) flushInterleavedTies(objectCount int) {
+	for object := range objectCount {
+		var runs []model.Run
+		for number := object; number < 8*objectCount; number += objectCount {
+			runs = append(runs, model.Run{Key: newLongKey(number), Entries: []model.Entry{{Timestamp: testStart, Line: fmt.Appendf(nil, "%d", number)}}})
+		}
+		c.pushRuns(0, runs...)
+		c.flushPartition(0, 0)
+	}
+}
+
+func TestMergeOfTiesRefusesOpenBlocksBeyondItsMemory(t *testing.T) {
+	const objectCount, skip = 20, 80
+	c := newSmallCluster(t)
+	c.flushInterleavedTies(objectCount)
+	if err := c.querySkippedTie(logs.Forward, skip, skip); status.GetCode(err) != status.InvalidArgument || !strings.Contains(err.Error(), "stream labels") {
+		t.Errorf("the query returned %v, expected status 400 for its stream labels", err)
+	}
+	knownbug.Expect(t, "Paging through ties with long labels can get 400", func() error { return c.querySkippedTie(logs.Forward, skip, skip) })
+	c.publishPartition(0)
+	c.compactAll()
+	if err := c.querySkippedTie(logs.Forward, skip, skip); err != nil {
+		t.Errorf("after a compaction: %v", err)
 	}
 }

@@ -208,16 +208,27 @@ func readWindow(ctx context.Context, task *worker.Task, parameters *windowParame
 func (s *entryScan) mergeWindow(ctx context.Context, records [][]byte, from, to int) (window windowResult, err error) {
 	recordBytes := sumLengths(records)
 	err = s.task.VisitBlocksToMerge(ctx, s.options, func(options block.ScanOptions, sections [][]block.Ref) error {
-		iterator := block.Merge(s.task.NewMergeSources(ctx, sections, records), options)
-		defer iterator.Close()
-		return s.extendWindow(ctx, &window, iterator, from, to, recordBytes)
+		extended := windowResult{MatchCount: window.MatchCount, Candidates: slices.Clone(window.Candidates)}
+		err := s.extendWindow(ctx, &extended, s.task.NewMergeSources(ctx, sections, records), options, from, to, recordBytes)
+		if err == nil {
+			window = extended
+		}
+		return err
 	})
 	return window, err
 }
 
-// extendWindow continues mergeWindow with the entries of iterator, which follow those that window has counted.
-func (s *entryScan) extendWindow(ctx context.Context, window *windowResult, iterator *block.Iterator, from, to int, recordBytes int64) (err error) {
+// extendWindow continues mergeWindow with the entries of sources, which follow those that window has counted.
+func (s *entryScan) extendWindow(ctx context.Context, window *windowResult, sources []block.Source, options block.ScanOptions,
+	from, to int, recordBytes int64,
+) (err error) {
 	size, maxBytes := sumSizes(window.Candidates...), s.task.GetMaxResultBytes()/tiePageDivisor
+	var iterator *block.Iterator
+	reserveMemory := func() error { return s.task.ReserveWorkingMemory(recordBytes + size + iterator.GetKeyBytes()) }
+	// One call of Next can open a block of each source.
+	options.Checkpoint = func() error { return cmp.Or(reserveMemory(), s.task.Checkpoint(ctx)) }
+	iterator = block.Merge(sources, options)
+	defer iterator.Close()
 	for err == nil && iterator.Next() {
 		run := iterator.Run()
 		s.processor.SetStream(run.Key)
@@ -234,7 +245,7 @@ func (s *entryScan) extendWindow(ctx context.Context, window *windowResult, iter
 					size -= sumSizes(window.Candidates[0])
 					window.Candidates[0], window.Candidates = nil, window.Candidates[1:]
 				}
-				err = s.task.ReserveWorkingMemory(recordBytes + size)
+				err = reserveMemory()
 			}
 			window.MatchCount++
 		}

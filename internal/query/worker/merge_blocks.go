@@ -8,8 +8,11 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/dustin/go-humanize"
+
 	"ringlog/internal/block"
 	"ringlog/internal/model"
+	"ringlog/internal/status"
 )
 
 // mergeReadAheadBytes is shared by the sections of a merge.
@@ -19,20 +22,28 @@ const mergeReadAheadBytes = 8 << 20
 var errTooManyKeys = errors.New("the keys of the selected blocks exceed their memory limit")
 
 // MergeVisitor receives, for each of Task.Sections, the blocks that may have an entry that options select, in their order.
+// If its error wraps block.ErrMemoryLimit, it must discard the results of this call, because parts of the key range follow.
 type MergeVisitor func(options block.ScanOptions, sections [][]block.Ref) error
 
 // VisitBlocksToMerge calls visit for consecutive parts of options.KeyRange, in ascending order. A merge needs the whole keys of
-// its blocks, so there are several parts if those keys are many and long.
+// its blocks, so there are several parts if those keys are many and long. It fails with status.InvalidArgument if a part that
+// cannot be divided exceeds GetMaxResultBytes.
 func (t *Task) VisitBlocksToMerge(ctx context.Context, options block.ScanOptions, visit MergeVisitor) error {
+	options.MaxKeyBytes = t.GetMaxResultBytes()
 	keysByDigest := map[[sha256.Size]byte]model.StreamKey{}
 	sections, err := t.selectBlocks(ctx, options, func(index *block.Index, blocks []block.Info) error {
 		return t.retainBlocks(index, blocks, options.KeyRange, keysByDigest)
 	})
 	if err == nil {
-		return visit(options, sections)
+		err = visit(options, sections)
 	}
-	if !errors.Is(err, errTooManyKeys) {
+	if !errors.Is(err, errTooManyKeys) && !errors.Is(err, block.ErrMemoryLimit) {
 		return err
+	}
+	// A block stays open only if it has a key in the range, but the indexes give no other cuts than the first and last keys.
+	if len(keysByDigest) <= 1 {
+		return status.Errorf(status.InvalidArgument, "the stream labels of the blocks at one timestamp need more than %s of memory; "+
+			"narrow the selector, retry after a compaction, or raise the node's memory limit", humanize.IBytes(uint64(options.MaxKeyBytes)))
 	}
 	middleKey := slices.SortedFunc(maps.Values(keysByDigest), slices.Compare)[len(keysByDigest)/2]
 	clear(keysByDigest)
