@@ -13,7 +13,7 @@ took it for unreachable and marked its replica lost, together with the dead ones
 **Fault of the first fix.** A node with an inbound block accepts no connection, so it still counted as unreachable. An independent tester (a model), on
 this fix, declared such a node lost in 2 of 2 runs. That node asks its peers for probes every few seconds, so they know that it runs. Both commands now
 ask every serving node whether two such probes have failed in a row, the last within 10 s. A node that is cut off in both directions cannot be told
-from a dead one.
+from a dead one, and neither can one in the first seconds of its block: a later tester was refused from 12 s on, but not after 2 s.
 
 **Tests.** `TestRunningNodeThatRefusesPollsIsNotDeclaredLost`, `TestRunningNodeThatAcceptsNoConnectionIsNotDeclaredLost`,
 `TestPeerNoticesANodeThatCallsItAndAcceptsNoConnection` and `TestPeerIsBlockedWhileItsProbesFailRepeatedly`.

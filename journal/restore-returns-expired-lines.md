@@ -17,6 +17,7 @@ after the retention was lengthened are kept, and so are unpublished objects.
 retention makes its old lines live again. The record covered them, so a restore or a rebuild from an outdated root dropped them. Each commit now lowers
 the cutoffs to the oldest listed timestamp (`TestRecordedExpiryCoversNoListedEntry`). Expired lines above that can return, which is the smaller harm. A root
 that was copied between the expiry and the publication of such lines still covers them; they were then older than a confirmed retention.
+The same change ends a second fault of that tester: after one expiry under clocks that were all a year ahead, the record covered every later line.
 
 **What remains (open).** Earlier releases recorded no expiry, so their copies have the same objects in both cases, and no fix is possible. The
 restore keeps those lines, since dropping them could lose unexpired ones.
