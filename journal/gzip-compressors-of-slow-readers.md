@@ -7,10 +7,10 @@ the limit, but the cache was not full.
 
 **Cause.** A response kept its `gzip.Writer` while it waited for the client. No budget counted that memory.
 
-**Fix.** Each chunk is compressed independently into the same gzip member, and the compressor returns to its pool before the chunk is sent.
+**Fix.** The library's stateless level compresses each chunk into a buffer, and holds no compressor while that is sent.
 
 **Test.** `TestStalledGzipResponsesHoldNoCompressor` and `TestGzipOutputRoundTrip`.
 
-After the fix, the same run peaked at 204 MiB.
+With a first version of the fix, which wrote the gzip framing itself, the same run peaked at 204 MiB.
 
 **Cost.** Matches no longer cross the chunks of 64 KiB, so large responses compress slightly less.
