@@ -10,11 +10,11 @@ output named the marker in neither case.
 before its first write to the copy.
 
 **Fix.** Unless the former bucket records the stop of each serving ingester, the command watches its lease, also with `--force`, and
-refuses if it changes. It then compares `ring/` again, which shows a node that has started during the comparison. It tests a write to
+refuses if it changes. It then compares `ring/` again, which shows a node that has started during the watch. It tests a write to
 the copy before it marks, and prints that it has marked. The marker still precedes the binding, so an interrupted command can be
 repeated unchanged. `admin verify` on a running node reports a marker of its authority.
 
-**Tests.** `TestForcedMoveDoesNotRetireABucketWithRunningNodes`, `TestMoveIsRefusedIfANodeStartsDuringTheComparison` and
+**Tests.** `TestForcedMoveDoesNotRetireABucketWithRunningNodes`, `TestMoveIsRefusedIfANodeStartsAfterTheComparison` and
 `TestMoveToAReadOnlyBucketDoesNotRetireTheFormerOne` in `cmd/ringlog`.
 
 **Cost.** A compared move after a node was killed takes 15 s longer, also with `--force`.

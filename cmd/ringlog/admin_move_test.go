@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -295,18 +296,23 @@ func (b servedBucket) startProxy(t *testing.T, intercept func(*http.Request) int
 	return proxied
 }
 
-func TestMoveIsRefusedIfANodeStartsDuringTheComparison(t *testing.T) {
+func TestMoveIsRefusedIfANodeStartsAfterTheComparison(t *testing.T) {
 	m := newTestMove(t)
 	m.copyObjects("")
-	target := m.target.startProxy(t, func(request *http.Request) int {
-		if request.URL.Query().Get("prefix") == "tenants/" {
+	// The comparison lists versions/ last, and the check for running nodes then reads the ring.
+	var isCompared atomic.Bool
+	former := m.former.startProxy(t, func(request *http.Request) int {
+		if request.URL.Query().Get("prefix") == "versions/" {
+			isCompared.Store(true)
+		}
+		if strings.HasPrefix(request.URL.Path, "/logs/ring/") && isCompared.Swap(false) {
 			if _, err := ring.Register(t.Context(), m.former.Client, ring.Start{Node: ringtest.NewNodes(1)[0], Token: rand.Text()}); err != nil {
 				t.Error(err)
 			}
 		}
 		return 0
 	})
-	requireErrorIs(t, target.runRebind(t), identity.ErrIncompleteCopy)
+	requireErrorIs(t, m.target.runRebind(t, "--former-bucket", former.config.URL), identity.ErrIncompleteCopy)
 	requireErrorIs(t, m.former.loadIdentity(t), nil)
 }
 
