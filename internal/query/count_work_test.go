@@ -88,3 +88,35 @@ func TestCountComparesAPushWholeIfItsRecordsAlternateBetweenPartitions(t *testin
 		t.Errorf("the count scanned each line %d times, expected at most %d", actual, limit)
 	}
 }
+
+func TestGroupedCountOfResentTiesComparesPushesWhole(t *testing.T) {
+	const pushCount, groupCount = 8, 1000
+	c := newTestCluster(t, 3, disableHedges)
+	// The partial aggregate of one task exceeds this limit.
+	c.queriers[0].Metrics.CellBytes = 8 << 10
+	for arrival := range int64(2 * pushCount) {
+		run := model.Run{Key: newKey("app", "web")}
+		for position := range groupCount {
+			run.Entries = append(run.Entries, model.Entry{
+				Timestamp: testStart + 1, Arrival: arrival, Origin: uint64(1 + arrival%pushCount), Position: uint32(position),
+				Line: fmt.Appendf(nil, "group=%d", position),
+			})
+		}
+		c.pushRuns(int(arrival)%partitionCount, run)
+		if arrival%3 != 0 {
+			c.flushPartition(int(arrival)%partitionCount, 0)
+		}
+	}
+	result := mustSucceed(c.queriers[0].Metrics.QueryMetric(t.Context(), newInstantRequest(`sum by (group) (count_over_time({app="web"} | logfmt [1h]))`)))
+	if len(result.Series) != groupCount {
+		t.Errorf("the result has %d series, expected %d", len(result.Series), groupCount)
+	}
+	for _, series := range result.Series {
+		if actual := series.Points[0].Value; actual != pushCount {
+			t.Fatalf("a group has the count %v, expected %d", actual, pushCount)
+		}
+	}
+	if actual, limit := result.Statistics.ProcessedLines/(pushCount*groupCount), int64(20); actual > limit {
+		t.Errorf("the count scanned each line %d times, expected at most %d", actual, limit)
+	}
+}

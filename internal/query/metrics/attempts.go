@@ -6,6 +6,7 @@ import (
 	"context"
 	"slices"
 
+	"ringlog/internal/logql"
 	"ringlog/internal/model"
 	"ringlog/internal/query/plan"
 	"ringlog/internal/query/wire"
@@ -68,14 +69,37 @@ func (c *cellQuery) aggregateAttempts(ctx context.Context, cell wire.Cell) (uneq
 	}
 	job, counted := newSparseJob(c.sources, counted)
 	job.IsLight = c.isLight
-	batches, err := c.scatterTasks(ctx, job, func(indexes []int, parameters *scanParameters) {
+	return unequalOrigins, c.aggregateParts(ctx, job, func(indexes []int, parameters *scanParameters) {
 		parameters.Step, parameters.Cell = stepAggregateParts, cell
 		parameters.Parts = encodeParts(slices.Concat(getElements(counted, indexes)...))
 	})
-	if err != nil {
-		return nil, err
+}
+
+// aggregateParts adds the results of job to c.total, or none of them if a task fails. Each may have all series of a leaf, which no
+// division of the cell would change, so it merges those as they arrive.
+func (c *cellQuery) aggregateParts(ctx context.Context, job plan.Job[scanParameters, scanResult], prepare func([]int, *scanParameters)) error {
+	total, isLeaf := c.total.(*logql.Partial)
+	if !isLeaf || len(job.Sources) == 0 {
+		batches, err := c.scatterTasks(ctx, job, prepare)
+		if err != nil {
+			return err
+		}
+		return c.mergeBatches(ctx, c.total, batches)
 	}
-	return unequalOrigins, c.mergeBatches(ctx, c.total, batches)
+	merged := c.newPartial()
+	job.Prepare = c.newPrepareFunc(prepare)
+	job.Collect = func(_ []int, _ *scanParameters, result *scanResult) error {
+		previousBytes := merged.Size()
+		if err := c.mergePartial(ctx, merged, result.Partial); err != nil {
+			return err
+		}
+		c.heldBytes.Add(merged.Size() - previousBytes)
+		return c.reserveMemory(merged.Size() - previousBytes)
+	}
+	if err := plan.Scatter(ctx, c.query, job); err != nil {
+		return err
+	}
+	return c.updatePartials(ctx, merged.Size(), func() error { return total.Merge(merged) })
 }
 
 // listParts returns the parts of the shard in sources, or only those of the sorted origins if there are any.

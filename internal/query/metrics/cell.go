@@ -150,13 +150,7 @@ func (c *cellQuery) scatterTasks(
 	}
 	var listedBytes int64
 	var origins originRange
-	job.Prepare = func(indexes []int, batchCount int) *scanParameters {
-		parameters := &scanParameters{
-			Leaf: c.name, Sum: c.sumParameters, Cell: c.cell, Shard: c.shard, MaxListedBytes: min(c.maxBytes, maxBatchSkew*c.maxBytes/int64(batchCount)),
-		}
-		prepare(indexes, parameters)
-		return parameters
-	}
+	job.Prepare = c.newPrepareFunc(prepare)
 	job.Collect = func(indexes []int, parameters *scanParameters, result *scanResult) error {
 		listedBytes += result.ListedBytes
 		origins.addRange(result.Origins)
@@ -177,6 +171,17 @@ func (c *cellQuery) scatterTasks(
 	}
 	err = plan.Scatter(ctx, c.query, job)
 	return batches, err
+}
+
+// newPrepareFunc returns the Prepare of a job in the cell. prepare completes the parameters of a task.
+func (c *cellQuery) newPrepareFunc(prepare func(indexes []int, parameters *scanParameters)) func([]int, int) *scanParameters {
+	return func(indexes []int, batchCount int) *scanParameters {
+		parameters := &scanParameters{
+			Leaf: c.name, Sum: c.sumParameters, Cell: c.cell, Shard: c.shard, MaxListedBytes: min(c.maxBytes, maxBatchSkew*c.maxBytes/int64(batchCount)),
+		}
+		prepare(indexes, parameters)
+		return parameters
+	}
 }
 
 func (b *scannedBatch) getMemoryBytes() int64 { return b.ListedBytes + int64(len(b.Partial)) }

@@ -38,6 +38,8 @@ type leafQuery struct {
 	// Either name or sumParameters is set.
 	name          leafName
 	sumParameters []byte
+	// newPartial returns an empty aggregate of the leaf. It is nil for a Sum.
+	newPartial func() *logql.Partial
 	// isLight means that the aggregate needs few or no lines.
 	dependsOnOrder, isLight bool
 
@@ -76,7 +78,8 @@ func (s *Service) aggregateLeaf(ctx context.Context, query *plan.Query, request 
 		l.reservedBytes.Store(finishedBytes)
 		checkpoint := l.checkpoint
 		limits := s.config.getLimits(func() error { return (*checkpoint)() })
-		total, surplus := leaf.NewPartial(request.Steps, limits), leaf.NewPartial(request.Steps, limits)
+		l.newPartial = func() *logql.Partial { return leaf.NewPartial(request.Steps, limits) }
+		total, surplus := l.newPartial(), l.newPartial()
 		l.total, l.surplus = total, surplus
 		err := l.aggregateScope(ctx, scope, func(ctx context.Context, scope wire.Cell) error { return l.aggregateBase(ctx, leaf, scope) })
 		if err == nil {
