@@ -23,6 +23,9 @@ const (
 	appendTimeout = 10 * time.Second
 	// deferralDuration is how long a rank stays deferred after the latest ErrFull.
 	deferralDuration = 10 * time.Second
+	// refusedSequenceOffset precedes, within each class of tenants, the sequences of records that a full replica will probably refuse.
+	// In the usual series, each refused ID would add a range to the ID sets of every summary and listing.
+	refusedSequenceOffset = model.LargeTenantSequence / 2
 )
 
 // Client writes to and reads from quorums of replicas. It is safe for concurrent use.
@@ -42,11 +45,28 @@ type Client struct {
 type partitionState struct {
 	// sequence counts the record IDs of small tenants, and largeSequence those of large ones.
 	sequence, largeSequence uint64
+	// refusedSources holds the sources whose last record a full replica has refused. refusedSequence counts their IDs.
+	refusedSources  map[recordSource]bool
+	refusedSequence uint64
 	// deferredRank is appendQuorum.deferredRank until deferralExpiry.
 	deferredRank   int
 	deferralExpiry time.Time
 	// readyGenerations holds what earlier reads have shown.
 	readyGenerations replica.ReadyGenerations
+}
+
+// recordSource holds the fields of a Record by which a replica that is nearly full refuses it.
+type recordSource struct {
+	tenant          string
+	isAboveBaseline bool
+}
+
+func (s *partitionState) allocateRefusedSequence(isLargeTenant bool) uint64 {
+	s.refusedSequence++
+	if isLargeTenant {
+		return model.LargeTenantSequence + refusedSequenceOffset + s.refusedSequence
+	}
+	return refusedSequenceOffset + s.refusedSequence
 }
 
 func (s *partitionState) allocateSequence(isLargeTenant bool) uint64 {
@@ -81,10 +101,13 @@ func (c *Client) updateState(r *ring.Ring, p *ring.Partition, update func(*parti
 			if _, isListed := r.GetPartition(id); isListed || id >= r.NextPartitionID {
 				return false
 			}
-			c.evictedSequence = max(c.evictedSequence, other.sequence, other.largeSequence)
+			c.evictedSequence = max(c.evictedSequence, other.sequence, other.largeSequence, other.refusedSequence)
 			return true
 		})
-		state = &partitionState{sequence: c.evictedSequence, largeSequence: c.evictedSequence, readyGenerations: p.Generations}
+		state = &partitionState{
+			sequence: c.evictedSequence, largeSequence: c.evictedSequence, refusedSequence: c.evictedSequence,
+			refusedSources: map[recordSource]bool{}, readyGenerations: p.Generations,
+		}
 		c.partitions[p.ID] = state
 	}
 	update(state)
@@ -113,7 +136,14 @@ func (c *Client) waitForRing(ctx context.Context, version uint64) (*ring.Ring, e
 // record.Payload. After an error, the record may still be stored.
 func (c *Client) Append(ctx context.Context, r *ring.Ring, p ring.Partition, record Record) error {
 	id := model.ID{Writer: c.incarnation}
-	state := c.updateState(r, &p, func(state *partitionState) { id.Sequence = state.allocateSequence(record.IsLargeTenant) })
+	source, wasRefused := recordSource{record.Tenant, record.IsAboveBaseline}, false
+	state := c.updateState(r, &p, func(state *partitionState) {
+		if wasRefused = state.refusedSources[source]; wasRefused {
+			id.Sequence = state.allocateRefusedSequence(record.IsLargeTenant)
+		} else {
+			id.Sequence = state.allocateSequence(record.IsLargeTenant)
+		}
+	})
 	prefix := encodeAppendPrefix(r.Version, p.ID, id, &record)
 	method := AppendMethod
 	if record.IsAboveBaseline {
@@ -136,6 +166,12 @@ func (c *Client) Append(ctx context.Context, r *ring.Ring, p ring.Partition, rec
 		if machine.ringVersion > r.Version {
 			c.rings.Observe(machine.ringVersion)
 		}
+	}
+	// A refusal needs no sync, so it usually arrives before the other two replicas have acknowledged the record.
+	if isRefused := machine.outcomes.hasFullReplica(); isRefused && !wasRefused {
+		c.updateState(r, &p, func(state *partitionState) { state.refusedSources[source] = true })
+	} else if wasRefused && !isRefused && machine.err == nil {
+		c.updateState(r, &p, func(state *partitionState) { delete(state.refusedSources, source) })
 	}
 	switch {
 	case machine.err == nil:

@@ -20,6 +20,12 @@ const (
 	sharedBacklogFlushes = 8
 	// maxFutureLead is the longest wait for a timestamp. It allows for a difference between the clocks of the nodes.
 	maxFutureLead = push.MaxFutureSkew + time.Minute
+	// maxWaitingRecords bounds the records that wait for their timestamps, and maxWaitingRecordsPerTenant those of one tenant.
+	// Each can add a range to the ID sets of every summary and listing, and to State.Published.
+	maxWaitingRecords          = maxPublishedRanges / 4
+	maxWaitingRecordsPerTenant = maxWaitingRecords / 4
+	// rescanInterval is the time between scans of small tenants' records while the oldest record may be a waiting one.
+	rescanInterval = time.Second
 )
 
 // flushCandidates holds the records from which a flush is selected.
@@ -51,6 +57,9 @@ func (r *Replica) selectFlushBatch(now time.Time, candidates *flushCandidates) [
 		}
 		if batch := r.collectDueRecords(now, r.iterateRecords(owned), isLarge, candidates); batch != nil {
 			return batch
+		}
+		if !isLarge && r.recordQueue[0].futureLead > 0 {
+			r.rescanTime = now.Add(rescanInterval)
 		}
 	}
 	return r.selectBacklogBatch(now, candidates)
@@ -98,12 +107,14 @@ func (r *Replica) selectBacklogBatch(now time.Time, candidates *flushCandidates)
 // collectDueRecords returns the first records of one class if they fill a flush or one of them is due, or else nil.
 //
 // A record waits until its timestamps have passed, unless it is requested or fenced. The bucket then holds no entry
-// that is later than the start of an outage, so searches of the time since then do not need it.
+// that is later than the start of an outage, so searches of the time since then do not need it. A record beyond the limits
+// of waitingRecordCounts is flushed as if its timestamps had passed, which affects only the searches of its own tenant.
 func (r *Replica) collectDueRecords(now time.Time, records iter.Seq[*Record], isLarge bool, candidates *flushCandidates) []*Record {
 	timeOfDay, clockErr := r.environment.GetTimeOfDay()
 	remainingBytes := r.getFlushBytes()
 	precedingPeers := r.listPrecedingPeers(candidates, isLarge)
 	var batch []*Record
+	var waiting waitingRecordCounts
 	isDue := false
 	for record := range records {
 		mayBeInTransit := func(p *peer) bool { return p.receiveTime.Sub(record.storeTime) < deliveryTimeout }
@@ -111,20 +122,43 @@ func (r *Replica) collectDueRecords(now time.Time, records iter.Seq[*Record], is
 			continue
 		}
 		isUrgent := record.countedPlacement < r.fence || candidates.requested.Contains(record.ID)
+		lead := limitFutureLead(record.futureLead)
 		if !isUrgent && clockErr == nil && record.waitsForTimestamps(now, timeOfDay) {
-			continue
+			if waiting.tryAdd(record.Tenant) {
+				continue
+			}
+			lead = 0
 		}
 		batch = append(batch, record)
 		remainingBytes -= record.estimateFlushBytes()
 		if remainingBytes <= 0 {
 			return batch
 		}
-		isDue = isDue || isUrgent || now.Sub(record.storeTime) >= r.getFlushAge(isLarge)+limitFutureLead(record.futureLead)
+		isDue = isDue || isUrgent || now.Sub(record.storeTime) >= r.getFlushAge(isLarge)+lead
 	}
 	if !isDue {
 		return nil
 	}
 	return batch
+}
+
+// waitingRecordCounts counts the records that one scan leaves to wait for their timestamps. The zero value is valid.
+type waitingRecordCounts struct {
+	total    int
+	byTenant map[string]int
+}
+
+// tryAdd counts a record of tenant, unless that would exceed maxWaitingRecords or maxWaitingRecordsPerTenant.
+func (c *waitingRecordCounts) tryAdd(tenant string) bool {
+	if c.total >= maxWaitingRecords || c.byTenant[tenant] >= maxWaitingRecordsPerTenant {
+		return false
+	}
+	if c.byTenant == nil {
+		c.byTenant = map[string]int{}
+	}
+	c.total++
+	c.byTenant[tenant]++
+	return true
 }
 
 // waitsForTimestamps reports whether the record has a timestamp that will soon have passed. now is monotonic.
@@ -161,7 +195,8 @@ func (r *Replica) mayHaveDueRecords(now time.Time, isLarge bool) bool {
 	if isLarge || smallFlushBytes == 0 {
 		return isLarge && r.largeFlushBytes > 0
 	}
-	return r.hasFencedData() || smallFlushBytes >= r.getFlushBytes() || now.Sub(r.recordQueue[0].storeTime) >= r.config.Policy.FlushAge
+	isFullOrOld := smallFlushBytes >= r.getFlushBytes() || now.Sub(r.recordQueue[0].storeTime) >= r.config.Policy.FlushAge
+	return r.hasFencedData() || isFullOrOld && !now.Before(r.rescanTime)
 }
 
 // iterateRecords yields the records in ids: oldest first if they are a large part of all records, and otherwise in ID

@@ -86,6 +86,8 @@ type Replica struct {
 	noticeCount, largeNoticeCount uint64
 	// backlogCursor is the storeNumber at which the last batch of selectBacklogBatch started, or 0.
 	backlogCursor uint64
+	// rescanTime is the earliest time of the next scan for old records, or a full batch, of small tenants.
+	rescanTime time.Time
 }
 
 // New returns a replica with the state and notices that its disk holds. The caller then passes the records in the
