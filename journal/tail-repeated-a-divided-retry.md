@@ -9,11 +9,13 @@ partitions, and the tail sent its lines again.
 
 **Fix.** A tail keeps a second history of 52,500 lines, only for records that a single replica had listed. Lines that two replicas listed do not evict them.
 
-That alone left the repetition if as many further lines were also listed by a single replica, as while another one lags. So the log of pushes marks
-such a record until a level-0 object has it. An entry within a marked push that both histories have evicted is sent only if the store still has that
-push, with the same digest and without the entry. Otherwise it is reported. The log keeps 4,096 marked pushes beyond its eviction, and one time range for older ones.
+**Test.** `TestFollowerOmitsADividedRetryOfAnAttemptThatTheStoreHasLost`.
 
-**Tests.** `TestFollowerOmitsADividedRetryOfAnAttemptThatTheStoreHasLost` and `TestFollowerDoubtsOnlyTheEntriesWithinALostAttempt`.
+**Limit.** The repetition remains if that many further lines were also listed by a single replica, as while another one lags. The test has that case as an
+expected failure. Reporting every line in the time range of such a record would instead drop new late lines without any fault.
 
-**Cost.** Up to 1.3 MB for a tail, and one query for each marked push that contains a late line. Beyond both histories, the retry is
-[reported although it was sent](tail-reported-a-sent-line.md), and so is a new line within the timestamps of a lost attempt.
+**Failed attempt.** The log of pushes marked each such record until its flush, and a late line within a marked push was sent only if a query found that
+push again. That replaced the repetition by a report. But one slow disk marks most records, so tails [stalled](tail-stalled-by-a-slow-replica.md) and
+[dropped new lines](tail-dropped-late-lines-after-a-resend.md). The repetition also needs a lost replica, so the attempt was undone.
+
+**Cost.** Up to 1.3 MB for a tail.

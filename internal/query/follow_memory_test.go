@@ -1,13 +1,18 @@
 package query_test
 
 import (
+	"context"
+	"fmt"
 	"strings"
+	"sync"
 	"testing"
 
 	"ringlog/internal/memory"
 	"ringlog/internal/memory/memorytest"
+	"ringlog/internal/model"
 	"ringlog/internal/query/logs"
 	"ringlog/internal/query/tail"
+	"ringlog/internal/sched"
 )
 
 func TestReplayReservesMemoryForItsObjects(t *testing.T) {
@@ -37,5 +42,64 @@ func TestFinishedReplayReleasesItsReservation(t *testing.T) {
 	f.resumeFollower()
 	if f.requireLines(f.pushRange(0, 10, 1)...); reservation.GetBytes() != 0 {
 		t.Errorf("the follower keeps %d bytes", reservation.GetBytes())
+	}
+}
+
+// startBlockedTail opens a tail of the newest lineCount lines, and returns once the write of its first message blocks.
+func startBlockedTail(t *testing.T, service *tail.Service, lineCount int) {
+	t.Helper()
+	search := newLogRequest(`{app="web"} | json`, logs.Backward, lineCount)
+	opened, err := service.Open(t.Context(), tail.Request{Tenant: search.Tenant, Query: search.Query, Start: testStart, Limit: lineCount})
+	if err != nil {
+		t.Fatal(err)
+	}
+	isBlocked := make(chan struct{})
+	var runner sync.WaitGroup
+	t.Cleanup(runner.Wait)
+	runner.Go(func() {
+		defer opened.Close()
+		signalBlocked := sync.OnceFunc(func() { close(isBlocked) })
+		defer signalBlocked()
+		err := opened.Run(t.Context(), func(tail.Message) error {
+			signalBlocked()
+			<-t.Context().Done()
+			return context.Cause(t.Context())
+		})
+		if t.Context().Err() == nil {
+			t.Errorf("the tail closed: %v", err)
+		}
+	})
+	<-isBlocked
+}
+
+// newTailService returns the tails of a node of 256 MiB whose tenant has lineCount copies of line.
+func newTailService(t *testing.T, line []byte, lineCount int) (*tail.Service, *memory.Manager) {
+	c := newTestCluster(t, 3)
+	for index := range int64(lineCount) {
+		c.pushRuns(0, model.Run{Key: newKey("app", "web"), Entries: []model.Entry{{Timestamp: testStart + index, Line: line}}})
+	}
+	manager := memorytest.NewManager(t, memorytest.MinLimitBytes)
+	return tail.New(tail.Config{Querier: c.queriers[0].Services, Memory: manager, Scheduler: sched.New(1)}), manager
+}
+
+func TestTailsOpenWhileOthersSendWideFirstEntries(t *testing.T) {
+	// The lines of three tails take 13.7 of the 14 MiB for one tenant. With its labels, each entry is larger than the queue.
+	const lineCount = 8
+	service, _ := newTailService(t, fmt.Appendf(nil, `{"payload":"%s"}`, strings.Repeat("x", 600_000)), lineCount)
+	for range 3 {
+		startBlockedTail(t, service, lineCount)
+	}
+}
+
+func TestFirstEntryWithMegabytesOfLabelsIsReserved(t *testing.T) {
+	const fieldCount, nameBytes = 1500, 1000
+	var fields []string
+	for index := range fieldCount {
+		fields = append(fields, fmt.Sprintf(`"%x":1`, index))
+	}
+	service, manager := newTailService(t, fmt.Appendf(nil, `{"%s":{%s}}`, strings.Repeat("k", nameBytes), strings.Join(fields, ",")), 1)
+	startBlockedTail(t, service, 1)
+	if reservedBytes, _ := manager.GetUsage(memory.Tail); reservedBytes < fieldCount*nameBytes {
+		t.Errorf("expected at least %d reserved bytes, actual %d", fieldCount*nameBytes, reservedBytes)
 	}
 }

@@ -66,7 +66,10 @@ func (f *followTest) openFollower() {
 	f.arrival = f.clock.now.Load()
 }
 
-func (f *followTest) resumeFollower() { f.resumeWithAge(0) }
+// resumeFollower resumes as a client that passes only resume_from.
+func (f *followTest) resumeFollower() {
+	mustSucceed(0, f.resumeAt(tail.ResumePoint{Position: f.follower.GetPosition()}))
+}
 
 func (f *followTest) resumeWithAge(positionAge time.Duration) {
 	mustSucceed(0, f.resumeAt(tail.ResumePoint{Position: f.follower.GetPosition(), Age: &positionAge}))
@@ -354,7 +357,7 @@ func TestFollowerContinuesAfterTheTimeIsCorrectedBackward(t *testing.T) {
 		t.Errorf("expected an error that closes the tail, actual %q", lines)
 	}
 	f.clock.advance(time.Minute)
-	f.resumeFollower()
+	f.resumeWithAge(0)
 	f.requireLines(expected...)
 	f.requireLines(f.pushRange(0, 40, 1)...)
 	f.flushAll(300)

@@ -64,39 +64,9 @@ func TestFollowerOmitsADividedRetryOfAnAttemptThatTheStoreHasLost(t *testing.T) 
 		f.pushLine(0, arrivalOffset, 1)
 		f.pushLine(1, arrivalOffset, 2)
 		if hasLaggingReplica {
-			f.requireLines("1?", "2?")
+			f.expectLines("A tail repeats a divided retry")
 		} else {
 			f.requireLines()
-		}
-	}
-}
-
-func TestFollowerDoubtsOnlyTheEntriesWithinALostAttempt(t *testing.T) {
-	// The attempt stays in the log of pushes, is kept by an eviction, and is evicted.
-	for _, loggedPushCount := range []int{0, 32, 8} {
-		for _, isLost := range []bool{false, true} {
-			f := newFollowTestWithLimits(t, tail.Limits{GenerationSize: 1, LoggedPushCount: loggedPushCount})
-			f.pushLine(0, f.getArrivalOffset(), 1, 3)
-			f.keepOneHolder()
-			f.requireLines("1", "3")
-			if isLost {
-				f.withLock(func() { clear(f.records) })
-			}
-			expected := f.pushRange(1, 100, 40)
-			f.keepOneHolder()
-			f.requireLines(expected...)
-			for number := range int64(40) {
-				f.requireLines(f.pushRange(1, 200+number, 1)...)
-			}
-			if isLost {
-				f.pushRange(0, 1, 1)
-				f.requireLines("1?")
-			} else if loggedPushCount != 8 {
-				f.requireLines(f.pushRange(0, 2, 1)...)
-			}
-			if loggedPushCount != 8 {
-				f.requireLines(f.pushRange(0, 50, 1)...)
-			}
 		}
 	}
 }

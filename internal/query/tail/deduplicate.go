@@ -78,11 +78,10 @@ func (f *Follower) visitPage(ctx context.Context, page *logs.ArrivalPage, source
 			batch.Undecided = append(batch.Undecided, entry.StoredEntry)
 		}
 		filter.history.addEntry(entry.id)
-		part := entry.parts[0]
 		if record := entry.Source.Record; record != nil && len(record.Holders) < model.QuorumSize {
 			filter.unreplicated.addEntry(entry.id)
-			part.isUnreplicated = true
 		}
+		part := entry.parts[0]
 		part.passedDigest += entry.Identity
 		part.passedRange = part.passedRange.Union(newPointRange(entry.Timestamp))
 	}

@@ -14,19 +14,12 @@ type copyLookup struct {
 	// pushes caches pushLog.listPushes, and passedEntries caches findPassedEntries.
 	pushes        map[model.TimeRange][]loggedPush
 	passedEntries map[int64][]uint64
-	// possibleLosses and lostRange are the result of pushLog.listPossibleLosses.
-	possibleLosses []loggedPush
-	lostRange      model.TimeRange
 }
 
 // decideFromStore sets the status of entries. The store has the first and the last arrival of an entry's copies, but not
 // which of them became visible first. So an entry is new only if no read of an arrival between them can have passed it on.
 func (f *Follower) decideFromStore(ctx context.Context, entries []*pageEntry) error {
-	if len(entries) == 0 {
-		return ctx.Err()
-	}
-	lookup := copyLookup{follower: f, pushes: map[model.TimeRange][]loggedPush{}, passedEntries: map[int64][]uint64{}}
-	lookup.possibleLosses, lookup.lostRange = f.duplicates.pushes.listPossibleLosses()
+	lookup := copyLookup{f, map[model.TimeRange][]loggedPush{}, map[int64][]uint64{}}
 	for chunk := range slices.Chunk(entries, logs.MaxLimit) {
 		copies := make([]logs.StoredEntry, len(chunk))
 		for index, entry := range chunk {
@@ -65,9 +58,6 @@ func (l *copyLookup) decideEntry(ctx context.Context, entry *pageEntry, arrivals
 		return !isDisjoint && logged.historyIndex < filter.history.evictedCount && logged.passedRange.Contains(entry.Timestamp)
 	}
 	if filter.pushes.isComplete(arrivals.Min) && !slices.ContainsFunc(l.listPushes(arrivals), mayHavePassed) {
-		if l.mayHaveLostCopy(ctx, entry, mayHavePassed) {
-			return entryIsUndecided
-		}
 		return entryIsNew
 	}
 	for _, arrival := range [...]int64{arrivals.Min, arrivals.Max} {
@@ -76,20 +66,6 @@ func (l *copyLookup) decideEntry(ctx context.Context, entry *pageEntry, arrivals
 		}
 	}
 	return entryIsUndecided
-}
-
-// mayHaveLostCopy reports whether entry may have been passed on from a record that the store no longer has.
-func (l *copyLookup) mayHaveLostCopy(ctx context.Context, entry *pageEntry, mayHavePassed func(loggedPush) bool) bool {
-	if l.follower.duplicates.unreplicated.getStatus(entry.id) == entryIsNew {
-		return false
-	}
-	return l.lostRange.Contains(entry.Timestamp) || slices.ContainsFunc(l.possibleLosses, func(logged loggedPush) bool {
-		if !mayHavePassed(logged) {
-			return false
-		}
-		identities := l.findPassedEntries(ctx, logged.arrival)
-		return identities == nil || containsIdentity(identities, entry.Identity)
-	})
 }
 
 // findPassedEntries returns the sorted identities of the stored entries with arrival, if their digest proves that all of them were

@@ -185,7 +185,12 @@ func (t *Tail) enqueueEntry(stored logs.StoredEntry, next *entryMemory) error {
 		return err
 	}
 	var reservation *memory.Reservation
-	if size := int64(estimateEntryBytes(&entry)); size > maxQueueBytes {
+	// Open has reserved the lines of the backlog. A second reservation would take the memory of tails that open meanwhile.
+	var backlogBytes int64
+	if t.backlog != nil {
+		backlogBytes = min(int64(len(stored.Line)), maxQueueBytes)
+	}
+	if size := int64(estimateEntryBytes(&entry)); size > maxQueueBytes+backlogBytes {
 		if next.reservation == nil {
 			next.reservation = t.service.memory.NewReservation(memory.Tail, t.tenant)
 		}

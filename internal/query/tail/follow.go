@@ -134,7 +134,7 @@ func newFollower(querier *query.Services, request logs.Request, filter logs.Arri
 			history:      newHistory(cmp.Or(limits.GenerationSize, generationSize)),
 			unreplicated: newHistory(cmp.Or(limits.GenerationSize, generationSize/2)),
 			pushes: pushLog{
-				maxCount: cmp.Or(limits.LoggedPushCount, maxLoggedPushes), evictedRange: model.EmptyTimeRange, lostRange: model.EmptyTimeRange,
+				maxCount: cmp.Or(limits.LoggedPushCount, maxLoggedPushes), evictedRange: model.EmptyTimeRange,
 			},
 		},
 		progress: followProgress{completeArrival: filter.First},

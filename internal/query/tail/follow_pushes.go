@@ -33,16 +33,9 @@ type loggedPush struct {
 	historyIndex int64
 	// isUnflushed is set for a record, until a level-0 object has the entries.
 	isUnflushed bool
-	// isUnreplicated is set for a record that only one replica had listed.
-	isUnreplicated bool
-	partition      model.PartitionID
+	partition   model.PartitionID
 	// An entry that one read decides is in no earlier element with its arrival and its readID, unless the digests are equal.
 	readID uint32
-}
-
-// mayBeLost reports whether the store may lack entries that the read passed on.
-func (p *loggedPush) mayBeLost() bool {
-	return p.isUnflushed && p.isUnreplicated && !p.passedRange.IsEmpty()
 }
 
 // pushLog remembers what a Follower has read, with one element for each push instead of each entry, so that it recognizes
@@ -56,8 +49,8 @@ type pushLog struct {
 	firstCompleteArrival int64
 	// evictedDigests holds the sums of the digests of the evicted elements with isUnflushed.
 	evictedDigests map[pushGroup]uint64
-	// evictedRange contains the passedRange of every evicted element, and lostRange that of those that may be lost.
-	evictedRange, lostRange model.TimeRange
+	// evictedRange contains the passedRange of every evicted element.
+	evictedRange model.TimeRange
 }
 
 // pushGroup is the pushes of one partition that arrived in one second.
@@ -98,44 +91,14 @@ func (l *pushLog) evictLocked(lastArrival int64) {
 		l.evictedDigests = map[pushGroup]uint64{}
 	}
 	evicted, end := l.findLocked(model.TimeRange{Min: math.MinInt64, Max: lastArrival})
-	// The newest arrivals with an element that may be lost are kept, since most are flushed soon.
-	var kept []loggedPush
-	for len(evicted) > 0 {
-		attempt, _ := l.findLocked(newPointRange(evicted[len(evicted)-1].arrival))
-		evicted = evicted[:len(evicted)-len(attempt)]
-		if len(kept)+len(attempt) <= l.maxCount/16 && slices.ContainsFunc(attempt, func(logged loggedPush) bool { return logged.mayBeLost() }) {
-			kept = append(kept, attempt...)
-		} else {
-			l.summarizeLocked(attempt)
-		}
-	}
-	slices.Reverse(kept)
-	l.firstCompleteArrival = max(l.firstCompleteArrival, lastArrival+1)
-	l.pushes = slices.Replace(l.pushes, 0, end, kept...)
-}
-
-func (l *pushLog) summarizeLocked(evicted []loggedPush) {
 	for _, logged := range evicted {
 		l.evictedRange = l.evictedRange.Union(logged.passedRange)
-		if logged.mayBeLost() {
-			l.lostRange = l.lostRange.Union(logged.passedRange)
-		}
 		if logged.isUnflushed {
 			l.evictedDigests[getPushGroup(logged.partition, logged.arrival)] += logged.digest
 		}
 	}
-}
-
-// listPossibleLosses returns the elements that may be lost, and a range that contains the timestamps of the evicted such elements.
-func (l *pushLog) listPossibleLosses() (pushes []loggedPush, evicted model.TimeRange) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for _, logged := range l.pushes {
-		if logged.mayBeLost() {
-			pushes = append(pushes, logged)
-		}
-	}
-	return pushes, l.lostRange
+	l.firstCompleteArrival = max(l.firstCompleteArrival, lastArrival+1)
+	l.pushes = slices.Delete(l.pushes, 0, end)
 }
 
 // selectUnread returns those of the pushes of a level-0 object that may have an unread entry of an acknowledged attempt, or
