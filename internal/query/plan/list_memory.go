@@ -12,7 +12,6 @@ import (
 
 // A large reservation of memory.Listing needs the shared pool, which a result may hold, even that of the same query. The lists
 // of objects, and the lists of records of a query that has a result, therefore use a quota of their own, which displaces the cache.
-// Any other list of records takes that quota if it is free and memory.Listing is not.
 // A query that holds a result or some of the quota never waits for memory.Listing, and it releases its quota before it waits for more.
 
 const (
@@ -56,21 +55,11 @@ func (q *Query) reserveRecords(ctx context.Context, count int) (err error) {
 	// More records arrive during the wait.
 	lists.maxRecordCount = count + count/4
 	size := int64(lists.maxRecordCount) * listedRecordBytes
-	var isGranted bool
 	if q.result.GetBytes() == 0 && lists.quotaBytes == 0 {
-		request := memory.Request{Class: memory.Listing, Tenant: q.tenant, Bytes: min(size, manager.GetMaxBytes(memory.Listing)), Priority: size}
-		if lists.reservation, isGranted = manager.TryReserve(request); isGranted {
-			return nil
-		}
-		// It does not wait for the quota, which long queries over many objects may hold.
-		if grant := q.coordinator.listQuota.tryAcquireBytes(q.tenant, size); grant != nil {
-			lists.recordQuotaBytes = size
-			q.adoptGrant(grant)
-			return nil
-		}
-		lists.reservation, err = manager.Reserve(ctx, request)
+		lists.reservation, err = manager.Reserve(ctx, memory.Request{Class: memory.Listing, Tenant: q.tenant, Bytes: size, Priority: size})
 		return err
 	}
+	var isGranted bool
 	if lists.reservation, isGranted = manager.TryReserve(memory.Request{Class: memory.Listing, Tenant: q.tenant, Bytes: size}); isGranted {
 		return nil
 	}
@@ -96,31 +85,20 @@ func (q *Query) reserveObjects(ctx context.Context, count int64) error {
 	if count <= q.lists.maxObjectCount {
 		return nil
 	}
-	count += count / replanHeadroomDivisor
-	if q.lists.recordQuotaBytes > 0 {
-		// The query would keep its list of records while it waits without any quota.
-		return &restartError{resultBytes: q.result.GetBytes(), lists: listMemory{
-			maxRecordCount: q.lists.maxRecordCount, maxObjectCount: count, recordQuotaBytes: q.lists.recordQuotaBytes,
-		}}
-	}
-	q.lists.maxObjectCount = count
+	q.lists.maxObjectCount = count + count/replanHeadroomDivisor
 	return q.acquireListQuota(ctx)
 }
 
-func (q *Query) acquireListQuota(ctx context.Context) error {
+func (q *Query) acquireListQuota(ctx context.Context) (err error) {
 	q.releaseListQuota()
 	manager := q.coordinator.config.Memory
 	size := min(q.lists.recordQuotaBytes+q.lists.maxObjectCount*listedObjectBytes, getListQuotaBytes(manager))
-	grant, err := q.coordinator.listQuota.acquireBytes(ctx, q.tenant, size)
-	if err == nil {
-		q.adoptGrant(grant)
+	if q.lists.grant, err = q.coordinator.listQuota.acquireBytes(ctx, q.tenant, size); err != nil {
+		return err
 	}
-	return err
-}
-
-func (q *Query) adoptGrant(grant *listGrant) {
-	q.lists.grant, q.lists.quotaBytes = grant, grant.size
-	q.coordinator.config.Memory.DisplaceCache(grant.size)
+	q.lists.quotaBytes = size
+	manager.DisplaceCache(size)
+	return nil
 }
 
 func (q *Query) releaseListQuota() {

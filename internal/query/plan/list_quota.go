@@ -53,20 +53,6 @@ func (l *listQuota) acquireBytes(ctx context.Context, tenant string, size int64)
 	}
 }
 
-// tryAcquireBytes returns nil if acquireBytes would wait, or if size exceeds the capacity.
-func (l *listQuota) tryAcquireBytes(tenant string, size int64) *listGrant {
-	grant := &listGrant{tenant: tenant, size: size, granted: make(chan struct{})}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.waiters = append(l.waiters, grant)
-	l.grantWaiters()
-	if index := slices.Index(l.waiters, grant); index >= 0 {
-		l.waiters = slices.Delete(l.waiters, index, index+1)
-		return nil
-	}
-	return grant
-}
-
 // releaseGrant returns the memory of grant, or withdraws it if it still waits.
 func (l *listQuota) releaseGrant(grant *listGrant) {
 	l.mutex.Lock()

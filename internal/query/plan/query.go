@@ -47,11 +47,7 @@ type Query struct {
 
 // restartError makes a query wait for resultBytes and run again. A query never waits while it holds a partial result,
 // because queries that wait for each other's memory would deadlock.
-type restartError struct {
-	resultBytes int64
-	// lists, unless it is empty, has the sizes of lists for which the query then also waits. It holds nothing.
-	lists listMemory
-}
+type restartError struct{ resultBytes int64 }
 
 func (*restartError) Error() string { return "the query must wait for result memory" }
 
@@ -67,11 +63,6 @@ func (q *Query) runWithRestarts(ctx context.Context, class memory.Class, execute
 		if q.result, err = q.coordinator.config.Memory.Reserve(ctx, memory.Request{Class: class, Tenant: q.tenant, Bytes: size, Priority: size}); err != nil {
 			return err
 		}
-		if q.lists.recordQuotaBytes > 0 {
-			if err := q.acquireListQuota(ctx); err != nil {
-				return err
-			}
-		}
 		err = execute(ctx, q)
 		q.coordinator.config.Memory.DisplaceCache(-q.excessBytes)
 		q.excessBytes = 0
@@ -82,7 +73,7 @@ func (q *Query) runWithRestarts(ctx context.Context, class memory.Class, execute
 		q.coordinator.restarts.Inc()
 		q.releaseListing()
 		q.result.Release()
-		size, q.lists = restart.resultBytes, restart.lists
+		size = restart.resultBytes
 	}
 }
 
@@ -99,7 +90,7 @@ func (q *Query) ReserveResult(size int64) error {
 	if q.result.TryGrow(size) {
 		return nil
 	}
-	return &restartError{resultBytes: getRestartBytes(q.coordinator.config.Memory, size)}
+	return &restartError{getRestartBytes(q.coordinator.config.Memory, size)}
 }
 
 // getRestartBytes adds headroom to size, but not so much that the query would wait for one other tenant's reader or for an upload.
