@@ -51,6 +51,8 @@ type Rows struct {
 	// columns holds the memory of the results of GetLabelColumn and ReadMetadataColumn. columnCount are in use.
 	columns     []*Column
 	columnCount int
+	// bodyBytes is the size of the decoded lines and metadata.
+	bodyBytes int64
 }
 
 // Span is the non-empty range of rows From <= row < To of one stream.
@@ -125,6 +127,7 @@ func (s *Scanner) newRows(source Source, index int) *Rows {
 }
 
 func (r *Rows) release() {
+	r.setBodyBytes(0)
 	if r.scanner.current == r {
 		r.scanner.current = nil
 	}
@@ -135,6 +138,11 @@ func (r *Rows) release() {
 	}
 	r.scanner, r.source, r.info, r.cursor = nil, nil, nil, nil
 	rowsPool.put(r, size)
+}
+
+func (r *Rows) setBodyBytes(size int64) {
+	r.scanner.bodyBytes += size - r.bodyBytes
+	r.bodyBytes = size
 }
 
 // explainError adds the location of the block to err, which may be nil.

@@ -22,6 +22,8 @@ type Scanner struct {
 	lineReader, metadataReader shredReader
 	prefilter                  prefilter
 	record                     recordSource
+	// bodyBytes is the sum of Rows.bodyBytes over the blocks that are not released.
+	bodyBytes int64
 
 	// The other fields are scratch buffers.
 	labelColumn            Column
@@ -39,7 +41,7 @@ var scanners pool[Scanner]
 func NewScanner(options ScanOptions) *Scanner {
 	s := scanners.getLarge()
 	s.options = options
-	s.stats = Stats{}
+	s.stats, s.bodyBytes = Stats{}, 0
 	s.setCheckpoints(newCounter(options.Checkpoint))
 	s.prefilter.isPrepared = false
 	return s

@@ -224,7 +224,7 @@ func (s *entryScan) extendWindow(ctx context.Context, window *windowResult, sour
 ) (err error) {
 	size, maxBytes := sumSizes(window.Candidates...), s.task.GetMaxResultBytes()/tiePageDivisor
 	var iterator *block.Iterator
-	reserveMemory := func() error { return s.task.ReserveWorkingMemory(recordBytes + size + iterator.GetKeyBytes()) }
+	reserveMemory := func() error { return s.task.ReserveOpenBlocks(iterator, recordBytes+size) }
 	// One call of Next can open a block of each source.
 	options.Checkpoint = func() error { return cmp.Or(reserveMemory(), s.task.Checkpoint(ctx)) }
 	iterator = block.Merge(sources, options)
@@ -232,6 +232,7 @@ func (s *entryScan) extendWindow(ctx context.Context, window *windowResult, sour
 	for err == nil && iterator.Next() {
 		run := iterator.Run()
 		s.processor.SetStream(run.Key)
+		err = reserveMemory()
 		for index := 0; err == nil && index < len(run.Entries); index++ {
 			isMatch := s.isListed(run.Key, &run.Entries[index]) && s.processor.Matches(&run.Entries[index])
 			if err = cmp.Or(s.processor.Err(), s.task.Checkpoint(ctx)); err != nil || !isMatch {

@@ -27,7 +27,7 @@ type MergeVisitor func(options block.ScanOptions, sections [][]block.Ref) error
 
 // VisitBlocksToMerge calls visit for consecutive parts of options.KeyRange, in ascending order. A merge needs the whole keys of
 // its blocks, so there are several parts if those keys are many and long. It fails with status.InvalidArgument if a part that
-// cannot be divided exceeds GetMaxResultBytes.
+// cannot be divided exceeds the limit on its keys or lines.
 func (t *Task) VisitBlocksToMerge(ctx context.Context, options block.ScanOptions, visit MergeVisitor) error {
 	options.MaxKeyBytes = t.GetMaxResultBytes()
 	keysByDigest := map[[sha256.Size]byte]model.StreamKey{}
@@ -42,8 +42,9 @@ func (t *Task) VisitBlocksToMerge(ctx context.Context, options block.ScanOptions
 	}
 	// A block stays open only if it has a key in the range, but the indexes give no other cuts than the first and last keys.
 	if len(keysByDigest) <= 1 {
-		return status.Errorf(status.InvalidArgument, "the stream labels of the blocks at one timestamp need more than %s of memory; "+
-			"narrow the selector, retry after a compaction, or raise the node's memory limit", humanize.IBytes(uint64(options.MaxKeyBytes)))
+		return status.Errorf(status.InvalidArgument, "the blocks at one timestamp have more than %s of stream labels or %s of lines; "+
+			"narrow the selector, retry after a compaction, or raise the node's memory limit",
+			humanize.IBytes(uint64(options.MaxKeyBytes)), humanize.IBytes(uint64(t.getMaxBodyBytes())))
 	}
 	middleKey := slices.SortedFunc(maps.Values(keysByDigest), slices.Compare)[len(keysByDigest)/2]
 	clear(keysByDigest)
@@ -53,6 +54,17 @@ func (t *Task) VisitBlocksToMerge(ctx context.Context, options block.ScanOptions
 		return err
 	}
 	return t.VisitBlocksToMerge(ctx, upper, visit)
+}
+
+// getMaxBodyBytes returns the limit on the decoded lines and metadata of the open blocks of a merge.
+func (t *Task) getMaxBodyBytes() int64 { return 2 * t.GetMaxResultBytes() }
+
+// ReserveOpenBlocks accounts for the open blocks of iterator, and for otherBytes of working memory. A MergeVisitor must return its error.
+func (t *Task) ReserveOpenBlocks(iterator *block.Iterator, otherBytes int64) error {
+	if iterator.GetBodyBytes() > t.getMaxBodyBytes() {
+		return block.ErrMemoryLimit
+	}
+	return t.ReserveWorkingMemory(otherBytes + iterator.GetKeyBytes() + iterator.GetBodyBytes())
 }
 
 // retainBlocks accounts for keeping blocks, which are copies of those of index, after its visit. If index has long keys, it
