@@ -1,4 +1,4 @@
-# A rebuild returned expired lines
+# A rebuild returns expired lines (open)
 
 **Found by** an independent tester (a model), on the operator's tools.
 
@@ -7,12 +7,11 @@ them 105.
 
 **Cause.** A rebuild copies every stored object that the manifest does not list, also those that await their deletion.
 
-**Fix.** If the root and all pages are intact, the copies omit the entries that the root [records as expired](restore-returns-expired-lines.md).
+**Failed attempt.** If the root and all pages were intact, the copies omitted the entries that the root [records as expired](restore-returns-expired-lines.md).
+Two independent testers (models) of that change set the root back together with its marker, which is a documented reason for a rebuild. It then dropped
+live lines that the old record covered. That is worse, so the change was undone.
 
-**What remains (open).** A lost root has lost that record. With an outdated root or a lost page, an unlisted object may be live, and have lines
-that an expiry had not yet removed and the longer retention keeps. Nothing tells it from a replaced one, so the rebuild keeps all lines, and
-says so before `--confirm`.
+**Why it stays.** A lost root has lost the record, and one that was set back looks intact. An unlisted object may then be live, and nothing tells it
+from a replaced one. So the rebuild keeps all lines, and says so before `--confirm`.
 
-**Test.** `TestRebuildReturnsNoExpiredEntry` in `internal/storage/compactor`. Its case with a lost root is expected to fail.
-
-**Cost.** A rebuild reads the manifest's pages once more, and encodes the objects with expired lines again.
+**Tests.** `TestRootThatWasSetBackLosesNoEntryToItsExpiry` in `internal/storage/compactor`. `TestRebuildReturnsNoExpiredEntry` is expected to fail.

@@ -18,6 +18,7 @@ retention makes its old lines live again. The record covered them, so a restore 
 the cutoffs to the oldest listed timestamp (`TestRecordedExpiryCoversNoListedEntry`). Expired lines above that can return, which is the smaller harm. A root
 that was copied between the expiry and the publication of such lines still covers them; they were then older than a confirmed retention.
 The same change ends a second fault of that tester: after one expiry under clocks that were all a year ahead, the record covered every later line.
+A later tester showed that again with an outdated root, so a record with a time in the future is now ignored, and a [rebuild](rebuild-returned-expired-lines.md) uses none.
 
 **What remains (open).** Earlier releases recorded no expiry, so their copies have the same objects in both cases, and no fix is possible. The
 restore keeps those lines, since dropping them could lose unexpired ones.

@@ -53,5 +53,9 @@ func (e Expiries) CoversEntry(entry *model.Entry) bool {
 	})
 }
 
-// GetExpiries returns the expiries that commits have recorded. The caller must not modify the result.
-func (m *Manifest) GetExpiries() Expiries { return m.snapshot.Value.Expiries }
+// GetExpiries returns the expiries that commits have recorded. It omits those whose Time is in the future: a clock was wrong, and
+// they would cover every entry that has arrived since.
+func (m *Manifest) GetExpiries() Expiries {
+	now := m.store.environment.Now().UnixMicro()
+	return slices.DeleteFunc(slices.Clone(m.snapshot.Value.Expiries), func(expiry Expiry) bool { return expiry.Time > now })
+}

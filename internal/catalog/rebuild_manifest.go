@@ -14,7 +14,7 @@ import (
 )
 
 // ObjectCopier sets Section, IsDense, IsJoined and the key bounds of object, which has its key and size, from the stored
-// object, and copies that to targetKey. It may omit entries that are not needed, and leaves Section empty if it copies none.
+// object, and copies that to targetKey. For AdoptUnlistedObjects it may omit entries, and leaves Section empty if it copies none.
 type ObjectCopier func(ctx context.Context, object *Object, targetKey string) error
 
 // manifestRebuild is one attempt to rebuild a manifest.
@@ -66,7 +66,7 @@ func (s *Store) RebuildManifest(ctx context.Context, tenant string, copyObject O
 	if err != nil {
 		return err
 	}
-	rebuilt := root{Epoch: r.epoch, MinEpoch: r.epoch, Expiries: state.document.Value.Expiries}
+	rebuilt := root{Epoch: r.epoch, MinEpoch: r.epoch}
 	if rebuilt.Tree, err = r.editTree(ctx, rebuilt, objects, nil); err != nil {
 		return err
 	}
@@ -135,9 +135,8 @@ func (r *manifestRebuild) collectObjects(ctx context.Context, stored []Object, l
 	err := r.store.environment.RunUntilError(ctx, len(targets), maxParallelPageReads, func(ctx context.Context, index int) error {
 		for _, object := range sourcesByTarget[targets[index]] {
 			if err := copyObject(ctx, &object, targets[index].formatKey(r.tenant, dataSuffix)); !errors.Is(err, bucket.ErrNotFound) {
-				if object.ID = targets[index]; object.Section.EntryCount > 0 {
-					copies[index] = []Object{object}
-				}
+				object.ID = targets[index]
+				copies[index] = []Object{object}
 				return err
 			}
 		}
@@ -197,7 +196,6 @@ func (r *manifestRebuild) commitBesideWriters(ctx context.Context, rebuilt root,
 			}
 		}
 		next := rebuilt
-		next.Expiries = manifest.GetExpiries()
 		if next.Tree, err = r.editTree(ctx, rebuilt, added, removed); err != nil {
 			return err
 		}

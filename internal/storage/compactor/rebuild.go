@@ -21,7 +21,7 @@ func DescribeRebuild(key string) (string, error) {
 	}
 	if tenant, isRoot := catalog.ParseManifestKey(key); isRoot {
 		return fmt.Sprintf("a rebuild rewrites all stored objects of tenant %q, and searches then answer without the lines of any "+
-			"data object that is missing from the bucket. If the manifest is damaged, expired lines that await their deletion return "+
+			"data object that is missing from the bucket. Expired lines that await their deletion return "+
 			"as far as the present retention keeps them", tenant), nil
 	}
 	if tenant, hasPrefix := strings.CutPrefix(key, "manifests/"); hasPrefix && model.ValidateTenantID(tenant) == nil {
@@ -77,38 +77,17 @@ func (c *Compactor) abandonMissingSections(ctx context.Context, tenant string) e
 	return c.store.CoverSections(ctx, tenant, missing)
 }
 
-// RebuildManifest is the first step of Rebuild. It deletes nothing, and leaves the duplicates to compaction.
+// RebuildManifest is the first step of Rebuild. It deletes nothing, and leaves the duplicates to compaction. It ignores the root's
+// expiries: even a root that looks intact may have been set back, and then covers entries that later versions list.
 func (c *Compactor) RebuildManifest(ctx context.Context, tenant string) error {
 	return catalog.RetryConflicts(func() error {
-		expiries, err := c.readExpiriesIfIntact(ctx, tenant)
-		if err != nil {
-			return err
-		}
 		return c.store.RebuildManifest(ctx, tenant, func(ctx context.Context, object *catalog.Object, targetKey string) error {
 			if err := c.describeObject(ctx, object); err != nil {
 				return err
 			}
-			return c.copyUnexpiredEntries(ctx, object, targetKey, expiries)
+			return c.copyUnexpiredEntries(ctx, object, targetKey, nil)
 		})
 	})
-}
-
-// readExpiriesIfIntact returns no expiries for a damaged manifest. Its unlisted objects may be live, and then have entries that
-// no expiry has removed and that a longer retention keeps.
-func (c *Compactor) readExpiriesIfIntact(ctx context.Context, tenant string) (expiries catalog.Expiries, _ error) {
-	manifest, err := c.store.ReadManifest(ctx, tenant)
-	if err == nil {
-		expiries = manifest.GetExpiries()
-		for _, err = range manifest.ScanObjects(ctx, catalog.Filter{TimeRange: model.AllTime}) {
-			if err != nil {
-				break
-			}
-		}
-	}
-	if catalog.IsDamage(err) {
-		return nil, nil
-	}
-	return expiries, err
 }
 
 // describeObject sets the section and the key bounds of object from its footer and its index.

@@ -150,23 +150,44 @@ func TestRestoreRemovesTheExpiredEntriesOfAJoinedObject(t *testing.T) {
 }
 
 func TestRebuildReturnsNoExpiredEntry(t *testing.T) {
-	for _, isRootLost := range []bool{false, true} {
-		runWithFixture(t, func(t *testing.T, f *fixture) {
-			rootKey := catalog.ManifestKey(damagedTenant)
-			f.publishRecords(f.newRecord(push{damagedTenant, 3, 100, 4 * day}))
-			f.expireAndLengthen(damagedTenant, day+day/2)
-			if !isRootLost {
-				requireNoError(t, f.flusher.Rebuild(t.Context(), rootKey))
-				f.requireEntries(1)
-				return
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.publishRecords(f.newRecord(push{damagedTenant, 3, 100, 4 * day}))
+		f.expireAndLengthen(damagedTenant, day+day/2)
+		requireNoError(t, f.flusher.Rebuild(t.Context(), catalog.ManifestKey(damagedTenant)))
+		knownbug.Expect(t, "A rebuild can return expired lines", func() error {
+			if count := len(f.readEntries(damagedTenant)) - len(f.entries[damagedTenant]); count > 0 {
+				return fmt.Errorf("%d expired entries have returned", count)
 			}
-			requireNoError(t, f.bucket.Delete(t.Context(), rootKey))
-			requireNoError(t, f.flusher.Rebuild(t.Context(), rootKey))
-			knownbug.Expect(t, "The rebuild of a damaged manifest can return expired lines", func() error {
-				if count := len(f.readEntries(damagedTenant)) - len(f.entries[damagedTenant]); count > 0 {
-					return fmt.Errorf("%d expired entries have returned", count)
+			return nil
+		})
+	})
+}
+
+func TestRootThatWasSetBackLosesNoEntryToItsExpiry(t *testing.T) {
+	for name, expiryLead := range map[string]time.Duration{"rebuild": 0, "restore after a wrong clock": 365 * day} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				f.publishRecords(f.newRecord(push{damagedTenant, 3, 100, 4 * day}))
+				expiredEntries := maps.Clone(f.entries[damagedTenant])
+				survivor := f.flushRecords(1, f.newRecord(push{damagedTenant, 3, 100, 4 * day}))
+				time.Sleep(time.Second)
+				transaction, err := f.flusher.store.Begin(t.Context(), damagedTenant)
+				requireNoError(t, err)
+				expiryTime := time.Now().Add(expiryLead)
+				expiry := catalog.Expiry{MinTimestamp: expiryTime.UnixNano(), Time: expiryTime.UnixMicro()}
+				_, err = transaction.Commit(t.Context(), catalog.Change{Remove: f.listObjects(damagedTenant), Expiry: &expiry})
+				requireNoError(t, err)
+				outdated := f.readObjects("manifests/", "versions/manifests/")
+				requireNoError(t, f.flusher.Publish(t.Context(), []model.Level0Object{survivor}))
+				f.putObjects(outdated)
+				if f.flusher = f.newCompactor(); expiryLead == 0 {
+					requireNoError(t, f.flusher.Rebuild(t.Context(), catalog.ManifestKey(damagedTenant)))
+				} else {
+					f.completeCopyAndPublish()
 				}
-				return nil
+				if actual, expected := len(f.readEntries(damagedTenant)), len(f.entries[damagedTenant])-len(expiredEntries); actual < expected {
+					t.Errorf("the tenant has %d entries, expected at least the %d that never expired", actual, expected)
+				}
 			})
 		})
 	}
@@ -184,7 +205,7 @@ func TestRecordedExpiryCoversNoListedEntry(t *testing.T) {
 			}
 			transaction, err := f.flusher.store.Begin(t.Context(), damagedTenant)
 			requireNoError(t, err)
-			expiry := catalog.Expiry{MinTimestamp: time.Now().UnixNano(), Time: time.Now().UnixMicro() + 1}
+			expiry := catalog.Expiry{MinTimestamp: time.Now().UnixNano(), Time: time.Now().UnixMicro()}
 			_, err = transaction.Commit(t.Context(), catalog.Change{Remove: removed, Expiry: &expiry})
 			requireNoError(t, err)
 			if isPublishedLater {
