@@ -146,7 +146,7 @@ func (n *node) openResources(ctx context.Context, s *services) (err error) {
 	}
 	if s.tenants, err = tenant.NewStore(tenant.Config{
 		NodeID: s.identity.ID, ReadRingVersion: s.readRingVersion,
-		FilePath: config.LimitsFile, Bucket: s.bucket, Logger: s.logger, Registerer: n.registry,
+		FilePath: config.LimitsFile, Bucket: s.bucket, Logger: s.logger, Registerer: n.registry, DisplaceCache: s.memory.DisplaceCache,
 		// The settings are recorded before s.catalog exists.
 		FenceExpiries: catalog.NewStore(catalog.Config{Bucket: s.bucket}).FenceCommits,
 	}); err != nil {

@@ -213,7 +213,7 @@ func (s *Store) waitForFileRetentions(ctx context.Context) (retentionTable, erro
 		content, err := os.ReadFile(s.config.FilePath)
 		var file File
 		if err == nil {
-			file, err = ParseFile(content)
+			file, err = s.parseFile(content)
 		}
 		if err != nil {
 			return nil, status.Errorf(status.Conflict, "configuration file %s: %w", s.config.FilePath, err)

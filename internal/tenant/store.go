@@ -49,6 +49,8 @@ type Config struct {
 	Registerer prometheus.Registerer
 	// FenceExpiries, if not nil, is called after each change that lengthens a retention.
 	FenceExpiries ExpiryFencer
+	// DisplaceCache, if not nil, is that of memory.Manager.
+	DisplaceCache func(size int64)
 }
 
 // Store is a node's copy of the configuration file and of the Registry. Lookups perform no I/O, and return the last
@@ -109,8 +111,18 @@ func NewStore(config Config) (*Store, error) {
 	return s, nil
 }
 
+// parseFile is ParseFile, with room for the YAML tree.
+func (s *Store) parseFile(content []byte) (File, error) {
+	const treeBytesPerFileByte = 25
+	if displace, size := s.config.DisplaceCache, treeBytesPerFileByte*int64(len(content)); displace != nil {
+		displace(size)
+		defer displace(-size)
+	}
+	return ParseFile(content)
+}
+
 func (s *Store) applyFile(content []byte) error {
-	file, err := ParseFile(content)
+	file, err := s.parseFile(content)
 	if err != nil {
 		return fmt.Errorf("configuration file %s: %w", s.config.FilePath, err)
 	}
