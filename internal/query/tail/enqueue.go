@@ -116,8 +116,8 @@ func (p *poll) waitForSpace(ctx context.Context) bool {
 	return !p.isStalled
 }
 
-// waitForEntryMemory reports whether reservation grew to size in time. A poll that never drops fails instead.
-func (p *poll) waitForEntryMemory(ctx context.Context, reservation *memory.Reservation, size int64) (isGranted bool, _ error) {
+// waitForEntryMemory reports whether next got its memory in time. A poll that never drops fails instead.
+func (p *poll) waitForEntryMemory(ctx context.Context, next *entryMemory) (isGranted bool, _ error) {
 	timeout := entryMemoryTimeout
 	if p.neverDrops {
 		timeout = failureTimeout
@@ -128,9 +128,11 @@ func (p *poll) waitForEntryMemory(ctx context.Context, reservation *memory.Reser
 	defer cancel()
 	// The tail's previous entry may hold the memory.
 	p.tail.queue.readSignal.Notify()
-	p.lacksMemory = reservation.Grow(waitContext, size, 0) != nil
+	// Tails that hold a backlog or a list of objects would otherwise wait for each other.
+	canOverdraw := p.neverDrops || p.tail.objectReservation.GetBytes() > 0
+	p.lacksMemory = !next.waitForGrant(waitContext, canOverdraw)
 	if p.lacksMemory && p.neverDrops {
-		return false, cmp.Or(context.Cause(ctx), status.Errorf(status.Unavailable, "this node's tails have no memory for an entry of %d bytes", size))
+		return false, cmp.Or(context.Cause(ctx), status.Errorf(status.Unavailable, "this node's tails have no memory for an entry of %d bytes", next.requiredBytes))
 	}
 	return !p.lacksMemory, nil
 }
@@ -139,8 +141,8 @@ func (p *poll) waitForEntryMemory(ctx context.Context, reservation *memory.Reser
 // for memory.
 func (p *poll) enqueueEntries(ctx context.Context, entries []logs.StoredEntry) error {
 	t := p.tail
-	next := &entryMemory{}
-	defer func() { next.reservation.Release() }()
+	next := &entryMemory{service: t.service}
+	defer next.Release()
 	for len(entries) > 0 && p.waitForSpace(ctx) {
 		request := sched.Request{Class: sched.Search, Tenant: t.tenant, Priority: time.Now().UnixNano()}
 		err := plan.RunWithLabelMemory(ctx, t.service.memory, t.tenant, func(labels *plan.LabelMemory) error {
@@ -160,7 +162,7 @@ func (p *poll) enqueueEntries(ctx context.Context, entries []logs.StoredEntry) e
 		})
 		if errors.Is(err, errNeedsEntryMemory) {
 			var isGranted bool
-			if isGranted, err = p.waitForEntryMemory(ctx, next.reservation, next.requiredBytes); err == nil && !isGranted {
+			if isGranted, err = p.waitForEntryMemory(ctx, next); err == nil && !isGranted {
 				entries, err = entries[1:], p.reportEntries(ctx, entries[:1])
 			}
 		}
@@ -171,12 +173,6 @@ func (p *poll) enqueueEntries(ctx context.Context, entries []logs.StoredEntry) e
 	return p.reportEntries(ctx, entries)
 }
 
-// entryMemory is the memory for the next entry, if that is larger than the queue.
-type entryMemory struct {
-	reservation   *memory.Reservation
-	requiredBytes int64
-}
-
 // enqueueEntry requires t.mutex and a CPU slot. If it returns errNeedsEntryMemory, the caller grows next and calls it again.
 func (t *Tail) enqueueEntry(stored logs.StoredEntry, next *entryMemory) error {
 	t.processor.SetStream(stored.Key)
@@ -184,7 +180,7 @@ func (t *Tail) enqueueEntry(stored logs.StoredEntry, next *entryMemory) error {
 	if err := t.processor.Err(); err != nil {
 		return err
 	}
-	var reservation *memory.Reservation
+	var reservation *entryMemory
 	// Open has reserved the lines of the backlog. A second reservation would take the memory of tails that open meanwhile.
 	var backlogBytes int64
 	if t.backlog != nil {
@@ -196,11 +192,12 @@ func (t *Tail) enqueueEntry(stored logs.StoredEntry, next *entryMemory) error {
 		}
 		// The limit leaves room for the tail's own first entries and for the queries of other tails, so that every entry can fit.
 		next.requiredBytes = min(size, t.service.memory.GetIsolatedBytes(memory.Tail)*2/3-t.reservation.GetBytes())
-		if !next.reservation.TryGrow(next.requiredBytes) {
-			next.reservation.Release()
+		if !next.tryAcquire() {
+			next.Release()
 			return errNeedsEntryMemory
 		}
-		reservation, next.reservation = next.reservation, nil
+		reservation = &entryMemory{service: t.service}
+		*reservation, *next = *next, *reservation
 	}
 	t.queue.addEntry(entry, Copy{stored.GetLastArrival(), stored.HashIdentity()}, reservation)
 	return nil

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"ringlog/internal/logql"
-	"ringlog/internal/memory"
 	"ringlog/internal/model"
 	"ringlog/internal/query/logs"
 	"ringlog/internal/status"
@@ -43,7 +42,7 @@ type Message struct {
 	// Position, unless it is 0, is an Arrival before which every entry is in this message or an earlier one.
 	Position int64
 	// reservation is that of an entry that is larger than the queue, or nil.
-	reservation *memory.Reservation
+	reservation *entryMemory
 	// HistoryEnd is the source's GetHistoryEnd for Position.
 	HistoryEnd *int64
 }
@@ -82,7 +81,7 @@ type queue struct {
 	entries    []queuedEntry
 	entryBytes int
 	// reservation is that of the last entry, if it is larger than the queue. The queue is then full, and the next message takes all.
-	reservation *memory.Reservation
+	reservation *entryMemory
 	// dropped holds timestamps by stream key.
 	dropped      map[string][]int64
 	droppedBytes int
@@ -137,7 +136,7 @@ func (q *queue) postponeHeartbeat() {
 	q.heartbeatTime = time.Now().Add(heartbeatInterval)
 }
 
-func (q *queue) addEntry(entry logql.Entry, stored Copy, reservation *memory.Reservation) {
+func (q *queue) addEntry(entry logql.Entry, stored Copy, reservation *entryMemory) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.entries = append(q.entries, queuedEntry{entry, time.Now().Add(q.delay), q.position, stored})

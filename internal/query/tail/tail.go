@@ -138,7 +138,7 @@ func (t *Tail) pollSource(ctx context.Context, read func(context.Context, Visito
 // sendMessages sends what is due. After readOutcome has delivered an error, it sends the rest and returns that error.
 func (t *Tail) sendMessages(ctx context.Context, readOutcome <-chan error, send func(Message) error) error {
 	var readError error
-	var reservation *memory.Reservation
+	var reservation *entryMemory
 	defer func() { reservation.Release() }()
 	for {
 		message, isEmpty := t.queue.takeMessage(readError != nil)
