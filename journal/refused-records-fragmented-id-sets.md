@@ -13,6 +13,9 @@ eighth filled; with the fix it stayed at 1.7 to 1.8 (one run each, on shared cor
 is acknowledged without a refusal. Traffic above and within the baseline is tracked apart, since replicas refuse it at different levels.
 A tenant that alternates between refusal and acceptance still leaves one gap each time, as does a record that the WAL queue refuses.
 
-**Test.** `TestRefusedRecordsDoNotFragmentTheStoredIDs`.
+**Fault of the first fix**, found by an independent tester (a model) of that change. Small and large tenants shared the counter of the new series, so
+with one full disk, each left gaps in the other's IDs on the healthy replicas. Each class now has its own.
+
+**Tests.** `TestRefusedRecordsDoNotFragmentTheStoredIDs` and `TestOneFullReplicaDoesNotFragmentTheIDsOfTheOthers`.
 
 **Cost.** A writer remembers the refused tenants of each partition. No format changes: the series lies within the sequences of each class.

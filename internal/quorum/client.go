@@ -41,13 +41,15 @@ type Client struct {
 	evictedSequence uint64
 }
 
+// sequenceCounters counts the record IDs of small tenants in sequence, and those of large ones in largeSequence.
+type sequenceCounters struct{ sequence, largeSequence uint64 }
+
 // partitionState is what a Client remembers about a partition between requests.
 type partitionState struct {
-	// sequence counts the record IDs of small tenants, and largeSequence those of large ones.
-	sequence, largeSequence uint64
-	// refusedSources holds the sources whose last record a full replica has refused. refusedSequence counts their IDs.
+	sequenceCounters
+	// refusedSources holds the sources whose last record a full replica has refused. refusedCounters counts their IDs.
 	refusedSources  map[recordSource]bool
-	refusedSequence uint64
+	refusedCounters sequenceCounters
 	// deferredRank is appendQuorum.deferredRank until deferralExpiry.
 	deferredRank   int
 	deferralExpiry time.Time
@@ -61,15 +63,7 @@ type recordSource struct {
 	isAboveBaseline bool
 }
 
-func (s *partitionState) allocateRefusedSequence(isLargeTenant bool) uint64 {
-	s.refusedSequence++
-	if isLargeTenant {
-		return model.LargeTenantSequence + refusedSequenceOffset + s.refusedSequence
-	}
-	return refusedSequenceOffset + s.refusedSequence
-}
-
-func (s *partitionState) allocateSequence(isLargeTenant bool) uint64 {
+func (s *sequenceCounters) allocateSequence(isLargeTenant bool) uint64 {
 	if isLargeTenant {
 		s.largeSequence++
 		return model.LargeTenantSequence + s.largeSequence
@@ -101,12 +95,12 @@ func (c *Client) updateState(r *ring.Ring, p *ring.Partition, update func(*parti
 			if _, isListed := r.GetPartition(id); isListed || id >= r.NextPartitionID {
 				return false
 			}
-			c.evictedSequence = max(c.evictedSequence, other.sequence, other.largeSequence, other.refusedSequence)
+			c.evictedSequence = max(c.evictedSequence, other.sequence, other.largeSequence, other.refusedCounters.sequence, other.refusedCounters.largeSequence)
 			return true
 		})
+		counters := sequenceCounters{c.evictedSequence, c.evictedSequence}
 		state = &partitionState{
-			sequence: c.evictedSequence, largeSequence: c.evictedSequence, refusedSequence: c.evictedSequence,
-			refusedSources: map[recordSource]bool{}, readyGenerations: p.Generations,
+			sequenceCounters: counters, refusedCounters: counters, refusedSources: map[recordSource]bool{}, readyGenerations: p.Generations,
 		}
 		c.partitions[p.ID] = state
 	}
@@ -139,7 +133,7 @@ func (c *Client) Append(ctx context.Context, r *ring.Ring, p ring.Partition, rec
 	source, wasRefused := recordSource{record.Tenant, record.IsAboveBaseline}, false
 	state := c.updateState(r, &p, func(state *partitionState) {
 		if wasRefused = state.refusedSources[source]; wasRefused {
-			id.Sequence = state.allocateRefusedSequence(record.IsLargeTenant)
+			id.Sequence = refusedSequenceOffset + state.refusedCounters.allocateSequence(record.IsLargeTenant)
 		} else {
 			id.Sequence = state.allocateSequence(record.IsLargeTenant)
 		}

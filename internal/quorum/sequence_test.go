@@ -87,3 +87,18 @@ func TestRefusedRecordsDoNotFragmentTheStoredIDs(t *testing.T) {
 		})
 	}
 }
+
+func TestOneFullReplicaDoesNotFragmentTheIDsOfTheOthers(t *testing.T) {
+	environment := &fullReplicaEnvironment{fullCount: 1}
+	client := NewClientWithEnvironment(environment, nil, model.Incarnation{1})
+	for range 100 {
+		for _, record := range []Record{{Tenant: "small"}, {Tenant: "large", IsLargeTenant: true}} {
+			if err := client.Append(t.Context(), &ring.Ring{}, ring.Partition{}, record); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	if sent := environment.sentIDs; sent.Len() != 200 || len(sent) > 4 {
+		t.Errorf("the other replicas have %d IDs in %d ranges, expected 200 in at most 4", sent.Len(), len(sent))
+	}
+}
