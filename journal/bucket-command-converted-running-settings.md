@@ -18,6 +18,11 @@ release convert the settings at their start, so a cluster that runs on an older 
 | `repair-settings` skipped the check if the root was missing or corrupt | It also takes the format from the version marker and the pages. |
 | So did any change on `5dcd682` nodes that had written no root | Without settings, an identity without locations shows that release. |
 
+**Still open**, found by an independent tester (a model). Nodes of 7bdbd10 that restart after the loss of the root wait for the repair
+and write no lease, so their bucket is that of a stopped cluster. A refusal would also block the repair that waiting nodes of this
+release need during an upgrade. The command therefore converts the settings and warns; the nodes stay at 503 until they are upgraded.
+`TestRepairDoesNotConvertTheSettingsOfAWaitingEarlierRelease` is expected to fail.
+
 **Tests.** `TestSettingsOfARunningEarlierReleaseAreNotConverted`, and the other tests of `cmd/ringlog/admin_settings_test.go`.
 
 **Cost.** The first change on the bucket of a stopped earlier release waits 15 s for that check.

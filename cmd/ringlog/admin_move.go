@@ -63,6 +63,9 @@ func (m moveCheck) run(ctx context.Context) error {
 		case errors.Is(err, identity.ErrIncompleteCopy):
 			return fmt.Errorf("%w; stop all nodes, copy the objects again, and repeat this command; if the former bucket is itself "+
 				"damaged or outdated, pass --former-bucket %s", err, noFormerBucket)
+		case errors.Is(err, identity.ErrForeignObject):
+			return fmt.Errorf("%w; another cluster may have run on this bucket, so copy the objects to an empty one; if the former "+
+				"bucket is itself damaged or outdated, pass --former-bucket %s", err, noFormerBucket)
 		case !errors.Is(err, errUnverifiedCopy) || m.formerConfig.URL != "":
 			return fmt.Errorf("%w; to bind the copy without a comparison, pass --former-bucket %s", err, noFormerBucket)
 		}
@@ -78,6 +81,12 @@ func (m moveCheck) openFormerBuckets(ctx context.Context) ([]formerBucket, error
 		return []formerBucket{{former, m.formerConfig.URL}}, err
 	}
 	locations, err := identity.FindFormerLocations(ctx, m.store)
+	if err == nil && len(locations) == 0 && m.formerConfig.URL == "" {
+		if locations, err = identity.FindMoveTarget(ctx, m.store); err == nil && len(locations) > 0 {
+			m.command.PrintErrf("The cluster has moved to %s. To return from there, that counts as the former bucket, and this one "+
+				"as its copy.\n", locations[0])
+		}
+	}
 	if err != nil || len(locations) == 0 {
 		return nil, err
 	}
@@ -146,6 +155,9 @@ func (m moveCheck) compareWithFormer(ctx context.Context, former *bucket.Client)
 		return errors.Join(fmt.Errorf("%w, which no longer has a cluster ID", errUnverifiedCopy), err)
 	}
 	if err != nil {
+		return err
+	}
+	if err := identity.CheckNoForeignObjects(ctx, former, m.store); err != nil {
 		return err
 	}
 	// A replica of a running cluster's bucket also passes the comparison.

@@ -394,3 +394,64 @@ func TestComparisonIgnoresDirectoryMarkers(t *testing.T) {
 	}
 	requireErrorIs(t, identity.CompareCopy(t.Context(), former, buckettest.NewMemory()), nil)
 }
+
+func TestCommandsRefuseTheFormerURLAfterAMoveOfOneEndpoint(t *testing.T) {
+	// One of the two endpoints has cluster/id.json.
+	for movedIndex := range 2 {
+		client, endpoints, credentialsFile := startTestBucket(t, 2)
+		m := testMove{T: t, former: servedBucket{Client: client, config: bucket.Config{URL: bucket.FormatURL("logs", endpoints...), CredentialsFile: credentialsFile}}}
+		requireErrorIs(t, m.former.loadIdentity(t), nil)
+		endpoints[movedIndex] = startBucket(t, credentialsFile).server.URL
+		m.target.config = bucket.Config{URL: bucket.FormatURL("logs", endpoints...), CredentialsFile: credentialsFile}
+		var err error
+		m.target.Client, err = bucket.Open(m.target.config)
+		requireErrorIs(t, err, nil)
+		m.copyObjects("")
+		requireErrorIs(t, m.target.runRebind(t), nil)
+
+		for _, arguments := range [][]string{{"token", "create", "--scope", "operator"}, {"repair-settings", "--confirm"}, {"repair-ring", "--rebuild", "--confirm"}} {
+			requireErrorIs(t, m.former.runAdmin(t, io.Discard, arguments...), bucket.ErrUnsafe)
+		}
+		requireErrorIs(t, m.target.runAdmin(t, io.Discard, "token", "list"), nil)
+
+		requireErrorIs(t, m.former.runRebind(t), nil)
+		requireErrorIs(t, m.former.runAdmin(t, io.Discard, "token", "list"), nil)
+		requireErrorIs(t, m.target.runAdmin(t, io.Discard, "token", "list"), bucket.ErrUnsafe)
+	}
+}
+
+func TestCopyIsRefusedAfterAnAbandonedMove(t *testing.T) {
+	m := newTestMove(t)
+	m.copyObjects("")
+	requireErrorIs(t, m.target.runRebind(t), nil)
+	requireErrorIs(t, m.former.runRebind(t), nil)
+	requireErrorIs(t, m.former.loadIdentity(t), nil)
+	requireErrorIs(t, m.target.loadIdentity(t), bucket.ErrUnsafe)
+
+	// The move is resumed, and abandoned after a node has flushed to the copy.
+	requireErrorIs(t, m.target.runRebind(t), nil)
+	requireErrorIs(t, m.target.Put(t.Context(), "level0/1/object", []byte("lines")), nil)
+	requireErrorIs(t, m.former.runRebind(t), identity.ErrIncompleteCopy)
+	requireErrorIs(t, m.former.loadIdentity(t), bucket.ErrUnsafe)
+	requireErrorIs(t, m.target.loadIdentity(t), nil)
+
+	m.target.server.Close()
+	requireErrorIs(t, m.former.runRebind(t), nil)
+	requireErrorIs(t, m.former.loadIdentity(t), nil)
+}
+
+func TestMoveOntoTheObjectsOfAnotherClusterIsRefused(t *testing.T) {
+	m := newTestMove(t)
+	// An earlier pass has copied objects that the cluster has since deleted.
+	for _, key := range []string{"level0/1/obsolete", "tenants/acme/obsolete", "settings/page-obsolete"} {
+		requireErrorIs(t, m.target.Put(t.Context(), key, []byte("content")), nil)
+	}
+	m.copyObjects("")
+	for _, key := range []string{"ledgers/99", "manifests/drill", "ring/nodes/drill", "versions/ledgers/99"} {
+		requireErrorIs(t, m.target.Put(t.Context(), key, []byte("content")), nil)
+		requireErrorContains(t, m.target.runRebind(t), key)
+		requireErrorIs(t, m.former.loadIdentity(t), nil)
+		requireErrorIs(t, m.target.Delete(t.Context(), key), nil)
+	}
+	requireErrorIs(t, m.target.runRebind(t), nil)
+}

@@ -56,6 +56,9 @@ func checkEarlierReleaseStopped(command *cobra.Command, store bucket.Bucket, sto
 		return errors.New("nodes of an earlier release run on this bucket, and could not read the change; " +
 			"nothing was changed: use that release's command, or upgrade the cluster first")
 	}
+	if err == nil {
+		command.PrintErrln("Warning: a change converts the settings, which nodes of an earlier release cannot read. Upgrade any that wait.")
+	}
 	return err
 }
 

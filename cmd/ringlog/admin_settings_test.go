@@ -2,17 +2,20 @@ package main
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"ringlog/internal/bucket/buckettest"
 	"ringlog/internal/bucket/identity"
+	"ringlog/internal/knownbug"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/controller"
 )
@@ -76,5 +79,23 @@ func TestEarlierReleaseIsDetectedDuringATakeoverOfTheController(t *testing.T) {
 		})
 		defer takeover.Stop()
 		requireErrorContains(t, checkEarlierReleaseStopped(command, store, 2), "earlier release")
+	})
+}
+
+func TestRepairDoesNotConvertTheSettingsOfAWaitingEarlierRelease(t *testing.T) {
+	t.Parallel()
+	// Nodes that wait for the repair write nothing, so this is their bucket.
+	store := startBucketWithSettings(t, "v2", settingsRootKey)
+	var output strings.Builder
+	err := store.runAdmin(t, &output, "repair-settings", "--confirm")
+	knownbug.Expect(t, "A repair converts the settings under waiting nodes", func() error {
+		if err != nil {
+			requireErrorContains(t, err, "earlier release")
+			return nil
+		}
+		if !strings.Contains(output.String(), "earlier release cannot read") {
+			t.Errorf("expected a warning about the conversion, actual output %q", &output)
+		}
+		return errors.New("the settings were converted")
 	})
 }

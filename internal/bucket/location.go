@@ -28,13 +28,25 @@ type Location struct {
 
 func (l Location) String() string { return FormatURL(l.Path, l.Endpoints...) }
 
+// ParseLocation is the inverse of Location.String, which omits StoreID.
+func ParseLocation(text string) (Location, error) {
+	parsed, err := parseBucketURL(text)
+	return parsed.getLocation(), err
+}
+
+func (u bucketURL) getLocation() Location {
+	location := Location{Path: strings.TrimSuffix(u.name+"/"+u.prefix, "/")}
+	for _, endpoint := range u.endpoints {
+		location.Endpoints = append(location.Endpoints, endpoint.String())
+	}
+	return location
+}
+
 // ReadLocation returns the location of the bucket.
 func (c *Client) ReadLocation(ctx context.Context) (Location, error) {
 	state, err := c.readEndpointState(ctx, 0)
-	location := Location{Path: strings.TrimSuffix(c.url.name+"/"+c.url.prefix, "/"), StoreID: state.storeID}
-	for _, endpoint := range c.url.endpoints {
-		location.Endpoints = append(location.Endpoints, endpoint.String())
-	}
+	location := c.url.getLocation()
+	location.StoreID = state.storeID
 	return location, err
 }
 

@@ -85,7 +85,7 @@ func newAuthorityDocument(store bucket.Bucket) document.Document[Authority] {
 func decodeObject(data []byte, value any) (version uint64, err error) {
 	var stored header
 	if err := json.Unmarshal(data, &stored); err != nil {
-		return 0, err
+		return 0, fmt.Errorf("%w; restore the object, or delete it and proceed as after its loss", err)
 	}
 	if stored.Format == unboundFormat {
 		return 0, json.Unmarshal(data, value)

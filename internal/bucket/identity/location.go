@@ -20,6 +20,8 @@ const (
 	relationUnknown relation = iota
 	relationSame
 	relationCopy
+	// relationPartial means that only some endpoints are provably those of the bucket.
+	relationPartial
 )
 
 // isProvenCopy reports whether store provably is not the bucket to which stored is bound.
@@ -52,6 +54,21 @@ func checkLocation(ctx context.Context, store *bucket.Client, stored idSnapshot)
 		err = checkNotMoved(ctx, store, stored.Value)
 	}
 	return location, err
+}
+
+// checkNotPartial returns bucket.ErrUnsafe if store has only some endpoints of the bucket to which stored is bound. A change
+// through store would write only some of its objects to that bucket.
+func checkNotPartial(ctx context.Context, store *bucket.Client, stored storedID) error {
+	location, err := store.ReadLocation(ctx)
+	if err != nil || len(location.Endpoints) == 1 {
+		return err
+	}
+	found, err := compareBuckets(ctx, store, location, stored.Locations)
+	if err == nil && found == relationPartial {
+		err = fmt.Errorf("%w: cluster %s is bound to %s, and only some endpoints of %s are provably the same; correct --bucket, "+
+			"or finish a move with `ringlog admin rebind`", bucket.ErrUnsafe, stored.ID, stored.Locations[0], location)
+	}
+	return err
 }
 
 // recordLocation lists a new name of the bucket, so that it stays valid when the other names no longer answer.
@@ -97,7 +114,9 @@ func compareBuckets(ctx context.Context, store *bucket.Client, location bucket.L
 	switch {
 	case !slices.ContainsFunc(relations, func(found relation) bool { return found != relationSame }):
 		return relationSame, err
-	case relations[0] == relationCopy && !slices.Contains(relations, relationSame):
+	case slices.Contains(relations, relationSame):
+		return relationPartial, err
+	case relations[0] == relationCopy:
 		return relationCopy, err
 	}
 	return relationUnknown, err

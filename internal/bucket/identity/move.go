@@ -24,6 +24,12 @@ const (
 // ErrIncompleteCopy means that a copy lacks an object of the former bucket, or has another version of it.
 var ErrIncompleteCopy = errors.New("the copy differs from the former bucket")
 
+// ErrForeignObject means that a copy has an object that the cluster of the former bucket has not written.
+var ErrForeignObject = errors.New("the copy has an object that the former bucket lacks")
+
+// permanentPrefixes hold objects that no node deletes.
+var permanentPrefixes = []string{"ledgers/", "manifests/", "ring/", "versions/"}
+
 // immutablePrefixes hold objects whose keys determine their content.
 var immutablePrefixes = []string{"level0/", "tenants/"}
 
@@ -61,6 +67,28 @@ func CompareCopy(ctx context.Context, former, target bucket.Bucket) error {
 			compare = compareListings
 		}
 		if err := compare(ctx, former, target, prefix); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CheckNoForeignObjects returns ErrForeignObject if only target has a key under permanentPrefixes, as after a restore drill.
+func CheckNoForeignObjects(ctx context.Context, former, target bucket.Bucket) error {
+	for _, prefix := range permanentPrefixes {
+		isInFormer := map[string]bool{}
+		if err := former.List(ctx, prefix, func(info bucket.ObjectInfo) error {
+			isInFormer[info.Key] = true
+			return nil
+		}); err != nil {
+			return err
+		}
+		if err := target.List(ctx, prefix, func(info bucket.ObjectInfo) error {
+			if !isInFormer[info.Key] && !isDirectoryMarker(info) {
+				return fmt.Errorf("%w: %s", ErrForeignObject, info.Key)
+			}
+			return nil
+		}); err != nil {
 			return err
 		}
 	}
@@ -137,13 +165,39 @@ func MarkMoved(ctx context.Context, former bucket.Bucket, target bucket.Location
 	return former.Put(ctx, moveMarkerPrefix+stored.Value.AuthorityFingerprint, []byte(target.String()))
 }
 
-// CheckNotMoved returns bucket.ErrUnsafe if MarkMoved has retired store. A missing or corrupt identity shows no move.
-func CheckNotMoved(ctx context.Context, store bucket.Bucket) error {
+// FindMoveTarget returns the location that MarkMoved has recorded in store. The result is empty if store is not retired, or
+// if the marker names store itself, as in a replica of an unbound bucket.
+func FindMoveTarget(ctx context.Context, store *bucket.Client) ([]bucket.Location, error) {
+	stored, err := newIDDocument(store).Read(ctx, idSnapshot{})
+	if err != nil || !stored.Exists() || stored.Value.isRestoring() {
+		return nil, err
+	}
+	targetURL, _, err := store.Get(ctx, moveMarkerPrefix+stored.Value.AuthorityFingerprint, "")
+	if errors.Is(err, bucket.ErrNotFound) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	location, err := store.ReadLocation(ctx)
+	if err != nil || location.String() == string(targetURL) {
+		return nil, err
+	}
+	target, err := bucket.ParseLocation(string(targetURL))
+	return []bucket.Location{target}, err
+}
+
+// CheckNotMoved returns bucket.ErrUnsafe if MarkMoved has retired store, or if some of its endpoints have moved. A missing or
+// corrupt identity shows no move.
+func CheckNotMoved(ctx context.Context, store *bucket.Client) error {
 	data, _, err := store.Get(ctx, idKey, "")
 	if err != nil && !errors.Is(err, bucket.ErrNotFound) {
 		return err
 	}
 	if stored, _, err := newIDDocument(store).Codec.Decode(data); err == nil && !stored.isRestoring() {
+		if err := checkNotPartial(ctx, store, stored); err != nil {
+			return err
+		}
 		return checkNotMoved(ctx, store, stored)
 	}
 	return nil
