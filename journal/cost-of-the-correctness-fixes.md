@@ -41,3 +41,20 @@ The same commands and method. The first run is of `d3a82a8`, and the burst of `8
 
 The ranges overlap, but the slowest search, which is the maximum of about 390, has had the higher median in both comparisons. The cause of
 the longer run was not examined. Neither benchmark isolates `/index/stats` or `/index/volume`, which are much slower on data that is not compacted.
+
+## After the fixes of ties, moves and ID sets
+
+The same commands and method. The first run is of `8f6d5a8`, and the burst of `a042391`.
+
+| Run | Figure | `7bdbd10` | With the fixes |
+| --- | --- | --- | --- |
+| First | Lines per CPU-second | 41,912 (39,929–43,631) | 41,018 (40,693–41,426) |
+| | Stored bytes per line | 74.6 | 74.7 |
+| | CPU ms of warm searches on compacted data, as above | 31, 104, 88, 211, 9, 17 | 29, 101, 100, 227, 9, 17 |
+| Burst | Lines per CPU-second | 10,523 (9,470–11,100) | 10,484 (10,445–10,920) |
+| | Push p99 in the burst | 12.7 ms (12.4–14.6) | 11.7 ms (11.5–13.2) |
+| | p99 of the slowest incident search | 187 ms (149–246) | 168 ms (153–200) |
+| | Refused pushes; wrong answers | 0; 0 | 0; 0 |
+| | Duration of the whole run, with its verification | 106 s (104–108) | 113 s (110–120) |
+
+The ranges overlap, except that the whole burst run again takes longer, by 7%, for a cause that was not examined. The JSON search has a median above the range of `7bdbd10` (201–213 ms).

@@ -173,8 +173,9 @@ func (m *Manager) IsDelayingOthers(tenant string) bool {
 		for class := range classCount {
 			queue := &m.classes[class].queue
 			next := queue.GetNext()
+			canBorrow := classTable[class].maxBorrowed > 0
 			if next != nil && next.Tenant != queue.FindTenant(tenant) &&
-				(class == resultClass || results.freeBytes < 0 && next.Weight > m.GetGuaranteedBytes(class)) {
+				(class == resultClass || results.freeBytes < 0 && canBorrow && next.Weight > m.GetGuaranteedBytes(class)) {
 				return true
 			}
 		}

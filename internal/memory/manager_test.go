@@ -123,3 +123,19 @@ func runRandomTask(t *testing.T, manager *Manager, random *rand.Rand) {
 		manager.mutex.Unlock()
 	}
 }
+
+func TestResultDelaysNoWaiterOfAClassThatNeverBorrows(t *testing.T) {
+	runWithManager(t, func(t *testing.T, manager *Manager) {
+		<-startReserve(t, manager, LogResult, "reader", 4*manager.GetGuaranteedBytes(LogResult))
+		go func() {
+			reservation := manager.NewReservation(Tail, "tailing")
+			for reservation.Grow(t.Context(), reservation.GetBytes()+2*manager.GetGuaranteedBytes(Tail), 0) == nil {
+				continue
+			}
+		}()
+		synctest.Wait()
+		if _, waiterCount := manager.GetUsage(Tail); waiterCount != 1 || manager.IsDelayingOthers("reader") {
+			t.Errorf("%d tails wait, expected 1, which the result does not delay", waiterCount)
+		}
+	})
+}

@@ -17,7 +17,7 @@ import (
 // extends it, so that the tail drops nothing while it catches up.
 const backpressurePeriod = 2 * maxClientWait
 
-// entryMemoryTimeout bounds the wait for the memory of an entry that is larger than the queue. Other tails hold it until their
+// entryMemoryTimeout bounds the waits of a poll for the memory of entries that are larger than the queue. Other tails hold it until their
 // clients have read such entries.
 const entryMemoryTimeout = 10 * time.Second
 
@@ -41,10 +41,8 @@ type poll struct {
 	hasVisited, hasBackpressure bool
 	// neverDrops makes backpressure wait for a client that has stalled too. isStalled is the outcome of the last wait.
 	neverDrops, isStalled bool
-	// lacksMemory is true if the last wait for the memory of an entry timed out.
-	lacksMemory bool
-	// clientWait is how long the poll has waited for space in the queue.
-	clientWait time.Duration
+	// clientWait is how long the poll has waited for space in the queue, and memoryWait for the memory of entries.
+	clientWait, memoryWait time.Duration
 }
 
 // visitBatch queues the entries of batch. Without backpressure, it drops those that do not fit once the poll has waited
@@ -118,11 +116,11 @@ func (p *poll) waitForSpace(ctx context.Context) bool {
 
 // waitForEntryMemory reports whether next got its memory in time. A poll that never drops fails instead.
 func (p *poll) waitForEntryMemory(ctx context.Context, next *entryMemory) (isGranted bool, _ error) {
-	timeout := entryMemoryTimeout
+	start := time.Now()
+	defer func() { p.memoryWait += time.Since(start) }()
+	timeout := entryMemoryTimeout - p.memoryWait
 	if p.neverDrops {
 		timeout = failureTimeout
-	} else if p.lacksMemory {
-		timeout = 0
 	}
 	waitContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -130,11 +128,11 @@ func (p *poll) waitForEntryMemory(ctx context.Context, next *entryMemory) (isGra
 	p.tail.queue.readSignal.Notify()
 	// Tails that hold a backlog or a list of objects would otherwise wait for each other.
 	canOverdraw := p.neverDrops || p.tail.objectReservation.GetBytes() > 0
-	p.lacksMemory = !next.waitForGrant(waitContext, canOverdraw)
-	if p.lacksMemory && p.neverDrops {
+	isGranted = next.waitForGrant(waitContext, canOverdraw)
+	if !isGranted && p.neverDrops {
 		return false, cmp.Or(context.Cause(ctx), status.Errorf(status.Unavailable, "this node's tails have no memory for an entry of %d bytes", next.requiredBytes))
 	}
-	return !p.lacksMemory, nil
+	return isGranted, nil
 }
 
 // enqueueEntries requires p.tail.mutex. It runs the pipeline in a CPU slot, which it releases while it waits for the client or

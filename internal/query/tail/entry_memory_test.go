@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"ringlog/internal/knownbug"
 	"ringlog/internal/logql"
 	"ringlog/internal/memory"
 	"ringlog/internal/memory/memorytest"
@@ -87,5 +88,56 @@ func TestEntriesLargerThanTheQueueAreReservedUntilTheyAreSent(t *testing.T) {
 		if reservedBytes, _ := manager.GetUsage(memory.Tail); reservedBytes != 0 {
 			t.Errorf("the closed tails hold %d bytes", reservedBytes)
 		}
+	})
+}
+
+func TestWaitsForEntryMemoryShareOneTimeoutInAPoll(t *testing.T) {
+	manager := memorytest.NewManager(t, memorytest.MinLimitBytes)
+	synctest.Test(t, func(t *testing.T) {
+		const entryBytes = 8 << 20
+		service := New(Config{Memory: manager, Scheduler: sched.New(1)})
+		query, err := logql.Parse(`{app="a"}`)
+		if err != nil {
+			t.Fatal(err)
+		}
+		current := &poll{tail: service.newTail(Request{Tenant: "a", Query: query}, nil, fakeSource{})}
+		// Each entry waits for a slow client of another tail.
+		for index, expectedIsGranted := range []bool{true, false} {
+			holder := manager.NewReservation(memory.Tail, "a")
+			if !holder.TryGrow(entryBytes) {
+				t.Fatal("the memory for tails is not free")
+			}
+			time.AfterFunc(entryMemoryTimeout*2/3, holder.Release)
+			next := &entryMemory{service: service, reservation: manager.NewReservation(memory.Tail, "a"), requiredBytes: entryBytes}
+			if isGranted, err := current.waitForEntryMemory(t.Context(), next); isGranted != expectedIsGranted || err != nil {
+				t.Errorf("entry %d: isGranted is %t with the error %v, expected %t", index, isGranted, err, expectedIsGranted)
+			}
+			next.Release()
+		}
+		time.Sleep(entryMemoryTimeout)
+	})
+}
+
+func TestStalledTailsOfSeveralTenantsMakeNoOtherTailDropEntries(t *testing.T) {
+	manager := memorytest.NewManager(t, memorytest.MinLimitBytes)
+	synctest.Test(t, func(t *testing.T) {
+		service := New(Config{Memory: manager, Scheduler: sched.New(1)})
+		var last *wideTail
+		for index, readTime := range []time.Duration{time.Hour, time.Hour, time.Hour, time.Millisecond} {
+			tenant := fmt.Sprint("tenant-", index)
+			if err := service.acquireSlot(tenant); err != nil {
+				t.Fatal(err)
+			}
+			last = startWideTail(t, service, tenant, readTime)
+			defer last.stop()
+			time.Sleep(2 * entryMemoryTimeout)
+			synctest.Wait()
+		}
+		knownbug.Expect(t, "Slow tails make other tails drop very wide entries", func() error {
+			if last.droppedCount > 0 {
+				return fmt.Errorf("the tail with a fast client dropped %d entries", last.droppedCount)
+			}
+			return nil
+		})
 	})
 }
