@@ -20,9 +20,17 @@ func AppendRecord(dst []byte, runs []model.Run) []byte {
 }
 
 func appendRecord(dst []byte, runs []model.Run, options WriterOptions) []byte {
+	dst, err := appendRecordBlocks(append(dst, recordVersion), runs, options)
+	if err != nil {
+		panic(fmt.Errorf("invalid runs passed to AppendRecord: %w", err))
+	}
+	return append(dst, recordEnd)
+}
+
+// appendRecordBlocks appends the blocks of runs to the unterminated record in dst.
+func appendRecordBlocks(dst []byte, runs []model.Run, options WriterOptions) ([]byte, error) {
 	encoder := blockEncoders.Get().(*blockEncoder)
 	defer encoder.release()
-	dst = append(dst, recordVersion)
 	b := newBuilder(options, func(content *blockContent) error {
 		encoder.encodePlain(content, options.Codec.getFrameCodec())
 		dst = slices.Grow(dst, len(encoder.data)+int(plainFrameCount)*binary.MaxVarintLen32)
@@ -39,10 +47,7 @@ func appendRecord(dst []byte, runs []model.Run, options WriterOptions) []byte {
 	if err == nil {
 		err = b.flush()
 	}
-	if err != nil {
-		panic(fmt.Errorf("invalid runs passed to AppendRecord: %w", err))
-	}
-	return append(dst, recordEnd)
+	return dst, err
 }
 
 type recordSource struct {
@@ -97,15 +102,25 @@ func (s *recordSource) describeBlock(index int) string {
 	return fmt.Sprintf("block %d of a record", index)
 }
 
-// ReduceRecord appends to dst a record with those blocks of record that have an entry selected by the selector, the
-// key range and the time range of options. If there is none, it returns dst unchanged. It decodes only heads.
+// ReduceRecord appends to dst a record with the entries of record that the selector, the key range and the time range of
+// options select. If there is none, it returns dst unchanged. A block of version 1 or with a very long line keeps its
+// unselected entries, if it has a selected one.
 func ReduceRecord(dst, record []byte, options ScanOptions) ([]byte, error) {
 	s := NewScanner(ScanOptions{Selector: options.Selector, KeyRange: options.KeyRange, TimeRange: options.TimeRange})
 	defer s.Close()
 	start := len(dst)
-	err := s.ScanRecord(record, func(r *Rows) error {
+	err := s.ScanRecord(record, func(r *Rows) (err error) {
 		if len(dst) == start {
 			dst = append(dst, record[0])
+		}
+		var selectedCount int
+		for _, span := range r.Spans {
+			selectedCount += int(span.To - span.From)
+		}
+		// A reader of records reserves twice the block size.
+		if selectedCount < len(r.Timestamps) && !r.info.isVersion1() && r.rawBytes <= 2*DefaultBlockBytes {
+			dst, err = appendSelectedRows(dst, r)
+			return err
 		}
 		for _, extent := range r.info.Frames {
 			dst = appendSlice(dst, record[extent.Offset:extent.getEnd()])
@@ -116,4 +131,23 @@ func ReduceRecord(dst, record []byte, options ScanOptions) ([]byte, error) {
 		return dst[:start], err
 	}
 	return append(dst, recordEnd), nil
+}
+
+// appendSelectedRows encodes the selected rows of r as blocks of the unterminated record in dst.
+func appendSelectedRows(dst []byte, r *Rows) ([]byte, error) {
+	const parts = bodyParts | PartIdentity
+	if err := r.Load(parts); err != nil {
+		return dst, err
+	}
+	r.buildKeys()
+	runs := make([]model.Run, len(r.Spans))
+	for index, span := range r.Spans {
+		runs[index] = model.Run{Key: r.GetKey(span.Stream), Entries: make([]model.Entry, span.To-span.From)}
+		r.fillEntries(runs[index].Entries, span.From, parts)
+	}
+	dst, err := appendRecordBlocks(dst, runs, recordOptions)
+	if err != nil {
+		return dst, r.explainError(newCorruptionError("%v", err))
+	}
+	return dst, nil
 }

@@ -76,6 +76,24 @@ func TestReduceRecordRemovesUnselectedBlocks(t *testing.T) {
 	requireEqual(t, "result without a selected block", "prefix", string(unchanged))
 }
 
+func TestReducedRecordHasExactlyTheSelectedEntries(t *testing.T) {
+	forEachSeed(t, 300, func(t *testing.T, random *rand.Rand) {
+		runs, generated := generateRuns(random, generateKeys(random)), generateScanOptions(t, random)
+		options := ScanOptions{Selector: generated.Selector, KeyRange: generated.KeyRange, TimeRange: generated.TimeRange}
+		record := newTestRecord(runs, 100<<random.IntN(10))
+		expected, _, err := collectEntries([]Source{NewRecordSource(record)}, options)
+		requireNoError(t, err)
+		reduced, err := ReduceRecord(nil, record, options)
+		requireNoError(t, err)
+		requireEqual(t, "whether the reduced record is empty", len(expected) == 0, len(reduced) == 0)
+		if len(reduced) > 0 {
+			actual, _, err := collectEntries([]Source{NewRecordSource(reduced)}, scanAll)
+			requireNoError(t, err)
+			requireEqualSlices(t, "entries", expected, actual)
+		}
+	})
+}
+
 // Merges and scans reserve twice the block size for each open block.
 func TestBlockOfEmptyLinesDecodesWithinItsReservation(t *testing.T) {
 	const decodedBytesPerEntry = 50

@@ -38,3 +38,52 @@ func TestMergeOfTiesRefusesDecodedLinesBeyondItsMemory(t *testing.T) {
 		}
 	}
 }
+
+func TestMergeOfTiesHoldsOnlyTheSelectedLinesOfUnflushedPushes(t *testing.T) {
+	// The 80 pushes have 16 MB of lines, of which 3.3 MB are on the first timestamp, on nodes of 32 MiB.
+	const pushCount = 80
+	c := newSmallCluster(t)
+	c.pushTiedLargeLines(pushCount, 5)
+	result, err := c.queriers[0].Logs.QueryLogs(t.Context(), newSkippedTieRequest(pushCount-1))
+	if err != nil || len(result.Entries) != 1 || !strings.HasPrefix(result.Entries[0].Line, "79x") {
+		t.Errorf("the query returned the error %v, expected a line of the last push", err)
+	}
+}
+
+func TestMergeOfTooManyUnflushedTiesSucceedsAfterTheirFlush(t *testing.T) {
+	const pushCount = 80
+	c := newSmallCluster(t)
+	c.pushTiedLargeLines(pushCount, 1)
+	request := newSkippedTieRequest(pushCount - 1)
+	if _, err := c.queriers[0].Logs.QueryLogs(t.Context(), request); err == nil || status.GetCode(err) != status.Unavailable {
+		t.Errorf("before the flush, the query returned %v, expected status 503", err)
+	}
+	c.flushPartition(0, 0)
+	if result, err := c.queriers[0].Logs.QueryLogs(t.Context(), request); err != nil || len(result.Entries) != 1 {
+		t.Errorf("after the flush, the query returned the error %v, expected one line", err)
+	}
+}
+
+// pushTiedLargeLines stores pushes of 20 lines of 10 KiB in 4 streams, which alternate with those of the other pushes.
+// The lines of a push are spread over timestampCount timestamps from testStart on, at most 5.
+func (c *testCluster) pushTiedLargeLines(pushCount, timestampCount int) {
+	const streamCount, linesPerStream, lineBytes = 4, 5, 10 << 10
+	for push := range pushCount {
+		runs := make([]model.Run, streamCount)
+		for index := range streamCount * linesPerStream {
+			run := &runs[index/linesPerStream]
+			run.Key = newKey("app", "web", "id", fmt.Sprintf("%d-%02d", index/linesPerStream, push))
+			run.Entries = append(run.Entries, model.Entry{
+				Timestamp: testStart + int64(index%timestampCount), Position: uint32(index),
+				Line: fmt.Appendf(nil, "%d%s%d", push, strings.Repeat("x", lineBytes), index),
+			})
+		}
+		c.pushRuns(0, runs...)
+	}
+}
+
+func newSkippedTieRequest(skip int) logs.Request {
+	request := newLogRequest(`{app="web"}`, logs.Forward, 1)
+	request.TimeRange, request.Skip = model.TimeRange{Min: testStart, Max: testStart}, skip
+	return request
+}

@@ -150,7 +150,7 @@ func sumLengths(records [][]byte) (size int64) {
 	return size
 }
 
-// reduceRecords returns the task's records, without the blocks that have no entry of the selector in the cell.
+// reduceRecords returns the task's records, reduced to the entries of the selector in the cell.
 func reduceRecords(ctx context.Context, task *worker.Task, parameters *scanParameters) (records [][]byte, err error) {
 	s, err := newEntryScan(ctx, task, parameters)
 	var size int64
@@ -207,7 +207,7 @@ func readWindow(ctx context.Context, task *worker.Task, parameters *windowParame
 // the first ones in the direction of the query, and at least one.
 func (s *entryScan) mergeWindow(ctx context.Context, records [][]byte, from, to int) (window windowResult, err error) {
 	recordBytes := sumLengths(records)
-	err = s.task.VisitBlocksToMerge(ctx, s.options, func(options block.ScanOptions, sections [][]block.Ref) error {
+	err = s.task.VisitBlocksToMerge(ctx, s.options, len(records) > 0, func(options block.ScanOptions, sections [][]block.Ref) error {
 		extended := windowResult{MatchCount: window.MatchCount, Candidates: slices.Clone(window.Candidates)}
 		err := s.extendWindow(ctx, &extended, s.task.NewMergeSources(ctx, sections, records), options, from, to, recordBytes)
 		if err == nil {

@@ -1,8 +1,10 @@
 package plan
 
 import (
+	"fmt"
 	"testing"
 
+	"ringlog/internal/knownbug"
 	"ringlog/internal/memory"
 	"ringlog/internal/memory/memorytest"
 )
@@ -16,4 +18,18 @@ func TestRestartDoesNotWaitForOneReaderOrUpload(t *testing.T) {
 			t.Errorf("%s is held: expected a grant of more than %d bytes, actual %t for %d", heldClass, resultBytes, isGranted, request.Bytes)
 		}
 	}
+}
+
+// The flushes of a node hold their memory while the bucket is unreachable.
+func TestRestartDoesNotWaitForBlockedFlushes(t *testing.T) {
+	const resultBytes = 16 << 20
+	manager := memorytest.NewManager(t, memorytest.MinLimitBytes)
+	memorytest.ExhaustClass(manager, memory.Flush, "")
+	knownbug.Expect(t, "A large query can wait for blocked flushes", func() error {
+		request := memory.Request{Class: memory.LogResult, Tenant: "other", Bytes: getRestartBytes(manager, resultBytes)}
+		if _, isGranted := manager.TryReserve(request); !isGranted {
+			return fmt.Errorf("a result of %d bytes waits for a reservation of %d", resultBytes, request.Bytes)
+		}
+		return nil
+	})
 }

@@ -27,8 +27,9 @@ type MergeVisitor func(options block.ScanOptions, sections [][]block.Ref) error
 
 // VisitBlocksToMerge calls visit for consecutive parts of options.KeyRange, in ascending order. A merge needs the whole keys of
 // its blocks, so there are several parts if those keys are many and long. It fails with status.InvalidArgument if a part that
-// cannot be divided exceeds the limit on its keys or lines.
-func (t *Task) VisitBlocksToMerge(ctx context.Context, options block.ScanOptions, visit MergeVisitor) error {
+// cannot be divided exceeds the limit on its keys or lines, or with status.Unavailable if the merge also hasRecords, which a
+// flush combines.
+func (t *Task) VisitBlocksToMerge(ctx context.Context, options block.ScanOptions, hasRecords bool, visit MergeVisitor) error {
 	options.MaxKeyBytes = t.GetMaxResultBytes()
 	keysByDigest := map[[sha256.Size]byte]model.StreamKey{}
 	sections, err := t.selectBlocks(ctx, options, func(index *block.Index, blocks []block.Info) error {
@@ -42,18 +43,22 @@ func (t *Task) VisitBlocksToMerge(ctx context.Context, options block.ScanOptions
 	}
 	// A block stays open only if it has a key in the range, but the indexes give no other cuts than the first and last keys.
 	if len(keysByDigest) <= 1 {
-		return status.Errorf(status.InvalidArgument, "the blocks at one timestamp have more than %s of stream labels or %s of lines; "+
-			"narrow the selector, retry after a compaction, or raise the node's memory limit",
-			humanize.IBytes(uint64(options.MaxKeyBytes)), humanize.IBytes(uint64(t.getMaxBodyBytes())))
+		code, retryCondition := status.InvalidArgument, "a compaction"
+		if hasRecords {
+			code, retryCondition = status.Unavailable, "the flush of that timestamp's pushes"
+		}
+		return status.Errorf(code, "the blocks at one timestamp have more than %s of stream labels or %s of lines; "+
+			"narrow the selector, retry after %s, or raise the node's memory limit",
+			humanize.IBytes(uint64(options.MaxKeyBytes)), humanize.IBytes(uint64(t.getMaxBodyBytes())), retryCondition)
 	}
 	middleKey := slices.SortedFunc(maps.Values(keysByDigest), slices.Compare)[len(keysByDigest)/2]
 	clear(keysByDigest)
 	lower, upper := options, options
 	lower.KeyRange.To, upper.KeyRange.From = middleKey, middleKey
-	if err := t.VisitBlocksToMerge(ctx, lower, visit); err != nil {
+	if err := t.VisitBlocksToMerge(ctx, lower, hasRecords, visit); err != nil {
 		return err
 	}
-	return t.VisitBlocksToMerge(ctx, upper, visit)
+	return t.VisitBlocksToMerge(ctx, upper, hasRecords, visit)
 }
 
 // getMaxBodyBytes returns the limit on the decoded lines and metadata of the open blocks of a merge.

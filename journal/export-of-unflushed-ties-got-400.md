@@ -1,0 +1,19 @@
+# An export of unflushed lines with coarse timestamps got 400
+
+**Found by** an independent tester (a model), on the fixes for equal timestamps.
+
+**How it showed.** In a bucket outage, 400 pushes of 1,200 lines on whole-second timestamps stopped `ringlog query -n 0` after 500
+lines on nodes of 256 MiB. No release has that bug. With 600 pushes of 6,000 short lines, one export took such a node to about 300
+MiB instead.
+
+**Cause.** A merge of ties held the whole block of each unflushed push, although few of its rows were on that timestamp. The lines
+counted toward the limit of the merge, and the columns of the rows toward nothing.
+
+**Fix.** A record is reduced to its selected rows before the merge. If a merge with records still exceeds its limit, the status is
+503, since a flush combines them. Neither script shows its bug now. The columns of open blocks are still not counted, so very many
+short lines that are all selected may exceed the memory limit (open, by reading).
+
+**Tests.** `TestReducedRecordHasExactlyTheSelectedEntries`, `TestMergeOfTiesHoldsOnlyTheSelectedLinesOfUnflushedPushes` and
+`TestMergeOfTooManyUnflushedTiesSucceedsAfterTheirFlush`.
+
+**Cost.** A query with `skip` encodes the selected rows of each unflushed push again.
