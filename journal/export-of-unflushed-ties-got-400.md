@@ -11,7 +11,7 @@ counted toward the limit of the merge, and the columns of the rows toward nothin
 
 **Fix.** A record is reduced to its selected rows before the merge. If a merge with records still exceeds its limit, the status is
 503, since a flush combines them. Neither script shows its bug now. The columns of open blocks are still not counted, so very many
-short lines that are all selected may exceed the memory limit (open, by reading).
+short lines that are all selected may exceed the memory limit (open; `TestMergeCountsTheColumnsOfOpenBlocks` is expected to fail).
 
 **Tests.** `TestReducedRecordHasExactlyTheSelectedEntries`, `TestMergeOfTiesHoldsOnlyTheSelectedLinesOfUnflushedPushes` and
 `TestMergeOfTooManyUnflushedTiesSucceedsAfterTheirFlush`.

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"ringlog/internal/goldentest"
+	"ringlog/internal/knownbug"
 	"ringlog/internal/model"
 )
 
@@ -154,4 +155,24 @@ func TestMergeCountsTheKeyMemoryOfPartlySelectedBlocks(t *testing.T) {
 	if allocated := int64(cap(entries.cursors[0].block.keyBytes)); allocated > entries.GetKeyBytes() {
 		t.Errorf("the open block has %d bytes for its keys, expected at most GetKeyBytes=%d", allocated, entries.GetKeyBytes())
 	}
+}
+
+func TestMergeCountsTheColumnsOfOpenBlocks(t *testing.T) {
+	const rowCount, bytesPerValue = 6000, 8
+	run := model.Run{Key: newKey("app", "web")}
+	for row := range rowCount {
+		run.Entries = append(run.Entries, model.Entry{Timestamp: int64(row), Line: []byte("GET /")})
+	}
+	object := writeTestObject(t, FastOptions, []model.Run{run})
+	entries := Merge([]Source{object.newSource(object.index.GetBlocks(), 0)}, scanAll)
+	defer entries.Close()
+	requireEqual(t, "Next", true, entries.Next())
+	rows := entries.cursors[0].block
+	columnBytes := int64(bytesPerValue * (len(rows.Timestamps) + len(rows.Levels) + len(rows.positions) + len(rows.occurrences)))
+	knownbug.Expect(t, "Paging through ties of short lines can exceed the memory limit", func() error {
+		if countedBytes := entries.GetKeyBytes() + entries.GetBodyBytes(); countedBytes < columnBytes {
+			return fmt.Errorf("the merge counts %d bytes, but the columns of its open block have %d", countedBytes, columnBytes)
+		}
+		return nil
+	})
 }
