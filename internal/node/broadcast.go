@@ -62,6 +62,7 @@ func (s *services) callEachNode(ctx context.Context, nodes []ring.Node, method t
 	calls.SetLimit(maxConcurrentCalls)
 	for _, member := range nodes {
 		calls.Go(func() error {
+			s.client.Reconnect(member.GetPeer())
 			var response []byte
 			err := s.callWhileHealthy(ctx, member.GetPeer(), func(ctx context.Context) (err error) {
 				response, err = s.client.Call(ctx, member.GetPeer(), method)

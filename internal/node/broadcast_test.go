@@ -2,11 +2,17 @@ package node
 
 import (
 	"context"
+	"net"
+	"sync/atomic"
+	"syscall"
 	"testing"
+	"time"
 
+	"ringlog/internal/ring"
 	"ringlog/internal/ring/ringtest"
 	"ringlog/internal/transport"
 	"ringlog/internal/transport/transporttest"
+	"ringlog/internal/wait/waittest"
 )
 
 func TestStalledReplicaDoesNotBlockACallToAll(t *testing.T) {
@@ -26,5 +32,44 @@ func TestStalledReplicaDoesNotBlockACallToAll(t *testing.T) {
 	responses, failures := s.callReplicas(t.Context(), ringtest.NewRing(t, members), flushMethod)
 	if len(responses) != len(members)-1 || failures[members[0].ID] == nil {
 		t.Errorf("expected only %s to fail, actual %v", members[0].ID, failures)
+	}
+}
+
+func TestOperatorCallsReachANodeThatHasJustRestarted(t *testing.T) {
+	t.Parallel()
+	// After so many refused connections, the client delays its next attempt by hundreds of milliseconds.
+	const refusedDialCount = 7
+	for name, call := range map[string]func(context.Context, *services, []ring.Node) error{
+		"settings": func(ctx context.Context, s *services, members []ring.Node) error {
+			return s.sendSettingsRequest(ctx, members, settingsRequest{}, func(_ settingsResponse, err error) error { return err })
+		},
+		"flush": func(ctx context.Context, s *services, members []ring.Node) error {
+			_, failures := s.callNodes(ctx, members, flushMethod)
+			return failures[members[0].ID]
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			members := ringtest.NewNodes(1)
+			server, _ := transporttest.Start(t, members[0].ID)
+			members[0].RPCAddress = server.GetAddress()
+			server.Handle(flushMethod, func(context.Context, []byte) ([]byte, error) { return nil, nil })
+			transport.HandleTyped(server, settingsMethod, func(context.Context, settingsRequest) (settingsResponse, error) { return settingsResponse{}, nil })
+			var dialCount atomic.Int64
+			s := &services{client: transporttest.StartClient(t, transport.ClientConfig{Dial: func(ctx context.Context, address string) (net.Conn, error) {
+				if dialCount.Add(1) <= refusedDialCount {
+					return nil, syscall.ECONNREFUSED
+				}
+				return new(net.Dialer).DialContext(ctx, "tcp", address)
+			}})}
+			waittest.WaitUntil(t, time.Minute, "the last refused attempt has ended", func() bool {
+				isLastAttempt := dialCount.Load() >= refusedDialCount
+				_ = call(t.Context(), s, members)
+				return isLastAttempt
+			})
+			if err := call(t.Context(), s, members); err != nil {
+				t.Errorf("expected the call to reach the node, actual %v", err)
+			}
+		})
 	}
 }

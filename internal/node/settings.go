@@ -89,6 +89,7 @@ func (s *services) sendSettingsRequest(ctx context.Context, members []ring.Node,
 	var calls errgroup.Group
 	for _, member := range members {
 		calls.Go(func() error {
+			s.client.Reconnect(member.GetPeer())
 			if err := checkResult(callPeer[settingsResponse](ctx, s, member.GetPeer(), settingsMethod, request)); err != nil {
 				return fmt.Errorf("node %s: %w", member.ID, err)
 			}

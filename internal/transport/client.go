@@ -154,6 +154,19 @@ func (c *Client) IsHealthy(peer model.Peer) bool {
 	return true
 }
 
+// Reconnect begins a new attempt for each failed connection to peer. Until such an attempt, requests fail at once, also if
+// peer is back. Call it before a request whose failure is taken as proof that peer is unreachable.
+func (c *Client) Reconnect(peer model.Peer) {
+	for class := range classCount {
+		c.mutex.RLock()
+		l := c.links[linkKey{peer, class}]
+		c.mutex.RUnlock()
+		if l != nil {
+			l.skipReconnectDelay()
+		}
+	}
+}
+
 // WithHealthCheck returns a context for calls to peer that is canceled once peer is unhealthy, which it checks after
 // each interval. The caller must call cancel.
 func (c *Client) WithHealthCheck(parent context.Context, peer model.Peer, interval time.Duration) (ctx context.Context, cancel func()) {

@@ -44,12 +44,16 @@ type link struct {
 	isEstablished atomic.Bool
 	// hasReceived is cleared by each watchdog tick.
 	hasReceived atomic.Bool
+	// reconnectSignal ends the delay before the next connection attempt.
+	reconnectSignal wait.Signal
 
 	// mutex guards the fields below.
 	mutex sync.Mutex
 	// connection is nil between a failure and the next attempt. Requests then fail at once with lastErr.
-	connection    *clientConnection
-	lastErr       error
+	connection *clientConnection
+	lastErr    error
+	// delayEnded is closed when the attempt after lastErr has begun, or the link is closed.
+	delayEnded    chan struct{}
 	nextRequestID uint64
 	pending       map[uint64]*request
 }
@@ -70,7 +74,7 @@ type clientConnection struct {
 
 func newLink(client *Client, key linkKey) *link {
 	ctx, cancel := context.WithCancelCause(context.Background())
-	l := &link{client: client, key: key, pending: map[uint64]*request{}, close: func() { cancel(errClientClosed) }}
+	l := &link{client: client, key: key, pending: map[uint64]*request{}, reconnectSignal: wait.NewSignal(), close: func() { cancel(errClientClosed) }}
 	go l.maintainConnection(ctx, l.openConnection(ctx))
 	return l
 }
@@ -138,20 +142,34 @@ func (l *link) maintainConnection(ctx context.Context, c *clientConnection) {
 				backoff.Reset()
 			}
 		}
-		l.closeConnection(c, err)
-		if !wait.Sleep(ctx, backoff.NextWithJitter()) {
+		delayEnded := make(chan struct{})
+		l.closeConnection(c, err, delayEnded)
+		if !wait.SleepInterruptibly(ctx, backoff.NextWithJitter(), l.reconnectSignal) {
+			close(delayEnded)
 			return
 		}
 		c = l.openConnection(ctx)
+		close(delayEnded)
+	}
+}
+
+// skipReconnectDelay returns once the outcome of a request no longer depends on a failure before the call.
+func (l *link) skipReconnectDelay() {
+	l.mutex.Lock()
+	isDelayed, delayEnded := l.connection == nil, l.delayEnded
+	l.mutex.Unlock()
+	if isDelayed {
+		l.reconnectSignal.Notify()
+		<-delayEnded
 	}
 }
 
 // closeConnection fails the requests that were sent on c.
-func (l *link) closeConnection(c *clientConnection, cause error) {
+func (l *link) closeConnection(c *clientConnection, cause error, delayEnded chan struct{}) {
 	err := newConnectionError(cause)
 	l.mutex.Lock()
 	pending := l.pending
-	l.connection, l.lastErr, l.pending = nil, err, map[uint64]*request{}
+	l.connection, l.lastErr, l.delayEnded, l.pending = nil, err, delayEnded, map[uint64]*request{}
 	c.watchdog.Stop()
 	l.mutex.Unlock()
 	c.queue.close()

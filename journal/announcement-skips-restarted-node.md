@@ -1,0 +1,18 @@
+# A change of the settings skipped a node that had just restarted
+
+**Found by** the project's CI, in `TestOneNodeCannotShortenTheRetention`.
+
+**How it showed.** `admin tenant apply-retention --confirm` returned 0.13 s after a node had become ready, and that node still
+returned a line beyond the new retention. A revoked token and an override took the same path, until the node's next poll of the
+bucket.
+
+**Cause.** After a failed connection, the RPC client fails requests at once until its next attempt, which is up to 0.8 s later.
+The announcement took such a failure as proof that the node was unreachable. `admin flush`, `compact` and `verify` made the same
+mistake. `declare-lost` does not: it also asks whether the node has called a peer.
+
+**Fix.** These calls first begin a new attempt on each failed connection to the node (`Client.Reconnect`). The cluster test was
+right, and is unchanged.
+
+**Tests.** `TestOperatorCallsReachANodeThatHasJustRestarted`.
+
+**Cost.** One more connection attempt for each stopped node and command.
