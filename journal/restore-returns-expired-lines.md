@@ -23,7 +23,11 @@ A later tester showed that again with an outdated root, so a record with a time 
 **What remains (open).** Earlier releases recorded no expiry, so their copies have the same objects in both cases, and no fix is possible. The
 restore keeps those lines, since dropping them could lose unexpired ones.
 
+A root from between an expiry and a publication still covers that publication's old lines, if the copy's ledger is newer. The root cannot know
+what was unpublished at its expiry. The fix stays, because the old bug was worse: it took only a complete backup, and returned lines that an operator
+had deleted. This one takes an incomplete copy, and omits only lines whose deletion the operator had confirmed.
+
 **Test.** `TestRepeatedBackupRestoresNoExpiredEntry` and `restore_expired_test.go` in `internal/storage/compactor`.
-`TestRestoreReturnsNoEntryThatAnEarlierReleaseHasExpired` is expected to fail.
+`TestRestoreReturnsNoEntryThatAnEarlierReleaseHasExpired` and the case `restore` of `TestRootThatWasSetBackLosesNoEntryToItsExpiry` are expected to fail.
 
 **Cost.** One more field in a root of format 3. A restore reads each manifest and level-0 footer once more, and rewrites the affected objects in the copy.

@@ -164,7 +164,7 @@ func TestRebuildReturnsNoExpiredEntry(t *testing.T) {
 }
 
 func TestRootThatWasSetBackLosesNoEntryToItsExpiry(t *testing.T) {
-	for name, expiryLead := range map[string]time.Duration{"rebuild": 0, "restore after a wrong clock": 365 * day} {
+	for name, expiryLead := range map[string]time.Duration{"rebuild": 0, "restore": 0, "restore after a wrong clock": 365 * day} {
 		t.Run(name, func(t *testing.T) {
 			runWithFixture(t, func(t *testing.T, f *fixture) {
 				f.publishRecords(f.newRecord(push{damagedTenant, 3, 100, 4 * day}))
@@ -180,13 +180,21 @@ func TestRootThatWasSetBackLosesNoEntryToItsExpiry(t *testing.T) {
 				outdated := f.readObjects("manifests/", "versions/manifests/")
 				requireNoError(t, f.flusher.Publish(t.Context(), []model.Level0Object{survivor}))
 				f.putObjects(outdated)
-				if f.flusher = f.newCompactor(); expiryLead == 0 {
+				if f.flusher = f.newCompactor(); name == "rebuild" {
 					requireNoError(t, f.flusher.Rebuild(t.Context(), catalog.ManifestKey(damagedTenant)))
 				} else {
 					f.completeCopyAndPublish()
 				}
-				if actual, expected := len(f.readEntries(damagedTenant)), len(f.entries[damagedTenant])-len(expiredEntries); actual < expected {
-					t.Errorf("the tenant has %d entries, expected at least the %d that never expired", actual, expected)
+				checkEntries := func() error {
+					if actual, expected := len(f.readEntries(damagedTenant)), len(f.entries[damagedTenant])-len(expiredEntries); actual < expected {
+						return fmt.Errorf("the tenant has %d entries, expected at least the %d that never expired", actual, expected)
+					}
+					return nil
+				}
+				if name == "restore" {
+					knownbug.Expect(t, "A restore can omit lines that outlived a shorter retention", checkEntries)
+				} else {
+					requireNoError(t, checkEntries())
 				}
 			})
 		})
