@@ -10,10 +10,11 @@ MiB instead.
 counted toward the limit of the merge, and the columns of the rows toward nothing.
 
 **Fix.** A record is reduced to its selected rows before the merge. If a merge with records still exceeds its limit, the status is
-503, since a flush combines them. Neither script shows its bug now. The columns of open blocks are still not counted, so very many
-short lines that are all selected may exceed the memory limit (open; `TestMergeCountsTheColumnsOfOpenBlocks` is expected to fail).
+503, since a flush combines them. Neither script shows its bug now. The columns of open blocks count too. Without that, 500 pushes
+of 6,000 short lines on one timestamp took a node of 256 MiB to 303 MiB. It now peaks at 197 MiB, and answers 503 until the flush.
 
-**Tests.** `TestReducedRecordHasExactlyTheSelectedEntries`, `TestMergeOfTiesHoldsOnlyTheSelectedLinesOfUnflushedPushes` and
-`TestMergeOfTooManyUnflushedTiesSucceedsAfterTheirFlush`.
+**Tests.** `TestReducedRecordHasExactlyTheSelectedEntries`, `TestMergeOfTiesHoldsOnlyTheSelectedLinesOfUnflushedPushes`,
+`TestMergeOfTooManyUnflushedTiesSucceedsAfterTheirFlush` and `TestMergeCountsTheColumnsOfOpenBlocks`.
 
-**Cost.** A query with `skip` encodes the selected rows of each unflushed push again.
+**Cost.** A query with `skip` encodes the selected rows of each unflushed push again. With lines of 25 bytes, a merge reaches its
+limit at a third as many sources as without the columns.

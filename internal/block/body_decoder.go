@@ -30,14 +30,7 @@ func (r *Rows) decodeParts(parts Parts) error {
 			r.loaded |= part & parts
 		}
 	}
-	var size int
-	if r.loaded&PartLines != 0 {
-		size += len(r.lines.Data)
-	}
-	if r.loaded&PartMetadata != 0 {
-		size += len(r.metadata.Data)
-	}
-	r.setBodyBytes(int64(size))
+	r.countBodyBytes()
 	return err
 }
 

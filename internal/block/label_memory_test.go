@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"ringlog/internal/goldentest"
-	"ringlog/internal/knownbug"
 	"ringlog/internal/model"
 )
 
@@ -169,10 +168,7 @@ func TestMergeCountsTheColumnsOfOpenBlocks(t *testing.T) {
 	requireEqual(t, "Next", true, entries.Next())
 	rows := entries.cursors[0].block
 	columnBytes := int64(bytesPerValue * (len(rows.Timestamps) + len(rows.Levels) + len(rows.positions) + len(rows.occurrences)))
-	knownbug.Expect(t, "Paging through ties of short lines can exceed the memory limit", func() error {
-		if countedBytes := entries.GetKeyBytes() + entries.GetBodyBytes(); countedBytes < columnBytes {
-			return fmt.Errorf("the merge counts %d bytes, but the columns of its open block have %d", countedBytes, columnBytes)
-		}
-		return nil
-	})
+	if countedBytes := entries.GetKeyBytes() + entries.GetBodyBytes(); countedBytes < columnBytes {
+		t.Errorf("the merge counts %d bytes, but the columns of its open block have %d", countedBytes, columnBytes)
+	}
 }

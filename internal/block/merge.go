@@ -67,7 +67,7 @@ func (it *Iterator) Err() error { return it.err }
 // GetKeyBytes returns the memory of the stream keys of the open blocks.
 func (it *Iterator) GetKeyBytes() int64 { return it.keyBytes }
 
-// GetBodyBytes returns the size of the decoded lines and metadata of the open blocks. It must not be called after Close.
+// GetBodyBytes returns the size of the decoded lines, metadata and columns of the open blocks. It must not be called after Close.
 func (it *Iterator) GetBodyBytes() int64 { return it.scanner.bodyBytes }
 
 // Stats returns the work done so far. It may be called after Close.

@@ -51,7 +51,7 @@ type Rows struct {
 	// columns holds the memory of the results of GetLabelColumn and ReadMetadataColumn. columnCount are in use.
 	columns     []*Column
 	columnCount int
-	// bodyBytes is the size of the decoded lines and metadata.
+	// bodyBytes is the size of the decoded lines, metadata and columns.
 	bodyBytes int64
 }
 
@@ -138,6 +138,21 @@ func (r *Rows) release() {
 	}
 	r.scanner, r.source, r.info, r.cursor = nil, nil, nil, nil
 	rowsPool.put(r, size)
+}
+
+// columnBytesPerRow covers the timestamp, the level, the identity and the offsets of a row.
+const columnBytesPerRow = 52
+
+// countBodyBytes updates r.bodyBytes after a decode.
+func (r *Rows) countBodyBytes() {
+	size := columnBytesPerRow * len(r.Timestamps)
+	if r.loaded&PartLines != 0 {
+		size += len(r.lines.Data)
+	}
+	if r.loaded&PartMetadata != 0 {
+		size += len(r.metadata.Data)
+	}
+	r.setBodyBytes(int64(size))
 }
 
 func (r *Rows) setBodyBytes(size int64) {

@@ -150,6 +150,7 @@ func (s *Scanner) openBlock(source Source, index int) (*Rows, error) {
 		block.release()
 		return nil, err
 	}
+	block.countBodyBytes()
 	return block, nil
 }
 

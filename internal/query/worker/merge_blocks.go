@@ -61,7 +61,7 @@ func (t *Task) VisitBlocksToMerge(ctx context.Context, options block.ScanOptions
 	return t.VisitBlocksToMerge(ctx, upper, hasRecords, visit)
 }
 
-// getMaxBodyBytes returns the limit on the decoded lines and metadata of the open blocks of a merge.
+// getMaxBodyBytes returns the limit on the decoded lines, metadata and columns of the open blocks of a merge.
 func (t *Task) getMaxBodyBytes() int64 { return 2 * t.GetMaxResultBytes() }
 
 // ReserveOpenBlocks accounts for the open blocks of iterator, and for otherBytes of working memory. A MergeVisitor must return its error.
