@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"net/url"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -26,7 +27,14 @@ type Location struct {
 	StoreID string `json:"store_id,omitempty"`
 }
 
-func (l Location) String() string { return FormatURL(l.Path, l.Endpoints...) }
+// String returns the bucket URL of l. It escapes the path, and the percent sign of an IPv6 zone in an endpoint.
+func (l Location) String() string {
+	endpoints := make([]string, len(l.Endpoints))
+	for index, endpoint := range l.Endpoints {
+		endpoints[index] = strings.ReplaceAll(endpoint, "%", "%25")
+	}
+	return FormatURL((&url.URL{Path: l.Path}).EscapedPath(), endpoints...)
+}
 
 // ParseLocation is the inverse of Location.String, which omits StoreID.
 func ParseLocation(text string) (Location, error) {

@@ -1,6 +1,9 @@
 package bucket
 
-import "testing"
+import (
+	"reflect"
+	"testing"
+)
 
 func TestRegionFollowsAnAmazonEndpoint(t *testing.T) {
 	t.Setenv("AWS_REGION", "ap-south-1")
@@ -12,6 +15,15 @@ func TestRegionFollowsAnAmazonEndpoint(t *testing.T) {
 	} {
 		if parsed, err := parseBucketURL("s3://logs?" + query); err != nil || parsed.region != expected {
 			t.Errorf("%s: expected region %q, actual %q with error %v", query, expected, parsed.region, err)
+		}
+	}
+}
+
+func TestLocationKeepsReservedCharacters(t *testing.T) {
+	for _, path := range []string{"logs", "logs/a/b", "logs/100%", "logs/a%20b", "logs/a#b", "logs/a?b", "logs/é+ x"} {
+		expected := Location{Path: path, Endpoints: []string{"https://store.example", "http://[fe80::1%25eth0]:9000"}}
+		if actual, err := ParseLocation(expected.String()); err != nil || !reflect.DeepEqual(actual, expected) {
+			t.Errorf("expected %#v, actual %#v with error %v", expected, actual, err)
 		}
 	}
 }
