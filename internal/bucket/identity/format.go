@@ -8,6 +8,7 @@ import (
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/document"
 	"ringlog/internal/envelope"
+	"ringlog/internal/status"
 )
 
 const (
@@ -57,9 +58,7 @@ func newIDDocument(store bucket.Bucket) document.Document[storedID] {
 			}{header{currentFormat, version}, value})
 		},
 		Decode: func(data []byte) (value storedID, version uint64, err error) {
-			if version, err = decodeObject(data, &value); err == nil {
-				err = validateID(value.ID)
-			}
+			version, err = decodeObject(data, &value, func() error { return validateID(value.ID) })
 			return value, version, err
 		},
 	}}
@@ -74,21 +73,32 @@ func newAuthorityDocument(store bucket.Bucket) document.Document[Authority] {
 			}{header{currentFormat, version}, value})
 		},
 		Decode: func(data []byte) (value Authority, version uint64, err error) {
-			if version, err = decodeObject(data, &value); err == nil && len(value.KeySeed) != ed25519.SeedSize {
-				err = fmt.Errorf("key_seed has %d bytes: expected %d", len(value.KeySeed), ed25519.SeedSize)
-			}
+			version, err = decodeObject(data, &value, func() error {
+				if len(value.KeySeed) != ed25519.SeedSize {
+					return fmt.Errorf("key_seed has %d bytes: expected %d", len(value.KeySeed), ed25519.SeedSize)
+				}
+				return nil
+			})
 			return value, version, err
 		},
 	}}
 }
 
-func decodeObject(data []byte, value any) (version uint64, err error) {
+// decodeObject returns document.ErrDamaged if data is corrupt, or if validate refuses the decoded value. An object of a
+// later format is not damaged.
+func decodeObject(data []byte, value any, validate func() error) (version uint64, err error) {
 	var stored header
-	if err := json.Unmarshal(data, &stored); err != nil {
-		return 0, fmt.Errorf("%w; restore the object, or delete it and proceed as after its loss", err)
+	if err = json.Unmarshal(data, &stored); err == nil && stored.Format == unboundFormat {
+		err = json.Unmarshal(data, value)
+	} else if err == nil {
+		version, err = stored.Version, envelope.UnmarshalJSON(data, currentFormat, value)
 	}
-	if stored.Format == unboundFormat {
-		return 0, json.Unmarshal(data, value)
+	if err == nil {
+		err = validate()
 	}
-	return stored.Version, envelope.UnmarshalJSON(data, currentFormat, value)
+	if err != nil && stored.Format <= currentFormat {
+		err = status.Errorf(status.Unavailable, "%w: the object is corrupt (%w); restore it, or stop all nodes, delete it and run "+
+			"`ringlog admin rebind`", document.ErrDamaged, err)
+	}
+	return version, err
 }

@@ -179,6 +179,26 @@ func TestMissingObjectIsNotCreatedAgain(t *testing.T) {
 	}
 }
 
+func TestCorruptObjectIsReportedAsDamage(t *testing.T) {
+	for _, key := range []string{idKey, authorityKey} {
+		ctx := t.Context()
+		store := newTestStores(t).createBucket()
+		running := requireLoad(t, store)
+		for _, content := range []string{"junk", "{}", `{"format":2}`, `{"format":2,"id":1,"key_seed":1}`, `{"format":3,"id":1}`} {
+			requireError(t, store.Put(ctx, key, []byte(content)), nil)
+			// An object of a later release must not be deleted.
+			isCorrupt := !strings.Contains(content, `"format":3`)
+			_, loadErr := Load(ctx, store, running.ID)
+			for _, err := range []error{loadErr, Rebind(ctx, store, running.ID)} {
+				if err == nil || !strings.Contains(err.Error(), "object "+key) || errors.Is(err, document.ErrDamaged) != isCorrupt ||
+					strings.Contains(err.Error(), "delete it and run `ringlog admin rebind`") != isCorrupt {
+					t.Errorf("%s with content %s: expected damage %t, actual error %v", key, content, isCorrupt, err)
+				}
+			}
+		}
+	}
+}
+
 func TestUnboundBucketAndItsCopyKeepTheIDButCannotTalk(t *testing.T) {
 	stores := newTestStores(t)
 	original, copied := stores.createBucket(), stores.createBucket()
