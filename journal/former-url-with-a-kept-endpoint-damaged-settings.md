@@ -15,4 +15,5 @@ A whole copy stays allowed.
 **Test.** `TestCommandsRefuseTheFormerURLAfterAMoveOfOneEndpoint`.
 
 **Cost.** With several endpoints under names that the identity does not list, a command writes a probe as a node does, even `token list`.
-It is refused if the listed endpoints answer for only some of them.
+A change is refused if the listed endpoints answer for only some of them; see
+[reading-commands-refused-endpoint-aliases.md](reading-commands-refused-endpoint-aliases.md).

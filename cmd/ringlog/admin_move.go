@@ -25,6 +25,16 @@ var errUnverifiedCopy = errors.New("the copy was not compared with the former bu
 
 var errUnknownFormerURL = errors.New("the bucket records no former URL")
 
+// checkNotMoved is identity.CheckNotMoved, except that it only warns of identity.ErrUnprovenEndpoints if isReadOnly.
+func checkNotMoved(command *cobra.Command, store *bucket.Client, isReadOnly bool) error {
+	err := identity.CheckNotMoved(command.Context(), store)
+	if isReadOnly && errors.Is(err, identity.ErrUnprovenEndpoints) {
+		command.PrintErrf("Warning: %v.\n", err)
+		return nil
+	}
+	return err
+}
+
 // moveCheck decides whether the bucket that `admin rebind` binds is a complete copy. A node cannot: it knows only its own
 // partitions, and other nodes may have accepted pushes by the time that it starts.
 type moveCheck struct {
@@ -53,7 +63,7 @@ func (m moveCheck) run(ctx context.Context) error {
 	}
 	var causes []error
 	for _, former := range candidates {
-		err := m.compareWithFormer(ctx, former.Client)
+		err := m.compareWithFormer(ctx, former)
 		switch {
 		case err == nil:
 			return m.retireFormer(ctx, former)
@@ -106,6 +116,10 @@ func (m moveCheck) openFormerBuckets(ctx context.Context) ([]formerBucket, error
 // checkWithoutFormerLocation handles an identity that is missing, unbound, or bound to m.store, as after an earlier rebind.
 func (m moveCheck) checkWithoutFormerLocation(ctx context.Context) error {
 	if m.formerConfig.URL == noFormerBucket {
+		// The flag must also work if the marker is unreadable.
+		if targets, err := identity.FindMoveTarget(ctx, m.store); err == nil && len(targets) > 0 {
+			m.warnOfUnmarkedBucket(targets[0])
+		}
 		return nil
 	}
 	if m.formerConfig.CredentialsFile != "" {
@@ -134,7 +148,7 @@ func (m moveCheck) checkWithoutFormerLocation(ctx context.Context) error {
 
 // compareWithFormer returns errUnverifiedCopy if former does not answer, or no longer has the cluster, and errClusterRunning if
 // nodes use it. m.isForced covers only the nodes of m.store.
-func (m moveCheck) compareWithFormer(ctx context.Context, former *bucket.Client) error {
+func (m moveCheck) compareWithFormer(ctx context.Context, former formerBucket) error {
 	readCtx, cancel := context.WithTimeout(ctx, formerBucketTimeout)
 	defer cancel()
 	var formerID string
@@ -147,6 +161,9 @@ func (m moveCheck) compareWithFormer(ctx context.Context, former *bucket.Client)
 	}
 	if formerID != "" && formerID != m.clusterID {
 		return fmt.Errorf("%w, which now belongs to cluster %s", errUnverifiedCopy, formerID)
+	}
+	if err := m.checkNoOtherMove(ctx, former); err != nil {
+		return err
 	}
 	m.command.PrintErrln("Comparing the bucket with the former one.")
 	err = identity.CompareCopy(ctx, former, m.store)
@@ -161,14 +178,38 @@ func (m moveCheck) compareWithFormer(ctx context.Context, former *bucket.Client)
 		return err
 	}
 	// A replica of a running cluster's bucket also passes the comparison.
-	if checkStopsRecorded(ctx, former) != nil {
-		m.command.PrintErrln("The former bucket does not record the stop of every ingester.")
+	if checkStopsRecorded(ctx, former, func(ring.Node) bool { return true }) != nil {
+		m.command.PrintErrln("The former bucket does not record the stop of every node.")
 		if err := checkLeaseUnchanged(m.command, former, leaseTakeoverTimeout); err != nil {
 			return err
 		}
 	}
 	// A node may have started meanwhile.
 	return identity.CompareRing(ctx, former, m.store)
+}
+
+// checkNoOtherMove returns an error if former is marked as moved to another bucket than m.store, which may be newer and accepts
+// nodes. It only warns if --former-bucket names former.
+func (m moveCheck) checkNoOtherMove(ctx context.Context, former formerBucket) error {
+	targets, err := identity.FindMoveTarget(ctx, former.Client)
+	if err != nil || len(targets) == 0 {
+		return err
+	}
+	location, err := m.store.ReadLocation(ctx)
+	if err != nil || location.String() == targets[0].String() {
+		return err
+	}
+	if m.formerConfig.URL != "" {
+		m.warnOfUnmarkedBucket(targets[0])
+		return nil
+	}
+	return fmt.Errorf("the former bucket %[1]s has already moved to %[2]s, so nothing was changed; pass --former-bucket '%[2]s' to compare "+
+		"with that bucket and mark it, or --former-bucket '%[1]s' if that move was abandoned", former.url, targets[0])
+}
+
+func (m moveCheck) warnOfUnmarkedBucket(location bucket.Location) {
+	m.command.PrintErrf("Warning: the cluster has moved before, and this command neither compares nor marks that copy: %s may still accept "+
+		"nodes. Change --bucket on every node before you start any.\n", location)
 }
 
 // retireFormer precedes the binding, so that an interrupted command can be repeated with the same flags.
@@ -196,7 +237,7 @@ func (m moveCheck) checkUnverifiedCopy(ctx context.Context, cause error, formerU
 	if !errors.Is(cause, errUnverifiedCopy) {
 		return cause
 	}
-	if err := checkStopsRecorded(ctx, m.store); err != nil {
+	if err := checkStopsRecorded(ctx, m.store, func(node ring.Node) bool { return node.Roles.Has(ring.RoleIngester) }); err != nil {
 		if errors.Is(cause, bucket.ErrRejected) && !m.isForced {
 			return fmt.Errorf("%w, and %w; pass --former-bucket-credentials-file to compare them, or --force if the copy "+
 				"was finished after all nodes had exited", err, cause)
@@ -212,8 +253,8 @@ func (m moveCheck) checkUnverifiedCopy(ctx context.Context, cause error, formerU
 	return nil
 }
 
-// checkStopsRecorded returns an error unless store has the stop of each serving ingester, which is that node's last write.
-func checkStopsRecorded(ctx context.Context, store bucket.Bucket) error {
+// checkStopsRecorded returns an error unless store has the stop of each serving node that isSelected, which is that node's last write.
+func checkStopsRecorded(ctx context.Context, store bucket.Bucket, isSelected func(ring.Node) bool) error {
 	stored, err := ring.ReadUnverified(ctx, store, ring.Stored{})
 	if err != nil || stored.Ring == nil {
 		return err
@@ -223,7 +264,7 @@ func checkStopsRecorded(ctx context.Context, store bucket.Bucket) error {
 		if err != nil {
 			return err
 		}
-		if node.Roles.Has(ring.RoleIngester) && holder.Stop == nil {
+		if isSelected(node) && holder.Stop == nil {
 			return fmt.Errorf("the copy records no stop of node %s, so that node was killed or ran during the copy", node.ID)
 		}
 	}

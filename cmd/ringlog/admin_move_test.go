@@ -455,3 +455,142 @@ func TestMoveOntoTheObjectsOfAnotherClusterIsRefused(t *testing.T) {
 	}
 	requireErrorIs(t, m.target.runRebind(t), nil)
 }
+
+// openShardedBucket returns the bucket whose endpoints are those of shards.
+func openShardedBucket(t *testing.T, shards ...servedBucket) servedBucket {
+	var endpoints []string
+	for _, shard := range shards {
+		location, err := bucket.ParseLocation(shard.config.URL)
+		requireErrorIs(t, err, nil)
+		endpoints = append(endpoints, location.Endpoints...)
+	}
+	config := bucket.Config{URL: bucket.FormatURL("logs", endpoints...), CredentialsFile: shards[0].config.CredentialsFile}
+	client, err := bucket.Open(config)
+	requireErrorIs(t, err, nil)
+	return servedBucket{Client: client, config: config}
+}
+
+func TestReadingCommandsAcceptEndpointsThatCannotBeProbed(t *testing.T) {
+	credentialsFile := filepath.Join(t.TempDir(), "credentials")
+	first, second := startBucket(t, credentialsFile), startBucket(t, credentialsFile)
+	requireErrorIs(t, openShardedBucket(t, first, second).loadIdentity(t), nil)
+	requireReadAccess := func(alias servedBucket) {
+		t.Helper()
+		var output strings.Builder
+		requireErrorIs(t, alias.runAdmin(t, &output, "auth", "get"), nil)
+		if !strings.Contains(output.String(), "Warning: ") {
+			t.Errorf("expected a warning, actual output %q", &output)
+		}
+		requireErrorIs(t, alias.runAdmin(t, io.Discard, "token", "list"), nil)
+		requireErrorContains(t, alias.runAdmin(t, io.Discard, "repair-ring"), "pass --confirm")
+	}
+	refuseWrites := func(request *http.Request) int {
+		if request.Method == http.MethodPut {
+			return http.StatusForbidden
+		}
+		return 0
+	}
+	requireReadAccess(openShardedBucket(t, first.startProxy(t, refuseWrites), second.startProxy(t, refuseWrites)))
+
+	forwardAll := func(*http.Request) int { return 0 }
+	alias := openShardedBucket(t, first.startProxy(t, forwardAll), second.startProxy(t, forwardAll))
+	first.server.Close()
+	second.server.Close()
+	requireReadAccess(alias)
+	knownbug.Expect(t, "Changes through new names of several endpoints can be refused", func() error {
+		err := alias.runAdmin(t, io.Discard, "token", "create", "--scope", "operator")
+		if err != nil {
+			requireErrorIs(t, err, identity.ErrUnprovenEndpoints)
+		}
+		return err
+	})
+}
+
+func TestChangesThroughTheFormerURLAreRefusedIfTheNewEndpointIsUnreachable(t *testing.T) {
+	// One of the two endpoints has cluster/id.json.
+	for movedIndex := range 2 {
+		credentialsFile := filepath.Join(t.TempDir(), "credentials")
+		shards := []servedBucket{startBucket(t, credentialsFile), startBucket(t, credentialsFile)}
+		m := testMove{T: t, former: openShardedBucket(t, shards...)}
+		requireErrorIs(t, m.former.loadIdentity(t), nil)
+		shards[movedIndex] = startBucket(t, credentialsFile)
+		m.target = openShardedBucket(t, shards...)
+		m.copyObjects("")
+		requireErrorIs(t, m.target.runRebind(t), nil)
+		requireErrorIs(t, m.former.runAdmin(t, io.Discard, "token", "list"), bucket.ErrUnsafe)
+
+		shards[movedIndex].server.Close()
+		requireErrorIs(t, m.former.runAdmin(t, io.Discard, "token", "create", "--scope", "operator"), bucket.ErrUnsafe)
+		requireErrorIs(t, m.former.runAdmin(t, io.Discard, "repair-ring", "--rebuild", "--confirm"), bucket.ErrUnsafe)
+	}
+}
+
+func TestReturnIsRefusedIfTheCopyHasMovedOn(t *testing.T) {
+	m := newTestMove(t)
+	next := testMove{T: t, former: m.target, target: startBucket(t, m.target.config.CredentialsFile)}
+	for _, move := range []testMove{m, next} {
+		move.copyObjects("")
+		requireErrorIs(t, move.target.runRebind(t), nil)
+	}
+	requireErrorContains(t, m.former.runRebind(t), "--former-bucket '"+next.target.config.URL+"'")
+	requireErrorIs(t, m.former.loadIdentity(t), bucket.ErrUnsafe)
+
+	requireErrorIs(t, m.former.runRebind(t, "--former-bucket", next.target.config.URL), nil)
+	requireErrorIs(t, m.former.loadIdentity(t), nil)
+	requireErrorIs(t, next.target.loadIdentity(t), bucket.ErrUnsafe)
+}
+
+func TestSecondMoveOfARetiredBucketNeedsItsURL(t *testing.T) {
+	m := newTestMove(t)
+	m.copyObjects("")
+	// A command that was interrupted after it had written the marker can be repeated.
+	location, err := m.target.ReadLocation(t.Context())
+	requireErrorIs(t, errors.Join(err, identity.MarkMoved(t.Context(), m.former.Client, location)), nil)
+	requireErrorIs(t, m.target.runRebind(t), nil)
+
+	firstTargetURL := m.target.config.URL
+	m.target = startBucket(t, m.target.config.CredentialsFile)
+	m.copyObjects("")
+	requireErrorContains(t, m.target.runRebind(t), "has already moved to "+firstTargetURL)
+	var output strings.Builder
+	requireErrorIs(t, m.target.runAdmin(t, &output, "rebind", "--force", "--former-bucket", m.former.config.URL), nil)
+	if !strings.Contains(output.String(), firstTargetURL+" may still accept nodes") {
+		t.Errorf("expected a warning that names %s, actual output %q", firstTargetURL, &output)
+	}
+}
+
+func TestReturnWithoutAComparisonNamesTheUnmarkedCopy(t *testing.T) {
+	m := newTestMove(t)
+	m.copyObjects("")
+	requireErrorIs(t, m.target.runRebind(t), nil)
+	var output strings.Builder
+	requireErrorIs(t, m.former.runAdmin(t, &output, "rebind", "--force", "--former-bucket", "none"), nil)
+	if !strings.Contains(output.String(), m.target.config.URL+" may still accept nodes") {
+		t.Errorf("expected a warning that names %s, actual output %q", m.target.config.URL, &output)
+	}
+}
+
+func TestForcedMoveDoesNotRetireABucketWithARunningQuerier(t *testing.T) {
+	m, ctx := newTestMove(t), t.Context()
+	nodes := ringtest.NewNodes(4)
+	nodes[3].Roles = ring.RoleQuerier
+	for _, node := range nodes {
+		start := ring.Start{Node: node, Token: string(node.ID)}
+		_, err := ring.Register(ctx, m.former.Client, start)
+		requireErrorIs(t, err, nil)
+		if node.Roles.Has(ring.RoleIngester) {
+			requireErrorIs(t, ring.WriteStop(ctx, m.former.Client, start, ring.Stop{}), nil)
+		}
+	}
+	written := ringtest.NewRing(t, nodes)
+	_, err := ring.Write(ctx, m.former.Client, ring.Stored{}, written)
+	requireErrorIs(t, errors.Join(err, identity.Rebind(ctx, m.former.Client, written.ClusterID)), nil)
+	m.copyObjects("")
+	err = m.target.runAdmin(t, outputCallback(func(message string) {
+		if strings.Contains(message, "that no node uses the bucket") {
+			startLeaseRenewal(t, m.former.Client)
+		}
+	}), "rebind", "--force")
+	requireErrorContains(t, err, "nodes run on the former bucket")
+	requireErrorIs(t, m.former.loadIdentity(t), nil)
+}

@@ -7,7 +7,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"ringlog/internal/bucket"
-	"ringlog/internal/bucket/identity"
 	"ringlog/internal/ring"
 )
 
@@ -24,7 +23,7 @@ func newRepairRingCommand(f *adminFlags) *cobra.Command {
 		Example: "  ringlog admin repair-ring --bucket 's3://logs?endpoint=https://s3.eu-west-1.amazonaws.com' --confirm",
 		Args:    cobra.NoArgs,
 		RunE: f.runWithBucket(func(command *cobra.Command, store *bucket.Client) error {
-			if err := identity.CheckNotMoved(command.Context(), store); err != nil {
+			if err := checkNotMoved(command, store, !isConfirmed); err != nil {
 				return err
 			}
 			return repairRing(command, store, forcesRebuild, isConfirmed)

@@ -25,8 +25,19 @@ type settingsRegistry interface {
 	RepairSettings(ctx context.Context, isConfirmed bool) error
 }
 
+type registryCommand func(*cobra.Command, settingsRegistry, []string) error
+
 // runWithRegistry adapts run to cobra.Command.RunE.
-func (f *adminFlags) runWithRegistry(run func(*cobra.Command, settingsRegistry, []string) error) func(*cobra.Command, []string) error {
+func (f *adminFlags) runWithRegistry(run registryCommand) func(*cobra.Command, []string) error {
+	return f.adaptRegistryCommand(run, false)
+}
+
+// readWithRegistry is runWithRegistry for a command that changes nothing.
+func (f *adminFlags) readWithRegistry(run registryCommand) func(*cobra.Command, []string) error {
+	return f.adaptRegistryCommand(run, true)
+}
+
+func (f *adminFlags) adaptRegistryCommand(run registryCommand, isReadOnly bool) func(*cobra.Command, []string) error {
 	return f.runWithClient(func(command *cobra.Command, client *admin.Client, arguments []string) error {
 		if f.bucket.URL == "" {
 			return run(command, client, arguments)
@@ -35,7 +46,7 @@ func (f *adminFlags) runWithRegistry(run func(*cobra.Command, settingsRegistry, 
 		if err != nil {
 			return err
 		}
-		if err := identity.CheckNotMoved(command.Context(), store); err != nil {
+		if err := checkNotMoved(command, store, isReadOnly); err != nil {
 			return err
 		}
 		registry := tenant.NewRegistry(store)
@@ -79,7 +90,7 @@ func newAuthCommand(f *adminFlags) *cobra.Command {
 		Use:   "get",
 		Short: "Print the cluster's authentication mode",
 		Args:  cobra.NoArgs,
-		RunE: f.runWithRegistry(func(command *cobra.Command, registry settingsRegistry, _ []string) error {
+		RunE: f.readWithRegistry(func(command *cobra.Command, registry settingsRegistry, _ []string) error {
 			mode, err := registry.ReadAuthMode(command.Context())
 			return printResult(f, command, func(output io.Writer, auth admin.Auth) { fmt.Fprintln(output, auth.Mode) }, admin.Auth{Mode: mode}, err)
 		}),

@@ -15,7 +15,7 @@ func newTokenCommand(f *adminFlags) *cobra.Command {
 		Use:   "list",
 		Short: "List all tokens, without their secrets",
 		Args:  cobra.NoArgs,
-		RunE: f.runWithRegistry(func(command *cobra.Command, registry settingsRegistry, _ []string) error {
+		RunE: f.readWithRegistry(func(command *cobra.Command, registry settingsRegistry, _ []string) error {
 			tokens, err := registry.ListTokens(command.Context())
 			return printResult(f, command, admin.PrintTokens, tokens, err)
 		}),

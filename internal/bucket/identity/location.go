@@ -2,6 +2,7 @@ package identity
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -20,9 +21,14 @@ const (
 	relationUnknown relation = iota
 	relationSame
 	relationCopy
-	// relationPartial means that only some endpoints are provably those of the bucket.
+	// relationPartial means that some endpoints are provably those of the bucket, and others provably are not.
 	relationPartial
+	// relationPartlyUnknown means that some endpoints are provably those of the bucket, and the others are undecided.
+	relationPartlyUnknown
 )
+
+// ErrUnprovenEndpoints means that a URL may have only some endpoints of its bucket, so that only reads through it are safe.
+var ErrUnprovenEndpoints = errors.New("not all endpoints could be tested")
 
 // isProvenCopy reports whether store provably is not the bucket to which stored is bound.
 func isProvenCopy(ctx context.Context, store *bucket.Client, stored storedID) (bool, error) {
@@ -57,18 +63,24 @@ func checkLocation(ctx context.Context, store *bucket.Client, stored idSnapshot)
 }
 
 // checkNotPartial returns bucket.ErrUnsafe if store has only some endpoints of the bucket to which stored is bound. A change
-// through store would write only some of its objects to that bucket.
+// through store would write only some of its objects to that bucket. Without proof, the error also wraps ErrUnprovenEndpoints.
 func checkNotPartial(ctx context.Context, store *bucket.Client, stored storedID) error {
 	location, err := store.ReadLocation(ctx)
 	if err != nil || len(location.Endpoints) == 1 {
 		return err
 	}
 	found, err := compareBuckets(ctx, store, location, stored.Locations)
-	if err == nil && found == relationPartial {
-		err = fmt.Errorf("%w: cluster %s is bound to %s, and only some endpoints of %s are provably the same; correct --bucket, "+
+	switch {
+	case found == relationPartial:
+		return fmt.Errorf("%w: cluster %s is bound to %s, and only some endpoints of %s are provably the same; correct --bucket, "+
 			"or finish a move with `ringlog admin rebind`", bucket.ErrUnsafe, stored.ID, stored.Locations[0], location)
+	case err == nil && found == relationPartlyUnknown:
+		err = errors.New("some of its endpoints do not answer; use the --bucket of the nodes, or finish a move with `ringlog admin rebind`")
+	case err == nil:
+		return nil
 	}
-	return err
+	return fmt.Errorf("%w for changes: %w against %s, to which cluster %s is bound: %w",
+		bucket.ErrUnsafe, ErrUnprovenEndpoints, stored.Locations[0], stored.ID, err)
 }
 
 // recordLocation lists a new name of the bucket, so that it stays valid when the other names no longer answer.
@@ -114,8 +126,10 @@ func compareBuckets(ctx context.Context, store *bucket.Client, location bucket.L
 	switch {
 	case !slices.ContainsFunc(relations, func(found relation) bool { return found != relationSame }):
 		return relationSame, err
-	case slices.Contains(relations, relationSame):
+	case slices.Contains(relations, relationSame) && slices.Contains(relations, relationCopy):
 		return relationPartial, err
+	case slices.Contains(relations, relationSame):
+		return relationPartlyUnknown, err
 	case relations[0] == relationCopy:
 		return relationCopy, err
 	}

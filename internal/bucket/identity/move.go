@@ -188,17 +188,17 @@ func FindMoveTarget(ctx context.Context, store *bucket.Client) ([]bucket.Locatio
 }
 
 // CheckNotMoved returns bucket.ErrUnsafe if MarkMoved has retired store, or if some of its endpoints have moved. A missing or
-// corrupt identity shows no move.
+// corrupt identity shows no move. The error wraps ErrUnprovenEndpoints only if neither is proven.
 func CheckNotMoved(ctx context.Context, store *bucket.Client) error {
 	data, _, err := store.Get(ctx, idKey, "")
 	if err != nil && !errors.Is(err, bucket.ErrNotFound) {
 		return err
 	}
 	if stored, _, err := newIDDocument(store).Codec.Decode(data); err == nil && !stored.isRestoring() {
-		if err := checkNotPartial(ctx, store, stored); err != nil {
+		if err := checkNotMoved(ctx, store, stored); err != nil {
 			return err
 		}
-		return checkNotMoved(ctx, store, stored)
+		return checkNotPartial(ctx, store, stored)
 	}
 	return nil
 }
