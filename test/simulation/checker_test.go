@@ -37,6 +37,8 @@ type entry struct {
 	// lossCount counts those losses. A first acknowledgement of an attempt that started after the last one clears mayBeLost.
 	mayBeLost bool
 	lossCount int
+	// lostQuorums has an element for each time that all copies in a partition, at least a quorum, were lost together.
+	lostQuorums []model.PartitionID
 	// excusedNodes have dropped a corrupt copy after the retirement of its partition, or after a peer was declared lost.
 	excusedNodes []model.NodeID
 	// partition is the last one that acknowledged the entry.

@@ -33,13 +33,16 @@ func (w *world) newClient(index int) *client {
 
 // writeEntry makes one attempt to store e in p, under the client's ring.
 func (c *client) writeEntry(e *entry, p ring.Partition) error {
-	r, lossCount := c.stored.Ring, e.lossCount
+	r, lossCount, lostQuorumCount := c.stored.Ring, e.lossCount, len(e.lostQuorums)
 	err := c.quorum.Append(context.Background(), r, p, quorum.Record{
 		Tenant: e.tenant, Placement: r.GetWritePlacement().Number, EntryCount: 1, Payload: e.payload,
 		TimeRange:     model.TimeRange{Min: e.timestamp, Max: e.timestamp},
 		IsLargeTenant: c.world.random.Float64() < c.world.largeRecordRate,
 	})
-	if err == nil {
+	if err == nil && c.world.entries[e.index].isAcknowledged && slices.Contains(e.lostQuorums[lostQuorumCount:], p.ID) {
+		// The replies have outlasted their disks. The checks continue with the partition of the earlier acknowledgement.
+		c.world.countEvent("a lost quorum acknowledges a resent entry")
+	} else if err == nil {
 		e.mayBeLost = e.mayBeLost && (e.isAcknowledged || e.lossCount > lossCount)
 		c.world.acknowledgeEntry(e, p)
 	}

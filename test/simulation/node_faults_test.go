@@ -112,6 +112,7 @@ func (f *faultInjector) loseDisks() {
 	}
 	f.lostNodes = victims
 	f.markLosableEntries(victims)
+	f.markLostQuorums(victims)
 	for _, d := range victims {
 		d.isAbsent = true
 		f.replaceDisk(d, newDisk())
@@ -137,6 +138,22 @@ func (f *faultInjector) markLosableEntries(victims []*deployment) {
 		if !isFlushed && isOnVictim && !isOnSurvivor {
 			e.mayBeLost = true
 			e.lossCount++
+		}
+	}
+}
+
+// markLostQuorums adds each partition to the lostQuorums of the entries that a quorum of its replicas holds, if all
+// holders are victims.
+func (f *faultInjector) markLostQuorums(victims []*deployment) {
+	for _, p := range f.readRing().Ring.Partitions {
+		for _, e := range f.entriesByPayload {
+			holders := slices.DeleteFunc(slices.Clone(p.Replicas[:]), func(id model.NodeID) bool {
+				return !f.getDeployment(id).disk.hasRecord(func(record diskRecord) bool { return record.entry == e && record.partition == p.ID })
+			})
+			hasSurvivor := slices.ContainsFunc(holders, func(id model.NodeID) bool { return !slices.Contains(victims, f.getDeployment(id)) })
+			if len(holders) >= model.QuorumSize && !hasSurvivor {
+				e.lostQuorums = append(e.lostQuorums, p.ID)
+			}
 		}
 	}
 }

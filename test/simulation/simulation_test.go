@@ -35,6 +35,8 @@ var regressionSeeds = []uint64{
 	202976, // A survivor did not copy the records that both lost replicas held.
 	300240, // A survivor with a new disk was read before it had copied the records of the lost replicas.
 	402244, // A replica with a new disk caught up without a lost peer that had returned.
+	715376, // The checker expected copies in a partition whose disks were lost before its acknowledgement of a resend arrived.
+	700385, // The operator overlooked a rollback of the stop of a canceled start.
 }
 
 // expectedEvents must each occur in the default seeds, which shows that the faults and the workload have an effect.
