@@ -13,6 +13,9 @@ counted toward the limit of the merge, and the columns of the rows toward nothin
 503, since a flush combines them. Neither script shows its bug now. The columns of open blocks count too. Without that, 500 pushes
 of 6,000 short lines on one timestamp took a node of 256 MiB to 303 MiB. It now peaks at 197 MiB, and answers 503 until the flush.
 
+A later tester showed that a block with an unselected line over 512 KiB was still kept whole. Now only the size of the selected rows
+decides (`TestReducedRecordOmitsAnUnselectedLongLine`).
+
 **Tests.** `TestReducedRecordHasExactlyTheSelectedEntries`, `TestMergeOfTiesHoldsOnlyTheSelectedLinesOfUnflushedPushes`,
 `TestMergeOfTooManyUnflushedTiesSucceedsAfterTheirFlush` and `TestMergeCountsTheColumnsOfOpenBlocks`.
 

@@ -103,8 +103,8 @@ func (s *recordSource) describeBlock(index int) string {
 }
 
 // ReduceRecord appends to dst a record with the entries of record that the selector, the key range and the time range of
-// options select. If there is none, it returns dst unchanged. A block of version 1 or with a very long line keeps its
-// unselected entries, if it has a selected one.
+// options select. If there is none, it returns dst unchanged. A block of version 1 that has a selected entry, or one with
+// a very long selected line, keeps its unselected entries.
 func ReduceRecord(dst, record []byte, options ScanOptions) ([]byte, error) {
 	s := NewScanner(ScanOptions{Selector: options.Selector, KeyRange: options.KeyRange, TimeRange: options.TimeRange})
 	defer s.Close()
@@ -117,10 +117,19 @@ func ReduceRecord(dst, record []byte, options ScanOptions) ([]byte, error) {
 		for _, span := range r.Spans {
 			selectedCount += int(span.To - span.From)
 		}
-		// A reader of records reserves twice the block size.
-		if selectedCount < len(r.Timestamps) && !r.info.isVersion1() && r.rawBytes <= 2*DefaultBlockBytes {
-			dst, err = appendSelectedRows(dst, r)
-			return err
+		if selectedCount < len(r.Timestamps) && !r.info.isVersion1() {
+			if err := r.Load(PartSizes); err != nil {
+				return err
+			}
+			var selectedBytes int64
+			for _, span := range r.Spans {
+				selectedBytes += r.CountRawBytes(span)
+			}
+			// Encoding copies the selected rows, and a reader of records reserves twice the block size.
+			if selectedBytes <= 2*DefaultBlockBytes {
+				dst, err = appendSelectedRows(dst, r)
+				return err
+			}
 		}
 		for _, extent := range r.info.Frames {
 			dst = appendSlice(dst, record[extent.Offset:extent.getEnd()])

@@ -76,6 +76,16 @@ func TestReduceRecordRemovesUnselectedBlocks(t *testing.T) {
 	requireEqual(t, "result without a selected block", "prefix", string(unchanged))
 }
 
+func TestReducedRecordOmitsAnUnselectedLongLine(t *testing.T) {
+	run := newSequentialRun(newKey("app", "a"), 0, 1, 3)
+	run.Entries[2].Line = []byte(strings.Repeat("x", 1<<20))
+	reduced, err := ReduceRecord(nil, AppendRecord(nil, []model.Run{run}), ScanOptions{TimeRange: model.TimeRange{Min: 0, Max: 1}})
+	requireNoError(t, err)
+	actual, _, err := collectEntries([]Source{NewRecordSource(reduced)}, scanAll)
+	requireNoError(t, err)
+	requireEqual(t, "entry count", 2, len(actual))
+}
+
 func TestReducedRecordHasExactlyTheSelectedEntries(t *testing.T) {
 	forEachSeed(t, 300, func(t *testing.T, random *rand.Rand) {
 		runs, generated := generateRuns(random, generateKeys(random)), generateScanOptions(t, random)
