@@ -13,7 +13,8 @@ import (
 // of 0 means no limit.
 //
 // A full page may hold only some of the entries with its last timestamp, so those are left to the next request,
-// which begins at that timestamp. If the whole page has one timestamp, readTies continues it.
+// which begins at that timestamp. If the whole page has one timestamp, it is requested again if it can be much larger,
+// since only one answer is consistent beside pushes. Otherwise readTies continues it.
 func (c *Client) QueryPages(ctx context.Context, query Query, maxPageSize int) iter.Seq2[Result, error] {
 	return func(yield func(Result, error) bool) {
 		query := query
@@ -26,6 +27,10 @@ func (c *Client) QueryPages(ctx context.Context, query Query, maxPageSize int) i
 		fetcher := pageFetcher{client: c, nextSize: firstPageSize, sizeLimit: maxPageSize, maxSize: maxPageSize}
 		for shouldContinue := true; shouldContinue; {
 			page, isFull, err := fetcher.fetchPage(ctx, query)
+			if count := len(page.Entries); isFull && count < query.Limit && page.Entries[0].Timestamp == page.Entries[count-1].Timestamp &&
+				min(fetcher.nextSize, fetcher.sizeLimit) >= min(2*count, query.Limit) {
+				page, isFull, err = fetcher.fetchPage(ctx, query)
+			}
 			if !isFull || len(page.Entries) >= query.Limit {
 				yield(page, err)
 				return

@@ -8,34 +8,41 @@ import (
 	"slices"
 )
 
-// maxTieRestartCount bounds how often the entries of one timestamp are read again because a push added to them.
+// maxTieRestartCount bounds how often the entries of one timestamp are read again because they have changed.
 const maxTieRestartCount = 20
 
 // readTies yields the entries of query, whose range is one timestamp, beginning with its full first page. It returns
 // false if yield did, or with an error.
 //
-// Such pages are addressed by Query.Skip. A concurrent push can only move entries to later positions, so a page may
-// repeat entries but omits none. While no page has an entry equal to one of an earlier page, nothing was repeated.
-// After that, a repetition cannot be told from an identical line, so the entries are counted and read again, and a page
+// Such pages are addressed by Query.Skip. A concurrent push moves entries to later positions, and a failed push that leaves the
+// answer to earlier ones. So the pages overlap by one entry, and are read again if one has no entry of an earlier page.
+// Once a page has more, a repetition cannot be told from an identical line, so the entries are counted and read again, and a page
 // is used only if the count is unchanged after it. Entries that were yielded before are left out.
 func (f *pageFetcher) readTies(ctx context.Context, query Query, page []Entry, yield func([]Entry) bool) (bool, error) {
 	seed, limit := maphash.MakeSeed(), query.Limit
 	yieldedCounts, readCounts := map[uint64]int{}, map[uint64]int{}
 	// totalCount is 0 until the entries are counted.
-	var totalCount, yieldedCount, restartCount int
+	var totalCount, yieldedCount, restartCount, overlapCount int
 	for isFull := true; ; {
 		hashes := make([]uint64, len(page))
+		var knownCount, knownIndex int
 		for index, entry := range page {
 			hashes[index] = maphash.Comparable(seed, [...]string{entry.Labels.String(), entry.Line, string(entry.Fields)})
+			if readCounts[hashes[index]] > 0 {
+				knownCount, knownIndex = knownCount+1, index
+			}
+		}
+		if overlapCount > 0 && knownCount > 0 {
+			page, hashes = slices.Delete(page, knownIndex, knownIndex+1), slices.Delete(hashes, knownIndex, knownIndex+1)
 		}
 		previousCount := totalCount
-		if totalCount > 0 || slices.ContainsFunc(hashes, func(hash uint64) bool { return readCounts[hash] > 0 }) {
+		if totalCount > 0 || knownCount > overlapCount {
 			var err error
-			if totalCount, err = f.client.countEntries(ctx, query, max(totalCount, query.Skip+len(page))); err != nil {
+			if totalCount, err = f.client.recountEntries(ctx, query, max(totalCount, query.Skip+len(page))); err != nil {
 				return false, err
 			}
 		}
-		if totalCount != previousCount {
+		if totalCount != previousCount || knownCount < overlapCount {
 			if restartCount++; restartCount > maxTieRestartCount {
 				return false, fmt.Errorf("lines with the timestamp %s keep arriving; repeat the query when they have stopped", formatTimestamp(query.Start))
 			}
@@ -54,12 +61,31 @@ func (f *pageFetcher) readTies(ctx context.Context, query Query, page []Entry, y
 			}
 			query.Skip, yieldedCount = query.Skip+len(page), yieldedCount+len(newEntries)
 		}
-		query.Limit = limit - min(query.Skip, yieldedCount)
-		result, isResultFull, err := f.fetchPage(ctx, query)
+		// A page that had room for only the overlap is followed by one without.
+		if overlapCount = 0; totalCount == 0 && query.Skip > 0 && len(page) > 0 {
+			overlapCount = 1
+		}
+		next := query
+		next.Skip, next.Limit = query.Skip-overlapCount, limit-min(query.Skip, yieldedCount)+overlapCount
+		result, isResultFull, err := f.fetchPage(ctx, next)
 		if err != nil {
 			return false, err
 		}
 		page, isFull = result.Entries, isResultFull
+	}
+}
+
+// recountEntries is countEntries that takes one request if query has the positive expectedCount of entries.
+func (c *Client) recountEntries(ctx context.Context, query Query, expectedCount int) (int, error) {
+	query.Skip, query.Limit = expectedCount-1, 2
+	last, err := c.QueryRange(ctx, query)
+	switch {
+	case err != nil || len(last.Entries) == 1:
+		return expectedCount, err
+	case len(last.Entries) == 0:
+		return c.countEntries(ctx, query, 0)
+	default:
+		return c.countEntries(ctx, query, expectedCount+1)
 	}
 }
 

@@ -7,7 +7,10 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
+
+	"ringlog/internal/knownbug"
 )
 
 func TestPushBetweenPagesOfOneTimestampRepeatsNoLine(t *testing.T) {
@@ -71,4 +74,101 @@ func countLines(lines []string) map[string]int {
 		counts[line]++
 	}
 	return counts
+}
+
+// newTiedEntries returns count entries of one stream and timestamp, whose lines repeat after distinctCount.
+func newTiedEntries(prefix string, count, distinctCount int) (entries []Entry) {
+	for index := range count {
+		entries = append(entries, Entry{Labels: newStreamLabels("a"), Timestamp: 5, Line: prefix + strconv.Itoa(index%distinctCount)})
+	}
+	return entries
+}
+
+func TestFailedPushThatLeavesTheAnswerHidesNoLine(t *testing.T) {
+	random := rand.New(rand.NewPCG(5, 6))
+	for range 200 {
+		acknowledged := newTiedEntries("acknowledged ", 30, []int{1, 30}[random.IntN(2)])
+		withFailed := slices.Insert(slices.Clone(acknowledged), random.IntN(31), newTiedEntries("failed ", 1+random.IntN(5), 5)...)
+		var requestCount atomic.Int64
+		lastRequestWithFailed := 1 + random.Int64N(30)
+		client := newTestClient(t, RetryPolicy{}, func(writer http.ResponseWriter, request *http.Request) {
+			if requestCount.Add(1) <= lastRequestWithFailed {
+				newLogQueryHandler(withFailed)(writer, request)
+			} else {
+				newLogQueryHandler(acknowledged)(writer, request)
+			}
+		})
+
+		actual := countLines(readAllLines(t, client, Query{End: 10, Forward: random.IntN(2) == 0}, 2+random.IntN(7)))
+
+		for line, expected := range countLines(listLines(acknowledged)) {
+			if actual[line] != expected {
+				t.Fatalf("line %q was returned %d times; expected %d", line, actual[line], expected)
+			}
+		}
+	}
+}
+
+// readGrowingTimestamp returns the numbers of the newest 2*firstPageSize lines of a timestamp to which the first request adds some.
+func readGrowingTimestamp(t *testing.T, maxPageSize int) (numbers []int) {
+	t.Helper()
+	entries := newTiedEntries("", 4*firstPageSize, 4*firstPageSize)
+	var requestCount atomic.Int64
+	client := newTestClient(t, RetryPolicy{}, func(writer http.ResponseWriter, request *http.Request) {
+		if requestCount.Add(1) == 1 {
+			newLogQueryHandler(entries[:len(entries)-10])(writer, request)
+		} else {
+			newLogQueryHandler(entries)(writer, request)
+		}
+	})
+	for _, line := range readAllLines(t, client, Query{End: 10, Limit: 2 * firstPageSize}, maxPageSize) {
+		number, _ := strconv.Atoi(line)
+		numbers = append(numbers, number)
+	}
+	if len(numbers) != 2*firstPageSize {
+		t.Fatalf("actual %d lines, expected %d", len(numbers), 2*firstPageSize)
+	}
+	return numbers
+}
+
+func checkDescending(numbers []int) error {
+	for index := 1; index < len(numbers); index++ {
+		if numbers[index] >= numbers[index-1] {
+			return fmt.Errorf("line %d follows line %d, expected a descending order", numbers[index], numbers[index-1])
+		}
+	}
+	return nil
+}
+
+func TestGrowingTimestampThatFitsInAPageStaysInOrder(t *testing.T) {
+	if err := checkDescending(readGrowingTimestamp(t, MaxPageSize)); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestGrowingTimestampOfSeveralPagesStaysInOrder(t *testing.T) {
+	numbers := readGrowingTimestamp(t, firstPageSize)
+	knownbug.Expect(t, "Late lines of a huge timestamp are printed out of order", func() error { return checkDescending(numbers) })
+}
+
+func TestFailedPushThatOnlyTheCountsSeeHidesNoLine(t *testing.T) {
+	acknowledged := newTiedEntries("acknowledged ", 30, 10)
+	withFailed := append(newTiedEntries("failed ", 3, 3), acknowledged...)
+	client := newTestClient(t, RetryPolicy{}, func(writer http.ResponseWriter, request *http.Request) {
+		skip, _ := strconv.Atoi(request.FormValue("skip"))
+		if limit, _ := strconv.Atoi(request.FormValue("limit")); limit <= 2 || skip < 20 {
+			newLogQueryHandler(withFailed)(writer, request)
+		} else {
+			newLogQueryHandler(acknowledged)(writer, request)
+		}
+	})
+	actual := countLines(readAllLines(t, client, Query{End: 10, Forward: true}, 5))
+	knownbug.Expect(t, "A failed push can shift the pages of a huge timestamp", func() error {
+		for line, expected := range countLines(listLines(acknowledged)) {
+			if actual[line] != expected {
+				return fmt.Errorf("line %q was returned %d times; expected %d", line, actual[line], expected)
+			}
+		}
+		return nil
+	})
 }

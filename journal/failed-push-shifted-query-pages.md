@@ -1,0 +1,16 @@
+# A failed push made `ringlog query` omit acknowledged lines
+
+**Found by** an independent tester (a model), on the clients.
+
+**How it showed.** 2,000 lines had one timestamp, and a push of 50 more got 503 from a node that was cut off. Within a second of
+the heal, exports through a load balancer omitted 50 acknowledged lines, with exit status 0. 7bdbd10 does the same.
+
+**Cause.** Paging by `skip` assumed that entries only move to later positions. A push without a 204 can be in one answer and not
+in the next, which moves them to earlier ones.
+
+**Fix.** Such a timestamp now [fits in one page](query-reordered-a-growing-timestamp.md). Beyond a page, pages overlap by one
+entry, and are read again if one lacks it. Where identical lines make the command count instead, the count may now fall. One case
+is open: the counts before and after a page agree, but the page itself disagrees on the failed push. Closing it needs a server
+that keeps a snapshot between requests, which is a new feature.
+
+**Tests.** `TestFailedPushThatLeavesTheAnswerHidesNoLine`. `TestFailedPushThatOnlyTheCountsSeeHidesNoLine` is expected to fail.
