@@ -51,7 +51,6 @@ func TestGrafanaRequests(t *testing.T) {
 			`"resultType":"vector",` + formatResult(`{"metric":{},"value":[4000000000,"2"]}`)},
 		{"explore", "query_range", []string{"query={pod=\"b\"} |= ``", "limit=1", "direction=backward", "step=2000ms"},
 			`{"status":"success","data":{"resultType":"streams","encodingFlags":["categorize-labels"],` + formatPodB(3, secondLogfmtLine)},
-		{"statistics", "query_range", []string{`query={app="db"}`}, `"totalBytesProcessed":5,"totalLinesProcessed":1,`},
 		{"log-volume", "query_range", []string{`query=sum by (level, detected_level) (count_over_time({app="api"} | drop __error__ [2s]))`, "step=2000ms"}, levelHistogram},
 		{"context-before", "query_range", []string{`query={app="api",pod="b"}`, "direction=backward", "limit=10", "end=" + formatTime(getTime(3))}, formatPodB(1, firstLogfmtLine)},
 		{"context-after", "query_range", []string{`query={app="api",pod="b"}`, "direction=forward", "limit=10", "start=" + formatTime(getTime(3))}, formatPodB(3, secondLogfmtLine)},
@@ -99,9 +98,20 @@ func TestGrafanaRequests(t *testing.T) {
 		}
 	}
 	checkRequests("records")
+	// The statistics count each unflushed copy of a hedged push, so each attempt uses a new tenant.
+	const expectedStatistics = `"totalBytesProcessed":5,"totalLinesProcessed":1,`
+	attemptCount := 0
+	waitUntil(t, "the statistics of one unflushed line are "+expectedStatistics, func() bool {
+		attemptCount++
+		tenant := fmt.Sprint("statistics-", attemptCount)
+		cluster.getClient(t, 0, tenant).push(newStream(labels{"app": "db"}, getTime(1), "ready"))
+		received := cluster.getClient(t, 1, tenant).get("query_range", start, end, `query={app="db"}`).requireStatus(http.StatusOK)
+		return strings.Contains(string(received.body), expectedStatistics)
+	})
 	cluster.flush(t)
 	cluster.compact(t, 2)
 	checkRequests("compacted")
+	cluster.getClient(t, 1, "acme").get("query_range", start, end, `query={app="db"}`).requireStatus(http.StatusOK, expectedStatistics)
 
 	writer.openTail(`{app="db"}`).requireLines("ready")
 	writer.get("format_query", "query={app=").requireStatus(http.StatusBadRequest, `"status":"invalid-query"`, "parse error")

@@ -26,29 +26,29 @@ const (
 
 // isolationCase is a request of the tenant "own", and its expected response.
 type isolationCase struct {
-	scope        string
-	parameter    string
-	body         string
-	expectedCode int
-	expectedText string
+	scope         string
+	parameter     string
+	body          string
+	expectedCode  int
+	expectedTexts []string
 }
 
-func newReadCase(parameter, expectedText string) isolationCase {
-	return isolationCase{scope: "read", parameter: parameter, expectedCode: http.StatusOK, expectedText: expectedText}
+func newReadCase(parameter string, expectedTexts ...string) isolationCase {
+	return isolationCase{scope: "read", parameter: parameter, expectedCode: http.StatusOK, expectedTexts: expectedTexts}
 }
 
 // isolationCases must have a case for the path of every tenant route. The pushes store nothing.
 var isolationCases = map[string]isolationCase{
-	"push":                         {scope: "write", body: `{"streams":[]}`, expectedCode: http.StatusBadRequest, expectedText: "streams"},
-	"/otlp/v1/logs":                {scope: "write", body: `{"resourceLogs":[]}`, expectedCode: http.StatusOK, expectedText: "{}"},
-	"delete":                       {scope: "write", expectedCode: http.StatusNotImplemented, expectedText: "not implemented"},
+	"push":                         {scope: "write", body: `{"streams":[]}`, expectedCode: http.StatusBadRequest, expectedTexts: []string{"streams"}},
+	"/otlp/v1/logs":                {scope: "write", body: `{"resourceLogs":[]}`, expectedCode: http.StatusOK, expectedTexts: []string{"{}"}},
+	"delete":                       {scope: "write", expectedCode: http.StatusNotImplemented, expectedTexts: []string{"not implemented"}},
 	"query_range":                  newReadCase(allStreams, ownLine),
 	"query":                        newReadCase(`query=sum(bytes_over_time({app=~".+"}[1h]))`, `"17"]`),
 	"labels":                       newReadCase("", `["app","ownlabel","service_name"]`),
 	"label":                        newReadCase(allStreams, `["app","ownlabel","service_name"]`),
 	"label/{name}/values":          newReadCase("", `["own"]`),
 	"series":                       newReadCase("match[]={}", `[{"app":"own","ownlabel":"own","service_name":"own"}]`),
-	"index/stats":                  newReadCase(allStreams, `{"bytes":17,"chunks":1,"entries":1,"streams":1}`),
+	"index/stats":                  newReadCase(allStreams, `{"bytes":17,`, `,"entries":1,"streams":1}`),
 	"index/volume":                 newReadCase(allStreams, `"17"]`),
 	"index/volume_range":           newReadCase(allStreams, `"17"]`),
 	"detected_labels":              newReadCase("", `{"label":"app","cardinality":1}`),
@@ -57,7 +57,7 @@ var isolationCases = map[string]isolationCase{
 	"patterns":                     newReadCase(allStreams, "[]"),
 	"format_query":                 newReadCase(allStreams, "service_name"),
 	"drilldown-limits":             newReadCase("", `"retention_period":"30d"`),
-	"tail":                         {scope: "read", parameter: allStreams, expectedCode: http.StatusSwitchingProtocols, expectedText: ownLine},
+	"tail":                         {scope: "read", parameter: allStreams, expectedCode: http.StatusSwitchingProtocols, expectedTexts: []string{ownLine}},
 }
 
 type testToken struct{ ID, Credential string }
@@ -136,7 +136,7 @@ func TestTenantsAreIsolatedOnEveryEndpoint(t *testing.T) {
 			anonymous.withToken(foreignToken).sendCase(method, path, testCase).requireStatus(testCase.expectedCode)
 			token := tokens[testCase.scope]
 			for _, client := range []apiClient{anonymous.withToken(token), anonymous.withBasicAuth("own", token)} {
-				received := client.sendCase(method, path, testCase).requireStatus(testCase.expectedCode, testCase.expectedText)
+				received := client.sendCase(method, path, testCase).requireStatus(testCase.expectedCode, testCase.expectedTexts...)
 				if strings.Contains(string(received.body), foreignText) {
 					t.Errorf("%s shows another tenant's data: %s", route, received.body)
 				}
@@ -158,6 +158,8 @@ func TestTenantsAreIsolatedOnEveryEndpoint(t *testing.T) {
 	t.Run("flushed", checkRoutes)
 	operator.send(http.MethodPost, "/admin/compact?deletion_delay=0s", nil).requireStatus(http.StatusOK)
 	t.Run("compacted", checkRoutes)
+	// Until the compaction, each copy of a hedged push counts as a chunk.
+	anonymous.withToken(tokens["read"]).get("index/stats", allStreams).requireStatus(http.StatusOK, `"chunks":1,`)
 
 	// An error does not show whether a tenant exists.
 	claimTenant := func(tenant string) string {

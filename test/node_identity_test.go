@@ -160,7 +160,11 @@ func TestPausedHolderIsSupersededAndExits(t *testing.T) {
 	cluster := startCluster(t, localcluster.Config{NodeCount: 3})
 	load, paused := newSequenceLoad(cluster), cluster.Nodes[0]
 	t.Cleanup(paused.Kill)
-	load.pushDuring(t, []int{1, 2}, func() { requireNoError(t, paused.Signal(syscall.SIGSTOP)) })
+	load.pushDuring(t, []int{1, 2}, func() {
+		// An acknowledgement needs only the two other replicas.
+		waitUntil(t, "node 0 has a record", func() bool { return cluster.getRing(t).Nodes[0].BacklogBytes > 0 })
+		requireNoError(t, paused.Signal(syscall.SIGSTOP))
+	})
 	cluster.Nodes[0] = cloneNode(t, paused, t.TempDir())
 	startTime := time.Now()
 	restartProcesses(t, cluster.Nodes[0])

@@ -119,15 +119,12 @@ func TestObjectLostWhileScaledToZeroGivesNoShortAnswer(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, localcluster.Config{NodeCount: 3})
 	store, client := cluster.openBucket(t), cluster.getClient(t, 0, "acme")
-	client.push(newStream(labels{"app": "a"}, baseTime, "lost"))
-	cluster.flush(t)
-	keys := listKeys(t, store, "level0/")
-	requireEqual(t, 1, len(keys))
+	key := cluster.pushToOneObject(t, client, "level0/", "lost")
 	client.push(newStream(labels{"app": "a"}, baseTime, "kept"))
 	stopTogether(cluster.Nodes...)
 	discardDisks(t, cluster.Nodes...)
-	requireNoError(t, store.Delete(t.Context(), keys[0]))
-	cluster.runAdmin(t, append([]string{"verify"}, cluster.getBucketArguments()...)...).requireExit(1, keys[0])
+	requireNoError(t, store.Delete(t.Context(), key))
+	cluster.runAdmin(t, append([]string{"verify"}, cluster.getBucketArguments()...)...).requireExit(1, key)
 
 	// The first start withdraws the stop markers, and the second must still know of the object.
 	for range 2 {
@@ -135,7 +132,7 @@ func TestObjectLostWhileScaledToZeroGivesNoShortAnswer(t *testing.T) {
 			node.Kill()
 		}
 		countReports := func(node *localcluster.Process) int {
-			return strings.Count(node.ReadLogTail(100_000), keys[0]+" is missing")
+			return strings.Count(node.ReadLogTail(100_000), key+" is missing")
 		}
 		ctx, cancel := context.WithCancel(t.Context())
 		var starts sync.WaitGroup
@@ -151,8 +148,8 @@ func TestObjectLostWhileScaledToZeroGivesNoShortAnswer(t *testing.T) {
 		starts.Wait()
 		client.get("query_range", `query={app="a"}`).requireStatus(http.StatusServiceUnavailable, "")
 	}
-	cluster.runAdmin(t, "verify").requireExit(1, keys[0])
-	cluster.runAdmin(t, "abandon-object", keys[0], "--confirm").requireExit(0)
+	cluster.runAdmin(t, "verify").requireExit(1, key)
+	cluster.runAdmin(t, "abandon-object", key, "--confirm").requireExit(0)
 	waitUntil(t, "queries succeed", func() bool { return client.get("query_range", `query={app="a"}`).statusCode == http.StatusOK })
 	requireEqual(t, []string{"kept"}, client.queryLines(`{app="a"}`))
 }

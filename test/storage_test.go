@@ -84,6 +84,28 @@ func TestThirtyDaysCompactAndExpire(t *testing.T) {
 	requireDays(0)
 }
 
+// pushToOneObject pushes lines, flushes them, and returns the key of the only object that holds them. That is a compacted
+// object if prefix is tenants/. A slow disk makes a node hedge the push, which puts copies into the level-0 objects of
+// further partitions. Those are deleted and abandoned.
+func (c testCluster) pushToOneObject(t *testing.T, client apiClient, prefix string, lines ...string) string {
+	t.Helper()
+	store := c.openBucket(t)
+	previousKeys := listKeys(t, store, prefix)
+	client.push(newStream(labels{"app": "a"}, baseTime, lines...))
+	c.flush(t)
+	c.flush(t) // A copy may have been synced during the first flush.
+	if prefix == "tenants/" {
+		c.compact(t, 0)
+	}
+	keys := slices.DeleteFunc(listKeys(t, store, prefix), func(key string) bool { return slices.Contains(previousKeys, key) })
+	for ; prefix == "level0/" && len(keys) > 1; keys = keys[1:] {
+		requireNoError(t, store.Delete(t.Context(), keys[0]))
+		c.runAdmin(t, "abandon-object", keys[0], "--confirm").requireExit(0)
+	}
+	requireEqual(t, 1, len(keys))
+	return keys[0]
+}
+
 // runWithEachDamage damages the only object of a new tenant, which holds lines, in each way, and calls repair.
 func runWithEachDamage(t *testing.T, lines []string, repair func(cluster testCluster, client apiClient, key string, original []byte)) {
 	t.Parallel()
@@ -93,31 +115,24 @@ func runWithEachDamage(t *testing.T, lines []string, repair func(cluster testClu
 		for _, damage := range []string{"missing", "corrupt", "truncated"} {
 			// Each case has its own tenant, whose objects no node has cached.
 			client := cluster.getClient(t, 1, damage+"-"+strings.Trim(prefix, "/"))
-			previousKeys := listKeys(t, store, prefix)
-			client.push(newStream(labels{"app": "a"}, baseTime, lines...))
-			cluster.flush(t)
-			if prefix == "tenants/" {
-				cluster.compact(t, 0)
-			}
-			keys := slices.DeleteFunc(listKeys(t, store, prefix), func(key string) bool { return slices.Contains(previousKeys, key) })
-			requireEqual(t, 1, len(keys))
-			original, _, err := store.Get(t.Context(), keys[0], "")
+			key := cluster.pushToOneObject(t, client, prefix, lines...)
+			original, _, err := store.Get(t.Context(), key, "")
 			requireNoError(t, err)
-			cluster.runAdmin(t, "abandon-object", keys[0], "--confirm").requireExit(1, "is intact")
+			cluster.runAdmin(t, "abandon-object", key, "--confirm").requireExit(1, "is intact")
 			switch damaged := slices.Clone(original); damage {
 			case "missing":
-				err = store.Delete(t.Context(), keys[0])
+				err = store.Delete(t.Context(), key)
 			case "corrupt":
 				damaged[20] ^= 1
-				err = store.Put(t.Context(), keys[0], damaged)
+				err = store.Put(t.Context(), key, damaged)
 			case "truncated":
-				err = store.Put(t.Context(), keys[0], damaged[:len(damaged)/4])
+				err = store.Put(t.Context(), key, damaged[:len(damaged)/4])
 			}
 			requireNoError(t, err)
-			client.get("query_range", `query={app="a"}`).requireStatus(http.StatusInternalServerError, keys[0])
-			cluster.runAdmin(t, "verify").requireExit(1, keys[0])
+			client.get("query_range", `query={app="a"}`).requireStatus(http.StatusInternalServerError, key)
+			cluster.runAdmin(t, "verify").requireExit(1, key)
 
-			repair(cluster, client, keys[0], original)
+			repair(cluster, client, key, original)
 			cluster.runAdmin(t, append([]string{"verify"}, cluster.getBucketArguments()...)...).requireExit(0)
 		}
 	}

@@ -33,17 +33,24 @@ func TestQueryNamesThePartitionWhoseUnreadableRecordAnOperatorCanGiveUp(t *testi
 	client := cluster.getClient(t, 0, "acme")
 	cluster.Nodes[2].Kill()
 	client.push(newStream(labels{"app": "a"}, baseTime, "unreadable"))
+	// A slow disk makes the node hedge the push to further partitions. Those copies precede this push in both WALs.
+	cluster.getClient(t, 0, "other").push(newStream(labels{"app": "a"}, baseTime, "barrier"))
 	overwriteSegments(t, cluster.Nodes[0])
 	overwriteSegments(t, cluster.Nodes[1])
 	restartProcesses(t, cluster.Nodes[2])
 
 	runQuery := func() response { return client.get("query_range", `query={app="a"}`) }
 	failure := runQuery().requireStatus(http.StatusServiceUnavailable, "partition")
-	partitionID := regexp.MustCompile(`partition (\d+)`).FindSubmatch(failure.body)[1]
+	partitionPattern := regexp.MustCompile(`partition (\d+)`)
+	partitionID := partitionPattern.FindSubmatch(failure.body)[1]
 	waitUntil(t, "queries succeed after declare-lost", func() bool {
 		// The command needs a current summary of each peer.
 		cluster.runAdmin(t, "declare-lost", "--partition", string(partitionID), "--confirm")
-		return runQuery().statusCode == http.StatusOK
+		received := runQuery()
+		if match := partitionPattern.FindSubmatch(received.body); match != nil {
+			partitionID = match[1] // The next partition with a copy.
+		}
+		return received.statusCode == http.StatusOK
 	})
 	client.push(newStream(labels{"app": "a"}, baseTime, "later"))
 	requireEqual(t, []string{"later"}, client.queryLines(`{app="a"}`))

@@ -46,12 +46,21 @@ func TestEveryMissingFileIsNoticed(t *testing.T) {
 			disk := c.nodes[0].ingester.config.Disk
 			paths, _ := filepath.Glob(filepath.Join(disk.directory, pattern))
 			c.check(os.Remove(paths[0]))
-			c.waitUntil("the loss is noticed", func() bool { return errors.Is(disk.GetFault(), vfs.ErrFileLost) })
+			// A replica may save its state at any time, which replaces the whole file and so ends the loss.
+			removeSavedState := func(*Disk) {
+				if filepath.Ext(pattern) == stateSuffix {
+					c.check(removeIfPresent(paths[0]))
+				}
+			}
+			c.waitUntil("the loss is noticed", func() bool {
+				removeSavedState(disk)
+				return errors.Is(disk.GetFault(), vfs.ErrFileLost)
+			})
 			c.nodes[1].stop()
 			if c.appendRecord("other", []byte("refused")) == nil {
 				t.Error("the faulty replica acknowledged a record")
 			}
-			if c.restartFirstRank(func(*Disk) {}) {
+			if c.restartFirstRank(removeSavedState) {
 				t.Error("the disk counts as the same")
 			}
 		})
