@@ -1,4 +1,4 @@
-# A large query can wait for blocked flushes (open)
+# A large query can wait for blocked flushes (partly fixed)
 
 **Found by** an independent tester (a model), on the fixes for equal timestamps.
 
@@ -7,6 +7,13 @@
 **Cause.** It waited for memory while three flushes were blocked in their PUT. Flushes borrow from the shared pool, which a large
 result needs too. A package test shows that wait; that it is the one of those runs is an inference.
 
-**Fix.** None was tried.
+A query that restarts for memory asked for four times its size, so from about 3% of `--memory-limit` it needed what flushes held.
 
-**Tests.** `TestRestartDoesNotWaitForBlockedFlushes` is expected to fail.
+**Fix.** That headroom ends at what flushes can never borrow, if the result fits there: 7% of `--memory-limit`.
+
+**Cost.** While memory is short, a query that grows beyond that size can restart once more.
+
+**What remains (open).** A larger result needs the memory that the flushes really use. Flushes that never borrow would free it, but
+would lower the throughput of ingestion, and that was not tried.
+
+**Tests.** `TestRestartDoesNotWaitForBlockedFlushes`. `TestRestartOfTheLargestResultsDoesNotWaitForBlockedFlushes` is expected to fail.

@@ -113,6 +113,12 @@ func (m *Manager) GetAttainableBytes(class Class) int64 {
 	return m.getAttainableBytes(class)
 }
 
+// GetBytesBesideFlushes is GetAttainableBytes without the most that flushes borrow, which they hold while the bucket is unreachable.
+// It suits a class that may borrow the whole shared pool.
+func (m *Manager) GetBytesBesideFlushes(class Class) int64 {
+	return m.GetAttainableBytes(class) - m.getShare(classTable[Flush].maxBorrowed)
+}
+
 // getShare rounds so that the share of a sum is the sum of the shares.
 func (m *Manager) getShare(percent float64) int64 { return m.GetBudgetBytes() / 200 * int64(2*percent) }
 

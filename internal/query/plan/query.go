@@ -93,13 +93,18 @@ func (q *Query) ReserveResult(size int64) error {
 	return &restartError{getRestartBytes(q.coordinator.config.Memory, size)}
 }
 
-// getRestartBytes adds headroom to size, but not so much that the query would wait for one other tenant's reader or for an upload.
-// Both classes of results have the same sizes.
+// getRestartBytes adds headroom to size, but not so much that the query would wait for one other tenant's reader, for blocked
+// flushes or for an upload. Both classes of results have the same sizes.
 func getRestartBytes(manager *memory.Manager, size int64) int64 {
-	for _, limitBytes := range []int64{manager.GetIsolatedBytes(memory.LogResult), manager.GetAttainableBytes(memory.LogResult)} {
-		if size+size/4 <= limitBytes {
-			return min(restartHeadroom*size, limitBytes)
-		}
+	if limitBytes := manager.GetIsolatedBytes(memory.LogResult); size+size/4 <= limitBytes {
+		return min(restartHeadroom*size, limitBytes)
+	}
+	// Flushes can be blocked for a whole outage, so a further restart costs less than any headroom that waits for them.
+	if limitBytes := manager.GetBytesBesideFlushes(memory.LogResult); size <= limitBytes {
+		return min(restartHeadroom*size, limitBytes)
+	}
+	if limitBytes := manager.GetAttainableBytes(memory.LogResult); size+size/4 <= limitBytes {
+		return min(restartHeadroom*size, limitBytes)
 	}
 	return restartHeadroom * size
 }

@@ -22,14 +22,24 @@ func TestRestartDoesNotWaitForOneReaderOrUpload(t *testing.T) {
 
 // The flushes of a node hold their memory while the bucket is unreachable.
 func TestRestartDoesNotWaitForBlockedFlushes(t *testing.T) {
-	const resultBytes = 16 << 20
-	manager := memorytest.NewManager(t, memorytest.MinLimitBytes)
-	memorytest.ExhaustClass(manager, memory.Flush, "")
-	knownbug.Expect(t, "A large query can wait for blocked flushes", func() error {
-		request := memory.Request{Class: memory.LogResult, Tenant: "other", Bytes: getRestartBytes(manager, resultBytes)}
-		if _, isGranted := manager.TryReserve(request); !isGranted {
-			return fmt.Errorf("a result of %d bytes waits for a reservation of %d", resultBytes, request.Bytes)
+	for _, resultBytes := range []int64{8 << 20, 16 << 20, 18 << 20} {
+		if err := reserveBesideFlushes(t, resultBytes); err != nil {
+			t.Error(err)
 		}
-		return nil
-	})
+	}
+}
+
+func TestRestartOfTheLargestResultsDoesNotWaitForBlockedFlushes(t *testing.T) {
+	knownbug.Expect(t, "A large query can wait for blocked flushes", func() error { return reserveBesideFlushes(t, 24<<20) })
+}
+
+// reserveBesideFlushes returns an error if the restart for resultBytes waits once flushes hold all that they can get.
+func reserveBesideFlushes(t *testing.T, resultBytes int64) error {
+	manager := memorytest.NewManager(t, memorytest.MinLimitBytes)
+	request := memory.Request{Class: memory.LogResult, Tenant: "other", Bytes: getRestartBytes(manager, resultBytes)}
+	memorytest.ExhaustClass(manager, memory.Flush, "")
+	if _, isGranted := manager.TryReserve(request); !isGranted || request.Bytes < resultBytes {
+		return fmt.Errorf("a result of %d bytes waits for a reservation of %d", resultBytes, request.Bytes)
+	}
+	return nil
 }
