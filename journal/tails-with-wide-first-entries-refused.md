@@ -12,4 +12,4 @@ it was sent, and a tail that opened meanwhile found no memory. Shrinking the fir
 **Tests.** `TestTailsOpenWhileOthersSendWideFirstEntries`. `TestFirstEntryWithMegabytesOfLabelsIsReserved` shows that wider entries are still reserved.
 
 **Cost.** Two first entries of a tail, the queued one and the one that is being sent, can each hold up to 1 MiB more without a reservation.
-First entries to which the query adds over 1 MiB still take memory for tails, so a tail that opens beside them can get 503, as docs/api.md states.
+First entries to which the query adds [over 3 MiB](slow-tails-stalled-a-fast-one.md) still take memory for tails, so a tail that opens beside them can get 503, as docs/api.md states.

@@ -83,16 +83,16 @@ func newTailService(t *testing.T, line []byte, lineCount int) (*tail.Service, *m
 }
 
 func TestTailsOpenWhileOthersSendWideFirstEntries(t *testing.T) {
-	// The lines of three tails take 13.7 of the 14 MiB for one tenant. With its labels, each entry is larger than the queue.
-	const lineCount = 8
-	service, _ := newTailService(t, fmt.Appendf(nil, `{"payload":"%s"}`, strings.Repeat("x", 600_000)), lineCount)
+	// The lines of three tails take 13.7 of the 14 MiB for one tenant. With its labels, each entry has over 3 MiB.
+	const lineCount = 3
+	service, _ := newTailService(t, fmt.Appendf(nil, `{"payload":"%s"}`, strings.Repeat("x", 1_600_000)), lineCount)
 	for range 3 {
 		startBlockedTail(t, service, lineCount)
 	}
 }
 
 func TestFirstEntryWithMegabytesOfLabelsIsReserved(t *testing.T) {
-	const fieldCount, nameBytes = 1500, 1000
+	const fieldCount, nameBytes = 3500, 1000
 	var fields []string
 	for index := range fieldCount {
 		fields = append(fields, fmt.Sprintf(`"%x":1`, index))

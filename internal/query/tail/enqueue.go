@@ -17,11 +17,16 @@ import (
 // extends it, so that the tail drops nothing while it catches up.
 const backpressurePeriod = 2 * maxClientWait
 
-// entryMemoryTimeout bounds the waits of a poll for the memory of entries that are larger than the queue. Other tails hold it until their
+// entryMemoryTimeout bounds the waits of a poll for the memory of entries of over maxUnreservedEntryBytes. Other tails hold it until their
 // clients have read such entries.
 const entryMemoryTimeout = 10 * time.Second
 
 var errNeedsEntryMemory = errors.New("the tail must wait for the memory of an entry")
+
+// spaceError makes a poll wait until the queue has space for unreservedBytes.
+type spaceError struct{ unreservedBytes int }
+
+func (spaceError) Error() string { return "the tail must wait until its client has read a message" }
 
 // finalError closes a tail, because a further read would leave entries neither sent nor reported.
 type finalError struct{ error }
@@ -99,8 +104,8 @@ func (p *poll) waitForClient(ctx context.Context, isReady func() bool) bool {
 	return p.tail.queue.waitUntil(ctx, isReady)
 }
 
-// waitForSpace reports whether the queue had space for an entry within the limit of the poll.
-func (p *poll) waitForSpace(ctx context.Context) bool {
+// waitForSpace reports whether the queue had space for unreservedBytes within the limit of the poll.
+func (p *poll) waitForSpace(ctx context.Context, unreservedBytes int) bool {
 	if !p.neverDrops {
 		timeout := maxClientWait - p.clientWait
 		if p.hasBackpressure && !p.isStalled {
@@ -110,12 +115,18 @@ func (p *poll) waitForSpace(ctx context.Context) bool {
 		ctx, cancel = context.WithTimeout(ctx, timeout)
 		defer cancel()
 	}
-	p.isStalled = !p.waitForClient(ctx, p.tail.queue.hasSpace)
+	p.isStalled = !p.waitForClient(ctx, func() bool { return p.tail.queue.hasSpace(unreservedBytes) })
 	return !p.isStalled
 }
 
 // waitForEntryMemory reports whether next got its memory in time. A poll that never drops fails instead.
 func (p *poll) waitForEntryMemory(ctx context.Context, next *entryMemory) (isGranted bool, _ error) {
+	if p.hasBackpressure && !p.neverDrops && p.memoryWait < entryMemoryTimeout {
+		// The tail's previous entry may hold the memory. That wait is for the client, so it has a timeout for each frame.
+		clientContext, cancel := context.WithTimeout(ctx, maxClientWait)
+		p.waitForClient(clientContext, p.tail.queue.hasFinishedSend)
+		cancel()
+	}
 	start := time.Now()
 	defer func() { p.memoryWait += time.Since(start) }()
 	timeout := entryMemoryTimeout - p.memoryWait
@@ -141,12 +152,12 @@ func (p *poll) enqueueEntries(ctx context.Context, entries []logs.StoredEntry) e
 	t := p.tail
 	next := &entryMemory{service: t.service}
 	defer next.Release()
-	for len(entries) > 0 && p.waitForSpace(ctx) {
+	for unreservedBytes := 0; len(entries) > 0 && p.waitForSpace(ctx, unreservedBytes); {
 		request := sched.Request{Class: sched.Search, Tenant: t.tenant, Priority: time.Now().UnixNano()}
 		err := plan.RunWithLabelMemory(ctx, t.service.memory, t.tenant, func(labels *plan.LabelMemory) error {
 			return t.service.scheduler.Run(ctx, request, func(checkpoint func() error) error {
 				t.processor.SetCheckpoint(labels.WrapCheckpoint(t.processor.GetLabelBytes, checkpoint))
-				for ; len(entries) > 0 && t.queue.hasSpace(); entries = entries[1:] {
+				for ; len(entries) > 0 && t.queue.hasSpace(0); entries = entries[1:] {
 					if err := t.enqueueEntry(entries[0], next); err != nil {
 						return err
 					}
@@ -158,6 +169,10 @@ func (p *poll) enqueueEntries(ctx context.Context, entries []logs.StoredEntry) e
 				return nil
 			})
 		})
+		missing, needsSpace := errors.AsType[spaceError](err)
+		if unreservedBytes = missing.unreservedBytes; needsSpace {
+			continue
+		}
 		if errors.Is(err, errNeedsEntryMemory) {
 			var isGranted bool
 			if isGranted, err = p.waitForEntryMemory(ctx, next); err == nil && !isGranted {
@@ -172,6 +187,7 @@ func (p *poll) enqueueEntries(ctx context.Context, entries []logs.StoredEntry) e
 }
 
 // enqueueEntry requires t.mutex and a CPU slot. If it returns errNeedsEntryMemory, the caller grows next and calls it again.
+// After a spaceError, it waits for the client and calls it again.
 func (t *Tail) enqueueEntry(stored logs.StoredEntry, next *entryMemory) error {
 	t.processor.SetStream(stored.Key)
 	entry := t.processor.Materialize(stored.Entry)
@@ -184,7 +200,7 @@ func (t *Tail) enqueueEntry(stored logs.StoredEntry, next *entryMemory) error {
 	if t.backlog != nil {
 		backlogBytes = min(int64(len(stored.Line)), maxQueueBytes)
 	}
-	if size := int64(estimateEntryBytes(&entry)); size > maxQueueBytes+backlogBytes {
+	if size := int64(estimateEntryBytes(&entry)); size > maxUnreservedEntryBytes+backlogBytes {
 		if next.reservation == nil {
 			next.reservation = t.service.memory.NewReservation(memory.Tail, t.tenant)
 		}
@@ -196,6 +212,8 @@ func (t *Tail) enqueueEntry(stored logs.StoredEntry, next *entryMemory) error {
 		}
 		reservation = &entryMemory{service: t.service}
 		*reservation, *next = *next, *reservation
+	} else if unreservedBytes := int(size - backlogBytes); !t.queue.hasSpace(unreservedBytes) {
+		return spaceError{unreservedBytes}
 	}
 	t.queue.addEntry(entry, Copy{stored.GetLastArrival(), stored.HashIdentity()}, reservation)
 	return nil

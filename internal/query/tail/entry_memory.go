@@ -7,7 +7,7 @@ import (
 	"ringlog/internal/memory"
 )
 
-// entryMemory is the memory of an entry that is larger than the queue. A nil *entryMemory holds nothing.
+// entryMemory is the memory of an entry of over maxUnreservedEntryBytes. A nil *entryMemory holds nothing.
 type entryMemory struct {
 	service       *Service
 	reservation   *memory.Reservation

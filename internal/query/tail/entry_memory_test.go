@@ -141,3 +141,73 @@ func TestStalledTailsOfSeveralTenantsMakeNoOtherTailDropEntries(t *testing.T) {
 		})
 	})
 }
+
+// openLongLineTail returns a tail whose source has lineCount lines of lineBytes.
+func openLongLineTail(t *testing.T, service *Service, lineCount, lineBytes int) *holdingTail {
+	query, err := logql.Parse(`{app="a"}`)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := service.acquireSlot("a"); err != nil {
+		t.Fatal(err)
+	}
+	entries, line := newEntries(0, lineCount), []byte(strings.Repeat("x", lineBytes))
+	for _, entry := range entries {
+		entry.Line = line
+	}
+	return &holdingTail{tail: service.newTail(Request{Tenant: "a", Query: query}, nil, fakeSource{func() (batch []logs.StoredEntry, _ error) {
+		batch, entries = entries, nil
+		return batch, nil
+	}})}
+}
+
+func TestEntriesWithinTheMemoryOfATailWaitForNoOtherTail(t *testing.T) {
+	for _, lineBytes := range []int{2_000_000, 3_000_000} {
+		manager := memorytest.NewManager(t, memorytest.MinLimitBytes)
+		synctest.Test(t, func(t *testing.T) {
+			const lineCount = 5
+			memorytest.ExhaustClass(manager, memory.Tail, "a")
+			fast := openLongLineTail(t, New(Config{Memory: manager, Scheduler: sched.New(1)}), lineCount, lineBytes)
+			fast.startClient(t.Context(), time.Millisecond)
+			time.Sleep(2 * entryMemoryTimeout)
+			synctest.Wait()
+			if fast.sentCount != lineCount {
+				t.Errorf("the tail sent %d lines of %d bytes; expected %d", fast.sentCount, lineBytes, lineCount)
+			}
+		})
+	}
+}
+
+func TestStalledTailHoldsBoundedUnreservedEntries(t *testing.T) {
+	for lineBytes, expectedCount := range map[int]int{1_000_000: 4, 2_000_000: 2, 3_000_000: 1} {
+		manager := memorytest.NewManager(t, memorytest.MinLimitBytes)
+		synctest.Test(t, func(t *testing.T) {
+			stalled := openLongLineTail(t, New(Config{Memory: manager, Scheduler: sched.New(1)}), 10, lineBytes)
+			stalled.startClient(t.Context(), time.Hour)
+			time.Sleep(2 * entryMemoryTimeout)
+			synctest.Wait()
+			stalled.tail.queue.mutex.Lock()
+			heldCount := stalled.sentCount + len(stalled.tail.queue.entries)
+			stalled.tail.queue.mutex.Unlock()
+			if reservedBytes, _ := manager.GetUsage(memory.Tail); heldCount > expectedCount || reservedBytes != 0 {
+				t.Errorf("the tail holds %d lines of %d bytes and reserves %d bytes; expected at most %d lines and 0 bytes", heldCount, lineBytes, reservedBytes, expectedCount)
+			}
+		})
+	}
+}
+
+func TestWaitsForItsOwnClientMakeNoDelayedTailDropEntries(t *testing.T) {
+	manager := memorytest.NewManager(t, memorytest.MinLimitBytes)
+	synctest.Test(t, func(t *testing.T) {
+		// The memory for tails holds one such line, so each waits until the client has read the previous one.
+		const lineCount, lineBytes, readTime = 20, 8 << 20, maxClientWait / 2
+		delayed := openLongLineTail(t, New(Config{Memory: manager, Scheduler: sched.New(1)}), lineCount, lineBytes)
+		delayed.tail.backpressureEnd = time.Now().Add(backpressurePeriod)
+		delayed.startClient(t.Context(), readTime)
+		time.Sleep(2 * lineCount * readTime)
+		synctest.Wait()
+		if delayed.sentCount != lineCount {
+			t.Errorf("the tail sent %d lines; expected %d", delayed.sentCount, lineCount)
+		}
+	})
+}

@@ -18,7 +18,7 @@ import (
 
 const wideEntryCount = 3
 
-// holdingTail is a tail that holds 4.5 of its tenant's 14 MiB while it sends wideEntryCount entries of 3 MB.
+// holdingTail is a tail that holds 4.5 of its tenant's 14 MiB while it sends wideEntryCount entries of 5 MB.
 type holdingTail struct {
 	tail                    *Tail
 	sentCount, droppedCount int
@@ -36,7 +36,7 @@ func openHoldingTails(t *testing.T, manager *memory.Manager, isResumed bool) (ta
 	for range 3 {
 		entries := newEntries(0, wideEntryCount)
 		for _, entry := range entries {
-			entry.Line = []byte(strings.Repeat("x", 3_000_000))
+			entry.Line = []byte(strings.Repeat("x", 5_000_000))
 		}
 		request := Request{Tenant: "a", Query: query}
 		var backlog []logs.StoredEntry

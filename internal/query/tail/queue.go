@@ -18,6 +18,11 @@ const (
 	// maxQueueBytes bounds the entries that wait for the client, and maxDroppedBytes the unsent reports of drops.
 	maxQueueBytes   = 1 << 20
 	maxDroppedBytes = 2 << 20
+	// maxUnreservedBytes bounds the entries of the queue and of the message that is being sent, apart from those with a
+	// reservation. Entries within maxQueueBytes reach it too, since the last one of each may exceed maxQueueBytes.
+	maxUnreservedBytes = 4 * maxQueueBytes
+	// maxUnreservedEntryBytes is the largest entry that fits within maxUnreservedBytes beside a queue that is not full.
+	maxUnreservedEntryBytes = maxUnreservedBytes - maxQueueBytes
 	// maxDroppedPerMessage bounds the entries that one message reports as dropped.
 	maxDroppedPerMessage = 1000
 	// entryOverheadBytes approximates the memory of an entry beyond its line and labels.
@@ -41,7 +46,7 @@ type Message struct {
 	Dropped []DroppedStream
 	// Position, unless it is 0, is an Arrival before which every entry is in this message or an earlier one.
 	Position int64
-	// reservation is that of an entry that is larger than the queue, or nil.
+	// reservation is that of an entry of over maxUnreservedEntryBytes, or nil.
 	reservation *entryMemory
 	// HistoryEnd is the source's GetHistoryEnd for Position.
 	HistoryEnd *int64
@@ -80,7 +85,9 @@ type queue struct {
 	mutex      sync.Mutex
 	entries    []queuedEntry
 	entryBytes int
-	// reservation is that of the last entry, if it is larger than the queue. The queue is then full, and the next message takes all.
+	// sendingBytes is at least the size of the unreserved entries of the last message, until finishSend.
+	sendingBytes int
+	// reservation is that of the last entry, if it exceeds maxUnreservedEntryBytes. The queue is then full, and the next message takes all.
 	reservation *entryMemory
 	// dropped holds timestamps by stream key.
 	dropped      map[string][]int64
@@ -98,10 +105,26 @@ func estimateEntryBytes(entry *logql.Entry) int {
 	return entryOverheadBytes + entry.EstimateBytes() + logql.EstimateLabelBytes(entry.Stream)
 }
 
-func (q *queue) hasSpace() bool {
+// hasSpace reports whether an entry may be added of which unreservedBytes have no reservation.
+func (q *queue) hasSpace(unreservedBytes int) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return q.entryBytes < maxQueueBytes
+	return q.entryBytes < maxQueueBytes && q.sendingBytes+q.entryBytes+unreservedBytes <= maxUnreservedBytes
+}
+
+func (q *queue) hasFinishedSend() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.sendingBytes == 0
+}
+
+// finishSend frees the space and the reservation of message.
+func (q *queue) finishSend(message Message) {
+	message.reservation.Release()
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.sendingBytes = 0
+	q.writeSignal.Notify()
 }
 
 func (q *queue) hasSpaceForDropped() bool {
@@ -110,7 +133,7 @@ func (q *queue) hasSpaceForDropped() bool {
 	return q.droppedBytes < maxDroppedBytes
 }
 
-// waitUntil reports whether isReady, which only takeMessage makes true, held before ctx ended.
+// waitUntil reports whether isReady, which only takeMessage and finishSend make true, held before ctx ended.
 func (q *queue) waitUntil(ctx context.Context, isReady func() bool) bool {
 	for !isReady() {
 		q.readSignal.Notify()
@@ -171,7 +194,12 @@ func (q *queue) addDropped(entry logs.StoredEntry) error {
 func (q *queue) takeMessage(isFinal bool) (message Message, isEmpty bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	queuedBytes := q.entryBytes
 	message.Entries, message.Copies = q.takeDueEntries(isFinal)
+	q.sendingBytes = queuedBytes - q.entryBytes
+	if q.reservation != nil {
+		q.sendingBytes = maxQueueBytes
+	}
 	message.reservation, q.reservation = q.reservation, nil
 	message.Dropped = q.takeDropped()
 	q.writeSignal.Notify()

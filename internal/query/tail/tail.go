@@ -151,7 +151,7 @@ func (t *Tail) sendMessages(ctx context.Context, readOutcome <-chan error, send 
 			if err := send(message); err != nil {
 				return err
 			}
-			reservation.Release()
+			t.queue.finishSend(message)
 			t.service.sentEntries.Add(float64(len(message.Entries)))
 		case readError != nil:
 			return readError
