@@ -17,3 +17,4 @@ A query that restarts for memory asked for four times its size, so from about 3%
 would lower the throughput of ingestion, and that was not tried.
 
 **Tests.** `TestRestartDoesNotWaitForBlockedFlushes`. `TestRestartOfTheLargestResultsDoesNotWaitForBlockedFlushes` is expected to fail.
+The tester's exports stalled neither with nor without the fix in one later run of each, so only the package test shows its effect.
