@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -77,7 +78,7 @@ func newVerifyCommand(f *adminFlags) *cobra.Command {
 			"This includes the cluster's identity, ring and settings.\n" +
 			"The exit status is 1 if an object is missing, outdated or corrupt, and the output names it.\n\n" +
 			"With --bucket, this process does the work instead of a node. It detects a missing level-0 object only\n" +
-			"if a replica that knows of it has stopped cleanly.",
+			"if a replica that knows of it has stopped cleanly, or a node has tried to publish it.",
 		Example: "  ringlog admin verify\n  ringlog admin verify --json --bucket 's3://logs?endpoint=https://s3.eu-west-1.amazonaws.com&region=eu-west-1'",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -113,6 +114,10 @@ func (f *adminFlags) newVerification() (verification, error) {
 	latest.Store(&verify.Progress{})
 	return verification{
 		run: func(ctx context.Context) (verify.Report, error) {
+			// The verification reports any other error as a problem.
+			if _, err := findClusterID(ctx, store); errors.Is(err, errNoCluster) {
+				return verify.Report{}, errors.New("the bucket has no cluster: neither its ID nor its ring exists; check the name and the prefix in --bucket")
+			}
 			manager := memory.NewManager(memory.DefaultLimitBytes)
 			defer manager.Close()
 			return verify.Run(ctx, catalog.NewStore(catalog.Config{Bucket: store}), verify.Options{

@@ -26,3 +26,11 @@ func TestCompactSendsADeletionDelayOnlyIfItIsGiven(t *testing.T) {
 		}
 	}
 }
+
+func TestVerificationFailsOnAnEmptyBucketAndPassesOnARestoredCopy(t *testing.T) {
+	m := newTestMove(t)
+	requireErrorContains(t, m.target.runAdmin(t, io.Discard, "verify"), "has no cluster")
+	m.copyObjects("")
+	requireErrorIs(t, m.target.runAdmin(t, io.Discard, "restore", "--force"), nil)
+	requireErrorIs(t, m.target.runAdmin(t, io.Discard, "verify"), nil)
+}

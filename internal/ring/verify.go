@@ -2,6 +2,7 @@ package ring
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"ringlog/internal/bucket"
@@ -43,7 +44,8 @@ func NewSurvey(ctx context.Context, store bucket.Bucket, known *Ring) (*Survey, 
 	if s.Ring == nil {
 		return s, nil
 	}
-	if s.lease.ETag == "" {
+	// After Reset, the ring lists only placeholders, which have generation 0, until a node holds the lease.
+	if s.lease.ETag == "" && slices.ContainsFunc(s.Ring.Nodes, func(node Node) bool { return node.Generation > 0 }) {
 		s.Problems = append(s.Problems, document.NewDamageError(LeaseKey, "is missing, but object %s shows that it existed", Key))
 	}
 	return s, s.checkRegistrations(ctx)

@@ -8,10 +8,12 @@ import (
 	"sync"
 	"time"
 
+	"ringlog/internal/bucket/document"
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
 	"ringlog/internal/parallel"
 	"ringlog/internal/storage/compact"
+	"ringlog/internal/storage/merge"
 	"ringlog/internal/storage/publish"
 )
 
@@ -20,6 +22,9 @@ const maxParallelTasks = 256
 
 // maxParallelTenants bounds the tenants that one task compacts at once.
 const maxParallelTenants = 32
+
+// noticeTimeout bounds a call to replicas that may never answer.
+const noticeTimeout = 3 * time.Second
 
 // Task is one node's part of a CompactAll.
 type Task struct {
@@ -38,7 +43,7 @@ type Task struct {
 // The tenants' owners do the work. This node repeats the part of an owner that fails.
 func (c *Compactor) CompactAll(ctx context.Context, deletionDelay time.Duration) error {
 	var failures parallel.ErrorSummary
-	failures.Add(c.PublishAll(ctx))
+	failures.Add(c.publishAndCheckNotices(ctx))
 	if c.config.Cluster != nil {
 		c.dropNotices(ctx, failures.Err() != nil)
 	}
@@ -59,12 +64,35 @@ func (c *Compactor) compactOnOwners(ctx context.Context, tenants []string, delet
 	return c.RunTask(ctx, Task{Tenants: tenants, DeletionDelay: deletionDelay})
 }
 
+// publishAndCheckNotices is PublishAll, which finds only stored objects, and then fails if a replica has the notice of a missing one.
+func (c *Compactor) publishAndCheckNotices(ctx context.Context) error {
+	if c.config.ListNotices == nil {
+		return c.PublishAll(ctx)
+	}
+	listContext, cancel := context.WithTimeout(ctx, noticeTimeout)
+	defer cancel()
+	notices, err := c.config.ListNotices(listContext)
+	if err := errors.Join(err, c.PublishAll(ctx)); err != nil {
+		return err
+	}
+	sources := catalog.Level0Set(notices).ListSources()
+	return c.environment.RunUntilError(ctx, len(sources), merge.MaxParallelReads, func(ctx context.Context, index int) error {
+		published, err := c.store.ReadLedger(ctx, sources[index].Partition)
+		if err != nil {
+			return err
+		}
+		for id := range sources[index].IDs.Subtract(published).All() {
+			return document.NewDamageError(catalog.Level0Key(sources[index].Partition, id), "is missing, but a replica has flushed it")
+		}
+		return nil
+	})
+}
+
 // dropNotices has a timeout after a failed publication, because replicas keep the notices of damaged objects.
 func (c *Compactor) dropNotices(ctx context.Context, hasUnpublishedObjects bool) {
-	const timeout = 3 * time.Second
 	if hasUnpublishedObjects {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, timeout)
+		ctx, cancel = context.WithTimeout(ctx, noticeTimeout)
 		defer cancel()
 	}
 	c.config.Cluster.DropNotices(ctx)

@@ -1,11 +1,13 @@
 package compactor
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
+	"ringlog/internal/catalog"
 	"ringlog/internal/model"
 )
 
@@ -50,4 +52,26 @@ func TestCompactAllDividesTheLevel0SectionsOfALargeTenant(t *testing.T) {
 			}
 		})
 	}
+}
+
+// waitingCluster has replicas that keep a notice, so DropNotices returns only when it is canceled.
+type waitingCluster struct{ testCluster }
+
+func (*waitingCluster) DropNotices(ctx context.Context) { <-ctx.Done() }
+
+func TestCompactAllNamesAMissingLevel0ObjectAndCompactsTheRest(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		objects := f.flushTenants(2, 1)
+		key := catalog.Level0Key(1, objects[0].ID)
+		requireNoError(t, f.bucket.Delete(t.Context(), key))
+		coordinator := f.newCompactorWithConfig(Config{Cluster: &waitingCluster{}, ListNotices: func(context.Context) (map[model.PartitionID]model.IDSet, error) {
+			return catalog.Level0Set{1: model.NewIDSet(objects[0].ID, objects[1].ID)}, nil
+		}})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		requireErrorNaming(t, coordinator.CompactAll(ctx, 0), key)
+		if keys := f.listKeys("level0/"); ctx.Err() != nil || len(keys) > 0 {
+			t.Errorf("the context ended with %v and the level-0 objects %v remain, expected neither", ctx.Err(), keys)
+		}
+	})
 }
