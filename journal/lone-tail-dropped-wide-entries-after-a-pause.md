@@ -8,6 +8,7 @@
 **Cause.** The memory for tails held one such entry, so each waited until the client had read the previous one. Those waits counted
 toward the 10 s that a poll may wait for memory, although a tail that catches up gives its client 2 s for each frame.
 
-**Fix.** Such a tail first waits up to 2 s for its own frame, and only then for memory. The tester's tail sends 30 of 30.
+**Fix.** Such a tail gives each entry at least 4 s, until a wait times out. Exempting only the waits for its own client was not enough:
+four tails with fast clients still dropped up to 11 of 30. Now the lone tail and each of those four send 30 of 30.
 
-**Tests.** `TestWaitsForItsOwnClientMakeNoDelayedTailDropEntries`.
+**Tests.** `TestWaitsForItsOwnClientMakeNoDelayedTailDropEntries`, `TestDelayedTailsWithFastClientsTakeTurnsWithoutDrops`.

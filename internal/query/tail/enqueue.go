@@ -46,6 +46,8 @@ type poll struct {
 	hasVisited, hasBackpressure bool
 	// neverDrops makes backpressure wait for a client that has stalled too. isStalled is the outcome of the last wait.
 	neverDrops, isStalled bool
+	// lacksMemory is true if the last wait for the memory of an entry timed out.
+	lacksMemory bool
 	// clientWait is how long the poll has waited for space in the queue, and memoryWait for the memory of entries.
 	clientWait, memoryWait time.Duration
 }
@@ -121,17 +123,14 @@ func (p *poll) waitForSpace(ctx context.Context, unreservedBytes int) bool {
 
 // waitForEntryMemory reports whether next got its memory in time. A poll that never drops fails instead.
 func (p *poll) waitForEntryMemory(ctx context.Context, next *entryMemory) (isGranted bool, _ error) {
-	if p.hasBackpressure && !p.neverDrops && p.memoryWait < entryMemoryTimeout {
-		// The tail's previous entry may hold the memory. That wait is for the client, so it has a timeout for each frame.
-		clientContext, cancel := context.WithTimeout(ctx, maxClientWait)
-		p.waitForClient(clientContext, p.tail.queue.hasFinishedSend)
-		cancel()
-	}
 	start := time.Now()
 	defer func() { p.memoryWait += time.Since(start) }()
 	timeout := entryMemoryTimeout - p.memoryWait
 	if p.neverDrops {
 		timeout = failureTimeout
+	} else if p.hasBackpressure && !p.lacksMemory {
+		// A tail catches up in one long poll, in which each entry can wait for a frame of this or another tail.
+		timeout = max(timeout, backpressurePeriod)
 	}
 	waitContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -140,6 +139,7 @@ func (p *poll) waitForEntryMemory(ctx context.Context, next *entryMemory) (isGra
 	// Tails that hold a backlog or a list of objects would otherwise wait for each other.
 	canOverdraw := p.neverDrops || p.tail.objectReservation.GetBytes() > 0
 	isGranted = next.waitForGrant(waitContext, canOverdraw)
+	p.lacksMemory = !isGranted
 	if !isGranted && p.neverDrops {
 		return false, cmp.Or(context.Cause(ctx), status.Errorf(status.Unavailable, "this node's tails have no memory for an entry of %d bytes", next.requiredBytes))
 	}

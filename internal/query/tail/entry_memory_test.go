@@ -211,3 +211,25 @@ func TestWaitsForItsOwnClientMakeNoDelayedTailDropEntries(t *testing.T) {
 		}
 	})
 }
+
+func TestDelayedTailsWithFastClientsTakeTurnsWithoutDrops(t *testing.T) {
+	manager := memorytest.NewManager(t, memorytest.MinLimitBytes)
+	synctest.Test(t, func(t *testing.T) {
+		const tailCount, lineCount, lineBytes, readTime = 3, 20, 8 << 20, maxClientWait / 4
+		service := New(Config{Memory: manager, Scheduler: sched.New(1)})
+		var tails []*holdingTail
+		for range tailCount {
+			delayed := openLongLineTail(t, service, lineCount, lineBytes)
+			delayed.tail.backpressureEnd = time.Now().Add(backpressurePeriod)
+			delayed.startClient(t.Context(), readTime)
+			tails = append(tails, delayed)
+		}
+		time.Sleep(2 * tailCount * lineCount * readTime)
+		synctest.Wait()
+		for index, delayed := range tails {
+			if delayed.sentCount != lineCount {
+				t.Errorf("tail %d sent %d lines; expected %d", index, delayed.sentCount, lineCount)
+			}
+		}
+	})
+}

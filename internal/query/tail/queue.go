@@ -112,12 +112,6 @@ func (q *queue) hasSpace(unreservedBytes int) bool {
 	return q.entryBytes < maxQueueBytes && q.sendingBytes+q.entryBytes+unreservedBytes <= maxUnreservedBytes
 }
 
-func (q *queue) hasFinishedSend() bool {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	return q.sendingBytes == 0
-}
-
 // finishSend frees the space and the reservation of message.
 func (q *queue) finishSend(message Message) {
 	message.reservation.Release()
