@@ -7,11 +7,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"ringlog/internal/bucket"
+	"ringlog/internal/catalog"
 	"ringlog/internal/ring"
+	"ringlog/internal/storage/compactor"
 )
 
-const rebuildConsequences = "A rebuilt ring has new partitions. Searches answer again once 3 nodes have joined it and all flushed lines\n" +
-	"are published. Unflushed lines return when the nodes that hold them run, so start all nodes first."
+const rebuildConsequences = "A rebuilt ring has new partitions. Searches get 503 until 3 nodes have joined it, all flushed lines are published,\n" +
+	"and every ingester has rejoined, has flushed on SIGTERM or is declared lost. So start all nodes."
 
 func newRepairRingCommand(f *adminFlags) *cobra.Command {
 	var isConfirmed, forcesRebuild bool
@@ -59,6 +61,9 @@ func repairRing(command *cobra.Command, store bucket.Bucket, forcesRebuild, isCo
 		if clusterID, err = findClusterID(ctx, store); err != nil {
 			return err
 		}
+		if err := recordMissingObjects(command, store, survey); err != nil {
+			return err
+		}
 		repaired, err = survey.Rebuild(ctx, clusterID)
 	} else {
 		repaired, err = ring.Update(ctx, store, func(state *ring.State) error {
@@ -68,6 +73,18 @@ func repairRing(command *cobra.Command, store bucket.Bucket, forcesRebuild, isCo
 	}
 	if err == nil {
 		fmt.Fprintf(output, "Wrote ring version %d. Waiting nodes continue by themselves.\n", repaired.GetVersion())
+	}
+	return err
+}
+
+// recordMissingObjects precedes a rebuild of the ring. That forgets the partitions of the stop markers, which may be the only
+// evidence of a missing level-0 object.
+func recordMissingObjects(command *cobra.Command, store bucket.Bucket, survey *ring.Survey) error {
+	storage := compactor.New(compactor.Config{Store: catalog.NewStore(catalog.Config{Bucket: store})})
+	keys, err := storage.RecordMissingNotices(command.Context(), survey.ListStoppedNotices())
+	for _, key := range keys {
+		command.PrintErrf("Object %s was found missing, and is not published. Searches get 503 until it is stored again, or you start the nodes and run "+
+			"'ringlog admin abandon-object'.\n", key)
 	}
 	return err
 }

@@ -32,6 +32,16 @@ func (s Level0Set) ListSources() (sources []Source) {
 	return sources
 }
 
+// ListKeys returns the bucket keys of the objects, in order.
+func (s Level0Set) ListKeys() (keys []string) {
+	for _, source := range s.ListSources() {
+		for id := range source.IDs.All() {
+			keys = append(keys, Level0Key(source.Partition, id))
+		}
+	}
+	return keys
+}
+
 func newLevel0Set(sources []Source) Level0Set {
 	set := Level0Set{}
 	for _, source := range sources {

@@ -54,3 +54,21 @@ func (s *Store) ListMissingLevel0(ctx context.Context) (Level0Set, error) {
 	}))
 	return newLevel0Set(sources), err
 }
+
+// SelectUnpublished returns the objects that neither their ledger nor its marker lists. Either may be damaged.
+func (s *Store) SelectUnpublished(ctx context.Context, objects Level0Set) (Level0Set, error) {
+	unpublished := Level0Set{}
+	for _, source := range objects.ListSources() {
+		if len(source.IDs) == 0 {
+			continue
+		}
+		state, err := s.getLedgerDocument(source.Partition).readStoredState(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if ids := source.IDs.Subtract(state.document.Value).Subtract(state.marker.Value.Published); len(ids) > 0 {
+			unpublished[source.Partition] = ids
+		}
+	}
+	return unpublished, nil
+}

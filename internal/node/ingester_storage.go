@@ -2,9 +2,7 @@ package node
 
 import (
 	"context"
-	"fmt"
 
-	"ringlog/internal/catalog"
 	"ringlog/internal/model"
 	"ringlog/internal/storage/compactor"
 )
@@ -17,8 +15,8 @@ type ingesterStorage struct {
 	stoppedNotices map[model.PartitionID]model.IDSet
 }
 
-// ListUnpublished fails if the bucket lacks an unpublished object that a stop marker names. A replica with an empty disk
-// has no other evidence of that object, and would answer without its lines (I10).
+// ListUnpublished fails if the bucket lacks an unpublished object that a stop marker or the ledger's marker names. A replica
+// with an empty disk has no other evidence of that object, and would answer without its lines (I10).
 func (s ingesterStorage) ListUnpublished(ctx context.Context, partition model.PartitionID) ([]model.Level0Object, error) {
 	expected, err := s.services.rings.Current().ReadStoppedNotices(ctx, s.services.bucket, partition)
 	if err != nil {
@@ -32,29 +30,13 @@ func (s ingesterStorage) ListUnpublished(ctx context.Context, partition model.Pa
 	for _, object := range objects {
 		found.Add(object.ID)
 	}
-	// The ledger is read last, since an object that is published meanwhile may be deleted.
-	return objects, s.services.checkPublished(ctx, partition, expected.Union(s.stoppedNotices[partition]).Subtract(found))
+	return objects, s.CheckPublished(ctx, partition, expected.Union(s.stoppedNotices[partition]), found)
 }
 
 // FindLatestTimestamp reads only the manifests of the tenants that may have used partition.
 func (s ingesterStorage) FindLatestTimestamp(ctx context.Context, partition model.PartitionID) (int64, error) {
 	current := s.services.rings.Current()
 	return s.services.catalog.FindLatestTimestamp(ctx, func(tenant string) bool { return current == nil || current.IsInReadSet(tenant, partition) })
-}
-
-// checkPublished fails unless the partition's ledger has all ids, which a stop marker lists and the bucket lacks.
-func (s *services) checkPublished(ctx context.Context, partition model.PartitionID, ids model.IDSet) error {
-	if len(ids) == 0 {
-		return nil
-	}
-	published, err := s.catalog.ReadLedger(ctx, partition)
-	if err != nil {
-		return err
-	}
-	for id := range ids.Subtract(published).All() {
-		return fmt.Errorf("object %s is missing, but a stop marker lists it: restore it, or run ringlog admin abandon-object", catalog.Level0Key(partition, id))
-	}
-	return nil
 }
 
 // getNoticeIDs returns, for each partition of this node, the level-0 objects that exist unless they are published.

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"ringlog/internal/replica"
@@ -29,9 +28,6 @@ func (n *node) register(ctx context.Context, s *services) (registration ring.Reg
 	return registration, err
 }
 
-// maxPublicationObjects bounds the level-0 objects of one merge.
-const maxPublicationObjects = 512
-
 // publishForController implements membership.Config.Publish.
 func (s *services) publishForController(ctx context.Context, publication controller.Publication) (latestTimestamp int64, err error) {
 	if err := s.publishLevel0Objects(ctx, publication); err != nil || !publication.NeedsLatestTimestamp {
@@ -44,16 +40,16 @@ func (s *services) publishLevel0Objects(ctx context.Context, publication control
 	if publication.Partition == controller.AllPartitions {
 		return s.compactor.RecoverLevel0(ctx)
 	}
-	objects, err := s.compactor.ListUnpublished(ctx, publication.Partition)
+	current := s.rings.Current()
+	if current == nil {
+		return ring.ErrNoRing
+	}
+	// The controller reads no registration of a node that is declared lost.
+	notices, err := current.ReadStoppedNotices(ctx, s.bucket, publication.Partition)
 	if err != nil {
 		return err
 	}
-	for batch := range slices.Chunk(objects, maxPublicationObjects) {
-		if err := s.compactor.Publish(ctx, batch); err != nil {
-			return err
-		}
-	}
-	return s.checkPublished(ctx, publication.Partition, publication.Notices)
+	return s.compactor.RecoverPartition(ctx, publication.Partition, publication.Notices.Union(notices))
 }
 
 func (s *services) writePosition(ctx context.Context, position replica.GenerationPosition) error {

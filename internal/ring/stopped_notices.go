@@ -25,6 +25,25 @@ func (r *Ring) ReadStoppedNotices(ctx context.Context, store bucket.Bucket, id m
 	return notices, nil
 }
 
+// ListStoppedNotices returns the level-0 objects that stop markers name, for the partitions that the ring has not retired.
+func (s *Survey) ListStoppedNotices() map[model.PartitionID]model.IDSet {
+	notices := map[model.PartitionID]model.IDSet{}
+	for _, holder := range s.holders {
+		if !holder.HasStopMarkers() {
+			continue
+		}
+		for id, marker := range holder.getStop().Markers {
+			if s.Ring != nil && id < s.Ring.NextPartitionID {
+				if _, isListed := s.Ring.GetPartition(id); !isListed {
+					continue
+				}
+			}
+			notices[id] = notices[id].Union(marker.Notices)
+		}
+	}
+	return notices
+}
+
 // collectStoppedNotices returns the StoppedNotices of the registration that follows s, for the partitions of r, which may be nil.
 func (s storedRegistration) collectStoppedNotices(r *Ring) map[model.PartitionID]model.IDSet {
 	if r == nil {

@@ -40,8 +40,12 @@ func (d *decision) retirePlacements() {
 func (d *decision) haveAllDrained(placement ring.Placement, partitions []ring.Partition) bool {
 	// The loop does not stop early, so that the timeouts and publications of all partitions run concurrently.
 	allDrained := true
+	failsQueries := !d.replies.hasQuorumOfEvery(partitions)
 	for _, partition := range partitions {
 		d.requestPublication(partition)
+		if failsQueries {
+			d.requestOverduePublication(placement, partition)
+		}
 		if partition.IsLost() {
 			allDrained = d.haveSurvivorsDrained(placement, partition) && allDrained
 		} else {

@@ -94,4 +94,12 @@ func (d *decision) requestPublication(partition ring.Partition) {
 	}
 }
 
+// requestOverduePublication publishes for a partition whose running quorum has not drained it within drainTimeout. Replicas do not
+// defer a corrupt section, so it would keep placement in the read sets, with its partitions that have no running quorum.
+func (d *decision) requestOverduePublication(placement ring.Placement, partition ring.Partition) {
+	if d.now.Sub(d.lastChange) >= drainTimeout && d.replies.hasQuorum(partition, isReady) && !d.hasQuorumDrained(placement, partition) {
+		d.requirePublication(Publication{Partition: partition.ID})
+	}
+}
+
 func isReady(status *ring.ReplicaStatus) bool { return status.Ready }

@@ -124,3 +124,19 @@ func TestVersionThatANodeHasIsNotReused(t *testing.T) {
 	}
 	c.assertUnchangedFor(time.Minute)
 }
+
+func TestControllerPublishesForRunningReplicasThatKeepStoppedOnesInTheReadSets(t *testing.T) {
+	c := startSettledCluster(t, 9)
+	undrained := c.ring.Partitions[0]
+	c.editStatus = func(_ model.NodeID, status *ring.ReplicaStatus) {
+		if _, isPublished := c.ledgers[undrained.ID]; status.Partition == undrained.ID && !isPublished {
+			status.OldestPlacement = 1
+		}
+	}
+	for index, node := range c.nodes {
+		if undrained.GetRank(node.ID) < 0 {
+			c.stopWithMarkers(index)
+		}
+	}
+	c.runUntilSettled(3, 3*time.Minute)
+}

@@ -131,32 +131,6 @@ func (c *Compactor) adoptTenantObjects(ctx context.Context, tenant string, expir
 	return missingKeys, corruptKeys, err
 }
 
-// RecoverLevel0 is PublishAll for the recovery of a rebuilt ring, during which no tenant is served. It defers the sections
-// of a corrupt object, so that only the tenant of a corrupt section waits for an operator.
-func (c *Compactor) RecoverLevel0(ctx context.Context) error {
-	publishError := c.PublishAll(ctx)
-	if publishError == nil {
-		return nil
-	}
-	hasDeferred := false
-	err := c.store.VisitLevel0(ctx, func(_, unpublished []catalog.Level0Info) error {
-		corrupt, err := c.findCorruptObjects(ctx, unpublished)
-		if err != nil {
-			return err
-		}
-		hasDeferred = hasDeferred || slices.ContainsFunc(corrupt, func(object model.Level0Object) bool { return len(object.Sections) > 0 })
-		return c.deferObjects(ctx, corrupt)
-	})
-	if err != nil || !hasDeferred {
-		return errors.Join(publishError, err)
-	}
-	// It fails for the corrupt sections, and the background job repeats it for the others.
-	if err := c.PublishDeferred(ctx); err != nil {
-		c.config.Logger.Warn("the recovery leaves deferred sections unpublished", "error", err)
-	}
-	return c.PublishAll(ctx)
-}
-
 // resetLedger removes the intact ones of a partition's stored level-0 objects from its ledger, and returns the
 // others. Nothing shows whether the ledger was copied before the manifests, so it does not prove that they cover an object.
 // A second publication only adds copies, which compaction removes.

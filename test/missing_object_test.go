@@ -1,0 +1,38 @@
+package test
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	"ringlog/internal/localcluster"
+)
+
+func TestDeclaringStoppedNodesLostOmitsNoMissingObject(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{NodeCount: 3})
+	store, client := cluster.openBucket(t), cluster.getClient(t, 0, "acme")
+	key := cluster.pushToOneObject(t, client, "level0/", "lost")
+	client.push(newStream(labels{"app": "a"}, baseTime, "kept"))
+	cluster.flush(t)
+	stopTogether(cluster.Nodes...)
+	requireNoError(t, store.Delete(t.Context(), key))
+
+	// Queriers cannot replace the partitions, so only their loss makes the controller publish.
+	cluster.addNodes(t, 2, "--roles=querier")
+	client = cluster.getClient(t, 3, "acme")
+	runAdmin := func(arguments ...string) {
+		cluster.runAdmin(t, append(arguments, "--confirm", "--url", cluster.Nodes[3].HTTPURL)...).requireExit(0)
+	}
+	for _, node := range cluster.Nodes[:3] {
+		runAdmin("declare-lost", "--node", node.ID)
+	}
+	waitUntil(t, "the log names the object", func() bool {
+		client.get("query_range", `query={app="a"}`).requireStatus(http.StatusServiceUnavailable, "")
+		return strings.Contains(cluster.Nodes[3].ReadLogTail(100_000)+cluster.Nodes[4].ReadLogTail(100_000), key+" is missing")
+	})
+	client.get("query_range", `query={app="a"}`).requireStatus(http.StatusServiceUnavailable, "")
+	runAdmin("abandon-object", key)
+	waitUntil(t, "queries succeed", func() bool { return client.get("query_range", `query={app="a"}`).statusCode == http.StatusOK })
+	requireEqual(t, []string{"kept"}, client.queryLines(`{app="a"}`))
+}
