@@ -8,9 +8,15 @@ the heal, exports through a load balancer omitted 50 acknowledged lines, with ex
 **Cause.** Paging by `skip` assumed that entries only move to later positions. A push without a 204 can be in one answer and not
 in the next, which moves them to earlier ones.
 
-**Fix.** Such a timestamp now [fits in one page](query-reordered-a-growing-timestamp.md). Beyond a page, pages overlap by one
-entry, and are read again if one lacks it. Where identical lines make the command count instead, the count may now fall. One case
-is open: the counts before and after a page agree, but the page itself disagrees on the failed push. Closing it needs a server
-that keeps a snapshot between requests, which is a new feature.
+**Fix.** Such a timestamp now [fits in one page](query-reordered-a-growing-timestamp.md). Beyond a page, pages overlap by one entry,
+and are read again if one lacks it. Once a page repeats any other entry, the command counts instead, and the count may now fall.
 
-**Tests.** `TestFailedPushThatLeavesTheAnswerHidesNoLine`. `TestFailedPushThatOnlyTheCountsSeeHidesNoLine` is expected to fail.
+**Faults of the first fix**, found by an independent tester (a model) of that change. A template with `now` gives other lines in each
+answer, so no page had its overlap, and the first was printed again. Such a query now has no overlap. And any equal line passed for the
+overlap, which must now be the last line of its stream.
+
+**What remains (open).** The counts before and after a page agree, but the page itself disagrees on the failed push. A query with `now` notices
+no shift at all. Closing that needs a server that keeps a snapshot between requests, which is a new feature.
+
+**Tests.** `TestFailedPushThatLeavesTheAnswerHidesNoLine`, `TestEqualLinesDoNotPassForTheOverlapOfPages` and
+`TestLinesWithTheCurrentTimeArePagedOnce`. `TestFailedPushThatOnlyTheCountsSeeHidesNoLine` is expected to fail.

@@ -5,24 +5,30 @@ import (
 	"fmt"
 	"hash/maphash"
 	"math"
+	"regexp"
 	"slices"
 )
 
 // maxTieRestartCount bounds how often the entries of one timestamp are read again because they have changed.
 const maxTieRestartCount = 20
 
+// currentTimePattern matches every query whose template may call now, and so gives other lines in each answer.
+var currentTimePattern = regexp.MustCompile(`\bnow\b`)
+
 // readTies yields the entries of query, whose range is one timestamp, beginning with its full first page. It returns
 // false if yield did, or with an error.
 //
 // Such pages are addressed by Query.Skip. A concurrent push moves entries to later positions, and a failed push that leaves the
 // answer to earlier ones. So the pages overlap by one entry, and are read again if one has no entry of an earlier page.
-// Once a page has more, a repetition cannot be told from an identical line, so the entries are counted and read again, and a page
+// Once a page has any other, a repetition cannot be told from an identical line, so the entries are counted and read again, and a page
 // is used only if the count is unchanged after it. Entries that were yielded before are left out.
 func (f *pageFetcher) readTies(ctx context.Context, query Query, page []Entry, yield func([]Entry) bool) (bool, error) {
 	seed, limit := maphash.MakeSeed(), query.Limit
 	yieldedCounts, readCounts := map[uint64]int{}, map[uint64]int{}
 	// totalCount is 0 until the entries are counted.
 	var totalCount, yieldedCount, restartCount, overlapCount int
+	// lastHashes holds the last entry of each stream of the previous page. One of those is the overlap.
+	lastHashes := map[string]uint64{}
 	for isFull := true; ; {
 		hashes := make([]uint64, len(page))
 		var knownCount, knownIndex int
@@ -32,11 +38,12 @@ func (f *pageFetcher) readTies(ctx context.Context, query Query, page []Entry, y
 				knownCount, knownIndex = knownCount+1, index
 			}
 		}
-		if overlapCount > 0 && knownCount > 0 {
+		hasOverlap := overlapCount > 0 && knownCount == 1 && lastHashes[page[knownIndex].Labels.String()] == hashes[knownIndex]
+		if hasOverlap {
 			page, hashes = slices.Delete(page, knownIndex, knownIndex+1), slices.Delete(hashes, knownIndex, knownIndex+1)
 		}
 		previousCount := totalCount
-		if totalCount > 0 || knownCount > overlapCount {
+		if totalCount > 0 || knownCount > 0 && !hasOverlap {
 			var err error
 			if totalCount, err = f.client.recountEntries(ctx, query, max(totalCount, query.Skip+len(page))); err != nil {
 				return false, err
@@ -50,7 +57,9 @@ func (f *pageFetcher) readTies(ctx context.Context, query Query, page []Entry, y
 			clear(readCounts)
 		} else {
 			var newEntries []Entry
+			clear(lastHashes)
 			for index, hash := range hashes {
+				lastHashes[page[index].Labels.String()] = hash
 				if readCounts[hash]++; readCounts[hash] > yieldedCounts[hash] {
 					yieldedCounts[hash]++
 					newEntries = append(newEntries, page[index])
@@ -62,7 +71,7 @@ func (f *pageFetcher) readTies(ctx context.Context, query Query, page []Entry, y
 			query.Skip, yieldedCount = query.Skip+len(page), yieldedCount+len(newEntries)
 		}
 		// A page that had room for only the overlap is followed by one without.
-		if overlapCount = 0; totalCount == 0 && query.Skip > 0 && len(page) > 0 {
+		if overlapCount = 0; totalCount == 0 && query.Skip > 0 && len(page) > 0 && !currentTimePattern.MatchString(query.Expression) {
 			overlapCount = 1
 		}
 		next := query

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -101,10 +102,8 @@ func TestFailedPushThatLeavesTheAnswerHidesNoLine(t *testing.T) {
 
 		actual := countLines(readAllLines(t, client, Query{End: 10, Forward: random.IntN(2) == 0}, 2+random.IntN(7)))
 
-		for line, expected := range countLines(listLines(acknowledged)) {
-			if actual[line] != expected {
-				t.Fatalf("line %q was returned %d times; expected %d", line, actual[line], expected)
-			}
+		if err := checkLineCounts(actual, acknowledged); err != nil {
+			t.Fatal(err)
 		}
 	}
 }
@@ -163,12 +162,48 @@ func TestFailedPushThatOnlyTheCountsSeeHidesNoLine(t *testing.T) {
 		}
 	})
 	actual := countLines(readAllLines(t, client, Query{End: 10, Forward: true}, 5))
-	knownbug.Expect(t, "A failed push can shift the pages of a huge timestamp", func() error {
-		for line, expected := range countLines(listLines(acknowledged)) {
-			if actual[line] != expected {
-				return fmt.Errorf("line %q was returned %d times; expected %d", line, actual[line], expected)
-			}
+	knownbug.Expect(t, "A failed push can shift the pages of a huge timestamp", func() error { return checkLineCounts(actual, acknowledged) })
+}
+
+func TestEqualLinesDoNotPassForTheOverlapOfPages(t *testing.T) {
+	acknowledged := newTiedEntries("acknowledged ", 20, 20)
+	acknowledged[12].Line = acknowledged[0].Line
+	withFailed := append(newTiedEntries("failed ", 3, 3), acknowledged...)
+	var requestCount atomic.Int64
+	client := newTestClient(t, RetryPolicy{}, func(writer http.ResponseWriter, request *http.Request) {
+		if requestCount.Add(1) == 1 {
+			newLogQueryHandler(withFailed)(writer, request)
+		} else {
+			newLogQueryHandler(acknowledged)(writer, request)
 		}
-		return nil
 	})
+	actual := countLines(readAllLines(t, client, Query{End: 10, Forward: true}, 10))
+	if err := checkLineCounts(actual, acknowledged); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestLinesWithTheCurrentTimeArePagedOnce(t *testing.T) {
+	const count = 25
+	var requestCount atomic.Int64
+	client := newTestClient(t, RetryPolicy{}, func(writer http.ResponseWriter, request *http.Request) {
+		newLogQueryHandler(newTiedEntries(fmt.Sprint(requestCount.Add(1), " "), count, count))(writer, request)
+	})
+	query := Query{Expression: `{stream="a"} | line_format "{{ now }} {{ __line__ }}"`, End: 10, Forward: true}
+	lines := readAllLines(t, client, query, 10)
+	for index, line := range lines {
+		if len(lines) != count || !strings.HasSuffix(line, fmt.Sprint(" ", index)) {
+			t.Fatalf("actual lines %q, expected each of the numbers below %d once", lines, count)
+		}
+	}
+}
+
+// checkLineCounts requires that actual has each line of entries as often as they do.
+func checkLineCounts(actual map[string]int, entries []Entry) error {
+	for line, expected := range countLines(listLines(entries)) {
+		if actual[line] != expected {
+			return fmt.Errorf("line %q was returned %d times; expected %d", line, actual[line], expected)
+		}
+	}
+	return nil
 }
