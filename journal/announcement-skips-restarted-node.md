@@ -13,6 +13,10 @@ mistake. `declare-lost` does not: it also asks whether the node has called a pee
 **Fix.** These calls first begin a new attempt on each failed connection to the node (`Client.Reconnect`). The cluster test was
 right, and is unchanged.
 
+**What remains (open).** An independent tester (a model) of this change showed that a connection attempt that still hangs after a network heal has the
+same effect, for up to 1.4 s. Replacing such attempts was rejected: a series of commands would then keep a distant node from ever finishing its
+handshake. `TestChangeOfTheSettingsReachesANodeWhoseNetworkHasJustHealed` is expected to fail.
+
 **Tests.** `TestOperatorCallsReachANodeThatHasJustRestarted`.
 
 **Cost.** One more connection attempt for each stopped node and command.

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"ringlog/internal/knownbug"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/ringtest"
 	"ringlog/internal/transport"
@@ -72,4 +73,36 @@ func TestOperatorCallsReachANodeThatHasJustRestarted(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestChangeOfTheSettingsReachesANodeWhoseNetworkHasJustHealed(t *testing.T) {
+	t.Parallel()
+	members := ringtest.NewNodes(1)
+	server, _ := transporttest.Start(t, members[0].ID)
+	members[0].RPCAddress = server.GetAddress()
+	transport.HandleTyped(server, settingsMethod, func(context.Context, settingsRequest) (settingsResponse, error) { return settingsResponse{}, nil })
+	announceAfterHeal := func() error {
+		var isHealed atomic.Bool
+		s := &services{client: transporttest.StartClient(t, transport.ClientConfig{Dial: func(ctx context.Context, address string) (net.Conn, error) {
+			if !isHealed.Load() {
+				<-ctx.Done()
+			}
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		}})}
+		announce := func() error {
+			return s.sendSettingsRequest(t.Context(), members, settingsRequest{}, func(_ settingsResponse, err error) error { return err })
+		}
+		if announce() == nil {
+			t.Fatal("expected the call before the heal to fail")
+		}
+		isHealed.Store(true)
+		return announce()
+	}
+	knownbug.Expect(t, "A change of the settings can miss a node just after a heal", func() (err error) {
+		// On a starved machine, the hanging connection attempt may end between the two calls.
+		for attempt := 0; attempt < 5 && err == nil; attempt++ {
+			err = announceAfterHeal()
+		}
+		return err
+	})
 }
