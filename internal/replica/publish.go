@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -72,6 +74,7 @@ func (r *Replica) selectPublishBatch(now time.Time, requested model.IDSet) []*No
 	policy := &r.config.Policy
 	var batch []*Notice
 	var batchBytes int64
+	sectionCount, maxSectionCount := 0, cmp.Or(policy.PublishSections, math.MaxInt)
 	isDue := false
 	for _, notice := range r.notices {
 		if notice.Object.ID.IsLargeTenantObject() || r.state.isPublished(notice.Object.ID) || now.Before(notice.retryTime) {
@@ -81,11 +84,12 @@ func (r *Replica) selectPublishBatch(now time.Time, requested model.IDSet) []*No
 		for _, section := range notice.Object.Sections {
 			batchBytes += section.Length
 		}
-		isFull := batchBytes >= policy.PublishBytes || len(batch) >= maxPublishObjects
+		sectionCount += len(notice.Object.Sections)
+		isFull := batchBytes >= policy.PublishBytes || len(batch) >= maxPublishObjects || sectionCount >= maxSectionCount
 		isOld := now.Sub(notice.storeTime) >= policy.PublishAge
 		isDraining := notice.countedPlacement < r.fence && len(r.flusher.running) == 0
 		isDue = isDue || isFull || isOld || isDraining || requested.Contains(notice.Object.ID)
-		if batchBytes/backlogFactor >= policy.PublishBytes || len(batch)/backlogFactor >= maxPublishObjects {
+		if batchBytes/backlogFactor >= policy.PublishBytes || len(batch)/backlogFactor >= maxPublishObjects || sectionCount/backlogFactor >= maxSectionCount {
 			break
 		}
 	}
@@ -124,7 +128,7 @@ func (r *Replica) finishPublish(publisher *job, started *attempt, batch []*Notic
 	}
 	publisher.finish(started, now, len(publishedObjects) > 0)
 	if len(publishedObjects) > 0 {
-		r.markPublished(publishedIDs, r.state.Watermark.includeObjects(publishedObjects, now))
+		r.markPublished(publishedIDs, r.state.Watermark.includeObjects(publishedObjects, r.correctTime(now)))
 	}
 	r.isSummaryDue = r.isSummaryDue || err != nil
 	r.advance()

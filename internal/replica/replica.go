@@ -19,6 +19,8 @@ type Policy struct {
 	// published.
 	PublishAge   time.Duration
 	PublishBytes int64
+	// PublishSections, unless it is 0, is the number of sections at which they are published. Each takes memory until then.
+	PublishSections int
 }
 
 // TickInterval is how often the environment calls Tick.

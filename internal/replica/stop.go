@@ -136,7 +136,8 @@ func (r *Replica) Seal() *StopMarker {
 		objects[index] = notice.Object
 	}
 	now := r.environment.Now()
-	marker.PublishedThrough, marker.FuturePublishedThrough = watermark.includeObjects(objects, now).SplitAt(now)
+	timeOfDay := r.correctTime(now)
+	marker.PublishedThrough, marker.FuturePublishedThrough = watermark.includeObjects(objects, timeOfDay).SplitAt(timeOfDay)
 	return marker
 }
 

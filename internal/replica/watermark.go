@@ -80,3 +80,12 @@ func (w Watermark) includeObjects(objects []model.Level0Object, now time.Time) W
 	}
 	return result
 }
+
+// correctTime returns the time of day, or localTime while there is none. A Watermark is valid with any time, but by a slow clock
+// every tenant has future timestamps, and so a bound of its own.
+func (r *Replica) correctTime(localTime time.Time) time.Time {
+	if timeOfDay, err := r.environment.GetTimeOfDay(); err == nil {
+		return timeOfDay
+	}
+	return localTime
+}

@@ -57,6 +57,9 @@ type Config struct {
 	Registerer prometheus.Registerer
 }
 
+// noticeBytesPerSection is the memory of one section of a notice while it is published.
+const noticeBytesPerSection = 256
+
 func (c *Config) applyDefaults() {
 	c.Membership.applyDefaults()
 	c.MemoryBytes = cmp.Or(c.MemoryBytes, 4*c.Memory.GetGuaranteedBytes(memory.Replica))
@@ -71,5 +74,6 @@ func (c *Config) applyDefaults() {
 	c.Policy.FlushConcurrency = cmp.Or(c.Policy.FlushConcurrency, max(1, min(int(c.MemoryBytes/(2*c.Policy.FlushBytes)), sched.GetCoreCount())))
 	c.Policy.PublishAge = cmp.Or(c.Policy.PublishAge, 30*time.Minute)
 	c.Policy.PublishBytes = cmp.Or(c.Policy.PublishBytes, 1<<30)
+	c.Policy.PublishSections = cmp.Or(c.Policy.PublishSections, int(c.MemoryBytes/noticeBytesPerSection))
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 }

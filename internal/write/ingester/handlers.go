@@ -75,12 +75,14 @@ func (i *Ingester) handleFetch(_ context.Context, request fetchRequest) (fetched
 		return fetched, quorum.NewMissingPartitionError(i.config.NodeID, request.Partition, ringVersion)
 	}
 	var records []*replica.Record
+	noticeBytes := 0
 	p.withLock(func() {
 		for _, id := range request.IDs {
 			if record := p.replica.GetRecord(id); record != nil {
 				records = append(records, record)
-			} else if notice := p.replica.GetNotice(id); notice != nil {
+			} else if notice := p.replica.GetNotice(id); notice != nil && noticeBytes < maxFetchBytes {
 				fetched.Notices = append(fetched.Notices, notice)
+				noticeBytes += noticeBytesPerSection * len(notice.Object.Sections)
 			}
 		}
 	})
