@@ -19,6 +19,11 @@ copies stay until they are published. Results count the entries once, so the pro
 
 **Other races.** `TestEveryMissingFileIsNoticed` removed a state file that the replica then saved again, so no loss remained to
 be noticed. It now removes each new version. `TestPausedHolderIsSupersededAndExits` expected a flush from a node that need not
-have received a record, and now waits for one. That race was found by reading.
+have received a record, and now waits for one. `TestCorruptWALIsRepairedFromPeers` needs unflushed records, but could outlast the
+flush interval, which it now sets. Those two races were found by reading. The 300 pushes of `TestTailReportsWhatASlowClientMisses`
+took more than the minute after which a node closes an unread tail, so it sends the same lines in 30 pushes.
+
+**Unchanged.** `TestNodeRestartsWhileAnotherStaysDead` took 33 s of its 30 s once, with a mean of 300 ms for every `fsync` on
+overloaded CPUs. Its limit stays.
 
 **Cost.** None in the product.

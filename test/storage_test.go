@@ -213,7 +213,8 @@ func TestCorruptWALIsRepairedFromPeers(t *testing.T) {
 	for name, isIndexed := range map[string]bool{"sealed segment": true, "last segment": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			cluster := startCluster(t, localcluster.Config{NodeCount: 3})
+			// A flush would drop the damaged records before they are repaired.
+			cluster := startCluster(t, localcluster.Config{NodeCount: 3, ServeArguments: []string{"--flush-interval=10m"}})
 			load := newSequenceLoad(cluster)
 			// Every line is on exactly two nodes.
 			cluster.Nodes[2].Kill()

@@ -164,10 +164,15 @@ func TestTailReportsWhatASlowClientMisses(t *testing.T) {
 	// The lines exceed what the sockets and the tail's queue hold.
 	const entryCount = 300
 	var expected, actual []string
+	var entries []stream
 	for index := range entryCount {
 		timestamp := baseTime.Add(time.Duration(index))
-		client.push(newStream(tailedLabels, timestamp, strings.Repeat("x", 100_000)))
+		entries = append(entries, newStream(tailedLabels, timestamp, strings.Repeat("x", 100_000)))
 		expected = append(expected, formatTime(timestamp))
+	}
+	// Each push waits for an fsync, and the node closes a tail that has read nothing for a minute.
+	for batch := range slices.Chunk(entries, 10) {
+		client.push(batch...)
 	}
 	waitUntil(t, "the tail drops an entry", func() bool { return cluster.getMetric(t, 0, "ringlog_tail_dropped_entries_total") > 0 })
 	droppedCount := 0

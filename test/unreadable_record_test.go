@@ -35,6 +35,9 @@ func TestQueryNamesThePartitionWhoseUnreadableRecordAnOperatorCanGiveUp(t *testi
 	client.push(newStream(labels{"app": "a"}, baseTime, "unreadable"))
 	// A slow disk makes the node hedge the push to further partitions. Those copies precede this push in both WALs.
 	cluster.getClient(t, 0, "other").push(newStream(labels{"app": "a"}, baseTime, "barrier"))
+	for _, node := range cluster.Nodes {
+		t.Cleanup(node.Kill) // A stop would wait for the flush of that push, which stays unreadable.
+	}
 	overwriteSegments(t, cluster.Nodes[0])
 	overwriteSegments(t, cluster.Nodes[1])
 	restartProcesses(t, cluster.Nodes[2])
