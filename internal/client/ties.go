@@ -12,8 +12,9 @@ import (
 // maxTieRestartCount bounds how often the entries of one timestamp are read again because they have changed.
 const maxTieRestartCount = 20
 
-// currentTimePattern matches every query whose template may call now, and so gives other lines in each answer.
-var currentTimePattern = regexp.MustCompile(`\bnow\b`)
+// currentTimePattern matches every query whose template may call now, and so gives other lines in each answer. Its pages
+// cannot be compared.
+var currentTimePattern = regexp.MustCompile(`(?s)\{\{.*\bnow\b.*\}\}`)
 
 // readTies yields the entries of query, whose range is one timestamp, beginning with its full first page. It returns
 // false if yield did, or with an error.
@@ -23,7 +24,7 @@ var currentTimePattern = regexp.MustCompile(`\bnow\b`)
 // Once a page has any other, a repetition cannot be told from an identical line, so the entries are counted and read again, and a page
 // is used only if the count is unchanged after it. Entries that were yielded before are left out.
 func (f *pageFetcher) readTies(ctx context.Context, query Query, page []Entry, yield func([]Entry) bool) (bool, error) {
-	seed, limit := maphash.MakeSeed(), query.Limit
+	seed, limit, isComparable := maphash.MakeSeed(), query.Limit, !currentTimePattern.MatchString(query.Expression)
 	yieldedCounts, readCounts := map[uint64]int{}, map[uint64]int{}
 	// totalCount is 0 until the entries are counted.
 	var totalCount, yieldedCount, restartCount, overlapCount int
@@ -34,7 +35,7 @@ func (f *pageFetcher) readTies(ctx context.Context, query Query, page []Entry, y
 		var knownCount, knownIndex int
 		for index, entry := range page {
 			hashes[index] = maphash.Comparable(seed, [...]string{entry.Labels.String(), entry.Line, string(entry.Fields)})
-			if readCounts[hashes[index]] > 0 {
+			if isComparable && readCounts[hashes[index]] > 0 {
 				knownCount, knownIndex = knownCount+1, index
 			}
 		}
@@ -71,7 +72,7 @@ func (f *pageFetcher) readTies(ctx context.Context, query Query, page []Entry, y
 			query.Skip, yieldedCount = query.Skip+len(page), yieldedCount+len(newEntries)
 		}
 		// A page that had room for only the overlap is followed by one without.
-		if overlapCount = 0; totalCount == 0 && query.Skip > 0 && len(page) > 0 && !currentTimePattern.MatchString(query.Expression) {
+		if overlapCount = 0; totalCount == 0 && query.Skip > 0 && len(page) > 0 && isComparable {
 			overlapCount = 1
 		}
 		next := query

@@ -100,7 +100,8 @@ func TestFailedPushThatLeavesTheAnswerHidesNoLine(t *testing.T) {
 			}
 		})
 
-		actual := countLines(readAllLines(t, client, Query{End: 10, Forward: random.IntN(2) == 0}, 2+random.IntN(7)))
+		query := Query{Expression: `{stream="a"} != "retrying now"`, End: 10, Forward: random.IntN(2) == 0}
+		actual := countLines(readAllLines(t, client, query, 2+random.IntN(7)))
 
 		if err := checkLineCounts(actual, acknowledged); err != nil {
 			t.Fatal(err)
@@ -206,4 +207,16 @@ func checkLineCounts(actual map[string]int, entries []Entry) error {
 		}
 	}
 	return nil
+}
+
+func TestEqualLinesWithTheCurrentTimeArePagedOnce(t *testing.T) {
+	const count = 25
+	var requestCount atomic.Int64
+	client := newTestClient(t, RetryPolicy{}, func(writer http.ResponseWriter, request *http.Request) {
+		newLogQueryHandler(newTiedEntries(fmt.Sprint(requestCount.Add(1)/3, " "), count, 1))(writer, request)
+	})
+	query := Query{Expression: `{stream="a"} | line_format "{{ now }}"`, End: 10, Forward: true}
+	if lines := readAllLines(t, client, query, 10); len(lines) != count {
+		t.Errorf("actual %d lines, expected %d", len(lines), count)
+	}
 }
