@@ -233,3 +233,30 @@ func TestDelayedTailsWithFastClientsTakeTurnsWithoutDrops(t *testing.T) {
 		}
 	})
 }
+
+func TestStalledTailsStayWithinTheirMemoryOnASmallNode(t *testing.T) {
+	const memoryBytes, lineBytes = 32 << 20, 2_000_000 // A node of 256 MiB has memoryBytes for its tails.
+	manager := memorytest.NewManager(t, memorytest.MinLimitBytes)
+	synctest.Test(t, func(t *testing.T) {
+		service := New(Config{Memory: manager, MemoryBytes: memoryBytes, Scheduler: sched.New(1)})
+		tails := make([]*holdingTail, MaxTailsPerTenant)
+		for index := range tails {
+			tails[index] = openLongLineTail(t, service, 10, lineBytes)
+			tails[index].startClient(t.Context(), time.Hour)
+		}
+		time.Sleep(2 * entryMemoryTimeout)
+		synctest.Wait()
+		knownbug.Expect(t, "Stalled tails can take a small node past its memory limit", func() error {
+			heldBytes := 0
+			for _, stalled := range tails {
+				stalled.tail.queue.mutex.Lock()
+				heldBytes += lineBytes * (stalled.sentCount + len(stalled.tail.queue.entries))
+				stalled.tail.queue.mutex.Unlock()
+			}
+			if reservedBytes, _ := manager.GetUsage(memory.Tail); int64(heldBytes)-reservedBytes > memoryBytes {
+				return fmt.Errorf("the tails hold %d bytes and reserve %d; expected at most %d without a reservation", heldBytes, reservedBytes, memoryBytes)
+			}
+			return nil
+		})
+	})
+}
