@@ -13,6 +13,11 @@ a lost node, a rebuild forgets the partitions of the stop markers, and only `ver
 print its key. Stop markers of retired partitions are ignored. The recovery, the publication of a stopped or lost partition, and a replica
 that scans the bucket fail until the ledger or its marker lists every object of the set and of the partition's stop markers.
 
+**Faults of the first fix**, found by an independent tester (a model) of that change. A restart withdrew the stop markers, although the registration still
+had their notices, which are now read too (`TestNoticesOfAStopOutlastARestart`). An object that was lost after the command was omitted, so the set now gets
+the stored ones as well (`TestRebuiltRingWaitsForAnObjectThatIsLostAfterTheRebuild`). A corrupt marker of a registration failed a restore, which now deletes those
+first (`TestRestoreIgnoresACorruptMarkerOfARegistration`).
+
 **Cost.** Nothing shows whose lines a missing object had, so all tenants of the recovery or the partition get 503 until an operator restores
 or abandons it. An undecodable registration of a lost node must be deleted before its partitions are read. No format has changed.
 

@@ -55,3 +55,50 @@ func TestRebuiltRingWaitsOnlyForTheMissingObjectOfAStopMarker(t *testing.T) {
 		})
 	}
 }
+
+// newStoppedCluster returns a bucket in which the stop marker of node names the level-0 object key, which is not stored.
+func newStoppedCluster(t *testing.T) (stopped servedBucket, start ring.Start, key string) {
+	stopped, id := newTestMove(t).former, model.ID{Sequence: 1}
+	nodes := ringtest.NewNodes(3)
+	start = ring.Start{Node: nodes[0], Token: "token"}
+	_, err := ring.Register(t.Context(), stopped, start)
+	requireErrorIs(t, err, nil)
+	requireErrorIs(t, ring.WriteStop(t.Context(), stopped, start, ring.Stop{IsFlushed: true, Markers: map[model.PartitionID]*replica.StopMarker{
+		1: {Generation: 1, Notices: model.NewIDSet(id)},
+	}}), nil)
+	return stopped, start, catalog.Level0Key(1, id)
+}
+
+func recoverLevel0(t *testing.T, store bucket.Bucket) error {
+	return compactor.New(compactor.Config{Store: catalog.NewStore(catalog.Config{Bucket: store})}).RecoverLevel0(t.Context())
+}
+
+func TestRestoreIgnoresACorruptMarkerOfARegistration(t *testing.T) {
+	stopped, start, key := newStoppedCluster(t)
+	requireErrorIs(t, stopped.Put(t.Context(), "versions/ring/nodes/"+string(start.Node.ID), []byte("{")), nil)
+	requireErrorIs(t, stopped.runAdmin(t, io.Discard, "restore", "--force"), nil)
+	requireErrorContains(t, recoverLevel0(t, stopped), key)
+}
+
+func TestRebuiltRingWaitsForAnObjectThatIsLostAfterTheRebuild(t *testing.T) {
+	stopped, _, key := newStoppedCluster(t)
+	requireErrorIs(t, stopped.Put(t.Context(), key, []byte("object")), nil)
+	var warnings strings.Builder
+	for range 2 {
+		requireErrorIs(t, stopped.runAdmin(t, &warnings, "repair-ring", "--rebuild", "--confirm"), nil)
+	}
+	if strings.Contains(warnings.String(), key) {
+		t.Errorf("expected no warning about the stored object, actual %q", warnings.String())
+	}
+	requireErrorIs(t, stopped.Delete(t.Context(), key), nil)
+	requireErrorContains(t, recoverLevel0(t, stopped), key)
+}
+
+func TestRestoreOfACorruptIdentityDoesNotAdviseARebind(t *testing.T) {
+	for _, key := range []string{"cluster/id.json", "cluster/ca.json"} {
+		m := newTestMove(t)
+		m.copyObjects("")
+		requireErrorIs(t, m.target.Put(t.Context(), key, []byte("{")), nil)
+		requireErrorContains(t, m.target.runAdmin(t, io.Discard, "restore", "--force"), "in a backup, delete it and run `ringlog admin restore --force`")
+	}
+}

@@ -119,7 +119,7 @@ func restoreBucket(command *cobra.Command, store *bucket.Client, isForced bool) 
 				"copy each again, or delete it from the copy to give up the lines that only it has, and repeat this command",
 				strings.Join(report.UnresolvedKeys, ", "))
 		}
-		survey, err := ring.NewSurvey(ctx, store, nil)
+		survey, err := ring.SurveyCopy(ctx, store)
 		if err != nil {
 			return err
 		}

@@ -12,7 +12,7 @@ import (
 // Only the notices of replicas show that an unpublished level-0 object must exist. A publisher that misses one therefore names
 // it in the version marker of its ledger, where a verification without those replicas finds it.
 
-// RecordMissingLevel0 names level-0 objects that have existed, and are not stored, until the ledger lists them.
+// RecordMissingLevel0 names level-0 objects that have existed, and are not stored or have no other evidence, until the ledger lists them.
 func (s *Store) RecordMissingLevel0(ctx context.Context, partition model.PartitionID, ids model.IDSet) error {
 	_, err := s.getLedgerDocument(partition).marker.ReadAndUpdate(ctx, markerSnapshot{}, func(current markerSnapshot, _ bool) (*versionMarker, error) {
 		marker := &current.Value

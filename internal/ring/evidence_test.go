@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"sync"
 	"testing"
 
 	"ringlog/internal/bucket"
@@ -154,5 +155,55 @@ func TestRenewalReplacesADeletedLeaseWithoutReusingItsCounter(t *testing.T) {
 	}
 	if actual, err := ring.ReadLease(t.Context(), store); actual.Counter != 42 || actual.RingVersion != 7 {
 		t.Fatalf("expected counter 42 and ring version 7, actual %+v, %v", actual, err)
+	}
+}
+
+func TestNoticesOfAStopOutlastARestart(t *testing.T) {
+	store, nodes := buckettest.NewMemory(), ringtest.NewNodes(3)
+	start := ring.Start{Node: nodes[0], Token: "first"}
+	requireRegistration(t, store, start)
+	r := ringtest.NewRing(t, nodes)
+	_, err := ring.Write(t.Context(), store, ring.Stored{}, r)
+	requireNoError(t, err)
+	partition, id := r.Partitions[0].ID, model.ID{Sequence: 4}
+	stop := ring.Stop{Markers: map[model.PartitionID]*replica.StopMarker{partition: {Generation: 1, Notices: model.NewIDSet(id)}}}
+	requireNoError(t, ring.WriteStop(t.Context(), store, start, stop))
+	requireRegistration(t, store, ring.Start{Node: nodes[0], Token: "second"})
+
+	if notices, err := r.ReadStoppedNotices(t.Context(), store, partition); !notices.Contains(id) {
+		t.Errorf("ReadStoppedNotices returned %v, %v, expected %v", notices, err, id)
+	}
+	survey, err := ring.NewSurvey(t.Context(), store, nil)
+	requireNoError(t, err)
+	if notices := survey.ListStoppedNotices(); !notices[partition].Contains(id) {
+		t.Errorf("ListStoppedNotices returned %v, expected %v", notices, id)
+	}
+}
+
+// firstStartBucket calls startCluster after the first read of the lease.
+type firstStartBucket struct {
+	bucket.Bucket
+	startCluster func()
+}
+
+func (b firstStartBucket) Get(ctx context.Context, key string, cached bucket.ETag) ([]byte, bucket.ETag, error) {
+	if key == ring.LeaseKey {
+		defer b.startCluster()
+	}
+	return b.Bucket.Get(ctx, key, cached)
+}
+
+func TestVerificationBesideTheFirstStartFindsNoDamage(t *testing.T) {
+	store, nodes := buckettest.NewMemory(), ringtest.NewNodes(3)
+	for _, node := range nodes {
+		requireRegistration(t, store, ring.Start{Node: node, Token: "first"})
+	}
+	problems, err := ring.Verify(t.Context(), firstStartBucket{store, sync.OnceFunc(func() {
+		_, leaseError := ring.WriteLease(t.Context(), store, ring.Lease{}, nodes[0], 0)
+		_, err := ring.Write(t.Context(), store, ring.Stored{}, ringtest.NewRing(t, nodes))
+		requireNoError(t, errors.Join(leaseError, err))
+	})}, nil)
+	if len(problems) > 0 || err != nil {
+		t.Errorf("expected no problem, actual %v, %v", problems, err)
 	}
 }

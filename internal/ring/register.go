@@ -56,7 +56,7 @@ func (s storedRegistration) getVersion() uint64 {
 }
 
 func (s storedRegistration) getHolder() Holder {
-	holder := Holder{Node: s.Node, StartToken: s.StartToken, Stop: s.Stop}
+	holder := Holder{Node: s.Node, StartToken: s.StartToken, Stop: s.Stop, earlierNotices: s.StoppedNotices}
 	if !s.Node.Roles.Has(RoleIngester) {
 		holder.inheritedStop = s.WithdrawnStop
 	}
@@ -111,6 +111,8 @@ type Holder struct {
 	Stop *Stop
 	// inheritedStop is the stop that a process without the ingester role has withdrawn. Such a process never votes.
 	inheritedStop *Stop
+	// earlierNotices is the registration's StoppedNotices.
+	earlierNotices map[model.PartitionID]model.IDSet
 }
 
 // HolderTimeout is the time for which the holder of an ID must answer no probe before a start takes the ID over. It

@@ -9,10 +9,7 @@ import (
 // Reset gives a copy of a bucket a rebuilt ring of the cluster clusterID. No object names a node of the original
 // afterwards, so any three nodes can serve the copy, and none of them dials the original. It may be repeated.
 func Reset(ctx context.Context, store bucket.Bucket, clusterID string) error {
-	if err := store.List(ctx, markerPrefix+registrationPrefix, func(info bucket.ObjectInfo) error { return store.Delete(ctx, info.Key) }); err != nil {
-		return err
-	}
-	survey, err := NewSurvey(ctx, store, nil)
+	survey, err := SurveyCopy(ctx, store)
 	if err != nil {
 		return err
 	}
@@ -36,4 +33,13 @@ func Reset(ctx context.Context, store bucket.Bucket, clusterID string) error {
 		}
 	}
 	return nil
+}
+
+// SurveyCopy is NewSurvey for a copy that Reset will get. It first deletes the version markers of the registrations, which
+// that copy does not need, and which may be corrupt.
+func SurveyCopy(ctx context.Context, store bucket.Bucket) (*Survey, error) {
+	if err := store.List(ctx, markerPrefix+registrationPrefix, func(info bucket.ObjectInfo) error { return store.Delete(ctx, info.Key) }); err != nil {
+		return nil, err
+	}
+	return NewSurvey(ctx, store, nil)
 }

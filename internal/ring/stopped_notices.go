@@ -2,12 +2,14 @@ package ring
 
 import (
 	"context"
+	"maps"
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/model"
 )
 
-// ReadStoppedNotices returns the level-0 objects that the stop markers of the replicas of partition id name.
+// ReadStoppedNotices returns the level-0 objects that the latest stop marker of each replica of partition id names, also if a
+// start has withdrawn it.
 func (r *Ring) ReadStoppedNotices(ctx context.Context, store bucket.Bucket, id model.PartitionID) (notices model.IDSet, err error) {
 	partition, isListed := r.GetPartition(id)
 	if !isListed {
@@ -20,25 +22,31 @@ func (r *Ring) ReadStoppedNotices(ctx context.Context, store bucket.Bucket, id m
 		}
 		if marker := holder.GetStopMarker(partition); marker != nil {
 			notices = notices.Union(marker.Notices)
+		} else {
+			notices = notices.Union(holder.earlierNotices[id])
 		}
 	}
 	return notices, nil
 }
 
-// ListStoppedNotices returns the level-0 objects that stop markers name, for the partitions that the ring has not retired.
+// ListStoppedNotices is ReadStoppedNotices for every partition that the ring has not retired.
 func (s *Survey) ListStoppedNotices() map[model.PartitionID]model.IDSet {
 	notices := map[model.PartitionID]model.IDSet{}
 	for _, holder := range s.holders {
-		if !holder.HasStopMarkers() {
-			continue
+		latest := map[model.PartitionID]model.IDSet{}
+		maps.Copy(latest, holder.earlierNotices)
+		if holder.HasStopMarkers() {
+			for id, marker := range holder.getStop().Markers {
+				latest[id] = marker.Notices
+			}
 		}
-		for id, marker := range holder.getStop().Markers {
+		for id, ids := range latest {
 			if s.Ring != nil && id < s.Ring.NextPartitionID {
 				if _, isListed := s.Ring.GetPartition(id); !isListed {
 					continue
 				}
 			}
-			notices[id] = notices[id].Union(marker.Notices)
+			notices[id] = notices[id].Union(ids)
 		}
 	}
 	return notices

@@ -46,7 +46,14 @@ func NewSurvey(ctx context.Context, store bucket.Bucket, known *Ring) (*Survey, 
 	}
 	// After Reset, the ring lists only placeholders, which have generation 0, until a node holds the lease.
 	if s.lease.ETag == "" && slices.ContainsFunc(s.Ring.Nodes, func(node Node) bool { return node.Generation > 0 }) {
-		s.Problems = append(s.Problems, document.NewDamageError(LeaseKey, "is missing, but object %s shows that it existed", Key))
+		// The lease was read before the ring, and the first nodes may have started in between.
+		lease, err := ReadLease(ctx, store)
+		if err != nil {
+			return nil, err
+		}
+		if lease.ETag == "" {
+			s.Problems = append(s.Problems, document.NewDamageError(LeaseKey, "is missing, but object %s shows that it existed", Key))
+		}
 	}
 	return s, s.checkRegistrations(ctx)
 }

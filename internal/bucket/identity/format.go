@@ -98,7 +98,7 @@ func decodeObject(data []byte, value any, validate func() error) (version uint64
 	}
 	if err != nil && stored.Format <= currentFormat {
 		err = status.Errorf(status.Unavailable, "%w: the object is corrupt (%w); restore it, or stop all nodes, delete it and run "+
-			"`ringlog admin rebind`", document.ErrDamaged, err)
+			"`ringlog admin rebind`; in a backup, delete it and run `ringlog admin restore --force` instead", document.ErrDamaged, err)
 	}
 	return version, err
 }

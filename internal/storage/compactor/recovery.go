@@ -108,8 +108,8 @@ func (c *Compactor) checkLedgers(ctx context.Context, expected catalog.Level0Set
 	return errors.Join(err, c.RecordMissing(ctx, unpublished))
 }
 
-// RecordMissingNotices makes RecoverLevel0 wait for those of notices that are neither stored nor published. It returns the keys of
-// all objects for which RecoverLevel0 waits.
+// RecordMissingNotices makes RecoverLevel0 wait for those of notices that are not published, since a stored one may be lost before
+// the nodes start. It returns the keys of all objects for which RecoverLevel0 waits, and that are not stored now.
 func (c *Compactor) RecordMissingNotices(ctx context.Context, notices catalog.Level0Set) (missingKeys []string, _ error) {
 	unpublished, err := c.store.SelectUnpublished(ctx, notices)
 	if err == nil {
@@ -118,9 +118,27 @@ func (c *Compactor) RecordMissingNotices(ctx context.Context, notices catalog.Le
 	if err != nil {
 		return nil, err
 	}
-	missing, err := c.store.ListMissingLevel0(ctx)
-	if err == nil {
-		missing, err = c.store.SelectUnpublished(ctx, missing)
+	for _, source := range unpublished.ListSources() {
+		// A damaged marker stops the recovery by itself.
+		if err := c.store.RecordMissingLevel0(ctx, source.Partition, source.IDs); err != nil && !catalog.IsDamage(err) {
+			return nil, err
+		}
 	}
-	return missing.ListKeys(), err
+	awaited, err := c.store.ListMissingLevel0(ctx)
+	if err == nil {
+		awaited, err = c.store.SelectUnpublished(ctx, awaited)
+	}
+	if err != nil {
+		return nil, err
+	}
+	missingKeys = awaited.ListKeys()
+	err = c.store.VisitStoredLevel0(ctx, func(stored []catalog.Level0Info) error {
+		for _, info := range stored {
+			if awaited[info.Partition].Contains(info.ID) {
+				missingKeys = slices.DeleteFunc(missingKeys, func(key string) bool { return key == info.Key })
+			}
+		}
+		return nil
+	})
+	return missingKeys, err
 }
