@@ -103,3 +103,29 @@ func TestFirstEntryWithMegabytesOfLabelsIsReserved(t *testing.T) {
 		t.Errorf("expected at least %d reserved bytes, actual %d", fieldCount*nameBytes, reservedBytes)
 	}
 }
+
+func TestFollowerHoldsOnePageOfRecords(t *testing.T) {
+	const recordCount, lineBytes = 12, 400_000
+	for _, usedPartitionCount := range []int{1, partitionCount} {
+		for pageBytes, maxHeldCount := range map[int64]int{lineBytes / 2: 1, 1 << 20: 2} {
+			f := newFollowTestWithLimits(t, tail.Limits{GetPageBytes: func() int64 { return pageBytes }})
+			for index := range recordCount {
+				entry := model.Entry{Timestamp: testStart + int64(index), Line: []byte(strings.Repeat("x", lineBytes)), Arrival: f.arrival + f.getArrivalOffset()}
+				f.pushRuns(index%usedPartitionCount, model.Run{Key: newKey("app", "web"), Entries: []model.Entry{entry}})
+			}
+			// The flush removes the unread records, so only those are visited that the follower held at the first visit.
+			heldCount, flushOnce := 0, sync.OnceFunc(func() { f.flushAll(1 << 20) })
+			err := f.follower.ReadRecords(t.Context(), func(batch tail.Batch) error {
+				flushOnce()
+				heldCount += len(batch.Entries)
+				return nil
+			})
+			if heldCount == 0 || heldCount > maxHeldCount {
+				t.Errorf("with pages of %d bytes the follower held %d records, and returned %v; expected 1 to %d", pageBytes, heldCount, err, maxHeldCount)
+			}
+			if lineCount := heldCount + len(mustSucceed(f.readLines())); lineCount != recordCount {
+				t.Errorf("with pages of %d bytes the follower passed on %d lines; expected %d", pageBytes, lineCount, recordCount)
+			}
+		}
+	}
+}

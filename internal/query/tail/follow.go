@@ -30,7 +30,7 @@ const (
 	correctionLookback = 10 * time.Minute
 	// replayStallTimeout is how long the records wait for a replay that gets no page, such as while the bucket is down.
 	replayStallTimeout = 5 * time.Second
-	// concurrentBatchCount is the number of batches of records that a Follower reads at once.
+	// concurrentBatchCount is the maximum number of batches of records that a Follower reads at once.
 	concurrentBatchCount = 4
 	// The range of Limits.GetPageBytes on a node.
 	minPageBytes, maxPageBytes = 1 << 20, 8 << 20
@@ -71,7 +71,7 @@ type Limits struct {
 	GenerationSize int
 	// LoggedPushCount is the number of elements of the log of pushes.
 	LoggedPushCount int
-	// GetPageBytes returns the size of the entries of objects that the Follower may hold at once.
+	// GetPageBytes returns the size of the entries of objects, and that of records, that the Follower may hold at once.
 	GetPageBytes func() int64
 	// ObjectReservation covers the list of objects of a replay, while that runs. The caller releases it after the last read.
 	ObjectReservation *memory.Reservation

@@ -60,7 +60,10 @@ func (f *Follower) ReadRecords(ctx context.Context, visit Visitor) error {
 		}
 	})
 	var staleError error
-	for batches := range slices.Chunk(f.records.batchUnread(&listing, f.getProgress().replayedSources), concurrentBatchCount) {
+	unread := f.records.batchUnread(&listing, f.getProgress().replayedSources, min(f.getPageBytes(), logs.PageBytes))
+	for len(unread) > 0 {
+		batches := unread[:countConcurrentBatches(unread, f.getPageBytes())]
+		unread = unread[len(batches):]
 		if f.shouldWaitForReplay() {
 			return nil
 		}
@@ -78,8 +81,25 @@ func (f *Follower) ReadRecords(ctx context.Context, visit Visitor) error {
 	return staleError
 }
 
+// countConcurrentBatches returns the length of the longest prefix of batches within maxBytes and concurrentBatchCount, but at least 1.
+// A tail holds their entries without a reservation while it waits for its client.
+func countConcurrentBatches(batches [][]plan.Source, maxBytes int64) int {
+	batches = batches[:min(len(batches), concurrentBatchCount)]
+	var weight int64
+	for index, sources := range batches {
+		for _, source := range sources {
+			weight += source.GetWeight()
+		}
+		if weight > maxBytes {
+			return max(index, 1)
+		}
+	}
+	return len(batches)
+}
+
 // batchUnread returns the records of listing that are not read yet, oldest first, and forgets those that it lacks.
-func (r *followedRecords) batchUnread(listing *quorum.Listing, replayed map[plan.SourceKey]bool) (batches [][]plan.Source) {
+// Only a batch of one record exceeds maxBatchBytes.
+func (r *followedRecords) batchUnread(listing *quorum.Listing, replayed map[plan.SourceKey]bool, maxBatchBytes int64) (batches [][]plan.Source) {
 	var unread []*quorum.ListedRecord
 	previouslyRead := r.read
 	r.read = make(map[quorum.RecordKey]bool, len(listing.Records))
@@ -99,7 +119,7 @@ func (r *followedRecords) batchUnread(listing *quorum.Listing, replayed map[plan
 	open := map[model.PartitionID]*openBatch{}
 	for _, record := range unread {
 		source, current := plan.Source{Record: record}, open[record.Partition]
-		if current == nil || current.weight+source.GetWeight() > logs.PageBytes {
+		if current == nil || current.weight+source.GetWeight() > maxBatchBytes {
 			current = &openBatch{index: len(batches)}
 			open[record.Partition] = current
 			batches = append(batches, nil)
