@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 
 	"github.com/klauspost/compress/flate"
@@ -182,6 +183,9 @@ func (d *decompressor) inflate(body []byte, encoding Encoding, sizeLimit int) ([
 	}
 	if !errors.Is(err, io.EOF) {
 		return nil, newEncodingError(err)
+	}
+	if d.source.Len() > 0 {
+		return nil, newEncodingError(fmt.Errorf("%d bytes follow the end of the compressed stream", d.source.Len()))
 	}
 	return d.inflated[:length], nil
 }

@@ -3,10 +3,13 @@ package push
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"testing"
 	"unicode/utf8"
 
+	"github.com/klauspost/compress/flate"
+	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/snappy"
 	"github.com/klauspost/compress/zlib"
 	"github.com/klauspost/compress/zstd"
@@ -163,5 +166,26 @@ func TestLokiProtobufInTheFramedSnappyFormat(t *testing.T) {
 		checkEqual(t, nil, err)
 		framed := compressRequest(newRequest(format, body), encoding, func(writer io.Writer) io.WriteCloser { return snappy.NewBufferedWriter(writer) })
 		checkEqual(t, mustDecode(t, block), mustDecode(t, framed))
+	}
+}
+
+func TestSecondCompressedStreamIsDecodedOrRefused(t *testing.T) {
+	plain := newRequest(OTLPJSON, []byte(otlpExample))
+	for _, format := range []struct {
+		encoding  Encoding
+		newWriter func(io.Writer) io.WriteCloser
+	}{
+		{Deflate, func(writer io.Writer) io.WriteCloser { return zlib.NewWriter(writer) }},
+		{Deflate, flate.NewStatelessWriter},
+		{Gzip, func(writer io.Writer) io.WriteCloser { return gzip.NewWriter(writer) }},
+		{LZ4, func(writer io.Writer) io.WriteCloser { return lz4.NewWriter(writer) }},
+		{Snappy, func(writer io.Writer) io.WriteCloser { return snappy.NewBufferedWriter(writer) }},
+	} {
+		request := compressRequest(plain, format.encoding, format.newWriter)
+		entryCount := len(mustDecode(t, request))
+		request.Body = slices.Repeat(request.Body, 2)
+		if entries, _, err := decodeEntries(request); status.GetCode(err) != status.InvalidArgument && len(entries) != 2*entryCount {
+			t.Errorf("encoding %d: actual %d entries and error %v, expected %d or status 400", format.encoding, len(entries), err, 2*entryCount)
+		}
 	}
 }
