@@ -1,6 +1,7 @@
 // The pages of a log query.
 
 import { decodeEntries, encodeRange, isTooLarge } from "./api.js";
+import { readsClock } from "./logql.js";
 
 const pageSize = 200;
 
@@ -19,7 +20,8 @@ export async function fetchPage(api, parameters, repeatCount = 0) {
   }
 }
 
-const getEntryKey = ({ labels, line, fields }) => JSON.stringify([labels, line, fields]);
+const getContentKey = ({ labels, line, fields }) => JSON.stringify([labels, line, fields]);
+const getStreamKey = ({ labels }) => JSON.stringify(labels);
 
 /**
  * Each page begins again with the first entry of the last timestamp that was read, because a push with that timestamp
@@ -37,6 +39,8 @@ export class PageReader {
   /** Returns the entries of page that no earlier page had. */
   takeNewEntries(page) {
     const entries = decodeEntries(page.result);
+    // The content of an entry that has the current time differs between pages, so only its position in its stream identifies it.
+    const getEntryKey = readsClock(this.search.query) ? getStreamKey : getContentKey;
     const repeatCounts = new Map();
     for (const key of this.#lastEntries.map(getEntryKey)) repeatCounts.set(key, (repeatCounts.get(key) ?? 0) + 1);
     const newEntries = entries.filter((entry) => {

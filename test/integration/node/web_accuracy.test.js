@@ -85,6 +85,22 @@ test("Load more has no gaps or repeats after a push with the same timestamp", as
   assert.deepEqual((await page.locator(".line").allTextContents()).sort(), expected.sort());
 });
 
+test("Load more has no repeats if a template calls now", async (context) => {
+  const lines = Array.from({ length: 300 }, (_, index) => `${index}`);
+  await pushStream(
+    { tenant: "clock" },
+    { app: "a" },
+    lines.map((line) => [7, line]),
+  );
+  for (const stage of ['line_format "{{ __line__ }} {{ now }}"', "label_format name=app, time=`{{ now.UnixNano }}`"]) {
+    const page = await openPage(context, { tenant: "clock", query: `{app="a"} | ${stage}` });
+    await page.getByRole("button", { name: "Load more" }).click();
+    await page.locator("#load-more").waitFor({ state: "hidden" });
+    const actual = (await page.locator(".line").allTextContents()).map((line) => line.split(" ")[0]);
+    assert.deepEqual(actual, [...lines].reverse());
+  }
+});
+
 test("a page that is too large for the node is loaded in parts", async (context) => {
   const values = Array.from({ length: 60 }, (_, index) => [index, `line ${index}`]);
   await pushStream({ tenant: "large" }, { app: "a" }, values);
