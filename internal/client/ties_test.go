@@ -220,3 +220,16 @@ func TestEqualLinesWithTheCurrentTimeArePagedOnce(t *testing.T) {
 		t.Errorf("actual %d lines, expected %d", len(lines), count)
 	}
 }
+
+func TestWordNowBetweenTemplatesKeepsPagesComparable(t *testing.T) {
+	acknowledged := newTiedEntries("acknowledged ", 30, 30)
+	var requestCount atomic.Int64
+	client := newTestClient(t, RetryPolicy{}, func(writer http.ResponseWriter, request *http.Request) {
+		lateCount := min(int(requestCount.Add(1)), 6)
+		newLogQueryHandler(slices.Concat(newTiedEntries("late ", lateCount, lateCount), acknowledged))(writer, request)
+	})
+	query := Query{Expression: `{stream="a"} | line_format "{{ .name }} is now {{ .state }}"`, End: 10, Forward: true}
+	if err := checkLineCounts(countLines(readAllLines(t, client, query, 4)), acknowledged); err != nil {
+		t.Error(err)
+	}
+}

@@ -44,7 +44,8 @@ const (
 	ResultScalar = metric.ResultScalar
 )
 
-// Query is a compiled query. It is immutable and safe for concurrent use. Exactly one of Log and Metric is not nil.
+// Query is a compiled query. Apart from Pipeline.SetCurrentTime, it is immutable and safe for concurrent use.
+// Exactly one of Log and Metric is not nil.
 type Query struct {
 	Log    *Pipeline
 	Metric *MetricPlan

@@ -63,6 +63,7 @@ func (e *Executor) getFunctions() template.FuncMap {
 		"regexReplaceAll":        e.replaceMatches,
 		"regexReplaceAllLiteral": e.replaceMatchesLiterally,
 
+		"now":          e.getCurrentTime,
 		"toDateInZone": e.parseTimeInZone,
 
 		"ToLower": strings.ToLower, "ToUpper": strings.ToUpper, "Replace": e.replace,

@@ -35,14 +35,17 @@ type Entry interface {
 
 // Inputs says which parts of an entry a template reads.
 type Inputs struct {
-	// Time is true if it reads the timestamp or the clock.
-	Time            bool
-	Line, AllLabels bool
-	Labels          []string
+	// Clock is true if it calls now.
+	Timestamp, Clock bool
+	Line, AllLabels  bool
+	Labels           []string
 }
 
-// Template is a compiled template. It is immutable and safe for concurrent use.
+// Template is a compiled template. Once it has an executor, it is immutable and safe for concurrent use.
 type Template struct {
+	// CurrentTime, unless it is 0, is the result of the function now, in Unix nanoseconds.
+	CurrentTime int64
+
 	tree   *parse.Tree
 	inputs Inputs
 	// parts is the whole template if isPlain is true, which means that it only concatenates text and labels.
@@ -115,7 +118,8 @@ func (t *Template) instrument(node parse.Node, depth int) error {
 			t.inputs.AllLabels = true
 		}
 	case *parse.IdentifierNode:
-		t.inputs.Time = t.inputs.Time || node.Ident == "__timestamp__" || node.Ident == "now"
+		t.inputs.Timestamp = t.inputs.Timestamp || node.Ident == "__timestamp__"
+		t.inputs.Clock = t.inputs.Clock || node.Ident == "now"
 		t.inputs.Line = t.inputs.Line || node.Ident == lineFunction
 	case *parse.ListNode:
 		if node != nil {

@@ -9,13 +9,19 @@ import (
 )
 
 var timeFunctions = template.FuncMap{
-	"now":             func() time.Time { return time.Now().UTC() },
 	"date":            formatTime,
 	"toDate":          func(layout, text string) time.Time { return parseTime(layout, text, time.UTC) },
 	"unixEpoch":       func(moment time.Time) string { return strconv.FormatInt(moment.Unix(), 10) },
 	"unixEpochMillis": func(moment time.Time) string { return strconv.FormatInt(moment.UnixMilli(), 10) },
 	"unixEpochNanos":  func(moment time.Time) string { return strconv.FormatInt(moment.UnixNano(), 10) },
 	"unixToTime":      parseUnixTime,
+}
+
+func (e *Executor) getCurrentTime() time.Time {
+	if e.source.CurrentTime == 0 {
+		return time.Now().UTC()
+	}
+	return time.Unix(0, e.source.CurrentTime).UTC()
 }
 
 // formatTime formats a time, or a number of Unix seconds, in UTC.

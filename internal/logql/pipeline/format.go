@@ -52,7 +52,7 @@ func (d *demand) addTemplateInputs(template *linetemplate.Template) {
 	inputs := template.Inputs()
 	d.allLabels = d.allLabels || inputs.AllLabels
 	d.line = d.line || inputs.Line
-	d.variesByEntry = d.variesByEntry || inputs.Line || inputs.Time
+	d.variesByEntry = d.variesByEntry || inputs.Line || inputs.Timestamp || inputs.Clock
 	for _, name := range inputs.Labels {
 		d.addName(name)
 	}
@@ -61,6 +61,7 @@ func (d *demand) addTemplateInputs(template *linetemplate.Template) {
 func compileLineFormat(text string) (compiledStage, error) {
 	template, err := linetemplate.Compile(text)
 	return compiledStage{
+		templates: []*linetemplate.Template{template},
 		newInstance: func(projection) stage {
 			executor := template.NewExecutor()
 			return func(s *state) bool {
@@ -118,7 +119,7 @@ func compileLabelFormat(node *syntax.LabelFormat) (compiledStage, error) {
 			}
 		}
 	}
-	return compiledStage{newInstance: newInstance, addInputs: addInputs}, nil
+	return compiledStage{newInstance: newInstance, addInputs: addInputs, templates: templates}, nil
 }
 
 func (a *assignment) apply(s *state) {

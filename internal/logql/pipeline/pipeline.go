@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"ringlog/internal/logql/linetemplate"
 	"ringlog/internal/logql/syntax"
 	"ringlog/internal/model"
 	"ringlog/internal/sched/checkpoint"
@@ -50,6 +51,8 @@ type compiledStage struct {
 	flattensJSON   bool
 	// extractionCount bounds the named extractions and groups of a parser, each of which may copy the whole line.
 	extractionCount int
+	// templates are those of line_format and label_format, with nil for a rename.
+	templates []*linetemplate.Template
 	// index is that in Pipeline.stages. It is set by plan.
 	index int
 }
@@ -59,7 +62,7 @@ func (s *compiledStage) affectsOnlyLabels(after *demand) bool {
 	return s.onlyExtracts || s.isParser && !after.line
 }
 
-// Pipeline is a compiled selector and its stages. It is immutable and safe for concurrent use.
+// Pipeline is a compiled selector and its stages. Apart from SetCurrentTime, it is immutable and safe for concurrent use.
 type Pipeline struct {
 	selector model.Selector
 	// lineFilters are the line filters that see the stored line. They run before all other stages.

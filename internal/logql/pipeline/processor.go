@@ -93,8 +93,17 @@ func (p *Processor) Materialize(entry *model.Entry) Entry {
 	}
 	p.full.state.checkpoints = p.filter.state.checkpoints
 	p.full.loader.setStream(p.key)
-	p.full.runStages(entry)
 	final := &p.full.state
+	p.full.loader.load(final, entry)
+	// A filter that depends on the clock may reject the entry by now. The later stages still apply.
+	for _, run := range p.full.stages {
+		if final.checkpoints.AddWork(len(final.line)) != nil {
+			break
+		}
+		if run(final); final.isOverLimit() {
+			break
+		}
+	}
 	// The caller may wait indefinitely for its next entry.
 	defer final.reset(nil)
 	if p.Err() != nil {

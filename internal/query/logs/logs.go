@@ -45,6 +45,9 @@ type Request struct {
 	Interval time.Duration
 	// Arrivals, if not nil, selects only the copies whose Arrival or last arrival it contains.
 	Arrivals *model.TimeRange
+
+	// currentTime is scanParameters.CurrentTime.
+	currentTime int64
 }
 
 // Result is the answer to a Request.
@@ -75,8 +78,14 @@ func RegisterProcedures(w *worker.Worker) {
 	worker.Handle(w, surveyProcedure, surveyHeads)
 }
 
-// QueryLogs returns the first entries of a log query.
+// QueryLogs returns the first entries of a log query. It sets the current time of request.Query.
 func (s *Service) QueryLogs(ctx context.Context, request Request) (result Result, err error) {
+	if err := request.Validate(); err != nil {
+		return result, err
+	}
+	// The workers' filters and the stages that build the result must see one time.
+	request.currentTime = time.Now().UnixNano()
+	request.Query.Log.SetCurrentTime(request.currentTime)
 	result.Statistics, err = s.runQuery(ctx, logKind, &request, func(ctx context.Context, running *logQuery, scope wire.Cell) error {
 		output := materializer{logQuery: running, pipeline: request.Query.Log}
 		err := running.findEntries(ctx, scope, &request, func(page []*candidate) error { return output.addPage(ctx, page) })
@@ -142,7 +151,7 @@ func (s *Service) runQuery(
 		}
 		return execute(ctx, &logQuery{
 			service: s, query: query, text: request.Query.String(), direction: request.Direction, arrivals: request.Arrivals,
-			keepsAllEntries: request.Query.Log.KeepsAllEntries() && request.Arrivals == nil,
+			keepsAllEntries: request.Query.Log.KeepsAllEntries() && request.Arrivals == nil, currentTime: request.currentTime,
 		}, scope)
 	})
 }

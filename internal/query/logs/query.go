@@ -34,10 +34,15 @@ type logQuery struct {
 	direction       Direction
 	keepsAllEntries bool
 	arrivals        *model.TimeRange
+	currentTime     int64
 	// tracker covers the part of the time range that is being searched.
 	tracker *snapshot.Tracker
 	// retainedBytes is the memory of the entries that earlier searches found.
 	retainedBytes int64
+}
+
+func (l *logQuery) newScanParameters(bounds wire.Cell, limit int) scanParameters {
+	return scanParameters{Query: l.text, Cell: bounds, Direction: l.direction, Limit: limit, Arrivals: l.arrivals, CurrentTime: l.currentTime}
 }
 
 // pageVisitor takes the next entries of the result, and adds what it keeps of them to retainedBytes. It alone refuses a result
@@ -176,7 +181,7 @@ func (l *logQuery) findFirst(ctx context.Context, bounds wire.Cell, limit int) (
 			return nil, false, err
 		}
 		l.retainedBytes = retainedBytes + sumSizes(found...)
-		s := l.newSearch(scanParameters{Query: l.text, Cell: bounds, Direction: l.direction, Limit: limit - len(found), Arrivals: l.arrivals})
+		s := l.newSearch(l.newScanParameters(bounds, limit-len(found)))
 		s.collector.maxBytes = max(maxBytes-l.retainedBytes, 1)
 		window := &s.parameters.Cell
 		window.TimeRange = window.TimeRange.Intersect(l.tracker.GetSnapshot().TimeRange)

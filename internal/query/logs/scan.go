@@ -37,6 +37,8 @@ type scanParameters struct {
 	Arrivals *model.TimeRange `cbor:"7,keyasint,omitempty"`
 	// After, if not nil, selects only the copies that follow it.
 	After *candidate `cbor:"8,keyasint,omitempty"`
+	// CurrentTime, unless it is 0, is the result of now in templates, in Unix nanoseconds.
+	CurrentTime int64 `cbor:"9,keyasint,omitempty"`
 }
 
 // entryScan scans the sources of one task into a collector, which removes the duplicates.
@@ -71,6 +73,7 @@ func newEntryScan(ctx context.Context, task *worker.Task, parameters *scanParame
 	if err != nil {
 		return nil, err
 	}
+	query.Log.SetCurrentTime(parameters.CurrentTime)
 	s := &entryScan{
 		task: task, options: query.Log.NewScanOptions(parameters.Cell.Keys, parameters.Cell.TimeRange), processor: query.Log.NewProcessor(),
 		identities: parameters.Identities, arrivals: parameters.Arrivals, after: parameters.After, collector: newCollector(parameters),

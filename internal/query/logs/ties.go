@@ -77,7 +77,7 @@ func (l *logQuery) findFirstCopies(ctx context.Context, bounds wire.Cell, identi
 // worker merges all sources, so the memory does not grow with skip. If maxBytes is positive, the entries are intermediate
 // data, and end with the one that reaches that size. Otherwise they are all part of the result.
 func (l *logQuery) readTieWindow(ctx context.Context, bounds wire.Cell, skip, limit int, maxBytes int64) (window windowResult, err error) {
-	scan := scanParameters{Query: l.text, Cell: bounds, Direction: l.direction, Limit: limit, Arrivals: l.arrivals}
+	scan := l.newScanParameters(bounds, limit)
 	err = l.tracker.RunWithReplans(ctx, func(listed *snapshot.Snapshot) error {
 		sources := slices.DeleteFunc(plan.ListSources(listed), func(source plan.Source) bool { return !source.GetTimeRange().Overlaps(bounds.TimeRange) })
 		sections := slices.DeleteFunc(slices.Clone(sources), func(source plan.Source) bool { return source.Record != nil })
