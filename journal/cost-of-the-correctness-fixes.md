@@ -58,3 +58,8 @@ The same commands and method. The first run is of `8f6d5a8`, and the burst of `a
 | | Duration of the whole run, with its verification | 106 s (104–108) | 113 s (110–120) |
 
 The ranges overlap, except that the whole burst run again takes longer, by 7%, for a cause that was not examined. The JSON search has a median above the range of `7bdbd10` (201–213 ms).
+
+## After the fixes of publication and recovery
+
+The first command alone, on `ec07d3f`: 38,611 lines per CPU-second (37,328–38,700) against 38,045 (37,412–40,170), and 74.8 stored bytes
+per line for both. The whole run took 46.5 s (45.0–47.9) against 44.0 s (43.8–44.3), with equal CPU time.

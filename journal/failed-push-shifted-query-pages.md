@@ -15,7 +15,7 @@ and are read again if one lacks it. Once a page repeats any other entry, the com
 answer, so no page had its overlap, and the first was printed again. Such a query now has no overlap. And any equal line passed for the
 overlap, which must now be the last line of its stream. A further tester showed that equal lines still made such a query start again, and that the
 word `now` in a filter counted too. Its pages are now not compared at all (`TestEqualLinesWithTheCurrentTimeArePagedOnce`). A third showed that the pattern still
-matched the word between two actions, and that a push then repeated 100 lines. The parser now decides (`TestWordNowBetweenTemplatesKeepsPagesComparable`).
+matched the word between two actions, and that a push then repeated 100 lines. The parser now decides (`TestOnlyCallsOfNowReadTheClock`).
 
 **What remains (open).** The counts before and after a page agree, but the page itself disagrees on the failed push. A query with `now` notices
 no shift at all. Closing that needs a server that keeps a snapshot between requests, which is a new feature.

@@ -61,7 +61,9 @@ before now (90m, 2d). On a terminal, control characters are printed as \uXXXX.`,
 		}
 		if !f.isInstant {
 			// The server reports an invalid query.
-			if parsed, err := logql.Parse(query.Expression); err == nil && parsed.Metric != nil {
+			parsed, parseError := logql.Parse(query.Expression)
+			query.ReadsClock = parseError == nil && parsed.Log != nil && parsed.Log.ReadsClock()
+			if parseError == nil && parsed.Metric != nil {
 				return printSeries(command, server, query, parsed.Metric, printer)
 			}
 			return printPages(command, server, query, printer)

@@ -36,6 +36,8 @@ type Query struct {
 	Skip int
 	// Forward selects the oldest entries, oldest first. Otherwise the newest are returned, newest first.
 	Forward bool
+	// ReadsClock is true if a template of Expression calls now, and so gives other lines in each answer. Its pages cannot be compared.
+	ReadsClock bool
 }
 
 // QueryRange evaluates query in one request. A query.Limit of 0 selects the server's default.

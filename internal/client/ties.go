@@ -6,19 +6,10 @@ import (
 	"hash/maphash"
 	"math"
 	"slices"
-
-	"ringlog/internal/logql"
 )
 
 // maxTieRestartCount bounds how often the entries of one timestamp are read again because they have changed.
 const maxTieRestartCount = 20
-
-// readsClock reports whether a template of expression calls now, and so gives other lines in each answer. Its pages cannot be
-// compared.
-func readsClock(expression string) bool {
-	query, err := logql.Parse(expression)
-	return err == nil && query.Log != nil && query.Log.ReadsClock()
-}
 
 // readTies yields the entries of query, whose range is one timestamp, beginning with its full first page. It returns
 // false if yield did, or with an error.
@@ -28,7 +19,7 @@ func readsClock(expression string) bool {
 // Once a page has any other, a repetition cannot be told from an identical line, so the entries are counted and read again, and a page
 // is used only if the count is unchanged after it. Entries that were yielded before are left out.
 func (f *pageFetcher) readTies(ctx context.Context, query Query, page []Entry, yield func([]Entry) bool) (bool, error) {
-	seed, limit, isComparable := maphash.MakeSeed(), query.Limit, !readsClock(query.Expression)
+	seed, limit, isComparable := maphash.MakeSeed(), query.Limit, !query.ReadsClock
 	yieldedCounts, readCounts := map[uint64]int{}, map[uint64]int{}
 	// totalCount is 0 until the entries are counted.
 	var totalCount, yieldedCount, restartCount, overlapCount int

@@ -190,7 +190,7 @@ func TestLinesWithTheCurrentTimeArePagedOnce(t *testing.T) {
 	client := newTestClient(t, RetryPolicy{}, func(writer http.ResponseWriter, request *http.Request) {
 		newLogQueryHandler(newTiedEntries(fmt.Sprint(requestCount.Add(1), " "), count, count))(writer, request)
 	})
-	query := Query{Expression: `{stream="a"} | line_format "{{ now }} {{ __line__ }}"`, End: 10, Forward: true}
+	query := Query{ReadsClock: true, Expression: `{stream="a"} | line_format "{{ now }} {{ __line__ }}"`, End: 10, Forward: true}
 	lines := readAllLines(t, client, query, 10)
 	for index, line := range lines {
 		if len(lines) != count || !strings.HasSuffix(line, fmt.Sprint(" ", index)) {
@@ -215,21 +215,8 @@ func TestEqualLinesWithTheCurrentTimeArePagedOnce(t *testing.T) {
 	client := newTestClient(t, RetryPolicy{}, func(writer http.ResponseWriter, request *http.Request) {
 		newLogQueryHandler(newTiedEntries(fmt.Sprint(requestCount.Add(1)/3, " "), count, 1))(writer, request)
 	})
-	query := Query{Expression: `{stream="a"} | line_format "{{ now }}"`, End: 10, Forward: true}
+	query := Query{Expression: `{stream="a"} | line_format "{{ now }}"`, End: 10, Forward: true, ReadsClock: true}
 	if lines := readAllLines(t, client, query, 10); len(lines) != count {
 		t.Errorf("actual %d lines, expected %d", len(lines), count)
-	}
-}
-
-func TestWordNowBetweenTemplatesKeepsPagesComparable(t *testing.T) {
-	acknowledged := newTiedEntries("acknowledged ", 30, 30)
-	var requestCount atomic.Int64
-	client := newTestClient(t, RetryPolicy{}, func(writer http.ResponseWriter, request *http.Request) {
-		lateCount := min(int(requestCount.Add(1)), 6)
-		newLogQueryHandler(slices.Concat(newTiedEntries("late ", lateCount, lateCount), acknowledged))(writer, request)
-	})
-	query := Query{Expression: `{stream="a"} | line_format "{{ .name }} is now {{ .state }}"`, End: 10, Forward: true}
-	if err := checkLineCounts(countLines(readAllLines(t, client, query, 4)), acknowledged); err != nil {
-		t.Error(err)
 	}
 }
