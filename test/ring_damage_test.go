@@ -114,9 +114,9 @@ func TestRunningClusterRepairsItsRingObjects(t *testing.T) {
 			c.load.writers = c.load.writers[:1]
 			c.load.pushDuring(t, []int{0, 3}, func() { c.applyDamage(t, ringDamage{prefix: "ring/", isRollback: isRollback}) })
 			waitUntil(t, "all objects of the ring are intact", func() bool {
-				survey, err := ring.NewSurvey(t.Context(), c.store, nil)
+				recoveryState, err := ring.ReadRecoveryState(t.Context(), c.store, nil)
 				requireNoError(t, err)
-				return survey.Ring != nil && survey.Ring.GenerationFloor > 0 && len(survey.Problems) == 0
+				return recoveryState.Ring != nil && recoveryState.Ring.GenerationFloor > 0 && len(recoveryState.Problems) == 0
 			})
 			stopTogether(c.Nodes...)
 			discardDisks(t, c.Nodes...)

@@ -39,14 +39,14 @@ func newRepairRingCommand(f *adminFlags) *cobra.Command {
 
 func repairRing(command *cobra.Command, store bucket.Bucket, forcesRebuild, isConfirmed bool) error {
 	ctx, output := command.Context(), command.OutOrStdout()
-	survey, err := ring.NewSurvey(ctx, store, nil)
+	recoveryState, err := ring.ReadRecoveryState(ctx, store, nil)
 	if err != nil {
 		return err
 	}
-	for _, problem := range survey.Problems {
+	for _, problem := range recoveryState.Problems {
 		fmt.Fprintln(output, problem)
 	}
-	needsRebuild := forcesRebuild || survey.IsRingDamaged()
+	needsRebuild := forcesRebuild || recoveryState.IsRingDamaged()
 	if !needsRebuild {
 		fmt.Fprintf(output, "No object shows that %s is missing or old. If a node says so, pass --rebuild.\n", ring.Key)
 	} else {
@@ -61,10 +61,10 @@ func repairRing(command *cobra.Command, store bucket.Bucket, forcesRebuild, isCo
 		if clusterID, err = findClusterID(ctx, store); err != nil {
 			return err
 		}
-		if err := recordMissingObjects(command, store, survey); err != nil {
+		if err := recordMissingObjects(command, store, recoveryState); err != nil {
 			return err
 		}
-		repaired, err = survey.Rebuild(ctx, clusterID)
+		repaired, err = recoveryState.Rebuild(ctx, clusterID)
 	} else {
 		repaired, err = ring.Update(ctx, store, func(state *ring.State) error {
 			state.RaiseGenerationFloor()
@@ -79,9 +79,9 @@ func repairRing(command *cobra.Command, store bucket.Bucket, forcesRebuild, isCo
 
 // recordMissingObjects precedes a rebuild of the ring. That forgets the partitions of the stop markers, which may be the only
 // evidence of a missing level-0 object.
-func recordMissingObjects(command *cobra.Command, store bucket.Bucket, survey *ring.Survey) error {
+func recordMissingObjects(command *cobra.Command, store bucket.Bucket, recoveryState *ring.RecoveryState) error {
 	storage := compactor.New(compactor.Config{Store: catalog.NewStore(catalog.Config{Bucket: store})})
-	keys, err := storage.RecordMissingNotices(command.Context(), survey.ListStoppedNotices())
+	keys, err := storage.RecordMissingNotices(command.Context(), recoveryState.ListStoppedNotices())
 	for _, key := range keys {
 		command.PrintErrf("Object %s was found missing, and is not published. Searches get 503 until it is stored again, or you start the nodes and run "+
 			"'ringlog admin abandon-object'.\n", key)

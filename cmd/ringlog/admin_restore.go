@@ -119,11 +119,11 @@ func restoreBucket(command *cobra.Command, store *bucket.Client, isForced bool) 
 				"copy each again, or delete it from the copy to give up the lines that only it has, and repeat this command",
 				strings.Join(report.UnresolvedKeys, ", "))
 		}
-		survey, err := ring.SurveyCopy(ctx, store)
+		recoveryState, err := ring.ReadRecoveryStateOfCopy(ctx, store)
 		if err != nil {
 			return err
 		}
-		if err := recordMissingObjects(command, store, survey); err != nil {
+		if err := recordMissingObjects(command, store, recoveryState); err != nil {
 			return err
 		}
 		return ring.Reset(ctx, store, clusterID)

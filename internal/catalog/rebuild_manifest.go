@@ -75,7 +75,7 @@ func (s *Store) RebuildManifest(ctx context.Context, tenant string, copyObject O
 	if base == nil {
 		return rootDocument.replaceValue(ctx, state, r.epoch, rebuilt, hasDeferral)
 	}
-	return r.commitBesideWriters(ctx, rebuilt, objects, live, hasDeferral)
+	return r.commitWithRetry(ctx, rebuilt, objects, live, hasDeferral)
 }
 
 // listReadableObjects returns the objects of manifest, except those below a missing or corrupt page. Such a page is an
@@ -165,9 +165,9 @@ func (r *manifestRebuild) editTree(ctx context.Context, base root, added, remove
 	return editor.editRoot(ctx, added, removed)
 }
 
-// commitBesideWriters replaces the root by rebuilt, which lists objects, with the changes of the commits since the
+// commitWithRetry replaces the root by rebuilt, which lists objects, with the changes of the commits since the
 // manifest that listed live. Only those changes cost requests, so an attempt is about as short as a commit.
-func (r *manifestRebuild) commitBesideWriters(ctx context.Context, rebuilt root, objects []Object, live map[ObjectID]Object, hasDeferral bool) error {
+func (r *manifestRebuild) commitWithRetry(ctx context.Context, rebuilt root, objects []Object, live map[ObjectID]Object, hasDeferral bool) error {
 	const maxCommitAttempts = 40
 	for attempt := 1; ; attempt++ {
 		manifest, err := r.store.ReadManifest(ctx, r.tenant)

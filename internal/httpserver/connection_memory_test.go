@@ -32,14 +32,14 @@ func TestHTTP2ClientsMustSendSmallFrames(t *testing.T) {
 	}
 }
 
-func TestOpenConnectionsDisplaceTheCache(t *testing.T) {
+func TestOpenConnectionsShrinkTheCache(t *testing.T) {
 	certificateFile := filepath.Join(t.TempDir(), "tls.pem")
 	writeCertificate(t, certificateFile)
 	for file, expectedBytes := range map[string]int64{"": cleartextConnectionBytes, certificateFile: encryptedConnectionBytes} {
-		var displacedBytes atomic.Int64
+		var unreservedBytes atomic.Int64
 		listener, err := Listen(ListenConfig{
 			Address: "127.0.0.1:0", CertificateFile: file, KeyFile: file, MemoryLimit: 1 << 30, Logger: discardLogger,
-			DisplaceCache: func(size int64) { displacedBytes.Add(size) },
+			AddUnreservedBytes: func(size int64) { unreservedBytes.Add(size) },
 		})
 		requireNoError(t, err)
 		defer listener.Close()
@@ -48,14 +48,14 @@ func TestOpenConnectionsDisplaceTheCache(t *testing.T) {
 		defer socket.Close()
 		accepted, err := listener.Accept()
 		requireNoError(t, err)
-		if actual := displacedBytes.Load(); actual != expectedBytes {
-			t.Errorf("an open connection displaces %d bytes, expected %d", actual, expectedBytes)
+		if actual := unreservedBytes.Load(); actual != expectedBytes {
+			t.Errorf("an open connection shrinks %d bytes, expected %d", actual, expectedBytes)
 		}
 		// An evicted connection is closed again by the server.
 		accepted.Close()
 		findConnection(accepted).Close()
-		if actual := displacedBytes.Load(); actual != 0 {
-			t.Errorf("a closed connection displaces %d bytes, expected 0", actual)
+		if actual := unreservedBytes.Load(); actual != 0 {
+			t.Errorf("a closed connection shrinks %d bytes, expected 0", actual)
 		}
 	}
 }

@@ -96,7 +96,7 @@ func TestEncryptedConnectionsFitBesideTheMemoryBudget(t *testing.T) {
 	var connectionBytes int64
 	listener, err := Listen(ListenConfig{
 		Address: "127.0.0.1:0", CertificateFile: certificateFile, KeyFile: certificateFile, MemoryLimit: limitBytes, Logger: discardLogger,
-		DisplaceCache: func(size int64) { connectionBytes += size },
+		AddUnreservedBytes: func(size int64) { connectionBytes += size },
 	})
 	requireNoError(t, err)
 	defer listener.Close()

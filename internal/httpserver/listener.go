@@ -36,9 +36,9 @@ type ListenConfig struct {
 	CertificateFile, KeyFile string
 	// MemoryLimit is that of the process, in bytes.
 	MemoryLimit int64
-	// DisplaceCache is that of memory.Manager. It may be nil.
-	DisplaceCache func(size int64)
-	Logger        *slog.Logger
+	// AddUnreservedBytes is that of memory.Manager. It may be nil.
+	AddUnreservedBytes func(size int64)
+	Logger             *slog.Logger
 }
 
 // limitedListener leaves half of the process's file descriptors to its own work, however many clients connect.
@@ -52,9 +52,9 @@ type limitedListener struct {
 	// maxByMemory limits both the connections and the requests, of which an HTTP/2 connection has many.
 	maxByMemory  int64
 	getFileLimit func() int64
-	// displaceCache, which may be nil, gets connectionBytes for each element of connections.
-	displaceCache   func(size int64)
-	connectionBytes int64
+	// addUnreservedBytes, which may be nil, gets connectionBytes for each element of connections.
+	addUnreservedBytes func(size int64)
+	connectionBytes    int64
 
 	// requestWeight and webSocketCount sum trackedRequest.weight, and headBytes sums headCounter.chargedBytes.
 	requestWeight, webSocketCount, headBytes atomic.Int64
@@ -81,7 +81,7 @@ func Listen(config ListenConfig) (net.Listener, error) {
 	listener := &limitedListener{
 		TCPListener: inner.(*net.TCPListener), logger: logger, maxByMemory: config.MemoryLimit / memoryBytesPerConnection,
 		getFileLimit: getFileLimit, connections: map[*connection]struct{}{}, tenantWeights: map[string]int64{},
-		displaceCache: config.DisplaceCache, connectionBytes: cleartextConnectionBytes,
+		addUnreservedBytes: config.AddUnreservedBytes, connectionBytes: cleartextConnectionBytes,
 	}
 	if config.CertificateFile == "" && config.KeyFile == "" {
 		return listener, nil
@@ -199,7 +199,7 @@ func (l *limitedListener) removeConnection(closed *connection) {
 }
 
 func (l *limitedListener) addConnectionMemory(connectionCount int64) {
-	if l.displaceCache != nil {
-		l.displaceCache(connectionCount * l.connectionBytes)
+	if l.addUnreservedBytes != nil {
+		l.addUnreservedBytes(connectionCount * l.connectionBytes)
 	}
 }

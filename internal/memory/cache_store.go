@@ -22,13 +22,13 @@ const (
 )
 
 // cacheStore holds the entries of every Cache of a Manager. It evicts by frequency and recency, so one large scan does not
-// displace what other queries use often.
+// shrink what other queries use often.
 type cacheStore struct {
 	// entries has keys of type entryKey.
 	entries   *otter.Cache[any, cacheEntry]
 	stepBytes int64
-	// displacedBytes is guarded by the manager's mutex.
-	displacedBytes int64
+	// unreservedBytes is guarded by the manager's mutex.
+	unreservedBytes int64
 	// mutex serializes changes of the capacity from appliedBytes to targetBytes.
 	mutex                     sync.Mutex
 	targetBytes, appliedBytes atomic.Int64
@@ -56,7 +56,7 @@ func newCacheStore(budgetBytes int64) *cacheStore {
 }
 
 func (s *cacheStore) setUnreservedBytes(unreservedBytes int64) {
-	s.targetBytes.Store(max((unreservedBytes*cachePercent/100-s.displacedBytes)/s.stepBytes, 1) * s.stepBytes)
+	s.targetBytes.Store(max((unreservedBytes*cachePercent/100-s.unreservedBytes)/s.stepBytes, 1) * s.stepBytes)
 }
 
 // applyCapacity evicts what setUnreservedBytes has displaced. The caller does not hold the manager's mutex.

@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-func TestReservationsDisplaceTheCache(t *testing.T) {
+func TestReservationsShrinkTheCache(t *testing.T) {
 	runWithManager(t, func(t *testing.T, manager *Manager) {
 		cache := NewCache[int, string](manager)
 		fillCache := func() int64 {
@@ -27,7 +27,7 @@ func TestReservationsDisplaceTheCache(t *testing.T) {
 		if actual := fillCache(); actual != fullBytes {
 			t.Errorf("expected %d cached bytes again, actual %d", fullBytes, actual)
 		}
-		manager.DisplaceCache(fullBytes)
+		manager.AddUnreservedBytes(fullBytes)
 		if actual := manager.GetCacheBytes(); actual > fullBytes/10 {
 			t.Errorf("expected a nearly empty cache, actual %d bytes", actual)
 		}

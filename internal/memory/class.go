@@ -48,8 +48,8 @@ const (
 // sharedPercent is the part of the budget from which classes borrow beyond their reserves.
 const sharedPercent = 22
 
-// maxOverdraftPercent bounds what all classes together take from each other's unused reserves.
-const maxOverdraftPercent = 30
+// maxOvercommitPercent bounds what all classes together take from each other's unused reserves.
+const maxOvercommitPercent = 30
 
 // classShare gives the sizes of a class, in percent of the budget.
 type classShare struct {
@@ -61,7 +61,7 @@ type classShare struct {
 	// maxBorrowed bounds what the class takes from the shared pool.
 	maxBorrowed float64
 	// isolated is what the tenants of the class get together, whatever one further tenant holds of the class and of the shared
-	// pool. What the class lacks for that is an overdraft on the unused reserves of other classes.
+	// pool. What the class lacks for that is an overcommit on the unused reserves of other classes.
 	isolated float64
 	// hasLargeWaits lets one reservation wait for reserve plus maxBorrowed. Otherwise it may wait only for reserve.
 	hasLargeWaits bool

@@ -59,7 +59,7 @@ func TestRequestThatASlowUploadPreventsBlocksNoOtherClass(t *testing.T) {
 			t.Fatalf("expected only the merge to be granted, actual %d results and %d merges", len(largest), len(publish))
 		}
 		(<-publish).Release()
-		(<-startReserve(t, manager, Aggregate, "other", manager.GetAttainableBytes(Aggregate))).Release()
+		(<-startReserve(t, manager, Aggregate, "other", manager.GetAvailableBytes(Aggregate))).Release()
 		upload.Release()
 		<-largest
 	})

@@ -4,13 +4,13 @@
 // budget, and the cache takes a part of whatever is not reserved at the moment. Within a class, the tenant that would hold
 // the least is served first. A fair order is not enough where holders stay for seconds, so a class also has a protected
 // part, of which a tenant gets only so much that its total in the class is at most half of what is free there.
-// That part is too small for a whole task or result. So if one tenant holds a class or the pool, the others overdraw the
+// That part is too small for a whole task or result. So if one tenant holds a class or the pool, the others overcommit the
 // reserves that other classes do not use, up to GetIsolatedBytes. All reservations together stay within the budget.
 //
 // There is no deadlock if every task obeys the rule on Class. A request within GetGuaranteedBytes needs only that the
 // holders of its own class finish, and those wait only for later classes. A larger request also needs the shared pool, but
 // its task holds nothing of that pool, it queues behind the smaller ones, and other classes stop borrowing while it waits.
-// An overdraft delays a request only while all reserves are in use, including those of the classes that wait for nothing.
+// An overcommit delays a request only while all reserves are in use, including those of the classes that wait for nothing.
 //
 // A nil *Manager grants a nil *Reservation at once and caches nothing, which suits the deterministic simulation.
 package memory
@@ -46,9 +46,9 @@ type Manager struct {
 	sequence uint64
 	// freeSharedBytes is the part of the shared pool that no class has borrowed.
 	freeSharedBytes int64
-	// freeUnprotectedBytes is the shared pool and the reserves of all classes, less their use and all overdrafts.
-	freeUnprotectedBytes          int64
-	reservedBytes, overdraftBytes int64
+	// freeUnprotectedBytes is the shared pool and the reserves of all classes, less their use and all overcommits.
+	freeUnprotectedBytes           int64
+	reservedBytes, overcommitBytes int64
 }
 
 type classState struct {
@@ -103,20 +103,20 @@ func (m *Manager) GetMaxBytes(class Class) int64 {
 	return m.GetGuaranteedBytes(class)
 }
 
-// GetAttainableBytes is GetMaxBytes without the part of the shared pool that uploads hold now, which can take minutes to end.
-func (m *Manager) GetAttainableBytes(class Class) int64 {
+// GetAvailableBytes is GetMaxBytes without the part of the shared pool that uploads hold now, which can take minutes to end.
+func (m *Manager) GetAvailableBytes(class Class) int64 {
 	if m == nil {
 		return m.GetMaxBytes(class)
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.getAttainableBytes(class)
+	return m.getAvailableBytes(class)
 }
 
-// GetBytesBesideFlushes is GetAttainableBytes without the most that flushes borrow, which they hold while the bucket is unreachable.
+// GetAvailableBytesExcludingFlush is GetAvailableBytes without the most that flushes borrow, which they hold while the bucket is unreachable.
 // It suits a class that may borrow the whole shared pool.
-func (m *Manager) GetBytesBesideFlushes(class Class) int64 {
-	return m.GetAttainableBytes(class) - m.getShare(classTable[Flush].maxBorrowed)
+func (m *Manager) GetAvailableBytesExcludingFlush(class Class) int64 {
+	return m.GetAvailableBytes(class) - m.getShare(classTable[Flush].maxBorrowed)
 }
 
 // getShare rounds so that the share of a sum is the sum of the shares.
@@ -141,16 +141,16 @@ func (m *Manager) TryReserve(request Request) (_ *Reservation, isGranted bool) {
 	return reservation, reservation.TryGrow(request.Bytes)
 }
 
-// DisplaceCache counts size bytes, or stops counting them if size is negative, that their owner bounds by a quota of its own
+// AddUnreservedBytes counts size bytes, or stops counting them if size is negative, that their owner bounds by a quota of its own
 // because it can neither wait for them nor do without them.
-func (m *Manager) DisplaceCache(size int64) {
+func (m *Manager) AddUnreservedBytes(size int64) {
 	if m == nil {
 		return
 	}
 	defer m.store.applyCapacity()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.store.displacedBytes += size
+	m.store.unreservedBytes += size
 	m.store.setUnreservedBytes(m.GetBudgetBytes() - m.reservedBytes)
 }
 
@@ -214,7 +214,7 @@ func (m *Manager) waitForBytes(ctx context.Context, reservation *Reservation, si
 	return err
 }
 
-func (m *Manager) getAttainableBytes(class Class) int64 {
+func (m *Manager) getAvailableBytes(class Class) int64 {
 	borrowedByUploads := max(-m.classes[PushBody].freeBytes, 0)
 	return min(m.GetMaxBytes(class), m.GetGuaranteedBytes(class)+m.getShare(sharedPercent)-borrowedByUploads)
 }
@@ -228,7 +228,7 @@ func (m *Manager) isWithinBorrowLimit(class Class, size int64) bool {
 func (m *Manager) getBorrowableBytes(class Class, sequence uint64) int64 {
 	for other := range classCount {
 		next := m.classes[other].queue.GetNext()
-		if other == class || next == nil || !m.isWithinBorrowLimit(other, next.Weight) || next.Weight > m.getAttainableBytes(other) {
+		if other == class || next == nil || !m.isWithinBorrowLimit(other, next.Weight) || next.Weight > m.getAvailableBytes(other) {
 			continue
 		}
 		if cmp.Or(cmp.Compare(other.getBorrowingRank(), class.getBorrowingRank()), cmp.Compare(next.Sequence, sequence)) < 0 {
@@ -253,18 +253,18 @@ func (m *Manager) allocate(reservation *Reservation, size, totalBytes int64, seq
 		m.resizeReservation(reservation, reservedParts{ordinaryBytes: size})
 	case fitsProtectedPart:
 		m.resizeReservation(reservation, reservedParts{protectedBytes: size})
-	case m.canOverdraw(reservation, size, totalBytes):
-		m.resizeReservation(reservation, reservedParts{overdraftBytes: size})
+	case m.canOvercommit(reservation, size, totalBytes):
+		m.resizeReservation(reservation, reservedParts{overcommitBytes: size})
 	default:
 		return false
 	}
 	return true
 }
 
-// canOverdraw reports whether the class, without its largest other holder, stays within its isolated size.
-func (m *Manager) canOverdraw(reservation *Reservation, size, totalBytes int64) bool {
+// canOvercommit reports whether the class, without its largest other holder, stays within its isolated size.
+func (m *Manager) canOvercommit(reservation *Reservation, size, totalBytes int64) bool {
 	state, isolatedBytes := &m.classes[reservation.class], m.GetIsolatedBytes(reservation.class)
-	return totalBytes <= isolatedBytes && m.overdraftBytes+size <= m.getShare(maxOverdraftPercent) &&
+	return totalBytes <= isolatedBytes && m.overcommitBytes+size <= m.getShare(maxOvercommitPercent) &&
 		state.reservedBytes+size-state.queue.GetLargestOtherWeight(reservation.tenant) <= isolatedBytes
 }
 
@@ -284,12 +284,12 @@ func (m *Manager) resizeReservation(reservation *Reservation, added reservedPart
 	state := &m.classes[reservation.class]
 	reservation.ordinaryBytes += added.ordinaryBytes
 	reservation.protectedBytes += added.protectedBytes
-	reservation.overdraftBytes += added.overdraftBytes
+	reservation.overcommitBytes += added.overcommitBytes
 	m.freeSharedBytes += min(state.freeBytes-added.ordinaryBytes, 0) - min(state.freeBytes, 0)
 	state.freeBytes -= added.ordinaryBytes
 	state.freeProtectedBytes -= added.protectedBytes
-	m.freeUnprotectedBytes -= added.ordinaryBytes + added.overdraftBytes
-	m.overdraftBytes += added.overdraftBytes
+	m.freeUnprotectedBytes -= added.ordinaryBytes + added.overcommitBytes
+	m.overcommitBytes += added.overcommitBytes
 	state.reservedBytes += added.sumBytes()
 	m.reservedBytes += added.sumBytes()
 	m.store.setUnreservedBytes(m.GetBudgetBytes() - m.reservedBytes)

@@ -86,7 +86,7 @@ func TestRandomTasksNeitherDeadlockNorExceedTheBudget(t *testing.T) {
 			tasks.Go(func() { runRandomTask(t, manager, rand.New(rand.NewPCG(seed, 0))) })
 		}
 		tasks.Wait()
-		if manager.reservedBytes != 0 || manager.overdraftBytes != 0 || manager.freeSharedBytes != manager.getShare(sharedPercent) {
+		if manager.reservedBytes != 0 || manager.overcommitBytes != 0 || manager.freeSharedBytes != manager.getShare(sharedPercent) {
 			t.Errorf("expected no reserved bytes, actual %d, and %d free in the shared pool", manager.reservedBytes, manager.freeSharedBytes)
 		}
 	})

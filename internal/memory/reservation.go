@@ -16,10 +16,12 @@ type Reservation struct {
 }
 
 // reservedParts divides a size by its source: ordinaryBytes is from the reserve of the class or the shared pool,
-// protectedBytes from the protected part, and overdraftBytes from the unused reserves of other classes.
-type reservedParts struct{ ordinaryBytes, protectedBytes, overdraftBytes int64 }
+// protectedBytes from the protected part, and overcommitBytes from the unused reserves of other classes.
+type reservedParts struct{ ordinaryBytes, protectedBytes, overcommitBytes int64 }
 
-func (p reservedParts) sumBytes() int64 { return p.ordinaryBytes + p.protectedBytes + p.overdraftBytes }
+func (p reservedParts) sumBytes() int64 {
+	return p.ordinaryBytes + p.protectedBytes + p.overcommitBytes
+}
 
 // NewReservation returns a reservation of 0 bytes.
 func (m *Manager) NewReservation(class Class, tenant string) *Reservation {
@@ -83,10 +85,10 @@ func (r *Reservation) Shrink(totalBytes int64) {
 	if size <= 0 {
 		return
 	}
-	overdraftBytes := min(size, r.overdraftBytes)
-	protectedBytes := min(size-overdraftBytes, r.protectedBytes)
+	overcommitBytes := min(size, r.overcommitBytes)
+	protectedBytes := min(size-overcommitBytes, r.protectedBytes)
 	m.resizeReservation(r, reservedParts{
-		ordinaryBytes: overdraftBytes + protectedBytes - size, protectedBytes: -protectedBytes, overdraftBytes: -overdraftBytes,
+		ordinaryBytes: overcommitBytes + protectedBytes - size, protectedBytes: -protectedBytes, overcommitBytes: -overcommitBytes,
 	})
 	queue := &m.classes[r.class].queue
 	queue.Release(queue.FindTenant(r.tenant), size, 0)

@@ -134,7 +134,7 @@ func (c *Config) usesRPCTLS() bool { return c.ForcesRPCTLS || !httpserver.IsLoop
 func (c *Config) listenHTTP(manager *memory.Manager) (net.Listener, error) {
 	return httpserver.Listen(httpserver.ListenConfig{
 		Address: c.HTTPAddress, CertificateFile: c.TLSCertificateFile, KeyFile: c.TLSKeyFile, MemoryLimit: c.MemoryLimit, Logger: c.Logger,
-		DisplaceCache: manager.DisplaceCache,
+		AddUnreservedBytes: manager.AddUnreservedBytes,
 	})
 }
 

@@ -29,9 +29,9 @@ var errNoOutboundRPC = errors.New("the ring controller reaches this node, but th
 // connectivityDetector decides whether a node's RPC connections work in only one direction. The others see such a node
 // alive, although it cannot do its work. A node that is cut off altogether cannot tell that from an outage of its peers.
 type connectivityDetector struct {
-	// suspicion is the direction that the checks have shown since the last success, and suspicionCount their number.
-	suspicion      error
-	suspicionCount int
+	// pendingFault is the direction that the checks have shown since the last success, and pendingFaultCount their number.
+	pendingFault      error
+	pendingFaultCount int
 	// pollCount is the argument of the previous call of observeCheck, and wasUnanswered reports that no peer answered then.
 	pollCount     uint64
 	wasUnanswered bool
@@ -48,17 +48,17 @@ func (d *connectivityDetector) observeCheck(reachedCount int, failures []error, 
 	d.pollCount, d.wasUnanswered = pollCount, isUnanswered
 	switch {
 	case reachedCount > 0:
-		d.suspicion, d.suspicionCount = nil, 0
+		d.pendingFault, d.pendingFaultCount = nil, 0
 	case len(failures) >= model.QuorumSize && !wasPolled:
 		// One peer alone may be the blocked node.
-		d.suspicion = fmt.Errorf("this node accepts no RPC connection: %w", failures[0])
-		d.suspicionCount++
-	case isPollerUnreachable, isUnanswered && d.suspicionCount > 0 && errors.Is(d.suspicion, errNoOutboundRPC):
+		d.pendingFault = fmt.Errorf("this node accepts no RPC connection: %w", failures[0])
+		d.pendingFaultCount++
+	case isPollerUnreachable, isUnanswered && d.pendingFaultCount > 0 && errors.Is(d.pendingFault, errNoOutboundRPC):
 		// One poll is enough, since those of a large cluster are rare.
-		d.suspicion = errNoOutboundRPC
-		d.suspicionCount++
+		d.pendingFault = errNoOutboundRPC
+		d.pendingFaultCount++
 	case d.getFault() == nil:
-		d.suspicionCount = max(d.suspicionCount-1, 0)
+		d.pendingFaultCount = max(d.pendingFaultCount-1, 0)
 	}
 }
 
@@ -80,17 +80,17 @@ func (d *connectivityDetector) observeProbes(zone string, results []probeResult,
 }
 
 func (d *connectivityDetector) getFault() error {
-	if d.suspicionCount < blockedCheckCount {
+	if d.pendingFaultCount < blockedCheckCount {
 		return nil
 	}
-	return d.suspicion
+	return d.pendingFault
 }
 
 // watchConnectivity maintains readiness.connectivityFault until ctx ends. It sends nothing while a replica has a connected peer.
 func (s *services) watchConnectivity(ctx context.Context) error {
 	var detector connectivityDetector
 	for checkTime := time.Now(); wait.Sleep(ctx, connectivityCheckInterval); {
-		isSuspect := detector.suspicionCount > 0 || detector.wasUnanswered
+		isSuspect := detector.pendingFaultCount > 0 || detector.wasUnanswered
 		if isSuspect || time.Since(checkTime) >= idleConnectivityCheckInterval || len(s.getReplicaStatuses()) > 0 {
 			if now := time.Now(); s.checkConnectivity(ctx, &detector) {
 				checkTime = now

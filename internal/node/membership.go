@@ -17,7 +17,7 @@ func (n *node) register(ctx context.Context, s *services) (registration ring.Reg
 	start.CheckHolder = func(ctx context.Context, holder ring.Holder) error { return n.waitForHolderExit(ctx, s, holder) }
 	if s.disk != nil {
 		start.PrepareDisk = s.disk.PrepareRegistration
-		if start.Disk, err = s.disk.ReadEvidence(); err != nil {
+		if start.Disk, err = s.disk.ReadLowerBounds(); err != nil {
 			return registration, err
 		}
 	}

@@ -39,7 +39,7 @@ func GetDefaultMemoryLimit(isLocalCluster bool) int64 {
 	return int64(limit)
 }
 
-// The parts of the memory limit that have their own quotas, and displace the cache as far as they are in use. The record index
+// The parts of the memory limit that have their own quotas, and shrink the cache as far as they are in use. The record index
 // is large only while the bucket is unreachable, when merges have no work and little can be cached.
 const (
 	recordIndexDivisor = 5

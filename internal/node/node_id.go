@@ -153,12 +153,12 @@ func (s *services) watchRegistration(ctx context.Context, stop context.CancelCau
 		}
 		checkTime = time.Now()
 		holder, err := ring.ReadHolder(ctx, s.bucket, s.identity.ID)
-		rival := holder.FindRival(s.identity, s.startToken, s.rings.Current(), s.getReplicaStatuses())
-		if err != nil || rival == nil {
+		conflicting := holder.FindGenerationConflict(s.identity, s.startToken, s.rings.Current(), s.getReplicaStatuses())
+		if err != nil || conflicting == nil {
 			continue
 		}
 		cause := status.Errorf(status.Unavailable, "%w: the process at %s has taken node ID %q over from this process at %s",
-			errIDConflict, rival.RPCAddress, s.identity.ID, s.identity.RPCAddress)
+			errIDConflict, conflicting.RPCAddress, s.identity.ID, s.identity.RPCAddress)
 		s.readiness.supersession.Store(&cause)
 		s.logger.Error("stopping", "error", cause)
 		stop(cause)

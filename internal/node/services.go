@@ -146,7 +146,7 @@ func (n *node) openResources(ctx context.Context, s *services) (err error) {
 	}
 	if s.tenants, err = tenant.NewStore(tenant.Config{
 		NodeID: s.identity.ID, ReadRingVersion: s.readRingVersion,
-		FilePath: config.LimitsFile, Bucket: s.bucket, Logger: s.logger, Registerer: n.registry, DisplaceCache: s.memory.DisplaceCache,
+		FilePath: config.LimitsFile, Bucket: s.bucket, Logger: s.logger, Registerer: n.registry, AddUnreservedBytes: s.memory.AddUnreservedBytes,
 		// The settings are recorded before s.catalog exists.
 		FenceExpiries: catalog.NewStore(catalog.Config{Bucket: s.bucket}).FenceCommits,
 	}); err != nil {
@@ -193,7 +193,7 @@ func (n *node) openResources(ctx context.Context, s *services) (err error) {
 
 func (n *node) buildServices(s *services, registration ring.Registration) (err error) {
 	catalogBytes := s.memoryLimit / catalogDivisor
-	s.memory.DisplaceCache(catalogBytes)
+	s.memory.AddUnreservedBytes(catalogBytes)
 	controllerConfig := n.config.Controller
 	controllerConfig.GetTimeOfDay = s.getTimeOfDay
 	controllerConfig.ClusterID = s.cluster.ID

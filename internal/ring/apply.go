@@ -15,7 +15,7 @@ func (r *Ring) ApplyToReplica(target *replica.Replica, node Node, id model.Parti
 		target.Retire()
 		return
 	}
-	if r.ListsRival(node) {
+	if r.HasGenerationConflict(node) {
 		target.Disqualify()
 	}
 	target.SetWritePlacement(r.GetWritePlacement().Number, func(tenant string) bool {

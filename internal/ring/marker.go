@@ -55,11 +55,11 @@ func (m markerObject) checkVersion(version, hash uint64) error {
 	if version == m.Version && version > 0 && hash != m.Value.Hash {
 		return newRepeatedVersionError(m.key, version)
 	}
-	return m.getEvidence().checkBound(m.key, "version", version, m.Version)
+	return m.getLowerBounds().checkBound(m.key, "version", version, m.Version)
 }
 
-func (m markerObject) getEvidence() Evidence {
-	return Evidence{Source: "object " + m.document.Key, RingVersion: m.Version}
+func (m markerObject) getLowerBounds() VersionLowerBounds {
+	return VersionLowerBounds{Source: "object " + m.document.Key, RingVersion: m.Version}
 }
 
 func newRepeatedVersionError(key string, version uint64) error {

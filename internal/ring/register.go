@@ -19,7 +19,7 @@ const registrationPrefix = "ring/nodes/"
 // Registration identifies one start of a node.
 type Registration struct {
 	Generation uint64
-	// RPCAddress distinguishes two starts that have one generation; see Ring.ListsRival.
+	// RPCAddress distinguishes two starts that have one generation; see Ring.HasGenerationConflict.
 	RPCAddress string
 	// PreviousStartToken is the token of the node's previous start, or empty if that is unknown or there was none.
 	PreviousStartToken string
@@ -92,7 +92,7 @@ type Start struct {
 	// PrepareDisk, unless it is nil, is called before each PUT, with the start token of the registration that it replaces.
 	PrepareDisk func(previousToken string) error
 	// Disk is what the data directory shows about the ring and the registration.
-	Disk        Evidence
+	Disk        VersionLowerBounds
 	Environment document.Environment
 }
 
@@ -137,7 +137,7 @@ func Register(ctx context.Context, store bucket.Bucket, start Start) (Registrati
 	if err != nil {
 		return Registration{}, err
 	}
-	found, err := inspectRing(ctx, store, start.Disk, previous.getEvidence())
+	found, err := inspectRing(ctx, store, start.Disk, previous.getLowerBounds())
 	if err != nil {
 		return Registration{}, err
 	}
@@ -157,9 +157,9 @@ func Register(ctx context.Context, store bucket.Bucket, start Start) (Registrati
 		if isOwn && isLatest {
 			return nil, nil
 		}
-		evidence := found.getRegistrationEvidence(node.ID, start.Disk)
-		damage := evidence.checkGeneration(node.ID, current.Node.Generation)
-		if damage != nil && evidence.Generation >= found.getGenerationFloor() {
+		lowerBounds := found.getRegistrationLowerBounds(node.ID, start.Disk)
+		damage := lowerBounds.checkGeneration(node.ID, current.Node.Generation)
+		if damage != nil && lowerBounds.Generation >= found.getGenerationFloor() {
 			return nil, damage
 		}
 		if damage != nil {
@@ -171,7 +171,7 @@ func Register(ctx context.Context, store bucket.Bucket, start Start) (Registrati
 				return nil, err
 			}
 		}
-		if found.Ring.ListsRival(current.Node) {
+		if found.Ring.HasGenerationConflict(current.Node) {
 			current = storedRegistration{Node: current.Node}
 		}
 		if !isLatest {

@@ -60,7 +60,7 @@ func writeState(ctx context.Context, store bucket.Bucket, previous Stored, state
 // that the ring does not list, and the placeholder's retirement makes queries read the manifests. State.Recovering
 // refuses queries until that is done, all level-0 objects are published, and each known ingester has rejoined, has
 // recorded a complete stop or is declared lost.
-func (s *Survey) Rebuild(ctx context.Context, clusterID string) (Stored, error) {
+func (s *RecoveryState) Rebuild(ctx context.Context, clusterID string) (Stored, error) {
 	state := State{ClusterID: clusterID, Recovering: true}
 	nodes := map[model.NodeID]Node{}
 	if s.Ring != nil {
@@ -86,9 +86,9 @@ func (s *Survey) Rebuild(ctx context.Context, clusterID string) (Stored, error) 
 			nodes[node.ID] = node
 		}
 	}
-	for _, evidence := range s.evidence {
-		state.Version = max(state.Version, evidence.RingVersion)
-		state.NextPartitionID = max(state.NextPartitionID, evidence.PartitionID)
+	for _, lowerBounds := range s.lowerBounds {
+		state.Version = max(state.Version, lowerBounds.RingVersion)
+		state.NextPartitionID = max(state.NextPartitionID, lowerBounds.PartitionID)
 	}
 	// An earlier repair has advanced all three counters, and perhaps only one of them has left evidence.
 	base := max(state.Version, uint64(state.NextPartitionID), state.GenerationFloor, s.lease.Holder.Generation)

@@ -9,22 +9,22 @@ import (
 // Reset gives a copy of a bucket a rebuilt ring of the cluster clusterID. No object names a node of the original
 // afterwards, so any three nodes can serve the copy, and none of them dials the original. It may be repeated.
 func Reset(ctx context.Context, store bucket.Bucket, clusterID string) error {
-	survey, err := SurveyCopy(ctx, store)
+	recoveryState, err := ReadRecoveryStateOfCopy(ctx, store)
 	if err != nil {
 		return err
 	}
 	obsoleteKeys := []string{LeaseKey}
-	for id := range survey.holders {
+	for id := range recoveryState.holders {
 		obsoleteKeys = append(obsoleteKeys, registrationPrefix+string(id), positionPrefix+string(id))
 	}
-	clear(survey.holders)
-	if survey.Ring != nil {
-		counters := survey.Ring.State
+	clear(recoveryState.holders)
+	if recoveryState.Ring != nil {
+		counters := recoveryState.Ring.State
 		counters.Nodes = nil
-		survey.Ring = &Ring{State: counters}
+		recoveryState.Ring = &Ring{State: counters}
 	}
 	// The ring is written first, since the deleted objects are evidence of the partition IDs in use.
-	if _, err := survey.Rebuild(ctx, clusterID); err != nil {
+	if _, err := recoveryState.Rebuild(ctx, clusterID); err != nil {
 		return err
 	}
 	for _, key := range obsoleteKeys {
@@ -35,11 +35,11 @@ func Reset(ctx context.Context, store bucket.Bucket, clusterID string) error {
 	return nil
 }
 
-// SurveyCopy is NewSurvey for a copy that Reset will get. It first deletes the version markers of the registrations, which
+// ReadRecoveryStateOfCopy is ReadRecoveryState for a copy that Reset will get. It first deletes the version markers of the registrations, which
 // that copy does not need, and which may be corrupt.
-func SurveyCopy(ctx context.Context, store bucket.Bucket) (*Survey, error) {
+func ReadRecoveryStateOfCopy(ctx context.Context, store bucket.Bucket) (*RecoveryState, error) {
 	if err := store.List(ctx, markerPrefix+registrationPrefix, func(info bucket.ObjectInfo) error { return store.Delete(ctx, info.Key) }); err != nil {
 		return nil, err
 	}
-	return NewSurvey(ctx, store, nil)
+	return ReadRecoveryState(ctx, store, nil)
 }

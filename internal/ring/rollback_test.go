@@ -26,8 +26,8 @@ func TestI10OnlyTheFirstRingThatIsReadHasItsVersion(t *testing.T) {
 	if _, err := ring.Read(ctx, store, ring.Stored{}); !errors.Is(err, document.ErrDamaged) {
 		t.Errorf("a starting node got error %v, expected ErrDamaged", err)
 	}
-	if survey, err := ring.NewSurvey(ctx, store, nil); err != nil || !survey.IsRingDamaged() {
-		t.Errorf("the survey found no damage, with error %v", err)
+	if recoveryState, err := ring.ReadRecoveryState(ctx, store, nil); err != nil || !recoveryState.IsRingDamaged() {
+		t.Errorf("the recoveryState found no damage, with error %v", err)
 	}
 	requireNoError(t, store.Delete(ctx, "versions/"+ring.Key))
 	if _, err := ring.Read(ctx, store, first); !errors.Is(err, document.ErrDamaged) {
@@ -99,9 +99,9 @@ func TestResetForgetsTheNodesOfTheOriginal(t *testing.T) {
 	goldentest.RequireBytes(t, "v1-registration-marker.json", content)
 	// A backup copies versions/ before ring/, and may hold a marker without its registration.
 	requireNoError(t, errors.Join(store.Delete(ctx, "ring/nodes/a"), ring.Reset(ctx, store, "copy")))
-	survey, err := ring.NewSurvey(ctx, store, nil)
+	recoveryState, err := ring.ReadRecoveryState(ctx, store, nil)
 	requireNoError(t, err)
-	rebuilt, err := survey.Rebuild(ctx, "copy")
+	rebuilt, err := recoveryState.Rebuild(ctx, "copy")
 	requireNoError(t, err)
 	if _, isListed := rebuilt.Ring.GetNode("a"); isListed {
 		t.Error("a ring of the copy lists a node of the original")

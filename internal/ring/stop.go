@@ -125,9 +125,9 @@ func (s *Stop) GetMarker(node Node, partition Partition) *replica.StopMarker {
 	return s.Markers[partition.ID]
 }
 
-// GetValidStopMarker is holder.GetStopMarker, but returns nil if r lists a rival of holder.
+// GetValidStopMarker is holder.GetStopMarker, but returns nil if r lists a process that conflicts with holder.
 func (r *Ring) GetValidStopMarker(holder Holder, partition Partition) *replica.StopMarker {
-	if r.ListsRival(holder.Node) {
+	if r.HasGenerationConflict(holder.Node) {
 		return nil
 	}
 	return holder.GetStopMarker(partition)

@@ -30,7 +30,7 @@ func (r *Ring) ReadStoppedNotices(ctx context.Context, store bucket.Bucket, id m
 }
 
 // ListStoppedNotices is ReadStoppedNotices for every partition that the ring has not retired.
-func (s *Survey) ListStoppedNotices() map[model.PartitionID]model.IDSet {
+func (s *RecoveryState) ListStoppedNotices() map[model.PartitionID]model.IDSet {
 	notices := map[model.PartitionID]model.IDSet{}
 	for _, holder := range s.holders {
 		latest := map[model.PartitionID]model.IDSet{}

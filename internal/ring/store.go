@@ -54,7 +54,7 @@ func newRingDocument(store bucket.Bucket) document.Document[*Ring] {
 // transfers no ring if that is still known. It returns document.ErrDamaged if the ring is missing or older although known or
 // the version marker shows otherwise, or if it repeats a version.
 func Read(ctx context.Context, store bucket.Bucket, known Stored) (stored Stored, err error) {
-	for range maxOvertakenAttempts {
+	for range maxConflictRetries {
 		if stored, err = readAndMark(ctx, store, known); !errors.Is(err, errMarkerAhead) {
 			break
 		}
@@ -62,8 +62,8 @@ func Read(ctx context.Context, store bucket.Bucket, known Stored) (stored Stored
 	return stored, err
 }
 
-// maxOvertakenAttempts bounds the repetitions of an operation whose version another writer replaces before it is marked.
-const maxOvertakenAttempts = 5
+// maxConflictRetries bounds the repetitions of an operation whose version another writer replaces before it is marked.
+const maxConflictRetries = 5
 
 func readAndMark(ctx context.Context, store bucket.Bucket, known Stored) (Stored, error) {
 	marker, current, err := readWithMarker(ctx, store, known)
@@ -140,7 +140,7 @@ func writeAnyVersion(ctx context.Context, store bucket.Bucket, previous Stored, 
 // Update applies edit to the bucket's ring, and retries after a conflict or a lost reply. edit must be idempotent.
 func Update(ctx context.Context, store bucket.Bucket, edit func(*State) error) (stored Stored, err error) {
 	var editErr error
-	for range maxOvertakenAttempts {
+	for range maxConflictRetries {
 		stored, err = updateAndMark(ctx, store, func(state *State) error {
 			editErr = edit(state)
 			return editErr

@@ -10,8 +10,8 @@ import (
 	"ringlog/internal/model"
 )
 
-// Survey is what the bucket shows about all objects of the ring.
-type Survey struct {
+// RecoveryState is what the bucket shows about all objects of the ring.
+type RecoveryState struct {
 	inspection
 	store   bucket.Bucket
 	holders map[model.NodeID]Holder
@@ -19,21 +19,21 @@ type Survey struct {
 	Problems []error
 }
 
-// NewSurvey reads the ring, the lease and every registration. known is a ring that a node has read, or nil.
-func NewSurvey(ctx context.Context, store bucket.Bucket, known *Ring) (*Survey, error) {
-	s := &Survey{store: store, holders: map[model.NodeID]Holder{}}
-	evidence := []Evidence{{Source: "a running node", RingVersion: Stored{Ring: known}.GetVersion()}}
+// ReadRecoveryState reads the ring, the lease and every registration. known is a ring that a node has read, or nil.
+func ReadRecoveryState(ctx context.Context, store bucket.Bucket, known *Ring) (*RecoveryState, error) {
+	s := &RecoveryState{store: store, holders: map[model.NodeID]Holder{}}
+	lowerBounds := []VersionLowerBounds{{Source: "a running node", RingVersion: Stored{Ring: known}.GetVersion()}}
 	if err := store.List(ctx, registrationPrefix, func(info bucket.ObjectInfo) error {
 		holder, err := ReadHolder(ctx, store, model.NodeID(strings.TrimPrefix(info.Key, registrationPrefix)))
 		if holder.Node.ID != "" {
 			s.holders[holder.Node.ID] = holder
-			evidence = append(evidence, holder.getEvidence())
+			lowerBounds = append(lowerBounds, holder.getLowerBounds())
 		}
 		return err
 	}); err != nil {
 		return nil, err
 	}
-	found, err := inspectRing(ctx, store, evidence...)
+	found, err := inspectRing(ctx, store, lowerBounds...)
 	if err != nil {
 		return nil, err
 	}
@@ -59,11 +59,11 @@ func NewSurvey(ctx context.Context, store bucket.Bucket, known *Ring) (*Survey, 
 }
 
 // checkRegistrations skips the nodes that have departed and that a repair allows to register again.
-func (s *Survey) checkRegistrations(ctx context.Context) error {
+func (s *RecoveryState) checkRegistrations(ctx context.Context) error {
 	for _, node := range s.Ring.Nodes {
-		evidence := s.getRegistrationEvidence(node.ID, Evidence{})
-		isRepaired := !node.IsServing() && evidence.Generation < s.Ring.GenerationFloor
-		if isRepaired || s.holders[node.ID].Node.Generation >= evidence.Generation {
+		lowerBounds := s.getRegistrationLowerBounds(node.ID, VersionLowerBounds{})
+		isRepaired := !node.IsServing() && lowerBounds.Generation < s.Ring.GenerationFloor
+		if isRepaired || s.holders[node.ID].Node.Generation >= lowerBounds.Generation {
 			continue
 		}
 		// The registration was read before the ring, and the node may have restarted in between.
@@ -71,7 +71,7 @@ func (s *Survey) checkRegistrations(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if damage := evidence.checkGeneration(node.ID, holder.Node.Generation); damage != nil {
+		if damage := lowerBounds.checkGeneration(node.ID, holder.Node.Generation); damage != nil {
 			s.Problems = append(s.Problems, damage)
 		}
 	}
@@ -79,13 +79,13 @@ func (s *Survey) checkRegistrations(ctx context.Context) error {
 }
 
 // IsRingDamaged reports whether the ring itself is missing or old.
-func (s *Survey) IsRingDamaged() bool { return s.ringDamage != nil }
+func (s *RecoveryState) IsRingDamaged() bool { return s.ringDamage != nil }
 
-// Verify returns the Problems of a new Survey.
+// Verify returns the Problems of a new RecoveryState.
 func Verify(ctx context.Context, store bucket.Bucket, known *Ring) (problems []error, err error) {
-	survey, err := NewSurvey(ctx, store, known)
+	recoveryState, err := ReadRecoveryState(ctx, store, known)
 	if err != nil {
 		return nil, err
 	}
-	return survey.Problems, nil
+	return recoveryState.Problems, nil
 }

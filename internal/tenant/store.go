@@ -49,8 +49,8 @@ type Config struct {
 	Registerer prometheus.Registerer
 	// FenceExpiries, if not nil, is called after each change that lengthens a retention.
 	FenceExpiries ExpiryFencer
-	// DisplaceCache, if not nil, is that of memory.Manager.
-	DisplaceCache func(size int64)
+	// AddUnreservedBytes, if not nil, is that of memory.Manager.
+	AddUnreservedBytes func(size int64)
 }
 
 // Store is a node's copy of the configuration file and of the Registry. Lookups perform no I/O, and return the last
@@ -114,9 +114,9 @@ func NewStore(config Config) (*Store, error) {
 // parseFile is ParseFile, with room for the YAML tree.
 func (s *Store) parseFile(content []byte) (File, error) {
 	const treeBytesPerFileByte = 25
-	if displace, size := s.config.DisplaceCache, treeBytesPerFileByte*int64(len(content)); displace != nil {
-		displace(size)
-		defer displace(-size)
+	if shrink, size := s.config.AddUnreservedBytes, treeBytesPerFileByte*int64(len(content)); shrink != nil {
+		shrink(size)
+		defer shrink(-size)
 	}
 	return ParseFile(content)
 }

@@ -240,14 +240,14 @@ func getPageKey(registry *Registry, index int) string {
 	return registry.content.Load().root.Value.Pages[index].Key
 }
 
-func TestParsingOfTheFileDisplacesTheCache(t *testing.T) {
+func TestParsingOfTheFileShrinksTheCache(t *testing.T) {
 	const content = "limits: {retention: 60d}"
 	var sizes []int64
 	_, err := NewStore(Config{
-		FilePath: writeConfigFile(t, content), Bucket: buckettest.NewMemory(), DisplaceCache: func(size int64) { sizes = append(sizes, size) },
+		FilePath: writeConfigFile(t, content), Bucket: buckettest.NewMemory(), AddUnreservedBytes: func(size int64) { sizes = append(sizes, size) },
 	})
 	requireNoError(t, err)
 	if len(sizes) != 2 || sizes[0] < 10*int64(len(content)) || sizes[1] != -sizes[0] {
-		t.Errorf("DisplaceCache got %v, expected a multiple of the file's size, and then its release", sizes)
+		t.Errorf("AddUnreservedBytes got %v, expected a multiple of the file's size, and then its release", sizes)
 	}
 }

@@ -68,12 +68,12 @@ func (d *disk) getPartitions() []model.PartitionID {
 	return slices.Compact(partitions)
 }
 
-func (d *disk) getEvidence() ring.Evidence {
-	evidence := ring.Evidence{Source: "the disk", RingVersion: d.identity.RingVersion, PartitionID: slices.Max(append(d.getPartitions(), 0))}
+func (d *disk) getLowerBounds() ring.VersionLowerBounds {
+	lowerBounds := ring.VersionLowerBounds{Source: "the disk", RingVersion: d.identity.RingVersion, PartitionID: slices.Max(append(d.getPartitions(), 0))}
 	for _, start := range d.identity.Proof.StartPositions {
-		evidence.Generation = start.Generation
+		lowerBounds.Generation = start.Generation
 	}
-	return evidence
+	return lowerBounds
 }
 
 // hasCaughtUp reports whether the disk durably holds everything that its replica of partition has voted for.

@@ -37,9 +37,9 @@ func (s *trap) killNodes(hosts ...int) {
 
 func (s *trap) rebuildRing() {
 	s.hasDamagedRing = true
-	survey, err := ring.NewSurvey(context.Background(), s.bucket, nil)
+	recoveryState, err := ring.ReadRecoveryState(context.Background(), s.bucket, nil)
 	s.checkError(err)
-	_, err = survey.Rebuild(context.Background(), clusterID)
+	_, err = recoveryState.Rebuild(context.Background(), clusterID)
 	s.checkError(err)
 }
 

@@ -29,14 +29,14 @@ type ringFollower struct {
 
 // refreshRing reads the ring, in the current task.
 func (f *ringFollower) refreshRing() error {
-	evidence := ring.Evidence{Source: "a running node", RingVersion: f.minVersion}
+	lowerBounds := ring.VersionLowerBounds{Source: "a running node", RingVersion: f.minVersion}
 	known := f.stored
 	if !f.world.hasDamagedRing {
 		known = f.world.readRing() // The result is the same, and each version is decoded only once.
 	}
 	stored, err := ring.Read(context.Background(), f.world.bucket, known)
 	if err == nil {
-		err = evidence.CheckVersion(stored.GetVersion())
+		err = lowerBounds.CheckVersion(stored.GetVersion())
 	}
 	if err == nil {
 		f.installRing(stored)

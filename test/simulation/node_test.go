@@ -56,7 +56,7 @@ func (w *world) startNode(d *deployment, host int, mounted *disk) {
 	n := &node{ringFollower: ringFollower{process: &process{host: host}, world: w}, deployment: d, disk: mounted}
 	n.member = ring.Node{ID: d.id, Zone: d.zone, RPCAddress: strconv.Itoa(host), Roles: ring.AllRoles}
 	n.start = ring.Start{
-		Node: n.member, Token: fmt.Sprint(w.random.Uint64()), CheckHolder: n.waitForHolderExit, Disk: mounted.getEvidence(),
+		Node: n.member, Token: fmt.Sprint(w.random.Uint64()), CheckHolder: n.waitForHolderExit, Disk: mounted.getLowerBounds(),
 		Environment: document.Environment{Sleep: w.sleepInEnvironment, Random: w.random.Uint64},
 	}
 	n.start.PrepareDisk = func(previousToken string) error {
@@ -167,7 +167,7 @@ func (n *node) checkRegistration() {
 		_ = ring.RestoreRegistration(ctx, w.bucket, n.start, n.registration) // The next check repeats it.
 	}
 	holder, err := ring.ReadHolder(ctx, w.bucket, n.member.ID)
-	if err == nil && holder.FindRival(n.member, n.start.Token, n.stored.Ring, n.getStatus().Replicas) != nil {
+	if err == nil && holder.FindGenerationConflict(n.member, n.start.Token, n.stored.Ring, n.getStatus().Replicas) != nil {
 		w.countEvent("a superseded process stops")
 		n.isSuperseded = true
 		n.stopGracefully(func(bool) {})

@@ -142,7 +142,7 @@ func TestRepeatedGenerationIsNotExemptFromCatchUp(t *testing.T) {
 }
 
 // The ring lists A's generation for a process at another address.
-func TestReplicaWithAListedRivalDoesNotCount(t *testing.T) {
+func TestReplicaWithAGenerationConflictDoesNotCount(t *testing.T) {
 	s := newTrap(t, 3)
 	s.stopController()
 	unlisted := s.nodes[s.a].member

@@ -11,10 +11,10 @@ func (l *Leaf) DependsOnOrder() bool {
 	return l.statistic == statisticFirst || l.statistic == statisticLast
 }
 
-// RemoveSurplus reverses the addition of the entries of surplus, a partial of the same leaf and steps. p must keep another copy
+// RemoveDuplicates reverses the addition of the entries of duplicates, a partial of the same leaf and steps. p must keep another copy
 // of each, so no extreme and no infinity disappears. The leaf must not depend on order.
-func (p *Partial) RemoveSurplus(surplus *Partial) error {
-	for _, source := range surplus.series {
+func (p *Partial) RemoveDuplicates(duplicates *Partial) error {
+	for _, source := range duplicates.series {
 		series, err := p.getSeries(source.Labels)
 		if err != nil {
 			return err
@@ -23,7 +23,7 @@ func (p *Partial) RemoveSurplus(surplus *Partial) error {
 			removed := &source.Panes[index]
 			pane := p.getPane(series, removed.Pane)
 			if pane.Count < removed.Count {
-				return fmt.Errorf("pane %d has %d samples, which is too few for %d surplus copies", pane.Pane, pane.Count, removed.Count)
+				return fmt.Errorf("pane %d has %d samples, which is too few for %d duplicates", pane.Pane, pane.Count, removed.Count)
 			}
 			pane.subtract(p.leaf.statistic, removed)
 		}

@@ -54,14 +54,14 @@ func (s valueSum) MergeBinary(encoded []byte) error {
 
 // SubtractBinary leaves the streams and blocks, since another copy of each entry remains, and a copy stays in its block.
 func (s valueSum) SubtractBinary(encoded []byte) error {
-	var surplus valueResult
-	if err := transport.Unmarshal(encoded, &surplus); err != nil {
+	var duplicates valueResult
+	if err := transport.Unmarshal(encoded, &duplicates); err != nil {
 		return err
 	}
-	for value, byteCount := range surplus.Values {
-		surplus.Values[value] = -byteCount
+	for value, byteCount := range duplicates.Values {
+		duplicates.Values[value] = -byteCount
 	}
-	return s.addResult(valueResult{Values: surplus.Values, Stats: IndexStats{EntryCount: -surplus.Stats.EntryCount, RawBytes: -surplus.Stats.RawBytes}})
+	return s.addResult(valueResult{Values: duplicates.Values, Stats: IndexStats{EntryCount: -duplicates.Stats.EntryCount, RawBytes: -duplicates.Stats.RawBytes}})
 }
 
 // NewSum is the metrics.SumFactory of statistics and volumes.

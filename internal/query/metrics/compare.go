@@ -33,9 +33,9 @@ func (c *cellQuery) removeCopies(ctx context.Context, probed []plan.Source) erro
 	if err := c.identifyCandidates(ctx, compared); err != nil {
 		return err
 	}
-	var surplus [][]entryCopy
+	var duplicates [][]entryCopy
 	err := c.runStep(ctx, countListedBytes(compared.baseBatches)+countListedBytes(compared.overlayBatches), func(func() error) error {
-		surplus = compared.listSurplus()
+		duplicates = compared.listDuplicates()
 		return nil
 	})
 	if err != nil {
@@ -44,12 +44,12 @@ func (c *cellQuery) removeCopies(ctx context.Context, probed []plan.Source) erro
 	job := plan.Job[scanParameters, scanResult]{Procedure: scanProcedure, Sources: compared.sources}
 	lastStep, target := stepAggregateOthers, c.total
 	if !c.dependsOnOrder {
-		job, surplus = newSparseJob(compared.sources, surplus)
-		lastStep, target = stepAggregateSurplus, c.surplus
+		job, duplicates = newSparseJob(compared.sources, duplicates)
+		lastStep, target = stepAggregateDuplicates, c.duplicates
 	}
 	batches, err := c.scatterTasks(ctx, job, func(indexes []int, parameters *scanParameters) {
 		parameters.Step = lastStep
-		parameters.Surplus = encodeCopies(slices.Concat(getElements(surplus, indexes)...))
+		parameters.Duplicates = encodeCopies(slices.Concat(getElements(duplicates, indexes)...))
 	})
 	if err != nil {
 		return err
@@ -113,12 +113,12 @@ func (c *cellQuery) identifyCandidates(ctx context.Context, m *comparison) error
 	return group.Wait()
 }
 
-// listSurplus returns, for each of m.sources, the copies that it must not count if it has them.
-func (m *comparison) listSurplus() [][]entryCopy {
-	surplus := make([][]entryCopy, len(m.sources))
-	m.addBaseCopies(surplus)
+// listDuplicates returns, for each of m.sources, the copies that it must not count if it has them.
+func (m *comparison) listDuplicates() [][]entryCopy {
+	duplicates := make([][]entryCopy, len(m.sources))
+	m.addBaseCopies(duplicates)
 	if len(m.overlayBatches) == 0 {
-		return surplus
+		return duplicates
 	}
 	indexes := make(map[plan.Source]int, len(m.sources))
 	for index, source := range m.sources {
@@ -136,18 +136,18 @@ func (m *comparison) listSurplus() [][]entryCopy {
 				later = first
 			}
 			if later != nil {
-				surplus[later.Source] = append(surplus[later.Source], *later)
+				duplicates[later.Source] = append(duplicates[later.Source], *later)
 			}
 		}
 	}
-	return surplus
+	return duplicates
 }
 
-// addBaseCopies adds each entry that the probe found to the surplus of all sources that have its fingerprint.
-func (m *comparison) addBaseCopies(surplus [][]entryCopy) {
+// addBaseCopies adds each entry that the probe found to the duplicates of all sources that have its fingerprint.
+func (m *comparison) addBaseCopies(duplicates [][]entryCopy) {
 	type match struct {
 		copies []entryCopy
-		// nextSource is the first source that does not have copies in its surplus yet.
+		// nextSource is the first source that does not have copies in its duplicates yet.
 		nextSource int
 	}
 	matches := map[probe.Fingerprint]*match{}
@@ -174,7 +174,7 @@ func (m *comparison) addBaseCopies(surplus [][]entryCopy) {
 			continue
 		}
 		if matched := matches[fingerprint]; matched != nil && matched.nextSource <= source {
-			surplus[source] = append(surplus[source], matched.copies...)
+			duplicates[source] = append(duplicates[source], matched.copies...)
 			matched.nextSource = source + 1
 		}
 	}

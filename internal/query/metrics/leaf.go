@@ -53,8 +53,8 @@ type leafQuery struct {
 
 	// mutex guards the remaining fields.
 	mutex sync.Mutex
-	// total has every copy of an entry, and surplus all but one.
-	total, surplus mergedAggregate
+	// total has every copy of an entry, and duplicates all but one.
+	total, duplicates mergedAggregate
 	// checkpoint belongs to the CPU slot of the running update. It is a separate allocation, so that a finished partial, which
 	// refers to it, does not keep the sources of its leaf.
 	checkpoint *func() error
@@ -79,11 +79,11 @@ func (s *Service) aggregateLeaf(ctx context.Context, query *plan.Query, request 
 		checkpoint := l.checkpoint
 		limits := s.config.getLimits(func() error { return (*checkpoint)() })
 		l.newPartial = func() *logql.Partial { return leaf.NewPartial(request.Steps, limits) }
-		total, surplus := l.newPartial(), l.newPartial()
-		l.total, l.surplus = total, surplus
+		total, duplicates := l.newPartial(), l.newPartial()
+		l.total, l.duplicates = total, duplicates
 		err := l.aggregateScope(ctx, scope, func(ctx context.Context, scope wire.Cell) error { return l.aggregateBase(ctx, leaf, scope) })
 		if err == nil {
-			err = l.updatePartials(ctx, surplus.Size(), func() error { return total.RemoveSurplus(surplus) })
+			err = l.updatePartials(ctx, duplicates.Size(), func() error { return total.RemoveDuplicates(duplicates) })
 		}
 		if !errors.Is(err, errBaseReplaced) {
 			return total, err
@@ -98,7 +98,7 @@ func (s *Service) newLeafQuery(query *plan.Query, tracker *snapshot.Tracker) *le
 	}
 }
 
-// aggregateScope chooses the base, and fills l.total and l.surplus. aggregateBase adds l.base to l.total.
+// aggregateScope chooses the base, and fills l.total and l.duplicates. aggregateBase adds l.base to l.total.
 func (l *leafQuery) aggregateScope(ctx context.Context, scope wire.Cell, aggregateBase func(context.Context, wire.Cell) error) error {
 	listed := l.tracker.GetSnapshot()
 	sources := plan.ListSources(listed)
@@ -159,17 +159,17 @@ func (l *leafQuery) mergePartial(ctx context.Context, target mergedAggregate, en
 	return l.updatePartials(ctx, int64(len(encoded)), func() error { return target.MergeBinary(encoded) })
 }
 
-// updatePartials runs update, which adds inputBytes to l.total or l.surplus.
+// updatePartials runs update, which adds inputBytes to l.total or l.duplicates.
 func (l *leafQuery) updatePartials(ctx context.Context, inputBytes int64, update func() error) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	previousBytes := l.total.Size() + l.surplus.Size()
+	previousBytes := l.total.Size() + l.duplicates.Size()
 	err := l.runStep(ctx, inputBytes, func(checkpoint func() error) error {
 		*l.checkpoint = checkpoint
 		return update()
 	})
 	*l.checkpoint = func() error { return nil }
-	return cmp.Or(err, l.reserveMemory(l.total.Size()+l.surplus.Size()-previousBytes))
+	return cmp.Or(err, l.reserveMemory(l.total.Size()+l.duplicates.Size()-previousBytes))
 }
 
 // runStep runs step in a CPU slot, unless its input is small.

@@ -10,10 +10,10 @@
 //  1. Workers aggregate the overlay, and list the fingerprints of the entries that pass the query's filters.
 //  2. Workers return the digests of the candidates: the entries of the overlay whose fingerprints are in two of its sources,
 //     and those of the base that a probe finds. Equal digests make a copy.
-//  3. The workers of the overlay aggregate its surplus copies, which the coordinator subtracts.
+//  3. The workers of the overlay aggregate its duplicates, which the coordinator subtracts.
 //
 // No subtraction restores a first or last sample. Those functions have no base and aggregate nothing in step 1. Their step 3
-// aggregates everything but the surplus.
+// aggregates everything but the duplicates.
 //
 // An overlay with too many fingerprints or copies for the coordinator's memory is divided into cells. All copies of an
 // entry lie in one cell, so cells are independent. A cell with one key and one timestamp compares whole pushes first

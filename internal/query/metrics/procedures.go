@@ -23,14 +23,14 @@ const (
 type step uint8
 
 const (
-	// stepAggregateOthers returns the Partial of all but Surplus.
+	// stepAggregateOthers returns the Partial of all but Duplicates.
 	stepAggregateOthers step = iota
 	// stepList returns their Fingerprints and, unless the leaf depends on order, their Partial.
 	stepList
 	// stepIdentify returns the Copies of those whose fingerprints are among Candidates.
 	stepIdentify
-	// stepAggregateSurplus returns the Partial of Surplus.
-	stepAggregateSurplus
+	// stepAggregateDuplicates returns the Partial of Duplicates.
+	stepAggregateDuplicates
 	// stepListParts returns their Parts, and stepHashParts includes the sums of those.
 	stepListParts
 	stepHashParts
@@ -66,8 +66,8 @@ type scanParameters struct {
 	ProbedRange model.TimeRange `cbor:"5,keyasint"`
 	// Candidates is an encoded fingerprintList with one source.
 	Candidates []byte `cbor:"6,keyasint,omitempty"`
-	// Surplus is a result of encodeCopies. It is a multiset: each element stands for at most one stored copy.
-	Surplus []byte `cbor:"7,keyasint,omitempty"`
+	// Duplicates is a result of encodeCopies. It is a multiset: each element stands for at most one stored copy.
+	Duplicates []byte `cbor:"7,keyasint,omitempty"`
 	// MaxListedBytes ends the task when ListedBytes exceeds it. The result then has only that, MiddleKey and Origins.
 	MaxListedBytes int64 `cbor:"8,keyasint,omitempty"`
 	// CachesMatches, if not empty, says for each section whether the worker should keep its matchList.

@@ -25,9 +25,9 @@ type scanTask struct {
 	newMatches map[int]*matchList
 	// candidates is sorted.
 	candidates []probe.Fingerprint
-	// surplusCounts holds the elements of Surplus that have not been found yet.
-	surplusCounts map[entryCopy]int
-	marks         []bool
+	// duplicateCounts holds the elements of Duplicates that have not been found yet.
+	duplicateCounts map[entryCopy]int
+	marks           []bool
 	// countedParts holds the elements of Parts. Each Source is that of the rows that the task has kept for it.
 	countedParts map[attemptKey][]pushPart
 }
@@ -116,15 +116,15 @@ func (s *scanTask) decodeCandidates() error {
 			s.candidates = append(s.candidates, fingerprint)
 		}
 	}
-	copies, err := decodeCopies(s.parameters.Surplus)
+	copies, err := decodeCopies(s.parameters.Duplicates)
 	if err != nil {
 		return err
 	}
-	s.surplusCounts = make(map[entryCopy]int, len(copies))
-	for _, surplus := range copies {
-		surplus.Source = 0
-		s.surplusCounts[surplus]++
-		s.candidates = append(s.candidates, surplus.getFingerprint())
+	s.duplicateCounts = make(map[entryCopy]int, len(copies))
+	for _, duplicate := range copies {
+		duplicate.Source = 0
+		s.duplicateCounts[duplicate]++
+		s.candidates = append(s.candidates, duplicate.getFingerprint())
 	}
 	slices.SortFunc(s.candidates, probe.CompareFingerprints)
 	return nil
@@ -136,7 +136,7 @@ func (s *scanTask) listsParts() bool {
 
 // readsOnlyCandidates reports whether the other entries do not affect the result.
 func (s *scanTask) readsOnlyCandidates() bool {
-	return s.parameters.Step == stepIdentify || s.parameters.Step == stepAggregateSurplus
+	return s.parameters.Step == stepIdentify || s.parameters.Step == stepAggregateDuplicates
 }
 
 // selectBlocks returns the blocks to scan of each section.
@@ -224,13 +224,13 @@ func (s *scanTask) selectRows(rows *block.Rows) error {
 		return nil
 	}
 	err := describeMarkedRows(rows, s.marks, s.dependsOnOrder, func(row uint32, described entryCopy) {
-		s.marks[row] = s.surplusCounts[described] > 0
+		s.marks[row] = s.duplicateCounts[described] > 0
 		if s.marks[row] {
-			s.surplusCounts[described]--
+			s.duplicateCounts[described]--
 		}
 	})
-	for row, isSurplus := range s.marks {
-		s.marks[row] = isSurplus == (s.parameters.Step == stepAggregateSurplus)
+	for row, isDuplicate := range s.marks {
+		s.marks[row] = isDuplicate == (s.parameters.Step == stepAggregateDuplicates)
 	}
 	rows.KeepRows(s.marks)
 	return err

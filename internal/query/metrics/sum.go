@@ -26,7 +26,7 @@ type SumFactory func(ctx context.Context, task *worker.Task, parameters []byte, 
 // Sum is the total of the RowAggregates, on the coordinator. The order of additions and subtractions must not affect it.
 type Sum interface {
 	mergedAggregate
-	// SubtractBinary removes a RowAggregate of surplus copies.
+	// SubtractBinary removes a RowAggregate of duplicates.
 	SubtractBinary(encoded []byte) error
 	Reset()
 }
@@ -41,11 +41,11 @@ type SumRequest struct {
 	AddBase func(ctx context.Context, base []plan.Source, update func(func() error) error) error
 }
 
-// surplusSum subtracts from a Sum what is merged into it.
-type surplusSum struct{ total Sum }
+// duplicateSum subtracts from a Sum what is merged into it.
+type duplicateSum struct{ total Sum }
 
-func (s surplusSum) Size() int64                      { return 0 }
-func (s surplusSum) MergeBinary(encoded []byte) error { return s.total.SubtractBinary(encoded) }
+func (s duplicateSum) Size() int64                      { return 0 }
+func (s duplicateSum) MergeBinary(encoded []byte) error { return s.total.SubtractBinary(encoded) }
 
 // ComputeSum sets request.Sum, as part of query.
 func (s *Service) ComputeSum(ctx context.Context, query *plan.Query, request SumRequest) error {
@@ -57,7 +57,7 @@ func (s *Service) ComputeSum(ctx context.Context, query *plan.Query, request Sum
 		request.Sum.Reset()
 		l := s.newLeafQuery(query, tracker)
 		l.sumParameters, l.isLight = request.Parameters, true
-		l.total, l.surplus = request.Sum, surplusSum{request.Sum}
+		l.total, l.duplicates = request.Sum, duplicateSum{request.Sum}
 		err := l.aggregateScope(ctx, request.Scope, func(ctx context.Context, _ wire.Cell) error {
 			return request.AddBase(ctx, l.base, func(update func() error) error { return l.updatePartials(ctx, 0, update) })
 		})

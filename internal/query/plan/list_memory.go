@@ -11,7 +11,7 @@ import (
 )
 
 // A large reservation of memory.Listing needs the shared pool, which a result may hold, even that of the same query. The lists
-// of objects, and the lists of records of a query that has a result, therefore use a quota of their own, which displaces the cache.
+// of objects, and the lists of records of a query that has a result, therefore use a quota of their own, which shrinks the cache.
 // A query that holds a result or some of the quota never waits for memory.Listing, and it releases its quota before it waits for more.
 
 const (
@@ -97,13 +97,13 @@ func (q *Query) acquireListQuota(ctx context.Context) (err error) {
 		return err
 	}
 	q.lists.quotaBytes = size
-	manager.DisplaceCache(size)
+	manager.AddUnreservedBytes(size)
 	return nil
 }
 
 func (q *Query) releaseListQuota() {
 	if size := q.lists.quotaBytes; size > 0 {
-		q.coordinator.config.Memory.DisplaceCache(-size)
+		q.coordinator.config.Memory.AddUnreservedBytes(-size)
 		q.coordinator.listQuota.releaseGrant(q.lists.grant)
 		q.lists.quotaBytes = 0
 	}

@@ -17,11 +17,11 @@ type listQuota struct {
 
 	// mutex guards the remaining fields.
 	mutex sync.Mutex
-	// sharedBytes is the used part of the capacity, and excessBytes the sum of the grants beyond it. tenantBytes includes both.
-	sharedBytes int64
-	excessBytes int64
-	tenantBytes map[string]int64
-	waiters     []*listGrant
+	// sharedBytes is the used part of the capacity, and overcommitBytes the sum of the grants beyond it. tenantBytes includes both.
+	sharedBytes     int64
+	overcommitBytes int64
+	tenantBytes     map[string]int64
+	waiters         []*listGrant
 }
 
 // listGrant is one request for memory of a listQuota.
@@ -61,7 +61,7 @@ func (l *listQuota) releaseGrant(grant *listGrant) {
 		l.waiters = slices.Delete(l.waiters, index, index+1)
 	} else {
 		l.sharedBytes -= grant.sharedBytes
-		l.excessBytes -= grant.size - grant.sharedBytes
+		l.overcommitBytes -= grant.size - grant.sharedBytes
 		if l.tenantBytes[grant.tenant] -= grant.size; l.tenantBytes[grant.tenant] == 0 {
 			delete(l.tenantBytes, grant.tenant)
 		}
@@ -87,7 +87,7 @@ func (l *listQuota) grantWaiters() {
 		l.waiters = slices.Concat(others, own)
 	}
 	for index, waiter := range l.waiters {
-		if l.tenantBytes[waiter.tenant]+waiter.size <= l.allowanceBytes && l.excessBytes+waiter.size <= maxAllowanceCount*l.allowanceBytes {
+		if l.tenantBytes[waiter.tenant]+waiter.size <= l.allowanceBytes && l.overcommitBytes+waiter.size <= maxAllowanceCount*l.allowanceBytes {
 			l.applyGrant(waiter)
 			l.waiters = slices.Delete(l.waiters, index, index+1)
 			l.grantWaiters()
@@ -98,7 +98,7 @@ func (l *listQuota) grantWaiters() {
 
 func (l *listQuota) applyGrant(grant *listGrant) {
 	l.sharedBytes += grant.sharedBytes
-	l.excessBytes += grant.size - grant.sharedBytes
+	l.overcommitBytes += grant.size - grant.sharedBytes
 	l.tenantBytes[grant.tenant] += grant.size
 	close(grant.granted)
 }

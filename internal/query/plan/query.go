@@ -24,7 +24,7 @@ const (
 	// restartHeadroom is the multiple of a result's size that a restart reserves, which bounds the restarts.
 	restartHeadroom = 4
 	// maxWorkingFactor is the multiple of the largest result that a query may hold while it computes one: an aggregate, its
-	// surplus copies, and the replies that are not merged yet.
+	// duplicates, and the replies that are not merged yet.
 	maxWorkingFactor = 3
 )
 
@@ -41,8 +41,8 @@ type Query struct {
 	// mutex guards the remaining fields.
 	mutex      sync.Mutex
 	statistics wire.Statistics
-	// excessBytes is the peak of the working memory beyond the largest reservation.
-	excessBytes int64
+	// overcommitBytes is the peak of the working memory beyond the largest reservation.
+	overcommitBytes int64
 }
 
 // restartError makes a query wait for resultBytes and run again. A query never waits while it holds a partial result,
@@ -64,8 +64,8 @@ func (q *Query) runWithRestarts(ctx context.Context, class memory.Class, execute
 			return err
 		}
 		err = execute(ctx, q)
-		q.coordinator.config.Memory.DisplaceCache(-q.excessBytes)
-		q.excessBytes = 0
+		q.coordinator.config.Memory.AddUnreservedBytes(-q.overcommitBytes)
+		q.overcommitBytes = 0
 		restart, mustRestart := errors.AsType[*restartError](err)
 		if !mustRestart {
 			return err
@@ -100,10 +100,10 @@ func getRestartBytes(manager *memory.Manager, size int64) int64 {
 		return min(restartHeadroom*size, limitBytes)
 	}
 	// Flushes can be blocked for a whole outage, so a further restart costs less than any headroom that waits for them.
-	if limitBytes := manager.GetBytesBesideFlushes(memory.LogResult); size <= limitBytes {
+	if limitBytes := manager.GetAvailableBytesExcludingFlush(memory.LogResult); size <= limitBytes {
 		return min(restartHeadroom*size, limitBytes)
 	}
-	if limitBytes := manager.GetAttainableBytes(memory.LogResult); size+size/4 <= limitBytes {
+	if limitBytes := manager.GetAvailableBytes(memory.LogResult); size+size/4 <= limitBytes {
 		return min(restartHeadroom*size, limitBytes)
 	}
 	return restartHeadroom * size
@@ -113,7 +113,7 @@ func getRestartBytes(manager *memory.Manager, size int64) int64 {
 func (q *Query) GetMaxResultBytes() int64 { return wire.GetMaxResultBytes(q.coordinator.config.Memory) }
 
 // ReserveWorkingMemory is ReserveResult for the result together with intermediate data. The size of that depends on how the
-// entries are stored, so it may exceed GetMaxResultBytes. The excess displaces the cache. A query with an excess holds the whole
+// entries are stored, so it may exceed GetMaxResultBytes. The excess shrinks the cache. A query with an excess holds the whole
 // shared pool, so a node has only one.
 func (q *Query) ReserveWorkingMemory(size int64) error {
 	maxBytes := q.GetMaxResultBytes()
@@ -125,9 +125,9 @@ func (q *Query) ReserveWorkingMemory(size int64) error {
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	addedBytes := max(size-maxBytes-q.excessBytes, 0)
-	q.coordinator.config.Memory.DisplaceCache(addedBytes)
-	q.excessBytes += addedBytes
+	addedBytes := max(size-maxBytes-q.overcommitBytes, 0)
+	q.coordinator.config.Memory.AddUnreservedBytes(addedBytes)
+	q.overcommitBytes += addedBytes
 	return nil
 }
 

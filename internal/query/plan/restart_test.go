@@ -23,18 +23,18 @@ func TestRestartDoesNotWaitForOneReaderOrUpload(t *testing.T) {
 // The flushes of a node hold their memory while the bucket is unreachable.
 func TestRestartDoesNotWaitForBlockedFlushes(t *testing.T) {
 	for _, resultBytes := range []int64{8 << 20, 16 << 20, 18 << 20} {
-		if err := reserveBesideFlushes(t, resultBytes); err != nil {
+		if err := reserveExcludingFlush(t, resultBytes); err != nil {
 			t.Error(err)
 		}
 	}
 }
 
 func TestRestartOfTheLargestResultsDoesNotWaitForBlockedFlushes(t *testing.T) {
-	knownbug.Expect(t, "A large query can wait for blocked flushes", func() error { return reserveBesideFlushes(t, 24<<20) })
+	knownbug.Expect(t, "A large query can wait for blocked flushes", func() error { return reserveExcludingFlush(t, 24<<20) })
 }
 
-// reserveBesideFlushes returns an error if the restart for resultBytes waits once flushes hold all that they can get.
-func reserveBesideFlushes(t *testing.T, resultBytes int64) error {
+// reserveExcludingFlush returns an error if the restart for resultBytes waits once flushes hold all that they can get.
+func reserveExcludingFlush(t *testing.T, resultBytes int64) error {
 	manager := memorytest.NewManager(t, memorytest.MinLimitBytes)
 	request := memory.Request{Class: memory.LogResult, Tenant: "other", Bytes: getRestartBytes(manager, resultBytes)}
 	memorytest.ExhaustClass(manager, memory.Flush, "")

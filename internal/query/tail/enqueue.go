@@ -137,8 +137,8 @@ func (p *poll) waitForEntryMemory(ctx context.Context, next *entryMemory) (isGra
 	// The tail's previous entry may hold the memory.
 	p.tail.queue.readSignal.Notify()
 	// Tails that hold a backlog or a list of objects would otherwise wait for each other.
-	canOverdraw := p.neverDrops || p.tail.objectReservation.GetBytes() > 0
-	isGranted = next.waitForGrant(waitContext, canOverdraw)
+	canOvercommit := p.neverDrops || p.tail.objectReservation.GetBytes() > 0
+	isGranted = next.waitForGrant(waitContext, canOvercommit)
 	p.lacksMemory = !isGranted
 	if !isGranted && p.neverDrops {
 		return false, cmp.Or(context.Cause(ctx), status.Errorf(status.Unavailable, "this node's tails have no memory for an entry of %d bytes", next.requiredBytes))

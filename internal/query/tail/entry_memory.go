@@ -12,26 +12,26 @@ type entryMemory struct {
 	service       *Service
 	reservation   *memory.Reservation
 	requiredBytes int64
-	// overdraftBytes is positive while the entry holds service.overdraft instead of the reservation.
-	overdraftBytes int64
+	// overcommitBytes is positive while the entry holds service.overcommit instead of the reservation.
+	overcommitBytes int64
 }
 
 // tryAcquire reports whether the entry has requiredBytes. It never blocks.
 func (m *entryMemory) tryAcquire() bool {
-	return m.overdraftBytes > 0 || m.reservation.TryGrow(m.requiredBytes)
+	return m.overcommitBytes > 0 || m.reservation.TryGrow(m.requiredBytes)
 }
 
-// waitForGrant reports whether the entry got requiredBytes before ctx ended. With canOverdraw, it takes service.overdraft if
+// waitForGrant reports whether the entry got requiredBytes before ctx ended. With canOvercommit, it takes service.overcommit if
 // that is free first.
-func (m *entryMemory) waitForGrant(ctx context.Context, canOverdraw bool) bool {
+func (m *entryMemory) waitForGrant(ctx context.Context, canOvercommit bool) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	var waiter sync.WaitGroup
-	if canOverdraw {
+	if canOvercommit {
 		waiter.Go(func() {
 			select {
-			case m.service.overdraft <- struct{}{}:
-				m.overdraftBytes = max(m.requiredBytes, maxQueueBytes)
-				m.service.memory.DisplaceCache(m.overdraftBytes)
+			case m.service.overcommit <- struct{}{}:
+				m.overcommitBytes = max(m.requiredBytes, maxQueueBytes)
+				m.service.memory.AddUnreservedBytes(m.overcommitBytes)
 				cancel()
 			case <-ctx.Done():
 			}
@@ -41,16 +41,16 @@ func (m *entryMemory) waitForGrant(ctx context.Context, canOverdraw bool) bool {
 	cancel()
 	waiter.Wait()
 	if isReserved {
-		m.releaseOverdraft()
+		m.releaseOvercommit()
 	}
-	return isReserved || m.overdraftBytes > 0
+	return isReserved || m.overcommitBytes > 0
 }
 
-func (m *entryMemory) releaseOverdraft() {
-	if m.overdraftBytes > 0 {
-		m.service.memory.DisplaceCache(-m.overdraftBytes)
-		m.overdraftBytes = 0
-		<-m.service.overdraft
+func (m *entryMemory) releaseOvercommit() {
+	if m.overcommitBytes > 0 {
+		m.service.memory.AddUnreservedBytes(-m.overcommitBytes)
+		m.overcommitBytes = 0
+		<-m.service.overcommit
 	}
 }
 
@@ -58,6 +58,6 @@ func (m *entryMemory) releaseOverdraft() {
 func (m *entryMemory) Release() {
 	if m != nil {
 		m.reservation.Release()
-		m.releaseOverdraft()
+		m.releaseOvercommit()
 	}
 }

@@ -50,9 +50,9 @@ type Service struct {
 	maxTailCount                int
 	openTails                   prometheus.Gauge
 	sentEntries, droppedEntries prometheus.Counter
-	// overdraft is a semaphore for one entry beyond memory.Tail. Its holder waits for no other tail, so tails that hold all of
+	// overcommit is a semaphore for one entry beyond memory.Tail. Its holder waits for no other tail, so tails that hold all of
 	// that class still send their entries.
-	overdraft chan struct{}
+	overcommit chan struct{}
 
 	// mutex guards the counts. tailCount is the sum of tenantTailCounts, which has no zero values.
 	mutex            sync.Mutex
@@ -65,7 +65,7 @@ func New(config Config) *Service {
 	factory := promauto.With(config.Registerer)
 	return &Service{
 		querier: config.Querier, memory: config.Memory, maxTailCount: max(int(config.MemoryBytes/tailMemoryBytes), 2*MaxTailsPerTenant),
-		scheduler: config.Scheduler, memoryBytes: config.MemoryBytes, tenantTailCounts: map[string]int{}, overdraft: make(chan struct{}, 1),
+		scheduler: config.Scheduler, memoryBytes: config.MemoryBytes, tenantTailCounts: map[string]int{}, overcommit: make(chan struct{}, 1),
 		openTails: factory.NewGauge(prometheus.GaugeOpts{Name: "ringlog_tail_open", Help: "Live tails that are open."}),
 		sentEntries: factory.NewCounter(prometheus.CounterOpts{
 			Name: "ringlog_tail_sent_entries_total", Help: "Entries that live tails sent.",
@@ -167,7 +167,7 @@ func (s *Service) acquireSlot(tenant string) error {
 	s.tenantTailCounts[tenant]++
 	s.tailCount++
 	s.openTails.Inc()
-	s.memory.DisplaceCache(tailMemoryBytes)
+	s.memory.AddUnreservedBytes(tailMemoryBytes)
 	return nil
 }
 
@@ -180,5 +180,5 @@ func (s *Service) releaseSlot(tenant string) {
 	}
 	s.tailCount--
 	s.openTails.Dec()
-	s.memory.DisplaceCache(-tailMemoryBytes)
+	s.memory.AddUnreservedBytes(-tailMemoryBytes)
 }

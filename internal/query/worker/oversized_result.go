@@ -8,7 +8,7 @@ import (
 )
 
 // A task can wait only for the reserve of its class, but its result may be as large as that of a query: one long line, or a
-// partial aggregate with all series. One task of a node at a time holds the permit for such a result, whose excess displaces
+// partial aggregate with all series. One task of a node at a time holds the permit for such a result, whose excess shrinks
 // the cache. A task waits for the permit only while it holds nothing else, and the waiting tenants take turns.
 
 // isOversized reports whether the result needs the permit, beside a reservation of reservedBytes.
@@ -24,32 +24,32 @@ func (t *Task) waitForPermit(ctx context.Context) (err error) {
 		return err
 	}
 	t.hasPermit = true
-	return t.coverExcess(maxBytes)
+	return t.updateOvercommit(maxBytes)
 }
 
-// coverExcess accounts for the part of an oversized result that exceeds reservedBytes. It never blocks.
-func (t *Task) coverExcess(reservedBytes int64) error {
+// updateOvercommit accounts for the part of an oversized result that exceeds reservedBytes. It never blocks.
+func (t *Task) updateOvercommit(reservedBytes int64) error {
 	if !t.hasPermit {
 		t.permit, t.hasPermit = t.worker.oversizePermit.TryAcquire(fairqueue.Request{Tenant: t.header.Tenant})
 	}
 	if !t.hasPermit {
 		return errNeedsMemory
 	}
-	t.setExcessBytes(max(min(t.resultBytes, t.GetMaxResultBytes())-reservedBytes, 0))
+	t.setOvercommitBytes(max(min(t.resultBytes, t.GetMaxResultBytes())-reservedBytes, 0))
 	return nil
 }
 
 func (t *Task) releasePermit() {
 	if t.hasPermit {
-		t.setExcessBytes(0)
+		t.setOvercommitBytes(0)
 		t.permit.Release()
 		t.hasPermit = false
 	}
 }
 
-func (t *Task) setExcessBytes(size int64) {
-	t.worker.config.Memory.DisplaceCache(size - t.excessBytes)
-	t.excessBytes = size
+func (t *Task) setOvercommitBytes(size int64) {
+	t.worker.config.Memory.AddUnreservedBytes(size - t.overcommitBytes)
+	t.overcommitBytes = size
 }
 
 // GetMaxResultBytes returns the size above which ReserveResult refuses the query.

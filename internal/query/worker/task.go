@@ -54,10 +54,10 @@ type Task struct {
 	cachedObjects map[string]bool
 	// hasSeenCorruption makes Fetch read only the bucket.
 	hasSeenCorruption bool
-	// hasPermit means that the task holds Worker.oversizePermit, for a result with excessBytes beyond its reservation.
-	hasPermit   bool
-	permit      fairqueue.Permit
-	excessBytes int64
+	// hasPermit means that the task holds Worker.oversizePermit, for a result with overcommitBytes beyond its reservation.
+	hasPermit       bool
+	permit          fairqueue.Permit
+	overcommitBytes int64
 
 	scanned                     wire.Statistics
 	bucketRequests, bucketBytes atomic.Int64
@@ -188,7 +188,7 @@ func (t *Task) growReservation() error {
 	}
 	// Waiting would not yield more. The task has the whole reserve of its class, which must do for its bounded input.
 	if t.isOversized(t.memory.GetBytes()) {
-		return t.coverExcess(t.memory.GetBytes())
+		return t.updateOvercommit(t.memory.GetBytes())
 	}
 	return nil
 }

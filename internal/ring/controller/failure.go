@@ -59,7 +59,7 @@ func (d *decision) replaceDeadNodes() {
 	if len(d.unreachableSince) == 0 {
 		return
 	}
-	reachableCount, zoneOutages := d.surveyIngesters()
+	reachableCount, zoneOutages := d.countReachableIngesters()
 	isClusterOutage := !d.isolatedSince.IsZero() || d.countUnreachablePartitions() > maxLaggingPartitions
 	silences := d.getPeerSilences()
 	lacksRunningQuorum := d.findNodesWithoutRunningQuorum()
@@ -90,10 +90,10 @@ func (d *decision) replaceDeadNodes() {
 	}
 }
 
-// surveyIngesters counts the reachable active ingesters, and finds the zones in which most of them, and more than one,
+// countReachableIngesters counts the reachable active ingesters, and finds the zones in which most of them, and more than one,
 // are unreachable. Replacing those would move a zone's load onto its few survivors or into the other zones, and all of
 // it would move back when the zone returns. Each partition still has two replicas in the meantime.
-func (d *decision) surveyIngesters() (reachableCount int, zoneOutages map[string]bool) {
+func (d *decision) countReachableIngesters() (reachableCount int, zoneOutages map[string]bool) {
 	reachable, unreachable := map[string]int{}, map[string]int{}
 	zoneOutages = map[string]bool{}
 	for _, node := range d.next.Nodes {

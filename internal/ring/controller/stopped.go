@@ -49,7 +49,7 @@ func (c *Controller) addStopMarkers(r *ring.Ring, replies replySet) replySet {
 		}
 		isValid := !hasReplied && holder.Stop != nil ||
 			hasReplied && !holder.Node.Roles.Has(ring.RoleIngester) && holder.Node.Generation == status.Node.Generation && holder.HasStopMarkers()
-		if !isValid || holder.Node.Generation < listed.Generation || r.ListsRival(holder.Node) {
+		if !isValid || holder.Node.Generation < listed.Generation || r.HasGenerationConflict(holder.Node) {
 			continue
 		}
 		for _, partition := range r.GetNodePartitions(id) {

@@ -202,9 +202,9 @@ func (s *Service) editRing(ctx context.Context, edit func(*ring.State) error) er
 	if err := s.Refresh(ctx); err != nil {
 		return &status.Error{Code: status.Unavailable, Cause: err}
 	}
-	evidence := s.getEvidence()
+	lowerBounds := s.getLowerBounds()
 	stored, err := ring.Update(ctx, s.config.Bucket, func(next *ring.State) error {
-		if err := evidence.CheckVersion(next.Version - 1); err != nil {
+		if err := lowerBounds.CheckVersion(next.Version - 1); err != nil {
 			return err
 		}
 		return edit(next)

@@ -58,10 +58,10 @@ func (f *ProbeFailures) IsBlocked(id model.NodeID) bool {
 // isRunning reports whether node answers, or calls one of nodes. A poll does not show that: a node with a one-way block refuses
 // it, but has its records.
 func (s *Service) isRunning(ctx context.Context, node ring.Node, nodes []ring.Node) bool {
-	witnesses := slices.DeleteFunc(slices.Clone(nodes), func(other ring.Node) bool { return other.ID != node.ID && !other.IsServing() })
+	queriedPeers := slices.DeleteFunc(slices.Clone(nodes), func(other ring.Node) bool { return other.ID != node.ID && !other.IsServing() })
 	var isRunning atomic.Bool
-	callEach(ctx, len(witnesses), rpcTimeout, func(ctx context.Context, index int) {
-		peer := witnesses[index].GetPeer()
+	callEach(ctx, len(queriedPeers), rpcTimeout, func(ctx context.Context, index int) {
+		peer := queriedPeers[index].GetPeer()
 		isBlocked, err := transport.CallTyped[model.NodeID, bool](ctx, s.config.Client, peer, methodIsBlocked, node.ID)
 		if err == nil && (isBlocked || peer.ID == node.ID) {
 			isRunning.Store(true)

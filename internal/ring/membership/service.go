@@ -206,10 +206,10 @@ func (s *Service) HasJoined() bool {
 func (s *Service) Refresh(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, bucketTimeout)
 	defer cancel()
-	evidence := s.getEvidence()
+	lowerBounds := s.getLowerBounds()
 	stored, err := ring.Read(ctx, s.config.Bucket, *s.stored.Load())
 	if err == nil {
-		err = evidence.CheckVersion(stored.GetVersion())
+		err = lowerBounds.CheckVersion(stored.GetVersion())
 	}
 	if err == nil {
 		s.installRing(stored)
@@ -217,9 +217,9 @@ func (s *Service) Refresh(ctx context.Context) error {
 	return err
 }
 
-// getEvidence returns what a ring that is read from now on must satisfy.
-func (s *Service) getEvidence() ring.Evidence {
-	return ring.Evidence{Source: "a running node", RingVersion: max(s.minVersion.Load(), s.getVersion())}
+// getLowerBounds returns what a ring that is read from now on must satisfy.
+func (s *Service) getLowerBounds() ring.VersionLowerBounds {
+	return ring.VersionLowerBounds{Source: "a running node", RingVersion: max(s.minVersion.Load(), s.getVersion())}
 }
 
 // requireVersion is Observe for a version that the bucket must have from now on.

@@ -131,7 +131,7 @@ func (t *term) runRound(ctx context.Context) error {
 	t.readRegistrations(ctx, statuses)
 	baselines := s.config.GetBaselines()
 	if ctx.Err() != nil {
-		return ctx.Err() // Canceled polls are no evidence of failed nodes.
+		return ctx.Err() // Canceled polls are no lowerBounds of failed nodes.
 	}
 	t.mutex.Lock()
 	next, err := t.controller.Decide(time.Now(), stored.Ring, statuses, baselines)

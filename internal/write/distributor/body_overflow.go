@@ -61,7 +61,7 @@ func (p *overflowPool) acquirePermit(ctx context.Context, part *overflowPart, re
 		}
 		p.mutex.Unlock()
 		if isAllowed {
-			p.manager.DisplaceCache(request.Weight)
+			p.manager.AddUnreservedBytes(request.Weight)
 			return overflowPermit{part, permit, request}
 		}
 		permit.Release()
@@ -82,7 +82,7 @@ func (p *overflowPool) releasePermit(permit *overflowPermit) {
 		delete(counts, tenant)
 	}
 	p.mutex.Unlock()
-	p.manager.DisplaceCache(-permit.request.Weight)
+	p.manager.AddUnreservedBytes(-permit.request.Weight)
 	permit.permit.Release()
 	*permit = overflowPermit{}
 }

@@ -162,9 +162,9 @@ func (d *Distributor) reserveDecodeMemory(
 		return reservation, turn.Release, nil
 	}
 	// The excess comes from the cache, and from the margin between the budget and the memory limit.
-	d.config.Memory.DisplaceCache(size - sharedSize)
+	d.config.Memory.AddUnreservedBytes(size - sharedSize)
 	return reservation, func() {
-		d.config.Memory.DisplaceCache(sharedSize - size)
+		d.config.Memory.AddUnreservedBytes(sharedSize - size)
 		turn.Release()
 	}, nil
 }

@@ -52,8 +52,8 @@ type capacity struct {
 	queue, disk, index quota
 	// isWALNearlyFull is set if the WAL's segments fill three quarters of the space that they may take.
 	isWALNearlyFull bool
-	// displacedBytes is the part of index.total that memory knows.
-	displacedBytes int64
+	// unreservedBytes is the part of index.total that memory knows.
+	unreservedBytes int64
 }
 
 func newCapacity(queueBytes, indexBytes int64, manager *memory.Manager) *capacity {
@@ -94,13 +94,13 @@ func (c *capacity) checkExcess() error {
 	return nil
 }
 
-// displaceCache makes the node's cache yield to the present size of the index.
-func (c *capacity) displaceCache() {
+// addUnreservedBytes makes the node's cache yield to the present size of the index.
+func (c *capacity) addUnreservedBytes() {
 	c.mutex.Lock()
-	addedBytes := c.index.total - c.displacedBytes
-	c.displacedBytes = c.index.total
+	addedBytes := c.index.total - c.unreservedBytes
+	c.unreservedBytes = c.index.total
 	c.mutex.Unlock()
-	c.memory.DisplaceCache(addedBytes)
+	c.memory.AddUnreservedBytes(addedBytes)
 }
 
 func (c *capacity) dequeue(header *replica.Header) {

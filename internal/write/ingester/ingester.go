@@ -105,7 +105,7 @@ func (i *Ingester) startTask(task func()) {
 }
 
 func (i *Ingester) checkDiskSpace() {
-	i.capacity.displaceCache()
+	i.capacity.addUnreservedBytes()
 	if i.config.Disk.GetFault() != nil {
 		return
 	}

@@ -14,12 +14,12 @@ import (
 // RepairAdvice ends the errors about a missing or old object of the ring.
 const RepairAdvice = "restore the object's latest version, or run 'ringlog admin repair-ring'"
 
-// Evidence is what a disk, a peer or another object shows about the ring and a node's registration (I10).
+// VersionLowerBounds is what a disk, a peer or another object shows about the ring and a node's registration (I10).
 //
 // A missing ring would be taken for a new cluster, and an old one omits partitions that hold data. A missing or old
 // registration would repeat a generation, which may be exempt from catch-up (I6). Versions, partition IDs and
 // generations only grow, so an object is damaged if it is behind evidence that was collected before it was read.
-type Evidence struct {
+type VersionLowerBounds struct {
 	// Source completes the sentence "... shows".
 	Source string
 	// The other fields are lower bounds. They are 0 if the source shows nothing.
@@ -29,11 +29,11 @@ type Evidence struct {
 }
 
 // CheckVersion returns document.ErrDamaged if the ring's version, which is 0 without a ring, is behind e.
-func (e Evidence) CheckVersion(version uint64) error {
+func (e VersionLowerBounds) CheckVersion(version uint64) error {
 	return e.checkBound(Key, "version", version, e.RingVersion)
 }
 
-func (e Evidence) checkRing(stored Stored) error {
+func (e VersionLowerBounds) checkRing(stored Stored) error {
 	var lastID model.PartitionID
 	if stored.Ring != nil {
 		lastID = stored.Ring.NextPartitionID - 1
@@ -41,11 +41,11 @@ func (e Evidence) checkRing(stored Stored) error {
 	return cmp.Or(e.CheckVersion(stored.GetVersion()), e.checkBound(Key, "partition", uint64(lastID), uint64(e.PartitionID)))
 }
 
-func (e Evidence) checkGeneration(id model.NodeID, generation uint64) error {
+func (e VersionLowerBounds) checkGeneration(id model.NodeID, generation uint64) error {
 	return e.checkBound(getRegistrationKey(id), "generation", generation, e.Generation)
 }
 
-func (e Evidence) checkBound(key, counterName string, actual, bound uint64) error {
+func (e VersionLowerBounds) checkBound(key, counterName string, actual, bound uint64) error {
 	switch {
 	case actual >= bound:
 		return nil
@@ -55,24 +55,24 @@ func (e Evidence) checkBound(key, counterName string, actual, bound uint64) erro
 	return document.NewDamageError(key, "is at %s %d, but %s shows that it reached %d; %s", counterName, actual, e.Source, bound, RepairAdvice)
 }
 
-func (h Holder) getEvidence() Evidence {
+func (h Holder) getLowerBounds() VersionLowerBounds {
 	if h.Stop == nil {
-		return Evidence{}
+		return VersionLowerBounds{}
 	}
-	return Evidence{Source: "object " + getRegistrationKey(h.Node.ID), RingVersion: h.Stop.RingVersion, PartitionID: max(h.Stop.NextPartitionID, 1) - 1}
+	return VersionLowerBounds{Source: "object " + getRegistrationKey(h.Node.ID), RingVersion: h.Stop.RingVersion, PartitionID: max(h.Stop.NextPartitionID, 1) - 1}
 }
 
 // inspection is the ring, with what else the bucket shows about it.
 type inspection struct {
 	Stored
-	lease    Lease
-	evidence []Evidence
+	lease       Lease
+	lowerBounds []VersionLowerBounds
 	// ringDamage is nil if the ring satisfies all evidence.
 	ringDamage error
 }
 
 // inspectRing compares the ring with evidence, with its version marker, with the lease and with the keys of the stored data.
-func inspectRing(ctx context.Context, store bucket.Bucket, evidence ...Evidence) (*inspection, error) {
+func inspectRing(ctx context.Context, store bucket.Bucket, lowerBounds ...VersionLowerBounds) (*inspection, error) {
 	lease, err := ReadLease(ctx, store)
 	if err != nil {
 		return nil, err
@@ -81,15 +81,15 @@ func inspectRing(ctx context.Context, store bucket.Bucket, evidence ...Evidence)
 	if err != nil {
 		return nil, err
 	}
-	found := &inspection{lease: lease, evidence: append(slices.Clone(evidence),
-		Evidence{Source: "object " + LeaseKey, RingVersion: lease.RingVersion}, Evidence{Source: "object " + key, PartitionID: partition})}
+	found := &inspection{lease: lease, lowerBounds: append(slices.Clone(lowerBounds),
+		VersionLowerBounds{Source: "object " + LeaseKey, RingVersion: lease.RingVersion}, VersionLowerBounds{Source: "object " + key, PartitionID: partition})}
 	var marker markerObject
 	if marker, found.Stored, err = readWithMarker(ctx, store, Stored{}); err != nil {
 		return nil, err
 	}
 	found.ringDamage = marker.checkVersion(found.GetVersion(), found.hash)
-	found.evidence = append(found.evidence, marker.getEvidence())
-	for _, item := range found.evidence {
+	found.lowerBounds = append(found.lowerBounds, marker.getLowerBounds())
+	for _, item := range found.lowerBounds {
 		found.ringDamage = cmp.Or(found.ringDamage, item.checkRing(found.Stored))
 	}
 	return found, nil
@@ -102,15 +102,15 @@ func (i *inspection) getGenerationFloor() uint64 {
 	return i.Ring.GenerationFloor
 }
 
-// getRegistrationEvidence returns the evidence of the latest generation of node id.
-func (i *inspection) getRegistrationEvidence(id model.NodeID, disk Evidence) Evidence {
-	candidates := []Evidence{disk}
+// getRegistrationLowerBounds returns the evidence of the latest generation of node id.
+func (i *inspection) getRegistrationLowerBounds(id model.NodeID, disk VersionLowerBounds) VersionLowerBounds {
+	candidates := []VersionLowerBounds{disk}
 	if i.lease.Holder.ID == id {
-		candidates = append(candidates, Evidence{Source: "object " + LeaseKey, Generation: i.lease.Holder.Generation})
+		candidates = append(candidates, VersionLowerBounds{Source: "object " + LeaseKey, Generation: i.lease.Holder.Generation})
 	}
 	if i.Ring != nil {
 		listed, _ := i.Ring.GetNode(id)
-		candidates = append(candidates, Evidence{Source: "object " + Key, Generation: listed.Generation})
+		candidates = append(candidates, VersionLowerBounds{Source: "object " + Key, Generation: listed.Generation})
 	}
-	return slices.MaxFunc(candidates, func(a, b Evidence) int { return cmp.Compare(a.Generation, b.Generation) })
+	return slices.MaxFunc(candidates, func(a, b VersionLowerBounds) int { return cmp.Compare(a.Generation, b.Generation) })
 }

@@ -10,24 +10,24 @@ import (
 	"ringlog/internal/ring"
 )
 
-// ReadEvidence returns what the directory shows about the ring and the node's registration.
-func (d *Disk) ReadEvidence() (ring.Evidence, error) {
+// ReadLowerBounds returns what the directory shows about the ring and the node's registration.
+func (d *Disk) ReadLowerBounds() (ring.VersionLowerBounds, error) {
 	identity := d.GetIdentity()
-	evidence := ring.Evidence{Source: "the node's data directory", RingVersion: identity.RingVersion}
+	lowerBounds := ring.VersionLowerBounds{Source: "the node's data directory", RingVersion: identity.RingVersion}
 	for _, start := range identity.Proof.StartPositions {
-		evidence.Generation = start.Generation
+		lowerBounds.Generation = start.Generation
 	}
 	entries, err := os.ReadDir(d.getReplicaDirectory())
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return ring.Evidence{}, err
+		return ring.VersionLowerBounds{}, err
 	}
 	for _, entry := range entries {
 		var partition model.PartitionID
 		if _, err := fmt.Sscanf(entry.Name(), "%d", &partition); err == nil {
-			evidence.PartitionID = max(evidence.PartitionID, partition)
+			lowerBounds.PartitionID = max(lowerBounds.PartitionID, partition)
 		}
 	}
-	return evidence, nil
+	return lowerBounds, nil
 }
 
 func (d *Disk) recordRingVersion(version uint64) error {

@@ -46,21 +46,21 @@ func requireRefusedStart(t *testing.T, store *buckettest.Memory, start ring.Star
 
 func TestEachEvidenceExposesAMissingOrOldRing(t *testing.T) {
 	const bound = 9 // The first ring has version 1 and the partitions 1 to 3.
-	type addEvidence func(context.Context, bucket.Bucket, *ring.Start) error
-	putKey := func(key string) addEvidence {
+	type addLowerBound func(context.Context, bucket.Bucket, *ring.Start) error
+	putKey := func(key string) addLowerBound {
 		return func(ctx context.Context, store bucket.Bucket, _ *ring.Start) error { return store.Put(ctx, key, nil) }
 	}
-	useDisk := func(disk ring.Evidence) addEvidence {
+	useDisk := func(disk ring.VersionLowerBounds) addLowerBound {
 		return func(_ context.Context, _ bucket.Bucket, start *ring.Start) error {
 			start.Disk = disk
 			return nil
 		}
 	}
-	for name, add := range map[string]addEvidence{
+	for name, add := range map[string]addLowerBound{
 		"level-0 object":    putKey("level0/9/object"),
 		"ledger":            putKey("ledgers/9"),
-		"version on disk":   useDisk(ring.Evidence{RingVersion: bound}),
-		"partition on disk": useDisk(ring.Evidence{PartitionID: bound}),
+		"version on disk":   useDisk(ring.VersionLowerBounds{RingVersion: bound}),
+		"partition on disk": useDisk(ring.VersionLowerBounds{PartitionID: bound}),
 		"lease": func(ctx context.Context, store bucket.Bucket, _ *ring.Start) error {
 			_, err := ring.WriteLease(ctx, store, ring.Lease{}, ring.Node{}, bound)
 			return err
@@ -82,9 +82,9 @@ func TestEachEvidenceExposesAMissingOrOldRing(t *testing.T) {
 				start.Token = "second"
 				requireRefusedStart(t, store, start, ring.Key)
 
-				survey, err := ring.NewSurvey(t.Context(), store, nil)
+				recoveryState, err := ring.ReadRecoveryState(t.Context(), store, nil)
 				requireNoError(t, err)
-				rebuilt, err := survey.Rebuild(t.Context(), "cluster")
+				rebuilt, err := recoveryState.Rebuild(t.Context(), "cluster")
 				requireNoError(t, err)
 				generation := requireRegistration(t, store, start).Generation
 				if r := rebuilt.Ring; min(r.Version, uint64(r.Partitions[0].ID), generation) <= bound || r.CheckReadable() == nil {
@@ -173,9 +173,9 @@ func TestNoticesOfAStopOutlastARestart(t *testing.T) {
 	if notices, err := r.ReadStoppedNotices(t.Context(), store, partition); !notices.Contains(id) {
 		t.Errorf("ReadStoppedNotices returned %v, %v, expected %v", notices, err, id)
 	}
-	survey, err := ring.NewSurvey(t.Context(), store, nil)
+	recoveryState, err := ring.ReadRecoveryState(t.Context(), store, nil)
 	requireNoError(t, err)
-	if notices := survey.ListStoppedNotices(); !notices[partition].Contains(id) {
+	if notices := recoveryState.ListStoppedNotices(); !notices[partition].Contains(id) {
 		t.Errorf("ListStoppedNotices returned %v, expected %v", notices, id)
 	}
 }

@@ -129,7 +129,7 @@ func TestResumingTailWithoutMemoryForAnEntryClosesAndDropsNothing(t *testing.T) 
 		}
 		cancelStalled()
 		synctest.Wait()
-		// competitor takes the memory of the closed tails, so that later needs the overdraft too.
+		// competitor takes the memory of the closed tails, so that later needs the overcommit too.
 		competitor := manager.NewReservation(memory.Tail, "a")
 		defer competitor.Release()
 		if !competitor.TryGrow(9 << 20) {
