@@ -1,6 +1,6 @@
 // Command codecs compares the block codecs: stored size, and speed of writing, scanning and searching an object. It
-// measures the benchmark workloads, and any log files that are given as arguments. journal/block-codecs.md and
-// journal/split-search.md have the results.
+// measures the benchmark workloads, and any log files that are given as arguments. journal/decisions/block-codecs.md and
+// journal/decisions/split-search.md have the results.
 package main
 
 import (

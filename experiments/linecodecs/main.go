@@ -1,4 +1,4 @@
-// Command linecodecs compares the line codec with zstd and with the token graph. journal/line-codec.md has the results.
+// Command linecodecs compares the line codec with zstd and with the token graph. journal/decisions/line-codec.md has the results.
 //
 //	go run ./experiments/linecodecs -kib 4096 varied-long wide app.log entries.jsonl
 //

@@ -1,5 +1,5 @@
 // Command longrange pushes 30 days of one tenant's logs to a running node, oldest first, for timing searches over long
-// ranges. journal/long-range-search.md describes the procedure.
+// ranges. journal/decisions/long-range-search.md describes the procedure.
 package main
 
 import (

@@ -1,5 +1,5 @@
 // Package tokengraph stores log lines as paths through a graph of tokens, with typed columns. It is the design that
-// package shred was chosen over; journal/line-codec.md compares them.
+// package shred was chosen over; journal/decisions/line-codec.md compares them.
 //
 // The tokenizer makes one pass over the lines, and deduplicates the values of each column. The stored values of a
 // column are then typed together, so that the type is decided once and the inner loops are predictable. Encodings

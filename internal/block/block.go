@@ -49,7 +49,7 @@ func newCorruptionError(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %s", ErrCorrupt, fmt.Sprintf(format, arguments...))
 }
 
-// Codec selects the compression of the blocks that a writer creates. journal/block-codecs.md compares the codecs.
+// Codec selects the compression of the blocks that a writer creates. journal/decisions/block-codecs.md compares the codecs.
 type Codec uint8
 
 // The codecs. The numbers are stored in label indexes.

@@ -21,7 +21,7 @@ type WriterOptions struct {
 	IsInterleaved bool
 }
 
-// The encodings of stored data. journal/block-format-2.md has the measured alternatives.
+// The encodings of stored data. journal/decisions/block-format-2.md has the measured alternatives.
 var (
 	// FastOptions is for objects that a later merge rewrites.
 	FastOptions = WriterOptions{

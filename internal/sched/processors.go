@@ -53,7 +53,7 @@ func reportParallelism(heldCount int) {
 
 // AdaptProcessorCount keeps GOMAXPROCS near the number of goroutines that can run, until ctx ends. Each idle processor
 // makes the runtime wake a thread for a goroutine that the current thread would soon run, and has its own copy of every
-// pooled buffer; see journal/write-path-speed.md. The variable GOMAXPROCS turns it off.
+// pooled buffer; see journal/decisions/write-path-speed.md. The variable GOMAXPROCS turns it off.
 func AdaptProcessorCount(ctx context.Context) {
 	if maxProcessorCount <= minProcessors || os.Getenv("GOMAXPROCS") != "" {
 		return

@@ -10,7 +10,7 @@ import (
 // Spreading selects how a distributor assigns a tenant's streams to the partitions of its shard.
 type Spreading string
 
-// The spreading policies. They are compared in journal/hot-stream-spreading.md.
+// The spreading policies. They are compared in journal/decisions/hot-stream-spreading.md.
 const (
 	// SpreadLeastLoaded and SpreadRoundRobin both spread pushes evenly. Stored settings may have either.
 	SpreadLeastLoaded Spreading = "least_loaded"

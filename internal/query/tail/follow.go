@@ -78,7 +78,7 @@ type Limits struct {
 }
 
 // Follower reads each entry of a log query that is pushed after Follow began, whatever its timestamp, and passes it on once.
-// journal/tail-completeness.md has the rules.
+// journal/decisions/tail-completeness.md has the rules.
 //
 // ReadRecords finds nearly all of them, as records that the previous listing did not have. A record can be flushed before
 // it is read, so ReadObjects compares each new level-0 object with the pushes that were read. Unless the manifest proves

@@ -49,7 +49,7 @@ type Config struct {
 	// DeadTimeout is how long a node stays unreachable before it is replaced.
 	DeadTimeout time.Duration
 	// PartitionBytesPerSecond is the most raw bytes that a bursting tenant should send to one partition. There is one
-	// partition for each node, and the default takes about half of one core; see journal/burst-isolation.md.
+	// partition for each node, and the default takes about half of one core; see journal/decisions/burst-isolation.md.
 	PartitionBytesPerSecond int64
 	// GetTimeOfDay returns the time on which the bucket and the nodes agree (I11), or an error while there is none. If it
 	// is nil, the time of the round is used.

@@ -95,7 +95,7 @@ func runPipeline(b *testing.B, records []record, lineCount int, isRoutine bool) 
 	}
 }
 
-// BenchmarkPipeline measures the path from records to the final form. journal/compaction-cost.md has its results.
+// BenchmarkPipeline measures the path from records to the final form. journal/measurements/compaction-cost.md has its results.
 func BenchmarkPipeline(b *testing.B) {
 	for _, presetName := range []string{"mixed", "long", "bulk"} {
 		b.Run(presetName, func(b *testing.B) {

@@ -21,7 +21,7 @@ const (
 	// The width shrinks only when the rate, multiplied by narrowingMargin, would still need fewer partitions.
 	narrowingMargin = 1.5
 	// minRecordBytes is the least size of the parts into which a push is divided. A smaller record costs more in
-	// messages and compression than it gains in balance; see journal/scaling.md.
+	// messages and compression than it gains in balance; see journal/measurements/scaling.md.
 	minRecordBytes = 256 << 10
 )
 

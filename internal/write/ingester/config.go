@@ -68,7 +68,7 @@ func (c *Config) applyDefaults() {
 	c.CommitInterval = cmp.Or(c.CommitInterval, 4*time.Millisecond)
 	c.Policy.FlushAge = cmp.Or(c.Policy.FlushAge, time.Minute)
 	// A node has about three replicas, and each must flush before they fill the disk together. The size also follows
-	// the cores, because an upload delays the pushes of a small node; see journal/burst-isolation.md.
+	// the cores, because an upload delays the pushes of a small node; see journal/decisions/burst-isolation.md.
 	flushBytes := min(int64(sched.GetCoreCount())*(32<<20), 128<<20)
 	c.Policy.FlushBytes = cmp.Or(c.Policy.FlushBytes, min(c.MemoryBytes, flushBytes, c.DiskBytes/4+1))
 	c.Policy.FlushConcurrency = cmp.Or(c.Policy.FlushConcurrency, max(1, min(int(c.MemoryBytes/(2*c.Policy.FlushBytes)), sched.GetCoreCount())))

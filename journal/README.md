@@ -1,0 +1,445 @@
+# Journal
+
+The history of the project: design decisions with the options that were tried, measurements of earlier commits, and bugs
+with their causes. An entry describes the code of its time. `scripts/write-journal-index` writes this index.
+
+## decisions
+
+- [Two limits of admission](decisions/admission-limits.md)
+- [Admission and overload](decisions/admission.md)
+- [The workload generator and the history checker](decisions/benchmark-checker.md)
+- [Which codec compresses records and objects](decisions/block-codecs.md)
+- [Version 2 of blocks and objects](decisions/block-format-2.md)
+- [Block layout and the merge](decisions/block-layout-and-merge.md)
+- [The bucket is the only root of trust](decisions/bucket-is-the-root-of-trust.md)
+- [Telling a copy of the bucket from the bucket](decisions/bucket-location.md)
+- [Bursts and isolation on one-core machines](decisions/burst-isolation.md)
+- [Damage in the catalog](decisions/catalog-damage.md)
+- [Evaluating pipelines on columns](decisions/column-evaluation.md)
+- [Which clock a node believes](decisions/corrected-clock.md)
+- [Dividing the compaction of one tenant](decisions/divided-compaction.md)
+- [Exact counts without a merge](decisions/exact-counts.md)
+- [Memory on extreme data](decisions/extreme-data-memory.md)
+- [One flow control for pushes](decisions/flow-control.md)
+- [Hot-stream spreading and forwarding](decisions/hot-stream-spreading.md)
+- [Incident searches on a saturated shard](decisions/incident-search.md)
+- [Volumes and cardinalities](decisions/index-endpoints.md)
+- [The level histogram during a burst](decisions/level-histogram.md)
+- [The line codec: a tree of shapes, lists, dictionaries and typed leaves](decisions/line-codec.md)
+- [Splitting lines into text and columns](decisions/line-splitting.md)
+- [Live tail](decisions/live-tail.md)
+- [Evaluating LogQL](decisions/logql-evaluation.md)
+- [One service over 30 days](decisions/long-range-search.md)
+- [Manifests, commits and garbage collection](decisions/manifests.md)
+- [Missing or old objects of the ring](decisions/missing-ring-objects.md)
+- [A count of deferrals could not tell a published section from a lost one](decisions/named-deferred-sections.md)
+- [Node identity, local faults and readiness](decisions/node-identity-and-local-faults.md)
+- [A node's memory limit and the garbage collector](decisions/node-memory.md)
+- [Reaching the object store, and simulating it](decisions/object-store-access.md)
+- [A node with a one-way block was never replaced](decisions/one-way-blocks.md)
+- [Long outages, full disks and ring changes, with real processes](decisions/outages-and-ring-changes.md)
+- [The fence of a longer retention was lost in a crash, and blocked other changes](decisions/pending-fence.md)
+- [Push decoding](decisions/push-decoding.md)
+- [In a large cluster, excess searches timed out instead of getting 429](decisions/query-admission.md)
+- [Query planning](decisions/query-planning.md)
+- [Query scheduling](decisions/query-scheduling.md)
+- [Which retention deletes](decisions/recorded-retention.md)
+- [Replica protocol: where it departs from the first design](decisions/replica-protocol.md)
+- [Ring controller](decisions/ring-controller.md)
+- [The ring had no evidence outside its own prefix](decisions/ring-version-marker.md)
+- [Publishing large tenants in rounds](decisions/rounds.md)
+- [Identity of RPC peers](decisions/rpc-identity.md)
+- [One scheduler and one memory manager](decisions/scheduler-and-memory.md)
+- [Running a search where the bytes are](decisions/search-at-the-bytes.md)
+- [What the simulation found](decisions/simulation.md)
+- [Searching split blocks without decoding them](decisions/split-search.md)
+- [Stopping a node whose disk will not return](decisions/stop-markers.md)
+- [The rules of a live tail](decisions/tail-completeness.md)
+- [Searching lines](decisions/text-search.md)
+- [Transport between nodes](decisions/transport.md)
+- [A benchmark that does not flatter](decisions/trustworthy-benchmark.md)
+- [Repetitions that cannot be told from resends](decisions/undecidable-resends.md)
+- [Web page](decisions/web-page.md)
+- [Speed of the write path](decisions/write-path-speed.md)
+
+## measurements
+
+- [The baseline](measurements/baseline.md)
+- [Duration of CI](measurements/ci-duration.md)
+- [Where to spend compression](measurements/compaction-cost.md)
+- [What the correctness fixes cost](measurements/cost-of-the-correctness-fixes.md)
+- [Fault runs on real machines](measurements/fault-runs.md)
+- [Fuzzing the parsers](measurements/fuzzing.md)
+- [Performance on regular lines](measurements/performance-on-regular-lines.md)
+- [Independent promise check](measurements/promise-check.md)
+- [A random mix of heavy loads ended nodes of 256 MiB](measurements/random-mix-of-loads.md)
+- [The release `5dcd682` against `9e84515`](measurements/release-comparison.md)
+- [Queries on a saturated object store](measurements/saturated-object-store.md)
+- [Measurements on many machines](measurements/scaling-measurements.md)
+- [Scaling runs](measurements/scaling.md)
+- [One large scan as workers are added](measurements/scan-scaling.md)
+- [The cost of searches over stored data](measurements/search-cost.md)
+- [A zone's heal with up to 300 nodes on one machine](measurements/zone-heal-on-one-machine.md)
+
+## bugs/access
+
+- [A command with `--bucket` converted the settings of a running earlier release](bugs/access/bucket-command-converted-running-settings.md)
+- [`repair-settings` advised a rebuild although another node had the settings](bugs/access/repair-settings-advised-a-loss-too-early.md)
+- [`repair-settings --bucket` turned authentication off](bugs/access/repair-turned-authentication-off.md)
+- [A repeated `repair-settings` discarded the running nodes' copy](bugs/access/repeated-settings-repair.md)
+- [A removed node accepted a revoked token](bugs/access/revocation-on-removed-node.md)
+- [A rotated secret was ignored](bugs/access/rotated-secret-ignored.md)
+- [A secret was cut at `#` or `;`](bugs/access/secret-cut-at-comment-character.md)
+- [A secret lost a quote at its end](bugs/access/secret-lost-its-last-quote.md)
+- [Commands printed passwords and tokens in their errors](bugs/access/secrets-in-error-messages.md)
+- [`repair-settings` refused damage that only the nodes' disks showed](bugs/access/settings-damage-known-only-on-disk.md)
+- [A delayed change succeeded on settings that had lost an override](bugs/access/settings-rollback-beside-a-change.md)
+- [A settings root that was set back confirmed an outdated retention](bugs/access/settings-root-set-back.md)
+- [A flipped bit in the settings deleted lines](bugs/access/settings-without-checksums.md)
+- [The limits of a tenant named null were ignored](bugs/access/tenant-named-null-ignored.md)
+
+## bugs/backup
+
+- [The copy of an abandoned move accepted nodes](bugs/backup/abandoned-copy-accepted-nodes.md)
+- [No node started on a backup during which the settings changed twice](bugs/backup/backup-beside-settings-changes.md)
+- [A backup did not restore if a tenant was first published during it](bugs/backup/backup-lacks-new-manifest.md)
+- [A copy of the bucket at the original's URL may be accepted (open)](bugs/backup/copy-at-the-url-of-the-original.md)
+- [A node started on a copy of any bucket endpoint but the first](bugs/backup/copy-of-a-later-endpoint.md)
+- [One corrupt level-0 object blocked every tenant of a restored cluster](bugs/backup/corrupt-level0-blocked-restore.md)
+- [Each failed restore doubled the work of the next](bugs/backup/failed-restore-doubles-copies.md)
+- [A forced rebind missed a running querier](bugs/backup/forced-rebind-missed-a-running-querier.md)
+- [The former URL damaged the settings after a move of one endpoint](bugs/backup/former-url-with-a-kept-endpoint-damaged-settings.md)
+- [Only some nodes refuse an incomplete move, and the documented repair lost their lines](bugs/backup/incomplete-move-refused-by-some-nodes.md)
+- [A repeated backup that ended early lost the lines of the complete one before it](bugs/backup/interrupted-backup-damaged-the-earlier-one.md)
+- [The recorded URL of a bucket was not escaped](bugs/backup/location-url-was-not-escaped.md)
+- [A move accepted the objects of a restore drill](bugs/backup/move-accepted-objects-of-a-drill.md)
+- [A move whose copy ended before the nodes stopped lost lines without an error](bugs/backup/move-copied-before-the-stop.md)
+- [A move in the same stop as the upgrade is not checked](bugs/backup/move-during-the-upgrade-unchecked.md)
+- [One start with the old `--bucket` after a move made peers drop lines](bugs/backup/old-bucket-url-after-move.md)
+- [Rebind left the newest copy open after a further move](bugs/backup/rebind-ignored-a-further-move.md)
+- [`admin rebind` retired a bucket that the cluster still needed](bugs/backup/rebind-retired-a-bucket-in-use.md)
+- [A repeated `admin rebind` compared nothing, and reported success](bugs/backup/repeated-rebind-compared-nothing.md)
+- [A repeated restore omitted an object that had been repaired](bugs/backup/repeated-restore-omitted-repaired-object.md)
+- [A corrupt level-0 object that was copied again after a restore was deleted](bugs/backup/restore-deleted-a-repaired-object.md)
+- [A restored backup of the first release expired lines after 30 days](bugs/backup/restore-of-first-release-lost-retention.md)
+- [`admin restore` and `admin rebind` took over the bucket of a running cluster](bugs/backup/restore-of-live-bucket.md)
+- [A restore omits lines that outlived a shorter retention (open)](bugs/backup/restore-omits-lines-that-outlived-a-retention.md)
+- [A restored cluster answered without the lines of a corrupt object](bugs/backup/restore-omitted-corrupt-lines.md)
+- [The restore of a repeated backup returned expired lines](bugs/backup/restore-returns-expired-lines.md)
+- [A restore skipped the intact sections of a corrupt object in a newer ledger](bugs/backup/restore-skipped-intact-sections.md)
+- [An interrupted or overlapping restore gave a cluster whose nodes could not restart](bugs/backup/restore-splits-cluster-id.md)
+- [A restore trusted a ledger that was newer than the manifests](bugs/backup/restore-trusted-newer-ledger.md)
+- [A restore trusted a manifest that was outdated together with its marker](bugs/backup/restore-trusted-outdated-manifest.md)
+- [`token revoke` on the former bucket reported success](bugs/backup/token-revoked-on-the-former-bucket.md)
+
+## bugs/clients
+
+- [The documented Collector configuration dropped batches of long lines](bugs/clients/collector-configuration-dropped-large-batches.md)
+- [Commands exited when one node stopped answering](bugs/clients/commands-gave-up-on-one-node.md)
+- [The default step exceeded the limit of series](bugs/clients/default-step-exceeded-the-series-limit.md)
+- [The default steps of a metric query skipped lines](bugs/clients/default-steps-skipped-lines.md)
+- [A failed push made `ringlog query` omit acknowledged lines](bugs/clients/failed-push-shifted-query-pages.md)
+- [A killed Collector repeats its backlog](bugs/clients/killed-collector-repeats-its-backlog.md)
+- [The documented Node.js configurations lost or repeated lines](bugs/clients/nodejs-configurations-lost-or-repeated-lines.md)
+- [Pages of one timestamp repeated lines after a push](bugs/clients/pages-of-one-timestamp-repeated-lines.md)
+- [ringlog push exceeded the default body limit of nginx](bugs/clients/push-exceeds-proxy-body-limit.md)
+- [`ringlog push` refused valid text, and garbled a mixed file](bugs/clients/push-refused-or-garbled-text.md)
+- [`ringlog query` failed when a page was too large for the node or the link](bugs/clients/query-pages-too-large.md)
+- [`ringlog query -n 1000` reordered the lines of a growing timestamp](bugs/clients/query-reordered-a-growing-timestamp.md)
+- [A signal dropped the last lines of a pipe](bugs/clients/signal-dropped-the-end-of-a-pipe.md)
+- [`--step` refused days](bugs/clients/step-flag-refused-days.md)
+
+## bugs/clocks
+
+- [A step of one clock beyond the year 2157 was trusted](bugs/clocks/clock-after-2157.md)
+- [After a suspension, a node confirmed the old time](bugs/clocks/clock-after-suspension.md)
+- [Records were not flushed after a clock correction](bugs/clocks/clock-correction-stopped-flush.md)
+- [The clock of one machine, which ran the store and a node, expired every line](bugs/clocks/clock-of-store-and-node-expired-lines.md)
+- [One zone's wrong clocks outvoted the rest](bugs/clocks/clock-peers-in-one-zone.md)
+- [A forward step of the clocks discarded the right time](bugs/clocks/forward-step-discarded-the-right-time.md)
+- [A few lines with future timestamps kept the whole WAL](bugs/clocks/future-line-kept-wal-segments.md)
+- [One tenant's future timestamp made all tenants depend on the bucket](bugs/clocks/future-timestamp-affected-other-tenants.md)
+- [Lines far in the future were omitted after a loss](bugs/clocks/future-timestamps-after-a-loss.md)
+- [One tenant's fast clocks stopped the pushes of all tenants](bugs/clocks/future-timestamps-fragmented-id-sets.md)
+- [A gateway's wrong `Date` header made the bucket unusable](bugs/clocks/gateway-date-header.md)
+- [One node's clock step made a healthy node unready](bugs/clocks/one-clock-step-made-a-healthy-node-unready.md)
+- [A node with the right clock expired lines by that of its only peer](bugs/clocks/own-clock-ignored-by-expiry.md)
+- [A machine that was paused during a bucket outage kept its old time](bugs/clocks/paused-machine-keeps-its-time.md)
+- [A store that rounds `Date` up counted as a wrong clock](bugs/clocks/rounded-up-date.md)
+- [One node's slow clock put every tenant into each summary](bugs/clocks/slow-clock-inflated-summaries.md)
+
+## bugs/ingestion
+
+- [Bursts in batches counted as within the baseline](bugs/ingestion/batched-bursts-counted-as-baseline.md)
+- [A node without CPU time closed the connections of active clients](bugs/ingestion/busy-node-closed-an-active-connection.md)
+- [Two pushes that differed only in `detected_level` were stored as one](bugs/ingestion/client-level-not-in-identity.md)
+- [Data after a deflate stream was dropped with a success status](bugs/ingestion/data-after-a-deflate-stream.md)
+- [A large HTTP/2 push over a distant link always timed out](bugs/ingestion/distant-upload-always-timed-out.md)
+- [Each node admitted a large push of a tenant far over its limit](bugs/ingestion/each-node-admitted-a-large-push.md)
+- [A failed push stayed charged on other nodes](bugs/ingestion/failed-push-stayed-charged.md)
+- [Loki protobuf with `x-snappy-framed` always got 400](bugs/ingestion/framed-snappy-protobuf.md)
+- [A client that closed its sending side got 499](bugs/ingestion/half-closed-client-got-499.md)
+- [HTTP/2 pushes lost their connections to the budget for request heads](bugs/ingestion/http2-bodies-counted-as-heads.md)
+- [A stalled HTTP/2 reader was never disconnected](bugs/ingestion/http2-reader-was-never-disconnected.md)
+- [Two tenants' large pushes closed the push window](bugs/ingestion/large-pushes-closed-the-window.md)
+- [Some error lines got another `detected_level`](bugs/ingestion/level-of-gelf-and-nested-fields.md)
+- [An OTLP resource with many attributes lost its stream labels](bugs/ingestion/otlp-labels-after-many-attributes.md)
+- [An OTLP export with one resource for each record got 413](bugs/ingestion/otlp-resource-for-each-record-got-413.md)
+- [One rejected push made a node refuse other tenants' bursts](bugs/ingestion/rejected-push-closed-the-burst-window.md)
+- [Many copies of one push on one timestamp stalled the flush of all tenants](bugs/ingestion/repeated-push-stalled-the-flush.md)
+- [Restarts let a small tenant exceed its rate](bugs/ingestion/restarts-refilled-the-allowance.md)
+- [Several tenants together filled a node's request limit](bugs/ingestion/several-tenants-filled-the-request-limit.md)
+- [One tenant's slow uploads made other tenants' uploads deadlock](bugs/ingestion/slow-upload-held-the-overflow.md)
+- [Small gzip OTLP pushes overloaded a node](bugs/ingestion/small-gzip-pushes-overloaded-a-node.md)
+- [One tenant's stalled requests made a node refuse every request](bugs/ingestion/stalled-requests-filled-the-limit.md)
+- [A stream label `detected_level` hid the level from filters](bugs/ingestion/stream-label-hid-the-level.md)
+- [A push in a neighboring format got a success status, and was not stored](bugs/ingestion/success-without-storing.md)
+
+## bugs/memory
+
+- [The reload of a large configuration file exceeded the memory limit](bugs/memory/config-reload-exceeded-the-memory-limit.md)
+- [The shorter default step exceeded the memory limit](bugs/memory/default-steps-exceeded-the-memory-limit.md)
+- [`/detected_fields` parsed outside the timeout, the scheduler and the memory budget](bugs/memory/detected-fields-unbounded.md)
+- [Paging through a large push on one timestamp exceeded the memory limit](bugs/memory/divided-push-of-ties-exceeds-memory.md)
+- [Responses with lines of control characters exceeded the memory limit](bugs/memory/escaped-lines-exceeded-memory.md)
+- [Rounds and compaction took small nodes above their memory limit](bugs/memory/final-encoder-exceeded-small-nodes.md)
+- [Each slow reader of a gzip response held a compressor](bugs/memory/gzip-compressors-of-slow-readers.md)
+- [Idle HTTP/2 connections took a node over its memory limit](bugs/memory/http2-connections-exceeded-the-memory-limit.md)
+- [The labels of one entry were outside the memory budget](bugs/memory/labels-of-one-entry-were-not-reserved.md)
+- [Without a quorum, a push that had waited for memory got its 503 late](bugs/memory/late-503-after-a-wait-for-memory.md)
+- [The grants beyond the quota of lists had no total](bugs/memory/list-allowances-had-no-total.md)
+- [Log queries and tails extracted labels before they reserved memory](bugs/memory/log-queries-extract-unreserved-labels.md)
+- [Very long lines exceed the memory limit (open)](bugs/memory/long-lines-exceed-memory.md)
+- [Pushes of many empty lines exceeded the smallest memory limit](bugs/memory/many-empty-lines-exceeded-memory.md)
+- [Many labels took flushes and merges past the memory limit, or stopped them](bugs/memory/many-labels-exceeded-memory.md)
+- [Many small tenants took every node over its memory limit](bugs/memory/many-tenants-exceeded-memory.md)
+- [One tenant's lists of objects delayed other tenants](bugs/memory/object-lists-delayed-other-tenants.md)
+- [One tenant held a memory class, and others waited for up to a minute](bugs/memory/one-tenant-held-a-memory-class.md)
+- [Publishing beside two `| json` queries exceeded the memory limit](bugs/memory/outgrown-buffers-exceeded-memory.md)
+- [A large result waited for all large results of another tenant](bugs/memory/oversized-results-queued-behind-one-tenant.md)
+- [An idle cluster answered 503 for a long line or a large aggregate](bugs/memory/oversized-task-results.md)
+- [Paging through ties of many objects exceeded the memory limit](bugs/memory/paging-through-interleaved-lines-exceeded-memory.md)
+- [Paging through ties of many objects with long labels exceeded the memory limit](bugs/memory/paging-through-interleaved-long-keys-exceeded-memory.md)
+- [A log result was charged for the text of its labels only](bugs/memory/parsed-result-memory.md)
+- [A tail kept the labels of a wide line](bugs/memory/processor-kept-labels-of-a-wide-line.md)
+- [A metric query kept the sources of each range function](bugs/memory/range-functions-kept-their-sources.md)
+- [Request heads exceeded the memory limit before authentication](bugs/memory/request-heads-exceeded-memory.md)
+- [A query of a small service waited for the quota of lists](bugs/memory/small-service-waits-for-list-quota.md)
+- [A summary exceeded the memory limit, or the limit of its reader](bugs/memory/summary-size-unbounded.md)
+- [Long queries of a very large tenant exceeded the memory limit](bugs/memory/unreserved-object-lists.md)
+- [Uploads deadlocked on memory, and slow ones refused other tenants](bugs/memory/uploads-deadlocked-on-memory.md)
+
+## bugs/queries
+
+- [`ip()` cut an IPv6 address that followed a color code](bugs/queries/address-after-color-code.md)
+- [Queries over a large backlog run one at a time (open)](bugs/queries/backlog-queries-run-one-at-a-time.md)
+- [A valid query got 400 once it selected data](bugs/queries/canonical-query-too-long.md)
+- [Columns dropped an entry that rows reported with `LabelLimitErr`](bugs/queries/columns-dropped-an-entry-over-the-label-limit.md)
+- [Corrupt cache files failed queries](bugs/queries/corrupt-cache-failed-queries.md)
+- [Metric queries got 503 for a stream with very many entries of one timestamp](bugs/queries/count-of-many-equal-timestamps.md)
+- [A count of many resent lines on one timestamp got 504](bugs/queries/count-of-resent-ties-timed-out.md)
+- [A count of millions of resent ties from small pushes got 504](bugs/queries/count-of-ties-in-small-pushes-times-out.md)
+- [A count of resent lines timed out if their stream had long labels](bugs/queries/count-with-long-labels-times-out.md)
+- [Sizes with a decimal fraction were one byte short](bugs/queries/decimal-sizes.md)
+- [A stalled disk blocked queries, flushes and rounds in the disk cache](bugs/queries/disk-cache-blocked-queries.md)
+- [Equal timestamps can change their order after a failed attempt](bugs/queries/equal-timestamps-after-a-failed-attempt.md)
+- [`| __error__=""` parsed every long line in full](bugs/queries/error-filter-parsed-every-long-line.md)
+- [An export of unflushed lines with coarse timestamps got 400](bugs/queries/export-of-unflushed-ties-got-400.md)
+- [Filters did not see `LabelLimitErr`](bugs/queries/filters-missed-label-limit.md)
+- [A grouped count of resent ties got 504](bugs/queries/grouped-count-of-resent-ties-timed-out.md)
+- [Parsed labels of control characters exceeded the memory limit](bugs/queries/grouping-copied-escaped-labels.md)
+- [After one burst, a log query with `interval` timed out](bugs/queries/interval-query-after-a-burst.md)
+- [The error for equal labels after label_replace was undocumented](bugs/queries/label-replace-collision-undocumented.md)
+- [One query over one line took a node past 6 GB](bugs/queries/labels-of-one-entry.md)
+- [A large query can wait for blocked flushes (partly fixed)](bugs/queries/large-query-waits-for-blocked-flushes.md)
+- [A query with a large result waited for its own memory](bugs/queries/large-result-blocked-its-own-listing.md)
+- [A result of half the limit got 400 or 503 if its lines shared a timestamp](bugs/queries/large-results-with-one-timestamp.md)
+- [A resumed tail omitted a late retry among many equal timestamps](bugs/queries/late-retry-among-equal-timestamps.md)
+- [A metric query had half of the documented memory](bugs/queries/metric-result-limit.md)
+- [The template function `now` changed within a query](bugs/queries/now-changed-within-a-query.md)
+- [Queries with `interval` or `skip` and a small result got 400](bugs/queries/omitted-entries-counted-as-result.md)
+- [Paging through one timestamp got 400 if many blocks had long labels](bugs/queries/paging-through-ties-with-long-keys-got-400.md)
+- [After a node's pause, its tenants' searches got 429](bugs/queries/pause-made-searches-late.md)
+- [A count got 400 if it probed many blocks with long labels](bugs/queries/probe-of-long-keys-got-400.md)
+- [The trim functions of templates took quadratic time](bugs/queries/quadratic-trim-functions.md)
+- [Metric queries counted a resent push twice](bugs/queries/resend-counted-twice.md)
+- [One saturated node slowed all searches of a tenant](bugs/queries/saturated-worker.md)
+- [A second scan of a missing record made a query panic](bugs/queries/second-scan-of-a-missing-record-panicked.md)
+- [A backward query for a few lines got 400 after a client resent a push](bugs/queries/small-result-refused-after-a-resend.md)
+- [Queries waited for a stalled node until their timeout](bugs/queries/stalled-worker-without-hedges.md)
+- [Statistics and volumes counted every stored copy](bugs/queries/statistics-counted-copies.md)
+- [Statistics and volumes counted entries twice after a replan](bugs/queries/statistics-counted-twice-after-replan.md)
+- [A coordinator decoded all large replies at once](bugs/queries/task-replies-decoded-at-once.md)
+- [A query could take twice `--query-timeout`](bugs/queries/two-query-timeouts.md)
+- [`unpack` failed a metric query that used only stored labels](bugs/queries/unpack-failed-counts.md)
+
+## bugs/replication
+
+- [A change of the settings skipped a node that had just restarted](bugs/replication/announcement-skips-restarted-node.md)
+- [A blocked log prevented the exit](bugs/replication/blocked-log-prevented-the-exit.md)
+- [A canceled start of an absent survivor kept a lost partition in the ring](bugs/replication/canceled-start-kept-a-lost-partition.md)
+- [A start that never voted withdrew the stop markers](bugs/replication/canceled-start-withdrew-stop-markers.md)
+- [A catch-up ignored a lost replica that had returned](bugs/replication/catch-up-ignored-a-returned-lost-replica.md)
+- [A change of owner after a canceled start discarded the proof of a disk](bugs/replication/chown-after-a-canceled-start.md)
+- [`chown` during an upgrade made nodes distrust their flushed disks](bugs/replication/chown-during-upgrade-discarded-disk-proof.md)
+- [`declare-lost` marked a running node with a one-way block as lost](bugs/replication/declare-lost-marked-a-running-node.md)
+- [A directory with a corrupt identity file was served in another cluster](bugs/replication/directory-of-unknown-origin-was-served.md)
+- [An exit during the start neither flushed nor warned](bugs/replication/exit-without-warning.md)
+- [A start that failed at its first ring lost or falsified the stop markers](bugs/replication/failed-start-replaced-stop-markers.md)
+- [`admin flush` reported success while absent nodes held unflushed lines](bugs/replication/flush-succeeded-during-a-recovery.md)
+- [Free space was 256 times too high on some file systems](bugs/replication/free-space-unit.md)
+- [One node's full disk stopped publishing and `remove-node`](bugs/replication/full-disk-blocked-publishing.md)
+- [Healthy nodes reported a one-way block when most of a large ring was absent](bugs/replication/healthy-nodes-reported-a-one-way-block.md)
+- [An inbound block of the controller's zone left its other nodes ready](bugs/replication/inbound-block-of-the-controllers-zone.md)
+- [A kill during the start made a node distrust its intact disk](bugs/replication/kill-during-start-discarded-disk-proof.md)
+- [A kill during a start could leave the position file empty](bugs/replication/kill-emptied-the-position-file.md)
+- [A lost partition hid its flushed lines](bugs/replication/lost-partitions-hid-flushed-lines.md)
+- [A new ETag stopped all ring changes](bugs/replication/new-etag-stopped-ring-changes.md)
+- [An incomplete stop of an earlier release counted as flushed](bugs/replication/old-incomplete-stop-counted-as-flushed.md)
+- [A one-way block of a whole zone was not detected](bugs/replication/one-way-block-of-a-zone-was-missed.md)
+- [An outbound block of one zone made the healthy zone unready](bugs/replication/outbound-block-made-the-healthy-zone-unready.md)
+- [A node without replicas stayed ready during an outbound block](bugs/replication/outbound-block-without-replicas-was-missed.md)
+- [A panic in a flush or a merge would have ended each replica in turn](bugs/replication/panic-in-flush-repeated.md)
+- [A panic in a protocol's RPC handler ends the node (partly open)](bugs/replication/panic-in-protocol-handler-ends-the-node.md)
+- [A failed read was treated as lasting corruption](bugs/replication/read-errors-treated-as-corruption.md)
+- [A notice from the bucket blocked a catch-up until the next publication](bugs/replication/recovered-notice-blocked-catch-up.md)
+- [A recovery did not wait for crashed ingesters that had restarted as queriers](bugs/replication/recovery-ignored-a-former-ingester.md)
+- [A restore, a rebuild of the ring and declare-lost omitted a missing level-0 object](bugs/replication/recovery-omitted-a-missing-object.md)
+- [A rebuilt ring answered without the lines of absent nodes](bugs/replication/recovery-omitted-absent-nodes.md)
+- [One tenant's refused records fragmented the ID sets](bugs/replication/refused-records-fragmented-id-sets.md)
+- [A restored registration gave two processes one generation](bugs/replication/registration-rollback-repeated-a-generation.md)
+- [`remove-node` counted a dead node among the three that remain](bugs/replication/removal-counted-a-dead-node.md)
+- [`remove-node` hid the node for which a recovery waited](bugs/replication/removal-hid-an-awaited-node.md)
+- [`remove-node A B` left A leaving when B was refused](bugs/replication/remove-node-applied-partly.md)
+- [`remove-node --wait` printed "a replica of 0 partitions"](bugs/replication/remove-node-wait-named-no-cause.md)
+- [A restart undid the repair of a corrupt record](bugs/replication/restart-undid-wal-repair.md)
+- [A restarted peer forgot the WAL position that showed a rollback](bugs/replication/restarted-peer-forgot-wal-position.md)
+- [A data directory restored over itself counted as the same disk](bugs/replication/restore-in-place-was-trusted.md)
+- [A ring that is restored together with its version markers may be trusted (open)](bugs/replication/ring-restored-with-its-markers.md)
+- [Replicas that are declared lost while they run can acknowledge a push (open)](bugs/replication/running-lost-replicas-can-acknowledge.md)
+- [The controller read no stop marker from a slow bucket](bugs/replication/slow-bucket-hid-stop-markers.md)
+- [A stale abort let both holders drop intact copies](bugs/replication/stale-abort-dropped-intact-copies.md)
+- [A stop on a stalled disk neither ended nor warned](bugs/replication/stalled-disk-hid-the-stop-warning.md)
+- [A node with a stalled disk stayed ready](bugs/replication/stalled-disk-was-no-fault.md)
+- [A node could not restart on a full disk](bugs/replication/start-failed-on-full-disk.md)
+- [Queries failed for a minute after a large scale-down](bugs/replication/stopped-quorum-waited-for-the-dead-timeout.md)
+- [A superseded process failed queries after 40 replans](bugs/replication/superseded-process-read-its-own-records.md)
+- [A survivor did not copy the records that both lost replicas held](bugs/replication/survivor-ignored-records-of-lost-replicas.md)
+- [A survivor was read before it had copied the records of lost replicas](bugs/replication/survivor-read-before-its-copy.md)
+- [An undecodable record needs an operator (open)](bugs/replication/undecodable-record-needs-an-operator.md)
+- [The error for an unreadable record named a healthy node](bugs/replication/unreadable-record-error-named-a-healthy-node.md)
+- [An unreadable WAL segment ended every start](bugs/replication/unreadable-segment-ended-every-start.md)
+- [A corrupt record and a lost disk lost lines without a report](bugs/replication/unreported-loss-of-corrupt-record.md)
+- [A volume snapshot was trusted beside a peer that had missed the later state](bugs/replication/volume-snapshot-was-trusted.md)
+
+## bugs/storage
+
+- [A rebuild and an abandonment refused each other](bugs/storage/abandon-under-damaged-manifest.md)
+- [Abandoning a corrupt deferred section did not end its tenant's 503](bugs/storage/abandoned-section-kept-503.md)
+- [`admin restore` wrote to a bucket whose endpoints were in the wrong order](bugs/storage/admin-wrote-to-reordered-endpoints.md)
+- [Requests went to another Amazon host than the configured one](bugs/storage/amazon-endpoint-was-replaced.md)
+- [`apply-retention` applied the previous file](bugs/storage/apply-retention-used-the-previous-file.md)
+- [`admin compact` never returned while a level-0 object was missing](bugs/storage/compact-hung-on-a-missing-object.md)
+- [A corrupt identity was not reported as damage](bugs/storage/corrupt-identity-was-not-named.md)
+- [One corrupt section gave every tenant 503 after a scale-down](bugs/storage/corrupt-section-stopped-a-scale-down.md)
+- [One tenant's damaged manifest blocked ring changes, and then failed all tenants](bugs/storage/damaged-manifest-blocks-other-tenants.md)
+- [Objects were deleted before `--deletion-delay`, which broke backups](bugs/storage/deletion-before-delay.md)
+- [An earlier publication counted for a later loss](bugs/storage/earlier-publication-counted-for-a-later-loss.md)
+- [A cached manifest returned deleted lines](bugs/storage/expired-lines-in-cached-manifest.md)
+- [`admin compact` left the copies that a round had committed meanwhile](bugs/storage/forced-compaction-left-a-concurrent-copy.md)
+- [The clock of one isolated machine expired every line](bugs/storage/isolated-machine-expired-lines.md)
+- [Retention and compaction stopped for the tenants of a dead node](bugs/storage/jobs-of-a-dead-owner.md)
+- [`admin compact` left expired lines and copies in joined objects](bugs/storage/joined-objects-keep-expired-lines.md)
+- [A resumed tail omitted a retry that a round had dropped as a copy](bugs/storage/late-retry-in-a-round.md)
+- [After a ledger's rebuild, a published object appeared lost](bugs/storage/ledger-rebuild-forgets-objects.md)
+- [A publication that outlasted two garbage collections never committed](bugs/storage/long-publication-never-committed.md)
+- [One node's file decided a new tenant's retention](bugs/storage/new-tenant-retention-from-one-file.md)
+- [Retention stopped without a node of the compactor role](bugs/storage/no-compactor-stopped-retention.md)
+- [A node with an outdated retention hid and refused lines](bugs/storage/outdated-retention-hid-lines.md)
+- [A node that had lost the bucket kept its storage jobs](bugs/storage/owner-without-bucket.md)
+- [A paused expiry deleted lines under a retention that no longer applied](bugs/storage/paused-expiry.md)
+- [The probe at the start accepted a conditional PUT that is not atomic](bugs/storage/probe-accepted-non-atomic-put.md)
+- [Background compaction starved a publication](bugs/storage/publication-starves-beside-compaction.md)
+- [Commands that only read refused other names of several endpoints](bugs/storage/reading-commands-refused-endpoint-aliases.md)
+- [`rebuild manifests/Default` did not name the key that it needs](bugs/storage/rebuild-did-not-name-the-key.md)
+- [A slow or interrupted rebuild left a manifest with deleted objects](bugs/storage/rebuild-lists-deleted-objects.md)
+- [A rebuild of a ledger that never existed kept every node from starting](bugs/storage/rebuild-of-unknown-key.md)
+- [A rebuild returns expired lines (open)](bugs/storage/rebuild-returned-expired-lines.md)
+- [A rebuild never committed while its tenant kept publishing](bugs/storage/rebuild-starves-beside-writers.md)
+- [A manifest that was restored beside a commit lost lines](bugs/storage/repeated-manifest-version.md)
+- [A version marker that was restored by hand hid flushed lines](bugs/storage/restored-marker-hid-deferred-lines.md)
+- [A restored level-0 object did not repair a missing or truncated deferred object](bugs/storage/restored-object-does-not-repair-deferred-key.md)
+- [`tenant unset` during a suspension deleted lines without `--confirm`](bugs/storage/retention-shortened-during-suspension.md)
+- [No retention applied after an upgrade if the ring listed a replaced node](bugs/storage/retention-suspended-by-replaced-node.md)
+- [A round over more than 64 days wrote one object for each stream and day](bugs/storage/round-over-many-days-wrote-tiny-objects.md)
+- [A round dropped entries as copies of a damaged object](bugs/storage/round-trusted-disk-cache.md)
+- [A listing with many short pages never finished](bugs/storage/slow-empty-listing-pages.md)
+- [A `ThrottlingException` ended a starting node](bugs/storage/throttling-with-status-400.md)
+- [`verify --bucket` reported a missing lease beside the first start of the nodes](bugs/storage/verify-beside-the-first-start.md)
+- [`admin verify` missed a lost level-0 object of stopped nodes](bugs/storage/verify-ignores-stop-markers.md)
+- [A verification of long labels exceeded the memory limit](bugs/storage/verify-long-labels.md)
+- [`admin verify --bucket` missed a lost level-0 object of running nodes (partly open)](bugs/storage/verify-missed-unpublished-objects.md)
+- [`admin verify` missed corruption of the postings](bugs/storage/verify-misses-postings.md)
+- [`verify --bucket` passed an empty bucket, and failed a restored copy](bugs/storage/verify-passed-an-empty-bucket.md)
+- [`admin verify` reported missing objects in an intact cluster](bugs/storage/verify-reports-replaced-objects.md)
+- [A rebuilt ledger reports collected objects as missing (open)](bugs/storage/withdrawn-notices-outlive-a-rebuilt-ledger.md)
+
+## bugs/tail
+
+- [`ringlog tail` with blocked output omitted lines after a clock correction](bugs/tail/blocked-tail-after-clock-correction.md)
+- [A lone tail dropped very wide entries after a pause](bugs/tail/lone-tail-dropped-wide-entries-after-a-pause.md)
+- [A resumed tail on a slow bucket never got the lines of its outage](bugs/tail/replay-read-one-object-at-a-time.md)
+- [Slow tails with very wide entries stalled a fast one](bugs/tail/slow-tails-stalled-a-fast-one.md)
+- [Stalled tails take a small node past its memory limit (partly open)](bugs/tail/stalled-tails-exceed-memory.md)
+- [A tail omitted every line after the time was corrected backward](bugs/tail/tail-after-clock-correction.md)
+- [A tail reported new late lines as dropped beside a slow disk](bugs/tail/tail-dropped-late-lines-after-a-resend.md)
+- [A tail dropped late lines while the bucket was down](bugs/tail/tail-late-lines-without-bucket.md)
+- [A resumed tail listed objects without a reservation](bugs/tail/tail-listed-objects-without-a-reservation.md)
+- [A tail omitted lines that were published unseen](bugs/tail/tail-missed-publication.md)
+- [A tail reported the lines of large pushes as dropped after it had sent them](bugs/tail/tail-of-large-pushes.md)
+- [A tail omitted a retry that was merged with its failed attempt](bugs/tail/tail-omitted-retried-push.md)
+- [A ping could disconnect a tail's client after 5 s instead of a minute](bugs/tail/tail-ping-closed-connection.md)
+- [A tail ran its parsers outside the scheduler](bugs/tail/tail-pipeline-unscheduled.md)
+- [`ringlog tail` exited instead of reconnecting](bugs/tail/tail-reconnection-of-the-command.md)
+- [A tail of a tenant with many objects never resumed](bugs/tail/tail-refused-for-its-tenants-objects.md)
+- [A tail repeated a retry whose first attempt the store had lost](bugs/tail/tail-repeated-a-divided-retry.md)
+- [A tail sent entries twice, or from before its start](bugs/tail/tail-repeated-entries.md)
+- [A tail reports a line that it has sent, if it is resent much later](bugs/tail/tail-reported-a-sent-line.md)
+- [A resumed tail dropped lines, or never caught up](bugs/tail/tail-resume-dropped-lines.md)
+- [A resumed tail could close before its first page, at each attempt](bugs/tail/tail-resume-surveyed-too-long.md)
+- [A resumed tail sent no new lines while the bucket was down](bugs/tail/tail-resume-without-bucket.md)
+- [One slow disk stalled a tail with late lines](bugs/tail/tail-stalled-by-a-slow-replica.md)
+- [A tail took a slow message for silence](bugs/tail/tail-took-a-slow-message-for-silence.md)
+- [A slow client made a tail fall behind without limit](bugs/tail/tail-unbounded-lag.md)
+- [Tails deadlocked on the memory of a large entry](bugs/tail/tails-deadlocked-on-entry-memory.md)
+- [Tails with wide first entries refused each other](bugs/tail/tails-with-wide-first-entries-refused.md)
+- [A tail that waited for memory cut off other tenants' responses](bugs/tail/waiting-tail-cut-off-other-responses.md)
+- [A resume from a tail's first minute omitted a retry](bugs/tail/young-tail-omits-a-retry.md)
+
+## bugs/tests
+
+- [A generator of the benchmark read a range that ended before its start](bugs/tests/benchmark-read-before-its-own-start.md)
+- [A test of the benchmark depended on the duration of its load](bugs/tests/benchmark-test-counted-on-a-duration.md)
+- [The bugs that the unreleased work names](bugs/tests/bugs-of-the-unreleased-work.md)
+- [CI failed without a product bug](bugs/tests/ci-lint-cache-and-ports.md)
+- [The test of a corrupt WAL could read only the other copy](bugs/tests/corrupt-wal-test-read-the-other-copy.md)
+- [The test of a hedged push could cancel its own remote attempt](bugs/tests/hedge-test-canceled-its-remote-attempt.md)
+- [Tests of queries counted hedged bucket reads](bugs/tests/query-tests-counted-hedged-reads.md)
+- [The race detector crashed in tests with a fake clock](bugs/tests/race-detector-crashed-in-synctest.md)
+- [The test of a record's repair truncated a live segment](bugs/tests/repair-test-truncated-a-live-segment.md)
+- [The test of a rolled-back disk waited for the wrong event](bugs/tests/rollback-test-waited-for-the-wrong-event.md)
+- [The test of secrets in errors could reach another test's server](bugs/tests/secrets-test-reached-another-server.md)
+- [The simulation expected copies on disks that it had destroyed](bugs/tests/simulation-late-acknowledgement-of-a-resend.md)
+- [The simulation's operator overlooked a rolled-back stop](bugs/tests/simulation-rolled-back-stop-of-a-canceled-start.md)
+- [Tests assumed that a push is stored in one partition](bugs/tests/tests-ignored-hedged-pushes.md)
+
+## bugs/web
+
+- [The histogram of a range of decades lost its last bar](bugs/web/histogram-of-decades-lost-its-last-bar.md)
+- [Load more repeated lines if a template called `now`](bugs/web/load-more-repeated-lines-with-now.md)
+- [Selecting a field with invalid UTF-8 matched nothing](bugs/web/web-field-with-invalid-utf8-matched-nothing.md)
+- [The web page showed the level WARNING as unknown](bugs/web/web-level-of-a-stream-label.md)
+- [The web page searched another time range than its URL had](bugs/web/web-page-changed-the-time-range.md)
+- [The web page kept the labels of the previous tenant](bugs/web/web-page-kept-labels-of-another-tenant.md)
+- [The web page rounded values, and cut the labels of an axis](bugs/web/web-page-rounded-values.md)
+- [The web page showed a silent or dead node as healthy](bugs/web/web-page-showed-old-state-as-healthy.md)

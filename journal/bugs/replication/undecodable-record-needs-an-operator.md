@@ -1,0 +1,15 @@
+# An undecodable record needs an operator (open)
+
+**Found by** the maintainers, as a limit of [the quarantine](../../decisions/catalog-damage.md#an-undecodable-record). No input is known that
+produces such a record.
+
+**How it shows.** Queries that need the record get 500, and its partition cannot retire, until `admin abandon-object`.
+
+**Cause.** The record has valid checksums, so all replicas hold the same bytes and no repair can help.
+
+**Why no fix is possible.** A query that needs the record can return its lines, omit them, or fail. No node can decode them, so it cannot return them.
+Omitting them is the silent loss of acknowledged lines. So it fails, until someone decides to give the lines up, or installs a release that decodes them. The quarantine
+keeps the bytes for that, and lets the flushes of all other records continue. Decoding each record before its acknowledgement would not end the case: a later release, or
+the flush's writer, could still fail on it.
+
+**Tests.** `TestUndecodableRecordNeedsNoOperator` is expected to fail.

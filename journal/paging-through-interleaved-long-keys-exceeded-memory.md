@@ -1,23 +1,0 @@
-# Paging through ties of many objects with long labels exceeded the memory limit
-
-**Found by** an independent tester (a model), who tried an [earlier fix](paging-through-ties-with-long-keys-got-400.md).
-
-**How it showed.** 800 pushes each had 20 streams with 45 KB of labels on one timestamp. One query with `skip=8000` took a node of
-256 MiB to 476 MiB. Before that fix it got 400, although other layouts exceeded the limit then too.
-
-**Cause.** The merge keeps one block open for each source whose keys span the current stream. Such a block has 32 or more long keys.
-The task counted only the first and last key of each block, and reserved memory for one block.
-
-**Fix.** The task reserves the keys of its open blocks before it opens the next. Beyond the limit on a result, it discards the entries of
-the current key range, and halves that at a first or last key of a block. If the range has no such cut, the query gets 400. An open
-block allocates memory only for its selected keys, which are those that the merge counts. The query above now gets 400 in under 2 s,
-at a peak of 201 MiB.
-
-**Test.** `TestMergeOfTiesRefusesOpenBlocksBeyondItsMemory` and `TestMergeCountsTheKeyMemoryOfPartlySelectedBlocks`.
-`TestTiesWithLongKeysKeepTheirOrderAcrossKeyRanges` needs the halving, and checks the order.
-
-**Cost.** A query whose open blocks have more keys than 15% of the memory limit is slower or refused, even if the node had the memory to spare.
-
-**Still open.** The 400, which the first test marks as an expected failure. Cuts between the inner keys of blocks would avoid it, but each
-range decodes every block that spans it: by estimate, hundreds of ranges and 720 MB for each in this case. A merge of few sources at a
-time needs temporary files, which queries do not have.
