@@ -33,13 +33,18 @@ func UnmarshalFirstCBOR(data []byte, value any) (rest []byte, err error) {
 // UnmarshalJSON decodes an object into value if its member "format" is version. It checks that member first, since
 // another version may give the other members other types.
 func UnmarshalJSON(data []byte, version int, value any) error {
+	return UnmarshalJSONRange(data, version, version, value)
+}
+
+// UnmarshalJSONRange is UnmarshalJSON for a value that can hold each of the versions from oldest to newest.
+func UnmarshalJSONRange(data []byte, oldest, newest int, value any) error {
 	var header struct {
 		Format int `json:"format"`
 	}
 	if err := json.Unmarshal(data, &header); err != nil {
 		return err
 	}
-	if err := CheckVersion(header.Format, version); err != nil {
+	if err := CheckVersionRange(header.Format, oldest, newest); err != nil {
 		return err
 	}
 	return json.Unmarshal(data, value)

@@ -8,21 +8,35 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+
+	"ringlog/internal/status"
 )
 
-// ErrCorrupt is wrapped by every error that reports damaged bytes. An unsupported version is not corruption: a newer
-// release wrote the data, so the caller must not discard it.
+// ErrCorrupt is wrapped by every error that reports damaged bytes.
 var ErrCorrupt = errors.New("corrupt data")
+
+// ErrUnsupportedVersion is wrapped by every error that reports a format or protocol version that this release does not
+// read. It is never corruption: another release wrote the data and can read it, so no caller may quarantine, defer,
+// repair, rebuild or overwrite it. Its status is 503, since another node may be able to answer.
+var ErrUnsupportedVersion = status.Errorf(status.Unavailable, "incompatible release")
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
 // Checksum returns the CRC-32C of data.
 func Checksum(data []byte) uint32 { return crc32.Checksum(data, castagnoliTable) }
 
-// CheckVersion returns an error unless the format version actual is the one that the caller reads.
-func CheckVersion(actual, expected int) error {
-	if actual != expected {
-		return fmt.Errorf("format version %d is not supported: this release reads version %d", actual, expected)
+// CheckVersion returns ErrUnsupportedVersion unless the format version actual is the one that the caller reads.
+func CheckVersion(actual, expected int) error { return CheckVersionRange(actual, expected, expected) }
+
+// CheckVersionRange is CheckVersion for a caller that reads the versions from oldest to newest. Versions start at 1,
+// so a lower one, such as that of a JSON object without the member "format", gives ErrCorrupt.
+func CheckVersionRange(actual, oldest, newest int) error {
+	switch {
+	case actual < 1:
+		return fmt.Errorf("%w: format version %d does not exist", ErrCorrupt, actual)
+	case actual < oldest || actual > newest:
+		return fmt.Errorf("%w: format version %d is not supported: this release reads version %d",
+			ErrUnsupportedVersion, actual, newest)
 	}
 	return nil
 }

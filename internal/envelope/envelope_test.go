@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/fxamacker/cbor/v2"
+
+	"ringlog/internal/status"
 )
 
 func TestUnwrapDetectsEveryFlippedBitAndTruncation(t *testing.T) {
@@ -31,9 +33,16 @@ func TestNewerVersionIsRefusedAndIsNotCorruption(t *testing.T) {
 	_, binaryErr := Format{Version: 1}.Unwrap(Format{Version: 2}.Wrap(nil))
 	jsonErr := UnmarshalJSON([]byte(`{"format":2,"count":"many"}`), 1, &struct{ Count int }{})
 	for _, err := range []error{binaryErr, jsonErr} {
-		if err == nil || errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), "format version 2") {
+		if !errors.Is(err, ErrUnsupportedVersion) || errors.Is(err, ErrCorrupt) || status.GetCode(err) != status.Unavailable ||
+			!strings.Contains(err.Error(), "format version 2") {
 			t.Errorf("the error is %v, expected one that names version 2", err)
 		}
+	}
+}
+
+func TestObjectWithoutAVersionIsCorrupt(t *testing.T) {
+	if err := UnmarshalJSON([]byte(`{}`), 1, &struct{}{}); !errors.Is(err, ErrCorrupt) || errors.Is(err, ErrUnsupportedVersion) {
+		t.Errorf("the error is %v, expected ErrCorrupt", err)
 	}
 }
 

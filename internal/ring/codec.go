@@ -13,8 +13,12 @@ import (
 	"github.com/klauspost/compress/gzip"
 )
 
-// formatVersion is the version of the ring, registration and lease objects.
-const formatVersion = 1
+// The ring, registration, lease and marker objects are written in formatVersion. It only adds members to
+// oldestFormatVersion, so the same types decode both.
+const (
+	oldestFormatVersion = 1
+	formatVersion       = 2
+)
 
 // maxRingBytes limits the decompressed size of the ring object. A ring of 1,000 nodes takes under 1 MiB.
 const maxRingBytes = 64 << 20
@@ -53,7 +57,7 @@ func Decode(data []byte) (*Ring, error) {
 		return nil, fmt.Errorf("the ring is larger than %d bytes", maxRingBytes)
 	}
 	var stored storedRing
-	if err := envelope.UnmarshalJSON(data, formatVersion, &stored); err != nil {
+	if err := envelope.UnmarshalJSONRange(data, oldestFormatVersion, formatVersion, &stored); err != nil {
 		return nil, fmt.Errorf("decode the ring: %w", err)
 	}
 	return New(stored.State)
@@ -65,7 +69,7 @@ func newJSONCodec[Value any](getVersion func(Value) uint64) document.Codec[Value
 		Encode: func(value Value, _ uint64) ([]byte, error) { return json.Marshal(value) },
 		Decode: func(data []byte) (Value, uint64, error) {
 			var value Value
-			err := envelope.UnmarshalJSON(data, formatVersion, &value)
+			err := envelope.UnmarshalJSONRange(data, oldestFormatVersion, formatVersion, &value)
 			return value, getVersion(value), err
 		},
 	}

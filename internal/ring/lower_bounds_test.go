@@ -133,7 +133,7 @@ func TestStartWithdrawsTheStopForGood(t *testing.T) {
 	requireNoError(t, ring.WriteStop(t.Context(), store, first, stop))
 	content, _, err := store.Get(t.Context(), "ring/nodes/a", "")
 	requireNoError(t, err)
-	goldentest.RequireBytes(t, "v1-registration-with-stop.json", content)
+	goldentest.RequireBytes(t, "v2-registration-with-stop.json", content)
 
 	second := ring.Start{Node: first.Node, Token: "second", CheckHolder: func(context.Context, ring.Holder) error { return errInjected }}
 	if !requireRegistration(t, store, second).PreviousStop.HasMarker(2) {

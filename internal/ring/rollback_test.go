@@ -96,7 +96,7 @@ func TestResetForgetsTheNodesOfTheOriginal(t *testing.T) {
 	const markerKey = "versions/ring/nodes/a"
 	content, _, err := store.Get(ctx, markerKey, "")
 	requireNoError(t, err)
-	goldentest.RequireBytes(t, "v1-registration-marker.json", content)
+	goldentest.RequireBytes(t, "v2-registration-marker.json", content)
 	// A backup copies versions/ before ring/, and may hold a marker without its registration.
 	requireNoError(t, errors.Join(store.Delete(ctx, "ring/nodes/a"), ring.Reset(ctx, store, "copy")))
 	recoveryState, err := ring.ReadRecoveryState(ctx, store, nil)

@@ -103,7 +103,7 @@ func TestDecodeNamesTheDefect(t *testing.T) {
 	reader, _ := gzip.NewReader(bytes.NewReader(encoded))
 	text, _ := io.ReadAll(reader)
 	for _, test := range []struct{ old, replacement, expected string }{
-		{`"format":1`, `"format":2`, "format version 2"},
+		{`"format":2`, `"format":3`, "format version 3"},
 		{`"writable":true`, `"writable":false`, "not writable"},
 		{`"fence":1`, `"fence":2`, "fence 2"},
 		{`"default_shard_size":3`, `"default_shard_size":2`, "shard size 2"},

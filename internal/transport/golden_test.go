@@ -11,7 +11,7 @@ import (
 )
 
 // The golden file is the preface of each class, followed by one frame of each kind.
-func TestVersion4Frames(t *testing.T) {
+func TestVersion5Frames(t *testing.T) {
 	var stream []byte
 	for class := range classCount {
 		stream = append(stream, preface{class, "cluster", "node"}.encode()...)
@@ -28,5 +28,5 @@ func TestVersion4Frames(t *testing.T) {
 	appendFrame(frameHeader{kind: kindCancel, requestID: 9}, nil)
 	appendFrame(frameHeader{kind: kindPing}, nil)
 	appendFrame(frameHeader{kind: kindPong}, nil)
-	goldentest.RequireBytes(t, "v4.frames", stream)
+	goldentest.RequireBytes(t, "wire/v5.frames", stream)
 }

@@ -5,12 +5,13 @@ import (
 	"fmt"
 	"io"
 
+	"ringlog/internal/envelope"
 	"ringlog/internal/model"
 )
 
 const (
 	protocolMagic   = "RLRPC"
-	protocolVersion = 4
+	protocolVersion = 5
 	// prefaceHeaderSize covers the magic, the version, the class and the lengths of the two IDs.
 	prefaceHeaderSize = len(protocolMagic) + 4
 )
@@ -39,7 +40,8 @@ func readPreface(source io.Reader) (preface, error) {
 	case string(header[:len(protocolMagic)]) != protocolMagic:
 		return preface{}, errors.New("the connection does not start with the RPC preface; check that both nodes agree on TLS")
 	case version != protocolVersion:
-		return preface{}, fmt.Errorf("%w: the peer has RPC protocol version %d, and this node has %d", errWrongVersion, version, protocolVersion)
+		return preface{}, fmt.Errorf("%w: the peer has RPC protocol version %d, and this node has %d; all nodes must run the same release",
+			envelope.ErrUnsupportedVersion, version, protocolVersion)
 	case class >= classCount:
 		return preface{}, fmt.Errorf("connection class %d is unknown", class)
 	}
@@ -50,10 +52,7 @@ func readPreface(source io.Reader) (preface, error) {
 	return preface{class, string(ids[:clusterIDSize]), model.NodeID(ids[clusterIDSize:])}, nil
 }
 
-var (
-	errWrongTarget  = errors.New("wrong RPC target")
-	errWrongVersion = errors.New("all nodes must run the same release")
-)
+var errWrongTarget = errors.New("wrong RPC target")
 
 // checkPrefaces returns an error unless the server is the one that the client meant to reach.
 func checkPrefaces(client, server preface) error {

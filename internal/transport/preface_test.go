@@ -42,18 +42,18 @@ func TestRequestForAnotherNodeOrClusterIsRefused(t *testing.T) {
 	assertRefused(transporttest.StartClient(t, transport.ClientConfig{ClusterID: "second"}), actualPeer)
 }
 
-func TestClientOfVersion3IsRefusedAndLearnsTheVersion(t *testing.T) {
+func TestClientOfVersion4IsRefusedAndLearnsTheVersion(t *testing.T) {
 	server := startEchoServer(t, transport.ServerConfig{ClusterID: "c", NodeID: "a"})
 	socket, err := net.Dial("tcp", server.GetAddress())
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer socket.Close()
-	if _, err := io.WriteString(socket, "RLRPC\x03\x00\x01\x01ca"); err != nil {
+	if _, err := io.WriteString(socket, "RLRPC\x04\x00\x01\x01ca"); err != nil {
 		t.Fatal(err)
 	}
 	// The server closes the connection with unread bytes, so the read ends with a reset.
-	if reply, _ := io.ReadAll(socket); string(reply) != "RLRPC\x04\x00\x01\x01ca" {
-		t.Fatalf("expected a preface of version 4, actual %q", reply)
+	if reply, _ := io.ReadAll(socket); string(reply) != "RLRPC\x05\x00\x01\x01ca" {
+		t.Fatalf("expected a preface of version 5, actual %q", reply)
 	}
 }

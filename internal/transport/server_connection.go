@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"ringlog/internal/envelope"
 	"ringlog/internal/status"
 )
 
@@ -88,7 +89,7 @@ func (s *Server) acceptPreface(stream net.Conn) (Class, error) {
 		return 0, err
 	}
 	expected, err := readPreface(stream)
-	if err != nil && !errors.Is(err, errWrongVersion) {
+	if err != nil && !errors.Is(err, envelope.ErrUnsupportedVersion) {
 		return 0, err
 	}
 	actual := preface{expected.class, s.config.ClusterID, s.config.NodeID}

@@ -220,8 +220,11 @@ func (p *Partial) MarshalBinary() ([]byte, error) {
 
 // MergeBinary adds an encoded partial of the same leaf and steps to p.
 func (p *Partial) MergeBinary(data []byte) error {
-	if len(data) == 0 || data[0] != partialVersion {
-		return fmt.Errorf("partial aggregate starts with %.1x; expected version %d", data, partialVersion)
+	if len(data) == 0 {
+		return fmt.Errorf("%w: the partial aggregate is empty", envelope.ErrCorrupt)
+	}
+	if err := envelope.CheckVersion(int(data[0]), partialVersion); err != nil {
+		return fmt.Errorf("decode partial aggregate: %w", err)
 	}
 	for rest, isFirst := data[1:], true; isFirst || len(rest) > 0; isFirst = false {
 		var encoded encodedPartial
