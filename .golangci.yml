@@ -4,9 +4,22 @@ linters:
   enable:
     - bodyclose
     - errorlint
+    - forbidigo
     - misspell
     - unconvert
+  settings:
+    forbidigo:
+      analyze-types: true
+      forbid:
+        - pattern: ^block\.(NewScanner|Merge)$
+          msg: queries scan through worker.Task.NewScanner or NewIterator
   exclusions:
+    rules:
+      - linters: [forbidigo]
+        path: _test\.go$|^internal/query/worker/scan\.go$
+      - linters: [forbidigo]
+        text: queries scan through
+        path-except: ^internal/(query|api)/
     presets:
       - std-error-handling
 formatters:

@@ -56,7 +56,7 @@ func collectValues(ctx context.Context, task *worker.Task, parameters *valuePara
 	if err != nil {
 		return valueResult{}, err
 	}
-	scanner := block.NewScanner(options)
+	scanner := task.NewScanner(options)
 	defer scanner.Close()
 	for index := 0; err == nil && index < len(task.Records); index++ {
 		err = task.VisitRecord(ctx, index, func(record []byte) error { return scanner.ScanRecord(record, s.AddRows) })

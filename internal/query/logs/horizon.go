@@ -51,7 +51,7 @@ func (s *entryScan) narrowToHorizon(ctx context.Context, units []scanUnit) ([]sc
 		return units, nil
 	}
 	direction, timeRange := s.collector.direction, s.collector.narrow(s.options.TimeRange)
-	scanner := block.NewScanner(block.ScanOptions{
+	scanner := s.task.NewScanner(block.ScanOptions{
 		Selector: s.options.Selector, KeyRange: s.options.KeyRange, TimeRange: timeRange, SkipLines: true, SkipMetadata: true, SkipIdentity: true,
 	})
 	defer scanner.Close()

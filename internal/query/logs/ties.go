@@ -227,7 +227,7 @@ func (s *entryScan) extendWindow(ctx context.Context, window *windowResult, sour
 	reserveMemory := func() error { return s.task.ReserveOpenBlocks(iterator, recordBytes+size) }
 	// One call of Next can open a block of each source.
 	options.Checkpoint = func() error { return cmp.Or(reserveMemory(), s.task.Checkpoint(ctx)) }
-	iterator = block.Merge(sources, options)
+	iterator = s.task.NewIterator(sources, options)
 	defer iterator.Close()
 	for err == nil && iterator.Next() {
 		run := iterator.Run()

@@ -28,17 +28,19 @@ type lineCache struct {
 	isCacheable map[string]bool
 }
 
-// NewScanner is block.NewScanner for the sources of the task.
-func (t *Task) NewScanner(options block.ScanOptions) *block.Scanner {
+// newLineCache returns nil if no section of the task is cacheable.
+func (t *Task) newLineCache() block.LineCache {
 	cache := lineCache{t.worker.lines, map[string]bool{}}
 	minTimestamp := time.Now().Add(-maxCachedSectionAge).UnixNano()
 	for _, section := range t.Sections {
 		if section.Summary.TimeRange.Max >= minTimestamp && catalog.IsLevel0Key(section.Key) {
 			cache.isCacheable[section.Key] = true
-			options.LineCache = cache
 		}
 	}
-	return block.NewScanner(options)
+	if len(cache.isCacheable) == 0 {
+		return nil
+	}
+	return cache
 }
 
 func (c lineCache) GetLines(objectKey string, offset int64) []byte {
