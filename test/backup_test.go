@@ -13,6 +13,7 @@ import (
 	"ringlog/internal/bucket"
 	"ringlog/internal/localcluster"
 	"ringlog/internal/localcluster/clustertest"
+	"ringlog/internal/storage/layout"
 )
 
 // listBackupSteps returns the key prefixes that each command of docs/backup.md copies.
@@ -94,5 +95,25 @@ func TestBackupsOfABusyClusterRestoreEveryFlushedLine(t *testing.T) {
 			restored.runAdmin(t, "token", "list").requireExit(0, earlierTokenIDs...)
 			requireEqual(t, nil, restored.verifyBucket(t).Problems)
 		})
+	}
+}
+
+// A backup would silently omit the objects under a prefix that layout.Areas lacks.
+func TestClusterWritesOnlyKnownPrefixes(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{NodeCount: 3})
+	client := cluster.getClient(t, 0, "acme")
+	client.push(newStream(labels{"app": "a"}, baseTime, "line"))
+	cluster.runAdmin(t, "token", "create", "--tenant", "acme", "--scope", "read").requireExit(0)
+	cluster.flush(t)
+	cluster.runAdmin(t, "compact").requireExit(0)
+	requireEqual(t, []string{"line"}, client.queryLines(`{app="a"}`))
+	for _, node := range cluster.Nodes {
+		node.Stop()
+	}
+	for _, key := range listKeys(t, cluster.openBucket(t), "") {
+		if _, isKnown := layout.FindArea(key); !isKnown {
+			t.Errorf("layout.Areas has no prefix of object %s", key)
+		}
 	}
 }

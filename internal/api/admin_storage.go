@@ -5,7 +5,7 @@ import (
 	"net/http"
 	"sync"
 
-	"ringlog/internal/storage/compactor"
+	"ringlog/internal/storage/repair"
 	"ringlog/internal/storage/verify"
 	"ringlog/internal/tenant"
 )
@@ -15,7 +15,7 @@ type Storage interface {
 	// Verify reads every live object of the bucket.
 	Verify(ctx context.Context, reportProgress func(verify.Progress)) (verify.Report, error)
 	// FindDamagedObject fails unless key names a live data object that is missing or corrupt.
-	FindDamagedObject(ctx context.Context, key string) (*verify.DamagedObject, error)
+	FindDamagedObject(ctx context.Context, key string) (*repair.DamagedObject, error)
 	// Rebuild replaces the manifest or ledger key.
 	Rebuild(ctx context.Context, key string) error
 }
@@ -54,7 +54,7 @@ func (v *verifications) serveProgress(writer http.ResponseWriter, request *http.
 
 func (s *server) serveRebuild(writer http.ResponseWriter, request *http.Request) error {
 	key := request.URL.Query().Get("key")
-	consequences, err := compactor.DescribeRebuild(key)
+	consequences, err := repair.DescribeRebuild(key)
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"ringlog/internal/model"
 	"ringlog/internal/ring"
 	"ringlog/internal/status"
+	"ringlog/internal/storage/repair"
 	"ringlog/internal/storage/verify"
 	"ringlog/internal/transport"
 )
@@ -41,7 +42,7 @@ func (s *services) Rebuild(ctx context.Context, key string) error {
 }
 
 // FindDamagedObject implements api.Storage.
-func (s *services) FindDamagedObject(ctx context.Context, key string) (*verify.DamagedObject, error) {
+func (s *services) FindDamagedObject(ctx context.Context, key string) (*repair.DamagedObject, error) {
 	expected, err := s.listNotices(ctx)
 	if err != nil {
 		return nil, err
@@ -53,7 +54,7 @@ func (s *services) FindDamagedObject(ctx context.Context, key string) (*verify.D
 		}
 		expected[partition] = expected[partition].Union(stopped)
 	}
-	return verify.FindDamagedObject(ctx, s.catalog.Store, key, expected)
+	return repair.FindDamagedObject(ctx, s.catalog.Store, key, expected)
 }
 
 // listNotices returns the level-0 objects that must exist, because a reachable replica has their notices.

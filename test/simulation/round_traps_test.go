@@ -14,7 +14,7 @@ import (
 	"ringlog/internal/storage/compactor"
 	"ringlog/internal/storage/flush"
 	"ringlog/internal/storage/publish"
-	"ringlog/internal/storage/verify"
+	"ringlog/internal/storage/repair"
 )
 
 // These tests script the counterexamples of publishing in rounds. They flush and offer sections themselves, so that they
@@ -207,7 +207,7 @@ func TestObjectOfStoppedReplicasCanBeAbandoned(t *testing.T) {
 	s.checkError(s.bucket.Delete(ctx, key))
 	notices, err := s.readRing().Ring.ReadStoppedNotices(ctx, s.bucket, s.partition.ID)
 	s.checkError(err)
-	damaged, err := verify.FindDamagedObject(ctx, s.checkerCatalog.Store, key, catalog.Level0Set{s.partition.ID: notices})
+	damaged, err := repair.FindDamagedObject(ctx, s.checkerCatalog.Store, key, catalog.Level0Set{s.partition.ID: notices})
 	if err == nil {
 		err = damaged.Abandon(ctx)
 	}

@@ -1,5 +1,5 @@
 // Package compactor is the storage service of a node. It connects the stages that move entries through the bucket, which
-// are the packages flush, publish, compact and garbage. It runs their timers, and assigns their work to nodes.
+// are the packages flush, publish, compact, garbage and repair. It runs their timers, and assigns their work to nodes.
 //
 // Every step is safe to repeat, to interrupt, and to run on several nodes at once: the catalog's conditional commits
 // decide what counts. Ownership of background work only avoids waste.
@@ -24,6 +24,7 @@ import (
 	"ringlog/internal/storage/garbage"
 	"ringlog/internal/storage/merge"
 	"ringlog/internal/storage/publish"
+	"ringlog/internal/storage/repair"
 )
 
 const (
@@ -75,6 +76,7 @@ type Config struct {
 type Compactor struct {
 	*flush.Flusher
 	*publish.Publisher
+	*repair.Repairer
 	merger    *merge.Merger
 	collector *garbage.Collector
 	tenants   *compact.Compactor
@@ -132,6 +134,13 @@ func New(config Config) *Compactor {
 		Store: c.store, Merger: c.merger, Budget: c.budget, Collector: c.collector, Interval: config.CompactionInterval,
 		ReadRetention: config.ReadRetention, ReadConfirmedTime: config.ReadConfirmedTime, Logger: config.Logger,
 		Metrics: c.metrics.compacted, ExpiredObjectCounter: c.metrics.expiredObjects, ExpiredEntryCounter: c.metrics.expiredEntries,
+	})
+	c.Repairer = repair.New(repair.Config{
+		Store: c.store, Memory: config.Memory, Publisher: c.Publisher, Collector: c.collector,
+		DeletionDelay: config.DeletionDelay, ListNotices: config.ListNotices, Logger: config.Logger,
+		CompactTenant: func(ctx context.Context, tenant string) error {
+			return c.compactOnOwners(ctx, []string{tenant}, c.config.DeletionDelay)
+		},
 	})
 	return c
 }

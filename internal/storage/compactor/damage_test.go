@@ -18,7 +18,7 @@ import (
 	"ringlog/internal/replica"
 	"ringlog/internal/status"
 	"ringlog/internal/storage/merge"
-	"ringlog/internal/storage/verify"
+	"ringlog/internal/storage/repair"
 )
 
 func (f *fixture) listKeys(prefix string) (keys []string) {
@@ -194,7 +194,7 @@ func TestUndecodableRecordIsQuarantinedByItself(t *testing.T) {
 		f.flushRecords(2, intact)
 		requireErrorNaming(t, f.flusher.CompactAll(t.Context(), 0), key)
 		f.requireEntries(1)
-		found, err := verify.FindDamagedObject(t.Context(), f.flusher.store, key, nil)
+		found, err := repair.FindDamagedObject(t.Context(), f.flusher.store, key, nil)
 		requireNoError(t, err)
 		requireNoError(t, found.Abandon(t.Context()))
 		requireNoError(t, f.flusher.CompactAll(t.Context(), 0))

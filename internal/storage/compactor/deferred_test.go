@@ -12,6 +12,7 @@ import (
 	"ringlog/internal/bucket/document"
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
+	"ringlog/internal/storage/repair"
 	"ringlog/internal/storage/verify"
 )
 
@@ -149,7 +150,7 @@ func TestLostDeferredSectionFailsQueriesUntilItIsGivenUp(t *testing.T) {
 				if strings.HasSuffix(scenario, "rebuilt") {
 					requireNoError(t, f.newCompactor().Rebuild(t.Context(), catalog.ManifestKey(damagedTenant)))
 				} else {
-					object, err := verify.FindDamagedObject(t.Context(), f.flusher.store, key, nil)
+					object, err := repair.FindDamagedObject(t.Context(), f.flusher.store, key, nil)
 					requireNoError(t, err)
 					requireNoError(t, object.Abandon(t.Context()))
 				}
@@ -214,7 +215,7 @@ func TestCorruptObjectOfADamagedManifestIsAbandonedBeforeTheRebuild(t *testing.T
 		requireNoError(t, f.bucket.Put(t.Context(), corruptKey, []byte("corrupt")))
 		requireNoError(t, f.bucket.Delete(t.Context(), catalog.ManifestKey(damagedTenant)))
 		for _, key := range f.listKeys("tenants/") {
-			object, err := verify.FindDamagedObject(t.Context(), f.flusher.store, key, nil)
+			object, err := repair.FindDamagedObject(t.Context(), f.flusher.store, key, nil)
 			if (err == nil) != (key == corruptKey) {
 				t.Fatalf("FindDamagedObject of %s returned %v; only %s is corrupt", key, err, corruptKey)
 			}

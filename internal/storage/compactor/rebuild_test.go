@@ -14,6 +14,7 @@ import (
 	"ringlog/internal/bucket"
 	"ringlog/internal/catalog"
 	"ringlog/internal/status"
+	"ringlog/internal/storage/repair"
 )
 
 // Replaced objects await their deletion while a rebuild is interrupted at each of its requests in turn.
@@ -129,6 +130,6 @@ func TestRebuildLeavesTheRewriteToTheOwner(t *testing.T) {
 }
 
 func TestRebuildNamesTheKeyOfATenantWithCapitals(t *testing.T) {
-	_, err := DescribeRebuild("manifests/Default")
+	_, err := repair.DescribeRebuild("manifests/Default")
 	requireErrorNaming(t, err, catalog.ManifestKey("Default"))
 }

@@ -6,7 +6,7 @@ import (
 	"ringlog/internal/catalog"
 	"ringlog/internal/knownbug"
 	"ringlog/internal/model"
-	"ringlog/internal/storage/verify"
+	"ringlog/internal/storage/repair"
 )
 
 func TestCorruptSectionOfAStoppedPartitionFailsOnlyItsTenant(t *testing.T) {
@@ -29,8 +29,8 @@ func TestCorruptSectionOfAStoppedPartitionFailsOnlyItsTenant(t *testing.T) {
 
 func TestRecoveryWaitsUntilAMissingObjectIsRestoredOrAbandoned(t *testing.T) {
 	for _, evidence := range []string{"stop marker", "failed publication"} {
-		for _, repair := range []string{"restore", "abandon"} {
-			t.Run(evidence+" "+repair, func(t *testing.T) {
+		for _, remedy := range []string{"restore", "abandon"} {
+			t.Run(evidence+" "+remedy, func(t *testing.T) {
 				runWithFixture(t, func(t *testing.T, f *fixture) {
 					ctx, objects := t.Context(), f.flushTenants(2, 2)
 					key := catalog.Level0Key(1, objects[0].ID)
@@ -46,12 +46,12 @@ func TestRecoveryWaitsUntilAMissingObjectIsRestoredOrAbandoned(t *testing.T) {
 					requireErrorNaming(t, f.flusher.CheckPublished(ctx, 1, nil, nil), key)
 					requireNoError(t, f.flusher.RecoverPartition(ctx, 2, nil))
 
-					if repair == "restore" {
+					if remedy == "restore" {
 						requireNoError(t, f.bucket.Put(ctx, key, backup))
 						requireNoError(t, f.flusher.CheckPublished(ctx, 1, nil, model.NewIDSet(objects[0].ID)))
 						defer f.requireEntries(1)
 					} else {
-						damaged, err := verify.FindDamagedObject(ctx, f.flusher.store, key, nil)
+						damaged, err := repair.FindDamagedObject(ctx, f.flusher.store, key, nil)
 						requireNoError(t, err)
 						requireNoError(t, damaged.Abandon(ctx))
 					}

@@ -14,11 +14,11 @@ import (
 	"ringlog/internal/catalog"
 	"ringlog/internal/knownbug"
 	"ringlog/internal/model"
-	"ringlog/internal/storage/verify"
+	"ringlog/internal/storage/repair"
 )
 
 // completeCopyAndPublish does what admin restore and the nodes of the restored cluster do, and returns the first result.
-func (f *fixture) completeCopyAndPublish() CopyReport {
+func (f *fixture) completeCopyAndPublish() repair.CopyReport {
 	f.t.Helper()
 	report, err := f.newCompactor().CompleteCopy(f.t.Context())
 	requireNoError(f.t, err)
@@ -191,7 +191,7 @@ func TestRestoreOfAnInterruptedBackupKeepsTheEntriesOfTheEarlierOne(t *testing.T
 			t.Errorf("report is %+v, expected the missing key %s", report, missingKey)
 		}
 		requireNoError(t, f.flusher.collector.CollectTenant(t.Context(), damagedTenant, catalog.CollectAllEpochs, 0))
-		damaged, err := verify.FindDamagedObject(t.Context(), f.flusher.store, missingKey, nil)
+		damaged, err := repair.FindDamagedObject(t.Context(), f.flusher.store, missingKey, nil)
 		requireNoError(t, err)
 		requireNoError(t, damaged.Abandon(t.Context()))
 		requireNoError(t, f.flusher.CompactAll(t.Context(), 0))
@@ -289,7 +289,7 @@ func TestAbandoningTheCorruptSectionOfACopyResumesQueries(t *testing.T) {
 		object := f.flushTenants(2, 2)[0]
 		f.corruptObject(catalog.Level0Key(1, object.ID), object.Sections[0].Offset+40)
 		f.completeCopyAndPublish()
-		damaged, err := verify.FindDamagedObject(t.Context(), f.flusher.store, catalog.DeferredKey(damagedTenant, 1, object.ID), nil)
+		damaged, err := repair.FindDamagedObject(t.Context(), f.flusher.store, catalog.DeferredKey(damagedTenant, 1, object.ID), nil)
 		requireNoError(t, err)
 		requireNoError(t, damaged.Abandon(t.Context()))
 		f.requireQueryable(damagedTenant, true)

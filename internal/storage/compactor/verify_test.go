@@ -12,6 +12,7 @@ import (
 	"ringlog/internal/catalog"
 	"ringlog/internal/knownbug"
 	"ringlog/internal/model"
+	"ringlog/internal/storage/repair"
 	"ringlog/internal/storage/verify"
 )
 
@@ -23,7 +24,7 @@ func TestVerificationDetectsAFlippedBitAtAnyOffset(t *testing.T) {
 			t.Helper()
 			for offset := len(f.readObject(key)) - 1; offset >= 0; offset -= 53 {
 				restore := f.corruptObject(key, int64(offset))
-				if _, err := verify.FindDamagedObject(t.Context(), f.flusher.store, key, nil); err != nil || f.verifyBucket().ProblemCount == 0 {
+				if _, err := repair.FindDamagedObject(t.Context(), f.flusher.store, key, nil); err != nil || f.verifyBucket().ProblemCount == 0 {
 					t.Fatalf("offset %d of %s: verification has %d problems, and FindDamagedObject returned %v", offset, key, f.verifyBucket().ProblemCount, err)
 				}
 				restore()
@@ -60,7 +61,7 @@ func TestCorruptDeferredSectionIsReportedAndCanBeAbandoned(t *testing.T) {
 		requireNoError(t, f.bucket.Delete(t.Context(), rootKey))
 		requireNoError(t, f.flusher.Publish(t.Context(), f.flushTenants(1, 1)))
 		key := f.listKeys("level0/deferred/")[0]
-		// A stored level-0 object would repair the section.
+		// A stored level-0 object would remedy the section.
 		requireNoError(t, f.newCompactor().DeletePublishedLevel0(t.Context(), 0))
 		f.corruptObject(key, 10)
 		requireErrorNaming(t, f.flusher.Rebuild(t.Context(), rootKey), key)
@@ -68,7 +69,7 @@ func TestCorruptDeferredSectionIsReportedAndCanBeAbandoned(t *testing.T) {
 		if problems := f.verifyBucket().Problems; !slices.ContainsFunc(problems, func(problem string) bool { return strings.Contains(problem, key) }) {
 			t.Errorf("the problems are %q, expected one that names %s", problems, key)
 		}
-		found, err := verify.FindDamagedObject(t.Context(), f.flusher.store, key, nil)
+		found, err := repair.FindDamagedObject(t.Context(), f.flusher.store, key, nil)
 		requireNoError(t, err)
 		requireNoError(t, errors.Join(found.Abandon(t.Context()), f.flusher.Rebuild(t.Context(), rootKey)))
 		f.requireQueryable(damagedTenant, true)
@@ -114,9 +115,9 @@ func TestVerificationWithoutReplicasReportsAMissingObjectAfterTheRebuildOfItsMar
 }
 
 func TestVerificationWithoutReplicasReportsAnObjectThatAPublicationHasMissed(t *testing.T) {
-	for _, repair := range []string{"restore", "abandon"} {
+	for _, remedy := range []string{"restore", "abandon"} {
 		for kind, firstSequence := range map[string]uint64{"shared": 1000, "large": model.LargeTenantSequence} {
-			t.Run(kind+" "+repair, func(t *testing.T) {
+			t.Run(kind+" "+remedy, func(t *testing.T) {
 				runWithFixture(t, func(t *testing.T, f *fixture) {
 					var objects []model.Level0Object
 					for index := range uint64(3) {
@@ -132,15 +133,15 @@ func TestVerificationWithoutReplicasReportsAnObjectThatAPublicationHasMissed(t *
 					if problems := f.verifyBucket().Problems; len(problems) != 1 || !strings.Contains(problems[0], key) {
 						t.Fatalf("the problems are %q, expected one that names %s", problems, key)
 					}
-					if repair == "restore" {
+					if remedy == "restore" {
 						requireNoError(t, f.bucket.Put(t.Context(), key, data))
 					} else {
-						found, err := verify.FindDamagedObject(t.Context(), f.flusher.store, key, nil)
+						found, err := repair.FindDamagedObject(t.Context(), f.flusher.store, key, nil)
 						requireNoError(t, err)
 						requireNoError(t, found.Abandon(t.Context()))
 					}
 					if problems := f.verifyBucket().Problems; len(problems) > 0 {
-						t.Errorf("the problems after the repair are %q", problems)
+						t.Errorf("the problems after the remedy are %q", problems)
 					}
 					requireNoError(t, f.flusher.Publish(t.Context(), objects))
 					if missing, err := f.flusher.store.ListMissingLevel0(t.Context()); err != nil || len(missing[1]) > 0 {

@@ -1,4 +1,4 @@
-// Package verify finds missing and corrupt objects in the bucket, and lets an operator abandon one.
+// Package verify finds missing and corrupt objects in the bucket.
 package verify
 
 import (
@@ -11,6 +11,7 @@ import (
 	"ringlog/internal/catalog"
 	"ringlog/internal/memory"
 	"ringlog/internal/model"
+	"ringlog/internal/storage/layout"
 	"ringlog/internal/storage/merge"
 )
 
@@ -68,6 +69,7 @@ func Run(ctx context.Context, store *catalog.Store, options Options) (Report, er
 			total.report.addProblem(err)
 		}
 	}
+	total.verifyOtherAreas(ctx)
 	missingLevel0, err := store.ListMissingLevel0(ctx)
 	if err != nil {
 		total.report.addProblem(err)
@@ -114,4 +116,22 @@ func Run(ctx context.Context, store *catalog.Store, options Options) (Report, er
 		return nil
 	})
 	return total.report, err
+}
+
+// verifyOtherAreas loads the roots of the areas for which this package has no check of its own.
+func (v *verifier) verifyOtherAreas(ctx context.Context) {
+	for _, area := range layout.Areas {
+		if area.ListRoots == nil || area.HasOwnVerification {
+			continue
+		}
+		rootKeys, err := area.ListRoots(ctx, v.store.Bucket())
+		if err != nil {
+			v.report.addProblem(err)
+		}
+		for _, key := range rootKeys {
+			if _, err := area.LoadSnapshot(ctx, v.store.Bucket(), key); err != nil {
+				v.report.addProblem(err)
+			}
+		}
+	}
 }

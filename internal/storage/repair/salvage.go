@@ -1,4 +1,4 @@
-package compactor
+package repair
 
 import (
 	"context"
@@ -28,29 +28,29 @@ type CopyReport struct {
 // CompleteCopy makes the catalog in a backup of a running cluster consistent, before any node uses it. A backup copies
 // the data after the manifests and their markers, so it lacks the manifest of a tenant that was first published in
 // between, and the markers may lack deferrals. A manifest may also be outdated together with its marker.
-func (c *Compactor) CompleteCopy(ctx context.Context) (report CopyReport, err error) {
-	tenants, err := c.store.ListTenantsWithoutDocuments(ctx)
+func (r *Repairer) CompleteCopy(ctx context.Context) (report CopyReport, err error) {
+	tenants, err := r.store.ListTenantsWithoutDocuments(ctx)
 	if err != nil {
 		return report, err
 	}
 	for _, tenant := range tenants {
 		// A corrupt object leaves only its tenant damaged.
-		if err := c.RebuildManifest(ctx, tenant); err == nil {
+		if err := r.RebuildManifest(ctx, tenant); err == nil {
 			report.RebuiltTenants = append(report.RebuiltTenants, tenant)
 		} else if !errors.Is(err, block.ErrCorrupt) {
 			return report, err
 		}
 	}
-	expiries, err := c.removeExpiredEntries(ctx)
+	expiries, err := r.removeExpiredEntries(ctx)
 	if err != nil {
 		return report, err
 	}
-	if report.MissingKeys, report.CorruptKeys, err = c.adoptUnlistedObjects(ctx, expiries); err != nil {
+	if report.MissingKeys, report.CorruptKeys, err = r.adoptUnlistedObjects(ctx, expiries); err != nil {
 		return report, err
 	}
 	report.UnresolvedKeys = slices.Clone(report.CorruptKeys)
-	err = c.store.VisitStoredLevel0(ctx, func(stored []catalog.Level0Info) error {
-		corrupt, err := c.resetLedger(ctx, stored)
+	err = r.store.VisitStoredLevel0(ctx, func(stored []catalog.Level0Info) error {
+		corrupt, err := r.resetLedger(ctx, stored)
 		for _, object := range corrupt {
 			key := catalog.Level0Key(object.Partition, object.ID)
 			report.CorruptKeys = append(report.CorruptKeys, key)
@@ -63,25 +63,25 @@ func (c *Compactor) CompleteCopy(ctx context.Context) (report CopyReport, err er
 	if err != nil {
 		return report, err
 	}
-	if tenants, err = c.store.ListDeferredTenants(ctx); err != nil {
+	if tenants, err = r.store.ListDeferredTenants(ctx); err != nil {
 		return report, err
 	}
-	return report, c.environment.RunUntilError(ctx, len(tenants), maxParallelTenants, func(ctx context.Context, index int) error {
-		return c.store.RecordDeferral(ctx, tenants[index])
+	return report, r.environment.RunUntilError(ctx, len(tenants), maxParallelTenants, func(ctx context.Context, index int) error {
+		return r.store.RecordDeferral(ctx, tenants[index])
 	})
 }
 
 // adoptUnlistedObjects calls adoptTenantObjects for every tenant. The queries of a tenant with a damaged manifest fail until a
 // rebuild, which lists every object.
-func (c *Compactor) adoptUnlistedObjects(ctx context.Context, expiries tenantExpiries) (missingKeys, corruptKeys []string, _ error) {
-	tenants, err := c.store.ListTenants(ctx)
+func (r *Repairer) adoptUnlistedObjects(ctx context.Context, expiries tenantExpiries) (missingKeys, corruptKeys []string, _ error) {
+	tenants, err := r.store.ListTenants(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
 	missing, corrupt := make([][]string, len(tenants)), make([][]string, len(tenants))
-	err = c.environment.RunUntilError(ctx, len(tenants), maxParallelTenants, func(ctx context.Context, index int) error {
+	err = r.environment.RunUntilError(ctx, len(tenants), maxParallelTenants, func(ctx context.Context, index int) error {
 		err := catalog.RetryConflicts(func() (err error) {
-			missing[index], corrupt[index], err = c.adoptTenantObjects(ctx, tenants[index], expiries[tenants[index]])
+			missing[index], corrupt[index], err = r.adoptTenantObjects(ctx, tenants[index], expiries[tenants[index]])
 			return err
 		})
 		if catalog.IsDamage(err) {
@@ -95,8 +95,8 @@ func (c *Compactor) adoptUnlistedObjects(ctx context.Context, expiries tenantExp
 // adoptTenantObjects adopts the intact objects that a later manifest may have listed. If a repeated backup has ended early, the manifest
 // is newer than the data instead, so it also adopts the objects that a missing one may have replaced. That stays listed, and fails its
 // queries, because nothing shows that they have all of its entries.
-func (c *Compactor) adoptTenantObjects(ctx context.Context, tenant string, expiries catalog.Expiries) (missingKeys, corruptKeys []string, _ error) {
-	manifest, err := c.store.ReadManifest(ctx, tenant)
+func (r *Repairer) adoptTenantObjects(ctx context.Context, tenant string, expiries catalog.Expiries) (missingKeys, corruptKeys []string, _ error) {
+	manifest, err := r.store.ReadManifest(ctx, tenant)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -115,7 +115,7 @@ func (c *Compactor) adoptTenantObjects(ctx context.Context, tenant string, expir
 		missingKeys = append(missingKeys, object.Key())
 	}
 	corruptKeys, err = manifest.AdoptUnlistedObjects(ctx, len(missing) > 0, func(ctx context.Context, object *catalog.Object, targetKey string) error {
-		if err := c.describeObject(ctx, object); err != nil {
+		if err := r.describeObject(ctx, object); err != nil {
 			return err
 		}
 		overlapsObject := func(other catalog.Object) bool { return other.Section.TimeRange.Overlaps(object.Section.TimeRange) }
@@ -123,10 +123,10 @@ func (c *Compactor) adoptTenantObjects(ctx context.Context, tenant string, expir
 			object.Section = model.Section{}
 			return nil
 		}
-		if err := verify.CheckSection(ctx, c.store, c.config.Memory, merge.NewInput([]catalog.Object{*object})[0]); err != nil {
+		if err := verify.CheckSection(ctx, r.store, r.config.Memory, merge.NewInput([]catalog.Object{*object})[0]); err != nil {
 			return err
 		}
-		return c.copyUnexpiredEntries(ctx, object, targetKey, expiries)
+		return r.copyUnexpiredEntries(ctx, object, targetKey, expiries)
 	})
 	return missingKeys, corruptKeys, err
 }
@@ -137,8 +137,8 @@ func (c *Compactor) adoptTenantObjects(ctx context.Context, tenant string, expir
 //
 // No tenant of a restored cluster is served until the ledgers list every object. A corrupt one therefore has its sections
 // deferred, unless its footer is corrupt too, which hides the affected tenants.
-func (c *Compactor) resetLedger(ctx context.Context, stored []catalog.Level0Info) ([]model.Level0Object, error) {
-	corrupt, err := c.findCorruptObjects(ctx, stored)
+func (r *Repairer) resetLedger(ctx context.Context, stored []catalog.Level0Info) ([]model.Level0Object, error) {
+	corrupt, err := r.findCorruptObjects(ctx, stored)
 	if err != nil {
 		return nil, err
 	}
@@ -149,19 +149,19 @@ func (c *Compactor) resetLedger(ctx context.Context, stored []catalog.Level0Info
 	for _, object := range corrupt {
 		corruptIDs.Add(object.ID)
 	}
-	err = catalog.RetryConflicts(func() error { return c.store.UnmarkPublished(ctx, stored[0].Partition, storedIDs.Subtract(corruptIDs)) })
+	err = catalog.RetryConflicts(func() error { return r.store.UnmarkPublished(ctx, stored[0].Partition, storedIDs.Subtract(corruptIDs)) })
 	if err != nil {
 		return nil, err
 	}
-	return corrupt, c.deferObjects(ctx, corrupt)
+	return corrupt, r.deferObjects(ctx, corrupt)
 }
 
 // findCorruptObjects returns the corrupt ones of stored. One whose footer is corrupt has no sections.
-func (c *Compactor) findCorruptObjects(ctx context.Context, stored []catalog.Level0Info) ([]model.Level0Object, error) {
+func (r *Repairer) findCorruptObjects(ctx context.Context, stored []catalog.Level0Info) ([]model.Level0Object, error) {
 	corrupt := make([][]model.Level0Object, len(stored))
-	err := c.environment.RunUntilError(ctx, len(stored), merge.MaxParallelReads, func(ctx context.Context, index int) error {
+	err := r.environment.RunUntilError(ctx, len(stored), merge.MaxParallelReads, func(ctx context.Context, index int) error {
 		info := stored[index]
-		sections, err := c.verifyLevel0Object(ctx, info)
+		sections, err := r.verifyLevel0Object(ctx, info)
 		if !errors.Is(err, block.ErrCorrupt) {
 			return err
 		}
@@ -172,12 +172,12 @@ func (c *Compactor) findCorruptObjects(ctx context.Context, stored []catalog.Lev
 }
 
 // deferObjects calls DeferObject for those of objects that have sections.
-func (c *Compactor) deferObjects(ctx context.Context, objects []model.Level0Object) error {
+func (r *Repairer) deferObjects(ctx context.Context, objects []model.Level0Object) error {
 	for _, object := range objects {
 		if len(object.Sections) == 0 {
 			continue
 		}
-		if err := c.DeferObject(ctx, object); err != nil {
+		if err := r.config.Publisher.DeferObject(ctx, object); err != nil {
 			return err
 		}
 	}
@@ -185,20 +185,20 @@ func (c *Compactor) deferObjects(ctx context.Context, objects []model.Level0Obje
 }
 
 // verifyLevel0Object decodes every entry of the object. It returns the sections of an intact footer, also with an error.
-func (c *Compactor) verifyLevel0Object(ctx context.Context, info catalog.Level0Info) ([]model.Section, error) {
-	sections, err := merge.ReadFooter(ctx, c.store.Bucket(), info.Key, info.Size)
+func (r *Repairer) verifyLevel0Object(ctx context.Context, info catalog.Level0Info) ([]model.Section, error) {
+	sections, err := merge.ReadFooter(ctx, r.store.Bucket(), info.Key, info.Size)
 	if err != nil {
 		return nil, err
 	}
 	// One request serves all sections, of which an object may have thousands.
-	data, reservation, err := c.readWholeObject(ctx, info.Key, info.Size, 1)
+	data, reservation, err := r.readWholeObject(ctx, info.Key, info.Size, 1)
 	if err != nil {
 		return nil, err
 	}
 	defer reservation.Release()
 	for _, summary := range sections {
 		section := merge.Section{Key: info.Key, Summary: summary, Data: data[summary.Offset:][:summary.Length]}
-		if _, err := merge.CountEntries(ctx, c.store, []merge.Input{{section}}, model.AllTime); err != nil {
+		if _, err := merge.CountEntries(ctx, r.store, []merge.Input{{section}}, model.AllTime); err != nil {
 			return sections, err
 		}
 	}

@@ -1,4 +1,4 @@
-package compactor
+package repair
 
 import (
 	"context"
@@ -33,67 +33,67 @@ func DescribeRebuild(key string) (string, error) {
 // Rebuild replaces the missing, outdated or corrupt manifest or ledger key. It is safe to repeat, to interrupt, and to run
 // beside other writers. A manifest is rebuilt from all of the tenant's data objects, among which are replaced and
 // uncommitted ones, so they are then compacted to the final form, which has no duplicates.
-func (c *Compactor) Rebuild(ctx context.Context, key string) error {
+func (r *Repairer) Rebuild(ctx context.Context, key string) error {
 	if _, err := DescribeRebuild(key); err != nil {
 		return err
 	}
 	if partition, isLedger := catalog.ParseLedgerKey(key); isLedger {
-		return c.rebuildLedger(ctx, partition)
+		return r.rebuildLedger(ctx, partition)
 	}
 	tenant, _ := catalog.ParseManifestKey(key)
-	if err := c.RebuildManifest(ctx, tenant); err != nil {
+	if err := r.RebuildManifest(ctx, tenant); err != nil {
 		return err
 	}
 	return errors.Join(
-		c.abandonMissingSections(ctx, tenant),
-		catalog.RetryConflicts(func() error { return c.PublishDeferredTenant(ctx, tenant) }),
-		c.collector.CollectTenant(ctx, tenant, catalog.CollectPreviousEpochs, c.config.DeletionDelay),
-		c.compactOnOwners(ctx, []string{tenant}, c.config.DeletionDelay))
+		r.abandonMissingSections(ctx, tenant),
+		catalog.RetryConflicts(func() error { return r.config.Publisher.PublishDeferredTenant(ctx, tenant) }),
+		r.config.Collector.CollectTenant(ctx, tenant, catalog.CollectPreviousEpochs, r.config.DeletionDelay),
+		r.config.CompactTenant(ctx, tenant))
 }
 
 // rebuildLedger also names the missing level-0 objects again, which a corrupt version marker has lost.
-func (c *Compactor) rebuildLedger(ctx context.Context, partition model.PartitionID) error {
-	err := catalog.RetryConflicts(func() error { return c.store.RebuildLedger(ctx, partition) })
-	if err != nil || c.config.ListNotices == nil {
+func (r *Repairer) rebuildLedger(ctx context.Context, partition model.PartitionID) error {
+	err := catalog.RetryConflicts(func() error { return r.store.RebuildLedger(ctx, partition) })
+	if err != nil || r.config.ListNotices == nil {
 		return err
 	}
-	notices, err := c.config.ListNotices(ctx)
+	notices, err := r.config.ListNotices(ctx)
 	if err != nil {
 		return err
 	}
-	return c.RecordMissing(ctx, catalog.Level0Set{partition: notices[partition]})
+	return r.config.Publisher.RecordMissing(ctx, catalog.Level0Set{partition: notices[partition]})
 }
 
 // abandonMissingSections gives up the deferred sections that are missing, as a rebuild does with every data object, unless
 // a stored level-0 object has them.
-func (c *Compactor) abandonMissingSections(ctx context.Context, tenant string) error {
-	if _, _, err := c.RepairDeferred(ctx, tenant, nil); err != nil {
+func (r *Repairer) abandonMissingSections(ctx context.Context, tenant string) error {
+	if _, _, err := r.config.Publisher.RepairDeferred(ctx, tenant, nil); err != nil {
 		return err
 	}
-	missing, err := c.store.ListMissingSections(ctx, tenant)
+	missing, err := r.store.ListMissingSections(ctx, tenant)
 	if err != nil {
 		return err
 	}
-	return c.store.CoverSections(ctx, tenant, missing)
+	return r.store.CoverSections(ctx, tenant, missing)
 }
 
 // RebuildManifest is the first step of Rebuild. It deletes nothing, and leaves the duplicates to compaction. It ignores the root's
 // expiries: even a root that looks intact may have been set back, and then covers entries that later versions list.
-func (c *Compactor) RebuildManifest(ctx context.Context, tenant string) error {
+func (r *Repairer) RebuildManifest(ctx context.Context, tenant string) error {
 	return catalog.RetryConflicts(func() error {
-		return c.store.RebuildManifest(ctx, tenant, func(ctx context.Context, object *catalog.Object, targetKey string) error {
-			if err := c.describeObject(ctx, object); err != nil {
+		return r.store.RebuildManifest(ctx, tenant, func(ctx context.Context, object *catalog.Object, targetKey string) error {
+			if err := r.describeObject(ctx, object); err != nil {
 				return err
 			}
-			return c.copyUnexpiredEntries(ctx, object, targetKey, nil)
+			return r.copyUnexpiredEntries(ctx, object, targetKey, nil)
 		})
 	})
 }
 
 // describeObject sets the section and the key bounds of object from its footer and its index.
-func (c *Compactor) describeObject(ctx context.Context, object *catalog.Object) error {
+func (r *Repairer) describeObject(ctx context.Context, object *catalog.Object) error {
 	key := object.Key()
-	footer, err := merge.ReadTenantFooter(ctx, c.store.Bucket(), key, object.Size)
+	footer, err := merge.ReadTenantFooter(ctx, r.store.Bucket(), key, object.Size)
 	if err != nil {
 		return err
 	}
@@ -102,5 +102,5 @@ func (c *Compactor) describeObject(ctx context.Context, object *catalog.Object) 
 	}
 	object.Section = footer.Sections[0]
 	object.IsJoined = footer.IsJoined
-	return merge.DescribeBlocks(object, merge.NewBucketReader(ctx, c.store.Bucket(), key))
+	return merge.DescribeBlocks(object, merge.NewBucketReader(ctx, r.store.Bucket(), key))
 }

@@ -1,4 +1,4 @@
-package compactor
+package repair
 
 import (
 	"context"
@@ -22,14 +22,14 @@ const rewriteMemoryFactor = 3
 type tenantExpiries map[string]catalog.Expiries
 
 // removeExpiredEntries rewrites the published level-0 objects and deferred sections, and returns the expiries.
-func (c *Compactor) removeExpiredEntries(ctx context.Context) (tenantExpiries, error) {
-	tenants, err := c.store.ListTenants(ctx)
+func (r *Repairer) removeExpiredEntries(ctx context.Context) (tenantExpiries, error) {
+	tenants, err := r.store.ListTenants(ctx)
 	if err != nil {
 		return nil, err
 	}
 	manifests := make([]*catalog.Manifest, len(tenants))
-	err = c.environment.RunUntilError(ctx, len(tenants), maxParallelTenants, func(ctx context.Context, index int) (err error) {
-		if manifests[index], err = c.store.ReadManifest(ctx, tenants[index]); catalog.IsDamage(err) {
+	err = r.environment.RunUntilError(ctx, len(tenants), maxParallelTenants, func(ctx context.Context, index int) (err error) {
+		if manifests[index], err = r.store.ReadManifest(ctx, tenants[index]); catalog.IsDamage(err) {
 			return nil
 		}
 		return err
@@ -43,34 +43,34 @@ func (c *Compactor) removeExpiredEntries(ctx context.Context) (tenantExpiries, e
 	if err != nil || len(expiries) == 0 {
 		return nil, err
 	}
-	published, err := c.listPublishedObjects(ctx, isComplete)
+	published, err := r.listPublishedObjects(ctx, isComplete)
 	if err != nil {
 		return nil, err
 	}
-	return expiries, c.environment.RunUntilError(ctx, len(published), merge.MaxParallelReads, func(ctx context.Context, index int) error {
-		return c.rewriteLevel0Object(ctx, published[index], expiries)
+	return expiries, r.environment.RunUntilError(ctx, len(published), merge.MaxParallelReads, func(ctx context.Context, index int) error {
+		return r.rewriteLevel0Object(ctx, published[index], expiries)
 	})
 }
 
 // listPublishedObjects returns the stored level-0 objects that a ledger lists, and the deferred sections of the tenants in isComplete.
-func (c *Compactor) listPublishedObjects(ctx context.Context, isComplete map[string]bool) (published []catalog.Level0Info, _ error) {
-	tenants, err := c.store.ListDeferredTenants(ctx)
+func (r *Repairer) listPublishedObjects(ctx context.Context, isComplete map[string]bool) (published []catalog.Level0Info, _ error) {
+	tenants, err := r.store.ListDeferredTenants(ctx)
 	if err != nil {
 		return nil, err
 	}
 	for _, tenant := range slices.DeleteFunc(tenants, func(tenant string) bool { return !isComplete[tenant] }) {
-		stored, err := c.store.ListDeferred(ctx, tenant)
+		stored, err := r.store.ListDeferred(ctx, tenant)
 		if err != nil {
 			return nil, err
 		}
 		published = append(published, stored...)
 	}
-	err = c.store.VisitStoredLevel0(ctx, func(stored []catalog.Level0Info) error {
+	err = r.store.VisitStoredLevel0(ctx, func(stored []catalog.Level0Info) error {
 		partition := stored[0].Partition
-		ledger, err := c.store.ReadLedger(ctx, partition)
+		ledger, err := r.store.ReadLedger(ctx, partition)
 		if catalog.IsDamage(err) {
-			if err = c.store.RebuildLedger(ctx, partition); err == nil {
-				ledger, err = c.store.ReadLedger(ctx, partition)
+			if err = r.store.RebuildLedger(ctx, partition); err == nil {
+				ledger, err = r.store.ReadLedger(ctx, partition)
 			}
 		}
 		published = append(published, slices.DeleteFunc(stored, func(info catalog.Level0Info) bool { return !ledger.Contains(info.ID) })...)
@@ -80,15 +80,15 @@ func (c *Compactor) listPublishedObjects(ctx context.Context, isComplete map[str
 }
 
 // rewriteLevel0Object replaces an object by one without expired entries, or deletes it if it has no others. It keeps what is corrupt.
-func (c *Compactor) rewriteLevel0Object(ctx context.Context, info catalog.Level0Info, expiries tenantExpiries) error {
-	sections, err := merge.ReadFooter(ctx, c.store.Bucket(), info.Key, info.Size)
+func (r *Repairer) rewriteLevel0Object(ctx context.Context, info catalog.Level0Info, expiries tenantExpiries) error {
+	sections, err := merge.ReadFooter(ctx, r.store.Bucket(), info.Key, info.Size)
 	if errors.Is(err, block.ErrCorrupt) {
 		return nil
 	}
 	if err != nil || !slices.ContainsFunc(sections, func(summary model.Section) bool { return expiries[summary.Tenant].MayCover(summary.TimeRange) }) {
 		return err
 	}
-	data, reservation, err := c.readWholeObject(ctx, info.Key, info.Size, rewriteMemoryFactor)
+	data, reservation, err := r.readWholeObject(ctx, info.Key, info.Size, rewriteMemoryFactor)
 	if err != nil {
 		return err
 	}
@@ -98,7 +98,7 @@ func (c *Compactor) rewriteLevel0Object(ctx context.Context, info catalog.Level0
 	hasExpired := false
 	for _, summary := range sections {
 		stored := merge.Section{Key: info.Key, Summary: summary, Data: data[summary.Offset:][:summary.Length]}
-		kept, err := merge.RemoveExpired(ctx, c.store, stored, expiries[summary.Tenant])
+		kept, err := merge.RemoveExpired(ctx, r.store, stored, expiries[summary.Tenant])
 		if err != nil {
 			return err
 		}
@@ -111,26 +111,26 @@ func (c *Compactor) rewriteLevel0Object(ctx context.Context, info catalog.Level0
 	case !hasExpired:
 		return nil
 	case len(keptSections) == 0:
-		return c.store.Bucket().Delete(ctx, info.Key)
+		return r.store.Bucket().Delete(ctx, info.Key)
 	}
-	return c.store.Bucket().Put(ctx, info.Key, block.AppendSectionFooter(rewritten, keptSections...))
+	return r.store.Bucket().Put(ctx, info.Key, block.AppendSectionFooter(rewritten, keptSections...))
 }
 
 // copyUnexpiredEntries copies an object that describeObject has described to targetKey. If all entries have expired, it uploads
 // nothing, and leaves object with an empty section.
-func (c *Compactor) copyUnexpiredEntries(ctx context.Context, object *catalog.Object, targetKey string, expiries catalog.Expiries) error {
+func (r *Repairer) copyUnexpiredEntries(ctx context.Context, object *catalog.Object, targetKey string, expiries catalog.Expiries) error {
 	memoryFactor := int64(1)
 	if expiries.MayCover(object.Section.TimeRange) {
 		memoryFactor = rewriteMemoryFactor
 	}
-	data, reservation, err := c.readWholeObject(ctx, object.Key(), object.Size, memoryFactor)
+	data, reservation, err := r.readWholeObject(ctx, object.Key(), object.Size, memoryFactor)
 	if err != nil {
 		return err
 	}
 	defer reservation.Release()
 	stored := merge.NewInput([]catalog.Object{*object})[0]
 	stored.Data = data[stored.Summary.Offset:][:stored.Summary.Length]
-	kept, err := merge.RemoveExpired(ctx, c.store, stored, expiries)
+	kept, err := merge.RemoveExpired(ctx, r.store, stored, expiries)
 	if err != nil {
 		return err
 	}
@@ -142,17 +142,17 @@ func (c *Compactor) copyUnexpiredEntries(ctx context.Context, object *catalog.Ob
 	if len(kept.Data) == 0 {
 		return nil
 	}
-	return c.store.Bucket().Put(ctx, targetKey, data)
+	return r.store.Bucket().Put(ctx, targetKey, data)
 }
 
 // readWholeObject reserves memoryFactor times size, and reads the object. After a nil error, the caller releases the reservation.
-func (c *Compactor) readWholeObject(ctx context.Context, key string, size, memoryFactor int64) ([]byte, *memory.Reservation, error) {
-	reservation, err := c.config.Memory.Reserve(ctx, memory.Request{Class: memory.Compaction, Bytes: memoryFactor * size})
+func (r *Repairer) readWholeObject(ctx context.Context, key string, size, memoryFactor int64) ([]byte, *memory.Reservation, error) {
+	reservation, err := r.config.Memory.Reserve(ctx, memory.Request{Class: memory.Compaction, Bytes: memoryFactor * size})
 	if err != nil {
 		return nil, nil, err
 	}
 	data := make([]byte, size)
-	if err := c.store.Bucket().ReadRange(ctx, key, 0, data); err != nil {
+	if err := r.store.Bucket().ReadRange(ctx, key, 0, data); err != nil {
 		reservation.Release()
 		return nil, nil, err
 	}

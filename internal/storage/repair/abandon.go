@@ -1,4 +1,4 @@
-package verify
+package repair
 
 import (
 	"context"
@@ -11,7 +11,7 @@ import (
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
 	"ringlog/internal/status"
-	"ringlog/internal/storage/merge"
+	"ringlog/internal/storage/verify"
 )
 
 // DamagedObject is a live data object that is missing or corrupt.
@@ -28,7 +28,7 @@ type DamagedObject struct {
 }
 
 // FindDamagedObject verifies the object key. It fails with status.NotFound if the object is not live, with
-// status.Conflict if it is intact, and with the bucket's error if that is unknown. expectedLevel0 is as in Options.
+// status.Conflict if it is intact, and with the bucket's error if that is unknown. expectedLevel0 is as in verify.Options.
 func FindDamagedObject(ctx context.Context, store *catalog.Store, key string, expectedLevel0 map[model.PartitionID]model.IDSet,
 ) (*DamagedObject, error) {
 	object := &DamagedObject{key: key, store: store}
@@ -193,19 +193,5 @@ func (o *DamagedObject) verifyContent(ctx context.Context, listed *catalog.Objec
 	if size < 0 {
 		return fmt.Errorf("object %s: %w", o.key, bucket.ErrNotFound)
 	}
-	footer, err := merge.ReadTenantFooter(ctx, o.store.Bucket(), o.key, size)
-	if err != nil {
-		return err
-	}
-	if listed != nil {
-		if err := compareWithManifest(*listed, size, footer); err != nil {
-			return err
-		}
-	}
-	for _, section := range footer.Sections {
-		if err := (&verifier{store: o.store}).verifySection(ctx, merge.Section{Key: o.key, Summary: section, IsJoined: footer.IsJoined}); err != nil {
-			return err
-		}
-	}
-	return nil
+	return verify.CheckObject(ctx, o.store, bucket.ObjectInfo{Key: o.key, Size: size}, listed)
 }

@@ -1,0 +1,52 @@
+// Package repair brings a damaged catalog back to a state in which queries are right:
+//
+//   - rebuild.go replaces a missing, outdated or corrupt manifest or ledger.
+//   - abandon.go gives up a missing or corrupt data object.
+//   - recovery.go publishes the level-0 objects of partitions whose replicas cannot.
+//   - salvage.go completes the catalog of a bucket that a tool has copied object by object.
+//
+// A repair cannot tell which stored objects a lost document listed. It therefore keeps all of them, and leaves the
+// duplicates to compaction. Only an operator's confirmation gives up a line. Package backup has the commands that
+// create a whole bucket.
+package repair
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"ringlog/internal/catalog"
+	"ringlog/internal/memory"
+	"ringlog/internal/model"
+	"ringlog/internal/storage/garbage"
+	"ringlog/internal/storage/publish"
+)
+
+// maxParallelTenants bounds the tenants that are repaired at once.
+const maxParallelTenants = 32
+
+// Config configures a Repairer. Memory and ListNotices may be nil.
+type Config struct {
+	Store         *catalog.Store
+	Memory        *memory.Manager
+	Publisher     *publish.Publisher
+	Collector     *garbage.Collector
+	DeletionDelay time.Duration
+	// CompactTenant rewrites tenant to its final form.
+	CompactTenant func(ctx context.Context, tenant string) error
+	// ListNotices returns the level-0 objects for which reachable replicas have notices.
+	ListNotices func(ctx context.Context) (map[model.PartitionID]model.IDSet, error)
+	Logger      *slog.Logger
+}
+
+// Repairer repairs the catalog of one bucket. It is safe for concurrent use.
+type Repairer struct {
+	config      Config
+	store       *catalog.Store
+	environment catalog.Environment
+}
+
+// New returns a Repairer.
+func New(config Config) *Repairer {
+	return &Repairer{config: config, store: config.Store, environment: config.Store.Environment()}
+}
