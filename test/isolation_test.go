@@ -11,8 +11,8 @@ import (
 
 	"github.com/coder/websocket"
 
-	"ringlog/internal/api"
 	"ringlog/internal/localcluster"
+	"ringlog/internal/node"
 )
 
 const (
@@ -123,7 +123,7 @@ func TestTenantsAreIsolatedOnEveryEndpoint(t *testing.T) {
 
 	checkRoutes := func(t *testing.T) {
 		anonymous := cluster.getClient(t, 0, "")
-		for _, route := range api.ListRoutes() {
+		for _, route := range node.ListRoutes() {
 			method, path, _ := strings.Cut(route, " ")
 			if !strings.HasPrefix(path, lokiAPIPath) && !strings.HasPrefix(path, "/otlp/") || path == lokiAPIPath+"status/buildinfo" {
 				continue

@@ -2,7 +2,6 @@ package api
 
 import (
 	"net/http"
-	"net/http/pprof"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
@@ -45,9 +44,6 @@ func (s *server) registerRoutes() {
 	s.registerAdminRoutes()
 	// The metrics name tenants.
 	s.handleOperator("GET /metrics", adaptHandler(promhttp.HandlerFor(s.Registry, promhttp.HandlerOpts{}).ServeHTTP))
-	s.handleOperator("GET /debug/pprof/", adaptHandler(pprof.Index))
-	s.handleOperator("GET /debug/pprof/profile", adaptHandler(pprof.Profile))
-	s.handleOperator("GET /debug/pprof/trace", adaptHandler(pprof.Trace))
 }
 
 func (s *server) registerAdminRoutes() {

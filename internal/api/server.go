@@ -18,6 +18,7 @@ import (
 	"ringlog/internal/httpserver"
 	"ringlog/internal/memory"
 	"ringlog/internal/model"
+	"ringlog/internal/module"
 	"ringlog/internal/query"
 	"ringlog/internal/query/admission"
 	"ringlog/internal/query/tail"
@@ -84,6 +85,8 @@ type Config struct {
 	Logger               *slog.Logger
 	// Registry receives the API's metrics, and is served on /metrics.
 	Registry *prometheus.Registry
+	// Modules add their endpoints.
+	Modules []module.Module
 }
 
 type server struct {
@@ -103,7 +106,9 @@ type (
 func NewHandler(config Config) http.Handler { return newServer(config).mux }
 
 // ListRoutes returns the http.ServeMux pattern of every endpoint, so that a check of all endpoints cannot omit one.
-func ListRoutes() []string { return newServer(Config{Registry: prometheus.NewRegistry()}).routes }
+func ListRoutes(modules ...module.Module) []string {
+	return newServer(Config{Registry: prometheus.NewRegistry(), Modules: modules}).routes
+}
 
 func newServer(config Config) *server {
 	config.Clock = cmp.Or(config.Clock, clock.System)
@@ -118,6 +123,11 @@ func newServer(config Config) *server {
 		}, []string{"route", "code"}),
 	}
 	s.registerRoutes()
+	for _, feature := range config.Modules {
+		if feature.RegisterRoutes != nil {
+			feature.RegisterRoutes(s)
+		}
+	}
 	return s
 }
 

@@ -18,14 +18,6 @@ import (
 )
 
 // These methods have no request. Only nodes with the ingester role handle them.
-var (
-	// publishMethod makes a node publish the level-0 objects for which it holds notices.
-	publishMethod = transport.Method{ID: 600, Class: transport.ClassControl}
-	// flushMethod makes a node that has caught up flush its records.
-	flushMethod = transport.Method{ID: 601, Class: transport.ClassControl}
-	// noticesMethod returns a noticesResponse.
-	noticesMethod = transport.Method{ID: 602, Class: transport.ClassControl}
-)
 
 // noticesResponse holds the IDs of a node's notices.
 type noticesResponse struct {
@@ -36,15 +28,15 @@ const loadSampleDuration = 200 * time.Millisecond
 
 var errCatchingUp = status.Errorf(status.Unavailable, "the node's replicas are catching up with their peers")
 
-func (s *services) registerIngesterHandlers(storage ingesterStorage) {
+func (s *services) registerIngesterMethods(server *transport.Server) {
 	// A node with a local fault still gets its own calls.
-	s.server.Handle(publishMethod, func(ctx context.Context, _ []byte) ([]byte, error) {
+	server.Handle(transport.MethodPublish, func(ctx context.Context, _ []byte) ([]byte, error) {
 		if err := s.checkLocalFault(); err != nil {
 			return nil, err
 		}
 		return nil, s.ingester.Publish(ctx)
 	})
-	s.server.Handle(flushMethod, func(ctx context.Context, _ []byte) ([]byte, error) {
+	server.Handle(transport.MethodFlush, func(ctx context.Context, _ []byte) ([]byte, error) {
 		if err := s.checkLocalFault(); err != nil {
 			return nil, err
 		}
@@ -53,11 +45,11 @@ func (s *services) registerIngesterHandlers(storage ingesterStorage) {
 		}
 		return nil, s.ingester.Flush(ctx)
 	})
-	transport.HandleTyped(s.server, abandonRecordsMethod, func(_ context.Context, partition model.PartitionID) (int, error) {
+	transport.HandleTyped(server, transport.MethodAbandonRecords, func(_ context.Context, partition model.PartitionID) (int, error) {
 		return s.ingester.AbandonDamagedRecords(partition), nil
 	})
-	s.server.Handle(noticesMethod, func(context.Context, []byte) ([]byte, error) {
-		return transport.Marshal(noticesResponse{storage.getNoticeIDs()})
+	server.Handle(transport.MethodListNotices, func(context.Context, []byte) ([]byte, error) {
+		return transport.Marshal(noticesResponse{s.getNoticeIDs()})
 	})
 }
 
@@ -110,7 +102,7 @@ var errDeclaredLost = errors.New("the replica was declared lost")
 // flushReplicas succeeds if two replicas of each partition flush, since an acknowledged record is on two. A lost replica
 // may lack what it has voted for, and a rebuilt ring does not name the partitions that absent nodes hold.
 func (s *services) flushReplicas(ctx context.Context, current *ring.Ring) (admin.FlushResult, error) {
-	responses, failures := s.callReplicas(ctx, current, flushMethod)
+	responses, failures := s.callReplicas(ctx, current, transport.MethodFlush)
 	result := admin.FlushResult{FlushedNodeCount: len(responses), SkippedNodes: map[model.NodeID]string{}}
 	for id, err := range failures {
 		result.SkippedNodes[id] = err.Error()

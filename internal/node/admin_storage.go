@@ -61,7 +61,7 @@ func (s *services) FindDamagedObject(ctx context.Context, key string) (*repair.D
 func (s *services) listNotices(ctx context.Context) (map[model.PartitionID]model.IDSet, error) {
 	expected := map[model.PartitionID]model.IDSet{}
 	if current := s.rings.Current(); current != nil {
-		responses, _ := s.callNodes(ctx, getReplicaNodes(current), noticesMethod)
+		responses, _ := s.callNodes(ctx, getReplicaNodes(current), transport.MethodListNotices)
 		for _, response := range responses {
 			var notices noticesResponse
 			if err := transport.Unmarshal(response, &notices); err != nil {

@@ -16,7 +16,6 @@ import (
 
 const (
 	maxConcurrentCalls = 64
-	healthPollInterval = 200 * time.Millisecond
 	// thirdReplicaTimeout is how long callReplicas waits for the other nodes once each partition has a quorum.
 	thirdReplicaTimeout = 10 * time.Second
 )
@@ -64,7 +63,7 @@ func (s *services) callEachNode(ctx context.Context, nodes []ring.Node, method t
 		calls.Go(func() error {
 			s.client.Reconnect(member.GetPeer())
 			var response []byte
-			err := s.callWhileHealthy(ctx, member.GetPeer(), func(ctx context.Context) (err error) {
+			err := s.client.CallWhileHealthy(ctx, member.GetPeer(), func(ctx context.Context) (err error) {
 				response, err = s.client.Call(ctx, member.GetPeer(), method)
 				return err
 			})
@@ -81,15 +80,4 @@ func (s *services) callEachNode(ctx context.Context, nodes []ring.Node, method t
 	}
 	_ = calls.Wait() // The errors are in failures.
 	return responses, failures
-}
-
-// callWhileHealthy cancels call once peer stops responding to the transport.
-func (s *services) callWhileHealthy(ctx context.Context, peer model.Peer, call func(context.Context) error) error {
-	callContext, cancel := s.client.WithHealthCheck(ctx, peer, healthPollInterval)
-	defer cancel()
-	err := call(callContext)
-	if err != nil && ctx.Err() == nil && callContext.Err() != nil {
-		return status.Errorf(status.Unavailable, "the node at %s does not respond", peer.Address)
-	}
-	return err
 }

@@ -22,7 +22,7 @@ func TestStalledReplicaDoesNotBlockACallToAll(t *testing.T) {
 	for index, member := range members {
 		server, _ := transporttest.Start(t, member.ID)
 		members[index].RPCAddress = server.GetAddress()
-		server.Handle(flushMethod, func(ctx context.Context, _ []byte) ([]byte, error) {
+		server.Handle(transport.MethodFlush, func(ctx context.Context, _ []byte) ([]byte, error) {
 			if index == 0 {
 				<-ctx.Done()
 			}
@@ -30,7 +30,7 @@ func TestStalledReplicaDoesNotBlockACallToAll(t *testing.T) {
 		})
 	}
 	s := &services{client: transporttest.StartClient(t, transport.ClientConfig{})}
-	responses, failures := s.callReplicas(t.Context(), ringtest.NewRing(t, members), flushMethod)
+	responses, failures := s.callReplicas(t.Context(), ringtest.NewRing(t, members), transport.MethodFlush)
 	if len(responses) != len(members)-1 || failures[members[0].ID] == nil {
 		t.Errorf("expected only %s to fail, actual %v", members[0].ID, failures)
 	}
@@ -45,7 +45,7 @@ func TestOperatorCallsReachANodeThatHasJustRestarted(t *testing.T) {
 			return s.sendSettingsRequest(ctx, members, settingsRequest{}, func(_ settingsResponse, err error) error { return err })
 		},
 		"flush": func(ctx context.Context, s *services, members []ring.Node) error {
-			_, failures := s.callNodes(ctx, members, flushMethod)
+			_, failures := s.callNodes(ctx, members, transport.MethodFlush)
 			return failures[members[0].ID]
 		},
 	} {
@@ -54,8 +54,8 @@ func TestOperatorCallsReachANodeThatHasJustRestarted(t *testing.T) {
 			members := ringtest.NewNodes(1)
 			server, _ := transporttest.Start(t, members[0].ID)
 			members[0].RPCAddress = server.GetAddress()
-			server.Handle(flushMethod, func(context.Context, []byte) ([]byte, error) { return nil, nil })
-			transport.HandleTyped(server, settingsMethod, func(context.Context, settingsRequest) (settingsResponse, error) { return settingsResponse{}, nil })
+			server.Handle(transport.MethodFlush, func(context.Context, []byte) ([]byte, error) { return nil, nil })
+			transport.HandleTyped(server, transport.MethodRefreshSettings, func(context.Context, settingsRequest) (settingsResponse, error) { return settingsResponse{}, nil })
 			var dialCount atomic.Int64
 			s := &services{client: transporttest.StartClient(t, transport.ClientConfig{Dial: func(ctx context.Context, address string) (net.Conn, error) {
 				if dialCount.Add(1) <= refusedDialCount {
@@ -80,7 +80,7 @@ func TestChangeOfTheSettingsReachesANodeWhoseNetworkHasJustHealed(t *testing.T) 
 	members := ringtest.NewNodes(1)
 	server, _ := transporttest.Start(t, members[0].ID)
 	members[0].RPCAddress = server.GetAddress()
-	transport.HandleTyped(server, settingsMethod, func(context.Context, settingsRequest) (settingsResponse, error) { return settingsResponse{}, nil })
+	transport.HandleTyped(server, transport.MethodRefreshSettings, func(context.Context, settingsRequest) (settingsResponse, error) { return settingsResponse{}, nil })
 	announceAfterHeal := func() error {
 		var isHealed atomic.Bool
 		s := &services{client: transporttest.StartClient(t, transport.ClientConfig{Dial: func(ctx context.Context, address string) (net.Conn, error) {

@@ -14,11 +14,9 @@ import (
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
 	"ringlog/internal/ring"
+	"ringlog/internal/ring/membership"
 	"ringlog/internal/transport"
 )
-
-// findProbeMethod takes the name of a probe object, and reports whether the receiver's bucket has it.
-var findProbeMethod = transport.Method{ID: 630, Class: transport.ClassControl}
 
 const findProbeTimeout = time.Second
 
@@ -47,7 +45,7 @@ func (n *node) checkDirectoryBucket(ctx context.Context, s *services) error {
 	}
 	return fmt.Errorf("%w: data directory %s has run on another copy of this bucket, as cluster %s instead of %s; correct --bucket if it "+
 		"names the location before a move; otherwise keep the directory and that copy, and start with an empty directory while the node's peers are running",
-		errIDConflict, n.config.DataDirectory, recorded.RPCName, s.cluster.GetRPCName())
+		membership.ErrIDConflict, n.config.DataDirectory, recorded.RPCName, s.cluster.GetRPCName())
 }
 
 // checkMoveIsComplete fails if the bucket lacks a publication that the data directory records, because it was copied
@@ -72,7 +70,7 @@ func (n *node) checkMoveIsComplete(ctx context.Context, s *services) error {
 				"the node stopped; other nodes may have accepted pushes on this bucket, so stop all nodes with SIGTERM, and keep it and their directories: "+
 				"'ringlog admin restore' on a copy of it recovers those lines; then copy the former bucket to a new, empty one, and run "+
 				"'ringlog admin rebind' on that (see docs/backup.md)",
-				errIDConflict, n.config.DataDirectory, catalog.Level0Key(partition, id))
+				membership.ErrIDConflict, n.config.DataDirectory, catalog.Level0Key(partition, id))
 		}
 	}
 	return nil
@@ -98,7 +96,7 @@ func (s *services) checkPeersShareBucket(ctx context.Context) error {
 		var calls sync.WaitGroup
 		for index, peer := range peers {
 			calls.Go(func() {
-				hasProbe, err := transport.CallTyped[string, bool](ctx, s.client, peer.GetPeer(), findProbeMethod, probeName)
+				hasProbe, err := transport.CallTyped[string, bool](ctx, s.client, peer.GetPeer(), transport.MethodFindProbeObject, probeName)
 				if err == nil && !hasProbe {
 					conflicts[index] = fmt.Errorf("%w: node %s at %s runs on another copy of it; if this is the copy, run `ringlog admin restore --force` on it",
 						bucket.ErrUnsafe, peer.ID, peer.RPCAddress)

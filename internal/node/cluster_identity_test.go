@@ -21,6 +21,7 @@ import (
 	"ringlog/internal/model"
 	"ringlog/internal/replica"
 	"ringlog/internal/ring"
+	"ringlog/internal/ring/membership"
 	"ringlog/internal/tenant"
 	"ringlog/internal/vfs"
 	"ringlog/internal/wait/waittest"
@@ -102,15 +103,15 @@ func TestIncompleteMoveWithoutAComparisonIsRefusedByEveryNode(t *testing.T) {
 	requireNoError(t, runUntilAccepted(t, store, directory))
 	requireNoError(t, identity.Rebind(ctx, store.Client, clusterID))
 	witness := openDiskWithState(t, replica.State{LastPublishedNotices: model.NewIDSet(model.ID{Sequence: 1})})
-	if err := new(node).checkMoveIsComplete(ctx, &services{bucket: store.Client, disk: witness}); !errors.Is(err, errIDConflict) {
-		t.Fatalf("the check of a replica that records the missing publication returned %v, expected %v", err, errIDConflict)
+	if err := new(node).checkMoveIsComplete(ctx, &services{bucket: store.Client, disk: witness}); !errors.Is(err, membership.ErrIDConflict) {
+		t.Fatalf("the check of a replica that records the missing publication returned %v, expected %v", err, membership.ErrIDConflict)
 	}
 	knownbug.Expect(t, "Only some nodes refuse a copy that rebind could not compare", func() error {
 		err := runUntilAccepted(t, store, directory)
 		if err == nil {
 			return errors.New("a node accepted the bucket that its peer has refused")
 		}
-		if !errors.Is(err, errIDConflict) {
+		if !errors.Is(err, membership.ErrIDConflict) {
 			t.Fatal(err)
 		}
 		return nil

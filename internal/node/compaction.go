@@ -20,21 +20,6 @@ import (
 
 // This file implements compactor.Cluster.
 
-var (
-	// compactionTaskMethod takes a compactor.Task, and has no response.
-	compactionTaskMethod = transport.Method{ID: 610, Class: transport.ClassBulk}
-	// mergePartMethod takes a merge.Part, and returns a merge.Output.
-	mergePartMethod = transport.Method{ID: 611, Class: transport.ClassBulk}
-	// ownedTenantsMethod takes a node ID, and returns the tenants that it owns.
-	ownedTenantsMethod = transport.Method{ID: 612, Class: transport.ClassBulk}
-	// offerMethod takes a publish.Offer, and returns a publish.OfferResult.
-	offerMethod = transport.Method{ID: 613, Class: transport.ClassBulk}
-	// builderLoadMethod has no request, and returns a merge.BuilderLoad.
-	builderLoadMethod = transport.Method{ID: 614, Class: transport.ClassBulk}
-	// candidatesMethod takes a merge.CandidateRequest, and returns records.
-	candidatesMethod = transport.Method{ID: 615, Class: transport.ClassBulk}
-)
-
 const (
 	// builderLoadTimeout is how long a round waits for a node that might build one of its parts.
 	builderLoadTimeout = 300 * time.Millisecond
@@ -52,15 +37,15 @@ func (n *node) newCompactor(s *services) *compactor.Compactor {
 	})
 }
 
-func (s *services) registerCompactorHandlers() {
-	transport.HandleTyped(s.server, compactionTaskMethod, func(ctx context.Context, task compactor.Task) (struct{}, error) {
+func (s *services) registerCompactorMethods(server *transport.Server) {
+	transport.HandleTyped(server, transport.MethodRunCompactionTask, func(ctx context.Context, task compactor.Task) (struct{}, error) {
 		return struct{}{}, s.compactor.RunTask(ctx, task)
 	})
-	transport.HandleTyped(s.server, offerMethod, s.compactor.HandleOffer)
-	transport.HandleTyped(s.server, builderLoadMethod, s.compactor.GetBuilderLoad)
-	transport.HandleTyped(s.server, candidatesMethod, s.compactor.FindCandidates)
-	transport.HandleTyped(s.server, mergePartMethod, s.compactor.RunMergePart)
-	transport.HandleTyped(s.server, ownedTenantsMethod, s.compactor.ListTenantsOfOwner)
+	transport.HandleTyped(server, transport.MethodOffer, s.compactor.HandleOffer)
+	transport.HandleTyped(server, transport.MethodBuilderLoad, s.compactor.GetBuilderLoad)
+	transport.HandleTyped(server, transport.MethodFindCandidates, s.compactor.FindCandidates)
+	transport.HandleTyped(server, transport.MethodRunMergePart, s.compactor.RunMergePart)
+	transport.HandleTyped(server, transport.MethodListOwnedTenants, s.compactor.ListTenantsOfOwner)
 }
 
 func (s *services) GetOwners(job string, count int) (ids []model.NodeID) {
@@ -97,19 +82,19 @@ func (s *services) GetPlacementNode(tenant string, placementKey uint64) model.No
 }
 
 func (s *services) HandleOffer(ctx context.Context, node model.NodeID, offer publish.Offer) (publish.OfferResult, error) {
-	return callNode[publish.OfferResult](ctx, s, node, offerMethod, offer)
+	return callNode[publish.OfferResult](ctx, s, node, transport.MethodOffer, offer)
 }
 
 func (s *services) GetBuilderLoad(ctx context.Context, node model.NodeID) (merge.BuilderLoad, error) {
 	ctx, cancel := context.WithTimeout(ctx, builderLoadTimeout)
 	defer cancel()
-	return callNode[merge.BuilderLoad](ctx, s, node, builderLoadMethod, struct{}{})
+	return callNode[merge.BuilderLoad](ctx, s, node, transport.MethodBuilderLoad, struct{}{})
 }
 
 func (s *services) FindCandidates(ctx context.Context, node model.NodeID, request merge.CandidateRequest) ([]string, error) {
 	ctx, cancel := context.WithTimeout(ctx, candidatesTimeout)
 	defer cancel()
-	return callNode[[]string](ctx, s, node, candidatesMethod, request)
+	return callNode[[]string](ctx, s, node, transport.MethodFindCandidates, request)
 }
 
 func (s *services) readCached(read block.Read) bool {
@@ -117,16 +102,16 @@ func (s *services) readCached(read block.Read) bool {
 }
 
 func (s *services) RunTask(ctx context.Context, node model.NodeID, task compactor.Task) error {
-	_, err := callNode[struct{}](ctx, s, node, compactionTaskMethod, task)
+	_, err := callNode[struct{}](ctx, s, node, transport.MethodRunCompactionTask, task)
 	return err
 }
 
 func (s *services) RunMergePart(ctx context.Context, node model.NodeID, part merge.Part) (merge.Output, error) {
-	return callNode[merge.Output](ctx, s, node, mergePartMethod, part)
+	return callNode[merge.Output](ctx, s, node, transport.MethodRunMergePart, part)
 }
 
 func (s *services) ListTenantsOfOwner(ctx context.Context, node, owner model.NodeID) ([]string, error) {
-	return callNode[[]string](ctx, s, node, ownedTenantsMethod, owner)
+	return callNode[[]string](ctx, s, node, transport.MethodListOwnedTenants, owner)
 }
 
 // callNode calls method on node, without a timeout for as long as node responds to the transport.
@@ -142,11 +127,7 @@ func callNode[Response, Request any](ctx context.Context, s *services, node mode
 // callPeer is callNode for a node whose address is known.
 func callPeer[Response, Request any](ctx context.Context, s *services, peer model.Peer, method transport.Method, request Request,
 ) (response Response, err error) {
-	err = s.callWhileHealthy(ctx, peer, func(ctx context.Context) (err error) {
-		response, err = transport.CallTyped[Request, Response](ctx, s.client, peer, method, request)
-		return err
-	})
-	return response, err
+	return transport.CallTypedWhileHealthy[Response](ctx, s.client, peer, method, request)
 }
 
 // DropNotices asks every ingester to publish, which for an object that a ledger lists only drops the notice. The
@@ -156,7 +137,7 @@ func (s *services) DropNotices(ctx context.Context) {
 	if current == nil {
 		return
 	}
-	_, failures := s.callReplicas(ctx, current, publishMethod)
+	_, failures := s.callReplicas(ctx, current, transport.MethodPublish)
 	for id, err := range failures {
 		s.logger.Warn("compacting although a node did not publish", "peer", id, "error", err)
 	}

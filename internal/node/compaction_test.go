@@ -10,7 +10,7 @@ import (
 
 func TestMaintenanceWithoutARingFindsNoNode(t *testing.T) {
 	server, client := transporttest.Start(t, "a")
-	s := &services{server: server, client: client, rings: membership.New(membership.Config{Server: server, Client: client})}
+	s := &services{server: server, client: client, rings: membership.New(membership.Config{Client: client})}
 	if _, err := s.ListTenantsOfOwner(t.Context(), "a", "a"); status.GetCode(err) != status.Unavailable {
 		t.Errorf("ListTenantsOfOwner: expected the code Unavailable, actual %v", err)
 	}

@@ -13,9 +13,6 @@ import (
 	"ringlog/internal/transport"
 )
 
-// abandonRecordsMethod takes a partition ID, and returns the result of ingester.Ingester.AbandonDamagedRecords.
-var abandonRecordsMethod = transport.Method{ID: 640, Class: transport.ClassControl}
-
 const abandonRecordsTimeout = 2 * time.Second
 
 // AbandonDamagedRecords implements api.Node. Any node may hold a replica of a partition that the ring no longer lists.
@@ -35,7 +32,7 @@ func (s *services) AbandonDamagedRecords(ctx context.Context, id model.Partition
 		calls.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, abandonRecordsTimeout)
 			defer cancel()
-			count, err := transport.CallTyped[model.PartitionID, int](ctx, s.client, member.GetPeer(), abandonRecordsMethod, id)
+			count, err := transport.CallTyped[model.PartitionID, int](ctx, s.client, member.GetPeer(), transport.MethodAbandonRecords, id)
 			if count > 0 {
 				hasAbandoned.Store(true)
 			}

@@ -18,7 +18,7 @@ func TestClusterFlushSucceedsOnlyIfNoAbsentNodeMayHoldTheLastCopy(t *testing.T) 
 	for index, member := range members {
 		server, _ := transporttest.Start(t, member.ID)
 		members[index].RPCAddress = server.GetAddress()
-		server.Handle(flushMethod, func(context.Context, []byte) ([]byte, error) {
+		server.Handle(transport.MethodFlush, func(context.Context, []byte) ([]byte, error) {
 			if index == 0 {
 				return nil, errors.New("injected flush failure")
 			}

@@ -8,7 +8,4 @@ import (
 
 func TestMessages(t *testing.T) {
 	goldentest.RequireMessage[noticesResponse](t, "notices-response")
-	goldentest.RequireMessage[probeResponse](t, "probe-response")
-	goldentest.RequireMessage[probeBackRequest](t, "probe-back-request")
-	goldentest.RequireMessage[probeBackResponse](t, "probe-back-response")
 }

@@ -11,8 +11,6 @@ import (
 type ingesterStorage struct {
 	*compactor.Compactor
 	services *services
-	// stoppedNotices is ring.Registration.StoppedNotices.
-	stoppedNotices map[model.PartitionID]model.IDSet
 }
 
 // ListUnpublished fails if the bucket lacks an unpublished object that a stop marker or the ledger's marker names. A replica
@@ -30,7 +28,7 @@ func (s ingesterStorage) ListUnpublished(ctx context.Context, partition model.Pa
 	for _, object := range objects {
 		found.Add(object.ID)
 	}
-	return objects, s.CheckPublished(ctx, partition, expected.Union(s.stoppedNotices[partition]), found)
+	return objects, s.CheckPublished(ctx, partition, expected.Union(s.services.stoppedNotices[partition]), found)
 }
 
 // FindLatestTimestamp reads only the manifests of the tenants that may have used partition.
@@ -40,8 +38,8 @@ func (s ingesterStorage) FindLatestTimestamp(ctx context.Context, partition mode
 }
 
 // getNoticeIDs returns, for each partition of this node, the level-0 objects that exist unless they are published.
-func (s ingesterStorage) getNoticeIDs() map[model.PartitionID]model.IDSet {
-	ids := s.services.ingester.GetNoticeIDs()
+func (s *services) getNoticeIDs() map[model.PartitionID]model.IDSet {
+	ids := s.ingester.GetNoticeIDs()
 	for partition := range ids {
 		ids[partition] = ids[partition].Union(s.stoppedNotices[partition])
 	}

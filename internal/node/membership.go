@@ -4,9 +4,13 @@ import (
 	"context"
 	"time"
 
+	"ringlog/internal/api"
+	"ringlog/internal/bucket/identity"
 	"ringlog/internal/replica"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/controller"
+	"ringlog/internal/ring/membership"
+	"ringlog/internal/transport"
 )
 
 func (s *services) getStart() ring.Start { return ring.Start{Node: s.identity, Token: s.startToken} }
@@ -26,6 +30,56 @@ func (n *node) register(ctx context.Context, s *services) (registration ring.Reg
 		return err
 	})
 	return registration, err
+}
+
+// checkIDConflicts checks the directory and the registered holder of the ID, and changes nothing.
+func (n *node) checkIDConflicts(ctx context.Context, s *services) error {
+	if err := n.checkDirectoryOwner(ctx, s); err != nil {
+		return err
+	}
+	holder, err := ring.ReadHolder(ctx, s.bucket, s.identity.ID)
+	if err != nil || holder.StartToken == "" || holder.Stop != nil {
+		return err
+	}
+	return n.waitForHolderExit(ctx, s, holder)
+}
+
+// waitForHolderExit implements ring.Start.CheckHolder.
+func (n *node) waitForHolderExit(ctx context.Context, s *services, holder ring.Holder) error {
+	if holder.StartToken == n.exitedHolderToken {
+		return nil
+	}
+	cluster, err := identity.Read(ctx, s.bucket)
+	if err != nil {
+		return err
+	}
+	tlsConfig, err := cluster.Authority.IssueTLSConfig(string(s.identity.ID))
+	if err != nil {
+		return err
+	}
+	plainClient := transport.NewClient(transport.ClientConfig{ClusterID: cluster.GetRPCName()})
+	defer plainClient.Close()
+	tlsClient := transport.NewClient(transport.ClientConfig{ClusterID: cluster.GetRPCName(), TLS: tlsConfig})
+	defer tlsClient.Close()
+	err = membership.WaitForHolderExit(ctx, []*transport.Client{tlsClient, plainClient}, s.identity, holder, func(probeErr error) {
+		s.logger.Info("waiting for the previous holder of the node ID to exit or stay silent", "node", holder.Node.ID,
+			"holder", holder.Node.RPCAddress, "rpc", s.identity.RPCAddress, "timeout", ring.HolderTimeout, "probe_error", probeErr)
+		n.setHandler(api.NewUnavailableHandler("the node is waiting for the previous holder of its ID"))
+	})
+	if err == nil {
+		n.exitedHolderToken = holder.StartToken
+	}
+	return err
+}
+
+// stopWhenSuperseded begins the shutdown once a later start has taken the node's ID over.
+func (s *services) stopWhenSuperseded(ctx context.Context) error {
+	if cause := s.rings.WatchRegistration(ctx, s.startToken); cause != nil {
+		s.readiness.supersession.Store(&cause)
+		s.logger.Error("stopping", "error", cause)
+		s.stopNode(cause)
+	}
+	return nil
 }
 
 // publishForController implements membership.Config.Publish.

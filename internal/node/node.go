@@ -21,6 +21,7 @@ import (
 	"ringlog/internal/httpserver"
 	"ringlog/internal/memory"
 	"ringlog/internal/ring"
+	"ringlog/internal/ring/membership"
 	"ringlog/internal/wait"
 	"ringlog/internal/write/ingester"
 )
@@ -122,7 +123,7 @@ func Run(ctx context.Context, config Config) error {
 	if err := group.Wait(); err != nil && (ctx.Err() == nil || !errors.Is(err, context.Canceled)) {
 		return err
 	}
-	if cause := context.Cause(ctx); errors.Is(cause, errIDConflict) {
+	if cause := context.Cause(ctx); errors.Is(cause, membership.ErrIDConflict) {
 		return cause
 	}
 	config.Logger.Info("stopped")
@@ -145,7 +146,7 @@ func (n *node) retryStartStep(ctx context.Context, description string, step func
 			return nil
 		case ctx.Err() != nil:
 			return ctx.Err()
-		case errors.Is(err, errIDConflict):
+		case errors.Is(err, membership.ErrIDConflict):
 			return err
 		case errors.Is(err, bucket.ErrUnsafe), errors.Is(err, bucket.ErrRejected):
 			return fmt.Errorf("%s: %w", description, err)

@@ -6,13 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
-	"ringlog/internal/model"
 	"ringlog/internal/ring"
-	"ringlog/internal/ring/membership"
 	"ringlog/internal/wait"
 )
 
@@ -32,10 +29,6 @@ type readiness struct {
 	startError atomic.Pointer[error]
 	// supersession is set once another process has the node's ID.
 	supersession atomic.Pointer[error]
-	// connectivityFault is set while RPC connections work in only one direction.
-	connectivityFault atomic.Pointer[error]
-	// probeFailures has the results of the probes that peers have asked for.
-	probeFailures membership.ProbeFailures
 }
 
 // CheckReadiness implements api.Node.
@@ -64,10 +57,7 @@ func (s *services) checkLocalFault() error {
 // checkRingFault returns the reason, if any, for which the node is unready, answers no poll and is not the controller. A
 // one-way block does not suspend the RPC server, since the node must notice its end.
 func (s *services) checkRingFault() error {
-	if err := s.readiness.connectivityFault.Load(); err != nil {
-		return cmp.Or(s.checkLocalFault(), *err)
-	}
-	return s.checkLocalFault()
+	return cmp.Or(s.checkLocalFault(), s.connectivity.GetFault())
 }
 
 // watchLocalFaults suspends the RPC server during each local fault, until ctx ends.
@@ -118,68 +108,5 @@ func (s *services) checkStart(ctx context.Context) error {
 	if slices.ContainsFunc(s.getReplicaStatuses(), func(replica ring.ReplicaStatus) bool { return !replica.Ready }) {
 		return errCatchingUp
 	}
-	return s.checkAdvertisedAddress(ctx, selectProbingPeers(current, s.identity.ID))
-}
-
-// selectProbingPeers returns the other replicas of the partitions of id, or a few random nodes if it has none.
-func selectProbingPeers(current *ring.Ring, id model.NodeID) []ring.Node {
-	partitions := current.GetNodePartitions(id)
-	if len(partitions) == 0 {
-		return selectRandomPeers(current, id, model.ReplicaCount)
-	}
-	return slices.DeleteFunc(current.GetServingNodes(), func(other ring.Node) bool {
-		return other.ID == id || !slices.ContainsFunc(partitions, func(partition ring.Partition) bool { return partition.GetRank(other.ID) >= 0 })
-	})
-}
-
-// checkAdvertisedAddress asks peers to probe this node. At least one must answer, and all that do must succeed, unless they
-// know that they reach nobody. A dead or blocked peer therefore does not keep the node from starting.
-func (s *services) checkAdvertisedAddress(ctx context.Context, peers []ring.Node) error {
-	reachedCount, failures := s.requestProbes(ctx, peers)
-	if reachedCount+len(failures) == 0 {
-		return fmt.Errorf("no peer has reached this node at its advertised address %s", s.identity.RPCAddress)
-	}
-	return errors.Join(failures...)
-}
-
-// requestProbes asks peers to probe this node. It returns how many have reached it, and an error for each other one that has answered.
-func (s *services) requestProbes(ctx context.Context, peers []ring.Node) (reachedCount int, failures []error) {
-	return countProbeResults(s.collectProbeResults(ctx, peers))
-}
-
-// probeResult is the outcome of one peer's probe of this node. A peer that has not answered has neither isReached nor failure.
-type probeResult struct {
-	zone      string
-	isReached bool
-	failure   error
-}
-
-func countProbeResults(results []probeResult) (reachedCount int, failures []error) {
-	for _, result := range results {
-		if result.isReached {
-			reachedCount++
-		} else if result.failure != nil {
-			failures = append(failures, result.failure)
-		}
-	}
-	return reachedCount, failures
-}
-
-func (s *services) collectProbeResults(ctx context.Context, peers []ring.Node) []probeResult {
-	ctx, cancel := context.WithTimeout(ctx, 2*probeTimeout)
-	defer cancel()
-	request := probeBackRequest{NodeID: s.identity.ID, Address: s.identity.RPCAddress, StartToken: s.startToken}
-	results := make([]probeResult, len(peers))
-	var calls sync.WaitGroup
-	for index, peer := range peers {
-		calls.Go(func() {
-			response, err := callPeer[probeBackResponse](ctx, s, peer.GetPeer(), probeBackMethod, request)
-			results[index] = probeResult{zone: peer.Zone, isReached: err == nil && response.IsReached}
-			if err == nil && !response.IsReached {
-				results[index].failure = fmt.Errorf("node %s does not reach this node at its advertised address %s: %s", peer.ID, request.Address, response.Failure)
-			}
-		})
-	}
-	calls.Wait()
-	return results
+	return s.connectivity.CheckAdvertisedAddress(ctx, current)
 }

@@ -18,6 +18,7 @@ import (
 	"ringlog/internal/clock"
 	"ringlog/internal/clock/peerclock"
 	"ringlog/internal/memory"
+	"ringlog/internal/model"
 	"ringlog/internal/peer"
 	"ringlog/internal/query"
 	"ringlog/internal/query/admission"
@@ -45,6 +46,10 @@ type services struct {
 	readiness   readiness
 	logger      *slog.Logger
 	memoryLimit int64
+	// stopNode begins the shutdown.
+	stopNode context.CancelCauseFunc
+	// stoppedNotices is ring.Registration.StoppedNotices.
+	stoppedNotices map[model.PartitionID]model.IDSet
 
 	scheduler *sched.Scheduler
 	memory    *memory.Manager
@@ -57,21 +62,22 @@ type services struct {
 	client  *transport.Client
 	peers   *peer.Nodes
 
-	rings       *membership.Service
-	peerClocks  *peerclock.Reader
-	ingester    *ingester.Ingester // Nil without the ingester role.
-	catalog     *catalog.Catalog
-	compactor   *compactor.Compactor
-	distributor *distributor.Distributor
-	diskCache   *diskcache.Cache // Nil if its directory cannot be created.
-	querier     *query.Services
-	admission   *admission.Controller
+	rings        *membership.Service
+	connectivity *membership.Connectivity
+	peerClocks   *peerclock.Reader
+	ingester     *ingester.Ingester // Nil without the ingester role.
+	catalog      *catalog.Catalog
+	compactor    *compactor.Compactor
+	distributor  *distributor.Distributor
+	diskCache    *diskcache.Cache // Nil if its directory cannot be created.
+	querier      *query.Services
+	admission    *admission.Controller
 }
 
 // runServices starts the services unless startCtx ends first, and runs them until ctx ends or one fails. The order matters: the
 // disk's start token goes into the registration, and the ring is read after the registration and before any request is served (T5).
 func (n *node) runServices(startCtx, ctx context.Context) (err error) {
-	s := &services{identity: n.identity, startToken: rand.Text(), logger: n.config.Logger, memoryLimit: n.config.MemoryLimit}
+	s := &services{identity: n.identity, startToken: rand.Text(), logger: n.config.Logger, memoryLimit: n.config.MemoryLimit, stopNode: n.stop}
 	s.clock = n.newClock(s)
 	s.scheduler = sched.New(sched.GetCoreCount())
 	s.scheduler.RegisterMetrics(n.registry)
@@ -82,10 +88,8 @@ func (n *node) runServices(startCtx, ctx context.Context) (err error) {
 		return err
 	}
 	// Another start of the same ID probes this process from the moment of its registration. s.close stops the server.
-	transport.HandleTyped(s.server, probeMethod, func(context.Context, struct{}) (probeResponse, error) {
-		return probeResponse{StartToken: s.startToken, IsStopping: n.lifetime.Err() != nil}, nil
-	})
-	s.server.SetExclusiveMethod(&probeMethod)
+	membership.ServeProbes(s.server, s.startToken, func() bool { return n.lifetime.Err() != nil })
+	s.server.SetExclusiveMethod(&transport.MethodProbe)
 	go s.server.Run(ctx) //nolint:errcheck // It returns nil.
 	if err := n.retryStartStep(startCtx, "compare the bucket with that of running nodes", s.checkPeersShareBucket); err != nil {
 		return err
@@ -99,12 +103,18 @@ func (n *node) runServices(startCtx, ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	s.identity.Generation = registration.Generation
+	s.identity.Generation, s.stoppedNotices = registration.Generation, registration.StoppedNotices
 	if err := n.recordSettings(startCtx, s); err != nil {
 		return err
 	}
 	if err := n.buildServices(s, registration); err != nil {
 		return err
+	}
+	modules := s.listModules()
+	for _, feature := range modules {
+		if feature.RegisterMethods != nil {
+			feature.RegisterMethods(s.server)
+		}
 	}
 	if err := n.retryStartStep(startCtx, "read the ring", s.rings.Refresh); err != nil {
 		return err
@@ -115,14 +125,10 @@ func (n *node) runServices(startCtx, ctx context.Context) (err error) {
 
 	s.server.SetExclusiveMethod(nil)
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return s.watchRegistration(ctx, n.stop) })
-	for _, run := range []func(context.Context) error{s.watchLocalFaults, s.watchConnectivity, s.waitUntilReady, s.rings.Run, s.clock.Run, s.compactor.Run, s.distributor.Run, s.diskCache.Run} {
-		group.Go(func() error { return run(ctx) })
-	}
-	group.Go(func() error { return s.tenants.Run(ctx, s) })
-	group.Go(func() error { return releaseIdleMemory(ctx, s.memory.GetCacheBytes) })
-	if s.ingester != nil {
-		group.Go(func() error { return s.ingester.Run(ctx) })
+	for _, feature := range modules {
+		if feature.Run != nil {
+			group.Go(func() error { return feature.Run(ctx) })
+		}
 	}
 	n.runningServices.Store(s)
 	n.finishStart()
@@ -134,6 +140,7 @@ func (n *node) runServices(startCtx, ctx context.Context) (err error) {
 		Tails:     tail.New(tail.Config{Querier: s.querier, MemoryBytes: s.memoryLimit / tailDivisor, Memory: s.memory, Scheduler: s.scheduler, Registerer: n.registry}),
 		Scheduler: s.scheduler, Memory: s.memory, QueryTimeout: cmp.Or(n.config.QueryTimeout, plan.DefaultTimeout),
 		DefaultDeletionDelay: n.config.DeletionDelay, Clock: s.clock, Admission: s.admission, Logger: s.logger, Registry: n.registry,
+		Modules: modules,
 	}))
 	return group.Wait()
 }
@@ -198,24 +205,22 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 	controllerConfig.GetTimeOfDay = s.getTimeOfDay
 	controllerConfig.ClusterID = s.cluster.ID
 	s.rings = membership.New(membership.Config{
-		Bucket: s.bucket, Node: s.identity, Server: s.server, Client: s.client, GetStatuses: s.getReplicaStatuses,
+		Bucket: s.bucket, Node: s.identity, Client: s.client, GetStatuses: s.getReplicaStatuses,
 		CheckFault: s.checkRingFault, MinRingVersion: registration.RingVersion, HasRetiredData: s.hasRetiredData, Publish: s.publishForController,
-		IsBlockedPeer: s.readiness.probeFailures.IsBlocked,
+		IsBlockedPeer: func(id model.NodeID) bool { return s.connectivity.IsBlockedPeer(id) },
 		RestoreRegistration: func(ctx context.Context) error {
 			return ring.RestoreRegistration(ctx, s.bucket, s.getStart(), registration)
 		},
 		GetBaselines: s.getBaselines, MeasureHealth: s.measureHealth, Controller: controllerConfig, Logger: s.logger, Registerer: n.registry,
 	})
+	s.connectivity = membership.NewConnectivity(s.rings, s.startToken, s.checkLocalFault)
 	s.peerClocks = peerclock.NewReader(s.server, s.client, s.clock.ReadWallClock)
-	transport.HandleTyped(s.server, findProbeMethod, s.bucket.HasProbe)
+	transport.HandleTyped(s.server, transport.MethodFindProbeObject, s.bucket.HasProbe)
 	environment := catalog.NewSystemEnvironment()
 	environment.Now = s.clock.Now
 	s.catalog = catalog.New(catalog.Config{Environment: &environment, Bucket: s.bucket, CacheBytes: catalogBytes, GetSettingsVersion: s.tenants.GetVersion})
 	s.diskCache = n.openDiskCache()
 	s.compactor = n.newCompactor(s)
-	s.registerCompactorHandlers()
-	transport.HandleTyped(s.server, probeBackMethod, s.serveProbeBack)
-	transport.HandleTyped(s.server, settingsMethod, s.serveSettings)
 	replicas := quorum.NewClient(s.client, s.rings)
 	s.distributor = distributor.New(distributor.Config{
 		NodeID: s.identity.ID, Rings: s.rings, Server: s.server, Client: s.client, Appender: replicas,
@@ -224,7 +229,7 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 		PartitionBytesPerSecond: cmp.Or(n.config.Controller.PartitionBytesPerSecond, controller.DefaultPartitionBytesPerSecond),
 	})
 	if s.disk != nil {
-		storage := ingesterStorage{s.compactor, s, registration.StoppedNotices}
+		storage := ingesterStorage{s.compactor, s}
 		if s.ingester, err = ingester.New(ingester.Config{
 			NodeID: s.identity.ID, RPCName: s.cluster.GetRPCName(), Disk: s.disk, Registration: registration, Server: s.server, Client: s.client,
 			Rings: s.rings, Storage: storage, Memory: s.memory, IndexBytes: s.memoryLimit / recordIndexDivisor, DiskBytes: n.config.DiskLimit,
@@ -236,7 +241,6 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 		}); err != nil {
 			return err
 		}
-		s.registerIngesterHandlers(storage)
 	}
 	s.querier = n.newQuerier(s, replicas)
 	s.admission = admission.NewClusterController(s.server, s.client, s.rings)

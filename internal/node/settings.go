@@ -25,9 +25,6 @@ const (
 	announcedRefreshTimeout = 2 * time.Second
 )
 
-// settingsMethod makes a node read the settings from the bucket. A node handles it only after it has recorded its file.
-var settingsMethod = transport.Method{ID: 603, Class: transport.ClassControl}
-
 type settingsRequest struct {
 	// RevokedTokenID is a token that the node must refuse even if it cannot read the bucket.
 	RevokedTokenID string `cbor:"1,keyasint,omitempty"`
@@ -90,7 +87,7 @@ func (s *services) sendSettingsRequest(ctx context.Context, members []ring.Node,
 	for _, member := range members {
 		calls.Go(func() error {
 			s.client.Reconnect(member.GetPeer())
-			if err := checkResult(callPeer[settingsResponse](ctx, s, member.GetPeer(), settingsMethod, request)); err != nil {
+			if err := checkResult(callPeer[settingsResponse](ctx, s, member.GetPeer(), transport.MethodRefreshSettings, request)); err != nil {
 				return fmt.Errorf("node %s: %w", member.ID, err)
 			}
 			return nil

@@ -23,7 +23,7 @@ func TestReplacedNodeDoesNotCountAsUnstarted(t *testing.T) {
 	for index, member := range members {
 		server, _ := transporttest.Start(t, member.ID)
 		members[index].RPCAddress = server.GetAddress()
-		transport.HandleTyped(server, settingsMethod, func(context.Context, settingsRequest) (settingsResponse, error) {
+		transport.HandleTyped(server, transport.MethodRefreshSettings, func(context.Context, settingsRequest) (settingsResponse, error) {
 			return settingsResponse{IsApplied: true}, nil
 		})
 	}

@@ -18,7 +18,10 @@ import (
 	"ringlog/internal/status"
 )
 
-const defaultIdleTimeout = time.Minute
+const (
+	defaultIdleTimeout = time.Minute
+	healthPollInterval = 200 * time.Millisecond
+)
 
 var (
 	errClientClosed = errors.New("the RPC client is closed")
@@ -184,6 +187,17 @@ func (c *Client) WithHealthCheck(parent context.Context, peer model.Peer, interv
 		firstCheck.Stop()
 		cancelContext()
 	}
+}
+
+// CallWhileHealthy cancels call once peer stops responding to the transport.
+func (c *Client) CallWhileHealthy(ctx context.Context, peer model.Peer, call func(context.Context) error) error {
+	callContext, cancel := c.WithHealthCheck(ctx, peer, healthPollInterval)
+	defer cancel()
+	err := call(callContext)
+	if err != nil && ctx.Err() == nil && callContext.Err() != nil {
+		return status.Errorf(status.Unavailable, "the node at %s does not respond", peer.Address)
+	}
+	return err
 }
 
 // IsConnected reports whether a request of class would go to peer without first waiting for a new connection.

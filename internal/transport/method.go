@@ -19,7 +19,7 @@ const (
 	classCount
 )
 
-// Method identifies a remote procedure. Each service declares its own methods, in its range of IDs.
+// Method identifies a remote procedure. methods.go lists all of them.
 type Method struct {
 	ID    uint16
 	Class Class

@@ -50,3 +50,13 @@ func CallTyped[Request, Response any](ctx context.Context, client *Client, peer 
 	}
 	return response, nil
 }
+
+// CallTypedWhileHealthy is CallTyped within Client.CallWhileHealthy.
+func CallTypedWhileHealthy[Response, Request any](ctx context.Context, client *Client, peer model.Peer, method Method, request Request,
+) (response Response, err error) {
+	err = client.CallWhileHealthy(ctx, peer, func(ctx context.Context) (err error) {
+		response, err = CallTyped[Request, Response](ctx, client, peer, method, request)
+		return err
+	})
+	return response, err
+}

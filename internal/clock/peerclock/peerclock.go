@@ -17,8 +17,6 @@ import (
 // maxPeerCount keeps the cost of a vote independent of the cluster's size.
 const maxPeerCount = 4
 
-var readMethod = transport.Method{ID: 700, Class: transport.ClassControl}
-
 type readResponse struct {
 	UnixMicroseconds int64 `cbor:"1,keyasint"`
 }
@@ -33,7 +31,7 @@ type Reader struct {
 
 // NewReader returns a Reader, and makes server answer the Readers of other nodes with readWallClock.
 func NewReader(server *transport.Server, client *transport.Client, readWallClock func() time.Time) *Reader {
-	transport.HandleTyped(server, readMethod, func(context.Context, struct{}) (readResponse, error) {
+	transport.HandleTyped(server, transport.MethodReadClock, func(context.Context, struct{}) (readResponse, error) {
 		return readResponse{readWallClock().UnixMicro()}, nil
 	})
 	return &Reader{nodeID: server.GetPeer().ID, client: client}
@@ -55,7 +53,7 @@ func (r *Reader) ReadPeers(ctx context.Context, current *ring.Ring) []clock.Read
 		}
 		calls.Go(func() {
 			sendTime := time.Now()
-			if response, err := transport.CallTyped[struct{}, readResponse](ctx, r.client, peer, readMethod, struct{}{}); err == nil {
+			if response, err := transport.CallTyped[struct{}, readResponse](ctx, r.client, peer, transport.MethodReadClock, struct{}{}); err == nil {
 				reading := clock.NewReading(time.UnixMicro(response.UnixMicroseconds), time.Microsecond, sendTime, time.Now())
 				readings[index] = reading.Narrow(readings[index])
 			}

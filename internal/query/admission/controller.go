@@ -28,8 +28,6 @@ const (
 	ownerCandidateCount = 6
 )
 
-var leaseMethod = transport.Method{ID: 490, Class: transport.ClassControl}
-
 // Controller admits the queries that one node receives, and holds the windows of the tenants that the node owns. It is safe
 // for concurrent use.
 type Controller struct {
@@ -51,13 +49,13 @@ func NewController() *Controller {
 // NewClusterController returns a controller that divides the tenants with the other nodes, and registers its RPC method.
 func NewClusterController(server *transport.Server, client *transport.Client, rings ring.Provider) *Controller {
 	c := NewController()
-	transport.HandleTyped(server, leaseMethod, func(_ context.Context, update leaseUpdate) (struct{}, error) {
+	transport.HandleTyped(server, transport.MethodRenewQueryLease, func(_ context.Context, update leaseUpdate) (struct{}, error) {
 		return struct{}{}, c.windows.applyUpdate(update)
 	})
 	c.sendUpdate = func(ctx context.Context, update leaseUpdate) error {
 		for _, node := range rings.Current().GetFirstOwners("queries/"+update.Window.Tenant, ownerCandidateCount) {
 			if client.IsHealthy(node.GetPeer()) {
-				_, err := transport.CallTyped[leaseUpdate, struct{}](ctx, client, node.GetPeer(), leaseMethod, update)
+				_, err := transport.CallTyped[leaseUpdate, struct{}](ctx, client, node.GetPeer(), transport.MethodRenewQueryLease, update)
 				return err
 			}
 		}

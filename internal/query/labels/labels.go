@@ -17,6 +17,7 @@ import (
 	"ringlog/internal/query/snapshot"
 	"ringlog/internal/query/wire"
 	"ringlog/internal/query/worker"
+	"ringlog/internal/transport"
 )
 
 // Request selects the streams that match any of Selectors and have entries in or near TimeRange.
@@ -105,7 +106,7 @@ func (s *Service) GetLabelCardinalities(ctx context.Context, request Request) (m
 	return cardinalities, err
 }
 
-const collectProcedure wire.Procedure[valueParameters, valueResult] = 440
+const collectProcedure wire.Procedure[valueParameters, valueResult] = transport.ProcedureCollectLabels
 
 // valueParameters asks for the projection of the streams in Cell that match any of Selectors.
 type valueParameters struct {

@@ -13,10 +13,11 @@ import (
 	"ringlog/internal/query/wire"
 	"ringlog/internal/query/worker"
 	"ringlog/internal/quorum"
+	"ringlog/internal/transport"
 )
 
 const (
-	readProcedure wire.Procedure[readParameters, readResult] = 423
+	readProcedure wire.Procedure[readParameters, readResult] = transport.ProcedureReadLogs
 	// PageBytes is about the size of the records that a caller of ReadSources should pass at once.
 	PageBytes = 2 << 20
 	// pushSummaryBytes approximates the memory of one element of readResult.Pushes.

@@ -12,6 +12,7 @@ import (
 	"ringlog/internal/model"
 	"ringlog/internal/query/wire"
 	"ringlog/internal/query/worker"
+	"ringlog/internal/transport"
 )
 
 const (
@@ -21,7 +22,7 @@ const (
 	chunkGrowth        = 8
 )
 
-const collectProcedure wire.Procedure[scanParameters, collection] = 420
+const collectProcedure wire.Procedure[scanParameters, collection] = transport.ProcedureCollectLogs
 
 // scanParameters asks for the first Limit entries of Cell that pass the log query Query.
 type scanParameters struct {

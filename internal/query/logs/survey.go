@@ -9,11 +9,12 @@ import (
 	"ringlog/internal/query/plan"
 	"ringlog/internal/query/wire"
 	"ringlog/internal/query/worker"
+	"ringlog/internal/transport"
 )
 
 const (
 	// surveyProcedure returns the ranks of the first timestamps, in any order.
-	surveyProcedure wire.Procedure[scanParameters, []int64] = 424
+	surveyProcedure wire.Procedure[scanParameters, []int64] = transport.ProcedureSurveyLogs
 	// minSurveyLimit is the limit from which the surplus entries of a search cost more than a round trip.
 	minSurveyLimit = 256
 )

@@ -13,11 +13,12 @@ import (
 	"ringlog/internal/query/wire"
 	"ringlog/internal/query/worker"
 	"ringlog/internal/status"
+	"ringlog/internal/transport"
 )
 
 const (
-	reduceProcedure wire.Procedure[scanParameters, [][]byte]       = 421
-	windowProcedure wire.Procedure[windowParameters, windowResult] = 422
+	reduceProcedure wire.Procedure[scanParameters, [][]byte]       = transport.ProcedureReduceTies
+	windowProcedure wire.Procedure[windowParameters, windowResult] = transport.ProcedureReadTieWindow
 	// tiePageDivisor gives the size of a reply within one timestamp, as a part of the largest result. Each reply reads all
 	// entries of the timestamp again, so a wait for memory costs less than smaller replies.
 	tiePageDivisor = 4

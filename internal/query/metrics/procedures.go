@@ -11,12 +11,13 @@ import (
 	"ringlog/internal/query/worker"
 	"ringlog/internal/status"
 	"ringlog/internal/storage/summary"
+	"ringlog/internal/transport"
 )
 
 const (
-	scanProcedure wire.Procedure[scanParameters, scanResult] = 460
+	scanProcedure wire.Procedure[scanParameters, scanResult] = transport.ProcedureScanMetrics
 	// probeProcedure is stepIdentify for objects of the base. Its Candidates have keys.
-	probeProcedure wire.Procedure[scanParameters, scanResult] = 461
+	probeProcedure wire.Procedure[scanParameters, scanResult] = transport.ProcedureProbeMetrics
 )
 
 // step is what scanProcedure does with the selected entries of its sources.

@@ -86,7 +86,7 @@ func (s *Service) collectHealth(ctx context.Context, nodes []NodeStatus) {
 		if !nodes[i].Reachable {
 			return
 		}
-		health, err := transport.CallTyped[struct{}, NodeHealth](ctx, s.config.Client, nodes[i].GetPeer(), methodHealth, struct{}{})
+		health, err := transport.CallTyped[struct{}, NodeHealth](ctx, s.config.Client, nodes[i].GetPeer(), transport.MethodNodeHealth, struct{}{})
 		if err != nil {
 			health = NodeHealth{NotReadyReason: err.Error()}
 		}

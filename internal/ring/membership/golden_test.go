@@ -13,4 +13,7 @@ func TestMessages(t *testing.T) {
 	goldentest.RequireMessage[reportRequest](t, "report-request.cbor")
 	goldentest.RequireMessage[controller.NodeStatus](t, "poll-response.cbor")
 	goldentest.RequireMessage[NodeHealth](t, "health-response.cbor")
+	goldentest.RequireMessage[probeResponse](t, "probe-response")
+	goldentest.RequireMessage[probeBackRequest](t, "probe-back-request")
+	goldentest.RequireMessage[probeBackResponse](t, "probe-back-response")
 }

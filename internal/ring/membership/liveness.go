@@ -62,7 +62,7 @@ func (s *Service) isRunning(ctx context.Context, node ring.Node, nodes []ring.No
 	var isRunning atomic.Bool
 	callEach(ctx, len(queriedPeers), rpcTimeout, func(ctx context.Context, index int) {
 		peer := queriedPeers[index].GetPeer()
-		isBlocked, err := transport.CallTyped[model.NodeID, bool](ctx, s.config.Client, peer, methodIsBlocked, node.ID)
+		isBlocked, err := transport.CallTyped[model.NodeID, bool](ctx, s.config.Client, peer, transport.MethodIsBlockedPeer, node.ID)
 		if err == nil && (isBlocked || peer.ID == node.ID) {
 			isRunning.Store(true)
 		}

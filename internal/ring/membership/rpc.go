@@ -13,17 +13,6 @@ import (
 	"ringlog/internal/transport"
 )
 
-var (
-	// methodPoll asks a node to load a ring version and to return its controller.NodeStatus.
-	methodPoll = transport.Method{ID: 100, Class: transport.ClassControl}
-	// methodReport asks the controller for attention.
-	methodReport = transport.Method{ID: 101, Class: transport.ClassControl}
-	// methodHealth returns a node's NodeHealth.
-	methodHealth = transport.Method{ID: 102, Class: transport.ClassControl}
-	// methodIsBlocked takes a node ID, and returns the result of Config.IsBlockedPeer.
-	methodIsBlocked = transport.Method{ID: 103, Class: transport.ClassControl}
-)
-
 const (
 	rpcTimeout = 1500 * time.Millisecond
 	// pollRefreshTimeout is shorter than rpcTimeout, so that a node that cannot reach the bucket still replies.
@@ -73,7 +62,7 @@ func (s *Service) pollNodes(ctx context.Context, nodes []ring.Node, ringVersion 
 	replies := make([]controller.NodeStatus, len(nodes))
 	callEach(ctx, len(nodes), rpcTimeout, func(ctx context.Context, i int) {
 		reply, err := transport.CallTyped[pollRequest, controller.NodeStatus](
-			ctx, s.config.Client, nodes[i].GetPeer(), methodPoll, pollRequest{ringVersion, s.config.Node})
+			ctx, s.config.Client, nodes[i].GetPeer(), transport.MethodRingPoll, pollRequest{ringVersion, s.config.Node})
 		if err == nil {
 			replies[i] = reply
 			s.requireVersion(reply.RingVersion)
@@ -116,7 +105,7 @@ func (s *Service) sendReport(ctx context.Context, holder ring.Node) error {
 	ctx, cancel := context.WithTimeout(ctx, rpcTimeout)
 	defer cancel()
 	reply, err := transport.CallTyped[reportRequest, versionMessage](
-		ctx, s.config.Client, holder.GetPeer(), methodReport, reportRequest{s.config.Node, s.getVersion()})
+		ctx, s.config.Client, holder.GetPeer(), transport.MethodRingReport, reportRequest{s.config.Node, s.getVersion()})
 	s.requireVersion(reply.RingVersion)
 	return err
 }

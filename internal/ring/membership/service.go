@@ -37,7 +37,6 @@ type Config struct {
 	Node ring.Node
 	// MinRingVersion is ring.Registration.RingVersion.
 	MinRingVersion uint64
-	Server         *transport.Server
 	Client         *transport.Client
 	// GetStatuses returns the status of each of the node's replicas. It may be nil on a node without the ingester role.
 	GetStatuses func() []ring.ReplicaStatus
@@ -86,8 +85,8 @@ type Service struct {
 
 var _ ring.Provider = (*Service)(nil)
 
-// New returns a service without a ring, and registers its RPC handlers. Call it after ring.Register, so that every
-// ring that it provides was read after the registration (T5).
+// New returns a service without a ring. Call it after ring.Register, so that every ring that it provides was read
+// after the registration (T5).
 func New(config Config) *Service {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	if config.GetStatuses == nil {
@@ -108,14 +107,20 @@ func New(config Config) *Service {
 	s := &Service{config: config, provider: ring.NewStaticProvider(nil), refreshSignal: wait.NewSignal()}
 	s.stored.Store(&ring.Stored{})
 	s.minVersion.Store(config.MinRingVersion)
-	transport.HandleTyped(config.Server, methodPoll, s.handlePoll)
-	transport.HandleTyped(config.Server, methodReport, s.handleReport)
-	transport.HandleTyped(config.Server, methodHealth, func(context.Context, struct{}) (NodeHealth, error) { return config.MeasureHealth(), nil })
-	transport.HandleTyped(config.Server, methodIsBlocked, func(_ context.Context, id model.NodeID) (bool, error) {
-		return config.IsBlockedPeer != nil && config.IsBlockedPeer(id), nil
-	})
 	s.registerMetrics()
 	return s
+}
+
+// RegisterMethods registers the handlers of the ring protocol.
+func (s *Service) RegisterMethods(server *transport.Server) {
+	transport.HandleTyped(server, transport.MethodRingPoll, s.handlePoll)
+	transport.HandleTyped(server, transport.MethodRingReport, s.handleReport)
+	transport.HandleTyped(server, transport.MethodNodeHealth, func(context.Context, struct{}) (NodeHealth, error) {
+		return s.config.MeasureHealth(), nil
+	})
+	transport.HandleTyped(server, transport.MethodIsBlockedPeer, func(_ context.Context, id model.NodeID) (bool, error) {
+		return s.config.IsBlockedPeer != nil && s.config.IsBlockedPeer(id), nil
+	})
 }
 
 func (s *Service) registerMetrics() {

@@ -88,11 +88,12 @@ func (c *testCluster) startNode(index int) *testNode {
 	}
 	n.node.Generation = registration.Generation
 	n.Service = membership.New(membership.Config{
-		Bucket: nodeBucket{c.servedBucket, &n.isBucketCut}, Node: n.node, Server: server, Client: client,
+		Bucket: nodeBucket{c.servedBucket, &n.isBucketCut}, Node: n.node, Client: client,
 		GetStatuses: n.getStatuses, CheckFault: n.checkFault, Controller: c.config,
 		IsBlockedPeer: func(id model.NodeID) bool { peer := n.blockedPeer.Load(); return peer != nil && *peer == id },
 		Publish:       func(context.Context, controller.Publication) (int64, error) { return 0, nil },
 	})
+	n.RegisterMethods(server)
 	ctx, cancel := context.WithCancel(c.t.Context())
 	var running sync.WaitGroup
 	running.Go(func() {

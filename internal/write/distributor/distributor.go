@@ -98,8 +98,8 @@ func New(config Config) *Distributor {
 	}
 	d.partitions = peer.NewTable(d.getReachability)
 	d.metrics = newMetrics(d)
-	config.Server.Handle(forwardMethod, d.serveForward)
-	transport.HandleTyped(config.Server, renewMethod, d.serveRenewal)
+	config.Server.Handle(transport.MethodForwardPush, d.serveForward)
+	transport.HandleTyped(config.Server, transport.MethodRenewRateLease, d.serveRenewal)
 	return d
 }
 

@@ -32,7 +32,7 @@ func (d *Distributor) forward(ctx context.Context, target model.Peer, j *pushJob
 		Latency: &d.forwardLatency, MinHedgeDelay: d.forwardHedgeDelay, SizeTime: getSizeTime(j.estimateRawBytes()),
 		IsRetryable: func(err error) bool { return !isFinal(status.GetCode(err)) },
 	}
-	if !d.config.Client.IsConnected(target, forwardMethod.Class) {
+	if !d.config.Client.IsConnected(target, transport.MethodForwardPush.Class) {
 		request.MinHedgeDelay += connectTime
 	}
 	remote := forwardResponse{Code: status.Unavailable}
@@ -77,7 +77,7 @@ func (d *Distributor) callDistributor(ctx context.Context, target model.Peer, j 
 	})
 	var payload []byte
 	if err == nil {
-		payload, err = d.config.Client.Call(ctx, target, forwardMethod, binary.LittleEndian.AppendUint16(nil, uint16(len(header))), header, j.request.Body)
+		payload, err = d.config.Client.Call(ctx, target, transport.MethodForwardPush, binary.LittleEndian.AppendUint16(nil, uint16(len(header))), header, j.request.Body)
 	}
 	if err == nil {
 		err = transport.Unmarshal(payload, &response)

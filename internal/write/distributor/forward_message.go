@@ -12,8 +12,6 @@ import (
 	"ringlog/internal/write/admission"
 )
 
-var forwardMethod = transport.Method{ID: 300, Class: transport.ClassWrite}
-
 // A forwarded push is the length of its header as a little-endian uint16, the header in CBOR, and the body.
 type forwardHeader struct {
 	Tenant   string        `cbor:"2,keyasint"`

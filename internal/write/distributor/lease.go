@@ -18,8 +18,6 @@ const (
 	defaultRefreshTimeout = 250 * time.Millisecond
 )
 
-var renewMethod = transport.Method{ID: 301, Class: transport.ClassControl}
-
 // renewalRequest holds a report for each tenant.
 type renewalRequest struct {
 	Reports map[string]admission.Report `cbor:"2,keyasint"`
@@ -93,7 +91,7 @@ func (d *Distributor) sendRenewals(coordinator model.Peer, batch []renewal) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), renewalTimeout)
 	defer cancel()
-	response, err := transport.CallTyped[renewalRequest, renewalResponse](ctx, d.config.Client, coordinator, renewMethod, request)
+	response, err := transport.CallTyped[renewalRequest, renewalResponse](ctx, d.config.Client, coordinator, transport.MethodRenewRateLease, request)
 	d.metrics.renewals.WithLabelValues(describeResult(err)).Inc()
 	now := time.Now()
 	for _, item := range batch {
@@ -126,7 +124,7 @@ func (d *Distributor) refreshStaleLimiter(ctx context.Context, state *tenantStat
 	ctx, cancel := context.WithTimeout(ctx, d.refreshTimeout)
 	defer cancel()
 	request := renewalRequest{Reports: map[string]admission.Report{state.id: report}}
-	response, err := transport.CallTyped[renewalRequest, renewalResponse](ctx, d.config.Client, coordinator, renewMethod, request)
+	response, err := transport.CallTyped[renewalRequest, renewalResponse](ctx, d.config.Client, coordinator, transport.MethodRenewRateLease, request)
 	d.metrics.renewals.WithLabelValues(describeResult(err)).Inc()
 	if current, exists := response.States[state.id]; exists {
 		d.withLimiter(state, time.Now(), func(limiter *admission.Limiter) { limiter.AdoptState(current, len(distributors)) })

@@ -50,13 +50,13 @@ func (p *partition) SendSummary(rank int, summary replica.Summary) {
 		p.ingester.config.Logger.Error("cannot encode a summary", "error", err)
 		return
 	}
-	p.ingester.config.Client.Send(peer, exchangeMethod, summaryTimeout, func([]byte, error) {}, request)
+	p.ingester.config.Client.Send(peer, transport.MethodExchange, summaryTimeout, func([]byte, error) {}, request)
 }
 
 func (p *partition) Fetch(rank int, ids []model.ID, done func(replica.Fetched)) {
 	peer, _ := p.getPeer(rank)
 	runOperation(p, "fetch", fetchTimeout, func(ctx context.Context) (replica.Fetched, error) {
-		return transport.CallTyped[fetchRequest, replica.Fetched](ctx, p.ingester.config.Client, peer, fetchMethod, fetchRequest{p.members.ID, ids})
+		return transport.CallTyped[fetchRequest, replica.Fetched](ctx, p.ingester.config.Client, peer, transport.MethodFetch, fetchRequest{p.members.ID, ids})
 	}, func(fetched replica.Fetched, _ error) {
 		p.ingester.metrics.repairedRecords.Add(float64(len(fetched.Records)))
 		done(fetched)

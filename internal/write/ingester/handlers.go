@@ -23,8 +23,8 @@ func (i *Ingester) registerHandlers() {
 	}
 	server.HandleAsync(quorum.AppendMethod, i.quorumServer.HandleAppend)
 	server.HandleAsync(quorum.AppendExcessMethod, i.handleAppendExcess)
-	server.HandleAsync(exchangeMethod, func(request []byte, reply func([]byte, error)) { reply(nil, i.handleExchange(request)) })
-	transport.HandleTyped(server, fetchMethod, i.handleFetch)
+	server.HandleAsync(transport.MethodExchange, func(request []byte, reply func([]byte, error)) { reply(nil, i.handleExchange(request)) })
+	transport.HandleTyped(server, transport.MethodFetch, i.handleFetch)
 	server.Handle(quorum.ListMethod, i.quorumServer.HandleList)
 }
 

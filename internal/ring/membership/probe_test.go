@@ -1,10 +1,10 @@
-package node
+package membership
 
 import (
-	"context"
 	"testing"
 	"time"
 
+	"ringlog/internal/bucket/buckettest"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/ringtest"
 	"ringlog/internal/transport"
@@ -12,15 +12,21 @@ import (
 	"ringlog/internal/wait/waittest"
 )
 
-func startProbedNode(t *testing.T, member ring.Node, startToken string) *services {
-	s := &services{identity: member, startToken: startToken}
-	s.server, s.client = transporttest.Start(t, member.ID)
-	s.identity.RPCAddress = s.server.GetAddress()
-	transport.HandleTyped(s.server, probeBackMethod, s.serveProbeBack)
-	transport.HandleTyped(s.server, probeMethod, func(context.Context, struct{}) (probeResponse, error) {
-		return probeResponse{StartToken: startToken}, nil
-	})
-	return s
+type probedNode struct {
+	*Connectivity
+	server     *transport.Server
+	localFault error
+}
+
+func startProbedNode(t *testing.T, member ring.Node, startToken string) *probedNode {
+	server, client := transporttest.Start(t, member.ID)
+	member.RPCAddress = server.GetAddress()
+	node := &probedNode{server: server}
+	rings := New(Config{Bucket: buckettest.NewMemory(), Node: member, Client: client})
+	node.Connectivity = NewConnectivity(rings, startToken, func() error { return node.localFault })
+	node.RegisterMethods(server)
+	ServeProbes(server, startToken, func() bool { return false })
+	return node
 }
 
 func TestPeersMustReachThisProcessAtItsAdvertisedAddress(t *testing.T) {
@@ -28,9 +34,9 @@ func TestPeersMustReachThisProcessAtItsAdvertisedAddress(t *testing.T) {
 	self, duplicate := startProbedNode(t, members[0], "self"), startProbedNode(t, members[0], "duplicate")
 	live, dead := startProbedNode(t, members[1], "live"), startProbedNode(t, members[2], "dead")
 	dead.server.Close()
-	bothPeers := []ring.Node{live.identity, dead.identity}
+	bothPeers := []ring.Node{live.self, dead.self}
 	for name, test := range map[string]struct {
-		addressOwner *services
+		addressOwner *probedNode
 		peers        []ring.Node
 		isReached    bool
 	}{
@@ -39,8 +45,8 @@ func TestPeersMustReachThisProcessAtItsAdvertisedAddress(t *testing.T) {
 		"nothing listens":              {dead, bothPeers, false},
 		"another process with this ID": {duplicate, bothPeers, false},
 	} {
-		self.identity.RPCAddress = test.addressOwner.server.GetAddress()
-		if err := self.checkAdvertisedAddress(t.Context(), test.peers); (err == nil) != test.isReached {
+		self.self.RPCAddress = test.addressOwner.server.GetAddress()
+		if err := self.checkReachedByPeers(t.Context(), test.peers); (err == nil) != test.isReached {
 			t.Errorf("%s: expected isReached %t, actual error %v", name, test.isReached, err)
 		}
 	}
@@ -51,7 +57,7 @@ func TestPeerNoticesANodeThatCallsItAndAcceptsNoConnection(t *testing.T) {
 	blocked, witness := startProbedNode(t, members[0], "blocked"), startProbedNode(t, members[1], "witness")
 	blocked.server.Close()
 	waittest.WaitUntil(t, time.Minute, "the witness reports the block", func() bool {
-		blocked.requestProbes(t.Context(), []ring.Node{witness.identity})
-		return witness.readiness.probeFailures.IsBlocked(blocked.identity.ID)
+		blocked.requestProbes(t.Context(), []ring.Node{witness.self})
+		return witness.probeFailures.IsBlocked(blocked.self.ID)
 	})
 }

@@ -1,16 +1,13 @@
-package node
+package membership
 
 import (
 	"errors"
-	"log/slog"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"ringlog/internal/bucket/buckettest"
 	"ringlog/internal/ring"
-	"ringlog/internal/ring/membership"
 	"ringlog/internal/ring/ringtest"
 	"ringlog/internal/wait/waittest"
 )
@@ -135,30 +132,26 @@ func TestInboundBlockOfTheZoneOfTheLastPollerIsDetected(t *testing.T) {
 func TestLocalFaultIsNoConnectivityFault(t *testing.T) {
 	members := ringtest.NewNodes(3)
 	self := startProbedNode(t, members[0], "self")
-	members[0] = self.identity
+	members[0] = self.self
 	for index := 1; index < len(members); index++ {
-		members[index] = startProbedNode(t, members[index], "peer").identity
+		members[index] = startProbedNode(t, members[index], "peer").self
 	}
-	store := buckettest.NewMemory()
-	self.logger = slog.New(slog.DiscardHandler)
-	self.rings = membership.New(membership.Config{Bucket: store, Node: self.identity, Server: self.server, Client: self.client})
-	_, err := ring.Write(t.Context(), store, ring.Stored{}, ringtest.NewRing(t, members))
+	_, err := ring.Write(t.Context(), self.rings.config.Bucket, ring.Stored{}, ringtest.NewRing(t, members))
 	if err = errors.Join(err, self.rings.Refresh(t.Context())); err != nil {
 		t.Fatal(err)
 	}
-	localFault := errors.New("injected local fault")
-	self.readiness.supersession.Store(&localFault)
+	self.localFault = errors.New("injected local fault")
 	self.server.SetSuspended(true)
 	var detector connectivityDetector
 	for range blockedCheckCount {
 		self.checkConnectivity(t.Context(), &detector)
 	}
-	if fault := self.readiness.connectivityFault.Load(); fault != nil {
+	if fault := self.fault.Load(); fault != nil {
 		t.Fatalf("expected no connectivity fault during a local fault, actual %v", *fault)
 	}
-	self.readiness.supersession.Store(nil)
+	self.localFault = nil
 	waittest.WaitUntil(t, time.Minute, "the refused probes are a fault without a local one", func() bool {
-		return self.checkConnectivity(t.Context(), &detector) && self.readiness.connectivityFault.Load() != nil
+		return self.checkConnectivity(t.Context(), &detector) && self.fault.Load() != nil
 	})
 }
 
@@ -166,15 +159,15 @@ func TestPeerWithoutOutboundRPCDoesNotKeepANodeUnready(t *testing.T) {
 	members := ringtest.NewNodes(3)
 	self, healthy, blocked := startProbedNode(t, members[0], "self"), startProbedNode(t, members[1], "healthy"), startProbedNode(t, members[2], "blocked")
 	blocked.client.Close()
-	peers := []ring.Node{healthy.identity, blocked.identity}
-	if self.checkAdvertisedAddress(t.Context(), peers) == nil {
+	peers := []ring.Node{healthy.self, blocked.self}
+	if self.checkReachedByPeers(t.Context(), peers) == nil {
 		t.Error("expected the failure of a peer that knows of no fault to count")
 	}
-	blocked.readiness.connectivityFault.Store(&errNoOutboundRPC)
-	if err := self.checkAdvertisedAddress(t.Context(), peers); err != nil {
+	blocked.fault.Store(&errNoOutboundRPC)
+	if err := self.checkReachedByPeers(t.Context(), peers); err != nil {
 		t.Errorf("expected the node to be ready, actual %v", err)
 	}
-	if blocked.checkRingFault() == nil {
+	if blocked.GetFault() == nil {
 		t.Error("expected the blocked peer to count as dead")
 	}
 }

@@ -1,4 +1,4 @@
-package node
+package membership
 
 import (
 	"context"
@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"ringlog/internal/model"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/controller"
+	"ringlog/internal/transport"
 	"ringlog/internal/wait"
 )
 
@@ -37,7 +39,7 @@ type connectivityDetector struct {
 	wasUnanswered bool
 }
 
-// observeCheck takes the results of requestProbes, and that of membership.Service.GetRemotePollCount from before. A check that
+// observeCheck takes the results of requestProbes, and that of Service.GetRemotePollCount from before. A check that
 // shows neither a success nor a direction leaves an existing fault in place, since the controller stops polling a node that it
 // has replaced.
 func (d *connectivityDetector) observeCheck(reachedCount int, failures []error, pollCount uint64) {
@@ -86,13 +88,51 @@ func (d *connectivityDetector) getFault() error {
 	return d.pendingFault
 }
 
-// watchConnectivity maintains readiness.connectivityFault until ctx ends. It sends nothing while a replica has a connected peer.
-func (s *services) watchConnectivity(ctx context.Context) error {
+// Connectivity finds out whether the RPC connections of a node work in both directions, by asking peers to probe it. It
+// also performs the probes that peers ask for.
+type Connectivity struct {
+	rings           *Service
+	self            ring.Node
+	startToken      string
+	client          *transport.Client
+	checkLocalFault func() error
+	// fault is set while RPC connections work in only one direction.
+	fault atomic.Pointer[error]
+	// probeFailures has the results of the probes that peers have asked for.
+	probeFailures ProbeFailures
+}
+
+// NewConnectivity returns the Connectivity of the process with startToken that runs rings. checkLocalFault returns an
+// error while the node refuses RPC connections on purpose.
+func NewConnectivity(rings *Service, startToken string, checkLocalFault func() error) *Connectivity {
+	return &Connectivity{
+		rings: rings, self: rings.config.Node, startToken: startToken, client: rings.config.Client, checkLocalFault: checkLocalFault,
+	}
+}
+
+// RegisterMethods registers the handler of the peers' requests for probes.
+func (c *Connectivity) RegisterMethods(server *transport.Server) {
+	transport.HandleTyped(server, transport.MethodProbeBack, c.serveProbeBack)
+}
+
+// GetFault returns an error while RPC connections work in only one direction.
+func (c *Connectivity) GetFault() error {
+	if fault := c.fault.Load(); fault != nil {
+		return *fault
+	}
+	return nil
+}
+
+// IsBlockedPeer implements Config.IsBlockedPeer.
+func (c *Connectivity) IsBlockedPeer(id model.NodeID) bool { return c.probeFailures.IsBlocked(id) }
+
+// Run maintains the result of GetFault until ctx ends. It sends nothing while a replica has a connected peer.
+func (c *Connectivity) Run(ctx context.Context) error {
 	var detector connectivityDetector
 	for checkTime := time.Now(); wait.Sleep(ctx, connectivityCheckInterval); {
 		isSuspect := detector.pendingFaultCount > 0 || detector.wasUnanswered
-		if isSuspect || time.Since(checkTime) >= idleConnectivityCheckInterval || len(s.getReplicaStatuses()) > 0 {
-			if now := time.Now(); s.checkConnectivity(ctx, &detector) {
+		if isSuspect || time.Since(checkTime) >= idleConnectivityCheckInterval || len(c.rings.config.GetStatuses()) > 0 {
+			if now := time.Now(); c.checkConnectivity(ctx, &detector) {
 				checkTime = now
 			}
 		}
@@ -101,29 +141,29 @@ func (s *services) watchConnectivity(ctx context.Context) error {
 }
 
 // checkConnectivity runs one check, unless the node has no ring or has a local fault, during which it refuses probes on purpose.
-func (s *services) checkConnectivity(ctx context.Context, detector *connectivityDetector) (hasRun bool) {
-	current := s.rings.Current()
-	if current == nil || s.checkLocalFault() != nil {
+func (c *Connectivity) checkConnectivity(ctx context.Context, detector *connectivityDetector) (hasRun bool) {
+	current := c.rings.Current()
+	if current == nil || c.checkLocalFault() != nil {
 		return false
 	}
-	results, pollCount := []probeResult{{isReached: true}}, s.rings.GetRemotePollCount()
-	if detector.getFault() != nil || !controller.HasConnectedPeer(s.getReplicaStatuses()) {
-		results = s.collectProbeResults(ctx, selectConnectivityPeers(current, s.identity, s.rings.GetLastPoller()))
+	results, pollCount := []probeResult{{isReached: true}}, c.rings.GetRemotePollCount()
+	if detector.getFault() != nil || !controller.HasConnectedPeer(c.rings.config.GetStatuses()) {
+		results = c.collectProbeResults(ctx, selectConnectivityPeers(current, c.self, c.rings.GetLastPoller()))
 	}
-	detector.observeProbes(s.identity.Zone, results, pollCount)
+	detector.observeProbes(c.self.Zone, results, pollCount)
 	if ctx.Err() == nil {
-		s.setConnectivityFault(detector.getFault())
+		c.setConnectivityFault(detector.getFault())
 	}
 	return true
 }
 
-func (s *services) setConnectivityFault(fault error) {
+func (c *Connectivity) setConnectivityFault(fault error) {
 	if fault == nil {
-		if s.readiness.connectivityFault.Swap(nil) != nil {
-			s.logger.Info("RPC connections work in both directions again")
+		if c.fault.Swap(nil) != nil {
+			c.rings.config.Logger.Info("RPC connections work in both directions again")
 		}
-	} else if s.readiness.connectivityFault.Swap(&fault) == nil {
-		s.logger.Error("RPC connections work in only one direction, so the node counts as dead", "error", fault)
+	} else if c.fault.Swap(&fault) == nil {
+		c.rings.config.Logger.Error("RPC connections work in only one direction, so the node counts as dead", "error", fault)
 	}
 }
 

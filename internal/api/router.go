@@ -1,0 +1,19 @@
+package api
+
+import (
+	"ringlog/internal/module"
+	"ringlog/internal/tenant"
+)
+
+// HandleOperator implements module.Router.
+func (s *server) HandleOperator(pattern string, serve module.Handler) {
+	s.handleOperator(pattern, serve)
+}
+
+// HandleTenant implements module.Router.
+func (s *server) HandleTenant(pattern string, scope tenant.Scope, serve module.TenantHandler) {
+	s.handleTenant(pattern, scope, writeTextError, serve)
+}
+
+// HandleQuery implements module.Router.
+func (s *server) HandleQuery(path string, serve module.TenantHandler) { s.handleRead(path, serve) }

@@ -1,0 +1,49 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+
+	"ringlog/internal/bucket/identity"
+	"ringlog/internal/model"
+	"ringlog/internal/ring"
+	"ringlog/internal/ring/membership"
+	"ringlog/internal/write/ingester"
+)
+
+// getDefaultNodeID returns the ID that directory records, or else the host name.
+func getDefaultNodeID(directory string) model.NodeID {
+	// OpenDisk reports an unreadable directory, and without a host name, validation asks for an ID.
+	recorded, _ := ingester.ReadDiskIdentity(directory)
+	hostname, _ := os.Hostname()
+	return cmp.Or(recorded.NodeID, model.NodeID(hostname))
+}
+
+// checkDirectoryOwner fails if the data directory belongs to another node. If the directory records no ID, it reads
+// the registrations, and a node without --node-id takes the ID that they show.
+func (n *node) checkDirectoryOwner(ctx context.Context, s *services) (err error) {
+	if s.disk == nil {
+		return nil
+	}
+	recorded := s.disk.GetIdentity()
+	if recorded.NodeID == "" && recorded.StartToken != "" {
+		if recorded.NodeID, err = ring.FindStartToken(ctx, s.bucket, recorded.StartToken, s.identity.ID); err != nil {
+			return err
+		}
+		if n.hasDefaultID {
+			s.identity.ID = cmp.Or(recorded.NodeID, s.identity.ID)
+		}
+	}
+	var clusterID string
+	if recorded.ClusterID != "" {
+		if clusterID, err = identity.ReadID(ctx, s.bucket); err != nil {
+			return err
+		}
+	}
+	if err := recorded.CheckOwner(clusterID, s.identity.ID); err != nil {
+		return fmt.Errorf("%w: data directory %s %w", membership.ErrIDConflict, n.config.DataDirectory, err)
+	}
+	return nil
+}

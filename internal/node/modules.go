@@ -1,0 +1,39 @@
+package node
+
+import (
+	"context"
+
+	"ringlog/internal/api"
+	"ringlog/internal/module"
+	"ringlog/internal/profiling"
+	"ringlog/internal/transport"
+)
+
+// listModules returns the features of the node. It only binds methods, so it also works on a zero services value.
+func (s *services) listModules() []module.Module {
+	modules := []module.Module{
+		{RegisterMethods: s.rings.RegisterMethods, Run: s.rings.Run},
+		{RegisterMethods: s.connectivity.RegisterMethods, Run: s.connectivity.Run},
+		{RegisterMethods: s.registerSettingsMethods, Run: func(ctx context.Context) error { return s.tenants.Run(ctx, s) }},
+		{RegisterMethods: s.registerCompactorMethods, Run: s.compactor.Run},
+		{Run: s.distributor.Run},
+		{Run: s.diskCache.Run},
+		{Run: s.clock.Run},
+		{Run: s.stopWhenSuperseded},
+		{Run: s.watchLocalFaults},
+		{Run: s.waitUntilReady},
+		{Run: func(ctx context.Context) error { return releaseIdleMemory(ctx, s.memory.GetCacheBytes) }},
+		{RegisterRoutes: profiling.RegisterRoutes},
+	}
+	if s.ingester != nil {
+		modules = append(modules, module.Module{RegisterMethods: s.registerIngesterMethods, Run: s.ingester.Run})
+	}
+	return modules
+}
+
+// ListRoutes is api.ListRoutes with the endpoints of all modules.
+func ListRoutes() []string { return api.ListRoutes(new(services).listModules()...) }
+
+func (s *services) registerSettingsMethods(server *transport.Server) {
+	transport.HandleTyped(server, transport.MethodRefreshSettings, s.serveSettings)
+}

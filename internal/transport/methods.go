@@ -1,0 +1,74 @@
+package transport
+
+// This file is the table of all RPC methods, in the order of their IDs. A comment gives the request and the response, as
+// types of the package that handles the method. Server.Handle panics if two methods of one node have the same ID.
+// Reserved for planned features: 400, 650 to 652, and 800 to 821.
+
+// Methods of ring/membership.
+var (
+	MethodRingPoll      = Method{ID: 100, Class: ClassControl} // pollRequest, controller.NodeStatus
+	MethodRingReport    = Method{ID: 101, Class: ClassControl} // reportRequest, versionMessage
+	MethodNodeHealth    = Method{ID: 102, Class: ClassControl} // none, NodeHealth
+	MethodIsBlockedPeer = Method{ID: 103, Class: ClassControl} // model.NodeID, the result of Config.IsBlockedPeer
+)
+
+// Methods of quorum and write/ingester.
+var (
+	MethodAppend       = Method{ID: 200, Class: ClassWrite}   // a record with the writer's ring version, appendResponse
+	MethodExchange     = Method{ID: 201, Class: ClassControl} // exchangeRequest, none
+	MethodFetch        = Method{ID: 202, Class: ClassBulk}    // fetchRequest, replica.Fetched
+	MethodList         = Method{ID: 203, Class: ClassBulk}    // listRequest, listResponse
+	MethodAppendExcess = Method{ID: 204, Class: ClassWrite}   // MethodAppend for a record with IsAboveBaseline
+)
+
+// Methods of write/distributor.
+var (
+	MethodForwardPush    = Method{ID: 300, Class: ClassWrite}   // an undecoded push, its result
+	MethodRenewRateLease = Method{ID: 301, Class: ClassControl} // a distributor's demand, its share of a tenant's rate
+)
+
+// The IDs of query tasks. A wire.Procedure gives each its types and ClassBulk.
+const (
+	ProcedureCollectLogs   = 420
+	ProcedureReduceTies    = 421
+	ProcedureReadTieWindow = 422
+	ProcedureReadLogs      = 423
+	ProcedureSurveyLogs    = 424
+	ProcedureCollectLabels = 440
+	ProcedureScanMetrics   = 460
+	ProcedureProbeMetrics  = 461
+)
+
+// MethodRenewQueryLease gives a node its share of the tenants' query limits, in query/admission.
+var MethodRenewQueryLease = Method{ID: 490, Class: ClassControl}
+
+// Methods that operator commands call, in node. Only nodes with the ingester role handle the first three.
+var (
+	MethodPublish         = Method{ID: 600, Class: ClassControl} // none, none
+	MethodFlush           = Method{ID: 601, Class: ClassControl} // none, none
+	MethodListNotices     = Method{ID: 602, Class: ClassControl} // none, noticesResponse
+	MethodRefreshSettings = Method{ID: 603, Class: ClassControl} // settingsRequest, settingsResponse
+)
+
+// Methods of storage/compactor.
+var (
+	MethodRunCompactionTask = Method{ID: 610, Class: ClassBulk} // Task, none
+	MethodRunMergePart      = Method{ID: 611, Class: ClassBulk} // merge.Part, merge.Output
+	MethodListOwnedTenants  = Method{ID: 612, Class: ClassBulk} // model.NodeID, the tenants that it owns
+	MethodOffer             = Method{ID: 613, Class: ClassBulk} // publish.Offer, publish.OfferResult
+	MethodBuilderLoad       = Method{ID: 614, Class: ClassBulk} // none, merge.BuilderLoad
+	MethodFindCandidates    = Method{ID: 615, Class: ClassBulk} // merge.CandidateRequest, records
+)
+
+// Methods that check a node's ID, address and bucket, in ring/membership and node.
+var (
+	MethodProbe           = Method{ID: 620, Class: ClassControl} // none, probeResponse
+	MethodProbeBack       = Method{ID: 621, Class: ClassControl} // probeBackRequest, probeBackResponse
+	MethodFindProbeObject = Method{ID: 630, Class: ClassControl} // a probe object's name, whether the receiver's bucket has it
+)
+
+// MethodAbandonRecords takes a partition ID, and returns the result of ingester.Ingester.AbandonDamagedRecords.
+var MethodAbandonRecords = Method{ID: 640, Class: ClassControl}
+
+// MethodReadClock returns a node's wall clock, in clock/peerclock.
+var MethodReadClock = Method{ID: 700, Class: ClassControl}
