@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/coder/websocket"
+
 	"ringlog/internal/localcluster"
 	"ringlog/internal/localcluster/clustertest"
 )
@@ -35,6 +37,16 @@ func TestTail(t *testing.T) {
 		}
 		tail.requireLines(lines...)
 		tail.requireNoRepeats()
+	})
+
+	run("client-messages", func(t *testing.T, clients []apiClient) {
+		tail := clients[0].openTail(tailedQuery)
+		requireNoError(t, tail.connection.Write(t.Context(), websocket.MessageText, []byte("keepalive")))
+		requireNoError(t, tail.connection.Write(t.Context(), websocket.MessageBinary, make([]byte, 32<<10)))
+		tail.requireNoRepeats()
+		requireNoError(t, tail.connection.Write(t.Context(), websocket.MessageBinary, make([]byte, 32<<10+1)))
+		_, err := tail.tryRead()
+		requireEqual(t, websocket.StatusMessageTooBig, websocket.CloseStatus(err))
 	})
 
 	run("invalid-utf8", func(t *testing.T, clients []apiClient) {

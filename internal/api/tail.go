@@ -14,6 +14,7 @@ import (
 	"ringlog/internal/query/tail"
 	"ringlog/internal/status"
 	"ringlog/internal/tenant"
+	"ringlog/internal/wait"
 )
 
 const (
@@ -31,6 +32,10 @@ const (
 	pingInterval = 3 * time.Second
 	// tailWriteTimeout is how long a client may take to read one message.
 	tailWriteTimeout = time.Minute
+	// A larger message from the client than maxClientMessageBytes closes the connection with the code 1009.
+	maxClientMessageBytes = 32 << 10
+	// minClientMessageInterval bounds the CPU time that the client's messages take, which no scheduler charges.
+	minClientMessageInterval = time.Millisecond
 	// maxCloseReasonBytes is the limit of RFC 6455.
 	maxCloseReasonBytes = 123
 )
@@ -127,7 +132,12 @@ func (s *server) openTail(writer http.ResponseWriter, request *http.Request, ten
 // runTail sends the messages of opened until the client disconnects or an error closes the connection.
 func (s *server) runTail(request *http.Request, connection *websocket.Conn, output *tailOutput, opened *tail.Tail) {
 	// The end of a context that a read or write uses closes the connection without a reason.
-	connectionContext := connection.CloseRead(context.WithoutCancel(request.Context()))
+	connectionContext, endConnection := context.WithCancel(context.WithoutCancel(request.Context()))
+	defer endConnection()
+	go func() {
+		defer endConnection()
+		discardMessages(connectionContext, connection)
+	}()
 	ctx, cancel := context.WithCancelCause(connectionContext)
 	defer cancel(nil)
 	go func() { cancel(s.monitorTail(ctx, request, connection)) }()
@@ -158,6 +168,17 @@ func (s *server) runTail(request *http.Request, connection *websocket.Conn, outp
 	reason := err.Error()
 	// An error means that the connection is already closed.
 	_ = connection.Close(websocket.StatusInternalError, strings.ToValidUTF8(reason[:min(len(reason), maxCloseReasonBytes)], ""))
+}
+
+// discardMessages ignores the client's messages, such as keepalives, until the connection ends. Its reads also handle the
+// client's control frames.
+func discardMessages(ctx context.Context, connection *websocket.Conn) {
+	connection.SetReadLimit(maxClientMessageBytes)
+	for {
+		if _, _, err := connection.Read(ctx); err != nil || !wait.Sleep(ctx, minClientMessageInterval) {
+			return
+		}
+	}
 }
 
 // monitorTail sends pings, which keep proxies from closing an idle connection, until the request's token is revoked.
