@@ -9,11 +9,14 @@ import (
 
 // In these tests one replica has a slow disk, so each record has one holder when the Follower reads it.
 
-// evictHistories fills both histories of a Follower with tinyHistory.
-func (f *followTest) evictHistories() {
+// listOneHolder makes listings show one holder of each record, which knows of a second copy.
+func (f *followTest) listOneHolder() { f.keepOneHolder(true) }
+
+// evictHistory fills the history of a Follower with tinyHistory.
+func (f *followTest) evictHistory() {
 	f.t.Helper()
 	expected := f.pushRange(1, 1000, 40)
-	f.keepOneHolder()
+	f.listOneHolder()
 	f.requireLines(expected...)
 }
 
@@ -23,9 +26,9 @@ func TestLateEntryNeedsNoLookupForEachPushOfASingleReplica(t *testing.T) {
 		for number := range pushCount {
 			f.pushLine(0, f.getArrivalOffset(), 100+number, 300+number)
 		}
-		f.keepOneHolder()
+		f.listOneHolder()
 		mustSucceed(f.readLines())
-		f.evictHistories()
+		f.evictHistory()
 		var listingCount atomic.Int64
 		var recordListing func()
 		recordListing = func() {
@@ -45,18 +48,18 @@ func TestFollowerSendsALateEntryWithinARebatchedResendOfASingleReplica(t *testin
 	f := newFollowTestWithLimits(t, tinyHistory)
 	f.requireLines(f.pushRange(0, 3, 1)...)
 	f.pushLine(0, f.getArrivalOffset(), 1, 3, 5)
-	f.keepOneHolder()
+	f.listOneHolder()
 	f.requireLines("1", "5")
-	f.evictHistories()
+	f.evictHistory()
 	f.requireLines(f.pushRange(0, 4, 1)...)
 }
 
 func TestFollowerSendsALateEntryWithinAnEvictedPushOfASingleReplica(t *testing.T) {
 	f := newFollowTestWithLimits(t, tail.Limits{GenerationSize: 1, LoggedPushCount: 8})
 	f.pushLine(0, f.getArrivalOffset(), 1, 3)
-	f.keepOneHolder()
+	f.listOneHolder()
 	f.requireLines("1", "3")
-	f.evictHistories()
+	f.evictHistory()
 	for number := range int64(40) {
 		f.requireLines(f.pushRange(1, 200+number, 1)...)
 	}

@@ -40,6 +40,8 @@ type followTest struct {
 	follower *tail.Follower
 	// arrival is when the Follower began.
 	arrival int64
+	// flushedIDs is that of each listed object.
+	flushedIDs model.IDSet
 }
 
 // tinyHistory remembers 15 or 16 entries.
@@ -48,7 +50,7 @@ var tinyHistory = tail.Limits{GenerationSize: 1}
 func newFollowTestWithLimits(t *testing.T, limits tail.Limits) *followTest {
 	f := &followTest{clock: &manualClock{Source: clock.System}, limits: limits, request: newLogRequest(`{app="web"}`, logs.Backward, 100)}
 	f.clock.now.Store(time.Now().Add(-24 * time.Hour).UnixMicro())
-	f.testCluster = newTestCluster(t, 3, func(config *query.Config) { config.Clock = f.clock })
+	f.testCluster = newTestCluster(t, 3, func(config *query.Config) { config.Clock, config.Lister = f.clock, f })
 	f.pushNumberedLines(partitionCount, 1)
 	f.flushAll(300)
 	for partition := range partitionCount {

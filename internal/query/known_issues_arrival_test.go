@@ -48,46 +48,14 @@ func (f *followTest) expectLines(issueName string, expected ...string) {
 	})
 }
 
-func TestFollowerOmitsADividedRetryOfAnAttemptThatTheStoreHasLost(t *testing.T) {
-	for _, hasLaggingReplica := range []bool{false, true} {
-		f := newFollowTestWithLimits(t, tinyHistory)
-		f.pushLine(0, f.getArrivalOffset(), 1, 2)
-		f.keepOneHolder()
-		f.requireLines("1", "2")
-		f.withLock(func() { clear(f.records) }) // The only replica with the failed attempt stops.
-		expected := f.pushRange(0, 100, 40)
-		if hasLaggingReplica {
-			f.keepOneHolder()
-		}
-		f.requireLines(expected...)
-		arrivalOffset := f.getArrivalOffset()
-		f.pushLine(0, arrivalOffset, 1)
-		f.pushLine(1, arrivalOffset, 2)
-		if hasLaggingReplica {
-			f.expectLines("A tail repeats a divided retry")
-		} else {
-			f.requireLines()
-		}
-	}
-}
-
-// keepOneHolder leaves each record on one replica.
-func (f *followTest) keepOneHolder() {
-	f.withLock(func() {
-		for key, record := range f.records {
-			record.listed.Holders = record.listed.Holders[:1]
-			f.records[key] = record
-		}
-	})
-}
-
-func TestFollowerReportsNoSentEntryThatIsResentAfterManyPushes(t *testing.T) {
+// With bounded memory, a Follower has the same state here and in the next test. It reports the doubt in both.
+func TestFollowerReportsASentEntryThatIsResentAfterManyPushes(t *testing.T) {
 	f := newFollowTestWithLimits(t, tail.Limits{GenerationSize: 1, LoggedPushCount: 8})
 	for number := range int64(40) {
 		f.requireLines(f.pushRange(0, 100+number, 1)...)
 	}
 	f.pushRange(0, 100, 1)
-	f.expectLines("A tail reports a sent line as dropped")
+	f.requireLines("100?")
 }
 
 // As in the previous test, the store has a copy whose arrival the Follower has evicted. But this entry was never sent.
@@ -130,7 +98,8 @@ func TestLateResumeAfterABackwardCorrectionOmitsNoEntry(t *testing.T) {
 	}
 }
 
-func TestFollowerNeedsNoBucketForALateEntryWithinAnEarlierPush(t *testing.T) {
+// Only the store can tell such an entry from a copy of an evicted one.
+func TestFollowerReportsALateEntryWithinAnEarlierPushWithoutTheBucket(t *testing.T) {
 	f := newFollowTestWithLimits(t, tinyHistory)
 	f.pushLine(0, f.getArrivalOffset(), 10, 12)
 	f.requireLines("10", "12")
@@ -138,5 +107,7 @@ func TestFollowerNeedsNoBucketForALateEntryWithinAnEarlierPush(t *testing.T) {
 	f.flushAll(300)
 	f.requireLines()
 	f.failBucket()
-	f.expectLines("A tail drops late lines without the bucket", f.pushRange(0, 11, 1)...)
+	f.pushRange(0, 11, 1)
+	f.requireLines("11?")
+	f.requireLines(f.pushRange(0, 200, 1)...)
 }

@@ -34,12 +34,20 @@ type Cursor map[model.PartitionID]model.IDSet
 
 // ListedRecord is a record that is not flushed yet.
 type ListedRecord struct {
-	Partition                  model.PartitionID
+	Partition model.PartitionID
+	// NeedsNoCopy is set if a holder knows of a second copy, or if the partition is lost and will make none. Holders report
+	// second copies only to a listing with a Cursor.
+	NeedsNoCopy                bool
 	ID                         model.ID
 	TimeRange                  model.TimeRange
 	EntryCount, RawBytes, Size int64
 	// Holders are the nodes that listed the record. The slice may be shared with other records.
 	Holders []model.NodeID
+}
+
+// IsReplicated reports whether the listing proves that the record is as safe from loss as an acknowledged one.
+func (r *ListedRecord) IsReplicated() bool {
+	return len(r.Holders) >= model.QuorumSize || r.NeedsNoCopy
 }
 
 // RecordKey identifies a record in the cluster.
@@ -58,6 +66,8 @@ type ListedObject struct {
 	Section   model.Section
 	// Flusher, unless it is empty, is the node that probably wrote the object, and may have it cached.
 	Flusher model.NodeID
+	// FlushedIDs holds flushed records of the partition, including those of the object. It is shared with other objects.
+	FlushedIDs model.IDSet
 }
 
 // TooManyRecordsError reports that a listing exceeds the caller's limit.
@@ -188,7 +198,7 @@ func (l *Listing) addPartition(p *ring.Partition, responses []listResponse) erro
 		for _, object := range held.Objects {
 			if !objectIDs.Contains(object.ID) {
 				objectIDs.Add(object.ID)
-				l.Objects = append(l.Objects, ListedObject{p.ID, object.ID, object.Section, findFlusher(p, responses, object.ID)})
+				l.Objects = append(l.Objects, ListedObject{p.ID, object.ID, object.Section, findFlusher(p, responses, object.ID), held.Covered})
 			}
 		}
 	}
@@ -211,6 +221,7 @@ func (l *Listing) addPartition(p *ring.Partition, responses []listResponse) erro
 			} else if !coveredIDs.Contains(record.ID) {
 				recordIndexes[record.ID] = len(holderMasks)
 				holderMasks = append(holderMasks, 1<<responseIndex)
+				record.NeedsNoCopy = p.IsLost() || response.PeerRecordIDs.Contains(record.ID)
 				l.Records = append(l.Records, record)
 			}
 		}

@@ -31,3 +31,28 @@ func TestListingNamesTheFlusherOfEachObject(t *testing.T) {
 		}
 	}
 }
+
+func TestListingShowsWhichRecordsAreReplicated(t *testing.T) {
+	onBoth, onUnlistedPeer, onOne := model.ID{Sequence: 1}, model.ID{Sequence: 2}, model.ID{Sequence: 3}
+	responses := make([]listResponse, 2)
+	for rank, ids := range [][]model.ID{{onBoth, onUnlistedPeer, onOne}, {onBoth}} {
+		var writer RecordListWriter
+		for _, id := range ids {
+			writer.Add(&ListedRecord{ID: id})
+		}
+		responses[rank].Listing.Vote.Rank, responses[rank].RecordList = rank, writer.Data
+	}
+	responses[0].PeerRecordIDs.Add(onUnlistedPeer)
+	for _, isLost := range []bool{false, true} {
+		listing := Listing{Marks: catalog.Marks{}}
+		err := listing.addPartition(&ring.Partition{Lost: [model.ReplicaCount]bool{false, isLost, isLost}}, responses)
+		if err != nil || len(listing.Records) != 3 {
+			t.Fatalf("expected 3 records, actual %d and the error %v", len(listing.Records), err)
+		}
+		for _, record := range listing.Records {
+			if expected := isLost || record.ID != onOne; record.IsReplicated() != expected {
+				t.Errorf("with isLost %t, IsReplicated of record %s is not %t", isLost, record.ID, expected)
+			}
+		}
+	}
+}

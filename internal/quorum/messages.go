@@ -92,6 +92,8 @@ type listResponse struct {
 	RecordList  []byte          `cbor:"4,keyasint"`
 	// RecordIDs holds the records of all tenants, because those form few ranges.
 	RecordIDs model.IDSet `cbor:"5,keyasint,omitempty"`
+	// PeerRecordIDs is the result of replica.Replica.GetPeerRecordIDs. It comes with RecordIDs.
+	PeerRecordIDs model.IDSet `cbor:"9,keyasint,omitempty"`
 }
 
 // AppendRecordKey appends the partition and header of a record: its WAL key, and the prefix of an append request.

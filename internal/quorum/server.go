@@ -161,7 +161,7 @@ func (s *Server) prepareListing(target *replica.Replica, lock sync.Locker, reque
 		}
 	}
 	if request.IsIncremental {
-		response.RecordIDs = target.GetRecordIDs()
+		response.RecordIDs, response.PeerRecordIDs = target.GetRecordIDs(), target.GetPeerRecordIDs()
 	}
 	return target.PrepareListing(request.Tenant, request.TimeRange), nil
 }

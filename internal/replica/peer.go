@@ -53,6 +53,9 @@ func (r *Replica) restorePeerPositions(positions [model.ReplicaCount]GenerationP
 	}
 }
 
+// GetPeerRecordIDs returns IDs that include each record which a peer had durably stored or flushed as of its last summary.
+func (r *Replica) GetPeerRecordIDs() model.IDSet { return r.peers[0].liveIDs.Union(r.peers[1].liveIDs) }
+
 func (r *Replica) getOtherPeer(p *peer) *peer {
 	if r.peers[0] == p {
 		return r.peers[1]

@@ -155,6 +155,10 @@ func (q *Query) TrackLeadingSources(ctx context.Context, scope wire.Cell, limit 
 func (q *Query) TrackTailSources(ctx context.Context, scope wire.Cell, isNeeded func(*catalog.Object) bool) (*snapshot.Tracker, error) {
 	request := q.newSnapshotRequest(scope)
 	request.IsNeeded = isNeeded
+	// The empty cursor omits no record, and makes the listing show which ones are replicated.
+	request.List = func(ctx context.Context) (quorum.Listing, error) {
+		return q.ListUnpublished(ctx, scope.TimeRange, quorum.Cursor{})
+	}
 	return q.coordinator.snapshots.TrackSources(ctx, request)
 }
 

@@ -16,14 +16,11 @@ import (
 // Invariant: each such entry is in the history, or else in the passedRange of an element of pushes that has the arrival of
 // one of its copies, unless pushes has evicted that element.
 type duplicateFilter struct {
-	// mutex serializes visitPage, and guards history, unreplicated, lastReadID and lastPassedPush.
-	mutex   sync.Mutex
-	history *history
-	// unreplicated also has the entries of records that only one replica had listed. The store may lose those, and with them
-	// the evidence that a retry is a copy, so other entries must not evict them.
-	unreplicated *history
-	pushes       pushLog
-	lastReadID   uint32
+	// mutex serializes visitPage, and guards history, lastReadID and lastPassedPush.
+	mutex      sync.Mutex
+	history    *history
+	pushes     pushLog
+	lastReadID uint32
 	// lastPassedPush is the last result of findPassedEntries, which serves the further pages of that push.
 	lastPassedPush []uint64
 }
@@ -78,9 +75,6 @@ func (f *Follower) visitPage(ctx context.Context, page *logs.ArrivalPage, source
 			batch.Undecided = append(batch.Undecided, entry.StoredEntry)
 		}
 		filter.history.addEntry(entry.id)
-		if record := entry.Source.Record; record != nil && len(record.Holders) < model.QuorumSize {
-			filter.unreplicated.addEntry(entry.id)
-		}
 		part := entry.parts[0]
 		part.passedDigest += entry.Identity
 		part.passedRange = part.passedRange.Union(newPointRange(entry.Timestamp))
@@ -162,8 +156,7 @@ func (d *duplicateFilter) decideFromMemory(entries []*pageEntry, completeArrival
 			isResent[part] = d.pushes.hasPassed(part.digest)
 		}
 		// An attempt before completeArrival is either read, or was never acknowledged.
-		if isResent[part] || part.arrival < completeArrival || d.unreplicated.getStatus(entry.id) == entryIsRepeated ||
-			containsIdentity(d.lastPassedPush, entry.Identity) {
+		if isResent[part] || part.arrival < completeArrival || containsIdentity(d.lastPassedPush, entry.Identity) {
 			entry.status = entryIsRepeated
 		} else {
 			undecided = append(undecided, entry)

@@ -131,8 +131,7 @@ func newFollower(querier *query.Services, request logs.Request, filter logs.Arri
 		records: followedRecords{initial: quorum.Cursor{}, cursor: quorum.Cursor{}},
 		objects: followedObjects{pending: map[string]quorum.ListedObject{}, listed: catalog.Level0Set{}, reservation: limits.ObjectReservation},
 		duplicates: duplicateFilter{
-			history:      newHistory(cmp.Or(limits.GenerationSize, generationSize)),
-			unreplicated: newHistory(cmp.Or(limits.GenerationSize, generationSize/2)),
+			history: newHistory(cmp.Or(limits.GenerationSize, generationSize)),
 			pushes: pushLog{
 				maxCount: cmp.Or(limits.LoggedPushCount, maxLoggedPushes), evictedRange: model.EmptyTimeRange,
 			},

@@ -25,17 +25,19 @@ type followedRecords struct {
 	initial quorum.Cursor
 	// startTolerance is clockTolerance if initial was listed, and otherwise 0.
 	startTolerance time.Duration
-	// cursor is that of the last listing that was read completely; read has the records of the last listing that are read.
-	cursor quorum.Cursor
-	read   map[quorum.RecordKey]bool
+	// cursor and listedAt are those of the last listing whose replicated records were all read.
+	cursor   quorum.Cursor
+	listedAt time.Time
+	// read has the records of the last listing that are read.
+	read map[quorum.RecordKey]bool
+	// withheld has the unread records of the last listing that are not replicated, each with a time before its acknowledgment.
+	withheld map[quorum.RecordKey]time.Time
 }
 
 func (r *followedRecords) skipListing(listing *quorum.Listing) {
 	r.cursor = listing.Cursor
 	for _, record := range listing.Records {
-		ids := r.initial[record.Partition]
-		ids.Add(record.ID)
-		r.initial[record.Partition] = ids
+		addRecordID(r.initial, record.GetKey())
 	}
 }
 
@@ -75,8 +77,8 @@ func (f *Follower) ReadRecords(ctx context.Context, visit Visitor) error {
 		}
 	}
 	if staleError == nil {
-		f.records.cursor = listing.Cursor
-		f.updateProgress(func(progress *followProgress) { progress.recordsReadAt = listedAt })
+		readAt := f.records.finishListing(listing.Cursor, listedAt)
+		f.updateProgress(func(progress *followProgress) { progress.recordsReadAt = readAt })
 	}
 	return staleError
 }
@@ -97,18 +99,25 @@ func countConcurrentBatches(batches [][]plan.Source, maxBytes int64) int {
 	return len(batches)
 }
 
-// batchUnread returns the records of listing that are not read yet, oldest first, and forgets those that it lacks.
+// batchUnread returns the replicated records of listing that are not read yet, oldest first, and forgets those that it lacks.
 // Only a batch of one record exceeds maxBatchBytes.
 func (r *followedRecords) batchUnread(listing *quorum.Listing, replayed map[plan.SourceKey]bool, maxBatchBytes int64) (batches [][]plan.Source) {
 	var unread []*quorum.ListedRecord
-	previouslyRead := r.read
-	r.read = make(map[quorum.RecordKey]bool, len(listing.Records))
+	previouslyRead, previouslyWithheld := r.read, r.withheld
+	r.read, r.withheld = make(map[quorum.RecordKey]bool, len(listing.Records)), map[quorum.RecordKey]time.Time{}
 	for index := range listing.Records {
 		record := &listing.Records[index]
-		if previouslyRead[record.GetKey()] || r.initial[record.Partition].Contains(record.ID) || replayed[plan.Source{Record: record}.GetKey()] {
-			r.read[record.GetKey()] = true
-		} else {
+		key, isReplayed := record.GetKey(), replayed[plan.Source{Record: record}.GetKey()]
+		absenceTime, wasWithheld := previouslyWithheld[key]
+		switch {
+		case previouslyRead[key] || r.initial[record.Partition].Contains(record.ID) || isReplayed:
+			r.read[key] = true
+		case record.IsReplicated():
 			unread = append(unread, record)
+		case wasWithheld:
+			r.withheld[key] = absenceTime
+		default:
+			r.withheld[key] = r.listedAt
 		}
 	}
 	slices.SortStableFunc(unread, func(a, b *quorum.ListedRecord) int { return cmp.Compare(a.TimeRange.Min, b.TimeRange.Min) })

@@ -15,6 +15,7 @@ import (
 type replay struct {
 	reader *logs.ArrivalReader
 	// At the end, every attempt that was acknowledged before readAt is read, and so are the pending objects with objectKeys.
+	// The entries of withheld are the exception.
 	readAt     time.Time
 	objectKeys []string
 	// isFull means that the replay begins at the position.
@@ -22,7 +23,8 @@ type replay struct {
 	// endArrival is after every arrival of the reader's first sources.
 	endArrival int64
 	// readID is that of the pushes that the replay logs.
-	readID uint32
+	readID   uint32
+	withheld withheldEntries
 }
 
 // startFullReplay closes the gap: it starts a replay of every attempt that may be unread.
@@ -37,6 +39,7 @@ func (f *Follower) startReplay(firstArrival int64, readAt time.Time, objectKeys 
 	filter.First = max(firstArrival, f.getProgress().completeArrival)
 	f.objects.replay = &replay{
 		reader: f.querier.Logs.NewArrivalReader(f.request, filter), readAt: readAt, objectKeys: objectKeys, endArrival: math.MaxInt64,
+		withheld: newWithheldEntries(f.objects.pending),
 	}
 	f.objects.replay.reader.Reservation = f.objects.reservation
 }
@@ -52,11 +55,12 @@ func (f *Follower) continueReplay(ctx context.Context, visit Visitor) error {
 			if f.futurePosition == 0 {
 				current.endArrival = min(current.endArrival, f.querier.Clock.Now().Add(maxVisibilityDelay).UnixMicro())
 			}
+			current.withheld.removeFromPage(page)
 			return f.visitPage(ctx, page, current, visit)
 		}); err != nil {
 			return err
 		}
-		f.advancePosition(current.readAt, current.reader.GetNextArrival())
+		f.advancePosition(current.readAt, min(current.reader.GetNextArrival(), current.withheld.firstArrival))
 		if _, err := f.trackObjects(ctx); err != nil {
 			return err
 		}
@@ -67,7 +71,7 @@ func (f *Follower) continueReplay(ctx context.Context, visit Visitor) error {
 	if current.isFull {
 		replayed := map[plan.SourceKey]bool{}
 		for _, source := range current.reader.ListFirstSources() {
-			replayed[source.GetKey()] = true
+			replayed[source.GetKey()] = !current.withheld.mayBeIn(source)
 		}
 		f.updateProgress(func(progress *followProgress) { progress.replayedSources = replayed })
 	}
