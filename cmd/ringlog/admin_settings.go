@@ -18,9 +18,10 @@ import (
 // settingsRegistry is implemented by *tenant.Registry on the bucket, and by *admin.Client through a node.
 type settingsRegistry interface {
 	CreateToken(ctx context.Context, tenantID string, scopes []tenant.Scope, description string) (tenant.Token, string, error)
-	ListTokens(ctx context.Context) ([]tenant.Token, error)
+	ConfirmTokens(ctx context.Context) error
+	ListTokens(ctx context.Context, tenantID string) ([]tenant.Token, error)
 	RevokeToken(ctx context.Context, id string) error
-	ReadAuthMode(ctx context.Context) (tenant.AuthMode, error)
+	ReadAuthStatus(ctx context.Context) (tenant.AuthStatus, error)
 	SetAuthMode(ctx context.Context, mode tenant.AuthMode, isConfirmed bool) error
 	RepairSettings(ctx context.Context, isConfirmed bool) error
 }
@@ -91,8 +92,8 @@ func newAuthCommand(f *adminFlags) *cobra.Command {
 		Short: "Print the cluster's authentication mode",
 		Args:  cobra.NoArgs,
 		RunE: f.readWithRegistry(func(command *cobra.Command, registry settingsRegistry, _ []string) error {
-			mode, err := registry.ReadAuthMode(command.Context())
-			return printResult(f, command, func(output io.Writer, auth admin.Auth) { fmt.Fprintln(output, auth.Mode) }, admin.Auth{Mode: mode}, err)
+			auth, err := registry.ReadAuthStatus(command.Context())
+			return printResult(f, command, func(output io.Writer, auth tenant.AuthStatus) { fmt.Fprintln(output, auth.Mode) }, auth, err)
 		}),
 	}
 	var isConfirmed bool
@@ -125,7 +126,18 @@ func newRepairSettingsCommand(f *adminFlags) *cobra.Command {
 			"If there is none, pass --bucket and --confirm to rebuild the settings from the objects that remain.",
 		Args: cobra.NoArgs,
 		RunE: f.runWithRegistry(func(command *cobra.Command, registry settingsRegistry, _ []string) error {
-			return f.reportChange(command, "Repaired the settings.", registry.RepairSettings(command.Context(), isConfirmed))
+			if err := registry.RepairSettings(command.Context(), isConfirmed); err != nil {
+				return err
+			}
+			auth, err := registry.ReadAuthStatus(command.Context())
+			if err != nil {
+				return fmt.Errorf("the settings are repaired, but the authentication mode could not be read: %w", err)
+			}
+			message := fmt.Sprintf("Repaired the settings. The authentication mode is %s.", auth.Mode)
+			if auth.HasUnconfirmedTokens {
+				message += "\nWarning: " + tenant.TokenConfirmationAdvice + "."
+			}
+			return f.reportChange(command, message, nil)
 		}),
 	}
 	command.Flags().BoolVar(&isConfirmed, "confirm", false, "allow a repair that may lose tokens, revocations and overrides")

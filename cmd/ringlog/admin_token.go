@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 
@@ -11,13 +12,28 @@ import (
 )
 
 func newTokenCommand(f *adminFlags) *cobra.Command {
+	var tenantID string
 	list := &cobra.Command{
-		Use:   "list",
-		Short: "List all tokens, without their secrets",
+		Use:   "list [--tenant TENANT]",
+		Short: "List the tokens, without their secrets",
 		Args:  cobra.NoArgs,
 		RunE: f.readWithRegistry(func(command *cobra.Command, registry settingsRegistry, _ []string) error {
-			tokens, err := registry.ListTokens(command.Context())
+			if command.Flags().Changed("tenant") && tenantID == "" {
+				return errors.New("--tenant is empty; omit it to list all tokens")
+			}
+			tokens, err := registry.ListTokens(command.Context(), tenantID)
 			return printResult(f, command, admin.PrintTokens, tokens, err)
+		}),
+	}
+	list.Flags().StringVar(&tenantID, "tenant", "", "list only the tokens of this tenant `ID`")
+	confirm := &cobra.Command{
+		Use:   "confirm",
+		Short: "Allow reads with tokens again after a restore or a repair of the settings",
+		Long: "A restore or a repair of the settings can make a revoked token valid again, so reads with a token get 503 afterwards.\n" +
+			"Review 'ringlog admin token list', revoke such tokens, and then run this command.",
+		Args: cobra.NoArgs,
+		RunE: f.runWithRegistry(func(command *cobra.Command, registry settingsRegistry, _ []string) error {
+			return f.reportChange(command, "Confirmed the tokens.", registry.ConfirmTokens(command.Context()))
 		}),
 	}
 	revoke := &cobra.Command{
@@ -30,7 +46,7 @@ func newTokenCommand(f *adminFlags) *cobra.Command {
 			return f.reportChange(command, fmt.Sprintf("Revoked token %s.", arguments[0]), err)
 		}),
 	}
-	group := newCommandGroup("token", "Create, list and revoke access tokens", newTokenCreateCommand(f), list, revoke)
+	group := newCommandGroup("token", "Create, list and revoke access tokens", newTokenCreateCommand(f), list, revoke, confirm)
 	group.Aliases = []string{"tokens"}
 	f.addBucketFlags(group)
 	f.addJSONFlag(group)

@@ -221,8 +221,12 @@ func (c *Client) CreateToken(ctx context.Context, tenantID string, scopes []tena
 }
 
 // ListTokens is tenant.Registry.ListTokens.
-func (c *Client) ListTokens(ctx context.Context) ([]tenant.Token, error) {
-	return fetchJSON[[]tenant.Token](ctx, c, http.MethodGet, "/tokens", nil, nil)
+func (c *Client) ListTokens(ctx context.Context, tenantID string) ([]tenant.Token, error) {
+	parameters := url.Values{}
+	if tenantID != "" {
+		parameters.Set("tenant", tenantID)
+	}
+	return fetchJSON[[]tenant.Token](ctx, c, http.MethodGet, "/tokens", parameters, nil)
 }
 
 // RevokeToken is tenant.Registry.RevokeToken.

@@ -7,15 +7,15 @@ import (
 	"ringlog/internal/tenant"
 )
 
-// Auth describes the authentication of a cluster.
-type Auth struct {
-	Mode tenant.AuthMode `json:"mode"`
+// ReadAuthStatus is tenant.Registry.ReadAuthStatus.
+func (c *Client) ReadAuthStatus(ctx context.Context) (tenant.AuthStatus, error) {
+	return fetchJSON[tenant.AuthStatus](ctx, c, http.MethodGet, "/auth", nil, nil)
 }
 
-// ReadAuthMode is tenant.Registry.ReadAuthMode.
-func (c *Client) ReadAuthMode(ctx context.Context) (tenant.AuthMode, error) {
-	auth, err := fetchJSON[Auth](ctx, c, http.MethodGet, "/auth", nil, nil)
-	return auth.Mode, err
+// ConfirmTokens is tenant.Registry.ConfirmTokens.
+func (c *Client) ConfirmTokens(ctx context.Context) error {
+	_, err := c.send(ctx, http.MethodPost, "/tokens/confirm", nil, nil)
+	return err
 }
 
 // SetAuthMode is tenant.Registry.SetAuthMode.

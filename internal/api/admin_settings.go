@@ -3,7 +3,6 @@ package api
 import (
 	"net/http"
 
-	"ringlog/internal/admin"
 	"ringlog/internal/tenant"
 )
 
@@ -17,11 +16,11 @@ func (s *server) announceChange(writer http.ResponseWriter, request *http.Reques
 }
 
 func (s *server) serveAuthMode(writer http.ResponseWriter, request *http.Request) error {
-	mode, err := s.Tenants.ReadAuthMode(request.Context())
+	auth, err := s.Tenants.ReadAuthStatus(request.Context())
 	if err != nil {
 		return err
 	}
-	return writeJSON(writer, request, admin.Auth{Mode: mode})
+	return writeJSON(writer, request, auth)
 }
 
 func (s *server) serveAuthModeChange(writer http.ResponseWriter, request *http.Request) error {
@@ -46,5 +45,13 @@ func (s *server) serveSettingsRepair(writer http.ResponseWriter, request *http.R
 		return err
 	}
 	s.Logger.Warn("an operator repaired the settings")
+	return s.announceChange(writer, request, "")
+}
+
+func (s *server) serveTokenConfirmation(writer http.ResponseWriter, request *http.Request) error {
+	if err := s.Tenants.ConfirmTokens(request.Context()); err != nil {
+		return err
+	}
+	s.Logger.Warn("an operator confirmed the tokens")
 	return s.announceChange(writer, request, "")
 }

@@ -97,7 +97,12 @@ func (s *server) updateOverrides(writer http.ResponseWriter, request *http.Reque
 }
 
 func (s *server) serveTokenList(writer http.ResponseWriter, request *http.Request) error {
-	tokens, err := s.Tenants.ListTokens(request.Context())
+	parameters := request.URL.Query()
+	// A script with an unset variable must not get, and then revoke, the tokens of all tenants.
+	if values := parameters["tenant"]; len(values) > 1 || slices.Contains(values, "") {
+		return status.Errorf(status.InvalidArgument, "the parameter tenant must name one tenant; omit it to list all tokens")
+	}
+	tokens, err := s.Tenants.ListTokens(request.Context(), parameters.Get("tenant"))
 	if err != nil {
 		return err
 	}

@@ -68,4 +68,5 @@ func (s *server) registerAdminRoutes() {
 	s.handleOperator("GET /admin/tokens", s.serveTokenList)
 	s.handleOperator("POST /admin/tokens", s.serveTokenCreation)
 	s.handleOperator("DELETE /admin/tokens/{id}", s.serveTokenRevocation)
+	s.handleOperator("POST /admin/tokens/confirm", s.serveTokenConfirmation)
 }

@@ -151,7 +151,7 @@ func TestMoveWithoutAComparisonKeepsTheLastChangeOfTheSettings(t *testing.T) {
 	requireNoError(t, identity.Rebind(ctx, moved.Client, clusterID))
 
 	knownbug.Expect(t, "Only some nodes refuse a copy that rebind could not compare", func() error {
-		if runUntilAccepted(t, moved, directory) == nil && len(requireResult(tenant.NewRegistry(moved.Client).ListTokens(ctx))) > 0 {
+		if runUntilAccepted(t, moved, directory) == nil && len(requireResult(tenant.NewRegistry(moved.Client).ListTokens(ctx, ""))) > 0 {
 			return fmt.Errorf("the node accepted a bucket that has the revoked token %s", token.ID)
 		}
 		return nil

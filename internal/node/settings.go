@@ -37,7 +37,9 @@ type settingsResponse struct {
 // loadSettings reads the settings, and refuses a start with an --auth weaker than the cluster's. It changes no setting.
 func (n *node) loadSettings(ctx context.Context, s *services) error {
 	if n.config.Roles.Has(ring.RoleIngester) {
-		s.tenants.UseVersionFile(filepath.Join(n.config.DataDirectory, settingsVersionFileName), s.cluster.ID)
+		if err := s.tenants.UseVersionFile(filepath.Join(n.config.DataDirectory, settingsVersionFileName), s.cluster.ID); err != nil {
+			return err
+		}
 	}
 	if err := n.retryStartStep(ctx, "read the tenant settings", s.tenants.Load); err != nil {
 		return err

@@ -30,10 +30,18 @@ func ParseAuthMode(text string) (AuthMode, error) {
 // node trusts the header, whatever its flags.
 func (r *Registry) GetAuthMode() AuthMode { return r.content.Load().root.Value.AuthMode }
 
-// ReadAuthMode is GetAuthMode after Refresh.
-func (r *Registry) ReadAuthMode(ctx context.Context) (AuthMode, error) {
+// AuthStatus describes the authentication of a cluster.
+type AuthStatus struct {
+	Mode AuthMode `json:"mode"`
+	// HasUnconfirmedTokens is set while Registry.CheckTokensConfirmed fails.
+	HasUnconfirmedTokens bool `json:"tokens_unconfirmed,omitzero"`
+}
+
+// ReadAuthStatus returns the status that the bucket records.
+func (r *Registry) ReadAuthStatus(ctx context.Context) (AuthStatus, error) {
 	err := r.Refresh(ctx)
-	return r.GetAuthMode(), err
+	current := &r.content.Load().root.Value
+	return AuthStatus{current.AuthMode, current.HasUnconfirmedTokens}, err
 }
 
 // SetAuthMode changes the cluster's mode, which needs isConfirmed.

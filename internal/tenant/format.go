@@ -13,9 +13,12 @@ import (
 
 // The objects are described in docs/formats/tenants.md.
 const (
-	formatVersion = 3
-	rootKey       = "settings/root.json"
-	pagePrefix    = "settings/page-"
+	formatVersion = 4
+	// firstChecksumFormat and all later formats, unknown ones included, end each object with the same checksum member.
+	firstChecksumFormat = 3
+
+	rootKey    = "settings/root.json"
+	pagePrefix = "settings/page-"
 	// versionMarkerKey lies outside settings/, so that it outlasts the deletion or the restoration of that prefix.
 	versionMarkerKey = "cluster/settings-version.json"
 
@@ -39,6 +42,8 @@ type root struct {
 	// AuthMode is empty until the first node starts.
 	AuthMode   AuthMode   `json:"auth_mode,omitzero"`
 	Suspension suspension `json:"retention_suspended,omitzero"`
+	// HasUnconfirmedTokens is explained in token_confirmation.go.
+	HasUnconfirmedTokens bool `json:"tokens_unconfirmed,omitzero"`
 	// UpgradeRingVersion is the version of the ring when suspendedByUpgrade began.
 	UpgradeRingVersion uint64                   `json:"upgrade_ring_version,omitzero"`
 	PendingFence       pendingFence             `json:"pending_fence,omitzero"`
@@ -92,17 +97,18 @@ func hasValidChecksum(data []byte) bool {
 	return bytes.Equal(data[len(content):], formatChecksumMember(content))
 }
 
-// decodeObject accepts the formats 1 to 3, and returns document.ErrDamaged if the object at key is corrupt.
+// decodeObject returns document.ErrDamaged if the object at key is corrupt, and envelope.ErrUnsupportedVersion if it is
+// intact and its format is later than formatVersion.
 func decodeObject(key string, data []byte, value any) error {
 	var decoded struct {
-		header
+		Format   int    `json:"format"`
 		Checksum string `json:"checksum"`
 	}
 	if err := json.Unmarshal(data, &decoded); err != nil || decoded.Format < 1 {
 		return document.NewDamageError(key, "is not a settings object")
 	}
 	// The number of the format may be corrupt too.
-	if (decoded.Format == formatVersion || decoded.Checksum != "") && !hasValidChecksum(data) {
+	if (decoded.Format >= firstChecksumFormat || decoded.Checksum != "") && !hasValidChecksum(data) {
 		return document.NewDamageError(key, "does not match its checksum")
 	}
 	if decoded.Format > formatVersion {

@@ -30,13 +30,14 @@ func loadGoldenBucket(t *testing.T, directory string) *buckettest.Memory {
 func TestEveryFormatOpensWhole(t *testing.T) {
 	const tokenID, credential = "0123456789abcdef", "ringlog_0123456789abcdef_SECRET"
 	hash, created := sha256.Sum256([]byte(credential)), time.Unix(1_800_000_000, 0).UTC()
-	for _, directory := range []string{"v1", "v2", "v3"} {
+	for _, directory := range []string{"v1", "v2", "v3", "v4"} {
 		store := newTestStore(t, loadGoldenBucket(t, directory), "")
 		requireNoError(t, store.Refresh(t.Context()))
 		checkEqual(t, Overrides{
 			BaselineBytesPerSecond: 1e6, Retention: Duration(36 * time.Hour), MaxLineBytes: 4096, MaxMetadataBytes: 1024,
 			MaxMetadataPairs: 16, Spreading: SpreadRoundRobin,
 		}, store.GetEffectiveValues("acme"))
+		checkEqual(t, directory == "v4", store.CheckTokensConfirmed() != nil)
 		actual, _ := store.content.Load().findToken(tokenID)
 		checkEqual(t, storedToken{Hash: hash[:], Token: Token{
 			ID: tokenID, Tenant: "acme", Scopes: []Scope{ScopeRead, ScopeWrite}, Description: "agents", Created: created, Revoked: created.Add(time.Hour),
@@ -46,7 +47,7 @@ func TestEveryFormatOpensWhole(t *testing.T) {
 
 func TestStartMigratesEarlierFormats(t *testing.T) {
 	randomSuffix := regexp.MustCompile(`[A-Z2-7]{26}`)
-	for _, directory := range []string{"v1", "v2"} {
+	for _, directory := range []string{"v1", "v2", "v3"} {
 		objects := loadGoldenBucket(t, directory)
 		requireNoError(t, objects.Put(t.Context(), ringKey, nil))
 		store := newTestStore(t, objects, writeConfigFile(t, "tenants: {other: {retention: 90d}}"))
@@ -70,11 +71,12 @@ func TestStartMigratesEarlierFormats(t *testing.T) {
 				for index, reference := range decoded.Pages {
 					decoded.Pages[index].Key = randomSuffix.ReplaceAllString(reference.Key, "RANDOM")
 				}
+				decoded.HasUnconfirmedTokens = true // The golden root pins this member too.
 				content, err = encodeObject(decoded)
 				requireNoError(t, err)
 			}
 			if directory == "v2" {
-				goldentest.RequireBytes(t, "v3/"+randomSuffix.ReplaceAllString(key, "RANDOM"), content)
+				goldentest.RequireBytes(t, "v4/"+randomSuffix.ReplaceAllString(key, "RANDOM"), content)
 			}
 		}
 		migrated, expected := NewRegistry(objects), NewRegistry(loadGoldenBucket(t, "v2"))

@@ -63,7 +63,7 @@ func TestInterruptedChangeIsEqualOnAllNodesAndInTheList(t *testing.T) {
 			time.Sleep(PropagationTime)
 			for _, store := range []*Store{running, restarted} {
 				_, verificationErr := store.VerifyToken(t.Context(), credential)
-				tokens, err := store.ListTokens(t.Context())
+				tokens, err := store.ListTokens(t.Context(), "")
 				requireNoError(t, err)
 				checkEqual(t, revocationErr == nil, verificationErr != nil)
 				checkEqual(t, revocationErr == nil, !tokens[0].Revoked.IsZero())
@@ -88,7 +88,7 @@ func TestReaderSurvivesTheDeletionOfAReplacedPage(t *testing.T) {
 		}
 		return apply()
 	})
-	tokens, err := NewRegistry(objects).ListTokens(t.Context())
+	tokens, err := NewRegistry(objects).ListTokens(t.Context(), "")
 	requireNoError(t, err)
 	checkEqual(t, false, tokens[0].Revoked.IsZero())
 }
@@ -113,7 +113,7 @@ func TestMissingOrOlderSettingsAreRefusedUntilRepaired(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				objects, versionPath := buckettest.NewMemory(), filepath.Join(t.TempDir(), "version")
 				running := newTestStore(t, objects, "")
-				running.UseVersionFile(versionPath, "cluster")
+				requireNoError(t, running.UseVersionFile(versionPath, "cluster"))
 				runStore(t, running, new(fakeCluster))
 				id, credential := createToken(t, running.Registry)
 				var backup map[string][]byte
@@ -128,7 +128,7 @@ func TestMissingOrOlderSettingsAreRefusedUntilRepaired(t *testing.T) {
 
 				restarted := newTestStore(t, objects, "")
 				if testCase.isOnlyOnDisk {
-					restarted.UseVersionFile(versionPath, "cluster")
+					requireNoError(t, restarted.UseVersionFile(versionPath, "cluster"))
 				}
 				damaged := readObjects(t, objects, "settings/")
 				requireError(t, restarted.Start(t.Context(), AuthHeader), status.Unavailable, "object settings/")

@@ -13,7 +13,7 @@ import (
 
 // RepairSettings writes the settings anew if an object is missing, corrupt or too old, with a version above every known
 // one. If this Registry holds the newest version, as that of a running node does, nothing is lost. Otherwise it
-// needs isConfirmed: it uses the pages that remain, and suspends the retention.
+// needs isConfirmed: it uses the pages that remain, suspends the retention, and requires ConfirmTokens.
 func (r *Registry) RepairSettings(ctx context.Context, isConfirmed bool) error {
 	if err := r.Verify(ctx); err == nil {
 		return status.Errorf(status.Conflict, "the settings are intact")
@@ -27,6 +27,9 @@ func (r *Registry) RepairSettings(ctx context.Context, isConfirmed bool) error {
 	}
 	version, pageKeys, err := r.readVersionBound(ctx)
 	if err != nil {
+		return err
+	}
+	if err := r.checkPageFormats(ctx, pageKeys); err != nil {
 		return err
 	}
 	marker, err := r.readMarker(ctx)
@@ -47,11 +50,13 @@ func (r *Registry) RepairSettings(ctx context.Context, isConfirmed bool) error {
 			return NewUnconfirmedError("first try the command through each node that has run since before the damage, since one with the newest "+
 				"settings loses nothing. Otherwise this rebuilds the settings from the %d pages that remain in the bucket. The tokens and overrides "+
 				"of a missing or corrupt page are lost, and an older page may restore a revoked token, so review both lists afterwards. "+
+				"Reads with a token get 503 until 'ringlog admin token confirm'. "+
 				"The authentication mode will be %s. No line expires until 'ringlog admin tenant apply-retention'", len(pageKeys), t.root.Value.AuthMode)
 		}
 		if err := r.readNewestPages(ctx, pageKeys, t); err != nil {
 			return err
 		}
+		t.root.Value.HasUnconfirmedTokens = t.hasValidToken()
 	}
 	// The root may be missing, corrupt, or from before the upgrade.
 	storedFormat := max(stored.Value.Format, marker.Format)
@@ -62,6 +67,16 @@ func (r *Registry) RepairSettings(ctx context.Context, isConfirmed bool) error {
 		return err
 	}
 	return r.commitRepair(ctx, t, stored.ETag, version)
+}
+
+// checkPageFormats fails if a later release has written a page among keys, which a repair would delete.
+func (r *Registry) checkPageFormats(ctx context.Context, keys []string) error {
+	for _, key := range keys {
+		if err := r.readPage(ctx, pageReference{Key: key}, new(page)); err != nil && !errors.Is(err, document.ErrDamaged) {
+			return err
+		}
+	}
+	return nil
 }
 
 // readDamagedRoot returns a corrupt root as an empty one with its ETag.

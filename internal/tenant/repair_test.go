@@ -80,9 +80,9 @@ func TestRepairTrustsTheHeaderOnlyIfTheNewestRootDoes(t *testing.T) {
 			}
 			restoreObjects(t, objects, testCase.prefix, backup)
 			requireNoError(t, NewRegistry(objects).RepairSettings(t.Context(), true))
-			actual, err := NewRegistry(objects).ReadAuthMode(t.Context())
+			auth, err := NewRegistry(objects).ReadAuthStatus(t.Context())
 			requireNoError(t, err)
-			checkEqual(t, testCase.expected, actual)
+			checkEqual(t, testCase.expected, auth.Mode)
 		})
 	}
 }
@@ -107,13 +107,13 @@ func TestRepeatedRepairStillWritesTheCopyOfTheNode(t *testing.T) {
 func TestRepairAcceptsDamageThatOnlyAWaitingNodeKnows(t *testing.T) {
 	store, objects := createSettings(t, AuthToken)
 	versionPath, backup := filepath.Join(t.TempDir(), "version"), readObjects(t, objects, "")
-	store.UseVersionFile(versionPath, "cluster")
+	requireNoError(t, store.UseVersionFile(versionPath, "cluster"))
 	createToken(t, store.Registry)
 	requireNoError(t, store.versionFile.advance(store.content.Load().root.Version))
 	restoreObjects(t, objects, "", backup)
 
 	waiting := newTestStore(t, objects, "")
-	waiting.UseVersionFile(versionPath, "cluster")
+	requireNoError(t, waiting.UseVersionFile(versionPath, "cluster"))
 	requireError(t, waiting.Load(t.Context()), status.Unavailable, rootKey)
 	requireNoError(t, NewRegistry(objects).RepairSettings(t.Context(), true))
 	requireNoError(t, waiting.Load(t.Context()))
@@ -153,7 +153,7 @@ func TestCopyWithoutAnyVersionOfAPageIsRefused(t *testing.T) {
 func TestFlippedBitInAVersionFileOrMarkerDamagesNothing(t *testing.T) {
 	store, objects := createSettings(t, AuthHeader)
 	versionPath := filepath.Join(t.TempDir(), "version")
-	store.UseVersionFile(versionPath, "cluster")
+	requireNoError(t, store.UseVersionFile(versionPath, "cluster"))
 	requireNoError(t, store.versionFile.advance(store.content.Load().root.Version))
 	file, err := os.ReadFile(versionPath)
 	requireNoError(t, err)
@@ -167,7 +167,7 @@ func TestFlippedBitInAVersionFileOrMarkerDamagesNothing(t *testing.T) {
 		requireNoError(t, os.WriteFile(versionPath, flipBit(file, bit), 0o600))
 		requireNoError(t, objects.Put(t.Context(), versionMarkerKey, flipBit(marker, bit)))
 		restarted := newTestStore(t, objects, "")
-		restarted.UseVersionFile(versionPath, "cluster")
+		requireNoError(t, restarted.UseVersionFile(versionPath, "cluster"))
 		requireNoError(t, restarted.Load(t.Context()))
 		requireNoError(t, restarted.Start(t.Context(), AuthHeader))
 	}
@@ -176,7 +176,7 @@ func TestFlippedBitInAVersionFileOrMarkerDamagesNothing(t *testing.T) {
 func TestVersionFileWithoutAChecksumStopsOnlyItsNode(t *testing.T) {
 	_, objects := createSettings(t, AuthHeader)
 	waiting := newTestStore(t, objects, "")
-	waiting.UseVersionFile(writeConfigFile(t, `{"format":2,"version":6,"cluster_id":"cluster"}`), "cluster")
+	requireNoError(t, waiting.UseVersionFile(writeConfigFile(t, `{"format":2,"version":6,"cluster_id":"cluster"}`), "cluster"))
 	requireError(t, waiting.Load(t.Context()), status.Unavailable, rootKey)
 	requireNoError(t, NewRegistry(objects).Verify(t.Context()))
 }

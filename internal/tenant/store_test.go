@@ -182,7 +182,7 @@ func TestTokenLifecycle(t *testing.T) {
 		requireNoError(t, registry.RevokeToken(t.Context(), token.ID))
 		time.Sleep(PropagationTime)
 		checkRefused(credential, status.Unauthenticated)
-		tokens, err := registry.ListTokens(t.Context())
+		tokens, err := registry.ListTokens(t.Context(), "")
 		requireNoError(t, err)
 		if len(tokens) != 1 || tokens[0].ID != token.ID || tokens[0].Revoked.IsZero() {
 			t.Errorf("expected the one revoked token %s, actual %+v", token.ID, tokens)

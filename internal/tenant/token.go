@@ -139,15 +139,20 @@ func (r *Registry) RevokeToken(ctx context.Context, id string) error {
 	})
 }
 
-// ListTokens returns every token, revoked ones included, oldest first. It lists the copy that Store.VerifyToken uses.
-func (r *Registry) ListTokens(ctx context.Context) ([]Token, error) {
+// ListTokens returns the tokens of tenant, or all if it is "", oldest first. It includes the revoked ones.
+func (r *Registry) ListTokens(ctx context.Context, tenant string) ([]Token, error) {
+	if err := model.ValidateTenantID(tenant); tenant != "" && err != nil {
+		return nil, status.Errorf(status.InvalidArgument, "%w", err)
+	}
 	if err := r.Refresh(ctx); err != nil {
 		return nil, err
 	}
 	tokens := []Token{}
 	for _, current := range r.content.Load().pages {
 		for _, stored := range current.Tokens {
-			tokens = append(tokens, stored.Token)
+			if tenant == "" || stored.Tenant == tenant {
+				tokens = append(tokens, stored.Token)
+			}
 		}
 	}
 	slices.SortFunc(tokens, func(a, b Token) int { return a.Created.Compare(b.Created) })
