@@ -2,7 +2,6 @@ package linetemplate
 
 import (
 	"encoding/base64"
-	"encoding/json"
 	"fmt"
 	"maps"
 	"net/url"
@@ -78,6 +77,7 @@ func (e *Executor) getFunctions() template.FuncMap {
 		"urlquery": e.limitArguments(template.URLQueryEscaper),
 	}
 	maps.Copy(functions, numberFunctions)
+	maps.Copy(functions, comparisonFunctions)
 	maps.Copy(functions, timeFunctions)
 	return functions
 }
@@ -105,11 +105,7 @@ func decodeBase64(text string) (string, error) {
 func (e *Executor) decodeJSON(text string) any {
 	const workPerByte = 8
 	e.chargeEach(len(text), workPerByte)
-	var value any
-	if json.Unmarshal([]byte(text), &value) != nil {
-		return nil
-	}
-	return value
+	return e.entry.DecodeJSON([]byte(text))
 }
 
 func (e *Executor) replace(text, old, replacement string, limit int) string {

@@ -1,7 +1,10 @@
 package linetemplate
 
 import (
+	"cmp"
+	"fmt"
 	"math"
+	"math/big"
 	"reflect"
 	"strconv"
 	"text/template"
@@ -28,7 +31,7 @@ var numberFunctions = template.FuncMap{
 	"ceil":    func(value any) float64 { return math.Ceil(toFloat(value)) },
 	"floor":   func(value any) float64 { return math.Floor(toFloat(value)) },
 	"round":   roundToDigits,
-	"int":     toInt,
+	"int":     toExactInteger,
 	"float64": toFloat,
 
 	"bytes":            newConverter(syntax.TypeBytes),
@@ -47,8 +50,8 @@ func newFoldFunction[Number any](convert func(any) Number, combine func(a, b Num
 	}
 }
 
-func newConverter(valueType syntax.ValueType) func(string) (float64, error) {
-	return func(text string) (float64, error) { return syntax.ParseValue(valueType, text) }
+func newConverter(valueType syntax.ValueType) func(any) (float64, error) {
+	return func(value any) (float64, error) { return syntax.ParseValue(valueType, fmt.Sprint(value)) }
 }
 
 // toFloat returns 0 for a value that is not a number, a numeric string or true.
@@ -58,6 +61,8 @@ func toFloat(value any) float64 {
 		return reflected.Float()
 	case reflected.CanInt():
 		return float64(reflected.Int())
+	case reflected.CanUint():
+		return float64(reflected.Uint())
 	case reflected.Kind() == reflect.String:
 		number, _ := strconv.ParseFloat(reflected.String(), 64)
 		return number
@@ -67,20 +72,29 @@ func toFloat(value any) float64 {
 	return 0
 }
 
-// toInt64 is toFloat without the fraction, and exact for large integers.
+// toExactInteger returns value without its fraction: an int, or a JSONNumber if it exceeds 64 bits. It returns 0 if toFloat
+// does not give a finite number.
+func toExactInteger(value any) any {
+	number := toFloat(value)
+	reflected := reflect.ValueOf(value)
+	if math.Abs(number) < 1<<53 && (reflected.Kind() != reflect.String || reflected.Len() <= syntax.MaxExactDigits) {
+		return int(number)
+	}
+	exact := cmp.Or(toExactNumber(value), new(big.Rat).SetFloat64(number), new(big.Rat))
+	integer := new(big.Int).Quo(exact.Num(), exact.Denom())
+	if !integer.IsInt64() {
+		return JSONNumber(integer.String())
+	}
+	return int(integer.Int64())
+}
+
+// toInt64 is toExactInteger, but panics if value exceeds 64 bits.
 func toInt64(value any) int64 {
-	switch reflected := reflect.ValueOf(value); {
-	case reflected.CanInt():
-		return reflected.Int()
-	case reflected.Kind() == reflect.String:
-		if number, err := strconv.ParseInt(reflected.String(), 10, 64); err == nil {
-			return number
-		}
+	integer, isInt := toExactInteger(value).(int)
+	if !isInt {
+		panic(fmt.Errorf("the number %.40v exceeds the range of a 64-bit signed integer", value))
 	}
-	if number := toFloat(value); math.Abs(number) < math.MaxInt64 {
-		return int64(number)
-	}
-	return 0
+	return int64(integer)
 }
 
 func toInt(value any) int { return int(toInt64(value)) }

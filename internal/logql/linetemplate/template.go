@@ -31,6 +31,9 @@ type Entry interface {
 	// GetLabel returns an empty value for a missing label.
 	GetLabel(name []byte) []byte
 	CopyLabels(destination map[string]string)
+	// DecodeJSON reads text as the json stage does. It returns a map[string]any, an []any, a string, a JSONNumber or a
+	// bool, or nil for null and for invalid JSON.
+	DecodeJSON(text []byte) any
 }
 
 // Inputs says which parts of an entry a template reads.

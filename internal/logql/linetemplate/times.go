@@ -47,8 +47,9 @@ func (e *Executor) parseTimeInZone(layout, zone, text string) time.Time {
 }
 
 // parseUnixTime selects the unit by the number of digits.
-func parseUnixTime(text string) (time.Time, error) {
+func parseUnixTime(value any) (time.Time, error) {
 	const secondsPerDay = 24 * 60 * 60
+	text := fmt.Sprint(value)
 	number, err := strconv.ParseInt(text, 10, 64)
 	if err != nil {
 		return time.Time{}, err

@@ -13,8 +13,16 @@ import (
 // maxAddressBytes is the length of the longest IPv6 address in text form.
 const maxAddressBytes = 45
 
-// addressRange is the argument of ip(): the addresses of one family from first to last.
+// addressRange is the argument of ip(): the addresses of one family from first to last. An IPv4-mapped IPv6
+// address (RFC 4291) is its IPv4 address, in the argument and in the data.
 type addressRange struct{ first, last netip.Addr }
+
+func newAddressRange(first, last netip.Addr) addressRange {
+	if first.Unmap().Is4() && last.Unmap().Is4() {
+		return addressRange{first.Unmap(), last.Unmap()}
+	}
+	return addressRange{first.WithZone(""), last.WithZone("")}
+}
 
 func parseAddressRange(text string) (addressRange, error) {
 	if prefix, err := netip.ParsePrefix(text); err == nil {
@@ -23,7 +31,7 @@ func parseAddressRange(text string) (addressRange, error) {
 			last[bit/8] |= 0x80 >> (bit % 8)
 		}
 		lastAddress, _ := netip.AddrFromSlice(last)
-		return addressRange{prefix.Masked().Addr(), lastAddress}, nil
+		return newAddressRange(prefix.Masked().Addr(), lastAddress), nil
 	}
 	firstText, lastText, isRange := strings.Cut(text, "-")
 	if !isRange {
@@ -31,48 +39,84 @@ func parseAddressRange(text string) (addressRange, error) {
 	}
 	first, firstErr := netip.ParseAddr(firstText)
 	last, lastErr := netip.ParseAddr(lastText)
-	if firstErr != nil || lastErr != nil || first.BitLen() != last.BitLen() || last.Less(first) {
+	r := newAddressRange(first, last)
+	if firstErr != nil || lastErr != nil || r.first.BitLen() != r.last.BitLen() || r.last.Less(r.first) {
 		return addressRange{}, fmt.Errorf("%.100q is not an IP address, an ascending range a-b or a CIDR prefix", text)
 	}
-	return addressRange{first.WithZone(""), last.WithZone("")}, nil
+	return r, nil
 }
 
-// contains reports whether text is an address in r.
-func (r addressRange) contains(text []byte) bool {
+// parseAddress returns the zero value, which no range contains, if text is not an address.
+func parseAddress(text []byte) netip.Addr {
 	if len(text) > maxAddressBytes {
-		return false
+		return netip.Addr{}
 	}
-	address, err := netip.ParseAddr(viewAsString(text))
-	return err == nil && r.first.Compare(address) <= 0 && address.WithZone("").Compare(r.last) <= 0
+	address, _ := netip.ParseAddr(viewAsString(text))
+	return address
+}
+
+func (r addressRange) containsAddress(address netip.Addr) bool {
+	address = address.Unmap().WithZone("")
+	return r.first.Compare(address) <= 0 && address.Compare(r.last) <= 0
+}
+
+// containsValue reports whether the label value is one address in r, with or without brackets, a zone and a port.
+func (r addressRange) containsValue(value []byte) bool {
+	if host, hasPort := bytes.CutSuffix(bytes.TrimRight(value, "0123456789"), []byte(":")); hasPort && bytes.ContainsAny(host, ".]") {
+		value = host
+	}
+	if inner, hasBracket := bytes.CutPrefix(value, []byte("[")); hasBracket {
+		value = bytes.TrimSuffix(inner, []byte("]"))
+	}
+	value, _, _ = bytes.Cut(value, []byte("%"))
+	// Java writes a slash before an address that has no host name.
+	return r.containsAddress(parseAddress(bytes.TrimPrefix(value, []byte("/"))))
 }
 
 // Match reports whether line holds a whole address in r: a maximal sequence of address characters, apart from the
 // punctuation that ends a sentence or a field name.
 func (r addressRange) Match(line []byte) bool {
-	isIPv4 := r.first.Is4()
 	for start := 0; start < len(line); start++ {
 		end := start
-		for end < len(line) && isAddressCharacter(line[end], isIPv4) {
+		for end < len(line) && (isIPv4Character(line[end]) || line[end] == ':' || line[end]|0x20-'a' < 6) {
 			end++
 		}
-		if end-start >= len("::") && r.containsToken(line, start, end) {
-			return true
+		if end-start >= len("::") {
+			address := parseIPv6Token(line, start, end)
+			// The dotted end of an address such as 64:ff9b::192.0.2.7 is no address of its own.
+			if r.containsAddress(address) || !address.IsValid() && r.first.Is4() && r.containsIPv4Token(line[start:end]) {
+				return true
+			}
 		}
 		start = end
 	}
 	return false
 }
 
-func isAddressCharacter(character byte, isIPv4 bool) bool {
-	return '0' <= character && character <= '9' || character == '.' ||
-		!isIPv4 && (character == ':' || 'a' <= character|0x20 && character|0x20 <= 'f')
+func isIPv4Character(character byte) bool { return character-'0' <= 9 || character == '.' }
+
+func (r addressRange) containsIPv4Token(text []byte) bool {
+	for start := 0; start < len(text); start++ {
+		end := start
+		for end < len(text) && isIPv4Character(text[end]) {
+			end++
+		}
+		if end-start >= len("0.0.0.0") {
+			if token := bytes.Trim(text[start:end], "."); bytes.Count(token, []byte(".")) == 3 && r.containsAddress(parseAddress(token)) {
+				return true
+			}
+		}
+		start = end
+	}
+	return false
 }
 
-func (r addressRange) containsToken(line []byte, start, end int) bool {
-	token := bytes.Trim(line[start:end], ".")
-	if r.first.Is4() {
-		return bytes.Count(token, []byte(".")) == 3 && r.contains(token)
+// parseIPv6Token returns the IPv6 address in line[start:end], or the zero value.
+func parseIPv6Token(line []byte, start, end int) netip.Addr {
+	if bytes.IndexByte(line[start:end], ':') < 0 {
+		return netip.Addr{}
 	}
+	token := bytes.Trim(line[start:end], ".")
 	if start > 0 && syntax.IsNameCharacter(line[start-1]) && !endsWithEscapeSequence(line[:start]) {
 		// The token starts inside a word, as in "source:2001:db8::1".
 		_, token, _ = bytes.Cut(token, []byte(":"))
@@ -82,7 +126,10 @@ func (r addressRange) containsToken(line []byte, start, end int) bool {
 	if !bytes.HasSuffix(token, []byte("::")) {
 		token = bytes.TrimSuffix(token, []byte(":"))
 	}
-	return (bytes.Contains(token, []byte("::")) || bytes.Count(token, []byte(":")) >= 6) && r.contains(token)
+	if !bytes.Contains(token, []byte("::")) && bytes.Count(token, []byte(":")) < 6 {
+		return netip.Addr{}
+	}
+	return parseAddress(token)
 }
 
 // endsWithEscapeSequence reports whether text ends in a color code, or in the escaped form of a line break or tab.
@@ -97,7 +144,8 @@ func endsWithEscapeSequence(text []byte) bool {
 	return false
 }
 
-// Requirement returns the leading octets that all addresses of an IPv4 range share. They have only one spelling.
+// Requirement returns the leading octets that all addresses of an IPv4 range share, or else the ffff: of a
+// mapped address in hexadecimal.
 func (r addressRange) Requirement() textsearch.Requirement {
 	if !r.first.Is4() {
 		return nil
@@ -107,5 +155,6 @@ func (r addressRange) Requirement() textsearch.Requirement {
 	for shared < len(first) && first[shared] == last[shared] {
 		shared++
 	}
-	return textsearch.NewLiteral(strings.Join(first[:shared], "")).Requirement()
+	mapped, _ := textsearch.CompileRegexp("(?i):ffff:") // The expression is valid.
+	return textsearch.RequireAny(textsearch.NewLiteral(strings.Join(first[:shared], "")).Requirement(), mapped.Requirement())
 }

@@ -33,6 +33,14 @@ func (t *templateInput) CopyLabels(destination map[string]string) {
 	}
 }
 
+func (*templateInput) DecodeJSON(text []byte) any {
+	scanner := newJSONScanner(text)
+	if value := readTemplateValue(&scanner); scanner.isValidAtEnd() {
+		return value
+	}
+	return nil
+}
+
 // renderTemplate returns the output of a template, or sets the error labels and returns false.
 func renderTemplate(executor *linetemplate.Executor, s *state) ([]byte, bool) {
 	if s.getArenaBytes() > maxComputedBytes {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 
+	"ringlog/internal/logql/linetemplate"
 	"ringlog/internal/logql/syntax"
 )
 
@@ -28,7 +29,7 @@ func (f *jsonFlattener) run(s *state) bool {
 	if f.needed.isComplete(s) {
 		return true
 	}
-	f.scanner, f.name = jsonScanner{data: s.line}, f.name[:0]
+	f.scanner, f.name = newJSONScanner(s.line), f.name[:0]
 	if isComplete := f.flattenObject(s); !isComplete && !f.scanner.isValidAtEnd() {
 		s.setError(errInvalidJSON)
 	}
@@ -161,7 +162,7 @@ func compileJSONPaths(extractions []syntax.Extraction) (stageFactory, error) {
 
 // startJSONContainer returns a scanner that has failed unless line starts an object or an array.
 func startJSONContainer(line []byte) jsonScanner {
-	scanner := jsonScanner{data: line}
+	scanner := newJSONScanner(line)
 	if first := scanner.peek(); first != '{' && first != '[' {
 		scanner.fail()
 	}
@@ -212,7 +213,7 @@ func newUnpacker(needed projection) stage {
 	var properties []label
 	return func(s *state) bool {
 		var line []byte
-		hasEntry, scanner := false, jsonScanner{data: s.line}
+		hasEntry, scanner := false, newJSONScanner(s.line)
 		properties = properties[:0]
 		for hasMore := scanner.open('{'); hasMore; hasMore = scanner.next('{') {
 			key := scanner.readKey().decode(s)
@@ -234,4 +235,32 @@ func newUnpacker(needed projection) stage {
 		}
 		return true
 	}
+}
+
+// readTemplateValue reads a value of any type, as the template function fromJson returns it.
+func readTemplateValue(scanner *jsonScanner) any {
+	switch first := scanner.peek(); first {
+	case '{':
+		object := map[string]any{}
+		for hasMore := scanner.open(first); hasMore; hasMore = scanner.next(first) {
+			key := string(scanner.readKey().appendValue(nil))
+			object[key] = readTemplateValue(scanner)
+		}
+		return object
+	case '[':
+		array := []any{}
+		for hasMore := scanner.open(first); hasMore; hasMore = scanner.next(first) {
+			array = append(array, readTemplateValue(scanner))
+		}
+		return array
+	case '"':
+		return string(scanner.readValue().appendValue(nil))
+	case 't', 'f':
+		scanner.readValue()
+		return first == 't'
+	case 'n':
+		scanner.readValue()
+		return nil
+	}
+	return linetemplate.NewJSONNumber(string(scanner.readValue().text))
 }

@@ -1,11 +1,8 @@
 package pipeline
 
 import (
-	"bytes"
-	"encoding/binary"
-	"unicode/utf8"
-
 	"ringlog/internal/jsonescape"
+	"ringlog/internal/model"
 )
 
 // maxJSONDepth is the nesting depth above which a line is not valid JSON.
@@ -25,6 +22,8 @@ type token struct {
 	text       []byte
 	hasEscapes bool
 }
+
+func newJSONScanner(line []byte) jsonScanner { return jsonScanner{data: model.TrimFraming(line)} }
 
 func (j *jsonScanner) fail() { j.position, j.hasFailed = len(j.data), true }
 
@@ -196,13 +195,13 @@ func (j *jsonScanner) skipExcludedMembers(needed *projection) {
 		if data[position] != '"' || !needed.excludesKey(data[position+1:position+2]) {
 			return
 		}
-		if position = findQuoteOrBackslash(data, position+2); position+3 >= len(data) || data[position] != '"' || data[position+1] != ':' {
+		if position = jsonescape.FindDelimiter(data, position+2); position+3 >= len(data) || data[position] != '"' || data[position+1] != ':' {
 			return
 		}
 		switch position = skipSpace(data, position+2); {
 		case data[position] == '"':
-			for position = findQuoteOrBackslash(data, position+1); position < len(data) && data[position] != '"'; {
-				position = findQuoteOrBackslash(data, position+2)
+			for position = jsonescape.FindDelimiter(data, position+1); position < len(data) && data[position] != '"'; {
+				position = jsonescape.FindDelimiter(data, position+2)
 			}
 			position++
 		case data[position]-'1' < 9:
@@ -233,23 +232,9 @@ func findNonDigit(data []byte, index int) int {
 	return index
 }
 
-// findQuoteOrBackslash returns the index of the first double quote or backslash from index on, or at least len(data).
-func findQuoteOrBackslash(data []byte, index int) int {
-	for ; index+jsonescape.WordBytes <= len(data); index += jsonescape.WordBytes {
-		word := binary.LittleEndian.Uint64(data[index : index+jsonescape.WordBytes])
-		if marks := jsonescape.MarkDelimiters(word); marks != 0 {
-			return index + jsonescape.CountPlainBytes(marks)
-		}
-	}
-	for index < len(data) && data[index] != '"' && data[index] != '\\' {
-		index++
-	}
-	return index
-}
-
 // cutQuoted returns the bytes of data before its first unescaped double quote, and whether there is one.
 func cutQuoted(data []byte) (content token, ok bool) {
-	for index := findQuoteOrBackslash(data, 0); index < len(data); index = findQuoteOrBackslash(data, index+2) {
+	for index := jsonescape.FindDelimiter(data, 0); index < len(data); index = jsonescape.FindDelimiter(data, index+2) {
 		if data[index] == '"' {
 			content.text = data[:index]
 			return content, true
@@ -264,45 +249,14 @@ func (t token) decode(s *state) []byte {
 	if !t.hasEscapes {
 		return t.text
 	}
-	return s.commit(appendUnescaped(s.arena, t.text))
+	return s.commit(t.appendValue(s.arena))
 }
 
-// decodeEscape decodes the JSON escape, or the \' of logfmt, that starts text. length is 0 if the escape is invalid.
-func decodeEscape(text []byte) (character rune, length int) {
-	if text[1] == '\'' {
-		return '\'', 2
-	}
-	if short := jsonescape.DecodeShort(text[1]); short != 0 {
-		return rune(short), 2
-	}
-	return jsonescape.DecodeUnicode(text)
+// appendValue appends t without its escapes. A writer that escapes no backslash is recognized by an invalid escape or by a
+// Windows path, and then only the escapes of JSON are decoded: "C:\apps" has no bell character.
+func (t token) appendValue(dst []byte) []byte {
+	isWindowsPath := len(t.text) > len(`C:\a`) && string(t.text[1:3]) == `:\` && isNameCharacter[t.text[3]] && t.text[4]-'a' < 26
+	return jsonescape.AppendUnescaped(dst, t.text, !isWindowsPath && !t.hasInvalidEscape())
 }
 
-// hasInvalidEscape reports whether t, which cutQuoted returned, has an escape that decode leaves unchanged.
-func (t token) hasInvalidEscape() bool {
-	for index := 0; t.hasEscapes && index < len(t.text); index++ {
-		if t.text[index] == '\\' {
-			if _, length := decodeEscape(t.text[index:]); length == 0 {
-				return true
-			}
-			index++
-		}
-	}
-	return false
-}
-
-// appendUnescaped decodes the escapes of text. It copies an invalid escape unchanged.
-func appendUnescaped(dst, text []byte) []byte {
-	for {
-		index := bytes.IndexByte(text, '\\')
-		if index < 0 || index == len(text)-1 {
-			return append(dst, text...)
-		}
-		dst, text = append(dst, text[:index]...), text[index:]
-		if character, length := decodeEscape(text); length > 0 {
-			dst, text = utf8.AppendRune(dst, character), text[length:]
-		} else {
-			dst, text = append(dst, text[:2]...), text[2:]
-		}
-	}
-}
+func (t token) hasInvalidEscape() bool { return t.hasEscapes && jsonescape.HasInvalidEscape(t.text) }

@@ -37,7 +37,7 @@ func compileLabelFilter(node syntax.LabelFilter) (compiledStage, error) {
 		newInstance: newSharedFactory(predicate), addInputs: addInputs, isFilter: true, onlyTests: true, equalities: listEqualities(node),
 		testsError: comparesErrorLabel(node), neverSelectsErrors: !maySelectErrors(node),
 	}
-	if filter, isNumeric := node.(*syntax.NumericFilter); isNumeric && filter.Type == syntax.TypeNumber {
+	if filter, isNumeric := node.(*syntax.NumericFilter); isNumeric && filter.Type == syntax.TypeNumber && getExactValue(filter) == nil {
 		compiled.testNumber = func(value float64) bool { return filter.Operator.Compare(value, filter.Value) }
 	}
 	return compiled, err
@@ -55,7 +55,7 @@ func compilePredicate(node syntax.LabelFilter, names *[]string) (stage, error) {
 		addresses, err := parseAddressRange(node.Range)
 		return func(s *state) bool {
 			value, exists := s.get(name)
-			return s.hasError() || exists && addresses.contains(value) != node.Negated
+			return s.hasError() || exists && addresses.containsValue(value) != node.Negated
 		}, err
 	case *syntax.NumericFilter:
 		*names = append(*names, node.Name)
@@ -114,13 +114,18 @@ func compileStringFilter(matcher model.Matcher) (stage, error) {
 	}, nil
 }
 
+// getExactValue returns the literal of node if another number, such as an ID or a time with nanoseconds, may round to the
+// same float. Otherwise it returns nil.
+func getExactValue(node *syntax.NumericFilter) (exact *big.Rat) {
+	if node.Type == syntax.TypeNumber && (math.Abs(node.Value) >= 1<<53 || node.Value != 0 && len(node.Literal) > syntax.MaxExactDigits) {
+		exact, _ = new(big.Rat).SetString(node.Literal)
+	}
+	return exact
+}
+
 func compileNumericFilter(node *syntax.NumericFilter) stage {
 	name, failure := []byte(node.Name), newConversionError("LabelFilterErr", node.Name, node.Type)
-	// From 2^53 on, different integers, such as IDs, round to the same float.
-	var exactValue *big.Rat
-	if node.Type == syntax.TypeNumber && math.Abs(node.Value) >= 1<<53 {
-		exactValue, _ = new(big.Rat).SetString(node.Literal)
-	}
+	exactValue := getExactValue(node)
 	return func(s *state) bool {
 		text, _ := s.get(name)
 		if len(text) == 0 {

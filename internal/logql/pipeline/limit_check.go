@@ -82,7 +82,7 @@ func (c *limitCheck) mayExceed(lines [][]byte) bool {
 	}
 	size := 0
 	for _, line := range lines {
-		size += c.boundLabelBytes(len(line), measureJSONNames(&jsonScanner{data: line}, 0))
+		size += c.boundLabelBytes(len(line), measureJSONNames(new(newJSONScanner(line)), 0))
 	}
 	return size > maxSafeBytes
 }

@@ -1,10 +1,12 @@
 package pipeline
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math/bits"
 
 	"ringlog/internal/logql/syntax"
+	"ringlog/internal/model"
 )
 
 var errInvalidLogfmt = newStageError("LogfmtParserErr", "the line has a malformed key=value pair")
@@ -29,14 +31,19 @@ func measureLogfmtWord(text []byte) int {
 
 // cutLogfmtPair reads the pair that starts text. If it is malformed, rest starts at the white space after it. An
 // unquoted value may contain = and ", as a URL does, unless isStrict is set.
-func cutLogfmtPair(text []byte, isStrict bool) (key []byte, value token, rest []byte, ok bool) {
+func cutLogfmtPair(text []byte, isStrict bool) (key, value token, rest []byte, ok bool) {
 	length := measureLogfmtWord(text)
-	key, rest = text[:length], text[length:]
+	key.text, rest = text[:length], text[length:]
+	if text[0] == '"' { // Go's slog quotes a key as it does a value.
+		if quoted, isClosed := cutQuoted(text[1:]); isClosed && bytes.HasPrefix(text[len(quoted.text)+1:], []byte(`"=`)) {
+			key, rest = quoted, text[len(quoted.text)+len(`""`):]
+		}
+	}
 	if len(rest) > 1 && rest[0] == '=' && rest[1] == '"' {
 		if value, ok = cutQuoted(rest[2:]); !ok {
-			return nil, token{}, nil, false
+			return token{}, token{}, nil, false
 		}
-		return key, value, rest[len(value.text)+len(`=""`):], len(key) > 0 && (!isStrict || !value.hasInvalidEscape())
+		return key, value, rest[len(value.text)+len(`=""`):], len(key.text) > 0 && (!isStrict || !value.hasInvalidEscape())
 	}
 	if len(rest) > 0 && rest[0] == '=' {
 		length = measureLogfmtWord(rest[1:])
@@ -45,7 +52,7 @@ func cutLogfmtPair(text []byte, isStrict bool) (key []byte, value token, rest []
 		}
 		value.text, rest = rest[1:][:length], rest[1:][length:]
 	}
-	ok = len(key) > 0
+	ok = len(key.text) > 0
 	for len(rest) > 0 && rest[0] > ' ' {
 		rest, ok = rest[1:], false
 	}
@@ -75,7 +82,7 @@ func compileLogfmt(node *syntax.Parser) stageFactory {
 }
 
 func (p *logfmtParser) run(s *state) bool {
-	for rest, isComplete := s.line, p.needed.isComplete(s); len(rest) > 0 && !isComplete; {
+	for rest, isComplete := model.TrimFraming(s.line), p.needed.isComplete(s); len(rest) > 0 && !isComplete; {
 		if rest[0] <= ' ' {
 			rest = rest[1:]
 			continue
@@ -86,7 +93,7 @@ func (p *logfmtParser) run(s *state) bool {
 			break
 		}
 		if rest = after; ok && (len(value.text) > 0 || p.keepEmpty) {
-			isComplete = p.addPair(s, key, value) && p.needed.isComplete(s)
+			isComplete = p.addPair(s, key.decode(s), value) && p.needed.isComplete(s)
 		}
 	}
 	return true

@@ -7,6 +7,7 @@ import (
 	"unicode/utf8"
 
 	"ringlog/internal/logql/syntax"
+	"ringlog/internal/model"
 	"ringlog/internal/textsearch"
 )
 
@@ -97,13 +98,14 @@ func compileRegexpParser(pattern string) (stageFactory, error) {
 	}
 	return func(needed projection) stage {
 		return func(s *state) bool {
-			if !expression.MatchWithCheckpoints(s.line, s.checkpoints) {
+			line := model.TrimFraming(s.line)
+			if !expression.MatchWithCheckpoints(line, s.checkpoints) {
 				return true
 			}
-			bounds := expression.FindSubmatchIndex(s.line, s.checkpoints)
+			bounds := expression.FindSubmatchIndex(line, s.checkpoints)
 			for group := 1; 2*group < len(bounds); group++ {
 				if bounds[2*group] >= 0 && needed.includesExtracted(names[group]) {
-					s.add(names[group], s.line[bounds[2*group]:bounds[2*group+1]], categoryParsed)
+					s.add(names[group], line[bounds[2*group]:bounds[2*group+1]], categoryParsed)
 				}
 			}
 			// A group that took no part in the match gives an empty value, unless another group with its name did.

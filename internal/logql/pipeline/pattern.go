@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"slices"
 
+	"ringlog/internal/model"
 	"ringlog/internal/textsearch"
 )
 
@@ -59,8 +60,14 @@ func compilePatternFilter(text string) (*pattern, error) {
 	return result, err
 }
 
-// Match reports whether p covers the whole line, with at least one byte for each capture.
+// Match reports whether p covers line, with or without its framing bytes.
 func (p *pattern) Match(line []byte) bool {
+	content := model.TrimFraming(line)
+	return p.coversText(content) || len(content) < len(line) && p.coversText(line)
+}
+
+// coversText reports whether p covers the whole line, with at least one byte for each capture.
+func (p *pattern) coversText(line []byte) bool {
 	rest, ok := bytes.CutPrefix(line, p.prefix)
 	if !ok || len(p.captures) == 0 {
 		return ok && len(rest) == 0
@@ -120,7 +127,7 @@ func (p *pattern) narrow(needed *projection) *pattern {
 }
 
 func (p *pattern) extract(s *state) {
-	rest, hasMore := bytes.CutPrefix(s.line, p.prefix)
+	rest, hasMore := bytes.CutPrefix(model.TrimFraming(s.line), p.prefix)
 	for index := 0; hasMore && index < len(p.captures); index++ {
 		current, value := &p.captures[index], rest
 		if len(current.terminator) > 0 {

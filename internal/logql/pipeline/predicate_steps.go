@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"unicode"
 
 	"ringlog/internal/block"
 	"ringlog/internal/block/frame"
@@ -159,11 +160,15 @@ func (p *predicate) newLineFilterStep(filter *lineFilter) func() error {
 // newValueSearchStep returns a step that precedes all parsers, and rejects rows that cannot get the label expected: a parser
 // extracts only a value that the line contains, literally or with escapes.
 func (p *predicate) newValueSearchStep(expected model.Label) func() error {
-	escape := `\u`
-	if strings.ContainsAny(expected.Value, "\"'\\/\b\f\n\r\t") {
-		escape = `\`
+	escapes := []string{`\u`, `\U`, `\x`}
+	if strings.ContainsAny(expected.Value, "\"'\\/#") || strings.ContainsFunc(expected.Value, unicode.IsControl) {
+		escapes = []string{`\`}
 	}
-	search := textsearch.NewBlockFilter(textsearch.Requirement{{textsearch.NewLiteral(expected.Value), textsearch.NewLiteral(escape)}})
+	literals := textsearch.Clause{textsearch.NewLiteral(expected.Value)}
+	for _, escape := range escapes {
+		literals = append(literals, textsearch.NewLiteral(escape))
+	}
+	search := textsearch.NewBlockFilter(textsearch.Requirement{literals})
 	column := p.findColumns(demand{names: map[string]bool{expected.Name: true}})[0]
 	readsFields := !slices.ContainsFunc(p.plan.leading, func(planned plannedStage) bool { return planned.onlyExtracts && planned.testShape == nil })
 	return func() error {

@@ -44,7 +44,8 @@ func varyValues(random *rand.Rand, line string, isNumeric bool) string {
 		case random.IntN(40) == 0:
 			return match[:1] + pickText(random, "", "007", "1e0", "NaN", "-", `a=2`, `x"y`, `"`, `\`, `{"a":1}`, `[1, "a"`, "1 a b", " 2", `"1"x`, "1\na=2")
 		case match[1] == '"':
-			return match[:1] + `"` + pickText(random, generateValue(random), generateValue(random), "1", "", "null", `\u0078`, `x\/y`, ` a=2 `, `\"`, `\q`) + `"`
+			return match[:1] + `"` + pickText(random, generateValue(random), generateValue(random), "1", "", "null", `\u0078`, `x\/y`, ` a=2 `, `\"`, `\q`,
+				`\x78`, `\U00000078`, `\u{78}`) + `"`
 		case match[1] == '[':
 			return match[:1] + pickText(random, "[1]", "[2,1]", "[]", `["x", {"a":1}]`)
 		}
@@ -56,7 +57,8 @@ func varyValues(random *rand.Rand, line string, isNumeric bool) string {
 func generateRuns(random *rand.Rand) (runs []model.Run) {
 	var templates []string
 	for range 1 + random.IntN(4) {
-		templates = append(templates, pickText(random, "", "", "", "", "", "$V: ", "[$V] ")+generateLine(random, 0)+pickText(random, "", "", "", "", "", " $V"))
+		templates = append(templates, pickText(random, "", "", "", "", "", "$V: ", "[$V] ", "\ufeff", "\x1e", `"a `, `"$V"=1 `)+
+			generateLine(random, 0)+pickText(random, "", "", "", "", "", " $V", "\r", "\x00"))
 	}
 	isNumeric := random.IntN(4) == 0
 	metadataNames := []string{pickText(random, "a", "app", "A"), pickText(random, "b", "b_extracted")}[:random.IntN(3)]

@@ -2,6 +2,7 @@ package pipeline
 
 import (
 	"ringlog/internal/block/shred"
+	"ringlog/internal/model"
 )
 
 // placeholders holds a value of each class, and blanks the value that a parser may treat as missing, if there is one.
@@ -61,8 +62,8 @@ type shapeTest func(example *exampleLine) (length int)
 func newJSONShapeTest(entersArrays bool) shapeTest {
 	return func(e *exampleLine) (length int) {
 		if len(e.fields) > 0 {
-			scanner := jsonScanner{data: e.text[:e.fields[0].start]}
-			if first := scanner.peek(); first != 0 && first != '{' && first != '[' {
+			scanner := newJSONScanner(e.text[:e.fields[0].start])
+			if first := scanner.peek(); first != 0 && first != '{' && first != '[' && first != model.ByteOrderMark[0] {
 				return len(e.text) // The parser fails before the first field.
 			}
 		}
@@ -115,12 +116,19 @@ func isMemberValue(before, after []byte) bool {
 func newLogfmtShapeTest(keepEmpty bool) shapeTest {
 	return func(e *exampleLine) int {
 		fields := e.fields
-		for rest := e.text; len(fields) > 0; {
+		contentStart, _ := e.locate(model.TrimFraming(e.text))
+		for rest := e.text[contentStart:]; len(fields) > 0; {
 			if rest[0] <= ' ' {
 				rest = rest[1:]
 				continue
 			}
 			pairStart := len(e.text) - len(rest)
+			if rest[0] == '"' {
+				// A field up to the byte after the closing quote decides whether this is a quoted key.
+				if key, isClosed := cutQuoted(rest[1:]); !isClosed || fields[0].start <= pairStart+len(key.text)+len(`""`) {
+					return pairStart
+				}
+			}
 			var value token
 			_, value, rest, _ = cutLogfmtPair(rest, false)
 			pairEnd := len(e.text) - len(rest)

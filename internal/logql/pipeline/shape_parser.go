@@ -113,7 +113,7 @@ func (p *shapeParser) bindLabels(pieces []shred.Piece, shape []uint32) *parsedSh
 	p.parseExample(pieces, shape, noPosition)
 	parsed := &parsedShape{mayFail: p.isTruncated() || p.state.hasError(), bindings: make([]binding, len(p.names))}
 	if len(p.names) == 0 {
-		parsed.jsonNameBytes = measureJSONNames(&jsonScanner{data: p.example.text}, 0)
+		parsed.jsonNameBytes = measureJSONNames(new(newJSONScanner(p.example.text)), 0)
 	}
 	for index, name := range p.names {
 		parsed.bindings[index] = p.getBinding(name)

@@ -17,6 +17,8 @@ const (
 	maxDuration = 100 * year
 	// MaxQuantityBytes bounds the length of a number, duration or size literal.
 	MaxQuantityBytes = 400
+	// MaxExactDigits is the number of decimal digits up to which different numbers give different floats.
+	MaxExactDigits = 15
 )
 
 // durationUnits is in descending order.

@@ -113,7 +113,7 @@
 - {line: 'id=-18446744073709551617', stages: '| logfmt | id < -18446744073709551616', labels: {id: "-18446744073709551617"}}
 - {line: 'id=9007199254740993', stages: '| logfmt | id <= 9007199254740992', dropped: true}
 - {line: 'a="it\''s"', stages: '| logfmt --strict | a="it''s"', labels: {a: "it's"}}
-- {line: 'a="\a"', stages: '| logfmt --strict', labels: {__error__: LogfmtParserErr}}
+- {line: 'a="\q"', stages: '| logfmt --strict', labels: {__error__: LogfmtParserErr}}
 - {line: 'a="\\a"', stages: '| logfmt --strict', labels: {a: '\a'}}
 - {line: 'a="C:\apps"', stages: '| logfmt', labels: {a: 'C:\apps'}}
 - {line: 'path=/items?page=2 key=YQ== size=5" status=200', stages: '| logfmt', labels: {path: '/items?page=2', key: YQ==, size: '5"', status: "200"}}
@@ -128,3 +128,31 @@
 - {line: "peer=\e[31m2001:db8::7\e[0m", stages: '|= ip("2001:db8::/32")'}
 - {line: "peer=\e[31m2001:db8::7\e[0m", stages: '|= ip("db8::7")', dropped: true}
 - {line: "\e[1;31m::1\e[0m", stages: '|= ip("::1")'}
+
+# Quoted strings, as Go, Rust, Ruby and nginx write them.
+- {line: 'a="\x1b[0m\a\v\U000e0001\x00\xc3\xa9"', stages: '| logfmt --strict', labels: {a: "\e[0m\a\v\U000e0001\0é"}}
+- {line: 'a="\u{1b}\0" b="\e\#{x}" c="\\x1b"', stages: '| logfmt --strict', labels: {a: "\e\0", b: "\e#{x}", c: '\x1b'}}
+- {line: 'a="src\apps\ui" b="\xZZ\u{}\U99999999\x1"', stages: '| logfmt', labels: {a: 'src\apps\ui', b: '\xZZ\u{}\U99999999\x1'}}
+- {line: '"user id"=7 "a b=c"="x y"', stages: '| logfmt --strict', labels: {user_id: "7", a_b_c: x y}}
+- {line: '"user\tid"=7', stages: '| logfmt id="user\tid"', labels: {id: "7"}}
+- {line: '{"agent":"\x22bot\x22"}', stages: '| json', labels: {agent: '"bot"'}}
+
+# Numbers.
+- {line: 't=1700000000.123456789', stages: '| logfmt | t == 1700000000.123456788', dropped: true}
+- {line: 't=1700000000.123456789', stages: '| logfmt | t > 1700000000.123456788 | drop t'}
+- line: '{"orders":[{"id":20481234},{"id":912345678901234567},{"id":18446744073709551615},{"id":-1.50},{"id":1E+21}]}'
+  stages: '| line_format `{{range (fromJson __line__).orders}}{{.id}}/{{int .id}} {{end}}`'
+  output: '20481234/20481234 912345678901234567/912345678901234567 18446744073709551615/18446744073709551615 -1.50/-1 1E+21/1000000000000000000000 '
+- line: '{"a":912345678901234567,"b":912345678901234568,"n":10,"f":0.1,"z":0.0}'
+  stages: '| line_format `{{with fromJson __line__}}{{eq .a .b}} {{eq .a 912345678901234567}} {{gt .n 9}} {{gt .n 9.5}} {{eq .f 0.1}} {{if .z}}x{{end}}{{eq .z 0}} {{sub .b .a}}{{end}}`'
+  output: 'false true true true true true 1'
+- line: '{"a":912345678901234567,"t":1700000000.123456789,"n":10,"s":1700000000,"z":0}'
+  stages: '| line_format `{{with fromJson __line__}}{{printf "%d %.0f %.9f %.2f %4v %x %d" .a .a .t .n .n .n .z}} {{(unixToTime .s).Year}}{{end}}`'
+  output: '912345678901234567 912345678901234567 1700000000.123456789 10.00   10 a 0 2023'
+- {line: '[NaN,-Infinity,1e400,"é\n",true,null,{}]', stages: '| line_format `{{fromJson __line__}}`', output: "[NaN -Infinity 1e400 é\n true <nil> map[]]"}
+- {line: '{"a":1} x', stages: '| line_format `{{if fromJson __line__}}valid{{else}}invalid{{end}}`', output: invalid}
+- {line: '18446744073709551615', stages: '| line_format `{{add __line__ 0}}`', labels: {__error__: TemplateFormatErr}}
+
+# Addresses.
+- {line: '64:ff9b::192.0.2.7', stages: '|= ip("192.0.2.7")', dropped: true}
+- {line: 'peer=[::ffff:192.0.2.7]:443', stages: '| logfmt | peer != ip("192.0.2.0/24")', dropped: true}

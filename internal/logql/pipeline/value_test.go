@@ -1,0 +1,134 @@
+package pipeline
+
+import (
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"ringlog/internal/block"
+	"ringlog/internal/logql/internal/blocktest"
+	"ringlog/internal/logql/syntax"
+	"ringlog/internal/model"
+)
+
+// storedLines holds lines as entries, in a block of a flush, and in a block of a compaction.
+type storedLines struct {
+	run   model.Run
+	scans []blocktest.ScanFunc
+}
+
+func storeInEachForm(t *testing.T, lines []string) (stored storedLines) {
+	stored.run.Key = model.AppendStreamKey(nil, model.LabelsFromMap(map[string]string{"app": "x", "service_name": "x"}))
+	for index, line := range lines {
+		stored.run.Entries = append(stored.run.Entries, model.Entry{Timestamp: int64(index), Line: []byte(line)})
+	}
+	stored.scans = []blocktest.ScanFunc{blocktest.StoreRuns(t, block.CodecMinLZ, stored.run), blocktest.StoreRuns(t, block.CodecShred, stored.run)}
+	return stored
+}
+
+// sampleLines returns the sample of each kept line by its index, after checking that all forms agree.
+func (s storedLines) sampleLines(t *testing.T, stages string, sampling Sampling) map[int64]string {
+	t.Helper()
+	p, err := CompileSampling(parseLogQuery(t, stages), sampling)
+	requireNoError(t, err)
+	expected := evaluateEntries(p, []model.Run{s.run})
+	for form, scan := range s.scans {
+		if actual := evaluateRows(p, scan); !maps.Equal(expected, actual) {
+			t.Fatalf("%s gives %v in form %d; expected %v", stages, actual, form, expected)
+		}
+	}
+	return expected
+}
+
+func TestFramingBytesChangeNoSample(t *testing.T) {
+	sampling := Sampling{Unwrap: &syntax.Unwrap{Name: "last"}, Grouping: syntax.Grouping{Names: []string{"first"}}}
+	for stages, format := range map[string]string{
+		"| json":                     `{"first":"%d","last":%d}`,
+		"| json first, last":         `{"first":"%d","last":%d}`,
+		"| unpack":                   `{"first":"%d","_entry":"x","last":"%d"}`,
+		"| logfmt":                   `first=%d last=%d`,
+		"| logfmt --strict":          `first=%d last="%d"`,
+		"| pattern `<first> <last>`": `%d %d`,
+		"|> `GET <_> ms` | pattern `GET <first> <last> ms`":                                  `GET %d %d ms`,
+		"| regexp `^(?P<first>\\d+) (?P<last>.+)$`":                                          `%d %d`,
+		"| label_format first=`{{(fromJson __line__).a}}`, last=`{{(fromJson __line__).b}}`": `{"a":%d,"b":%d}`,
+	} {
+		var expected map[int64]string
+		for _, edges := range []string{"|", "\ufeff|", "|\r", "\ufeff|\r\n", "\r|\n", "\x00\x00\ufeff|\x00", "\x1e|\n", "|\r\n\x1a"} {
+			var lines []string
+			for index := range 50 {
+				lines = append(lines, strings.Replace(edges, "|", fmt.Sprintf(format, index%5, index), 1))
+			}
+			actual := storeInEachForm(t, lines).sampleLines(t, stages+` | first="1" | last > 10`, sampling)
+			if expected == nil {
+				expected = actual
+			}
+			if len(actual) != 8 || !maps.Equal(expected, actual) {
+				t.Errorf("%s with the edges %q gives %v; expected the 8 samples %v", stages, edges, actual, expected)
+			}
+		}
+	}
+}
+
+func TestParsersDecodeWhatSlogEncodes(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	var output strings.Builder
+	for parser, handler := range map[string]slog.Handler{
+		"logfmt": slog.NewTextHandler(&output, nil), "logfmt --strict": slog.NewTextHandler(&output, nil), "json": slog.NewJSONHandler(&output, nil),
+	} {
+		output.Reset()
+		var values []string
+		for len(values) < 60 {
+			value := ""
+			for range 1 + random.IntN(3) {
+				value += pickText(random, "\x1b", `\x1b`, "\a", "\v", "\x00", "\x7f", "\U000e0001", "\u2028", "😀", `"`, `\`, "=", " ", "a", "\r\n", `C:\apps`)
+			}
+			if !slices.Contains(values, value) {
+				values = append(values, value)
+				slog.New(handler).Info("m", "the key", value)
+			}
+		}
+		stored := storeInEachForm(t, slices.Collect(strings.Lines(output.String())))
+		for index, value := range values {
+			if kept := stored.sampleLines(t, fmt.Sprintf("| %s | the_key=%q", parser, value), Sampling{}); len(kept) != 1 || kept[int64(index)] == "" {
+				t.Errorf("%s finds the value %q in the lines %v; expected line %d", parser, value, kept, index)
+			}
+		}
+	}
+}
+
+func TestAddressFiltersIgnoreNotation(t *testing.T) {
+	groups := []struct{ notations, ranges string }{
+		{
+			"192.0.2.7 ::ffff:192.0.2.7 ::FFFF:C000:207 0:0:0:0:0:ffff:c000:0207 192.0.2.7:443 /192.0.2.7:443 [::ffff:192.0.2.7]:443 ::ffff:192.0.2.7:443",
+			"192.0.2.7 192.0.2.0/24 ::ffff:192.0.2.7 ::ffff:c000:200/120 192.0.2.1-::ffff:192.0.2.9",
+		},
+		{"2001:db8::7 2001:0DB8:0:0:0:0:0:7 [2001:db8::7] [2001:db8::7]:443 2001:db8::7%eth0 2001:db8::0.0.0.7", "2001:db8::7 2001:db8::/32"},
+		{"64:ff9b::192.0.2.7 64:ff9b::c000:207", "64:ff9b::/96 ::/8"},
+		{"203.0.113.9 ::ffff:cb00:7109", "200.0.0.0-255.0.0.0"},
+	}
+	var lines []string
+	for _, group := range groups {
+		for notation := range strings.FieldsSeq(group.notations) {
+			lines = append(lines, fmt.Sprintf(`{"peer":%q}`, notation))
+		}
+	}
+	stored := storeInEachForm(t, lines)
+	for _, group := range groups {
+		for addresses := range strings.FieldsSeq(group.ranges) {
+			for _, filter := range []string{"|=", "!=", "| json | peer =", "| json | peer !="} {
+				kept := stored.sampleLines(t, fmt.Sprintf("%s ip(%q)", filter, addresses), Sampling{})
+				for index, line := range lines {
+					expected := slices.Contains(strings.Fields(group.notations), strings.Split(line, `"`)[3]) != strings.Contains(filter, "!")
+					if _, actual := kept[int64(index)]; actual != expected {
+						t.Errorf("%s ip(%q) keeps %s: %v; expected %v", filter, addresses, line, actual, expected)
+					}
+				}
+			}
+		}
+	}
+}
