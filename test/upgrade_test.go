@@ -2,15 +2,26 @@ package test
 
 import (
 	"archive/zip"
+	"bytes"
+	"compress/gzip"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
 	"testing"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"ringlog/internal/bench/objstore"
 	"ringlog/internal/bucket"
@@ -29,11 +40,17 @@ func startFixtureCluster(t *testing.T, archivePath string, isBound bool) (cluste
 	config := localcluster.Config{
 		Executable: getBinaryPath(t), DataDirectory: directory, NodeCount: 3, ConfigFile: filepath.Join(directory, "limits.yaml"),
 	}
-	if isBound {
-		config.ExternalBucket = rebindFixtureBucket(t, directory)
-	}
 	config.BasePort, err = clustertest.FindFreeBasePort(config.NodeCount)
 	requireNoError(t, err)
+	external, stopServer := serveFixtureBucket(t, directory)
+	replaceRecordedPorts(t, external, config.BasePort)
+	if isBound {
+		// The cluster is bound to the URL at which the fixture was written.
+		runCommand(t, "admin", "rebind", "--former-bucket=none", "--bucket", external.URL, "--bucket-credentials-file", external.CredentialsFile)
+		config.ExternalBucket = external
+	} else {
+		stopServer()
+	}
 	ctx, cancel := context.WithTimeout(t.Context(), startTimeout)
 	defer cancel()
 	cluster.Cluster, err = localcluster.Start(ctx, config)
@@ -45,8 +62,7 @@ func startFixtureCluster(t *testing.T, archivePath string, isBound bool) (cluste
 	return cluster, directory
 }
 
-// rebindFixtureBucket serves the bucket in directory. Its cluster is bound to the URL at which the fixture was written.
-func rebindFixtureBucket(t *testing.T, directory string) *localcluster.ExternalBucket {
+func serveFixtureBucket(t *testing.T, directory string) (_ *localcluster.ExternalBucket, stopServer func()) {
 	t.Helper()
 	credentialsFile := filepath.Join(directory, "credentials")
 	keyPair, err := objstore.LoadOrCreateKeyPair(credentialsFile)
@@ -54,13 +70,48 @@ func rebindFixtureBucket(t *testing.T, directory string) *localcluster.ExternalB
 	handler, err := objstore.Open(objstore.Config{DataDirectory: filepath.Join(directory, "objstore"), BucketName: "ringlog", KeyPair: keyPair})
 	requireNoError(t, err)
 	server := httptest.NewServer(handler)
-	t.Cleanup(func() {
+	stopServer = sync.OnceFunc(func() {
 		server.Close()
 		handler.Close()
 	})
-	external := &localcluster.ExternalBucket{URL: bucket.FormatURL("ringlog", server.URL), CredentialsFile: credentialsFile}
-	runCommand(t, "admin", "rebind", "--former-bucket=none", "--bucket", external.URL, "--bucket-credentials-file", credentialsFile)
-	return external
+	t.Cleanup(stopServer)
+	return &localcluster.ExternalBucket{URL: bucket.FormatURL("ringlog", server.URL), CredentialsFile: credentialsFile}, stopServer
+}
+
+// replaceRecordedPorts moves the addresses in a fixture's ring and registrations to basePort. Nodes dial those addresses
+// until their peers have registered again, and another program may listen there. It replaces only text, so that the
+// objects keep the format of their release.
+func replaceRecordedPorts(t *testing.T, external *localcluster.ExternalBucket, basePort int) {
+	t.Helper()
+	const host, ringKey = "127.0.0.1:", "ring/ring.json.gz"
+	store, err := bucket.Open(bucket.Config{URL: external.URL, CredentialsFile: external.CredentialsFile})
+	requireNoError(t, err)
+	original, _, err := store.Get(t.Context(), ringKey, "")
+	requireNoError(t, err)
+	reader, err := gzip.NewReader(bytes.NewReader(original))
+	requireNoError(t, err)
+	ringText, err := io.ReadAll(reader)
+	requireNoError(t, err)
+	// testdata/write-fixture assigns consecutive ports in the same order as localcluster.
+	addresses := regexp.MustCompile(regexp.QuoteMeta(host)+`\d+`).FindAllString(string(ringText), -1)
+	requireEqual(t, 6, len(addresses))
+	slices.Sort(addresses)
+	var replacements []string
+	for index, address := range addresses {
+		replacements = append(replacements, address, fmt.Sprint(host, basePort+index))
+	}
+	var replaced bytes.Buffer
+	writer := gzip.NewWriter(&replaced)
+	_, err = strings.NewReplacer(replacements...).WriteString(writer, string(ringText))
+	requireNoError(t, errors.Join(err, writer.Close()))
+	requireNoError(t, store.Put(t.Context(), ringKey, replaced.Bytes()))
+	// The ring's version marker has its hash.
+	replacer := strings.NewReplacer(append(replacements, fmt.Sprint(xxh3.Hash(original)), fmt.Sprint(xxh3.Hash(replaced.Bytes())))...)
+	for _, key := range append(listKeys(t, store, "ring/nodes/"), listKeys(t, store, "versions/ring/")...) {
+		data, _, err := store.Get(t.Context(), key, "")
+		requireNoError(t, err)
+		requireNoError(t, store.Put(t.Context(), key, []byte(replacer.Replace(string(data)))))
+	}
 }
 
 func TestDataOfTheFirstReleaseOpensWhole(t *testing.T) {
@@ -73,8 +124,20 @@ func TestDataOfTheSecondReleaseOpensWhole(t *testing.T) {
 	requireFixtureOpensWhole(t, "testdata/version2.zip", true)
 }
 
-func requireFixtureOpensWhole(t *testing.T, archivePath string, isBound bool) {
+func TestDataOfTheThirdReleaseOpensWhole(t *testing.T) {
+	t.Parallel()
+	requireFixtureOpensWhole(t, "testdata/version3.zip", true, "checked", "deferred", "joined", "paged", "varied")
+}
+
+// requireFixtureOpensWhole reads a fixture as the release left it, after a resend and a flush, and after a compaction.
+// pushTenants lists its tenants of testdata/write-pushes.
+func requireFixtureOpensWhole(t *testing.T, archivePath string, isBound bool, pushTenants ...string) {
+	if testing.Short() {
+		t.Skip("starts a cluster")
+	}
 	cluster, directory := startFixtureCluster(t, archivePath, isBound)
+	tenants := readFixtureTenants(t, directory)
+	requireEqual(t, pushTenants, slices.Sorted(maps.Keys(tenants)))
 	start := time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)
 	timeRange := []string{"start=" + formatTime(start), "end=" + formatTime(start.Add(time.Minute))}
 	getTokenClient := func(name string) apiClient {
@@ -96,18 +159,29 @@ func requireFixtureOpensWhole(t *testing.T, archivePath string, isBound bool) {
 				requireEqual(t, expected, client.queryLines(query, timeRange...))
 			}
 		}
+		for id, tenant := range tenants {
+			tenant.requireContent(cluster.getClient(t, nodeIndex, id))
+		}
 		getTokenClient("revoked").get("labels").requireStatus(http.StatusUnauthorized)
 		getTokenClient("write").get("labels").requireStatus(http.StatusForbidden)
 		cluster.runAdmin(t, "tenant", "get", "acme").requireExit(0, "123456", "50y")
 		cluster.runAdmin(t, "verify").requireExit(0)
 	}
 
+	waitUntil(t, "the deferred sections are published", func() bool {
+		return cluster.getClient(t, 0, "deferred").get("labels", timeRange...).statusCode != http.StatusServiceUnavailable
+	})
 	requireContent(0)
+	entryCount := int64(81)
+	for id, tenant := range tenants {
+		tenant.resendPushes(cluster.getClient(t, 2, id))
+		entryCount += int64(len(tenant.entries))
+	}
 	getTokenClient("write").push(newStream(labels{"app": "new"}, baseTime, "after the upgrade"))
 	cluster.flush(t)
 	requireContent(1)
 	cluster.compact(t, 0)
 	requireContent(2)
 	report := cluster.verifyBucket(t)
-	requireEqual(t, []int64{81, 81, 0}, []int64{report.DistinctEntries, report.StoredEntries, report.UnreferencedCount})
+	requireEqual(t, []int64{entryCount, entryCount, 0}, []int64{report.DistinctEntries, report.StoredEntries, report.UnreferencedCount})
 }

@@ -2,6 +2,7 @@
 //
 // Stored data outlives the code that wrote it, and a cluster runs two releases during an upgrade, so a golden file
 // never changes. A new format version adds new files: run its tests once with -create-golden.
+// TestReleasedFilesAreUnchanged enforces that for the stored formats of each release.
 package goldentest
 
 import (
