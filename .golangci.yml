@@ -13,6 +13,8 @@ linters:
       forbid:
         - pattern: ^block\.(NewScanner|Merge)$
           msg: queries scan through worker.Task.NewScanner or NewIterator
+        - pattern: ^time\.(Now|Since|Until|Local)$|^rand\.
+          msg: LogQL evaluation must not depend on the node or its clock
   exclusions:
     rules:
       - linters: [forbidigo]
@@ -20,6 +22,9 @@ linters:
       - linters: [forbidigo]
         text: queries scan through
         path-except: ^internal/(query|api)/
+      - linters: [forbidigo]
+        text: LogQL evaluation
+        path-except: ^internal/logql/
     presets:
       - std-error-handling
 formatters:

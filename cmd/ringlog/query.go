@@ -62,7 +62,7 @@ before now (90m, 2d). On a terminal, control characters are printed as \uXXXX.`,
 		if !f.isInstant {
 			// The server reports an invalid query.
 			parsed, parseError := logql.Parse(query.Expression)
-			query.ReadsClock = parseError == nil && parsed.Log != nil && parsed.Log.ReadsClock()
+			query.ReadsClock = parseError == nil && parsed.CallsNow()
 			if parseError == nil && parsed.Metric != nil {
 				return printSeries(command, server, query, parsed.Metric, printer)
 			}

@@ -70,13 +70,14 @@ func (s *server) serveQueryRange(writer http.ResponseWriter, request *http.Reque
 		return s.serveMetricQuery(writer, request, metrics.Request{Tenant: tenantID, Query: query, Steps: steps})
 	}
 	logRequest := logs.Request{
-		Tenant:    tenantID,
-		Query:     query,
-		TimeRange: model.TimeRange{Min: start, Max: end - 1},
-		Direction: getParameter(parameters, "direction", logs.Backward, parseDirection),
-		Limit:     parameters.getInteger("limit", defaultLogLimit, 1),
-		Skip:      parameters.getInteger("skip", 0, 0),
-		Interval:  parameters.getDuration("interval", 0),
+		Tenant:      tenantID,
+		Query:       query,
+		TimeRange:   model.TimeRange{Min: start, Max: end - 1},
+		Direction:   getParameter(parameters, "direction", logs.Backward, parseDirection),
+		Limit:       parameters.getInteger("limit", defaultLogLimit, 1),
+		Skip:        parameters.getInteger("skip", 0, 0),
+		Interval:    parameters.getDuration("interval", 0),
+		CurrentTime: parameters.now,
 	}
 	if parameters.err != nil {
 		return parameters.err

@@ -2,26 +2,25 @@ package logql_test
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"ringlog/internal/model"
 )
 
 func TestEntryThatAgesAfterItsMatchGetsAllStages(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		processor := parseQuery(t, `{app="a"} | label_format age="{{ sub (unixEpoch now) (unixEpoch __timestamp__) }}"`+
-			` | age < 5 | line_format "formatted"`).Log.NewProcessor()
+	query := parseQuery(t, `{app="a"} | label_format age="{{ sub (unixEpoch now) (unixEpoch __timestamp__) }}"`+
+		` | age < 5 | line_format "formatted"`)
+	entry := &model.Entry{Timestamp: int64(time.Hour), Line: []byte("stored")}
+	for age, expected := range map[time.Duration]bool{0: true, time.Minute: false} {
+		processor := query.WithCurrentTime(entry.Timestamp + int64(age)).Log.NewProcessor()
 		processor.SetStream(makeKey(map[string]string{"app": "a"}))
-		entry := &model.Entry{Timestamp: time.Now().UnixNano(), Line: []byte("stored")}
-		if !processor.Matches(entry) {
-			t.Fatal("a new entry does not match")
+		if actual := processor.Matches(entry); actual != expected {
+			t.Errorf("age %s: Matches is %t, expected %t", age, actual, expected)
 		}
-		time.Sleep(time.Minute)
 		if actual := processor.Materialize(entry).Line; actual != "formatted" {
-			t.Errorf("actual line %q, expected the output of line_format", actual)
+			t.Errorf("age %s: actual line %q, expected the output of line_format", age, actual)
 		}
-	})
+	}
 }
 
 func TestOnlyCallsOfNowReadTheClock(t *testing.T) {
@@ -33,8 +32,8 @@ func TestOnlyCallsOfNowReadTheClock(t *testing.T) {
 		`| label_format b="{{.a}}" != "now" | line_format "{{ .b }}"`: false,
 		`|= "{{ now }}" | line_format "{{ __timestamp__ }}"`:          false,
 	} {
-		if actual := parseQuery(t, `{app="a"} `+stages).Log.ReadsClock(); actual != expected {
-			t.Errorf("%s: ReadsClock is %t, expected %t", stages, actual, expected)
+		if actual := parseQuery(t, `{app="a"} `+stages).Log.CallsNow(); actual != expected {
+			t.Errorf("%s: CallsNow is %t, expected %t", stages, actual, expected)
 		}
 	}
 }

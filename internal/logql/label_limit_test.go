@@ -137,7 +137,7 @@ func TestLabelLimitGivesOneResultOnRowsAndColumns(t *testing.T) {
 func TestCanonicalTextOfTheLongestQueryIsAccepted(t *testing.T) {
 	selector := "{a=`" + strings.Repeat("\x01", 60_000) + "`}"
 	for _, text := range []string{`{app="a"} | logfmt | ` + joinNumbered("a=%d", 8000), selector} {
-		if _, err := logql.ParseCanonical(parseQuery(t, text).String()); err != nil {
+		if _, err := logql.ParseCanonical(parseQuery(t, text).GetCanonical(0)); err != nil {
 			t.Errorf("%.40q: %v", text, err)
 		}
 	}

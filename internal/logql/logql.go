@@ -1,13 +1,19 @@
 // Package logql parses and evaluates LogQL, and performs no I/O.
 //
-// Every node that takes part in a query calls Parse on the same text. For a log query, a Processor decides which
+// Every node that takes part in a query compiles the same Canonical. For a log query, a Processor decides which
 // entries are kept, and builds the final line and labels of those that are returned. For a metric query, each worker
 // adds its runs to a Partial of each Leaf; one node merges the partials and calls MetricPlan.Evaluate.
+//
+// A query evaluates an entry several times, on several nodes, and relies on equal results. So no evaluation depends on the
+// node or on its clock, which the linter enforces: the value of the template function now is an argument of the compilation.
 //
 // An error that the query's text or data causes has the class status.InvalidArgument.
 package logql
 
 import (
+	"fmt"
+	"slices"
+
 	"ringlog/internal/logql/metric"
 	"ringlog/internal/logql/pipeline"
 	"ringlog/internal/logql/syntax"
@@ -44,25 +50,39 @@ const (
 	ResultScalar = metric.ResultScalar
 )
 
-// Query is a compiled query. Apart from Pipeline.SetCurrentTime, it is immutable and safe for concurrent use.
-// Exactly one of Log and Metric is not nil.
+// Query is a compiled query. It is immutable and safe for concurrent use. Exactly one of Log and Metric is not nil.
 type Query struct {
 	Log    *Pipeline
 	Metric *MetricPlan
 	tree   syntax.Expr
 }
 
-// Parse parses and compiles a query.
-func Parse(text string) (*Query, error) { return parseQuery(text, syntax.MaxQueryBytes) }
+// Canonical determines the result of a query for each entry. It is the form of a query in messages and in the keys of caches.
+type Canonical struct {
+	Text string `cbor:"1,keyasint"`
+	// CurrentTime is the value of now, in Unix nanoseconds. It is 0 if no template calls now.
+	CurrentTime int64 `cbor:"2,keyasint,omitempty"`
+}
 
-// ParseCanonical is Parse for the result of Query.String, which may be longer than the client's text.
-func ParseCanonical(text string) (*Query, error) { return parseQuery(text, syntax.MaxCanonicalBytes) }
+// Parse parses and compiles a query. Its calls of now fail; see Query.WithCurrentTime.
+func Parse(text string) (*Query, error) {
+	return parseQuery(Canonical{Text: text}, syntax.MaxQueryBytes)
+}
 
-func parseQuery(text string, maxBytes int) (*Query, error) {
-	tree, err := syntax.ParseWithLimit(text, maxBytes)
+// ParseCanonical compiles a result of Query.GetCanonical, whose text may be longer than the client's.
+func ParseCanonical(canonical Canonical) (*Query, error) {
+	return parseQuery(canonical, syntax.MaxCanonicalBytes)
+}
+
+func parseQuery(source Canonical, maxBytes int) (*Query, error) {
+	tree, err := syntax.ParseWithLimit(source.Text, maxBytes)
 	if err != nil {
 		return nil, classifyError(err)
 	}
+	return compileQuery(tree, source.CurrentTime)
+}
+
+func compileQuery(tree syntax.Expr, currentTime int64) (_ *Query, err error) {
 	query := &Query{tree: tree}
 	if log, isLog := tree.(*syntax.LogQuery); isLog {
 		query.Log, err = pipeline.Compile(log)
@@ -72,7 +92,43 @@ func parseQuery(text string, maxBytes int) (*Query, error) {
 	if err != nil {
 		return nil, classifyError(err)
 	}
+	for _, compiled := range query.listPipelines() {
+		compiled.SetCurrentTime(currentTime)
+	}
 	return query, nil
+}
+
+func (q *Query) listPipelines() (pipelines []*Pipeline) {
+	if q.Log != nil {
+		return []*Pipeline{q.Log}
+	}
+	for _, leaf := range q.Metric.Leaves() {
+		pipelines = append(pipelines, leaf.Pipeline)
+	}
+	return pipelines
+}
+
+// CallsNow reports whether a template of q calls now.
+func (q *Query) CallsNow() bool { return slices.ContainsFunc(q.listPipelines(), (*Pipeline).CallsNow) }
+
+// WithCurrentTime returns q with currentTime, in Unix nanoseconds, as the value of now.
+func (q *Query) WithCurrentTime(currentTime int64) *Query {
+	if !q.CallsNow() {
+		return q
+	}
+	compiled, err := compileQuery(q.tree, currentTime)
+	if err != nil {
+		panic(fmt.Errorf("the second compilation of a valid query failed: %w", err))
+	}
+	return compiled
+}
+
+// GetCanonical returns the form of q.WithCurrentTime(currentTime) that another node can compile.
+func (q *Query) GetCanonical(currentTime int64) Canonical {
+	if !q.CallsNow() {
+		currentTime = 0
+	}
+	return Canonical{Text: q.String(), CurrentTime: currentTime}
 }
 
 // String returns the canonical text of q.

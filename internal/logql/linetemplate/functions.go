@@ -31,7 +31,7 @@ func (e *Executor) getFunctions() template.FuncMap {
 			e.charge(len(e.entry.GetLine()))
 			return string(e.entry.GetLine())
 		},
-		"__timestamp__": func() time.Time { return time.Unix(0, e.entry.GetTimestamp()).UTC() },
+		"__timestamp__": func() timeValue { return newUTCValue(time.Unix(0, e.entry.GetTimestamp())) },
 
 		"lower":      strings.ToLower,
 		"upper":      strings.ToUpper,
@@ -284,5 +284,6 @@ func (e *Executor) formatValues(format string, arguments ...any) string {
 			e.chargeEach(width, maxElementCount)
 		}
 	}
+	hideAddresses(format, arguments)
 	return fmt.Sprintf(format, arguments...)
 }

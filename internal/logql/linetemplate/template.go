@@ -46,7 +46,7 @@ type Inputs struct {
 
 // Template is a compiled template. Once it has an executor, it is immutable and safe for concurrent use.
 type Template struct {
-	// CurrentTime, unless it is 0, is the result of the function now, in Unix nanoseconds.
+	// CurrentTime is the result of the function now, in Unix nanoseconds. With 0, now fails.
 	CurrentTime int64
 
 	tree   *parse.Tree

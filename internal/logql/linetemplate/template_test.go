@@ -19,6 +19,7 @@ func execute(text string) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	template.CurrentTime = 1800000000_000000000
 	output, err := template.NewExecutor().Append(nil, testEntry{"s": "héllo world", "n": "7", "f": "2.5"})
 	return string(output), err
 }

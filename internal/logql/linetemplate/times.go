@@ -2,6 +2,7 @@ package linetemplate
 
 import (
 	"fmt"
+	"path"
 	"strconv"
 	"text/template"
 	"time"
@@ -10,61 +11,54 @@ import (
 
 var timeFunctions = template.FuncMap{
 	"date":            formatTime,
-	"toDate":          func(layout, text string) time.Time { return parseTime(layout, text, time.UTC) },
-	"unixEpoch":       func(moment time.Time) string { return strconv.FormatInt(moment.Unix(), 10) },
-	"unixEpochMillis": func(moment time.Time) string { return strconv.FormatInt(moment.UnixMilli(), 10) },
-	"unixEpochNanos":  func(moment time.Time) string { return strconv.FormatInt(moment.UnixNano(), 10) },
+	"toDate":          func(layout, text string) timeValue { return parseTime(layout, text, time.UTC) },
+	"unixEpoch":       func(moment timeValue) string { return strconv.FormatInt(moment.Unix(), 10) },
+	"unixEpochMillis": func(moment timeValue) string { return strconv.FormatInt(moment.UnixMilli(), 10) },
+	"unixEpochNanos":  func(moment timeValue) string { return strconv.FormatInt(moment.UnixNano(), 10) },
 	"unixToTime":      parseUnixTime,
-}
-
-func (e *Executor) getCurrentTime() time.Time {
-	if e.source.CurrentTime == 0 {
-		return time.Now().UTC()
-	}
-	return time.Unix(0, e.source.CurrentTime).UTC()
 }
 
 // formatTime formats a time, or a number of Unix seconds, in UTC.
 func formatTime(layout string, value any) string {
-	moment, isTime := value.(time.Time)
+	moment, isTime := value.(timeValue)
 	if !isTime {
-		moment = time.Unix(toInt64(value), 0)
+		moment = newUTCValue(time.Unix(toInt64(value), 0))
 	}
 	return moment.UTC().Format(layout)
 }
 
 // parseTime returns the zero time if text does not have the layout.
-func parseTime(layout, text string, location *time.Location) time.Time {
+func parseTime(layout, text string, location *time.Location) timeValue {
 	moment, _ := time.ParseInLocation(layout, text, location)
-	return moment
+	return timeValue{moment}
 }
 
-func (e *Executor) parseTimeInZone(layout, zone, text string) time.Time {
-	if zone == "Local" {
+func (e *Executor) parseTimeInZone(layout, zone, text string) timeValue {
+	if zone == "Local" || path.Base(zone) == "localtime" {
 		zone = "UTC"
 	}
 	return parseTime(layout, text, getCached(&e.locations, zone, time.LoadLocation))
 }
 
 // parseUnixTime selects the unit by the number of digits.
-func parseUnixTime(value any) (time.Time, error) {
+func parseUnixTime(value any) (timeValue, error) {
 	const secondsPerDay = 24 * 60 * 60
 	text := fmt.Sprint(value)
 	number, err := strconv.ParseInt(text, 10, 64)
 	if err != nil {
-		return time.Time{}, err
+		return timeValue{}, err
 	}
 	switch len(text) {
 	case 5:
-		return time.Unix(number*secondsPerDay, 0).UTC(), nil
+		return newUTCValue(time.Unix(number*secondsPerDay, 0)), nil
 	case 10:
-		return time.Unix(number, 0).UTC(), nil
+		return newUTCValue(time.Unix(number, 0)), nil
 	case 13:
-		return time.UnixMilli(number).UTC(), nil
+		return newUTCValue(time.UnixMilli(number)), nil
 	case 16:
-		return time.UnixMicro(number).UTC(), nil
+		return newUTCValue(time.UnixMicro(number)), nil
 	case 19:
-		return time.Unix(0, number).UTC(), nil
+		return newUTCValue(time.Unix(0, number)), nil
 	}
-	return time.Time{}, fmt.Errorf("the Unix time %.40q has %d digits; expected 5, 10, 13, 16 or 19", text, len(text))
+	return timeValue{}, fmt.Errorf("the Unix time %.40q has %d digits; expected 5, 10, 13, 16 or 19", text, len(text))
 }

@@ -2,11 +2,10 @@ package pipeline
 
 import "ringlog/internal/logql/linetemplate"
 
-// ReadsClock reports whether a template of p calls now, so that its results can differ between evaluations.
-func (p *Pipeline) ReadsClock() bool { return len(p.listClockTemplates()) > 0 }
+// CallsNow reports whether a template of p calls now.
+func (p *Pipeline) CallsNow() bool { return len(p.listClockTemplates()) > 0 }
 
-// SetCurrentTime makes currentTime, in Unix nanoseconds, the result of now. With 0, each call reads the clock. If ReadsClock is
-// true, p must not be in use.
+// SetCurrentTime makes currentTime, in Unix nanoseconds, the result of now. It is the last step of the compilation of p.
 func (p *Pipeline) SetCurrentTime(currentTime int64) {
 	for _, template := range p.listClockTemplates() {
 		template.CurrentTime = currentTime

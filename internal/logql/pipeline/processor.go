@@ -95,7 +95,7 @@ func (p *Processor) Materialize(entry *model.Entry) Entry {
 	p.full.loader.setStream(p.key)
 	final := &p.full.state
 	p.full.loader.load(final, entry)
-	// A filter that depends on the clock may reject the entry by now. The later stages still apply.
+	// In a live tail, a filter may reject the entry here, with a later value of now. The later stages still apply.
 	for _, run := range p.full.stages {
 		if final.checkpoints.AddWork(len(final.line)) != nil {
 			break

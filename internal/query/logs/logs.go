@@ -5,6 +5,7 @@
 package logs
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -45,9 +46,8 @@ type Request struct {
 	Interval time.Duration
 	// Arrivals, if not nil, selects only the copies whose Arrival or last arrival it contains.
 	Arrivals *model.TimeRange
-
-	// currentTime is scanParameters.CurrentTime.
-	currentTime int64
+	// CurrentTime is the value of now in templates, in Unix nanoseconds. The default is the time of each call of the Service.
+	CurrentTime int64
 }
 
 // Result is the answer to a Request.
@@ -78,16 +78,15 @@ func RegisterProcedures(w *worker.Worker) {
 	worker.Handle(w, surveyProcedure, surveyHeads)
 }
 
-// QueryLogs returns the first entries of a log query. It sets the current time of request.Query.
+// QueryLogs returns the first entries of a log query.
 func (s *Service) QueryLogs(ctx context.Context, request Request) (result Result, err error) {
 	if err := request.Validate(); err != nil {
 		return result, err
 	}
 	// The workers' filters and the stages that build the result must see one time.
-	request.currentTime = time.Now().UnixNano()
-	request.Query.Log.SetCurrentTime(request.currentTime)
+	request.CurrentTime = s.getCurrentTime(&request)
 	result.Statistics, err = s.runQuery(ctx, logKind, &request, func(ctx context.Context, running *logQuery, scope wire.Cell) error {
-		output := materializer{logQuery: running, pipeline: request.Query.Log}
+		output := materializer{logQuery: running, pipeline: request.Query.WithCurrentTime(request.CurrentTime).Log}
 		err := running.findEntries(ctx, scope, &request, func(page []*candidate) error { return output.addPage(ctx, page) })
 		if err == nil {
 			result.Entries = output.entries
@@ -150,10 +149,18 @@ func (s *Service) runQuery(
 			return err
 		}
 		return execute(ctx, &logQuery{
-			service: s, query: query, text: request.Query.String(), direction: request.Direction, arrivals: request.Arrivals,
-			keepsAllEntries: request.Query.Log.KeepsAllEntries() && request.Arrivals == nil, currentTime: request.currentTime,
+			service: s, query: query, canonical: s.getCanonical(request), direction: request.Direction,
+			arrivals: request.Arrivals, keepsAllEntries: request.Query.Log.KeepsAllEntries() && request.Arrivals == nil,
 		}, scope)
 	})
+}
+
+func (s *Service) getCurrentTime(request *Request) int64 {
+	return cmp.Or(request.CurrentTime, s.coordinator.GetCurrentTime())
+}
+
+func (s *Service) getCanonical(request *Request) logql.Canonical {
+	return request.Query.GetCanonical(s.getCurrentTime(request))
 }
 
 func (s *Service) getTailScope(request *Request) wire.Cell {

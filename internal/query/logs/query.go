@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"ringlog/internal/catalog"
+	"ringlog/internal/logql"
 	"ringlog/internal/model"
 	"ringlog/internal/query/plan"
 	"ringlog/internal/query/snapshot"
@@ -30,11 +31,10 @@ const (
 type logQuery struct {
 	service         *Service
 	query           *plan.Query
-	text            string
+	canonical       logql.Canonical
 	direction       Direction
 	keepsAllEntries bool
 	arrivals        *model.TimeRange
-	currentTime     int64
 	// tracker covers the part of the time range that is being searched.
 	tracker *snapshot.Tracker
 	// retainedBytes is the memory of the entries that earlier searches found.
@@ -42,7 +42,7 @@ type logQuery struct {
 }
 
 func (l *logQuery) newScanParameters(bounds wire.Cell, limit int) scanParameters {
-	return scanParameters{Query: l.text, Cell: bounds, Direction: l.direction, Limit: limit, Arrivals: l.arrivals, CurrentTime: l.currentTime}
+	return scanParameters{Query: l.canonical, Cell: bounds, Direction: l.direction, Limit: limit, Arrivals: l.arrivals}
 }
 
 // pageVisitor takes the next entries of the result, and adds what it keeps of them to retainedBytes. It alone refuses a result

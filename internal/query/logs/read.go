@@ -110,7 +110,7 @@ func (r *readResult) resolveSources(sources []plan.Source, indexes []int) (resol
 
 func (s *Service) newReadParameters(request *Request, mode readMode, filter ArrivalFilter) readParameters {
 	return readParameters{
-		Scan: scanParameters{Query: request.Query.String(), Cell: s.getTailScope(request), Direction: Forward, Limit: math.MaxInt32},
+		Scan: scanParameters{Query: s.getCanonical(request), Cell: s.getTailScope(request), Direction: Forward, Limit: math.MaxInt32},
 		Mode: mode, Filter: filter, From: getPushStart(filter.First), End: getPushStart(math.MaxInt64),
 	}
 }

@@ -26,10 +26,10 @@ const collectProcedure wire.Procedure[scanParameters, collection] = transport.Pr
 
 // scanParameters asks for the first Limit entries of Cell that pass the log query Query.
 type scanParameters struct {
-	Query     string    `cbor:"1,keyasint"`
-	Cell      wire.Cell `cbor:"2,keyasint"`
-	Direction Direction `cbor:"3,keyasint"`
-	Limit     int       `cbor:"4,keyasint"`
+	Query     logql.Canonical `cbor:"1,keyasint"`
+	Cell      wire.Cell       `cbor:"2,keyasint"`
+	Direction Direction       `cbor:"3,keyasint"`
+	Limit     int             `cbor:"4,keyasint"`
 	// Cutoff is that of the coordinator's collector.
 	Cutoff *position `cbor:"5,keyasint,omitempty"`
 	// Identities, unless it is empty, is sorted and selects only the entries whose StoredEntry.HashIdentity it has.
@@ -38,8 +38,6 @@ type scanParameters struct {
 	Arrivals *model.TimeRange `cbor:"7,keyasint,omitempty"`
 	// After, if not nil, selects only the copies that follow it.
 	After *candidate `cbor:"8,keyasint,omitempty"`
-	// CurrentTime, unless it is 0, is the result of now in templates, in Unix nanoseconds.
-	CurrentTime int64 `cbor:"9,keyasint,omitempty"`
 }
 
 // entryScan scans the sources of one task into a collector, which removes the duplicates.
@@ -74,7 +72,6 @@ func newEntryScan(ctx context.Context, task *worker.Task, parameters *scanParame
 	if err != nil {
 		return nil, err
 	}
-	query.Log.SetCurrentTime(parameters.CurrentTime)
 	s := &entryScan{
 		task: task, options: query.Log.NewScanOptions(parameters.Cell.Keys, parameters.Cell.TimeRange), processor: query.Log.NewProcessor(),
 		identities: parameters.Identities, arrivals: parameters.Arrivals, after: parameters.After, collector: newCollector(parameters),

@@ -66,7 +66,7 @@ func (l *logQuery) resolveTies(ctx context.Context, collected *collector) ([]*ca
 func (l *logQuery) findFirstCopies(ctx context.Context, bounds wire.Cell, identities []uint64) ([]*candidate, error) {
 	// The limit leaves room for other entries with the same hashes.
 	collected, err := l.newSearch(scanParameters{
-		Query: l.text, Cell: bounds, Direction: Forward, Limit: 2 * len(identities), Identities: identities,
+		Query: l.canonical, Cell: bounds, Direction: Forward, Limit: 2 * len(identities), Identities: identities,
 	}).collectFirst(ctx)
 	if err != nil {
 		return nil, err

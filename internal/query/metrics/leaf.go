@@ -73,7 +73,7 @@ func (s *Service) aggregateLeaf(ctx context.Context, query *plan.Query, request 
 	}
 	for {
 		l := s.newLeafQuery(query, tracker)
-		l.name = leafName{request.Query.String(), index, request.Steps}
+		l.name = leafName{request.Query.GetCanonical(request.CurrentTime), index, request.Steps}
 		l.dependsOnOrder, l.isLight = leaf.DependsOnOrder(), leaf.CountsColumns()
 		l.reservedBytes.Store(finishedBytes)
 		checkpoint := l.checkpoint

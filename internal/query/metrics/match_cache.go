@@ -5,6 +5,7 @@ import (
 
 	"ringlog/internal/block"
 	"ringlog/internal/block/frame"
+	"ringlog/internal/logql"
 	"ringlog/internal/query/snapshot"
 )
 
@@ -16,8 +17,9 @@ const (
 
 // matchKey identifies the rows of an object that pass the selector and the line filter of a leaf.
 type matchKey struct {
-	objectKey, query string
-	leafIndex        int
+	objectKey string
+	query     logql.Canonical
+	leafIndex int
 }
 
 // matchList holds what a count needs of those rows. It serves any steps, so a dashboard that repeats a filtered count scans only
@@ -98,6 +100,6 @@ func (s *scanTask) recordMatches(rows *block.Rows) {
 func (s *scanTask) cacheMatches() {
 	for index, list := range s.newMatches {
 		key := s.getMatchKey(s.task.Sections[index])
-		s.matchCache.Set(key, list, list.getMemoryBytes()+int64(len(key.objectKey)+len(key.query)))
+		s.matchCache.Set(key, list, list.getMemoryBytes()+int64(len(key.objectKey)+len(key.query.Text)))
 	}
 }

@@ -69,6 +69,8 @@ type Request struct {
 	// Query must be a metric query.
 	Query *logql.Query
 	Steps logql.Steps
+	// CurrentTime is the value of now in templates, in Unix nanoseconds. The default is the time of the call.
+	CurrentTime int64
 }
 
 // Result is the answer to a Request.
@@ -100,6 +102,7 @@ func (s *Service) QueryMetric(ctx context.Context, request Request) (result Resu
 	if err := request.Steps.Validate(); err != nil {
 		return Result{}, err
 	}
+	request.CurrentTime = cmp.Or(request.CurrentTime, s.coordinator.GetCurrentTime())
 	description := plan.Request{Kind: "metric", Tenant: request.Tenant, Text: request.Query.String(), ResultClass: memory.Aggregate}
 	result.Statistics, err = s.coordinator.Run(ctx, description, func(ctx context.Context, query *plan.Query) error {
 		var partials []*logql.Partial

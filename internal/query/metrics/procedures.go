@@ -41,9 +41,9 @@ const (
 
 // leafName identifies a partial aggregate.
 type leafName struct {
-	Query string      `cbor:"1,keyasint"`
-	Index int         `cbor:"2,keyasint"`
-	Steps logql.Steps `cbor:"3,keyasint"`
+	Query logql.Canonical `cbor:"1,keyasint"`
+	Index int             `cbor:"2,keyasint"`
+	Steps logql.Steps     `cbor:"3,keyasint"`
 }
 
 func (n leafName) parseLeaf() (*logql.Leaf, error) {

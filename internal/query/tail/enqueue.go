@@ -150,6 +150,10 @@ func (p *poll) waitForEntryMemory(ctx context.Context, next *entryMemory) (isGra
 // for memory.
 func (p *poll) enqueueEntries(ctx context.Context, entries []logs.StoredEntry) error {
 	t := p.tail
+	if t.query.CallsNow() {
+		// A tail has no end, so now advances with each batch of entries.
+		t.processor = t.query.WithCurrentTime(t.service.querier.Clock.Now().UnixNano()).Log.NewProcessor()
+	}
 	next := &entryMemory{service: t.service}
 	defer next.Release()
 	for unreservedBytes := 0; len(entries) > 0 && p.waitForSpace(ctx, unreservedBytes); {

@@ -36,6 +36,7 @@ type source interface {
 type Tail struct {
 	service     *Service
 	tenant      string
+	query       *logql.Query
 	source      source
 	backlog     []logs.StoredEntry
 	queue       *queue
@@ -60,7 +61,7 @@ type Tail struct {
 func (s *Service) newTail(request Request, backlog []logs.StoredEntry, entries source) *Tail {
 	return &Tail{
 		service: s, tenant: request.Tenant, source: entries, backlog: backlog, queue: newQueue(request.Delay),
-		processor: request.Query.Log.NewProcessor(), isResumable: request.IsResumable,
+		query: request.Query, processor: request.Query.Log.NewProcessor(), isResumable: request.IsResumable,
 		isResuming:  request.ResumeFrom > 0 || request.OpenedAt > 0,
 		reservation: s.memory.NewReservation(memory.Tail, request.Tenant),
 	}
