@@ -38,6 +38,7 @@ func newGoldenState() ring.State {
 // The golden file is the text inside the gzip stream, whose own bytes depend on the library.
 func TestVersion2Ring(t *testing.T) {
 	state := newGoldenState()
+	state.TimeCorrections = []ring.TimeCorrection{{Version: 6, From: 1_800_003_600e6, To: 1_800_000_000e6}}
 	var compressed []byte
 	goldentest.RequireCodec(t, "v2-ring.json", state, func(state ring.State) (_ []byte, err error) {
 		if compressed, err = (&ring.Ring{State: state}).Encode(); err != nil {
@@ -64,7 +65,7 @@ func TestVersion2LeaseAndRegistration(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if _, err := ring.WriteLease(t.Context(), store, ring.Lease{}, node, 9); err != nil {
+	if _, err := ring.WriteLease(t.Context(), store, ring.Lease{Time: 1_800_000_000e6}, node, 9); err != nil {
 		t.Fatal(err)
 	}
 	for name, key := range map[string]string{"v2-registration.json": "ring/nodes/a", "v2-lease.json": "ring/lease.json"} {

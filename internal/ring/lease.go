@@ -11,8 +11,8 @@ import (
 // LeaseKey is the bucket key of the controller's lease.
 const LeaseKey = "ring/lease.json"
 
-// Lease names the node that runs the controller. It avoids duplicate work; safety never depends on it. It holds no
-// time: it has expired when an observer sees the same Counter for long enough.
+// Lease names the node that runs the controller. It avoids duplicate work; safety never depends on it. It has
+// expired when an observer sees the same Counter for long enough.
 type Lease struct {
 	Format int `json:"format"`
 	// Counter increases by one with each write.
@@ -21,8 +21,10 @@ type Lease struct {
 	Holder Node `json:"holder,omitzero"`
 	// RingVersion is the holder's ring version, so that a node that watches the lease need not poll the ring. It
 	// never decreases, so it also shows when the ring is missing or old.
-	RingVersion uint64      `json:"ring_version"`
-	ETag        bucket.ETag `json:"-"`
+	RingVersion uint64 `json:"ring_version"`
+	// Time is the holder's, in Unix microseconds. It shows a TimeCorrection that was made while all nodes were stopped.
+	Time int64       `json:"time,omitzero"`
+	ETag bucket.ETag `json:"-"`
 }
 
 // IsHeldBy reports whether this incarnation of node holds the lease.
@@ -53,9 +55,10 @@ func ReadLease(ctx context.Context, store bucket.Bucket) (Lease, error) {
 }
 
 // WriteLease acquires, renews or, with the zero holder, releases the lease. It returns the lease that is in the bucket
-// afterwards, which another node holds if previous was out of date.
+// afterwards, which another node holds if previous was out of date. The new lease has the Time of previous.
 func WriteLease(ctx context.Context, store bucket.Bucket, previous Lease, holder Node, ringVersion uint64) (Lease, error) {
 	lease := Lease{Format: formatVersion, Counter: previous.Counter + 1, Holder: holder, RingVersion: max(ringVersion, previous.RingVersion)}
+	lease.Time = previous.Time
 	written, err := newLeaseDocument(store).Write(ctx, document.Snapshot[Lease]{Version: previous.Counter, ETag: previous.ETag}, lease)
 	if err == nil {
 		lease.ETag = written.ETag

@@ -68,6 +68,7 @@ func (s *RecoveryState) Rebuild(ctx context.Context, clusterID string) (Stored, 
 		state.NextPartitionID = s.Ring.NextPartitionID
 		state.GenerationFloor = s.Ring.GenerationFloor
 		state.PublishedThrough = s.Ring.PublishedThrough
+		state.TimeCorrections = s.Ring.TimeCorrections
 		for _, node := range s.Ring.Nodes {
 			if node.Generation > 0 {
 				nodes[node.ID] = node

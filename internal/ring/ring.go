@@ -94,6 +94,8 @@ type State struct {
 	GenerationFloor uint64 `json:"generation_floor,omitzero"`
 	// Recovering is set from Rebuild until the data of the forgotten partitions is published.
 	Recovering bool `json:"recovering,omitzero"`
+	// TimeCorrections is oldest first. The first one also stands for those that no longer fit.
+	TimeCorrections []TimeCorrection `json:"time_corrections,omitempty"`
 	// Nodes is sorted by ID. It includes nodes that are down or were removed.
 	Nodes []Node `json:"nodes"`
 	// Partitions is sorted by ID and holds the partitions of all Placements.
@@ -106,6 +108,7 @@ type State struct {
 func (s *State) Clone() State {
 	clone := *s
 	clone.FuturePublishedThrough = maps.Clone(s.FuturePublishedThrough)
+	clone.TimeCorrections = slices.Clone(s.TimeCorrections)
 	clone.Nodes = slices.Clone(s.Nodes)
 	clone.Partitions = slices.Clone(s.Partitions)
 	clone.Placements = slices.Clone(s.Placements)

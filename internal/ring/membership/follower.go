@@ -65,6 +65,7 @@ func (f *follower) checkLease(ctx context.Context) bool {
 	}
 	lease = lease.MergeKnown(f.lease)
 	f.lease = lease
+	f.timeWatcher.observeLease(lease)
 	f.requireVersion(lease.RingVersion)
 	nodeCount := 1
 	if r := f.Current(); r != nil {
@@ -76,7 +77,7 @@ func (f *follower) checkLease(ctx context.Context) bool {
 	if !acquire || now.Before(f.ineligibleUntil) || !f.isEligible() {
 		return false
 	}
-	if lease, err = ring.WriteLease(bucketContext, f.config.Bucket, lease, f.config.Node, f.getVersion()); err != nil {
+	if lease, err = ring.WriteLease(bucketContext, f.config.Bucket, f.timeWatcher.stampLease(lease), f.config.Node, f.getVersion()); err != nil {
 		f.logFailure(ctx, "cannot acquire the ring lease", err)
 		return false
 	}

@@ -54,6 +54,8 @@ type Config struct {
 	MeasureHealth func() NodeHealth
 	// IsBlockedPeer is ProbeFailures.IsBlocked. It may be nil.
 	IsBlockedPeer func(model.NodeID) bool
+	// Clock is watched for backward steps, which the ring records. It may be nil.
+	Clock Clock
 	// Controller applies while this node holds the lease. An empty ClusterID is replaced by a random one.
 	Controller controller.Config
 	Logger     *slog.Logger
@@ -79,6 +81,8 @@ type Service struct {
 	// remotePollCount counts the polls that have arrived while another node ran the controller. lastPoller sent the last.
 	remotePollCount atomic.Uint64
 	lastPoller      atomic.Pointer[ring.Node]
+
+	timeWatcher timeWatcher
 
 	possibleLosses prometheus.Counter
 }
@@ -165,6 +169,9 @@ func (s *Service) Run(ctx context.Context) error {
 	tasks.Go(func() { (&follower{Service: s}).run(ctx) })
 	if s.config.RestoreRegistration != nil {
 		tasks.Go(func() { s.runRegistrationRestorer(ctx) })
+	}
+	if s.config.Clock != nil {
+		tasks.Go(func() { s.runTimeWatcher(ctx) })
 	}
 	tasks.Wait()
 	return nil

@@ -53,7 +53,7 @@ func (s *Service) runTerm(ctx context.Context, lease ring.Lease) ring.Lease {
 	if lease.IsHeldBy(s.config.Node) {
 		releaseContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
 		defer cancel()
-		if _, err := ring.WriteLease(releaseContext, s.config.Bucket, lease, ring.Node{}, s.getVersion()); err != nil {
+		if _, err := ring.WriteLease(releaseContext, s.config.Bucket, s.timeWatcher.stampLease(lease), ring.Node{}, s.getVersion()); err != nil {
 			s.config.Logger.Warn("cannot release the ring lease; it will expire", "error", err)
 		}
 	}
@@ -67,7 +67,7 @@ func (s *Service) renewLease(ctx context.Context, lease ring.Lease) ring.Lease {
 			break
 		}
 		bucketContext, cancel := context.WithTimeout(ctx, bucketTimeout)
-		renewed, err := ring.WriteLease(bucketContext, s.config.Bucket, lease, s.config.Node, s.getVersion())
+		renewed, err := ring.WriteLease(bucketContext, s.config.Bucket, s.timeWatcher.stampLease(lease), s.config.Node, s.getVersion())
 		cancel()
 		if err != nil {
 			s.logFailure(ctx, "cannot renew the ring lease", err)
