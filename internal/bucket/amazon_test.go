@@ -38,7 +38,7 @@ func TestRequestsGoToTheConfiguredAmazonEndpoint(t *testing.T) {
 		}
 		recorder := &requestRecorder{}
 		client.connections = recorder
-		if _, _, err := client.Get(t.Context(), "key", ""); !errors.Is(err, ErrNotFound) {
+		if _, _, err := client.firstShard.Get(t.Context(), "key", ""); !errors.Is(err, ErrNotFound) {
 			t.Fatalf("%s: expected ErrNotFound, actual %v", test.bucketURL, err)
 		}
 		request := recorder.last

@@ -83,7 +83,7 @@ func newClient(parsedURL bucketURL, selected *credentials.Credentials, config Co
 		if index == 0 {
 			client.firstShard = shard
 		}
-		shards = append(shards, shard)
+		shards = append(shards, VerifyReads(shard))
 	}
 	client.Sharded = NewSharded(shards...)
 	return client, nil

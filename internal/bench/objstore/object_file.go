@@ -1,6 +1,7 @@
 package objstore
 
 import (
+	"crypto/md5"
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
@@ -8,8 +9,6 @@ import (
 	"os"
 	"sync"
 	"time"
-
-	"github.com/zeebo/xxh3"
 )
 
 // An object file holds the content, the key, then an objectTrailer in little-endian byte order.
@@ -20,8 +19,12 @@ type objectTrailer struct {
 	Magic        [4]byte
 }
 
-// objectFileMagic ends every object file. Its last byte is the format version.
-var objectFileMagic = [4]byte{'R', 'L', 'O', 1}
+// A magic ends every object file. Its last byte is the format version. ContentHash is the MD5, as the ETag of S3 is, or in
+// version 1 the XXH3-128.
+var (
+	objectFileMagic         = [4]byte{'R', 'L', 'O', 2}
+	objectFileMagicVersion1 = [4]byte{'R', 'L', 'O', 1}
+)
 
 type objectMetadata struct {
 	key      string
@@ -41,12 +44,12 @@ var copyBuffers = sync.Pool{New: func() any { return new([256 << 10]byte) }}
 func writeObjectFile(file *os.File, key string, content io.Reader) (objectMetadata, error) {
 	buffer := copyBuffers.Get().(*[256 << 10]byte)
 	defer copyBuffers.Put(buffer)
-	hasher := xxh3.New()
+	hasher := md5.New()
 	size, err := io.CopyBuffer(io.MultiWriter(hasher, file), content, buffer[:])
 	if err != nil {
 		return objectMetadata{}, err
 	}
-	trailer := objectTrailer{hasher.Sum128().Bytes(), time.Now().UnixMilli(), uint16(len(key)), objectFileMagic}
+	trailer := objectTrailer{[md5.Size]byte(hasher.Sum(nil)), time.Now().UnixMilli(), uint16(len(key)), objectFileMagic}
 	suffix, err := binary.Append([]byte(key), binary.LittleEndian, trailer)
 	if err != nil {
 		return objectMetadata{}, err
@@ -72,7 +75,7 @@ func readObjectMetadata(path string) (objectMetadata, error) {
 		return objectMetadata{}, err
 	}
 	size := trailerOffset - int64(trailer.KeyLength)
-	if trailer.Magic != objectFileMagic || size < 0 {
+	if trailer.Magic != objectFileMagic && trailer.Magic != objectFileMagicVersion1 || size < 0 {
 		return objectMetadata{}, errors.New("the trailer is corrupt or has an unknown format version")
 	}
 	key := make([]byte, trailer.KeyLength)

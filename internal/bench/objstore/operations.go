@@ -2,7 +2,6 @@ package objstore
 
 import (
 	"cmp"
-	"crypto/md5"
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/hex"
@@ -84,16 +83,13 @@ func (s *Server) putObject(writer http.ResponseWriter, request *http.Request, ke
 		content = io.TeeReader(content, hasher)
 	}
 	contentMD5 := request.Header.Get("Content-MD5")
-	md5Hasher := md5.New()
-	if contentMD5 != "" {
-		content = io.TeeReader(content, md5Hasher)
-	}
+	digest, digestErr := base64.StdEncoding.DecodeString(contentMD5)
 	ifMatch := request.Header.Get("If-Match")
-	metadata, err := s.store.putObject(key, content, func(etag string) error {
+	metadata, err := s.store.putObject(key, content, func(etag, newETag string) error {
 		switch {
 		case payloadHash != unsignedPayload && payloadHash != hex.EncodeToString(hasher.Sum(nil)):
 			return newS3Error(http.StatusBadRequest, "XAmzContentSHA256Mismatch", "the body does not match %s", payloadHashHeader)
-		case contentMD5 != "" && contentMD5 != base64.StdEncoding.EncodeToString(md5Hasher.Sum(nil)):
+		case contentMD5 != "" && (digestErr != nil || !matchesETag(hex.EncodeToString(digest), newETag)):
 			return newS3Error(http.StatusBadRequest, "BadDigest", "the body does not match Content-MD5")
 		case ifMatch != "" && etag == "":
 			return errNoSuchKey

@@ -130,8 +130,8 @@ func (s *store) openObject(key string) (*os.File, objectMetadata, error) {
 }
 
 // putObject stores content under key, unless checkCondition rejects the current ETag, which is empty for a missing
-// object.
-func (s *store) putObject(key string, content io.Reader, checkCondition func(etag string) error) (metadata objectMetadata, err error) {
+// object, or that of content.
+func (s *store) putObject(key string, content io.Reader, checkCondition func(etag, newETag string) error) (metadata objectMetadata, err error) {
 	var file *os.File
 	if err := s.changeDirectory(func() (err error) {
 		file, err = os.CreateTemp(s.directory.Name(), temporaryFilePrefix)
@@ -152,7 +152,7 @@ func (s *store) putObject(key string, content io.Reader, checkCondition func(eta
 	lock.Lock()
 	defer lock.Unlock()
 	current, _ := s.getMetadata(key)
-	if err := checkCondition(current.etag); err != nil {
+	if err := checkCondition(current.etag, metadata.etag); err != nil {
 		return metadata, err
 	}
 	if err := s.changeDirectory(func() error { return os.Rename(file.Name(), s.getPath(key)) }); err != nil {

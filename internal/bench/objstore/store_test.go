@@ -21,7 +21,7 @@ func requireNoError(t *testing.T, err error) {
 	}
 }
 
-func acceptAnyETag(string) error { return nil }
+func acceptAnyETag(string, string) error { return nil }
 
 func TestReopenedStoreHasExactlyTheCompletedWrites(t *testing.T) {
 	directory := t.TempDir()

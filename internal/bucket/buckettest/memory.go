@@ -6,15 +6,12 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"ringlog/internal/bucket"
-
-	"github.com/zeebo/xxh3"
 )
 
 // Hook intercepts an operation of a Memory bucket; key is the prefix for bucket.OperationList. Calling apply performs the
@@ -96,7 +93,7 @@ func (m *Memory) ReadRange(ctx context.Context, key string, offset int64, dst []
 }
 
 func (m *Memory) newObject(data []byte) memoryObject {
-	return memoryObject{data: bytes.Clone(data), etag: bucket.ETag(strconv.FormatUint(xxh3.Hash(data), 16)), modified: m.Now()}
+	return memoryObject{data: bytes.Clone(data), etag: bucket.ComputeETag(data), modified: m.Now()}
 }
 
 // Put implements bucket.Bucket.

@@ -53,6 +53,9 @@ func (r *bucketReader) readExtent(ctx context.Context, task *Task, key string, e
 		return nil, err
 	}
 	defer permit.Release()
+	if task.hasSeenCorruption {
+		ctx = bucket.WithRepeatedReads(ctx)
+	}
 	data, err := peer.Call(ctx, r.shards, peer.Request[int]{
 		Targets: []int{shard, shard}, Latency: &r.latency, MinHedgeDelay: r.minHedgeDelay,
 		SizeTime: time.Duration(extent.Length) * time.Second / minBytesPerSecond,

@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 
+	"ringlog/internal/block"
 	"ringlog/internal/bucket"
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
@@ -48,7 +49,7 @@ func (v *verifier) verifyLevel0(ctx context.Context, expected map[model.Partitio
 		}
 		for _, info := range unpublished {
 			found.AddID(info.Partition, info.ID)
-			sections, err := merge.ReadFooter(ctx, v.store.Bucket(), info.Key, info.Size)
+			sections, err := merge.ReadFooter(bucket.WithRepeatedReads(ctx), v.store.Bucket(), info.Key, info.Size)
 			if err != nil {
 				v.reportUnlessPublished(ctx, info.Partition, info.ID, err)
 				continue
@@ -134,13 +135,16 @@ func (v *verifier) verifyTenant(ctx context.Context, tenant string) error {
 		}
 	}
 	for _, stored := range v.level0Sections[tenant] {
-		if err := v.verifyIndex(ctx, stored.Section); err != nil && v.hasReadableEntries(ctx, stored.Section) {
+		if err := v.verifyIndex(bucket.WithRepeatedReads(ctx), stored.Section); err != nil && v.hasReadableEntries(ctx, stored.Section) {
 			v.reportUnlessPublished(ctx, stored.partition, stored.id, err)
 		}
 	}
 	for start, attempt := int64(math.MinInt64), 1; ; {
 		timeRange, objects := snapshot.getNextRange(start)
 		result := v.verifyRange(ctx, timeRange, objects, snapshot.level0Inputs)
+		if errors.Is(errors.Join(result.problems...), block.ErrCorrupt) {
+			result = v.verifyRange(bucket.WithRepeatedReads(ctx), timeRange, objects, snapshot.level0Inputs)
+		}
 		if result.hasMissingObject() {
 			previousKeys := snapshot.listKeys()
 			if snapshot, err = v.readSnapshot(ctx, tenant); err != nil {
@@ -180,6 +184,7 @@ func (v *verifier) reportMissingSections(ctx context.Context, tenant string) err
 
 // verifyDeferred decodes the stored deferred sections. One that is missing may have been published since the listing.
 func (v *verifier) verifyDeferred(ctx context.Context) error {
+	ctx = bucket.WithRepeatedReads(ctx)
 	tenants, err := v.store.ListDeferredTenants(ctx)
 	for _, tenant := range tenants {
 		stored, err := v.store.ListDeferred(ctx, tenant)
