@@ -6,13 +6,16 @@ import (
 	"time"
 
 	"github.com/maypok86/otter/v2"
+
+	"ringlog/internal/status"
 )
 
 // Marks says how fresh a manifest must be. Each key names a counter that increases after a commit that its owner
 // relies on: there is one for each replica incarnation, and one for the ring version.
 //
 // A cached manifest is used only if, for every key, a value at least as high was passed in before that manifest was
-// read from the bucket (T3).
+// read from the bucket (T3). A replica raises its mark when it drops a notice, after a commit or a deferral. The other changes
+// that add entries to a manifest call invalidateOnAllNodes.
 type Marks map[string]uint64
 
 // ManifestTTL bounds the age of a cached manifest. It is well below the default deletion delay, so that readers
@@ -109,6 +112,18 @@ func (s *Store) GetManifest(ctx context.Context, tenant string, marks Marks) (*M
 
 // Invalidate makes later calls of GetManifest return a manifest that was read from the bucket after this call.
 func (s *Store) Invalidate(tenant string) { s.freshness.invalidate(tenant) }
+
+// invalidateOnAllNodes follows a rebuild or the end of a deferral, in which no replica takes part.
+func (s *Store) invalidateOnAllNodes(ctx context.Context, tenant string) error {
+	if s.raiseMark == nil {
+		return nil
+	}
+	if err := s.raiseMark(ctx); err != nil {
+		// The cause is not wrapped, because damage of the ring is not damage of the manifest.
+		return status.Errorf(status.Unavailable, "invalidate the cached manifests of tenant %q: %s", tenant, err.Error())
+	}
+	return nil
+}
 
 // getCachedManifest returns nil unless the cache has an unexpired root whose read started at or after required.
 func (s *Store) getCachedManifest(tenant string, required uint64) *Manifest {

@@ -16,6 +16,9 @@ import (
 // version marker names it, and the ledger lists the level-0 object. The tenant's queries then fail until its manifest
 // covers every deferred section, whichever way it is repaired. A section is deleted only after the marker has stopped naming
 // it, so a named one that is not stored is lost.
+//
+// The damage may exist only in this node's reads, while other nodes answer queries. Every function here therefore fails unless
+// the bucket has stored its change, and the replicas keep the notice of a level-0 object until then.
 
 // maxCoveredRanges bounds versionMarker.Covered, apart from its last addition. A writer whose RecordSections is delayed
 // beyond that reports a section as lost that is not.
@@ -61,8 +64,8 @@ func (s *Store) ListDeferredTenants(ctx context.Context) (tenants []string, err 
 	return tenants, err
 }
 
-// ListTenantsWithDeferrals is ListDeferredTenants, and adds the tenants whose deferred sections are all missing. It reads the
-// version marker of every tenant.
+// ListTenantsWithDeferrals is ListDeferredTenants, and adds the tenants whose deferred sections may all be missing. It reads
+// the version marker of every tenant.
 func (s *Store) ListTenantsWithDeferrals(ctx context.Context) ([]string, error) {
 	var marked []string
 	err := s.bucket.List(ctx, markerPrefix+manifestPrefix, func(info bucket.ObjectInfo) error {
@@ -76,9 +79,8 @@ func (s *Store) ListTenantsWithDeferrals(ctx context.Context) ([]string, error) 
 	}
 	named := make([][]string, len(marked))
 	err = s.environment.RunUntilError(ctx, len(marked), maxParallelPageReads, func(ctx context.Context, index int) error {
-		// A corrupt marker names no section.
-		marker, _, err := readLeniently(ctx, s.getRootDocument(marked[index]).marker)
-		if len(marker.Value.Deferred) > 0 {
+		marker, isCorrupt, err := readLeniently(ctx, s.getRootDocument(marked[index]).marker)
+		if isCorrupt || len(marker.Value.Deferred) > 0 {
 			named[index] = []string{marked[index]}
 		}
 		return err
@@ -92,9 +94,23 @@ func (s *Store) ListTenantsWithDeferrals(ctx context.Context) ([]string, error) 
 	return slices.Compact(tenants), err
 }
 
+// recoverDeferrals returns what stands for a missing version marker. That may have named any stored section.
+func (s *Store) recoverDeferrals(ctx context.Context, tenant string) (marker versionMarker, _ error) {
+	stored, err := s.ListDeferred(ctx, tenant)
+	if len(stored) > 0 {
+		marker.DeferralCount = 1
+	}
+	return marker, err
+}
+
 // updateMarker applies modify to the tenant's version marker, and stores the result if modify returns true.
 func (s *Store) updateMarker(ctx context.Context, tenant string, modify func(*versionMarker) bool) error {
-	_, err := s.getRootDocument(tenant).marker.ReadAndUpdate(ctx, markerSnapshot{}, func(current markerSnapshot, _ bool) (*versionMarker, error) {
+	rootDocument := s.getRootDocument(tenant)
+	marker, err := rootDocument.readMarker(ctx)
+	if err != nil {
+		return err
+	}
+	_, err = rootDocument.updateMarker(ctx, marker, func(current markerSnapshot, _ bool) (*versionMarker, error) {
 		if !modify(&current.Value) {
 			return nil, nil
 		}
@@ -115,17 +131,13 @@ func (s *Store) recordInMarker(ctx context.Context, tenant string, modify func(*
 	}
 	// The replaced version cannot be marked. The root therefore advances by one version at most: one that was rolled back
 	// cannot overtake its marker.
-	_, err = s.getRootDocument(tenant).ReadAndUpdate(ctx, rootSnapshot{}, func(current rootSnapshot, _ bool) (*root, error) {
-		if !current.Exists() || current.Value.DeferralVersion == current.Version {
+	_, err = s.getRootDocument(tenant).ReadAndUpdate(ctx, rootSnapshot{Version: emptyRootVersion}, func(current rootSnapshot, _ bool) (*root, error) {
+		if current.Value.DeferralVersion == current.Version {
 			return nil, nil
 		}
 		current.Value.DeferralVersion = current.Version + 1
 		return &current.Value, nil
 	})
-	if IsDamage(err) {
-		// Every read fails until a rebuild replaces both objects, and that records a deferral.
-		return nil
-	}
 	return err
 }
 
@@ -157,11 +169,10 @@ func (s *Store) CoverSections(ctx context.Context, tenant string, sections Level
 		marker.SectionUpdateCount++
 		return true
 	})
-	if errors.Is(err, errCorruptDocument) {
-		// A rebuild forgets the names, and a restored marker that has them fails the queries.
-		return nil
+	if err != nil {
+		return s.getRootDocument(tenant).addRepairAdvice(err)
 	}
-	return err
+	return s.invalidateOnAllNodes(ctx, tenant)
 }
 
 // ListMissingSections returns the deferred sections that the marker of tenant names, but that are not stored.
@@ -196,17 +207,21 @@ func (m *Manifest) CheckCompleteness() error {
 		"lacks the lines that were flushed while it was damaged; if that lasts, 'ringlog admin verify' names the cause, or run 'ringlog admin rebuild %s'", key)
 }
 
-// CoverDeferrals records that the manifest covers the deferrals that preceded the read of m. The caller has since listed
-// the deferred sections, and committed them.
-func (m *Manifest) CoverDeferrals(ctx context.Context) error {
-	if m.deferralCount == 0 {
-		return nil
-	}
+// CoverDeferrals calls commitSections with the stored deferred sections. If that reports that none remains uncommitted, it records
+// that the manifest covers the deferrals that preceded the read of m.
+func (m *Manifest) CoverDeferrals(ctx context.Context, commitSections func([]Level0Info) (isComplete bool, err error)) error {
 	if m.Version() > 0 && m.snapshot.Value.DeferralVersion == m.Version() {
-		// The marker then counts the root's deferral, and the root can record another one.
+		// Until the root changes, its deferral also stands for sections that are uploaded later. The listing must follow that.
 		if err := m.advanceVersion(ctx); err != nil {
 			return err
 		}
+	}
+	stored, err := m.store.ListDeferred(ctx, m.tenant)
+	if err != nil {
+		return err
+	}
+	if isComplete, err := commitSections(stored); err != nil || !isComplete || m.deferralCount == 0 {
+		return err
 	}
 	return m.store.updateMarker(ctx, m.tenant, func(marker *versionMarker) bool {
 		isUncovered := marker.CoveredDeferralCount < m.deferralCount && marker.DeferralCount >= m.deferralCount

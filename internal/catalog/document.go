@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"context"
 	"fmt"
 
 	"github.com/fxamacker/cbor/v2"
@@ -94,7 +95,9 @@ var (
 )
 
 func (s *Store) getRootDocument(tenant string) markedDocument[root] {
-	return newMarkedDocument(s, ManifestKey(tenant), rootCodec)
+	rootDocument := newMarkedDocument(s, ManifestKey(tenant), rootCodec)
+	rootDocument.newMarker = func(ctx context.Context) (versionMarker, error) { return s.recoverDeferrals(ctx, tenant) }
+	return rootDocument
 }
 
 func (s *Store) getLedgerDocument(partition model.PartitionID) markedDocument[model.IDSet] {

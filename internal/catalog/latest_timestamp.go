@@ -4,10 +4,17 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
+
+	"ringlog/internal/push"
 )
 
+// maxTimestampLead bounds how far a stored timestamp is ahead of this node's clock.
+const maxTimestampLead = push.MaxFutureSkew + time.Minute
+
 // FindLatestTimestamp returns the latest timestamp in the manifests of the selected tenants, or 0. A nil isSelected
-// selects all. It omits corrupt manifests, whose queries fail.
+// selects all. A query of later entries skips the manifest, so a corrupt one counts with the latest timestamp that a push
+// may have had.
 func (s *Store) FindLatestTimestamp(ctx context.Context, isSelected func(tenant string) bool) (int64, error) {
 	tenants, err := s.ListTenants(ctx)
 	if err != nil {
@@ -19,10 +26,10 @@ func (s *Store) FindLatestTimestamp(ctx context.Context, isSelected func(tenant 
 		manifest, err := s.ReadUnverifiedManifest(ctx, tenants[index])
 		if err == nil {
 			timestamps[index] = manifest.snapshot.Value.Tree.summarize().TimeRange.Max
-		} else if !errors.Is(err, errCorruptDocument) {
-			return err
+		} else if errors.Is(err, errCorruptDocument) {
+			timestamps[index], err = s.environment.Now().Add(maxTimestampLead).UnixNano(), nil
 		}
-		return nil
+		return err
 	})
 	return slices.Max(append(timestamps, 0)), err
 }

@@ -126,6 +126,9 @@ func (s *Store) readManifest(ctx context.Context, tenant string, previous rootSn
 			current, marker, err = rootDocument.readVerified(ctx, previous, 1)
 		}
 	}
+	if err == nil && !marker.Exists() {
+		marker.Value, err = s.recoverDeferrals(ctx, tenant)
+	}
 	if err != nil {
 		return nil, err
 	}

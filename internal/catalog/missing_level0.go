@@ -28,16 +28,14 @@ func (s *Store) RecordMissingLevel0(ctx context.Context, partition model.Partiti
 }
 
 // ReadMissingLevel0 returns what RecordMissingLevel0 has named for partition. An object may have been restored or published
-// since. A corrupt marker names none, and fails ReadLedger.
+// since.
 func (s *Store) ReadMissingLevel0(ctx context.Context, partition model.PartitionID) (model.IDSet, error) {
-	marker, err := s.getLedgerDocument(partition).marker.Read(ctx, markerSnapshot{})
-	if errors.Is(err, errCorruptDocument) {
-		return nil, nil
-	}
-	return marker.Value.Missing, err
+	ledger := s.getLedgerDocument(partition)
+	marker, err := ledger.readMarker(ctx)
+	return marker.Value.Missing, ledger.addRepairAdvice(err)
 }
 
-// ListMissingLevel0 is ReadMissingLevel0 for every partition.
+// ListMissingLevel0 is ReadMissingLevel0 for every partition. With an error, it returns the results of the readable markers.
 func (s *Store) ListMissingLevel0(ctx context.Context) (Level0Set, error) {
 	var partitions []model.PartitionID
 	err := s.bucket.List(ctx, markerPrefix+ledgerPrefix, func(info bucket.ObjectInfo) error {

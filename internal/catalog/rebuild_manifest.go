@@ -36,6 +36,7 @@ type manifestRebuild struct {
 //
 // It returns status.NotFound if the bucket has nothing of tenant.
 func (s *Store) RebuildManifest(ctx context.Context, tenant string, copyObject ObjectCopier) error {
+	ctx = bucket.WithRepeatedReads(ctx)
 	rootDocument := s.getRootDocument(tenant)
 	state, err := rootDocument.readStoredState(ctx)
 	if err != nil {
@@ -73,9 +74,14 @@ func (s *Store) RebuildManifest(ctx context.Context, tenant string, copyObject O
 	// The marker may have been lost with its deferrals, and a corrupt one records none.
 	hasDeferral := len(deferred) > 0 || state.isMarkerCorrupt
 	if base == nil {
-		return rootDocument.replaceValue(ctx, state, r.epoch, rebuilt, hasDeferral)
+		err = rootDocument.replaceValue(ctx, state, r.epoch, rebuilt, hasDeferral)
+	} else {
+		err = r.commitWithRetry(ctx, rebuilt, objects, live, hasDeferral)
 	}
-	return r.commitWithRetry(ctx, rebuilt, objects, live, hasDeferral)
+	if err != nil {
+		return err
+	}
+	return s.invalidateOnAllNodes(ctx, tenant)
 }
 
 // listReadableObjects returns the objects of manifest, except those below a missing or corrupt page. Such a page is an
@@ -199,6 +205,8 @@ func (r *manifestRebuild) commitWithRetry(ctx context.Context, rebuilt root, obj
 		if next.Tree, err = r.editTree(ctx, rebuilt, added, removed); err != nil {
 			return err
 		}
+		// The replaced root may be the only record of a deferral.
+		hasDeferral = hasDeferral || manifest.deferralCount > 0
 		err = r.store.getRootDocument(r.tenant).replaceValue(ctx, storedState[root]{document: manifest.snapshot}, max(r.epoch, manifest.Version()+1), next, hasDeferral)
 		if !errors.Is(err, ErrSuperseded) || attempt == maxCommitAttempts {
 			return err

@@ -75,6 +75,8 @@ type Config struct {
 	// GetSettingsVersion, if not nil, invalidates all cached roots when its result grows. A longer retention would otherwise expose the
 	// expired objects of a cached manifest.
 	GetSettingsVersion func() uint64
+	// RaiseMark increases a mark that the queries of every node pass to GetManifest. It is nil where no node runs.
+	RaiseMark func(context.Context) error
 	// ShareRead lets a simulation replace the goroutine of a Catalog's shared read.
 	ShareRead ReadSharer
 	// PageLimits is for tests, which need deep manifests with few objects.
@@ -88,6 +90,7 @@ type Store struct {
 	limits       PageLimits
 	lastSequence atomic.Uint64
 	freshness    freshnessTracker
+	raiseMark    func(context.Context) error
 	versions     versionTracker
 	roots        *otter.Cache[string, *cachedRoot]
 	pages        *otter.Cache[string, *page]
@@ -114,6 +117,7 @@ func NewStore(config Config) *Store {
 		bucket:      config.Bucket,
 		environment: environment,
 		limits:      config.PageLimits,
+		raiseMark:   config.RaiseMark,
 		freshness:   freshnessTracker{getSettingsVersion: config.GetSettingsVersion},
 		roots: newCache(config.CacheBytes/4, func(cached *cachedRoot) int {
 			return cached.snapshot.Value.estimateMemory()

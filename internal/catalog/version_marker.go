@@ -134,14 +134,17 @@ type markedDocument[Value any] struct {
 	document.Document[Value]
 	marker document.Document[versionMarker]
 	store  *Store
+	// newMarker returns what stands for a missing marker.
+	newMarker func(context.Context) (versionMarker, error)
 }
 
 func newMarkedDocument[Value any](store *Store, key string, codec document.Codec[Value]) markedDocument[Value] {
 	environment := document.Environment{Sleep: store.environment.Sleep, Random: store.environment.Random}
 	return markedDocument[Value]{
-		Document: document.Document[Value]{Bucket: store.bucket, Key: key, Codec: codec, Environment: environment},
-		marker:   document.Document[versionMarker]{Bucket: store.bucket, Key: markerPrefix + key, Codec: markerCodec, Environment: environment},
-		store:    store,
+		Document:  document.Document[Value]{Bucket: store.bucket, Key: key, Codec: codec, Environment: environment},
+		marker:    document.Document[versionMarker]{Bucket: store.bucket, Key: markerPrefix + key, Codec: markerCodec, Environment: environment},
+		store:     store,
+		newMarker: func(context.Context) (versionMarker, error) { return versionMarker{}, nil },
 	}
 }
 
@@ -155,6 +158,18 @@ func (d markedDocument[Value]) readMarker(ctx context.Context) (markerSnapshot, 
 		d.store.versions.observeVersion(d.Key, marker.Value.Version, marker)
 	}
 	return marker, err
+}
+
+// updateMarker is Update for the marker, and starts from newMarker if that is missing.
+func (d markedDocument[Value]) updateMarker(ctx context.Context, known markerSnapshot, modify document.Modifier[versionMarker]) (markerSnapshot, error) {
+	return d.marker.Update(ctx, known, func(current markerSnapshot, mayHaveApplied bool) (_ *versionMarker, err error) {
+		if !current.Exists() {
+			if current.Value, err = d.newMarker(ctx); err != nil {
+				return nil, err
+			}
+		}
+		return modify(current, mayHaveApplied)
+	})
 }
 
 // advanceMarker returns marker with written, which is a later version, as the marked one.
@@ -175,7 +190,7 @@ func (d markedDocument[Value]) raiseMarker(ctx context.Context, written document
 	if written.Version == 0 {
 		return nil
 	}
-	marker, err := d.marker.Update(ctx, d.getKnownMarker(), func(current markerSnapshot, _ bool) (*versionMarker, error) {
+	marker, err := d.updateMarker(ctx, d.getKnownMarker(), func(current markerSnapshot, _ bool) (*versionMarker, error) {
 		if current.Value.Version >= written.Version {
 			return nil, nil
 		}

@@ -218,7 +218,10 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 	transport.HandleTyped(s.server, transport.MethodFindProbeObject, s.bucket.HasProbe)
 	environment := catalog.NewSystemEnvironment()
 	environment.Now = s.clock.Now
-	s.catalog = catalog.New(catalog.Config{Environment: &environment, Bucket: s.bucket, CacheBytes: catalogBytes, GetSettingsVersion: s.tenants.GetVersion})
+	s.catalog = catalog.New(catalog.Config{
+		Environment: &environment, Bucket: s.bucket, CacheBytes: catalogBytes, GetSettingsVersion: s.tenants.GetVersion,
+		RaiseMark: s.rings.AdvanceRingVersion,
+	})
 	s.diskCache = n.openDiskCache()
 	s.compactor = n.newCompactor(s)
 	replicas := quorum.NewClient(s.client, s.rings)

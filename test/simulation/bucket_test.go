@@ -18,7 +18,9 @@ import (
 // The S3 client turns a 404 that is not the store's, and a 200 with an error in its body, into plain errors. Here they
 // are therefore requests that fail, whether or not they have applied.
 type objectStore struct {
-	bucket *buckettest.Memory
+	bucket simulatedBucket
+	// readFaults holds the fault of each host's reads.
+	readFaults [hostCount]readFault
 	// bucketFailureRate is the share of the requests that are lost, lose their reply, or apply after their timeout.
 	bucketFailureRate float64
 	// bucketRepetitionRate is the share that a proxy sends twice, at once or long after the reply.
@@ -31,8 +33,22 @@ type objectStore struct {
 	lateWrites []*execution
 }
 
-func newObjectStore() objectStore {
-	return objectStore{bucket: buckettest.NewMemory(), versions: map[string][][]byte{}}
+// simulatedBucket adds the faults of reads to a bucket in memory.
+type simulatedBucket struct {
+	*buckettest.Memory
+	world *world
+}
+
+func (b simulatedBucket) Get(ctx context.Context, key string, cached bucket.ETag) ([]byte, bucket.ETag, error) {
+	return b.world.selectReadPath().Get(ctx, key, cached)
+}
+
+func (b simulatedBucket) ReadRange(ctx context.Context, key string, offset int64, dst []byte) error {
+	return b.world.selectReadPath().ReadRange(ctx, key, offset, dst)
+}
+
+func (w *world) newObjectStore() objectStore {
+	return objectStore{bucket: simulatedBucket{buckettest.NewMemory(), w}, versions: map[string][][]byte{}}
 }
 
 // runBucketOperation is the bucket's hook.

@@ -57,6 +57,7 @@ func (f *faultInjector) getFaults() []fault {
 		{"swap two disks", f.swapDisks},
 		{"damage the ring's objects", f.damageRing},
 		{"damage a manifest or ledger", f.damageCatalog},
+		{"corrupt or lose responses of the bucket", f.injectReadFault},
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
 	"ringlog/internal/parallel"
+	"ringlog/internal/ring"
 	"ringlog/internal/storage/compactor"
 )
 
@@ -40,6 +41,10 @@ func (w *world) newCatalog(now func() time.Time) *catalog.Catalog {
 			Runner: parallel.Runner{IsSequential: true},
 		},
 		ShareRead: w.newReadSharer(),
+		RaiseMark: func(ctx context.Context) error {
+			_, err := ring.AdvanceVersion(ctx, w.bucket, ring.Stored{})
+			return err
+		},
 	})
 }
 

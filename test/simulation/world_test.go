@@ -91,7 +91,7 @@ func newWorld(seed uint64) *world {
 			deadTimeout: time.Hour, roundInterval: time.Second,
 		},
 	}
-	w.objectStore = newObjectStore()
+	w.objectStore = w.newObjectStore()
 	w.bucket.Now = func() time.Time { return w.getWallTime(bucketHost) }
 	w.bucket.SetHook(w.runBucketOperation)
 	w.checkerCatalog = w.newCatalog(w.getTime)

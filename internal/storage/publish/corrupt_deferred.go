@@ -18,7 +18,7 @@ import (
 
 // readTenantSection returns the tenant's section of a level-0 or deferred object, or block.ErrCorrupt unless it is intact.
 func (p *Publisher) readTenantSection(ctx context.Context, tenant string, info catalog.Level0Info) (merge.Section, error) {
-	sections, err := merge.ReadFooter(ctx, p.store.Bucket(), info.Key, info.Size)
+	sections, err := merge.ReadFooter(bucket.WithRepeatedReads(ctx), p.store.Bucket(), info.Key, info.Size)
 	if err != nil {
 		return merge.Section{}, err
 	}
@@ -32,7 +32,7 @@ func (p *Publisher) readTenantSection(ctx context.Context, tenant string, info c
 // listDamagedDeferred returns the missing deferred sections of tenant, and the corrupt ones that are in candidates.
 func (p *Publisher) listDamagedDeferred(ctx context.Context, tenant string, candidates catalog.Level0Set) (catalog.Level0Set, error) {
 	missing, err := p.store.ListMissingSections(ctx, tenant)
-	if err != nil && !catalog.IsDamage(err) {
+	if err != nil {
 		return nil, err
 	}
 	damaged := catalog.Level0Set{}
@@ -90,7 +90,7 @@ func (p *Publisher) RepairDeferred(ctx context.Context, tenant string, candidate
 }
 
 // repairAllDeferred calls RepairDeferred for every tenant, and publishes what that repairs. It returns the level-0 objects that
-// must be kept, because it has found a deferred section of theirs damaged.
+// must be kept, because a deferred section of theirs may be damaged.
 func (p *Publisher) repairAllDeferred(ctx context.Context, published catalog.Level0Set) (catalog.Level0Set, error) {
 	tenants, err := p.store.ListTenantsWithDeferrals(ctx)
 	if err != nil {
@@ -99,6 +99,9 @@ func (p *Publisher) repairAllDeferred(ctx context.Context, published catalog.Lev
 	kept := catalog.Level0Set{}
 	for _, tenant := range tenants {
 		damaged, hasRepaired, err := p.RepairDeferred(ctx, tenant, published)
+		if catalog.IsDamage(err) {
+			damaged, err = p.selectUncopiedObjects(ctx, tenant, published)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -113,6 +116,41 @@ func (p *Publisher) repairAllDeferred(ctx context.Context, published catalog.Lev
 		}
 	}
 	return kept, nil
+}
+
+// selectUncopiedObjects returns those of published that may have a section of tenant without a commit or an intact
+// deferred copy. A corrupt version marker may name any of them as deferred.
+func (p *Publisher) selectUncopiedObjects(ctx context.Context, tenant string, published catalog.Level0Set) (catalog.Level0Set, error) {
+	deferred, err := p.store.ListDeferred(ctx, tenant)
+	if err != nil {
+		return nil, err
+	}
+	copied, uncopied := catalog.Level0Set{}, catalog.Level0Set{}
+	if manifest, err := p.store.ReadUnverifiedManifest(ctx, tenant); err == nil {
+		for partition := range published {
+			copied[partition] = slices.Clone(manifest.GetSourceIDs(partition))
+		}
+	}
+	for _, info := range deferred {
+		if !published[info.Partition].Contains(info.ID) {
+			continue
+		}
+		if _, err := p.readTenantSection(ctx, tenant, info); err == nil {
+			copied.AddID(info.Partition, info.ID)
+		}
+	}
+	return uncopied, p.store.VisitStoredLevel0(ctx, func(stored []catalog.Level0Info) error {
+		for _, info := range stored {
+			if !published[info.Partition].Contains(info.ID) || copied[info.Partition].Contains(info.ID) {
+				continue
+			}
+			sections, err := merge.ReadFooter(ctx, p.store.Bucket(), info.Key, info.Size)
+			if _, absence := findTenantSection(sections, tenant, info.Key); err != nil || absence == nil {
+				uncopied.AddID(info.Partition, info.ID)
+			}
+		}
+		return nil
+	})
 }
 
 // DeferObject defers the sections of a corrupt level-0 object, and adds the object to its ledger. A corrupt section then

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"ringlog/internal/block"
+	"ringlog/internal/bucket"
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
 	"ringlog/internal/parallel"
@@ -59,9 +60,10 @@ func (p *Publisher) readIntactSection(ctx context.Context, key string, summary m
 	return stored, err
 }
 
+// readSection returns a section for a copy, which also has the bytes that decoding its entries does not verify.
 func (p *Publisher) readSection(ctx context.Context, key string, summary model.Section) (merge.Section, error) {
 	stored := merge.Section{Key: key, Summary: summary, Data: make([]byte, summary.Length)}
-	return stored, p.store.Bucket().ReadRange(ctx, key, summary.Offset, stored.Data)
+	return stored, p.store.Bucket().ReadRange(bucket.WithRepeatedReads(ctx), key, summary.Offset, stored.Data)
 }
 
 func (p *Publisher) uploadDeferredSection(ctx context.Context, partition model.PartitionID, id model.ID, stored merge.Section) error {
@@ -97,34 +99,26 @@ func (p *Publisher) PublishDeferredTenant(ctx context.Context, tenant string) er
 			return err
 		}
 	}
-	stored, err := p.listPendingDeferred(ctx, tenant)
-	if err != nil {
-		return err
-	}
-	var failures parallel.ErrorSummary
-	for batch := range slices.Chunk(stored, merge.MaxInputs) {
-		failures.Add(p.commitDeferred(ctx, tenant, batch))
-	}
-	if err := failures.Err(); err != nil {
-		return err
-	}
-	return manifest.CoverDeferrals(ctx)
+	return manifest.CoverDeferrals(ctx, func(stored []catalog.Level0Info) (bool, error) {
+		var failures parallel.ErrorSummary
+		for batch := range slices.Chunk(p.removeCommitted(stored), merge.MaxInputs) {
+			failures.Add(p.commitDeferred(ctx, tenant, batch))
+		}
+		return true, failures.Err()
+	})
 }
 
-// listPendingDeferred omits the sections that this process has committed, which await their deletion.
-func (p *Publisher) listPendingDeferred(ctx context.Context, tenant string) ([]catalog.Level0Info, error) {
-	stored, err := p.store.ListDeferred(ctx, tenant)
-	return slices.DeleteFunc(stored, func(info catalog.Level0Info) bool { return p.config.Collector.IsQueued(info.Key) }), err
+// removeCommitted removes the deferred sections that this process has committed, which await their deletion.
+func (p *Publisher) removeCommitted(stored []catalog.Level0Info) []catalog.Level0Info {
+	return slices.DeleteFunc(stored, func(info catalog.Level0Info) bool { return p.config.Collector.IsQueued(info.Key) })
 }
 
 // coverFinishedDeferrals lets the queries of tenant resume if it has no pending deferred section. That state follows if
 // a rebuild or a restore has recorded a deferral, and has not covered it.
 func (p *Publisher) coverFinishedDeferrals(ctx context.Context, tenant string, manifest *catalog.Manifest) error {
-	stored, err := p.listPendingDeferred(ctx, tenant)
-	if err != nil || len(stored) > 0 {
-		return err
-	}
-	return manifest.CoverDeferrals(ctx)
+	return manifest.CoverDeferrals(ctx, func(stored []catalog.Level0Info) (bool, error) {
+		return len(p.removeCommitted(stored)) == 0, nil
+	})
 }
 
 // commitDeferred commits deferred sections of one tenant, and schedules the deletion of those that it has committed.

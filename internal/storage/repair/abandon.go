@@ -76,10 +76,7 @@ func (o *DamagedObject) coverDeferrals(ctx context.Context, tenant string) error
 	if err != nil {
 		return err
 	}
-	if stored, err := o.store.ListDeferred(ctx, tenant); err != nil || len(stored) > 0 {
-		return err
-	}
-	return manifest.CoverDeferrals(ctx)
+	return manifest.CoverDeferrals(ctx, func(stored []catalog.Level0Info) (bool, error) { return len(stored) == 0, nil })
 }
 
 func (o *DamagedObject) newNotLiveError() error {
@@ -181,6 +178,7 @@ func (o *DamagedObject) removeFromManifest(ctx context.Context, listed catalog.O
 
 // verifyContent decodes the whole object. listed is its entry in a manifest, or nil for a level-0 object.
 func (o *DamagedObject) verifyContent(ctx context.Context, listed *catalog.Object) error {
+	ctx = bucket.WithRepeatedReads(ctx)
 	size := int64(-1)
 	if err := o.store.Bucket().List(ctx, o.key, func(info bucket.ObjectInfo) error {
 		if info.Key == o.key {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"ringlog/internal/block"
+	"ringlog/internal/bucket"
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
 	"ringlog/internal/storage/merge"
@@ -29,6 +30,7 @@ type CopyReport struct {
 // the data after the manifests and their markers, so it lacks the manifest of a tenant that was first published in
 // between, and the markers may lack deferrals. A manifest may also be outdated together with its marker.
 func (r *Repairer) CompleteCopy(ctx context.Context) (report CopyReport, err error) {
+	ctx = bucket.WithRepeatedReads(ctx)
 	tenants, err := r.store.ListTenantsWithoutDocuments(ctx)
 	if err != nil {
 		return report, err
@@ -67,7 +69,11 @@ func (r *Repairer) CompleteCopy(ctx context.Context) (report CopyReport, err err
 		return report, err
 	}
 	return report, r.environment.RunUntilError(ctx, len(tenants), maxParallelTenants, func(ctx context.Context, index int) error {
-		return r.store.RecordDeferral(ctx, tenants[index])
+		// A tenant with a damaged root and marker must not fail the restore. Its sections stay stored for its rebuild.
+		if err := r.store.RecordDeferral(ctx, tenants[index]); !catalog.IsDamage(err) {
+			return err
+		}
+		return nil
 	})
 }
 
@@ -186,6 +192,7 @@ func (r *Repairer) deferObjects(ctx context.Context, objects []model.Level0Objec
 
 // verifyLevel0Object decodes every entry of the object. It returns the sections of an intact footer, also with an error.
 func (r *Repairer) verifyLevel0Object(ctx context.Context, info catalog.Level0Info) ([]model.Section, error) {
+	ctx = bucket.WithRepeatedReads(ctx)
 	sections, err := merge.ReadFooter(ctx, r.store.Bucket(), info.Key, info.Size)
 	if err != nil {
 		return nil, err

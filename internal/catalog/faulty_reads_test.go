@@ -1,0 +1,131 @@
+package catalog
+
+import (
+	"context"
+	"slices"
+	"testing"
+
+	"ringlog/internal/bucket/buckettest"
+	"ringlog/internal/model"
+)
+
+var (
+	testRootKey   = ManifestKey(testTenant)
+	testMarkerKey = markerPrefix + testRootKey
+)
+
+// newFaultyStore returns the store of a node whose reads of corruptKeys all have the same bit flipped.
+func newFaultyStore(healthy *Store, corruptKeys ...string) *Store {
+	return newTestStore(buckettest.FaultyReads{Bucket: healthy.bucket, InjectFault: func(key string, data []byte) error {
+		if slices.Contains(corruptKeys, key) {
+			data[len(data)/2] ^= 1
+		}
+		return nil
+	}}, smallPageLimits)
+}
+
+func newStoreWithManifest(t *testing.T) *Store {
+	store := newTestStore(buckettest.NewMemory(), smallPageLimits)
+	replaceObjects(t, store)
+	return store
+}
+
+func uploadSection(t *testing.T, store *Store, sequence uint64) Level0Set {
+	id := model.ID{Sequence: sequence}
+	requireNoError(t, store.bucket.Put(t.Context(), DeferredKey(testTenant, 1, id), []byte("section")))
+	return Level0Set{1: model.NewIDSet(id)}
+}
+
+func requireCompleteness(t *testing.T, store *Store, expected bool) *Manifest {
+	t.Helper()
+	manifest, err := store.ReadManifest(t.Context(), testTenant)
+	requireNoError(t, err)
+	if err := manifest.CheckCompleteness(); (err == nil) != expected {
+		t.Fatalf("CheckCompleteness returned %v; expected a complete manifest: %v", err, expected)
+	}
+	return manifest
+}
+
+func TestDeferralThatIsNotStoredFails(t *testing.T) {
+	store := newStoreWithManifest(t)
+	faulty := newFaultyStore(store, testRootKey, testMarkerKey)
+	if faulty.RecordSections(t.Context(), testTenant, uploadSection(t, store, 1)) == nil {
+		t.Error("RecordSections succeeded with a corrupt root and a corrupt marker")
+	}
+	requireNoError(t, store.bucket.Delete(t.Context(), testRootKey))
+	if faulty.RecordSections(t.Context(), testTenant, uploadSection(t, store, 1)) == nil {
+		t.Error("RecordSections succeeded with a missing root and a corrupt marker")
+	}
+}
+
+func TestCoverThatIsNotStoredFails(t *testing.T) {
+	store := newStoreWithManifest(t)
+	sections := uploadSection(t, store, 1)
+	requireNoError(t, store.RecordSections(t.Context(), testTenant, sections))
+	if newFaultyStore(store, testMarkerKey).CoverSections(t.Context(), testTenant, sections) == nil {
+		t.Error("CoverSections succeeded with a corrupt marker")
+	}
+}
+
+func TestMissingMarkerHidesNoDeferredSection(t *testing.T) {
+	store := newStoreWithManifest(t)
+	requireNoError(t, store.RecordSections(t.Context(), testTenant, uploadSection(t, store, 1)))
+	requireNoError(t, store.bucket.Delete(t.Context(), testMarkerKey))
+	requireCompleteness(t, store, false)
+	replaceObjects(t, store) // The commit creates the marker again.
+	manifest := requireCompleteness(t, store, false)
+	requireNoError(t, manifest.CoverDeferrals(t.Context(), func([]Level0Info) (bool, error) { return true, nil }))
+	requireCompleteness(t, store, true)
+}
+
+func TestDeferralInTheRootDuringACoverStaysUncovered(t *testing.T) {
+	store := newStoreWithManifest(t)
+	faulty := newFaultyStore(store, testMarkerKey)
+	requireNoError(t, faulty.RecordSections(t.Context(), testTenant, uploadSection(t, store, 1)))
+	requireNoError(t, requireCompleteness(t, store, false).CoverDeferrals(t.Context(), func([]Level0Info) (bool, error) {
+		return true, faulty.RecordSections(t.Context(), testTenant, uploadSection(t, store, 2))
+	}))
+	requireCompleteness(t, store, false)
+}
+
+func TestCorruptReadDoesNotLowerTheLatestTimestamp(t *testing.T) {
+	store := newStoreWithManifest(t)
+	expected, err := store.FindLatestTimestamp(t.Context(), nil)
+	requireNoError(t, err)
+	if actual, err := newFaultyStore(store, testRootKey).FindLatestTimestamp(t.Context(), nil); err != nil || actual < expected {
+		t.Errorf("FindLatestTimestamp returned %d and %v, expected at least %d", actual, err, expected)
+	}
+}
+
+func TestCorruptReadHidesNoMissingLevel0Object(t *testing.T) {
+	store := newStoreWithManifest(t)
+	requireNoError(t, store.RecordMissingLevel0(t.Context(), 1, model.NewIDSet(model.ID{Sequence: 1})))
+	if missing, err := newFaultyStore(store, markerPrefix+formatLedgerKey(1)).ListMissingLevel0(t.Context()); err == nil {
+		t.Errorf("ListMissingLevel0 returned %v without an error", missing)
+	}
+}
+
+func TestRebuildAndCoverInvalidateTheCachesOfOtherNodes(t *testing.T) {
+	for name, change := range map[string]func(*Store) error{
+		"rebuild": func(store *Store) error { return store.RebuildManifest(t.Context(), testTenant, nil) },
+		"cover": func(store *Store) error {
+			replaceObjects(t, store)
+			return store.CoverSections(t.Context(), testTenant, uploadSection(t, store, 1))
+		},
+	} {
+		writer, marks := newStoreWithManifest(t), Marks{"ring": 1}
+		writer.raiseMark = func(context.Context) error {
+			marks["ring"]++
+			return nil
+		}
+		reader := newTestStore(writer.bucket, smallPageLimits)
+		cached, err := reader.GetManifest(t.Context(), testTenant, marks)
+		requireNoError(t, err)
+		requireNoError(t, change(writer))
+		current, err := reader.GetManifest(t.Context(), testTenant, marks)
+		requireNoError(t, err)
+		if current.Version() == cached.Version() {
+			t.Errorf("%s: GetManifest still returns version %d", name, cached.Version())
+		}
+	}
+}
