@@ -139,9 +139,9 @@ func (c *Client) Append(ctx context.Context, r *ring.Ring, p ring.Partition, rec
 		}
 	})
 	prefix := encodeAppendPrefix(r.Version, p.ID, id, &record)
-	method := AppendMethod
+	method := transport.MethodAppend
 	if record.IsAboveBaseline {
-		method = AppendExcessMethod
+		method = transport.MethodAppendExcess
 	}
 	machine := newAppendQuorum(&p)
 	if c.environment.Now().Before(state.deferralExpiry) && !slices.Contains(p.Lost[:], true) {
@@ -241,7 +241,7 @@ func (c *Client) runReadRound(ctx context.Context, r *ring.Ring, machine *readQu
 	hedgeTime := c.environment.Now().Add(hedgeDelay)
 	for !machine.isDone() {
 		for rank := machine.popRank(); rank != noRank; rank = machine.popRank() {
-			c.environment.Send(getPeer(r, machine.outcomes.partition, rank), ListMethod, timeout, newReplyCallback(rank, replies), request)
+			c.environment.Send(getPeer(r, machine.outcomes.partition, rank), transport.MethodList, timeout, newReplyCallback(rank, replies), request)
 		}
 		var receiveTimeout time.Duration
 		if machine.canHedge() {

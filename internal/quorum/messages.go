@@ -6,16 +6,6 @@ import (
 
 	"ringlog/internal/model"
 	"ringlog/internal/replica"
-	"ringlog/internal/transport"
-)
-
-var (
-	// AppendMethod takes the writer's ring version, AppendRecordKey and the payload, and returns an appendResponse.
-	AppendMethod = transport.Method{ID: 200, Class: transport.ClassWrite}
-	// ListMethod takes a listRequest, and returns a listResponse.
-	ListMethod = transport.Method{ID: 203, Class: transport.ClassBulk}
-	// AppendExcessMethod is AppendMethod for a record with IsAboveBaseline.
-	AppendExcessMethod = transport.Method{ID: 204, Class: transport.ClassWrite}
 )
 
 const ringVersionBytes = 8

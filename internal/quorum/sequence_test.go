@@ -40,7 +40,7 @@ func (e *fullReplicaEnvironment) Send(_ model.Peer, method transport.Method, _ t
 	}
 	e.sendCount++
 	e.sentIDs.Add(header.ID)
-	if err != nil || e.sendCount <= e.fullCount && (header.Tenant != "acme" || method == AppendExcessMethod) {
+	if err != nil || e.sendCount <= e.fullCount && (header.Tenant != "acme" || method == transport.MethodAppendExcess) {
 		done(nil, errors.Join(err, status.Errorf(status.InsufficientStorage, "the record index is full")))
 		return
 	}

@@ -35,7 +35,7 @@ func NewMissingPartitionError(node model.NodeID, partition model.PartitionID, ri
 	return status.Errorf(status.Unavailable, "node %s has no replica of partition %d in ring version %d", node, partition, ringVersion)
 }
 
-// HandleAppend handles AppendMethod and AppendExcessMethod. It does not block, and calls reply once.
+// HandleAppend handles transport.MethodAppend and transport.MethodAppendExcess. It does not block, and calls reply once.
 func (s *Server) HandleAppend(request []byte, reply func([]byte, error)) {
 	partition, header, payload, err := CutRecordKey(request[min(ringVersionBytes, len(request)):])
 	if err != nil || int(header.Size) != len(payload) {
@@ -97,7 +97,7 @@ func classifyAppendError(err error) error {
 	return &status.Error{Code: status.Unavailable, Cause: err}
 }
 
-// HandleList handles ListMethod.
+// HandleList handles transport.MethodList.
 func (s *Server) HandleList(ctx context.Context, encoded []byte) (_ []byte, err error) {
 	defer recovery.RecoverTo(&err) // A listing changes no state, and a query sends it to each replica in turn.
 	var request listRequest

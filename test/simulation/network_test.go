@@ -137,7 +137,7 @@ func (e quorumEnvironment) Send(peer model.Peer, method transport.Method, timeou
 		request = append(request, part...)
 	}
 	sender, kind := e.current, appendMessage
-	if method == quorum.ListMethod {
+	if method == transport.MethodList {
 		kind = listMessage
 	}
 	callNode(e.world, kind, sender.owner, peer, timeout,

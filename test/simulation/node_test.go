@@ -151,9 +151,9 @@ func (n *node) runServices() {
 
 func (n *node) handleRequest(method transport.Method, request []byte, reply func([]byte, error)) {
 	switch method {
-	case quorum.AppendMethod:
+	case transport.MethodAppend:
 		n.server.HandleAppend(request, reply)
-	case quorum.ListMethod:
+	case transport.MethodList:
 		n.world.startTask(n.process, func() { reply(n.server.HandleList(context.Background(), request)) })
 	default:
 		n.world.fail("no handler for RPC method %d", method.ID)

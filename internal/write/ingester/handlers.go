@@ -21,11 +21,11 @@ func (i *Ingester) registerHandlers() {
 	i.quorumServer = quorum.Server{
 		NodeID: i.config.NodeID, Rings: i.config.Rings, FindReplica: i.findReplica, CheckRecord: i.checkRecord,
 	}
-	server.HandleAsync(quorum.AppendMethod, i.quorumServer.HandleAppend)
-	server.HandleAsync(quorum.AppendExcessMethod, i.handleAppendExcess)
+	server.HandleAsync(transport.MethodAppend, i.quorumServer.HandleAppend)
+	server.HandleAsync(transport.MethodAppendExcess, i.handleAppendExcess)
 	server.HandleAsync(transport.MethodExchange, func(request []byte, reply func([]byte, error)) { reply(nil, i.handleExchange(request)) })
 	transport.HandleTyped(server, transport.MethodFetch, i.handleFetch)
-	server.Handle(quorum.ListMethod, i.quorumServer.HandleList)
+	server.Handle(transport.MethodList, i.quorumServer.HandleList)
 }
 
 func (i *Ingester) handleAppendExcess(request []byte, reply func([]byte, error)) {
