@@ -83,6 +83,10 @@ func (f *adminFlags) reportChange(command *cobra.Command, message string, err er
 		return fmt.Errorf("the change is stored, and nodes apply it within %s: %w", tenant.PropagationTime, command.Context().Err())
 	}
 	command.PrintErrln(message)
+	if f.bucket.URL != "" {
+		command.PrintErrln("With --bucket, no node has confirmed the change, so one that cannot read the bucket may not apply it. " +
+			"Any later change through a node confirms it, even a repetition of this one.")
+	}
 	return nil
 }
 

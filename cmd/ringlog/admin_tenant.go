@@ -31,7 +31,7 @@ func newTenantCommand(f *adminFlags) *cobra.Command {
 		Use:   "set TENANT KEY=VALUE...",
 		Short: "Override limits of a tenant",
 		Long: "Override limits of a tenant. The keys are those of the configuration file; 'get' lists them.\n" +
-			"Overrides are stored in the bucket, take precedence over the file, and reach every node within seconds.",
+			"Overrides are stored in the bucket, take precedence over the file, and apply on every node once the command has succeeded.",
 		Example: "  ringlog admin tenant set acme baseline_bytes_per_second=10MB retention=90d",
 		Args:    cobra.MinimumNArgs(2),
 		RunE: f.runWithClient(func(command *cobra.Command, client *admin.Client, arguments []string) error {

@@ -38,7 +38,7 @@ func newTokenCommand(f *adminFlags) *cobra.Command {
 	}
 	revoke := &cobra.Command{
 		Use:     "revoke ID",
-		Short:   "Revoke a token; on success, every reachable node refuses it",
+		Short:   "Revoke a token; on success, no node accepts it",
 		Example: "  ringlog admin token revoke 3f9c2a7d41b08e65",
 		Args:    cobra.ExactArgs(1),
 		RunE: f.runWithRegistry(func(command *cobra.Command, registry settingsRegistry, arguments []string) error {

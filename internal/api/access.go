@@ -4,15 +4,18 @@ import (
 	"cmp"
 	"context"
 	"crypto/subtle"
+	"fmt"
 	"net/http"
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 
 	"ringlog/internal/httpserver"
 	"ringlog/internal/model"
 	"ringlog/internal/status"
 	"ringlog/internal/tenant"
+	"ringlog/internal/wait"
 )
 
 const (
@@ -30,13 +33,18 @@ type Access struct {
 	// IsLoopback reports whether the listener is bound to a loopback address. It only adds restrictions.
 	IsLoopback bool
 	// IsLocalCluster is set on the nodes of `ringlog cluster`. They serve the operator endpoints without a token, unless
-	// they require tenant tokens or have an OperatorToken.
+	// they require tenant tokens or have ReadOperatorToken.
 	IsLocalCluster bool
 	// AllowedHosts are further host names that checkSite accepts for a gateway on the same machine.
 	AllowedHosts []string
-	// OperatorToken, if not empty, is accepted besides the operator tokens that VerifyToken knows.
-	OperatorToken string
-	VerifyToken   func(ctx context.Context, credential string) (tenant.Token, error)
+	// ReadOperatorToken, unless it is nil, returns a token that is accepted besides the operator tokens that VerifyToken
+	// knows, or "" for none.
+	ReadOperatorToken func() string
+	// EnsureCurrentSettings is as propagation.Service.EnsureCurrent. It is nil if the settings never change.
+	EnsureCurrentSettings func(ctx context.Context) error
+	// CheckTokensConfirmed, unless it is nil, is that of tenant.Registry.
+	CheckTokensConfirmed func() error
+	VerifyToken          func(ctx context.Context, credential string) (tenant.Token, error)
 }
 
 var errTokenRequired = status.Errorf(status.Unauthenticated, "a token is required: send 'Authorization: Bearer TOKEN', or Basic with TENANT:TOKEN")
@@ -71,7 +79,14 @@ func (a *Access) authorizeOperator(request *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if credential == "" && a.IsLocalCluster && a.trustsHeader() && a.OperatorToken == "" {
+	// The token of the file does not depend on the settings, so it also works on an isolated node.
+	if credential != "" && a.ReadOperatorToken != nil && subtle.ConstantTimeCompare([]byte(credential), []byte(a.ReadOperatorToken())) == 1 {
+		return nil
+	}
+	if err := a.updateSettings(request.Context(), credential); err != nil {
+		return fmt.Errorf("%w; only the token of --operator-token-file works meanwhile", err)
+	}
+	if credential == "" && a.IsLocalCluster && a.trustsHeader() && a.ReadOperatorToken == nil {
 		return a.checkSite(request, nil)
 	}
 	_, err = a.verifyScope(request.Context(), credential, tenant.ScopeOperator)
@@ -80,15 +95,18 @@ func (a *Access) authorizeOperator(request *http.Request) error {
 
 // authorizeTenant returns the tenant of a request that needs scope.
 func (a *Access) authorizeTenant(request *http.Request, scope tenant.Scope) (string, error) {
-	if err := a.checkSite(request, a.AllowedHosts); err != nil {
-		return "", err
-	}
 	headerTenant, err := getHeaderTenant(request)
 	if err != nil {
 		return "", err
 	}
 	username, credential, err := getCredential(request)
 	if err != nil {
+		return "", err
+	}
+	if err := a.updateSettings(request.Context(), credential); err != nil {
+		return "", err
+	}
+	if err := a.checkSite(request, a.AllowedHosts); err != nil {
 		return "", err
 	}
 	if credential == "" && a.trustsHeader() {
@@ -103,15 +121,38 @@ func (a *Access) authorizeTenant(request *http.Request, scope tenant.Scope) (str
 			return "", status.Errorf(status.PermissionDenied, "the token does not belong to tenant %q", claimedTenant)
 		}
 	}
+	if scope == tenant.ScopeRead && a.CheckTokensConfirmed != nil {
+		if err := a.CheckTokensConfirmed(); err != nil {
+			return "", err
+		}
+	}
 	return token.Tenant, nil
+}
+
+// updateSettings obtains every confirmed change of the settings, unless no change could admit a request with credential.
+// The rest of the request, such as its use of the retention, relies on that too.
+func (a *Access) updateSettings(ctx context.Context, credential string) error {
+	if a.EnsureCurrentSettings == nil || credential == "" && a.Mode != tenant.AuthHeader {
+		return nil
+	}
+	return a.EnsureCurrentSettings(ctx)
+}
+
+// reauthorizeTail admits one more message of an open tail. It waits out status.Unavailable until ctx ends, since most clients
+// do not reconnect.
+func (a *Access) reauthorizeTail(ctx context.Context, request *http.Request) error {
+	backoff := wait.Backoff{Min: 100 * time.Millisecond, Max: time.Second}
+	for {
+		_, err := a.authorizeTenant(request.WithContext(ctx), tenant.ScopeRead)
+		if err == nil || status.GetCode(err) != status.Unavailable || !wait.Sleep(ctx, backoff.Next()) {
+			return err
+		}
+	}
 }
 
 func (a *Access) verifyScope(ctx context.Context, credential string, scope tenant.Scope) (tenant.Token, error) {
 	if credential == "" {
 		return tenant.Token{}, errTokenRequired
-	}
-	if scope == tenant.ScopeOperator && subtle.ConstantTimeCompare([]byte(credential), []byte(a.OperatorToken)) == 1 {
-		return tenant.Token{}, nil
 	}
 	token, err := a.VerifyToken(ctx, credential)
 	if err == nil && !token.HasScope(scope) {

@@ -36,7 +36,8 @@ func formatBasic(userAndPassword string) string {
 func TestAccess(t *testing.T) {
 	loopback := Access{Mode: tenant.AuthHeader, IsLoopback: true, IsLocalCluster: true, AllowedHosts: []string{"proxy.test"}}
 	gateway := Access{Mode: tenant.AuthHeader}
-	public := Access{Mode: tenant.AuthToken, OperatorToken: "from-file"}
+	readToken := func() string { return "from-file" }
+	public := Access{Mode: tenant.AuthToken, ReadOperatorToken: readToken}
 	for _, testCase := range []struct {
 		access  Access
 		headers string
@@ -68,7 +69,7 @@ func TestAccess(t *testing.T) {
 		{Access{Mode: tenant.AuthToken, IsLoopback: true}, "", "401", "401"},
 		{Access{Mode: tenant.AuthToken, IsLoopback: true}, "Host: logs.test\nAuthorization: Bearer acme-reader", "acme", "403"},
 		{Access{Mode: tenant.AuthToken, IsLoopback: true, IsLocalCluster: true}, "", "401", "401"},
-		{Access{Mode: tenant.AuthHeader, IsLoopback: true, IsLocalCluster: true, OperatorToken: "from-file"}, "", "default", "401"},
+		{Access{Mode: tenant.AuthHeader, IsLoopback: true, IsLocalCluster: true, ReadOperatorToken: readToken}, "", "default", "401"},
 		{public, "X-Scope-OrgID: acme", "401", "401"},
 		{public, "Authorization: Bearer unknown", "401", "401"},
 		{public, "Authorization: Bearer acme-reader", "acme", "403"},

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -12,6 +13,8 @@ import (
 	"ringlog/internal/status"
 	"ringlog/internal/tenant"
 )
+
+const deletionDelayParameter = "deletion_delay"
 
 func isConfirmed(request *http.Request) bool {
 	return request.URL.Query().Get(admin.ConfirmParameter) == "true"
@@ -120,9 +123,9 @@ func (s *server) serveClusterFlush(writer http.ResponseWriter, request *http.Req
 
 func (s *server) serveCompact(writer http.ResponseWriter, request *http.Request) error {
 	parameters := s.parseParameters(writer, request)
-	deletionDelay := parameters.getDuration("deletion_delay", s.DefaultDeletionDelay)
-	if parameters.err != nil {
-		return parameters.err
+	deletionDelay := parameters.getDuration(deletionDelayParameter, s.DefaultDeletionDelay)
+	if err := cmp.Or(parameters.err, checkParameterNames(request.PostForm, deletionDelayParameter)); err != nil {
+		return err
 	}
 	if err := s.Node.Compact(request.Context(), deletionDelay); err != nil {
 		return err

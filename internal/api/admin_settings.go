@@ -6,9 +6,9 @@ import (
 	"ringlog/internal/tenant"
 )
 
-// announceChange responds with 204 once every reachable node has applied a committed change of the settings.
-func (s *server) announceChange(writer http.ResponseWriter, request *http.Request, revokedTokenID string) error {
-	if err := s.Node.AnnounceSettings(request.Context(), revokedTokenID); err != nil {
+// announceChange responds with 204 once a committed change of the settings applies to the requests of every node.
+func (s *server) announceChange(writer http.ResponseWriter, request *http.Request) error {
+	if err := s.ConfirmSettings(request.Context()); err != nil {
 		return err
 	}
 	writer.WriteHeader(http.StatusNoContent)
@@ -29,7 +29,7 @@ func (s *server) serveAuthModeChange(writer http.ResponseWriter, request *http.R
 		return err
 	}
 	s.Logger.Warn("an operator set the cluster's authentication mode", "mode", mode)
-	return s.announceChange(writer, request, "")
+	return s.announceChange(writer, request)
 }
 
 func (s *server) serveRetentionChange(writer http.ResponseWriter, request *http.Request) error {
@@ -37,7 +37,7 @@ func (s *server) serveRetentionChange(writer http.ResponseWriter, request *http.
 		return err
 	}
 	s.Logger.Warn("an operator applied the retentions of this node's configuration")
-	return s.announceChange(writer, request, "")
+	return s.announceChange(writer, request)
 }
 
 func (s *server) serveSettingsRepair(writer http.ResponseWriter, request *http.Request) error {
@@ -45,7 +45,7 @@ func (s *server) serveSettingsRepair(writer http.ResponseWriter, request *http.R
 		return err
 	}
 	s.Logger.Warn("an operator repaired the settings")
-	return s.announceChange(writer, request, "")
+	return s.announceChange(writer, request)
 }
 
 func (s *server) serveTokenConfirmation(writer http.ResponseWriter, request *http.Request) error {
@@ -53,5 +53,5 @@ func (s *server) serveTokenConfirmation(writer http.ResponseWriter, request *htt
 		return err
 	}
 	s.Logger.Warn("an operator confirmed the tokens")
-	return s.announceChange(writer, request, "")
+	return s.announceChange(writer, request)
 }

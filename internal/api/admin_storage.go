@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"sync"
 
+	"ringlog/internal/admin"
 	"ringlog/internal/storage/repair"
 	"ringlog/internal/storage/verify"
 	"ringlog/internal/tenant"
@@ -22,10 +23,10 @@ type Storage interface {
 
 func (s *server) registerStorageRoutes() {
 	running := &verifications{storage: s.Node}
-	s.handleOperator("POST /admin/verify", running.serveVerify)
-	s.handleOperator("GET /admin/verify/progress", running.serveProgress)
-	s.handleOperator("POST /admin/objects/abandon", s.serveObjectAbandonment)
-	s.handleOperator("POST /admin/objects/rebuild", s.serveRebuild)
+	s.handleOperator("POST /admin/verify", running.serveVerify, "id")
+	s.handleOperator("GET /admin/verify/progress", running.serveProgress, "id")
+	s.handleOperator("POST /admin/objects/abandon", s.serveObjectAbandonment, "key", admin.ConfirmParameter)
+	s.handleOperator("POST /admin/objects/rebuild", s.serveRebuild, "key", admin.ConfirmParameter)
 }
 
 // verifications runs verifications, and reports their progress to the clients that started them.

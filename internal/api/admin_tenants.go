@@ -90,7 +90,7 @@ func (s *server) updateOverrides(writer http.ResponseWriter, request *http.Reque
 		return err
 	}
 	s.Logger.Info("an operator changed a tenant's limits", "tenant", id, "overrides", s.Tenants.GetOverrides(id).FormatValues())
-	if err := s.Node.AnnounceSettings(request.Context(), ""); err != nil {
+	if err := s.ConfirmSettings(request.Context()); err != nil {
 		return err
 	}
 	return s.serveTenant(writer, request)
@@ -134,5 +134,5 @@ func (s *server) serveTokenRevocation(writer http.ResponseWriter, request *http.
 		return err
 	}
 	s.Logger.Info("an operator revoked a token", "id", id)
-	return s.announceChange(writer, request, id)
+	return s.announceChange(writer, request)
 }

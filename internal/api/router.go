@@ -6,8 +6,8 @@ import (
 )
 
 // HandleOperator implements module.Router.
-func (s *server) HandleOperator(pattern string, serve module.Handler) {
-	s.handleOperator(pattern, serve)
+func (s *server) HandleOperator(pattern string, serve module.Handler, parameterNames ...string) {
+	s.handleOperator(pattern, serve, parameterNames...)
 }
 
 // HandleTenant implements module.Router.

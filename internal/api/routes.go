@@ -5,6 +5,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"ringlog/internal/admin"
 	"ringlog/internal/logql"
 	"ringlog/internal/tenant"
 	"ringlog/internal/ui"
@@ -48,24 +49,24 @@ func (s *server) registerRoutes() {
 
 func (s *server) registerAdminRoutes() {
 	s.handleOperator("GET /admin/ring", s.serveRing)
-	s.handleOperator("POST /admin/nodes/{id}/remove", s.serveNodeRemoval)
-	s.handleOperator("POST /admin/nodes/{id}/lost", s.serveNodeLoss)
-	s.handleOperator("POST /admin/partitions/{id}/lost", s.servePartitionLoss)
+	s.handleOperator("POST /admin/nodes/{id}/remove", s.serveNodeRemoval, admin.OtherNodeParameter)
+	s.handleOperator("POST /admin/nodes/{id}/lost", s.serveNodeLoss, admin.ConfirmParameter)
+	s.handleOperator("POST /admin/partitions/{id}/lost", s.servePartitionLoss, admin.ConfirmParameter)
 
 	s.handleOperator("POST /admin/flush", s.serveFlush)
 	s.handleOperator("POST /admin/cluster/flush", s.serveClusterFlush)
-	s.handleOperator("POST /admin/compact", s.serveCompact)
+	s.handleOperator("POST /admin/compact", s.serveCompact, deletionDelayParameter)
 	s.registerStorageRoutes()
 
 	s.handleOperator("GET /admin/auth", s.serveAuthMode)
-	s.handleOperator("PUT /admin/auth", s.serveAuthModeChange)
-	s.handleOperator("POST /admin/settings/apply-retention", s.serveRetentionChange)
-	s.handleOperator("POST /admin/settings/repair", s.serveSettingsRepair)
+	s.handleOperator("PUT /admin/auth", s.serveAuthModeChange, "mode", admin.ConfirmParameter)
+	s.handleOperator("POST /admin/settings/apply-retention", s.serveRetentionChange, admin.ConfirmParameter)
+	s.handleOperator("POST /admin/settings/repair", s.serveSettingsRepair, admin.ConfirmParameter)
 	s.handleOperator("GET /admin/tenants", s.serveTenantList)
 	s.handleOperator("GET /admin/tenants/{id}", s.serveTenant)
-	s.handleOperator("PATCH /admin/tenants/{id}", s.serveOverridesUpdate)
-	s.handleOperator("DELETE /admin/tenants/{id}", s.serveOverridesDeletion)
-	s.handleOperator("GET /admin/tokens", s.serveTokenList)
+	s.handleOperator("PATCH /admin/tenants/{id}", s.serveOverridesUpdate, admin.ConfirmParameter)
+	s.handleOperator("DELETE /admin/tenants/{id}", s.serveOverridesDeletion, "key", admin.ConfirmParameter)
+	s.handleOperator("GET /admin/tokens", s.serveTokenList, "tenant")
 	s.handleOperator("POST /admin/tokens", s.serveTokenCreation)
 	s.handleOperator("DELETE /admin/tokens/{id}", s.serveTokenRevocation)
 	s.handleOperator("POST /admin/tokens/confirm", s.serveTokenConfirmation)

@@ -48,9 +48,6 @@ type Node interface {
 	FlushCluster(ctx context.Context) (admin.FlushResult, error)
 	// AbandonDamagedRecords drops the records of partition that no replica can read, and reports whether there were any.
 	AbandonDamagedRecords(ctx context.Context, partition model.PartitionID) bool
-	// AnnounceSettings makes the reachable nodes apply changed settings, and fails if one does not. The others do so at
-	// their next poll. revokedTokenID is empty unless the change is a revocation.
-	AnnounceSettings(ctx context.Context, revokedTokenID string) error
 	// Compact returns when everything that any node flushed before the call has its final form.
 	Compact(ctx context.Context, deletionDelay time.Duration) error
 }
@@ -73,6 +70,8 @@ type Config struct {
 	Tails       *tail.Service
 	Querier     *query.Services
 	Distributor *distributor.Distributor
+	// ConfirmSettings is propagation.Service.ConfirmChanges.
+	ConfirmSettings func(ctx context.Context) error
 	// Admission defaults to a controller without other nodes.
 	Admission *admission.Controller
 	// Clock defaults to clock.System.
@@ -148,9 +147,12 @@ func (s *server) handlePublic(pattern string, serve handler) {
 	})
 }
 
-func (s *server) handleOperator(pattern string, serve handler) {
+func (s *server) handleOperator(pattern string, serve handler, parameterNames ...string) {
 	s.handle(pattern, writeTextError, func(writer http.ResponseWriter, request *http.Request) error {
 		if err := s.Access.authorizeOperator(request); err != nil {
+			return err
+		}
+		if err := checkAdminParameters(request, parameterNames); err != nil {
 			return err
 		}
 		return serve(writer, request)

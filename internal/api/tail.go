@@ -147,6 +147,10 @@ func (s *server) runTail(request *http.Request, connection *websocket.Conn, outp
 	err := opened.Run(ctx, func(message tail.Message) error {
 		writeContext, cancelWrite := context.WithTimeout(connectionContext, tailWriteTimeout)
 		defer cancelWrite()
+		// The message was read before this check, so it has no line that was pushed after a confirmed revocation.
+		if err := s.Access.reauthorizeTail(writeContext, request); err != nil {
+			return err
+		}
 		fragments, err := connection.Writer(writeContext, websocket.MessageText)
 		if err != nil {
 			return err

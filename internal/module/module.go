@@ -36,8 +36,9 @@ type (
 // Router registers endpoints by their http.ServeMux pattern. Each method adds authorization, metrics and the error
 // response, so a module cannot add an endpoint without access control.
 type Router interface {
-	// HandleOperator registers an endpoint that requires the operator's token.
-	HandleOperator(pattern string, serve Handler)
+	// HandleOperator registers an endpoint that requires the operator's token. Under /admin, it refuses each query parameter
+	// that is not in parameterNames.
+	HandleOperator(pattern string, serve Handler, parameterNames ...string)
 	// HandleTenant registers an endpoint that requires a tenant's credentials with scope.
 	HandleTenant(pattern string, scope tenant.Scope, serve TenantHandler)
 	// HandleQuery registers GET and POST of a path under /loki/api/v1, with tenant.ScopeRead and query admission.

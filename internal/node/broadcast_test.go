@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"ringlog/internal/knownbug"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/ringtest"
 	"ringlog/internal/transport"
@@ -42,7 +41,7 @@ func TestOperatorCallsReachANodeThatHasJustRestarted(t *testing.T) {
 	const refusedDialCount = 7
 	for name, call := range map[string]func(context.Context, *services, []ring.Node) error{
 		"settings": func(ctx context.Context, s *services, members []ring.Node) error {
-			return s.sendSettingsRequest(ctx, members, settingsRequest{}, func(_ settingsResponse, err error) error { return err })
+			return s.checkNodesStarted(ctx, members, 0)
 		},
 		"flush": func(ctx context.Context, s *services, members []ring.Node) error {
 			_, failures := s.callNodes(ctx, members, transport.MethodFlush)
@@ -55,7 +54,7 @@ func TestOperatorCallsReachANodeThatHasJustRestarted(t *testing.T) {
 			server, _ := transporttest.Start(t, members[0].ID)
 			members[0].RPCAddress = server.GetAddress()
 			server.Handle(transport.MethodFlush, func(context.Context, []byte) ([]byte, error) { return nil, nil })
-			transport.HandleTyped(server, transport.MethodRefreshSettings, func(context.Context, settingsRequest) (settingsResponse, error) { return settingsResponse{}, nil })
+			server.Handle(transport.MethodSettingsVote, func(context.Context, []byte) ([]byte, error) { return nil, nil })
 			var dialCount atomic.Int64
 			s := &services{client: transporttest.StartClient(t, transport.ClientConfig{Dial: func(ctx context.Context, address string) (net.Conn, error) {
 				if dialCount.Add(1) <= refusedDialCount {
@@ -73,36 +72,4 @@ func TestOperatorCallsReachANodeThatHasJustRestarted(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestChangeOfTheSettingsReachesANodeWhoseNetworkHasJustHealed(t *testing.T) {
-	t.Parallel()
-	members := ringtest.NewNodes(1)
-	server, _ := transporttest.Start(t, members[0].ID)
-	members[0].RPCAddress = server.GetAddress()
-	transport.HandleTyped(server, transport.MethodRefreshSettings, func(context.Context, settingsRequest) (settingsResponse, error) { return settingsResponse{}, nil })
-	announceAfterHeal := func() error {
-		var isHealed atomic.Bool
-		s := &services{client: transporttest.StartClient(t, transport.ClientConfig{Dial: func(ctx context.Context, address string) (net.Conn, error) {
-			if !isHealed.Load() {
-				<-ctx.Done()
-			}
-			return new(net.Dialer).DialContext(ctx, "tcp", address)
-		}})}
-		announce := func() error {
-			return s.sendSettingsRequest(t.Context(), members, settingsRequest{}, func(_ settingsResponse, err error) error { return err })
-		}
-		if announce() == nil {
-			t.Fatal("expected the call before the heal to fail")
-		}
-		isHealed.Store(true)
-		return announce()
-	}
-	knownbug.Expect(t, "A change of the settings can miss a node just after a heal", func() (err error) {
-		// On a starved machine, the hanging connection attempt may end between the two calls.
-		for attempt := 0; attempt < 5 && err == nil; attempt++ {
-			err = announceAfterHeal()
-		}
-		return err
-	})
 }

@@ -23,9 +23,6 @@ import (
 	"ringlog/internal/tenant"
 )
 
-// minOperatorTokenLength keeps a token that an operator chose from being guessable.
-const minOperatorTokenLength = 16
-
 // Config holds the flags of `ringlog serve`.
 type Config struct {
 	NodeID        model.NodeID
@@ -138,7 +135,7 @@ func (c *Config) listenHTTP(manager *memory.Manager) (net.Listener, error) {
 	})
 }
 
-// loadAccess returns the access rules of a listener, without VerifyToken.
+// loadAccess returns the access rules of a listener, without those that depend on the settings.
 func (c *Config) loadAccess(listenAddress *net.TCPAddr) (access api.Access, err error) {
 	access = api.Access{IsLoopback: listenAddress.IP.IsLoopback(), IsLocalCluster: c.IsLocalCluster, AllowedHosts: c.AllowedHosts}
 	defaultMode := tenant.AuthToken
@@ -151,12 +148,6 @@ func (c *Config) loadAccess(listenAddress *net.TCPAddr) (access api.Access, err 
 	if c.OperatorTokenFile == "" {
 		return access, nil
 	}
-	content, err := os.ReadFile(c.OperatorTokenFile)
-	if err != nil {
-		return access, fmt.Errorf("read --operator-token-file: %w", err)
-	}
-	if access.OperatorToken = strings.TrimSpace(string(content)); len(access.OperatorToken) < minOperatorTokenLength {
-		return access, fmt.Errorf("the token in %s must have at least %d characters", c.OperatorTokenFile, minOperatorTokenLength)
-	}
-	return access, nil
+	access.ReadOperatorToken, err = api.OpenOperatorTokenFile(c.OperatorTokenFile, c.Logger)
+	return access, err
 }

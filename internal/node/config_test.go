@@ -59,8 +59,8 @@ func TestOperatorTokenFile(t *testing.T) {
 			t.Fatal(err)
 		}
 		access, err := config.loadAccess(&net.TCPAddr{IP: net.IPv4zero})
-		if (err == nil) != (expected != "") || err == nil && access.OperatorToken != expected {
-			t.Errorf("%q: expected the token %q, actual %q with error %v", content, expected, access.OperatorToken, err)
+		if (err == nil) != (expected != "") || err == nil && access.ReadOperatorToken() != expected {
+			t.Errorf("%q: expected the token %q, actual error %v or another token", content, expected, err)
 		}
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"ringlog/internal/api"
 	"ringlog/internal/module"
 	"ringlog/internal/profiling"
-	"ringlog/internal/transport"
 )
 
 // listModules returns the features of the node. It only binds methods, so it also works on a zero services value.
@@ -14,7 +13,8 @@ func (s *services) listModules() []module.Module {
 	modules := []module.Module{
 		{RegisterMethods: s.rings.RegisterMethods, Run: s.rings.Run},
 		{RegisterMethods: s.connectivity.RegisterMethods, Run: s.connectivity.Run},
-		{RegisterMethods: s.registerSettingsMethods, Run: func(ctx context.Context) error { return s.tenants.Run(ctx, s) }},
+		{RegisterMethods: s.propagation.RegisterMethods, Run: s.propagation.Run},
+		{Run: func(ctx context.Context) error { return s.tenants.Run(ctx, s) }},
 		{RegisterMethods: s.registerCompactorMethods, Run: s.compactor.Run},
 		{Run: s.distributor.Run},
 		{Run: s.diskCache.Run},
@@ -33,7 +33,3 @@ func (s *services) listModules() []module.Module {
 
 // ListRoutes is api.ListRoutes with the endpoints of all modules.
 func ListRoutes() []string { return api.ListRoutes(new(services).listModules()...) }
-
-func (s *services) registerSettingsMethods(server *transport.Server) {
-	transport.HandleTyped(server, transport.MethodRefreshSettings, s.serveSettings)
-}

@@ -41,7 +41,7 @@ func (n *node) newQuerier(s *services, lister plan.Lister) *query.Services {
 	config := query.Config{
 		Config: plan.Config{
 			Self: s.server.GetPeer(), Client: s.client, Peers: s.peers, Rings: s.rings, Lister: lister, Catalog: s.catalog, Clock: s.clock,
-			GetRetention: s.getRetention, Settings: s.tenants, Scheduler: s.scheduler, Memory: s.memory, Timeout: n.config.QueryTimeout,
+			GetRetention: s.getRetention, Settings: s.propagation, Scheduler: s.scheduler, Memory: s.memory, Timeout: n.config.QueryTimeout,
 			Logger: s.logger, Registerer: n.registry,
 		},
 		Server: s.server, Bucket: s.bucket.Sharded, DiskCache: s.diskCache, MaxSeries: n.config.MaxQuerySeries,

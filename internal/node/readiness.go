@@ -108,5 +108,8 @@ func (s *services) checkStart(ctx context.Context) error {
 	if slices.ContainsFunc(s.getReplicaStatuses(), func(replica ring.ReplicaStatus) bool { return !replica.Ready }) {
 		return errCatchingUp
 	}
+	if err := s.propagation.CheckReadiness(); err != nil {
+		return err
+	}
 	return s.connectivity.CheckAdvertisedAddress(ctx, current)
 }

@@ -32,6 +32,7 @@ import (
 	"ringlog/internal/sched"
 	"ringlog/internal/storage/compactor"
 	"ringlog/internal/tenant"
+	"ringlog/internal/tenant/propagation"
 	"ringlog/internal/transport"
 	"ringlog/internal/write/distributor"
 	"ringlog/internal/write/ingester"
@@ -66,6 +67,7 @@ type services struct {
 	connectivity *membership.Connectivity
 	peerClocks   *peerclock.Reader
 	ingester     *ingester.Ingester // Nil without the ingester role.
+	propagation  *propagation.Service
 	catalog      *catalog.Catalog
 	compactor    *compactor.Compactor
 	distributor  *distributor.Distributor
@@ -133,14 +135,16 @@ func (n *node) runServices(startCtx, ctx context.Context) (err error) {
 	n.runningServices.Store(s)
 	n.finishStart()
 	access := n.access
-	access.VerifyToken = s.verifyToken
+	access.VerifyToken = s.tenants.VerifyToken
+	access.EnsureCurrentSettings = s.propagation.EnsureCurrent
+	access.CheckTokensConfirmed = s.tenants.CheckTokensConfirmed
 	access.GetClusterMode = s.tenants.GetAuthMode
 	n.setHandler(api.NewHandler(api.Config{
 		Access: access, Node: s, Rings: s.rings, Membership: s.rings, Tenants: s.tenants, Distributor: s.distributor, Querier: s.querier,
 		Tails:     tail.New(tail.Config{Querier: s.querier, MemoryBytes: s.memoryLimit / tailDivisor, Memory: s.memory, Scheduler: s.scheduler, Registerer: n.registry}),
 		Scheduler: s.scheduler, Memory: s.memory, QueryTimeout: cmp.Or(n.config.QueryTimeout, plan.DefaultTimeout),
 		DefaultDeletionDelay: n.config.DeletionDelay, Clock: s.clock, Admission: s.admission, Logger: s.logger, Registry: n.registry,
-		Modules: modules,
+		Modules: modules, ConfirmSettings: s.propagation.ConfirmChanges,
 	}))
 	return group.Wait()
 }
@@ -224,10 +228,13 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 	})
 	s.diskCache = n.openDiskCache()
 	s.compactor = n.newCompactor(s)
+	s.propagation = propagation.New(propagation.Config{
+		Self: s.identity.GetPeer(), Generation: registration.Generation, Settings: s.tenants.Registry, Rings: s.rings,
+	}, s.client)
 	replicas := quorum.NewClient(s.client, s.rings)
 	s.distributor = distributor.New(distributor.Config{
 		NodeID: s.identity.ID, Rings: s.rings, Server: s.server, Client: s.client, Appender: replicas,
-		GetLimits: s.tenants.GetLimits, EnsureCurrentLimits: s.tenants.EnsureCurrent,
+		GetLimits: s.tenants.GetLimits, Settings: s.propagation,
 		Clock: s.clock, Peers: s.peers, Scheduler: s.scheduler, Memory: s.memory, Registerer: n.registry,
 		PartitionBytesPerSecond: cmp.Or(n.config.Controller.PartitionBytesPerSecond, controller.DefaultPartitionBytesPerSecond),
 	})

@@ -6,33 +6,15 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
-	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"ringlog/internal/model"
 	"ringlog/internal/query/labels"
 	"ringlog/internal/ring"
-	"ringlog/internal/status"
 	"ringlog/internal/tenant"
 	"ringlog/internal/transport"
 )
 
-const (
-	settingsVersionFileName = "settings-version.json"
-	// announcementTimeout exceeds both announcedRefreshTimeout and the time in which an unreachable node becomes unhealthy.
-	announcementTimeout     = 10 * time.Second
-	announcedRefreshTimeout = 2 * time.Second
-)
-
-type settingsRequest struct {
-	// RevokedTokenID is a token that the node must refuse even if it cannot read the bucket.
-	RevokedTokenID string `cbor:"1,keyasint,omitempty"`
-}
-
-type settingsResponse struct {
-	IsApplied bool `cbor:"1,keyasint"`
-}
+const settingsVersionFileName = "settings-version.json"
 
 // loadSettings reads the settings, and refuses a start with an --auth weaker than the cluster's. It changes no setting.
 func (n *node) loadSettings(ctx context.Context, s *services) error {
@@ -58,63 +40,6 @@ func (n *node) recordSettings(ctx context.Context, s *services) error {
 		s.logger.Warn("this node requires tokens, but the cluster admits nodes with --auth=header; 'ringlog admin auth set token' ends that")
 	}
 	return err
-}
-
-func (s *services) serveSettings(ctx context.Context, request settingsRequest) (settingsResponse, error) {
-	isRevocation := request.RevokedTokenID != ""
-	if isRevocation {
-		s.tenants.RejectToken(request.RevokedTokenID)
-	}
-	ctx, cancel := context.WithTimeout(ctx, announcedRefreshTimeout)
-	defer cancel()
-	err := s.tenants.Refresh(ctx)
-	return settingsResponse{IsApplied: err == nil || isRevocation}, nil
-}
-
-// verifyToken reads the settings first while no announcement of a revocation can reach this node.
-func (s *services) verifyToken(ctx context.Context, credential string) (tenant.Token, error) {
-	if member, isListed := s.findNode(s.identity.ID); !isListed || member.RPCAddress != s.identity.RPCAddress || s.checkLocalFault() != nil {
-		return s.tenants.VerifyTokenAfterRefresh(ctx, credential)
-	}
-	return s.tenants.VerifyToken(ctx, credential)
-}
-
-// sendSettingsRequest calls members, and returns the first error of checkResult.
-func (s *services) sendSettingsRequest(ctx context.Context, members []ring.Node, request settingsRequest,
-	checkResult func(settingsResponse, error) error,
-) error {
-	ctx, cancel := context.WithTimeout(ctx, announcementTimeout)
-	defer cancel()
-	var calls errgroup.Group
-	for _, member := range members {
-		calls.Go(func() error {
-			s.client.Reconnect(member.GetPeer())
-			if err := checkResult(callPeer[settingsResponse](ctx, s, member.GetPeer(), transport.MethodRefreshSettings, request)); err != nil {
-				return fmt.Errorf("node %s: %w", member.ID, err)
-			}
-			return nil
-		})
-	}
-	return calls.Wait()
-}
-
-// AnnounceSettings implements api.Node.
-func (s *services) AnnounceSettings(ctx context.Context, revokedTokenID string) error {
-	current := s.rings.Current()
-	if current == nil {
-		return nil
-	}
-	// The change is committed, so a client that disconnects must not delay it. Removed nodes serve until they stop.
-	err := s.sendSettingsRequest(context.WithoutCancel(ctx), current.Nodes, settingsRequest{revokedTokenID}, func(response settingsResponse, err error) error {
-		if errors.Is(err, context.DeadlineExceeded) || err == nil && !response.IsApplied {
-			return errors.New("it is reachable, but has not applied the change yet")
-		}
-		return nil
-	})
-	if err != nil {
-		return status.Errorf(status.Unavailable, "the change is stored; repeat the command to confirm it on %w", err)
-	}
-	return nil
 }
 
 // IsSettingsOwner implements tenant.Cluster.
@@ -153,7 +78,12 @@ func (s *services) checkNodesStarted(ctx context.Context, members []ring.Node, r
 	expected := slices.DeleteFunc(slices.Clone(members), func(member ring.Node) bool {
 		return !member.IsServing() && (member.State != ring.StateDown || member.StateVersion <= ringVersion)
 	})
-	return s.sendSettingsRequest(ctx, expected, settingsRequest{}, func(_ settingsResponse, err error) error { return err })
+	// A node handles this method only after it has recorded its file.
+	_, failures := s.callNodes(ctx, expected, transport.MethodSettingsVote)
+	for id, err := range failures {
+		return fmt.Errorf("node %s: %w", id, err)
+	}
+	return nil
 }
 
 // HasData implements tenant.Cluster.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"testing"
 
-	"ringlog/internal/goldentest"
 	"ringlog/internal/localcluster/clustertest"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/ringtest"
@@ -12,20 +11,13 @@ import (
 	"ringlog/internal/transport/transporttest"
 )
 
-func TestSettingsMessages(t *testing.T) {
-	goldentest.RequireMessage[settingsRequest](t, "settings-request")
-	goldentest.RequireMessage[settingsResponse](t, "settings-response")
-}
-
 func TestReplacedNodeDoesNotCountAsUnstarted(t *testing.T) {
 	t.Parallel()
 	members := ringtest.NewNodes(4)
 	for index, member := range members {
 		server, _ := transporttest.Start(t, member.ID)
 		members[index].RPCAddress = server.GetAddress()
-		transport.HandleTyped(server, transport.MethodRefreshSettings, func(context.Context, settingsRequest) (settingsResponse, error) {
-			return settingsResponse{IsApplied: true}, nil
-		})
+		server.Handle(transport.MethodSettingsVote, func(context.Context, []byte) ([]byte, error) { return nil, nil })
 	}
 	members[3].RPCAddress = clustertest.FindFreeAddress(t)
 	s := &services{client: transporttest.StartClient(t, transport.ClientConfig{})}

@@ -19,8 +19,6 @@ var errSettingsOutage = errors.New("the settings are unreachable")
 // outdatedSettings has a retention that ends after testStart, until a refresh removes it.
 type outdatedSettings struct{ isReachable, isCurrent atomic.Bool }
 
-func (s *outdatedSettings) IsCurrent() bool { return s.isCurrent.Load() }
-
 func (s *outdatedSettings) EnsureCurrent(context.Context) error {
 	if !s.isReachable.Load() {
 		return errSettingsOutage
@@ -32,7 +30,7 @@ func (s *outdatedSettings) EnsureCurrent(context.Context) error {
 func (s *outdatedSettings) configure(config *query.Config) {
 	config.Settings = s
 	config.GetRetention = func(string) time.Duration {
-		if s.IsCurrent() {
+		if s.isCurrent.Load() {
 			return 0
 		}
 		return time.Since(time.Unix(0, testStart)) - 30*time.Minute
@@ -85,11 +83,14 @@ func TestRangeWithinAnOutdatedRetentionNeedsNoSettings(t *testing.T) {
 	}
 }
 
-func TestTailReportsAnEntryBeforeAnOutdatedRetention(t *testing.T) {
+func TestOutdatedRetentionHidesNoEntryFromATail(t *testing.T) {
+	settings := new(outdatedSettings)
+	settings.isReachable.Store(true)
 	f := &followTest{clock: &manualClock{Source: clock.System}, request: newLogRequest(`{app="web"}`, logs.Backward, 100)}
 	f.clock.now.Store(time.Now().Add(-24 * time.Hour).UnixMicro())
-	f.testCluster = newTestCluster(t, 3, new(outdatedSettings).configure, func(config *query.Config) { config.Clock = f.clock })
+	f.testCluster = newTestCluster(t, 3, settings.configure, func(config *query.Config) { config.Clock = f.clock })
 	f.request.TimeRange.Min = testRange.Max - 1
 	f.openFollower()
-	f.requireLines(f.pushRange(0, 1, 1)[0] + "?")
+	settings.isCurrent.Store(false)
+	f.requireLines(f.pushRange(0, 1, 1)...)
 }

@@ -3,32 +3,18 @@ package tenant
 import (
 	"context"
 	"errors"
-	"time"
 
 	"ringlog/internal/bucket/document"
-	"ringlog/internal/status"
 )
 
-// IsCurrent reports whether lookups see every change that was committed more than PropagationTime ago. Damaged settings
-// cannot change, so a copy of their newest version stays current.
-func (r *Registry) IsCurrent() bool {
-	refreshTime := r.refreshTime.Load()
-	// Only the wall clock counts a suspension of the machine.
-	return refreshTime != nil && max(time.Since(*refreshTime), time.Since(refreshTime.Round(0))) < PropagationTime
-}
-
-// EnsureCurrent refreshes the settings unless IsCurrent. Call it before the retention hides or refuses a line: an older
-// copy may lack a change that lengthened the retention. The error is status.Unavailable.
-func (r *Registry) EnsureCurrent(ctx context.Context) error {
-	if r.IsCurrent() {
+// CatchUpWithBucket is Refresh, but also succeeds if the settings are damaged and this Registry has their newest version.
+// Damaged settings cannot change, so that copy is current.
+func (r *Registry) CatchUpWithBucket(ctx context.Context) error {
+	err := r.Refresh(ctx)
+	if errors.Is(err, document.ErrDamaged) && r.hasNewestVersion(ctx) {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, PropagationTime)
-	defer cancel()
-	if err := r.Refresh(ctx); err != nil && !r.IsCurrent() {
-		return status.Errorf(status.Unavailable, "the request has timestamps before the retention, which this node cannot confirm: %w", err)
-	}
-	return nil
+	return err
 }
 
 // hasNewestVersion reports whether neither the root nor the version marker, unless it is damaged, is newer than r.content,

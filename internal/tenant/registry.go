@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -39,8 +38,6 @@ type Registry struct {
 	marker document.Document[versionMarker]
 	// content is the newest version that was read or written.
 	content atomic.Pointer[registryContent]
-	// refreshTime is the start of the last Refresh that has read the settings, or found no newer ones than content.
-	refreshTime atomic.Pointer[time.Time]
 	// updateLock keeps the updates of one process from conflicting with each other.
 	updateLock *semaphore.Weighted
 	// fenceExpiries may be nil.
@@ -69,13 +66,9 @@ func NewRegistry(store bucket.Bucket) *Registry {
 
 // Refresh reads the changes in the bucket. When it returns nil, lookups see every change committed before the call.
 func (r *Registry) Refresh(ctx context.Context) error {
-	startTime := time.Now()
 	content, err := r.readContent(ctx, r.content.Load())
 	if err == nil {
 		r.advanceContent(content)
-	}
-	if err == nil || errors.Is(err, document.ErrDamaged) && r.hasNewestVersion(ctx) {
-		r.refreshTime.Store(&startTime)
 	}
 	return err
 }

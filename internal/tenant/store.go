@@ -65,8 +65,6 @@ type Store struct {
 	// recordedFile is the last file whose retentions this node has recorded in the bucket.
 	recordedFile atomic.Pointer[File]
 	versionFile  versionFile
-	// revokedTokenIDs holds the arguments of RejectToken.
-	revokedTokenIDs sync.Map
 	// baselines caches the result of ListBaselines.
 	baselines atomic.Pointer[baselineList]
 	// initialFileHash is the hash of what NewStore read from the file.
@@ -284,9 +282,6 @@ func (s *Store) VerifyToken(ctx context.Context, credential string) (Token, erro
 	if !isWellFormed {
 		return Token{}, errInvalidToken
 	}
-	if _, isRevoked := s.revokedTokenIDs.Load(id); isRevoked {
-		return Token{}, newRevokedError(id)
-	}
 	stored, exists := s.content.Load().findToken(id)
 	if !exists {
 		if !s.waitForRefresh(ctx) {
@@ -296,16 +291,6 @@ func (s *Store) VerifyToken(ctx context.Context, credential string) (Token, erro
 	}
 	return stored.verify(credential)
 }
-
-// VerifyTokenAfterRefresh is VerifyToken for a node that announcements do not reach. It sees every earlier revocation
-// if the bucket answers.
-func (s *Store) VerifyTokenAfterRefresh(ctx context.Context, credential string) (Token, error) {
-	s.waitForRefresh(ctx)
-	return s.VerifyToken(ctx, credential)
-}
-
-// RejectToken applies a committed revocation of the token id, also while this node cannot read the bucket.
-func (s *Store) RejectToken(id string) { s.revokedTokenIDs.Store(id, struct{}{}) }
 
 // waitForRefresh reports whether a refresh that starts after the call succeeds within unknownTokenTimeout.
 func (s *Store) waitForRefresh(ctx context.Context) bool {

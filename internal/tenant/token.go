@@ -78,16 +78,12 @@ func (s storedToken) verify(credential string) (Token, error) {
 		return Token{}, errInvalidToken
 	}
 	if !s.Revoked.IsZero() {
-		return Token{}, newRevokedError(s.ID)
+		return Token{}, status.Errorf(status.Unauthenticated, "token %s was revoked", s.ID)
 	}
 	return s.Token, nil
 }
 
 var errInvalidToken = status.Errorf(status.Unauthenticated, "invalid token")
-
-func newRevokedError(id string) error {
-	return status.Errorf(status.Unauthenticated, "token %s was revoked", id)
-}
 
 func (c *registryContent) findToken(id string) (storedToken, bool) {
 	stored, exists := c.pages[getPageIndex(id)].Tokens[id]
@@ -124,7 +120,7 @@ func (r *Registry) CreateToken(ctx context.Context, tenant string, scopes []Scop
 	return token, credential, nil
 }
 
-// RevokeToken invalidates the token id. Nodes refuse it after their next poll. Revoking a token again succeeds.
+// RevokeToken invalidates the token id. Revoking a token again succeeds.
 func (r *Registry) RevokeToken(ctx context.Context, id string) error {
 	return r.update(ctx, func(t *transaction) error {
 		stored, exists := t.findToken(id)

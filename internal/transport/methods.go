@@ -42,12 +42,18 @@ const (
 // MethodRenewQueryLease gives a node its share of the tenants' query limits, in query/admission.
 var MethodRenewQueryLease = Method{ID: 490, Class: ClassControl}
 
-// Methods that operator commands call, in node. Only nodes with the ingester role handle the first three.
+// Methods that operator commands call, in node. Only nodes with the ingester role handle them.
 var (
-	MethodPublish         = Method{ID: 600, Class: ClassControl} // none, none
-	MethodFlush           = Method{ID: 601, Class: ClassControl} // none, none
-	MethodListNotices     = Method{ID: 602, Class: ClassControl} // none, noticesResponse
-	MethodRefreshSettings = Method{ID: 603, Class: ClassControl} // settingsRequest, settingsResponse
+	MethodPublish     = Method{ID: 600, Class: ClassControl} // none, none
+	MethodFlush       = Method{ID: 601, Class: ClassControl} // none, none
+	MethodListNotices = Method{ID: 602, Class: ClassControl} // none, noticesResponse
+)
+
+// Methods of tenant/propagation.
+var (
+	MethodAnnounceSettings = Method{ID: 603, Class: ClassControl} // announcement, none
+	MethodSettingsVote     = Method{ID: 604, Class: ClassControl} // none, vote
+	MethodCopySettings     = Method{ID: 605, Class: ClassBulk}    // tenant.TransferRequest, tenant.Transfer
 )
 
 // Methods of storage/compactor.

@@ -7,9 +7,8 @@ import (
 	"ringlog/internal/query/wire"
 )
 
-// Settings is a node's copy of the tenants' settings, as in tenant.Registry.
+// Settings is a node's copy of the tenants' settings, as in propagation.Service.
 type Settings interface {
-	IsCurrent() bool
 	EnsureCurrent(ctx context.Context) error
 }
 
@@ -24,13 +23,22 @@ func (c *Coordinator) GetScope(ctx context.Context, tenant string, selector mode
 	return wire.NewCell(selector, c.ApplyRetention(tenant, timeRange)), nil
 }
 
-// GetTailScope is GetScope for a live tail, which must go on without the bucket. It ignores a retention that may be outdated,
-// so that the tail can report the entries which that hides.
-func (c *Coordinator) GetTailScope(tenant string, selector model.Selector, timeRange model.TimeRange) wire.Cell {
-	if c.config.Settings == nil || c.config.Settings.IsCurrent() {
-		timeRange = c.ApplyRetention(tenant, timeRange)
+// ListRetained calls list with the time range that the retention leaves to a live tail. It calls list again if this node's
+// retention was outdated, so the last call covers every entry that was accepted before the first.
+func (c *Coordinator) ListRetained(ctx context.Context, tenant string, list func(model.TimeRange) error) error {
+	retention := c.config.GetRetention(tenant)
+	if err := list(c.ApplyRetention(tenant, model.AllTime)); err != nil || c.config.Settings == nil {
+		return err
 	}
-	return wire.NewCell(selector, timeRange)
+	if err := c.config.Settings.EnsureCurrent(ctx); err != nil || c.config.GetRetention(tenant) == retention {
+		return err
+	}
+	return list(c.ApplyRetention(tenant, model.AllTime))
+}
+
+// GetTailScope is GetScope for the sources that ListRetained has listed, which has checked the retention already.
+func (c *Coordinator) GetTailScope(tenant string, selector model.Selector, timeRange model.TimeRange) wire.Cell {
+	return wire.NewCell(selector, c.ApplyRetention(tenant, timeRange))
 }
 
 // ApplyRetention shortens timeRange by this node's copy of the retention.

@@ -249,10 +249,11 @@ func (f *Follower) updateProgress(update func(*followProgress)) {
 
 func (f *Follower) listSources(ctx context.Context, cursor quorum.Cursor) (listing quorum.Listing, err error) {
 	request := plan.Request{Kind: "tail_listing", Tenant: f.request.Tenant, ResultClass: memory.LogResult}
-	scope := f.querier.Coordinator.GetTailScope(f.request.Tenant, f.request.Query.Log.Selector(), model.AllTime)
 	_, err = f.querier.Coordinator.Run(ctx, request, func(ctx context.Context, running *plan.Query) (err error) {
-		listing, err = running.ListUnpublished(ctx, scope.TimeRange, cursor)
-		return err
+		return f.querier.Coordinator.ListRetained(ctx, f.request.Tenant, func(retained model.TimeRange) (err error) {
+			listing, err = running.ListUnpublished(ctx, retained, cursor)
+			return err
+		})
 	})
 	return listing, err
 }

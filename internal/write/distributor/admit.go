@@ -50,14 +50,9 @@ func (d *Distributor) checkRate(j *pushJob) (burst admission.Burst, err error) {
 func (d *Distributor) countUndecoded(j *pushJob, result outcome) {
 	rawBytes := j.estimateRawBytes()
 	d.countBytes(j.state, result, rawBytes)
-	d.offerBytes(j.state, rawBytes)
-}
-
-// offerBytes counts rawBytes against the tenant's baseline.
-func (d *Distributor) offerBytes(state *tenantState, rawBytes int64) {
-	d.withLimiter(state, time.Now(), func(limiter *admission.Limiter) {
+	d.withLimiter(j.state, time.Now(), func(limiter *admission.Limiter) {
 		limiter.Offer(rawBytes)
-		d.queueRenewalIfDue(state)
+		d.queueRenewalIfDue(j.state)
 	})
 }
 

@@ -10,7 +10,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -43,9 +42,8 @@ type testCluster struct {
 	rings *ring.StaticProvider
 	nodes map[model.NodeID]*testNode
 	// limits and interceptAppend must not change while a push runs.
-	limits             tenant.Limits
-	interceptAppend    func(ctx context.Context, attempt appendAttempt) error
-	isRetentionDoubled atomic.Bool
+	limits          tenant.Limits
+	interceptAppend func(ctx context.Context, attempt appendAttempt) error
 
 	mutex  sync.Mutex
 	stored []appendAttempt
@@ -103,11 +101,7 @@ func startCluster(t *testing.T, nodeCount int) *testCluster {
 }
 
 func (c *testCluster) getLimits(string) tenant.Limits {
-	limits := c.limits
-	if c.isRetentionDoubled.Load() {
-		limits.Retention *= 2
-	}
-	return limits
+	return c.limits
 }
 
 func (c *testCluster) getShard() []ring.Partition {

@@ -41,6 +41,12 @@ type Appender interface {
 	Append(ctx context.Context, r *ring.Ring, p ring.Partition, record quorum.Record) error
 }
 
+// Settings is a node's copy of the tenants' settings. It is implemented by *propagation.Service.
+type Settings interface {
+	GetVersion() uint64
+	EnsureCurrent(ctx context.Context) error
+}
+
 // Config configures a Distributor.
 type Config struct {
 	NodeID    model.NodeID
@@ -50,8 +56,8 @@ type Config struct {
 	Peers     *peer.Nodes
 	Appender  Appender
 	GetLimits func(tenant string) tenant.Limits
-	// EnsureCurrentLimits is as tenant.Registry.EnsureCurrent. It is nil if the limits never change.
-	EnsureCurrentLimits func(ctx context.Context) error
+	// Settings is the source of GetLimits. It is nil if the limits never change.
+	Settings Settings
 	// Clock defaults to clock.System.
 	Clock clock.Source
 	// PartitionBytesPerSecond is the raw rate of one tenant for which one partition of its shard is used.
@@ -133,7 +139,8 @@ type Request struct {
 
 // Push stores the valid entries of request, and describes the invalid ones. If it returns no error, every valid entry
 // is durable and searchable (I3). After status.Unavailable or status.Canceled, some entries may be stored; after any
-// other error, none is. It may return before it has read the whole body.
+// other error, none is. It may return before it has read the whole body. It applies each change of the limits that was
+// confirmed before the caller's last Settings.EnsureCurrent.
 func (d *Distributor) Push(ctx context.Context, request Request) (push.Rejection, error) {
 	if d.config.Rings.Current() == nil {
 		return push.Rejection{}, status.Errorf(status.Unavailable, "this node has not joined a ring yet")

@@ -74,6 +74,7 @@ func isFinal(code status.Code) bool { return code == status.RateLimited || isPer
 func (d *Distributor) callDistributor(ctx context.Context, target model.Peer, j *pushJob) (response forwardResponse) {
 	header, err := transport.Marshal(forwardHeader{
 		Tenant: j.state.id, Format: j.request.Format, Encoding: j.request.Encoding, KeyHash: j.request.KeyHash, Arrival: j.request.Arrival,
+		SettingsVersion: d.getSettingsVersion(),
 	})
 	var payload []byte
 	if err == nil {
@@ -105,8 +106,8 @@ func (d *Distributor) serveForward(ctx context.Context, message []byte) ([]byte,
 	// processes a declined push.
 	reservation, isGranted := d.config.Memory.TryReserve(memory.Request{Class: memory.PushBody, Tenant: header.Tenant, Bytes: int64(len(message))})
 	defer reservation.Release()
-	if d.config.Rings.Current() == nil || !isGranted {
-		return transport.Marshal(forwardResponse{IsDeclined: true, Code: status.Unavailable, Message: "the distributor has no memory or no ring"})
+	if d.config.Rings.Current() == nil || !isGranted || d.catchUpWithSender(ctx, header) != nil {
+		return transport.Marshal(forwardResponse{IsDeclined: true, Code: status.Unavailable, Message: "the distributor has no memory, no ring or outdated settings"})
 	}
 	j := &pushJob{state: d.getTenant(header.Tenant), limits: d.config.GetLimits(header.Tenant), bodyBytes: int64(len(body)), request: push.Request{
 		Format: header.Format, Encoding: header.Encoding, KeyHash: header.KeyHash, Arrival: header.Arrival, Body: body,
@@ -127,4 +128,19 @@ func (d *Distributor) serveForward(ctx context.Context, message []byte) ([]byte,
 		}
 	}
 	return transport.Marshal(response)
+}
+
+func (d *Distributor) getSettingsVersion() uint64 {
+	if d.config.Settings == nil {
+		return 0
+	}
+	return d.config.Settings.GetVersion()
+}
+
+// catchUpWithSender keeps an older retention than the sender's from refusing lines, which no client would resend.
+func (d *Distributor) catchUpWithSender(ctx context.Context, header forwardHeader) error {
+	if d.config.Settings == nil || d.config.Settings.GetVersion() >= header.SettingsVersion {
+		return nil
+	}
+	return d.config.Settings.EnsureCurrent(ctx)
 }

@@ -19,6 +19,8 @@ type forwardHeader struct {
 	Encoding push.Encoding `cbor:"4,keyasint"`
 	KeyHash  uint64        `cbor:"5,keyasint,omitempty"`
 	Arrival  int64         `cbor:"6,keyasint"`
+	// SettingsVersion is that of the sender, which has authorized the push.
+	SettingsVersion uint64 `cbor:"7,keyasint,omitempty"`
 }
 
 // forwardResponse carries errors itself, which separates them from the transport's.

@@ -43,32 +43,9 @@ func (d *Distributor) process(ctx context.Context, j *pushJob) (_ push.Rejection
 	}
 	d.countBytes(j.state, outcomeAccepted, j.admittedBytes)
 	d.metrics.acceptedEntries.Add(float64(encoded.entryCount))
-	if encoded.hasExpiredEntries {
-		if err := d.confirmRetention(ctx, j); err != nil {
-			// The resend is charged instead. The stored copy counts against the baseline, since it takes disk space.
-			d.refund(j)
-			d.offerBytes(j.state, j.admittedBytes)
-			return push.Rejection{}, err
-		}
-	}
 	d.countBytes(j.state, outcomeInvalid, encoded.rejection.RawBytes)
 	d.metrics.rejectedEntries.Add(float64(encoded.rejection.EntryCount))
 	return encoded.rejection, nil
-}
-
-// confirmRetention fails unless the retention under which j was decoded still applies. A client does not resend a
-// line that was refused for its age.
-func (d *Distributor) confirmRetention(ctx context.Context, j *pushJob) error {
-	if d.config.EnsureCurrentLimits == nil {
-		return nil
-	}
-	if err := d.config.EnsureCurrentLimits(ctx); err != nil {
-		return newUnavailableError(err)
-	}
-	if d.config.GetLimits(j.state.id).Retention > j.limits.Retention {
-		return newUnavailableError(errors.New("the retention was lengthened during the push"))
-	}
-	return nil
 }
 
 // encodedPush is an admitted push. It does not alias the decoder or the body.
@@ -77,8 +54,6 @@ type encodedPush struct {
 	rejection   push.Rejection
 	entryCount  int
 	reservation *memory.Reservation
-	// hasExpiredEntries reports that rejection depends on the retention.
-	hasExpiredEntries bool
 }
 
 func (e *encodedPush) release() {
@@ -116,7 +91,7 @@ func (d *Distributor) encode(ctx context.Context, j *pushJob, sizeLimit int) (en
 		EarliestTime: d.config.Clock.GetEarliestTime(), LatestTime: d.config.Clock.GetLatestTime(), Checkpoint: checkpoint,
 	}, sizeLimit)
 	if err != nil || batch.EntryCount == 0 {
-		return encodedPush{rejection: batch.Rejection, hasExpiredEntries: batch.HasExpiredEntries}, err
+		return encodedPush{rejection: batch.Rejection}, err
 	}
 	isAboveBaseline, err := d.admit(j, batch.RawBytes)
 	if err != nil {
@@ -133,10 +108,7 @@ func (d *Distributor) encode(ctx context.Context, j *pushJob, sizeLimit int) (en
 		records[index].IsAboveBaseline = isAboveBaseline
 		recordBytes += int64(cap(records[index].Payload))
 	}
-	return encodedPush{
-		records: records, rejection: batch.Rejection, entryCount: batch.EntryCount, reservation: reservation,
-		hasExpiredEntries: batch.HasExpiredEntries,
-	}, nil
+	return encodedPush{records: records, rejection: batch.Rejection, entryCount: batch.EntryCount, reservation: reservation}, nil
 }
 
 // reserveDecodeMemory waits for the memory to decode a push of at most sizeLimit bytes. The holder of a body may wait

@@ -4,53 +4,51 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
-	"ringlog/internal/status"
+	"ringlog/internal/tenant"
 )
 
-func TestPushWithAnUnconfirmedRetentionUsesNoAllowance(t *testing.T) {
-	c := startCluster(t, 3)
-	c.limits.BaselineBytesPerSecond = 1
-	node := c.getMembers()[0]
-	node.config.EnsureCurrentLimits = func(context.Context) error { return errors.New("outage") }
-	body := fmt.Appendf(nil, `{"streams":[{"stream":{"app":"a"},"values":[["1000000000000000000","old"],["%d","%s"]]}]}`,
-		time.Now().UnixNano(), strings.Repeat("x", 500_000))
-	for range 20 {
-		_, err := node.Push(t.Context(), newRequest(body))
-		checkCode(t, status.Unavailable, err)
-	}
-	// The copies still take disk space, so they count against the baseline.
-	stored := c.getStored()
-	checkEqual(t, true, stored[len(stored)-1].IsAboveBaseline)
+// fakeSettings has a longer retention in version 1 than in version 0. Its catch-up returns err.
+type fakeSettings struct {
+	version      atomic.Uint64
+	err          error
+	catchUpCount *atomic.Int64
 }
 
-func TestOutdatedRetentionRejectsNoLinePermanently(t *testing.T) {
-	c := startCluster(t, 3)
-	node := c.getMembers()[0]
-	oldBody := fmt.Appendf(nil, `{"streams":[{"stream":{"app":"a"},"values":[["%d","old"],["%d","valid"]]}]}`,
-		time.Now().Add(-c.limits.Retention-time.Hour).UnixNano(), time.Now().UnixNano())
-	pushOldLine := func(ensureCurrentLimits func(context.Context) error) (rejectedCount int, code status.Code) {
-		node.config.EnsureCurrentLimits = ensureCurrentLimits
-		rejection, err := node.Push(t.Context(), newRequest(oldBody))
-		return rejection.EntryCount, status.GetCode(err)
+func (s *fakeSettings) GetVersion() uint64 { return s.version.Load() }
+
+func (s *fakeSettings) EnsureCurrent(context.Context) error {
+	s.catchUpCount.Add(1)
+	if s.err == nil {
+		s.version.Store(1)
 	}
+	return s.err
+}
 
-	_, code := pushOldLine(func(context.Context) error { return errors.New("outage") })
-	checkEqual(t, status.Unavailable, code)
-	checkEqual(t, []string{"valid"}, c.readLines())
-	node.mustPush(t, encodeBody([]string{"new"}, "a"))
-
-	rejectedCount, _ := pushOldLine(func(context.Context) error { return nil })
-	checkEqual(t, 1, rejectedCount)
-	_, code = pushOldLine(func(context.Context) error {
-		c.isRetentionDoubled.Store(true)
-		return nil
-	})
-	checkEqual(t, status.Unavailable, code)
-	node.mustPush(t, oldBody)
-	checkEqual(t, []string{"new", "old", "valid"}, slices.Sorted(slices.Values(c.readLines())))
+func TestOutdatedRetentionOfADistributorRejectsNoLine(t *testing.T) {
+	for _, catchUpErr := range []error{nil, errors.New("outage")} {
+		c := startCluster(t, 12)
+		sender := c.getNonMember()
+		sender.forwardHedgeDelay = time.Minute
+		var catchUpCount atomic.Int64
+		for _, node := range c.nodes {
+			settings := &fakeSettings{err: catchUpErr, catchUpCount: &catchUpCount}
+			if node == sender {
+				settings.version.Store(1)
+			}
+			node.config.Settings = settings
+			node.config.GetLimits = func(string) tenant.Limits {
+				limits := c.limits
+				limits.Retention *= time.Duration(1 + settings.GetVersion())
+				return limits
+			}
+		}
+		sender.mustPush(t, fmt.Appendf(nil, `{"streams":[{"stream":{"app":"a"},"values":[["%d","old"]]}]}`,
+			time.Now().Add(-c.limits.Retention-time.Hour).UnixNano()))
+		checkEqual(t, []string{"old"}, c.readLines())
+		checkEqual(t, int64(1), catchUpCount.Load())
+	}
 }

@@ -1,0 +1,44 @@
+package api
+
+import (
+	"errors"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"testing"
+)
+
+func TestOnlyTheCurrentTokenOfTheFileIsAccepted(t *testing.T) {
+	const firstToken, secondToken, thirdToken, shortToken = "first-0123456789", "second-0123456789", "third-0123456789", "short"
+	t.Chdir(t.TempDir())
+	writeToken := func(path, token string) error { return os.WriteFile(path, []byte(token+"\n"), 0o600) }
+	// Kubernetes updates a secret by renaming a symbolic link to a new directory.
+	swapDirectory := func(token string) error {
+		return errors.Join(os.Mkdir(token, 0o700), writeToken(token+"/token", token), os.Symlink(token, "..new"), os.Rename("..new", "..data"))
+	}
+	if err := errors.Join(swapDirectory(firstToken), os.Symlink("..data/token", "token")); err != nil {
+		t.Fatal(err)
+	}
+	readToken, err := OpenOperatorTokenFile("token", slog.New(slog.DiscardHandler))
+	access := Access{Mode: "header", IsLocalCluster: true, ReadOperatorToken: readToken, VerifyToken: verifyTestToken}
+	requireOnlyToken := func(expected string, changeErr error) {
+		t.Helper()
+		if changeErr != nil {
+			t.Fatal(changeErr)
+		}
+		for _, token := range []string{firstToken, secondToken, thirdToken, shortToken, ""} {
+			request := httptest.NewRequest(http.MethodGet, "/admin/ring", nil)
+			request.Header.Set("Authorization", "Bearer "+token)
+			if err := access.authorizeOperator(request); (err == nil) != (token == expected) {
+				t.Errorf("with the token %q: error %v, expected only %q to be accepted", token, err, expected)
+			}
+		}
+	}
+	requireOnlyToken(firstToken, err)
+	requireOnlyToken(secondToken, swapDirectory(secondToken))
+	requireOnlyToken("none", writeToken("token", ""))
+	requireOnlyToken("none", writeToken("token", shortToken))
+	requireOnlyToken(thirdToken, writeToken("token", thirdToken))
+	requireOnlyToken("none", os.Remove("token"))
+}

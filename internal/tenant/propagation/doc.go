@@ -1,0 +1,18 @@
+// Package propagation ensures that a request which starts after a change of the settings was confirmed sees that change,
+// on every node and without any use of a clock.
+//
+// The bucket orders and stores the changes, but requests must not depend on it. So the rule is an intersection of quorums:
+//
+//	announce.go  A change is confirmed once two replicas of EVERY partition hold it.
+//	catch_up.go  Before a node authorizes a request, it obtains the newest version among two replicas of ANY partition.
+//	vote.go      A node votes for a partition only while it cannot have missed the announcements to that partition.
+//
+// A replica counts its own vote, so the second step is one small call, which concurrent requests share. A node that
+// reaches no quorum reads the bucket instead. A node that reaches neither cannot tell an outage from its own isolation,
+// and refuses the request.
+//
+// The check precedes the request instead of traveling with its appends and listings. An isolated node would store a push
+// with a revoked token on its own replica before any peer could refuse it, and repair would later copy that record.
+//
+// All state is in memory. A process that starts, with or without its disk, reads the bucket before it votes.
+package propagation

@@ -1,0 +1,115 @@
+package propagation
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"ringlog/internal/model"
+	"ringlog/internal/ring"
+	"ringlog/internal/tenant"
+	"ringlog/internal/transport"
+	"ringlog/internal/wait"
+)
+
+// Config configures a Service.
+type Config struct {
+	Self model.Peer
+	// Generation is that of this process's registration.
+	Generation uint64
+	Settings   *tenant.Registry
+	Rings      ring.Provider
+}
+
+// network is the I/O between the services of different nodes.
+type network interface {
+	IsHealthy(peer model.Peer) bool
+	requestVote(ctx context.Context, peer model.Peer) (vote, error)
+	requestCopy(ctx context.Context, peer model.Peer, request tenant.TransferRequest) (tenant.Transfer, error)
+	sendAnnouncement(ctx context.Context, peer model.Peer, message announcement) error
+}
+
+// Service is one node's part of the protocol. It is safe for concurrent use.
+type Service struct {
+	config  Config
+	network network
+
+	catchUps, announcements wait.Coalescer
+	ringChanges             wait.Signal
+
+	mutex sync.Mutex
+	// ring is the latest ring, which Rings.Current may not return yet. verifiedRing is one that this node had before its
+	// last read of the settings in the bucket. Both may be nil.
+	ring, verifiedRing *ring.Ring
+	// lastVoters are the peers in the last quorum of votes.
+	lastVoters []model.Peer
+}
+
+// New returns a service. It must subscribe to config.Rings before the ingester does: once the ingester reports a
+// partition's fence, this node must not vote for that partition.
+func New(config Config, client *transport.Client) *Service {
+	return newService(config, transportNetwork{client})
+}
+
+// RegisterMethods registers the RPC methods of s.
+func (s *Service) RegisterMethods(server *transport.Server) {
+	server.Handle(transport.MethodSettingsVote, func(context.Context, []byte) ([]byte, error) { return transport.Marshal(s.getVote()) })
+	transport.HandleTyped(server, transport.MethodCopySettings, func(_ context.Context, request tenant.TransferRequest) (tenant.Transfer, error) {
+		return s.config.Settings.ExportCopy(request)
+	})
+	transport.HandleTyped(server, transport.MethodAnnounceSettings, func(ctx context.Context, message announcement) (struct{}, error) {
+		return struct{}{}, s.handleAnnouncement(ctx, message)
+	})
+}
+
+func newService(config Config, network network) *Service {
+	s := &Service{config: config, network: network, ringChanges: wait.NewSignal()}
+	s.catchUps.Run, s.announcements.Run = s.catchUp, s.announceVersion
+	config.Rings.Subscribe(func(next *ring.Ring) {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.ring = next
+		s.ringChanges.Notify()
+	})
+	return s
+}
+
+// GetVersion returns the version of the settings that this node has.
+func (s *Service) GetVersion() uint64 { return s.config.Settings.GetVersion() }
+
+// importCopy adopts the settings of peer.
+func (s *Service) importCopy(ctx context.Context, peer model.Peer) error {
+	return s.config.Settings.ImportCopy(func(request tenant.TransferRequest) (tenant.Transfer, error) {
+		return s.network.requestCopy(ctx, peer, request)
+	})
+}
+
+// loadVersion calls load unless this node has version, and fails unless it has that version afterwards.
+func (s *Service) loadVersion(version uint64, load func() error) error {
+	if s.config.Settings.GetVersion() >= version {
+		return nil
+	}
+	if err := load(); err != nil {
+		return err
+	}
+	if actual := s.config.Settings.GetVersion(); actual < version {
+		return fmt.Errorf("read version %d of the settings, expected at least %d", actual, version)
+	}
+	return nil
+}
+
+type transportNetwork struct{ *transport.Client }
+
+func (n transportNetwork) requestVote(ctx context.Context, peer model.Peer) (vote, error) {
+	return transport.CallTyped[struct{}, vote](ctx, n.Client, peer, transport.MethodSettingsVote, struct{}{})
+}
+
+func (n transportNetwork) requestCopy(ctx context.Context, peer model.Peer, request tenant.TransferRequest) (tenant.Transfer, error) {
+	return transport.CallTyped[tenant.TransferRequest, tenant.Transfer](ctx, n.Client, peer, transport.MethodCopySettings, request)
+}
+
+func (n transportNetwork) sendAnnouncement(ctx context.Context, peer model.Peer, message announcement) error {
+	n.Reconnect(peer)
+	_, err := transport.CallTyped[announcement, struct{}](ctx, n.Client, peer, transport.MethodAnnounceSettings, message)
+	return err
+}

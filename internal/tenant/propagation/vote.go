@@ -1,0 +1,125 @@
+package propagation
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"ringlog/internal/model"
+	"ringlog/internal/replica"
+	"ringlog/internal/ring"
+	"ringlog/internal/wait"
+)
+
+// An announcement reads the ring after the commit, and reaches a quorum of each partition in it. Two conditions on a vote
+// cover the partitions that this ring lacks:
+//
+//   - A later partition was created after the commit. So a node reads the settings in the bucket after it has learned of a
+//     partition, and before it votes for it. That also covers what an earlier process of the node has acknowledged.
+//   - An earlier partition was retired, for which a quorum of it had to know its fence (I2). So a node does not vote for a
+//     partition that is fenced in all placements.
+//
+// Votes have the generations that the voter's ring lists, so a process that was replaced but still runs forms no quorum
+// with a peer that knows of its successor.
+
+const verificationTimeout = 30 * time.Second
+
+// vote is a node's version of the settings, with the partitions in whose quorums it counts.
+type vote struct {
+	Version    uint64                              `cbor:"1,keyasint"`
+	Partitions map[model.PartitionID]partitionView `cbor:"2,keyasint,omitempty"`
+	Generation uint64                              `cbor:"3,keyasint"`
+}
+
+// partitionView holds the voter's rank, and the generations that its ring lists for all ranks.
+type partitionView struct {
+	Rank        int                        `cbor:"1,keyasint"`
+	Generations [model.ReplicaCount]uint64 `cbor:"2,keyasint"`
+}
+
+// getReplicaVote returns a vote that is not ready unless v counts for the partition id.
+func (v vote) getReplicaVote(id model.PartitionID) replica.Vote {
+	view, isCounted := v.Partitions[id]
+	return replica.Vote{Rank: view.Rank, IsReady: isCounted, Generation: v.Generation, Seen: view.Generations}
+}
+
+func (s *Service) getRings() (latest, verified *ring.Ring) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.ring, s.verifiedRing
+}
+
+func (s *Service) getVote() vote {
+	latest, verified := s.getRings()
+	result := vote{Version: s.config.Settings.GetVersion(), Partitions: map[model.PartitionID]partitionView{}, Generation: s.config.Generation}
+	for _, partition := range s.listOwnPartitions(latest) {
+		rank := partition.GetRank(s.config.Self.ID)
+		if s.hasPartition(verified, partition.ID) && !isFenced(latest, partition.ID) && !partition.Lost[rank] && !partition.IsLost() {
+			result.Partitions[partition.ID] = partitionView{rank, latest.GetGenerations(partition)}
+		}
+	}
+	return result
+}
+
+// listOwnPartitions returns the partitions for which an announcement under r would call this process. r may be nil.
+func (s *Service) listOwnPartitions(r *ring.Ring) []ring.Partition {
+	if r == nil {
+		return nil
+	}
+	if node, _ := r.GetNode(s.config.Self.ID); node.GetPeer() != s.config.Self {
+		return nil
+	}
+	return r.GetNodePartitions(s.config.Self.ID)
+}
+
+func (s *Service) hasPartition(r *ring.Ring, id model.PartitionID) bool {
+	return slices.ContainsFunc(s.listOwnPartitions(r), func(partition ring.Partition) bool { return partition.ID == id })
+}
+
+func isFenced(r *ring.Ring, id model.PartitionID) bool {
+	return !slices.ContainsFunc(r.Placements, func(placement ring.Placement) bool {
+		return placement.Number >= r.Fence && slices.Contains(placement.Partitions, id)
+	})
+}
+
+// CheckReadiness fails while this node has a partition for which it has yet to read the settings.
+func (s *Service) CheckReadiness() error {
+	latest, verified := s.getRings()
+	for _, partition := range s.listOwnPartitions(latest) {
+		if !s.hasPartition(verified, partition.ID) {
+			return errors.New("the node has not read the settings since the ring assigned its partitions")
+		}
+	}
+	return nil
+}
+
+// Run reads the settings in the bucket whenever this node gets a new partition, until ctx ends.
+func (s *Service) Run(ctx context.Context) error {
+	backoff := wait.Backoff{Min: 50 * time.Millisecond, Max: 2 * time.Second}
+	for ctx.Err() == nil {
+		if s.CheckReadiness() == nil {
+			backoff.Reset()
+			select {
+			case <-s.ringChanges:
+			case <-ctx.Done():
+			}
+		} else if s.verifyRing(ctx) != nil { // The polls of tenant.Store report the same errors.
+			wait.Sleep(ctx, backoff.NextWithJitter())
+		}
+	}
+	return nil
+}
+
+func (s *Service) verifyRing(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, verificationTimeout)
+	defer cancel()
+	latest, _ := s.getRings()
+	if err := s.config.Settings.CatchUpWithBucket(ctx); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.verifiedRing = latest
+	return nil
+}

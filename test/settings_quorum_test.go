@@ -1,0 +1,99 @@
+package test
+
+import (
+	"net/http"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"ringlog/internal/bucket"
+	"ringlog/internal/localcluster"
+	"ringlog/internal/localcluster/clustertest"
+)
+
+func TestChangesHoldOnANodeThatMissedThemAndLacksTheBucket(t *testing.T) {
+	clustertest.RequireObjstore(t)
+	t.Parallel()
+	const fileToken = "0123456789abcdef"
+	cluster := startCluster(t, localcluster.Config{NodeCount: 3, ServeArguments: []string{"--operator-token-file", writeTemporaryFile(t, "token", fileToken)}})
+	operator := cluster.getClient(t, 0, "").withHeader("Authorization", "Bearer "+fileToken)
+	keptToken, revokedToken := operator.createToken("acme", "read", "write"), operator.createToken("acme", "read", "write")
+	operatorToken := operator.createToken("", "operator")
+	anonymous := cluster.getClient(t, 2, "acme")
+	kept, revoked := anonymous.withToken(keptToken), anonymous.withToken(revokedToken)
+	anonymous.withToken(operatorToken).send(http.MethodGet, "/metrics", nil).requireStatus(http.StatusOK)
+	keptTail, revokedTail := kept.openTail(`{app="new"}`), revoked.openTail(`{app="new"}`)
+
+	requireNoError(t, cluster.Nodes[2].Signal(syscall.SIGSTOP))
+	for _, change := range []string{
+		"token revoke " + revokedToken.ID, "token revoke " + operatorToken.ID, "tenant set acme retention=365d", "auth set token --confirm",
+	} {
+		cluster.runAdmin(t, append(strings.Fields(change), "--token", fileToken)...).requireExit(0)
+	}
+	cluster.getClient(t, 0, "").withToken(keptToken).push(newStream(labels{"app": "new"}, time.Now(), "after the revocation"))
+
+	// An isolated node cannot know of the changes.
+	for _, process := range []*localcluster.Process{cluster.Objstore, cluster.Nodes[0], cluster.Nodes[1]} {
+		requireNoError(t, process.Signal(syscall.SIGSTOP))
+		defer func() { requireNoError(t, process.Signal(syscall.SIGCONT)) }()
+	}
+	requireNoError(t, cluster.Nodes[2].Signal(syscall.SIGCONT))
+	refusedRequests := []func() response{
+		func() response {
+			return revoked.sendJSONPush(encodeJSONPush(newStream(labels{"app": "new"}, time.Now(), "refused")))
+		},
+		func() response { return revoked.get("labels") },
+		func() response { return anonymous.get("format_query", `query={app="new"}`) },
+		func() response { return anonymous.withToken(operatorToken).send(http.MethodGet, "/metrics", nil) },
+	}
+	runConcurrently(t, len(refusedRequests), len(refusedRequests), func(index int) {
+		refusedRequests[index]().requireStatus(http.StatusServiceUnavailable, "neither a quorum")
+	})
+	anonymous.withHeader("Authorization", "Bearer "+fileToken).send(http.MethodGet, "/metrics", nil).requireStatus(http.StatusOK)
+
+	requireNoError(t, cluster.Nodes[1].Signal(syscall.SIGCONT))
+	for _, send := range refusedRequests {
+		send().requireStatus(http.StatusUnauthorized)
+	}
+	kept.push(newStream(labels{"app": "old"}, time.Now().Add(-100*24*time.Hour), "within the longer retention"))
+	keptTail.requireLines("after the revocation")
+	if message, err := revokedTail.tryRead(); err == nil || !strings.Contains(err.Error(), "revoked") {
+		t.Errorf("expected the tail to close with the revocation, actual lines %q and error %v", message.getLines(), err)
+	}
+}
+
+func TestChangesOfTheSettingsFailNoPush(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{NodeCount: 4})
+	operator, load := cluster.getClient(t, 0, ""), newSequenceLoad(cluster)
+	cluster.Nodes[3].Kill()
+	load.pushDuring(t, []int{0, 1, 2}, func() {
+		for range 10 {
+			operator.send(http.MethodDelete, "/admin/tokens/"+operator.createToken("acme", "read").ID, nil).requireStatus(http.StatusNoContent)
+		}
+	})
+	load.requireExactResults(t, 1)
+}
+
+func TestReadsWaitForTheConfirmationOfRepairedTokens(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{NodeCount: 3})
+	operator := cluster.getClient(t, 0, "")
+	token, operatorToken := operator.createToken("acme", "read", "write"), operator.createToken("", "operator")
+	operatorFlag, client := "--token="+operatorToken.Credential, cluster.getClient(t, 1, "").withToken(token)
+	store, err := bucket.Open(bucket.Config{URL: cluster.BucketURL, CredentialsFile: cluster.CredentialsFile})
+	requireNoError(t, err)
+	requireNoError(t, store.Delete(t.Context(), "settings/root.json"))
+	cluster.runAdmin(t, "repair-settings", "--confirm", "--bucket", cluster.BucketURL, "--bucket-credentials-file", cluster.CredentialsFile).
+		requireExit(0, "The authentication mode is token", "ringlog admin token confirm", "no node has confirmed")
+
+	waitUntil(t, "the node has read the repair", func() bool { return client.get("labels").statusCode != http.StatusOK })
+	client.get("labels").requireStatus(http.StatusServiceUnavailable, "ringlog admin token confirm")
+	client.push(newStream(labels{"app": "a"}, baseTime, "line"))
+	listed := cluster.runAdmin(t, operatorFlag, "token", "list", "--tenant", "acme")
+	listed.requireExit(0, token.ID)
+	requireEqual(t, false, strings.Contains(listed.stdout, operatorToken.ID))
+	cluster.runAdmin(t, operatorFlag, "token", "confirm").requireExit(0)
+	requireEqual(t, []string{"line"}, client.queryLines(`{app="a"}`))
+}
