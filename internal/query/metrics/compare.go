@@ -158,7 +158,7 @@ func (m *comparison) addBaseCopies(duplicates [][]entryCopy) {
 				matched = &match{}
 				matches[found.getFingerprint()] = matched
 			}
-			matched.copies = append(matched.copies, found)
+			matched.copies = append(matched.copies, found.withoutOrder())
 		}
 	}
 	if len(matches) == 0 {

@@ -20,7 +20,8 @@ type entryCopy struct {
 	Hash      uint32
 	// Digest covers the stream key and the whole identity of the entry.
 	Digest probe.Digest
-	// Arrival and Position order the copies of one entry. They are 0 unless the leaf depends on order.
+	// Arrival and Position order the copies of one entry. The earliest counts, as in a merge: the order of samples
+	// depends on it, and so does the level, if two releases have detected different ones.
 	Arrival  int64
 	Position uint32
 	// Source is the index of the copy's source among those that the task has read.
@@ -29,6 +30,11 @@ type entryCopy struct {
 
 func (c *entryCopy) getFingerprint() probe.Fingerprint {
 	return probe.Fingerprint{Timestamp: c.Timestamp, Hash: c.Hash}
+}
+
+// withoutOrder returns the description that stands for any copy of the entry.
+func (c *entryCopy) withoutOrder() entryCopy {
+	return entryCopy{Timestamp: c.Timestamp, Hash: c.Hash, Digest: c.Digest}
 }
 
 // hashedKey represents a stream key in describeRow, whose cost must not depend on the length of the labels.
@@ -55,24 +61,20 @@ func (h *keyHasher) hashKey(stream uint32) *hashedKey {
 }
 
 // describeRow returns the copy in row, without its Source. contentDigest is the result of probe.HashContent.
-func describeRow(rows *block.Rows, key *hashedKey, row uint32, contentDigest probe.Digest, withOrder bool) entryCopy {
+func describeRow(rows *block.Rows, key *hashedKey, row uint32, contentDigest probe.Digest) entryCopy {
 	entry := rows.GetEntry(row)
 	identity := append(make([]byte, 0, 512), contentDigest[:]...)
 	identity = binary.LittleEndian.AppendUint64(identity, uint64(entry.Timestamp))
 	identity = binary.LittleEndian.AppendUint64(identity, entry.Origin)
 	identity = binary.LittleEndian.AppendUint32(identity, entry.Occurrence)
-	described := entryCopy{
+	return entryCopy{
 		Timestamp: entry.Timestamp, Hash: probe.HashRow(rows, row, key.hash), Digest: sha256.Sum256(append(identity, key.digest[:]...)),
+		Arrival: entry.Arrival, Position: entry.Position,
 	}
-	if withOrder {
-		described.Arrival = entry.Arrival
-		described.Position = entry.Position
-	}
-	return described
 }
 
 // describeMarkedRows calls visit for each selected row that is marked. It rebuilds the lines of all selected rows.
-func describeMarkedRows(rows *block.Rows, marks []bool, withOrder bool, visit func(row uint32, described entryCopy)) error {
+func describeMarkedRows(rows *block.Rows, marks []bool, visit func(row uint32, described entryCopy)) error {
 	if err := rows.Load(probe.EntryParts); err != nil {
 		return err
 	}
@@ -80,7 +82,7 @@ func describeMarkedRows(rows *block.Rows, marks []bool, withOrder bool, visit fu
 	for _, span := range rows.Spans {
 		for row := span.From; row < span.To; row++ {
 			if marks[row] {
-				visit(row, describeRow(rows, hasher.hashKey(span.Stream), row, probe.HashContent(new(rows.GetEntry(row))), withOrder))
+				visit(row, describeRow(rows, hasher.hashKey(span.Stream), row, probe.HashContent(new(rows.GetEntry(row)))))
 			}
 		}
 	}

@@ -77,7 +77,7 @@ func (p *probeTask) addCachedCopies(rows *block.Rows, object string, firstEntry 
 			if !isValid {
 				return false
 			}
-			copies = append(copies, describeRow(rows, hasher.hashKey(span.Stream), row, digest, false))
+			copies = append(copies, describeRow(rows, hasher.hashKey(span.Stream), row, digest))
 		}
 	}
 	p.copies = copies

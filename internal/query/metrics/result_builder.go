@@ -14,9 +14,8 @@ var errTooLarge = errors.New("the task's result exceeds MaxListedBytes")
 
 // resultBuilder collects a scanResult on a worker.
 type resultBuilder struct {
-	task           *worker.Task
-	parameters     *scanParameters
-	dependsOnOrder bool
+	task       *worker.Task
+	parameters *scanParameters
 
 	// partial and fingerprints are nil unless the result has them.
 	partial      RowAggregate
@@ -61,7 +60,7 @@ func (b *resultBuilder) addFingerprints(rows *block.Rows) error {
 
 // addCopies lists the selected rows, of which there is at least one.
 func (b *resultBuilder) addCopies(rows *block.Rows) error {
-	return describeMarkedRows(rows, rows.MarkRows(nil), b.dependsOnOrder, func(_ uint32, described entryCopy) {
+	return describeMarkedRows(rows, rows.MarkRows(nil), func(_ uint32, described entryCopy) {
 		described.Source = b.sourceCount
 		b.copies = append(b.copies, described)
 	})

@@ -17,6 +17,7 @@ import (
 // scanTask is a run of scanProcedure.
 type scanTask struct {
 	resultBuilder
+	dependsOnOrder bool
 	// leafPartial is partial if the task has a leaf. Only such a task has summaries or cached matches.
 	leafPartial *logql.Partial
 	summaries   *memory.Cache[string, *summary.Summary]
@@ -223,7 +224,10 @@ func (s *scanTask) selectRows(rows *block.Rows) error {
 	if s.parameters.Step == stepIdentify || !slices.Contains(s.marks, true) {
 		return nil
 	}
-	err := describeMarkedRows(rows, s.marks, s.dependsOnOrder, func(row uint32, described entryCopy) {
+	err := describeMarkedRows(rows, s.marks, func(row uint32, described entryCopy) {
+		if s.duplicateCounts[described] == 0 {
+			described = described.withoutOrder() // The base may have the entry.
+		}
 		s.marks[row] = s.duplicateCounts[described] > 0
 		if s.marks[row] {
 			s.duplicateCounts[described]--
