@@ -1,6 +1,7 @@
 package test
 
 import (
+	"maps"
 	"net/http"
 	"slices"
 	"strconv"
@@ -37,6 +38,7 @@ var userCases = []userCase{
 	{"label-values-selector", pushLabelValues},
 	{"otlp-responses", pushOTLP},
 	{"warning-levels", pushWarnings},
+	{"decoded-values", pushEncodedValues},
 }
 
 func TestUserCases(t *testing.T) {
@@ -232,5 +234,24 @@ func pushWarnings(t *testing.T, cluster testCluster, tenant string) checkFunctio
 	return func(t *testing.T, client apiClient) {
 		requireEqual(t, lines, client.queryLines(`{app="a"} | detected_level="warn"`))
 		requireEqual(t, nil, client.queryLines(`{app="a"} | detected_level="error"`))
+	}
+}
+
+func pushEncodedValues(t *testing.T, cluster testCluster, tenant string) checkFunction {
+	linesByStages := map[string]string{
+		`| detected_level="error"`:             `{"stream":"stdout","log":"{\"msg\":\"no info\",\"level\":50}"}`,
+		`| detected_level="warn"`:              `{"EventID":1014,"Level":3,"Message":"error"}`,
+		`| json | status="500"`:                "\ufeff" + `{"status":500}`,
+		`| pattern "GET <code>" | code="404"`:  "GET 404\r",
+		`| logfmt | color="\x1b[31m"`:          `color="\x1b[31m"`,
+		`| logfmt | peer = ip("192.0.2.0/24")`: "peer=::ffff:192.0.2.7",
+		`|= ip("198.51.100.7")`:                "from ::FFFF:C633:6407",
+		`|= "ids" | label_format id="{{index (fromJson __line__).ids 0}}" | id="912345678901234567"`: `{"ids":[912345678901234567]}`,
+	}
+	cluster.getClient(t, 0, tenant).push(newStream(labels{"app": "a"}, baseTime, slices.Sorted(maps.Values(linesByStages))...))
+	return func(t *testing.T, client apiClient) {
+		for stages, line := range linesByStages {
+			requireEqual(t, []string{line}, client.queryLines(`{app="a"} `+stages))
+		}
 	}
 }

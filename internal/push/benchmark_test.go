@@ -93,7 +93,7 @@ func BenchmarkDetectLineLevel(b *testing.B) {
 			}
 			b.Run(fmt.Sprintf("%s/%dB", name, 300+paddingBytes), func(b *testing.B) {
 				for i := 0; b.Loop(); i++ {
-					detectLineLevel(lines[i%len(lines)])
+					detectLevel(lines[i%len(lines)], 0)
 				}
 			})
 		}

@@ -59,9 +59,11 @@ type builder struct {
 type currentStream struct {
 	key       model.StreamKey
 	isInvalid bool
-	// clientLevel is the label detected_level, and fieldLevel the first level field among the labels.
+	// clientLevel is the label detected_level, and fieldLevel is from the level fields among the labels.
 	clientLevel, fieldLevel model.Level
-	hasEntries              bool
+	// impliedLevel is for getLevelOrigin.
+	impliedLevel model.Level
+	hasEntries   bool
 }
 
 // streamObject is a stream object with at least one entry. Its entries are builder.entries[start:end].
@@ -136,7 +138,7 @@ func (b *builder) addEntry(timestamp int64, line []byte) {
 	if len(b.entries)%checkpointEntries == checkpointEntries-1 || len(line) > checkpointBytes {
 		b.fail(b.limits.callCheckpoint())
 	}
-	var metadata metadataSummary
+	metadata := metadataSummary{clientLevel: noLevel, fieldLevel: noLevel, inheritedLevel: noLevel}
 	if len(b.pairs) > 0 || b.truncated != 0 {
 		metadata = b.takeMetadata()
 	}

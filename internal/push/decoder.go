@@ -100,3 +100,6 @@ var errNoStreams = status.Errorf(status.InvalidArgument, `the push has no stream
 // viewString returns a string that aliases data. It is used only until Decode returns, and data does not change
 // before then.
 func viewString(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }
+
+// viewBytes returns a slice that aliases text, and must only be read.
+func viewBytes(text string) []byte { return unsafe.Slice(unsafe.StringData(text), len(text)) }

@@ -91,7 +91,7 @@ func FuzzDetectLineLevel(f *testing.F) {
 	f.Add(`{"a":{"level" : "warn"},"b":"\\\"","SEVERITY":"err"}`)
 	f.Add(`a="lvl=info" lvl="dbg" fatal`)
 	f.Fuzz(func(t *testing.T, line string) {
-		if level := detectLineLevel(line); level >= model.LevelCount {
+		if level := detectLevel(line, 0).level; level >= model.LevelCount {
 			t.Fatalf("level %d is out of range", level)
 		}
 	})

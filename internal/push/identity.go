@@ -37,20 +37,6 @@ func (b *builder) buildRuns(request *Request) []model.Run {
 	return b.runs
 }
 
-// getLevelOrigin returns the origin of an entry that needs no content hash. It is 0, unless the client has sent a
-// detected_level that the entry would not have otherwise. That level is not stored as metadata, but is content.
-func getLevelOrigin(stream *currentStream, metadata *metadataSummary, line []byte) uint64 {
-	if !metadata.hasPairs || metadata.clientLevel == noLevel {
-		return 0
-	}
-	others := *metadata
-	others.clientLevel = noLevel
-	if selectLevel(stream, &others, line) == metadata.clientLevel {
-		return 0
-	}
-	return 1 + uint64(metadata.clientLevel)
-}
-
 // assignOrigins replaces the result of getLevelOrigin by the content hash where that is needed. keyHash is 0 for a push
 // without an idempotency key.
 //

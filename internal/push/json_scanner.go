@@ -11,6 +11,7 @@ import (
 	"unicode/utf8"
 
 	"ringlog/internal/jsonescape"
+	"ringlog/internal/model"
 	"ringlog/internal/status"
 )
 
@@ -25,7 +26,7 @@ type jsonScanner struct {
 }
 
 func (s *jsonScanner) reset(builder *builder, data []byte) {
-	*s = jsonScanner{builder: builder, data: bytes.TrimPrefix(data, []byte("\uFEFF")), unescaped: s.unescaped[:0]}
+	*s = jsonScanner{builder: builder, data: bytes.TrimPrefix(data, []byte(model.ByteOrderMark)), unescaped: s.unescaped[:0]}
 }
 
 func (s *jsonScanner) failExpecting(expected string) {

@@ -61,6 +61,7 @@ func (b *builder) beginStream() {
 	b.validateLabelSet()
 	b.stream = currentStream{isInvalid: b.takeProblem(b.describeLabels)}
 	b.stream.clientLevel, b.stream.fieldLevel = findLabelLevels(b.labels)
+	b.stream.impliedLevel = getImpliedLabelLevel(b.labels)
 	b.addServiceName()
 	start := len(b.storage)
 	b.storage = model.AppendStreamKey(b.storage, b.labels)

@@ -1,84 +1,104 @@
 package push
 
 import (
-	"strconv"
 	"strings"
 
+	"ringlog/internal/jsonescape"
 	"ringlog/internal/model"
 )
 
 // noLevel means that a source names no level, so that the next source decides.
 const noLevel = model.LevelCount
 
-// selectLevel returns detected_level from the first source that names a level.
-func selectLevel(stream *currentStream, metadata *metadataSummary, line []byte) model.Level {
-	switch {
-	case metadata.hasPairs && metadata.clientLevel != noLevel:
-		return metadata.clientLevel
-	case stream.clientLevel != noLevel:
-		return stream.clientLevel
-	case stream.fieldLevel != noLevel:
-		return stream.fieldLevel
-	case metadata.hasPairs && metadata.fieldLevel != noLevel:
-		return metadata.fieldLevel
-	case metadata.hasPairs && metadata.numberLevel != noLevel:
-		return metadata.numberLevel
-	}
-	return detectLineLevel(viewString(line))
+const (
+	// maxEnvelopeDepth is the number of records that may enclose a line, as an agent's encloses Docker's.
+	maxEnvelopeDepth = 3
+	// unescapeBufferBytes is the length up to which a line is unescaped without an allocation.
+	unescapeBufferBytes = 1024
+)
+
+// evidence says how explicitly a line states a level. Stronger evidence is greater.
+type evidence uint8
+
+const (
+	noEvidence evidence = iota
+	// plainWordEvidence may be a word of the message, and markedWordEvidence is set apart as in ERROR or [error].
+	plainWordEvidence
+	markedWordEvidence
+	// formatEvidence is a level field of a record, or a header.
+	formatEvidence
+)
+
+// detection is a level that was found in a line. The zero value is model.LevelUnknown.
+type detection struct {
+	level    model.Level
+	evidence evidence
 }
 
-// findLabelLevels returns the level of the label detected_level, and that of the first level field that names one.
+func newDetection(level model.Level, evidence evidence) detection {
+	if level == noLevel {
+		return detection{}
+	}
+	return detection{level, evidence}
+}
+
+// selectStrongest returns the first of the candidates with the strongest evidence.
+func selectStrongest(candidates ...detection) (strongest detection) {
+	for _, candidate := range candidates {
+		if candidate.evidence > strongest.evidence {
+			strongest = candidate
+		}
+	}
+	return strongest
+}
+
+func selectFirstLevel(levels ...model.Level) model.Level {
+	for _, level := range levels {
+		if level != noLevel {
+			return level
+		}
+	}
+	return noLevel
+}
+
+// selectLevel returns detected_level from the first source that names a level.
+func selectLevel(stream *currentStream, metadata *metadataSummary, line []byte) model.Level {
+	if level := selectFirstLevel(metadata.clientLevel, stream.clientLevel, stream.fieldLevel, metadata.fieldLevel); level != noLevel {
+		return level
+	}
+	found := detectLevel(viewString(line), 0)
+	// An attribute of a resource or a scope describes many records, and is often the logger's threshold.
+	if found.evidence < markedWordEvidence && metadata.inheritedLevel != noLevel {
+		return metadata.inheritedLevel
+	}
+	return found.level
+}
+
+// findLabelLevels returns the level of the label detected_level, and that of the level fields among labels.
 func findLabelLevels(labels model.Labels) (clientLevel, fieldLevel model.Level) {
-	clientLevel, fieldLevel = noLevel, noLevel
+	var fields levelFields
+	clientLevel = noLevel
 	for _, label := range labels {
 		if label.Name == model.DetectedLevelLabel {
 			clientLevel = parseClientLevel(label.Value)
-		} else if fieldLevel == noLevel {
-			fieldLevel = parsePairLevel(label.Name, label.Value)
+		} else if field := findKnownField(nil, label.Name); field != nil {
+			fields.addField(field, label.Value)
 		}
 	}
-	return clientLevel, fieldLevel
+	return clientLevel, fields.getLevel()
 }
 
-// parsePairLevel returns the level of a label or metadata pair, or noLevel.
-func parsePairLevel(name, value string) model.Level {
-	field := getLevelField(name)
-	if field == notLevelField {
-		return noLevel
-	}
-	if strings.IndexByte(value, escapeByte) >= 0 {
-		value = string(appendUnescaped(nil, value, false))
-	}
-	value = strings.TrimSpace(value)
-	return min(parseLevel(value), field.parseNumber(value))
-}
-
-// dockerPrefix begins a line of Docker's json-file driver. The container's own line follows as a JSON string.
-const dockerPrefix = `{"log":"`
-
-// detectLineLevel returns the level field of a JSON or logfmt line, or else the level in a header of a known format,
-// or else the earliest level word. Only a line that has escape sequences and no level field is copied.
-func detectLineLevel(line string) model.Level {
-	if level := findLevelField(line); level != noLevel {
-		return level
-	}
-	line, isDocker := strings.CutPrefix(line, dockerPrefix)
-	if hasEscapeSequence(line) {
-		var buffer [1024]byte
-		unescaped := viewString(appendUnescaped(buffer[:0], line, isDocker))
-		if level := findLevelField(unescaped); level != noLevel {
-			return level
+// findMetadataLevels returns the level of the level fields among an entry's own pairs, and among those of its scope and
+// resource. The highest rank that names a level decides.
+func findMetadataLevels(pairs []metadataPair) (fieldLevel, inheritedLevel model.Level) {
+	var byRank [rankField + 1]levelFields
+	for i := range pairs {
+		if field := findKnownField(nil, viewString(pairs[i].name)); field != nil {
+			byRank[pairs[i].rank].addField(field, viewString(pairs[i].value))
 		}
-		return detectTextLevel(unescaped)
 	}
-	return detectTextLevel(line)
-}
-
-func detectTextLevel(line string) model.Level {
-	if level := parseHeaderLevel(line); level != noLevel {
-		return level
-	}
-	return findLevelWord(line)
+	return selectFirstLevel(byRank[rankField].getLevel(), byRank[rankRecord].getLevel()),
+		selectFirstLevel(byRank[rankScope].getLevel(), byRank[rankResource].getLevel())
 }
 
 // parseClientLevel parses a detected_level that the client sent.
@@ -89,21 +109,80 @@ func parseClientLevel(value string) model.Level {
 	return parseLevel(value)
 }
 
-// parseSeverityNumber maps an OpenTelemetry severity number, of which each level has four.
-func parseSeverityNumber(value string) model.Level {
-	levels := [...]model.Level{model.LevelTrace, model.LevelDebug, model.LevelInfo, model.LevelWarn, model.LevelError, model.LevelFatal}
-	number, err := strconv.Atoi(value)
-	if err != nil || number < 1 || number > 4*len(levels) {
-		return noLevel
+// detectLevel returns the level of line, which is the message of depth enclosing records. A line with a level field is
+// not copied.
+func detectLevel(line string, depth int) detection {
+	line = trimCRIPrefix(model.TrimFraming(line))
+	var record lineRecord
+	record.read(line)
+	level := record.fields.getLevel()
+	if level == noLevel && !record.hasMessage() && hasEscapeSequence(line) {
+		var buffer [unescapeBufferBytes]byte
+		line = viewString(appendUnescaped(buffer[:0], line, false))
+		record.read(line)
+		level = record.fields.getLevel()
 	}
-	return levels[(number-1)/4]
+	switch {
+	case level == noLevel:
+		return record.inferLevel(line, depth)
+	case record.textEnd > 0:
+		return resolvePrefixedField(line[:record.textEnd], level)
+	case record.fields.hasLevelOfOutputStream():
+		if inner := record.detectMessageLevel(line, depth); inner.evidence == formatEvidence {
+			return inner
+		}
+	}
+	return detection{level, formatEvidence}
 }
 
-// getLevelWord returns the run of word bytes at the start of text, cut one byte after the longest level word.
-func getLevelWord(text string) string {
-	length := 0
-	for length < len(text) && length <= maxLevelWordBytes && isWordByte[text[length]] {
-		length++
+// resolvePrefixedField returns the level of a line in which the free text prefix precedes a level field with fieldLevel. In
+// "ERROR cannot set level=debug", the field is a part of the message. In "<30>host app: level=error", it is the logger's.
+func resolvePrefixedField(prefix string, fieldLevel model.Level) detection {
+	field := detection{fieldLevel, markedWordEvidence}
+	if endsWithAny(strings.TrimRight(prefix, " "+model.ByteOrderMark), ":-]>") && prefix[0] == '<' {
+		return field
 	}
-	return text[:length]
+	return selectStrongest(detectTextLevel(prefix), field)
+}
+
+// inferLevel returns the level of line, which r has read and which has no level field.
+func (r *lineRecord) inferLevel(line string, depth int) detection {
+	nestedLevel := r.nestedFields.getLevel()
+	if r.textEnd > 0 && nestedLevel != noLevel {
+		return resolvePrefixedField(line[:r.textEnd], nestedLevel)
+	}
+	if r.hasText {
+		return detectTextLevel(line)
+	}
+	inner := r.detectMessageLevel(line, depth)
+	if r.hasMessage() && r.fields.hasFormat(formatEnvelope) {
+		// The other values describe the source, such as a container with the name debug.
+		return selectStrongest(inner, newDetection(nestedLevel, plainWordEvidence))
+	}
+	if found := selectStrongest(newDetection(nestedLevel, markedWordEvidence), r.otherValue, inner); found.evidence != noEvidence {
+		return found
+	}
+	return detectTextLevel(line)
+}
+
+func (r *lineRecord) detectMessageLevel(line string, depth int) detection {
+	if !r.hasMessage() || depth == maxEnvelopeDepth {
+		return detection{}
+	}
+	message := line[r.messageStart:r.messageEnd]
+	if strings.IndexByte(message, '\\') >= 0 {
+		var buffer [unescapeBufferBytes]byte
+		message = viewString(jsonescape.AppendUnescaped(buffer[:0], viewBytes(message), false))
+	}
+	return detectLevel(message, depth+1)
+}
+
+// detectTextLevel returns the level in a header of a known format, or else that of the earliest level word.
+func detectTextLevel(text string) detection {
+	if level := selectFirstLevel(parseHeaderLevel(text), parseSystemLogLevel(text)); level != noLevel {
+		return detection{level, formatEvidence}
+	}
+	words := wordClassifier{line: text}
+	level := words.findLevel()
+	return selectStrongest(words.pairValue, newDetection(level, words.evidence))
 }

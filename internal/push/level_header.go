@@ -43,6 +43,26 @@ func parseHeaderLevel(line string) model.Level {
 	return noLevel
 }
 
+// parseSystemLogLevel returns the level of a Windows event in XML, of a line of "log show" on macOS, or of Android's
+// brief format, or noLevel. Origins depend on parseHeaderLevel, but not on these formats.
+func parseSystemLogLevel(line string) model.Level {
+	const macOSShape = "9999-99-99 99:99:99.999999?9999 0x"
+	switch {
+	case strings.HasPrefix(line, "<Event"):
+		if _, rest, _ := strings.Cut(line, "<Level>"); hasShape(rest, "9</Level>") {
+			return scaleWindows.parseNumber(rest[:1])
+		}
+	case hasShape(line, macOSShape):
+		_, rest, _ := strings.Cut(line[len(macOSShape):], " ")
+		return scaleMacOS.parseValue(getLevelWord(skipSpace(rest)))
+	case hasShape(line, "?/") && startsWithAny(line, "VDIWEF"): // E/Tag( 123): message
+		if tag, _, hasTag := strings.Cut(line, "): "); hasTag && isDigit(tag[len(tag)-1]) {
+			return parseLevel(line[:1])
+		}
+	}
+	return noLevel
+}
+
 // trimCRIPrefix removes the "TIME stdout F " that a Kubernetes container runtime puts before each line.
 func trimCRIPrefix(line string) string {
 	if hasShape(line, "9999-99-99T") {
@@ -53,14 +73,15 @@ func trimCRIPrefix(line string) string {
 	return line
 }
 
+const maxSyslogPriority = 191
+
 // cutSyslogPriority reads facility*8 + severity from the start of text.
 func cutSyslogPriority(text string) (level model.Level, rest string) {
-	const maxPriority = 191
 	priority, length := 0, 0
-	for ; length < len(text) && isDigit(text[length]) && priority <= maxPriority; length++ {
+	for ; length < len(text) && isDigit(text[length]) && priority <= maxSyslogPriority; length++ {
 		priority = 10*priority + int(text[length]-'0')
 	}
-	if length == 0 || priority > maxPriority {
+	if length == 0 || priority > maxSyslogPriority {
 		return noLevel, ""
 	}
 	return syslogLevels[priority%len(syslogLevels)], text[length:]

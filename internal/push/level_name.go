@@ -1,7 +1,6 @@
 package push
 
 import (
-	"strconv"
 	"strings"
 
 	"ringlog/internal/model"
@@ -29,7 +28,7 @@ type levelName struct {
 const maxLevelWordBytes = len("informational")
 
 // levelNames holds, by the low five bits of their first letter, the names that syslog and the common logging libraries
-// of Go, Java, .NET, Node.js, PHP and Python use, and those of MySQL and PostgreSQL.
+// of Go, Java, .NET, Node.js, PHP and Python use, and those of MySQL and PostgreSQL. Origins depend on them: see origin_level.go.
 var levelNames = func() (byInitial [32][]levelName) {
 	namesByUsage := [model.LevelCount][usedInFieldsOnly + 1]string{
 		model.LevelTrace:    {"trace trc trce", "finer finest verbose vrb silly", "trac", "t v trace1 trace2 trace3 trace4 trace5 trace6 trace7 trace8"},
@@ -84,51 +83,11 @@ func parseLevel(word string) model.Level {
 	return noLevel
 }
 
-// levelField says whether a field holds a level, and how its numbers are to be read.
-type levelField uint8
-
-const (
-	notLevelField levelField = iota
-	namesOnlyField
-	pinoField
-	pythonField
-	syslogField
-)
-
-func getLevelField(name string) levelField {
-	switch name {
-	case "level", "Level", "LEVEL", "lvl", "Lvl", "LVL":
-		return pinoField
-	case "levelno":
-		return pythonField
-	case "severity", "Severity", "SEVERITY", "syslog_severity", "PRIORITY":
-		return syslogField
-	case "log.level", "log_level", "loglevel", "logLevel", "LogLevel", "levelname", "level_name", "@level", "@l",
-		"severityText", "SeverityText", "severity_text", "Severity_Text", "SEVERITY_TEXT", "error_severity":
-		return namesOnlyField
+// getLevelWord returns the run of word bytes at the start of text, cut one byte after the longest level word.
+func getLevelWord(text string) string {
+	length := 0
+	for length < len(text) && length <= maxLevelWordBytes && isWordByte[text[length]] {
+		length++
 	}
-	return notLevelField
-}
-
-// syslogLevels is indexed by syslog severity.
-var syslogLevels = [...]model.Level{model.LevelFatal, model.LevelCritical, model.LevelCritical, model.LevelError,
-	model.LevelWarn, model.LevelInfo, model.LevelInfo, model.LevelDebug}
-
-// parseNumber returns the level that the number in text has in f, or noLevel.
-func (f levelField) parseNumber(text string) model.Level {
-	if text == "" || !isDigit(text[0]) {
-		return noLevel
-	}
-	number, err := strconv.Atoi(text)
-	switch {
-	case err != nil:
-	case f == syslogField && number < len(syslogLevels):
-		return syslogLevels[number]
-	case number%10 != 0:
-	case f == pinoField && number <= 60:
-		return [...]model.Level{noLevel, model.LevelTrace, model.LevelDebug, model.LevelInfo, model.LevelWarn, model.LevelError, model.LevelFatal}[number/10]
-	case f == pythonField && number <= 50:
-		return [...]model.Level{noLevel, model.LevelDebug, model.LevelInfo, model.LevelWarn, model.LevelError, model.LevelCritical}[number/10]
-	}
-	return noLevel
+	return text[:length]
 }

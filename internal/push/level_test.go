@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
-
-	"ringlog/internal/model"
 )
 
 func TestDetectLineLevel(t *testing.T) {
@@ -29,7 +27,7 @@ func TestDetectLineLevel(t *testing.T) {
 		`ERR`: "error",
 		``:    "unknown",
 	} {
-		if actual := detectLineLevel(line).String(); actual != expected {
+		if actual := detectLevel(line, 0).level.String(); actual != expected {
 			t.Errorf("line %.100s: expected %s, actual %s", line, expected, actual)
 		}
 	}
@@ -69,7 +67,7 @@ func TestLevelsOfRealFormats(t *testing.T) {
 		"fatal":    {`2027/01/07 10:00:00 [emerg] 7#7: bind() failed`, `panic: runtime error`, `{"level":60}`, `{"severity":"EMERGENCY"}`},
 	} {
 		for _, line := range lines {
-			if actual := detectLineLevel(line).String(); actual != expected {
+			if actual := detectLevel(line, 0).level.String(); actual != expected {
 				t.Errorf("line %q: expected %s, actual %s", line, expected, actual)
 			}
 		}
@@ -83,11 +81,12 @@ func TestFindLevelWordMatchesRegularExpression(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		for range 50 {
 			line := strings.Join(rapid.SliceOfN(fragments, 0, 8).Draw(t, "fragments"), "")
-			expected := model.LevelUnknown
+			expected := noLevel
 			if word := pattern.FindString(line); word != "" {
 				expected = parseLevel(word)
 			}
-			if actual := findLevelWord(line); actual != expected {
+			words := wordClassifier{line: line, acceptsNameParts: true}
+			if actual := words.findLevel(); actual != expected {
 				t.Fatalf("line %q: expected %s, actual %s", line, expected, actual)
 			}
 		}
@@ -108,7 +107,11 @@ func TestLevelSourcePrecedence(t *testing.T) {
 		{pairs{"level": "\x1b[33mwarn\x1b[39m"}, nil, "warn"},
 		{pairs{"level": "40"}, nil, "warn"},
 		{pairs{"app": "a"}, pairs{"PRIORITY": "0"}, "fatal"},
-		{pairs{"level": "gold"}, pairs{"log.level": "warn", "severity_number": "5"}, "warn"},
+		{pairs{"level": "gold"}, pairs{"log.level": "warn", "severity_number": "5"}, "debug"},
+		{pairs{"level": "gold"}, pairs{"log.level": "warn"}, "warn"},
+		{pairs{"app": "a"}, pairs{"level": "10", "log_level": "info", "severity_text": "WARN"}, "warn"},
+		{pairs{"EventID": "7000", "Level": "3"}, nil, "warn"},
+		{pairs{"app": "a"}, pairs{"priority": "4", "syslog_identifier": "sshd"}, "warn"},
 		{pairs{"app": "a"}, pairs{"severity_number": "24"}, "fatal"},
 		{pairs{"app": "a"}, pairs{"severity_number": "25"}, "error"},
 	} {

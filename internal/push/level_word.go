@@ -4,6 +4,8 @@ import (
 	"math/bits"
 	"slices"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"ringlog/internal/model"
 )
@@ -35,20 +37,19 @@ var levelPrefixMismatches = func() (table [256]uint32) {
 	return table
 }()
 
-// findLevelWord returns the level of the earliest whole word that is used as a level. It tests four offsets per step.
-func findLevelWord(line string) model.Level {
-	table := &levelPrefixMismatches
+// findLevel returns the level of the earliest whole word that is used as a level, or noLevel. It tests four offsets per step.
+func (c *wordClassifier) findLevel() model.Level {
+	line, table := c.line, &levelPrefixMismatches
 	// The start of the line counts as white space.
 	space := uint64(table[' '])
 	state := space>>8 | space>>16 | space>>24
-	words := wordClassifier{line: line}
 	offset := 0
 	for ; offset+4 <= len(line); offset += 4 {
 		chunk := line[offset : offset+4]
 		state |= uint64(table[chunk[0]]) | uint64(table[chunk[1]])<<8 | uint64(table[chunk[2]])<<16 | uint64(table[chunk[3]])<<24
 		// A prefix and the byte before it take four bytes, so at most one ends in a chunk.
 		if matches := ^uint32(state); matches != 0 {
-			if level := words.classifyWord(offset + bits.TrailingZeros32(matches)/8 - 2); level != noLevel {
+			if level := c.classifyWord(offset + bits.TrailingZeros32(matches)/8 - 2); level != noLevel {
 				return level
 			}
 		}
@@ -58,11 +59,11 @@ func findLevelWord(line string) model.Level {
 		if start > 0 && isWordByte[line[start-1]] {
 			continue
 		}
-		if level := words.classifyWord(start); level != noLevel {
+		if level := c.classifyWord(start); level != noLevel {
 			return level
 		}
 	}
-	return model.LevelUnknown
+	return noLevel
 }
 
 // wordClassifier decides from its surroundings whether a level name is the level of line.
@@ -70,6 +71,12 @@ type wordClassifier struct {
 	line string
 	// pathEnd is the end of the last path or URL. Nothing before it is read again, so the work is linear in the line.
 	pathEnd int
+	// acceptsNameParts also accepts a word that is a part of a name or the value of a pair, as origins require.
+	acceptsNameParts bool
+	// evidence is that of the word that findLevel has found.
+	evidence evidence
+	// pairValue is the first value before that word that is not in uppercase, as in mode=debug.
+	pairValue detection
 }
 
 // classifyWord returns the level of the word at start, or noLevel. Calls must have increasing values of start.
@@ -87,7 +94,91 @@ func (c *wordClassifier) classifyWord(start int) model.Level {
 		c.pathEnd = start + len(word) + length
 		return noLevel
 	}
+	switch isValue := strings.HasSuffix(strings.TrimSuffix(before, `"`), "="); {
+	case c.acceptsNameParts:
+	case isInName(before, word, after):
+		return noLevel
+	case isValue && !isUppercase(word):
+		c.pairValue = selectStrongest(c.pairValue, detection{name.level, plainWordEvidence})
+		return noLevel
+	case isValue:
+		c.evidence, c.pairValue = plainWordEvidence, detection{}
+	default:
+		c.evidence = getWordEvidence(before, word, after)
+	}
 	return name.level
+}
+
+func getWordEvidence(before, word, after string) evidence {
+	isColumn := endsWithAny(before, "\t") && startsWithAny(after, "\t")
+	// winston writes "info: " after its timestamp.
+	followsTimestamp := startsWithAny(after, ":") && endsWithAny(strings.TrimSuffix(before, " "), "0123456789Z]")
+	if isUppercase(word) || isTag(before, word, after) || isColumn || followsTimestamp {
+		return markedWordEvidence
+	}
+	return plainWordEvidence
+}
+
+// nameSeparators join the parts of the name of a logger, a header, a host or a mailbox.
+var nameSeparators = [...]string{".", "-", "@", "+", "$", "::"}
+
+// isInName reports whether word is only a part of a name, as in uvicorn.error, trace-id, info@example.com and --debug, or
+// of a word with accented letters.
+func isInName(before, word, after string) bool {
+	previous, _ := utf8.DecodeLastRuneInString(before)
+	next, _ := utf8.DecodeRuneInString(after)
+	if unicode.Is(unicode.Latin, previous) || unicode.Is(unicode.Latin, next) {
+		return true
+	}
+	var left, right string
+	for _, separator := range nameSeparators {
+		if rest, isJoined := strings.CutSuffix(before, separator); isJoined && rest != "" && isWordByte[rest[len(rest)-1]] {
+			left = separator
+		}
+		if rest, isJoined := strings.CutPrefix(after, separator); isJoined && rest != "" && isWordByte[rest[0]] {
+			right = separator
+		}
+	}
+	switch {
+	case left == "" && right == "":
+		return !isUppercase(word) && (strings.HasSuffix(before, " --") || strings.HasSuffix(before, " -"))
+	case left == "." && right == "":
+		// Monolog writes app.ERROR:, and syslog daemon.err.
+		isChannelTag := startsWithAny(after, ":") && word[0]&caseBit == 0
+		return !isChannelTag && !slices.Contains(syslogFacilities, getLastName(before[:len(before)-1]))
+	case isUppercase(word) && (left == "::" || right == "::"):
+		return false
+	case isUppercase(word) && (left == "-" || right == "-"):
+		// A layout such as TIME-LOGGER-LEVEL-MESSAGE begins with the time or the level.
+		name := getLastName(before)
+		return before != "" && (name == "" || !isDigit(name[0])) || startsWithAny(skipName(after), "=:") && right != ""
+	}
+	return true
+}
+
+// maxNameBytes bounds the text that is read on each side of a word, so that the work is linear in the line.
+const maxNameBytes = 64
+
+func isNameByte(character byte) bool {
+	return isWordByte[character] || character == '.' || character == '-'
+}
+
+// getLastName returns the name that text ends with.
+func getLastName(text string) string {
+	start := len(text)
+	for start > max(0, len(text)-maxNameBytes) && isNameByte(text[start-1]) {
+		start--
+	}
+	return text[start:]
+}
+
+// skipName returns text without the name that it starts with.
+func skipName(text string) string {
+	end := 0
+	for end < min(len(text), maxNameBytes) && isNameByte(text[end]) {
+		end++
+	}
+	return text[end:]
 }
 
 func isUppercase(word string) bool { return word[0]&caseBit == 0 && word[len(word)-1]&caseBit == 0 }

@@ -27,7 +27,7 @@ func computeExpectedEntries(streams []inputStream) (expected []outputEntry) {
 		labels := model.LabelsFromMap(pairs{"app": stream.Labels["app"], "service_name": stream.Labels["app"]}).String()
 		for _, entry := range stream.Entries {
 			output := outputEntry{Labels: labels, Timestamp: entry.Timestamp, Line: entry.Line, Metadata: entry.Metadata,
-				Level: detectLineLevel(entry.Line).String()}
+				Level: detectLevel(entry.Line, 0).level.String()}
 			for _, earlier := range expected {
 				if earlier.Labels == labels && earlier.Timestamp == entry.Timestamp {
 					output.Position++

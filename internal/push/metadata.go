@@ -36,14 +36,16 @@ type metadataPair struct {
 	rank pairRank
 }
 
-// metadataSummary is the structured metadata of one entry. Its levels are meaningful only if hasPairs is set.
+// metadataSummary is the structured metadata of one entry.
 type metadataSummary struct {
 	encoded model.Metadata
 	// rawBytes is the sum of the lengths of the names and values.
 	rawBytes int
-	hasPairs bool
-	// clientLevel is from detected_level, fieldLevel from the first level field, and numberLevel from severity_number.
-	clientLevel, fieldLevel, numberLevel model.Level
+	// clientLevel is from detected_level, fieldLevel from the entry's own level fields, and inheritedLevel from those of its
+	// scope or resource.
+	clientLevel, fieldLevel, inheritedLevel model.Level
+	// impliedLevel is for getLevelOrigin. It is set only with clientLevel.
+	impliedLevel model.Level
 }
 
 // addMetadata adds a pair to the next entry. key and value must stay unchanged until addEntry.
@@ -67,7 +69,9 @@ func (b *builder) canAddPair(key string, rank pairRank) bool {
 	start := len(b.scratch)
 	defer func() { b.scratch = b.scratch[:start] }()
 	name := viewString(b.normalizeName([]byte(key)))
-	return name == model.DetectedLevelLabel || name == "severity_number" || getLevelField(name) != notLevelField ||
+	// The kept pairs are part of the entry's identity, so these names cannot follow levelRules.
+	_, isLevelField := getImpliedScale(name)
+	return name == model.DetectedLevelLabel || name == "severity_number" || isLevelField ||
 		rank == rankResource && slices.Contains(labelAttributes, name)
 }
 
@@ -177,15 +181,12 @@ func (b *builder) takeClientLevel() model.Level {
 
 // takeMetadata encodes the pairs added since the last entry.
 func (b *builder) takeMetadata() metadataSummary {
-	summary := metadataSummary{hasPairs: true, clientLevel: b.takeClientLevel(), fieldLevel: noLevel, numberLevel: noLevel}
+	summary := metadataSummary{clientLevel: b.takeClientLevel()}
 	b.mergePairs()
-	for i := range b.pairs {
-		name, value := viewString(b.pairs[i].name), viewString(b.pairs[i].value)
-		if name == "severity_number" {
-			summary.numberLevel = parseSeverityNumber(value)
-		} else if summary.fieldLevel == noLevel {
-			summary.fieldLevel = parsePairLevel(name, value)
-		}
+	if summary.clientLevel == noLevel {
+		summary.fieldLevel, summary.inheritedLevel = findMetadataLevels(b.pairs)
+	} else {
+		summary.impliedLevel = getImpliedMetadataLevel(b.pairs)
 	}
 	b.applyMetadataLimits()
 	start := len(b.storage)

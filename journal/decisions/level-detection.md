@@ -1,0 +1,36 @@
+# Level detection reads the whole record, and identity does not follow it
+
+**Problem.** The first level field or word decided, so the result depended on the order of fields and of their names. An OTLP attribute
+overrode the severity, a container's line counted only if `log` came first, and `uvicorn.error` was an error. Windows events and Fluent
+Bit's syslog records had no level.
+
+**Decision.** One table ranks the level fields, for labels, metadata and lines. A field whose meaning depends on the source, such as
+`"level":4`, applies only beside a marker field of that format. A message inside an agent's record is decoded and detected again.
+
+| Option | JSON of 300 B, level second | Outcome |
+| --- | --- | --- |
+| Stop at the first field (before) | 66 ns | Depends on the order |
+| Stop at `level`, and rank it highest | Not built | Wrong for ECS, Serilog, hclog and Python, where `level` is the program's data |
+| Read all fields | 333 ns | Correct; grows with the number of fields |
+| Also stop at `level` if a vector search finds no name that outranks it | Below | Chosen |
+
+Three alternating runs on a busy machine, in ns per line. The generated messages are dense in false candidates for that search.
+
+| Benchmark | Before | After |
+| --- | --- | --- |
+| Detection, JSON, level second, 300 B; 1,500 B | 107-117; 118-130 | 405-452; 1,348-1,436 |
+| Detection, JSON, level last, 300 B; 1,500 B | 533-554; 1,782-1,953 | 500-574; 1,043-1,084 |
+| Detection, no level, 300 B; 1,500 B | 507-589; 3,595-3,732 | 406-458; 1,630-2,230 |
+| Whole protobuf push, 6 streams of 100 lines | 604-680 | 803-953 |
+| Whole OTLP push | 967-1,057 | 1,111-1,238 |
+
+One search for all five fragments would recover a part of that. Of 16,000 Loghub lines, 10 changed: a host `*.info` is no longer `info`.
+
+**Identity.** A client's `detected_level` enters the origin only if it differs from the detected one, and the content hash covers that
+origin. Better detection would thus have stored such pushes twice across the upgrade. Treating the two origins as equal in the merge
+fails for content hashes. So the old rules stay, frozen, in `origin_level.go`, and run only for entries with that metadata. The released
+code wrote the golden digest of 80,000 origins.
+
+**A wrong guess** was that equal identities suffice. Two copies can now have different levels, and a metric query subtracted an arbitrary
+one: a count filtered by the stored level fell to 0 after the resend. It now keeps the earliest copy, as a merge does. A log query filters
+before it merges, so until compaction a filter on either level returns the line, once.
