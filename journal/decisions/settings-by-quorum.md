@@ -1,0 +1,42 @@
+# Settings changes by quorum
+
+## The problem
+
+`admin token revoke` called every node once, and took a connection error for success. Freshness then rested on a poll and a 5 s timer.
+A node whose network had just healed accepted a revoked token in 13 of 18 trials, for up to 3.1 s. By reading, a node without the bucket
+accepted it without a limit, and a hypervisor's pause defeated the timer that guarded the retention.
+
+## Options
+
+| Option | Why not |
+| --- | --- |
+| Wait for every node | One dead node blocks a revocation. |
+| A lease on each node's copy | It needs a clock, and a paused machine does not see the lease end. |
+| Read the bucket for each request | Pushes would stop in a bucket outage. |
+| Send the version with appends and listings, and let replicas refuse older ones | See below. |
+
+The last one was the planned design, since it costs no round trip. It was dropped on paper, for a counterexample: the stale node is
+usually a replica too. Its own replica stores a push with the revoked token, the other two refuse it, and repair later copies the
+record, so the lines appear. It also needed a second mechanism for the requests that contact no replica, and at 100 changes a second
+most pushes would be refused once.
+
+## The choice
+
+A change needs two replicas of every partition. A request first gets the newest version from two replicas of any partition, or from the
+bucket. That is one call in the access check, so no endpoint can omit it. The timer, the list of rejected tokens and the second check of a
+push's retention are gone.
+
+The partitions change, so three more rules were needed. Each has a mutation:
+
+- Two nodes that both missed a change can later share a new partition. So a node reads the bucket before it votes for one, and the announcer
+  reads the ring after the commit. This also covers restarts and lost disks, without a write to disk.
+- Two replicas of a retired partition get no announcements. They know its fence, so a fenced partition gets no votes.
+- A replaced process may still run. Votes carry the ring's generations.
+
+A node with neither a quorum nor the bucket cannot tell a valid operator token from a revoked one, so it refuses both. The token of
+`--operator-token-file` does not depend on the settings, and `/ready` needs none.
+
+## Cost
+
+One small call before each request, shared by concurrent ones.
+The call could overlap with the decoding of a push, as long as no append starts before it ends.
