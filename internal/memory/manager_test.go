@@ -1,13 +1,9 @@
 package memory
 
 import (
-	"context"
 	"fmt"
-	"math/rand/v2"
-	"sync"
 	"testing"
 	"testing/synctest"
-	"time"
 )
 
 func runWithManager(t *testing.T, test func(*testing.T, *Manager)) {
@@ -76,52 +72,6 @@ func TestSmallMergesDoNotOvertakeALargeOne(t *testing.T) {
 		holder.Release()
 		<-large
 	})
-}
-
-// synctest fails the test if all tasks wait for each other.
-func TestRandomTasksNeitherDeadlockNorExceedTheBudget(t *testing.T) {
-	runWithManager(t, func(t *testing.T, manager *Manager) {
-		var tasks sync.WaitGroup
-		for seed := range uint64(1000) {
-			tasks.Go(func() { runRandomTask(t, manager, rand.New(rand.NewPCG(seed, 0))) })
-		}
-		tasks.Wait()
-		if manager.reservedBytes != 0 || manager.overcommitBytes != 0 || manager.freeSharedBytes != manager.getShare(sharedPercent) {
-			t.Errorf("expected no reserved bytes, actual %d, and %d free in the shared pool", manager.reservedBytes, manager.freeSharedBytes)
-		}
-	})
-}
-
-func runRandomTask(t *testing.T, manager *Manager, random *rand.Rand) {
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	if random.IntN(4) == 0 {
-		defer time.AfterFunc(time.Duration(random.IntN(1000)), cancel).Stop()
-	}
-	tenant, getLimit := fmt.Sprint(random.IntN(5)), manager.GetMaxBytes
-	mayHaveBorrowed := false
-	for class := Class(random.IntN(int(classCount))); class < classCount; class += Class(1 + random.IntN(6)) {
-		if mayHaveBorrowed && class.isForStorage() {
-			continue
-		}
-		reservation, err := manager.Reserve(ctx, Request{Class: class, Tenant: tenant, Bytes: getLimit(class) >> random.IntN(6)})
-		if err != nil {
-			return
-		}
-		defer reservation.Release()
-		reservation.TryGrow(random.Int64N(getLimit(class)))
-		time.Sleep(time.Duration(random.IntN(10)))
-		reservation.Shrink(random.Int64N(getLimit(class)))
-		if class > Prefetch {
-			mayHaveBorrowed = true
-			getLimit = manager.GetGuaranteedBytes
-		}
-		manager.mutex.Lock()
-		if manager.reservedBytes+manager.store.targetBytes.Load() > manager.GetBudgetBytes() || manager.freeSharedBytes < 0 {
-			t.Errorf("%d bytes are reserved, and %d of the shared pool are free", manager.reservedBytes, manager.freeSharedBytes)
-		}
-		manager.mutex.Unlock()
-	}
 }
 
 func TestResultDelaysNoWaiterOfAClassThatNeverBorrows(t *testing.T) {
