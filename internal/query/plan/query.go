@@ -45,13 +45,7 @@ type Query struct {
 	overcommitBytes int64
 }
 
-// restartError makes a query wait for resultBytes and run again. A query never waits while it holds a partial result,
-// because queries that wait for each other's memory would deadlock.
-type restartError struct{ resultBytes int64 }
-
-func (*restartError) Error() string { return "the query must wait for result memory" }
-
-func (q *Query) runWithRestarts(ctx context.Context, class memory.Class, execute func(context.Context, *Query) error) (err error) {
+func (q *Query) runWithRestarts(ctx context.Context, class memory.Class, execute func(context.Context, *Query) error) error {
 	if err := model.ValidateTenantID(q.tenant); err != nil {
 		return status.Errorf(status.InvalidArgument, "%w", err)
 	}
@@ -59,22 +53,18 @@ func (q *Query) runWithRestarts(ctx context.Context, class memory.Class, execute
 		q.releaseListing()
 		q.result.ReleaseAfterResponse(ctx)
 	}()
-	for size := int64(0); ; {
-		if q.result, err = q.coordinator.config.Memory.Reserve(ctx, memory.Request{Class: class, Tenant: q.tenant, Bytes: size, Priority: size}); err != nil {
-			return err
-		}
-		err = execute(ctx, q)
-		q.coordinator.config.Memory.AddUnreservedBytes(-q.overcommitBytes)
+	manager := q.coordinator.config.Memory
+	return manager.RunWithRestart(ctx, memory.Request{Class: class, Tenant: q.tenant}, func(result *memory.Reservation) error {
+		q.result = result
+		err := execute(ctx, q)
+		manager.AddUnreservedBytes(-q.overcommitBytes)
 		q.overcommitBytes = 0
-		restart, mustRestart := errors.AsType[*restartError](err)
-		if !mustRestart {
-			return err
+		if result.IsRestartError(err) {
+			q.coordinator.restarts.Inc()
+			q.releaseListing()
 		}
-		q.coordinator.restarts.Inc()
-		q.releaseListing()
-		q.result.Release()
-		size = restart.resultBytes
-	}
+		return err
+	})
 }
 
 // ReserveResult accounts for a result that has grown to size bytes. It never blocks. The query must return its error.
@@ -90,7 +80,9 @@ func (q *Query) ReserveResult(size int64) error {
 	if q.result.TryGrow(size) {
 		return nil
 	}
-	return &restartError{getRestartBytes(q.coordinator.config.Memory, size)}
+	// The size is also the priority, so that a tenant's small results are served first.
+	restartBytes := getRestartBytes(q.coordinator.config.Memory, size)
+	return q.result.NewRestartError(restartBytes, restartBytes)
 }
 
 // getRestartBytes adds headroom to size, but not so much that the query would wait for one other tenant's reader, for blocked
