@@ -33,7 +33,7 @@ func (t *Task) updateOvercommit(reservedBytes int64) error {
 		t.permit, t.hasPermit = t.worker.oversizePermit.TryAcquire(fairqueue.Request{Tenant: t.header.Tenant})
 	}
 	if !t.hasPermit {
-		return errNeedsMemory
+		return t.newRestartError()
 	}
 	t.setOvercommitBytes(max(min(t.resultBytes, t.GetMaxResultBytes())-reservedBytes, 0))
 	return nil

@@ -29,9 +29,6 @@ const (
 	unaccountedLabelBytes = 512 << 10
 )
 
-// errNeedsMemory restarts a task with a larger reservation. Tasks that waited while they held memory could deadlock.
-var errNeedsMemory = errors.New("the task must wait for memory")
-
 // Task is one request of a coordinator. It belongs to one goroutine.
 type Task struct {
 	Sections []*snapshot.Section
@@ -87,21 +84,30 @@ func (w *Worker) newTask(header wire.Header, sources wire.Sources) (_ *Task, err
 // run calls compute until it has had enough memory. After corrupt data, which may have come from the disk cache, it repeats
 // it once without reading that cache.
 func (t *Task) run(ctx context.Context, compute func() error) error {
-	for ; ; t.releaseResources() {
-		if err := t.acquireResources(ctx); err != nil {
+	config := &t.worker.config
+	request := memory.Request{Class: t.getMemoryClass(), Tenant: t.header.Tenant, Bytes: t.getMemoryBytes(), Priority: t.header.Priority}
+	return config.Memory.RunWithRestart(ctx, request, func(reservation *memory.Reservation) (err error) {
+		t.memory = reservation
+		if t.slot, err = config.Scheduler.Acquire(ctx, t.header.GetSlotRequest()); err != nil {
 			return err
 		}
 		t.missingRecords = nil
-		err := compute()
+		err = compute()
 		isCorrupt := errors.Is(err, block.ErrCorrupt)
 		if isCorrupt {
 			t.evictCachedObjects()
 		}
-		if !errors.Is(err, errNeedsMemory) && (!isCorrupt || t.hasSeenCorruption) {
+		if !reservation.IsRestartError(err) && (!isCorrupt || t.hasSeenCorruption) {
 			return cmp.Or(err, t.unreadableRecord)
 		}
 		t.hasSeenCorruption = t.hasSeenCorruption || isCorrupt
-	}
+		t.releaseResources()
+		return cmp.Or(t.waitForPermit(ctx), t.newRestartError())
+	})
+}
+
+func (t *Task) newRestartError() error {
+	return t.memory.NewRestartError(t.getMemoryBytes(), t.header.Priority)
 }
 
 func (t *Task) evictCachedObjects() {
@@ -115,20 +121,6 @@ func (t *Task) getMemoryClass() memory.Class {
 		return memory.LocalScan
 	}
 	return memory.Scan
-}
-
-func (t *Task) acquireResources(ctx context.Context) (err error) {
-	if err := t.waitForPermit(ctx); err != nil {
-		return err
-	}
-	config := &t.worker.config
-	t.memory, err = config.Memory.Reserve(ctx, memory.Request{
-		Class: t.getMemoryClass(), Tenant: t.header.Tenant, Bytes: t.getMemoryBytes(), Priority: t.header.Priority,
-	})
-	if err == nil {
-		t.slot, err = config.Scheduler.Acquire(ctx, t.header.GetSlotRequest())
-	}
-	return err
 }
 
 func (t *Task) releaseResources() {
@@ -184,7 +176,7 @@ func (t *Task) growReservation() error {
 		return nil
 	}
 	if t.memory.GetBytes() < t.worker.config.Memory.GetMaxBytes(t.getMemoryClass()) {
-		return errNeedsMemory
+		return t.newRestartError()
 	}
 	// Waiting would not yield more. The task has the whole reserve of its class, which must do for its bounded input.
 	if t.isOversized(t.memory.GetBytes()) {
