@@ -27,27 +27,37 @@ type localMerge struct {
 	memory    mergeMemory
 }
 
-// writeOutputs reserves at least minMemoryBytes.
-func (m *localMerge) writeOutputs(ctx context.Context, minMemoryBytes int64) (err error) {
+// writeMerge runs job on this node, and uploads objects from newObject. After an error it deletes them.
+func (m *Merger) writeMerge(ctx context.Context, job Job, newObject func() catalog.Object) (output Output, err error) {
 	defer recovery.RecoverTo(&err) // A failed merge is repeated on other nodes, so a panic would end each in turn.
-	tenant := m.Inputs[0][0].Summary.Tenant
-	allocation := m.budget.allocateMerge(m.Inputs, m.budget.GetWriterOptions(m.IsDense), m.concurrency)
-	if m.Operation != OperationMerge {
-		allocation.totalBytes = copyMemoryFactor * SumInputBytes(m.Inputs)
+	allocation := m.budget.allocateMerge(job.Inputs, m.budget.GetWriterOptions(job.IsDense), job.concurrency)
+	if job.Operation != OperationMerge {
+		allocation.totalBytes = copyMemoryFactor * SumInputBytes(job.Inputs)
 	}
-	memoryClass := memory.Publish
-	switch m.Class {
+	request := memory.Request{Class: memory.Publish, Tenant: job.Inputs[0][0].Summary.Tenant, Bytes: allocation.totalBytes}
+	switch job.Class {
 	case sched.Round:
-		memoryClass = memory.Round
+		request.Class = memory.Round
 	case sched.Compaction:
-		memoryClass = memory.Compaction
+		request.Class = memory.Compaction
 	}
-	reservation, err := m.config.Memory.Reserve(ctx, memory.Request{Class: memoryClass, Tenant: tenant, Bytes: max(allocation.totalBytes, minMemoryBytes)})
-	if err != nil {
-		return err
-	}
-	defer reservation.Release()
-	m.memory = newMergeMemory(reservation, allocation.totalBytes, min(m.budget.MergeBytes, m.config.Memory.GetMaxBytes(memoryClass)))
+	maxBytes := min(m.budget.MergeBytes, m.config.Memory.GetMaxBytes(request.Class))
+	err = m.config.Memory.RunWithRestart(ctx, request, func(reservation *memory.Reservation) error {
+		local := localMerge{Merger: m, Job: job, newObject: newObject, memory: newMergeMemory(reservation, request.Bytes, maxBytes)}
+		if err := local.writeOutputs(ctx, request.Tenant, allocation); err != nil {
+			m.discardObjects(ctx, local.output.Objects)
+			return err
+		}
+		output = local.output
+		return nil
+	})
+	return output, err
+}
+
+// writeOutputs is one attempt of the merge. It releases its memory.
+func (m *localMerge) writeOutputs(ctx context.Context, tenant string, allocation mergeAllocation) (err error) {
+	defer recovery.RecoverTo(&err) // The caller deletes the uploads after a panic too.
+	defer m.memory.reservation.Release()
 	if m.slot, err = m.config.Scheduler.Acquire(ctx, sched.Request{Class: m.Class, Tenant: tenant}); err != nil {
 		return err
 	}

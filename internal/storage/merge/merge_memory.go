@@ -1,13 +1,9 @@
 package merge
 
-import (
-	"errors"
+import "ringlog/internal/memory"
 
-	"ringlog/internal/memory"
-)
-
-// errNeedsMemory restarts a merge with a larger reservation. A merge that waited while it held memory could deadlock.
-var errNeedsMemory = errors.New("the merge must wait for memory")
+// restartHeadroom is the multiple of the needed size that the restart of a merge reserves, which bounds the restarts.
+const restartHeadroom = 4
 
 // mergeMemory is the reservation of a running merge. Nothing that describes a section gives the decoded size of its labels,
 // so the reservation starts with an estimate for ordinary ones, and grows with the measured size.
@@ -21,12 +17,6 @@ func newMergeMemory(reservation *memory.Reservation, estimatedBytes, maxBytes in
 	return mergeMemory{reservation: reservation, baseBytes: estimatedBytes / 2, reservedBytes: reservation.GetBytes(), maxBytes: maxBytes}
 }
 
-// getRestartBytes returns the reservation for the attempt after errNeedsMemory. One with maxBytes is the last.
-func (m *mergeMemory) getRestartBytes() int64 {
-	const growthFactor = 4
-	return min(growthFactor*m.reservedBytes, m.maxBytes)
-}
-
 // reserveLabels accounts for labelBytes of decoded labels. Budget.KeyBytes and Budget.IndexBytes bound them.
 func (m *mergeMemory) reserveLabels(labelBytes int64) error {
 	if min(m.baseBytes+labelBytes, m.maxBytes) <= m.reservedBytes {
@@ -34,7 +24,8 @@ func (m *mergeMemory) reserveLabels(labelBytes int64) error {
 	}
 	m.reservedBytes = min(m.baseBytes+labelBytes+labelBytes/4, m.maxBytes)
 	if !m.reservation.TryGrow(m.reservedBytes) {
-		return errNeedsMemory
+		// An attempt with maxBytes is the last.
+		return m.reservation.NewRestartError(min(restartHeadroom*m.reservedBytes, m.maxBytes), 0)
 	}
 	return nil
 }

@@ -4,7 +4,6 @@ package merge
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"sync/atomic"
 
@@ -140,22 +139,6 @@ func (m *Merger) Run(ctx context.Context, job Job) (output Output, err error) {
 		object.IsSealed = job.IsSealed && !object.HasEarlierCopies
 	}
 	return output, err
-}
-
-// writeMerge runs job on this node, and uploads objects from newObject. After an error it deletes them.
-func (m *Merger) writeMerge(ctx context.Context, job Job, newObject func() catalog.Object) (Output, error) {
-	for minMemoryBytes := int64(0); ; {
-		local := localMerge{Merger: m, Job: job, newObject: newObject}
-		err := local.writeOutputs(ctx, minMemoryBytes)
-		if err == nil {
-			return local.output, nil
-		}
-		m.discardObjects(ctx, local.output.Objects)
-		if !errors.Is(err, errNeedsMemory) {
-			return Output{}, err
-		}
-		minMemoryBytes = local.memory.getRestartBytes()
-	}
 }
 
 // discardObjects deletes the uploads of a failed merge. Run never returns them, so no conditional PUT can name them.
