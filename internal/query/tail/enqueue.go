@@ -21,8 +21,6 @@ const backpressurePeriod = 2 * maxClientWait
 // clients have read such entries.
 const entryMemoryTimeout = 10 * time.Second
 
-var errNeedsEntryMemory = errors.New("the tail must wait for the memory of an entry")
-
 // spaceError makes a poll wait until the queue has space for unreservedBytes.
 type spaceError struct{ unreservedBytes int }
 
@@ -177,7 +175,8 @@ func (p *poll) enqueueEntries(ctx context.Context, entries []logs.StoredEntry) e
 		if unreservedBytes = missing.unreservedBytes; needsSpace {
 			continue
 		}
-		if errors.Is(err, errNeedsEntryMemory) {
+		// This is not RunWithRestart, because the wait may also end with an overcommit or a dropped entry.
+		if next.reservation.IsRestartError(err) {
 			var isGranted bool
 			if isGranted, err = p.waitForEntryMemory(ctx, next); err == nil && !isGranted {
 				entries, err = entries[1:], p.reportEntries(ctx, entries[:1])
@@ -190,7 +189,7 @@ func (p *poll) enqueueEntries(ctx context.Context, entries []logs.StoredEntry) e
 	return p.reportEntries(ctx, entries)
 }
 
-// enqueueEntry requires t.mutex and a CPU slot. If it returns errNeedsEntryMemory, the caller grows next and calls it again.
+// enqueueEntry requires t.mutex and a CPU slot. After a restart error, the caller grows next and calls it again.
 // After a spaceError, it waits for the client and calls it again.
 func (t *Tail) enqueueEntry(stored logs.StoredEntry, next *entryMemory) error {
 	t.processor.SetStream(stored.Key)
@@ -212,7 +211,7 @@ func (t *Tail) enqueueEntry(stored logs.StoredEntry, next *entryMemory) error {
 		next.requiredBytes = min(size, t.service.memory.GetIsolatedBytes(memory.Tail)*2/3-t.reservation.GetBytes())
 		if !next.tryAcquire() {
 			next.Release()
-			return errNeedsEntryMemory
+			return next.reservation.NewRestartError(next.requiredBytes, 0)
 		}
 		reservation = &entryMemory{service: t.service}
 		*reservation, *next = *next, *reservation
