@@ -2,7 +2,6 @@ package plan
 
 import (
 	"context"
-	"errors"
 
 	"ringlog/internal/memory"
 )
@@ -13,8 +12,6 @@ const (
 	// unaccountedLabelBytes is the memory for the labels of one entry that needs no reservation.
 	unaccountedLabelBytes = 128 << 10
 )
-
-var errNeedsLabelMemory = errors.New("the pipeline must wait for the memory of its labels")
 
 // LabelMemory accounts for the labels that a coordinator or a tail extracts from one entry. It belongs to one goroutine.
 type LabelMemory struct {
@@ -27,18 +24,12 @@ type LabelMemory struct {
 // RunWithLabelMemory calls run, and calls it again after a wait for memory if it returns the error of a wrapped checkpoint
 // that lacked memory. run must then continue with the entry that was interrupted. The caller must not hold a CPU slot.
 func RunWithLabelMemory(ctx context.Context, manager *memory.Manager, tenant string, run func(*LabelMemory) error) error {
-	labels := &LabelMemory{manager: manager, reservation: manager.NewReservation(labelClass, tenant)}
+	labels := &LabelMemory{manager: manager}
 	defer labels.Release()
-	for {
-		if err := run(labels); !errors.Is(err, errNeedsLabelMemory) {
-			return err
-		}
-		labels.reservation.Release()
-		size := min(restartHeadroom*labels.requiredBytes, manager.GetMaxBytes(labelClass))
-		if err := labels.reservation.Grow(ctx, size, 0); err != nil {
-			return err
-		}
-	}
+	return manager.RunWithRestart(ctx, memory.Request{Class: labelClass, Tenant: tenant}, func(reservation *memory.Reservation) error {
+		labels.reservation = reservation
+		return run(labels)
+	})
 }
 
 // RunWithLabelMemory is the function of that name for the tenant of q.
@@ -65,7 +56,7 @@ func (l *LabelMemory) reserveBytes(size int64) error {
 	if l.reservation.TryGrow(l.requiredBytes) || l.reservation.GetBytes() >= l.manager.GetMaxBytes(labelClass) {
 		return nil
 	}
-	return errNeedsLabelMemory
+	return l.reservation.NewRestartError(restartHeadroom*l.requiredBytes, 0)
 }
 
 // Release ends the reservation for an entry, once its result is accounted for.
