@@ -18,14 +18,15 @@ type tailMessage struct {
 		Stream labels
 		Values [][]any
 	}
-	Dropped    []droppedEntry `json:"dropped_entries"`
-	Position   int64
-	HistoryEnd string `json:"history_end"`
+	Dropped  []droppedEntry `json:"dropped_entries"`
+	Position int64
+	Cursor   string
 }
 
 type droppedEntry struct {
 	Labels    labels
 	Timestamp string
+	Identity  []byte
 }
 
 type tailConnection struct {

@@ -5,11 +5,16 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
+	"ringlog/internal/bench/objstore"
+	"ringlog/internal/bucket"
 	"ringlog/internal/client"
 	"ringlog/internal/localcluster"
+	"ringlog/internal/localcluster/clustertest"
+	"ringlog/internal/ring"
 )
 
 // upgradeCutter closes the first upgraded connection before its first message.
@@ -49,20 +54,77 @@ func TestTailRecoversFromADisconnectionBeforeItsFirstPosition(t *testing.T) {
 	requireEqual(t, context.Canceled.Error(), err.Error())
 	requireEqual(t, []string{"backlog", "pushed 1", "pushed 2"}, actual)
 
-	t.Log("A resume with history_end reads the earlier entries after that timestamp again.")
+	t.Log("A resume from the first minute reads only the earlier entries within the limit again.")
 	writer.push(newStream(tailedLabels, baseTime.Add(2*time.Second), "newest"))
 	opened := writer.openTail(tailedQuery, fmt.Sprint("start=", baseTime.UnixNano()), "limit=2", "resume_from=0")
-	var message tailMessage
-	for message.Position == 0 {
-		message = opened.readMessage()
-	}
-	writer.push(newStream(tailedLabels, baseTime, "after the position"))
-	resumed := writer.openTail(tailedQuery, fmt.Sprint("resume_from=", message.Position), "history_end="+message.HistoryEnd)
-	requireEqual(t, formatTime(baseTime.Add(time.Second)), message.HistoryEnd)
-	// The two lines may come in either order, and heartbeats never end.
+	opened.requireLines("pushed 2", "newest")
+	writer.push(newStream(tailedLabels, baseTime, "before the cursor"))
+	cursor := opened.readCursorOf("before the cursor")
+	writer.push(newStream(tailedLabels, baseTime, "after the cursor"))
+	resumed := writer.openTail(tailedQuery, "resume_from="+cursor)
+	// The lines may come in either order, and heartbeats never end.
 	actual = nil
-	for messageCount := 0; len(actual) < 2 && messageCount < 10; messageCount++ {
+	for messageCount := 0; len(actual) < 3 && messageCount < 10; messageCount++ {
 		actual = append(actual, resumed.readMessage().getLines()...)
 	}
-	requireEqual(t, []string{"after the position", "newest"}, slices.Sorted(slices.Values(actual)))
+	requireEqual(t, []string{"after the cursor", "before the cursor", "newest"}, slices.Sorted(slices.Values(actual)))
+
+	for cause, test := range map[string]struct{ tenant, query, cursor string }{
+		"a number": {"default", tailedQuery, "1800000000000000"}, "truncated": {"default", tailedQuery, cursor[:len(cursor)-1]},
+		"another tenant": {"other", tailedQuery, cursor}, "another query": {"default", `{app="b"}`, cursor},
+	} {
+		_, handshake := cluster.getClient(t, 2, test.tenant).dialTail(nil, "query="+test.query, "resume_from="+test.cursor)
+		handshake.requireStatus(http.StatusBadRequest, cause)
+	}
+}
+
+// readCursorOf returns the cursor of the frame that has line.
+func (c *tailConnection) readCursorOf(line string) string {
+	c.t.Helper()
+	for range 10 { // Heartbeats never end.
+		if message := c.readMessage(); slices.Contains(message.getLines(), line) {
+			return message.Cursor
+		}
+	}
+	c.t.Fatalf("10 frames lack the line %q", line)
+	return ""
+}
+
+func TestTailResumesAfterTheTimeOfAStoppedClusterWasCorrectedBackward(t *testing.T) {
+	t.Parallel()
+	clustertest.RequireObjstore(t)
+	cluster := startCluster(t, localcluster.Config{NodeCount: 3})
+	writer := cluster.getClient(t, 1, "default")
+	writer.push(newStream(tailedLabels, baseTime, "old time"))
+	reader, err := client.New(client.Config{URL: cluster.Nodes[0].HTTPURL, Retry: client.RetryPolicy{Timeout: startTimeout}})
+	requireNoError(t, err)
+	correctTime := sync.OnceFunc(func() {
+		waitUntil(t, "the lease has a time", func() bool {
+			lease, err := ring.ReadLease(t.Context(), cluster.openBucket(t))
+			return err == nil && lease.Time > 0
+		})
+		for _, node := range cluster.Nodes {
+			node.Kill()
+			node.Argv = append(node.Argv, "--wall-clock-error=-1h")
+		}
+		keyPair, err := bucket.ReadKeyPair(cluster.CredentialsFile)
+		requireNoError(t, err)
+		requireNoError(t, objstore.SetFaults(t.Context(), cluster.Objstore.HTTPURL, keyPair, objstore.Faults{ClockOffset: -time.Hour}))
+		restartProcesses(t, cluster.Nodes...)
+		writer.push(newStream(tailedLabels, baseTime.Add(-time.Hour), "new time"))
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), 3*startTimeout)
+	defer cancel()
+	var actual []string
+	err = reader.Tail(ctx, client.TailRequest{Expression: tailedQuery, Start: baseTime.UnixNano(), Limit: 1}, func(message client.TailMessage) error {
+		for _, entry := range message.Entries {
+			actual = append(actual, entry.Line)
+		}
+		if correctTime(); slices.Contains(actual, "new time") {
+			cancel()
+		}
+		return nil
+	})
+	requireEqual(t, context.Canceled.Error(), err.Error())
+	requireEqual(t, []string{"old time", "new time"}, actual)
 }

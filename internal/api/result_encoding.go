@@ -266,7 +266,7 @@ func (s *jsonStream) writeTailMessage(message tail.Message, isCategorized, isRes
 	s.writeRaw("}")
 }
 
-// writeTailPosition writes the position of message, and its copies in the order in which writeStreams writes entries.
+// writeTailPosition writes the cursor and the position of message, and its copies in the order in which writeStreams writes entries.
 func (s *jsonStream) writeTailPosition(message tail.Message, isCategorized bool) {
 	copies := make(map[*logql.Entry]tail.Copy, len(message.Entries))
 	for index, stored := range message.Copies {
@@ -276,9 +276,7 @@ func (s *jsonStream) writeTailPosition(message tail.Message, isCategorized bool)
 	for _, group := range groupEntries(message.Entries, isCategorized) {
 		entries = append(entries, group.entries...)
 	}
-	if message.HistoryEnd != nil {
-		s.writeRaw(`,"history_end":"` + strconv.FormatInt(*message.HistoryEnd, 10) + `"`)
-	}
+	s.writeRaw(`,"cursor":"` + message.Cursor + `"`)
 	s.writeRaw(`,"position":` + strconv.FormatInt(message.Position, 10) + `,"arrivals":`)
 	writeArray(s, entries, func(entry *logql.Entry) { s.buffer = strconv.AppendInt(s.buffer, copies[entry].Arrival, 10) })
 	identities := make([]byte, 0, 8*len(entries))
@@ -293,10 +291,14 @@ func (s *jsonStream) writeDroppedEntries(streams []tail.DroppedStream) {
 	s.writeRaw("[")
 	separator := ""
 	for _, dropped := range streams {
-		for _, timestamp := range dropped.Timestamps {
+		for index, timestamp := range dropped.Timestamps {
 			s.writeRaw(separator + `{"labels":`)
 			s.writeLabels(dropped.Labels)
-			s.writeRaw(`,"timestamp":"` + strconv.FormatInt(timestamp, 10) + `"}`)
+			s.writeRaw(`,"timestamp":"` + strconv.FormatInt(timestamp, 10))
+			if len(dropped.Identities) > 0 {
+				s.writeRaw(`","identity":"` + base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint64(nil, dropped.Identities[index])))
+			}
+			s.writeRaw(`"}`)
 			s.flushFullChunk()
 			separator = ","
 		}

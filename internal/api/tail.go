@@ -3,9 +3,7 @@ package api
 import (
 	"context"
 	"encoding/base64"
-	"math"
 	"net/http"
-	"strconv"
 	"strings"
 	"time"
 
@@ -26,8 +24,9 @@ const (
 	tokenSubprotocolPrefix    = "ringlog.token."
 	webSocketSubprotocolField = "Sec-WebSocket-Protocol"
 
-	resumeParameter    = "resume_from"
-	tailOpenedAtHeader = "X-Ringlog-Tail-Opened-At"
+	resumeParameter = "resume_from"
+	// tailCursorHeader lets a client resume a connection that ended before its first frame.
+	tailCursorHeader = "X-Ringlog-Tail-Cursor"
 
 	pingInterval = 3 * time.Second
 	// tailWriteTimeout is how long a client may take to read one message.
@@ -94,7 +93,12 @@ func (s *server) serveTail(writer http.ResponseWriter, request *http.Request) er
 		return err
 	}
 	defer opened.Close()
-	writer.Header().Set(tailOpenedAtHeader, strconv.FormatInt(opened.GetStartPosition(), 10))
+	// This check is the last one, so that a plain request shows why a browser's handshake was refused.
+	if !strings.EqualFold(request.Header.Get("Upgrade"), "websocket") {
+		return status.Errorf(status.InvalidArgument,
+			"%s is a WebSocket endpoint, but the request has no header 'Upgrade: websocket'", request.URL.Path)
+	}
+	writer.Header().Set(tailCursorHeader, opened.GetStartCursor())
 	// Accept refuses an Origin that differs from Host, and writes its own error responses.
 	output := &tailOutput{ResponseWriter: writer}
 	if connection, err := websocket.Accept(output, request, &websocket.AcceptOptions{Subprotocols: []string{tailSubprotocol}}); err == nil {
@@ -111,16 +115,8 @@ func (s *server) openTail(writer http.ResponseWriter, request *http.Request, ten
 		Limit: parameters.getInteger("limit", defaultLogLimit, 1), Delay: parameters.getDuration("delay_for", 0),
 	}
 	tailRequest.IsResumable = request.URL.Query().Has(resumeParameter)
-	tailRequest.ResumeFrom = int64(parameters.getInteger(resumeParameter, 0, 0))
-	tailRequest.OpenedAt = int64(parameters.getInteger("opened_at", 0, 0))
-	if parameters.values.Get("position_age") != "" {
-		tailRequest.PositionAge = new(parameters.getDuration("position_age", 0))
-	}
-	if parameters.values.Get("history_end") != "" {
-		tailRequest.HistoryEnd = new(int64(parameters.getInteger("history_end", 0, math.MinInt)))
-	}
-	if !strings.EqualFold(request.Header.Get("Upgrade"), "websocket") {
-		parameters.fail("%s is a WebSocket endpoint, but the request has no header 'Upgrade: websocket'", request.URL.Path)
+	if cursor := parameters.values.Get(resumeParameter); cursor != "0" {
+		tailRequest.ResumeFrom = cursor
 	}
 	if parameters.err != nil {
 		return nil, parameters.err

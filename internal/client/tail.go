@@ -28,7 +28,7 @@ const (
 	tailSilenceTimeout = 20 * time.Second
 	tailReadBytes      = 8 << 10
 	reconnectDelay     = 250 * time.Millisecond
-	tailOpenedAtHeader = "X-Ringlog-Tail-Opened-At"
+	tailCursorHeader   = "X-Ringlog-Tail-Cursor"
 )
 
 // TailRequest asks for the newest Limit entries since Start, and then for every entry that is pushed.
@@ -51,19 +51,25 @@ type TailMessage struct {
 	Interruption error
 }
 
+// tailState is what the connections of a tail share.
+type tailState struct {
+	// cursor is that of the last frame, or else of the first handshake.
+	cursor  string
+	history tailHistory
+}
+
 // Tail calls visit with each message until ctx ends, visit fails, or a connection cannot be opened within the retry
 // policy. After a reconnection it delivers the entries that were pushed meanwhile, or counts them as dropped.
 func (c *Client) Tail(ctx context.Context, request TailRequest, visit func(TailMessage) error) error {
-	var position tailPosition
+	var state tailState
 	for {
-		interruption, err := c.readTail(ctx, request, &position, visit)
+		interruption, err := c.readTail(ctx, request, &state, visit)
 		if err = cmp.Or(ctx.Err(), err); err != nil {
 			return err
 		}
 		if err := visit(TailMessage{Interruption: interruption}); err != nil {
 			return err
 		}
-		position.prepareResume()
 		if !wait.Sleep(ctx, reconnectDelay) {
 			return ctx.Err()
 		}
@@ -72,7 +78,7 @@ func (c *Client) Tail(ctx context.Context, request TailRequest, visit func(TailM
 
 // readTail reads one connection to its end. It returns either why it ended, or an error that a new one would repeat.
 func (c *Client) readTail(
-	ctx context.Context, request TailRequest, position *tailPosition, visit func(TailMessage) error,
+	ctx context.Context, request TailRequest, state *tailState, visit func(TailMessage) error,
 ) (interruption, err error) {
 	readContext, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -82,7 +88,7 @@ func (c *Client) readTail(
 	defer timer.Stop()
 	var connection *websocket.Conn
 	if err := c.config.Retry.Do(ctx, func(ctx context.Context, _ int) (err error) {
-		connection, err = c.dialTail(ctx, request, position, func() { timer.Reset(tailSilenceTimeout) })
+		connection, err = c.dialTail(ctx, request, state, func() { timer.Reset(tailSilenceTimeout) })
 		return err
 	}); err != nil {
 		return nil, err
@@ -99,7 +105,8 @@ func (c *Client) readTail(
 		}
 		frame, err := decodeTailFrame(data)
 		if err == nil {
-			err = visit(position.advance(frame))
+			state.cursor = frame.Cursor
+			err = visit(state.history.selectNew(frame))
 		} else if isTruncatedJSON(data) {
 			// The WebSocket library takes an EOF between two fragments for the end of the message.
 			return errors.New("the connection ended within a message"), nil
@@ -135,18 +142,11 @@ func isTruncatedJSON(data []byte) bool {
 	return errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF)
 }
 
-// dialTail opens a connection at position. The first one sets position.start.
-func (c *Client) dialTail(ctx context.Context, request TailRequest, position *tailPosition, onPing func()) (*websocket.Conn, error) {
+// dialTail opens a connection at state.cursor. The first one sets that.
+func (c *Client) dialTail(ctx context.Context, request TailRequest, state *tailState, onPing func()) (*websocket.Conn, error) {
 	parameters := url.Values{
 		"query": {request.Expression}, "start": {formatTimestamp(request.Start)}, "limit": {strconv.Itoa(request.Limit)},
-		"delay_for": {FormatDuration(request.Delay)}, "resume_from": {strconv.FormatInt(position.arrival, 10)},
-		"position_age": {FormatDuration(position.getAge())},
-	}
-	if position.arrival == 0 {
-		parameters.Set("opened_at", strconv.FormatInt(position.start, 10))
-	}
-	if position.historyEnd != "" {
-		parameters.Set("history_end", position.historyEnd)
+		"delay_for": {FormatDuration(request.Delay)}, "resume_from": {cmp.Or(state.cursor, "0")},
 	}
 	header := http.Header{encodingFlagsHeader: {categorizeLabelsFlag}}
 	const path = "/loki/api/v1/tail"
@@ -160,11 +160,7 @@ func (c *Client) dialTail(ctx context.Context, request TailRequest, position *ta
 	case err == nil && response.Header.Get(receipt.Header) != expectedReceipt:
 		_ = connection.CloseNow() // An error means that it is already closed.
 	case err == nil:
-		if position.start == 0 {
-			position.start, _ = strconv.ParseInt(response.Header.Get(tailOpenedAtHeader), 10, 64) // Without it, the tail opens anew.
-			position.receiptTime = time.Now()
-			position.setBase(position.start, position.receiptTime)
-		}
+		state.cursor = cmp.Or(state.cursor, response.Header.Get(tailCursorHeader))
 		connection.SetReadLimit(maxTailMessageBytes)
 		return connection, nil
 	case response == nil:
@@ -181,9 +177,9 @@ type tailFrame struct {
 	// Identities has identityBytes for each of entries.
 	Identities []byte `json:"identities"`
 	Position   int64  `json:"position"`
-	HistoryEnd string `json:"history_end"`
+	Cursor     string `json:"cursor"`
 	Dropped    []struct {
-		Timestamp int64 `json:"timestamp,string"`
+		Identity []byte `json:"identity"`
 	} `json:"dropped_entries"`
 }
 
@@ -193,9 +189,12 @@ func decodeTailFrame(data []byte) (frame tailFrame, _ error) {
 	if err := cmp.Or(json.Unmarshal(data, &frame), decodeJSON(data, decodeStreams)); err != nil {
 		return frame, fmt.Errorf("decode tail message: %w", err)
 	}
+	if frame.Cursor == "" {
+		return frame, errors.New("a tail message has no cursor; the server may be an older release")
+	}
 	frame.entries = result.Entries
 	if len(frame.entries) != len(frame.Arrivals) || len(frame.Identities) != identityBytes*len(frame.entries) {
-		return frame, fmt.Errorf("a tail message has %d entries but %d arrivals and %d identities; the server may be an older release",
+		return frame, fmt.Errorf("a tail message has %d entries but %d arrivals and %d identities",
 			len(frame.entries), len(frame.Arrivals), len(frame.Identities)/identityBytes)
 	}
 	return frame, nil

@@ -7,8 +7,6 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/coder/websocket"
 
@@ -16,7 +14,7 @@ import (
 )
 
 func TestTailReconnectsAfterATruncatedMessage(t *testing.T) {
-	const message = `{"streams":[{"stream":{},"values":[["1","line"]]}],"arrivals":[30],"identities":"AAAAAAAAAAE=","position":20}`
+	const message = `{"streams":[{"stream":{},"values":[["1","line"]]}],"arrivals":[30],"identities":"AAAAAAAAAAE=","cursor":"c"}`
 	var connectionCount atomic.Int32
 	client := newTestClient(t, RetryPolicy{}, func(writer http.ResponseWriter, request *http.Request) {
 		receipt.Issue(writer, request)
@@ -46,45 +44,5 @@ func TestTailReconnectsAfterATruncatedMessage(t *testing.T) {
 	})
 	if !errors.Is(err, context.Canceled) || !slices.Equal(lines, []string{"line"}) {
 		t.Errorf("expected one line, actual %q and the error %v", lines, err)
-	}
-}
-
-func TestAgeOfAPositionIncludesItsTimeInTheSocket(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		position := tailPosition{start: time.Now().UnixMicro(), receiptTime: time.Now()}
-		position.setBase(position.start, time.Now())
-		requireAge := func(elapsed, progress, expected time.Duration) {
-			t.Helper()
-			time.Sleep(elapsed)
-			position.advance(tailFrame{Position: position.start + progress.Microseconds()})
-			if actual := position.getAge(); actual != expected {
-				t.Errorf("the position at %s has the age %s, expected %s", progress, actual, expected)
-			}
-		}
-		requireAge(30*time.Second, 0, 30*time.Second)
-		requireAge(70*time.Second, 0, 100*time.Second) // The output was blocked.
-		requireAge(0, 40*time.Second, 0)
-		requireAge(24*time.Hour+10*time.Second, 24*time.Hour+40*time.Second, 0) // The client's clock has drifted.
-		requireAge(200*time.Second, 24*time.Hour+50*time.Second, 189*time.Second)
-		position.prepareResume()
-		requireAge(time.Second, time.Hour, 0)
-	})
-}
-
-func TestTailResumesWithTheAgeOfItsPosition(t *testing.T) {
-	ages := make(chan string, 1)
-	client := newTestClient(t, RetryPolicy{}, func(writer http.ResponseWriter, request *http.Request) {
-		ages <- request.URL.Query().Get("position_age")
-		writer.WriteHeader(http.StatusBadRequest)
-	})
-	var position tailPosition
-	position.advance(tailFrame{Position: 20})
-	position.receiptTime = position.receiptTime.Add(-time.Hour)
-	position.advance(tailFrame{}) // A frame without a position does not renew it.
-	if _, err := client.dialTail(t.Context(), TailRequest{}, &position, func() {}); err == nil {
-		t.Fatal("expected the status 400")
-	}
-	if age, err := time.ParseDuration(<-ages + "s"); err != nil || age < time.Hour || age > 2*time.Hour {
-		t.Errorf("position_age is %s with the error %v, expected an hour", age, err)
 	}
 }

@@ -49,5 +49,6 @@ func (n *node) newQuerier(s *services, lister plan.Lister) *query.Services {
 	if s.ingester != nil {
 		config.Records = s.ingester
 	}
+	config.GetUnrecordedTimeCorrection = s.rings.GetUnrecordedTimeCorrection
 	return query.New(config)
 }

@@ -209,7 +209,7 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 	controllerConfig.GetTimeOfDay = s.getTimeOfDay
 	controllerConfig.ClusterID = s.cluster.ID
 	s.rings = membership.New(membership.Config{
-		Bucket: s.bucket, Node: s.identity, Client: s.client, GetStatuses: s.getReplicaStatuses,
+		Bucket: s.bucket, Node: s.identity, Client: s.client, GetStatuses: s.getReplicaStatuses, Clock: s.clock,
 		CheckFault: s.checkRingFault, MinRingVersion: registration.RingVersion, HasRetiredData: s.hasRetiredData, Publish: s.publishForController,
 		IsBlockedPeer: func(id model.NodeID) bool { return s.connectivity.IsBlockedPeer(id) },
 		RestoreRegistration: func(ctx context.Context) error {

@@ -86,13 +86,14 @@ func TestResumedFollowerReadsRecordsWhileItsReplayWaitsForTheBucket(t *testing.T
 	mustSucceed(0, <-outcome)
 }
 
-func TestResumeWithTheTrueAgeOfItsPositionRepeatsNoEarlierEntry(t *testing.T) {
+func TestLateResumeWithoutACorrectionRepeatsNoEarlierEntry(t *testing.T) {
 	f := newFollowTest(t)
 	f.pushRange(0, 10, 1)
 	f.clock.advance(time.Second)
+	f.request.Limit = 1
 	f.openFollower()
 	f.clock.advance(10 * time.Hour)
-	f.resumeWithAge(10*time.Hour + 10*time.Second) // The client's clock is fast by 0.03%.
+	f.resumeFollower()
 	f.requireLines(f.pushRange(0, 20, 1)...)
 }
 

@@ -20,11 +20,12 @@ func TestReplayReservesMemoryForItsObjects(t *testing.T) {
 		c := newTenantWithObjects(t, objectCount)
 		reservation := memorytest.NewManager(t, smallLimitBytes).NewReservation(memory.Tail, testTenant)
 		request := newLogRequest(`{service_name="old"}`, logs.Backward, 1)
-		follower := mustSucceed(tail.Resume(c.queriers[0].Services, request, tail.ResumePoint{Position: 1}, tail.Limits{ObjectReservation: reservation}))
+		_, follower, err := tail.Resume(t.Context(), c.queriers[0].Services, request, tail.Cursor{Position: 1}, tail.Limits{ObjectReservation: reservation})
+		mustSucceed(0, err)
 		visit := func(tail.Batch) error { return nil }
 		mustSucceed(0, follower.ReadRecords(t.Context(), visit))
 		// The objects cannot be read, so the replay keeps its list.
-		err := follower.ReadObjects(t.Context(), visit)
+		err = follower.ReadObjects(t.Context(), visit)
 		isRefused := err != nil && strings.Contains(err.Error(), "no memory to list the objects")
 		if isRefused != (objectCount == 8000) || reservation.GetBytes() != expectedBytes {
 			t.Errorf("with %d objects, expected %d reserved bytes; actual %d and the error %v", objectCount, expectedBytes, reservation.GetBytes(), err)

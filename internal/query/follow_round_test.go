@@ -8,7 +8,6 @@ import (
 
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
-	"ringlog/internal/query/tail"
 	"ringlog/internal/sched"
 	"ringlog/internal/storage/merge"
 )
@@ -56,19 +55,18 @@ func TestResumeFromTheFirstMinuteFindsARetryOfAnAttemptFromBeforeTheTail(t *test
 	f.requireLines()
 	f.storeDroppedRetry(1)
 	connected := f.follower
-	f.resumeWithHistoryEnd()
-	f.resumeWithHistoryEnd() // The second connection has ended before its first read.
+	f.resumeFollower()
+	f.resumeFollower() // The second connection has ended before its first read.
 	f.requireLines("1")
 	f.follower = connected
 	f.requireLines("1")
-	f.resumeFollower() // The client passes no history_end.
-	f.expectLines("A resume from a tail's first minute omits a retry", "1")
+	f.resumeFollower()
+	f.requireLines("1")
 }
 
 func TestReopenedFollowerFindsARetryOfAnAttemptFromBeforeTheTail(t *testing.T) {
 	f := newFollowTest(t)
-	_, reopened, err := tail.Reopen(t.Context(), f.queriers[0].Services, f.request, tail.ResumePoint{Position: f.arrival}, f.limits)
-	f.follower = mustSucceed(reopened, err)
+	mustSucceed(f.resumeAt(0))
 	f.storeDroppedRetry(1)
 	f.requireLines("1")
 }
@@ -80,7 +78,7 @@ func TestResumeFromTheFirstMinuteSendsNoEntryBeyondTheLimit(t *testing.T) {
 	f.clock.advance(time.Second)
 	f.request.Limit = 1
 	f.openFollower()
-	f.resumeWithHistoryEnd()
+	f.resumeFollower()
 	// The replay lacks the record, and a lagging replica then lists it.
 	lagging := maps.Clone(f.records)
 	f.flushAll(300)

@@ -68,23 +68,15 @@ func (f *followTest) openFollower() {
 	f.arrival = f.clock.now.Load()
 }
 
-// resumeFollower resumes as a client that passes only resume_from.
-func (f *followTest) resumeFollower() {
-	mustSucceed(0, f.resumeAt(tail.ResumePoint{Position: f.follower.GetPosition()}))
-}
+func (f *followTest) resumeFollower() { mustSucceed(f.resumeAt(f.follower.GetPosition())) }
 
-func (f *followTest) resumeWithAge(positionAge time.Duration) {
-	mustSucceed(0, f.resumeAt(tail.ResumePoint{Position: f.follower.GetPosition(), Age: &positionAge}))
-}
-
-func (f *followTest) resumeWithHistoryEnd() {
-	position := f.follower.GetPosition()
-	mustSucceed(0, f.resumeAt(tail.ResumePoint{Position: position, HistoryEnd: f.follower.GetHistoryEnd(position)}))
-}
-
-func (f *followTest) resumeAt(point tail.ResumePoint) (err error) {
-	f.follower, err = tail.Resume(f.queriers[0].Services, f.request, point, f.limits)
-	return err
+// resumeAt replaces the Follower, unless the resume from its cursor at position is refused.
+func (f *followTest) resumeAt(position int64) (backlog []logs.StoredEntry, _ error) {
+	backlog, resumed, err := tail.Resume(f.t.Context(), f.queriers[0].Services, f.request, f.follower.GetCursor(position), f.limits)
+	if err == nil {
+		f.follower = resumed
+	}
+	return backlog, err
 }
 
 // pushLine stores one record with a line for each of numbers, which are ascending.
@@ -340,30 +332,11 @@ func TestResumedFollowerReadsABlockWithManyEntriesAndLongLabels(t *testing.T) {
 		}
 		f.pushRuns(0, run)
 	}
-	pushEntries(0, 60_000, f.arrival-1)
+	pushEntries(0, 60_000, f.follower.GetPosition()-1)
 	pushEntries(60_000, 60_000, f.arrival+1)
 	f.publishAndCompact()
 	f.resumeFollower()
 	f.requireLines(slices.Repeat([]string{"line"}, 60_000)...)
-}
-
-func TestFollowerContinuesAfterTheTimeIsCorrectedBackward(t *testing.T) {
-	f := newFollowTest(t)
-	f.requireLines(f.pushRange(0, 10, 1)...)
-	f.clock.advance(2 * time.Minute)
-	f.requireLines()
-	expected := f.pushRange(0, 20, 1)
-	f.clock.advance(-time.Hour)
-	expected = append(expected, f.pushRange(0, 30, 1)...)
-	if lines, err := f.readLines(); err == nil {
-		t.Errorf("expected an error that closes the tail, actual %q", lines)
-	}
-	f.clock.advance(time.Minute)
-	f.resumeWithAge(0)
-	f.requireLines(expected...)
-	f.requireLines(f.pushRange(0, 40, 1)...)
-	f.flushAll(300)
-	f.requireLines()
 }
 
 func TestFollowerRecognizesFlushedPushesThatItsLogHasEvicted(t *testing.T) {

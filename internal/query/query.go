@@ -15,6 +15,7 @@ import (
 	"ringlog/internal/query/metrics"
 	"ringlog/internal/query/plan"
 	"ringlog/internal/query/worker"
+	"ringlog/internal/ring"
 	"ringlog/internal/transport"
 )
 
@@ -29,6 +30,8 @@ type Config struct {
 	MaxSeries int
 	// MinReadHedgeDelay is that of worker.Config.
 	MinReadHedgeDelay time.Duration
+	// GetUnrecordedTimeCorrection is that of membership.Service. It may be nil.
+	GetUnrecordedTimeCorrection func() *ring.TimeCorrection
 }
 
 // Services answer the queries that a node receives.
@@ -40,6 +43,9 @@ type Services struct {
 	Coordinator *plan.Coordinator
 	Catalog     *catalog.Catalog
 	Clock       clock.Source
+	Rings       ring.Provider
+	// GetUnrecordedTimeCorrection is that of Config, and never nil.
+	GetUnrecordedTimeCorrection func() *ring.TimeCorrection
 }
 
 // New returns the services, and makes config.Server run the tasks of all nodes' queries.
@@ -54,8 +60,12 @@ func New(config Config) *Services {
 	metrics.RegisterProcedures(taskRunner, metricsConfig)
 	coordinator := plan.NewCoordinator(config.Config)
 	metricService := metrics.NewService(coordinator, metricsConfig)
+	if config.GetUnrecordedTimeCorrection == nil {
+		config.GetUnrecordedTimeCorrection = func() *ring.TimeCorrection { return nil }
+	}
 	return &Services{
 		Logs: logs.NewService(coordinator), Labels: labels.NewService(coordinator, metricService), Metrics: metricService,
 		Coordinator: coordinator, Catalog: config.Catalog, Clock: cmp.Or(config.Clock, clock.System),
+		Rings: config.Rings, GetUnrecordedTimeCorrection: config.GetUnrecordedTimeCorrection,
 	}
 }

@@ -31,5 +31,5 @@ entry is reported if no push is repeated or divided. Both passed with `-follow-s
 ## What remains
 
 Rules 1 and 4 need the store to keep the arrivals of an entry's copies, as [rounds](../bugs/storage/late-retry-in-a-round.md) and
-[merges of many ties](../bugs/queries/late-retry-among-equal-timestamps.md) do. It loses one if a failed attempt that the tail has sent is only on a replica that no longer answers.
-A tail therefore [remembers such entries separately](../bugs/tail/tail-repeated-a-divided-retry.md).
+[merges of many ties](../bugs/queries/late-retry-among-equal-timestamps.md) do. It loses one if a failed attempt is only on a replica that no longer answers.
+A tail therefore [sends only replicated or flushed records](tail-cursor.md).

@@ -3,6 +3,8 @@
 package integration
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"testing"
 
 	"ringlog/internal/bucket"
@@ -21,6 +23,21 @@ func TestWebPage(t *testing.T) {
 	_, token, err := tenant.NewRegistry(store).CreateToken(t.Context(), "acme", []tenant.Scope{tenant.ScopeRead, tenant.ScopeWrite}, "test")
 	requireNoError(t, err)
 	t.Log(runCommand(t, newNodeCommand(t, "--test", "--test-reporter=spec", "--test-concurrency=1",
-		"web.test.js", "web_accuracy.test.js", "web_faults.test.js"), "CHROMIUM_PATH="+findProgram(t, "chromium"),
+		"web.test.js", "web_accuracy.test.js", "web_faults.test.js", "web_live.test.js"), "CHROMIUM_PATH="+findProgram(t, "chromium"),
+		"OTHER_HEADER_NODE_URL="+headerCluster.Nodes[1].HTTPURL, "NODE_CONTROL_URL="+serveNodeControl(t, headerCluster.Nodes[0]),
 		"HEADER_NODE_URL="+headerCluster.Nodes[0].HTTPURL, "TOKEN_NODE_URL="+tokenCluster.Nodes[0].HTTPURL, "TOKEN="+token))
+}
+
+// serveNodeControl returns the URL under which the browser's tests kill and restart node.
+func serveNodeControl(t *testing.T, node *localcluster.Process) string {
+	router := http.NewServeMux()
+	router.HandleFunc("POST /kill", func(http.ResponseWriter, *http.Request) { node.Kill() })
+	router.HandleFunc("POST /restart", func(writer http.ResponseWriter, request *http.Request) {
+		if err := localcluster.StartProcesses(request.Context(), node); err != nil {
+			http.Error(writer, err.Error(), http.StatusInternalServerError)
+		}
+	})
+	server := httptest.NewServer(router)
+	t.Cleanup(server.Close)
+	return server.URL
 }

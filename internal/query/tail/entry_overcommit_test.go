@@ -41,7 +41,7 @@ func openHoldingTails(t *testing.T, manager *memory.Manager, isResumed bool) (ta
 		request := Request{Tenant: "a", Query: query}
 		var backlog []logs.StoredEntry
 		if isResumed {
-			request.ResumeFrom = 1
+			request.ResumeFrom = "cursor"
 		} else {
 			backlog, entries = entries, nil
 		}

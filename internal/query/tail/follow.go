@@ -15,19 +15,12 @@ import (
 	"ringlog/internal/query/logs"
 	"ringlog/internal/query/plan"
 	"ringlog/internal/quorum"
-	"ringlog/internal/status"
 )
 
 const (
 	// maxVisibilityDelay bounds the time from the Arrival of one attempt of a push to the acknowledgment of that attempt,
 	// plus the difference between the corrected clocks of two nodes. An attempt that failed can become visible at any time.
 	maxVisibilityDelay = time.Minute
-	// maxPositionLead is how far a position from another node may lie after the clock, unless that was corrected backward.
-	maxPositionLead = time.Second
-	// clockDriftDivisor gives the part of a position's age by which the client's clock may have drifted.
-	clockDriftDivisor = 1000
-	// correctionLookback is how far a resume from a position before such a correction reads back, beyond the position's age.
-	correctionLookback = 10 * time.Minute
 	// replayStallTimeout is how long the records wait for a replay that gets no page, such as while the bucket is down.
 	replayStallTimeout = 5 * time.Second
 	// concurrentBatchCount is the maximum number of batches of records that a Follower reads at once.
@@ -35,23 +28,6 @@ const (
 	// The range of Limits.GetPageBytes on a node.
 	minPageBytes, maxPageBytes = 1 << 20, 8 << 20
 )
-
-var (
-	errClockCorrected = finalError{status.Errorf(status.Unavailable, "the cluster's time was corrected backward; reconnect for the later entries")}
-	errUnknownAge     = status.Errorf(status.InvalidArgument,
-		"the position is after the cluster's time, as after a backward correction, so the entries since then cannot be selected; "+
-			"pass position_age, or query the range and open a new tail")
-)
-
-// ResumePoint is what a client knows of the tail that it continues.
-type ResumePoint struct {
-	// Position comes from GetPosition, on any node.
-	Position int64
-	// Age, unless it is nil, is at most the time since then. It shows whether the cluster's time was corrected backward meanwhile.
-	Age *time.Duration
-	// HistoryEnd is the result of GetHistoryEnd for Position.
-	HistoryEnd *int64
-}
 
 // Batch holds entries that a Follower has not passed before.
 type Batch struct {
@@ -88,11 +64,9 @@ type Follower struct {
 	querier *query.Services
 	// request covers all time.
 	request logs.Request
-	// filter excludes the entries that precede the Follower.
-	filter       logs.ArrivalFilter
+	// origin selects the entries to read.
+	origin       Cursor
 	getPageBytes func() int64
-	// futurePosition, unless it is 0, is a position of Resume from before the time was corrected backward.
-	futurePosition int64
 
 	records    followedRecords
 	objects    followedObjects
@@ -121,13 +95,13 @@ type followProgress struct {
 	replayedSources map[plan.SourceKey]bool
 }
 
-func newFollower(querier *query.Services, request logs.Request, filter logs.ArrivalFilter, limits Limits) *Follower {
+func newFollower(querier *query.Services, request logs.Request, origin Cursor, limits Limits) *Follower {
 	request.TimeRange = model.AllTime
 	if limits.GetPageBytes == nil {
 		limits.GetPageBytes = func() int64 { return maxPageBytes }
 	}
 	return &Follower{
-		querier: querier, request: request, filter: filter, getPageBytes: limits.GetPageBytes,
+		querier: querier, request: request, origin: origin, getPageBytes: limits.GetPageBytes,
 		records: followedRecords{initial: quorum.Cursor{}, cursor: quorum.Cursor{}},
 		objects: followedObjects{pending: map[string]quorum.ListedObject{}, listed: catalog.Level0Set{}, reservation: limits.ObjectReservation},
 		duplicates: duplicateFilter{
@@ -136,7 +110,7 @@ func newFollower(querier *query.Services, request logs.Request, filter logs.Arri
 				maxCount: cmp.Or(limits.LoggedPushCount, maxLoggedPushes), evictedRange: model.EmptyTimeRange,
 			},
 		},
-		progress: followProgress{completeArrival: filter.First},
+		progress: followProgress{completeArrival: origin.Position},
 	}
 }
 
@@ -145,60 +119,35 @@ func Follow(ctx context.Context, querier *query.Services, request logs.Request, 
 	if err := request.Validate(); err != nil {
 		return nil, nil, err
 	}
-	startTime := querier.Clock.Now()
-	f := newFollower(querier, request, newOpeningFilter(startTime.UnixMicro(), request.TimeRange.Min-1), limits)
+	f := newFollower(querier, request, newOpeningCursor(querier, &request), limits)
 	f.records.startTolerance = clockTolerance
 	// The listing precedes the search, so that an entry which arrives between them is read twice rather than never.
 	listing, err := f.listSources(ctx, quorum.Cursor{})
 	if err != nil {
 		return nil, nil, err
 	}
-	f.progress.marks, f.progress.recordsReadAt = listing.Marks, startTime
+	f.progress.marks, f.progress.recordsReadAt = listing.Marks, time.UnixMicro(f.origin.OpenedAt)
 	f.records.skipListing(&listing)
 	f.skipStoredObjects(ctx, &listing)
 	found, err := f.findBacklog(ctx, request)
+	if len(found) == request.Limit {
+		f.origin.HistoryEnd = found[0].Timestamp
+	}
 	return found, f, err
 }
 
-// newOpeningFilter returns the filter of a tail that has opened at start. Unlike a later position, start does not lag, so an
-// earlier attempt may be unread. The store may drop the retry of that as a copy (probe.MaxCopyDelay).
-func newOpeningFilter(start, historyEnd int64) logs.ArrivalFilter {
-	return logs.ArrivalFilter{First: start - maxVisibilityDelay.Microseconds(), Start: start, HistoryEnd: historyEnd}
-}
-
-// Resume returns a Follower of each entry of request's query whose last arrival is at least point.Position, whatever its timestamp.
-func Resume(querier *query.Services, request logs.Request, point ResumePoint, limits Limits) (*Follower, error) {
-	if err := request.Validate(); err != nil {
-		return nil, err
-	}
-	filter := logs.ArrivalFilter{First: point.Position, Start: point.Position, HistoryEnd: math.MaxInt64}
-	if point.HistoryEnd != nil {
-		filter = newOpeningFilter(point.Position, *point.HistoryEnd)
-	}
-	var futurePosition int64
-	age := *cmp.Or(point.Age, new(time.Duration))
-	if issueTime := querier.Clock.Now().Add(-age); point.Position > issueTime.Add(maxPositionLead+age/clockDriftDivisor).UnixMicro() {
-		if point.Age == nil {
-			return nil, errUnknownAge
-		}
-		start := issueTime.Add(-correctionLookback).UnixMicro()
-		futurePosition, filter = point.Position, logs.ArrivalFilter{First: start, Start: start, HistoryEnd: math.MaxInt64}
-	}
-	f := newFollower(querier, request, filter, limits)
-	f.futurePosition = futurePosition
-	f.objects.hasGap, f.progress.isReplaying = true, true
-	return f, nil
-}
-
-// Reopen is Follow as if it had been called at point.Position: its result has only entries that arrived before that, and the
-// Follower reads the others.
-func Reopen(ctx context.Context, querier *query.Services, request logs.Request, point ResumePoint, limits Limits) ([]logs.StoredEntry, *Follower, error) {
-	point.HistoryEnd = new(request.TimeRange.Min - 1)
-	f, err := Resume(querier, request, point, limits)
-	if err != nil {
+// Resume is Follow for the rest of the tail that had cursor, on any node. It takes only the tenant and the query from request.
+func Resume(ctx context.Context, querier *query.Services, request logs.Request, cursor Cursor, limits Limits) ([]logs.StoredEntry, *Follower, error) {
+	request.TimeRange.Min, request.Limit = cursor.Backlog.Start, int(cmp.Or(cursor.Backlog.Limit, 1))
+	if err := cmp.Or(request.Validate(), cursor.applyCorrections(querier)); err != nil {
 		return nil, nil, err
 	}
-	request.Arrivals = &model.TimeRange{Min: math.MinInt64, Max: point.Position - 1}
+	f := newFollower(querier, request, cursor, limits)
+	f.objects.hasGap, f.progress.isReplaying = true, true
+	if cursor.Backlog.Limit == 0 {
+		return nil, f, nil
+	}
+	request.Arrivals = &model.TimeRange{Min: math.MinInt64, Max: cursor.Backlog.EndArrival - 1}
 	found, err := f.findBacklog(ctx, request)
 	return found, f, err
 }
@@ -207,31 +156,34 @@ func (f *Follower) findBacklog(ctx context.Context, request logs.Request) ([]log
 	found, err := f.querier.Logs.FindStored(ctx, request)
 	slices.Reverse(found)
 	f.duplicates.history.setBacklog(found)
-	if len(found) == request.Limit {
-		f.filter.HistoryEnd = found[0].Timestamp
-	}
 	return found, err
 }
 
-// GetHistoryEnd returns nil unless position is the one at which the tail has opened. Entries that arrived before that precede
-// the tail only up to the returned timestamp.
-func (f *Follower) GetHistoryEnd(position int64) *int64 {
-	if position != f.filter.Start || f.filter.First == f.filter.Start {
-		return nil
-	}
-	return new(f.filter.HistoryEnd)
-}
-
 // GetPosition returns an Arrival before which every acknowledged attempt has been visited, or precedes the Follower.
+// It returns 0 until a listing has succeeded, so that a resumed tail whose reads fail sends no heartbeat.
 func (f *Follower) GetPosition() int64 {
-	return max(f.filter.Start, f.getProgress().completeArrival)
+	if progress := f.getProgress(); progress.marks != nil {
+		return progress.completeArrival
+	}
+	return 0
 }
 
-// getFilter returns f.filter without the arrivals that can only be from before a futurePosition.
+// GetCursor returns the cursor of a client that has the earlier entries, and all that were visited when GetPosition returned
+// position. If position is 0, the client may have no entry.
+func (f *Follower) GetCursor(position int64) Cursor {
+	cursor := f.origin
+	if position != 0 {
+		cursor.Position, cursor.Backlog = position, backlogSelection{}
+	}
+	return cursor
+}
+
+// getFilter returns the filter of the entries that f.origin selects.
 func (f *Follower) getFilter() logs.ArrivalFilter {
-	filter := f.filter
-	filter.Excluded = model.TimeRange{Min: f.querier.Clock.Now().Add(maxVisibilityDelay).UnixMicro(), Max: f.futurePosition - 1}
-	return filter
+	return logs.ArrivalFilter{
+		First: f.origin.Position, Start: f.origin.OpenedAt, HistoryEnd: f.origin.HistoryEnd,
+		Excluded: model.TimeRange{Min: f.querier.Clock.Now().Add(maxVisibilityDelay).UnixMicro(), Max: f.origin.OldArrivals.Min - 1},
+	}
 }
 
 // getProgress returns a copy whose objects must not be used.

@@ -45,8 +45,9 @@ func (r *followedRecords) skipListing(listing *quorum.Listing) {
 // nor from visit, it can be called again.
 func (f *Follower) ReadRecords(ctx context.Context, visit Visitor) error {
 	listedAt := f.querier.Clock.Now()
-	if f.GetPosition() > listedAt.Add(maxPositionLead).UnixMicro() {
-		return errClockCorrected
+	cursor := f.GetCursor(f.GetPosition())
+	if err := cursor.checkTime(f.querier); err != nil {
+		return err
 	}
 	listing, err := f.listSources(ctx, f.records.cursor)
 	if err != nil {

@@ -52,9 +52,8 @@ func (f *Follower) continueReplay(ctx context.Context, visit Visitor) error {
 		if err := current.reader.ReadPage(ctx, f.getPageBytes(), func(page *logs.ArrivalPage) error {
 			f.endObjectWait()
 			defer f.startObjectWait()
-			if f.futurePosition == 0 {
-				current.endArrival = min(current.endArrival, f.querier.Clock.Now().Add(maxVisibilityDelay).UnixMicro())
-			}
+			lastArrival := max(f.querier.Clock.Now().UnixMicro(), f.origin.OldArrivals.Max)
+			current.endArrival = min(current.endArrival, lastArrival+maxVisibilityDelay.Microseconds())
 			current.withheld.removeFromPage(page)
 			return f.visitPage(ctx, page, current, visit)
 		}); err != nil {

@@ -13,7 +13,7 @@ import (
 type idleSource struct{ err error }
 
 func (idleSource) GetPosition() int64                           { return time.Hour.Microseconds() }
-func (idleSource) GetHistoryEnd(int64) *int64                   { return nil }
+func (idleSource) GetCursor(position int64) Cursor              { return Cursor{Position: position} }
 func (idleSource) ReadObjects(context.Context, Visitor) error   { return nil }
 func (s idleSource) ReadRecords(context.Context, Visitor) error { return s.err }
 

@@ -28,6 +28,7 @@ const (
 	// entryOverheadBytes approximates the memory of an entry beyond its line and labels.
 	entryOverheadBytes = 128
 	timestampBytes     = 8
+	identityBytes      = 8
 	// positionInterval is the progress after which a message is sent only for its position.
 	positionInterval = 10 * time.Second
 	// heartbeatInterval is the time after which a resumable tail repeats its position, since a browser cannot see pings.
@@ -46,10 +47,10 @@ type Message struct {
 	Dropped []DroppedStream
 	// Position, unless it is 0, is an Arrival before which every entry is in this message or an earlier one.
 	Position int64
+	// Cursor is the Request.ResumeFrom that continues after this message.
+	Cursor string
 	// reservation is that of an entry of over maxUnreservedEntryBytes, or nil.
 	reservation *entryMemory
-	// HistoryEnd is the source's GetHistoryEnd for Position.
-	HistoryEnd *int64
 }
 
 // Copy tells a client that resumes whether it has received an entry before.
@@ -64,6 +65,8 @@ type Copy struct {
 type DroppedStream struct {
 	Labels     model.Labels
 	Timestamps []int64
+	// Identities has the Copy.Identity for each of Timestamps if the tail is resumable.
+	Identities []uint64
 }
 
 type queuedEntry struct {
@@ -77,7 +80,8 @@ type queuedEntry struct {
 // queue holds what waits for the client. It is safe for concurrent use.
 type queue struct {
 	// delay is how long an entry waits for others with earlier timestamps, while the queue is not full.
-	delay time.Duration
+	delay             time.Duration
+	reportsIdentities bool
 	// readSignal wakes the sender of messages, and writeSignal the goroutine that waits for space.
 	readSignal, writeSignal wait.Signal
 
@@ -89,16 +93,19 @@ type queue struct {
 	sendingBytes int
 	// reservation is that of the last entry, if it exceeds maxUnreservedEntryBytes. The queue is then full, and the next message takes all.
 	reservation *entryMemory
-	// dropped holds timestamps by stream key.
-	dropped      map[string][]int64
+	// dropped holds reports without Labels, by stream key.
+	dropped      map[string]*DroppedStream
 	droppedBytes int
 	// Every entry with an Arrival before position has been added.
 	position, sentPosition int64
 	heartbeatTime          time.Time
 }
 
-func newQueue(delay time.Duration) *queue {
-	return &queue{delay: delay, readSignal: wait.NewSignal(), writeSignal: wait.NewSignal(), dropped: map[string][]int64{}}
+func newQueue(delay time.Duration, reportsIdentities bool) *queue {
+	return &queue{
+		delay: delay, reportsIdentities: reportsIdentities, readSignal: wait.NewSignal(), writeSignal: wait.NewSignal(),
+		dropped: map[string]*DroppedStream{},
+	}
 }
 
 func estimateEntryBytes(entry *logql.Entry) int {
@@ -174,12 +181,18 @@ func (q *queue) addDropped(entry logs.StoredEntry) error {
 	if q.droppedBytes >= maxDroppedBytes {
 		return errTooManyDropped
 	}
-	timestamps, isPresent := q.dropped[string(entry.Key)]
-	if !isPresent {
+	stream := q.dropped[string(entry.Key)]
+	if stream == nil {
+		stream = &DroppedStream{}
+		q.dropped[string(entry.Key)] = stream
 		q.droppedBytes += entryOverheadBytes + len(entry.Key)
 	}
-	q.dropped[string(entry.Key)] = append(timestamps, entry.Timestamp)
+	stream.Timestamps = append(stream.Timestamps, entry.Timestamp)
 	q.droppedBytes += timestampBytes
+	if q.reportsIdentities {
+		stream.Identities = append(stream.Identities, entry.HashIdentity())
+		q.droppedBytes += identityBytes
+	}
 	return nil
 }
 
@@ -203,10 +216,11 @@ func (q *queue) takeMessage(isFinal bool) (message Message, isEmpty bool) {
 	for index := range q.entries {
 		message.Position = min(message.Position, q.entries[index].position)
 	}
+	message.Position = max(message.Position, q.sentPosition)
 	isEmpty = len(message.Entries) == 0 && len(message.Dropped) == 0 && message.Position < q.sentPosition+positionInterval.Microseconds()
 	isEmpty = isEmpty && (q.sentPosition == 0 || time.Now().Before(q.heartbeatTime))
 	if !isEmpty {
-		q.sentPosition, q.heartbeatTime = max(q.sentPosition, message.Position), time.Now().Add(heartbeatInterval)
+		q.sentPosition, q.heartbeatTime = message.Position, time.Now().Add(heartbeatInterval)
 	}
 	return message, isEmpty
 }
@@ -230,12 +244,12 @@ func (q *queue) takeDueEntries(isFinal bool) (entries []logql.Entry, copies []Co
 // takeDropped requires q.mutex. It removes the reports of up to maxDroppedPerMessage entries.
 func (q *queue) takeDropped() (streams []DroppedStream) {
 	remainingCount := maxDroppedPerMessage
-	for key, timestamps := range q.dropped {
-		count := min(len(timestamps), remainingCount)
-		streams = append(streams, DroppedStream{model.StreamKey(key).Labels(), timestamps[:count]})
-		q.dropped[key] = timestamps[count:]
-		q.droppedBytes -= count * timestampBytes
-		if count == len(timestamps) {
+	for key, rest := range q.dropped {
+		count, identityCount := min(len(rest.Timestamps), remainingCount), min(len(rest.Identities), remainingCount)
+		streams = append(streams, DroppedStream{model.StreamKey(key).Labels(), rest.Timestamps[:count], rest.Identities[:identityCount]})
+		rest.Timestamps, rest.Identities = rest.Timestamps[count:], rest.Identities[identityCount:]
+		q.droppedBytes -= count*timestampBytes + identityCount*identityBytes
+		if len(rest.Timestamps) == 0 {
 			delete(q.dropped, key)
 			q.droppedBytes -= entryOverheadBytes + len(key)
 		}

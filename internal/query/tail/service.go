@@ -18,6 +18,7 @@ import (
 	"ringlog/internal/model"
 	"ringlog/internal/query"
 	"ringlog/internal/query/logs"
+	"ringlog/internal/ring"
 	"ringlog/internal/sched"
 	"ringlog/internal/status"
 )
@@ -86,16 +87,9 @@ type Request struct {
 	Limit int
 	// Delay is how long a new entry waits for others with earlier timestamps.
 	Delay time.Duration
-	// IsResumable adds a Position to messages. A positive ResumeFrom is such a Position, and replaces Start and Limit.
+	// IsResumable adds a Cursor to messages. ResumeFrom, unless it is empty, is such a Cursor, and replaces Start and Limit.
 	IsResumable bool
-	ResumeFrom  int64
-	// OpenedAt, if positive and ResumeFrom is not, is the GetStartPosition of a tail that ended before its first Position. The
-	// new tail sends what that one would have sent.
-	OpenedAt int64
-	// PositionAge, unless it is nil, is the time since the client received ResumeFrom or OpenedAt.
-	PositionAge *time.Duration
-	// HistoryEnd is that of the message with ResumeFrom.
-	HistoryEnd *int64
+	ResumeFrom  string
 }
 
 // Open returns a tail that covers every push that begins after Open returns. The caller must Close it.
@@ -103,20 +97,22 @@ func (s *Service) Open(ctx context.Context, request Request) (*Tail, error) {
 	if request.Delay < 0 || request.Delay > MaxDelay {
 		return nil, status.Errorf(status.InvalidArgument, "delay_for is %s; it must be from 0s to %s", request.Delay, MaxDelay)
 	}
-	if request.PositionAge != nil && *request.PositionAge < 0 {
-		return nil, status.Errorf(status.InvalidArgument, "position_age is %s; it must not be negative", *request.PositionAge)
+	currentRing := s.querier.Rings.Current()
+	if currentRing == nil {
+		return nil, ring.ErrNoRing
 	}
+	scope := newCursorScope(currentRing.ClusterID, &request)
 	if err := s.acquireSlot(request.Tenant); err != nil {
 		return nil, err
 	}
 	limits := Limits{GetPageBytes: s.getPageBytes, ObjectReservation: s.memory.NewReservation(memory.Tail, request.Tenant)}
-	backlog, follower, err := s.startFollower(ctx, request, limits)
+	backlog, follower, err := s.startFollower(ctx, request, scope, limits)
 	if err != nil {
 		s.releaseSlot(request.Tenant)
 		return nil, err
 	}
 	opened := s.newTail(request, backlog, follower)
-	opened.objectReservation = limits.ObjectReservation
+	opened.scope, opened.objectReservation = scope, limits.ObjectReservation
 	opened.queryBytes = syntax.EstimateMemory(request.Query.String())
 	size := opened.queryBytes
 	for _, entry := range backlog {
@@ -129,19 +125,19 @@ func (s *Service) Open(ctx context.Context, request Request) (*Tail, error) {
 	return opened, nil
 }
 
-func (s *Service) startFollower(ctx context.Context, request Request, limits Limits) ([]logs.StoredEntry, *Follower, error) {
+func (s *Service) startFollower(ctx context.Context, request Request, scope cursorScope, limits Limits) ([]logs.StoredEntry, *Follower, error) {
 	search := logs.Request{
 		Tenant: request.Tenant, Query: request.Query, TimeRange: model.TimeRange{Min: request.Start, Max: math.MaxInt64},
 		Direction: logs.Backward, Limit: request.Limit,
 	}
-	switch {
-	case request.ResumeFrom > 0:
-		follower, err := Resume(s.querier, search, ResumePoint{Position: request.ResumeFrom, Age: request.PositionAge, HistoryEnd: request.HistoryEnd}, limits)
-		return nil, follower, err
-	case request.OpenedAt > 0:
-		return Reopen(ctx, s.querier, search, ResumePoint{Position: request.OpenedAt, Age: request.PositionAge}, limits)
+	if request.ResumeFrom == "" {
+		return Follow(ctx, s.querier, search, limits)
 	}
-	return Follow(ctx, s.querier, search, limits)
+	cursor, err := scope.parseCursor(request.ResumeFrom)
+	if err != nil {
+		return nil, nil, err
+	}
+	return Resume(ctx, s.querier, search, cursor, limits)
 }
 
 // getPageBytes divides half of the tails' memory among the open ones, because all of them may replay at once.

@@ -29,7 +29,7 @@ type source interface {
 	ReadRecords(ctx context.Context, visit Visitor) error
 	ReadObjects(ctx context.Context, visit Visitor) error
 	GetPosition() int64
-	GetHistoryEnd(position int64) *int64
+	GetCursor(position int64) Cursor
 }
 
 // Tail is one live tail.
@@ -41,6 +41,7 @@ type Tail struct {
 	backlog     []logs.StoredEntry
 	queue       *queue
 	isResumable bool
+	scope       cursorScope
 	// reservation holds queryBytes, and the backlog until it is sent.
 	reservation *memory.Reservation
 	queryBytes  int64
@@ -60,15 +61,15 @@ type Tail struct {
 
 func (s *Service) newTail(request Request, backlog []logs.StoredEntry, entries source) *Tail {
 	return &Tail{
-		service: s, tenant: request.Tenant, source: entries, backlog: backlog, queue: newQueue(request.Delay),
+		service: s, tenant: request.Tenant, source: entries, backlog: backlog, queue: newQueue(request.Delay, request.IsResumable),
 		query: request.Query, processor: request.Query.Log.NewProcessor(), isResumable: request.IsResumable,
-		isResuming:  request.ResumeFrom > 0 || request.OpenedAt > 0,
+		isResuming:  request.ResumeFrom != "",
 		reservation: s.memory.NewReservation(memory.Tail, request.Tenant),
 	}
 }
 
-// GetStartPosition returns the Arrival from which the tail sends every entry. It must be called before Run.
-func (t *Tail) GetStartPosition() int64 { return t.source.GetPosition() }
+// GetStartCursor returns the Message.Cursor of a client that has received no message of this tail.
+func (t *Tail) GetStartCursor() string { return t.scope.formatCursor(t.source.GetCursor(0)) }
 
 // Close frees the tail's share of the limits.
 func (t *Tail) Close() {
@@ -148,7 +149,7 @@ func (t *Tail) sendMessages(ctx context.Context, readOutcome <-chan error, send 
 		case ctx.Err() != nil:
 			return context.Cause(ctx)
 		case !isEmpty:
-			message.HistoryEnd = t.source.GetHistoryEnd(message.Position)
+			message.Cursor = t.scope.formatCursor(t.source.GetCursor(message.Position))
 			if err := send(message); err != nil {
 				return err
 			}

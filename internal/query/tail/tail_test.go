@@ -43,7 +43,7 @@ func (s fakeSource) ReadRecords(_ context.Context, visit Visitor) error {
 
 func (fakeSource) GetPosition() int64 { return 0 }
 
-func (fakeSource) GetHistoryEnd(int64) *int64 { return nil }
+func (fakeSource) GetCursor(position int64) Cursor { return Cursor{Position: position} }
 
 func (fakeSource) ReadObjects(context.Context, Visitor) error { return nil }
 
@@ -119,7 +119,7 @@ func TestTailEndsWhenTheReportsOfDropsOverflow(t *testing.T) {
 			time.Sleep(time.Minute)
 			return nil
 		})
-		if expected := maxDroppedBytes/timestampBytes - 100; reportedCount < expected {
+		if expected := maxDroppedBytes/(timestampBytes+identityBytes) - 100; reportedCount < expected {
 			t.Errorf("expected the %d waiting reports before the end, actual %d", expected, reportedCount)
 		}
 		if !errors.Is(err, errTooManyDropped) {
@@ -198,7 +198,7 @@ func (s *replaySource) newBatch(isReplay bool) Batch {
 	return Batch{Entries: newEntries(int(s.entryCount.Add(replayBatchSize))-replayBatchSize, replayBatchSize), IsReplay: isReplay}
 }
 
-func (*replaySource) GetHistoryEnd(int64) *int64 { return nil }
+func (*replaySource) GetCursor(position int64) Cursor { return Cursor{Position: position} }
 
 func (s *replaySource) GetPosition() int64 { return s.position.Load() }
 

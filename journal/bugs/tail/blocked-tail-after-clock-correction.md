@@ -19,3 +19,5 @@ the further delay of a later one to `position_age`.
 position for a minute, and the client took each repetition for a new position, so its age was up to a minute too low. That position now keeps the
 time of the first handshake (`TestAgeOfTheOpeningPositionIncludesTheTimeOfABlockedOutput`). After any correction of over a second in
 that minute, a reconnection within it also reads 10 more minutes.
+
+**Replaced** by [one cursor and replicated records](../../decisions/tail-cursor.md).

@@ -21,3 +21,5 @@ the node would have to refuse every such client for a day, or send it up to a da
 
 **Cost.** A new parameter, without which even a prompt resume after a correction is refused. Such a resume also sends the lines of the old time whose arrivals the new time has repeated. If the client's own clock steps
 forward by over a minute between two connections, it gets the lines of that step and of 10 more minutes.
+
+**Replaced** by [one cursor and replicated records](../../decisions/tail-cursor.md).

@@ -13,6 +13,6 @@ store can tell such an entry from a copy. Any summary of fixed size is equal for
 **Attempt.** Failing the read until the bucket returns also withheld a current line that was pushed after the late one, and a tail whose reads fail
 closes after a minute. That replaces one reported line by the loss of the whole tail for the outage, so it was undone.
 
-**Tests.** `TestFollowerNeedsNoBucketForALateEntryBetweenEarlierPushes`. `TestFollowerNeedsNoBucketForALateEntryWithinAnEarlierPush` is an expected failure.
+**Tests.** `TestFollowerNeedsNoBucketForALateEntryBetweenEarlierPushes`. `TestFollowerReportsALateEntryWithinAnEarlierPushWithoutTheBucket` asserts the report.
 
 **Cost.** A page with an entry among evicted timestamps sorts the log of pushes.

@@ -19,3 +19,5 @@ push again. That replaced the repetition by a report. But one slow disk marks mo
 [dropped new lines](tail-dropped-late-lines-after-a-resend.md). The repetition also needs a lost replica, so the attempt was undone.
 
 **Cost.** Up to 1.3 MB for a tail.
+
+**Replaced** by [one cursor and replicated records](../../decisions/tail-cursor.md).

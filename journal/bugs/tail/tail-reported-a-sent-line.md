@@ -1,6 +1,6 @@
 # A tail reports a line that it has sent, if it is resent much later
 
-**Found by** the author of the tail's rules (a model), with the model test. This is open.
+**Found by** the author of the tail's rules (a model), with the model test. It is a decided limit.
 
 **Symptom.** A push is resent after 57,000 further pushes. The tail has sent its lines, and now reports them as dropped.
 
@@ -13,4 +13,4 @@ has sent, or a failed one that appeared late, which it has not. A tail's memory 
 | Send them | A resend would be sent twice. |
 | Keep one digest of all evicted pushes, and compare it with the store | Each such resend would read everything that the tail has sent. |
 
-**Test.** `TestFollowerReportsNoSentEntryThatIsResentAfterManyPushes`, an expected failure.
+**Test.** `TestFollowerReportsASentEntryThatIsResentAfterManyPushes` asserts the report.

@@ -23,3 +23,5 @@ visible before the tail opened. So a fix must change the probe, or send entries 
 | --- | --- |
 | Keep every retry until a merge | Tried, and it passes the test. But with 2,000,000 lines of which 5% were resent, compaction wrote 6.0 times the lines instead of 1.0 times (one run each). Resends are plain use. |
 | Let the position lag from the start | Every early reconnection would send all lines of the minute before the tail opened, whatever `start` and `limit` say. |
+
+**Replaced** by [one cursor and replicated records](../../decisions/tail-cursor.md).

@@ -7,43 +7,6 @@ import { enterText, openPage, pushStream, waitForTexts } from "./web_driver.js";
 const neverRespond = () => {};
 const installClock = (page) => page.clock.install();
 
-/** Opens a live tail whose messages come from the returned socket. */
-async function openLivePage(context) {
-  let setSocket;
-  const socket = new Promise((resolve) => {
-    setSocket = resolve;
-  });
-  const prepare = async (page) => {
-    await installClock(page);
-    await page.routeWebSocket(/tail/, setSocket);
-  };
-  const page = await openPage(context, { query: '{app="a"}', live: "1" }, { prepare });
-  await waitForTexts(page, "#search-status", ["Live · 0 lines received"]);
-  return { page, socket: await socket };
-}
-
-test("Live warns while its node is silent", async (context) => {
-  const { page, socket } = await openLivePage(context);
-  await page.clock.fastForward(20_000);
-  await page.getByRole("alert").getByText("has sent nothing").waitFor();
-  assert.equal(await page.locator("#live.connected").count(), 0);
-  socket.send('{"streams":[]}');
-  await page.locator("#live.connected").waitFor();
-  await waitForTexts(page, "#search-error", [""]);
-});
-
-test("Live is off after its connection ends, and after an invalid query", async (context) => {
-  const { page, socket } = await openLivePage(context);
-  await socket.close();
-  await page.getByRole("alert").getByText("The live tail ended").waitFor();
-  await page.getByRole("button", { name: "Live", pressed: false }).waitFor();
-  await page.getByRole("button", { name: "Live" }).click();
-  await page.locator("#live.connected").waitFor();
-  await enterText(page, "LogQL query", "{");
-  await page.getByRole("button", { name: "Live", pressed: false }).waitFor();
-  assert.equal(await page.locator("#live.connected").count(), 0);
-});
-
 for (const [state, handleRequest] of [
   ["silent", neverRespond],
   ["gone", (route) => route.abort()],

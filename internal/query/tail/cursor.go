@@ -1,0 +1,130 @@
+package tail
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"ringlog/internal/model"
+	"ringlog/internal/query"
+	"ringlog/internal/query/logs"
+	"ringlog/internal/ring"
+	"ringlog/internal/status"
+)
+
+const (
+	// maxPositionLead is how far a cursor from another node may lie after the clock, unless that was corrected backward.
+	maxPositionLead = time.Second
+	// maxRewind bounds the earlier entries that a resume repeats because the time was wrongly in the past for a while.
+	maxRewind = 24 * time.Hour
+	// correctionMargin is in microseconds.
+	correctionMargin = int64(ring.TimeCorrectionMargin / time.Microsecond)
+)
+
+var (
+	errTimeCorrected = finalError{status.Errorf(status.Unavailable,
+		"the cluster's time was corrected backward; reconnect for the later entries")}
+	errUnrecordedCorrection = status.Errorf(status.Unavailable,
+		"the time was corrected backward since the cursor in resume_from, and the bucket has no record of that yet; retry")
+	errRewindTooLong = status.Errorf(status.InvalidArgument,
+		"since the cursor in resume_from, the cluster's time was corrected to over %s before both the cursor and now; "+
+			"query the range and open a new tail", maxRewind)
+)
+
+// Cursor is all that a node needs to continue a tail. It selects the entries that may not have been sent by their last
+// arrivals, which are in Unix microseconds. Record IDs cannot do that, since compaction discards them.
+//
+// Arrivals repeat after a backward correction of the time. The ring records each correction, so a cursor names the ring version
+// under which its arrivals count. A tail closes when the ring gets another correction, and the resume rewinds the cursor.
+type Cursor struct {
+	// RingVersion is the version up to which the cursor takes ring.State.TimeCorrections into account.
+	RingVersion uint64
+	// Every acknowledged attempt that arrived before Position is sent, or precedes the tail.
+	Position int64
+	// An entry that arrived before OpenedAt precedes the tail if its timestamp is at most HistoryEnd. The others of the minute
+	// before OpenedAt are selected: such an attempt may become visible later, and the store may drop its retry as a copy
+	// (probe.MaxCopyDelay).
+	OpenedAt, HistoryEnd int64
+	// OldArrivals holds the selected arrivals of the time before a correction. Earlier ones that are still in the future can
+	// only be from that time too, so they are not selected.
+	OldArrivals model.TimeRange
+	// CorrectedFrom is the From of the last correction that OldArrivals covers. Several nodes may record that one.
+	CorrectedFrom int64
+	// Backlog is zero once the earlier entries are sent.
+	Backlog backlogSelection
+}
+
+// backlogSelection is the newest Limit entries from the timestamp Start on, of those that arrived before EndArrival.
+type backlogSelection struct{ Start, Limit, EndArrival int64 }
+
+// newOpeningCursor returns the cursor of a tail that opens now, with the result of request as its earlier entries.
+func newOpeningCursor(querier *query.Services, request *logs.Request) Cursor {
+	// The ring is read first, so that the cursor claims no correction that came after its time.
+	ringVersion, corrections := listCorrections(querier, 0)
+	now := querier.Clock.Now().UnixMicro()
+	cursor := Cursor{
+		RingVersion: ringVersion, Position: now - maxVisibilityDelay.Microseconds(), OpenedAt: now,
+		HistoryEnd: max(request.TimeRange.Min, math.MinInt64+1) - 1,
+		Backlog:    backlogSelection{Start: request.TimeRange.Min, Limit: int64(request.Limit), EndArrival: now},
+	}
+	for _, correction := range corrections {
+		if correction.From > max(now, cursor.OldArrivals.Max) {
+			cursor.CorrectedFrom = correction.From
+			// Other nodes may keep the old time a little longer.
+			cursor.OldArrivals = model.TimeRange{Min: correction.From - correctionMargin, Max: correction.From}
+		}
+	}
+	return cursor
+}
+
+// listCorrections returns the ring's version, and its corrections after knownVersion, oldest first. One that the node has yet to
+// record has the version math.MaxUint64.
+func listCorrections(querier *query.Services, knownVersion uint64) (ringVersion uint64, corrections []ring.TimeCorrection) {
+	// A correction moves from the node to the ring, so it is found at least once in this order.
+	if unrecorded := querier.GetUnrecordedTimeCorrection(); unrecorded != nil {
+		corrections = []ring.TimeCorrection{{Version: math.MaxUint64, From: unrecorded.From, To: unrecorded.To}}
+	}
+	current := querier.Rings.Current()
+	return current.Version, slices.DeleteFunc(slices.Concat(current.TimeCorrections, corrections), func(correction ring.TimeCorrection) bool {
+		return correction.Version <= knownVersion
+	})
+}
+
+func (c *Cursor) isInFuture(now time.Time) bool {
+	return max(c.Position, c.OpenedAt) > now.Add(maxPositionLead).UnixMicro()
+}
+
+// checkTime returns errTimeCorrected if a tail at c must close. A correction that is not recorded yet closes it later.
+func (c *Cursor) checkTime(querier *query.Services) error {
+	ringVersion, corrections := listCorrections(querier, c.RingVersion)
+	if c.isInFuture(querier.Clock.Now()) || len(corrections) > 0 && corrections[0].Version <= ringVersion {
+		return errTimeCorrected
+	}
+	return nil
+}
+
+// applyCorrections rewinds c, so that it also selects each push since the corrections that it does not know.
+func (c *Cursor) applyCorrections(querier *query.Services) error {
+	ringVersion, corrections := listCorrections(querier, c.RingVersion)
+	now := querier.Clock.Now()
+	minPosition := min(c.Position, now.UnixMicro()) - maxRewind.Microseconds()
+	for _, correction := range corrections {
+		if correction.Version > ringVersion {
+			return errUnrecordedCorrection
+		}
+		if distance := correction.From - c.CorrectedFrom; max(distance, -distance) > correctionMargin {
+			c.CorrectedFrom = correction.From
+			c.OldArrivals = model.TimeRange{Min: c.Position, Max: max(c.OldArrivals.Max, correction.From)}
+		}
+		firstArrival := max(correction.To-correctionMargin, 1)
+		c.Position, c.OpenedAt = min(c.Position, firstArrival), min(c.OpenedAt, firstArrival)
+	}
+	c.RingVersion = max(c.RingVersion, ringVersion)
+	switch {
+	case c.isInFuture(now):
+		return errUnrecordedCorrection
+	case c.Position < minPosition:
+		return errRewindTooLong
+	}
+	return nil
+}
