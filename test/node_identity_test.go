@@ -120,7 +120,9 @@ func TestConflictingStartsChangeNothing(t *testing.T) {
 	otherCluster := startCluster(t, localcluster.Config{NodeCount: 3})
 	otherCluster.Nodes[1].Kill()
 	expectedRegistration = otherCluster.readRegistration(t, "node-1")
-	requireRefusedStart(t, cloneNode(t, otherCluster.Nodes[1], other.DataDirectory), otherCluster.getRing(t).ClusterID)
+	for _, roles := range []string{"--roles=all", "--roles=querier"} {
+		requireRefusedStart(t, cloneNode(t, otherCluster.Nodes[1], other.DataDirectory, roles), otherCluster.getRing(t).ClusterID)
+	}
 	requireEqual(t, expectedRegistration, otherCluster.readRegistration(t, "node-1"))
 	if !reflect.DeepEqual(expectedFiles, readDataFiles(t, other)) {
 		t.Error("a refused start changed the data directory")

@@ -8,6 +8,7 @@ import (
 
 	"ringlog/internal/bucket/identity"
 	"ringlog/internal/model"
+	"ringlog/internal/replica"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/membership"
 	"ringlog/internal/write/ingester"
@@ -21,13 +22,17 @@ func getDefaultNodeID(directory string) model.NodeID {
 	return cmp.Or(recorded.NodeID, model.NodeID(hostname))
 }
 
-// checkDirectoryOwner fails if the data directory belongs to another node. If the directory records no ID, it reads
-// the registrations, and a node without --node-id takes the ID that they show.
+// checkDirectoryOwner fails if the data directory belongs to another node or cluster, whatever the node's roles. If the
+// directory records no ID, it reads the registrations, and a node without --node-id takes the ID that they show.
 func (n *node) checkDirectoryOwner(ctx context.Context, s *services) (err error) {
-	if s.disk == nil {
-		return nil
+	var recorded replica.DiskIdentity
+	if s.disk != nil {
+		recorded = s.disk.GetIdentity()
+	} else {
+		// A node without the ingester role needs no readable directory. But a recovery waits for the WAL that it reports, so
+		// that must be its own.
+		recorded, _ = ingester.ReadDiskIdentity(n.config.DataDirectory)
 	}
-	recorded := s.disk.GetIdentity()
 	if recorded.NodeID == "" && recorded.StartToken != "" {
 		if recorded.NodeID, err = ring.FindStartToken(ctx, s.bucket, recorded.StartToken, s.identity.ID); err != nil {
 			return err
