@@ -39,6 +39,7 @@ func newGoldenState() ring.State {
 func TestVersion2Ring(t *testing.T) {
 	state := newGoldenState()
 	state.TimeCorrections = []ring.TimeCorrection{{Version: 6, From: 1_800_003_600e6, To: 1_800_000_000e6}}
+	state.Nodes[0].ProcessKey, state.Nodes[0].DiskKey = "process", "disk"
 	var compressed []byte
 	goldentest.RequireCodec(t, "v2-ring.json", state, func(state ring.State) (_ []byte, err error) {
 		if compressed, err = (&ring.Ring{State: state}).Encode(); err != nil {

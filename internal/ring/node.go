@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"ringlog/internal/model"
+	"ringlog/internal/nodekey"
 )
 
 // Node is a member of the cluster.
@@ -23,6 +24,9 @@ type Node struct {
 	StateVersion uint64 `json:"state_version,omitzero" cbor:"8,keyasint"`
 	// HasUnflushedWAL is set if the node lacks the ingester role, but its data directory may hold records of an earlier start.
 	HasUnflushedWAL bool `json:"has_unflushed_wal,omitzero" cbor:"9,keyasint,omitempty"`
+	// ProcessKey and DiskKey authenticate the node; see package keyring. They are empty for a start in ring format 1.
+	ProcessKey nodekey.Fingerprint `json:"process_key,omitzero" cbor:"10,keyasint,omitempty"`
+	DiskKey    nodekey.Fingerprint `json:"disk_key,omitzero" cbor:"11,keyasint,omitempty"`
 }
 
 var nodeIDPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,252}$`)
