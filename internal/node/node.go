@@ -18,6 +18,7 @@ import (
 	"ringlog/internal/api"
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/document"
+	"ringlog/internal/envelope"
 	"ringlog/internal/httpserver"
 	"ringlog/internal/memory"
 	"ringlog/internal/ring"
@@ -154,7 +155,7 @@ func (n *node) retryStartStep(ctx context.Context, description string, step func
 		n.config.Logger.Warn("waiting for the bucket", "step", description, "error", err)
 		reason := "the node is waiting for the bucket, to " + description
 		// The response needs no token, and other errors may name the bucket's address.
-		if errors.Is(err, document.ErrDamaged) {
+		if errors.Is(err, document.ErrDamaged) || errors.Is(err, envelope.ErrUnsupportedVersion) {
 			reason += ": " + err.Error()
 		}
 		n.setHandler(api.NewUnavailableHandler(reason))

@@ -22,8 +22,8 @@ const (
 // readiness is the state behind /ready, which tells a rolling update that it may stop the next node.
 //
 // A node becomes ready once it counts in every quorum that the ring expects of it: its replicas have caught up, and its
-// peers reach it. After that, only a shutdown, a local fault or a one-way block ends readiness. Any other cause, such as
-// overload or a ring change, holds on many nodes at once, and a load balancer would take them all out.
+// peers reach it. After that, only a shutdown, a local fault, a one-way block or an incompatible release ends readiness. Any
+// other cause, such as overload or a ring change, holds on many nodes at once, and a load balancer would take them all out.
 type readiness struct {
 	// startError is what the start waits for. It holds nil from the moment that the node was first ready.
 	startError atomic.Pointer[error]
@@ -34,7 +34,7 @@ type readiness struct {
 // CheckReadiness implements api.Node.
 func (s *services) CheckReadiness() error {
 	// A wrong clock does not isolate the node: its replicas do not depend on it, and it needs its peers to recover.
-	if err := cmp.Or(s.checkRingFault(), s.clock.Check()); err != nil {
+	if err := cmp.Or(s.checkRingFault(), s.rings.CheckVersions(), s.clock.Check()); err != nil {
 		return err
 	}
 	if err := s.readiness.startError.Load(); err != nil {

@@ -2,6 +2,7 @@ package ring
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"ringlog/internal/bucket"
@@ -66,7 +67,7 @@ func WriteLease(ctx context.Context, store bucket.Bucket, previous Lease, holder
 	}
 	stored, readErr := ReadLease(ctx, store)
 	if readErr != nil || stored.ETag == previous.ETag {
-		return Lease{}, fmt.Errorf("write the lease: %w", err)
+		return Lease{}, fmt.Errorf("write the lease: %w", errors.Join(err, readErr))
 	}
 	if stored.Counter < previous.Counter {
 		// No node has taken the lease over. The caller's next write replaces the missing or old object.

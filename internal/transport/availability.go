@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"sync"
 	"syscall"
+
+	"ringlog/internal/envelope"
 )
 
 // ErrPeerAbsent means that the host at a peer's address answered, but the peer does not listen there. Unlike a
@@ -19,6 +21,9 @@ var ErrPeerAbsent = errors.New("the node does not listen at this address")
 func newConnectionError(cause error) error {
 	if errors.Is(cause, syscall.ECONNREFUSED) || errors.Is(cause, errWrongTarget) {
 		return fmt.Errorf("%w: %v", ErrPeerAbsent, cause)
+	}
+	if errors.Is(cause, envelope.ErrUnsupportedVersion) {
+		return cause
 	}
 	return fmt.Errorf("connection failed: %v", cause)
 }

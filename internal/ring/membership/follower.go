@@ -38,6 +38,9 @@ func (f *follower) run(ctx context.Context) {
 			f.nextLeaseCheck = time.Time{}
 			continue
 		}
+		if f.ringFormatFault.getError() != nil {
+			_ = f.Refresh(ctx) // It ends the fault if the ring is readable again.
+		}
 		delay := suspicionInterval
 		needsAdmission := controller.NeedsAdmission(f.Current(), f.config.Node)
 		if needsAdmission {
@@ -59,6 +62,7 @@ func (f *follower) checkLease(ctx context.Context) bool {
 	bucketContext, cancel := context.WithTimeout(ctx, bucketTimeout)
 	defer cancel()
 	lease, err := ring.ReadLease(bucketContext, f.config.Bucket)
+	f.leaseFormatFault.observeRead(err)
 	if err != nil {
 		f.logFailure(ctx, "cannot read the ring lease", err)
 		return false

@@ -84,6 +84,8 @@ type Service struct {
 
 	timeWatcher timeWatcher
 
+	ringFormatFault, leaseFormatFault formatFault
+
 	possibleLosses prometheus.Counter
 }
 
@@ -220,6 +222,7 @@ func (s *Service) Refresh(ctx context.Context) error {
 	defer cancel()
 	lowerBounds := s.getLowerBounds()
 	stored, err := ring.Read(ctx, s.config.Bucket, *s.stored.Load())
+	s.ringFormatFault.observeRead(err)
 	if err == nil {
 		err = lowerBounds.CheckVersion(stored.GetVersion())
 	}

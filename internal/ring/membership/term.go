@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"ringlog/internal/bucket/document"
+	"ringlog/internal/envelope"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/controller"
 	"ringlog/internal/wait"
@@ -69,6 +70,10 @@ func (s *Service) renewLease(ctx context.Context, lease ring.Lease) ring.Lease {
 		bucketContext, cancel := context.WithTimeout(ctx, bucketTimeout)
 		renewed, err := ring.WriteLease(bucketContext, s.config.Bucket, s.timeWatcher.stampLease(lease), s.config.Node, s.getVersion())
 		cancel()
+		if errors.Is(err, envelope.ErrUnsupportedVersion) {
+			lease.Holder = ring.Node{} // A node of a newer release has taken the lease over.
+			break
+		}
 		if err != nil {
 			s.logFailure(ctx, "cannot renew the ring lease", err)
 			continue
@@ -131,7 +136,7 @@ func (t *term) runRound(ctx context.Context) error {
 	t.readRegistrations(ctx, statuses)
 	baselines := s.config.GetBaselines()
 	if ctx.Err() != nil {
-		return ctx.Err() // Canceled polls are no lowerBounds of failed nodes.
+		return ctx.Err() // Canceled polls are no evidence of failed nodes.
 	}
 	t.mutex.Lock()
 	next, err := t.controller.Decide(time.Now(), stored.Ring, statuses, baselines)

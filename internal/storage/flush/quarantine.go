@@ -2,9 +2,12 @@ package flush
 
 import (
 	"context"
+	"errors"
+	"fmt"
 
 	"ringlog/internal/block"
 	"ringlog/internal/catalog"
+	"ringlog/internal/envelope"
 	"ringlog/internal/model"
 	"ringlog/internal/recovery"
 	"ringlog/internal/replica"
@@ -18,10 +21,12 @@ func (*Flusher) CheckRecord(payload []byte) error { return block.VerifyRecord(pa
 // An undecodable record was acknowledged, so it must neither be dropped nor stay in the WAL forever. It gets a level-0
 // object that holds no intact record, and whose sections no reader accepts. From then on it is like any damaged object:
 // queries of its tenant and time range fail and name it, verification reports it, and only an operator can abandon it.
+//
+// A record of a newer release is not damaged. It stays in the WAL until a peer or this node runs a release that can flush it.
 func (f *Flusher) quarantineRecords(ctx context.Context, partition model.PartitionID, id model.ID, tenants []TenantRecords,
 	cause error,
 ) (model.Level0Object, error) {
-	var undecodableIDs model.IDSet
+	var undecodableIDs, unsupportedIDs model.IDSet
 	var writer block.QuarantineWriter
 	hasIntactRecord := false
 	for _, tenant := range tenants {
@@ -39,9 +44,17 @@ func (f *Flusher) quarantineRecords(ctx context.Context, partition model.Partiti
 				continue
 			}
 			record := tenant.Records[index]
+			if errors.Is(err, envelope.ErrUnsupportedVersion) {
+				unsupportedIDs.Add(record.ID)
+				cause = fmt.Errorf("flush record %s of tenant %q: %w", record.ID, tenant.Tenant, err)
+				continue
+			}
 			undecodableIDs.Add(record.ID)
 			writer.AddRecord(tenant.Tenant, record.TimeRange, int64(record.EntryCount), payload)
 		}
+	}
+	if len(unsupportedIDs) > 0 && (hasIntactRecord || len(undecodableIDs) > 0) {
+		return model.Level0Object{}, &replica.UndecodableRecordsError{IDs: unsupportedIDs, Cause: cause}
 	}
 	if len(undecodableIDs) == 0 {
 		return model.Level0Object{}, cause

@@ -1,0 +1,35 @@
+package transport
+
+import (
+	"errors"
+	"fmt"
+
+	"ringlog/internal/envelope"
+	"ringlog/internal/model"
+)
+
+// CheckPeerVersions returns envelope.ErrUnsupportedVersion unless more of the nodes in recent use have this protocol
+// version than another one. It counts this node, and no peer that does not answer.
+func (c *Client) CheckPeerVersions() error {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	var cause error
+	compatible, incompatible := map[model.NodeID]bool{}, map[model.NodeID]bool{}
+	for key, l := range c.links {
+		if l.isEstablished.Load() {
+			compatible[key.peer.ID] = true
+		} else if err := l.getLastError(); errors.Is(err, envelope.ErrUnsupportedVersion) {
+			incompatible[key.peer.ID], cause = true, err
+		}
+	}
+	if len(incompatible) <= len(compatible) {
+		return nil
+	}
+	return fmt.Errorf("%d of %d peers have another protocol: %w", len(incompatible), len(incompatible)+len(compatible), cause)
+}
+
+func (l *link) getLastError() error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.lastErr
+}
