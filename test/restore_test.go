@@ -35,7 +35,7 @@ func (c testCluster) copyBucket(t *testing.T, transform func([]byte) []byte) loc
 // copyBucketObjects copies the result of transform for each object to the prefix drill of the same bucket.
 func (c testCluster) copyBucketObjects(t *testing.T, transform func([]byte) []byte) localcluster.ExternalBucket {
 	t.Helper()
-	external := localcluster.ExternalBucket{URL: strings.Replace(c.BucketURL, "?", "/drill?", 1), CredentialsFile: c.CredentialsFile}
+	external := c.getPrefix("drill")
 	original := c.openBucket(t)
 	copied, err := bucket.Open(bucket.Config{URL: external.URL, CredentialsFile: external.CredentialsFile})
 	requireNoError(t, err)
@@ -70,9 +70,11 @@ func TestCopyOfBucketStartsOnlyAfterRestore(t *testing.T) {
 	if _, err := localcluster.Start(ctx, config); err == nil || !strings.Contains(err.Error(), "ringlog admin restore") {
 		t.Fatalf("expected the nodes to refuse the copy, actual error %v", err)
 	}
-	restoreArguments := []string{"restore", "--bucket-credentials-file", external.CredentialsFile, "--bucket"}
+	restoreArguments := []string{"restore", "--salvage", "--confirm", "--bucket-credentials-file", external.CredentialsFile, "--bucket"}
 	production.runAdmin(t, append(restoreArguments, production.BucketURL)...).requireExit(1, "--force")
-	production.runAdmin(t, append(restoreArguments, external.URL)...).requireExit(0)
+	production.runAdmin(t, append(restoreArguments, external.URL, "--confirm=false")...).requireExit(1, "nothing was changed")
+	production.runAdmin(t, append(restoreArguments, external.URL, "--salvage=false")...).requireExit(1, "--from is required")
+	production.runAdmin(t, append(restoreArguments, external.URL)...).requireExit(0, "its completeness is unknown")
 	started, err := localcluster.Start(ctx, config)
 	requireNoError(t, err)
 	defer func() {
@@ -179,7 +181,7 @@ func TestDirectoryThatRanOnTheOldBucketAfterAMoveIsRefused(t *testing.T) {
 		node.Kill()
 	}
 	moved := cluster.copyBucketObjects(t, bytes.Clone)
-	cluster.runAdmin(t, "rebind", "--force", "--former-bucket=none", "--bucket", moved.URL, "--bucket-credentials-file", moved.CredentialsFile).requireExit(0)
+	cluster.runAdmin(t, "rebind", "--force", "--confirm", "--bucket", moved.URL, "--bucket-credentials-file", moved.CredentialsFile).requireExit(0)
 	setBucket := func(node *localcluster.Process, url string) { node.Argv = append(node.Argv, "--bucket", url) }
 	requireRefusal := func(node *localcluster.Process) {
 		t.Helper()
@@ -235,29 +237,11 @@ func TestMoveWhoseCopyEndedBeforeAPublicationIsRefused(t *testing.T) {
 		node.Argv = append(node.Argv, "--bucket", moved.URL)
 	}
 	rebindArguments := []string{"rebind", "--force", "--bucket", moved.URL, "--bucket-credentials-file", moved.CredentialsFile}
-	cluster.runAdmin(t, rebindArguments...).requireExit(1, "differs from the former bucket")
-	cluster.runAdmin(t, append(rebindArguments, "--former-bucket=none")...).requireExit(0)
+	cluster.runAdmin(t, rebindArguments...).requireExit(1, "its completeness is unknown")
+	cluster.runAdmin(t, append(rebindArguments, "--confirm")...).requireExit(0)
 	ctx, cancel := context.WithTimeout(t.Context(), startTimeout)
 	defer cancel()
 	if err := localcluster.StartProcesses(ctx, witness); err == nil || !strings.Contains(err.Error(), "was copied before the node stopped") {
 		t.Fatalf("expected %s to refuse the bucket, actual error %v", witness.ID, err)
-	}
-
-	copied, err := bucket.Open(bucket.Config{URL: moved.URL, CredentialsFile: moved.CredentialsFile})
-	requireNoError(t, err)
-	for _, key := range listKeys(t, copied, "") {
-		requireNoError(t, copied.Delete(t.Context(), key))
-	}
-	cluster.copyBucketObjects(t, bytes.Clone)
-	cluster.runAdmin(t, rebindArguments...).requireExit(0, "Marked the former bucket")
-	restartProcesses(t, cluster.Nodes...)
-	requireEqual(t, []string{"line"}, client.queryLines(`{app="a"}`))
-
-	witness.Kill()
-	witness.Argv = append(witness.Argv, "--bucket", cluster.BucketURL)
-	ctx, cancel = context.WithTimeout(t.Context(), startTimeout)
-	defer cancel()
-	if err := localcluster.StartProcesses(ctx, witness); err == nil || !strings.Contains(err.Error(), "has moved to") {
-		t.Fatalf("expected %s to refuse the former bucket, actual error %v", witness.ID, err)
 	}
 }

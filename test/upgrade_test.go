@@ -46,7 +46,7 @@ func startFixtureCluster(t *testing.T, archivePath string, isBound bool) (cluste
 	replaceRecordedPorts(t, external, config.BasePort)
 	if isBound {
 		// The cluster is bound to the URL at which the fixture was written.
-		runCommand(t, "admin", "rebind", "--former-bucket=none", "--bucket", external.URL, "--bucket-credentials-file", external.CredentialsFile)
+		runCommand(t, "admin", "rebind", "--confirm", "--bucket", external.URL, "--bucket-credentials-file", external.CredentialsFile)
 		config.ExternalBucket = external
 	} else {
 		stopServer()

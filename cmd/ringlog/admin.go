@@ -27,7 +27,7 @@ func newAdminCommand() *cobra.Command {
 	command := newCommandGroup("admin", "Inspect and operate a cluster",
 		newRingCommand(f), newRemoveNodeCommand(f), newDeclareLostCommand(f), newRepairRingCommand(f), newFlushCommand(f), newCompactCommand(f),
 		newVerifyCommand(f), newAbandonObjectCommand(f), newRebuildCommand(f), newTenantCommand(f), newTokenCommand(f),
-		newRestoreCommand(f), newRebindCommand(f),
+		newBackupCommand(f), newRestoreCommand(f), newMoveCommand(f), newRebindCommand(f),
 		newAuthCommand(f), newRepairSettingsCommand(f))
 	command.Long = "Inspect and operate a cluster, through any of its nodes.\n" +
 		"Except with 'ringlog cluster', that needs an operator token; see 'ringlog admin token create --help'."

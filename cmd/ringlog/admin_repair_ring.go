@@ -7,9 +7,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"ringlog/internal/bucket"
-	"ringlog/internal/catalog"
 	"ringlog/internal/ring"
-	"ringlog/internal/storage/compactor"
+	"ringlog/internal/storage/backup"
 )
 
 const rebuildConsequences = "A rebuilt ring has new partitions. Searches get 503 until 3 nodes have joined it, all flushed lines are published,\n" +
@@ -61,7 +60,7 @@ func repairRing(command *cobra.Command, store bucket.Bucket, forcesRebuild, isCo
 		if clusterID, err = findClusterID(ctx, store); err != nil {
 			return err
 		}
-		if err := recordMissingObjects(command, store, recoveryState); err != nil {
+		if err := backup.RecordMissingObjects(ctx, store, recoveryState, newReporter(command)); err != nil {
 			return err
 		}
 		repaired, err = recoveryState.Rebuild(ctx, clusterID)
@@ -73,18 +72,6 @@ func repairRing(command *cobra.Command, store bucket.Bucket, forcesRebuild, isCo
 	}
 	if err == nil {
 		fmt.Fprintf(output, "Wrote ring version %d. Waiting nodes continue by themselves.\n", repaired.GetVersion())
-	}
-	return err
-}
-
-// recordMissingObjects precedes a rebuild of the ring. That forgets the partitions of the stop markers, which may be the only
-// evidence of a missing level-0 object.
-func recordMissingObjects(command *cobra.Command, store bucket.Bucket, recoveryState *ring.RecoveryState) error {
-	storage := compactor.New(compactor.Config{Store: catalog.NewStore(catalog.Config{Bucket: store})})
-	keys, err := storage.RecordMissingNotices(command.Context(), recoveryState.ListStoppedNotices())
-	for _, key := range keys {
-		command.PrintErrf("Object %s was found missing, and is not published. Searches get 503 until it is stored again, or you start the nodes and run "+
-			"'ringlog admin abandon-object'.\n", key)
 	}
 	return err
 }

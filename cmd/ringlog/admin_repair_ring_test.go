@@ -16,7 +16,7 @@ import (
 )
 
 func TestRebuiltRingWaitsOnlyForTheMissingObjectOfAStopMarker(t *testing.T) {
-	for _, arguments := range [][]string{{"restore", "--force"}, {"repair-ring", "--rebuild", "--confirm"}} {
+	for _, arguments := range [][]string{{"restore", "--salvage", "--confirm", "--force"}, {"repair-ring", "--rebuild", "--confirm"}} {
 		t.Run(arguments[0], func(t *testing.T) {
 			ctx := t.Context()
 			store, endpoints, credentialsFile := startTestBucket(t, 1)
@@ -76,7 +76,7 @@ func recoverLevel0(t *testing.T, store bucket.Bucket) error {
 func TestRestoreIgnoresACorruptMarkerOfARegistration(t *testing.T) {
 	stopped, start, key := newStoppedCluster(t)
 	requireErrorIs(t, stopped.Put(t.Context(), "versions/ring/nodes/"+string(start.Node.ID), []byte("{")), nil)
-	requireErrorIs(t, stopped.runAdmin(t, io.Discard, "restore", "--force"), nil)
+	requireErrorIs(t, stopped.runAdmin(t, io.Discard, "restore", "--salvage", "--confirm", "--force"), nil)
 	requireErrorContains(t, recoverLevel0(t, stopped), key)
 }
 
@@ -99,6 +99,6 @@ func TestRestoreOfACorruptIdentityDoesNotAdviseARebind(t *testing.T) {
 		m := newTestMove(t)
 		m.copyObjects("")
 		requireErrorIs(t, m.target.Put(t.Context(), key, []byte("{")), nil)
-		requireErrorContains(t, m.target.runAdmin(t, io.Discard, "restore", "--force"), "in a backup, delete it and run `ringlog admin restore --force`")
+		requireErrorContains(t, m.target.runAdmin(t, io.Discard, "restore", "--salvage", "--confirm", "--force"), "in a copy, delete it and run `ringlog admin restore --salvage --force`")
 	}
 }

@@ -57,19 +57,19 @@ func TestRestoreIsUnfinishedWhileAnObjectHasACorruptFooter(t *testing.T) {
 		t.Fatal(err)
 	}
 	for range 2 {
-		if err := runAdmin("restore", "--force"); err == nil || !strings.Contains(err.Error(), key) {
+		if err := runAdmin("restore", "--salvage", "--confirm", "--force"); err == nil || !strings.Contains(err.Error(), key) {
 			t.Fatalf("restore returned %v, expected an error that names %s", err, key)
 		}
 	}
 	// Only the repetition of an unfinished restore needs no --force.
-	if err := errors.Join(store.Delete(t.Context(), key), runAdmin("restore")); err != nil {
+	if err := errors.Join(store.Delete(t.Context(), key), runAdmin("restore", "--salvage", "--confirm")); err != nil {
 		t.Fatal(err)
 	}
 }
 
 func TestAdminCommandsRefuseReorderedEndpoints(t *testing.T) {
 	_, endpoints, credentialsFile := startTestBucket(t, 2)
-	for _, arguments := range [][]string{{"restore", "--force"}, {"rebind", "--force"}, {"repair-settings", "--confirm"}} {
+	for _, arguments := range [][]string{{"restore", "--salvage", "--confirm", "--force"}, {"rebind", "--force"}, {"repair-settings", "--confirm"}} {
 		command := newAdminCommand()
 		command.SetOut(io.Discard)
 		command.SetErr(io.Discard)

@@ -11,6 +11,7 @@ import (
 	"ringlog/internal/admin"
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/identity"
+	"ringlog/internal/storage/backup"
 	"ringlog/internal/tenant"
 	"ringlog/internal/wait"
 )
@@ -63,8 +64,8 @@ func checkEarlierReleaseStopped(command *cobra.Command, store bucket.Bucket, sto
 			return err
 		}
 	}
-	err := checkLeaseUnchanged(command, store, leaseTakeoverTimeout)
-	if errors.Is(err, errClusterRunning) {
+	err := backup.CheckLeaseUnchanged(command.Context(), store, backup.LeaseTakeoverTimeout, newReporter(command))
+	if errors.Is(err, backup.ErrClusterRunning) {
 		return errors.New("nodes of an earlier release run on this bucket, and could not read the change; " +
 			"nothing was changed: use that release's command, or upgrade the cluster first")
 	}

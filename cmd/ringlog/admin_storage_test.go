@@ -31,6 +31,6 @@ func TestVerificationFailsOnAnEmptyBucketAndPassesOnARestoredCopy(t *testing.T) 
 	m := newTestMove(t)
 	requireErrorContains(t, m.target.runAdmin(t, io.Discard, "verify"), "has no cluster")
 	m.copyObjects("")
-	requireErrorIs(t, m.target.runAdmin(t, io.Discard, "restore", "--force"), nil)
+	requireErrorIs(t, m.target.runAdmin(t, io.Discard, "restore", "--salvage", "--confirm", "--force"), nil)
 	requireErrorIs(t, m.target.runAdmin(t, io.Discard, "verify"), nil)
 }

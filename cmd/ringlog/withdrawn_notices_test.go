@@ -28,7 +28,7 @@ func recoverAfterLedgerLoss(t *testing.T, isPublished bool) (key string, recover
 	requireErrorIs(t, stopped.Delete(ctx, "ledgers/1"), nil)
 	requireErrorIs(t, stopped.Delete(ctx, "versions/ledgers/1"), nil)
 	requireErrorIs(t, store.RebuildLedger(ctx, partition), nil)
-	requireErrorIs(t, stopped.runAdmin(t, io.Discard, "restore", "--force"), nil)
+	requireErrorIs(t, stopped.runAdmin(t, io.Discard, "restore", "--salvage", "--confirm", "--force"), nil)
 	return key, recoverLevel0(t, stopped)
 }
 

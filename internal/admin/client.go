@@ -26,7 +26,7 @@ const (
 )
 
 // repeatablePosts holds the paths of the POST requests that may be executed twice, and on another node.
-var repeatablePosts = []string{"/cluster/flush", "/compact", "/verify"}
+var repeatablePosts = []string{"/cluster/flush", "/cluster/publish", "/compact", "/verify"}
 
 // Client calls the operator endpoints of one node.
 type Client struct {
@@ -152,6 +152,18 @@ func (c *Client) FlushNode(ctx context.Context) error {
 // FlushCluster returns when every line that was acknowledged before the call is in the bucket.
 func (c *Client) FlushCluster(ctx context.Context) (FlushResult, error) {
 	return fetchJSON[FlushResult](ctx, c, http.MethodPost, "/cluster/flush", nil, nil)
+}
+
+// PublishCluster returns when the manifests have every line that was acknowledged before the call. It fails unless the node
+// belongs to clusterID.
+func (c *Client) PublishCluster(ctx context.Context, clusterID string) error {
+	_, err := c.send(ctx, http.MethodPost, "/cluster/publish", url.Values{"cluster_id": {clusterID}}, nil)
+	return err
+}
+
+// GetBucket returns the node's bucket.
+func (c *Client) GetBucket(ctx context.Context) (Bucket, error) {
+	return fetchJSON[Bucket](ctx, c, http.MethodGet, "/bucket", nil, nil)
 }
 
 // Compact returns when all flushed data has its final form.

@@ -132,6 +132,7 @@ func PrintReport(output io.Writer, report verify.Report) {
 	})
 	printList(output, "Unreferenced, awaiting deletion or being written:", report.UnreferencedKeys[:min(len(report.UnreferencedKeys), maxPrintedKeys)], report.UnreferencedCount)
 	printList(output, "Problems:", report.Problems, report.ProblemCount)
+	printList(output, "Not checked:", report.Limitations, int64(len(report.Limitations)))
 }
 
 func printList(output io.Writer, heading string, items []string, totalCount int64) {

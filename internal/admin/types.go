@@ -9,6 +9,12 @@ import (
 // ConfirmParameter must be "true" in a request that can lose data.
 const ConfirmParameter = "confirm"
 
+// Bucket describes the bucket of a node.
+type Bucket struct {
+	// URL is the node's --bucket.
+	URL string `json:"url"`
+}
+
 // FlushResult is the outcome of flushing a whole cluster.
 type FlushResult struct {
 	FlushedNodeCount int `json:"flushed_node_count"`

@@ -59,18 +59,23 @@ func (s *services) FindDamagedObject(ctx context.Context, key string) (*repair.D
 
 // listNotices returns the level-0 objects that must exist, because a reachable replica has their notices.
 func (s *services) listNotices(ctx context.Context) (map[model.PartitionID]model.IDSet, error) {
-	expected := map[model.PartitionID]model.IDSet{}
+	var responses map[model.NodeID][]byte
 	if current := s.rings.Current(); current != nil {
-		responses, _ := s.callNodes(ctx, getReplicaNodes(current), transport.MethodListNotices)
-		for _, response := range responses {
-			var notices noticesResponse
-			if err := transport.Unmarshal(response, &notices); err != nil {
-				return nil, fmt.Errorf("decode a node's notice IDs: %w", err)
-			}
-			for partition, ids := range notices.IDs {
-				expected[partition] = expected[partition].Union(ids)
-			}
+		responses, _ = s.callNodes(ctx, getReplicaNodes(current), transport.MethodListNotices)
+	}
+	return mergeNotices(responses)
+}
+
+func mergeNotices(responses map[model.NodeID][]byte) (catalog.Level0Set, error) {
+	merged := catalog.Level0Set{}
+	for _, response := range responses {
+		var notices noticesResponse
+		if err := transport.Unmarshal(response, &notices); err != nil {
+			return nil, fmt.Errorf("decode a node's notice IDs: %w", err)
+		}
+		for partition, ids := range notices.IDs {
+			merged[partition] = merged[partition].Union(ids)
 		}
 	}
-	return expected, nil
+	return merged, nil
 }

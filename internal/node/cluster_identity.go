@@ -29,6 +29,12 @@ func (s *services) loadClusterIdentity(ctx context.Context) (err error) {
 	return err
 }
 
+// checkNotMoved follows the registration. `admin move` marks the bucket, and then reads the registrations, so one of the
+// two always sees the other.
+func (s *services) checkNotMoved(ctx context.Context) error {
+	return identity.CheckNotMoved(ctx, s.bucket)
+}
+
 // checkDirectoryBucket fails if the data directory has run on another copy of the bucket, as after a move and a start
 // with the former --bucket. Both copies have the cluster ID that the directory records.
 func (n *node) checkDirectoryBucket(ctx context.Context, s *services) error {
@@ -50,7 +56,7 @@ func (n *node) checkDirectoryBucket(ctx context.Context, s *services) error {
 
 // checkMoveIsComplete fails if the bucket lacks a publication that the data directory records, because it was copied
 // before the node stopped. The replicas have dropped the notices of those objects, so no query would miss their lines.
-// It matters only if `admin rebind` could not compare the copy with the former bucket.
+// It matters only if an operator has confirmed `admin rebind` on a copy.
 func (n *node) checkMoveIsComplete(ctx context.Context, s *services) error {
 	noticesByPartition, err := s.disk.ReadLastPublishedNotices()
 	if err != nil {
@@ -68,8 +74,7 @@ func (n *node) checkMoveIsComplete(ctx context.Context, s *services) error {
 		for id := range missing.All() {
 			return fmt.Errorf("%w: data directory %s records the publication of object %s, which this bucket lacks, so it was copied before "+
 				"the node stopped; other nodes may have accepted pushes on this bucket, so stop all nodes with SIGTERM, and keep it and their directories: "+
-				"'ringlog admin restore' on a copy of it recovers those lines; then copy the former bucket to a new, empty one, and run "+
-				"'ringlog admin rebind' on that (see docs/backup.md)",
+				"'ringlog admin restore --salvage' on a copy of it recovers those lines (see docs/backup.md)",
 				membership.ErrIDConflict, n.config.DataDirectory, catalog.Level0Key(partition, id))
 		}
 	}
@@ -98,7 +103,7 @@ func (s *services) checkPeersShareBucket(ctx context.Context) error {
 			calls.Go(func() {
 				hasProbe, err := transport.CallTyped[string, bool](ctx, s.client, peer.GetPeer(), transport.MethodFindProbeObject, probeName)
 				if err == nil && !hasProbe {
-					conflicts[index] = fmt.Errorf("%w: node %s at %s runs on another copy of it; if this is the copy, run `ringlog admin restore --force` on it",
+					conflicts[index] = fmt.Errorf("%w: node %s at %s runs on another copy of it; if this is the copy, run `ringlog admin restore --salvage --force` on it",
 						bucket.ErrUnsafe, peer.ID, peer.RPCAddress)
 				}
 			})

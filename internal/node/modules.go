@@ -23,6 +23,7 @@ func (s *services) listModules() []module.Module {
 		{Run: s.watchLocalFaults},
 		{Run: s.waitUntilReady},
 		{Run: func(ctx context.Context) error { return releaseIdleMemory(ctx, s.memory.GetCacheBytes) }},
+		{RegisterRoutes: s.registerBackupRoutes},
 		{RegisterRoutes: profiling.RegisterRoutes},
 	}
 	if s.ingester != nil {

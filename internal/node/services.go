@@ -47,6 +47,7 @@ type services struct {
 	readiness   readiness
 	logger      *slog.Logger
 	memoryLimit int64
+	bucketURL   string
 	// stopNode begins the shutdown.
 	stopNode context.CancelCauseFunc
 	// stoppedNotices is ring.Registration.StoppedNotices.
@@ -106,6 +107,9 @@ func (n *node) runServices(startCtx, ctx context.Context) (err error) {
 		return err
 	}
 	s.identity.Generation, s.stoppedNotices = registration.Generation, registration.StoppedNotices
+	if err := n.retryStartStep(startCtx, "check that the cluster has not moved", s.checkNotMoved); err != nil {
+		return err
+	}
 	if err := n.recordSettings(startCtx, s); err != nil {
 		return err
 	}
@@ -152,6 +156,7 @@ func (n *node) runServices(startCtx, ctx context.Context) (err error) {
 // openResources opens the local files first, so that a mistake in them is reported while the bucket is unreachable.
 func (n *node) openResources(ctx context.Context, s *services) (err error) {
 	config := n.config
+	s.bucketURL = config.BucketURL
 	if s.bucket, err = bucket.Open(bucket.Config{URL: config.BucketURL, CredentialsFile: config.BucketCredentialsFile, Now: s.clock.Now, Registerer: n.registry}); err != nil {
 		return err
 	}

@@ -17,7 +17,9 @@ const (
 
 	// The objects of unboundFormat have version 0, and no location.
 	unboundFormat = 1
-	currentFormat = 2
+	// The objects of boundFormat have no stage.
+	boundFormat   = 2
+	currentFormat = 3
 	maxIDBytes    = 128
 )
 
@@ -38,6 +40,9 @@ type storedID struct {
 	Locations            []bucket.Location `json:"locations"`
 	// RestoredAuthorityVersion is 0 unless a restore is unfinished. It is the version that its authority gets.
 	RestoredAuthorityVersion uint64 `json:"restored_authority_version,omitempty"`
+	Stage                    stage  `json:"stage,omitempty"`
+	// RestoreSource is Status.RestoreSource.
+	RestoreSource string `json:"restore_source,omitempty"`
 }
 
 func (s storedID) isBound() bool { return len(s.Locations) > 0 }
@@ -70,7 +75,7 @@ func newAuthorityDocument(store bucket.Bucket) document.Document[Authority] {
 			return json.Marshal(struct {
 				header
 				Authority
-			}{header{currentFormat, version}, value})
+			}{header{boundFormat, version}, value})
 		},
 		Decode: func(data []byte) (value Authority, version uint64, err error) {
 			version, err = decodeObject(data, &value, func() error {
@@ -91,14 +96,14 @@ func decodeObject(data []byte, value any, validate func() error) (version uint64
 	if err = json.Unmarshal(data, &stored); err == nil && stored.Format == unboundFormat {
 		err = json.Unmarshal(data, value)
 	} else if err == nil {
-		version, err = stored.Version, envelope.UnmarshalJSON(data, currentFormat, value)
+		version, err = stored.Version, envelope.UnmarshalJSONRange(data, boundFormat, currentFormat, value)
 	}
 	if err == nil {
 		err = validate()
 	}
 	if err != nil && stored.Format <= currentFormat {
 		err = status.Errorf(status.Unavailable, "%w: the object is corrupt (%w); restore it, or stop all nodes, delete it and run "+
-			"`ringlog admin rebind`; in a backup, delete it and run `ringlog admin restore --force` instead", document.ErrDamaged, err)
+			"`ringlog admin rebind`; in a copy, delete it and run `ringlog admin restore --salvage --force` instead", document.ErrDamaged, err)
 	}
 	return version, err
 }

@@ -19,8 +19,8 @@ import (
 
 const repairAdvice = "restore the object, or stop all nodes and run `ringlog admin rebind`"
 
-// evidencePrefixes hold the objects that only a node with an identity writes.
-var evidencePrefixes = []string{"ring/", "ledgers/", "level0/", "manifests/", "tenants/", "versions/"}
+// evidencePrefixes hold the objects that are written only after an identity, by a node or by a backup.
+var evidencePrefixes = []string{"ring/", "ledgers/", "level0/", "manifests/", "tenants/", "versions/", "inventories/"}
 
 // Identity is what the nodes of one cluster share.
 type Identity struct {
@@ -105,7 +105,7 @@ func Rebind(ctx context.Context, store *bucket.Client, id string) error {
 	if err != nil {
 		return err
 	}
-	return bindIdentity(ctx, store, id, replaced.Version+1, storedID.checkNotRestoring)
+	return bindIdentity(ctx, store, id, replaced.Version+1, storedID.checkUsable)
 }
 
 // bindIdentity replaces the identity, unless checkCurrent refuses it. Each attempt reads the authority after the
@@ -116,6 +116,9 @@ func bindIdentity(ctx context.Context, store *bucket.Client, id string, minAutho
 			return nil, err
 		}
 		binding, err := prepareBinding(ctx, store, id, minAuthorityVersion)
+		if current.Value.isRestoring() {
+			binding.RestoreSource = current.Value.RestoreSource
+		}
 		return &binding, err
 	})
 	return err
@@ -134,7 +137,7 @@ func CheckRingClusterID(clusterID, ringClusterID string) error {
 func readOrProveAbsence(ctx context.Context, store bucket.Bucket, diskClusterID string) (idSnapshot, error) {
 	stored, err := newIDDocument(store).Read(ctx, idSnapshot{})
 	if err != nil || stored.Exists() {
-		return stored, cmp.Or(err, stored.Value.checkNotRestoring())
+		return stored, cmp.Or(err, stored.Value.checkUsable())
 	}
 	if diskClusterID != "" {
 		return stored, document.NewDamageError(idKey, "is missing, but the data directory belongs to cluster %s; check --bucket, %s",
@@ -149,7 +152,7 @@ func readOrProveAbsence(ctx context.Context, store bucket.Bucket, diskClusterID 
 	if err == nil && !stored.Exists() {
 		err = document.NewDamageError(idKey, "is missing, but object %s exists; %s", evidenceKey, repairAdvice)
 	}
-	return stored, cmp.Or(err, stored.Value.checkNotRestoring())
+	return stored, cmp.Or(err, stored.Value.checkUsable())
 }
 
 // findEvidence returns a key under evidencePrefixes, or "".
@@ -183,8 +186,8 @@ func bindFirstLocation(ctx context.Context, store *bucket.Client, unbound idSnap
 		return unbound, err
 	}
 	return newIDDocument(store).Update(ctx, unbound, func(current idSnapshot, _ bool) (*storedID, error) {
-		if current.Value.isBound() || current.Value.isRestoring() {
-			return nil, current.Value.checkNotRestoring()
+		if current.Value.isBound() || current.Value.checkUsable() != nil {
+			return nil, current.Value.checkUsable()
 		}
 		return &binding, nil
 	})

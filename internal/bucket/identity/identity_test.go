@@ -7,7 +7,9 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"sync"
 	"testing"
@@ -184,10 +186,10 @@ func TestCorruptObjectIsReportedAsDamage(t *testing.T) {
 		ctx := t.Context()
 		store := newTestStores(t).createBucket()
 		running := requireLoad(t, store)
-		for _, content := range []string{"junk", "{}", `{"format":2}`, `{"format":2,"id":1,"key_seed":1}`, `{"format":3,"id":1}`} {
+		for _, content := range []string{"junk", "{}", `{"format":2}`, `{"format":2,"id":1,"key_seed":1}`, `{"format":4,"id":1}`} {
 			requireError(t, store.Put(ctx, key, []byte(content)), nil)
 			// An object of a later release must not be deleted.
-			isCorrupt := !strings.Contains(content, `"format":3`)
+			isCorrupt := !strings.Contains(content, `"format":4`)
 			_, loadErr := Load(ctx, store, running.ID)
 			for _, err := range []error{loadErr, Rebind(ctx, store, running.ID)} {
 				if err == nil || !strings.Contains(err.Error(), "object "+key) || errors.Is(err, document.ErrDamaged) != isCorrupt ||
@@ -223,6 +225,13 @@ func requireGoldenCodec[Value any](t *testing.T, name string, value Value, codec
 
 func TestStoredFormats(t *testing.T) {
 	location := bucket.Location{Path: "logs/team", Endpoints: []string{"https://store.example"}, StoreID: "1@2"}
-	requireGoldenCodec(t, "v2-id.json", storedID{ID: "ID", AuthorityFingerprint: "0123456789abcdef", Locations: []bucket.Location{location}}, newIDDocument(nil).Codec)
+	bound, codec := storedID{ID: "ID", AuthorityFingerprint: "0123456789abcdef", Locations: []bucket.Location{location}}, newIDDocument(nil).Codec
+	released, err := os.ReadFile("testdata/v2-id.json")
+	requireError(t, err, nil)
+	if actual, _, err := codec.Decode(released); err != nil || !reflect.DeepEqual(actual, bound) {
+		t.Errorf("format 2 was decoded as %+v with error %v, expected %+v", actual, err, bound)
+	}
+	bound.Stage, bound.RestoreSource = stageRestoring, "backup 1 of cluster OLD"
+	requireGoldenCodec(t, "v3-id.json", bound, codec)
 	requireGoldenCodec(t, "v2-ca.json", Authority{[]byte("DER"), make([]byte, 32)}, newAuthorityDocument(nil).Codec)
 }

@@ -30,34 +30,40 @@ const (
 // ErrUnprovenEndpoints means that a URL may have only some endpoints of its bucket, so that only reads through it are safe.
 var ErrUnprovenEndpoints = errors.New("not all endpoints could be tested")
 
-// isProvenCopy reports whether store provably is not the bucket to which stored is bound.
-func isProvenCopy(ctx context.Context, store *bucket.Client, stored storedID) (bool, error) {
+const copyAdvice = "to move a cluster, use `ringlog admin move`; to serve a copy that another tool has made, run " +
+	"`ringlog admin restore --salvage` on it"
+
+// findRelation returns the relation of store to the bucket to which stored is bound.
+func findRelation(ctx context.Context, store *bucket.Client, stored storedID) (relation, error) {
 	if !stored.isBound() {
-		return false, nil
+		return relationUnknown, nil
 	}
 	location, err := store.ReadLocation(ctx)
 	if err != nil {
-		return false, err
+		return relationUnknown, err
 	}
-	found, err := compareBuckets(ctx, store, location, stored.Locations)
-	return found == relationCopy, err
+	return compareBuckets(ctx, store, location, stored.Locations)
 }
 
-// checkLocation returns the location of store, and bucket.ErrUnsafe unless that is the bucket to which stored is bound,
-// and the cluster has not moved away from it.
+// checkLocation is checkSameBucket, and also returns bucket.ErrUnsafe if the cluster has moved away from store.
 func checkLocation(ctx context.Context, store *bucket.Client, stored idSnapshot) (bucket.Location, error) {
+	location, err := checkSameBucket(ctx, store, stored.Value)
+	if err == nil {
+		err = checkNotMoved(ctx, store, stored.Value)
+	}
+	return location, err
+}
+
+// checkSameBucket returns the location of store, and bucket.ErrUnsafe unless that is the bucket to which stored is bound.
+func checkSameBucket(ctx context.Context, store *bucket.Client, stored storedID) (bucket.Location, error) {
 	location, err := store.ReadLocation(ctx)
 	if err != nil {
 		return location, err
 	}
-	found, err := compareBuckets(ctx, store, location, stored.Value.Locations)
+	found, err := compareBuckets(ctx, store, location, stored.Locations)
 	if err == nil && found != relationSame {
-		err = fmt.Errorf("%w: cluster %s is bound to %s, and %s is not provably the same bucket; if it is a copy, run "+
-			"`ringlog admin restore` on it; if the bucket has moved, stop all nodes and run `ringlog admin rebind`",
-			bucket.ErrUnsafe, stored.Value.ID, stored.Value.Locations[0], location)
-	}
-	if err == nil {
-		err = checkNotMoved(ctx, store, stored.Value)
+		err = fmt.Errorf("%w: cluster %s is bound to %s, and %s is not provably the same bucket; if it is, stop all nodes and "+
+			"run `ringlog admin rebind`; %s", bucket.ErrUnsafe, stored.ID, stored.Locations[0], location, copyAdvice)
 	}
 	return location, err
 }
@@ -72,10 +78,10 @@ func checkNotPartial(ctx context.Context, store *bucket.Client, stored storedID)
 	found, err := compareBuckets(ctx, store, location, stored.Locations)
 	switch {
 	case found == relationPartial:
-		return fmt.Errorf("%w: cluster %s is bound to %s, and only some endpoints of %s are provably the same; correct --bucket, "+
-			"or finish a move with `ringlog admin rebind`", bucket.ErrUnsafe, stored.ID, stored.Locations[0], location)
+		return fmt.Errorf("%w: cluster %s is bound to %s, and only some endpoints of %s are provably the same; correct --bucket",
+			bucket.ErrUnsafe, stored.ID, stored.Locations[0], location)
 	case err == nil && found == relationPartlyUnknown:
-		err = errors.New("some of its endpoints do not answer; use the --bucket of the nodes, or finish a move with `ringlog admin rebind`")
+		err = errors.New("some of its endpoints do not answer; use the --bucket of the nodes, or run `ringlog admin rebind`")
 	case err == nil:
 		return nil
 	}
@@ -87,8 +93,8 @@ func checkNotPartial(ctx context.Context, store *bucket.Client, stored storedID)
 func recordLocation(ctx context.Context, store bucket.Bucket, stored idSnapshot, location bucket.Location) error {
 	_, err := newIDDocument(store).Update(ctx, stored, func(current idSnapshot, _ bool) (*storedID, error) {
 		next := current.Value
-		if isListed(location, next.Locations) || next.isRestoring() {
-			return nil, next.checkNotRestoring()
+		if isListed(location, next.Locations) || next.checkUsable() != nil {
+			return nil, next.checkUsable()
 		}
 		next.Locations = slices.Concat(next.Locations[max(0, len(next.Locations)+1-maxLocations):], []bucket.Location{location})
 		return &next, nil

@@ -37,7 +37,7 @@ func TestCopyOfAnyOneEndpointIsRefused(t *testing.T) {
 
 			// A restore would rewrite the original's objects on the other endpoint.
 			errRefused := errors.New("refused")
-			_, err = Restore(t.Context(), mixed, func(isCopy bool) error {
+			_, err = Restore(t.Context(), mixed, SalvageSource, func(isCopy bool) error {
 				if isCopy {
 					t.Errorf("a bucket with a copy of only endpoint %d counts as a copy", index)
 				}
@@ -55,7 +55,7 @@ func TestCopyOfAnyOneEndpointIsRefused(t *testing.T) {
 			requireLoad(t, stores.openEndpoints(slices.Replace(slices.Clone(endpoints), index, index+1, aliases[index])))
 		}
 		requireLoad(t, stores.openEndpoints(aliases))
-		_, err := Restore(t.Context(), stores.openEndpoints(copies), requireCopy, prepareNothing)
+		_, err := Restore(t.Context(), stores.openEndpoints(copies), SalvageSource, requireCopy, prepareNothing)
 		requireError(t, err, nil)
 	}
 }

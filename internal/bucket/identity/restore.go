@@ -1,28 +1,31 @@
 package identity
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 
 	"ringlog/internal/bucket"
-	"ringlog/internal/bucket/document"
 )
 
 // errRestoreFinished means that another call of Restore has finished the same restore.
 var errRestoreFinished = errors.New("another command has finished the restore")
 
-// Restore gives the bucket a new cluster ID and a new authority, binds them to its location, and returns the ID.
+// SalvageSource is the source of a Restore that uses the objects which the bucket already has.
+const SalvageSource = ""
+
+// Restore gives the bucket a new cluster ID and a new binding, and returns the ID. source names the origin of its objects.
 //
 // checkUnused may refuse the bucket; isCopy reports whether it is provably not the one to which its identity is bound.
-// Restore then records the ID as unfinished, so that no node starts, and calls prepare to rewrite the other objects.
-// A call that finds an unfinished restore continues it with the same ID, so calls may be repeated and may overlap.
+// Restore then records the ID as unfinished, so that no node starts, and calls prepare to write the other objects.
+// A call that finds an unfinished restore of the same source continues it, so calls may be repeated and may overlap.
 // The bucket that prepare gets refuses writes once the restore is finished.
-func Restore(ctx context.Context, store *bucket.Client, checkUnused func(isCopy bool) error,
+func Restore(ctx context.Context, store *bucket.Client, source string, checkUnused func(isCopy bool) error,
 	prepare func(store bucket.Bucket, clusterID string) error,
 ) (clusterID string, err error) {
-	unfinished, err := beginRestore(ctx, store, checkUnused)
+	unfinished, err := beginRestore(ctx, store, source, checkUnused)
 	if err != nil {
 		return "", err
 	}
@@ -39,16 +42,21 @@ func Restore(ctx context.Context, store *bucket.Client, checkUnused func(isCopy 
 }
 
 // beginRestore returns an identity whose restore is unfinished.
-func beginRestore(ctx context.Context, store *bucket.Client, checkUnused func(isCopy bool) error) (storedID, error) {
+func beginRestore(ctx context.Context, store *bucket.Client, source string, checkUnused func(isCopy bool) error) (storedID, error) {
 	checked, err := newIDDocument(store).Read(ctx, idSnapshot{})
-	if err != nil || checked.Value.isRestoring() {
-		return checked.Value, err
+	switch {
+	case err != nil:
+		return storedID{}, err
+	case checked.Value.isRestoring():
+		return checked.Value, checked.Value.checkRestoreSource(source)
+	case checked.Value.checkUsable() != nil:
+		return storedID{}, checked.Value.checkUsable()
 	}
-	isCopy, err := isProvenCopy(ctx, store, checked.Value)
+	found, err := findRelation(ctx, store, checked.Value)
 	if err != nil {
 		return storedID{}, err
 	}
-	if err := checkUnused(isCopy); err != nil {
+	if err := checkUnused(found == relationCopy); err != nil {
 		return storedID{}, err
 	}
 	authority, err := newAuthorityDocument(store).Read(ctx, authoritySnapshot{})
@@ -57,24 +65,23 @@ func beginRestore(ctx context.Context, store *bucket.Client, checkUnused func(is
 	}
 	unfinished, err := newIDDocument(store).Update(ctx, checked, func(current idSnapshot, _ bool) (*storedID, error) {
 		if current.Value.isRestoring() {
-			return nil, nil
+			return nil, current.Value.checkRestoreSource(source)
 		}
 		if current.ETag != checked.ETag {
 			return nil, fmt.Errorf("another command or a node has changed object %s meanwhile; this command has changed nothing", idKey)
 		}
-		return &storedID{ID: rand.Text(), RestoredAuthorityVersion: authority.Version + 1}, nil
+		return &storedID{ID: rand.Text(), Stage: stageRestoring, RestoreSource: source, RestoredAuthorityVersion: authority.Version + 1}, nil
 	})
 	return unfinished.Value, err
 }
 
-func (s storedID) isRestoring() bool { return s.RestoredAuthorityVersion > 0 }
-
-// checkNotRestoring returns document.ErrDamaged if a restore of the bucket is unfinished.
-func (s storedID) checkNotRestoring() error {
-	if s.isRestoring() {
-		return document.NewDamageError(idKey, "shows an unfinished restore; repeat `ringlog admin restore`")
+// checkRestoreSource refuses to continue an unfinished restore from another source, which would mix the objects of both.
+func (s storedID) checkRestoreSource(source string) error {
+	if s.RestoreSource == source {
+		return nil
 	}
-	return nil
+	return fmt.Errorf("the bucket has an unfinished restore of %s; repeat that command, or use an empty bucket or prefix",
+		cmp.Or(s.RestoreSource, "a copy with --salvage"))
 }
 
 // checkRestoring returns nil if s is the unfinished restore of clusterID.

@@ -27,12 +27,12 @@ func TestBucketIsNoCopyIfItsListedEndpointFails(t *testing.T) {
 	requireLoad(t, original)
 	copied, _ := stores.openOnNewPort(stores.startStore(), "logs")
 	copyIdentity(t, original, copied)
-	_, err := Restore(t.Context(), copied, requireCopy, prepareNothing)
+	_, err := Restore(t.Context(), copied, SalvageSource, requireCopy, prepareNothing)
 	requireError(t, err, nil)
 
 	alias, _ := stores.openOnNewPort(store, "logs")
 	for range 2 {
-		_, err = Restore(t.Context(), alias, requireCopy, prepareNothing)
+		_, err = Restore(t.Context(), alias, SalvageSource, requireCopy, prepareNothing)
 		requireError(t, err, errRefused)
 		endpoint.Close()
 	}
@@ -42,12 +42,12 @@ func TestUnfinishedRestoreStartsNoNodeAndIsContinued(t *testing.T) {
 	ctx, store := t.Context(), newTestStores(t).createBucket()
 	original := requireLoad(t, store)
 	var innerID string
-	outerID, err := Restore(ctx, store, func(bool) error { return nil }, func(restoring bucket.Bucket, _ string) (err error) {
+	outerID, err := Restore(ctx, store, SalvageSource, func(bool) error { return nil }, func(restoring bucket.Bucket, _ string) (err error) {
 		_, err = Load(ctx, store, "")
 		for _, err := range []error{err, VerifyStored(ctx, store), Rebind(ctx, store, original.ID)} {
 			requireError(t, err, document.ErrDamaged)
 		}
-		innerID, err = Restore(ctx, store, requireCopy, prepareNothing)
+		innerID, err = Restore(ctx, store, SalvageSource, requireCopy, prepareNothing)
 		requireError(t, err, nil)
 		_, err = restoring.PutIf(ctx, "ring/ring.json.gz", nil, "")
 		requireError(t, err, errRestoreFinished)

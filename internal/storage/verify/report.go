@@ -32,6 +32,15 @@ type Report struct {
 	// ProblemCount counts missing, corrupt and unreadable objects. It is 0 for an intact bucket.
 	ProblemCount int64    `json:"problem_count"`
 	Problems     []string `json:"problems"`
+	// Limitations describes the losses that this verification could not have found.
+	Limitations []string `json:"limitations,omitempty"`
+}
+
+// limitationsWithoutReplicas applies if Options.ExpectedLevel0 is nil.
+var limitationsWithoutReplicas = []string{
+	"A lost level-0 object that only a running or killed node knows of. A verification through a node finds it.",
+	"Acknowledged lines that are not flushed yet.",
+	"Whether a copy of a bucket is complete, or objects were set back together with their version markers.",
 }
 
 func (r *Report) addProblem(err error) {

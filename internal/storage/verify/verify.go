@@ -20,7 +20,7 @@ const maxParallelTenants = 16
 // Options extends a verification. The zero value is valid.
 type Options struct {
 	// ExpectedLevel0 holds the level-0 objects for which replicas had notices before the call. The bucket shows their
-	// absence only if those replicas have stopped, or a publication has missed them.
+	// absence only if those replicas have stopped, or a publication has missed them. It is nil if no replica was asked.
 	ExpectedLevel0 catalog.Level0Set
 	// Cluster, if not nil, extends the verification to the objects that describe the cluster.
 	Cluster *Cluster
@@ -61,6 +61,9 @@ type level0Section struct {
 func Run(ctx context.Context, store *catalog.Store, options Options) (Report, error) {
 	environment := store.Environment()
 	total := verifier{store: store, memory: options.Memory, level0Sections: map[string][]level0Section{}}
+	if options.ExpectedLevel0 == nil {
+		total.report.Limitations = limitationsWithoutReplicas
+	}
 	expectedLevel0 := catalog.Level0Set{}
 	maps.Copy(expectedLevel0, options.ExpectedLevel0)
 	if options.Cluster != nil {

@@ -1,0 +1,64 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+
+	"ringlog/internal/admin"
+	"ringlog/internal/catalog"
+	"ringlog/internal/model"
+	"ringlog/internal/module"
+	"ringlog/internal/status"
+	"ringlog/internal/transport"
+)
+
+// This file has the endpoints that `ringlog admin backup` calls. The command itself copies the objects.
+
+func (s *services) registerBackupRoutes(router module.Router) {
+	router.HandleOperator("GET /admin/bucket", s.serveBucket)
+	router.HandleOperator("POST /admin/cluster/publish", s.serveClusterPublish, "cluster_id")
+}
+
+func (s *services) serveBucket(writer http.ResponseWriter, _ *http.Request) error {
+	writer.Header().Set("Content-Type", "application/json")
+	return json.NewEncoder(writer).Encode(admin.Bucket{URL: s.bucketURL})
+}
+
+// serveClusterPublish answers when the manifests have every line that was acknowledged before the request.
+func (s *services) serveClusterPublish(writer http.ResponseWriter, request *http.Request) error {
+	ctx := request.Context()
+	if expected := request.URL.Query().Get("cluster_id"); expected != "" && expected != s.cluster.ID {
+		return status.Errorf(status.Conflict, "this node belongs to cluster %s, not to %.128q", s.cluster.ID, expected)
+	}
+	if _, err := s.FlushCluster(ctx); err != nil {
+		return err
+	}
+	notices, err := s.listNoticesOfQuorums(ctx)
+	if err == nil {
+		err = s.compactor.PublishFlushed(ctx, notices)
+	}
+	if err != nil {
+		return err
+	}
+	writer.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+// listNoticesOfQuorums is listNotices, but fails unless a quorum of each partition answers.
+func (s *services) listNoticesOfQuorums(ctx context.Context) (catalog.Level0Set, error) {
+	current := s.rings.Current()
+	responses, _ := s.callReplicas(ctx, current, transport.MethodListNotices)
+	for _, partition := range current.Partitions {
+		responseCount := 0
+		for _, id := range partition.Replicas {
+			if _, hasResponded := responses[id]; hasResponded {
+				responseCount++
+			}
+		}
+		if responseCount < model.QuorumSize {
+			return nil, status.Errorf(status.Unavailable, "no quorum of partition %d listed its flushed objects", partition.ID)
+		}
+	}
+	return mergeNotices(responses)
+}

@@ -1,0 +1,164 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"math"
+	"strings"
+	"testing"
+
+	"ringlog/internal/bucket"
+	"ringlog/internal/bucket/identity"
+	"ringlog/internal/catalog"
+	"ringlog/internal/model"
+	"ringlog/internal/replica"
+	"ringlog/internal/ring"
+	"ringlog/internal/ring/ringtest"
+	"ringlog/internal/tenant"
+)
+
+// testMove is a cluster of three ingesters and a querier that have all stopped, with an unpublished object.
+type testMove struct {
+	servedCluster
+	target      *servedBucket
+	ring        *ring.Ring
+	nodes       []ring.Node
+	unpublished model.Level0Object
+}
+
+func newTestMove(t *testing.T) *testMove {
+	t.Parallel()
+	m := &testMove{servedCluster: startCluster(t), target: startBucket(t), nodes: ringtest.NewNodes(4)}
+	m.nodes[3].Roles = ring.RoleQuerier
+	m.ring, m.unpublished = ringtest.NewRing(t, m.nodes), m.lines.flushEntry("acme")
+	m.writeRing()
+	for index := range m.nodes {
+		m.stopNode(index, "first")
+	}
+	return m
+}
+
+// writeRing registers the nodes in an empty bucket, since a registration refuses one that has objects but no ring.
+func (m *testMove) writeRing() {
+	ctx, empty := m.t.Context(), m.openPath("logs/empty")
+	for _, node := range m.nodes {
+		_, err := ring.Register(ctx, empty, ring.Start{Node: node, Token: "first"})
+		requireErrorIs(m.t, err, nil)
+	}
+	_, err := ring.Write(ctx, empty, ring.Stored{}, m.ring)
+	_, leaseErr := ring.WriteLease(ctx, empty, ring.Lease{}, m.nodes[0], m.ring.Version)
+	requireErrorIs(m.t, errors.Join(err, leaseErr), nil)
+	for key, content := range readObjects(m.t, empty) {
+		requireErrorIs(m.t, m.Put(ctx, key, []byte(content)), nil)
+	}
+}
+
+func (m *testMove) startNode(index int) {
+	_, err := ring.Register(m.t.Context(), m, ring.Start{Node: m.nodes[index], Token: "second"})
+	requireErrorIs(m.t, err, nil)
+}
+
+func (m *testMove) stopNode(index int, startToken string) {
+	markers := map[model.PartitionID]*replica.StopMarker{}
+	for _, partition := range m.ring.GetNodePartitions(m.nodes[index].ID) {
+		if markers[partition.ID] = (&replica.StopMarker{}); partition.ID == m.unpublished.Partition {
+			markers[partition.ID].Notices = model.NewIDSet(m.unpublished.ID)
+		}
+	}
+	requireErrorIs(m.t, ring.WriteStop(m.t.Context(), m, ring.Start{Node: m.nodes[index], Token: startToken}, ring.NewStop(m.ring, markers)), nil)
+}
+
+func (m *testMove) runMove() error {
+	_, err := Move(m.t.Context(), m.Client, m.target.Client, newReporter(m.t))
+	return err
+}
+
+func TestInterruptedMoveKeepsEveryLineAndRevocation(t *testing.T) {
+	m := newTestMove(t)
+	requireErrorIs(t, PrepareMove(t.Context(), m.Client, m.target.Client, newReporter(t)), nil)
+	m.target.requireNoNodeStarts()
+	requireErrorIs(t, m.loadIdentity(), nil)
+	m.lines.replaceObjects()
+	m.lines.flushEntry("new")
+	requireErrorIs(t, tenant.NewRegistry(m).RevokeToken(t.Context(), m.tokenID), nil)
+
+	m.target.interruptAtEachWrite(m.runMove)
+	requireErrorIs(t, m.runMove(), nil)
+	requireErrorIs(t, m.loadIdentity(), bucket.ErrUnsafe)
+	requireErrorIs(t, m.target.loadIdentity(), nil)
+	requireEntryCount(t, m.target, m.lines.entryCount)
+	if tokens, err := tenant.NewRegistry(m.target).ListTokens(t.Context(), ""); err != nil || len(tokens) != 1 || tokens[0].Revoked.IsZero() {
+		t.Errorf("expected one revoked token, actual %v with error %v", tokens, err)
+	}
+	requireErrorContains(t, m.createBackup(m.openPath("logs/backups")), "has moved to")
+	m.target = startBucket(t)
+	requireErrorContains(t, m.runMove(), "has already moved")
+}
+
+func TestFailedMoveLeavesOnlyTheFormerBucketUsable(t *testing.T) {
+	for expectedError, injectFault := range map[string]func(*testMove){
+		"is running, or has stopped without flushing": func(m *testMove) { m.startNode(2) },
+		"but a replica has flushed it": func(m *testMove) {
+			requireErrorIs(m.t, m.Delete(m.t.Context(), catalog.Level0Key(m.unpublished.Partition, m.unpublished.ID)), nil)
+		},
+		`tenant "other"`: func(m *testMove) { flipBit(m.t, m, catalog.ManifestKey("other"), 10) },
+		"could not be marked as moved": func(m *testMove) {
+			requireErrorIs(m.t, PublishStopped(m.t.Context(), m), nil)
+			m.remainingWrites.Store(0)
+		},
+	} {
+		t.Run(expectedError, func(t *testing.T) {
+			m := newTestMove(t)
+			injectFault(m)
+			requireErrorContains(t, m.runMove(), expectedError)
+			m.remainingWrites.Store(math.MaxInt64)
+			m.target.requireNoNodeStarts()
+			requireErrorIs(t, m.loadIdentity(), nil)
+		})
+	}
+}
+
+func TestMoveSeesANodeThatRegistersBeforeTheMark(t *testing.T) {
+	m := newTestMove(t)
+	m.beforeWrite.Store(new(func(path string) {
+		if strings.Contains(path, "cluster/moved-") {
+			m.startNode(0)
+		}
+	}))
+	requireErrorIs(t, m.runMove(), ErrUnflushedNode)
+	m.target.requireNoNodeStarts()
+	m.lines.flushEntry("acme")
+	m.stopNode(0, "second")
+	requireErrorIs(t, m.runMove(), nil)
+	requireEntryCount(t, m.target, m.lines.entryCount)
+}
+
+func TestMoveWatchesTheLeaseIfAQuerierMayRun(t *testing.T) {
+	m := newTestMove(t)
+	m.startNode(3)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	_, err := Move(ctx, m.Client, m.target.Client, &Reporter{Printf: func(format string, _ ...any) {
+		if strings.Contains(format, "that no node uses the bucket") {
+			cancel()
+		}
+	}})
+	requireErrorIs(t, err, context.Canceled)
+	requireErrorIs(t, m.loadIdentity(), nil)
+}
+
+func TestAbandonedMoveIsNotContinuedWithOutdatedRoots(t *testing.T) {
+	m, ctx := newTestMove(t), t.Context()
+	m.target.beforeWrite.Store(new(func(path string) {
+		if strings.Contains(path, "/manifests/") {
+			m.target.remainingWrites.Store(0)
+		}
+	}))
+	requireErrorIs(t, m.runMove(), bucket.ErrRejected)
+	m.target.beforeWrite.Store(nil)
+	m.target.remainingWrites.Store(math.MaxInt64)
+	clusterID, err := identity.ReadID(ctx, m)
+	requireErrorIs(t, errors.Join(err, identity.Rebind(ctx, m.Client, clusterID), m.loadIdentity()), nil)
+	requireErrorContains(t, m.runMove(), "use an empty bucket")
+	requireErrorIs(t, m.loadIdentity(), nil)
+}

@@ -1,0 +1,74 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"ringlog/internal/bucket"
+)
+
+// PrunePlan lists what a destination no longer needs. No later backup can list one of its objects, so it stays valid.
+type PrunePlan struct {
+	// DroppedNumbers and KeptNumbers name the backups, the oldest first.
+	DroppedNumbers []uint64 `json:"deleted_backups"`
+	KeptNumbers    []uint64 `json:"kept_backups"`
+	// Objects holds the stored objects that no kept backup lists, and Bytes their size.
+	Objects []Entry `json:"-"`
+	Bytes   int64   `json:"deleted_bytes"`
+	store   bucket.Bucket
+}
+
+// PlanPrune returns the plan that keeps the newest keepCount backups of store. It changes nothing. It fails if one of those
+// lacks an object, since an older backup may be the only one with its lines.
+func PlanPrune(ctx context.Context, store bucket.Bucket, keepCount int) (*PrunePlan, error) {
+	if keepCount < 1 {
+		return nil, fmt.Errorf("the number of backups to keep is %d: expected at least 1", keepCount)
+	}
+	numbers, err := listInventories(ctx, store)
+	if err != nil {
+		return nil, err
+	}
+	if len(numbers) == 0 {
+		return nil, errNoBackup
+	}
+	firstKept := max(0, len(numbers)-keepCount)
+	plan := &PrunePlan{store: store, DroppedNumbers: numbers[:firstKept], KeptNumbers: numbers[firstKept:]}
+	isStored, err := listStoredObjects(ctx, store)
+	if err != nil {
+		return nil, err
+	}
+	unlisted := maps.Clone(isStored)
+	for _, number := range plan.KeptNumbers {
+		inventory, err := readInventory(ctx, store, number)
+		if err == nil {
+			err = checkAllStored(inventory, isStored)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("nothing was deleted: %w; make a new backup, and keep only those after the damaged one", err)
+		}
+		for _, entry := range inventory.Objects {
+			delete(unlisted, entry)
+		}
+	}
+	newest := slices.Max(numbers)
+	for entry := range unlisted {
+		if entry.BackupNumber <= newest {
+			plan.Objects, plan.Bytes = append(plan.Objects, entry), plan.Bytes+entry.Size
+		}
+	}
+	return plan, nil
+}
+
+// DeleteObjects executes the plan. It deletes the inventories first, so an interruption leaves no incomplete backup.
+func (p *PrunePlan) DeleteObjects(ctx context.Context) error {
+	for _, number := range p.DroppedNumbers {
+		if err := p.store.Delete(ctx, formatInventoryKey(number)); err != nil {
+			return err
+		}
+	}
+	return runInParallel(ctx, len(p.Objects), func(ctx context.Context, index int) error {
+		return p.store.Delete(ctx, p.Objects[index].getStoredKey())
+	})
+}

@@ -1,0 +1,118 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"ringlog/internal/bucket"
+	"ringlog/internal/bucket/identity"
+	"ringlog/internal/catalog"
+	"ringlog/internal/ring"
+)
+
+// RestoreOptions selects what Restore copies. The zero value selects the newest backup, which must be intact.
+type RestoreOptions struct {
+	// BackupNumber may be Newest, which continues an unfinished restore of an older backup.
+	BackupNumber uint64
+	// AllowsDamage omits missing and corrupt data objects. Their manifests still list them, so the queries that need one fail.
+	AllowsDamage bool
+}
+
+// restoreSourceFormat describes a backup by its number, its cluster and its start time.
+const restoreSourceFormat = "backup %d of cluster %s from %s"
+
+// Restore copies a backup from source to the empty bucket target, and makes that a new cluster, whose ID it returns. It only
+// reads source. No node starts on target before it has succeeded, and a call after a failure continues the copy.
+func Restore(ctx context.Context, source, target *bucket.Client, options RestoreOptions, reporter *Reporter,
+) (_ Summary, clusterID string, _ error) {
+	if err := checkSeparate(ctx, source, target); err != nil {
+		return Summary{}, "", err
+	}
+	stored, err := identity.ReadStatus(ctx, target)
+	if err != nil {
+		return Summary{}, "", err
+	}
+	if stored.IsRestoring && options.BackupNumber == Newest {
+		// identity.Restore refuses a source of another form.
+		_, _ = fmt.Sscanf(stored.RestoreSource, restoreSourceFormat, &options.BackupNumber, new(string), new(string))
+	}
+	inventory, err := readInventory(ctx, source, options.BackupNumber)
+	if err != nil {
+		return Summary{}, "", err
+	}
+	sourceName := fmt.Sprintf(restoreSourceFormat, inventory.Number, inventory.ClusterID, inventory.StartTime.Format(time.RFC3339))
+	if !stored.IsRestoring && stored.RestoreSource == sourceName {
+		return inventory.getSummary(), stored.ID, checkNoNodeHasRun(ctx, target, stored)
+	}
+	isStored, err := listStoredObjects(ctx, source)
+	if err != nil {
+		return Summary{}, "", err
+	}
+	if err := checkAllStored(inventory, isStored); err != nil && !options.AllowsDamage {
+		return Summary{}, "", addDamageAdvice(err)
+	}
+	checkUnused := func(bool) error { return checkEmpty(ctx, target) }
+	clusterID, err = identity.Restore(ctx, target, sourceName, checkUnused, func(store bucket.Bucket, clusterID string) error {
+		copied, err := copyEntries(ctx, source, store, inventory.Objects, options.AllowsDamage, reporter)
+		if err == nil {
+			err = finishTarget(ctx, store, clusterID, copied, reporter)
+		}
+		if err != nil {
+			return err
+		}
+		return requireTokenConfirmation(ctx, store, reporter)
+	})
+	return inventory.getSummary(), clusterID, err
+}
+
+func addDamageAdvice(err error) error {
+	return fmt.Errorf("%w; choose another backup with --backup, or see --allow-damage in 'ringlog admin restore --help'", err)
+}
+
+// checkNoNodeHasRun lets the repetition of a finished restore succeed only while target still equals the backup.
+func checkNoNodeHasRun(ctx context.Context, target bucket.Bucket, stored identity.Status) error {
+	lease, err := ring.ReadLease(ctx, target)
+	if err == nil && lease.ETag != "" {
+		err = fmt.Errorf("the target is not empty: cluster %s has run on it since its restore; use an empty bucket or prefix", stored.ID)
+	}
+	return err
+}
+
+// copyEntries copies those of entries that target lacks from a backup, and returns all but the omitted ones.
+func copyEntries(ctx context.Context, source, target bucket.Bucket, entries []Entry, allowsDamage bool, reporter *Reporter,
+) ([]Entry, error) {
+	writer, err := openBucketWriter(ctx, target, reporter)
+	if err != nil {
+		return nil, err
+	}
+	var omittedKeys sync.Map
+	err = transferEntries(ctx, entries, func(ctx context.Context, entry Entry) error {
+		if _, isFound := writer.findObject(entry.Key, entry.Size); isFound {
+			return nil
+		}
+		data, err := readStoredObject(ctx, source, entry)
+		switch {
+		case err == nil:
+			_, err = writer.putObject(ctx, entry.Key, data)
+		case isDamage(err) && allowsDamage && isDataKey(entry.Key):
+			omittedKeys.Store(entry.Key, true)
+			reporter.Printf("Warning: %v. Searches that need %s fail until you run 'ringlog admin abandon-object'.", err, entry.Key)
+			return nil
+		case isDamage(err):
+			return addDamageAdvice(err)
+		}
+		return err
+	})
+	return slices.DeleteFunc(slices.Clone(entries), func(entry Entry) bool {
+		_, isOmitted := omittedKeys.Load(entry.Key)
+		return isOmitted
+	}), err
+}
+
+func isDataKey(key string) bool {
+	tenant, isTenantKey := catalog.ParseKeyTenant(key)
+	return isTenantKey && catalog.IsDataKey(tenant, key)
+}
