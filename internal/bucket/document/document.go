@@ -9,7 +9,10 @@
 //     bytes, the PUT never will. If the object is still at v, the PUT may apply later. Beyond v+1 the outcome is unknown.
 //   - No document is ever deleted or set back. One that is missing or older after it was seen is damaged.
 //
-// The package starts no goroutine and reads no clock, so a simulation can replay it exactly.
+// A Document detects that only within one process. A Versioned document adds a marker that shows it to all, and is the one to use
+// for new state: NewVersioned, then Change and ReadVerified.
+//
+// The package starts goroutines only through a parallel.Runner and reads no clock, so a simulation can replay it exactly.
 package document
 
 import (
