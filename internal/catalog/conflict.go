@@ -7,10 +7,7 @@ import (
 	"ringlog/internal/bucket/document"
 )
 
-var (
-	errCorruptDocument = errors.New("corrupt catalog object")
-	errMissingPage     = errors.New("missing manifest page")
-)
+var errMissingPage = errors.New("missing manifest page")
 
 // MaxAttempts bounds the retries of a step that other writers or garbage collection invalidate.
 const MaxAttempts = 8
@@ -18,7 +15,7 @@ const MaxAttempts = 8
 // IsConflict reports whether another process may have caused err, so that a retry on the current state may succeed.
 func IsConflict(err error) bool {
 	return errors.Is(err, ErrSuperseded) || errors.Is(err, ErrUploadAgain) ||
-		errors.Is(err, bucket.ErrNotFound) || errors.Is(err, errUnconfirmedVersion)
+		errors.Is(err, bucket.ErrNotFound) || errors.Is(err, document.ErrUnconfirmedVersion)
 }
 
 // RetryConflicts calls step until it returns something other than a conflict, at most MaxAttempts times.
@@ -31,7 +28,7 @@ func RetryConflicts(step func() error) error {
 }
 
 // IsDamage reports whether err shows a root, a ledger, a marker or a page that is corrupt, or missing or older than it
-// has been. A missing page may also have been replaced, which IsConflict reports.
+// has been. A missing page may also have been replaced, which IsConflict reports. An unsupported format version is not damage.
 func IsDamage(err error) bool {
-	return errors.Is(err, document.ErrDamaged) || errors.Is(err, errCorruptDocument) || errors.Is(err, errMissingPage)
+	return document.IsDamage(err) || errors.Is(err, errMissingPage)
 }

@@ -20,7 +20,7 @@ import (
 // The damage may exist only in this node's reads, while other nodes answer queries. Every function here therefore fails unless
 // the bucket has stored its change, and the replicas keep the notice of a level-0 object until then.
 
-// maxCoveredRanges bounds versionMarker.Covered, apart from its last addition. A writer whose RecordSections is delayed
+// maxCoveredRanges bounds markerPayload.Covered, apart from its last addition. A writer whose RecordSections is delayed
 // beyond that reports a section as lost that is not.
 const maxCoveredRanges = 128
 
@@ -79,8 +79,8 @@ func (s *Store) ListTenantsWithDeferrals(ctx context.Context) ([]string, error) 
 	}
 	named := make([][]string, len(marked))
 	err = s.environment.RunUntilError(ctx, len(marked), maxParallelPageReads, func(ctx context.Context, index int) error {
-		marker, isCorrupt, err := readLeniently(ctx, s.getRootDocument(marked[index]).marker)
-		if isCorrupt || len(marker.Value.Deferred) > 0 {
+		marker, isCorrupt, err := s.getRootDocument(marked[index]).Marker.ReadLeniently(ctx)
+		if isCorrupt || len(marker.Value.Payload.Deferred) > 0 {
 			named[index] = []string{marked[index]}
 		}
 		return err
@@ -95,7 +95,7 @@ func (s *Store) ListTenantsWithDeferrals(ctx context.Context) ([]string, error) 
 }
 
 // recoverDeferrals returns what stands for a missing version marker. That may have named any stored section.
-func (s *Store) recoverDeferrals(ctx context.Context, tenant string) (marker versionMarker, _ error) {
+func (s *Store) recoverDeferrals(ctx context.Context, tenant string) (marker markerPayload, _ error) {
 	stored, err := s.ListDeferred(ctx, tenant)
 	if len(stored) > 0 {
 		marker.DeferralCount = 1
@@ -103,30 +103,14 @@ func (s *Store) recoverDeferrals(ctx context.Context, tenant string) (marker ver
 	return marker, err
 }
 
-// updateMarker applies modify to the tenant's version marker, and stores the result if modify returns true.
-func (s *Store) updateMarker(ctx context.Context, tenant string, modify func(*versionMarker) bool) error {
-	rootDocument := s.getRootDocument(tenant)
-	marker, err := rootDocument.readMarker(ctx)
-	if err != nil {
-		return err
-	}
-	_, err = rootDocument.updateMarker(ctx, marker, func(current markerSnapshot, _ bool) (*versionMarker, error) {
-		if !modify(&current.Value) {
-			return nil, nil
-		}
-		return &current.Value, nil
-	})
-	return err
-}
-
 // recordInMarker applies modify, which records a deferral, to the tenant's version marker. If that is corrupt, the root
 // records the deferral instead, so that it also holds if an earlier marker is restored.
-func (s *Store) recordInMarker(ctx context.Context, tenant string, modify func(*versionMarker)) error {
-	err := s.updateMarker(ctx, tenant, func(marker *versionMarker) bool {
+func (s *Store) recordInMarker(ctx context.Context, tenant string, modify func(*markerPayload)) error {
+	err := s.getRootDocument(tenant).ChangePayload(ctx, func(marker *markerPayload) bool {
 		modify(marker)
 		return true
 	})
-	if !errors.Is(err, errCorruptDocument) {
+	if !errors.Is(err, document.ErrCorrupt) {
 		return err
 	}
 	// The replaced version cannot be marked. The root therefore advances by one version at most: one that was rolled back
@@ -143,13 +127,13 @@ func (s *Store) recordInMarker(ctx context.Context, tenant string, modify func(*
 
 // RecordDeferral makes GetManifest fail for tenant until a later CoverDeferrals.
 func (s *Store) RecordDeferral(ctx context.Context, tenant string) error {
-	return s.recordInMarker(ctx, tenant, func(marker *versionMarker) { marker.DeferralCount++ })
+	return s.recordInMarker(ctx, tenant, func(marker *markerPayload) { marker.DeferralCount++ })
 }
 
 // RecordSections makes GetManifest fail for tenant until CoverSections has been called for sections, which the caller has
 // uploaded. That call may precede this one.
 func (s *Store) RecordSections(ctx context.Context, tenant string, sections Level0Set) error {
-	return s.recordInMarker(ctx, tenant, func(marker *versionMarker) {
+	return s.recordInMarker(ctx, tenant, func(marker *markerPayload) {
 		marker.Deferred = newLevel0Set(marker.Deferred).addAll(sections).removeAll(newLevel0Set(marker.Covered)).ListSources()
 		marker.SectionUpdateCount++
 	})
@@ -160,7 +144,7 @@ func (s *Store) CoverSections(ctx context.Context, tenant string, sections Level
 	if len(sections) == 0 {
 		return nil
 	}
-	err := s.updateMarker(ctx, tenant, func(marker *versionMarker) bool {
+	err := s.getRootDocument(tenant).ChangePayload(ctx, func(marker *markerPayload) bool {
 		covered := newLevel0Set(marker.Covered).addAll(sections)
 		if covered.countRanges() > maxCoveredRanges {
 			covered = sections
@@ -170,31 +154,31 @@ func (s *Store) CoverSections(ctx context.Context, tenant string, sections Level
 		return true
 	})
 	if err != nil {
-		return s.getRootDocument(tenant).addRepairAdvice(err)
+		return err
 	}
 	return s.invalidateOnAllNodes(ctx, tenant)
 }
 
 // ListMissingSections returns the deferred sections that the marker of tenant names, but that are not stored.
 func (s *Store) ListMissingSections(ctx context.Context, tenant string) (Level0Set, error) {
-	before, err := s.getRootDocument(tenant).readMarker(ctx)
-	if err != nil || len(before.Value.Deferred) == 0 {
+	before, err := s.getRootDocument(tenant).ReadMarker(ctx)
+	if err != nil || len(before.Value.Payload.Deferred) == 0 {
 		return nil, err
 	}
 	stored, err := s.ListDeferred(ctx, tenant)
 	if err != nil {
 		return nil, err
 	}
-	after, err := s.getRootDocument(tenant).readMarker(ctx)
+	after, err := s.getRootDocument(tenant).ReadMarker(ctx)
 	if err != nil {
 		return nil, err
 	}
 	// A section that was covered during the listing may have been deleted.
-	present := newLevel0Set(before.Value.Deferred).removeAll(newLevel0Set(after.Value.Deferred))
+	present := newLevel0Set(before.Value.Payload.Deferred).removeAll(newLevel0Set(after.Value.Payload.Deferred))
 	for _, info := range stored {
 		present.AddID(info.Partition, info.ID)
 	}
-	return newLevel0Set(before.Value.Deferred).removeAll(present), nil
+	return newLevel0Set(before.Value.Payload.Deferred).removeAll(present), nil
 }
 
 // CheckCompleteness returns document.ErrDamaged if m may lack deferred sections.
@@ -223,7 +207,7 @@ func (m *Manifest) CoverDeferrals(ctx context.Context, commitSections func([]Lev
 	if isComplete, err := commitSections(stored); err != nil || !isComplete || m.deferralCount == 0 {
 		return err
 	}
-	return m.store.updateMarker(ctx, m.tenant, func(marker *versionMarker) bool {
+	return m.store.getRootDocument(m.tenant).ChangePayload(ctx, func(marker *markerPayload) bool {
 		isUncovered := marker.CoveredDeferralCount < m.deferralCount && marker.DeferralCount >= m.deferralCount
 		marker.CoveredDeferralCount = m.deferralCount
 		return isUncovered

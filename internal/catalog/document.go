@@ -2,9 +2,7 @@ package catalog
 
 import (
 	"context"
-	"fmt"
-
-	"github.com/fxamacker/cbor/v2"
+	"errors"
 
 	"ringlog/internal/bucket/document"
 	"ringlog/internal/envelope"
@@ -19,47 +17,6 @@ var (
 	// rootFormat wraps a root.
 	rootFormat = envelope.Format{Magic: "RLC", Version: 3}
 )
-
-func encodeValue(format envelope.Format, value any) ([]byte, error) {
-	payload, err := cbor.Marshal(value)
-	if err != nil {
-		return nil, err
-	}
-	return format.Wrap(payload), nil
-}
-
-func decodeValue(format envelope.Format, data []byte, value any) error {
-	payload, err := format.Unwrap(data)
-	if err == nil {
-		err = envelope.UnmarshalCBOR(payload, value)
-	}
-	if err != nil {
-		return fmt.Errorf("%w: %w", errCorruptDocument, err)
-	}
-	return nil
-}
-
-func encodeDocument(value any) ([]byte, error) { return encodeValue(documentFormat, value) }
-
-// versioned is the stored form of a value that changes by conditional PUT.
-type versioned[Value any] struct {
-	_       struct{} `cbor:",toarray"`
-	Version uint64
-	Value   Value
-}
-
-func newCodec[Value any](format envelope.Format) document.Codec[Value] {
-	return document.Codec[Value]{
-		Encode: func(value Value, version uint64) ([]byte, error) {
-			return encodeValue(format, versioned[Value]{Version: version, Value: value})
-		},
-		Decode: func(data []byte) (Value, uint64, error) {
-			var stored versioned[Value]
-			err := decodeValue(format, data, &stored)
-			return stored.Value, stored.Version, err
-		},
-	}
-}
 
 // rootVersion1 is a root without RemovalCount.
 type rootVersion1 struct {
@@ -79,27 +36,40 @@ type rootVersion2 struct {
 }
 
 func decodeRoot(data []byte) (root, uint64, error) {
-	if old, version, err := newCodec[rootVersion2](manifestFormat).Decode(data); err == nil {
-		return root{Epoch: old.Epoch, MinEpoch: old.MinEpoch, Tree: old.Tree, Sources: old.Sources, RemovalCount: old.RemovalCount}, version, nil
+	if old, version, err := document.NewCBORCodec[rootVersion2](manifestFormat).Decode(data); !errors.Is(err, envelope.ErrUnsupportedVersion) {
+		return root{Epoch: old.Epoch, MinEpoch: old.MinEpoch, Tree: old.Tree, Sources: old.Sources, RemovalCount: old.RemovalCount}, version, err
 	}
-	if old, version, err := newCodec[rootVersion1](documentFormat).Decode(data); err == nil {
+	if old, version, err := document.NewCBORCodec[rootVersion1](documentFormat).Decode(data); !errors.Is(err, envelope.ErrUnsupportedVersion) {
 		old.Tree.unsealChildren()
-		return root{Epoch: old.Epoch, MinEpoch: old.MinEpoch, Tree: old.Tree, Sources: old.Sources}, version, nil
+		return root{Epoch: old.Epoch, MinEpoch: old.MinEpoch, Tree: old.Tree, Sources: old.Sources}, version, err
 	}
-	return newCodec[root](rootFormat).Decode(data)
+	return document.NewCBORCodec[root](rootFormat).Decode(data)
 }
 
 var (
-	rootCodec   = document.Codec[root]{Encode: newCodec[root](rootFormat).Encode, Decode: decodeRoot}
-	ledgerCodec = newCodec[model.IDSet](documentFormat)
+	rootCodec   = document.Codec[root]{Encode: document.NewCBORCodec[root](rootFormat).Encode, Decode: decodeRoot}
+	ledgerCodec = document.NewCBORCodec[model.IDSet](documentFormat)
 )
 
-func (s *Store) getRootDocument(tenant string) markedDocument[root] {
-	rootDocument := newMarkedDocument(s, ManifestKey(tenant), rootCodec)
-	rootDocument.newMarker = func(ctx context.Context) (versionMarker, error) { return s.recoverDeferrals(ctx, tenant) }
-	return rootDocument
+// newDocument returns a root or a ledger with its version marker.
+func newDocument[Value any](s *Store, key string, codec document.Codec[Value]) document.VersionedWithPayload[Value, markerPayload] {
+	environment := document.Environment{Sleep: s.environment.Sleep, Random: s.environment.Random}
+	versioned := document.AddMarker(document.Document[Value]{Bucket: s.bucket, Key: key, Codec: codec, Environment: environment}, markerCodec)
+	versioned.Tracker, versioned.Runner = &s.versions, s.environment.Runner
+	versioned.RepairAdvice = "restore its latest version, or run 'ringlog admin rebuild " + key + "'"
+	return versioned
 }
 
-func (s *Store) getLedgerDocument(partition model.PartitionID) markedDocument[model.IDSet] {
-	return newMarkedDocument(s, formatLedgerKey(partition), ledgerCodec)
+func (s *Store) getRootDocument(tenant string) document.VersionedWithPayload[root, markerPayload] {
+	versioned := newDocument(s, ManifestKey(tenant), rootCodec)
+	versioned.ConstantVersion = emptyRootVersion
+	versioned.UpdatePayload = updateRootPayload
+	versioned.RecoverPayload = func(ctx context.Context) (markerPayload, error) { return s.recoverDeferrals(ctx, tenant) }
+	return versioned
+}
+
+func (s *Store) getLedgerDocument(partition model.PartitionID) document.VersionedWithPayload[model.IDSet, markerPayload] {
+	versioned := newDocument(s, formatLedgerKey(partition), ledgerCodec)
+	versioned.UpdatePayload = updateLedgerPayload
+	return versioned
 }

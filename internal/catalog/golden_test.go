@@ -23,22 +23,18 @@ func newGoldenPage() page {
 	}
 }
 
-func requireDocumentFormat[Value any](t *testing.T, name string, value Value) {
-	t.Helper()
-	goldentest.RequireCodec(t, name, value, func(value Value) ([]byte, error) { return encodeDocument(value) },
-		func(data []byte) (decoded Value, err error) {
-			err = decodeValue(documentFormat, data, &decoded)
-			return decoded, err
-		})
-}
-
 // The documents are CBOR arrays in the order of Go fields, so moving or adding one of those changes the format.
 func TestVersion1Documents(t *testing.T) {
 	ids := model.IDSet{{Writer: goldenWriter, From: 1, To: 3}}
 	if actual, err := decodePage("v1.page", goldentest.Read(t, "v1.page", nil)); err != nil || !reflect.DeepEqual(*actual, newGoldenPage()) {
 		t.Errorf("v1.page is %+v, with the error %v; expected %+v", actual, err, newGoldenPage())
 	}
-	requireDocumentFormat(t, "v1.ledger", versioned[model.IDSet]{Version: 6, Value: ids})
+	goldentest.RequireCodec(t, "v1.ledger", ledgerSnapshot{Version: 6, Value: ids},
+		func(ledger ledgerSnapshot) ([]byte, error) { return ledgerCodec.Encode(ledger.Value, ledger.Version) },
+		func(data []byte) (ledger ledgerSnapshot, err error) {
+			ledger.Value, ledger.Version, err = ledgerCodec.Decode(data)
+			return ledger, err
+		})
 }
 
 func TestMarkerFormats(t *testing.T) {
@@ -46,12 +42,12 @@ func TestMarkerFormats(t *testing.T) {
 	if actual, version, err := markerCodec.Decode(goldentest.Read(t, "v1.marker", nil)); err != nil || version != 6 || !reflect.DeepEqual(actual, expected) {
 		t.Errorf("v1.marker is %+v at version %d, with the error %v; expected %+v at version 6", actual, version, err, expected)
 	}
-	current := versionMarker{
-		Version: 6, Hashes: []uint64{7, 8}, Published: model.IDSet{{Writer: goldenWriter, From: 1, To: 3}}, DeferralCount: 5, CoveredDeferralCount: 4,
+	current := versionMarker{Version: 6, Hashes: []uint64{7, 8}, Payload: markerPayload{
+		Published: model.IDSet{{Writer: goldenWriter, From: 1, To: 3}}, DeferralCount: 5, CoveredDeferralCount: 4,
 		Deferred: []Source{{Partition: 3, IDs: model.IDSet{{Writer: goldenWriter, From: 4, To: 5}}}},
 		Covered:  []Source{{Partition: 2, IDs: model.IDSet{{Writer: goldenWriter, From: 6, To: 7}}}}, SectionUpdateCount: 9,
 		Missing: model.IDSet{{Writer: goldenWriter, From: 8, To: 9}},
-	}
+	}}
 	goldentest.RequireCodec(t, "v2.marker", current, func(value versionMarker) ([]byte, error) { return markerCodec.Encode(value, 0) },
 		func(data []byte) (versionMarker, error) {
 			value, _, err := markerCodec.Decode(data)

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 
+	"ringlog/internal/bucket/document"
 	"ringlog/internal/model"
 )
 
@@ -18,7 +19,7 @@ const (
 	manifestPrefix = "manifests/"
 	tenantPrefix   = "tenants/"
 	// markerPrefix precedes the key of a root or a ledger in the key of its version marker.
-	markerPrefix = "versions/"
+	markerPrefix = document.MarkerPrefix
 
 	dataSuffix = ".data"
 	pageSuffix = ".page"

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"ringlog/internal/bucket/document"
 	"ringlog/internal/push"
 )
 
@@ -26,7 +27,7 @@ func (s *Store) FindLatestTimestamp(ctx context.Context, isSelected func(tenant 
 		manifest, err := s.ReadUnverifiedManifest(ctx, tenants[index])
 		if err == nil {
 			timestamps[index] = manifest.snapshot.Value.Tree.summarize().TimeRange.Max
-		} else if errors.Is(err, errCorruptDocument) {
+		} else if errors.Is(err, document.ErrCorrupt) {
 			timestamps[index], err = s.environment.Now().Add(maxTimestampLead).UnixNano(), nil
 		}
 		return err

@@ -11,7 +11,7 @@ type ledgerSnapshot = document.Snapshot[model.IDSet]
 
 // ReadLedger returns the IDs of the partition's published level-0 objects. The set only grows.
 func (s *Store) ReadLedger(ctx context.Context, partition model.PartitionID) (model.IDSet, error) {
-	ledger, _, err := s.getLedgerDocument(partition).readVerified(ctx, ledgerSnapshot{}, 0)
+	ledger, _, err := s.getLedgerDocument(partition).ReadVerified(ctx, ledgerSnapshot{})
 	if err != nil {
 		return nil, err
 	}
@@ -21,7 +21,7 @@ func (s *Store) ReadLedger(ctx context.Context, partition model.PartitionID) (mo
 // FindMissingPublications returns the IDs in published that the partition's ledger lacks. A ledger that exists and is empty
 // was rebuilt after its loss, so it shows nothing about them, and the result is empty.
 func (s *Store) FindMissingPublications(ctx context.Context, partition model.PartitionID, published model.IDSet) (model.IDSet, error) {
-	ledger, _, err := s.getLedgerDocument(partition).readVerified(ctx, ledgerSnapshot{}, 0)
+	ledger, _, err := s.getLedgerDocument(partition).ReadVerified(ctx, ledgerSnapshot{})
 	if err != nil || ledger.Exists() && len(ledger.Value) == 0 {
 		return nil, err
 	}
@@ -38,11 +38,11 @@ func (s *Store) IsPublished(ctx context.Context, partition model.PartitionID, id
 // MarkPublished adds ids to the partition's ledger. The caller must first commit every section of those objects.
 func (s *Store) MarkPublished(ctx context.Context, partition model.PartitionID, ids model.IDSet) error {
 	ledgerDocument := s.getLedgerDocument(partition)
-	ledger, _, err := ledgerDocument.readVerified(ctx, ledgerSnapshot{}, 0)
+	ledger, _, err := ledgerDocument.ReadVerified(ctx, ledgerSnapshot{})
 	if err != nil {
 		return err
 	}
-	_, err = ledgerDocument.updateAndMark(ctx, ledger, func(current ledgerSnapshot, _ bool) (*model.IDSet, error) {
+	_, err = ledgerDocument.UpdateAndMark(ctx, ledger, func(current ledgerSnapshot, _ bool) (*model.IDSet, error) {
 		if len(ids.Subtract(current.Value)) == 0 {
 			return nil, nil
 		}

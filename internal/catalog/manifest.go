@@ -118,23 +118,20 @@ func (s *Store) readManifest(ctx context.Context, tenant string, previous rootSn
 		return nil, err
 	}
 	rootDocument := s.getRootDocument(tenant)
-	current, marker, err := rootDocument.readVerified(ctx, previous, 0)
+	current, marker, err := rootDocument.ReadVerified(ctx, previous)
 	if err == nil && !current.Exists() {
 		// Begin creates the root before the first upload, so any object proves that the root has existed.
 		err = s.listTenantObjects(ctx, tenant, func(ObjectID, bucket.ObjectInfo) error { return errObjectFound })
 		if errors.Is(err, errObjectFound) {
-			current, marker, err = rootDocument.readVerified(ctx, previous, 1)
+			current, marker, err = rootDocument.ReadVerified(ctx, rootSnapshot{Version: emptyRootVersion})
 		}
-	}
-	if err == nil && !marker.Exists() {
-		marker.Value, err = s.recoverDeferrals(ctx, tenant)
 	}
 	if err != nil {
 		return nil, err
 	}
 	manifest := s.newManifest(tenant, current)
-	manifest.deferred = marker.Value.Deferred
-	if count := marker.Value.countDeferrals(&current.Value); count > marker.Value.CoveredDeferralCount {
+	manifest.deferred = marker.Value.Payload.Deferred
+	if count := current.Value.countDeferrals(marker.Value); count > marker.Value.Payload.CoveredDeferralCount {
 		manifest.deferralCount = count
 	}
 	return manifest, nil

@@ -14,25 +14,19 @@ import (
 
 // RecordMissingLevel0 names level-0 objects that have existed, and are not stored or have no other evidence, until the ledger lists them.
 func (s *Store) RecordMissingLevel0(ctx context.Context, partition model.PartitionID, ids model.IDSet) error {
-	_, err := s.getLedgerDocument(partition).marker.ReadAndUpdate(ctx, markerSnapshot{}, func(current markerSnapshot, _ bool) (*versionMarker, error) {
-		marker := &current.Value
+	return s.getLedgerDocument(partition).ChangePayload(ctx, func(marker *markerPayload) bool {
 		added := ids.Subtract(marker.Published).Subtract(marker.Missing)
-		if len(added) == 0 {
-			return nil, nil
-		}
 		marker.Missing = marker.Missing.Union(added)
 		marker.SectionUpdateCount++
-		return marker, nil
+		return len(added) > 0
 	})
-	return err
 }
 
 // ReadMissingLevel0 returns what RecordMissingLevel0 has named for partition. An object may have been restored or published
 // since.
 func (s *Store) ReadMissingLevel0(ctx context.Context, partition model.PartitionID) (model.IDSet, error) {
-	ledger := s.getLedgerDocument(partition)
-	marker, err := ledger.readMarker(ctx)
-	return marker.Value.Missing, ledger.addRepairAdvice(err)
+	marker, err := s.getLedgerDocument(partition).ReadMarker(ctx)
+	return marker.Value.Payload.Missing, err
 }
 
 // ListMissingLevel0 is ReadMissingLevel0 for every partition. With an error, it returns the results of the readable markers.
@@ -60,11 +54,11 @@ func (s *Store) SelectUnpublished(ctx context.Context, objects Level0Set) (Level
 		if len(source.IDs) == 0 {
 			continue
 		}
-		state, err := s.getLedgerDocument(source.Partition).readStoredState(ctx)
+		state, err := s.getLedgerDocument(source.Partition).ReadStoredState(ctx)
 		if err != nil {
 			return nil, err
 		}
-		if ids := source.IDs.Subtract(state.document.Value).Subtract(state.marker.Value.Published); len(ids) > 0 {
+		if ids := source.IDs.Subtract(state.Document.Value).Subtract(state.Marker.Value.Payload.Published); len(ids) > 0 {
 			unpublished[source.Partition] = ids
 		}
 	}

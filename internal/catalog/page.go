@@ -7,6 +7,8 @@ import (
 	"unsafe"
 
 	"ringlog/internal/bucket"
+	"ringlog/internal/bucket/document"
+	"ringlog/internal/envelope"
 	"ringlog/internal/model"
 )
 
@@ -97,11 +99,12 @@ func (p *page) unsealChildren() {
 
 func decodePage(key string, data []byte) (*page, error) {
 	loaded := new(page)
-	if decodeValue(documentFormat, data, loaded) == nil {
-		loaded.unsealChildren()
-		return loaded, nil
+	err := document.DecodeCBOR(documentFormat, data, loaded)
+	loaded.unsealChildren()
+	if errors.Is(err, envelope.ErrUnsupportedVersion) {
+		err = document.DecodeCBOR(manifestFormat, data, loaded)
 	}
-	if err := decodeValue(manifestFormat, data, loaded); err != nil {
+	if err != nil {
 		return nil, fmt.Errorf("decode object %s: %w", key, err)
 	}
 	return loaded, nil
@@ -110,7 +113,7 @@ func decodePage(key string, data []byte) (*page, error) {
 func (s *Store) putPage(ctx context.Context, tenant string, epoch uint64, content *page) (pageReference, error) {
 	reference := content.summarize()
 	reference.ID = s.allocateID(epoch)
-	data, err := encodeValue(manifestFormat, content)
+	data, err := document.EncodeCBOR(manifestFormat, content)
 	if err != nil {
 		return reference, err
 	}

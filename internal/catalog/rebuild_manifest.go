@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"ringlog/internal/bucket"
+	"ringlog/internal/bucket/document"
 	"ringlog/internal/model"
 	"ringlog/internal/status"
 )
@@ -38,11 +39,11 @@ type manifestRebuild struct {
 func (s *Store) RebuildManifest(ctx context.Context, tenant string, copyObject ObjectCopier) error {
 	ctx = bucket.WithRepeatedReads(ctx)
 	rootDocument := s.getRootDocument(tenant)
-	state, err := rootDocument.readStoredState(ctx)
+	state, err := rootDocument.ReadStoredState(ctx)
 	if err != nil {
 		return err
 	}
-	epoch := max(rootDocument.getRebuiltVersion(state), state.document.Value.Epoch+maxEpochLead+1)
+	epoch := max(rootDocument.GetReplacementVersion(state, s.environment.Now()), state.Document.Value.Epoch+maxEpochLead+1)
 	r := manifestRebuild{store: s, tenant: tenant, epoch: epoch, pages: map[ObjectID]*page{}}
 	var live map[ObjectID]Object
 	base, err := s.ReadManifest(ctx, tenant)
@@ -60,7 +61,7 @@ func (s *Store) RebuildManifest(ctx context.Context, tenant string, copyObject O
 	if err != nil {
 		return err
 	}
-	if !state.document.Exists() && !state.marker.Exists() && len(stored)+len(deferred) == 0 && base != nil {
+	if !state.Document.Exists() && !state.Marker.Exists() && len(stored)+len(deferred) == 0 && base != nil {
 		return status.Errorf(status.NotFound, "the bucket has no manifest and no object of tenant %q", tenant)
 	}
 	objects, err := r.collectObjects(ctx, stored, live, copyObject)
@@ -72,9 +73,9 @@ func (s *Store) RebuildManifest(ctx context.Context, tenant string, copyObject O
 		return err
 	}
 	// The marker may have been lost with its deferrals, and a corrupt one records none.
-	hasDeferral := len(deferred) > 0 || state.isMarkerCorrupt
+	hasDeferral := len(deferred) > 0 || state.IsMarkerCorrupt
 	if base == nil {
-		err = rootDocument.replaceValue(ctx, state, r.epoch, rebuilt, hasDeferral)
+		err = r.replaceRoot(ctx, state, r.epoch, rebuilt, hasDeferral)
 	} else {
 		err = r.commitWithRetry(ctx, rebuilt, objects, live, hasDeferral)
 	}
@@ -82,6 +83,20 @@ func (s *Store) RebuildManifest(ctx context.Context, tenant string, copyObject O
 		return err
 	}
 	return s.invalidateOnAllNodes(ctx, tenant)
+}
+
+type rootState = document.StoredState[root, markerPayload]
+
+// replaceRoot is ReplaceValue for the root. With hasDeferral, the same write of the marker records a deferral.
+func (r *manifestRebuild) replaceRoot(ctx context.Context, state rootState, version uint64, rebuilt root, hasDeferral bool) error {
+	rootDocument := r.store.getRootDocument(r.tenant)
+	if hasDeferral {
+		rootDocument.UpdatePayload = func(previous versionMarker, marked root) markerPayload {
+			previous.Payload.DeferralCount++
+			return updateRootPayload(previous, marked)
+		}
+	}
+	return rootDocument.ReplaceValue(ctx, state, version, rebuilt)
 }
 
 // listReadableObjects returns the objects of manifest, except those below a missing or corrupt page. Such a page is an
@@ -207,7 +222,7 @@ func (r *manifestRebuild) commitWithRetry(ctx context.Context, rebuilt root, obj
 		}
 		// The replaced root may be the only record of a deferral.
 		hasDeferral = hasDeferral || manifest.deferralCount > 0
-		err = r.store.getRootDocument(r.tenant).replaceValue(ctx, storedState[root]{document: manifest.snapshot}, max(r.epoch, manifest.Version()+1), next, hasDeferral)
+		err = r.replaceRoot(ctx, rootState{Document: manifest.snapshot}, max(r.epoch, manifest.Version()+1), next, hasDeferral)
 		if !errors.Is(err, ErrSuperseded) || attempt == maxCommitAttempts {
 			return err
 		}

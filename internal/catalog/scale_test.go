@@ -12,6 +12,7 @@ import (
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/buckettest"
+	"ringlog/internal/bucket/document"
 	"ringlog/internal/model"
 )
 
@@ -66,7 +67,7 @@ func newSyntheticBucket(t testing.TB) *syntheticBucket {
 			for index := range hugeLeafObjects {
 				leaf.Objects = append(leaf.Objects, newSyntheticObject(start+index))
 			}
-			data, err := encodeDocument(&leaf)
+			data, err := document.EncodeCBOR(documentFormat, &leaf)
 			requireNoError(t, err)
 			return data
 		})

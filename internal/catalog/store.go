@@ -15,6 +15,7 @@ import (
 	"github.com/maypok86/otter/v2"
 
 	"ringlog/internal/bucket"
+	"ringlog/internal/bucket/document"
 	"ringlog/internal/model"
 	"ringlog/internal/parallel"
 	"ringlog/internal/wait"
@@ -91,7 +92,7 @@ type Store struct {
 	lastSequence atomic.Uint64
 	freshness    freshnessTracker
 	raiseMark    func(context.Context) error
-	versions     versionTracker
+	versions     document.Tracker[markerPayload]
 	roots        *otter.Cache[string, *cachedRoot]
 	pages        *otter.Cache[string, *page]
 	// lastUploads maps a tenant to the latest modification time of the unreferenced objects that its last collection spared.

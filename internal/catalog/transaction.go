@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"ringlog/internal/bucket/document"
 	"ringlog/internal/model"
 )
 
@@ -14,7 +15,7 @@ import (
 var (
 	// ErrSuperseded means that another writer did the work first: an object to remove is no longer in the manifest,
 	// or the manifest already covers all its sources.
-	ErrSuperseded = errors.New("change superseded by another writer")
+	ErrSuperseded = document.ErrSuperseded
 	// ErrUploadAgain means that the added objects can no longer be committed safely under their keys.
 	ErrUploadAgain = errors.New("objects must be uploaded again under new keys")
 )
@@ -46,7 +47,7 @@ func (s *Store) Begin(ctx context.Context, tenant string) (*Transaction, error) 
 	})
 	// The caller may release the sources that the root lists.
 	if err == nil && current.Version > emptyRootVersion {
-		err = s.getRootDocument(tenant).raiseMarker(ctx, current)
+		err = s.getRootDocument(tenant).MarkSnapshot(ctx, current)
 	}
 	if err != nil {
 		return nil, err
@@ -58,7 +59,7 @@ func (s *Store) Begin(ctx context.Context, tenant string) (*Transaction, error) 
 // update changes the manifest's root, starting from m.
 func (m *Manifest) update(ctx context.Context, modify func(current *Manifest, mayHaveApplied bool) (*root, error),
 ) (*Manifest, error) {
-	updated, err := m.store.getRootDocument(m.tenant).updateAndMark(ctx, m.snapshot, func(current rootSnapshot, mayHaveApplied bool) (*root, error) {
+	updated, err := m.store.getRootDocument(m.tenant).UpdateAndMark(ctx, m.snapshot, func(current rootSnapshot, mayHaveApplied bool) (*root, error) {
 		return modify(m.store.newManifest(m.tenant, current), mayHaveApplied)
 	})
 	if err != nil {
@@ -183,7 +184,7 @@ func (t *Transaction) Commit(ctx context.Context, change Change) (obsoleteKeys [
 // stale root would upload pages in vain, or find that its pages have been deleted. One on a root that was set back since
 // Begin would succeed, and hide the damage.
 func (t *Transaction) refreshBase(ctx context.Context) (*Manifest, error) {
-	marker, err := t.store.getRootDocument(t.tenant).readMarker(ctx)
+	marker, err := t.store.getRootDocument(t.tenant).ReadMarker(ctx)
 	if err != nil || marker.Value.Version <= t.Version() {
 		return t.Manifest, err
 	}
