@@ -83,12 +83,13 @@ func inspectRing(ctx context.Context, store bucket.Bucket, lowerBounds ...Versio
 	}
 	found := &inspection{lease: lease, lowerBounds: append(slices.Clone(lowerBounds),
 		VersionLowerBounds{Source: "object " + LeaseKey, RingVersion: lease.RingVersion}, VersionLowerBounds{Source: "object " + key, PartitionID: partition})}
-	var marker markerObject
-	if marker, found.Stored, err = readWithMarker(ctx, store, Stored{}); err != nil {
+	d := newRingDocument(store)
+	var marker versionMarker
+	if marker, found.Stored, err = d.readWithMarker(ctx, Stored{}); err != nil {
 		return nil, err
 	}
-	found.ringDamage = marker.checkVersion(found.GetVersion(), found.hash)
-	found.lowerBounds = append(found.lowerBounds, marker.getLowerBounds())
+	found.ringDamage = d.CheckSnapshot(marker, found.getSnapshot())
+	found.lowerBounds = append(found.lowerBounds, VersionLowerBounds{Source: "object " + d.Marker.Key, RingVersion: marker.Version})
 	for _, item := range found.lowerBounds {
 		found.ringDamage = cmp.Or(found.ringDamage, item.checkRing(found.Stored))
 	}

@@ -63,22 +63,20 @@ func (s storedRegistration) getHolder() Holder {
 	return holder
 }
 
-func (s storedRegistration) getMarker() versionMarker {
-	return versionMarker{Version: s.Node.Generation, Hash: xxh3.HashString(s.StartToken), Node: s.Node}
-}
-
-// isLatestStart reports whether marker shows no start that has replaced s.
-func (s storedRegistration) isLatestStart(marker markerObject) bool {
-	own := s.getMarker()
-	return marker.checkVersion(own.Version, own.Hash) == nil
+// getMarkedSnapshot identifies the start of s, which its stop does not change.
+func (s storedRegistration) getMarkedSnapshot() registrationSnapshot {
+	return registrationSnapshot{Value: s, Version: s.Node.Generation, Hash: xxh3.HashString(s.StartToken)}
 }
 
 func getRegistrationKey(id model.NodeID) string { return registrationPrefix + string(id) }
 
-func newRegistrationDocument(store bucket.Bucket, id model.NodeID, environment document.Environment) document.Document[storedRegistration] {
-	return document.Document[storedRegistration]{
+func newRegistrationDocument(store bucket.Bucket, id model.NodeID, environment document.Environment,
+) document.VersionedWithPayload[storedRegistration, Node] {
+	versioned := addMarker(document.Document[storedRegistration]{
 		Bucket: store, Key: getRegistrationKey(id), Codec: newJSONCodec(storedRegistration.getVersion), Environment: environment,
-	}
+	})
+	versioned.UpdatePayload = func(_ versionMarker, marked storedRegistration) Node { return marked.Node }
+	return versioned
 }
 
 // Start describes a process that asks for a node ID.
@@ -148,12 +146,14 @@ func Register(ctx context.Context, store bucket.Bucket, start Start) (Registrati
 	if registration.WALPosition, err = ReadPosition(ctx, store, node.ID); err != nil {
 		return Registration{}, err
 	}
-	marker, err := readMarker(ctx, store, getRegistrationKey(node.ID))
+	versioned := newRegistrationDocument(store, node.ID, start.Environment)
+	marker, err := versioned.ReadMarker(ctx)
 	if err != nil {
 		return Registration{}, err
 	}
 	written, err := start.updateRegistration(ctx, store, func(current storedRegistration) (*storedRegistration, error) {
-		isOwn, isLatest := current.StartToken == start.Token, current.isLatestStart(marker)
+		isOwn := current.StartToken == start.Token
+		isLatest := versioned.CheckSnapshot(marker.Value, current.getMarkedSnapshot()) == nil
 		if isOwn && isLatest {
 			return nil, nil
 		}
@@ -183,14 +183,14 @@ func Register(ctx context.Context, store bucket.Bucket, start Start) (Registrati
 				return nil, err
 			}
 		}
-		node.Generation = max(current.Node.Generation, marker.Version, found.getGenerationFloor()) + 1
+		node.Generation = max(current.Node.Generation, marker.Value.Version, found.getGenerationFloor()) + 1
 		return &storedRegistration{
 			Format: formatVersion, Node: node, StartToken: start.Token, PreviousStartToken: current.StartToken,
 			StoppedNotices: current.collectStoppedNotices(found.Ring), WithdrawnStop: current.getHolder().withdrawStop(node.Generation),
 		}, nil
 	})
 	if err == nil {
-		err = marker.markVersion(ctx, written.getMarker())
+		err = versioned.MarkSnapshot(ctx, written.getMarkedSnapshot())
 	}
 	if err != nil {
 		return Registration{}, err
@@ -204,11 +204,13 @@ func Register(ctx context.Context, store bucket.Bucket, start Start) (Registrati
 
 // ReadHolder returns the process that last registered id, or the zero value.
 func ReadHolder(ctx context.Context, store bucket.Bucket, id model.NodeID) (Holder, error) {
-	current, err := newRegistrationDocument(store, id, document.Environment{}).Read(ctx, registrationSnapshot{})
+	versioned := newRegistrationDocument(store, id, document.Environment{})
+	current, err := versioned.Read(ctx, registrationSnapshot{})
 	if err == nil && current.Value.getHolder().HasStopMarkers() {
 		// A rollback must not bring back a stop that a later start has withdrawn.
-		var marker markerObject
-		if marker, err = readMarker(ctx, store, getRegistrationKey(id)); !current.Value.isLatestStart(marker) {
+		var marker document.MarkerSnapshot[Node]
+		marker, err = versioned.ReadMarker(ctx)
+		if versioned.CheckSnapshot(marker.Value, current.Value.getMarkedSnapshot()) != nil {
 			current.Value.Stop = nil
 			current.Value.WithdrawnStop = nil
 		}

@@ -27,11 +27,12 @@ func (s *State) RaiseGenerationFloor() {
 // Restore replaces the bucket's ring by a successor of confirmed, unless the bucket has an intact later version, or has
 // lost a later repair. A quorum of every partition must have confirmed it; see controller.ConfirmRing.
 func Restore(ctx context.Context, store bucket.Bucket, confirmed *Ring) (Stored, error) {
-	marker, current, err := readWithMarker(ctx, store, Stored{})
+	d := newRingDocument(store)
+	marker, current, err := d.readWithMarker(ctx, Stored{})
 	if err != nil {
 		return Stored{}, err
 	}
-	if current.GetVersion() > confirmed.Version && marker.checkVersion(current.GetVersion(), current.hash) == nil {
+	if current.GetVersion() > confirmed.Version && d.CheckSnapshot(marker, current.getSnapshot()) == nil {
 		return Stored{}, fmt.Errorf("object %s has version %d, which the nodes have not confirmed", Key, current.GetVersion())
 	}
 	if marker.Version >= confirmed.Version+repairGap {

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"ringlog/internal/bucket"
+	"ringlog/internal/bucket/document"
 )
 
 // Reset gives a copy of a bucket a rebuilt ring of the cluster clusterID. No object names a node of the original
@@ -38,7 +39,7 @@ func Reset(ctx context.Context, store bucket.Bucket, clusterID string) error {
 // ReadRecoveryStateOfCopy is ReadRecoveryState for a copy that Reset will get. It first deletes the version markers of the registrations, which
 // that copy does not need, and which may be corrupt.
 func ReadRecoveryStateOfCopy(ctx context.Context, store bucket.Bucket) (*RecoveryState, error) {
-	if err := store.List(ctx, markerPrefix+registrationPrefix, func(info bucket.ObjectInfo) error { return store.Delete(ctx, info.Key) }); err != nil {
+	if err := store.List(ctx, document.MarkerPrefix+registrationPrefix, func(info bucket.ObjectInfo) error { return store.Delete(ctx, info.Key) }); err != nil {
 		return nil, err
 	}
 	return ReadRecoveryState(ctx, store, nil)

@@ -37,8 +37,12 @@ func (s Stored) getSnapshot() document.Snapshot[*Ring] {
 	return document.Snapshot[*Ring]{Value: s.Ring, Version: s.GetVersion(), ETag: s.ETag, Hash: s.hash}
 }
 
-func newRingDocument(store bucket.Bucket) document.Document[*Ring] {
-	return document.Document[*Ring]{Bucket: store, Key: Key, Codec: document.Codec[*Ring]{
+type ringDocument struct {
+	document.VersionedWithPayload[*Ring, Node]
+}
+
+func newRingDocument(store bucket.Bucket) ringDocument {
+	return ringDocument{addMarker(document.Document[*Ring]{Bucket: store, Key: Key, Codec: document.Codec[*Ring]{
 		Encode: func(r *Ring, _ uint64) ([]byte, error) { return r.Encode() },
 		Decode: func(data []byte) (*Ring, uint64, error) {
 			r, err := Decode(data)
@@ -47,7 +51,7 @@ func newRingDocument(store bucket.Bucket) document.Document[*Ring] {
 			}
 			return r, r.Version, nil
 		},
-	}}
+	}})}
 }
 
 // Read returns the bucket's ring once its version is marked, so no two nodes use different rings with one version. It
@@ -55,7 +59,7 @@ func newRingDocument(store bucket.Bucket) document.Document[*Ring] {
 // the version marker shows otherwise, or if it repeats a version.
 func Read(ctx context.Context, store bucket.Bucket, known Stored) (stored Stored, err error) {
 	for range maxConflictRetries {
-		if stored, err = readAndMark(ctx, store, known); !errors.Is(err, errMarkerAhead) {
+		if stored, err = newRingDocument(store).readMarkedRing(ctx, known); !errors.Is(err, document.ErrUnconfirmedVersion) {
 			break
 		}
 	}
@@ -65,13 +69,13 @@ func Read(ctx context.Context, store bucket.Bucket, known Stored) (stored Stored
 // maxConflictRetries bounds the repetitions of an operation whose version another writer replaces before it is marked.
 const maxConflictRetries = 5
 
-func readAndMark(ctx context.Context, store bucket.Bucket, known Stored) (Stored, error) {
-	marker, current, err := readWithMarker(ctx, store, known)
+func (d ringDocument) readMarkedRing(ctx context.Context, known Stored) (Stored, error) {
+	marker, current, err := d.readWithMarker(ctx, known)
 	if err == nil {
-		err = marker.checkVersion(current.GetVersion(), current.hash)
+		err = d.CheckSnapshot(marker, current.getSnapshot())
 	}
 	if err == nil {
-		err = marker.markVersion(ctx, current.getMarker())
+		err = d.MarkSnapshot(ctx, current.getSnapshot())
 	}
 	if err != nil {
 		return Stored{}, err
@@ -79,21 +83,22 @@ func readAndMark(ctx context.Context, store bucket.Bucket, known Stored) (Stored
 	return current, nil
 }
 
-// readWithMarker reads the marker first, so that an intact ring is at least as new.
-func readWithMarker(ctx context.Context, store bucket.Bucket, known Stored) (markerObject, Stored, error) {
-	marker, err := readMarker(ctx, store, Key)
+// readWithMarker reads the marker first, so that an intact ring is at least as new. A repair also needs an older one.
+func (d ringDocument) readWithMarker(ctx context.Context, known Stored) (versionMarker, Stored, error) {
+	marker, err := d.ReadMarker(ctx)
 	if err != nil {
-		return marker, Stored{}, fmt.Errorf("read the version marker of the ring: %w", err)
+		return marker.Value, Stored{}, fmt.Errorf("read the version marker of the ring: %w", err)
 	}
-	current, err := ReadUnverified(ctx, store, known)
-	return marker, current, err
+	current, err := ReadUnverified(ctx, d.Bucket, known)
+	return marker.Value, current, err
 }
 
 // ReadUnverified is Read without the version marker. It writes nothing, and no node may serve with the result.
 func ReadUnverified(ctx context.Context, store bucket.Bucket, known Stored) (Stored, error) {
-	current, err := newRingDocument(store).Read(ctx, known.getSnapshot())
-	if err == nil && current.Version == known.GetVersion() && current.Hash != known.hash {
-		err = newRepeatedVersionError(Key, current.Version)
+	d := newRingDocument(store)
+	current, err := d.Read(ctx, known.getSnapshot())
+	if err == nil {
+		err = d.CheckRepetition(known.getSnapshot(), current)
 	}
 	if err != nil {
 		return Stored{}, fmt.Errorf("read the ring: %w", err)
@@ -102,18 +107,6 @@ func ReadUnverified(ctx context.Context, store bucket.Bucket, known Stored) (Sto
 		return Stored{}, fmt.Errorf("object %s went from cluster %s to cluster %s", Key, known.Ring.ClusterID, current.Value.ClusterID)
 	}
 	return newStored(current), nil
-}
-
-func (s Stored) getMarker() versionMarker {
-	return versionMarker{Version: s.GetVersion(), Hash: s.hash}
-}
-
-func markRing(ctx context.Context, store bucket.Bucket, stored Stored) error {
-	marker, err := readMarker(ctx, store, Key)
-	if err != nil {
-		return err
-	}
-	return marker.markVersion(ctx, stored.getMarker())
 }
 
 // Write replaces previous, which Read or Write returned, by next. After an error, the write may have applied or may still
@@ -126,10 +119,14 @@ func Write(ctx context.Context, store bucket.Bucket, previous Stored, next *Ring
 }
 
 func writeAnyVersion(ctx context.Context, store bucket.Bucket, previous Stored, next *Ring) (Stored, error) {
-	written, err := newRingDocument(store).Write(ctx, previous.getSnapshot(), next)
+	d := newRingDocument(store)
+	written, err := d.Write(ctx, previous.getSnapshot(), next)
 	stored := Stored{Ring: next, ETag: written.ETag, hash: written.Hash}
 	if err == nil {
-		err = markRing(ctx, store, stored)
+		_, err = d.ReadMarker(ctx)
+	}
+	if err == nil {
+		err = d.MarkSnapshot(ctx, stored.getSnapshot())
 	}
 	if err != nil {
 		return Stored{}, fmt.Errorf("write ring version %d: %w", next.Version, err)
@@ -145,7 +142,7 @@ func Update(ctx context.Context, store bucket.Bucket, edit func(*State) error) (
 			editErr = edit(state)
 			return editErr
 		})
-		if !errors.Is(err, errMarkerAhead) {
+		if !errors.Is(err, document.ErrUnconfirmedVersion) {
 			break
 		}
 	}
@@ -156,18 +153,14 @@ func Update(ctx context.Context, store bucket.Bucket, edit func(*State) error) (
 }
 
 func updateAndMark(ctx context.Context, store bucket.Bucket, edit func(*State) error) (Stored, error) {
-	first, err := Read(ctx, store, Stored{})
+	d := newRingDocument(store)
+	first, err := d.readMarkedRing(ctx, Stored{})
 	if err != nil {
 		return Stored{}, err
 	}
-	updated, err := newRingDocument(store).Update(ctx, first.getSnapshot(), func(current document.Snapshot[*Ring], _ bool) (**Ring, error) {
+	updated, err := d.UpdateAndMark(ctx, first.getSnapshot(), func(current document.Snapshot[*Ring], _ bool) (**Ring, error) {
 		if current.Value == nil {
 			return nil, ErrNoRing
-		}
-		if current.Hash != first.hash {
-			if err := markRing(ctx, store, newStored(current)); err != nil {
-				return nil, err
-			}
 		}
 		next, err := current.Value.Edit(edit)
 		if next == nil {
@@ -175,9 +168,6 @@ func updateAndMark(ctx context.Context, store bucket.Bucket, edit func(*State) e
 		}
 		return &next, nil
 	})
-	if err == nil {
-		err = markRing(ctx, store, newStored(updated))
-	}
 	if err != nil {
 		return Stored{}, err
 	}
