@@ -62,7 +62,6 @@ before now (90m, 2d). On a terminal, control characters are printed as \uXXXX.`,
 		if !f.isInstant {
 			// The server reports an invalid query.
 			parsed, parseError := logql.Parse(query.Expression)
-			query.ReadsClock = parseError == nil && parsed.CallsNow()
 			if parseError == nil && parsed.Metric != nil {
 				return printSeries(command, server, query, parsed.Metric, printer)
 			}
@@ -105,7 +104,7 @@ func (f *queryFlags) buildQuery(expression string, now time.Time) (client.Query,
 func printPages(command *cobra.Command, server *client.Client, query client.Query, printer *client.Printer) error {
 	// A page dies before the next one is read, so at the default the heap would be collected and returned several times for each.
 	defer debug.SetGCPercent(debug.SetGCPercent(300))
-	entryCount := 0
+	entryCount, isReordered := 0, false
 	for page, err := range server.QueryPages(command.Context(), query, client.MaxPageSize) {
 		if err != nil && entryCount > 0 {
 			return fmt.Errorf("the output is incomplete after %d lines: %w", entryCount, err)
@@ -117,6 +116,10 @@ func printPages(command *cobra.Command, server *client.Client, query client.Quer
 			return err
 		}
 		entryCount += len(page.Entries)
+		if page.IsReordered && !isReordered {
+			isReordered = true
+			command.PrintErrln("A push has changed lines with equal timestamps during the query. Those may be out of order.")
+		}
 	}
 	if entryCount == 0 {
 		printEmptyResultNotice(command, query)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -20,6 +21,8 @@ const (
 	defaultLogLimit   = 100
 	// defaultStepCount is the approximate number of points of a metric query without the parameter step.
 	defaultStepCount = 250
+	// cursorHeader holds the cursor of a full page. It is not in the body, which thus has only the members that Loki's clients decode.
+	cursorHeader = "X-Ringlog-Cursor"
 )
 
 // getQuery parses the required parameter query. It returns nil after an error.
@@ -45,6 +48,30 @@ func (p *parameters) getSteps(start, end int64) logql.Steps {
 	return logql.Steps{Start: start, End: end, Step: int64(step)}
 }
 
+// getCursor parses the parameter cursor of query. It makes the time of the first page that of the request, so that a default
+// range is the same for all pages.
+func (p *parameters) getCursor(query *logql.Query) *logs.Cursor {
+	// A client that still pages by offset would otherwise get its first page again and again.
+	if p.getInteger("skip", 0, 0) > 0 {
+		p.fail("the parameter skip is not supported; pass the header %s of the previous page as the parameter cursor", cursorHeader)
+	}
+	cursor := getParameter(p, "cursor", nil, logs.ParseCursor)
+	if cursor != nil && p.err == nil {
+		if p.now = cursor.CurrentTime; query.Log == nil {
+			p.fail("the parameter cursor requires a log query, but this is a metric query")
+		}
+	}
+	return cursor
+}
+
+func parseRewind(text string) (bool, error) {
+	rewind, err := strconv.ParseBool(text)
+	if err != nil {
+		return false, errors.New("it must be true or false")
+	}
+	return rewind, nil
+}
+
 func parseDirection(text string) (logs.Direction, error) {
 	switch strings.ToLower(text) {
 	case "backward":
@@ -58,6 +85,7 @@ func parseDirection(text string) (logs.Direction, error) {
 func (s *server) serveQueryRange(writer http.ResponseWriter, request *http.Request, tenantID string) error {
 	parameters := s.parseParameters(writer, request)
 	query := parameters.getQuery()
+	cursor := parameters.getCursor(query)
 	start, end := parameters.getRange(defaultQueryRange)
 	if parameters.err != nil {
 		return parameters.err
@@ -75,7 +103,8 @@ func (s *server) serveQueryRange(writer http.ResponseWriter, request *http.Reque
 		TimeRange:   model.TimeRange{Min: start, Max: end - 1},
 		Direction:   getParameter(parameters, "direction", logs.Backward, parseDirection),
 		Limit:       parameters.getInteger("limit", defaultLogLimit, 1),
-		Skip:        parameters.getInteger("skip", 0, 0),
+		Cursor:      cursor,
+		Rewind:      getParameter(parameters, "rewind", false, parseRewind),
 		Interval:    parameters.getDuration("interval", 0),
 		CurrentTime: parameters.now,
 	}
@@ -85,6 +114,9 @@ func (s *server) serveQueryRange(writer http.ResponseWriter, request *http.Reque
 	result, err := s.Querier.Logs.QueryLogs(request.Context(), logRequest)
 	if err != nil {
 		return err
+	}
+	if result.Cursor != nil {
+		writer.Header().Set(cursorHeader, result.Cursor.String())
 	}
 	streamJSON(writer, request, func(stream *jsonStream) { stream.writeLogResult(result, requestsCategorizedLabels(request)) })
 	return nil

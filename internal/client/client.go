@@ -91,6 +91,8 @@ type Request struct {
 	// responseBuffer, if not nil, provides the memory of the response's body.
 	responseBuffer *bytes.Buffer
 	transfer       *responseTransfer
+	// responseHeader, if not nil, receives the header of a successful response.
+	responseHeader *http.Header
 }
 
 // responseTransfer limits and measures the time in which the body of a response arrives.
@@ -143,6 +145,9 @@ func (c *Client) sendRequest(ctx context.Context, request Request) ([]byte, erro
 	if response.StatusCode/100 != 2 || response.Header.Get(receipt.Header) != expectedReceipt ||
 		request.ExpectedStatus != 0 && response.StatusCode != request.ExpectedStatus {
 		return nil, c.readResponseError(response)
+	}
+	if request.responseHeader != nil {
+		*request.responseHeader = response.Header
 	}
 	return c.readBody(progressReader{reader: response.Body, timer: timer}, request)
 }

@@ -23,6 +23,8 @@ const (
 	pageTransferTime, maxPageTransferTime = 10 * time.Second, 30 * time.Second
 )
 
+var errMissingCursor = errors.New("a full page has no cursor: the server is older than this client, or a proxy removes " + cursorHeader)
+
 // pageFetcher requests the pages of one log query, and adapts their size to the lines, the server and the link.
 type pageFetcher struct {
 	client *Client
@@ -30,8 +32,9 @@ type pageFetcher struct {
 	nextSize, sizeLimit, maxSize int
 }
 
-// fetchPage returns a sorted prefix of the answer to query, and whether more entries may follow it.
-func (f *pageFetcher) fetchPage(ctx context.Context, query Query) (page Result, isFull bool, err error) {
+// fetchPage returns a sorted prefix of the answer to query.
+func (f *pageFetcher) fetchPage(ctx context.Context, query Query) (page Result, err error) {
+	remainingCount := query.Limit
 	query.Limit = min(query.Limit, f.nextSize, f.sizeLimit)
 	for {
 		var transfer responseTransfer
@@ -47,11 +50,14 @@ func (f *pageFetcher) fetchPage(ctx context.Context, query Query) (page Result, 
 			continue
 		}
 		sortEntries(page.Entries, query.Forward)
-		if isFull = len(page.Entries) >= query.Limit; isFull {
+		if len(page.Entries) >= query.Limit {
+			if page.Cursor == "" && len(page.Entries) < remainingCount {
+				return Result{}, errMissingCursor
+			}
 			f.nextSize = choosePageSize(page.Entries, transfer.duration)
 			f.sizeLimit = min(f.maxSize, f.sizeLimit+f.sizeLimit/4+1)
 		}
-		return page, isFull, err
+		return page, err
 	}
 }
 

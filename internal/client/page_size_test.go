@@ -1,6 +1,7 @@
 package client
 
 import (
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -71,6 +72,7 @@ func TestPagesFitASlowLink(t *testing.T) {
 		runWithFakeNetwork(t, RetryPolicy{SilenceTimeout: 15 * time.Second}, func(writer http.ResponseWriter, request *http.Request) {
 			recorder := httptest.NewRecorder()
 			newLogQueryHandler(entries)(recorder, request)
+			maps.Copy(writer.Header(), recorder.Header())
 			for seconds := 0; seconds < 120 && recorder.Body.Len() > 0 && request.Context().Err() == nil; seconds++ {
 				_, _ = writer.Write(recorder.Body.Next(bytesPerSecond))
 				_ = http.NewResponseController(writer).Flush()

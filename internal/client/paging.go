@@ -6,59 +6,66 @@ import (
 	"iter"
 	"math"
 	"slices"
+
+	"ringlog/internal/status"
 )
 
 // QueryPages yields the answer to a log query in pages of at most maxPageSize entries, and stops after the first error.
 // Within and across pages, entries are in the direction of the query, with no gap and no repetition. A query.Limit
 // of 0 means no limit.
 //
-// A full page may hold only some of the entries with its last timestamp, so those are left to the next request,
-// which begins at that timestamp. If the whole page has one timestamp, it is requested again if it can be much larger,
-// since only one answer is consistent beside pushes. Otherwise readTies continues it.
+// A cursor within a timestamp can get 409, and one that rewinds to the start of its timestamp cannot. So the entries with the last
+// timestamp of a full page are left to the next request, unless the page has no others.
 func (c *Client) QueryPages(ctx context.Context, query Query, maxPageSize int) iter.Seq2[Result, error] {
 	return func(yield func(Result, error) bool) {
-		query := query
-		query.Limit = cmp.Or(query.Limit, math.MaxInt)
-		yieldEntries := func(entries []Entry) bool {
-			entries = entries[:min(len(entries), query.Limit)]
-			query.Limit -= len(entries)
-			return yield(Result{Entries: entries}, nil) && query.Limit > 0
-		}
+		query, remainingCount := query, cmp.Or(query.Limit, math.MaxInt)
 		fetcher := pageFetcher{client: c, nextSize: firstPageSize, sizeLimit: maxPageSize, maxSize: maxPageSize}
-		for shouldContinue := true; shouldContinue; {
-			page, isFull, err := fetcher.fetchPage(ctx, query)
-			if count := len(page.Entries); isFull && count < query.Limit && page.Entries[0].Timestamp == page.Entries[count-1].Timestamp &&
-				min(fetcher.nextSize, fetcher.sizeLimit) >= min(2*count, query.Limit) {
-				page, isFull, err = fetcher.fetchPage(ctx, query)
+		var ties yieldedTies
+		for {
+			query.Limit = min(remainingCount, math.MaxInt-ties.repeatCount) + ties.repeatCount
+			page, err := fetcher.fetchWholeTimestamp(ctx, query)
+			if status.GetCode(err) == status.Conflict && query.Cursor != "" && !query.Rewind {
+				if err = ties.restart(); err == nil {
+					query.Rewind = true
+					continue
+				}
 			}
-			if !isFull || len(page.Entries) >= query.Limit {
+			if err != nil || page.IsMetric {
 				yield(page, err)
 				return
 			}
-			lastTimestamp := page.Entries[len(page.Entries)-1].Timestamp
-			ties := query
-			ties.Start, ties.End = lastTimestamp, lastTimestamp+1
-			if index := slices.IndexFunc(page.Entries, func(e Entry) bool { return e.Timestamp == lastTimestamp }); index > 0 {
-				query.resumeAt(ties.Start, ties.End)
-				shouldContinue = yieldEntries(page.Entries[:index])
-				continue
+			entries := page.Entries
+			query.Cursor, query.Rewind = page.Cursor, false
+			if index := findLastTimestamp(entries); index > 0 && page.Cursor != "" && len(entries) < query.Limit {
+				entries, query.Rewind = entries[:index], true
 			}
-			if shouldContinue, err = fetcher.readTies(ctx, ties, page.Entries, yieldEntries); err != nil {
-				yield(Result{}, err)
+			entries, isReordered := ties.removeRepeats(entries)
+			entries = entries[:min(len(entries), remainingCount)]
+			remainingCount -= len(entries)
+			isLast := page.Cursor == "" || remainingCount == 0
+			if !isLast && !query.Rewind {
+				ties.addEntries(entries)
 			}
-			query.resumeAt(ties.End, ties.Start)
-			shouldContinue = shouldContinue && query.Start < query.End
+			if !yield(Result{Entries: entries, IsReordered: isReordered}, nil) || isLast {
+				return
+			}
 		}
 	}
 }
 
-// resumeAt sets the bound at which q begins: Start if it is forward, and End otherwise.
-func (q *Query) resumeAt(start, end int64) {
-	if q.Forward {
-		q.Start = start
-	} else {
-		q.End = end
+// fetchWholeTimestamp is fetchPage that repeats the request if a full page has one timestamp and can be much larger.
+func (f *pageFetcher) fetchWholeTimestamp(ctx context.Context, query Query) (Result, error) {
+	page, err := f.fetchPage(ctx, query)
+	if count := len(page.Entries); page.Cursor != "" && count < query.Limit && findLastTimestamp(page.Entries) == 0 &&
+		min(f.nextSize, f.sizeLimit) >= min(2*count, query.Limit) {
+		return f.fetchPage(ctx, query)
 	}
+	return page, err
+}
+
+// findLastTimestamp returns the index of the first of the sorted entries with the last timestamp, or -1 if there is none.
+func findLastTimestamp(entries []Entry) int {
+	return slices.IndexFunc(entries, func(entry Entry) bool { return entry.Timestamp == entries[len(entries)-1].Timestamp })
 }
 
 // sortEntries orders entries by timestamp, and keeps the order of each stream's equal timestamps.

@@ -17,7 +17,8 @@ const (
 )
 
 const (
-	rangePath = "/loki/api/v1/query_range"
+	cursorHeader = "X-Ringlog-Cursor"
+	rangePath    = "/loki/api/v1/query_range"
 	// queryProcessingTime is longer than the server's query timeout, whose error names the cause better.
 	queryProcessingTime = 105 * time.Second
 )
@@ -32,12 +33,12 @@ type Query struct {
 	Step time.Duration
 	// Limit is the largest number of entries that a log query returns.
 	Limit int
-	// Skip is the number of entries that a log query omits before the first that it returns.
-	Skip int
+	// Cursor, unless it is empty, is Result.Cursor of the previous page. With Rewind, the page begins with the first entry of that
+	// page's last timestamp.
+	Cursor string
+	Rewind bool
 	// Forward selects the oldest entries, oldest first. Otherwise the newest are returned, newest first.
 	Forward bool
-	// ReadsClock is true if a template of Expression calls now, and so gives other lines in each answer. Its pages cannot be compared.
-	ReadsClock bool
 }
 
 // QueryRange evaluates query in one request. A query.Limit of 0 selects the server's default.
@@ -57,8 +58,11 @@ func (q *Query) getParameters() url.Values {
 	if q.Limit > 0 {
 		parameters.Set("limit", strconv.Itoa(q.Limit))
 	}
-	if q.Skip > 0 {
-		parameters.Set("skip", strconv.Itoa(q.Skip))
+	if q.Cursor != "" {
+		parameters.Set("cursor", q.Cursor)
+	}
+	if q.Rewind {
+		parameters.Set("rewind", "true")
 	}
 	if q.Forward {
 		parameters.Set("direction", "forward")
@@ -76,6 +80,7 @@ var responseBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 func (c *Client) sendQuery(ctx context.Context, path string, parameters url.Values, transfer *responseTransfer) (result Result, _ error) {
 	buffer := responseBuffers.Get().(*bytes.Buffer)
 	defer responseBuffers.Put(buffer)
+	var header http.Header
 	_, err := c.Do(ctx, Request{
 		Method: http.MethodPost,
 		Path:   path,
@@ -91,7 +96,11 @@ func (c *Client) sendQuery(ctx context.Context, path string, parameters url.Valu
 		},
 		responseBuffer: buffer,
 		transfer:       transfer,
+		responseHeader: &header,
 	})
+	if err == nil {
+		result.Cursor = header.Get(cursorHeader)
+	}
 	return result, err
 }
 

@@ -21,6 +21,10 @@ type Result struct {
 	// Entries are in the order of the response: stream by stream, each in the direction of the query.
 	Entries []Entry
 	Series  []Series
+	// Cursor is empty unless Entries has reached the limit of the request.
+	Cursor string
+	// IsReordered means that QueryPages has read a timestamp again, whose remaining entries may be out of their order.
+	IsReordered bool
 }
 
 // Entry is one line that a log query returned.

@@ -10,8 +10,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-
-	"ringlog/internal/knownbug"
 )
 
 func TestPushBetweenPagesOfOneTimestampRepeatsNoLine(t *testing.T) {
@@ -46,25 +44,6 @@ func TestPushBetweenPagesOfOneTimestampRepeatsNoLine(t *testing.T) {
 			if actual[line] < minCounts[line] || actual[line] > maxCount {
 				t.Fatalf("line %q was returned %d times; expected %d to %d", line, actual[line], minCounts[line], maxCount)
 			}
-		}
-	}
-}
-
-func TestCountingEntriesStaysWithinTheServersLimitOnSkip(t *testing.T) {
-	for _, count := range []int{1, 2, 1000, 140_000, 1_000_000} {
-		client := newTestClient(t, RetryPolicy{}, func(writer http.ResponseWriter, request *http.Request) {
-			skip, _ := strconv.Atoi(request.FormValue("skip"))
-			switch {
-			case skip > count+MaxPageSize:
-				writer.WriteHeader(http.StatusBadRequest)
-			case skip < count:
-				fmt.Fprint(writer, `{"data":{"resultType":"streams","result":[{"stream":{},"values":[["1","x"]]}]}}`)
-			default:
-				fmt.Fprint(writer, `{"data":{"resultType":"streams","result":[]}}`)
-			}
-		})
-		if actual, err := client.countEntries(t.Context(), Query{}, 1); actual != count || err != nil {
-			t.Errorf("counted %d entries, error %v; expected %d", actual, err, count)
 		}
 	}
 }
@@ -146,27 +125,54 @@ func TestGrowingTimestampThatFitsInAPageStaysInOrder(t *testing.T) {
 	}
 }
 
-func TestGrowingTimestampOfSeveralPagesStaysInOrder(t *testing.T) {
-	numbers := readGrowingTimestamp(t, firstPageSize)
-	knownbug.Expect(t, "Late lines of a huge timestamp are printed out of order", func() error { return checkDescending(numbers) })
-}
-
-func TestFailedPushThatOnlyTheCountsSeeHidesNoLine(t *testing.T) {
+func TestFailedPushThatIsInSomeAnswersHidesNoLine(t *testing.T) {
 	acknowledged := newTiedEntries("acknowledged ", 30, 10)
 	withFailed := append(newTiedEntries("failed ", 3, 3), acknowledged...)
-	client := newTestClient(t, RetryPolicy{}, func(writer http.ResponseWriter, request *http.Request) {
-		skip, _ := strconv.Atoi(request.FormValue("skip"))
-		if limit, _ := strconv.Atoi(request.FormValue("limit")); limit <= 2 || skip < 20 {
-			newLogQueryHandler(withFailed)(writer, request)
-		} else {
-			newLogQueryHandler(acknowledged)(writer, request)
+	// Bit i of pattern says whether request i sees the failed push.
+	for pattern := range 1 << 8 {
+		var requestCount atomic.Int64
+		client := newTestClient(t, RetryPolicy{}, func(writer http.ResponseWriter, request *http.Request) {
+			newLogQueryHandler([][]Entry{acknowledged, withFailed}[pattern>>(requestCount.Add(1)-1)&1])(writer, request)
+		})
+		if err := checkLineCounts(countLines(readAllLines(t, client, Query{End: 10, Forward: true}, 5)), acknowledged); err != nil {
+			t.Fatalf("pattern %b: %v", pattern, err)
 		}
-	})
-	actual := countLines(readAllLines(t, client, Query{End: 10, Forward: true}, 5))
-	knownbug.Expect(t, "A failed push can shift the pages of a huge timestamp", func() error { return checkLineCounts(actual, acknowledged) })
+	}
 }
 
-func TestEqualLinesDoNotPassForTheOverlapOfPages(t *testing.T) {
+func TestPagesThatCannotContinueEndWithAnError(t *testing.T) {
+	const fullPage = `{"data":{"resultType":"streams","result":[{"stream":{},"values":[["5","x"]]}]}}`
+	for cursor, expected := range map[string]string{"": "has no cursor", "c": "pushes have changed the lines"} {
+		client := newTestClient(t, RetryPolicy{}, func(writer http.ResponseWriter, request *http.Request) {
+			if request.FormValue("cursor") != "" && request.FormValue("rewind") == "" {
+				writer.WriteHeader(http.StatusConflict)
+			}
+			writer.Header().Set(cursorHeader, cursor)
+			fmt.Fprint(writer, fullPage)
+		})
+		var lastError error
+		entryCount := 0
+		for page, err := range client.QueryPages(t.Context(), Query{End: 10}, 1) {
+			entryCount, lastError = entryCount+len(page.Entries), err
+		}
+		if entryCount > 1 || lastError == nil || !strings.Contains(lastError.Error(), expected) {
+			t.Errorf("actual %d entries and error %v, expected no repetition and an error with %q", entryCount, lastError, expected)
+		}
+	}
+}
+
+func TestYieldedTiesTakeBoundedMemory(t *testing.T) {
+	var ties yieldedTies
+	page := make([]Entry, MaxPageSize)
+	for range maxTieHashCount/MaxPageSize + 2 {
+		ties.addEntries(page)
+	}
+	if err := ties.restart(); err == nil || len(ties.hashes) > maxTieHashCount+1 {
+		t.Errorf("actual %d hashes and error %v, expected about %d and no restart", len(ties.hashes), err, maxTieHashCount)
+	}
+}
+
+func TestRestartKeepsALineThatEqualsAYieldedOne(t *testing.T) {
 	acknowledged := newTiedEntries("acknowledged ", 20, 20)
 	acknowledged[12].Line = acknowledged[0].Line
 	withFailed := append(newTiedEntries("failed ", 3, 3), acknowledged...)
@@ -184,21 +190,6 @@ func TestEqualLinesDoNotPassForTheOverlapOfPages(t *testing.T) {
 	}
 }
 
-func TestLinesWithTheCurrentTimeArePagedOnce(t *testing.T) {
-	const count = 25
-	var requestCount atomic.Int64
-	client := newTestClient(t, RetryPolicy{}, func(writer http.ResponseWriter, request *http.Request) {
-		newLogQueryHandler(newTiedEntries(fmt.Sprint(requestCount.Add(1), " "), count, count))(writer, request)
-	})
-	query := Query{ReadsClock: true, Expression: `{stream="a"} | line_format "{{ now }} {{ __line__ }}"`, End: 10, Forward: true}
-	lines := readAllLines(t, client, query, 10)
-	for index, line := range lines {
-		if len(lines) != count || !strings.HasSuffix(line, fmt.Sprint(" ", index)) {
-			t.Fatalf("actual lines %q, expected each of the numbers below %d once", lines, count)
-		}
-	}
-}
-
 // checkLineCounts requires that actual has each line of entries as often as they do.
 func checkLineCounts(actual map[string]int, entries []Entry) error {
 	for line, expected := range countLines(listLines(entries)) {
@@ -207,16 +198,4 @@ func checkLineCounts(actual map[string]int, entries []Entry) error {
 		}
 	}
 	return nil
-}
-
-func TestEqualLinesWithTheCurrentTimeArePagedOnce(t *testing.T) {
-	const count = 25
-	var requestCount atomic.Int64
-	client := newTestClient(t, RetryPolicy{}, func(writer http.ResponseWriter, request *http.Request) {
-		newLogQueryHandler(newTiedEntries(fmt.Sprint(requestCount.Add(1)/3, " "), count, 1))(writer, request)
-	})
-	query := Query{Expression: `{stream="a"} | line_format "{{ now }}"`, End: 10, Forward: true, ReadsClock: true}
-	if lines := readAllLines(t, client, query, 10); len(lines) != count {
-		t.Errorf("actual %d lines, expected %d", len(lines), count)
-	}
 }

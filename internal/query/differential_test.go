@@ -132,11 +132,12 @@ func (w *randomWorld) choosePipeline() string {
 func (w *randomWorld) checkLogQuery(t *testing.T) {
 	request := newLogRequest(w.choosePipeline(), choose(w.random, logs.Forward, logs.Backward), choose(w.random, 1, 2, 7, 50, 5000))
 	request.TimeRange = w.chooseTimeRange()
+	skip := 0
 	switch w.random.IntN(4) {
 	case 0:
-		request.Skip = w.random.IntN(100)
+		skip = w.random.IntN(100)
 	case 1:
-		request.Interval = choose(w.random, time.Second, 2500*time.Millisecond, 10*time.Minute)
+		skip, request.Interval = request.Limit%3, choose(w.random, time.Second, 2500*time.Millisecond, 10*time.Minute)
 	}
 	ordered, processor := slices.Clone(w.entries), request.Query.Log.NewProcessor()
 	if request.Direction == logs.Backward {
@@ -150,7 +151,8 @@ func (w *randomWorld) checkLogQuery(t *testing.T) {
 			expected = append(expected, processor.Materialize(&known.entry))
 		}
 	}
-	expected = expected[min(request.Skip, len(expected)):min(request.Skip+request.Limit, len(expected))]
+	skip = min(skip, len(expected))
+	request, expected = w.skipEntries(request, skip, 40), expected[skip:min(skip+request.Limit, len(expected))]
 	actual, err := choose(w.random, w.queriers...).Logs.QueryLogs(t.Context(), request)
 	if err != nil || fmt.Sprint(expected) != fmt.Sprint(actual.Entries) {
 		t.Fatalf("%s %+v: error %v, difference from the expected entries:\n%s", request.Query, request, err, gocmp.Diff(expected, actual.Entries))

@@ -80,9 +80,9 @@ func TestLargeResultWithOneTimestampIsReturnedInEachState(t *testing.T) {
 		c.checkLineNumbers(state, forward, 0, 1)
 		c.checkLineNumbers(state, backward, lineCount-1, -1)
 		forward.TimeRange = model.TimeRange{Min: testStart + 1, Max: testStart + 1}
-		backward.TimeRange, forward.Skip, backward.Skip = forward.TimeRange, skip, skip
-		c.checkLineNumbers(state, forward, skip, 1)
-		c.checkLineNumbers(state, backward, lineCount-1-skip, -1)
+		backward.TimeRange = forward.TimeRange
+		c.checkLineNumbers(state, c.skipEntries(forward, skip, skip), skip, 1)
+		c.checkLineNumbers(state, c.skipEntries(backward, skip, skip), lineCount-1-skip, -1)
 		for _, direction := range []logs.Direction{logs.Forward, logs.Backward} {
 			if _, err := c.queriers[0].Logs.QueryLogs(t.Context(), newLogRequest(`{app="web"}`, direction, lineCount)); status.GetCode(err) != status.InvalidArgument {
 				t.Errorf("%s: expected status 400 for a result over the limit, actual %v", state, err)
@@ -100,9 +100,9 @@ func TestOmittedEntriesDoNotCountAsResult(t *testing.T) {
 		for direction, step := range map[logs.Direction]int{logs.Forward: 1, logs.Backward: -1} {
 			first := (lineCount - 1) * (1 - step) / 2
 			spaced, skipping := newLogRequest(`{app="web"}`, direction, 35), newLogRequest(`{app="web"}`, direction, 10)
-			spaced.Interval, skipping.Skip = time.Second, 350
+			spaced.Interval = time.Second
 			c.checkLineNumbers(state, spaced, first, 10*step)
-			c.checkLineNumbers(state, skipping, first+skipping.Skip*step, step)
+			c.checkLineNumbers(state, c.skipEntries(skipping, 350, 100), first+350*step, step)
 			c.checkLineNumbers(state, newLogRequest(`{app="web"} | line_format "{{trunc 6 __line__}}"`, direction, lineCount), first, step)
 		}
 	})
@@ -132,7 +132,7 @@ func TestPagedSearchesKeepTheOrderOfEarliestCopies(t *testing.T) {
 			for _, direction := range []logs.Direction{logs.Forward, logs.Backward} {
 				for _, skip := range []int{0, 10, 250} {
 					request := newLogRequest(`{app="web"}`, direction, 1+random.IntN(180))
-					request.Skip = skip
+					request = c.skipEntries(request, skip, 100)
 					actual := mustSucceed(c.queriers[0].Logs.QueryLogs(t.Context(), request)).Entries
 					expected := stored[skip:min(skip+request.Limit, len(stored))]
 					if !slices.EqualFunc(expected, actual, func(a logs.StoredEntry, b logql.Entry) bool { return string(a.Line) == b.Line }) {
@@ -235,8 +235,8 @@ func TestSmallResultIsReturnedAfterAResendOfLargeTies(t *testing.T) {
 	}
 	c.runInEachState(func(state string) {
 		spaced, skipping := newLogRequest(`{app="web"}`, logs.Backward, timestampCount), newLogRequest(`{app="web"}`, logs.Backward, 7)
-		spaced.Interval, skipping.Skip = time.Second, 1800
+		spaced.Interval = time.Second
 		c.checkLineNumbers(state, spaced, timestampCount*tieCount-1, -tieCount)
-		c.checkLineNumbers(state, skipping, timestampCount*tieCount-1-skipping.Skip, -1)
+		c.checkLineNumbers(state, c.skipEntries(skipping, 1800, 900), timestampCount*tieCount-1-1800, -1)
 	})
 }

@@ -47,10 +47,10 @@ func TestLargestPagesOfOneTimestamp(t *testing.T) {
 	c.pushRuns(0, model.Run{Key: newKey("app", "web"), Entries: []model.Entry{{Timestamp: testStart}, {Timestamp: testStart + 20}}})
 	for _, direction := range []logs.Direction{logs.Forward, logs.Backward} {
 		request := newLogRequest(`{app="web"}`, direction, logs.MaxLimit)
-		entries := mustSucceed(c.queriers[1].Logs.QueryLogs(t.Context(), request)).Entries[1:]
-		request.TimeRange = model.TimeRange{Min: testStart + 10, Max: testStart + 10}
-		request.Skip = len(entries)
-		entries = append(entries, mustSucceed(c.queriers[1].Logs.QueryLogs(t.Context(), request)).Entries...)
+		first := mustSucceed(c.queriers[1].Logs.QueryLogs(t.Context(), request))
+		request.Cursor = first.Cursor
+		entries := append(first.Entries, mustSucceed(c.queriers[1].Logs.QueryLogs(t.Context(), request)).Entries...)
+		entries = entries[1 : len(entries)-1]
 		if direction == logs.Backward {
 			slices.Reverse(entries)
 		}

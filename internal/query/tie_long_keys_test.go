@@ -29,7 +29,8 @@ func (c *testCluster) flushTies(key model.StreamKey, first, end int) {
 // querySkippedTie returns the error of a query for the entry that follows skip others. It fails the test if the result is wrong.
 func (c *testCluster) querySkippedTie(direction logs.Direction, skip, expectedNumber int) error {
 	request := newLogRequest(`{app="web"}`, direction, 1)
-	request.TimeRange, request.Skip = model.TimeRange{Min: testStart, Max: testStart}, skip
+	request.TimeRange = model.TimeRange{Min: testStart, Max: testStart}
+	request = c.skipEntries(request, skip, 50)
 	result, err := c.queriers[0].Logs.QueryLogs(c.t.Context(), request)
 	if err == nil && (len(result.Entries) != 1 || result.Entries[0].Line != fmt.Sprint(expectedNumber)) {
 		c.t.Errorf("direction %v: the result has %d entries, expected only the line %d", direction, len(result.Entries), expectedNumber)
@@ -61,7 +62,7 @@ func TestTiesOfManyStreamsWithLongKeysAreMerged(t *testing.T) {
 	}
 }
 
-func TestTiesWithLongKeysKeepTheirOrderAcrossKeyRanges(t *testing.T) {
+func TestTiesWithLongKeysKeepTheirOrderAcrossPages(t *testing.T) {
 	const streamCount, lineCount, pageLength = 120, 2 * 120, 23
 	c, random := newSmallCluster(t), rand.New(rand.NewPCG(1, 2))
 	pushLine := func(number int) {
@@ -79,7 +80,8 @@ func TestTiesWithLongKeysKeepTheirOrderAcrossKeyRanges(t *testing.T) {
 	for skip := 1; skip < lineCount; skip += pageLength {
 		direction := []logs.Direction{logs.Forward, logs.Backward}[skip%2]
 		request := newLogRequest(`{app="web"}`, direction, pageLength)
-		request.TimeRange, request.Skip = model.TimeRange{Min: testStart, Max: testStart}, skip
+		request.TimeRange = model.TimeRange{Min: testStart, Max: testStart}
+		request = c.skipEntries(request, skip, 50)
 		entries := mustSucceed(c.queriers[0].Logs.QueryLogs(t.Context(), request)).Entries
 		if expected := min(pageLength, lineCount-skip); len(entries) != expected {
 			t.Fatalf("skip=%d: the page has %d entries, expected %d", skip, len(entries), expected)
@@ -109,10 +111,30 @@ func (c *testCluster) flushInterleavedTies(objectCount int) {
 	}
 }
 
-func TestMergeOfTiesRefusesOpenBlocksBeyondItsMemory(t *testing.T) {
+func TestPagesOfAlternatingStreamsWithLongKeysFitInMemory(t *testing.T) {
 	const objectCount, skip = 20, 80
 	c := newSmallCluster(t)
 	c.flushInterleavedTies(objectCount)
+	for direction, expectedNumber := range map[logs.Direction]int{logs.Forward: skip, logs.Backward: 8*objectCount - 1 - skip} {
+		if err := c.querySkippedTie(direction, skip, expectedNumber); err != nil {
+			t.Errorf("direction %v: %v", direction, err)
+		}
+	}
+}
+
+func TestMergeOfTiesRefusesOpenBlocksBeyondItsMemory(t *testing.T) {
+	const objectCount, skip = 20, 5
+	c := newSmallCluster(t)
+	// The first stream has a line in each object, in a block with 8 long keys.
+	for object := range objectCount {
+		var runs []model.Run
+		for number := range 8 {
+			entry := model.Entry{Timestamp: testStart, Arrival: int64(object), Line: fmt.Appendf(nil, "%d", object)}
+			runs = append(runs, model.Run{Key: newLongKey(number), Entries: []model.Entry{entry}})
+		}
+		c.pushRuns(0, runs...)
+		c.flushPartition(0, 0)
+	}
 	if err := c.querySkippedTie(logs.Forward, skip, skip); status.GetCode(err) != status.InvalidArgument || !strings.Contains(err.Error(), "stream labels") {
 		t.Errorf("the query returned %v, expected status 400 for its stream labels", err)
 	}

@@ -21,6 +21,8 @@ type collection struct {
 	FirstDiscarded *candidate `cbor:"2,keyasint,omitempty"`
 	// Limit is the number of entries to keep.
 	Limit int `cbor:"3,keyasint"`
+	// LatestArrival is the greatest Arrival of the copies that were added, including the discarded ones.
+	LatestArrival int64 `cbor:"4,keyasint,omitempty"`
 }
 
 // collector keeps the first Limit distinct entries of those that it is given, in any order and with any duplicates.
@@ -66,6 +68,7 @@ func (c *collector) narrow(timeRange model.TimeRange) model.TimeRange {
 func (c *collector) add(added *candidate) {
 	c.Candidates = append(c.Candidates, added)
 	c.size += sumSizes(added)
+	c.LatestArrival = max(c.LatestArrival, added.Entry.Arrival)
 	isFull := len(c.Candidates) >= c.Limit || c.maxBytes > 0 && c.size >= c.maxBytes
 	if isFull && len(c.Candidates) > c.compactedCount+c.compactedCount/4 {
 		c.compact()
@@ -74,6 +77,7 @@ func (c *collector) add(added *candidate) {
 
 // merge adds the result of another collector. The caller must call compact before it reads the candidates.
 func (c *collector) merge(other collection) {
+	c.LatestArrival = max(c.LatestArrival, other.LatestArrival)
 	if other.FirstDiscarded != nil {
 		c.recordDiscarded(other.FirstDiscarded)
 	}

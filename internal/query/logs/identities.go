@@ -11,9 +11,9 @@ import (
 // FindIdentities returns the sorted HashIdentity of every entry of request, however many there are. It holds only a page of them at once.
 func (s *Service) FindIdentities(ctx context.Context, request Request) (identities []uint64, _ error) {
 	const identityBytes = 8
-	_, err := s.runQuery(ctx, tailKind, &request, func(ctx context.Context, running *logQuery, scope wire.Cell) error {
+	_, err := s.runQuery(ctx, tailKind, &request, func(ctx context.Context, running *logQuery) error {
 		identities = nil
-		return running.findAfter(ctx, scope, 0, math.MaxInt32, func(page []*candidate) error {
+		return running.findInCells(ctx, []wire.Cell{running.scope}, math.MaxInt32, func(page []*candidate) error {
 			for _, entry := range convertCandidates(page) {
 				identities = append(identities, entry.HashIdentity())
 			}

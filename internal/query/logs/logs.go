@@ -2,12 +2,12 @@
 //
 // The result is a set, so the sources may be scanned in any order, anywhere and more than once. The coordinator's part is in
 // search.go, and the workers' in scan.go. Both keep their first entries in a collector, which removes copies.
+// cursor.go explains how one page continues another.
 package logs
 
 import (
 	"cmp"
 	"context"
-	"math"
 	"slices"
 	"time"
 
@@ -39,9 +39,10 @@ type Request struct {
 	TimeRange model.TimeRange
 	Direction Direction
 	Limit     int
-	// Skip omits the first entries of the result order. It may exceed MaxLimit only by the number of entries that have the
-	// first timestamp of TimeRange in Direction.
-	Skip int
+	// Cursor, if not nil, is that of the previous page, whose request may differ only in Limit. It overrides CurrentTime.
+	Cursor *Cursor
+	// Rewind makes the page begin with the first entry of the cursor's timestamp, and so never fail with status.Conflict.
+	Rewind bool
 	// Interval, if positive, omits each entry that is closer than Interval to the last one returned.
 	Interval time.Duration
 	// Arrivals, if not nil, selects only the copies whose Arrival or last arrival it contains.
@@ -53,7 +54,9 @@ type Request struct {
 // Result is the answer to a Request.
 type Result struct {
 	// Entries is in the request's direction, over all streams.
-	Entries    []logql.Entry
+	Entries []logql.Entry
+	// Cursor is nil if Entries has fewer entries than the limit, so that no other follows.
+	Cursor     *Cursor
 	Statistics wire.Statistics
 }
 
@@ -85,13 +88,19 @@ func (s *Service) QueryLogs(ctx context.Context, request Request) (result Result
 	}
 	// The workers' filters and the stages that build the result must see one time.
 	request.CurrentTime = s.getCurrentTime(&request)
-	result.Statistics, err = s.runQuery(ctx, logKind, &request, func(ctx context.Context, running *logQuery, scope wire.Cell) error {
+	if request.Cursor != nil {
+		request.CurrentTime = request.Cursor.CurrentTime
+	}
+	result.Statistics, err = s.runQuery(ctx, logKind, &request, func(ctx context.Context, running *logQuery) error {
 		output := materializer{logQuery: running, pipeline: request.Query.WithCurrentTime(request.CurrentTime).Log}
-		err := running.findEntries(ctx, scope, &request, func(page []*candidate) error { return output.addPage(ctx, page) })
-		if err == nil {
-			result.Entries = output.entries
+		err := running.findEntries(ctx, &request, func(page []*candidate) error { return output.addPage(ctx, page) })
+		if err != nil {
+			return err
 		}
-		return err
+		if result.Entries = output.entries; len(result.Entries) == request.Limit {
+			result.Cursor = running.cursor.buildCursor(&request, running.latestArrival)
+		}
+		return nil
 	})
 	return result, err
 }
@@ -99,9 +108,9 @@ func (s *Service) QueryLogs(ctx context.Context, request Request) (result Result
 // FindStored is QueryLogs for a live tail, which needs the entries as they are stored.
 func (s *Service) FindStored(ctx context.Context, request Request) ([]StoredEntry, error) {
 	var found []*candidate
-	_, err := s.runQuery(ctx, tailKind, &request, func(ctx context.Context, running *logQuery, scope wire.Cell) error {
+	_, err := s.runQuery(ctx, tailKind, &request, func(ctx context.Context, running *logQuery) error {
 		found = nil
-		return running.findEntries(ctx, scope, &request, func(page []*candidate) error {
+		return running.findEntries(ctx, &request, func(page []*candidate) error {
 			found = append(found, page...)
 			running.retainedBytes += sumSizes(page...)
 			return running.query.ReserveResult(running.retainedBytes)
@@ -128,9 +137,9 @@ func (s *Service) FindFirstCopies(ctx context.Context, request Request, entries 
 		return index < len(timestamps) && timestamps[index] <= object.Section.TimeRange.Max
 	}
 	var found []*candidate
-	_, err := s.runQuery(ctx, tailKind, &request, func(ctx context.Context, running *logQuery, scope wire.Cell) (err error) {
-		if running.tracker, err = running.query.TrackTailSources(ctx, scope, mayHaveCopy); err == nil {
-			found, err = running.findFirstCopies(ctx, scope, listIdentities(entries))
+	_, err := s.runQuery(ctx, tailKind, &request, func(ctx context.Context, running *logQuery) (err error) {
+		if running.tracker, err = running.query.TrackTailSources(ctx, running.scope, mayHaveCopy); err == nil {
+			found, err = running.findFirstCopies(ctx, running.scope, listIdentities(entries))
 		}
 		return err
 	})
@@ -138,7 +147,7 @@ func (s *Service) FindFirstCopies(ctx context.Context, request Request, entries 
 }
 
 func (s *Service) runQuery(
-	ctx context.Context, kind string, request *Request, execute func(context.Context, *logQuery, wire.Cell) error,
+	ctx context.Context, kind string, request *Request, execute func(context.Context, *logQuery) error,
 ) (wire.Statistics, error) {
 	if err := request.Validate(); err != nil {
 		return wire.Statistics{}, err
@@ -149,9 +158,9 @@ func (s *Service) runQuery(
 			return err
 		}
 		return execute(ctx, &logQuery{
-			service: s, query: query, canonical: s.getCanonical(request), direction: request.Direction,
+			service: s, query: query, scope: scope, canonical: s.getCanonical(request), direction: request.Direction,
 			arrivals: request.Arrivals, keepsAllEntries: request.Query.Log.KeepsAllEntries() && request.Arrivals == nil,
-		}, scope)
+		})
 	})
 }
 
@@ -178,12 +187,13 @@ func (r *Request) Validate() error {
 		return status.Errorf(status.InvalidArgument, "expected a log query, but this is a metric query")
 	case r.Limit < 1 || r.Limit > MaxLimit:
 		return status.Errorf(status.InvalidArgument, "limit is %d; it must be from 1 to %d", r.Limit, MaxLimit)
-	case r.Skip < 0 || r.Skip > math.MaxInt-MaxLimit:
-		return status.Errorf(status.InvalidArgument, "skip is %d, which is out of range", r.Skip)
 	case r.Interval < 0:
 		return status.Errorf(status.InvalidArgument, "interval is %s; it must not be negative", r.Interval)
-	case r.Skip > 0 && r.Interval > 0:
-		return status.Errorf(status.InvalidArgument, "skip and interval cannot be combined")
+	case r.Cursor == nil && r.Rewind:
+		return status.Errorf(status.InvalidArgument, "rewind requires a cursor")
+	case r.Cursor != nil && r.Cursor.RequestHash != r.hashSelection():
+		return status.Errorf(status.InvalidArgument,
+			"the cursor belongs to another query; tenant, query, start, end, direction and interval must be those of the first page")
 	}
 	return nil
 }

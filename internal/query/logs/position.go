@@ -3,8 +3,11 @@ package logs
 import (
 	"bytes"
 	"cmp"
+	"slices"
 
+	"ringlog/internal/block"
 	"ringlog/internal/model"
+	"ringlog/internal/query/wire"
 )
 
 // Direction is the order of a log query's result.
@@ -24,6 +27,15 @@ type position struct {
 	_         struct{} `cbor:",toarray"`
 	Timestamp int64
 	Key       model.StreamKey
+}
+
+// getCell returns the cell that holds exactly the entries at p.
+func (p position) getCell() wire.Cell {
+	return newTimestampCell(p.Timestamp, block.KeyRange{From: p.Key, To: append(slices.Clip(p.Key), 0)})
+}
+
+func newTimestampCell(timestamp int64, keys block.KeyRange) wire.Cell {
+	return wire.Cell{Keys: keys, TimeRange: model.TimeRange{Min: timestamp, Max: timestamp}}
 }
 
 func (d Direction) comparePositions(a, b position) int {

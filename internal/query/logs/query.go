@@ -2,7 +2,6 @@ package logs
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"ringlog/internal/catalog"
@@ -11,7 +10,6 @@ import (
 	"ringlog/internal/query/plan"
 	"ringlog/internal/query/snapshot"
 	"ringlog/internal/query/wire"
-	"ringlog/internal/status"
 )
 
 const (
@@ -19,8 +17,6 @@ const (
 	intervalPageEntries = 5000
 	// minSeekCount searches for one entry take about as long as a page of intervalPageEntries.
 	minSeekCount = 8
-	// maxCollectedSkip is the number of skipped entries that are cheaper to collect than to count by a merge.
-	maxCollectedSkip = 16
 	// minPageDivisor gives the least size of a page, as a part of the largest result.
 	minPageDivisor = 8
 	// windowObjectCount is the number of a manifest's objects that a query lists at a time.
@@ -35,10 +31,15 @@ type logQuery struct {
 	direction       Direction
 	keepsAllEntries bool
 	arrivals        *model.TimeRange
+	// scope holds the unexpired entries of all pages.
+	scope wire.Cell
 	// tracker covers the part of the time range that is being searched.
 	tracker *snapshot.Tracker
 	// retainedBytes is the memory of the entries that earlier searches found.
 	retainedBytes int64
+	// latestArrival is the greatest Arrival of the copies that the searches and merges have seen.
+	latestArrival int64
+	cursor        cursorBuilder
 }
 
 func (l *logQuery) newScanParameters(bounds wire.Cell, limit int) scanParameters {
@@ -48,13 +49,6 @@ func (l *logQuery) newScanParameters(bounds wire.Cell, limit int) scanParameters
 // pageVisitor takes the next entries of the result, and adds what it keeps of them to retainedBytes. It alone refuses a result
 // for its size, so the answer does not depend on which other entries a search has held.
 type pageVisitor func([]*candidate) error
-
-func (l *logQuery) findEntries(ctx context.Context, scope wire.Cell, request *Request, visit pageVisitor) error {
-	if request.Interval > 0 {
-		return l.findSpaced(ctx, scope, request.Limit, request.Interval, visit)
-	}
-	return l.findAfter(ctx, scope, request.Skip, request.Limit, visit)
-}
 
 // advance returns the part of bounds that is at least distance, which is positive, past timestamp.
 func (l *logQuery) advance(bounds wire.Cell, timestamp, distance int64) wire.Cell {
@@ -67,61 +61,6 @@ func (l *logQuery) advance(bounds wire.Cell, timestamp, distance int64) wire.Cel
 		*timeRange = model.EmptyTimeRange
 	}
 	return bounds
-}
-
-// findAfter visits up to limit entries that follow the first skip.
-func (l *logQuery) findAfter(ctx context.Context, bounds wire.Cell, skip, limit int, visit pageVisitor) error {
-	for mergesTies := skip > maxCollectedSkip; limit > 0 && !bounds.TimeRange.IsEmpty(); {
-		var page []*candidate
-		var err error
-		if mergesTies {
-			page, bounds, skip, err = l.mergeFirstTies(ctx, bounds, skip, limit)
-			mergesTies = false
-		} else {
-			page, bounds, mergesTies, err = l.findWholeTimestamps(ctx, bounds, skip, limit)
-			skippedCount := min(skip, len(page))
-			page, skip = slices.Delete(page, 0, skippedCount), skip-skippedCount
-		}
-		if err == nil {
-			limit -= len(page)
-			err = visit(page)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// mergeFirstTies returns up to limit entries of the first timestamp of bounds that follow the first skip, and what remains
-// of bounds and skip.
-func (l *logQuery) mergeFirstTies(ctx context.Context, bounds wire.Cell, skip, limit int) (_ []*candidate, rest wire.Cell, remainingSkip int, _ error) {
-	if err := l.trackWindow(ctx, bounds); err != nil {
-		return nil, rest, 0, err
-	}
-	timestamp := l.direction.getFirstTimestamp(bounds.TimeRange)
-	ties, err := l.readTieWindow(ctx, wire.Cell{Keys: bounds.Keys, TimeRange: model.TimeRange{Min: timestamp, Max: timestamp}}, skip, limit, 0)
-	if remainingSkip = max(skip-ties.MatchCount, 0); err == nil && remainingSkip > MaxLimit {
-		err = status.Errorf(status.InvalidArgument,
-			"skip exceeds the %d entries at the first timestamp of the range by more than %d", ties.MatchCount, MaxLimit)
-	}
-	return ties.Candidates, l.advance(bounds, timestamp, 1), remainingSkip, err
-}
-
-// findWholeTimestamps returns the first skip+limit entries of bounds. If they are too large, the page ends before a timestamp,
-// at which rest begins. mustMerge means that the entries of that timestamp alone are too large.
-func (l *logQuery) findWholeTimestamps(ctx context.Context, bounds wire.Cell, skip, limit int) (page []*candidate, rest wire.Cell, mustMerge bool, err error) {
-	page, isTruncated, err := l.findFirst(ctx, bounds, skip+limit)
-	if err != nil || !isTruncated {
-		return page, wire.Cell{TimeRange: model.EmptyTimeRange}, false, err
-	}
-	lastTimestamp := page[len(page)-1].Entry.Timestamp
-	bounds.TimeRange = l.direction.startAt(bounds.TimeRange, lastTimestamp)
-	if page[0].Entry.Timestamp == lastTimestamp {
-		// The merge would fail in the same way, at a higher cost.
-		return nil, bounds, true, l.query.ReserveResult(l.retainedBytes + sumSizes(page[min(skip, len(page)):]...))
-	}
-	return slices.DeleteFunc(page, func(found *candidate) bool { return found.Entry.Timestamp == lastTimestamp }), bounds, false, nil
 }
 
 // findSpaced visits up to limit entries, each the first that is at least interval past the previous one.
@@ -160,9 +99,11 @@ func (l *logQuery) findSpaced(ctx context.Context, bounds wire.Cell, limit int, 
 	return nil
 }
 
-// trackWindow makes l.tracker cover the start of bounds, which is not empty.
-func (l *logQuery) trackWindow(ctx context.Context, bounds wire.Cell) (err error) {
-	if l.tracker == nil || !l.tracker.GetSnapshot().TimeRange.Contains(l.direction.getFirstTimestamp(bounds.TimeRange)) {
+// trackWindow makes l.tracker cover all streams of l.scope at timestamp.
+func (l *logQuery) trackWindow(ctx context.Context, timestamp int64) (err error) {
+	if l.tracker == nil || !l.tracker.GetSnapshot().TimeRange.Contains(timestamp) {
+		bounds := l.scope
+		bounds.TimeRange = l.direction.startAt(bounds.TimeRange, timestamp)
 		limit := catalog.ListLimit{ObjectCount: int(windowObjectCount/l.service.PhaseDivisor) + 1, IsBackward: l.direction == Backward}
 		l.tracker, err = l.query.TrackLeadingSources(ctx, bounds, limit)
 	}
@@ -177,7 +118,7 @@ func (l *logQuery) findFirst(ctx context.Context, bounds wire.Cell, limit int) (
 	retainedBytes := l.retainedBytes
 	defer func() { l.retainedBytes = retainedBytes }()
 	for len(found) < limit && !isTruncated && !bounds.TimeRange.IsEmpty() {
-		if err := l.trackWindow(ctx, bounds); err != nil {
+		if err := l.trackWindow(ctx, l.direction.getFirstTimestamp(bounds.TimeRange)); err != nil {
 			return nil, false, err
 		}
 		l.retainedBytes = retainedBytes + sumSizes(found...)

@@ -71,6 +71,7 @@ func (s *search) collectFirst(ctx context.Context) (*collector, error) {
 		s.useSnapshot(s.tracker.GetSnapshot())
 		pending := s.listPending()
 		if len(pending) == 0 {
+			s.latestArrival = max(s.latestArrival, s.collector.LatestArrival)
 			return &s.collector, nil
 		}
 		if err := s.runPhase(ctx, s.selectPhase(pending)); err != nil {

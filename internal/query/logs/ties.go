@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"ringlog/internal/block"
-	"ringlog/internal/model"
 	"ringlog/internal/query/plan"
 	"ringlog/internal/query/snapshot"
 	"ringlog/internal/query/wire"
@@ -32,10 +31,7 @@ func (l *logQuery) resolveTies(ctx context.Context, collected *collector) ([]*ca
 	last := collected.FirstDiscarded.getPosition()
 	found := collected.Candidates
 	firstTie := slices.IndexFunc(found, func(kept *candidate) bool { return Backward.comparePositions(kept.getPosition(), last) == 0 })
-	bounds := wire.Cell{
-		Keys:      block.KeyRange{From: last.Key, To: append(slices.Clip(last.Key), 0)},
-		TimeRange: model.TimeRange{Min: last.Timestamp, Max: last.Timestamp},
-	}
+	bounds := last.getCell()
 	identities := listIdentities(convertCandidates(found[firstTie:]))
 	// The earliest copies replace the ties, so that memory never holds both.
 	clear(found[firstTie:])
@@ -51,7 +47,7 @@ func (l *logQuery) resolveTies(ctx context.Context, collected *collector) ([]*ca
 	if len(ties) < neededCount {
 		clear(ties)
 		maxBytes := max(collected.maxBytes-leadingBytes, 1)
-		window, err := l.readTieWindow(ctx, bounds, 0, neededCount, maxBytes)
+		window, err := l.readTieWindow(ctx, windowParameters{Scan: l.newScanParameters(bounds, neededCount)}, maxBytes)
 		if err != nil {
 			return nil, err
 		}
@@ -74,15 +70,21 @@ func (l *logQuery) findFirstCopies(ctx context.Context, bounds wire.Cell, identi
 	return collected.Candidates, nil
 }
 
-// readTieWindow returns up to limit of the entries of bounds, which has one timestamp, that follow the first skip. One
-// worker merges all sources, so the memory does not grow with skip. If maxBytes is positive, the entries are intermediate
-// data, and end with the one that reaches that size. Otherwise they are all part of the result.
-func (l *logQuery) readTieWindow(ctx context.Context, bounds wire.Cell, skip, limit int, maxBytes int64) (window windowResult, err error) {
-	scan := l.newScanParameters(bounds, limit)
+// readTieWindow returns the window that request, which has no Records yet, asks for. One worker merges all sources, so the memory
+// does not grow with request.Skip. If maxBytes is positive, the entries are intermediate data, and end with the one that reaches
+// that size. Otherwise they are all part of the result.
+func (l *logQuery) readTieWindow(ctx context.Context, request windowParameters, maxBytes int64) (window windowResult, err error) {
+	scan, bounds := request.Scan, request.Scan.Cell
+	if err := l.trackWindow(ctx, bounds.TimeRange.Min); err != nil {
+		return window, err
+	}
 	err = l.tracker.RunWithReplans(ctx, func(listed *snapshot.Snapshot) error {
-		sources := slices.DeleteFunc(plan.ListSources(listed), func(source plan.Source) bool { return !source.GetTimeRange().Overlaps(bounds.TimeRange) })
+		sources := slices.DeleteFunc(plan.ListSources(listed), func(source plan.Source) bool {
+			return !source.GetTimeRange().Overlaps(bounds.TimeRange) ||
+				source.Section != nil && !bounds.OverlapsKeys(source.Section.FirstKey, source.Section.LastKey)
+		})
 		sections := slices.DeleteFunc(slices.Clone(sources), func(source plan.Source) bool { return source.Record != nil })
-		parameters := &windowParameters{Scan: scan, Skip: skip}
+		parameters := request
 		var recordBytes int64
 		if err := plan.Scatter(ctx, l.query, plan.Job[scanParameters, [][]byte]{
 			Procedure: reduceProcedure, Sources: sources[:len(sources)-len(sections)],
@@ -98,7 +100,7 @@ func (l *logQuery) readTieWindow(ctx context.Context, bounds wire.Cell, skip, li
 		}); err != nil {
 			return err
 		}
-		window, err = l.readTiePages(ctx, sections, *parameters, recordBytes, maxBytes)
+		window, err = l.readTiePages(ctx, sections, parameters, recordBytes, maxBytes)
 		return err
 	})
 	return window, err
@@ -117,7 +119,10 @@ func (l *logQuery) readTiePages(ctx context.Context, sections []plan.Source, par
 			Procedure: windowProcedure, Sources: sections, Key: new(uint64(page.Scan.Cell.TimeRange.Min)),
 			Prepare: func([]int, int) *windowParameters { return &page },
 			Collect: func(_ []int, _ *windowParameters, result *windowResult) error {
-				window.MatchCount = result.MatchCount
+				if window.MatchCount = result.MatchCount; page.Skip == parameters.Skip {
+					window.SkippedDigest = result.SkippedDigest
+				}
+				l.latestArrival = max(l.latestArrival, result.LatestArrival)
 				for index := 0; index < len(result.Candidates) && !isFull(); index++ {
 					window.Candidates = append(window.Candidates, result.Candidates[index])
 					size += sumSizes(result.Candidates[index])
@@ -173,16 +178,23 @@ func reduceRecords(ctx context.Context, task *worker.Task, parameters *scanParam
 }
 
 // windowParameters asks for the entries of Scan that follow the first Skip, in Records and the task's sections.
+// Scan.Cell has one position.
 type windowParameters struct {
 	Scan    scanParameters `cbor:"1,keyasint"`
 	Skip    int            `cbor:"2,keyasint"`
 	Records [][]byte       `cbor:"3,keyasint"`
+	// LatestArrival, if not nil, excludes the entries whose earliest copies have a greater Arrival.
+	LatestArrival *int64 `cbor:"4,keyasint,omitempty"`
 }
 
 type windowResult struct {
-	// MatchCount counts all matching entries of the cell.
+	// MatchCount counts the matching entries of the cell. Going forward, it may stop at the end of the window.
 	MatchCount int          `cbor:"1,keyasint"`
 	Candidates []*candidate `cbor:"2,keyasint"`
+	// SkippedDigest is the sum of the StoredEntry.HashIdentity of the first Skip entries.
+	SkippedDigest uint64 `cbor:"3,keyasint,omitempty"`
+	// LatestArrival is the greatest Arrival of the copies of the counted entries.
+	LatestArrival int64 `cbor:"4,keyasint,omitempty"`
 }
 
 // readWindow merges twice for the direction Backward, because only the count shows where the window begins.
@@ -193,57 +205,58 @@ func readWindow(ctx context.Context, task *worker.Task, parameters *windowParame
 	}
 	from, to := parameters.Skip, parameters.Skip+parameters.Scan.Limit
 	if parameters.Scan.Direction == Forward {
-		return s.mergeWindow(ctx, parameters.Records, from, to)
+		return s.mergeWindow(ctx, parameters, from, to)
 	}
-	counted, err := s.mergeWindow(ctx, parameters.Records, 0, 0)
+	counted, err := s.mergeWindow(ctx, parameters, 0, 0)
 	if err != nil || counted.MatchCount <= from {
 		return counted, err
 	}
-	window, err := s.mergeWindow(ctx, parameters.Records, counted.MatchCount-to, counted.MatchCount-from)
+	window, err := s.mergeWindow(ctx, parameters, counted.MatchCount-to, counted.MatchCount-from)
 	slices.Reverse(window.Candidates)
 	return window, err
 }
 
 // mergeWindow returns the matching entries whose index in ascending order is in [from, to). If they are large, it returns only
 // the first ones in the direction of the query, and at least one.
-func (s *entryScan) mergeWindow(ctx context.Context, records [][]byte, from, to int) (window windowResult, err error) {
-	recordBytes := sumLengths(records)
-	err = s.task.VisitBlocksToMerge(ctx, s.options, len(records) > 0, func(options block.ScanOptions, sections [][]block.Ref) error {
-		extended := windowResult{MatchCount: window.MatchCount, Candidates: slices.Clone(window.Candidates)}
-		err := s.extendWindow(ctx, &extended, s.task.NewMergeSources(ctx, sections, records), options, from, to, recordBytes)
-		if err == nil {
-			window = extended
-		}
+func (s *entryScan) mergeWindow(ctx context.Context, parameters *windowParameters, from, to int) (window windowResult, err error) {
+	err = s.task.VisitStreamSources(ctx, s.options, parameters.Records, func(sources []block.Source, options block.ScanOptions) (err error) {
+		window, err = s.collectWindow(ctx, parameters, sources, options, from, to)
 		return err
 	})
 	return window, err
 }
 
-// extendWindow continues mergeWindow with the entries of sources, which follow those that window has counted.
-func (s *entryScan) extendWindow(ctx context.Context, window *windowResult, sources []block.Source, options block.ScanOptions,
-	from, to int, recordBytes int64,
-) (err error) {
-	size, maxBytes := sumSizes(window.Candidates...), s.task.GetMaxResultBytes()/tiePageDivisor
+// collectWindow is mergeWindow for the given sources.
+func (s *entryScan) collectWindow(
+	ctx context.Context, parameters *windowParameters, sources []block.Source, options block.ScanOptions, from, to int,
+) (window windowResult, err error) {
+	size, maxBytes, recordBytes := int64(0), s.task.GetMaxResultBytes()/tiePageDivisor, sumLengths(parameters.Records)
+	isBackward := s.collector.direction == Backward
 	var iterator *block.Iterator
 	reserveMemory := func() error { return s.task.ReserveOpenBlocks(iterator, recordBytes+size) }
 	// One call of Next can open a block of each source.
 	options.Checkpoint = func() error { return cmp.Or(reserveMemory(), s.task.Checkpoint(ctx)) }
 	iterator = s.task.NewIterator(sources, options)
 	defer iterator.Close()
-	for err == nil && iterator.Next() {
+	for err == nil && (isBackward || window.MatchCount < to) && iterator.Next() {
 		run := iterator.Run()
 		s.processor.SetStream(run.Key)
 		err = reserveMemory()
 		for index := 0; err == nil && index < len(run.Entries); index++ {
-			isMatch := s.isListed(run.Key, &run.Entries[index]) && s.processor.Matches(&run.Entries[index])
-			if err = cmp.Or(s.processor.Err(), s.task.Checkpoint(ctx)); err != nil || !isMatch {
+			entry := &run.Entries[index]
+			isMatch := (parameters.LatestArrival == nil || entry.Arrival <= *parameters.LatestArrival) && s.processor.Matches(entry)
+			if err = cmp.Or(s.processor.Err(), s.task.Checkpoint(ctx)); err != nil || !isMatch || !s.isListed(run.Key, entry) {
 				continue
 			}
-			if from <= window.MatchCount && window.MatchCount < to && (size <= maxBytes || s.collector.direction == Backward) {
-				added := newCandidate(bytes.Clone(run.Key), &run.Entries[index])
+			window.LatestArrival = max(window.LatestArrival, entry.GetLastArrival())
+			if isBackward && window.MatchCount >= to || !isBackward && window.MatchCount < from {
+				window.SkippedDigest += StoredEntry{run.Key, entry}.HashIdentity()
+			}
+			if from <= window.MatchCount && window.MatchCount < to && (size <= maxBytes || isBackward) {
+				added := newCandidate(bytes.Clone(run.Key), entry)
 				window.Candidates = append(window.Candidates, added)
 				size += sumSizes(added)
-				for s.collector.direction == Backward && size-sumSizes(window.Candidates[0]) > maxBytes {
+				for isBackward && size-sumSizes(window.Candidates[0]) > maxBytes {
 					size -= sumSizes(window.Candidates[0])
 					window.Candidates[0], window.Candidates = nil, window.Candidates[1:]
 				}
@@ -253,5 +266,5 @@ func (s *entryScan) extendWindow(ctx context.Context, window *windowResult, sour
 		}
 	}
 	s.task.AddScanStats(iterator.Stats())
-	return cmp.Or(err, iterator.Err())
+	return window, cmp.Or(err, iterator.Err())
 }

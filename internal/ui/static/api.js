@@ -36,8 +36,8 @@ export class ApiClient {
     this.signal = signal;
   }
 
-  /** Fails unless the whole response arrives within timeout milliseconds. */
-  async fetchJson(path, { timeout = defaultTimeout, ...options } = {}) {
+  /** Returns the headers and the decoded body. Fails unless the whole response arrives within timeout milliseconds. */
+  async #sendRequest(path, { timeout = defaultTimeout, ...options } = {}) {
     const headers = { "X-Loki-Response-Encoding-Flags": "categorize-labels" };
     if (this.tenant) headers["X-Scope-OrgID"] = this.tenant;
     if (this.token) headers.Authorization = `Bearer ${this.token}`;
@@ -56,8 +56,20 @@ export class ApiClient {
       clearTimeout(timer);
     }
     if (response.status === 401 && !this.token) throw new Error("A token is required. Enter it in the Token field.");
-    if (!response.ok) throw new Error(`${body.trim()} (HTTP ${response.status})`);
-    return JSON.parse(body);
+    const { ok, status } = response;
+    if (!ok) throw Object.assign(new Error(`${body.trim()} (HTTP ${status})`), { status });
+    return { headers: response.headers, body: JSON.parse(body) };
+  }
+
+  async fetchJson(path, options) {
+    return (await this.#sendRequest(path, options)).body;
+  }
+
+  /** Returns the data of query_range with its cursor, which is null unless it is a full page of entries. */
+  async fetchRange(parameters) {
+    const options = { method: "POST", body: new URLSearchParams(parameters) };
+    const { headers, body } = await this.#sendRequest(`${lokiPrefix}query_range`, options);
+    return { ...body.data, cursor: headers.get("X-Ringlog-Cursor") };
   }
 
   /** Returns the member "data" of a read endpoint's response. */

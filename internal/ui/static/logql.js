@@ -57,22 +57,6 @@ export function findLineFilters(query) {
   return filters;
 }
 
-function callsNow(template) {
-  const actions = template.match(/\{\{(?:"(?:[^"\\]|\\.)*"|`[^`]*`|[^"`])*?\}\}/gs) ?? [];
-  return actions.some((action) =>
-    splitTokens(action).some(({ text, start }) => text === "now" && !".$".includes(action[start - 1])),
-  );
-}
-
-/** Reports whether a template of query calls now, and so gives other lines or labels in each answer. */
-export function readsClock(query) {
-  let isInFormatStage = false;
-  return splitTokens(query).some((token, index, tokens) => {
-    if (/^[|!]/.test(token.text)) isInFormatStage = /^(line|label)_format$/i.test(tokens[index + 1]?.text);
-    return isInFormatStage && isString(token) && callsNow(unquoteString(token.text));
-  });
-}
-
 /** Returns query with name=value in its first selector, in place of other matchers of name. */
 export function setMatcher(query, name, value) {
   const tokens = splitTokens(query);

@@ -1,11 +1,11 @@
 // The results of the query box. A search is {api, query, range, isLive, navigate}.
 
-import { encodeRange } from "./api.js";
+import { decodeEntries, encodeRange } from "./api.js";
 import { showChart } from "./chart.js";
 import { createElement, getElement, reportFailure } from "./dom.js";
 import { createRowFactory } from "./entries.js";
 import { formatBytes, formatCount, formatNumber } from "./format.js";
-import { fetchPage, PageReader } from "./pages.js";
+import { fetchNextPage, fetchPage } from "./pages.js";
 import { buildMetricChart, chooseSteps, fetchMatrix, fetchVolumeChart, maxSeriesCount } from "./series.js";
 import { followTail } from "./tail.js";
 
@@ -38,10 +38,18 @@ function showMetricResult(search, { result, stats }, steps) {
 async function showLogResult(search, firstPage) {
   const { api } = search;
   const createRow = createRowFactory(search);
-  const reader = new PageReader(search);
+  const timestamps = [];
+  let lastPage;
   const appendPage = (page) => {
-    entriesElement.append(...reader.takeNewEntries(page).map(createRow));
-    loadMoreButton.hidden = !reader.hasMore;
+    lastPage = page;
+    if (page.parameters.rewind) {
+      const removedCount = timestamps.splice(timestamps.indexOf(timestamps.at(-1))).length;
+      for (let index = 0; index < removedCount; index++) entriesElement.lastElementChild.remove();
+    }
+    const entries = decodeEntries(page.result);
+    timestamps.push(...entries.map((entry) => entry.timestamp));
+    entriesElement.append(...entries.map(createRow));
+    loadMoreButton.hidden = entries.length < page.limit;
     const lineCount = formatCount(entriesElement.childElementCount, "line");
     statusElement.textContent = `${loadMoreButton.hidden ? "" : "Newest "}${lineCount} · ${formatStatistics(page.stats)}`;
   };
@@ -50,7 +58,7 @@ async function showLogResult(search, firstPage) {
     if (isLoading) return;
     isLoading = true;
     errorElement.textContent = "";
-    await reportFailure(errorElement, async () => appendPage(await reader.fetchNextPage()));
+    await reportFailure(errorElement, async () => appendPage(await fetchNextPage(api, lastPage)));
     isLoading = false;
   };
   loadMoreButton.addEventListener("click", loadNextPage, { signal: api.signal });

@@ -77,7 +77,9 @@ test("Load more has no gaps or repeats after a push with the same timestamp", as
   const expected = await pushLines("m", 500);
   const page = await openPage(context, { tenant: "ties", query: '{app="a"}' });
   await page.getByText("Newest 200 lines").waitFor();
-  for (const shard of ["a", "y", "z"]) expected.push(...(await pushLines(shard, 30)));
+  expected.push(...(await pushLines("a", 30)));
+  // These lines precede the cursor.
+  for (const shard of ["m", "y", "z"]) await pushLines(shard, 30);
   await page.getByRole("button", { name: "Load more" }).click();
   await page.getByText("Newest 400 lines").waitFor();
   await page.getByRole("button", { name: "Load more" }).click();
@@ -94,11 +96,28 @@ test("Load more has no repeats if a template calls now", async (context) => {
   );
   for (const stage of ['line_format "{{ __line__ }} {{ now }}"', "label_format name=app, time=`{{ now.UnixNano }}`"]) {
     const page = await openPage(context, { tenant: "clock", query: `{app="a"} | ${stage}` });
+    await page.getByText("Newest 200 lines").waitFor();
+    await pushStream({ tenant: "clock" }, { app: "a" }, [[7, `${lines.length}`]]);
     await page.getByRole("button", { name: "Load more" }).click();
     await page.locator("#load-more").waitFor({ state: "hidden" });
     const actual = (await page.locator(".line").allTextContents()).map((line) => line.split(" ")[0]);
     assert.deepEqual(actual, [...lines].reverse());
+    lines.push(`${lines.length}`);
   }
+});
+
+test("Load more replaces the lines of the last timestamp after a conflict", async (context) => {
+  const values = Array.from({ length: 300 }, (_, index) => [index < 150 ? 7 : 8, `${index}`]);
+  await pushStream({ tenant: "conflict" }, { app: "a" }, values);
+  const rejectCursor = (route) => {
+    const parameters = new URLSearchParams(route.request().postData());
+    const isRejected = parameters.has("cursor") && parameters.get("rewind") !== "true";
+    return isRejected ? route.fulfill({ status: 409, body: "conflict" }) : route.continue();
+  };
+  const prepare = (page) => page.route("**/query_range", rejectCursor);
+  const page = await openPage(context, { tenant: "conflict", query: '{app="a"}' }, { prepare });
+  await page.getByRole("button", { name: "Load more" }).click();
+  await waitForTexts(page, ".line", values.map(([, line]) => line).reverse());
 });
 
 test("a page that is too large for the node is loaded in parts", async (context) => {
