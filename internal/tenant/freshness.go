@@ -24,5 +24,5 @@ func (r *Registry) hasNewestVersion(ctx context.Context) bool {
 	stored, rootErr := r.root.Read(ctx, document.Snapshot[root]{})
 	hasAnswered := func(err error) bool { return err == nil || errors.Is(err, document.ErrDamaged) }
 	known := r.content.Load().root
-	return hasAnswered(markerErr) && hasAnswered(rootErr) && max(marker.RootVersion, stored.Version) <= known.Version && marker.checkContent(known) == nil
+	return hasAnswered(markerErr) && hasAnswered(rootErr) && max(marker.Version, stored.Version) <= known.Version && r.root.CheckHash(marker, known) == nil
 }

@@ -57,11 +57,11 @@ func TestStartMigratesEarlierFormats(t *testing.T) {
 			checkEqual(t, true, hasValidChecksum(content))
 			if key == versionMarkerKey {
 				// The hash covers the random keys.
-				marker, _, err := versionMarkerCodec.Decode(content)
+				marker, version, err := versionMarkerCodec.Decode(content)
 				requireNoError(t, err)
-				checkEqual(t, store.content.Load().root.Hash, marker.RootHash)
-				marker.RootHash = 0
-				content, err = encodeObject(marker)
+				checkEqual(t, store.content.Load().root.Hash, marker.Hashes[0])
+				marker.Hashes[0] = 0
+				content, err = versionMarkerCodec.Encode(marker, version)
 				requireNoError(t, err)
 			}
 			if key == rootKey {

@@ -34,8 +34,7 @@ type Registry struct {
 	CheckConversion func(storedFormat int) error
 
 	bucket bucket.Bucket
-	root   document.Document[root]
-	marker document.Document[versionMarker]
+	root   document.VersionedWithPayload[root, header]
 	// content is the newest version that was read or written.
 	content atomic.Pointer[registryContent]
 	// updateLock keeps the updates of one process from conflicting with each other.
@@ -56,8 +55,7 @@ type registryContent struct {
 func NewRegistry(store bucket.Bucket) *Registry {
 	r := &Registry{
 		bucket:     store,
-		root:       document.Document[root]{Bucket: store, Key: rootKey, Codec: rootCodec},
-		marker:     document.Document[versionMarker]{Bucket: store, Key: versionMarkerKey, Codec: versionMarkerCodec},
+		root:       newRootDocument(store),
 		updateLock: semaphore.NewWeighted(1),
 	}
 	r.content.Store(&registryContent{})
@@ -129,7 +127,7 @@ func (r *Registry) readVersionBound(ctx context.Context) (version uint64, pageKe
 	if err != nil {
 		return 0, nil, err
 	}
-	version = marker.RootVersion
+	version = marker.Version
 	pageKeys, err = r.listPageKeys(ctx)
 	for _, key := range pageKeys {
 		if _, pageVersion, _ := parsePageKey(key); pageVersion == 0 {
@@ -159,7 +157,7 @@ func (r *Registry) readPages(ctx context.Context, current document.Snapshot[root
 	if err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(newVersionMarker(previous.root).checkContent(current), r.checkRoot(ctx, marker, current)); err != nil {
+	if err := cmp.Or(r.root.CheckRepetition(previous.root, current), r.checkRoot(ctx, marker, current)); err != nil {
 		return nil, err
 	}
 	if current.ETag == previous.root.ETag {

@@ -38,12 +38,12 @@ func (r *Registry) RepairSettings(ctx context.Context, isConfirmed bool) error {
 	}
 	t := &transaction{registryContent: *r.content.Load()}
 	version = max(version, stored.Version, t.root.Version)
-	if !t.root.Exists() || t.root.Version < version || marker.checkContent(t.root) != nil {
+	if !t.root.Exists() || t.root.Version < version || r.root.CheckHash(marker, t.root) != nil {
 		t = &transaction{}
 		t.root.Value.Suspension, t.root.Value.AuthMode = suspendedByRepair, AuthToken
 		// The suspension lengthens every retention.
 		t.root.Value.PendingFence = pendingFence{Version: version + 1}
-		if stored.Version == version && marker.checkContent(stored) == nil && stored.Value.AuthMode == AuthHeader {
+		if stored.Version == version && r.root.CheckHash(marker, stored) == nil && stored.Value.AuthMode == AuthHeader {
 			t.root.Value.AuthMode = AuthHeader
 		}
 		if !isConfirmed {
@@ -59,7 +59,7 @@ func (r *Registry) RepairSettings(ctx context.Context, isConfirmed bool) error {
 		t.root.Value.HasUnconfirmedTokens = t.hasValidToken()
 	}
 	// The root may be missing, corrupt, or from before the upgrade.
-	storedFormat := max(stored.Value.Format, marker.Format)
+	storedFormat := max(stored.Value.Format, marker.Payload.Format)
 	for _, remaining := range t.pages {
 		storedFormat = max(storedFormat, remaining.Format)
 	}
@@ -108,7 +108,7 @@ func (r *Registry) CompleteCopy(ctx context.Context) error {
 		return err
 	}
 	// The marker is copied before the root.
-	if stored.Version < max(1, marker.RootVersion) || marker.checkContent(stored) != nil {
+	if stored.Version < max(1, marker.Version) || r.root.CheckHash(marker, stored) != nil {
 		return damageErr
 	}
 	version, pageKeys, err := r.readVersionBound(ctx)

@@ -4,67 +4,63 @@ import (
 	"context"
 	"errors"
 
+	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/document"
 )
 
-// versionMarker shows that a root of RootVersion has existed.
-//
-// A restored root has its former ETag, so a PUT that was in flight applies to it, and repeats a version with other content.
-// RootHash tells the two apart. It is 0 if the marker's writer knew only the version.
-type versionMarker struct {
+// versionMarker shows that a version of the root has existed; see document.VersionedWithPayload. Its payload is the header of its
+// own object, which shows the format of the settings after the loss of the root.
+type versionMarker = document.Marker[header]
+
+type storedMarker struct {
 	header
 	RootVersion uint64 `json:"root_version"`
-	RootHash    uint64 `json:"root_hash,string,omitzero"`
+	// RootHash is 0 if the marker's writer knew only the version.
+	RootHash uint64 `json:"root_hash,string,omitzero"`
 }
 
 var versionMarkerCodec = document.Codec[versionMarker]{
 	Encode: func(marker versionMarker, version uint64) ([]byte, error) {
-		marker.header = header{formatVersion, version}
-		return encodeObject(marker)
+		return encodeObject(storedMarker{header{formatVersion, version}, marker.Version, marker.Hashes[0]})
 	},
-	Decode: func(data []byte) (marker versionMarker, version uint64, err error) {
-		// A corrupt marker counts as a missing one, and the next start or change replaces it.
-		if err = decodeObject(versionMarkerKey, data, &marker); errors.Is(err, document.ErrDamaged) {
+	Decode: func(data []byte) (versionMarker, uint64, error) {
+		var stored storedMarker
+		err := decodeObject(versionMarkerKey, data, &stored)
+		if errors.Is(err, document.ErrDamaged) {
+			// A corrupt marker counts as a missing one, and the next start or change replaces it.
 			return versionMarker{}, 0, nil
 		}
-		return marker, marker.Version, err
+		return versionMarker{Version: stored.RootVersion, Hashes: []uint64{stored.RootHash}, Payload: stored.header}, stored.Version, err
 	},
 }
 
-func newVersionMarker(marked document.Snapshot[root]) versionMarker {
-	return versionMarker{RootVersion: marked.Version, RootHash: marked.Hash}
-}
-
-// checkContent returns document.ErrDamaged if current has the version of m, but other content.
-func (m versionMarker) checkContent(current document.Snapshot[root]) error {
-	if m.RootVersion == current.Version && m.RootHash != 0 && m.RootHash != current.Hash {
-		return document.NewDamageError(rootKey, "is at version %d, but another version with that number existed", current.Version)
-	}
-	return nil
+func newRootDocument(store bucket.Bucket) document.VersionedWithPayload[root, header] {
+	versioned := document.AddMarker(document.Document[root]{Bucket: store, Key: rootKey, Codec: rootCodec}, versionMarkerCodec)
+	versioned.Marker.Key = versionMarkerKey
+	return versioned
 }
 
 func (r *Registry) readMarker(ctx context.Context) (versionMarker, error) {
-	marker, err := r.marker.Read(ctx, document.Snapshot[versionMarker]{})
+	marker, err := r.root.ReadMarker(ctx)
 	return marker.Value, err
 }
 
 // checkRoot returns document.ErrDamaged if marker, which may be newer than current, shows that the root was set back.
 func (r *Registry) checkRoot(ctx context.Context, marker versionMarker, current document.Snapshot[root]) (err error) {
-	if marker.RootVersion > current.Version {
-		if current, err = r.root.Read(ctx, document.Snapshot[root]{Version: marker.RootVersion}); err != nil {
+	if marker.Version > current.Version {
+		if current, err = r.root.Read(ctx, document.Snapshot[root]{Version: marker.Version}); err != nil {
 			return err
 		}
 	}
-	return marker.checkContent(current)
+	return r.root.CheckHash(marker, current)
 }
 
-// advanceMarker records in the version marker that marked has existed, and returns the marker.
+// advanceMarker records in the version marker that marked has existed, and returns the marker. It reads the marker first, since
+// that may have been lost or set back.
 func (r *Registry) advanceMarker(ctx context.Context, marked document.Snapshot[root]) (versionMarker, error) {
-	marker, err := r.marker.ReadAndUpdate(ctx, document.Snapshot[versionMarker]{}, func(current document.Snapshot[versionMarker], _ bool) (*versionMarker, error) {
-		if current.Value.RootVersion >= marked.Version {
-			return nil, nil
-		}
-		return new(newVersionMarker(marked)), nil
-	})
+	marker, err := r.root.ReadMarker(ctx)
+	if err == nil {
+		marker, err = r.root.RaiseMarker(ctx, marker, marked)
+	}
 	return marker.Value, err
 }
