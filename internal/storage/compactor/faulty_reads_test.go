@@ -1,0 +1,66 @@
+package compactor
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+
+	"ringlog/internal/bucket"
+	"ringlog/internal/catalog"
+	"ringlog/internal/status"
+	"ringlog/internal/storage/repair"
+	"ringlog/internal/storage/verify"
+)
+
+// firstRangeCorrupter flips a bit in the first response for each range.
+type firstRangeCorrupter struct {
+	bucket.Bucket
+	seenRanges sync.Map
+}
+
+func (c *firstRangeCorrupter) ReadRange(ctx context.Context, key string, offset int64, dst []byte) error {
+	err := c.Bucket.ReadRange(ctx, key, offset, dst)
+	if _, isSeen := c.seenRanges.LoadOrStore(fmt.Sprintln(key, offset, len(dst)), true); !isSeen && len(dst) > 0 {
+		dst[len(dst)/2] ^= 1
+	}
+	return err
+}
+
+func TestCorruptResponsesAreNeitherReportedNorAbandonedNorCopied(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		newFaultyStore := func() *catalog.Store {
+			return catalog.NewStore(catalog.Config{Bucket: bucket.VerifyReads(&firstRangeCorrupter{Bucket: f.bucket})})
+		}
+		requireNoError(t, f.flusher.Publish(t.Context(), f.flushTenants(1, 1)))
+		unpublished := f.flushTenants(1, 1)
+		if report, err := verify.Run(t.Context(), newFaultyStore(), verify.Options{}); err != nil || len(report.Problems) > 0 {
+			t.Errorf("the verification returned %v and %v, expected no problem", report.Problems, err)
+		}
+		key := f.listObjects(damagedTenant)[0].Key()
+		if _, err := repair.FindDamagedObject(t.Context(), newFaultyStore(), key, nil); status.GetCode(err) != status.Conflict {
+			t.Errorf("FindDamagedObject returned %v, expected that %s is intact", err, key)
+		}
+		rootKey := catalog.ManifestKey(damagedTenant)
+		requireNoError(t, f.bucket.Delete(t.Context(), rootKey))
+		requireNoError(t, f.newCompactorWithConfig(Config{Store: newFaultyStore()}).Publish(t.Context(), unpublished))
+		requireNoError(t, f.newCompactorWithConfig(Config{Store: newFaultyStore()}).RebuildManifest(t.Context(), damagedTenant))
+		requireNoError(t, f.newCompactor().PublishDeferred(t.Context()))
+		f.requireEntries(1)
+	})
+}
+
+func TestCorruptMarkerKeepsTheSourceOfAMissingDeferredSection(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		restoreRoot := f.corruptDocument("manifests/")
+		requireNoError(t, f.flusher.Publish(t.Context(), f.flushTenants(1, 1)))
+		restoreRoot()
+		requireNoError(t, f.bucket.Delete(t.Context(), f.listKeys("level0/deferred/")[0]))
+		restoreMarker := f.corruptObject("versions/manifests/"+damagedTenant, 5)
+		requireNoError(t, f.newCompactor().DeletePublishedLevel0(t.Context(), 0))
+		restoreMarker()
+		requireNoError(t, f.newCompactor().DeletePublishedLevel0(t.Context(), 0))
+		f.requireQueryable(damagedTenant, true)
+		f.requireEntries(1)
+	})
+}
