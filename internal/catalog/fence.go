@@ -2,18 +2,12 @@ package catalog
 
 import (
 	"context"
-	"slices"
 )
 
-// FenceCommits gives the root of each selected tenant a new version with the same content. A conditional PUT that is in
+// FenceCommits gives the root of each of tenants a new version with the same content. A conditional PUT that is in
 // flight then fails, and its commit evaluates Change.CheckPrecondition again. It skips damaged manifests, and continues
 // after the error of a tenant.
-func (s *Store) FenceCommits(ctx context.Context, isSelected func(tenant string) bool) error {
-	tenants, err := s.ListTenants(ctx)
-	if err != nil {
-		return err
-	}
-	tenants = slices.DeleteFunc(tenants, func(tenant string) bool { return !isSelected(tenant) })
+func (s *Store) FenceCommits(ctx context.Context, tenants []string) error {
 	return s.environment.RunTasks(len(tenants), maxParallelPageReads, func(index int) error {
 		manifest, err := s.ReadManifest(ctx, tenants[index])
 		if err == nil {

@@ -73,7 +73,7 @@ func TestRootFormats(t *testing.T) {
 	}
 	expected.SourceCount = 8
 	expected.DeferralVersion = 5
-	expected.Expiries = Expiries{{MinTimestamp: 1_799_000_000e9, Time: 1_800_000_003e6}}
+	expected.UnusedExpiries = [][2]int64{{1_799_000_000e9, 1_800_000_003e6}}
 	goldentest.RequireCodec(t, "v3.root", expected, func(value root) ([]byte, error) { return rootCodec.Encode(value, 6) },
 		func(data []byte) (root, error) {
 			value, _, err := rootCodec.Decode(data)

@@ -15,7 +15,7 @@ import (
 )
 
 // ObjectCopier sets Section, IsDense, IsJoined and the key bounds of object, which has its key and size, from the stored
-// object, and copies that to targetKey. For AdoptUnlistedObjects it may omit entries, and leaves Section empty if it copies none.
+// object, and copies that to targetKey. For AdoptUnlistedObjects it may instead skip the object, and then leaves Section empty.
 type ObjectCopier func(ctx context.Context, object *Object, targetKey string) error
 
 // manifestRebuild is one attempt to rebuild a manifest.

@@ -120,8 +120,6 @@ type Change struct {
 	Sources []Source
 	// Published holds subsets of the partitions' ledgers. The manifest need not remember these sources.
 	Published map[model.PartitionID]model.IDSet
-	// Expiry is not nil if the change removes expired entries.
-	Expiry *Expiry
 	// CheckPrecondition, if not nil, is called after each read of the root that the commit may replace. Its error ends
 	// the commit. A process that invalidates the precondition calls FenceCommits afterwards.
 	CheckPrecondition func(context.Context) error
@@ -228,10 +226,6 @@ func (m *Manifest) applyChange(ctx context.Context, change Change) (*root, []str
 	if next.Tree, err = editor.editRoot(ctx, change.Add, change.Remove); err != nil {
 		return nil, nil, err
 	}
-	expiries := slices.Clip(next.Expiries)
-	if change.Expiry != nil {
-		expiries = append(expiries, *change.Expiry)
-	}
-	next.Expiries = expiries.limitTo(next.Tree.summarize().TimeRange.Min)
+	next.UnusedExpiries = nil
 	return &next, editor.replacedPages, nil
 }

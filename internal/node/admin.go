@@ -126,12 +126,13 @@ func (s *services) flushReplicas(ctx context.Context, current *ring.Ring) (admin
 	return result, nil
 }
 
-// Compact implements api.Node.
+// Compact implements api.Node. It flushes first, since only published lines can expire.
 func (s *services) Compact(ctx context.Context, deletionDelay time.Duration) error {
 	if s.rings.Current() == nil {
 		return ring.ErrNoRing
 	}
-	return s.compactor.CompactAll(ctx, deletionDelay)
+	_, flushError := s.FlushCluster(ctx)
+	return errors.Join(s.compactor.CompactAll(ctx, deletionDelay), flushError)
 }
 
 // getReplicaNodes returns the nodes that are a replica of any partition.

@@ -163,8 +163,10 @@ func (n *node) openResources(ctx context.Context, s *services) (err error) {
 	if s.tenants, err = tenant.NewStore(tenant.Config{
 		NodeID: s.identity.ID, ReadRingVersion: s.readRingVersion,
 		FilePath: config.LimitsFile, Bucket: s.bucket, Logger: s.logger, Registerer: n.registry, AddUnreservedBytes: s.memory.AddUnreservedBytes,
-		// The settings are recorded before s.catalog exists.
-		FenceExpiries: catalog.NewStore(catalog.Config{Bucket: s.bucket}).FenceCommits,
+		// Only requests and Store.Run call it, when s.compactor exists.
+		FenceExpiries: func(ctx context.Context, isSelected func(string) bool) ([]string, error) {
+			return s.compactor.FenceExpiries(ctx, isSelected)
+		},
 	}); err != nil {
 		return err
 	}

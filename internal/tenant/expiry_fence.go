@@ -13,8 +13,9 @@ import (
 // The delay after a failed background fence doubles within these bounds, since a fence may rewrite every manifest.
 const minFenceRetryDelay, maxFenceRetryDelay = time.Second, 10 * time.Minute
 
-// ExpiryFencer returns once no expiry of a selected tenant can commit without reading the retention again.
-type ExpiryFencer func(ctx context.Context, isSelected func(tenant string) bool) error
+// ExpiryFencer succeeds once no expiry of a selected tenant can commit without reading the retention again, and no obsolete
+// object holds an entry that has expired. With an error too, it returns the tenants for which that holds.
+type ExpiryFencer func(ctx context.Context, isSelected func(tenant string) bool) (finishedTenants []string, err error)
 
 // pendingFence is committed with a longer retention, and removed after the ExpiryFencer has succeeded. Any node can
 // therefore finish the fence. The zero value means that none is pending.
@@ -62,7 +63,11 @@ func (c *registryContent) listRetentionKeys() []string {
 // finishFence runs the pending fence for tenant or, with defaultTenantKey, for all that it covers. It does not hold
 // r.updateLock meanwhile.
 func (r *Registry) finishFence(ctx context.Context, tenant string) error {
-	pending := r.getPendingFence()
+	return r.runFence(ctx, r.getPendingFence(), tenant, map[string]bool{})
+}
+
+// runFence is finishFence for pending. It skips the tenants in isFinished, and adds those that it finishes.
+func (r *Registry) runFence(ctx context.Context, pending pendingFence, tenant string, isFinished map[string]bool) error {
 	selected := pending
 	if tenant != defaultTenantKey {
 		selected.Tenant = tenant
@@ -70,8 +75,13 @@ func (r *Registry) finishFence(ctx context.Context, tenant string) error {
 	if r.fenceExpiries == nil || !pending.coversTenant(selected.Tenant) {
 		return nil
 	}
-	if err := r.fenceExpiries(ctx, selected.coversTenant); err != nil {
-		return status.Errorf(status.Unavailable, "the longer retention is stored, but a running expiry may still use the shorter one; repeat the change: %w", err)
+	finishedTenants, err := r.fenceExpiries(ctx, func(tenant string) bool { return selected.coversTenant(tenant) && !isFinished[tenant] })
+	for _, tenant := range finishedTenants {
+		isFinished[tenant] = true
+	}
+	if err != nil {
+		return status.Errorf(status.Unavailable, "the change is stored, but a longer retention is unfinished: a running expiry may still use "+
+			"the shorter one, and a rebuild may return expired lines; repeat the change: %w", err)
 	}
 	if selected != pending {
 		return nil
@@ -86,19 +96,22 @@ func (r *Registry) finishFence(ctx context.Context, tenant string) error {
 
 // runFencer finishes each pending fence that this node has committed and, on the settings' owner, every other one.
 func (s *Store) runFencer(ctx context.Context, cluster Cluster) {
-	// delay and retryTime apply only to the fence with failedVersion.
+	// delay, retryTime and isFinished apply only to the fence with failedVersion. A fence makes a tenant's merges start again, so
+	// the retries for one damaged manifest must omit the other tenants.
+	var isFinished map[string]bool
 	var failedVersion uint64
 	var delay time.Duration
 	var retryTime time.Time
 	for wait.Sleep(ctx, recordInterval) {
-		version := s.getPendingFence().Version
+		pending := s.getPendingFence()
+		version := pending.Version
 		if version != failedVersion {
-			delay, retryTime = 0, time.Time{}
+			delay, retryTime, isFinished = 0, time.Time{}, map[string]bool{}
 		}
 		if version == 0 || time.Now().Before(retryTime) || version != s.lengthenedVersion.Load() && !cluster.IsSettingsOwner() {
 			continue
 		}
-		if err := s.finishFence(ctx, defaultTenantKey); err != nil && ctx.Err() == nil {
+		if err := s.runFence(ctx, pending, defaultTenantKey, isFinished); err != nil && ctx.Err() == nil {
 			s.reportReloadError("bucket", err)
 			delay = min(max(2*delay, minFenceRetryDelay), maxFenceRetryDelay)
 			failedVersion, retryTime = version, time.Now().Add(delay)

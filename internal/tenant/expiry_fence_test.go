@@ -16,11 +16,11 @@ func TestLengtheningFencesExpiriesUntilThatSucceeds(t *testing.T) {
 	store := newTestStore(t, buckettest.NewMemory(), "")
 	var fenced []string
 	var fenceError error
-	store.fenceExpiries = func(_ context.Context, isSelected func(string) bool) error {
+	store.fenceExpiries = func(_ context.Context, isSelected func(string) bool) ([]string, error) {
 		if fenceError == nil {
 			fenced = append(fenced, slices.DeleteFunc([]string{"acme", "other"}, func(tenant string) bool { return !isSelected(tenant) })...)
 		}
-		return fenceError
+		return nil, fenceError
 	}
 	setRetention := func(retention time.Duration) error {
 		return store.UpdateOverrides(t.Context(), "acme", true, func(Overrides) (Overrides, error) {
@@ -51,10 +51,10 @@ func setAcmeRetention(store *Store, retention time.Duration) error {
 func newStoreAfterFailedFence(t *testing.T, isFenced *atomic.Bool) *Store {
 	memory := buckettest.NewMemory()
 	first, second := newTestStore(t, memory, ""), newTestStore(t, memory, "")
-	first.fenceExpiries = func(context.Context, func(string) bool) error { return errors.New("injected fault") }
-	second.fenceExpiries = func(_ context.Context, isSelected func(string) bool) error {
+	first.fenceExpiries = func(context.Context, func(string) bool) ([]string, error) { return nil, errors.New("injected fault") }
+	second.fenceExpiries = func(_ context.Context, isSelected func(string) bool) ([]string, error) {
 		isFenced.Store(isSelected("acme"))
-		return nil
+		return nil, nil
 	}
 	requireNoError(t, setAcmeRetention(first, time.Hour))
 	if setAcmeRetention(first, 2*time.Hour) == nil {
@@ -94,10 +94,10 @@ func TestStalledFenceDelaysNoStartAndNoOtherChange(t *testing.T) {
 		store := newTestStore(t, buckettest.NewMemory(), "")
 		requireNoError(t, store.Start(t.Context(), ""))
 		var callCount atomic.Int64
-		store.fenceExpiries = func(context.Context, func(string) bool) error {
+		store.fenceExpiries = func(context.Context, func(string) bool) ([]string, error) {
 			callCount.Add(1)
 			time.Sleep(time.Minute)
-			return nil
+			return nil, nil
 		}
 		start := time.Now()
 		requireNoError(t, store.applyFile([]byte("limits: {retention: 90d}")))
@@ -119,12 +119,12 @@ func TestRetryDelayOfAFailedFenceDelaysNoLaterFence(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var isFailing, isFenced atomic.Bool
 		store := newTestStore(t, buckettest.NewMemory(), "")
-		store.fenceExpiries = func(context.Context, func(string) bool) error {
+		store.fenceExpiries = func(context.Context, func(string) bool) ([]string, error) {
 			if isFailing.Load() {
-				return errors.New("injected fault")
+				return nil, errors.New("injected fault")
 			}
 			isFenced.Store(true)
-			return nil
+			return nil, nil
 		}
 		requireNoError(t, store.Start(t.Context(), ""))
 		go func() { _ = store.Run(t.Context(), settingsOwner{}) }()
@@ -149,4 +149,30 @@ func TestRepairThatSuspendsTheRetentionsLeavesAFencePending(t *testing.T) {
 	if pending := registry.getPendingFence(); !pending.coversTenant("acme") {
 		t.Errorf("the pending fence is %+v, expected one for all tenants", pending)
 	}
+}
+
+func TestRetryOfAFenceOmitsTheFinishedTenants(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := newTestStore(t, buckettest.NewMemory(), "")
+		var damagedCount, intactCount atomic.Int64
+		store.fenceExpiries = func(_ context.Context, isSelected func(string) bool) ([]string, error) {
+			for tenant, count := range map[string]*atomic.Int64{"damaged": &damagedCount, "intact": &intactCount} {
+				if isSelected(tenant) {
+					count.Add(1)
+				}
+			}
+			return []string{"intact"}, errors.New("injected fault")
+		}
+		go func() { _ = store.Run(t.Context(), settingsOwner{}) }()
+		for fenceCount := int64(1); fenceCount <= 2; fenceCount++ {
+			requireNoError(t, store.update(t.Context(), func(change *transaction) error {
+				change.root.Value.PendingFence = pendingFence{Version: change.root.Version + 1}
+				return nil
+			}))
+			time.Sleep(time.Minute)
+			if intactCount.Load() != fenceCount || damagedCount.Load() < 3*fenceCount {
+				t.Fatalf("%d fences ran %d times for the intact tenant, and %d times for the damaged one", fenceCount, intactCount.Load(), damagedCount.Load())
+			}
+		}
+	})
 }

@@ -92,8 +92,8 @@ type tenantCompaction struct {
 	// retained holds the timestamps that retention kept at the start of the pass.
 	retained  model.TimeRange
 	retention time.Duration
-	// expiry is recorded by each commit that removes expired entries.
-	expiry        catalog.Expiry
+	// requestTime, unless it is zero, is a time as of which the pass must apply the retention, or else fail.
+	requestTime   time.Time
 	deletionDelay time.Duration
 	isForced      bool
 	// needsSecondPass is set if the final merges or a split leave unchecked objects.
@@ -107,9 +107,15 @@ type tenantCompaction struct {
 
 // CompactTenant applies retention to the tenant, and merges the sorted runs of each day as far as mode asks.
 func (c *Compactor) CompactTenant(ctx context.Context, tenant string, mode Mode, deletionDelay time.Duration) error {
+	return c.CompactTenantAsOf(ctx, tenant, mode, deletionDelay, time.Time{})
+}
+
+// CompactTenantAsOf is CompactTenant that succeeds only if it removes every entry that had expired at requestTime.
+func (c *Compactor) CompactTenantAsOf(ctx context.Context, tenant string, mode Mode, deletionDelay time.Duration, requestTime time.Time,
+) error {
 	pass := tenantCompaction{
 		Compactor: c, tenant: tenant, retained: model.AllTime, deletionDelay: deletionDelay, isForced: mode == Forced,
-		writtenCopies: map[catalog.ObjectID]bool{},
+		writtenCopies: map[catalog.ObjectID]bool{}, requestTime: requestTime,
 	}
 	if err := c.RunExclusively(ctx, tenant, mode, pass.run); err != nil {
 		return fmt.Errorf("compact tenant %q: %w", tenant, err)

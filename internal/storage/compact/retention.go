@@ -8,13 +8,17 @@ import (
 
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
+	"ringlog/internal/status"
 	"ringlog/internal/storage/merge"
 )
 
 // This file holds every decision to expire an entry. None rests on this node's settings or clock (I10): the retention and
 // the time come from the bucket, and a failed read expires nothing.
 
-// loadRetention sets p.retention, p.retained and p.expiry. After an error, the pass keeps every entry.
+// maxConfirmationDelay is how long a pass waits for the confirmed time to reach its requestTime.
+const maxConfirmationDelay = 10 * time.Second
+
+// loadRetention sets p.retention and p.retained. After an error, those rest on the reads that have succeeded.
 func (p *tenantCompaction) loadRetention(ctx context.Context) error {
 	retention, err := p.config.ReadRetention(ctx, p.tenant)
 	if err != nil {
@@ -23,17 +27,46 @@ func (p *tenantCompaction) loadRetention(ctx context.Context) error {
 	if retention <= 0 {
 		return nil
 	}
-	now, err := p.config.ReadConfirmedTime(ctx)
-	if err != nil {
-		return fmt.Errorf("confirm the time: %w", err)
-	}
 	p.retention = retention
-	p.retained.Min = now.UnixNano() - int64(retention)
-	// The confirmed time is a lower bound. Within its uncertainty, the local clock compares better with arrivals.
-	const maxConfirmedTimeLag = 2 * time.Second
-	lag := min(max(p.environment.Now().Sub(now), 0), maxConfirmedTimeLag)
-	p.expiry = catalog.Expiry{MinTimestamp: p.retained.Min, Time: now.Add(lag).UnixMicro()}
-	return nil
+	// The bucket tells its time in whole seconds, so the confirmed time lags that by which queries hide entries.
+	for remainingDelay := maxConfirmationDelay; ; {
+		now, err := p.config.ReadConfirmedTime(ctx)
+		if err != nil {
+			return fmt.Errorf("confirm the time: %w", err)
+		}
+		p.retained.Min = now.UnixNano() - int64(retention)
+		if !now.Before(p.requestTime) {
+			return nil
+		}
+		lag := p.requestTime.Sub(now)
+		if hasEntries, err := p.mayHaveEntries(ctx, model.TimeRange{Min: p.retained.Min, Max: p.retained.Min + int64(lag)}); err != nil || !hasEntries {
+			return err
+		}
+		const minDelay = 10 * time.Millisecond
+		if remainingDelay -= lag + minDelay; remainingDelay < 0 {
+			return status.Errorf(status.Unavailable, "lines that have expired in the last %s remain stored: the clock of the bucket or of a node is behind",
+				lag.Round(time.Millisecond))
+		}
+		if err := p.environment.Sleep(ctx, lag+minDelay); err != nil {
+			return err
+		}
+	}
+}
+
+// mayHaveEntries reports whether an object of the tenant overlaps timeRange.
+func (p *tenantCompaction) mayHaveEntries(ctx context.Context, timeRange model.TimeRange) (hasObject bool, err error) {
+	err = catalog.RetryConflicts(func() error {
+		manifest, err := p.store.ReadManifest(ctx, p.tenant)
+		if err != nil {
+			return err
+		}
+		for _, err := range manifest.ScanObjects(ctx, catalog.Filter{TimeRange: timeRange}) {
+			hasObject = err == nil
+			return err
+		}
+		return nil
+	})
+	return hasObject, err
 }
 
 // commitChange commits the replacement of removed by output. If that expires entries, each attempt reads the retention
@@ -44,7 +77,6 @@ func (p *tenantCompaction) commitChange(ctx context.Context, transaction *catalo
 	expiredEntryCount := sumEntryCounts(removed) - sumEntryCounts(output.Objects) - output.DuplicateCount
 	change := catalog.Change{Add: output.Objects, Remove: removed}
 	if expiredEntryCount > 0 {
-		change.Expiry = &p.expiry
 		change.CheckPrecondition = func(ctx context.Context) error { return p.confirmRetention(ctx, expiredEntryCount) }
 	}
 	return p.config.Collector.CommitChange(ctx, transaction, change, p.deletionDelay, func() {

@@ -48,6 +48,8 @@ type Config struct {
 	// maintenance require ReadConfirmedTime.
 	ReadRetention     func(ctx context.Context, tenant string) (time.Duration, error)
 	ReadConfirmedTime func(ctx context.Context) (time.Time, error)
+	// GetEarliestTime, if not nil, returns the time by which queries hide expired entries.
+	GetEarliestTime func() time.Time
 	// ListNotices, if not nil, returns the level-0 objects for which reachable replicas have notices.
 	ListNotices func(ctx context.Context) (map[model.PartitionID]model.IDSet, error)
 	// Cluster, if not nil, spreads work over the nodes, of which this one is NodeID.
@@ -139,7 +141,7 @@ func New(config Config) *Compactor {
 		Store: c.store, Memory: config.Memory, Publisher: c.Publisher, Collector: c.collector,
 		DeletionDelay: config.DeletionDelay, ListNotices: config.ListNotices, Logger: config.Logger,
 		CompactTenant: func(ctx context.Context, tenant string) error {
-			return c.compactOnOwners(ctx, []string{tenant}, c.config.DeletionDelay)
+			return c.compactOnOwners(ctx, Task{Tenants: []string{tenant}, DeletionDelay: c.config.DeletionDelay})
 		},
 	})
 	return c

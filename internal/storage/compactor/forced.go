@@ -34,6 +34,8 @@ type Task struct {
 	DeletionDelay time.Duration `cbor:"3,keyasint"`
 	// IsProbe makes the task only check that the node can read the bucket.
 	IsProbe bool `cbor:"4,keyasint,omitempty"`
+	// RequestTime, unless it is 0, is the start of the CompactAll in Unix nanoseconds. Every entry that had expired then is removed.
+	RequestTime int64 `cbor:"5,keyasint,omitempty"`
 }
 
 // CompactAll publishes every level-0 object in the bucket, applies retention, and rewrites every tenant to its final
@@ -42,6 +44,10 @@ type Task struct {
 //
 // The tenants' owners do the work. This node repeats the part of an owner that fails.
 func (c *Compactor) CompactAll(ctx context.Context, deletionDelay time.Duration) error {
+	task := Task{DeletionDelay: deletionDelay}
+	if c.config.GetEarliestTime != nil {
+		task.RequestTime = c.config.GetEarliestTime().UnixNano()
+	}
 	var failures parallel.ErrorSummary
 	failures.Add(c.publishAndCheckNotices(ctx))
 	if c.config.Cluster != nil {
@@ -51,17 +57,18 @@ func (c *Compactor) CompactAll(ctx context.Context, deletionDelay time.Duration)
 	failures.Add(c.DeletePublishedLevel0(ctx, deletionDelay))
 	tenants, err := c.store.ListTenants(ctx)
 	failures.Add(err)
-	failures.Add(c.compactOnOwners(ctx, tenants, deletionDelay))
+	task.Tenants = tenants
+	failures.Add(c.compactOnOwners(ctx, task))
 	return failures.Err()
 }
 
-// compactOnOwners rewrites tenants to their final form. An owner runs one pass over a tenant at a time, so concurrent
+// compactOnOwners rewrites the tenants of task to their final form. An owner runs one pass over a tenant at a time, so concurrent
 // calls do not supersede each other's merges.
-func (c *Compactor) compactOnOwners(ctx context.Context, tenants []string, deletionDelay time.Duration) error {
+func (c *Compactor) compactOnOwners(ctx context.Context, task Task) error {
 	if c.config.Cluster != nil {
-		tenants = c.delegateTenants(ctx, tenants, deletionDelay)
+		task.Tenants = c.delegateTenants(ctx, task)
 	}
-	return c.RunTask(ctx, Task{Tenants: tenants, DeletionDelay: deletionDelay})
+	return c.RunTask(ctx, task)
 }
 
 // publishAndCheckNotices is PublishAll, which finds only stored objects, and then fails if a replica has the notice of a missing one.
@@ -98,12 +105,12 @@ func (c *Compactor) dropNotices(ctx context.Context, hasUnpublishedObjects bool)
 	c.config.Cluster.DropNotices(ctx)
 }
 
-// delegateTenants has the owners compact tenants, and returns the tenants that remain.
-func (c *Compactor) delegateTenants(ctx context.Context, tenants []string, deletionDelay time.Duration) (remaining []string) {
+// delegateTenants has the owners compact the tenants of task, and returns the tenants that remain.
+func (c *Compactor) delegateTenants(ctx context.Context, task Task) (remaining []string) {
 	tasks := map[model.NodeID]Task{}
-	for _, tenant := range tenants {
+	for _, tenant := range task.Tenants {
 		owner := c.getReachableOwner(formatTenantJob(tenant))
-		tasks[owner] = Task{Tenants: append(tasks[owner].Tenants, tenant), DeletionDelay: deletionDelay}
+		tasks[owner] = Task{Tenants: append(tasks[owner].Tenants, tenant), DeletionDelay: task.DeletionDelay, RequestTime: task.RequestTime}
 	}
 	for _, failedOwner := range c.delegateTasks(ctx, tasks) {
 		remaining = append(remaining, tasks[failedOwner].Tenants...)
@@ -146,7 +153,7 @@ func (c *Compactor) RunTask(ctx context.Context, task Task) error {
 	}
 	publishError := c.Publisher.RunTask(ctx, task.Publication)
 	return errors.Join(publishError, c.environment.RunTasks(len(task.Tenants), maxParallelTenants, func(index int) error {
-		err := c.tenants.CompactTenant(ctx, task.Tenants[index], compact.Forced, task.DeletionDelay)
+		err := c.tenants.CompactTenantAsOf(ctx, task.Tenants[index], compact.Forced, task.DeletionDelay, time.Unix(0, task.RequestTime))
 		if task.DeletionDelay > 0 {
 			// This pass's obsolete objects are queued, and older garbage can wait for background collection.
 			return err

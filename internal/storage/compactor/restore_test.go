@@ -359,29 +359,6 @@ func TestRestoreKeepsTheIntactDeferredCopyOfACorruptSection(t *testing.T) {
 	})
 }
 
-func TestRepeatedBackupRestoresNoExpiredEntry(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		object := f.flushTenants(1, 1)[0]
-		key := catalog.Level0Key(1, object.ID)
-		firstBackup := f.readObject(key)
-		time.Sleep(3 * day)
-		f.retention = day
-		requireNoError(t, f.flusher.CompactAll(t.Context(), 0))
-		if entries := f.readEntries(damagedTenant); len(entries) > 0 {
-			t.Fatalf("%d entries have not expired", len(entries))
-		}
-		f.retention = 30 * day
-		// The next commit drops object from the sources of the root.
-		requireNoError(t, f.flusher.Publish(t.Context(), f.flushTenants(1, 1)))
-		expectedCount := len(f.readEntries(damagedTenant))
-		requireNoError(t, f.bucket.Put(t.Context(), key, firstBackup))
-		f.completeCopyAndPublish()
-		if entries := f.readEntries(damagedTenant); len(entries) != expectedCount {
-			t.Errorf("the restored tenant has %d entries, expected %d", len(entries), expectedCount)
-		}
-	})
-}
-
 // publishUnderOutdatedManifests publishes twice, and then restores the manifests and markers of the first publication.
 // It returns the keys of the data objects of the second.
 func (f *fixture) publishUnderOutdatedManifests() []string {

@@ -110,12 +110,30 @@ func TestPausedExpiryDoesNotCommitUnderALongerRetention(t *testing.T) {
 				f.retention = 2 * time.Hour
 				f.interceptOnce(bucket.OperationPutIf, "manifests/", func(apply func() error) error {
 					f.retention = day
-					requireNoError(t, f.newCompactor().store.FenceCommits(t.Context(), func(string) bool { return true }))
+					f.fenceExpiries()
 					return apply()
 				})
 				requireErrorNaming(t, f.flusher.CompactAll(t.Context(), 0), "retention")
 				f.requireEntries(1)
 			})
+		})
+	}
+}
+
+func TestForcedCompactionRemovesAllThatHadExpiredAtItsStart(t *testing.T) {
+	for lag, expectedCount := range map[time.Duration]int{time.Second: 0, time.Minute: 100} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			node := f.newCompactorWithConfig(Config{
+				GetEarliestTime:   time.Now,
+				ReadConfirmedTime: func(context.Context) (time.Time, error) { return time.Now().Add(-lag), nil },
+			})
+			f.flushRecords(1, f.newRecord(push{"acme", 10, 10, 100 * time.Millisecond}))
+			f.retention = time.Second
+			time.Sleep(f.retention + time.Millisecond)
+			err := node.CompactAll(t.Context(), time.Hour)
+			if actual := len(f.readEntries("acme")); actual != expectedCount || (err == nil) != (actual == 0) {
+				t.Errorf("with a lag of %s, %d entries remain, expected %d; the error is %v", lag, actual, expectedCount, err)
+			}
 		})
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"ringlog/internal/block"
 	"ringlog/internal/catalog"
+	"ringlog/internal/memory"
 	"ringlog/internal/model"
 	"ringlog/internal/status"
 	"ringlog/internal/storage/merge"
@@ -21,8 +22,7 @@ func DescribeRebuild(key string) (string, error) {
 	}
 	if tenant, isRoot := catalog.ParseManifestKey(key); isRoot {
 		return fmt.Sprintf("a rebuild rewrites all stored objects of tenant %q, and searches then answer without the lines of any "+
-			"data object that is missing from the bucket. Expired lines that await their deletion return "+
-			"as far as the present retention keeps them", tenant), nil
+			"data object that is missing from the bucket", tenant), nil
 	}
 	if tenant, hasPrefix := strings.CutPrefix(key, "manifests/"); hasPrefix && model.ValidateTenantID(tenant) == nil {
 		return "", status.Errorf(status.InvalidArgument, "the manifest of tenant %q has the key %s", tenant, catalog.ManifestKey(tenant))
@@ -77,15 +77,14 @@ func (r *Repairer) abandonMissingSections(ctx context.Context, tenant string) er
 	return r.store.CoverSections(ctx, tenant, missing)
 }
 
-// RebuildManifest is the first step of Rebuild. It deletes nothing, and leaves the duplicates to compaction. It ignores the root's
-// expiries: even a root that looks intact may have been set back, and then covers entries that later versions list.
+// RebuildManifest is the first step of Rebuild. It deletes nothing, and leaves the duplicates to compaction.
 func (r *Repairer) RebuildManifest(ctx context.Context, tenant string) error {
 	return catalog.RetryConflicts(func() error {
 		return r.store.RebuildManifest(ctx, tenant, func(ctx context.Context, object *catalog.Object, targetKey string) error {
 			if err := r.describeObject(ctx, object); err != nil {
 				return err
 			}
-			return r.copyUnexpiredEntries(ctx, object, targetKey, nil)
+			return r.copyObject(ctx, object, targetKey)
 		})
 	})
 }
@@ -103,4 +102,28 @@ func (r *Repairer) describeObject(ctx context.Context, object *catalog.Object) e
 	object.Section = footer.Sections[0]
 	object.IsJoined = footer.IsJoined
 	return merge.DescribeBlocks(object, merge.NewBucketReader(ctx, r.store.Bucket(), key))
+}
+
+// copyObject copies the stored object to targetKey.
+func (r *Repairer) copyObject(ctx context.Context, object *catalog.Object, targetKey string) error {
+	data, reservation, err := r.readWholeObject(ctx, object.Key(), object.Size)
+	if err != nil {
+		return err
+	}
+	defer reservation.Release()
+	return r.store.Bucket().Put(ctx, targetKey, data)
+}
+
+// readWholeObject reserves size bytes, and reads the object. After a nil error, the caller releases the reservation.
+func (r *Repairer) readWholeObject(ctx context.Context, key string, size int64) ([]byte, *memory.Reservation, error) {
+	reservation, err := r.config.Memory.Reserve(ctx, memory.Request{Class: memory.Compaction, Bytes: size})
+	if err != nil {
+		return nil, nil, err
+	}
+	data := make([]byte, size)
+	if err := r.store.Bucket().ReadRange(ctx, key, 0, data); err != nil {
+		reservation.Release()
+		return nil, nil, err
+	}
+	return data, reservation, nil
 }

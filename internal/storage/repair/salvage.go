@@ -43,11 +43,7 @@ func (r *Repairer) CompleteCopy(ctx context.Context) (report CopyReport, err err
 			return report, err
 		}
 	}
-	expiries, err := r.removeExpiredEntries(ctx)
-	if err != nil {
-		return report, err
-	}
-	if report.MissingKeys, report.CorruptKeys, err = r.adoptUnlistedObjects(ctx, expiries); err != nil {
+	if report.MissingKeys, report.CorruptKeys, err = r.adoptUnlistedObjects(ctx); err != nil {
 		return report, err
 	}
 	report.UnresolvedKeys = slices.Clone(report.CorruptKeys)
@@ -79,7 +75,7 @@ func (r *Repairer) CompleteCopy(ctx context.Context) (report CopyReport, err err
 
 // adoptUnlistedObjects calls adoptTenantObjects for every tenant. The queries of a tenant with a damaged manifest fail until a
 // rebuild, which lists every object.
-func (r *Repairer) adoptUnlistedObjects(ctx context.Context, expiries tenantExpiries) (missingKeys, corruptKeys []string, _ error) {
+func (r *Repairer) adoptUnlistedObjects(ctx context.Context) (missingKeys, corruptKeys []string, _ error) {
 	tenants, err := r.store.ListTenants(ctx)
 	if err != nil {
 		return nil, nil, err
@@ -87,7 +83,7 @@ func (r *Repairer) adoptUnlistedObjects(ctx context.Context, expiries tenantExpi
 	missing, corrupt := make([][]string, len(tenants)), make([][]string, len(tenants))
 	err = r.environment.RunUntilError(ctx, len(tenants), maxParallelTenants, func(ctx context.Context, index int) error {
 		err := catalog.RetryConflicts(func() (err error) {
-			missing[index], corrupt[index], err = r.adoptTenantObjects(ctx, tenants[index], expiries[tenants[index]])
+			missing[index], corrupt[index], err = r.adoptTenantObjects(ctx, tenants[index])
 			return err
 		})
 		if catalog.IsDamage(err) {
@@ -101,7 +97,7 @@ func (r *Repairer) adoptUnlistedObjects(ctx context.Context, expiries tenantExpi
 // adoptTenantObjects adopts the intact objects that a later manifest may have listed. If a repeated backup has ended early, the manifest
 // is newer than the data instead, so it also adopts the objects that a missing one may have replaced. That stays listed, and fails its
 // queries, because nothing shows that they have all of its entries.
-func (r *Repairer) adoptTenantObjects(ctx context.Context, tenant string, expiries catalog.Expiries) (missingKeys, corruptKeys []string, _ error) {
+func (r *Repairer) adoptTenantObjects(ctx context.Context, tenant string) (missingKeys, corruptKeys []string, _ error) {
 	manifest, err := r.store.ReadManifest(ctx, tenant)
 	if err != nil {
 		return nil, nil, err
@@ -132,7 +128,7 @@ func (r *Repairer) adoptTenantObjects(ctx context.Context, tenant string, expiri
 		if err := verify.CheckSection(ctx, r.store, r.config.Memory, merge.NewInput([]catalog.Object{*object})[0]); err != nil {
 			return err
 		}
-		return r.copyUnexpiredEntries(ctx, object, targetKey, expiries)
+		return r.copyObject(ctx, object, targetKey)
 	})
 	return missingKeys, corruptKeys, err
 }
@@ -198,7 +194,7 @@ func (r *Repairer) verifyLevel0Object(ctx context.Context, info catalog.Level0In
 		return nil, err
 	}
 	// One request serves all sections, of which an object may have thousands.
-	data, reservation, err := r.readWholeObject(ctx, info.Key, info.Size, 1)
+	data, reservation, err := r.readWholeObject(ctx, info.Key, info.Size)
 	if err != nil {
 		return nil, err
 	}

@@ -1,15 +1,14 @@
 package compactor
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 	"testing"
 	"time"
 
 	"ringlog/internal/block"
+	"ringlog/internal/bucket"
 	"ringlog/internal/catalog"
-	"ringlog/internal/knownbug"
 	"ringlog/internal/model"
 )
 
@@ -30,9 +29,19 @@ func (f *fixture) putObjects(objects map[string][]byte) {
 	}
 }
 
-// expireAndLengthen applies retention to tenant, removes the expired entries from f.entries, and ends the retention. It
-// closes no epoch.
+// expireAndLengthen applies retention to tenant, removes the expired entries from f.entries, and ends the retention.
 func (f *fixture) expireAndLengthen(tenant string, retention time.Duration) {
+	f.expireWithoutFence(tenant, retention)
+	f.fenceExpiries()
+}
+
+// fenceExpiries runs on another node than f.flusher, whose deletion queue it does not know.
+func (f *fixture) fenceExpiries() {
+	_, err := f.newCompactor().FenceExpiries(f.t.Context(), func(string) bool { return true })
+	requireNoError(f.t, err)
+}
+
+func (f *fixture) expireWithoutFence(tenant string, retention time.Duration) {
 	f.retention = retention
 	requireNoError(f.t, f.flusher.RunTask(f.t.Context(), Task{Tenants: []string{tenant}, DeletionDelay: time.Hour}))
 	initialCount := len(f.entries[tenant])
@@ -43,7 +52,7 @@ func (f *fixture) expireAndLengthen(tenant string, retention time.Duration) {
 	f.retention = 0
 }
 
-func TestRestoreRemovesOnlyTheExpiredEntriesOfObsoleteObjects(t *testing.T) {
+func TestSalvageReturnsNoExpiredEntry(t *testing.T) {
 	for _, scenario := range []string{"level-0 and data objects", "deferred section", "corrupt section of another tenant", "corrupt ledger"} {
 		t.Run(scenario, func(t *testing.T) {
 			runWithFixture(t, func(t *testing.T, f *fixture) {
@@ -52,16 +61,19 @@ func TestRestoreRemovesOnlyTheExpiredEntriesOfObsoleteObjects(t *testing.T) {
 				requireNoError(t, f.flusher.Publish(t.Context(), []model.Level0Object{object}))
 				// The next commit drops object from the sources of the root.
 				f.publishRecords(f.newRecord(push{damagedTenant, 1, 1, time.Minute}))
-				f.expireAndLengthen(damagedTenant, day+day/2)
 				key := catalog.Level0Key(1, object.ID)
 				switch section := object.Sections[0]; scenario {
 				case "deferred section":
 					data := block.AppendSectionFooter(slices.Clone(f.readObject(key)[:section.Length]), section)
 					f.putObjects(map[string][]byte{catalog.DeferredKey(damagedTenant, 1, object.ID): data})
+					requireNoError(t, f.flusher.PublishDeferred(t.Context()))
 				case "corrupt section of another tenant":
 					f.corruptObject(key, object.Sections[1].Offset+40)
-				case "corrupt ledger":
+				}
+				if f.expireAndLengthen(damagedTenant, day+day/2); scenario == "corrupt ledger" {
 					f.corruptObject("ledgers/1", 5)
+					f.corruptObject("versions/ledgers/1", 5)
+					requireNoError(t, f.flusher.Rebuild(t.Context(), "ledgers/1"))
 				}
 				f.completeCopyAndPublish()
 				requireNoError(t, f.flusher.CompactAll(t.Context(), 0))
@@ -110,25 +122,20 @@ func TestRestoreKeepsTheUnpublishedEntriesThatAnExpiryHasMissed(t *testing.T) {
 	})
 }
 
-func TestRestoreReturnsNoEntryThatAnEarlierReleaseHasExpired(t *testing.T) {
+// An obsolete object with expired entries looks like one that an outdated manifest lacks.
+func TestSalvageOfACopyFromBeforeTheFenceKeepsEveryEntry(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		requireNoError(t, f.flusher.Publish(t.Context(), f.flushTenants(1, 1)))
-		transaction, err := f.flusher.store.Begin(t.Context(), damagedTenant)
-		requireNoError(t, err)
-		// Earlier releases commit an expiry without Change.Expiry.
-		_, err = transaction.Commit(t.Context(), catalog.Change{Remove: f.listObjects(damagedTenant)})
-		requireNoError(t, err)
+		f.publishRecords(f.newRecord(push{damagedTenant, 3, 100, 4 * day}))
+		allEntries := maps.Clone(f.entries[damagedTenant])
+		f.expireWithoutFence(damagedTenant, day+day/2)
+		f.entries[damagedTenant] = allEntries
 		f.completeCopyAndPublish()
-		knownbug.Expect(t, "A restore can return lines that an earlier release has expired", func() error {
-			if entries := f.readEntries(damagedTenant); len(entries) > 0 {
-				return fmt.Errorf("%d expired entries have returned", len(entries))
-			}
-			return nil
-		})
+		requireNoError(t, f.flusher.CompactAll(t.Context(), 0))
+		f.requireFinalForm()
 	})
 }
 
-func TestRestoreRemovesTheExpiredEntriesOfAJoinedObject(t *testing.T) {
+func TestSalvageReturnsNoExpiredEntryOfAJoinedObject(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		time.Sleep(time.Minute)
 		f.flusher.budget.ObjectBytes = 32 << 20
@@ -154,17 +161,12 @@ func TestRebuildReturnsNoExpiredEntry(t *testing.T) {
 		f.publishRecords(f.newRecord(push{damagedTenant, 3, 100, 4 * day}))
 		f.expireAndLengthen(damagedTenant, day+day/2)
 		requireNoError(t, f.flusher.Rebuild(t.Context(), catalog.ManifestKey(damagedTenant)))
-		knownbug.Expect(t, "A rebuild can return expired lines", func() error {
-			if count := len(f.readEntries(damagedTenant)) - len(f.entries[damagedTenant]); count > 0 {
-				return fmt.Errorf("%d expired entries have returned", count)
-			}
-			return nil
-		})
+		f.requireEntries(1)
 	})
 }
 
 func TestRootThatWasSetBackLosesNoEntryToItsExpiry(t *testing.T) {
-	for name, expiryLead := range map[string]time.Duration{"rebuild": 0, "restore": 0, "restore after a wrong clock": 365 * day} {
+	for _, name := range []string{"rebuild", "restore"} {
 		t.Run(name, func(t *testing.T) {
 			runWithFixture(t, func(t *testing.T, f *fixture) {
 				f.publishRecords(f.newRecord(push{damagedTenant, 3, 100, 4 * day}))
@@ -173,9 +175,7 @@ func TestRootThatWasSetBackLosesNoEntryToItsExpiry(t *testing.T) {
 				time.Sleep(time.Second)
 				transaction, err := f.flusher.store.Begin(t.Context(), damagedTenant)
 				requireNoError(t, err)
-				expiryTime := time.Now().Add(expiryLead)
-				expiry := catalog.Expiry{MinTimestamp: expiryTime.UnixNano(), Time: expiryTime.UnixMicro()}
-				_, err = transaction.Commit(t.Context(), catalog.Change{Remove: f.listObjects(damagedTenant), Expiry: &expiry})
+				_, err = transaction.Commit(t.Context(), catalog.Change{Remove: f.listObjects(damagedTenant)})
 				requireNoError(t, err)
 				outdated := f.readObjects("manifests/", "versions/manifests/")
 				requireNoError(t, f.flusher.Publish(t.Context(), []model.Level0Object{survivor}))
@@ -185,45 +185,65 @@ func TestRootThatWasSetBackLosesNoEntryToItsExpiry(t *testing.T) {
 				} else {
 					f.completeCopyAndPublish()
 				}
-				checkEntries := func() error {
-					if actual, expected := len(f.readEntries(damagedTenant)), len(f.entries[damagedTenant])-len(expiredEntries); actual < expected {
-						return fmt.Errorf("the tenant has %d entries, expected at least the %d that never expired", actual, expected)
-					}
-					return nil
-				}
-				if name == "restore" {
-					knownbug.Expect(t, "A restore can omit lines that outlived a shorter retention", checkEntries)
-				} else {
-					requireNoError(t, checkEntries())
+				if actual, expected := len(f.readEntries(damagedTenant)), len(f.entries[damagedTenant])-len(expiredEntries); actual < expected {
+					t.Errorf("the tenant has %d entries, expected at least the %d that never expired", actual, expected)
 				}
 			})
 		})
 	}
 }
 
-func TestRecordedExpiryCoversNoListedEntry(t *testing.T) {
-	for _, isPublishedLater := range []bool{false, true} {
-		runWithFixture(t, func(t *testing.T, f *fixture) {
-			f.publishRecords(f.newRecord(push{damagedTenant, 3, 100, 4 * day}))
-			survivor := f.flushRecords(1, f.newRecord(push{damagedTenant, 3, 100, 4 * day}))
-			removed := f.listObjects(damagedTenant)
-			publishSurvivor := func() { requireNoError(t, f.flusher.Publish(t.Context(), []model.Level0Object{survivor})) }
-			if !isPublishedLater {
-				publishSurvivor()
-			}
-			transaction, err := f.flusher.store.Begin(t.Context(), damagedTenant)
-			requireNoError(t, err)
-			expiry := catalog.Expiry{MinTimestamp: time.Now().UnixNano(), Time: time.Now().UnixMicro()}
-			_, err = transaction.Commit(t.Context(), catalog.Change{Remove: removed, Expiry: &expiry})
-			requireNoError(t, err)
-			if isPublishedLater {
-				publishSurvivor()
-			}
-			manifest, err := f.flusher.store.ReadManifest(t.Context(), damagedTenant)
-			requireNoError(t, err)
-			if expiries := manifest.GetExpiries(); len(expiries) != 1 || expiries.MayCover(survivor.Sections[0].TimeRange) {
-				t.Errorf("with isPublishedLater %t, the expiries are %v, expected one below %v", isPublishedLater, expiries, survivor.Sections[0].TimeRange)
-			}
+func TestFenceNamesADamagedManifestAndKeepsItsObjects(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		requireNoError(t, f.flusher.Publish(t.Context(), f.flushTenants(1, 2)))
+		key := catalog.ManifestKey(damagedTenant)
+		f.corruptObject(key, 5)
+		requireNoError(t, f.flusher.Publish(t.Context(), f.flushTenants(1, 2)))
+		node := f.newCompactor()
+		finishedTenants, err := node.FenceExpiries(t.Context(), func(string) bool { return true })
+		requireErrorNaming(t, err, key)
+		if !slices.Equal(finishedTenants, []string{"tenant-1"}) {
+			t.Errorf("the finished tenants are %v, expected tenant-1", finishedTenants)
+		}
+		_, err = node.FenceExpiries(t.Context(), func(tenant string) bool { return tenant != damagedTenant })
+		requireNoError(t, err)
+		requireNoError(t, f.flusher.Rebuild(t.Context(), key))
+		f.fenceExpiries()
+		f.requireEntries(1)
+	})
+}
+
+// Each writer pauses after its upload, while the fence deletes that.
+func TestI7FenceLosesNoEntryOfAPausedWriter(t *testing.T) {
+	for name, runWriter := range map[string]func(f *fixture, unpublished []model.Level0Object) error{
+		"publication": func(f *fixture, unpublished []model.Level0Object) error {
+			return f.flusher.Publish(f.t.Context(), unpublished)
+		},
+		"merge": func(f *fixture, _ []model.Level0Object) error {
+			return f.flusher.RunTask(f.t.Context(), Task{Tenants: []string{damagedTenant}, DeletionDelay: time.Hour})
+		},
+		"rebuild": func(f *fixture, _ []model.Level0Object) error {
+			return f.flusher.Rebuild(f.t.Context(), catalog.ManifestKey(damagedTenant))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				for range 2 {
+					requireNoError(t, f.flusher.Publish(t.Context(), f.flushTenants(1, 1)))
+				}
+				unpublished, isFenced := f.flushTenants(1, 1), false
+				f.interceptOnce(bucket.OperationPutIf, "manifests/", func(apply func() error) error {
+					f.fenceExpiries()
+					isFenced = true
+					return apply()
+				})
+				requireNoError(t, runWriter(f, unpublished))
+				if !isFenced {
+					t.Fatal("the writer has not committed")
+				}
+				requireNoError(t, f.flusher.CompactAll(t.Context(), 0))
+				f.requireFinalForm()
+			})
 		})
 	}
 }
