@@ -50,9 +50,9 @@ func newCompactCommand(f *adminFlags) *cobra.Command {
 	var deletionDelay time.Duration
 	command := &cobra.Command{
 		Use:     "compact",
-		Short:   "Bring all flushed data to its final form, and apply retention",
-		Long:    "Bring all flushed data to its final form, and apply retention. The cluster does both by itself, at a lower priority.",
-		Example: "  ringlog admin flush && ringlog admin compact --deletion-delay 0s",
+		Short:   "Flush all data, bring it to its final form, and apply retention",
+		Long:    "Flush all data, bring it to its final form, and apply retention. The cluster does this by itself, at a lower priority.",
+		Example: "  ringlog admin compact --deletion-delay 0s",
 		Args:    cobra.NoArgs,
 		RunE: f.runWithClient(func(command *cobra.Command, client *admin.Client, _ []string) error {
 			var requestedDelay *time.Duration

@@ -166,7 +166,7 @@ func (c *Client) GetBucket(ctx context.Context) (Bucket, error) {
 	return fetchJSON[Bucket](ctx, c, http.MethodGet, "/bucket", nil, nil)
 }
 
-// Compact returns when all flushed data has its final form.
+// Compact returns when all data is flushed and has its final form.
 func (c *Client) Compact(ctx context.Context, deletionDelay *time.Duration) error {
 	parameters := url.Values{}
 	if deletionDelay != nil { // Otherwise the node's --deletion-delay applies.
