@@ -85,7 +85,9 @@ func TestDeferralInTheRootDuringACoverStaysUncovered(t *testing.T) {
 	requireNoError(t, requireCompleteness(t, store, false).CoverDeferrals(t.Context(), func([]Level0Info) (bool, error) {
 		return true, faulty.RecordSections(t.Context(), testTenant, uploadSection(t, store, 2))
 	}))
-	requireCompleteness(t, store, false)
+	manifest := requireCompleteness(t, store, false)
+	requireNoError(t, manifest.CoverDeferrals(t.Context(), func([]Level0Info) (bool, error) { return true, nil }))
+	requireCompleteness(t, store, true)
 }
 
 func TestCorruptReadDoesNotLowerTheLatestTimestamp(t *testing.T) {
