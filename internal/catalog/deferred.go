@@ -133,10 +133,34 @@ func (s *Store) RecordDeferral(ctx context.Context, tenant string) error {
 // RecordSections makes GetManifest fail for tenant until CoverSections has been called for sections, which the caller has
 // uploaded. That call may precede this one.
 func (s *Store) RecordSections(ctx context.Context, tenant string, sections Level0Set) error {
+	if err := s.ensureTenantObject(ctx, tenant); err != nil {
+		return err
+	}
 	return s.recordInMarker(ctx, tenant, func(marker *markerPayload) {
 		marker.Deferred = newLevel0Set(marker.Deferred).addAll(sections).removeAll(newLevel0Set(marker.Covered)).ListSources()
 		marker.SectionUpdateCount++
 	})
+}
+
+// ensureTenantObject uploads an unreferenced page unless tenant has an object. After the loss of its root and its marker, the
+// tenant would otherwise count as new, and its queries would not look for deferred sections.
+func (s *Store) ensureTenantObject(ctx context.Context, tenant string) error {
+	err := s.listTenantObjects(ctx, tenant, func(ObjectID, bucket.ObjectInfo) error { return errObjectFound })
+	if errors.Is(err, errObjectFound) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	state, err := s.getRootDocument(tenant).ReadStoredState(ctx)
+	if err == nil && !state.Document.Exists() && state.Marker.Value.Version == 0 {
+		// An object must not precede the first root.
+		_, err = s.Begin(ctx, tenant)
+	}
+	if err == nil {
+		_, err = s.putPage(ctx, tenant, 0, &page{})
+	}
+	return err
 }
 
 // CoverSections records that the deferred sections of tenant are committed or abandoned. They may then be deleted.

@@ -78,6 +78,17 @@ func TestMissingMarkerHidesNoDeferredSection(t *testing.T) {
 	requireCompleteness(t, store, true)
 }
 
+func TestTenantWithOnlyADeferredSectionIsNotNew(t *testing.T) {
+	memory := buckettest.NewMemory()
+	store := newTestStore(memory, smallPageLimits)
+	requireNoError(t, store.RecordSections(t.Context(), testTenant, uploadSection(t, store, 1)))
+	requireNoError(t, memory.Delete(t.Context(), testRootKey))
+	requireNoError(t, memory.Delete(t.Context(), testMarkerKey))
+	if _, err := newTestStore(memory, smallPageLimits).GetManifest(t.Context(), testTenant, nil); !IsDamage(err) {
+		t.Errorf("GetManifest returned %v, expected damage", err)
+	}
+}
+
 func TestDeferralInTheRootDuringACoverStaysUncovered(t *testing.T) {
 	store := newStoreWithManifest(t)
 	faulty := newFaultyStore(store, testMarkerKey)

@@ -26,12 +26,14 @@ Merges, joins and probes verify checksums and only fail. The disk cache is evict
   and garbage collection already relies on it.
 - **Trust only an MD5 ETag.** Encrypted buckets have none, and decayed bytes would never count as damage.
 - **List the deferred sections at each manifest read**, instead of recording them. It adds a listing to most cold queries.
+- **List them whenever the marker is missing.** Tried. A tenant without a manifest then got 503 where listings of `level0/` take over 15 s,
+  as delete markers may cause. Now only a root without a marker causes the listing, and a deferral ensures that its tenant has an object.
 - **Read every range twice.** It doubles the traffic of queries and merges, which verify checksums anyway.
 
 ## Decision
 
 `bucket.VerifyReads` wraps every endpoint: a 404 needs a listing, and a body its MD5 or an equal response. Code that copies or
-condemns ranges sets `bucket.WithRepeatedReads`. The cost is a listing for each real 404. The first publication of a tenant sends six listings
+condemns ranges sets `bucket.WithRepeatedReads`. The cost is a listing for each real 404. The first publication of a tenant sends five listings
 instead of one.
 
 A fault that repeats exactly still passes, as in the first script. So the catalog also fails each step that the bucket has not stored. The

@@ -35,7 +35,8 @@ type VersionedWithPayload[Value, Payload any] struct {
 	Marker Document[Marker[Payload]]
 	// UpdatePayload, unless it is nil, returns the payload of the marker that follows previous and marks value.
 	UpdatePayload func(previous Marker[Payload], value Value) Payload
-	// RecoverPayload, unless it is nil, returns the payload of a missing marker, which may have been deleted.
+	// RecoverPayload, unless it is nil, returns the payload of a missing marker, which may have been deleted. A read omits that
+	// call if the document is missing too.
 	RecoverPayload func(context.Context) (Payload, error)
 	// ConstantVersion is the last version whose content is always the same. Up to it, a PUT needs no mark of its base.
 	ConstantVersion uint64
@@ -73,13 +74,16 @@ func (d VersionedWithPayload[Value, Payload]) ReadVerified(ctx context.Context, 
 	err = d.Runner.RunTasks(2, 2, func(index int) (err error) {
 		if index == 0 {
 			current, err = d.Read(ctx, known)
-		} else if marker, err = d.Marker.Read(ctx, MarkerSnapshot[Payload]{}); err == nil {
-			err = d.recoverPayload(ctx, &marker)
+		} else {
+			marker, err = d.Marker.Read(ctx, MarkerSnapshot[Payload]{})
 		}
 		return err
 	})
 	minVersion = max(minVersion, marker.Value.Version)
-	isRecovered := d.RecoverPayload != nil && !marker.Exists() && current.Exists()
+	isRecovered := err == nil && d.RecoverPayload != nil && !marker.Exists() && current.Exists()
+	if isRecovered {
+		err = d.recoverPayload(ctx, &marker)
+	}
 	if err == nil && (current.Version < minVersion || isRecovered) {
 		// The first read may have preceded a write that minVersion or the recovered payload reflects. This one cannot.
 		current, err = d.Read(ctx, Snapshot[Value]{Version: minVersion})

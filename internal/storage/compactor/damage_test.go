@@ -133,14 +133,14 @@ func TestMissingLedgerIsNotCreatedAgainWithoutARebuild(t *testing.T) {
 	})
 }
 
-func TestEmptyTenantCostsFourReadsOnce(t *testing.T) {
+func TestEmptyTenantCostsThreeReadsOnce(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		counter := f.countRequests(0)
 		for range 10 {
 			_, err := f.flusher.store.GetManifest(t.Context(), "empty", nil)
 			requireNoError(t, err)
 		}
-		requireRequests(t, counter, map[bucket.Operation]int{bucket.OperationGet: 2, bucket.OperationList: 2})
+		requireRequests(t, counter, map[bucket.Operation]int{bucket.OperationGet: 2, bucket.OperationList: 1})
 	})
 }
 

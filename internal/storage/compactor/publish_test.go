@@ -62,7 +62,7 @@ func TestPublishCoalescesReadsAndOverlapsTenants(t *testing.T) {
 		counter, start := f.countRequests(latency), time.Now()
 		requireNoError(t, f.flusher.Publish(t.Context(), objects))
 		expected := map[bucket.Operation]int{
-			bucket.OperationReadRange: objectCount, bucket.OperationPut: tenantCount, bucket.OperationList: 3 * tenantCount,
+			bucket.OperationReadRange: objectCount, bucket.OperationPut: tenantCount, bucket.OperationList: 2 * tenantCount,
 			bucket.OperationGet: 3*tenantCount + 4, bucket.OperationPutIf: 3*tenantCount + 2,
 		}
 		if roundTrips := time.Since(start) / latency; !maps.Equal(counter.counts, expected) || roundTrips > 50 {
