@@ -153,10 +153,7 @@ func (c *copier) readDataObject(ctx context.Context, object catalog.Object) ([]b
 	if err != nil {
 		return nil, err
 	}
+	defer c.decoders.Release(1)
 	err = checkDataObject(ctx, c.source, object, data)
-	c.decoders.Release(1)
-	if err != nil {
-		return nil, err
-	}
-	return data, checkSummary(ctx, c.source, object, data)
+	return data, err
 }

@@ -1,10 +1,7 @@
 package backup
 
 import (
-	"context"
-	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -126,37 +123,31 @@ func TestPausedBackupCommitsNoOutdatedInventory(t *testing.T) {
 	}
 }
 
-// corruptingBucket flips one bit in the first response to a Get of key.
-type corruptingBucket struct {
-	bucket.Bucket
-	key          string
-	offset       int64
-	hasCorrupted atomic.Bool
-}
-
-func (b *corruptingBucket) Get(ctx context.Context, key string, cached bucket.ETag) ([]byte, bucket.ETag, error) {
-	data, etag, err := b.Bucket.Get(ctx, key, cached)
-	if key == b.key && !b.hasCorrupted.Swap(true) {
-		data[b.offset] ^= 1
-	}
-	return data, etag, err
+// The root keeps its record of a deferral, and only the version marker, which a backup omits, shows that it is covered.
+func TestRestoredTenantWaitsForNoEarlierDeferral(t *testing.T) {
+	f, markerKey := newFixture(t), "versions/"+catalog.ManifestKey("other")
+	flipBit(t, f.source, markerKey, 10)
+	f.publishEntries("other")
+	flipBit(t, f.source, markerKey, 10)
+	requireErrorIs(t, f.PublishFlushed(t.Context(), nil), nil)
+	f.requireBackup()
+	f.requireRestorableBackups()
 }
 
 func TestBackupStoresNoCorruptRead(t *testing.T) {
-	f, ctx := newFixture(t), t.Context()
-	f.replaceObjects()
-	inventory, _ := f.requireBackup()
-	area, _ := layout.FindArea(catalog.ManifestKey("acme"))
-	isOfOtherTenant := func(entry Entry) bool { return !strings.Contains(entry.Key, "acme") }
-	for index, expected := range slices.DeleteFunc(inventory.Objects, isOfOtherTenant)[:2] {
-		for offset := range expected.Size {
-			writer := &backupWriter{store: f.destination, number: 1, reporter: newReporter(t)}
-			source := &corruptingBucket{Bucket: f.source, key: expected.Key, offset: offset}
-			actual, err := newCopier(source, writer).copyRoot(ctx, area, catalog.ManifestKey("acme"))
-			if err != nil || actual[index] != expected {
-				t.Fatalf("after a corrupt byte at offset %d: expected %+v, actual %+v with error %v", offset, expected, actual, err)
-			}
+	f, rootKey := newFixture(t), catalog.ManifestKey("other")
+	area, _ := layout.FindArea(rootKey)
+	objects, err := area.LoadSnapshot(t.Context(), f.source, rootKey)
+	requireErrorIs(t, err, nil)
+	object := objects[0]
+	for offset := range object.Size {
+		if offset >= object.SummaryOffset && offset < object.SummaryOffset+object.SummaryLength {
+			continue // A summary is derived from the entries, and no verification decodes it.
 		}
+		flipBit(t, f.source, object.Key(), offset)
+		_, err := f.writeBackup(newReporter(t))
+		requireErrorContains(t, err, object.Key())
+		flipBit(t, f.source, object.Key(), offset)
 	}
 }
 

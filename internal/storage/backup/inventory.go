@@ -100,20 +100,16 @@ func readStoredObject(ctx context.Context, store bucket.Bucket, entry Entry) ([]
 	})
 }
 
-// readValidObject reads an object a second time if it is missing or invalid, since the fault may be the response's.
-func readValidObject(ctx context.Context, store bucket.Bucket, key string, validate func([]byte) error) (data []byte, err error) {
-	for range 2 {
-		if data, _, err = store.Get(ctx, key, ""); errors.Is(err, bucket.ErrNotFound) {
-			continue
-		} else if err != nil {
-			return nil, err
-		}
-		if err = validate(data); err == nil {
-			return data, nil
-		}
-		err = fmt.Errorf("object %s: %w", key, err)
+// readValidObject returns the content of key, unless validate refuses it.
+func readValidObject(ctx context.Context, store bucket.Bucket, key string, validate func([]byte) error) ([]byte, error) {
+	data, _, err := store.Get(ctx, key, "")
+	if err != nil {
+		return nil, err
 	}
-	return nil, err
+	if err := validate(data); err != nil {
+		return nil, fmt.Errorf("object %s: %w", key, err)
+	}
+	return data, nil
 }
 
 // Inventory lists the objects of one complete backup. It is immutable.

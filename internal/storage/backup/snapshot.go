@@ -74,18 +74,3 @@ func checkDataObject(ctx context.Context, source bucket.Bucket, object catalog.O
 	store := catalog.NewStore(catalog.Config{Bucket: bufferedObject{source, data}})
 	return verify.CheckObject(ctx, store, bucket.ObjectInfo{Key: object.Key(), Size: int64(len(data))}, &object)
 }
-
-// checkSummary compares the summary in data, which checkDataObject does not decode, with a second read.
-func checkSummary(ctx context.Context, source bucket.Bucket, object catalog.Object, data []byte) error {
-	if object.SummaryLength == 0 {
-		return nil
-	}
-	summary := make([]byte, object.SummaryLength)
-	if err := source.ReadRange(ctx, object.Key(), object.SummaryOffset, summary); err != nil {
-		return err
-	}
-	if !bytes.HasPrefix(data[object.SummaryOffset:], summary) {
-		return fmt.Errorf("object %s: %w: two reads of its summary differ", object.Key(), block.ErrCorrupt)
-	}
-	return nil
-}

@@ -35,8 +35,24 @@ func loadManifest(ctx context.Context, store bucket.Bucket, rootKey string) ([]c
 	return manifest.ListObjects(ctx, model.AllTime)
 }
 
+// createManifestMarkers also covers the deferrals that a root records, since loadManifest has found them covered.
 func createManifestMarkers(ctx context.Context, store bucket.Bucket) error {
-	return newCatalog(store).CreateMissingMarkers(ctx)
+	const maxParallelTenants = 32
+	manifests := newCatalog(store)
+	if err := manifests.CreateMissingMarkers(ctx); err != nil {
+		return err
+	}
+	tenantIDs, err := manifests.ListTenants(ctx)
+	if err != nil {
+		return err
+	}
+	return manifests.Environment().RunUntilError(ctx, len(tenantIDs), maxParallelTenants, func(ctx context.Context, index int) error {
+		manifest, err := manifests.ReadManifest(ctx, tenantIDs[index])
+		if err != nil || manifest.CheckCompleteness() == nil {
+			return err
+		}
+		return manifest.CoverDeferrals(ctx, func(stored []catalog.Level0Info) (bool, error) { return len(stored) == 0, nil })
+	})
 }
 
 func listSettings(context.Context, bucket.Bucket) ([]string, error) {
