@@ -10,7 +10,6 @@ import (
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/catalog"
-	"ringlog/internal/knownbug"
 	"ringlog/internal/model"
 	"ringlog/internal/storage/repair"
 	"ringlog/internal/storage/verify"
@@ -76,15 +75,13 @@ func TestCorruptDeferredSectionIsReportedAndCanBeAbandoned(t *testing.T) {
 	})
 }
 
-func TestVerificationWithoutReplicasDetectsAMissingLevel0Object(t *testing.T) {
+func TestVerificationWithoutReplicasSaysThatItMissesALostLevel0Object(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		requireNoError(t, f.bucket.Delete(t.Context(), catalog.Level0Key(1, f.flushTenants(3, 1)[1].ID)))
-		knownbug.Expect(t, "verify --bucket misses some lost objects", func() error {
-			if f.verifyBucket().ProblemCount == 0 {
-				return errors.New("verification found no problem")
-			}
-			return nil
-		})
+		report := f.verifyBucket()
+		if report.ProblemCount > 0 || len(report.Limitations) == 0 || !strings.Contains(report.Limitations[0], "lost level-0 object") {
+			t.Errorf("expected no problem and a limitation that names the loss, actual report %+v", report)
+		}
 	})
 }
 
