@@ -54,6 +54,7 @@ func (s *secondBucket) runWithBucket(run func(*cobra.Command, *bucket.Client) er
 		if err != nil {
 			return err
 		}
+		command.SetContext(bucket.WithSlowListings(command.Context()))
 		return run(command, store)
 	}
 }

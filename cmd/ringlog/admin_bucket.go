@@ -38,6 +38,7 @@ func (f *adminFlags) runWithBucket(run func(*cobra.Command, *bucket.Client) erro
 		if err != nil {
 			return err
 		}
+		command.SetContext(bucket.WithSlowListings(command.Context()))
 		return run(command, store)
 	}
 }

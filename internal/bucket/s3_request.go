@@ -21,7 +21,21 @@ const (
 	// An attempt times out after baseAttemptTimeout plus the transfer time at minBytesPerSecond.
 	baseAttemptTimeout = 15 * time.Second
 	minBytesPerSecond  = 1 << 20
+	// slowListingTimeout is the timeout of one page of a listing after WithSlowListings.
+	slowListingTimeout = 2 * time.Minute
 )
+
+type slowListingsKey struct{}
+
+// WithSlowListings returns a context in which a listing has no silence timeout. It is for commands that list whole prefixes. A
+// store that walks directories may need many seconds for one page, and such a command has no other request that it could answer.
+func WithSlowListings(ctx context.Context) context.Context {
+	return context.WithValue(ctx, slowListingsKey{}, true)
+}
+
+func isSlowListing(ctx context.Context, operation Operation) bool {
+	return operation == OperationList && ctx.Value(slowListingsKey{}) != nil
+}
 
 type s3Metrics struct {
 	requests *prometheus.CounterVec
@@ -52,7 +66,7 @@ type attemptFunc func(context.Context) (int, error)
 // runRequest calls attempt until it succeeds or fails permanently, at most maxAttempts times. It repeats a conditional
 // PUT only if the store has refused it: after a lost reply, the caller has to read the object anyway.
 func (b *s3Bucket) runRequest(ctx context.Context, operation Operation, key string, size int, attempt attemptFunc) error {
-	if operation.isRead() {
+	if operation.isRead() && !isSlowListing(ctx, operation) {
 		var cancel func()
 		ctx, cancel = b.endpoint.withSilenceTimeout(ctx)
 		defer cancel()
@@ -81,7 +95,11 @@ func (b *s3Bucket) runAttempt(ctx context.Context, operation Operation, size int
 	if operation == OperationList {
 		withTimeout = withProgressTimeout
 	}
-	attemptCtx, cancel := withTimeout(ctx, baseAttemptTimeout+time.Duration(size/minBytesPerSecond)*time.Second)
+	timeout := baseAttemptTimeout + time.Duration(size/minBytesPerSecond)*time.Second
+	if isSlowListing(ctx, operation) {
+		timeout = slowListingTimeout
+	}
+	attemptCtx, cancel := withTimeout(ctx, timeout)
 	defer cancel()
 	byteCount, err := attempt(attemptCtx)
 	if err != nil && ctx.Err() != nil {
