@@ -14,6 +14,7 @@ type recordFormat uint8
 const (
 	formatAny recordFormat = iota
 	formatCLEF
+	formatDotNET
 	formatECS
 	formatGELF
 	formatMacOS
@@ -34,6 +35,7 @@ const (
 
 var formatMarkers = [formatCount]string{
 	formatCLEF:            "@t",
+	formatDotNET:          "Category EventId",
 	formatECS:             "ecs ecs.version",
 	formatGELF:            "short_message",
 	formatMacOS:           "eventMessage",
@@ -64,6 +66,7 @@ var levelRules = []struct {
 	{"levelText LevelText LevelDisplayName", scaleNames, formatAny},
 	{"Level level", scaleWindows, formatWindows},
 	{"log.level log/level", scaleNames, formatECS},
+	{"LogLevel", scaleNames, formatDotNET},
 	{"level level/name level/levelStr", scaleNames, formatAny},
 	{"messageType", scaleMacOS, formatMacOS},
 	{"s", scaleMongoDB, formatMongoDB},
@@ -198,7 +201,7 @@ type rankedLevel struct {
 func (f *levelFields) addField(field *knownField, value string) {
 	f.formats |= field.formats
 	if len(field.rules) > 0 {
-		value = normalizeLevelValue(value)
+		value = extractLevelText(value)
 	} else if field.name == transportName && value == "stdout" {
 		f.formats |= 1 << formatServiceOutput
 	}

@@ -148,7 +148,7 @@ func (r *lineRecord) addField(field *knownField, line string, start, end int) (i
 	if field == nil {
 		return false
 	}
-	if field.messagePrecedence > r.messagePrecedence && end > start {
+	if field.messagePrecedence > r.messagePrecedence && (end > start || line[start-1] == '"') {
 		r.messageStart, r.messageEnd, r.messagePrecedence = start, end, field.messagePrecedence
 	}
 	hadLevel := r.fields.hasLevel
@@ -228,8 +228,11 @@ func findPairValue(line string, offset int) (start, end, next int) {
 	for end = offset; end < len(line) && !isSpace(line[end]); {
 		end++
 	}
-	for next = end; endsWithAny(line[offset:end], ",;:.)]"); {
+	for next = end; endsWithAny(line[offset:end], ",;:.)]'"); {
 		end--
+	}
+	if startsWithAny(line[offset:end], "'") { // Python's structlog writes level='info'.
+		offset++
 	}
 	return offset, end, next
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	common "go.opentelemetry.io/proto/otlp/common/v1"
 	logs "go.opentelemetry.io/proto/otlp/logs/v1"
@@ -51,7 +52,7 @@ func TestRecordHasTheLevelOfItsLogger(t *testing.T) {
 				break
 			}
 		}
-		if count := testing.AllocsPerRun(1, func() { detectLevel(line, 0) }); count > 0 {
+		if count := testing.AllocsPerRun(1, func() { detectLevel(line, 0) }); count > 0 && !strings.Contains(line, `"level":"\u001b`) {
 			t.Errorf("line %s: %v allocations", line, count)
 		}
 	}
@@ -108,6 +109,17 @@ func TestSearchFindsEachFieldThatOverridesTheCommonOne(t *testing.T) {
 			if !mayOverrideCommonLevel(name) {
 				t.Errorf("the field %s has none of overridingFragments", name)
 			}
+		}
+	}
+}
+
+// Quadratic work would take minutes for each of these lines.
+func TestLevelDetectionIsLinearInTheLine(t *testing.T) {
+	const lineBytes, timeout = 1 << 20, 20 * time.Second
+	for _, unit := range []string{"info.", "-ERROR", "a=info:", `{"a":`, `a"="`} {
+		line, start := "x "+strings.Repeat(unit, lineBytes/len(unit)), time.Now()
+		if detectLevel(line, 0); time.Since(start) > timeout {
+			t.Fatalf("a line of %d bytes that repeats %s took %s", lineBytes, unit, time.Since(start))
 		}
 	}
 }

@@ -43,6 +43,21 @@ func normalizeLevelValue(value string) string {
 	return strings.TrimSpace(value)
 }
 
+// extractLevelText is normalizeLevelValue, on which origins depend. It also removes escaped color codes, and the offset of a
+// level of slog, as in ERROR+2.
+func extractLevelText(value string) string {
+	if len(value) > maxLevelWordBytes && hasEscapeSequence(value) {
+		value = string(appendUnescaped(nil, value, false))
+	}
+	value = normalizeLevelValue(value)
+	if value != "" && isDigit(value[len(value)-1]) && !isDigit(value[0]) {
+		if name := strings.TrimRight(value, "0123456789"); endsWithAny(name, "+-") {
+			return name[:len(name)-1]
+		}
+	}
+	return value
+}
+
 // parseValue returns the level that value has on s, or noLevel.
 func (s levelScale) parseValue(value string) model.Level {
 	switch {

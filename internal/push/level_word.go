@@ -90,16 +90,19 @@ func (c *wordClassifier) classifyWord(start int) model.Level {
 	if !name.isUsedAsLevel(before, word, after) || isInKey(before, after) {
 		return noLevel
 	}
+	// These checks precede measurePathRest, which reads the whole token, and must not do that for each of its words.
+	isValue := !c.acceptsNameParts && strings.HasSuffix(strings.TrimSuffix(before, `"`), "=")
+	isWeakValue := isValue && !isUppercase(word)
+	if isWeakValue && c.pairValue.evidence != noEvidence || !c.acceptsNameParts && isInName(before, word, after) {
+		return noLevel
+	}
 	if length, isPath := measurePathRest(before, word, after); isPath {
 		c.pathEnd = start + len(word) + length
 		return noLevel
 	}
-	switch isValue := strings.HasSuffix(strings.TrimSuffix(before, `"`), "="); {
-	case c.acceptsNameParts:
-	case isInName(before, word, after):
-		return noLevel
-	case isValue && !isUppercase(word):
-		c.pairValue = selectStrongest(c.pairValue, detection{name.level, plainWordEvidence})
+	switch {
+	case isWeakValue:
+		c.pairValue = detection{name.level, plainWordEvidence}
 		return noLevel
 	case isValue:
 		c.evidence, c.pairValue = plainWordEvidence, detection{}
@@ -122,8 +125,8 @@ func getWordEvidence(before, word, after string) evidence {
 // nameSeparators join the parts of the name of a logger, a header, a host or a mailbox.
 var nameSeparators = [...]string{".", "-", "@", "+", "$", "::"}
 
-// isInName reports whether word is only a part of a name, as in uvicorn.error, trace-id, info@example.com and --debug, or
-// of a word with accented letters.
+// isInName reports whether word is only a part of a name, as in uvicorn.error, trace-id, info@example.com, --debug and
+// debug/main.go, or of a word with accented letters.
 func isInName(before, word, after string) bool {
 	previous, _ := utf8.DecodeLastRuneInString(before)
 	next, _ := utf8.DecodeRuneInString(after)
@@ -141,7 +144,7 @@ func isInName(before, word, after string) bool {
 	}
 	switch {
 	case left == "" && right == "":
-		return !isUppercase(word) && (strings.HasSuffix(before, " --") || strings.HasSuffix(before, " -"))
+		return !isUppercase(word) && (strings.HasSuffix(before, " --") || strings.HasSuffix(before, " -") || startsWithAny(after, "/"))
 	case left == "." && right == "":
 		// Monolog writes app.ERROR:, and syslog daemon.err.
 		isChannelTag := startsWithAny(after, ":") && word[0]&caseBit == 0

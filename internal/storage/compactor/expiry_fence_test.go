@@ -59,8 +59,6 @@ func TestSalvageReturnsNoExpiredEntry(t *testing.T) {
 				f.publishRecords(f.newRecord(push{damagedTenant, 1, 1, time.Minute}))
 				object := f.flushRecords(1, f.newRecord(push{damagedTenant, 3, 100, 4 * day}), f.newRecord(push{"tenant-1", 3, 100, 4 * day}))
 				requireNoError(t, f.flusher.Publish(t.Context(), []model.Level0Object{object}))
-				// The next commit drops object from the sources of the root.
-				f.publishRecords(f.newRecord(push{damagedTenant, 1, 1, time.Minute}))
 				key := catalog.Level0Key(1, object.ID)
 				switch section := object.Sections[0]; scenario {
 				case "deferred section":
@@ -70,7 +68,13 @@ func TestSalvageReturnsNoExpiredEntry(t *testing.T) {
 				case "corrupt section of another tenant":
 					f.corruptObject(key, object.Sections[1].Offset+40)
 				}
-				if f.expireAndLengthen(damagedTenant, day+day/2); scenario == "corrupt ledger" {
+				// The next commit drops object from the sources of the root.
+				f.publishRecords(f.newRecord(push{damagedTenant, 1, 1, time.Minute}))
+				f.expireAndLengthen(damagedTenant, day+day/2)
+				if keys := f.listKeys("level0/"); len(keys) > 0 {
+					t.Errorf("the fence has left %v", keys)
+				}
+				if scenario == "corrupt ledger" {
 					f.corruptObject("ledgers/1", 5)
 					f.corruptObject("versions/ledgers/1", 5)
 					requireNoError(t, f.flusher.Rebuild(t.Context(), "ledgers/1"))
