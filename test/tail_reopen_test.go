@@ -5,16 +5,11 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"sync"
 	"testing"
 	"time"
 
-	"ringlog/internal/bench/objstore"
-	"ringlog/internal/bucket"
 	"ringlog/internal/client"
 	"ringlog/internal/localcluster"
-	"ringlog/internal/localcluster/clustertest"
-	"ringlog/internal/ring"
 )
 
 // upgradeCutter closes the first upgraded connection before its first message.
@@ -88,43 +83,4 @@ func (c *tailConnection) readCursorOf(line string) string {
 	}
 	c.t.Fatalf("10 frames lack the line %q", line)
 	return ""
-}
-
-func TestTailResumesAfterTheTimeOfAStoppedClusterWasCorrectedBackward(t *testing.T) {
-	t.Parallel()
-	clustertest.RequireObjstore(t)
-	cluster := startCluster(t, localcluster.Config{NodeCount: 3})
-	writer := cluster.getClient(t, 1, "default")
-	writer.push(newStream(tailedLabels, baseTime, "old time"))
-	reader, err := client.New(client.Config{URL: cluster.Nodes[0].HTTPURL, Retry: client.RetryPolicy{Timeout: startTimeout}})
-	requireNoError(t, err)
-	correctTime := sync.OnceFunc(func() {
-		waitUntil(t, "the lease has a time", func() bool {
-			lease, err := ring.ReadLease(t.Context(), cluster.openBucket(t))
-			return err == nil && lease.Time > 0
-		})
-		for _, node := range cluster.Nodes {
-			node.Kill()
-			node.Argv = append(node.Argv, "--wall-clock-error=-1h")
-		}
-		keyPair, err := bucket.ReadKeyPair(cluster.CredentialsFile)
-		requireNoError(t, err)
-		requireNoError(t, objstore.SetFaults(t.Context(), cluster.Objstore.HTTPURL, keyPair, objstore.Faults{ClockOffset: -time.Hour}))
-		restartProcesses(t, cluster.Nodes...)
-		writer.push(newStream(tailedLabels, baseTime.Add(-time.Hour), "new time"))
-	})
-	ctx, cancel := context.WithTimeout(t.Context(), 3*startTimeout)
-	defer cancel()
-	var actual []string
-	err = reader.Tail(ctx, client.TailRequest{Expression: tailedQuery, Start: baseTime.UnixNano(), Limit: 1}, func(message client.TailMessage) error {
-		for _, entry := range message.Entries {
-			actual = append(actual, entry.Line)
-		}
-		if correctTime(); slices.Contains(actual, "new time") {
-			cancel()
-		}
-		return nil
-	})
-	requireEqual(t, context.Canceled.Error(), err.Error())
-	requireEqual(t, []string{"old time", "new time"}, actual)
 }

@@ -121,5 +121,8 @@ func TestResumeBeforeTheFirstPositionTakesTheBacklogFromTheCursor(t *testing.T) 
 	if backlog := mustSucceed(f.resumeAt(0)); len(backlog) != 1 || string(backlog[0].Line) != lines[2] {
 		t.Errorf("expected the backlog %q, actual %v", lines[2], backlog)
 	}
+	if position := f.follower.GetPosition(); position != 0 {
+		t.Errorf("expected no position, and so no heartbeat, before the first listing; actual %d", position)
+	}
 	f.requireLines(expected...)
 }

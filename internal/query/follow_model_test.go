@@ -129,7 +129,7 @@ func (m *followModel) readFollower() {
 	}
 }
 
-func runFollowModel(t *testing.T, seed uint64, hasRetries bool) *followModel {
+func runFollowModel(t *testing.T, seed uint64, hasRetries, hasSingleHolders bool) *followModel {
 	random := rand.New(rand.NewPCG(seed, 1))
 	pageBytes := []int64{500, 3000, 8 << 20}[random.IntN(3)]
 	limits := tail.Limits{GenerationSize: 1, GetPageBytes: func() int64 { return pageBytes }}
@@ -147,12 +147,18 @@ func runFollowModel(t *testing.T, seed uint64, hasRetries bool) *followModel {
 		// Many steps between two polls are a pause.
 		for range []int{1, 1, 3, 12}[random.IntN(4)] {
 			m.changeCluster()
+			if hasSingleHolders && random.IntN(2) == 0 {
+				m.keepOneHolder(random.IntN(3) == 0)
+			}
 		}
 		if random.IntN(8) == 0 {
 			m.resumeFollower()
 			m.passed = map[string]bool{}
 		}
 		m.readFollower()
+	}
+	if hasSingleHolders {
+		m.listOneHolder()
 	}
 	m.isActive = true
 	for range 3 {
@@ -171,7 +177,7 @@ func TestFollowerModelSendsOrReportsEachEntryOnce(t *testing.T) {
 	sentCount, undecidedCount := 0, 0
 	for seed := range *followSeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			m := runFollowModel(t, seed, true)
+			m := runFollowModel(t, seed, true, false)
 			sentCount += len(m.sent)
 			undecidedCount += len(m.undecided)
 		})
@@ -185,7 +191,19 @@ func TestFollowerModelReportsNothingWithoutRetries(t *testing.T) {
 	t.Parallel()
 	for seed := range *followSeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			if m := runFollowModel(t, seed, false); len(m.undecided) > 0 {
+			if m := runFollowModel(t, seed, false, false); len(m.undecided) > 0 {
+				t.Errorf("the lines %q were reported", slices.Sorted(maps.Keys(m.undecided)))
+			}
+		})
+	}
+}
+
+func TestFollowerModelSendsOrReportsEachWithheldEntryOnce(t *testing.T) {
+	t.Parallel()
+	for seed := range *followSeedCount {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			hasRetries := seed%4 < 2
+			if m := runFollowModel(t, seed, hasRetries, true); !hasRetries && len(m.undecided) > 0 {
 				t.Errorf("the lines %q were reported", slices.Sorted(maps.Keys(m.undecided)))
 			}
 		})

@@ -47,3 +47,16 @@ A replay stands for the pending objects, but may list two replicas that lack the
 The survivor of a lost partition gets no second copy, so its records are not withheld.
 
 The earlier entries of a tail come from a query, which can show an unacknowledged record. Their identities are never evicted, so they are not repeated.
+
+### Cost
+
+Delay from push to frame in ms, as p50 / p99 / maximum, the worst of three alternating runs. Three nodes on four cores took about 130 pushes a second for 10 s in each
+state. The slow replica was one of the two that listings ask first, and was stopped for 150 ms at a time, with 3 ms between.
+
+| State | 0d9a875 | Replicated records only |
+| --- | --- | --- |
+| Healthy | 105 / 205 / 228 | 108 / 208 / 252 |
+| One slow replica | 118 / 232 / 249 | 146 / 260 / 337 |
+| That replica killed | 106 / 205 / 209 | 109 / 209 / 216 |
+
+No run had a record that waited for a repair. By the timeouts of the replicas, that takes about 5 s.

@@ -120,7 +120,6 @@ export async function followTail(search, entriesElement, statusElement, errorEle
   const showFrame = (frame) => {
     const added = history.selectNew(frame);
     parameters.resume_from = frame.cursor;
-    reconnectDelay = minReconnectDelay;
     receivedCount += added.entries.length;
     droppedCount += added.droppedCount;
     entriesElement.prepend(...added.entries.slice(0, maxRowCount).map(createRow));
@@ -131,7 +130,9 @@ export async function followTail(search, entriesElement, statusElement, errorEle
   showState("Connecting");
   for (;;) {
     api.signal.throwIfAborted();
+    const connectTime = performance.now();
     const { wasOpen, reason } = await readConnection(api, parameters, showFrame, showSilence);
+    if (performance.now() - connectTime > maxReconnectDelay) reconnectDelay = minReconnectDelay;
     let cause = reason;
     try {
       if (!wasOpen) cause = await findRefusalCause(api, parameters);
