@@ -169,9 +169,6 @@ func (b *builder) addEntry(timestamp int64, line []byte) {
 
 func (b *builder) validateEntry(timestamp int64, line []byte) {
 	isTimestampValid := b.validRange.Contains(timestamp) || timestamp == missingTimestamp && b.acceptsMissingTimestamp
-	if !isTimestampValid && timestamp > 0 && timestamp < b.validRange.Min {
-		b.batch.HasExpiredEntries = true
-	}
 	switch {
 	case len(line) <= b.limits.MaxLineBytes && isTimestampValid:
 	case b.firstCause != "":

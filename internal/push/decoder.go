@@ -20,8 +20,6 @@ type Batch struct {
 	EntryCount int
 	RawBytes   int64
 	Rejection  Rejection
-	// HasExpiredEntries reports that an entry is older than Limits.Retention allows.
-	HasExpiredEntries bool
 }
 
 // Rejection describes the invalid part of a push. It is the zero value if the whole push is valid.

@@ -40,3 +40,17 @@ A node with neither a quorum nor the bucket cannot tell a valid operator token f
 
 One small call before each request, shared by concurrent ones.
 The call could overlap with the decoding of a push, as long as no append starts before it ends.
+
+Three alternating pairs of `ringlog-bench --workload test-scale --rate 4000 --burst 10 --nodes 4` for 20 s, on four cores of a busy machine:
+
+| | Before | After |
+| --- | --- | --- |
+| Push of the bursting tenant, p50 in ms | 6.5, 6.2, 5.6 | 6.9, 6.6, 5.3 |
+| Its p99 | 14.6, 14.0, 12.2 | 17.8, 15.5, 13.0 |
+| CPU seconds during the load | 11.4, 11.4, 10.9 | 12.1, 11.9, 10.7 |
+
+That is on loopback; between zones, a request waits for one or two round trips more. At `--rate 10000` with a paused node, neither version
+failed a push, and a search's p99 missed its target in one of three runs before and two of three after. Those runs were too noisy to compare.
+
+On nine nodes, with one zone paused for 4 of every 6 s, 912 revocations in 45 s took 33 ms at the median and at most 437 ms. All 5,493 pushes
+with a revoked token got 401, and none of the 4,824 other requests failed.
