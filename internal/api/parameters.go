@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"ringlog/internal/clock"
 	"ringlog/internal/query/admission"
 	"ringlog/internal/sched"
 	"ringlog/internal/status"
@@ -33,6 +34,7 @@ type parameters struct {
 
 	ctx       context.Context
 	scheduler *sched.Scheduler
+	clock     clock.Source
 }
 
 // parseParameters reads the URL query and a form-encoded body.
@@ -46,7 +48,10 @@ func (s *server) parseParameters(writer http.ResponseWriter, request *http.Reque
 	} else if err != nil {
 		err = status.Errorf(status.InvalidArgument, "invalid parameter encoding: %w", err)
 	}
-	return &parameters{values: request.Form, now: s.Clock.Now().UnixNano(), err: err, ctx: request.Context(), scheduler: s.Scheduler}
+	return &parameters{
+		values: request.Form, now: s.Clock.Now().UnixNano(), err: err,
+		ctx: request.Context(), scheduler: s.Scheduler, clock: s.Clock,
+	}
 }
 
 // runInSlot calls compile, which parses a query, in a CPU slot of the tenant, unless there is an earlier error.
@@ -92,13 +97,26 @@ func (p *parameters) getTime(name string, defaultValue int64) int64 {
 	return getParameter(p, name, defaultValue, parseTime)
 }
 
+// getEndTime is getTime for a parameter that defaults to the current time. A time that is too early would omit the newest
+// lines, so the default fails while the time is disputed.
+func (p *parameters) getEndTime(name string) int64 {
+	if p.values.Get(name) == "" && p.err == nil {
+		if now, err := p.clock.GetUndisputedTime(p.ctx); err != nil {
+			p.err = fmt.Errorf("%w; pass the parameter %s", err, name)
+		} else {
+			p.now = now.UnixNano()
+		}
+	}
+	return p.getTime(name, p.now)
+}
+
 func (p *parameters) getDuration(name string, defaultValue time.Duration) time.Duration {
 	return getParameter(p, name, defaultValue, parseDuration)
 }
 
 // getRange returns start and end, in Unix nanoseconds, from the parameters start, end and since.
 func (p *parameters) getRange(defaultSince time.Duration) (start, end int64) {
-	end = p.getTime("end", p.now)
+	end = p.getEndTime("end")
 	start = p.getTime("start", p.getTimeBefore(min(end, p.now), defaultSince))
 	if end < start {
 		p.fail("end (%s) must not be before start (%s)", formatTime(end), formatTime(start))

@@ -1,10 +1,14 @@
 package api
 
 import (
+	"context"
 	"math"
 	"net/url"
 	"testing"
 	"time"
+
+	"ringlog/internal/clock"
+	"ringlog/internal/status"
 )
 
 func TestParseTime(t *testing.T) {
@@ -59,9 +63,29 @@ func TestRangeDefaults(t *testing.T) {
 		"start=7&since=10s":  {7, now},
 	} {
 		values, _ := url.ParseQuery(query)
-		reader := &parameters{ctx: t.Context(), values: values, now: now * 1e9}
+		reader := &parameters{ctx: t.Context(), values: values, now: now * 1e9, clock: fixedClock{now: time.Unix(now, 0)}}
 		if start, end := reader.getRange(time.Hour); reader.err != nil || start != expectedSeconds[0]*1e9 || end != expectedSeconds[1]*1e9 {
 			t.Errorf("%q: expected %v seconds, actual %d to %d with error %v", query, expectedSeconds, start, end, reader.err)
+		}
+	}
+}
+
+type fixedClock struct {
+	clock.Source
+	now time.Time
+	err error
+}
+
+func (c fixedClock) GetUndisputedTime(context.Context) (time.Time, error) { return c.now, c.err }
+
+func TestDisputedTimeFailsOnlyADefaultEnd(t *testing.T) {
+	for query, isRefused := range map[string]bool{"": true, "since=1h": true, "start=1": true, "end=2": false, "start=1&end=2": false} {
+		values, _ := url.ParseQuery(query)
+		disputed := fixedClock{err: status.Errorf(status.Unavailable, "the current time is disputed")}
+		p := &parameters{ctx: t.Context(), values: values, now: time.Now().UnixNano(), clock: disputed}
+		p.getRange(time.Hour)
+		if (p.err != nil) != isRefused || isRefused && status.GetCode(p.err) != status.Unavailable {
+			t.Errorf("%q: expected a refusal: %t, actual error %v", query, isRefused, p.err)
 		}
 	}
 }

@@ -56,6 +56,7 @@ type Clock struct {
 	lastWall           Reading
 	forwardStepInstant time.Time
 	pauseDetector      pauseDetector
+	disputeDetector    disputeDetector
 }
 
 // New returns a clock that continues the current time of the wall clock until Run corrects it.

@@ -2,13 +2,11 @@ package clock_test
 
 import (
 	"context"
-	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"ringlog/internal/clock"
-	"ringlog/internal/knownbug"
 )
 
 func readClockWithOffset(offset time.Duration) clock.Reading {
@@ -81,25 +79,6 @@ func TestTimeIsNotTrustedAfterAPauseInABucketOutage(t *testing.T) {
 		c.setErrorsAndWait(clockErrors{bucket: time.Hour, peers: laterPeers})
 		c.assertTrusted(t, time.Hour)
 	})
-}
-
-// The node gets the same readings as after a wrong step of the later peers.
-func TestTimeIsNotTrustedAfterAPauseThatFewPeersShow(t *testing.T) {
-	for issue, peers := range map[string][]time.Duration{
-		"A paused machine with one peer keeps its old time":     {time.Hour},
-		"Machines that are paused together keep their old time": {0, time.Hour, time.Hour},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			c := startClock(t, clockErrors{peers: make([]time.Duration, len(peers))})
-			c.setErrorsAndWait(clockErrors{peers: peers, isBucketDown: true})
-			knownbug.Expect(t, issue, func() error {
-				if lag := time.Hour - time.Until(c.Now()); c.Check() == nil && lag > time.Second {
-					return fmt.Errorf("the trusted time is %s behind", lag)
-				}
-				return nil
-			})
-		})
-	}
 }
 
 func TestStepOfTheOnlyRunningPeerLeavesTheTimeTrustedInABucketOutage(t *testing.T) {

@@ -10,6 +10,7 @@ type Source interface {
 	Now() time.Time
 	GetEarliestTime() time.Time
 	GetLatestTime() time.Time
+	GetUndisputedTime(ctx context.Context) (time.Time, error)
 	WaitUntilTrusted(ctx context.Context) error
 }
 
@@ -22,3 +23,5 @@ func (systemSource) Now() time.Time                         { return time.Now().
 func (s systemSource) GetEarliestTime() time.Time           { return s.Now() }
 func (s systemSource) GetLatestTime() time.Time             { return s.Now() }
 func (systemSource) WaitUntilTrusted(context.Context) error { return nil }
+
+func (s systemSource) GetUndisputedTime(context.Context) (time.Time, error) { return s.Now(), nil }

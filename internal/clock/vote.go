@@ -221,10 +221,12 @@ func (c *Clock) ApplyVote(bucket Reading, peers []Reading) (isUnanimous bool) {
 	previous := c.decision.Load()
 	if previous.isConfirmed && !next.isConfirmed {
 		c.pauseDetector.checkSupport(previous.selected, append(selectedPeers, selectedBucket))
+		c.disputeDetector.recordVote(previous.selected, bucket, peers)
 		return next.isUnanimous
 	}
 	c.decision.Store(&next)
 	c.pauseDetector.checkSupport(next.selected, append(selectedPeers, selectedBucket))
+	c.disputeDetector.recordVote(next.selected, bucket, peers)
 	wallOffset := next.wall.earliest.Sub(next.selected.earliest)
 	previousWallOffset := previous.wall.earliest.Sub(previous.selected.earliest)
 	if max((wallOffset-previousWallOffset).Abs(), (next.bucketOffset-previous.bucketOffset).Abs()) > tolerance {
