@@ -20,6 +20,7 @@ func (r *requestRecorder) RoundTrip(request *http.Request) (*http.Response, erro
 func TestRequestsGoToTheConfiguredAmazonEndpoint(t *testing.T) {
 	t.Setenv("AWS_ACCESS_KEY_ID", "key")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
+	t.Setenv("AWS_REGION", "ap-south-1")
 	for _, test := range []struct{ bucketURL, expectedURL, expectedRegion string }{
 		{"logs?endpoint=https://s3.eu-west-1.amazonaws.com", "logs.s3.eu-west-1.amazonaws.com/key", "eu-west-1"},
 		{"logs?endpoint=https://s3.dualstack.eu-west-1.amazonaws.com", "logs.s3.dualstack.eu-west-1.amazonaws.com/key", "eu-west-1"},
@@ -30,6 +31,9 @@ func TestRequestsGoToTheConfiguredAmazonEndpoint(t *testing.T) {
 		{"logs?endpoint=https://s3-fips.us-east-2.amazonaws.com", "logs.s3-fips.us-east-2.amazonaws.com/key", "us-east-2"},
 		{"logs?endpoint=https://s3.amazonaws.com&region=eu-west-1", "logs.s3.eu-west-1.amazonaws.com/key", "eu-west-1"},
 		{"logs?endpoint=https://s3.eu-west-1.amazonaws.com&region=us-west-2", "logs.s3.us-west-2.amazonaws.com/key", "us-west-2"},
+		{"logs?endpoint=https://s3-accelerate.amazonaws.com", "logs.s3-accelerate.amazonaws.com/key", "ap-south-1"},
+		{"logs?endpoint=https://s3-accelerate.dualstack.amazonaws.com", "logs.s3-accelerate.dualstack.amazonaws.com/key", "ap-south-1"},
+		{"logs?endpoint=https://s3-accelerate.amazonaws.com&region=eu-west-1", "logs.s3-accelerate.amazonaws.com/key", "eu-west-1"},
 		{"logs?endpoint=https://s3.store.example&region=xx-north-9", "s3.store.example/logs/key", "xx-north-9"},
 	} {
 		client, err := Open(Config{URL: "s3://" + test.bucketURL})

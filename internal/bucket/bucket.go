@@ -44,7 +44,8 @@ type Bucket interface {
 	// PutIf replaces an object whose ETag is expected or, if expected is empty, creates an object that does not exist.
 	// Use it through package document, which resolves the outcome of a failure.
 	PutIf(ctx context.Context, key string, data []byte, expected ETag) (ETag, error)
-	// List calls visit for each object under prefix, in key order, until visit returns an error.
+	// List calls visit for each object under prefix, in key order, until visit returns an error. It omits the
+	// objects that other tools write for directories.
 	List(ctx context.Context, prefix string, visit func(ObjectInfo) error) error
 	// Delete removes an object. Deleting a missing object succeeds.
 	Delete(ctx context.Context, key string) error

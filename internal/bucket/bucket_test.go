@@ -21,7 +21,6 @@ import (
 	"ringlog/internal/bench/objstore"
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/buckettest"
-	"ringlog/internal/knownbug"
 	"ringlog/internal/status"
 )
 
@@ -166,6 +165,15 @@ func TestKeysAreOpaque(t *testing.T) {
 	})
 }
 
+func TestListOmitsDirectoryMarkers(t *testing.T) {
+	client := startStores(t, 1).openBucket(t)
+	for _, key := range []string{"ring/", "ring/nodes/", "ring/nodes/a", "ring/nodes_$folder$"} {
+		requireError(t, client.Put(t.Context(), key, nil), nil)
+	}
+	requireListing(t, client, "ring/", []string{"ring/nodes/a"})
+	requireListing(t, client, "ring/nodes/", []string{"ring/nodes/a"})
+}
+
 func TestListSpansPages(t *testing.T) {
 	client := startStores(t, 1).openBucket(t)
 	keys := make([]string, 1100)
@@ -278,17 +286,11 @@ func (b *jitteredBucket) PutIf(ctx context.Context, key string, data []byte, exp
 	return b.Bucket.PutIf(ctx, key, data, expected)
 }
 
-func TestVerifyDetectsARaceThatIsShorterThanTheJitter(t *testing.T) {
-	var verifyErr error
+// A limit of docs/guarantees.md: if no two probes overlap, the store answers like an atomic one.
+func TestVerifyAcceptsAStoreWhoseRaceNoProbeOverlaps(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		verifyErr = bucket.NewSharded(&jitteredBucket{Bucket: nonAtomicBucket{buckettest.NewMemory()}}).Verify(t.Context())
-	})
-	knownbug.Expect(t, "A store whose conditional PUT has a brief race may be accepted", func() error {
-		if verifyErr == nil {
-			return errors.New("the store was accepted")
-		}
-		requireError(t, verifyErr, bucket.ErrUnsafe)
-		return nil
+		store := &jitteredBucket{Bucket: nonAtomicBucket{buckettest.NewMemory()}}
+		requireError(t, bucket.NewSharded(store).Verify(t.Context()), nil)
 	})
 }
 

@@ -2,16 +2,15 @@ package bucket
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
-	"regexp"
 	"sync/atomic"
 	"time"
 
+	awsconfig "github.com/aws/aws-sdk-go-v2/config"
 	"github.com/minio/minio-go/v7/pkg/credentials"
-	"gopkg.in/ini.v1"
 )
 
 // KeyPair is a static S3 credential.
@@ -79,27 +78,17 @@ func (p *fileProvider) RetrieveWithCredContext(context *credentials.CredContext)
 	return value, err
 }
 
-// readStaticKeys keeps "#" and ";" within a value, as the AWS tools do. The library's provider cuts the value there.
+// readStaticKeys uses the parser of the AWS SDK, so that a file means the same as it does to other programs. The S3 library's
+// provider serves only the profiles without static keys, such as those with a credential_process.
 func (p *fileProvider) readStaticKeys() (credentials.Value, error) {
-	homeDirectory, _ := os.UserHomeDir()
-	path := cmp.Or(p.Filename, os.Getenv("AWS_SHARED_CREDENTIALS_FILE"), filepath.Join(homeDirectory, ".aws", "credentials"))
-	file, err := ini.LoadSources(ini.LoadOptions{IgnoreInlineComment: true, PreserveSurroundedQuote: true, IgnoreContinuation: true}, path)
-	if err != nil {
-		return credentials.Value{}, err
-	}
-	profile := file.Section(cmp.Or(p.Profile, os.Getenv("AWS_PROFILE"), "default"))
-	getValue := func(name string) string {
-		return quotedValue.ReplaceAllString(inlineComment.ReplaceAllString(profile.Key(name).Value(), ""), "$1$2")
-	}
-	return credentials.Value{
-		AccessKeyID: getValue("aws_access_key_id"), SecretAccessKey: getValue("aws_secret_access_key"), SessionToken: getValue("aws_session_token"),
-	}, nil
+	path := cmp.Or(p.Filename, os.Getenv("AWS_SHARED_CREDENTIALS_FILE"), awsconfig.DefaultSharedCredentialsFilename())
+	profileName := cmp.Or(p.Profile, os.Getenv("AWS_PROFILE"), "default")
+	profile, err := awsconfig.LoadSharedConfigProfile(context.Background(), profileName, func(options *awsconfig.LoadSharedConfigOptions) {
+		options.CredentialsFiles, options.ConfigFiles = []string{path}, []string{}
+	})
+	keys := profile.Credentials
+	return credentials.Value{AccessKeyID: keys.AccessKeyID, SecretAccessKey: keys.SecretAccessKey, SessionToken: keys.SessionToken}, err
 }
-
-var (
-	inlineComment = regexp.MustCompile(`\s+[#;].*`)
-	quotedValue   = regexp.MustCompile(`^(?:"(.*)"|'(.*)')$`)
-)
 
 func (p *fileProvider) IsExpired() bool {
 	expiry := p.expiry.Load()

@@ -36,3 +36,18 @@ func TestSecretKeepsCommentCharacters(t *testing.T) {
 		}
 	}
 }
+
+func TestCredentialsFileIsReadAsTheAWSSDKReadsIt(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "credentials")
+	for _, content := range []string{
+		"[default]\nAWS_ACCESS_KEY_ID=id\nAWS_SECRET_ACCESS_KEY=secret\n",
+		"[ default ]\naws_access_key_id = id\naws_secret_access_key = secret",
+		"[default] # production\r\naws_access_key_id: id\r\naws_secret_access_key: secret\r\n",
+		"\uFEFF[default]\naws_access_key_id = id\naws_secret_access_key = secret\n",
+	} {
+		requireError(t, os.WriteFile(path, []byte(content), 0o600), nil)
+		if actual, err := bucket.ReadKeyPair(path); err != nil || actual != (bucket.KeyPair{AccessKeyID: "id", SecretAccessKey: "secret"}) {
+			t.Errorf("%q: actual %v and error %v", content, actual, err)
+		}
+	}
+}

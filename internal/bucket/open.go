@@ -105,9 +105,12 @@ func (c *Client) openEndpoint(address *url.URL) (*s3Bucket, error) {
 	return &s3Bucket{core: core, endpoint: endpoint, name: c.url.name, prefix: c.url.prefix, metrics: c.metrics}, nil
 }
 
-// getRegionalHost returns the host of the requests if address is an Amazon endpoint of u.region, and otherwise "". The
+// getRegionalHost returns the host of the requests if address is an Amazon endpoint for u.region, and otherwise "". The
 // library replaces such a host from its table of regions, and that of an unknown region by the host of us-east-1.
 func (u bucketURL) getRegionalHost(address *url.URL) string {
+	if isAccelerationEndpoint(address) {
+		return u.name + "." + address.Host
+	}
 	if !strings.HasPrefix(address.Host, "s3.") || !s3utils.IsAmazonEndpoint(*address) || s3utils.GetRegionFromURL(*address) != u.region {
 		return ""
 	}

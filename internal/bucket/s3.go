@@ -159,6 +159,9 @@ func (b *s3Bucket) List(ctx context.Context, prefix string, visit func(ObjectInf
 			return err
 		}
 		for _, info := range page {
+			if isDirectoryMarker(info) {
+				continue
+			}
 			if err := visit(info); err != nil {
 				return err
 			}
@@ -168,6 +171,12 @@ func (b *s3Bucket) List(ctx context.Context, prefix string, visit func(ObjectInf
 		}
 		options.StartAfter = b.prefix + page[len(page)-1].Key
 	}
+}
+
+// isDirectoryMarker reports whether info is one of the objects that sync tools, consoles and Hadoop write for directories. That of
+// the bucket's prefix has the empty key. No key of Ringlog ends with a slash, and none of its names has a "$".
+func isDirectoryMarker(info ObjectInfo) bool {
+	return info.Key == "" || strings.HasSuffix(info.Key, "/") || info.Size == 0 && strings.HasSuffix(info.Key, "_$folder$")
 }
 
 func (b *s3Bucket) Delete(ctx context.Context, key string) error {

@@ -67,9 +67,22 @@ func parseBucketURL(text string) (bucketURL, error) {
 		result.endpoints = append(result.endpoints, endpoint)
 	}
 	// The variables name the region of the machine, which an Amazon endpoint of another region refuses.
-	result.region = cmp.Or(parameters.Get("region"), s3utils.GetRegionFromURL(*result.endpoints[0]),
+	result.region = cmp.Or(parameters.Get("region"), getEndpointRegion(result.endpoints[0]),
 		os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION"), defaultRegion)
 	return result, nil
+}
+
+// isAccelerationEndpoint reports whether endpoint is one of Amazon S3 Transfer Acceleration, which serve every region.
+func isAccelerationEndpoint(endpoint *url.URL) bool {
+	return endpoint.Host == "s3-accelerate.amazonaws.com" || endpoint.Host == "s3-accelerate.dualstack.amazonaws.com"
+}
+
+// getEndpointRegion returns the region that an Amazon endpoint names, or "".
+func getEndpointRegion(endpoint *url.URL) string {
+	if isAccelerationEndpoint(endpoint) {
+		return ""
+	}
+	return s3utils.GetRegionFromURL(*endpoint)
 }
 
 // parsePrefix refuses the segments that a proxy or a store may normalize, which could lead outside the prefix.
