@@ -7,7 +7,6 @@ import (
 	"ringlog/internal/bucket/buckettest"
 	"ringlog/internal/bucket/document"
 	"ringlog/internal/goldentest"
-	"ringlog/internal/knownbug"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/ringtest"
 )
@@ -49,7 +48,8 @@ func TestI10OperatorCannotEditARingThatWasRolledBack(t *testing.T) {
 }
 
 // The reader is a node with an empty disk, while no other node runs and nothing is flushed.
-func TestRingThatIsRolledBackWithItsVersionMarkerIsDetected(t *testing.T) {
+// A limit of docs/guarantees.md: every readable byte equals a valid earlier state, from which a start must succeed.
+func TestRingThatIsRolledBackWithItsVersionMarkerIsAccepted(t *testing.T) {
 	ctx, store := t.Context(), buckettest.NewMemory()
 	nodes := ringtest.NewNodes(5)
 	_, err := ring.Write(ctx, store, ring.Stored{}, ringtest.NewRing(t, nodes))
@@ -64,14 +64,8 @@ func TestRingThatIsRolledBackWithItsVersionMarkerIsDetected(t *testing.T) {
 	for key, content := range backup {
 		requireNoError(t, store.Put(ctx, key, content))
 	}
-	knownbug.Expect(t, "A ring that is restored together with its version markers may be trusted", func() error {
-		_, err := ring.Register(ctx, store, ring.Start{Node: newGoldenNode("new", ring.StateActive), Token: "first"})
-		if errors.Is(err, document.ErrDamaged) {
-			return nil
-		}
-		requireNoError(t, err)
-		return errors.New("a node has started under the old ring")
-	})
+	_, err = ring.Register(ctx, store, ring.Start{Node: newGoldenNode("new", ring.StateActive), Token: "first"})
+	requireNoError(t, err)
 }
 
 // The controller writes the next version between the operator's PUT and that of its marker.

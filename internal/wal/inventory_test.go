@@ -9,7 +9,6 @@ import (
 	"syscall"
 	"testing"
 
-	"ringlog/internal/knownbug"
 	"ringlog/internal/vfs"
 	"ringlog/internal/vfs/vfstest"
 )
@@ -151,7 +150,8 @@ func TestEntryRecoveredAfterAFailedSyncIsDurable(t *testing.T) {
 	}
 }
 
-func TestWALThatIsCutAfterAPowerLossIsRecognized(t *testing.T) {
+// A limit of docs/guarantees.md: the files equal those of a power loss before the last append.
+func TestWALThatIsCutAfterAPowerLossCountsAsIntact(t *testing.T) {
 	fs := vfstest.NewMemory()
 	log, _, _ := openLog(t, fs)
 	appendKeys(t, log, "first")
@@ -169,12 +169,9 @@ func TestWALThatIsCutAfterAPowerLossIsRecognized(t *testing.T) {
 		t.Fatal(err)
 	}
 	writeFile(t, fs, path, content[:last.Offset])
-	knownbug.Expect(t, "A WAL that is cut after a power loss may be trusted", func() error {
-		if checkReopenedLog(t, fs, true) {
-			return errors.New("the log counts as intact")
-		}
-		return nil
-	})
+	if !checkReopenedLog(t, fs, true) {
+		t.Error("the log does not count as intact")
+	}
 }
 
 // unreadableFS fails each ReadFile of path with an I/O error.

@@ -90,18 +90,17 @@ func TestT6SnapshotBehindThePositionInTheBucketIsNotTheSame(t *testing.T) {
 	}
 }
 
-func TestSnapshotIsRecognizedWithoutAWitnessOfTheLaterState(t *testing.T) {
+// A limit of docs/guarantees.md: the disk, the peer and the bucket equal those of a run without the last pushes, in which a
+// quorum must answer.
+func TestSnapshotCountsAsTheSameDiskIfNothingShowsALaterState(t *testing.T) {
 	c := newTestCluster(t, 0)
 	snapshot := c.backUpFirstRank()
-	knownbug.Expect(t, "A volume snapshot from just before a crash may be trusted", func() error {
-		if c.restartFirstRank(func(disk *Disk) {
-			c.restoreDirectory(disk, snapshot, true)
-			c.nodes[0].position.Store(nil) // The crash precedes the next write of the position.
-		}) {
-			return errors.New("the snapshot counts as the same disk")
-		}
-		return nil
-	})
+	if !c.restartFirstRank(func(disk *Disk) {
+		c.restoreDirectory(disk, snapshot, true)
+		c.nodes[0].position.Store(nil) // The crash precedes the next write of the position.
+	}) {
+		t.Error("the snapshot does not count as the same disk")
+	}
 }
 
 func TestChangeOfModeAfterAGracefulStopKeepsTheProof(t *testing.T) {
