@@ -1,6 +1,7 @@
 package test
 
 import (
+	"encoding/binary"
 	"fmt"
 	"net/http"
 	"os"
@@ -123,7 +124,11 @@ func runWithEachDamage(t *testing.T, lines []string, repair func(cluster testClu
 			case "missing":
 				err = store.Delete(t.Context(), key)
 			case "corrupt":
-				damaged[20] ^= 1
+				headerBytes := uint32(0)
+				if prefix == "level0/" {
+					headerBytes = 8 + binary.LittleEndian.Uint32(damaged[4:])
+				}
+				damaged[headerBytes+20] ^= 1
 				err = store.Put(t.Context(), key, damaged)
 			case "truncated":
 				err = store.Put(t.Context(), key, damaged[:len(damaged)/4])

@@ -181,7 +181,7 @@ func FuzzFooter(f *testing.F) {
 	object := writeTestObject(f, WriterOptions{}, generateSmallRuns())
 	f.Add(removeChecksum(object.data[object.section.Length : len(object.data)-trailerBytes]))
 	f.Fuzz(func(t *testing.T, content []byte) {
-		sections, err := parseFooter(appendChecksum(content), object.section.Length)
+		sections, _, err := parseFooter(appendChecksum(content), object.section.Length)
 		for i := 0; i < len(sections) && err == nil; i++ {
 			extent := GetIndexExtent(sections[i])
 			requireEqual(t, "index is inside the object", true, extent.Offset >= 0 && extent.getEnd() <= object.section.Length)

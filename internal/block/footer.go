@@ -14,6 +14,10 @@ const (
 	trailerBytes = 4 + len(objectMagic)
 	// minSectionBytes is a lower bound on a head, a body and an index.
 	minSectionBytes = 3 * frame.MinBytes
+	// maxSectionCount bounds the memory of a parsed footer. A flush has far fewer records.
+	maxSectionCount = 1 << 22
+	// Both versions of the footer have the same fields. Version 2 means that the sections follow a header; see footer_copy.go.
+	footerVersion, copiedFooterVersion = 1, 2
 )
 
 // getFooterFields returns the fields of section that the footer stores as columns, in order.
@@ -24,12 +28,12 @@ func getFooterFields(section *model.Section) [6]*int64 {
 	}
 }
 
-func appendFooter(dst []byte, encoder *frame.Encoder, sections []model.Section) []byte {
+func appendFooter(dst []byte, encoder *frame.Encoder, sections []model.Section, version byte) []byte {
 	var tenants frame.Strings
 	for _, section := range sections {
 		tenants.Append([]byte(section.Tenant))
 	}
-	encoder.Begin(dst, frame.CodecZstd)
+	encoder.BeginVersion(dst, frame.CodecZstd, version)
 	encoder.WriteCount(len(sections))
 	encoder.WriteStrings(&tenants)
 	column := make([]int64, len(sections))
@@ -57,39 +61,43 @@ func ReadSections(objectSize int64, read ReadFunc) ([]model.Section, error) {
 	if string(trailer[4:]) != objectMagic || footerLength > trailerOffset {
 		return nil, fmt.Errorf("%w: object of %d bytes has the invalid trailer %x", ErrCorrupt, objectSize, trailer)
 	}
-	footer := make([]byte, footerLength)
-	if err := read(trailerOffset-footerLength, footer); err != nil {
+	footer, footerOffset := make([]byte, footerLength), trailerOffset-footerLength
+	if err := read(footerOffset, footer); err != nil {
 		return nil, err
 	}
-	sections, err := parseFooter(footer, trailerOffset-footerLength)
+	sections, endOffset, err := parseFooter(footer, footerOffset)
+	if err == nil && endOffset != footerOffset {
+		err = fmt.Errorf("%w: sections end at offset %d, but the footer is at offset %d", ErrCorrupt, endOffset, footerOffset)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("object footer: %w", err)
 	}
 	return sections, nil
 }
 
-func parseFooter(footer []byte, footerOffset int64) ([]model.Section, error) {
+// parseFooter returns the sections, and the offset at which they end, which must not exceed maxEndOffset.
+func parseFooter(footer []byte, maxEndOffset int64) (_ []model.Section, offset int64, _ error) {
 	var decoder frame.Decoder
 	var tenants frame.Strings
-	decoder.Begin(footer)
-	decoder.ReadStrings(&tenants, decoder.ReadCount(int(footerOffset/minSectionBytes)))
+	version := byte(footerVersion)
+	if len(footer) > 0 && footer[0] >= copiedFooterVersion {
+		version, offset = copiedFooterVersion, int64(trailerBytes+len(footer))
+	}
+	decoder.BeginVersion(footer, version, 0)
+	decoder.ReadStrings(&tenants, decoder.ReadCount(int(min(maxEndOffset/minSectionBytes, maxSectionCount))))
 	sections := make([]model.Section, tenants.Len())
 	for field := range len(getFooterFields(new(model.Section))) {
 		for i, value := range decoder.ReadColumn(nil, len(sections)) {
 			*getFooterFields(&sections[i])[field] = value
 		}
 	}
-	var offset int64
 	for i := range sections {
 		section := &sections[i]
-		if section.IndexLength < 0 || section.IndexLength > section.Length || section.Length > footerOffset-offset {
+		if section.IndexLength < 0 || section.IndexLength > section.Length || section.Length > maxEndOffset-offset {
 			decoder.Failf("section %d has %d bytes and an index of %d bytes", i, section.Length, section.IndexLength)
 		}
 		section.Tenant, section.Offset = string(tenants.Get(i)), offset
 		offset += section.Length
 	}
-	if offset != footerOffset {
-		decoder.Failf("sections have %d bytes, but the footer is at offset %d", offset, footerOffset)
-	}
-	return sections, decoder.End()
+	return sections, offset, decoder.End()
 }

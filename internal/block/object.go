@@ -245,7 +245,12 @@ func (w *ObjectWriter) Finish() ([]byte, []model.Section, error) {
 	if w.err != nil {
 		return nil, nil, w.err
 	}
-	object, sections := appendFooter(w.object, &w.index.encoder, w.sections), w.sections
+	object, sections := w.object, w.sections
+	if w.options.HasFooterCopy {
+		object = insertFooterCopy(appendFooter(object, &w.index.encoder, sections, copiedFooterVersion), sections)
+	} else {
+		object = appendFooter(object, &w.index.encoder, sections, footerVersion)
+	}
 	w.builder.release()
 	w.index.release()
 	*w = ObjectWriter{err: errFinished}

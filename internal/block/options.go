@@ -19,6 +19,8 @@ type WriterOptions struct {
 	// IsInterleaved stores the frames of each block together, so that a key range is one read, but heads cannot be read
 	// without the bodies between them.
 	IsInterleaved bool
+	// HasFooterCopy makes Finish insert a copy of the footer before the sections. Only its result has their final offsets.
+	HasFooterCopy bool
 }
 
 // The encodings of stored data. journal/decisions/block-format-2.md has the measured alternatives.

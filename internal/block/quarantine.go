@@ -62,5 +62,5 @@ func (w *QuarantineWriter) AddRecord(tenant string, timeRange model.TimeRange, e
 
 // Finish returns the object and its sections.
 func (w *QuarantineWriter) Finish() ([]byte, []model.Section) {
-	return appendFooter(w.data, new(frame.Encoder), w.sections), w.sections
+	return appendFooter(w.data, new(frame.Encoder), w.sections, footerVersion), w.sections
 }

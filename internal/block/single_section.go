@@ -7,5 +7,5 @@ import (
 
 // AppendSectionFooter makes data, which holds the stored bytes of sections in their order, an object with only those sections.
 func AppendSectionFooter(data []byte, sections ...model.Section) []byte {
-	return appendFooter(data, new(frame.Encoder), sections)
+	return appendFooter(data, new(frame.Encoder), sections, footerVersion)
 }

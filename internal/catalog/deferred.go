@@ -210,9 +210,15 @@ func (m *Manifest) CheckCompleteness() error {
 	if m.deferralCount == 0 && len(m.deferred) == 0 {
 		return nil
 	}
-	key := ManifestKey(m.tenant)
+	key, lines := ManifestKey(m.tenant), "that were flushed while it was damaged"
+	for _, source := range m.deferred {
+		for id := range source.IDs.All() {
+			lines = "of object " + DeferredKey(m.tenant, source.Partition, id)
+			break
+		}
+	}
 	return document.NewDamageError(key,
-		"lacks the lines that were flushed while it was damaged; if that lasts, 'ringlog admin verify' names the cause, or run 'ringlog admin rebuild %s'", key)
+		"lacks the lines %s; if that lasts, 'ringlog admin verify' names the cause, or run 'ringlog admin rebuild %s'", lines, key)
 }
 
 // CoverDeferrals calls commitSections with the stored deferred sections. If that reports that none remains uncommitted, it records

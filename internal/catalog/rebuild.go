@@ -22,6 +22,19 @@ func (s *Store) RebuildLedger(ctx context.Context, partition model.PartitionID) 
 	return ledger.ReplaceValue(ctx, state, ledger.GetReplacementVersion(state, s.environment.Now()), published)
 }
 
+// RepairLedger is RebuildLedger for a damaged ledger whose marker has an intact copy of it, and otherwise does nothing. That needs
+// no operator: an object is deleted only after the marker lists it, so each one that the copy lacks is still stored.
+func (s *Store) RepairLedger(ctx context.Context, partition model.PartitionID) (isRepaired bool, _ error) {
+	if _, err := s.ReadLedger(ctx, partition); !IsDamage(err) {
+		return false, err
+	}
+	state, err := s.getLedgerDocument(partition).ReadStoredState(ctx)
+	if err != nil || len(state.Marker.Value.Payload.Published) == 0 {
+		return false, err
+	}
+	return true, s.RebuildLedger(ctx, partition)
+}
+
 // UnmarkPublished rebuilds a partition's ledger without ids, and removes them from its marker. No node may use the bucket,
 // since nodes rely on a ledger that only grows. If it is interrupted, it must be repeated.
 func (s *Store) UnmarkPublished(ctx context.Context, partition model.PartitionID, ids model.IDSet) error {

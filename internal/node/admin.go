@@ -48,6 +48,7 @@ func (s *services) registerIngesterMethods(server *transport.Server) {
 	transport.HandleTyped(server, transport.MethodAbandonRecords, func(_ context.Context, partition model.PartitionID) (int, error) {
 		return s.ingester.AbandonDamagedRecords(partition), nil
 	})
+	transport.HandleTyped(server, transport.MethodReportNotices, s.reportNotices)
 	server.Handle(transport.MethodListNotices, func(context.Context, []byte) ([]byte, error) {
 		return transport.Marshal(noticesResponse{s.getNoticeIDs()})
 	})

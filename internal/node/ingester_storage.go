@@ -2,9 +2,12 @@ package node
 
 import (
 	"context"
+	"time"
 
 	"ringlog/internal/model"
+	"ringlog/internal/replica"
 	"ringlog/internal/storage/compactor"
+	"ringlog/internal/transport"
 )
 
 // ingesterStorage implements ingester.Storage.
@@ -44,4 +47,39 @@ func (s *services) getNoticeIDs() map[model.PartitionID]model.IDSet {
 		ids[partition] = ids[partition].Union(s.stoppedNotices[partition])
 	}
 	return ids
+}
+
+// reportNotices handles transport.MethodReportNotices.
+func (s *services) reportNotices(_ context.Context, partition model.PartitionID) (replica.NoticeReport, error) {
+	report := s.ingester.ReportNotices(partition)
+	if report == nil {
+		return replica.NoticeReport{}, errCatchingUp
+	}
+	report.Earlier = report.Earlier.Union(s.stoppedNotices[partition])
+	return *report, nil
+}
+
+// collectNoticeReports implements repair.Config.ReportNotices. A lost replica may lack what it has voted for, so it has no report.
+func (s *services) collectNoticeReports(ctx context.Context, id model.PartitionID) (reports []replica.NoticeReport) {
+	const timeout = 10 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	current := s.rings.Current()
+	partition, isListed := current.GetPartition(id)
+	if !isListed {
+		return nil
+	}
+	for _, member := range current.Nodes {
+		if rank := partition.GetRank(member.ID); rank < 0 || partition.Lost[rank] {
+			continue
+		}
+		report, err := transport.CallTyped[model.PartitionID, replica.NoticeReport](ctx, s.client, member.GetPeer(), transport.MethodReportNotices, id)
+		if err != nil {
+			s.logger.Warn("a rebuilt ledger may lack collected objects; repeat the rebuild when the replica is ready",
+				"partition", id, "replica", member.ID, "error", err)
+			continue
+		}
+		reports = append(reports, report)
+	}
+	return reports
 }

@@ -198,5 +198,21 @@ func (r *Replica) GetNotice(id model.ID) *Notice {
 // GetNoticeIDs returns the IDs of the notices that the replica holds.
 func (r *Replica) GetNoticeIDs() model.IDSet { return slices.Clone(r.noticeIDs) }
 
+// NoticeReport tells the rebuild of a lost ledger which level-0 objects a replica that has caught up still needs.
+type NoticeReport struct {
+	// Held has the IDs of the replica's notices.
+	Held model.IDSet `cbor:"1,keyasint"`
+	// Earlier has the IDs of notices that the replica has held, and that its node may compare with the ledger.
+	Earlier model.IDSet `cbor:"2,keyasint"`
+}
+
+// ReportNotices returns nil unless the replica has caught up, since the absence of a notice proves nothing before that.
+func (r *Replica) ReportNotices() *NoticeReport {
+	if !r.GetVote().IsReady {
+		return nil
+	}
+	return &NoticeReport{Held: r.GetNoticeIDs().Union(r.noticesInProgress), Earlier: slices.Clone(r.state.LastPublishedNotices)}
+}
+
 // GetRecordIDs returns the IDs of the intact records of all tenants.
 func (r *Replica) GetRecordIDs() model.IDSet { return slices.Clone(r.recordIDs) }

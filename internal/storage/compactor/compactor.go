@@ -18,6 +18,7 @@ import (
 	"ringlog/internal/catalog"
 	"ringlog/internal/memory"
 	"ringlog/internal/model"
+	"ringlog/internal/replica"
 	"ringlog/internal/sched"
 	"ringlog/internal/storage/compact"
 	"ringlog/internal/storage/flush"
@@ -52,6 +53,8 @@ type Config struct {
 	GetEarliestTime func() time.Time
 	// ListNotices, if not nil, returns the level-0 objects for which reachable replicas have notices.
 	ListNotices func(ctx context.Context) (map[model.PartitionID]model.IDSet, error)
+	// ReportNotices is as in repair.Config.
+	ReportNotices func(ctx context.Context, partition model.PartitionID) []replica.NoticeReport
 	// Cluster, if not nil, spreads work over the nodes, of which this one is NodeID.
 	Cluster Cluster
 	NodeID  model.NodeID
@@ -139,7 +142,8 @@ func New(config Config) *Compactor {
 	})
 	c.Repairer = repair.New(repair.Config{
 		Store: c.store, Memory: config.Memory, Publisher: c.Publisher, Collector: c.collector,
-		DeletionDelay: config.DeletionDelay, ListNotices: config.ListNotices, Logger: config.Logger,
+		DeletionDelay: config.DeletionDelay, ListNotices: config.ListNotices, ReportNotices: config.ReportNotices,
+		Logger: config.Logger,
 		CompactTenant: func(ctx context.Context, tenant string) error {
 			return c.compactOnOwners(ctx, Task{Tenants: []string{tenant}, DeletionDelay: c.config.DeletionDelay})
 		},

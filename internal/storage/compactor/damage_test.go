@@ -147,7 +147,7 @@ func TestEmptyTenantCostsThreeReadsOnce(t *testing.T) {
 func TestDamagedLevel0ObjectStopsNoOtherObjectOfItsTenants(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		objects := f.flushTenants(5, 2)
-		f.corruptObject(catalog.Level0Key(1, objects[0].ID), 10)
+		f.corruptObject(catalog.Level0Key(1, objects[0].ID), objects[0].Sections[0].Offset+10)
 		requireNoError(t, f.bucket.Put(t.Context(), catalog.Level0Key(1, objects[2].ID), []byte("truncated")))
 		requireNoError(t, f.bucket.Delete(t.Context(), catalog.Level0Key(1, objects[4].ID)))
 		err := f.flusher.Publish(t.Context(), objects)

@@ -62,7 +62,7 @@ func TestSalvageReturnsNoExpiredEntry(t *testing.T) {
 				key := catalog.Level0Key(1, object.ID)
 				switch section := object.Sections[0]; scenario {
 				case "deferred section":
-					data := block.AppendSectionFooter(slices.Clone(f.readObject(key)[:section.Length]), section)
+					data := block.AppendSectionFooter(slices.Clone(f.readObject(key)[section.Offset:][:section.Length]), section)
 					f.putObjects(map[string][]byte{catalog.DeferredKey(damagedTenant, 1, object.ID): data})
 					requireNoError(t, f.flusher.PublishDeferred(t.Context()))
 				case "corrupt section of another tenant":

@@ -194,7 +194,7 @@ func TestPublishOfADamagedObjectNamesIt(t *testing.T) {
 		objects := f.flushTenants(3, 1)
 		key, section := catalog.Level0Key(1, objects[1].ID), objects[1].Sections[0]
 		for _, offset := range []int64{10, section.Length - section.IndexLength - 1, section.Length - 1} {
-			restore := f.corruptObject(key, offset)
+			restore := f.corruptObject(key, section.Offset+offset)
 			requireErrorNaming(t, f.flusher.Publish(t.Context(), objects), key)
 			restore()
 		}

@@ -2,9 +2,9 @@ package compactor
 
 import (
 	"testing"
+	"time"
 
 	"ringlog/internal/catalog"
-	"ringlog/internal/knownbug"
 	"ringlog/internal/model"
 	"ringlog/internal/storage/repair"
 )
@@ -92,9 +92,51 @@ func TestCorruptLedgerDoesNotStopTheRetirementOfItsPartition(t *testing.T) {
 		key := f.listKeys("ledgers/")[0]
 		f.corruptObject(key, 3)
 		// The controller retires no partition of the placement while this fails for one.
-		knownbug.Expect(t, "Damage beyond one section stops a scale-down", func() error { return f.flusher.RecoverPartition(t.Context(), 1, notices) })
-		requireNoError(t, f.flusher.Rebuild(t.Context(), key))
 		requireNoError(t, f.flusher.RecoverPartition(t.Context(), 1, notices))
+		f.requireEntries(1)
+	})
+}
+
+func TestRecoveryRebuildsNoLedgerWithoutAnIntactMarker(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		requireNoError(t, f.flusher.Publish(t.Context(), f.flushTenants(1, 2)))
+		notices := model.NewIDSet(f.flushTenants(1, 2)[0].ID)
+		f.corruptObject("ledgers/1", 5)
+		f.corruptObject("versions/ledgers/1", 5)
+		requireErrorNaming(t, f.flusher.RecoverPartition(t.Context(), 1, notices), "ledgers/1")
+	})
+}
+
+func TestTruncationDelaysOnlyTheTenantsOfTheIncompleteSections(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		ctx, object := t.Context(), f.flushTenants(2, 3)[0]
+		key := catalog.Level0Key(1, object.ID)
+		backup := f.readObject(key)
+		requireNoError(t, f.bucket.Put(ctx, key, backup[:object.Sections[1].Offset+10]))
+		requireNoError(t, f.flusher.RecoverLevel0(ctx))
+		f.requireQueryable("tenant-0", true)
+		for _, tenant := range []string{"tenant-1", "tenant-2"} {
+			f.requireQueryable(tenant, false)
+			manifest, err := f.flusher.store.ReadManifest(ctx, tenant)
+			requireNoError(t, err)
+			requireErrorNaming(t, manifest.CheckCompleteness(), catalog.DeferredKey(tenant, 1, object.ID))
+		}
+
+		requireNoError(t, f.bucket.Put(ctx, key, backup))
+		f.runInBackground(time.Minute, f.newCompactor())
+		f.requireQueryable("tenant-2", true)
+		f.requireEntries(2)
+	})
+}
+
+func TestRecoveryWaitsForAnObjectWithoutAnIntactCopyOfItsFooter(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		key := catalog.Level0Key(1, f.flushTenants(2, 2)[0].ID)
+		f.corruptObject(key, 10)
+		restoreFooter := f.corruptObject(key, int64(len(f.readObject(key))-1))
+		requireErrorNaming(t, f.flusher.RecoverLevel0(t.Context()), key)
+		restoreFooter()
+		requireNoError(t, f.flusher.RecoverLevel0(t.Context()))
 		f.requireEntries(1)
 	})
 }

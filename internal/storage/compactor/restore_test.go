@@ -12,7 +12,6 @@ import (
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/catalog"
-	"ringlog/internal/knownbug"
 	"ringlog/internal/model"
 	"ringlog/internal/storage/repair"
 )
@@ -102,8 +101,9 @@ func TestCorruptPublishedObjectOfACopyFailsNoQuery(t *testing.T) {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			objects := f.flushTenants(1, 2)
 			requireNoError(t, f.flusher.Publish(t.Context(), objects))
-			key, offset := catalog.Level0Key(1, objects[0].ID), int64(40)
+			key, offset := catalog.Level0Key(1, objects[0].ID), objects[0].Sections[0].Offset+40
 			if isFooterCorrupt {
+				f.corruptObject(key, 10) // The footer's copy.
 				offset = int64(len(f.readObject(key)) - 1)
 			}
 			f.corruptObject(key, offset)
@@ -276,9 +276,8 @@ func TestCorruptSectionDelaysOnlyItsTenantInARecovery(t *testing.T) {
 func TestCorruptFooterDelaysOnlyItsTenantsInARecovery(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		key := catalog.Level0Key(1, f.flushTenants(2, 2)[0].ID)
-		restore := f.corruptObject(key, int64(len(f.readObject(key))-1))
-		knownbug.Expect(t, "A corrupt footer stops a recovery", func() error { return f.flusher.RecoverLevel0(t.Context()) })
-		restore()
+		f.corruptObject(key, int64(len(f.readObject(key))-1))
+		// The copy in the header describes every section, so not even the object's tenants wait.
 		requireNoError(t, f.flusher.RecoverLevel0(t.Context()))
 		f.requireEntries(1)
 	})
@@ -351,7 +350,7 @@ func TestRestoreKeepsTheIntactDeferredCopyOfACorruptSection(t *testing.T) {
 		object := f.flushTenants(1, 1)[0]
 		requireNoError(t, f.flusher.Publish(t.Context(), []model.Level0Object{object}))
 		restore()
-		f.corruptObject(catalog.Level0Key(1, object.ID), 40)
+		f.corruptObject(catalog.Level0Key(1, object.ID), object.Sections[0].Offset+40)
 		f.completeCopyAndPublish()
 		requireNoError(t, f.flusher.PublishDeferred(t.Context()))
 		f.requireQueryable(damagedTenant, true)

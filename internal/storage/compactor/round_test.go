@@ -197,7 +197,7 @@ func TestDamagedObjectsStopNoRound(t *testing.T) {
 		}
 		intact := f.flushRecords(1, f.newRecord(push{largeTenant, 20, 5, time.Minute}))
 		damaged := f.flushRecords(1, f.newCurrentRecords()...)
-		restores = append(restores, f.corruptObject(catalog.Level0Key(1, damaged.ID), 10))
+		restores = append(restores, f.corruptObject(catalog.Level0Key(1, damaged.ID), damaged.Sections[0].Offset+10))
 		requireErrorNaming(t, cluster.nodes["3"].Publish(t.Context(), []model.Level0Object{intact, damaged}), catalog.Level0Key(1, damaged.ID))
 		f.requirePublished(intact, true)
 		f.requirePublished(damaged, false)

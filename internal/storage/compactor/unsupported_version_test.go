@@ -42,10 +42,10 @@ var frameLocators = map[string]func(data []byte, section model.Section) []byte{
 		return data[blocks[0].Frames[0].Offset:][:blocks[0].Frames[0].Length]
 	},
 	"index": func(data []byte, section model.Section) []byte {
-		return data[section.Length-section.IndexLength : section.Length]
+		return data[section.Offset:][section.Length-section.IndexLength : section.Length]
 	},
 	"footer": func(data []byte, section model.Section) []byte {
-		return data[section.Length : bytes.LastIndex(data, []byte("RLOG"))-4]
+		return data[section.Offset+section.Length : bytes.LastIndex(data, []byte("RLOG"))-4]
 	},
 }
 

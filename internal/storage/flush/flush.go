@@ -86,6 +86,7 @@ func (f *Flusher) Flush(ctx context.Context, partition model.PartitionID, id mod
 	}
 	options := f.config.Budget.GetWriterOptions(false)
 	options.IsInterleaved = id.IsLargeTenantObject() // Each part of a round then reads its key range with one request.
+	options.HasFooterCopy = true
 	writer := block.NewObjectWriter(bufferpool.Get(sizeHint+sizeHint/8), options)
 	var duplicateCount int64
 	for _, tenant := range tenants {

@@ -160,6 +160,15 @@ func ReadFooter(ctx context.Context, source bucket.Bucket, key string, size int6
 	return sections, nil
 }
 
+// RecoverFooter is ReadFooter with block.RecoverSections, so it may return sections together with block.ErrCorrupt.
+func RecoverFooter(ctx context.Context, source bucket.Bucket, key string, size int64) ([]model.Section, error) {
+	sections, err := block.RecoverSections(size, NewBucketReader(ctx, source, key))
+	if err != nil {
+		err = fmt.Errorf("object %s: %w", key, err)
+	}
+	return sections, err
+}
+
 // openInputs returns a source for each input that overlaps timeRange. It makes their first requests in parallel.
 func (r *sectionReader) openInputs(ctx context.Context, inputs []Input, timeRange model.TimeRange,
 ) ([]block.Source, error) {

@@ -107,7 +107,7 @@ func (p *Publisher) readLevel0Objects(ctx context.Context, stored []catalog.Leve
 	objects := make([][]model.Level0Object, len(stored))
 	err := p.environment.RunTasks(len(stored), merge.MaxParallelReads, func(index int) error {
 		info := stored[index]
-		sections, err := merge.ReadFooter(ctx, p.store.Bucket(), info.Key, info.Size)
+		sections, err := merge.RecoverFooter(ctx, p.store.Bucket(), info.Key, info.Size)
 		if err == nil {
 			objects[index] = []model.Level0Object{{Partition: info.Partition, ID: info.ID, Sections: sections}}
 		} else if errors.Is(err, bucket.ErrNotFound) {

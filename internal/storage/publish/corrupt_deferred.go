@@ -18,7 +18,7 @@ import (
 
 // readTenantSection returns the tenant's section of a level-0 or deferred object, or block.ErrCorrupt unless it is intact.
 func (p *Publisher) readTenantSection(ctx context.Context, tenant string, info catalog.Level0Info) (merge.Section, error) {
-	sections, err := merge.ReadFooter(bucket.WithRepeatedReads(ctx), p.store.Bucket(), info.Key, info.Size)
+	sections, err := merge.RecoverFooter(bucket.WithRepeatedReads(ctx), p.store.Bucket(), info.Key, info.Size)
 	if err != nil {
 		return merge.Section{}, err
 	}
@@ -144,7 +144,7 @@ func (p *Publisher) selectUncopiedObjects(ctx context.Context, tenant string, pu
 			if !published[info.Partition].Contains(info.ID) || copied[info.Partition].Contains(info.ID) {
 				continue
 			}
-			sections, err := merge.ReadFooter(ctx, p.store.Bucket(), info.Key, info.Size)
+			sections, err := merge.RecoverFooter(ctx, p.store.Bucket(), info.Key, info.Size)
 			if _, absence := findTenantSection(sections, tenant, info.Key); err != nil || absence == nil {
 				uncopied.AddID(info.Partition, info.ID)
 			}

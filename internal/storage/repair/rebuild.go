@@ -18,7 +18,7 @@ import (
 func DescribeRebuild(key string) (string, error) {
 	if partition, isLedger := catalog.ParseLedgerKey(key); isLedger {
 		return fmt.Sprintf("a rebuild restores the ledger of partition %d from its version marker. If that is damaged too, the stored "+
-			"level-0 objects are published again, and a query may name a deleted level-0 object, which you then abandon", partition), nil
+			"level-0 objects are published again, and the deleted ones count as missing unless all replicas of the partition are ready", partition), nil
 	}
 	if tenant, isRoot := catalog.ParseManifestKey(key); isRoot {
 		return fmt.Sprintf("a rebuild rewrites all stored objects of tenant %q, and searches then answer without the lines of any "+
@@ -49,19 +49,6 @@ func (r *Repairer) Rebuild(ctx context.Context, key string) error {
 		catalog.RetryConflicts(func() error { return r.config.Publisher.PublishDeferredTenant(ctx, tenant) }),
 		r.config.Collector.CollectTenant(ctx, tenant, catalog.CollectPreviousEpochs, r.config.DeletionDelay),
 		r.config.CompactTenant(ctx, tenant))
-}
-
-// rebuildLedger also names the missing level-0 objects again, which a corrupt version marker has lost.
-func (r *Repairer) rebuildLedger(ctx context.Context, partition model.PartitionID) error {
-	err := catalog.RetryConflicts(func() error { return r.store.RebuildLedger(ctx, partition) })
-	if err != nil || r.config.ListNotices == nil {
-		return err
-	}
-	notices, err := r.config.ListNotices(ctx)
-	if err != nil {
-		return err
-	}
-	return r.config.Publisher.RecordMissing(ctx, catalog.Level0Set{partition: notices[partition]})
 }
 
 // abandonMissingSections gives up the deferred sections that are missing, as a rebuild does with every data object, unless

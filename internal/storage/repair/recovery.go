@@ -33,19 +33,19 @@ func (r *Repairer) RecoverLevel0(ctx context.Context) error {
 }
 
 // RecoverPartition is RecoverLevel0 for a partition with stopped or lost replicas. notices holds the objects that their stop
-// markers name.
+// markers name. A placement is retired only when this succeeds for each of its partitions, so it also repairs a damaged ledger.
 func (r *Repairer) RecoverPartition(ctx context.Context, partition model.PartitionID, notices model.IDSet) error {
+	if isRepaired, err := r.store.RepairLedger(ctx, partition); err != nil {
+		return err
+	} else if isRepaired {
+		r.config.Logger.Warn("a damaged ledger was rebuilt from its version marker", "partition", partition)
+	}
 	publishObjects := func(ctx context.Context) error {
 		objects, err := r.config.Publisher.ListUnpublished(ctx, partition)
 		if err != nil {
 			return err
 		}
-		for batch := range slices.Chunk(objects, maxRecoveryObjects) {
-			if err := r.config.Publisher.Publish(ctx, batch); err != nil {
-				return err
-			}
-		}
-		return nil
+		return r.publishInBatches(ctx, objects)
 	}
 	err := r.publishOrDefer(ctx, publishObjects, func(visit func([]catalog.Level0Info) error) error {
 		unpublished, err := r.store.ListUnpublished(ctx, partition)
@@ -58,6 +58,15 @@ func (r *Repairer) RecoverPartition(ctx context.Context, partition model.Partiti
 		return err
 	}
 	return r.CheckPublished(ctx, partition, notices, nil)
+}
+
+func (r *Repairer) publishInBatches(ctx context.Context, objects []model.Level0Object) error {
+	for batch := range slices.Chunk(objects, maxRecoveryObjects) {
+		if err := r.config.Publisher.Publish(ctx, batch); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // publishOrDefer calls publishObjects. If that fails, it defers the corrupt objects of visitUnpublished, and calls it again.

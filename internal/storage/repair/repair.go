@@ -18,6 +18,7 @@ import (
 	"ringlog/internal/catalog"
 	"ringlog/internal/memory"
 	"ringlog/internal/model"
+	"ringlog/internal/replica"
 	"ringlog/internal/storage/garbage"
 	"ringlog/internal/storage/publish"
 )
@@ -25,7 +26,7 @@ import (
 // maxParallelTenants bounds the tenants that are repaired at once.
 const maxParallelTenants = 32
 
-// Config configures a Repairer. Memory and ListNotices may be nil.
+// Config configures a Repairer. Memory, ListNotices and ReportNotices may be nil.
 type Config struct {
 	Store         *catalog.Store
 	Memory        *memory.Manager
@@ -36,7 +37,9 @@ type Config struct {
 	CompactTenant func(ctx context.Context, tenant string) error
 	// ListNotices returns the level-0 objects for which reachable replicas have notices.
 	ListNotices func(ctx context.Context) (map[model.PartitionID]model.IDSet, error)
-	Logger      *slog.Logger
+	// ReportNotices returns one report for each replica of partition that is reachable and has caught up.
+	ReportNotices func(ctx context.Context, partition model.PartitionID) []replica.NoticeReport
+	Logger        *slog.Logger
 }
 
 // Repairer repairs the catalog of one bucket. It is safe for concurrent use.

@@ -22,7 +22,7 @@ type CopyReport struct {
 	// CorruptKeys names the corrupt level-0 objects, and the corrupt data objects that no manifest lists.
 	CorruptKeys []string
 	// UnresolvedKeys names those of CorruptKeys whose lines queries may need, although no tenant's queries can be made to fail
-	// for them: the data objects, and the level-0 objects with a corrupt footer. No node may use the bucket while it has one.
+	// for them: the data objects, and the level-0 objects without any intact footer. No node may use the bucket while it has one.
 	UnresolvedKeys []string
 }
 
@@ -138,7 +138,7 @@ func (r *Repairer) adoptTenantObjects(ctx context.Context, tenant string) (missi
 // A second publication only adds copies, which compaction removes.
 //
 // No tenant of a restored cluster is served until the ledgers list every object. A corrupt one therefore has its sections
-// deferred, unless its footer is corrupt too, which hides the affected tenants.
+// deferred, unless both copies of its footer are corrupt, which hides the affected tenants.
 func (r *Repairer) resetLedger(ctx context.Context, stored []catalog.Level0Info) ([]model.Level0Object, error) {
 	corrupt, err := r.findCorruptObjects(ctx, stored)
 	if err != nil {
@@ -158,7 +158,7 @@ func (r *Repairer) resetLedger(ctx context.Context, stored []catalog.Level0Info)
 	return corrupt, r.deferObjects(ctx, corrupt)
 }
 
-// findCorruptObjects returns the corrupt ones of stored. One whose footer is corrupt has no sections.
+// findCorruptObjects returns the corrupt ones of stored. One without an intact copy of its footer has no sections.
 func (r *Repairer) findCorruptObjects(ctx context.Context, stored []catalog.Level0Info) ([]model.Level0Object, error) {
 	corrupt := make([][]model.Level0Object, len(stored))
 	err := r.environment.RunUntilError(ctx, len(stored), merge.MaxParallelReads, func(ctx context.Context, index int) error {
@@ -189,9 +189,9 @@ func (r *Repairer) deferObjects(ctx context.Context, objects []model.Level0Objec
 // verifyLevel0Object decodes every entry of the object. It returns the sections of an intact footer, also with an error.
 func (r *Repairer) verifyLevel0Object(ctx context.Context, info catalog.Level0Info) ([]model.Section, error) {
 	ctx = bucket.WithRepeatedReads(ctx)
-	sections, err := merge.ReadFooter(ctx, r.store.Bucket(), info.Key, info.Size)
+	sections, err := merge.RecoverFooter(ctx, r.store.Bucket(), info.Key, info.Size)
 	if err != nil {
-		return nil, err
+		return sections, err
 	}
 	// One request serves all sections, of which an object may have thousands.
 	data, reservation, err := r.readWholeObject(ctx, info.Key, info.Size)

@@ -49,7 +49,7 @@ func (v *verifier) verifyLevel0(ctx context.Context, expected map[model.Partitio
 		}
 		for _, info := range unpublished {
 			found.AddID(info.Partition, info.ID)
-			sections, err := merge.ReadFooter(bucket.WithRepeatedReads(ctx), v.store.Bucket(), info.Key, info.Size)
+			sections, err := readFooterCopies(bucket.WithRepeatedReads(ctx), v.store, info.ObjectInfo)
 			if err != nil {
 				v.reportUnlessPublished(ctx, info.Partition, info.ID, err)
 				continue

@@ -39,6 +39,14 @@ func (i *Ingester) GetNoticeIDs() map[model.PartitionID]model.IDSet {
 	return ids
 }
 
+// ReportNotices calls replica.Replica.ReportNotices, if the node has a replica of partition id.
+func (i *Ingester) ReportNotices(id model.PartitionID) (report *replica.NoticeReport) {
+	if p, _ := i.findPartition(id); p != nil {
+		p.withLock(func() { report = p.replica.ReportNotices() })
+	}
+	return report
+}
+
 // NewReplicaStatus returns the controller's form of a status that was taken under the fence of ringVersion.
 func NewReplicaStatus(partition model.PartitionID, ringVersion uint64, status replica.Status) ring.ReplicaStatus {
 	return ring.ReplicaStatus{

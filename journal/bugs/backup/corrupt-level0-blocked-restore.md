@@ -16,11 +16,11 @@ the section: its whole level-0 object may be copied to the deferred key, or [to 
 
 `admin restore` [refuses to finish](restore-omitted-corrupt-lines.md) while an object has a corrupt footer, and names it.
 
-**What remains (open).** After `repair-ring --rebuild`, a corrupt footer gives all tenants 503 until the object is restored or abandoned. The
+**What remained**, until objects got a [copy of the footer](../../decisions/level0-footer-copy.md). After `repair-ring --rebuild`, a corrupt footer gives all tenants 503 until the object is restored or abandoned. The
 bucket allows no other result: only the footer has the tenant IDs and the bounds of the sections, and a truncation removes it whole. Any
 tenant may therefore have lines in the object, and serving one could omit them without an error. The error names `admin verify`. Notices that survive on the
 nodes' disks could narrow that, which was not tried.
 
 **Test.** `TestCorruptUnpublishedSectionOfACopyFailsOnlyItsTenant`, `TestCorruptPublishedObjectOfACopyFailsNoQuery` and
 `TestCorruptSectionDelaysOnlyItsTenantInARecovery` in `internal/storage/compactor`. `TestCorruptFooterDelaysOnlyItsTenantsInARecovery`
-is expected to fail.
+covers the footer.

@@ -15,10 +15,13 @@ also publishes for those of its partitions that have not drained 30 s after the 
 **Cost.** The tenant of a deferred section gets 503 for every time range, instead of 500 for that of the section. Running replicas notice the
 deferral at their next attempt to publish, which their backoff delays by up to 2 minutes.
 
-**What remains (open).** A corrupt footer, a missing object and a damaged ledger still stop the retirement, and the 503 names only the partition.
-The first two hide whose lines the object has, so no tenant of the partition can be served. Serving the other partitions' tenants would need
+**Later.** A [copy of the footer](../../decisions/level0-footer-copy.md) covers a corrupt footer, and the publication rebuilds a damaged ledger
+from an intact marker.
+
+**What remains (open).** A missing object still stops the retirement, and the 503 names only the partition.
+It hides whose lines the object had, so no tenant of the partition can be served. Serving the other partitions' tenants would need
 the retirement of single partitions, which was not tried. `admin verify` names the object, and its repair ends the 503.
 
 **Test.** `TestCorruptSectionOfAStoppedPartitionFailsOnlyItsTenant` in `internal/storage/compactor`, and
 `TestControllerPublishesForRunningReplicasThatKeepStoppedOnesInTheReadSets` in `internal/ring/controller`.
-`TestCorruptLedgerDoesNotStopTheRetirementOfItsPartition` is expected to fail.
+`TestCorruptLedgerDoesNotStopTheRetirementOfItsPartition` covers the ledger.

@@ -1,4 +1,4 @@
-# A rebuilt ledger reports collected objects as missing (open)
+# A rebuilt ledger reports collected objects as missing
 
 **Found by** an independent tester (a model) of commits b1fe50d and da19564.
 
@@ -14,13 +14,20 @@ ledger and its marker show that those objects were published. `rebuild`, `verify
 - Ignore notices if the ledger exists and is empty. Tried in `SelectUnpublished`, for all notices: the recovery then also succeeds
   without an object that was never published. A restriction to withdrawn notices would not help, since that object's notice is withdrawn
   too. The rebuilt ledger is equal in both cases, so this brings back [a wrong answer](../replication/recovery-omitted-a-missing-object.md).
-- Prune published notices from the registration and from `ingesterStorage` while the ledger is intact. This is probably the right fix.
-  It was not tried, for lack of time: it adds a background writer of the registration, which runs beside takeovers, stops and rollbacks.
+- Prune published notices from the registration and from `ingesterStorage` while the ledger is intact.
+  It was not tried: it adds a background writer of the registration, which runs beside takeovers, stops and rollbacks.
   It does not help existing backups. A backup copies `ring/` after the ledgers, so pruning must not remove evidence that such a copy needs.
+- Ask the replicas for `State.Published`. That set forgets old IDs, and a stop may be months ago.
+- Ask the replicas which notices they hold. Chosen.
 
-**Workaround.** Run `admin abandon-object KEY --confirm` for each level-0 object that `admin verify` names. With three real nodes, one run
-did so before the restore and one after it. Both returned all 80 lines, and `verify` passed. It gives up the lines of an object that
-was really never published.
+**Fix.** If all three replicas have caught up, the rebuild lists each object of their last stops of which none holds a notice. One that is
+still stored is published again first, because its deletion may be queued. A quorum would be unsafe: the third replica may hold the only
+notice, and would make its peers drop the records. The rebuild also lists each replica's last publication, which a start after a move
+compares with any ledger that is not empty.
 
-**Test.** In `cmd/ringlog`, `TestRestoreAfterALedgerRebuildIgnoresACollectedObject` is expected to fail. It runs no node, so a fix that
-prunes must add that step after the publication. `TestRestoreAfterALedgerRebuildWaitsForAnUnpublishedObject` passes, and fails with the first option.
+**Limit.** Without three ready replicas, a collected and a missing object leave the same bucket, so the recovery still waits for
+`admin abandon-object`.
+
+**Test.** `TestRestoreAfterALedgerRebuildIgnoresACollectedObject` and `TestRestoreAfterALedgerRebuildWaitsForAnUnpublishedObject` in
+`cmd/ringlog` had equal buckets and opposite expectations, so both now supply the replicas' reports.
+`TestRebuiltLedgerLacksOnlyTheUnpublishedObjectOfAnEarlierStop` in `test` has both kinds of object on real processes.
