@@ -44,7 +44,7 @@ func TestMissingManifestFailsOnlyItsTenantUntilItIsRebuilt(t *testing.T) {
 
 func TestVerificationNamesEachMissingClusterObject(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, localcluster.Config{NodeCount: 3, ServeArguments: []string{"--rpc-tls"}})
+	cluster := startCluster(t, localcluster.Config{NodeCount: 3})
 	cluster.runAdmin(t, "tenant", "set", "acme", "retention=400d").requireExit(0)
 	cluster.getClient(t, 0, "acme").push(newStream(labels{"app": "a"}, baseTime, "line"))
 	cluster.flush(t)
@@ -54,7 +54,7 @@ func TestVerificationNamesEachMissingClusterObject(t *testing.T) {
 	}
 	store := cluster.openBucket(t)
 	arguments := append([]string{"verify"}, cluster.getBucketArguments()...)
-	for _, prefix := range []string{"cluster/id.json", "cluster/ca.json", "ring/ring", "ring/nodes/", "settings/root", "manifests/", "ledgers/"} {
+	for _, prefix := range []string{"cluster/id.json", "ring/ring", "ring/nodes/", "settings/root", "manifests/", "ledgers/"} {
 		key := listKeys(t, store, prefix)[0]
 		original, _, err := store.Get(t.Context(), key, "")
 		requireNoError(t, err)

@@ -95,10 +95,8 @@ func TestRebuiltRingWaitsForAnObjectThatIsLostAfterTheRebuild(t *testing.T) {
 }
 
 func TestRestoreOfACorruptIdentityDoesNotAdviseARebind(t *testing.T) {
-	for _, key := range []string{"cluster/id.json", "cluster/ca.json"} {
-		m := newTestMove(t)
-		m.copyObjects("")
-		requireErrorIs(t, m.target.Put(t.Context(), key, []byte("{")), nil)
-		requireErrorContains(t, m.target.runAdmin(t, io.Discard, "restore", "--salvage", "--confirm", "--force"), "in a copy, delete it and run `ringlog admin restore --salvage --force`")
-	}
+	m := newTestMove(t)
+	m.copyObjects("")
+	requireErrorIs(t, m.target.Put(t.Context(), "cluster/id.json", []byte("{")), nil)
+	requireErrorContains(t, m.target.runAdmin(t, io.Discard, "restore", "--salvage", "--confirm", "--force"), "in a copy, delete it and run `ringlog admin restore --salvage --force`")
 }

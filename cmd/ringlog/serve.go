@@ -87,9 +87,10 @@ func addNodeFlags(flags *pflag.FlagSet, config *node.Config) {
 	flags.StringVar(&config.BucketCredentialsFile, "bucket-credentials-file", "", "file in the format of ~/.aws/credentials")
 	flags.StringVar(&config.LimitsFile, "config", "", "YAML file with tenant limits")
 	flags.StringVar(&config.HTTPAddress, "http-addr", "127.0.0.1:3100", "address of the HTTP API")
-	flags.StringVar(&config.RPCAddress, "rpc-addr", "127.0.0.1:9095", "address for traffic between nodes; off loopback it uses mutual TLS")
+	flags.StringVar(&config.RPCAddress, "rpc-addr", "127.0.0.1:9095", "address for traffic between nodes, which uses mutual TLS")
 	flags.StringVar(&config.AdvertiseAddress, "advertise-addr", "", "HOST[:PORT] at which other nodes reach --rpc-addr (default --rpc-addr, or the host name for a wildcard)")
-	flags.BoolVar(&config.ForcesRPCTLS, "rpc-tls", false, "use mutual TLS between nodes on loopback too")
+	flags.Bool("rpc-tls", true, "")
+	_ = flags.MarkDeprecated("rpc-tls", "nodes always use mutual TLS") // The flag exists.
 	flags.StringVar(&config.TLSCertificateFile, "tls-cert-file", "", "PEM certificate chain; makes --http-addr serve HTTPS")
 	flags.StringVar(&config.TLSKeyFile, "tls-key-file", "", "PEM private key of --tls-cert-file")
 	flags.StringVar(&config.AuthMode, "auth", "", "token, or header to trust X-Scope-OrgID behind a gateway (default token)")

@@ -94,6 +94,8 @@ func (s *services) checkPeersShareBucket(ctx context.Context) error {
 	peers := slices.DeleteFunc(stored.Ring.GetServingNodes(), func(peer ring.Node) bool { return peer.ID == s.identity.ID })
 	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
 	peers = peers[:min(len(peers), model.ReplicaCount)]
+	client := newAnonymousClient(s.cluster.GetRPCName(), peers...)
+	defer client.Close()
 	conflicts := make([]error, len(peers))
 	err = s.bucket.WithProbe(ctx, func(probeName string) {
 		ctx, cancel := context.WithTimeout(ctx, findProbeTimeout)
@@ -101,7 +103,7 @@ func (s *services) checkPeersShareBucket(ctx context.Context) error {
 		var calls sync.WaitGroup
 		for index, peer := range peers {
 			calls.Go(func() {
-				hasProbe, err := transport.CallTyped[string, bool](ctx, s.client, peer.GetPeer(), transport.MethodFindProbeObject, probeName)
+				hasProbe, err := transport.CallTyped[string, bool](ctx, client, peer.GetPeer(), transport.MethodFindProbeObject, probeName)
 				if err == nil && !hasProbe {
 					conflicts[index] = fmt.Errorf("%w: node %s at %s runs on another copy of it; if this is the copy, run `ringlog admin restore --salvage --force` on it",
 						bucket.ErrUnsafe, peer.ID, peer.RPCAddress)

@@ -33,8 +33,6 @@ type Config struct {
 	HTTPAddress, RPCAddress string
 	// AdvertiseAddress is the host, with an optional port, at which other nodes reach RPCAddress.
 	AdvertiseAddress string
-	// ForcesRPCTLS turns on mutual TLS between nodes on a loopback RPCAddress. On other addresses it is always on.
-	ForcesRPCTLS bool
 	// TLSCertificateFile and TLSKeyFile make HTTPAddress serve HTTPS.
 	TLSCertificateFile, TLSKeyFile string
 
@@ -125,8 +123,6 @@ func getAdvertisedHTTPAddress(listenAddress *net.TCPAddr, rpcAddress string) str
 	host, _, _ := net.SplitHostPort(rpcAddress)
 	return net.JoinHostPort(host, strconv.Itoa(listenAddress.Port))
 }
-
-func (c *Config) usesRPCTLS() bool { return c.ForcesRPCTLS || !httpserver.IsLoopback(c.RPCAddress) }
 
 func (c *Config) listenHTTP(manager *memory.Manager) (net.Listener, error) {
 	return httpserver.Listen(httpserver.ListenConfig{

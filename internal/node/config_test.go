@@ -17,20 +17,19 @@ func TestRPCAddressAndTLS(t *testing.T) {
 	}
 	for _, testCase := range []struct {
 		listen, advertise, expected string
-		expectsTLS                  bool
 	}{
-		{"127.0.0.1:9095", "", "127.0.0.1:9095", false},
-		{"[::1]:9095", "", "[::1]:9095", false},
-		{"192.0.2.1:9095", "", "192.0.2.1:9095", true},
-		{":9095", "", hostname + ":9095", true},
-		{"0.0.0.0:9095", "a.test", "a.test:9095", true},
-		{"0.0.0.0:9095", "127.0.0.1:1234", "127.0.0.1:1234", true},
-		{"[::]:9095", "2001:db8::1", "[2001:db8::1]:9095", true},
+		{"127.0.0.1:9095", "", "127.0.0.1:9095"},
+		{"[::1]:9095", "", "[::1]:9095"},
+		{"192.0.2.1:9095", "", "192.0.2.1:9095"},
+		{":9095", "", hostname + ":9095"},
+		{"0.0.0.0:9095", "a.test", "a.test:9095"},
+		{"0.0.0.0:9095", "127.0.0.1:1234", "127.0.0.1:1234"},
+		{"[::]:9095", "2001:db8::1", "[2001:db8::1]:9095"},
 	} {
 		config := Config{RPCAddress: testCase.listen, AdvertiseAddress: testCase.advertise}
 		actual, err := config.getAdvertisedRPCAddress()
-		if err != nil || actual != testCase.expected || config.usesRPCTLS() != testCase.expectsTLS {
-			t.Errorf("%+v: actual %s with TLS %t and error %v", testCase, actual, config.usesRPCTLS(), err)
+		if err != nil || actual != testCase.expected {
+			t.Errorf("%+v: actual %s and error %v", testCase, actual, err)
 		}
 	}
 	for _, address := range []string{"", "9095", "localhost:0", "localhost:65536"} {

@@ -10,7 +10,6 @@ import (
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/controller"
 	"ringlog/internal/ring/membership"
-	"ringlog/internal/transport"
 )
 
 func (s *services) getStart() ring.Start { return ring.Start{Node: s.identity, Token: s.startToken} }
@@ -53,15 +52,9 @@ func (n *node) waitForHolderExit(ctx context.Context, s *services, holder ring.H
 	if err != nil {
 		return err
 	}
-	tlsConfig, err := cluster.Authority.IssueTLSConfig(string(s.identity.ID))
-	if err != nil {
-		return err
-	}
-	plainClient := transport.NewClient(transport.ClientConfig{ClusterID: cluster.GetRPCName()})
-	defer plainClient.Close()
-	tlsClient := transport.NewClient(transport.ClientConfig{ClusterID: cluster.GetRPCName(), TLS: tlsConfig})
-	defer tlsClient.Close()
-	err = membership.WaitForHolderExit(ctx, []*transport.Client{tlsClient, plainClient}, s.identity, holder, func(probeErr error) {
+	client := newAnonymousClient(cluster.GetRPCName(), holder.Node)
+	defer client.Close()
+	err = membership.WaitForHolderExit(ctx, client, s.identity, holder, func(probeErr error) {
 		s.logger.Info("waiting for the previous holder of the node ID to exit or stay silent", "node", holder.Node.ID,
 			"holder", holder.Node.RPCAddress, "rpc", s.identity.RPCAddress, "timeout", ring.HolderTimeout, "probe_error", probeErr)
 		n.setHandler(api.NewUnavailableHandler("the node is waiting for the previous holder of its ID"))

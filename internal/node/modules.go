@@ -16,6 +16,7 @@ func (s *services) listModules() []module.Module {
 		{RegisterMethods: s.propagation.RegisterMethods, Run: s.propagation.Run},
 		{Run: func(ctx context.Context) error { return s.tenants.Run(ctx, s) }},
 		{RegisterMethods: s.registerCompactorMethods, Run: s.compactor.Run},
+		{RegisterMethods: s.registerProbeObjectMethod},
 		{Run: s.distributor.Run},
 		{Run: s.diskCache.Run},
 		{Run: s.clock.Run},

@@ -98,7 +98,7 @@ func Run(ctx context.Context, config Config) error {
 	n.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	configureGarbageCollector(config.MemoryLimit)
 	config.Logger.Info("starting", "node", config.NodeID, "zone", config.Zone, "roles", config.Roles, "http", listenAddress,
-		"auth", n.access.Mode, "rpc", rpcAddress, "rpc_tls", config.usesRPCTLS())
+		"auth", n.access.Mode, "rpc", rpcAddress)
 	n.setHandler(api.NewUnavailableHandler("the node is starting"))
 
 	// The services outlive the HTTP server, so that the requests in progress can finish; see shutdown.go.

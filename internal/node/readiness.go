@@ -81,6 +81,9 @@ func (s *services) watchLocalFaults(ctx context.Context) error {
 func (s *services) waitUntilReady(ctx context.Context) error {
 	for reportTime := time.Now(); ctx.Err() == nil; wait.Sleep(ctx, readinessPollInterval) {
 		err := s.checkStart(ctx)
+		if err != nil {
+			err = errors.Join(err, s.rings.CheckPeersUpgraded())
+		}
 		s.readiness.startError.Store(&err)
 		if err == nil {
 			s.logger.Info("ready", "generation", s.identity.Generation)

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"crypto/tls"
-	"fmt"
 	"log/slog"
 	"time"
 
@@ -28,6 +26,7 @@ import (
 	"ringlog/internal/quorum"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/controller"
+	"ringlog/internal/ring/keyring"
 	"ringlog/internal/ring/membership"
 	"ringlog/internal/sched"
 	"ringlog/internal/storage/compactor"
@@ -60,6 +59,7 @@ type services struct {
 	bucket  *bucket.Client
 	tenants *tenant.Store
 	disk    *ingester.Disk // Nil without the ingester role.
+	keyring *keyring.Keyring
 	server  *transport.Server
 	client  *transport.Client
 	peers   *peer.Nodes
@@ -191,20 +191,9 @@ func (n *node) openResources(ctx context.Context, s *services) (err error) {
 	if err := n.loadSettings(ctx, s); err != nil {
 		return err
 	}
-	var tlsConfig *tls.Config
-	if config.usesRPCTLS() {
-		if tlsConfig, err = s.cluster.Authority.IssueTLSConfig(string(s.identity.ID)); err != nil {
-			return err
-		}
+	if err := n.openRPC(s); err != nil {
+		return err
 	}
-	serverConfig := transport.ServerConfig{
-		ClusterID: s.cluster.GetRPCName(), NodeID: s.identity.ID, ListenAddress: config.RPCAddress, AdvertiseAddress: s.identity.RPCAddress,
-		TLS: tlsConfig, Memory: s.memory, Logger: s.logger,
-	}
-	if s.server, err = transport.Listen(serverConfig); err != nil {
-		return fmt.Errorf("--rpc-addr: %w", err)
-	}
-	s.client = transport.NewClient(transport.ClientConfig{ClusterID: s.cluster.GetRPCName(), Local: s.server, TLS: tlsConfig, Memory: s.memory, Logger: s.logger, Registerer: n.registry})
 	s.peers = peer.NewNodes(s.client.IsHealthy)
 	return nil
 }
@@ -224,9 +213,9 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 		},
 		GetBaselines: s.getBaselines, MeasureHealth: s.measureHealth, Controller: controllerConfig, Logger: s.logger, Registerer: n.registry,
 	})
+	s.rings.Subscribe(s.keyring.SetRing)
 	s.connectivity = membership.NewConnectivity(s.rings, s.startToken, s.checkLocalFault)
 	s.peerClocks = peerclock.NewReader(s.server, s.client, s.clock.ReadWallClock)
-	transport.HandleTyped(s.server, transport.MethodFindProbeObject, s.bucket.HasProbe)
 	environment := catalog.NewSystemEnvironment()
 	environment.Now = s.clock.Now
 	s.catalog = catalog.New(catalog.Config{

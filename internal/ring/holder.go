@@ -3,7 +3,10 @@ package ring
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
+	"time"
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/document"
@@ -13,18 +16,27 @@ import (
 // FindStartToken returns the node whose last or previous start had startToken, or "" if there is none. That shows the
 // owner of a data directory that records no ID. Usually it is likelyID, and no other registration is read.
 func FindStartToken(ctx context.Context, store bucket.Bucket, startToken string, likelyID model.NodeID) (model.NodeID, error) {
-	ids := []model.NodeID{likelyID}
-	if err := store.List(ctx, registrationPrefix, func(object bucket.ObjectInfo) error {
-		ids = append(ids, model.NodeID(strings.TrimPrefix(object.Key, registrationPrefix)))
-		return nil
-	}); err != nil {
-		return "", fmt.Errorf("list the registrations: %w", err)
+	modificationTimes, err := ListRegistrations(ctx, store)
+	if err != nil {
+		return "", err
 	}
-	for _, id := range ids {
+	for _, id := range append([]model.NodeID{likelyID}, slices.Sorted(maps.Keys(modificationTimes))...) {
 		current, err := newRegistrationDocument(store, id, document.Environment{}).Read(ctx, registrationSnapshot{})
 		if err != nil || current.Value.StartToken == startToken || current.Value.PreviousStartToken == startToken {
 			return id, err
 		}
 	}
 	return "", nil
+}
+
+// ListRegistrations returns the modification time of each node's registration.
+func ListRegistrations(ctx context.Context, store bucket.Bucket) (map[model.NodeID]time.Time, error) {
+	modificationTimes := map[model.NodeID]time.Time{}
+	if err := store.List(ctx, registrationPrefix, func(object bucket.ObjectInfo) error {
+		modificationTimes[model.NodeID(strings.TrimPrefix(object.Key, registrationPrefix))] = object.Modified
+		return nil
+	}); err != nil {
+		return nil, fmt.Errorf("list the registrations: %w", err)
+	}
+	return modificationTimes, nil
 }

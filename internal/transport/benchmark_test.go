@@ -1,7 +1,6 @@
 package transport_test
 
 import (
-	"crypto/tls"
 	"fmt"
 	"runtime"
 	"syscall"
@@ -22,7 +21,8 @@ func getCPUTime(b *testing.B) time.Duration {
 
 // BenchmarkSend reports the CPU time of both ends for one request and its 16-byte reply.
 func BenchmarkSend(b *testing.B) {
-	for _, tlsConfig := range []*tls.Config{nil, newTLSConfig(b)} {
+	credentials := issueCredentials(b, "")
+	for _, tlsConfig := range []*transport.TLSConfig{nil, newTLSConfig(credentials.Certificate, credentials)} {
 		for _, size := range []int{2 << 10, 16 << 10} {
 			for _, inFlight := range []int{1, 64} {
 				b.Run(fmt.Sprintf("tls=%t/bytes=%d/in_flight=%d", tlsConfig != nil, size, inFlight), func(b *testing.B) {
@@ -33,7 +33,7 @@ func BenchmarkSend(b *testing.B) {
 	}
 }
 
-func measureSend(b *testing.B, tlsConfig *tls.Config, size, inFlight int) {
+func measureSend(b *testing.B, tlsConfig *transport.TLSConfig, size, inFlight int) {
 	server := startEchoServer(b, transport.ServerConfig{TLS: tlsConfig})
 	client := transporttest.StartClient(b, transport.ClientConfig{TLS: tlsConfig})
 	method := transport.Method{ID: 9, Class: transport.ClassWrite}

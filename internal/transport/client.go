@@ -3,7 +3,6 @@ package transport
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"log/slog"
 	"net"
@@ -37,7 +36,7 @@ type ClientConfig struct {
 	// Memory, if not nil, limits the buffered messages of all connections together.
 	Memory *memory.Manager
 	// TLS turns on mutual TLS.
-	TLS *tls.Config
+	TLS *TLSConfig
 	// MaxQueueBytes limits the unsent bytes of each connection. The default is 16 MiB.
 	MaxQueueBytes int
 	// IdleTimeout is the least time for which an unused connection stays open. The default is one minute.

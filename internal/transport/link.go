@@ -3,14 +3,10 @@ package transport
 import (
 	"bufio"
 	"context"
-	"crypto/tls"
-	"errors"
 	"fmt"
-	"io"
 	"net"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"ringlog/internal/status"
@@ -190,11 +186,8 @@ func (l *link) runConnection(c *clientConnection) error {
 		return err
 	}
 	context.AfterFunc(c.ctx, func() { socket.Close() })
-	stream := socket
-	if l.client.config.TLS != nil {
-		stream = tls.Client(socket, l.client.config.TLS)
-	}
-	if err := l.exchangePrefaces(stream); err != nil {
+	stream, err := l.performHandshake(c, socket)
+	if err != nil {
 		return fmt.Errorf("handshake: %w", err)
 	}
 	go func() { c.fail(c.queue.writeTo(c.ctx, stream)) }()
@@ -209,23 +202,6 @@ func (l *link) runConnection(c *clientConnection) error {
 			return err
 		}
 	}
-}
-
-func (l *link) exchangePrefaces(stream net.Conn) error {
-	expected := preface{l.key.class, l.client.config.ClusterID, l.key.peer.ID}
-	if _, err := stream.Write(expected.encode()); err != nil {
-		return err
-	}
-	// The kernel accepts connections for a paused process. Waiting for its preface also keeps requests out of socket
-	// buffers, from which it would run them long after they have failed.
-	actual, err := readPreface(stream)
-	if errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) {
-		return fmt.Errorf("the peer closed the connection; it runs another release, disagrees on TLS or has a local fault: %w", err)
-	}
-	if err != nil {
-		return err
-	}
-	return checkPrefaces(expected, actual)
 }
 
 func (l *link) receiveFrame(reader *frameReader) error {

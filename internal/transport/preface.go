@@ -38,7 +38,7 @@ func readPreface(source io.Reader) (preface, error) {
 	version, class, clusterIDSize, serverIDSize := fields[0], Class(fields[1]), int(fields[2]), int(fields[3])
 	switch {
 	case string(header[:len(protocolMagic)]) != protocolMagic:
-		return preface{}, errors.New("the connection does not start with the RPC preface; check that both nodes agree on TLS")
+		return preface{}, errors.New("the connection does not start with the RPC preface")
 	case version != protocolVersion:
 		return preface{}, fmt.Errorf("%w: the peer has RPC protocol version %d, and this node has %d; all nodes must run the same release",
 			envelope.ErrUnsupportedVersion, version, protocolVersion)

@@ -3,7 +3,6 @@ package transport
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -32,7 +31,7 @@ type ServerConfig struct {
 	// Memory, if not nil, limits the buffered messages of all connections together.
 	Memory *memory.Manager
 	// TLS turns on mutual TLS.
-	TLS    *tls.Config
+	TLS    *TLSConfig
 	Logger *slog.Logger
 }
 
@@ -55,6 +54,8 @@ type Server struct {
 
 	suspension      suspension
 	exclusiveMethod atomic.Pointer[Method]
+	// refusalLogTicks limits the warnings about refused connections, which anyone can cause.
+	refusalLogTicks <-chan time.Time
 }
 
 // handler has exactly one function.
@@ -71,7 +72,7 @@ func Listen(config ServerConfig) (*Server, error) {
 	}
 	config.AdvertiseAddress = cmp.Or(config.AdvertiseAddress, listener.Addr().String())
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	s := &Server{config: config, listener: listener}
+	s := &Server{config: config, listener: listener, refusalLogTicks: time.Tick(time.Second)}
 	s.lifetime, s.stop = context.WithCancel(context.Background())
 	s.SetSuspended(false)
 	return s, nil

@@ -2,22 +2,17 @@ package transport
 
 import (
 	"bufio"
-	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"sync"
-	"time"
 
-	"ringlog/internal/envelope"
 	"ringlog/internal/status"
 )
 
 const (
-	handshakeTimeout = 10 * time.Second
 	// maxRunningHandlers limits the blocking handlers of one connection.
 	maxRunningHandlers = 4096
 	// Read buffers are held while a connection is idle, so only the few connections that carry records get a large one.
@@ -30,6 +25,9 @@ type serverConnection struct {
 	server *Server
 	queue  *sendQueue
 	reader frameReader
+	// isAnonymous is set for a TLS client without a certificate. anonymousBytes is the size of the frames that it has sent.
+	isAnonymous    bool
+	anonymousBytes int
 
 	mutex sync.Mutex
 	// running holds the cancel function of each blocking handler, by request ID.
@@ -39,8 +37,8 @@ type serverConnection struct {
 }
 
 func (s *Server) serveSocket(socket net.Conn) {
-	ctx, cancel := context.WithCancel(s.getConnectionContext())
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(s.getConnectionContext())
+	defer cancel(nil)
 	if ctx.Err() != nil {
 		socket.Close()
 		return
@@ -52,15 +50,15 @@ func (s *Server) serveSocket(socket net.Conn) {
 		socket.Close()
 		c.queue.close()
 	})
-	stream := socket
-	if s.config.TLS != nil {
-		stream = tls.Server(socket, s.config.TLS)
-	}
-	class, err := s.acceptPreface(stream)
+	stream, class, err := c.performHandshake(ctx, socket, cancel)
 	if err != nil {
 		// The client logs a wrong target, once instead of at each attempt.
 		if !errors.Is(err, io.EOF) && !errors.Is(err, errWrongTarget) && ctx.Err() == nil {
-			s.config.Logger.Warn("refused an RPC connection", "remote_address", socket.RemoteAddr(), "error", err)
+			select {
+			case <-s.refusalLogTicks:
+				s.config.Logger.Warn("refused an RPC connection", "remote_address", name, "error", err)
+			default:
+			}
 		}
 		return
 	}
@@ -74,7 +72,7 @@ func (s *Server) serveSocket(socket net.Conn) {
 	}
 	c.reader = frameReader{bufio.NewReaderSize(stream, bufferBytes), c.sendPong}
 	s.tasks.Go(func() {
-		defer cancel()
+		defer cancel(nil)
 		_ = c.queue.writeTo(ctx, stream) // The read loop fails too, and logs the end of the connection.
 	})
 	for err == nil {
@@ -83,27 +81,13 @@ func (s *Server) serveSocket(socket net.Conn) {
 	s.config.Logger.Debug("RPC connection ended", "remote_address", socket.RemoteAddr(), "error", err)
 }
 
-// acceptPreface reads the client's preface and answers with the server's, from which a refused client learns the cause.
-func (s *Server) acceptPreface(stream net.Conn) (Class, error) {
-	if err := stream.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
-		return 0, err
-	}
-	expected, err := readPreface(stream)
-	if err != nil && !errors.Is(err, envelope.ErrUnsupportedVersion) {
-		return 0, err
-	}
-	actual := preface{expected.class, s.config.ClusterID, s.config.NodeID}
-	_, writeErr := stream.Write(actual.encode())
-	if err := cmp.Or(err, writeErr, checkPrefaces(expected, actual)); err != nil {
-		return 0, err
-	}
-	return actual.class, stream.SetDeadline(time.Time{})
-}
-
 func (c *serverConnection) serveFrame(ctx context.Context) error {
 	// A client that does not read its replies gets no more of them.
 	c.queue.waitForSpace()
 	header, err := c.reader.readHeader()
+	if err == nil && c.isAnonymous {
+		err = c.checkAnonymousFrame(header)
+	}
 	if err != nil {
 		return err
 	}

@@ -11,3 +11,5 @@ Such a reader can already read every flushed line. A bucket policy can deny `clu
 **K42: a copy at the original's URL.** If the copy has the same URL and the same objects, and no node of the original answers, a
 node sees exactly what it sees after a restart of the whole cluster, which must succeed. Only a running node can show the
 difference, and the start asks up to three. Expected failure: `TestCopyAtTheURLOfTheOriginalIsRefused`.
+
+The argument about K41 was wrong, since a node can write to the bucket and a reader cannot. See [node keys](node-keys.md).

@@ -12,19 +12,6 @@ import (
 	"ringlog/internal/knownbug"
 )
 
-func TestReaderOfTheBucketCannotIssueNodeCertificates(t *testing.T) {
-	store := newTestStores(t).createBucket()
-	requireLoad(t, store)
-	knownbug.Expect(t, "Whoever reads the bucket can act as a node", func() error {
-		stored, err := Read(t.Context(), store)
-		requireError(t, err, nil)
-		if _, err := stored.Authority.IssueTLSConfig("reader"); err == nil {
-			return errors.New("the objects of the bucket suffice to issue a certificate")
-		}
-		return nil
-	})
-}
-
 func TestCopyAtTheURLOfTheOriginalIsRefused(t *testing.T) {
 	stores := newTestStores(t)
 	var target atomic.Pointer[url.URL]

@@ -1,7 +1,7 @@
-// Package identity keeps a cluster's ID and certificate authority in its bucket, and binds them to the bucket's
-// location (I10). docs/formats/identity.md describes the objects.
+// Package identity keeps a cluster's ID in its bucket, and binds it to the bucket's location (I10).
+// docs/formats/identity.md describes the object.
 //
-// A copy of a bucket holds the ID, the authority and the ring of the original, so a node that started on it would join
+// A copy of a bucket holds the ID and the ring of the original, so a node that started on it with its usual disk would join
 // the original's nodes and mix the data of both. The identity therefore lists the locations at which it is valid. A URL
 // alone cannot tell a copy from another name of the same bucket, so an unlisted location is tested: only in the same
 // bucket does a new object also appear at a listed location.
@@ -25,13 +25,15 @@ var evidencePrefixes = []string{"ring/", "ledgers/", "level0/", "manifests/", "t
 // Identity is what the nodes of one cluster share.
 type Identity struct {
 	// ID is recorded in the ring and in each data directory.
-	ID        string
-	Authority Authority
+	ID string
+	// Binding is random, and differs between two buckets that were bound separately, even if they have the same ID.
+	Binding string
 }
 
-// GetRPCName returns the name by which nodes recognize each other, also without TLS. It includes the authority, which
-// differs between two buckets that were bound separately, even if they have the same ID.
-func (i Identity) GetRPCName() string { return i.ID + "/" + i.Authority.getFingerprint() }
+// GetRPCName returns the name by which nodes recognize each other. It is no secret, and guards only against mistakes.
+func (i Identity) GetRPCName() string { return i.ID + "/" + i.Binding }
+
+func (s storedID) getIdentity() Identity { return Identity{ID: s.ID, Binding: s.Binding} }
 
 // Load returns the identity of the cluster at the location of store. It creates one in an unused bucket, and binds
 // one that has no location yet. diskClusterID is the ID that the node's data directory records, or empty. Load returns
@@ -50,28 +52,19 @@ func Load(ctx context.Context, store *bucket.Client, diskClusterID string) (Iden
 	if err != nil {
 		return Identity{}, err
 	}
-	authority, err := readAuthority(ctx, store, stored.Value)
-	if err != nil {
-		return Identity{}, err
-	}
-	return Identity{ID: stored.Value.ID, Authority: authority}, recordLocation(ctx, store, stored, location)
+	return stored.Value.getIdentity(), recordLocation(ctx, store, stored, location)
 }
 
-// Read is Load that changes neither object. If the bucket is not bound yet, no node has the identity that it returns.
+// Read is Load that changes nothing. If the bucket is not bound yet, no node has the identity that it returns.
 func Read(ctx context.Context, store *bucket.Client) (Identity, error) {
 	stored, err := readOrProveAbsence(ctx, store, "")
 	if err != nil {
 		return Identity{}, err
 	}
-	if !stored.Value.isBound() {
-		authority, err := GenerateAuthority()
-		return Identity{ID: stored.Value.ID, Authority: authority}, err
+	if stored.Value.isBound() {
+		_, err = checkLocation(ctx, store, stored)
 	}
-	if _, err := checkLocation(ctx, store, stored); err != nil {
-		return Identity{}, err
-	}
-	authority, err := readAuthority(ctx, store, stored.Value)
-	return Identity{ID: stored.Value.ID, Authority: authority}, err
+	return stored.Value.getIdentity(), err
 }
 
 // Verify returns document.ErrDamaged unless the bucket holds the objects of i, and bucket.ErrUnsafe if it is marked as moved.
@@ -80,11 +73,8 @@ func (i Identity) Verify(ctx context.Context, store bucket.Bucket) error {
 	if err != nil {
 		return err
 	}
-	if stored.Value.ID != i.ID || stored.Value.AuthorityFingerprint != i.Authority.getFingerprint() {
+	if stored.Value.getIdentity() != i {
 		return document.NewDamageError(idKey, "is missing, or is not that of the running cluster %s; %s", i.GetRPCName(), repairAdvice)
-	}
-	if _, err = readAuthority(ctx, store, stored.Value); err != nil {
-		return err
 	}
 	return checkNotMoved(ctx, store, stored.Value)
 }
@@ -95,31 +85,29 @@ func ReadID(ctx context.Context, store bucket.Bucket) (string, error) {
 	return stored.Value.ID, err
 }
 
-// Rebind gives the bucket the cluster ID id and a new authority, and binds them to the location of store alone. Nodes
+// Rebind gives the bucket the cluster ID id and a new binding, to the location of store alone. Nodes
 // that start afterwards cannot talk to nodes that started before, or to those of another copy.
 func Rebind(ctx context.Context, store *bucket.Client, id string) error {
 	if err := validateID(id); err != nil {
 		return err
 	}
-	replaced, err := newAuthorityDocument(store).Read(ctx, authoritySnapshot{})
+	return bindIdentity(ctx, store, id, storedID.checkUsable)
+}
+
+// bindIdentity replaces the identity, unless checkCurrent refuses it.
+func bindIdentity(ctx context.Context, store *bucket.Client, id string, checkCurrent func(storedID) error) error {
+	binding, err := prepareBinding(ctx, store, id)
 	if err != nil {
 		return err
 	}
-	return bindIdentity(ctx, store, id, replaced.Version+1, storedID.checkUsable)
-}
-
-// bindIdentity replaces the identity, unless checkCurrent refuses it. Each attempt reads the authority after the
-// identity, so the last of several concurrent calls names the last authority.
-func bindIdentity(ctx context.Context, store *bucket.Client, id string, minAuthorityVersion uint64, checkCurrent func(storedID) error) error {
-	_, err := newIDDocument(store).ReadAndUpdate(ctx, idSnapshot{}, func(current idSnapshot, _ bool) (*storedID, error) {
+	_, err = newIDDocument(store).ReadAndUpdate(ctx, idSnapshot{}, func(current idSnapshot, _ bool) (*storedID, error) {
 		if err := checkCurrent(current.Value); err != nil {
 			return nil, err
 		}
-		binding, err := prepareBinding(ctx, store, id, minAuthorityVersion)
 		if current.Value.isRestoring() {
 			binding.RestoreSource = current.Value.RestoreSource
 		}
-		return &binding, err
+		return &binding, nil
 	})
 	return err
 }
@@ -173,7 +161,7 @@ func findEvidence(ctx context.Context, store bucket.Bucket) (key string, err err
 	return "", nil
 }
 
-// bindFirstLocation gives concurrent starts the same result: the first write of each object decides.
+// bindFirstLocation gives concurrent starts the same result: the first write decides.
 func bindFirstLocation(ctx context.Context, store *bucket.Client, unbound idSnapshot) (idSnapshot, error) {
 	id := unbound.Value.ID
 	if !unbound.Exists() {
@@ -181,7 +169,7 @@ func bindFirstLocation(ctx context.Context, store *bucket.Client, unbound idSnap
 	} else if err := checkNotMoved(ctx, store, unbound.Value); err != nil {
 		return unbound, err
 	}
-	binding, err := prepareBinding(ctx, store, id, 1)
+	binding, err := prepareBinding(ctx, store, id)
 	if err != nil {
 		return unbound, err
 	}
@@ -193,27 +181,8 @@ func bindFirstLocation(ctx context.Context, store *bucket.Client, unbound idSnap
 	})
 }
 
-// prepareBinding stores a new authority unless its object has minAuthorityVersion, and returns the identity that
-// refers to it.
-func prepareBinding(ctx context.Context, store *bucket.Client, id string, minAuthorityVersion uint64) (storedID, error) {
+// prepareBinding returns an identity with the cluster ID id and a new binding to the location of store.
+func prepareBinding(ctx context.Context, store *bucket.Client, id string) (storedID, error) {
 	location, err := store.ReadLocation(ctx)
-	if err != nil {
-		return storedID{}, err
-	}
-	authority, err := newAuthorityDocument(store).ReadAndUpdate(ctx, authoritySnapshot{}, func(current authoritySnapshot, _ bool) (*Authority, error) {
-		if current.Version >= minAuthorityVersion {
-			return nil, nil
-		}
-		generated, err := GenerateAuthority()
-		return &generated, err
-	})
-	return storedID{ID: id, AuthorityFingerprint: authority.Value.getFingerprint(), Locations: []bucket.Location{location}}, err
-}
-
-func readAuthority(ctx context.Context, store bucket.Bucket, owner storedID) (Authority, error) {
-	authority, err := newAuthorityDocument(store).Read(ctx, authoritySnapshot{})
-	if err == nil && authority.Value.getFingerprint() != owner.AuthorityFingerprint {
-		err = document.NewDamageError(authorityKey, "is missing, or is not the authority that %s names; %s", idKey, repairAdvice)
-	}
-	return authority.Value, err
+	return storedID{ID: id, Binding: rand.Text(), Locations: []bucket.Location{location}}, err
 }

@@ -87,11 +87,9 @@ func requireLoad(t *testing.T, store *bucket.Client) Identity {
 
 func copyIdentity(t *testing.T, source, target bucket.Bucket) {
 	t.Helper()
-	for _, key := range []string{idKey, authorityKey} {
-		data, _, err := source.Get(t.Context(), key, "")
-		requireError(t, err, nil)
-		requireError(t, target.Put(t.Context(), key, data), nil)
-	}
+	data, _, err := source.Get(t.Context(), idKey, "")
+	requireError(t, err, nil)
+	requireError(t, target.Put(t.Context(), idKey, data), nil)
 }
 
 func TestCopyIsRefusedAndOtherEndpointIsAccepted(t *testing.T) {
@@ -154,25 +152,25 @@ func TestConcurrentFirstStartsAgree(t *testing.T) {
 
 func TestMissingObjectIsNotCreatedAgain(t *testing.T) {
 	for _, test := range []struct {
-		deletedKey, evidenceKey string
-		hasDisk                 bool
-	}{{idKey, "other", true}, {idKey, "ring/nodes/a", false}, {idKey, "tenants/a/1", false}, {authorityKey, "other", false}} {
+		evidenceKey string
+		hasDisk     bool
+	}{{"other", true}, {"ring/nodes/a", false}, {"tenants/a/1", false}} {
 		ctx := t.Context()
 		store := newTestStores(t).createBucket()
 		running := requireLoad(t, store)
 		requireError(t, running.Verify(ctx, store), nil)
-		requireError(t, errors.Join(store.Put(ctx, test.evidenceKey, nil), store.Delete(ctx, test.deletedKey)), nil)
+		requireError(t, errors.Join(store.Put(ctx, test.evidenceKey, nil), store.Delete(ctx, idKey)), nil)
 		diskClusterID := ""
 		if test.hasDisk {
 			diskClusterID = running.ID
 		}
 		_, loadErr := Load(ctx, store, diskClusterID)
 		for _, err := range []error{loadErr, running.Verify(ctx, store)} {
-			if !errors.Is(err, document.ErrDamaged) || !strings.Contains(err.Error(), "object "+test.deletedKey) {
+			if !errors.Is(err, document.ErrDamaged) || !strings.Contains(err.Error(), "object "+idKey) {
 				t.Errorf("%+v: expected damage of the deleted key, actual error %v", test, err)
 			}
 		}
-		_, _, err := store.Get(ctx, test.deletedKey, "")
+		_, _, err := store.Get(ctx, idKey, "")
 		requireError(t, err, bucket.ErrNotFound)
 
 		requireError(t, Rebind(ctx, store, running.ID), nil)
@@ -182,20 +180,18 @@ func TestMissingObjectIsNotCreatedAgain(t *testing.T) {
 }
 
 func TestCorruptObjectIsReportedAsDamage(t *testing.T) {
-	for _, key := range []string{idKey, authorityKey} {
-		ctx := t.Context()
-		store := newTestStores(t).createBucket()
-		running := requireLoad(t, store)
-		for _, content := range []string{"junk", "{}", `{"format":2}`, `{"format":2,"id":1,"key_seed":1}`, `{"format":4,"id":1}`} {
-			requireError(t, store.Put(ctx, key, []byte(content)), nil)
-			// An object of a later release must not be deleted.
-			isCorrupt := !strings.Contains(content, `"format":4`)
-			_, loadErr := Load(ctx, store, running.ID)
-			for _, err := range []error{loadErr, Rebind(ctx, store, running.ID)} {
-				if err == nil || !strings.Contains(err.Error(), "object "+key) || errors.Is(err, document.ErrDamaged) != isCorrupt ||
-					strings.Contains(err.Error(), "delete it and run `ringlog admin rebind`") != isCorrupt {
-					t.Errorf("%s with content %s: expected damage %t, actual error %v", key, content, isCorrupt, err)
-				}
+	ctx := t.Context()
+	store := newTestStores(t).createBucket()
+	running := requireLoad(t, store)
+	for _, content := range []string{"junk", "{}", `{"format":2}`, `{"format":2,"id":1}`, `{"format":4,"id":1}`} {
+		requireError(t, store.Put(ctx, idKey, []byte(content)), nil)
+		// An object of a later release must not be deleted.
+		isCorrupt := !strings.Contains(content, `"format":4`)
+		_, loadErr := Load(ctx, store, running.ID)
+		for _, err := range []error{loadErr, Rebind(ctx, store, running.ID)} {
+			if err == nil || !strings.Contains(err.Error(), "object "+idKey) || errors.Is(err, document.ErrDamaged) != isCorrupt ||
+				strings.Contains(err.Error(), "delete it and run `ringlog admin rebind`") != isCorrupt {
+				t.Errorf("content %s: expected damage %t, actual error %v", content, isCorrupt, err)
 			}
 		}
 	}
@@ -205,12 +201,10 @@ func TestUnboundBucketAndItsCopyKeepTheIDButCannotTalk(t *testing.T) {
 	stores := newTestStores(t)
 	original, copied := stores.createBucket(), stores.createBucket()
 	requireError(t, original.Put(t.Context(), idKey, []byte(`{"format":1,"id":"OLD"}`)), nil)
-	authority := `{"format":1,"certificate":"AQ==","key_seed":"` + strings.Repeat("A", 43) + `="}`
-	requireError(t, original.Put(t.Context(), authorityKey, []byte(authority)), nil)
 	copyIdentity(t, original, copied)
 	first, second := requireLoad(t, original), requireLoad(t, copied)
 	if first.ID != "OLD" || second.ID != "OLD" || first.GetRPCName() == second.GetRPCName() {
-		t.Errorf("expected the ID OLD with two authorities, actual %s and %s", first.GetRPCName(), second.GetRPCName())
+		t.Errorf("expected the ID OLD with two bindings, actual %s and %s", first.GetRPCName(), second.GetRPCName())
 	}
 }
 
@@ -225,7 +219,7 @@ func requireGoldenCodec[Value any](t *testing.T, name string, value Value, codec
 
 func TestStoredFormats(t *testing.T) {
 	location := bucket.Location{Path: "logs/team", Endpoints: []string{"https://store.example"}, StoreID: "1@2"}
-	bound, codec := storedID{ID: "ID", AuthorityFingerprint: "0123456789abcdef", Locations: []bucket.Location{location}}, newIDDocument(nil).Codec
+	bound, codec := storedID{ID: "ID", Binding: "0123456789abcdef", Locations: []bucket.Location{location}}, newIDDocument(nil).Codec
 	released, err := os.ReadFile("testdata/v2-id.json")
 	requireError(t, err, nil)
 	if actual, _, err := codec.Decode(released); err != nil || !reflect.DeepEqual(actual, bound) {
@@ -233,5 +227,4 @@ func TestStoredFormats(t *testing.T) {
 	}
 	bound.Stage, bound.RestoreSource = stageRestoring, "backup 1 of cluster OLD"
 	requireGoldenCodec(t, "v3-id.json", bound, codec)
-	requireGoldenCodec(t, "v2-ca.json", Authority{[]byte("DER"), make([]byte, 32)}, newAuthorityDocument(nil).Codec)
 }

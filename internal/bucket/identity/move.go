@@ -59,7 +59,7 @@ func CheckNotMoved(ctx context.Context, store *bucket.Client) error {
 
 // checkNotMoved returns bucket.ErrUnsafe if MarkMoved has retired the identity stored.
 func checkNotMoved(ctx context.Context, store bucket.Bucket, stored storedID) error {
-	targetURL, err := readMoveTarget(ctx, store, stored.getBinding())
+	targetURL, err := readMoveTarget(ctx, store, stored.Binding)
 	if err != nil || targetURL == "" {
 		return err
 	}
@@ -87,7 +87,7 @@ func DescribeRebind(ctx context.Context, store *bucket.Client) (risk string, _ e
 		return "", fmt.Errorf("%w: it shares some endpoints with %s; use `ringlog admin move` to another prefix",
 			bucket.ErrUnsafe, stored.Value.Locations[0])
 	}
-	targetURL, err := readMoveTarget(ctx, store, stored.Value.getBinding())
+	targetURL, err := readMoveTarget(ctx, store, stored.Value.Binding)
 	if targetURL != "" {
 		risk = fmt.Sprintf("this abandons the move to %q. If that move has finished, that bucket stays a separate cluster, "+
 			"and this one lacks the lines and revocations that it has received", targetURL)

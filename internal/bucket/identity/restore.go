@@ -31,7 +31,7 @@ func Restore(ctx context.Context, store *bucket.Client, source string, checkUnus
 	}
 	err = prepare(restoringBucket{store, unfinished.ID}, unfinished.ID)
 	if err == nil {
-		err = bindIdentity(ctx, store, unfinished.ID, unfinished.RestoredAuthorityVersion, func(current storedID) error {
+		err = bindIdentity(ctx, store, unfinished.ID, func(current storedID) error {
 			return current.checkRestoring(unfinished.ID)
 		})
 	}
@@ -59,10 +59,6 @@ func beginRestore(ctx context.Context, store *bucket.Client, source string, chec
 	if err := checkUnused(found == relationCopy); err != nil {
 		return storedID{}, err
 	}
-	authority, err := newAuthorityDocument(store).Read(ctx, authoritySnapshot{})
-	if err != nil {
-		return storedID{}, err
-	}
 	unfinished, err := newIDDocument(store).Update(ctx, checked, func(current idSnapshot, _ bool) (*storedID, error) {
 		if current.Value.isRestoring() {
 			return nil, current.Value.checkRestoreSource(source)
@@ -70,7 +66,7 @@ func beginRestore(ctx context.Context, store *bucket.Client, source string, chec
 		if current.ETag != checked.ETag {
 			return nil, fmt.Errorf("another command or a node has changed object %s meanwhile; this command has changed nothing", idKey)
 		}
-		return &storedID{ID: rand.Text(), Stage: stageRestoring, RestoreSource: source, RestoredAuthorityVersion: authority.Version + 1}, nil
+		return &storedID{ID: rand.Text(), Stage: stageRestoring, RestoreSource: source}, nil
 	})
 	return unfinished.Value, err
 }

@@ -21,9 +21,6 @@ func (s storedID) isRestoring() bool {
 	return s.Stage == stageRestoring || s.RestoredAuthorityVersion > 0
 }
 
-// getBinding returns the value of Status.Binding.
-func (s storedID) getBinding() string { return s.AuthorityFingerprint }
-
 // checkUsable returns document.ErrDamaged if a restore of the bucket is unfinished, and bucket.ErrUnsafe if it holds backups.
 func (s storedID) checkUsable() error {
 	switch {
@@ -56,9 +53,9 @@ func ReadStatus(ctx context.Context, store bucket.Bucket) (Status, error) {
 		return Status{}, err
 	}
 	value := stored.Value
-	targetURL, err := readMoveTarget(ctx, store, value.getBinding())
+	targetURL, err := readMoveTarget(ctx, store, value.Binding)
 	return Status{
-		ID: value.ID, Binding: value.getBinding(), IsBackup: value.Stage == stageBackup, IsRestoring: value.isRestoring(),
+		ID: value.ID, Binding: value.Binding, IsBackup: value.Stage == stageBackup, IsRestoring: value.isRestoring(),
 		RestoreSource: value.RestoreSource, MoveTarget: targetURL,
 	}, err
 }

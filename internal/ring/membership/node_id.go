@@ -30,10 +30,12 @@ const (
 
 // WaitForHolderExit returns nil once the process self may take its node ID over from holder. It returns ErrIDConflict if
 // holder is running, and waits if it is stopping or silent. It calls reportWait once before it waits.
-func WaitForHolderExit(ctx context.Context, clients []*transport.Client, self ring.Node, holder ring.Holder, reportWait func(probeErr error)) error {
+func WaitForHolderExit(ctx context.Context, client *transport.Client, self ring.Node, holder ring.Holder,
+	reportWait func(probeErr error),
+) error {
 	isReported := false
 	for deadline := time.Now().Add(ring.HolderTimeout); time.Now().Before(deadline); {
-		response, err := probeHolder(ctx, clients, holder)
+		response, err := probeProcess(ctx, client, holder.Node.GetPeer(), holder.StartToken)
 		if errors.Is(err, transport.ErrPeerAbsent) {
 			break
 		}
@@ -54,17 +56,6 @@ func WaitForHolderExit(ctx context.Context, clients []*transport.Client, self ri
 		}
 	}
 	return nil
-}
-
-// probeHolder tries each of clients, since the holder's TLS flags may differ from this node's.
-func probeHolder(ctx context.Context, clients []*transport.Client, holder ring.Holder) (response probeResponse, err error) {
-	for _, client := range clients {
-		response, err = probeProcess(ctx, client, holder.Node.GetPeer(), holder.StartToken)
-		if err == nil || errors.Is(err, transport.ErrPeerAbsent) {
-			break
-		}
-	}
-	return response, err
 }
 
 // WatchRegistration returns ErrIDConflict once a later start has taken the node's ID over from the process with

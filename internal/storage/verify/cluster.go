@@ -18,7 +18,7 @@ type Cluster struct {
 	// KnownRing is the latest ring that the caller has seen, or nil.
 	KnownRing *ring.Ring
 	Settings  *tenant.Registry
-	// VerifyIdentity checks the cluster ID and the certificate authority.
+	// VerifyIdentity checks the cluster ID and its binding.
 	VerifyIdentity func(context.Context, bucket.Bucket) error
 }
 
