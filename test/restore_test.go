@@ -123,7 +123,7 @@ func TestRunningNodesExposeACopyWithTheirURL(t *testing.T) {
 
 func TestMissingIdentityNeedsRebind(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, localcluster.Config{NodeCount: 3, ServeArguments: []string{"--rpc-tls"}})
+	cluster := startCluster(t, localcluster.Config{NodeCount: 3})
 	client := cluster.getClient(t, 0, "acme")
 	client.push(newStream(labels{"app": "a"}, baseTime, "line"))
 	requireNoError(t, cluster.openBucket(t).Delete(t.Context(), "cluster/id.json"))

@@ -14,7 +14,7 @@ import (
 
 func TestTokensWithMutualTLSBetweenNodes(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, localcluster.Config{NodeCount: 3, ServeArguments: []string{"--auth=token", "--rpc-tls"}})
+	cluster := startCluster(t, localcluster.Config{NodeCount: 3, ServeArguments: []string{"--auth=token"}})
 	store, err := bucket.Open(bucket.Config{URL: cluster.BucketURL, CredentialsFile: cluster.CredentialsFile})
 	requireNoError(t, err)
 	createClient := func(nodeIndex int, tenantID string, scope tenant.Scope) apiClient {

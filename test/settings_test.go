@@ -3,16 +3,11 @@ package test
 import (
 	"context"
 	"net/http"
-	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"os"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
-	"ringlog/internal/bench/objstore"
 	"ringlog/internal/bucket"
 	"ringlog/internal/localcluster"
 	"ringlog/internal/localcluster/clustertest"
@@ -80,18 +75,8 @@ func TestRevocationHoldsOnANodeThatCannotReadTheBucket(t *testing.T) {
 	clustertest.RequireObjstore(t)
 	t.Parallel()
 	cluster := startCluster(t, localcluster.Config{NodeCount: 3})
-	target, err := url.Parse(cluster.Objstore.HTTPURL)
-	requireNoError(t, err)
-	var isFailing atomic.Bool
-	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if isFailing.Load() {
-			writer.WriteHeader(http.StatusBadGateway)
-			return
-		}
-		httputil.NewSingleHostReverseProxy(target).ServeHTTP(writer, request)
-	}))
-	t.Cleanup(proxy.Close)
-	cluster.addNodes(t, 1, "--roles=distributor", "--bucket", bucket.FormatURL(objstore.DefaultBucketName, proxy.URL))
+	proxyArguments, isFailing := cluster.startBucketProxy(t)
+	cluster.addNodes(t, 1, append(proxyArguments, "--roles=distributor")...)
 	waitUntil(t, "node 0 knows the added node", func() bool { return len(cluster.getRing(t).Nodes) == 4 })
 	token := cluster.getClient(t, 0, "").createToken("acme", "read")
 	client := cluster.getClient(t, 3, "").withToken(token)
