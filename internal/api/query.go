@@ -125,7 +125,7 @@ func (s *server) serveQueryRange(writer http.ResponseWriter, request *http.Reque
 func (s *server) serveInstantQuery(writer http.ResponseWriter, request *http.Request, tenantID string) error {
 	parameters := s.parseParameters(writer, request)
 	query := parameters.getQuery()
-	instant := parameters.getTime("time", parameters.now)
+	instant := parameters.getEndTime("time")
 	if parameters.err != nil {
 		return parameters.err
 	}
