@@ -17,7 +17,7 @@ func TestCanceledRequestGets503AndCountsAs499OnlyAfterAClose(t *testing.T) {
 	cancel()
 	for expectedLabel, ctx := range map[int]context.Context{http.StatusServiceUnavailable: t.Context(), 499: closed} {
 		s := &server{mux: http.NewServeMux(), requestDuration: prometheus.NewHistogramVec(prometheus.HistogramOpts{Name: "test"}, []string{"route", "code"})}
-		s.handle("GET /", writeTextError, func(http.ResponseWriter, *http.Request) error { return context.Canceled })
+		s.handle("GET /", func(http.ResponseWriter, *http.Request) error { return context.Canceled })
 		recorder := httptest.NewRecorder()
 		s.mux.ServeHTTP(recorder, httptest.NewRequestWithContext(ctx, http.MethodGet, "/", nil))
 		if recorder.Code != http.StatusServiceUnavailable || recorder.Header().Get("Retry-After") == "" {

@@ -30,16 +30,24 @@ func prepareErrorResponse(header http.Header, err error) int {
 	return int(code)
 }
 
-// errorWriter writes err as the response to request.
-type errorWriter func(writer http.ResponseWriter, request *http.Request, err error)
+// errorWritersByPath holds the endpoints whose protocol defines the body of an error.
+var errorWritersByPath = map[string]func(http.ResponseWriter, *http.Request, error){
+	otlpPath: writeOTLPError,
+}
 
-func writeTextError(writer http.ResponseWriter, _ *http.Request, err error) {
+// WriteError writes err as the response to request, in the format of the endpoint's protocol. It needs no route, so that a
+// request that is refused before it reaches one gets the same format.
+func WriteError(writer http.ResponseWriter, request *http.Request, err error) {
+	if writeError, hasFormat := errorWritersByPath[request.URL.Path]; hasFormat {
+		writeError(writer, request, err)
+		return
+	}
 	http.Error(writer, strings.ToValidUTF8(err.Error(), "\uFFFD"), prepareErrorResponse(writer.Header(), err))
 }
 
 // NewUnavailableHandler returns a handler that answers every request with 503 and reason, for a node that is starting.
 func NewUnavailableHandler(reason string) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		writeTextError(writer, request, status.Errorf(status.Unavailable, "%s", reason))
+		WriteError(writer, request, status.Errorf(status.Unavailable, "%s", reason))
 	})
 }

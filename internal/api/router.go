@@ -12,7 +12,7 @@ func (s *server) HandleOperator(pattern string, serve module.Handler, parameterN
 
 // HandleTenant implements module.Router.
 func (s *server) HandleTenant(pattern string, scope tenant.Scope, serve module.TenantHandler) {
-	s.handleTenant(pattern, scope, writeTextError, serve)
+	s.handleTenant(pattern, scope, serve)
 }
 
 // HandleQuery implements module.Router.

@@ -11,17 +11,19 @@ import (
 	"ringlog/internal/ui"
 )
 
+const otlpPath = "/otlp/v1/logs"
+
 func (s *server) registerRoutes() {
 	s.handlePublic(ui.PagePattern, adaptHandler(ui.ServeFile))
 	s.handlePublic(ui.AssetPattern, adaptHandler(ui.ServeFile))
 	s.handlePublic("GET /ready", s.serveReadiness)
 	s.handlePublic("GET "+lokiPrefix+"/status/buildinfo", serveBuildInfo)
 
-	s.handleTenant("POST "+lokiPrefix+"/push", tenant.ScopeWrite, writeTextError, s.serveLokiPush)
-	s.handleTenant("POST /api/prom/push", tenant.ScopeWrite, writeTextError, s.serveLokiPush)
-	s.handleTenant("POST /otlp/v1/logs", tenant.ScopeWrite, writeOTLPError, s.serveOTLPPush)
+	s.handleTenant("POST "+lokiPrefix+"/push", tenant.ScopeWrite, s.serveLokiPush)
+	s.handleTenant("POST /api/prom/push", tenant.ScopeWrite, s.serveLokiPush)
+	s.handleTenant("POST "+otlpPath, tenant.ScopeWrite, s.serveOTLPPush)
 	for _, method := range []string{http.MethodGet, http.MethodPost, http.MethodPut, http.MethodDelete} {
-		s.handleTenant(method+" "+lokiPrefix+"/delete", tenant.ScopeWrite, writeTextError, serveDelete)
+		s.handleTenant(method+" "+lokiPrefix+"/delete", tenant.ScopeWrite, serveDelete)
 	}
 
 	s.handleRead("/query_range", s.serveQueryRange)
@@ -40,7 +42,7 @@ func (s *server) registerRoutes() {
 	s.handleRead("/format_query", s.serveFormatQuery)
 	s.handleRead("/drilldown-limits", s.serveDrilldownLimits)
 	// serveTail authorizes the request itself, since a browser sends its credentials as subprotocols.
-	s.handle("GET "+lokiPrefix+"/tail", writeTextError, s.serveTail)
+	s.handle("GET "+lokiPrefix+"/tail", s.serveTail)
 
 	s.registerAdminRoutes()
 	// The metrics name tenants.

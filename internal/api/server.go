@@ -139,7 +139,7 @@ func adaptHandler(serve http.HandlerFunc) handler {
 
 // handlePublic registers an endpoint that needs no token.
 func (s *server) handlePublic(pattern string, serve handler) {
-	s.handle(pattern, writeTextError, func(writer http.ResponseWriter, request *http.Request) error {
+	s.handle(pattern, func(writer http.ResponseWriter, request *http.Request) error {
 		if err := s.Access.checkSite(request, s.Access.AllowedHosts); err != nil {
 			return err
 		}
@@ -148,7 +148,7 @@ func (s *server) handlePublic(pattern string, serve handler) {
 }
 
 func (s *server) handleOperator(pattern string, serve handler, parameterNames ...string) {
-	s.handle(pattern, writeTextError, func(writer http.ResponseWriter, request *http.Request) error {
+	s.handle(pattern, func(writer http.ResponseWriter, request *http.Request) error {
 		if err := s.Access.authorizeOperator(request); err != nil {
 			return err
 		}
@@ -162,12 +162,12 @@ func (s *server) handleOperator(pattern string, serve handler, parameterNames ..
 // handleRead registers a path under lokiPrefix that takes its parameters from a URL query or a form.
 func (s *server) handleRead(path string, serve tenantHandler) {
 	for _, method := range []string{http.MethodGet, http.MethodPost} {
-		s.handleTenant(method+" "+lokiPrefix+path, tenant.ScopeRead, writeTextError, s.admitRead(s.scheduleResponse(serve)))
+		s.handleTenant(method+" "+lokiPrefix+path, tenant.ScopeRead, s.admitRead(s.scheduleResponse(serve)))
 	}
 }
 
-func (s *server) handleTenant(pattern string, scope tenant.Scope, writeError errorWriter, serve tenantHandler) {
-	s.handle(pattern, writeError, func(writer http.ResponseWriter, request *http.Request) error {
+func (s *server) handleTenant(pattern string, scope tenant.Scope, serve tenantHandler) {
+	s.handle(pattern, func(writer http.ResponseWriter, request *http.Request) error {
 		tenantID, err := s.Access.authorizeTenant(request, scope)
 		if err != nil {
 			return err
@@ -182,7 +182,7 @@ func (s *server) handleTenant(pattern string, scope tenant.Scope, writeError err
 	})
 }
 
-func (s *server) handle(pattern string, writeError errorWriter, serve handler) {
+func (s *server) handle(pattern string, serve handler) {
 	s.routes = append(s.routes, pattern)
 	duration := s.requestDuration.MustCurryWith(prometheus.Labels{"route": pattern})
 	s.mux.Handle(pattern, hideCanceledStatus(promhttp.InstrumentHandlerDuration(duration, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -198,7 +198,7 @@ func (s *server) handle(pattern string, writeError errorWriter, serve handler) {
 			if status.GetCode(err) == status.Internal {
 				s.Logger.Error("request failed", "route", pattern, "error", err)
 			}
-			writeError(writer, request, err)
+			WriteError(writer, request, err)
 		}
 	}))))
 }

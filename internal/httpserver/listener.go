@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math"
 	"net"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -38,7 +39,9 @@ type ListenConfig struct {
 	MemoryLimit int64
 	// AddUnreservedBytes is that of memory.Manager. It may be nil.
 	AddUnreservedBytes func(size int64)
-	Logger             *slog.Logger
+	// WriteError answers a request that exceeds a limit, with an error of the code status.Unavailable. The default writes text.
+	WriteError func(writer http.ResponseWriter, request *http.Request, err error)
+	Logger     *slog.Logger
 }
 
 // limitedListener leaves half of the process's file descriptors to its own work, however many clients connect.
@@ -55,6 +58,7 @@ type limitedListener struct {
 	// addUnreservedBytes, which may be nil, gets connectionBytes for each element of connections.
 	addUnreservedBytes func(size int64)
 	connectionBytes    int64
+	writeError         func(writer http.ResponseWriter, request *http.Request, err error)
 
 	// requestWeight and webSocketCount sum trackedRequest.weight, and headBytes sums headCounter.chargedBytes.
 	requestWeight, webSocketCount, headBytes atomic.Int64
@@ -81,7 +85,7 @@ func Listen(config ListenConfig) (net.Listener, error) {
 	listener := &limitedListener{
 		TCPListener: inner.(*net.TCPListener), logger: logger, maxByMemory: config.MemoryLimit / memoryBytesPerConnection,
 		getFileLimit: getFileLimit, connections: map[*connection]struct{}{}, tenantWeights: map[string]int64{},
-		addUnreservedBytes: config.AddUnreservedBytes, connectionBytes: cleartextConnectionBytes,
+		addUnreservedBytes: config.AddUnreservedBytes, connectionBytes: cleartextConnectionBytes, writeError: config.WriteError,
 	}
 	if config.CertificateFile == "" && config.KeyFile == "" {
 		return listener, nil

@@ -71,8 +71,7 @@ func trackRequests(handler http.Handler) http.HandlerFunc {
 			}
 		}
 		if err != nil {
-			writer.Header().Set("Retry-After", "1")
-			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+			listener.refuseRequest(writer, request, err)
 		} else {
 			// The server inspects the type of the original request's body.
 			tracked := request.WithContext(context.WithValue(request.Context(), requestKey{}, state))
@@ -84,6 +83,15 @@ func trackRequests(handler http.Handler) http.HandlerFunc {
 			stream.Flush()
 		}
 	}
+}
+
+func (l *limitedListener) refuseRequest(writer http.ResponseWriter, request *http.Request, cause error) {
+	if l.writeError != nil {
+		l.writeError(writer, request, status.Errorf(status.Unavailable, "%w", cause))
+		return
+	}
+	writer.Header().Set("Retry-After", "1")
+	http.Error(writer, cause.Error(), http.StatusServiceUnavailable)
 }
 
 func measureHead(request *http.Request) int64 {
