@@ -127,7 +127,7 @@ func getAdvertisedHTTPAddress(listenAddress *net.TCPAddr, rpcAddress string) str
 func (c *Config) listenHTTP(manager *memory.Manager) (net.Listener, error) {
 	return httpserver.Listen(httpserver.ListenConfig{
 		Address: c.HTTPAddress, CertificateFile: c.TLSCertificateFile, KeyFile: c.TLSKeyFile, MemoryLimit: c.MemoryLimit, Logger: c.Logger,
-		AddUnreservedBytes: manager.AddUnreservedBytes,
+		AddUnreservedBytes: manager.AddUnreservedBytes, WriteError: api.WriteError,
 	})
 }
 
