@@ -54,7 +54,7 @@ func (s *secondBucket) runWithBucket(run func(*cobra.Command, *bucket.Client) er
 		if err != nil {
 			return err
 		}
-		command.SetContext(bucket.WithSlowListings(command.Context()))
+		command.SetContext(bucket.WithLongTimeouts(command.Context()))
 		return run(command, store)
 	}
 }

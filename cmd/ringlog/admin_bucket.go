@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -21,6 +22,9 @@ func openCheckedBucket(ctx context.Context, config bucket.Config) (*bucket.Clien
 	if err != nil {
 		return nil, err
 	}
+	// A wrong endpoint must fail soon, also after bucket.WithLongTimeouts.
+	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
+	defer cancel()
 	return store, store.CheckShardOrder(ctx)
 }
 
@@ -38,7 +42,7 @@ func (f *adminFlags) runWithBucket(run func(*cobra.Command, *bucket.Client) erro
 		if err != nil {
 			return err
 		}
-		command.SetContext(bucket.WithSlowListings(command.Context()))
+		command.SetContext(bucket.WithLongTimeouts(command.Context()))
 		return run(command, store)
 	}
 }

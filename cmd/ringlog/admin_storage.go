@@ -120,7 +120,7 @@ func (f *adminFlags) newVerification() (verification, error) {
 			}
 			manager := memory.NewManager(memory.DefaultLimitBytes)
 			defer manager.Close()
-			return verify.Run(bucket.WithSlowListings(ctx), catalog.NewStore(catalog.Config{Bucket: store}), verify.Options{
+			return verify.Run(bucket.WithLongTimeouts(ctx), catalog.NewStore(catalog.Config{Bucket: store}), verify.Options{
 				Memory:         manager,
 				Cluster:        &verify.Cluster{Settings: tenant.NewRegistry(store), VerifyIdentity: identity.VerifyStored},
 				ReportProgress: func(progress verify.Progress) { latest.Store(&progress) },

@@ -21,21 +21,20 @@ const (
 	// An attempt times out after baseAttemptTimeout plus the transfer time at minBytesPerSecond.
 	baseAttemptTimeout = 15 * time.Second
 	minBytesPerSecond  = 1 << 20
-	// slowListingTimeout is the timeout of one page of a listing after WithSlowListings.
-	slowListingTimeout = 2 * time.Minute
+	// longTimeoutFactor multiplies the timeout of an attempt after WithLongTimeouts.
+	longTimeoutFactor = 8
 )
 
-type slowListingsKey struct{}
+type longTimeoutsKey struct{}
 
-// WithSlowListings returns a context in which a listing has no silence timeout. It is for commands that list whole prefixes. A
-// store that walks directories may need many seconds for one page, and such a command has no other request that it could answer.
-func WithSlowListings(ctx context.Context) context.Context {
-	return context.WithValue(ctx, slowListingsKey{}, true)
+// WithLongTimeouts returns a context in which reads have no silence timeout, and attempts a longer timeout. It is for commands
+// that list or copy a whole bucket. Their large transfers share one link, and a store that walks directories may need many
+// seconds for one page of a listing. Meanwhile no response begins, although the store is healthy.
+func WithLongTimeouts(ctx context.Context) context.Context {
+	return context.WithValue(ctx, longTimeoutsKey{}, true)
 }
 
-func isSlowListing(ctx context.Context, operation Operation) bool {
-	return operation == OperationList && ctx.Value(slowListingsKey{}) != nil
-}
+func hasLongTimeouts(ctx context.Context) bool { return ctx.Value(longTimeoutsKey{}) != nil }
 
 type s3Metrics struct {
 	requests *prometheus.CounterVec
@@ -66,7 +65,7 @@ type attemptFunc func(context.Context) (int, error)
 // runRequest calls attempt until it succeeds or fails permanently, at most maxAttempts times. It repeats a conditional
 // PUT only if the store has refused it: after a lost reply, the caller has to read the object anyway.
 func (b *s3Bucket) runRequest(ctx context.Context, operation Operation, key string, size int, attempt attemptFunc) error {
-	if operation.isRead() && !isSlowListing(ctx, operation) {
+	if operation.isRead() && !hasLongTimeouts(ctx) {
 		var cancel func()
 		ctx, cancel = b.endpoint.withSilenceTimeout(ctx)
 		defer cancel()
@@ -96,8 +95,8 @@ func (b *s3Bucket) runAttempt(ctx context.Context, operation Operation, size int
 		withTimeout = withProgressTimeout
 	}
 	timeout := baseAttemptTimeout + time.Duration(size/minBytesPerSecond)*time.Second
-	if isSlowListing(ctx, operation) {
-		timeout = slowListingTimeout
+	if hasLongTimeouts(ctx) {
+		timeout *= longTimeoutFactor
 	}
 	attemptCtx, cancel := withTimeout(ctx, timeout)
 	defer cancel()

@@ -10,7 +10,7 @@ import (
 	"ringlog/internal/wait"
 )
 
-func TestOnlyASlowListingOutlastsTheSilenceTimeout(t *testing.T) {
+func TestSlowReadSucceedsOnlyWithLongTimeouts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		runSlowRequest := func(ctx context.Context, operation Operation) error {
 			store := &s3Bucket{endpoint: newEndpoint(nil), metrics: newS3Metrics(nil)}
@@ -19,13 +19,12 @@ func TestOnlyASlowListingOutlastsTheSilenceTimeout(t *testing.T) {
 				return 0, context.Cause(ctx)
 			})
 		}
-		slowCtx := WithSlowListings(t.Context())
-		if err := runSlowRequest(slowCtx, OperationList); err != nil {
-			t.Errorf("the slow listing failed: %v", err)
-		}
-		for _, err := range []error{runSlowRequest(t.Context(), OperationList), runSlowRequest(slowCtx, OperationGet)} {
-			if !errors.Is(err, errEndpointSilent) {
-				t.Errorf("expected error %v, actual %v", errEndpointSilent, err)
+		for _, operation := range []Operation{OperationList, OperationGet} {
+			if err := runSlowRequest(WithLongTimeouts(t.Context()), operation); err != nil {
+				t.Errorf("%s with long timeouts failed: %v", operation, err)
+			}
+			if err := runSlowRequest(t.Context(), operation); !errors.Is(err, errEndpointSilent) {
+				t.Errorf("%s: expected error %v, actual %v", operation, errEndpointSilent, err)
 			}
 		}
 	})

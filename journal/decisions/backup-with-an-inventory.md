@@ -30,6 +30,15 @@ about 490 lines of special cases, and still had three expected failures. The com
 - A restore first only created the version markers. A root keeps its `deferral_version` forever, and only the marker shows that it is covered,
   so such a tenant was restored as incomplete. The restore now covers it.
 - The copier had its own second reads against corrupt responses. The bucket client now verifies every read, so they were deleted.
+- The commands first used a node's timeouts, which end a read after 6 s without a new response. One page of the listing of 3,000 tenants took
+  longer on a loaded SeaweedFS, and so did the parallel downloads of 147 MiB over a link of 8 MB/s. Both failed the backup. Commands now use
+  `bucket.WithLongTimeouts`, and that backup takes 20 s with 263 MiB of memory.
+
+## Check on real processes
+
+Three nodes had 3,001 tenants with about 2 MiB of objects, continuous pushes, and repeated `admin compact --deletion-delay 0s`. One node was down
+during the second backup. Each of backup, prune, restore and move was killed after random, growing times until it finished: 63 kills on
+`ringlog objstore`, and 90 on SeaweedFS. In two restored backups and the moved bucket of each run, every tenant had each required line once.
 
 ## Costs
 
