@@ -1,7 +1,6 @@
 package bucket
 
 import (
-	"cmp"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -50,23 +49,6 @@ func Open(config Config) (*Client, error) {
 	selected, err := selectCredentials(config, parsedURL.allowsInstanceMetadata)
 	if err != nil {
 		return nil, err
-	}
-	return newClient(parsedURL, selected, config)
-}
-
-// OpenLocation returns a client of another bucket. It uses the credentials of c if credentialsFile is empty, and the region
-// of c unless the first endpoint of location names one.
-func (c *Client) OpenLocation(location Location, credentialsFile string) (*Client, error) {
-	parsedURL, err := parseBucketURL(location.String())
-	if err != nil {
-		return nil, err
-	}
-	parsedURL.region = cmp.Or(s3utils.GetRegionFromURL(*parsedURL.endpoints[0]), c.url.region)
-	config, selected := Config{CredentialsFile: credentialsFile, Now: c.now}, c.credentials
-	if credentialsFile != "" {
-		if selected, err = selectCredentials(config, false); err != nil {
-			return nil, err
-		}
 	}
 	return newClient(parsedURL, selected, config)
 }

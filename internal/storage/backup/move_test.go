@@ -87,6 +87,7 @@ func TestInterruptedMoveKeepsEveryLineAndRevocation(t *testing.T) {
 	requireErrorIs(t, m.loadIdentity(), bucket.ErrUnsafe)
 	requireErrorIs(t, m.target.loadIdentity(), nil)
 	requireEntryCount(t, m.target, m.lines.entryCount)
+	m.target.requireUnconfirmedTokens(false)
 	if tokens, err := tenant.NewRegistry(m.target).ListTokens(t.Context(), ""); err != nil || len(tokens) != 1 || tokens[0].Revoked.IsZero() {
 		t.Errorf("expected one revoked token, actual %v with error %v", tokens, err)
 	}

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -78,6 +79,13 @@ func (b *servedBucket) requireNoNodeStarts() {
 	requireErrorIs(b.t, identity.CheckNotMoved(b.t.Context(), b.Client), document.ErrDamaged)
 }
 
+func (b *servedBucket) requireUnconfirmedTokens(expected bool) {
+	b.t.Helper()
+	if root := readObjects(b.t, b)["settings/root.json"]; strings.Contains(root, "tokens_unconfirmed") != expected {
+		b.t.Errorf("expected unconfirmed tokens: %t, actual settings %s", expected, root)
+	}
+}
+
 // interruptAtEachWrite repeats command until it succeeds. Each run fails after as few writes as allow progress.
 func (b *servedBucket) interruptAtEachWrite(command func() error) {
 	b.t.Helper()
@@ -144,6 +152,7 @@ func TestInterruptedRestoreStartsNoNodeAndKeepsItsBackup(t *testing.T) {
 	})
 	requireErrorIs(t, target.loadIdentity(), nil)
 	requireEntryCount(t, target, expectedCount)
+	target.requireUnconfirmedTokens(true)
 
 	restored := readObjects(t, target)
 	requireErrorIs(t, backups.restoreBackup(target.Client, RestoreOptions{BackupNumber: 1}), nil)
