@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -25,6 +26,8 @@ type testCluster struct {
 
 	mutex  sync.Mutex
 	random *rand.Rand
+	// maxDelay bounds the random delay of a message.
+	maxDelay time.Duration
 	// storedRing stands for the ring in the bucket. A process learns of it only by Refresh.
 	storedRing *ring.Ring
 	processes  map[model.Peer]*testProcess
@@ -39,6 +42,8 @@ type fault struct {
 	side int
 	// dropsPackets makes failing calls last until their timeout.
 	lacksBucket, dropsPackets bool
+	// delay is added to each message of a call to the node.
+	delay time.Duration
 }
 
 // testProcess is one start of a node. It implements the network, the bucket and the ring provider of its service.
@@ -51,6 +56,8 @@ type testProcess struct {
 	service  *Service
 	lifetime context.Context
 	kill     context.CancelFunc
+
+	voteRequestCount atomic.Int64
 }
 
 func requireNoError(t *testing.T, err error) {
@@ -63,7 +70,7 @@ func requireNoError(t *testing.T, err error) {
 func startCluster(t *testing.T, nodeCount int, seed uint64) (*testCluster, []*testProcess) {
 	c := &testCluster{
 		t: t, objects: buckettest.NewMemory(), random: rand.New(rand.NewPCG(seed, 0)), processes: map[model.Peer]*testProcess{},
-		storedRing: ringtest.NewRing(t, ringtest.NewNodes(nodeCount)), faults: map[model.NodeID]fault{},
+		storedRing: ringtest.NewRing(t, ringtest.NewNodes(nodeCount)), faults: map[model.NodeID]fault{}, maxDelay: 10 * time.Millisecond,
 	}
 	var processes []*testProcess
 	for _, node := range c.storedRing.Nodes {
@@ -140,10 +147,11 @@ func (c *testCluster) retirePlacement(processes []*testProcess) (isRetired bool)
 func (p *testProcess) transmit(ctx context.Context, peer *model.Peer) (target *testProcess, err error) {
 	c := p.cluster
 	c.mutex.Lock()
-	own, delay := c.faults[p.peer.ID], time.Duration(c.random.Int64N(int64(10*time.Millisecond)))
+	own, delay := c.faults[p.peer.ID], time.Duration(c.random.Int64N(int64(c.maxDelay)))
 	isBlocked, dropsPackets := own.lacksBucket, own.dropsPackets
 	if peer != nil {
 		target = c.processes[*peer]
+		delay += c.faults[peer.ID].delay
 		isBlocked = own.side != c.faults[peer.ID].side || target.lifetime.Err() != nil
 		dropsPackets = dropsPackets || c.faults[peer.ID].dropsPackets
 	}
@@ -190,8 +198,13 @@ func (p *testProcess) Refresh(ctx context.Context) error {
 
 func (*testProcess) IsHealthy(model.Peer) bool { return true }
 
-func (p *testProcess) requestVote(ctx context.Context, peer model.Peer) (vote, error) {
-	return callProcess(ctx, p, &peer, func(target *testProcess) (vote, error) { return target.service.getVote(), nil })
+func (p *testProcess) requestVote(peer model.Peer, timeout time.Duration, done func(vote, error)) {
+	p.voteRequestCount.Add(1)
+	go func() {
+		ctx, cancel := context.WithTimeout(p.lifetime, timeout)
+		defer cancel()
+		done(callProcess(ctx, p, &peer, func(target *testProcess) (vote, error) { return target.service.getVote(), nil }))
+	}()
 }
 
 func (p *testProcess) requestCopy(ctx context.Context, peer model.Peer, request tenant.TransferRequest) (tenant.Transfer, error) {

@@ -5,6 +5,7 @@
 //
 //	announce.go  A change is confirmed once two replicas of EVERY partition hold it.
 //	catch_up.go  Before a node authorizes a request, it obtains the newest version among two replicas of ANY partition.
+//	collect.go   It asks the replicas that answered first last time, and hedges, so that a slow one does not delay it.
 //	vote.go      A node votes for a partition only while it cannot have missed the announcements to that partition.
 //
 // A replica counts its own vote, so the second step is one small call, which concurrent requests share. A node that

@@ -3,7 +3,10 @@ package propagation
 import (
 	"context"
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"sync"
+	"time"
 
 	"ringlog/internal/model"
 	"ringlog/internal/ring"
@@ -24,7 +27,8 @@ type Config struct {
 // network is the I/O between the services of different nodes.
 type network interface {
 	IsHealthy(peer model.Peer) bool
-	requestVote(ctx context.Context, peer model.Peer) (vote, error)
+	// requestVote does not block. It calls done once, at the latest after timeout.
+	requestVote(peer model.Peer, timeout time.Duration, done func(vote, error))
 	requestCopy(ctx context.Context, peer model.Peer, request tenant.TransferRequest) (tenant.Transfer, error)
 	sendAnnouncement(ctx context.Context, peer model.Peer, message announcement) error
 }
@@ -33,6 +37,8 @@ type network interface {
 type Service struct {
 	config  Config
 	network network
+	// partitionOffset is the index from which selectVoters visits other partitions. It is constant, so hedges reuse connections.
+	partitionOffset int
 
 	catchUps, announcements wait.Coalescer
 	ringChanges             wait.Signal
@@ -41,8 +47,8 @@ type Service struct {
 	// ring is the latest ring, which Rings.Current may not return yet. verifiedRing is one that this node had before its
 	// last read of the settings in the bucket. Both may be nil.
 	ring, verifiedRing *ring.Ring
-	// lastVoters are the peers in the last quorum of votes.
-	lastVoters []model.Peer
+	// lastQuorum selects the peers that the next collection of votes asks first.
+	lastQuorum quorum
 }
 
 // New returns a service. It must subscribe to config.Rings before the ingester does: once the ingester reports a
@@ -53,7 +59,7 @@ func New(config Config, client *transport.Client) *Service {
 
 // RegisterMethods registers the RPC methods of s.
 func (s *Service) RegisterMethods(server *transport.Server) {
-	server.Handle(transport.MethodSettingsVote, func(context.Context, []byte) ([]byte, error) { return transport.Marshal(s.getVote()) })
+	server.HandleAsync(transport.MethodSettingsVote, func(_ []byte, reply func([]byte, error)) { reply(transport.Marshal(s.getVote())) })
 	transport.HandleTyped(server, transport.MethodCopySettings, func(_ context.Context, request tenant.TransferRequest) (tenant.Transfer, error) {
 		return s.config.Settings.ExportCopy(request)
 	})
@@ -63,7 +69,7 @@ func (s *Service) RegisterMethods(server *transport.Server) {
 }
 
 func newService(config Config, network network) *Service {
-	s := &Service{config: config, network: network, ringChanges: wait.NewSignal()}
+	s := &Service{config: config, network: network, partitionOffset: rand.IntN(math.MaxUint16), ringChanges: wait.NewSignal()}
 	s.catchUps.Run, s.announcements.Run = s.catchUp, s.announceVersion
 	config.Rings.Subscribe(func(next *ring.Ring) {
 		s.mutex.Lock()
@@ -100,8 +106,14 @@ func (s *Service) loadVersion(version uint64, load func() error) error {
 
 type transportNetwork struct{ *transport.Client }
 
-func (n transportNetwork) requestVote(ctx context.Context, peer model.Peer) (vote, error) {
-	return transport.CallTyped[struct{}, vote](ctx, n.Client, peer, transport.MethodSettingsVote, struct{}{})
+func (n transportNetwork) requestVote(peer model.Peer, timeout time.Duration, done func(vote, error)) {
+	n.Send(peer, transport.MethodSettingsVote, timeout, func(response []byte, err error) {
+		var received vote
+		if err == nil {
+			err = transport.Unmarshal(response, &received)
+		}
+		done(received, err)
+	})
 }
 
 func (n transportNetwork) requestCopy(ctx context.Context, peer model.Peer, request tenant.TransferRequest) (tenant.Transfer, error) {

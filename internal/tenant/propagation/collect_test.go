@@ -1,0 +1,56 @@
+package propagation
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestSlowReplicaAddsLittleLatency(t *testing.T) {
+	for _, delay := range []time.Duration{10 * time.Millisecond, time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			c, processes := startCluster(t, 10, 1)
+			c.addPlacement([]int{0, 1, 2}, []int{3, 4, 5}, []int{6, 7, 8}) // Node 9 has no vote of its own.
+			refreshRings(t, processes...)
+			c.withLock(func() { c.maxDelay = 500 * time.Microsecond })
+			c.setFault(fault{lacksBucket: true}, processes...)
+			for _, p := range processes {
+				requireNoError(t, p.serveRequest())
+			}
+			for _, slow := range processes {
+				c.setFault(fault{lacksBucket: true, delay: delay}, slow)
+				for _, p := range processes {
+					start := time.Now()
+					requireNoError(t, p.serveRequest())
+					if latency := time.Since(start); latency > 3*time.Millisecond {
+						t.Errorf("with a delay of %s to %s, a request to %s took %s, expected at most 3ms", delay, slow.peer.ID, p.peer.ID, latency)
+					}
+				}
+				c.setFault(fault{lacksBucket: true}, slow)
+			}
+		})
+	}
+}
+
+func TestReplicaReturnsToOneCallPerRequestAfterAFault(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, processes := startCluster(t, 6, 1)
+		c.addPlacement([]int{0, 1, 2}, []int{3, 4, 5})
+		refreshRings(t, processes...)
+		c.withLock(func() { c.maxDelay = 500 * time.Microsecond })
+		countCalls := func() int64 {
+			processes[0].voteRequestCount.Store(0)
+			requireNoError(t, processes[0].serveRequest())
+			return processes[0].voteRequestCount.Load()
+		}
+		c.setFault(isolation, processes[1:3]...)
+		countCalls()
+		c.setFault(fault{}, processes...)
+		for range 30 * remoteQuorumUseCount {
+			if countCalls() == 1 {
+				return
+			}
+		}
+		t.Fatalf("a request takes %d calls, expected 1", countCalls())
+	})
+}
