@@ -11,6 +11,7 @@ import (
 
 	awsconfig "github.com/aws/aws-sdk-go-v2/config"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+	"gopkg.in/ini.v1"
 )
 
 // KeyPair is a static S3 credential.
@@ -69,7 +70,7 @@ func newFileCredentials(path, profile string) *credentials.Credentials {
 
 func (p *fileProvider) RetrieveWithCredContext(context *credentials.CredContext) (credentials.Value, error) {
 	value, err := p.readStaticKeys()
-	if value.AccessKeyID == "" || value.SecretAccessKey == "" {
+	if err == nil && (value.AccessKeyID == "" || value.SecretAccessKey == "") {
 		value, err = p.FileAWSCredentials.RetrieveWithCredContext(context)
 	}
 	if err == nil {
@@ -86,8 +87,21 @@ func (p *fileProvider) readStaticKeys() (credentials.Value, error) {
 	profile, err := awsconfig.LoadSharedConfigProfile(context.Background(), profileName, func(options *awsconfig.LoadSharedConfigOptions) {
 		options.CredentialsFiles, options.ConfigFiles = []string{path}, []string{}
 	})
-	keys := profile.Credentials
-	return credentials.Value{AccessKeyID: keys.AccessKeyID, SecretAccessKey: keys.SecretAccessKey, SessionToken: keys.SessionToken}, err
+	if keys := profile.Credentials; err == nil && keys.HasKeys() {
+		return credentials.Value{AccessKeyID: keys.AccessKeyID, SecretAccessKey: keys.SecretAccessKey, SessionToken: keys.SessionToken}, nil
+	}
+	// The SDK yields no keys after a byte order mark or beside source_profile, and the S3 library cuts a secret at "#" or ";".
+	file, err := ini.LoadSources(ini.LoadOptions{SpaceBeforeInlineComment: true}, path)
+	if ini.IsErrDelimiterNotFound(err) {
+		return credentials.Value{}, errors.New(`a line has no "="`) // err quotes the line, which may be the secret.
+	}
+	if err != nil {
+		return credentials.Value{}, err
+	}
+	values := file.Section(profileName).KeysHash()
+	return credentials.Value{
+		AccessKeyID: values["aws_access_key_id"], SecretAccessKey: values["aws_secret_access_key"], SessionToken: values["aws_session_token"],
+	}, nil
 }
 
 func (p *fileProvider) IsExpired() bool {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -49,5 +50,24 @@ func TestCredentialsFileIsReadAsTheAWSSDKReadsIt(t *testing.T) {
 		if actual, err := bucket.ReadKeyPair(path); err != nil || actual != (bucket.KeyPair{AccessKeyID: "id", SecretAccessKey: "secret"}) {
 			t.Errorf("%q: actual %v and error %v", content, actual, err)
 		}
+	}
+}
+
+func TestSecretIsWholeInAFileThatTheAWSSDKDoesNotResolve(t *testing.T) {
+	const profile = "[default]\naws_access_key_id = id\naws_secret_access_key = a#b;c # comment\n"
+	path := filepath.Join(t.TempDir(), "credentials")
+	for _, content := range []string{"\uFEFF" + profile, profile + "max_attempts = many\n", profile + "role_arn = role\nsource_profile = other\n"} {
+		requireError(t, os.WriteFile(path, []byte(content), 0o600), nil)
+		if actual, err := bucket.ReadKeyPair(path); err != nil || actual.SecretAccessKey != "a#b;c" {
+			t.Errorf("%q: actual secret %q and error %v", content, actual.SecretAccessKey, err)
+		}
+	}
+}
+
+func TestErrorOfAMalformedCredentialsFileOmitsTheSecret(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "credentials")
+	requireError(t, os.WriteFile(path, []byte("[default]\naws_access_key_id = id\naws_secret_access_key s3cr3t\n"), 0o600), nil)
+	if _, err := bucket.ReadKeyPair(path); err == nil || strings.Contains(err.Error(), "s3cr3t") {
+		t.Errorf("expected an error without the secret, actual %v", err)
 	}
 }
