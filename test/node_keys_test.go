@@ -23,13 +23,13 @@ import (
 	"ringlog/internal/transport"
 )
 
-// startBucketProxy returns the flags of a node whose requests to the bucket fail while isFailing is set.
-func (c testCluster) startBucketProxy(t *testing.T) (arguments []string, isFailing *atomic.Bool) {
+// startBucketProxy returns the flags of a node whose requests to the bucket fail while isFailing is set, if their path contains pathPart.
+func (c testCluster) startBucketProxy(t *testing.T, pathPart string) (arguments []string, isFailing *atomic.Bool) {
 	target, err := url.Parse(c.Objstore.HTTPURL)
 	requireNoError(t, err)
 	isFailing = new(atomic.Bool)
 	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if isFailing.Load() {
+		if isFailing.Load() && strings.Contains(request.URL.Path, pathPart) {
 			writer.WriteHeader(http.StatusBadGateway)
 			return
 		}
@@ -93,7 +93,7 @@ func TestPeersWithoutTheBucketAcceptARestartAndLaterAnEmptiedDisk(t *testing.T) 
 	clustertest.RequireObjstore(t)
 	t.Parallel()
 	cluster := startCluster(t, localcluster.Config{NodeCount: 3})
-	proxyArguments, isFailing := cluster.startBucketProxy(t)
+	proxyArguments, isFailing := cluster.startBucketProxy(t, "/")
 	for _, peer := range cluster.Nodes[:2] {
 		peer.Stop()
 		peer.Argv = append(peer.Argv, proxyArguments...)

@@ -76,6 +76,31 @@ func TestChangesOfTheSettingsFailNoPush(t *testing.T) {
 	load.requireExactResults(t, 1)
 }
 
+func TestRingChangeWithUnreadableSettingsFailsNoRequest(t *testing.T) {
+	clustertest.RequireObjstore(t)
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{NodeCount: 4})
+	proxyArguments, isFailing := cluster.startBucketProxy(t, "/settings/")
+	stopTogether(cluster.Nodes...)
+	for _, node := range cluster.Nodes {
+		node.Argv = append(node.Argv, proxyArguments...)
+		t.Cleanup(node.Stop) // The final flush needs the proxy.
+	}
+	restartProcesses(t, cluster.Nodes...)
+	cluster.waitForStableRing(t, 4)
+
+	isFailing.Store(true)
+	initialVersion := cluster.getRing(t).Version
+	// node-1 is alone in its zone, so every partition is replaced.
+	cluster.runAdmin(t, "remove-node", "node-1").requireExit(0)
+	waitUntil(t, "the new placement is abandoned, or the old one is fenced", func() bool { return cluster.getRing(t).Version >= initialVersion+3 })
+	client := cluster.getClient(t, 0, "acme")
+	client.push(newStream(labels{"app": "a"}, baseTime, "line"))
+	requireEqual(t, []string{"line"}, client.queryLines(`{app="a"}`))
+	isFailing.Store(false)
+	cluster.runAdmin(t, "remove-node", "node-1", "--wait").requireExit(0)
+}
+
 func TestReadsWaitForTheConfirmationOfRepairedTokens(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, localcluster.Config{NodeCount: 3})

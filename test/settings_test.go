@@ -75,7 +75,7 @@ func TestRevocationHoldsOnANodeThatCannotReadTheBucket(t *testing.T) {
 	clustertest.RequireObjstore(t)
 	t.Parallel()
 	cluster := startCluster(t, localcluster.Config{NodeCount: 3})
-	proxyArguments, isFailing := cluster.startBucketProxy(t)
+	proxyArguments, isFailing := cluster.startBucketProxy(t, "/")
 	cluster.addNodes(t, 1, append(proxyArguments, "--roles=distributor")...)
 	waitUntil(t, "node 0 knows the added node", func() bool { return len(cluster.getRing(t).Nodes) == 4 })
 	token := cluster.getClient(t, 0, "").createToken("acme", "read")

@@ -264,11 +264,17 @@ func (s *services) close() {
 	}
 }
 
+// getReplicaStatuses reports a replica as ready only once it can vote on the settings. Otherwise the controller could fence
+// the last partitions with such votes, and every request would need the bucket.
 func (s *services) getReplicaStatuses() []ring.ReplicaStatus {
 	if s.ingester == nil {
 		return nil
 	}
-	return s.ingester.GetStatuses()
+	statuses := s.ingester.GetStatuses()
+	for index, replica := range statuses {
+		statuses[index].Ready = replica.Ready && s.propagation.IsVerified(replica.Partition)
+	}
+	return statuses
 }
 
 func (s *services) getBaselines() controller.Baselines {

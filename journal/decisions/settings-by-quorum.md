@@ -54,3 +54,36 @@ failed a push, and a search's p99 missed its target in one of three runs before 
 
 On nine nodes, with one zone paused for 4 of every 6 s, 912 revocations in 45 s took 33 ms at the median and at most 437 ms. All 5,493 pushes
 with a revoked token got 401, and none of the 4,824 other requests failed.
+
+## A slow replica, and unreadable settings
+
+An independent test found two faults that 0d9a875 does not have.
+
+A node kept its last voter unless that took over 25 ms. With 20 ms added to the round trips of one of three nodes, the median push through the
+others took 33.6 ms instead of 1.0 ms, and a search 58 ms instead of 22 ms. The first hedge now starts after 2 ms, which gives 1.7 and 23 ms.
+Always asking both peers would double the messages. Later hedges keep 25 ms, since they may open connections.
+
+While only `settings/` was unreadable, `remove-node` replaced every partition. The old ones were fenced and the new ones could not vote, so all 43
+requests got 503. A replica now tells the controller that it is ready only once it can vote, so the ring change waits instead.
+
+## CPU time of small pushes
+
+CPU microseconds of three nodes for each 5-line push, in three alternating runs of 1.2 s with Poisson arrivals, on four cores of a busy machine.
+All but the first row have TLS.
+
+| Variant | 1,000 pushes/s | 4,000 pushes/s | Packets for each push, at 4,000 | Its p50 in ms |
+| --- | --- | --- | --- | --- |
+| 0d9a875 | 774, 756, 698 | 373, 367, 375 | 5.5 | 3.8 |
+| No check | 828, 796, 735 | 375, 373, 389 | 5.5 | 3.7 |
+| First version | 1169, 1013, 957 | 512, 510, 527 | 7.1 | 4.1 |
+| **No goroutine for the call or its handler** | 916, 930, 892 | 471, 472, 486 | 7.1 | 4.0 |
+| That, on the connection of the appends | 924, 944, 880 | 480, 477, 474 | 7.3 | 4.1 |
+| That, at most once in 1 ms | 978, 952, 903 | 471, 449, 461 | 6.5 | 5.3 |
+| That, at most once in 2 ms | 933, 903, 870 | 395, 401, 404 | 5.6 | 7.2 |
+
+The last row hides the cost at the higher rate, but nearly doubles the latency, so it was not kept. If appends are batched later, one check
+before each batch would share its wait.
+
+No way was found to drop the message and keep the promise. A version in the appends fails even if repair checks it: with the third replica down,
+a record that only the stale replica shows may have been acknowledged before the revocation, so it must be returned. A short lease, together with
+that version, needs no message for a push. But after a pause that no clock shows, a refused push could still store its lines.

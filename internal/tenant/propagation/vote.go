@@ -83,6 +83,12 @@ func isFenced(r *ring.Ring, id model.PartitionID) bool {
 	})
 }
 
+// IsVerified reports whether this node has read the settings in the bucket since it became a replica of the partition id.
+func (s *Service) IsVerified(id model.PartitionID) bool {
+	_, verified := s.getRings()
+	return s.hasPartition(verified, id)
+}
+
 // CheckReadiness fails while this node has a partition for which it has yet to read the settings.
 func (s *Service) CheckReadiness() error {
 	latest, verified := s.getRings()
