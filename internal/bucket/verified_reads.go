@@ -16,7 +16,8 @@ import (
 const maxVerifiedReadAttempts = 8
 
 var (
-	errListedButNotFound = status.Errorf(status.Unavailable, "the object store lists the object, but answers that it does not exist")
+	// ErrListedButNotFound is a fault of one object, which is neither readable nor missing.
+	ErrListedButNotFound = status.Errorf(status.Unavailable, "the object store lists the object, but answers that it does not exist")
 	errResponsesDiffer   = status.Errorf(status.Unavailable, "no two of %d responses have the same content", maxVerifiedReadAttempts)
 )
 
@@ -44,6 +45,14 @@ type repeatedReadsKey struct{}
 // copy bytes without decoding them, or that report, skip or delete a corrupt object.
 func WithRepeatedReads(ctx context.Context) context.Context {
 	return context.WithValue(ctx, repeatedReadsKey{}, true)
+}
+
+type unverifiedAbsenceKey struct{}
+
+// WithUnverifiedAbsence returns a context in which ErrNotFound for key needs no listing, which is billed like a PUT. It is for
+// callers that ignore that result, or that have other evidence for it.
+func WithUnverifiedAbsence(ctx context.Context, key string) context.Context {
+	return context.WithValue(ctx, unverifiedAbsenceKey{}, key)
 }
 
 // ComputeETag returns the ETag that S3 gives to an object with the content data, with default encryption and a single upload.
@@ -78,7 +87,7 @@ func (v verifiedReads) readUntilVerified(ctx context.Context, operation Operatio
 	failure := errResponsesDiffer
 	for range maxVerifiedReadAttempts {
 		isVerified, err := read()
-		if errors.Is(err, ErrNotFound) {
+		if errors.Is(err, ErrNotFound) && ctx.Value(unverifiedAbsenceKey{}) != key {
 			isListed, listErr := v.isListed(ctx, key)
 			if listErr != nil {
 				return listErr
@@ -86,7 +95,7 @@ func (v verifiedReads) readUntilVerified(ctx context.Context, operation Operatio
 			if !isListed {
 				return err
 			}
-			failure = errListedButNotFound
+			failure = ErrListedButNotFound
 		} else if isVerified || err != nil {
 			return err
 		}

@@ -5,6 +5,7 @@ import (
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/document"
+	"ringlog/internal/envelope"
 )
 
 var errMissingPage = errors.New("missing manifest page")
@@ -25,6 +26,12 @@ func RetryConflicts(step func() error) error {
 			return err
 		}
 	}
+}
+
+// IsUnreadable reports whether err is a lasting fault of one object, which must not stop the work for other tenants. Unlike
+// IsDamage, it permits no repair.
+func IsUnreadable(err error) bool {
+	return IsDamage(err) || errors.Is(err, envelope.ErrUnsupportedVersion) || errors.Is(err, bucket.ErrListedButNotFound)
 }
 
 // IsDamage reports whether err shows a root, a ledger, a marker or a page that is corrupt, or missing or older than it

@@ -79,9 +79,10 @@ func (s *Store) ListTenantsWithDeferrals(ctx context.Context) ([]string, error) 
 	}
 	named := make([][]string, len(marked))
 	err = s.environment.RunUntilError(ctx, len(marked), maxParallelPageReads, func(ctx context.Context, index int) error {
-		marker, isCorrupt, err := s.getRootDocument(marked[index]).Marker.ReadLeniently(ctx)
-		if isCorrupt || len(marker.Value.Payload.Deferred) > 0 {
+		marker, err := s.getRootDocument(marked[index]).Marker.Read(ctx, document.MarkerSnapshot[markerPayload]{})
+		if IsUnreadable(err) || len(marker.Value.Payload.Deferred) > 0 {
 			named[index] = []string{marked[index]}
+			return nil
 		}
 		return err
 	})

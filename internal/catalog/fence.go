@@ -4,14 +4,16 @@ import (
 	"context"
 )
 
-// FenceCommits gives the root of each of tenants a new version with the same content. A conditional PUT that is in
-// flight then fails, and its commit evaluates Change.CheckPrecondition again. It skips damaged manifests, and continues
-// after the error of a tenant.
+// FenceCommits closes every epoch of each of tenants. A conditional PUT that is in flight then fails, and its commit evaluates
+// Change.CheckPrecondition again. The uploads of a paused writer or of an unfinished rebuild, which may have expired entries,
+// become garbage. It skips damaged manifests, and continues after the error of a tenant.
 func (s *Store) FenceCommits(ctx context.Context, tenants []string) error {
 	return s.environment.RunTasks(len(tenants), maxParallelPageReads, func(index int) error {
 		manifest, err := s.ReadManifest(ctx, tenants[index])
 		if err == nil {
-			err = manifest.advanceVersion(ctx)
+			// The epoch of a rebuild is the time of its start.
+			epoch := 1 + max(manifest.snapshot.Value.Epoch+maxEpochLead, uint64(max(0, s.environment.Now().UnixMicro())))
+			_, err = manifest.raiseEpochs(ctx, epoch, epoch)
 		}
 		if IsDamage(err) {
 			return nil

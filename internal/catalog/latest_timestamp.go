@@ -2,11 +2,9 @@ package catalog
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
-	"ringlog/internal/bucket/document"
 	"ringlog/internal/push"
 )
 
@@ -14,7 +12,7 @@ import (
 const maxTimestampLead = push.MaxFutureSkew + time.Minute
 
 // FindLatestTimestamp returns the latest timestamp in the manifests of the selected tenants, or 0. A nil isSelected
-// selects all. A query of later entries skips the manifest, so a corrupt one counts with the latest timestamp that a push
+// selects all. A query of later entries skips the manifest, so an unreadable one counts with the latest timestamp that a push
 // may have had.
 func (s *Store) FindLatestTimestamp(ctx context.Context, isSelected func(tenant string) bool) (int64, error) {
 	tenants, err := s.ListTenants(ctx)
@@ -27,7 +25,7 @@ func (s *Store) FindLatestTimestamp(ctx context.Context, isSelected func(tenant 
 		manifest, err := s.ReadUnverifiedManifest(ctx, tenants[index])
 		if err == nil {
 			timestamps[index] = manifest.snapshot.Value.Tree.summarize().TimeRange.Max
-		} else if errors.Is(err, document.ErrCorrupt) {
+		} else if IsUnreadable(err) {
 			timestamps[index], err = s.environment.Now().Add(maxTimestampLead).UnixNano(), nil
 		}
 		return err

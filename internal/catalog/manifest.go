@@ -118,7 +118,11 @@ func (s *Store) readManifest(ctx context.Context, tenant string, previous rootSn
 		return nil, err
 	}
 	rootDocument := s.getRootDocument(tenant)
-	current, marker, err := rootDocument.ReadVerified(ctx, previous)
+	// The listings of the marker and of the objects confirm that a tenant is new. Any other missing root needs its own.
+	current, marker, err := rootDocument.ReadVerified(bucket.WithUnverifiedAbsence(ctx, rootDocument.Key), previous)
+	if errors.Is(err, document.ErrDamaged) && !current.Exists() {
+		current, marker, err = rootDocument.ReadVerified(ctx, previous)
+	}
 	if err == nil && !current.Exists() {
 		// Begin creates the root before the first upload, so any object proves that the root has existed.
 		err = s.listTenantObjects(ctx, tenant, func(ObjectID, bucket.ObjectInfo) error { return errObjectFound })

@@ -26,6 +26,8 @@ type Transaction struct {
 	// Manifest is the manifest as Begin read it.
 	*Manifest
 	isFinished bool
+	// isFirst is set if Begin has created the root. Its successor cannot exceed a marker, so marking it detects a rollback.
+	isFirst bool
 	// epochLead is how far the epoch of new object IDs exceeds that of Manifest.
 	epochLead uint64
 	// unchecked holds the objects that the last attempt of Commit added without their IsChecked.
@@ -52,8 +54,9 @@ func (s *Store) Begin(ctx context.Context, tenant string) (*Transaction, error) 
 	if err != nil {
 		return nil, err
 	}
+	isFirst := manifest.Version() == 0 && current.Version == emptyRootVersion
 	manifest.snapshot = current
-	return &Transaction{Manifest: manifest}, nil
+	return &Transaction{Manifest: manifest, isFirst: isFirst}, nil
 }
 
 // update changes the manifest's root, starting from m.
@@ -182,6 +185,9 @@ func (t *Transaction) Commit(ctx context.Context, change Change) (obsoleteKeys [
 // stale root would upload pages in vain, or find that its pages have been deleted. One on a root that was set back since
 // Begin would succeed, and hide the damage.
 func (t *Transaction) refreshBase(ctx context.Context) (*Manifest, error) {
+	if t.isFirst {
+		return t.Manifest, nil
+	}
 	marker, err := t.store.getRootDocument(t.tenant).ReadMarker(ctx)
 	if err != nil || marker.Value.Version <= t.Version() {
 		return t.Manifest, err

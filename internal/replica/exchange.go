@@ -20,6 +20,8 @@ type Summary struct {
 	Vote Vote
 	// Sequence orders the summaries of one generation.
 	Sequence uint64
+	// ReceiverSequence is the Sequence of the receiver's last summary that has reached the sender.
+	ReceiverSequence uint64 `cbor:",omitzero"`
 	// HasCompleteDisk is false from the loss of a disk until catch-up ends.
 	HasCompleteDisk bool
 	// MayHaveLostRecords is set if the disk is not complete, and the previous incarnation left no stop marker.
@@ -117,6 +119,7 @@ func (r *Replica) sendSummaries(now time.Time) {
 		summary.IsReceiverReachable = p.isReachable(now)
 		summary.IsThirdReplicaReachable = r.getOtherPeer(p).isReachable(now)
 		if p.summary != nil {
+			summary.ReceiverSequence = p.summary.Sequence
 			summary.Aborted = r.selectAborted(p)
 			summary.Published = r.savedState.selectPublished(p.liveIDs.Union(p.summary.Damaged))
 		}

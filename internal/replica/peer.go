@@ -68,14 +68,21 @@ const isolationTimeout = 15 * time.Second
 
 // hasPeerInformation reports whether the replica can tell which work is its own: after a start or a pause, its peers
 // may have done the work already, and while it is cut off from both, they are probably doing it.
+//
+// Summaries and requests wait in socket buffers during a pause, and may precede the next Tick. A summary is therefore current
+// only if it answers one from after the pause. Otherwise a published record is flushed again, which returns its expired entries.
 func (r *Replica) hasPeerInformation(now time.Time) bool {
 	if r.isStoppingAlone(now) {
 		return true
 	}
+	if r.isTickOverdue(now) {
+		return false
+	}
 	hasConnectedPeer, hasCurrentSummaries := false, true
 	for _, p := range r.peers {
 		hasConnectedPeer = hasConnectedPeer || p.isConnected(now)
-		hasCurrentSummaries = hasCurrentSummaries && p.isConnected(now) && !p.receiveTime.Before(r.resumeTime)
+		hasCurrentSummaries = hasCurrentSummaries && p.isConnected(now) && !p.receiveTime.Before(r.resumeTime) &&
+			p.summary.ReceiverSequence >= r.resumeSequence
 	}
 	if !hasConnectedPeer && !r.isRetired() {
 		return now.Sub(r.connectedTime) >= isolationTimeout

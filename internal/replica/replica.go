@@ -72,6 +72,8 @@ type Replica struct {
 	startTime, tickTime time.Time
 	// resumeTime is when this process started or last resumed from a pause.
 	resumeTime time.Time
+	// resumeSequence is the Sequence of the first summary after the last pause, or 0.
+	resumeSequence uint64
 	// connectedTime is when a summary last showed that a peer receives this replica's summaries.
 	connectedTime time.Time
 
@@ -140,13 +142,16 @@ func (r *Replica) IsDrained() bool {
 // Tick advances time. position is the current position of the node's WAL.
 func (r *Replica) Tick(position uint64) {
 	now := r.environment.Now()
-	if now.Sub(r.tickTime) > peerTimeout/2 {
-		r.resumeTime, r.connectedTime = now, now
+	if r.isTickOverdue(now) {
+		r.resumeTime, r.connectedTime, r.resumeSequence = now, now, r.summarySequence+1
 	}
 	r.tickTime, r.position = now, position
 	r.isSummaryDue = r.isSummaryDue || r.hasNewRecords || now.Sub(r.summaryTime) >= heartbeatInterval
 	r.advance()
 }
+
+// isTickOverdue reports whether the process was paused since the last Tick.
+func (r *Replica) isTickOverdue(now time.Time) bool { return now.Sub(r.tickTime) > peerTimeout/2 }
 
 // advance starts whatever the current state calls for. Every event except a writer's append ends with it.
 func (r *Replica) advance() {

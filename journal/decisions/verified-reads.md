@@ -33,8 +33,9 @@ Merges, joins and probes verify checksums and only fail. The disk cache is evict
 ## Decision
 
 `bucket.VerifyReads` wraps every endpoint: a 404 needs a listing, and a body its MD5 or an equal response. Code that copies or
-condemns ranges sets `bucket.WithRepeatedReads`. The cost is a listing for each real 404. The first publication of a tenant sends five listings
-instead of one.
+condemns ranges sets `bucket.WithRepeatedReads`. The cost is a listing for each real 404. The first publication of a tenant sent five listings
+instead of one (15,016 against 3,001 for 3,000 tenants). Two were needless: the listings of the marker and of the objects confirm a missing root,
+and the first commit need not read the marker again. The probe of the bucket ignores its 404, and lists nothing either.
 
 A fault that repeats exactly still passes, as in the first script. So the catalog also fails each step that the bucket has not stored. The
 price: if a tenant's root and marker are both damaged, its shared level-0 objects stay unpublished until a rebuild.

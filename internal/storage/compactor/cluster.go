@@ -89,7 +89,8 @@ func (c *Compactor) probeBucket(ctx context.Context) error {
 	if last := c.lastBucketProbe.Load(); last != nil && now.Sub(*last) < bucketProbeInterval {
 		return nil
 	}
-	if _, _, err := c.store.Bucket().Get(ctx, bucketProbeKey, ""); err != nil && !errors.Is(err, bucket.ErrNotFound) {
+	readContext := bucket.WithUnverifiedAbsence(ctx, bucketProbeKey)
+	if _, _, err := c.store.Bucket().Get(readContext, bucketProbeKey, ""); err != nil && !errors.Is(err, bucket.ErrNotFound) {
 		return err
 	}
 	// A store checks the permission before the condition.

@@ -99,7 +99,7 @@ func (p *Publisher) repairAllDeferred(ctx context.Context, published catalog.Lev
 	kept := catalog.Level0Set{}
 	for _, tenant := range tenants {
 		damaged, hasRepaired, err := p.RepairDeferred(ctx, tenant, published)
-		if catalog.IsDamage(err) {
+		if catalog.IsUnreadable(err) {
 			damaged, err = p.selectUncopiedObjects(ctx, tenant, published)
 		}
 		if err != nil {

@@ -1,0 +1,79 @@
+package compactor
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"ringlog/internal/bucket"
+	"ringlog/internal/bucket/buckettest"
+	"ringlog/internal/catalog"
+	"ringlog/internal/envelope"
+	"ringlog/internal/knownbug"
+)
+
+func TestFenceDeletesTheCopiesOfAnInterruptedRebuild(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		rootKey := catalog.ManifestKey(damagedTenant)
+		f.publishRecords(f.newRecord(push{damagedTenant, 3, 100, 4 * day}))
+		f.expireWithoutFence(damagedTenant, day+day/2)
+		f.bucket.SetHook(func(_ context.Context, operation bucket.Operation, key string, apply func() error) error {
+			if operation == bucket.OperationPutIf && key == rootKey {
+				return errors.New("injected failure")
+			}
+			return apply()
+		})
+		if f.flusher.Rebuild(t.Context(), rootKey) == nil {
+			t.Fatal("Rebuild succeeded without writing the root")
+		}
+		f.bucket.SetHook(func(_ context.Context, _ bucket.Operation, _ string, apply func() error) error { return apply() })
+		time.Sleep(time.Second)
+		f.fenceExpiries()
+		requireNoError(t, f.flusher.Rebuild(t.Context(), rootKey))
+		f.requireEntries(1)
+	})
+}
+
+func TestUnreadableManifestStopsNoWorkForOtherTenants(t *testing.T) {
+	for _, fault := range []string{"later format", "listed but not found"} {
+		t.Run(fault, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				f.publishRecords(f.newRecord(push{damagedTenant, 3, 100, day}), f.newRecord(push{"tenant-1", 3, 100, day}))
+				rootKey, laterFormat := catalog.ManifestKey(damagedTenant), envelope.Format{Magic: "RLC", Version: 99}.Wrap(nil)
+				unreadable := map[string][]byte{rootKey: laterFormat, "versions/" + rootKey: laterFormat}
+				f.putObjects(unreadable)
+				faulty := buckettest.FaultyReads{Bucket: f.bucket, InjectFault: func(key string, _ []byte) error {
+					if fault == "listed but not found" && unreadable[key] != nil {
+						return bucket.ErrNotFound
+					}
+					return nil
+				}}
+				store := catalog.NewStore(catalog.Config{Bucket: bucket.VerifyReads(faulty)})
+				isSelected := func(tenant string) bool { return tenant != damagedTenant }
+				if _, err := f.newCompactorWithConfig(Config{Store: store}).FenceExpiries(t.Context(), isSelected); err != nil {
+					t.Errorf("the fence of another tenant failed: %v", err)
+				}
+				if len(f.listKeys("level0/")) == 0 {
+					t.Error("the fence has deleted a level-0 object that may have a deferred section")
+				}
+				if latest, err := store.FindLatestTimestamp(t.Context(), nil); err != nil || latest < time.Now().UnixNano() {
+					t.Errorf("FindLatestTimestamp returned %d and %v, expected at least the current time", latest, err)
+				}
+			})
+		})
+	}
+}
+
+func TestCorruptRootAndMarkerDelayOnlyTheirTenantInARecovery(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		rootKey := catalog.ManifestKey(damagedTenant)
+		requireNoError(t, f.flusher.Publish(t.Context(), f.flushTenants(1, 2)))
+		f.corruptObject(rootKey, 5)
+		f.corruptObject("versions/"+rootKey, 5)
+		f.flushTenants(1, 2)
+		knownbug.Expect(t, "A damaged manifest with a corrupt marker stops a recovery", func() error { return f.flusher.RecoverLevel0(t.Context()) })
+		requireNoError(t, f.flusher.Rebuild(t.Context(), rootKey))
+		requireNoError(t, f.flusher.RecoverLevel0(t.Context()))
+	})
+}
