@@ -62,6 +62,7 @@ func AdaptProcessorCount(ctx context.Context) {
 	policy := processorPolicy{maxCount: maxProcessorCount, count: minProcessors, periodStart: time.Now()}
 	ticker := time.NewTicker(sampleInterval)
 	defer ticker.Stop()
+	previousReadyCount := 0
 	for {
 		setProcessorCount(policy.count)
 		select {
@@ -70,7 +71,10 @@ func AdaptProcessorCount(ctx context.Context) {
 		case <-processorRequests:
 			policy.observeDemand(time.Now(), maxProcessorCount)
 		case <-ticker.C:
-			policy.observeDemand(time.Now(), countReadyGoroutines())
+			// A single sample may meet the release of a batch of pushes.
+			readyCount := countReadyGoroutines()
+			policy.observeDemand(time.Now(), min(readyCount, previousReadyCount))
+			previousReadyCount = readyCount
 		}
 	}
 }

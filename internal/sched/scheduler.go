@@ -67,7 +67,7 @@ type classState struct {
 
 // New returns a scheduler of slotCount slots, usually GetCoreCount.
 func New(slotCount int) *Scheduler {
-	return &Scheduler{slotCount: slotCount, startTime: time.Now(), getProcessorCount: getProcessorCount, pollNetwork: pollNetwork}
+	return &Scheduler{slotCount: slotCount, startTime: time.Now(), getProcessorCount: getProcessorCount, pollNetwork: Yield}
 }
 
 // Acquire waits for a slot, which the caller must release. It fails only with the cause of ctx.

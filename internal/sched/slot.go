@@ -92,9 +92,13 @@ func (s *Slot) acquire(ctx context.Context) error {
 	if err := s.waitForTurn(ctx); err != nil {
 		return err
 	}
+	if s.request.Class == Push {
+		// A push has just come from the network, and its batch ends before more processors could help.
+		return nil
+	}
 	reportParallelism(s.scheduler.heldCount)
-	// Tasks that are shorter than timeSlice never poll in Checkpoint. A push has just come from the network.
-	if s.request.Class != Push && s.pollNetworkIfDue() {
+	// Tasks that are shorter than timeSlice never poll in Checkpoint.
+	if s.pollNetworkIfDue() {
 		return s.waitForTurn(ctx)
 	}
 	return nil

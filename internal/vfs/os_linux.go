@@ -4,10 +4,12 @@ import (
 	"fmt"
 
 	"golang.org/x/sys/unix"
+
+	"ringlog/internal/sched"
 )
 
 // Sync uses fdatasync, which skips the journal commit when a write changed only timestamps.
-func (f osFile) Sync() error { return withDescriptor(f, unix.Fdatasync) }
+func (f osFile) Sync() error { return withDescriptor(f, sched.SyncData) }
 
 func statPath(path string) (fileStatus, error) { return statWithoutTimes(unix.AT_FDCWD, path, 0) }
 
