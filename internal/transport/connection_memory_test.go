@@ -15,7 +15,7 @@ func TestStalledConnectionsShareOneBudget(t *testing.T) {
 	var queuedBytes int64
 	for index := range queueCount {
 		queue := newSendQueue(defaultMaxQueueBytes, newConnectionMemory(manager, fmt.Sprint(index)))
-		for queue.tryPush(frameHeader{kind: kindRequest}, payload) == nil {
+		for queue.tryPush(frameHeader{kind: kindRequest}, 0, payload) == nil {
 			queuedBytes += int64(len(payload))
 		}
 		queues = append(queues, queue)

@@ -54,16 +54,16 @@ func (c *TLSConfig) newLibraryConfig() *tls.Config {
 }
 
 // performHandshake returns the stream of c once the server is the node that l names, and each side has accepted the other.
-func (l *link) performHandshake(c *clientConnection, socket net.Conn) (net.Conn, error) {
+func (l *link) performHandshake(c *clientConnection, socket net.Conn) (*stream, error) {
 	config := l.client.config.TLS
+	stream := newStream(socket, config, tls.Client)
 	if config == nil {
-		return socket, l.exchangePrefaces(socket)
+		return stream, l.exchangePrefaces(stream)
 	}
-	stream := tls.Client(socket, config.newLibraryConfig())
 	if err := l.exchangePrefaces(stream); err != nil {
 		return nil, err
 	}
-	server, err := nodekey.ParseChain(stream.ConnectionState().PeerCertificates)
+	server, err := nodekey.ParseChain(stream.getPeerCertificates())
 	if err != nil {
 		return nil, err
 	}
@@ -98,21 +98,21 @@ func (l *link) exchangePrefaces(stream net.Conn) error {
 // performHandshake returns the stream and the class of c once the client is authorized or anonymous. ctx and disconnect belong
 // to the connection.
 func (c *serverConnection) performHandshake(ctx context.Context, socket net.Conn, disconnect context.CancelCauseFunc,
-) (net.Conn, Class, error) {
+) (*stream, Class, error) {
 	if err := socket.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return nil, 0, err
 	}
 	config := c.server.config.TLS
+	stream := newStream(socket, config, tls.Server)
 	if config == nil {
-		class, err := c.server.acceptPreface(socket)
-		return socket, class, cmp.Or(err, socket.SetDeadline(time.Time{}))
+		class, err := c.server.acceptPreface(stream)
+		return stream, class, cmp.Or(err, socket.SetDeadline(time.Time{}))
 	}
-	stream := tls.Server(socket, config.newLibraryConfig())
 	class, err := c.server.acceptPreface(stream)
 	if err != nil {
 		return nil, 0, err
 	}
-	chain := stream.ConnectionState().PeerCertificates
+	chain := stream.getPeerCertificates()
 	if c.isAnonymous = len(chain) == 0; !c.isAnonymous {
 		client, err := nodekey.ParseChain(chain)
 		if err == nil {

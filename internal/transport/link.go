@@ -86,7 +86,7 @@ func (l *link) send(r *request, parts [][]byte) (spaceAvailable <-chan struct{},
 	l.armWatchdog(c)
 	l.nextRequestID++
 	header := frameHeader{kind: kindRequest, method: r.method.ID, requestID: l.nextRequestID, timeout: r.timeout}
-	if spaceAvailable = c.queue.tryPush(header, parts...); spaceAvailable == nil {
+	if spaceAvailable = c.queue.tryPush(header, r.method.Linger, parts...); spaceAvailable == nil {
 		r.link, r.id = l, header.requestID
 		l.pending[r.id] = r
 	}

@@ -5,6 +5,8 @@
 // as a *status.Error with the same code, retry delay and text; its wrapped errors are not preserved.
 package transport
 
+import "time"
+
 // Class selects the connection that carries a method, so that large messages do not delay small ones.
 type Class uint8
 
@@ -23,6 +25,19 @@ const (
 type Method struct {
 	ID    uint16
 	Class Class
+	// Linger is how long a request may wait for others to the same peer, so that they share a write.
+	Linger time.Duration
+}
+
+// batchLinger is about the time in which a node decodes a batch of pushes.
+const batchLinger = 2 * time.Millisecond
+
+// WithBatching returns m with a Linger if isBatched, which means that the caller expects more requests at once.
+func (m Method) WithBatching(isBatched bool) Method {
+	if isBatched {
+		m.Linger = batchLinger
+	}
+	return m
 }
 
 // MaxMessageBytes is the size limit of a request or a response.

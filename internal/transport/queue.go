@@ -12,10 +12,8 @@ import (
 
 const (
 	chunkBytes = 32 << 10
-	// chunksPerWrite bounds one writev call, so that queue space is released steadily.
-	chunksPerWrite = 16
-	// writeTimeout ends a connection whose peer has stopped reading.
-	writeTimeout = 30 * time.Second
+	// chunksPerWrite bounds one writev call, so that queue space is released steadily. Their ciphertext fits 256 KiB.
+	chunksPerWrite = 7
 )
 
 // sendQueue coalesces the frames of one connection. An idle queue holds no buffer.
@@ -42,16 +40,16 @@ func newSendQueue(maxBytes int, unsent connectionMemory) *sendQueue {
 func (q *sendQueue) push(header frameHeader, parts ...[]byte) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.appendFrame(header, parts)
+	q.appendFrame(header, 0, parts)
 }
 
 // tryPush copies a frame into the queue and returns nil, so the queue may exceed its limit by one frame. If the
 // queue is full, it instead returns a channel that is closed when there is space.
-func (q *sendQueue) tryPush(header frameHeader, parts ...[]byte) (spaceAvailable <-chan struct{}) {
+func (q *sendQueue) tryPush(header frameHeader, linger time.Duration, parts ...[]byte) (spaceAvailable <-chan struct{}) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if spaceAvailable = q.getSpaceSignal(); spaceAvailable == nil {
-		q.appendFrame(header, parts)
+		q.appendFrame(header, linger, parts)
 	}
 	return spaceAvailable
 }
@@ -90,13 +88,15 @@ func (q *sendQueue) signalSpace() {
 	}
 }
 
-// appendFrame requires mutex. A closed queue discards the frame.
-func (q *sendQueue) appendFrame(header frameHeader, parts [][]byte) {
+// appendFrame wakes the writer within linger. It requires mutex. A closed queue discards the frame.
+func (q *sendQueue) appendFrame(header frameHeader, linger time.Duration, parts [][]byte) {
 	if q.isClosed {
 		return
 	}
-	if len(q.chunks) == 0 {
+	if linger == 0 {
 		q.dataAvailable.Notify()
+	} else if len(q.chunks) == 0 {
+		time.AfterFunc(linger, q.dataAvailable.Notify)
 	}
 	header.payloadSize = sumLengths(parts)
 	encoded := header.encode()
@@ -130,7 +130,7 @@ func (q *sendQueue) close() {
 }
 
 // writeTo writes queued frames to socket until a write fails or ctx ends.
-func (q *sendQueue) writeTo(ctx context.Context, socket net.Conn) error {
+func (q *sendQueue) writeTo(ctx context.Context, socket *stream) error {
 	var batch [][]byte
 	// net.Buffers.WriteTo consumes its receiver, so each write gets a copy of the slice headers.
 	var scratch [chunksPerWrite][]byte
@@ -147,10 +147,7 @@ func (q *sendQueue) writeTo(ctx context.Context, socket net.Conn) error {
 		for start := 0; start < len(batch); start += chunksPerWrite {
 			chunks := batch[start:min(start+chunksPerWrite, len(batch))]
 			buffers = append(scratch[:0], chunks...)
-			if err := socket.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
-				return err
-			}
-			if _, err := buffers.WriteTo(socket); err != nil {
+			if err := socket.writeBuffers(&buffers); err != nil {
 				return err
 			}
 			q.releaseChunks(chunks)
