@@ -34,7 +34,7 @@ func (s *server) pushBody(writer http.ResponseWriter, request *http.Request, ten
 	if err == nil {
 		rejection, err = s.Distributor.Push(request.Context(), distributor.Request{Tenant: tenantID, Format: format, Encoding: encoding,
 			IdempotencyKey: request.Header.Get("Idempotency-Key"), ContentLength: request.ContentLength,
-			Body: s.newUploadReader(writer, request.Body)})
+			Body: s.newUploadReader(writer, request.Body), IsBatched: request.Context().Value(batchedPushKey{}) != nil})
 	}
 	if err != nil && request.Header.Get("Expect") == "" {
 		// Unless the body is read, a client that is still sending sees a reset connection instead of the status.

@@ -7,6 +7,7 @@ import (
 
 	"ringlog/internal/admin"
 	"ringlog/internal/logql"
+	"ringlog/internal/push"
 	"ringlog/internal/tenant"
 	"ringlog/internal/ui"
 )
@@ -19,9 +20,9 @@ func (s *server) registerRoutes() {
 	s.handlePublic("GET /ready", s.serveReadiness)
 	s.handlePublic("GET "+lokiPrefix+"/status/buildinfo", serveBuildInfo)
 
-	s.handleTenant("POST "+lokiPrefix+"/push", tenant.ScopeWrite, s.serveLokiPush)
-	s.handleTenant("POST /api/prom/push", tenant.ScopeWrite, s.serveLokiPush)
-	s.handleTenant("POST "+otlpPath, tenant.ScopeWrite, s.serveOTLPPush)
+	s.handlePush("POST "+lokiPrefix+"/push", push.ParseLokiHeaders, s.serveLokiPush)
+	s.handlePush("POST /api/prom/push", push.ParseLokiHeaders, s.serveLokiPush)
+	s.handlePush("POST "+otlpPath, push.ParseOTLPHeaders, s.serveOTLPPush)
 	for _, method := range []string{http.MethodGet, http.MethodPost, http.MethodPut, http.MethodDelete} {
 		s.handleTenant(method+" "+lokiPrefix+"/delete", tenant.ScopeWrite, serveDelete)
 	}

@@ -167,7 +167,11 @@ func (s *server) handleRead(path string, serve tenantHandler) {
 }
 
 func (s *server) handleTenant(pattern string, scope tenant.Scope, serve tenantHandler) {
-	s.handle(pattern, func(writer http.ResponseWriter, request *http.Request) error {
+	s.handle(pattern, s.requireTenant(scope, serve))
+}
+
+func (s *server) requireTenant(scope tenant.Scope, serve tenantHandler) handler {
+	return func(writer http.ResponseWriter, request *http.Request) error {
 		tenantID, err := s.Access.authorizeTenant(request, scope)
 		if err != nil {
 			return err
@@ -179,7 +183,7 @@ func (s *server) handleTenant(pattern string, scope tenant.Scope, serve tenantHa
 			return err
 		}
 		return serve(writer, request, tenantID)
-	})
+	}
 }
 
 func (s *server) handle(pattern string, serve handler) {

@@ -155,10 +155,10 @@ func (l *limitedListener) evictStalledRequests() (evictedWeight int64) {
 
 // AdmitTenant charges the request of ctx to tenant until its handler returns. It fails with status.RateLimited if the tenant
 // would have over three quarters of the listener's requests, and with status.Unavailable if the remaining ones are for tenants
-// that have fewer. A handler calls it at most once.
+// that have fewer. After a success, a handler may repeat it for the same tenant, without effect.
 func AdmitTenant(ctx context.Context, tenant string) error {
 	request, isTracked := ctx.Value(requestKey{}).(*trackedRequest)
-	if !isTracked {
+	if !isTracked || request.tenant == tenant {
 		return nil
 	}
 	listener := request.connection.listener

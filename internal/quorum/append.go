@@ -26,6 +26,8 @@ type Record struct {
 	IsAboveBaseline bool
 	// IsLargeTenant makes the replicas flush and publish the record within seconds.
 	IsLargeTenant bool
+	// IsBatched lets the record wait briefly for others, with which it shares a socket write and a sync.
+	IsBatched bool
 	// Payload is the result of block.AppendRecord.
 	Payload []byte
 }

@@ -8,7 +8,8 @@ import (
 	"ringlog/internal/replica"
 )
 
-const ringVersionBytes = 8
+// An append request has the writer's ring version in 8 bytes, Record.IsBatched in one, AppendRecordKey and the payload.
+const isBatchedOffset, recordKeyOffset = 8, 9
 
 // encodeAppendPrefix returns the part of an append request that precedes the payload.
 func encodeAppendPrefix(ringVersion uint64, partition model.PartitionID, id model.ID, record *Record) []byte {
@@ -16,7 +17,12 @@ func encodeAppendPrefix(ringVersion uint64, partition model.PartitionID, id mode
 		ID: id, Tenant: record.Tenant, Placement: record.Placement, TimeRange: record.TimeRange,
 		EntryCount: uint32(record.EntryCount), RawBytes: uint32(record.RawBytes), Size: uint32(len(record.Payload)),
 	}
-	return AppendRecordKey(binary.LittleEndian.AppendUint64(make([]byte, 0, 128), ringVersion), partition, &header)
+	prefix := make([]byte, recordKeyOffset, 128)
+	binary.LittleEndian.PutUint64(prefix, ringVersion)
+	if record.IsBatched {
+		prefix[isBatchedOffset] = 1
+	}
+	return AppendRecordKey(prefix, partition, &header)
 }
 
 // appendResponse has a fixed binary encoding, since there are three for each record: RingVersion, Generation

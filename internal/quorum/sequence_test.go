@@ -34,7 +34,7 @@ type fullReplicaEnvironment struct {
 }
 
 func (e *fullReplicaEnvironment) Send(_ model.Peer, method transport.Method, _ time.Duration, done func([]byte, error), parts ...[]byte) {
-	_, header, _, err := CutRecordKey(parts[0][ringVersionBytes:])
+	_, header, _, err := CutRecordKey(parts[0][recordKeyOffset:])
 	if !e.sentIDs.Contains(header.ID) {
 		e.sendCount = 0
 	}

@@ -37,7 +37,7 @@ func NewMissingPartitionError(node model.NodeID, partition model.PartitionID, ri
 
 // HandleAppend handles transport.MethodAppend and transport.MethodAppendExcess. It does not block, and calls reply once.
 func (s *Server) HandleAppend(request []byte, reply func([]byte, error)) {
-	partition, header, payload, err := CutRecordKey(request[min(ringVersionBytes, len(request)):])
+	partition, header, payload, err := CutRecordKey(request[min(recordKeyOffset, len(request)):])
 	if err != nil || int(header.Size) != len(payload) {
 		reply(nil, status.Errorf(status.InvalidArgument, "append request of %d bytes is malformed", len(request)))
 		return
@@ -47,6 +47,7 @@ func (s *Server) HandleAppend(request []byte, reply func([]byte, error)) {
 		reply(nil, status.Errorf(status.Unavailable, "record %s is damaged: %w", header.ID, err))
 		return
 	}
+	header.IsBatched = request[isBatchedOffset] != 0
 	writerVersion := binary.LittleEndian.Uint64(request)
 	target, lock, ringVersion := s.FindReplica(partition)
 	if writerVersion > ringVersion {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -24,7 +25,7 @@ import (
 func Open(config Config, visit func(key []byte, location Location) error) (log *Log, isIntact bool, err error) {
 	log = &Log{
 		config: config, writerSignal: wait.NewSignal(), stopped: make(chan struct{}),
-		segments: map[uint64]*segment{}, position: 1,
+		segments: map[uint64]*segment{}, position: 1, commitTimer: time.NewTimer(math.MaxInt64),
 	}
 	if isIntact, err = log.recoverSegments(visit); err != nil {
 		return nil, false, errors.Join(fmt.Errorf("open the WAL in %s: %w", config.Directory, err), log.closeFiles())

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"math"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -26,16 +25,13 @@ var (
 	ErrClosed   = errors.New("the WAL is closed")
 )
 
-// maxValueBytes keeps segment offsets within 32 bits.
-const maxValueBytes = 1 << 30
-
 // Config configures a Log.
 type Config struct {
 	FS        vfs.FS
 	Directory string
 	// SegmentBytes is the size at which a segment is sealed.
 	SegmentBytes int
-	// CommitInterval is the least time between two syncs while appends are concurrent. A sync costs as much CPU as
+	// CommitInterval is the least time between two syncs while urgent appends are concurrent. A sync costs as much CPU as
 	// writing about 200 KB, so waiting lets more entries share one. A lone writer is not delayed.
 	CommitInterval time.Duration
 	// RequiresInventory is false for a directory that may come from the first release, which wrote no inventory.
@@ -60,27 +56,25 @@ type segment struct {
 	isSealed  bool
 }
 
-// batch holds the entries of one commit.
-type batch struct {
-	frames    []byte
-	callbacks []func(Location, error)
-}
-
 // Log is a write-ahead log. Its methods are safe for concurrent use.
 type Log struct {
 	config Config
 	// writerSignal wakes the goroutine that commits entries and removes segments.
 	writerSignal wait.Signal
-	stopped      chan struct{}
+	// commitTimer wakes that goroutine at pending.deadline.
+	commitTimer *time.Timer
+	stopped     chan struct{}
 
 	// mutex guards the fields up to isClosed. Only the writer goroutine changes position and freeFiles, so it reads
 	// them without the lock.
-	mutex    sync.Mutex
-	pending  batch
-	segments map[uint64]*segment
+	mutex   sync.Mutex
+	pending batch
+	// nextUrgentCommitTime is Config.CommitInterval after the last commit of several urgent entries.
+	nextUrgentCommitTime time.Time
+	segments             map[uint64]*segment
 	// position is 1 plus the number of entries that were ever made durable.
-	position   uint64
-	totalBytes int64
+	position                uint64
+	totalBytes, commitCount int64
 	// freeFiles holds the released segments, oldest first.
 	freeFiles []freeFile
 	isClosed  bool
@@ -97,23 +91,6 @@ func formatFileName(number uint64, suffix string) string {
 
 func (l *Log) getPath(number uint64, suffix string) string {
 	return filepath.Join(l.config.Directory, formatFileName(number, suffix))
-}
-
-// Append queues an entry and returns without I/O; the caller bounds the queued bytes. It copies key and value.
-// Unless it returns an error, the writer goroutine calls done once the entry is durable or has failed.
-func (l *Log) Append(key, value []byte, done func(Location, error)) error {
-	if len(key) > math.MaxUint16 || len(value) > maxValueBytes {
-		return fmt.Errorf("WAL entry with a key of %d bytes and a value of %d bytes is too large", len(key), len(value))
-	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.isClosed {
-		return ErrClosed
-	}
-	l.pending.frames = appendFrame(l.pending.frames, key, value)
-	l.pending.callbacks = append(l.pending.callbacks, done)
-	l.writerSignal.Notify()
-	return nil
 }
 
 func (l *Log) getSegment(number uint64) *segment {
@@ -163,13 +140,15 @@ type Stats struct {
 	Bytes int64
 	// ReusableBytes is the disk space of released segments that new ones will overwrite.
 	ReusableBytes int64
+	// CommitCount is the number of synced batches since Open.
+	CommitCount int64
 }
 
 // GetStats returns the log's current statistics.
 func (l *Log) GetStats() Stats {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	stats := Stats{Position: l.position, OldestPosition: l.position, Bytes: l.totalBytes}
+	stats := Stats{Position: l.position, OldestPosition: l.position, Bytes: l.totalBytes, CommitCount: l.commitCount}
 	for number := range l.segments {
 		stats.OldestPosition = min(stats.OldestPosition, number)
 	}

@@ -49,11 +49,12 @@ func (l *Log) runWriter() {
 	defer close(l.stopped)
 	var current batch
 	var largeCommitTime time.Time
-	for range l.writerSignal {
-		l.mutex.Lock()
-		current, l.pending = l.pending, batch{current.frames[:0], current.callbacks[:0]}
-		isClosed := l.isClosed
-		l.mutex.Unlock()
+	for {
+		select {
+		case <-l.writerSignal:
+		case <-l.commitTimer.C:
+		}
+		isClosed := l.swapPending(&current)
 
 		startTime := time.Now()
 		l.removeReleasedSegments()
@@ -64,14 +65,10 @@ func (l *Log) runWriter() {
 			return
 		}
 		clear(current.callbacks)
-		isLarge := len(current.frames) > maxIdleBufferBytes
-		if isLarge {
+		if len(current.frames) > maxIdleBufferBytes {
 			largeCommitTime = startTime
 		} else if cap(current.frames) > maxIdleBufferBytes && startTime.Sub(largeCommitTime) > largeBufferLifetime {
 			current.frames = nil
-		}
-		if len(current.callbacks) > 1 && !isLarge {
-			time.Sleep(l.config.CommitInterval - time.Since(startTime))
 		}
 	}
 }
@@ -94,6 +91,7 @@ func (l *Log) commit(entries batch) {
 	l.mutex.Lock()
 	active.length += uint32(len(entries.frames))
 	active.liveCount += len(entries.callbacks)
+	l.commitCount++
 	l.position += uint64(len(entries.callbacks))
 	l.totalBytes += int64(len(entries.frames))
 	l.mutex.Unlock()

@@ -74,11 +74,12 @@ func isFinal(code status.Code) bool { return code == status.RateLimited || isPer
 func (d *Distributor) callDistributor(ctx context.Context, target model.Peer, j *pushJob) (response forwardResponse) {
 	header, err := transport.Marshal(forwardHeader{
 		Tenant: j.state.id, Format: j.request.Format, Encoding: j.request.Encoding, KeyHash: j.request.KeyHash, Arrival: j.request.Arrival,
-		SettingsVersion: d.getSettingsVersion(),
+		SettingsVersion: d.getSettingsVersion(), IsBatched: j.isBatched,
 	})
 	var payload []byte
 	if err == nil {
-		payload, err = d.config.Client.Call(ctx, target, transport.MethodForwardPush, binary.LittleEndian.AppendUint16(nil, uint16(len(header))), header, j.request.Body)
+		method := transport.MethodForwardPush.WithBatching(j.isBatched)
+		payload, err = d.config.Client.Call(ctx, target, method, binary.LittleEndian.AppendUint16(nil, uint16(len(header))), header, j.request.Body)
 	}
 	if err == nil {
 		err = transport.Unmarshal(payload, &response)
@@ -111,7 +112,7 @@ func (d *Distributor) serveForward(ctx context.Context, message []byte) ([]byte,
 	}
 	j := &pushJob{state: d.getTenant(header.Tenant), limits: d.config.GetLimits(header.Tenant), bodyBytes: int64(len(body)), request: push.Request{
 		Format: header.Format, Encoding: header.Encoding, KeyHash: header.KeyHash, Arrival: header.Arrival, Body: body,
-	}}
+	}, isBatched: header.IsBatched}
 	var rejection push.Rejection
 	if _, err = d.checkRate(j); err == nil {
 		rejection, err = d.process(ctx, j)

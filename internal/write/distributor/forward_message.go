@@ -21,6 +21,7 @@ type forwardHeader struct {
 	Arrival  int64         `cbor:"6,keyasint"`
 	// SettingsVersion is that of the sender, which has authorized the push.
 	SettingsVersion uint64 `cbor:"7,keyasint,omitempty"`
+	IsBatched       bool   `cbor:"8,keyasint,omitempty"`
 }
 
 // forwardResponse carries errors itself, which separates them from the transport's.

@@ -29,10 +29,10 @@ const (
 var outcomeNames = [outcomeCount]string{"accepted", "refused", "rejected", "failed"}
 
 type metrics struct {
-	bytes                                         [outcomeCount]prometheus.Counter
-	acceptedEntries, rejectedEntries              prometheus.Counter
-	forwards, hedges, reroutedRecords, spreadRuns prometheus.Counter
-	renewals                                      *prometheus.CounterVec
+	bytes                                           [outcomeCount]prometheus.Counter
+	acceptedEntries, rejectedEntries, batchedPushes prometheus.Counter
+	forwards, hedges, reroutedRecords, spreadRuns   prometheus.Counter
+	renewals                                        *prometheus.CounterVec
 }
 
 func newMetrics(d *Distributor) metrics {
@@ -66,6 +66,7 @@ func newMetrics(d *Distributor) metrics {
 	m := metrics{
 		acceptedEntries: entries.WithLabelValues(outcomeNames[outcomeAccepted]),
 		rejectedEntries: entries.WithLabelValues(outcomeNames[outcomeInvalid]),
+		batchedPushes:   newCounter("batched_pushes_total", "Small pushes that were held, to share messages and syncs."),
 		forwards:        newCounter("forwarded_pushes_total", "Pushes sent on to another node."),
 		hedges:          newCounter("hedged_pushes_total", "Forwarded pushes that this node also processed, because the other node failed or was late."),
 		reroutedRecords: newCounter("rerouted_records_total", "Attempts to append a record that failed, were canceled or met a ring change."),

@@ -26,6 +26,7 @@ type tenantState struct {
 	// byteCounts is indexed by outcome.
 	byteCounts [outcomeCount]atomic.Int64
 	group      atomic.Pointer[distributorGroup]
+	sequence   pushSequence
 
 	// mutex guards the fields below.
 	mutex   sync.Mutex

@@ -41,6 +41,8 @@ func newMetrics(i *Ingester) metrics {
 		}
 		return count
 	})
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: "ringlog_ingester_wal_commits_total", Help: "Groups of records that were synced together."},
+		func() float64 { return float64(i.log.GetStats().CommitCount) })
 	return metrics{
 		appendedBytes:   newCounter("wal_appended_bytes_total", "Bytes that were made durable in the WAL."),
 		refusedRecords:  newCounter("refused_records_total", "Records that were refused for lack of memory or disk space."),
