@@ -25,18 +25,48 @@ type batchSource struct {
 	isDeferring bool
 	// missed collects the frames that were needed but not fetched.
 	missed frameSet
+	local  *localFrames
 }
 
 func (b *batchSource) fetchFrames(index int, frames frameSet) error {
-	missing := b.blocks[index].getMissingFrames(frames)
-	if missing == 0 {
-		return nil
+	block := &b.blocks[index]
+	if missing := block.getMissingFrames(frames); missing != 0 {
+		b.missed |= missing
+		if b.isDeferring {
+			return errFramesRequested
+		}
+		if err := b.addFrames(b.order[index:index+1], frames); err != nil {
+			return err
+		}
 	}
-	b.missed |= missing
-	if b.isDeferring {
-		return errFramesRequested
+	if block.cachedLines != nil {
+		frames &^= 1 << frameLines
 	}
-	return b.addFrames(b.order[index:index+1], frames)
+	b.local.setBlock(block)
+	// The frames that accompany a head only save a round trip.
+	return b.local.readFrames(b.fetch, (frames&(1<<frameHead)|block.Info.resolveFrames(frames&^(1<<frameHead)))&block.local)
+}
+
+func (b *batchSource) getFrame(index int, kind frameKind) []byte {
+	if b.local.block == &b.blocks[index] && b.local.frames[kind] != nil {
+		return b.local.frames[kind]
+	}
+	return b.SectionSource.getFrame(index, kind)
+}
+
+// isUnreadLocal reports whether a frame of the current block is local, and has not been read whole.
+func (b *batchSource) isUnreadLocal(index int, kind frameKind) bool {
+	return b.blocks[index].local&(1<<kind) != 0 && b.getFrame(index, kind) == nil
+}
+
+// findLocalFrames sets the local frames of the block with index, and reports whether those are all of its frames.
+func (b *batchSource) findLocalFrames(findLocal FindLocalFunc, index int) bool {
+	block := &b.blocks[index]
+	if findLocal == nil || block.Info.isVersion1() {
+		return false
+	}
+	block.local = frameSet(findLocal(block.Object, block.Info.Frames))
+	return block.getMissingFrames(allFrames) == 0
 }
 
 func (b *batchSource) wrapCorruption(index int, err error) error {
@@ -51,15 +81,25 @@ func (b *batchSource) wrapCorruption(index int, err error) error {
 // It works in two stages, each of which fetches frames of many blocks at once. The prefilter applies the line filter and
 // ScanOptions.MetadataEquals to shredded blocks, without their heads. The second stage fetches the heads and the parts
 // that the options predict, only for the blocks that remain. Either stage adds a kind of frame to its prediction when
-// two consecutive blocks have needed it. The scan holds up to 8 MiB of frames, and one decoded block.
+// two consecutive blocks have needed it. The scan holds up to 8 MiB of frames, and one decoded block. A block whose frames
+// are all local passes both stages by itself, so that it is opened once.
 func (s *Scanner) ScanBlocks(refs []Ref, fetch FetchFunc, visit func(*Rows) error) error {
-	source := &batchSource{SectionSource: NewRefSource(refs, fetch)}
+	source := &batchSource{SectionSource: NewRefSource(refs, fetch), local: &s.local}
 	defer source.close()
+	defer s.local.setBlock(nil)
 	s.prefilter.prepare(&s.options)
-	prediction := framePrediction{frames: s.options.getVisitFrames()}
+	prediction := framePrediction{frames: s.visitFrames}
 	for start := 0; start < len(refs); {
+		if source.findLocalFrames(s.options.FindLocal, start) {
+			if err := s.scanLocalBlock(source, start, visit); err != nil {
+				return source.wrapCorruption(start, err)
+			}
+			start++
+			continue
+		}
 		end := start
 		for rowCount := int64(0); end < len(refs) && rowCount < maxPrefilterRows; end++ {
+			source.findLocalFrames(s.options.FindLocal, end)
 			rowCount += refs[end].Info.EntryCount
 		}
 		candidates, err := s.selectCandidates(source, source.order[start:end])
@@ -72,7 +112,7 @@ func (s *Scanner) ScanBlocks(refs []Ref, fetch FetchFunc, visit func(*Rows) erro
 				return err
 			}
 			source.missed = 0
-			if err := s.visitBlock(source, index, s.prefilter.results[index-start], visit); err != nil {
+			if err := s.visitBlock(s.newRows(source, index), s.prefilter.results[index-start], visit); err != nil {
 				return source.wrapCorruption(index, err)
 			}
 			prediction.addMissed(source.missed)
@@ -80,6 +120,18 @@ func (s *Scanner) ScanBlocks(refs []Ref, fetch FetchFunc, visit func(*Rows) erro
 		start = end
 	}
 	return nil
+}
+
+func (s *Scanner) scanLocalBlock(source *batchSource, index int, visit func(*Rows) error) error {
+	block := s.newRows(source, index)
+	s.prefilter.matches = s.prefilter.matches[:0]
+	result, err := s.prefilterBlock(block)
+	if err != nil || result.isExcluded {
+		block.release()
+		return err
+	}
+	source.findCachedLines(s.options.LineCache, source.order[index:index+1])
+	return s.visitBlock(block, result, visit)
 }
 
 // framePrediction is the frames that a stage of ScanBlocks fetches for all blocks.

@@ -14,9 +14,16 @@ func (r *Rows) Load(parts Parts) error {
 }
 
 func (r *Rows) decodeParts(parts Parts) error {
+	if parts&PartIdentity != 0 {
+		parts |= headParts
+	}
 	err := r.fetchFrames((parts &^ r.loaded).getFrames())
-	for part := PartSizes; part != 0 && err == nil; part >>= 1 {
+	for part := PartTimestamps; part != 0 && err == nil; part >>= 1 {
 		switch part & parts &^ r.loaded {
+		case PartTimestamps:
+			err = r.decodeTimestamps()
+		case PartLevels:
+			err = r.decodeLevels()
 		case PartSizes:
 			err = r.decodeSizes()
 		case PartIdentity:
@@ -46,7 +53,7 @@ func (r *Rows) decodeLines() error {
 	r.lines.Reset()
 	r.scanner.rows = r.ListRows(r.scanner.rows)
 	rows := r.scanner.rows
-	if len(rows) == len(r.Timestamps) {
+	if len(rows) == r.rowCount {
 		return reader.GetColumn(0).AppendAll(&r.lines)
 	}
 	if err := reader.GetColumn(0).AppendRows(&r.lines, rows); err != nil {
@@ -58,10 +65,10 @@ func (r *Rows) decodeLines() error {
 
 // spreadOffsets converts list, which has a string for each of rows, to a list with one for each row of the block.
 func (r *Rows) spreadOffsets(list *shred.Strings, rows []uint32) {
-	offsets := frame.Resize(r.scanner.offsets, len(r.Timestamps)+1)
+	offsets := frame.Resize(r.scanner.offsets, r.rowCount+1)
 	offsets[0] = 0
 	index := 0
-	for row := range r.Timestamps {
+	for row := range r.rowCount {
 		offsets[row+1] = offsets[row]
 		if index < len(rows) && int(rows[index]) == row {
 			index++
@@ -75,7 +82,7 @@ func (r *Rows) spreadOffsets(list *shred.Strings, rows []uint32) {
 func (r *Rows) decompressFrame(dst *shred.Strings, kind frameKind) error {
 	dst.Data = dst.Data[:0]
 	if kind == frameMetadata && !r.HasMetadata() {
-		dst.Offsets = frame.ResizeZeroed(dst.Offsets, len(r.Timestamps)+1)
+		dst.Offsets = frame.ResizeZeroed(dst.Offsets, r.rowCount+1)
 		return nil
 	}
 	if err := r.decodeParts(PartSizes); err != nil {
@@ -86,7 +93,7 @@ func (r *Rows) decompressFrame(dst *shred.Strings, kind frameKind) error {
 		offsets = r.metadataOffsets
 	}
 	dst.Offsets = append(dst.Offsets[:0], offsets...)
-	expectedBytes := int(offsets[len(r.Timestamps)])
+	expectedBytes := int(offsets[r.rowCount])
 	if expectedBytes == 0 {
 		return nil
 	}
@@ -132,48 +139,4 @@ func (r *Rows) OpenShredded() (*shred.Column, error) {
 	}
 	column := reader.GetColumn(0)
 	return &column, nil
-}
-
-// shredReader reads the shredded lines or metadata of the current block of a Scanner. It is its own shred.Source.
-type shredReader struct {
-	reader shred.Reader
-	// block is nil unless reader is open.
-	block      *Rows
-	firstFrame frameKind
-}
-
-func (s *shredReader) open(block *Rows, firstFrame frameKind, columnCount int) (*shred.Reader, error) {
-	block.scanner.setCurrent(block)
-	if s.block == block {
-		return &s.reader, nil
-	}
-	s.block = block
-	s.firstFrame = firstFrame
-	err := s.reader.Open(s, int(block.info.EntryCount), columnCount)
-	if err != nil {
-		s.block = nil
-	}
-	return &s.reader, err
-}
-
-// ReadSection implements shred.Source.
-func (s *shredReader) ReadSection(section shred.Section) ([]byte, error) {
-	kind := s.firstFrame + frameKind(section)
-	if !s.block.info.hasFrame(kind) {
-		return nil, nil
-	}
-	return s.block.readFrame(kind)
-}
-
-// ReadTimestamps implements shred.Source. The prefilter calls it before the head is decoded.
-func (s *shredReader) ReadTimestamps() ([]int64, error) {
-	if len(s.block.Timestamps) > 0 {
-		return s.block.Timestamps, nil
-	}
-	if err := s.block.decodeKeys(); err != nil {
-		return nil, err
-	}
-	s.block.scanner.stats.HeadsDecoded++
-	err := s.block.decodeColumns()
-	return s.block.Timestamps, err
 }

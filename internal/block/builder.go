@@ -57,8 +57,8 @@ func (c *blockContent) addEntry(entry *model.Entry) {
 
 // appendString grows list in large steps. Growth by append would copy a large block five times.
 func appendString(list *shred.Strings, value []byte) {
-	if len(list.Data)+len(value) > cap(list.Data) {
-		list.Data = slices.Grow(list.Data, len(value)+min(len(list.Data), maxPooledBytes/8))
+	if size := len(value) + shred.SpareBytes; len(list.Data)+size > cap(list.Data) {
+		list.Data = slices.Grow(list.Data, size+min(len(list.Data), maxPooledBytes/8))
 	}
 	list.Append(value)
 }

@@ -8,7 +8,11 @@ import (
 	"ringlog/internal/block/frame"
 )
 
-const pushCacheBits = 14
+const (
+	pushCacheBits = 14
+	// plainKeysRatio is the ratio of a block's raw bytes to its keys from which the keys are stored for speed, and not for size.
+	plainKeysRatio = 256
+)
 
 // blockEncoder encodes the frames of a block, with the checksum seed 0. Its results are valid until its next use.
 type blockEncoder struct {
@@ -80,7 +84,11 @@ func (e *blockEncoder) encodeHeadFrames(content *blockContent, codec frame.Codec
 	e.collectMetadataNames(&content.metadata)
 
 	output := e.beginFrame()
+	if content.keys.Size()*plainKeysRatio < content.getRawBytes() {
+		output.SetCodec(frame.CodecPlainMinLZ)
+	}
 	e.keys.write(output)
+	output.SetCodec(codec)
 	output.WriteOffsets(content.streamOffsets)
 	e.writeTimestamps(content)
 	output.WriteColumn(content.levels)

@@ -13,11 +13,15 @@ import (
 	"ringlog/internal/sched/checkpoint"
 )
 
+// maxZstdLineBytes is the size of the lines of a final block above which zstd saves only a few percent over MinLZ.
+const maxZstdLineBytes = 8 << 10
+
 // shredder holds the large buffers that only the encoding of a shredded block needs.
 type shredder struct {
 	shred.Encoder
-	column      shred.Strings
-	pairOffsets []uint32
+	// metadataValues holds the value of each row, column after column. pairOffsets locates the next pair of each row.
+	metadataValues []shred.Span
+	pairOffsets    []uint32
 }
 
 var shredders pool[shredder]
@@ -65,8 +69,14 @@ func (e *blockEncoder) encodeShredded(content *blockContent, minShreddedBytes in
 	s.Checkpoints = checkpoints
 	defer func() { s.Checkpoints = nil }()
 	e.encodeHeadFrames(content, frame.CodecZstd)
-	if len(content.lines.Data) < minShreddedBytes || hasVeryLongLine(&content.lines) {
+	if hasVeryLongLine(&content.lines) {
 		e.compressFrame(frameLines, content.lines.Data)
+	} else if !e.suitsLineColumns(content, minShreddedBytes) {
+		if len(content.lines.Data) > maxZstdLineBytes {
+			e.codec = frame.CodecMinLZ
+		}
+		e.compressFrame(frameLines, content.lines.Data)
+		e.codec = frame.CodecZstd
 	} else {
 		s.Reset(content.timestamps)
 		s.AddLines(content.lines)
@@ -74,7 +84,7 @@ func (e *blockEncoder) encodeShredded(content *blockContent, minShreddedBytes in
 			return err
 		}
 	}
-	if len(content.metadata.Data) < minShreddedBytes/8 || !e.suitsMetadataColumns(content) {
+	if len(content.metadata.Data) < minShreddedBytes/16 || !e.suitsMetadataColumns(content) {
 		e.compressFrame(frameMetadata, content.metadata.Data)
 		return nil
 	}
@@ -84,11 +94,21 @@ func (e *blockEncoder) encodeShredded(content *blockContent, minShreddedBytes in
 	return e.addSections(s, firstMetadataFrame)
 }
 
+// suitsLineColumns reports whether enough lines share each shape to make up for the time of shredding. Short lines do so in
+// fewer bytes, and the lines of several services in more.
+func (e *blockEncoder) suitsLineColumns(content *blockContent, minShreddedBytes int) bool {
+	const lineWeightBytes, maxServiceFactor = 128, 3
+	size, serviceCount := len(content.lines.Data), int(e.keys.columnOffsets[1])
+	return size > 0 && size+lineWeightBytes*content.lines.Len() >= minShreddedBytes*min(serviceCount, maxServiceFactor)
+}
+
 func (e *blockEncoder) addSections(s *shredder, firstFrame frameKind) error {
 	sections, err := s.Finish()
+	sections[shred.SectionDirectory] = appendPageChecksums(sections[shred.SectionDirectory], &sections)
 	for index, section := range sections {
 		if len(section) > 0 {
-			e.beginFrame().WriteRaw(section)
+			e.output.BeginVersion(e.data, e.codec, shreddedFrameVersion)
+			e.output.WriteRaw(section)
 			e.endFrame(firstFrame + frameKind(index))
 		}
 	}
@@ -119,7 +139,7 @@ var errLinesDiffer = errors.New("the decoded lines differ from the input")
 
 // verifyLines rebuilds shredded lines a few at a time, so that they stay in the CPU cache and take no memory.
 func verifyLines(expected *shred.Strings, actual *Rows) error {
-	const chunkBytes = 32 << 10
+	const chunkBytes = 512 << 10
 	column, err := actual.OpenShredded()
 	if err != nil {
 		return err

@@ -26,6 +26,8 @@ type bufferedBlock struct {
 	frameIndexes [frameKindCount]int32
 	// cachedLines, if not nil, replaces frameLines.
 	cachedLines []byte
+	// local is the frames that are not fetched into the buffer. See localFrames.
+	local frameSet
 }
 
 // getMissingFrames returns the stored frames that must be fetched to make frames available.
@@ -33,7 +35,7 @@ func (b *bufferedBlock) getMissingFrames(frames frameSet) frameSet {
 	if b.cachedLines != nil {
 		frames &^= 1 << frameLines
 	}
-	return b.Info.resolveFrames((frames|b.requested)&^b.available) &^ b.available
+	return b.Info.resolveFrames((frames|b.requested)&^b.available) &^ b.available &^ b.local
 }
 
 func (f *frameBuffer) getInfo(index int) *Info { return f.blocks[index].Info }

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"ringlog/internal/block/frame"
 	"ringlog/internal/block/shred"
 )
 
@@ -15,8 +16,10 @@ const (
 	indexVersion  = 2
 	// termlessIndexVersion is an index that ends before its terms.
 	termlessIndexVersion = 3
-	// frameVersion is the version of every kind of block frame so far.
-	frameVersion = 2
+	// frameVersion is the version of the block frames before firstLineFrame, and shreddedFrameVersion that of the others.
+	// A copied block keeps its frames, so one section may have shredded frames of both versions.
+	frameVersion         = 2
+	shreddedFrameVersion = 3
 )
 
 // frameKind identifies a part of a block that is checksummed and read by itself. The numbers are stored. A frame
@@ -99,10 +102,24 @@ func (i *Info) sumLengths(frames frameSet) (size int64) {
 	return size
 }
 
-// getFrameFormat returns the version and the checksum seed of a frame of the block.
+// openFrame verifies data, which is a frame of the block, and returns its fields.
+func (i *Info) openFrame(kind frameKind, data []byte) ([]byte, error) {
+	version, seed := i.getFrameFormat(kind)
+	if version == shreddedFrameVersion && isVersion2(data) {
+		version = frameVersion
+	}
+	return frame.Open(data, version, seed)
+}
+
+func isVersion2(frameData []byte) bool { return len(frameData) > 0 && frameData[0] == frameVersion }
+
+// getFrameFormat returns the newest version and the checksum seed of a frame of the block.
 func (i *Info) getFrameFormat(kind frameKind) (version byte, seed uint32) {
 	if i.isVersion1() {
 		return version1, 0
+	}
+	if kind >= firstLineFrame {
+		return shreddedFrameVersion, getFrameSeed(i.ChecksumSeed, kind)
 	}
 	return frameVersion, getFrameSeed(i.ChecksumSeed, kind)
 }

@@ -45,7 +45,7 @@ func TestStoredFilesStayReadable(t *testing.T) {
 	for name, current := range map[string][]byte{
 		"v1.record": nil, "v1-minlz.object": nil, "v1-zstd.object": nil, "v1-split.object": nil,
 		"v2.record": newTestRecord(runs, blockBytes), "v2-minlz.object": newObject(CodecMinLZ), "v2-zstd.object": newObject(CodecZstd),
-		"v2-shred.object": newObject(CodecShred),
+		"v2-shred.object": nil, "v3-shred.object": newObject(CodecShred),
 	} {
 		t.Run(name, func(t *testing.T) {
 			read := readObject
@@ -72,6 +72,25 @@ func TestCompactionRewritesVersion1(t *testing.T) {
 			requireEqual(t, "duplicate count", int64(2*len(actual)), stats.Duplicates)
 		}
 	}
+}
+
+func TestCompactionCopiesBlocksOfBothVersions(t *testing.T) {
+	newRuns := newGoldenRuns()[:2]
+	newRuns[0].Key, newRuns[1].Key = newKey(model.ServiceNameLabel, "admin"), newKey(model.ServiceNameLabel, "web")
+	options := WriterOptions{Codec: CodecShred, MinCopyBytes: 1}
+	sources := newObjectSources(openTestObject(t, goldentest.Read(t, "v2-shred.object", nil)), scanAll)
+	for _, run := range newRuns {
+		sources = append(sources, newObjectSources(writeTestObject(t, options, []model.Run{run}), scanAll)...)
+	}
+	output := finishTestObject(t, writeMerged(t, nil, sources, options))
+	var versions []byte
+	for _, info := range output.index.GetBlocks() {
+		versions = append(versions, output.data[info.getExtent(firstLineFrame).Offset])
+	}
+	requireEqualSlices(t, "versions of the lines", []byte{3, 2, 3}, slices.Compact(versions))
+	actual, err := readObject(output.data)
+	requireNoError(t, err)
+	requireEqualSlices(t, "entries", flattenRuns(slices.Concat(newRuns[:1], newGoldenRuns(), newRuns[1:])...), actual)
 }
 
 func TestIdentityColumnsAreNearlyFree(t *testing.T) {

@@ -8,8 +8,7 @@ import (
 // blockDecoder holds the temporary buffers for decoding blocks.
 type blockDecoder struct {
 	frame.Decoder
-	firstTimes, timeDeltas, arrivalLags, origins, pushCodes []int64
-	resendDelays                                            []int64
+	firstTimes, arrivalLags, origins, pushCodes, resendDelays []int64
 	// keys holds the stream keys of a head of version 1.
 	keys frame.Strings
 }
@@ -19,8 +18,7 @@ func (r *Rows) readFrame(kind frameKind) ([]byte, error) {
 	if err := r.fetchFrames(1 << kind); err != nil {
 		return nil, err
 	}
-	version, seed := r.info.getFrameFormat(kind)
-	return frame.Open(r.source.getFrame(r.Block, kind), version, seed)
+	return r.info.openFrame(kind, r.source.getFrame(r.Block, kind))
 }
 
 func (r *Rows) fetchFrames(frames frameSet) error {
@@ -49,7 +47,8 @@ func (r *Rows) decodeKeys() error {
 	return d.Err()
 }
 
-// decodeColumns decodes the rest of the head. It must directly follow decodeKeys.
+// decodeColumns decodes the rest of the head, except that it only locates the timestamps and the levels. It must directly
+// follow decodeKeys.
 func (r *Rows) decodeColumns() error {
 	d := &r.scanner.decoder
 	streamCount := r.keys.streamCount
@@ -60,18 +59,16 @@ func (r *Rows) decodeColumns() error {
 			return d.Err()
 		}
 	}
-	rowCount := int(r.streamOffsets[streamCount])
-	if expected := r.info.EntryCount; expected != 0 && expected != int64(rowCount) {
-		d.Failf("head has %d entries, but the index expects %d", rowCount, expected)
+	r.rowCount = int(r.streamOffsets[streamCount])
+	if expected := r.info.EntryCount; expected != 0 && expected != int64(r.rowCount) {
+		d.Failf("head has %d entries, but the index expects %d", r.rowCount, expected)
 	}
-	d.readTimestamps(r, rowCount)
-	r.Levels = d.ReadColumn(r.Levels, rowCount)
-	for row, level := range r.Levels {
-		if uint64(level) >= uint64(model.LevelCount) {
-			d.Failf("row %d has the unknown level %d", row, level)
-			break
-		}
-	}
+	r.encodedTimestamps = d.GetUnread()
+	d.ReadCount(maxTimestampUnit)
+	d.SkipColumn(streamCount)
+	d.SkipColumn(r.rowCount - streamCount)
+	r.encodedLevels = d.GetUnread()
+	d.SkipColumn(r.rowCount)
 	if r.info.isVersion1() {
 		return d.finishVersion1Head(r)
 	}
@@ -80,31 +77,55 @@ func (r *Rows) decodeColumns() error {
 	return d.End()
 }
 
-func (d *blockDecoder) readTimestamps(r *Rows, rowCount int) {
+func (r *Rows) decodeTimestamps() error {
+	d := &r.scanner.decoder
+	d.Resume(r.encodedTimestamps)
 	unit := int64(d.ReadCount(maxTimestampUnit))
 	d.firstTimes = d.ReadColumn(d.firstTimes, r.keys.streamCount)
-	d.timeDeltas = d.ReadColumn(d.timeDeltas, rowCount-r.keys.streamCount)
-	r.Timestamps = frame.Resize(r.Timestamps, rowCount)
-	deltas := d.timeDeltas
+	r.timestampMemory = frame.Resize(r.timestampMemory, r.rowCount)
+	r.Timestamps = r.timestampMemory
+	// The deltas occupy the end of r.Timestamps, where each is read before a timestamp overwrites it.
+	deltas := d.ReadColumn(r.Timestamps[r.keys.streamCount:], r.rowCount-r.keys.streamCount)
 	for stream, firstTime := range d.firstTimes {
 		timestamps := r.Timestamps[r.streamOffsets[stream]:r.streamOffsets[stream+1]]
-		previous := firstTime * unit
-		timestamps[0] = previous
-		for i, delta := range deltas[:len(timestamps)-1] {
-			timestamp := previous + delta*unit
-			if timestamp < previous {
-				d.Failf("timestamps of stream %d are out of order", stream)
-				return
-			}
-			timestamps[i+1], previous = timestamp, timestamp
+		timestamps[0] = firstTime * unit
+		if !sumDeltas(timestamps[1:], deltas, timestamps[0], unit) {
+			d.Failf("timestamps of stream %d are out of order", stream)
 		}
 		deltas = deltas[len(timestamps)-1:]
 	}
+	return d.Err()
+}
+
+// sumDeltas sets timestamps to the running sums of deltas times unit, and reports whether those ascend from previous.
+func sumDeltas(timestamps, deltas []int64, previous, unit int64) bool {
+	for index, delta := range deltas[:len(timestamps)] {
+		timestamp := previous + delta*unit
+		if timestamp < previous {
+			return false
+		}
+		timestamps[index] = timestamp
+		previous = timestamp
+	}
+	return true
+}
+
+func (r *Rows) decodeLevels() error {
+	d := &r.scanner.decoder
+	d.Resume(r.encodedLevels)
+	r.levelMemory = d.ReadColumn(r.levelMemory, r.rowCount)
+	r.Levels = r.levelMemory
+	for row, level := range r.Levels {
+		if uint64(level) >= uint64(model.LevelCount) {
+			return newCorruptionError("row %d has the unknown level %d", row, level)
+		}
+	}
+	return d.Err()
 }
 
 func (d *blockDecoder) readSizes(r *Rows) {
-	r.lineOffsets = d.ReadOffsets(r.lineOffsets, len(r.Timestamps), frame.MaxFieldBytes)
-	r.metadataOffsets = d.ReadOffsets(r.metadataOffsets, len(r.Timestamps), frame.MaxFieldBytes)
+	r.lineOffsets = d.ReadOffsets(r.lineOffsets, r.rowCount, frame.MaxFieldBytes)
+	r.metadataOffsets = d.ReadOffsets(r.metadataOffsets, r.rowCount, frame.MaxFieldBytes)
 }
 
 func (r *Rows) decodeSizes() error {
@@ -123,7 +144,7 @@ func (r *Rows) decodeIdentity() error {
 	} else if _, err := r.beginFrame(frameIdentity); err != nil {
 		return err
 	}
-	rowCount := len(r.Timestamps)
+	rowCount := r.rowCount
 	d.readPushes(r, rowCount)
 	r.positions = d.ReadColumn(r.positions, rowCount)
 	r.occurrences = d.ReadColumn(r.occurrences, rowCount)

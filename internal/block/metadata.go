@@ -62,7 +62,7 @@ func (r *Rows) MayHaveMetadata(name string) bool {
 // ReadMetadataColumn returns the value of the metadata name for each selected row. Other rows have the empty value.
 func (r *Rows) ReadMetadataColumn(name string) (*Column, error) {
 	column := r.allocateColumn()
-	column.reset(len(r.Timestamps))
+	column.reset(r.rowCount)
 	if index, isFound := r.metadataNames.find(name); isFound && r.info.hasFrame(firstMetadataFrame) {
 		return column, r.explainError(r.readShreddedColumn(column, index))
 	}
@@ -99,7 +99,7 @@ func (r *Rows) readShreddedColumn(dst *Column, index int) error {
 		return err
 	}
 	s.rows = r.ListRows(s.rows)
-	values := &s.getValueBuffers(1)[0]
+	values := &s.values
 	if err := reader.GetColumn(index).ReadValues(values, s.rows); err != nil {
 		return err
 	}
@@ -129,28 +129,10 @@ func (r *Rows) decodeMetadata() error {
 		return err
 	}
 	s.rows = r.ListRows(s.rows)
-	names := &r.metadataNames.list
-	columns := s.getValueBuffers(names.Len())
-	for index := range columns {
-		if err := reader.GetColumn(index).ReadValues(&columns[index], s.rows); err != nil {
-			return err
-		}
+	r.metadata.Reset()
+	if err := reader.AppendPairs(&r.metadata, &r.metadataNames.list, s.rows); err != nil {
+		return err
 	}
-	data := r.metadata.Data[:0]
-	offsets := append(r.metadata.Offsets[:0], 0)
-	for position := range s.rows {
-		for index := range columns {
-			column := &columns[index]
-			if value := column.Dictionary.Get(int(column.Indexes[position])); len(value) > 0 {
-				data = appendSlice(appendSlice(data, names.Get(index)), value)
-			}
-		}
-		if len(data) > frame.MaxFieldBytes {
-			return newCorruptionError("metadata exceeds %d bytes", frame.MaxFieldBytes)
-		}
-		offsets = append(offsets, uint32(len(data)))
-	}
-	r.metadata = shred.Strings{Data: data, Offsets: offsets}
 	r.spreadOffsets(&r.metadata, s.rows)
 	return nil
 }

@@ -12,14 +12,26 @@ import (
 // cutSlice removes a length and that many bytes from data. Unless the length is positive, minimally encoded and fits,
 // it returns nil.
 func cutSlice(data []byte) (slice, rest []byte) {
-	if len(data) > 0 && data[0]-1 < 0x7F && int(data[0]) < len(data) {
-		return data[1 : 1+int(data[0])], data[1+int(data[0]):]
-	}
 	length, size := binary.Uvarint(data)
 	if size <= 0 || data[size-1] == 0 || length > uint64(len(data)-size) {
 		return nil, nil
 	}
 	return data[size:][:length], data[size:][length:]
+}
+
+// cutPair removes a pair from data if it has name, and returns its value. Otherwise it returns nil and data.
+func cutPair(data, name []byte) (value, rest []byte) {
+	// Both lengths usually have one byte.
+	if start := len(name) + 2; start < min(len(data), 0x80) && int(data[0]) == len(name) && data[start-1]-1 < 0x7F {
+		if end := start + int(data[start-1]); end <= len(data) && string(data[1:start-1]) == string(name) {
+			return data[start:end], data[end:]
+		}
+	} else if actualName, rest := cutSlice(data); bytes.Equal(actualName, name) {
+		if value, rest = cutSlice(rest); value != nil {
+			return value, rest
+		}
+	}
+	return nil, data
 }
 
 // collectMetadataNames sets e.metadataNames and e.metadataPairCount.
@@ -43,15 +55,16 @@ func (e *blockEncoder) collectMetadataNames(metadata *shred.Strings) {
 // addMetadataNames adds the names of one entry. It returns false if they are not canonical or too many.
 func (e *blockEncoder) addMetadataNames(metadata []byte) bool {
 	for index := 0; len(metadata) > 0; index++ {
-		var name, value []byte
-		name, metadata = cutSlice(metadata)
-		value, metadata = cutSlice(metadata)
-		if value == nil {
-			return false
-		}
 		e.metadataPairCount++
-		if index < len(e.sortedNames) && bytes.Equal(e.sortedNames[index], name) {
-			continue
+		var name, value []byte
+		if index < len(e.sortedNames) {
+			if value, metadata = cutPair(metadata, e.sortedNames[index]); value != nil {
+				continue
+			}
+		}
+		name, metadata = cutSlice(metadata)
+		if value, metadata = cutSlice(metadata); value == nil {
+			return false
 		}
 		position, isFound := slices.BinarySearchFunc(e.sortedNames, name, bytes.Compare)
 		if position < index || !isFound && len(e.sortedNames) == maxMetadataNames {
@@ -73,20 +86,39 @@ func (e *blockEncoder) suitsMetadataColumns(content *blockContent) bool {
 
 // addMetadataColumns adds a column for each of names, with the empty value in the rows that lack it.
 func (s *shredder) addMetadataColumns(metadata *shred.Strings, names *frame.Strings) {
-	s.pairOffsets = append(s.pairOffsets[:0], metadata.Offsets[:metadata.Len()]...)
-	for index := range names.Len() {
-		s.column.Reset()
-		for row, offset := range s.pairOffsets {
-			end := metadata.Offsets[row+1]
-			var value []byte
-			if name, rest := cutSlice(metadata.Data[offset:end]); bytes.Equal(name, names.Get(index)) {
-				value, rest = cutSlice(rest)
-				s.pairOffsets[row] = end - uint32(len(rest))
-			}
-			s.column.Append(value)
+	// maxPassColumns bounds the memory for the columns that one pass over the metadata collects.
+	const maxPassColumns = 32
+	rowCount := metadata.Len()
+	s.pairOffsets = append(s.pairOffsets[:0], metadata.Offsets[:rowCount]...)
+	for first := 0; first < names.Len(); first += maxPassColumns {
+		s.metadataValues = frame.Resize(s.metadataValues, min(names.Len()-first, maxPassColumns)*rowCount)
+		for row := range rowCount {
+			s.collectValues(metadata, row, names, first)
 		}
-		s.AddValues(s.column)
+		for column := range slices.Chunk(s.metadataValues, rowCount) {
+			s.AddValues(metadata.Data, column)
+		}
 	}
+}
+
+// collectValues sets the values of row in s.metadataValues, whose columns are those of names from nameIndex on. A long value
+// that equals that of the previous row, as a resource attribute does, gets the same span, so it is not hashed again.
+func (s *shredder) collectValues(metadata *shred.Strings, row int, names *frame.Strings, nameIndex int) {
+	const minSharedValueBytes = 16
+	end, values := metadata.Offsets[row+1], s.metadataValues
+	pairs := metadata.Data[s.pairOffsets[row]:end]
+	for position := row; position < len(values); position, nameIndex = position+len(s.pairOffsets), nameIndex+1 {
+		var value []byte
+		value, pairs = cutPair(pairs, names.Get(nameIndex))
+		values[position] = shred.Span{Start: end - uint32(len(pairs)+len(value)), Length: uint32(len(value))}
+		if row == 0 || len(value) < minSharedValueBytes {
+			continue
+		}
+		if previous := values[position-1]; bytes.Equal(value, metadata.Data[previous.Start:previous.GetEnd()]) {
+			values[position] = previous
+		}
+	}
+	s.pairOffsets[row] = end - uint32(len(pairs))
 }
 
 // encodeNames encodes frameNames.

@@ -7,8 +7,8 @@ type WriterOptions struct {
 	BlockBytes int
 	// MinServiceBytes, if positive, is the uncompressed size from which a service shares no block with another one.
 	MinServiceBytes int
-	// MinShreddedBytes is the size of a block's lines below which CodecShred uses zstd for them. Columns of metadata pay
-	// off sooner, so its limit is an eighth of that.
+	// MinShreddedBytes is about the size of a block's lines below which CodecShred byte-compresses them; see
+	// suitsLineColumns. Columns of metadata pay off sooner, so its limit is a sixteenth of that.
 	MinShreddedBytes int
 	// MinCopyBytes, if positive, makes WriteFrom copy each block that has at least this many raw bytes, was written
 	// with Codec and overlaps no other source, instead of recompressing it. Half of BlockBytes is a good value.
@@ -31,7 +31,7 @@ var (
 	}
 	// FinalOptions is for the form in which an entry stays.
 	FinalOptions = WriterOptions{
-		Codec: CodecShred, BlockBytes: 8 << 20, MinServiceBytes: 512 << 10, MinShreddedBytes: 32 << 10, MinCopyBytes: 4 << 20,
+		Codec: CodecShred, BlockBytes: 8 << 20, MinServiceBytes: 512 << 10, MinShreddedBytes: 64 << 10, MinCopyBytes: 4 << 20,
 	}
 
 	recordOptions = WriterOptions{Codec: CodecMinLZ, BlockBytes: DefaultBlockBytes, MinServiceBytes: 32 << 10}

@@ -3,7 +3,6 @@ package block
 import (
 	"errors"
 	"math/bits"
-	"slices"
 
 	"ringlog/internal/block/frame"
 	"ringlog/internal/block/shred"
@@ -54,6 +53,10 @@ func (p *prefilter) prepare(options *ScanOptions) {
 	}
 }
 
+func (p *prefilter) appliesTo(info *Info) bool {
+	return p.appliesToLines(info) || p.appliesToMetadata(info)
+}
+
 func (p *prefilter) appliesToLines(info *Info) bool {
 	return len(p.lineRequirement) > 0 && info.hasFrame(firstLineFrame)
 }
@@ -69,7 +72,7 @@ func (s *Scanner) selectCandidates(source *batchSource, indexes []int) ([]int, e
 	p.matches = p.matches[:0]
 	p.pending = p.pending[:0]
 	for _, index := range indexes {
-		if info := source.getInfo(index); p.appliesToLines(info) || p.appliesToMetadata(info) {
+		if p.appliesTo(source.getInfo(index)) {
 			p.pending = append(p.pending, index)
 		}
 	}
@@ -81,7 +84,10 @@ func (s *Scanner) selectCandidates(source *batchSource, indexes []int) ([]int, e
 			return nil, err
 		}
 		source.missed = 0
-		err := s.prefilterBlock(source, index, &p.results[index-indexes[0]])
+		block := s.newRows(source, index)
+		result, err := s.prefilterBlock(block)
+		block.release()
+		p.results[index-indexes[0]] = result
 		if requested := &source.blocks[index].requested; errors.Is(err, errFramesRequested) {
 			p.requestFrames(requested, source.missed)
 			p.pending = append(p.pending, index)
@@ -108,18 +114,26 @@ func (p *prefilter) requestFrames(requested *frameSet, missed frameSet) {
 		// The blocks that are tried again are no sample of all blocks.
 		p.prediction.addMissed(missed)
 	}
+	// The search for an ID whose prefix is present goes on to find its row.
+	for _, first := range [...]frameKind{firstLineFrame, firstMetadataFrame} {
+		if missed&(1<<shred.SectionIDSuffixes<<first) != 0 {
+			missed |= 1 << shred.SectionCodes << first
+		}
+	}
 	*requested |= missed
 	if bits.OnesCount32(uint32(*requested&^p.prediction.frames)) > maxRequestedFrames {
 		*requested = allFrames
 	}
 }
 
-func (s *Scanner) prefilterBlock(source Source, index int, result *prefilterResult) (err error) {
-	if err := s.checkpoints.AddWork(blockWork); err != nil {
-		return err
+func (s *Scanner) prefilterBlock(block *Rows) (result prefilterResult, err error) {
+	p := &s.prefilter
+	if !p.appliesTo(block.info) {
+		return result, nil
 	}
-	p, block := &s.prefilter, s.newRows(source, index)
-	defer block.release()
+	if err := s.checkpoints.AddWork(blockWork); err != nil {
+		return result, err
+	}
 	s.keep = frame.Resize(s.keep, int(block.info.EntryCount))
 	frame.Fill(s.keep, true)
 	mayMatch := true
@@ -138,7 +152,7 @@ func (s *Scanner) prefilterBlock(source Source, index int, result *prefilterResu
 		s.stats.LinesProcessed += block.info.EntryCount
 		s.stats.BytesProcessed += block.info.RawBytes
 	}
-	return block.explainError(err)
+	return result, block.explainError(err)
 }
 
 // prefilterLines clears s.keep for the rows that fail the line filter, and reports whether a row remains.
@@ -187,5 +201,5 @@ func (s *Scanner) filterColumn(column shred.Column, requirement textsearch.Requi
 	if err := column.Filter(requirement, s.keep); err != nil {
 		return false, err
 	}
-	return slices.Contains(s.keep, true), nil
+	return frame.FindFlag(s.keep, 0, true) < len(s.keep), nil
 }

@@ -26,8 +26,7 @@ func verifyFrames(source Source, index int) error {
 		frames |= 1 << frameLines
 	}
 	for kind := range frames.all() {
-		version, seed := info.getFrameFormat(kind)
-		if _, err := frame.Open(source.getFrame(index, kind), version, seed); err != nil {
+		if _, err := info.openFrame(kind, source.getFrame(index, kind)); err != nil {
 			return fmt.Errorf("%s: %w", source.describeBlock(index), err)
 		}
 	}

@@ -117,7 +117,7 @@ func ReduceRecord(dst, record []byte, options ScanOptions) ([]byte, error) {
 		for _, span := range r.Spans {
 			selectedCount += int(span.To - span.From)
 		}
-		if selectedCount < len(r.Timestamps) && !r.info.isVersion1() {
+		if selectedCount < r.rowCount && !r.info.isVersion1() {
 			if err := r.Load(PartSizes); err != nil {
 				return err
 			}

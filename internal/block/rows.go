@@ -18,7 +18,8 @@ type Rows struct {
 	Block int
 	// Spans holds the selected rows, in order.
 	Spans []Span
-	// Timestamps and Levels have an element for each row, selected or not. Each level is a valid model.Level.
+	// Timestamps and Levels have an element for each row, selected or not. Each level is a valid model.Level. With
+	// ScanOptions.SkipTimes, they may be nil until PartTimestamps and PartLevels are loaded.
 	Timestamps, Levels []int64
 
 	scanner *Scanner
@@ -33,8 +34,13 @@ type Rows struct {
 	keyBytes  []byte
 	// Stream i has the rows from streamOffsets[i] to streamOffsets[i+1].
 	streamOffsets []uint32
+	rowCount      int
 	rawBytes      int64
 	metadataNames metadataNames
+	// encodedTimestamps and encodedLevels alias the head.
+	encodedTimestamps, encodedLevels []byte
+	// timestampMemory and levelMemory are kept apart, so that no caller can reslice the values of an earlier block.
+	timestampMemory, levelMemory []int64
 
 	loaded Parts
 	// lineOffsets and metadataOffsets are PartSizes, as prefix sums.
@@ -85,11 +91,14 @@ type Parts uint8
 const (
 	PartLines Parts = 1 << iota
 	PartMetadata
-	// PartIdentity is Arrival, ResendDelay, Origin, Position and Occurrence.
+	// PartIdentity is Arrival, ResendDelay, Origin, Position and Occurrence. Loading it also loads headParts.
 	PartIdentity
 	// PartSizes is the lengths of the line and of the metadata.
 	PartSizes
+	PartLevels
+	PartTimestamps
 
+	headParts = PartLevels | PartTimestamps
 	bodyParts = PartLines | PartMetadata
 )
 
@@ -119,7 +128,8 @@ func (s *Scanner) newRows(source Source, index int) *Rows {
 	r.source = source
 	r.info = info
 	r.Spans = r.Spans[:0]
-	r.Timestamps = r.Timestamps[:0]
+	r.rowCount = 0
+	r.Timestamps, r.Levels = nil, nil
 	r.builtKeys = r.builtKeys[:0]
 	r.loaded = 0
 	r.columnCount = 0
@@ -137,6 +147,7 @@ func (r *Rows) release() {
 		r.keys, r.builtKeys, r.keyBytes = keyTable{}, nil, nil
 	}
 	r.scanner, r.source, r.info, r.cursor = nil, nil, nil, nil
+	r.encodedTimestamps, r.encodedLevels = nil, nil
 	rowsPool.put(r, size)
 }
 
@@ -145,7 +156,7 @@ const columnBytesPerRow = 52
 
 // countBodyBytes updates r.bodyBytes after a decode.
 func (r *Rows) countBodyBytes() {
-	size := columnBytesPerRow * len(r.Timestamps)
+	size := columnBytesPerRow * r.rowCount
 	if r.loaded&PartLines != 0 {
 		size += len(r.lines.Data)
 	}
@@ -168,6 +179,17 @@ func (r *Rows) explainError(err error) error {
 	return fmt.Errorf("%s: %w", r.source.describeBlock(r.Block), err)
 }
 
+// CountRows returns the number of rows of the block, selected or not.
+func (r *Rows) CountRows() int { return r.rowCount }
+
+// GetTimeBounds returns a range that contains all timestamps of the block, without decoding them.
+func (r *Rows) GetTimeBounds() model.TimeRange {
+	if isRecord := r.info.EntryCount == 0; isRecord {
+		return model.AllTime
+	}
+	return r.info.TimeRange
+}
+
 // CountStreams returns the number of streams of the block, selected or not.
 func (r *Rows) CountStreams() int { return r.keys.streamCount }
 
@@ -178,6 +200,12 @@ const maxGrownKeyBytes = 64 << 10
 // AppendKey appends the key of a stream to dst. Unlike GetKey, it retains nothing.
 func (r *Rows) AppendKey(dst []byte, stream uint32) model.StreamKey {
 	return r.keys.appendKey(dst, int(stream))
+}
+
+// FindStream returns the stream of row.
+func (r *Rows) FindStream(row uint32) uint32 {
+	stream, _ := slices.BinarySearch(r.streamOffsets[1:], row+1)
+	return uint32(stream)
 }
 
 // GetKey returns the key of a stream. GetLabelColumn is cheaper for a few labels of many streams.
@@ -242,46 +270,6 @@ func (r *Rows) allocateColumn() *Column {
 	}
 	r.columnCount++
 	return r.columns[r.columnCount-1]
-}
-
-// MarkRows returns, in the memory of buffer, whether each row is selected.
-func (r *Rows) MarkRows(buffer []bool) []bool {
-	marks := frame.ResizeZeroed(buffer, len(r.Timestamps))
-	for _, span := range r.Spans {
-		selected := marks[span.From:span.To]
-		for index := range selected {
-			selected[index] = true
-		}
-	}
-	return marks
-}
-
-// ListRows returns the selected rows in the memory of buffer.
-func (r *Rows) ListRows(buffer []uint32) []uint32 {
-	rows := buffer[:0]
-	for _, span := range r.Spans {
-		for row := span.From; row < span.To; row++ {
-			rows = append(rows, row)
-		}
-	}
-	return rows
-}
-
-// KeepRows deselects each row for which keep is false.
-func (r *Rows) KeepRows(keep []bool) {
-	kept := r.scanner.spans[:0]
-	for _, span := range r.Spans {
-		for row := span.From; row < span.To; row++ {
-			from := row
-			for row < span.To && keep[row] {
-				row++
-			}
-			if from < row {
-				kept = append(kept, Span{span.Stream, from, row})
-			}
-		}
-	}
-	r.Spans, r.scanner.spans = kept, r.Spans
 }
 
 // GetLine returns the line of a selected row. It requires PartLines.

@@ -30,6 +30,8 @@ type ScanOptions struct {
 	SkipLines, SkipMetadata bool
 	// SkipIdentity leaves Arrival, ResendDelay, Origin, Position and Occurrence 0. Order and deduplication do not change.
 	SkipIdentity bool
+	// SkipTimes, together with SkipIdentity, lets a Scanner leave Rows.Timestamps and Rows.Levels to Rows.Load.
+	SkipTimes bool
 	// MetadataEquals lets a Scanner skip entries in which one of these labels is neither a stream label nor metadata.
 	// It only saves work: the caller must drop the entries that lack a label.
 	MetadataEquals []model.Label
@@ -40,6 +42,8 @@ type ScanOptions struct {
 	MetadataColumns         []string
 	// Checkpoint, if not nil, is called before each block and during long decoding. Its error ends the scan.
 	Checkpoint func() error
+	// FindLocal, if not nil, serves Scanner.ScanBlocks.
+	FindLocal FindLocalFunc
 	// LineCache, if not nil, serves Scanner.ScanBlocks.
 	LineCache LineCache
 	// MaxKeyBytes, if positive, is the limit on Iterator.GetKeyBytes in a Merge of more than MinMergeSources sources.

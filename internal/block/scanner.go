@@ -13,6 +13,7 @@ import (
 // Scanner decodes blocks and selects their rows. It merges nothing, so it visits every copy of an entry.
 type Scanner struct {
 	options     ScanOptions
+	visitFrames frameSet
 	stats       Stats
 	decoder     blockDecoder
 	checkpoints *checkpoint.Counter
@@ -22,6 +23,7 @@ type Scanner struct {
 	lineReader, metadataReader shredReader
 	prefilter                  prefilter
 	record                     recordSource
+	local                      localFrames
 	// bodyBytes is the sum of Rows.bodyBytes over the blocks that are not released.
 	bodyBytes int64
 
@@ -31,7 +33,7 @@ type Scanner struct {
 	spans                  []Span
 	streams, rows, offsets []uint32
 	key                    []byte
-	values                 []shred.Values
+	values                 shred.Values
 }
 
 // Any scanner may meet large blocks.
@@ -41,6 +43,7 @@ var scanners pool[Scanner]
 func NewScanner(options ScanOptions) *Scanner {
 	s := scanners.getLarge()
 	s.options = options
+	s.visitFrames = options.getVisitFrames()
 	s.stats, s.bodyBytes = Stats{}, 0
 	s.setCheckpoints(newCounter(options.Checkpoint))
 	s.prefilter.isPrepared = false
@@ -84,33 +87,21 @@ func (s *Scanner) setCurrent(block *Rows) {
 	}
 }
 
-// getValueBuffers returns count scratch buffers.
-func (s *Scanner) getValueBuffers(count int) []shred.Values {
-	for len(s.values) < count {
-		s.values = append(s.values, shred.Values{})
-	}
-	return s.values[:count]
-}
-
 // ScanRecord calls visit for each block of record that has a selected row, until visit returns an error.
 func (s *Scanner) ScanRecord(record []byte, visit func(*Rows) error) error {
 	s.record.record = record
 	blockCount, err := s.record.open(allFrames)
 	for index := 0; index < blockCount && err == nil; index++ {
-		err = s.visitBlock(&s.record, index, prefilterResult{}, visit)
+		err = s.visitBlock(s.newRows(&s.record, index), prefilterResult{}, visit)
 	}
 	return err
 }
 
-// visitBlock calls visit if the block has a selected row.
-func (s *Scanner) visitBlock(source Source, index int, prefiltered prefilterResult, visit func(*Rows) error) error {
-	block, err := s.openBlock(source, index)
-	if err != nil {
-		return err
-	}
+// visitBlock calls visit if block has a selected row, and releases block.
+func (s *Scanner) visitBlock(block *Rows, prefiltered prefilterResult, visit func(*Rows) error) error {
 	defer block.release()
-	if len(block.Spans) == 0 || !block.mayHaveLabels(s.options.MetadataEquals) {
-		return nil
+	if err := s.selectRows(block); err != nil || len(block.Spans) == 0 || !block.mayHaveLabels(s.options.MetadataEquals) {
+		return block.explainError(err)
 	}
 	if prefiltered.matches != nil {
 		block.KeepRows(prefiltered.matches)
@@ -122,6 +113,11 @@ func (s *Scanner) visitBlock(source Source, index int, prefiltered prefilterResu
 	}
 	if len(block.Spans) == 0 {
 		return nil
+	}
+	if !s.options.SkipTimes || !s.options.SkipIdentity {
+		if err := block.Load(headParts); err != nil {
+			return err
+		}
 	}
 	return visit(block)
 }
@@ -142,11 +138,12 @@ func (r *Rows) mayHaveLabels(labels []model.Label) bool {
 
 // openBlock decodes the head of a block and selects its rows by stream and time. The caller releases the block.
 func (s *Scanner) openBlock(source Source, index int) (*Rows, error) {
-	if err := s.checkpoints.AddWork(blockWork); err != nil {
-		return nil, err
-	}
 	block := s.newRows(source, index)
-	if err := block.explainError(s.selectRows(block)); err != nil {
+	err := s.selectRows(block)
+	if err == nil && block.rowCount > 0 {
+		err = block.decodeParts(headParts)
+	}
+	if err := block.explainError(err); err != nil {
 		block.release()
 		return nil, err
 	}
@@ -155,6 +152,9 @@ func (s *Scanner) openBlock(source Source, index int) (*Rows, error) {
 }
 
 func (s *Scanner) selectRows(r *Rows) error {
+	if err := s.checkpoints.AddWork(blockWork); err != nil {
+		return err
+	}
 	s.stats.HeadsDecoded++
 	if err := r.decodeKeys(); err != nil {
 		return err
@@ -167,13 +167,19 @@ func (s *Scanner) selectRows(r *Rows) error {
 		return err
 	}
 	timeRange := s.options.TimeRange
+	isCut := !timeRange.ContainsRange(r.GetTimeBounds())
+	if isCut {
+		if err := r.decodeParts(PartTimestamps); err != nil {
+			return err
+		}
+	}
 	var rowCount int64
 	for _, stream := range s.streams {
 		span := Span{stream, r.streamOffsets[stream], r.streamOffsets[stream+1]}
-		if r.Timestamps[span.To-1] > timeRange.Max {
+		if isCut && r.Timestamps[span.To-1] > timeRange.Max {
 			span.To = r.findRow(span, timeRange.Max+1)
 		}
-		if r.Timestamps[span.From] < timeRange.Min {
+		if isCut && r.Timestamps[span.From] < timeRange.Min {
 			span.From = r.findRow(span, timeRange.Min)
 		}
 		if span.From < span.To {
@@ -188,9 +194,10 @@ func (s *Scanner) selectRows(r *Rows) error {
 // countProcessedBytes adds the size of the rowCount selected rows to the statistics. It estimates the size rather than
 // fetch a frame for it.
 func (s *Scanner) countProcessedBytes(r *Rows, rowCount int64) error {
-	hasSizes := r.loaded&PartSizes != 0 || len(r.source.getFrame(r.Block, frameSizes)) > 0
-	if rowCount == 0 || rowCount == int64(len(r.Timestamps)) || !hasSizes {
-		s.stats.BytesProcessed += r.rawBytes * rowCount / int64(len(r.Timestamps))
+	hasSizes := r.loaded&PartSizes != 0 || len(r.source.getFrame(r.Block, frameSizes)) > 0 ||
+		r.info.resolveFrames(s.visitFrames)&(1<<frameSizes) != 0
+	if rowCount == 0 || rowCount == int64(r.rowCount) || !hasSizes {
+		s.stats.BytesProcessed += r.rawBytes * rowCount / int64(r.rowCount)
 		return nil
 	}
 	if err := r.decodeParts(PartSizes); err != nil {

@@ -3,6 +3,7 @@ package block
 import (
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -45,6 +46,10 @@ func getMetadataValue(metadata, name string) string {
 
 // checkColumns returns the selected entries of rows, and compares them with columns that it reads before.
 func checkColumns(t *testing.T, rows *Rows, name string) []keyedEntry {
+	if rows.Block%2 == 0 {
+		// The bodies must not depend on whether the timestamps are loaded.
+		requireNoError(t, rows.Load(bodyParts))
+	}
 	labels := rows.GetLabelColumn(name)
 	metadata, err := rows.ReadMetadataColumn(name)
 	requireNoError(t, err)
@@ -76,6 +81,8 @@ func TestScannerEqualsNaiveSelection(t *testing.T) {
 			label = pick(random, label, model.Label{Name: "trace_id", Value: getMetadataValue(target.Metadata, "trace_id")})
 		}
 		options.SkipLines, options.SkipMetadata = random.IntN(2) == 0, random.IntN(2) == 0
+		options.SkipTimes, options.SkipIdentity = random.IntN(2) == 0, false
+		options.FindLocal = pick(random, nil, findAllLocal, func(string, []Extent) uint32 { return pick(random, 0, random.Uint32(), math.MaxUint32) })
 		options.MetadataEquals = pick(random, nil, []model.Label{label})
 		lacksLabel := func(entry keyedEntry) bool {
 			return options.MetadataEquals != nil && getMetadataValue(entry.Metadata, label.Name) != label.Value &&
@@ -83,6 +90,8 @@ func TestScannerEqualsNaiveSelection(t *testing.T) {
 		}
 		selected, _ := mergeNaively(runs, options)
 		expected := slices.DeleteFunc(flattenRuns(selected...), lacksLabel)
+
+		options.SkipIdentity = options.SkipTimes
 
 		var actual []keyedEntry
 		visit := func(rows *Rows) error {

@@ -8,7 +8,8 @@ import (
 
 // StreamStats summarizes the selected entries of one stream in one block.
 type StreamStats struct {
-	Key                  model.StreamKey
+	Key model.StreamKey
+	// TimeRange is exact, unless ScanOptions.SkipTimes is set. It lies in one interval in either case.
 	TimeRange            model.TimeRange
 	EntryCount, RawBytes int64
 }
@@ -29,15 +30,22 @@ func (i Intervals) GetIndex(timestamp int64) uint64 {
 
 // VisitStreams calls visit for the selected rows of each stream in each of intervals, until visit returns an error.
 func (r *Rows) VisitStreams(intervals Intervals, visit func(StreamStats) error) error {
-	if err := r.Load(PartSizes); err != nil {
+	parts, bounds := PartSizes, r.GetTimeBounds()
+	if bounds.Min < intervals.Start || intervals.GetIndex(bounds.Min) != intervals.GetIndex(bounds.Max) {
+		parts |= PartTimestamps
+	}
+	if err := r.Load(parts); err != nil {
 		return err
 	}
 	for _, remaining := range r.Spans {
 		for remaining.From < remaining.To {
 			rows := remaining
-			rows.To = rows.From + uint32(intervals.countFirstInterval(r.Timestamps[rows.From:rows.To]))
+			if r.loaded&PartTimestamps != 0 {
+				rows.To = rows.From + uint32(intervals.countFirstInterval(r.Timestamps[rows.From:rows.To]))
+				bounds = r.getTimeRange(rows)
+			}
 			err := visit(StreamStats{
-				Key: r.GetKey(rows.Stream), TimeRange: r.getTimeRange(rows),
+				Key: r.GetKey(rows.Stream), TimeRange: bounds,
 				EntryCount: int64(rows.To - rows.From), RawBytes: r.CountRawBytes(rows),
 			})
 			if err != nil {

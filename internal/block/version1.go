@@ -38,14 +38,18 @@ func (d *blockDecoder) finishVersion1Head(r *Rows) error {
 	d.readSizes(r)
 	r.loaded |= PartSizes
 	r.encodedIdentity = d.Suspend(r.encodedIdentity[:0])
-	r.rawBytes = r.CountRawBytes(Span{To: uint32(len(r.Timestamps))})
+	r.rawBytes = r.CountRawBytes(Span{To: uint32(r.rowCount)})
 	r.metadataNames.list.Reset()
-	r.metadataNames.isUnlisted = r.metadataOffsets[len(r.Timestamps)] > 0
+	r.metadataNames.isUnlisted = r.metadataOffsets[r.rowCount] > 0
 	return d.Err()
 }
 
 // decodeVersion1Body decodes the lines or the metadata into dst.Data. dst.Offsets is set.
 func (r *Rows) decodeVersion1Body(dst *shred.Strings, kind frameKind) error {
+	// layoutSplit stores the times in a line relative to its timestamp.
+	if err := r.decodeParts(PartTimestamps); err != nil {
+		return err
+	}
 	d, err := r.beginFrame(frameLines)
 	if err != nil {
 		return err

@@ -12,6 +12,8 @@ type Regexp struct {
 	expression *regexp.Regexp
 	// size approximates the instructions of expression.
 	size int
+	// tree is nil if size exceeds maxDirectSize.
+	tree *syntax.Regexp
 	// getDFA builds the automaton on first use. It returns nil if the automaton is too large.
 	getDFA      func() *dfa
 	requirement Requirement
@@ -29,14 +31,16 @@ func CompileRegexp(pattern string) (*Regexp, error) {
 	if err != nil {
 		return nil, err
 	}
-	size := MeasureTree(tree)
-	tree = trimOptionalEnds(tree)
-	summary := summarize(tree, 0)
+	trimmed := trimOptionalEnds(tree)
+	summary := summarize(trimmed, 0)
 	compiled := &Regexp{
 		expression:  expression,
-		size:        size,
-		getDFA:      sync.OnceValue(func() *dfa { return buildDFA(tree) }),
+		size:        MeasureTree(tree),
+		getDFA:      sync.OnceValue(func() *dfa { return buildDFA(trimmed) }),
 		requirement: summary.getRequirement(),
+	}
+	if compiled.size <= maxDirectSize {
+		compiled.tree = tree
 	}
 	if summary.isSufficient() {
 		compiled.sufficient, compiled.escapes = summary.compileTerms()
@@ -78,7 +82,9 @@ func (r *Regexp) Match(line []byte) bool { return r.MatchWithCheckpoints(line, n
 // Requirement returns literals that every matching line contains.
 func (r *Regexp) Requirement() Requirement { return r.requirement }
 
-// IsLiteral reports whether r matches exactly the lines that contain a literal of the one clause of its requirement.
-func (r *Regexp) IsLiteral() bool {
-	return r.sufficient != nil && len(r.escapes) == 0 && len(r.requirement) == 1
-}
+// IsLiteral reports whether r matches exactly the lines that contain a literal of the one clause of its requirement, apart
+// from the lines that contain one of GetFoldEscapes.
+func (r *Regexp) IsLiteral() bool { return r.sufficient != nil && len(r.requirement) == 1 }
+
+// GetFoldEscapes returns the characters outside ASCII, such as the Kelvin sign, that match a letter of a literal r.
+func (r *Regexp) GetFoldEscapes() Clause { return r.escapes }

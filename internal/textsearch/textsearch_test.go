@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -63,6 +64,7 @@ func generatePattern(random *rand.Rand, depth int) string {
 	}
 	formats := []string{
 		"%s%s", "%s%s", "%s|%s", "(%s|%s)", "(?i:%s)%s", "(?i)%s%s", "(?ms)%s%s", "(%s)*%s", "%s(%s)+", "(%s)?%s", "(%s){2}%s", "%s.*%s", ".*%s%s.*",
+		"%s(.*?)%s", "(%s[ab]+)(%s)??", "(%s[^b]{1,2}?)%s", `%s(\w{0,3})%s`,
 	}
 	return fmt.Sprintf(formats[random.IntN(len(formats))], generatePattern(random, random.IntN(depth)), generatePattern(random, depth-1))
 }
@@ -80,6 +82,15 @@ func checkRegexp(t *testing.T, pattern string, lines []string, selection uint64)
 	anchored, err := CompileAnchoredRegexp(pattern)
 	if err != nil {
 		t.Fatal(err)
+	}
+	finder := compiled.NewSubmatchFinder()
+	for _, line := range lines {
+		// The finder matches only ASCII lines by itself.
+		for _, line := range []string{line, strings.Map(func(character rune) rune { return min(character, 'z') }, line)} {
+			if actual, expected := finder.FindSubmatchIndex([]byte(line), nil), reference.FindStringSubmatchIndex(line); !slices.Equal(actual, expected) {
+				t.Fatalf("%q on %q has the groups %v; expected %v", pattern, line, actual, expected)
+			}
+		}
 	}
 	reference.Longest()
 	block, offsets, keep := []byte("ak"), []uint32{2}, make([]bool, len(lines))

@@ -15,8 +15,10 @@ type Codec uint8
 const (
 	// CodecZstd is the fastest level of zstd.
 	CodecZstd Codec = iota
-	// CodecMinLZ is the fastest codec. It does not entropy-code columns.
+	// CodecMinLZ is about twice as fast, and a few percent larger. It does not entropy-code columns.
 	CodecMinLZ
+	// CodecPlainMinLZ does not entropy-code byte strings either. It is the fastest to decode.
+	CodecPlainMinLZ
 )
 
 // The codec IDs that are stored with a byte string.
@@ -56,6 +58,9 @@ func mustSucceed[Value any](value Value, err error) Value {
 	return value
 }
 
+// SetCodec selects the codec of the following fields.
+func (e *Encoder) SetCodec(codec Codec) { e.codec = codec }
+
 // WriteBytes appends a byte string of at most MaxFieldBytes, compressed if that makes it smaller.
 func (e *Encoder) WriteBytes(data []byte) {
 	e.WriteCount(len(data))
@@ -78,9 +83,9 @@ const minPreallocatedBytes = 12 << 20
 
 // compress sets e.compressed and returns its codec ID.
 func (e *Encoder) compress(data []byte) int {
-	if e.codec == CodecMinLZ && len(data) <= minlz.MaxBlockSize {
+	if e.codec != CodecZstd && len(data) <= minlz.MaxBlockSize {
 		level := minlz.LevelFastest
-		if len(data) >= minSIMDBytes {
+		if e.codec == CodecMinLZ && len(data) >= minSIMDBytes {
 			level = minlz.LevelFastestSIMD
 		}
 		e.compressed = mustSucceed(minlz.Encode(Resize(e.compressed, minlz.MaxEncodedLen(len(data))), data, level))

@@ -14,44 +14,60 @@ type Integer interface{ int64 | uint32 | uint8 }
 
 // WriteColumn appends values, but not their count. It stores the minimum, then each value's distance from it as
 // byte planes, so a constant column takes a few bytes and a skewed plane takes about its entropy.
-func (e *Encoder) WriteColumn(values []int64) {
+func (e *Encoder) WriteColumn(values []int64) { e.writeColumn(values, planeChunkValues) }
+
+func (e *Encoder) writeColumn(values []int64, chunkValues int) {
 	if len(values) == 0 {
 		return
 	}
-	minimum, maximum := values[0], values[0]
-	for _, value := range values {
-		minimum, maximum = min(minimum, value), max(maximum, value)
-	}
+	e.planes.isSegmented = chunkValues > planeChunkValues
+	minimum, maximum := findRange(values)
 	planeCount := (bits.Len64(uint64(maximum-minimum)) + 7) / 8
 	e.buffer = append(binary.AppendVarint(e.buffer, minimum), byte(planeCount))
-	for ; len(values) > 0; values = values[min(len(values), planeChunkValues):] {
-		chunk := values[:min(len(values), planeChunkValues)]
+	for chunk := range slices.Chunk(values, chunkValues) {
 		e.plane = Resize(e.plane, len(chunk))
-		plane := e.plane[:len(chunk)]
 		for shift := 0; shift < 8*planeCount; shift += 8 {
-			for i, value := range chunk {
-				plane[i] = byte((value - minimum) >> (shift & 63))
-			}
-			e.WriteSlice(e.planes.compress(plane, e.codec))
+			extractPlane(e.plane, chunk, minimum, shift)
+			e.WriteSlice(e.planes.compress(e.plane, e.codec))
 		}
+	}
+}
+
+func findRangePortable(values []int64) (minimum, maximum int64) {
+	minimum, maximum = values[0], values[0]
+	for _, value := range values {
+		minimum = min(minimum, value)
+		maximum = max(maximum, value)
+	}
+	return minimum, maximum
+}
+
+func extractPlanePortable(plane []byte, values []int64, minimum int64, shift int) {
+	plane = plane[:len(values)]
+	for i, value := range values {
+		plane[i] = byte((value - minimum) >> (shift & 63))
 	}
 }
 
 // ReadColumn reads count values into the memory of buffer. The result has count elements even after an error.
 func (d *Decoder) ReadColumn(buffer []int64, count int) []int64 {
 	values := Resize(buffer, count)
-	readColumn(d, values)
+	readColumn(d, values, planeChunkValues)
 	return values
 }
 
-func readColumn[Value Integer](d *Decoder, values []Value) {
+func (d *Decoder) readColumnHeader() (minimum int64, planeCount int) {
+	zigzag := d.readUvarint()
+	return int64(zigzag>>1) ^ -int64(zigzag&1), d.ReadCount(8)
+}
+
+func readColumn[Value Integer](d *Decoder, values []Value, chunkValues int) {
 	if len(values) == 0 {
 		return
 	}
-	zigzag := d.readUvarint()
-	minimum, planeCount := Value(zigzag>>1)^-Value(zigzag&1), d.ReadCount(8)
-	Fill(values, minimum)
-	for chunk := range slices.Chunk(values, planeChunkValues) {
+	minimum, planeCount := d.readColumnHeader()
+	Fill(values, Value(minimum))
+	for chunk := range slices.Chunk(values, chunkValues) {
 		for shift := 0; shift < 8*planeCount; shift += 8 {
 			plane := d.readPlane(len(chunk))
 			if plane == nil {

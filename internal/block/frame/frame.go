@@ -48,6 +48,19 @@ func (e *Encoder) BeginVersion(dst []byte, codec Codec, version byte) {
 	e.codec = codec
 }
 
+// BeginFields is Begin for fields without a version and a checksum, which Decoder.Resume reads.
+func (e *Encoder) BeginFields(dst []byte, codec Codec) {
+	e.buffer = dst
+	e.codec = codec
+}
+
+// EndFields returns the buffer that was passed to BeginFields, extended by the fields.
+func (e *Encoder) EndFields() []byte {
+	buffer := e.buffer
+	e.buffer = nil
+	return buffer
+}
+
 // WriteRaw appends data without its length.
 func (e *Encoder) WriteRaw(data []byte) { e.buffer = append(e.buffer, data...) }
 

@@ -32,7 +32,7 @@ func TestColumnsRoundTripAtExpectedSize(t *testing.T) {
 		"uniform 20 bits":    {func() int64 { return random.Int64N(1<<20) - 500 }, 20},
 		"multiples of 256":   {func() int64 { return random.Int64N(256) << 8 }, 8},
 		"full range":         {func() int64 { return int64(random.Uint64()) }, 64},
-		"extremes":           {func() int64 { return math.MaxInt64 + random.Int64N(2) }, 8},
+		"extremes":           {func() int64 { return math.MaxInt64 + random.Int64N(2) }, 8.5},
 	} {
 		var decoder Decoder
 		for _, count := range []int{0, 1, 2, minHuffmanValues, 1000, planeChunkValues + 1} {

@@ -2,6 +2,7 @@ package frame
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"math/bits"
 
@@ -15,6 +16,8 @@ const minHuffmanValues = 96
 const (
 	coderIDHuffman = iota
 	coderIDSparse
+	// coderIDSegmented replaces coderIDHuffman in an indexed column, because a part of it can be decoded.
+	coderIDSegmented
 )
 
 // maxSparseGap is the longest run of the common value before an exception.
@@ -22,6 +25,7 @@ const maxSparseGap = 255
 
 // planeEncoder holds the buffers for compressing the byte planes of columns.
 type planeEncoder struct {
+	isSegmented                      bool
 	huffman                          *huff0.Scratch
 	gaps, exceptions, sparse, output []byte
 }
@@ -31,7 +35,7 @@ func (e *planeEncoder) compress(plane []byte, codec Codec) []byte {
 	if isConstant(plane) {
 		return plane[:1]
 	}
-	if codec == CodecMinLZ {
+	if codec != CodecZstd {
 		return plane
 	}
 	// Huffman codes need at least one bit a value.
@@ -64,12 +68,21 @@ func findMajority(plane []byte) (candidate byte) {
 
 // compressSparse stores the values other than common, and the gaps between them. plane must have such a value.
 func (e *planeEncoder) compressSparse(plane []byte, common byte) []byte {
-	gaps, exceptions, gap := e.gaps[:0], e.exceptions[:0], 0
-	for _, value := range plane {
-		if value != common || gap == maxSparseGap {
-			gaps, exceptions, gap = append(gaps, byte(gap)), append(exceptions, value), -1
+	gaps, exceptions, commonWord := e.gaps[:0], e.exceptions[:0], uint64(common)*0x0101010101010101
+	for gap := 0; gap < len(plane); {
+		if gap+8 <= min(len(plane), maxSparseGap) {
+			skippedCount := bits.TrailingZeros64(binary.LittleEndian.Uint64(plane[gap:])^commonWord) / 8
+			if gap += skippedCount; skippedCount == 8 {
+				continue
+			}
+		} else if plane[gap] == common && gap < maxSparseGap {
+			gap++
+			continue
 		}
-		gap++
+		gaps = append(gaps, byte(gap))
+		exceptions = append(exceptions, plane[gap])
+		plane = plane[gap+1:]
+		gap = 0
 	}
 	e.gaps, e.exceptions = gaps, exceptions
 	output := Encoder{buffer: append(e.sparse[:0], coderIDSparse, common)}
@@ -88,6 +101,19 @@ func (e *planeEncoder) compressDense(plane []byte) []byte {
 	if len(plane) < minHuffmanValues || isRandom(plane) {
 		return plane
 	}
+	if !e.isSegmented {
+		return e.compressHuffman(plane)
+	}
+	// A gain of less than 1/16 is not worth the time to decode.
+	output := appendSegmented(append(e.output[:0], coderIDSegmented), plane, len(plane)-len(plane)/16)
+	if output == nil {
+		return plane
+	}
+	e.output = output
+	return output
+}
+
+func (e *planeEncoder) compressHuffman(plane []byte) []byte {
 	if e.huffman == nil {
 		e.huffman = &huff0.Scratch{Reuse: huff0.ReusePolicyNone, WantLogLess: 4}
 	}
@@ -112,7 +138,9 @@ func isRandom(plane []byte) bool {
 // planeDecoder holds the buffers for decompressing planes.
 type planeDecoder struct {
 	huffman                 *huff0.Scratch
+	segmented               *segmentDecoder
 	plane, gaps, exceptions []byte
+	segments, symbolIndexes []uint32
 }
 
 var errInvalidPlane = errors.New("unknown coder ID or inconsistent lengths")
@@ -151,6 +179,14 @@ func (d *planeDecoder) decompressDense(buffer *[]byte, stored []byte, count int)
 		Fill(*buffer, stored[0])
 		return *buffer, nil
 	}
+	if len(stored) > 0 && stored[0] == coderIDSegmented {
+		d.segments = Resize(d.segments, countSegments(count))
+		for index := range d.segments {
+			d.segments[index] = uint32(index)
+		}
+		err := d.decompressSegments(buffer, stored[1:], count)
+		return (*buffer)[:count], err
+	}
 	if len(stored) == 0 || stored[0] != coderIDHuffman {
 		return nil, errInvalidPlane
 	}
@@ -166,4 +202,31 @@ func (d *planeDecoder) decompressDense(buffer *[]byte, stored []byte, count int)
 		err = errInvalidPlane
 	}
 	return plane, err
+}
+
+// decompressPart decodes the segments of a segmented plane that have indexes. It returns their symbols, and the index
+// in those for each of indexes.
+func (d *planeDecoder) decompressPart(stored []byte, count int, indexes []uint32) ([]byte, []uint32, error) {
+	d.segments = d.segments[:0]
+	d.symbolIndexes = Resize(d.symbolIndexes, len(indexes))
+	for position, index := range indexes {
+		if position == 0 || index/segmentSymbols != d.segments[len(d.segments)-1] {
+			d.segments = append(d.segments, index/segmentSymbols)
+		}
+		d.symbolIndexes[position] = uint32(len(d.segments)-1)*segmentSymbols + index%segmentSymbols
+	}
+	err := d.decompressSegments(&d.plane, stored, count)
+	return d.plane, d.symbolIndexes, err
+}
+
+// decompressSegments sets buffer to the symbols of d.segments of a segmented plane of count symbols.
+func (d *planeDecoder) decompressSegments(buffer *[]byte, stored []byte, count int) error {
+	if d.segmented == nil {
+		d.segmented = new(segmentDecoder)
+	}
+	if !d.segmented.open(stored, count) {
+		return errInvalidPlane
+	}
+	*buffer = d.segmented.decode(*buffer, d.segments)
+	return nil
 }

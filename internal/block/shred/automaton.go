@@ -1,6 +1,7 @@
 package shred
 
 import (
+	"encoding/binary"
 	"math/bits"
 
 	"ringlog/internal/block/shred/lexer"
@@ -21,6 +22,8 @@ const maxLiteralBytes = 63
 type automaton struct {
 	// literal is the first maxLiteralBytes of source.
 	source, literal *textsearch.Literal
+	// idPrefix is the stored prefix of an ID that starts with literal, if that is long enough.
+	idPrefix *textsearch.Literal
 	// masks holds, for each byte, the states that end with it. alphabet lists the bytes for which there are any.
 	masks     [256]states
 	alphabet  []byte
@@ -41,6 +44,9 @@ func (a *automaton) setLiteral(source *textsearch.Literal) {
 		if a.literal.IgnoresCase() && 'a' <= character && character <= 'z' {
 			a.addTransition(character-'a'+'A', a.complete)
 		}
+	}
+	if text := a.literal.Text(); len(text) >= 2*idPrefixBytes {
+		a.idPrefix = textsearch.NewLiteral(string(binary.LittleEndian.AppendUint32(nil, decodeHex(binary.LittleEndian.Uint64(text)))))
 	}
 	a.maxHexRun = lexer.MeasureHexRun(a.literal.Text())
 	a.digits = a.uniteMasks("0123456789")
@@ -106,18 +112,19 @@ func (a *automaton) fitsLayout(layout string, digits states) bool {
 	return current&a.complete != 0
 }
 
-// predictSections returns the sections of typed values in which the whole literal can lie.
+// predictSections returns the sections that a search for the literal reads of most blocks. A whole ID is absent from most.
 func (a *automaton) predictSections() SectionSet {
 	const ids, numbers = 1<<SectionIDPrefixes | 1<<SectionIDSuffixes, 1<<SectionNumbers | 1<<SectionLists
+	const words = 1<<SectionCodes | 1<<SectionText
 	switch length := bits.OnesCount64(uint64(a.all)); {
 	case a.digits == a.all:
-		return ids | numbers
+		return words | ids | numbers
 	case a.lowercaseHex|a.uppercaseHex|a.masks['-'] != a.all:
-		return 0
+		return words
 	case length == uuidDigits || length == lexer.UUIDBytes:
 		return 1 << SectionIDPrefixes
 	}
-	return ids
+	return words | ids
 }
 
 // iterate yields each state of s as a set of its own.

@@ -7,31 +7,6 @@ import (
 	"ringlog/internal/block/frame"
 )
 
-// arena is a stack allocator. Its slices are never nil, are not zeroed, and stay valid when it grows.
-type arena[Element any] struct {
-	buffer []Element
-	used   int
-}
-
-func (a *arena[Element]) allocate(count int) []Element {
-	a.used += count
-	if a.used >= len(a.buffer) {
-		a.buffer = make([]Element, a.used+a.used/2+1)
-	}
-	return a.buffer[a.used-count : a.used : a.used]
-}
-
-func (a *arena[Element]) allocateZeroed(count int) []Element {
-	elements := a.allocate(count)
-	clear(elements)
-	return elements
-}
-
-func (a *arena[Element]) allocateOne() *Element { return &a.allocateZeroed(1)[0] }
-
-// release frees all that was allocated since a.used had the value used.
-func (a *arena[Element]) release(used int) { a.used = used }
-
 func fillOnes(flags []byte) {
 	for index := range flags {
 		flags[index] = 1

@@ -3,6 +3,8 @@ package shred
 import (
 	"fmt"
 	"slices"
+
+	"ringlog/internal/block/frame"
 )
 
 // Column is a column of the open block of a Reader. Its methods may overwrite the spare capacity of their buffers.
@@ -12,83 +14,92 @@ type Column struct {
 }
 
 // GetColumn returns the column that was added as number index. Open must have succeeded.
-func (r *Reader) GetColumn(index int) Column { return Column{r, r.roots[index]} }
+func (r *Reader) GetColumn(index int) Column { return Column{r, r.resolveNode(r.roots[index])} }
 
-// selectRow sets r.row, and reports whether r has no error.
-func (r *Reader) selectRow(row uint32) bool {
-	if int(row) >= r.rowCount && r.err == nil {
-		r.err = fmt.Errorf("row %d is outside a block of %d rows", row, r.rowCount)
+// checkRows reports whether all rows exist, and r has no error.
+func (r *Reader) checkRows(rows []uint32) bool {
+	if len(rows) > 0 && r.err == nil && int(slices.Max(rows)) >= r.rowCount {
+		r.err = fmt.Errorf("row %d is outside a block of %d rows", slices.Max(rows), r.rowCount)
 	}
-	r.row = row
 	return r.err == nil
 }
 
-// appendString adds the string of source with index to dst.
-func (r *Reader) appendString(dst *Strings, source node, index uint32) {
-	start := len(dst.Data)
-	dst.Data = source.appendValue(r, dst.Data, index)
-	dst.endString()
-	r.checkOutput(dst.Data)
-	r.addWork(len(dst.Data) - start)
-}
-
-// AppendRows appends the values of rows, which may have any order, to dst. It decodes only the nodes that they use, and
-// each node once for all calls.
+// AppendRows appends the values of rows, which may have any order and repeat, to dst. It decodes only the nodes that
+// they use. One call for many rows is much faster than one for each.
 func (c Column) AppendRows(dst *Strings, rows []uint32) error {
 	r := c.reader
-	for _, row := range rows {
-		if !r.selectRow(row) {
-			break
-		}
-		r.outputLimit = len(dst.Data) + r.totalBytes
-		r.appendString(dst, c.root, row)
+	if !r.checkRows(rows) {
+		return r.err
+	}
+	for len(rows) > 0 && r.err == nil {
+		distinct := rows[:r.countDistinctPrefix(rows)]
+		r.appendStrings(dst, c.root, selection{distinct, distinct})
+		rows = rows[len(distinct):]
 	}
 	return r.err
+}
+
+// countDistinctPrefix returns the number of rows before the first that repeats an earlier one.
+func (r *Reader) countDistinctPrefix(rows []uint32) (count int) {
+	r.isSelected = frame.Resize(r.isSelected, r.rowCount) // It is all false between calls.
+	for ; count < len(rows) && !r.isSelected[rows[count]]; count++ {
+		r.isSelected[rows[count]] = true
+	}
+	for _, row := range rows[:count] {
+		r.isSelected[row] = false
+	}
+	return count
 }
 
 // AppendAll appends the values of all rows to dst.
 func (c Column) AppendAll(dst *Strings) error {
 	r := c.reader
 	if len(r.roots) == 1 {
-		dst.Data = slices.Grow(dst.Data, r.totalBytes+maxTypedBytes)
+		dst.Data = slices.Grow(dst.Data, r.totalBytes+paddingBytes)
 	}
-	r.outputLimit = len(dst.Data) + r.totalBytes
-	for row := uint32(0); int(row) < r.rowCount && r.selectRow(row); row++ {
-		r.appendString(dst, c.root, row)
-	}
+	r.selected.rows = listIndexes(frame.Resize(r.selected.rows, r.rowCount))
+	r.appendStrings(dst, c.root, selection{r.selected.rows, r.selected.rows})
 	return r.err
 }
 
 // ReadValues replaces dst with the values of rows, which are distinct.
 func (c Column) ReadValues(dst *Values, rows []uint32) error {
+	if !c.reader.checkRows(rows) {
+		return c.reader.err
+	}
 	dst.Indexes = append(dst.Indexes[:0], rows...)
 	return c.reader.readValues(dst, c.root, rows)
 }
 
+// minCodedRows is the number of rows from which finding their equal values is worth decoding the codes of all rows.
+const minCodedRows = 32
+
 // readValues receives an index of source for each of rows in dst.Indexes, and completes dst.
 func (r *Reader) readValues(dst *Values, source node, rows []uint32) error {
 	dst.Dictionary.Reset()
-	r.outputLimit = r.totalBytes
 	var codes []uint32
-	if coded, ok := source.(codedNode); ok && len(rows) > 0 {
-		var codeCount int
+	var codeCount int
+	if coded, ok := source.(codedNode); ok && len(rows) >= minCodedRows {
 		codes, codeCount = coded.loadCodes(r)
-		dst.indexesByCode = append(dst.indexesByCode[:0], make([]uint32, codeCount)...)
 	}
+	if codes == nil {
+		r.appendStrings(&dst.Dictionary, source, selection{dst.Indexes, rows})
+		listIndexes(dst.Indexes)
+		return r.err
+	}
+	dst.indexesByCode = frame.ResizeZeroed(dst.indexesByCode, codeCount)
+	distinct := selection{r.selected.indexes[:0], r.selected.rows[:0]}
 	for position, index := range dst.Indexes {
-		if !r.selectRow(rows[position]) {
-			break
+		known := &dst.indexesByCode[codes[index]]
+		if *known == 0 {
+			distinct.indexes = append(distinct.indexes, index)
+			distinct.rows = append(distinct.rows, rows[position])
+			*known = uint32(len(distinct.rows))
 		}
-		if codes != nil && dst.indexesByCode[codes[index]] > 0 {
-			dst.Indexes[position] = dst.indexesByCode[codes[index]] - 1
-			continue
-		}
-		dst.Indexes[position] = uint32(dst.Dictionary.Len())
-		r.appendString(&dst.Dictionary, source, index)
-		if codes != nil {
-			dst.indexesByCode[codes[index]] = uint32(dst.Dictionary.Len())
-		}
+		dst.Indexes[position] = *known - 1
 	}
+	r.selected = distinct
+	r.appendStrings(&dst.Dictionary, source, distinct)
 	return r.err
 }
 

@@ -17,16 +17,19 @@ func readEverything(reader *Reader, source Source, rowCount int, requirement tex
 		return err
 	}
 	column := reader.GetColumn(0)
+	rowsErr := column.AppendRows(new(Strings), []uint32{uint32(rowCount / 2)}[:min(rowCount, 1)])
 	filterErr := column.Filter(requirement, slices.Repeat([]bool{true}, rowCount))
-	shapes, shapesErr := column.ReadShapes()
+	shapes, _ := column.ReadShapes() // The next call repeats its error.
+	rowShapes, shapesErr := column.ReadRowShapes()
 	if shapesErr == nil && rowCount > 0 {
-		for _, index := range shapes.Shapes[shapes.RowShapes[0]] {
+		for _, index := range shapes.Shapes[rowShapes[0]] {
 			if piece := shapes.Pieces[index]; piece.Class != ClassNone {
-				shapesErr = column.ReadField(new(Values), piece.Field, []uint32{0})
+				_, excludesErr := column.ExcludesValues(piece.Field, 1, textsearch.Clause{textsearch.NewLiteral("a")})
+				shapesErr = errors.Join(excludesErr, column.ReadField(new(Values), piece.Field, []uint32{0}))
 			}
 		}
 	}
-	return errors.Join(filterErr, shapesErr, column.AppendAll(new(Strings)))
+	return errors.Join(rowsErr, filterErr, shapesErr, column.AppendAll(new(Strings)))
 }
 
 // FuzzCorruptBlock changes bytes of valid blocks, those of the directory before its compression.
@@ -35,12 +38,14 @@ func FuzzCorruptBlock(f *testing.F) {
 		f.Add(seed)
 	}
 	generated := generateBlocks(f, 150<<10, "varied-long")
+	// These have enough rows for lazy nodes.
+	generated = append(generated, generateBlocks(f, 300<<10, "varied-mixed")...)
 	var encoder Encoder
 	var reader Reader
 	f.Fuzz(func(t *testing.T, seed uint64) {
 		random := rand.New(rand.NewPCG(4, seed))
 		block := generateRandomBlock("random", random)
-		if seed%10 == 0 || block.lines.Len() == 0 {
+		if seed%5 == 0 || block.lines.Len() == 0 {
 			block = generated[random.IntN(len(generated))]
 		}
 		sections := block.encodeWith(t, &encoder)

@@ -11,10 +11,11 @@
 // sequence of keys and a child for each field. An array or a stack trace is a list, whose items have shapes again. A
 // reader knows none of these rules: it relies only on the four definitions above.
 //
-// Each node type implements two things. It appends its string with a given index, in a time that follows the length
-// of that string once the node's integers are decoded; one row, some rows and all rows are rebuilt in this one way.
-// And it tells what its strings do to a partial match of a literal, which search.go explains.
+// Each node type implements two things. It returns a batch of its strings (rebuild.go); one row, some rows and all rows
+// are rebuilt in this one way. And it tells what its strings do to a partial match of a literal, which search.go explains.
 //
 // The structure of the tree is in SectionDirectory, and the bulk of the data in the other sections, by kind, so a search
 // reads only the kinds in which its text can lie. docs/formats/lines.md specifies the bytes.
+//
+// Version 2 has the same nodes with a few other fields, so the same Reader reads it; see the uses of Reader.isVersion2.
 package shred

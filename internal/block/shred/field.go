@@ -2,7 +2,9 @@ package shred
 
 import (
 	"fmt"
+	"slices"
 
+	"ringlog/internal/block/frame"
 	"ringlog/internal/textsearch"
 )
 
@@ -11,43 +13,59 @@ func (c Column) ReadShapes() (Shapes, error) {
 	r := c.reader
 	root, ok := c.root.(*shapesNode)
 	if !ok {
-		return Shapes{[]Piece{{Class: ClassAny}}, [][]uint32{{0}}, r.indexes.allocateZeroed(r.rowCount)}, r.err
+		return Shapes{[]Piece{{Class: ClassAny}}, [][]uint32{{0}}}, r.err
 	}
-	if !root.load(r) {
-		return Shapes{}, r.err
+	result := Shapes{r.publicPieces.Allocate(len(root.pieces)), r.publicShapes.Allocate(len(root.shapes))}
+	for index := range root.pieces {
+		result.Pieces[index] = root.pieces[index].Piece
 	}
-	result := Shapes{make([]Piece, len(root.pieces)), make([][]uint32, len(root.shapes)), root.shapeIndexes}
-	for index, piece := range root.pieces {
-		result.Pieces[index] = piece.Piece
+	for index := range root.shapes {
+		result.Shapes[index] = root.shapes[index].pieces
 	}
-	for index, shape := range root.shapes {
-		result.Shapes[index] = shape.pieces
-	}
-	return result, nil
+	return result, r.err
 }
 
-// locateField returns the node of field, and appends its index for each of rows to indexes.
+// ReadRowShapes returns the index of the shape of each row. The caller must not modify them.
+func (c Column) ReadRowShapes() ([]uint32, error) {
+	r := c.reader
+	root, ok := c.root.(*shapesNode)
+	if !ok {
+		return r.indexes.AllocateZeroed(r.rowCount), r.err
+	}
+	root.loadRanks(r)
+	return root.shapeIndexes, r.err
+}
+
+// getField returns the node of field.
+func (c Column) getField(field int) node {
+	if root, ok := c.root.(*shapesNode); ok {
+		return c.reader.resolveNode(root.children[field].node)
+	}
+	return c.root
+}
+
+// locateField returns the node of field, and its index for each of rows in the memory of indexes.
 func (c Column) locateField(indexes []uint32, field int, rows []uint32) (node, []uint32, error) {
 	r := c.reader
-	for _, row := range rows {
-		if int(row) >= r.rowCount {
-			return nil, indexes, fmt.Errorf("row %d is outside a block of %d rows", row, r.rowCount)
-		}
-	}
 	root, ok := c.root.(*shapesNode)
-	if !ok || len(rows) == 0 || !root.load(r) {
-		return c.root, append(indexes, rows...), r.err
+	if !ok || len(rows) == 0 || !root.loadRanks(r) {
+		r.checkRows(rows)
+		return c.root, append(indexes[:0], rows...), r.err
 	}
-	defer r.indexes.release(r.indexes.used)
-	firstIndexes := root.findFirstIndexes(r, field)
-	for _, row := range rows {
-		firstIndex := firstIndexes[root.shapeIndexes[row]]
-		if firstIndex == noIndex {
-			return nil, indexes, fmt.Errorf("the shape of row %d has no field %d", row, field)
+	if field >= len(root.children) {
+		return nil, indexes, fmt.Errorf("field %d is outside a block of %d fields", field, len(root.children))
+	}
+	source := c.getField(field)
+	defer r.indexes.Release(r.indexes.Len())
+	firstIndexes, shapeIndexes, ranks := root.findFirstIndexes(r, field), root.shapeIndexes, root.ranks[:len(root.shapeIndexes)]
+	indexes = frame.Resize(indexes, len(rows))[:len(rows)]
+	for position, row := range rows {
+		if int(row) >= len(shapeIndexes) || firstIndexes[shapeIndexes[row]] == noIndex {
+			return nil, indexes, fmt.Errorf("row %d is outside a block of %d rows, or its shape has no field %d", row, r.rowCount, field)
 		}
-		indexes = append(indexes, firstIndex+root.ranks[row])
+		indexes[position] = firstIndexes[shapeIndexes[row]] + ranks[row]
 	}
-	return root.children[field].node, indexes, nil
+	return source, indexes, r.err
 }
 
 // ReadField replaces dst with the values of field in rows, which are distinct, and whose shapes must have it.
@@ -69,36 +87,60 @@ func (c Column) ReadNumbers(dst []float64, field int, rows []uint32) (numbers []
 	r.fieldIndexes = indexes
 	numbers = dst[:0]
 	stored, ok := source.(*numberNode)
-	if err != nil || !ok || stored.clockSeparator != 0 || stored.maxLength > maxExactDigits {
+	if err != nil || !ok || stored.clockSeparator != 0 || stored.maxLength > maxExactDigits || stored.predictor >= predictTimestamp {
 		return numbers, false, err
 	}
 	if !stored.load(r) {
 		return numbers, false, r.err
 	}
+	numbers, integers := frame.Resize(numbers, len(indexes))[:len(indexes)], stored.numbers
 	for position, index := range indexes {
-		r.row = rows[position]
-		numbers = append(numbers, float64(stored.getNumber(r, index)))
+		numbers[position] = float64(integers[index])
 	}
 	return numbers, true, nil
 }
 
-// FilterField is Filter for the source text of field. The shapes of the rows of keep must have it.
-func (c Column) FilterField(field int, requirement textsearch.Requirement, keep []bool) error {
-	r := c.reader
-	r.fieldRows = r.fieldRows[:0]
-	for row, isKept := range keep[:r.rowCount] {
-		if isKept {
-			r.fieldRows = append(r.fieldRows, uint32(row))
+// ExcludesValues returns true only if every value of field has at least minLength bytes, and contains none of the
+// non-empty literals. It maps no value to its row, so it costs less than Filter.
+func (c Column) ExcludesValues(field, minLength int, literals textsearch.Clause) (bool, error) {
+	r, source := c.reader, c.getField(field)
+	isExcluded := r.err == nil && getMinLength(source) >= minLength &&
+		!slices.ContainsFunc(literals, func(literal *textsearch.Literal) bool { return r.search.markPaths(source, literal) })
+	return isExcluded, r.err
+}
+
+// getMinLength returns a lower bound on the lengths of the strings of source.
+func getMinLength(source node) int {
+	switch n := source.(type) {
+	case *textNode:
+		return n.minLength
+	case *numberNode:
+		return n.minLength
+	case *idNode:
+		return n.minLength
+	case *dictionaryNode:
+		return getMinLength(n.entries.node)
+	case *shapesNode:
+		return getMinShapeLength(n)
+	}
+	return 0
+}
+
+func getMinShapeLength(n *shapesNode) int {
+	childLengths := make([]int, len(n.children))
+	for index := range n.children {
+		childLengths[index] = getMinLength(n.children[index].node)
+	}
+	minLength := MaxBytes
+	for index := range n.shapes {
+		length := 0
+		for _, pieceIndex := range n.shapes[index].pieces {
+			p := &n.pieces[pieceIndex]
+			if length += len(p.Literal); p.child != nil {
+				length += childLengths[p.Field]
+			}
 		}
+		minLength = min(minLength, length)
 	}
-	// The first rowCount elements of the buffer become the indexes by row.
-	source, indexes, err := c.locateField(append(r.fieldIndexes[:0], make([]uint32, r.rowCount)...), field, r.fieldRows)
-	r.fieldIndexes = indexes
-	if err != nil || len(r.fieldRows) == 0 {
-		return err
-	}
-	for position, row := range r.fieldRows {
-		indexes[row] = indexes[r.rowCount+position]
-	}
-	return r.filterRows(target{source, indexes}, requirement, keep)
+	return minLength
 }

@@ -12,7 +12,7 @@ func (e *Encoder) writeIntegers(section Section, values []int64) {
 		section = SectionLists
 	}
 	e.fields.BeginFields(e.coded[:0], frame.CodecZstd)
-	e.fields.WriteColumn(values)
+	e.fields.WriteIndexedColumn(values)
 	e.coded = e.fields.EndFields()
 	e.writeChunk(section, e.coded)
 }
@@ -20,7 +20,33 @@ func (e *Encoder) writeIntegers(section Section, values []int64) {
 // loadIntegers decodes the result of writeIntegers into values, and reports whether r has no error.
 func loadIntegers[Value frame.Integer](r *Reader, stored chunk, values []Value) bool {
 	if data := r.loadChunk(stored); r.err == nil {
-		r.err = frame.DecodeColumn(&r.fields, data, values)
+		r.err = frame.DecodeColumn(&r.columns, data, values)
+	}
+	return r.err == nil
+}
+
+// storedIntegers is a result of writeIntegers from which single values can be read.
+type storedIntegers struct {
+	chunk
+	count  int
+	isOpen bool
+	column frame.IndexedColumn
+}
+
+func (r *Reader) readIntegers(count int) storedIntegers {
+	return storedIntegers{chunk: r.readChunk(), count: count}
+}
+
+// gatherIntegers is loadIntegers for the values with indexes.
+func gatherIntegers[Value frame.Integer](r *Reader, stored *storedIntegers, indexes []uint32, values []Value) bool {
+	if !stored.isOpen {
+		stored.isOpen = true
+		if data := r.loadChunk(stored.chunk); r.err == nil {
+			stored.column, r.err = r.columns.Open(data, stored.count)
+		}
+	}
+	if r.err == nil {
+		r.err = frame.GatherValues(&r.columns, &stored.column, indexes, values)
 	}
 	return r.err == nil
 }

@@ -11,6 +11,7 @@ const (
 
 // leafValues is what a type of leaf tells a search about its strings.
 type leafValues interface {
+	// appendValue appends the string with index, which is part of the row r.row.
 	appendValue(r *Reader, dst []byte, index uint32) []byte
 	// summarizeValues uses only the directory. allowed has at least the states whose last byte is in a string.
 	// mayContain is false only if no string contains the literal.
@@ -37,18 +38,9 @@ type leaf struct {
 	candidates []byte
 }
 
-// writeLengthRange writes and returns the least and the greatest length of values.
-func (e *Encoder) writeLengthRange(values []span) (minLength, maxLength int) {
-	if len(values) > 0 {
-		minLength = values[0].getLength()
-	}
-	for _, value := range values {
-		minLength = min(minLength, value.getLength())
-		maxLength = max(maxLength, value.getLength())
-	}
-	e.writeCount(maxLength)
-	e.writeCount(minLength)
-	return minLength, maxLength
+func (e *Encoder) writeLengthRange(minLength, maxLength uint32) {
+	e.writeCount(int(maxLength))
+	e.writeCount(int(minLength))
 }
 
 func (r *Reader) parseLengthRange(values leafValues, count, limit int) leaf {

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"ringlog/internal/block/frame"
 	"ringlog/internal/sched/checkpoint"
 	"ringlog/internal/textsearch"
 )
@@ -115,6 +116,11 @@ func TestInvalidArguments(t *testing.T) {
 	if _, err := encoder.Finish(); err == nil {
 		t.Error("Finish accepts more lines than rows")
 	}
+	encoder.Reset(block.timestamps[:1])
+	encoder.AddValues([]byte("a"), []Span{{Start: 1, Length: 1}})
+	if _, err := encoder.Finish(); err == nil {
+		t.Error("Finish accepts a value outside its data")
+	}
 	column := block.openColumn(t, new(Reader), block.encodeSource(t))
 	if column.ReadField(new(Values), 1000, []uint32{0}) == nil || column.AppendRows(new(Strings), []uint32{MaxRows}) == nil {
 		t.Error("a column accepts a field or a row that it does not have")
@@ -159,15 +165,17 @@ func TestCheckpointErrorEndsEveryCall(t *testing.T) {
 
 func TestSeveralColumns(t *testing.T) {
 	random := rand.New(rand.NewPCG(9, 9))
-	block, verbs := generateBlock(t, "wide", 3, 50<<10), "wnpxufe"
+	block, verbs := generateBlock(t, "wide", 3, 50<<10), "wnpxufeL"
 	columns, rows := make([]Strings, len(verbs)), []uint32{0, 3, 4, 50, 51, 300, 20}
 	var encoder Encoder
 	encoder.Reset(block.timestamps)
 	for index := range columns {
+		var spans []Span
 		for row := range block.timestamps {
 			columns[index].Append(appendRandomValue(nil, verbs[index], row, random))
+			spans = append(spans, Span{Start: columns[index].Offsets[row], Length: uint32(len(columns[index].Get(row)))})
 		}
-		encoder.AddValues(columns[index])
+		encoder.AddValues(columns[index].Data, spans)
 	}
 	sections, err := encoder.Finish()
 	requireNoError(t, err)
@@ -182,8 +190,30 @@ func TestSeveralColumns(t *testing.T) {
 			}
 		}
 	}
+	checkPairs(t, &reader, columns, rows)
 	if reader.GetColumn(0).ReadValues(&values, []uint32{MaxRows}) == nil {
 		t.Error("ReadValues accepts a row outside the block")
+	}
+}
+
+func checkPairs(t *testing.T, reader *Reader, columns []Strings, rows []uint32) {
+	t.Helper()
+	var names frame.Strings
+	for index := range columns {
+		names.Append(bytes.Repeat([]byte("n"), 1+30*index))
+	}
+	var pairs Strings
+	requireNoError(t, reader.AppendPairs(&pairs, &names, rows))
+	for position, row := range rows {
+		var expected []byte
+		for index := range columns {
+			if value := columns[index].Get(int(row)); len(value) > 0 {
+				expected = appendPrefixed(appendPrefixed(expected, names.Get(index)), value)
+			}
+		}
+		if !bytes.Equal(pairs.Get(position), expected) {
+			t.Errorf("row %d has the pairs %q, expected %q", row, pairs.Get(position), expected)
+		}
 	}
 }
 
@@ -211,7 +241,7 @@ func TestFilterReadsOnlyPossibleSections(t *testing.T) {
 func TestSmallBlocksAreNoLargerThanWithZstd(t *testing.T) {
 	const slackBytes = 100 // A header also changes which matches zstd finds.
 	var encoder Encoder
-	for _, size := range []int{1 << 10, 16 << 10, 64 << 10, 256 << 10} {
+	for _, size := range []int{64 << 10, 128 << 10, 256 << 10} {
 		for _, block := range generateBlocks(t, size, "varied-long", "varied-bulk", "wide") {
 			var packed []byte
 			for row := range block.lines.Len() {

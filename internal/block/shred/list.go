@@ -2,49 +2,6 @@ package shred
 
 import "bytes"
 
-// splitItems returns the items of all values, and the number of items of each. It returns nil if they are too many.
-func (e *Encoder) splitItems(values []span, method methods) (items []span, counts []int64) {
-	counts = e.integers.allocate(len(values))
-	e.itemEnds = e.itemEnds[:0]
-	for index, value := range values {
-		previousCount := len(e.itemEnds)
-		if method == methodTokens {
-			e.itemEnds = e.text.SplitTokens(e.itemEnds, int(value.start), int(value.end))
-		} else {
-			e.itemEnds = e.text.SplitItems(e.itemEnds, int(value.start), int(value.end))
-		}
-		counts[index] = int64(len(e.itemEnds) - previousCount)
-		if e.exceedsPartLimit(len(e.itemEnds)) || !e.addWork(value.getLength()) {
-			return nil, nil
-		}
-	}
-	items = e.spans.allocate(len(e.itemEnds))[:0]
-	for index, value := range values {
-		start := value.start
-		for _, end := range e.itemEnds[len(items):][:counts[index]] {
-			items = append(items, span{start, end, value.row})
-			start = end
-		}
-	}
-	return items, counts
-}
-
-// writeList writes nothing and returns false if the items are too many.
-func (e *Encoder) writeList(values []span, method, allowed methods) bool {
-	items, counts := e.splitItems(values, method)
-	if items == nil {
-		return false
-	}
-	wasInList := e.isInList
-	e.isInList = true
-	e.writeCount(nodeList)
-	e.writeIntegers(SectionLists, counts)
-	e.writeCount(len(items))
-	e.writeNode(items, allowed&^(methodList|method)|methodDictionary|methodWords)
-	e.isInList = wasInList
-	return true
-}
-
 // listNode concatenates consecutive strings of its child.
 type listNode struct {
 	count  int
@@ -56,7 +13,7 @@ type listNode struct {
 }
 
 func (r *Reader) parseList(count, depth int) node {
-	n := r.listNodes.allocateOne()
+	n := r.listNodes.AllocateOne()
 	n.count = count
 	n.stored = r.readChunk()
 	n.items = r.parseEdge(depth)
@@ -66,7 +23,7 @@ func (r *Reader) parseList(count, depth int) node {
 func (n *listNode) load(r *Reader) bool { return n.offsets != nil || r.err == nil && n.decode(r) }
 
 func (n *listNode) decode(r *Reader) bool {
-	offsets := r.indexes.allocate(n.count + 1)
+	offsets := r.indexes.Allocate(n.count + 1)
 	if !loadIntegers(r, n.stored, offsets[1:]) {
 		return false
 	}
@@ -82,14 +39,51 @@ func (n *listNode) decode(r *Reader) bool {
 	return true
 }
 
-func (n *listNode) appendValue(r *Reader, dst []byte, index uint32) []byte {
+func (n *listNode) rebuildStrings(r *Reader, selected selection) batch {
 	if !n.load(r) {
-		return dst
+		return batch{}
 	}
-	for item, end := n.offsets[index], n.offsets[index+1]; item < end && r.checkOutput(dst); item++ {
-		dst = n.items.node.appendValue(r, dst, item)
+	offsets, itemCount := n.offsets, 0
+	for _, index := range selected.indexes {
+		itemCount += int(offsets[index+1] - offsets[index])
 	}
-	return dst
+	if !r.reserveBatch(itemCount) {
+		return batch{}
+	}
+	itemIndexes := r.batchIndexes.Allocate(itemCount)[:0]
+	for _, index := range selected.indexes {
+		for item, end := offsets[index], offsets[index+1]; item < end; item++ {
+			itemIndexes = append(itemIndexes, item)
+		}
+	}
+	items := n.items.node.rebuildStrings(r, selection{itemIndexes, n.listItemRows(r, selected, itemCount)})
+	size := items.countBytes()
+	if !r.reserveBatch(size) {
+		return batch{}
+	}
+	result := r.allocateBatch(len(selected.indexes), size)
+	copyStrings(result.data, 0, items)
+	for position, index := range selected.indexes {
+		count := offsets[index+1] - offsets[index]
+		first, last := items.spans[0], items.spans[count-1]
+		result.spans[position] = Span{Start: first.Start, Length: last.GetEnd() - first.Start}
+		items.spans = items.spans[count:]
+	}
+	return result
+}
+
+// listItemRows returns the row of each of the itemCount items of selected, or nil if no item depends on its timestamp.
+func (n *listNode) listItemRows(r *Reader, selected selection, itemCount int) []uint32 {
+	if !n.items.hasTimestamps || selected.rows == nil {
+		return nil
+	}
+	rows := r.batchIndexes.Allocate(itemCount)[:0]
+	for position, index := range selected.indexes {
+		for range n.offsets[index+1] - n.offsets[index] {
+			rows = append(rows, selected.rows[position])
+		}
+	}
+	return rows
 }
 
 // addReachable adds to current the states that any number of further items can make of it.
@@ -123,7 +117,7 @@ func (n *listNode) findCandidates(s *search) []byte {
 	if !n.load(s.reader) || s.reader.err != nil {
 		return nil
 	}
-	candidates := s.candidates.allocateZeroed(n.count)
+	candidates := s.candidates.AllocateZeroed(n.count)
 	for index := range candidates {
 		if bytes.IndexByte(itemCandidates[n.offsets[index]:n.offsets[index+1]], 1) >= 0 {
 			candidates[index] = 1

@@ -3,7 +3,6 @@ package shred
 import (
 	"encoding/binary"
 	"math"
-	"math/bits"
 	"strconv"
 
 	"ringlog/internal/block/shred/lexer"
@@ -21,9 +20,6 @@ const (
 	maxScale          = 9
 	nanosecondsPerDay = 86400e9
 	clockLayout       = "00:00:00.000000000"
-	zeroDigits        = 0x3030303030303030
-	// maxTypedBytes bounds the length of a number or an ID, and the spare capacity that is used to append one.
-	maxTypedBytes = lexer.MaxHexDigits + 8
 )
 
 var powersOfTen = [...]int64{1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9}
@@ -41,10 +37,11 @@ func predictTime(timestamp int64, scale int, isClock bool) int64 {
 type numberNode struct {
 	leaf
 	// clockSeparator precedes the fraction of a clock. It is 0 for numbers.
-	clockSeparator                byte
-	predictor                     int
-	firstNumber                   int64
-	storedWidths, storedResiduals chunk
+	clockSeparator  byte
+	predictor       int
+	firstNumber     int64
+	storedWidths    chunk
+	storedResiduals storedIntegers
 	// numbers holds the numbers, less the prediction from the timestamps.
 	numbers []int64
 	// widths is empty, or holds for each number by how much its padded length exceeds minLength.
@@ -53,7 +50,7 @@ type numberNode struct {
 }
 
 func (r *Reader) parseNumbers(count int) node {
-	n := r.numberNodes.allocateOne()
+	n := r.numberNodes.AllocateOne()
 	n.leaf = r.parseLengthRange(n, count, lexer.MaxDigits)
 	n.clockSeparator = byte(r.readCount('.'))
 	n.storedWidths = r.readChunk()
@@ -61,8 +58,11 @@ func (r *Reader) parseNumbers(count int) node {
 	if n.predictor == predictPrevious {
 		n.firstNumber, _ = binary.Varint(r.readSlice())
 	}
-	n.storedResiduals = r.readChunk()
-	if n.clockSeparator != 0 && n.maxLength > len(clockLayout) {
+	if n.predictor >= predictTimestamp {
+		r.timeNodeCount++
+	}
+	n.storedResiduals = r.readIntegers(count)
+	if n.clockSeparator != 0 && (n.maxLength < lexer.ClockBytes || n.maxLength > len(clockLayout)) {
 		r.failf("clock has %d bytes", n.maxLength)
 	}
 	return n
@@ -72,11 +72,11 @@ func (n *numberNode) load(r *Reader) bool { return n.numbers != nil || r.err == 
 
 func (n *numberNode) decode(r *Reader) bool {
 	if n.storedWidths.length > 0 {
-		n.widths = r.bytes.allocate(n.count)
+		n.widths = r.bytes.Allocate(n.count)
 		loadIntegers(r, n.storedWidths, n.widths)
 	}
-	numbers := r.numbers.allocate(n.count)
-	if !loadIntegers(r, n.storedResiduals, numbers) || n.predictor >= predictTimestamp && !r.loadTimestamps() {
+	numbers := r.numbers.Allocate(n.count)
+	if !loadIntegers(r, n.storedResiduals.chunk, numbers) || n.predictor >= predictTimestamp && !r.loadTimestamps() {
 		return false
 	}
 	if n.predictor == predictPrevious {
@@ -98,7 +98,7 @@ func (n *numberNode) loadCodes(r *Reader) ([]uint32, int) {
 	}
 	codeCount := uint32(powersOfTen[n.maxLength])
 	if n.codes == nil {
-		n.codes = r.indexes.allocate(n.count)
+		n.codes = r.indexes.Allocate(n.count)
 		for index, number := range n.numbers {
 			n.codes[index] = min(uint32(number), codeCount-1)
 		}
@@ -128,37 +128,15 @@ func (n *numberNode) appendValue(r *Reader, dst []byte, index uint32) []byte {
 	return appendNumber(dst, uint64(number), width)
 }
 
-// digitGroups holds the four digits of each index, as values from 0 to 9, with the first digit in the low byte.
-var digitGroups = func() (groups [10000]uint32) {
-	for index := range groups {
-		groups[index] = uint32(index/1000 | index/100%10<<8 | index/10%10<<16 | index%10<<24)
-	}
-	return groups
-}()
-
-// appendNumber appends number, padded with zeros to width.
-func appendNumber(dst []byte, number uint64, width int) []byte {
-	if number >= 1e8 || width > 8 {
-		dst = appendNumber(dst, number/1e8, width-8)
-		number %= 1e8
-		width = 8
-	}
-	digits := uint64(digitGroups[uint32(number)/1e4]) | uint64(digitGroups[uint32(number)%1e4])<<32
-	skippedCount := min(bits.TrailingZeros64(digits|1<<56)/8, 8-width)
-	dst = binary.LittleEndian.AppendUint64(dst, (digits|zeroDigits)>>(8*skippedCount&63))
-	return dst[:len(dst)-skippedCount]
-}
-
 func appendClock(dst []byte, clock uint64, fractionDigits int, separator byte) []byte {
-	unitsPerSecond := uint64(powersOfTen[fractionDigits])
-	seconds := clock / unitsPerSecond
-	dst = appendNumber(dst, seconds/3600%100*1e6+seconds/60%60*1e3+seconds%60, lexer.ClockBytes)
-	dst[len(dst)-6] = ':'
-	dst[len(dst)-3] = ':'
-	if fractionDigits == 0 {
-		return dst
+	timeOfDay, fraction := splitClock(clock, fractionDigits)
+	start := len(dst)
+	dst = appendNumber(dst, uint64(timeOfDay), lexer.ClockBytes)
+	if fractionDigits > 0 {
+		dst = appendNumber(dst, uint64(fraction), 1+fractionDigits)
 	}
-	return appendNumber(append(dst, separator), clock%unitsPerSecond, fractionDigits)
+	insertSeparators(dst[start:], separator)
+	return dst
 }
 
 func (n *numberNode) summarizeValues(s *search) (allowed states, mayContain bool) {

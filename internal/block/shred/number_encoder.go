@@ -6,125 +6,109 @@ import (
 	"ringlog/internal/block/shred/lexer"
 )
 
-// parseDigits returns the number in a range of 1 to lexer.MaxDigits digits, modulo 2^64.
-func (e *Encoder) parseDigits(start, end int) (number int64) {
-	for length := (end-start-1)&7 + 1; start < end; length = 8 {
-		// The shift pads the digits with leading zeros. Each step then combines adjacent groups.
-		word := e.text.Load(start) << ((64 - 8*length) & 63)
-		word = (word & 0x0f0f0f0f0f0f0f0f) * (10<<8 + 1) >> 8
-		word = (word & 0x00ff00ff00ff00ff) * (100<<16 + 1) >> 16
-		number = number*1e8 + int64((word&0x0000ffff0000ffff)*(10000<<32+1)>>32)
-		start += length
+func (e *Encoder) isNumber(value Span) bool {
+	if value.Length-1 >= lexer.MaxDigits {
+		return false
 	}
-	return number
+	_, isValid := parseDigits(e.data, value)
+	return isValid
 }
 
-// parseClock returns the value of a clock in units of its last digit.
-func (e *Encoder) parseClock(start, end int) (clock int64) {
-	for position := start; position < start+lexer.ClockBytes; position += 3 {
-		clock = clock*60 + int64(e.data[position]-'0')*10 + int64(e.data[position+1]-'0')
-	}
-	if digitCount := countFractionDigits(end - start); digitCount > 0 {
-		return clock*powersOfTen[digitCount] + e.parseDigits(end-digitCount, end)
-	}
-	return clock
+// zeroClock is the start of clockLayout, in little-endian order.
+const zeroClock = 0x30303a30303a3030
+
+// isClock reports whether word has the form HH:MM:SS, with at most 59 minutes and seconds.
+func isClock(word uint64) bool {
+	const maxDigits = 0x0905000905000909
+	word ^= zeroClock
+	return (word|(word+(0x7f*lowBits-maxDigits)))&(0x80*lowBits) == 0
 }
 
-// findEpochScale returns the scale in which the number value is near the timestamp of its row, or -1.
-func (e *Encoder) findEpochScale(value span) int {
-	scale := lexer.MaxDigits - value.getLength()
-	if scale > maxScale {
+// findEpochScale returns the scale in which the number value is near the timestamp of the first of rows, or -1.
+func (e *Encoder) findEpochScale(value Span, rows []uint32) int {
+	scale := lexer.MaxDigits - int(value.Length)
+	if scale > maxScale || rows == nil {
 		return -1
 	}
-	distance := e.parseDigits(int(value.start), int(value.end))*powersOfTen[scale] - e.timestamps[value.row]
-	if distance < -nanosecondsPerDay || distance > nanosecondsPerDay {
+	number, _ := parseDigits(e.data, value)
+	if distance := number*powersOfTen[scale] - e.timestamps[rows[0]]; distance < -nanosecondsPerDay || distance > nanosecondsPerDay {
 		return -1
 	}
 	return scale
 }
 
 // writeNumbers writes nothing and returns false unless all values are numbers, or all are clocks of one layout.
-func (e *Encoder) writeNumbers(values []span, allowed methods) bool {
-	defer e.integers.release(e.integers.used)
+func (e *Encoder) writeNumbers(values []Span, rows []uint32) bool {
+	defer e.integers.Release(e.integers.Len())
 	first := values[0]
-	if first.getLength() >= lexer.ClockBytes && e.data[first.start+2] == ':' {
-		return e.writeClocks(values, allowed)
+	if !e.isNumber(first) {
+		return first.Length >= uint32(lexer.ClockBytes) && isClock(loadWord(e.data, int(first.Start))) && e.writeClocks(values, rows)
 	}
-	if !e.text.IsNumber(int(first.start), int(first.end)) {
+	numbers, summary := e.integers.Allocate(len(values)), digitsSummary{minLength: first.Length}
+	parseNumbers(&summary, numbers, e.data, values)
+	if summary.hasNonDigit || summary.minLength == 0 || summary.maxLength > lexer.MaxDigits {
 		return false
 	}
-	numbers := e.integers.allocate(len(values))
-	hasPadding := false
-	for index, value := range values {
-		start, end := int(value.start), int(value.end)
-		if !e.text.IsNumber(start, end) {
-			return false
-		}
-		numbers[index] = e.parseDigits(start, end)
-		hasPadding = hasPadding || e.isPadded(value)
-	}
 	e.writeCount(nodeNumber)
-	minLength, maxLength := e.writeLengthRange(values)
+	e.writeLengthRange(summary.minLength, summary.maxLength)
 	e.writeCount(0)
 	// Every number is padded to minLength, so only longer ones with leading zeros need a width.
 	var widths []int64
-	if hasPadding && minLength < maxLength {
-		widths = e.integers.allocateZeroed(len(values))
+	if summary.hasPadding && summary.minLength < summary.maxLength {
+		widths = e.integers.AllocateZeroed(len(values))
 		for index, value := range values {
-			if e.isPadded(value) {
-				widths[index] = int64(value.getLength() - minLength)
+			if isPadded(e.data, value) {
+				widths[index] = int64(value.Length - summary.minLength)
 			}
 		}
 	}
 	e.writeIntegers(SectionNumbers, widths)
-	scale := -1
-	if allowed&methodTimestamps != 0 {
-		scale = e.findEpochScale(first)
-	}
-	e.writeResiduals(numbers, values, scale, false)
+	e.writeResiduals(numbers, rows, e.findEpochScale(first, rows), false)
 	return true
 }
 
-func (e *Encoder) isPadded(value span) bool {
-	return e.data[value.start] == '0' && value.getLength() > 1
-}
-
-func (e *Encoder) writeClocks(values []span, allowed methods) bool {
-	length, separator := values[0].getLength(), byte('.')
-	if length > lexer.ClockBytes {
+func (e *Encoder) writeClocks(values []Span, rows []uint32) bool {
+	data, length, separator := e.data, values[0].Length, byte('.')
+	fractionDigits := countFractionDigits(int(length))
+	if int(length) > lexer.ClockBytes {
 		separator = e.getBytes(values[0])[lexer.ClockBytes]
-	}
-	clocks := e.integers.allocate(len(values))
-	for index, value := range values {
-		start, end := int(value.start), int(value.end)
-		if end-start != length || e.text.SkipClock(start, end) != end || length > lexer.ClockBytes && e.data[start+lexer.ClockBytes] != separator {
+		if separator != '.' && separator != ',' || fractionDigits == 0 || fractionDigits > lexer.MaxFractionDigits {
 			return false
 		}
-		clocks[index] = e.parseClock(start, end)
+	}
+	clocks := e.integers.Allocate(len(values))
+	for index, value := range values {
+		word := loadWord(data, int(value.Start))
+		if value.Length != length || !isClock(word) || fractionDigits > 0 && data[int(value.Start)+lexer.ClockBytes] != separator {
+			return false
+		}
+		fraction, isValid := parseDigits(data, Span{Start: value.GetEnd() - uint32(fractionDigits), Length: uint32(fractionDigits)})
+		if !isValid {
+			return false
+		}
+		pairs := (word^zeroClock)*10 + (word^zeroClock)>>8
+		clocks[index] = int64(pairs&255*3600+pairs>>24&255*60+pairs>>48&255)*powersOfTen[fractionDigits] + fraction
 	}
 	e.writeCount(nodeNumber)
-	e.writeLengthRange(values[:1])
+	e.writeLengthRange(length, length)
 	e.writeCount(int(separator))
 	e.writeIntegers(SectionNumbers, nil)
-	scale := -1
-	if allowed&methodTimestamps != 0 {
-		scale = maxScale - countFractionDigits(length)
-	}
-	e.writeResiduals(clocks, values, scale, true)
+	e.writeResiduals(clocks, rows, maxScale-fractionDigits, true)
 	return true
 }
 
 // writeResiduals writes the best predictor for a sample of numbers, and their residuals. It may overwrite numbers. scale
 // is negative if they are not times.
-func (e *Encoder) writeResiduals(numbers []int64, values []span, scale int, isClock bool) {
+func (e *Encoder) writeResiduals(numbers []int64, rows []uint32, scale int, isClock bool) {
 	plainBits, deltaBits := estimateBits(numbers)
-	if scale >= 0 {
-		residuals := e.integers.allocate(len(numbers))
-		for index, value := range values {
-			residuals[index] = numbers[index] - predictTime(e.timestamps[value.row], scale, isClock)
+	if scale >= 0 && rows != nil {
+		residuals := e.integers.Allocate(len(numbers))
+		for index, row := range rows {
+			residuals[index] = numbers[index] - predictTime(e.timestamps[row], scale, isClock)
 		}
 		if residualBits, _ := estimateBits(residuals); residualBits*10 < min(plainBits, deltaBits)*9 {
 			e.writeCount(predictTimestamp + scale)
+			e.timeNodeCount++
 			e.writeIntegers(SectionNumbers, residuals)
 			return
 		}

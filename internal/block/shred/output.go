@@ -2,6 +2,7 @@ package shred
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"ringlog/internal/block/frame"
 )
@@ -31,10 +32,14 @@ func (e *Encoder) measureOutput(start outputPosition) int {
 	return size
 }
 
-// compressBytes returns a byte string of package frame, in e.coded.
+// compressBytes returns a byte string of package frame for each textChunkBytes of data, in e.coded.
 func (e *Encoder) compressBytes(data []byte) []byte {
 	e.fields.BeginFields(e.coded[:0], frame.CodecZstd)
-	e.fields.WriteBytes(data)
+	for chunk := range slices.Chunk(data, textChunkBytes) {
+		if e.addWork(len(chunk)) {
+			e.fields.WriteBytes(chunk)
+		}
+	}
 	e.coded = e.fields.EndFields()
 	return e.coded
 }

@@ -28,7 +28,7 @@ func (p *probe) addValue(index int, value []byte, mayContain bool) bool {
 
 func (p *probe) addStates(starts, ends states) {
 	if p.leaf.candidates == nil {
-		p.leaf.candidates = p.candidates.allocateZeroed(p.leaf.count)
+		p.leaf.candidates = p.candidates.AllocateZeroed(p.leaf.count)
 	}
 	p.starts |= starts
 	p.ends |= ends

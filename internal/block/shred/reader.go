@@ -3,6 +3,7 @@ package shred
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"ringlog/internal/block/frame"
 	"ringlog/internal/sched/checkpoint"
@@ -14,8 +15,8 @@ const maxDepth = 24
 // node is a sequence of strings. Its stored data is decoded at the first use. After an error, which the Reader keeps,
 // the methods return any result, but neither panic nor take long.
 type node interface {
-	// appendValue appends the string with index, which is part of the row r.row.
-	appendValue(r *Reader, dst []byte, index uint32) []byte
+	// rebuildStrings returns the selected strings, of which there is at least one. The caller may change the spans.
+	rebuildStrings(r *Reader, selected selection) batch
 	searcher
 }
 
@@ -32,6 +33,7 @@ type Reader struct {
 	Checkpoints *checkpoint.Counter
 
 	source               Source
+	isVersion2           bool
 	rowCount, totalBytes int
 	roots                []node
 	err                  error
@@ -45,10 +47,14 @@ type Reader struct {
 	// valueBudget is the number of strings that further nodes may have. It bounds the memory for an invalid block.
 	valueBudget int
 
-	// row is the row that is being rebuilt or searched, and outputLimit the length that its buffer must not exceed.
-	row         uint32
-	outputLimit int
-	search      search
+	// timeNodeCount is the number of the parsed nodes that are relative to the timestamps.
+	timeNodeCount int
+	// batchBudget is the number of further strings and bytes that the nodes may rebuild for the current batch.
+	batchBudget int
+
+	// row is the row of the string that a leaf appends.
+	row    uint32
+	search search
 
 	fields frame.Decoder
 	readerMemory
@@ -56,30 +62,45 @@ type Reader struct {
 
 // readerMemory holds the memory of the open block.
 type readerMemory struct {
-	textNodes               arena[textNode]
-	numberNodes             arena[numberNode]
-	idNodes                 arena[idNode]
-	dictionaryNodes         arena[dictionaryNode]
-	listNodes               arena[listNode]
-	shapesNodes             arena[shapesNode]
-	shapes                  arena[shape]
-	pieces                  arena[piece]
-	edges                   arena[edge]
-	indexes                 arena[uint32]
-	numbers                 arena[int64]
-	bytes                   arena[byte]
-	directory               []byte
-	fieldRows, fieldIndexes []uint32
-	// entries holds the entries of dictionaries that have been rebuilt.
-	entries []byte
+	textNodes       frame.Arena[textNode]
+	numberNodes     frame.Arena[numberNode]
+	idNodes         frame.Arena[idNode]
+	dictionaryNodes frame.Arena[dictionaryNode]
+	listNodes       frame.Arena[listNode]
+	shapesNodes     frame.Arena[shapesNode]
+	shapes          frame.Arena[shape]
+	pieces          frame.Arena[piece]
+	edges           frame.Arena[edge]
+	indexes         frame.Arena[uint32]
+	numbers         frame.Arena[int64]
+	bytes           frame.Arena[byte]
+	directory       []byte
+	fieldIndexes    []uint32
+	lazyNodes       frame.Arena[lazyNode]
+	publicPieces    frame.Arena[Piece]
+	publicShapes    frame.Arena[[]uint32]
+	spans           frame.Arena[Span]
+	columns         frame.ColumnReader
+
+	// The following fields hold the memory of one batch, or of one call.
+	batchIndexes     frame.Arena[uint32]
+	batchSpans       frame.Arena[Span]
+	batchData        frame.Arena[byte]
+	batchChildren    frame.Arena[childBatch]
+	batchNumbers     []int64
+	digitGroups      []uint32
+	parts, pairParts []part
+	emptySpans       []Span
+	selected         selection
+	isSelected       []bool
 }
 
 func (m *readerMemory) releaseAll() {
-	for _, memory := range [...]interface{ release(int) }{&m.textNodes, &m.numberNodes, &m.idNodes, &m.dictionaryNodes,
-		&m.listNodes, &m.shapesNodes, &m.shapes, &m.pieces, &m.edges, &m.indexes, &m.numbers, &m.bytes} {
-		memory.release(0)
+	for _, memory := range [...]interface{ Release(int) }{&m.textNodes, &m.numberNodes, &m.idNodes, &m.dictionaryNodes,
+		&m.lazyNodes, &m.publicPieces, &m.publicShapes,
+		&m.listNodes, &m.shapesNodes, &m.shapes, &m.pieces, &m.edges, &m.indexes, &m.numbers, &m.bytes, &m.spans} {
+		memory.Release(0)
 	}
-	m.entries = append(m.entries[:0], 0) // No entry starts at offset 0.
 }
 
 // Open reads the directory of a block with rowCount rows and columnCount columns. It invalidates all that r returned
@@ -87,7 +108,9 @@ func (m *readerMemory) releaseAll() {
 func (r *Reader) Open(source Source, rowCount, columnCount int) error {
 	r.releaseAll()
 	r.source = source
+	r.search.reader = r
 	r.rowCount = rowCount
+	r.row = 0
 	r.timestamps = nil
 	r.roots = r.roots[:0]
 	if r.err = r.loadDirectory(); r.err != nil {
@@ -111,9 +134,11 @@ func (r *Reader) loadDirectory() error {
 	if err != nil {
 		return err
 	}
+	r.isVersion2 = r.source.IsVersion2()
+	r.columns.Reset(r.isVersion2)
 	r.fields.Resume(stored)
 	r.totalBytes = r.fields.ReadCount(MaxBytes)
-	r.directory = r.fields.ReadBytes(r.directory)
+	r.directory = slices.Grow(r.fields.ReadBytes(r.directory), paddingBytes)
 	r.position = 0
 	r.sections = Sections{SectionDirectory: r.directory}
 	clear(r.sectionEnds[:])
@@ -134,7 +159,7 @@ func (r *Reader) parseNode(count, depth int) node {
 	if r.valueBudget < 0 || depth > maxDepth {
 		r.failf("node of %d strings at depth %d exceeds the limits of a block of %d bytes", count, depth, r.totalBytes)
 	}
-	switch nodeType := r.readCount(nodeShapes); {
+	switch nodeType := r.readCount(nodeLazy); {
 	case r.err != nil:
 		return nil
 	case nodeType == nodeText:
@@ -147,6 +172,8 @@ func (r *Reader) parseNode(count, depth int) node {
 		return r.parseDictionary(count, depth)
 	case nodeType == nodeList:
 		return r.parseList(count, depth)
+	case nodeType == nodeLazy:
+		return r.skipNode(count, depth)
 	}
 	return r.parseShapes(count, depth)
 }
@@ -154,7 +181,9 @@ func (r *Reader) parseNode(count, depth int) node {
 // parseEdge parses the number of the strings of a child of a node at depth, and that child.
 func (r *Reader) parseEdge(depth int) edge {
 	count := r.readCount(r.totalBytes + r.rowCount)
-	return edge{node: r.parseNode(count, depth+1), count: uint32(count)}
+	timeNodeCount := r.timeNodeCount
+	child := r.parseNode(count, depth+1)
+	return edge{node: child, count: uint32(count), hasTimestamps: r.timeNodeCount > timeNodeCount}
 }
 
 // readCount reads an integer from the directory. It returns 0 if that exceeds limit, which is an error.
@@ -207,6 +236,10 @@ func (r *Reader) readChunk() chunk {
 func (r *Reader) loadChunk(stored chunk) []byte {
 	section := &r.sections[stored.section]
 	if *section == nil && stored.length > 0 && r.err == nil {
+		var data []byte
+		if data, r.err = r.source.ReadRange(stored.section, int(stored.offset), int(stored.length)); data != nil || r.err != nil {
+			return data
+		}
 		*section, r.err = r.source.ReadSection(stored.section)
 		*section = (*section)[:len(*section):len(*section)] // appendBytes reads spare capacity.
 	}
@@ -238,14 +271,3 @@ func (r *Reader) addWork(work int) bool {
 	}
 	return r.err == nil
 }
-
-// checkOutput reports whether r has no error and dst is within its limit. Dictionaries and literals let an invalid
-// block describe strings of any length.
-func (r *Reader) checkOutput(dst []byte) bool {
-	if len(dst) > r.outputLimit {
-		r.failOutput()
-	}
-	return r.err == nil
-}
-
-func (r *Reader) failOutput() { r.failf("values exceed the %d bytes of their block", r.totalBytes) }

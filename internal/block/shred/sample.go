@@ -1,6 +1,7 @@
 package shred
 
 import (
+	"bytes"
 	"slices"
 	"sort"
 
@@ -8,63 +9,79 @@ import (
 )
 
 // drawSample returns from minStructuredValues to sampleCount of values, which has at least the former.
-func (e *Encoder) drawSample(values []span) []span {
+func (e *Encoder) drawSample(values []Span) []Span {
 	const sampleCount, maxSampleBytes = 32, 12 << 10
 	if len(values) <= sampleCount {
 		return values
 	}
-	sample := e.spans.allocate(sampleCount)[:0]
+	sample := e.spans.Allocate(sampleCount)[:0]
 	// The stride is coprime to sampleCount, so that a part of the sample is spread over the values too.
 	for index, size := 0, 0; index < sampleCount && (index < minStructuredValues || size < maxSampleBytes); index++ {
 		sample = append(sample, values[index*13%sampleCount*len(values)/sampleCount])
-		size += sample[index].getLength()
+		size += int(sample[index].Length)
 	}
 	return sample
 }
 
 // suitsDictionary is false for short numbers, which are as small and faster without a dictionary, and for times, which
 // are smaller relative to the timestamps.
-func (e *Encoder) suitsDictionary(values []span, allowed methods) bool {
-	const clockSearchBytes, minMeanDigits = 64, 6.5
-	if first := values[0]; allowed&methodTimestamps != 0 && !e.isInList {
-		e.slots = e.text.SplitWords(e.slots[:0], int(first.start), int(min(first.end, first.start+clockSearchBytes)))
-		if slices.ContainsFunc(e.slots, func(slot lexer.Slot) bool { return slot.Kind == lexer.KindClock }) {
-			return false
-		}
+func (e *Encoder) suitsDictionary(values []Span, rows []uint32) bool {
+	const clockSearchBytes, minMeanDigits, sampleCount = 64, 6.5, 16
+	if first := e.getBytes(values[0]); rows != nil && containsClock(first[:min(len(first), clockSearchBytes)]) {
+		return false
 	}
-	sample, digitCount := e.drawSample(values), 0
-	for _, value := range sample {
-		if !e.text.IsNumber(int(value.start), int(value.end)) {
+	digitCount := 0
+	for index := range sampleCount {
+		value := values[index*len(values)/sampleCount]
+		if !e.isNumber(value) {
 			return true
 		}
-		digitCount += value.getLength()
+		digitCount += int(value.Length)
 	}
-	isTime := allowed&methodTimestamps != 0 && e.findEpochScale(values[0]) >= 0
-	return float64(digitCount) >= minMeanDigits*float64(len(sample)) && !isTime
+	return float64(digitCount) >= minMeanDigits*sampleCount && e.findEpochScale(values[0], rows) < 0
+}
+
+func containsClock(text []byte) bool {
+	for start := 0; start+lexer.ClockBytes <= len(text); start++ {
+		if text[start+2] == ':' && isClock(loadWord(text, start)) {
+			return true
+		}
+	}
+	return false
 }
 
 // suitsList reports whether the shapes of the items of a sample are clearly shorter in total than those of its values.
 // Values with few shapes stay whole, which is faster to search, unless they are stack traces.
-func (e *Encoder) suitsList(values []span) bool {
+func (e *Encoder) suitsList(values []Span) bool {
 	sample := e.drawSample(values)
-	items, _ := e.splitItems(sample, methodList)
+	items, counts := e.splitItems(sample, methodList)
 	if len(items) <= len(sample) {
 		return false
 	}
-	_, itemSlots := e.measureShapes(items, methodWords)
+	// Values with many different numbers of items have many shapes, so it suffices that some items share theirs.
+	if slices.Sort(counts); len(slices.Compact(counts))*3 > len(sample) {
+		itemSample := e.drawSample(items)
+		if shapeCount, _ := e.measureShapes(itemSample, methodWords); shapeCount*3 < len(itemSample)*2 {
+			return true
+		}
+	}
 	shapeCount, valueSlots := e.measureShapes(sample, methodWords)
-	return itemSlots*3 < valueSlots*2 && (shapeCount*3 > len(sample) || e.data[sample[0].start] == '\n')
+	if shapeCount*3 <= len(sample) && !bytes.HasPrefix(e.getBytes(sample[0]), []byte("\n")) {
+		return false
+	}
+	_, itemSlots := e.measureShapes(items, methodWords)
+	return itemSlots*3 < valueSlots*2
 }
 
 // suitsDigits is false for random words, whose digits are anywhere.
-func (e *Encoder) suitsDigits(values []span) bool {
+func (e *Encoder) suitsDigits(values []Span) bool {
 	sample := e.drawSample(values)
 	shapeCount, _ := e.measureShapes(sample, methodDigits)
 	return shapeCount*8 <= len(sample)
 }
 
 // selectHeadLength sets e.headLength to the most fields in which a sample of lines has few shapes.
-func (e *Encoder) selectHeadLength(lines []span) {
+func (e *Encoder) selectHeadLength(lines []Span) {
 	const maxHeadLength = 63
 	sample := e.drawSample(lines)
 	e.headLength = sort.Search(maxHeadLength, func(length int) bool {
@@ -75,7 +92,7 @@ func (e *Encoder) selectHeadLength(lines []span) {
 }
 
 // measureShapes returns the number of the distinct skeletons of values, and of their slots.
-func (e *Encoder) measureShapes(values []span, method methods) (shapeCount, slotCount int) {
+func (e *Encoder) measureShapes(values []Span, method methods) (shapeCount, slotCount int) {
 	e.table.reset()
 	for _, value := range values {
 		e.slots = e.splitValue(e.slots[:0], value, method)

@@ -1,6 +1,8 @@
 package shred
 
 import (
+	"bytes"
+
 	"ringlog/internal/block/frame"
 	"ringlog/internal/textsearch"
 )
@@ -37,6 +39,7 @@ type searcher interface {
 type search struct {
 	automaton
 	reader *Reader
+	root   node
 	// round counts the repetitions of steps 1 and 2. isFinal means that the last one met only refined leaves.
 	round   int
 	isFinal bool
@@ -47,8 +50,8 @@ type search struct {
 	budget int
 
 	probe      probe
-	candidates arena[byte]
-	results    arena[states]
+	candidates frame.Arena[byte]
+	results    frame.Arena[states]
 	buffer     []byte
 	trace      []states
 	isFound    []bool
@@ -58,6 +61,8 @@ type search struct {
 type edge struct {
 	node  node
 	count uint32
+	// hasTimestamps means that a node in the child is relative to the timestamps.
+	hasTimestamps bool
 	edgeSearch
 }
 
@@ -116,7 +121,7 @@ func (e *edge) matchValue(s *search, index uint32, before states) states {
 
 // PredictSections returns the sections that Filter usually reads for requirement.
 func PredictSections(requirement textsearch.Requirement) SectionSet {
-	sections := SectionSet(1<<SectionDirectory | 1<<SectionCodes | 1<<SectionText)
+	sections := SectionSet(1 << SectionDirectory)
 	var a automaton
 	for _, clause := range requirement {
 		for _, literal := range clause {
@@ -129,56 +134,43 @@ func PredictSections(requirement textsearch.Requirement) SectionSet {
 
 // Filter clears keep[row] unless requirement holds for the row. The result is exact. keep has an element for each row.
 func (c Column) Filter(requirement textsearch.Requirement, keep []bool) error {
-	return c.reader.filterRows(target{root: c.root}, requirement, keep)
-}
-
-// target is the strings that a search examines, one for each row.
-type target struct {
-	root node
-	// indexes holds the index in root for each kept row. If it is nil, that is the row.
-	indexes []uint32
-}
-
-func (r *Reader) filterRows(strings target, requirement textsearch.Requirement, keep []bool) error {
-	s := &r.search
-	s.reader = r
-	keep = keep[:r.rowCount]
+	s := &c.reader.search
+	keep = keep[:c.reader.rowCount]
 	for _, clause := range requirement {
 		s.isFound = frame.ResizeZeroed(s.isFound, len(keep))
 		foundCount := 0
 		for _, literal := range clause {
-			foundCount += s.findRows(strings, literal, keep)
+			foundCount += s.findRows(c.root, literal, keep)
 		}
 		copy(keep, s.isFound)
 		if foundCount == 0 {
 			break
 		}
 	}
-	return r.err
+	return c.reader.err
 }
 
 // findRows sets s.isFound for the rows of keep that contain literal, and returns 0 only if it sets none.
-func (s *search) findRows(strings target, literal *textsearch.Literal, keep []bool) (foundCount int) {
-	s.setLiteral(literal)
+func (s *search) findRows(root node, literal *textsearch.Literal, keep []bool) (foundCount int) {
 	if len(literal.Text()) == 0 {
 		return copy(s.isFound, keep)
 	}
-	if !s.reader.addWork(len(s.reader.directory)) || !s.markPaths(strings.root) {
+	if !s.markPaths(root, literal) {
 		return 0
 	}
 	rowWork := s.reader.totalBytes / max(len(keep), 1)
-	candidates := strings.root.findCandidates(s)
-	for row := 0; row < len(keep) && s.reader.err == nil; row++ {
-		index := uint32(row)
-		if strings.indexes != nil {
-			index = strings.indexes[row]
+	candidates := root.findCandidates(s)
+	for row := 0; row < len(candidates) && s.reader.err == nil; row++ {
+		offset := bytes.IndexByte(candidates[row:], 1)
+		if offset < 0 {
+			break
 		}
-		if !keep[row] || candidates[index] == 0 || s.isFound[row] {
+		if row += offset; !keep[row] || s.isFound[row] {
 			continue
 		}
 		s.reader.row = uint32(row)
 		s.reader.addWork(rowWork)
-		if strings.root.matchValue(s, index, 0)&s.complete != 0 && (s.literal == literal || s.verifyValue(strings.root, index)) {
+		if root.matchValue(s, uint32(row), 0)&s.complete != 0 && (s.literal == literal || s.verifyValue(root, uint32(row))) {
 			s.isFound[row] = true
 			foundCount++
 		}
@@ -186,12 +178,17 @@ func (s *search) findRows(strings target, literal *textsearch.Literal, keep []bo
 	return foundCount
 }
 
-// markPaths runs steps 1 to 3, and reports whether any row may match.
-func (s *search) markPaths(root node) bool {
+// markPaths runs steps 1 to 3, and reports whether any string of root may contain literal, which is not empty.
+func (s *search) markPaths(root node, literal *textsearch.Literal) bool {
+	if !s.reader.addWork(len(s.reader.directory)) {
+		return false
+	}
+	s.setLiteral(literal)
+	s.root = root
 	s.isInDirectory = s.literal.Match(s.reader.directory)
 	s.budget = 4096 + s.reader.totalBytes/8
-	s.candidates.release(0)
-	s.results.release(0)
+	s.candidates.Release(0)
+	s.results.Release(0)
 	s.isFinal = false
 	for s.round = 0; !s.isFinal; s.round++ {
 		if root.findStarts(s)&s.complete == 0 {
@@ -205,7 +202,9 @@ func (s *search) markPaths(root node) bool {
 
 // verifyValue reports whether a string contains all of a literal of which the automaton knows only the start.
 func (s *search) verifyValue(root node, index uint32) bool {
-	s.reader.outputLimit = s.reader.totalBytes
-	s.buffer = root.appendValue(s.reader, s.buffer[:0], index)
-	return s.source.Match(s.buffer)
+	r := s.reader
+	r.beginBatch()
+	pair := append(r.batchIndexes.Allocate(2)[:0], index, r.row)
+	result := root.rebuildStrings(r, selection{pair[:1], pair[1:]})
+	return r.err == nil && s.source.Match(result.getString(0))
 }

@@ -3,6 +3,7 @@ package shred
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 )
 
 // noIndex is not the index of any string.
@@ -20,12 +21,18 @@ type shapesNode struct {
 	stored   chunk
 	// shapeIndexes and ranks have an element for each string.
 	shapeIndexes, ranks []uint32
+	// hasFirstIndexes means that the firstIndexes of the shapes are set.
+	hasFirstIndexes bool
+	// isSeparable means that n is the root of the current search, and that no match spans two of its pieces.
+	isSeparable bool
 }
 
 type piece struct {
 	Piece
 	// child is nil for ClassNone.
 	child *edge
+	// isPreceded means that the piece follows another one in some shape.
+	isPreceded bool
 	// literalStarts and starts are the states after the literal and after the piece, if no partial match precedes it.
 	literalStarts, starts states
 	// continued has at least the states that the start of the piece does not end.
@@ -47,10 +54,10 @@ type shape struct {
 }
 
 func (r *Reader) parseShapes(count, depth int) node {
-	n := r.shapesNodes.allocateOne()
+	n := r.shapesNodes.AllocateOne()
 	n.count = count
-	n.children = r.edges.allocate(r.readLength())
-	n.pieces = r.pieces.allocate(r.readLength())
+	n.children = r.edges.Allocate(r.readLength())
+	n.pieces = r.pieces.Allocate(r.readLength())
 	for index := range n.pieces {
 		p := &n.pieces[index]
 		p.Literal = r.readSlice()
@@ -64,18 +71,22 @@ func (r *Reader) parseShapes(count, depth int) node {
 			p.child = &n.children[p.Field]
 		}
 	}
-	n.shapes = r.shapes.allocate(r.readLength())
+	n.shapes = r.shapes.Allocate(r.readLength())
+	isPreceded := r.bytes.AllocateZeroed(len(n.pieces))
+	indexBytes := getIndexBytes(len(n.pieces))
+	if r.isVersion2 {
+		indexBytes = 2
+	}
 	for index := range n.shapes {
-		stored := r.readBytes(2 * r.readLength())
-		pieces, end := r.indexes.allocate(len(stored)/2), 0
-		for position := range pieces {
-			pieces[position] = uint32(binary.LittleEndian.Uint16(stored[2*position:]))
-			end = max(end, int(pieces[position])+1)
-		}
-		if end > len(n.pieces) {
-			r.failf("shape %d uses piece %d of %d", index, end-1, len(n.pieces))
+		stored := r.readBytes(indexBytes * r.readLength())
+		pieces := r.indexes.Allocate(len(stored) >> (indexBytes - 1))
+		if !decodePieceIndexes(pieces, stored, isPreceded) {
+			r.failf("shape %d is empty or uses more than %d pieces", index, len(n.pieces))
 		}
 		n.shapes[index] = shape{pieces: pieces}
+	}
+	for index, flag := range isPreceded {
+		n.pieces[index].isPreceded = flag != 0
 	}
 	n.stored = r.readChunk()
 	for index := range n.children {
@@ -84,78 +95,130 @@ func (r *Reader) parseShapes(count, depth int) node {
 	return n
 }
 
-func (n *shapesNode) load(r *Reader) bool { return n.ranks != nil || r.err == nil && n.decode(r) }
-
-func (n *shapesNode) decode(r *Reader) bool {
-	shapeIndexes, ranks := r.indexes.allocate(n.count), r.indexes.allocate(n.count)
-	if !loadIntegers(r, n.stored, shapeIndexes) {
+// decodePieceIndexes sets pieces, and isPreceded for all but the first. It reports whether they are a valid shape.
+func decodePieceIndexes(pieces []uint32, stored, isPreceded []byte) bool {
+	if len(stored) == len(pieces) {
+		for position, index := range stored {
+			pieces[position] = uint32(index)
+		}
+	} else {
+		for position := range pieces {
+			pieces[position] = uint32(binary.LittleEndian.Uint16(stored[2*position:]))
+		}
+	}
+	if len(pieces) == 0 || int(pieces[0]) >= len(isPreceded) {
 		return false
 	}
-	shapeCounts := r.indexes.allocateZeroed(len(n.shapes))
-	for index, shapeIndex := range shapeIndexes {
-		if int(shapeIndex) >= len(shapeCounts) {
-			r.failf("string %d has shape %d of %d", index, shapeIndex, len(shapeCounts))
+	for _, index := range pieces[1:] {
+		if int(index) >= len(isPreceded) {
 			return false
 		}
-		ranks[index] = shapeCounts[shapeIndex]
-		shapeCounts[shapeIndex]++
+		isPreceded[index] = 1
 	}
-	usedCounts := r.indexes.allocateZeroed(len(n.children))
+	return true
+}
+
+// getIndexBytes returns the stored size of the index of one of pieceCount pieces.
+func getIndexBytes(pieceCount int) int {
+	if pieceCount <= 256 {
+		return 1
+	}
+	return 2
+}
+
+// loadRanks sets the shape indexes, the ranks, and the counts of the shapes. load also sets their first indexes.
+func (n *shapesNode) loadRanks(r *Reader) bool {
+	return n.ranks != nil || r.err == nil && n.decodeRanks(r)
+}
+
+func (n *shapesNode) load(r *Reader) bool {
+	return n.hasFirstIndexes || r.err == nil && n.loadRanks(r) && n.computeFirstIndexes(r)
+}
+
+func (n *shapesNode) decodeRanks(r *Reader) bool {
+	shapeIndexes, ranks := r.indexes.Allocate(n.count), r.indexes.Allocate(n.count)
+	counts := r.indexes.AllocateZeroed(len(n.shapes))
+	if len(counts) == 1 {
+		clear(shapeIndexes)
+		counts[0] = uint32(len(listIndexes(ranks)))
+	} else if loadIntegers(r, n.stored, shapeIndexes) && !computeRanks(ranks, counts, shapeIndexes) {
+		r.failf("a string has none of the %d shapes", len(counts))
+	}
+	if r.err != nil {
+		return false
+	}
 	var offset uint32
-	for shapeIndex, count := range shapeCounts {
-		current := &n.shapes[shapeIndex]
-		current.count = count
-		current.offset = offset
+	for shapeIndex, count := range counts {
+		n.shapes[shapeIndex].count = count
+		n.shapes[shapeIndex].offset = offset
 		offset += count
-		current.firstIndexes = r.indexes.allocate(len(current.pieces))
-		for position, pieceIndex := range current.pieces {
-			p := &n.pieces[pieceIndex]
-			if p.child == nil {
-				continue
-			}
-			if count > p.child.count-usedCounts[p.Field] {
-				r.failf("shapes use more than the %d strings of child %d", p.child.count, p.Field)
-				return false
-			}
-			current.firstIndexes[position] = usedCounts[p.Field]
-			usedCounts[p.Field] += count
-		}
 	}
 	n.shapeIndexes = shapeIndexes
 	n.ranks = ranks
 	return true
 }
 
-// findFirstIndexes returns the first index of field in each shape, or noIndex. n must be loaded.
+// computeRanks counts each of shapeIndexes in counts, and reports whether all have an element there.
+func computeRanks(ranks, counts, shapeIndexes []uint32) bool {
+	ranks = ranks[:len(shapeIndexes)]
+	for index, shapeIndex := range shapeIndexes {
+		if int(shapeIndex) >= len(counts) {
+			return false
+		}
+		ranks[index] = counts[shapeIndex]
+		counts[shapeIndex]++
+	}
+	return true
+}
+
+func (n *shapesNode) computeFirstIndexes(r *Reader) bool {
+	// The last element of usedCounts serves the pieces without a child.
+	fields, usedCounts := r.indexes.Allocate(len(n.pieces)), r.numbers.AllocateZeroed(len(n.children)+1)
+	for index := range n.pieces {
+		if fields[index] = uint32(len(n.children)); n.pieces[index].child != nil {
+			fields[index] = uint32(n.pieces[index].Field)
+		}
+	}
+	for shapeIndex := range n.shapes {
+		current := &n.shapes[shapeIndex]
+		firstIndexes, count := r.indexes.Allocate(len(current.pieces))[:len(current.pieces)], int64(current.count)
+		for position, pieceIndex := range current.pieces {
+			used := &usedCounts[fields[pieceIndex]]
+			firstIndexes[position] = uint32(*used)
+			*used += count
+		}
+		current.firstIndexes = firstIndexes
+	}
+	for field := range n.children {
+		n.checkChildCount(r, field, usedCounts[field])
+	}
+	n.hasFirstIndexes = r.err == nil
+	return n.hasFirstIndexes
+}
+
+func (n *shapesNode) checkChildCount(r *Reader, field int, usedCount int64) {
+	if count := n.children[field].count; usedCount > int64(count) {
+		r.failf("shapes use %d of the %d strings of child %d", usedCount, count, field)
+	}
+}
+
+// findFirstIndexes returns the first index of field in each shape, or noIndex. It follows loadRanks.
 func (n *shapesNode) findFirstIndexes(r *Reader, field int) []uint32 {
-	firstIndexes := r.indexes.allocate(len(n.shapes))
+	firstIndexes, hasField := r.indexes.Allocate(len(n.shapes)), r.indexes.AllocateZeroed(len(n.pieces))
+	for index := range n.pieces {
+		if n.pieces[index].child == &n.children[field] {
+			hasField[index] = 1
+		}
+	}
+	var usedCount uint32
 	for shapeIndex := range n.shapes {
 		current := &n.shapes[shapeIndex]
 		firstIndexes[shapeIndex] = noIndex
-		for position, pieceIndex := range current.pieces {
-			if p := &n.pieces[pieceIndex]; p.Field == field && p.child != nil {
-				firstIndexes[shapeIndex] = current.firstIndexes[position]
-				break
-			}
+		if slices.ContainsFunc(current.pieces, func(pieceIndex uint32) bool { return hasField[pieceIndex] != 0 }) {
+			firstIndexes[shapeIndex] = usedCount
+			usedCount += current.count
 		}
 	}
+	n.checkChildCount(r, field, int64(usedCount))
 	return firstIndexes
-}
-
-func (n *shapesNode) appendValue(r *Reader, dst []byte, index uint32) []byte {
-	if !n.load(r) {
-		return dst
-	}
-	current, rank := &n.shapes[n.shapeIndexes[index]], n.ranks[index]
-	for position, pieceIndex := range current.pieces {
-		if len(dst) > r.outputLimit {
-			break
-		}
-		p := &n.pieces[pieceIndex]
-		dst = appendBytes(dst, p.Literal)
-		if p.child != nil {
-			dst = p.child.node.appendValue(r, dst, current.firstIndexes[position]+rank)
-		}
-	}
-	return dst
 }

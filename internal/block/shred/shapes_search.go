@@ -1,6 +1,10 @@
 package shred
 
-import "ringlog/internal/block/frame"
+import (
+	"encoding/binary"
+
+	"ringlog/internal/block/frame"
+)
 
 // advanceStates returns at least the states that p makes of before, without matches that start in p.
 func (p *piece) advanceStates(s *search, before states) states {
@@ -42,8 +46,18 @@ func (n *shapesNode) findStarts(s *search) (starts states) {
 	for index := range n.children {
 		n.children[index].updateStarts(s)
 	}
+	var pieceStarts, continued states
 	for index := range n.pieces {
-		n.pieces[index].updateStarts(s)
+		p := &n.pieces[index]
+		p.updateStarts(s)
+		if pieceStarts |= p.starts; p.isPreceded {
+			continued |= p.continued
+		}
+	}
+	// A word or an ID rarely continues into the key of the next field. Steps 1 to 3 then need no pass over the shapes.
+	n.isSeparable = s.root == node(n) && (pieceStarts&continued == 0 || s.round > 0 && n.isSeparable)
+	if n.isSeparable {
+		return pieceStarts
 	}
 	for index := range n.shapes {
 		current := &n.shapes[index]
@@ -84,7 +98,12 @@ func (n *shapesNode) advanceStates(s *search, before states) (result states) {
 }
 
 func (n *shapesNode) markPaths(s *search, before, useful states) {
-	for index := range n.shapes {
+	for index := 0; n.isSeparable && index < len(n.pieces); index++ {
+		if p := &n.pieces[index]; p.starts&s.complete != 0 {
+			p.markPaths(s, 0, s.complete)
+		}
+	}
+	for index := 0; !n.isSeparable && index < len(n.shapes); index++ {
 		if current := &n.shapes[index]; before != 0 || current.starts&useful != 0 {
 			n.markShape(s, current, before, useful)
 		}
@@ -122,6 +141,24 @@ func (n *shapesNode) markShape(s *search, current *shape, before, useful states)
 	}
 }
 
+// markSeparableShape sets what markShape would, after the last round of a search in which n.isSeparable holds.
+func (n *shapesNode) markSeparableShape(s *search, current *shape) {
+	current.markedStart = 0
+	current.markedEnd = 0
+	current.hasUsefulLiteral = false
+	for position, pieceIndex := range current.pieces {
+		p := &n.pieces[pieceIndex]
+		if p.starts&s.complete == 0 {
+			continue
+		}
+		if current.markedEnd == 0 {
+			current.markedStart = position
+		}
+		current.markedEnd = position + 1
+		current.hasUsefulLiteral = current.hasUsefulLiteral || p.literalStarts&s.complete != 0
+	}
+}
+
 // markPaths adds the paths through the child of p, and returns the states of before that lead to a useful one.
 func (p *piece) markPaths(s *search, before, useful states) (usefulBefore states) {
 	for state := range (before & p.continued).iterate {
@@ -149,9 +186,13 @@ func (n *shapesNode) findCandidates(s *search) []byte {
 	if !n.load(s.reader) || s.reader.err != nil {
 		return nil
 	}
-	byShape := s.candidates.allocateZeroed(n.count)
+	byShape, offsets := s.candidates.AllocateZeroed(n.count), s.reader.indexes.Allocate(len(n.shapes))
+	defer s.reader.indexes.Release(s.reader.indexes.Len() - len(offsets))
 	for index := range n.shapes {
 		current := &n.shapes[index]
+		if offsets[index] = current.offset; n.isSeparable {
+			n.markSeparableShape(s, current)
+		}
 		flags := byShape[current.offset:][:current.count]
 		if current.hasUsefulLiteral {
 			fillOnes(flags)
@@ -159,17 +200,29 @@ func (n *shapesNode) findCandidates(s *search) []byte {
 		}
 		for position := current.markedStart; position < current.markedEnd; position++ {
 			if child := n.pieces[current.pieces[position]].child; child != nil && child.useful != 0 {
-				for rank, flag := range child.candidates[current.firstIndexes[position]:][:len(flags)] {
-					flags[rank] |= flag
-				}
+				uniteFlags(flags, child.candidates[current.firstIndexes[position]:])
 			}
 		}
 	}
-	candidates, ranks := s.candidates.allocate(n.count), n.ranks[:n.count]
+	if len(n.shapes) == 1 {
+		return byShape
+	}
+	candidates, ranks := s.candidates.Allocate(n.count), n.ranks[:n.count]
 	for index, shapeIndex := range n.shapeIndexes[:n.count] {
-		candidates[index] = byShape[n.shapes[shapeIndex].offset+ranks[index]]
+		candidates[index] = byShape[offsets[shapeIndex]+ranks[index]]
 	}
 	return candidates
+}
+
+// uniteFlags sets each of flags that is set in others.
+func uniteFlags(flags, others []byte) {
+	order := binary.LittleEndian
+	for ; len(flags) >= 8; flags, others = flags[8:], others[8:] {
+		order.PutUint64(flags, order.Uint64(flags)|order.Uint64(others))
+	}
+	for index := range flags {
+		flags[index] |= others[index]
+	}
 }
 
 func (n *shapesNode) matchValue(s *search, index uint32, after states) states {

@@ -46,6 +46,11 @@ func (s SectionSet) Has(section Section) bool { return s&(1<<section) != 0 }
 type Source interface {
 	// ReadSection returns a section whose checksum the source has verified.
 	ReadSection(section Section) ([]byte, error)
+	// IsVersion2 reports whether the block has the layout of version 2. It follows the read of the directory.
+	IsVersion2() bool
+	// ReadRange returns a verified range of a section other than the directory, without spare capacity. It returns nil if
+	// reading the whole section is better.
+	ReadRange(section Section, offset, length int) ([]byte, error)
 	// ReadTimestamps returns the timestamps that Encoder.Reset received.
 	ReadTimestamps() ([]int64, error)
 }
@@ -58,6 +63,12 @@ type MemorySource struct {
 
 // ReadSection implements Source.
 func (s *MemorySource) ReadSection(section Section) ([]byte, error) { return s.Sections[section], nil }
+
+// IsVersion2 implements Source.
+func (s *MemorySource) IsVersion2() bool { return false }
+
+// ReadRange implements Source.
+func (s *MemorySource) ReadRange(Section, int, int) ([]byte, error) { return nil, nil }
 
 // ReadTimestamps implements Source.
 func (s *MemorySource) ReadTimestamps() ([]int64, error) { return s.Timestamps, nil }
@@ -126,13 +137,12 @@ type Piece struct {
 	Field int
 }
 
-// Shapes describes the rows of a column: row r is the concatenation of Pieces[p] for each p in Shapes[RowShapes[r]].
+// Shapes describes the rows of a column: a row of shape s is the concatenation of Pieces[p] for each p in Shapes[s].
 // Keys, and values that are equal in all rows of a shape, are part of the literals. A parser that treats all values of
 // each Class alike at their positions thus needs to run only once for each shape.
 type Shapes struct {
-	Pieces    []Piece
-	Shapes    [][]uint32
-	RowShapes []uint32
+	Pieces []Piece
+	Shapes [][]uint32
 }
 
 // Values holds the source text of some rows: that of the i-th is Dictionary.Get(Indexes[i]). The dictionary may have

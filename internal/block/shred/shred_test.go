@@ -2,6 +2,7 @@ package shred
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
@@ -36,6 +37,7 @@ func checkSource(t testing.TB, block *testBlock, source Source, random *rand.Ran
 				decoded.Get(len(rows)+index), block.lines.Get(index), block.lines.Get(int(row)))
 		}
 	}
+	checkFewRows(t, block, block.openColumn(t, &reader, source), rows)
 	column := block.openColumn(t, &reader, source)
 	checkShapes(t, block, column)
 	for index := 0; index < searchCount && len(rows) > 0; index++ {
@@ -43,6 +45,20 @@ func checkSource(t testing.TB, block *testBlock, source Source, random *rand.Ran
 			column = block.openColumn(t, &reader, source)
 		}
 		block.checkFilter(t, column, drawRequirement(block, random))
+	}
+}
+
+// checkFewRows reads the first of rows in calls of growing size, so that the nodes are first decoded only in part.
+func checkFewRows(t testing.TB, block *testBlock, column Column, rows []uint32) {
+	t.Helper()
+	for count := 1; count <= min(len(rows)/2, 27); count *= 3 {
+		var decoded Strings
+		requireNoError(t, column.AppendRows(&decoded, rows[count:2*count]))
+		for index, row := range rows[count : 2*count] {
+			if expected := block.lines.Get(int(row)); !bytes.Equal(decoded.Get(index), expected) {
+				t.Fatalf("%s: row %d is %q, expected %q", block.name, row, decoded.Get(index), expected)
+			}
+		}
 	}
 }
 
@@ -64,8 +80,10 @@ func checkShapes(t testing.TB, block *testBlock, column Column) {
 	t.Helper()
 	shapes, err := column.ReadShapes()
 	requireNoError(t, err)
+	rowShapes, err := column.ReadRowShapes()
+	requireNoError(t, err)
 	rowsByField := map[int][]uint32{}
-	for row, shapeIndex := range shapes.RowShapes {
+	for row, shapeIndex := range rowShapes {
 		for _, index := range shapes.Shapes[shapeIndex] {
 			if piece := shapes.Pieces[index]; piece.Class != ClassNone {
 				rowsByField[piece.Field] = append(rowsByField[piece.Field], uint32(row))
@@ -83,7 +101,7 @@ func checkShapes(t testing.TB, block *testBlock, column Column) {
 	}
 	for row := range block.lines.Len() {
 		var line []byte
-		for _, index := range shapes.Shapes[shapes.RowShapes[row]] {
+		for _, index := range shapes.Shapes[rowShapes[row]] {
 			piece := shapes.Pieces[index]
 			line = append(line, piece.Literal...)
 			if piece.Class == ClassNone {
@@ -103,21 +121,20 @@ func checkShapes(t testing.TB, block *testBlock, column Column) {
 	}
 }
 
-// checkField compares ReadNumbers and FilterField with values, which is the result of ReadField.
+// checkField compares ReadNumbers and ExcludesValues with values, which is the result of ReadField.
 func checkField(t testing.TB, column Column, field int, rows []uint32, values *Values) {
 	t.Helper()
 	numbers, hasNumbers, err := column.ReadNumbers(nil, field, rows)
 	requireNoError(t, err)
 	example := values.Dictionary.Get(int(values.Indexes[len(rows)/2]))
-	literal, keep := textsearch.NewLiteral(string(example[len(example)*(field%3)/3:])), make([]bool, column.reader.rowCount)
-	for _, row := range rows {
-		keep[row] = true
-	}
-	requireNoError(t, column.FilterField(field, literal.Requirement(), keep))
-	for position, row := range rows {
+	text := string(example[len(example)*(field%3)/3:]) + strings.Repeat("0", field%2)
+	literal, minLength := textsearch.NewLiteral(cmp.Or(text, "x")), len(example)*(field%4/2)
+	isExcluded, err := column.ExcludesValues(field, minLength, textsearch.Clause{literal})
+	requireNoError(t, err)
+	for position := range rows {
 		value := values.Dictionary.Get(int(values.Indexes[position]))
-		if keep[row] != literal.Match(value) {
-			t.Fatalf("filter %q gives %t for the value %q", literal.Text(), keep[row], value)
+		if isExcluded && (literal.Match(value) || len(value) < minLength) {
+			t.Fatalf("the literal %q and lengths below %d are excluded despite the value %q", literal.Text(), minLength, value)
 		}
 		if !hasNumbers {
 			continue
@@ -191,6 +208,8 @@ func appendRandomValue(line []byte, verb byte, row int, random *rand.Rand) []byt
 		return fmt.Append(line, 99_999_900+row*3)
 	case 'w':
 		return append(line, []string{"", "a", "aa", "ab", "Ab", "get", "a a", "12ms", "error"}[bits%9]...)
+	case 'L':
+		return append(line, strings.Repeat("x", 64*((row+1)%4))...)
 	case 'r':
 		return append(line, strings.Map(func(digit rune) rune { return digit + 20 }, fmt.Sprint(bits))...)
 	case 'x', 'X':

@@ -3,66 +3,71 @@ package shred
 import (
 	"encoding/binary"
 
-	"github.com/zeebo/xxh3"
-
 	"ringlog/internal/block/shred/lexer"
 )
 
 // skeleton is a group of values with equal literals and equal types of slots. It becomes a shape, unless it is rare.
 type skeleton struct {
-	// example is the first value. Its slots are those from firstSlot on in shapeBuilder.slots.
-	example              span
-	firstSlot, slotCount uint32
-	count                uint32
-	// variables holds the indexes of the slots that are not equal in all values. The others become part of literals.
-	variables []uint16
-	// lastSlots holds the last slot of each variable of a shape, which is later than its first for a phrase.
-	lastSlots []uint16
-	// shapeIndex is noIndex for a rare skeleton. targets holds the next position of each variable among the strings
-	// of all children.
+	// example is the first value, and slots holds its slots.
+	example Span
+	slots   []lexer.Slot
+	layout
+	// pattern, unless it is 0, lets the matcher find the values with the current layout.
+	pattern lexer.Pattern
+	// isOffered means that the matcher has been given the current layout, though it may have had no room.
+	isOffered bool
+	// The values of the skeleton are those from offset on in shapeBuilder.members.
+	offset, count uint32
+	// shapeIndex is noIndex for a rare skeleton.
 	shapeIndex uint32
-	targets    []uint32
 }
 
-// member is what groupValues finds out about one value.
-type member struct {
-	// skeletonIndex is noIndex for a value whose hash collides, or that comes after the last skeleton.
-	skeletonIndex, firstSlot uint32
+// layout describes what is recorded for the values of a skeleton. It is replaced when a further slot varies.
+type layout struct {
+	// variables holds the indexes of the slots that are recorded. The others equal those of the example.
+	variables []uint16
+	// The values that were recorded before firstValue of the matcher have an earlier layout.
+	firstValue uint32
+	previous   *layout
 }
 
-func (e *Encoder) splitValue(slots []lexer.Slot, value span, method methods) []lexer.Slot {
+// rareSkeleton is the index of the skeleton for values whose hash collides, or that come after the last skeleton.
+const rareSkeleton = 0
+
+func (e *Encoder) splitValue(slots []lexer.Slot, value Span, method methods) []lexer.Slot {
+	start, end := int(value.Start), int(value.GetEnd())
 	switch method {
 	case methodWords:
-		return e.text.SplitWords(slots, int(value.start), int(value.end))
+		return e.text.SplitWords(slots, start, end)
 	case methodDigits:
-		return e.text.SplitDigits(slots, int(value.start), int(value.end))
+		return e.text.SplitDigits(slots, start, end)
 	}
-	headEnd := len(slots) + e.headLength
-	slots = e.lines.SplitFields(slots, int(value.start), int(value.end))
-	if method == methodFields || len(slots) <= headEnd {
+	slots = e.lines.SplitFields(slots, start, end)
+	if method == methodFields || len(slots) <= e.headLength {
 		return slots
 	}
 	// The separator stays a literal, so that a parser can tell from the shape where the last field ends.
-	tailStart := slots[headEnd-1].End + 1
-	if slots[headEnd-1].Kind == lexer.KindQuoted {
+	last := slots[e.headLength-1]
+	tailStart := last.End + 1
+	if last.Kind == lexer.KindQuoted {
 		tailStart++
 	}
-	return append(slots[:headEnd], lexer.Slot{Start: min(tailStart, value.end), End: value.end, Kind: lexer.KindAny})
+	return append(slots[:e.headLength], lexer.Slot{Start: min(tailStart, uint32(end)), End: uint32(end), Kind: lexer.KindAny})
 }
 
 // hashSkeleton returns a hash of the literals of value, and of the types of its slots.
-func (e *Encoder) hashSkeleton(value span, slots []lexer.Slot) uint64 {
-	hash, position := hashSeed, int(value.start)
+func (e *Encoder) hashSkeleton(value Span, slots []lexer.Slot) uint64 {
+	data, hash, position := e.data, hashSeed, int(value.Start)
 	for index := 0; ; index++ {
-		slot := lexer.Slot{Start: value.end}
+		slot := lexer.Slot{Start: value.GetEnd()}
 		if index < len(slots) {
 			slot = slots[index]
 		}
 		for ; int(slot.Start)-position >= 8; position += 8 {
-			hash = mixHash(hash, binary.LittleEndian.Uint64(e.data[position:]))
+			hash = mixHash(hash, loadWord(data, position))
 		}
 		length := int(slot.Start) - position
-		hash = mixHash(hash+slot.GetType()<<3+uint64(length), e.loadBytes(position, length))
+		hash = mixHash(hash+slot.GetType()<<3+uint64(length), loadWord(data, position)&(1<<(8*length&63)-1))
 		if index == len(slots) {
 			return hash
 		}
@@ -70,139 +75,119 @@ func (e *Encoder) hashSkeleton(value span, slots []lexer.Slot) uint64 {
 	}
 }
 
-// groupValues sets the slots, the members and the skeletons of e.shapes. It stops and returns false if nearly every
-// value has a skeleton of its own, or if the slots are too many.
-func (e *Encoder) groupValues(values []span, method methods) bool {
-	const probeCount, maxProbeSkeletons = 512, 480
-	const maxSkeletons = 1 << 15
-	b := &e.shapes
-	b.slots = b.slots[:0]
-	b.members = b.members[:0]
-	b.skeletons = b.skeletons[:0]
-	b.variables.release(0)
+// loadWord returns the eight bytes at position, in little-endian order. They may lie in the spare capacity of data.
+func loadWord(data []byte, position int) uint64 {
+	return binary.LittleEndian.Uint64(data[position : position+8])
+}
+
+// groupValues finds the skeleton and the variables of each value. It stops and returns false if nearly every value has
+// a skeleton of its own, or if the slots are too many.
+func (b *shapeBuilder) groupValues(values []Span) bool {
+	const probeCount, maxProbeSkeletons, maxRunLength = 512, 480, 256
+	e, m := b.encoder, &b.matcher
+	m.Reset()
+	b.skeletons = append(b.skeletons[:0], skeleton{})
+	b.slots.Release(0)
+	b.variables.Release(0)
+	b.layouts.Release(0)
 	e.table.reset()
-	for position, value := range values {
-		if position == probeCount && len(b.skeletons) > maxProbeSkeletons || e.exceedsPartLimit(len(b.slots)) || !e.addWork(value.getLength()) {
+	for nextSort := probeCount; len(m.Matches) < len(values); {
+		start := len(m.Matches)
+		run := values[start:min(start+maxRunLength, nextSort, len(values))]
+		if count := b.matchValues(run); count < len(run) {
+			b.addValue(run[count])
+		}
+		if !e.addWork(sumLengths(values[start:len(m.Matches)])) || e.exceedsPartLimit(len(m.Values)+b.slots.Len()) ||
+			len(m.Matches) == probeCount && len(b.skeletons) > maxProbeSkeletons {
 			return false
 		}
-		firstSlot := uint32(len(b.slots))
-		b.slots = e.splitValue(b.slots, value, method)
-		slots := b.slots[firstSlot:]
-		hash := e.hashSkeleton(value, slots)
-		index := e.table.findIndex(hash)
-		if index < 0 && len(b.skeletons) == maxSkeletons {
-			index = noIndex
-		} else if index < 0 {
-			index = e.table.addHash(hash)
-			b.skeletons = append(b.skeletons, skeleton{example: value, firstSlot: firstSlot, slotCount: uint32(len(slots)), count: 1})
-		} else if group := &b.skeletons[index]; e.hasConstants(group, value, slots) || e.addVariables(group, value, slots) {
-			group.count++
-		} else {
-			index = noIndex
+		if len(m.Matches) == nextSort {
+			m.SortSteps()
+			nextSort *= 4
 		}
-		b.members = append(b.members, member{uint32(index), firstSlot})
 	}
 	return true
 }
 
-func (b *shapeBuilder) getSlots(group *skeleton) []lexer.Slot {
-	return b.slots[group.firstSlot:][:group.slotCount]
+func (b *shapeBuilder) matchValues(values []Span) int {
+	if b.method&lineMethods != 0 {
+		return b.encoder.lines.MatchSpans(&b.matcher, values)
+	}
+	return b.encoder.text.MatchSpans(&b.matcher, values)
+}
+
+// addValue records a value for which the matcher has no pattern. It adds one if the layout of its skeleton seems final.
+func (b *shapeBuilder) addValue(value Span) {
+	const maxSkeletons = 1 << 15
+	e, m := b.encoder, &b.matcher
+	e.slots = e.splitValue(e.slots[:0], value, b.method)
+	hash := e.hashSkeleton(value, e.slots)
+	index, isRepeated := e.table.findIndex(hash)+1, false
+	if index == rareSkeleton {
+		if len(b.skeletons) < maxSkeletons {
+			index = e.table.addHash(hash) + 1
+			b.addSkeleton(value, e.slots)
+		}
+	} else if isRepeated = e.hasConstants(&b.skeletons[index], value, e.slots); !isRepeated && !b.addVariables(&b.skeletons[index], value, e.slots) {
+		index = rareSkeleton
+	}
+	group := &b.skeletons[index]
+	m.Matches = append(m.Matches, lexer.Match{ID: uint32(index), FirstValue: uint32(len(m.Values))})
+	for position, slotIndex := range group.variables {
+		e.slots[position] = e.slots[slotIndex]
+		m.Values = append(m.Values, e.slots[position].GetSpan())
+	}
+	if isRepeated && !group.isOffered {
+		group.isOffered = true
+		group.pattern = m.AddPattern(e.data, value, e.slots[:len(group.variables)], uint32(index))
+	}
+}
+
+func (b *shapeBuilder) addSkeleton(example Span, slots []lexer.Slot) {
+	group := skeleton{example: example, slots: append(b.slots.Allocate(len(slots))[:0], slots...)}
+	if b.method&lineMethods != 0 {
+		// Most fields vary, and patterns without constant fields share their first steps.
+		group.variables = listIndexes(b.variables.Allocate(len(slots)))
+	}
+	b.skeletons = append(b.skeletons, group)
 }
 
 // hasConstants reports whether value equals the example of group outside its variables.
-func (e *Encoder) hasConstants(group *skeleton, value span, slots []lexer.Slot) bool {
-	data, exampleSlots := e.data, e.shapes.getSlots(group)
-	if len(slots) != len(exampleSlots) {
+func (e *Encoder) hasConstants(group *skeleton, value Span, slots []lexer.Slot) bool {
+	if len(slots) != len(group.slots) {
 		return false
 	}
-	position, examplePosition := value.start, group.example.start
+	data, position, examplePosition := e.data, value.Start, group.example.Start
 	for _, index := range group.variables {
-		slot, exampleSlot := slots[index], exampleSlots[index]
-		if length := slot.Start - position; length != exampleSlot.Start-examplePosition {
-			return false
-		} else if length < 8 {
-			if e.loadBytes(int(position), int(length)) != e.loadBytes(int(examplePosition), int(length)) {
-				return false
-			}
-		} else if string(data[position:slot.Start]) != string(data[examplePosition:exampleSlot.Start]) {
+		if string(data[position:slots[index].Start]) != string(data[examplePosition:group.slots[index].Start]) {
 			return false
 		}
-		position = slot.End
-		examplePosition = exampleSlot.End
+		position = slots[index].End
+		examplePosition = group.slots[index].End
 	}
-	return string(data[position:value.end]) == string(data[examplePosition:group.example.end])
+	return string(data[position:value.GetEnd()]) == string(data[examplePosition:group.example.GetEnd()])
 }
 
 // addVariables makes variables of the slots in which value differs from the example, and returns hasConstants.
-func (e *Encoder) addVariables(group *skeleton, value span, slots []lexer.Slot) bool {
-	data, exampleSlots := e.data, e.shapes.getSlots(group)
-	if len(slots) != len(exampleSlots) {
+func (b *shapeBuilder) addVariables(group *skeleton, value Span, slots []lexer.Slot) bool {
+	if len(slots) != len(group.slots) {
 		return false
 	}
-	var isVariable [lexer.MaxSlots + 3]bool
-	for _, index := range group.variables {
-		isVariable[index] = true
-	}
-	e.shapes.clearVariables(group)
+	data, known, variables := b.encoder.data, group.variables, b.variables.Allocate(len(slots))[:0]
 	for index, slot := range slots {
-		if example := exampleSlots[index]; isVariable[index] || string(data[slot.Start:slot.End]) != string(data[example.Start:example.End]) {
-			group.variables = append(group.variables, uint16(index))
+		if example := group.slots[index]; len(known) > 0 && int(known[0]) == index {
+			known = known[1:]
+		} else if string(data[slot.Start:slot.End]) == string(data[example.Start:example.End]) {
+			continue
 		}
+		variables = append(variables, uint16(index))
 	}
-	return e.hasConstants(group, value, slots)
-}
-
-// clearVariables leaves group without variables, and with the capacity for all its slots.
-func (b *shapeBuilder) clearVariables(group *skeleton) {
-	if group.variables == nil {
-		group.variables = b.variables.allocate(int(group.slotCount))
-	}
-	group.variables = group.variables[:0]
-}
-
-// joinPhrases sets the lastSlots of a skeleton. If isAllowed, it makes one variable of each run of words that are
-// variables, and repeat as a whole.
-func (e *Encoder) joinPhrases(skeletonIndex uint32, isAllowed bool) {
-	const minPhraseWords = 3
-	b := &e.shapes
-	group := &b.skeletons[skeletonIndex]
-	slots, variables := b.getSlots(group), group.variables
-	group.variables = variables[:0]
-	group.lastSlots = b.variables.allocate(len(variables))[:0]
-	for length := 0; len(variables) > 0; variables = variables[length:] {
-		length = 0
-		for isAllowed && length < len(variables) && slots[variables[length]].Kind == lexer.KindWord {
-			length++
-		}
-		if length < minPhraseWords || !e.hasRepeats(skeletonIndex, variables[0], variables[length-1]) {
-			length = 1
-		}
-		group.lastSlots = append(group.lastSlots, variables[length-1])
-		group.variables = append(group.variables, variables[0])
-	}
-}
-
-// hasRepeats reports whether the text from one slot to another often repeats among the first values of a skeleton.
-func (e *Encoder) hasRepeats(skeletonIndex uint32, firstSlot, lastSlot uint16) bool {
-	const maxMembers, maxSampleCount, maxDistinctPercent = 2048, 512, 90
-	b := &e.shapes
-	e.table.reset()
-	count := 0
-	for _, current := range b.members[:min(len(b.members), maxMembers)] {
-		if current.skeletonIndex == skeletonIndex && count < maxSampleCount {
-			slots := b.slots[current.firstSlot:]
-			e.table.insertHash(xxh3.Hash(e.data[slots[firstSlot].Start:slots[lastSlot].End]) * hashSeed)
-			count++
-		}
-	}
-	return len(e.table.hashes)*100 < count*maxDistinctPercent
-}
-
-// getVariable returns the range of a variable in the example of group. A phrase has KindAny.
-func (b *shapeBuilder) getVariable(group *skeleton, index int) lexer.Slot {
-	first, last := b.getSlots(group)[group.variables[index]], b.getSlots(group)[group.lastSlots[index]]
-	if first == last {
-		return first
-	}
-	return lexer.Slot{Start: first.Start, End: last.End, Kind: lexer.KindAny}
+	previous := b.layouts.AllocateOne()
+	*previous = group.layout
+	b.matcher.Values = append(b.matcher.Values, Span{}) // It separates the layouts even if the previous one records nothing.
+	group.layout = layout{variables, uint32(len(b.matcher.Values)), previous}
+	b.matcher.RemovePattern(group.pattern)
+	group.pattern = 0
+	group.isOffered = false
+	return b.encoder.hasConstants(group, value, slots)
 }

@@ -157,9 +157,9 @@ func (p *predicate) loadParsedLabel(column *labelColumn, parser *columnParser) e
 		if !isAbsent(row) {
 			continue
 		}
-		source := &p.sources[p.shapes.RowShapes[row]]
+		source := &p.sources[p.rowShapes[row]]
 		if source.binding == nil {
-			*source = p.addSource(column, parser, p.shapes.RowShapes[row])
+			*source = p.addSource(column, parser, p.rowShapes[row])
 		}
 		if source.binding.kind == bindingField {
 			read := &p.fieldReads[source.readIndex]
@@ -224,7 +224,7 @@ func (p *predicate) readField(column *labelColumn, parser *columnParser, read *f
 	for position, row := range read.rows {
 		code := p.codes[p.fieldValues.Indexes[position]]
 		if code == absentCode {
-			shape := p.shapes.RowShapes[row]
+			shape := p.rowShapes[row]
 			source := &p.sources[shape]
 			if source.code == absentCode {
 				source.code = column.addBinding(parser.parseBlank(p.shapes.Pieces, p.shapes.Shapes[shape], source.binding, column.name))

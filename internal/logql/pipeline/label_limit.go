@@ -84,7 +84,7 @@ func (p *predicate) newLimitStep(check *limitCheck) func() error {
 			if !hasShapes || !isLong(row) {
 				return isLong(row)
 			}
-			shape := p.parseShape(parser, p.shapes.RowShapes[row])
+			shape := p.parseShape(parser, p.rowShapes[row])
 			return shape.mayFail || check.boundLabelBytes(p.rows.GetLineBytes(row), shape.jsonNameBytes) > maxSafeBytes
 		})
 		return nil

@@ -48,7 +48,7 @@ func needsMoreThanLiterals(operand lineMatcher) bool {
 	case *textsearch.Literal:
 		return false
 	case *textsearch.Regexp:
-		return !operand.IsLiteral()
+		return !operand.IsLiteral() || len(operand.GetFoldEscapes()) > 0
 	}
 	return true
 }

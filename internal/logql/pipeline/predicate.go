@@ -42,8 +42,9 @@ type predicate struct {
 	// parsers lists those whose steps have run.
 	parsers []*columnParser
 	// shredded is nil unless shapes is loaded.
-	shredded *shred.Column
-	shapes   shred.Shapes
+	shredded  *shred.Column
+	shapes    shred.Shapes
+	rowShapes []uint32
 
 	// The other fields are scratch buffers.
 	marks          []bool

@@ -215,8 +215,8 @@ func (p *predicate) deferFailedRows(parser *columnParser) error {
 	if hasShapes, err := p.loadShapes(parser); !hasShapes {
 		return cmp.Or(err, p.deferAllRows())
 	}
-	p.applyOutcomes(p.shapes.RowShapes, len(p.shapes.Shapes), func(row uint32) outcome {
-		if p.parseShape(parser, p.shapes.RowShapes[row]).mayFail {
+	p.applyOutcomes(p.rowShapes, len(p.shapes.Shapes), func(row uint32) outcome {
+		if p.parseShape(parser, p.rowShapes[row]).mayFail {
 			return outcome{verdict: verdictMaybe}
 		}
 		return outcome{verdict: verdictYes}
@@ -234,6 +234,9 @@ func (p *predicate) loadShapes(parser *columnParser) (hasShapes bool, err error)
 			return false, err
 		}
 		if p.shapes, err = p.shredded.ReadShapes(); err != nil {
+			return false, err
+		}
+		if p.rowShapes, err = p.shredded.ReadRowShapes(); err != nil {
 			return false, err
 		}
 	}

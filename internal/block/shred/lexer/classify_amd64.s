@@ -6,14 +6,13 @@
 #define CLASSIFY(table) \
 	VPSHUFB   Y10, table, Y12 \
 	VPAND     Y11, Y12, Y12   \
-	VPCMPEQB  Y13, Y12, Y12   \
+	VPCMPEQB  Y11, Y12, Y12   \
 	VPMOVMSKB Y12, AX         \
-	NOTL      AX              \
 	MOVL      AX, (R8)        \
 	ADDQ      DX, R8
 
-// func classifyBytesAVX2(bitmaps, data *byte, length int, tables *[setCount + 1][16]byte)
-TEXT ·classifyBytesAVX2(SB), NOSPLIT, $0-32
+// func classifyBytesAVX2(bitmaps, data *byte, length int, tables *[setCount + 1][16]byte, sets Sets)
+TEXT ·classifyBytesAVX2(SB), NOSPLIT, $0-33
 	MOVQ           bitmaps+0(FP), DI
 	MOVQ           data+8(FP), SI
 	MOVQ           length+16(FP), CX
@@ -23,7 +22,6 @@ TEXT ·classifyBytesAVX2(SB), NOSPLIT, $0-32
 	MOVQ           $15, AX
 	VMOVQ          AX, X9
 	VPBROADCASTB   X9, Y9
-	VPXOR          Y13, Y13, Y13
 	VBROADCASTI128 0(BX), Y0
 	VBROADCASTI128 16(BX), Y1
 	VBROADCASTI128 32(BX), Y2
@@ -35,19 +33,29 @@ TEXT ·classifyBytesAVX2(SB), NOSPLIT, $0-32
 	VBROADCASTI128 128(BX), Y8
 
 loop:
+	PREFETCHT0 2048(SI)
+
 	VMOVDQU (SI), Y10
 	VPSRLW  $4, Y10, Y11
 	VPAND   Y9, Y11, Y11
 	VPSHUFB Y11, Y8, Y11 // Y11 holds the bit of each high nibble.
-	MOVQ    DI, R8
+	LEAQ    (DI)(DX*4), R8
+	CLASSIFY(Y4)
+	CLASSIFY(Y5)
+	CMPB    sets+32(FP), $0
+	JNE     fieldSets
+	CLASSIFY(Y6)
+	CLASSIFY(Y7)
+	JMP     next
+
+fieldSets:
+	MOVQ DI, R8
 	CLASSIFY(Y0)
 	CLASSIFY(Y1)
 	CLASSIFY(Y2)
 	CLASSIFY(Y3)
-	CLASSIFY(Y4)
-	CLASSIFY(Y5)
-	CLASSIFY(Y6)
-	CLASSIFY(Y7)
+
+next:
 	ADDQ    $32, SI
 	ADDQ    $4, DI
 	SUBQ    $32, CX

@@ -13,6 +13,7 @@ const (
 	KindArray
 
 	KindAddress // digits and at least two dots
+	KindLetters
 	KindWord
 	KindNumber // 1 to MaxDigits digits
 	// Values of the following kinds are alike only if their lengths are equal.
@@ -21,11 +22,20 @@ const (
 	KindUUID
 )
 
+// Span is a range of a buffer.
+type Span struct{ Start, Length uint32 }
+
+// GetEnd returns the position after s.
+func (s Span) GetEnd() uint32 { return s.Start + s.Length }
+
 // Slot is the range of a Text that holds one value. The bytes between slots are literals.
 type Slot struct {
 	Start, End uint32
 	Kind       Kind
 }
+
+// GetSpan returns the range of s.
+func (s Slot) GetSpan() Span { return Span{s.Start, s.End - s.Start} }
 
 // GetType returns a number that is equal for slots whose values can share a typed column.
 func (s Slot) GetType() uint64 {
@@ -55,7 +65,7 @@ func (t *Text) SplitFields(slots []Slot, start, end int) []Slot {
 			return t.appendProse(slots, position, end)
 		}
 		if data[mark] == '=' && len(slots) < limit {
-			if keyStart := FindKeyStart(data, position, mark); keyStart > position+1 || data[position] != ' ' {
+			if keyStart := findKeyStart(data, position, mark); keyStart > position+1 || data[position] != ' ' {
 				slots = t.appendProse(slots, position, keyStart)
 			}
 			slots, position = t.appendBareValue(slots, mark+1, end)
@@ -87,11 +97,18 @@ var isKeyByte = func() (table [256]bool) {
 	return table
 }()
 
-// IsKeyByte reports whether character can be part of an unquoted key.
-func IsKeyByte(character byte) bool { return isKeyByte[character] }
+// FindLastKey returns the last unquoted key in text that ends with a letter or a digit. It is empty if there is none.
+func FindLastKey(text []byte) []byte {
+	for end := len(text); end > 0; end-- {
+		if !isSeparator(text[end-1]) && (end == len(text) || !isKeyByte[text[end]]) {
+			return text[findKeyStart(text, 0, end):end]
+		}
+	}
+	return nil
+}
 
-// FindKeyStart returns the start of the letters, digits, dots, dashes and underscores that precede end, or start.
-func FindKeyStart(data []byte, start, end int) int {
+// findKeyStart returns the start of the letters, digits, dots, dashes and underscores that precede end, or start.
+func findKeyStart(data []byte, start, end int) int {
 	start = max(start, end-maxKeyBytes)
 	key := data[start:end]
 	index := len(key) - 1
@@ -101,8 +118,8 @@ func FindKeyStart(data []byte, start, end int) int {
 	return start + index + 1
 }
 
-// IsSeparator reports whether character is neither a letter nor a digit, and is ASCII.
-func IsSeparator(character byte) bool { return setsByByte[character]&(1<<setSeparator) != 0 }
+// isSeparator reports whether character is neither a letter nor a digit, and is ASCII.
+func isSeparator(character byte) bool { return setsByByte[character]&(1<<setSeparator) != 0 }
 
 // appendProse appends a range without a space at each end, unless it has only separators.
 func (t *Text) appendProse(slots []Slot, start, end int) []Slot {
@@ -142,14 +159,20 @@ func (t *Text) skipBrackets(position, end int) int {
 
 // appendBareValue appends the value after an equals sign unless it is a string, and returns its end.
 func (t *Text) appendBareValue(slots []Slot, start, end int) ([]Slot, int) {
-	valueEnd := t.bitmaps[setBareEnd].findMember(start, end)
+	kind, valueEnd := t.classifyBareValue(start, end)
 	if valueEnd == start {
 		return slots, start
 	}
-	if t.Data[start] == '[' {
+	return appendSlot(slots, start, valueEnd, kind), valueEnd
+}
+
+// classifyBareValue returns the kind and the end of the unquoted value at start, which may be empty.
+func (t *Text) classifyBareValue(start, end int) (Kind, int) {
+	valueEnd := t.bitmaps[setBareEnd].findMember(start, end)
+	if valueEnd > start && t.Data[start] == '[' {
 		if listEnd := t.skipBrackets(start, end); listEnd > valueEnd {
-			return appendSlot(slots, start, listEnd, KindAny), listEnd
+			return KindAny, listEnd
 		}
 	}
-	return appendSlot(slots, start, valueEnd, KindBare), valueEnd
+	return KindBare, valueEnd
 }

@@ -50,9 +50,9 @@ func (t *Text) skipScalar(start, end int) int {
 	return integerEnd
 }
 
-// skipArray returns the end of the value of KindArray at start, or start. It knows only the usual spelling of JSON:
+// skipArrayPortable returns the end of the value of KindArray at start, or start. It knows only the usual spelling of JSON:
 // strings, values of KindScalar, and at most one space after a comma or a colon.
-func (t *Text) skipArray(start, end int) int {
+func (t *Text) skipArrayPortable(start, end int) int {
 	const closerDistance = ']' - '[' // and '}' - '{'
 	var closers [MaxArrayDepth + 1]byte
 	data, depth := t.Data, 0

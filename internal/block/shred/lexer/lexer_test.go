@@ -3,6 +3,8 @@ package lexer
 import (
 	"bytes"
 	"fmt"
+	"math/rand/v2"
+	"regexp"
 	"strings"
 	"testing"
 )
@@ -13,15 +15,24 @@ func TestClassifyBytesEqualsPortable(t *testing.T) {
 		data[index] = byte(index * 7)
 	}
 	actual, expected := make([]byte, len(data)), make([]byte, len(data))
-	classifyBytes(actual, data)
+	classifyBytes(actual, data, FieldSets)
+	classifyBytes(actual, data, ValueSets)
 	classifyBytesPortable(expected, data)
 	if !bytes.Equal(actual, expected) {
 		t.Errorf("bitmaps are %x, expected %x", actual, expected)
 	}
 }
 
+// newText returns a Text with all bitmaps.
+func newText(content string) *Text {
+	text, data := new(Text), append(make([]byte, 0, len(content)+PaddingBytes), content...)
+	text.Reset(data, FieldSets)
+	text.Reset(data, ValueSets)
+	return text
+}
+
 var kindNames = [...]string{KindAny: "any", KindQuoted: "quoted", KindScalar: "scalar", KindBare: "bare", KindProse: "prose",
-	KindArray: "array", KindAddress: "address", KindWord: "word", KindNumber: "number", KindClock: "clock", KindHex: "hex", KindUUID: "uuid"}
+	KindArray: "array", KindAddress: "address", KindWord: "word", KindLetters: "letters", KindNumber: "number", KindClock: "clock", KindHex: "hex", KindUUID: "uuid"}
 
 func TestSplit(t *testing.T) {
 	fields, words, digits := (*Text).SplitFields, (*Text).SplitWords, (*Text).SplitDigits
@@ -35,12 +46,11 @@ func TestSplit(t *testing.T) {
 		{words, `2027-01-08T04:22:01.5Z from 10.0.0.1:80 in 1.5ms`, `<number>-<number>-<number>T<clock><word> <word> <address>:<number> <word> <number>.<word>`},
 		{words, `{"id":"3f2a9c1e-77b1-4c0d-ae55-0a1b2c3d4e5f","k":"00f067aa0ba902b7"}`, `{"id":"<uuid>","k":"<hex>"}`},
 		{words, strings.Repeat("-", 54) + "123x " + strings.Repeat("é", 100), strings.Repeat("-", 54) + "<word> <word>"},
-		{digits, `u123-45ms`, `<word><number>-<number><word>`},
+		{digits, `u123-45ms`, `<letters><number>-<number><letters>`},
 	} {
-		var text Text
-		text.Reset([]byte(test.line))
+		text := newText(test.line)
 		actual, position := "", uint32(0)
-		for _, slot := range test.split(&text, nil, 0, len(test.line)) {
+		for _, slot := range test.split(text, nil, 0, len(test.line)) {
 			actual += fmt.Sprintf("%s<%s>", test.line[position:slot.Start], kindNames[slot.Kind])
 			position = slot.End
 		}
@@ -52,15 +62,25 @@ func TestSplit(t *testing.T) {
 
 func TestSplitItems(t *testing.T) {
 	for _, expected := range []string{`[{"a":1,"b":[2,3]}^,{"a":4}]^`, `/x?a=1^&b=2^`, `SELECT a ^FROM t ^WHERE b ^IN (1, 2)^`, "\nError^\n\tat a(B:1)^\\n\\tat c^", "^"} {
-		var text Text
-		line, actual, position := strings.ReplaceAll(expected, "^", ""), "", uint32(0)
-		text.Reset([]byte(line))
-		for _, end := range text.SplitItems(nil, 0, len(line)) {
-			actual += line[position:end] + "^"
-			position = end
+		line, actual := strings.ReplaceAll(expected, "^", ""), ""
+		for _, item := range newText(line).SplitItems(nil, 0, len(line)) {
+			actual += line[item.Start:item.GetEnd()] + "^"
 		}
 		if actual != expected {
 			t.Errorf("items are %q, expected %q", actual, expected)
+		}
+	}
+}
+
+func TestMeasureHexRun(t *testing.T) {
+	random, pattern := rand.New(rand.NewPCG(3, 3)), regexp.MustCompile(`[0-9a-fA-F]*`)
+	for range 2000 {
+		text, expected := mutateText(random, "", 20), 0
+		for _, run := range pattern.FindAllString(text, -1) {
+			expected = max(expected, len(run))
+		}
+		if actual := MeasureHexRun([]byte(text)); actual != expected {
+			t.Fatalf("the longest run of %q has %d digits, expected %d", text, actual, expected)
 		}
 	}
 }

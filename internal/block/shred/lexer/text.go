@@ -12,20 +12,30 @@ import (
 	"ringlog/internal/block/frame"
 )
 
-// PaddingBytes is the number of zeros after the bytes of a Text, which allow fixed-size loads at any position.
-const PaddingBytes = 128
+// PaddingBytes is the spare capacity that the data of a Text needs. It allows fixed-size loads at any position.
+const PaddingBytes = 192
 
 // The sets of bytes for which a Text has a bitmap. All are subsets of ASCII.
 const (
-	setSeparator = iota // every ASCII byte but letters and digits
+	setQuote     = iota // the bytes that matter inside a string
+	setFieldMark        // the bytes that matter between fields
+	setBareEnd          // the bytes that end an unquoted value
+	setBracket
+	setSeparator // every ASCII byte but letters and digits
 	setDigit
 	setHexDigit
-	setQuote     // the bytes that matter inside a string
-	setFieldMark // the bytes that matter between fields
-	setBareEnd   // the bytes that end an unquoted value
-	setBracket
 	setItemMark // the bytes that may start an item of a list, or change its depth
 	setCount
+)
+
+// Sets selects the bitmaps of a Text, and thus the methods that it supports.
+type Sets bool
+
+const (
+	// FieldSets is for SplitFields. It has the sets up to setDigit.
+	FieldSets Sets = true
+	// ValueSets is for the other Split methods. It has the sets from setSeparator on.
+	ValueSets Sets = false
 )
 
 // setsByByte has the bit 1<<set for each set that contains a byte.
@@ -52,22 +62,24 @@ var setsByByte = func() (table [256]byte) {
 // Text is the bytes of a block, with a bitmap of the positions of each set. The end of a word or a string is then a
 // count of trailing zeros, without a branch for each byte. The zero value is ready for Reset.
 type Text struct {
-	// Data is the argument of Reset, followed by at least PaddingBytes zeros.
+	// Data is the argument of Reset, extended into its spare capacity.
 	Data    []byte
 	bitmaps [setCount]bitmap
 	buffer  []byte
 }
 
-// Reset makes data the content of t, which owns it from then on. It appends less than 2*PaddingBytes.
-func (t *Text) Reset(data []byte) {
-	t.Data = append(data, make([]byte, PaddingBytes+-len(data)&63)...)
+// Reset makes data, which has PaddingBytes of spare capacity, the content of t.
+func (t *Text) Reset(data []byte, sets Sets) {
+	t.Data = data[:(len(data)+PaddingBytes)&^63]
 	stride := len(t.Data) / 8
 	t.buffer = frame.Resize(t.buffer, setCount*stride)
-	classifyBytes(t.buffer, t.Data)
+	classifyBytes(t.buffer, t.Data, sets)
 	for set := range t.bitmaps {
 		t.bitmaps[set] = t.buffer[set*stride:][:stride]
 	}
-	t.markKeywords()
+	if sets == ValueSets {
+		t.markKeywords()
+	}
 }
 
 // classifyBytesPortable fills bitmaps with the bitmap of each set in turn. The length of data is a multiple of 64.
@@ -95,11 +107,6 @@ func (t *Text) markKeywords() {
 		binary.LittleEndian.PutUint64(marks[index:], mark&(separator|(separator<<1|carry)&isNextUppercase))
 		carry = separator >> 63
 	}
-}
-
-// Load returns the eight bytes at position, in little-endian order.
-func (t *Text) Load(position int) uint64 {
-	return binary.LittleEndian.Uint64(t.Data[position : position+8])
 }
 
 // bitmap has one bit for each position of a Text.

@@ -51,7 +51,7 @@ var continuedKinds = [256]uint16{'"': 1 << KindWord, '\\': 1 << KindWord, ':': 1
 // appendWord is the general case of SplitWords for the word at start. It returns the end of the value.
 func (t *Text) appendWord(slots []Slot, start, wordEnd, end int, kind Kind) ([]Slot, int) {
 	next := t.Data[wordEnd]
-	if wordEnd < end && !IsSeparator(next) {
+	if wordEnd < end && !isSeparator(next) {
 		wordEnd = t.bitmaps[setSeparator].findMember(wordEnd, end)
 		next = t.Data[wordEnd]
 		if t.bitmaps[setDigit].skipMembers(start, end) < wordEnd {
@@ -112,8 +112,8 @@ func (t *Text) SplitDigits(slots []Slot, start, end int) []Slot {
 	for position := separators.skipMembers(start, end); position < end; {
 		kind, runEnd := KindNumber, digits.skipMembers(position, min(end, position+MaxDigits))
 		if runEnd == position {
-			kind = KindWord
-			runEnd = separators.findMember(position, digits.findMember(position, end))
+			kind = KindLetters
+			runEnd = t.skipLetters(position, end)
 		}
 		slots = appendSlot(slots, position, runEnd, kind)
 		position = separators.skipMembers(runEnd, end)
@@ -134,13 +134,26 @@ func (t *Text) IsHex(start, end int) bool {
 
 // MeasureHexRun returns the length of the longest run of hexadecimal digits of either case in text.
 func MeasureHexRun(text []byte) (maxLength int) {
-	length := 0
-	for _, character := range text {
-		length = (length + 1) & -int(setsByByte[character]>>setHexDigit&1)
-		maxLength = max(maxLength, length)
+	// A longer run from start on would include the byte at last, so the search goes back from there.
+	for start, last := 0, 0; last < len(text); last = start + maxLength {
+		first := last
+		for first >= start && isHexDigit(text[first]) {
+			first--
+		}
+		if first >= start {
+			start = first + 1
+			continue
+		}
+		for last < len(text) && isHexDigit(text[last]) {
+			last++
+		}
+		maxLength = last - start
+		start = last + 1
 	}
 	return maxLength
 }
+
+func isHexDigit(character byte) bool { return setsByByte[character]&(1<<setHexDigit) != 0 }
 
 // IsUUID reports whether the range from start to end has KindUUID.
 func (t *Text) IsUUID(start, end int) bool {
@@ -168,33 +181,7 @@ func (t *Text) SkipClock(start, end int) int {
 	return clockEnd
 }
 
-// SkipValue returns the end of the value at start if it is like example, which is a result of SplitWords, or else 0.
-// Unlike SplitWords, it leaves it to the caller to check what follows the value.
-func (t *Text) SkipValue(example Slot, start, end int) int {
-	var valueEnd int
-	var hasKind bool
-	switch example.Kind {
-	case KindNumber:
-		valueEnd = min(start+bits.TrailingZeros64(^t.bitmaps[setDigit].loadWindow(start)), end)
-		hasKind = uint(valueEnd-start-1) < MaxDigits
-	case KindWord:
-		valueEnd = t.bitmaps[setSeparator].findMember(start, end)
-		set := setDigit
-		if valueEnd-start >= MinHexDigits {
-			set = setHexDigit
-		}
-		hasKind = start+bits.TrailingZeros64(^t.bitmaps[set].loadWindow(start)) < valueEnd && valueEnd-start < windowBits
-	case KindAddress:
-		kind, addressEnd := t.classifyDottedNumber(t.bitmaps[setDigit].skipMembers(start, end), end)
-		valueEnd = addressEnd
-		hasKind = kind == KindAddress
-	default:
-		valueEnd = start + int(example.End-example.Start)
-		hasKind = valueEnd <= end && (example.Kind == KindClock && t.SkipClock(start, end) == valueEnd ||
-			example.Kind == KindHex && t.IsHex(start, valueEnd) || example.Kind == KindUUID && t.IsUUID(start, valueEnd))
-	}
-	if !hasKind {
-		return 0
-	}
-	return valueEnd
+// skipLetters returns the end of the run of letters at start.
+func (t *Text) skipLetters(start, end int) int {
+	return t.bitmaps[setSeparator].findMember(start, t.bitmaps[setDigit].findMember(start, end))
 }

@@ -1,5 +1,0 @@
-//go:build !amd64 || purego
-
-package lexer
-
-func classifyBytes(bitmaps, data []byte) { classifyBytesPortable(bitmaps, data) }
