@@ -34,7 +34,8 @@ const (
 	// A registration with an unchanged modification time is read again after maxRegistrationAge: the last read may have been
 	// corrupt, and a store may give two writes within a second the same time.
 	maxRegistrationAge = 10 * time.Second
-	bucketTimeout      = 5 * time.Second
+	// bucketTimeout exceeds that of a handshake: a slow listing still caches the key for the next attempt.
+	bucketTimeout = 30 * time.Second
 )
 
 // Keyring authorizes the peers of one node. It is safe for concurrent use.

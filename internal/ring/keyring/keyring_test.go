@@ -165,3 +165,17 @@ func TestFloodOfUnknownKeysCausesFewRequestsAndDelaysNoNewNode(t *testing.T) {
 		}
 	})
 }
+
+func TestNewKeyIsAcceptedAfterASlowListing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		k := newTestKeyring(t)
+		peer := k.registerIdentity(generateIdentity("new"))
+		k.memory.SetHook(func(ctx context.Context, operation bucket.Operation, _ string, apply func() error) error {
+			if operation == bucket.OperationList {
+				time.Sleep(10 * time.Second)
+			}
+			return errors.Join(ctx.Err(), apply())
+		})
+		k.requireDecision(peer, true)
+	})
+}
