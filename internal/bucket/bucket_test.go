@@ -152,7 +152,7 @@ func TestConditionalPutLosesNoUpdate(t *testing.T) {
 }
 
 func TestKeysAreOpaque(t *testing.T) {
-	keys := []string{"t/../../x", "t/a", "t/a b+c%20?d#e&f=<g>", "t/a//b", "t/it's(*)!", "t/" + strings.Repeat("é", 500)}
+	keys := []string{"t/../../x", "t/a", "t/a b+c%20?d#e&f=<g>", "t/a/", "t/a//b", "t/it's(*)!", "t/" + strings.Repeat("é", 500)}
 	runOnEachImplementation(t, func(t *testing.T, client bucket.Bucket) {
 		for _, key := range append([]string{"s", "u"}, keys...) {
 			requireError(t, client.Put(t.Context(), key, []byte(key)), nil)

@@ -173,10 +173,10 @@ func (b *s3Bucket) List(ctx context.Context, prefix string, visit func(ObjectInf
 	}
 }
 
-// isDirectoryMarker reports whether info is one of the objects that sync tools, consoles and Hadoop write for directories. That of
+// isDirectoryMarker reports whether info is an empty object that sync tools, consoles and Hadoop write for directories. That of
 // the bucket's prefix has the empty key. No key of Ringlog ends with a slash, and none of its names has a "$".
 func isDirectoryMarker(info ObjectInfo) bool {
-	return info.Key == "" || strings.HasSuffix(info.Key, "/") || info.Size == 0 && strings.HasSuffix(info.Key, "_$folder$")
+	return info.Size == 0 && (info.Key == "" || strings.HasSuffix(info.Key, "/") || strings.HasSuffix(info.Key, "_$folder$"))
 }
 
 func (b *s3Bucket) Delete(ctx context.Context, key string) error {
