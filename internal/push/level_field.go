@@ -94,6 +94,9 @@ var (
 )
 
 func mayOverrideCommonLevel(text string) bool {
+	if !mayContainFragment(text) {
+		return false
+	}
 	for _, fragment := range overridingFragments {
 		if fragment.Match(viewBytes(text)) {
 			return true
