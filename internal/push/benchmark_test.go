@@ -49,6 +49,12 @@ func BenchmarkDecode(b *testing.B) {
 			Body: newStringAttribute("", entry.Line).Value, Attributes: []*common.KeyValue{newStringAttribute("http.method", "GET")}})
 	}
 	otlp := newOTLPRequest(b, []*common.KeyValue{newStringAttribute("service.name", "web"), newStringAttribute("host.name", "web-1")}, records...)
+	for _, record := range records {
+		for _, name := range strings.Fields("url.path user.id http.route thread.name code.function client.address http.status_code db.system retry") {
+			record.Attributes = append(record.Attributes, newStringAttribute(name, "some value"))
+		}
+	}
+	wideOTLP := newOTLPRequest(b, []*common.KeyValue{newStringAttribute("service.name", "web")}, records...)
 	var otlpMessage logs.LogsData
 	if err := proto.Unmarshal(otlp.Body, &otlpMessage); err != nil {
 		b.Fatal(err)
@@ -65,6 +71,7 @@ func BenchmarkDecode(b *testing.B) {
 		{"json/6x100", newJSONRequest(generateStreams(6, 100, 1001)...)},
 		{"json-gzip/6x100", gzipRequest(newJSONRequest(generateStreams(6, 100, 1001)...))},
 		{"otlp-protobuf/1x500", otlp},
+		{"otlp-protobuf/1x500-10-attributes", wideOTLP},
 		{"otlp-json/1x500", newRequest(OTLPJSON, []byte(protojson.Format(&otlpMessage)))},
 	} {
 		b.Run(test.name, func(b *testing.B) {

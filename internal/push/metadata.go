@@ -3,9 +3,11 @@ package push
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	"ringlog/internal/model"
@@ -83,43 +85,88 @@ func (b *builder) normalizeName(name []byte) []byte {
 	}
 	const prefix = "key_"
 	start := len(b.scratch)
-	b.scratch = append(b.scratch, prefix...)
-	for _, character := range viewString(name) {
-		if character >= utf8.RuneSelf || !isWordByte[character] {
-			character = '_'
-		}
-		b.scratch = append(b.scratch, byte(character))
-	}
+	b.scratch = appendNormalized(append(b.scratch, prefix...), name)
 	if normalized := b.scratch[start+len(prefix):]; len(name) > 0 && !isDigit(name[0]) && !model.IsErrorLabel(viewString(normalized)) {
 		return normalized
 	}
 	return b.scratch[start:]
 }
 
-func comparePairNames(x, y metadataPair) int { return bytes.Compare(x.name, y.name) }
-
-// mergePairs sorts the pending pairs by name, and makes the names unique. Most entries have few pairs, for which an
-// insertion sort that compares them in place is fastest.
-func (b *builder) mergePairs() {
-	const maxInsertionSortLength = 32
-	pairs := b.pairs
-	for i := 1; i < len(pairs); i++ {
-		index, order := i, 0
-		for ; index > 0; index-- {
-			if order = bytes.Compare(pairs[index-1].name, pairs[i].name); order <= 0 {
-				break
-			}
-		}
-		if order == 0 || len(pairs) > maxInsertionSortLength {
-			b.resolveCollisions()
-			return
-		}
-		if index < i {
-			pair := pairs[i]
-			copy(pairs[index+1:i+1], pairs[index:i])
-			pairs[index] = pair
+// normalizedBytes maps each byte to its replacement in a name.
+var normalizedBytes = func() (table [256]byte) {
+	for character := range table {
+		table[character] = byte(character)
+		if !isWordByte[character] {
+			table[character] = '_'
 		}
 	}
+	return table
+}()
+
+// appendNormalized appends name with _ for each character outside [a-zA-Z0-9_].
+func appendNormalized(dst, name []byte) []byte {
+	dst = slices.Grow(dst, len(name))
+	output := dst[len(dst):][:len(name)]
+	var usedBits byte
+	for index, character := range name {
+		output[index] = normalizedBytes[character]
+		usedBits |= character
+	}
+	if usedBits < utf8.RuneSelf {
+		return dst[:len(dst)+len(name)]
+	}
+	for _, character := range viewString(name) {
+		dst = append(dst, normalizedBytes[min(character, unicode.MaxASCII)])
+	}
+	return dst
+}
+
+func comparePairNames(x, y metadataPair) int { return bytes.Compare(x.name, y.name) }
+
+// getSortPrefix returns the first 7 bytes of name, which has no zero byte, in the high bytes of a number.
+func getSortPrefix(name []byte) (prefix uint64) {
+	if len(name) >= 8 {
+		return binary.BigEndian.Uint64(name) &^ 0xFF
+	}
+	for index, character := range name {
+		prefix |= uint64(character) << (56 - 8*index)
+	}
+	return prefix
+}
+
+// mergePairs sorts the pending pairs by name, and makes the names unique. Most entries have few pairs, for which an
+// insertion sort of integers is fastest. Each is a getSortPrefix, with the index of the pair in its low byte.
+func (b *builder) mergePairs() {
+	var order [32]uint64
+	if len(b.pairs) > len(order) {
+		b.resolveCollisions()
+		return
+	}
+	for pairIndex := range b.pairs {
+		name := b.pairs[pairIndex].name
+		key := getSortPrefix(name) | uint64(pairIndex)
+		index := pairIndex
+		for ; index > 0 && order[index-1] > key; index-- {
+			order[index] = order[index-1]
+		}
+		for ; index > 0 && order[index-1]>>8 == key>>8; index-- {
+			comparison := bytes.Compare(b.pairs[uint8(order[index-1])].name, name)
+			if comparison == 0 {
+				b.resolveCollisions()
+				return
+			}
+			if comparison < 0 {
+				break
+			}
+			order[index] = order[index-1]
+		}
+		order[index] = key
+	}
+	sorted := b.sparePairs[:0]
+	for _, key := range order[:len(b.pairs)] {
+		sorted = append(sorted, b.pairs[uint8(key)])
+	}
+	b.pairs, b.sparePairs = sorted, b.pairs
 }
 
 // resolveCollisions sorts the pairs, and removes each that is overridden, or that repeats a value under the same name. Of the
@@ -128,21 +175,21 @@ func (b *builder) resolveCollisions() {
 	// After the reversal, the last pair with a repeated key comes first.
 	slices.Reverse(b.pairs)
 	slices.SortStableFunc(b.pairs, comparePrecedence)
-	b.collidingPairs = append(b.collidingPairs[:0], b.pairs...)
+	b.sparePairs = append(b.sparePairs[:0], b.pairs...)
 	b.pairs = b.pairs[:0]
 	var groupStart, suffix int
-	for i, pair := range b.collidingPairs {
-		if i == 0 || !bytes.Equal(pair.name, b.collidingPairs[groupStart].name) {
+	for i, pair := range b.sparePairs {
+		if i == 0 || !bytes.Equal(pair.name, b.sparePairs[groupStart].name) {
 			groupStart, suffix = i, 1
 		}
-		if slices.ContainsFunc(b.collidingPairs[groupStart:i], pair.isOverriddenBy) ||
-			i > groupStart && bytes.Equal(pair.value, b.collidingPairs[groupStart].value) {
+		if slices.ContainsFunc(b.sparePairs[groupStart:i], pair.isOverriddenBy) ||
+			i > groupStart && bytes.Equal(pair.value, b.sparePairs[groupStart].value) {
 			continue
 		}
 		for isTaken := i > groupStart; isTaken; {
 			suffix++
-			pair.name = fmt.Appendf(nil, "%s_%d", b.collidingPairs[i].name, suffix)
-			_, isTaken = slices.BinarySearchFunc(b.collidingPairs, pair, comparePairNames)
+			pair.name = fmt.Appendf(nil, "%s_%d", b.sparePairs[i].name, suffix)
+			_, isTaken = slices.BinarySearchFunc(b.sparePairs, pair, comparePairNames)
 		}
 		b.pairs = append(b.pairs, pair)
 	}
@@ -165,8 +212,12 @@ func (p metadataPair) isOverriddenBy(other metadataPair) bool {
 // takeClientLevel returns the level of the last pending detected_level pair, or noLevel. It removes each such pair that
 // names a level, and renames the others.
 func (b *builder) takeClientLevel() model.Level {
-	level, kept := noLevel, b.pairs[:0]
-	for _, pair := range b.pairs {
+	first := 0
+	for first < len(b.pairs) && string(b.pairs[first].name) != model.DetectedLevelLabel {
+		first++
+	}
+	level, kept := noLevel, b.pairs[:first]
+	for _, pair := range b.pairs[first:] {
 		if string(pair.name) == model.DetectedLevelLabel {
 			if level = parseClientLevel(viewString(pair.value)); level != noLevel {
 				continue

@@ -153,8 +153,10 @@ func (d *otlpDecoder) decodeResourceLogs(message []byte) {
 // beginResourceStream divides the pending pairs into stream labels and inherited metadata.
 func (d *otlpDecoder) beginResourceStream() {
 	d.mergePairs()
+	others := d.pairs[:0]
 	for _, pair := range d.pairs {
-		if !isLabelAttribute(pair) {
+		if !slices.Contains(labelAttributes, viewString(pair.name)) {
+			others = append(others, pair)
 			continue
 		}
 		if !utf8.Valid(pair.value) {
@@ -165,13 +167,9 @@ func (d *otlpDecoder) beginResourceStream() {
 	if len(d.labels) == 0 {
 		d.labels = append(d.labels, model.Label{Name: model.ServiceNameLabel, Value: unknownServiceName})
 	}
-	d.pairs = slices.DeleteFunc(d.pairs, isLabelAttribute)
+	d.pairs = others
 	d.inheritPairs()
 	d.beginStream()
-}
-
-func isLabelAttribute(pair metadataPair) bool {
-	return slices.Contains(labelAttributes, viewString(pair.name))
 }
 
 // inheritPairs moves the pending pairs out of scratch, so that they can be added to every following entry.
@@ -297,11 +295,16 @@ func (d *otlpDecoder) addNestedAttributes(message []byte, tag fieldTag, rank pai
 			continue
 		}
 		name, encodedValue := d.readPair(fields.bytes)
-		d.path = append(d.path[:prefixLength], name...)
-		if value := d.readValue(encodedValue); value.tag == valueMapTag {
-			d.path = append(d.path, pathSeparator)
+		switch value := d.readValue(encodedValue); {
+		case value.tag == valueMapTag:
+			d.path = append(append(d.path[:prefixLength], name...), pathSeparator)
 			d.addNestedAttributes(value.bytes, listElementTag, rank, depth+1)
-		} else {
+		case depth == 0:
+			// name is part of the message, so it needs no copy.
+			d.addMetadata(name, d.formatValue(&d.scratch, value), rank)
+			d.checkSize()
+		default:
+			d.path = append(d.path[:prefixLength], name...)
 			d.addPair(viewString(d.path), d.formatValue(&d.scratch, value), rank)
 		}
 	}

@@ -29,6 +29,9 @@ type anyValue struct {
 }
 
 func (d *otlpDecoder) readValue(message []byte) (value anyValue) {
+	if text, rest, isShort := cutShortField(message, valueStringTag); isShort && len(rest) == 0 {
+		return anyValue{tag: valueStringTag, bytes: text}
+	}
 	fields := d.readFields(message)
 	for fields.next() {
 		switch fields.tag {

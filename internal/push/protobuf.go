@@ -39,6 +39,13 @@ func (r *fieldReader) next() bool {
 	if len(r.rest) == 0 || r.builder.err != nil {
 		return false
 	}
+	if first := r.rest[0]; fieldTag(first&0x87) == bytesType && first>>3 != 0 {
+		if value, rest, isShort := cutShortField(r.rest, fieldTag(first)); isShort {
+			r.tag = fieldTag(first)
+			r.bytes, r.rest = value, rest
+			return true
+		}
+	}
 	tag, length := uint64(r.rest[0]), 1
 	if tag >= 0x80 {
 		tag, length = protowire.ConsumeVarint(r.rest)
@@ -53,6 +60,15 @@ func (r *fieldReader) next() bool {
 	}
 	r.rest = r.rest[length:]
 	return true
+}
+
+// cutShortField is the fast path for a message that starts with a one-byte tag and a one-byte length.
+func cutShortField(message []byte, tag fieldTag) (value, rest []byte, isShort bool) {
+	if len(message) < 2 || fieldTag(message[0]) != tag || message[1] >= 0x80 || int(message[1]) > len(message)-2 {
+		return nil, nil, false
+	}
+	end := 2 + int(message[1])
+	return message[2:end:end], message[end:], true
 }
 
 // readValue returns the encoded length of the value, or a negative number if it is malformed.
@@ -101,6 +117,10 @@ func (b *builder) countFields(message []byte, path ...fieldTag) (count int) {
 
 // readPair returns fields 1 and 2 of message, which are the name and value in both Loki and OTLP pairs.
 func (b *builder) readPair(message []byte) (name, value []byte) {
+	name, rest, _ := cutShortField(message, pairNameTag)
+	if value, rest, isShort := cutShortField(rest, pairValueTag); isShort && len(rest) == 0 {
+		return name, value
+	}
 	fields := b.readFields(message)
 	for fields.next() {
 		switch fields.tag {
