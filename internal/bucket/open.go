@@ -35,6 +35,7 @@ type Client struct {
 	metrics     *s3Metrics
 	// firstShard answers the questions about the bucket as a whole: its time and its location.
 	firstShard *s3Bucket
+	endpoints  []*s3Bucket
 }
 
 // Open returns a client of the bucket. It sends no request to it.
@@ -65,6 +66,7 @@ func newClient(parsedURL bucketURL, selected *credentials.Credentials, config Co
 		if index == 0 {
 			client.firstShard = shard
 		}
+		client.endpoints = append(client.endpoints, shard)
 		shards = append(shards, VerifyReads(shard))
 	}
 	client.Sharded = NewSharded(shards...)

@@ -56,7 +56,7 @@ func isExpiredCredential(err error) bool {
 
 // isTransientRefusal reports whether the store refused a request for a cause that the next attempt need not have.
 func isTransientRefusal(err error) bool {
-	codes := []string{"RequestTimeout", "RequestTimeTooSkewed", "RequestExpired", "BadDigest", "IncompleteBody", "OperationAborted"}
+	codes := append([]string{"RequestTimeout", "RequestTimeTooSkewed", "RequestExpired", "IncompleteBody", "OperationAborted"}, checksumErrorCodes...)
 	return isExpiredCredential(err) || errors.Is(err, ErrThrottled) || slices.Contains(codes, getErrorCode(err))
 }
 

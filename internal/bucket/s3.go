@@ -2,14 +2,13 @@ package bucket
 
 import (
 	"context"
-	"crypto/md5"
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/minio/minio-go/v7"
 )
@@ -29,6 +28,8 @@ type s3Bucket struct {
 	// prefix precedes every key. It is empty or ends with a slash.
 	prefix  string
 	metrics *s3Metrics
+	// verifiesCRC is set by selectChecksum.
+	verifiesCRC atomic.Bool
 }
 
 func (b *s3Bucket) Get(ctx context.Context, key string, cached ETag) (data []byte, etag ETag, err error) {
@@ -80,7 +81,10 @@ func (b *s3Bucket) ReadRange(ctx context.Context, key string, offset int64, dst 
 }
 
 func (b *s3Bucket) Put(ctx context.Context, key string, data []byte) error {
-	_, err := b.uploadObject(ctx, OperationPut, key, data, minio.PutObjectOptions{})
+	if isDone, err := b.putWithCRC(ctx, key, data); isDone {
+		return err
+	}
+	_, err := b.uploadObject(ctx, OperationPut, key, data, computeContentMD5(data), minio.PutObjectOptions{})
 	return err
 }
 
@@ -91,22 +95,21 @@ func (b *s3Bucket) PutIf(ctx context.Context, key string, data []byte, expected 
 	} else {
 		options.SetMatchETag(string(expected))
 	}
-	return b.uploadObject(ctx, OperationPutIf, key, data, options)
+	info, err := b.uploadObject(ctx, OperationPutIf, key, data, computeContentMD5(data), options)
+	return ETag(info.ETag), err
 }
 
-func (b *s3Bucket) uploadObject(ctx context.Context, operation Operation, key string, data []byte, options minio.PutObjectOptions) (etag ETag, err error) {
-	// Content-MD5 is the one checksum that every S3 implementation verifies before it stores an object.
-	digest := md5.Sum(data)
-	contentMD5 := base64.StdEncoding.EncodeToString(digest[:])
+func (b *s3Bucket) uploadObject(
+	ctx context.Context, operation Operation, key string, data []byte, contentMD5 string, options minio.PutObjectOptions,
+) (info minio.UploadInfo, err error) {
 	options.DisableContentSha256 = true
-	err = b.runRequest(ctx, operation, key, len(data), func(ctx context.Context) (int, error) {
+	err = b.runRequest(ctx, operation, key, len(data), func(ctx context.Context) (_ int, err error) {
 		body := &revocableReader{data: data}
 		defer body.revoke()
-		info, err := b.core.PutObject(ctx, b.name, b.prefix+key, body, int64(len(data)), contentMD5, "", options)
-		etag = ETag(info.ETag)
+		info, err = b.core.PutObject(ctx, b.name, b.prefix+key, body, int64(len(data)), contentMD5, "", options)
 		return int(info.Size), err
 	})
-	return etag, err
+	return info, err
 }
 
 // revocableReader reads data until revoke is called. net/http may go on reading a request body after the request

@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"encoding/xml"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"net/http"
 	"net/url"
@@ -84,6 +85,11 @@ func (s *Server) putObject(writer http.ResponseWriter, request *http.Request, ke
 	}
 	contentMD5 := request.Header.Get("Content-MD5")
 	digest, digestErr := base64.StdEncoding.DecodeString(contentMD5)
+	contentCRC := request.Header.Get("X-Amz-Checksum-Crc32c")
+	crcHasher := crc32.New(crc32.MakeTable(crc32.Castagnoli))
+	if contentCRC != "" {
+		content = io.TeeReader(content, crcHasher)
+	}
 	ifMatch := request.Header.Get("If-Match")
 	metadata, err := s.store.putObject(key, content, func(etag, newETag string) error {
 		switch {
@@ -91,6 +97,8 @@ func (s *Server) putObject(writer http.ResponseWriter, request *http.Request, ke
 			return newS3Error(http.StatusBadRequest, "XAmzContentSHA256Mismatch", "the body does not match %s", payloadHashHeader)
 		case contentMD5 != "" && (digestErr != nil || !matchesETag(hex.EncodeToString(digest), newETag)):
 			return newS3Error(http.StatusBadRequest, "BadDigest", "the body does not match Content-MD5")
+		case contentCRC != "" && contentCRC != base64.StdEncoding.EncodeToString(crcHasher.Sum(nil)):
+			return newS3Error(http.StatusBadRequest, "BadDigest", "the body does not match X-Amz-Checksum-Crc32c")
 		case ifMatch != "" && etag == "":
 			return errNoSuchKey
 		case ifMatch != "" && !matchesETag(ifMatch, etag), matchesETag(request.Header.Get("If-None-Match"), etag):
@@ -102,6 +110,9 @@ func (s *Server) putObject(writer http.ResponseWriter, request *http.Request, ke
 		return 0, err
 	}
 	writer.Header().Set("ETag", metadata.etag)
+	if contentCRC != "" {
+		writer.Header().Set("X-Amz-Checksum-Crc32c", contentCRC)
+	}
 	return metadata.size, nil
 }
 

@@ -1,0 +1,63 @@
+//go:build integration
+
+package integration
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync/atomic"
+	"testing"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"ringlog/internal/bucket"
+	"ringlog/internal/localcluster/clustertest"
+	"ringlog/internal/wait/waittest"
+)
+
+// SeaweedFS 4.18 accepts any CRC-32C, so the client must keep Content-MD5.
+func TestSeaweedFSStoresNoDamagedUpload(t *testing.T) {
+	address := startSeaweedFS(t)
+	administrator, err := minio.New(address, &minio.Options{Creds: credentials.NewStaticV4("test", "testsecret", ""), Region: "us-east-1"})
+	requireNoError(t, err)
+	waittest.WaitUntil(t, clustertest.StartTimeout, "the bucket is created", func() bool {
+		return administrator.MakeBucket(t.Context(), "logs", minio.MakeBucketOptions{}) == nil
+	})
+
+	var isDamaging atomic.Bool
+	store := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: address})
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if isDamaging.Swap(false) {
+			body, _ := io.ReadAll(request.Body)
+			body[len(body)/2]++
+			request.Body = io.NopCloser(bytes.NewReader(body))
+		}
+		store.ServeHTTP(writer, request)
+	}))
+	defer proxy.Close()
+
+	credentialsFile := filepath.Join(t.TempDir(), "credentials")
+	requireNoError(t, os.WriteFile(credentialsFile, []byte(seaweedFSCredentials), 0o600))
+	client, err := bucket.Open(bucket.Config{URL: "s3://logs?endpoint=" + proxy.URL, CredentialsFile: credentialsFile})
+	requireNoError(t, err)
+	waittest.WaitUntil(t, clustertest.StartTimeout, "SeaweedFS has volumes", func() bool { return client.Verify(t.Context()) == nil })
+	// SeaweedFS divides the larger object into chunks.
+	for _, size := range []int{100, 20 << 20} {
+		key, expected := strconv.Itoa(size), bytes.Repeat([]byte{'a'}, size)
+		isDamaging.Store(true)
+		requireNoError(t, client.Put(t.Context(), key, expected))
+		actual, etag, err := client.Get(t.Context(), key, "")
+		requireNoError(t, err)
+		if isIntact := bytes.Equal(expected, actual); !isIntact || etag != bucket.ComputeETag(expected) {
+			t.Errorf("%d bytes: expected an intact upload with its MD5 as the ETag; actual isIntact %t, ETag %s", size, isIntact, etag)
+		}
+	}
+}
