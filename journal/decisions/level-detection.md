@@ -34,3 +34,10 @@ code wrote the golden digest of 80,000 origins.
 **A wrong guess** was that equal identities suffice. Two copies can now have different levels, and a metric query subtracted an arbitrary
 one: a count filtered by the stored level fell to 0 after the resend. It now keeps the earliest copy, as a merge does. A log query filters
 before it merges, so until compaction a filter on either level returns the line, once.
+
+## One pass for the overriding fields
+
+After a `level` field, five substring searches of the rest of the line took most of the time. One AVX2 pass now rules out all five, and the exact
+searches run only if it finds a candidate. A JSON line of 1,500 bytes took 1,072, 919 and 1,124 ns before, and 269, 288 and 566 ns after; one of 300
+bytes 338, 275 and 346 ns before, and 147, 141 and 277 ns after (alternating, on a shared machine). Stopping at the first field had taken about 120 ns.
+The gain for a whole push of short lines was within the noise.

@@ -64,3 +64,12 @@ The wrong guess was that limiting the decompressed size is enough. Small bodies 
 The last row misses the aim of 100 ms: it decodes 500,000 valid entries before it reaches the limit.
 
 Each of the five fuzz targets ran for 10 minutes on one core (0.5 to 2.2 million inputs) without a finding.
+
+## Short fields and attribute sorting
+
+Fast paths for protobuf fields with a one-byte length, a table for the normalization of names and an integer sort of attributes come from `3a9f2a9`.
+An OTLP record with ten attributes took 3.1, 2.3 and 2.3 µs before, and 1.2, 1.2 and 1.3 µs after (`BenchmarkDecode`, alternating, on a shared
+machine). Loki protobuf did not gain: 0.50 to 0.66 µs a line before, and 0.54 to 0.79 after.
+
+Entry identity depends on the decoded bytes. The old and the new decoder gave equal entries and errors for 100,000 random protobuf pushes with
+colliding, nested and excess attributes, a third of them with one damaged byte.

@@ -76,3 +76,17 @@ Either change alone ends the overload. Both are kept, since the nodes get busier
 The shared budget was meant to route around one machine that pushes alone had saturated; with a budget for each peer, searches on
 that cluster timed out. It was never measured on such a machine, and it let every hedge above through, so it was reverted. One
 saturated node of the shard still slows all searches of the tenant.
+
+## The Go runtime and the kernel
+
+Execution traces and the CPU time of each thread showed costs that no profile has. These are single runs of `3a9f2a9` on a busy machine.
+
+| Finding | Change | Gain by itself |
+| --- | --- | --- |
+| The runtime's monitor thread woke 2,500 times a second, and had 10 to 14% of a node's CPU time | 1 ms of timer slack for all threads | 49,400 and 52,500 lines per CPU-second became 57,100 and 56,300. Slack for that thread alone gave 54,000 and needs a privilege; 0.3 ms gave 52,500 |
+| A one-core node kept its processor in `fdatasync` for 13% of the time | It passes the processor on first | Waiting search tasks fell from 2.1 to 0.5 on average. Without slack it costs 7% more CPU time |
+| The kernel then let the computing thread finish its slice before the syncing one | `sched_yield` at a checkpoint while a sync runs | Push p50 beside scans fell from 7 to 3 ms. A kernel slice of 0.1 ms gained nothing |
+
+After their port, the three together saved 8 to 15% of the CPU time of [`small`](push-batching.md) in three alternating pairs, and nothing in a
+closed loop of `varied-long`. One waiting client had a p50 of 1.0 to 1.1 ms, and 1.1 to 1.2 ms with an ordinary `fdatasync`. One-core nodes were not
+measured again. That commit's class weights and search priorities were not ported: they need a measurement under a burst.

@@ -39,3 +39,12 @@ process that was itself paused does not blame its peers.
 The first version stopped the watchdog when no request was pending. A request with a 10 ms timeout was gone before the
 first tick, so a partitioned peer stayed healthy; `TestOneWayPartitionIsDetectedAndHealsByProbing` found this. An
 abandoned request now keeps the watchdog running, and the peer was marked unhealthy after 1.2 s.
+
+## One write for all TLS records
+
+`crypto/tls` writes each record of 16 KiB by itself, so a message of 63 KB took four system calls. The connection now collects the ciphertext of up
+to 224 KiB. In a closed loop of 120,000 lines of `varied-long` on three nodes, the load took 3.48, 2.82 and 2.80 CPU-seconds before, and 3.01, 2.79 and
+2.58 after (alternating runs on a shared machine).
+
+Only the requests of [batched pushes](push-batching.md) wait 2 ms for others. Letting every record wait had saved no CPU time on `varied-mixed`, and
+cost 6 to 8% of the throughput.
