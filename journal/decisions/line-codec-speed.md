@@ -93,3 +93,47 @@ The profile is flat again: the trie has 12 to 25%, and no other function of the 
 **Stored bytes are missed.** Bulk needed 1.8% fewer and got 0.7%. OTLP needed 7% and got none. The guess was that its trace IDs repeat,
 but the lines of a trace lie in different services. Of its 55 bytes, 32 are random IDs. Dropping the line lengths would save 1.1, and coding a
 number as an exponent and a mantissa an estimated 1, both at the price of slower queries.
+
+## Version 3
+
+The figures above are from the first form of this codec (3a9f2a9), which changed version 2 in place and could not read released data.
+
+| Problem | Decision |
+| --- | --- |
+| Reading version 2 | A copy of the old reader would need a second search and field API. The trees are the same, so one reader has a few branches instead. |
+| The old encoder stored times inside lists relative to the timestamps. The new reader passed no rows below a list, and would have returned wrong lines without an error. | It passes them. No golden file had that, or a column of over 65,536 values, so `v2-large.sections` was added, from the released encoder. |
+| Segmented planes would have entered heads, indexes, footers, summaries and partial aggregates under their old versions. | Only shredded frames use them. All other frames, and thus records, keep their format. |
+| Version 1 lines need the timestamps, which are now decoded on demand. | Their decoder loads them. |
+| `varied-long` took 1.033 times the bytes, with a limit of 1.03. | zstd for small blocks, the first guess, saved 0.1%. Entropy-coding the directory until the other sections are 12 times as large, not 3, saved 1%. |
+| Short lines in a small block could exceed zstd. | The trial compression stays below 64 KiB. |
+
+The released encoder also wrote over 1,500 random blocks, 12 generated ones of up to 8 MiB, and Loghub. The new reader rebuilt and searched
+them all correctly. Loghub takes 1.015 times the bytes in all, and its worst file, Zookeeper, 1.040.
+
+*Old* is now the preceding commit. Three runs each, on a busy shared machine. `BenchmarkWriteFinal`, alternating, in CPU ns a line:
+
+| Fixture | Old | New | Ratio of medians |
+| --- | --- | --- | --- |
+| bulk | 4,496, 4,509, 6,183 | 2,306, 2,355, 2,564 | 1.9 |
+| burst | 14,440, 18,814, 22,717 | 9,962, 10,725, 11,290 | 1.8 |
+| mixed | 5,557, 7,008, 7,501 | 3,387, 3,585, 4,052 | 2.0 |
+| OTLP | 3,182, 4,147, 5,028 | 1,867, 1,876, 2,252 | 2.2 |
+
+`ringlog-bench` with forced compaction and seeds 8401 to 8403, both versions at once. CPU seconds of all servers, with no wrong answer:
+
+| Workload | Old | New | Saving | Stored bytes |
+| --- | --- | --- | --- | --- |
+| `varied-mixed`, 600,000 lines | 22.6, 22.9, 20.0 | 20.9, 21.2, 18.8 | 6 to 8% | 1.018 to 1.020x |
+| `varied-long`, 200,000 | 21.0, 19.3, 17.1 | 18.2, 17.0, 14.9 | 12 to 13% | 1.026 to 1.028x |
+| `varied-bulk`, 1,000,000 | 17.5, 14.1, 13.4 | 13.4, 11.8, 11.1 | 16 to 23% | 0.992x |
+
+Old data is cheaper to read than before. Elapsed time over that of the old reader, on 4 MiB of `varied-long`:
+
+| Data | All rows | 1% of rows | One row | Absent word | Absent trace ID | Frequent text |
+| --- | --- | --- | --- | --- | --- | --- |
+| Version 2 | 0.76 | 0.75 | 0.89 | 0.68 | 0.63 | 0.83 |
+| Version 3 | 0.61 | 0.47 | 0.42 | 0.70 | 0.62 | 0.86 |
+
+**Queries do not read by page.** With `ScanOptions.FindLocal` set from the disk cache, the 33 queries of `wide` took a geometric mean of
+27.6 warm CPU ms on compacted data, against 25.9 without, in one run each. The probable cause is that the cache now gives each read a
+goroutine, an `open` and a copy, so that it survives a stalled disk. The page checksums are stored, so using them needs no new version.

@@ -59,8 +59,8 @@ const (
 	// minSplitBytes is the size below which splitting values saves less than its nodes cost every search.
 	minSplitBytes = 400
 	// plainDirectoryRatio is the ratio of the other sections to the directory from which that is compressed only for the
-	// speed of searches. This adds at most 3% to the block.
-	plainDirectoryRatio = 3
+	// speed of searches. This adds about 1% to the block at most.
+	plainDirectoryRatio = 12
 	// maxZstdDirectoryBytes is the length up to which zstd is clearly smaller than MinLZ.
 	maxZstdDirectoryBytes = 8 << 10
 	// valueWork is the work for one short value, in the units of package checkpoint.
