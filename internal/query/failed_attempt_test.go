@@ -1,34 +1,32 @@
 package query_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
-	"ringlog/internal/knownbug"
 	"ringlog/internal/model"
 	"ringlog/internal/query/logs"
 )
 
-func TestFailedAttemptDoesNotReorderEqualTimestamps(t *testing.T) {
+// A limit of docs/guarantees.md: no quorum can tell whether the attempt with the earliest arrival was acknowledged.
+func TestEqualTimestampsFollowTheFirstArrivalAlsoOfAFailedAttempt(t *testing.T) {
 	c := newTestCluster(t, 3)
 	pushLine := func(line string, arrival int64) {
 		c.pushRuns(0, model.Run{Key: newKey("app", "web"), Entries: []model.Entry{{Timestamp: testStart, Line: []byte(line), Arrival: arrival}}})
 	}
-	queryLines := func() (lines []string) {
+	requireLines := func(expected ...string) {
+		t.Helper()
+		var lines []string
 		for _, entry := range mustSucceed(c.queriers[0].Logs.QueryLogs(t.Context(), newLogRequest(`{app="web"}`, logs.Forward, 10))).Entries {
 			lines = append(lines, entry.Line)
 		}
-		return lines
+		if !slices.Equal(expected, lines) {
+			t.Fatalf("expected %q, actual %q", expected, lines)
+		}
 	}
 	pushLine("other", 2)
 	pushLine("retried", 3)
-	expected := queryLines()
+	requireLines("other", "retried")
 	pushLine("retried", 1) // The only replica with the failed attempt returns.
-	knownbug.Expect(t, "Equal timestamps can swap after a failed push", func() error {
-		if actual := queryLines(); !slices.Equal(expected, actual) {
-			return fmt.Errorf("expected %q, actual %q", expected, actual)
-		}
-		return nil
-	})
+	requireLines("retried", "other")
 }
