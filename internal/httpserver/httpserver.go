@@ -27,6 +27,10 @@ const (
 // Serve serves handler on listener until ctx is done or the listener fails. Timeouts on request and response bodies
 // are the handler's responsibility.
 func Serve(ctx context.Context, listener net.Listener, handler http.Handler, logger *slog.Logger) error {
+	return serveWithHeaderTimeout(ctx, listener, handler, logger, readHeaderTimeout)
+}
+
+func serveWithHeaderTimeout(ctx context.Context, listener net.Listener, handler http.Handler, logger *slog.Logger, headerTimeout time.Duration) error {
 	server := &http.Server{
 		Handler:     trackRequests(handler),
 		ConnContext: addConnectionToContext,
@@ -37,7 +41,7 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, log
 			MaxReceiveBufferPerStream: streamWindowBytes, MaxReceiveBufferPerConnection: maxStreamCount * streamWindowBytes,
 			WriteByteTimeout: idleTimeout,
 		},
-		ReadHeaderTimeout: readHeaderTimeout,
+		ReadHeaderTimeout: headerTimeout,
 		IdleTimeout:       idleTimeout,
 		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 	}

@@ -18,7 +18,7 @@ import (
 const testRequestLimit = 128
 
 // limitedServer admits the tenant that a request's path names, and reads the body. With the parameter work, it then runs until
-// the client leaves.
+// the client leaves. It has no timeout for headers, so only its limits close a connection.
 type limitedServer struct {
 	t                          *testing.T
 	address                    string
@@ -29,7 +29,7 @@ func startLimitedServer(t *testing.T) *limitedServer {
 	listener, err := Listen(ListenConfig{Address: "127.0.0.1:0", MemoryLimit: testRequestLimit * memoryBytesPerConnection, Logger: discardLogger})
 	requireNoError(t, err)
 	server := &limitedServer{t: t, address: listener.Addr().String()}
-	go func() { _ = Serve(t.Context(), listener, server, discardLogger) }()
+	go func() { _ = serveWithHeaderTimeout(t.Context(), listener, server, discardLogger, 0) }()
 	return server
 }
 
@@ -131,7 +131,14 @@ func TestUnfinishedHeadsStayWithinTheirBudget(t *testing.T) {
 		}()
 	}
 	const fittingCount = testRequestLimit * (4 << 10) / headBytes
-	waittest.WaitUntil(t, readHeaderTimeout-time.Second, "the excess heads are closed", func() bool { return closedCount.Load() >= connectionCount-fittingCount })
+	// The limit counts polls, as headPollCount does, so that a lack of CPU time extends both alike.
+	const maxPollCount = int((readHeaderTimeout - 2*time.Second) / capacityPollInterval)
+	for pollCount := 0; closedCount.Load() < connectionCount-fittingCount; pollCount++ {
+		if pollCount == maxPollCount {
+			t.Fatalf("expected %d closed connections after %d polls, actual %d", connectionCount-fittingCount, pollCount, closedCount.Load())
+		}
+		time.Sleep(capacityPollInterval)
+	}
 	// A query of 64 KiB, percent-encoded, replaces the older heads. Its body exceeds the budget, and does not count.
 	for _, isHTTP2 := range []bool{false, true} {
 		transport := &http.Transport{Protocols: new(http.Protocols)}
