@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/iotest"
 	"time"
@@ -207,13 +208,35 @@ func TestFencedRecordIsRoutedByTheNewRing(t *testing.T) {
 	checkEqual(t, []any{uint64(2), c.getShard()[0].ID}, []any{c.getStored()[0].Placement, c.getStored()[0].partition})
 }
 
+// delayedTimeout is a context whose timeout begins at a call, so that slow steps before that call cannot consume it.
+type delayedTimeout struct {
+	context.Context
+	expired chan struct{}
+}
+
+func withDelayedTimeout(ctx context.Context, timeout time.Duration) (_ context.Context, startTimeout func()) {
+	expired := make(chan struct{})
+	return delayedTimeout{ctx, expired}, sync.OnceFunc(func() { time.AfterFunc(timeout, func() { close(expired) }) })
+}
+
+func (d delayedTimeout) Done() <-chan struct{} { return d.expired }
+
+func (d delayedTimeout) Err() error {
+	select {
+	case <-d.expired:
+		return context.DeadlineExceeded
+	default:
+		return nil
+	}
+}
+
 func TestPushWithoutAnyQuorumIsRetryable(t *testing.T) {
 	c := startCluster(t, 3)
+	ctx, startTimeout := withDelayedTimeout(t.Context(), time.Second)
 	c.interceptAppend = func(context.Context, appendAttempt) error {
+		startTimeout()
 		return errors.New("disk full")
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-	defer cancel()
 	_, err := c.getMembers()[0].Push(ctx, newRequest(encodeBody([]string{"a"}, "web")))
 	checkCode(t, status.Unavailable, err)
 	checkEqual(t, true, strings.Contains(err.Error(), "disk full"))
@@ -266,14 +289,14 @@ func TestResendAfterAPartialFailureKeepsTheOrderOfEqualTimestamps(t *testing.T) 
 	c := startCluster(t, 3)
 	node, lines := c.getMembers()[0], generateLines(15, 200_000)
 	body := encodeBody(lines, "web")
+	ctx, startTimeout := withDelayedTimeout(t.Context(), 500*time.Millisecond)
 	c.interceptAppend = func(_ context.Context, attempt appendAttempt) error {
+		startTimeout()
 		if isFirstRecord := attempt.RawBytes >= maxRecordBytes; isFirstRecord {
 			return errors.New("no quorum")
 		}
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
-	defer cancel()
 	_, err := node.Push(ctx, newRequest(body))
 	checkCode(t, status.Unavailable, err)
 	c.interceptAppend = nil
