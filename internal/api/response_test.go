@@ -8,7 +8,6 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -18,6 +17,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"ringlog/internal/memory/memorytest"
 	"ringlog/internal/status"
 )
 
@@ -85,15 +85,10 @@ func (w stalledWriter) Write(data []byte) (int, error) {
 }
 
 func TestStalledGzipResponsesHoldNoCompressor(t *testing.T) {
-	const responseCount, maxBytesPerResponse = 100, 4 * responseChunkBytes
-	measureHeap := func() int64 {
-		// A sync.Pool keeps its items for one collection.
-		runtime.GC()
-		runtime.GC()
-		var statistics runtime.MemStats
-		runtime.ReadMemStats(&statistics)
-		return int64(statistics.HeapAlloc)
+	if memorytest.RerunInOwnProcess(t) {
+		return
 	}
+	const responseCount, maxBytesPerResponse = 100, 4 * responseChunkBytes
 	lines := make([]string, 10_000)
 	for index := range lines {
 		lines[index] = rand.Text()
@@ -101,14 +96,14 @@ func TestStalledGzipResponsesHoldNoCompressor(t *testing.T) {
 	request := httptest.NewRequest(http.MethodGet, "/", nil)
 	request.Header.Set("Accept-Encoding", "gzip")
 	var stalls, responses sync.WaitGroup
-	resume, initialBytes := make(chan struct{}), measureHeap()
+	resume, initialBytes := make(chan struct{}), memorytest.MeasureLiveBytes(t)
 	stalls.Add(responseCount)
 	for range responseCount {
 		writer := stalledWriter{httptest.NewRecorder(), sync.OnceFunc(stalls.Done), resume}
 		responses.Go(func() { writeList(writer, request, lines, (*jsonStream).writeString) })
 	}
 	stalls.Wait()
-	if actual := (measureHeap() - initialBytes) / responseCount; actual > maxBytesPerResponse {
+	if actual := (memorytest.MeasureLiveBytes(t) - initialBytes) / responseCount; actual > maxBytesPerResponse {
 		t.Errorf("expected at most %d bytes for each response, actual %d", maxBytesPerResponse, actual)
 	}
 	close(resume)

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"ringlog/internal/goldentest"
+	"ringlog/internal/memory/memorytest"
 	"ringlog/internal/model"
 )
 
@@ -114,22 +115,25 @@ func TestMergeRefusesSourcesWithTooManyKeys(t *testing.T) {
 }
 
 func TestKeysOfALargeBlockAreBuiltOnceAndNotPooled(t *testing.T) {
+	if memorytest.RerunInOwnProcess(t) {
+		return
+	}
 	const streamCount, valueBytes = 4000, 1000
 	object := writeTestObject(t, WriterOptions{BlockBytes: 8 << 20}, newUniqueRuns(streamCount, valueBytes))
 	var visited *Rows
-	var before, after runtime.MemStats
+	var allocatedBytes int64
 	_, err := object.scanBlocks(object.index.GetBlocks(), scanAll, func(rows *Rows) error {
 		requireEqual(t, "stream count", streamCount, rows.CountStreams())
 		visited = rows
-		runtime.ReadMemStats(&before)
-		for _, span := range rows.Spans {
-			rows.GetKey(span.Stream)
-		}
-		runtime.ReadMemStats(&after)
+		allocatedBytes = memorytest.MeasureAllocatedBytes(t, func() {
+			for _, span := range rows.Spans {
+				rows.GetKey(span.Stream)
+			}
+		})
 		return nil
 	})
 	requireNoError(t, err)
-	if actual, limit := after.TotalAlloc-before.TotalAlloc, uint64(2*streamCount*valueBytes); actual > limit {
+	if actual, limit := allocatedBytes, int64(2*streamCount*valueBytes); actual > limit {
 		t.Errorf("GetKey allocated %d bytes, expected at most %d", actual, limit)
 	}
 	if actual := cap(visited.keyBytes) + visited.keys.cells.Size(); actual > maxSmallBytes {

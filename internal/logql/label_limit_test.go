@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"ringlog/internal/logql"
+	"ringlog/internal/memory/memorytest"
 	"ringlog/internal/model"
 )
 
@@ -24,15 +25,10 @@ var (
 	longNamesLine  = `{"` + strings.Repeat("k", 1000) + `":{` + joinNumbered(`"%x":1`, 100_000) + `},"z":"1"}`
 )
 
-func measureAllocation(run func()) uint64 {
-	var before, after runtime.MemStats
-	runtime.ReadMemStats(&before)
-	run()
-	runtime.ReadMemStats(&after)
-	return after.TotalAlloc - before.TotalAlloc
-}
-
 func TestLabelsOfOneEntryNeedBoundedMemory(t *testing.T) {
+	if memorytest.RerunInOwnProcess(t) {
+		return
+	}
 	const maxAllocatedBytes = 128 << 20
 	for name, test := range map[string]struct{ line, stages string }{
 		"paths":         {largeValueLine, `| json ` + joinNumbered(`a%d="x"`, 800)},
@@ -46,13 +42,13 @@ func TestLabelsOfOneEntryNeedBoundedMemory(t *testing.T) {
 			processor := parseQuery(t, `{app="a"}`+test.stages).Log.NewProcessor()
 			processor.SetStream(makeKey(map[string]string{"app": "a"}))
 			var result logql.Entry
-			allocatedBytes := measureAllocation(func() { result = processor.Materialize(&entry) })
+			allocatedBytes := memorytest.MeasureAllocatedBytes(t, func() { result = processor.Materialize(&entry) })
 			if kind := result.Parsed.Get(model.ErrorLabel); kind != "LabelLimitErr" || result.Line != test.line || allocatedBytes > maxAllocatedBytes {
 				t.Errorf("expected the line with LabelLimitErr, actual error %q, %d labels and %d allocated bytes", kind, len(result.Parsed), allocatedBytes)
 			}
 		})
 	}
-	if allocatedBytes := measureAllocation(func() { logql.ExtractFields([]byte(longNamesLine)) }); allocatedBytes > maxAllocatedBytes {
+	if allocatedBytes := memorytest.MeasureAllocatedBytes(t, func() { logql.ExtractFields([]byte(longNamesLine)) }); allocatedBytes > maxAllocatedBytes {
 		t.Errorf("ExtractFields allocated %d bytes", allocatedBytes)
 	}
 }
@@ -158,24 +154,20 @@ func TestTrimFunctionsTakeLinearTime(t *testing.T) {
 	}
 }
 
-func measureLiveBytes() int64 {
-	var stats runtime.MemStats
-	runtime.GC()
-	runtime.ReadMemStats(&stats)
-	return int64(stats.HeapAlloc)
-}
-
 func TestParserRetainsNoOutgrownBuffers(t *testing.T) {
+	if memorytest.RerunInOwnProcess(t) {
+		return
+	}
 	// The names take 7 MB, and their index as much again.
 	const maxLiveBytes = 20 << 20
 	entry := model.Entry{Timestamp: second, Line: []byte(`{"` + strings.Repeat("k", 1000) + `":{` + joinNumbered(`"%x":1`, 7000) + `}}`)}
 	processor := parseQuery(t, `{app="a"} | json`).Log.NewProcessor()
 	processor.SetStream(makeKey(map[string]string{"app": "a"}))
-	initialBytes := measureLiveBytes()
+	initialBytes := memorytest.MeasureLiveAndPooledBytes(t)
 	if actual := len(processor.Materialize(&entry).Parsed); actual != 7000 {
 		t.Fatalf("expected 7000 labels, actual %d", actual)
 	}
-	if actual := measureLiveBytes() - initialBytes; actual > maxLiveBytes {
+	if actual := memorytest.MeasureLiveAndPooledBytes(t) - initialBytes; actual > maxLiveBytes {
 		t.Errorf("expected at most %d live bytes, actual %d", maxLiveBytes, actual)
 	}
 	runtime.KeepAlive(processor)

@@ -2,13 +2,14 @@ package push
 
 import (
 	"fmt"
-	"runtime"
 	"strings"
 	"testing"
 
 	common "go.opentelemetry.io/proto/otlp/common/v1"
 	logs "go.opentelemetry.io/proto/otlp/logs/v1"
 	resource "go.opentelemetry.io/proto/otlp/resource/v1"
+
+	"ringlog/internal/memory/memorytest"
 )
 
 func TestExportWithOneResourceForEachRecordIsStoredWhole(t *testing.T) {
@@ -32,13 +33,14 @@ func TestExportWithOneResourceForEachRecordIsStoredWhole(t *testing.T) {
 }
 
 func TestDecodeOfManyEntriesAllocatesWithinItsEstimate(t *testing.T) {
+	if memorytest.RerunInOwnProcess(t) {
+		return
+	}
 	entry := fmt.Sprintf(`["%d",""]`, testTime)
 	request := newRequest(LokiJSON, []byte(`{"streams":[{"stream":{"a":"b"},"values":[`+strings.Repeat(entry+",", 400_000)+entry+`]}]}`))
-	var before, after runtime.MemStats
-	runtime.ReadMemStats(&before)
-	_, err := decodeBatch(new(Decoder), request)
-	runtime.ReadMemStats(&after)
-	if expected, actual := EstimateMemory(len(request.Body))*5/4, int64(after.TotalAlloc-before.TotalAlloc); err != nil || actual > expected {
+	var err error
+	allocatedBytes := memorytest.MeasureAllocatedBytes(t, func() { _, err = decodeBatch(new(Decoder), request) })
+	if expected, actual := EstimateMemory(len(request.Body))*5/4, allocatedBytes; err != nil || actual > expected {
 		t.Errorf("expected at most %d allocated bytes, actual %d and error %v", expected, actual, err)
 	}
 }

@@ -52,7 +52,8 @@ func TestRecordHasTheLevelOfItsLogger(t *testing.T) {
 				break
 			}
 		}
-		if count := testing.AllocsPerRun(1, func() { detectLevel(line, 0) }); count > 0 && !strings.Contains(line, `"level":"\u001b`) {
+		// The count covers the whole process. Its mean is rounded down, which removes the allocations of other goroutines.
+		if count := testing.AllocsPerRun(100, func() { detectLevel(line, 0) }); count > 0 && !strings.Contains(line, `"level":"\u001b`) {
 			t.Errorf("line %s: %v allocations", line, count)
 		}
 	}

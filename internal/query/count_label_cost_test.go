@@ -1,10 +1,10 @@
 package query_test
 
 import (
-	"runtime"
 	"strings"
 	"testing"
 
+	"ringlog/internal/memory/memorytest"
 	"ringlog/internal/model"
 )
 
@@ -22,18 +22,18 @@ func measureCountAllocation(t *testing.T, lineCount, labelBytes int) int64 {
 		c.pushRuns(partition, run)
 		c.flushPartition(partition, 1<<20)
 	}
-	var before, after runtime.MemStats
-	runtime.ReadMemStats(&before)
-	result := mustSucceed(c.queriers[0].Metrics.QueryMetric(t.Context(), newInstantRequest(`sum(count_over_time({app="web"}[1h]))`)))
-	runtime.ReadMemStats(&after)
-	if actual := result.Series[0].Points[0].Value; actual != float64(lineCount) {
-		t.Errorf("the count is %v, expected %d", actual, lineCount)
-	}
-	return int64(after.TotalAlloc - before.TotalAlloc)
+	return memorytest.MeasureAllocatedBytes(t, func() {
+		result := mustSucceed(c.queriers[0].Metrics.QueryMetric(t.Context(), newInstantRequest(`sum(count_over_time({app="web"}[1h]))`)))
+		if actual := result.Series[0].Points[0].Value; actual != float64(lineCount) {
+			t.Errorf("the count is %v, expected %d", actual, lineCount)
+		}
+	})
 }
 
-// The test is not parallel, since it measures the allocations of the process.
 func TestCountOfResentLinesDoesNotCopyTheLabelsForEachLine(t *testing.T) {
+	if memorytest.RerunInOwnProcess(t) {
+		return
+	}
 	const lineCount, labelBytes = 4000, 40_000
 	if actual := measureCountAllocation(t, lineCount, labelBytes) / lineCount; actual > labelBytes/2 {
 		t.Errorf("the count allocates %d bytes for each line, with %d bytes of labels", actual, labelBytes)

@@ -1,4 +1,4 @@
-// Package memorytest provides memory managers for tests.
+// Package memorytest provides memory managers and measurements of the heap for tests.
 package memorytest
 
 import (

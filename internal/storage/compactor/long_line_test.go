@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -17,16 +16,10 @@ import (
 	"ringlog/internal/model"
 )
 
-// measureLiveHeapBytes collects twice, which also empties each sync.Pool.
-func measureLiveHeapBytes() int64 {
-	runtime.GC()
-	runtime.GC()
-	var statistics runtime.MemStats
-	runtime.ReadMemStats(&statistics)
-	return int64(statistics.HeapAlloc)
-}
-
 func TestPublicationOfAVeryLongLineIsReserved(t *testing.T) {
+	if memorytest.RerunInOwnProcess(t) {
+		return
+	}
 	f := newFixture(t)
 	line := make([]byte, 30<<20)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(line)
@@ -39,10 +32,10 @@ func TestPublicationOfAVeryLongLineIsReserved(t *testing.T) {
 	publisher := New(Config{Store: f.flusher.store, Memory: manager})
 
 	var liveBytes, reservedBytes int64
-	initialBytes := measureLiveHeapBytes()
+	initialBytes := memorytest.MeasureLiveBytes(t)
 	f.bucket.SetHook(func(_ context.Context, operation bucket.Operation, key string, apply func() error) error {
 		if operation == bucket.OperationPut && strings.HasSuffix(key, ".data") {
-			liveBytes = measureLiveHeapBytes() - initialBytes
+			liveBytes = memorytest.MeasureLiveBytes(t) - initialBytes
 			reservedBytes, _ = manager.GetUsage(memory.Publish)
 		}
 		return apply()

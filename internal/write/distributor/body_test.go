@@ -5,7 +5,6 @@ import (
 	"compress/gzip"
 	"fmt"
 	"io"
-	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -14,6 +13,7 @@ import (
 	"time"
 
 	"ringlog/internal/memory"
+	"ringlog/internal/memory/memorytest"
 	"ringlog/internal/push"
 )
 
@@ -148,6 +148,9 @@ func TestBodyIsJoinedFromItsSegments(t *testing.T) {
 
 // Each record gets a copy of the resource's attribute, so the push expands beyond the first estimate.
 func TestUnderestimatedPushAllocatesByItsRealSize(t *testing.T) {
+	if memorytest.RerunInOwnProcess(t) {
+		return
+	}
 	var compressed bytes.Buffer
 	compressor := gzip.NewWriter(&compressed)
 	fmt.Fprintf(compressor, `{"resourceLogs":[{"resource":{"attributes":[{"key":"a","value":{"stringValue":%q}}]},"scopeLogs":[{"logRecords":[%s{}]}]}]}`,
@@ -155,16 +158,15 @@ func TestUnderestimatedPushAllocatesByItsRealSize(t *testing.T) {
 	checkNoError(t, compressor.Close())
 	node := startCluster(t, 3).getMembers()[0]
 	const pushCount = 20
-	var before, after runtime.MemStats
-	runtime.ReadMemStats(&before)
-	for range pushCount {
-		request := newRequest(compressed.Bytes())
-		request.Format, request.Encoding = push.OTLPJSON, push.Gzip
-		_, err := node.Push(t.Context(), request)
-		checkNoError(t, err)
-	}
-	runtime.ReadMemStats(&after)
-	if actual := (after.TotalAlloc - before.TotalAlloc) / pushCount; actual > push.MaxBodyBytes/2 {
+	allocatedBytes := memorytest.MeasureAllocatedBytes(t, func() {
+		for range pushCount {
+			request := newRequest(compressed.Bytes())
+			request.Format, request.Encoding = push.OTLPJSON, push.Gzip
+			_, err := node.Push(t.Context(), request)
+			checkNoError(t, err)
+		}
+	})
+	if actual := allocatedBytes / pushCount; actual > push.MaxBodyBytes/2 {
 		t.Errorf("a push of %d bytes allocates %d", compressed.Len(), actual)
 	}
 }
