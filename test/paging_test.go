@@ -14,9 +14,6 @@ import (
 const cursorHeader = "X-Ringlog-Cursor"
 
 func TestPagingCursor(t *testing.T) {
-	if testing.Short() {
-		t.Skip("the test starts processes")
-	}
 	t.Parallel()
 	cluster := startCluster(t, localcluster.Config{NodeCount: 3})
 	for name, check := range map[string]func(*testing.T, testCluster){

@@ -12,10 +12,12 @@ import (
 	"ringlog/internal/replica"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/ringtest"
+	"ringlog/internal/slowtest"
 	"ringlog/internal/storage/compactor"
 )
 
 func TestRebuiltRingWaitsOnlyForTheMissingObjectOfAStopMarker(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, arguments := range [][]string{{"restore", "--salvage", "--confirm", "--force"}, {"repair-ring", "--rebuild", "--confirm"}} {
 		t.Run(arguments[0], func(t *testing.T) {
 			ctx := t.Context()
@@ -74,6 +76,7 @@ func recoverLevel0(t *testing.T, store bucket.Bucket) error {
 }
 
 func TestRestoreIgnoresACorruptMarkerOfARegistration(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	stopped, start, key := newStoppedCluster(t)
 	requireErrorIs(t, stopped.Put(t.Context(), "versions/ring/nodes/"+string(start.Node.ID), []byte("{")), nil)
 	requireErrorIs(t, stopped.runAdmin(t, io.Discard, "restore", "--salvage", "--confirm", "--force"), nil)
@@ -81,6 +84,7 @@ func TestRestoreIgnoresACorruptMarkerOfARegistration(t *testing.T) {
 }
 
 func TestRebuiltRingWaitsForAnObjectThatIsLostAfterTheRebuild(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	stopped, _, key := newStoppedCluster(t)
 	requireErrorIs(t, stopped.Put(t.Context(), key, []byte("object")), nil)
 	var warnings strings.Builder
@@ -95,6 +99,7 @@ func TestRebuiltRingWaitsForAnObjectThatIsLostAfterTheRebuild(t *testing.T) {
 }
 
 func TestRestoreOfACorruptIdentityDoesNotAdviseARebind(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	m := newTestMove(t)
 	m.copyObjects("")
 	requireErrorIs(t, m.target.Put(t.Context(), "cluster/id.json", []byte("{")), nil)

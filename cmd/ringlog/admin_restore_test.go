@@ -12,6 +12,7 @@ import (
 	"ringlog/internal/bucket"
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
+	"ringlog/internal/slowtest"
 )
 
 // startTestBucket starts a bucket with endpointCount endpoints.
@@ -41,6 +42,7 @@ func startTestBucket(t *testing.T, endpointCount int) (store *bucket.Client, end
 }
 
 func TestRestoreIsUnfinishedWhileAnObjectHasACorruptFooter(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	store, endpoints, credentialsFile := startTestBucket(t, 1)
 	runAdmin := func(arguments ...string) error {
 		command := newAdminCommand()

@@ -18,6 +18,7 @@ import (
 	"ringlog/internal/knownbug"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/controller"
+	"ringlog/internal/slowtest"
 )
 
 const settingsRootKey = "settings/root.json"
@@ -38,6 +39,7 @@ func startBucketWithSettings(t *testing.T, version string, omittedKeys ...string
 }
 
 func TestSettingsOfARunningEarlierReleaseAreNotConverted(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	store := startBucketWithSettings(t, "v2")
 	expected, _, err := store.Get(t.Context(), settingsRootKey, "")
 	requireErrorIs(t, err, nil)
@@ -50,6 +52,7 @@ func TestSettingsOfARunningEarlierReleaseAreNotConverted(t *testing.T) {
 }
 
 func TestRepairDoesNotConvertTheSettingsOfARunningEarlierRelease(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, omittedKeys := range [][]string{{settingsRootKey}, {settingsRootKey, "cluster/settings-version.json"}} {
 		store := startBucketWithSettings(t, "v2", omittedKeys...)
 		startLeaseRenewal(t, store.Client)
@@ -58,6 +61,7 @@ func TestRepairDoesNotConvertTheSettingsOfARunningEarlierRelease(t *testing.T) {
 }
 
 func TestRunningFirstReleaseGetsNoSettingsOfANewerFormat(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	store := startBucket(t, filepath.Join(t.TempDir(), "credentials"))
 	writeUnboundIdentity(t, store.Client, "ID")
 	startLeaseRenewal(t, store.Client)
@@ -83,6 +87,7 @@ func TestEarlierReleaseIsDetectedDuringATakeoverOfTheController(t *testing.T) {
 }
 
 func TestRepairDoesNotConvertTheSettingsOfAWaitingEarlierRelease(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	// Nodes that wait for the repair write nothing, so this is their bucket.
 	store := startBucketWithSettings(t, "v2", settingsRootKey)

@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
+
+	"ringlog/internal/slowtest"
 )
 
 func TestCompactSendsADeletionDelayOnlyIfItIsGiven(t *testing.T) {
@@ -28,6 +30,7 @@ func TestCompactSendsADeletionDelayOnlyIfItIsGiven(t *testing.T) {
 }
 
 func TestVerificationFailsOnAnEmptyBucketAndPassesOnARestoredCopy(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	m := newTestMove(t)
 	requireErrorContains(t, m.target.runAdmin(t, io.Discard, "verify"), "has no cluster")
 	m.copyObjects("")

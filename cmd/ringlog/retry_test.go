@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"ringlog/internal/receipt"
+	"ringlog/internal/slowtest"
 )
 
 // newCuttingServer returns the URL of a server that closes its first connection after cutOffset bytes of the response.
@@ -37,6 +38,7 @@ func newCuttingServer(t *testing.T, statusLine, body string, cutOffset int) (url
 }
 
 func TestCommandsSurviveAConnectionThatIsCutAtAnyByte(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, test := range []struct{ commandLine, statusLine, body, expected string }{
 		{"push -q", "204 No Content", "", ""},
 		{`query {a="b"} -o raw`, "200 OK", `{"data":{"resultType":"streams","result":[{"stream":{},"values":[["2","y"],["1","x"]]}]}}`, "y\nx\n"},

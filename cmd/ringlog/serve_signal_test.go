@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"ringlog/internal/node"
+	"ringlog/internal/slowtest"
 )
 
 type blockedWriter struct{}
@@ -18,6 +19,7 @@ func (blockedWriter) Write([]byte) (int, error) { select {} }
 
 // The test runs itself in a child process, whose data directory is a file, and so may hold unflushed records.
 func TestSecondSignalEndsANodeWithABlockedLog(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const childVariable = "RINGLOG_TEST_BLOCKED_LOG"
 	if os.Getenv(childVariable) != "" {
 		signals := make(chan os.Signal, 2)

@@ -10,6 +10,7 @@ import (
 	"ringlog/internal/replica"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/ringtest"
+	"ringlog/internal/slowtest"
 	"ringlog/internal/storage/compactor"
 )
 
@@ -36,11 +37,13 @@ func recoverAfterLedgerLoss(t *testing.T, reports ...replica.NoticeReport) (key 
 var droppedNotice = replica.NoticeReport{Earlier: model.NewIDSet(model.ID{Sequence: 1})}
 
 func TestRestoreAfterALedgerRebuildIgnoresACollectedObject(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	_, err := recoverAfterLedgerLoss(t, droppedNotice, replica.NoticeReport{}, replica.NoticeReport{})
 	requireErrorIs(t, err, nil)
 }
 
 func TestRestoreAfterALedgerRebuildWaitsForAnUnpublishedObject(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, reports := range map[string][]replica.NoticeReport{
 		"no replica runs":              nil,
 		"one replica does not report":  {droppedNotice, droppedNotice},

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"ringlog/internal/model"
+	"ringlog/internal/slowtest"
 )
 
 func appendLabels(dst []byte, labels model.Labels) []byte {
@@ -20,6 +21,7 @@ func appendLabels(dst []byte, labels model.Labels) []byte {
 }
 
 func TestLongStringIsSentInChunks(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, unit := range []string{"\x00", "x", "é", "€", "😀", "\x80", "😀\x80\x80", "\xf0\x9f"} {
 		for prefixLength := range 6 {
 			text := strings.Repeat("a", prefixLength) + strings.Repeat(unit, (3*responseChunkBytes+100)/len(unit))

@@ -6,9 +6,11 @@ import (
 
 	"ringlog/internal/logql"
 	"ringlog/internal/memory/memorytest"
+	"ringlog/internal/slowtest"
 )
 
 func TestGroupingDoesNotCopyLongLabels(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	if memorytest.RerunInOwnProcess(t) {
 		return
 	}

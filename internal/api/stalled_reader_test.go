@@ -12,6 +12,7 @@ import (
 	"ringlog/internal/httpserver"
 	"ringlog/internal/memory"
 	"ringlog/internal/memory/memorytest"
+	"ringlog/internal/slowtest"
 )
 
 // suspendedConnection stops reading for good once isSuspended is set, as the socket of a stopped process does.
@@ -29,6 +30,7 @@ func (c suspendedConnection) Read(buffer []byte) (int, error) {
 }
 
 func TestSuspendedHTTP2ReaderLosesItsResultWhenAnotherTenantWaits(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	s := newAdmissionServer(t)
 	resultRequest := memory.Request{Class: memory.LogResult, Tenant: "stalled", Bytes: s.Memory.GetMaxBytes(memory.LogResult)}
 	var isSuspended atomic.Bool

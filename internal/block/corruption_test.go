@@ -11,6 +11,7 @@ import (
 
 	"ringlog/internal/block/frame"
 	"ringlog/internal/model"
+	"ringlog/internal/slowtest"
 )
 
 // readObject returns the entries of all sections of an object.
@@ -49,6 +50,7 @@ func generateSmallRuns() []model.Run {
 }
 
 func TestEveryBitFlipAndTruncationIsAnError(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runs := generateSmallRuns()
 	for name, test := range map[string]struct {
 		data []byte

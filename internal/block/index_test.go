@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"ringlog/internal/model"
+	"ringlog/internal/slowtest"
 )
 
 // checkIndex compares the answers of the label index of object with the content of its blocks.
@@ -57,6 +58,7 @@ func checkIndex(t *testing.T, random *rand.Rand, object *testObject) {
 }
 
 func TestIndexSelectsExactlyTheBlocksThatSatisfyEachMatcher(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	forEachSeed(t, 300, func(t *testing.T, random *rand.Rand) {
 		object := writeTestObject(t, WriterOptions{BlockBytes: pick(random, 1, 100, 400, 0)}, generateRuns(random, generateKeys(random)))
 		for range 10 {

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"ringlog/internal/model"
+	"ringlog/internal/slowtest"
 )
 
 // generateSources returns random sources of every kind for a scan with options, and all of their runs.
@@ -55,6 +56,7 @@ func TestMergeEqualsNaiveMerge(t *testing.T) {
 }
 
 func TestMergeWithSkippedFieldsIsExact(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	forEachSeed(t, 500, func(t *testing.T, random *rand.Rand) {
 		options := generateScanOptions(t, random)
 		options.SkipLines, options.SkipMetadata = random.IntN(4) > 0, random.IntN(4) > 0

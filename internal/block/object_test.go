@@ -8,9 +8,11 @@ import (
 	"testing"
 
 	"ringlog/internal/model"
+	"ringlog/internal/slowtest"
 )
 
 func TestCompactionWithCopiesAndCutsEqualsNaiveMerge(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	var copyCount, cutCount int64
 	forEachSeed(t, 500, func(t *testing.T, random *rand.Rand) {
 		options := pick(random, scanAll, scanAll, generateScanOptions(t, random))

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"ringlog/internal/model"
+	"ringlog/internal/slowtest"
 )
 
 // generateRichRuns returns entries with clocks and IDs in their lines, and dense, sparse and ID metadata.
@@ -68,6 +69,7 @@ func checkColumns(t *testing.T, rows *Rows, name string) []keyedEntry {
 }
 
 func TestScannerEqualsNaiveSelection(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	forEachSeed(t, 400, func(t *testing.T, random *rand.Rand) {
 		keys, options := generateKeys(random), generateScanOptions(t, random)
 		runs := generateRuns(random, keys)

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"ringlog/internal/model"
+	"ringlog/internal/slowtest"
 )
 
 func TestMergeBoundsABatchOfOnePushOnOneTimestamp(t *testing.T) {
@@ -94,6 +95,7 @@ func TestMergeOfManyTiesKeepsTheLastArrival(t *testing.T) {
 }
 
 func TestMergeOfManyCopiesOnOneTimestampOpensEachBlockABoundedNumberOfTimes(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const copyCount, entryCount, maxOpensPerBlock = 60, positionsPerPushKey + 100, 5
 	// Each function returns the origin of a copy, and the range of its lines.
 	for name, getCopy := range map[string]func(index int) (origin uint64, from, to int){

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"ringlog/internal/model"
+	"ringlog/internal/slowtest"
 )
 
 // newTiedRun returns a push of one timestamp. Pushes with the same contentID are copies.
@@ -25,6 +26,7 @@ func newTiedRun(key model.StreamKey, contentID int, arrival int64) model.Run {
 }
 
 func TestTiesAreMergedInBoundedBatches(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	forEachSeed(t, 3, func(t *testing.T, random *rand.Rand) {
 		var allRuns []model.Run
 		var sources []Source

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"ringlog/internal/model"
+	"ringlog/internal/slowtest"
 )
 
 // measureTieTables merges a push of entryCount entries on one timestamp, divided into recordCount records, and returns the
@@ -98,6 +99,7 @@ func requireExactMerge(t *testing.T, sections [][]model.Run, options ScanOptions
 }
 
 func TestMergeOfPartialAttemptsOfLargePushesEqualsReference(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const partCount, partLength = 5, 3000
 	forEachSeed(t, 6, func(t *testing.T, random *rand.Rand) {
 		options := pick(random, scanAll, ScanOptions{TimeRange: model.AllTime, LineFilter: substringFilter("1")})
@@ -116,6 +118,7 @@ func TestMergeOfPartialAttemptsOfLargePushesEqualsReference(t *testing.T) {
 }
 
 func TestMergeOfIrregularPositionsEqualsReference(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const entryCount = tieBatchBytes / tieOverheadBytes
 	shiftPositions := func(run model.Run, shift int) model.Run {
 		for index := range run.Entries {

@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+
+	"ringlog/internal/slowtest"
 )
 
 // requestRecorder answers every request with NoSuchKey, without a connection.
@@ -18,6 +20,7 @@ func (r *requestRecorder) RoundTrip(request *http.Request) (*http.Response, erro
 }
 
 func TestRequestsGoToTheConfiguredAmazonEndpoint(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Setenv("AWS_ACCESS_KEY_ID", "key")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
 	t.Setenv("AWS_REGION", "ap-south-1")

@@ -21,6 +21,7 @@ import (
 	"ringlog/internal/bench/objstore"
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/buckettest"
+	"ringlog/internal/slowtest"
 	"ringlog/internal/status"
 )
 
@@ -129,6 +130,7 @@ func TestReadsReturnWrittenBytes(t *testing.T) {
 }
 
 func TestConditionalPutLosesNoUpdate(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runOnEachImplementation(t, func(t *testing.T, client bucket.Bucket) {
 		_, err := client.PutIf(t.Context(), "counter", nil, "0123")
 		requireError(t, err, bucket.ErrConditionFailed)
@@ -175,6 +177,7 @@ func TestListOmitsDirectoryMarkers(t *testing.T) {
 }
 
 func TestListSpansPages(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	client := startStores(t, 1).openBucket(t)
 	keys := make([]string, 1100)
 	var group sync.WaitGroup
@@ -211,6 +214,7 @@ func TestConditionalPutWithLostReplyIsNotReportedAsFailed(t *testing.T) {
 }
 
 func TestRetriesAreBounded(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	stores := startStores(t, 1)
 	stores.setFaults(t, objstore.Faults{ThrottleRate: 1})
 	err := stores.openBucket(t).Put(t.Context(), "data/a", nil)
@@ -231,6 +235,7 @@ func TestWrongSecretIsRejected(t *testing.T) {
 }
 
 func TestVerifyDetectsChangedShards(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	stores := startStores(t, 2)
 	for range 2 {
 		requireError(t, stores.openBucket(t).Verify(t.Context()), nil)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"ringlog/internal/bucket"
+	"ringlog/internal/slowtest"
 	"ringlog/internal/wait/waittest"
 )
 
@@ -18,6 +19,7 @@ func writeCredentials(t *testing.T, path, keyID, secret string) {
 }
 
 func TestNewSecretOfTheSameKeyApplies(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	stores := startStores(t, 1)
 	writeCredentials(t, stores.credentialsFile, stores.keyPair.AccessKeyID, "mistyped")

@@ -22,6 +22,7 @@ import (
 	"ringlog/internal/bench/objstore"
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/buckettest"
+	"ringlog/internal/slowtest"
 	"ringlog/internal/status"
 )
 
@@ -44,6 +45,7 @@ func writeS3Error(writer http.ResponseWriter, statusCode int, code string) {
 }
 
 func TestForeignResponseIsNeitherSuccessNorAbsence(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	var requests sync.WaitGroup
 	for name, handler := range map[string]http.HandlerFunc{
@@ -96,6 +98,7 @@ func TestUploadDamagedInTransitIsSentAgain(t *testing.T) {
 }
 
 func TestExpiredTokenIsRenewed(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	stores := startProxy(t, func(writer http.ResponseWriter, request *http.Request, store http.Handler) {
 		if request.Header.Get("X-Amz-Security-Token") == "token-2" {
 			store.ServeHTTP(writer, request)
@@ -119,6 +122,7 @@ func TestExpiredTokenIsRenewed(t *testing.T) {
 }
 
 func TestRequestsAreSignedWithTheTimeOfTheStore(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	stores := startStores(t, 1)
 	client := stores.openBucket(t)
 	for _, offset := range []time.Duration{time.Hour, -400 * 24 * time.Hour, 0} {
@@ -134,6 +138,7 @@ func TestRequestsAreSignedWithTheTimeOfTheStore(t *testing.T) {
 }
 
 func TestVerifyAcceptsOneWriteEachSecond(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	var writeTimes sync.Map
 	stores := startProxy(t, func(writer http.ResponseWriter, request *http.Request, store http.Handler) {
@@ -156,6 +161,7 @@ func TestVerifyAcceptsRepeatedRequests(t *testing.T) {
 }
 
 func TestReadFromSilentStoreIsNotRepeated(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	var requestCount atomic.Int64
 	client := startProxy(t, func(_ http.ResponseWriter, request *http.Request, _ http.Handler) {
@@ -180,6 +186,7 @@ func TestReadFromSilentStoreIsNotRepeated(t *testing.T) {
 }
 
 func TestClientStaysWithinItsPrefix(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	var isRestricted atomic.Bool
 	stores := startProxy(t, func(writer http.ResponseWriter, request *http.Request, store http.Handler) {
 		if target := request.URL.Path + request.URL.Query().Get("prefix"); isRestricted.Load() && !strings.HasPrefix(target, "/logs/team a/") {
@@ -203,6 +210,7 @@ func TestClientStaysWithinItsPrefix(t *testing.T) {
 }
 
 func TestThrottlingWithStatus400IsRetried(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, code := range []string{"Throttling", "ThrottlingException", "RequestLimitExceeded", "RequestThrottled", "SlowDownRead"} {
 		var requestCount atomic.Int64
@@ -219,6 +227,7 @@ func TestThrottlingWithStatus400IsRetried(t *testing.T) {
 
 // The empty pages together take longer than the timeout of one request.
 func TestListingOutlastsManySlowEmptyPages(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const emptyPageCount, pageLatency = 64, 250 * time.Millisecond
 	client := startProxy(t, func(writer http.ResponseWriter, request *http.Request, _ http.Handler) {

@@ -8,9 +8,11 @@ import (
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/model"
+	"ringlog/internal/slowtest"
 )
 
 func TestObjectsOfHugeManifestAreCountedInFewRequests(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	synthetic := newSyntheticBucket(t)
 	var requestCount atomic.Int64
 	synthetic.SetHook(func(_ context.Context, _ bucket.Operation, _ string, apply func() error) error {

@@ -13,6 +13,7 @@ import (
 	"ringlog/internal/bucket/buckettest"
 	"ringlog/internal/bucket/document"
 	"ringlog/internal/model"
+	"ringlog/internal/slowtest"
 )
 
 func TestT2LostReplyThenCompactionDoesNotAddTheKeyAgain(t *testing.T) {
@@ -125,6 +126,7 @@ func TestConcurrentCommitsAllApply(t *testing.T) {
 
 // TestRandomChangesMatchAList grows and shrinks a deep manifest, and compares it with a slice after each commit.
 func TestRandomChangesMatchAList(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	random := rand.New(rand.NewPCG(1, 2))
 	store := newTestStore(buckettest.NewMemory(), smallPageLimits)
 	newTimeRange := func() model.TimeRange {

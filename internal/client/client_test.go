@@ -8,10 +8,12 @@ import (
 	"testing"
 	"time"
 
+	"ringlog/internal/slowtest"
 	"ringlog/internal/status"
 )
 
 func TestPushIsRepeatedUnchangedAfterRetryAfter(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	requests := make(chan string, 10)
 	client := newTestClient(t, RetryPolicy{Timeout: time.Minute}, func(writer http.ResponseWriter, request *http.Request) {
 		body, _ := io.ReadAll(request.Body)

@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"testing"
 	"time"
+
+	"ringlog/internal/slowtest"
 )
 
 func newNumberedEntries(count int) []Entry {
@@ -66,6 +68,7 @@ func TestPageThatIsTooLargeIsRequestedInParts(t *testing.T) {
 }
 
 func TestPagesFitASlowLink(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	entries := newNumberedEntries(20_000)
 	// The server ends a response after 2 minutes.
 	for _, bytesPerSecond := range []int{1000, 50} {

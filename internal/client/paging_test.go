@@ -6,9 +6,12 @@ import (
 	"slices"
 	"strconv"
 	"testing"
+
+	"ringlog/internal/slowtest"
 )
 
 func TestQueryPagesHaveNoGapOrRepetition(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 200 {
 		entries := make([]Entry, random.IntN(60))

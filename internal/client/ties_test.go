@@ -10,9 +10,12 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"ringlog/internal/slowtest"
 )
 
 func TestPushBetweenPagesOfOneTimestampRepeatsNoLine(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	random := rand.New(rand.NewPCG(3, 4))
 	for range 200 {
 		var mutex sync.Mutex
@@ -126,6 +129,7 @@ func TestGrowingTimestampThatFitsInAPageStaysInOrder(t *testing.T) {
 }
 
 func TestFailedPushThatIsInSomeAnswersHidesNoLine(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	acknowledged := newTiedEntries("acknowledged ", 30, 10)
 	withFailed := append(newTiedEntries("failed ", 3, 3), acknowledged...)
 	// Bit i of pattern says whether request i sees the failed push.

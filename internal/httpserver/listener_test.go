@@ -23,6 +23,7 @@ import (
 	"github.com/coder/websocket"
 	"golang.org/x/sync/errgroup"
 
+	"ringlog/internal/slowtest"
 	"ringlog/internal/wait/waittest"
 )
 
@@ -76,6 +77,7 @@ func sendRequest(transport *http.Transport, url, expectedProtocol string) error 
 }
 
 func TestStalledClientsYieldToActiveOnes(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, sent := range map[string]string{
 		"no request":      "",
 		"partial header":  "GET / HTTP/1.1\r\n",
@@ -105,6 +107,7 @@ func TestStalledClientsYieldToActiveOnes(t *testing.T) {
 }
 
 func TestActiveClientsBeyondTheLimitAreServedBesideWebSockets(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	address := startServer(t, "").Addr().String()
 	var sockets []*websocket.Conn
 	for index := range testConnectionLimit {
@@ -163,6 +166,7 @@ func TestHTTP2InCleartext(t *testing.T) {
 }
 
 func TestTLSOffersHTTP2AndFollowsTheCertificateFiles(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	path := filepath.Join(t.TempDir(), "tls.pem")
 	transport := writeCertificate(t, path)

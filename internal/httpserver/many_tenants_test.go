@@ -3,9 +3,12 @@ package httpserver
 import (
 	"fmt"
 	"testing"
+
+	"ringlog/internal/slowtest"
 )
 
 func TestRequestsOfManyTenantsLeaveRoomForAnother(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, test := range []struct{ tenantCount, requestCount int }{{2, testRequestLimit / 2}, {32, testRequestLimit / 32}, {4, testRequestLimit}} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			server := startLimitedServer(t)

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"ringlog/internal/slowtest"
 	"ringlog/internal/wait/waittest"
 )
 
@@ -109,6 +110,7 @@ func TestReadinessAnswersAtTheRequestLimit(t *testing.T) {
 }
 
 func TestStalledRequestsOfSeveralTenantsYieldToActiveOnes(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	server := startLimitedServer(t)
 	server.startRequests(testRequestLimit/2, "/first?work", false)
@@ -117,6 +119,7 @@ func TestStalledRequestsOfSeveralTenantsYieldToActiveOnes(t *testing.T) {
 }
 
 func TestUnfinishedHeadsStayWithinTheirBudget(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const connectionCount, headBytes = 32, 200 << 10
 	server := startLimitedServer(t)
 	var closedCount atomic.Int64

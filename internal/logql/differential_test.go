@@ -13,6 +13,7 @@ import (
 
 	"ringlog/internal/logql"
 	"ringlog/internal/model"
+	"ringlog/internal/slowtest"
 )
 
 func pickOne[Item any](random *rand.Rand, items ...Item) Item { return items[random.IntN(len(items))] }
@@ -102,6 +103,7 @@ func generateWindow(random *rand.Rand) (steps logql.Steps, length, offset int64,
 }
 
 func TestRangeFunctionsEqualNaiveEvaluation(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for template, computeNaively := range naiveFunctions {
 		random := rand.New(rand.NewPCG(1, 2))
 		for range 150 {
@@ -132,6 +134,7 @@ func TestRangeFunctionsEqualNaiveEvaluation(t *testing.T) {
 }
 
 func TestRangeQueryEqualsInstantQueriesHoweverSplit(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	random := rand.New(rand.NewPCG(3, 4))
 	for range 200 {
 		runs, _ := generateSamples(random)
@@ -204,6 +207,7 @@ func generateStages(random *rand.Rand) string {
 const readAllLabels = `| line_format "{{if len .}}{{end}}{{__line__}}" `
 
 func TestProjectionDoesNotChangeResults(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	random := rand.New(rand.NewPCG(5, 6))
 	for range 4000 {
 		var runs []model.Run

@@ -9,6 +9,7 @@ import (
 	"ringlog/internal/logql"
 	"ringlog/internal/memory/memorytest"
 	"ringlog/internal/model"
+	"ringlog/internal/slowtest"
 )
 
 // joinNumbered joins count copies of format, each with its index.
@@ -54,6 +55,7 @@ func TestLabelsOfOneEntryNeedBoundedMemory(t *testing.T) {
 }
 
 func TestErrorFiltersSeeTheLabelLimit(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	// Each field of denseLine takes the fewest bytes for its name.
 	denseLine := `{"` + strings.Repeat("k", 1000) + `":{` + joinNumbered(`"%x":1`, 9000) + `},"z":"1"}`
 	for _, test := range []struct {
@@ -99,6 +101,7 @@ func TestErrorFiltersSeeTheLabelLimit(t *testing.T) {
 }
 
 func TestLabelLimitGivesOneResultOnRowsAndColumns(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	repeatedKeyLine := `{"` + strings.Repeat("k", 1000) + `":{` + strings.Repeat(`"a":1,`, 50_000) + `"a":1},"z":"1"}`
 	manyNames := joinNumbered("a%d", 40)
 	for index, test := range []struct {

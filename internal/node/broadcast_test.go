@@ -10,12 +10,14 @@ import (
 
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/ringtest"
+	"ringlog/internal/slowtest"
 	"ringlog/internal/transport"
 	"ringlog/internal/transport/transporttest"
 	"ringlog/internal/wait/waittest"
 )
 
 func TestStalledReplicaDoesNotBlockACallToAll(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	members := ringtest.NewNodes(5)
 	for index, member := range members {

@@ -19,6 +19,7 @@ import (
 	"ringlog/internal/localcluster/clustertest"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/ringtest"
+	"ringlog/internal/slowtest"
 	"ringlog/internal/wait/waittest"
 )
 
@@ -44,6 +45,7 @@ func readRingVersionMetric(address string) string {
 // The ring changes just before the registration applies, and then cannot be read for a while. The node's previous
 // process may have acknowledged that version, so the node must not serve the one that it read before.
 func TestT5NodeServesNoRingFromBeforeItsRegistration(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	ctx, cancel := context.WithCancel(t.Context())
 	credentialsFile := filepath.Join(t.TempDir(), "credentials")
 	handler := requireResult(objstore.Open(objstore.Config{

@@ -11,6 +11,7 @@ import (
 
 	"ringlog/internal/goldentest"
 	"ringlog/internal/model"
+	"ringlog/internal/slowtest"
 )
 
 // levelCorpus generates input that reaches each rule of level detection. A golden file depends on its sequence.
@@ -64,6 +65,7 @@ func (c levelCorpus) generatePairs(name, value string) pairs {
 
 // The code of 0d9a875 wrote the golden file.
 func TestI1OriginsDoNotFollowLevelDetection(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	corpus, digest := levelCorpus{rand.New(rand.NewPCG(1, 1))}, xxh3.New()
 	for range 10_000 {
 		stream := inputStream{Labels: corpus.generatePairs("app", "a")}

@@ -7,6 +7,7 @@ import (
 
 	"ringlog/internal/knownbug"
 	"ringlog/internal/model"
+	"ringlog/internal/slowtest"
 )
 
 const smallTieCount, largeTieCount = 2000, 8000
@@ -61,6 +62,7 @@ func TestWorkOfACountIsLinearInResentTies(t *testing.T) {
 }
 
 func TestWorkOfACountIsLinearInResentPushesOfOneLine(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	knownbug.Expect(t, "A count of very many resent pushes on one timestamp can time out", func() error { return checkLinearWork(t, 1, 32<<10, 64<<10) })
 }
 

@@ -15,6 +15,7 @@ import (
 	"ringlog/internal/model"
 	"ringlog/internal/query/logs"
 	"ringlog/internal/quorum"
+	"ringlog/internal/slowtest"
 	"ringlog/internal/status"
 )
 
@@ -102,6 +103,7 @@ func TestPushesBetweenPagesShiftNoPage(t *testing.T) {
 
 // TestCursorReportsEachMoveOfAnEntry lets failed attempts, which precede their retries, enter and leave the answers at random.
 func TestCursorReportsEachMoveOfAnEntry(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const pushCount = 40
 	c, random := newSmallCluster(t), rand.New(rand.NewPCG(1, 2))
 	keys := []model.StreamKey{newKey("app", "web"), newKey("app", "web", "long", strings.Repeat("x", 300))}
@@ -185,6 +187,7 @@ func TestCursorOfAnotherRequestIsRefused(t *testing.T) {
 }
 
 func TestForgedCursorCausesNoServerError(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	c, random := newSmallCluster(t), rand.New(rand.NewPCG(3, 4))
 	c.pushRuns(0, newTiedPush(newKey("app", "web"), 1, 1), newTiedPush(newLongKey(0), 2, 2))
 	c.runInEachState(func(state string) {

@@ -20,6 +20,7 @@ import (
 	"ringlog/internal/query/labels"
 	"ringlog/internal/query/logs"
 	"ringlog/internal/query/plan"
+	"ringlog/internal/slowtest"
 	"ringlog/internal/status"
 )
 
@@ -32,6 +33,7 @@ func runAllKinds(ctx context.Context, q *testNode) []error {
 }
 
 func TestSourceDisappearsAfterListing(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	publishAll := func(c *testCluster) {
 		c.flushAll(300)
 		for partition := range partitionCount {
@@ -158,6 +160,7 @@ func TestRecentRangeNeedsNoBucket(t *testing.T) {
 }
 
 func TestTimeoutStopsWorkOnEveryNode(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	c := newTestCluster(t, 3, func(config *query.Config) { config.Timeout = 200 * time.Millisecond })
 	c.pushNumberedLines(30, 10)
 	c.flushAll(300)

@@ -9,9 +9,11 @@ import (
 	"ringlog/internal/bucket"
 	"ringlog/internal/query/logs"
 	"ringlog/internal/query/tail"
+	"ringlog/internal/slowtest"
 )
 
 func TestFollowerRecognizesAPushThatExceedsTheLimitOfAQuery(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const halfCount = logs.MaxLimit/2 + 100
 	f := newFollowTestWithLimits(t, tail.Limits{GenerationSize: 1, GetPageBytes: func() int64 { return 2 << 20 }})
 	numbers := make([]int64, 2*halfCount)

@@ -11,6 +11,7 @@ import (
 
 	"ringlog/internal/query/plan"
 	"ringlog/internal/query/tail"
+	"ringlog/internal/slowtest"
 )
 
 var followSeedCount = flag.Uint64("follow-seeds", 12, "the number of seeds of each model test of tail.Follower")
@@ -173,6 +174,7 @@ func runFollowModel(t *testing.T, seed uint64, hasRetries, hasSingleHolders bool
 }
 
 func TestFollowerModelSendsOrReportsEachEntryOnce(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	sentCount, undecidedCount := 0, 0
 	for seed := range *followSeedCount {
@@ -188,6 +190,7 @@ func TestFollowerModelSendsOrReportsEachEntryOnce(t *testing.T) {
 }
 
 func TestFollowerModelReportsNothingWithoutRetries(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for seed := range *followSeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -199,6 +202,7 @@ func TestFollowerModelReportsNothingWithoutRetries(t *testing.T) {
 }
 
 func TestFollowerModelSendsOrReportsEachWithheldEntryOnce(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for seed := range *followSeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -17,6 +17,7 @@ import (
 	"ringlog/internal/query"
 	"ringlog/internal/query/logs"
 	"ringlog/internal/query/tail"
+	"ringlog/internal/slowtest"
 )
 
 // manualClock is in Unix microseconds. It starts in the past, so that every object is newer than its entries.
@@ -323,6 +324,7 @@ func TestResumedFollowerSendsEachEntryOnceInPages(t *testing.T) {
 }
 
 func TestResumedFollowerReadsABlockWithManyEntriesAndLongLabels(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	f := newFollowTest(t)
 	key := newKey("app", "web", "long", strings.Repeat("x", 2000))
 	pushEntries := func(first, count, arrival int64) {

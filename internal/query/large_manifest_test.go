@@ -12,11 +12,13 @@ import (
 	"ringlog/internal/model"
 	"ringlog/internal/query/plan"
 	"ringlog/internal/query/wire"
+	"ringlog/internal/slowtest"
 	"ringlog/internal/status"
 )
 
 // A metric or label query lists all objects of its time range at once.
 func TestListedObjectsAreWithinTheMemoryBudget(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const maxObjectCount = smallLimitBytes / 4 >> 10
 	c := newSmallCluster(t)
 	transaction := mustSucceed(catalog.NewStore(catalog.Config{Bucket: c.store}).Begin(t.Context(), testTenant))

@@ -16,6 +16,7 @@ import (
 	"ringlog/internal/model"
 	"ringlog/internal/query"
 	"ringlog/internal/query/logs"
+	"ringlog/internal/slowtest"
 	"ringlog/internal/status"
 )
 
@@ -72,6 +73,7 @@ func (c *testCluster) checkLineNumbers(state string, request logs.Request, first
 }
 
 func TestLargeResultWithOneTimestampIsReturnedInEachState(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const lineCount, limit, skip = 2000, 1500, 100
 	c := newSmallCluster(t)
 	c.pushPaddedLines(0, lineCount, 2800, getEqualOffset)
@@ -93,6 +95,7 @@ func TestLargeResultWithOneTimestampIsReturnedInEachState(t *testing.T) {
 }
 
 func TestOmittedEntriesDoNotCountAsResult(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const lineCount = 400
 	c := newSmallCluster(t)
 	c.pushPaddedLines(0, lineCount, 30_000, getTenthSecondOffset)
@@ -110,6 +113,7 @@ func TestOmittedEntriesDoNotCountAsResult(t *testing.T) {
 
 // TestPagedSearchesKeepTheOrderOfEarliestCopies has few timestamps, and lines of which tasks and pages hold few.
 func TestPagedSearchesKeepTheOrderOfEarliestCopies(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := range uint64(4) {
 		c, random := newSmallCluster(t), rand.New(rand.NewPCG(seed, 0))
 		c.setPhaseDivisor(choose(random, 1, 1e5))
@@ -146,6 +150,7 @@ func TestPagedSearchesKeepTheOrderOfEarliestCopies(t *testing.T) {
 }
 
 func TestLineOfAlmostTheResultLimitIsReturnedToConcurrentQueries(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	c := newSmallCluster(t)
 	for number, lineBytes := range []int{10, 4 << 20, 10} {
 		c.pushPaddedLines(number, number+1, lineBytes, getTenthSecondOffset)
@@ -186,6 +191,7 @@ func (c *testCluster) checkInstantValue(state, text string, expected float64) {
 }
 
 func TestCountOfManyResentEntriesWithOneTimestamp(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const lineCount = 12_000
 	c := newSmallCluster(t)
 	// In the second round, the first one is the base.
@@ -199,6 +205,7 @@ func TestCountOfManyResentEntriesWithOneTimestamp(t *testing.T) {
 }
 
 func TestMetricQueryHasTheWholeResultLimitInEachState(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	// Each series takes about 2.3 KB.
 	const fittingCount, excessiveCount = 1900, 2400
 	c := newSmallCluster(t)
@@ -217,6 +224,7 @@ func TestMetricQueryHasTheWholeResultLimitInEachState(t *testing.T) {
 }
 
 func TestSmallResultIsReturnedAfterAResendOfLargeTies(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const tieCount, timestampCount = 1000, 3
 	c := newSmallCluster(t)
 	getOffset := func(number int) time.Duration { return time.Duration(number/tieCount) * time.Second }

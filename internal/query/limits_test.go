@@ -14,6 +14,7 @@ import (
 	"ringlog/internal/model"
 	"ringlog/internal/query"
 	"ringlog/internal/query/logs"
+	"ringlog/internal/slowtest"
 	"ringlog/internal/status"
 )
 
@@ -151,6 +152,7 @@ func TestLargestLimitFitsTheSmallestMemoryBudget(t *testing.T) {
 
 // TestConcurrentQueriesShareMemory runs queries whose results together exceed the budget many times.
 func TestConcurrentQueriesShareMemory(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	c := newTestCluster(t, 3)
 	c.pushWideBlocks(300, 20, false)
 	var group sync.WaitGroup
@@ -202,6 +204,7 @@ func TestSmallSearchDoesNotWaitForFullScanMemory(t *testing.T) {
 }
 
 func TestRefusedRequests(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	c := newTestCluster(t, 3, func(config *query.Config) { config.MaxSeries = 10 })
 	c.pushWideBlocks(400, 100, false)
 	q := c.queriers[0]

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"ringlog/internal/model"
+	"ringlog/internal/slowtest"
 )
 
 // generateTiedPush returns a push of lineCount lines with one stream and timestamp.
@@ -42,6 +43,7 @@ func (w *metricWorld) sendAttempt(push model.Run, recordLength int) {
 }
 
 func TestMetricsCountEachTieOfDividedAndPartialAttemptsOnce(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()

@@ -8,9 +8,11 @@ import (
 	"time"
 
 	"ringlog/internal/model"
+	"ringlog/internal/slowtest"
 )
 
 func TestCountOfResentPushesWithOneTimestampScansEachLineFewTimes(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const pushCount, linesPerPush, blockBytes, maxScansPerLine = 120, 100, 1 << 10, 150
 	c := newTestCluster(t, 3, disableHedges)
 	c.queriers[0].Metrics.CellBytes = 64 << 10
@@ -48,6 +50,7 @@ func TestCountOfResentPushesWithOneTimestampScansEachLineFewTimes(t *testing.T) 
 }
 
 func TestCountProbesManyBlocksWithLongKeys(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const dayCount = 300
 	c := newSmallCluster(t)
 	sendPush := func() {

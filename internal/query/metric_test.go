@@ -9,6 +9,7 @@ import (
 	"ringlog/internal/block"
 	"ringlog/internal/logql"
 	"ringlog/internal/model"
+	"ringlog/internal/slowtest"
 )
 
 const histogramQuery = `sum by (detected_level) (count_over_time({service_name="s0", env="prod"}[7s]))`
@@ -45,6 +46,7 @@ func (w *metricWorld) chooseMove(checkedPercent int) func() {
 }
 
 func TestMetricsCountEachEntryOnce(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	checkRandomWorlds(t, 32, (*metricWorld).checkRandomQuery)
 }
 

@@ -9,6 +9,7 @@ import (
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
 	"ringlog/internal/sched"
+	"ringlog/internal/slowtest"
 	"ringlog/internal/storage/merge"
 )
 
@@ -30,6 +31,7 @@ func (c *testCluster) rewriteObjects(job merge.Job, selectObjects func(*catalog.
 }
 
 func TestRoundsAndJoinsChangeNoResult(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()

@@ -24,6 +24,7 @@ import (
 	"ringlog/internal/query/logs"
 	"ringlog/internal/query/worker"
 	"ringlog/internal/quorum"
+	"ringlog/internal/slowtest"
 )
 
 // pushTies stores pushCount pushes of linesPerPush numbered lines on one timestamp of one stream.
@@ -41,6 +42,7 @@ func (c *testCluster) pushTies(pushCount, linesPerPush int) {
 }
 
 func TestLargestPagesOfOneTimestamp(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const lineCount = logs.MaxLimit + 10_000
 	c := newTestCluster(t, 3, func(config *query.Config) { config.Memory = memorytest.NewManager(t, 1<<30) })
 	c.pushTies(1, lineCount)
@@ -64,6 +66,7 @@ func TestLargestPagesOfOneTimestamp(t *testing.T) {
 }
 
 func TestManyTiesNeedFewPassesAndSmallMessages(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const pushCount, linesPerPush, limit = 30, 5000, 100
 	c := newTestCluster(t, 3)
 	c.pushTies(pushCount, linesPerPush)
@@ -209,6 +212,7 @@ func TestDiskCacheServesRepeatedSearchesAndSurvivesDamage(t *testing.T) {
 }
 
 func TestStalledWorkerCostsAHedgeAndItsObjectsSpread(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const nodeCount, objectCount = 6, 90
 	c := newTestCluster(t, nodeCount)
 	for index := range int64(objectCount) {

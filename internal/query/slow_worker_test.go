@@ -6,9 +6,11 @@ import (
 
 	"ringlog/internal/model"
 	"ringlog/internal/query/logs"
+	"ringlog/internal/slowtest"
 )
 
 func TestSearchesAvoidAStalledWorker(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	const objectCount, searchCount, maxDelayedCount = 30, 20, 5
 	c := newTestCluster(t, 3)

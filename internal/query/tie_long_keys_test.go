@@ -9,6 +9,7 @@ import (
 	"ringlog/internal/knownbug"
 	"ringlog/internal/model"
 	"ringlog/internal/query/logs"
+	"ringlog/internal/slowtest"
 	"ringlog/internal/status"
 )
 
@@ -39,6 +40,7 @@ func (c *testCluster) querySkippedTie(direction logs.Direction, skip, expectedNu
 }
 
 func TestTiesOfFewStreamsWithLongKeysAreMergedFromManyBlocks(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const streamCount, objectCount, linesPerObject, skip = 3, 120, 3, 200
 	c := newSmallCluster(t)
 	for index := range objectCount {
@@ -63,6 +65,7 @@ func TestTiesOfManyStreamsWithLongKeysAreMerged(t *testing.T) {
 }
 
 func TestTiesWithLongKeysKeepTheirOrderAcrossPages(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const streamCount, lineCount, pageLength = 120, 2 * 120, 23
 	c, random := newSmallCluster(t), rand.New(rand.NewPCG(1, 2))
 	pushLine := func(number int) {

@@ -17,6 +17,7 @@ import (
 	"ringlog/internal/logql"
 	"ringlog/internal/model"
 	"ringlog/internal/query/labels"
+	"ringlog/internal/slowtest"
 )
 
 // Small blocks make some of them answerable from the index alone, and leave others to their heads.
@@ -142,6 +143,7 @@ func (w *metricWorld) checkSums(t *testing.T, move func()) {
 }
 
 func TestStatisticsAndVolumesCountEachEntryOnce(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	checkRandomWorlds(t, 12, func(w *metricWorld, t *testing.T, move func()) {
 		// Each check runs two queries over all entries, so only a sample is checked.
 		if w.random.IntN(2) == 0 {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"ringlog/internal/model"
+	"ringlog/internal/slowtest"
 )
 
 // appendWithLead stores a record of tenant whose latest timestamp is lead in the future, and returns its ID.
@@ -20,6 +21,7 @@ func (p *testPartition) appendWithLead(tenant string, lead time.Duration, sequen
 }
 
 func TestFutureTimestampsDoNotFragmentTheIDSets(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, testCase := range map[string]struct {
 		tenantCount    int
 		sequenceOffset uint64

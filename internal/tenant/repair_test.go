@@ -15,6 +15,7 @@ import (
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/buckettest"
+	"ringlog/internal/slowtest"
 	"ringlog/internal/status"
 )
 
@@ -151,6 +152,7 @@ func TestCopyWithoutAnyVersionOfAPageIsRefused(t *testing.T) {
 }
 
 func TestFlippedBitInAVersionFileOrMarkerDamagesNothing(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	store, objects := createSettings(t, AuthHeader)
 	versionPath := filepath.Join(t.TempDir(), "version")
 	requireNoError(t, store.UseVersionFile(versionPath, "cluster"))

@@ -16,6 +16,7 @@ import (
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/buckettest"
+	"ringlog/internal/slowtest"
 	"ringlog/internal/status"
 )
 
@@ -129,6 +130,7 @@ func TestReadRetentionFailsRatherThanUseAnOldValue(t *testing.T) {
 }
 
 func TestConcurrentStartsCommitOnceOnAThrottlingStore(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for nodeCount, tenantCount := range map[int]int{1000: 30, 5: 30_000} {
 		synctest.Test(t, func(t *testing.T) {
 			file := &File{Tenants: Sections{}}

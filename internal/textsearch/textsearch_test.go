@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"ringlog/internal/slowtest"
 )
 
 func generateText(random *rand.Rand, maxCount int, pieces ...string) string {
@@ -114,6 +116,7 @@ func checkRegexp(t *testing.T, pattern string, lines []string, selection uint64)
 }
 
 func TestRegexpEqualsPackageRegexp(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	random := rand.New(rand.NewPCG(3, 4))
 	lines := make([]string, 40)
 	for range 10000 {

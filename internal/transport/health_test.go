@@ -10,6 +10,7 @@ import (
 
 	"ringlog/internal/localcluster/clustertest"
 	"ringlog/internal/model"
+	"ringlog/internal/slowtest"
 	"ringlog/internal/status"
 	"ringlog/internal/transport"
 	"ringlog/internal/transport/transporttest"
@@ -76,6 +77,7 @@ func assertEcho(t *testing.T, client *transport.Client, peer model.Peer) {
 }
 
 func TestOneWayPartitionIsDetectedAndHealsByProbing(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	peer, client, network := startFaultyPair(t, transport.ClientConfig{})
 	network.dropsReplies.Store(true)
 	start := time.Now()
@@ -89,6 +91,7 @@ func TestOneWayPartitionIsDetectedAndHealsByProbing(t *testing.T) {
 }
 
 func TestQueueToStalledPeerIsBounded(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const messageBytes, messageCount, queuedCount = 100_000, 100, 10
 	peer, client, network := startFaultyPair(t, transport.ClientConfig{MaxQueueBytes: queuedCount * messageBytes})
 	network.blocksRequests.Store(true)
@@ -128,6 +131,7 @@ func TestCallWaitsForQueueSpace(t *testing.T) {
 }
 
 func TestSlowHandlerKeepsPeerHealthyAndConnectionOpen(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	server := startEchoServer(t, transport.ServerConfig{})
 	client := transporttest.StartClient(t, transport.ClientConfig{IdleTimeout: 50 * time.Millisecond})

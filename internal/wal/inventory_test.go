@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"testing"
 
+	"ringlog/internal/slowtest"
 	"ringlog/internal/vfs"
 	"ringlog/internal/vfs/vfstest"
 )
@@ -188,6 +189,7 @@ func (f unreadableFS) ReadFile(path string) ([]byte, error) {
 }
 
 func TestUnreadableSegmentIsSkippedAndKept(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	fs := vfstest.NewMemory()
 	log, last := openFilledLog(t, fs)
 	closeLog(t, log)

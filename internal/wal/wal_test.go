@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"ringlog/internal/envelope"
+	"ringlog/internal/slowtest"
 	"ringlog/internal/vfs"
 	"ringlog/internal/vfs/vfstest"
 )
@@ -75,6 +76,7 @@ func flipByte(t *testing.T, fs vfs.FS, path string, offset uint32) {
 }
 
 func TestDurableEntriesSurviveErrorsAndPowerLoss(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := range uint64(300) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		fs := vfstest.NewMemory()

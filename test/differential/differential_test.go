@@ -40,6 +40,10 @@ const (
 )
 
 func TestClusterMatchesNaiveEvaluator(t *testing.T) {
+	clustertest.MarkSmokeTest(t)
+	if testing.Short() {
+		*seedCount = 1
+	}
 	nodeURLs := clustertest.Start(t, localcluster.Config{NodeCount: nodeCount}).GetNodeURLs()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {

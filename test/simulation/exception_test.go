@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"ringlog/internal/ring"
+	"ringlog/internal/slowtest"
 )
 
 // The tests here script faults beyond the promises, and check that the simulation excuses only their documented effects.
@@ -72,6 +73,7 @@ func TestResendWithASurvivingCopyIsChecked(t *testing.T) {
 // All nodes stop, and their disks are discarded. C starts, is canceled before it has written its version marker, and does
 // not return. The ring lists the generation of that second stop. Only a rollback to the first stop needs an operator.
 func TestRolledBackStopOfACanceledStartNeedsAnOperator(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, action := range []string{"no rollback", "start", "declare-lost"} {
 		t.Run(action, func(t *testing.T) {
 			s := newTrap(t, 4)

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"log/slog"
 	"os"
@@ -27,5 +28,8 @@ func (h panicHandler) Handle(ctx context.Context, record slog.Record) error {
 
 func TestMain(m *testing.M) {
 	slog.SetDefault(slog.New(panicHandler{slog.NewTextHandler(os.Stderr, nil)}))
+	if flag.Parse(); testing.Short() {
+		*seedCount = max(*seedCount/30, 1)
+	}
 	os.Exit(m.Run())
 }

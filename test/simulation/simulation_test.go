@@ -14,6 +14,7 @@ import (
 	"ringlog/internal/bucket/buckettest"
 	"ringlog/internal/model"
 	"ringlog/internal/replica"
+	"ringlog/internal/slowtest"
 )
 
 const defaultSeedCount = 150
@@ -193,6 +194,7 @@ func TestRandomFaults(t *testing.T) {
 }
 
 func TestRegressionSeeds(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, seed := range regressionSeeds {
 		if w := runSeed(seed); w.violation != nil {
 			t.Errorf("seed %d: %v", seed, w.violation)

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"ringlog/internal/slowtest"
 )
 
 const testTimestamp = 1_800_000_000_000_000_000
@@ -50,6 +52,7 @@ func TestPushDependsOnlyOnSeedGeneratorAndIndex(t *testing.T) {
 
 // The checker relies on the properties of a Line, so they must agree with what a server finds in its text.
 func TestLinePropertiesAgreeWithText(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	levelPattern := regexp.MustCompile(`(?i)\b(trace|debug|info|warn|error|critical|fatal)\b`)
 	timeoutPattern := regexp.MustCompile(strings.Trim(RegexFilter.LogQL, `|~ "`))
 	for _, name := range []string{"mixed", "long", "varied-mixed", "varied-long"} {

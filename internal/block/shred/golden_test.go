@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"ringlog/internal/goldentest"
+	"ringlog/internal/slowtest"
 )
 
 // newGoldenBlock returns lines for every type of node, form of text and predictor.
@@ -62,6 +63,7 @@ func readGoldenSource(t *testing.T, name string, block *testBlock) versionedSour
 
 // The files pin only the reader: the encoder may choose any tree. Those of version 2 are from the encoder of 0d9a875.
 func TestStoredBlockStaysReadable(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, newBlock := range map[string]func(*rand.Rand) *testBlock{
 		"v2.sections": newGoldenBlock, "v2-large.sections": newLargeGoldenBlock,
 		"v3.sections": newGoldenBlock, "v3-large.sections": newLargeGoldenBlock,

@@ -10,6 +10,7 @@ import (
 
 	"ringlog/internal/block/frame"
 	"ringlog/internal/sched/checkpoint"
+	"ringlog/internal/slowtest"
 	"ringlog/internal/textsearch"
 )
 
@@ -76,6 +77,7 @@ func generateHostileBlock(name string, size int) *testBlock {
 }
 
 func TestHostileLines(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name := range hostileLines {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -15,6 +15,7 @@ import (
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/buckettest"
 	"ringlog/internal/bucket/document"
+	"ringlog/internal/slowtest"
 	"ringlog/internal/status"
 )
 
@@ -49,6 +50,7 @@ func appendItem(t *testing.T, list document.Document[[]string], item string) sna
 }
 
 func TestFailedPutThatAppliedIsNotRepeated(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, reply := range []error{bucket.ErrConditionFailed, bucket.ErrThrottled, errors.New("timeout")} {
 		for _, expected := range [][]string{{"first"}, {"first", "second"}} {
 			store := buckettest.NewMemory()

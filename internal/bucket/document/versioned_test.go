@@ -13,6 +13,7 @@ import (
 	"ringlog/internal/bucket/document"
 	"ringlog/internal/envelope"
 	"ringlog/internal/goldentest"
+	"ringlog/internal/slowtest"
 	"ringlog/internal/status"
 )
 
@@ -43,6 +44,7 @@ func writeTwoVersions(t *testing.T) (*buckettest.Memory, []byte) {
 }
 
 func TestConcurrentChangesAllApply(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	memory := buckettest.NewMemory()
 	memory.SetHook(buckettest.RepeatRequests(nil))
 	var writers sync.WaitGroup

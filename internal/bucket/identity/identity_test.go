@@ -19,6 +19,7 @@ import (
 	"ringlog/internal/bucket/document"
 	"ringlog/internal/goldentest"
 	"ringlog/internal/localcluster/clustertest"
+	"ringlog/internal/slowtest"
 )
 
 func requireError(t *testing.T, actual, expected error) {
@@ -93,6 +94,7 @@ func copyIdentity(t *testing.T, source, target bucket.Bucket) {
 }
 
 func TestCopyIsRefusedAndOtherEndpointIsAccepted(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, hidesStoreID := range []bool{false, true} {
 		stores := newTestStores(t)
 		stores.hidesStoreID = hidesStoreID
@@ -127,6 +129,7 @@ func TestCopyIsRefusedAndOtherEndpointIsAccepted(t *testing.T) {
 }
 
 func TestConcurrentFirstStartsAgree(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	stores := newTestStores(t)
 	stores.hidesStoreID = true
 	store := stores.startStore()
@@ -151,6 +154,7 @@ func TestConcurrentFirstStartsAgree(t *testing.T) {
 }
 
 func TestMissingObjectIsNotCreatedAgain(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, test := range []struct {
 		evidenceKey string
 		hasDisk     bool
@@ -180,6 +184,7 @@ func TestMissingObjectIsNotCreatedAgain(t *testing.T) {
 }
 
 func TestCorruptObjectIsReportedAsDamage(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	ctx := t.Context()
 	store := newTestStores(t).createBucket()
 	running := requireLoad(t, store)
@@ -198,6 +203,7 @@ func TestCorruptObjectIsReportedAsDamage(t *testing.T) {
 }
 
 func TestUnboundBucketAndItsCopyKeepTheIDButCannotTalk(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	stores := newTestStores(t)
 	original, copied := stores.createBucket(), stores.createBucket()
 	requireError(t, original.Put(t.Context(), idKey, []byte(`{"format":1,"id":"OLD"}`)), nil)

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"ringlog/internal/bucket"
+	"ringlog/internal/slowtest"
 )
 
 func (s testStores) openEndpoints(endpoints []string) *bucket.Client {
@@ -15,6 +16,7 @@ func (s testStores) openEndpoints(endpoints []string) *bucket.Client {
 }
 
 func TestCopyOfAnyOneEndpointIsRefused(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, hidesStoreID := range []bool{false, true} {
 		stores := newTestStores(t)
 		stores.hidesStoreID = hidesStoreID

@@ -6,6 +6,7 @@ import (
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/document"
+	"ringlog/internal/slowtest"
 )
 
 var errRefused = errors.New("injected refusal")
@@ -20,6 +21,7 @@ func requireCopy(isCopy bool) error {
 func prepareNothing(bucket.Bucket, string) error { return nil }
 
 func TestBucketIsNoCopyIfItsListedEndpointFails(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	stores := newTestStores(t)
 	stores.hidesStoreID = true
 	store := stores.startStore()
@@ -39,6 +41,7 @@ func TestBucketIsNoCopyIfItsListedEndpointFails(t *testing.T) {
 }
 
 func TestUnfinishedRestoreStartsNoNodeAndIsContinued(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	ctx, store := t.Context(), newTestStores(t).createBucket()
 	original := requireLoad(t, store)
 	var innerID string

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"ringlog/internal/localcluster"
+	"ringlog/internal/slowtest"
 )
 
 // StartTimeout limits the start of a cluster or of one process.
@@ -49,9 +50,20 @@ var buildPrograms = sync.OnceValue(func() error {
 	return nil
 })
 
-// GetProgramPath returns the path of the program cmd/name, built from the working tree.
+// smokeTestNames has the names of the tests that have called MarkSmokeTest.
+var smokeTestNames sync.Map
+
+// MarkSmokeTest lets the top-level test t and its subtests run real processes under -short.
+func MarkSmokeTest(t *testing.T) { smokeTestNames.Store(t.Name(), true) }
+
+// GetProgramPath returns the path of the program cmd/name, built from the working tree. Under -short, it skips the test
+// unless that has called MarkSmokeTest.
 func GetProgramPath(t *testing.T, name string) string {
 	t.Helper()
+	topLevelName, _, _ := strings.Cut(t.Name(), "/")
+	if _, isSmokeTest := smokeTestNames.Load(topLevelName); !isSmokeTest {
+		slowtest.SkipIfShort(t)
+	}
 	requireNoError(t, buildPrograms())
 	return filepath.Join(binaryDirectory, name)
 }

@@ -7,6 +7,7 @@ import (
 
 	"ringlog/internal/block"
 	"ringlog/internal/model"
+	"ringlog/internal/slowtest"
 )
 
 // formatWideLine returns a JSON line with fieldCount fields in an object whose key has keyBytes bytes.
@@ -61,6 +62,7 @@ func TestErrorFilterExtractsAllLabelsOnlyIfTheyCanChangeTheResult(t *testing.T) 
 }
 
 func TestColumnsSeeTheLabelLimitOfASharedShape(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	// The lines are below maxSafeBytes with their values, but not with their names. From 16 lines on, the constant fields are literals of a shape.
 	scan := storeLines(t, 20, func(index int) string { return formatWideLine(index, 1000, 9000) })
 	for stages, expected := range map[string]int{`| json | __error__=""`: 0, `| json | __error__!=""`: 20, `| json | __error__!="" | id="2"`: 1} {

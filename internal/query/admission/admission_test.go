@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"ringlog/internal/goldentest"
+	"ringlog/internal/slowtest"
 	"ringlog/internal/status"
 	"ringlog/internal/wait"
 )
@@ -80,6 +81,7 @@ func isRefused(t *testing.T, controller *Controller, tenant string) bool {
 }
 
 func TestExcessSearchesAreRefusedQuickly(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const duration = 2 * time.Minute
 	for _, test := range []struct {
 		nodeCount  int

@@ -7,6 +7,7 @@ import (
 
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/ringtest"
+	"ringlog/internal/slowtest"
 	"ringlog/internal/status"
 	"ringlog/internal/transport/transporttest"
 	"ringlog/internal/wait"
@@ -14,6 +15,7 @@ import (
 )
 
 func TestNodeRefusesForTheLateQueriesOfOtherNodes(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	rings, nodes := ring.NewStaticProvider(nil), ringtest.NewNodes(2*burstQueryCount)
 	var controllers []*Controller
 	for index, node := range nodes {

@@ -8,6 +8,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"ringlog/internal/slowtest"
 )
 
 // stallFile replaces the file of key with a named pipe, whose opening blocks until the returned function is called.
@@ -27,6 +29,7 @@ func stallFile(t *testing.T, c *Cache, key string) (resume func()) {
 }
 
 func TestStalledDiskIsAMissAndRecovers(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, access := range map[string]func(*Cache){
 		"read":  func(c *Cache) { hasObject(c, "stalled") },
 		"write": func(c *Cache) { c.Write("stalled", []Range{{1, []byte("y")}}, time.Hour) },

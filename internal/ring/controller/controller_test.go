@@ -10,6 +10,7 @@ import (
 	"ringlog/internal/model"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/controller"
+	"ringlog/internal/slowtest"
 )
 
 func TestFirstRingNeedsThreeIngesters(t *testing.T) {
@@ -211,6 +212,7 @@ func runRandomFaults(t *testing.T, seed uint64) []ring.State {
 }
 
 func TestRandomFaultsAreSafeConvergeAndReplayExactly(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()

@@ -17,6 +17,7 @@ import (
 	"ringlog/internal/nodekey"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/ringtest"
+	"ringlog/internal/slowtest"
 )
 
 // testKeyring has a ring of the replicas node-0 to node-2, and of the querier node-3.
@@ -84,6 +85,7 @@ func (k *testKeyring) requireDecision(peer nodekey.Identity, isAccepted bool) co
 }
 
 func TestOnlyAKeyThatWasWrittenToThisBucketIsAccepted(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	original, copied := newTestKeyring(t), newTestKeyring(t)
 	for _, id := range []model.NodeID{"node-0", "new"} {
 		peer := copied.registerIdentity(generateIdentity(id))
@@ -110,6 +112,7 @@ func TestPeerWithoutTheBucketAcceptsARestartButNoEmptiedDisk(t *testing.T) {
 }
 
 func TestRingRevokesTheDiskKeyButNotTheRunningProcess(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, modify := range map[string]func(*ring.Node){
 		"removed":           func(entry *ring.Node) { entry.State = ring.StateRemoved },
 		"declared lost":     func(entry *ring.Node) { entry.State = ring.StateLost },

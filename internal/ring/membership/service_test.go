@@ -19,6 +19,7 @@ import (
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/controller"
 	"ringlog/internal/ring/membership"
+	"ringlog/internal/slowtest"
 	"ringlog/internal/status"
 	"ringlog/internal/transport/transporttest"
 	"ringlog/internal/wait"
@@ -186,6 +187,7 @@ func TestNodesThatStartTogetherShareTheFirstRing(t *testing.T) {
 }
 
 func TestGrowThenRemoveTheController(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	c, nodes := startCluster(t, 3, controller.Config{})
 	assertCode(t, nodes[0].RemoveNode(t.Context(), "node-1"), status.Conflict)
 	assertCode(t, nodes[0].RemoveNode(t.Context(), "absent"), status.NotFound)
@@ -209,6 +211,7 @@ func TestGrowThenRemoveTheController(t *testing.T) {
 }
 
 func TestControllerCrashThenRestartAtAnotherAddress(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	c, nodes := startCluster(t, 3, controller.Config{ExpectedNodeCount: 3})
 	holder, others := c.splitByController(nodes)
 	holder.isBucketCut.Store(true)
@@ -232,6 +235,7 @@ func TestControllerCrashThenRestartAtAnotherAddress(t *testing.T) {
 }
 
 func TestDeclareLostReplacesPartitionsWithoutQuorum(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	c, nodes := startCluster(t, 3, controller.Config{ExpectedNodeCount: 3})
 	holder, others := c.splitByController(nodes)
 	assertCode(t, holder.DeclareLost(t.Context(), others[0].node.ID), status.Conflict)
@@ -281,6 +285,7 @@ func TestRunningNodeThatAcceptsNoConnectionIsNotDeclaredLost(t *testing.T) {
 
 // A write of the ring takes three requests, so it may take longer than the 5 s of one.
 func TestRingIsWrittenToASlowBucket(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	store := buckettest.NewMemory()
 	store.SetHook(func(ctx context.Context, operation bucket.Operation, key string, apply func() error) error {
@@ -294,6 +299,7 @@ func TestRingIsWrittenToASlowBucket(t *testing.T) {
 }
 
 func TestBucketOutageKeepsTheRingAndDelaysChanges(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	c, nodes := startCluster(t, 4, controller.Config{ExpectedNodeCount: 4})
 	c.bucket.SetHook(func(context.Context, bucket.Operation, string, func() error) error {
 		return errors.New("injected outage")
@@ -322,6 +328,7 @@ func TestBucketOutageKeepsTheRingAndDelaysChanges(t *testing.T) {
 
 // A copy in place, as for a change of the encryption key, gives an object a new ETag.
 func TestRingChangesAfterItsObjectGetsANewETag(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	store := &retaggingBucket{Memory: buckettest.NewMemory()}
 	c := &testCluster{t, store.Memory, controller.Config{ExpectedNodeCount: 3}, store}
@@ -381,6 +388,7 @@ func TestRefusedRemovalOfSeveralNodesRemovesNone(t *testing.T) {
 
 // Reading a registration with a stop takes two requests.
 func TestControllerReadsStopMarkersFromASlowBucket(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	c, nodes := startCluster(t, 3, controller.Config{ExpectedNodeCount: 3})
 	holder, others := c.splitByController(nodes)
 	for _, n := range others {

@@ -13,6 +13,7 @@ import (
 	"ringlog/internal/bucket"
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
+	"ringlog/internal/slowtest"
 	"ringlog/internal/storage/merge"
 	"ringlog/internal/storage/publish"
 	"ringlog/internal/transport"
@@ -127,6 +128,7 @@ func (c *testCluster) ListTenantsOfOwner(ctx context.Context, node, owner model.
 }
 
 func TestMaintenanceOfANodeIsProportionalToItsOwnTenants(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		const tenantCount, nodeCount = 30_000, 10
 		for index := range tenantCount {

@@ -15,6 +15,7 @@ import (
 	"ringlog/internal/bucket"
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
+	"ringlog/internal/slowtest"
 	"ringlog/internal/storage/compact"
 	"ringlog/internal/storage/merge"
 )
@@ -41,6 +42,7 @@ func (f *fixture) runInBackground(duration time.Duration, compactors ...*Compact
 }
 
 func TestCompactAllReachesTheFinalFormAndThenWritesNothing(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		resent := f.newRecord(push{"acme", 100, 10, time.Hour})
 		for range 7 {
@@ -169,6 +171,7 @@ func TestBackgroundMaintenanceAdoptsCompactsExpiresAndCollects(t *testing.T) {
 }
 
 func TestBackgroundCompactionRewritesADayAboutTwice(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		time.Sleep(12 * time.Hour)
 		compactor := f.flusher
@@ -259,6 +262,7 @@ func (f *fixture) injectRandomFaults(seed uint64, errorRate float64) *sync.WaitG
 }
 
 func TestConcurrentPublishersAndCompactorsLoseNothing(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := range uint64(20) {
 		errorRate := float64(seed%2) * 0.03
 		runWithFixture(t, func(t *testing.T, f *fixture) {

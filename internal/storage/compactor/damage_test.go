@@ -16,6 +16,7 @@ import (
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
 	"ringlog/internal/replica"
+	"ringlog/internal/slowtest"
 	"ringlog/internal/status"
 	"ringlog/internal/storage/merge"
 	"ringlog/internal/storage/repair"
@@ -63,6 +64,7 @@ func TestAppliedPutThatIsAnsweredWith412LosesNothing(t *testing.T) {
 }
 
 func TestDamagedManifestDeletesNothingAndCanBeRebuilt(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const key = "manifests/acme"
 	for name, damage := range map[string]func(f *fixture, oldRoot []byte) error{
 		"missing root": func(f *fixture, _ []byte) error { return f.bucket.Delete(f.t.Context(), key) },

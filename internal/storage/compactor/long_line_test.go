@@ -14,9 +14,11 @@ import (
 	"ringlog/internal/memory"
 	"ringlog/internal/memory/memorytest"
 	"ringlog/internal/model"
+	"ringlog/internal/slowtest"
 )
 
 func TestPublicationOfAVeryLongLineIsReserved(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	if memorytest.RerunInOwnProcess(t) {
 		return
 	}

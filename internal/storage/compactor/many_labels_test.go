@@ -10,6 +10,7 @@ import (
 	"ringlog/internal/memory"
 	"ringlog/internal/model"
 	"ringlog/internal/replica"
+	"ringlog/internal/slowtest"
 	"ringlog/internal/storage/merge"
 )
 
@@ -42,6 +43,7 @@ func (f *fixture) requireSmallIndexes() {
 }
 
 func TestMergesOfManyLabelsAreHalvedAndEndObjectsByTheirIndex(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for name, firstSequence := range map[string]uint64{"publishing": 0, "rounds": model.LargeTenantSequence} {
 		t.Run(name, func(t *testing.T) {
 			runWithFixture(t, func(t *testing.T, f *fixture) {

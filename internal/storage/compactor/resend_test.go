@@ -10,6 +10,7 @@ import (
 	"ringlog/internal/block"
 	"ringlog/internal/bucket"
 	"ringlog/internal/model"
+	"ringlog/internal/slowtest"
 )
 
 // newAttempt returns the entries of original with another arrival.
@@ -64,6 +65,7 @@ func (f *fixture) requireLastArrivals(earliest time.Time) {
 }
 
 func TestOneCompactionMergesALateResendAndKeepsItsArrival(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, test := range []struct{ isJoined, isForced bool }{{false, false}, {true, false}, {true, true}} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			runWithFixture(t, func(t *testing.T, f *fixture) {

@@ -13,6 +13,7 @@ import (
 	"ringlog/internal/bucket"
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
+	"ringlog/internal/slowtest"
 	"ringlog/internal/storage/merge"
 	"ringlog/internal/storage/publish"
 )
@@ -224,6 +225,7 @@ func TestRoundsOfScatteredTimestampsEndChecked(t *testing.T) {
 }
 
 func TestRoundsAreJoinedOnceAndCanBeRebuilt(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		const roundCount = 4
 		time.Sleep(time.Minute)

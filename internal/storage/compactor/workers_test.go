@@ -15,6 +15,7 @@ import (
 	"ringlog/internal/bucket"
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
+	"ringlog/internal/slowtest"
 	"ringlog/internal/storage/compact"
 	"ringlog/internal/storage/merge"
 )
@@ -73,6 +74,7 @@ func TestEveryNodeWritesPartsOfOneSortedRun(t *testing.T) {
 }
 
 func TestMergesOfOneRoundRunOnSeveralNodes(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		for range 8 * tierFanIn {
 			f.publishRecords(f.newRecord(push{largeTenant, 10, 10, time.Hour}))

@@ -11,6 +11,7 @@ import (
 	"ringlog/internal/block"
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
+	"ringlog/internal/slowtest"
 )
 
 // memoryStore holds objects by their sequence number, and counts the bytes that are read.
@@ -116,6 +117,7 @@ func findCopy(entry model.Entry, stored []model.Entry) Result {
 }
 
 func TestProberAgreesWithLinearSearch(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := range uint64(30) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		var probed []model.Run
@@ -150,6 +152,7 @@ func TestProberAgreesWithLinearSearch(t *testing.T) {
 }
 
 func TestCostFollowsProbedEntries(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	random := rand.New(rand.NewPCG(1, 0))
 	run := model.Run{Key: newKey(0), Entries: make([]model.Entry, 200_000)}
 	for index := range run.Entries {

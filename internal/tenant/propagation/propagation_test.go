@@ -12,6 +12,7 @@ import (
 	"ringlog/internal/goldentest"
 	"ringlog/internal/model"
 	"ringlog/internal/ring"
+	"ringlog/internal/slowtest"
 	"ringlog/internal/status"
 	"ringlog/internal/tenant"
 )
@@ -42,6 +43,7 @@ func TestMessages(t *testing.T) {
 }
 
 func TestConfirmedChangeHoldsUnderRandomFaults(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for seed := range uint64(30) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"ringlog/internal/slowtest"
 	"ringlog/internal/status"
 )
 
@@ -91,6 +92,7 @@ func TestTenTimesTheBaselineIsNeverRefused(t *testing.T) {
 }
 
 func TestTwentyTimesTheBaselineIsLimited(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	runWithEachTopology(t, func(t *testing.T, s *simulation) {
 		for minute := range 2 {
 			actual, _ := s.offer(20, time.Minute)

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"ringlog/internal/slowtest"
 )
 
 const (
@@ -42,6 +44,7 @@ func offerPushes(t *testing.T, interval, serviceTime, baseLatency time.Duration)
 }
 
 func TestWindowKeepsGoodputAndBoundsQueueingUnderOverload(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	synctest.Test(t, func(t *testing.T) {
 		const serviceTime = 6 * time.Millisecond
 		latencies := offerPushes(t, serviceTime/3, serviceTime, time.Millisecond)

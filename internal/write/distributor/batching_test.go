@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"ringlog/internal/push"
+	"ringlog/internal/slowtest"
 )
 
 // simulatedPushTime is the time from the release of a push to its acknowledgement.
@@ -50,6 +51,7 @@ func simulateOpenLoop(t *testing.T, b *batcher, pushesPerSecond float64, isSmall
 }
 
 func TestOnlySmallIndependentPushesAreBatched(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, test := range []struct {
 		pushesPerSecond          float64
 		isSmall                  bool
@@ -84,6 +86,7 @@ func TestSequentialClientIsNotHeldBesideOtherTenants(t *testing.T) {
 }
 
 func TestWaitingClientsKeepTheirThroughput(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const duration = 30 * time.Second
 	for _, test := range []struct {
 		clientCount, nodeCount int

@@ -23,6 +23,7 @@ import (
 	"ringlog/internal/quorum"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/ringtest"
+	"ringlog/internal/slowtest"
 	"ringlog/internal/status"
 	"ringlog/internal/write/admission"
 )
@@ -147,6 +148,7 @@ func TestNoRefusalAfterAnAttemptThatMayHaveStored(t *testing.T) {
 }
 
 func TestRateIsSharedBetweenDistributors(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, coordinatorIndex := range []int{0, 1} {
 		t.Run(fmt.Sprint("coordinator ", coordinatorIndex), func(t *testing.T) {
 			c := startCluster(t, 12)
@@ -231,6 +233,7 @@ func (d delayedTimeout) Err() error {
 }
 
 func TestPushWithoutAnyQuorumIsRetryable(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	c := startCluster(t, 3)
 	ctx, startTimeout := withDelayedTimeout(t.Context(), time.Second)
 	c.interceptAppend = func(context.Context, appendAttempt) error {
@@ -271,6 +274,7 @@ func TestCanceledPushNamesTheCauseOnce(t *testing.T) {
 }
 
 func TestLargePushIsDividedIntoRecords(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for _, isChunked := range []bool{false, true} {
 		c := startCluster(t, 3)
 		lines := generateLines(70, 200_000)

@@ -5,10 +5,13 @@ import (
 	"errors"
 	"sync"
 	"testing"
+
+	"ringlog/internal/slowtest"
 )
 
 // Under overload, the push's context ends before the local attempt has noticed that the remote one succeeded.
 func TestRemoteSuccessIsReportedAfterTheContextEnds(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	for range 12 {
 		c := startCluster(t, 12)
 		sender := c.getNonMember()

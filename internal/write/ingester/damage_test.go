@@ -10,6 +10,7 @@ import (
 	"ringlog/internal/block"
 	"ringlog/internal/envelope"
 	"ringlog/internal/quorum"
+	"ringlog/internal/slowtest"
 	"ringlog/internal/status"
 )
 
@@ -83,6 +84,7 @@ func TestRestartKeepsTheRepairedCopyOfARecord(t *testing.T) {
 }
 
 func TestCorruptLastCopyFailsReadsOnTwoReplicasUntilItIsAbandoned(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	c := newTestCluster(t, 0)
 	record := c.appendRecordWithoutRank2()
 	c.corruptPayloads(0)

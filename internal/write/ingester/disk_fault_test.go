@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"ringlog/internal/slowtest"
 	"ringlog/internal/vfs"
 )
 
@@ -39,6 +40,7 @@ func (c *testCluster) restartFirstRank(changeDisk func(*Disk)) (isSame bool) {
 }
 
 func TestEveryMissingFileIsNoticed(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, pattern := range []string{"identity", "replicas/*.state", "replicas/*.notice", "wal/*.segment", "wal/marker", "wal/inventory"} {
 		t.Run(pattern, func(t *testing.T) {

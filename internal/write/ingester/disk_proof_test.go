@@ -11,6 +11,7 @@ import (
 
 	"ringlog/internal/knownbug"
 	"ringlog/internal/model"
+	"ringlog/internal/slowtest"
 	"ringlog/internal/vfs"
 	"ringlog/internal/wal"
 )
@@ -30,6 +31,7 @@ func (c *testCluster) backUpFirstRank() (backup string) {
 }
 
 func TestT6DirectoryRestoredOverItselfIsNotTheSame(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	overwrite := func(path string, content []byte) error { return os.WriteFile(path, content, 0o600) }
 	replace := func(path string, content []byte) error {
@@ -79,6 +81,7 @@ func requireInfo(t *testing.T, path string) fs.FileInfo {
 }
 
 func TestT6SnapshotBehindThePositionInTheBucketIsNotTheSame(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	c := newTestCluster(t, 0)
 	snapshot, node := c.backUpFirstRank(), c.nodes[0]
 	c.waitUntil("the bucket has the position", func() bool {
@@ -119,6 +122,7 @@ func TestChangeOfModeAfterAGracefulStopKeepsTheProof(t *testing.T) {
 
 // A copy of the directory from during the second start looks the same. Only the stop shows that this start has not voted since.
 func TestT6ChangeOfModeAfterALaterStartKeepsTheProofOnlyIfThatWasCanceled(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, scenario := range []string{"canceled", "stopped", "crashed"} {
 		t.Run(scenario, func(t *testing.T) {
@@ -170,6 +174,7 @@ func TestChangeOfModeAfterACrashKeepsTheProof(t *testing.T) {
 
 // Such a release wrote neither WALFingerprint nor FlushedStartToken, and its stop does not say whether it is complete.
 func TestT6ChangeOfModeAfterAStopOfAnEarlierReleaseNeedsMatchingMarkers(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, scenario := range []string{"complete stop", "crash", "partial stop", "copy without a notice", "current release"} {
 		t.Run(scenario, func(t *testing.T) {
@@ -210,6 +215,7 @@ func TestT6ChangeOfModeAfterAStopOfAnEarlierReleaseNeedsMatchingMarkers(t *testi
 }
 
 func TestStartThatEndsAfterItsRegistrationKeepsTheProofOfAnIntactDisk(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, scenario := range []string{"intact", "another disk ran in between", "damaged"} {
 		t.Run(scenario, func(t *testing.T) {

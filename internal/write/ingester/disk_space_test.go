@@ -9,10 +9,12 @@ import (
 
 	"ringlog/internal/model"
 	"ringlog/internal/quorum"
+	"ringlog/internal/slowtest"
 	"ringlog/internal/wal"
 )
 
 func TestStalledWriteIsAFaultUntilItEnds(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	c := newTestCluster(t, 0)
 	disk := c.nodes[0].ingester.config.Disk
 	c.appendRecords(1)
@@ -33,6 +35,7 @@ func TestStalledWriteIsAFaultUntilItEnds(t *testing.T) {
 }
 
 func TestSegmentsThatAFutureRecordKeepsCountTowardTheDiskLimit(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const diskBytes = 4*segmentBytes - 1
 	c := newTestCluster(t, diskBytes)
 	future := time.Now().Add(9 * time.Minute).UnixNano()

@@ -15,6 +15,7 @@ import (
 	"ringlog/internal/quorum"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/ringtest"
+	"ringlog/internal/slowtest"
 	"ringlog/internal/status"
 )
 
@@ -59,6 +60,7 @@ func TestRecordsAndNoticesSurviveRestartOfAllNodes(t *testing.T) {
 }
 
 func TestEmptyDiskCatchesUpBeforeItCounts(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	c := newTestCluster(t, 0)
 	c.nodes[2].stop()
 	c.appendRecords(10)
@@ -77,6 +79,7 @@ func TestEmptyDiskCatchesUpBeforeItCounts(t *testing.T) {
 }
 
 func TestSameDiskCatchesUpWithOnePeerAndCopiedDiskDoesNot(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	c := newTestCluster(t, 0)
 	c.appendRecords(3)
 	for _, node := range c.nodes {
@@ -140,6 +143,7 @@ func TestCorruptRecordIsRepairedFromPeer(t *testing.T) {
 }
 
 func TestSecondReplicaTakesOverFlushAfterOutage(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	c := newTestCluster(t, 0)
 	c.storage.setDown(true)
 	c.appendRecords(10)
@@ -177,6 +181,7 @@ func TestFenceRefusesRecordsAndPromotesThoseThatStay(t *testing.T) {
 }
 
 func TestFullDiskRefusesLargestTenantFirstAndRecovers(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	c := newTestCluster(t, 100_000)
 	c.storage.setDown(true)
 	var err error
@@ -226,6 +231,7 @@ func TestRetriesLeaveNoCopiesOnTheOnlyReplicaWithSpace(t *testing.T) {
 }
 
 func TestRecordsThatTheFirstRankRefusedAreFlushedOnce(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	c := newTestCluster(t, 0)
 	c.restartWithDiskLimit(1, 0)
 	c.appendRecords(10)
@@ -294,6 +300,7 @@ func TestDiskIsLockedAndBoundToOneCluster(t *testing.T) {
 }
 
 func TestReplicaAtTheAddressOfAnotherCountsOnce(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	c := newTestCluster(t, 0)
 	c.appendRecords(1)
 	c.nodes[1].stop()
@@ -333,6 +340,7 @@ func TestCursorOmitsRecordsThatWereListed(t *testing.T) {
 }
 
 func TestRecordsThatAReplicaReceivesAfterTheFenceStillDrain(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	c := newTestCluster(t, 0)
 	c.nodes[2].stop()
 	c.appendRecords(3)

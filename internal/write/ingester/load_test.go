@@ -16,6 +16,7 @@ import (
 	"ringlog/internal/replica"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/ringtest"
+	"ringlog/internal/slowtest"
 	"ringlog/internal/transport/transporttest"
 	"ringlog/internal/vfs"
 	"ringlog/internal/wal"
@@ -86,6 +87,7 @@ func startOnDisk(t testing.TB, directory string, current *ring.Ring, recordCount
 }
 
 func TestStartRestoresEveryRecordOfManySegments(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	const recordCount = 50 * recordsPerSegment
 	directory, current := t.TempDir(), ringtest.NewRing(t, ringtest.NewNodes(model.ReplicaCount))
 	writeSyntheticWAL(t, directory, current.Partitions, recordCount)

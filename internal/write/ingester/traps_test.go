@@ -13,6 +13,7 @@ import (
 	"ringlog/internal/replica"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/ringtest"
+	"ringlog/internal/slowtest"
 	"ringlog/internal/transport"
 	"ringlog/internal/transport/transporttest"
 )
@@ -72,6 +73,7 @@ func (c *testCluster) readState(rank int) replica.State {
 
 // Rank 0 restarts on an older state of its disk while rank 2 is stopped. Each case leaves one kind of evidence.
 func TestT6RolledBackDiskIsNotComplete(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	t.Parallel()
 	for _, evidence := range []string{"inode", "start token", "position"} {
 		t.Run(evidence, func(t *testing.T) {
