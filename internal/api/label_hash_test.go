@@ -19,8 +19,8 @@ func TestGroupingDoesNotCopyLongLabels(t *testing.T) {
 	entries := []logql.Entry{
 		{Parsed: newLabels("name", value+"\x80")}, {Parsed: newLabels("name", value+"\uFFFD")}, {Parsed: newLabels("name", "a"+value)},
 	}
-	allocatedBytes := memorytest.MeasureAllocatedBytes(t, func() { groupEntries(entries, false) })
-	groups := groupEntries(entries, false)
+	var groups []*entryGroup
+	allocatedBytes := memorytest.MeasureAllocatedBytes(t, func() { groups = groupEntries(entries, false) })
 	if len(groups) != 2 || len(groups[0].entries) != 2 {
 		t.Errorf("expected groups of 2 entries and 1 entry, actual %d groups", len(groups))
 	}
