@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -143,9 +144,9 @@ func (b servedBucket) startProxy(t *testing.T, intercept func(*http.Request) int
 func openShardedBucket(t *testing.T, shards ...servedBucket) servedBucket {
 	var endpoints []string
 	for _, shard := range shards {
-		location, err := bucket.ParseLocation(shard.config.URL)
+		parsed, err := url.Parse(shard.config.URL)
 		requireErrorIs(t, err, nil)
-		endpoints = append(endpoints, location.Endpoints...)
+		endpoints = append(endpoints, parsed.Query().Get("endpoint"))
 	}
 	config := bucket.Config{URL: bucket.FormatURL("logs", endpoints...), CredentialsFile: shards[0].config.CredentialsFile}
 	client, err := bucket.Open(config)

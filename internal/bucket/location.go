@@ -36,12 +36,6 @@ func (l Location) String() string {
 	return FormatURL((&url.URL{Path: l.Path}).EscapedPath(), endpoints...)
 }
 
-// ParseLocation is the inverse of Location.String, which omits StoreID.
-func ParseLocation(text string) (Location, error) {
-	parsed, err := parseBucketURL(text)
-	return parsed.getLocation(), err
-}
-
 func (u bucketURL) getLocation() Location {
 	location := Location{Path: strings.TrimSuffix(u.name+"/"+u.prefix, "/")}
 	for _, endpoint := range u.endpoints {

@@ -22,7 +22,7 @@ func TestRegionFollowsAnAmazonEndpoint(t *testing.T) {
 func TestLocationKeepsReservedCharacters(t *testing.T) {
 	for _, path := range []string{"logs", "logs/a/b", "logs/100%", "logs/a%20b", "logs/a#b", "logs/a?b", "logs/é+ x"} {
 		expected := Location{Path: path, Endpoints: []string{"https://store.example", "http://[fe80::1%25eth0]:9000"}}
-		if actual, err := ParseLocation(expected.String()); err != nil || !reflect.DeepEqual(actual, expected) {
+		if actual, err := parseBucketURL(expected.String()); err != nil || !reflect.DeepEqual(actual.getLocation(), expected) {
 			t.Errorf("expected %#v, actual %#v with error %v", expected, actual, err)
 		}
 	}
