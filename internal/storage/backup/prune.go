@@ -43,6 +43,7 @@ func PlanPrune(ctx context.Context, store bucket.Bucket, keepCount int) (*PruneP
 	for _, number := range plan.KeptNumbers {
 		inventory, err := readInventory(ctx, store, number)
 		if err == nil {
+			inventory.replaceLostEntries(isStored)
 			err = checkAllStored(inventory, isStored)
 		}
 		if err != nil {

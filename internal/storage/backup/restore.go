@@ -51,6 +51,7 @@ func Restore(ctx context.Context, source, target *bucket.Client, options Restore
 	if err != nil {
 		return Summary{}, "", err
 	}
+	inventory.replaceLostEntries(isStored)
 	if err := checkAllStored(inventory, isStored); err != nil && !options.AllowsDamage {
 		return Summary{}, "", addDamageAdvice(err)
 	}
@@ -69,7 +70,7 @@ func Restore(ctx context.Context, source, target *bucket.Client, options Restore
 }
 
 func addDamageAdvice(err error) error {
-	return fmt.Errorf("%w; choose another backup with --backup, or see --allow-damage in 'ringlog admin restore --help'", err)
+	return fmt.Errorf("%w; restore another --backup to an empty target, or see --allow-damage in 'ringlog admin restore --help'", err)
 }
 
 // checkNoNodeHasRun lets the repetition of a finished restore succeed only while target still equals the backup.

@@ -214,3 +214,27 @@ func TestRestoreOmitsNoDamagedObjectSilently(t *testing.T) {
 		t.Errorf("expected one missing object and one entry, actual report %+v with error %v", report, err)
 	}
 }
+
+func TestLaterBackupRepairsAnEarlierOne(t *testing.T) {
+	t.Parallel()
+	cluster, backups, target, ctx := startCluster(t), startBucket(t), startBucket(t), t.Context()
+	requireErrorIs(t, cluster.createBackup(backups.Client), nil)
+	expectedCount := cluster.lines.entryCount
+	inventory, err := readInventory(ctx, backups, 1)
+	requireErrorIs(t, err, nil)
+	requireErrorIs(t, backups.Delete(ctx, inventory.Objects[0].getStoredKey()), nil)
+	requireErrorIs(t, cluster.createBackup(backups.Client), nil)
+	// Only backup 1 needs the new copy after these steps.
+	cluster.lines.replaceObjects()
+	requireErrorIs(t, cluster.createBackup(backups.Client), nil)
+	requireErrorIs(t, backups.Delete(ctx, formatInventoryKey(2)), nil)
+
+	plan, err := PlanPrune(ctx, backups, 2)
+	requireErrorIs(t, err, nil)
+	requireErrorIs(t, plan.DeleteObjects(ctx), nil)
+	_, err = Verify(ctx, backups, 1, newReporter(t))
+	requireErrorIs(t, err, nil)
+	_, _, err = Restore(ctx, backups.Client, target.Client, RestoreOptions{BackupNumber: 1}, newReporter(t))
+	requireErrorIs(t, err, nil)
+	requireEntryCount(t, target, expectedCount)
+}

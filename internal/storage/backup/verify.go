@@ -9,6 +9,23 @@ import (
 	"ringlog/internal/bucket"
 )
 
+// replaceLostEntries makes each entry that isStored lacks refer to the newest stored object with its key and content, if
+// there is one. A later backup uploads a lost object under its own number, and inventories are immutable.
+func (i *Inventory) replaceLostEntries(isStored map[Entry]bool) {
+	lostIndexes := map[Entry]int{}
+	for index, entry := range i.Objects {
+		if !isStored[entry] {
+			entry.BackupNumber = 0
+			lostIndexes[entry] = index
+		}
+	}
+	for stored := range isStored {
+		if index, isLost := lostIndexes[Entry{Key: stored.Key, Size: stored.Size, SHA256: stored.SHA256}]; isLost {
+			i.Objects[index].BackupNumber = max(i.Objects[index].BackupNumber, stored.BackupNumber)
+		}
+	}
+}
+
 // checkAllStored compares inventory with the result of listStoredObjects.
 func checkAllStored(inventory Inventory, isStored map[Entry]bool) error {
 	for _, entry := range inventory.Objects {
@@ -26,6 +43,11 @@ func Verify(ctx context.Context, store bucket.Bucket, number uint64, reporter *R
 	if err != nil {
 		return Summary{}, err
 	}
+	isStored, err := listStoredObjects(ctx, store)
+	if err != nil {
+		return Summary{}, err
+	}
+	inventory.replaceLostEntries(isStored)
 	var damagedCount atomic.Int64
 	err = transferEntries(ctx, inventory.Objects, func(ctx context.Context, entry Entry) error {
 		data, err := readStoredObject(ctx, store, entry)
