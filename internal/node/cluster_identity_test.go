@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -93,13 +94,76 @@ func TestNodeExitsIfTheBucketIsMarkedAsMovedBeforeItsRegistration(t *testing.T) 
 		}
 	})
 	stores <- store
-	err := Run(ctx, Config{
-		NodeID: "late", Zone: "zone", Roles: ring.AllRoles, DataDirectory: t.TempDir(),
-		HTTPAddress: clustertest.FindFreeAddress(t), RPCAddress: clustertest.FindFreeAddress(t),
-		BucketURL: store.config.URL, BucketCredentialsFile: store.config.CredentialsFile, IsLocalCluster: true,
-		MemoryLimit: 4 << 30, Logger: slog.New(slog.DiscardHandler),
-	})
+	err := Run(ctx, store.newNodeConfig(t, "late", slog.DiscardHandler))
 	if !errors.Is(err, bucket.ErrUnsafe) {
 		t.Fatalf("expected the node to exit with %v, actual error %v", bucket.ErrUnsafe, err)
+	}
+}
+
+func (b servedBucket) newNodeConfig(t *testing.T, id model.NodeID, logHandler slog.Handler) Config {
+	return Config{
+		NodeID: id, Zone: string(id), Roles: ring.AllRoles, DataDirectory: t.TempDir(),
+		HTTPAddress: clustertest.FindFreeAddress(t), RPCAddress: clustertest.FindFreeAddress(t),
+		BucketURL: b.config.URL, BucketCredentialsFile: b.config.CredentialsFile, IsLocalCluster: true,
+		MemoryLimit: 4 << 30, Logger: slog.New(logHandler),
+	}
+}
+
+// logObserver is an io.Writer that receives each record of a slog.TextHandler.
+type logObserver func(record string)
+
+func (observe logObserver) Write(record []byte) (int, error) {
+	observe(string(record))
+	return len(record), nil
+}
+
+func TestNodesThatWereStartingDuringAMoveGetNoPartition(t *testing.T) {
+	if testing.Short() {
+		t.Skip("starts three nodes")
+	}
+	errRefused, errRingWritten := errors.New("the controller saw the mark"), errors.New("the controller wrote a ring")
+	timeoutContext, cancelTimeout := context.WithTimeout(t.Context(), time.Minute)
+	defer cancelTimeout()
+	ctx, cancel := context.WithCancelCause(timeoutContext)
+	isMarked, openedWALs := make(chan struct{}), make(chan struct{}, model.ReplicaCount)
+	store := startBucket(t, func(path string) {
+		if strings.HasSuffix(path, ring.Key) {
+			cancel(errRingWritten)
+		} else if strings.HasSuffix(path, ring.LeaseKey) {
+			select {
+			case <-isMarked:
+			case <-ctx.Done():
+			}
+		}
+	})
+	logHandler := slog.NewTextHandler(logObserver(func(record string) {
+		// A node opens its WAL after its last read of the mark.
+		if strings.Contains(record, "opened the WAL") {
+			openedWALs <- struct{}{}
+		} else if strings.Contains(record, "round failed") && strings.Contains(record, "has moved to") {
+			cancel(errRefused)
+		}
+	}), nil)
+	var nodes sync.WaitGroup
+	defer nodes.Wait()
+	defer cancel(nil)
+	for _, id := range []model.NodeID{"a", "b", "c"} {
+		config := store.newNodeConfig(t, id, logHandler)
+		config.Controller.ExpectedNodeCount = model.ReplicaCount
+		nodes.Go(func() { cancel(Run(ctx, config)) })
+	}
+	for range model.ReplicaCount {
+		select {
+		case <-openedWALs:
+		case <-ctx.Done():
+			t.Fatal(context.Cause(ctx))
+		}
+	}
+	binding := requireResult(identity.ReadStatus(ctx, store)).Binding
+	requireNoError(t, identity.MarkMoved(ctx, store, binding, bucket.Location{Path: "new"}))
+	close(isMarked)
+	<-ctx.Done()
+	if cause := context.Cause(ctx); !errors.Is(cause, errRefused) {
+		t.Fatalf("expected %q, actual %q", errRefused, cause)
 	}
 }

@@ -81,6 +81,16 @@ func (s *RecoveryState) checkRegistrations(ctx context.Context) error {
 // IsRingDamaged reports whether the ring itself is missing or old.
 func (s *RecoveryState) IsRingDamaged() bool { return s.ringDamage != nil }
 
+// MayHaveRunningNode reports whether a registration has no stop record. The ring does not list a new node until it has joined.
+func (s *RecoveryState) MayHaveRunningNode() bool {
+	for _, holder := range s.holders {
+		if holder.Stop == nil {
+			return true
+		}
+	}
+	return false
+}
+
 // Verify returns the Problems of a new RecoveryState.
 func Verify(ctx context.Context, store bucket.Bucket, known *Ring) (problems []error, err error) {
 	recoveryState, err := ReadRecoveryState(ctx, store, known)

@@ -57,6 +57,11 @@ func CheckNotMoved(ctx context.Context, store *bucket.Client) error {
 	return checkNotPartial(ctx, store, stored)
 }
 
+// CheckNotMoved returns bucket.ErrUnsafe if MarkMoved has retired i. It reads only the mark.
+func (i Identity) CheckNotMoved(ctx context.Context, store bucket.Bucket) error {
+	return checkNotMoved(ctx, store, storedID{ID: i.ID, Binding: i.Binding})
+}
+
 // checkNotMoved returns bucket.ErrUnsafe if MarkMoved has retired the identity stored.
 func checkNotMoved(ctx context.Context, store bucket.Bucket, stored storedID) error {
 	targetURL, err := readMoveTarget(ctx, store, stored.Binding)

@@ -48,6 +48,8 @@ type Config struct {
 	Publish func(context.Context, controller.Publication) (latestTimestamp int64, err error)
 	// RestoreRegistration calls ring.RestoreRegistration for this start. It may be nil.
 	RestoreRegistration func(context.Context) error
+	// CheckNotMoved precedes each ring write that adds a partition, and prevents it with an error. It may be nil.
+	CheckNotMoved func(context.Context, bucket.Bucket) error
 	// GetBaselines returns the baselines from which shards are sized. If it is nil, every shard has the minimum size.
 	GetBaselines func() controller.Baselines
 	// MeasureHealth serves GetStatus. If it is nil, the node reports the zero value.

@@ -146,6 +146,10 @@ func (t *term) runRound(ctx context.Context) error {
 		return err
 	}
 
+	if err := s.checkNewPartitions(ctx, stored.Ring, next); err != nil {
+		return err
+	}
+
 	// With its version marker, a write takes three requests in sequence.
 	bucketContext, cancel := context.WithTimeout(ctx, 2*bucketTimeout)
 	defer cancel()
@@ -159,4 +163,16 @@ func (t *term) runRound(ctx context.Context) error {
 		"write_placement", next.GetWritePlacement().Number, "fence", next.Fence)
 	s.installRing(stored)
 	return nil
+}
+
+// checkNewPartitions keeps a node that was starting during a move from becoming a replica on the former bucket. It runs
+// after the read of current, which may be nil. A move marks the bucket and then advances the ring's version, so this check
+// sees the mark, or the write of next fails, or the move sees next.
+func (s *Service) checkNewPartitions(ctx context.Context, current, next *ring.Ring) error {
+	if s.config.CheckNotMoved == nil || current != nil && current.NextPartitionID == next.NextPartitionID {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, bucketTimeout)
+	defer cancel()
+	return s.config.CheckNotMoved(ctx, s.config.Bucket)
 }

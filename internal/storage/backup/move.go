@@ -7,6 +7,7 @@ import (
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/identity"
+	"ringlog/internal/ring"
 )
 
 // errPrepared ends the identity.Restore of PrepareMove, and leaves it unfinished.
@@ -51,7 +52,11 @@ func Move(ctx context.Context, source, target *bucket.Client, reporter *Reporter
 				return err
 			}
 		}
-		// A node registers before its last read of the mark. So a node that starts either exits, or shows in this check.
+		// A controller reads the mark before it adds a partition. A new version fails the writes of those that saw none.
+		if _, err := ring.AdvanceVersion(ctx, source, ring.Stored{}); err != nil {
+			return err
+		}
+		// A node registers before its last read of the mark. So a replica that restarts either exits, or shows in this check.
 		if err := m.publishSource(ctx); err != nil {
 			return err
 		}

@@ -134,9 +134,34 @@ func TestMoveSeesANodeThatRegistersBeforeTheMark(t *testing.T) {
 	requireEntryCount(t, m.target, m.lines.entryCount)
 }
 
+func TestMoveFailsTheDelayedRingWriteOfAController(t *testing.T) {
+	m := newTestMove(t)
+	stored, err := ring.Read(t.Context(), m, ring.Stored{})
+	requireErrorIs(t, err, nil)
+	state := stored.Ring.Clone()
+	state.Version++
+	next, err := ring.New(state)
+	requireErrorIs(t, errors.Join(err, m.runMove()), nil)
+	_, err = ring.Write(t.Context(), m, stored, next)
+	requireErrorIs(t, err, bucket.ErrConditionFailed)
+}
+
 func TestMoveWatchesTheLeaseIfAQuerierMayRun(t *testing.T) {
 	m := newTestMove(t)
 	m.startNode(3)
+	m.requireLeaseWatch()
+}
+
+// Such a node has already read that the bucket has no mark, and takes over the partitions of the stopped nodes.
+func TestMoveWatchesTheLeaseIfANewNodeIsNotInTheRingYet(t *testing.T) {
+	m := newTestMove(t)
+	m.nodes = ringtest.NewNodes(5)
+	m.startNode(4)
+	m.requireLeaseWatch()
+}
+
+func (m *testMove) requireLeaseWatch() {
+	t := m.t
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	_, err := Move(ctx, m.Client, m.target.Client, &Reporter{Printf: func(format string, _ ...any) {

@@ -79,7 +79,6 @@ func readStoppedCluster(ctx context.Context, store bucket.Bucket) (stopped stopp
 		if err != nil {
 			return stopped, err
 		}
-		stopped.mayHaveRunningNode = stopped.mayHaveRunningNode || holder.Node.ID != "" && holder.Stop == nil
 		for _, partition := range state.Ring.GetNodePartitions(node.ID) {
 			if !partition.Lost[partition.GetRank(node.ID)] && state.Ring.GetValidStopMarker(holder, partition) == nil {
 				return stopped, fmt.Errorf("%w: node %s is running, or has stopped without flushing partition %d",
@@ -87,8 +86,7 @@ func readStoppedCluster(ctx context.Context, store bucket.Bucket) (stopped stopp
 			}
 		}
 	}
-	stopped.notices = state.ListStoppedNotices()
-	return stopped, nil
+	return stoppedCluster{notices: state.ListStoppedNotices(), mayHaveRunningNode: state.MayHaveRunningNode()}, nil
 }
 
 // PublishStopped publishes every acknowledged line of a stopped cluster in this process, or returns ErrUnflushedNode.
