@@ -244,4 +244,14 @@ func TestMoveWhoseCopyEndedBeforeAPublicationIsRefused(t *testing.T) {
 	if err := localcluster.StartProcesses(ctx, witness); err == nil || !strings.Contains(err.Error(), "was copied before the node stopped") {
 		t.Fatalf("expected %s to refuse the bucket, actual error %v", witness.ID, err)
 	}
+
+	copied, err := bucket.Open(bucket.Config{URL: moved.URL, CredentialsFile: moved.CredentialsFile})
+	requireNoError(t, err)
+	for _, key := range listKeys(t, copied, "") {
+		requireNoError(t, copied.Delete(t.Context(), key))
+	}
+	cluster.copyBucketObjects(t, bytes.Clone)
+	cluster.runAdmin(t, append(rebindArguments, "--confirm")...).requireExit(0)
+	restartProcesses(t, cluster.Nodes...)
+	requireEqual(t, []string{"line"}, client.queryLines(`{app="a"}`))
 }
