@@ -22,6 +22,7 @@ import (
 	"ringlog/internal/knownbug"
 	"ringlog/internal/localcluster/clustertest"
 	"ringlog/internal/ring"
+	"ringlog/internal/slowtest"
 	"ringlog/internal/tenant"
 	"ringlog/internal/wait"
 )
@@ -155,6 +156,7 @@ func openShardedBucket(t *testing.T, shards ...servedBucket) servedBucket {
 }
 
 func TestReadingCommandsAcceptEndpointsThatCannotBeProbed(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	credentialsFile := filepath.Join(t.TempDir(), "credentials")
 	first, second := startBucket(t, credentialsFile), startBucket(t, credentialsFile)
 	requireErrorIs(t, openShardedBucket(t, first, second).loadIdentity(t), nil)
@@ -191,6 +193,7 @@ func TestReadingCommandsAcceptEndpointsThatCannotBeProbed(t *testing.T) {
 }
 
 func TestRebindOfACopyNeedsAConfirmation(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	m := newTestMove(t)
 	m.copyObjects("")
 	requireErrorContains(t, m.target.runRebind(t), "its completeness is unknown")
@@ -200,6 +203,7 @@ func TestRebindOfACopyNeedsAConfirmation(t *testing.T) {
 }
 
 func TestCommandsRefuseTheFormerBucketUntilTheMoveIsAbandoned(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	m, ctx := newTestMove(t), t.Context()
 	cluster, err := identity.Load(ctx, m.former.Client, "")
 	requireErrorIs(t, err, nil)
@@ -221,6 +225,7 @@ func TestCommandsRefuseTheFormerBucketUntilTheMoveIsAbandoned(t *testing.T) {
 }
 
 func TestCommandsRefuseAURLWithACopyOfOneEndpoint(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	// One of the two endpoints has cluster/id.json.
 	for movedIndex := range 2 {
 		credentialsFile := filepath.Join(t.TempDir(), "credentials")

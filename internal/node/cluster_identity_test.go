@@ -22,6 +22,7 @@ import (
 	"ringlog/internal/model"
 	"ringlog/internal/replica"
 	"ringlog/internal/ring"
+	"ringlog/internal/slowtest"
 	"ringlog/internal/vfs"
 	"ringlog/internal/write/ingester"
 )
@@ -83,6 +84,7 @@ func TestMoveAfterTheRebuildOfALostLedgerIsAccepted(t *testing.T) {
 }
 
 func TestNodeExitsIfTheBucketIsMarkedAsMovedBeforeItsRegistration(t *testing.T) {
+	slowtest.SkipIfShort(t)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	stores := make(chan servedBucket, 1)
