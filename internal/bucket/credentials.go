@@ -35,6 +35,10 @@ func ReadKeyPair(path string) (KeyPair, error) {
 // instance metadata service, so it is selected only for web identity or on request.
 func selectCredentials(config Config, allowsInstanceMetadata bool) (*credentials.Credentials, error) {
 	if config.CredentialsFile != "" {
+		if info, err := os.Stat(config.CredentialsFile); err == nil && info.Mode()&os.ModeNamedPipe != 0 {
+			return nil, fmt.Errorf("credentials file %s is a pipe, but is read repeatedly: use a regular file, or set "+
+				"AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY", config.CredentialsFile)
+		}
 		if _, err := ReadKeyPair(config.CredentialsFile); err != nil {
 			return nil, err
 		}
