@@ -243,7 +243,7 @@ func TestFilterReadsOnlyPossibleSections(t *testing.T) {
 func TestSmallBlocksAreNoLargerThanWithZstd(t *testing.T) {
 	const slackBytes = 100 // A header also changes which matches zstd finds.
 	var encoder Encoder
-	for _, size := range []int{64 << 10, 128 << 10, 256 << 10} {
+	for _, size := range []int{1 << 10, 64 << 10, 128 << 10, 256 << 10} {
 		for _, block := range generateBlocks(t, size, "varied-long", "varied-bulk", "wide") {
 			var packed []byte
 			for row := range block.lines.Len() {
