@@ -11,7 +11,7 @@ import (
 	"ringlog/internal/model"
 )
 
-// The root is restored between a commit's PUT and that of its marker, and another writer commits on the restored root (K2).
+// The root is restored between a commit's PUT and that of its marker, and another writer commits on the restored root.
 // A commit that succeeds lets its caller release the sources, so the manifest must then list its object or be damaged.
 func TestCommitDetectsARestoreBeforeItsMarker(t *testing.T) {
 	for _, otherCommitCount := range []int{1, 2} {

@@ -41,9 +41,9 @@ VictoriaLogs was measured first, on other virtual machines, on the guess that it
 for the host for 16 to 30% of the CPU time, against about 1% in the runs above. Its suite takes 4 to 5 minutes, and our timeout
 stopped three of its eight runs. Measure a peer alternately, on the same machine.
 
-Its ingestion was measured again at a wait of 1%, three times in one session, and the docs have those figures. The contended runs had
+Its ingestion was measured again at a wait of 1%, in a series of three runs, and the docs have those figures. The contended runs had
 given 9,900, 4,600 and 21,400 lines per CPU-second on `varied-mixed`, `varied-long` and `varied-bulk`, which overstated Ringlog's
-ratios as 2.5, 2.2 and 2.6. One run of Ringlog in that session gave 26,200, 10,300 and 70,300. The peer's suite was not repeated.
+ratios as 2.5, 2.2 and 2.6. One run of Ringlog in that series gave 26,200, 10,300 and 70,300. The peer's suite was not repeated.
 
 ## Conditions of the published figures
 
