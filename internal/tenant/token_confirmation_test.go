@@ -7,7 +7,7 @@ import (
 	"ringlog/internal/status"
 )
 
-func TestRepairThatRevivesATokenNeedsConfirmation(t *testing.T) {
+func TestRepairThatRestoresARevokedTokenNeedsConfirmation(t *testing.T) {
 	for _, hasNewestCopy := range []bool{false, true} {
 		objects := buckettest.NewMemory()
 		repairer := NewRegistry(objects)

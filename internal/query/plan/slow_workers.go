@@ -12,8 +12,8 @@ const (
 	// A worker is avoided for minEjectionTime. That doubles, up to maxEjectionTime, each time that it is still slow afterwards.
 	minEjectionTime = 5 * time.Second
 	maxEjectionTime = 20 * time.Second
-	// suspicionTime follows the ejection.
-	suspicionTime = 30 * time.Second
+	// ejectionRetention is how long an ejection is kept after its end. Until then, each late task of the worker is hedged.
+	ejectionRetention = 30 * time.Second
 	// nodesPerSlowWorker bounds the slow workers, of which there may always be one. When more are slow, the cause is overload,
 	// and moving their tasks away from their caches would add to it.
 	nodesPerSlowWorker = 8
@@ -31,7 +31,7 @@ type ejection struct {
 	duration time.Duration
 }
 
-func (a ejection) isExpired(now time.Time) bool { return now.Sub(a.end) >= suspicionTime }
+func (a ejection) isExpired(now time.Time) bool { return now.Sub(a.end) >= ejectionRetention }
 
 // markSlow records that a hedge has finished before a task of the node id, in a ring of nodeCount nodes.
 func (w *slowWorkers) markSlow(id model.NodeID, nodeCount int) {

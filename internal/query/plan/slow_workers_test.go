@@ -24,7 +24,7 @@ func TestOnlyFewWorkersAreAvoidedAndOnlyForAWhile(t *testing.T) {
 				t.Fatalf("expected a suspect and no avoided node after %v, actual %v", expected, actual)
 			}
 		}
-		time.Sleep(suspicionTime)
+		time.Sleep(ejectionRetention)
 		if workers.markSlow("second", 3); workers.isSuspect("first") || !workers.listAvoided()["second"] {
 			t.Error("expected the second node to replace the first after its suspicion")
 		}

@@ -130,10 +130,10 @@ func (c *testCluster) addPlacement(triples ...[]int) {
 func (c *testCluster) retirePlacement(processes []*testProcess) (isRetired bool) {
 	oldest := c.storedRing.Placements[0]
 	for _, partition := range c.storedRing.GetPlacementPartitions(&oldest) {
-		informed := slices.DeleteFunc(slices.Clone(processes), func(p *testProcess) bool {
+		fencedReplicas := slices.DeleteFunc(slices.Clone(processes), func(p *testProcess) bool {
 			return partition.GetRank(p.peer.ID) < 0 || p.Current().Fence <= oldest.Number
 		})
-		if len(informed) < model.QuorumSize {
+		if len(fencedReplicas) < model.QuorumSize {
 			return false
 		}
 	}

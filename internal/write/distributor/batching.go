@@ -16,15 +16,15 @@ const (
 	smallPushCompressionRatio = 4
 	// A batch of maxBatchPushes is released at once.
 	maxBatchPushes = 64
-	// A push that arrives minQuietTime after all batched ones were acknowledged is no reaction to them.
-	minQuietTime = batchInterval / 3
+	// A push that arrives minIdleTime after all batched ones were acknowledged is no reaction to them.
+	minIdleTime = batchInterval / 3
 	// Batching lasts for batchingLifetime intervals after the last sign that it pays. It is also tried for that long at the
 	// start of each trialPeriod, by all nodes together; otherwise they would delay waiting clients in turn.
 	batchingLifetime = 2
 	trialPeriod      = 50
 )
 
-// isSmallPush judges request by its headers, since a held push has not been read.
+// isSmallPush classifies request by its headers, since a held push has not been read.
 func isSmallPush(request *Request) bool {
 	maxBytes := int64(maxSmallPushBytes)
 	if request.Format == push.LokiProtobuf || request.Encoding != push.Identity {
@@ -123,8 +123,8 @@ func (b *batcher) joinBatch(now time.Time) *pushBatch {
 	}
 	batch.pushCount++
 	isFull := batch.pushCount == maxBatchPushes
-	isQuiet := elapsed > batchInterval/2 && b.releasedCount == 0 && time.Since(b.releasedEndTime) >= minQuietTime
-	if isFull || isQuiet && batch.pushCount > 1 {
+	isIdle := elapsed > batchInterval/2 && b.releasedCount == 0 && time.Since(b.releasedEndTime) >= minIdleTime
+	if isFull || isIdle && batch.pushCount > 1 {
 		b.usefulInterval = interval
 	}
 	if isFull {

@@ -152,7 +152,7 @@ func TestClosedConnectionsAreDiscarded(t *testing.T) {
 	})
 }
 
-func TestSmallPushesAreJudgedByTheirLikelyDecompressedSize(t *testing.T) {
+func TestSmallPushesAreClassifiedByTheirLikelyDecompressedSize(t *testing.T) {
 	const maxCompressedBytes = maxSmallPushBytes / smallPushCompressionRatio
 	for _, request := range []Request{
 		{Format: push.LokiProtobuf, ContentLength: maxCompressedBytes},
