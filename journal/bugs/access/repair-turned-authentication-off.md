@@ -1,6 +1,6 @@
 # `repair-settings --bucket` turned authentication off
 
-**Found by** an independent tester (a model), on the operator's tools (operator/O12).
+**Found by** an independent tester (a model), on the operator's tools.
 
 **How it showed.** After the repair, a node that still had `--auth=header` served any tenant without a token.
 

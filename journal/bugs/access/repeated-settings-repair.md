@@ -1,6 +1,6 @@
 # A repeated `repair-settings` discarded the running nodes' copy
 
-**Found by** an independent tester (a model), on the operator's tools (operator/O16).
+**Found by** an independent tester (a model), on the operator's tools.
 
 **How it showed.** After one failed attempt, the command demanded `--confirm`, and then dropped an override of 365 days.
 

@@ -1,6 +1,6 @@
 # A removed node accepted a revoked token
 
-**Found by** an independent tester (a model), on the operator's tools (operator/O15).
+**Found by** an independent tester (a model), on the operator's tools.
 
 **How it showed.** For up to 4 s, until its next poll.
 

@@ -1,6 +1,6 @@
 # A rotated secret was ignored
 
-**Found by** an independent tester (a model), on assumptions about outside services (assumptions/1).
+**Found by** an independent tester (a model), on assumptions about outside services.
 
 **How it showed.** With a new secret for the same access key ID, pushes got 204 and every flush failed until midnight UTC or a
 restart.

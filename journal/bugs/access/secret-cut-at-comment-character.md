@@ -1,6 +1,6 @@
 # A secret was cut at `#` or `;`
 
-**Found by** an independent tester (a model), on assumptions about outside services (assumptions/5).
+**Found by** an independent tester (a model), on assumptions about outside services.
 
 **How it showed.** The node exited with 403.
 

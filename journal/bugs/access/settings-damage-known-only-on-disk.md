@@ -1,6 +1,6 @@
 # `repair-settings` refused damage that only the nodes' disks showed
 
-**Found by** an independent tester (a model), on the operator's tools (operator/O19).
+**Found by** an independent tester (a model), on the operator's tools.
 
 **How it showed.** After `settings/` and `cluster/` were restored together, every node waited and named the command, which
 answered that the settings were intact.

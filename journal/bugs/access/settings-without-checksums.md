@@ -1,6 +1,6 @@
 # A flipped bit in the settings deleted lines
 
-**Found by** an independent tester (a model), on the operator's tools (operator/O14).
+**Found by** an independent tester (a model), on the operator's tools.
 
 **How it showed.** `"90d"` became `"10d"`, `verify` passed, and compaction deleted the older lines.
 

@@ -1,6 +1,6 @@
 # No node started on a backup during which the settings changed twice
 
-**Found by** an independent tester (a model), on backups (operator/O2).
+**Found by** an independent tester (a model), on backups.
 
 **How it showed.** All nodes of the restored copy waited with `settings/root.json has version 1, but version 2 of it existed`.
 

@@ -1,6 +1,6 @@
 # A store that rounds `Date` up counted as a wrong clock
 
-**Found by** an independent tester (a model), on assumptions about outside services (assumptions/6).
+**Found by** an independent tester (a model), on assumptions about outside services.
 
 **How it showed.** `RinglogClockWrong` fired permanently.
 

@@ -1,6 +1,6 @@
 # `/detected_fields` parsed outside the timeout, the scheduler and the memory budget
 
-**Found by** an independent tester on memory (stress/S7) and a reviewer (review/D2), both models.
+**Found by** an independent tester on memory and a reviewer, both models.
 
 **How it showed.** One request over 20 nested lines took a 1 GiB node to 1,173 MiB, and one answered after 62 s with a timeout of
 3 s.

@@ -1,6 +1,6 @@
 # A log result was charged for the text of its labels only
 
-**Found by** an independent tester on memory (stress/S14) and a reviewer (review/D3), both models.
+**Found by** an independent tester on memory and a reviewer, both models.
 
 **How it showed.** `| logfmt --keep-empty` over 36,000 lines of 200 keys took a 256 MiB node to 409 MiB.
 

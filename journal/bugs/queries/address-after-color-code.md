@@ -1,6 +1,6 @@
 # `ip()` cut an IPv6 address that followed a color code
 
-**Found by** an independent tester (a model), on public bug reports (public-reports/6).
+**Found by** an independent tester (a model), on public bug reports.
 
 **How it showed.** `ESC[31m2001:db8::7` matched `db8::7` and not `2001:db8::/32`.
 

@@ -1,6 +1,6 @@
 # A valid query got 400 once it selected data
 
-**Found by** an independent tester on answers (answers/A3) and a reviewer (review/D4), both models.
+**Found by** an independent tester on answers and a reviewer, both models.
 
 **How it showed.** A query of 58 KB got `query has 74509 bytes`.
 

@@ -1,6 +1,6 @@
 # Sizes with a decimal fraction were one byte short
 
-**Found by** two independent testers (models): answers/A7 and public-reports/7.
+**Found by** two independent testers (models).
 
 **How it showed.** `size >= 8200KB` dropped `size=8.2MB`.
 

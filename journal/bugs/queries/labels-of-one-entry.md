@@ -1,6 +1,6 @@
 # One query over one line took a node past 6 GB
 
-**Found by** an independent tester on memory (stress/S12) and a reviewer (review/D1), both models.
+**Found by** an independent tester on memory and a reviewer, both models.
 
 **How it showed.** `| json a="x", b="x", ...` with 7,000 names over a value of 1 MB, or `| json` over 120,000 fields below a long
 key, exhausted the memory of every replica.

@@ -1,6 +1,6 @@
 # The trim functions of templates took quadratic time
 
-**Found by** an independent tester (a model), on memory (stress/S12).
+**Found by** an independent tester (a model), on memory.
 
 **How it showed.** `trimAll` with 300,000 characters outlasted the query timeout and its client.
 

@@ -1,6 +1,6 @@
 # Statistics and volumes counted entries twice after a replan
 
-**Found by** a reviewer (review/D7) and an independent tester on query values (query-leads/Q5), both models.
+**Found by** a reviewer and an independent tester on query values (query-leads/Q5), both models.
 
 **How it showed.** After `admin compact --deletion-delay 0s`, `/index/stats` gave 900 to 1,100 for 800 entries.
 

@@ -1,6 +1,6 @@
 # A query could take twice `--query-timeout`
 
-**Found by** a reviewer (a model), by reading (review/D6).
+**Found by** a reviewer (a model), by reading.
 
 **How it showed.** It was not run before the fix.
 

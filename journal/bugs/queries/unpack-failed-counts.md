@@ -1,6 +1,6 @@
 # `unpack` failed a metric query that used only stored labels
 
-**Found by** an independent tester (a model), on answers (answers/A4).
+**Found by** an independent tester (a model), on answers.
 
 **How it showed.** `sum by (app) (count_over_time({...} | unpack [1m]))` got `JSONParserErr` for a plain line, where `json` gives
 the count.

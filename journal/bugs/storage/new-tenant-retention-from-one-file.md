@@ -1,6 +1,6 @@
 # One node's file decided a new tenant's retention
 
-**Found by** an independent tester (a model), on the operator's tools (operator/O8).
+**Found by** an independent tester (a model), on the operator's tools.
 
 **How it showed.** With 14 days in two files and 14 seconds in the third, the tenant got 14 seconds, and lost its lines.
 

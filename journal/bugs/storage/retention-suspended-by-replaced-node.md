@@ -1,6 +1,6 @@
 # No retention applied after an upgrade if the ring listed a replaced node
 
-**Found by** an independent tester (a model), on upgrades (operator/O5).
+**Found by** an independent tester (a model), on upgrades.
 
 **How it showed.** Every tenant without an override kept `200y`.
 

@@ -1,6 +1,6 @@
 # A listing with many short pages never finished
 
-**Found by** an independent tester (a model), on assumptions about outside services (assumptions/3).
+**Found by** an independent tester (a model), on assumptions about outside services.
 
 **How it showed.** No node started on a store that needed over 15 s for 1,000 keys, as one with many delete markers may.
 

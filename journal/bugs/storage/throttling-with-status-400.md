@@ -1,6 +1,6 @@
 # A `ThrottlingException` ended a starting node
 
-**Found by** an independent tester (a model), on assumptions about outside services (assumptions/4).
+**Found by** an independent tester (a model), on assumptions about outside services.
 
 **How it showed.** One such response made a starting node exit, and gave queries 500.
 

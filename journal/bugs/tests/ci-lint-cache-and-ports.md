@@ -1,6 +1,6 @@
 # CI failed without a product bug
 
-**Found by** an independent reviewer (a model), on CI and tests: K68, K69 and review/C1 to C11.
+**Found by** an independent reviewer (a model), on CI and tests.
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |
