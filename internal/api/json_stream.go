@@ -75,12 +75,8 @@ func countPlainBytes(text string) (count int) {
 	return count
 }
 
-// appendJSONString appends text as a JSON string, with U+FFFD in place of each byte that is not valid UTF-8. Unlike
-// encoding/json, it allocates nothing.
-func appendJSONString(dst []byte, text string) []byte {
-	return append(appendEscapedText(append(dst, '"'), text), '"')
-}
-
+// appendEscapedText appends text as the content of a JSON string, with U+FFFD in place of each byte that is not valid
+// UTF-8. Unlike encoding/json, it allocates nothing.
 func appendEscapedText(dst []byte, text string) []byte {
 	const hexDigits = "0123456789abcdef"
 	copied := 0

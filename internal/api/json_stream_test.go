@@ -39,3 +39,7 @@ func TestLongStringIsSentInChunks(t *testing.T) {
 		}
 	}
 }
+
+func appendJSONString(dst []byte, text string) []byte {
+	return append(appendEscapedText(append(dst, '"'), text), '"')
+}
