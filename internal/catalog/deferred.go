@@ -24,7 +24,7 @@ import (
 // beyond that reports a section as lost that is not.
 const maxCoveredRanges = 128
 
-// deferredPrefix is below level0Prefix, so that a backup copies both kinds of objects at the same points.
+// deferredPrefix is below level0Prefix, so that a copy of that prefix has both kinds of objects.
 const deferredPrefix = level0Prefix + "deferred/"
 
 func formatDeferredPrefix(tenant string) string { return deferredPrefix + encodeTenant(tenant) + "/" }

@@ -119,7 +119,7 @@ func (r *Registry) CompleteCopy(ctx context.Context) error {
 	content, err := r.readPages(ctx, stored, &registryContent{})
 	if errors.Is(err, document.ErrDamaged) {
 		t.root = stored
-		// An earlier backup may have left pages that the root has dropped.
+		// An earlier copy to this bucket may have left pages that the root has dropped.
 		err = r.readNewestPages(ctx, slices.DeleteFunc(pageKeys, func(key string) bool {
 			index, pageVersion, _ := parsePageKey(key)
 			return pageVersion <= stored.Version && key != stored.Value.Pages[index].Key

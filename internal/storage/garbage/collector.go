@@ -1,7 +1,7 @@
 // Package garbage deletes the objects that commits have replaced, and those that failed writers have left.
 //
-// A replaced object waits in a queue in memory for the deletion delay, on which backups rely, so nothing is deleted
-// early. The bucket itself is the durable record of what remains to be deleted: CollectTenant finds the keys that a
+// A replaced object waits in a queue in memory for the deletion delay, so that running queries and backups can still
+// read it. The bucket itself is the durable record of what remains to be deleted: CollectTenant finds the keys that a
 // restart removed from the queue, and those that a full queue refused.
 package garbage
 

@@ -13,8 +13,8 @@ import (
 	"ringlog/internal/storage/merge"
 )
 
-// A backup may have a level-0 object, but not its deferred sections. The object is therefore kept while one of those is missing
-// or corrupt, and the section is copied from it again once an operator has restored it.
+// A copy of the bucket may have a level-0 object, but not its deferred sections. The object is therefore kept while one
+// of those is missing or corrupt, and the section is copied from it again once an operator has restored it.
 
 // readTenantSection returns the tenant's section of a level-0 or deferred object, or block.ErrCorrupt unless it is intact.
 func (p *Publisher) readTenantSection(ctx context.Context, tenant string, info catalog.Level0Info) (merge.Section, error) {

@@ -26,8 +26,8 @@ type CopyReport struct {
 	UnresolvedKeys []string
 }
 
-// CompleteCopy makes the catalog in a backup of a running cluster consistent, before any node uses it. A backup copies
-// the data after the manifests and their markers, so it lacks the manifest of a tenant that was first published in
+// CompleteCopy makes the catalog in a copy without an inventory consistent, before any node uses it. If the data was
+// copied after the manifests and their markers, the copy lacks the manifest of a tenant that was first published in
 // between, and the markers may lack deferrals. A manifest may also be outdated together with its marker.
 func (r *Repairer) CompleteCopy(ctx context.Context) (report CopyReport, err error) {
 	ctx = bucket.WithRepeatedReads(ctx)
@@ -94,7 +94,7 @@ func (r *Repairer) adoptUnlistedObjects(ctx context.Context) (missingKeys, corru
 	return slices.Concat(missing...), slices.Concat(corrupt...), err
 }
 
-// adoptTenantObjects adopts the intact objects that a later manifest may have listed. If a repeated backup has ended early, the manifest
+// adoptTenantObjects adopts the intact objects that a later manifest may have listed. If a repeated copy has ended early, the manifest
 // is newer than the data instead, so it also adopts the objects that a missing one may have replaced. That stays listed, and fails its
 // queries, because nothing shows that they have all of its entries.
 func (r *Repairer) adoptTenantObjects(ctx context.Context, tenant string) (missingKeys, corruptKeys []string, _ error) {
