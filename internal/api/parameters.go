@@ -30,7 +30,9 @@ type parameters struct {
 	values url.Values
 	// now is the time of the request, in Unix nanoseconds.
 	now int64
-	err error
+	// isTimeFixed means that now is the time of an earlier page, which the clock must not replace.
+	isTimeFixed bool
+	err         error
 
 	ctx       context.Context
 	scheduler *sched.Scheduler
@@ -100,7 +102,7 @@ func (p *parameters) getTime(name string, defaultValue int64) int64 {
 // getEndTime is getTime for a parameter that defaults to the current time. A time that is too early would omit the newest
 // lines, so the default fails while the time is disputed.
 func (p *parameters) getEndTime(name string) int64 {
-	if p.values.Get(name) == "" && p.err == nil {
+	if p.values.Get(name) == "" && p.err == nil && !p.isTimeFixed {
 		if now, err := p.clock.GetUndisputedTime(p.ctx); err != nil {
 			p.err = fmt.Errorf("%w; pass the parameter %s", err, name)
 		} else {

@@ -57,7 +57,8 @@ func (p *parameters) getCursor(query *logql.Query) *logs.Cursor {
 	}
 	cursor := getParameter(p, "cursor", nil, logs.ParseCursor)
 	if cursor != nil && p.err == nil {
-		if p.now = cursor.CurrentTime; query.Log == nil {
+		p.now, p.isTimeFixed = cursor.CurrentTime, true
+		if query.Log == nil {
 			p.fail("the parameter cursor requires a log query, but this is a metric query")
 		}
 	}
