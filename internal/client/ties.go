@@ -6,12 +6,8 @@ import (
 	"slices"
 )
 
-const (
-	// maxTieRestartCount bounds how often the entries of one timestamp are read again.
-	maxTieRestartCount = 20
-	// maxTieHashCount bounds the memory of yieldedTies. A timestamp with more entries is read only once.
-	maxTieHashCount = 1_000_000
-)
+// maxTieRestartCount bounds how often the entries of one timestamp are read again.
+const maxTieRestartCount = 20
 
 var tieSeed = maphash.MakeSeed()
 
@@ -36,15 +32,13 @@ func (t *yieldedTies) addEntries(entries []Entry) {
 		if entry.Timestamp != t.timestamp {
 			*t = yieldedTies{timestamp: entry.Timestamp}
 		}
-		if len(t.hashes) <= maxTieHashCount {
-			t.hashes = append(t.hashes, hashEntry(entry))
-		}
+		t.hashes = append(t.hashes, hashEntry(entry))
 	}
 }
 
 // restart prepares for reading the timestamp again, or returns why that is not possible.
 func (t *yieldedTies) restart() error {
-	if t.restartCount++; t.restartCount > maxTieRestartCount || len(t.hashes) > maxTieHashCount {
+	if t.restartCount++; t.restartCount > maxTieRestartCount {
 		return fmt.Errorf("failed or concurrent pushes have changed the lines with the timestamp %s during the query; "+
 			"repeat it when they have ended", formatTimestamp(t.timestamp))
 	}

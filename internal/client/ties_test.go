@@ -165,14 +165,23 @@ func TestPagesThatCannotContinueEndWithAnError(t *testing.T) {
 	}
 }
 
-func TestYieldedTiesTakeBoundedMemory(t *testing.T) {
+func TestRestartAfterOverAMillionTiesRepeatsNoLine(t *testing.T) {
+	const pageCount = 21
 	var ties yieldedTies
 	page := make([]Entry, MaxPageSize)
-	for range maxTieHashCount/MaxPageSize + 2 {
+	for range pageCount {
 		ties.addEntries(page)
 	}
-	if err := ties.restart(); err == nil || len(ties.hashes) > maxTieHashCount+1 {
-		t.Errorf("actual %d hashes and error %v, expected about %d and no restart", len(ties.hashes), err, maxTieHashCount)
+	if err := ties.restart(); err != nil {
+		t.Fatal(err)
+	}
+	newCount := 0
+	for range pageCount + 1 {
+		entries, _ := ties.removeRepeats(page)
+		newCount += len(entries)
+	}
+	if newCount != len(page) {
+		t.Errorf("actual %d new entries after the restart, expected %d", newCount, len(page))
 	}
 }
 
