@@ -7,6 +7,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 
 - [Two limits of admission](decisions/admission-limits.md)
 - [Admission and overload](decisions/admission.md)
+- [A backup has an inventory](decisions/backup-with-an-inventory.md)
 - [The workload generator and the history checker](decisions/benchmark-checker.md)
 - [Which codec compresses records and objects](decisions/block-codecs.md)
 - [Version 2 of blocks and objects](decisions/block-format-2.md)
@@ -17,14 +18,19 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [Damage in the catalog](decisions/catalog-damage.md)
 - [Evaluating pipelines on columns](decisions/column-evaluation.md)
 - [Which clock a node believes](decisions/corrected-clock.md)
+- [Templates read no clock](decisions/deterministic-templates.md)
 - [Dividing the compaction of one tenant](decisions/divided-compaction.md)
 - [Exact counts without a merge](decisions/exact-counts.md)
+- [A longer retention deletes the obsolete objects](decisions/expired-lines-stay-expired.md)
 - [Memory on extreme data](decisions/extreme-data-memory.md)
 - [One flow control for pushes](decisions/flow-control.md)
 - [Hot-stream spreading and forwarding](decisions/hot-stream-spreading.md)
 - [Incident searches on a saturated shard](decisions/incident-search.md)
 - [Volumes and cardinalities](decisions/index-endpoints.md)
+- [Level detection reads the whole record, and identity does not follow it](decisions/level-detection.md)
 - [The level histogram during a burst](decisions/level-histogram.md)
+- [A level-0 object stores its footer twice](decisions/level0-footer-copy.md)
+- [A faster line codec: a trie of patterns, batches, and Huffman segments](decisions/line-codec-speed.md)
 - [The line codec: a tree of shapes, lists, dictionaries and typed leaves](decisions/line-codec.md)
 - [Splitting lines into text and columns](decisions/line-splitting.md)
 - [Live tail](decisions/live-tail.md)
@@ -34,11 +40,14 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [Missing or old objects of the ring](decisions/missing-ring-objects.md)
 - [A count of deferrals could not tell a published section from a lost one](decisions/named-deferred-sections.md)
 - [Node identity, local faults and readiness](decisions/node-identity-and-local-faults.md)
+- [Node keys instead of a certificate authority](decisions/node-keys.md)
 - [A node's memory limit and the garbage collector](decisions/node-memory.md)
 - [Reaching the object store, and simulating it](decisions/object-store-access.md)
 - [A node with a one-way block was never replaced](decisions/one-way-blocks.md)
 - [Long outages, full disks and ring changes, with real processes](decisions/outages-and-ring-changes.md)
+- [A paging cursor in place of an offset](decisions/paging-cursor.md)
 - [The fence of a longer retention was lost in a crash, and blocked other changes](decisions/pending-fence.md)
+- [Batching small pushes](decisions/push-batching.md)
 - [Push decoding](decisions/push-decoding.md)
 - [In a large cluster, excess searches timed out instead of getting 429](decisions/query-admission.md)
 - [Query planning](decisions/query-planning.md)
@@ -49,16 +58,24 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [The ring had no evidence outside its own prefix](decisions/ring-version-marker.md)
 - [Publishing large tenants in rounds](decisions/rounds.md)
 - [Identity of RPC peers](decisions/rpc-identity.md)
+- [One restart loop for tasks that outgrow their memory](decisions/run-with-restart.md)
 - [One scheduler and one memory manager](decisions/scheduler-and-memory.md)
 - [Running a search where the bytes are](decisions/search-at-the-bytes.md)
+- [Settings changes by quorum](decisions/settings-by-quorum.md)
 - [What the simulation found](decisions/simulation.md)
 - [Searching split blocks without decoding them](decisions/split-search.md)
 - [Stopping a node whose disk will not return](decisions/stop-markers.md)
 - [The rules of a live tail](decisions/tail-completeness.md)
+- [One tail cursor, and only replicated records](decisions/tail-cursor.md)
 - [Searching lines](decisions/text-search.md)
 - [Transport between nodes](decisions/transport.md)
 - [A benchmark that does not flatter](decisions/trustworthy-benchmark.md)
 - [Repetitions that cannot be told from resends](decisions/undecidable-resends.md)
+- [An unsupported version is not corruption](decisions/unsupported-versions.md)
+- [Upgrade fixtures keep their pushes, and digests pin released files](decisions/upgrade-fixtures.md)
+- [CRC-32C for uploads](decisions/upload-checksum.md)
+- [A read describes one response, not the stored object](decisions/verified-reads.md)
+- [One versioned document](decisions/versioned-document.md)
 - [Web page](decisions/web-page.md)
 - [Speed of the write path](decisions/write-path-speed.md)
 
@@ -97,6 +114,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A settings root that was set back confirmed an outdated retention](bugs/access/settings-root-set-back.md)
 - [A flipped bit in the settings deleted lines](bugs/access/settings-without-checksums.md)
 - [The limits of a tenant named null were ignored](bugs/access/tenant-named-null-ignored.md)
+- [Revived tokens, ignored parameters and the operator token file](bugs/access/tokens-after-a-repair.md)
 
 ## bugs/backup
 
@@ -115,9 +133,12 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A move accepted the objects of a restore drill](bugs/backup/move-accepted-objects-of-a-drill.md)
 - [A move whose copy ended before the nodes stopped lost lines without an error](bugs/backup/move-copied-before-the-stop.md)
 - [A move in the same stop as the upgrade is not checked](bugs/backup/move-during-the-upgrade-unchecked.md)
+- [A move missed starting nodes with new IDs](bugs/backup/move-missed-nodes-with-new-ids.md)
 - [One start with the old `--bucket` after a move made peers drop lines](bugs/backup/old-bucket-url-after-move.md)
+- [A querier with another cluster's WAL stopped a restored cluster](bugs/backup/querier-with-foreign-wal.md)
 - [Rebind left the newest copy open after a further move](bugs/backup/rebind-ignored-a-further-move.md)
 - [`admin rebind` retired a bucket that the cluster still needed](bugs/backup/rebind-retired-a-bucket-in-use.md)
+- [The documented repair left earlier backups damaged](bugs/backup/repair-left-earlier-backups-damaged.md)
 - [A repeated `admin rebind` compared nothing, and reported success](bugs/backup/repeated-rebind-compared-nothing.md)
 - [A repeated restore omitted an object that had been repaired](bugs/backup/repeated-restore-omitted-repaired-object.md)
 - [A corrupt level-0 object that was copied again after a restore was deleted](bugs/backup/restore-deleted-a-repaired-object.md)
@@ -185,6 +206,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [Some error lines got another `detected_level`](bugs/ingestion/level-of-gelf-and-nested-fields.md)
 - [An OTLP resource with many attributes lost its stream labels](bugs/ingestion/otlp-labels-after-many-attributes.md)
 - [An OTLP export with one resource for each record got 413](bugs/ingestion/otlp-resource-for-each-record-got-413.md)
+- [The re-execution for timer slack changed more than the slack](bugs/ingestion/re-execution.md)
 - [One rejected push made a node refuse other tenants' bursts](bugs/ingestion/rejected-push-closed-the-burst-window.md)
 - [Many copies of one push on one timestamp stalled the flush of all tenants](bugs/ingestion/repeated-push-stalled-the-flush.md)
 - [Restarts let a small tenant exceed its rate](bugs/ingestion/restarts-refilled-the-allowance.md)
@@ -240,7 +262,9 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [A count of many resent lines on one timestamp got 504](bugs/queries/count-of-resent-ties-timed-out.md)
 - [A count of millions of resent ties from small pushes got 504](bugs/queries/count-of-ties-in-small-pushes-times-out.md)
 - [A count of resent lines timed out if their stream had long labels](bugs/queries/count-with-long-labels-times-out.md)
+- [A cursor with a default range got 400](bugs/queries/cursor-with-a-default-range.md)
 - [Sizes with a decimal fraction were one byte short](bugs/queries/decimal-sizes.md)
+- [Parsers and templates changed the values that loggers had encoded](bugs/queries/decoded-values.md)
 - [A stalled disk blocked queries, flushes and rounds in the disk cache](bugs/queries/disk-cache-blocked-queries.md)
 - [Equal timestamps can change their order after a failed attempt](bugs/queries/equal-timestamps-after-a-failed-attempt.md)
 - [`| __error__=""` parsed every long line in full](bugs/queries/error-filter-parsed-every-long-line.md)
@@ -342,10 +366,12 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [`admin compact` never returned while a level-0 object was missing](bugs/storage/compact-hung-on-a-missing-object.md)
 - [A corrupt identity was not reported as damage](bugs/storage/corrupt-identity-was-not-named.md)
 - [One corrupt section gave every tenant 503 after a scale-down](bugs/storage/corrupt-section-stopped-a-scale-down.md)
+- [A node with credentials from a pipe waited forever](bugs/storage/credentials-from-a-pipe.md)
 - [One tenant's damaged manifest blocked ring changes, and then failed all tenants](bugs/storage/damaged-manifest-blocks-other-tenants.md)
 - [Objects were deleted before `--deletion-delay`, which broke backups](bugs/storage/deletion-before-delay.md)
 - [An earlier publication counted for a later loss](bugs/storage/earlier-publication-counted-for-a-later-loss.md)
 - [A cached manifest returned deleted lines](bugs/storage/expired-lines-in-cached-manifest.md)
+- [Expired lines returned after a pause or an interrupted rebuild](bugs/storage/expired-lines-returned-after-a-pause.md)
 - [`admin compact` left the copies that a round had committed meanwhile](bugs/storage/forced-compaction-left-a-concurrent-copy.md)
 - [The clock of one isolated machine expired every line](bugs/storage/isolated-machine-expired-lines.md)
 - [Retention and compaction stopped for the tenants of a dead node](bugs/storage/jobs-of-a-dead-owner.md)
@@ -382,11 +408,12 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [`admin verify` missed corruption of the postings](bugs/storage/verify-misses-postings.md)
 - [`verify --bucket` passed an empty bucket, and failed a restored copy](bugs/storage/verify-passed-an-empty-bucket.md)
 - [`admin verify` reported missing objects in an intact cluster](bugs/storage/verify-reports-replaced-objects.md)
-- [A rebuilt ledger reports collected objects as missing (open)](bugs/storage/withdrawn-notices-outlive-a-rebuilt-ledger.md)
+- [A rebuilt ledger reports collected objects as missing](bugs/storage/withdrawn-notices-outlive-a-rebuilt-ledger.md)
 
 ## bugs/tail
 
 - [`ringlog tail` with blocked output omitted lines after a clock correction](bugs/tail/blocked-tail-after-clock-correction.md)
+- [A client's keepalive closed its tail](bugs/tail/keepalive-closed-a-tail.md)
 - [A lone tail dropped very wide entries after a pause](bugs/tail/lone-tail-dropped-wide-entries-after-a-pause.md)
 - [A resumed tail on a slow bucket never got the lines of its outage](bugs/tail/replay-read-one-object-at-a-time.md)
 - [Slow tails with very wide entries stalled a fast one](bugs/tail/slow-tails-stalled-a-fast-one.md)
@@ -431,6 +458,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [The test of secrets in errors could reach another test's server](bugs/tests/secrets-test-reached-another-server.md)
 - [The simulation expected copies on disks that it had destroyed](bugs/tests/simulation-late-acknowledgement-of-a-resend.md)
 - [The simulation's operator overlooked a rolled-back stop](bugs/tests/simulation-rolled-back-stop-of-a-canceled-start.md)
+- [Tests depended on the machine's load and on other tests](bugs/tests/tests-depended-on-load-and-on-other-tests.md)
 - [Tests assumed that a push is stored in one partition](bugs/tests/tests-ignored-hedged-pushes.md)
 
 ## bugs/web

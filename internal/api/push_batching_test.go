@@ -50,13 +50,14 @@ func TestHeldPushIsAuthorizedByTheCurrentSettings(t *testing.T) {
 	defer end()
 
 	localMode, confirmedMode := tenant.AuthHeader, tenant.AuthHeader
-	handler := NewHandler(Config{Logger: slog.New(slog.DiscardHandler), Registry: prometheus.NewRegistry(), Distributor: pushes, Access: Access{
-		Mode: tenant.AuthHeader, GetClusterMode: func() tenant.AuthMode { return localMode },
-		EnsureCurrentSettings: func(context.Context) error {
-			localMode = confirmedMode
-			return nil
-		},
-	}})
+	handler := NewHandler(Config{
+		BatchesSmallPushes: true, Logger: slog.New(slog.DiscardHandler), Registry: prometheus.NewRegistry(), Distributor: pushes, Access: Access{
+			Mode: tenant.AuthHeader, GetClusterMode: func() tenant.AuthMode { return localMode },
+			EnsureCurrentSettings: func(context.Context) error {
+				localMode = confirmedMode
+				return nil
+			},
+		}})
 	for _, expectedStatus := range []int{http.StatusNoContent, http.StatusUnauthorized} {
 		body := fmt.Sprintf(`{"streams":[{"stream":{"app":"a"},"values":[["%d","line"]]}]}`, time.Now().UnixNano())
 		request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, lokiPrefix+"/push", strings.NewReader(body))

@@ -63,6 +63,9 @@ type Config struct {
 	WallClockError time.Duration
 
 	Logger *slog.Logger
+
+	// BatchesSmallPushes is that of api.Config.
+	BatchesSmallPushes bool
 }
 
 func (c *Config) validate() error {

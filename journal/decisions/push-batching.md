@@ -74,3 +74,10 @@ seeds 811 to 813, with no wrong answer. Median (range).
 | The same in a second series, with a later build | 1.2 (1.1–1.2) | | 1.1 (1.0–1.1) |
 
 Waiting clients that change their tenant with each push gain nothing, and lost 9% of their throughput at the median. The trials explain 4%.
+
+## Why it is off by default
+
+An independent test used a sequential client that connected to a random node for each push, as one behind a proxy that balances each
+request does. While other tenants sent 340 small pushes a second, its median went from 1.4 to 60 ms, and its rate from 560 to 17 pushes a
+second. A client with one connection stayed at 1 ms. One tenant's traffic must not do that to another, so batching needs
+`--batch-small-pushes` until such clients are recognized. The figures above were measured with batching on.
