@@ -87,6 +87,7 @@ with their causes. An entry describes the code of its time. `scripts/write-journ
 - [What the correctness fixes cost](measurements/cost-of-the-correctness-fixes.md)
 - [Fault runs on real machines](measurements/fault-runs.md)
 - [Fuzzing the parsers](measurements/fuzzing.md)
+- [The main job with node keys, the settings quorum and block version 3](measurements/main-job-after-the-cursors.md)
 - [Performance on regular lines](measurements/performance-on-regular-lines.md)
 - [Independent promise check](measurements/promise-check.md)
 - [A random mix of heavy loads ended nodes of 256 MiB](measurements/random-mix-of-loads.md)
