@@ -14,6 +14,7 @@ import (
 	common "go.opentelemetry.io/proto/otlp/common/v1"
 	logs "go.opentelemetry.io/proto/otlp/logs/v1"
 
+	"ringlog/internal/knownbug"
 	"ringlog/internal/model"
 )
 
@@ -122,5 +123,18 @@ func TestLevelDetectionIsLinearInTheLine(t *testing.T) {
 		if detectLevel(line, 0); time.Since(start) > timeout {
 			t.Fatalf("a line of %d bytes that repeats %s took %s", lineBytes, unit, time.Since(start))
 		}
+	}
+}
+
+func TestNameWithAColonIsNoLevel(t *testing.T) {
+	for line, expected := range map[string]string{
+		"app:error INFO started": "info", "trace:4bf92f ERROR failed": "error", "System.Diagnostics.Trace: ERROR failed": "error",
+	} {
+		knownbug.Expect(t, "A name with a colon can be taken for the level", func() error {
+			if actual := detectLevel(line, 0).level.String(); actual != expected {
+				return fmt.Errorf("line %s: expected %s, actual %s", line, expected, actual)
+			}
+			return nil
+		})
 	}
 }

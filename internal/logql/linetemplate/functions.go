@@ -72,7 +72,7 @@ func (e *Executor) getFunctions() template.FuncMap {
 		"TrimPrefix": strings.TrimPrefix, "TrimSuffix": strings.TrimSuffix, "TrimSpace": strings.TrimSpace,
 
 		"printf": e.formatValues,
-		"print":  e.limitArguments(fmt.Sprint), "println": e.limitArguments(fmt.Sprintln),
+		"print":  e.limitArguments(printOperands), "println": e.limitArguments(fmt.Sprintln),
 		"html": e.limitArguments(template.HTMLEscaper), "js": e.limitArguments(template.JSEscaper),
 		"urlquery": e.limitArguments(template.URLQueryEscaper),
 	}

@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/big"
 	"reflect"
+	"slices"
 	"strconv"
 	"strings"
 	"text/template"
@@ -46,6 +47,17 @@ func (n JSONNumber) Format(state fmt.State, verb rune) {
 		}
 	}
 	_, _ = fmt.Fprintf(state, fmt.FormatString(state, verb), value)
+}
+
+// printOperands is fmt.Sprint, which separates two numbers by a space, but would take a JSONNumber for a string.
+func printOperands(operands ...any) string {
+	operands = slices.Clone(operands)
+	for index, operand := range operands {
+		if number, isNumber := operand.(JSONNumber); isNumber {
+			operands[index] = &number
+		}
+	}
+	return fmt.Sprint(operands...)
 }
 
 // toExactNumber returns an integer or a decimal text as a fraction. It returns nil for other values, and for a text whose

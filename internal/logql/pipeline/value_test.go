@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"ringlog/internal/block"
+	"ringlog/internal/knownbug"
 	"ringlog/internal/logql/internal/blocktest"
 	"ringlog/internal/logql/syntax"
 	"ringlog/internal/model"
@@ -130,5 +131,24 @@ func TestAddressFiltersIgnoreNotation(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestPrintSeparatesDecodedNumbers(t *testing.T) {
+	const stages = "| label_format both=`{{with fromJson __line__}}{{print .a .b}}{{end}}` | both=`0 2`"
+	if kept := storeInEachForm(t, []string{`{"a":0,"b":2}`}).sampleLines(t, stages, Sampling{}); len(kept) != 1 {
+		t.Errorf("%s keeps %d lines, expected 1", stages, len(kept))
+	}
+}
+
+func TestBackslashesAreReadAsTheLoggerMeantThem(t *testing.T) {
+	for line, expected := range map[string]string{`v="CORP\admin"`: `CORP\admin`, `v="a:\nbc\x1b"`: "a:\nbc\x1b"} {
+		kept := storeInEachForm(t, []string{line}).sampleLines(t, fmt.Sprintf("| logfmt | v=%q", expected), Sampling{})
+		knownbug.Expect(t, "Parsers can misread a backslash", func() error {
+			if len(kept) == 0 {
+				return fmt.Errorf("the line %s lacks the value %q", line, expected)
+			}
+			return nil
+		})
 	}
 }
