@@ -179,6 +179,9 @@ func (r *Rows) explainError(err error) error {
 	return fmt.Errorf("%s: %w", r.source.describeBlock(r.Block), err)
 }
 
+// CountRows returns the number of rows of the block, selected or not.
+func (r *Rows) CountRows() int { return r.rowCount }
+
 // GetTimeBounds returns a range that contains all timestamps of the block, without decoding them.
 func (r *Rows) GetTimeBounds() model.TimeRange {
 	if isRecord := r.info.EntryCount == 0; isRecord {
@@ -197,6 +200,12 @@ const maxGrownKeyBytes = 64 << 10
 // AppendKey appends the key of a stream to dst. Unlike GetKey, it retains nothing.
 func (r *Rows) AppendKey(dst []byte, stream uint32) model.StreamKey {
 	return r.keys.appendKey(dst, int(stream))
+}
+
+// FindStream returns the stream of row.
+func (r *Rows) FindStream(row uint32) uint32 {
+	stream, _ := slices.BinarySearch(r.streamOffsets[1:], row+1)
+	return uint32(stream)
 }
 
 // GetKey returns the key of a stream. GetLabelColumn is cheaper for a few labels of many streams.

@@ -1,6 +1,10 @@
 package block
 
-import "ringlog/internal/block/frame"
+import (
+	"slices"
+
+	"ringlog/internal/block/frame"
+)
 
 // allRows lists the rows of the largest block. Copying from it is faster than counting.
 var allRows = func() []uint32 {
@@ -39,6 +43,24 @@ func (r *Rows) KeepRows(keep []bool) {
 			kept = append(kept, Span{span.Stream, uint32(from), uint32(to)})
 			from = frame.FindFlag(flags, to, true)
 		}
+	}
+	r.Spans, r.scanner.spans = kept, r.Spans
+}
+
+// KeepListedRows deselects all but rows, which are sorted and selected.
+func (r *Rows) KeepListedRows(rows []uint32) {
+	kept, spans := slices.Grow(r.scanner.spans[:0], len(r.Spans)), r.Spans
+	for len(rows) > 0 {
+		from := rows[0]
+		for from >= spans[0].To {
+			spans = spans[1:]
+		}
+		count, maxCount := 1, min(len(rows), int(spans[0].To-from))
+		for count < maxCount && rows[count] == from+uint32(count) {
+			count++
+		}
+		kept = append(kept, Span{spans[0].Stream, from, from + uint32(count)})
+		rows = rows[count:]
 	}
 	r.Spans, r.scanner.spans = kept, r.Spans
 }

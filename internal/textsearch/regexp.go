@@ -12,6 +12,8 @@ type Regexp struct {
 	expression *regexp.Regexp
 	// size approximates the instructions of expression.
 	size int
+	// tree is nil if size exceeds maxDirectSize.
+	tree *syntax.Regexp
 	// getDFA builds the automaton on first use. It returns nil if the automaton is too large.
 	getDFA      func() *dfa
 	requirement Requirement
@@ -36,6 +38,9 @@ func CompileRegexp(pattern string) (*Regexp, error) {
 		size:        MeasureTree(tree),
 		getDFA:      sync.OnceValue(func() *dfa { return buildDFA(trimmed) }),
 		requirement: summary.getRequirement(),
+	}
+	if compiled.size <= maxDirectSize {
+		compiled.tree = tree
 	}
 	if summary.isSufficient() {
 		compiled.sufficient, compiled.escapes = summary.compileTerms()

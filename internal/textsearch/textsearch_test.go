@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -83,6 +84,15 @@ func checkRegexp(t *testing.T, pattern string, lines []string, selection uint64)
 	anchored, err := CompileAnchoredRegexp(pattern)
 	if err != nil {
 		t.Fatal(err)
+	}
+	finder := compiled.NewSubmatchFinder()
+	for _, line := range lines {
+		// The finder matches only ASCII lines by itself.
+		for _, line := range []string{line, strings.Map(func(character rune) rune { return min(character, 'z') }, line)} {
+			if actual, expected := finder.FindSubmatchIndex([]byte(line), nil), reference.FindStringSubmatchIndex(line); !slices.Equal(actual, expected) {
+				t.Fatalf("%q on %q has the groups %v; expected %v", pattern, line, actual, expected)
+			}
+		}
 	}
 	reference.Longest()
 	block, offsets, keep := []byte("ak"), []uint32{2}, make([]bool, len(lines))

@@ -2,8 +2,10 @@ package shred
 
 import (
 	"fmt"
+	"slices"
 
 	"ringlog/internal/block/frame"
+	"ringlog/internal/textsearch"
 )
 
 // ReadShapes returns the shapes of the rows. The caller must not modify them.
@@ -96,4 +98,49 @@ func (c Column) ReadNumbers(dst []float64, field int, rows []uint32) (numbers []
 		numbers[position] = float64(integers[index])
 	}
 	return numbers, true, nil
+}
+
+// ExcludesValues returns true only if every value of field has at least minLength bytes, and contains none of the
+// non-empty literals. It maps no value to its row, so it costs less than Filter.
+func (c Column) ExcludesValues(field, minLength int, literals textsearch.Clause) (bool, error) {
+	r, source := c.reader, c.getField(field)
+	isExcluded := r.err == nil && getMinLength(source) >= minLength &&
+		!slices.ContainsFunc(literals, func(literal *textsearch.Literal) bool { return r.search.markPaths(source, literal) })
+	return isExcluded, r.err
+}
+
+// getMinLength returns a lower bound on the lengths of the strings of source.
+func getMinLength(source node) int {
+	switch n := source.(type) {
+	case *textNode:
+		return n.minLength
+	case *numberNode:
+		return n.minLength
+	case *idNode:
+		return n.minLength
+	case *dictionaryNode:
+		return getMinLength(n.entries.node)
+	case *shapesNode:
+		return getMinShapeLength(n)
+	}
+	return 0
+}
+
+func getMinShapeLength(n *shapesNode) int {
+	childLengths := make([]int, len(n.children))
+	for index := range n.children {
+		childLengths[index] = getMinLength(n.children[index].node)
+	}
+	minLength := MaxBytes
+	for index := range n.shapes {
+		length := 0
+		for _, pieceIndex := range n.shapes[index].pieces {
+			p := &n.pieces[pieceIndex]
+			if length += len(p.Literal); p.child != nil {
+				length += childLengths[p.Field]
+			}
+		}
+		minLength = min(minLength, length)
+	}
+	return minLength
 }

@@ -2,6 +2,7 @@ package shred
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
@@ -120,16 +121,24 @@ func checkShapes(t testing.TB, block *testBlock, column Column) {
 	}
 }
 
-// checkField compares ReadNumbers with values, which is the result of ReadField.
+// checkField compares ReadNumbers and ExcludesValues with values, which is the result of ReadField.
 func checkField(t testing.TB, column Column, field int, rows []uint32, values *Values) {
 	t.Helper()
 	numbers, hasNumbers, err := column.ReadNumbers(nil, field, rows)
 	requireNoError(t, err)
-	if !hasNumbers {
-		return
-	}
+	example := values.Dictionary.Get(int(values.Indexes[len(rows)/2]))
+	text := string(example[len(example)*(field%3)/3:]) + strings.Repeat("0", field%2)
+	literal, minLength := textsearch.NewLiteral(cmp.Or(text, "x")), len(example)*(field%4/2)
+	isExcluded, err := column.ExcludesValues(field, minLength, textsearch.Clause{literal})
+	requireNoError(t, err)
 	for position := range rows {
 		value := values.Dictionary.Get(int(values.Indexes[position]))
+		if isExcluded && (literal.Match(value) || len(value) < minLength) {
+			t.Fatalf("the literal %q and lengths below %d are excluded despite the value %q", literal.Text(), minLength, value)
+		}
+		if !hasNumbers {
+			continue
+		}
 		if expected, err := strconv.ParseFloat(string(value), 64); err != nil || numbers[position] != expected {
 			t.Fatalf("the value %q is read as the number %v", value, numbers[position])
 		}
