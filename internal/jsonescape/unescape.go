@@ -76,6 +76,41 @@ func HasInvalidEscape(text []byte) bool {
 	}
 }
 
+// IsEscaped reports whether the writer of text evidently escaped it: all its escapes are valid, and at least one cannot be
+// the separator of a Windows path or account name. "CORP\admin" could also be Go's notation of a bell character between two
+// words, which is far rarer.
+func IsEscaped(text []byte) bool {
+	isEscaped := false
+	for index := 0; ; {
+		distance := bytes.IndexByte(text[index:], '\\')
+		if index += distance; distance < 0 || index == len(text)-1 {
+			return isEscaped && distance < 0
+		}
+		_, length := decodeEscape(text[index:], true)
+		if length == 0 {
+			return false
+		}
+		isEscaped = isEscaped || !canBeSeparator(text, index, length)
+		index += length
+	}
+}
+
+// canBeSeparator reports whether the valid escape text[index:index+length] can also be a separator and the start of a name.
+// A name of one character counts only in a path with a drive letter.
+func canBeSeparator(text []byte, index, length int) bool {
+	escape, rest := text[index:index+length], text[index+length:]
+	continuesName := len(rest) > 0 && isAlphanumeric(rest[0])
+	switch {
+	case index == 0:
+		return string(escape) == `\\` && continuesName
+	case length > len(`\a`):
+		return string(escape) == `\x64` || string(escape) == `\x86`
+	}
+	return isAlphanumeric(escape[1]) && (continuesName || string(text[1:3]) == `:\`)
+}
+
+func isAlphanumeric(character byte) bool { return (character|0x20)-'a' < 26 || character-'0' < 10 }
+
 // AppendUnescaped decodes the escapes of JSON and \' in text, and copies an invalid escape unchanged. With isExtended, it also
 // decodes those of the loggers that quote as Go, Ruby, Rust or nginx do: \a, \v, \e, \#, \0, \xFF, \U0010FFFF and \u{10FFFF}.
 func AppendUnescaped(dst, text []byte, isExtended bool) []byte {

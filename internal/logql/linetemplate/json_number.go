@@ -14,27 +14,32 @@ import (
 )
 
 // JSONNumber is a number that fromJson has decoded. It keeps the source text, since no Go type holds every ID and decimal
-// exactly. Zero is the empty text, so that if, with and default treat it as false.
+// exactly.
 type JSONNumber string
 
+// jsonZero is a decoded number that equals zero, which if, with and default must treat as false. text/template has no
+// interface for that, so a jsonZero is an empty slice, and its spare capacity holds the source text.
+type jsonZero []byte
+
 // NewJSONNumber returns the number with the source text.
-func NewJSONNumber(text string) JSONNumber {
-	if rest := strings.TrimLeft(text, "-0."); rest == "" || rest[0] == 'e' || rest[0] == 'E' {
-		return ""
+func NewJSONNumber(text string) fmt.Formatter {
+	if isZeroText(text) {
+		return jsonZero(text)[:0:len(text)]
 	}
 	return JSONNumber(text)
 }
 
-func (n JSONNumber) String() string {
-	if n == "" {
-		return "0"
-	}
-	return string(n)
+func isZeroText(text string) bool {
+	rest := strings.TrimLeft(text, "-0.")
+	return rest == "" || rest[0] == 'e' || rest[0] == 'E'
 }
+
+// Format prints z as a JSONNumber.
+func (z jsonZero) Format(state fmt.State, verb rune) { JSONNumber(z[:cap(z)]).Format(state, verb) }
 
 // Format prints n as a float, an integer or its source text, whichever verb expects.
 func (n JSONNumber) Format(state fmt.State, verb rune) {
-	var value any = n.String()
+	var value any = string(n)
 	if strings.ContainsRune("eEfFgG", verb) {
 		value = toFloat(n)
 		// A float64 prints 15 digits exactly.
@@ -42,7 +47,9 @@ func (n JSONNumber) Format(state fmt.State, verb rune) {
 			value = new(big.Float).SetPrec(4 * syntax.MaxQuantityBytes).SetRat(exact)
 		}
 	} else if strings.ContainsRune("bdoOxX", verb) {
-		if exact := toExactNumber(n); exact != nil && exact.IsInt() {
+		if isZeroText(string(n)) {
+			value = 0
+		} else if exact := toExactNumber(n); exact != nil && exact.IsInt() {
 			value = exact.Num()
 		}
 	}
@@ -66,7 +73,7 @@ func toExactNumber(value any) *big.Rat {
 	switch reflected := reflect.ValueOf(value); {
 	case reflected.CanInt():
 		return big.NewRat(reflected.Int(), 1)
-	case value == JSONNumber(""):
+	case isJSONZero(value):
 		return new(big.Rat)
 	case reflected.Kind() == reflect.String && reflected.Len() <= syntax.MaxQuantityBytes:
 		if rounded, err := strconv.ParseFloat(reflected.String(), 64); err == nil && rounded != 0 {
@@ -108,10 +115,15 @@ func isEqualToAny(value, first any, others ...any) (bool, error) {
 	return false, nil
 }
 
+func isJSONZero(value any) bool {
+	_, isZero := value.(jsonZero)
+	return isZero
+}
+
 func isNumber(value any) bool {
 	_, isJSONNumber := value.(JSONNumber)
 	reflected := reflect.ValueOf(value)
-	return isJSONNumber || reflected.CanInt() || reflected.CanUint() || reflected.CanFloat()
+	return isJSONNumber || isJSONZero(value) || reflected.CanInt() || reflected.CanUint() || reflected.CanFloat()
 }
 
 // compareValues compares two strings or two numbers. order has the sign of a - b, or is NaN if either is.

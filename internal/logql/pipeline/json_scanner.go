@@ -252,11 +252,9 @@ func (t token) decode(s *state) []byte {
 	return s.commit(t.appendValue(s.arena))
 }
 
-// appendValue appends t without its escapes. A writer that escapes no backslash is recognized by an invalid escape or by a
-// Windows path, and then only the escapes of JSON are decoded: "C:\apps" has no bell character.
+// appendValue appends t without its escapes. Those that JSON lacks are decoded only if jsonescape.IsEscaped holds.
 func (t token) appendValue(dst []byte) []byte {
-	isWindowsPath := len(t.text) > len(`C:\a`) && string(t.text[1:3]) == `:\` && isNameCharacter[t.text[3]] && t.text[4]-'a' < 26
-	return jsonescape.AppendUnescaped(dst, t.text, !isWindowsPath && !t.hasInvalidEscape())
+	return jsonescape.AppendUnescaped(dst, t.text, jsonescape.IsEscaped(t.text))
 }
 
 func (t token) hasInvalidEscape() bool { return t.hasEscapes && jsonescape.HasInvalidEscape(t.text) }

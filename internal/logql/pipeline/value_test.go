@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	"ringlog/internal/block"
-	"ringlog/internal/knownbug"
 	"ringlog/internal/logql/internal/blocktest"
 	"ringlog/internal/logql/syntax"
 	"ringlog/internal/model"
@@ -141,14 +140,32 @@ func TestPrintSeparatesDecodedNumbers(t *testing.T) {
 	}
 }
 
+func TestDecodedZeroKeepsItsTextAndIsFalse(t *testing.T) {
+	const format = `{{$n := (fromJson __line__).a}}{{$n}} {{print $n $n}} {{if $n}}true{{end}}{{default "unset" $n}} {{eq $n 0}} {{lt $n 1}}` +
+		` {{add $n 1}} {{printf "%d %.1f" $n $n}}`
+	for zero, rounded := range map[string]string{"0": "0.0", "-0.0": "-0.0", "0.00": "0.0", "0e5": "0.0"} {
+		expected := fmt.Sprintf("%[1]s %[1]s %[1]s unset true true 1 0 %s", zero, rounded)
+		stages := fmt.Sprintf("| label_format text=`%s` | text=%q", format, expected)
+		if kept := storeInEachForm(t, []string{`{"a":` + zero + `}`}).sampleLines(t, stages, Sampling{}); len(kept) != 1 {
+			t.Errorf("the number %s is not formatted as %q", zero, expected)
+		}
+	}
+}
+
 func TestBackslashesAreReadAsTheLoggerMeantThem(t *testing.T) {
-	for line, expected := range map[string]string{`v="CORP\admin"`: `CORP\admin`, `v="a:\nbc\x1b"`: "a:\nbc\x1b"} {
-		kept := storeInEachForm(t, []string{line}).sampleLines(t, fmt.Sprintf("| logfmt | v=%q", expected), Sampling{})
-		knownbug.Expect(t, "Parsers can misread a backslash", func() error {
-			if len(kept) == 0 {
-				return fmt.Errorf("the line %s lacks the value %q", line, expected)
+	values := map[string]string{
+		`a:\nbc\x1b`: "a:\nbc\x1b", `done\a`: "done\a", `\vnext`: "\vnext", `a\nb\e[0m`: "a\nb\x1b[0m", `CORP\\admin\ax`: "CORP\\admin\ax",
+		`\xe2\x86\x92`: "→", `\\server\admin`: `\server\admin`,
+	}
+	for _, path := range []string{`CORP\admin`, `CORP\eve`, `logs\01\v2`, `D:\a\v`, `out\x64\app.exe`, `C:\apps\x86`} {
+		values[path] = path
+	}
+	for quoted, expected := range values {
+		for parser, format := range map[string]string{"logfmt": `v="%s"`, "json": `{"v":"%s"}`} {
+			line := fmt.Sprintf(format, quoted)
+			if kept := storeInEachForm(t, []string{line}).sampleLines(t, fmt.Sprintf("| %s | v=%q", parser, expected), Sampling{}); len(kept) == 0 {
+				t.Errorf("the line %s lacks the value %q", line, expected)
 			}
-			return nil
-		})
+		}
 	}
 }
