@@ -23,7 +23,8 @@ const (
 	sourceHedgeDelay = 250 * time.Millisecond
 	// maxVoterCount bounds the connections that one collection of votes can open.
 	maxVoterCount = 32
-	// remoteQuorumUseCount is the mean number of uses of a quorum without this node, which takes twice the messages.
+	// remoteQuorumUseCount is the mean number of uses of a quorum without this node, which takes twice the messages, between
+	// attempts to replace it.
 	remoteQuorumUseCount = 256
 )
 

@@ -31,7 +31,7 @@ type voteReply struct {
 }
 
 // collectVotes returns the first quorum among votes that are cast after the call. It asks the voters of the last quorum, and one
-// more peer after each hedge delay and whenever no reply is pending. It fails after about timeout, or once ctx ends.
+// more peer after each hedge delay and whenever only overdue replies are pending. It fails after about timeout, or once ctx ends.
 func (s *Service) collectVotes(ctx context.Context, timeout time.Duration) (quorum, error) {
 	s.mutex.Lock()
 	current, last := s.ring, s.lastQuorum
@@ -41,32 +41,50 @@ func (s *Service) collectVotes(ctx context.Context, timeout time.Duration) (quor
 	}
 	replies := make(chan *voteReply, maxVoterCount)
 	votes := tally{voters: []voter{{s.config.Self, s.getVote()}}, replies: replies}
-	deadline, hedgeDelay := time.Now().Add(timeout), firstVoteHedgeDelay
-	needsSecondPeer := !slices.ContainsFunc(last.voters, func(member voter) bool { return member.peer == s.config.Self })
-	if needsSecondPeer && rand.IntN(remoteQuorumUseCount) == 0 {
-		last = quorum{}
+	deadline, hedgeDelay, overdueCount := time.Now().Add(timeout), firstVoteHedgeDelay, 0
+	initialPeerCount := 1
+	if !slices.ContainsFunc(last.voters, func(member voter) bool { return member.peer == s.config.Self }) {
+		initialPeerCount = model.QuorumSize
+		// The last voters are asked too: a search for another quorum can take many round trips.
+		if last.voters != nil && rand.IntN(remoteQuorumUseCount) == 0 {
+			last.voters = slices.Concat(last.voters, s.drawOwnPartitionPeers(current))
+			initialPeerCount = len(last.voters)
+		}
 	}
 	for peer := range s.selectVoters(current, last) {
 		s.network.requestVote(peer, timeout, func(received vote, err error) { replies <- &voteReply{voter{peer, received}, err} })
 		votes.pendingCount++
-		if needsSecondPeer {
-			needsSecondPeer = false
+		if initialPeerCount--; initialPeerCount > 0 {
 			continue
 		}
-		if votes.receiveReplies(ctx, hedgeDelay); votes.hasQuorum() || ctx.Err() != nil || time.Now().After(deadline) {
+		if votes.receiveReplies(ctx, hedgeDelay, overdueCount); votes.hasQuorum() || ctx.Err() != nil || time.Now().After(deadline) {
 			break
 		}
-		if votes.pendingCount > 0 {
+		if overdueCount = votes.pendingCount; overdueCount > 0 {
 			hedgeDelay = voteHedgeDelay
 		}
 	}
-	if votes.receiveReplies(ctx, time.Until(deadline)); !votes.hasQuorum() {
+	if votes.receiveReplies(ctx, time.Until(deadline), 0); !votes.hasQuorum() {
 		return quorum{}, votes.newError()
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.lastQuorum = votes.quorum
 	return votes.quorum, nil
+}
+
+// drawOwnPartitionPeers returns the other replicas of a random partition of this node, without votes.
+func (s *Service) drawOwnPartitionPeers(r *ring.Ring) (peers []voter) {
+	partitions := r.GetNodePartitions(s.config.Self.ID)
+	if len(partitions) == 0 {
+		return nil
+	}
+	for _, id := range partitions[rand.IntN(len(partitions))].Replicas {
+		if node, isListed := r.GetNode(id); isListed && id != s.config.Self.ID {
+			peers = append(peers, voter{peer: node.GetPeer()})
+		}
+	}
+	return peers
 }
 
 // selectVoters yields distinct peers in the order of asking: the voters of last, then the replicas of its partition, of this
@@ -124,14 +142,14 @@ type tally struct {
 
 func (t *tally) hasQuorum() bool { return t.quorum.voters != nil }
 
-// receiveReplies returns once t has a quorum, no reply is pending, timeout has passed or ctx has ended.
-func (t *tally) receiveReplies(ctx context.Context, timeout time.Duration) {
+// receiveReplies returns once t has a quorum, at most overdueCount replies are pending, timeout has passed or ctx has ended.
+func (t *tally) receiveReplies(ctx context.Context, timeout time.Duration, overdueCount int) {
 	if t.hasQuorum() {
 		return
 	}
 	timer := time.NewTimer(timeout)
 	defer timer.Stop()
-	for t.pendingCount > 0 && !t.hasQuorum() {
+	for t.pendingCount > overdueCount && !t.hasQuorum() {
 		select {
 		case reply := <-t.replies:
 			t.addReply(reply)
