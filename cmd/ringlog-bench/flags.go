@@ -5,8 +5,10 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/pflag"
 
 	"ringlog/internal/bench"
@@ -20,15 +22,18 @@ var openLoopSearches = bench.SearchConfig{ReadsPerSecond: 2, ProbesPerSecond: 10
 
 // runFlags holds the flags of a run. Some defaults depend on other flags; buildConfig resolves them.
 type runFlags struct {
-	set        *pflag.FlagSet
-	config     bench.Config
-	presetName string
-	startTime  int64
-	faults     []string
+	set         *pflag.FlagSet
+	config      bench.Config
+	presetName  string
+	startTime   int64
+	faults      []string
+	scale       float64
+	maxDataSize string
 }
 
 func addRunFlags(set *pflag.FlagSet) *runFlags {
 	f := &runFlags{set: set}
+	f.addScenarioFlags()
 	f.addWorkloadFlags()
 	f.addLoadFlags()
 	f.addTargetFlags()
@@ -43,6 +48,14 @@ func addRunFlags(set *pflag.FlagSet) *runFlags {
 	set.DurationVar(&f.config.SuiteDuration, "suite-duration", time.Second, "how long each search of the suite is repeated")
 	set.DurationVar(&f.config.Window, "window", 10*time.Second, "length of the time windows of the report")
 	return f
+}
+
+func (f *runFlags) addScenarioFlags() {
+	set, scenario := f.set, &f.config.Scenario
+	set.StringVar(&scenario.Name, "scenario", "", "sets the defaults of other flags, and checks the targets in each minute: "+listScenarioNames())
+	set.Float64Var(&f.scale, "scale", 1, "`factor` for --rate, --streams and --node-cores, to fit a run on a smaller machine")
+	set.DurationVar(&scenario.Grace, "grace", 0, "time after the start of each fault in which the targets do not apply")
+	set.BoolVar(&scenario.ExpectsOverload, "expect-overload", false, "let the servers refuse the bursting tenants, and check the goodput")
 }
 
 func (f *runFlags) addWorkloadFlags() {
@@ -68,6 +81,7 @@ func (f *runFlags) addLoadFlags() {
 	set.Int64Var(&f.startTime, "start-at", 0, "start the load at this Unix time in `seconds`")
 	set.DurationVar(&load.AttemptTimeout, "attempt-timeout", 5*time.Second, "time after which a push or probe moves to another node")
 	set.DurationVar(&load.RetryTimeout, "retry-timeout", time.Minute, "time after which a request is not retried")
+	set.BoolVar(&load.FollowsReadiness, "follow-ready", false, "send no request to a node whose /ready fails, as a load balancer would")
 	set.Float64Var(&searches.ReadsPerSecond, "read-rate", 0, "reads per second around random acknowledged pushes (default 2 in an open loop)")
 	set.Float64Var(&searches.ProbesPerSecond, "probe-rate", 0, "freshness probes per second over all tenants (default 10 in an open loop)")
 	set.Float64Var(&searches.IncidentsPerSecond, "incident-rate", 0, "incident searches of each kind per second (default 1 in an open loop of varied lines)")
@@ -81,7 +95,7 @@ func (f *runFlags) addLoadFlags() {
 	set.IntVar(&noise.HeavyTenant, "heavy-tenant", 1, "`index` of the heavy tenant; 0 is the largest")
 	set.DurationVar(&noise.Start, "noise-start", 20*time.Second, "start of the burst and the heavy queries")
 	set.DurationVar(&noise.Duration, "noise-duration", 0, "length of the burst and the heavy queries (default until the end)")
-	set.StringArrayVar(&f.faults, "fault", nil, "`ACTION:NODE@START[+DURATION]` kills or pauses a local node, as in kill:1@30s or pause:2@1m+20s; may be repeated")
+	set.StringArrayVar(&f.faults, "fault", nil, "`ACTION:NODE@START[+DURATION]` kills, pauses or slows a local node, as in kill:1@30s or cpu=10%:2@1m+20s; may be repeated")
 }
 
 func (f *runFlags) addTargetFlags() {
@@ -95,6 +109,8 @@ func (f *runFlags) addTargetFlags() {
 	set.IntVar(&target.NodeCount, "nodes", 3, "nodes of the local cluster")
 	set.IntVar(&target.BasePort, "base-port", 4100, "first port of the local servers")
 	set.StringVar(&target.MemoryLimit, "memory-limit", "", "memory limit of each local node, as a `size` such as 1GiB")
+	set.Float64Var(&target.NodeCores, "node-cores", 0, "`cores` of each local node; a fraction throttles it (default no limit)")
+	set.StringVar(&f.maxDataSize, "max-data-size", "0", "`size` of the local servers' data at which the run fails; 0 for 3/4 of the free space")
 	set.DurationVar(&target.ObjstoreLatency, "objstore-latency", 0, "latency of the local object store")
 	set.StringVar(&target.ServerConfigFile, "config", "", "configuration `FILE` of the local cluster (default: the output of --print-config)")
 	set.StringArrayVar(&target.ServeArguments, "serve-arg", nil, "extra `argument` for each local node; may be repeated")
@@ -110,12 +126,21 @@ func setDefault[Value any](set *pflag.FlagSet, name string, value *Value, defaul
 }
 
 func (f *runFlags) buildConfig() (bench.Config, error) {
+	if name := f.config.Scenario.Name; name != "" {
+		if err := applyScenario(f.set, name); err != nil {
+			return bench.Config{}, err
+		}
+		f.config.Target.ServeArguments = slices.Concat(scenarioServeArguments, f.config.Target.ServeArguments)
+	}
 	preset, err := workload.GetPreset(f.presetName)
 	if err != nil {
 		return bench.Config{}, err
 	}
 	config := f.config
 	f.applyPreset(&config, preset)
+	if err := f.applyMachineLimits(&config); err != nil {
+		return bench.Config{}, err
+	}
 	if config.Load.LinesPerSecond > 0 && config.Target.System == bench.SystemRinglog {
 		setDefault(f.set, "read-rate", &config.Searches.ReadsPerSecond, openLoopSearches.ReadsPerSecond)
 		setDefault(f.set, "probe-rate", &config.Searches.ProbesPerSecond, openLoopSearches.ProbesPerSecond)
@@ -149,6 +174,22 @@ func (f *runFlags) buildConfig() (bench.Config, error) {
 	}
 	setDefault(f.set, "binary", &config.Target.Binary, defaultBinary)
 	return config, nil
+}
+
+// applyMachineLimits applies --scale and --max-data-size.
+func (f *runFlags) applyMachineLimits(config *bench.Config) error {
+	if !(f.scale > 0) || math.IsInf(f.scale, 0) {
+		return fmt.Errorf("--scale is %v; expected a positive number", f.scale)
+	}
+	config.Load.LinesPerSecond *= f.scale
+	config.Workload.StreamCount = int(math.Ceil(float64(config.Workload.StreamCount) * f.scale))
+	config.Target.NodeCores *= f.scale
+	maxDataBytes, err := humanize.ParseBytes(f.maxDataSize)
+	if err != nil {
+		return fmt.Errorf("--max-data-size: %w", err)
+	}
+	config.Target.MaxDataBytes = int64(min(maxDataBytes, math.MaxInt64))
+	return nil
 }
 
 func (f *runFlags) applyStageDefaults(config *bench.Config) {

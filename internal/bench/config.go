@@ -43,6 +43,7 @@ type Config struct {
 	Searches SearchConfig    `json:"searches"`
 	Target   TargetConfig    `json:"target"`
 	Faults   []Fault         `json:"faults"`
+	Scenario ScenarioConfig  `json:"scenario"`
 	// FaultyNodes are the indexes of the nodes that something other than this run stops or disconnects.
 	FaultyNodes []int `json:"faulty_nodes"`
 	// GeneratorAddresses holds the HOST:PORT at which each generator serves the others.
@@ -85,6 +86,8 @@ type LoadConfig struct {
 	AttemptTimeout time.Duration `json:"attempt_timeout"`
 	// RetryTimeout is the time after which a push or a search is not retried.
 	RetryTimeout time.Duration `json:"retry_timeout"`
+	// FollowsReadiness sends no request to a node whose /ready fails, as a load balancer would.
+	FollowsReadiness bool `json:"follows_readiness"`
 }
 
 // NoiseConfig describes the tenants that burst or run heavy queries, from Start for Duration.
@@ -130,10 +133,22 @@ type TargetConfig struct {
 	BasePort        int           `json:"base_port"`
 	MemoryLimit     string        `json:"memory_limit"`
 	ObjstoreLatency time.Duration `json:"objstore_latency"`
+	// NodeCores, unless it is 0, is the CPU capacity of each node. See getNodeSpeed.
+	NodeCores float64 `json:"node_cores"`
+	// MaxDataBytes is the size of the data directory at which the load fails. 0 means three quarters of the free space.
+	MaxDataBytes int64 `json:"max_data_bytes"`
 	// ServeArguments are added to the command line of each node.
 	ServeArguments []string `json:"serve_arguments"`
 	// ServerConfigFile, unless it is empty, replaces the result of FormatServerConfig.
 	ServerConfigFile string `json:"server_config_file"`
+}
+
+// getNodeSpeed returns the fraction of the time for which a node runs. It has NodeCores processors, rounded up.
+func (c *TargetConfig) getNodeSpeed() float64 {
+	if c.NodeCores == 0 {
+		return 1
+	}
+	return c.NodeCores / math.Ceil(c.NodeCores)
 }
 
 func (c *Config) isOpenLoop() bool { return c.Load.LinesPerSecond > 0 }
@@ -193,6 +208,10 @@ func (c *Config) validate() error {
 		return fmt.Errorf("heavy tenant %d must be from 0 to %d", noise.HeavyTenant, c.Workload.TenantCount-1)
 	case c.VerifiesTotals && (c.Workload.GeneratorCount < 2 || load.StartTime.IsZero() || target.System != SystemRinglog):
 		return errors.New("verifying totals needs Ringlog, at least two generators and a start time")
+	case !(target.NodeCores >= 0) || target.NodeCores > 0 && (target.System != SystemRinglog || len(target.URLs) > 0):
+		return fmt.Errorf("a limit of %v cores for each node must be positive, and needs a local Ringlog cluster", target.NodeCores)
+	case c.Scenario.ExpectsOverload && !c.hasBurst():
+		return errors.New("an expected overload needs a burst")
 	case c.hasSearches() && target.System == SystemVictoriaLogs:
 		return errors.New("searches during the load need Ringlog: VictoriaLogs acknowledges lines before they are searchable")
 	}

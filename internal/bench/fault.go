@@ -8,38 +8,78 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
-	"syscall"
 	"time"
 
+	"ringlog/internal/bench/workload"
 	"ringlog/internal/localcluster"
 	"ringlog/internal/wait"
 )
 
-// Fault kills or pauses a node of a local cluster.
+// The actions of a Fault.
+const (
+	actionKill     = "kill"
+	actionPause    = "pause"
+	actionThrottle = "cpu"
+)
+
+// Fault kills, pauses or slows a node of a local cluster.
 type Fault struct {
-	// IsPause selects SIGSTOP instead of SIGKILL.
-	IsPause   bool `json:"is_pause"`
-	NodeIndex int  `json:"node_index"`
+	Action string `json:"action"`
+	// Speed is the fraction of its CPU time that a throttled node keeps.
+	Speed     float64 `json:"speed,omitempty"`
+	NodeIndex int     `json:"node_index"`
+	// IsRank means that NodeIndex is still a rank in the first partition of the largest tenant. See resolveFaults.
+	IsRank bool `json:"-"`
 	// Start is the time since the start of the load.
 	Start time.Duration `json:"start"`
-	// Duration is the time until the node is restarted or resumed, at the latest when the load ends. If it is 0, a
-	// killed node stays dead, and a paused node resumes when the load ends.
+	// Duration is the time until the fault is undone, at the latest when the load ends. If it is 0, a killed node stays
+	// dead, and any other fault ends with the load.
 	Duration time.Duration `json:"duration"`
 }
 
-var faultPattern = regexp.MustCompile(`^(kill|pause):(\d+)@([^+]+)(?:\+(.+))?$`)
+// stopsNode reports whether the node answers nothing during f.
+func (f Fault) stopsNode() bool { return f.Action == actionKill || f.Action == actionPause }
 
-// ParseFault parses ACTION:NODE@START[+DURATION], such as kill:1@30s or pause:2@1m+20s.
+var faultPattern = regexp.MustCompile(`^(?:(kill|pause)|(cpu)=([1-9]\d?)%):(?:(\d+)|rank([0-2]))@([^+]+)(?:\+(.+))?$`)
+
+// ParseFault parses ACTION:NODE@START[+DURATION], such as kill:1@30s, pause:rank0@1m+20s or cpu=10%:2@1m.
 func ParseFault(text string) (Fault, error) {
 	if match := faultPattern.FindStringSubmatch(text); match != nil {
-		nodeIndex, indexError := strconv.Atoi(match[2])
-		start, startError := time.ParseDuration(match[3])
-		duration, durationError := time.ParseDuration(cmp.Or(match[4], "0s"))
-		if errors.Join(indexError, startError, durationError) == nil {
-			return Fault{match[1] == "pause", nodeIndex, start, duration}, nil
+		percent, percentError := strconv.ParseFloat(cmp.Or(match[3], "0"), 64)
+		nodeIndex, indexError := strconv.Atoi(match[4] + match[5])
+		start, startError := time.ParseDuration(match[6])
+		duration, durationError := time.ParseDuration(cmp.Or(match[7], "0s"))
+		if errors.Join(percentError, indexError, startError, durationError) == nil {
+			return Fault{Action: match[1] + match[2], Speed: percent / 100, NodeIndex: nodeIndex, IsRank: match[5] != "",
+				Start: start, Duration: duration}, nil
 		}
 	}
-	return Fault{}, fmt.Errorf("invalid fault %q: expected kill|pause:NODE@START[+DURATION], such as kill:1@30s+10s", text)
+	return Fault{}, fmt.Errorf("invalid fault %q: expected ACTION:NODE@START[+DURATION], such as kill:1@30s+10s, "+
+		"where ACTION is kill, pause or cpu=PERCENT%%, and NODE is an index or rank0 to rank2", text)
+}
+
+// resolveFaults replaces each rank with the index of its node, and tells the monitor which nodes may miss a sample.
+func (r *run) resolveFaults(ctx context.Context) error {
+	r.Faults = slices.Clone(r.Faults)
+	r.report.Config.Faults = r.Faults
+	for index := range r.Faults {
+		fault := &r.Faults[index]
+		if !fault.IsRank {
+			continue
+		}
+		snapshot, err := r.system.(*ringlogSystem).fetchRing(ctx)
+		if err != nil {
+			return fmt.Errorf("find the node of rank %d: %w", fault.NodeIndex, err)
+		}
+		_, shard := snapshot.GetWriteShard(workload.GetTenantName(0))
+		id := string(shard[0].Replicas[fault.NodeIndex])
+		fault.NodeIndex = slices.IndexFunc(r.local.cluster.Nodes, func(node *localcluster.Process) bool { return node.ID == id })
+		fault.IsRank = false
+	}
+	for index := range r.urls {
+		r.monitor.isFaulty[getNodeName(index)] = r.isFaulty(index)
+	}
+	return nil
 }
 
 // injectFaults applies and undoes the faults of one node, one after another. ctx ends with the load.
@@ -58,17 +98,23 @@ func (r *run) injectFaults(ctx context.Context, nodeIndex int) error {
 }
 
 func (r *run) injectFault(ctx context.Context, fault Fault, node *localcluster.Process) error {
-	if fault.IsPause {
-		r.Logger.Info("pausing a node", "node", node.ID)
-		if err := node.Signal(syscall.SIGSTOP); err != nil {
-			return err
-		}
-		wait.Sleep(ctx, cmp.Or(fault.Duration, forever))
-		r.Logger.Info("resuming a node", "node", node.ID)
-		return node.Signal(syscall.SIGCONT)
+	r.Logger.Info("starting a fault", "node", node.ID, "action", fault.Action)
+	if fault.Action == actionKill {
+		return r.killNode(ctx, fault, node)
 	}
-	r.monitor.takeSample(ctx) // the CPU time and the counters of a process are lost with it
-	r.Logger.Info("killing a node", "node", node.ID)
+	if err := node.SetSpeed(fault.Speed * r.Target.getNodeSpeed()); err != nil {
+		return err
+	}
+	wait.Sleep(ctx, cmp.Or(fault.Duration, forever))
+	r.Logger.Info("ending a fault", "node", node.ID, "action", fault.Action)
+	return node.SetSpeed(r.Target.getNodeSpeed())
+}
+
+func (r *run) killNode(ctx context.Context, fault Fault, node *localcluster.Process) error {
+	// The CPU time and the counters of a process are lost with it.
+	name := getNodeName(fault.NodeIndex)
+	r.monitor.sampleServer(ctx, name, r.monitor.servers[name])
+	r.monitor.readUsage()
 	node.Kill()
 	if fault.Duration == 0 {
 		return nil
@@ -81,6 +127,6 @@ func (r *run) injectFault(ctx context.Context, fault Fault, node *localcluster.P
 		return err
 	}
 	r.Logger.Info("restarted a node", "node", node.ID, "time_to_ready", time.Since(restartTime))
-	r.local.setPID(getNodeName(fault.NodeIndex), node.PID)
-	return nil
+	r.local.setPID(name, node.PID)
+	return node.SetSpeed(r.Target.getNodeSpeed())
 }

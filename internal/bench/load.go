@@ -30,10 +30,14 @@ func (r *run) runLoad(ctx context.Context) error {
 
 	background, backgroundContext := errgroup.WithContext(ctx)
 	loadContext, endLoad := context.WithCancel(backgroundContext)
+	var group sync.WaitGroup
 	for nodeIndex := range r.nodes {
 		background.Go(func() error { return r.injectFaults(loadContext, nodeIndex) })
+		group.Go(func() { r.followReadiness(loadContext, nodeIndex) })
 	}
-	var group sync.WaitGroup
+	if r.local != nil {
+		background.Go(func() error { return r.local.guardDisk(loadContext) })
+	}
 	group.Go(func() { r.recordWindows(loadContext, ctx) })
 	group.Go(func() { r.runReaders(loadContext, ctx) })
 	group.Go(func() { r.runOtherSearches(loadContext, ctx) })

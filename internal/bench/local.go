@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -90,10 +91,14 @@ func (s *localServers) startRinglog(ctx context.Context) (err error) {
 			"--compaction-interval=" + shortCompactionInterval.String(), "--deletion-delay=" + shortCompactionInterval.String(),
 		}, target.ServeArguments...)
 	}
+	var environment []string
+	if target.NodeCores > 0 {
+		environment = []string{fmt.Sprint("GOMAXPROCS=", math.Ceil(target.NodeCores))}
+	}
 	s.cluster, err = localcluster.Start(ctx, localcluster.Config{Executable: target.Binary, DataDirectory: s.directory,
 		NodeCount: target.NodeCount, BasePort: target.BasePort, ConfigFile: target.ServerConfigFile,
 		MemoryLimit: target.MemoryLimit, ObjstoreLatency: target.ObjstoreLatency, ServeArguments: target.ServeArguments,
-		Logger: s.config.Logger})
+		NodeEnvironment: environment, Logger: s.config.Logger})
 	if err != nil {
 		return err
 	}
@@ -105,8 +110,9 @@ func (s *localServers) startRinglog(ctx context.Context) (err error) {
 	s.setPID(objstoreName, s.cluster.Objstore.PID)
 	for index, node := range s.cluster.Nodes {
 		s.setPID(getNodeName(index), node.PID)
+		err = errors.Join(err, node.SetSpeed(target.getNodeSpeed()))
 	}
-	return nil
+	return err
 }
 
 func (s *localServers) startVictoriaLogs(ctx context.Context, server *client.Client) error {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"time"
 
 	"ringlog/internal/bench/checker"
@@ -31,18 +30,29 @@ type operation struct {
 	// reportedNode is CellKey.Node.
 	reportedNode   int
 	attemptTimeout time.Duration
-	// retriesRefusals selects whether a 429 is retried.
-	retriesRefusals bool
 
 	outcome  Outcomes
 	lastNode int
 	endTime  time.Time
+	// lastAttemptTime is the start of the last attempt.
+	lastAttemptTime time.Time
 }
 
 func (r *run) newOperation(kind string, tenant int, scheduledTime time.Time) *operation {
-	node := rand.IntN(len(r.nodes))
+	node := r.drawNode(-1)
 	return &operation{kind: kind, tenant: tenant, scheduledTime: scheduledTime, firstNode: node, reportedNode: node,
-		attemptTimeout: searchAttemptTimeout, retriesRefusals: true}
+		attemptTimeout: searchAttemptTimeout}
+}
+
+func (r *run) getCellKey(o *operation, eventTime time.Time) CellKey {
+	return CellKey{o.kind, r.groups[o.tenant], int(eventTime.Sub(r.startTime) / r.Window), o.reportedNode}
+}
+
+// isExpectedRefusal reports whether err is a correct answer to o. Retries of those would raise the offered rate without bound.
+func (r *run) isExpectedRefusal(o *operation, err error) bool {
+	key := r.getCellKey(o, o.scheduledTime)
+	return status.GetCode(err) == status.RateLimited &&
+		(r.expectsRefusals(o.kind, key.Group) || r.isOverloaded(key) && o.scheduledTime.Sub(r.startTime) < r.getOpenLoopDuration())
 }
 
 // executeOperation calls send with one node after another until it succeeds or may not be retried.
@@ -50,10 +60,14 @@ func (r *run) executeOperation(ctx context.Context, o *operation, send func(cont
 	// Unlike RetryPolicy.Timeout, the retry timeout of a benchmark includes the first attempt.
 	deadline := time.Now().Add(r.Load.RetryTimeout)
 	policy := client.RetryPolicy{Timeout: r.Load.RetryTimeout, AttemptTimeout: o.attemptTimeout, ShouldRetry: func(err error) bool {
-		return time.Now().Before(deadline) && (o.retriesRefusals || status.GetCode(err) != status.RateLimited)
+		return time.Now().Before(deadline) && !r.isExpectedRefusal(o, err)
 	}}
+	o.lastNode = o.firstNode
 	err := policy.Do(ctx, func(attemptContext context.Context, attemptIndex int) error {
-		o.lastNode = (o.firstNode + attemptIndex) % len(r.nodes)
+		if attemptIndex > 0 {
+			o.lastNode = r.findNextNode(o.lastNode)
+		}
+		o.lastAttemptTime = time.Now()
 		err := send(attemptContext, r.nodes[o.lastNode])
 		if err != nil && ctx.Err() == nil {
 			r.recordFailedAttempt(o, err)
@@ -65,6 +79,9 @@ func (r *run) executeOperation(ctx context.Context, o *operation, send func(cont
 		o.outcome.Succeeded++
 	} else {
 		o.outcome.Failed++
+		if r.isExpectedRefusal(o, err) {
+			o.outcome.ExpectedFailures++
+		}
 	}
 	return err
 }
@@ -97,7 +114,7 @@ func (r *run) recordOperation(o *operation, acknowledged Volume) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	getCell := func(eventTime time.Time) *Cell {
-		key := CellKey{o.kind, r.groups[o.tenant], int(eventTime.Sub(r.startTime) / r.Window), o.reportedNode}
+		key := r.getCellKey(o, eventTime)
 		if r.cells[key] == nil {
 			r.cells[key] = &Cell{CellKey: key}
 		}
@@ -105,9 +122,12 @@ func (r *run) recordOperation(o *operation, acknowledged Volume) {
 	}
 	cell := getCell(o.scheduledTime)
 	cell.addOutcomes(o.outcome)
-	if o.outcome.Succeeded > 0 {
+	switch {
+	case o.outcome.Succeeded > 0:
 		cell.Latency.addSample(o.endTime.Sub(o.scheduledTime))
-	} else {
+	case o.outcome.ExpectedFailures > 0 && r.isScenario():
+		cell.RefusalLatency.addSample(o.endTime.Sub(o.lastAttemptTime))
+	default:
 		cell.Latency.addSample(forever)
 	}
 	if acknowledged.Lines > 0 {

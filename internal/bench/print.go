@@ -30,7 +30,7 @@ func (r *Report) PrintText(output io.Writer, options PrintOptions) error {
 	cells := slices.DeleteFunc(slices.Clone(r.Cells), func(cell Cell) bool {
 		return !r.selectsWindow(options, cell.Window) || slices.Contains(options.ExcludedNodes, cell.Node)
 	})
-	if options.ByWindow || r.LoadDuration > targetPeriod+r.Config.Window {
+	if options.ByWindow || r.LoadDuration > r.Config.getPeriod()+r.Config.Window {
 		r.printOperations(table, options, cells, "window", func(key CellKey) CellKey {
 			return CellKey{Operation: key.Operation, Group: key.Group, Window: key.Window - key.Window%r.getRowWindowCount(options)}
 		})
@@ -194,6 +194,10 @@ func (r *Report) printSummary(table io.Writer) {
 	lineCount, rawBytes := float64(total.Lines), float64(total.RawBytes)
 	fmt.Fprintf(table, "system\t%s, %d of %d generators\n", r.Config.Target.System, len(r.GeneratorIndexes), r.Config.Workload.GeneratorCount)
 	fmt.Fprintf(table, "acknowledged\t%s lines, %s in %.1f s\n", formatCount(lineCount), humanize.Bytes(uint64(rawBytes)), r.LoadDuration.Seconds())
+	if r.Config.Scenario.ExpectsOverload {
+		lineRates, searchRates := r.measureGoodput()
+		fmt.Fprintf(table, "goodput in the overload\t%.0f lines/s, %.1f searches/s\n", lineRates, searchRates)
+	}
 	cpuSeconds := r.sumCPUSeconds("")
 	var stageCosts []string
 	for _, stage := range r.Stages {

@@ -153,8 +153,6 @@ func (r *run) sendScheduledPush(ctx context.Context, flow, index int, scheduledT
 func (r *run) sendPush(ctx context.Context, o *operation, push workload.Push) (Volume, error) {
 	request, rawBytes := r.load.NewRequest(push)
 	o.attemptTimeout = r.Load.AttemptTimeout
-	// Retries of expected refusals would raise the offered rate without bound.
-	o.retriesRefusals = !r.expectsRefusals(o.kind, r.groups[push.Tenant])
 	err := r.executeOperation(ctx, o, func(ctx context.Context, node *client.Client) error {
 		return r.system.sendPush(ctx, node, push.Tenant, request)
 	})

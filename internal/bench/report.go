@@ -135,6 +135,8 @@ type Outcomes struct {
 	Refusals    int64 `json:"refusals,omitempty"`
 	Unavailable int64 `json:"unavailable,omitempty"`
 	Errors      int64 `json:"errors,omitempty"`
+	// ExpectedFailures is the part of Failed that ended with a refusal that the run allows.
+	ExpectedFailures int64 `json:"expected_failures,omitempty"`
 }
 
 // Volume is an amount of acknowledged lines.
@@ -149,11 +151,13 @@ type Cell struct {
 	Outcomes
 	Volume
 	Latency Histogram `json:"latency"`
+	// RefusalLatency takes the place of Latency for the expected failures of a scenario.
+	RefusalLatency Histogram `json:"refusal_latency,omitzero"`
 }
 
 func (o *Outcomes) addOutcomes(other Outcomes) {
 	*o = Outcomes{o.Succeeded + other.Succeeded, o.Failed + other.Failed, o.Refusals + other.Refusals,
-		o.Unavailable + other.Unavailable, o.Errors + other.Errors}
+		o.Unavailable + other.Unavailable, o.Errors + other.Errors, o.ExpectedFailures + other.ExpectedFailures}
 }
 
 func (v *Volume) addVolume(other Volume) {
@@ -171,6 +175,7 @@ func aggregateCells(cells []Cell, getKey func(CellKey) CellKey) []Cell {
 		sums[key].addOutcomes(cell.Outcomes)
 		sums[key].addVolume(cell.Volume)
 		sums[key].Latency.addHistogram(cell.Latency)
+		sums[key].RefusalLatency.addHistogram(cell.RefusalLatency)
 	}
 	return sortCells(sums)
 }

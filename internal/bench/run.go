@@ -26,6 +26,8 @@ type run struct {
 	nodes   []*client.Client // by index in urls
 	local   *localServers    // nil if the servers are not started by this run
 	monitor *monitor
+	// isUnready, by index in urls, is set for the nodes that get no requests. See LoadConfig.FollowsReadiness.
+	isUnready []atomic.Bool
 
 	startTime time.Time
 	// firstTimestamp precedes every line. Searches begin there, so that they exclude the data of earlier runs.
@@ -99,6 +101,7 @@ func newRun(config Config) (*run, error) {
 		r.local = &localServers{config: config, pids: map[string]int{}}
 	}
 	r.urls = urls
+	r.isUnready = make([]atomic.Bool, len(urls))
 	httpClient := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 256, IdleConnTimeout: 30 * time.Second,
 		DisableCompression: true, WriteBufferSize: 64 << 10}}
 	if r.nodes, err = newClients(urls, "", httpClient); err != nil {
@@ -125,9 +128,6 @@ func newRun(config Config) (*run, error) {
 		clear(monitored)
 	}
 	r.monitor = newMonitor(r.local, monitored)
-	for index := range urls {
-		r.monitor.isFaulty[getNodeName(index)] = config.isFaulty(index)
-	}
 	return r, nil
 }
 

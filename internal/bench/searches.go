@@ -100,7 +100,7 @@ func (r *run) startProbe(ctx context.Context, push workload.Push, pushOperation 
 	r.followUps.Go(func() {
 		o := r.newOperation(operationFreshness, push.Tenant, pushOperation.scheduledTime)
 		o.attemptTimeout = r.Load.AttemptTimeout
-		o.firstNode = (pushOperation.lastNode + 1 + rand.IntN(max(1, len(r.nodes)-1))) % len(r.nodes)
+		o.firstNode = r.drawNode(pushOperation.lastNode)
 		o.reportedNode = o.firstNode
 		if r.isFaulty(pushOperation.firstNode) {
 			o.reportedNode = pushOperation.firstNode

@@ -42,6 +42,9 @@ func (r *run) listStages() (stages []stage) {
 // runStages runs the load, the flush and the compaction, and verifies the data after them.
 func (r *run) runStages(ctx context.Context) (err error) {
 	wait.SleepUntil(ctx, r.Load.StartTime.Add(-statusTimeout))
+	if err := r.resolveFaults(ctx); err != nil {
+		return err
+	}
 	if err := r.assignGroups(ctx); err != nil {
 		return err
 	}

@@ -38,18 +38,23 @@ func (r *Report) ListProblems() []string {
 	}
 	totals := aggregateCells(r.Cells, func(key CellKey) CellKey { return CellKey{Operation: key.Operation, Group: key.Group} })
 	for _, cell := range totals {
-		failedCount := cell.Failed
+		expectedCount := cell.ExpectedFailures
 		if r.Config.expectsRefusals(cell.Operation, cell.Group) {
-			failedCount -= cell.Refusals // each ended its operation
-		} else if cell.Operation == operationPush && cell.Refusals > 0 && r.Config.checksTargets() {
-			problems = append(problems, fmt.Sprintf("%d pushes of %s tenants were refused within %dx", cell.Refusals, cell.Group, maxBurstMultiple))
+			expectedCount = cell.Refusals // each ended its operation
 		}
-		if failedCount > 0 {
+		if refusalCount := cell.Refusals - expectedCount; cell.Operation == operationPush && refusalCount > 0 && r.Config.checksTargets() {
+			problems = append(problems, fmt.Sprintf("%d pushes of %s tenants were refused within %dx", refusalCount, cell.Group, maxBurstMultiple))
+		}
+		if failedCount := cell.Failed - expectedCount; failedCount > 0 {
 			problems = append(problems, fmt.Sprintf("%s: %d operations of %s tenants failed", cell.Operation, failedCount, cell.Group))
 		}
 	}
 	if r.Config.checksTargets() {
 		problems = append(problems, r.listMissedTargets()...)
+		problems = append(problems, r.listLateRefusals()...)
+		if r.Config.Scenario.ExpectsOverload {
+			problems = append(problems, r.listGoodputDrops()...)
+		}
 	}
 	return problems
 }
@@ -62,24 +67,37 @@ func (r *Report) CheckComplete() error {
 	return nil
 }
 
-// getPeriodWindowCount returns the number of windows that make up about one targetPeriod.
-func (r *Report) getPeriodWindowCount() int { return max(1, int(targetPeriod/r.Config.Window)) }
+// getPeriod returns the length of the parts of the load, each of which must meet the targets.
+func (c *Config) getPeriod() time.Duration {
+	if c.isScenario() {
+		return scenarioPeriod
+	}
+	return targetPeriod
+}
 
-// listMissedTargets checks the operations that began at a healthy node, in each period.
+// getPeriodWindowCount returns the number of windows that make up about one period.
+func (r *Report) getPeriodWindowCount() int { return max(1, int(r.Config.getPeriod()/r.Config.Window)) }
+
+// getTarget returns the limit on a percentile of the latency of the operations of kind, or 0 if there is none.
+func (c *Config) getTarget(kind string) (percent float64, limit time.Duration) {
+	switch {
+	case kind == operationFreshness && !c.isScenario() && len(c.Faults)+len(c.FaultyNodes) > 0:
+		return 100, maxFailoverFreshness
+	case kind == operationFreshness:
+		return 100, maxFreshness
+	case c.isScenario() && slices.Contains(incidentKinds, kind):
+		return 99, scenarioIncidentLimit
+	}
+	return 99, p99Targets[kind]
+}
+
+// listMissedTargets checks the operations that are not exempt, in each period.
 func (r *Report) listMissedTargets() (problems []string) {
-	cells := slices.DeleteFunc(slices.Clone(r.Cells), func(cell Cell) bool { return r.Config.isFaulty(cell.Node) })
+	cells := slices.DeleteFunc(slices.Clone(r.Cells), func(cell Cell) bool { return r.Config.isExempt(cell.CellKey) })
 	for _, cell := range aggregateCells(cells, func(key CellKey) CellKey {
 		return CellKey{Operation: key.Operation, Window: key.Window - key.Window%r.getPeriodWindowCount()}
 	}) {
-		percent := 99.0
-		limit := p99Targets[cell.Operation]
-		if cell.Operation == operationFreshness {
-			percent = 100
-			limit = maxFreshness
-			if len(r.Config.Faults)+len(r.Config.FaultyNodes) > 0 {
-				limit = maxFailoverFreshness
-			}
-		}
+		percent, limit := r.Config.getTarget(cell.Operation)
 		if latency := cell.Latency.GetPercentile(percent); limit > 0 && latency > limit {
 			problems = append(problems, fmt.Sprintf("%s: p%v is %s ms in the period from %s; the limit is %s", cell.Operation,
 				percent, formatMilliseconds(latency), time.Duration(cell.Window)*r.Config.Window, limit))

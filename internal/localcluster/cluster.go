@@ -31,6 +31,8 @@ type Config struct {
 	ExternalBucket *ExternalBucket
 	// ServeArguments are appended to the arguments of each node.
 	ServeArguments []string
+	// NodeEnvironment holds further environment variables of each node, as NAME=VALUE.
+	NodeEnvironment []string
 	// Logger reports processes that exit unexpectedly. The default is slog.Default().
 	Logger *slog.Logger
 }

@@ -73,7 +73,9 @@ func (c *Config) planNode(index int, bucketURL, credentialsFile string) *Process
 	if c.MemoryLimit != "" {
 		arguments = append(arguments, "--memory-limit", c.MemoryLimit)
 	}
-	return c.planProcess(id, "serve", c.BasePort+index, append(arguments, c.ServeArguments...)...)
+	node := c.planProcess(id, "serve", c.BasePort+index, append(arguments, c.ServeArguments...)...)
+	node.environment = c.NodeEnvironment
+	return node
 }
 
 func (c *Config) planProcess(id, subcommand string, httpPort int, arguments ...string) *Process {

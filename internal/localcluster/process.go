@@ -39,6 +39,8 @@ type Process struct {
 	logOffset      int64 // Size of the log at the latest start.
 	exited         chan struct{}
 	isExitExpected atomic.Bool
+	environment    []string
+	stopDutyCycles func() // nil unless the process is throttled
 }
 
 // StartProcesses starts processes that are not running, and waits until all of them are ready.
@@ -73,6 +75,7 @@ func (p *Process) start() error {
 		return err
 	}
 	command := exec.Command(p.Argv[0], p.Argv[1:]...)
+	command.Env = append(os.Environ(), p.environment...)
 	command.Stdout, command.Stderr = logFile, logFile
 	if err := StartCommand(command); err != nil {
 		return err
@@ -156,6 +159,7 @@ func (p *Process) terminate(signal os.Signal) {
 	if p.command == nil {
 		return
 	}
+	p.endThrottling()
 	p.isExitExpected.Store(true)
 	// Signals fail only if the process has exited. A paused process needs SIGCONT to handle SIGTERM.
 	_ = p.Signal(signal)

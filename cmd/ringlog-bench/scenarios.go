@@ -1,0 +1,50 @@
+package main
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/spf13/pflag"
+)
+
+// commonScenarioFlags is the 1/100 load with a 10x burst and the incident mix, on nodes of one core.
+const commonScenarioFlags = "workload=test-scale burst=10 noise-start=10s node-cores=1 memory-limit=2GiB objstore-latency=20ms " +
+	"follow-ready=true skip-compaction=true verify-each-stage=false verify-lines=200000"
+
+// scenarioServeArguments bound the data that the servers keep. They precede those of --serve-arg.
+var scenarioServeArguments = []string{"--deletion-delay=20s", "--publish-interval=2m"}
+
+// scenarios holds the default flags of each scenario, as NAME=VALUE. They take precedence over commonScenarioFlags.
+var scenarios = map[string]string{
+	"slow-cpu":        "nodes=9 duration=4m fault=cpu=55%:rank0@1m grace=10s",
+	"very-slow-cpu":   "nodes=6 rate=20000 duration=3m fault=cpu=10%:rank0@1m+90s grace=10s",
+	"long-burst":      "nodes=6 duration=20m",
+	"long-burst-kill": "nodes=10 duration=20m fault=kill:rank0@16m",
+	"overload-1.5x":   "nodes=6 rate=60000 duration=4m noise-start=30s noise-duration=2m expect-overload=true",
+	"overload-3x":     "nodes=6 rate=60000 tenant-skew=1.5 duration=4m noise-start=30s noise-duration=2m expect-overload=true",
+	"kill":            "nodes=6 rate=30000 duration=3m fault=kill:rank0@80s",
+	"pause":           "nodes=6 rate=30000 duration=2m fault=pause:rank0@80s+20s",
+}
+
+func listScenarioNames() string { return strings.Join(slices.Sorted(maps.Keys(scenarios)), ", ") }
+
+// applyScenario sets those flags of the scenario name that the command line has not set.
+func applyScenario(set *pflag.FlagSet, name string) error {
+	if scenarios[name] == "" {
+		return fmt.Errorf("unknown scenario %q: expected one of %s", name, listScenarioNames())
+	}
+	for _, assignments := range []string{scenarios[name], commonScenarioFlags} {
+		isSet := map[string]bool{}
+		set.Visit(func(flag *pflag.Flag) { isSet[flag.Name] = true })
+		for assignment := range strings.FieldsSeq(assignments) {
+			if flagName, value, _ := strings.Cut(assignment, "="); !isSet[flagName] {
+				if err := set.Set(flagName, value); err != nil {
+					return fmt.Errorf("scenario %s: %w", name, err)
+				}
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,94 @@
+package bench
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+const (
+	// A scenario must meet the targets in each scenarioPeriod. All kinds of incident search then have the same limit.
+	scenarioPeriod        = time.Minute
+	scenarioIncidentLimit = time.Second
+	// maxRefusalLatency bounds the 99th percentile of the time until an expected refusal.
+	maxRefusalLatency = time.Second
+
+	// In an overload, the goodput of each goodputPeriod must be at least minGoodputFraction of the highest one.
+	goodputPeriod      = 30 * time.Second
+	minGoodputFraction = 0.9
+	// maxRecoveryTime is the time from the end of an overload until the bursting tenants must meet the targets again.
+	maxRecoveryTime = 30 * time.Second
+)
+
+// ScenarioConfig says how a run with slow nodes, failed nodes or overload is judged.
+type ScenarioConfig struct {
+	// Name is empty unless the run is a scenario.
+	Name string `json:"name,omitempty"`
+	// Grace is the time after the start of each fault in which the targets do not apply. It is rounded up to whole windows.
+	Grace time.Duration `json:"grace,omitempty"`
+	// ExpectsOverload means that the burst exceeds the capacity. The servers may then refuse the bursting tenants' requests.
+	ExpectsOverload bool `json:"expects_overload,omitempty"`
+}
+
+func (c *Config) isScenario() bool { return c.Scenario.Name != "" }
+
+// overlapsWindow reports whether a part of window lies from start until end after the start of the load.
+func (c *Config) overlapsWindow(window int, start, end time.Duration) bool {
+	return max(start, time.Duration(window)*c.Window) < min(end, time.Duration(window+1)*c.Window)
+}
+
+// isOverloaded reports whether the operations of key are part of an expected overload, or of the recovery from it.
+func (c *Config) isOverloaded(key CellKey) bool {
+	return c.Scenario.ExpectsOverload && key.Group == groupBurst &&
+		c.overlapsWindow(key.Window, c.Noise.Start, c.getNoiseEnd(c.getOpenLoopDuration())+maxRecoveryTime)
+}
+
+// isExempt reports whether the targets do not apply to the operations of key. They apply to a slow node if the clients
+// follow /ready, because that node can then turn them away.
+func (c *Config) isExempt(key CellKey) bool {
+	return c.isOverloaded(key) || slices.Contains(c.FaultyNodes, key.Node) || slices.ContainsFunc(c.Faults, func(fault Fault) bool {
+		return fault.NodeIndex == key.Node && (fault.stopsNode() || !c.Load.FollowsReadiness) ||
+			c.overlapsWindow(key.Window, fault.Start, fault.Start+c.Scenario.Grace)
+	})
+}
+
+// listLateRefusals checks the expected refusals of each kind of operation.
+func (r *Report) listLateRefusals() (problems []string) {
+	for _, cell := range aggregateCells(r.Cells, func(key CellKey) CellKey { return CellKey{Operation: key.Operation} }) {
+		if latency := cell.RefusalLatency.GetPercentile(99); latency > maxRefusalLatency {
+			problems = append(problems, fmt.Sprintf("%s: p99 of the refusals is %s ms; the limit is %s",
+				cell.Operation, formatMilliseconds(latency), maxRefusalLatency))
+		}
+	}
+	return problems
+}
+
+// measureGoodput returns the acknowledged lines and the answered searches per second, in each whole goodputPeriod of the burst.
+func (r *Report) measureGoodput() (lineRates, searchRates []float64) {
+	config := &r.Config
+	periodCount := max(int((config.getNoiseEnd(r.LoadDuration)-config.Noise.Start)/goodputPeriod), 0)
+	lineRates, searchRates = make([]float64, periodCount), make([]float64, periodCount)
+	for _, cell := range r.Cells {
+		offset := time.Duration(cell.Window)*config.Window - config.Noise.Start
+		if period := int(offset / goodputPeriod); offset >= 0 && period < periodCount {
+			lineRates[period] += float64(cell.Lines) / goodputPeriod.Seconds()
+			if cell.Operation == operationOther || slices.Contains(incidentKinds, cell.Operation) {
+				searchRates[period] += float64(cell.Succeeded) / goodputPeriod.Seconds()
+			}
+		}
+	}
+	return lineRates, searchRates
+}
+
+func (r *Report) listGoodputDrops() (problems []string) {
+	checkRates := func(unit string, rates []float64) {
+		if len(rates) > 0 && slices.Min(rates) <= minGoodputFraction*slices.Max(rates) {
+			problems = append(problems, fmt.Sprintf("the goodput in each %s of the overload is %.1f %s/s; expected over %.0f%% of its peak",
+				goodputPeriod, rates, unit, 100*minGoodputFraction))
+		}
+	}
+	lineRates, searchRates := r.measureGoodput()
+	checkRates("lines", lineRates)
+	checkRates("searches", searchRates)
+	return problems
+}
