@@ -17,3 +17,8 @@ func (s *server) HandleTenant(pattern string, scope tenant.Scope, serve module.T
 
 // HandleQuery implements module.Router.
 func (s *server) HandleQuery(path string, serve module.TenantHandler) { s.handleRead(path, serve) }
+
+// HandleTenantRead implements module.Router.
+func (s *server) HandleTenantRead(pattern string, serve module.TenantHandler) {
+	s.handleTenant(pattern, tenant.ScopeRead, s.admitRead(s.scheduleResponse(serve)))
+}

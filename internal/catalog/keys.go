@@ -38,6 +38,16 @@ func encodeTenant(tenant string) string {
 	return encodedTenantPrefix + tenantEncoding.EncodeToString([]byte(tenant))
 }
 
+// FormatTenantKey returns the key of the tenant's object under prefix.
+func FormatTenantKey(prefix, tenant string) string { return prefix + encodeTenant(tenant) }
+
+// ParseTenantKey inverts FormatTenantKey.
+func ParseTenantKey(prefix, key string) (string, bool) {
+	component, hasPrefix := strings.CutPrefix(key, prefix)
+	tenant, isValid := decodeTenant(component)
+	return tenant, hasPrefix && isValid
+}
+
 func decodeTenant(component string) (string, bool) {
 	tenant := component
 	if encoded, isEncoded := strings.CutPrefix(component, encodedTenantPrefix); isEncoded {
@@ -88,11 +98,7 @@ func formatLedgerKey(partition model.PartitionID) string {
 func ManifestKey(tenant string) string { return manifestPrefix + encodeTenant(tenant) }
 
 // ParseManifestKey inverts ManifestKey. It returns false for any other key.
-func ParseManifestKey(key string) (string, bool) {
-	component, hasPrefix := strings.CutPrefix(key, manifestPrefix)
-	tenant, isValid := decodeTenant(component)
-	return tenant, hasPrefix && isValid
-}
+func ParseManifestKey(key string) (string, bool) { return ParseTenantKey(manifestPrefix, key) }
 
 // ParseLedgerKey returns the partition whose ledger is key. It returns false for any other key.
 func ParseLedgerKey(key string) (model.PartitionID, bool) {

@@ -43,4 +43,6 @@ type Router interface {
 	HandleTenant(pattern string, scope tenant.Scope, serve TenantHandler)
 	// HandleQuery registers GET and POST of a path under /loki/api/v1, with tenant.ScopeRead and query admission.
 	HandleQuery(path string, serve TenantHandler)
+	// HandleTenantRead is HandleQuery for one pattern, under any prefix.
+	HandleTenantRead(pattern string, serve TenantHandler)
 }

@@ -31,6 +31,8 @@ type Limits struct {
 	MaxMetadataBytes int
 	MaxMetadataPairs int
 	Spreading        Spreading
+	// AlertmanagerURLs and RemoteWriteURLs, unless empty, replace the node's receivers for the tenant's rules.
+	AlertmanagerURLs, RemoteWriteURLs URLList
 }
 
 var defaultOverrides = Overrides{
@@ -53,6 +55,8 @@ type Overrides struct {
 	MaxMetadataBytes       Quantity  `yaml:"max_metadata_bytes,omitempty"        json:"max_metadata_bytes,omitzero"`
 	MaxMetadataPairs       Quantity  `yaml:"max_metadata_pairs,omitempty"        json:"max_metadata_pairs,omitzero"`
 	Spreading              Spreading `yaml:"spreading,omitempty"                 json:"spreading,omitzero"`
+	AlertmanagerURLs       URLList   `yaml:"alertmanager_url,omitempty"          json:"alertmanager_url,omitzero"`
+	RemoteWriteURLs        URLList   `yaml:"remote_write_url,omitempty"          json:"remote_write_url,omitzero"`
 }
 
 // Merge returns o with the non-zero fields of other replacing its own.
@@ -64,6 +68,8 @@ func (o Overrides) Merge(other Overrides) Overrides {
 		MaxMetadataBytes:       cmp.Or(other.MaxMetadataBytes, o.MaxMetadataBytes),
 		MaxMetadataPairs:       cmp.Or(other.MaxMetadataPairs, o.MaxMetadataPairs),
 		Spreading:              cmp.Or(other.Spreading, o.Spreading),
+		AlertmanagerURLs:       cmp.Or(other.AlertmanagerURLs, o.AlertmanagerURLs),
+		RemoteWriteURLs:        cmp.Or(other.RemoteWriteURLs, o.RemoteWriteURLs),
 	}
 }
 
@@ -75,5 +81,7 @@ func (o Overrides) convertToLimits() Limits {
 		MaxMetadataBytes:       int(o.MaxMetadataBytes),
 		MaxMetadataPairs:       int(o.MaxMetadataPairs),
 		Spreading:              o.Spreading,
+		AlertmanagerURLs:       o.AlertmanagerURLs,
+		RemoteWriteURLs:        o.RemoteWriteURLs,
 	}
 }

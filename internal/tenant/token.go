@@ -17,12 +17,15 @@ import (
 // Scope is one permission of a token.
 type Scope string
 
-// The scopes. ScopeRead and ScopeWrite apply to the token's tenant. An operator token has no tenant and no other scope.
+// The scopes. All but ScopeOperator apply to the token's tenant. An operator token has no tenant and no other scope.
 const (
 	ScopeRead     Scope = "read"
 	ScopeWrite    Scope = "write"
+	ScopeRules    Scope = "rules"
 	ScopeOperator Scope = "operator"
 )
+
+var tenantScopes = []Scope{ScopeRead, ScopeWrite, ScopeRules}
 
 // A credential, the text that a client sends, is credentialPrefix, the token ID, "_" and a random secret.
 const (
@@ -55,9 +58,9 @@ func (t Token) validate() error {
 		}
 		return nil
 	}
-	isUnknown := func(scope Scope) bool { return scope != ScopeRead && scope != ScopeWrite }
+	isUnknown := func(scope Scope) bool { return !slices.Contains(tenantScopes, scope) }
 	if len(t.Scopes) == 0 || slices.ContainsFunc(t.Scopes, isUnknown) {
-		return status.Errorf(status.InvalidArgument, "scopes are %q; expected read, write, both, or operator", t.Scopes)
+		return status.Errorf(status.InvalidArgument, "scopes are %q; expected any of %s, or operator", t.Scopes, tenantScopes)
 	}
 	if err := model.ValidateTenantID(t.Tenant); err != nil {
 		return status.Errorf(status.InvalidArgument, "%w", err)

@@ -79,3 +79,16 @@ var MethodAbandonRecords = Method{ID: 640, Class: ClassControl}
 
 // MethodReadClock returns a node's wall clock, in clock/peerclock.
 var MethodReadClock = Method{ID: 700, Class: ClassControl}
+
+// Methods of ruler.
+var (
+	MethodCanEvaluateRules = Method{ID: 800, Class: ClassControl} // none, whether the node can evaluate rules
+	MethodReloadRules      = Method{ID: 801, Class: ClassControl} // a tenant whose rules have changed, none
+	MethodGetRuleStatuses  = Method{ID: 802, Class: ClassBulk}    // a tenant, []GroupStatus
+)
+
+// Methods of usage.
+var (
+	MethodPrepareUsageSample = Method{ID: 820, Class: ClassBulk} // none, the tenants with unpublished data
+	MethodMeasureTenants     = Method{ID: 821, Class: ClassBulk} // tenants, BatchResult
+)

@@ -63,7 +63,7 @@ func (t *Template) NewExecutor() *Executor {
 	for _, name := range t.inputs.Labels {
 		executor.labelNames[name] = []byte(name)
 	}
-	executor.bound = template.New(t.tree.Name).Option("missingkey=zero").Funcs(executor.getFunctions()).
+	executor.bound = template.New(t.tree.Name).Option("missingkey=zero").Funcs(t.getFunctions(executor)).
 		Funcs(template.FuncMap{
 			chargeResultFunction: executor.chargeResult,
 			chargeIterationFunction: func(elementCount int) string {
@@ -112,6 +112,9 @@ func (e *Executor) interpret() error {
 	e.maxTextBytes = len(e.entry.GetLine())
 	for _, value := range e.labels {
 		e.maxTextBytes = max(e.maxTextBytes, len(value))
+	}
+	if sample, isSample := e.entry.(Sample); isSample {
+		return e.bound.Execute(&e.output, alertData{Labels: e.labels, Value: sample.Value})
 	}
 	return e.bound.Execute(&e.output, e.labels)
 }

@@ -49,8 +49,9 @@ type Template struct {
 	// CurrentTime is the result of the function now, in Unix nanoseconds. With 0, now fails.
 	CurrentTime int64
 
-	tree   *parse.Tree
-	inputs Inputs
+	tree         *parse.Tree
+	inputs       Inputs
+	getFunctions func(*Executor) template.FuncMap
 	// parts is the whole template if isPlain is true, which means that it only concatenates text and labels.
 	parts   []plainPart
 	isPlain bool
@@ -65,15 +66,17 @@ type plainPart struct {
 }
 
 // Compile parses a template.
-func Compile(text string) (*Template, error) {
-	parsed, err := template.New("format").Funcs(new(Executor).getFunctions()).Parse(text)
+func Compile(text string) (*Template, error) { return compile(text, (*Executor).getFunctions) }
+
+func compile(text string, getFunctions func(*Executor) template.FuncMap) (*Template, error) {
+	parsed, err := template.New("format").Funcs(getFunctions(new(Executor))).Parse(text)
 	if err != nil {
 		return nil, err
 	}
 	if len(parsed.Templates()) > 1 {
 		return nil, errNestedTemplate
 	}
-	result := &Template{tree: parsed.Tree}
+	result := &Template{tree: parsed.Tree, getFunctions: getFunctions}
 	result.parts, result.isPlain = getPlainParts(parsed.Root)
 	return result, result.instrument(parsed.Root, 0)
 }
