@@ -75,7 +75,7 @@ type wordClassifier struct {
 	acceptsNameParts bool
 	// evidence is that of the word that findLevel has found.
 	evidence evidence
-	// pairValue is the first value before that word that is not in uppercase, as in mode=debug.
+	// pairValue is the first word before that one that yields to a marked word, as in mode=debug or debug:true.
 	pairValue detection
 }
 
@@ -92,7 +92,7 @@ func (c *wordClassifier) classifyWord(start int) model.Level {
 	}
 	// These checks precede measurePathRest, which reads the whole token, and must not do that for each of its words.
 	isValue := !c.acceptsNameParts && strings.HasSuffix(strings.TrimSuffix(before, `"`), "=")
-	isWeakValue := isValue && !isUppercase(word)
+	isWeakValue := !isUppercase(word) && (isValue || !c.acceptsNameParts && mayBeNameOrKey(before, after))
 	if isWeakValue && c.pairValue.evidence != noEvidence || !c.acceptsNameParts && isInName(before, word, after) {
 		return noLevel
 	}
@@ -123,10 +123,19 @@ func getWordEvidence(before, word, after string) evidence {
 }
 
 // nameSeparators join the parts of the name of a logger, a header, a host or a mailbox.
-var nameSeparators = [...]string{".", "-", "@", "+", "$", "::"}
+var nameSeparators = [...]string{".", "-", "@", "+", "$", ":", "::"}
 
-// isInName reports whether word is only a part of a name, as in uvicorn.error, trace-id, info@example.com, --debug and
-// debug/main.go, or of a word with accented letters.
+// mayBeNameOrKey reports whether the word between before and after ends a qualified name, as in "sqlite3.Warning:", or
+// has a value after its colon. The form does not distinguish debug:true from error:timeout.
+func mayBeNameOrKey(before, after string) bool {
+	if !startsWithAny(after, ":") || endsWithAny(before, ":") {
+		return false
+	}
+	return len(after) > 1 && isWordByte[after[1]] || endsWithAny(before, ".") && !isSyslogFacility(before[:len(before)-1])
+}
+
+// isInName reports whether word is only a part of a name, as in uvicorn.error, app:error, trace-id, info@example.com,
+// --debug and debug/main.go, or of a word with accented letters.
 func isInName(before, word, after string) bool {
 	previous, _ := utf8.DecodeLastRuneInString(before)
 	next, _ := utf8.DecodeRuneInString(after)
@@ -145,10 +154,14 @@ func isInName(before, word, after string) bool {
 	switch {
 	case left == "" && right == "":
 		return !isUppercase(word) && (strings.HasSuffix(before, " --") || strings.HasSuffix(before, " -") || startsWithAny(after, "/"))
-	case left == "." && right == "":
-		// Monolog writes app.ERROR:, and syslog daemon.err.
-		isChannelTag := startsWithAny(after, ":") && word[0]&caseBit == 0
-		return !isChannelTag && !slices.Contains(syslogFacilities, getLastName(before[:len(before)-1]))
+	case left == "." && (right == "" || right == ":"):
+		// Monolog writes app.ERROR:, Java java.lang.Error:, and syslog daemon.err.
+		isChannelTag := startsWithAny(after, ":") && (isUppercase(word) || word == "Error" || word == "Warning")
+		return !isChannelTag && !isSyslogFacility(before[:len(before)-1])
+	case left == ":" && (right == "" || right == ":"):
+		return !isUppercase(word) && !isLevelAfterColon(before, after)
+	case left == "" && right == ":":
+		return !isUppercase(word) && strings.EqualFold(word, "trace")
 	case isUppercase(word) && (left == "::" || right == "::"):
 		return false
 	case isUppercase(word) && (left == "-" || right == "-"):
@@ -158,6 +171,24 @@ func isInName(before, word, after string) bool {
 	}
 	return true
 }
+
+// isLevelAfterColon reports whether the word after the colon that ends before is a level as in [core:error],
+// a.c:10:error, "ld:error: " and level:error. The name of a logger can have those forms too, but then its level follows.
+func isLevelAfterColon(before, after string) bool {
+	name := getLastName(before[:len(before)-1])
+	if field := findKnownField(nil, name); field != nil && len(field.rules) > 0 {
+		return true
+	}
+	nextWord := getLevelWord(strings.TrimLeft(after[:min(len(after), maxNameBytes)], " \t:-|[]<>"))
+	if findLevelName(nextWord) != nil && isUppercase(nextWord) {
+		return false
+	}
+	followsFacility := isSyslogFacility(name) && !endsWithAny(before[:len(before)-1-len(name)], ":")
+	return isDigit(name[0]) || followsFacility || strings.HasPrefix(after, ": ") || startsWithAny(after, "]>|")
+}
+
+// isSyslogFacility reports whether the name that text ends with is a facility.
+func isSyslogFacility(text string) bool { return slices.Contains(syslogFacilities, getLastName(text)) }
 
 // maxNameBytes bounds the text that is read on each side of a word, so that the work is linear in the line.
 const maxNameBytes = 64

@@ -60,6 +60,11 @@ func TestI1ResendWithAnotherDetectedLevelCountsOnce(t *testing.T) {
 							}
 						}
 					}
+					for _, counts := range countByLevel(t, c.queriers[0], `| detected_level="error"`) {
+						if count := counts["error"]; count != 0 && count != entryCount {
+							t.Errorf("phase %d: expected each entry at most once under the level of its resend, actual %v", phase, counts)
+						}
+					}
 				}
 				for _, counts := range countByLevel(t, c.queriers[0], "") {
 					if !maps.Equal(counts, map[string]int{"info": entryCount}) {

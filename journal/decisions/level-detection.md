@@ -35,6 +35,17 @@ code wrote the golden digest of 80,000 origins.
 one: a count filtered by the stored level fell to 0 after the resend. It now keeps the earliest copy, as a merge does. A log query filters
 before it merges, so until compaction a filter on either level returns the line, once.
 
+That stays a limit. A node that accepts a push cannot tell a resend from a late first attempt, since the bytes are equal. Giving the old level
+to every entry with a timestamp before the upgrade would make wrong levels permanent in each backfill. Keeping the later copy only moves the
+change to the other filter. A query could find the first copy, but only by reading the rows that its level filter rejects, in every source
+that overlaps an uncompacted one. That was not built.
+
+## Colons
+
+`app:error INFO started` was an error. A colon joins names, but also columns (`ERROR:root:text`) and locations (`a.c:10:error`). An uppercase
+word beside a colon stays a level. Another word after a colon is a level only in a known form, and not if an uppercase level follows at
+once. Before a colon and a value it yields to a later marked word, since `debug:true` has the form of `error:timeout`. `trace:ID` is never a level.
+
 ## One pass for the overriding fields
 
 After a `level` field, five substring searches of the rest of the line took most of the time. One AVX2 pass now rules out all five, and the exact
