@@ -56,6 +56,7 @@ func (f *runFlags) addScenarioFlags() {
 	set.Float64Var(&f.scale, "scale", 1, "`factor` for --rate, --streams and --node-cores, to fit a run on a smaller machine")
 	set.DurationVar(&scenario.Grace, "grace", 0, "time after the start of each fault in which the targets do not apply")
 	set.BoolVar(&scenario.ExpectsOverload, "expect-overload", false, "let the servers refuse the bursting tenants, and check the goodput")
+	set.BoolVar(&scenario.ExpectsLostQuorum, "expect-lost-quorum", false, "after a 503 that names two stopped replicas, ask for a partial answer")
 }
 
 func (f *runFlags) addWorkloadFlags() {

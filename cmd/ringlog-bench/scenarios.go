@@ -24,6 +24,7 @@ var scenarios = map[string]string{
 	"long-burst-kill": "nodes=10 duration=20m fault=kill:rank0@16m",
 	"overload-1.5x":   "nodes=6 rate=60000 duration=4m noise-start=30s noise-duration=2m expect-overload=true",
 	"overload-3x":     "nodes=6 rate=60000 tenant-skew=1.5 duration=4m noise-start=30s noise-duration=2m expect-overload=true",
+	"two-replicas":    "nodes=12 rate=10000 duration=3m fault=kill:rank0@30s+2m fault=kill:rank1@30s+2m expect-lost-quorum=true",
 	"kill":            "nodes=6 rate=30000 duration=3m fault=kill:rank0@80s",
 	"pause":           "nodes=6 rate=30000 duration=2m fault=pause:rank0@80s+20s",
 }

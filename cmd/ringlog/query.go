@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime/debug"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -16,7 +17,7 @@ type queryFlags struct {
 	since, from, to, direction string
 	limit                      int
 	step                       time.Duration
-	isInstant                  bool
+	isInstant, allowsPartial   bool
 }
 
 func newQueryCommand() *cobra.Command {
@@ -45,6 +46,7 @@ before now (90m, 2d). On a terminal, control characters are printed as \uXXXX.`,
 	setFlagChoices(command, "direction", "backward", "forward")
 	flags.Var((*durationFlag)(&f.step), "step", "interval between the samples of a metric query (default 1/250 of the range, at most the window)")
 	flags.BoolVar(&f.isInstant, "instant", false, "evaluate a metric query once, at --to")
+	flags.BoolVar(&f.allowsPartial, "allow-partial", false, "if two replicas are down, answer from the remaining data and print a warning")
 	command.MarkFlagsMutuallyExclusive("since", "from")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		query, err := f.buildQuery(arguments[0], time.Now())
@@ -58,6 +60,9 @@ before now (90m, 2d). On a terminal, control characters are printed as \uXXXX.`,
 		server, err := connection.newClient()
 		if err != nil {
 			return err
+		}
+		if f.allowsPartial {
+			server = server.WithPartialAnswers(newWarningPrinter(command))
 		}
 		if !f.isInstant {
 			// The server reports an invalid query.
@@ -74,6 +79,16 @@ before now (90m, 2d). On a terminal, control characters are printed as \uXXXX.`,
 		return printer.PrintResult(result)
 	}
 	return command
+}
+
+// newWarningPrinter returns a function that prints each distinct warning once, however many pages have it.
+func newWarningPrinter(command *cobra.Command) func(warning string) {
+	var printed sync.Map
+	return func(warning string) {
+		if _, isPrinted := printed.LoadOrStore(warning, true); !isPrinted {
+			command.PrintErrln("ringlog:", warning)
+		}
+	}
 }
 
 func (f *queryFlags) buildQuery(expression string, now time.Time) (client.Query, error) {

@@ -12,6 +12,8 @@ import (
 type jsonStream struct {
 	buffer []byte
 	output io.Writer
+	// warning is empty unless the answer is partial.
+	warning string
 }
 
 func (s *jsonStream) flush() {

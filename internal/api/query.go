@@ -65,12 +65,12 @@ func (p *parameters) getCursor(query *logql.Query) *logs.Cursor {
 	return cursor
 }
 
-func parseRewind(text string) (bool, error) {
-	rewind, err := strconv.ParseBool(text)
+func parseBoolean(text string) (bool, error) {
+	value, err := strconv.ParseBool(text)
 	if err != nil {
 		return false, errors.New("it must be true or false")
 	}
-	return rewind, nil
+	return value, nil
 }
 
 func parseDirection(text string) (logs.Direction, error) {
@@ -105,7 +105,7 @@ func (s *server) serveQueryRange(writer http.ResponseWriter, request *http.Reque
 		Direction:   getParameter(parameters, "direction", logs.Backward, parseDirection),
 		Limit:       parameters.getInteger("limit", defaultLogLimit, 1),
 		Cursor:      cursor,
-		Rewind:      getParameter(parameters, "rewind", false, parseRewind),
+		Rewind:      getParameter(parameters, "rewind", false, parseBoolean),
 		Interval:    parameters.getDuration("interval", 0),
 		CurrentTime: parameters.now,
 	}

@@ -40,7 +40,7 @@ func (s *server) admitRead(serve tenantHandler) tenantHandler {
 		if err := s.reserveQueryMemory(writer, request, tenantID); err != nil {
 			return err
 		}
-		err = serve(writer, request, tenantID)
+		err = s.serveWithPartialOption(writer, request, tenantID, serve)
 		if err != nil && ctx.Err() != nil {
 			return context.Cause(ctx)
 		}

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"ringlog/internal/quorum"
 )
 
 const (
@@ -32,7 +34,11 @@ func streamJSON(writer http.ResponseWriter, request *http.Request, write func(*j
 	header.Set("Vary", "Accept-Encoding")
 	storage := responseBuffers.Get().(*[2 * responseChunkBytes]byte)
 	defer responseBuffers.Put(storage)
-	stream := &jsonStream{buffer: storage[:0], output: writer}
+	stream := &jsonStream{buffer: storage[:0], output: writer, warning: quorum.GetGaps(request.Context()).Describe()}
+	if stream.warning != "" {
+		header.Set(partialHeader, stream.warning)
+		header.Set("Cache-Control", "no-store")
+	}
 	if acceptsGzip(request) {
 		header.Set("Content-Encoding", "gzip")
 		compressor := newGzipOutput(writer)
@@ -68,7 +74,7 @@ func acceptsGzip(request *http.Request) bool {
 // writeList sends a successful response whose data is an array.
 func writeList[Element any](writer http.ResponseWriter, request *http.Request, elements []Element, writeElement func(*jsonStream, Element)) {
 	streamJSON(writer, request, func(stream *jsonStream) {
-		stream.writeRaw(`{"status":"success","data":`)
+		stream.beginSuccess()
 		writeArray(stream, elements, func(element Element) { writeElement(stream, element) })
 		stream.writeRaw("}")
 	})

@@ -191,7 +191,8 @@ func (s *jsonStream) writeEncodingFlags(isCategorized bool) {
 }
 
 func (s *jsonStream) writeLogResult(result logs.Result, isCategorized bool) {
-	s.writeRaw(`{"status":"success","data":{"resultType":"streams",`)
+	s.beginSuccess()
+	s.writeRaw(`{"resultType":"streams",`)
 	s.writeEncodingFlags(isCategorized)
 	s.writeRaw(`"result":`)
 	s.writeStreams(result.Entries, isCategorized)
@@ -199,7 +200,8 @@ func (s *jsonStream) writeLogResult(result logs.Result, isCategorized bool) {
 }
 
 func (s *jsonStream) writeMetricResult(result metrics.Result) {
-	s.writeRaw(`{"status":"success","data":{"resultType":"` + string(result.Type) + `","result":`)
+	s.beginSuccess()
+	s.writeRaw(`{"resultType":"` + string(result.Type) + `","result":`)
 	if result.Type == logql.ResultScalar {
 		s.writePoint(result.Series[0].Points[0])
 	} else {

@@ -27,7 +27,7 @@ func (r *run) assignGroups(ctx context.Context) error {
 		}
 	}
 	cluster, isRinglog := r.system.(*ringlogSystem)
-	if !isRinglog || (!r.hasBurst() && r.Noise.HeavyQueryCount == 0) {
+	if !isRinglog || (!r.hasBurst() && r.Noise.HeavyQueryCount == 0 && !r.Scenario.ExpectsLostQuorum) {
 		return nil
 	}
 	snapshot, err := cluster.fetchRing(ctx)
@@ -35,6 +35,9 @@ func (r *run) assignGroups(ctx context.Context) error {
 		return fmt.Errorf("find the shards of the noisy tenants: %w", err)
 	}
 	r.assignNeighbors(snapshot)
+	if r.Scenario.ExpectsLostQuorum {
+		r.findKilledMajorities(snapshot)
+	}
 	r.Logger.Info("found the shard of the largest tenant", "nodes", r.report.ShardNodes)
 	return nil
 }

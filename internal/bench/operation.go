@@ -36,6 +36,8 @@ type operation struct {
 	endTime  time.Time
 	// lastAttemptTime is the start of the last attempt.
 	lastAttemptTime time.Time
+	// refusalLatency has the expected refusals that did not end the operation.
+	refusalLatency Histogram
 }
 
 func (r *run) newOperation(kind string, tenant int, scheduledTime time.Time) *operation {
@@ -122,6 +124,9 @@ func (r *run) recordOperation(o *operation, acknowledged Volume) {
 	}
 	cell := getCell(o.scheduledTime)
 	cell.addOutcomes(o.outcome)
+	if o.refusalLatency.Max > 0 {
+		cell.RefusalLatency.addHistogram(o.refusalLatency)
+	}
 	switch {
 	case o.outcome.Succeeded > 0:
 		cell.Latency.addSample(o.endTime.Sub(o.scheduledTime))
@@ -147,7 +152,10 @@ func (r *run) executeCheckedSearch(ctx context.Context, o *operation, search che
 	var mark checker.Mark
 	err = r.executeOperation(ctx, o, func(ctx context.Context, node *client.Client) (err error) {
 		mark = r.history.GetMark()
-		result, err = r.system.sendSearch(ctx, node, search)
+		var isPartial bool
+		if result, isPartial, err = r.sendSearch(ctx, o, node, search); isPartial {
+			mark = 0 // No line is required, but each must be right and appear once.
+		}
 		return err
 	})
 	if err == nil && search.CoversAllGenerators {

@@ -194,6 +194,11 @@ func (r *Report) printSummary(table io.Writer) {
 	lineCount, rawBytes := float64(total.Lines), float64(total.RawBytes)
 	fmt.Fprintf(table, "system\t%s, %d of %d generators\n", r.Config.Target.System, len(r.GeneratorIndexes), r.Config.Workload.GeneratorCount)
 	fmt.Fprintf(table, "acknowledged\t%s lines, %s in %.1f s\n", formatCount(lineCount), humanize.Bytes(uint64(rawBytes)), r.LoadDuration.Seconds())
+	for _, cell := range aggregateCells(r.Cells, func(CellKey) CellKey { return CellKey{} }) {
+		if refusals := cell.RefusalLatency; refusals.Max > 0 {
+			fmt.Fprintf(table, "expected refusals\t%d, with a p99 of %s ms\n", sumValues(refusals.Buckets), formatMilliseconds(refusals.GetPercentile(99)))
+		}
+	}
 	if r.Config.Scenario.ExpectsOverload {
 		lineRates, searchRates := r.measureGoodput()
 		fmt.Fprintf(table, "goodput in the overload\t%.0f lines/s, %.1f searches/s\n", lineRates, searchRates)

@@ -14,6 +14,7 @@ import (
 	"ringlog/internal/bench/checker"
 	"ringlog/internal/bench/workload"
 	"ringlog/internal/client"
+	"ringlog/internal/model"
 )
 
 // run is the state of one execution of a Config.
@@ -34,7 +35,9 @@ type run struct {
 	firstTimestamp int64
 	// groups holds the group under which each tenant's operations are reported.
 	groups []string
-	probes probeSchedule
+	// killedMajorities holds, by tenant, the stopped replicas of each partition that is expected to lose its quorum.
+	killedMajorities map[int][][]model.NodeID
+	probes           probeSchedule
 	// followUps are the probes and resends of acknowledged pushes.
 	followUps       sync.WaitGroup
 	preloadedCounts [flowCount]int

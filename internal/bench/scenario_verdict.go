@@ -28,6 +28,8 @@ type ScenarioConfig struct {
 	Grace time.Duration `json:"grace,omitempty"`
 	// ExpectsOverload means that the burst exceeds the capacity. The servers may then refuse the bursting tenants' requests.
 	ExpectsOverload bool `json:"expects_overload,omitempty"`
+	// ExpectsLostQuorum means that the faults stop two replicas of a partition at once. See run.sendSearch.
+	ExpectsLostQuorum bool `json:"expects_lost_quorum,omitempty"`
 }
 
 func (c *Config) isScenario() bool { return c.Scenario.Name != "" }

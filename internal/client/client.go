@@ -38,6 +38,9 @@ type Config struct {
 	HTTPClient *http.Client
 	// RequiresReceipt makes a request succeed only if a Ringlog node has served it. Leave it unset for other servers.
 	RequiresReceipt bool
+
+	// reportPartialAnswer is nil unless queries accept partial answers.
+	reportPartialAnswer func(warning string)
 }
 
 // Client sends requests for one tenant. It is safe for concurrent use.

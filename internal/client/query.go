@@ -17,8 +17,9 @@ const (
 )
 
 const (
-	cursorHeader = "X-Ringlog-Cursor"
-	rangePath    = "/loki/api/v1/query_range"
+	cursorHeader  = "X-Ringlog-Cursor"
+	partialHeader = "X-Ringlog-Partial"
+	rangePath     = "/loki/api/v1/query_range"
 	// queryProcessingTime is longer than the server's query timeout, whose error names the cause better.
 	queryProcessingTime = 105 * time.Second
 )
@@ -39,6 +40,14 @@ type Query struct {
 	Rewind bool
 	// Forward selects the oldest entries, oldest first. Otherwise the newest are returned, newest first.
 	Forward bool
+}
+
+// WithPartialAnswers returns a Client whose queries are answered even if a partition has no read quorum. It calls report with
+// what each such answer may lack.
+func (c *Client) WithPartialAnswers(report func(warning string)) *Client {
+	config := c.config
+	config.reportPartialAnswer = report
+	return &Client{config}
 }
 
 // QueryRange evaluates query in one request. A query.Limit of 0 selects the server's default.
@@ -80,6 +89,9 @@ var responseBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 func (c *Client) sendQuery(ctx context.Context, path string, parameters url.Values, transfer *responseTransfer) (result Result, _ error) {
 	buffer := responseBuffers.Get().(*bytes.Buffer)
 	defer responseBuffers.Put(buffer)
+	if c.config.reportPartialAnswer != nil {
+		parameters.Set("allow_partial", "true")
+	}
 	var header http.Header
 	_, err := c.Do(ctx, Request{
 		Method: http.MethodPost,
@@ -100,6 +112,9 @@ func (c *Client) sendQuery(ctx context.Context, path string, parameters url.Valu
 	})
 	if err == nil {
 		result.Cursor = header.Get(cursorHeader)
+		if warning := header.Get(partialHeader); warning != "" && c.config.reportPartialAnswer != nil {
+			c.config.reportPartialAnswer(string(AppendEscaped(nil, warning)))
+		}
 	}
 	return result, err
 }

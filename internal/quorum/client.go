@@ -191,12 +191,12 @@ const (
 	hedgeDelay = 25 * time.Millisecond
 	// firstRoundTimeout bounds the first round of a read. Each later round may take twice as long.
 	firstRoundTimeout = time.Second
-	// quorumTimeout is how long a read keeps starting new rounds, to outlast a replica's restart.
+	// quorumTimeout is how long a read keeps starting new rounds, to outlast a catch-up. See also outageDetector.
 	quorumTimeout   = 5 * time.Second
 	roundRetryDelay = 50 * time.Millisecond
 )
 
-// readPartition returns the responses of a read quorum of p, in rank order.
+// readPartition returns the responses of a read quorum of p, in rank order. Under WithPartialListings, it may return fewer.
 func (c *Client) readPartition(ctx context.Context, r *ring.Ring, p *ring.Partition, request listRequest) ([]listResponse, error) {
 	encoded, err := transport.Marshal(request)
 	if err != nil {
@@ -204,11 +204,16 @@ func (c *Client) readPartition(ctx context.Context, r *ring.Ring, p *ring.Partit
 	}
 	deadline := c.environment.Now().Add(quorumTimeout)
 	timeout := firstRoundTimeout
+	var outage outageDetector
 	for {
 		known := c.updateState(r, p, func(*partitionState) {}).readyGenerations
-		machine := newReadQuorum(r.Version, p, known, func(rank int) bool { return c.environment.IsHealthy(getPeer(r, p, rank)) })
+		machine := newReadQuorum(r.Version, p, known, func(rank int) bool {
+			outage.isUnhealthy[rank] = !c.environment.IsHealthy(getPeer(r, p, rank))
+			return !outage.isUnhealthy[rank]
+		})
+		getTimeout := func(rank int) time.Duration { return outage.getTimeout(rank, timeout) }
 		roundStart := c.environment.Now()
-		if err := c.runReadRound(ctx, r, &machine, encoded, timeout); err != nil {
+		if err := c.runReadRound(ctx, r, &machine, encoded, getTimeout); err != nil {
 			return nil, err
 		}
 		state := c.updateState(r, p, func(state *partitionState) {
@@ -223,8 +228,13 @@ func (c *Client) readPartition(ctx context.Context, r *ring.Ring, p *ring.Partit
 			continue
 		}
 		now := c.environment.Now()
-		if now.After(deadline) {
-			return nil, machine.outcomes.newError("read", nil)
+		if outage.addRound(&machine.outcomes) || now.After(deadline) {
+			return machine.finishWithoutQuorum(GetGaps(ctx))
+		}
+		for rank := range p.Replicas {
+			if outage.needsReconnect(rank) {
+				c.environment.Reconnect(getPeer(r, p, rank))
+			}
 		}
 		if now.Sub(roundStart) >= timeout {
 			timeout *= 2
@@ -236,12 +246,12 @@ func (c *Client) readPartition(ctx context.Context, r *ring.Ring, p *ring.Partit
 	}
 }
 
-func (c *Client) runReadRound(ctx context.Context, r *ring.Ring, machine *readQuorum, request []byte, timeout time.Duration) error {
+func (c *Client) runReadRound(ctx context.Context, r *ring.Ring, machine *readQuorum, request []byte, getTimeout func(rank int) time.Duration) error {
 	replies := make(chan Reply, model.ReplicaCount)
 	hedgeTime := c.environment.Now().Add(hedgeDelay)
 	for !machine.isDone() {
 		for rank := machine.popRank(); rank != noRank; rank = machine.popRank() {
-			c.environment.Send(getPeer(r, machine.outcomes.partition, rank), transport.MethodList, timeout, newReplyCallback(rank, replies), request)
+			c.environment.Send(getPeer(r, machine.outcomes.partition, rank), transport.MethodList, getTimeout(rank), newReplyCallback(rank, replies), request)
 		}
 		var receiveTimeout time.Duration
 		if machine.canHedge() {

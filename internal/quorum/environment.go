@@ -21,9 +21,10 @@ type Reply struct {
 type Environment interface {
 	// Now returns a monotonic time. Safety does not depend on it.
 	Now() time.Time
-	// Send and IsHealthy have the contracts of transport.Client.
+	// Send, IsHealthy and Reconnect have the contracts of transport.Client.
 	Send(peer model.Peer, method transport.Method, timeout time.Duration, done func(response []byte, err error), parts ...[]byte)
 	IsHealthy(peer model.Peer) bool
+	Reconnect(peer model.Peer)
 	// Receive waits for an element of replies, which only the callbacks of Send fill. It reports false once ctx has
 	// ended or timeout has passed. A timeout of 0 is unlimited.
 	Receive(ctx context.Context, replies <-chan Reply, timeout time.Duration) (Reply, bool)

@@ -131,6 +131,8 @@ func (e quorumEnvironment) Now() time.Time { return e.getTime() }
 // IsHealthy is random, so that reads use every pair of replicas.
 func (e quorumEnvironment) IsHealthy(model.Peer) bool { return !e.drawChance(e.unhealthyRate) }
 
+func (quorumEnvironment) Reconnect(model.Peer) {}
+
 func (e quorumEnvironment) Send(peer model.Peer, method transport.Method, timeout time.Duration, done func([]byte, error), parts ...[]byte) {
 	var request []byte
 	for _, part := range parts {

@@ -30,6 +30,9 @@ export function decodeEntries(streams) {
 
 /** Sends requests with one tenant and token. Aborting signal cancels all of them. */
 export class ApiClient {
+  /** Unless it is null, queries accept partial answers, and call it with what each may lack. */
+  reportPartialAnswer = null;
+
   constructor(tenant, token, signal) {
     this.tenant = tenant;
     this.token = token;
@@ -61,21 +64,27 @@ export class ApiClient {
     return { headers: response.headers, body: JSON.parse(body) };
   }
 
+  async #sendQuery(endpoint, parameters) {
+    const form = new URLSearchParams(parameters);
+    if (this.reportPartialAnswer) form.set("allow_partial", "true");
+    const response = await this.#sendRequest(lokiPrefix + endpoint, { method: "POST", body: form });
+    for (const warning of response.body.warnings ?? []) this.reportPartialAnswer?.(warning);
+    return response;
+  }
+
   async fetchJson(path, options) {
     return (await this.#sendRequest(path, options)).body;
   }
 
   /** Returns the data of query_range with its cursor, which is null unless it is a full page of entries. */
   async fetchRange(parameters) {
-    const options = { method: "POST", body: new URLSearchParams(parameters) };
-    const { headers, body } = await this.#sendRequest(`${lokiPrefix}query_range`, options);
+    const { headers, body } = await this.#sendQuery("query_range", parameters);
     return { ...body.data, cursor: headers.get("X-Ringlog-Cursor") };
   }
 
   /** Returns the member "data" of a read endpoint's response. */
   async fetchData(endpoint, parameters) {
-    const options = { method: "POST", body: new URLSearchParams(parameters) };
-    return (await this.fetchJson(lokiPrefix + endpoint, options)).data;
+    return (await this.#sendQuery(endpoint, parameters)).body.data;
   }
 
   /** A browser cannot set headers on a WebSocket, so the server accepts them as subprotocols. */
@@ -94,3 +103,6 @@ export class ApiClient {
 /** Reports whether error is the refusal of a query that exceeds the node's limit of memory or of series. */
 export const isTooLarge = (error) =>
   /the (result|query) (needs more than|has more than \d+ series)/.test(error.message);
+
+/** Reports whether error is that of a query that could get a partial answer. */
+export const hasPartialAnswer = (error) => error.status === 503 && error.message.includes("allow_partial=true");

@@ -6,7 +6,7 @@ import { formatExactTime } from "./format.js";
 import { showLabels } from "./labels.js";
 import { setMatcher } from "./logql.js";
 import { followRing } from "./ring.js";
-import { showSearch } from "./search.js";
+import { showSearch, showWarning } from "./search.js";
 import { readState, resolveRange, writeState } from "./state.js";
 
 const tokenStorageKey = "ringlog.token";
@@ -65,12 +65,14 @@ function showControls(state, range) {
   }
 }
 
-function showState() {
+/** allowsPartial is not part of the state, so that no link and no later search gets a partial answer unasked. */
+function showState({ allowsPartial = false } = {}) {
   abortController.abort();
   abortController = new AbortController();
   const state = readState();
   const range = resolveRange(state);
   const api = new ApiClient(state.tenant, tokenInput.value.trim(), abortController.signal);
+  if (allowsPartial) api.reportPartialAnswer = showWarning;
   showControls(state, range);
   if (state.view === "ring") {
     followRing(api);
@@ -97,6 +99,7 @@ function navigate(changes = {}) {
 
 for (const view of views) getElement(`${view}-tab`).addEventListener("click", () => navigate({ view }));
 liveButton.addEventListener("click", () => navigate({ isLive: !readState().isLive }));
+getElement("allow-partial").addEventListener("click", () => showState({ allowsPartial: true }));
 sinceSelect.addEventListener("change", () => navigate());
 tenantInput.addEventListener("change", () => navigate());
 tokenInput.addEventListener("change", () => {
@@ -117,7 +120,7 @@ addEventListener("keydown", (event) => {
   event.preventDefault();
   queryInput.focus();
 });
-addEventListener("popstate", showState);
+addEventListener("popstate", () => showState());
 
 tokenInput.value = sessionStorage.getItem(tokenStorageKey) ?? "";
 showState();

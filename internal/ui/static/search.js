@@ -1,6 +1,6 @@
 // The results of the query box. A search is {api, query, range, isLive, navigate}.
 
-import { decodeEntries, encodeRange } from "./api.js";
+import { decodeEntries, encodeRange, hasPartialAnswer } from "./api.js";
 import { showChart } from "./chart.js";
 import { createElement, getElement, reportFailure } from "./dom.js";
 import { createRowFactory } from "./entries.js";
@@ -12,6 +12,8 @@ import { followTail } from "./tail.js";
 const slowAnswerDelay = 10_000;
 const chartElement = getElement("chart");
 const errorElement = getElement("search-error");
+const warningElement = getElement("search-warning");
+const partialButton = getElement("allow-partial");
 const statusElement = getElement("search-status");
 const noticeElement = getElement("search-notice");
 const entriesElement = getElement("entries");
@@ -77,6 +79,9 @@ async function waitForAnswer(answer, signal) {
   }, slowAnswerDelay);
   try {
     return await answer;
+  } catch (error) {
+    partialButton.hidden = !hasPartialAnswer(error);
+    throw error;
   } finally {
     clearTimeout(timer);
     if (!signal.aborted) statusElement.textContent = "";
@@ -108,12 +113,17 @@ async function runSearch(search) {
   else showMetricResult(search, data, steps);
 }
 
+export function showWarning(warning) {
+  warningElement.textContent = `This is a ${warning}.`;
+}
+
 /** Returns when nothing more will be shown for search. urlError, unless it is empty, is shown in its place. */
 export async function showSearch(search, urlError) {
-  for (const element of [chartElement, errorElement, statusElement, noticeElement, entriesElement]) {
+  for (const element of [chartElement, errorElement, warningElement, statusElement, noticeElement, entriesElement]) {
     element.replaceChildren();
   }
   loadMoreButton.hidden = true;
+  partialButton.hidden = true;
   if (urlError) errorElement.textContent = urlError;
   else if (search.query.trim() === "")
     showNotice("Search your logs", "Select a label value, or type a LogQL query and press Enter.");

@@ -52,3 +52,23 @@ test("an idle tail receives frames from a healthy node", async (context) => {
   }
   await page.locator("#live.connected").waitFor();
 });
+
+test("a search without a read quorum offers partial results for that search only", async (context) => {
+  await pushStream({ tenant: "partial" }, { app: "a" }, [[0, "remaining line"]]);
+  const page = await openPage(context, { tenant: "partial" });
+  await page.route("**/query_range", async (route) => {
+    if (!route.request().postData().includes("allow_partial=true")) {
+      return route.fulfill({ status: 503, body: "no read quorum; allow_partial=true answers" });
+    }
+    const json = { ...(await (await route.fetch()).json()), warnings: ["partial answer: node-1 is unavailable"] };
+    return route.fulfill({ json });
+  });
+  await enterText(page, "LogQL query", '{app="a"}');
+  await page.getByRole("button", { name: "Show partial results" }).click();
+  await page.getByText("remaining line").waitFor();
+  await page.getByRole("alert").getByText("node-1 is unavailable").waitFor();
+  await page.locator("#chart svg").first().waitFor();
+  await enterText(page, "LogQL query", '{app="a"} |= "line"');
+  await page.getByRole("button", { name: "Show partial results" }).waitFor();
+  await waitForTexts(page, "#search-warning", [""]);
+});
