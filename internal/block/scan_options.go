@@ -25,6 +25,8 @@ type ScanOptions struct {
 	TimeRange model.TimeRange
 	// LineFilter, if not nil, selects entries by their lines.
 	LineFilter LineFilter
+	// Exclusions deselects deleted entries.
+	Exclusions Exclusions
 	// SkipLines and SkipMetadata leave Entry.Line and Entry.Metadata nil. With both set and no LineFilter, a body is
 	// read only to decide whether entries with equal timestamps are duplicates.
 	SkipLines, SkipMetadata bool
@@ -113,7 +115,7 @@ func (o *ScanOptions) NeedsBodies() bool {
 // selectsAll reports whether the options select every field of every entry of a block.
 func (o *ScanOptions) selectsAll(info *Info) bool {
 	return len(o.Selector) == 0 && o.LineFilter == nil && o.getEntryParts() == bodyParts|PartIdentity &&
-		o.TimeRange.ContainsRange(info.TimeRange) &&
+		o.TimeRange.ContainsRange(info.TimeRange) && !o.Exclusions.Overlaps(info.TimeRange) &&
 		o.KeyRange.Contains(info.FirstKey) && o.KeyRange.Contains(info.LastKey)
 }
 

@@ -111,8 +111,8 @@ func (s *Scanner) visitBlock(block *Rows, prefiltered prefilterResult, visit fun
 			return err
 		}
 	}
-	if len(block.Spans) == 0 {
-		return nil
+	if err := s.applyExclusions(block); err != nil || len(block.Spans) == 0 {
+		return block.explainError(err)
 	}
 	if !s.options.SkipTimes || !s.options.SkipIdentity {
 		if err := block.Load(headParts); err != nil {
@@ -142,6 +142,9 @@ func (s *Scanner) openBlock(source Source, index int) (*Rows, error) {
 	err := s.selectRows(block)
 	if err == nil && block.rowCount > 0 {
 		err = block.decodeParts(headParts)
+	}
+	if err == nil {
+		err = s.applyExclusions(block)
 	}
 	if err := block.explainError(err); err != nil {
 		block.release()

@@ -47,6 +47,8 @@ type Object struct {
 	CheckedSince uint64 `cbor:"16,keyasint,omitempty"`
 	// IsPublishedOnTime is set if each entry was published before a tail's position could pass its last arrival.
 	IsPublishedOnTime bool `cbor:"17,keyasint,omitempty"`
+	// PurgeDigest is the digest, for the object's time range, of some deletions that select none of its entries.
+	PurgeDigest uint64 `cbor:"19,keyasint,omitempty"`
 }
 
 // objectVersion1 is an Object in a page or a root of format 1.
@@ -84,6 +86,13 @@ func (o *Object) GetPlacementKey() uint64 {
 		return o.PlacementKey
 	}
 	return xxh3.HashSeed(o.ID.Writer[:], o.ID.Sequence)
+}
+
+// IsPurged reports whether deletions are known to select no entry of o. Any writer may commit a deleted entry, however late, so
+// the state of a delete request never shows that.
+func (o *Object) IsPurged(deletions model.Deletions) bool {
+	digest := deletions.ComputeDigest(o.Section.TimeRange)
+	return digest == 0 || digest == o.PurgeDigest
 }
 
 // Key returns the bucket key of the object.

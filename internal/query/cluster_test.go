@@ -10,6 +10,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -43,6 +44,8 @@ const (
 
 // testCluster is real queriers, transport, catalog and compactor over an in-memory bucket, with fake ingesters.
 type testCluster struct {
+	deletions atomic.Pointer[model.Deletions]
+
 	t         testing.TB
 	store     *buckettest.Memory
 	compactor *compactor.Compactor
@@ -106,7 +109,7 @@ func newTestCluster(t testing.TB, nodeCount int, configure ...func(*query.Config
 				Self: server.GetPeer(), Client: client, Peers: peer.NewNodes(client.IsHealthy), Rings: ring.NewStaticProvider(c.ring), Lister: c,
 				Catalog: catalog.New(catalog.Config{Bucket: bucket.NewSharded(c.store)}), Logger: logger,
 				Scheduler: sched.New(2), Memory: memorytest.NewManager(t, memorytest.MinLimitBytes),
-				GetRetention: func(string) time.Duration { return 0 },
+				GetRetention: func(string) time.Duration { return 0 }, GetDeletions: c.getDeletions,
 			},
 			Server: server, Records: c, Bucket: bucket.NewSharded(c.store),
 		}

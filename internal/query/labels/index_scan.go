@@ -31,7 +31,7 @@ func (s *valueScan) scanSections(ctx context.Context, scanner *block.Scanner) er
 		return s.parameters.Projection == projectLabelValue && !index.HasLabelValues(s.parameters.LabelName) ||
 			slices.ContainsFunc(selectors, func(selector model.Selector) bool { return index.NeedsPostings(block.ScanOptions{Selector: selector}) })
 	}, func(position int, index *block.Index) error {
-		whole, partial := s.divideBlocks(index, selectors)
+		whole, partial := s.divideBlocks(s.task.Sections[position].Key, index, selectors)
 		s.addWholeBlocks(index, whole)
 		if len(partial) > 0 {
 			section := partialSection{objectKey: s.task.Sections[position].Key, blocks: partial}
@@ -76,7 +76,7 @@ func (s *valueScan) listNeededBlocks(sections []partialSection) (refs []block.Re
 }
 
 // divideBlocks returns the selected blocks of index, by whether the index says as much about them as their heads do.
-func (s *valueScan) divideBlocks(index *block.Index, relaxed []model.Selector) (whole, partial []block.Info) {
+func (s *valueScan) divideBlocks(objectKey string, index *block.Index, relaxed []model.Selector) (whole, partial []block.Info) {
 	blocks := index.GetBlocks()
 	hasMatch, hasOnlyMatches := make([]bool, len(blocks)), make([]bool, len(blocks))
 	for _, selector := range relaxed {
@@ -85,7 +85,8 @@ func (s *valueScan) divideBlocks(index *block.Index, relaxed []model.Selector) (
 		index.MarkMatches(options, hasMatch, hasOnlyMatches)
 	}
 	for position := range blocks {
-		if info := &blocks[position]; hasOnlyMatches[position] && len(relaxed) == len(s.selectors) && s.canUseIndex(index, info) {
+		if info := &blocks[position]; hasOnlyMatches[position] && len(relaxed) == len(s.selectors) && s.canUseIndex(index, info) &&
+			!s.task.HasDeletions(objectKey, info.TimeRange) {
 			whole = append(whole, *info)
 		} else if hasMatch[position] {
 			partial = append(partial, *info)

@@ -116,7 +116,7 @@ func (l *logQuery) readTiePages(ctx context.Context, sections []plan.Source, par
 		page.Skip += len(window.Candidates)
 		page.Scan.Limit -= len(window.Candidates)
 		err = plan.Scatter(ctx, l.query, plan.Job[windowParameters, windowResult]{
-			Procedure: windowProcedure, Sources: sections, Key: new(uint64(page.Scan.Cell.TimeRange.Min)),
+			Procedure: windowProcedure, Sources: sections, Key: new(uint64(page.Scan.Cell.TimeRange.Min)), InlineRange: &page.Scan.Cell.TimeRange,
 			Prepare: func([]int, int) *windowParameters { return &page },
 			Collect: func(_ []int, _ *windowParameters, result *windowResult) error {
 				if window.MatchCount = result.MatchCount; page.Skip == parameters.Skip {

@@ -59,8 +59,8 @@ func (s *scanTask) countCachedMatches() error {
 	s.task.Sections = nil
 	for index, section := range sections {
 		cached, isCached := s.matchCache.Get(s.getMatchKey(section))
-		if !isCached {
-			if s.parameters.CachesMatches[index] && s.parameters.Cell.TimeRange.ContainsRange(section.Summary.TimeRange) {
+		if hasDeletions := s.task.HasDeletions(section.Key, section.Summary.TimeRange); hasDeletions || !isCached {
+			if !hasDeletions && s.parameters.CachesMatches[index] && s.parameters.Cell.TimeRange.ContainsRange(section.Summary.TimeRange) {
 				s.newMatches[len(s.task.Sections)] = &matchList{}
 			}
 			s.task.Sections = append(s.task.Sections, section)

@@ -95,6 +95,9 @@ func (s *scanTask) countSummaries(ctx context.Context, leaf *logql.Leaf) error {
 func (s *scanTask) visitDirectories(ctx context.Context, sections []*summarizedSection, visit func(*summarizedSection, *summary.Summary) error) (err error) {
 	var missing []*summarizedSection
 	for _, section := range sections {
+		if s.task.HasDeletions(section.Key, section.Summary.TimeRange) {
+			continue
+		}
 		if directory, isCached := s.summaries.Get(section.Key); isCached {
 			if err := visit(section, directory); err != nil {
 				return err

@@ -54,6 +54,8 @@ type Config struct {
 	Clock clock.Source
 	// GetRetention returns the age beyond which the tenant's entries are hidden, or 0 if there is none.
 	GetRetention func(tenant string) time.Duration
+	// GetDeletions returns the tenant's delete requests and stream retentions. It may be nil.
+	GetDeletions func(tenant string) model.Deletions
 	// Settings is the source of GetRetention. It is nil if that never changes.
 	Settings  Settings
 	Scheduler *sched.Scheduler
@@ -120,6 +122,7 @@ func (c *Coordinator) Run(ctx context.Context, request Request, execute func(con
 	defer cancel()
 	query := &Query{
 		coordinator: c, tenant: request.Tenant, isHeavy: admission.IsHeavy(ctx), compiledBytes: syntax.EstimateMemory(request.Text), startTime: time.Now(),
+		deletions: c.GetDeletions(request.Tenant),
 	}
 	err := query.runWithRestarts(ctx, request.ResultClass, execute)
 	code := http.StatusOK

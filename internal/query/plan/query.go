@@ -32,6 +32,7 @@ const (
 type Query struct {
 	coordinator   *Coordinator
 	tenant        string
+	deletions     model.Deletions
 	isHeavy       bool
 	compiledBytes int64
 	startTime     time.Time

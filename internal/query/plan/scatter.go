@@ -35,6 +35,8 @@ type Job[Parameters, Result any] struct {
 	IsLight bool
 	// Key, if not nil, keeps Sources, which must be sections, in one batch for the worker of that placement key.
 	Key *uint64
+	// InlineRange, if not nil, contains the timestamps of stored entries in the parameters, so that the task gets their deletions.
+	InlineRange *model.TimeRange
 	// Prepare returns the parameters of a batch, or nil if it is not needed any more. batchCount is the number of batches that
 	// start at once. Task.Sections has the order of indexes.
 	Prepare func(indexes []int, batchCount int) *Parameters

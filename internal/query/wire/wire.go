@@ -32,6 +32,9 @@ type Header struct {
 	IsHeavy bool `cbor:"3,keyasint,omitempty"`
 	// QueryBytes is the memory of the compiled query.
 	QueryBytes int64 `cbor:"4,keyasint"`
+	// Deletions selects the entries that the task omits. The sections with the indexes PurgedSections have none of those.
+	Deletions      model.Deletions `cbor:"9,keyasint,omitempty"`
+	PurgedSections []int           `cbor:"10,keyasint,omitempty"`
 }
 
 // Sources is the input of a task.

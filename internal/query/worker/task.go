@@ -39,6 +39,9 @@ type Task struct {
 	header wire.Header
 	slot   *sched.Slot
 	memory *memory.Reservation
+	// exclusions and purgedObjects are the compiled deletions of header.
+	exclusions    block.Exclusions
+	purgedObjects map[string]bool
 	// The reservation is for the stored input, the largest decoded block, the labels of one entry and the result.
 	inputBytes, blockBytes, labelBytes, resultBytes int64
 	// indexBytes is the peak of the parsed indexes that the task holds. It keeps retainedIndexBytes until it ends.
@@ -89,6 +92,9 @@ func (t *Task) run(ctx context.Context, compute func() error) error {
 	return config.Memory.RunWithRestart(ctx, request, func(reservation *memory.Reservation) (err error) {
 		t.memory = reservation
 		if t.slot, err = config.Scheduler.Acquire(ctx, t.header.GetSlotRequest()); err != nil {
+			return err
+		}
+		if err := t.compileDeletions(); err != nil {
 			return err
 		}
 		t.missingRecords = nil

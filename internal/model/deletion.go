@@ -1,0 +1,52 @@
+package model
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+)
+
+// Deletion selects the entries of a tenant that a delete request or a stream retention hides. It depends only on an entry's
+// stream, timestamp and line, so it selects all copies of an entry or none.
+type Deletion struct {
+	// Query is a selector with optional line filters.
+	Query     string    `cbor:"1,keyasint"`
+	TimeRange TimeRange `cbor:"2,keyasint"`
+	// ExemptSelectors selects streams to which the deletion does not apply.
+	ExemptSelectors []string `cbor:"3,keyasint,omitempty"`
+	// IsRetention is set if the end of TimeRange advances with the clock.
+	IsRetention bool `cbor:"4,keyasint,omitempty"`
+}
+
+// AllStreamsQuery is the Deletion.Query that selects every entry.
+const AllStreamsQuery = "{}"
+
+// Deletions selects the entries that any element selects. It is immutable.
+type Deletions []Deletion
+
+// Overlaps reports whether d may select an entry with a timestamp in timeRange.
+func (d Deletions) Overlaps(timeRange TimeRange) bool {
+	return slices.ContainsFunc(d, func(deletion Deletion) bool { return deletion.TimeRange.Overlaps(timeRange) })
+}
+
+// ComputeDigest identifies what d selects within timeRange, whatever the order of d. It is 0 if that is nothing. Manifests
+// store it, so a change of the function makes the purge read all objects again.
+func (d Deletions) ComputeDigest(timeRange TimeRange) (digest uint64) {
+	for index := range d {
+		deletion := &d[index]
+		overlap := deletion.TimeRange.Intersect(timeRange)
+		if overlap.IsEmpty() {
+			continue
+		}
+		var bounds [16]byte
+		binary.LittleEndian.PutUint64(bounds[:], uint64(overlap.Min))
+		binary.LittleEndian.PutUint64(bounds[8:], uint64(overlap.Max))
+		hash := xxh3.HashStringSeed(deletion.Query, xxh3.Hash(bounds[:]))
+		for _, selector := range deletion.ExemptSelectors {
+			hash = xxh3.HashStringSeed(selector, hash)
+		}
+		digest += hash
+	}
+	return digest
+}

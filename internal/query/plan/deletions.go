@@ -1,0 +1,63 @@
+package plan
+
+import (
+	"cmp"
+
+	"ringlog/internal/logql/syntax"
+	"ringlog/internal/model"
+	"ringlog/internal/query/wire"
+)
+
+// A query applies the deletions that its coordinator knows when it starts, and sends them with each task, so no answer depends
+// on a worker's copy of the settings. The authorization of a request has obtained every confirmed change. A caller that
+// authorizes nothing calls Settings.EnsureCurrent itself.
+//
+// Scans omit deleted entries. Everything that answers without a scan (an index, a summary, a roll-up, a cached result) describes
+// the stored entries instead. It may be read or written only for a source of which Query.HasDeletions, or on a worker
+// Task.HasDeletions, is false. TestResultsOmitDeletedEntries checks that with warm caches.
+
+// GetDeletions returns this node's copy of the deletions of tenant.
+func (c *Coordinator) GetDeletions(tenant string) model.Deletions {
+	if c.config.GetDeletions == nil {
+		return nil
+	}
+	return c.config.GetDeletions(tenant)
+}
+
+// GetDeletions returns the deletions that the query applies. An answer that covers many objects, such as a roll-up of a page of
+// the manifest, is valid only for a time range that they do not overlap.
+func (q *Query) GetDeletions() model.Deletions { return q.deletions }
+
+// HasDeletions reports whether source may hold a deleted entry.
+func (q *Query) HasDeletions(source Source) bool {
+	if source.Section != nil && source.Section.Object != nil {
+		return !source.Section.Object.IsPurged(q.deletions)
+	}
+	return q.deletions.Overlaps(source.GetTimeRange())
+}
+
+// addDeletions adds to header the deletions that can affect the task of the sources with sentIndexes.
+func (q *Query) addDeletions(header *wire.Header, sources []Source, sentIndexes []int, inlineRange *model.TimeRange) {
+	if len(q.deletions) == 0 {
+		return
+	}
+	affectedRange := *cmp.Or(inlineRange, &model.EmptyTimeRange)
+	var purgedSections []int
+	for position, index := range sentIndexes {
+		if source := sources[index]; q.HasDeletions(source) {
+			affectedRange = affectedRange.Union(source.GetTimeRange())
+		} else if source.Section != nil {
+			purgedSections = append(purgedSections, position)
+		}
+	}
+	if affectedRange.IsEmpty() {
+		return
+	}
+	header.PurgedSections = purgedSections
+	for _, deletion := range q.deletions {
+		if deletion.TimeRange.Overlaps(affectedRange) {
+			header.Deletions = append(header.Deletions, deletion)
+			header.QueryBytes += syntax.EstimateMemory(deletion.Query)
+		}
+	}
+}
