@@ -224,6 +224,9 @@ func (m *Manifest) applyChange(ctx context.Context, change Change) (*root, []str
 	if len(change.Sources) > 0 && !next.addSources(change.Sources, change.Published) {
 		return nil, nil, fmt.Errorf("%w: the level-0 objects are already committed", ErrSuperseded)
 	}
+	if err := m.checkSourcesUnpublished(ctx, change); err != nil {
+		return nil, nil, err
+	}
 	if len(change.Remove) > 0 {
 		next.RemovalCount++
 	}

@@ -31,8 +31,8 @@ type Environment interface {
 
 	// Flush uploads records as the level-0 object with the given ID.
 	Flush(id model.ID, records []*Record, done func(model.Level0Object, error))
-	// Publish adds objects to their tenants' manifests.
-	Publish(objects []model.Level0Object, done func(error))
+	// Publish adds the objects of notices to their tenants' manifests.
+	Publish(notices []*Notice, done func(error))
 	// ListUnpublished finds the partition's unpublished level-0 objects in the bucket.
 	ListUnpublished(done func([]model.Level0Object, error))
 	// FindLatestTimestamp finds the latest timestamp in the manifests of the tenants whose read set has the partition.

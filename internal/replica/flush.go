@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -25,6 +26,13 @@ type UndecodableRecordsError struct {
 
 func (e *UndecodableRecordsError) Error() string { return e.Cause.Error() }
 func (e *UndecodableRecordsError) Unwrap() error { return e.Cause }
+
+// PublishedRecordsError is the result of a flush that left no object, because the bucket shows that the records in IDs are published.
+type PublishedRecordsError struct{ IDs model.IDSet }
+
+func (e *PublishedRecordsError) Error() string {
+	return fmt.Sprintf("another replica has published %d of the records", e.IDs.Len())
+}
 
 // RequestFlush calls done once every record that the replica holds now is in the bucket, whichever replica uploads it.
 // cancel withdraws the request. It counts as a method of the replica.
@@ -93,6 +101,11 @@ func (r *Replica) startFlush(now time.Time, batch []*Record) {
 	}
 	// Each attempt has its own ID, since an upload whose reply was lost may still apply.
 	r.environment.Flush(r.allocateNoticeID(batch[0].isLarge), batch, func(object model.Level0Object, err error) {
+		if published, isPublished := errors.AsType[*PublishedRecordsError](err); isPublished {
+			r.markRecordsPublished(batch, published.IDs)
+			finish(true)
+			return
+		}
 		if undecodable, isUndecodable := errors.AsType[*UndecodableRecordsError](err); isUndecodable {
 			r.flusher.finish(started, r.environment.Now(), true) // A peer would do no better.
 			r.flushHeldRecords(undecodable.IDs)

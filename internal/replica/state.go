@@ -82,6 +82,15 @@ func (r *Replica) markPublished(ids model.IDSet, watermark Watermark) {
 	r.publishCount++
 }
 
+// markRecordsPublished is markPublished for those of records that are in ids.
+func (r *Replica) markRecordsPublished(records []*Record, ids model.IDSet) {
+	var objects []model.Level0Object
+	for record := range filterRecords(records, ids) {
+		objects = append(objects, model.Level0Object{ID: record.ID, Sections: []model.Section{{Tenant: record.Tenant, TimeRange: record.TimeRange}}})
+	}
+	r.markPublished(ids, r.state.Watermark.includeObjects(objects, r.correctTime(r.environment.Now())))
+}
+
 func (r *Replica) saveState(now time.Time) {
 	positions := r.getPeerPositions()
 	arePositionsDue := positions != r.state.PeerPositions && now.Sub(r.stateSaveTime) >= positionSaveInterval && !r.isRetired()

@@ -252,9 +252,9 @@ func (r *nodeReplica) flushRecords(id model.ID, records []*replica.Record) (mode
 	return object, err
 }
 
-func (r *nodeReplica) Publish(objects []model.Level0Object, done func(error)) {
+func (r *nodeReplica) Publish(notices []*replica.Notice, done func(error)) {
 	r.node.world.publicationCount++
-	r.node.startStorageJob(func() { done(r.node.storage.Publish(context.Background(), objects)) })
+	r.node.startStorageJob(func() { done(r.node.storage.PublishNotices(context.Background(), notices)) })
 }
 
 func (r *nodeReplica) ListUnpublished(done func([]model.Level0Object, error)) {

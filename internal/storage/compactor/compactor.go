@@ -122,7 +122,7 @@ func New(config Config) *Compactor {
 		Logger: config.Logger, PartCounter: c.metrics.mergeParts, RepeatedPartCounter: c.metrics.repeatedMergeParts,
 	})
 	c.Flusher = flush.New(flush.Config{
-		Bucket: c.store.Bucket(), Budget: c.budget, Scheduler: config.Scheduler, Logger: config.Logger,
+		Store: c.store, Budget: c.budget, Scheduler: config.Scheduler, Logger: config.Logger,
 		Metrics: c.metrics.level0, QuarantineCounter: c.metrics.quarantinedRecords, CacheObject: config.CacheObject,
 	})
 	publishConfig := publish.Config{

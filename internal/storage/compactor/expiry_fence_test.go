@@ -1,6 +1,7 @@
 package compactor
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"testing"
@@ -164,6 +165,26 @@ func TestRebuildReturnsNoExpiredEntry(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.publishRecords(f.newRecord(push{damagedTenant, 3, 100, 4 * day}))
 		f.expireAndLengthen(damagedTenant, day+day/2)
+		requireNoError(t, f.flusher.Rebuild(t.Context(), catalog.ManifestKey(damagedTenant)))
+		f.requireEntries(1)
+	})
+}
+
+// A writer that begins after FenceCommits has an open epoch, and can still read the obsolete objects with expired entries.
+func TestFenceDeletesUploadsThatBeganDuringIt(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.publishRecords(f.newRecord(push{damagedTenant, 3, 100, 4 * day}))
+		expiredData := f.readObject(f.listObjects(damagedTenant)[0].Key())
+		f.expireWithoutFence(damagedTenant, day+day/2)
+		f.interceptOnce(bucket.OperationDelete, "level0/", func(apply func() error) error {
+			transaction, err := f.flusher.store.Begin(t.Context(), damagedTenant)
+			if err != nil {
+				return err
+			}
+			uploaded := transaction.NewObject()
+			return errors.Join(f.bucket.Put(t.Context(), uploaded.Key(), expiredData), apply())
+		})
+		f.fenceExpiries()
 		requireNoError(t, f.flusher.Rebuild(t.Context(), catalog.ManifestKey(damagedTenant)))
 		f.requireEntries(1)
 	})

@@ -10,7 +10,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"ringlog/internal/block"
-	"ringlog/internal/bucket"
 	"ringlog/internal/catalog"
 	"ringlog/internal/memory/bufferpool"
 	"ringlog/internal/model"
@@ -34,7 +33,7 @@ type TenantRecords struct {
 
 // Config configures a Flusher.
 type Config struct {
-	Bucket bucket.Bucket
+	Store  *catalog.Store
 	Budget *merge.Budget
 	// Scheduler may be nil.
 	Scheduler *sched.Scheduler
@@ -105,7 +104,7 @@ func (f *Flusher) Flush(ctx context.Context, partition model.PartitionID, id mod
 		return model.Level0Object{}, fmt.Errorf("flush %s: %w", key, err)
 	}
 	defer bufferpool.Put(data)
-	if err := f.config.Bucket.Put(ctx, key, data); err != nil {
+	if err := f.uploadObject(ctx, partition, id, tenants, data); err != nil {
 		return model.Level0Object{}, err
 	}
 	if id.IsLargeTenantObject() {

@@ -11,6 +11,7 @@ import (
 
 	"ringlog/internal/block"
 	"ringlog/internal/bucket/buckettest"
+	"ringlog/internal/catalog"
 	"ringlog/internal/model"
 	"ringlog/internal/replica"
 	"ringlog/internal/storage/merge"
@@ -25,7 +26,7 @@ func TestRecordThatCausesAPanicIsQuarantined(t *testing.T) {
 		records = append(records, &replica.Record{Header: replica.Header{ID: model.ID{Sequence: index + 1}, EntryCount: 1}})
 	}
 	flusher := New(Config{
-		Bucket: buckettest.NewMemory(), Budget: merge.NewBudget(64 << 20), Logger: slog.New(slog.DiscardHandler),
+		Store: catalog.NewStore(catalog.Config{Bucket: buckettest.NewMemory()}), Budget: merge.NewBudget(64 << 20), Logger: slog.New(slog.DiscardHandler),
 		QuarantineCounter: prometheus.NewCounter(prometheus.CounterOpts{Name: "quarantined"}),
 	})
 	flusher.openRecord = func(payload []byte) block.Source {

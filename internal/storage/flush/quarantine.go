@@ -64,7 +64,7 @@ func (f *Flusher) quarantineRecords(ctx context.Context, partition model.Partiti
 	}
 	key := catalog.Level0Key(partition, id)
 	data, sections := writer.Finish()
-	if err := f.config.Bucket.Put(ctx, key, data); err != nil {
+	if err := f.config.Store.Bucket().Put(ctx, key, data); err != nil {
 		return model.Level0Object{}, err
 	}
 	f.config.QuarantineCounter.Add(float64(undecodableIDs.Len()))

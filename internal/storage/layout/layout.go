@@ -40,6 +40,7 @@ var Areas = []Area{
 	// A backup publishes the level-0 objects first.
 	{Prefix: "level0/"},
 	{Prefix: "ledgers/"},
+	{Prefix: "published-records/"},
 	{Prefix: "tenants/", IsBackedUp: true},
 	{
 		Prefix: "manifests/", IsBackedUp: true, HasOwnVerification: true,

@@ -1,0 +1,50 @@
+package flush
+
+import (
+	"context"
+	"errors"
+
+	"ringlog/internal/catalog"
+	"ringlog/internal/model"
+	"ringlog/internal/replica"
+)
+
+// uploadObject stores data, which holds the records of tenants, as the level-0 object id. It returns a
+// *replica.PublishedRecordsError instead if another replica has published some of the records.
+//
+// The process may pause for any time before its PUT applies, so only the check after the upload is conclusive. The one before it
+// keeps a replica that is merely cut off from storing an object which another node could publish from its footer.
+func (f *Flusher) uploadObject(ctx context.Context, partition model.PartitionID, id model.ID, tenants []TenantRecords, data []byte) error {
+	var recordIDs model.IDSet
+	for _, tenant := range tenants {
+		for _, record := range tenant.Records {
+			recordIDs.Add(record.ID)
+		}
+	}
+	store, key := f.config.Store, catalog.Level0Key(partition, id)
+	if err := f.checkUnpublished(ctx, partition, recordIDs); err != nil {
+		return err
+	}
+	if err := store.Bucket().Put(ctx, key, data); err != nil {
+		return err
+	}
+	publishedErr := f.checkUnpublished(ctx, partition, recordIDs)
+	if publishedErr == nil {
+		return nil
+	}
+	// No notice covers the records, so the replicas still hold the unpublished ones (I7). The ledger tells a node that has
+	// listed the object that it is not missing.
+	err := store.MarkPublished(ctx, partition, model.NewIDSet(id))
+	if err == nil {
+		err = store.Bucket().Delete(ctx, key)
+	}
+	return errors.Join(publishedErr, err)
+}
+
+// checkUnpublished ignores a failed read, because the durability of the records must not depend on it.
+func (f *Flusher) checkUnpublished(ctx context.Context, partition model.PartitionID, recordIDs model.IDSet) error {
+	if published, _ := f.config.Store.SelectPublishedRecords(ctx, partition, recordIDs); len(published) > 0 {
+		return &replica.PublishedRecordsError{IDs: published}
+	}
+	return nil
+}
