@@ -40,7 +40,8 @@ func (r *Registry) getPendingFence() pendingFence { return r.content.Load().root
 func (t *transaction) addPendingFence(previous *registryContent) (isLengthened bool) {
 	fence := &t.root.Value.PendingFence
 	for _, tenant := range slices.Concat(previous.listRetentionKeys(), t.listRetentionKeys()) {
-		if t.getRetention(tenant) <= previous.getRetention(tenant) {
+		// Any change of the rules may lengthen the retention of some stream.
+		if t.getRetention(tenant) <= previous.getRetention(tenant) && t.getRetentionPolicy(tenant).streams == previous.getRetentionPolicy(tenant).streams {
 			continue
 		}
 		if fence.Version > 0 && fence.Tenant != tenant {

@@ -25,8 +25,9 @@ const (
 type Limits struct {
 	// BaselineBytesPerSecond is the tenant's ordinary rate of line and structured metadata bytes, cluster-wide.
 	BaselineBytesPerSecond int64
-	Retention              time.Duration
-	MaxLineBytes           int
+	// Retention is the longest of any stream.
+	Retention    time.Duration
+	MaxLineBytes int
 	// MaxMetadataBytes and MaxMetadataPairs limit the structured metadata of one entry.
 	MaxMetadataBytes int
 	MaxMetadataPairs int
@@ -49,14 +50,16 @@ var DefaultLimits = defaultOverrides.convertToLimits()
 
 // Overrides is a partial Limits: a zero field leaves the inherited value unchanged.
 type Overrides struct {
-	BaselineBytesPerSecond Quantity  `yaml:"baseline_bytes_per_second,omitempty" json:"baseline_bytes_per_second,omitzero"`
-	Retention              Duration  `yaml:"retention,omitempty"                 json:"retention,omitzero"`
-	MaxLineBytes           Quantity  `yaml:"max_line_bytes,omitempty"            json:"max_line_bytes,omitzero"`
-	MaxMetadataBytes       Quantity  `yaml:"max_metadata_bytes,omitempty"        json:"max_metadata_bytes,omitzero"`
-	MaxMetadataPairs       Quantity  `yaml:"max_metadata_pairs,omitempty"        json:"max_metadata_pairs,omitzero"`
-	Spreading              Spreading `yaml:"spreading,omitempty"                 json:"spreading,omitzero"`
-	AlertmanagerURLs       URLList   `yaml:"alertmanager_url,omitempty"          json:"alertmanager_url,omitzero"`
-	RemoteWriteURLs        URLList   `yaml:"remote_write_url,omitempty"          json:"remote_write_url,omitzero"`
+	BaselineBytesPerSecond Quantity        `yaml:"baseline_bytes_per_second,omitempty" json:"baseline_bytes_per_second,omitzero"`
+	Retention              Duration        `yaml:"retention,omitempty"                 json:"retention,omitzero"`
+	MaxLineBytes           Quantity        `yaml:"max_line_bytes,omitempty"            json:"max_line_bytes,omitzero"`
+	MaxMetadataBytes       Quantity        `yaml:"max_metadata_bytes,omitempty"        json:"max_metadata_bytes,omitzero"`
+	MaxMetadataPairs       Quantity        `yaml:"max_metadata_pairs,omitempty"        json:"max_metadata_pairs,omitzero"`
+	Spreading              Spreading       `yaml:"spreading,omitempty"                 json:"spreading,omitzero"`
+	StreamRetention        StreamRetention `yaml:"retention_stream,omitempty"          json:"retention_stream,omitzero"`
+	DeleteCancelPeriod     Duration        `yaml:"delete_request_cancel_period,omitempty" json:"delete_request_cancel_period,omitzero"`
+	AlertmanagerURLs       URLList         `yaml:"alertmanager_url,omitempty"          json:"alertmanager_url,omitzero"`
+	RemoteWriteURLs        URLList         `yaml:"remote_write_url,omitempty"          json:"remote_write_url,omitzero"`
 }
 
 // Merge returns o with the non-zero fields of other replacing its own.
@@ -68,6 +71,8 @@ func (o Overrides) Merge(other Overrides) Overrides {
 		MaxMetadataBytes:       cmp.Or(other.MaxMetadataBytes, o.MaxMetadataBytes),
 		MaxMetadataPairs:       cmp.Or(other.MaxMetadataPairs, o.MaxMetadataPairs),
 		Spreading:              cmp.Or(other.Spreading, o.Spreading),
+		StreamRetention:        cmp.Or(other.StreamRetention, o.StreamRetention),
+		DeleteCancelPeriod:     cmp.Or(other.DeleteCancelPeriod, o.DeleteCancelPeriod),
 		AlertmanagerURLs:       cmp.Or(other.AlertmanagerURLs, o.AlertmanagerURLs),
 		RemoteWriteURLs:        cmp.Or(other.RemoteWriteURLs, o.RemoteWriteURLs),
 	}
@@ -76,7 +81,7 @@ func (o Overrides) Merge(other Overrides) Overrides {
 func (o Overrides) convertToLimits() Limits {
 	return Limits{
 		BaselineBytesPerSecond: int64(o.BaselineBytesPerSecond),
-		Retention:              time.Duration(o.Retention),
+		Retention:              time.Duration(max(o.Retention, o.StreamRetention.longestPeriod)),
 		MaxLineBytes:           int(o.MaxLineBytes),
 		MaxMetadataBytes:       int(o.MaxMetadataBytes),
 		MaxMetadataPairs:       int(o.MaxMetadataPairs),

@@ -48,7 +48,7 @@ func (r *Registry) RepairSettings(ctx context.Context, isConfirmed bool) error {
 		}
 		if !isConfirmed {
 			return NewUnconfirmedError("first try the command through each node that has run since before the damage, since one with the newest "+
-				"settings loses nothing. Otherwise this rebuilds the settings from the %d pages that remain in the bucket. The tokens and overrides "+
+				"settings loses nothing. Otherwise this rebuilds the settings from the %d pages that remain in the bucket. The delete requests, tokens and overrides "+
 				"of a missing or corrupt page are lost, and an older page may restore a revoked token, so review both lists afterwards. "+
 				"Reads with a token get 503 until 'ringlog admin token confirm'. "+
 				"The authentication mode will be %s. No line expires until 'ringlog admin tenant apply-retention'", len(pageKeys), t.root.Value.AuthMode)
@@ -195,6 +195,9 @@ func (r *Registry) readNewestPages(ctx context.Context, keys []string, t *transa
 		merged.header = stored.header
 		maps.Copy(merged.Overrides, stored.Overrides)
 		maps.Copy(merged.Retentions, stored.Retentions)
+		for tenant, lifecycle := range stored.Lifecycles {
+			merged.Lifecycles[tenant] = merged.Lifecycles[tenant].mergeLifecycle(lifecycle)
+		}
 		for id, token := range stored.Tokens {
 			if merged.Tokens[id].Revoked.IsZero() {
 				merged.Tokens[id] = token

@@ -132,6 +132,9 @@ func checkNotShortened(before, after *registryContent, tenants []string) error {
 		if tenant == defaultTenantKey {
 			name = "all tenants without their own"
 		}
+		if before.getOverrides(tenant).StreamRetention != after.getOverrides(tenant).StreamRetention {
+			changes = append(changes, "of any stream of "+name+" that the change of retention_stream gives a shorter period")
+		}
 		previous, next := before.getRetention(tenant), after.getRetention(tenant)
 		if next >= previous {
 			previous, next = before.getUnsuspendedRetention(tenant), after.getUnsuspendedRetention(tenant)
@@ -228,7 +231,7 @@ func (s *Store) waitForFileRetentions(ctx context.Context) (retentionTable, erro
 	return nil, status.Errorf(status.Conflict, "the node has not loaded the retentions of %s: the file is empty or keeps changing", s.config.FilePath)
 }
 
-// ReadRetention reads the retention of tenant from the bucket. Call it before each expiry, and expire nothing after an
+// ReadRetention reads the longest retention of tenant from the bucket. Call it before each expiry, and expire nothing after an
 // error: a node's copy may lack a change that lengthened the retention.
 func (s *Store) ReadRetention(ctx context.Context, tenant string) (time.Duration, error) {
 	if err := s.recordFile(ctx); err != nil {
@@ -237,5 +240,5 @@ func (s *Store) ReadRetention(ctx context.Context, tenant string) (time.Duration
 	if err := s.Refresh(ctx); err != nil {
 		return 0, err
 	}
-	return time.Duration(s.content.Load().getRetention(tenant)), nil
+	return s.GetRetentionPolicy(tenant).getLongestPeriod(), nil
 }

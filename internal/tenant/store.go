@@ -121,6 +121,9 @@ func (s *Store) parseFile(content []byte) (File, error) {
 
 func (s *Store) applyFile(content []byte) error {
 	file, err := s.parseFile(content)
+	if err == nil {
+		err = file.checkNoStreamRetention()
+	}
 	if err != nil {
 		return fmt.Errorf("configuration file %s: %w", s.config.FilePath, err)
 	}

@@ -22,10 +22,11 @@ const (
 	ScopeRead     Scope = "read"
 	ScopeWrite    Scope = "write"
 	ScopeRules    Scope = "rules"
+	ScopeDelete   Scope = "delete"
 	ScopeOperator Scope = "operator"
 )
 
-var tenantScopes = []Scope{ScopeRead, ScopeWrite, ScopeRules}
+var tenantScopes = []Scope{ScopeRead, ScopeWrite, ScopeRules, ScopeDelete}
 
 // A credential, the text that a client sends, is credentialPrefix, the token ID, "_" and a random secret.
 const (

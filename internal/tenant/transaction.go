@@ -23,7 +23,7 @@ func (t *transaction) editPage(index int) *page {
 	if !t.isEdited[index] {
 		t.isEdited[index] = true
 		*edited = page{
-			Overrides: copyMap(edited.Overrides), Tokens: copyMap(edited.Tokens),
+			Overrides: copyMap(edited.Overrides), Tokens: copyMap(edited.Tokens), Lifecycles: copyMap(edited.Lifecycles),
 			Retentions: copyMap(edited.Retentions), ProposedRetentions: copyMap(edited.ProposedRetentions),
 		}
 	}
@@ -34,7 +34,7 @@ func (t *transaction) editPage(index int) *page {
 func (t *transaction) rewritePages() {
 	clear(t.root.Value.Pages[:])
 	for index, current := range t.pages {
-		if len(current.Overrides)+len(current.Tokens)+len(current.Retentions) > 0 {
+		if len(current.Overrides)+len(current.Tokens)+len(current.Lifecycles)+len(current.Retentions) > 0 {
 			t.editPage(index)
 		}
 	}

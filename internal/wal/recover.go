@@ -24,7 +24,7 @@ import (
 // Corruption of a value in a segment that has an index is reported by Read.
 func Open(config Config, visit func(key []byte, location Location) error) (log *Log, isIntact bool, err error) {
 	log = &Log{
-		config: config, writerSignal: wait.NewSignal(), stopped: make(chan struct{}),
+		config: config, writerSignal: wait.NewSignal(), stopped: make(chan struct{}), writerTasks: make(chan func()),
 		segments: map[uint64]*segment{}, position: 1, commitTimer: time.NewTimer(math.MaxInt64),
 	}
 	if isIntact, err = log.recoverSegments(visit); err != nil {

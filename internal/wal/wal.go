@@ -64,6 +64,8 @@ type Log struct {
 	// commitTimer wakes that goroutine at pending.deadline.
 	commitTimer *time.Timer
 	stopped     chan struct{}
+	// writerTasks has that goroutine run a function between two commits.
+	writerTasks chan func()
 
 	// mutex guards the fields up to isClosed. Only the writer goroutine changes position and freeFiles, so it reads
 	// them without the lock.

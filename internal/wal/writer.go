@@ -29,6 +29,8 @@ type writer struct {
 	// hasFailed is set when the bytes after active.length are unknown, so that the segment takes no more entries.
 	hasFailed    bool
 	positionFile vfs.File
+	// erasedPosition is the position at the last erasure. No file of an earlier segment is reused.
+	erasedPosition uint64
 }
 
 // freeFile is a released segment that is kept for reuse. It has at least length bytes.
@@ -53,6 +55,8 @@ func (l *Log) runWriter() {
 		select {
 		case <-l.writerSignal:
 		case <-l.commitTimer.C:
+		case task := <-l.writerTasks:
+			task()
 		}
 		isClosed := l.swapPending(&current)
 
@@ -173,7 +177,7 @@ func (l *Log) prepareSegment() error {
 
 func (l *Log) createSegmentFile(path string) (vfs.File, error) {
 	open := l.config.FS.Create
-	if len(l.freeFiles) > 0 && !l.freeFiles[0].isInInventory {
+	if len(l.freeFiles) > 0 && !l.freeFiles[0].isInInventory && !l.isErased(l.freeFiles[0]) {
 		if err := l.config.FS.Rename(l.freeFiles[0].path, path); err == nil {
 			open = l.config.FS.Open
 		}

@@ -1,0 +1,169 @@
+package tenant
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"slices"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"ringlog/internal/logql/syntax"
+	"ringlog/internal/model"
+	"ringlog/internal/status"
+)
+
+// Delete requests are part of the settings. Every node therefore has each confirmed one before it authorizes a query, a missing
+// or older copy is detected (I10), and a backup has them. The conditional PUT of the root decides between a cancellation and
+// the start of the removal, whatever the nodes' clocks say.
+
+const (
+	defaultCancelPeriod = 24 * time.Hour
+	requestIDLength     = 16
+	// requestOverheadBytes approximates a stored request without its query.
+	requestOverheadBytes = 200
+	// These bound the requests of a tenant and of a page, and with that the memory of every node. Other tenants cannot take
+	// away guaranteedRequestBytes.
+	maxTenantRequestBytes  = 256 << 10
+	maxPageRequestBytes    = 1 << 20
+	guaranteedRequestBytes = 4 << 10
+	// maxCompiledBytes bounds the memory that a tenant's requests add to each task of its queries.
+	maxCompiledBytes = 4 << 20
+)
+
+// DeleteRequest is a deletion with its state.
+type DeleteRequest struct {
+	ID    string `json:"id"`
+	Query string `json:"query"`
+	// Start and End are inclusive, in Unix nanoseconds.
+	Start           int64     `json:"start,string"`
+	End             int64     `json:"end,string"`
+	Created         time.Time `json:"created"`
+	CancelableUntil time.Time `json:"cancelable_until"`
+	// IsIrrevocable is set before the first entry is removed.
+	IsIrrevocable bool `json:"irrevocable,omitzero"`
+	// IsProcessed is set when the entries have left the bucket and all disks. It implies IsIrrevocable.
+	IsProcessed bool `json:"processed,omitzero"`
+}
+
+func newDeleteRequest(deletion model.Deletion, now time.Time, cancelPeriod time.Duration) DeleteRequest {
+	return DeleteRequest{
+		ID: strings.ToLower(rand.Text()[:requestIDLength]), Query: deletion.Query, Start: deletion.TimeRange.Min, End: deletion.TimeRange.Max,
+		Created: now.UTC(), CancelableUntil: now.Add(cancelPeriod).UTC(),
+	}
+}
+
+// GetStatus returns the status as Loki's API names it.
+func (r DeleteRequest) GetStatus() string {
+	if r.IsProcessed {
+		return "processed"
+	}
+	return "received"
+}
+
+// listDeletions returns the deletions of the requests that satisfy isSelected.
+func (l Lifecycle) listDeletions(isSelected func(DeleteRequest) bool) (deletions model.Deletions) {
+	for _, request := range l.DeleteRequests {
+		if isSelected(request) {
+			deletions = append(deletions, model.Deletion{Query: request.Query, TimeRange: model.TimeRange{Min: request.Start, Max: request.End}})
+		}
+	}
+	return deletions
+}
+
+// ListIrrevocableDeletions returns the deletions whose entries may be removed.
+func (l Lifecycle) ListIrrevocableDeletions() model.Deletions {
+	return l.listDeletions(func(request DeleteRequest) bool { return request.IsIrrevocable })
+}
+
+// findRequest returns the index of the request id, or -1.
+func (l Lifecycle) findRequest(id string) int {
+	return slices.IndexFunc(l.DeleteRequests, func(request DeleteRequest) bool { return request.ID == id })
+}
+
+// GetDeletions returns what the queries of tenant omit: its delete requests and its stream retentions, as last read.
+func (r *Registry) GetDeletions(tenant string, getTime func() time.Time) model.Deletions {
+	content := r.content.Load()
+	deletions := content.getLifecycle(tenant).listDeletions(func(DeleteRequest) bool { return true })
+	if policy := content.getRetentionPolicy(tenant); policy.streams != (StreamRetention{}) {
+		deletions = append(deletions, policy.ListDeletions(getTime())...)
+	}
+	return deletions
+}
+
+// AddDeleteRequest stores deletion, which must compile, and returns the ID of its request. If an equal one is not processed
+// yet, it returns the ID of that.
+func (s *Store) AddDeleteRequest(ctx context.Context, tenant string, deletion model.Deletion, now time.Time) (id string, err error) {
+	if !utf8.ValidString(deletion.Query) { // JSON would change what it selects.
+		return "", status.Errorf(status.InvalidArgument, "the query is not valid UTF-8")
+	}
+	request := newDeleteRequest(deletion, now, cmp.Or(time.Duration(s.GetEffectiveValues(tenant).DeleteCancelPeriod), defaultCancelPeriod))
+	err = s.updateLifecycle(ctx, tenant, func(t *transaction, current Lifecycle) error {
+		for _, other := range current.DeleteRequests {
+			if other.ID == request.ID || !other.IsProcessed && other.Query == request.Query && other.Start == request.Start && other.End == request.End {
+				id = other.ID
+				return nil
+			}
+		}
+		id, current.DeleteRequests = request.ID, append(slices.Clone(current.DeleteRequests), request)
+		if err := t.checkNewRequests(tenant, current); err != nil {
+			return err
+		}
+		t.setLifecycle(tenant, current)
+		return nil
+	})
+	return id, err
+}
+
+func (l Lifecycle) estimateBytes() (size int) {
+	for _, request := range l.DeleteRequests {
+		size += requestOverheadBytes + len(request.Query)
+	}
+	return size
+}
+
+// checkNewRequests returns an error unless tenant may have the requests of next.
+func (c *registryContent) checkNewRequests(tenant string, next Lifecycle) error {
+	var compiledBytes int64
+	for _, request := range next.DeleteRequests {
+		compiledBytes += syntax.EstimateMemory(request.Query)
+	}
+	size := next.estimateBytes()
+	if size > maxTenantRequestBytes || compiledBytes > maxCompiledBytes {
+		return status.Errorf(status.InvalidArgument, "the tenant's %d delete requests would have %d bytes, and %d when compiled; the limits are %d and %d",
+			len(next.DeleteRequests), size, compiledBytes, maxTenantRequestBytes, maxCompiledBytes)
+	}
+	pageBytes := size - c.getLifecycle(tenant).estimateBytes()
+	for _, lifecycle := range c.pages[getPageIndex(tenant)].Lifecycles {
+		pageBytes += lifecycle.estimateBytes()
+	}
+	if size > guaranteedRequestBytes && pageBytes > maxPageRequestBytes {
+		return status.Errorf(status.RateLimited, "the cluster's settings have no room for another delete request until older ones expire")
+	}
+	return c.checkActive(tenant)
+}
+
+// CancelDeleteRequest removes the request id. After its cancel period, that needs isForced; once its removal has begun, it fails.
+func (r *Registry) CancelDeleteRequest(ctx context.Context, tenant, id string, now time.Time, isForced bool) error {
+	mayHaveApplied := false
+	return r.updateLifecycle(ctx, tenant, func(t *transaction, current Lifecycle) error {
+		requests, index := current.DeleteRequests, current.findRequest(id)
+		switch {
+		case current.State != StateActive:
+			return t.checkActive(tenant)
+		case index < 0 && mayHaveApplied:
+			return nil
+		case index < 0:
+			return status.Errorf(status.NotFound, "no delete request has the ID %.100q", id)
+		case requests[index].IsIrrevocable:
+			return status.Errorf(status.InvalidArgument, "request %s cannot be canceled, because the removal of its lines has begun", id)
+		case !isForced && now.After(requests[index].CancelableUntil):
+			return status.Errorf(status.InvalidArgument, "the cancel period of request %s ended at %s; force=true cancels it until its removal begins",
+				id, requests[index].CancelableUntil.Format(time.RFC3339))
+		}
+		mayHaveApplied = true
+		t.setLifecycle(tenant, Lifecycle{current.State, slices.Delete(slices.Clone(requests), index, index+1)})
+		return nil
+	})
+}

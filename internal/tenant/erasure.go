@@ -1,0 +1,143 @@
+package tenant
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+)
+
+// This file holds what package erasure reads and changes of the delete requests.
+
+// requestGracePeriod is how long a request outlasts the retention of its entries.
+const requestGracePeriod = 24 * time.Hour
+
+// Erasure is the requests that one pass removes.
+type Erasure struct {
+	// Version is that of the settings from which Tenants comes.
+	Version uint64
+	// Tenants holds each tenant with a request that is irrevocable and not processed.
+	Tenants map[string]Lifecycle
+}
+
+func (r DeleteRequest) isRunning() bool { return r.IsIrrevocable && !r.IsProcessed }
+
+func newDueCondition(now time.Time) func(DeleteRequest) bool {
+	return func(request DeleteRequest) bool { return !request.IsIrrevocable && now.After(request.CancelableUntil) }
+}
+
+// selectLifecycles returns the tenants of which a request satisfies isSelected.
+func (c *registryContent) selectLifecycles(isSelected func(DeleteRequest) bool) map[string]Lifecycle {
+	selected := map[string]Lifecycle{}
+	for index := range c.pages {
+		for tenant, lifecycle := range c.pages[index].Lifecycles {
+			if slices.ContainsFunc(lifecycle.DeleteRequests, isSelected) {
+				selected[tenant] = lifecycle
+			}
+		}
+	}
+	return selected
+}
+
+// editRequests applies edit to the requests of all tenants that satisfy isSelected.
+func (t *transaction) editRequests(isSelected func(DeleteRequest) bool, edit func(*DeleteRequest)) {
+	for tenant, lifecycle := range t.selectLifecycles(isSelected) {
+		requests := slices.Clone(lifecycle.DeleteRequests)
+		for index := range requests {
+			if isSelected(requests[index]) {
+				edit(&requests[index])
+			}
+		}
+		t.setLifecycle(tenant, Lifecycle{lifecycle.State, requests})
+	}
+}
+
+// CountDueRequests counts, as last read, the requests that are past their cancel period and not processed.
+func (r *Registry) CountDueRequests(now time.Time) (count int) {
+	isDue := newDueCondition(now)
+	isCounted := func(request DeleteRequest) bool { return request.isRunning() || isDue(request) }
+	for _, lifecycle := range r.content.Load().selectLifecycles(isCounted) {
+		for _, request := range lifecycle.DeleteRequests {
+			if isCounted(request) {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+// StartErasure makes the requests irrevocable whose cancel period has ended at now, which the bucket has confirmed.
+func (r *Registry) StartErasure(ctx context.Context, now time.Time) (Erasure, error) {
+	err := r.update(ctx, func(t *transaction) error {
+		if t.root.Value.Suspension == suspendedByRepair {
+			return errors.New("the repaired settings may have a delete request that was canceled; review them, and run 'ringlog admin tenant apply-retention'")
+		}
+		t.editRequests(newDueCondition(now), func(request *DeleteRequest) { request.IsIrrevocable = true })
+		return nil
+	})
+	if err != nil {
+		return Erasure{}, err
+	}
+	content := r.content.Load()
+	return Erasure{content.root.Version, content.selectLifecycles(DeleteRequest.isRunning)}, nil
+}
+
+// FinishErasure marks the requests as processed that were irrevocable in finished. The caller has removed the tenants that failed.
+func (r *Registry) FinishErasure(ctx context.Context, finished Erasure) error {
+	isFinished := map[string]bool{}
+	for _, lifecycle := range finished.Tenants {
+		for _, request := range lifecycle.DeleteRequests {
+			isFinished[request.ID] = request.IsIrrevocable
+		}
+	}
+	return r.update(ctx, func(t *transaction) error {
+		t.root.Value.ErasedVersion = max(t.root.Value.ErasedVersion, finished.Version)
+		t.editRequests(func(request DeleteRequest) bool { return request.isRunning() && isFinished[request.ID] },
+			func(request *DeleteRequest) { request.IsProcessed = true })
+		return nil
+	})
+}
+
+// GetErasedVersion returns the highest Erasure.Version that has finished, or 0.
+func (r *Registry) GetErasedVersion() uint64 { return r.content.Load().root.Value.ErasedVersion }
+
+// ListSweptTenants returns the sorted tenants that have a processed request or a stream retention.
+func (r *Registry) ListSweptTenants() (tenants []string) {
+	content := r.content.Load()
+	if content.root.Value.Suspension == suspendedByRepair {
+		return nil
+	}
+	for tenant := range content.selectLifecycles(func(request DeleteRequest) bool { return request.IsProcessed }) {
+		tenants = append(tenants, tenant)
+	}
+	for index := range content.pages {
+		for tenant, overrides := range content.pages[index].Overrides {
+			if overrides.StreamRetention != (StreamRetention{}) {
+				tenants = append(tenants, tenant)
+			}
+		}
+	}
+	slices.Sort(tenants)
+	return slices.Compact(tenants)
+}
+
+// RemoveExpiredRequests forgets the processed requests of tenant whose entries can be neither pushed nor queried any more.
+func (r *Registry) RemoveExpiredRequests(ctx context.Context, tenant string, now time.Time) error {
+	removeExpired := func(content *registryContent) (_ Lifecycle, hasExpired bool) {
+		current, lifetime := content.getLifecycle(tenant), content.getRetentionPolicy(tenant).getLongestPeriod()+requestGracePeriod
+		// A time range ends at about the creation or earlier, and the status of a request for old lines stays visible.
+		requests := slices.DeleteFunc(slices.Clone(current.DeleteRequests), func(request DeleteRequest) bool {
+			return current.State != StateDeleted && request.IsProcessed && now.Sub(request.Created) > lifetime
+		})
+		return Lifecycle{current.State, requests}, len(requests) < len(current.DeleteRequests)
+	}
+	if _, hasExpired := removeExpired(r.content.Load()); !hasExpired {
+		return nil
+	}
+	return r.update(ctx, func(t *transaction) error {
+		if lifecycle, hasExpired := removeExpired(&t.registryContent); hasExpired {
+			t.setLifecycle(tenant, lifecycle)
+		}
+		return nil
+	})
+}

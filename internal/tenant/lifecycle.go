@@ -1,0 +1,124 @@
+package tenant
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"ringlog/internal/model"
+	"ringlog/internal/status"
+)
+
+// State says whether a tenant may use the API.
+type State string
+
+// The states. Only an operator changes them.
+const (
+	StateActive    State = ""
+	StateSuspended State = "suspended"
+	// StateDeleted is a suspension with one delete request, which selects every entry.
+	StateDeleted State = "deleted"
+)
+
+// futureTimestampBound exceeds the time by which a push may be ahead of the clock.
+const futureTimestampBound = 15 * time.Minute
+
+// Lifecycle is the state and the delete requests of one tenant. It is immutable.
+type Lifecycle struct {
+	State State `json:"state,omitzero"`
+	// DeleteRequests is oldest first.
+	DeleteRequests []DeleteRequest `json:"delete_requests,omitempty"`
+}
+
+func (c *registryContent) getLifecycle(tenant string) Lifecycle {
+	return c.pages[getPageIndex(tenant)].Lifecycles[tenant]
+}
+
+func (t *transaction) setLifecycle(tenant string, lifecycle Lifecycle) {
+	lifecycles := t.editPage(getPageIndex(tenant)).Lifecycles
+	if lifecycles[tenant] = lifecycle; lifecycle.State == StateActive && len(lifecycle.DeleteRequests) == 0 {
+		delete(lifecycles, tenant)
+	}
+}
+
+// GetLifecycle returns the lifecycle of tenant as last read.
+func (r *Registry) GetLifecycle(tenant string) Lifecycle {
+	return r.content.Load().getLifecycle(tenant)
+}
+
+// CheckActive returns status.PermissionDenied if tenant is suspended or deleted.
+func (r *Registry) CheckActive(tenant string) error { return r.content.Load().checkActive(tenant) }
+
+func (c *registryContent) checkActive(tenant string) error {
+	if state := c.getLifecycle(tenant).State; state != StateActive {
+		return status.Errorf(status.PermissionDenied, "tenant %q is %s", tenant, state)
+	}
+	return nil
+}
+
+func (r *Registry) updateLifecycle(ctx context.Context, tenant string, modify func(*transaction, Lifecycle) error) error {
+	if err := model.ValidateTenantID(tenant); err != nil {
+		return status.Errorf(status.InvalidArgument, "%w", err)
+	}
+	return r.update(ctx, func(t *transaction) error { return modify(t, t.getLifecycle(tenant)) })
+}
+
+// SuspendTenant makes CheckActive fail until ResumeTenant. It deletes nothing.
+func (r *Registry) SuspendTenant(ctx context.Context, tenant string) error {
+	return r.updateLifecycle(ctx, tenant, func(t *transaction, current Lifecycle) error {
+		if current.State == StateActive {
+			t.setLifecycle(tenant, Lifecycle{StateSuspended, current.DeleteRequests})
+		}
+		return nil
+	})
+}
+
+// ResumeTenant ends a suspension, or makes the ID of a deleted tenant usable again. The request of that deletion stays, without
+// the future, because a node that was down may still bring back one of its entries.
+func (r *Registry) ResumeTenant(ctx context.Context, tenant string, now time.Time) error {
+	return r.updateLifecycle(ctx, tenant, func(t *transaction, current Lifecycle) error {
+		requests := slices.Clone(current.DeleteRequests)
+		switch current.State {
+		case StateActive:
+			return nil
+		case StateDeleted:
+			if !requests[0].IsProcessed {
+				return status.Errorf(status.Conflict, "the lines of the deleted tenant %q are still being removed; resume it afterwards", tenant)
+			}
+			requests[0].End = requests[0].Created.Add(min(max(now.Sub(requests[0].Created), 0), futureTimestampBound)).UnixNano()
+		}
+		t.setLifecycle(tenant, Lifecycle{StateActive, requests})
+		return nil
+	})
+}
+
+// DeleteTenant hides all entries of tenant irrevocably, refuses its requests, revokes its tokens and removes its overrides, in
+// one commit. Repeating it changes nothing.
+func (r *Registry) DeleteTenant(ctx context.Context, tenant string, now time.Time, isConfirmed bool) error {
+	request := newDeleteRequest(model.Deletion{Query: model.AllStreamsQuery, TimeRange: model.AllTime}, now, 0)
+	request.IsIrrevocable = true
+	return r.updateLifecycle(ctx, tenant, func(t *transaction, current Lifecycle) error {
+		if !isConfirmed {
+			return NewUnconfirmedError("this deletes all lines, overrides and rules of tenant %q and revokes its tokens, and cannot be canceled", tenant)
+		}
+		if current.State != StateDeleted {
+			t.setLifecycle(tenant, Lifecycle{StateDeleted, []DeleteRequest{request}})
+		}
+		t.removeTenantSettings(tenant, now)
+		return nil
+	})
+}
+
+func (t *transaction) removeTenantSettings(tenant string, now time.Time) {
+	for index, current := range t.pages {
+		for id, stored := range current.Tokens {
+			if stored.Tenant == tenant && stored.Revoked.IsZero() {
+				stored.Revoked = now.UTC()
+				t.editPage(index).Tokens[id] = stored
+			}
+		}
+	}
+	if t.getOverrides(tenant) != (Overrides{}) {
+		delete(t.editPage(getPageIndex(tenant)).Overrides, tenant)
+	}
+}
