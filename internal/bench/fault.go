@@ -20,14 +20,18 @@ const (
 	actionKill     = "kill"
 	actionPause    = "pause"
 	actionThrottle = "cpu"
+	actionSlowDisk = "disk"
+	actionSlowLink = "link"
 )
 
 // Fault kills, pauses or slows a node of a local cluster.
 type Fault struct {
 	Action string `json:"action"`
 	// Speed is the fraction of its CPU time that a throttled node keeps.
-	Speed     float64 `json:"speed,omitempty"`
-	NodeIndex int     `json:"node_index"`
+	Speed float64 `json:"speed,omitempty"`
+	// Delay is the added time of an operation on a slow disk, or of a round trip on a slow link.
+	Delay     time.Duration `json:"delay,omitempty"`
+	NodeIndex int           `json:"node_index"`
 	// IsRank means that NodeIndex is still a rank in the first partition of the largest tenant. See resolveFaults.
 	IsRank bool `json:"-"`
 	// Start is the time since the start of the load.
@@ -40,22 +44,26 @@ type Fault struct {
 // stopsNode reports whether the node answers nothing during f.
 func (f Fault) stopsNode() bool { return f.Action == actionKill || f.Action == actionPause }
 
-var faultPattern = regexp.MustCompile(`^(?:(kill|pause)|(cpu)=([1-9]\d?)%):(?:(\d+)|rank([0-2]))@([^+]+)(?:\+(.+))?$`)
+var faultPattern = regexp.MustCompile(`^(?:(kill|pause)|(cpu)=([1-9]\d?)%|(disk|link)=([1-9]\d{0,3})ms):(?:(\d+)|rank([0-2]))@([^+]+)(?:\+(.+))?$`)
 
 // ParseFault parses ACTION:NODE@START[+DURATION], such as kill:1@30s, pause:rank0@1m+20s or cpu=10%:2@1m.
 func ParseFault(text string) (Fault, error) {
 	if match := faultPattern.FindStringSubmatch(text); match != nil {
-		percent, percentError := strconv.ParseFloat(cmp.Or(match[3], "0"), 64)
-		nodeIndex, indexError := strconv.Atoi(match[4] + match[5])
-		start, startError := time.ParseDuration(match[6])
-		duration, durationError := time.ParseDuration(cmp.Or(match[7], "0s"))
-		if errors.Join(percentError, indexError, startError, durationError) == nil {
-			return Fault{Action: match[1] + match[2], Speed: percent / 100, NodeIndex: nodeIndex, IsRank: match[5] != "",
-				Start: start, Duration: duration}, nil
+		// The pattern makes both numbers valid or empty.
+		percent, _ := strconv.Atoi(match[3])
+		milliseconds, _ := strconv.Atoi(match[5])
+		nodeIndex, indexError := strconv.Atoi(match[6] + match[7])
+		start, startError := time.ParseDuration(match[8])
+		duration, durationError := time.ParseDuration(cmp.Or(match[9], "0s"))
+		if errors.Join(indexError, startError, durationError) == nil {
+			return Fault{
+				Action: match[1] + match[2] + match[4], Speed: float64(percent) / 100, Delay: time.Duration(milliseconds) * time.Millisecond,
+				NodeIndex: nodeIndex, IsRank: match[7] != "", Start: start, Duration: duration,
+			}, nil
 		}
 	}
 	return Fault{}, fmt.Errorf("invalid fault %q: expected ACTION:NODE@START[+DURATION], such as kill:1@30s+10s, "+
-		"where ACTION is kill, pause or cpu=PERCENT%%, and NODE is an index or rank0 to rank2", text)
+		"where ACTION is kill, pause, cpu=10%%, disk=200ms or link=200ms, and NODE is an index or rank0 to rank2", text)
 }
 
 // resolveFaults replaces each rank with the index of its node, and tells the monitor which nodes may miss a sample.
@@ -102,12 +110,31 @@ func (r *run) injectFault(ctx context.Context, fault Fault, node *localcluster.P
 	if fault.Action == actionKill {
 		return r.killNode(ctx, fault, node)
 	}
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(fault.Duration, forever))
+	defer cancel()
+	defer r.Logger.Info("ending a fault", "node", node.ID, "action", fault.Action)
+	switch fault.Action {
+	case actionSlowDisk:
+		return node.DelayFileOperations(ctx, fault.Delay)
+	case actionSlowLink:
+		return r.delayLinks(ctx, fault, node)
+	}
 	if err := node.SetSpeed(fault.Speed * r.Target.getNodeSpeed()); err != nil {
 		return err
 	}
-	wait.Sleep(ctx, cmp.Or(fault.Duration, forever))
-	r.Logger.Info("ending a fault", "node", node.ID, "action", fault.Action)
+	<-ctx.Done()
 	return node.SetSpeed(r.Target.getNodeSpeed())
+}
+
+// delayLinks delays the RPC connections of node, and each second its new ones, until ctx ends.
+func (r *run) delayLinks(ctx context.Context, fault Fault, node *localcluster.Process) error {
+	links := r.local.cluster.Links
+	for ; ctx.Err() == nil; wait.Sleep(ctx, time.Second) {
+		if err := links.SetRoundTrip(fault.NodeIndex, node.PID, fault.Delay); err != nil {
+			return err
+		}
+	}
+	return links.SetRoundTrip(fault.NodeIndex, node.PID, 0)
 }
 
 func (r *run) killNode(ctx context.Context, fault Fault, node *localcluster.Process) error {

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"sync"
 	"syscall"
@@ -98,6 +99,7 @@ func (s *localServers) startRinglog(ctx context.Context) (err error) {
 	s.cluster, err = localcluster.Start(ctx, localcluster.Config{Executable: target.Binary, DataDirectory: s.directory,
 		NodeCount: target.NodeCount, BasePort: target.BasePort, ConfigFile: target.ServerConfigFile,
 		MemoryLimit: target.MemoryLimit, ObjstoreLatency: target.ObjstoreLatency, ServeArguments: target.ServeArguments,
+		HasLinks:        slices.ContainsFunc(s.config.Faults, func(fault Fault) bool { return fault.Action == actionSlowLink }),
 		NodeEnvironment: environment, Logger: s.config.Logger})
 	if err != nil {
 		return err

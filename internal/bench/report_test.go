@@ -76,6 +76,7 @@ func TestParseFault(t *testing.T) {
 	for text, expected := range map[string]Fault{
 		"kill:1@30s":       {Action: actionKill, NodeIndex: 1, Start: 30 * time.Second},
 		"pause:12@1m+20s":  {Action: actionPause, NodeIndex: 12, Start: time.Minute, Duration: 20 * time.Second},
+		"link=200ms:1@1s":  {Action: actionSlowLink, Delay: 200 * time.Millisecond, NodeIndex: 1, Start: time.Second},
 		"cpu=55%:rank2@1s": {Action: actionThrottle, Speed: 0.55, NodeIndex: 2, IsRank: true, Start: time.Second},
 	} {
 		if actual, err := ParseFault(text); actual != expected || err != nil {

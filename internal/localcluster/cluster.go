@@ -31,6 +31,8 @@ type Config struct {
 	ExternalBucket *ExternalBucket
 	// ServeArguments are appended to the arguments of each node.
 	ServeArguments []string
+	// HasLinks sets Cluster.Links, which needs NodeCount further ports.
+	HasLinks bool
 	// NodeEnvironment holds further environment variables of each node, as NAME=VALUE.
 	NodeEnvironment []string
 	// Logger reports processes that exit unexpectedly. The default is slog.Default().
@@ -49,8 +51,10 @@ type Cluster struct {
 	Nodes           []*Process `json:"nodes"`
 	BucketURL       string     `json:"bucket_url"`
 	CredentialsFile string     `json:"credentials_file"`
+	Links           *Links     `json:"-"`
 
 	descriptionPath string
+	stopLinks       func() // nil without Links
 }
 
 // Start starts the processes, waits until every node is ready, and writes cluster.json in the data directory. The
@@ -64,11 +68,29 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 		return nil, err
 	}
 	warnOfUnstartedNodes(config)
-	if err := cluster.startProcesses(ctx); err != nil {
+	if config.HasLinks {
+		err = cluster.addLinks(config)
+	}
+	if err == nil {
+		err = cluster.startProcesses(ctx)
+	}
+	if err != nil {
 		cluster.stopProcesses()
 		return nil, err
 	}
 	return cluster, nil
+}
+
+func (c *Cluster) addLinks(config Config) (err error) {
+	ctx, cancel := context.WithCancel(context.Background())
+	c.stopLinks = cancel
+	if c.Links, err = startLinks(ctx, config); err != nil {
+		return err
+	}
+	for index, node := range c.Nodes {
+		node.Argv = append(node.Argv, "--advertise-addr", c.Links.addresses[index])
+	}
+	return nil
 }
 
 // warnOfUnstartedNodes reports a data directory that a cluster with more nodes has used.
@@ -128,6 +150,9 @@ func (c *Cluster) Stop() error {
 }
 
 func (c *Cluster) stopProcesses() {
+	if c.stopLinks != nil {
+		defer c.stopLinks()
+	}
 	if c.Objstore != nil {
 		defer c.Objstore.Stop()
 	}

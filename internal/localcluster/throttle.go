@@ -2,6 +2,11 @@ package localcluster
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"strconv"
 	"syscall"
 	"time"
 
@@ -59,4 +64,17 @@ func (p *Process) endThrottling() {
 		p.stopDutyCycles()
 		p.stopDutyCycles = nil
 	}
+}
+
+// DelayFileOperations delays each sync and positioned read of the running process until ctx ends. It needs strace and the
+// permission to trace, and makes all other system calls somewhat slower too.
+func (p *Process) DelayFileOperations(ctx context.Context, delay time.Duration) error {
+	const calls = "fsync,fdatasync,pread64"
+	command := exec.CommandContext(ctx, "strace", "--follow-forks", "--quiet=all", "--output="+os.DevNull, "--attach="+strconv.Itoa(p.PID),
+		"--trace="+calls, fmt.Sprintf("--inject=%s:delay_enter=%d", calls, delay.Microseconds()))
+	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
+	if output, err := command.CombinedOutput(); ctx.Err() == nil {
+		return errors.Join(fmt.Errorf("strace ended early: %s", output), err)
+	}
+	return nil
 }
