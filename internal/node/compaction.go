@@ -75,6 +75,11 @@ func (s *services) IsReachable(node model.NodeID) bool {
 	return isListed && s.client.IsHealthy(member.GetPeer())
 }
 
+func (s *services) IsOutlier(node model.NodeID) bool {
+	member, isListed := s.findNode(node)
+	return isListed && s.peers.GetLoad(member.GetPeer()).IsOutlier
+}
+
 func (s *services) GetPlacementNode(tenant string, placementKey uint64) model.NodeID {
 	for _, worker := range placement.GetWorkers(s.rings.Current(), tenant).GetNodes(placementKey, 1) {
 		return worker.ID

@@ -35,8 +35,6 @@ type Request[Target comparable] struct {
 	MinHedgeDelay, SizeTime time.Duration
 	// IsLate, if not nil, replaces those three fields, for a call that can be compared with concurrent ones.
 	IsLate func(elapsed time.Duration) bool
-	// IsKnownSlow, if not nil, reports whether the first target has proved slower than the others. Its hedge needs no budget.
-	IsKnownSlow func() bool
 	// IsRetryable reports whether another target might succeed after err.
 	IsRetryable func(err error) bool
 }
@@ -44,9 +42,11 @@ type Request[Target comparable] struct {
 type attempt[Result any] struct {
 	targetIndex int
 	start       time.Time
-	isRunning   bool
-	result      Result
-	err         error
+	// startCondition is that of the target at start.
+	startCondition Condition
+	isRunning      bool
+	result         Result
+	err            error
 }
 
 // Call calls runAttempt with indexes into request.Targets. It returns the first success, or else the first error that is
@@ -70,7 +70,7 @@ func Call[Target comparable, Result any](
 		if index < 0 || condition == Unreachable && request.SkipsUnreachable {
 			return
 		}
-		started := &attempt[Result]{targetIndex: index, start: time.Now(), isRunning: true}
+		started := &attempt[Result]{targetIndex: index, start: time.Now(), startCondition: condition, isRunning: true}
 		attempts = append(attempts, started)
 		runningCount++
 		go func() {
@@ -80,7 +80,7 @@ func Call[Target comparable, Result any](
 		}()
 	}
 
-	hedgeDelay := request.Latency.getHedgeDelay(time.Now(), request.MinHedgeDelay) + 2*request.SizeTime
+	hedgeDelay := request.Latency.GetHedgeDelay(time.Now(), request.MinHedgeDelay) + 2*request.SizeTime
 	isLate := func(elapsed time.Duration) bool {
 		return elapsed >= hedgeDelay || request.IsLate != nil && request.IsLate(elapsed)
 	}
@@ -98,9 +98,12 @@ func Call[Target comparable, Result any](
 				continue
 			}
 			elapsed := time.Since(latest.start) >> (len(attempts) - 1)
-			isExempt := elapsed >= minOverdueTime && isLate(elapsed/overdueFactor) ||
-				latest.targetIndex == 0 && request.IsKnownSlow != nil && request.IsKnownSlow()
-			if nextCondition < Unreachable && (table.GetCondition(target) == Unreachable || isLate(elapsed) && (isExempt || table.trySpendHedge(target))) {
+			table.startProbe(target, maxReportGap)
+			// A target that was avoided from the start was the best one.
+			condition := table.GetCondition(target)
+			hasFailed := condition == Unreachable || condition == Avoided && latest.startCondition < Avoided && nextCondition < Avoided
+			isExempt := elapsed >= minOverdueTime && isLate(elapsed/overdueFactor) || table.copyState(target).wasEjected(time.Now())
+			if nextCondition < Unreachable && (hasFailed || isLate(elapsed) && (isExempt || table.trySpendHedge(target))) {
 				startNext()
 			}
 			poll.Reset(pollInterval)
@@ -142,5 +145,5 @@ func recordWinner[Target comparable, Result any](
 	}
 	// The limit keeps a pause of either process from counting as latency.
 	now := time.Now()
-	request.Latency.observe(now, min(now.Sub(attempts[0].start), 2*hedgeDelay)-request.SizeTime)
+	request.Latency.AddSample(now, min(now.Sub(attempts[0].start), 2*hedgeDelay)-request.SizeTime)
 }

@@ -33,7 +33,8 @@ func (e *Latency) getAge(now time.Time) time.Duration {
 	return now.Sub(e.sampleTime)
 }
 
-func (e *Latency) observe(now time.Time, latency time.Duration) {
+// AddSample records the latency of a call that has ended at now.
+func (e *Latency) AddSample(now time.Time, latency time.Duration) {
 	if e == nil {
 		return
 	}
@@ -47,8 +48,8 @@ func (e *Latency) observe(now time.Time, latency time.Duration) {
 	e.sampleTime = now
 }
 
-// getHedgeDelay returns the time, at least minimum, after which a call is unusually late.
-func (e *Latency) getHedgeDelay(now time.Time, minimum time.Duration) time.Duration {
+// GetHedgeDelay returns the time, at least minimum, after which a call is unusually late.
+func (e *Latency) GetHedgeDelay(now time.Time, minimum time.Duration) time.Duration {
 	if e == nil {
 		return unlimitedDelay
 	}

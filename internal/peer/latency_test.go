@@ -10,18 +10,18 @@ func TestTimeoutFollowsTheLatencyAtAnySampleRate(t *testing.T) {
 	for _, interval := range []time.Duration{10 * time.Millisecond, time.Second, 10 * time.Second} {
 		var estimator Latency
 		now := time.Unix(1000, 0)
-		checkEqual(t, minimum, estimator.getHedgeDelay(now, minimum))
+		checkEqual(t, minimum, estimator.GetHedgeDelay(now, minimum))
 		observeForOneMinute := func(latency time.Duration) time.Duration {
 			for range time.Minute / interval {
-				estimator.observe(now, latency)
+				estimator.AddSample(now, latency)
 				now = now.Add(interval)
 			}
-			return estimator.getHedgeDelay(now, minimum)
+			return estimator.GetHedgeDelay(now, minimum)
 		}
 		if timeout := observeForOneMinute(slowLatency); timeout < 3*slowLatency/2 || timeout > 5*slowLatency/2 {
 			t.Errorf("with a sample every %s, the timeout is %s; expected about twice %s", interval, timeout, slowLatency)
 		}
-		checkEqual(t, minimum, estimator.getHedgeDelay(now.Add(estimateLifetime), minimum))
+		checkEqual(t, minimum, estimator.GetHedgeDelay(now.Add(estimateLifetime), minimum))
 		checkEqual(t, minimum, observeForOneMinute(time.Millisecond))
 	}
 }

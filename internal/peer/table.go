@@ -4,14 +4,18 @@
 // second attempt beside the first. When all targets are late, the cause is overload, and hedges would sustain it. So the
 // delay follows the latency of recent calls, and only a tenth of a target's calls may be hedged. A call that is overdue, far
 // later than that, is always hedged: a target that answers pings but no calls earns no hedges.
+//
+// Each reply of a node also carries its Load, by which callers place work before any call is late. See Monitor.
 package peer
 
 import (
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"ringlog/internal/model"
+	"ringlog/internal/wait"
 )
 
 // Condition is how likely a target is to answer soon. Lower is better.
@@ -24,6 +28,8 @@ const (
 	Degraded
 	// Slow means that a recent call to the target failed, or lost to its hedge.
 	Slow
+	// Avoided means that the target is an outlier, ejected or silent. It is worth a cache miss to use another one.
+	Avoided
 	Unreachable
 )
 
@@ -40,16 +46,31 @@ const (
 // Table holds what recent calls have shown about their targets. It is safe for concurrent use.
 type Table[Target comparable] struct {
 	getReachability func(Target) Condition
+	// ownRoundTrip is Load.RoundTrip of this node.
+	ownRoundTrip atomic.Int64
 
 	mutex     sync.Mutex
 	targets   map[Target]*targetState
 	lastSweep time.Time
+	sendProbe prober[Target]
 }
 
 type targetState struct {
 	slowUntil, lastCall time.Time
 	// spentCallCount is the number of calls that must follow before all hedges are earned again.
 	spentCallCount int
+
+	// load is the last report, which arrived at loadTime.
+	load     Load
+	loadTime time.Time
+
+	ejectionEnd     time.Time
+	ejectionBackoff wait.Backoff
+
+	// The last probe started at probeTime. roundTrip is the duration of the last one that has ended, or 0 if that failed.
+	isProbing bool
+	probeTime time.Time
+	roundTrip time.Duration
 }
 
 // NewTable returns a table for targets whose condition is never better than the result of getReachability.
@@ -72,13 +93,24 @@ func NewNodes(isHealthy func(model.Peer) bool) *Nodes {
 
 // GetCondition returns the present condition of target.
 func (t *Table[Target]) GetCondition(target Target) Condition {
-	condition := t.getReachability(target)
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if state := t.targets[target]; state != nil && time.Now().Before(state.slowUntil) {
+	condition, state, now := t.getReachability(target), t.copyState(target), time.Now()
+	if load, _ := state.getLoad(now); load.IsOutlier || now.Before(state.ejectionEnd) || t.isSilent(state, now) {
+		return max(condition, Avoided)
+	}
+	if now.Before(state.slowUntil) {
 		return max(condition, Slow)
 	}
 	return condition
+}
+
+// copyState returns the zero value for an unknown target.
+func (t *Table[Target]) copyState(target Target) targetState {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if state := t.targets[target]; state != nil {
+		return *state
+	}
+	return targetState{}
 }
 
 // SelectTarget returns the index of the first of targets that is at least as good as acceptable, or else of the first
@@ -111,7 +143,7 @@ func (t *Table[Target]) updateState(target Target, update func(*targetState)) {
 	}
 	state := t.targets[target]
 	if state == nil {
-		state = new(targetState)
+		state = &targetState{ejectionBackoff: wait.Backoff{Min: minEjectionTime, Max: maxEjectionTime}}
 		t.targets[target] = state
 	}
 	state.lastCall = now

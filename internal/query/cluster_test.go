@@ -107,7 +107,8 @@ func newTestCluster(t testing.TB, nodeCount int, configure ...func(*query.Config
 		config := query.Config{
 			Config: plan.Config{
 				Self: server.GetPeer(), Client: client, Peers: peer.NewNodes(client.IsHealthy), Rings: ring.NewStaticProvider(c.ring), Lister: c,
-				Catalog: catalog.New(catalog.Config{Bucket: bucket.NewSharded(c.store)}), Logger: logger,
+				MinHedgeDelay: 2 * time.Second, // Tests count tasks and reads, also on a busy machine.
+				Catalog:       catalog.New(catalog.Config{Bucket: bucket.NewSharded(c.store)}), Logger: logger,
 				Scheduler: sched.New(2), Memory: memorytest.NewManager(t, memorytest.MinLimitBytes),
 				GetRetention: func(string) time.Duration { return 0 }, GetDeletions: c.getDeletions,
 			},

@@ -51,6 +51,8 @@ type Summary struct {
 	LargePublish   JobSummary `cbor:",omitzero"`
 	// FlushTurn is as in largeTenants.
 	FlushTurn uint64 `cbor:",omitzero"`
+	// IsBusy is the result of Config.IsBusy.
+	IsBusy bool `cbor:",omitempty"`
 }
 
 // exchange is the state of sending summaries.
@@ -105,7 +107,7 @@ func (r *Replica) sendSummaries(now time.Time) {
 		Records: slices.Clone(r.recordIDs), Damaged: slices.Clone(r.damagedIDs), Notices: slices.Clone(r.noticeIDs),
 		Covered: r.coveredIDs, Watermark: r.savedState.Watermark,
 		Flush: r.flusher.summarize(now), Publish: r.publisher.summarize(now), MayHaveLostRecords: r.mayHaveLostRecords(),
-		LargePublish: r.largePublisher.summarize(now), FlushTurn: r.flushTurn,
+		LargePublish: r.largePublisher.summarize(now), FlushTurn: r.flushTurn, IsBusy: r.isBusy,
 	}
 	summary.Vote.Seen = r.savedState.Seen
 	summary.HasUnreadableRecords = r.mayHaveUnreadableRecords()

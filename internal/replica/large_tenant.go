@@ -18,6 +18,8 @@ const (
 	// A publication waits for the next round of each of its tenants, so several must be able to wait together.
 	maxLargePublications   = 32
 	maxLargePublishObjects = 8
+	// busyHandoverTime is longer than a summary usually takes.
+	busyHandoverTime = 300 * time.Millisecond
 )
 
 // largeTenants is the state of flushing large tenants.
@@ -26,12 +28,29 @@ type largeTenants struct {
 	largeFlushBytes int64
 	// flushTurn orders the replicas by their last flushes of large tenants.
 	flushTurn uint64
+	// isBusy is what summaries say. The replica itself acts as busy until busyEndTime.
+	isBusy      bool
+	busyEndTime time.Time
+}
+
+// updateBusyState makes a replica stop flushing before its peers start, and resume only after they have heard that it will.
+// Otherwise two replicas would flush the same records, which is safe but wastes work.
+func (r *Replica) updateBusyState(now time.Time) {
+	isBusy := r.config.IsBusy != nil && r.config.IsBusy()
+	if isBusy || r.isBusy {
+		r.busyEndTime = now.Add(busyHandoverTime)
+	}
+	r.isSummaryDue = r.isSummaryDue || isBusy != r.isBusy
+	r.isBusy = isBusy
 }
 
 // precedesInFlushing reports whether p, rather than this replica, flushes the records of one class that both hold. For large
 // tenants the replicas take turns. Searches scan such an object on the node that flushed it, so that spreads both loads.
-// An outdated summary shows a turn that is too low, so two replicas never both consider themselves first.
+// An outdated summary shows a turn that is too low, so two replicas never both consider themselves first. Busy replicas come last.
 func (r *Replica) precedesInFlushing(p *peer, isLarge bool) bool {
+	if isBusy := r.tickTime.Before(r.busyEndTime); isBusy != p.summary.IsBusy {
+		return isBusy
+	}
 	if isLarge && p.summary.FlushTurn != r.flushTurn {
 		return p.summary.FlushTurn < r.flushTurn
 	}

@@ -40,7 +40,9 @@ type Config struct {
 	PreviousMarker *StopMarker
 	// HasUnreadableFiles means that the start has skipped files with I/O errors. Disk is then not the same.
 	HasUnreadableFiles bool
-	Policy             Policy
+	// IsBusy, if not nil, reports whether the node has more work than its peers, and should leave flushes to them.
+	IsBusy func() bool
+	Policy Policy
 }
 
 // Replica is one replica of one partition.
@@ -146,6 +148,7 @@ func (r *Replica) Tick(position uint64) {
 		r.resumeTime, r.connectedTime, r.resumeSequence = now, now, r.summarySequence+1
 	}
 	r.tickTime, r.position = now, position
+	r.updateBusyState(now)
 	r.isSummaryDue = r.isSummaryDue || r.hasNewRecords || now.Sub(r.summaryTime) >= heartbeatInterval
 	r.advance()
 }

@@ -56,6 +56,9 @@ type Scheduler struct {
 	now, lastTick time.Duration
 	// timeUntilPoll is the slot time that remains before the next call of pollNetwork.
 	timeUntilPoll time.Duration
+	// urgentTime is the integral over now of the fraction of the slots that urgentCount tasks can fill.
+	urgentTime  time.Duration
+	urgentCount int
 }
 
 type classState struct {
@@ -129,7 +132,9 @@ func getCause(ctx context.Context) error {
 
 func (s *Scheduler) advanceClock() {
 	tick := time.Since(s.startTime)
-	s.now += min(tick-s.lastTick, maxClockStep)
+	step := min(tick-s.lastTick, maxClockStep)
+	s.now += step
+	s.urgentTime += step * time.Duration(min(s.urgentCount, s.slotCount)) / time.Duration(s.slotCount)
 	s.lastTick = tick
 }
 

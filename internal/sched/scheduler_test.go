@@ -168,3 +168,14 @@ func TestProcessorCountGrowsAtOnceAndShrinksAfterAPeriod(t *testing.T) {
 		}
 	}
 }
+
+func TestUsageCountsOnlyUrgentWork(t *testing.T) {
+	runWithScheduler(t, 2, func(t *testing.T, scheduler *Scheduler) {
+		measureShares(t.Context(), scheduler, time.Second, Request{Class: Round}, Request{Class: Scan}, Request{Class: Compaction})
+		time.Sleep(time.Second)
+		measureShares(t.Context(), scheduler, time.Second, Request{Class: Round}, Request{Class: Flush}, Request{Class: Push})
+		if busyTime, _ := scheduler.ReadUsage(); (busyTime-1500*time.Millisecond).Abs() > 5*timeSlice || scheduler.urgentCount != 0 {
+			t.Errorf("the busy time is %s, with %d urgent tasks left; expected 1.5s and none", busyTime, scheduler.urgentCount)
+		}
+	})
+}

@@ -25,8 +25,9 @@ type Slot struct {
 	// sequence keeps the slot's position in its tenant's queue across time slices.
 	sequence uint64
 	// tenant is nil while the slot is not held.
-	tenant *fairqueue.Tenant
-	epoch  uint64
+	tenant   *fairqueue.Tenant
+	epoch    uint64
+	isUrgent bool
 	// sliceStart is on the clock of Scheduler.now, and sliceDeadline on that of Scheduler.lastTick.
 	sliceStart, sliceDeadline time.Duration
 	computeTime, waitTime     time.Duration
@@ -56,6 +57,7 @@ func (s *Slot) Release() {
 	s.scheduler.mutex.Lock()
 	defer s.scheduler.mutex.Unlock()
 	s.chargeSlice()
+	s.setUrgent(false)
 	s.releaseIfHeld()
 	s.scheduler.grantSlots()
 }
@@ -132,6 +134,7 @@ func (s *Slot) waitForTurn(ctx context.Context) error {
 	if class == Search && s.computeTime > maxSearchTime {
 		class = Scan
 	}
+	s.setUrgent(class <= Search)
 	state := &scheduler.classes[class]
 	if state.queue.CountWaiters() == 0 {
 		state.virtualTime = max(state.virtualTime, scheduler.virtualTime-classTable[class].burst.Seconds()/classTable[class].weight)
@@ -150,6 +153,7 @@ func (s *Slot) waitForTurn(ctx context.Context) error {
 		s.waitTime += scheduler.now - start
 		state.waitTime += scheduler.now - start
 		if err != nil {
+			s.setUrgent(false)
 			return err
 		}
 		s.tenant = waiter.Tenant

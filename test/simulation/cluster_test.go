@@ -28,6 +28,8 @@ func (c storageCluster) GetOwners(job string, count int) (ids []model.NodeID) {
 	return ids
 }
 
+func (storageCluster) IsOutlier(model.NodeID) bool { return false }
+
 // IsReachable is sometimes wrong, so that a tenant has several owners at once.
 func (c storageCluster) IsReachable(id model.NodeID) bool {
 	w := c.node.world

@@ -17,10 +17,13 @@ import (
 const (
 	// maxAttempts lets each replica of a record have one.
 	maxAttempts = model.ReplicaCount
-	// A batch is late after minHedgeDelay plus lateFactor times its expected duration. A shorter delay hedges the tasks that
-	// merely share a core with a flush or a round, and the bucket reads of those hedges overload a busy cluster.
-	minHedgeDelay = 2 * time.Second
-	lateFactor    = 3
+	// A batch is late after a hedge delay plus lateFactor times its expected duration. That delay follows the tail of the durations
+	// of recent batches, so on a busy cluster it covers the tasks that merely share a core with a flush or a round.
+	defaultMinHedgeDelay = 150 * time.Millisecond
+	maxHedgeDelay        = 2 * time.Second
+	lateFactor           = 3
+	// A node is ejected if a hedge wins after minEjectionDelay. Its cache is worth more than a shorter wait.
+	minEjectionDelay = 750 * time.Millisecond
 	// minWeightPerSecond is the speed of a slow scan.
 	minWeightPerSecond = 200 << 20
 	// fetchTimePerByte is 10 MB/s, which a busy one-core node can spare.
@@ -81,13 +84,18 @@ func (e *durationEstimate) isLate(elapsed time.Duration, weight int64) bool {
 		// A sample's duration may be mostly latency, which does not grow with the weight.
 		expectedSeconds = max(e.maxDuration.Seconds(), min(expectedSeconds, e.maxDuration.Seconds()*float64(weight)/float64(e.maxWeight)))
 	}
-	return e.sampleCount == 0 && (elapsed-minHedgeDelay).Seconds() > lateFactor*expectedSeconds
+	return e.sampleCount == 0 && elapsed.Seconds() > lateFactor*expectedSeconds
 }
 
 // runHedged returns outcomes that together cover the sources of planned once.
 func (s *scatter[Parameters, Result]) runHedged(ctx context.Context, planned batch) ([]*outcome[Parameters, Result], error) {
 	start := time.Now()
-	defer func() { s.durations.addSample(time.Since(start), s.sumWeights(planned.indexes)) }()
+	defer func() {
+		s.durations.addSample(time.Since(start), s.sumWeights(planned.indexes))
+		if !s.query.isHeavy {
+			s.query.coordinator.taskLatency.AddSample(time.Now(), min(time.Since(start), maxHedgeDelay))
+		}
+	}()
 	return s.runAttempts(ctx, planned, maxAttempts)
 }
 
@@ -110,14 +118,14 @@ func (s *scatter[Parameters, Result]) runAttempts(ctx context.Context, planned b
 	if attemptCount <= 1 && wasExcluded {
 		targets = targets[:1]
 	}
-	slowWorkers := &s.query.coordinator.slowWorkers
+	start := time.Now()
+	hedgeDelay := min(s.query.coordinator.taskLatency.GetHedgeDelay(start, s.router.config.MinHedgeDelay), maxHedgeDelay)
 	var hasFirstEnded atomic.Bool
 	return peer.Call(ctx, s.router.config.Peers, peer.Request[model.Peer]{
 		Targets: targets, Acceptable: peer.Unreachable,
 		IsLate: func(elapsed time.Duration) bool {
-			return attemptCount > 1 && s.durations.isLate(elapsed-fetchTime, weight)
+			return attemptCount > 1 && s.durations.isLate(elapsed-hedgeDelay-fetchTime, weight)
 		},
-		IsKnownSlow: func() bool { return slowWorkers.isSuspect(planned.node) },
 		IsRetryable: func(err error) bool {
 			return status.GetCode(err) != status.InvalidArgument && (attemptCount > 1 || isNewlyUnreachable())
 		},
@@ -140,8 +148,8 @@ func (s *scatter[Parameters, Result]) runAttempts(ctx context.Context, planned b
 			outcomes = append(outcomes, finished...)
 			return err
 		})
-		if err == nil && !hasFirstEnded.Load() && !s.router.isExcluded(planned.node) {
-			slowWorkers.markSlow(planned.node, len(s.router.ring.Nodes))
+		if err == nil && !hasFirstEnded.Load() && time.Since(start) >= minEjectionDelay && !s.router.isExcluded(planned.node) {
+			s.router.config.Peers.Eject(target, len(s.router.ring.Nodes))
 		}
 		return outcomes, err
 	})

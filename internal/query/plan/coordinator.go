@@ -60,6 +60,8 @@ type Config struct {
 	Settings  Settings
 	Scheduler *sched.Scheduler
 	Memory    *memory.Manager
+	// MinHedgeDelay is the least time after which a task is late. The default is defaultMinHedgeDelay.
+	MinHedgeDelay time.Duration
 	// Timeout bounds a query.
 	Timeout    time.Duration
 	Logger     *slog.Logger
@@ -68,9 +70,10 @@ type Config struct {
 
 // Coordinator starts the queries of one node. It is safe for concurrent use.
 type Coordinator struct {
-	config      Config
-	snapshots   *snapshot.Reader
-	slowWorkers slowWorkers
+	config    Config
+	snapshots *snapshot.Reader
+	// taskLatency has the durations of the batches of all queries.
+	taskLatency peer.Latency
 	// listQuota is described in list_memory.go.
 	listQuota *listQuota
 
@@ -83,6 +86,7 @@ type Coordinator struct {
 func NewCoordinator(config Config) *Coordinator {
 	config.Clock = cmp.Or(config.Clock, clock.System)
 	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
+	config.MinHedgeDelay = cmp.Or(config.MinHedgeDelay, defaultMinHedgeDelay)
 	factory := promauto.With(config.Registerer)
 	describe := func(name, help string) prometheus.CounterOpts {
 		return prometheus.CounterOpts{Name: "ringlog_querier_" + name, Help: help}

@@ -78,13 +78,22 @@ type router struct {
 	config  *Config
 	ring    *ring.Ring
 	workers func() placement.Workers
-	// avoided is the slow workers. It has no influence on which nodes are asked for a record, only on their order.
-	avoided map[model.NodeID]bool
 
 	mutex sync.Mutex
 	// penalties counts the late and failed tasks of each node that was considered.
 	penalties map[model.NodeID]int
+	// loads holds the level of each node that was considered, as of that moment.
+	loads map[model.NodeID]loadLevel
 }
+
+// loadLevel orders the holders of a record. An object leaves its cache only for a node with levelAvoided.
+type loadLevel int
+
+const (
+	levelNormal loadLevel = iota
+	levelBusy
+	levelAvoided
+)
 
 // unreachablePenalty exceeds the penalty of every reachable node.
 const unreachablePenalty = maxAttempts + 1
@@ -93,7 +102,7 @@ func (q *Query) newRouter() *router {
 	config := &q.coordinator.config
 	current := config.Rings.Current()
 	return &router{
-		config: config, ring: current, penalties: map[model.NodeID]int{}, avoided: q.coordinator.slowWorkers.listAvoided(),
+		config: config, ring: current, penalties: map[model.NodeID]int{}, loads: map[model.NodeID]loadLevel{},
 		workers: sync.OnceValue(func() placement.Workers { return placement.GetWorkers(current, q.tenant) }),
 	}
 }
@@ -177,11 +186,11 @@ func (r *router) chooseSectionNode(section *snapshot.Section) model.NodeID {
 	return r.chooseNode(replicas, new(xxh3.HashString(section.Key)))
 }
 
-// chooseRecordNode prefers the holder with the least level-0 data to scan. If that is little, it is the first one, so that a
-// small search sends one request for each partition.
+// chooseRecordNode prefers the least loaded holder, and then the one with the least level-0 data to scan. If that is little, it
+// is the first one, so that a small search sends one request for each partition.
 func (r *router) chooseRecordNode(record *quorum.ListedRecord, level0Weights map[model.NodeID]int64) model.NodeID {
 	holders := slices.SortedStableFunc(slices.Values(record.Holders), func(a, b model.NodeID) int {
-		return cmp.Or(cmp.Compare(r.getSlowPenalty(a), r.getSlowPenalty(b)),
+		return cmp.Or(cmp.Compare(r.getLoadLevel(a), r.getLoadLevel(b)),
 			cmp.Compare(level0Weights[a]/DefaultMinBatchWeight, level0Weights[b]/DefaultMinBatchWeight))
 	})
 	// A replica that was not asked for the listing usually has the record too.
@@ -199,7 +208,7 @@ func (r *router) getReplicas(id model.PartitionID) []model.NodeID {
 func (r *router) chooseNode(replicas []model.NodeID, key *uint64) model.NodeID {
 	for maxPenalty := 0; ; maxPenalty++ {
 		isEligible := func(id model.NodeID) bool {
-			return r.getPenalty(id) <= maxPenalty && (key == nil || r.getSlowPenalty(id) <= maxPenalty)
+			return r.getPenalty(id) <= maxPenalty && (key == nil || maxPenalty > 0 || r.getLoadLevel(id) < levelAvoided)
 		}
 		if index := slices.IndexFunc(replicas, isEligible); index >= 0 {
 			return replicas[index]
@@ -217,11 +226,18 @@ func (r *router) chooseNode(replicas []model.NodeID, key *uint64) model.NodeID {
 	}
 }
 
-func (r *router) getSlowPenalty(id model.NodeID) int {
-	if r.avoided[id] {
-		return 1
+// getLoadLevel requires r.mutex.
+func (r *router) getLoadLevel(id model.NodeID) loadLevel {
+	level, isKnown := r.loads[id]
+	if !isKnown {
+		if target, _ := r.getPeer(id); r.config.Peers.GetCondition(target) >= peer.Avoided {
+			level = levelAvoided
+		} else if r.config.Peers.GetLoad(target).IsBusy {
+			level = levelBusy
+		}
+		r.loads[id] = level
 	}
-	return 0
+	return level
 }
 
 func (r *router) getPenalty(id model.NodeID) int {

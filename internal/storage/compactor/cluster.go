@@ -21,6 +21,8 @@ type Cluster interface {
 	GetOwners(job string, count int) []model.NodeID
 	// IsReachable takes a result of GetOwners.
 	IsReachable(node model.NodeID) bool
+	// IsOutlier reports whether node is so slow that it should neither own a round nor build a part.
+	IsOutlier(node model.NodeID) bool
 	// GetPlacementNode returns the node that scans the tenant's objects with placementKey, or "" if there is none.
 	GetPlacementNode(tenant string, placementKey uint64) model.NodeID
 	// These methods call the method with the same name on the Compactor of node.
@@ -56,10 +58,12 @@ const (
 // formatTenantJob returns the job of retention, compaction and garbage collection of a tenant.
 func formatTenantJob(tenant string) string { return "tenant/0/" + tenant }
 
-// listReachableOwners returns the reachable ones of the first count owners of job, or else this node.
+// listReachableOwners returns the reachable ones of the first count owners of job, without outliers, or else this node.
 func (c *Compactor) listReachableOwners(job string, count int) (owners []model.NodeID) {
 	if cluster := c.config.Cluster; cluster != nil {
-		owners = slices.DeleteFunc(cluster.GetOwners(job, count), func(node model.NodeID) bool { return !cluster.IsReachable(node) })
+		owners = slices.DeleteFunc(cluster.GetOwners(job, count), func(node model.NodeID) bool {
+			return !cluster.IsReachable(node) || cluster.IsOutlier(node)
+		})
 	}
 	if len(owners) == 0 {
 		return []model.NodeID{c.config.NodeID}
@@ -135,7 +139,7 @@ func (c *Compactor) getPlacementNode(tenant string, placementKey uint64) (node m
 		return c.config.NodeID, true
 	}
 	node = cluster.GetPlacementNode(tenant, placementKey)
-	return node, node != "" && cluster.IsReachable(node)
+	return node, node != "" && cluster.IsReachable(node) && !cluster.IsOutlier(node)
 }
 
 func (c *Compactor) sendOffer(ctx context.Context, node model.NodeID, offer publish.Offer) (publish.OfferResult, error) {

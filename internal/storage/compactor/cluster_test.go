@@ -57,6 +57,8 @@ func (c *testCluster) GetOwners(job string, count int) []model.NodeID {
 	return slices.Insert(owners, 0, first)[:min(count, len(owners)+1)]
 }
 
+func (*testCluster) IsOutlier(model.NodeID) bool { return false }
+
 func (*testCluster) IsReachable(model.NodeID) bool { return true }
 func (*testCluster) DropNotices(context.Context)   {}
 

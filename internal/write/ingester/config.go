@@ -41,6 +41,8 @@ type Config struct {
 	Membership   Membership
 	// CheckNodeFault returns the node's local fault other than one of Disk, such as a wrong clock. It is optional.
 	CheckNodeFault func() error
+	// IsBusy is as in replica.Config.
+	IsBusy func() bool
 
 	Memory *memory.Manager
 	// MemoryBytes is four times the limit of the WAL queue, and bounds the default size of a flush. It follows from Memory by default.

@@ -1,0 +1,247 @@
+package peer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"ringlog/internal/model"
+	"ringlog/internal/wait"
+)
+
+const (
+	sampleInterval = 100 * time.Millisecond
+	// The monitor probes its peers and its CPU, and decides whether it is an outlier, once in samplesPerCheck samples.
+	samplesPerCheck = 5
+	// smoothingTime is the time constant of the averages in a Load.
+	smoothingTime = 1500 * time.Millisecond
+	// meanSmoothingTime is about the interval at which metrics are scraped.
+	meanSmoothingTime = 15 * time.Second
+
+	// A node is busy from minBusySaturation, if it exceeds the median saturation by saturationMargin, or the median queue delay
+	// by delayFactor and delayMargin. The latter two also define a slow link.
+	minBusySaturation = 0.6
+	saturationMargin  = 0.2
+	delayFactor       = 4
+	delayMargin       = 100 * time.Millisecond
+	// minSpeed is the fraction of a core's time below which a node cannot answer in time, whatever work it gives up.
+	minSpeed = 0.25
+	// outlierCheckCount consecutive checks must agree before a node becomes an outlier, or stops being one.
+	outlierCheckCount = 4
+	// warmUpTime lets a starting node connect and catch up, and become ready, so that a rolling update passes a slow machine.
+	warmUpTime = 15 * time.Second
+	// A node stays an outlier for at least minOutlierTime. That doubles, up to maxOutlierTime, unless it has been none for that long.
+	minOutlierTime = 10 * time.Second
+	maxOutlierTime = 160 * time.Second
+)
+
+// MonitorConfig configures a Monitor. All fields are required.
+type MonitorConfig struct {
+	Self  model.Peer
+	Table *Nodes
+	// ReadUsage and MeasureSpeed are the methods of sched.Scheduler.
+	ReadUsage    func() (busyTime, queueDelay time.Duration)
+	MeasureSpeed func(ctx context.Context) float64
+	// ListNeighbors returns a few nodes with which this one exchanges messages anyway.
+	ListNeighbors func() []model.Peer
+	// SendProbe sends a request that is answered at once. It does not block, and calls done exactly once.
+	SendProbe func(target model.Peer, done func(err error))
+	// PublishReport is transport.Server.SetLoadReport.
+	PublishReport func(report uint32)
+	Logger        *slog.Logger
+}
+
+// Monitor compares a node's load with that of its peers. Each node judges only itself, so all callers agree without a message of
+// their own, and move an object's searches to the same cache. There are two verdicts:
+//
+//   - A busy node has more work than its peers. It leaves flushes to them, and with those the searches of the flushed objects. That
+//     lowers its load, so it alternates, and ends up with the share of the work that it can do.
+//   - An outlier is a slow machine: it gets little CPU time, or its link is slow. It is unready, and gets no work that can move.
+//
+// Work never makes an outlier, or a load balancer would move that work from node to node. The verdict rests on probes instead, which
+// also still show the cause after the work has left.
+type Monitor struct {
+	config MonitorConfig
+	// outlierCause holds nil unless the node is an outlier.
+	outlierCause atomic.Pointer[error]
+	// meanSaturation holds the bits of a float64.
+	meanSaturation atomic.Uint64
+
+	// Only Run uses the remaining fields.
+	load Load
+	// disagreementCount is the number of consecutive checks that have contradicted load.IsOutlier.
+	disagreementCount int
+	// load.IsOutlier last changed at changeTime, and does not change before holdEnd.
+	changeTime, holdEnd time.Time
+	holdBackoff         wait.Backoff
+}
+
+// NewMonitor returns a monitor, and lets config.Table send probes.
+func NewMonitor(config MonitorConfig) *Monitor {
+	config.Table.mutex.Lock()
+	defer config.Table.mutex.Unlock()
+	config.Table.sendProbe = config.SendProbe
+	return &Monitor{config: config, holdBackoff: wait.Backoff{Min: minOutlierTime, Max: maxOutlierTime}}
+}
+
+// CheckOutlier returns the reason, if any, for which this node is an outlier. It is safe for concurrent use.
+func (m *Monitor) CheckOutlier() error {
+	if cause := m.outlierCause.Load(); cause != nil {
+		return *cause
+	}
+	return nil
+}
+
+// IsBusy reports whether this node is busy or an outlier. It is safe for concurrent use.
+func (m *Monitor) IsBusy() bool { return m.config.Table.GetLoad(m.config.Self).IsBusy }
+
+// GetMeanSaturation is Load.Saturation over meanSmoothingTime. It is safe for concurrent use.
+func (m *Monitor) GetMeanSaturation() float64 { return math.Float64frombits(m.meanSaturation.Load()) }
+
+// addToAverage returns the exponential moving average after sample has held for elapsed.
+func addToAverage[Value time.Duration | float64](average, sample Value, elapsed, timeConstant time.Duration) Value {
+	return average + Value((1-math.Exp(-elapsed.Seconds()/timeConstant.Seconds()))*float64(sample-average))
+}
+
+// Run publishes the node's load until ctx ends.
+func (m *Monitor) Run(ctx context.Context) error {
+	previousTime := time.Now()
+	previousBusyTime, _ := m.config.ReadUsage()
+	m.holdEnd = previousTime.Add(warmUpTime)
+	for sequence := 0; wait.Sleep(ctx, sampleInterval); sequence++ {
+		busyTime, queueDelay := m.config.ReadUsage()
+		elapsed := time.Since(previousTime)
+		saturation := (busyTime - previousBusyTime).Seconds() / elapsed.Seconds()
+		m.load.Saturation = addToAverage(m.load.Saturation, saturation, elapsed, smoothingTime)
+		m.load.QueueDelay = addToAverage(m.load.QueueDelay, queueDelay, elapsed, smoothingTime)
+		m.meanSaturation.Store(math.Float64bits(addToAverage(m.GetMeanSaturation(), saturation, elapsed, meanSmoothingTime)))
+		previousTime, previousBusyTime = previousTime.Add(elapsed), busyTime
+
+		peers := m.summarizePeers()
+		m.load.IsBusy = peers.normalCount > 0 && m.load.Saturation >= minBusySaturation &&
+			(m.load.Saturation > peers.median.Saturation+saturationMargin || isFarAbove(m.load.QueueDelay, peers.median.QueueDelay))
+		if sequence%samplesPerCheck == 0 {
+			m.probePeers(peers.outliers)
+			m.updateOutlier(ctx, peers)
+		}
+		m.load.IsBusy = m.load.IsBusy || m.load.IsOutlier
+		report := m.load.encodeReport(sequence)
+		m.config.Table.RecordLoad(m.config.Self, report)
+		m.config.PublishReport(report)
+	}
+	return nil
+}
+
+func isFarAbove(delay, median time.Duration) bool { return delay > delayFactor*median+delayMargin }
+
+// getLowerMedian sorts values. It returns 0 if there are none.
+func getLowerMedian[Value time.Duration | float64](values []Value) Value {
+	if len(values) == 0 {
+		return 0
+	}
+	slices.Sort(values)
+	return values[(len(values)-1)/2]
+}
+
+// peerSummary describes the reachable peers with a recent report. median is over the normalCount that are no outliers.
+type peerSummary struct {
+	median      Load
+	normalCount int
+	outliers    []model.Peer
+}
+
+func (m *Monitor) summarizePeers() (summary peerSummary) {
+	var saturations []float64
+	var queueDelays, roundTrips []time.Duration
+	for target, load := range m.config.Table.listLoads(m.config.Self) {
+		if load.IsOutlier {
+			summary.outliers = append(summary.outliers, target)
+		} else if m.config.Table.getReachability(target) != Unreachable {
+			saturations = append(saturations, load.Saturation)
+			queueDelays = append(queueDelays, load.QueueDelay)
+			roundTrips = append(roundTrips, load.RoundTrip)
+		}
+	}
+	summary.normalCount = len(saturations)
+	summary.median = Load{Saturation: getLowerMedian(saturations), QueueDelay: getLowerMedian(queueDelays), RoundTrip: getLowerMedian(roundTrips)}
+	return summary
+}
+
+// probePeers takes the node's round trip from the previous probes, and starts new ones. An outlier gets no other call from most
+// nodes, which would therefore never learn whether it still is one.
+func (m *Monitor) probePeers(outliers []model.Peer) {
+	table := m.config.Table
+	var roundTrips []time.Duration
+	for _, neighbor := range m.config.ListNeighbors() {
+		if table.getReachability(neighbor) != Unreachable {
+			roundTrips = append(roundTrips, table.copyState(neighbor).roundTrip)
+			table.startProbe(neighbor, 0)
+		}
+	}
+	m.load.RoundTrip = getLowerMedian(roundTrips)
+	table.ownRoundTrip.Store(int64(m.load.RoundTrip))
+	for _, outlier := range outliers {
+		table.startProbe(outlier, loadLifetime)
+	}
+}
+
+// findSlowness returns nil unless the machine is slow at this moment.
+func (m *Monitor) findSlowness(ctx context.Context, median Load) error {
+	if isFarAbove(m.load.RoundTrip, median.RoundTrip) {
+		return fmt.Errorf("its round trips to other nodes take %s, and theirs %s", m.load.RoundTrip.Round(time.Millisecond), median.RoundTrip)
+	}
+	if m.load.IsBusy || m.load.IsOutlier {
+		if speed := m.config.MeasureSpeed(ctx); speed < minSpeed {
+			return fmt.Errorf("a task gets only %.0f%% of the time of a core", 100*speed)
+		}
+	}
+	return nil
+}
+
+// mayBeOutlier reports whether enough nodes would remain. Of nodes that became outliers together, those with the least IDs stay so.
+func (m *Monitor) mayBeOutlier(peers peerSummary) bool {
+	precedingCount := 0
+	for _, outlier := range peers.outliers {
+		if !m.load.IsOutlier || outlier.ID < m.config.Self.ID {
+			precedingCount++
+		}
+	}
+	return peers.normalCount >= model.QuorumSize && precedingCount < getOutlierLimit(1+peers.normalCount+len(peers.outliers))
+}
+
+var errOutlier = errors.New("the node is much slower than its peers")
+
+func (m *Monitor) updateOutlier(ctx context.Context, peers peerSummary) {
+	now, isAllowed := time.Now(), m.mayBeOutlier(peers)
+	var cause error
+	if isAllowed {
+		if now.Before(m.holdEnd) {
+			return
+		}
+		cause = m.findSlowness(ctx, peers.median)
+	}
+	if (cause != nil) == m.load.IsOutlier {
+		m.disagreementCount = 0
+		return
+	}
+	if m.disagreementCount++; isAllowed && m.disagreementCount < outlierCheckCount {
+		return
+	}
+	if cause == nil {
+		m.outlierCause.Store(nil)
+		m.config.Logger.Info("the node takes its share of the work again")
+	} else {
+		if now.Sub(m.changeTime) >= maxOutlierTime {
+			m.holdBackoff.Reset()
+		}
+		m.holdEnd = now.Add(m.holdBackoff.Next())
+		m.outlierCause.Store(new(fmt.Errorf("%w: %w", errOutlier, cause)))
+		m.config.Logger.Warn("the node is unready, and leaves its work to faster ones", "error", cause)
+	}
+	m.load.IsOutlier, m.disagreementCount, m.changeTime = cause != nil, 0, now
+}

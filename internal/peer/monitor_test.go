@@ -1,0 +1,189 @@
+package peer
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"strconv"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"ringlog/internal/model"
+)
+
+// machine describes a simulated node. delay is added to each round trip to or from it.
+type machine struct {
+	saturation, speed float64
+	queueDelay, delay time.Duration
+}
+
+var (
+	normalMachine  = machine{saturation: 0.4, speed: 1, delay: time.Millisecond}
+	starvedMachine = machine{saturation: 1, speed: 0.1, delay: 20 * time.Millisecond}
+)
+
+// monitorCluster runs monitors on a virtual clock. Each node probes all others.
+type monitorCluster struct {
+	t        *testing.T
+	peers    []model.Peer
+	monitors []*Monitor
+
+	mutex    sync.Mutex
+	machines []machine
+	reports  []uint32
+}
+
+func runMonitors(t *testing.T, nodeCount int, test func(*testing.T, *monitorCluster)) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &monitorCluster{t: t, machines: slices.Repeat([]machine{normalMachine}, nodeCount), reports: make([]uint32, nodeCount)}
+		for index := range nodeCount {
+			c.peers = append(c.peers, model.Peer{ID: model.NodeID(strconv.Itoa(index))})
+			c.monitors = append(c.monitors, c.newMonitor(index))
+		}
+		for _, monitor := range c.monitors {
+			go func() { _ = monitor.Run(t.Context()) }()
+		}
+		time.Sleep(warmUpTime + sampleInterval/2)
+		test(t, c)
+	})
+}
+
+func (c *monitorCluster) getState(index int) (machine, uint32) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.machines[index], c.reports[index]
+}
+
+func (c *monitorCluster) setMachines(state machine, indexes ...int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, index := range indexes {
+		c.machines[index] = state
+	}
+}
+
+func (c *monitorCluster) newMonitor(index int) *Monitor {
+	table := NewNodes(func(model.Peer) bool { return true })
+	var busyTime time.Duration
+	return NewMonitor(MonitorConfig{
+		Self: c.peers[index], Table: table, Logger: slog.New(slog.DiscardHandler),
+		ReadUsage: func() (time.Duration, time.Duration) {
+			self, _ := c.getState(index)
+			busyTime += time.Duration(self.saturation * float64(sampleInterval))
+			return busyTime, self.queueDelay
+		},
+		MeasureSpeed: func(context.Context) float64 {
+			self, _ := c.getState(index)
+			return self.speed
+		},
+		ListNeighbors: func() []model.Peer { return slices.Concat(c.peers[:index], c.peers[index+1:]) },
+		SendProbe: func(target model.Peer, done func(error)) {
+			self, _ := c.getState(index)
+			other, report := c.getState(slices.Index(c.peers, target))
+			time.AfterFunc(self.delay+other.delay, func() {
+				table.RecordLoad(target, report)
+				done(nil)
+			})
+		},
+		PublishReport: func(report uint32) {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			c.reports[index] = report
+		},
+	})
+}
+
+// listOutliers also requires that the last node avoids exactly the outliers.
+func (c *monitorCluster) listOutliers() (indexes []int) {
+	c.t.Helper()
+	for index, monitor := range c.monitors {
+		isOutlier := monitor.CheckOutlier() != nil
+		if isOutlier {
+			indexes = append(indexes, index)
+		}
+		if condition := c.monitors[len(c.monitors)-1].config.Table.GetCondition(c.peers[index]); (condition == Avoided) != isOutlier {
+			c.t.Errorf("node %d has the condition %d, and isOutlier is %t", index, condition, isOutlier)
+		}
+	}
+	return indexes
+}
+
+func (c *monitorCluster) requireOutliersAfter(delay time.Duration, expected ...int) {
+	c.t.Helper()
+	time.Sleep(delay)
+	if actual := c.listOutliers(); !slices.Equal(actual, expected) {
+		c.t.Fatalf("after %s, the outliers are %v; expected %v", delay, actual, expected)
+	}
+}
+
+func TestSlowMachineIsAnOutlierUntilItRecovers(t *testing.T) {
+	for _, slow := range []machine{starvedMachine, {saturation: 0.4, speed: 1, delay: 150 * time.Millisecond}} {
+		runMonitors(t, 3, func(_ *testing.T, c *monitorCluster) {
+			c.setMachines(slow, 0)
+			c.requireOutliersAfter(5*time.Second, 0)
+			slow.saturation = 0 // Its work has left, but the cause has not.
+			c.setMachines(slow, 0)
+			c.requireOutliersAfter(2*minOutlierTime, 0)
+			c.setMachines(normalMachine, 0)
+			c.requireOutliersAfter(5 * time.Second)
+		})
+	}
+}
+
+func TestWorkMakesANodeBusyButNoOutlier(t *testing.T) {
+	runMonitors(t, 3, func(t *testing.T, c *monitorCluster) {
+		requireBusy := func(expected bool) {
+			t.Helper()
+			c.requireOutliersAfter(5 * time.Second)
+			if load := c.monitors[1].config.Table.GetLoad(c.peers[0]); load.IsBusy != expected || load.Saturation < 0.9 {
+				t.Fatalf("the load is %+v; expected a saturation of 1, and IsBusy %t", load, expected)
+			}
+		}
+		c.setMachines(machine{saturation: 1, speed: 1}, 0)
+		requireBusy(true)
+		c.setMachines(machine{saturation: 1, speed: 1}, 1, 2)
+		requireBusy(false)
+		c.setMachines(machine{saturation: 1, speed: 1, queueDelay: time.Second}, 0)
+		requireBusy(true)
+	})
+}
+
+func TestOutliersAreBounded(t *testing.T) {
+	runMonitors(t, 6, func(t *testing.T, c *monitorCluster) {
+		c.setMachines(starvedMachine, 0, 1)
+		time.Sleep(minOutlierTime)
+		if outliers := c.listOutliers(); len(outliers) != 1 {
+			t.Errorf("the outliers are %v; expected one of six nodes", outliers)
+		}
+	})
+	runMonitors(t, 3, func(_ *testing.T, c *monitorCluster) {
+		c.setMachines(starvedMachine, 0, 1, 2)
+		c.requireOutliersAfter(minOutlierTime)
+	})
+	runMonitors(t, 2, func(_ *testing.T, c *monitorCluster) {
+		c.setMachines(starvedMachine, 0)
+		c.requireOutliersAfter(minOutlierTime)
+	})
+}
+
+func TestCallLeavesAPausedNodeButWaitsForALongTask(t *testing.T) {
+	for delay, expectedIndex := range map[time.Duration]int{time.Millisecond: 0, time.Hour: 1} {
+		runMonitors(t, 3, func(t *testing.T, c *monitorCluster) {
+			c.setMachines(machine{speed: 1, delay: delay}, 0)
+			start := time.Now()
+			index, err := Call(t.Context(), c.monitors[2].config.Table, Request[model.Peer]{Targets: c.peers[:2]},
+				func(ctx context.Context, index int) (int, error) {
+					select {
+					case <-time.After(time.Duration(1-index) * 3 * time.Second):
+					case <-ctx.Done():
+					}
+					return index, ctx.Err()
+				})
+			if err != nil || index != expectedIndex || index == 1 && time.Since(start) > 400*time.Millisecond {
+				t.Errorf("target %d answered after %s with the error %v; expected target %d", index, time.Since(start), err, expectedIndex)
+			}
+		})
+	}
+}
