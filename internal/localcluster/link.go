@@ -128,7 +128,7 @@ func listLocalPorts(pid int) (ports []uint64, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	sockets, err := fileSystem.NetTCP()
+	sockets, err := fileSystem.NetTCP() //nolint:staticcheck // Netlink is faster, but is not worth a dependency here.
 	for _, socket := range sockets {
 		if slices.Contains(descriptors, fmt.Sprintf("socket:[%d]", socket.Inode)) {
 			ports = append(ports, socket.LocalPort)
