@@ -22,6 +22,9 @@ type Module struct {
 	// Run performs background work until ctx ends, which is after the last HTTP request and the final flush. An error
 	// stops the node. Returning nil early does not.
 	Run func(ctx context.Context) error
+	// DeleteTenant is layout.Area.DeleteTenant for a feature that needs its running service. Unlike the other functions, it
+	// is called repeatedly, and on any one node.
+	DeleteTenant func(ctx context.Context, tenantID string) error
 }
 
 // A handler either writes a response and returns nil, or returns an error and writes nothing. The status.Code of the

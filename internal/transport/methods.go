@@ -2,7 +2,7 @@ package transport
 
 // This file is the table of all RPC methods, in the order of their IDs. A comment gives the request and the response, as
 // types of the package that handles the method. Server.Handle panics if two methods of one node have the same ID.
-// Reserved for planned features: 400, 650 to 652, and 800 to 821.
+// Reserved for planned features: 400, and 800 to 821.
 
 // Methods of ring/membership.
 var (
@@ -76,6 +76,12 @@ var (
 
 // MethodAbandonRecords takes a partition ID, and returns the result of ingester.Ingester.AbandonDamagedRecords.
 var MethodAbandonRecords = Method{ID: 640, Class: ClassControl}
+
+// Methods of storage/erasure.
+var (
+	MethodEraseDisk   = Method{ID: 650, Class: ClassBulk} // diskTask, none
+	MethodPurgeTenant = Method{ID: 651, Class: ClassBulk} // tenantTask, none
+)
 
 // MethodReadClock returns a node's wall clock, in clock/peerclock.
 var MethodReadClock = Method{ID: 700, Class: ClassControl}

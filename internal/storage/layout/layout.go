@@ -28,6 +28,9 @@ type Area struct {
 	HasOwnVerification bool
 	// FinishRestore, if not nil, runs on a restored bucket before any node does. It must be safe to repeat.
 	FinishRestore func(ctx context.Context, store bucket.Bucket) error
+	// DeleteTenant returns nil once the area has no content of a deleted tenant. It follows the purge of the tenant's entries, and
+	// is repeated until it succeeds. It is nil if the area has nothing of a tenant but its ID, counters and shared objects.
+	DeleteTenant func(ctx context.Context, store bucket.Bucket, tenantID string) error
 }
 
 // Areas is in the order in which a backup reads the roots. The settings are last, so that they have the retention of
@@ -41,7 +44,7 @@ var Areas = []Area{
 	{Prefix: "level0/"},
 	{Prefix: "ledgers/"},
 	{Prefix: "published-records/"},
-	{Prefix: "tenants/", IsBackedUp: true},
+	{Prefix: "tenants/", IsBackedUp: true, DeleteTenant: checkNoDataObjects},
 	{
 		Prefix: "manifests/", IsBackedUp: true, HasOwnVerification: true,
 		ListRoots: listManifests, LoadSnapshot: loadManifest, FinishRestore: createManifestMarkers,
