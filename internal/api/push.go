@@ -5,6 +5,7 @@ import (
 	"net/http"
 
 	"ringlog/internal/push"
+	"ringlog/internal/quorum"
 	"ringlog/internal/status"
 	"ringlog/internal/write/distributor"
 )
@@ -32,9 +33,10 @@ func (s *server) pushBody(writer http.ResponseWriter, request *http.Request, ten
 	var rejection push.Rejection
 	format, encoding, err := parseHeaders(request.Header.Get("Content-Type"), request.Header.Get("Content-Encoding"))
 	if err == nil {
+		batching, _ := request.Context().Value(batchingKey{}).(quorum.Batching)
 		rejection, err = s.Distributor.Push(request.Context(), distributor.Request{Tenant: tenantID, Format: format, Encoding: encoding,
 			IdempotencyKey: request.Header.Get("Idempotency-Key"), ContentLength: request.ContentLength,
-			Body: s.newUploadReader(writer, request.Body), IsBatched: request.Context().Value(batchedPushKey{}) != nil})
+			Body: s.newUploadReader(writer, request.Body), Batching: batching})
 	}
 	if err != nil && request.Header.Get("Expect") == "" {
 		// Unless the body is read, a client that is still sending sees a reset connection instead of the status.

@@ -5,12 +5,13 @@ import (
 	"net/http"
 
 	"ringlog/internal/httpserver"
+	"ringlog/internal/quorum"
 	"ringlog/internal/tenant"
 	"ringlog/internal/write/distributor"
 )
 
-// batchedPushKey marks the context of a push that was released with a batch.
-type batchedPushKey struct{}
+// batchingKey has the quorum.Batching of a push that was released with a batch.
+type batchingKey struct{}
 
 // handlePush is handleTenant for a push, which may first wait for a batch. Authorization begins with a call to a peer, which the
 // pushes of a batch then share. This node's copy of the settings decides only whether a push waits, never whether it is served.
@@ -30,12 +31,12 @@ func (s *server) handlePush(pattern string, parseHeaders headerParser, serve ten
 		if err := httpserver.AdmitTenant(request.Context(), tenantID); err != nil {
 			return err
 		}
-		isBatched, end := s.Distributor.WaitForBatch(&distributor.Request{
+		batching, end := s.Distributor.WaitForBatch(&distributor.Request{
 			Tenant: tenantID, Format: format, Encoding: encoding, ContentLength: request.ContentLength,
-		}, request.RemoteAddr)
+		}, httpserver.GetConnectionValue[distributor.Connection](request.Context()))
 		defer end()
-		if isBatched {
-			request = request.WithContext(context.WithValue(request.Context(), batchedPushKey{}, true))
+		if batching != quorum.NotBatched {
+			request = request.WithContext(context.WithValue(request.Context(), batchingKey{}, batching))
 		}
 		return authorizeAndServe(writer, request)
 	})

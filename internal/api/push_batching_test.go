@@ -46,7 +46,7 @@ func TestHeldPushIsAuthorizedByTheCurrentSettings(t *testing.T) {
 		Peers: peer.NewNodes(rpcClient.IsHealthy), Clock: trialClock{clock.System},
 	})
 	// A trial needs a concurrent push.
-	_, end := pushes.WaitForBatch(&distributor.Request{Tenant: "other", ContentLength: -1}, "other")
+	_, end := pushes.WaitForBatch(&distributor.Request{Tenant: "other", ContentLength: -1}, nil)
 	defer end()
 
 	localMode, confirmedMode := tenant.AuthHeader, tenant.AuthHeader
@@ -64,7 +64,7 @@ func TestHeldPushIsAuthorizedByTheCurrentSettings(t *testing.T) {
 		request.Header.Set("Content-Type", "application/json")
 		response := httptest.NewRecorder()
 		handler.ServeHTTP(response, request)
-		if response.Code != expectedStatus || len(appender.records) != 1 || !appender.records[0].IsBatched {
+		if response.Code != expectedStatus || len(appender.records) != 1 || appender.records[0].Batching == quorum.NotBatched {
 			t.Fatalf("expected status %d and one batched record in all, actual %d and %+v", expectedStatus, response.Code, appender.records)
 		}
 		confirmedMode = tenant.AuthToken

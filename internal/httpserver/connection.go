@@ -33,6 +33,8 @@ type connection struct {
 	lastProgress, writeStart atomic.Int64
 	// isReading is true during Read.
 	isReading atomic.Bool
+	// value holds the result of GetConnectionValue.
+	value atomic.Value
 }
 
 func (c *connection) recordProgress() { c.lastProgress.Store(int64(getUptime())) }
@@ -153,6 +155,19 @@ func addConnectionToContext(ctx context.Context, socket net.Conn) context.Contex
 		return context.WithValue(ctx, connectionKey{}, tracked)
 	}
 	return ctx
+}
+
+// GetConnectionValue returns a value that all requests on the connection of ctx share, and that is zero at first. All callers must use
+// the same type. It returns nil unless the connection is from Listen.
+func GetConnectionValue[Value any](ctx context.Context) *Value {
+	current, isTracked := ctx.Value(connectionKey{}).(*connection)
+	if !isTracked {
+		return nil
+	}
+	if current.value.Load() == nil {
+		current.value.CompareAndSwap(nil, new(Value))
+	}
+	return current.value.Load().(*Value)
 }
 
 // findConnection returns nil unless socket is from a limitedListener.

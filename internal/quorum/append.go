@@ -2,6 +2,7 @@ package quorum
 
 import (
 	"errors"
+	"sync/atomic"
 
 	"ringlog/internal/model"
 	"ringlog/internal/replica"
@@ -26,8 +27,9 @@ type Record struct {
 	IsAboveBaseline bool
 	// IsLargeTenant makes the replicas flush and publish the record within seconds.
 	IsLargeTenant bool
-	// IsBatched lets the record wait briefly for others, with which it shares a socket write and a sync.
-	IsBatched bool
+	Batching      Batching
+	// IsTenantWaiting, unless it is nil, receives the replicas' result of WaitingTenants.ObserveRecord.
+	IsTenantWaiting *atomic.Bool
 	// Payload is the result of block.AppendRecord.
 	Payload []byte
 }
@@ -48,6 +50,8 @@ type appendQuorum struct {
 	outcomes     outcomes
 	// ringVersion is the latest version that a reply has named.
 	ringVersion uint64
+	// isTenantWaiting is set if it is in any reply.
+	isTenantWaiting bool
 
 	// Once isDone, the record is acknowledged with ack unless err is set.
 	isDone bool
@@ -79,6 +83,7 @@ func (q *appendQuorum) addReply(reply Reply) {
 		response, reply.err = decodeAppendResponse(reply.response, reply.rank)
 	}
 	q.ringVersion = max(q.ringVersion, response.RingVersion)
+	q.isTenantWaiting = q.isTenantWaiting || response.IsTenantWaiting
 	if response.IsFenced {
 		q.finish(ErrFenced)
 		return

@@ -143,6 +143,7 @@ func (c *Client) Append(ctx context.Context, r *ring.Ring, p ring.Partition, rec
 	if record.IsAboveBaseline {
 		method = transport.MethodAppendExcess
 	}
+	method = method.WithBatching(record.Batching != NotBatched)
 	machine := newAppendQuorum(&p)
 	if c.environment.Now().Before(state.deferralExpiry) && !slices.Contains(p.Lost[:], true) {
 		machine.deferredRank = state.deferredRank
@@ -169,6 +170,9 @@ func (c *Client) Append(ctx context.Context, r *ring.Ring, p ring.Partition, rec
 	}
 	switch {
 	case machine.err == nil:
+		if record.IsTenantWaiting != nil {
+			record.IsTenantWaiting.Store(machine.isTenantWaiting)
+		}
 		return nil
 	case p.IsLost():
 		// No reply would tell this client of the ring that replaces p.

@@ -8,8 +8,8 @@ import (
 	"ringlog/internal/replica"
 )
 
-// An append request has the writer's ring version in 8 bytes, Record.IsBatched in one, AppendRecordKey and the payload.
-const isBatchedOffset, recordKeyOffset = 8, 9
+// An append request has the writer's ring version in 8 bytes, Record.Batching in one, AppendRecordKey and the payload.
+const batchingOffset, recordKeyOffset = 8, 9
 
 // encodeAppendPrefix returns the part of an append request that precedes the payload.
 func encodeAppendPrefix(ringVersion uint64, partition model.PartitionID, id model.ID, record *Record) []byte {
@@ -19,29 +19,32 @@ func encodeAppendPrefix(ringVersion uint64, partition model.PartitionID, id mode
 	}
 	prefix := make([]byte, recordKeyOffset, 128)
 	binary.LittleEndian.PutUint64(prefix, ringVersion)
-	if record.IsBatched {
-		prefix[isBatchedOffset] = 1
-	}
+	prefix[batchingOffset] = byte(record.Batching)
 	return AppendRecordKey(prefix, partition, &header)
 }
 
 // appendResponse has a fixed binary encoding, since there are three for each record: RingVersion, Generation
-// and the elements of Seen in 8 bytes each, then IsFenced and IsReady in one byte each.
+// and the elements of Seen in 8 bytes each, then IsTenantWaiting, IsFenced and IsReady in one byte each.
 type appendResponse struct {
 	RingVersion uint64
 	// IsFenced means that the record was refused because the writer's ring is out of date.
 	IsFenced bool
-	Vote     replica.Vote
+	// IsTenantWaiting is the result of WaitingTenants.ObserveRecord.
+	IsTenantWaiting bool
+	Vote            replica.Vote
 }
 
-const appendResponseBytes = 8*(2+model.ReplicaCount) + 2
+const appendResponseBytes = 8*(2+model.ReplicaCount) + 3
 
 func (r *appendResponse) encode() []byte {
 	data := make([]byte, 0, appendResponseBytes)
 	for _, field := range append([]uint64{r.RingVersion, r.Vote.Generation}, r.Vote.Seen[:]...) {
 		data = binary.LittleEndian.AppendUint64(data, field)
 	}
-	data = append(data, 0, 0)
+	data = append(data, 0, 0, 0)
+	if r.IsTenantWaiting {
+		data[appendResponseBytes-3] = 1
+	}
 	if r.IsFenced {
 		data[appendResponseBytes-2] = 1
 	}
@@ -57,7 +60,7 @@ func decodeAppendResponse(data []byte, rank int) (appendResponse, error) {
 	}
 	getField := func(index int) uint64 { return binary.LittleEndian.Uint64(data[8*index:]) }
 	return appendResponse{
-		RingVersion: getField(0), IsFenced: data[appendResponseBytes-2] == 1,
+		RingVersion: getField(0), IsFenced: data[appendResponseBytes-2] == 1, IsTenantWaiting: data[appendResponseBytes-3] == 1,
 		Vote: replica.Vote{
 			Rank: rank, IsReady: data[appendResponseBytes-1] == 1, Generation: getField(1),
 			Seen: [model.ReplicaCount]uint64{getField(2), getField(3), getField(4)},

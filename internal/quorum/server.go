@@ -28,6 +28,8 @@ type Server struct {
 	FindReplica func(model.PartitionID) (target *replica.Replica, lock sync.Locker, ringVersion uint64)
 	// CheckRecord returns an error if the checksums of a payload are wrong.
 	CheckRecord func(payload []byte) error
+
+	waitingTenants WaitingTenants
 }
 
 // NewMissingPartitionError returns the error of a node that is asked for a partition that its ring does not give it.
@@ -47,13 +49,14 @@ func (s *Server) HandleAppend(request []byte, reply func([]byte, error)) {
 		reply(nil, status.Errorf(status.Unavailable, "record %s is damaged: %w", header.ID, err))
 		return
 	}
-	header.IsBatched = request[isBatchedOffset] != 0
+	batching := Batching(request[batchingOffset])
+	header.IsBatched = batching != NotBatched
 	writerVersion := binary.LittleEndian.Uint64(request)
 	target, lock, ringVersion := s.FindReplica(partition)
 	if writerVersion > ringVersion {
 		s.Rings.Observe(writerVersion)
 	}
-	response := appendResponse{RingVersion: ringVersion}
+	response := appendResponse{RingVersion: ringVersion, IsTenantWaiting: s.waitingTenants.ObserveRecord(time.Now(), header.Tenant, batching)}
 	switch {
 	case s.isDeclaredLost(partition):
 		// A writer that knows this sends no record here, so its ring is older.

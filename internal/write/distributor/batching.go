@@ -5,11 +5,11 @@ import (
 	"time"
 
 	"ringlog/internal/push"
+	"ringlog/internal/quorum"
 )
 
 const (
-	// batchInterval is the longest time for which a push is held. Intervals are numbered from the Unix epoch.
-	batchInterval = 60 * time.Millisecond
+	batchInterval = quorum.BatchInterval
 	// A push that decompresses to more than maxSmallPushBytes costs more to encode than its messages and syncs do.
 	maxSmallPushBytes = 48 << 10
 	// smallPushCompressionRatio is assumed for a compressed body.
@@ -33,17 +33,23 @@ func isSmallPush(request *Request) bool {
 	return request.ContentLength >= 0 && request.ContentLength <= maxBytes
 }
 
-// WaitForBatch may hold a small push for up to batchInterval; see batcher. connection identifies the connection of its client.
-// The caller must call end when the push has its result.
+// WaitForBatch may hold a small push for up to batchInterval; see batcher. connection is nil if it is unknown. The caller must
+// call end when the push has its result.
 //
 // It precedes the final authorization and Push, so that a batch also shares one Settings.EnsureCurrent. It neither reads
 // request.Body nor charges the tenant.
-func (d *Distributor) WaitForBatch(request *Request, connection string) (isBatched bool, end func()) {
-	source := pushSource{&d.getTenant(request.Tenant).sequence, connection}
-	if isBatched = d.batcher.begin(d.config.Clock.Now(), source, isSmallPush(request)); isBatched {
+func (d *Distributor) WaitForBatch(request *Request, connection *Connection) (batching quorum.Batching, end func()) {
+	source := pushSource{d.getTenant(request.Tenant), connection}
+	if batching = d.batcher.begin(d.config.Clock.Now(), source, isSmallPush(request)); batching != quorum.NotBatched {
 		d.metrics.batchedPushes.Inc()
 	}
-	return isBatched, func() { d.batcher.end(source, isBatched) }
+	return batching, func() { d.batcher.end(source, batching) }
+}
+
+// pushSource is the tenant of a push, and its connection or nil.
+type pushSource struct {
+	tenant     *tenantState
+	connection *Connection
 }
 
 // batcher holds a node's small pushes until the end of an interval. Most of the CPU time of such a push goes to messages,
@@ -53,7 +59,8 @@ func (d *Distributor) WaitForBatch(request *Request, connection string) (isBatch
 // Holding is free only while clients send at their own rate. Clients that wait for each acknowledgement would lose
 // throughput, and send nothing more to batch. Their next pushes arrive just after the acknowledgements. So the sign that
 // holding pays is a push that joins a batch well after those, or that fills it. Waiting clients are delayed only by the trials,
-// and a single client not at all, since a trial needs concurrent pushes. journal/decisions/push-batching.md has the alternatives.
+// and a single client not at all, since a trial needs concurrent pushes. Beside independent clients, Connection and
+// quorum.WaitingTenants exempt the waiting ones. journal/decisions/push-batching.md has the alternatives.
 type batcher struct {
 	mutex sync.Mutex
 	// activeCount is the number of pushes between begin and end, and releasedCount that of those from released batches.
@@ -63,8 +70,7 @@ type batcher struct {
 	// concurrentInterval is the last interval with concurrent pushes, and usefulInterval the last in which holding paid.
 	concurrentInterval, usefulInterval uint64
 	// batch is nil while no push is held.
-	batch     *pushBatch
-	sequences sequenceTable
+	batch *pushBatch
 }
 
 type pushBatch struct {
@@ -72,37 +78,43 @@ type pushBatch struct {
 	released  chan struct{}
 }
 
-// begin registers a push from source. If the push joins a batch, begin returns true once that is released.
-// The caller must call end.
-func (b *batcher) begin(now time.Time, source pushSource, isSmall bool) (isBatched bool) {
+// begin registers a push from source. If the push joins a batch, begin returns once that is released. The caller must call end.
+func (b *batcher) begin(now time.Time, source pushSource, isSmall bool) quorum.Batching {
 	var batch *pushBatch
+	interval, elapsed := uint64(now.UnixNano())/uint64(batchInterval), time.Duration(uint64(now.UnixNano())%uint64(batchInterval))
 	b.mutex.Lock()
-	if isSequential := b.sequences.beginPush(source); !isSequential && isSmall {
-		batch = b.joinBatch(now)
+	isSequential := source.connection != nil && source.connection.beginPush(source.tenant)
+	if isSmall && !isSequential && !source.tenant.isWaiting.Load() {
+		batch = b.joinBatch(interval, elapsed)
 	}
 	b.activeCount++
 	b.mutex.Unlock()
-	if batch != nil {
-		<-batch.released
+	if batch == nil {
+		return quorum.NotBatched
 	}
-	return batch != nil
+	<-batch.released
+	if elapsed < quorum.MaxReactionTime {
+		return quorum.BatchedEarly
+	}
+	return quorum.BatchedLate
 }
 
-func (b *batcher) end(source pushSource, isBatched bool) {
+func (b *batcher) end(source pushSource, batching quorum.Batching) {
+	now := time.Now()
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.sequences.endPush(source)
+	if source.connection != nil {
+		source.connection.endTime = now
+	}
 	b.activeCount--
-	if isBatched {
+	if batching != quorum.NotBatched {
 		b.releasedCount--
-		b.releasedEndTime = time.Now()
+		b.releasedEndTime = now
 	}
 }
 
-// joinBatch returns nil unless batching is on. It requires b.mutex.
-func (b *batcher) joinBatch(now time.Time) *pushBatch {
-	interval := uint64(now.UnixNano()) / uint64(batchInterval)
-	elapsed := time.Duration(uint64(now.UnixNano()) % uint64(batchInterval))
+// joinBatch returns nil unless batching is on. elapsed is the time since the start of interval. It requires b.mutex.
+func (b *batcher) joinBatch(interval uint64, elapsed time.Duration) *pushBatch {
 	if b.activeCount > 0 {
 		b.concurrentInterval = interval
 	}

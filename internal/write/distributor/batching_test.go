@@ -2,8 +2,8 @@ package distributor
 
 import (
 	"bytes"
+	"context"
 	"math/rand/v2"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"ringlog/internal/push"
+	"ringlog/internal/quorum"
 	"ringlog/internal/slowtest"
 )
 
@@ -20,8 +21,7 @@ const simulatedPushTime = 5 * time.Millisecond
 // simulatePush returns the time for which b held a push from source.
 func simulatePush(b *batcher, source pushSource, isSmall bool, pushTime time.Duration) time.Duration {
 	start := time.Now()
-	isBatched := b.begin(start, source, isSmall)
-	defer b.end(source, isBatched)
+	defer b.end(source, b.begin(start, source, isSmall))
 	heldTime := time.Since(start)
 	time.Sleep(pushTime)
 	return heldTime
@@ -37,7 +37,7 @@ func simulateOpenLoop(t *testing.T, b *batcher, pushesPerSecond float64, isSmall
 		time.Sleep(time.Duration(random.ExpFloat64()/pushesPerSecond*float64(time.Second)) + 1)
 		pushes.Go(func() {
 			arrival := time.Now()
-			heldTime := simulatePush(b, pushSource{tenant: new(pushSequence)}, isSmall, simulatedPushTime)
+			heldTime := simulatePush(b, pushSource{tenant: new(tenantState)}, isSmall, simulatedPushTime)
 			if heldTime > batchInterval {
 				t.Errorf("a push was held for %s; expected at most %s", heldTime, batchInterval)
 			}
@@ -70,16 +70,16 @@ func TestOnlySmallIndependentPushesAreBatched(t *testing.T) {
 	}
 }
 
-func TestSequentialClientIsNotHeldBesideOtherTenants(t *testing.T) {
+func TestClientThatConnectsForEachPushIsNotHeldBesideOtherTenants(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var b batcher
 		var others sync.WaitGroup
 		defer others.Wait()
 		others.Go(func() { simulateOpenLoop(t, &b, 200, true) })
 		time.Sleep(10 * time.Second)
-		var sequence pushSequence
-		for index := range 500 {
-			checkEqual(t, index < minSequentialPushes, simulatePush(&b, pushSource{&sequence, strconv.Itoa(index)}, true, simulatedPushTime) > 0)
+		var tenant tenantState
+		for range 500 {
+			checkEqual(t, time.Duration(0), simulatePush(&b, pushSource{&tenant, new(Connection)}, true, simulatedPushTime))
 			time.Sleep(20 * time.Millisecond)
 		}
 	})
@@ -105,7 +105,7 @@ func TestWaitingClientsKeepTheirThroughput(t *testing.T) {
 					random := rand.New(rand.NewPCG(uint64(index), 0))
 					for start := time.Now(); time.Since(start) < duration; {
 						pushTime := time.Duration((0.75 + random.Float64()/2) * float64(test.meanPushTime))
-						heldTime.Add(int64(simulatePush(&nodes[random.IntN(len(nodes))], pushSource{tenant: new(pushSequence)}, true, pushTime)))
+						heldTime.Add(int64(simulatePush(&nodes[random.IntN(len(nodes))], pushSource{tenant: new(tenantState)}, true, pushTime)))
 						time.Sleep(time.Duration(random.Int64N(int64(time.Millisecond))))
 					}
 				})
@@ -125,29 +125,18 @@ func TestSequentialConnectionsOfOneTenantAreNotHeld(t *testing.T) {
 		defer clients.Wait()
 		clients.Go(func() { simulateOpenLoop(t, &b, 200, true) })
 		time.Sleep(10 * time.Second)
-		var tenant pushSequence
+		var tenant tenantState
 		for _, gap := range []time.Duration{0, time.Millisecond, maxConnectionGap, time.Second} {
 			clients.Go(func() {
+				var connection Connection
 				for index := range 15 {
-					expected := index < minSequentialPushes || gap > maxConnectionGap
-					if actual := simulatePush(&b, pushSource{&tenant, gap.String()}, true, simulatedPushTime) > 0; actual != expected {
+					expected := index > 0 && gap > maxConnectionGap
+					if actual := simulatePush(&b, pushSource{&tenant, &connection}, true, simulatedPushTime) > 0; actual != expected {
 						t.Errorf("push %d after a gap of %s: isHeld is %t, expected %t", index, gap, actual, expected)
 					}
 					time.Sleep(gap)
 				}
 			})
-		}
-	})
-}
-
-func TestClosedConnectionsAreDiscarded(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var b batcher
-		for index := range 1000 {
-			simulatePush(&b, pushSource{new(pushSequence), strconv.Itoa(index)}, true, maxConnectionGap/10)
-		}
-		if actual := len(b.sequences.current) + len(b.sequences.previous); actual > 22 {
-			t.Errorf("expected at most 22 connections, actual %d", actual)
 		}
 	})
 }
@@ -168,17 +157,23 @@ func TestSmallPushesAreClassifiedByTheirLikelyDecompressedSize(t *testing.T) {
 	}
 }
 
-func TestRecordsOfAHeldPushAreBatched(t *testing.T) {
+func TestReplicasLearnOfAHeldPushAndItsNodeLearnsTheirResult(t *testing.T) {
 	c := startCluster(t, 12)
+	c.interceptAppend = func(_ context.Context, attempt appendAttempt) error {
+		attempt.IsTenantWaiting.Store(attempt.Batching == quorum.BatchedEarly)
+		return nil
+	}
+	c.getNonMember().forwardHedgeDelay = time.Hour
 	for _, node := range []*testNode{c.getMembers()[0], c.getNonMember()} {
-		for _, isBatched := range []bool{true, false} {
+		for _, batching := range []quorum.Batching{quorum.BatchedEarly, quorum.BatchedLate, quorum.NotBatched} {
 			body := encodeBody([]string{"line"}, "a")
 			_, err := node.Push(t.Context(), Request{
-				Tenant: testTenant, Format: push.LokiJSON, ContentLength: -1, Body: bytes.NewReader(body), IsBatched: isBatched,
+				Tenant: testTenant, Format: push.LokiJSON, ContentLength: -1, Body: bytes.NewReader(body), Batching: batching,
 			})
 			checkEqual(t, nil, err)
 			stored := c.getStored()
-			checkEqual(t, isBatched, stored[len(stored)-1].IsBatched)
+			checkEqual(t, batching, stored[len(stored)-1].Batching)
+			checkEqual(t, batching == quorum.BatchedEarly, node.getTenant(testTenant).isWaiting.Load())
 		}
 	}
 }

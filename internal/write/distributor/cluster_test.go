@@ -171,7 +171,7 @@ func (c *testCluster) readLines() []string {
 			actual.EntryCount, actual.RawBytes = actual.EntryCount+1, actual.RawBytes+int64(len(entry.Line))
 			actual.TimeRange = actual.TimeRange.Union(model.TimeRange{Min: entry.Timestamp, Max: entry.Timestamp})
 		})
-		stored.Payload = nil
+		stored.Payload, stored.IsTenantWaiting = nil, nil
 		checkEqual(c.t, stored.Record, actual)
 	}
 	var lines []string

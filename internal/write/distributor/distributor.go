@@ -136,8 +136,8 @@ type Request struct {
 	// ContentLength is the length of Body, or -1 if it is unknown.
 	ContentLength int64
 	Body          io.Reader
-	// IsBatched is that of the result of WaitForBatch.
-	IsBatched bool
+	// Batching is the result of WaitForBatch.
+	Batching quorum.Batching
 }
 
 // Push stores the valid entries of request, and describes the invalid ones. If it returns no error, every valid entry
@@ -151,7 +151,7 @@ func (d *Distributor) Push(ctx context.Context, request Request) (push.Rejection
 	state := d.getTenant(request.Tenant)
 	j := &pushJob{state: state, limits: d.config.GetLimits(request.Tenant), bodyBytes: max(request.ContentLength, 0), request: push.Request{
 		Format: request.Format, Encoding: request.Encoding, KeyHash: push.HashIdempotencyKey(request.IdempotencyKey),
-	}, isBatched: request.IsBatched}
+	}, batching: request.Batching}
 	burst, err := d.checkRate(j)
 	if err != nil {
 		return push.Rejection{}, err
@@ -206,8 +206,7 @@ type pushJob struct {
 	request push.Request
 	// bodyBytes is 0 while the length of the body is unknown.
 	bodyBytes int64
-	// isBatched is set if the push was released together with others, for whose messages its own may wait.
-	isBatched bool
+	batching  quorum.Batching
 	// isAdmitted is set once this node may have stored entries. It has then charged admittedBytes.
 	isAdmitted    bool
 	admittedBytes int64

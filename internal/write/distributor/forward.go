@@ -10,6 +10,7 @@ import (
 	"ringlog/internal/model"
 	"ringlog/internal/peer"
 	"ringlog/internal/push"
+	"ringlog/internal/quorum"
 	"ringlog/internal/status"
 	"ringlog/internal/transport"
 	"ringlog/internal/write/admission"
@@ -74,11 +75,11 @@ func isFinal(code status.Code) bool { return code == status.RateLimited || isPer
 func (d *Distributor) callDistributor(ctx context.Context, target model.Peer, j *pushJob) (response forwardResponse) {
 	header, err := transport.Marshal(forwardHeader{
 		Tenant: j.state.id, Format: j.request.Format, Encoding: j.request.Encoding, KeyHash: j.request.KeyHash, Arrival: j.request.Arrival,
-		SettingsVersion: d.getSettingsVersion(), IsBatched: j.isBatched,
+		SettingsVersion: d.getSettingsVersion(), Batching: j.batching,
 	})
 	var payload []byte
 	if err == nil {
-		method := transport.MethodForwardPush.WithBatching(j.isBatched)
+		method := transport.MethodForwardPush.WithBatching(j.batching != quorum.NotBatched)
 		payload, err = d.config.Client.Call(ctx, target, method, binary.LittleEndian.AppendUint16(nil, uint16(len(header))), header, j.request.Body)
 	}
 	if err == nil {
@@ -88,6 +89,7 @@ func (d *Distributor) callDistributor(ctx context.Context, target model.Peer, j 
 		return forwardResponse{Code: status.GetCode(newUnavailableError(err)), Message: err.Error()}
 	}
 	if response.Limiter != nil {
+		j.state.isWaiting.Store(response.IsTenantWaiting)
 		d.withLimiter(j.state, time.Now(), func(limiter *admission.Limiter) {
 			limiter.AdoptState(*response.Limiter, len(d.config.Rings.Current().Nodes))
 			if response.AdmittedBytes > 0 {
@@ -112,13 +114,14 @@ func (d *Distributor) serveForward(ctx context.Context, message []byte) ([]byte,
 	}
 	j := &pushJob{state: d.getTenant(header.Tenant), limits: d.config.GetLimits(header.Tenant), bodyBytes: int64(len(body)), request: push.Request{
 		Format: header.Format, Encoding: header.Encoding, KeyHash: header.KeyHash, Arrival: header.Arrival, Body: body,
-	}, isBatched: header.IsBatched}
+	}, batching: header.Batching}
 	var rejection push.Rejection
 	if _, err = d.checkRate(j); err == nil {
 		rejection, err = d.process(ctx, j)
 	}
 	response := forwardResponse{
 		Message: rejection.Message, RejectedCount: rejection.EntryCount, RejectedBytes: rejection.RawBytes, AdmittedBytes: j.admittedBytes,
+		IsTenantWaiting: j.state.isWaiting.Load(),
 	}
 	d.withLimiter(j.state, time.Now(), func(limiter *admission.Limiter) { response.Limiter = new(limiter.GetState()) })
 	if err != nil {

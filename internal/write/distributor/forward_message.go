@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"ringlog/internal/push"
+	"ringlog/internal/quorum"
 	"ringlog/internal/status"
 	"ringlog/internal/transport"
 	"ringlog/internal/write/admission"
@@ -20,8 +21,8 @@ type forwardHeader struct {
 	KeyHash  uint64        `cbor:"5,keyasint,omitempty"`
 	Arrival  int64         `cbor:"6,keyasint"`
 	// SettingsVersion is that of the sender, which has authorized the push.
-	SettingsVersion uint64 `cbor:"7,keyasint,omitempty"`
-	IsBatched       bool   `cbor:"8,keyasint,omitempty"`
+	SettingsVersion uint64          `cbor:"7,keyasint,omitempty"`
+	Batching        quorum.Batching `cbor:"8,keyasint,omitempty"`
 }
 
 // forwardResponse carries errors itself, which separates them from the transport's.
@@ -37,6 +38,8 @@ type forwardResponse struct {
 	AdmittedBytes int64 `cbor:"8,keyasint,omitempty"`
 	// Limiter is the distributor's view of the tenant.
 	Limiter *admission.State `cbor:"9,keyasint,omitempty"`
+	// IsTenantWaiting is the distributor's tenantState.isWaiting.
+	IsTenantWaiting bool `cbor:"10,keyasint,omitempty"`
 }
 
 func (r *forwardResponse) getResult() (push.Rejection, error) {

@@ -105,7 +105,7 @@ func (d *Distributor) encode(ctx context.Context, j *pushJob, sizeLimit int) (en
 	isLarge := j.state.classifySize(time.Now())
 	for index := range records {
 		records[index].IsLargeTenant = isLarge
-		records[index].IsBatched = j.isBatched
+		records[index].Batching, records[index].IsTenantWaiting = j.batching, &j.state.isWaiting
 		records[index].IsAboveBaseline = isAboveBaseline
 		recordBytes += int64(cap(records[index].Payload))
 	}

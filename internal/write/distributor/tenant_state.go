@@ -26,7 +26,8 @@ type tenantState struct {
 	// byteCounts is indexed by outcome.
 	byteCounts [outcomeCount]atomic.Int64
 	group      atomic.Pointer[distributorGroup]
-	sequence   pushSequence
+	// isWaiting is the latest result of quorum.WaitingTenants that has reached this node.
+	isWaiting atomic.Bool
 
 	// mutex guards the fields below.
 	mutex   sync.Mutex

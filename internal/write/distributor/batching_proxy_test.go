@@ -1,0 +1,91 @@
+package distributor
+
+import (
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"ringlog/internal/quorum"
+)
+
+// proxiedCluster is one tenant's state on nodes that batch because of other tenants, behind a proxy with shared connections.
+type proxiedCluster struct {
+	batchers             []batcher
+	tenants              []tenantState
+	replica              quorum.WaitingTenants
+	pushCount, heldCount atomic.Int64
+}
+
+func newProxiedCluster(nodeCount int) *proxiedCluster {
+	return &proxiedCluster{batchers: make([]batcher, nodeCount), tenants: make([]tenantState, nodeCount)}
+}
+
+func (c *proxiedCluster) sendPush(nodeIndex int) {
+	b, source := &c.batchers[nodeIndex], pushSource{tenant: &c.tenants[nodeIndex]}
+	b.mutex.Lock()
+	b.usefulInterval = uint64(time.Now().UnixNano()) / uint64(batchInterval)
+	b.mutex.Unlock()
+	batching := b.begin(time.Now(), source, true)
+	defer b.end(source, batching)
+	isWaiting := c.replica.ObserveRecord(time.Now(), testTenant, batching)
+	if batching != quorum.NotBatched {
+		c.heldCount.Add(1)
+		time.Sleep(2 * simulatedPushTime) // The record waits for others.
+	}
+	time.Sleep(simulatedPushTime)
+	source.tenant.isWaiting.Store(isWaiting)
+	c.pushCount.Add(1)
+}
+
+func TestWaitingClientsBehindAProxyAreHeldOnlyAtFirst(t *testing.T) {
+	for _, test := range []struct {
+		clientCount, nodeCount int
+		maxPause               time.Duration
+	}{{1, 1, 1}, {1, 3, 1}, {1, 3, 20 * time.Millisecond}, {1, 100, time.Millisecond}, {4, 6, 20 * time.Millisecond}, {16, 3, time.Millisecond}} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newProxiedCluster(test.nodeCount)
+			var clients sync.WaitGroup
+			for clientIndex := range test.clientCount {
+				clients.Go(func() {
+					random := rand.New(rand.NewPCG(uint64(clientIndex), 1))
+					for index := range 500 {
+						c.sendPush(random.IntN(test.nodeCount))
+						time.Sleep(time.Duration(random.Int64N(int64(test.maxPause))))
+						if index == 400 {
+							time.Sleep(time.Second)
+						}
+					}
+				})
+			}
+			clients.Wait()
+			// Each node holds one more push after the batches that the replica needs.
+			if actual, limit := c.heldCount.Load(), int64(8*test.clientCount+test.nodeCount); actual > limit {
+				t.Errorf("%+v: expected at most %d held pushes, actual %d", test, limit, actual)
+			}
+		})
+	}
+}
+
+func TestIndependentPushesBehindAProxyStayBatched(t *testing.T) {
+	for _, pushesPerSecond := range []float64{1, 10, 25, 50, 100, 400} {
+		synctest.Test(t, func(t *testing.T) {
+			const nodeCount = 3
+			c, random := newProxiedCluster(nodeCount), rand.New(rand.NewPCG(3, 4))
+			var pushes sync.WaitGroup
+			for range 2000 {
+				time.Sleep(time.Duration(random.ExpFloat64() / pushesPerSecond * float64(time.Second)))
+				nodeIndex := random.IntN(nodeCount)
+				pushes.Go(func() { c.sendPush(nodeIndex) })
+			}
+			pushes.Wait()
+			actual := float64(c.heldCount.Load()) / float64(c.pushCount.Load())
+			t.Logf("%v pushes/s: %.3f were held", pushesPerSecond, actual)
+			if actual < 0.9 {
+				t.Errorf("%v pushes/s: expected at least 0.9 of them to be held", pushesPerSecond)
+			}
+		})
+	}
+}
