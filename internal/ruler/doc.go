@@ -1,0 +1,11 @@
+// Package ruler stores and evaluates alerting and recording rules.
+//
+// A tenant's rules are one versioned document in the bucket, and an index lists the tenants that have one. Each tenant has
+// a few candidate nodes in different zones, and a candidate evaluates the rules while no earlier one answers. There is no
+// lease: two nodes that evaluate at once use the same timestamps and send the same alerts and samples, which the receivers
+// merge.
+//
+// The alerts of a group are written to the bucket when one begins, fires or ends. A node reads them unless it has completed
+// the previous evaluation itself. The node that takes over, or takes back, therefore continues each alert's `for`, and a group
+// whose alerts do not change costs no request. Without the bucket, a node continues from memory.
+package ruler

@@ -1,0 +1,89 @@
+package ruler
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"ringlog/internal/model"
+	"ringlog/internal/parallel"
+	"ringlog/internal/status"
+	"ringlog/internal/transport"
+	"ringlog/internal/wait"
+)
+
+const callTimeout = 3 * time.Second
+
+var errNotEvaluating = status.Errorf(status.Unavailable, "the tenant's rules are being assigned to a node")
+
+// RegisterMethods registers the RPC methods.
+func (r *Ruler) RegisterMethods(server *transport.Server) {
+	transport.HandleTyped(server, transport.MethodCanEvaluateRules, func(context.Context, struct{}) (bool, error) {
+		canEvaluate := r.canEvaluate()
+		if canEvaluate && !r.hasAssignments.Load() {
+			// The caller continues until this node has taken its tenants back.
+			r.assignmentSignal.Notify()
+			return false, nil
+		}
+		return canEvaluate, nil
+	})
+	transport.HandleTyped(server, transport.MethodReloadRules, r.serveReload)
+	transport.HandleTyped(server, transport.MethodGetRuleStatuses, r.serveStatus)
+}
+
+func callPeer[Response, Request any](ctx context.Context, r *Ruler, peer model.Peer, method transport.Method, request Request) (Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return transport.CallTyped[Request, Response](ctx, r.config.Client, peer, method, request)
+}
+
+// announceChange makes the candidates of tenant read its rules. One that fails does so within reloadInterval.
+func (r *Ruler) announceChange(ctx context.Context, tenant string) {
+	candidates := getCandidates(r.config.Rings.Current(), tenant)
+	_ = parallel.Runner{}.RunTasks(len(candidates), candidateCount, func(index int) error {
+		_, err := callPeer[struct{}](context.WithoutCancel(ctx), r, candidates[index], transport.MethodReloadRules, tenant)
+		return err
+	})
+}
+
+func (r *Ruler) serveReload(_ context.Context, tenant string) (struct{}, error) {
+	if runner := (*r.runners.Load())[tenant]; runner != nil {
+		runner.reloadSignal.Notify()
+	} else {
+		r.indexSignal.Notify()
+	}
+	return struct{}{}, nil
+}
+
+// getStatuses returns the state of the groups of tenant, by namespace and name. If the tenant has rules, it waits for a node
+// to evaluate them.
+func (r *Ruler) getStatuses(ctx context.Context, tenant string) ([]GroupStatus, error) {
+	ctx, cancel := context.WithTimeout(ctx, takeoverTimeout)
+	defer cancel()
+	backoff := wait.Backoff{Min: 50 * time.Millisecond, Max: time.Second}
+	for {
+		for _, candidate := range getCandidates(r.config.Rings.Current(), tenant) {
+			if statuses, err := callPeer[[]GroupStatus](ctx, r, candidate, transport.MethodGetRuleStatuses, tenant); err == nil {
+				return statuses, nil
+			}
+		}
+		if namespaces, err := r.readRules(ctx, tenant); len(namespaces) == 0 && ctx.Err() == nil {
+			return nil, err
+		}
+		if !wait.Sleep(ctx, backoff.Next()) {
+			return nil, errNotEvaluating
+		}
+	}
+}
+
+func (r *Ruler) serveStatus(_ context.Context, tenant string) (statuses []GroupStatus, _ error) {
+	runner := (*r.runners.Load())[tenant]
+	if runner == nil || runner.getGroups() == nil {
+		return nil, errNotEvaluating
+	}
+	for id, group := range runner.getGroups() {
+		statuses = append(statuses, newGroupStatus(id.namespace, group.group, group.last.Load()))
+	}
+	slices.SortFunc(statuses, compareGroupStatuses)
+	return statuses, nil
+}

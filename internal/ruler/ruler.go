@@ -1,0 +1,168 @@
+package ruler
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"ringlog/internal/bucket"
+	"ringlog/internal/bucket/document"
+	"ringlog/internal/clock"
+	"ringlog/internal/logql"
+	"ringlog/internal/memory"
+	"ringlog/internal/model"
+	"ringlog/internal/ring"
+	"ringlog/internal/sched"
+	"ringlog/internal/tenant"
+	"ringlog/internal/transport"
+	"ringlog/internal/wait"
+)
+
+const (
+	// assignmentInterval is how often a candidate asks the earlier ones whether they run.
+	assignmentInterval = 3 * time.Second
+	// takeoverTimeout bounds the time from a node's failure to its successor's first evaluation.
+	takeoverTimeout = 15 * time.Second
+	// minIndexReadInterval lets one read of the index cover many new tenants.
+	minIndexReadInterval = 250 * time.Millisecond
+	// reloadInterval is how long a node that has missed an announcement uses old rules.
+	reloadInterval = time.Minute
+)
+
+// Config configures a Ruler.
+type Config struct {
+	// Destinations apply to the tenants for which GetLimits has none.
+	Destinations
+	GetLimits func(tenant string) tenant.Limits
+	NodeID    model.NodeID
+	Bucket    bucket.Bucket
+	Rings     ring.Provider
+	Memory    *memory.Manager
+	Client    *transport.Client
+	Clock     clock.Source
+	Scheduler *sched.Scheduler
+	// CheckReadiness returns an error while the node cannot answer queries.
+	CheckReadiness func() error
+	// Query runs an instant query as a request of tenant.
+	Query      func(ctx context.Context, tenant, expression string, instant time.Time) (logql.Result, error)
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Ruler is the part of the ruler on one node. It is safe for concurrent use.
+type Ruler struct {
+	config     Config
+	index      *tenantIndex
+	tracker    document.Tracker[struct{}]
+	httpClient *http.Client
+	operations *prometheus.CounterVec
+	// tenants is the content of the index, or nil until it has been read.
+	tenants                       atomic.Pointer[[]string]
+	indexSignal, assignmentSignal wait.Signal
+	// hasAssignments is set while runners reflects the ring and the index.
+	hasAssignments atomic.Bool
+	// candidacy belongs to the goroutine of Run.
+	candidacy candidacy
+	// runners points to an immutable map of the tenants that this node evaluates.
+	runners atomic.Pointer[map[string]*tenantRunner]
+}
+
+// New returns a Ruler. It starts no goroutine.
+func New(config Config) *Ruler {
+	factory := promauto.With(config.Registerer)
+	r := &Ruler{
+		config: config, index: newTenantIndex(config.Bucket), httpClient: newHTTPClient(),
+		indexSignal: wait.NewSignal(), assignmentSignal: wait.NewSignal(),
+	}
+	r.runners.Store(&map[string]*tenantRunner{})
+	r.operations = factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "ringlog_ruler_operations_total", Help: "Evaluations of rules, and requests with alerts or samples.",
+	}, []string{"operation", "outcome"})
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "ringlog_ruler_tenants", Help: "Tenants whose rules this node evaluates."},
+		func() float64 { return float64(len(*r.runners.Load())) })
+	return r
+}
+
+// Run evaluates this node's share of the rules until ctx ends.
+func (r *Ruler) Run(ctx context.Context) error {
+	defer startTask(ctx, r.followIndex)()
+	defer r.httpClient.CloseIdleConnections()
+	var wasAssigned map[string]bool
+	for wait.SleepInterruptibly(ctx, assignmentInterval, r.assignmentSignal) {
+		isAssigned := r.findAssignments(ctx)
+		r.setRunners(ctx, isAssigned, wasAssigned)
+		r.hasAssignments.Store(isAssigned != nil)
+		wasAssigned = isAssigned
+	}
+	r.setRunners(ctx, nil, nil)
+	return nil
+}
+
+func (r *Ruler) canEvaluate() bool {
+	return r.tenants.Load() != nil && r.config.CheckReadiness() == nil
+}
+
+func (r *Ruler) followIndex(ctx context.Context) {
+	followDocument(ctx, r.config.Logger, r.index.readOrRebuild, r.indexSignal, func(tenants []string) {
+		r.tenants.Store(&tenants)
+		r.assignmentSignal.Notify()
+		wait.Sleep(ctx, minIndexReadInterval)
+	})
+}
+
+// followDocument calls apply with the result of read, after each signal and each reloadInterval, until ctx ends.
+func followDocument[Value any](ctx context.Context, logger *slog.Logger,
+	read func(context.Context, document.Snapshot[Value]) (document.Snapshot[Value], error), signal wait.Signal, apply func(Value),
+) {
+	var known document.Snapshot[Value]
+	backoff := wait.Backoff{Min: time.Second, Max: takeoverTimeout}
+	for delay := time.Duration(0); wait.SleepInterruptibly(ctx, delay, signal); {
+		current, err := read(ctx, known)
+		if err == nil {
+			known = current
+			backoff.Reset()
+			delay = reloadInterval
+			apply(known.Value)
+		} else if ctx.Err() == nil {
+			logger.Warn("cannot read the rules", "error", err)
+			delay = backoff.NextWithJitter()
+		}
+	}
+}
+
+// setRunners takes the last two results of findAssignments.
+func (r *Ruler) setRunners(ctx context.Context, isAssigned, wasAssigned map[string]bool) {
+	removed := maps.Clone(*r.runners.Load())
+	runners := map[string]*tenantRunner{}
+	for tenant := range isAssigned {
+		if !isAssigned[tenant] {
+			continue
+		}
+		runner := removed[tenant]
+		if runner == nil {
+			runner = newTenantRunner(r, tenant)
+			_, runner.isTakeover = wasAssigned[tenant]
+			runner.stop = startTask(ctx, runner.run)
+		}
+		runners[tenant] = runner
+		delete(removed, tenant)
+	}
+	r.runners.Store(&runners)
+	for _, runner := range removed {
+		runner.stop()
+	}
+}
+
+func (r *Ruler) countOutcome(operation string, err error) {
+	outcome := "ok"
+	if err != nil {
+		outcome = "failed"
+	}
+	r.operations.WithLabelValues(operation, outcome).Inc()
+}

@@ -1,0 +1,72 @@
+package ruler
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"ringlog/internal/bucket/document"
+	"ringlog/internal/parallel"
+)
+
+var smallGroup = Group{Name: "g", Rules: []Rule{{Alert: "A", Expression: "vector(1)"}}}
+
+func readIndex(t *testing.T, r *Ruler) []string {
+	t.Helper()
+	index, err := newTenantIndex(r.config.Bucket).readOrRebuild(t.Context(), document.Snapshot[[]string]{})
+	requireEqual(t, nil, err)
+	return index.Value
+}
+
+func TestIndexListsConcurrentTenantsAndIsRebuiltAfterDamage(t *testing.T) {
+	r := newTestEvaluator(t).ruler
+	var tenants []string
+	for index := range 50 {
+		tenants = append(tenants, fmt.Sprintf("Tenant.%02d", index))
+	}
+	requireEqual(t, nil, parallel.Runner{}.RunTasks(len(tenants), len(tenants), func(index int) error {
+		return r.setGroup(t.Context(), tenants[index], "shop", smallGroup)
+	}))
+	requireEqual(t, tenants, readIndex(t, r))
+	requireEqual(t, nil, r.config.Bucket.Delete(t.Context(), indexKey))
+	requireEqual(t, tenants, readIndex(t, r))
+	requireEqual(t, nil, r.config.Bucket.Put(t.Context(), indexKey, []byte("corrupt")))
+	requireEqual(t, nil, r.setGroup(t.Context(), "last", "shop", smallGroup))
+	requireEqual(t, append(tenants, "last"), readIndex(t, r))
+}
+
+func TestRolledBackRulesAreReportedUntilARestoreOrADeletion(t *testing.T) {
+	const key = DocumentPrefix + "acme"
+	for expectedCount, repair := range []func(*Ruler) error{
+		func(r *Ruler) error { return r.DeleteTenant(t.Context(), "acme") },
+		func(r *Ruler) error { return FinishRestore(t.Context(), r.config.Bucket) },
+	} {
+		r := newTestEvaluator(t).ruler
+		requireEqual(t, nil, r.setGroup(t.Context(), "acme", "first", smallGroup))
+		old, _, err := r.config.Bucket.Get(t.Context(), key, "")
+		requireEqual(t, nil, err)
+		requireEqual(t, nil, r.setGroup(t.Context(), "acme", "second", smallGroup))
+		requireEqual(t, nil, r.config.Bucket.Put(t.Context(), key, old))
+		requireEqual(t, true, document.IsDamage(VerifyDocument(t.Context(), r.config.Bucket, key)))
+		requireEqual(t, true, document.IsDamage(r.setGroup(t.Context(), "acme", "third", smallGroup)))
+		requireEqual(t, nil, repair(r))
+		namespaces, err := r.readRules(t.Context(), "acme")
+		requireEqual(t, nil, err)
+		requireEqual(t, expectedCount, len(namespaces))
+	}
+}
+
+func TestTenantDeletionRemovesTheStoredAlerts(t *testing.T) {
+	e := newTestEvaluator(t)
+	e.evaluate(e.newRunner(), 0, "a")
+	requireEqual(t, nil, e.ruler.DeleteTenant(t.Context(), "acme"))
+	requireEqual(t, "ok pending", e.evaluate(e.newRunner(), 2, "a"))
+}
+
+func TestRulesBeyondTheTenantsLimitAreRefused(t *testing.T) {
+	r := newTestEvaluator(t).ruler
+	requireEqual(t, nil, r.setGroup(t.Context(), "acme", "first", Group{Name: "g", Rules: make([]Rule, maxRuleCount)}))
+	if err := r.setGroup(t.Context(), "acme", "second", smallGroup); err == nil || !strings.Contains(err.Error(), "1001 rules") {
+		t.Errorf("expected an error with the rule count, actual %v", err)
+	}
+}

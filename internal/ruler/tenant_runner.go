@@ -1,0 +1,97 @@
+package ruler
+
+import (
+	"context"
+	"maps"
+	"reflect"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"ringlog/internal/wait"
+)
+
+// tenantRunner keeps a groupRunner for each stored group of one tenant.
+type tenantRunner struct {
+	*Ruler
+	tenant       string
+	reloadSignal wait.Signal
+	// isTakeover is set if an earlier candidate has just stopped answering.
+	isTakeover bool
+	// groups points to an immutable map, which is nil until the rules have been read.
+	groups atomic.Pointer[map[groupID]*groupRunner]
+	// tenantAlertBytes is the sum of groupAlertBytes. A group holds alertLock while it builds alerts within the remainder.
+	tenantAlertBytes atomic.Int64
+	alertLock        *semaphore.Weighted
+	// stop ends run and waits for it.
+	stop func()
+}
+
+func newTenantRunner(r *Ruler, tenant string) *tenantRunner {
+	return &tenantRunner{Ruler: r, tenant: tenant, reloadSignal: wait.NewSignal(), alertLock: semaphore.NewWeighted(1)}
+}
+
+// startTask calls run on a new goroutine. The result cancels its context and waits for it.
+func startTask(ctx context.Context, run func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var task sync.WaitGroup
+	task.Go(func() { run(ctx) })
+	return func() {
+		cancel()
+		task.Wait()
+	}
+}
+
+func (t *tenantRunner) getGroups() map[groupID]*groupRunner {
+	if groups := t.groups.Load(); groups != nil {
+		return *groups
+	}
+	return nil
+}
+
+func (t *tenantRunner) run(ctx context.Context) {
+	followDocument(ctx, t.config.Logger, t.getRulesDocument(t.tenant).ReadAndMark, t.reloadSignal, func(namespaces Namespaces) {
+		t.applyRules(ctx, namespaces)
+	})
+	for _, runner := range t.getGroups() {
+		runner.stop()
+	}
+}
+
+func (t *tenantRunner) applyRules(ctx context.Context, namespaces Namespaces) {
+	removed := maps.Clone(t.getGroups())
+	groups := map[groupID]*groupRunner{}
+	for namespace, namespaceGroups := range namespaces {
+		for _, group := range namespaceGroups {
+			id := groupID{namespace, group.Name}
+			groups[id] = t.replaceRunner(ctx, removed[id], id, group)
+			delete(removed, id)
+		}
+	}
+	t.groups.Store(&groups)
+	for _, runner := range removed {
+		runner.stop()
+		runner.setAlertBytes(0)
+		runner.logFailure(ctx, "cannot delete the alerts of a removed group", t.config.Bucket.Delete(ctx, runner.store.key))
+	}
+}
+
+// replaceRunner returns a started runner of group, with the alerts of previous, which may be nil.
+func (t *tenantRunner) replaceRunner(ctx context.Context, previous *groupRunner, id groupID, group Group) *groupRunner {
+	initial := &evaluation{outcomes: make([]ruleOutcome, len(group.Rules))}
+	runner := &groupRunner{tenantRunner: t, id: id, group: group, store: newAlertStore(t.config.Bucket, t.tenant, id)}
+	if previous != nil {
+		if reflect.DeepEqual(previous.group, group) {
+			return previous
+		}
+		previous.stop()
+		initial.alerts = previous.last.Load().alerts
+		runner.store = previous.store
+		runner.groupAlertBytes = previous.groupAlertBytes
+	}
+	runner.last.Store(initial)
+	runner.needsCatchUp = t.isTakeover && t.getGroups() == nil
+	runner.stop = startTask(ctx, runner.run)
+	return runner
+}
