@@ -35,6 +35,7 @@ type generator struct {
 	maxPadding int
 	// hasDenseMetadata gives every entry several metadata pairs, as OTLP does.
 	hasDenseMetadata bool
+	references       []string
 	// entries holds the acknowledged entries in push order.
 	entries []entry
 }
@@ -119,16 +120,24 @@ var idPattern = regexp.MustCompile(`(?i)[0-9a-f-]{32,36}`)
 // generateLine returns a line that contains id, and its detected_level.
 func (g *generator) generateLine(id int, timestamp time.Duration) (line, level string) {
 	level = pick(g, "info", "info", "warn", "error")
-	user, code, value := pick(g, "bob", "eve", "Zoë"), pick(g, "200", "404", "500"), pick(g, "0", "1", "2.5", "-3", "7", "40")
+	user, code, value := pick(g, "bob", "eve", "Zoë"), pick(g, "200", "404", "500"), pick(g, "0", "1", "2.5", "-3", "7", "40", "0.10", "1e1", "-0")
 	took, size := pick(g, "250ms", "1.5s", "2m", "soon"), pick(g, "512B", "1KiB", "2kB", "big")
 	padding := g.generatePadding(timestamp)
+	// The reference is a field with an ID, which is rarely missing, empty or followed by another.
+	reference := g.generateID()
+	g.references = append(g.references, reference)
+	referenceMember := `"ref":"` + reference + `",`
+	if g.IntN(150) == 0 {
+		referenceMember = pick(g, "", `"ref":null,`+referenceMember, `"ref":"",`+referenceMember, fmt.Sprintf(`"ref":"\u%04x%s",`, reference[0], reference[1:]))
+	}
 	switch g.IntN(8) {
 	case 0, 1, 2:
-		return fmt.Sprintf(`level=%s user=%s code=%s v=%s took=%s size=%s%s id=%d %s`, level, user, code, value, took, size,
-			pick(g, "", ` msg="disk \"Full\""`, " host=other", " user=late", " =x", " a-b=1", " peer=10.1.2.3"), id, padding), level
+		return fmt.Sprintf(`level=%s user=%s code=%s v=%s took=%s size=%s%s id=%d ref=%s %s`, level, user, code, value, took, size,
+			pick(g, "", ` msg="disk \"Full\""`, " msg=dis\u212a", " host=other", " user=late", " =x", " a-b=1", " peer=10.1.2.3"), id, reference, padding), level
 	case 3, 4, 5:
-		return fmt.Sprintf(`{"level":%q,"user":%q,"code":%s,"v":%s,"took":%q,%s"id":%d,"list":[%q]}`, level, user, code, value, took,
-			pick(g, "", `"http":{"path":"/a\u0062","ok":true},`, `"app":"other",`, `"size":null,`, `"peer":"192.168.0.1",`), id, padding), level
+		return fmt.Sprintf(`{"level":%q,"user":%q,"code":%s,"v":%s,"took":%q,%s%s"id":%d,"list":[%q]}`, level, user, code,
+			pick(g, value, value, value, `"`+value+`"`), took, pick(g, "", `"http":{"path":"/a\u0062","ok":true},`, `"app":"other",`, `"size":null,`,
+				`"peer":"192.168.0.1",`, `"user":"late",`, `"http":{"v":9},"hos\u0074":"other",`), referenceMember, id, padding), level
 	case 6:
 		return fmt.Sprintf(`{"_entry":"code=%s v=%s","user":%q,"id":%d}`, code, value, user, id), "unknown"
 	default:

@@ -1,6 +1,7 @@
 package differential
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"regexp"
@@ -37,12 +38,21 @@ func (g *generator) addParsedLabel(e *entry, name, value string) {
 	}
 }
 
-// decodeObject returns the properties of the entry's line, or nil after setting the parser's error.
-func (e *entry) decodeObject() (object map[string]any) {
-	decoder := json.NewDecoder(strings.NewReader(e.line))
-	decoder.UseNumber()
-	if decoder.Decode(&object) != nil {
+// decodeObject keeps the first value of a repeated key that is not null.
+func (e *entry) decodeObject() map[string]any {
+	if !strings.HasPrefix(e.line, "{") || !json.Valid([]byte(e.line)) {
 		e.setError("JSONParserErr")
+		return nil
+	}
+	decoder, object := json.NewDecoder(strings.NewReader(e.line)), map[string]any{}
+	decoder.UseNumber()
+	// The line is valid, so there is no error.
+	for _, _ = decoder.Token(); decoder.More(); {
+		key, _ := decoder.Token()
+		var value any
+		if _ = decoder.Decode(&value); object[key.(string)] == nil {
+			object[key.(string)] = value
+		}
 	}
 	return object
 }
@@ -62,9 +72,8 @@ func (g *generator) extractJSONPaths(e *entry) {
 	if object := e.decodeObject(); object != nil {
 		http, _ := object["http"].(map[string]any)
 		path, _ := http["path"].(string)
-		value, _ := object["v"].(json.Number)
 		g.addParsedLabel(e, "path", path)
-		g.addParsedLabel(e, "v", value.String())
+		g.addParsedLabel(e, "v", fmt.Sprint(cmp.Or(object["v"], "")))
 	}
 }
 
@@ -115,7 +124,8 @@ func (g *generator) generateParser() stage {
 	case 7:
 		return newParser("unpack", g.unpackLine)
 	case 8:
-		expression := regexp.MustCompile(pick(g, `(?P<code>[245]0\d) took (?P<took>\S+)`, `v"?[=:](?P<v>-?\d+)`, `user=(?P<user>\pL+)`))
+		expression := regexp.MustCompile(pick(g, `(?P<code>[245]0\d) took (?P<took>\S+)`, `v"?[=:](?P<v>-?\d+)`, `user=(?P<user>\pL+)`,
+			`^(?:GET|PUT) /(?P<user>.*?) (?P<code>\d{3})`))
 		return newParser(fmt.Sprintf("regexp %q", expression), func(e *entry) {
 			for index, value := range expression.FindStringSubmatch(e.line) {
 				if index > 0 {

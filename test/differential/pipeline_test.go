@@ -79,6 +79,9 @@ func (g *generator) generateMatcher(names ...string) stage {
 		"user": {"bob", "", "(?i)zoË", "e.e"}, "code": {"200", "[45].."}, "trace": {"t1", "", "t."}, "attempt": {"1", "[02]"},
 		"detected_level": {"error", "unknown", "warn|info"}, "__error__": {"", "JSONParserErr"},
 	}
+	if name == "ref" {
+		return newMatcher(name, "=", pick(g, g.references...))
+	}
 	if name == "trace_id" {
 		return newMatcher(name, pick(g, "=", "=", "!=", "=~"), pick(g, g.entries...).metadata[name])
 	}
@@ -123,7 +126,7 @@ func (g *generator) generateLineFilter() stage {
 			operand = pick(g, operand, g.pickSubstring())
 			source = regexp.QuoteMeta(operand)
 		case '~':
-			operand = pick(g, "(?i)full", "(?i)ZOË", "^GET", `\}$`, "code.{1,2}[45]0", "bob|eve.*404", `v=-?\d\b`, "(warn)?", `^\S+$`)
+			operand = pick(g, "(?i)full", "(?i)DISK", "(?i)ok", "(?i)ZOË", "^GET", `\}$`, "code.{1,2}[45]0", "bob|eve.*404", `v=-?\d\b`, "(warn)?", `^\S+$`)
 			source = operand
 		default:
 			operand = pick(g, "GET <_>", "<_> code=200 <_>", `<_>"eve"<_>}`)
@@ -186,7 +189,7 @@ func (g *generator) generateLabelFilter(depth int) stage {
 			return err != nil || compareNumbers(operator, value, threshold)
 		}}
 	default:
-		return g.generateMatcher("host", "zone", "user", "code", "trace", "trace_id", "attempt", "detected_level", "__error__")
+		return g.generateMatcher("host", "zone", "user", "code", "trace", "trace_id", "ref", "attempt", "detected_level", "__error__")
 	}
 }
 

@@ -20,9 +20,9 @@ type plannedStage struct {
 
 // columnPlan divides a pipeline for evaluation on the columns of a block.
 type columnPlan struct {
-	// lineFilters omits those that the line filter of the scan decides.
-	lineFilters []*lineFilter
-	// leading holds the first stages, as long as they only extract or test labels. remaining holds the others.
+	// lineFilters omits those that the line filter of the scan decides. foldingFilters holds those of them that have fold escapes.
+	lineFilters, foldingFilters []*lineFilter
+	// leading holds the first stages, as long as they only extract or test labels, or search the stored line. remaining holds the others.
 	leading, remaining []plannedStage
 	// remainingInput is the demand between the two, and isRemainingColumnar is true if columns can meet it.
 	remainingInput      demand
@@ -36,14 +36,22 @@ type columnPlan struct {
 }
 
 func (p *Pipeline) planColumns(output demand) *columnPlan {
-	plan := &columnPlan{lineFilters: slices.DeleteFunc(slices.Clone(p.lineFilters), p.isDecidedByScan)}
+	plan := &columnPlan{}
+	for _, filter := range p.lineFilters {
+		if !p.isDecidedByScan(filter) {
+			plan.lineFilters = append(plan.lineFilters, filter)
+		} else if len(filter.foldEscapes) > 0 {
+			plan.foldingFilters = append(plan.foldingFilters, filter)
+		}
+	}
 	plan.remainingInput = p.plan(output, func(compiled compiledStage, after *demand) {
 		plan.remaining = append(plan.remaining, plannedStage{compiled, after.clone()})
 	})
 	slices.Reverse(plan.remaining)
 	for len(plan.remaining) > 0 && len(plan.leading) < maxLeadingStages {
 		next := plan.remaining[0]
-		if !next.onlyExtracts && !next.onlyDropsErrors && (!next.onlyTests || !plan.addLabels(next.getInputs())) {
+		readsNoLabel := next.isParser || next.onlyDropsErrors || next.lineFilter != nil && next.lineFilter.isLiteral
+		if !readsNoLabel && (!next.onlyTests || !plan.addLabels(next.getInputs())) {
 			break
 		}
 		plan.leading = append(plan.leading, next)
@@ -51,8 +59,20 @@ func (p *Pipeline) planColumns(output demand) *columnPlan {
 		plan.remainingInput = next.after
 	}
 	plan.maxLineBytes, plan.defersLongLines = p.boundFilteredLineBytes()
-	plan.isRemainingColumnar = !plan.remainingInput.variesByEntry && plan.addLabels(plan.remainingInput)
+	plan.isRemainingColumnar = readsOnlyLabels(plan.remaining, output) && plan.addLabels(plan.remainingInput)
 	return plan
+}
+
+// readsOnlyLabels reports whether stages need nothing of an entry but its labels, unless a template fails.
+func readsOnlyLabels(stages []plannedStage, output demand) bool {
+	isLineFormatted := false
+	for _, planned := range stages {
+		if inputs := planned.getInputs(); inputs.timestamp || inputs.hasParser || inputs.line && !isLineFormatted {
+			return false
+		}
+		isLineFormatted = isLineFormatted || planned.formatsLine
+	}
+	return !isLineFormatted || !output.line
 }
 
 func (p *Pipeline) isDecidedByScan(filter *lineFilter) bool {
@@ -86,7 +106,7 @@ func (c *columnPlan) addLabels(inputs demand) bool {
 func (c *columnPlan) listEqualities() (stored, parsed []model.Label) {
 	followsParser := false
 	for _, planned := range c.leading {
-		followsParser = followsParser || planned.onlyExtracts
+		followsParser = followsParser || planned.isParser
 		if followsParser {
 			parsed = append(parsed, planned.equalities...)
 		} else {
@@ -96,6 +116,25 @@ func (c *columnPlan) listEqualities() (stored, parsed []model.Label) {
 	return stored, parsed
 }
 
+// needsLines reports whether ordinary rows must be rebuilt.
+func (c *columnPlan) needsLines() bool {
+	return !c.isRemainingColumnar && c.remainingInput.variesByEntry || slices.ContainsFunc(c.lineFilters, (*lineFilter).needsLine) ||
+		slices.ContainsFunc(c.leading, func(planned plannedStage) bool {
+			return planned.onlyExtracts && (planned.testShape == nil || !c.isRemainingColumnar)
+		})
+}
+
+// getScanOutput returns what a scan reads of its rows. That of a log query only filters them.
+func (p *Pipeline) getScanOutput() demand {
+	if p.sampling == nil {
+		return demand{}
+	}
+	return p.output
+}
+
+// IsColumnar reports whether a scan of shredded blocks decides ordinary rows without rebuilding their lines.
+func (p *Pipeline) IsColumnar() bool { return !p.planColumns(p.getScanOutput()).needsLines() }
+
 // NewScanOptions returns the options of a scan whose rows go to Processor.FilterRows or Sampler.SampleRows. They serve one
 // goroutine.
 func (p *Pipeline) NewScanOptions(keys block.KeyRange, timeRange model.TimeRange) block.ScanOptions {
@@ -103,10 +142,7 @@ func (p *Pipeline) NewScanOptions(keys block.KeyRange, timeRange model.TimeRange
 	if len(p.requirement) > 0 {
 		options.LineFilter = textsearch.NewBlockFilter(p.requirement)
 	}
-	output := p.output
-	if p.sampling == nil {
-		output = demand{}
-	}
+	output := p.getScanOutput()
 	plan := p.planColumns(output)
 	stored, parsed := plan.listEqualities()
 	options.MetadataEquals = stored
@@ -119,13 +155,9 @@ func (p *Pipeline) NewScanOptions(keys block.KeyRange, timeRange model.TimeRange
 	options.SkipIdentity = true
 	options.SkipMetadata = !columns.AllMetadata
 	options.MetadataColumns = columns.MetadataNames
-	options.SkipLines = !plan.remainingInput.variesByEntry && !slices.ContainsFunc(plan.lineFilters, (*lineFilter).needsLine)
-	for _, planned := range plan.leading {
-		options.NeedsFields = options.NeedsFields || planned.testShape != nil
-		options.SkipLines = options.SkipLines && (!planned.onlyExtracts || planned.testShape != nil)
-	}
+	options.SkipLines = !plan.needsLines()
 	// The search for an ID rejects most blocks before their fields are read.
-	options.NeedsFields = options.NeedsFields &&
+	options.NeedsFields = slices.ContainsFunc(plan.leading, func(planned plannedStage) bool { return planned.testShape != nil }) &&
 		!slices.ContainsFunc(parsed, func(label model.Label) bool { return len(label.Value) >= minSearchedValueBytes })
 	return options
 }

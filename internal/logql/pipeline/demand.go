@@ -26,6 +26,7 @@ type demand struct {
 	hasParser bool
 	// variesByEntry is true if the stages read more of an entry than its labels.
 	variesByEntry bool
+	timestamp     bool
 }
 
 func (d *demand) addName(name string) {

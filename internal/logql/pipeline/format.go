@@ -60,6 +60,7 @@ func (d *demand) addTemplateInputs(template *linetemplate.Template) {
 	inputs := template.Inputs()
 	d.allLabels = d.allLabels || inputs.AllLabels
 	d.line = d.line || inputs.Line
+	d.timestamp = d.timestamp || inputs.Timestamp
 	d.variesByEntry = d.variesByEntry || inputs.Line || inputs.Timestamp || inputs.Clock
 	for _, name := range inputs.Labels {
 		d.addName(name)
@@ -83,6 +84,7 @@ func compileLineFormat(text string) (compiledStage, error) {
 			d.addTemplateInputs(template)
 			d.variesByEntry = true // The length of the line is no longer that of the stored one.
 		},
+		formatsLine: true,
 	}, err
 }
 

@@ -131,6 +131,19 @@ func entersArray(extraction syntax.Extraction) bool {
 	return slices.ContainsFunc(path, func(element pathElement) bool { return element.opener == '[' })
 }
 
+// listJSONKeys returns the object keys in the paths of extractions.
+func listJSONKeys(extractions []syntax.Extraction) (keys []string) {
+	for _, extraction := range extractions {
+		path, _ := parseJSONPath(extraction.Path)
+		for _, element := range path {
+			if element.opener == '{' {
+				keys = append(keys, element.key)
+			}
+		}
+	}
+	return keys
+}
+
 func compileJSONPaths(extractions []syntax.Extraction) (stageFactory, error) {
 	names, paths := make([][]byte, len(extractions)), make([][]pathElement, len(extractions))
 	for index, extraction := range extractions {
@@ -207,6 +220,9 @@ func seekElement(scanner *jsonScanner, s *state, element *pathElement) bool {
 	return false
 }
 
+// packedEntryKey names the member of a packed line that holds the original line.
+const packedEntryKey = "_entry"
+
 // newUnpacker returns the unpack stage.
 func newUnpacker(needed projection) stage {
 	var name []byte
@@ -219,7 +235,7 @@ func newUnpacker(needed projection) stage {
 			key := scanner.readKey().decode(s)
 			isString := scanner.peek() == '"'
 			value := scanner.readValue()
-			if name = appendSanitized(name[:0], key); isString && string(key) == "_entry" {
+			if name = appendSanitized(name[:0], key); isString && string(key) == packedEntryKey {
 				line, hasEntry = value.decode(s), true
 			} else if isString && needed.includesExtracted(name) {
 				properties = append(properties, label{name: s.store(name), value: value.decode(s)})

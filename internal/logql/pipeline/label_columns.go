@@ -1,14 +1,13 @@
 package pipeline
 
 import (
-	"bytes"
 	"math"
 	"slices"
 
 	"ringlog/internal/block"
 	"ringlog/internal/block/frame"
-	"ringlog/internal/block/shred"
 	"ringlog/internal/model"
+	"ringlog/internal/textsearch"
 )
 
 // The codes of a label that a row lacks, and of one that only its line can tell.
@@ -26,16 +25,35 @@ type labelColumn struct {
 	index int
 	// parserCount is the number of leading predicate.parsers whose labels the column includes.
 	parserCount int
-	// If isNumeric is true, values that are stored as numbers are not turned into text. Their rows have numberCode, and an
+	// required, unless it is empty, means that a filter rejects each row whose source text has none of these literals.
+	required textsearch.Clause
+	// isUniform means that all accepted rows are known to have the same code.
+	isUniform bool
+	// If isNumeric is true, plain decimal numbers are not kept as text. Their rows have numberCode, and an
 	// element in numbers.
 	isNumeric  bool
 	numberCode uint32
 	numbers    []float64
 }
 
+func (c *labelColumn) setCode(rows []uint32, code uint32) {
+	if len(rows) == len(c.Codes) {
+		frame.Fill(c.Codes, code)
+		return
+	}
+	for _, row := range rows {
+		c.Codes[row] = code
+	}
+}
+
+// setNumbers gives each of rows, which are sorted, its element of numbers.
 func (c *labelColumn) setNumbers(rows []uint32, numbers []float64) {
+	c.setCode(rows, c.numberCode)
+	if len(rows) == len(c.numbers) {
+		copy(c.numbers, numbers)
+		return
+	}
 	for position, row := range rows {
-		c.Codes[row] = c.numberCode
 		c.numbers[row] = numbers[position]
 	}
 }
@@ -45,16 +63,13 @@ func (c *labelColumn) addValue(value []byte) (code uint32) {
 	return uint32(c.Values.Len() - 1)
 }
 
-// addBinding returns the code of a binding. That of bindingField is unknownCode.
-func (c *labelColumn) addBinding(source *binding) (code uint32) {
-	switch source.kind {
-	case bindingAbsent:
-		return absentCode
-	case bindingConstant:
-		return c.addValue(source.constant)
-	default:
-		return unknownCode
+func (p *predicate) loadColumns(columns []*labelColumn) error {
+	for _, column := range columns {
+		if err := p.loadColumn(column); err != nil {
+			return err
+		}
 	}
+	return nil
 }
 
 // loadColumn brings column up to date with the parsers that have run. The first source that has a label sets it: the
@@ -75,6 +90,10 @@ func (p *predicate) loadStoredLabel(column *labelColumn) error {
 		return err
 	}
 	if name == model.DetectedLevelLabel {
+		if err := p.rows.Load(block.PartLevels); err != nil {
+			return err
+		}
+		column.isUniform = false
 		firstCode := uint32(column.Values.Len())
 		for _, value := range levelValues {
 			column.addValue(value)
@@ -84,8 +103,14 @@ func (p *predicate) loadStoredLabel(column *labelColumn) error {
 		}
 	}
 	streams := p.rows.GetLabelColumn(name)
+	if streams.Values.Len() == 1 {
+		return nil
+	}
 	p.codes = frame.ResizeZeroed(p.codes, streams.Values.Len())
+	firstCode := streams.Codes[p.rows.Spans[0].Stream]
+	column.isUniform = column.isUniform || firstCode != absentCode
 	for _, span := range p.rows.Spans {
+		column.isUniform = column.isUniform && streams.Codes[span.Stream] == firstCode
 		if streamCode := streams.Codes[span.Stream]; streamCode != absentCode {
 			if p.codes[streamCode] == absentCode {
 				p.codes[streamCode] = column.addValue(streams.Get(span.Stream))
@@ -108,8 +133,11 @@ func (p *predicate) loadMetadata(column *labelColumn, name string) (err error) {
 	} else if p.rows.MayHaveMetadata(name) {
 		p.deselectRejected()
 	}
-	if column.Column, err = p.rows.ReadMetadataColumn(name); err != nil || !column.isNumeric {
+	if column.Column, err = p.rows.ReadMetadataColumn(name); err != nil {
 		return err
+	}
+	if column.isUniform = column.Values.Len() == 1; !column.isNumeric {
+		return nil
 	}
 	column.numberCode = column.addValue(nil)
 	column.numbers = frame.Resize(column.numbers, len(column.Codes))
@@ -125,129 +153,17 @@ func hasStreamLabel(rows *block.Rows, name string) bool {
 	return !slices.ContainsFunc(rows.Spans, func(span block.Span) bool { return streams.Codes[span.Stream] == absentCode })
 }
 
-// shapeSource says where the rows of one shape get a label from.
-type shapeSource struct {
-	// binding is nil until a row has the shape.
-	binding *binding
-	// readIndex is an index in predicate.fieldReads for bindingField. code is that of the other kinds, or of a blank.
-	readIndex int
-	code      uint32
-}
-
-// fieldRead lists the rows that take a label from the field of piece.
-type fieldRead struct {
-	piece *shred.Piece
-	rows  []uint32
-}
-
-// loadParsedLabel sets column for the accepted rows that lack it, and defers those for which it is unknown.
-func (p *predicate) loadParsedLabel(column *labelColumn, parser *columnParser) error {
-	codes := column.Codes
-	isAbsent := func(row uint32) bool { return codes[row] == absentCode }
-	if !slices.ContainsFunc(p.accepted, isAbsent) {
-		return nil
-	}
-	if hasShapes, err := p.loadShapes(parser); !hasShapes {
-		p.deferRows(isAbsent)
-		return err
-	}
-	p.sources = frame.ResizeZeroed(p.sources, len(p.shapes.Shapes))
-	p.fieldReads = p.fieldReads[:0]
-	for _, row := range p.accepted {
-		if !isAbsent(row) {
-			continue
-		}
-		source := &p.sources[p.rowShapes[row]]
-		if source.binding == nil {
-			*source = p.addSource(column, parser, p.rowShapes[row])
-		}
-		if source.binding.kind == bindingField {
-			read := &p.fieldReads[source.readIndex]
-			read.rows = append(read.rows, row)
-		} else {
-			codes[row] = source.code
-		}
-	}
-	for index := range p.fieldReads {
-		if err := p.readField(column, parser, &p.fieldReads[index]); err != nil {
-			return err
-		}
-	}
-	if p.exceedsColumnLimit() {
-		p.deferRows(func(uint32) bool { return true })
-	} else if slices.Contains(codes, unknownCode) {
-		p.deferRows(func(row uint32) bool { return codes[row] == unknownCode })
-	}
-	return nil
-}
-
-func (p *predicate) addSource(column *labelColumn, parser *columnParser, shape uint32) shapeSource {
-	found := &p.parseShape(parser, shape).bindings[column.index]
-	if found.kind != bindingField {
-		return shapeSource{binding: found, code: column.addBinding(found)}
-	}
-	piece := &p.shapes.Pieces[p.shapes.Shapes[shape][found.position]]
-	index := slices.IndexFunc(p.fieldReads, func(read fieldRead) bool {
-		return read.piece.Field == piece.Field && read.piece.Class == piece.Class
-	})
-	if index < 0 {
-		index = len(p.fieldReads)
-		p.fieldReads = slices.Grow(p.fieldReads, 1)[:index+1]
-		p.fieldReads[index] = fieldRead{piece, p.fieldReads[index].rows[:0]}
-	}
-	return shapeSource{binding: found, readIndex: index}
-}
-
-func (p *predicate) readField(column *labelColumn, parser *columnParser, read *fieldRead) (err error) {
-	if column.isNumeric {
-		var hasNumbers bool
-		if p.numbers, hasNumbers, err = p.shredded.ReadNumbers(p.numbers, read.piece.Field, read.rows); err != nil {
-			return err
-		}
-		if hasNumbers {
-			column.setNumbers(read.rows, p.numbers)
-			return nil
-		}
-	}
-	if err := p.shredded.ReadField(&p.fieldValues, read.piece.Field, read.rows); err != nil {
-		return err
-	}
-	dictionary, blank := &p.fieldValues.Dictionary, blanks[read.piece.Class]
-	hasEscapes := read.piece.Class == shred.ClassQuoted && bytes.IndexByte(dictionary.Data, '\\') >= 0
-	p.codes = frame.ResizeZeroed(p.codes, dictionary.Len())
-	for index := range p.codes {
-		if text := dictionary.Get(index); blank == nil || !bytes.Equal(text, blank) {
-			p.state.truncateArena(0)
-			p.codes[index] = column.addValue(token{text, hasEscapes}.decode(&p.state))
-		}
-	}
-	for position, row := range read.rows {
-		code := p.codes[p.fieldValues.Indexes[position]]
-		if code == absentCode {
-			shape := p.rowShapes[row]
-			source := &p.sources[shape]
-			if source.code == absentCode {
-				source.code = column.addBinding(parser.parseBlank(p.shapes.Pieces, p.shapes.Shapes[shape], source.binding, column.name))
-			}
-			code = source.code
-		}
-		column.Codes[row] = code
-	}
-	return p.state.checkpoints.AddWork(len(read.rows) + len(dictionary.Data))
-}
-
 // classifyRows returns a class below classCount for each accepted row. Rows of one class have equal values in columns.
 // The result is valid until the next call.
 func (p *predicate) classifyRows(columns []*labelColumn) (classes []uint32, classCount int, err error) {
-	for _, column := range columns {
-		if err := p.loadColumn(column); err != nil {
-			return nil, 0, err
-		}
+	if err := p.loadColumns(columns); err != nil {
+		return nil, 0, err
 	}
+	columns = slices.DeleteFunc(slices.Clone(columns), func(column *labelColumn) bool { return column.isUniform })
 	if len(columns) == 1 {
 		return columns[0].Codes, columns[0].Values.Len(), nil
 	}
-	p.classes = frame.ResizeZeroed(p.classes, len(p.rows.Timestamps))
+	p.classes = frame.ResizeZeroed(p.classes, p.rows.CountRows())
 	classCount = 1
 	for _, column := range columns {
 		classCount = p.splitClasses(classCount, column)

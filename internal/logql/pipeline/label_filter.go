@@ -16,8 +16,32 @@ import (
 func viewAsString(text []byte) string { return unsafe.String(unsafe.SliceData(text), len(text)) }
 
 func parseValue(valueType syntax.ValueType, text []byte) (float64, bool) {
+	if value, isPlain := parsePlainDecimal(text); isPlain && valueType == syntax.TypeNumber {
+		return value, true
+	}
 	value, err := syntax.ParseValue(valueType, viewAsString(text))
 	return value, err == nil
+}
+
+// parsePlainDecimal parses up to 15 bytes of digits with an optional fraction. Its one division has exact operands, so the
+// result is correctly rounded.
+func parsePlainDecimal(text []byte) (value float64, ok bool) {
+	const maxExactDigits = 15
+	if len(text) == 0 || len(text) > maxExactDigits {
+		return 0, false
+	}
+	mantissa, fractionDigits := 0, 0
+	for index, character := range text {
+		switch {
+		case character-'0' <= 9:
+			mantissa = 10*mantissa + int(character-'0')
+		case character == '.' && fractionDigits == 0 && 0 < index && index < len(text)-1:
+			fractionDigits = len(text) - 1 - index
+		default:
+			return 0, false
+		}
+	}
+	return float64(mantissa) / math.Pow10(fractionDigits), true
 }
 
 func newConversionError(kind, name string, valueType syntax.ValueType) *stageError {
@@ -26,6 +50,9 @@ func newConversionError(kind, name string, valueType syntax.ValueType) *stageErr
 }
 
 func compileLabelFilter(node syntax.LabelFilter) (compiledStage, error) {
+	if junction, isJunction := node.(*syntax.Junction); isJunction {
+		return compileJunction(junction)
+	}
 	var names []string
 	predicate, err := compilePredicate(node, &names)
 	addInputs := func(d *demand) {
@@ -37,13 +64,15 @@ func compileLabelFilter(node syntax.LabelFilter) (compiledStage, error) {
 		newInstance: newSharedFactory(predicate), addInputs: addInputs, isFilter: true, onlyTests: true, equalities: listEqualities(node),
 		testsError: comparesErrorLabel(node), neverSelectsErrors: !maySelectErrors(node),
 	}
-	if filter, isNumeric := node.(*syntax.NumericFilter); isNumeric && filter.Type == syntax.TypeNumber && getExactValue(filter) == nil {
-		compiled.testNumber = func(value float64) bool { return filter.Operator.Compare(value, filter.Value) }
+	filter, isNumeric := node.(*syntax.NumericFilter)
+	if isNumeric && filter.Type == syntax.TypeNumber && !math.IsNaN(filter.Value) && getExactValue(filter) == nil {
+		compare := filter.Operator.Compare
+		compiled.testNumber = &numberTest{filter.Value, [...]bool{compare(-1, 0), compare(0, 0), compare(1, 0)}}
 	}
 	return compiled, err
 }
 
-// compilePredicate compiles node, and appends the labels that it reads to names.
+// compilePredicate compiles node, which is no junction, and appends the labels that it reads to names.
 func compilePredicate(node syntax.LabelFilter, names *[]string) (stage, error) {
 	switch node := node.(type) {
 	case *syntax.StringFilter:
@@ -57,11 +86,10 @@ func compilePredicate(node syntax.LabelFilter, names *[]string) (stage, error) {
 			value, exists := s.get(name)
 			return s.hasError() || exists && addresses.containsValue(value) != node.Negated
 		}, err
-	case *syntax.NumericFilter:
-		*names = append(*names, node.Name)
-		return compileNumericFilter(node), nil
 	default:
-		return compileJunction(node.(*syntax.Junction), names)
+		filter := node.(*syntax.NumericFilter)
+		*names = append(*names, filter.Name)
+		return compileNumericFilter(filter), nil
 	}
 }
 
@@ -145,22 +173,36 @@ func compileNumericFilter(node *syntax.NumericFilter) stage {
 	}
 }
 
-func compileJunction(node *syntax.Junction, names *[]string) (stage, error) {
-	terms := make([]stage, len(node.Terms))
-	for index, term := range node.Terms {
-		var err error
-		if terms[index], err = compilePredicate(term, names); err != nil {
-			return nil, err
+func compileJunction(node *syntax.Junction) (compiledStage, error) {
+	compiled := compiledStage{
+		isFilter: true, onlyTests: true, isOr: node.IsOr, testsError: comparesErrorLabel(node), neverSelectsErrors: !maySelectErrors(node),
+	}
+	var predicates []stage
+	for _, operand := range node.Terms {
+		term, err := compileLabelFilter(operand)
+		if err != nil {
+			return compiledStage{}, err
+		}
+		compiled.terms = append(compiled.terms, term)
+		predicates = append(predicates, term.newInstance(projection{}))
+		if !node.IsOr {
+			compiled.equalities = append(compiled.equalities, term.equalities...)
 		}
 	}
-	return func(s *state) bool {
-		for _, term := range terms {
-			if term(s) == node.IsOr {
+	compiled.addInputs = func(d *demand) {
+		for index := range compiled.terms {
+			compiled.terms[index].addInputs(d)
+		}
+	}
+	compiled.newInstance = newSharedFactory(func(s *state) bool {
+		for _, predicate := range predicates {
+			if predicate(s) == node.IsOr {
 				return node.IsOr
 			}
 		}
 		return !node.IsOr
-	}, nil
+	})
+	return compiled, nil
 }
 
 // listEqualities returns the labels that every entry has if it passes filter, except for the level and the error labels,
@@ -170,10 +212,6 @@ func listEqualities(filter syntax.LabelFilter) (labels []model.Label) {
 		matcher := equality.Matcher
 		if matcher.Type == model.MatchEqual && matcher.Value != "" && matcher.Name != model.DetectedLevelLabel && !model.IsErrorLabel(matcher.Name) {
 			labels = append(labels, model.Label{Name: matcher.Name, Value: matcher.Value})
-		}
-	} else if junction, ok := filter.(*syntax.Junction); ok && !junction.IsOr {
-		for _, term := range junction.Terms {
-			labels = append(labels, listEqualities(term)...)
 		}
 	}
 	return labels

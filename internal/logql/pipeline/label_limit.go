@@ -77,15 +77,17 @@ func (p *predicate) newLimitStep(check *limitCheck) func() error {
 		}
 		parser.parsed = parser.parsed[:0]
 		hasShapes, err := p.loadShapes(parser)
+		if !hasShapes {
+			p.deferRows(isLong)
+			return err
+		}
+		rowShapes, err := p.shredded.ReadRowShapes()
 		if err != nil {
 			return err
 		}
 		p.deferRows(func(row uint32) bool {
-			if !hasShapes || !isLong(row) {
-				return isLong(row)
-			}
-			shape := p.parseShape(parser, p.rowShapes[row])
-			return shape.mayFail || check.boundLabelBytes(p.rows.GetLineBytes(row), shape.jsonNameBytes) > maxSafeBytes
+			shape := parser.parsed[rowShapes[row]]
+			return isLong(row) && (shape.mayFail || check.boundLabelBytes(p.rows.GetLineBytes(row), shape.jsonNameBytes) > maxSafeBytes)
 		})
 		return nil
 	}

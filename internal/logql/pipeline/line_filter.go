@@ -20,8 +20,9 @@ type lineFilter struct {
 	// requirement holds for every line that an operand matches.
 	requirement    textsearch.Requirement
 	keepsEveryLine bool
-	// isLiteral is true if an operand matches every line for which requirement holds.
-	isLiteral bool
+	// isLiteral is true if an operand matches every line for which requirement holds, unless the line has one of foldEscapes.
+	isLiteral   bool
+	foldEscapes textsearch.Clause
 }
 
 func compileLineFilter(node *syntax.LineFilter) (*lineFilter, error) {
@@ -34,12 +35,16 @@ func compileLineFilter(node *syntax.LineFilter) (*lineFilter, error) {
 		}
 		filter.operands = append(filter.operands, matcher)
 		requirements = append(requirements, matcher.Requirement())
+		if expression, isRegexp := matcher.(*textsearch.Regexp); isRegexp {
+			filter.foldEscapes = append(filter.foldEscapes, expression.GetFoldEscapes()...)
+		}
 		if operand.Text == "" && node.Type != syntax.LinePattern && !node.Negated {
 			filter.keepsEveryLine = true
 		}
 	}
 	filter.requirement = textsearch.RequireAny(requirements...)
-	filter.isLiteral = len(filter.requirement) > 0 && !slices.ContainsFunc(filter.operands, needsMoreThanLiterals)
+	filter.isLiteral = len(filter.requirement) > 0 && !slices.ContainsFunc(filter.operands, needsMoreThanLiterals) &&
+		(!filter.negated || len(filter.foldEscapes) == 0)
 	return filter, nil
 }
 
@@ -48,7 +53,7 @@ func needsMoreThanLiterals(operand lineMatcher) bool {
 	case *textsearch.Literal:
 		return false
 	case *textsearch.Regexp:
-		return !operand.IsLiteral() || len(operand.GetFoldEscapes()) > 0
+		return !operand.IsLiteral()
 	}
 	return true
 }

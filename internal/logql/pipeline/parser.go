@@ -33,7 +33,9 @@ func compileParser(node *syntax.Parser) (compiledStage, error) {
 		compiled.newInstance = newJSONFlattener
 		compiled.canFail = true
 		compiled.testShape = newJSONShapeTest(slices.ContainsFunc(node.Extractions, entersArray))
+		compiled.newReducer = newFlattenerReducer
 		if len(node.Extractions) > 0 {
+			compiled.newReducer = newKeyReducerFactory(listJSONKeys(node.Extractions)...)
 			compiled.newInstance, err = compileJSONPaths(node.Extractions)
 		}
 	case syntax.ParserLogfmt:
@@ -42,10 +44,14 @@ func compileParser(node *syntax.Parser) (compiledStage, error) {
 		compiled.labelExpansion += flatNameExpansion
 		if !node.Strict {
 			compiled.testShape = newLogfmtShapeTest(node.KeepEmpty)
+			compiled.newReducer = newLogfmtReducer
 		}
 	case syntax.ParserUnpack:
 		compiled.newInstance = newUnpacker
 		compiled.labelExpansion += flatNameExpansion
+		compiled.isUnpack = true
+		compiled.testShape = newJSONShapeTest(false)
+		compiled.newReducer = newKeyReducerFactory(packedEntryKey)
 	case syntax.ParserRegexp:
 		compiled.newInstance, err = compileRegexpParser(node.Expression)
 	case syntax.ParserPattern:
@@ -97,12 +103,10 @@ func compileRegexpParser(pattern string) (stageFactory, error) {
 		return nil, errors.New("the expression needs a named group, such as (?P<status>...)")
 	}
 	return func(needed projection) stage {
+		finder := expression.NewSubmatchFinder()
 		return func(s *state) bool {
 			line := model.TrimFraming(s.line)
-			if !expression.MatchWithCheckpoints(line, s.checkpoints) {
-				return true
-			}
-			bounds := expression.FindSubmatchIndex(line, s.checkpoints)
+			bounds := finder.FindSubmatchIndex(line, s.checkpoints)
 			for group := 1; 2*group < len(bounds); group++ {
 				if bounds[2*group] >= 0 && needed.includesExtracted(names[group]) {
 					s.add(names[group], line[bounds[2*group]:bounds[2*group+1]], categoryParsed)

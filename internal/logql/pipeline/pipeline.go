@@ -32,8 +32,8 @@ type compiledStage struct {
 	// onlyTests is true if the stage reads only labels, and sets none but the error labels. onlyDropsErrors is true if it has
 	// no effect on an entry without those. setsValue is true for unwrap.
 	onlyTests, onlyDropsErrors, setsValue bool
-	// testNumber, if not nil, is the stage for an entry whose one input label is the given integer below 2^53.
-	testNumber func(float64) bool
+	// testNumber may be nil.
+	testNumber *numberTest
 	// equalities lists labels that every entry has if it passes the stage.
 	equalities []model.Label
 	// isParser is also true for unpack, which replaces the line.
@@ -55,6 +55,21 @@ type compiledStage struct {
 	templates []*linetemplate.Template
 	// index is that in Pipeline.stages. It is set by plan.
 	index int
+	// newReducer may be nil even if testShape is not.
+	newReducer func(*shapeParser) pieceReducer
+	// isUnpack is true for unpack, and formatsLine for line_format. lineFilter is set for a filter on a line that may have changed.
+	isUnpack, formatsLine bool
+	lineFilter            *lineFilter
+	// terms holds the operands of a label filter that is a junction.
+	terms []compiledStage
+	isOr  bool
+}
+
+// numberTest is a stage for an entry whose one input label is a number below 2^53.
+type numberTest struct {
+	threshold float64
+	// isKept holds the result for a number below, at and above threshold.
+	isKept [3]bool
 }
 
 // affectsOnlyLabels reports whether, for the demand after, the stage has no effect but to add labels.
@@ -122,6 +137,7 @@ func (p *Pipeline) addLineFilter(node *syntax.LineFilter, seesStoredLine bool) e
 			newInstance: newSharedFactory(func(s *state) bool { return filter.match(s.line, s.checkpoints) }),
 			addInputs:   (*demand).addLine,
 			isFilter:    true,
+			lineFilter:  filter,
 		})
 	}
 	return err
@@ -188,14 +204,23 @@ func (p *Pipeline) isStreamLabel(name string) bool {
 func (p *Pipeline) plan(output demand, visit func(compiledStage, *demand)) demand {
 	current := output.clone()
 	for index, compiled := range slices.Backward(p.stages) {
-		compiled.index = index
-		if !compiled.isFilter && current.isEmpty() || compiled.affectsOnlyLabels(&current) && !current.readsParsedLabels() {
-			continue
+		if compiled.index = index; compiled.affects(&current) {
+			visit(compiled, &current)
+			compiled.addInputs(&current)
 		}
-		visit(compiled, &current)
-		compiled.addInputs(&current)
 	}
 	return current
+}
+
+// affects reports whether s can drop an entry, or change what after reads.
+func (s *compiledStage) affects(after *demand) bool {
+	switch {
+	case s.affectsOnlyLabels(after):
+		return after.readsParsedLabels()
+	case s.formatsLine:
+		return after.line || after.readsErrorLabels() || after.failsOnError
+	}
+	return s.isFilter || !after.isEmpty()
 }
 
 // program is an instance of a pipeline for one goroutine and one demand.

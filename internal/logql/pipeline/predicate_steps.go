@@ -7,61 +7,26 @@ import (
 	"unicode"
 
 	"ringlog/internal/block"
-	"ringlog/internal/block/frame"
+	"ringlog/internal/block/shred"
 	"ringlog/internal/model"
 	"ringlog/internal/textsearch"
 )
 
-// minSearchedValueBytes is the length from which a value is probably an ID. Searching shredded lines for an ID is cheaper than
-// reading a column of them, and searching for a short word or number is not.
-const minSearchedValueBytes = 16
-
-type verdict uint8
-
-const (
-	verdictPending verdict = iota
-	verdictYes
-	verdictNo
-	verdictMaybe
-)
-
-// outcome is the result of a stage for a class of rows.
-type outcome struct {
-	verdict verdict
-	// seriesIndex is an index in Samples.Series.
-	seriesIndex uint32
-	value       float64
-}
-
-func getVerdict(isKept bool, s *state) verdict {
-	switch {
-	case !isKept:
-		return verdictNo
-	case s.hasError():
-		return verdictMaybe
-	}
-	return verdictYes
-}
+// minSearchedValueBytes is the length from which a value is probably an ID. Searching a shredded field for an ID is cheaper than
+// reading it, and searching for a short word or number is not.
+const minSearchedValueBytes = 10
 
 // columnParser is a parser among the leading stages.
 type columnParser struct {
 	// shapeParser is nil if the parser needs whole lines.
 	*shapeParser
-	// parsed has an element for each shape of the current block, which is nil until it is needed.
-	parsed []*parsedShape
+	// parsed is empty, or has an element for each shape of the current block.
+	parsed []boundShape
 }
 
 func (p *predicate) addSteps() {
 	// lastSteps only defer rows, so they follow the steps that can still reject them.
-	var lastSteps []func() error
-	for _, filter := range p.plan.lineFilters {
-		if filter.needsLine() {
-			p.deferredFilters = append(p.deferredFilters, filter)
-			lastSteps = append(lastSteps, p.newLineFilterStep(filter))
-		} else {
-			p.steps = append(p.steps, p.newLineFilterStep(filter))
-		}
-	}
+	lastSteps := p.addLineFilterSteps()
 	if slices.ContainsFunc(slices.Concat(p.plan.leading, p.plan.remaining), plannedStage.testsLevel) {
 		p.steps = append(p.steps, p.deferHiddenLevels)
 	}
@@ -70,27 +35,33 @@ func (p *predicate) addSteps() {
 	_, equalities := p.plan.listEqualities()
 	defersLongLines := p.plan.defersLongLines
 	for _, planned := range p.plan.leading {
-		if planned.onlyExtracts && defersLongLines {
+		if planned.isParser && defersLongLines {
 			p.steps, defersLongLines = append(p.steps, func() error { return p.deferLongRows(p.plan.maxLineBytes) }), false
 		}
-		if planned.onlyExtracts && len(equalities) > 0 {
+		if check != nil && planned.isFilter && planned.index >= check.selectorIndex {
+			p.steps, check = append(p.steps, p.newLimitStep(check)), nil
+		}
+		if planned.isParser && len(equalities) > 0 {
 			longest := slices.MaxFunc(equalities, func(a, b model.Label) int { return cmp.Compare(len(a.Value), len(b.Value)) })
 			p.steps = append(p.steps, p.newValueSearchStep(longest))
 			equalities = nil
 		}
-		if planned.onlyExtracts {
+		switch {
+		case planned.onlyExtracts:
 			parser := p.newColumnParser(planned)
 			p.steps = append(p.steps, p.newParserStep(planned, parser))
 			if after := planned.after; planned.canFail && (after.readsError || after.readsErrorDetails) {
-				p.steps = append(p.steps, func() error { return p.deferFailedRows(parser) })
+				p.steps = append(p.steps, p.newFailureStep(parser))
 			} else if planned.canFail && after.failsOnError {
-				lastSteps = append(lastSteps, func() error { return p.deferFailedRows(parser) })
+				lastSteps = append(lastSteps, p.newFailureStep(parser))
 			}
-		} else if planned.onlyTests {
-			if check != nil && planned.index >= check.selectorIndex {
-				p.steps, check = append(p.steps, p.newLimitStep(check)), nil
-			}
-			p.steps = append(p.steps, p.newTestStep(planned))
+		case planned.isUnpack:
+			p.steps = append(p.steps, p.newUnpackStep(planned))
+		case planned.lineFilter != nil:
+			p.steps = append(p.steps, p.newLineFilterStep(planned.lineFilter), p.newFoldEscapeStep(planned.lineFilter))
+		case planned.onlyTests:
+			step, _ := p.newFilterStep(&planned.compiledStage)
+			p.steps = append(p.steps, step)
 		}
 	}
 	if check != nil {
@@ -118,6 +89,38 @@ func (p *predicate) deferHiddenLevels() error {
 		})
 	}
 	return nil
+}
+
+// addLineFilterSteps adds the steps that reject rows by their stored line, and returns those that defer rows.
+func (p *predicate) addLineFilterSteps() (deferringSteps []func() error) {
+	for index, filter := range slices.Concat(p.plan.lineFilters, p.plan.foldingFilters) {
+		if !filter.needsLine() && index < len(p.plan.lineFilters) {
+			p.steps = append(p.steps, p.newLineFilterStep(filter))
+		}
+		switch {
+		case filter.needsLine():
+			deferringSteps = append(deferringSteps, p.newLineFilterStep(filter))
+		case len(filter.foldEscapes) > 0:
+			deferringSteps = append(deferringSteps, p.newFoldEscapeStep(filter))
+		default:
+			continue
+		}
+		p.deferredFilters = append(p.deferredFilters, filter)
+	}
+	return deferringSteps
+}
+
+// newFoldEscapeStep returns a step that defers the rare lines for which the literals of filter are not the whole truth.
+func (p *predicate) newFoldEscapeStep(filter *lineFilter) func() error {
+	search := textsearch.NewBlockFilter(textsearch.Requirement{filter.foldEscapes})
+	return func() error {
+		if len(filter.foldEscapes) == 0 {
+			return nil
+		}
+		err := p.searchLines(search)
+		p.deferRows(func(row uint32) bool { return p.marks[row] })
+		return err
+	}
 }
 
 // searchLines sets p.marks to whether each accepted row passes filter.
@@ -170,13 +173,19 @@ func (p *predicate) newValueSearchStep(expected model.Label) func() error {
 	}
 	search := textsearch.NewBlockFilter(textsearch.Requirement{literals})
 	column := p.findColumns(demand{names: map[string]bool{expected.Name: true}})[0]
+	if len(expected.Value) >= minSearchedValueBytes {
+		column.required = search.Requirement()[0]
+	}
 	readsFields := !slices.ContainsFunc(p.plan.leading, func(planned plannedStage) bool { return planned.onlyExtracts && planned.testShape == nil })
 	return func() error {
 		isAbsent := func(row uint32) bool { return column.Codes[row] == absentCode }
 		if err := p.loadColumn(column); err != nil || !slices.ContainsFunc(p.accepted, isAbsent) {
 			return err
 		}
-		if shredded, err := p.rows.OpenShredded(); err != nil || shredded != nil && readsFields && len(expected.Value) < minSearchedValueBytes {
+		hasShapes, err := p.readShapes()
+		// The search for an ID pays only if it spares the rebuilding of lines that have no fields.
+		hasText := slices.ContainsFunc(p.shapes.Pieces, func(piece shred.Piece) bool { return piece.Class == shred.ClassAny })
+		if err != nil || hasShapes && readsFields && (len(column.required) == 0 || !hasText) {
 			return err
 		}
 		if err := p.searchLines(search); err != nil {
@@ -207,21 +216,48 @@ func (p *predicate) newParserStep(planned plannedStage, parser *columnParser) fu
 	}
 }
 
-// deferFailedRows defers the rows for which parser may set an error.
-func (p *predicate) deferFailedRows(parser *columnParser) error {
-	if !slices.Contains(p.parsers, parser) {
-		return nil
+// newUnpackStep returns a step that leaves only the rows accepted for which unpack changes nothing.
+func (p *predicate) newUnpackStep(planned plannedStage) func() error {
+	parser := p.newColumnParser(planned)
+	return func() error {
+		parser.parsed = parser.parsed[:0]
+		return p.deferFailedRows(parser)
 	}
+}
+
+// newFailureStep returns a step that calls deferFailedRows, unless parser was skipped.
+func (p *predicate) newFailureStep(parser *columnParser) func() error {
+	return func() error {
+		if !slices.Contains(p.parsers, parser) {
+			return nil
+		}
+		return p.deferFailedRows(parser)
+	}
+}
+
+// deferFailedRows defers the rows for which parser may set an error or replace the line.
+func (p *predicate) deferFailedRows(parser *columnParser) error {
 	if hasShapes, err := p.loadShapes(parser); !hasShapes {
 		return cmp.Or(err, p.deferAllRows())
 	}
-	p.applyOutcomes(p.rowShapes, len(p.shapes.Shapes), func(row uint32) outcome {
-		if p.parseShape(parser, p.rowShapes[row]).mayFail {
-			return outcome{verdict: verdictMaybe}
+	if slices.ContainsFunc(parser.parsed, func(shape boundShape) bool { return shape.mayFail }) {
+		rowShapes, err := p.shredded.ReadRowShapes()
+		if err != nil {
+			return err
 		}
-		return outcome{verdict: verdictYes}
-	})
+		p.deferRows(func(row uint32) bool { return parser.parsed[rowShapes[row]].mayFail })
+	}
 	return nil
+}
+
+// readShapes sets p.shapes, and reports whether the current block has any.
+func (p *predicate) readShapes() (hasShapes bool, err error) {
+	if p.shredded == nil {
+		if p.shredded, err = p.rows.OpenShredded(); p.shredded != nil {
+			p.shapes, err = p.shredded.ReadShapes()
+		}
+	}
+	return p.shredded != nil && err == nil, err
 }
 
 // loadShapes reports whether parser can run on the shapes of the current block.
@@ -229,115 +265,18 @@ func (p *predicate) loadShapes(parser *columnParser) (hasShapes bool, err error)
 	if parser.shapeParser == nil {
 		return false, nil
 	}
-	if p.shredded == nil {
-		if p.shredded, err = p.rows.OpenShredded(); p.shredded == nil {
-			return false, err
-		}
-		if p.shapes, err = p.shredded.ReadShapes(); err != nil {
-			return false, err
-		}
-		if p.rowShapes, err = p.shredded.ReadRowShapes(); err != nil {
-			return false, err
-		}
+	if hasShapes, err := p.readShapes(); !hasShapes {
+		return false, err
 	}
-	if len(parser.parsed) == 0 {
-		parser.parsed = frame.ResizeZeroed(parser.parsed, len(p.shapes.Shapes))
-		parser.startBlock(len(p.shapes.Pieces))
+	if len(parser.parsed) > 0 {
+		return true, nil
+	}
+	parser.startBlock(p.shapes.Pieces)
+	for _, shape := range p.shapes.Shapes {
+		parser.parsed = append(parser.parsed, parser.parseShape(shape))
+		if err := p.state.checkpoints.AddWork(len(parser.example.text)); err != nil {
+			return false, err
+		}
 	}
 	return true, nil
-}
-
-func (p *predicate) parseShape(parser *columnParser, shape uint32) *parsedShape {
-	if parser.parsed[shape] == nil {
-		parser.parsed[shape] = parser.parseShape(p.shapes.Pieces, p.shapes.Shapes[shape])
-		_ = p.state.checkpoints.AddWork(len(parser.example.text)) // The step ends with its error.
-	}
-	return parser.parsed[shape]
-}
-
-// newTestStep returns the step of a label filter or of unwrap.
-func (p *predicate) newTestStep(planned plannedStage) func() error {
-	columns, run := p.findColumns(planned.getInputs()), planned.newInstance(projection{})
-	if len(columns) == 0 {
-		planned.testNumber = nil // The stage reads only error labels.
-	}
-	if planned.testNumber != nil {
-		columns[0] = &labelColumn{name: columns[0].name, index: columns[0].index, isNumeric: true}
-		p.columns = append(p.columns, columns[0])
-	}
-	evaluate := func(row uint32) outcome {
-		if planned.testNumber != nil && columns[0].Codes[row] == columns[0].numberCode {
-			return outcome{verdict: verdictYes}
-		}
-		loadLabels(&p.state, columns, row)
-		isKept := run(&p.state)
-		return outcome{verdict: getVerdict(isKept, &p.state), value: p.state.value}
-	}
-	return func() error {
-		if _, err := p.evaluateClasses(columns, evaluate); err != nil || len(p.accepted) == 0 {
-			return err
-		}
-		if planned.setsValue {
-			p.setValues(columns[0])
-		} else if planned.testNumber != nil {
-			p.testNumbers(columns[0], planned.testNumber)
-		}
-		return nil
-	}
-}
-
-func (p *predicate) setValues(column *labelColumn) {
-	for _, row := range p.accepted {
-		if code := column.Codes[row]; column.isNumeric && code == column.numberCode {
-			p.values[row] = column.numbers[row]
-		} else {
-			p.values[row] = p.outcomes[code].value
-		}
-	}
-}
-
-func (p *predicate) testNumbers(column *labelColumn, test func(float64) bool) {
-	p.rejectRows(func(row uint32) bool { return column.Codes[row] == column.numberCode && !test(column.numbers[row]) })
-}
-
-// evaluateClasses calls applyOutcomes with the classes of columns, and returns them.
-func (p *predicate) evaluateClasses(columns []*labelColumn, evaluate func(row uint32) outcome) (classes []uint32, err error) {
-	classes, classCount, err := p.classifyRows(columns)
-	if err == nil {
-		p.applyOutcomes(classes, classCount, evaluate)
-	}
-	return classes, cmp.Or(err, p.state.checkpoints.Err())
-}
-
-// applyOutcomes calls evaluate with one accepted row of each class, stores the result in p.outcomes, and applies its verdict
-// to all rows of the class.
-func (p *predicate) applyOutcomes(classes []uint32, classCount int, evaluate func(row uint32) outcome) {
-	const evaluationWork = 32
-	p.outcomes = frame.ResizeZeroed(p.outcomes, classCount)
-	outcomes := p.outcomes
-	var hasVerdict [verdictMaybe + 1]bool
-	for rows := skipEvaluated(p.accepted, classes, outcomes); len(rows) > 0; rows = skipEvaluated(rows, classes, outcomes) {
-		if p.state.checkpoints.AddWork(evaluationWork) != nil {
-			return
-		}
-		result := evaluate(rows[0])
-		outcomes[classes[rows[0]]] = result
-		hasVerdict[result.verdict] = true
-	}
-	if hasVerdict[verdictNo] {
-		p.rejectRows(func(row uint32) bool { return outcomes[classes[row]].verdict == verdictNo })
-	}
-	if hasVerdict[verdictMaybe] {
-		p.deferRows(func(row uint32) bool { return outcomes[classes[row]].verdict == verdictMaybe })
-	}
-}
-
-// skipEvaluated returns rows from the first one whose class has no outcome.
-func skipEvaluated(rows, classes []uint32, outcomes []outcome) []uint32 {
-	for position, row := range rows {
-		if outcomes[classes[row]].verdict == verdictPending {
-			return rows[position:]
-		}
-	}
-	return nil
 }

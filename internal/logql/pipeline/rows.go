@@ -21,7 +21,7 @@ func (p *Processor) FilterRows(rows *block.Rows) error {
 	err := columnar.runSteps(rows)
 	if err == nil && len(columnar.accepted) > 0 && len(columnar.remaining) > 0 {
 		_, err = columnar.evaluateClasses(columnar.remainingColumns, func(row uint32) outcome {
-			return outcome{verdict: getVerdict(columnar.runRemaining(&columnar.state, row), &columnar.state)}
+			return outcome{verdict: columnar.runRemaining(&columnar.state, row)}
 		})
 	}
 	if err != nil {
@@ -34,6 +34,8 @@ func (p *Processor) FilterRows(rows *block.Rows) error {
 
 // Samples holds a sample for each selected row of a block.
 type Samples[Series any] struct {
+	// Rows lists the selected rows in order.
+	Rows []uint32
 	// Series may have duplicates. SeriesIndexes holds an index in it for each row.
 	Series        []*Series
 	SeriesIndexes []uint32
@@ -54,27 +56,30 @@ func (s *Sampler[Series]) IsDecidedByHead(rows *block.Rows) bool {
 	readsMetadata := input.AllMetadata && rows.HasMetadata() || slices.ContainsFunc(input.MetadataNames, func(name string) bool {
 		return rows.MayHaveMetadata(name) && (slices.Contains(input.MetadataNames, name+model.CollisionSuffix) || !hasStreamLabel(rows, name))
 	})
-	return !s.variesByEntry && len(s.predicate.plan.lineFilters) == 0 && !readsMetadata
+	return !s.variesByEntry && len(s.predicate.plan.lineFilters)+len(s.predicate.plan.foldingFilters) == 0 && !readsMetadata
 }
+
+// ReadsLevel reports whether the series of an entry may depend on its level.
+func (s *Sampler[Series]) ReadsLevel() bool { return s.loader.needsLevel }
 
 // SampleRows deselects the rows that give no sample, and returns the samples of the others, which are valid until the next
 // call. rows must come from a scan with the options of NewScanOptions.
 func (s *Sampler[Series]) SampleRows(rows *block.Rows) (*Samples[Series], error) {
 	columnar, samples := s.ensurePredicate(), &s.samples
 	samples.Series = samples.Series[:0]
-	samples.SeriesIndexes = frame.Resize(samples.SeriesIndexes, len(rows.Timestamps))
-	if s.countsBytes || s.pipeline.sampling.Unwrap != nil {
-		samples.Values = frame.Resize(samples.Values, len(rows.Timestamps))
-		columnar.values = samples.Values
-	}
+	samples.SeriesIndexes = frame.ResizeZeroed(samples.SeriesIndexes, rows.CountRows())
 	err := columnar.runSteps(rows)
+	if s.countsBytes || s.pipeline.sampling.Unwrap != nil {
+		columnar.values = frame.Resize(columnar.values, rows.CountRows())
+		samples.Values = columnar.values
+	}
 	if err == nil && len(columnar.accepted) > 0 {
 		err = s.sampleAccepted(rows)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return samples, columnar.resolveDeferred(func(row uint32, entry *model.Entry) (bool, error) {
+	err = columnar.resolveDeferred(func(row uint32, entry *model.Entry) (bool, error) {
 		series, value, err := s.sampleMatch(entry)
 		if series != nil {
 			samples.SeriesIndexes[row] = samples.addSeries(series)
@@ -84,12 +89,18 @@ func (s *Sampler[Series]) SampleRows(rows *block.Rows) (*Samples[Series], error)
 		}
 		return series != nil, err
 	})
+	samples.Rows = columnar.listSelected()
+	return samples, err
 }
 
 func (s *Samples[Series]) addSeries(series *Series) (index uint32) {
-	if len(s.Series) == 0 || s.Series[len(s.Series)-1] != series {
-		s.Series = append(s.Series, series)
+	const maxComparisons = 16
+	for index := max(len(s.Series)-maxComparisons, 0); index < len(s.Series); index++ {
+		if s.Series[index] == series {
+			return uint32(index)
+		}
 	}
+	s.Series = append(s.Series, series)
 	return uint32(len(s.Series) - 1)
 }
 
@@ -97,8 +108,11 @@ func (s *Sampler[Series]) sampleAccepted(rows *block.Rows) error {
 	columnar, samples := s.predicate, &s.samples
 	var resolveErr error
 	classes, err := columnar.evaluateClasses(columnar.remainingColumns, func(row uint32) outcome {
-		isKept := resolveErr == nil && columnar.runRemaining(&s.state, row)
-		result := outcome{verdict: getVerdict(isKept, &s.state), value: s.state.value}
+		if resolveErr != nil {
+			return outcome{verdict: verdictNo}
+		}
+		result := outcome{verdict: columnar.runRemaining(&s.state, row)}
+		result.value = s.state.value
 		if result.verdict == verdictYes {
 			var series *Series
 			series, resolveErr = s.resolve(s.encodeSeriesLabels())
@@ -109,8 +123,10 @@ func (s *Sampler[Series]) sampleAccepted(rows *block.Rows) error {
 	if err := cmp.Or(err, resolveErr); err != nil {
 		return err
 	}
-	for _, row := range columnar.accepted {
-		samples.SeriesIndexes[row] = columnar.outcomes[classes[row]].seriesIndex
+	if seriesIndexes, outcomes := samples.SeriesIndexes, columnar.outcomes; len(samples.Series) > 1 {
+		for _, row := range columnar.accepted {
+			seriesIndexes[row] = outcomes[classes[row]].seriesIndex
+		}
 	}
 	if slices.ContainsFunc(columnar.plan.remaining, func(planned plannedStage) bool { return planned.setsValue }) {
 		for _, row := range columnar.accepted {

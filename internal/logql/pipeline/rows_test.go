@@ -33,23 +33,39 @@ func resolveAsText(labels model.Metadata) (*string, error) { return new(string(l
 
 var valuePattern = regexp.MustCompile(`[:=]("[^"]*"|\w+|\[1\])`)
 
+// valueKind selects the values that varyValues generates.
+type valueKind int
+
+const (
+	numericValues valueKind = iota
+	idValues
+	mixedValues
+)
+
+// generateID returns a value of at least minSearchedValueBytes.
+func generateID(random *rand.Rand) string { return fmt.Sprintf("0123abcd%04x", random.IntN(20)) }
+
 // varyValues replaces values of line, so that lines share a shape whose fields are not constant.
-func varyValues(random *rand.Rand, line string, isNumeric bool) string {
+func varyValues(random *rand.Rand, line string, kind valueKind) string {
 	return valuePattern.ReplaceAllStringFunc(line, func(match string) string {
 		switch {
-		case isNumeric && match[1] == '"':
+		case kind == idValues && match[1] == '"' && random.IntN(100) > 0:
+			return match[:1] + `"` + generateID(random) + `"`
+		case kind == idValues && match[0] == '=' && random.IntN(100) > 0:
+			return "=" + generateID(random)
+		case kind == numericValues && match[1] == '"':
 			return fmt.Sprintf(`%c"%02d"`, match[0], random.IntN(300))
-		case isNumeric:
+		case kind == numericValues:
 			return fmt.Sprint(match[:1], random.IntN(100_000))
 		case random.IntN(40) == 0:
 			return match[:1] + pickText(random, "", "007", "1e0", "NaN", "-", `a=2`, `x"y`, `"`, `\`, `{"a":1}`, `[1, "a"`, "1 a b", " 2", `"1"x`, "1\na=2")
 		case match[1] == '"':
 			return match[:1] + `"` + pickText(random, generateValue(random), generateValue(random), "1", "", "null", `\u0078`, `x\/y`, ` a=2 `, `\"`, `\q`,
-				`\x78`, `\U00000078`, `\u{78}`) + `"`
+				`\x78`, `\U00000078`, `\u{78}`, "o\u212a") + `"`
 		case match[1] == '[':
 			return match[:1] + pickText(random, "[1]", "[2,1]", "[]", `["x", {"a":1}]`)
 		}
-		return match[:1] + pickText(random, "1", "2", "2", "1.0", "-0", "2.5", "null", "true")
+		return match[:1] + pickText(random, "1", "2", "2", "1.0", "-0", "2.5", "0.10", "null", "true")
 	})
 }
 
@@ -57,10 +73,13 @@ func varyValues(random *rand.Rand, line string, isNumeric bool) string {
 func generateRuns(random *rand.Rand) (runs []model.Run) {
 	var templates []string
 	for range 1 + random.IntN(4) {
-		templates = append(templates, pickText(random, "", "", "", "", "", "$V: ", "[$V] ", "\ufeff", "\x1e", `"a `, `"$V"=1 `)+
-			generateLine(random, 0)+pickText(random, "", "", "", "", "", " $V", "\r", "\x00"))
+		templates = append(templates, pickText(random, "", "", "", "", "", "$V: ", "[$V] ", "\ufeff", "\x1e", `"a `, `"$V"=1 `)+generateLine(random, 0)+
+			pickText(random, "", "", "", "", "", "", "", "", " $V", " ", "}", `,"z":1`, `,"z":1}`, `z="x"a=1`, "\r", "\x00", ` "b"=2`, ` "z a=1"=2`, " \ufeffa=1"))
 	}
-	isNumeric := random.IntN(4) == 0
+	kind, entryCount := min(valueKind(random.IntN(5)), mixedValues), 40
+	if random.IntN(20) == 0 {
+		entryCount = 600 // The fields of such a block are lazy nodes.
+	}
 	metadataNames := []string{pickText(random, "a", "app", "A"), pickText(random, "b", "b_extracted")}[:random.IntN(3)]
 	for stream := range 1 + random.IntN(3) {
 		labels := map[string]string{"app": "x", "service_name": "x", "pod": fmt.Sprint(stream)}
@@ -68,11 +87,11 @@ func generateRuns(random *rand.Rand) (runs []model.Run) {
 			labels[name] = pickText(random, "1", "2", "x")
 		}
 		run := model.Run{Key: model.AppendStreamKey(nil, model.LabelsFromMap(labels))}
-		for index := range 40 {
-			line := strings.ReplaceAll(varyValues(random, pickText(random, templates...), isNumeric), "$V", pickText(random, "a", "b a", "{ a"))
-			entry := model.Entry{Timestamp: int64(100*stream + index), Line: []byte(line), Level: model.Level(random.IntN(2))}
+		for index := range entryCount {
+			line := strings.ReplaceAll(varyValues(random, pickText(random, templates...), kind), "$V", pickText(random, "a", "b a", "{ a"))
+			entry := model.Entry{Timestamp: int64(entryCount*stream + index), Line: []byte(line), Level: model.Level(random.IntN(2))}
 			for _, name := range metadataNames {
-				if isNumeric {
+				if kind == numericValues {
 					entry.Metadata = model.AppendMetadataPair(entry.Metadata, name, fmt.Sprint(random.IntN(500)))
 				} else if random.IntN(3) == 0 {
 					entry.Metadata = model.AppendMetadataPair(entry.Metadata, name, pickText(random, "1", "2", "2", "x"))
@@ -115,18 +134,30 @@ func evaluateEntries(p *Pipeline, runs []model.Run) map[int64]string {
 	return results
 }
 
-// evaluateRows is evaluateEntries on columns.
-func evaluateRows(p *Pipeline, scan blocktest.ScanFunc) map[int64]string {
+// evaluateRows is evaluateEntries on the columns of the last of scans. The others fill the caches and the scratch buffers.
+func evaluateRows(p *Pipeline, scans ...blocktest.ScanFunc) (results map[int64]string) {
+	var sampler *Sampler[string]
+	if p.sampling != nil {
+		sampler = NewSampler(p, resolveAsText)
+	}
+	processor := p.NewProcessor()
+	for _, scan := range scans {
+		results = evaluateScan(p, processor, sampler, scan)
+	}
+	return results
+}
+
+func evaluateScan(p *Pipeline, processor *Processor, sampler *Sampler[string], scan blocktest.ScanFunc) map[int64]string {
 	results := map[int64]string{}
 	err := scan(p.NewScanOptions(block.KeyRange{}, model.AllTime), func(rows *block.Rows) error {
 		if p.sampling == nil {
-			err := p.NewProcessor().FilterRows(rows)
+			err := processor.FilterRows(rows)
 			for _, row := range rows.ListRows(nil) {
 				results[rows.Timestamps[row]] = "kept"
 			}
 			return err
 		}
-		samples, err := NewSampler(p, resolveAsText).SampleRows(rows)
+		samples, err := sampler.SampleRows(rows)
 		if err != nil {
 			return err
 		}
@@ -147,9 +178,10 @@ func evaluateRows(p *Pipeline, scan blocktest.ScanFunc) map[int64]string {
 
 func generatePipeline(random *rand.Rand) (description string, p *Pipeline, err error) {
 	description = `{app="x"} ` + pickText(random, "", "", "| json", "| json", "| logfmt", "| logfmt", "| json | logfmt | drop __error__, __error_details__",
-		`| json a, b="a[0]"`, `| json a, b="a.b"`, `!= "x"`, `!~ "a.+2"`, `|~ "a.+2"`)
+		`| json a, b="a[0]"`, `| json a, b="a.b"`, `!= "x"`, `|~ "(?i)K"`, `!~ "(?i)K"`, `|~ "(?i)ok" or "(?i)e"`, `| unpack |~ "(?i)1k"`, `!~ "a.+2"`, `|~ "a.+2"`)
 	for range random.IntN(4) {
-		description += " " + pickText(random, generateStage(random), generateStage(random), `| a="`+generateValue(random)+`"`, "| b >= 2", "| a < 150", `| a!=""`)
+		description += " " + pickText(random, generateStage(random), generateStage(random), `| a="`+generateValue(random)+`"`, "| b >= 2", "| a < 150", `| a!=""`,
+			`| a="`+pickText(random, generateID(random), "0123456789ab")+`"`)
 	}
 	description += pickText(random, "", ` | __error__=""`, " | drop __error__")
 	tree, err := syntax.Parse(description)
@@ -177,6 +209,7 @@ func checkColumnsAgainstEntries(t *testing.T, seed uint64) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	runs := generateRuns(random)
 	scans := []blocktest.ScanFunc{blocktest.StoreRuns(t, block.CodecMinLZ, runs...), blocktest.StoreRuns(t, block.CodecShred, runs...)}
+	earlierScan := blocktest.StoreRuns(t, block.CodecShred, generateRuns(random)...)
 	for range 20 {
 		description, p, err := generatePipeline(random)
 		if err != nil {
@@ -184,7 +217,7 @@ func checkColumnsAgainstEntries(t *testing.T, seed uint64) {
 		}
 		expected := evaluateEntries(p, runs)
 		for form, scan := range scans {
-			actual := evaluateRows(p, scan)
+			actual := evaluateRows(p, earlierScan, scan)
 			if (actual == nil) != (expected == nil) {
 				t.Fatalf("seed %d, form %d: %s fails: %v; expected %v", seed, form, description, actual == nil, expected == nil)
 			}
@@ -227,6 +260,9 @@ func TestOrdinaryLinesAreNotRebuilt(t *testing.T) {
 		{jsonLine, `!= "absent" | json size, code="http.status" | code="500" | __error__=""`},
 		{jsonLine, `| json | logfmt | drop __error__ | http_status >= 500 or user="x" | keep size, user`},
 		{jsonLine, `| json | label_format class="{{div .http_status 100}}xx" | class="5xx"`},
+		{jsonLine, `| json | line_format "code {{.http_status}}" |~ "e 5.."`},
+		{jsonLine, `|~ "(?i)STATUS\":500" | json`},
+		{jsonLine, `| unpack |= ":500}," | json`},
 		{logfmtLine, `| json | logfmt | drop __error__, __error_details__ | http_status >= 500`},
 		{"INFO worker %[1]d: " + logfmtLine, `| user=~".+" | logfmt | http_status >= 500`},
 	} {

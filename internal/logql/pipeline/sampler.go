@@ -70,7 +70,7 @@ func compileUnwrap(unwrap *syntax.Unwrap) compiledStage {
 		setsValue: true,
 	}
 	if unwrap.Type == syntax.TypeNumber {
-		compiled.testNumber = func(float64) bool { return true }
+		compiled.testNumber = &numberTest{isKept: [...]bool{true, true, true}}
 	}
 	return compiled
 }

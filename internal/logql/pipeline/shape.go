@@ -19,7 +19,7 @@ type exampleLine struct {
 	fields []exampleField
 }
 
-// exampleField is the range of a placeholder. position is the index of its piece in the shape.
+// exampleField is the range of a placeholder. position is the index of its piece in the example.
 type exampleField struct {
 	start, end, position int
 	class                shred.Class
@@ -28,21 +28,22 @@ type exampleField struct {
 // noPosition is the position of no piece.
 const noPosition = -1
 
-// build sets e to an example of shape. The field at blankPosition becomes the blank of its class, as a literal.
-func (e *exampleLine) build(pieces []shred.Piece, shape []uint32, blankPosition int) {
+func (e *exampleLine) reset() {
 	e.text = e.text[:0]
 	e.fields = e.fields[:0]
-	for position, index := range shape {
-		piece := &pieces[index]
-		e.text = append(e.text, piece.Literal...)
-		if position == blankPosition {
-			e.text = append(e.text, blanks[piece.Class]...)
-		} else if piece.Class != shred.ClassNone {
-			start := len(e.text)
-			e.text = append(e.text, placeholders[piece.Class]...)
-			e.fields = append(e.fields, exampleField{start, len(e.text), position, piece.Class})
-		}
+}
+
+// addPiece appends the piece at position. If isBlank is true, its field becomes the blank of its class, as a literal.
+func (e *exampleLine) addPiece(piece *examplePiece, position int, isBlank bool) {
+	e.text = append(e.text, piece.literal...)
+	if isBlank {
+		e.text = append(e.text, blanks[piece.class]...)
+	} else if piece.class != shred.ClassNone {
+		start := len(e.text)
+		e.text = append(e.text, placeholders[piece.class]...)
+		e.fields = append(e.fields, exampleField{start, len(e.text), position, piece.class})
 	}
+	e.text = append(e.text, piece.suffix...)
 }
 
 // locate returns the range of value in e.text, which is empty unless value is a non-empty slice of it.
