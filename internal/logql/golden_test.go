@@ -8,7 +8,7 @@ import (
 	"ringlog/internal/model"
 )
 
-// The functions together use every field of a pane. Each partial has one series, since the order of series is random.
+// The functions together use every field of a pane.
 // The samples are integers, since the exact sum of fractions has several equivalent encodings.
 func TestPartialEncoding(t *testing.T) {
 	steps := logql.Steps{Start: 60 * second, End: 120 * second, Step: 60 * second}
@@ -25,11 +25,16 @@ func TestPartialEncoding(t *testing.T) {
 			if err != nil {
 				t.Fatalf("%s: %v", function, err)
 			}
-			goldentest.RequireBytes(t, "v3-"+function+".partial", encoded)
+			goldentest.RequireBytes(t, "v4-"+function+".partial", encoded)
 			return encoded
 		}
 		computed, decoded := leaf.NewPartial(steps, logql.Limits{}), leaf.NewPartial(steps, logql.Limits{})
 		encoded := requireGolden(computed, computed.Add(run))
 		requireGolden(decoded, decoded.MergeBinary(encoded))
+		for length := range encoded {
+			if leaf.NewPartial(steps, logql.Limits{}).MergeBinary(encoded[:length]) == nil {
+				t.Errorf("%s: the first %d of %d bytes gave no error", function, length, len(encoded))
+			}
+		}
 	}
 }

@@ -78,7 +78,9 @@ func addRun(t testing.TB, leaf *logql.Leaf, partial *logql.Partial, run model.Ru
 		run.Entries[index].Occurrence = uint32(index)
 	}
 	scan := blocktest.StoreRuns(t, []block.Codec{block.CodecShred, block.CodecMinLZ}[form%3], run)
-	return scan(leaf.NewScanOptions(block.KeyRange{}, model.AllTime), partial.AddRows)
+	options := leaf.NewScanOptions(block.KeyRange{}, model.AllTime)
+	options.SkipTimes = true
+	return scan(options, partial.AddRows)
 }
 
 // evaluateCells computes a metric query as a cluster does, with one serialized partial for each leaf and cell.
@@ -259,7 +261,8 @@ func TestColumns(t *testing.T) {
 func TestLineFilterDecidesOnlyLiterals(t *testing.T) {
 	for stages, expected := range map[string]bool{
 		"|= `a`": false, "|= `a` or `b` |= `c`": false, "|~ `(?i).*(error|fatal).*`": false,
-		"|= `a` |= `b` |= `c` |= `d`": false, "|= `a` != `b`": false, "|~ `(?i)disk`": true, "|~ `a+b`": true, "|~ `^a`": true,
+		"|= `a` |= `b` |= `c` |= `d`": false, "|= `a` != `b`": false, "|~ `(?i)disk`": false, "!~ `(?i)disk`": true,
+		"|~ `a+b`": true, "|~ `^a`": true,
 		"|~ `a|`": true, "|~ `A(?i)b`": true, "|> `a<_>`": true, "|= ip(`10.0.0.1`)": true, "| decolorize |= `a`": true,
 	} {
 		leaf := parseQuery(t, `sum(rate({app="a"} `+stages+` [1m]))`).Metric.Leaves()[0]

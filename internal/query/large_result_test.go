@@ -206,20 +206,24 @@ func TestCountOfManyResentEntriesWithOneTimestamp(t *testing.T) {
 
 func TestMetricQueryHasTheWholeResultLimitInEachState(t *testing.T) {
 	slowtest.SkipIfShort(t)
-	// Each series takes about 2.3 KB.
-	const fittingCount, excessiveCount = 1900, 2400
+	// Each series takes about 1.3 KB.
+	const fittingCount, excessiveCount = 3300, 4200
 	c := newSmallCluster(t)
 	c.pushPaddedLines(0, excessiveCount, 1000, getTenthSecondOffset)
 	c.pushPaddedLines(50, excessiveCount, 1000, getTenthSecondOffset)
 	newText := func(count int) string {
-		return fmt.Sprintf(`count(count_over_time({app="web"} | regexp "(?P<id>(?P<number>[0-9]+).*)" | number < %d [1h]))`, count)
+		return fmt.Sprintf(`count_over_time({app="web"} | regexp "(?P<id>(?P<number>[0-9]+).*)" | number < %d [1h])`, count)
 	}
 	c.runInEachState(func(state string) {
-		c.checkInstantValue(state, newText(fittingCount), fittingCount)
+		result, err := c.queriers[0].Metrics.QueryMetric(t.Context(), newInstantRequest(newText(fittingCount)))
+		if err != nil || len(result.Series) != fittingCount {
+			t.Errorf("%s: expected %d series, actual %d and error %v", state, fittingCount, len(result.Series), err)
+		}
 		if _, err := c.queriers[0].Metrics.QueryMetric(t.Context(), newInstantRequest(newText(excessiveCount))); status.GetCode(err) != status.InvalidArgument {
 			t.Errorf("%s: expected status 400 for a result over the limit, actual %v", state, err)
 		}
 	})
+	c.checkInstantValue("in passes", "count("+newText(excessiveCount)+")", excessiveCount)
 	c.waitUntilIdle(func() bool { return true })
 }
 

@@ -9,6 +9,7 @@ import (
 	"ringlog/internal/block"
 	"ringlog/internal/logql"
 	"ringlog/internal/model"
+	"ringlog/internal/query"
 	"ringlog/internal/slowtest"
 )
 
@@ -52,11 +53,11 @@ func TestMetricsCountEachEntryOnce(t *testing.T) {
 
 // checkRandomWorlds has resent, hedged and late pushes and coarse clocks in records, level-0 objects, checked runs and
 // unchecked runs. check runs move, if that is not nil, between the steps of its query.
-func checkRandomWorlds(t *testing.T, seedCount uint64, check func(w *metricWorld, t *testing.T, move func())) {
+func checkRandomWorlds(t *testing.T, seedCount uint64, check func(w *metricWorld, t *testing.T, move func()), options ...func(*query.Config)) {
 	for seed := range seedCount {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			w := newMetricWorld(t, seed, nil)
+			w := newMetricWorld(t, seed, nil, options...)
 			streamCount, checkedPercent := choose(w.random, 1, 2, 40), choose(w.random, 0, 70, 100)
 			unit := choose(w.random, time.Nanosecond, 100*time.Millisecond, 10*time.Second, time.Hour)
 			cellBytes := choose[int64](w.random, 10<<10, 100<<10, 10<<20)
@@ -86,12 +87,17 @@ func checkRandomWorlds(t *testing.T, seedCount uint64, check func(w *metricWorld
 
 func (w *metricWorld) checkRandomQuery(t *testing.T, move func()) {
 	t.Helper()
+	w.checkRandomAggregation(t, move, rangeAggregations)
+}
+
+func (w *metricWorld) checkRandomAggregation(t *testing.T, move func(), formats []string) {
+	t.Helper()
 	pipeline := choose(w.random, `{env="prod"}`, `{service_name="s0"}`, `{service_name="s1", pod!="3"}`) +
 		choose(w.random, "", "", "", ` |= "red"`, ` != "red"`, ` | trace="a"`, ` | logfmt | word="red"`)
 	step := choose(w.random, 7e9, 1e9+w.random.Int64N(10e9))
 	start := testStart - choose(w.random, 0, w.random.Int64N(1e9), -20e9)
 	w.runBeforeRead(w.random.IntN(8), move)
-	text := choose(w.random, rangeAggregations[0], choose(w.random, rangeAggregations...), choose(w.random, rangeAggregations...))
+	text := choose(w.random, formats[0], choose(w.random, formats...), choose(w.random, formats...))
 	w.checkQuery(t, fmt.Sprintf(text, pipeline), logql.Steps{Start: start, End: start + 70e9, Step: step})
 }
 

@@ -37,13 +37,16 @@ type metricWorld struct {
 	readsUntilHook int
 }
 
-func newMetricWorld(t *testing.T, seed uint64, cache *diskcache.Cache) *metricWorld {
+func newMetricWorld(t *testing.T, seed uint64, cache *diskcache.Cache, options ...func(*query.Config)) *metricWorld {
 	w := &metricWorld{random: rand.New(rand.NewPCG(seed, 1)), streams: map[string][]model.Entry{}}
 	w.testCluster = newTestCluster(t, 4, func(config *query.Config) {
 		config.Records = w
 		config.DiskCache = cache
 		config.MinReadHedgeDelay = time.Hour // A hedge would count as a bucket request.
 		config.GetRetention = func(string) time.Duration { return w.retention }
+		for _, option := range options {
+			option(config)
+		}
 	})
 	return w
 }

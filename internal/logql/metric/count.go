@@ -1,6 +1,10 @@
 package metric
 
 import (
+	"bytes"
+	"cmp"
+	"slices"
+
 	"ringlog/internal/block"
 	"ringlog/internal/logql/pipeline"
 	"ringlog/internal/model"
@@ -13,6 +17,9 @@ func (l *Leaf) CountsColumns() bool {
 
 // ReadsLines reports whether l needs more of the lines than a search for literal text does.
 func (l *Leaf) ReadsLines() bool { return l.Pipeline.GetLineUse() == pipeline.LineRead }
+
+// ReadsLines reports whether Leaf.ReadsLines holds for any leaf of p.
+func (p *Plan) ReadsLines() bool { return slices.ContainsFunc(p.Leaves(), (*Leaf).ReadsLines) }
 
 // AddColumns counts the entries of one stream that have no metadata which the leaf reads. The leaf must satisfy
 // CountsColumns. timestamps is sorted and not empty, and levels holds a model.Level for each.
@@ -28,7 +35,7 @@ func (p *Partial) AddColumns(key model.StreamKey, timestamps, levels []int64) er
 		}
 		timestamps, levels = timestamps[count:], levels[count:]
 	}
-	return p.limits.check(len(p.series), p.size)
+	return p.limits.check(len(p.series.all), p.size)
 }
 
 // countWithin returns the number of the sorted timestamps that are less than duration after the first.
@@ -81,7 +88,7 @@ func (p *Partial) addCount(paneIndex int32, level model.Level, count int64) erro
 
 func (p *Partial) setStream(key model.StreamKey) {
 	if p.sampler == nil {
-		p.sampler = pipeline.NewSampler(p.leaf.Pipeline, p.getSeries)
+		p.sampler = pipeline.NewSampler(p.leaf.Pipeline, p.resolveSeries)
 		p.sampler.SetCheckpoint(func() error {
 			if p.limits.ReserveLabels != nil {
 				if err := p.limits.ReserveLabels(p.sampler.GetLabelBytes()); err != nil {
@@ -92,6 +99,7 @@ func (p *Partial) setStream(key model.StreamKey) {
 		})
 	}
 	p.sampler.SetStream(key)
+	p.countedKey = p.countedKey[:0]
 }
 
 // GetPaneEnd returns the last timestamp that is in the same windows as timestamp.
@@ -107,11 +115,15 @@ func (p *Partial) AddCount(key model.StreamKey, level model.Level, timestamp, co
 	if paneIndex < 0 {
 		return nil
 	}
+	if len(key) > 0 && bytes.Equal(key, p.countedKey) {
+		return cmp.Or(p.addCount(paneIndex, level, count), p.limits.checkSize(len(p.series.all), p.size))
+	}
 	p.setStream(key)
+	p.countedKey = append(p.countedKey, key...)
 	if err := p.addCount(paneIndex, level, count); err != nil {
 		return err
 	}
-	return p.limits.check(len(p.series), p.size)
+	return p.limits.check(len(p.series.all), p.size)
 }
 
 // IsDecidedByHead reports whether AddColumns can replace AddRows for rows.

@@ -45,17 +45,21 @@ type Point struct {
 
 // Evaluate computes the result from the merged partial of each leaf, given in the order of Leaves.
 func (p *Plan) Evaluate(ctx context.Context, steps Steps, partials []*Partial, limits Limits) (Result, error) {
-	if err := steps.Validate(); err != nil {
-		return Result{}, err
-	}
 	if len(partials) != len(p.leaves) {
 		return Result{}, fmt.Errorf("metric query has %d partials; expected %d", len(partials), len(p.leaves))
 	}
-	series, err := p.root(&evaluator{ctx: ctx, steps: steps, partials: partials, limits: limits})
+	return p.evaluateRoot(&evaluator{ctx: ctx, steps: steps, partials: partials, limits: limits})
+}
+
+func (p *Plan) evaluateRoot(e *evaluator) (Result, error) {
+	if err := e.steps.Validate(); err != nil {
+		return Result{}, err
+	}
+	series, err := p.root(e)
 	switch {
 	case err != nil:
 		return Result{}, err
-	case !steps.isInstant():
+	case !e.steps.isInstant():
 		return Result{ResultMatrix, series}, nil
 	case syntax.IsScalar(p.tree):
 		return Result{ResultScalar, series}, nil
@@ -81,11 +85,18 @@ type evaluator struct {
 	steps    Steps
 	partials []*Partial
 	limits   Limits
-	// size is the approximate bytes of memory of the vectors that are not released.
-	size int64
+	// size is the approximate bytes of memory of the vectors that are not released, and peakSize its maximum.
+	size, peakSize int64
+	// load, if not nil, replaces partials. filters has an element for each enclosing pass.
+	load    LeafLoader
+	filters []SeriesFilter
 }
 
-const pointSize = 16
+// The approximate bytes of memory of a Series without its labels and points, and of a Point.
+const (
+	seriesSize = 128
+	pointSize  = 16
+)
 
 func getLabelsSize(labels model.Labels) int64 {
 	const labelSize = 32
@@ -161,6 +172,7 @@ func (b *vectorBuilder) add(labels model.Labels, points []Point) error {
 		b.size += getLabelsSize(labels)
 	}
 	b.size += pointSize * int64(len(points))
+	b.peakSize = max(b.peakSize, b.size)
 	return cmp.Or(b.limits.check(len(b.series), b.size), b.ctx.Err())
 }
 
@@ -186,19 +198,28 @@ func encodeLabels(labels model.Labels) string {
 }
 
 func (p *Partial) writeSeries(output *vectorBuilder) error {
-	var labels model.Labels
-	for encoded, series := range p.series {
-		// The names and values are substrings of the map key. They lie in series.Labels at the same offsets.
-		getSubstring := func(field []byte) string { return encoded[cap(series.Labels)-cap(field):][:len(field)] }
-		labels = labels[:0]
-		for name, value := range series.Labels.All() {
-			labels = append(labels, model.Label{Name: getSubstring(name), Value: getSubstring(value)})
-		}
-		if err := output.add(append(model.Labels(nil), labels...), p.computePoints(series.Panes)); err != nil {
+	for _, series := range p.series.all {
+		if err := output.add(series.decodeLabels(), p.appendPoints(nil, series.panes)); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// decodeLabels returns labels whose strings share one allocation.
+func (s *paneSeries) decodeLabels() (labels model.Labels) {
+	count := 0
+	for range s.labels.All() {
+		count++
+	}
+	encoded := string(s.labels)
+	// The names and values lie in encoded at the same offsets as in s.labels.
+	getSubstring := func(field []byte) string { return encoded[cap(s.labels)-cap(field):][:len(field)] }
+	labels = slices.Grow(labels, count)
+	for name, value := range s.labels.All() {
+		labels = append(labels, model.Label{Name: getSubstring(name), Value: getSubstring(value)})
+	}
+	return labels
 }
 
 // fill returns a point with the given value for every step.

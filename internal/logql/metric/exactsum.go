@@ -24,7 +24,6 @@ const (
 // exactSum is a sum of floats, or of their squares, without rounding error. It does not depend on the order of its
 // terms, and so not on how they are divided among workers.
 type exactSum struct {
-	_        struct{} `cbor:",toarray"`
 	Unscaled expansion
 	// Scaled is nil until a term needs it. Terms that are not finite count as large.
 	Scaled *[2]expansion

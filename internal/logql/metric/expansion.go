@@ -7,16 +7,22 @@ import "math"
 // A sum that is not finite has one component.
 type expansion []float64
 
+// addExactly returns the rounded sum of a and b, and its error, which is NaN if the sum is not finite.
+func addExactly(a, b float64) (total, roundoff float64) {
+	total = a + b
+	rounded := total - a
+	return total, (a - (total - rounded)) + (b - rounded)
+}
+
 func (s *expansion) add(term float64) {
 	kept := (*s)[:0]
 	for _, component := range *s {
-		total := term + component
+		total, roundoff := addExactly(term, component)
 		if math.IsNaN(total - total) {
 			*s = append(kept[:0], total)
 			return
 		}
-		rounded := total - term
-		if roundoff := (term - (total - rounded)) + (component - rounded); roundoff != 0 {
+		if roundoff != 0 {
 			kept = append(kept, roundoff)
 		}
 		term = total

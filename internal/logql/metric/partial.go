@@ -1,18 +1,11 @@
 package metric
 
 import (
-	"bytes"
 	"cmp"
-	"fmt"
-	"maps"
 	"slices"
 
-	"github.com/fxamacker/cbor/v2"
-
-	"ringlog/internal/envelope"
 	"ringlog/internal/logql/pipeline"
 	"ringlog/internal/model"
-	"ringlog/internal/status"
 )
 
 // Limits bounds one Partial, and the vectors that Evaluate holds at one time. A field that is 0 sets no limit.
@@ -37,36 +30,33 @@ func (l Limits) callCheckpoint() error {
 }
 
 func (l Limits) check(seriesCount int, size int64) error {
-	if l.MaxSeries > 0 && seriesCount > l.MaxSeries {
-		return status.Errorf(status.InvalidArgument,
-			"the query has more than %d series, the limit; aggregate with sum by (...), or select fewer streams", l.MaxSeries)
-	}
-	if l.MaxBytes > 0 && size > l.MaxBytes {
-		return status.Errorf(status.InvalidArgument,
-			"the query needs more than %d bytes of memory, the limit; use fewer series, a larger step or a shorter time range", l.MaxBytes)
-	}
-	if l.ReserveBytes != nil {
-		if err := l.ReserveBytes(size); err != nil {
-			return err
-		}
+	if err := l.checkSize(seriesCount, size); err != nil {
+		return err
 	}
 	return l.callCheckpoint()
 }
 
-// The approximate bytes of memory that a series and a pane use, without labels and detail.
-const (
-	seriesSize  = 128
-	summarySize = 32
-)
-
-// paneSeries holds the non-empty panes of one series, in ascending order.
-type paneSeries struct {
-	_      struct{} `cbor:",toarray"`
-	Labels model.Metadata
-	Panes  []summary
-	// cursor is the index of the element of Panes that was used last.
-	cursor int
+func (l Limits) checkSize(seriesCount int, size int64) error {
+	if l.MaxSeries > 0 && seriesCount > l.MaxSeries {
+		return NewLimitError(
+			"the query has more than %d series, the limit; aggregate with sum by (...), or select fewer streams", l.MaxSeries)
+	}
+	if l.MaxBytes > 0 && size > l.MaxBytes {
+		return NewLimitError(
+			"the query needs more than %d bytes of memory, the limit; use fewer series, a larger step or a shorter time range", l.MaxBytes)
+	}
+	return l.reserveBytes(size)
 }
+
+func (l Limits) reserveBytes(size int64) error {
+	if l.ReserveBytes != nil {
+		return l.ReserveBytes(size)
+	}
+	return nil
+}
+
+// seriesPerCheckpoint is the number of small series that are merged or encoded between two checkpoints.
+const seriesPerCheckpoint = 256
 
 // Partial is the aggregate of some of the entries of one leaf. However the entries are divided among partials, the
 // merged partial is the same. A partial serves one goroutine.
@@ -75,17 +65,25 @@ type Partial struct {
 	steps  Steps
 	grid   grid
 	limits Limits
-	series map[string]*paneSeries
+	series seriesTable
 	size   int64
+	// ignored stands for the series that filters do not select. Nothing reads its panes.
+	filters []SeriesFilter
+	ignored paneSeries
 	// sampler is created by the first Add.
 	sampler *pipeline.Sampler[paneSeries]
+	// countedKey is empty, or is the stream that AddCount has set in sampler.
+	countedKey model.StreamKey
+	// blockPane is the pane of all rows of the argument of AddRows, or severalPanes.
+	blockPane int32
 	// isInWindow is a scratch buffer of AddRows.
 	isInWindow []bool
+	sampleBuffers
 }
 
 // NewPartial returns an empty partial. steps must be valid, and equal for all partials of a query.
 func (l *Leaf) NewPartial(steps Steps, limits Limits) *Partial {
-	return &Partial{leaf: l, steps: steps, grid: l.newGrid(steps), limits: limits, series: map[string]*paneSeries{}}
+	return &Partial{leaf: l, steps: steps, grid: l.newGrid(steps), limits: limits}
 }
 
 // Size returns the approximate bytes of memory that p uses.
@@ -108,7 +106,7 @@ func (p *Partial) Add(run model.Run) error {
 		}
 		entries = entries[count:]
 	}
-	return p.limits.check(len(p.series), p.size)
+	return p.limits.check(len(p.series.all), p.size)
 }
 
 func (p *Partial) addToPane(paneIndex int32, key model.StreamKey, entries []model.Entry) error {
@@ -120,7 +118,7 @@ func (p *Partial) addToPane(paneIndex int32, key model.StreamKey, entries []mode
 		if err != nil {
 			return err
 		}
-		if series != nil {
+		if series != nil && series != &p.ignored {
 			p.addEntrySample(p.getPane(series, paneIndex), value, key, &entries[index])
 		}
 	}
@@ -134,18 +132,17 @@ func (p *Partial) addEntrySample(pane *summary, value float64, key model.StreamK
 }
 
 func (p *Partial) getSeries(labels model.Metadata) (*paneSeries, error) {
-	if series := p.series[string(labels)]; series != nil {
+	series, addedBytes := p.series.ensureSeries(labels)
+	if addedBytes == 0 {
 		return series, nil
 	}
-	series := &paneSeries{Labels: slices.Clone(labels)}
-	p.series[string(labels)] = series
-	p.size += seriesSize + 2*int64(len(labels))
-	return series, p.limits.check(len(p.series), p.size)
+	p.size += addedBytes
+	return series, p.limits.checkSize(len(p.series.all), p.size)
 }
 
 // getPane returns a pane of series, which it inserts if it is missing.
 func (p *Partial) getPane(series *paneSeries, index int32) *summary {
-	if panes := series.Panes; len(panes) > 0 {
+	if panes := series.panes; len(panes) > 0 {
 		// The guess is right unless the series has a gap between the last used pane and this one.
 		guess := series.cursor + int(index-panes[series.cursor].Pane)
 		if guess >= 0 && guess < len(panes) && panes[guess].Pane == index {
@@ -153,104 +150,56 @@ func (p *Partial) getPane(series *paneSeries, index int32) *summary {
 			return &panes[guess]
 		}
 	}
-	position, exists := slices.BinarySearchFunc(series.Panes, index, func(pane summary, index int32) int {
+	position, exists := slices.BinarySearchFunc(series.panes, index, func(pane summary, index int32) int {
 		return cmp.Compare(pane.Pane, index)
 	})
 	if !exists {
-		p.size -= summarySize * int64(cap(series.Panes))
-		series.Panes = slices.Insert(series.Panes, position, summary{Pane: index})
-		p.size += summarySize * int64(cap(series.Panes))
+		p.size -= summarySize * int64(cap(series.panes))
+		series.panes = slices.Insert(series.panes, position, summary{Pane: index})
+		p.size += summarySize * int64(cap(series.panes))
 	}
 	series.cursor = position
-	return &series.Panes[position]
+	return &series.panes[position]
 }
 
 // Merge adds other, a partial of the same leaf and steps, to p.
 func (p *Partial) Merge(other *Partial) error {
-	for _, series := range other.series {
-		if err := p.mergeSeries(series); err != nil {
+	for index, series := range other.series.all {
+		if err := p.mergeSeries(series, index); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (p *Partial) mergeSeries(source *paneSeries) error {
-	series, err := p.getSeries(source.Labels)
+func (p *Partial) mergeSeries(source *paneSeries, sourceIndex int) error {
+	series, err := p.getSeries(source.labels)
 	if err != nil {
 		return err
 	}
-	for index := range source.Panes {
-		pane := p.getPane(series, source.Panes[index].Pane)
-		p.size -= pane.getDetailSize()
-		pane.merge(p.leaf.statistic, &source.Panes[index])
-		p.size += pane.getDetailSize()
+	for index := range source.panes {
+		p.mergePane(series, &source.panes[index])
 	}
-	return p.limits.check(len(p.series), p.size)
+	return p.checkMerged(series, sourceIndex)
 }
 
-// partialVersion is the first byte of an encoded partial. The rest is a CBOR sequence of one or more encodedPartial.
-const partialVersion = 3
-
-// maxEncodedSeries bounds the series of one encodedPartial, and so the time between two checkpoints.
-const maxEncodedSeries = 512
-
-type encodedPartial struct {
-	_         struct{} `cbor:",toarray"`
-	Steps     Steps
-	Statistic statistic
-	Series    []*paneSeries
+func (p *Partial) mergePane(series *paneSeries, source *summary) {
+	pane := p.getPane(series, source.Pane)
+	p.size -= pane.getDetailSize()
+	pane.merge(p.leaf.statistic, source)
+	p.size += pane.getDetailSize()
 }
 
-// MarshalBinary encodes p for MergeBinary.
-func (p *Partial) MarshalBinary() ([]byte, error) {
-	buffer := bytes.NewBuffer([]byte{partialVersion})
-	series := slices.Collect(maps.Values(p.series))
-	// An empty partial is encoded too, so that the receiver checks its steps.
-	for isFirst := true; isFirst || len(series) > 0; isFirst = false {
-		count := min(len(series), maxEncodedSeries)
-		encoded := encodedPartial{Steps: p.steps, Statistic: p.leaf.statistic, Series: series[:count]}
-		if err := cmp.Or(cbor.MarshalToBuffer(&encoded, buffer), p.limits.callCheckpoint()); err != nil {
-			return nil, err
-		}
-		series = series[count:]
+// checkMerged follows the merge of the series with sourceIndex into series.
+func (p *Partial) checkMerged(series *paneSeries, sourceIndex int) error {
+	if sourceIndex%seriesPerCheckpoint == 0 || p.isLarge(series) {
+		return p.limits.check(len(p.series.all), p.size)
 	}
-	return buffer.Bytes(), nil
+	return p.limits.checkSize(len(p.series.all), p.size)
 }
 
-// MergeBinary adds an encoded partial of the same leaf and steps to p.
-func (p *Partial) MergeBinary(data []byte) error {
-	if len(data) == 0 {
-		return fmt.Errorf("%w: the partial aggregate is empty", envelope.ErrCorrupt)
-	}
-	if err := envelope.CheckVersion(int(data[0]), partialVersion); err != nil {
-		return fmt.Errorf("decode partial aggregate: %w", err)
-	}
-	for rest, isFirst := data[1:], true; isFirst || len(rest) > 0; isFirst = false {
-		var encoded encodedPartial
-		var err error
-		if rest, err = envelope.UnmarshalFirstCBOR(rest, &encoded); err != nil {
-			return fmt.Errorf("decode partial aggregate: %w", err)
-		}
-		if err := p.mergeEncoded(&encoded); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (p *Partial) mergeEncoded(encoded *encodedPartial) error {
-	if encoded.Steps != p.steps || encoded.Statistic != p.leaf.statistic {
-		return fmt.Errorf("partial aggregate has steps %v and statistic %d; expected %v and %d",
-			encoded.Steps, encoded.Statistic, p.steps, p.leaf.statistic)
-	}
-	for index, series := range encoded.Series {
-		if series == nil || slices.ContainsFunc(series.Panes, func(pane summary) bool { return !pane.isValid(p.leaf.statistic) }) {
-			return fmt.Errorf("series %d of a partial aggregate is malformed", index)
-		}
-		if err := p.mergeSeries(series); err != nil {
-			return err
-		}
-	}
-	return nil
+// isLarge reports whether the work on series may be much more than that of a checkpoint.
+func (p *Partial) isLarge(series *paneSeries) bool {
+	const maxSmallBytes = 512
+	return len(series.labels)+summarySize*len(series.panes) > maxSmallBytes || p.leaf.statistic >= statisticQuantile
 }

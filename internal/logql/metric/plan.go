@@ -3,6 +3,7 @@
 package metric
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"regexp"
@@ -24,6 +25,8 @@ type Plan struct {
 	tree   syntax.Expr
 	root   operator
 	leaves []*Leaf
+	// supportsPasses is set if the operand of some vector aggregation has key labels.
+	supportsPasses bool
 }
 
 // Leaf is a range aggregation, together with the vector aggregation above it if workers can compute both exactly.
@@ -69,11 +72,15 @@ func (p *Plan) compile(tree syntax.Expr) (operator, error) {
 	if syntax.IsScalar(tree) {
 		return newConstant(evaluateScalar(tree)), nil
 	}
+	if node, grouping := matchLeaf(tree); node != nil {
+		return p.compileLeaf(node, grouping)
+	}
 	switch node := tree.(type) {
 	case syntax.Vector:
 		return newConstant(float64(node)), nil
 	case *syntax.RangeAggregation:
-		return p.compileRange(node)
+		getPresent, err := p.compileLeaf(node, syntax.Grouping{})
+		return newAbsence(getPresent, node.Log.Selector), err
 	case *syntax.VectorAggregation:
 		return p.compileAggregation(node)
 	case *syntax.LabelReplace:
@@ -93,6 +100,10 @@ func (p *Plan) compile(tree syntax.Expr) (operator, error) {
 // compileUnary returns the operator that applies transform to the vector of operand.
 func (p *Plan) compileUnary(operand syntax.Expr, transform func([]Series, *vectorBuilder) error) (operator, error) {
 	getInput, err := p.compile(operand)
+	return newUnary(getInput, transform), err
+}
+
+func newUnary(getInput operator, transform func([]Series, *vectorBuilder) error) operator {
 	return func(e *evaluator) ([]Series, error) {
 		input, err := getInput(e)
 		if err != nil {
@@ -100,7 +111,7 @@ func (p *Plan) compileUnary(operand syntax.Expr, transform func([]Series, *vecto
 		}
 		defer e.release(input)
 		return e.build(func(output *vectorBuilder) error { return transform(input, output) })
-	}, err
+	}
 }
 
 func (p *Plan) compileAggregation(node *syntax.VectorAggregation) (operator, error) {
@@ -108,20 +119,36 @@ func (p *Plan) compileAggregation(node *syntax.VectorAggregation) (operator, err
 	if node.Grouping != nil {
 		grouping = *node.Grouping
 	}
-	if operand, isRange := node.Operand.(*syntax.RangeAggregation); isRange && canPool(node.Function, operand) {
-		return p.compileLeaf(operand, grouping)
-	}
 	switch {
 	case node.Function.IsSort():
 		return p.compile(node.Operand)
 	case node.Function.HasCount():
-		return p.compileUnary(node.Operand, func(input []Series, output *vectorBuilder) error {
+		selectPoints := func(input []Series, output *vectorBuilder) error {
 			return selectExtremes(node.Count, node.Function != syntax.BottomK, grouping, input, output)
+		}
+		return p.compileReduction(node, selectPoints, func(e *evaluator) reducer {
+			return newExtremeReducer(e, node, selectPoints)
 		})
 	}
-	return p.compileUnary(node.Operand, func(input []Series, output *vectorBuilder) error {
-		return aggregateVector(vectorStatistics[node.Function], grouping, input, output)
+	kind := vectorStatistics[node.Function]
+	aggregate := func(input []Series, output *vectorBuilder) error {
+		return aggregateVector(kind, grouping, input, output)
+	}
+	return p.compileReduction(node, aggregate, func(e *evaluator) reducer {
+		return &statisticReducer{evaluator: e, kind: kind, grouping: grouping, groups: map[string]*groupTotals{}}
 	})
+}
+
+// simplifyOperand returns the operand of node. A count ignores values, so in a count of a count, the inner one becomes a sum if
+// workers can pool that.
+func simplifyOperand(node *syntax.VectorAggregation) syntax.Expr {
+	inner, isAggregation := node.Operand.(*syntax.VectorAggregation)
+	if isAggregation && node.Function == syntax.Count && inner.Function == syntax.Count {
+		if leaf, isRange := inner.Operand.(*syntax.RangeAggregation); isRange && canPool(syntax.Sum, leaf) {
+			return &syntax.VectorAggregation{Function: syntax.Sum, Operand: leaf, Grouping: inner.Grouping}
+		}
+	}
+	return node.Operand
 }
 
 // canPool reports whether applying function to the series of operand equals applying operand's function to the pooled
@@ -141,15 +168,19 @@ func canPool(function syntax.VectorFunction, operand *syntax.RangeAggregation) b
 	return false
 }
 
-func (p *Plan) compileRange(node *syntax.RangeAggregation) (operator, error) {
-	switch {
-	case node.Function == syntax.AbsentOverTime:
-		getPresent, err := p.compileLeaf(node, syntax.Grouping{})
-		return newAbsence(getPresent, node.Log.Selector), err
-	case node.Grouping != nil:
-		return p.compileLeaf(node, *node.Grouping)
+// matchLeaf returns the parts of the leaf that computes tree, or nil. Only absent_over_time is a range aggregation without one.
+func matchLeaf(tree syntax.Expr) (*syntax.RangeAggregation, syntax.Grouping) {
+	switch node := tree.(type) {
+	case *syntax.RangeAggregation:
+		if node.Function != syntax.AbsentOverTime {
+			return node, *cmp.Or(node.Grouping, &syntax.Grouping{Without: true})
+		}
+	case *syntax.VectorAggregation:
+		if operand, isRange := node.Operand.(*syntax.RangeAggregation); isRange && canPool(node.Function, operand) {
+			return operand, *cmp.Or(node.Grouping, &syntax.Grouping{})
+		}
 	}
-	return p.compileLeaf(node, syntax.Grouping{Without: true})
+	return nil, syntax.Grouping{}
 }
 
 var rangeStatistics = map[syntax.RangeFunction]statistic{
@@ -163,13 +194,25 @@ var rangeStatistics = map[syntax.RangeFunction]statistic{
 }
 
 func (p *Plan) compileLeaf(node *syntax.RangeAggregation, grouping syntax.Grouping) (operator, error) {
+	index, err := p.addLeaf(node, grouping)
+	return func(e *evaluator) ([]Series, error) {
+		partial, err := e.loadPartial(index)
+		if err != nil {
+			return nil, err
+		}
+		return e.build(partial.writeSeries)
+	}, err
+}
+
+// addLeaf returns the index of a leaf, which it compiles unless p has an equal one.
+func (p *Plan) addLeaf(node *syntax.RangeAggregation, grouping syntax.Grouping) (int, error) {
 	identity := syntax.Format(node) + syntax.Format(&grouping)
 	index := 0
 	for index < len(p.leaves) && p.leaves[index].identity != identity {
 		index++
 	}
 	if index == MaxLeaves {
-		return nil, fmt.Errorf("query has more than %d different range aggregations", MaxLeaves)
+		return 0, fmt.Errorf("query has more than %d different range aggregations", MaxLeaves)
 	}
 	var err error
 	if index == len(p.leaves) {
@@ -185,5 +228,5 @@ func (p *Plan) compileLeaf(node *syntax.RangeAggregation, grouping syntax.Groupi
 		})
 		p.leaves = append(p.leaves, leaf)
 	}
-	return func(e *evaluator) ([]Series, error) { return e.build(e.partials[index].writeSeries) }, err
+	return index, err
 }

@@ -1,11 +1,9 @@
 package metric
 
 import (
-	"math"
 	"slices"
 
 	"ringlog/internal/block"
-	"ringlog/internal/logql/pipeline"
 	"ringlog/internal/model"
 )
 
@@ -16,10 +14,24 @@ func (l *Leaf) NewScanOptions(keys block.KeyRange, timeRange model.TimeRange) bl
 	return options
 }
 
+// severalPanes is the value of Partial.blockPane for a block whose timestamps are needed.
+const severalPanes = -1
+
 // AddRows is Add for the selected rows of a block, from a scan with the options of NewScanOptions. It may deselect rows that
-// give no sample.
+// give no sample. It loads the timestamps and levels that it needs, so the scan may set SkipTimes.
 func (p *Partial) AddRows(rows *block.Rows) error {
 	p.setStream(nil)
+	// The timestamps do not matter if the block lies in one pane.
+	bounds := rows.GetTimeBounds()
+	paneIndex, remaining := p.grid.getPane(bounds.Min)
+	if paneIndex < 0 || uint64(bounds.Max-bounds.Min) >= remaining || p.leaf.statistic == statisticCounterRate {
+		if err := rows.Load(block.PartTimestamps); err != nil {
+			return err
+		}
+		p.keepRowsInWindows(rows)
+		paneIndex = severalPanes
+	}
+	p.blockPane = paneIndex
 	var err error
 	switch isDecided := p.sampler.IsDecidedByHead(rows); {
 	case isDecided && p.leaf.statistic == statisticCount:
@@ -32,74 +44,66 @@ func (p *Partial) AddRows(rows *block.Rows) error {
 	if err != nil {
 		return err
 	}
-	return p.limits.check(len(p.series), p.size)
+	return p.limits.check(len(p.series.all), p.size)
 }
 
-func (p *Partial) addHeads(rows *block.Rows) error {
-	for _, span := range rows.Spans {
-		if err := p.AddColumns(rows.GetKey(span.Stream), rows.Timestamps[span.From:span.To], rows.Levels[span.From:span.To]); err != nil {
-			return err
+// visitPanes divides the selected rows by stream and pane, and sets the stream of p.sampler before it visits each part.
+func (p *Partial) visitPanes(rows *block.Rows, visit func(paneIndex int32, from, to uint32) error) error {
+	for index, span := range rows.Spans {
+		if index == 0 || span.Stream != rows.Spans[index-1].Stream {
+			p.setStream(rows.GetKey(span.Stream))
 		}
-	}
-	return nil
-}
-
-func (p *Partial) addSizes(rows *block.Rows) error {
-	if err := rows.Load(block.PartSizes); err != nil {
-		return err
-	}
-	for _, span := range rows.Spans {
-		p.setStream(rows.GetKey(span.Stream))
-		for row := span.From; row < span.To; row++ {
-			paneIndex, _ := p.grid.getPane(rows.Timestamps[row])
-			if paneIndex < 0 {
-				continue
+		for from := span.From; from < span.To; {
+			paneIndex, to := p.blockPane, span.To
+			if paneIndex == severalPanes {
+				var remaining uint64
+				paneIndex, remaining = p.grid.getPane(rows.Timestamps[from])
+				to = from + uint32(countWithin(rows.Timestamps[from:to], remaining))
 			}
-			series, err := p.sampler.SampleLevel(model.Level(rows.Levels[row]))
-			if err != nil {
+			if err := visit(paneIndex, from, to); err != nil {
 				return err
 			}
-			if series != nil {
-				p.getPane(series, paneIndex).add(statisticBytes, sample{value: float64(rows.GetLineBytes(row))})
-			}
-		}
-	}
-	return nil
-}
-
-func (p *Partial) addSamples(rows *block.Rows) error {
-	p.keepRowsInWindows(rows)
-	samples, err := p.sampler.SampleRows(rows)
-	if err != nil {
-		return err
-	}
-	if p.leaf.DependsOnOrder() && len(rows.Spans) > 0 {
-		return p.addOrderedSamples(rows, samples)
-	}
-	for _, span := range rows.Spans {
-		for from := span.From; from < span.To; {
-			paneIndex, remaining := p.grid.getPane(rows.Timestamps[from])
-			to := from + uint32(countWithin(rows.Timestamps[from:span.To], remaining))
-			p.addPaneSamples(paneIndex, samples, from, to, rows.Timestamps)
 			from = to
 		}
 	}
 	return nil
 }
 
-func (p *Partial) addOrderedSamples(rows *block.Rows, samples *pipeline.Samples[paneSeries]) error {
-	if err := rows.Load(block.PartIdentity); err != nil {
+func (p *Partial) addHeads(rows *block.Rows) error {
+	if !p.sampler.ReadsLevel() {
+		return p.visitPanes(rows, func(paneIndex int32, from, to uint32) error { return p.addCount(paneIndex, 0, int64(to-from)) })
+	}
+	if err := rows.Load(block.PartLevels); err != nil {
 		return err
 	}
-	for _, span := range rows.Spans {
-		for row := span.From; row < span.To; row++ {
-			entry := rows.GetEntry(row)
-			paneIndex, _ := p.grid.getPane(entry.Timestamp)
-			pane := p.getPane(samples.Series[samples.SeriesIndexes[row]], paneIndex)
-			p.addEntrySample(pane, samples.Values[row], rows.GetKey(span.Stream), &entry)
-		}
+	return p.visitPanes(rows, func(paneIndex int32, from, to uint32) error { return p.countLevels(paneIndex, rows.Levels[from:to]) })
+}
+
+func (p *Partial) addSizes(rows *block.Rows) error {
+	if err := rows.Load(block.PartSizes | block.PartLevels); err != nil {
+		return err
 	}
-	return nil
+	return p.visitPanes(rows, func(paneIndex int32, from, to uint32) error {
+		var byLevel [model.LevelCount]struct{ count, size int }
+		for row := from; row < to; row++ {
+			total := &byLevel[rows.Levels[row]]
+			total.count++
+			total.size += rows.GetLineBytes(row)
+		}
+		for level, total := range &byLevel {
+			if total.count == 0 {
+				continue
+			}
+			series, err := p.sampler.SampleLevel(model.Level(level))
+			if err != nil {
+				return err
+			}
+			if series != nil {
+				p.getPane(series, paneIndex).merge(statisticBytes, &summary{Count: int64(total.count), Value: float64(total.size)})
+			}
+		}
+		return nil
+	})
 }
 
 // keepRowsInWindows deselects the rows that no window contains, whose pipeline errors must not fail the query.
@@ -118,59 +122,4 @@ func (p *Partial) keepRowsInWindows(rows *block.Rows) {
 		}
 	}
 	rows.KeepRows(p.isInWindow)
-}
-
-func (p *Partial) addPaneSamples(paneIndex int32, samples *pipeline.Samples[paneSeries], from, to uint32, timestamps []int64) {
-	for from < to {
-		seriesIndex, end := samples.SeriesIndexes[from], from+1
-		for end < to && samples.SeriesIndexes[end] == seriesIndex {
-			end++
-		}
-		if pane := p.getPane(samples.Series[seriesIndex], paneIndex); p.leaf.statistic == statisticCount {
-			pane.Count += int64(end - from)
-		} else {
-			p.size -= pane.getDetailSize()
-			pane.addAll(p.leaf.statistic, samples.Values[from:end], timestamps[from:end])
-			p.size += pane.getDetailSize()
-		}
-		from = end
-	}
-}
-
-// addAll is add for one or more samples. kind must not depend on order.
-func (s *summary) addAll(kind statistic, values []float64, timestamps []int64) {
-	reduced, isExact := 0.0, false
-	switch kind {
-	case statisticBytes, statisticSum, statisticAverage:
-		reduced, isExact = sumExactly(values)
-	case statisticMin:
-		reduced = slices.Min(values)
-		isExact = !math.IsNaN(reduced)
-	case statisticMax:
-		reduced = slices.Max(values)
-		isExact = !math.IsNaN(reduced)
-	default:
-	}
-	if isExact {
-		s.add(kind, sample{value: reduced})
-		s.Count += int64(len(values) - 1)
-		return
-	}
-	for index, value := range values {
-		s.add(kind, sample{value: value, timestamp: timestamps[index]})
-	}
-}
-
-// sumExactly returns the sum of one or more values if no addition rounds, as is the case for small integers.
-func sumExactly(values []float64) (sum float64, isExact bool) {
-	sum = values[0]
-	for _, value := range values[1:] {
-		// Subtracting the larger operand from a rounded sum is exact, so it does not give the other operand.
-		total := sum + value
-		if total-sum != value || total-value != sum {
-			return 0, false
-		}
-		sum = total
-	}
-	return sum, true
 }

@@ -45,6 +45,9 @@ func (s Steps) getCount() int {
 	return int((s.End-s.Start)/s.Step) + 1
 }
 
+// getIndex is the inverse of getTime.
+func (s Steps) getIndex(timestamp int64) int { return int((timestamp - s.Start) / max(s.Step, 1)) }
+
 func (s Steps) getTime(index int) int64 { return s.Start + int64(index)*s.Step }
 
 // subtractSaturating returns a-b, limited to the range of int64.

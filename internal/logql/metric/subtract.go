@@ -14,13 +14,13 @@ func (l *Leaf) DependsOnOrder() bool {
 // RemoveDuplicates reverses the addition of the entries of duplicates, a partial of the same leaf and steps. p must keep another copy
 // of each, so no extreme and no infinity disappears. The leaf must not depend on order.
 func (p *Partial) RemoveDuplicates(duplicates *Partial) error {
-	for _, source := range duplicates.series {
-		series, err := p.getSeries(source.Labels)
+	for _, source := range duplicates.series.all {
+		series, err := p.getSeries(source.labels)
 		if err != nil {
 			return err
 		}
-		for index := range source.Panes {
-			removed := &source.Panes[index]
+		for index := range source.panes {
+			removed := &source.panes[index]
 			pane := p.getPane(series, removed.Pane)
 			if pane.Count < removed.Count {
 				return fmt.Errorf("pane %d has %d samples, which is too few for %d duplicates", pane.Pane, pane.Count, removed.Count)
@@ -28,7 +28,7 @@ func (p *Partial) RemoveDuplicates(duplicates *Partial) error {
 			pane.subtract(p.leaf.statistic, removed)
 		}
 		// The other copy is in another series if a release with other rules derived its level.
-		series.Panes = slices.DeleteFunc(series.Panes, func(pane summary) bool { return pane.Count == 0 })
+		series.panes = slices.DeleteFunc(series.panes, func(pane summary) bool { return pane.Count == 0 })
 		series.cursor = 0
 	}
 	return nil

@@ -30,9 +30,8 @@ const (
 func (s statistic) needsDetail() bool { return s >= statisticSum }
 
 // summary holds what one statistic needs of a set of samples. Adding and merging are associative and commutative.
-// The zero value is empty. The fields are exported for serialization.
+// The zero value is empty.
 type summary struct {
-	_ struct{} `cbor:",toarray"`
 	// Pane is the index of the pane whose samples these are.
 	Pane  int32
 	Count int64
@@ -42,7 +41,6 @@ type summary struct {
 }
 
 type detail struct {
-	_            struct{} `cbor:",toarray"`
 	Sum, Squares exactSum
 	// Timestamp, Stream and Order belong to the first or last sample.
 	Timestamp int64
@@ -63,7 +61,6 @@ type sample struct {
 
 // entryOrder holds the fields by which model.CompareEntries orders equal timestamps, except the line and the metadata.
 type entryOrder struct {
-	_                    struct{} `cbor:",toarray"`
 	Arrival              int64
 	Origin               uint64
 	Position, Occurrence uint32
@@ -192,18 +189,4 @@ func (s *summary) getValue(kind statistic) float64 {
 	default:
 		return s.Value
 	}
-}
-
-// isValid reports whether a decoded summary has the fields that kind needs.
-func (s *summary) isValid(kind statistic) bool {
-	if s.Count <= 0 || s.Pane < 0 || (s.Detail != nil) != kind.needsDetail() {
-		return false
-	}
-	switch kind {
-	case statisticQuantile:
-		return int64(len(s.Detail.Values)) == s.Count
-	case statisticCounterRate:
-		return int64(len(s.Detail.Values)) == s.Count && len(s.Detail.Timestamps) == len(s.Detail.Values)
-	}
-	return true
 }

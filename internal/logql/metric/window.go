@@ -2,7 +2,6 @@ package metric
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 )
@@ -12,20 +11,25 @@ import (
 // constant number of times, however many windows contain it.
 type windowFunction func(first, end int, endTime int64) (value float64, ok bool)
 
-func (l *Leaf) newWindowFunction(panes []summary) windowFunction {
-	switch l.statistic {
-	case statisticQuantile:
+func (p *Partial) newWindowFunction(panes []summary) windowFunction {
+	switch l := p.leaf; {
+	case l.statistic == statisticQuantile && (p.grid.stepCount == 1 || p.grid.width <= maxSelectedOverlap*p.grid.stride):
+		return newSelectionWindow(panes, l.node.Quantile)
+	case l.statistic == statisticQuantile:
 		return newQuantileWindow(panes, l.node.Quantile)
-	case statisticCounterRate:
+	case l.statistic == statisticCounterRate:
 		return newCounterWindow(panes, l.node.Range)
+	default:
+		return newSummaryWindow(panes, l.statistic, l.divisor)
 	}
-	return newSummaryWindow(panes, l.statistic, l.divisor)
 }
 
-// computePoints returns a point for each step whose window contains one of panes.
-func (p *Partial) computePoints(panes []summary) []Point {
-	var points []Point
-	getValue := p.leaf.newWindowFunction(panes)
+// appendPoints appends a point for each step whose window contains one of panes.
+func (p *Partial) appendPoints(points []Point, panes []summary) []Point {
+	if p.grid.stepCount == 1 && len(panes) == 1 && p.leaf.statistic < statisticQuantile {
+		return append(points, Point{p.steps.Start, panes[0].getValue(p.leaf.statistic) / p.leaf.divisor})
+	}
+	getValue := p.newWindowFunction(panes)
 	for step, first, end := 0, 0, 0; step < int(p.grid.stepCount); step++ {
 		for first < len(panes) && panes[first].Pane < int32(step)*p.grid.stride {
 			first++
@@ -88,74 +92,6 @@ func getSampleOffsets(panes []summary) []int {
 		offsets[index+1] = offsets[index] + len(panes[index].Detail.Values)
 	}
 	return offsets
-}
-
-// rankCounter is a Fenwick tree over the ranks from 0 to its length minus 2.
-type rankCounter []int32
-
-func (c rankCounter) add(rank int, delta int32) {
-	for index := rank + 1; index < len(c); index += index & -index {
-		c[index] += delta
-	}
-}
-
-// findRank returns the rank that has count smaller ones.
-func (c rankCounter) findRank(count int32) int {
-	rank := 0
-	for bit := 1 << 30; bit > 0; bit >>= 1 {
-		if rank+bit < len(c) && c[rank+bit] <= count {
-			rank += bit
-			count -= c[rank]
-		}
-	}
-	return rank
-}
-
-// newQuantileWindow sorts all values once, and counts which ranks are in the window.
-func newQuantileWindow(panes []summary, quantile float64) windowFunction {
-	offsets := getSampleOffsets(panes)
-	sorted := make([]float64, 0, offsets[len(panes)])
-	for index := range panes {
-		sorted = append(sorted, panes[index].Detail.Values...)
-	}
-	slices.Sort(sorted)
-	var counter rankCounter
-	update := func(from, to int, delta int32) {
-		for index := from; index < to; index++ {
-			for _, value := range panes[index].Detail.Values {
-				rank, _ := slices.BinarySearch(sorted, value)
-				counter.add(rank, delta)
-			}
-		}
-	}
-	countedFirst, countedEnd := 0, 0
-	return func(first, end int, _ int64) (float64, bool) {
-		if end-first == len(panes) {
-			return interpolateQuantile(quantile, len(sorted), func(index int) float64 { return sorted[index] }), true
-		}
-		if counter == nil {
-			counter = make(rankCounter, len(sorted)+1)
-		}
-		update(countedEnd, end, 1)
-		update(countedFirst, first, -1)
-		countedFirst, countedEnd = first, end
-		getValue := func(index int) float64 { return sorted[counter.findRank(int32(index))] }
-		return interpolateQuantile(quantile, offsets[end]-offsets[first], getValue), true
-	}
-}
-
-// interpolateQuantile returns a quantile of count values. getValue returns them in ascending order.
-func interpolateQuantile(quantile float64, count int, getValue func(index int) float64) float64 {
-	if quantile < 0 || quantile > 1 {
-		return math.Copysign(math.Inf(1), quantile)
-	}
-	rank, weight := math.Modf(quantile * float64(count-1))
-	// Adding 0 turns -0 into 0. The two sort as equal, so either may be at the rank.
-	lower := getValue(int(rank)) + 0
-	if weight == 0 || lower == getValue(int(rank)+1) {
-		return lower
-	}
-	return float64(lower*(1-weight)) + float64(getValue(int(rank)+1)*weight)
 }
 
 // newCounterWindow computes the per-second increase of a counter, as the function rate of Prometheus does. Samples with

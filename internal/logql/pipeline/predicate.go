@@ -39,9 +39,8 @@ type predicate struct {
 	// parsers lists those whose steps have run.
 	parsers []*columnParser
 	// shredded is nil unless shapes is loaded.
-	shredded  *shred.Column
-	shapes    shred.Shapes
-	rowShapes []uint32
+	shredded *shred.Column
+	shapes   shred.Shapes
 
 	// The other fields are scratch buffers.
 	marks           []bool

@@ -96,7 +96,7 @@ func (c *cellQuery) aggregateParts(ctx context.Context, job plan.Job[scanParamet
 		c.heldBytes.Add(merged.Size() - previousBytes)
 		return c.reserveMemory(merged.Size() - previousBytes)
 	}
-	if err := plan.Scatter(ctx, c.query, job); err != nil {
+	if err := scatterScans(ctx, c.query, job); err != nil {
 		return err
 	}
 	return c.updatePartials(ctx, merged.Size(), func() error { return total.Merge(merged) })

@@ -169,7 +169,7 @@ func (c *cellQuery) scatterTasks(
 		c.heldBytes.Add(batch.getMemoryBytes())
 		return c.reserveMemory(batch.getMemoryBytes())
 	}
-	err = plan.Scatter(ctx, c.query, job)
+	err = scatterScans(ctx, c.query, job)
 	return batches, err
 }
 

@@ -60,9 +60,9 @@ type leafQuery struct {
 	checkpoint *func() error
 }
 
-// aggregateLeaf returns the aggregate of the leaf with index. The query's earlier leaves take finishedBytes.
-func (s *Service) aggregateLeaf(ctx context.Context, query *plan.Query, request *Request, index int, finishedBytes int64) (*logql.Partial, error) {
-	leaf := request.Query.Metric.Leaves()[index]
+// aggregateLeaf returns the aggregate with name. The query's earlier leaves take finishedBytes.
+func (s *Service) aggregateLeaf(ctx context.Context, query *plan.Query, request *Request, name leafName, finishedBytes int64) (*logql.Partial, error) {
+	leaf := request.Query.Metric.Leaves()[name.Index]
 	scope, err := s.coordinator.GetScope(ctx, request.Tenant, leaf.Pipeline.Selector(), leaf.GetTimeRange(request.Steps))
 	if err != nil {
 		return nil, err
@@ -73,11 +73,11 @@ func (s *Service) aggregateLeaf(ctx context.Context, query *plan.Query, request 
 	}
 	for {
 		l := s.newLeafQuery(query, tracker)
-		l.name = leafName{request.Query.GetCanonical(request.CurrentTime), index, request.Steps}
+		l.name = name
 		l.dependsOnOrder, l.isLight = leaf.DependsOnOrder(), leaf.CountsColumns()
 		l.reservedBytes.Store(finishedBytes)
 		checkpoint := l.checkpoint
-		limits := s.config.getLimits(func() error { return (*checkpoint)() })
+		limits := s.config.getLeafLimits(&name, func() error { return (*checkpoint)() })
 		l.newPartial = func() *logql.Partial { return leaf.NewPartial(request.Steps, limits) }
 		total, duplicates := l.newPartial(), l.newPartial()
 		l.total, l.duplicates = total, duplicates
@@ -134,7 +134,7 @@ func (l *leafQuery) omitBase(sources []plan.Source) []plan.Source {
 func (l *leafQuery) aggregateBase(ctx context.Context, leaf *logql.Leaf, scope wire.Cell) error {
 	usesSummaries := leaf.CountsColumns()
 	hasLineFilter := leaf.NewScanOptions(scope.Keys, scope.TimeRange).LineFilter != nil
-	return plan.Scatter(ctx, l.query, plan.Job[scanParameters, scanResult]{
+	return scatterScans(ctx, l.query, plan.Job[scanParameters, scanResult]{
 		Procedure: scanProcedure, Sources: l.base, IsLight: usesSummaries,
 		Prepare: func(indexes []int, _ int) *scanParameters {
 			parameters := &scanParameters{Leaf: l.name, Cell: scope, Step: stepAggregateOthers}

@@ -29,6 +29,7 @@ import (
 	"context"
 
 	"ringlog/internal/logql"
+	"ringlog/internal/logql/metric"
 	"ringlog/internal/memory"
 	"ringlog/internal/query/diskcache"
 	"ringlog/internal/query/plan"
@@ -48,7 +49,7 @@ const (
 
 // Config configures a Service, and the procedures of a worker.
 type Config struct {
-	// MaxSeries bounds the series of a query.
+	// MaxSeries bounds the series of a result. Below the default, it also bounds those that a query aggregates without passes.
 	MaxSeries int
 	Memory    *memory.Manager
 	// DiskCache may have digest tables.
@@ -104,26 +105,47 @@ func (s *Service) QueryMetric(ctx context.Context, request Request) (result Resu
 	}
 	request.CurrentTime = cmp.Or(request.CurrentTime, s.coordinator.GetCurrentTime())
 	description := plan.Request{Kind: "metric", Tenant: request.Tenant, Text: request.Query.String(), ResultClass: memory.Aggregate}
-	result.Statistics, err = s.coordinator.Run(ctx, description, func(ctx context.Context, query *plan.Query) error {
-		var partials []*logql.Partial
-		var finishedBytes int64
-		for index := range metricPlan.Leaves() {
-			partial, err := s.aggregateLeaf(ctx, query, &request, index, finishedBytes)
-			if err != nil {
-				return err
-			}
-			partials = append(partials, partial)
-			finishedBytes += partial.Size()
-			if err := query.ReserveResult(finishedBytes); err != nil {
-				return err
-			}
+	needsPasses := false
+	result.Statistics, err = s.coordinator.Run(ctx, description, func(ctx context.Context, query *plan.Query) (err error) {
+		if !needsPasses {
+			result.Result, err = s.evaluateWhole(ctx, query, &request)
+			needsPasses = metric.IsLimitError(err) && metricPlan.SupportsPasses()
 		}
-		return query.RunWithCPU(ctx, func(checkpoint func() error) (err error) {
-			limits := s.config.getLimits(checkpoint)
-			limits.ReserveBytes = func(size int64) error { return query.ReserveWorkingMemory(finishedBytes + size) }
-			result.Result, err = metricPlan.Evaluate(ctx, request.Steps, partials, limits)
-			return err
-		})
+		if needsPasses {
+			result.Result, err = s.evaluateInPasses(ctx, query, &request)
+		}
+		return err
+	})
+	return result, err
+}
+
+func (r *Request) getLeafName(index int) leafName {
+	return leafName{Query: r.Query.GetCanonical(r.CurrentTime), Index: index, Steps: r.Steps}
+}
+
+// evaluateWhole answers request with one scan for each leaf.
+func (s *Service) evaluateWhole(ctx context.Context, query *plan.Query, request *Request) (result logql.Result, err error) {
+	metricPlan := request.Query.Metric
+	var partials []*logql.Partial
+	var finishedBytes int64
+	for index := range metricPlan.Leaves() {
+		name := request.getLeafName(index)
+		name.IsReduced = metricPlan.SupportsPasses()
+		partial, err := s.aggregateLeaf(ctx, query, request, name, finishedBytes)
+		if err != nil {
+			return result, err
+		}
+		partials = append(partials, partial)
+		finishedBytes += partial.Size()
+		if err := query.ReserveResult(finishedBytes); err != nil {
+			return result, err
+		}
+	}
+	err = query.RunWithCPU(ctx, func(checkpoint func() error) (err error) {
+		limits := s.config.getLimits(checkpoint)
+		limits.ReserveBytes = func(size int64) error { return query.ReserveWorkingMemory(finishedBytes + size) }
+		result, err = metricPlan.Evaluate(ctx, request.Steps, partials, limits)
+		return err
 	})
 	return result, err
 }

@@ -5,6 +5,7 @@ import (
 
 	"ringlog/internal/block"
 	"ringlog/internal/logql"
+	"ringlog/internal/logql/metric"
 	"ringlog/internal/memory"
 	"ringlog/internal/model"
 	"ringlog/internal/query/wire"
@@ -44,6 +45,10 @@ type leafName struct {
 	Query logql.Canonical `cbor:"1,keyasint"`
 	Index int             `cbor:"2,keyasint"`
 	Steps logql.Steps     `cbor:"3,keyasint"`
+	// Filters selects the series of one pass.
+	Filters []metric.SeriesFilter `cbor:"4,keyasint,omitempty"`
+	// IsReduced means that the query runs again in passes if the leaf exceeds its limits.
+	IsReduced bool `cbor:"5,keyasint,omitempty"`
 }
 
 func (n leafName) parseLeaf() (*logql.Leaf, error) {
@@ -95,6 +100,8 @@ type scanResult struct {
 	Origins originRange `cbor:"6,keyasint,omitzero"`
 	// Parts is a result of encodeParts.
 	Parts []byte `cbor:"7,keyasint,omitempty"`
+	// LimitMessage, if not empty, is the text of the *metric.LimitError that ended the task, and the only field.
+	LimitMessage string `cbor:"20,keyasint,omitempty"`
 }
 
 // RegisterProcedures makes w run the tasks of metric queries.

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"ringlog/internal/block"
+	"ringlog/internal/logql/metric"
 	"ringlog/internal/memory"
 	"ringlog/internal/model"
 	"ringlog/internal/query/worker"
@@ -100,6 +101,9 @@ func (b *resultBuilder) checkSize() error {
 
 // buildResult ends a task whose scan has returned scanError.
 func (b *resultBuilder) buildResult(scanError error) (result scanResult, err error) {
+	if metric.IsLimitError(scanError) {
+		return scanResult{LimitMessage: scanError.Error()}, nil
+	}
 	if size := b.getListedBytes(); size > 0 {
 		result = scanResult{ListedBytes: size, MiddleKey: b.middleKey, Origins: b.origins}
 	}

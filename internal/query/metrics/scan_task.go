@@ -73,9 +73,7 @@ func (s *scanTask) prepareScan(ctx context.Context, config Config) (options bloc
 		s.partial, options, err = config.NewSum(ctx, s.task, parameters.Sum, cell)
 	} else if leaf, err = parameters.Leaf.parseLeaf(); err == nil {
 		s.dependsOnOrder = leaf.DependsOnOrder()
-		limits := config.getLimits(checkpoint)
-		limits.ReserveLabels = s.task.ReserveLabels
-		s.leafPartial = leaf.NewPartial(parameters.Leaf.Steps, limits)
+		s.leafPartial = s.newPartial(leaf, config, checkpoint)
 		s.partial, options = s.leafPartial, leaf.NewScanOptions(cell.Keys, cell.TimeRange)
 	}
 	if err != nil {
@@ -98,6 +96,8 @@ func (s *scanTask) prepareScan(ctx context.Context, config Config) (options bloc
 	if err := cmp.Or(s.decodeCandidates(), s.decodeCountedParts()); err != nil {
 		return options, err
 	}
+	// Only Partial.AddRows loads timestamps on demand.
+	options.SkipTimes = leaf != nil && len(s.candidates)+len(parameters.CachesMatches) == 0 && !s.dependsOnOrder
 	if len(parameters.CachesMatches) > 0 {
 		return options, s.countCachedMatches()
 	}
