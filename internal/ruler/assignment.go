@@ -84,7 +84,9 @@ func (r *Ruler) findAssignments(ctx context.Context) map[string]bool {
 	})
 	isAssigned := map[string]bool{}
 	for tenant, earlier := range predecessors {
-		isAssigned[tenant] = !slices.ContainsFunc(earlier, func(peer model.Peer) bool { return *answers[peer] })
+		if r.config.CheckActive(tenant) == nil {
+			isAssigned[tenant] = !slices.ContainsFunc(earlier, func(peer model.Peer) bool { return *answers[peer] })
+		}
 	}
 	return isAssigned
 }

@@ -107,7 +107,7 @@ func (g *groupRunner) evaluateGroup(ctx context.Context, evaluationTime time.Tim
 	}
 	next := &evaluation{time: evaluationTime, alerts: groupAlerts{}, outcomes: make([]ruleOutcome, len(g.group.Rules)), hasCurrentAlerts: true}
 	resolved := g.evaluateAlertingRules(ctx, previous.alerts, next)
-	if ctx.Err() != nil {
+	if ctx.Err() != nil || g.config.CheckActive(g.tenant) != nil {
 		return
 	}
 	g.setAlertBytes(next.alerts.measureBytes())

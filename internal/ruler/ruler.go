@@ -49,6 +49,8 @@ type Config struct {
 	Scheduler *sched.Scheduler
 	// CheckReadiness returns an error while the node cannot answer queries.
 	CheckReadiness func() error
+	// CheckActive returns an error for a suspended or deleted tenant, whose rules do not run.
+	CheckActive func(tenant string) error
 	// Query runs an instant query as a request of tenant.
 	Query      func(ctx context.Context, tenant, expression string, instant time.Time) (logql.Result, error)
 	Logger     *slog.Logger

@@ -88,6 +88,7 @@ type testEvaluator struct {
 	ruler         *Ruler
 	limits        tenant.Limits
 	pods          []string
+	inactiveErr   error
 	queryErr      error
 	notifications []notification
 }
@@ -102,8 +103,9 @@ func newTestEvaluator(t *testing.T) *testEvaluator {
 	t.Cleanup(server.Close)
 	e.ruler = New(Config{
 		Destinations: Destinations{AlertmanagerURLs: tenant.URLList(server.URL)}, Rings: emptyRingProvider{},
-		GetLimits: func(string) tenant.Limits { return e.limits },
-		Bucket:    buckettest.NewMemory(), Clock: clock.System, Scheduler: sched.New(1), Logger: slog.Default(),
+		CheckActive: func(string) error { return e.inactiveErr },
+		GetLimits:   func(string) tenant.Limits { return e.limits },
+		Bucket:      buckettest.NewMemory(), Clock: clock.System, Scheduler: sched.New(1), Logger: slog.Default(),
 		Query: func(_ context.Context, _, _ string, instant time.Time) (result logql.Result, _ error) {
 			requireEqual(t, 50, instant.Second())
 			for _, pod := range e.pods {

@@ -1,6 +1,7 @@
 package ruler
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -69,4 +70,13 @@ func TestRulesBeyondTheTenantsLimitAreRefused(t *testing.T) {
 	if err := r.setGroup(t.Context(), "acme", "second", smallGroup); err == nil || !strings.Contains(err.Error(), "1001 rules") {
 		t.Errorf("expected an error with the rule count, actual %v", err)
 	}
+}
+
+func TestInactiveTenantSendsAndStoresNoAlert(t *testing.T) {
+	e := newTestEvaluator(t)
+	runner := e.newRunner()
+	e.evaluate(runner, 0, "a")
+	e.inactiveErr = errors.New("deleted")
+	requireEqual(t, "ok pending", e.evaluate(runner, 2, "a"))
+	requireEqual(t, startTime, runner.store.stored.Time)
 }

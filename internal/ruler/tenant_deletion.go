@@ -8,8 +8,8 @@ import (
 	"ringlog/internal/catalog"
 )
 
-// DeleteTenant removes all groups of tenant, also from a damaged document, and their stored alerts. It is idempotent. An
-// evaluator that stores alerts later deletes them itself, once it has read the rules.
+// DeleteTenant removes all groups of tenant, also from a damaged document, and their stored alerts. It is idempotent.
+// Evaluators store no alerts of an inactive tenant. For an active one, they delete later alerts once they have read the rules.
 func (r *Ruler) DeleteTenant(ctx context.Context, tenant string) error {
 	rules := r.getRulesDocument(tenant)
 	_, err := rules.Change(ctx, func(current document.Snapshot[Namespaces], _ bool) (*Namespaces, error) {
