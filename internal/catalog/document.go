@@ -15,7 +15,8 @@ var (
 	// manifestFormat wraps a page, a version marker, or a root of format 2.
 	manifestFormat = envelope.Format{Magic: "RLC", Version: 2}
 	// rootFormat wraps a root.
-	rootFormat = envelope.Format{Magic: "RLC", Version: 3}
+	rootFormat  = envelope.Format{Magic: "RLC", Version: 4}
+	rootFormat3 = envelope.Format{Magic: "RLC", Version: 3}
 )
 
 // rootVersion1 is a root without RemovalCount.
@@ -35,7 +36,23 @@ type rootVersion2 struct {
 	RemovalCount    uint64
 }
 
+// rootVersion3 is a root without Ingestion, and with a list of expiries that nothing reads.
+type rootVersion3 struct {
+	_                                          struct{} `cbor:",toarray"`
+	Epoch, MinEpoch                            uint64
+	Tree                                       page
+	Sources                                    []Source
+	RemovalCount, SourceCount, DeferralVersion uint64
+	Expiries                                   [][2]int64
+}
+
 func decodeRoot(data []byte) (root, uint64, error) {
+	if old, version, err := document.NewCBORCodec[rootVersion3](rootFormat3).Decode(data); !errors.Is(err, envelope.ErrUnsupportedVersion) {
+		return root{
+			Epoch: old.Epoch, MinEpoch: old.MinEpoch, Tree: old.Tree, Sources: old.Sources,
+			RemovalCount: old.RemovalCount, SourceCount: old.SourceCount, DeferralVersion: old.DeferralVersion,
+		}, version, err
+	}
 	if old, version, err := document.NewCBORCodec[rootVersion2](manifestFormat).Decode(data); !errors.Is(err, envelope.ErrUnsupportedVersion) {
 		return root{Epoch: old.Epoch, MinEpoch: old.MinEpoch, Tree: old.Tree, Sources: old.Sources, RemovalCount: old.RemovalCount}, version, err
 	}

@@ -73,8 +73,11 @@ func TestRootFormats(t *testing.T) {
 	}
 	expected.SourceCount = 8
 	expected.DeferralVersion = 5
-	expected.UnusedExpiries = [][2]int64{{1_799_000_000e9, 1_800_000_003e6}}
-	goldentest.RequireCodec(t, "v3.root", expected, func(value root) ([]byte, error) { return rootCodec.Encode(value, 6) },
+	if actual, version, err = rootCodec.Decode(goldentest.Read(t, "v3.root", nil)); err != nil || version != 6 || !reflect.DeepEqual(actual, expected) {
+		t.Errorf("v3.root is %+v at version %d, with the error %v; expected %+v at version 6", actual, version, err, expected)
+	}
+	expected.Ingestion = IngestionCounter{RawBytes: 3700, ResetVersion: 9}
+	goldentest.RequireCodec(t, "v4.root", expected, func(value root) ([]byte, error) { return rootCodec.Encode(value, 6) },
 		func(data []byte) (root, error) {
 			value, _, err := rootCodec.Decode(data)
 			return value, err

@@ -29,8 +29,7 @@ type root struct {
 	// DeferralVersion is the latest version that recorded a deferral because the version marker was corrupt. A marker
 	// counts that deferral when it reaches this version.
 	DeferralVersion uint64
-	// UnusedExpiries is a field of format 3 that nothing reads. A commit clears it.
-	UnusedExpiries [][2]int64
+	Ingestion       IngestionCounter
 }
 
 // emptyRootVersion is the version that Begin creates. Its content is always the same, so it needs no mark.

@@ -68,7 +68,7 @@ func (s *Store) RebuildManifest(ctx context.Context, tenant string, copyObject O
 	if err != nil {
 		return err
 	}
-	rebuilt := root{Epoch: r.epoch, MinEpoch: r.epoch}
+	rebuilt := root{Epoch: r.epoch, MinEpoch: r.epoch, Ingestion: IngestionCounter{ResetVersion: r.epoch}}
 	if rebuilt.Tree, err = r.editTree(ctx, rebuilt, objects, nil); err != nil {
 		return err
 	}

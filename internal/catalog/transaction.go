@@ -119,6 +119,8 @@ type Change struct {
 	Add []Object
 	// Remove holds objects of the manifest whose unexpired entries are all in Add.
 	Remove []Object
+	// DuplicateCount is the number of entries of Remove that Add omits because another copy remains.
+	DuplicateCount int64
 	// Sources names the level-0 objects whose sections Add covers, with one element for each partition.
 	Sources []Source
 	// Published holds subsets of the partitions' ledgers. The manifest need not remember these sources.
@@ -235,6 +237,6 @@ func (m *Manifest) applyChange(ctx context.Context, change Change) (*root, []str
 	if next.Tree, err = editor.editRoot(ctx, change.Add, change.Remove); err != nil {
 		return nil, nil, err
 	}
-	next.UnusedExpiries = nil
+	next.Ingestion.RawBytes += change.getIngestedBytes()
 	return &next, editor.replacedPages, nil
 }

@@ -95,6 +95,6 @@ var (
 
 // Methods of usage.
 var (
-	MethodPrepareUsageSample = Method{ID: 820, Class: ClassBulk} // none, the tenants with unpublished data
-	MethodMeasureTenants     = Method{ID: 821, Class: ClassBulk} // tenants, BatchResult
+	MethodSaveUsageCounters = Method{ID: 820, Class: ClassBulk} // none, none
+	MethodMeasureTenants    = Method{ID: 821, Class: ClassBulk} // tenants, BatchResult
 )

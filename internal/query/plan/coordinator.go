@@ -43,6 +43,9 @@ type Lister interface {
 
 // Config configures a Coordinator.
 type Config struct {
+	// CountScannedBytes, unless it is nil, gets the processed bytes of each query that does not end with a server error.
+	CountScannedBytes func(tenant string, byteCount int64)
+
 	// Self is this node, whose worker Client must reach.
 	Self    model.Peer
 	Client  *transport.Client
@@ -135,6 +138,9 @@ func (c *Coordinator) Run(ctx context.Context, request Request, execute func(con
 		code = int(status.GetCode(err))
 	}
 	statistics := query.getStatistics()
+	if code < http.StatusInternalServerError && c.config.CountScannedBytes != nil {
+		c.config.CountScannedBytes(request.Tenant, statistics.ProcessedBytes)
+	}
 	c.queries.WithLabelValues(request.Kind, strconv.Itoa(code)).Inc()
 	c.tasks.WithLabelValues(request.Kind).Add(float64(statistics.TaskCount))
 	c.messageBytes.WithLabelValues(request.Kind).Add(float64(statistics.MessageBytes))

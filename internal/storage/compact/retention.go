@@ -75,7 +75,7 @@ func (p *tenantCompaction) commitChange(ctx context.Context, transaction *catalo
 	output merge.Output,
 ) error {
 	expiredEntryCount := sumEntryCounts(removed) - sumEntryCounts(output.Objects) - output.DuplicateCount
-	change := catalog.Change{Add: output.Objects, Remove: removed}
+	change := catalog.Change{Add: output.Objects, Remove: removed, DuplicateCount: output.DuplicateCount}
 	if expiredEntryCount > 0 {
 		change.CheckPrecondition = func(ctx context.Context) error { return p.confirmRetention(ctx, expiredEntryCount) }
 	}

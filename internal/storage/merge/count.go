@@ -10,6 +10,7 @@ import (
 	"ringlog/internal/memory"
 	"ringlog/internal/model"
 	"ringlog/internal/recovery"
+	"ringlog/internal/sched"
 	"ringlog/internal/storage/probe"
 )
 
@@ -43,7 +44,14 @@ func CountEntries(ctx context.Context, store *catalog.Store, inputs []Input, tim
 func CountEntriesWithin(ctx context.Context, store *catalog.Store, inputs []Input, timeRange model.TimeRange, maxKeyBytes int64,
 	counted ...catalog.Object,
 ) (Counts, error) {
-	return countEntries(ctx, store, inputs, timeRange, maxKeyBytes, counted, nil)
+	return countEntries(ctx, nil, store, inputs, timeRange, maxKeyBytes, counted, nil)
+}
+
+// CountEntriesInSlot is CountEntriesWithin for all times, and for a caller that holds slot.
+func CountEntriesInSlot(ctx context.Context, slot *sched.Slot, store *catalog.Store, inputs []Input, maxKeyBytes int64,
+	counted []catalog.Object,
+) (Counts, error) {
+	return countEntries(ctx, slot, store, inputs, model.AllTime, maxKeyBytes, counted, nil)
 }
 
 // ListSharingObjects returns those of others that have an entry of object.
@@ -59,16 +67,18 @@ func (m *Merger) ListSharingObjects(ctx context.Context, object catalog.Object, 
 	}
 	defer reservation.Release()
 	isShared := map[catalog.ObjectID]bool{}
-	_, err = countEntries(ctx, m.store, inputs, model.AllTime, 0, others, func(other *catalog.Object) { isShared[other.ID] = true })
+	_, err = countEntries(ctx, nil, m.store, inputs, model.AllTime, 0, others, func(other *catalog.Object) { isShared[other.ID] = true })
 	return slices.DeleteFunc(slices.Clone(others), func(other catalog.Object) bool { return !isShared[other.ID] }), err
 }
 
-// countEntries is CountEntriesWithin. onCopy is probe.Prober.OnCopy.
-func countEntries(ctx context.Context, store *catalog.Store, inputs []Input, timeRange model.TimeRange, maxKeyBytes int64,
+// countEntries is CountEntriesWithin. slot may be nil. onCopy is probe.Prober.OnCopy.
+func countEntries(ctx context.Context, slot *sched.Slot, store *catalog.Store, inputs []Input, timeRange model.TimeRange, maxKeyBytes int64,
 	counted []catalog.Object, onCopy func(*catalog.Object),
 ) (counts Counts, err error) {
 	defer recovery.RecoverTo(&err)
-	fetch := block.NewFetchFunc(func(key string) block.ReadFunc { return NewBucketReader(ctx, store.Bucket(), key) })
+	runRead := func(read func() error) error { return slot.RunBlocking(ctx, read) }
+	fetchDirectly := block.NewFetchFunc(func(key string) block.ReadFunc { return NewBucketReader(ctx, store.Bucket(), key) })
+	fetch := func(reads []block.Read) error { return runRead(func() error { return fetchDirectly(reads) }) }
 	prober := probe.New(counted, probe.NewFinder(fetch), func(run model.Run, results []probe.Result, probeError error) error {
 		for index, entry := range run.Entries {
 			if probeError == nil && results[index] == probe.Absent {
@@ -84,15 +94,19 @@ func countEntries(ctx context.Context, store *catalog.Store, inputs []Input, tim
 			return Counts{}, err
 		}
 	}
-	reader := sectionReader{store: store, readAheadBytes: scanReadAheadBytes, runRead: runDirectly, maxKeyBytes: maxKeyBytes}
+	reader := sectionReader{store: store, readAheadBytes: scanReadAheadBytes, runRead: runRead, maxKeyBytes: maxKeyBytes}
 	for _, inputs := range merges {
-		sources, err := reader.openInputs(ctx, inputs, timeRange)
+		var sources []block.Source
+		err := runRead(func() (err error) {
+			sources, err = reader.openInputs(ctx, inputs, timeRange)
+			return err
+		})
 		if err != nil {
 			return counts, err
 		}
 		entries := block.Merge(sources, block.ScanOptions{TimeRange: timeRange, MaxKeyBytes: maxKeyBytes})
 		for err == nil && entries.Next() {
-			err = prober.Add(entries.Run())
+			err = errors.Join(prober.Add(entries.Run()), slot.Checkpoint(ctx))
 		}
 		entries.Close()
 		counts.StoredEntries += entries.Stats().LinesProcessed

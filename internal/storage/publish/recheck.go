@@ -55,5 +55,6 @@ func (p *publication) rewriteObjects(ctx context.Context, unchecked []catalog.Ob
 		return err
 	}
 	countOutput := func() { p.config.RecheckMetrics.AddOutput(output) }
-	return p.config.Collector.CommitChange(ctx, transaction, catalog.Change{Add: output.Objects, Remove: unchecked}, p.config.DeletionDelay, countOutput)
+	change := catalog.Change{Add: output.Objects, Remove: unchecked, DuplicateCount: output.DuplicateCount}
+	return p.config.Collector.CommitChange(ctx, transaction, change, p.config.DeletionDelay, countOutput)
 }

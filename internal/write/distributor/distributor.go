@@ -49,6 +49,9 @@ type Settings interface {
 
 // Config configures a Distributor.
 type Config struct {
+	// CountRefusedBytes, unless it is nil, gets the bytes that are refused for their rate or their content.
+	CountRefusedBytes func(tenant string, byteCount int64)
+
 	NodeID    model.NodeID
 	Rings     ring.Provider
 	Server    *transport.Server

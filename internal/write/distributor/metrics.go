@@ -90,6 +90,9 @@ func describeResult(err error) string {
 func (d *Distributor) countBytes(state *tenantState, result outcome, byteCount int64) {
 	state.byteCounts[result].Add(byteCount)
 	d.metrics.bytes[result].Add(float64(byteCount))
+	if byteCount > 0 && (result == outcomeRateLimited || result == outcomeInvalid) && d.config.CountRefusedBytes != nil {
+		d.config.CountRefusedBytes(state.id, byteCount)
+	}
 }
 
 var (

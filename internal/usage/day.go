@@ -1,0 +1,100 @@
+package usage
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"ringlog/internal/bucket"
+	"ringlog/internal/bucket/document"
+	"ringlog/internal/envelope"
+)
+
+const (
+	// DayPrefix precedes the date in the key of a day's document.
+	DayPrefix   = "usage/days/"
+	dayDuration = 24 * time.Hour
+)
+
+var dayFormat = envelope.Format{Magic: "RUD", Version: 1}
+
+// formatDay returns the UTC day of instant. The results sort in the order of time.
+func formatDay(instant time.Time) string { return instant.UTC().Format(time.DateOnly) }
+
+// account is the state of one tenant on one day.
+type account struct {
+	Tenant string `cbor:"1,keyasint"`
+	// Latest is the latest measurement that succeeded.
+	Latest Measurement `cbor:"2,keyasint"`
+	// StartBytes is the part of Latest.TotalBytes that earlier days have counted.
+	StartBytes int64    `cbor:"3,keyasint,omitempty"`
+	Counters   counters `cbor:"4,keyasint"`
+	// IsStale is set if the latest sample could not measure the tenant.
+	IsStale bool `cbor:"5,keyasint,omitempty"`
+}
+
+func (a *account) getIngestedBytes() int64 { return max(0, a.Latest.TotalBytes-a.StartBytes) }
+
+func (a *account) applyMeasurement(measurement Measurement) {
+	if measurement.ResetVersion != a.Latest.ResetVersion {
+		a.StartBytes = measurement.TotalBytes - a.getIngestedBytes()
+	}
+	a.Latest, a.IsStale = measurement, false
+}
+
+// applyCounters takes the sums of all processes. Those only grow, unless an object is lost.
+func (a *account) applyCounters(sums counters) {
+	a.Counters = counters{max(a.Counters.ScannedBytes, sums.ScannedBytes), max(a.Counters.RefusedBytes, sums.RefusedBytes)}
+}
+
+// dayRecord is the content of a day's document.
+type dayRecord struct {
+	IsFinal bool `cbor:"1,keyasint"`
+	// Accounts is sorted by tenant.
+	Accounts []account `cbor:"2,keyasint"`
+}
+
+// newSuccessor returns the state of the next day before its first sample. If r has a total below its starting one, an earlier
+// day has counted duplicates, and the next day is credited with them.
+func (r dayRecord) newSuccessor() (successor dayRecord) {
+	for _, previous := range r.Accounts {
+		if previous.Latest == (Measurement{}) && previous.StartBytes == 0 {
+			continue
+		}
+		successor.Accounts = append(successor.Accounts, account{
+			Tenant: previous.Tenant, Latest: previous.Latest, StartBytes: previous.StartBytes + previous.getIngestedBytes(),
+		})
+	}
+	return successor
+}
+
+func (r dayRecord) getAccount(tenant string) account {
+	index, exists := slices.BinarySearchFunc(r.Accounts, tenant, func(a account, tenant string) int { return cmp.Compare(a.Tenant, tenant) })
+	if !exists {
+		return account{Tenant: tenant}
+	}
+	return r.Accounts[index]
+}
+
+func newDayDocument(store bucket.Bucket, key string) document.Versioned[dayRecord] {
+	day := document.NewVersioned[dayRecord](store, key, dayFormat)
+	day.RepairAdvice = "restore its latest version, or abandon that day's usage by deleting both it and " + day.Marker.Key
+	return day
+}
+
+func (s *Service) getDayDocument(day time.Time) document.Versioned[dayRecord] {
+	return newDayDocument(s.config.Store.Bucket(), DayPrefix+formatDay(day))
+}
+
+// listDays returns the days that have or had a document, in order.
+func listDays(ctx context.Context, store bucket.Bucket) (days []time.Time, _ error) {
+	keys, err := document.ListVersionedKeys(ctx, store, DayPrefix)
+	for _, key := range keys {
+		if day, err := time.Parse(time.DateOnly, strings.TrimPrefix(key, DayPrefix)); err == nil {
+			days = append(days, day)
+		}
+	}
+	return days, err
+}
