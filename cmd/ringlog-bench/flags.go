@@ -92,6 +92,7 @@ func (f *runFlags) addLoadFlags() {
 	set.Float64Var(&noise.BurstMultiple, "burst", 0, "`multiple` of their ordinary rate that the bursting tenants send")
 	set.IntVar(&noise.BurstTenantCount, "burst-tenants", 1, "number of bursting tenants, the largest first")
 	set.IntVar(&noise.HotStreamCount, "hot-streams", 3, "streams that carry a tenant's burst; 0 for all of its streams")
+	set.IntVar(&searches.RuleCount, "rules", 0, "alerting rules, divided among the tenants and evaluated once a minute")
 	set.IntVar(&noise.HeavyQueryCount, "heavy-queries", 0, "full-range queries that the heavy tenant keeps running")
 	set.IntVar(&noise.HeavyTenant, "heavy-tenant", 1, "`index` of the heavy tenant; 0 is the largest")
 	set.DurationVar(&noise.Start, "noise-start", 20*time.Second, "start of the burst and the heavy queries")

@@ -112,6 +112,8 @@ type SearchConfig struct {
 	// IncidentsPerSecond is the rate of each of the six kinds.
 	IncidentsPerSecond float64 `json:"incidents_per_second"`
 	OthersPerSecond    float64 `json:"others_per_second"`
+	// RuleCount is the number of alerting rules, each of which is evaluated once a minute.
+	RuleCount int `json:"rule_count,omitempty"`
 }
 
 // TargetConfig describes the servers: those at URLs, or else local processes that the run starts and stops.

@@ -39,7 +39,8 @@ const (
 )
 
 // counterMetrics are the series that a usage sums over the servers and their restarts.
-var counterMetrics = []string{level0EntriesMetric, bucketRequestsMetric, bucketReadsMetric, bucketRangeReadsMetric,
+var counterMetrics = []string{ruleOperationsMetric, ruleSuccessesMetric,
+	level0EntriesMetric, bucketRequestsMetric, bucketReadsMetric, bucketRangeReadsMetric,
 	bucketBytesMetric, bucketWrittenBytesMetric}
 
 // fetchMetrics returns the sum of the series of each counter and gauge of server, under NAME for all of them and under

@@ -48,6 +48,7 @@ func (r *Report) PrintText(output io.Writer, options PrintOptions) error {
 	for _, violation := range r.Violations {
 		fmt.Fprintf(table, "VIOLATION: %s\n", violation)
 	}
+	r.printRuleRates(table)
 	r.printSummary(table)
 	return table.Flush()
 }

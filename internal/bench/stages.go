@@ -28,7 +28,8 @@ func (r *run) listStages() (stages []stage) {
 		stages = append(stages, stage{name: "preload", execute: r.runPreload, isShared: true})
 	}
 	// VictoriaLogs acknowledges lines before they are searchable, so its first suite follows the flush.
-	stages = append(stages, stage{name: "load", execute: r.runLoad, isShared: true, isVerified: isVerifiable, hasSuite: isRinglog},
+	load := stage{name: "load", execute: r.runLoad, isShared: true, isVerified: isVerifiable, hasSuite: isRinglog}
+	stages = append(append(stages, r.addRuleStages(load)...),
 		stage{name: "flush", execute: r.system.flushData, isVerified: isVerifiable || r.SkipsCompaction, hasSuite: !isRinglog})
 	if r.SkipsCompaction {
 		return stages

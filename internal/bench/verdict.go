@@ -52,6 +52,7 @@ func (r *Report) ListProblems() []string {
 	if r.Config.checksTargets() {
 		problems = append(problems, r.listMissedTargets()...)
 		problems = append(problems, r.listLateRefusals()...)
+		problems = append(problems, r.listRuleProblems()...)
 		if r.Config.Scenario.ExpectsOverload {
 			problems = append(problems, r.listGoodputDrops()...)
 		}
