@@ -2,6 +2,7 @@ package logql
 
 import (
 	"errors"
+	"slices"
 
 	"ringlog/internal/block"
 	"ringlog/internal/logql/pipeline"
@@ -46,4 +47,17 @@ func compileExclusion(text string) (block.Exclusion, error) {
 		return block.Exclusion{}, errors.New("the query of a deletion must be a log query, not a metric query")
 	}
 	return pipeline.CompileExclusion(log)
+}
+
+// RewritesEntries reports whether a stage of the log query q may change the line or the stream labels of an entry.
+func (q *Query) RewritesEntries() bool {
+	return slices.ContainsFunc(q.tree.(*syntax.LogQuery).Stages, func(stage syntax.Stage) bool {
+		switch stage := stage.(type) {
+		case *syntax.LineFilter, syntax.LabelFilter:
+			return false
+		case *syntax.Parser:
+			return stage.Type == syntax.ParserUnpack
+		}
+		return true
+	})
 }

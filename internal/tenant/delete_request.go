@@ -54,14 +54,6 @@ func newDeleteRequest(deletion model.Deletion, now time.Time, cancelPeriod time.
 	}
 }
 
-// GetStatus returns the status as Loki's API names it.
-func (r DeleteRequest) GetStatus() string {
-	if r.IsProcessed {
-		return "processed"
-	}
-	return "received"
-}
-
 // listDeletions returns the deletions of the requests that satisfy isSelected.
 func (l Lifecycle) listDeletions(isSelected func(DeleteRequest) bool) (deletions model.Deletions) {
 	for _, request := range l.DeleteRequests {

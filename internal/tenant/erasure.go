@@ -5,6 +5,8 @@ import (
 	"errors"
 	"slices"
 	"time"
+
+	"ringlog/internal/model"
 )
 
 // This file holds what package erasure reads and changes of the delete requests.
@@ -119,6 +121,40 @@ func (r *Registry) ListSweptTenants() (tenants []string) {
 	}
 	slices.Sort(tenants)
 	return slices.Compact(tenants)
+}
+
+// ReadRemovableDeletions reads the irrevocable deletions of tenant from the bucket and, unless now is zero, its stream retentions
+// at that confirmed time. checkUnchanged is the catalog.Change.CheckPrecondition of their removal. Two changes can shorten what they
+// select. A longer retention fences the manifest afterwards. The end of StateDeleted precedes the commit of each entry that it spares.
+func (s *Store) ReadRemovableDeletions(ctx context.Context, tenant string, now time.Time,
+) (deletions model.Deletions, checkUnchanged func(context.Context) error, _ error) {
+	type precondition struct {
+		// deletionID is the ID of the request of StateDeleted.
+		deletionID string
+		policy     RetentionPolicy
+	}
+	read := func(ctx context.Context) (lifecycle Lifecycle, current precondition, _ error) {
+		_, err := s.ReadRetention(ctx, tenant)
+		content := s.content.Load()
+		if lifecycle = content.getLifecycle(tenant); lifecycle.State == StateDeleted {
+			current.deletionID = lifecycle.DeleteRequests[0].ID
+		}
+		if !now.IsZero() {
+			current.policy = content.getRetentionPolicy(tenant)
+		}
+		return lifecycle, current, err
+	}
+	lifecycle, initial, err := read(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	return append(lifecycle.ListIrrevocableDeletions(), initial.policy.ListDeletions(now)...), func(ctx context.Context) error {
+		_, current, err := read(ctx)
+		if err == nil && current != initial {
+			return errors.New("refusing to drop entries: the tenant was resumed, or its retention has changed")
+		}
+		return err
+	}, nil
 }
 
 // RemoveExpiredRequests forgets the processed requests of tenant whose entries can be neither pushed nor queried any more.

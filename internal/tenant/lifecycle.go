@@ -1,6 +1,7 @@
 package tenant
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -19,6 +20,8 @@ const (
 	// StateDeleted is a suspension with one delete request, which selects every entry.
 	StateDeleted State = "deleted"
 )
+
+func (s State) String() string { return cmp.Or(string(s), "active") }
 
 // futureTimestampBound exceeds the time by which a push may be ahead of the clock.
 const futureTimestampBound = 15 * time.Minute

@@ -51,7 +51,7 @@ func TestRequestIsCanceledOrRemovedButNotBoth(t *testing.T) {
 	startErasure(t, first, 2*defaultCancelPeriod)
 	requireNoError(t, second.FinishErasure(t.Context(), started))
 	requests := second.GetLifecycle("acme").DeleteRequests
-	checkEqual(t, []string{"processed", "received"}, []string{requests[0].GetStatus(), requests[1].GetStatus()})
+	checkEqual(t, []bool{true, false}, []bool{requests[0].IsProcessed, requests[1].IsProcessed})
 	requireNoError(t, setAcmeRetention(first, 30*24*time.Hour))
 	for _, step := range []struct{ days, expectedCount int }{{30, 2}, {32, 1}} {
 		requireNoError(t, first.RemoveExpiredRequests(t.Context(), "acme", requestTime.AddDate(0, 0, step.days)))

@@ -65,6 +65,8 @@ type history struct {
 	// eventCounts shows which paths the run has taken.
 	eventCounts map[string]int
 	violation   error
+	// isDeleted is nil in a run without deletions.
+	isDeleted func(*entry) bool
 }
 
 func (h *history) countEvent(name string) { h.eventCounts[name]++ }
@@ -129,8 +131,11 @@ func (w *world) getAcknowledged(tenant string, timeRange model.TimeRange) (entri
 	return entries
 }
 
-// isExpired compares e with the true time, which no process knows.
+// isExpired compares e with the true time, which no process knows. A deleted entry counts as expired.
 func (w *world) isExpired(e *entry) bool {
+	if w.isDeleted != nil && w.isDeleted(e) {
+		return true
+	}
 	retention := w.getRetention(e.tenant)
 	return retention > 0 && e.timestamp < w.getTime().Add(-retention).UnixNano()
 }

@@ -70,8 +70,9 @@ func (w *world) getFaultRates() []*float64 {
 	return []*float64{&w.lossRate, &w.duplicationRate, &w.delayRate, &w.bucketFailureRate, &w.bucketRepetitionRate}
 }
 
-// runSeed runs a random cluster under random faults, heals it, and checks that it recovers.
-func runSeed(seed uint64) (w *world) {
+// runSeed runs a random cluster under random faults, heals it, and checks that it recovers. Each of workloads starts further work,
+// and returns its check.
+func runSeed(seed uint64, workloads ...func(*faultInjector) (check func())) (w *world) {
 	w = newWorld(seed)
 	defer w.stopTasks()
 	defer func() {
@@ -89,10 +90,19 @@ func runSeed(seed uint64) (w *world) {
 	clients := []*client{w.newClient(0), w.newClient(1)}
 	f.startFaults()
 	f.startWorkload(clients)
+	var checks []func()
+	for _, start := range workloads {
+		checks = append(checks, start(f))
+	}
 	w.runFor(faultPeriod)
 	if w.violation == nil {
 		f.heal()
 		f.checkRecovery(clients[0])
+	}
+	for _, check := range checks {
+		if w.violation == nil {
+			check()
+		}
 	}
 	return w
 }

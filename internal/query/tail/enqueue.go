@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"ringlog/internal/memory"
+	"ringlog/internal/model"
 	"ringlog/internal/query/logs"
 	"ringlog/internal/query/plan"
 	"ringlog/internal/sched"
@@ -39,6 +40,8 @@ func isFinalError(err error) bool {
 // poll is one read of the source.
 type poll struct {
 	tail *Tail
+	// deletions were known before the read.
+	deletions model.Deletions
 	// progressTime is when a read last succeeded or passed on a page of a replay, plus the waits with backpressure since.
 	progressTime                time.Time
 	hasVisited, hasBackpressure bool
@@ -160,7 +163,7 @@ func (p *poll) enqueueEntries(ctx context.Context, entries []logs.StoredEntry) e
 			return t.service.scheduler.Run(ctx, request, func(checkpoint func() error) error {
 				t.processor.SetCheckpoint(labels.WrapCheckpoint(t.processor.GetLabelBytes, checkpoint))
 				for ; len(entries) > 0 && t.queue.hasSpace(0); entries = entries[1:] {
-					if err := t.enqueueEntry(entries[0], next); err != nil {
+					if err := t.enqueueEntry(entries[0], p.deletions, next); err != nil {
 						return err
 					}
 					labels.Release()
@@ -191,7 +194,7 @@ func (p *poll) enqueueEntries(ctx context.Context, entries []logs.StoredEntry) e
 
 // enqueueEntry requires t.mutex and a CPU slot. After a restart error, the caller grows next and calls it again.
 // After a spaceError, it waits for the client and calls it again.
-func (t *Tail) enqueueEntry(stored logs.StoredEntry, next *entryMemory) error {
+func (t *Tail) enqueueEntry(stored logs.StoredEntry, appliedDeletions model.Deletions, next *entryMemory) error {
 	t.processor.SetStream(stored.Key)
 	entry := t.processor.Materialize(stored.Entry)
 	if err := t.processor.Err(); err != nil {
@@ -218,7 +221,7 @@ func (t *Tail) enqueueEntry(stored logs.StoredEntry, next *entryMemory) error {
 	} else if unreservedBytes := int(size - backlogBytes); !t.queue.hasSpace(unreservedBytes) {
 		return spaceError{unreservedBytes}
 	}
-	t.queue.addEntry(entry, Copy{stored.GetLastArrival(), stored.HashIdentity()}, reservation)
+	t.queue.addEntry(entry, Copy{stored.GetLastArrival(), stored.HashIdentity(), appliedDeletions}, reservation)
 	return nil
 }
 

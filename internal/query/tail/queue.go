@@ -59,6 +59,8 @@ type Copy struct {
 	Arrival int64
 	// Identity is equal for all copies of the entry.
 	Identity uint64
+	// appliedDeletions were known before the entry was read.
+	appliedDeletions model.Deletions
 }
 
 // DroppedStream reports entries of one stream that were not sent.

@@ -106,13 +106,14 @@ func (s *Service) Open(ctx context.Context, request Request) (*Tail, error) {
 		return nil, err
 	}
 	limits := Limits{GetPageBytes: s.getPageBytes, ObjectReservation: s.memory.NewReservation(memory.Tail, request.Tenant)}
+	deletions := s.getDeletions(request.Tenant)
 	backlog, follower, err := s.startFollower(ctx, request, scope, limits)
 	if err != nil {
 		s.releaseSlot(request.Tenant)
 		return nil, err
 	}
 	opened := s.newTail(request, backlog, follower)
-	opened.scope, opened.objectReservation = scope, limits.ObjectReservation
+	opened.scope, opened.objectReservation, opened.backlogDeletions = scope, limits.ObjectReservation, deletions
 	opened.queryBytes = syntax.EstimateMemory(request.Query.String())
 	size := opened.queryBytes
 	for _, entry := range backlog {

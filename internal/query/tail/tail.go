@@ -8,6 +8,7 @@ import (
 
 	"ringlog/internal/logql"
 	"ringlog/internal/memory"
+	"ringlog/internal/model"
 	"ringlog/internal/query/logs"
 	"ringlog/internal/recovery"
 	"ringlog/internal/status"
@@ -34,14 +35,16 @@ type source interface {
 
 // Tail is one live tail.
 type Tail struct {
-	service     *Service
-	tenant      string
-	query       *logql.Query
-	source      source
-	backlog     []logs.StoredEntry
-	queue       *queue
-	isResumable bool
-	scope       cursorScope
+	service *Service
+	tenant  string
+	query   *logql.Query
+	source  source
+	backlog []logs.StoredEntry
+	// backlogDeletions were known before backlog was read.
+	backlogDeletions model.Deletions
+	queue            *queue
+	isResumable      bool
+	scope            cursorScope
 	// reservation holds queryBytes, and the backlog until it is sent.
 	reservation *memory.Reservation
 	queryBytes  int64
@@ -94,7 +97,7 @@ func (t *Tail) readSource(ctx context.Context) error {
 	group, ctx := recovery.NewGroup(ctx)
 	group.Go(func() error {
 		// The backlog is already in memory, so dropping it would save nothing.
-		if err := (&poll{tail: t, neverDrops: true}).enqueueEntries(ctx, t.backlog); err != nil {
+		if err := (&poll{tail: t, neverDrops: true, deletions: t.backlogDeletions}).enqueueEntries(ctx, t.backlog); err != nil {
 			return err
 		}
 		t.backlog = nil
@@ -120,7 +123,7 @@ func (t *Tail) pollSource(ctx context.Context, read func(context.Context, Visito
 		if !wait.Sleep(ctx, pollInterval) {
 			return context.Cause(ctx)
 		}
-		current := &poll{tail: t, progressTime: lastProgress}
+		current := &poll{tail: t, progressTime: lastProgress, deletions: t.service.getDeletions(t.tenant)}
 		err := read(ctx, func(batch Batch) error { return current.visitBatch(ctx, batch) })
 		if status.GetCode(err) == status.InvalidArgument || isFinalError(err) {
 			return err

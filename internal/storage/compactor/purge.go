@@ -1,0 +1,92 @@
+package compactor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"ringlog/internal/model"
+	"ringlog/internal/storage/compact"
+	"ringlog/internal/storage/purge"
+)
+
+// This file holds the steps of package erasure that work on the bucket.
+
+const erasureJob = "erasure"
+
+func (c *Compactor) newPurger() *purge.Purger {
+	return &purge.Purger{Store: c.store, Merger: c.merger, Collector: c.collector}
+}
+
+// IsErasureOwner reports whether this node processes the delete requests of all tenants.
+func (c *Compactor) IsErasureOwner(ctx context.Context) bool {
+	return c.newOwnerSelector().shouldRunJob(ctx, erasureJob)
+}
+
+// GetTenantOwner returns the node that should rewrite the objects of tenant.
+func (c *Compactor) GetTenantOwner(tenant string) model.NodeID {
+	return c.getReachableOwner(formatTenantJob(tenant))
+}
+
+// PurgeTenant is purge.Purger.PurgeTenant, while this node runs no compaction of the tenant.
+func (c *Compactor) PurgeTenant(ctx context.Context, job purge.Job) (removedCount int64, err error) {
+	mode := compact.Background
+	if job.IsForced {
+		mode = compact.Forced
+	}
+	err = c.tenants.RunExclusively(ctx, job.Tenant, mode, func(ctx context.Context) (err error) {
+		removedCount, err = c.newPurger().PurgeTenant(ctx, job)
+		return err
+	})
+	return removedCount, err
+}
+
+// EraseLevel0 returns an error for each tenant of which a level-0 object still may have a deleted entry. Such an object is shared,
+// so it is published and deleted instead of rewritten. That costs a commit for every tenant, but after the usual cancel period
+// no such object remains.
+func (c *Compactor) EraseLevel0(ctx context.Context, deletions map[string]model.Deletions) (failures map[string]error, err error) {
+	if failures, err = c.newPurger().CheckLevel0(ctx, deletions); err == nil && len(failures) == 0 {
+		return nil, nil
+	}
+	cause := c.PublishAll(ctx)
+	if c.config.Cluster != nil {
+		c.dropNotices(ctx, true)
+	}
+	cause = errors.Join(cause, c.DeletePublishedLevel0(ctx, 0))
+	failures, err = c.newPurger().CheckLevel0(ctx, deletions)
+	for tenant, failure := range failures {
+		failures[tenant] = errors.Join(failure, cause)
+	}
+	return failures, err
+}
+
+// EraseTenant returns nil if no object and no deferred section has an entry that job, which must be forced, selects.
+func (c *Compactor) EraseTenant(ctx context.Context, job purge.Job) (removedCount int64, err error) {
+	const maxPassCount = 8
+	tenant := job.Tenant
+	if err := c.PublishDeferredTenant(ctx, tenant); err != nil {
+		return 0, err
+	}
+	// Another writer may commit a copy until the collection closes its epoch, so a pass that finds nothing must follow that.
+	for pass := range maxPassCount {
+		count, err := c.PurgeTenant(ctx, job)
+		if removedCount += count; err != nil {
+			return removedCount, err
+		}
+		if count == 0 && pass > 0 {
+			return removedCount, c.checkNoDeferredSections(ctx, tenant)
+		}
+		if err := c.deleteObsoleteObjects(ctx, tenant); err != nil {
+			return removedCount, err
+		}
+	}
+	return removedCount, fmt.Errorf("tenant %q keeps pushing lines that it has deleted", tenant)
+}
+
+func (c *Compactor) checkNoDeferredSections(ctx context.Context, tenant string) error {
+	stored, err := c.store.ListDeferred(ctx, tenant)
+	if len(stored) > 0 {
+		return fmt.Errorf("object %s may have deleted lines", stored[0].Key)
+	}
+	return err
+}

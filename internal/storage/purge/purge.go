@@ -1,0 +1,180 @@
+// Package purge removes deleted entries from the objects of the bucket. Package erasure decides when.
+//
+// No answer depends on a purge: queries filter by the tenant's deletions, which stay until their entries have expired. So no
+// other writer knows of deletions, and a purge is safe to repeat, to interrupt and to run on several nodes at once. It replaces
+// objects one for one, and records in the manifest which objects it has found clean. An object from any other writer (a paused
+// merge, a resend, a rebuild, a restored copy) has no such record, so queries filter it and the next purge examines it (T15).
+package purge
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"ringlog/internal/block"
+	"ringlog/internal/catalog"
+	"ringlog/internal/logql"
+	"ringlog/internal/model"
+	"ringlog/internal/parallel"
+	"ringlog/internal/storage/garbage"
+	"ringlog/internal/storage/merge"
+)
+
+const (
+	// maxListedObjects bounds the memory of a purge, and objectsPerCommit the work that a conflict discards.
+	maxListedObjects   = 1 << 14
+	objectsPerCommit   = 64
+	maxParallelObjects = 8
+)
+
+// Purger removes entries from the objects of tenants. It is safe for concurrent use.
+type Purger struct {
+	Store     *catalog.Store
+	Merger    *merge.Merger
+	Collector *garbage.Collector
+}
+
+// Job describes one pass over the manifest of a tenant.
+type Job struct {
+	Tenant    string
+	Deletions model.Deletions
+	// CheckPrecondition is that of each catalog.Change that removes entries. It may be nil only if Deletions is irrevocable.
+	CheckPrecondition func(context.Context) error
+	// IsForced also selects the objects of whose time range a retention covers only a part. Each pass would rewrite those.
+	IsForced      bool
+	DeletionDelay time.Duration
+}
+
+// tenantPurge is the state of a Job.
+type tenantPurge struct {
+	*Purger
+	Job
+	exclusions   block.Exclusions
+	removedCount int64
+	// damage holds the errors of the objects in isDamaged, which stop no other object.
+	damage    parallel.ErrorSummary
+	isDamaged map[catalog.ObjectID]bool
+}
+
+// PurgeTenant runs job, and returns the number of the entries that it has removed. It succeeds only if it has examined every
+// object that the manifest listed at the call.
+func (p *Purger) PurgeTenant(ctx context.Context, job Job) (removedCount int64, err error) {
+	pass := tenantPurge{Purger: p, Job: job, isDamaged: map[catalog.ObjectID]bool{}}
+	pass.exclusions, err = logql.CompileDeletions(job.Deletions)
+	for hasMore := true; hasMore && err == nil; {
+		err = catalog.RetryConflicts(func() (err error) {
+			hasMore, err = pass.purgeListedObjects(ctx)
+			return err
+		})
+	}
+	if err := cmp.Or(err, pass.damage.Err()); err != nil {
+		return pass.removedCount, fmt.Errorf("purge tenant %q: %w", job.Tenant, err)
+	}
+	return pass.removedCount, nil
+}
+
+// purgeListedObjects continues after a conflict, because a missing object looks like one.
+func (p *tenantPurge) purgeListedObjects(ctx context.Context) (hasMore bool, conflict error) {
+	byCheck, hasMore, err := p.listObjects(ctx)
+	if err != nil {
+		return false, err
+	}
+	// A change that removes only checked objects keeps its additions checked.
+	for _, objects := range [][]catalog.Object{byCheck[false], byCheck[true]} {
+		for batch := range slices.Chunk(objects, objectsPerCommit) {
+			err := p.purgeObjects(ctx, batch)
+			if err != nil && !catalog.IsConflict(err) {
+				return false, err
+			}
+			conflict = cmp.Or(conflict, err)
+		}
+	}
+	return hasMore, conflict
+}
+
+// selectSettled omits the retentions that cover only a part of the time range of object.
+func (p *tenantPurge) selectSettled(object *catalog.Object) model.Deletions {
+	return slices.DeleteFunc(slices.Clone(p.Deletions), func(deletion model.Deletion) bool {
+		return deletion.IsRetention && !deletion.TimeRange.ContainsRange(object.Section.TimeRange)
+	})
+}
+
+// listObjects returns up to maxListedObjects objects that may have a deleted entry, by their IsChecked.
+func (p *tenantPurge) listObjects(ctx context.Context) (byCheck map[bool][]catalog.Object, hasMore bool, _ error) {
+	manifest, err := p.Store.ReadManifest(ctx, p.Tenant)
+	if err != nil {
+		return nil, false, err
+	}
+	timeRange := model.EmptyTimeRange
+	for _, deletion := range p.Deletions {
+		timeRange = timeRange.Union(deletion.TimeRange)
+	}
+	byCheck = map[bool][]catalog.Object{}
+	err = manifest.VisitObjects(ctx, timeRange, func(object *catalog.Object) bool {
+		if !p.isDamaged[object.ID] && !object.IsPurged(p.Deletions) && (p.IsForced || !object.IsPurged(p.selectSettled(object))) {
+			byCheck[object.IsChecked] = append(byCheck[object.IsChecked], *object)
+		}
+		hasMore = len(byCheck[false])+len(byCheck[true]) == maxListedObjects
+		return !hasMore
+	})
+	return byCheck, hasMore, err
+}
+
+// objectOutcome holds the results of merge.Merger.RemoveExcludedEntries.
+type objectOutcome struct {
+	remaining     []catalog.Object
+	excludedCount int64
+	err           error
+}
+
+// purgeObjects replaces those of objects that have a deleted entry, and records that the others have none.
+func (p *tenantPurge) purgeObjects(ctx context.Context, objects []catalog.Object) error {
+	transaction, err := p.Store.Begin(ctx, p.Tenant)
+	if err != nil {
+		return err
+	}
+	outcomes := make([]objectOutcome, len(objects))
+	if err := p.Store.Environment().RunUntilError(ctx, len(objects), maxParallelObjects, func(ctx context.Context, index int) error {
+		outcome := &outcomes[index]
+		outcome.remaining, outcome.excludedCount, outcome.err = p.Merger.RemoveExcludedEntries(ctx, transaction, objects[index], p.exclusions)
+		return ctx.Err()
+	}); err != nil {
+		return err
+	}
+	change := catalog.Change{CheckPrecondition: p.CheckPrecondition}
+	var unchanged []catalog.Object
+	var excludedCount int64
+	var conflict error
+	for index, outcome := range outcomes {
+		switch {
+		case catalog.IsConflict(outcome.err):
+			conflict = outcome.err
+		case outcome.err != nil:
+			p.damage.Add(outcome.err)
+			p.isDamaged[objects[index].ID] = true
+		case outcome.excludedCount > 0:
+			change.Add, change.Remove = append(change.Add, outcome.remaining...), append(change.Remove, objects[index])
+			excludedCount += outcome.excludedCount
+		default:
+			unchanged = append(unchanged, objects[index])
+		}
+	}
+	p.setDigests(change.Add)
+	p.setDigests(unchanged)
+	if len(change.Remove) > 0 {
+		if err := p.Collector.CommitChange(ctx, transaction, change, p.DeletionDelay, func() { p.removedCount += excludedCount }); err != nil {
+			return err
+		}
+	}
+	obsoleteKeys, err := p.Store.RecordPurge(ctx, p.Tenant, unchanged)
+	return cmp.Or(err, p.Collector.DeleteAfter(ctx, obsoleteKeys, p.DeletionDelay), conflict)
+}
+
+func (p *tenantPurge) setDigests(objects []catalog.Object) {
+	for index := range objects {
+		object := &objects[index]
+		object.PurgeDigest = p.selectSettled(object).ComputeDigest(object.Section.TimeRange)
+	}
+}
