@@ -56,6 +56,20 @@ func (s *Store) SelectPublishedRecords(ctx context.Context, partition model.Part
 	return ids.Intersect(current.Value.Newer.Union(current.Value.Older)), err
 }
 
+// SelectCommittedRecords returns those of the records ids that the tenant's root lists, because a round has read them.
+func (s *Store) SelectCommittedRecords(ctx context.Context, tenant string, partition model.PartitionID, ids model.IDSet) (model.IDSet, error) {
+	manifest, err := s.ReadUnverifiedManifest(bucket.WithUnverifiedAbsence(ctx, ManifestKey(tenant)), tenant)
+	if err != nil || len(ids.Intersect(manifest.GetSourceIDs(partition))) == 0 {
+		return nil, err
+	}
+	// The caller releases the records, so the version must be marked.
+	transaction, err := s.Begin(ctx, tenant)
+	if err != nil {
+		return nil, err
+	}
+	return ids.Intersect(transaction.GetSourceIDs(partition)), nil
+}
+
 // MarkRecordsPublished adds ids to the partition's published records. The caller must first commit all their entries.
 func (s *Store) MarkRecordsPublished(ctx context.Context, partition model.PartitionID, ids model.IDSet) error {
 	if len(ids) == 0 {
@@ -89,7 +103,7 @@ func (e *PublishedSourcesError) Error() string {
 
 func (e *PublishedSourcesError) Unwrap() error { return ErrSuperseded }
 
-// checkSourcesUnpublished returns a *PublishedSourcesError if m has listed sources of change, and has forgotten them.
+// checkSourcesUnpublished returns a *PublishedSourcesError if m lists sources of change, or has forgotten them.
 //
 // A root forgets a source only in a commit that began after the ledger had it. The sources which that commit adds were not in the
 // ledger then, so they are not in change.Published. If m has no such source, the ledger need not be read.
@@ -97,6 +111,9 @@ func (m *Manifest) checkSourcesUnpublished(ctx context.Context, change Change) e
 	return m.store.environment.RunUntilError(ctx, len(change.Sources), maxParallelPageReads, func(ctx context.Context, index int) error {
 		source := change.Sources[index]
 		listed := m.GetSourceIDs(source.Partition)
+		if repeated := source.IDs.Intersect(listed); change.HasOnlyNewSources && len(repeated) > 0 {
+			return &PublishedSourcesError{Source{Partition: source.Partition, IDs: repeated}}
+		}
 		if known, isKnown := change.Published[source.Partition]; !isKnown || len(listed.Subtract(known)) == 0 {
 			return nil
 		}

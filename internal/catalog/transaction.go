@@ -121,8 +121,10 @@ type Change struct {
 	Remove []Object
 	// DuplicateCount is the number of entries of Remove that Add omits because another copy remains.
 	DuplicateCount int64
-	// Sources names the level-0 objects whose sections Add covers, with one element for each partition.
+	// Sources names the records and the level-0 objects whose entries Add covers, with one element for each partition.
 	Sources []Source
+	// HasOnlyNewSources refuses the change if the root lists any of Sources, and not only if it lists all.
+	HasOnlyNewSources bool
 	// Published holds subsets of the partitions' ledgers. The manifest need not remember these sources.
 	Published map[model.PartitionID]model.IDSet
 	// CheckPrecondition, if not nil, is called after each read of the root that the commit may replace. Its error ends

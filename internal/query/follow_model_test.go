@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"ringlog/internal/model"
 	"ringlog/internal/query/plan"
 	"ringlog/internal/query/tail"
 	"ringlog/internal/slowtest"
@@ -22,6 +23,8 @@ type followModel struct {
 	random *rand.Rand
 	// hasRetries adds failed attempts, resends, hedged records and pushes in several records.
 	hasRetries bool
+	// hasRounds publishes most records without a flush.
+	hasRounds bool
 
 	nextNumber   int64
 	acknowledged [][]int64
@@ -89,6 +92,8 @@ func (m *followModel) changeCluster() {
 		index := m.random.IntN(len(m.hiddenRecords))
 		m.hiddenRecords[index]()
 		m.hiddenRecords = slices.Delete(m.hiddenRecords, index, index+1)
+	case choice < 13 && m.hasRounds:
+		m.publishRecords(model.PartitionID(m.random.IntN(partitionCount)))
 	case choice < 14:
 		m.flushPartition(m.random.IntN(partitionCount), 300)
 	case choice < 15 && len(m.level0Objects) > 0:
@@ -131,6 +136,12 @@ func (m *followModel) readFollower() {
 }
 
 func runFollowModel(t *testing.T, seed uint64, hasRetries, hasSingleHolders bool) *followModel {
+	m := newFollowModel(t, seed, hasRetries)
+	m.runSteps(hasSingleHolders)
+	return m
+}
+
+func newFollowModel(t *testing.T, seed uint64, hasRetries bool) *followModel {
 	random := rand.New(rand.NewPCG(seed, 1))
 	pageBytes := []int64{500, 3000, 8 << 20}[random.IntN(3)]
 	limits := tail.Limits{GenerationSize: 1, GetPageBytes: func() int64 { return pageBytes }}
@@ -144,6 +155,11 @@ func runFollowModel(t *testing.T, seed uint64, hasRetries, hasSingleHolders bool
 	if pageBytes > 1<<20 && seed%2 == 0 {
 		m.setPhaseDivisor(20_000)
 	}
+	return m
+}
+
+func (m *followModel) runSteps(hasSingleHolders bool) {
+	t, random := m.t, m.random
 	for range 30 {
 		// Many steps between two polls are a pause.
 		for range []int{1, 1, 3, 12}[random.IntN(4)] {
@@ -170,7 +186,6 @@ func runFollowModel(t *testing.T, seed uint64, hasRetries, hasSingleHolders bool
 			t.Errorf("line %s was neither sent nor reported", line)
 		}
 	}
-	return m
 }
 
 func TestFollowerModelSendsOrReportsEachEntryOnce(t *testing.T) {

@@ -2,6 +2,7 @@ package quorum
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"maps"
 	"slices"
@@ -47,6 +48,8 @@ type sequenceCounters struct{ sequence, largeSequence uint64 }
 // partitionState is what a Client remembers about a partition between requests.
 type partitionState struct {
 	sequenceCounters
+	// lastTenantIDs holds the last ID in the series of each large tenant.
+	lastTenantIDs map[string]model.ID
 	// refusedSources holds the sources whose last record a full replica has refused. refusedCounters counts their IDs.
 	refusedSources  map[recordSource]bool
 	refusedCounters sequenceCounters
@@ -70,6 +73,22 @@ func (s *sequenceCounters) allocateSequence(isLargeTenant bool) uint64 {
 	}
 	s.sequence++
 	return s.sequence
+}
+
+// allocateTenantID returns the next ID in the series of a large tenant. Rounds publish the records of one tenant, so a shared series
+// would give the ID sets a range for each record. A series has its own writer: incarnation, offset by a sequence that never repeats.
+func (s *partitionState) allocateTenantID(incarnation model.Incarnation, tenant string) model.ID {
+	id, isKnown := s.lastTenantIDs[tenant]
+	if !isKnown {
+		id = model.ID{Writer: incarnation, Sequence: model.LargeTenantSequence}
+		binary.BigEndian.PutUint64(id.Writer[8:], binary.BigEndian.Uint64(id.Writer[8:])+s.allocateSequence(true))
+	}
+	if s.lastTenantIDs == nil {
+		s.lastTenantIDs = map[string]model.ID{}
+	}
+	id.Sequence++
+	s.lastTenantIDs[tenant] = id
+	return id
 }
 
 // NewClient returns the client of a production process, with a new writer incarnation.
@@ -132,10 +151,13 @@ func (c *Client) Append(ctx context.Context, r *ring.Ring, p ring.Partition, rec
 	id := model.ID{Writer: c.incarnation}
 	source, wasRefused := recordSource{record.Tenant, record.IsAboveBaseline}, false
 	state := c.updateState(r, &p, func(state *partitionState) {
-		if wasRefused = state.refusedSources[source]; wasRefused {
+		switch wasRefused = state.refusedSources[source]; {
+		case wasRefused:
 			id.Sequence = refusedSequenceOffset + state.refusedCounters.allocateSequence(record.IsLargeTenant)
-		} else {
-			id.Sequence = state.allocateSequence(record.IsLargeTenant)
+		case record.IsLargeTenant:
+			id = state.allocateTenantID(c.incarnation, record.Tenant)
+		default:
+			id.Sequence = state.allocateSequence(false)
 		}
 	})
 	prefix := encodeAppendPrefix(r.Version, p.ID, id, &record)

@@ -25,6 +25,18 @@ func TestInterleavedClassesGiveOneRangeOfIDsEach(t *testing.T) {
 	}
 }
 
+func TestInterleavedLargeTenantsGiveOneRangeOfIDsEach(t *testing.T) {
+	var state partitionState
+	var first, second model.IDSet
+	for range 100 {
+		first.Add(state.allocateTenantID(model.Incarnation{1}, "first"))
+		second.Add(state.allocateTenantID(model.Incarnation{1}, "second"))
+	}
+	if len(first) != 1 || len(second) != 1 || first.Union(second).Len() != 200 {
+		t.Errorf("the tenants have the IDs %v and %v, expected two disjoint ranges of 100", first, second)
+	}
+}
+
 // fullReplicaEnvironment is a partition whose first fullCount replicas have space only for the tenant acme within its baseline.
 type fullReplicaEnvironment struct {
 	systemEnvironment
@@ -73,8 +85,9 @@ func TestRefusedRecordsDoNotFragmentTheStoredIDs(t *testing.T) {
 					}
 				}
 			}
-			if stored := environment.storedIDs; stored.Len() != 300 || len(stored) > 2 {
-				t.Errorf("%d IDs are stored in %d ranges, expected 300 in at most 2", stored.Len(), len(stored))
+			maxRangeCount := map[bool]int{false: 2, true: 3}[isLargeTenant] // Each of the two large tenants has a series.
+			if stored := environment.storedIDs; stored.Len() != 300 || len(stored) > maxRangeCount {
+				t.Errorf("%d IDs are stored in %d ranges, expected 300 in at most %d", stored.Len(), len(stored), maxRangeCount)
 			}
 			if count := environment.sentIDs.Len(); count != 400 {
 				t.Errorf("400 records have %d IDs", count)

@@ -169,6 +169,7 @@ func (s *Server) prepareListing(target *replica.Replica, lock sync.Locker, reque
 	}
 	if request.IsIncremental {
 		response.RecordIDs, response.PeerRecordIDs = target.GetRecordIDs(), target.GetPeerRecordIDs()
+		target.ObserveTail(request.Tenant, request.KnownIDs)
 	}
 	response.PublishedIDs = target.SelectPublished(request.SuspectIDs)
 	return target.PrepareListing(request.Tenant, request.TimeRange), nil

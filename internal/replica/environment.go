@@ -33,6 +33,8 @@ type Environment interface {
 	Flush(id model.ID, records []*Record, done func(model.Level0Object, error))
 	// Publish adds the objects of notices to their tenants' manifests.
 	Publish(notices []*Notice, done func(error))
+	// PublishRecords adds records of one tenant to its manifest in the next round, which isUrgent starts early.
+	PublishRecords(records []*Record, isUrgent bool, done func(error))
 	// ListUnpublished finds the partition's unpublished level-0 objects in the bucket.
 	ListUnpublished(done func([]model.Level0Object, error))
 	// FindLatestTimestamp finds the latest timestamp in the manifests of the tenants whose read set has the partition.

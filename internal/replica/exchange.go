@@ -49,6 +49,8 @@ type Summary struct {
 
 	Flush, Publish JobSummary
 	LargePublish   JobSummary `cbor:",omitzero"`
+	// FallbackTenants holds the large tenants whose records the sender wants flushed instead of offered.
+	FallbackTenants []string `cbor:",omitempty"`
 	// FlushTurn is as in largeTenants.
 	FlushTurn uint64 `cbor:",omitzero"`
 	// IsBusy is the result of Config.IsBusy.
@@ -110,6 +112,7 @@ func (r *Replica) sendSummaries(now time.Time) {
 		LargePublish: r.largePublisher.summarize(now), FlushTurn: r.flushTurn, IsBusy: r.isBusy,
 	}
 	summary.Vote.Seen = r.savedState.Seen
+	summary.Flush.Running, summary.FallbackTenants = summary.Flush.Running.Union(r.offeredIDs), r.listFallbackTenants()
 	summary.HasUnreadableRecords = r.mayHaveUnreadableRecords()
 	if now.Sub(r.saveErrorTime) < peerTimeout {
 		// On a full disk, the replica neither learns of new objects nor drops the notices of published ones.

@@ -54,6 +54,16 @@ func (r *Replica) advanceFlush(now time.Time) {
 		r.passFlushTurn()
 		return
 	}
+	candidates := r.listFlushCandidates(now)
+	if !r.isStopping() {
+		candidates.available = candidates.available.Subtract(r.offeredIDs)
+	}
+	if batch := r.selectFlushBatch(now, &candidates); batch != nil {
+		r.startFlush(now, batch)
+	}
+}
+
+func (r *Replica) listFlushCandidates(now time.Time) flushCandidates {
 	candidates := flushCandidates{
 		available: r.state.selectUnpublished(r.recordIDs).Subtract(r.flusher.running), requested: r.flusher.summarize(now).Requested,
 	}
@@ -69,9 +79,7 @@ func (r *Replica) advanceFlush(now time.Time) {
 		candidates.available = candidates.available.Subtract(p.summary.Flush.Running)
 		candidates.peers = append(candidates.peers, p)
 	}
-	if batch := r.selectFlushBatch(now, &candidates); batch != nil {
-		r.startFlush(now, batch)
-	}
+	return candidates
 }
 
 func (r *Replica) allocateNoticeID(isLarge bool) model.ID {

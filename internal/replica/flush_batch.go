@@ -117,11 +117,10 @@ func (r *Replica) collectDueRecords(now time.Time, records iter.Seq[*Record], is
 	var waiting waitingRecordCounts
 	isDue := false
 	for record := range records {
-		mayBeInTransit := func(p *peer) bool { return p.receiveTime.Sub(record.storeTime) < deliveryTimeout }
-		if record.isLarge != isLarge || slices.ContainsFunc(precedingPeers, mayBeInTransit) {
+		if record.isLarge != isLarge || record.mayBeInTransit(precedingPeers) || r.awaitsOffer(record, now) {
 			continue
 		}
-		isUrgent := record.countedPlacement < r.fence || candidates.requested.Contains(record.ID)
+		isUrgent := r.isUrgent(record, candidates)
 		lead := limitFutureLead(record.futureLead)
 		if !isUrgent && clockErr == nil && record.waitsForTimestamps(now, timeOfDay) {
 			if waiting.tryAdd(record.Tenant) {
@@ -140,6 +139,15 @@ func (r *Replica) collectDueRecords(now time.Time, records iter.Seq[*Record], is
 		return nil
 	}
 	return batch
+}
+
+func (r *Replica) isUrgent(record *Record, candidates *flushCandidates) bool {
+	return record.countedPlacement < r.fence || candidates.requested.Contains(record.ID)
+}
+
+// mayBeInTransit reports whether one of peers may hold the record although its last summary lacks it.
+func (r *Record) mayBeInTransit(peers []*peer) bool {
+	return slices.ContainsFunc(peers, func(p *peer) bool { return p.receiveTime.Sub(r.storeTime) < deliveryTimeout })
 }
 
 // waitingRecordCounts counts the records that one scan leaves to wait for their timestamps. The zero value is valid.

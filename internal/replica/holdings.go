@@ -21,6 +21,8 @@ type Record struct {
 	// isLarge is set if the record is flushed with those of large tenants.
 	isLarge       bool
 	isPlaceholder bool
+	// hasUrgentOffer is set if the last offer of the record has asked for a round at once.
+	hasUrgentOffer bool
 }
 
 // Notice announces that a level-0 object holds the entries of some records. It is immutable.

@@ -15,6 +15,9 @@ type Policy struct {
 	FlushBytes int64
 	// FlushConcurrency is the number of flushes that may run at once. One alone leaves the CPU idle while it uploads.
 	FlushConcurrency int
+	// OfferAge, unless it is 0, is the age at which a large tenant's record is offered to a round instead of being flushed.
+	// By then all replicas have it, and live tails have read it.
+	OfferAge time.Duration
 	// PublishAge is the age of a notice, and PublishBytes the total size of the level-0 objects, at which they are
 	// published.
 	PublishAge   time.Duration
@@ -86,6 +89,7 @@ type Replica struct {
 	damageCheck
 	stopState
 	largeTenants
+	recordOffers
 	// largePublisher publishes the level-0 objects of large tenants, and publisher all others.
 	flusher, publisher, largePublisher job
 	// noticeCount and largeNoticeCount count the flushes of small and of large tenants.
@@ -166,6 +170,7 @@ func (r *Replica) advance() {
 	r.advanceCatchUp(now)
 	r.advanceRepair(now)
 	r.advanceDamageCheck(now)
+	r.advanceOffers(now)
 	r.advanceFlush(now)
 	r.advancePublish(now)
 	r.advanceLargePublish(now)

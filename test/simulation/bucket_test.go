@@ -10,6 +10,7 @@ import (
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/buckettest"
+	"ringlog/internal/catalog"
 	"ringlog/internal/ring"
 )
 
@@ -108,6 +109,9 @@ func (w *world) applyWrite(sender *execution, operation bucket.Operation, key st
 	}
 	if key == markerPrefix+ring.Key {
 		w.readRing() // A fault may damage the ring before the next check reads it.
+	}
+	if tenant, isRoot := catalog.ParseManifestKey(key); isRoot && w.policy.OfferAge > 0 {
+		w.runWithoutFaults(func() { w.markCommittedEntries(tenant) })
 	}
 	data := w.readObject(key)
 	w.addToTrace(xxh3.HashString(key) + xxh3.Hash(data))

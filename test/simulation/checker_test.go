@@ -28,9 +28,11 @@ type entry struct {
 	tenant    string
 	key       model.StreamKey
 	timestamp int64
+	// batchSpan widens the time range of the record, as other entries of a push would.
+	batchSpan time.Duration
 	// payload is a record of only this entry.
-	payload                    []byte
-	isAcknowledged, isUploaded bool
+	payload                                 []byte
+	isAcknowledged, isUploaded, isCommitted bool
 	// flushingPartitions have uploaded a copy. One that has not acknowledged the entry may be the only holder of that notice.
 	flushingPartitions []model.PartitionID
 	// mayBeLost is set if all copies were on disks that were lost together, before its partition uploaded the entry.
@@ -191,7 +193,7 @@ func (w *world) checkResult(name, tenant string, timeRange model.TimeRange, expe
 
 // checkCopies checks P1: until an acknowledged entry is uploaded, two replicas hold it or are still catching up.
 func (w *world) checkCopies(e *entry) {
-	if !e.isAcknowledged || e.isUploaded || w.entries[e.index].mayBeLost {
+	if !e.isAcknowledged || e.isUploaded || w.entries[e.index].isCommitted || w.entries[e.index].mayBeLost {
 		return
 	}
 	copyCount := 0
@@ -203,6 +205,26 @@ func (w *world) checkCopies(e *entry) {
 	}
 	if copyCount < model.QuorumSize {
 		w.fail("acknowledged entry %d of partition %d has %d copies", e.index, e.partition.ID, copyCount)
+	}
+}
+
+// markCommittedEntries sets isCommitted for the entries in the tenant's manifest, if that is readable.
+func (w *world) markCommittedEntries(tenant string) {
+	manifest, err := w.checkerCatalog.ReadUnverifiedManifest(context.Background(), tenant)
+	if err != nil {
+		return
+	}
+	objects, _ := manifest.ListObjects(context.Background(), model.AllTime) // openManifest reports damage.
+	for _, object := range objects {
+		if source, err := w.openSection(object.Key(), object.Section); err == nil {
+			merged := block.Merge([]block.Source{source}, block.ScanOptions{TimeRange: model.AllTime})
+			for merged.Next() {
+				for _, stored := range merged.Run().Entries {
+					w.entries[binary.LittleEndian.Uint32(stored.Line)].isCommitted = true
+				}
+			}
+			merged.Close()
+		}
 	}
 }
 

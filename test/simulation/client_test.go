@@ -36,7 +36,7 @@ func (c *client) writeEntry(e *entry, p ring.Partition) error {
 	r, lossCount, lostQuorumCount := c.stored.Ring, e.lossCount, len(e.lostQuorums)
 	err := c.quorum.Append(context.Background(), r, p, quorum.Record{
 		Tenant: e.tenant, Placement: r.GetWritePlacement().Number, EntryCount: 1, Payload: e.payload,
-		TimeRange:     model.TimeRange{Min: e.timestamp, Max: e.timestamp},
+		TimeRange:     model.TimeRange{Min: e.timestamp - int64(e.batchSpan), Max: e.timestamp},
 		IsLargeTenant: c.world.random.Float64() < c.world.largeRecordRate,
 	})
 	if err == nil && c.world.entries[e.index].isAcknowledged && slices.Contains(e.lostQuorums[lostQuorumCount:], p.ID) {

@@ -3,10 +3,12 @@ package simulation
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"ringlog/internal/model"
 	"ringlog/internal/query/placement"
+	"ringlog/internal/replica"
 	"ringlog/internal/storage/compactor"
 	"ringlog/internal/storage/merge"
 	"ringlog/internal/storage/publish"
@@ -73,6 +75,23 @@ func (c storageCluster) RunTask(_ context.Context, id model.NodeID, task compact
 		return struct{}{}, storage.RunTask(ctx, task)
 	})
 	return err
+}
+
+func (c storageCluster) ListReplicas(partition model.PartitionID) []model.NodeID {
+	if c.node.stored.Ring == nil {
+		return nil
+	}
+	members, _ := c.node.stored.Ring.GetPartition(partition)
+	first := c.node.world.random.IntN(model.ReplicaCount)
+	return slices.Concat(members.Replicas[first:], members.Replicas[:first])
+}
+
+func (c storageCluster) FetchRecords(_ context.Context, nodes []model.NodeID, partition model.PartitionID, ids []model.ID) (replica.Fetched, error) {
+	member, _ := c.node.stored.Ring.GetNode(nodes[0])
+	ids = slices.Clone(ids) // The request may arrive after its timeout.
+	return awaitNode(c.node.world, readMessage, member.GetPeer(), func(target *node) replica.Fetched {
+		return target.getReplica(partition).fetchHeld(ids...)
+	})
 }
 
 // DropNotices does nothing, as if all its messages were lost.

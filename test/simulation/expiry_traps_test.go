@@ -19,13 +19,17 @@ func newExpiryTrap(t *testing.T) *trap {
 	s := newRoundTrap(t)
 	s.writeExpiringEntry()
 	s.runFor(2 * time.Second)
+	s.isolateSummaries(s.a)
+	return s
+}
+
+func (s *trap) isolateSummaries(host int) {
 	s.setDelay(summaryMessage, func(from, to int) time.Duration {
-		if from == s.a || to == s.a {
+		if from == host || to == host {
 			return dropped
 		}
 		return 0
 	})
-	return s
 }
 
 func (s *trap) writeExpiringEntry() {

@@ -257,6 +257,15 @@ func (r *nodeReplica) Publish(notices []*replica.Notice, done func(error)) {
 	r.node.startStorageJob(func() { done(r.node.storage.PublishNotices(context.Background(), notices)) })
 }
 
+func (r *nodeReplica) PublishRecords(records []*replica.Record, isUrgent bool, done func(error)) {
+	r.node.world.publicationCount++
+	r.node.startStorageJob(func() {
+		err := r.node.storage.PublishRecords(context.Background(), r.members.ID, records, isUrgent)
+		r.node.world.countEvent(map[bool]string{true: "a round publishes records", false: "an offer of records fails"}[err == nil])
+		done(err)
+	})
+}
+
 func (r *nodeReplica) ListUnpublished(done func([]model.Level0Object, error)) {
 	r.node.world.startTask(r.node.process, func() { done(r.node.storage.ListUnpublished(context.Background(), r.members.ID)) })
 }

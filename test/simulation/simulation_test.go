@@ -47,6 +47,7 @@ var expectedEvents = []string{
 	"a start refuses a running node's ID", "a superseded process stops", "a start refuses another node's disk",
 	"a part of a round runs on a peer", "a manifest has several checked objects", "a round's object is unchecked",
 	"the controller restores the ring", "an operator rebuilds the ring", "an operator declares a quorum lost",
+	"a round publishes records", "an offer of records fails",
 	"a manifest or ledger is rolled back", "an operator rebuilds a manifest or ledger",
 }
 
@@ -81,6 +82,9 @@ func runSeed(seed uint64, workloads ...func(*faultInjector) (check func())) (w *
 		}
 	}()
 	w.settings = w.drawSettings()
+	if !slices.Contains(regressionSeeds, seed) {
+		w.policy.OfferAge = time.Duration(seed%3) * 500 * time.Millisecond
+	}
 	w.startCluster(3 + w.random.IntN(4))
 	if w.violation != nil {
 		return w

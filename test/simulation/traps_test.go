@@ -30,7 +30,13 @@ type trap struct {
 
 // newTrap returns a cluster whose violation fails the test.
 func newTrap(t *testing.T, nodeCount int) *trap {
+	return newConfiguredTrap(t, nodeCount, func(*world) {})
+}
+
+// newConfiguredTrap is newTrap, and calls configure before the nodes start.
+func newConfiguredTrap(t *testing.T, nodeCount int, configure func(*world)) *trap {
 	w := newWorld(1)
+	configure(w)
 	t.Cleanup(func() {
 		w.stopTasks()
 		if w.violation != nil {

@@ -114,6 +114,9 @@ func (r *Reader) takeSnapshot(ctx context.Context, request Request) (*Snapshot, 
 		if manifest, err = r.addTenantObjects(ctx, request, sources, marks); err != nil {
 			return nil, err
 		}
+		sources.Records = slices.DeleteFunc(sources.Records, func(record *quorum.ListedRecord) bool {
+			return manifest != nil && manifest.GetSourceIDs(record.Partition).Contains(record.ID)
+		})
 	}
 	for _, object := range level0Objects {
 		if manifest == nil || !manifest.GetSourceIDs(object.Partition).Contains(object.ID) {

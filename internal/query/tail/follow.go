@@ -58,8 +58,8 @@ type Limits struct {
 //
 // ReadRecords finds nearly all of them, as records that the previous listing did not have. A record can be flushed before
 // it is read, so ReadObjects compares each new level-0 object with the pushes that were read. Unless the manifest proves
-// that every published object was listed, it replays all sources from the position on. One goroutine may call ReadRecords
-// while another calls ReadObjects, so that a slow bucket does not delay the records.
+// that every published object was listed and every published record read, it replays all sources from the position on.
+// One goroutine may call ReadRecords while another calls ReadObjects, so that a slow bucket does not delay the records.
 type Follower struct {
 	querier *query.Services
 	// request covers all time.
@@ -85,6 +85,8 @@ type followProgress struct {
 	marks catalog.Marks
 	// Every record that was acknowledged before recordsReadAt is either read or in an object.
 	recordsReadAt time.Time
+	// readRecords holds the records of large tenants that are read, or precede the Follower. It is never modified.
+	readRecords quorum.Cursor
 	// Every acknowledged attempt with an Arrival before completeArrival is read, or precedes the Follower.
 	completeArrival int64
 	// isReplaying makes ReadRecords only list, so that entries are passed on in the order of their arrivals.
@@ -128,6 +130,7 @@ func Follow(ctx context.Context, querier *query.Services, request logs.Request, 
 	}
 	f.progress.marks, f.progress.recordsReadAt = listing.Marks, time.UnixMicro(f.origin.OpenedAt)
 	f.records.skipListing(&listing)
+	f.progress.addReadRecords(listing.Cursor)
 	f.skipStoredObjects(ctx, &listing)
 	found, err := f.findBacklog(ctx, request)
 	if len(found) == request.Limit {

@@ -20,7 +20,7 @@ type followedObjects struct {
 	// listed holds the level-0 objects of all listings. pending holds those that are not read yet, by key.
 	listed  catalog.Level0Set
 	pending map[string]quorum.ListedObject
-	// Unless hasGap is set, every entry of manifest is in an object of listed, or precedes the Follower or its last replay.
+	// Unless hasGap is set, every entry of manifest is read, or in an object of listed, or precedes the Follower or its last replay.
 	// manifest is nil until it has been read.
 	manifest *catalog.Manifest
 	hasGap   bool
@@ -142,14 +142,14 @@ func (f *Follower) trackObjects(ctx context.Context) (readAt time.Time, _ error)
 	if err != nil {
 		return readAt, err
 	}
-	f.takeListedObjects()
+	readRecords := f.takeListedObjects().readRecords
 	switch {
 	case state.manifest == nil:
 		state.manifest, state.hasGap = manifest, true
 	case manifest.Version() > state.manifest.Version():
 		added, isComplete := manifest.ListSourcesSince(state.manifest)
 		hasUnlistedSource := slices.ContainsFunc(added, func(source catalog.Source) bool {
-			return len(source.IDs.Subtract(state.listed[source.Partition])) > 0
+			return len(source.IDs.Subtract(state.listed[source.Partition]).Subtract(readRecords[source.Partition])) > 0
 		})
 		state.manifest, state.hasGap = manifest, state.hasGap || !isComplete || hasUnlistedSource
 	}

@@ -79,9 +79,28 @@ func (f *Follower) ReadRecords(ctx context.Context, visit Visitor) error {
 	}
 	if staleError == nil {
 		readAt := f.records.finishListing(listing.Cursor, listedAt)
-		f.updateProgress(func(progress *followProgress) { progress.recordsReadAt = readAt })
+		f.updateProgress(func(progress *followProgress) {
+			progress.recordsReadAt = readAt
+			progress.addReadRecords(f.records.cursor)
+		})
 	}
 	return staleError
+}
+
+// maxReadRanges bounds followProgress.readRecords for one partition. Forgetting a record can only cause a replay.
+const maxReadRanges = 1024
+
+// addReadRecords adds those records of cursor that a round may publish without a level-0 object.
+func (p *followProgress) addReadRecords(cursor quorum.Cursor) {
+	previous := p.readRecords
+	p.readRecords = make(quorum.Cursor, len(cursor))
+	for partition, ids := range cursor {
+		ids = slices.DeleteFunc(slices.Clone(ids), func(idRange model.IDRange) bool { return idRange.To <= model.LargeTenantSequence })
+		if len(previous[partition]) <= maxReadRanges {
+			ids = ids.Union(previous[partition])
+		}
+		p.readRecords[partition] = ids
+	}
 }
 
 // countConcurrentBatches returns the length of the longest prefix of batches within maxBytes and concurrentBatchCount, but at least 1.

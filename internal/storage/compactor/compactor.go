@@ -58,6 +58,8 @@ type Config struct {
 	// Cluster, if not nil, spreads work over the nodes, of which this one is NodeID.
 	Cluster Cluster
 	NodeID  model.NodeID
+	// Replicas is required by PublishRecords, on every node that builds parts.
+	Replicas Replicas
 	// IsOwner reports whether this node is the first of the ring's owners of a background job. Maintenance requires it.
 	IsOwner func(job string) bool
 	// CompactionInterval is the unit of all maintenance timers. It and DeletionDelay take their defaults if they are 0.
@@ -119,7 +121,8 @@ func New(config Config) *Compactor {
 		Store: c.store, Budget: c.budget, NodeID: config.NodeID, ListWorkers: c.listWorkers, RunRemotePart: c.runRemotePart,
 		ReadBuilderLoad: c.readBuilderLoad, FindRemoteCandidates: c.findRemoteCandidates, ReadCached: config.ReadCached,
 		GetPlacementNode: c.getPlacementNode, CacheObject: config.CacheObject, Scheduler: config.Scheduler, Memory: config.Memory,
-		Logger: config.Logger, PartCounter: c.metrics.mergeParts, RepeatedPartCounter: c.metrics.repeatedMergeParts,
+		ReadRecords: c.readRecords,
+		Logger:      config.Logger, PartCounter: c.metrics.mergeParts, RepeatedPartCounter: c.metrics.repeatedMergeParts,
 	})
 	c.Flusher = flush.New(flush.Config{
 		Store: c.store, Budget: c.budget, Scheduler: config.Scheduler, Logger: config.Logger,

@@ -121,6 +121,9 @@ func estimateDecodedBytes(section model.Section) int64 {
 // estimateInputMemory returns the memory of a merge input, which has one section open at a time.
 func estimateInputMemory(input Input, readAheadBytes int64) (size int64) {
 	for _, stored := range input {
+		if stored.Records != nil {
+			return sumRecordMemory(stored.Records)
+		}
 		section := stored.Summary
 		decodedBytes := min(estimateDecodedBytes(section), 2*int64(getFormatOptions(stored.IsDense).BlockBytes))
 		bufferBytes := min(stored.estimateStoredBytes(), stored.getReadAheadBytes(readAheadBytes))

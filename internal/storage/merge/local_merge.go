@@ -87,7 +87,11 @@ func (m *localMerge) writeOutputs(ctx context.Context, tenant string, allocation
 
 func (m *localMerge) openInputs(ctx context.Context, timeRange model.TimeRange) (sources []block.Source, err error) {
 	err = m.slot.RunBlocking(ctx, func() (err error) {
-		sources, err = m.reader.openInputs(ctx, m.Inputs, timeRange)
+		if m.readsRecords() {
+			sources, err = m.openRecords(ctx, m.Inputs[0][0].Records)
+		} else {
+			sources, err = m.reader.openInputs(ctx, m.Inputs, timeRange)
+		}
 		return err
 	})
 	return sources, err

@@ -33,6 +33,7 @@ type Config struct {
 	ReadBuilderLoad func(ctx context.Context, node model.NodeID) (BuilderLoad, error)
 	// FindRemoteCandidates calls FindCandidates on the Merger of node, which may be this one. It fails if node is slow.
 	FindRemoteCandidates func(ctx context.Context, node model.NodeID, request CandidateRequest) ([]string, error)
+	ReadRecords          ReadRecordsFunc
 	// ReadCached, if not nil, fills read from what was passed to CacheObject, and reports whether it could.
 	ReadCached func(read block.Read) bool
 	// GetPlacementNode returns the node that scans the tenant's objects with placementKey, unless it is unreachable.
@@ -90,10 +91,11 @@ type Job struct {
 	// A part keeps only the entries in keyRange, and concurrency parts should fit in memory together.
 	keyRange    block.KeyRange
 	concurrency int
-	// probed, windows and edges are the fields of Part with these names.
-	probed  []catalog.Object
-	windows timeWindows
-	edges   streamEdges
+	// probed, windows, edges and sharedRanges are the fields of Part with these names.
+	probed       []catalog.Object
+	windows      timeWindows
+	edges        streamEdges
+	sharedRanges []model.TimeRange
 }
 
 // Output is the result of a merge, or of a part of one.
@@ -101,6 +103,10 @@ type Output struct {
 	// Objects holds every object whose upload was attempted. Those of one day are in sorted order.
 	Objects        []catalog.Object `cbor:"1,keyasint"`
 	DuplicateCount int64            `cbor:"2,keyasint"`
+	// SharedHashes holds a hash of each entry that a part has written within its SharedRanges.
+	SharedHashes []byte `cbor:"20,keyasint,omitempty"`
+	// RepeatingIDs names the objects of a round that are unchecked because they may repeat an entry of its checked ones.
+	RepeatingIDs []catalog.ObjectID `cbor:"-"`
 }
 
 // Run uploads the output of job, and returns it ready for a commit. If the error wraps block.ErrMemoryLimit, the job has
@@ -119,6 +125,8 @@ func (m *Merger) Run(ctx context.Context, job Job) (output Output, err error) {
 	switch {
 	case job.Operation != OperationMerge:
 		output, err = m.copyInputs(ctx, job)
+	case job.readsRecords():
+		output, err = m.writeRecordRound(ctx, job)
 	case job.Class == sched.Round:
 		output, err = m.writeRound(ctx, job)
 	case job.Workers != nil:
@@ -130,6 +138,9 @@ func (m *Merger) Run(ctx context.Context, job Job) (output Output, err error) {
 	createdAt := m.environment.Now().Unix()
 	for index := range output.Objects {
 		object := &output.Objects[index]
+		if index > 0 && job.readsRecords() && object.ID.Writer != output.Objects[index-1].ID.Writer {
+			clear(runIDs) // Each part has its own writer, and these parts overlap.
+		}
 		key := outputKey{job.windows.getWindow(object.Section.TimeRange.Min), object.HasEarlierCopies}
 		if runIDs[key] == 0 || job.Operation != OperationMerge {
 			runIDs[key] = max(m.environment.Random(), 1)

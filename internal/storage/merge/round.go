@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"ringlog/internal/block"
+	"ringlog/internal/catalog"
 	"ringlog/internal/model"
 )
 
@@ -41,9 +42,12 @@ func (m *Merger) writeRound(ctx context.Context, job Job) (Output, error) {
 			sections = sections[len(input):]
 		}
 	}
-	parts := newRoundParts(job, cuts)
-	builders.partCount = len(parts)
-	return m.runParts(ctx, job.Transaction, parts, max(len(builders.builders), 1)*max(partsPerBuilder, m.budget.SlotCount), builders.writePart)
+	return builders.runParts(ctx, job.Transaction, newRoundParts(job, cuts))
+}
+
+func (s *builderSet) runParts(ctx context.Context, transaction *catalog.Transaction, parts []Part) (Output, error) {
+	s.partCount = len(parts)
+	return s.merger.runParts(ctx, transaction, parts, max(len(s.builders), 1)*max(partsPerBuilder, s.merger.budget.SlotCount), s.writePart)
 }
 
 // streamEdges narrows the key range of a part within its first and its last stream, so that a part can start and end at any

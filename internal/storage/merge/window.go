@@ -21,6 +21,9 @@ func newTimeWindows(inputs []Input) timeWindows {
 	var latest []int64
 	for _, stored := range slices.Concat(inputs...) {
 		latest = append(latest, stored.Summary.TimeRange.Max)
+		for index := range stored.Records {
+			latest = append(latest, stored.Records[index].MaxTime)
+		}
 	}
 	slices.Sort(latest)
 	median := min(max(latest[len(latest)/2], math.MinInt64+dayNanoseconds), math.MaxInt64-dayNanoseconds)

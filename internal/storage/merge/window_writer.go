@@ -246,6 +246,7 @@ func (w *windowWriter) writeRun(ctx context.Context, key outputKey, run model.Ru
 	if w.hasDigestTables {
 		w.outputs[index].digestTable = probe.AppendDigestRows(w.outputs[index].digestTable, run.Entries)
 	}
+	w.output.SharedHashes = appendSharedHashes(w.output.SharedHashes, run, w.sharedRanges)
 	output := &w.outputs[index]
 	for entryIndex := range run.Entries {
 		output.firstArrival = min(output.firstArrival, run.Entries[entryIndex].GetLastArrival())

@@ -34,6 +34,8 @@ type Part struct {
 	Windows   timeWindows `cbor:"8,keyasint,omitempty"`
 	Operation Operation   `cbor:"9,keyasint,omitempty"`
 	Edges     streamEdges `cbor:"10,keyasint,omitzero"`
+	// SharedRanges holds the timestamps that other parts with the same keys may have.
+	SharedRanges []model.TimeRange `cbor:"20,keyasint,omitempty"`
 }
 
 // newParts returns a part of job for each cell.
@@ -54,6 +56,7 @@ func (m *Merger) RunPart(ctx context.Context, part Part) (Output, error) {
 	job := Job{
 		Inputs: part.Inputs, TimeRange: part.TimeRange, IsDense: part.IsDense, Class: part.Class, Operation: part.Operation,
 		keyRange: part.KeyRange, concurrency: m.budget.SlotCount, probed: part.Probed, windows: part.Windows, edges: part.Edges,
+		sharedRanges: part.SharedRanges,
 	}
 	if maxFanIn := m.budget.GetMaxFanIn(job.Inputs); job.Class != sched.Round && len(job.Inputs) > maxFanIn {
 		return Output{}, fmt.Errorf("the memory limit allows a merge of %d inputs, but the part has %d", maxFanIn, len(job.Inputs))
@@ -146,7 +149,7 @@ func (m *Merger) runParts(ctx context.Context, transaction *catalog.Transaction,
 		}
 		return err
 	})
-	var total Output
+	total := Output{RepeatingIDs: uncheckRepeatingParts(outputs)}
 	for _, output := range outputs {
 		total.Objects = append(total.Objects, output.Objects...)
 		total.DuplicateCount += output.DuplicateCount

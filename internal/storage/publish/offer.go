@@ -7,6 +7,7 @@ import (
 
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
+	"ringlog/internal/storage/merge"
 )
 
 const (
@@ -16,20 +17,25 @@ const (
 	maxParallelOffers = 256
 )
 
-// Offer asks the owner of a large tenant to commit level-0 sections in its next round.
+// Offer asks the owner of a large tenant to commit level-0 sections or records in its next round.
 type Offer struct {
-	// Objects is not empty. Each element has only the tenant's section.
+	// Objects is empty only if Records is not. Each element has only the tenant's section.
 	Objects []model.Level0Object `cbor:"1,keyasint"`
 	// Published holds subsets of the ledgers of the objects' partitions.
 	Published catalog.Level0Set `cbor:"2,keyasint"`
 	// IsUrgent starts the round without waiting for more offers.
 	IsUrgent bool `cbor:"3,keyasint,omitempty"`
+	// Records are of Tenant.
+	Tenant  string         `cbor:"4,keyasint,omitempty"`
+	Records []merge.Record `cbor:"5,keyasint,omitempty"`
 }
 
 // OfferResult is the reply to an Offer. Every section that it does not name is committed.
 type OfferResult struct {
 	Failed  catalog.Level0Set `cbor:"1,keyasint,omitempty"`
 	Message string            `cbor:"2,keyasint,omitempty"`
+	// RecordFailure is empty if all records are committed.
+	RecordFailure string `cbor:"3,keyasint,omitempty"`
 }
 
 // offerObjects has each tenant's owner commit its sections of objects, and records those that fail.

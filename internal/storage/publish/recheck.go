@@ -2,11 +2,27 @@ package publish
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"ringlog/internal/catalog"
 	"ringlog/internal/storage/merge"
 )
+
+// recheckRound checks what the committed round has left unchecked. repeating holds its objects that may share entries with its others.
+func (p *publication) recheckRound(ctx context.Context, committed *catalog.Transaction, repeating []catalog.Object) {
+	var err error
+	if unchecked := committed.ListUncheckedObjects(); len(unchecked) > 0 {
+		err = p.recheckObjects(ctx, unchecked, committed.Version())
+	}
+	// The memory may not suffice for a merge of all runs.
+	for _, run := range merge.GroupSortedRuns(repeating) {
+		err = errors.Join(err, p.rewriteObjects(ctx, run.Objects))
+	}
+	if err != nil {
+		p.config.Logger.Info("a round leaves objects unchecked until compaction", "error", err)
+	}
+}
 
 // recheckObjects checks the objects that a round's commit has left unchecked, because another writer had committed
 // overlapping ones after probedVersion. Otherwise every count would have to probe them until compaction does. Only those

@@ -14,7 +14,7 @@ import (
 	"ringlog/internal/storage/merge"
 )
 
-// A large tenant is published by group commit. Its partitions offer their level-0 sections to one node, the owner, which
+// A large tenant is published by group commit. Its partitions offer records or level-0 sections to one node, the owner, which
 // merges all that have arrived into checked objects in the final encoding, and commits them with one conditional PUT.
 // Such a round takes whole sections, whatever their timestamps, and waits for no partition (T9).
 //
@@ -29,14 +29,20 @@ const (
 	// urgentRawBytes, but at most backlogSpeedup times as often.
 	urgentRawBytes = 128 << 20
 	backlogSpeedup = 5
+	// The parts of records are slices of time, so a longer wait would make them no denser. They are at least three quarters full.
+	urgentRecordPartCount = 1.5
 	// offerPollInterval is how often a waiting call checks its offer. Polling lets a simulation schedule the wait.
 	offerPollInterval = 100 * time.Millisecond
 )
 
-// queuedOffer is an offer whose call is waiting. roundQueues.mutex guards result.
+// queuedOffer is an offer whose call is waiting. roundQueues.mutex guards result and wake.
 type queuedOffer struct {
 	Offer
 	result *OfferResult
+	// wake, if not nil, ends the current wait of the call.
+	wake func()
+	// recordPartCount is the size of Records, in parts of a round.
+	recordPartCount float64
 }
 
 // roundQueue holds the offers of one tenant that have no result, oldest first.
@@ -49,12 +55,15 @@ type roundQueue struct {
 
 func (q *roundQueue) isUrgent() bool {
 	var rawBytes int64
+	var recordPartCount float64
 	for _, offer := range q.offers {
 		for _, object := range offer.Objects {
 			rawBytes += object.Sections[0].RawBytes
 		}
+		recordPartCount += offer.recordPartCount
 	}
-	return rawBytes >= urgentRawBytes || slices.ContainsFunc(q.offers, func(offer *queuedOffer) bool { return offer.IsUrgent })
+	return rawBytes >= urgentRawBytes || recordPartCount >= urgentRecordPartCount ||
+		slices.ContainsFunc(q.offers, func(offer *queuedOffer) bool { return offer.IsUrgent })
 }
 
 // roundQueues holds the queue of each tenant that has had an offer within the last round interval.
@@ -65,12 +74,15 @@ type roundQueues struct {
 
 // HandleOffer returns when a round has committed the sections of offer, or has failed to.
 func (p *Publisher) HandleOffer(ctx context.Context, offer Offer) (OfferResult, error) {
-	groups := groupTenants(offer.Objects, 0)
-	if len(groups) != 1 {
-		return OfferResult{}, status.Errorf(status.InvalidArgument, "the offer has sections of %d tenants, expected 1", len(groups))
+	if len(offer.Records) == 0 {
+		groups := groupTenants(offer.Objects, 0)
+		if len(groups) != 1 {
+			return OfferResult{}, status.Errorf(status.InvalidArgument, "the offer has sections of %d tenants, expected 1", len(groups))
+		}
+		offer.Tenant = groups[0].tenants[0][0].Summary.Tenant
 	}
-	own := &queuedOffer{Offer: offer}
-	queue := p.enqueueOffer(groups[0].tenants[0][0].Summary.Tenant, own)
+	own := &queuedOffer{Offer: offer, recordPartCount: p.budget.CountRecordParts(offer.Records)}
+	queue := p.enqueueOffer(offer.Tenant, own)
 	defer p.dequeueOffer(queue, own)
 	for ctx.Err() == nil {
 		result, offers := p.pollOffer(queue, own)
@@ -80,10 +92,25 @@ func (p *Publisher) HandleOffer(ctx context.Context, offer Offer) (OfferResult, 
 		case offers != nil:
 			p.finishRound(queue, offers, p.runRound(ctx, offers))
 		default:
-			_ = p.environment.Sleep(ctx, min(offerPollInterval, p.config.RoundInterval)) // The loop checks ctx.
+			p.waitForRound(ctx, queue, own)
 		}
 	}
 	return OfferResult{}, ctx.Err()
+}
+
+// waitForRound returns when a round of queue has ended or may be due, or when ctx ends.
+func (p *Publisher) waitForRound(ctx context.Context, queue *roundQueue, own *queuedOffer) {
+	delay := min(offerPollInterval, p.config.RoundInterval)
+	ctx, wake := context.WithCancel(ctx)
+	defer wake()
+	p.rounds.mutex.Lock()
+	own.wake = wake
+	// Only the newest offer polls. It also starts the round of the others.
+	if !p.environment.IsSequential && own.result == nil && (queue.isRunning || own != queue.offers[len(queue.offers)-1]) {
+		delay = p.config.RoundInterval / backlogSpeedup
+	}
+	p.rounds.mutex.Unlock()
+	_ = p.environment.Sleep(ctx, delay) // The caller checks its ctx.
 }
 
 func (p *Publisher) enqueueOffer(tenant string, offer *queuedOffer) *roundQueue {
@@ -143,10 +170,15 @@ func (p *Publisher) finishRound(queue *roundQueue, offers []*queuedOffer, result
 	for _, offer := range offers {
 		offer.result = result
 	}
+	for _, offer := range queue.offers {
+		if offer.wake != nil {
+			offer.wake()
+		}
+	}
 	queue.offers = slices.DeleteFunc(queue.offers, func(offer *queuedOffer) bool { return offer.result != nil })
 }
 
-// runRound commits the sections of offers. It returns nil if ctx ends.
+// runRound commits the records and the sections of offers. It returns nil if ctx ends.
 func (p *Publisher) runRound(ctx context.Context, offers []*queuedOffer) *OfferResult {
 	pass := publication{Publisher: p, isRound: true, published: catalog.Level0Set{}, failed: catalog.Level0Set{}}
 	offered := catalog.Level0Set{}
@@ -163,15 +195,23 @@ func (p *Publisher) runRound(ctx context.Context, offers []*queuedOffer) *OfferR
 		}
 	}
 	start := p.environment.Now()
-	pass.publishTenant(ctx, groupTenants(objects, 0)[0].tenants[0], func() {})
+	var result OfferResult
+	if records := listOfferedRecords(offers); len(records) > 0 {
+		if err := catalog.RetryConflicts(func() error { return pass.commitRecords(ctx, offers[0].Tenant, slices.Clone(records)) }); err != nil {
+			result.RecordFailure = err.Error()
+		}
+	}
+	if len(objects) > 0 {
+		pass.publishTenant(ctx, groupTenants(objects, 0)[0].tenants[0], func() {})
+	}
 	if ctx.Err() != nil {
 		return nil
 	}
 	p.config.RoundDurations.Observe(p.environment.Now().Sub(start).Seconds())
 	if err := pass.failures.Err(); err != nil {
-		return &OfferResult{Failed: pass.failed, Message: err.Error()}
+		result.Failed, result.Message = pass.failed, err.Error()
 	}
-	return &OfferResult{}
+	return &result
 }
 
 func newRoundJob(transaction *catalog.Transaction, inputs []merge.Input) merge.Job {

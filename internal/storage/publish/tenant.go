@@ -82,10 +82,8 @@ func (p *publication) commitSections(ctx context.Context, transaction *catalog.T
 	if err := p.config.Collector.CommitChange(ctx, transaction, change, p.config.DeletionDelay, countOutput); err != nil {
 		return sections, err
 	}
-	if unchecked := transaction.ListUncheckedObjects(); p.isRound && len(unchecked) > 0 {
-		if err := p.recheckObjects(ctx, unchecked, transaction.Version()); err != nil {
-			p.config.Logger.Info("a round leaves objects unchecked until compaction", "error", err)
-		}
+	if p.isRound {
+		p.recheckRound(ctx, transaction, nil)
 	}
 	return remaining, nil
 }

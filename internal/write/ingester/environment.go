@@ -25,6 +25,7 @@ const (
 	batchSyncDelay = 8 * time.Millisecond
 	summaryTimeout = 2 * time.Second
 	fetchTimeout   = 10 * time.Second
+	offerTimeout   = 40 * time.Second
 	diskTimeout    = time.Minute
 	flushTimeout   = 5 * time.Minute
 	publishTimeout = 30 * time.Minute
@@ -58,7 +59,7 @@ func (p *partition) SendSummary(rank int, summary replica.Summary) {
 func (p *partition) Fetch(rank int, ids []model.ID, done func(replica.Fetched)) {
 	peer, _ := p.getPeer(rank)
 	runOperation(p, "fetch", fetchTimeout, func(ctx context.Context) (replica.Fetched, error) {
-		return transport.CallTyped[fetchRequest, replica.Fetched](ctx, p.ingester.config.Client, peer, transport.MethodFetch, fetchRequest{p.members.ID, ids})
+		return transport.CallTyped[FetchRequest, replica.Fetched](ctx, p.ingester.config.Client, peer, transport.MethodFetch, FetchRequest{p.members.ID, ids})
 	}, func(fetched replica.Fetched, _ error) {
 		p.ingester.metrics.repairedRecords.Add(float64(len(fetched.Records)))
 		done(fetched)
@@ -174,6 +175,12 @@ func (p *partition) readPayloads(records []*replica.Record, buffer []byte) ([][]
 func (p *partition) Publish(notices []*replica.Notice, done func(error)) {
 	runAction(p, "publish", publishTimeout, func(ctx context.Context) error {
 		return p.ingester.config.Storage.PublishNotices(ctx, notices)
+	}, done)
+}
+
+func (p *partition) PublishRecords(records []*replica.Record, isUrgent bool, done func(error)) {
+	runAction(p, "publish_records", offerTimeout, func(ctx context.Context) error {
+		return p.ingester.config.Storage.PublishRecords(ctx, p.members.ID, records, isUrgent)
 	}, done)
 }
 

@@ -91,7 +91,7 @@ func TestVersion1Messages(t *testing.T) {
 		Records:          newGoldenIDs(10), Damaged: newGoldenIDs(20), Notices: newGoldenIDs(30), Covered: newGoldenIDs(40),
 		Published: newGoldenIDs(50), Aborted: newGoldenIDs(60), Watermark: goldenWatermark, Flush: job, Publish: job,
 	}})
-	requireMessageFormat(t, "v1.fetch-request", fetchRequest{Partition: 2, IDs: []model.ID{goldenID}})
+	requireMessageFormat(t, "v1.fetch-request", FetchRequest{Partition: 2, IDs: []model.ID{goldenID}})
 	requireMessageFormat(t, "v1.fetch-response", replica.Fetched{
 		Records: []replica.FetchedRecord{{Header: goldenHeader, Payload: []byte("payload")}}, Notices: []*replica.Notice{&goldenNotice},
 	})

@@ -24,7 +24,7 @@ func (i *Ingester) registerHandlers() {
 	server.HandleAsync(transport.MethodAppend, i.quorumServer.HandleAppend)
 	server.HandleAsync(transport.MethodAppendExcess, i.handleAppendExcess)
 	server.HandleAsync(transport.MethodExchange, func(request []byte, reply func([]byte, error)) { reply(nil, i.handleExchange(request)) })
-	transport.HandleTyped(server, transport.MethodFetch, i.handleFetch)
+	transport.HandleTyped(server, transport.MethodFetch, i.HandleFetch)
 	server.Handle(transport.MethodList, i.quorumServer.HandleList)
 }
 
@@ -69,7 +69,8 @@ func (i *Ingester) handleExchange(encoded []byte) error {
 	return nil
 }
 
-func (i *Ingester) handleFetch(_ context.Context, request fetchRequest) (fetched replica.Fetched, err error) {
+// HandleFetch returns the first of the requested records and notices that the node holds.
+func (i *Ingester) HandleFetch(_ context.Context, request FetchRequest) (fetched replica.Fetched, err error) {
 	p, ringVersion := i.findPartition(request.Partition)
 	if p == nil {
 		return fetched, quorum.NewMissingPartitionError(i.config.NodeID, request.Partition, ringVersion)

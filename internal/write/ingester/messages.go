@@ -13,7 +13,8 @@ type exchangeRequest struct {
 	Summary     replica.Summary   `cbor:"3,keyasint"`
 }
 
-type fetchRequest struct {
+// FetchRequest asks for records and notices. The parts of a round send it too.
+type FetchRequest struct {
 	Partition model.PartitionID `cbor:"1,keyasint"`
 	IDs       []model.ID        `cbor:"2,keyasint"`
 }

@@ -1,0 +1,92 @@
+package query_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+	"testing"
+	"time"
+
+	"ringlog/internal/bucket"
+	"ringlog/internal/catalog"
+	"ringlog/internal/model"
+	"ringlog/internal/quorum"
+	"ringlog/internal/replica"
+	"ringlog/internal/slowtest"
+	"ringlog/internal/storage/compactor"
+)
+
+func (f *followTest) ListReplicas(model.PartitionID) []model.NodeID { return []model.NodeID{"replica"} }
+
+func (f *followTest) FetchRecords(_ context.Context, _ []model.NodeID, partition model.PartitionID, ids []model.ID) (replica.Fetched, error) {
+	payload, err := f.ReadRecord(partition, ids[0], nil)
+	return replica.Fetched{Records: []replica.FetchedRecord{{Header: replica.Header{ID: ids[0]}, Payload: payload}}}, err
+}
+
+// makeTenantLarge applies to all later records.
+func (f *followTest) makeTenantLarge() {
+	f.sequence += model.LargeTenantSequence
+	f.compactor = compactor.New(compactor.Config{
+		Store: catalog.NewStore(catalog.Config{Bucket: f.store}), Replicas: f, RoundInterval: time.Microsecond, Logger: slog.New(slog.DiscardHandler),
+	})
+}
+
+// publishRecords commits the partition's records in a round, and releases them.
+func (f *followTest) publishRecords(partition model.PartitionID) {
+	var records []*replica.Record
+	for _, listed := range mustSucceed(f.List(f.t.Context(), testTenant, model.AllTime, 1<<20, nil)).Records {
+		if listed.Partition == partition {
+			records = append(records, &replica.Record{Header: replica.Header{
+				ID: listed.ID, Tenant: testTenant, TimeRange: listed.TimeRange, EntryCount: uint32(listed.EntryCount),
+			}})
+		}
+	}
+	if len(records) > 0 {
+		mustSucceed(0, f.compactor.PublishRecords(f.t.Context(), partition, records, true))
+	}
+	f.withLock(func() {
+		for _, record := range records {
+			delete(f.records, quorum.RecordKey{Partition: partition, ID: record.ID})
+			f.publishedThrough = max(f.publishedThrough, record.TimeRange.Max)
+		}
+		f.publishCount++
+	})
+}
+
+func TestFollowerReplaysARecordThatWasPublishedUnread(t *testing.T) {
+	f := newFollowTest(t)
+	f.makeTenantLarge()
+	f.requireLines(f.pushRange(0, 1, 2)...)
+	unread := f.pushRange(0, 3, 2)
+	f.publishRecords(0)
+	f.requireLines(unread...)
+}
+
+func TestFollowerNeedsNoObjectForPublishedRecordsThatItHasRead(t *testing.T) {
+	f := newFollowTest(t)
+	f.makeTenantLarge()
+	f.requireLines(f.pushRange(0, 1, 2)...)
+	f.publishRecords(0)
+	f.store.SetHook(func(_ context.Context, _ bucket.Operation, key string, apply func() error) error {
+		if strings.HasSuffix(key, ".data") {
+			return errors.New("injected failure")
+		}
+		return apply()
+	})
+	f.requireLines(f.pushRange(0, 3, 2)...)
+}
+
+func TestFollowerModelWithRoundsOfRecords(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	for seed := range *followSeedCount {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			m := newFollowModel(t, seed, seed%4 < 2)
+			m.hasRounds = true
+			m.makeTenantLarge()
+			m.runSteps(seed%8 < 4)
+		})
+	}
+}

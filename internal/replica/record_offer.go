@@ -1,0 +1,160 @@
+package replica
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"ringlog/internal/model"
+)
+
+// A large tenant's records normally skip level 0. The first-ranked replica that holds them offers them to the tenant's next
+// round, which reads them from any replica and commits them in the final encoding. The replica then marks them as published, as
+// it does the records of a notice, so it drops nothing that a manifest does not cover (I5).
+//
+// A round needs the tenant's owner and its manifest, and a flush needs neither. So a tenant falls back to level 0 for a while if
+// its rounds fail or lag. The summaries name such tenants, so that the replicas can take turns at those flushes. A replica that
+// disagrees only causes a copy, which the next round omits.
+
+const (
+	// maxOfferDelay is the age from which a record is flushed instead of offered, and from which an offer shows a lag.
+	maxOfferDelay = 20 * time.Second
+	// maxOfferedFlushes bounds the unanswered offers of one tenant, in multiples of Policy.FlushBytes.
+	maxOfferedFlushes = 16
+	// maxTailLag is the age of an unread record from which a live tail counts as behind.
+	maxTailLag = time.Second
+	// A tenant uses level 0 for failureFallbackTime after a failed offer, and for fallbackTime after any other cause.
+	fallbackTime        = 10 * time.Second
+	failureFallbackTime = 30 * time.Second
+)
+
+// recordOffers is the state of offering records to rounds.
+type recordOffers struct {
+	// offeredIDs holds the records of the unanswered offers.
+	offeredIDs model.IDSet
+	// offerTime is when the records that had reached Policy.OfferAge were last offered.
+	offerTime time.Time
+	// fallbackEnds holds the tenants that this replica has sent to level 0.
+	fallbackEnds map[string]time.Time
+}
+
+func (r *Replica) startFallback(tenant string, end time.Time) {
+	if r.fallbackEnds == nil {
+		r.fallbackEnds = map[string]time.Time{}
+	}
+	if previous, isKnown := r.fallbackEnds[tenant]; end.After(previous) {
+		r.fallbackEnds[tenant], r.isSummaryDue = end, r.isSummaryDue || !isKnown
+	}
+}
+
+func (r *Replica) listFallbackTenants() []string { return slices.Sorted(maps.Keys(r.fallbackEnds)) }
+
+// ObserveTail passes the records that a live tail of tenant has read. One that is behind needs level-0 objects, since it
+// would otherwise replay the manifest after each round.
+func (r *Replica) ObserveTail(tenant string, readIDs model.IDSet) {
+	now := r.environment.Now()
+	for _, record := range slices.Backward(r.tenantRecords[tenant]) {
+		if r.config.Policy.OfferAge == 0 || !record.isLarge || readIDs.Contains(record.ID) {
+			return
+		}
+		if now.Sub(record.storeTime) >= maxTailLag {
+			r.startFallback(tenant, now.Add(fallbackTime))
+			return
+		}
+	}
+}
+
+// awaitsOffer reports whether flushes leave record to a round.
+func (r *Replica) awaitsOffer(record *Record, now time.Time) bool {
+	if r.config.Policy.OfferAge == 0 || !record.isLarge || record.futureLead > largeFlushAge || now.Sub(record.storeTime) >= maxOfferDelay {
+		return false
+	}
+	_, hasFallback := r.fallbackEnds[record.Tenant]
+	return !hasFallback && !slices.ContainsFunc(r.peers, func(p *peer) bool {
+		return p.isConnected(now) && slices.Contains(p.summary.FallbackTenants, record.Tenant)
+	})
+}
+
+// advanceOffers offers the records that are old enough once in each Policy.OfferAge, and requested or fenced ones at once.
+func (r *Replica) advanceOffers(now time.Time) {
+	maps.DeleteFunc(r.fallbackEnds, func(_ string, end time.Time) bool { return !now.Before(end) })
+	if r.config.Policy.OfferAge == 0 || r.largeFlushBytes == 0 || !r.hasPeerInformation(now) {
+		return
+	}
+	isDue := now.Sub(r.offerTime) >= r.config.Policy.OfferAge
+	candidates := r.listFlushCandidates(now)
+	if isDue {
+		r.offerTime = now
+	} else if len(candidates.requested) == 0 {
+		return
+	}
+	isConnected := slices.ContainsFunc(r.peers, func(p *peer) bool { return p.isConnected(now) })
+	batches := r.collectOfferBatches(now, &candidates)
+	for _, tenant := range slices.Sorted(maps.Keys(batches)) {
+		switch batch := batches[tenant]; {
+		case batch.hasLag || !isConnected || r.isStopping() || r.flusher.hasFailed() && len(r.flusher.attempts) > 0:
+			r.startFallback(tenant, now.Add(fallbackTime))
+		case len(batch.records) > 0 && (isDue || batch.isUrgent):
+			r.startOffer(tenant, batch)
+		}
+	}
+}
+
+// offerBatch holds the records of one tenant's next offer.
+type offerBatch struct {
+	records []*Record
+	// flushBytes also counts the records of unanswered offers.
+	flushBytes       int64
+	isUrgent, hasLag bool
+}
+
+// collectOfferBatches returns a batch for each tenant with records that are this replica's to offer. A record that becomes
+// urgent is offered a second time, which starts its round.
+func (r *Replica) collectOfferBatches(now time.Time, candidates *flushCandidates) map[string]*offerBatch {
+	owned, precedingPeers := candidates.available, r.listPrecedingPeers(candidates, false)
+	for _, p := range precedingPeers {
+		owned = owned.Subtract(p.summary.Records)
+	}
+	timeOfDay, clockErr := r.environment.GetTimeOfDay()
+	batches := map[string]*offerBatch{}
+	for record := range r.iterateRecords(owned) {
+		isOffered := record.isLarge && r.offeredIDs.Contains(record.ID)
+		if !isOffered && (!r.awaitsOffer(record, now) || record.mayBeInTransit(precedingPeers)) {
+			continue
+		}
+		batch := batches[record.Tenant]
+		if batch == nil {
+			batch = &offerBatch{}
+			batches[record.Tenant] = batch
+		}
+		age := now.Sub(record.storeTime)
+		batch.flushBytes += record.estimateFlushBytes()
+		batch.hasLag = batch.hasLag || age >= maxOfferDelay || batch.flushBytes/maxOfferedFlushes > r.config.Policy.FlushBytes
+		switch {
+		case r.isUrgent(record, candidates) && !record.hasUrgentOffer:
+			batch.records, batch.isUrgent = append(batch.records, record), true
+		case !isOffered && age >= r.config.Policy.OfferAge && (clockErr != nil || !record.waitsForTimestamps(now, timeOfDay)):
+			batch.records = append(batch.records, record)
+		}
+	}
+	return batches
+}
+
+func (r *Replica) startOffer(tenant string, batch *offerBatch) {
+	var ids model.IDSet
+	for _, record := range batch.records {
+		ids.Add(record.ID)
+		record.hasUrgentOffer = batch.isUrgent
+	}
+	r.offeredIDs = r.offeredIDs.Union(ids)
+	r.environment.PublishRecords(batch.records, batch.isUrgent, func(err error) {
+		r.offeredIDs = r.offeredIDs.Subtract(ids)
+		if err == nil {
+			r.markRecordsPublished(batch.records, ids)
+		} else {
+			r.startFallback(tenant, r.environment.Now().Add(failureFallbackTime))
+			r.isSummaryDue = true
+		}
+		r.advance()
+	})
+}

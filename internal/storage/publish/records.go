@@ -1,0 +1,111 @@
+package publish
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"ringlog/internal/catalog"
+	"ringlog/internal/model"
+	"ringlog/internal/replica"
+	"ringlog/internal/storage/merge"
+)
+
+// A partition may offer a large tenant's records instead of a level-0 copy of them. The commit adds their IDs to the sources of
+// the root, which makes a repeated offer free and needs no ledger. Nothing here recovers from a failure: the replicas still hold
+// the records, and flush them.
+
+// maxRootRecordRanges bounds the ID ranges of one partition in a root. Each restart of a distributor adds one.
+const maxRootRecordRanges = 64
+
+// PublishRecords returns nil once a round has committed records, which are of one tenant.
+func (p *Publisher) PublishRecords(ctx context.Context, partition model.PartitionID, records []*replica.Record, isUrgent bool) error {
+	offer := Offer{Tenant: records[0].Tenant, Records: make([]merge.Record, len(records)), IsUrgent: isUrgent}
+	for index, record := range records {
+		offer.Records[index] = merge.Record{
+			Partition: partition, Writer: record.ID.Writer, Sequence: record.ID.Sequence, MinTime: record.TimeRange.Min,
+			MaxTime: record.TimeRange.Max, EntryCount: record.EntryCount, RawBytes: record.RawBytes, Size: record.Size,
+		}
+	}
+	result, err := p.config.SendOffer(ctx, p.config.ListOwners(offer.Tenant, 1)[0], offer)
+	if err == nil && result.RecordFailure != "" {
+		return errors.New(result.RecordFailure)
+	}
+	return err
+}
+
+// listOfferedRecords returns each record of offers once.
+func listOfferedRecords(offers []*queuedOffer) (records []merge.Record) {
+	listed := catalog.Level0Set{}
+	for _, offer := range offers {
+		for _, record := range offer.Records {
+			if !listed[record.Partition].Contains(record.GetID()) {
+				listed.AddID(record.Partition, record.GetID())
+				records = append(records, record)
+			}
+		}
+	}
+	return records
+}
+
+// commitRecords commits those of records that the tenant's root does not list. It modifies records.
+func (p *publication) commitRecords(ctx context.Context, tenant string, records []merge.Record) error {
+	transaction, err := p.store.Begin(ctx, tenant)
+	if err != nil {
+		return err
+	}
+	records = slices.DeleteFunc(records, func(record merge.Record) bool {
+		return transaction.GetSourceIDs(record.Partition).Contains(record.GetID())
+	})
+	if len(records) == 0 {
+		return nil
+	}
+	sources := catalog.Level0Set{}
+	for _, record := range records {
+		sources.AddID(record.Partition, record.GetID())
+	}
+	change := catalog.Change{Sources: sources.ListSources(), HasOnlyNewSources: true}
+	if change.Published, err = p.moveRecordIDs(ctx, transaction, change.Sources); err != nil {
+		return err
+	}
+	output, err := p.config.Merger.Run(ctx, newRoundJob(transaction, p.budget.DivideRecords(tenant, records)))
+	if err != nil {
+		return err
+	}
+	change.Add = output.Objects
+	change.CheckPrecondition = func(ctx context.Context) error { return p.checkRecordsUnpublished(ctx, change.Sources) }
+	countOutput := func() { p.config.Metrics.AddOutput(output) }
+	if err := p.config.Collector.CommitChange(ctx, transaction, change, p.config.DeletionDelay, countOutput); err != nil {
+		return err
+	}
+	p.recheckRound(ctx, transaction, slices.DeleteFunc(output.Objects, func(object catalog.Object) bool {
+		return !slices.Contains(output.RepeatingIDs, object.ID)
+	}))
+	return nil
+}
+
+// moveRecordIDs returns the IDs that the root may forget, after it has added them to their partitions' published records.
+func (p *publication) moveRecordIDs(ctx context.Context, transaction *catalog.Transaction, sources []catalog.Source) (catalog.Level0Set, error) {
+	moved := catalog.Level0Set{}
+	for _, source := range sources {
+		if ids := transaction.GetSourceIDs(source.Partition); len(ids) > maxRootRecordRanges {
+			if err := p.store.MarkRecordsPublished(ctx, source.Partition, ids); err != nil {
+				return nil, err
+			}
+			moved[source.Partition] = ids
+		}
+	}
+	return moved, nil
+}
+
+// checkRecordsUnpublished fails if records were published from level 0 while the round was paused. They may have expired since.
+func (p *publication) checkRecordsUnpublished(ctx context.Context, sources []catalog.Source) error {
+	return p.environment.RunUntilError(ctx, len(sources), merge.MaxParallelReads, func(ctx context.Context, index int) error {
+		published, err := p.store.SelectPublishedRecords(ctx, sources[index].Partition, sources[index].IDs)
+		if len(published) > 0 {
+			return fmt.Errorf("%d records of partition %d are already published", published.Len(), sources[index].Partition)
+		}
+		return err
+	})
+}
