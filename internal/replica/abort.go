@@ -12,6 +12,8 @@ import (
 //
 // The promise guards against the votes of the peers' generations in State.AbortedSeen. Once both peers have restarted,
 // every vote of this replica shows those votes to be superseded (T1), and the promise is forgotten.
+//
+// A peer may lose its promise with its disk. The holder therefore repeats the records that it has dropped to a peer that catches up.
 
 // abortUnknown promises never to vote for those of a peer's damaged records that this replica has not voted for.
 func (r *Replica) abortUnknown(damagedIDs model.IDSet) {
@@ -23,6 +25,19 @@ func (r *Replica) abortUnknown(damagedIDs model.IDSet) {
 	r.state.Aborted = r.state.Aborted.Union(unknown)
 	r.state.AbortedSeen = r.state.Seen
 	r.isStateDirty = true
+}
+
+// restoreAborts promises again never to vote for the records that a peer has dropped.
+func (r *Replica) restoreAborts(droppedIDs model.IDSet) {
+	if len(droppedIDs.Subtract(r.state.Aborted)) > 0 {
+		r.state.Aborted, r.state.AbortedSeen, r.isStateDirty = r.state.Aborted.Union(droppedIDs), r.state.Seen, true
+	}
+}
+
+// dropAborted drops the damaged records ids, which the peers have aborted.
+func (r *Replica) dropAborted(ids model.IDSet) {
+	r.droppedIDs = r.droppedIDs.Union(ids)
+	r.dropRecords(ids)
 }
 
 // forgetObsoleteAborts follows each change of State.Seen, so that both are saved together.

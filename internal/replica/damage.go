@@ -22,6 +22,8 @@ import (
 
 // damageCheck paces the reads of the damaged records.
 type damageCheck struct {
+	// droppedIDs holds the aborted records that this incarnation has dropped, although it may have voted for them.
+	droppedIDs       model.IDSet
 	isCheckingDamage bool
 	damageCheckTime  time.Time
 }
@@ -110,7 +112,7 @@ func (r *Replica) advanceDamageCheck(now time.Time) {
 				unreadableIDs.Add(record.ID)
 			}
 		}
-		r.dropRecords(r.selectAbortedByPeers(unreadableIDs.Union(corruptIDs), false))
+		r.dropAborted(r.selectAbortedByPeers(unreadableIDs.Union(corruptIDs), false))
 		r.dropUnrecoverable(corruptIDs.Intersect(r.damagedIDs))
 		r.advance()
 	})
@@ -122,7 +124,7 @@ func (r *Replica) dropUnrecoverable(corruptIDs model.IDSet) {
 		corruptIDs = r.selectAbortedByPeers(corruptIDs, true)
 	}
 	if len(corruptIDs) > 0 {
-		r.dropRecords(corruptIDs)
+		r.dropAborted(corruptIDs)
 		r.environment.ReportPossibleLoss("a replica has dropped corrupt records, because it is retired or a peer was declared lost")
 	}
 }

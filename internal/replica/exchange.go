@@ -46,6 +46,8 @@ type Summary struct {
 	Watermark Watermark
 	// Aborted holds those IDs in the receiver's last Damaged for which the sender will never vote.
 	Aborted model.IDSet
+	// Dropped is the sender's droppedIDs, unless the receiver has caught up.
+	Dropped model.IDSet `cbor:",omitempty"`
 
 	Flush, Publish JobSummary
 	LargePublish   JobSummary `cbor:",omitzero"`
@@ -93,6 +95,7 @@ func (r *Replica) Receive(summary Summary) {
 	vote.Seen[vote.Rank] = vote.Generation
 	r.mergeSeen(vote.Seen)
 	r.markPublished(summary.Published, summary.Watermark)
+	r.restoreAborts(summary.Dropped)
 	r.abortUnknown(summary.Damaged)
 	r.updateCatchUpTarget(sender)
 	r.advance()
@@ -127,6 +130,9 @@ func (r *Replica) sendSummaries(now time.Time) {
 			summary.ReceiverSequence = p.summary.Sequence
 			summary.Aborted = r.selectAborted(p)
 			summary.Published = r.savedState.selectPublished(p.liveIDs.Union(p.summary.Damaged))
+		}
+		if p.summary == nil || !p.summary.Vote.IsReady || p.summary.Vote.Generation < r.state.Seen[p.rank] {
+			summary.Dropped = r.droppedIDs
 		}
 		if !r.IsDrained() || p.isReachable(now) && len(summary.Published) > 0 {
 			r.environment.SendSummary(p.rank, summary)
