@@ -6,15 +6,23 @@ import (
 
 	"ringlog/internal/block/frame"
 	"ringlog/internal/block/shred"
+	"ringlog/internal/model"
 	"ringlog/internal/textsearch"
 )
 
 // maxRequestedFrames is the number of round trips for single frames after which a block fetches all of its frames.
 const maxRequestedFrames = 2
 
+// ParsedLabelTest describes a label that the caller requires. An entry has it as a stream label, as metadata or in its line.
+type ParsedLabelTest struct {
+	model.Label
+	// Excludes returns true only if none of lines has the label.
+	Excludes func(lines shred.Column) (bool, error)
+}
+
 // prefilter is the state of the first stage of ScanBlocks.
 type prefilter struct {
-	isPrepared bool
+	isPrepared, hasParsedLabel bool
 	// lineRequirement is that of the line filter. valueRequirements is parallel to ScanOptions.MetadataEquals.
 	lineRequirement   textsearch.Requirement
 	valueRequirements []textsearch.Requirement
@@ -45,6 +53,12 @@ func (p *prefilter) prepare(options *ScanOptions) {
 	if len(p.lineRequirement) > 0 {
 		p.prediction.frames = frameSet(shred.PredictSections(p.lineRequirement)) << firstLineFrame
 	}
+	if p.hasParsedLabel = options.ParsedLabel != nil; p.hasParsedLabel {
+		requirement := textsearch.NewLiteral(options.ParsedLabel.Value).Requirement()
+		// The test reads one field, so it needs fewer sections than a search of whole lines.
+		sections := shred.PredictSections(requirement) & (1<<shred.SectionDirectory | 1<<shred.SectionIDPrefixes)
+		p.prediction.frames |= 1<<frameHead | frameSet(sections)<<firstLineFrame
+	}
 	p.valueRequirements = p.valueRequirements[:0]
 	for _, label := range options.MetadataEquals {
 		requirement := textsearch.NewLiteral(label.Value).Requirement()
@@ -54,7 +68,11 @@ func (p *prefilter) prepare(options *ScanOptions) {
 }
 
 func (p *prefilter) appliesTo(info *Info) bool {
-	return p.appliesToLines(info) || p.appliesToMetadata(info)
+	return p.appliesToLines(info) || p.appliesToMetadata(info) || p.appliesToParsedLabel(info)
+}
+
+func (p *prefilter) appliesToParsedLabel(info *Info) bool {
+	return p.hasParsedLabel && info.hasFrame(firstLineFrame)
 }
 
 func (p *prefilter) appliesToLines(info *Info) bool {
@@ -140,6 +158,9 @@ func (s *Scanner) prefilterBlock(block *Rows) (result prefilterResult, err error
 	if p.appliesToMetadata(block.info) {
 		mayMatch, err = s.prefilterMetadata(block)
 	}
+	if mayMatch && p.appliesToParsedLabel(block.info) {
+		mayMatch, err = s.prefilterParsedLabel(block)
+	}
 	if mayMatch && p.appliesToLines(block.info) {
 		mayMatch, err = s.prefilterLines(block)
 		result.isLineFilterApplied = true
@@ -162,6 +183,26 @@ func (s *Scanner) prefilterLines(block *Rows) (bool, error) {
 		return false, err
 	}
 	return s.filterColumn(reader.GetColumn(0), s.prefilter.lineRequirement)
+}
+
+// prefilterParsedLabel reports whether a row of block may have ScanOptions.ParsedLabel.
+func (s *Scanner) prefilterParsedLabel(block *Rows) (bool, error) {
+	test := s.options.ParsedLabel
+	if err := block.decodeKeys(); err != nil {
+		return false, err
+	}
+	for range block.keys.getLabels(test.Name) {
+		return true, nil
+	}
+	if err := block.decodeColumns(); err != nil || block.MayHaveMetadata(test.Name) {
+		return err == nil, err
+	}
+	reader, err := s.lineReader.open(block, firstLineFrame, 1)
+	if err != nil {
+		return false, err
+	}
+	isExcluded, err := test.Excludes(reader.GetColumn(0))
+	return !isExcluded && err == nil, err
 }
 
 // prefilterMetadata clears s.keep for rows that lack one of ScanOptions.MetadataEquals, and reports whether a row remains.

@@ -37,6 +37,8 @@ type ScanOptions struct {
 	// MetadataEquals lets a Scanner skip entries in which one of these labels is neither a stream label nor metadata.
 	// It only saves work: the caller must drop the entries that lack a label.
 	MetadataEquals []model.Label
+	// ParsedLabel, if not nil, lets Scanner.ScanBlocks skip blocks in the same way.
+	ParsedLabel *ParsedLabelTest
 	// NeedsSizes, NeedsFields and MetadataColumns predict that the visitor of a Scanner loads PartSizes, reads fields of
 	// the lines, or reads these metadata columns. Like the Skip fields, they choose the frames that a Scanner fetches in
 	// advance. Any other frame costs a round trip when it is needed.

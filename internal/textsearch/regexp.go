@@ -3,6 +3,7 @@ package textsearch
 import (
 	"regexp"
 	"regexp/syntax"
+	"slices"
 	"sync"
 )
 
@@ -37,7 +38,7 @@ func CompileRegexp(pattern string) (*Regexp, error) {
 		expression:  expression,
 		size:        MeasureTree(tree),
 		getDFA:      sync.OnceValue(func() *dfa { return buildDFA(trimmed) }),
-		requirement: summary.getRequirement(),
+		requirement: omitCommonClauses(summary.getRequirement()),
 	}
 	if compiled.size <= maxDirectSize {
 		compiled.tree = tree
@@ -46,6 +47,15 @@ func CompileRegexp(pattern string) (*Regexp, error) {
 		compiled.sufficient, compiled.escapes = summary.compileTerms()
 	}
 	return compiled, nil
+}
+
+// omitCommonClauses removes a clause such as "ms" if the first one is rare, since a search for it would exclude few more lines.
+func omitCommonClauses(requirement Requirement) Requirement {
+	const maxRareCost, minCommonCost = 1e-3, 4e-3
+	if len(requirement) < 2 || requirement[0].estimateCost() > maxRareCost {
+		return requirement
+	}
+	return slices.DeleteFunc(requirement, func(clause Clause) bool { return clause.estimateCost() > minCommonCost })
 }
 
 // CompileAnchoredRegexp is CompileRegexp for a pattern that must match the whole text.
@@ -88,3 +98,10 @@ func (r *Regexp) IsLiteral() bool { return r.sufficient != nil && len(r.requirem
 
 // GetFoldEscapes returns the characters outside ASCII, such as the Kelvin sign, that match a letter of a literal r.
 func (r *Regexp) GetFoldEscapes() Clause { return r.escapes }
+
+// MayHaveAssertion returns false only if no match of r depends on the text around it, as one of ^ or \b does.
+func (r *Regexp) MayHaveAssertion() bool { return r.tree == nil || hasAssertion(r.tree) }
+
+func hasAssertion(tree *syntax.Regexp) bool {
+	return syntax.OpBeginLine <= tree.Op && tree.Op <= syntax.OpNoWordBoundary || slices.ContainsFunc(tree.Sub, hasAssertion)
+}

@@ -50,7 +50,7 @@ func (r *Regexp) NewSubmatchFinder() *SubmatchFinder {
 // the next call.
 func (f *SubmatchFinder) FindSubmatchIndex(line []byte, counter *checkpoint.Counter) []int {
 	if f.matchFrom != nil && isASCII(line) && counter.AddWork(len(line)) == nil {
-		if !f.regexp.requirement.Match(line) {
+		if len(f.prefix) == 0 && !f.regexp.requirement.Match(line) {
 			return nil
 		}
 		if bounds := f.findDirectly(line); f.budget >= 0 {

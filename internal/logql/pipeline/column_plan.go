@@ -146,7 +146,8 @@ func (p *Pipeline) NewScanOptions(keys block.KeyRange, timeRange model.TimeRange
 	plan := p.planColumns(output)
 	stored, parsed := plan.listEqualities()
 	options.MetadataEquals = stored
-	options.NeedsSizes = p.sampling != nil && p.sampling.CountsBytes || p.newLimitCheck() != nil || plan.defersLongLines
+	checksLimit := p.newLimitCheck() != nil || plan.defersLongLines
+	options.NeedsSizes = p.sampling != nil && p.sampling.CountsBytes || checksLimit
 	if p.sampling == nil && len(parsed) == 0 {
 		// A log query probably returns rows of each block that the scan visits.
 		return options
@@ -157,7 +158,11 @@ func (p *Pipeline) NewScanOptions(keys block.KeyRange, timeRange model.TimeRange
 	options.MetadataColumns = columns.MetadataNames
 	options.SkipLines = !plan.needsLines()
 	// The search for an ID rejects most blocks before their fields are read.
-	options.NeedsFields = slices.ContainsFunc(plan.leading, func(planned plannedStage) bool { return planned.testShape != nil }) &&
-		!slices.ContainsFunc(parsed, func(label model.Label) bool { return len(label.Value) >= minSearchedValueBytes })
+	searchesID := len(parsed) > 0 && len(findLongestValue(parsed).Value) >= minSearchedValueBytes
+	options.NeedsFields = !searchesID && slices.ContainsFunc(plan.leading, func(planned plannedStage) bool { return planned.testShape != nil })
+	// An entry whose labels exceed their limit may be kept without the ID.
+	if searchesID && !checksLimit {
+		options.ParsedLabel = plan.newParsedLabelTest(findLongestValue(parsed))
+	}
 	return options
 }

@@ -102,9 +102,7 @@ func (p *predicate) addSource(column *labelColumn, shape *boundShape) shapeSourc
 		return shapeSource{noRead, p.addBinding(column, found)}
 	}
 	piece := &p.shapes.Pieces[shape.pieceIndexes[found.position]]
-	index := slices.IndexFunc(p.fieldReads, func(read fieldRead) bool {
-		return read.piece.Field == piece.Field && read.piece.Class == piece.Class
-	})
+	index := slices.IndexFunc(p.fieldReads, func(read fieldRead) bool { return isSameSource(read.piece, piece) })
 	if index < 0 {
 		index = len(p.fieldReads)
 		p.fieldReads = slices.Grow(p.fieldReads, 1)[:index+1]
@@ -149,8 +147,8 @@ func (p *predicate) readFieldWithoutText(column *labelColumn, read fieldRead) (i
 			column.setNumbers(read.rows, p.numbers)
 		}
 	case len(column.required) > 0:
-		// A blank could give way to another source of the label. Without one, any value that the filter rejects will do.
-		if isRead, err = p.shredded.ExcludesValues(read.piece.Field, len(blanks[read.piece.Class])+1, column.required); isRead {
+		// Any value that the filter rejects will do.
+		if isRead, err = excludesSource(*p.shredded, read.piece, column.required); isRead {
 			column.setCode(read.rows, column.addValue(nil))
 		}
 	}

@@ -24,6 +24,7 @@ type capture struct {
 	name []byte
 	// terminator is empty only for a capture that ends the pattern.
 	terminator []byte
+	literal    *textsearch.Literal
 }
 
 func parsePattern(text string) (*pattern, error) {
@@ -31,7 +32,7 @@ func parsePattern(text string) (*pattern, error) {
 	result := &pattern{prefix: []byte(literals[0])}
 	names := capturePattern.FindAllString(text, -1)
 	for index, name := range names {
-		current := capture{terminator: []byte(literals[index+1])}
+		current := capture{terminator: []byte(literals[index+1]), literal: textsearch.NewLiteral(literals[index+1])}
 		if len(current.terminator) == 0 && index+1 < len(names) {
 			return nil, fmt.Errorf("the captures %s and %s have no text between them", name, names[index+1])
 		}
@@ -131,7 +132,11 @@ func (p *pattern) extract(s *state) {
 	for index := 0; hasMore && index < len(p.captures); index++ {
 		current, value := &p.captures[index], rest
 		if len(current.terminator) > 0 {
-			value, rest, hasMore = bytes.Cut(rest, current.terminator)
+			// Most terminators start with a space, at each of which bytes.Cut would stop.
+			end := current.literal.Index(rest)
+			if hasMore = end >= 0; hasMore {
+				value, rest = rest[:end], rest[end+len(current.terminator):]
+			}
 		}
 		if current.name != nil {
 			s.add(current.name, value, categoryParsed)

@@ -3,18 +3,11 @@ package pipeline
 import (
 	"cmp"
 	"slices"
-	"strings"
-	"unicode"
 
 	"ringlog/internal/block"
-	"ringlog/internal/block/shred"
 	"ringlog/internal/model"
 	"ringlog/internal/textsearch"
 )
-
-// minSearchedValueBytes is the length from which a value is probably an ID. Searching a shredded field for an ID is cheaper than
-// reading it, and searching for a short word or number is not.
-const minSearchedValueBytes = 10
 
 // columnParser is a parser among the leading stages.
 type columnParser struct {
@@ -42,8 +35,7 @@ func (p *predicate) addSteps() {
 			p.steps, check = append(p.steps, p.newLimitStep(check)), nil
 		}
 		if planned.isParser && len(equalities) > 0 {
-			longest := slices.MaxFunc(equalities, func(a, b model.Label) int { return cmp.Compare(len(a.Value), len(b.Value)) })
-			p.steps = append(p.steps, p.newValueSearchStep(longest))
+			p.steps = append(p.steps, p.newValueSearchStep(findLongestValue(equalities)))
 			equalities = nil
 		}
 		switch {
@@ -98,6 +90,8 @@ func (p *predicate) addLineFilterSteps() (deferringSteps []func() error) {
 			p.steps = append(p.steps, p.newLineFilterStep(filter))
 		}
 		switch {
+		case filter.needsLine() && len(filter.requirement) > 0 && filter.matchesSubstrings():
+			deferringSteps = append(deferringSteps, (&fieldMatcher{predicate: p, filter: filter}).deferUnmatchedRows)
 		case filter.needsLine():
 			deferringSteps = append(deferringSteps, p.newLineFilterStep(filter))
 		case len(filter.foldEscapes) > 0:
@@ -156,42 +150,6 @@ func (p *predicate) newLineFilterStep(filter *lineFilter) func() error {
 		} else {
 			p.rejectRows(func(row uint32) bool { return p.marks[row] == filter.negated })
 		}
-		return nil
-	}
-}
-
-// newValueSearchStep returns a step that precedes all parsers, and rejects rows that cannot get the label expected: a parser
-// extracts only a value that the line contains, literally or with escapes.
-func (p *predicate) newValueSearchStep(expected model.Label) func() error {
-	escapes := []string{`\u`, `\U`, `\x`}
-	if strings.ContainsAny(expected.Value, "\"'\\/#") || strings.ContainsFunc(expected.Value, unicode.IsControl) {
-		escapes = []string{`\`}
-	}
-	literals := textsearch.Clause{textsearch.NewLiteral(expected.Value)}
-	for _, escape := range escapes {
-		literals = append(literals, textsearch.NewLiteral(escape))
-	}
-	search := textsearch.NewBlockFilter(textsearch.Requirement{literals})
-	column := p.findColumns(demand{names: map[string]bool{expected.Name: true}})[0]
-	if len(expected.Value) >= minSearchedValueBytes {
-		column.required = search.Requirement()[0]
-	}
-	readsFields := !slices.ContainsFunc(p.plan.leading, func(planned plannedStage) bool { return planned.onlyExtracts && planned.testShape == nil })
-	return func() error {
-		isAbsent := func(row uint32) bool { return column.Codes[row] == absentCode }
-		if err := p.loadColumn(column); err != nil || !slices.ContainsFunc(p.accepted, isAbsent) {
-			return err
-		}
-		hasShapes, err := p.readShapes()
-		// The search for an ID pays only if it spares the rebuilding of lines that have no fields.
-		hasText := slices.ContainsFunc(p.shapes.Pieces, func(piece shred.Piece) bool { return piece.Class == shred.ClassAny })
-		if err != nil || hasShapes && readsFields && (len(column.required) == 0 || !hasText) {
-			return err
-		}
-		if err := p.searchLines(search); err != nil {
-			return err
-		}
-		p.rejectRows(func(row uint32) bool { return !p.marks[row] && isAbsent(row) })
 		return nil
 	}
 }

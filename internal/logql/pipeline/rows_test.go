@@ -84,7 +84,7 @@ func generateRuns(random *rand.Rand) (runs []model.Run) {
 	for stream := range 1 + random.IntN(3) {
 		labels := map[string]string{"app": "x", "service_name": "x", "pod": fmt.Sprint(stream)}
 		if name := generateName(random); !model.IsErrorLabel(name) && name != "app" && random.IntN(2) == 0 {
-			labels[name] = pickText(random, "1", "2", "x")
+			labels[name] = pickText(random, "1", "2", "x", "0123456789ab")
 		}
 		run := model.Run{Key: model.AppendStreamKey(nil, model.LabelsFromMap(labels))}
 		for index := range entryCount {
@@ -94,7 +94,7 @@ func generateRuns(random *rand.Rand) (runs []model.Run) {
 				if kind == numericValues {
 					entry.Metadata = model.AppendMetadataPair(entry.Metadata, name, fmt.Sprint(random.IntN(500)))
 				} else if random.IntN(3) == 0 {
-					entry.Metadata = model.AppendMetadataPair(entry.Metadata, name, pickText(random, "1", "2", "2", "x"))
+					entry.Metadata = model.AppendMetadataPair(entry.Metadata, name, pickText(random, "1", "2", "2", "x", "0123456789ab"))
 				}
 			}
 			run.Entries = append(run.Entries, entry)
@@ -178,7 +178,8 @@ func evaluateScan(p *Pipeline, processor *Processor, sampler *Sampler[string], s
 
 func generatePipeline(random *rand.Rand) (description string, p *Pipeline, err error) {
 	description = `{app="x"} ` + pickText(random, "", "", "| json", "| json", "| logfmt", "| logfmt", "| json | logfmt | drop __error__, __error_details__",
-		`| json a, b="a[0]"`, `| json a, b="a.b"`, `!= "x"`, `|~ "(?i)K"`, `!~ "(?i)K"`, `|~ "(?i)ok" or "(?i)e"`, `| unpack |~ "(?i)1k"`, `!~ "a.+2"`, `|~ "a.+2"`)
+		`| json a, b="a[0]"`, `| json a, b="a.b"`, `!= "x"`, `|~ "(?i)K"`, `!~ "(?i)K"`, `|~ "(?i)ok" or "(?i)e"`, `| unpack |~ "(?i)1k"`, `!~ "a.+2"`, `|~ "a.+2"`, `|~ "a.{1,3}[12]"`, `|~ "abcd0+[1-9]" or "x/y"`, `|~ "2+$"`,
+		`|~ "1.*\\b"`)
 	for range random.IntN(4) {
 		description += " " + pickText(random, generateStage(random), generateStage(random), `| a="`+generateValue(random)+`"`, "| b >= 2", "| a < 150", `| a!=""`,
 			`| a="`+pickText(random, generateID(random), "0123456789ab")+`"`)
@@ -262,6 +263,7 @@ func TestOrdinaryLinesAreNotRebuilt(t *testing.T) {
 		{jsonLine, `| json | label_format class="{{div .http_status 100}}xx" | class="5xx"`},
 		{jsonLine, `| json | line_format "code {{.http_status}}" |~ "e 5.."`},
 		{jsonLine, `|~ "(?i)STATUS\":500" | json`},
+		{jsonLine, `|~ "status\":5[0-9]+" | json`},
 		{jsonLine, `| unpack |= ":500}," | json`},
 		{logfmtLine, `| json | logfmt | drop __error__, __error_details__ | http_status >= 500`},
 		{"INFO worker %[1]d: " + logfmtLine, `| user=~".+" | logfmt | http_status >= 500`},
@@ -291,6 +293,20 @@ func TestCheckpointInterruptsOneLine(t *testing.T) {
 		processor.SetCheckpoint(func() error { return errCanceled })
 		if err := scan(p.NewScanOptions(block.KeyRange{}, model.AllTime), processor.FilterRows); !errors.Is(err, errCanceled) {
 			t.Errorf("%s gives the error %v; expected %v", stages, err, errCanceled)
+		}
+	}
+}
+
+func TestSearchForAParsedIDVisitsOnlyBlocksThatMayHaveIt(t *testing.T) {
+	getID := func(index int) string { return fmt.Sprintf("%016x%016[1]x", uint64(index+1)*0x9e3779b97f4a7c15) }
+	scan := storeLines(t, 1000, func(index int) string { return fmt.Sprintf(`{"id":%q,"parent":%q}`, getID(index), getID(1000+index)) })
+	for index, expected := range map[int]int{7: 1, 1007: 0, 2007: 0} {
+		p, err := Compile(parseLogQuery(t, fmt.Sprintf("| json | id=%q", getID(index))))
+		requireNoError(t, err)
+		visitCount := 0
+		requireNoError(t, scan(p.NewScanOptions(block.KeyRange{}, model.AllTime), func(*block.Rows) error { visitCount++; return nil }))
+		if visitCount != expected {
+			t.Errorf("the search for ID %d visits %d blocks; expected %d", index, visitCount, expected)
 		}
 	}
 }

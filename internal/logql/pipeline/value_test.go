@@ -169,3 +169,31 @@ func TestBackslashesAreReadAsTheLoggerMeantThem(t *testing.T) {
 		}
 	}
 }
+
+func TestAssertionsSeeTheWholeLine(t *testing.T) {
+	var lines []string
+	for index := range 600 {
+		lines = append(lines, fmt.Sprintf("first=%d took=%dms last=%d", index, index%97, index))
+	}
+	stored := storeInEachForm(t, lines)
+	for expression, expected := range map[string]int{`took=\d+ms`: 600, `took=\d+ms$`: 0, `^ took=\d`: 0, `took=\d+ms last=1\b`: 1} {
+		if kept := stored.sampleLines(t, "|~ `"+expression+"`", Sampling{}); len(kept) != expected {
+			t.Errorf("%s keeps %d lines; expected %d", expression, len(kept), expected)
+		}
+	}
+}
+
+func TestSearchForAParsedIDFindsStoredLabels(t *testing.T) {
+	const id = "0123456789abcdef"
+	for _, source := range []string{"stream", "metadata"} {
+		run := model.Run{Key: model.AppendStreamKey(nil, model.LabelsFromMap(map[string]string{"app": "x", "stream": id}))}
+		for index := range 100 {
+			line := fmt.Appendf(nil, `{"number":%d}`, index)
+			run.Entries = append(run.Entries, model.Entry{Timestamp: int64(index), Line: line, Metadata: model.AppendMetadataPair(nil, "metadata", id)})
+		}
+		stored := storedLines{run, []blocktest.ScanFunc{blocktest.StoreRuns(t, block.CodecShred, run)}}
+		if kept := stored.sampleLines(t, fmt.Sprintf("| json | %s=%q", source, id), Sampling{}); len(kept) != len(run.Entries) {
+			t.Errorf("the search for the ID in the %s keeps %d lines; expected all", source, len(kept))
+		}
+	}
+}

@@ -1,0 +1,126 @@
+package pipeline
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"unicode"
+
+	"ringlog/internal/block"
+	"ringlog/internal/block/shred"
+	"ringlog/internal/model"
+	"ringlog/internal/textsearch"
+)
+
+// minSearchedValueBytes is the length from which a value is probably an ID. Searching a shredded field for an ID is cheaper than
+// reading it, and searching for a short word or number is not.
+const minSearchedValueBytes = 10
+
+func findLongestValue(labels []model.Label) model.Label {
+	return slices.MaxFunc(labels, func(a, b model.Label) int { return cmp.Compare(len(a.Value), len(b.Value)) })
+}
+
+// listSourceLiterals returns literals of which each text that a parser decodes to value contains one.
+func listSourceLiterals(value string) textsearch.Clause {
+	escapes := []string{`\u`, `\U`, `\x`}
+	if strings.ContainsAny(value, "\"'\\/#") || strings.ContainsFunc(value, unicode.IsControl) {
+		escapes = []string{`\`}
+	}
+	literals := textsearch.Clause{textsearch.NewLiteral(value)}
+	for _, escape := range escapes {
+		literals = append(literals, textsearch.NewLiteral(escape))
+	}
+	return literals
+}
+
+// newParsedLabelTest returns block.ScanOptions.ParsedLabel for one of the parsed equalities of c, or nil if a parser cannot run
+// on shapes.
+func (c *columnPlan) newParsedLabelTest(expected model.Label) *block.ParsedLabelTest {
+	var needed demand
+	needed.addName(expected.Name)
+	var parsers []*shapeParser
+	for _, planned := range c.leading {
+		if planned.isParser && (planned.testShape == nil || planned.isUnpack) {
+			return nil
+		}
+		if planned.isParser {
+			parsers = append(parsers, newShapeParser(planned.compiledStage, needed.getProjection()))
+		}
+	}
+	literals := listSourceLiterals(expected.Value)
+	return &block.ParsedLabelTest{
+		Label: expected,
+		Excludes: func(lines shred.Column) (isExcluded bool, err error) {
+			for _, parser := range parsers {
+				if isExcluded, err = parser.excludesValue(lines, expected.Value, literals); !isExcluded {
+					break
+				}
+			}
+			return isExcluded, err
+		},
+	}
+}
+
+// excludesValue returns true only if p gives its one label value for none of lines. literals is listSourceLiterals of value.
+func (p *shapeParser) excludesValue(lines shred.Column, value string, literals textsearch.Clause) (isExcluded bool, err error) {
+	shapes, err := lines.ReadShapes()
+	if err != nil {
+		return false, err
+	}
+	p.startBlock(shapes.Pieces)
+	var sources []*shred.Piece
+	for _, shape := range shapes.Shapes {
+		parsed := p.parseShape(shape)
+		switch found := &parsed.bindings[0]; {
+		case found.kind == bindingUnknown || found.kind == bindingConstant && string(found.constant) == value:
+			return false, nil
+		case found.kind == bindingField:
+			piece := &shapes.Pieces[parsed.pieceIndexes[found.position]]
+			if !slices.ContainsFunc(sources, func(other *shred.Piece) bool { return isSameSource(piece, other) }) {
+				sources = append(sources, piece)
+			}
+		}
+	}
+	for _, piece := range sources {
+		if isExcluded, err := excludesSource(lines, piece, literals); !isExcluded || err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+func isSameSource(a, b *shred.Piece) bool { return a.Field == b.Field && a.Class == b.Class }
+
+// excludesSource returns true only if no value of piece has one of literals, or is a blank, which could give way to another
+// source of its label.
+func excludesSource(lines shred.Column, piece *shred.Piece, literals textsearch.Clause) (bool, error) {
+	return lines.ExcludesValues(piece.Field, len(blanks[piece.Class])+1, literals)
+}
+
+// newValueSearchStep returns a step that precedes all parsers, and rejects rows that cannot get the label expected: a parser
+// extracts only a value that the line contains, literally or with escapes.
+func (p *predicate) newValueSearchStep(expected model.Label) func() error {
+	search := textsearch.NewBlockFilter(textsearch.Requirement{listSourceLiterals(expected.Value)})
+	column := p.findColumns(demand{names: map[string]bool{expected.Name: true}})[0]
+	if len(expected.Value) >= minSearchedValueBytes {
+		column.required = search.Requirement()[0]
+	}
+	readsFields := !slices.ContainsFunc(p.plan.leading, func(planned plannedStage) bool { return planned.onlyExtracts && planned.testShape == nil })
+	return func() error {
+		isAbsent := func(row uint32) bool { return column.Codes[row] == absentCode }
+		if err := p.loadColumn(column); err != nil || !slices.ContainsFunc(p.accepted, isAbsent) {
+			return err
+		}
+		hasShapes, err := p.readShapes()
+		// The search for an ID pays only if it spares the rebuilding of lines that have no fields.
+		hasText := slices.ContainsFunc(p.shapes.Pieces, func(piece shred.Piece) bool { return piece.Class == shred.ClassAny })
+		if err != nil || hasShapes && readsFields && (len(column.required) == 0 || !hasText) {
+			return err
+		}
+		if err := p.searchLines(search); err != nil {
+			return err
+		}
+		p.rejectRows(func(row uint32) bool { return !p.marks[row] && isAbsent(row) })
+		return nil
+	}
+}
