@@ -16,7 +16,7 @@ import (
 // This file has what the commands with --bucket share.
 
 // openCheckedBucket refuses a URL whose endpoints differ from the bucket's in number or order, since requests would reach the
-// wrong ones.
+// wrong ones. It also refuses a cluster version that this release does not support.
 func openCheckedBucket(ctx context.Context, config bucket.Config) (*bucket.Client, error) {
 	store, err := bucket.Open(config)
 	if err != nil {
@@ -25,7 +25,11 @@ func openCheckedBucket(ctx context.Context, config bucket.Config) (*bucket.Clien
 	// A wrong endpoint must fail soon, also after bucket.WithLongTimeouts.
 	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
 	defer cancel()
-	return store, store.CheckShardOrder(ctx)
+	if err := store.CheckShardOrder(ctx); err != nil {
+		return nil, err
+	}
+	_, err = ring.ReadClusterVersion(ctx, store)
+	return store, err
 }
 
 func (f *adminFlags) openBucket(ctx context.Context) (*bucket.Client, error) {

@@ -17,8 +17,10 @@ import (
 	"ringlog/internal/bucket/identity"
 	"ringlog/internal/catalog"
 	"ringlog/internal/memory"
+	"ringlog/internal/ring"
 	"ringlog/internal/storage/verify"
 	"ringlog/internal/tenant"
+	"ringlog/internal/version"
 	"ringlog/internal/wait"
 )
 
@@ -117,6 +119,9 @@ func (f *adminFlags) newVerification() (verification, error) {
 			// The verification reports any other error as a problem.
 			if _, err := findClusterID(ctx, store); errors.Is(err, errNoCluster) {
 				return verify.Report{}, errors.New("the bucket has no cluster: neither its ID nor its ring exists; check the name and the prefix in --bucket")
+			}
+			if _, err := ring.ReadClusterVersion(ctx, store); errors.Is(err, version.ErrUnsupportedCluster) {
+				return verify.Report{}, err
 			}
 			manager := memory.NewManager(memory.DefaultLimitBytes)
 			defer manager.Close()

@@ -21,5 +21,5 @@ func newVersionCommand() *cobra.Command {
 
 func formatVersion() string {
 	info := version.GetInfo()
-	return fmt.Sprintf("%s (revision %s, %s)", info.Version, info.Revision, info.GoVersion)
+	return fmt.Sprintf("%s (revision %s, %s, cluster versions %s)", info.Version, info.Revision, info.GoVersion, version.Supported)
 }

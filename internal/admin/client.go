@@ -26,7 +26,7 @@ const (
 )
 
 // repeatablePosts holds the paths of the POST requests that may be executed twice, and on another node.
-var repeatablePosts = []string{"/cluster/flush", "/cluster/publish", "/compact", "/verify"}
+var repeatablePosts = []string{"/cluster/finalize-upgrade", "/cluster/flush", "/cluster/publish", "/compact", "/verify"}
 
 // Client calls the operator endpoints of one node.
 type Client struct {

@@ -60,10 +60,16 @@ func PrintRing(output io.Writer, cluster membership.ClusterStatus, showsAllParti
 	fmt.Fprintf(output, "Cluster %s, ring version %d, controller %s\n", cluster.ClusterID, cluster.Version, cmp.Or(cluster.Controller, "unknown"))
 	fmt.Fprintf(output, "%d partitions: %d without a quorum, %d with two ready replicas, %d draining\n",
 		len(cluster.Partitions), unavailableCount, degradedCount, drainingCount)
+	fmt.Fprintf(output, "Cluster version %d\n", cluster.GetClusterVersion())
+	if slices.ContainsFunc(cluster.Nodes, func(node membership.NodeStatus) bool {
+		return node.IsServing() && node.Versions.GetMax() > cluster.GetClusterVersion()
+	}) {
+		fmt.Fprintln(output, "An upgrade is in progress: once all nodes have the new release, run 'ringlog admin finalize-upgrade'")
+	}
 	if len(cluster.Placements) > 1 {
 		fmt.Fprintf(output, "A ring change is in progress: %d placements are live\n", len(cluster.Placements))
 	}
-	nodeRows := [][]string{{"NODE", "ZONE", "ROLES", "HTTP", "STATE", "REPLICAS", "CPU", "MEMORY", "BACKLOG", "HEALTH"}}
+	nodeRows := [][]string{{"NODE", "ZONE", "ROLES", "HTTP", "STATE", "REPLICAS", "CPU", "MEMORY", "BACKLOG", "VERSIONS", "HEALTH"}}
 	for _, node := range cluster.Nodes {
 		nodeRows = append(nodeRows, formatNode(node))
 	}
@@ -89,7 +95,7 @@ func formatNode(node membership.NodeStatus) []string {
 	}
 	return []string{
 		string(node.ID), node.Zone, node.Roles.String(), node.HTTPAddress, node.State.String(),
-		strconv.Itoa(node.ReplicaCount), cpu, memory, backlog, health,
+		strconv.Itoa(node.ReplicaCount), cpu, memory, backlog, node.Versions.String(), health,
 	}
 }
 

@@ -21,6 +21,7 @@ func (s *services) listModules() []module.Module {
 		{Run: s.diskCache.Run},
 		{Run: s.clock.Run},
 		{Run: s.stopWhenSuperseded},
+		{RegisterRoutes: s.registerUpgradeRoutes, Run: s.stopWhenOutdated},
 		{Run: s.watchLocalFaults},
 		{Run: s.waitUntilReady},
 		{Run: func(ctx context.Context) error { return releaseIdleMemory(ctx, s.memory.GetCacheBytes) }},

@@ -23,6 +23,7 @@ import (
 	"ringlog/internal/memory"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/membership"
+	"ringlog/internal/version"
 	"ringlog/internal/wait"
 	"ringlog/internal/write/ingester"
 )
@@ -86,7 +87,7 @@ func Run(ctx context.Context, config Config) error {
 	n := &node{
 		config: config, hasDefaultID: hasDefaultID, lifetime: ctx, stop: stop,
 		identity: ring.Node{
-			ID: config.NodeID, Zone: config.Zone, Roles: config.Roles,
+			ID: config.NodeID, Zone: config.Zone, Roles: config.Roles, Versions: version.Supported,
 			RPCAddress: rpcAddress, HTTPAddress: getAdvertisedHTTPAddress(listenAddress, rpcAddress),
 			HasUnflushedWAL: !config.Roles.Has(ring.RoleIngester) && config.DataDirectory != "" && ingester.MayHoldUnflushedRecords(config.DataDirectory),
 		},
@@ -124,7 +125,7 @@ func Run(ctx context.Context, config Config) error {
 	if err := group.Wait(); err != nil && (ctx.Err() == nil || !errors.Is(err, context.Canceled)) {
 		return err
 	}
-	if cause := context.Cause(ctx); errors.Is(cause, membership.ErrIDConflict) {
+	if cause := context.Cause(ctx); errors.Is(cause, membership.ErrIDConflict) || errors.Is(cause, version.ErrUnsupportedCluster) {
 		return cause
 	}
 	config.Logger.Info("stopped")
@@ -147,7 +148,7 @@ func (n *node) retryStartStep(ctx context.Context, description string, step func
 			return nil
 		case ctx.Err() != nil:
 			return ctx.Err()
-		case errors.Is(err, membership.ErrIDConflict):
+		case errors.Is(err, membership.ErrIDConflict), errors.Is(err, version.ErrUnsupportedCluster):
 			return err
 		case errors.Is(err, bucket.ErrUnsafe), errors.Is(err, bucket.ErrRejected):
 			return fmt.Errorf("%s: %w", description, err)

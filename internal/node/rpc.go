@@ -13,6 +13,7 @@ import (
 	"ringlog/internal/ring/keyring"
 	"ringlog/internal/status"
 	"ringlog/internal/transport"
+	"ringlog/internal/version"
 )
 
 // openRPC creates the keys of this process, and its RPC server and client. It precedes the registration, which publishes
@@ -33,15 +34,17 @@ func (n *node) openRPC(s *services) error {
 	}
 	s.identity.ProcessKey, s.identity.DiskKey = credentials.ProcessKey, credentials.DiskKey
 	s.keyring = keyring.New(s.bucket)
+	s.versions = version.NewGate(s.identity.Versions)
 	tlsConfig := &transport.TLSConfig{Certificate: credentials.Certificate, AuthorizePeer: s.keyring.AuthorizePeer}
 	if s.server, err = transport.Listen(transport.ServerConfig{
 		ClusterID: s.cluster.GetRPCName(), NodeID: s.identity.ID, ListenAddress: n.config.RPCAddress,
-		AdvertiseAddress: s.identity.RPCAddress, TLS: tlsConfig, Memory: s.memory, Logger: s.logger,
+		AdvertiseAddress: s.identity.RPCAddress, Versions: s.versions, TLS: tlsConfig, Memory: s.memory, Logger: s.logger,
 	}); err != nil {
 		return fmt.Errorf("--rpc-addr: %w", err)
 	}
 	s.client = transport.NewClient(transport.ClientConfig{
-		ClusterID: s.cluster.GetRPCName(), Local: s.server, TLS: tlsConfig, Memory: s.memory, Logger: s.logger, Registerer: n.registry,
+		ClusterID: s.cluster.GetRPCName(), Local: s.server, Versions: s.versions, TLS: tlsConfig,
+		Memory: s.memory, Logger: s.logger, Registerer: n.registry,
 	})
 	return nil
 }

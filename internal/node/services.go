@@ -33,6 +33,7 @@ import (
 	"ringlog/internal/tenant"
 	"ringlog/internal/tenant/propagation"
 	"ringlog/internal/transport"
+	"ringlog/internal/version"
 	"ringlog/internal/write/distributor"
 	"ringlog/internal/write/ingester"
 )
@@ -55,14 +56,15 @@ type services struct {
 	scheduler *sched.Scheduler
 	memory    *memory.Manager
 
-	clock   *clock.Clock
-	bucket  *bucket.Client
-	tenants *tenant.Store
-	disk    *ingester.Disk // Nil without the ingester role.
-	keyring *keyring.Keyring
-	server  *transport.Server
-	client  *transport.Client
-	peers   *peer.Nodes
+	clock    *clock.Clock
+	bucket   *bucket.Client
+	tenants  *tenant.Store
+	disk     *ingester.Disk // Nil without the ingester role.
+	keyring  *keyring.Keyring
+	versions *version.Gate
+	server   *transport.Server
+	client   *transport.Client
+	peers    *peer.Nodes
 
 	rings        *membership.Service
 	connectivity *membership.Connectivity
@@ -108,6 +110,9 @@ func (n *node) runServices(startCtx, ctx context.Context) (err error) {
 	}
 	s.identity.Generation, s.stoppedNotices = registration.Generation, registration.StoppedNotices
 	if err := n.retryStartStep(startCtx, "check that the cluster has not moved", s.checkNotMoved); err != nil {
+		return err
+	}
+	if err := n.retryStartStep(startCtx, "check the cluster version", s.confirmStart); err != nil {
 		return err
 	}
 	if err := n.recordSettings(startCtx, s); err != nil {
@@ -158,6 +163,9 @@ func (n *node) runServices(startCtx, ctx context.Context) (err error) {
 func (n *node) openResources(ctx context.Context, s *services) (err error) {
 	config := n.config
 	s.bucketURL = config.BucketURL
+	if err := n.checkDirectoryVersion(); err != nil {
+		return err
+	}
 	if s.bucket, err = bucket.Open(bucket.Config{URL: config.BucketURL, CredentialsFile: config.BucketCredentialsFile, Now: s.clock.Now, Registerer: n.registry}); err != nil {
 		return err
 	}
@@ -209,12 +217,13 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 		Bucket: s.bucket, Node: s.identity, Client: s.client, GetStatuses: s.getReplicaStatuses, Clock: s.clock,
 		CheckFault: s.checkRingFault, MinRingVersion: registration.RingVersion, HasRetiredData: s.hasRetiredData, Publish: s.publishForController,
 		IsBlockedPeer: func(id model.NodeID) bool { return s.connectivity.IsBlockedPeer(id) },
-		CheckNotMoved: s.cluster.CheckNotMoved,
+		CheckNotMoved: s.cluster.CheckNotMoved, Versions: s.versions,
 		RestoreRegistration: func(ctx context.Context) error {
 			return ring.RestoreRegistration(ctx, s.bucket, s.getStart(), registration)
 		},
 		GetBaselines: s.getBaselines, MeasureHealth: s.measureHealth, Controller: controllerConfig, Logger: s.logger, Registerer: n.registry,
 	})
+	n.followClusterVersion(s)
 	s.rings.Subscribe(s.keyring.SetRing)
 	s.connectivity = membership.NewConnectivity(s.rings, s.startToken, s.checkLocalFault)
 	s.peerClocks = peerclock.NewReader(s.server, s.client, s.clock.ReadWallClock)

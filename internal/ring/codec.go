@@ -9,6 +9,7 @@ import (
 
 	"ringlog/internal/bucket/document"
 	"ringlog/internal/envelope"
+	"ringlog/internal/version"
 
 	"github.com/klauspost/compress/gzip"
 )
@@ -44,7 +45,8 @@ func (r *Ring) Encode() ([]byte, error) {
 	return buffer.Bytes(), err
 }
 
-// Decode parses and validates the result of Encode.
+// Decode parses and validates the result of Encode. It refuses an unsupported cluster version, so no process serves with such a
+// ring, or rewrites it without the members that it does not know.
 func Decode(data []byte) (*Ring, error) {
 	reader, err := gzip.NewReader(bytes.NewReader(data))
 	if err == nil {
@@ -59,6 +61,9 @@ func Decode(data []byte) (*Ring, error) {
 	var stored storedRing
 	if err := envelope.UnmarshalJSONRange(data, oldestFormatVersion, formatVersion, &stored); err != nil {
 		return nil, fmt.Errorf("decode the ring: %w", err)
+	}
+	if err := version.Supported.CheckVersion(stored.GetClusterVersion()); err != nil {
+		return nil, err
 	}
 	return New(stored.State)
 }

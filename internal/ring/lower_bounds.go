@@ -9,6 +9,7 @@ import (
 	"ringlog/internal/bucket/document"
 	"ringlog/internal/catalog"
 	"ringlog/internal/model"
+	"ringlog/internal/version"
 )
 
 // RepairAdvice ends the errors about a missing or old object of the ring.
@@ -67,6 +68,8 @@ type inspection struct {
 	Stored
 	lease       Lease
 	lowerBounds []VersionLowerBounds
+	// clusterVersion is the latest one in the ring and its marker.
+	clusterVersion version.Cluster
 	// ringDamage is nil if the ring satisfies all evidence.
 	ringDamage error
 }
@@ -86,6 +89,12 @@ func inspectRing(ctx context.Context, store bucket.Bucket, lowerBounds ...Versio
 	d := newRingDocument(store)
 	var marker versionMarker
 	if marker, found.Stored, err = d.readWithMarker(ctx, Stored{}); err != nil {
+		return nil, err
+	}
+	if found.clusterVersion = marker.Payload.ClusterVersion; found.Ring != nil {
+		found.clusterVersion = max(found.clusterVersion, found.Ring.ClusterVersion)
+	}
+	if err := version.Supported.CheckVersion(found.clusterVersion); err != nil {
 		return nil, err
 	}
 	found.ringDamage = d.CheckSnapshot(marker, found.getSnapshot())

@@ -8,18 +8,25 @@ import (
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/document"
 	"ringlog/internal/model"
+	"ringlog/internal/version"
 )
 
 // versionMarker names the latest version of the ring, or the latest generation of a registration, that a process may have
-// used; see document.VersionedWithPayload. Its payload is set for a registration, so that a rebuild knows the node without it.
-type versionMarker = document.Marker[Node]
+// used; see document.VersionedWithPayload.
+type versionMarker = document.Marker[markerPayload]
+
+// markerPayload is what a rebuild needs of a lost object: Node of a registration, and ClusterVersion of the ring.
+type markerPayload struct {
+	Node           Node            `json:"node,omitzero"`
+	ClusterVersion version.Cluster `json:"cluster_version,omitzero"`
+}
 
 type storedMarker struct {
 	Format  int    `json:"format"`
 	Version uint64 `json:"version"`
 	// Hash is that of the ring's bytes, or of the registration's start token.
 	Hash uint64 `json:"hash,string"`
-	Node Node   `json:"node,omitzero"`
+	markerPayload
 }
 
 var (
@@ -30,12 +37,12 @@ var (
 		},
 		Decode: func(data []byte) (versionMarker, uint64, error) {
 			stored, version, err := storedMarkerCodec.Decode(data)
-			return versionMarker{Version: stored.Version, Hashes: []uint64{stored.Hash}, Payload: stored.Node}, version, err
+			return versionMarker{Version: stored.Version, Hashes: []uint64{stored.Hash}, Payload: stored.markerPayload}, version, err
 		},
 	}
 )
 
-func addMarker[Value any](plain document.Document[Value]) document.VersionedWithPayload[Value, Node] {
+func addMarker[Value any](plain document.Document[Value]) document.VersionedWithPayload[Value, markerPayload] {
 	versioned := document.AddMarker(plain, markerCodec)
 	versioned.RepairAdvice = RepairAdvice
 	// The callers have their own delays, and a simulation runs them without an environment.
@@ -50,7 +57,7 @@ func listMarkedNodes(ctx context.Context, store bucket.Bucket) (nodes []Node, er
 		id := model.NodeID(strings.TrimPrefix(info.Key, prefix))
 		marker, err := newRegistrationDocument(store, id, document.Environment{}).ReadMarker(ctx)
 		if marker.Value.Version > 0 {
-			nodes = append(nodes, marker.Value.Payload)
+			nodes = append(nodes, marker.Value.Payload.Node)
 		}
 		return err
 	})

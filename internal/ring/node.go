@@ -8,6 +8,7 @@ import (
 
 	"ringlog/internal/model"
 	"ringlog/internal/nodekey"
+	"ringlog/internal/version"
 )
 
 // Node is a member of the cluster.
@@ -27,6 +28,8 @@ type Node struct {
 	// ProcessKey and DiskKey authenticate the node; see package keyring. They are empty for a start in ring format 1.
 	ProcessKey nodekey.Fingerprint `json:"process_key,omitzero" cbor:"10,keyasint,omitempty"`
 	DiskKey    nodekey.Fingerprint `json:"disk_key,omitzero" cbor:"11,keyasint,omitempty"`
+	// Versions holds the cluster versions that the release of this start supports.
+	Versions version.Range `json:"cluster_versions,omitzero" cbor:"12,keyasint,omitzero"`
 }
 
 var nodeIDPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,252}$`)

@@ -71,11 +71,13 @@ func (s storedRegistration) getMarkedSnapshot() registrationSnapshot {
 func getRegistrationKey(id model.NodeID) string { return registrationPrefix + string(id) }
 
 func newRegistrationDocument(store bucket.Bucket, id model.NodeID, environment document.Environment,
-) document.VersionedWithPayload[storedRegistration, Node] {
+) document.VersionedWithPayload[storedRegistration, markerPayload] {
 	versioned := addMarker(document.Document[storedRegistration]{
 		Bucket: store, Key: getRegistrationKey(id), Codec: newJSONCodec(storedRegistration.getVersion), Environment: environment,
 	})
-	versioned.UpdatePayload = func(_ versionMarker, marked storedRegistration) Node { return marked.Node }
+	versioned.UpdatePayload = func(_ versionMarker, marked storedRegistration) markerPayload {
+		return markerPayload{Node: marked.Node}
+	}
 	return versioned
 }
 
@@ -208,7 +210,7 @@ func ReadHolder(ctx context.Context, store bucket.Bucket, id model.NodeID) (Hold
 	current, err := versioned.Read(ctx, registrationSnapshot{})
 	if err == nil && current.Value.getHolder().HasStopMarkers() {
 		// A rollback must not bring back a stop that a later start has withdrawn.
-		var marker document.MarkerSnapshot[Node]
+		var marker document.MarkerSnapshot[markerPayload]
 		marker, err = versioned.ReadMarker(ctx)
 		if versioned.CheckSnapshot(marker.Value, current.Value.getMarkedSnapshot()) != nil {
 			current.Value.Stop = nil

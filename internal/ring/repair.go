@@ -10,6 +10,7 @@ import (
 	"ringlog/internal/bucket"
 	"ringlog/internal/model"
 	"ringlog/internal/status"
+	"ringlog/internal/version"
 )
 
 // repairGap is how far a repair skips ahead of every known version, generation and partition ID, so that it reuses none
@@ -41,6 +42,7 @@ func Restore(ctx context.Context, store bucket.Bucket, confirmed *Ring) (Stored,
 	}
 	state := confirmed.Clone()
 	state.Version = max(confirmed.Version, marker.Version) + repairGap
+	state.ClusterVersion, state.PendingUpgrade = max(state.ClusterVersion, marker.Payload.ClusterVersion), PendingUpgrade{}
 	state.NextPartitionID += model.PartitionID(state.Version - confirmed.Version)
 	state.RaiseGenerationFloor()
 	return writeState(ctx, store, current, state)
@@ -62,7 +64,7 @@ func writeState(ctx context.Context, store bucket.Bucket, previous Stored, state
 // refuses queries until that is done, all level-0 objects are published, and each known ingester has rejoined, has
 // recorded a complete stop or is declared lost.
 func (s *RecoveryState) Rebuild(ctx context.Context, clusterID string) (Stored, error) {
-	state := State{ClusterID: clusterID, Recovering: true}
+	state := State{ClusterID: clusterID, ClusterVersion: max(s.clusterVersion, version.Supported.Min), Recovering: true}
 	nodes := map[model.NodeID]Node{}
 	if s.Ring != nil {
 		state.Version = s.Ring.Version

@@ -5,15 +5,18 @@ import (
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/document"
+	"ringlog/internal/version"
 )
 
 // Reset gives a copy of a bucket a rebuilt ring of the cluster clusterID. No object names a node of the original
 // afterwards, so any three nodes can serve the copy, and none of them dials the original. It may be repeated.
-func Reset(ctx context.Context, store bucket.Bucket, clusterID string) error {
+// The ring gets clusterVersion, unless the copy records a later one.
+func Reset(ctx context.Context, store bucket.Bucket, clusterID string, clusterVersion version.Cluster) error {
 	recoveryState, err := ReadRecoveryStateOfCopy(ctx, store)
 	if err != nil {
 		return err
 	}
+	recoveryState.clusterVersion = max(recoveryState.clusterVersion, clusterVersion)
 	obsoleteKeys := []string{LeaseKey}
 	for id := range recoveryState.holders {
 		obsoleteKeys = append(obsoleteKeys, registrationPrefix+string(id), positionPrefix+string(id))

@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"ringlog/internal/model"
+	"ringlog/internal/version"
 )
 
 // MinShardSize is the smallest shard. It lets MinShardSize-1 partitions miss a ring version without hiding that
@@ -81,6 +82,9 @@ type State struct {
 	ClusterID string `json:"cluster_id"`
 	// Version increases by one with each write.
 	Version uint64 `json:"version"`
+	// ClusterVersion never decreases. It is 0 in a ring of format 1; see GetClusterVersion.
+	ClusterVersion version.Cluster `json:"cluster_version,omitzero"`
+	PendingUpgrade PendingUpgrade  `json:"pending_upgrade,omitzero"`
 	// Fence makes replicas refuse records whose placement number is lower.
 	Fence uint64 `json:"fence"`
 	// PublishedThrough is the latest timestamp that the replicas of any retired placement had published.

@@ -92,7 +92,7 @@ func TestResetForgetsTheNodesOfTheOriginal(t *testing.T) {
 	requireNoError(t, err)
 	goldentest.RequireBytes(t, "v2-registration-marker.json", content)
 	// A backup copies versions/ before ring/, and may hold a marker without its registration.
-	requireNoError(t, errors.Join(store.Delete(ctx, "ring/nodes/a"), ring.Reset(ctx, store, "copy")))
+	requireNoError(t, errors.Join(store.Delete(ctx, "ring/nodes/a"), ring.Reset(ctx, store, "copy", 0)))
 	recoveryState, err := ring.ReadRecoveryState(ctx, store, nil)
 	requireNoError(t, err)
 	rebuilt, err := recoveryState.Rebuild(ctx, "copy")

@@ -38,11 +38,11 @@ func (s Stored) getSnapshot() document.Snapshot[*Ring] {
 }
 
 type ringDocument struct {
-	document.VersionedWithPayload[*Ring, Node]
+	document.VersionedWithPayload[*Ring, markerPayload]
 }
 
 func newRingDocument(store bucket.Bucket) ringDocument {
-	return ringDocument{addMarker(document.Document[*Ring]{Bucket: store, Key: Key, Codec: document.Codec[*Ring]{
+	d := ringDocument{addMarker(document.Document[*Ring]{Bucket: store, Key: Key, Codec: document.Codec[*Ring]{
 		Encode: func(r *Ring, _ uint64) ([]byte, error) { return r.Encode() },
 		Decode: func(data []byte) (*Ring, uint64, error) {
 			r, err := Decode(data)
@@ -52,6 +52,10 @@ func newRingDocument(store bucket.Bucket) ringDocument {
 			return r, r.Version, nil
 		},
 	}})}
+	d.UpdatePayload = func(previous versionMarker, marked *Ring) markerPayload {
+		return markerPayload{ClusterVersion: max(previous.Payload.ClusterVersion, marked.ClusterVersion)}
+	}
+	return d
 }
 
 // Read returns the bucket's ring once its version is marked, so no two nodes use different rings with one version. It
@@ -135,10 +139,20 @@ func writeAnyVersion(ctx context.Context, store bucket.Bucket, previous Stored, 
 }
 
 // Update applies edit to the bucket's ring, and retries after a conflict or a lost reply. edit must be idempotent.
-func Update(ctx context.Context, store bucket.Bucket, edit func(*State) error) (stored Stored, err error) {
+func Update(ctx context.Context, store bucket.Bucket, edit func(*State) error) (Stored, error) {
+	return Updater{Bucket: store}.updateRing(ctx, edit)
+}
+
+// Updater changes the ring of Bucket. The zero Environment is that of the system.
+type Updater struct {
+	Bucket      bucket.Bucket
+	Environment document.Environment
+}
+
+func (u Updater) updateRing(ctx context.Context, edit func(*State) error) (stored Stored, err error) {
 	var editErr error
 	for range maxConflictRetries {
-		stored, err = updateAndMark(ctx, store, func(state *State) error {
+		stored, err = u.updateAndMark(ctx, func(state *State) error {
 			editErr = edit(state)
 			return editErr
 		})
@@ -152,8 +166,9 @@ func Update(ctx context.Context, store bucket.Bucket, edit func(*State) error) (
 	return stored, err
 }
 
-func updateAndMark(ctx context.Context, store bucket.Bucket, edit func(*State) error) (Stored, error) {
-	d := newRingDocument(store)
+func (u Updater) updateAndMark(ctx context.Context, edit func(*State) error) (Stored, error) {
+	d := newRingDocument(u.Bucket)
+	d.Environment = u.Environment
 	first, err := d.readMarkedRing(ctx, Stored{})
 	if err != nil {
 		return Stored{}, err

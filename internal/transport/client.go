@@ -15,6 +15,7 @@ import (
 	"ringlog/internal/memory"
 	"ringlog/internal/model"
 	"ringlog/internal/status"
+	"ringlog/internal/version"
 )
 
 const (
@@ -35,6 +36,8 @@ type ClientConfig struct {
 	Local *Server
 	// Memory, if not nil, limits the buffered messages of all connections together.
 	Memory *memory.Manager
+	// Versions refuses the peers that do not support the cluster version. The default knows no version.
+	Versions *version.Gate
 	// TLS turns on mutual TLS.
 	TLS *TLSConfig
 	// MaxQueueBytes limits the unsent bytes of each connection. The default is 16 MiB.
@@ -70,6 +73,7 @@ type linkKey struct {
 func NewClient(config ClientConfig) *Client {
 	config.MaxQueueBytes = cmp.Or(config.MaxQueueBytes, defaultMaxQueueBytes)
 	config.IdleTimeout = cmp.Or(config.IdleTimeout, defaultIdleTimeout)
+	config.Versions = cmp.Or(config.Versions, version.NewGate(version.Supported))
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	if config.Dial == nil {
 		config.Dial = dialTCP

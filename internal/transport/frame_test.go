@@ -29,7 +29,7 @@ func FuzzFrameReader(f *testing.F) {
 			f.Add(slices.Concat(header[:], payload, header[:]))
 		}
 	}
-	f.Add(preface{ClassBulk, "cluster", "node"}.encode())
+	f.Add(preface{class: ClassBulk, clusterID: "cluster", serverID: "node"}.encode())
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		if accepted, err := readPreface(bytes.NewReader(stream)); err == nil && !bytes.HasPrefix(stream, accepted.encode()) {
 			t.Fatalf("preface %v was not read from %x", accepted, stream)

@@ -8,13 +8,14 @@ import (
 
 	"ringlog/internal/goldentest"
 	"ringlog/internal/status"
+	"ringlog/internal/version"
 )
 
 // The golden file is the preface of each class, followed by one frame of each kind.
 func TestVersion5Frames(t *testing.T) {
 	var stream []byte
 	for class := range classCount {
-		stream = append(stream, preface{class, "cluster", "node"}.encode()...)
+		stream = append(stream, preface{class, "cluster", "node", version.Range{Min: 1, Max: 3}, 2}.encode()...)
 	}
 	appendFrame := func(header frameHeader, payload []byte) {
 		header.payloadSize = len(payload)

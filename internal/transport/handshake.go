@@ -58,9 +58,9 @@ func (l *link) performHandshake(c *clientConnection, socket net.Conn) (*stream, 
 	config := l.client.config.TLS
 	stream := newStream(socket, config, tls.Client)
 	if config == nil {
-		return stream, l.exchangePrefaces(stream)
+		return stream, l.exchangePrefaces(c, stream)
 	}
-	if err := l.exchangePrefaces(stream); err != nil {
+	if err := l.exchangePrefaces(c, stream); err != nil {
 		return nil, err
 	}
 	server, err := nodekey.ParseChain(stream.getPeerCertificates())
@@ -80,8 +80,8 @@ func (l *link) performHandshake(c *clientConnection, socket net.Conn) (*stream, 
 	return stream, nil
 }
 
-func (l *link) exchangePrefaces(stream net.Conn) error {
-	expected := preface{l.key.class, l.client.config.ClusterID, l.key.peer.ID}
+func (l *link) exchangePrefaces(c *clientConnection, stream net.Conn) error {
+	expected := newPreface(l.key.class, l.client.config.ClusterID, l.key.peer.ID, l.client.config.Versions)
 	var actual preface
 	_, err := stream.Write(expected.encode())
 	if err == nil {
@@ -92,7 +92,10 @@ func (l *link) exchangePrefaces(stream net.Conn) error {
 	if errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) {
 		return fmt.Errorf("the peer closed the connection; it runs an earlier release or has a local fault: %w", err)
 	}
-	return cmp.Or(err, checkPrefaces(expected, actual))
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	c.peerVersions = actual.supported
+	return cmp.Or(err, checkPrefaces(expected, actual), l.client.config.Versions.CheckPeer(actual.supported, actual.active))
 }
 
 // performHandshake returns the stream and the class of c once the client is authorized or anonymous. ctx and disconnect belong
@@ -105,10 +108,10 @@ func (c *serverConnection) performHandshake(ctx context.Context, socket net.Conn
 	config := c.server.config.TLS
 	stream := newStream(socket, config, tls.Server)
 	if config == nil {
-		class, err := c.server.acceptPreface(stream)
+		class, err := c.acceptPreface(stream)
 		return stream, class, cmp.Or(err, socket.SetDeadline(time.Time{}))
 	}
-	class, err := c.server.acceptPreface(stream)
+	class, err := c.acceptPreface(stream)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -131,14 +134,16 @@ func (c *serverConnection) performHandshake(ctx context.Context, socket net.Conn
 }
 
 // acceptPreface reads the client's preface and answers with the server's, from which a refused client learns the cause.
-func (s *Server) acceptPreface(stream net.Conn) (Class, error) {
+func (c *serverConnection) acceptPreface(stream net.Conn) (Class, error) {
 	expected, err := readPreface(stream)
 	if err != nil && !errors.Is(err, envelope.ErrUnsupportedVersion) {
 		return 0, err
 	}
-	actual := preface{expected.class, s.config.ClusterID, s.config.NodeID}
+	config := &c.server.config
+	actual := newPreface(expected.class, config.ClusterID, config.NodeID, config.Versions)
+	c.peerVersions = expected.supported
 	_, writeErr := stream.Write(actual.encode())
-	return actual.class, cmp.Or(err, writeErr, checkPrefaces(expected, actual))
+	return actual.class, cmp.Or(err, writeErr, checkPrefaces(expected, actual), config.Versions.CheckPeer(expected.supported, expected.active))
 }
 
 // checkAnonymousFrame returns an error, which closes the connection, unless a client without a key may send header.

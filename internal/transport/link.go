@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"ringlog/internal/status"
+	"ringlog/internal/version"
 	"ringlog/internal/wait"
 )
 
@@ -66,6 +67,8 @@ type clientConnection struct {
 	silentTicks     int
 	// hasAbandonedRequest keeps the watchdog running after a request whose timeout is shorter than a tick.
 	hasAbandonedRequest bool
+	// peerVersions is zero until the handshake, which checks it for the requests that are queued by then.
+	peerVersions version.Range
 }
 
 func newLink(client *Client, key linkKey) *link {
@@ -82,6 +85,13 @@ func (l *link) send(r *request, parts [][]byte) (spaceAvailable <-chan struct{},
 	c := l.connection
 	if c == nil {
 		return nil, l.lastErr
+	}
+	if c.peerVersions != (version.Range{}) {
+		// The request may have a field that the peer would ignore.
+		if err := l.client.config.Versions.CheckPeer(c.peerVersions, 0); err != nil {
+			c.fail(err)
+			return nil, err
+		}
 	}
 	l.armWatchdog(c)
 	l.nextRequestID++

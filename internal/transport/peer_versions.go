@@ -8,8 +8,8 @@ import (
 	"ringlog/internal/model"
 )
 
-// CheckPeerVersions returns envelope.ErrUnsupportedVersion unless more of the nodes in recent use have this protocol
-// version than another one. It counts this node, and no peer that does not answer.
+// CheckPeerVersions returns envelope.ErrUnsupportedVersion unless more of the nodes in recent use have a compatible
+// release than an incompatible one. It counts this node, and no peer that does not answer.
 func (c *Client) CheckPeerVersions() error {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
@@ -25,7 +25,7 @@ func (c *Client) CheckPeerVersions() error {
 	if len(incompatible) <= len(compatible) {
 		return nil
 	}
-	return fmt.Errorf("%d of %d peers have another protocol: %w", len(incompatible), len(incompatible)+len(compatible), cause)
+	return fmt.Errorf("%d of %d peers have an incompatible release: %w", len(incompatible), len(incompatible)+len(compatible), cause)
 }
 
 func (l *link) getLastError() error {

@@ -2,6 +2,7 @@ package transport_test
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"ringlog/internal/status"
 	"ringlog/internal/transport"
 	"ringlog/internal/transport/transporttest"
+	"ringlog/internal/version"
 )
 
 func TestRequestForAnotherNodeOrClusterIsRefused(t *testing.T) {
@@ -53,7 +55,26 @@ func TestClientOfVersion4IsRefusedAndLearnsTheVersion(t *testing.T) {
 		t.Fatal(err)
 	}
 	// The server closes the connection with unread bytes, so the read ends with a reset.
-	if reply, _ := io.ReadAll(socket); string(reply) != "RLRPC\x05\x00\x01\x01ca" {
+	if reply, _ := io.ReadAll(socket); !strings.HasPrefix(string(reply), "RLRPC\x05\x00\x01\x01ca") {
 		t.Fatalf("expected a preface of version 5, actual %q", reply)
+	}
+}
+
+func TestClusterVersionFencesAnEarlierRelease(t *testing.T) {
+	for _, upgradedSide := range []string{"client", "server"} {
+		t.Run(upgradedSide, func(t *testing.T) {
+			gates := map[string]*version.Gate{upgradedSide: version.NewGate(version.Range{Min: 1, Max: version.Supported.Max + 1})}
+			server := startEchoServer(t, transport.ServerConfig{Versions: gates["server"]})
+			connected := transporttest.StartClient(t, transport.ClientConfig{Versions: gates["client"]})
+			gates[upgradedSide].RaiseVersion(version.Supported.Max)
+			assertEcho(t, connected, server.GetPeer())
+
+			gates[upgradedSide].RaiseVersion(version.Supported.Max + 1)
+			for _, client := range []*transport.Client{connected, transporttest.StartClient(t, transport.ClientConfig{Versions: gates["client"]})} {
+				_, err := client.Call(t.Context(), server.GetPeer(), methodEchoAsync)
+				assertCode(t, err, status.Unavailable)
+				waitUntil(t, "the client knows the cause", func() bool { return errors.Is(client.CheckPeerVersions(), version.ErrUnsupportedCluster) })
+			}
+		})
 	}
 }

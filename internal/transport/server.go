@@ -14,6 +14,7 @@ import (
 	"ringlog/internal/memory"
 	"ringlog/internal/model"
 	"ringlog/internal/status"
+	"ringlog/internal/version"
 )
 
 // acceptRetryDelay follows a failed accept, such as one for lack of file descriptors.
@@ -30,6 +31,8 @@ type ServerConfig struct {
 	AdvertiseAddress string
 	// Memory, if not nil, limits the buffered messages of all connections together.
 	Memory *memory.Manager
+	// Versions refuses the peers that do not support the cluster version. The default knows no version.
+	Versions *version.Gate
 	// TLS turns on mutual TLS.
 	TLS    *TLSConfig
 	Logger *slog.Logger
@@ -71,6 +74,7 @@ func Listen(config ServerConfig) (*Server, error) {
 		return nil, fmt.Errorf("listen for RPC: %w", err)
 	}
 	config.AdvertiseAddress = cmp.Or(config.AdvertiseAddress, listener.Addr().String())
+	config.Versions = cmp.Or(config.Versions, version.NewGate(version.Supported))
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	s := &Server{config: config, listener: listener, refusalLogTicks: time.Tick(time.Second)}
 	s.lifetime, s.stop = context.WithCancel(context.Background())

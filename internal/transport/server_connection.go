@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"ringlog/internal/status"
+	"ringlog/internal/version"
 )
 
 const (
@@ -28,6 +29,8 @@ type serverConnection struct {
 	// isAnonymous is set for a TLS client without a certificate. anonymousBytes is the size of the frames that it has sent.
 	isAnonymous    bool
 	anonymousBytes int
+	// peerVersions is checked for each frame, since the cluster version may rise while the connection is open.
+	peerVersions version.Range
 
 	mutex sync.Mutex
 	// running holds the cancel function of each blocking handler, by request ID.
@@ -85,6 +88,9 @@ func (c *serverConnection) serveFrame(ctx context.Context) error {
 	// A client that does not read its replies gets no more of them.
 	c.queue.waitForSpace()
 	header, err := c.reader.readHeader()
+	if err == nil {
+		err = c.server.config.Versions.CheckPeer(c.peerVersions, 0)
+	}
 	if err == nil && c.isAnonymous {
 		err = c.checkAnonymousFrame(header)
 	}

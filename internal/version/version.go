@@ -1,4 +1,4 @@
-// Package version reports what the Go toolchain recorded about the running binary.
+// Package version describes the running binary, and defines the cluster version by which two releases share a cluster.
 package version
 
 import (

@@ -18,6 +18,7 @@ import (
 
 	"ringlog/internal/model"
 	"ringlog/internal/ring"
+	"ringlog/internal/version"
 )
 
 // Defaults of Config.
@@ -66,6 +67,8 @@ type NodeStatus struct {
 	Replicas    []ring.ReplicaStatus `cbor:"4,keyasint"`
 	// HasRetiredData reports unpublished data of partitions that the ring does not list.
 	HasRetiredData bool `cbor:"5,keyasint"`
+	// ClusterVersion is the latest one that the node knows. It exceeds that of a ring that was rebuilt without any record of it.
+	ClusterVersion version.Cluster `cbor:"6,keyasint,omitzero"`
 }
 
 // Controller holds what the lease holder remembers between rounds. It is not safe for concurrent use.
@@ -220,6 +223,8 @@ func (d *decision) createFirstRing() (*ring.Ring, error) {
 	if partitions == nil {
 		return nil, nil
 	}
+	oldest := slices.MinFunc(d.next.Nodes, func(a, b ring.Node) int { return cmp.Compare(a.Versions.Max, b.Versions.Max) })
+	d.next.ClusterVersion = oldest.Versions.GetMax()
 	// No querier can have an older ring, so the first placement is writable at once.
 	placement := d.sizeShards(d.baselines, len(partitions))
 	placement.Writable = true
@@ -229,6 +234,9 @@ func (d *decision) createFirstRing() (*ring.Ring, error) {
 
 func (d *decision) editRing(next *ring.State) error {
 	d.next = next
+	for _, reply := range d.replies {
+		next.ClusterVersion = max(next.ClusterVersion, reply.ClusterVersion)
+	}
 	d.updateNodes()
 	d.admitNodes()
 	d.replaceDeadNodes()

@@ -21,6 +21,7 @@ import (
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/controller"
 	"ringlog/internal/transport"
+	"ringlog/internal/version"
 	"ringlog/internal/wait"
 )
 
@@ -38,6 +39,8 @@ type Config struct {
 	// MinRingVersion is ring.Registration.RingVersion.
 	MinRingVersion uint64
 	Client         *transport.Client
+	// Versions is the gate of Client. It may be nil.
+	Versions *version.Gate
 	// GetStatuses returns the status of each of the node's replicas. It may be nil on a node without the ingester role.
 	GetStatuses func() []ring.ReplicaStatus
 	// HasRetiredData supplies controller.NodeStatus.HasRetiredData. It may be nil too.
@@ -97,6 +100,7 @@ var _ ring.Provider = (*Service)(nil)
 // after the registration (T5).
 func New(config Config) *Service {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.Versions = cmp.Or(config.Versions, version.NewGate(config.Node.Versions))
 	if config.GetStatuses == nil {
 		config.GetStatuses = func() []ring.ReplicaStatus { return nil }
 	}
@@ -135,7 +139,11 @@ func (s *Service) registerMetrics() {
 	metrics := promauto.With(s.config.Registerer)
 	s.possibleLosses = metrics.NewCounter(prometheus.CounterOpts{
 		Name: "ringlog_possible_losses_total", Help: "Partitions found to have lost two disks that may have held unflushed lines."})
-	version := metrics.NewGauge(prometheus.GaugeOpts{Name: "ringlog_ring_version", Help: "Version of this node's ring."})
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "ringlog_cluster_version", Help: "Cluster version that this node knows."},
+		func() float64 { return float64(s.config.Versions.GetActive()) })
+	metrics.NewGauge(prometheus.GaugeOpts{Name: "ringlog_cluster_version_supported", Help: "Newest cluster version of this node's release."}).
+		Set(float64(s.config.Node.Versions.GetMax()))
+	ringVersion := metrics.NewGauge(prometheus.GaugeOpts{Name: "ringlog_ring_version", Help: "Version of this node's ring."})
 	placements := metrics.NewGauge(prometheus.GaugeOpts{
 		Name: "ringlog_ring_placements", Help: "Live placements. More than one means that a change is in progress."})
 	partitions := metrics.NewGauge(prometheus.GaugeOpts{Name: "ringlog_ring_partitions", Help: "Live partitions."})
@@ -147,7 +155,7 @@ func (s *Service) registerMetrics() {
 		return 1
 	})
 	s.Subscribe(func(r *ring.Ring) {
-		version.Set(float64(r.Version))
+		ringVersion.Set(float64(r.Version))
 		placements.Set(float64(len(r.Placements)))
 		partitions.Set(float64(len(r.Partitions)))
 		var counts [ring.StateLost + 1]int

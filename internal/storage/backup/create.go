@@ -10,6 +10,7 @@ import (
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/identity"
+	"ringlog/internal/ring"
 )
 
 // maxCommitAttempts bounds how often a backup starts again because another one has taken its number.
@@ -73,6 +74,9 @@ func attemptBackup(ctx context.Context, source, target bucket.Bucket, inventory 
 	}
 	inventory.Number = writer.number
 	if inventory.Objects, err = newCopier(source, writer).copyAreas(ctx); err != nil {
+		return inventory, err
+	}
+	if inventory.ClusterVersion, err = ring.ReadClusterVersion(ctx, source); err != nil {
 		return inventory, err
 	}
 	return inventory, commitInventory(ctx, target, inventory)

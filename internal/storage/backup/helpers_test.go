@@ -129,7 +129,7 @@ func (f *fixture) requireRestorableBackups() int {
 		requireErrorIs(f.t, err, nil)
 		target := buckettest.NewMemory()
 		copied, err := copyEntries(ctx, f.destination, target, inventory.Objects, false, newReporter(f.t))
-		requireErrorIs(f.t, errors.Join(err, finishTarget(ctx, target, "restored", copied, newReporter(f.t))), nil)
+		requireErrorIs(f.t, errors.Join(err, finishTarget(ctx, target, "restored", 1, copied, newReporter(f.t))), nil)
 		requireEntryCount(f.t, target, f.entryCounts[number])
 	}
 	return len(numbers)

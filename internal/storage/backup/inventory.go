@@ -21,6 +21,7 @@ import (
 	"ringlog/internal/catalog"
 	"ringlog/internal/envelope"
 	"ringlog/internal/storage/layout"
+	"ringlog/internal/version"
 )
 
 const (
@@ -118,6 +119,8 @@ type Inventory struct {
 	// Number counts the backups of a destination, from 1.
 	Number    uint64 `json:"number"`
 	ClusterID string `json:"cluster_id"`
+	// ClusterVersion was read after the objects, so none has a later format.
+	ClusterVersion version.Cluster `json:"cluster_version,omitzero"`
 	// StartTime precedes the flush, so the backup has every unexpired line that was acknowledged before it.
 	StartTime time.Time `json:"start_time"`
 	Objects   []Entry   `json:"objects"`
@@ -148,6 +151,10 @@ func decodeInventory(data []byte) (inventory Inventory, _ error) {
 	}
 	if err != nil {
 		return Inventory{}, fmt.Errorf("%w: %w", errCorrupt, err)
+	}
+	// A backup of an earlier cluster version has only formats that every later release reads.
+	if err := version.Supported.CheckVersion(max(inventory.ClusterVersion, version.Supported.Min)); err != nil {
+		return Inventory{}, err
 	}
 	for _, entry := range inventory.Objects {
 		if !isBackedUp(entry.Key) {

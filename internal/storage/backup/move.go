@@ -67,7 +67,11 @@ func Move(ctx context.Context, source, target *bucket.Client, reporter *Reporter
 		if err != nil {
 			return err
 		}
-		return finishTarget(ctx, writer.store, clusterID, entries, reporter)
+		clusterVersion, err := ring.ReadClusterVersion(ctx, source)
+		if err != nil {
+			return err
+		}
+		return finishTarget(ctx, writer.store, clusterID, clusterVersion, entries, reporter)
 	})
 }
 

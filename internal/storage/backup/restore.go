@@ -59,7 +59,7 @@ func Restore(ctx context.Context, source, target *bucket.Client, options Restore
 	clusterID, err = identity.Restore(ctx, target, sourceName, checkUnused, func(store bucket.Bucket, clusterID string) error {
 		copied, err := copyEntries(ctx, source, store, inventory.Objects, options.AllowsDamage, reporter)
 		if err == nil {
-			err = finishTarget(ctx, store, clusterID, copied, reporter)
+			err = finishTarget(ctx, store, clusterID, inventory.ClusterVersion, copied, reporter)
 		}
 		if err != nil {
 			return err

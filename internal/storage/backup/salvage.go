@@ -12,6 +12,7 @@ import (
 	"ringlog/internal/ring"
 	"ringlog/internal/storage/compactor"
 	"ringlog/internal/tenant"
+	"ringlog/internal/version"
 )
 
 // Salvage makes a copy of a bucket that has no inventory a cluster of its own, in place, and returns the cluster ID. It keeps
@@ -43,7 +44,7 @@ func Salvage(ctx context.Context, copied *bucket.Client, isForced bool, reporter
 		if err := RecordMissingObjects(ctx, store, recoveryState, reporter); err != nil {
 			return err
 		}
-		return ring.Reset(ctx, store, clusterID)
+		return ring.Reset(ctx, store, clusterID, version.FirstCluster)
 	})
 }
 

@@ -15,6 +15,7 @@ import (
 	"ringlog/internal/status"
 	"ringlog/internal/storage/layout"
 	"ringlog/internal/tenant"
+	"ringlog/internal/version"
 	"ringlog/internal/wait"
 )
 
@@ -131,7 +132,9 @@ func (w *bucketWriter) putObject(ctx context.Context, key string, data []byte) (
 }
 
 // finishTarget checks that store has the copied entries, and derives the objects that a copy omits.
-func finishTarget(ctx context.Context, store bucket.Bucket, clusterID string, entries []Entry, reporter *Reporter) error {
+func finishTarget(ctx context.Context, store bucket.Bucket, clusterID string, clusterVersion version.Cluster, entries []Entry,
+	reporter *Reporter,
+) error {
 	listed, err := openBucketWriter(ctx, store, reporter)
 	if err != nil {
 		return err
@@ -153,7 +156,7 @@ func finishTarget(ctx context.Context, store bucket.Bucket, clusterID string, en
 	if err := suspendUnrecordedRetentions(ctx, store, reporter); err != nil {
 		return err
 	}
-	return ring.Reset(ctx, store, clusterID)
+	return ring.Reset(ctx, store, clusterID, clusterVersion)
 }
 
 func suspendUnrecordedRetentions(ctx context.Context, store bucket.Bucket, reporter *Reporter) error {
