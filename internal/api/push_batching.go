@@ -17,10 +17,6 @@ type batchingKey struct{}
 // pushes of a batch then share. This node's copy of the settings decides only whether a push waits, never whether it is served.
 func (s *server) handlePush(pattern string, parseHeaders headerParser, serve tenantHandler) {
 	authorizeAndServe := s.requireTenant(tenant.ScopeWrite, serve)
-	if !s.BatchesSmallPushes {
-		s.handle(pattern, authorizeAndServe)
-		return
-	}
 	s.handle(pattern, func(writer http.ResponseWriter, request *http.Request) error {
 		tenantID, isKnown := s.Access.predictTenant(request, tenant.ScopeWrite)
 		format, encoding, err := parseHeaders(request.Header.Get("Content-Type"), request.Header.Get("Content-Encoding"))

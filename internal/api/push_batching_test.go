@@ -51,7 +51,7 @@ func TestHeldPushIsAuthorizedByTheCurrentSettings(t *testing.T) {
 
 	localMode, confirmedMode := tenant.AuthHeader, tenant.AuthHeader
 	handler := NewHandler(Config{
-		BatchesSmallPushes: true, Logger: slog.New(slog.DiscardHandler), Registry: prometheus.NewRegistry(), Distributor: pushes, Access: Access{
+		Logger: slog.New(slog.DiscardHandler), Registry: prometheus.NewRegistry(), Distributor: pushes, Access: Access{
 			Mode: tenant.AuthHeader, GetClusterMode: func() tenant.AuthMode { return localMode },
 			EnsureCurrentSettings: func(context.Context) error {
 				localMode = confirmedMode

@@ -74,9 +74,7 @@ type Config struct {
 	ConfirmSettings func(ctx context.Context) error
 	// Admission defaults to a controller without other nodes.
 	Admission *admission.Controller
-	// BatchesSmallPushes lets small pushes wait up to 60 ms for a batch, which about halves their CPU time. It is off by default,
-	// because other tenants' traffic then also delays a client that waits for each reply but changes its connection. Turn it on
-	// if no client does that, or once such clients are recognized. See journal/decisions/push-batching.md.
+	// BatchesSmallPushes has no effect.
 	BatchesSmallPushes bool
 	// Clock defaults to clock.System.
 	Clock        clock.Source

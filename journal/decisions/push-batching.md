@@ -75,9 +75,32 @@ seeds 811 to 813, with no wrong answer. Median (range).
 
 Waiting clients that change their tenant with each push gain nothing, and lost 9% of their throughput at the median. The trials explain 4%.
 
-## Why it is off by default
+## Waiting clients beside independent ones
 
 An independent test used a sequential client that connected to a random node for each push, as one behind a proxy that balances each
 request does. While other tenants sent 340 small pushes a second, its median went from 1.4 to 60 ms, and its rate from 560 to 17 pushes a
-second. A client with one connection stayed at 1 ms. One tenant's traffic must not do that to another, so batching needs
-`--batch-small-pushes` until such clients are recognized. The figures above were measured with batching on.
+second. A client with one connection stayed at 1 ms. One tenant's traffic must not do that to another, so batching was off by default for a while.
+
+| Option | Result |
+| --- | --- |
+| Hold a push for at most a tenth of the time since its tenant's last one | Bounds the harm, but by calculation half of Zipf traffic is hardly held. Not built. |
+| Each node looks for arrivals at a constant phase of the interval | A node sees one push in N, and each node that exempts the tenant blurs the phase for the others. Not built. |
+| Exempt a tenant on trial, and compare its rates | About 40 pushes a trial, since nodes learn of it one by one. Not built. |
+| **Never hold the first push of a connection** | Chosen. Exact for clients that reconnect. |
+| **Replicas decide, and answer in the append response** | Chosen. They get every record of the tenant, so they need no message. In a simulation of Poisson tenants of 1 to 400 pushes/s, at most 1.1% of the pushes were exempted wrongly. |
+
+The earlier exemption of a tenant's single client on one node is gone: it also matched the largest independent tenants. The port had also
+omitted the 2 ms for which a batched record waits for others to its peer. Both together took `small` (500 pushes/s for 8 s) from 4.99 and 4.35
+to 3.88 and 3.71 CPU-seconds.
+
+Pushes a second of waiting clients, beside 340 a second of 50 other tenants, on three nodes. Single runs of 3 s.
+
+| Client | Batching off | On | Pushes that took over 25 ms |
+| --- | --- | --- | --- |
+| Reconnects to a random node | 455 | 722 | 0 |
+| Has a connection to each node | 488 | 1,234 | 0 |
+| Shares the others' connections | 539 | 1,097 | 7 |
+| Four such clients | 842 | 775 | 24 |
+| One that pauses for 10 ms | 81 | 75 | 7 |
+
+A single client gains, since the others' syncs no longer put it under the WAL's commit interval.
