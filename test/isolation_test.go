@@ -37,27 +37,36 @@ func newReadCase(parameter string, expectedTexts ...string) isolationCase {
 	return isolationCase{scope: "read", parameter: parameter, expectedCode: http.StatusOK, expectedTexts: expectedTexts}
 }
 
-// isolationCases must have a case for the path of every tenant route. The pushes store nothing.
+// isolationCases must have a case for the path, or the method and path, of every tenant route. The pushes store nothing.
 var isolationCases = map[string]isolationCase{
-	"push":                         {scope: "write", body: `{"streams":[]}`, expectedCode: http.StatusBadRequest, expectedTexts: []string{"streams"}},
-	"/otlp/v1/logs":                {scope: "write", body: `{"resourceLogs":[]}`, expectedCode: http.StatusOK, expectedTexts: []string{"{}"}},
-	"delete":                       {scope: "write", expectedCode: http.StatusNotImplemented, expectedTexts: []string{"not implemented"}},
-	"query_range":                  newReadCase(allStreams, ownLine),
-	"query":                        newReadCase(`query=sum(bytes_over_time({app=~".+"}[1h]))`, `"17"]`),
-	"labels":                       newReadCase("", `["app","ownlabel","service_name"]`),
-	"label":                        newReadCase(allStreams, `["app","ownlabel","service_name"]`),
-	"label/{name}/values":          newReadCase("", `["own"]`),
-	"series":                       newReadCase("match[]={}", `[{"app":"own","ownlabel":"own","service_name":"own"}]`),
-	"index/stats":                  newReadCase(allStreams, `{"bytes":17,`, `,"entries":1,"streams":1}`),
-	"index/volume":                 newReadCase(allStreams, `"17"]`),
-	"index/volume_range":           newReadCase(allStreams, `"17"]`),
-	"detected_labels":              newReadCase("", `{"label":"app","cardinality":1}`),
-	"detected_fields":              newReadCase(allStreams, "ownfield"),
-	"detected_field/{name}/values": newReadCase(allStreams, `["ownvalue"]`),
-	"patterns":                     newReadCase(allStreams, "[]"),
-	"format_query":                 newReadCase(allStreams, "service_name"),
-	"drilldown-limits":             newReadCase("", `"retention_period":"30d"`),
-	"tail":                         {scope: "read", parameter: allStreams, expectedCode: http.StatusSwitchingProtocols, expectedTexts: []string{ownLine}},
+	"push":                             {scope: "write", body: `{"streams":[]}`, expectedCode: http.StatusBadRequest, expectedTexts: []string{"streams"}},
+	"/otlp/v1/logs":                    {scope: "write", body: `{"resourceLogs":[]}`, expectedCode: http.StatusOK, expectedTexts: []string{"{}"}},
+	"delete":                           {scope: "write", expectedCode: http.StatusNotImplemented, expectedTexts: []string{"not implemented"}},
+	"query_range":                      newReadCase(allStreams, ownLine),
+	"query":                            newReadCase(`query=sum(bytes_over_time({app=~".+"}[1h]))`, `"17"]`),
+	"labels":                           newReadCase("", `["app","ownlabel","service_name"]`),
+	"label":                            newReadCase(allStreams, `["app","ownlabel","service_name"]`),
+	"label/{name}/values":              newReadCase("", `["own"]`),
+	"series":                           newReadCase("match[]={}", `[{"app":"own","ownlabel":"own","service_name":"own"}]`),
+	"index/stats":                      newReadCase(allStreams, `{"bytes":17,`, `,"entries":1,"streams":1}`),
+	"index/volume":                     newReadCase(allStreams, `"17"]`),
+	"index/volume_range":               newReadCase(allStreams, `"17"]`),
+	"detected_labels":                  newReadCase("", `{"label":"app","cardinality":1}`),
+	"detected_fields":                  newReadCase(allStreams, "ownfield"),
+	"detected_field/{name}/values":     newReadCase(allStreams, `["ownvalue"]`),
+	"patterns":                         newReadCase(allStreams, "[]"),
+	"format_query":                     newReadCase(allStreams, "service_name"),
+	"drilldown-limits":                 newReadCase("", `"retention_period":"30d"`),
+	"rules":                            newReadCase("", "ownAlert"),
+	"rules/{namespace}":                newReadCase("", "ownAlert"),
+	"rules/{namespace}/{group}":        newReadCase("", "ownAlert"),
+	"POST rules/{namespace}":           {scope: "rules", body: formatRuleGroup("changed"), expectedCode: http.StatusAccepted},
+	"DELETE rules/{namespace}":         {scope: "rules", expectedCode: http.StatusAccepted},
+	"DELETE rules/{namespace}/{group}": {scope: "rules", expectedCode: http.StatusAccepted},
+	"/prometheus/api/v1/rules":         newReadCase("", "ownAlert"),
+	"/prometheus/api/v1/alerts":        newReadCase("", `{"alertname":"ownAlert","app":"own"}`),
+	"usage":                            newReadCase("", `"tenant":"own"`, `"retention":"30d"`),
+	"tail":                             {scope: "read", parameter: allStreams, expectedCode: http.StatusSwitchingProtocols, expectedTexts: []string{ownLine}},
 }
 
 type testToken struct{ ID, Credential string }
@@ -89,6 +98,13 @@ func (c apiClient) sendCase(method, path string, testCase isolationCase) respons
 		}
 		return handshake
 	}
+	ruleGroup := "fixed"
+	if testCase.scope == "rules" {
+		// Each deletion needs a group, which a client without access cannot create.
+		ruleGroup = "changed"
+		c.send(http.MethodPost, lokiAPIPath+"rules/"+ruleGroup, []byte(formatRuleGroup(ruleGroup)))
+	}
+	path = strings.NewReplacer("{namespace}", ruleGroup, "{group}", ruleGroup).Replace(path)
 	path = strings.NewReplacer("label/{name}", "label/app", "field/{name}", "field/ownfield").Replace(path)
 	if method == http.MethodPost && testCase.scope == "read" {
 		return c.withHeader("Content-Type", "application/x-www-form-urlencoded").send(method, path, []byte(encodeParameters(testCase.parameter)))
@@ -107,7 +123,8 @@ func TestTenantsAreIsolatedOnEveryEndpoint(t *testing.T) {
 	operator := anonymous.withToken(testToken{Credential: operatorCredential})
 	tokens := map[string]testToken{"read": operator.createToken("own", "read"), "write": operator.createToken("own", "write")}
 	otherScope := map[string]string{"read": "write", "write": "read"}
-	foreignToken, revokedToken := operator.createToken(foreignText, "read", "write"), operator.createToken("own", "read", "write")
+	foreignToken, revokedToken := operator.createToken(foreignText, "read", "write", "rules"), operator.createToken("own", "read", "write")
+	tokens["rules"], otherScope["rules"] = operator.createToken("own", "rules"), "write"
 	operatorToken := operator.createToken("", "operator")
 
 	revokedTail := anonymous.withToken(revokedToken).openTail(`{app="none"}`)
@@ -120,15 +137,27 @@ func TestTenantsAreIsolatedOnEveryEndpoint(t *testing.T) {
 		newStream(labels{"app": foreignText, "foreignlabel": foreignText}, baseTime.Add(time.Second), "foreignfield=foreign ownfield=foreign"))
 	anonymous.withToken(tokens["write"]).push(newStream(labels{"app": "own", "ownlabel": "own"}, baseTime, ownLine))
 	ownTail.requireLines(ownLine)
+	for _, tenant := range []string{foreignText, "own"} {
+		client := anonymous.withToken(operator.createToken(tenant, "read", "rules"))
+		group := strings.Replace(formatRuleGroup(tenant), tenant, "fixed", 1)
+		client.send(http.MethodPost, lokiAPIPath+"rules/fixed", []byte(group)).requireStatus(http.StatusAccepted)
+		waitUntil(t, "the alert of "+tenant+" fires", func() bool {
+			return strings.Contains(string(client.send(http.MethodGet, "/prometheus/api/v1/alerts", nil).body), "firing")
+		})
+	}
 
 	checkRoutes := func(t *testing.T) {
 		anonymous := cluster.getClient(t, 0, "")
 		for _, route := range node.ListRoutes() {
 			method, path, _ := strings.Cut(route, " ")
-			if !strings.HasPrefix(path, lokiAPIPath) && !strings.HasPrefix(path, "/otlp/") || path == lokiAPIPath+"status/buildinfo" {
+			caseName := strings.TrimPrefix(strings.TrimPrefix(path, lokiAPIPath), "/api/prom/")
+			if caseName == path && !strings.HasPrefix(path, "/prometheus/") && !strings.HasPrefix(path, "/otlp/") || path == lokiAPIPath+"status/buildinfo" {
 				continue
 			}
-			testCase, isCovered := isolationCases[strings.TrimPrefix(path, lokiAPIPath)]
+			testCase, isCovered := isolationCases[method+" "+caseName]
+			if !isCovered {
+				testCase, isCovered = isolationCases[caseName]
+			}
 			if !isCovered {
 				t.Fatalf("isolationCases has no case for %s", route)
 			}

@@ -45,6 +45,6 @@ func newRootCommand() *cobra.Command {
 		return fmt.Errorf("%w; see '%s --help'", err, command.CommandPath())
 	})
 	root.AddCommand(newAdminCommand(), newClusterCommand(), newObjstoreCommand(), newPushCommand(), newQueryCommand(),
-		newServeCommand(), newTailCommand(), newVersionCommand())
+		newRulesCommand(), newServeCommand(), newTailCommand(), newVersionCommand())
 	return root
 }

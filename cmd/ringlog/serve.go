@@ -110,6 +110,8 @@ func addNodeFlags(flags *pflag.FlagSet, config *node.Config) {
 	flags.Var((*byteSize)(&config.Controller.PartitionBytesPerSecond), "partition-rate", "raw bytes per second that one partition takes; sizes the tenants' shards")
 	flags.DurationVar(&config.QueryTimeout, "query-timeout", plan.DefaultTimeout, "time limit of a query")
 	flags.IntVar(&config.MaxQuerySeries, "max-query-series", metrics.DefaultMaxSeries, "limit on the series of a metric query")
+	flags.Var((*urlListFlag)(&config.RuleDestinations.AlertmanagerURLs), "alertmanager-url", "base URLs of the Alertmanagers that get the tenants' alerts")
+	flags.Var((*urlListFlag)(&config.RuleDestinations.RemoteWriteURLs), "remote-write-url", "Prometheus remote-write endpoints that get the samples of recording rules")
 	flags.DurationVar(&config.WallClockError, "wall-clock-error", 0, "error to add to the wall clock, for fault tests")
 	flags.Lookup("wall-clock-error").Hidden = true
 }

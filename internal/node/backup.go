@@ -25,24 +25,29 @@ func (s *services) serveBucket(writer http.ResponseWriter, _ *http.Request) erro
 	return json.NewEncoder(writer).Encode(admin.Bucket{URL: s.bucketURL})
 }
 
-// serveClusterPublish answers when the manifests have every line that was acknowledged before the request.
 func (s *services) serveClusterPublish(writer http.ResponseWriter, request *http.Request) error {
-	ctx := request.Context()
 	if expected := request.URL.Query().Get("cluster_id"); expected != "" && expected != s.cluster.ID {
 		return status.Errorf(status.Conflict, "this node belongs to cluster %s, not to %.128q", s.cluster.ID, expected)
 	}
-	if _, err := s.FlushCluster(ctx); err != nil {
-		return err
-	}
-	notices, err := s.listNoticesOfQuorums(ctx)
-	if err == nil {
-		err = s.compactor.PublishFlushed(ctx, notices)
-	}
-	if err != nil {
+	if err := s.PublishCluster(request.Context()); err != nil {
 		return err
 	}
 	writer.WriteHeader(http.StatusNoContent)
 	return nil
+}
+
+// PublishCluster returns when the manifests have every line that was acknowledged before the call, and the reachable nodes
+// have saved their usage counters.
+func (s *services) PublishCluster(ctx context.Context) error {
+	s.saveUsageCounters(ctx, s.listServingNodes())
+	if _, err := s.FlushCluster(ctx); err != nil {
+		return err
+	}
+	notices, err := s.listNoticesOfQuorums(ctx)
+	if err != nil {
+		return err
+	}
+	return s.compactor.PublishFlushed(ctx, notices)
 }
 
 // listNoticesOfQuorums is listNotices, but fails unless a quorum of each partition answers.

@@ -20,6 +20,7 @@ import (
 	"ringlog/internal/replica"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/controller"
+	"ringlog/internal/ruler"
 	"ringlog/internal/tenant"
 )
 
@@ -59,6 +60,8 @@ type Config struct {
 	// QueryTimeout and MaxQuerySeries take defaults if they are 0.
 	QueryTimeout   time.Duration
 	MaxQuerySeries int
+	// RuleDestinations receive the results of the rules of tenants without their own.
+	RuleDestinations ruler.Destinations
 	// WallClockError is added to the machine's wall clock, for fault tests.
 	WallClockError time.Duration
 
@@ -95,6 +98,9 @@ func (c *Config) validate() error {
 		if isNegative {
 			return fmt.Errorf("--%s must not be negative", flag)
 		}
+	}
+	if err := c.RuleDestinations.Validate(); err != nil {
+		return err
 	}
 	return ring.Node{ID: c.NodeID, Zone: c.Zone, Roles: c.Roles}.Validate()
 }

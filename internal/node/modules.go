@@ -17,6 +17,8 @@ func (s *services) listModules() []module.Module {
 		{Run: func(ctx context.Context) error { return s.tenants.Run(ctx, s) }},
 		{RegisterMethods: s.registerCompactorMethods, Run: s.compactor.Run},
 		{RegisterMethods: s.registerProbeObjectMethod},
+		{RegisterMethods: s.ruler.RegisterMethods, RegisterRoutes: s.ruler.RegisterRoutes, Run: s.ruler.Run, DeleteTenant: s.ruler.DeleteTenant},
+		{RegisterMethods: s.usage.RegisterMethods, RegisterRoutes: s.usage.RegisterRoutes, Run: s.usage.Run},
 		{Run: s.distributor.Run},
 		{Run: s.diskCache.Run},
 		{Run: s.clock.Run},

@@ -42,7 +42,7 @@ func (n *node) newQuerier(s *services, lister plan.Lister) *query.Services {
 		Config: plan.Config{
 			Self: s.server.GetPeer(), Client: s.client, Peers: s.peers, Rings: s.rings, Lister: lister, Catalog: s.catalog, Clock: s.clock,
 			GetRetention: s.getRetention, Settings: s.propagation, Scheduler: s.scheduler, Memory: s.memory, Timeout: n.config.QueryTimeout,
-			Logger: s.logger, Registerer: n.registry,
+			CountScannedBytes: s.usage.CountScannedBytes, Logger: s.logger, Registerer: n.registry,
 		},
 		Server: s.server, Bucket: s.bucket.Sharded, DiskCache: s.diskCache, MaxSeries: n.config.MaxQuerySeries,
 	}

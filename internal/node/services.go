@@ -28,11 +28,13 @@ import (
 	"ringlog/internal/ring/controller"
 	"ringlog/internal/ring/keyring"
 	"ringlog/internal/ring/membership"
+	"ringlog/internal/ruler"
 	"ringlog/internal/sched"
 	"ringlog/internal/storage/compactor"
 	"ringlog/internal/tenant"
 	"ringlog/internal/tenant/propagation"
 	"ringlog/internal/transport"
+	"ringlog/internal/usage"
 	"ringlog/internal/version"
 	"ringlog/internal/write/distributor"
 	"ringlog/internal/write/ingester"
@@ -77,6 +79,8 @@ type services struct {
 	diskCache    *diskcache.Cache // Nil if its directory cannot be created.
 	querier      *query.Services
 	admission    *admission.Controller
+	usage        *usage.Service
+	ruler        *ruler.Ruler
 }
 
 // runServices starts the services unless startCtx ends first, and runs them until ctx ends or one fails. The order matters: the
@@ -233,6 +237,7 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 		Environment: &environment, Bucket: s.bucket, CacheBytes: catalogBytes, GetSettingsVersion: s.tenants.GetVersion,
 		RaiseMark: s.rings.AdvanceRingVersion,
 	})
+	s.usage = s.newUsageService()
 	s.diskCache = n.openDiskCache()
 	s.compactor = n.newCompactor(s)
 	s.propagation = propagation.New(propagation.Config{
@@ -241,7 +246,7 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 	replicas := quorum.NewClient(s.client, s.rings)
 	s.distributor = distributor.New(distributor.Config{
 		NodeID: s.identity.ID, Rings: s.rings, Server: s.server, Client: s.client, Appender: replicas,
-		GetLimits: s.tenants.GetLimits, Settings: s.propagation,
+		GetLimits: s.tenants.GetLimits, Settings: s.propagation, CountRefusedBytes: s.usage.CountRefusedBytes,
 		Clock: s.clock, Peers: s.peers, Scheduler: s.scheduler, Memory: s.memory, Registerer: n.registry,
 		PartitionBytesPerSecond: cmp.Or(n.config.Controller.PartitionBytesPerSecond, controller.DefaultPartitionBytesPerSecond),
 	})
@@ -260,6 +265,7 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 		}
 	}
 	s.querier = n.newQuerier(s, replicas)
+	s.ruler = n.newRuler(s)
 	s.admission = admission.NewClusterController(s.server, s.client, s.rings)
 	return nil
 }

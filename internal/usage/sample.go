@@ -16,7 +16,8 @@ const (
 	tenantsPerBatch    = 128
 	maxParallelBatches = 64
 	// maxPublicationTime bounds how long a stalled publication delays the end of a day.
-	maxPublicationTime = 30 * time.Minute
+	maxPublicationTime   = 30 * time.Minute
+	maxOmissionRetryTime = 2 * time.Minute
 )
 
 // openDay is the earliest day that is not final.
@@ -78,7 +79,6 @@ func (s *Service) writeDay(ctx context.Context, open openDay) error {
 }
 
 // finalizePastDays takes the last sample of each day that has ended, and creates the document of the next day, which it returns.
-// A tenant that cannot be measured does not delay the others: its bytes count on a later day.
 func (s *Service) finalizePastDays(ctx context.Context) (time.Time, error) {
 	if err := s.sampleLock.Acquire(ctx, 1); err != nil {
 		return time.Time{}, err
@@ -99,8 +99,8 @@ func (s *Service) finalizePastDays(ctx context.Context) (time.Time, error) {
 			if err := s.sampleTenants(ctx, &open, "", &omissions); err != nil {
 				return time.Time{}, err
 			}
-			if err := omissions.Err(); err != nil {
-				s.config.Logger.Warn("some usage of a day is not measured, and counts on a later day", "day", formatDay(open.day), "error", err)
+			if err := s.acceptOmissions(open.day, omissions.Err()); err != nil {
+				return time.Time{}, err
 			}
 			open.snapshot.Value.IsFinal = true
 		} else if open.snapshot.Exists() {
@@ -110,6 +110,22 @@ func (s *Service) finalizePastDays(ctx context.Context) (time.Time, error) {
 			return time.Time{}, err
 		}
 	}
+}
+
+// acceptOmissions returns omissions, the failures of a day's last sample, unless they have persisted. A brief fault thus moves no
+// bytes to a later day, and a damaged tenant does not delay the others for long.
+func (s *Service) acceptOmissions(day time.Time, omissions error) error {
+	if omissions == nil {
+		return nil
+	}
+	if s.firstOmissionTime.Before(day.Add(dayDuration)) {
+		s.firstOmissionTime = s.config.Now()
+	}
+	if s.config.Now().Sub(s.firstOmissionTime) < maxOmissionRetryTime {
+		return omissions
+	}
+	s.config.Logger.Warn("some usage of a day is not measured, and counts on a later day", "day", formatDay(day), "error", omissions)
+	return nil
 }
 
 // takeSample brings the current day up to date with every push that was acknowledged before the call. onlyTenant is empty for

@@ -67,7 +67,14 @@ func (c *fakeCluster) startService() *Service {
 func (c *fakeCluster) advanceDays(dayCount int) {
 	c.t.Helper()
 	c.now = c.now.AddDate(0, 0, dayCount)
-	_, err := c.startService().finalizePastDays(c.t.Context())
+	service := c.startService()
+	_, err := service.finalizePastDays(c.t.Context())
+	if dayCount > 0 && c.measurement == nil {
+		// A failed measurement is repeated before the day ends without it.
+		requireEqual(c.t, true, err != nil)
+		c.now = c.now.Add(maxOmissionRetryTime)
+		_, err = service.finalizePastDays(c.t.Context())
+	}
 	requireEqual(c.t, nil, err)
 }
 

@@ -61,6 +61,8 @@ type Service struct {
 	// sampleLock and saveLock serialize the samples, and the calls of SaveCounters. recentLock guards recent.
 	sampleLock, saveLock, recentLock *semaphore.Weighted
 	recent                           recentSums
+	// firstOmissionTime is when the last sample of a day was first incomplete. sampleLock guards it.
+	firstOmissionTime time.Time
 
 	// countersMutex guards countersByDay and its values.
 	countersMutex sync.Mutex

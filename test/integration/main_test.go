@@ -1,17 +1,19 @@
 //go:build integration
 
-// Package integration holds the tests that need other programs: VictoriaLogs, SeaweedFS, Node.js and Chromium.
-// .ci/install-tools installs them. A missing program fails its test.
+// Package integration holds the tests that need other programs: VictoriaLogs, SeaweedFS, Prometheus, Alertmanager, Node.js and
+// Chromium. .ci/install-tools installs them. A missing program fails its test.
 package integration
 
 import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
 
+	"ringlog/internal/localcluster"
 	"ringlog/internal/localcluster/clustertest"
 )
 
@@ -31,6 +33,27 @@ func findProgram(t *testing.T, name string) string {
 	}
 	t.Fatalf("the program %s is neither in .ci/tools/bin nor in $PATH; .ci/install-tools installs it", name)
 	return ""
+}
+
+// startServer runs a program in a new directory with files, until the end of the test.
+func startServer(t *testing.T, name string, files map[string]string, arguments ...string) {
+	t.Helper()
+	directory := t.TempDir()
+	for fileName, content := range files {
+		requireNoError(t, os.WriteFile(filepath.Join(directory, fileName), []byte(content), 0o600))
+	}
+	var log strings.Builder
+	server := exec.CommandContext(t.Context(), findProgram(t, name), arguments...)
+	server.Dir, server.Stdout, server.Stderr = directory, &log, &log
+	// SeaweedFS writes log files to its temporary directory.
+	server.Env = append(os.Environ(), "TMPDIR="+directory)
+	requireNoError(t, localcluster.StartCommand(server))
+	t.Cleanup(func() {
+		_ = server.Wait() // The end of the test's context kills the server.
+		if t.Failed() {
+			t.Logf("end of the log of %s:\n%s", name, log.String()[max(0, log.Len()-4000):])
+		}
+	})
 }
 
 // runCommand runs command with further NAME=VALUE variables, requires success, and returns the output.

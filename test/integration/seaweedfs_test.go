@@ -11,7 +11,6 @@ import (
 	"strings"
 	"testing"
 
-	"ringlog/internal/localcluster"
 	"ringlog/internal/localcluster/clustertest"
 	"ringlog/internal/wait/waittest"
 )
@@ -25,8 +24,6 @@ const (
 // startSeaweedFS starts a server that stops at the end of the test, and returns the address of its S3 API.
 func startSeaweedFS(t *testing.T) string {
 	t.Helper()
-	directory := t.TempDir()
-	requireNoError(t, os.WriteFile(filepath.Join(directory, "s3.json"), []byte(seaweedFSIdentities), 0o600))
 	// Each component needs an HTTP and a gRPC port, like a node. A bucket takes up to 7 volumes.
 	components := []string{"s3", "master", "volume", "filer"}
 	basePort, err := clustertest.FindFreeBasePort(len(components))
@@ -39,18 +36,7 @@ func startSeaweedFS(t *testing.T) string {
 		arguments = append(arguments, fmt.Sprintf("-%s.port=%d", component, basePort+2*index),
 			fmt.Sprintf("-%s.port.grpc=%d", component, basePort+2*index+1))
 	}
-	var log strings.Builder
-	server := exec.CommandContext(t.Context(), findProgram(t, "weed"), arguments...)
-	server.Dir, server.Stdout, server.Stderr = directory, &log, &log
-	// The server writes log files to its temporary directory.
-	server.Env = append(os.Environ(), "TMPDIR="+directory)
-	requireNoError(t, localcluster.StartCommand(server))
-	t.Cleanup(func() {
-		_ = server.Wait() // The end of the test's context kills the server.
-		if t.Failed() {
-			t.Logf("end of the log of SeaweedFS:\n%s", log.String()[max(0, log.Len()-4000):])
-		}
-	})
+	startServer(t, "weed", map[string]string{"s3.json": seaweedFSIdentities}, arguments...)
 
 	address := fmt.Sprintf("127.0.0.1:%d", basePort)
 	waittest.WaitUntil(t, clustertest.StartTimeout, "SeaweedFS answers", func() bool {

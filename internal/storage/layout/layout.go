@@ -9,6 +9,8 @@ import (
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/catalog"
+	"ringlog/internal/ruler"
+	"ringlog/internal/usage"
 )
 
 // Area describes the objects under one key prefix.
@@ -44,12 +46,32 @@ var Areas = []Area{
 	{Prefix: "level0/"},
 	{Prefix: "ledgers/"},
 	{Prefix: "published-records/"},
+	// A day takes in counters, which are then deleted, and totals of the manifests, which must not be older.
+	{Prefix: usage.CounterPrefix, IsBackedUp: true, ListRoots: usage.ListCounterKeys, LoadSnapshot: newDocumentLoader(usage.VerifyCounters)},
+	{
+		Prefix: usage.DayPrefix, IsBackedUp: true,
+		ListRoots: usage.ListDayKeys, LoadSnapshot: newDocumentLoader(usage.VerifyDay), FinishRestore: usage.FinishRestore,
+	},
 	{Prefix: "tenants/", IsBackedUp: true, DeleteTenant: checkNoDataObjects},
 	{
 		Prefix: "manifests/", IsBackedUp: true, HasOwnVerification: true,
 		ListRoots: listManifests, LoadSnapshot: loadManifest, FinishRestore: createManifestMarkers,
 	},
+	{
+		Prefix: ruler.DocumentPrefix, IsBackedUp: true,
+		ListRoots: ruler.ListDocuments, LoadSnapshot: newDocumentLoader(ruler.VerifyDocument), FinishRestore: ruler.FinishRestore,
+	},
+	// The index of the rules, and their alerts.
+	{Prefix: "rules/"},
 	{Prefix: "settings/", IsBackedUp: true, HasOwnVerification: true, ListRoots: listSettings, LoadSnapshot: loadSettings},
+}
+
+// newDocumentLoader returns the LoadSnapshot of roots that list no data objects.
+func newDocumentLoader(verify func(context.Context, bucket.Bucket, string) error,
+) func(context.Context, bucket.Bucket, string) ([]catalog.Object, error) {
+	return func(ctx context.Context, store bucket.Bucket, rootKey string) ([]catalog.Object, error) {
+		return nil, verify(ctx, store, rootKey)
+	}
 }
 
 // FindArea returns the area of key. A key without one is not Ringlog's, or belongs to a bucket URL with a longer prefix.

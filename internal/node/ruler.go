@@ -1,0 +1,63 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"ringlog/internal/logql"
+	"ringlog/internal/logql/syntax"
+	"ringlog/internal/memory"
+	"ringlog/internal/query/admission"
+	"ringlog/internal/query/metrics"
+	"ringlog/internal/query/plan"
+	"ringlog/internal/ruler"
+	"ringlog/internal/sched"
+)
+
+func (n *node) newRuler(s *services) *ruler.Ruler {
+	return ruler.New(ruler.Config{
+		Destinations: n.config.RuleDestinations, GetLimits: s.tenants.GetLimits, NodeID: s.identity.ID, Bucket: s.bucket,
+		Rings: s.rings, Client: s.client, Clock: s.clock, Memory: s.memory, Scheduler: s.scheduler,
+		CheckActive: s.tenants.CheckActive, CheckReadiness: s.CheckReadiness, Query: s.runRuleQuery, Logger: s.logger, Registerer: n.registry,
+	})
+}
+
+// runRuleQuery charges the tenant as the HTTP API does for an instant query. ctx has a response scope.
+func (s *services) runRuleQuery(ctx context.Context, tenantID, expression string, instant time.Time) (logql.Result, error) {
+	if err := s.propagation.EnsureCurrent(ctx); err != nil {
+		return logql.Result{}, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	ctx, err := s.admission.Admit(plan.WithQueryStart(ctx), tenantID)
+	if err != nil {
+		return logql.Result{}, err
+	}
+	defer admission.MarkFinished(ctx)
+	result, err := s.runAdmittedQuery(ctx, tenantID, expression, instant.UnixNano())
+	if err != nil && ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	return result.Result, err
+}
+
+func (s *services) runAdmittedQuery(ctx context.Context, tenantID, expression string, instant int64) (metrics.Result, error) {
+	size := min(syntax.EstimateMemory(expression), s.memory.GetMaxBytes(memory.Query))
+	reservation, err := s.memory.Reserve(ctx, memory.Request{Class: memory.Query, Tenant: tenantID, Bytes: size})
+	if err != nil {
+		return metrics.Result{}, err
+	}
+	defer reservation.Release()
+	var query *logql.Query
+	if err := s.scheduler.Run(ctx, sched.Request{Class: sched.Search, Tenant: tenantID}, func(func() error) (err error) {
+		query, err = logql.Parse(expression)
+		return err
+	}); err != nil {
+		return metrics.Result{}, err
+	}
+	if slices.ContainsFunc(query.Metric.Leaves(), (*logql.Leaf).ReadsLines) {
+		admission.MarkHeavy(ctx)
+	}
+	return s.querier.Metrics.QueryMetric(ctx, metrics.Request{Tenant: tenantID, Query: query, Steps: logql.Steps{Start: instant, End: instant}})
+}

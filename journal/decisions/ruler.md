@@ -1,0 +1,23 @@
+# The ruler
+
+A node's failure must neither drop an alert nor reset its `for`, with 1,000 nodes and 30,000 tenants. The request counts below are arithmetic.
+
+| Question | Rejected | Chosen |
+| --- | --- | --- |
+| Evaluation | Prometheus's `rules` package. Its templates have no bound on work, and it restores `for` from a time series database | A state machine of 35 lines, and the bounded templates of `line_format` |
+| Finding rules | Each node lists the bucket: 30 pages for each node and poll | One index of tenants. A node adds all its waiting tenants in one write, and rebuilds a damaged index from a listing |
+| Who evaluates | A lease for each tenant: 30,000 PUTs for each renewal | Three candidates in different zones, each of which calls the earlier ones. Two evaluators are harmless, since both use the same timestamps |
+| Writing state | A PUT for each evaluation | A PUT when a state changes, without a version marker: a lost state must not stop an alert |
+| Reading state | A conditional GET before each evaluation, as in 3a9f2a9: 500 GETs a second for 30,000 groups | A GET only if this node has not completed the previous evaluation |
+
+3a9f2a9 had three further faults, found by reading:
+
+- A successor began with the last due evaluation. With `interval: 1s` and a range of `[2s]`, the lines of the takeover were never
+  evaluated. It now repeats the evaluations of the last 15 s that follow the stored state. Prometheus refuses the samples that it already has.
+- A successor whose read of the state failed overwrote it, which reset `for`. It now writes nothing until a read succeeds, and then merges.
+- A remote-write receiver that hung delayed the group's alerts by 30 s for each recording rule. Alerts now go first.
+
+The CBOR codec of `document` writes maps in random order, and a version marker compares hashes of encoded values, so the rules are JSON.
+
+Debian's Alertmanager needs its templates under `/usr/share`, and its package has a service. CI therefore compiles 0.28.1 (67 CPU-seconds), and
+takes Prometheus from conda-forge (6 s).

@@ -1,0 +1,142 @@
+package test
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"ringlog/internal/localcluster"
+	"ringlog/internal/parallel"
+	"ringlog/internal/usage"
+)
+
+var usageTenantCount = flag.Int("usage-tenants", 100, "number of tenants in TestUsageMatchesWhatWasSentThroughACrash")
+
+// pushUntilAcknowledged sends body to one node after another, starting at firstNode.
+func (c testCluster) pushUntilAcknowledged(t *testing.T, firstNode int, tenant string, body []byte) error {
+	deadline := time.Now().Add(startTimeout)
+	for node := firstNode; time.Now().Before(deadline); node++ {
+		client := c.getClient(t, node%len(c.Nodes), tenant).withHeader("Content-Type", "application/json")
+		if received, err := client.trySend(http.MethodPost, pushPath, body); err == nil && received.statusCode == http.StatusNoContent {
+			return nil
+		}
+	}
+	return fmt.Errorf("no node acknowledged a push of tenant %s", tenant)
+}
+
+// sumUsage returns each tenant's sums over all days, since a test may run at midnight, and the stored bytes of the open day.
+func sumUsage(rows []usage.Row) (sums map[string]usage.Row, storedBytes int64) {
+	sums = map[string]usage.Row{}
+	for _, row := range rows {
+		sum := sums[row.Tenant]
+		sums[row.Tenant] = usage.Row{
+			IngestedBytes: sum.IngestedBytes + row.IngestedBytes, ScannedBytes: sum.ScannedBytes + row.ScannedBytes,
+			RefusedBytes: sum.RefusedBytes + row.RefusedBytes,
+		}
+		if !row.IsFinal {
+			storedBytes += row.StoredBytes
+		}
+	}
+	return sums, storedBytes
+}
+
+// runAdminUntilSuccess repeats a command that may report a node that has just failed or started.
+func (c testCluster) runAdminUntilSuccess(t *testing.T, arguments ...string) (result adminResult) {
+	t.Helper()
+	waitUntil(t, arguments[0]+" succeeds", func() bool {
+		startTime := time.Now()
+		lastError := result.stderr
+		if result = c.runAdmin(t, arguments...); result.exitCode == 0 || result.stderr != lastError {
+			t.Logf("%s took %s %s", arguments[0], time.Since(startTime), result.stderr)
+		}
+		return result.exitCode == 0
+	})
+	return result
+}
+
+func (c testCluster) requireUsage(t *testing.T, expected map[string]usage.Row) (storedBytes int64) {
+	t.Helper()
+	actual, storedBytes := sumUsage(decodeOutput[[]usage.Row](c.runAdminUntilSuccess(t, "usage", "--json")))
+	requireEqual(t, expected, actual)
+	return storedBytes
+}
+
+func TestUsageMatchesWhatWasSentThroughACrash(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{NodeCount: 3})
+	getTenant := func(index int) string { return fmt.Sprint("tenant-", index) }
+	getLines := func(index, batch int) []string { return numberLines(fmt.Sprintf("batch %d line ", batch), 1+index%17) }
+	const clientCount = 32
+	sendBatch := func(batch, crashIndex int) {
+		requireNoError(t, parallel.Runner{}.RunTasks(*usageTenantCount, clientCount, func(index int) error {
+			if index == crashIndex {
+				cluster.Nodes[1].Kill()
+			}
+			body := encodeJSONPush(newStream(labels{"app": "a"}, baseTime, getLines(index, batch)...))
+			return cluster.pushUntilAcknowledged(t, index, getTenant(index), body)
+		}))
+	}
+	expected := map[string]usage.Row{}
+	for index := range *usageTenantCount {
+		expected[getTenant(index)] = usage.Row{IngestedBytes: int64(len(strings.Join(append(getLines(index, 0), getLines(index, 1)...), "")))}
+	}
+
+	sendBatch(0, -1)
+	cluster.flush(t)
+	sendBatch(1, *usageTenantCount/2)
+	sendBatch(0, -1) // These copies are in other level-0 objects.
+	cluster.requireUsage(t, expected)
+	restartProcesses(t, cluster.Nodes[1])
+	sendBatch(1, -1) // These are copies of published entries.
+	cluster.requireUsage(t, expected)
+	cluster.runAdminUntilSuccess(t, "compact", "--deletion-delay=0s")
+	storedBytes := cluster.requireUsage(t, expected)
+	requireEqual(t, cluster.verifyBucket(t).StoredBytes, storedBytes)
+
+	cluster.runAdmin(t, "tenant", "set", getTenant(0), "retention=1m", "--confirm").requireExit(0)
+	cluster.runAdminUntilSuccess(t, "compact", "--deletion-delay=0s")
+	if remainingBytes := cluster.requireUsage(t, expected); remainingBytes >= storedBytes {
+		t.Errorf("expected fewer than %d stored bytes after an expiry, actual %d", storedBytes, remainingBytes)
+	}
+}
+
+func TestUsageSurvivesAStopAndARestore(t *testing.T) {
+	t.Parallel()
+	limits := writeTemporaryFile(t, "limits.yaml", "limits: {max_line_bytes: 20, remote_write_url: 'http://user:secret@receiver.invalid'}")
+	cluster := startCluster(t, localcluster.Config{NodeCount: 3, ConfigFile: limits})
+	client := cluster.getClient(t, 0, "acme")
+	body := encodeJSONPush(newStream(labels{"app": "a"}, baseTime, "0123456789"))
+	client.sendJSONPush(body).requireStatus(http.StatusNoContent)
+	client.sendJSONPush(encodeJSONPush(newStream(labels{"app": "a"}, baseTime, strings.Repeat("x", 30)))).requireStatus(http.StatusBadRequest)
+	expected := usage.Row{IngestedBytes: 10}
+	for node := range cluster.Nodes {
+		expected.ScannedBytes += decodeData[struct {
+			Stats struct {
+				Summary struct{ TotalBytesProcessed int64 }
+			}
+		}](cluster.getClient(t, node, "acme").get("query_range", `query={app="a"}`)).Stats.Summary.TotalBytesProcessed
+	}
+	cluster.Nodes[2].Stop()
+	restored := cluster.restoreFromBackup(t)
+
+	ownUsage := client.get("usage").requireStatus(http.StatusOK, `"max_line_bytes":20`).body
+	var own struct{ Days []usage.Row }
+	requireNoError(t, json.Unmarshal(ownUsage, &own))
+	sums, _ := sumUsage(own.Days)
+	// Each node that processes a hedged push counts its refusal.
+	expected.RefusedBytes = min(max(sums["acme"].RefusedBytes, 30), 60)
+	requireEqual(t, map[string]usage.Row{"acme": expected}, sums)
+	if expected.ScannedBytes == 0 || strings.Contains(string(ownUsage), "receiver") {
+		t.Errorf("expected scanned bytes and no URL of the operator, actual %s", ownUsage)
+	}
+	requireNoError(t, restored.pushUntilAcknowledged(t, 0, "acme", body))
+	restored.requireUsage(t, sums)
+	restored.runAdmin(t, "usage", "--tenant=acme", "--no-sample", "--csv").requireExit(0, "day,tenant,ingested_bytes,", ",acme,10,")
+	restored.runAdmin(t, "usage", "--no-sample").requireExit(0, "INGESTED", "10 B")
+	restored.runAdmin(t, "usage", "--from=yesterday").requireExit(1, "YYYY-MM-DD")
+	restored.runAdmin(t, "usage", "--tenant=").requireExit(1, "--tenant must not be empty")
+}
