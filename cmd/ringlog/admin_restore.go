@@ -27,6 +27,8 @@ func newRestoreCommand(f *adminFlags) *cobra.Command {
 	}
 	f.addBucketFlags(command)
 	origin := f.addSecondBucket(command, "from", backupSourceUsage)
+	deletionSource := f.addSecondBucket(command, "deletions-from",
+"also apply the deletions of the cluster, or of the newest backup, at this bucket `URL`")
 	var options backup.RestoreOptions
 	addBackupNumberFlag(command, &options.BackupNumber)
 	flags := command.Flags()
@@ -35,7 +37,7 @@ func newRestoreCommand(f *adminFlags) *cobra.Command {
 	isConfirmed := flags.Bool("confirm", false, "with --salvage: accept that the completeness of the copy is unknown")
 	isForced := flags.Bool("force", false, "with --salvage: accept a bucket that is in use, or not provably a copy; "+
 		"the unflushed lines of its nodes are lost")
-	for _, name := range []string{"from", "backup", "allow-damage"} {
+	for _, name := range []string{"from", "backup", "allow-damage", "deletions-from"} {
 		command.MarkFlagsMutuallyExclusive("salvage", name)
 	}
 	command.MarkFlagsMutuallyExclusive("from", "force")
@@ -50,10 +52,17 @@ func newRestoreCommand(f *adminFlags) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		advice := "\nLines that were deleted after this backup are back. To delete them again, repeat the command with --deletions-from."
+		if command.Flags().Changed("deletions-from") {
+			if options.DeletionSource, err = deletionSource.openBucket(command.Context()); err != nil {
+				return err
+			}
+			advice = ""
+		}
 		reporter, stopReporter := startReporter(command, "Copied")
 		defer stopReporter()
 		summary, clusterID, err := backup.Restore(command.Context(), source, target, options, reporter)
-		return reportNewCluster(command, "Restored "+describeBackup(summary)+".", clusterID, err)
+		return reportNewCluster(command, "Restored "+describeBackup(summary)+"."+advice, clusterID, err)
 	})
 	return command
 }

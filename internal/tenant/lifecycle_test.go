@@ -181,3 +181,25 @@ func FuzzStreamRetention(f *testing.F) {
 		}
 	})
 }
+
+func TestRemovalIsRefusedAfterAnotherNodeHasShortenedItsDeletions(t *testing.T) {
+	objects, ctx := buckettest.NewMemory(), t.Context()
+	purger, other := newTestStore(t, objects, ""), newTestStore(t, objects, "")
+	rules, err := ParseAssignments([]string{"retention_stream=" + testRules})
+	requireNoError(t, err)
+	requireNoError(t, other.UpdateOverrides(ctx, "acme", true, func(Overrides) (Overrides, error) { return rules, nil }))
+	addRequest(t, other, "acme", `{cancelable="1"}`)
+	requireNoError(t, other.DeleteTenant(ctx, "deleted", requestTime, true))
+	requireNoError(t, other.FinishErasure(ctx, startErasure(t, other, 0)))
+	for tenant, shorten := range map[string]func() error{
+		"acme":    func() error { return setAcmeRetention(other, 1000*time.Hour) },
+		"deleted": func() error { return other.ResumeTenant(ctx, "deleted", requestTime) },
+	} {
+		deletions, checkUnchanged, err := purger.ReadRemovableDeletions(ctx, tenant, requestTime)
+		requireNoError(t, err)
+		checkEqual(t, map[string]int{"acme": 3, "deleted": 1}[tenant], len(deletions))
+		requireNoError(t, checkUnchanged(ctx))
+		requireNoError(t, shorten())
+		requireError(t, checkUnchanged(ctx), status.Internal, "refusing to drop")
+	}
+}

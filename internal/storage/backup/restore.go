@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"ringlog/internal/tenant"
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/identity"
 	"ringlog/internal/catalog"
@@ -19,6 +20,8 @@ type RestoreOptions struct {
 	BackupNumber uint64
 	// AllowsDamage omits missing and corrupt data objects. Their manifests still list them, so the queries that need one fail.
 	AllowsDamage bool
+	// DeletionSource, unless it is nil, is a cluster's bucket or a destination of backups whose deletions the result also has.
+	DeletionSource bucket.Bucket
 }
 
 // restoreSourceFormat describes a backup by its number, its cluster and its start time.
@@ -43,9 +46,18 @@ func Restore(ctx context.Context, source, target *bucket.Client, options Restore
 	if err != nil {
 		return Summary{}, "", err
 	}
+	var laterLifecycles map[string]tenant.Lifecycle
+	if options.DeletionSource != nil {
+		if laterLifecycles, err = readLifecycles(ctx, options.DeletionSource); err != nil {
+			return Summary{}, "", fmt.Errorf("read the deletions of --deletions-from: %w", err)
+		}
+	}
 	sourceName := fmt.Sprintf(restoreSourceFormat, inventory.Number, inventory.ClusterID, inventory.StartTime.Format(time.RFC3339))
 	if !stored.IsRestoring && stored.RestoreSource == sourceName {
-		return inventory.getSummary(), stored.ID, checkNoNodeHasRun(ctx, target, stored)
+		if err = checkNoNodeHasRun(ctx, target, stored); err == nil && laterLifecycles != nil {
+			err = restoreDeletions(ctx, target, laterLifecycles)
+		}
+		return inventory.getSummary(), stored.ID, err
 	}
 	isStored, err := listStoredObjects(ctx, source)
 	if err != nil {
@@ -60,6 +72,9 @@ func Restore(ctx context.Context, source, target *bucket.Client, options Restore
 		copied, err := copyEntries(ctx, source, store, inventory.Objects, options.AllowsDamage, reporter)
 		if err == nil {
 			err = finishTarget(ctx, store, clusterID, inventory.ClusterVersion, copied, reporter)
+		}
+		if err == nil {
+			err = restoreDeletions(ctx, store, laterLifecycles)
 		}
 		if err != nil {
 			return err

@@ -55,6 +55,9 @@ func salvageSettings(ctx context.Context, store bucket.Bucket, reporter *Reporte
 	if err := suspendUnrecordedRetentions(ctx, store, reporter); err != nil {
 		return err
 	}
+	if err := restoreDeletions(ctx, store, nil); err != nil {
+return err
+}
 	return requireTokenConfirmation(ctx, store, reporter)
 }
 
