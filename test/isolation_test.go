@@ -41,7 +41,9 @@ func newReadCase(parameter string, expectedTexts ...string) isolationCase {
 var isolationCases = map[string]isolationCase{
 	"push":                             {scope: "write", body: `{"streams":[]}`, expectedCode: http.StatusBadRequest, expectedTexts: []string{"streams"}},
 	"/otlp/v1/logs":                    {scope: "write", body: `{"resourceLogs":[]}`, expectedCode: http.StatusOK, expectedTexts: []string{"{}"}},
-	"delete":                           {scope: "write", expectedCode: http.StatusNotImplemented, expectedTexts: []string{"not implemented"}},
+	"delete":                           {scope: "delete", parameter: `query={app="none"}`, expectedCode: http.StatusNoContent},
+	"GET delete":                       {scope: "delete", expectedCode: http.StatusOK, expectedTexts: []string{"ownRequest"}},
+	"DELETE delete":                    {scope: "delete", parameter: "request_id=unknown", expectedCode: http.StatusNotFound},
 	"query_range":                      newReadCase(allStreams, ownLine),
 	"query":                            newReadCase(`query=sum(bytes_over_time({app=~".+"}[1h]))`, `"17"]`),
 	"labels":                           newReadCase("", `["app","ownlabel","service_name"]`),
@@ -106,6 +108,9 @@ func (c apiClient) sendCase(method, path string, testCase isolationCase) respons
 	}
 	path = strings.NewReplacer("{namespace}", ruleGroup, "{group}", ruleGroup).Replace(path)
 	path = strings.NewReplacer("label/{name}", "label/app", "field/{name}", "field/ownfield").Replace(path)
+	if testCase.scope == "delete" && testCase.expectedCode == http.StatusNoContent {
+		return c.send(method, path+"?"+encodeParameters(testCase.parameter, "start=0", "end=1"), nil)
+	}
 	if method == http.MethodPost && testCase.scope == "read" {
 		return c.withHeader("Content-Type", "application/x-www-form-urlencoded").send(method, path, []byte(encodeParameters(testCase.parameter)))
 	}
@@ -123,7 +128,7 @@ func TestTenantsAreIsolatedOnEveryEndpoint(t *testing.T) {
 	operator := anonymous.withToken(testToken{Credential: operatorCredential})
 	tokens := map[string]testToken{"read": operator.createToken("own", "read"), "write": operator.createToken("own", "write")}
 	otherScope := map[string]string{"read": "write", "write": "read"}
-	foreignToken, revokedToken := operator.createToken(foreignText, "read", "write", "rules"), operator.createToken("own", "read", "write")
+	foreignToken, revokedToken := operator.createToken(foreignText, "read", "write", "rules", "delete"), operator.createToken("own", "read", "write")
 	tokens["rules"], otherScope["rules"] = operator.createToken("own", "rules"), "write"
 	operatorToken := operator.createToken("", "operator")
 
@@ -137,6 +142,11 @@ func TestTenantsAreIsolatedOnEveryEndpoint(t *testing.T) {
 		newStream(labels{"app": foreignText, "foreignlabel": foreignText}, baseTime.Add(time.Second), "foreignfield=foreign ownfield=foreign"))
 	anonymous.withToken(tokens["write"]).push(newStream(labels{"app": "own", "ownlabel": "own"}, baseTime, ownLine))
 	ownTail.requireLines(ownLine)
+	tokens["delete"], otherScope["delete"] = operator.createToken("own", "delete"), "write"
+	anonymous.withToken(tokens["delete"]).requestDeletion(`{app="ownRequest"}`)
+	// This selector also matches the stream of the tenant "own", whose results must not change.
+	foreignRequest := anonymous.withToken(foreignToken).requestDeletion(`{app=~"own|foreignRequest"}`)
+	anonymous.withToken(tokens["delete"]).cancelDeletion(foreignRequest).requireStatus(http.StatusNotFound)
 	for _, tenant := range []string{foreignText, "own"} {
 		client := anonymous.withToken(operator.createToken(tenant, "read", "rules"))
 		group := strings.Replace(formatRuleGroup(tenant), tenant, "fixed", 1)

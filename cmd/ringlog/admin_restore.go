@@ -28,7 +28,7 @@ func newRestoreCommand(f *adminFlags) *cobra.Command {
 	f.addBucketFlags(command)
 	origin := f.addSecondBucket(command, "from", backupSourceUsage)
 	deletionSource := f.addSecondBucket(command, "deletions-from",
-"also apply the deletions of the cluster, or of the newest backup, at this bucket `URL`")
+		"also apply the deletions of the cluster, or of the newest backup, at this bucket `URL`")
 	var options backup.RestoreOptions
 	addBackupNumberFlag(command, &options.BackupNumber)
 	flags := command.Flags()

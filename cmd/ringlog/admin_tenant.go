@@ -67,7 +67,8 @@ func newTenantCommand(f *adminFlags) *cobra.Command {
 	for _, command := range []*cobra.Command{set, unset, applyRetention} {
 		command.Flags().BoolVar(&isConfirmed, "confirm", false, "allow a change that shortens the retention, and so deletes lines")
 	}
-	group := newCommandGroup("tenant", "Show and change tenants' limits", list, get, set, unset, applyRetention)
+	group := newCommandGroup("tenant", "Show and change tenants' limits and states", list, get, set, unset, applyRetention)
+	group.AddCommand(newLifecycleCommands(f)...)
 	group.Aliases = []string{"tenants"}
 	f.addJSONFlag(group)
 	return group

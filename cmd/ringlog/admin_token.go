@@ -81,7 +81,7 @@ func newTokenCreateCommand(f *adminFlags) *cobra.Command {
 		}),
 	}
 	flags := command.Flags()
-	flags.StringSliceVar(&scopeNames, "scope", nil, "`scopes`: any of read, write and rules for a tenant; operator for /admin, /metrics and /debug/pprof")
+	flags.StringSliceVar(&scopeNames, "scope", nil, "`scopes`: any of read, write, rules and delete for a tenant; operator for /admin, /metrics and /debug/pprof")
 	flags.StringVar(&tenantID, "tenant", "", "tenant `ID`; an operator token has none")
 	flags.StringVar(&description, "description", "", "`text` that 'list' shows")
 	cobra.CheckErr(command.MarkFlagRequired("scope"))

@@ -44,7 +44,9 @@ type Access struct {
 	EnsureCurrentSettings func(ctx context.Context) error
 	// CheckTokensConfirmed, unless it is nil, is that of tenant.Registry.
 	CheckTokensConfirmed func() error
-	VerifyToken          func(ctx context.Context, credential string) (tenant.Token, error)
+	// CheckTenantActive, unless it is nil, is tenant.Registry.CheckActive.
+	CheckTenantActive func(tenantID string) error
+	VerifyToken       func(ctx context.Context, credential string) (tenant.Token, error)
 }
 
 var errTokenRequired = status.Errorf(status.Unauthenticated, "a token is required: send 'Authorization: Bearer TOKEN', or Basic with TENANT:TOKEN")
@@ -95,6 +97,15 @@ func (a *Access) authorizeOperator(request *http.Request) error {
 
 // authorizeTenant returns the tenant of a request that needs scope.
 func (a *Access) authorizeTenant(request *http.Request, scope tenant.Scope) (string, error) {
+	tenantID, err := a.authenticateTenant(request, scope)
+	if err != nil || a.CheckTenantActive == nil {
+		return tenantID, err
+	}
+	return tenantID, a.CheckTenantActive(tenantID)
+}
+
+// authenticateTenant is authorizeTenant without the state of the tenant.
+func (a *Access) authenticateTenant(request *http.Request, scope tenant.Scope) (string, error) {
 	headerTenant, err := getHeaderTenant(request)
 	if err != nil {
 		return "", err
@@ -121,7 +132,7 @@ func (a *Access) authorizeTenant(request *http.Request, scope tenant.Scope) (str
 			return "", status.Errorf(status.PermissionDenied, "the token does not belong to tenant %q", claimedTenant)
 		}
 	}
-	if scope == tenant.ScopeRead && a.CheckTokensConfirmed != nil {
+	if scope != tenant.ScopeWrite && a.CheckTokensConfirmed != nil {
 		if err := a.CheckTokensConfirmed(); err != nil {
 			return "", err
 		}

@@ -115,8 +115,10 @@ func TestEveryRouteChecksAccess(t *testing.T) {
 		method, path, _ := strings.Cut(route, " ")
 		expectedCodes := map[string]int{"": http.StatusUnauthorized, "unknown": http.StatusUnauthorized}
 		switch {
-		case path == lokiPrefix+"/push" || path == lokiPrefix+"/delete" || path == "/otlp/v1/logs" || path == "/api/prom/push":
+		case path == lokiPrefix+"/push" || path == "/otlp/v1/logs" || path == "/api/prom/push":
 			expectedCodes["acme-reader"], expectedCodes["operator"] = http.StatusForbidden, http.StatusForbidden
+		case path == lokiPrefix+"/delete":
+			expectedCodes["acme-reader"], expectedCodes["acme-writer"], expectedCodes["operator"] = http.StatusForbidden, http.StatusForbidden, http.StatusForbidden
 		case strings.HasPrefix(path, lokiPrefix):
 			expectedCodes["acme-writer"], expectedCodes["operator"] = http.StatusForbidden, http.StatusForbidden
 		default:

@@ -52,7 +52,3 @@ func (s *server) serveFormatQuery(writer http.ResponseWriter, request *http.Requ
 	_ = json.NewEncoder(writer).Encode(map[string]string{"status": "invalid-query", "error": parameters.err.Error()})
 	return nil
 }
-
-func serveDelete(http.ResponseWriter, *http.Request, string) error {
-	return status.Errorf(status.Unimplemented, "the delete API is not implemented; entries are deleted when their retention ends")
-}

@@ -1,14 +1,11 @@
 package api
 
 import (
-	"net/http"
-
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"ringlog/internal/admin"
 	"ringlog/internal/logql"
 	"ringlog/internal/push"
-	"ringlog/internal/tenant"
 	"ringlog/internal/ui"
 )
 
@@ -23,9 +20,7 @@ func (s *server) registerRoutes() {
 	s.handlePush("POST "+lokiPrefix+"/push", push.ParseLokiHeaders, s.serveLokiPush)
 	s.handlePush("POST /api/prom/push", push.ParseLokiHeaders, s.serveLokiPush)
 	s.handlePush("POST "+otlpPath, push.ParseOTLPHeaders, s.serveOTLPPush)
-	for _, method := range []string{http.MethodGet, http.MethodPost, http.MethodPut, http.MethodDelete} {
-		s.handleTenant(method+" "+lokiPrefix+"/delete", tenant.ScopeWrite, serveDelete)
-	}
+	s.registerDeletionRoutes()
 
 	s.handleRead("/query_range", s.serveQueryRange)
 	s.handleRead("/query", s.serveInstantQuery)

@@ -147,6 +147,10 @@ func (s *server) runTail(request *http.Request, connection *websocket.Conn, outp
 		if err := s.Access.reauthorizeTail(writeContext, request); err != nil {
 			return err
 		}
+		message, err := opened.OmitDeleted(message)
+		if err != nil {
+			return err
+		}
 		fragments, err := connection.Writer(writeContext, websocket.MessageText)
 		if err != nil {
 			return err
@@ -181,7 +185,7 @@ func discardMessages(ctx context.Context, connection *websocket.Conn) {
 	}
 }
 
-// monitorTail sends pings, which keep proxies from closing an idle connection, until the request's token is revoked.
+// monitorTail sends pings, which keep proxies from closing an idle connection, until the request loses its authorization.
 func (s *server) monitorTail(ctx context.Context, request *http.Request, connection *websocket.Conn) error {
 	ticker := time.NewTicker(pingInterval)
 	defer ticker.Stop()
@@ -192,7 +196,7 @@ func (s *server) monitorTail(ctx context.Context, request *http.Request, connect
 			return context.Cause(ctx)
 		}
 		_, err := s.Access.authorizeTenant(request.WithContext(ctx), tenant.ScopeRead)
-		if err != nil && status.GetCode(err) == status.Unauthenticated {
+		if err != nil && (status.GetCode(err) == status.Unauthenticated || status.GetCode(err) == status.PermissionDenied) {
 			return err
 		}
 		// A late pong is not an error: tailWriteTimeout and TCP detect a client that is gone. The library closes the

@@ -133,7 +133,7 @@ func (s *services) Compact(ctx context.Context, deletionDelay time.Duration) err
 		return ring.ErrNoRing
 	}
 	_, flushError := s.FlushCluster(ctx)
-	return errors.Join(s.compactor.CompactAll(ctx, deletionDelay), flushError)
+	return errors.Join(s.compactor.CompactAll(ctx, deletionDelay), s.erasure.SweepAll(ctx, deletionDelay), flushError)
 }
 
 // getReplicaNodes returns the nodes that are a replica of any partition.

@@ -19,6 +19,7 @@ func (s *services) listModules() []module.Module {
 		{RegisterMethods: s.registerProbeObjectMethod},
 		{RegisterMethods: s.ruler.RegisterMethods, RegisterRoutes: s.ruler.RegisterRoutes, Run: s.ruler.Run, DeleteTenant: s.ruler.DeleteTenant},
 		{RegisterMethods: s.usage.RegisterMethods, RegisterRoutes: s.usage.RegisterRoutes, Run: s.usage.Run},
+		{RegisterMethods: s.erasure.RegisterMethods, Run: s.erasure.Run},
 		{Run: s.distributor.Run},
 		{Run: s.diskCache.Run},
 		{Run: s.clock.Run},

@@ -41,6 +41,7 @@ func (n *node) newQuerier(s *services, lister plan.Lister) *query.Services {
 	config := query.Config{
 		Config: plan.Config{
 			Self: s.server.GetPeer(), Client: s.client, Peers: s.peers, Rings: s.rings, Lister: lister, Catalog: s.catalog, Clock: s.clock,
+			GetDeletions: s.getDeletions,
 			GetRetention: s.getRetention, Settings: s.propagation, Scheduler: s.scheduler, Memory: s.memory, Timeout: n.config.QueryTimeout,
 			CountScannedBytes: s.usage.CountScannedBytes, Logger: s.logger, Registerer: n.registry,
 		},

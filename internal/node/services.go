@@ -31,6 +31,7 @@ import (
 	"ringlog/internal/ruler"
 	"ringlog/internal/sched"
 	"ringlog/internal/storage/compactor"
+	"ringlog/internal/storage/erasure"
 	"ringlog/internal/tenant"
 	"ringlog/internal/tenant/propagation"
 	"ringlog/internal/transport"
@@ -78,6 +79,7 @@ type services struct {
 	distributor  *distributor.Distributor
 	diskCache    *diskcache.Cache // Nil if its directory cannot be created.
 	querier      *query.Services
+	erasure      *erasure.Service
 	admission    *admission.Controller
 	usage        *usage.Service
 	ruler        *ruler.Ruler
@@ -151,6 +153,7 @@ func (n *node) runServices(startCtx, ctx context.Context) (err error) {
 	access.VerifyToken = s.tenants.VerifyToken
 	access.EnsureCurrentSettings = s.propagation.EnsureCurrent
 	access.CheckTokensConfirmed = s.tenants.CheckTokensConfirmed
+	access.CheckTenantActive = s.tenants.CheckActive
 	access.GetClusterMode = s.tenants.GetAuthMode
 	n.setHandler(api.NewHandler(api.Config{
 		Access: access, Node: s, Rings: s.rings, Membership: s.rings, Tenants: s.tenants, Distributor: s.distributor, Querier: s.querier,
@@ -265,6 +268,7 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 		}
 	}
 	s.querier = n.newQuerier(s, replicas)
+	s.erasure = n.newErasure(s)
 	s.ruler = n.newRuler(s)
 	s.admission = admission.NewClusterController(s.server, s.client, s.rings)
 	return nil

@@ -7,11 +7,11 @@ import (
 	"sync"
 	"time"
 
-	"ringlog/internal/tenant"
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/identity"
 	"ringlog/internal/catalog"
 	"ringlog/internal/ring"
+	"ringlog/internal/tenant"
 )
 
 // RestoreOptions selects what Restore copies. The zero value selects the newest backup, which must be intact.

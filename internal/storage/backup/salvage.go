@@ -56,8 +56,8 @@ func salvageSettings(ctx context.Context, store bucket.Bucket, reporter *Reporte
 		return err
 	}
 	if err := restoreDeletions(ctx, store, nil); err != nil {
-return err
-}
+		return err
+	}
 	return requireTokenConfirmation(ctx, store, reporter)
 }
 

@@ -1,0 +1,141 @@
+package api
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"math/big"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"ringlog/internal/admin"
+	"ringlog/internal/logql"
+	"ringlog/internal/model"
+	"ringlog/internal/tenant"
+)
+
+func (s *server) registerDeletionRoutes() {
+	handle := func(method string, serve tenantHandler) {
+		s.handleTenant(method+" "+lokiPrefix+"/delete", tenant.ScopeDelete, s.admitRead(serve))
+	}
+	handle(http.MethodGet, s.serveDeleteRequestList)
+	handle(http.MethodPost, s.serveDeleteRequest)
+	handle(http.MethodPut, s.serveDeleteRequest)
+	handle(http.MethodDelete, s.serveDeleteCancellation)
+	s.registerLifecycleRoutes()
+}
+
+// minNanosecondsDigits is the length of Unix nanoseconds since 1973.
+const minNanosecondsDigits = 18
+
+// parseDeletionTime refuses Unix milliseconds and microseconds. parseTime reads them as nanoseconds, and a start in 1970
+// deletes all earlier lines too.
+func parseDeletionTime(text string) (int64, error) {
+	if fields := decimalPattern.FindStringSubmatch(text); fields != nil {
+		if digits, fraction := fields[2], fields[3]; fraction == "" && len(digits) > maxSecondsDigits && len(digits) < minNanosecondsDigits {
+			return 0, errors.New("it must be Unix seconds or an RFC 3339 time, not milliseconds or microseconds")
+		}
+	}
+	return parseTime(text)
+}
+
+// requireSingleValues refuses a parameter that is not in knownNames, repeated or empty. Ignoring it could widen a deletion.
+func (p *parameters) requireSingleValues(knownNames ...string) {
+	p.err = cmp.Or(p.err, checkParameterNames(p.values, knownNames...))
+	for _, name := range knownNames {
+		if values := p.values[name]; len(values) > 1 || slices.Contains(values, "") {
+			p.fail("the parameter %s must have one value", name)
+		}
+	}
+}
+
+// getDeletion reads the parameters query, start and end. Both times are inclusive.
+func (p *parameters) getDeletion() model.Deletion {
+	p.requireSingleValues("query", "start", "end", "max_interval")
+	query := p.getQuery()
+	if p.values.Get("start") == "" {
+		p.fail("the parameter start is required")
+	}
+	var deletion model.Deletion
+	deletion.TimeRange.Min = getParameter(p, "start", 0, parseDeletionTime)
+	deletion.TimeRange.Max = getParameter(p, "end", p.getEndTime("end"), parseDeletionTime)
+	if deletion.TimeRange.Max > p.now {
+		p.fail("end (%s) must not be in the future; the time is %s", formatTime(deletion.TimeRange.Max), formatTime(p.now))
+	}
+	if deletion.TimeRange.Min >= deletion.TimeRange.Max {
+		p.fail("start (%s) must be before end (%s)", formatTime(deletion.TimeRange.Min), formatTime(deletion.TimeRange.Max))
+	}
+	p.runInSlot(func() error {
+		deletion.Query = query.String()
+		_, err := logql.CompileDeletions(model.Deletions{deletion})
+		return err
+	})
+	return deletion
+}
+
+func (s *server) serveDeleteRequest(writer http.ResponseWriter, request *http.Request, tenantID string) error {
+	parameters := s.parseParameters(writer, request)
+	deletion := parameters.getDeletion()
+	if parameters.err != nil {
+		return parameters.err
+	}
+	id, err := s.Tenants.AddDeleteRequest(request.Context(), tenantID, deletion, time.Unix(0, parameters.now))
+	if err != nil {
+		return err
+	}
+	writer.Header().Set("X-Delete-Request-ID", id)
+	// The query is not logged, since it may name what the tenant erases.
+	s.Logger.Info("a tenant requested a deletion", "tenant", tenantID, "request_id", id)
+	return s.announceChange(writer, request)
+}
+
+func (s *server) serveDeleteCancellation(writer http.ResponseWriter, request *http.Request, tenantID string) error {
+	parameters := s.parseParameters(writer, request)
+	id := parameters.values.Get("request_id")
+	if id == "" {
+		parameters.fail("the parameter request_id is required")
+	}
+	isForced := getParameter(parameters, "force", false, strconv.ParseBool)
+	if parameters.err != nil {
+		return parameters.err
+	}
+	if err := s.Tenants.CancelDeleteRequest(request.Context(), tenantID, id, time.Unix(0, parameters.now), isForced); err != nil {
+		return err
+	}
+	s.Logger.Info("a tenant canceled a deletion", "tenant", tenantID, "request_id", id)
+	return s.announceChange(writer, request)
+}
+
+// formatSeconds returns Unix seconds with the digits of the fraction that are needed.
+func formatSeconds(nanoseconds int64) json.Number {
+	text := big.NewRat(nanoseconds, int64(time.Second)).FloatString(9)
+	return json.Number(strings.TrimSuffix(strings.TrimRight(text, "0"), "."))
+}
+
+func (s *server) serveDeleteRequestList(writer http.ResponseWriter, request *http.Request, tenantID string) error {
+	// The progress of a request is not announced.
+	if err := s.Tenants.Refresh(request.Context()); err != nil {
+		return err
+	}
+	return writeJSON(writer, request, describeDeleteRequests(s.Tenants.GetLifecycle(tenantID)))
+}
+
+func describeDeleteRequests(lifecycle tenant.Lifecycle) []admin.DeleteRequest {
+	list := []admin.DeleteRequest{}
+	for _, stored := range lifecycle.DeleteRequests {
+		described := admin.DeleteRequest{
+			ID: stored.ID, Query: stored.Query, Status: admin.StatusReceived, CreatedAt: formatSeconds(stored.Created.UnixNano()),
+			StartTime: formatSeconds(stored.Start), EndTime: formatSeconds(stored.End),
+		}
+		if stored.IsProcessed {
+			described.Status = admin.StatusProcessed
+		} else if !stored.IsIrrevocable {
+			described.CancelableUntil = formatSeconds(convertToNanoseconds(stored.CancelableUntil))
+		}
+		list = append(list, described)
+	}
+	return list
+}

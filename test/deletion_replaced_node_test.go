@@ -1,0 +1,50 @@
+package test
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"testing"
+
+	"ringlog/internal/localcluster"
+)
+
+func TestReplacedNodeErasesItsWALWhenItReturns(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{NodeCount: 4, ServeArguments: []string{"--flush-interval=1h", "--dead-node-timeout=3s"}})
+	client, replaced := cluster.getClient(t, 0, "acme"), cluster.Nodes[3]
+	cluster.runAdmin(t, "tenant", "set", "acme", "delete_request_cancel_period=1ms").requireExit(0)
+	var keptLines []string
+	pushLines := func(lines ...string) {
+		keptLines = append(keptLines, fmt.Sprint("kept ", len(keptLines)))
+		body := encodeJSONPush(newStream(labels{"app": "shop", "pod": fmt.Sprint(len(keptLines))}, baseTime, append(lines, keptLines[len(keptLines)-1])...))
+		waitUntil(t, "the push is accepted", func() bool { return client.sendJSONPush(body).statusCode == http.StatusNoContent })
+	}
+	// A small tenant writes to one partition, which may not have the node.
+	var tenants []string
+	waitUntil(t, "the node has the text", func() bool {
+		tenants = append(tenants, fmt.Sprint("tenant-", len(tenants)))
+		cluster.getClient(t, 0, tenants[len(tenants)-1]).push(newStream(labels{"app": "shop"}, baseTime, secretText))
+		return hasTextInWAL(t, replaced, secretText)
+	})
+	pushLines(secretText)
+	replaced.Kill()
+	client.requestDeletion(secretLineQuery)
+	for _, tenant := range tenants {
+		cluster.runAdmin(t, "tenant", "delete", tenant, "--confirm").requireExit(0)
+	}
+	for _, tenant := range append(tenants, "acme") {
+		pushLines()
+		cluster.waitUntilProcessed(t, tenant)
+	}
+	requireEqual(t, []string{"wal"}, cluster.findStoredText(t, secretText))
+
+	restartProcesses(t, replaced)
+	waitUntil(t, "the node has erased its WAL", func() bool { return !hasTextInWAL(t, replaced, secretText) })
+	// The node may have flushed its old records first.
+	waitUntil(t, "a sweep has removed the text", func() bool {
+		client.send(http.MethodPost, "/admin/compact?deletion_delay=0s", nil)
+		return cluster.findStoredText(t, secretText) == nil
+	})
+	requireEqual(t, slices.Sorted(slices.Values(keptLines)), slices.Sorted(slices.Values(client.queryLines(`{app="shop"}`))))
+}
