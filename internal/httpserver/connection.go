@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"ringlog/internal/sched"
 )
 
 // progressBytes of a body count as progress, so that a client that sends single bytes counts as stalled.
@@ -22,7 +24,7 @@ func getUptime() time.Duration { return time.Since(processStart) }
 
 // connection tracks whether the server is waiting for its client.
 type connection struct {
-	*net.TCPConn
+	*sched.Socket
 	listener *limitedListener
 	// workingCount is the number of handlers that are running and are not waiting for their client.
 	workingCount atomic.Int64
@@ -75,7 +77,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 		c.waitForHeadBudget()
 		buffer = buffer[:min(len(buffer), headBytesPerConnection)]
 	}
-	count, err := c.TCPConn.Read(buffer)
+	count, err := c.Socket.Read(buffer)
 	c.isReading.Store(false)
 	c.updateHead(func(head *headCounter) { head.readBytes += int64(count) })
 	return count, err
@@ -90,11 +92,11 @@ func (c *connection) Write(data []byte) (int, error) {
 	})
 	c.writeStart.Store(int64(getUptime()))
 	defer c.writeStart.Store(0)
-	return c.TCPConn.Write(data)
+	return c.Socket.Write(data)
 }
 
 func (c *connection) Close() error {
-	err := c.TCPConn.Close()
+	err := c.Socket.Close()
 	c.listener.mutex.Lock()
 	defer c.listener.mutex.Unlock()
 	c.listener.removeConnection(c)

@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"ringlog/internal/sched"
 )
 
 const (
@@ -129,7 +131,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		l.isClientWaiting.Store(true)
 		time.Sleep(capacityPollInterval)
 	}
-	accepted := &connection{TCPConn: socket, listener: l}
+	accepted := &connection{Socket: sched.NewSocket(socket), listener: l}
 	accepted.recordProgress()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

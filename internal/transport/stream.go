@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"ringlog/internal/memory/bufferpool"
+	"ringlog/internal/sched"
 )
 
 // writeTimeout ends a connection whose peer has stopped reading.
@@ -22,6 +23,9 @@ type stream struct {
 
 // newStream wraps socket with startTLS, which is tls.Client or tls.Server, unless config is nil.
 func newStream(socket net.Conn, config *TLSConfig, startTLS func(net.Conn, *tls.Config) *tls.Conn) *stream {
+	if connection, isTCP := socket.(*net.TCPConn); isTCP {
+		socket = sched.NewSocket(connection)
+	}
 	if config == nil {
 		return &stream{Conn: socket}
 	}
