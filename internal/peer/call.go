@@ -58,78 +58,102 @@ func Call[Target comparable, Result any](
 	attemptContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var attempts []*attempt[Result]
-	finished := make(chan *attempt[Result])
+	finished := make(chan *attempt[Result], 1)
 	runningCount := 0
 	selectNext := func() (int, Condition) {
 		return table.SelectTarget(request.Targets, request.Acceptable, func(index int) bool {
 			return slices.ContainsFunc(attempts, func(started *attempt[Result]) bool { return started.targetIndex == index })
 		})
 	}
-	startNext := func() {
+	addAttempt := func() *attempt[Result] {
 		index, condition := selectNext()
 		if index < 0 || condition == Unreachable && request.SkipsUnreachable {
-			return
+			return nil
 		}
 		started := &attempt[Result]{targetIndex: index, start: time.Now(), startCondition: condition, isRunning: true}
 		attempts = append(attempts, started)
 		runningCount++
-		go func() {
-			defer func() { finished <- started }()
-			defer recovery.RecoverTo(&started.err)
-			started.result, started.err = runAttempt(attemptContext, index)
-		}()
+		return started
+	}
+	execute := func(started *attempt[Result]) {
+		defer func() { finished <- started }()
+		defer recovery.RecoverTo(&started.err)
+		started.result, started.err = runAttempt(attemptContext, started.targetIndex)
+	}
+	startNext := func() {
+		if started := addAttempt(); started != nil {
+			go execute(started)
+		}
+	}
+	first := addAttempt()
+	if first == nil {
+		var none Result
+		return none, ErrUnreachable
 	}
 
 	hedgeDelay := request.Latency.GetHedgeDelay(time.Now(), request.MinHedgeDelay) + 2*request.SizeTime
 	isLate := func(elapsed time.Duration) bool {
 		return elapsed >= hedgeDelay || request.IsLate != nil && request.IsLate(elapsed)
 	}
-	poll := time.NewTimer(min(hedgeDelay, pollInterval))
-	defer poll.Stop()
+	hedgeIfDue := func() {
+		latest := attempts[len(attempts)-1]
+		target := request.Targets[latest.targetIndex]
+		nextIndex, nextCondition := selectNext()
+		if nextIndex < 0 || attemptContext.Err() != nil {
+			return
+		}
+		elapsed := time.Since(latest.start) >> (len(attempts) - 1)
+		table.startProbe(target, maxReportGap)
+		// A target that was avoided from the start was the best one.
+		condition := table.GetCondition(target)
+		hasFailed := condition == Unreachable || condition == Avoided && latest.startCondition < Avoided && nextCondition < Avoided
+		isExempt := elapsed >= minOverdueTime && isLate(elapsed/overdueFactor) || table.copyState(target).wasEjected(time.Now())
+		if nextCondition < Unreachable && (hasFailed || isLate(elapsed) && (isExempt || table.trySpendHedge(target))) {
+			startNext()
+		}
+	}
 	// outcome is the attempt that decides the result, once attemptContext has ended or no attempt remains.
 	var outcome *attempt[Result]
-	for startNext(); runningCount > 0; {
-		select {
-		case <-poll.C:
-			latest := attempts[len(attempts)-1]
-			target := request.Targets[latest.targetIndex]
-			nextIndex, nextCondition := selectNext()
-			if nextIndex < 0 || attemptContext.Err() != nil {
-				continue
-			}
-			elapsed := time.Since(latest.start) >> (len(attempts) - 1)
-			table.startProbe(target, maxReportGap)
-			// A target that was avoided from the start was the best one.
-			condition := table.GetCondition(target)
-			hasFailed := condition == Unreachable || condition == Avoided && latest.startCondition < Avoided && nextCondition < Avoided
-			isExempt := elapsed >= minOverdueTime && isLate(elapsed/overdueFactor) || table.copyState(target).wasEjected(time.Now())
-			if nextCondition < Unreachable && (hasFailed || isLate(elapsed) && (isExempt || table.trySpendHedge(target))) {
-				startNext()
-			}
-			poll.Reset(pollInterval)
-		case ended := <-finished:
-			ended.isRunning = false
-			runningCount--
-			isDecided := attemptContext.Err() != nil
-			if !isDecided || outcome == nil || outcome.err != nil && ended.err == nil {
-				outcome = ended
-			}
-			switch {
-			case isDecided:
-			case ended.err == nil:
-				recordWinner(table, &request, attempts, ended, hedgeDelay)
-				cancel()
-			case request.IsRetryable(ended.err):
-				table.markSlow(request.Targets[ended.targetIndex])
-				startNext()
-			default:
-				cancel()
+	handleEnd := func(ended *attempt[Result]) {
+		ended.isRunning = false
+		runningCount--
+		isDecided := attemptContext.Err() != nil
+		if !isDecided || outcome == nil || outcome.err != nil && ended.err == nil {
+			outcome = ended
+		}
+		switch {
+		case isDecided:
+		case ended.err == nil:
+			recordWinner(table, &request, attempts, ended, hedgeDelay)
+			cancel()
+		case request.IsRetryable(ended.err):
+			table.markSlow(request.Targets[ended.targetIndex])
+			startNext()
+		default:
+			cancel()
+		}
+	}
+	superviseAttempts := func(pollDelay time.Duration) {
+		for poll := time.After(pollDelay); runningCount > 0; {
+			select {
+			case <-poll:
+				hedgeIfDue()
+				poll = time.After(pollInterval)
+			case ended := <-finished:
+				handleEnd(ended)
 			}
 		}
 	}
-	if outcome == nil {
-		var none Result
-		return none, ErrUnreachable
+	// Most calls end before the first poll. They need no second goroutine, which would have to be woken and to grow its stack.
+	firstPollDelay, supervisorEnded := min(hedgeDelay, pollInterval), make(chan struct{})
+	supervisor := time.AfterFunc(firstPollDelay, func() {
+		defer close(supervisorEnded)
+		superviseAttempts(0)
+	})
+	if execute(first); !supervisor.Stop() {
+		<-supervisorEnded
+	} else if handleEnd(<-finished); runningCount > 0 {
+		superviseAttempts(firstPollDelay - time.Since(first.start))
 	}
 	return outcome.result, outcome.err
 }
