@@ -1,11 +1,13 @@
 package propagation
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"math"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"ringlog/internal/model"
@@ -42,6 +44,7 @@ type Service struct {
 
 	catchUps, announcements wait.Coalescer
 	ringChanges             wait.Signal
+	lastOwnVote             atomic.Pointer[ownVote]
 
 	mutex sync.Mutex
 	// ring is the latest ring, which Rings.Current may not return yet. verifiedRing is one that this node had before its
@@ -54,12 +57,12 @@ type Service struct {
 // New returns a service. It must subscribe to config.Rings before the ingester does: once the ingester reports a
 // partition's fence, this node must not vote for that partition.
 func New(config Config, client *transport.Client) *Service {
-	return newService(config, transportNetwork{client})
+	return newService(config, &transportNetwork{Client: client})
 }
 
 // RegisterMethods registers the RPC methods of s.
 func (s *Service) RegisterMethods(server *transport.Server) {
-	server.HandleAsync(transport.MethodSettingsVote, func(_ []byte, reply func([]byte, error)) { reply(transport.Marshal(s.getVote())) })
+	server.HandleAsync(transport.MethodSettingsVote, func(_ []byte, reply func([]byte, error)) { reply(s.getOwnVote().message, nil) })
 	transport.HandleTyped(server, transport.MethodCopySettings, func(_ context.Context, request tenant.TransferRequest) (tenant.Transfer, error) {
 		return s.config.Settings.ExportCopy(request)
 	})
@@ -104,23 +107,39 @@ func (s *Service) loadVersion(version uint64, load func() error) error {
 	return nil
 }
 
-type transportNetwork struct{ *transport.Client }
+type transportNetwork struct {
+	*transport.Client
+	lastVote atomic.Pointer[encodedVote]
+}
 
-func (n transportNetwork) requestVote(peer model.Peer, timeout time.Duration, done func(vote, error)) {
+func (n *transportNetwork) requestVote(peer model.Peer, timeout time.Duration, done func(vote, error)) {
 	n.Send(peer, transport.MethodSettingsVote, timeout, func(response []byte, err error) {
-		var received vote
-		if err == nil {
-			err = transport.Unmarshal(response, &received)
+		if err != nil {
+			done(vote{}, err)
+			return
 		}
-		done(received, err)
+		done(n.decodeVote(response))
 	})
 }
 
-func (n transportNetwork) requestCopy(ctx context.Context, peer model.Peer, request tenant.TransferRequest) (tenant.Transfer, error) {
+// decodeVote retains message.
+func (n *transportNetwork) decodeVote(message []byte) (vote, error) {
+	received := n.lastVote.Load()
+	if received == nil || !bytes.Equal(received.message, message) {
+		received = &encodedVote{message: message}
+		if err := transport.Unmarshal(message, &received.vote); err != nil {
+			return vote{}, err
+		}
+		n.lastVote.Store(received)
+	}
+	return received.vote, nil
+}
+
+func (n *transportNetwork) requestCopy(ctx context.Context, peer model.Peer, request tenant.TransferRequest) (tenant.Transfer, error) {
 	return transport.CallTyped[tenant.TransferRequest, tenant.Transfer](ctx, n.Client, peer, transport.MethodCopySettings, request)
 }
 
-func (n transportNetwork) sendAnnouncement(ctx context.Context, peer model.Peer, message announcement) error {
+func (n *transportNetwork) sendAnnouncement(ctx context.Context, peer model.Peer, message announcement) error {
 	n.Reconnect(peer)
 	_, err := transport.CallTyped[announcement, struct{}](ctx, n.Client, peer, transport.MethodAnnounceSettings, message)
 	return err

@@ -9,6 +9,7 @@ import (
 	"ringlog/internal/model"
 	"ringlog/internal/replica"
 	"ringlog/internal/ring"
+	"ringlog/internal/transport"
 	"ringlog/internal/wait"
 )
 
@@ -50,9 +51,34 @@ func (s *Service) getRings() (latest, verified *ring.Ring) {
 	return s.ring, s.verifiedRing
 }
 
-func (s *Service) getVote() vote {
+// encodedVote is a vote with its message. A vote precedes each request but rarely changes, so both ends keep the last one. It is immutable.
+type encodedVote struct {
+	vote
+	message []byte
+}
+
+// ownVote is this node's vote under two rings.
+type ownVote struct {
+	encodedVote
+	latest, verified *ring.Ring
+}
+
+func (s *Service) getVote() vote { return s.getOwnVote().vote }
+
+func (s *Service) getOwnVote() *ownVote {
 	latest, verified := s.getRings()
-	result := vote{Version: s.config.Settings.GetVersion(), Partitions: map[model.PartitionID]partitionView{}, Generation: s.config.Generation}
+	version, own := s.config.Settings.GetVersion(), s.lastOwnVote.Load()
+	if own == nil || own.latest != latest || own.verified != verified || own.Version != version {
+		own = &ownVote{latest: latest, verified: verified}
+		own.vote = s.computeVote(latest, verified, version)
+		own.message, _ = transport.Marshal(own.vote) // Integers always have an encoding.
+		s.lastOwnVote.Store(own)
+	}
+	return own
+}
+
+func (s *Service) computeVote(latest, verified *ring.Ring, version uint64) vote {
+	result := vote{Version: version, Partitions: map[model.PartitionID]partitionView{}, Generation: s.config.Generation}
 	for _, partition := range s.listOwnPartitions(latest) {
 		rank := partition.GetRank(s.config.Self.ID)
 		if s.hasPartition(verified, partition.ID) && !isFenced(latest, partition.ID) && !partition.Lost[rank] && !partition.IsLost() {
