@@ -16,8 +16,8 @@ import (
 
 const (
 	sampleInterval = 100 * time.Millisecond
-	// The monitor probes its peers and its CPU, and decides whether it is an outlier, once in samplesPerCheck samples.
-	samplesPerCheck = 5
+	// The monitor probes its peers and its CPU, and decides whether it is an outlier, once in checkInterval.
+	checkInterval = 500 * time.Millisecond
 	// smoothingTime is the time constant of the averages in a Load.
 	smoothingTime = 1500 * time.Millisecond
 	// meanSmoothingTime is about the interval at which metrics are scraped.
@@ -30,7 +30,7 @@ const (
 	delayFactor       = 4
 	delayMargin       = 100 * time.Millisecond
 	// minSpeed is the fraction of a core's time below which a node cannot answer in time, whatever work it gives up.
-	minSpeed = 0.25
+	minSpeed = 0.2
 	// outlierCheckCount consecutive checks must agree before a node becomes an outlier, or stops being one.
 	outlierCheckCount = 4
 	// warmUpTime lets a starting node connect and catch up, and become ready, so that a rolling update passes a slow machine.
@@ -44,9 +44,9 @@ const (
 type MonitorConfig struct {
 	Self  model.Peer
 	Table *Nodes
-	// ReadUsage and MeasureSpeed are the methods of sched.Scheduler.
+	// ReadUsage and MeasureSpeed are those of package sched.
 	ReadUsage    func() (busyTime, queueDelay time.Duration)
-	MeasureSpeed func(ctx context.Context) float64
+	MeasureSpeed func() float64
 	// ListNeighbors returns a few nodes with which this one exchanges messages anyway.
 	ListNeighbors func() []model.Peer
 	// SendProbe sends a request that is answered at once. It does not block, and calls done exactly once.
@@ -112,6 +112,7 @@ func addToAverage[Value time.Duration | float64](average, sample Value, elapsed,
 func (m *Monitor) Run(ctx context.Context) error {
 	previousTime := time.Now()
 	previousBusyTime, _ := m.config.ReadUsage()
+	var checkTime time.Time
 	m.holdEnd = previousTime.Add(warmUpTime)
 	for sequence := 0; wait.Sleep(ctx, sampleInterval); sequence++ {
 		busyTime, queueDelay := m.config.ReadUsage()
@@ -125,9 +126,10 @@ func (m *Monitor) Run(ctx context.Context) error {
 		peers := m.summarizePeers()
 		m.load.IsBusy = peers.normalCount > 0 && m.load.Saturation >= minBusySaturation &&
 			(m.load.Saturation > peers.median.Saturation+saturationMargin || isFarAbove(m.load.QueueDelay, peers.median.QueueDelay))
-		if sequence%samplesPerCheck == 0 {
+		if time.Since(checkTime) >= checkInterval {
+			checkTime = time.Now()
 			m.probePeers(peers.outliers)
-			m.updateOutlier(ctx, peers)
+			m.updateOutlier(peers)
 		}
 		m.load.IsBusy = m.load.IsBusy || m.load.IsOutlier
 		report := m.load.encodeReport(sequence)
@@ -191,12 +193,12 @@ func (m *Monitor) probePeers(outliers []model.Peer) {
 }
 
 // findSlowness returns nil unless the machine is slow at this moment.
-func (m *Monitor) findSlowness(ctx context.Context, median Load) error {
+func (m *Monitor) findSlowness(median Load) error {
 	if isFarAbove(m.load.RoundTrip, median.RoundTrip) {
 		return fmt.Errorf("its round trips to other nodes take %s, and theirs %s", m.load.RoundTrip.Round(time.Millisecond), median.RoundTrip)
 	}
 	if m.load.IsBusy || m.load.IsOutlier {
-		if speed := m.config.MeasureSpeed(ctx); speed < minSpeed {
+		if speed := m.config.MeasureSpeed(); speed < minSpeed {
 			return fmt.Errorf("a task gets only %.0f%% of the time of a core", 100*speed)
 		}
 	}
@@ -216,14 +218,14 @@ func (m *Monitor) mayBeOutlier(peers peerSummary) bool {
 
 var errOutlier = errors.New("the node is much slower than its peers")
 
-func (m *Monitor) updateOutlier(ctx context.Context, peers peerSummary) {
+func (m *Monitor) updateOutlier(peers peerSummary) {
 	now, isAllowed := time.Now(), m.mayBeOutlier(peers)
 	var cause error
 	if isAllowed {
 		if now.Before(m.holdEnd) {
 			return
 		}
-		cause = m.findSlowness(ctx, peers.median)
+		cause = m.findSlowness(peers.median)
 	}
 	if (cause != nil) == m.load.IsOutlier {
 		m.disagreementCount = 0

@@ -74,7 +74,7 @@ func (c *monitorCluster) newMonitor(index int) *Monitor {
 			busyTime += time.Duration(self.saturation * float64(sampleInterval))
 			return busyTime, self.queueDelay
 		},
-		MeasureSpeed: func(context.Context) float64 {
+		MeasureSpeed: func() float64 {
 			self, _ := c.getState(index)
 			return self.speed
 		},

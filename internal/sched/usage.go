@@ -1,13 +1,14 @@
 package sched
 
 import (
-	"context"
+	"runtime"
 	"time"
 )
 
 const (
-	// speedSampleTime covers several time slices of a kernel or a hypervisor.
-	speedSampleTime = 30 * time.Millisecond
+	// speedRunningTime is longer than a time slice of the kernel, and shorter than one of the Go runtime.
+	speedRunningTime = 8 * time.Millisecond
+	speedTimeout     = 60 * time.Millisecond
 	// A gap of over maxRunningGap between two readings of the clock means that the goroutine did not run.
 	maxRunningGap = 100 * time.Microsecond
 )
@@ -31,28 +32,16 @@ func (s *Slot) setUrgent(isUrgent bool) {
 	}
 }
 
-// MeasureSpeed computes in a slot for speedSampleTime, and returns the fraction of that time in which it ran. The rest went to
-// other processes, the hypervisor or a CPU quota, or to goroutines without a slot. Waits for the slot do not count.
-func (s *Scheduler) MeasureSpeed(ctx context.Context) float64 {
-	var runningTime, lostTime time.Duration
-	if err := s.Run(ctx, Request{Class: Push}, func(checkpoint func() error) error {
-		for runningTime+lostTime < speedSampleTime {
-			start := time.Now()
-			for previous := time.Duration(0); previous < timeSlice; {
-				gap := time.Since(start) - previous
-				if previous += gap; gap <= maxRunningGap {
-					runningTime += gap
-				} else {
-					lostTime += gap
-				}
-			}
-			if err := checkpoint(); err != nil {
-				return err
-			}
+// MeasureSpeed computes for speedRunningTime, and returns the fraction of the elapsed time in which it ran. The rest went to other
+// processes, the hypervisor or a CPU quota. It holds no slot: on the nodes that it must identify, the wait for one takes seconds.
+func MeasureSpeed() float64 {
+	runtime.Gosched() // This starts a new time slice.
+	var runningTime, elapsed time.Duration
+	for start := time.Now(); runningTime < speedRunningTime && elapsed < speedTimeout; {
+		gap := time.Since(start) - elapsed
+		if elapsed += gap; gap <= maxRunningGap {
+			runningTime += gap
 		}
-		return nil
-	}); err != nil {
-		return 1
 	}
-	return runningTime.Seconds() / (runningTime + lostTime).Seconds()
+	return runningTime.Seconds() / elapsed.Seconds()
 }
