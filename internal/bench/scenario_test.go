@@ -52,6 +52,10 @@ func TestScenarioChecksTheTargetsInEachMinute(t *testing.T) {
 	} {
 		expectProblem(t, newScenarioConfig(), []Cell{fastPushes, newCell(key, 1, 6*time.Second)}, expected)
 	}
+	for window, expected := range map[int]string{6: "", 7: "refused within 10x"} {
+		refusal := Cell{CellKey: CellKey{operationPush, groupBurst, window, 1}, Outcomes: Outcomes{Refusals: 1}}
+		expectProblem(t, newScenarioConfig(), []Cell{refusal}, expected)
+	}
 }
 
 func TestOverloadMayOnlyRefuseTheBurstQuickly(t *testing.T) {

@@ -48,10 +48,26 @@ func (c *Config) isOverloaded(key CellKey) bool {
 // isExempt reports whether the targets do not apply to the operations of key. They apply to a slow node if the clients
 // follow /ready, because that node can then turn them away.
 func (c *Config) isExempt(key CellKey) bool {
-	return c.isOverloaded(key) || slices.Contains(c.FaultyNodes, key.Node) || slices.ContainsFunc(c.Faults, func(fault Fault) bool {
-		return fault.NodeIndex == key.Node && (fault.stopsNode() || !c.Load.FollowsReadiness) ||
-			c.overlapsWindow(key.Window, fault.Start, fault.Start+c.Scenario.Grace)
+	isExemptNode := slices.Contains(c.FaultyNodes, key.Node) || slices.ContainsFunc(c.Faults, func(fault Fault) bool {
+		return fault.NodeIndex == key.Node && (fault.stopsNode() || !c.Load.FollowsReadiness)
 	})
+	return isExemptNode || c.isOverloaded(key) || c.isInGrace(key.Window)
+}
+
+func (c *Config) isInGrace(window int) bool {
+	return slices.ContainsFunc(c.Faults, func(fault Fault) bool {
+		return c.overlapsWindow(window, fault.Start, fault.Start+c.Scenario.Grace)
+	})
+}
+
+// countGraceRefusals returns the refusals of the operations of total that began in the grace time of a fault.
+func (r *Report) countGraceRefusals(total CellKey) (count int64) {
+	for _, cell := range r.Cells {
+		if cell.Operation == total.Operation && cell.Group == total.Group && r.Config.isInGrace(cell.Window) {
+			count += cell.Refusals - cell.ExpectedFailures
+		}
+	}
+	return count
 }
 
 // listLateRefusals checks the expected refusals of each kind of operation.
@@ -83,14 +99,16 @@ func (r *Report) measureGoodput() (lineRates, searchRates []float64) {
 }
 
 func (r *Report) listGoodputDrops() (problems []string) {
-	checkRates := func(unit string, rates []float64) {
-		if len(rates) > 0 && slices.Min(rates) <= minGoodputFraction*slices.Max(rates) {
+	checkRates := func(unit string, rates []float64, earlierRate float64) {
+		if len(rates) > 0 && slices.Min(rates) <= minGoodputFraction*max(slices.Max(rates), earlierRate) {
 			problems = append(problems, fmt.Sprintf("the goodput in each %s of the overload is %.1f %s/s; expected over %.0f%% of its peak",
 				goodputPeriod, rates, unit, 100*minGoodputFraction))
 		}
 	}
 	lineRates, searchRates := r.measureGoodput()
-	checkRates("lines", lineRates)
-	checkRates("searches", searchRates)
+	// Before the burst, the goodput is the offered rate.
+	searches := r.Config.Searches
+	checkRates("lines", lineRates, r.Config.Load.LinesPerSecond)
+	checkRates("searches", searchRates, searches.IncidentsPerSecond*float64(len(incidentKinds))+searches.OthersPerSecond)
 	return problems
 }

@@ -42,7 +42,8 @@ func (r *Report) ListProblems() []string {
 		if r.Config.expectsRefusals(cell.Operation, cell.Group) {
 			expectedCount = cell.Refusals // each ended its operation
 		}
-		if refusalCount := cell.Refusals - expectedCount; cell.Operation == operationPush && refusalCount > 0 && r.Config.checksTargets() {
+		refusalCount := cell.Refusals - expectedCount - r.countGraceRefusals(cell.CellKey)
+		if cell.Operation == operationPush && refusalCount > 0 && r.Config.checksTargets() {
 			problems = append(problems, fmt.Sprintf("%d pushes of %s tenants were refused within %dx", refusalCount, cell.Group, maxBurstMultiple))
 		}
 		if failedCount := cell.Failed - expectedCount; failedCount > 0 {
