@@ -28,17 +28,23 @@ const (
 var classTable = [classCount]struct {
 	name   string
 	weight float64
-	// burst is the time for which a class that has used less than its share precedes the classes that have used theirs. Pushes
-	// therefore have strict priority unless they would starve the rest.
+	// burst is the time for which a class that has used less than its share precedes the classes that have used theirs. Pushes,
+	// and then searches, therefore have strict priority unless they would starve the rest. The lead of pushes over searches is
+	// about 50 ms, because each phase of a search may wait that long.
 	burst time.Duration
 }{
-	Push:       {"push", 96, 350 * time.Millisecond},
-	Flush:      {"flush", 70, 0},
-	Round:      {"round", 70, 0},
-	Search:     {"search", 70, 20 * time.Millisecond},
-	Publish:    {"publish", 10, 0},
-	Scan:       {"scan", 3, 0},
-	Compaction: {"compaction", 4, 0},
+	Push:       {"push", 100, 350 * time.Millisecond},
+	Flush:      {"flush", 65, 0},
+	Round:      {"round", 65, 0},
+	Search:     {"search", 110, 330 * time.Millisecond},
+	Publish:    {"publish", 14, 0},
+	Scan:       {"scan", 5, 0},
+	Compaction: {"compaction", 6, 0},
+}
+
+// getVirtualTime converts the slot time of c to the unit in which classes are compared.
+func (c Class) getVirtualTime(slotTime time.Duration) float64 {
+	return slotTime.Seconds() / classTable[c].weight
 }
 
 func (c Class) String() string { return classTable[c].name }

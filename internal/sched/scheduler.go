@@ -30,7 +30,7 @@ const maxClockStep = 50 * time.Millisecond
 type Request struct {
 	Class  Class
 	Tenant string
-	// Priority orders the waiters of one class and tenant, lowest first.
+	// Priority orders the waiters of one class and tenant, lowest first. In class Search it is a time in nanoseconds.
 	Priority int64
 }
 
@@ -179,10 +179,15 @@ func (s *Scheduler) chargeClass(class Class, duration time.Duration) {
 	state := &s.classes[class]
 	state.slotTime += duration
 	// One tenant's overrun must not suspend its whole class for a multiple of that time.
-	state.virtualTime += min(duration, overrunTimeout).Seconds() / classTable[class].weight
+	charge := class.getVirtualTime(min(duration, overrunTimeout))
+	// Flushes and rounds lend each other their weights, so that the share of pushes or searches does not change with each round.
+	if class == Flush && s.classes[Round].queue.CountWaiters() == 0 || class == Round && s.classes[Flush].queue.CountWaiters() == 0 {
+		charge /= 2
+	}
+	state.virtualTime += charge
 	s.timeUntilPoll -= duration
 	if !s.hasWaiters() {
-		// Time that delayed no other class is not held against this one.
-		s.virtualTime = max(s.virtualTime, state.virtualTime)
+		// Time that delayed no other class is not held against this one, which has its whole burst again.
+		s.virtualTime = max(s.virtualTime, state.virtualTime+class.getVirtualTime(classTable[class].burst))
 	}
 }

@@ -42,12 +42,28 @@ func measureShares(ctx context.Context, scheduler *Scheduler, duration time.Dura
 }
 
 // A search waits for its slowest task, and in a burst some node of it is always in a round.
-func TestSearchGetsHalfOfACoreBesideARound(t *testing.T) {
+func TestSearchPrecedesARoundAndThenGetsHalfOfTheCore(t *testing.T) {
+	for duration, expected := range map[time.Duration]float64{300 * time.Millisecond: 1, 600 * time.Millisecond: 0.76} {
+		runWithScheduler(t, 1, func(t *testing.T, scheduler *Scheduler) {
+			// Time without competition must not use up the burst.
+			measureShares(t.Context(), scheduler, maxSearchTime/2, Request{Class: Search})
+			shares := measureShares(t.Context(), scheduler, duration, Request{Class: Round}, Request{Class: Search})
+			if math.Abs(shares[1]-expected) > 0.03 {
+				t.Errorf("in %s: expected a share of %.2f, actual %.2f", duration, expected, shares[1])
+			}
+		})
+	}
+}
+
+func TestShortSearchOvertakesTheLongOnesOfItsTenant(t *testing.T) {
 	runWithScheduler(t, 1, func(t *testing.T, scheduler *Scheduler) {
-		shares := measureShares(t.Context(), scheduler, maxSearchTime, Request{Class: Round}, Request{Class: Search})
-		if math.Abs(shares[1]-0.5) > 0.05 {
-			t.Errorf("expected a share of 0.5, actual %.2f", shares[1])
-		}
+		newSearch := func() Request { return Request{Class: Search, Priority: time.Now().UnixNano()} }
+		time.AfterFunc(100*time.Millisecond, func() {
+			if actual := measureShares(t.Context(), scheduler, 10*time.Millisecond, newSearch()); actual[0] < 0.85 {
+				t.Errorf("expected the whole core, actual %.2f", actual[0])
+			}
+		})
+		measureShares(t.Context(), scheduler, time.Second, newSearch(), newSearch(), newSearch(), newSearch())
 	})
 }
 
@@ -61,8 +77,9 @@ func TestShares(t *testing.T) {
 		"one scan uses all idle cores": {2, 0, []Request{{Class: Scan}, {Class: Scan}}, []float64{1, 1}},
 		"classes share by weight": {
 			1, 0, []Request{{Class: Push}, {Class: Round}, {Class: Flush}, {Class: Publish}, {Class: Compaction}},
-			[]float64{0.384, 0.28, 0.28, 0.04, 0.016},
+			[]float64{0.4, 0.26, 0.26, 0.056, 0.024},
 		},
+		"a flush has the weight of an absent round": {1, 0, []Request{{Class: Push}, {Class: Flush}}, []float64{0.435, 0.565}},
 		"tenants share equally, and serve their lowest priority first": {
 			1, 0, []Request{{Scan, "a", 2}, {Scan, "a", 1}, {Scan, "a", 3}, {Scan, "b", 9}}, []float64{0, 0.5, 0, 0.5},
 		},
@@ -72,7 +89,7 @@ func TestShares(t *testing.T) {
 			scheduler.pollNetwork = func() { time.Sleep(test.pollTime) }
 			// Time without competition must not count later.
 			measureShares(t.Context(), scheduler, 400*time.Millisecond, test.requests[0])
-			for index, actual := range measureShares(t.Context(), scheduler, 5*time.Second, test.requests...) {
+			for index, actual := range measureShares(t.Context(), scheduler, time.Minute, test.requests...) {
 				if math.Abs(actual-test.expected[index]) > 0.008 {
 					t.Errorf("%s: task %d: expected a share of %.2f, actual %.2f", name, index, test.expected[index], actual)
 				}

@@ -16,6 +16,9 @@ const (
 	networkWeight = 16
 	// maxSearchTime is the time after which a slot of class Search continues as Scan.
 	maxSearchTime = 500 * time.Millisecond
+	// See getPriority.
+	postponementFactor = 10
+	maxPostponement    = 300 * time.Millisecond
 )
 
 // Slot is the right to use one core. It belongs to one goroutine. The methods of a nil *Slot only observe cancellation.
@@ -83,6 +86,15 @@ func (s *Slot) GetWaitTime() time.Duration {
 	return s.waitTime
 }
 
+// getPriority postpones a search in proportion to its compute time, so that a short one overtakes the long ones of its tenant
+// without an estimate of either. The limit lets long ones finish one after another, instead of all at the end.
+func (s *Slot) getPriority() int64 {
+	if s.request.Class != Search {
+		return s.request.Priority
+	}
+	return s.request.Priority + int64(min(postponementFactor*s.computeTime, maxPostponement))
+}
+
 func (s *Slot) acquire(ctx context.Context) error {
 	s.scheduler.mutex.Lock()
 	defer s.scheduler.mutex.Unlock()
@@ -137,7 +149,7 @@ func (s *Slot) waitForTurn(ctx context.Context) error {
 	s.setUrgent(class <= Search)
 	state := &scheduler.classes[class]
 	if state.queue.CountWaiters() == 0 {
-		state.virtualTime = max(state.virtualTime, scheduler.virtualTime-classTable[class].burst.Seconds()/classTable[class].weight)
+		state.virtualTime = max(state.virtualTime, scheduler.virtualTime-class.getVirtualTime(classTable[class].burst))
 	}
 	if s.tenant == nil && max(scheduler.heldCount, int(state.queue.FindTenant(s.request.Tenant).GetHeldWeight())) < scheduler.slotCount {
 		scheduler.heldCount++
@@ -145,7 +157,7 @@ func (s *Slot) waitForTurn(ctx context.Context) error {
 		s.tenant = state.queue.Hold(s.request.Tenant, 1)
 	} else if s.tenant == nil || class != s.request.Class || s.epoch != scheduler.epoch || scheduler.hasWaiters() {
 		start := scheduler.now
-		waiter := state.queue.Enqueue(fairqueue.Request{Tenant: s.request.Tenant, Weight: 1, Priority: s.request.Priority}, s.sequence, start)
+		waiter := state.queue.Enqueue(fairqueue.Request{Tenant: s.request.Tenant, Weight: 1, Priority: s.getPriority()}, s.sequence, start)
 		s.releaseIfHeld()
 		scheduler.grantSlots()
 		err := state.queue.Wait(ctx, waiter, &scheduler.mutex)

@@ -17,8 +17,9 @@ import (
 
 const (
 	// maxSearchAge is the age from which the tasks of a heavy query run in the class sched.Scan.
-	maxSearchAge      = time.Second
-	scanTimePerWeight = time.Nanosecond
+	maxSearchAge = time.Second
+	// scanTimePerWeight is several times the CPU time, so that the short round trips of a count do not each wait behind a scan.
+	scanTimePerWeight = 4 * time.Nanosecond
 	// unaccountedResultBytes is the size of a result that the reservation of its HTTP request covers.
 	unaccountedResultBytes = 64 << 10
 	// restartHeadroom is the multiple of a result's size that a restart reserves, which bounds the restarts.
