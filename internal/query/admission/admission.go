@@ -9,8 +9,9 @@
 // trip. After a refusal, the coordinator asks first, so that further refusals waste no work. An owner that is unreachable
 // refuses nothing, and its successor learns of the running queries from their renewals.
 //
-// A heavy query is slow without any queue. It has a window of its own and is late only after a longer time, so that a tenant's
-// heavy queries never cause the refusal of its searches.
+// A tenant has one window for each cost class, so that no query is refused because of far more expensive ones. A query begins
+// as a cheap one, and moves up before it sends the tasks that make it a scan. A heavy query is slow without any queue, and is late
+// only after a longer time.
 package admission
 
 import (
@@ -20,10 +21,13 @@ import (
 
 type runningQuery struct {
 	controller *Controller
-	cancel     context.CancelCauseFunc
+	// ctx outlasts the contexts of the query's steps.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
 
-	mutex sync.Mutex
-	key   windowKey
+	mutex     sync.Mutex
+	key       windowKey
+	costBytes int64
 	// releaseLease is nil once the query is finished.
 	releaseLease func()
 }
@@ -33,8 +37,9 @@ type queryKey struct{}
 // Admit returns the context of a new query. A refusal, which has status.RateLimited, is either its error or cancels that
 // context soon afterwards. The caller must call MarkFinished, and later end ctx.
 func (c *Controller) Admit(ctx context.Context, tenant string) (context.Context, error) {
-	query := &runningQuery{controller: c, key: windowKey{Tenant: tenant}}
+	query := &runningQuery{controller: c, key: windowKey{Tenant: tenant, Class: classCheap}}
 	ctx, query.cancel = context.WithCancelCause(context.WithValue(ctx, queryKey{}, query))
+	query.ctx = ctx
 	query.releaseLease = c.acquireLease(ctx, query.key, query.cancel)
 	return ctx, context.Cause(ctx)
 }
@@ -42,18 +47,34 @@ func (c *Controller) Admit(ctx context.Context, tenant string) (context.Context,
 // MarkHeavy records that the query of ctx, if there is one, may take far longer than a search. If its tenant has too many
 // heavy queries, the refusal cancels ctx.
 func MarkHeavy(ctx context.Context) {
+	updateQuery(ctx, func(query *runningQuery) { query.raiseClass(classHeavy) })
+}
+
+// maxCheapBytes is a scan of some tens of milliseconds, which is about what the rest of a query costs.
+const maxCheapBytes = 128 << 20
+
+// AddCost records that the query of ctx, if there is one, is about to scan the equivalent of byteCount uncompressed bytes. If
+// that makes it a scan, and its tenant has too many of those, the refusal cancels ctx.
+func AddCost(ctx context.Context, byteCount int64) {
 	updateQuery(ctx, func(query *runningQuery) {
-		if !query.key.IsHeavy {
-			query.releaseLease()
-			query.key.IsHeavy = true
-			query.releaseLease = query.controller.acquireLease(ctx, query.key, query.cancel)
+		if query.costBytes += byteCount; query.costBytes > maxCheapBytes {
+			query.raiseClass(classScan)
 		}
 	})
 }
 
+// raiseClass requires q.mutex.
+func (q *runningQuery) raiseClass(class costClass) {
+	if q.key.Class < class {
+		q.releaseLease()
+		q.key.Class = class
+		q.releaseLease = q.controller.acquireLease(q.ctx, q.key, q.cancel)
+	}
+}
+
 // IsHeavy reports whether MarkHeavy was called for the running query of ctx.
 func IsHeavy(ctx context.Context) (isHeavy bool) {
-	updateQuery(ctx, func(query *runningQuery) { isHeavy = query.key.IsHeavy })
+	updateQuery(ctx, func(query *runningQuery) { isHeavy = query.key.Class == classHeavy })
 	return isHeavy
 }
 

@@ -188,6 +188,31 @@ func TestHeavyQueriesRefuseOnlyHeavyQueriesOfTheirTenant(t *testing.T) {
 	})
 }
 
+func TestLateScansRefuseNoCheapQuery(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		controller := NewController()
+		startQuery := func(stepCount int) context.Context {
+			ctx, _ := controller.Admit(t.Context(), "busy")
+			for range stepCount {
+				stepContext, endStep := context.WithCancel(ctx)
+				AddCost(stepContext, maxCheapBytes)
+				endStep()
+			}
+			time.Sleep(2 * leaseDelay)
+			return ctx
+		}
+		for range graceQueryCount {
+			startQuery(2)
+		}
+		if scan := startQuery(2); scan.Err() == nil || status.GetCode(context.Cause(scan)) != status.RateLimited {
+			t.Errorf("expected the refusal of a further scan, actual %v", context.Cause(scan))
+		}
+		if cheap := startQuery(1); cheap.Err() != nil {
+			t.Errorf("a cheap query was refused: %v", context.Cause(cheap))
+		}
+	})
+}
+
 func TestLateHeavyQueriesRefuseOnlyNewHeavyQueriesOfTheirTenant(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		controller := NewController()

@@ -99,7 +99,7 @@ func (c *Controller) acquireLease(ctx context.Context, key windowKey, refuse fun
 func (c *Controller) renewLease(ctx context.Context, update leaseUpdate, start time.Time) (refusal error) {
 	update.Event = eventRenew
 	lateCount := 1
-	if update.Window.IsHeavy {
+	if update.Window.Class == classHeavy {
 		lateCount = heavyRenewalCount
 	}
 	for count := 1; wait.SleepUntil(ctx, start.Add(renewalInterval)); count++ {

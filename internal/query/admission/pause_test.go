@@ -18,7 +18,7 @@ func TestPauseCountsAsOneRenewal(t *testing.T) {
 		updates = append(updates, update)
 		return nil
 	}
-	err := controller.renewLease(ctx, leaseUpdate{Window: windowKey{Tenant: "a", IsHeavy: true}}, time.Now().Add(-pauseDuration))
+	err := controller.renewLease(ctx, leaseUpdate{Window: windowKey{Tenant: "a", Class: classHeavy}}, time.Now().Add(-pauseDuration))
 	if err != nil || len(updates) > 2 || updates[len(updates)-1].IsLate {
 		t.Errorf("expected at most one renewal and a release in time after a pause of 35 s, actual %+v and error %v", updates, err)
 	}

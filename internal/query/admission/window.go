@@ -26,9 +26,17 @@ const (
 	leaseTimeout = 3 * renewalInterval
 )
 
+type costClass uint8
+
+const (
+	classCheap costClass = iota
+	classScan
+	classHeavy
+)
+
 type windowKey struct {
-	Tenant  string `cbor:"1,keyasint"`
-	IsHeavy bool   `cbor:"2,keyasint,omitempty"`
+	Tenant string    `cbor:"1,keyasint"`
+	Class  costClass `cbor:"2,keyasint,omitempty"`
 }
 
 type leaseEvent uint8

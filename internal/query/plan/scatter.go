@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"ringlog/internal/model"
+	"ringlog/internal/query/admission"
 	"ringlog/internal/query/snapshot"
 	"ringlog/internal/query/wire"
 	"ringlog/internal/recovery"
@@ -79,6 +80,9 @@ func Scatter[Parameters, Result any](ctx context.Context, query *Query, job Job[
 	indexes := make([]int, len(job.Sources))
 	for index := range indexes {
 		indexes[index] = index
+	}
+	if admission.AddCost(ctx, s.sumWeights(indexes)); ctx.Err() != nil {
+		return context.Cause(ctx)
 	}
 	queues := s.planQueues(indexes)
 	s.batchCount = len(queues)
