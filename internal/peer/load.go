@@ -11,8 +11,8 @@ type Load struct {
 	Saturation float64
 	// QueueDelay is how long pushes and searches have recently waited for a slot.
 	QueueDelay time.Duration
-	// RoundTrip is the recent median time in which the node's peers answer its probes.
-	RoundTrip         time.Duration
+	// IODelay is the recent median time in which the node's peers answer its probes, or that of a sync if it is longer.
+	IODelay           time.Duration
 	IsBusy, IsOutlier bool
 }
 
@@ -20,7 +20,7 @@ type Load struct {
 const (
 	delayUnit       = 4 * time.Millisecond
 	queueDelayShift = 8
-	roundTripShift  = 16
+	ioDelayShift    = 16
 	busyFlag        = 1 << 24
 	outlierFlag     = 1 << 25
 	sequenceShift   = 26
@@ -31,7 +31,7 @@ const (
 func (l Load) encodeReport(sequence int) uint32 {
 	encodeDelay := func(delay time.Duration) uint32 { return uint32(min(delay/delayUnit, math.MaxUint8)) }
 	report := uint32(math.Round(min(l.Saturation, 1)*math.MaxUint8)) | encodeDelay(l.QueueDelay)<<queueDelayShift |
-		encodeDelay(l.RoundTrip)<<roundTripShift | uint32(sequence%maxSequence+1)<<sequenceShift
+		encodeDelay(l.IODelay)<<ioDelayShift | uint32(sequence%maxSequence+1)<<sequenceShift
 	if l.IsBusy {
 		report |= busyFlag
 	}
@@ -45,7 +45,7 @@ func decodeReport(report uint32) Load {
 	return Load{
 		Saturation: float64(uint8(report)) / math.MaxUint8,
 		QueueDelay: time.Duration(uint8(report>>queueDelayShift)) * delayUnit,
-		RoundTrip:  time.Duration(uint8(report>>roundTripShift)) * delayUnit,
+		IODelay:    time.Duration(uint8(report>>ioDelayShift)) * delayUnit,
 		IsBusy:     report&busyFlag != 0, IsOutlier: report&outlierFlag != 0,
 	}
 }

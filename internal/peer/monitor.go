@@ -24,7 +24,7 @@ const (
 	meanSmoothingTime = 15 * time.Second
 
 	// A node is busy from minBusySaturation, if it exceeds the median saturation by saturationMargin, or the median queue delay
-	// by delayFactor and delayMargin. The latter two also define a slow link.
+	// by delayFactor and delayMargin. The latter two also define a slow link or disk.
 	minBusySaturation = 0.6
 	saturationMargin  = 0.2
 	delayFactor       = 4
@@ -47,6 +47,8 @@ type MonitorConfig struct {
 	// ReadUsage and MeasureSpeed are those of package sched.
 	ReadUsage    func() (busyTime, queueDelay time.Duration)
 	MeasureSpeed func() float64
+	// GetSyncTime is wal.Log.GetMinSyncTime, or returns 0 on a node without a WAL.
+	GetSyncTime func() time.Duration
 	// ListNeighbors returns a few nodes with which this one exchanges messages anyway.
 	ListNeighbors func() []model.Peer
 	// SendProbe sends a request that is answered at once. It does not block, and calls done exactly once.
@@ -61,7 +63,7 @@ type MonitorConfig struct {
 //
 //   - A busy node has more work than its peers. It leaves flushes to them, and with those the searches of the flushed objects. That
 //     lowers its load, so it alternates, and ends up with the share of the work that it can do.
-//   - An outlier is a slow machine: it gets little CPU time, or its link is slow. It is unready, and gets no work that can move.
+//   - An outlier is a slow machine: it gets little CPU time, or its link or disk is slow. It is unready, and gets no work that can move.
 //
 // Work never makes an outlier, or a load balancer would move that work from node to node. The verdict rests on probes instead, which
 // also still show the cause after the work has left.
@@ -73,7 +75,8 @@ type Monitor struct {
 	meanSaturation atomic.Uint64
 
 	// Only Run uses the remaining fields.
-	load Load
+	load      Load
+	roundTrip time.Duration
 	// disagreementCount is the number of consecutive checks that have contradicted load.IsOutlier.
 	disagreementCount int
 	// load.IsOutlier last changed at changeTime, and does not change before holdEnd.
@@ -159,18 +162,18 @@ type peerSummary struct {
 
 func (m *Monitor) summarizePeers() (summary peerSummary) {
 	var saturations []float64
-	var queueDelays, roundTrips []time.Duration
+	var queueDelays, ioDelays []time.Duration
 	for target, load := range m.config.Table.listLoads(m.config.Self) {
 		if load.IsOutlier {
 			summary.outliers = append(summary.outliers, target)
 		} else if m.config.Table.getReachability(target) != Unreachable {
 			saturations = append(saturations, load.Saturation)
 			queueDelays = append(queueDelays, load.QueueDelay)
-			roundTrips = append(roundTrips, load.RoundTrip)
+			ioDelays = append(ioDelays, load.IODelay)
 		}
 	}
 	summary.normalCount = len(saturations)
-	summary.median = Load{Saturation: getLowerMedian(saturations), QueueDelay: getLowerMedian(queueDelays), RoundTrip: getLowerMedian(roundTrips)}
+	summary.median = Load{Saturation: getLowerMedian(saturations), QueueDelay: getLowerMedian(queueDelays), IODelay: getLowerMedian(ioDelays)}
 	return summary
 }
 
@@ -185,8 +188,9 @@ func (m *Monitor) probePeers(outliers []model.Peer) {
 			table.startProbe(neighbor, 0)
 		}
 	}
-	m.load.RoundTrip = getLowerMedian(roundTrips)
-	table.ownRoundTrip.Store(int64(m.load.RoundTrip))
+	m.roundTrip = getLowerMedian(roundTrips)
+	m.load.IODelay = max(m.roundTrip, m.config.GetSyncTime())
+	table.ownRoundTrip.Store(int64(m.roundTrip))
 	for _, outlier := range outliers {
 		table.startProbe(outlier, loadLifetime)
 	}
@@ -194,8 +198,12 @@ func (m *Monitor) probePeers(outliers []model.Peer) {
 
 // findSlowness returns nil unless the machine is slow at this moment.
 func (m *Monitor) findSlowness(median Load) error {
-	if isFarAbove(m.load.RoundTrip, median.RoundTrip) {
-		return fmt.Errorf("its round trips to other nodes take %s, and theirs %s", m.load.RoundTrip.Round(time.Millisecond), median.RoundTrip)
+	if isFarAbove(m.load.IODelay, median.IODelay) {
+		operation := "a sync of its disk"
+		if m.load.IODelay == m.roundTrip {
+			operation = "a round trip to another node"
+		}
+		return fmt.Errorf("%s takes %s", operation, m.load.IODelay.Round(time.Millisecond))
 	}
 	if m.load.IsBusy || m.load.IsOutlier {
 		if speed := m.config.MeasureSpeed(); speed < minSpeed {

@@ -15,8 +15,8 @@ import (
 
 // machine describes a simulated node. delay is added to each round trip to or from it.
 type machine struct {
-	saturation, speed float64
-	queueDelay, delay time.Duration
+	saturation, speed           float64
+	queueDelay, syncTime, delay time.Duration
 }
 
 var (
@@ -78,6 +78,10 @@ func (c *monitorCluster) newMonitor(index int) *Monitor {
 			self, _ := c.getState(index)
 			return self.speed
 		},
+		GetSyncTime: func() time.Duration {
+			self, _ := c.getState(index)
+			return self.syncTime
+		},
 		ListNeighbors: func() []model.Peer { return slices.Concat(c.peers[:index], c.peers[index+1:]) },
 		SendProbe: func(target model.Peer, done func(error)) {
 			self, _ := c.getState(index)
@@ -119,7 +123,7 @@ func (c *monitorCluster) requireOutliersAfter(delay time.Duration, expected ...i
 }
 
 func TestSlowMachineIsAnOutlierUntilItRecovers(t *testing.T) {
-	for _, slow := range []machine{starvedMachine, {saturation: 0.4, speed: 1, delay: 150 * time.Millisecond}} {
+	for _, slow := range []machine{starvedMachine, {speed: 1, delay: 150 * time.Millisecond}, {speed: 1, syncTime: 150 * time.Millisecond}} {
 		runMonitors(t, 3, func(_ *testing.T, c *monitorCluster) {
 			c.setMachines(slow, 0)
 			c.requireOutliersAfter(5*time.Second, 0)

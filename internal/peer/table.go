@@ -46,7 +46,7 @@ const (
 // Table holds what recent calls have shown about their targets. It is safe for concurrent use.
 type Table[Target comparable] struct {
 	getReachability func(Target) Condition
-	// ownRoundTrip is Load.RoundTrip of this node.
+	// ownRoundTrip is the median over this node's neighbors, in nanoseconds.
 	ownRoundTrip atomic.Int64
 
 	mutex     sync.Mutex

@@ -58,7 +58,8 @@ type segment struct {
 
 // Log is a write-ahead log. Its methods are safe for concurrent use.
 type Log struct {
-	config Config
+	syncTimes syncTimes
+	config    Config
 	// writerSignal wakes the goroutine that commits entries and removes segments.
 	writerSignal wait.Signal
 	// commitTimer wakes that goroutine at pending.deadline.

@@ -131,6 +131,7 @@ func (l *Log) appendDurably(active *segment, frames []byte) error {
 	if _, err := active.file.WriteAt(frames, offset); err != nil {
 		return err
 	}
+	defer l.syncTimes.addSample(time.Now())
 	if err := active.file.Sync(); err != nil {
 		return err
 	}

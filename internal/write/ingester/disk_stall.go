@@ -3,6 +3,7 @@ package ingester
 import (
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"ringlog/internal/wait"
 )
@@ -48,3 +49,6 @@ func (i *Ingester) watchStalls() {
 		i.config.Disk.checkStalls()
 	}
 }
+
+// GetMinSyncTime is wal.Log.GetMinSyncTime.
+func (i *Ingester) GetMinSyncTime() time.Duration { return i.log.GetMinSyncTime() }
