@@ -25,12 +25,14 @@ const (
 
 	// A node is busy from minBusySaturation, if it exceeds the median saturation by saturationMargin, or the median queue delay
 	// by delayFactor and delayMargin. The latter two also define a slow link or disk.
-	minBusySaturation = 0.6
-	saturationMargin  = 0.2
+	minBusySaturation = 0.5
+	saturationMargin  = 0.1
 	delayFactor       = 4
 	delayMargin       = 100 * time.Millisecond
 	// minSpeed is the fraction of a core's time below which a node cannot answer in time, whatever work it gives up.
 	minSpeed = 0.2
+	// A measurement of the speed delays other work, so it needs a reason.
+	minProbedSaturation = 0.75
 	// outlierCheckCount consecutive checks must agree before a node becomes an outlier, or stops being one.
 	outlierCheckCount = 4
 	// warmUpTime lets a starting node connect and catch up, and become ready, so that a rolling update passes a slow machine.
@@ -205,7 +207,7 @@ func (m *Monitor) findSlowness(median Load) error {
 		}
 		return fmt.Errorf("%s takes %s", operation, m.load.IODelay.Round(time.Millisecond))
 	}
-	if m.load.IsBusy || m.load.IsOutlier {
+	if m.load.IsBusy && m.load.Saturation >= minProbedSaturation || m.load.IsOutlier {
 		if speed := m.config.MeasureSpeed(); speed < minSpeed {
 			return fmt.Errorf("a task gets only %.0f%% of the time of a core", 100*speed)
 		}
