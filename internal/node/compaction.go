@@ -43,7 +43,7 @@ func (s *services) registerCompactorMethods(server *transport.Server) {
 		return struct{}{}, s.compactor.RunTask(ctx, task)
 	})
 	transport.HandleTyped(server, transport.MethodOffer, s.compactor.HandleOffer)
-	transport.HandleTyped(server, transport.MethodBuilderLoad, s.compactor.GetBuilderLoad)
+	transport.HandleTyped(server, transport.MethodBuilderLoad, s.serveBuilderLoad)
 	transport.HandleTyped(server, transport.MethodFindCandidates, s.compactor.FindCandidates)
 	transport.HandleTyped(server, transport.MethodRunMergePart, s.compactor.RunMergePart)
 	transport.HandleTyped(server, transport.MethodListOwnedTenants, s.compactor.ListTenantsOfOwner)

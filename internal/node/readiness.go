@@ -24,6 +24,7 @@ const (
 // A node becomes ready once it counts in every quorum that the ring expects of it: its replicas have caught up, and its
 // peers reach it. After that, only a shutdown, a local fault, a one-way block or an incompatible release ends readiness. Any
 // other cause, such as overload or a ring change, holds on many nodes at once, and a load balancer would take them all out.
+// The exception is a slow machine, of which peer.Monitor takes out a bounded number.
 type readiness struct {
 	// startError is what the start waits for. It holds nil from the moment that the node was first ready.
 	startError atomic.Pointer[error]
@@ -34,7 +35,7 @@ type readiness struct {
 // CheckReadiness implements api.Node.
 func (s *services) CheckReadiness() error {
 	// A wrong clock does not isolate the node: its replicas do not depend on it, and it needs its peers to recover.
-	if err := cmp.Or(s.checkRingFault(), s.rings.CheckVersions(), s.clock.Check()); err != nil {
+	if err := cmp.Or(s.checkRingFault(), s.rings.CheckVersions(), s.clock.Check(), s.loadMonitor.CheckOutlier()); err != nil {
 		return err
 	}
 	if err := s.readiness.startError.Load(); err != nil {

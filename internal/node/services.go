@@ -72,6 +72,7 @@ type services struct {
 	rings        *membership.Service
 	connectivity *membership.Connectivity
 	peerClocks   *peerclock.Reader
+	loadMonitor  *peer.Monitor
 	ingester     *ingester.Ingester // Nil without the ingester role.
 	propagation  *propagation.Service
 	catalog      *catalog.Catalog
@@ -234,6 +235,7 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 	s.rings.Subscribe(s.keyring.SetRing)
 	s.connectivity = membership.NewConnectivity(s.rings, s.startToken, s.checkLocalFault)
 	s.peerClocks = peerclock.NewReader(s.server, s.client, s.clock.ReadWallClock)
+	s.loadMonitor = n.newLoadMonitor(s)
 	environment := catalog.NewSystemEnvironment()
 	environment.Now = s.clock.Now
 	s.catalog = catalog.New(catalog.Config{
@@ -262,7 +264,7 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 				ReadHolder: s.rings.ReadHolder, ReportPossibleLoss: s.rings.ReportPossibleLoss, GetTimeOfDay: s.getTimeOfDay,
 				WritePosition: s.writePosition,
 			},
-			CheckNodeFault: s.checkLocalFault, Policy: n.config.Policy, Logger: s.logger, Registerer: n.registry,
+			CheckNodeFault: s.checkLocalFault, IsBusy: s.loadMonitor.IsBusy, Policy: n.config.Policy, Logger: s.logger, Registerer: n.registry,
 		}); err != nil {
 			return err
 		}

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -57,6 +58,7 @@ type Client struct {
 	openConnections prometheus.Gauge
 	failures        prometheus.Counter
 	queueRefusals   prometheus.Counter
+	loadObserver    atomic.Pointer[func(model.Peer, uint32)]
 
 	mutex sync.RWMutex
 	// links is nil after Close.

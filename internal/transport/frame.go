@@ -36,7 +36,9 @@ type frameHeader struct {
 	method    uint16
 	requestID uint64
 	// timeout is 0 if the request has no deadline.
-	timeout     time.Duration
+	timeout time.Duration
+	// loadReport takes the place of timeout in a reply.
+	loadReport  uint32
 	payloadSize int
 }
 
@@ -45,7 +47,7 @@ func (h frameHeader) encode() (encoded [headerSize]byte) {
 	encoded[4] = byte(h.kind)
 	binary.LittleEndian.PutUint16(encoded[6:], h.method)
 	binary.LittleEndian.PutUint64(encoded[8:], h.requestID)
-	binary.LittleEndian.PutUint32(encoded[16:], encodeMilliseconds(h.timeout))
+	binary.LittleEndian.PutUint32(encoded[16:], encodeMilliseconds(h.timeout)|h.loadReport)
 	return encoded
 }
 
@@ -111,7 +113,11 @@ func (r *frameReader) readHeader() (frameHeader, error) {
 		kind:        frameKind(encoded[4]),
 		method:      binary.LittleEndian.Uint16(encoded[6:]),
 		requestID:   binary.LittleEndian.Uint64(encoded[8:]),
-		timeout:     decodeMilliseconds(encoded[16:]),
+	}
+	if header.kind == kindRequest {
+		header.timeout = decodeMilliseconds(encoded[16:])
+	} else {
+		header.loadReport = binary.LittleEndian.Uint32(encoded[16:])
 	}
 	if header.kind < kindRequest || header.kind > kindPong {
 		return frameHeader{}, fmt.Errorf("frame kind %d is unknown", header.kind)

@@ -25,7 +25,7 @@ func TestOversizedFrameIsRefusedFromItsHeader(t *testing.T) {
 func FuzzFrameReader(f *testing.F) {
 	for _, payload := range [][]byte{nil, encodeError(status.Errorf(status.NotFound, "absent")), make([]byte, 100)} {
 		for kind := range kindPong + 2 {
-			header := frameHeader{kind, 7, 9, time.Second, len(payload)}.encode()
+			header := frameHeader{kind, 7, 9, time.Second, 0, len(payload)}.encode()
 			f.Add(slices.Concat(header[:], payload, header[:]))
 		}
 	}

@@ -43,6 +43,8 @@ type link struct {
 	hasReceived atomic.Bool
 	// reconnectSignal ends the delay before the next connection attempt.
 	reconnectSignal wait.Signal
+	// loadReport is the last one. Only the goroutine that reads replies uses it.
+	loadReport uint32
 
 	// mutex guards the fields below.
 	mutex sync.Mutex
@@ -220,6 +222,7 @@ func (l *link) receiveFrame(reader *frameReader) error {
 		return err
 	}
 	l.markReceived()
+	l.receiveLoadReport(header.loadReport)
 	if header.kind == kindPong {
 		return nil
 	}

@@ -86,6 +86,9 @@ var (
 // MethodReadClock returns a node's wall clock, in clock/peerclock.
 var MethodReadClock = Method{ID: 700, Class: ClassControl}
 
+// MethodProbeLoad has no payloads. Package peer uses its round trip, and the load report of its reply.
+var MethodProbeLoad = Method{ID: 710, Class: ClassControl}
+
 // Methods of ruler.
 var (
 	MethodCanEvaluateRules = Method{ID: 800, Class: ClassControl} // none, whether the node can evaluate rules

@@ -57,6 +57,7 @@ type Server struct {
 
 	suspension      suspension
 	exclusiveMethod atomic.Pointer[Method]
+	loadReport      atomic.Uint32
 	// refusalLogTicks limits the warnings about refused connections, which anyone can cause.
 	refusalLogTicks <-chan time.Time
 }

@@ -116,7 +116,7 @@ func (c *serverConnection) serveRequest(ctx context.Context, header frameHeader)
 	requestID := header.requestID
 	reply := func(response []byte, err error) {
 		kind, payload := encodeReply(response, err)
-		c.queue.push(frameHeader{kind: kind, requestID: requestID}, payload)
+		c.queue.push(frameHeader{kind: kind, requestID: requestID, loadReport: c.server.loadReport.Load()}, payload)
 	}
 	h := c.server.getHandler(header.method)
 	if h.async != nil {

@@ -1,0 +1,80 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"ringlog/internal/model"
+	"ringlog/internal/peer"
+	"ringlog/internal/ring"
+	"ringlog/internal/sched"
+	"ringlog/internal/storage/merge"
+	"ringlog/internal/transport"
+)
+
+// loadProbeTimeout is the time after which the transport closes a silent connection.
+const loadProbeTimeout = 4 * time.Second
+
+func (n *node) newLoadMonitor(s *services) *peer.Monitor {
+	self := s.server.GetPeer()
+	monitor := peer.NewMonitor(peer.MonitorConfig{
+		Self: self, Table: s.peers, ReadUsage: s.scheduler.ReadUsage, MeasureSpeed: sched.MeasureSpeed,
+		GetSyncTime: func() time.Duration {
+			if s.ingester == nil {
+				return 0
+			}
+			return s.ingester.GetMinSyncTime()
+		},
+		ListNeighbors: func() []model.Peer { return listNeighbors(s.rings.Current(), self.ID) },
+		SendProbe: func(target model.Peer, done func(error)) {
+			s.client.Send(target, transport.MethodProbeLoad, loadProbeTimeout, func(_ []byte, err error) { done(err) })
+		},
+		PublishReport: s.server.SetLoadReport, Logger: s.logger,
+	})
+	promauto.With(n.registry).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "ringlog_saturation_ratio", Help: "Fraction of the CPU slots that pushes, flushes, rounds and searches have recently needed.",
+	}, monitor.GetMeanSaturation)
+	return monitor
+}
+
+func (s *services) runLoadMonitor(ctx context.Context) error {
+	s.client.SetLoadObserver(s.peers.RecordLoad)
+	return s.loadMonitor.Run(ctx)
+}
+
+// serveBuilderLoad reports no speed while the node is busy. It then gets a part only if the other builders have several each.
+func (s *services) serveBuilderLoad(ctx context.Context, request struct{}) (merge.BuilderLoad, error) {
+	load, err := s.compactor.GetBuilderLoad(ctx, request)
+	if s.loadMonitor.IsBusy() {
+		load.BytesPerSecond = 0
+	}
+	return load, err
+}
+
+func registerLoadProbe(server *transport.Server) {
+	server.HandleAsync(transport.MethodProbeLoad, func(_ []byte, reply func([]byte, error)) { reply(nil, nil) })
+}
+
+// listNeighbors returns the other replicas of the partitions of node id, or else of a few partitions that its ID selects.
+func listNeighbors(current *ring.Ring, id model.NodeID) (neighbors []model.Peer) {
+	if current == nil {
+		return nil
+	}
+	partitions := current.GetNodePartitions(id)
+	if len(partitions) == 0 {
+		_, partitions = current.GetWriteShard(string(id))
+		partitions = partitions[:min(len(partitions), ring.MinShardSize)]
+	}
+	for _, partition := range partitions {
+		for _, replica := range partition.Replicas {
+			if node, isListed := current.GetNode(replica); isListed && replica != id && !slices.Contains(neighbors, node.GetPeer()) {
+				neighbors = append(neighbors, node.GetPeer())
+			}
+		}
+	}
+	return neighbors
+}

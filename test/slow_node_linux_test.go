@@ -1,0 +1,26 @@
+package test
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"ringlog/internal/localcluster"
+)
+
+func TestNodeBehindASlowLinkIsUnready(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{NodeCount: 3, HasLinks: true})
+	writer := newSequenceWriter("acme")
+	requireNoError(t, writer.pushBatch(cluster.getClient(t, 0, writer.tenant)))
+	cluster.flush(t)
+	waitUntil(t, "the slow node is unready", func() bool {
+		requireNoError(t, cluster.Links.SetRoundTrip(0, cluster.Nodes[0].PID, 400*time.Millisecond))
+		answer := cluster.getClient(t, 0, "").send(http.MethodGet, "/ready", nil)
+		return answer.statusCode == http.StatusServiceUnavailable && strings.Contains(string(answer.body), "much slower than its peers")
+	})
+	client := cluster.getClient(t, 1, writer.tenant)
+	requireNoError(t, writer.pushBatch(client))
+	writer.requireExactResults(t, client)
+}
