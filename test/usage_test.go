@@ -5,10 +5,12 @@ import (
 	"flag"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"ringlog/internal/bucket"
 	"ringlog/internal/localcluster"
 	"ringlog/internal/parallel"
 	"ringlog/internal/usage"
@@ -139,4 +141,20 @@ func TestUsageSurvivesAStopAndARestore(t *testing.T) {
 	restored.runAdmin(t, "usage", "--no-sample").requireExit(0, "INGESTED", "10 B")
 	restored.runAdmin(t, "usage", "--from=yesterday").requireExit(1, "YYYY-MM-DD")
 	restored.runAdmin(t, "usage", "--tenant=").requireExit(1, "--tenant must not be empty")
+}
+
+// The backup procedure of release 0d9a875 copies the version marker of a day, but not its document.
+func TestSalvageOfACopyWithoutUsageLeavesNoDamage(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{NodeCount: 3})
+	cluster.runAdminUntilSuccess(t, "usage")
+	external := cluster.getPrefix("copy")
+	copied, err := bucket.Open(bucket.Config{URL: external.URL, CredentialsFile: external.CredentialsFile})
+	requireNoError(t, err)
+	copyObjects(t, cluster.openBucket(t), copied, slices.Concat(listBackupSteps()...))
+	cluster.runAdmin(t, "restore", "--salvage", "--confirm", "--force", "--bucket", external.URL, "--bucket-credentials-file", external.CredentialsFile).requireExit(0)
+	keys, err := usage.ListDayKeys(t.Context(), copied)
+	requireNoError(t, err)
+	// After midnight, the copy also lacks a final day, which cannot be computed again.
+	requireEqual(t, len(keys) == 1, usage.VerifyDay(t.Context(), copied, keys[0]) == nil)
 }

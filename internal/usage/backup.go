@@ -33,9 +33,17 @@ func FinishRestore(ctx context.Context, store bucket.Bucket) error {
 	if err != nil {
 		return err
 	}
-	return parallel.Runner{}.RunUntilError(ctx, len(keys), maxParallelDays, func(ctx context.Context, index int) error {
+	err = parallel.Runner{}.RunUntilError(ctx, len(keys), maxParallelDays, func(ctx context.Context, index int) error {
 		return newDayDocument(store, keys[index]).AcceptRestoredVersion(ctx, time.Now())
 	})
+	if err == nil {
+		err = repairLatestDay(ctx, store, time.Now())
+	}
+	if document.IsDamage(err) {
+		// A salvaged copy may lack earlier days. Verification reports them.
+		return nil
+	}
+	return err
 }
 
 // ListCounterKeys returns the key of each object with counters.

@@ -98,3 +98,27 @@ func listDays(ctx context.Context, store bucket.Bucket) (days []time.Time, _ err
 	}
 	return days, err
 }
+
+// repairLatestDay replaces the latest document, if it is damaged, by its state before any sample. The next sample restores the rest.
+func repairLatestDay(ctx context.Context, store bucket.Bucket, now time.Time) error {
+	keys, err := ListDayKeys(ctx, store)
+	if err != nil || len(keys) == 0 {
+		return err
+	}
+	latest := newDayDocument(store, keys[len(keys)-1])
+	state, err := latest.ReadStoredState(ctx)
+	if err != nil {
+		return err
+	}
+	// This check follows the read of state, so the replacement cannot overwrite what another node has repaired.
+	if _, _, err := latest.ReadVerified(ctx, document.Snapshot[dayRecord]{}); !document.IsDamage(err) {
+		return err
+	}
+	var previous document.Snapshot[dayRecord]
+	if len(keys) > 1 {
+		if previous, _, err = newDayDocument(store, keys[len(keys)-2]).ReadVerified(ctx, previous); err != nil {
+			return err
+		}
+	}
+	return latest.ReplaceValue(ctx, state, latest.GetReplacementVersion(state, now), previous.Value.newSuccessor())
+}

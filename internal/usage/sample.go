@@ -37,7 +37,7 @@ func (s *Service) readOpenDay(ctx context.Context, today time.Time) (openDay, er
 	latest, err := s.getDayDocument(day).ReadAndMark(ctx, document.Snapshot[dayRecord]{})
 	if document.IsDamage(err) {
 		s.config.Logger.Warn("computing the usage of the latest day again", "error", err)
-		if err = s.resetDay(ctx, day, days[:len(days)-1]); err == nil {
+		if err = repairLatestDay(ctx, s.config.Store.Bucket(), s.config.Now()); err == nil {
 			latest, err = s.getDayDocument(day).ReadAndMark(ctx, document.Snapshot[dayRecord]{})
 		}
 	}
@@ -45,26 +45,6 @@ func (s *Service) readOpenDay(ctx context.Context, today time.Time) (openDay, er
 		return openDay{day.Add(dayDuration), document.Snapshot[dayRecord]{Value: latest.Value.newSuccessor()}}, err
 	}
 	return openDay{day, latest}, err
-}
-
-// resetDay replaces the damaged document of the latest day by its state before any sample. The next sample restores the rest.
-func (s *Service) resetDay(ctx context.Context, day time.Time, earlierDays []time.Time) error {
-	damaged := s.getDayDocument(day)
-	state, err := damaged.ReadStoredState(ctx)
-	if err != nil {
-		return err
-	}
-	// Another node may have repaired it, and even made it final, before state was read.
-	if _, _, err := damaged.ReadVerified(ctx, document.Snapshot[dayRecord]{}); !document.IsDamage(err) {
-		return err
-	}
-	var previous document.Snapshot[dayRecord]
-	if len(earlierDays) > 0 {
-		if previous, _, err = s.getDayDocument(earlierDays[len(earlierDays)-1]).ReadVerified(ctx, previous); err != nil {
-			return err
-		}
-	}
-	return damaged.ReplaceValue(ctx, state, damaged.GetReplacementVersion(state, s.config.Now()), previous.Value.newSuccessor())
 }
 
 // writeDay stores the value of open. It returns document.ErrSuperseded if its document has changed since readOpenDay.

@@ -197,3 +197,12 @@ func requireGoldenDocument[Value any](t *testing.T, name string, codec document.
 			return value, err
 		})
 }
+
+func TestRestoreOfACopyWithOnlyTheMarkerOfTheOpenDayLeavesNoDamage(t *testing.T) {
+	const key = DayPrefix + "2027-01-01"
+	c := newFakeCluster(t)
+	c.advanceDays(0)
+	requireEqual(t, nil, c.store.Bucket().Delete(t.Context(), key))
+	requireEqual(t, nil, FinishRestore(t.Context(), c.store.Bucket()))
+	requireEqual(t, nil, VerifyDay(t.Context(), c.store.Bucket(), key))
+}

@@ -11,6 +11,7 @@ import (
 	"ringlog/internal/bucket/identity"
 	"ringlog/internal/ring"
 	"ringlog/internal/storage/compactor"
+	"ringlog/internal/storage/layout"
 	"ringlog/internal/tenant"
 	"ringlog/internal/version"
 )
@@ -36,6 +37,14 @@ func Salvage(ctx context.Context, copied *bucket.Client, isForced bool, reporter
 		}
 		if err := runCompactor(store, func(storage *compactor.Compactor) error { return salvageCatalog(ctx, storage, reporter) }); err != nil {
 			return err
+		}
+		for _, area := range layout.Areas {
+			if area.FinishSalvage == nil {
+				continue
+			}
+			if err := area.FinishSalvage(ctx, store); err != nil {
+				return err
+			}
 		}
 		recoveryState, err := ring.ReadRecoveryStateOfCopy(ctx, store)
 		if err != nil {

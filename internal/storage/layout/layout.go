@@ -30,6 +30,8 @@ type Area struct {
 	HasOwnVerification bool
 	// FinishRestore, if not nil, runs on a restored bucket before any node does. It must be safe to repeat.
 	FinishRestore func(ctx context.Context, store bucket.Bucket) error
+	// FinishSalvage is FinishRestore for a copy without an inventory, whose version markers may be newer than their roots.
+	FinishSalvage func(ctx context.Context, store bucket.Bucket) error
 	// DeleteTenant returns nil once the area has no content of a deleted tenant. It follows the purge of the tenant's entries, and
 	// is repeated until it succeeds. It is nil if the area has nothing of a tenant but its ID, counters and shared objects.
 	DeleteTenant func(ctx context.Context, store bucket.Bucket, tenantID string) error
@@ -50,7 +52,8 @@ var Areas = []Area{
 	{Prefix: usage.CounterPrefix, IsBackedUp: true, ListRoots: usage.ListCounterKeys, LoadSnapshot: newDocumentLoader(usage.VerifyCounters)},
 	{
 		Prefix: usage.DayPrefix, IsBackedUp: true,
-		ListRoots: usage.ListDayKeys, LoadSnapshot: newDocumentLoader(usage.VerifyDay), FinishRestore: usage.FinishRestore,
+		ListRoots: usage.ListDayKeys, LoadSnapshot: newDocumentLoader(usage.VerifyDay),
+		FinishRestore: usage.FinishRestore, FinishSalvage: usage.FinishRestore,
 	},
 	{Prefix: "tenants/", IsBackedUp: true, DeleteTenant: checkNoDataObjects},
 	{
@@ -59,7 +62,8 @@ var Areas = []Area{
 	},
 	{
 		Prefix: ruler.DocumentPrefix, IsBackedUp: true,
-		ListRoots: ruler.ListDocuments, LoadSnapshot: newDocumentLoader(ruler.VerifyDocument), FinishRestore: ruler.FinishRestore,
+		ListRoots: ruler.ListDocuments, LoadSnapshot: newDocumentLoader(ruler.VerifyDocument),
+		FinishRestore: ruler.FinishRestore, FinishSalvage: ruler.FinishRestore,
 	},
 	// The index of the rules, and their alerts.
 	{Prefix: "rules/"},
