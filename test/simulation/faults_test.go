@@ -53,6 +53,7 @@ func (f *faultInjector) getFaults() []fault {
 		{"terminate some nodes", f.terminateSomeNodes},
 		{"terminate all nodes", f.terminateAllNodes},
 		{"terminate nodes during their start", f.cancelStarts},
+		{"upgrade or roll back nodes", f.changeReleases},
 		{"duplicate a node ID", f.duplicateNode},
 		{"swap two disks", f.swapDisks},
 		{"damage the ring's objects", f.damageRing},

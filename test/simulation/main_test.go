@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"os"
 	"testing"
+
+	"ringlog/internal/version"
 )
 
 // panicHandler receives the panics that package recovery has turned into errors, and raises them again. Otherwise a bug
@@ -28,6 +30,7 @@ func (h panicHandler) Handle(ctx context.Context, record slog.Record) error {
 
 func TestMain(m *testing.M) {
 	slog.SetDefault(slog.New(panicHandler{slog.NewTextHandler(os.Stderr, nil)}))
+	version.Supported = laterRelease
 	if flag.Parse(); testing.Short() {
 		*seedCount = max(*seedCount/30, 1)
 	}

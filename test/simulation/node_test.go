@@ -17,6 +17,7 @@ import (
 	"ringlog/internal/ring/controller"
 	"ringlog/internal/storage/compactor"
 	"ringlog/internal/transport"
+	"ringlog/internal/version"
 )
 
 // The time limits of a graceful stop.
@@ -54,7 +55,7 @@ func (w *world) startNode(d *deployment, host int, mounted *disk) {
 		return
 	}
 	n := &node{ringFollower: ringFollower{process: &process{host: host}, world: w}, deployment: d, disk: mounted}
-	n.member = ring.Node{ID: d.id, Zone: d.zone, RPCAddress: strconv.Itoa(host), Roles: ring.AllRoles}
+	n.member = ring.Node{ID: d.id, Zone: d.zone, RPCAddress: strconv.Itoa(host), Roles: ring.AllRoles, Versions: d.release}
 	n.start = ring.Start{
 		Node: n.member, Token: fmt.Sprint(w.random.Uint64()), CheckHolder: n.waitForHolderExit, Disk: mounted.getLowerBounds(),
 		Environment: document.Environment{Sleep: w.sleepInEnvironment, Random: w.random.Uint64},
@@ -65,7 +66,7 @@ func (w *world) startNode(d *deployment, host int, mounted *disk) {
 	}
 	w.nodes[host] = n
 	w.startTask(n.process, func() {
-		if n.retryStartStep(n.register) {
+		if n.retryStartStep(n.register) && n.retryStartStep(n.confirmStart) {
 			n.runServices()
 		}
 	})
@@ -81,6 +82,10 @@ func (n *node) retryStartStep(step func() error) (isRunning bool) {
 			}
 			n.exit()
 			return false
+		}
+		if errors.Is(n.startError, version.ErrUnsupportedCluster) {
+			n.deployment.release = laterRelease
+			n.stopGracefully(func(bool) {})
 		}
 		n.world.sleep(time.Second)
 		if n.isStopping {
@@ -102,6 +107,13 @@ func (n *node) register() (err error) {
 	})
 	n.becomeHolder()
 	return nil
+}
+
+func (n *node) confirmStart() error {
+	if n.world.readRing().Ring == nil {
+		return nil // No upgrade can be pending.
+	}
+	return n.world.getRingUpdater().ConfirmStart(context.Background(), n.member.Versions)
 }
 
 // becomeHolder makes the host and the disk of the process those on which its node ID restarts.
@@ -135,7 +147,7 @@ func (n *node) runServices() {
 		NodeID: n.member.ID, Rings: n, FindReplica: n.findReplica, CheckRecord: n.storage.CheckRecord,
 	}
 	n.Subscribe(n.applyRing)
-	if !n.retryStartStep(n.refreshRing) {
+	if !n.retryStartStep(n.refreshRing) || n.isKilled {
 		return
 	}
 	n.isServing = true

@@ -42,7 +42,7 @@ func (n *node) findReplica(partition model.PartitionID) (*replica.Replica, sync.
 }
 
 func (n *node) applyRing(next *ring.Ring) {
-	if n.isSealed {
+	if n.isSealed || n.stopIfOutdated(next) {
 		return
 	}
 	n.writeDisk(func() { n.disk.identity.RingVersion = max(n.disk.identity.RingVersion, next.Version) }, func(error) {})

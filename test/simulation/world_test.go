@@ -18,6 +18,7 @@ import (
 	"ringlog/internal/replica"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/controller"
+	"ringlog/internal/version"
 )
 
 var (
@@ -32,6 +33,7 @@ type deployment struct {
 	generation uint64
 	host       int
 	disk       *disk
+	release    version.Range
 	// isAbsent keeps the node from being restarted.
 	isAbsent bool
 }
@@ -109,6 +111,7 @@ func (w *world) getDeployment(id model.NodeID) *deployment { return w.deployment
 func (w *world) addNode() {
 	if index := len(w.deployments); index < maxNodes {
 		d := &deployment{id: model.NodeID(fmt.Sprint("node-", index)), zone: fmt.Sprint("zone-", index%3), host: index, disk: newDisk()}
+		d.release = earlierRelease
 		w.deployments = append(w.deployments, d)
 		w.restartNode(d)
 	}
