@@ -43,6 +43,9 @@ type builder struct {
 	pairs        []metadataPair
 	// sparePairs is the buffer of mergePairs and resolveCollisions.
 	sparePairs []metadataPair
+	// layouts outlives a push. newLayoutCount counts those that this one has built.
+	layouts        *pairLayouts
+	newLayoutCount int
 	// problem is why the stream or entry under construction is invalid, or "".
 	problem string
 	// truncated holds the truncated parts of the entry under construction.
@@ -83,7 +86,7 @@ func (b *builder) reset(request *Request, limits Limits, sizeLimit int) {
 		limits: limits, sizeLimit: sizeLimit, storageLimit: sizeLimit, arrival: request.Arrival,
 		validRange: model.TimeRange{Min: max(earliest-int64(limits.Retention), 0), Max: latest + int64(MaxFutureSkew)},
 		storage:    b.storage[:0], scratch: b.scratch[:0], labels: b.labels[:0], pairs: b.pairs[:0], sparePairs: b.sparePairs,
-		streams: b.streams[:0], entries: b.entries[:0], runBuffers: b.runBuffers,
+		streams: b.streams[:0], entries: b.entries[:0], runBuffers: b.runBuffers, layouts: b.layouts,
 	}
 }
 

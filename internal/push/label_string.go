@@ -2,8 +2,11 @@ package push
 
 import (
 	"bytes"
+	"encoding/binary"
 	"strconv"
 	"unicode/utf8"
+
+	"ringlog/internal/jsonescape"
 )
 
 // addLabelString adds the labels of text, which has the form {name="value", other="x"}.
@@ -58,10 +61,7 @@ func (b *builder) addPlainLabel(text []byte) (length int) {
 	if valueStart > len(text) || string(text[nameEnd:valueStart]) != `="` {
 		return 0
 	}
-	valueEnd := valueStart
-	for valueEnd < len(text) && isPlainValueByte[text[valueEnd]] {
-		valueEnd++
-	}
+	valueEnd := findPlainValueEnd(text, valueStart)
 	if valueEnd == len(text) || text[valueEnd] != '"' || valueEnd-valueStart > MaxLabelValueBytes {
 		return 0
 	}
@@ -69,12 +69,20 @@ func (b *builder) addPlainLabel(text []byte) (length int) {
 	return valueEnd + 1
 }
 
-var isPlainValueByte = func() (table [256]bool) {
-	for character := range utf8.RuneSelf {
-		table[character] = character != '"' && character != '\\'
+// findPlainValueEnd returns the offset of the first quote, backslash or byte outside ASCII from offset on, or len(text).
+func findPlainValueEnd(text []byte, offset int) int {
+	const highBits = 0x8080808080808080
+	for ; offset+jsonescape.WordBytes <= len(text); offset += jsonescape.WordBytes {
+		word := binary.LittleEndian.Uint64(text[offset : offset+jsonescape.WordBytes])
+		if marks := jsonescape.MarkDelimiters(word) | word&highBits; marks != 0 {
+			return offset + jsonescape.CountPlainBytes(marks)
+		}
 	}
-	return table
-}()
+	for offset < len(text) && text[offset] < utf8.RuneSelf && text[offset] != '"' && text[offset] != '\\' {
+		offset++
+	}
+	return offset
+}
 
 // cutQuotedValue decodes the double-quoted string with Go escapes at the start of text.
 func (b *builder) cutQuotedValue(text []byte) (value, rest []byte, isValid bool) {

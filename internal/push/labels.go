@@ -57,7 +57,9 @@ func (b *builder) beginStream() {
 			b.fail(status.Errorf(status.TooLarge, "the push exceeds the limit of %d stream objects without entries", maxEmptyStreams))
 		}
 	}
-	b.labels.Sort()
+	if !areNamesIncreasing(b.labels) {
+		b.sortLabels()
+	}
 	b.validateLabelSet()
 	b.stream = currentStream{isInvalid: b.takeProblem(b.describeLabels)}
 	b.stream.clientLevel, b.stream.fieldLevel = findLabelLevels(b.labels)
@@ -70,14 +72,32 @@ func (b *builder) beginStream() {
 	b.labels, b.scratch = b.labels[:0], b.scratch[:0]
 }
 
-// validateLabelSet checks the rules that concern more than one label. b.labels must be sorted.
-func (b *builder) validateLabelSet() {
-	labelBytes := 0
+// areNamesIncreasing is true for the labels of most clients, and first bytes usually show it.
+func areNamesIncreasing(labels model.Labels) bool {
+	for i := 1; i < len(labels); i++ {
+		previous, name := labels[i-1].Name, labels[i].Name
+		if (previous == "" || name == "" || previous[0] >= name[0]) && previous >= name {
+			return false
+		}
+	}
+	return true
+}
+
+// sortLabels also checks that the names are distinct.
+func (b *builder) sortLabels() {
+	b.labels.Sort()
 	for i, label := range b.labels {
-		labelBytes += len(label.Name) + len(label.Value)
 		if i > 0 && label.Name == b.labels[i-1].Name {
 			b.invalidate("duplicate label name %.100q", label.Name)
 		}
+	}
+}
+
+// validateLabelSet checks the limits that concern more than one label.
+func (b *builder) validateLabelSet() {
+	labelBytes := 0
+	for _, label := range b.labels {
+		labelBytes += len(label.Name) + len(label.Value)
 	}
 	switch {
 	case len(b.labels) == 0:

@@ -187,6 +187,10 @@ func (r *lineRecord) readPairs(line string) {
 		}
 		if keyStart > start {
 			r.hasText, textEnd, startsWithText = true, keyStart, startsWithText || offset == 0
+			// Beside free text, the other fields matter only with a level field.
+			if offset == 0 && !mayHaveLevelKey(line, equals) && strings.IndexByte(line, '{') < 0 {
+				return
+			}
 		}
 		var valueStart, valueEnd int
 		valueStart, valueEnd, offset = findPairValue(line, equals+1)

@@ -32,6 +32,7 @@ const (
 )
 
 type metadataPair struct {
+	// name may be nil until the pairs are merged.
 	name, value []byte
 	// key is the name before normalization.
 	key  string
@@ -56,8 +57,20 @@ func (b *builder) addMetadata(key, value []byte, rank pairRank) {
 	case len(value) == 0:
 	case !b.canAddPair(viewString(key), rank):
 		b.truncated |= truncatedMetadata
-	default:
+	case len(key) > maxLayoutKeyBytes:
+		// The caller's checkSize must see the memory of a long name.
 		b.pairs = append(b.pairs, metadataPair{b.normalizeName(key), value, viewString(key), rank})
+	default:
+		b.pairs = append(b.pairs, metadataPair{nil, value, viewString(key), rank})
+	}
+}
+
+// normalizeNames gives each pending pair a name.
+func (b *builder) normalizeNames() {
+	for index := range b.pairs {
+		if pair := &b.pairs[index]; pair.name == nil {
+			pair.name = b.normalizeName(viewBytes(pair.key))
+		}
 	}
 }
 
@@ -137,6 +150,7 @@ func getSortPrefix(name []byte) (prefix uint64) {
 // mergePairs sorts the pending pairs by name, and makes the names unique. Most entries have few pairs, for which an
 // insertion sort of integers is fastest. Each is a getSortPrefix, with the index of the pair in its low byte.
 func (b *builder) mergePairs() {
+	b.normalizeNames()
 	var order [32]uint64
 	if len(b.pairs) > len(order) {
 		b.resolveCollisions()
@@ -232,8 +246,12 @@ func (b *builder) takeClientLevel() model.Level {
 
 // takeMetadata encodes the pairs added since the last entry.
 func (b *builder) takeMetadata() metadataSummary {
-	summary := metadataSummary{clientLevel: b.takeClientLevel()}
-	b.mergePairs()
+	summary := metadataSummary{clientLevel: noLevel}
+	if !b.mergeByLayout() {
+		b.normalizeNames()
+		summary.clientLevel = b.takeClientLevel()
+		b.mergePairs()
+	}
 	if summary.clientLevel == noLevel {
 		summary.fieldLevel, summary.inheritedLevel = findMetadataLevels(b.pairs)
 	} else {

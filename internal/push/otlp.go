@@ -152,7 +152,9 @@ func (d *otlpDecoder) decodeResourceLogs(message []byte) {
 
 // beginResourceStream divides the pending pairs into stream labels and inherited metadata.
 func (d *otlpDecoder) beginResourceStream() {
-	d.mergePairs()
+	if !d.mergeByLayout() {
+		d.mergePairs()
+	}
 	others := d.pairs[:0]
 	for _, pair := range d.pairs {
 		if !slices.Contains(labelAttributes, viewString(pair.name)) {
@@ -249,7 +251,9 @@ func (d *otlpDecoder) decodeRecord(message []byte) {
 }
 
 // addField adds a field of a record or scope as metadata.
-func (d *otlpDecoder) addField(name string, value []byte) { d.addPair(name, value, rankField) }
+func (d *otlpDecoder) addField(name string, value []byte) {
+	d.addMetadata(viewBytes(name), value, rankField)
+}
 
 // addPair is addMetadata with a copy of key.
 func (d *otlpDecoder) addPair(key string, value []byte, rank pairRank) {
@@ -292,6 +296,10 @@ func (d *otlpDecoder) addNestedAttributes(message []byte, tag fieldTag, rank pai
 	fields := d.readFields(message)
 	for fields.next() {
 		if fields.tag != tag {
+			continue
+		}
+		if name, text, isShort := cutShortTextAttribute(fields.bytes); isShort && depth == 0 {
+			d.addMetadata(name, text, rank)
 			continue
 		}
 		name, encodedValue := d.readPair(fields.bytes)

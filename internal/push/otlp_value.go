@@ -167,3 +167,16 @@ func (d *otlpDecoder) appendJSONString(dst, text []byte) []byte {
 	}
 	return append(dst, '"')
 }
+
+// cutShortTextAttribute is the fast path for a KeyValue with a short key and a short string, which needs no memory.
+func cutShortTextAttribute(message []byte) (name, text []byte, isShort bool) {
+	if len(message) < 2 || len(message) >= 0x80 || fieldTag(message[0]) != pairNameTag || message[1] > maxLayoutKeyBytes {
+		return nil, nil, false
+	}
+	nameEnd := 2 + int(message[1])
+	textLength := len(message) - nameEnd - 4
+	if textLength < 0 || [4]byte(message[nameEnd:]) != [4]byte{byte(pairValueTag), byte(textLength + 2), byte(valueStringTag), byte(textLength)} {
+		return nil, nil, false
+	}
+	return message[2:nameEnd:nameEnd], slices.Clip(message[nameEnd+4:]), true
+}

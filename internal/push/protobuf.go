@@ -39,10 +39,12 @@ func (r *fieldReader) next() bool {
 	if len(r.rest) == 0 || r.builder.err != nil {
 		return false
 	}
-	if first := r.rest[0]; fieldTag(first&0x87) == bytesType && first>>3 != 0 {
-		if value, rest, isShort := cutShortField(r.rest, fieldTag(first)); isShort {
-			r.tag = fieldTag(first)
-			r.bytes, r.rest = value, rest
+	// Most fields have a tag of one byte, and a length of one or two.
+	if rest := r.rest; len(rest) >= 3 && fieldTag(rest[0]&0x87) == bytesType && rest[0]>>3 != 0 && rest[1]&rest[2] < 0x80 {
+		extraBytes := int(rest[1] >> 7)
+		start := 2 + extraBytes
+		if end := start + int(rest[1]&0x7F) + extraBytes*int(rest[2])<<7; end <= len(rest) {
+			r.tag, r.bytes, r.rest = fieldTag(rest[0]), rest[start:end:end], rest[end:]
 			return true
 		}
 	}
