@@ -100,7 +100,6 @@ func addNodeFlags(flags *pflag.FlagSet, config *node.Config) {
 	flags.StringSliceVar(&config.AllowedHosts, "allowed-hosts", nil, "further Host `names` that --auth=header accepts on loopback, for a local gateway")
 	flags.Var((*byteSize)(&config.MemoryLimit), "memory-limit", "limit on the resident memory, at least 256MiB (default the limit of the cgroup, or else 1GiB)")
 	flags.Var((*byteSize)(&config.DiskLimit), "disk-limit", "limit on the unflushed data; 0 means the free disk space")
-	flags.BoolVar(&config.BatchesSmallPushes, "batch-small-pushes", false, "let small pushes wait up to 60 ms for a batch, to save CPU time")
 	flags.DurationVar(&config.Policy.FlushAge, "flush-interval", 0, "age at which data is flushed to the bucket (default 1m)")
 	flags.DurationVar(&config.Policy.PublishAge, "publish-interval", 0, "age at which flushed data is split by tenant (default 30m)")
 	flags.DurationVar(&config.CompactionInterval, "compaction-interval", compactor.DefaultCompactionInterval, "mean time between passes of compaction and retention; the other maintenance timers are multiples of it")

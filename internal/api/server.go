@@ -74,8 +74,6 @@ type Config struct {
 	ConfirmSettings func(ctx context.Context) error
 	// Admission defaults to a controller without other nodes.
 	Admission *admission.Controller
-	// BatchesSmallPushes has no effect.
-	BatchesSmallPushes bool
 	// Clock defaults to clock.System.
 	Clock        clock.Source
 	Scheduler    *sched.Scheduler

@@ -66,9 +66,6 @@ type Config struct {
 	WallClockError time.Duration
 
 	Logger *slog.Logger
-
-	// BatchesSmallPushes is that of api.Config.
-	BatchesSmallPushes bool
 }
 
 func (c *Config) validate() error {

@@ -160,7 +160,6 @@ func (n *node) runServices(startCtx, ctx context.Context) (err error) {
 		Access: access, Node: s, Rings: s.rings, Membership: s.rings, Tenants: s.tenants, Distributor: s.distributor, Querier: s.querier,
 		Tails:     tail.New(tail.Config{Querier: s.querier, MemoryBytes: s.memoryLimit / tailDivisor, Memory: s.memory, Scheduler: s.scheduler, Registerer: n.registry}),
 		Scheduler: s.scheduler, Memory: s.memory, QueryTimeout: cmp.Or(n.config.QueryTimeout, plan.DefaultTimeout),
-		BatchesSmallPushes:   n.config.BatchesSmallPushes,
 		DefaultDeletionDelay: n.config.DeletionDelay, Clock: s.clock, Admission: s.admission, Logger: s.logger, Registry: n.registry,
 		Modules: modules, ConfirmSettings: s.propagation.ConfirmChanges,
 	}))
