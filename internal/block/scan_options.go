@@ -46,9 +46,7 @@ type ScanOptions struct {
 	MetadataColumns         []string
 	// Checkpoint, if not nil, is called before each block and during long decoding. Its error ends the scan.
 	Checkpoint func() error
-	// FindLocal, if not nil, lets Scanner.ScanBlocks read one field by page, in under a tenth of a block's bytes. Queries do
-	// not set it: it gained nothing while each read of the disk cache opens a file in a new goroutine. Set it once a small read
-	// is cheap. See journal/decisions/line-codec-speed.md.
+	// FindLocal, if not nil, lets Scanner.ScanBlocks read one field by page, in under a tenth of a block's bytes.
 	FindLocal FindLocalFunc
 	// LineCache, if not nil, serves Scanner.ScanBlocks.
 	LineCache LineCache

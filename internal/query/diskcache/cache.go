@@ -63,6 +63,8 @@ type Cache struct {
 	rangeCount               int
 	// undeleted holds the files that are not listed, and that a stalled disk could not delete.
 	undeleted []*cachedFile
+	// opened holds the files that have a reader, the oldest first.
+	opened []*cachedFile
 }
 
 // cachedFile describes one object's file. Cache.mutex guards the fields after path.
@@ -71,6 +73,7 @@ type cachedFile struct {
 	// path is never used again, so a reader that races with an eviction cannot read another object's bytes.
 	path        string
 	element     *list.Element
+	reader      *os.File
 	ranges      rangeSet
 	usedBytes   int64
 	usedAt      time.Time
@@ -112,6 +115,7 @@ func (c *Cache) Read(key string, ranges []Range) (missing []Range) {
 		return ranges
 	}
 	var present []Range
+	var reader *os.File
 	c.mutex.Lock()
 	cached := c.files[key]
 	for _, requested := range ranges {
@@ -123,12 +127,13 @@ func (c *Cache) Read(key string, ranges []Range) (missing []Range) {
 	}
 	if len(present) > 0 {
 		c.markUsed(cached)
+		reader = cached.reader
 	}
 	c.mutex.Unlock()
-	if len(present) == 0 {
+	if len(present) == 0 || reader != nil && readFromPageCache(reader, present) {
 		return missing
 	}
-	err := c.disk.transferRanges(cached.path, os.O_RDONLY, present)
+	err := c.disk.transferRanges(cached.path, os.O_RDONLY, present, func(file *os.File) error { return c.keepReader(cached, file) })
 	if err == nil {
 		return missing
 	}
@@ -160,7 +165,7 @@ func (c *Cache) Write(key string, ranges []Range, idleTimeout time.Duration) {
 		cached = &cachedFile{key: key, path: filepath.Join(c.config.Directory, rand.Text()), idleTimeout: idleTimeout}
 		flags |= os.O_CREATE
 	}
-	if err := c.disk.transferRanges(cached.path, flags, ranges); err == nil {
+	if err := c.disk.transferRanges(cached.path, flags, ranges, (*os.File).Close); err == nil {
 		c.deleteFiles(c.recordRanges(cached, isListed, ranges))
 	} else if !errors.Is(err, errBusy) {
 		c.Remove(key)
@@ -215,6 +220,9 @@ func (c *Cache) trim() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	evicted, c.undeleted = c.undeleted, nil
+	for len(c.opened) > 0 {
+		c.closeReader(c.opened[0])
+	}
 	now := time.Now()
 	for _, cached := range c.files {
 		if now.Sub(cached.usedAt) > cached.idleTimeout {
@@ -261,6 +269,7 @@ func (c *Cache) addUsage(cached *cachedFile, sign int) {
 
 func (c *Cache) unlistFile(cached *cachedFile) {
 	delete(c.files, cached.key)
+	c.closeReader(cached)
 	c.recency.Remove(cached.element)
 	c.addUsage(cached, -1)
 }

@@ -85,8 +85,9 @@ func (d *disk) runOperation(work func(*operation) error) error {
 	return errTimeout
 }
 
-// transferRanges reads ranges from the file at path if flags is os.O_RDONLY, and otherwise writes them.
-func (d *disk) transferRanges(path string, flags int, ranges []Range) error {
+// transferRanges reads ranges from the file at path if flags is os.O_RDONLY, and otherwise writes them. It then passes
+// the open file to release.
+func (d *disk) transferRanges(path string, flags int, ranges []Range, release func(*os.File) error) error {
 	ranges = append([]Range(nil), ranges...) // The goroutine may outlive the caller's slice.
 	return d.runOperation(func(o *operation) error {
 		file, err := os.OpenFile(path, flags, 0o600)
@@ -108,6 +109,6 @@ func (d *disk) transferRanges(path string, flags int, ranges []Range) error {
 				remaining = Range{remaining.Offset + int64(len(chunk)), remaining.Data[len(chunk):]}
 			}
 		}
-		return errors.Join(err, file.Close())
+		return errors.Join(err, release(file))
 	})
 }

@@ -10,6 +10,13 @@ import "ringlog/internal/block"
 func (t *Task) NewScanner(options block.ScanOptions) *block.Scanner {
 	options.LineCache = t.newLineCache()
 	options.Exclusions = t.exclusions
+	if !t.hasSeenCorruption {
+		options.FindLocal = func(key string, extents []block.Extent) uint32 {
+			return t.worker.config.DiskCache.FindPresent(key, len(extents), func(index int) (offset, length int64) {
+				return extents[index].Offset, extents[index].Length
+			})
+		}
+	}
 	return block.NewScanner(options)
 }
 

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package diskcache
+
+import "os"
+
+func readFromPageCache(*os.File, []Range) (isComplete bool) { return false }
