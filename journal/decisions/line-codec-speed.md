@@ -134,6 +134,6 @@ Old data is cheaper to read than before. Elapsed time over that of the old reade
 | Version 2 | 0.76 | 0.75 | 0.89 | 0.68 | 0.63 | 0.83 |
 | Version 3 | 0.61 | 0.47 | 0.42 | 0.70 | 0.62 | 0.86 |
 
-**Queries do not read by page.** With `ScanOptions.FindLocal` set from the disk cache, the 33 queries of `wide` took a geometric mean of
+**Queries did not read by page** until [reads became cheap](evaluator-speed.md). With `ScanOptions.FindLocal` set from the disk cache, the 33 queries of `wide` took a geometric mean of
 27.6 warm CPU ms on compacted data, against 25.9 without, in one run each. The probable cause is that the cache now gives each read a
 goroutine, an `open` and a copy, so that it survives a stalled disk. The page checksums are stored, so using them needs no new version.

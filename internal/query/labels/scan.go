@@ -40,7 +40,7 @@ func newValueScan(ctx context.Context, task *worker.Task, parameters *valueParam
 	}
 	options := block.ScanOptions{
 		KeyRange: parameters.Cell.Keys, TimeRange: parameters.Cell.TimeRange,
-		SkipLines: true, SkipMetadata: true, SkipIdentity: true, NeedsSizes: s.needsSizes(),
+		SkipLines: true, SkipMetadata: true, SkipIdentity: true, SkipTimes: !s.needsSizes(), NeedsSizes: s.needsSizes(),
 		Checkpoint: func() error { return task.Checkpoint(ctx) },
 	}
 	if len(s.selectors) == 1 {
@@ -98,7 +98,7 @@ func (s *valueScan) AddRows(rows *block.Rows) (err error) {
 			err = visit(block.StreamStats{Key: rows.GetKey(rows.Spans[index].Stream)})
 		}
 	}
-	return cmp.Or(err, s.checkpoints.AddWork(len(rows.Timestamps)))
+	return cmp.Or(err, s.checkpoints.AddWork(rows.CountRows()))
 }
 
 func (s *valueScan) addStream(stream block.StreamStats) {

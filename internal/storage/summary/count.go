@@ -80,8 +80,14 @@ func (c *Counter) selectGroups(s *Summary, service int) bool {
 		if matcher.Name == model.ServiceNameLabel || containsName(s.omittedLabels.Get(service), matcher.Name) {
 			continue
 		}
+		// A search for the required value rejects most keys several times faster than finding their label does.
+		var required []byte
+		if matcher.Type == model.MatchEqual {
+			required = []byte(matcher.Value)
+		}
 		for group, isSelected := range c.isSelected {
-			c.isSelected[group] = isSelected && matcher.Matches(s.getGroupKey(service, group).Get(matcher.Name))
+			key := s.getGroupKey(service, group)
+			c.isSelected[group] = isSelected && bytes.Contains(key, required) && matcher.Matches(key.Get(matcher.Name))
 		}
 	}
 	return slices.Contains(c.isSelected, true)
