@@ -207,7 +207,7 @@ func (d *decompressor) decodeSnappy(body []byte, sizeLimit int) ([]byte, error) 
 		err = s2.ErrCorrupt
 	default:
 		d.snappyOutput = resizeBuffer(d.snappyOutput, length)
-		_, err = s2.Decode(d.snappyOutput, body)
+		err = decodeSnappyBlock(d.snappyOutput, body)
 	}
 	if err != nil {
 		return nil, status.Errorf(status.InvalidArgument,
