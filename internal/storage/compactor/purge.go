@@ -67,7 +67,7 @@ func (c *Compactor) EraseTenant(ctx context.Context, job purge.Job) (removedCoun
 	if err := c.PublishDeferredTenant(ctx, tenant); err != nil {
 		return 0, err
 	}
-	// Another writer may commit a copy until the collection closes its epoch, so a pass that finds nothing must follow that.
+	// Another writer may commit a copy until its epoch is closed, so a pass that finds nothing must follow that.
 	for pass := range maxPassCount {
 		count, err := c.PurgeTenant(ctx, job)
 		if removedCount += count; err != nil {
@@ -76,11 +76,23 @@ func (c *Compactor) EraseTenant(ctx context.Context, job purge.Job) (removedCoun
 		if count == 0 && pass > 0 {
 			return removedCount, c.checkNoDeferredSections(ctx, tenant)
 		}
-		if err := c.deleteObsoleteObjects(ctx, tenant); err != nil {
+		if err := c.fenceAndCollect(ctx, tenant); err != nil {
 			return removedCount, err
 		}
 	}
 	return removedCount, fmt.Errorf("tenant %q keeps pushing lines that it has deleted", tenant)
+}
+
+// fenceAndCollect closes the epochs itself, because a collection does that only if it finds garbage.
+func (c *Compactor) fenceAndCollect(ctx context.Context, tenant string) error {
+	// Without a root, no transaction has begun.
+	if manifest, err := c.store.ReadManifest(ctx, tenant); err != nil || manifest.Version() == 0 {
+		return err
+	}
+	if err := c.store.FenceCommits(ctx, []string{tenant}); err != nil {
+		return err
+	}
+	return c.deleteObsoleteObjects(ctx, tenant)
 }
 
 func (c *Compactor) checkNoDeferredSections(ctx context.Context, tenant string) error {

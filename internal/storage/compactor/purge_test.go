@@ -174,3 +174,15 @@ func TestDamagedObjectDelaysOnlyItsOwnErasure(t *testing.T) {
 		})
 	}
 }
+
+func TestWriterThatBeganBeforeAnErasureCannotCommitAfterIt(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.publishRecords(f.newRecord(push{"acme", 2, 100, time.Minute}))
+		transaction, err := f.flusher.store.Begin(t.Context(), "acme")
+		requireNoError(t, err)
+		f.eraseTenant("acme")
+		if _, err := transaction.Commit(t.Context(), catalog.Change{Add: []catalog.Object{transaction.NewObject()}}); !errors.Is(err, catalog.ErrUploadAgain) {
+			t.Errorf("the commit returned %v, expected ErrUploadAgain", err)
+		}
+	})
+}
