@@ -17,6 +17,8 @@ type Deletion struct {
 	ExemptSelectors []string `cbor:"3,keyasint,omitempty"`
 	// IsRetention is set if the end of TimeRange advances with the clock.
 	IsRetention bool `cbor:"4,keyasint,omitempty"`
+	// IsCancelable is set if no purge applies the deletion yet.
+	IsCancelable bool `cbor:"-"`
 }
 
 // AllStreamsQuery is the Deletion.Query that selects every entry.
@@ -28,6 +30,13 @@ type Deletions []Deletion
 // Overlaps reports whether d may select an entry with a timestamp in timeRange.
 func (d Deletions) Overlaps(timeRange TimeRange) bool {
 	return slices.ContainsFunc(d, func(deletion Deletion) bool { return deletion.TimeRange.Overlaps(timeRange) })
+}
+
+// SelectSettled returns the elements whose effect within timeRange no longer changes. A purge records their digest.
+func (d Deletions) SelectSettled(timeRange TimeRange) Deletions {
+	return slices.DeleteFunc(slices.Clone(d), func(deletion Deletion) bool {
+		return deletion.IsCancelable || deletion.IsRetention && !deletion.TimeRange.ContainsRange(timeRange)
+	})
 }
 
 // ComputeDigest identifies what d selects within timeRange, whatever the order of d. It is 0 if that is nothing. Manifests

@@ -58,7 +58,9 @@ func newDeleteRequest(deletion model.Deletion, now time.Time, cancelPeriod time.
 func (l Lifecycle) listDeletions(isSelected func(DeleteRequest) bool) (deletions model.Deletions) {
 	for _, request := range l.DeleteRequests {
 		if isSelected(request) {
-			deletions = append(deletions, model.Deletion{Query: request.Query, TimeRange: model.TimeRange{Min: request.Start, Max: request.End}})
+			deletions = append(deletions, model.Deletion{
+				Query: request.Query, TimeRange: model.TimeRange{Min: request.Start, Max: request.End}, IsCancelable: !request.IsIrrevocable,
+			})
 		}
 	}
 	return deletions

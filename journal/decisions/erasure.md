@@ -3,7 +3,7 @@
 **Problem.** An operator's trial found no way to erase a customer's lines, and `DELETE /admin/tenants/ID` only removed overrides.
 Lines must leave every answer at once and the storage later, although flushes, rounds and merges may be paused with a copy,
 clients resend, and rebuilds and restores list old objects again. The options were compared by the requests that they add and by
-the counterexamples that they admit; only the last section has measurements.
+the counterexamples that they admit; only their cost to queries was measured.
 
 ## How a query learns of a request
 
@@ -47,10 +47,23 @@ after a cancel period of a day none has.
 could push in between. Now one commit sets a state that refuses requests, and a request for all time. `resume` cuts that at the
 current time instead of dropping it, since a returning disk could otherwise show the old customer's lines to the new one.
 
+## Cost of pending requests
+
+Four nodes on two shared cores, 684,900 compacted lines, requests that each delete one user's lines, two runs each:
+
+| Requests | 0 | 1 | 10 | 100 | 500 |
+| --- | --- | --- | --- | --- | --- |
+| Count of all lines, ms | 7, 14 | 41, 78 | 174, 178 | 1,365, 1,470 | 6,505, 7,043 |
+| Newest 100 lines, ms | 9, 18 | 13, 15 | 34, 40 | 228, 241 | 930, 1,133 |
+
+Each request is a search of its own. So a task gets no request that its objects are purged of, even when a new one changes the
+digest. One search for the literals of all requests was not tried.
+
 ## What failed
 
 - Sending a task only the deletions that overlap its sources missed the merge of ties, whose records travel in the parameters. The
   paging test found it. Filtering those records at their holder failed too, because `ReduceRecord` copies large blocks whole.
 - The check that kept and removed entries add up also ran for unchanged objects. The first run of the simulation found it.
+- The erasure relied on its garbage collection to close the epochs, but one that finds no garbage closes none.
 - From 3a9f2a9: omitting a summary's location does not disable a cached one, and releasing a WAL entry erases nothing, because
   recycled files keep their old ends.

@@ -29,23 +29,31 @@ func (c *Coordinator) GetDeletions(tenant string) model.Deletions {
 func (q *Query) GetDeletions() model.Deletions { return q.deletions }
 
 // HasDeletions reports whether source may hold a deleted entry.
-func (q *Query) HasDeletions(source Source) bool {
+func (q *Query) HasDeletions(source Source) bool { return maySelectEntry(q.deletions, source) }
+
+func maySelectEntry(deletions model.Deletions, source Source) bool {
 	if source.Section != nil && source.Section.Object != nil {
-		return !source.Section.Object.IsPurged(q.deletions)
+		return !source.Section.Object.IsPurged(deletions)
 	}
-	return q.deletions.Overlaps(source.GetTimeRange())
+	return deletions.Overlaps(source.GetTimeRange())
 }
 
-// addDeletions adds to header the deletions that can affect the task of the sources with sentIndexes.
+// addDeletions adds to header the deletions that can affect the task of the sources with sentIndexes. Each costs a search of
+// every block, so one new request must not bring back all those that are purged.
 func (q *Query) addDeletions(header *wire.Header, sources []Source, sentIndexes []int, inlineRange *model.TimeRange) {
 	if len(q.deletions) == 0 {
 		return
 	}
 	affectedRange := *cmp.Or(inlineRange, &model.EmptyTimeRange)
+	unpurgedRange := affectedRange
 	var purgedSections []int
 	for position, index := range sentIndexes {
 		if source := sources[index]; q.HasDeletions(source) {
-			affectedRange = affectedRange.Union(source.GetTimeRange())
+			timeRange := source.GetTimeRange()
+			affectedRange = affectedRange.Union(timeRange)
+			if maySelectEntry(q.deletions.SelectSettled(timeRange), source) {
+				unpurgedRange = unpurgedRange.Union(timeRange)
+			}
 		} else if source.Section != nil {
 			purgedSections = append(purgedSections, position)
 		}
@@ -55,7 +63,7 @@ func (q *Query) addDeletions(header *wire.Header, sources []Source, sentIndexes 
 	}
 	header.PurgedSections = purgedSections
 	for _, deletion := range q.deletions {
-		if deletion.TimeRange.Overlaps(affectedRange) {
+		if deletion.TimeRange.Overlaps(unpurgedRange) || (deletion.IsCancelable || deletion.IsRetention) && deletion.TimeRange.Overlaps(affectedRange) {
 			header.Deletions = append(header.Deletions, deletion)
 			header.QueryBytes += syntax.EstimateMemory(deletion.Query)
 		}

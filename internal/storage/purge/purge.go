@@ -94,13 +94,6 @@ func (p *tenantPurge) purgeListedObjects(ctx context.Context) (hasMore bool, con
 	return hasMore, conflict
 }
 
-// selectSettled omits the retentions that cover only a part of the time range of object.
-func (p *tenantPurge) selectSettled(object *catalog.Object) model.Deletions {
-	return slices.DeleteFunc(slices.Clone(p.Deletions), func(deletion model.Deletion) bool {
-		return deletion.IsRetention && !deletion.TimeRange.ContainsRange(object.Section.TimeRange)
-	})
-}
-
 // listObjects returns up to maxListedObjects objects that may have a deleted entry, by their IsChecked.
 func (p *tenantPurge) listObjects(ctx context.Context) (byCheck map[bool][]catalog.Object, hasMore bool, _ error) {
 	manifest, err := p.Store.ReadManifest(ctx, p.Tenant)
@@ -113,7 +106,7 @@ func (p *tenantPurge) listObjects(ctx context.Context) (byCheck map[bool][]catal
 	}
 	byCheck = map[bool][]catalog.Object{}
 	err = manifest.VisitObjects(ctx, timeRange, func(object *catalog.Object) bool {
-		if !p.isDamaged[object.ID] && !object.IsPurged(p.Deletions) && (p.IsForced || !object.IsPurged(p.selectSettled(object))) {
+		if !p.isDamaged[object.ID] && !object.IsPurged(p.Deletions) && (p.IsForced || !object.IsPurged(p.Deletions.SelectSettled(object.Section.TimeRange))) {
 			byCheck[object.IsChecked] = append(byCheck[object.IsChecked], *object)
 		}
 		hasMore = len(byCheck[false])+len(byCheck[true]) == maxListedObjects
@@ -175,6 +168,6 @@ func (p *tenantPurge) purgeObjects(ctx context.Context, objects []catalog.Object
 func (p *tenantPurge) setDigests(objects []catalog.Object) {
 	for index := range objects {
 		object := &objects[index]
-		object.PurgeDigest = p.selectSettled(object).ComputeDigest(object.Section.TimeRange)
+		object.PurgeDigest = p.Deletions.SelectSettled(object.Section.TimeRange).ComputeDigest(object.Section.TimeRange)
 	}
 }
