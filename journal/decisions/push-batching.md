@@ -104,3 +104,21 @@ Pushes a second of waiting clients, beside 340 a second of 50 other tenants, on 
 | One that pauses for 10 ms | 81 | 75 | 7 |
 
 A single client gains, since the others' syncs no longer put it under the WAL's commit interval.
+
+A waiting client that changes its tenant with each push, such as an agent of many tenants, escapes both rules. Its connection is exempt
+after eight pushes that each came just after a batch. In the same runs it got 371 pushes a second on one connection, with 7 held, and 266 on
+three, with 39 held; eight such clients got 528. The CPU time of open loops stayed within the noise: 447 against 456 millicores on `small`, and
+638 against 601 with 5-line pushes. Behind a shared proxy, such a client is still held.
+
+## Where `small` stands
+
+Steady state on four shared CPUs, in millicores: 427 against 872 for `0d9a875` on three nodes at 500 pushes/s, and 917 and 944 against 1,822 on
+six nodes at 1,000. That is 2.0 times, against a target of 4. [The profile](push-fixed-costs.md) is flat.
+
+| Tried and not kept | Result |
+| --- | --- |
+| Trial periods that double after each failed trial | Nodes then try at different times. Four simulated waiting clients of ten nodes were held for 34% of the time. |
+| Batching lasts longer after many useful intervals | 50 simulated waiting clients of 100 nodes were held for 13 to 29% of the time. |
+| Holding pushes of 180 KB | At 110 a second on each node, 4% fewer samples in the steady state and 13% less CPU time in all, in one run. Their p50 rose from 6.6 to 38 ms. |
+| Two processors; one | 407 and 381 millicores against 427, in one run each |
+| No forwarding if the shard has most of the nodes (`3a9f2a9`) | 879 and 956 millicores against 944 and 917 |

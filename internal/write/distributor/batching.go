@@ -69,6 +69,7 @@ type batcher struct {
 	releasedEndTime time.Time
 	// concurrentInterval is the last interval with concurrent pushes, and usefulInterval the last in which holding paid.
 	concurrentInterval, usefulInterval uint64
+	arrivals                           arrivalCounter
 	// batch is nil while no push is held.
 	batch *pushBatch
 }
@@ -83,7 +84,8 @@ func (b *batcher) begin(now time.Time, source pushSource, isSmall bool) quorum.B
 	var batch *pushBatch
 	interval, elapsed := uint64(now.UnixNano())/uint64(batchInterval), time.Duration(uint64(now.UnixNano())%uint64(batchInterval))
 	b.mutex.Lock()
-	isSequential := source.connection != nil && source.connection.beginPush(source.tenant)
+	quietTime := b.arrivals.addPush(time.Now())
+	isSequential := source.connection != nil && source.connection.beginPush(source.tenant, elapsed, quietTime)
 	if isSmall && !isSequential && !source.tenant.isWaiting.Load() {
 		batch = b.joinBatch(interval, elapsed)
 	}

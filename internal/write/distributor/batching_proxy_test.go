@@ -23,11 +23,16 @@ func newProxiedCluster(nodeCount int) *proxiedCluster {
 	return &proxiedCluster{batchers: make([]batcher, nodeCount), tenants: make([]tenantState, nodeCount)}
 }
 
+// keepBatching has the effect of the independent pushes of other tenants.
+func keepBatching(b *batcher) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.usefulInterval = uint64(time.Now().UnixNano()) / uint64(batchInterval)
+}
+
 func (c *proxiedCluster) sendPush(nodeIndex int) {
 	b, source := &c.batchers[nodeIndex], pushSource{tenant: &c.tenants[nodeIndex]}
-	b.mutex.Lock()
-	b.usefulInterval = uint64(time.Now().UnixNano()) / uint64(batchInterval)
-	b.mutex.Unlock()
+	keepBatching(b)
 	batching := b.begin(time.Now(), source, true)
 	defer b.end(source, batching)
 	isWaiting := c.replica.ObserveRecord(time.Now(), testTenant, batching)
@@ -88,4 +93,40 @@ func TestIndependentPushesBehindAProxyStayBatched(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestWaitingClientOfManyTenantsIsHeldOnlyAtFirst(t *testing.T) {
+	for _, nodeCount := range []int{1, 3} {
+		synctest.Test(t, func(t *testing.T) {
+			batchers, connections := make([]batcher, nodeCount), make([]Connection, nodeCount)
+			heldCount := 0
+			for index := range 1000 {
+				b := &batchers[index%nodeCount]
+				keepBatching(b)
+				if simulatePush(b, pushSource{new(tenantState), &connections[index%nodeCount]}, true, 2*time.Millisecond) > 0 {
+					heldCount++
+				}
+				time.Sleep(time.Millisecond)
+			}
+			if limit := (minReactions + 1) * nodeCount; heldCount > limit {
+				t.Errorf("%d nodes: expected at most %d held pushes, actual %d", nodeCount, limit, heldCount)
+			}
+		})
+	}
+}
+
+func TestNewestConnectionOfAPoolLosesItsExemption(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const meanGap = time.Millisecond
+		b, random := batcher{arrivals: arrivalCounter{time.Now(), meanGap}}, rand.New(rand.NewPCG(5, 6))
+		connection := Connection{endTime: time.Now(), reactionCount: minReactions}
+		for range 200 {
+			time.Sleep(time.Duration(random.ExpFloat64() * float64(meanGap)))
+			keepBatching(&b)
+			if simulatePush(&b, pushSource{new(tenantState), &connection}, true, 0) > 0 {
+				return
+			}
+		}
+		t.Error("no push was held")
+	})
 }
