@@ -21,9 +21,9 @@ const (
 	extentDeviations = 2
 	minPhaseGrowth   = 1.5
 	maxPhaseGrowth   = 1024
-	// The quotas of a phase add up to quotaMargin times the missing entries, plus minQuota for each task. A task that continues
-	// another has at least quotaGrowth times its quota.
-	quotaMargin = 1.5
+	// The quota of a task is quotaMargin times its share of the missing entries, plus minQuota. A task that continues another
+	// has at least quotaGrowth times its quota.
+	quotaMargin = 1.25
 	minQuota    = 32
 	quotaGrowth = 2
 	// minBatchWeight is higher than for a scan without a limit, because most sources of a phase are never read.
@@ -165,21 +165,16 @@ func (s *search) predictExtent(start position) (isProbablyNeeded func(timestamp 
 
 func (s *search) runPhase(ctx context.Context, selected []*sourceProgress) error {
 	direction, missingCount := s.collector.direction, s.collector.Limit-s.countFinalEntries(selected[0].start)
-	var phaseWeight float64
-	for _, source := range selected {
-		phaseWeight += float64(source.GetWeight())
-	}
+	sources := listSources(selected)
+	shares := estimateShares(sources, s.parameters.Cell.Keys)
 	defer s.collector.compact()
 	return plan.Scatter(ctx, s.query, plan.Job[scanParameters, collection]{
-		Procedure: collectProcedure, Sources: listSources(selected), MinBatchWeight: minBatchWeight,
-		Prepare: func(indexes []int, batchCount int) *scanParameters {
-			quota, weight := 1, 0.0
+		Procedure: collectProcedure, Sources: sources, MinBatchWeight: minBatchWeight,
+		Prepare: func(indexes []int, _ int) *scanParameters {
+			quota := max(int(quotaMargin*shares.getMaxShare(indexes)*float64(missingCount)+minQuota/s.service.PhaseDivisor), 1)
 			for _, index := range indexes {
 				quota = max(quota, quotaGrowth*selected[index].quota)
-				weight += float64(selected[index].GetWeight())
 			}
-			share := max(weight/phaseWeight, 1/float64(batchCount))
-			quota = max(quota, int(quotaMargin*share*float64(missingCount)+minQuota/s.service.PhaseDivisor))
 			if s.isSurveyed {
 				quota = s.collector.Limit
 			}
