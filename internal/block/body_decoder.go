@@ -110,6 +110,9 @@ func (r *Rows) readFrameBytes(dst *shred.Strings, kind frameKind) error {
 	if r.info.isVersion1() {
 		return r.decodeVersion1Body(dst, kind)
 	}
+	if record := r.scanner.sharedRecord; record != nil && kind == frameLines {
+		return r.aliasSharedLines(record)
+	}
 	cacheable := r.getCacheableBlock(kind)
 	if cacheable != nil && cacheable.cachedLines != nil {
 		dst.Data = append(dst.Data, cacheable.cachedLines...)

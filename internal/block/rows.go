@@ -47,6 +47,9 @@ type Rows struct {
 	lineOffsets, metadataOffsets []uint32
 	// lines and metadata have a string for each row. Those of unselected rows are unspecified.
 	lines, metadata shred.Strings
+	// hasSharedLines means that lines.Data belongs to a SharedRecord. lineBuffer then holds the memory that it replaced.
+	hasSharedLines bool
+	lineBuffer     []byte
 	// pushes, pushIndexes, positions and occurrences are PartIdentity.
 	pushes                 []push
 	pushIndexes            []uint32
@@ -137,6 +140,7 @@ func (s *Scanner) newRows(source Source, index int) *Rows {
 }
 
 func (r *Rows) release() {
+	r.restoreLineBuffer()
 	r.setBodyBytes(0)
 	if r.scanner.current == r {
 		r.scanner.current = nil

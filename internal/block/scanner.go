@@ -24,6 +24,8 @@ type Scanner struct {
 	prefilter                  prefilter
 	record                     recordSource
 	local                      localFrames
+	// sharedRecord is set during ScanSharedRecord.
+	sharedRecord *SharedRecord
 	// bodyBytes is the sum of Rows.bodyBytes over the blocks that are not released.
 	bodyBytes int64
 

@@ -191,7 +191,7 @@ func TestRepeatedFilteredCountScansOnlyNewSources(t *testing.T) {
 }
 
 func TestRetentionCutsSummariesAndCachedMatches(t *testing.T) {
-	for _, filter := range []string{"", `|= "word"`} {
+	for _, filter := range []string{"", `|= "word"`, `| logfmt | word!=""`} {
 		w := newMetricWorld(t, 1, nil)
 		w.sendPush(w.generatePush(1, time.Minute, time.Nanosecond), 0)
 		kept := w.generatePush(1, 50*time.Minute, time.Nanosecond)

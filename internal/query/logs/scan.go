@@ -175,6 +175,7 @@ func (s *entryScan) scanUnits(ctx context.Context, units []scanUnit) error {
 	}()
 	var refs []block.Ref
 	var starts []position
+	visit := func(rows *block.Rows) error { return s.visitRows(ctx, rows) }
 	for _, unit := range units {
 		if !s.collector.admits(unit.start) {
 			break
@@ -182,9 +183,7 @@ func (s *entryScan) scanUnits(ctx context.Context, units []scanUnit) error {
 		if unit.ref.Info != nil {
 			refs = append(refs, unit.ref)
 			starts = append(starts, unit.start)
-		} else if err := s.task.VisitRecord(ctx, unit.recordIndex, func(record []byte) error {
-			return scanner.ScanRecord(record, func(rows *block.Rows) error { return s.visitRows(ctx, rows) })
-		}); err != nil {
+		} else if _, err := s.task.ScanRecord(ctx, scanner, unit.recordIndex, visit); err != nil {
 			return err
 		}
 	}

@@ -137,7 +137,7 @@ func (l *leafQuery) aggregateBase(ctx context.Context, leaf *logql.Leaf, scope w
 	return scatterScans(ctx, l.query, plan.Job[scanParameters, scanResult]{
 		Procedure: scanProcedure, Sources: l.base, IsLight: usesSummaries,
 		Prepare: func(indexes []int, _ int) *scanParameters {
-			parameters := &scanParameters{Leaf: l.name, Cell: scope, Step: stepAggregateOthers}
+			parameters := &scanParameters{Leaf: l.name, Cell: scope, Step: stepAggregateOthers, IsBase: true}
 			for _, index := range indexes {
 				object := l.base[index].Section.Object
 				if usesSummaries {

@@ -61,7 +61,7 @@ func (s *scanTask) countCachedMatches() error {
 		cached, isCached := s.matchCache.Get(s.getMatchKey(section))
 		if hasDeletions := s.task.HasDeletions(section.Key, section.Summary.TimeRange); hasDeletions || !isCached {
 			if !hasDeletions && s.parameters.CachesMatches[index] && s.parameters.Cell.TimeRange.ContainsRange(section.Summary.TimeRange) {
-				s.newMatches[len(s.task.Sections)] = &matchList{}
+				s.newMatches[section] = &matchList{}
 			}
 			s.task.Sections = append(s.task.Sections, section)
 			continue
@@ -85,21 +85,25 @@ func (s *scanTask) addMatches(key []byte, timestamps, levels []int64) error {
 
 // recordMatches adds rows to the list of the current section, or abandons that list.
 func (s *scanTask) recordMatches(rows *block.Rows) {
-	list := s.newMatches[s.sourceCount]
+	if len(s.newMatches) == 0 {
+		return
+	}
+	section := s.task.Sections[s.sourceCount]
+	list := s.newMatches[section]
 	if list == nil {
 		return
 	}
 	list.addRows(rows)
-	maxBytes := minMatchListBytes + s.task.Sections[s.sourceCount].Summary.RawBytes/rawBytesPerListByte
+	maxBytes := minMatchListBytes + section.Summary.RawBytes/rawBytesPerListByte
 	if !s.leafPartial.IsDecidedByHead(rows) || list.getMemoryBytes() > maxBytes {
-		delete(s.newMatches, s.sourceCount)
+		delete(s.newMatches, section)
 	}
 }
 
 // cacheMatches ends a scan that has succeeded.
 func (s *scanTask) cacheMatches() {
-	for index, list := range s.newMatches {
-		key := s.getMatchKey(s.task.Sections[index])
+	for section, list := range s.newMatches {
+		key := s.getMatchKey(section)
 		s.matchCache.Set(key, list, list.getMemoryBytes()+int64(len(key.objectKey)+len(key.query.Text)))
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"ringlog/internal/logql/metric"
 	"ringlog/internal/memory"
 	"ringlog/internal/model"
+	"ringlog/internal/query/snapshot"
 	"ringlog/internal/query/wire"
 	"ringlog/internal/query/worker"
 	"ringlog/internal/status"
@@ -84,6 +85,8 @@ type scanParameters struct {
 	Sum []byte `cbor:"11,keyasint,omitempty"`
 	// Parts is a result of encodeParts. Its parts are disjoint.
 	Parts []byte `cbor:"12,keyasint,omitempty"`
+	// IsBase means that the sources are objects of the base, and Cell is the whole scope of Leaf.
+	IsBase bool `cbor:"13,keyasint,omitempty"`
 }
 
 type scanResult struct {
@@ -108,11 +111,12 @@ type scanResult struct {
 func RegisterProcedures(w *worker.Worker, config Config) {
 	summaries := memory.NewCache[string, *summary.Summary](config.Memory)
 	matchCache := memory.NewCache[matchKey, *matchList](config.Memory)
+	aggregates := memory.NewCache[aggregateKey, *metric.Fragment](config.Memory)
 	blockOrigins := memory.NewCache[blockKey, []uint64](config.Memory)
 	worker.Handle(w, scanProcedure, func(ctx context.Context, task *worker.Task, parameters *scanParameters) (scanResult, error) {
 		s := &scanTask{
 			resultBuilder: resultBuilder{task: task, parameters: parameters, blockOrigins: blockOrigins},
-			summaries:     summaries, matchCache: matchCache, newMatches: map[int]*matchList{},
+			summaries:     summaries, matchCache: matchCache, aggregates: aggregates, newMatches: map[*snapshot.Section]*matchList{},
 		}
 		// The task may be run again, and then needs the sections that summaries have answered.
 		sections := task.Sections

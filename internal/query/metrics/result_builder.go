@@ -23,6 +23,8 @@ type resultBuilder struct {
 	fingerprints *fingerprintList
 	copies       []entryCopy
 	parts        []pushPart
+	// sectionPartial, if not nil, holds the aggregate of the current section, which partial lacks.
+	sectionPartial *metric.Partial
 	// sourceCount is the number of sources that have been read.
 	sourceCount int
 	middleKey   model.StreamKey
@@ -95,6 +97,9 @@ func (b *resultBuilder) checkSize() error {
 	}
 	if b.partial != nil {
 		size += b.partial.Size()
+	}
+	if b.sectionPartial != nil {
+		size += b.sectionPartial.Size()
 	}
 	return b.task.ReserveWorkingMemory(size)
 }

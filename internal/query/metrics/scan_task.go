@@ -9,7 +9,9 @@ import (
 	"ringlog/internal/block"
 	"ringlog/internal/block/frame"
 	"ringlog/internal/logql"
+	"ringlog/internal/logql/metric"
 	"ringlog/internal/memory"
+	"ringlog/internal/query/snapshot"
 	"ringlog/internal/storage/probe"
 	"ringlog/internal/storage/summary"
 )
@@ -22,8 +24,9 @@ type scanTask struct {
 	leafPartial *logql.Partial
 	summaries   *memory.Cache[string, *summary.Summary]
 	matchCache  *memory.Cache[matchKey, *matchList]
-	// newMatches holds the lists that the scan builds, by the index of their section.
-	newMatches map[int]*matchList
+	aggregates  *memory.Cache[aggregateKey, *metric.Fragment]
+	// newMatches holds the lists that the scan builds.
+	newMatches map[*snapshot.Section]*matchList
 	// candidates is sorted.
 	candidates []probe.Fingerprint
 	// duplicateCounts holds the elements of Duplicates that have not been found yet.
@@ -50,12 +53,12 @@ func (s *scanTask) scanSources(ctx context.Context, config Config) error {
 	s.cacheMatches()
 	visit := func(rows *block.Rows) error { return s.visitRows(ctx, rows) }
 	for index := range s.task.Records {
-		err := s.task.VisitRecord(ctx, index, func(record []byte) error {
-			defer s.endSource()
-			return scanner.ScanRecord(record, visit)
-		})
+		isRead, err := s.task.ScanRecord(ctx, scanner, index, visit)
 		if err != nil {
 			return err
+		}
+		if isRead {
+			s.endSource()
 		}
 	}
 	if s.partial != nil && !s.readsOnlyCandidates() {
@@ -99,12 +102,14 @@ func (s *scanTask) prepareScan(ctx context.Context, config Config) (options bloc
 	// Only Partial.AddRows loads timestamps on demand.
 	options.SkipTimes = leaf != nil && len(s.candidates)+len(parameters.CachesMatches) == 0 && !s.dependsOnOrder
 	if len(parameters.CachesMatches) > 0 {
-		return options, s.countCachedMatches()
+		err = s.countCachedMatches()
+	} else if len(parameters.Summaries) > 0 {
+		err = s.countSummaries(ctx, leaf)
 	}
-	if len(parameters.Summaries) > 0 {
-		return options, s.countSummaries(ctx, leaf)
+	if err != nil || leaf == nil {
+		return options, err
 	}
-	return options, nil
+	return options, s.mergeCachedAggregates(s.newPartial(leaf, config, checkpoint))
 }
 
 func (s *scanTask) decodeCandidates() error {
@@ -166,15 +171,17 @@ func (s *scanTask) scanSections(ctx context.Context, scanner *block.Scanner, sec
 		for rows.Block >= firstBlock+len(sections[0]) {
 			firstBlock += len(sections[0])
 			sections = sections[1:]
-			s.endSource()
+			if err := s.endSection(); err != nil {
+				return err
+			}
 		}
 		if err := s.cacheOrigins(sections[0][rows.Block-firstBlock], rows); err != nil {
 			return err
 		}
 		return s.visitRows(ctx, rows)
 	})
-	for range sections {
-		s.endSource()
+	for ; err == nil && len(sections) > 0; sections = sections[1:] {
+		err = s.endSection()
 	}
 	return err
 }
@@ -192,7 +199,7 @@ func (s *scanTask) visitRows(ctx context.Context, rows *block.Rows) error {
 	}
 	if err == nil && len(rows.Spans) > 0 && s.partial != nil {
 		s.recordMatches(rows)
-		err = s.partial.AddRows(rows)
+		err = s.aggregateRows(rows)
 	}
 	if err == nil && len(rows.Spans) > 0 && s.fingerprints != nil {
 		err = s.addFingerprints(rows)

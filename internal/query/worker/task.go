@@ -48,6 +48,8 @@ type Task struct {
 	indexBytes, retainedIndexBytes int64
 	restartCount                   int
 	missingRecords                 []int
+	// recentRecordBytes is the uncompressed size of the records that end at or after minRecentTimestamp.
+	recentRecordBytes, minRecentTimestamp int64
 	// unreadableRecord is the first error of a record that this replica holds.
 	unreadableRecord error
 	// cachedObjects holds the keys of the objects that the task may have read from, or added to, the disk cache.
@@ -70,6 +72,7 @@ func (w *Worker) newTask(header wire.Header, sources wire.Sources) (_ *Task, err
 			return nil, err
 		}
 	}
+	t.measureRecentRecords()
 	var storedBytes int64
 	for index := range t.Records {
 		storedBytes = max(storedBytes, t.Records[index].Size)

@@ -53,6 +53,7 @@ type Worker struct {
 	bucket  *bucketReader
 	indexes *memory.Cache[indexKey, *block.Index]
 	lines   *memory.Cache[lineKey, []byte]
+	records *memory.Cache[recordKey, *block.SharedRecord]
 	// oversizePermit is described in oversized_result.go.
 	oversizePermit *fairqueue.Semaphore
 
@@ -67,6 +68,7 @@ func New(config Config) *Worker {
 	return &Worker{
 		config: config, bucket: newBucketReader(config), indexes: memory.NewCache[indexKey, *block.Index](config.Memory),
 		lines:          memory.NewCache[lineKey, []byte](config.Memory),
+		records:        memory.NewCache[recordKey, *block.SharedRecord](config.Memory),
 		oversizePermit: fairqueue.New(fairqueue.Config{Capacity: 1}),
 		tasks:          newCounter("tasks_total", "Tasks that this node ran."),
 		processedBytes: newCounter("processed_bytes_total", "Uncompressed bytes that this node scanned."),
