@@ -53,6 +53,7 @@ func (s *scanTask) mergeCachedAggregates(sectionPartial *logql.Partial) (err err
 		}
 		fragment, isCached := s.aggregates.Get(key)
 		if isCached {
+			delete(s.newMatches, section) // No scan would fill the list.
 			if err = s.leafPartial.MergeFragment(fragment, basePane); err == nil {
 				err = s.checkSize()
 			}
