@@ -257,12 +257,12 @@ func (r *nodeReplica) Publish(notices []*replica.Notice, done func(error)) {
 	r.node.startStorageJob(func() { done(r.node.storage.PublishNotices(context.Background(), notices)) })
 }
 
-func (r *nodeReplica) PublishRecords(records []*replica.Record, isUrgent bool, done func(error)) {
+func (r *nodeReplica) PublishRecords(records []*replica.Record, isUrgent bool, done func(bool, error)) {
 	r.node.world.publicationCount++
 	r.node.startStorageJob(func() {
-		err := r.node.storage.PublishRecords(context.Background(), r.members.ID, records, isUrgent)
+		prefersLevel0, err := r.node.storage.PublishRecords(context.Background(), r.members.ID, records, isUrgent)
 		r.node.world.countEvent(map[bool]string{true: "a round publishes records", false: "an offer of records fails"}[err == nil])
-		done(err)
+		done(prefersLevel0 && r.node.world.drawChance(0.05), err) // Every simulated round is sparse.
 	})
 }
 

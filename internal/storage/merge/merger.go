@@ -105,6 +105,8 @@ type Output struct {
 	DuplicateCount int64            `cbor:"2,keyasint"`
 	// SharedHashes holds a hash of each entry that a part has written within its SharedRanges.
 	SharedHashes []byte `cbor:"20,keyasint,omitempty"`
+	// SparseEntryCount counts the entries of the streams or services of which their part had little.
+	SparseEntryCount int64 `cbor:"21,keyasint,omitempty"`
 	// RepeatingIDs names the objects of a round that are unchecked because they may repeat an entry of its checked ones.
 	RepeatingIDs []catalog.ObjectID `cbor:"-"`
 }

@@ -103,7 +103,11 @@ func (w *windowWriter) runPass(ctx context.Context, timeRange model.TimeRange, i
 	entries := block.Merge(sources, w.getScanOptions(timeRange))
 	defer entries.Close()
 	w.probes = nil
+	var density densityMeter
 	for entries.Next() {
+		if w.readsRecords() {
+			w.output.SparseEntryCount = density.addRun(entries.Run())
+		}
 		for run := w.edges.trimRun(entries.Run()); len(run.Entries) > 0; {
 			window := w.windows.getWindow(run.Entries[0].Timestamp)
 			count := sort.Search(len(run.Entries), func(index int) bool { return run.Entries[index].Timestamp > window.Max })

@@ -153,6 +153,7 @@ func (m *Merger) runParts(ctx context.Context, transaction *catalog.Transaction,
 	for _, output := range outputs {
 		total.Objects = append(total.Objects, output.Objects...)
 		total.DuplicateCount += output.DuplicateCount
+		total.SparseEntryCount += output.SparseEntryCount
 	}
 	if err != nil {
 		m.discardObjects(ctx, total.Objects)

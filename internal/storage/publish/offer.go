@@ -34,6 +34,8 @@ type Offer struct {
 type OfferResult struct {
 	Failed  catalog.Level0Set `cbor:"1,keyasint,omitempty"`
 	Message string            `cbor:"2,keyasint,omitempty"`
+	// PrefersLevel0 means that the round needed several parts of records, and that those were sparse.
+	PrefersLevel0 bool `cbor:"4,keyasint,omitempty"`
 	// RecordFailure is empty if all records are committed.
 	RecordFailure string `cbor:"3,keyasint,omitempty"`
 }

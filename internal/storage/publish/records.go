@@ -19,8 +19,9 @@ import (
 // maxRootRecordRanges bounds the ID ranges of one partition in a root. Each restart of a distributor adds one.
 const maxRootRecordRanges = 64
 
-// PublishRecords returns nil once a round has committed records, which are of one tenant.
-func (p *Publisher) PublishRecords(ctx context.Context, partition model.PartitionID, records []*replica.Record, isUrgent bool) error {
+// PublishRecords succeeds once a round has committed records, which are of one tenant.
+func (p *Publisher) PublishRecords(ctx context.Context, partition model.PartitionID, records []*replica.Record, isUrgent bool,
+) (prefersLevel0 bool, _ error) {
 	offer := Offer{Tenant: records[0].Tenant, Records: make([]merge.Record, len(records)), IsUrgent: isUrgent}
 	for index, record := range records {
 		offer.Records[index] = merge.Record{
@@ -30,9 +31,9 @@ func (p *Publisher) PublishRecords(ctx context.Context, partition model.Partitio
 	}
 	result, err := p.config.SendOffer(ctx, p.config.ListOwners(offer.Tenant, 1)[0], offer)
 	if err == nil && result.RecordFailure != "" {
-		return errors.New(result.RecordFailure)
+		return false, errors.New(result.RecordFailure)
 	}
-	return err
+	return result.PrefersLevel0, err
 }
 
 // listOfferedRecords returns each record of offers once.
@@ -50,16 +51,16 @@ func listOfferedRecords(offers []*queuedOffer) (records []merge.Record) {
 }
 
 // commitRecords commits those of records that the tenant's root does not list. It modifies records.
-func (p *publication) commitRecords(ctx context.Context, tenant string, records []merge.Record) error {
+func (p *publication) commitRecords(ctx context.Context, tenant string, records []merge.Record) (prefersLevel0 bool, _ error) {
 	transaction, err := p.store.Begin(ctx, tenant)
 	if err != nil {
-		return err
+		return false, err
 	}
 	records = slices.DeleteFunc(records, func(record merge.Record) bool {
 		return transaction.GetSourceIDs(record.Partition).Contains(record.GetID())
 	})
 	if len(records) == 0 {
-		return nil
+		return false, nil
 	}
 	sources := catalog.Level0Set{}
 	for _, record := range records {
@@ -67,22 +68,23 @@ func (p *publication) commitRecords(ctx context.Context, tenant string, records 
 	}
 	change := catalog.Change{Sources: sources.ListSources(), HasOnlyNewSources: true}
 	if change.Published, err = p.moveRecordIDs(ctx, transaction, change.Sources); err != nil {
-		return err
+		return false, err
 	}
-	output, err := p.config.Merger.Run(ctx, newRoundJob(transaction, p.budget.DivideRecords(tenant, records)))
+	inputs := p.budget.DivideRecords(tenant, records)
+	output, err := p.config.Merger.Run(ctx, newRoundJob(transaction, inputs))
 	if err != nil {
-		return err
+		return false, err
 	}
-	change.Add = output.Objects
+	change.Add, prefersLevel0 = output.Objects, len(inputs) > 1 && output.IsSparse()
 	change.CheckPrecondition = func(ctx context.Context) error { return p.checkRecordsUnpublished(ctx, change.Sources) }
 	countOutput := func() { p.config.Metrics.AddOutput(output) }
 	if err := p.config.Collector.CommitChange(ctx, transaction, change, p.config.DeletionDelay, countOutput); err != nil {
-		return err
+		return false, err
 	}
 	p.recheckRound(ctx, transaction, slices.DeleteFunc(output.Objects, func(object catalog.Object) bool {
 		return !slices.Contains(output.RepeatingIDs, object.ID)
 	}))
-	return nil
+	return prefersLevel0, nil
 }
 
 // moveRecordIDs returns the IDs that the root may forget, after it has added them to their partitions' published records.

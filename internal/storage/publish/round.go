@@ -197,7 +197,10 @@ func (p *Publisher) runRound(ctx context.Context, offers []*queuedOffer) *OfferR
 	start := p.environment.Now()
 	var result OfferResult
 	if records := listOfferedRecords(offers); len(records) > 0 {
-		if err := catalog.RetryConflicts(func() error { return pass.commitRecords(ctx, offers[0].Tenant, slices.Clone(records)) }); err != nil {
+		if err := catalog.RetryConflicts(func() (err error) {
+			result.PrefersLevel0, err = pass.commitRecords(ctx, offers[0].Tenant, slices.Clone(records))
+			return err
+		}); err != nil {
 			result.RecordFailure = err.Error()
 		}
 	}

@@ -74,8 +74,8 @@ func (s *fakeStorage) PublishNotices(_ context.Context, notices []*replica.Notic
 	return nil
 }
 
-func (*fakeStorage) PublishRecords(context.Context, model.PartitionID, []*replica.Record, bool) error {
-	return errors.ErrUnsupported
+func (*fakeStorage) PublishRecords(context.Context, model.PartitionID, []*replica.Record, bool) (bool, error) {
+	return false, errors.ErrUnsupported
 }
 
 func (s *fakeStorage) ListUnpublished(_ context.Context, partition model.PartitionID) ([]model.Level0Object, error) {

@@ -178,8 +178,8 @@ func (p *partition) Publish(notices []*replica.Notice, done func(error)) {
 	}, done)
 }
 
-func (p *partition) PublishRecords(records []*replica.Record, isUrgent bool, done func(error)) {
-	runAction(p, "publish_records", offerTimeout, func(ctx context.Context) error {
+func (p *partition) PublishRecords(records []*replica.Record, isUrgent bool, done func(bool, error)) {
+	runOperation(p, "publish_records", offerTimeout, func(ctx context.Context) (bool, error) {
 		return p.ingester.config.Storage.PublishRecords(ctx, p.members.ID, records, isUrgent)
 	}, done)
 }

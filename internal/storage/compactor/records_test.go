@@ -1,0 +1,52 @@
+package compactor
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"ringlog/internal/model"
+	"ringlog/internal/replica"
+)
+
+// partialReplicas holds payloads by sequence. Only its second node has them, and it returns one at a time.
+type partialReplicas [][]byte
+
+func (partialReplicas) ListReplicas(model.PartitionID) []model.NodeID {
+	return []model.NodeID{"empty", "complete"}
+}
+
+func (r partialReplicas) FetchRecords(_ context.Context, nodes []model.NodeID, _ model.PartitionID, ids []model.ID) (replica.Fetched, error) {
+	if nodes[0] == "empty" {
+		return replica.Fetched{}, nil
+	}
+	return replica.Fetched{Records: []replica.FetchedRecord{{Header: replica.Header{ID: ids[0]}, Payload: r[ids[0].Sequence]}}}, nil
+}
+
+func TestOnlySparseRoundsOfSeveralPartsPreferLevel0(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		recordCount, streamCount int
+		expected                 bool
+	}{"busy streams": {2, 3, false}, "quiet streams": {2, 300, true}, "one part": {1, 300, false}} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				time.Sleep(time.Hour)
+				var payloads partialReplicas
+				var records []*replica.Record
+				for sequence := range uint64(testCase.recordCount) {
+					start := time.Now().UnixNano()
+					time.Sleep(time.Second)
+					payloads = append(payloads, f.newRecord(push{"acme", testCase.streamCount, 600 / testCase.streamCount, time.Second}).data)
+					records = append(records, &replica.Record{Header: replica.Header{
+						ID: model.ID{Sequence: sequence}, Tenant: "acme", TimeRange: model.TimeRange{Min: start, Max: time.Now().UnixNano()},
+					}})
+				}
+				actual, err := f.newCompactorWithConfig(Config{Replicas: payloads, RoundPartBytes: 1}).PublishRecords(t.Context(), 1, records, false)
+				if err != nil || actual != testCase.expected {
+					t.Errorf("prefersLevel0 is %t, with the error %v; expected %t", actual, err, testCase.expected)
+				}
+				f.requireEntries(1)
+			})
+		})
+	}
+}
