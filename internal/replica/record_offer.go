@@ -51,6 +51,15 @@ func (r *Replica) startFallback(tenant string, end time.Time) {
 
 func (r *Replica) listFallbackTenants() []string { return slices.Sorted(maps.Keys(r.fallbackEnds)) }
 
+// FallBackToLevel0 is for a node that must free its WAL sooner than a round would.
+func (r *Replica) FallBackToLevel0() {
+	for tenant, records := range r.tenantRecords {
+		if records[len(records)-1].isLarge {
+			r.startFallback(tenant, r.environment.Now().Add(fallbackTime))
+		}
+	}
+}
+
 // ObserveTail passes the records that a live tail of tenant has read. One that is behind needs level-0 objects, since it
 // would otherwise replay the manifest after each round.
 func (r *Replica) ObserveTail(tenant string, readIDs model.IDSet) {

@@ -63,6 +63,7 @@ func TestLargeTenantFallsBackToLevel0(t *testing.T) {
 	for name, causeFallback := range map[string]func(p *testPartition){
 		"failed offer": func(p *testPartition) { p.offers[0].done(false, errInjected) },
 		"sparse round": func(p *testPartition) { p.offers[0].done(true, nil) },
+		"full disk":    func(p *testPartition) { p.nodes[2].FallBackToLevel0() },
 		"late round":   func(p *testPartition) { p.runFor(maxOfferDelay) },
 		"lagging tail": func(p *testPartition) { p.nodes[1].ObserveTail(testTenant, nil) },
 	} {

@@ -50,3 +50,24 @@ func TestOnlySparseRoundsOfSeveralPartsPreferLevel0(t *testing.T) {
 		})
 	}
 }
+
+func TestRecordIDsMoveFromAFullRootToThePartition(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		node := f.newCompactorWithConfig(Config{Replicas: partialReplicas{f.newRecord(push{"acme", 1, 1, time.Second}).data}})
+		var records []*replica.Record
+		for writer := range byte(100) {
+			records = append(records, &replica.Record{Header: replica.Header{ID: model.ID{Writer: model.Incarnation{writer}}, Tenant: "acme"}})
+		}
+		for _, offered := range [][]*replica.Record{records[1:], records[:1]} {
+			_, err := node.PublishRecords(t.Context(), 1, offered, true)
+			requireNoError(t, err)
+		}
+		manifest, err := node.store.ReadManifest(t.Context(), "acme")
+		requireNoError(t, err)
+		if count := manifest.GetSourceIDs(1).Len(); count != 1 {
+			t.Errorf("the root lists %d records, expected only that of the last round", count)
+		}
+		_, err = node.PublishRecords(t.Context(), 1, records[1:], true)
+		requireErrorNaming(t, err, "already published")
+	})
+}

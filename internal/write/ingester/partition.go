@@ -105,6 +105,7 @@ func (p *partition) requestEarlyFlush() {
 	if p.cancelEarlyFlush != nil {
 		p.cancelEarlyFlush()
 	}
+	p.replica.FallBackToLevel0()
 	p.cancelEarlyFlush, p.earlyFlushTime = p.replica.RequestFlush(func() {}), p.Now()
 }
 
