@@ -11,6 +11,14 @@ import (
 // baseLatencyPeriod is half of the time for which a Window remembers its lowest latency.
 const baseLatencyPeriod = 30 * time.Second
 
+// A timeout lasts tickCount ticks, which outlasts a stall. For excess pushes it lasts overloadTickCount within overloadDuration of
+// the last such timeout: under lasting overload, a long wait only fills the memory with bodies that are refused in the end.
+const (
+	tickCount         = 10
+	overloadTickCount = 2
+	overloadDuration  = 2 * time.Second
+)
+
 // Window is the flow control of pushes. It bounds the bytes that one node has in progress anywhere in the cluster. Under
 // overload the other pushes wait here, where they are ordered and can be refused before they have cost anything, and not
 // in the sockets and WAL queues that all tenants share (I9).
@@ -34,6 +42,8 @@ type Window struct {
 	// long link costs without any queueing.
 	baseLatencies [2]time.Duration
 	periodStart   time.Time
+	// overloadTime is when an excess push last timed out.
+	overloadTime time.Time
 }
 
 // WindowRequest describes one push.
@@ -42,6 +52,8 @@ type WindowRequest struct {
 	Bytes  int64
 	// Priority orders the waiters, lowest first. Among equal ones, the tenant that holds the least goes first.
 	Priority float64
+	// IsExcess means that the tenant is above its baseline.
+	IsExcess bool
 }
 
 type windowWaiter struct {
@@ -81,10 +93,9 @@ func (w *Window) Acquire(ctx context.Context, request WindowRequest, timeout tim
 	w.mutex.Unlock()
 
 	// A ticker drops the ticks that a paused process misses, so a pause refuses no push.
-	const tickCount = 10
 	ticker := time.NewTicker(max(timeout/tickCount, 1))
 	defer ticker.Stop()
-	for range tickCount {
+	for tick := 0; tick < tickCount && (tick < overloadTickCount || !request.IsExcess || !w.isOverloaded()); tick++ {
 		select {
 		case <-waiter.granted:
 			return true
@@ -97,8 +108,17 @@ func (w *Window) Acquire(ctx context.Context, request WindowRequest, timeout tim
 	index := slices.Index(w.waiters, waiter)
 	if index >= 0 {
 		w.waiters = slices.Delete(w.waiters, index, index+1)
+		if request.IsExcess && ctx.Err() == nil {
+			w.overloadTime = time.Now()
+		}
 	}
 	return index < 0
+}
+
+func (w *Window) isOverloaded() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return time.Since(w.overloadTime) < overloadDuration
 }
 
 // Release returns the bytes of request, and adjusts the limit unless latency is 0.

@@ -71,7 +71,7 @@ func TestWindowOrdersWaitersAndLimitsOneTenant(t *testing.T) {
 			t.Fatal("expected one push of each tenant to be admitted")
 		}
 		var order []string
-		for _, request := range []WindowRequest{{"c", testPushBytes, 9}, {"a", testPushBytes, 2}, {"b", testPushBytes, 2}} {
+		for _, request := range []WindowRequest{{"c", testPushBytes, 9, false}, {"a", testPushBytes, 2, false}, {"b", testPushBytes, 2, false}} {
 			go func() {
 				w.Acquire(t.Context(), request, time.Hour)
 				order = append(order, request.Tenant)

@@ -91,7 +91,10 @@ func (d *Distributor) routeInWindow(ctx context.Context, j *pushJob, burst admis
 	window, request := d.baselineWindow, admission.WindowRequest{Tenant: j.state.id, Bytes: j.bodyBytes + pushOverheadBytes}
 	if burst.IsActive {
 		window = d.burstWindow
-		request.Priority = burst.BaselineMultiple
+	}
+	// A few pushes are many times the baseline of a small tenant, which must not wait behind those that may be refused.
+	if burst.IsAboveBaseline {
+		request.Priority, request.IsExcess = burst.BaselineMultiple, true
 	}
 	if !window.Acquire(ctx, request, maxWindowWait) {
 		return push.Rejection{}, d.refuseOverload(j, burst)
