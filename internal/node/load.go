@@ -14,6 +14,7 @@ import (
 	"ringlog/internal/sched"
 	"ringlog/internal/storage/merge"
 	"ringlog/internal/transport"
+	"ringlog/internal/wait"
 )
 
 // loadProbeTimeout is the time after which the transport closes a silent connection.
@@ -44,6 +45,15 @@ func (n *node) newLoadMonitor(s *services) *peer.Monitor {
 func (s *services) runLoadMonitor(ctx context.Context) error {
 	s.client.SetLoadObserver(s.peers.RecordLoad)
 	return s.loadMonitor.Run(ctx)
+}
+
+// updateBackpressure tells the distributor how far this node's replicas are behind, until ctx ends.
+func (s *services) updateBackpressure(ctx context.Context) error {
+	for s.ingester != nil && wait.Sleep(ctx, time.Second) {
+		lags, isFailing := s.ingester.GetPublicationLags()
+		s.distributor.Backpressure.Update(lags, isFailing, s.loadMonitor.GetPeerSaturation())
+	}
+	return nil
 }
 
 // serveBuilderLoad reports no speed while the node is busy. It then gets a part only if the other builders have several each.

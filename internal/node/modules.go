@@ -22,6 +22,7 @@ func (s *services) listModules() []module.Module {
 		{RegisterMethods: s.erasure.RegisterMethods, Run: s.erasure.Run},
 		{RegisterMethods: registerLoadProbe, Run: s.runLoadMonitor},
 		{Run: s.distributor.Run},
+		{Run: s.updateBackpressure},
 		{Run: s.diskCache.Run},
 		{Run: s.clock.Run},
 		{Run: s.stopWhenSuperseded},

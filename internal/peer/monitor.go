@@ -105,6 +105,9 @@ func (m *Monitor) CheckOutlier() error {
 // IsBusy reports whether this node is busy or an outlier. It is safe for concurrent use.
 func (m *Monitor) IsBusy() bool { return m.config.Table.GetLoad(m.config.Self).IsBusy }
 
+// GetPeerSaturation returns the median saturation of the other nodes. It is safe for concurrent use.
+func (m *Monitor) GetPeerSaturation() float64 { return m.summarizePeers().median.Saturation }
+
 // GetMeanSaturation is Load.Saturation over meanSmoothingTime. It is safe for concurrent use.
 func (m *Monitor) GetMeanSaturation() float64 { return math.Float64frombits(m.meanSaturation.Load()) }
 

@@ -17,13 +17,15 @@ package admission
 import (
 	"context"
 	"sync"
+	"time"
 )
 
 type runningQuery struct {
 	controller *Controller
 	// ctx outlasts the contexts of the query's steps.
-	ctx    context.Context
-	cancel context.CancelCauseFunc
+	ctx       context.Context
+	startTime time.Time
+	cancel    context.CancelCauseFunc
 
 	mutex     sync.Mutex
 	key       windowKey
@@ -37,10 +39,10 @@ type queryKey struct{}
 // Admit returns the context of a new query. A refusal, which has status.RateLimited, is either its error or cancels that
 // context soon afterwards. The caller must call MarkFinished, and later end ctx.
 func (c *Controller) Admit(ctx context.Context, tenant string) (context.Context, error) {
-	query := &runningQuery{controller: c, key: windowKey{Tenant: tenant, Class: classCheap}}
+	query := &runningQuery{controller: c, startTime: time.Now(), key: windowKey{Tenant: tenant, Class: classCheap}}
 	ctx, query.cancel = context.WithCancelCause(context.WithValue(ctx, queryKey{}, query))
 	query.ctx = ctx
-	query.releaseLease = c.acquireLease(ctx, query.key, query.cancel)
+	query.releaseLease = c.acquireLease(ctx, query.key, eventAcquire, query.cancel)
 	return ctx, context.Cause(ctx)
 }
 
@@ -63,12 +65,19 @@ func AddCost(ctx context.Context, byteCount int64) {
 	})
 }
 
+// A query that becomes a scan after maxRefusalAge counts as one without asking. A refusal would be late, and waste its work.
+const maxRefusalAge = 500 * time.Millisecond
+
 // raiseClass requires q.mutex.
 func (q *runningQuery) raiseClass(class costClass) {
 	if q.key.Class < class {
 		q.releaseLease()
 		q.key.Class = class
-		q.releaseLease = q.controller.acquireLease(q.ctx, q.key, q.cancel)
+		event := eventAcquire
+		if class == classScan && time.Since(q.startTime) > maxRefusalAge {
+			event = eventRenew
+		}
+		q.releaseLease = q.controller.acquireLease(q.ctx, q.key, event, q.cancel)
 	}
 }
 

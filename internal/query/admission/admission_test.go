@@ -210,6 +210,11 @@ func TestLateScansRefuseNoCheapQuery(t *testing.T) {
 		if cheap := startQuery(1); cheap.Err() != nil {
 			t.Errorf("a cheap query was refused: %v", context.Cause(cheap))
 		}
+		old := startQuery(1)
+		time.Sleep(maxRefusalAge)
+		if AddCost(old, 1); old.Err() != nil {
+			t.Errorf("a query was refused after half a second of work: %v", context.Cause(old))
+		}
 	})
 }
 

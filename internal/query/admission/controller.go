@@ -65,14 +65,14 @@ func NewClusterController(server *transport.Server, client *transport.Client, ri
 }
 
 // acquireLease holds a lease until release is called or ctx ends, or else calls refuse.
-func (c *Controller) acquireLease(ctx context.Context, key windowKey, refuse func(error)) (release func()) {
+func (c *Controller) acquireLease(ctx context.Context, key windowKey, firstEvent leaseEvent, refuse func(error)) (release func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	// A refusal that arrives after the release would abort the response of a finished query.
 	var leaseEnd sync.Once
 	start := time.Now()
 	decided := make(chan struct{})
 	holdLease := func() {
-		update := leaseUpdate{Window: key, ID: rand.Uint64(), Event: eventAcquire, CoordinatorID: c.id}
+		update := leaseUpdate{Window: key, ID: rand.Uint64(), Event: firstEvent, CoordinatorID: c.id}
 		refusal := c.notifyOwner(update)
 		if refusal == nil {
 			close(decided)

@@ -3,6 +3,7 @@ package distributor
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"time"
 
 	"ringlog/internal/push"
@@ -96,7 +97,8 @@ func (d *Distributor) routeInWindow(ctx context.Context, j *pushJob, burst admis
 	if burst.IsAboveBaseline {
 		request.Priority, request.IsExcess = burst.BaselineMultiple, true
 	}
-	if !window.Acquire(ctx, request, maxWindowWait) {
+	isShed := burst.IsAboveBaseline && rand.Float64() < d.Backpressure.GetRefusedFraction(j.state.id)
+	if isShed || !window.Acquire(ctx, request, maxWindowWait) {
 		return push.Rejection{}, d.refuseOverload(j, burst)
 	}
 	var latency time.Duration

@@ -73,6 +73,9 @@ type Config struct {
 
 // Distributor handles the pushes of one node. It is safe for concurrent use.
 type Distributor struct {
+	// Backpressure is for the node to update.
+	Backpressure admission.Backpressure
+
 	config  Config
 	metrics metrics
 

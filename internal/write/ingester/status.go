@@ -2,6 +2,7 @@ package ingester
 
 import (
 	"slices"
+	"time"
 
 	"ringlog/internal/model"
 	"ringlog/internal/replica"
@@ -37,6 +38,15 @@ func (i *Ingester) GetNoticeIDs() map[model.PartitionID]model.IDSet {
 		p.withLock(func() { ids[p.members.ID] = p.replica.GetNoticeIDs() })
 	}
 	return ids
+}
+
+// GetPublicationLags combines the results of replica.Replica.CollectPublicationLags.
+func (i *Ingester) GetPublicationLags() (lags map[string]time.Duration, isFailing bool) {
+	lags = map[string]time.Duration{}
+	for _, p := range i.getPartitions() {
+		p.withLock(func() { isFailing = !p.replica.CollectPublicationLags(lags) || isFailing })
+	}
+	return lags, isFailing
 }
 
 // ReportNotices calls replica.Replica.ReportNotices, if the node has a replica of partition id.
