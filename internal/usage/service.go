@@ -24,7 +24,7 @@ const (
 	// maxSaveInterval is below 0.1% of a day, which bounds the loss of a steady tenant that uses only one node.
 	maxSaveInterval = 80 * time.Second
 	// lastSaveTimeout bounds how long an outage of the bucket delays a stop.
-	lastSaveTimeout = time.Second
+	lastSaveTimeout = 3 * time.Second
 	// finalizationPollInterval bounds the delay of the sample after midnight.
 	finalizationPollInterval = 10 * time.Second
 	maxFinalizationDelay     = 5 * time.Minute

@@ -21,3 +21,16 @@ The CBOR codec of `document` writes maps in random order, and a version marker c
 
 Debian's Alertmanager needs its templates under `/usr/share`, and its package has a service. CI therefore compiles 0.28.1 (67 CPU-seconds), and
 takes Prometheus from conda-forge (6 s).
+
+## Measurements
+
+Single runs of `ringlog-bench --workload small --nodes 6 --rate 3000 --duration 60s`, with all processes on 2 shared cores. That is a tenth of the workload's line rate.
+
+| Tenants and rules | Evaluations a minute | Failed or missed | Cores | Push p99 | Creating the rules |
+| --- | --- | --- | --- | --- | --- |
+| 3,000, on a disk | 3,005 | 0 | 0.54 | 45 ms | 19 s |
+| 30,000, on tmpfs | 30,024 | 0 | 1.12 | 233 ms | 425 s |
+
+The second run missed one target: histograms had a p99 of 332 ms instead of 300. Two costs remain. Each change of the index decodes all of it, which was
+a fifth of a node's profile during the creation. And the run made 1,009 GETs a second, which matches the poll of each tenant's document and marker once a minute. A sharded
+index with each tenant's version would remove both.

@@ -1,0 +1,26 @@
+# Usage for billing
+
+`ringlog_tenant_bytes_total` showed 30% of the bytes of 3,000 tenants. An invoice needs every tenant's bytes within 0.1%, through crashes,
+with a resent push counted once. For a tenant that sends a hundred pushes a day, that means exactly.
+
+| Option | Result |
+| --- | --- |
+| Distributors count, and save periodically | Not built. A crash loses the last interval, and no node can tell a resent push. |
+| `bytes_over_time` for each tenant and day | Not built. An import changes days that were billed already, and a deletion lowers the bill. |
+| A running sum in the manifest, plus the level-0 sections that replicas list, less duplicates | Built in 3a9f2a9. It depends on how data is published, which was being redesigned. |
+| The same sum after a forced publication | Chosen. It reads only manifests, and costs one further publication a day. |
+
+Scanned and refused bytes leave no trace in stored data, so they are counters that each process saves. A crash loses up to one interval of them.
+
+## Measurements
+
+`go test ./test -run TestUsageMatches -usage-tenants 30000` sends each tenant two pushes, each of them twice, and kills a node meanwhile. In one run on
+2 shared cores and tmpfs, every tenant's ingested bytes were exact at all four samples. Those took 89 and 73 s with the publication of all tenants, and 12
+and 24 s after a compaction.
+
+With `varied-mixed` for 8 tenants and a node killed, the total before and after compaction equaled the 237,682,568 distinct bytes of `admin verify`.
+
+## What failed
+
+A salvage does not call `Area.FinishRestore`. A copy by the steps of 0d9a875 has the version marker of the open day without its document, so
+verification failed if it ran before a node had computed that day again. `Area.FinishSalvage` now does that.
