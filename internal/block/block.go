@@ -98,12 +98,6 @@ type Info struct {
 	ChecksumSeed uint32 `cbor:"8,keyasint"`
 }
 
-// GetStoredBytes returns the size of all frames of the block.
-func (i *Info) GetStoredBytes() int64 { return i.sumLengths(allFrames) }
-
-// GetHeadBytes returns the size of the frame with the stream keys, timestamps and levels.
-func (i *Info) GetHeadBytes() int64 { return i.getExtent(frameHead).Length }
-
 // EstimateDecodedBytes returns the approximate size of the lines, the metadata and the stream keys of the block.
 func (i *Info) EstimateDecodedBytes() int64 {
 	if bytes.Equal(i.FirstKey, i.LastKey) {

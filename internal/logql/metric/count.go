@@ -3,7 +3,6 @@ package metric
 import (
 	"bytes"
 	"cmp"
-	"slices"
 
 	"ringlog/internal/block"
 	"ringlog/internal/logql/pipeline"
@@ -17,9 +16,6 @@ func (l *Leaf) CountsColumns() bool {
 
 // ReadsLines reports whether l needs more of the lines than a search for literal text does.
 func (l *Leaf) ReadsLines() bool { return l.Pipeline.GetLineUse() == pipeline.LineRead }
-
-// ReadsLines reports whether Leaf.ReadsLines holds for any leaf of p.
-func (p *Plan) ReadsLines() bool { return slices.ContainsFunc(p.Leaves(), (*Leaf).ReadsLines) }
 
 // AddColumns counts the entries of one stream that have no metadata which the leaf reads. The leaf must satisfy
 // CountsColumns. timestamps is sorted and not empty, and levels holds a model.Level for each.
