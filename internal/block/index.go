@@ -45,19 +45,24 @@ func GetIndexExtent(section model.Section) Extent {
 
 // ReadIndex reads and parses the index of section with its postings frame.
 func ReadIndex(section model.Section, read ReadFunc) (*Index, error) {
-	data, err := readIndexBytes(section, read)
-	if err != nil {
-		return nil, err
-	}
-	x, err := ParseIndex(section, data, DefaultIndexBytes)
+	x, err := ReadIndexWithoutPostings(section, read, DefaultIndexBytes)
 	if err != nil || x.postingsExtent.Length == 0 {
 		return x, err
 	}
-	data = make([]byte, x.postingsExtent.Length)
+	data := make([]byte, x.postingsExtent.Length)
 	if err := read(x.postingsExtent.Offset, data); err != nil {
 		return nil, err
 	}
 	return x.WithPostings(data, DefaultIndexBytes)
+}
+
+// ReadIndexWithoutPostings reads the index of section for ParseIndex.
+func ReadIndexWithoutPostings(section model.Section, read ReadFunc, maxTermBytes int64) (*Index, error) {
+	data, err := readIndexBytes(section, read)
+	if err != nil {
+		return nil, err
+	}
+	return ParseIndex(section, data, maxTermBytes)
 }
 
 // ReadBlockList is ReadIndex followed by GetBlocks, but calls read once and does not decode the labels.

@@ -12,8 +12,10 @@ import (
 var (
 	// documentFormat wraps the CBOR value of a ledger, or of a page, a root or a version marker of format 1.
 	documentFormat = envelope.Format{Magic: "RLC", Version: 1}
-	// manifestFormat wraps a page, a version marker, or a root of format 2.
+	// manifestFormat wraps a version marker, or a page or a root of format 2.
 	manifestFormat = envelope.Format{Magic: "RLC", Version: 2}
+	// pageFormat wraps the CBOR value of a page, and then its stored Rollup if it has one.
+	pageFormat = envelope.Format{Magic: "RLC", Version: 3}
 	// rootFormat wraps a root.
 	rootFormat  = envelope.Format{Magic: "RLC", Version: 4}
 	rootFormat3 = envelope.Format{Magic: "RLC", Version: 3}

@@ -37,6 +37,17 @@ func TestVersion1Documents(t *testing.T) {
 		})
 }
 
+func TestPageFormats(t *testing.T) {
+	content, rollup := newGoldenPage(), Rollup{LabelNames: []string{"service_name"}, Services: []string{"web"}}
+	requireNoError(t, content.Objects[0].SetRollup(rollup))
+	content.Children[0].RollupOffset, content.Children[0].RollupLength = 300, 40
+	goldentest.RequireCodec(t, "v3.page", &content,
+		func(value *page) ([]byte, error) {
+			return encodePage(value, rollupFormat.Wrap(value.Objects[0].Rollup), new(pageReference))
+		},
+		func(data []byte) (*page, error) { return decodePage("v3.page", data) })
+}
+
 func TestMarkerFormats(t *testing.T) {
 	expected := versionMarker{Version: 6, Hashes: []uint64{7}}
 	if actual, version, err := markerCodec.Decode(goldentest.Read(t, "v1.marker", nil)); err != nil || version != 6 || !reflect.DeepEqual(actual, expected) {

@@ -58,25 +58,8 @@ func (m *Manifest) ListLeadingObjects(ctx context.Context, timeRange model.TimeR
 
 // VisitObjects calls visit for each object whose time range overlaps timeRange, until it returns false. It holds at most
 // maxParallelPageReads pages at once. The object is valid only during its call.
-func (m *Manifest) VisitObjects(ctx context.Context, timeRange model.TimeRange, visit func(*Object) bool) (err error) {
-	var unread []pageReference
-	var objects []Object
-	for pages := []*page{&m.snapshot.Value.Tree}; len(pages) > 0; {
-		for _, parent := range pages {
-			objects, unread = parent.appendOverlapping(objects[:0], unread, timeRange)
-			for index := range objects {
-				if !visit(&objects[index]) {
-					return nil
-				}
-			}
-		}
-		count := min(len(unread), maxParallelPageReads)
-		if pages, err = m.getPages(ctx, unread[:count]); err != nil {
-			return err
-		}
-		unread = unread[count:]
-	}
-	return nil
+func (m *Manifest) VisitObjects(ctx context.Context, timeRange model.TimeRange, visit func(*Object) bool) error {
+	return m.VisitUnresolvedObjects(ctx, timeRange, nil, visit)
 }
 
 func (m *Manifest) getPages(ctx context.Context, references []pageReference) ([]*page, error) {

@@ -47,6 +47,8 @@ type Object struct {
 	CheckedSince uint64 `cbor:"16,keyasint,omitempty"`
 	// IsPublishedOnTime is set if each entry was published before a tail's position could pass its last arrival.
 	IsPublishedOnTime bool `cbor:"17,keyasint,omitempty"`
+	// Rollup is empty, or is set by SetRollup.
+	Rollup []byte `cbor:"18,keyasint,omitempty"`
 	// PurgeDigest is the digest, for the object's time range, of some deletions that select none of its entries.
 	PurgeDigest uint64 `cbor:"19,keyasint,omitempty"`
 }

@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"unsafe"
+
+	"github.com/fxamacker/cbor/v2"
 
 	"ringlog/internal/bucket"
 	"ringlog/internal/bucket/document"
@@ -19,6 +22,8 @@ type page struct {
 	_        struct{} `cbor:",toarray"`
 	Objects  []Object
 	Children []pageReference
+	// storedRollup is the only field of an entry of the cache that holds the roll-up of a page.
+	storedRollup []byte
 }
 
 // pageReference locates a page and summarizes the objects below it.
@@ -29,6 +34,18 @@ type pageReference struct {
 	TimeRange     model.TimeRange
 	ObjectCount   int64
 	UnsealedCount int64
+	// RollupOffset and RollupLength locate the Rollup in the stored page. Both are 0 if there is none.
+	RollupOffset, RollupLength uint32
+}
+
+// UnmarshalCBOR also decodes a reference of the earlier formats, which lacks the last two fields.
+func (r *pageReference) UnmarshalCBOR(data []byte) error {
+	const arrayOfFive, arrayOfSeven = 0x85, 0x87
+	if data[0] == arrayOfFive {
+		data = slices.Concat([]byte{arrayOfSeven}, data[1:], []byte{0, 0})
+	}
+	type referenceWithoutMethods pageReference
+	return envelope.UnmarshalCBOR(data, (*referenceWithoutMethods)(r))
 }
 
 // summarize returns a reference to p, without an ID.
@@ -59,10 +76,10 @@ func (p *page) summarize() pageReference {
 const cacheEntryOverheadBytes = 512
 
 func (p *page) estimateMemory() int {
-	size := cacheEntryOverheadBytes + len(p.Children)*int(unsafe.Sizeof(pageReference{}))
+	size := cacheEntryOverheadBytes + len(p.storedRollup) + len(p.Children)*int(unsafe.Sizeof(pageReference{}))
 	for index := range p.Objects {
 		object := &p.Objects[index]
-		size += int(unsafe.Sizeof(*object)) + len(object.Section.Tenant) + len(object.MinKey) + len(object.MaxKey)
+		size += int(unsafe.Sizeof(*object)) + len(object.Section.Tenant) + len(object.MinKey) + len(object.MaxKey) + len(object.Rollup)
 	}
 	return size
 }
@@ -104,16 +121,43 @@ func decodePage(key string, data []byte) (*page, error) {
 	if errors.Is(err, envelope.ErrUnsupportedVersion) {
 		err = document.DecodeCBOR(manifestFormat, data, loaded)
 	}
+	if errors.Is(err, envelope.ErrUnsupportedVersion) {
+		err = loaded.decodeCurrentFormat(data)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("decode object %s: %w", key, err)
 	}
 	return loaded, nil
 }
 
+func (p *page) decodeCurrentFormat(data []byte) error {
+	payload, err := pageFormat.Unwrap(data)
+	if err == nil {
+		_, err = envelope.UnmarshalFirstCBOR(payload, p)
+	}
+	if err != nil && !errors.Is(err, envelope.ErrUnsupportedVersion) {
+		return fmt.Errorf("%w: %w", document.ErrCorrupt, err)
+	}
+	return err
+}
+
+// encodePage locates storedRollup, which may be empty, in reference.
+func encodePage(content *page, storedRollup []byte, reference *pageReference) ([]byte, error) {
+	payload, err := cbor.Marshal(content)
+	if len(storedRollup) > 0 {
+		reference.RollupOffset, reference.RollupLength = uint32(len(pageFormat.Magic)+1+len(payload)), uint32(len(storedRollup))
+	}
+	return pageFormat.Wrap(append(payload, storedRollup...)), err
+}
+
 func (s *Store) putPage(ctx context.Context, tenant string, epoch uint64, content *page) (pageReference, error) {
 	reference := content.summarize()
 	reference.ID = s.allocateID(epoch)
-	data, err := document.EncodeCBOR(manifestFormat, content)
+	rollup, err := s.buildPageRollup(ctx, tenant, content)
+	if err != nil {
+		return reference, err
+	}
+	data, err := encodePage(content, rollup, &reference)
 	if err != nil {
 		return reference, err
 	}

@@ -1,5 +1,5 @@
 // Package labels answers the queries about streams: label names and values, series, statistics and volumes. It reads
-// indexes and heads, and only the lines of entries that may be copies. Each result is a union or a sum over the sources, in
+// roll-ups, indexes and heads, and only the lines of entries that may be copies. Each result is a union or a sum over the sources, in
 // any order.
 package labels
 
@@ -139,11 +139,14 @@ func (s *Service) queryStreams(
 	parameters.Selectors = slices.Compact(parameters.Selectors)
 	description := plan.Request{Kind: kind, Tenant: request.Tenant, ResultClass: memory.Aggregate}
 	statistics, err = s.coordinator.Run(ctx, description, func(ctx context.Context, query *plan.Query) error {
-		set, collect := newValueSet(), collectAllValues
+		set := newValueSet()
+		var err error
 		if parameters.hasSums() {
-			collect = s.sumDistinctEntries
+			err = s.sumDistinctEntries(ctx, query, &parameters, &set)
+		} else {
+			err = collectAllValues(ctx, query, &parameters, selectors, &set)
 		}
-		if err := collect(ctx, query, &parameters, &set); err != nil {
+		if err != nil {
 			return err
 		}
 		result = set
@@ -173,8 +176,12 @@ func formatSelector(selector model.Selector) string {
 }
 
 // collectAllValues adds the projection of every source of parameters.Cell to set.
-func collectAllValues(ctx context.Context, query *plan.Query, parameters *valueParameters, set *valueSet) error {
-	tracker, err := query.TrackSources(ctx, parameters.Cell)
+func collectAllValues(ctx context.Context, query *plan.Query, parameters *valueParameters, selectors []model.Selector, set *valueSet) error {
+	rollups := rollupScan{set, parameters, selectors, query.GetDeletions()}
+	tracker, err := query.TrackUnresolvedSources(ctx, parameters.Cell, rollups.getResolver())
+	if err == nil {
+		err = query.ReserveResult(set.size)
+	}
 	if err != nil {
 		return err
 	}

@@ -13,7 +13,7 @@ type ObjectBudget struct {
 	Reserve          func(ctx context.Context, count int64) error
 	UnaccountedCount int64
 	// An estimate above MaxEstimatedCount is replaced by the number of selected objects, unless that exceeds MaxCount. For a
-	// request with bounded Keys, which the estimate ignores, so is one above UnaccountedCount.
+	// request with bounded Keys or Resolve, which the estimate ignores, so is one above UnaccountedCount.
 	MaxEstimatedCount, MaxCount int64
 }
 
@@ -25,12 +25,12 @@ func (r *Request) selectsObject(object *catalog.Object) bool {
 // countObjects returns an upper bound of the number of objects that r selects. It requires r.Budget.
 func (r *Request) countObjects(ctx context.Context, manifest *catalog.Manifest) (int64, error) {
 	estimate, err := manifest.EstimateObjectCount(ctx, r.TimeRange, r.Budget.UnaccountedCount)
-	hasKeyBounds := len(r.Keys.From) > 0 || len(r.Keys.To) > 0
-	if err != nil || estimate <= r.Budget.UnaccountedCount || estimate <= r.Budget.MaxEstimatedCount && !hasKeyBounds {
+	isSelective := len(r.Keys.From) > 0 || len(r.Keys.To) > 0 || r.Resolve != nil
+	if err != nil || estimate <= r.Budget.UnaccountedCount || estimate <= r.Budget.MaxEstimatedCount && !isSelective {
 		return estimate, err
 	}
 	var count int64
-	err = manifest.VisitObjects(ctx, r.TimeRange, func(object *catalog.Object) bool {
+	err = manifest.VisitUnresolvedObjects(ctx, r.TimeRange, r.Resolve, func(object *catalog.Object) bool {
 		if r.selectsObject(object) {
 			count++
 		}
@@ -47,6 +47,7 @@ func (r *Request) addObjects(ctx context.Context, manifest *catalog.Manifest, so
 	addObject := func(listed *catalog.Object) bool {
 		if r.selectsObject(listed) {
 			object := new(*listed)
+			object.Rollup = nil
 			key := object.Key()
 			sources.Sections[key] = &Section{
 				Key: key, Summary: object.Section, FirstKey: object.MinKey, LastKey: object.MaxKey, SortedRun: object.SortedRun, Object: object,
@@ -56,7 +57,7 @@ func (r *Request) addObjects(ctx context.Context, manifest *catalog.Manifest, so
 		return true
 	}
 	if r.Limit.ObjectCount == 0 {
-		return manifest.VisitObjects(ctx, r.TimeRange, addObject)
+		return manifest.VisitUnresolvedObjects(ctx, r.TimeRange, r.Resolve, addObject)
 	}
 	objects, listedRange, err := manifest.ListLeadingObjects(ctx, r.TimeRange, r.Limit)
 	for index := range objects {

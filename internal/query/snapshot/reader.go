@@ -51,6 +51,8 @@ type Request struct {
 	List func(context.Context) (quorum.Listing, error)
 	// IsNeeded, if not nil, selects among the manifest's objects. The others take no memory.
 	IsNeeded func(*catalog.Object) bool
+	// Resolve, if not nil, omits further objects. It may see a roll-up several times. It disregards Limit.
+	Resolve catalog.RollupResolver
 	// Budget may be nil. It disregards Limit.
 	Budget *ObjectBudget
 }

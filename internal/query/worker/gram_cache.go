@@ -15,7 +15,7 @@ import (
 // match. The texts never repeat, so no result can be cached. Instead, a block that several searches have scanned without a match
 // gets a textsearch.GramFilter in the cache, which lets later searches skip it without a read.
 //
-// A filter has 25 to 70 bytes for a line of 1.5 KB, and building it costs as much as 10 to 60 searches of its block. So nothing is
+// A filter has 25 to 70 bytes for a line of 1.5 KB, and building it costs as much as 10 to 100 searches of its block. So nothing is
 // built for data that is searched rarely, a task builds a bounded amount, and no build reads the bucket. A filter only excludes
 // blocks, so it stays valid when entries are deleted or expire. journal/decisions/shared-search-work.md has the measurements.
 

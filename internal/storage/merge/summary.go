@@ -70,12 +70,13 @@ func ReadTenantFooter(ctx context.Context, source bucket.Bucket, key string, siz
 	return footer, err
 }
 
-// DescribeBlocks sets the key bounds and IsDense of object from its index.
+// DescribeBlocks sets the key bounds, IsDense and Rollup of object from its index.
 func DescribeBlocks(object *catalog.Object, read block.ReadFunc) error {
-	blocks, err := block.ReadBlockList(object.Section, read)
+	index, err := readDescribedIndex(object, read)
 	if err != nil {
 		return fmt.Errorf("object %s: %w", object.Key(), err)
 	}
+	blocks := index.GetBlocks()
 	if len(blocks) == 0 {
 		return fmt.Errorf("object %s: %w: it has no blocks", object.Key(), block.ErrCorrupt)
 	}
