@@ -225,8 +225,9 @@ func TestCorruptWALIsRepairedFromPeers(t *testing.T) {
 			cluster.Nodes[2].Kill()
 			load.pushDuring(t, []int{0, 1}, func() {})
 			if cluster.Nodes[0].Kill(); isIndexed {
-				// A start seals the last segment and writes its index.
-				restartProcesses(t, cluster.Nodes[0])
+				// A start seals the last segment and writes its index. Without node 2, the partitions would be replaced and flushed.
+				restartProcesses(t, cluster.Nodes[0], cluster.Nodes[2])
+				cluster.Nodes[2].Kill()
 				cluster.Nodes[0].Kill()
 			}
 			segments, err := filepath.Glob(filepath.Join(cluster.Nodes[0].DataDirectory, "wal", "*.segment"))

@@ -27,8 +27,10 @@ var scenarios = map[string]string{
 	"overload-1.5x":   "nodes=6 rate=60000 duration=4m noise-start=30s noise-duration=2m expect-overload=true",
 	"overload-3x":     "nodes=6 rate=60000 tenant-skew=1.5 duration=4m noise-start=30s noise-duration=2m expect-overload=true",
 	"two-replicas":    "nodes=12 rate=10000 duration=3m fault=kill:rank0@30s+2m fault=kill:rank1@30s+2m expect-lost-quorum=true",
-	"kill":            "nodes=6 rate=30000 duration=3m fault=kill:rank0@80s",
-	"pause":           "nodes=6 rate=30000 duration=2m fault=pause:rank0@80s+20s",
+	"zone-and-node": "nodes=12 rate=10000 duration=3m grace=30s fault=kill:1@20s fault=kill:4@20s fault=kill:7@20s fault=kill:10@20s " +
+		"fault=kill:2@80s",
+	"kill":  "nodes=6 rate=30000 duration=3m fault=kill:rank0@80s",
+	"pause": "nodes=6 rate=30000 duration=2m fault=pause:rank0@80s+20s",
 }
 
 func listScenarioNames() string { return strings.Join(slices.Sorted(maps.Keys(scenarios)), ", ") }

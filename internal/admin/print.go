@@ -107,6 +107,8 @@ func formatPartition(partition membership.PartitionStatus) []string {
 			node += " (lost)"
 		case !partition.Ready[rank]:
 			node += " (not ready)"
+		case partition.InSync[rank]:
+			node += " (in sync)"
 		}
 		replicas = append(replicas, string(node))
 	}

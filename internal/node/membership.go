@@ -6,6 +6,7 @@ import (
 
 	"ringlog/internal/api"
 	"ringlog/internal/bucket/identity"
+	"ringlog/internal/model"
 	"ringlog/internal/replica"
 	"ringlog/internal/ring"
 	"ringlog/internal/ring/controller"
@@ -101,6 +102,10 @@ func (s *services) publishLevel0Objects(ctx context.Context, publication control
 
 func (s *services) writePosition(ctx context.Context, position replica.GenerationPosition) error {
 	return ring.WritePosition(ctx, s.bucket, s.identity.ID, position)
+}
+
+func (s *services) getRequiredReplicas(id model.PartitionID, ringVersion uint64) replica.RankSet {
+	return s.ingester.GetRequired(id, ringVersion)
 }
 
 func (s *services) hasRetiredData() bool { return s.ingester != nil && s.ingester.HasRetiredData() }

@@ -109,7 +109,7 @@ func (s *services) checkStart(ctx context.Context) error {
 	if s.ingester == nil && len(current.GetNodePartitions(s.identity.ID)) > 0 {
 		return errors.New("the ring still assigns replicas to this node, but --roles lacks ingester")
 	}
-	if slices.ContainsFunc(s.getReplicaStatuses(), func(replica ring.ReplicaStatus) bool { return !replica.Ready }) {
+	if slices.ContainsFunc(s.getReplicaStatuses(), func(replica ring.ReplicaStatus) bool { return !replica.Ready || replica.IsAwaitingRelease }) {
 		return errCatchingUp
 	}
 	if err := s.propagation.CheckReadiness(); err != nil {

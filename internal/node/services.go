@@ -246,6 +246,7 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 	s.compactor = n.newCompactor(s)
 	s.propagation = propagation.New(propagation.Config{
 		Self: s.identity.GetPeer(), Generation: registration.Generation, Settings: s.tenants.Registry, Rings: s.rings,
+		GetRequired: s.getRequiredReplicas, FenceBySurvivors: s.rings.FenceBySurvivors,
 	}, s.client)
 	replicas := quorum.NewClient(s.client, s.rings)
 	s.distributor = distributor.New(distributor.Config{

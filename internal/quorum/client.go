@@ -231,12 +231,14 @@ func (c *Client) readPartition(ctx context.Context, r *ring.Ring, p *ring.Partit
 	deadline := c.environment.Now().Add(quorumTimeout)
 	timeout := firstRoundTimeout
 	var outage outageDetector
+	var survivorError error
 	for {
 		known := c.updateState(r, p, func(*partitionState) {}).readyGenerations
 		machine := newReadQuorum(r.Version, p, known, func(rank int) bool {
 			outage.isUnhealthy[rank] = !c.environment.IsHealthy(getPeer(r, p, rank))
 			return !outage.isUnhealthy[rank]
 		})
+		machine.survivorError, machine.isFollowUp = survivorError, len(request.SuspectIDs) > 0
 		getTimeout := func(rank int) time.Duration { return outage.getTimeout(rank, timeout) }
 		roundStart := c.environment.Now()
 		if err := c.runReadRound(ctx, r, &machine, encoded, getTimeout); err != nil {
@@ -251,6 +253,12 @@ func (c *Client) readPartition(ctx context.Context, r *ring.Ring, p *ring.Partit
 			return responses, nil
 		}
 		if state.readyGenerations != known {
+			continue
+		}
+		if response := machine.getSurvivorResponse(); response != nil {
+			if survivorError = c.confirmSurvivor(ctx, r, p, response.Listing.Vote); survivorError == nil {
+				return []listResponse{*response}, nil
+			}
 			continue
 		}
 		now := c.environment.Now()

@@ -120,6 +120,9 @@ func (c *Client) listReadSet(ctx context.Context, r *ring.Ring, tenant string, t
 		responses[index], err = c.readCurrentPartition(ctx, r, &readSet[index], request)
 		return err
 	})
+	if err == nil {
+		err = c.confirmRing(ctx, r, tenant, responses)
+	}
 	if err != nil {
 		return Listing{}, cmp.Or(ctx.Err(), err)
 	}
@@ -156,11 +159,8 @@ func (c *Client) checkLostPartitions(ctx context.Context, r *ring.Ring, readSet 
 	if !slices.ContainsFunc(readSet, ring.Partition.IsLost) {
 		return nil
 	}
-	if err := c.rings.Refresh(ctx); err != nil {
-		return status.Errorf(status.Unavailable, "confirm ring version %d, which has a lost partition: %w", r.Version, err)
-	}
-	if latest := c.rings.Current(); latest.Version > r.Version {
-		return newerRingError{latest.Version}
+	if err := c.confirmRingInBucket(ctx, r); err != nil {
+		return err
 	}
 	for _, p := range readSet {
 		if p.IsLost() && !p.Recovered {

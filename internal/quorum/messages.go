@@ -24,7 +24,7 @@ func encodeAppendPrefix(ringVersion uint64, partition model.PartitionID, id mode
 }
 
 // appendResponse has a fixed binary encoding, since there are three for each record: RingVersion, Generation
-// and the elements of Seen in 8 bytes each, then IsTenantWaiting, IsFenced and IsReady in one byte each.
+// and the elements of Seen in 8 bytes each, then Required, IsTenantWaiting, IsFenced and IsReady in one byte each.
 type appendResponse struct {
 	RingVersion uint64
 	// IsFenced means that the record was refused because the writer's ring is out of date.
@@ -34,14 +34,14 @@ type appendResponse struct {
 	Vote            replica.Vote
 }
 
-const appendResponseBytes = 8*(2+model.ReplicaCount) + 3
+const appendResponseBytes = 8*(2+model.ReplicaCount) + 4
 
 func (r *appendResponse) encode() []byte {
 	data := make([]byte, 0, appendResponseBytes)
 	for _, field := range append([]uint64{r.RingVersion, r.Vote.Generation}, r.Vote.Seen[:]...) {
 		data = binary.LittleEndian.AppendUint64(data, field)
 	}
-	data = append(data, 0, 0, 0)
+	data = append(data, byte(r.Vote.Required), 0, 0, 0)
 	if r.IsTenantWaiting {
 		data[appendResponseBytes-3] = 1
 	}
@@ -63,7 +63,8 @@ func decodeAppendResponse(data []byte, rank int) (appendResponse, error) {
 		RingVersion: getField(0), IsFenced: data[appendResponseBytes-2] == 1, IsTenantWaiting: data[appendResponseBytes-3] == 1,
 		Vote: replica.Vote{
 			Rank: rank, IsReady: data[appendResponseBytes-1] == 1, Generation: getField(1),
-			Seen: [model.ReplicaCount]uint64{getField(2), getField(3), getField(4)},
+			Seen:     [model.ReplicaCount]uint64{getField(2), getField(3), getField(4)},
+			Required: replica.RankSet(data[appendResponseBytes-4]),
 		},
 	}, nil
 }

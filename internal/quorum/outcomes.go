@@ -18,6 +18,8 @@ type outcomes struct {
 	hasAnswered               [model.ReplicaCount]bool
 	failures                  [model.ReplicaCount]error
 	answerCount, failureCount int
+	// required is the union of the requirements of the votes.
+	required replica.RankSet
 }
 
 var (
@@ -45,6 +47,7 @@ func (o *outcomes) add(rank int, vote replica.Vote, err error) {
 	}
 	o.hasAnswered[rank] = true
 	o.answerCount++
+	o.required |= vote.Required
 	o.failures[rank] = err
 	if err != nil {
 		o.failureCount++
@@ -72,6 +75,9 @@ func (o *outcomes) newError(operation string, cause error) error {
 			outcome = o.failures[rank].Error()
 		} else if o.hasAnswered[rank] {
 			outcome = "answered"
+		}
+		if o.required.Contains(rank) && operation == "write" {
+			outcome += ", and is required because it may be in sync"
 		}
 		descriptions[rank] = fmt.Sprintf("%s: %s", node, outcome)
 	}

@@ -85,7 +85,7 @@ func formatNames[Name any](names []Name) string {
 // finishWithoutQuorum returns the error of the last attempt q, or else its responses if gaps is not nil.
 func (q *readQuorum) finishWithoutQuorum(gaps *Gaps) ([]listResponse, error) {
 	if gaps == nil {
-		return nil, noReadQuorumError{q.outcomes.newError("read", nil)}
+		return nil, noReadQuorumError{q.outcomes.newError("read", q.survivorError)}
 	}
 	gaps.mutex.Lock()
 	defer gaps.mutex.Unlock()

@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -33,6 +34,12 @@ type readQuorum struct {
 	responses []listResponse
 	votes     []replica.Vote
 	outcomes  outcomes
+	// The first healthyCount of ranks are expected to answer.
+	healthyCount int
+	// isFollowUp is set if an earlier attempt of the same listing has votes with which to confirm the ring.
+	isFollowUp bool
+	// survivorError, unless it is nil, is why the reply of a replica that is in sync does not suffice.
+	survivorError error
 }
 
 // newReadQuorum returns an attempt that asks the ranks for which isHealthy is true first.
@@ -50,7 +57,7 @@ func newReadQuorum(ringVersion uint64, p *ring.Partition, readyGenerations repli
 	ranks := slices.Concat(healthy, unhealthy)
 	return readQuorum{
 		ringVersion: ringVersion, readyGenerations: readyGenerations, ranks: ranks, dueCount: min(len(ranks), model.QuorumSize),
-		outcomes: newOutcomes(p),
+		outcomes: newOutcomes(p), healthyCount: cmp.Or(len(healthy), len(ranks)),
 	}
 }
 
@@ -68,9 +75,25 @@ func (q *readQuorum) canHedge() bool { return q.dueCount < len(q.ranks) }
 // hedge makes the request due to every rank.
 func (q *readQuorum) hedge() { q.dueCount = len(q.ranks) }
 
-// isDone reports whether a quorum has voted, or every replica has answered or timed out.
+// isDone reports whether a write quorum has voted, or every replica has answered or timed out. Other votes that suffice for a
+// read need the bucket (confirm.go), so they wait for the healthy replicas.
 func (q *readQuorum) isDone() bool {
-	return replica.HasQuorum(q.votes) || q.outcomes.answerCount == model.ReplicaCount
+	if replica.HasQuorum(q.votes) || q.isFollowUp && replica.HasTwoValidVotes(q.votes) || q.outcomes.answerCount == model.ReplicaCount {
+		return true
+	}
+	isPending := func(rank int) bool { return !q.outcomes.hasAnswered[rank] }
+	return !slices.ContainsFunc(q.ranks[:q.healthyCount], isPending) && (replica.HasTwoValidVotes(q.votes) || q.getSurvivorResponse() != nil)
+}
+
+// getSurvivorResponse returns the response of a replica that is in sync, or nil.
+func (q *readQuorum) getSurvivorResponse() *listResponse {
+	rank := replica.FindInSyncRank(q.votes)
+	for index := range q.responses {
+		if q.responses[index].Listing.Vote.Rank == rank && q.survivorError == nil && !q.outcomes.partition.IsLost() {
+			return &q.responses[index]
+		}
+	}
+	return nil
 }
 
 // addReply returns a newerRingError if the listing must start again under another ring.

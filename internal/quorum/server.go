@@ -57,29 +57,28 @@ func (s *Server) HandleAppend(request []byte, reply func([]byte, error)) {
 		s.Rings.Observe(writerVersion)
 	}
 	response := appendResponse{RingVersion: ringVersion, IsTenantWaiting: s.waitingTenants.ObserveRecord(time.Now(), header.Tenant, batching)}
+	finish := func(vote replica.Vote, err error) {
+		if response.Vote = vote; errors.Is(err, replica.ErrFenced) {
+			// A ring's fence is applied before FindReplica returns its version, so the fence may be newer than ringVersion.
+			response.RingVersion, response.IsFenced, err = max(ringVersion, writerVersion+1), true, nil
+		}
+		reply(response.encode(), classifyAppendError(err))
+	}
 	switch {
 	case s.isDeclaredLost(partition):
 		// A writer that knows this sends no record here, so its ring is older.
 		err = replica.ErrFenced
 	case target != nil:
 		lock.Lock()
-		err = target.Append(header, payload, func(vote replica.Vote, err error) {
-			response.Vote = vote
-			reply(response.encode(), classifyAppendError(err))
-		})
+		err = target.Append(header, payload, finish)
 		lock.Unlock()
 	case ringVersion > writerVersion:
 		err = replica.ErrFenced
 	default:
 		err = NewMissingPartitionError(s.NodeID, partition, ringVersion)
 	}
-	if errors.Is(err, replica.ErrFenced) {
-		// A ring's fence is applied before FindReplica returns its version, so the fence may be newer than ringVersion.
-		response.RingVersion = max(ringVersion, writerVersion+1)
-		response.IsFenced = true
-		reply(response.encode(), nil)
-	} else if err != nil {
-		reply(nil, classifyAppendError(err))
+	if err != nil {
+		finish(replica.Vote{}, err)
 	}
 }
 
@@ -162,6 +161,8 @@ func (s *Server) listReplica(ctx context.Context, request listRequest) (listResp
 func (s *Server) prepareListing(target *replica.Replica, lock sync.Locker, request listRequest, response *listResponse) (func() replica.Listing, error) {
 	lock.Lock()
 	defer lock.Unlock()
+	// The vote may depend on a ring that was applied after FindReplica (T30).
+	response.RingVersion = max(response.RingVersion, target.GetRingVersion())
 	if request.IsLost {
 		if rank, isFound := target.FindUncopiedPeer(); isFound {
 			return nil, s.newUncopiedError(request.Partition, rank)

@@ -48,6 +48,9 @@ func (r *Replica) Append(header Header, payload []byte, done func(Vote, error)) 
 		if r.state.Aborted.Contains(header.ID) {
 			err = errAborted
 		}
+		if header.Placement < r.fence {
+			err = ErrFenced // A peer that was in sync may have drained the partition during the sync (T27).
+		}
 		done(r.GetVote(), err)
 	})
 }

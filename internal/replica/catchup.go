@@ -15,6 +15,7 @@ type catchUp struct {
 	// isListedInRing reports that the ring lists this generation of the node.
 	isListedInRing bool
 	isDisqualified bool
+	readyTime      time.Time
 	// hasLostTwoDisks means that every copy of a notice, and of the watermark, may be gone.
 	hasLostTwoDisks bool
 	hasReportedLoss bool
@@ -56,6 +57,7 @@ func (r *Replica) mayShareUnreadableRecords(p *peer) bool {
 func (r *Replica) becomeReady() {
 	r.isReady, r.isSummaryDue, r.isStateDirty = true, true, true
 	r.state.CaughtUpEpoch = r.config.Disk.Epoch
+	r.readyTime = r.environment.Now()
 	for _, p := range r.peers {
 		p.target = nil
 	}
@@ -92,16 +94,22 @@ func (r *Replica) detectRollback(observed GenerationPosition) {
 	}
 }
 
+// selectUncopied returns those of the IDs target, which p has held, that this replica has in no form.
+func (r *Replica) selectUncopied(p *peer, target model.IDSet) model.IDSet {
+	missing := r.selectUnknown(target)
+	if len(r.selectUnknown(p.summary.Notices)) == 0 {
+		// A notice from scanBucket has no Covers, but its object holds those records too.
+		missing = missing.Subtract(p.summary.Covered)
+	}
+	return missing
+}
+
 // selectMissing returns the IDs in the target of p that the catch-up still has to copy.
 func (r *Replica) selectMissing(p *peer) model.IDSet {
 	if !p.hasSeenGeneration {
 		return nil
 	}
-	missing := r.selectUnknown(p.target)
-	if len(r.selectUnknown(p.summary.Notices)) == 0 {
-		// A notice from scanBucket has no Covers, but its object holds those records too.
-		missing = missing.Subtract(p.summary.Covered)
-	}
+	missing := r.selectUncopied(p, p.target)
 	if other := r.getOtherPeer(p); other.hasSeenGeneration {
 		missing = missing.Subtract(other.liveIDs)
 	}

@@ -28,6 +28,7 @@
 // updates the state and then calls advance, which compares it with the peers' last summaries and starts what is due:
 //
 //	catchup.go   when a restarted replica may count toward quorums again (I6)
+//	in_sync.go   when one replica may answer for the partition
 //	repair.go    what to copy from a peer
 //	damage.go    when to read a damaged record again, and when to drop it
 //	abort.go     which damaged records were never acknowledged

@@ -49,6 +49,8 @@ type Summary struct {
 	// Dropped is the sender's droppedIDs, unless the receiver has caught up.
 	Dropped model.IDSet `cbor:",omitempty"`
 
+	Grants GrantSummary `cbor:",omitzero"`
+
 	Flush, Publish JobSummary
 	LargePublish   JobSummary `cbor:",omitzero"`
 	// FallbackTenants holds the large tenants whose records the sender wants flushed instead of offered.
@@ -92,12 +94,16 @@ func (r *Replica) Receive(summary Summary) {
 	if vote.IsReady {
 		sender.readyPosition = GenerationPosition{vote.Generation, summary.Position}
 	}
+	if vote.IsReady && summary.IsReceiverReachable {
+		sender.votingTime = now
+	}
 	vote.Seen[vote.Rank] = vote.Generation
 	r.mergeSeen(vote.Seen)
 	r.markPublished(summary.Published, summary.Watermark)
 	r.restoreAborts(summary.Dropped)
 	r.abortUnknown(summary.Damaged)
 	r.updateCatchUpTarget(sender)
+	r.updateCopyTarget(sender)
 	r.advance()
 }
 
@@ -124,6 +130,7 @@ func (r *Replica) sendSummaries(now time.Time) {
 	for _, p := range r.peers {
 		summary := summary
 		summary.ReceiverPosition = p.readyPosition
+		summary.Grants = r.summarizeGrants(p, now)
 		summary.IsReceiverReachable = p.isReachable(now)
 		summary.IsThirdReplicaReachable = r.getOtherPeer(p).isReachable(now)
 		if p.summary != nil {

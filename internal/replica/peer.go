@@ -26,6 +26,7 @@ type peer struct {
 	readyPosition GenerationPosition
 	peerRepair
 	peerCatchUp
+	peerGrant
 }
 
 func (p *peer) isReachable(now time.Time) bool {

@@ -60,8 +60,11 @@ func (r *Replica) advanceRepair(now time.Time) {
 		}
 		missingNotices := r.selectUnknown(source.summary.Notices).Subtract(r.noticesInProgress)
 		repairableRecords := r.damagedIDs.Intersect(source.summary.Records)
-		// The records of a catch-up target need not wait for deliveryTimeout.
+		// The records of a catch-up or a grant need not wait for deliveryTimeout.
 		missingRecords := missing.Intersect(source.overdueIDs.Union(source.target))
+		if source == r.request.grantor {
+			missingRecords = missingRecords.Union(r.selectUnknown(r.request.target).Intersect(source.summary.Records))
+		}
 		if r.isStopping() && r.isReady {
 			missingRecords = nil // They would only have to be flushed again.
 		}

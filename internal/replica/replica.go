@@ -73,6 +73,10 @@ type Replica struct {
 	fence          uint64
 	isReady        bool
 	writePlacement writePlacement
+	// ringVersion is that of the last applied ring. withdrawalVersion is as in GrantSummary.
+	ringVersion, withdrawalVersion uint64
+	request                        syncRequest
+	requestCount                   uint64
 
 	startTime, tickTime time.Time
 	// resumeTime is when this process started or last resumed from a pause.
@@ -110,7 +114,10 @@ func New(config Config, environment Environment, state State, notices []*Notice)
 	}
 	for rank := range model.ReplicaCount {
 		if rank != config.Rank {
-			r.peers = append(r.peers, &peer{rank: rank, receiveTime: now})
+			p := &peer{rank: rank, receiveTime: now}
+			if r.peers = append(r.peers, p); !r.isFirstGeneration() {
+				p.setRequired() // An earlier process may have granted its request (T23).
+			}
 		}
 	}
 	r.mergeSeen(config.CreationGenerations)
@@ -123,11 +130,15 @@ func New(config Config, environment Environment, state State, notices []*Notice)
 		r.addNotice(notice, now)
 	}
 	r.dropPublished()
-	// No other incarnation of this node can have voted in a partition that was created during this one.
-	if config.Generation == config.CreationGenerations[config.Rank] {
+	if r.isFirstGeneration() {
 		r.becomeReady()
 	}
 	return r
+}
+
+// isFirstGeneration reports whether the partition was created during this incarnation of the node, so no other has voted in it.
+func (r *Replica) isFirstGeneration() bool {
+	return r.config.Generation == r.config.CreationGenerations[r.config.Rank]
 }
 
 // SetFence refuses records of placements below fence from now on, and drains those that the replica holds.
@@ -168,6 +179,7 @@ func (r *Replica) advance() {
 	now := r.environment.Now()
 	r.advanceStop(now)
 	r.advanceCatchUp(now)
+	r.advanceGrants(now)
 	r.advanceRepair(now)
 	r.advanceDamageCheck(now)
 	r.advanceOffers(now)
@@ -180,5 +192,9 @@ func (r *Replica) advance() {
 
 // GetVote returns what a reply says about its sender.
 func (r *Replica) GetVote() Vote {
-	return Vote{Rank: r.config.Rank, IsReady: r.isReady && !r.isSealed, Generation: r.config.Generation, Seen: r.state.Seen}
+	isReady := r.isReady && !r.isSealed
+	return Vote{
+		Rank: r.config.Rank, IsReady: isReady, Generation: r.config.Generation, Seen: r.state.Seen,
+		Required: r.GetRequired(r.ringVersion), IsInSync: isReady && r.request.isInSync,
+	}
 }

@@ -12,6 +12,9 @@ import (
 // Status describes a replica to the ring controller and to operators.
 type Status struct {
 	Vote
+	RingVersion uint64
+	// IsAwaitingRelease delays the first readiness of the node.
+	IsAwaitingRelease bool
 	// OldestPlacement is the least placement of any unpublished data, or math.MaxUint64 if there is none.
 	OldestPlacement uint64
 	// PublishedThrough bounds the published timestamps, except those of the tenants in FuturePublishedThrough.
@@ -38,6 +41,7 @@ func (r *Replica) GetStatus() Status {
 		status.OldestPlacement = slices.Min(slices.Collect(maps.Keys(r.placementCounts)))
 	}
 	now := r.environment.Now()
+	status.RingVersion, status.IsAwaitingRelease = r.ringVersion, r.isAwaitingRelease(now)
 	status.PublishedThrough, status.FuturePublishedThrough = r.state.Watermark.SplitAt(now)
 	for _, p := range r.peers {
 		status.PeerSilence[p.rank] = min(now.Sub(p.connectedTime), now.Sub(r.resumeTime))

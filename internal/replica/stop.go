@@ -43,6 +43,8 @@ type StopMarker struct {
 	PeerPositions [model.ReplicaCount]GenerationPosition `json:"peer_positions,omitzero"`
 	// FuturePublishedThrough holds the later bounds of tenants with future timestamps.
 	FuturePublishedThrough map[string]int64 `json:"future_published_through,omitempty"`
+	// WithdrawalVersion is as in GrantSummary. A marker withdraws every request of its node.
+	WithdrawalVersion uint64 `json:"withdrawal_version,omitzero"`
 }
 
 func (m *StopMarker) getWatermark() Watermark {
@@ -118,11 +120,13 @@ func (r *Replica) IsStopComplete() bool {
 // Seal must return before the marker is written.
 func (r *Replica) Seal() *StopMarker {
 	r.isSealed = true
+	r.withdrawRequest()
 	previous := r.config.PreviousMarker
 	if r.hasRecords() || !r.isReady && (previous == nil || r.isDisqualified) {
 		return nil
 	}
 	marker := &StopMarker{Generation: r.config.Generation, Seen: r.state.Seen, Notices: slices.Clone(r.noticeIDs), PeerPositions: r.getPeerPositions()}
+	marker.WithdrawalVersion = r.withdrawalVersion
 	watermark := r.state.Watermark
 	if !r.isReady {
 		marker.Notices = marker.Notices.Union(r.state.selectUnpublished(previous.Notices))
@@ -164,6 +168,7 @@ func (r *Replica) readStopMarker(p *peer, now time.Time) {
 			return
 		}
 		p.hasStopMarker = true
+		r.releasePeer(p, marker.WithdrawalVersion)
 		r.detectRollback(marker.PeerPositions[r.config.Rank])
 		r.mergeSeen(marker.Seen)
 		r.markPublished(nil, marker.getWatermark())

@@ -10,6 +10,7 @@ import (
 // ApplyToReplica tells target, which is node's replica of partition id, what r says about it. It retires a replica that
 // r does not list.
 func (r *Ring) ApplyToReplica(target *replica.Replica, node Node, id model.PartitionID) {
+	target.SetRingVersion(r.Version)
 	members, isListed := r.GetPartition(id)
 	if !isListed || members.GetRank(node.ID) < 0 {
 		target.Retire()

@@ -40,3 +40,16 @@ func ListRegistrations(ctx context.Context, store bucket.Bucket) (map[model.Node
 	}
 	return modificationTimes, nil
 }
+
+// CheckLatestStart returns nil if no process had succeeded the generation of node at the time of the call (T31). It reads the
+// registration's version marker, which a start writes before it serves, and which survives a rollback of the registration.
+func CheckLatestStart(ctx context.Context, store bucket.Bucket, node Node) error {
+	marker, err := newRegistrationDocument(store, node.ID, document.Environment{}).ReadMarker(ctx)
+	if err != nil {
+		return fmt.Errorf("confirm the generation of node %q: %w", node.ID, err)
+	}
+	if latest := marker.Value.Payload.Node; latest.Generation != node.Generation || latest.RPCAddress != node.RPCAddress {
+		return fmt.Errorf("generation %d of node %q is not the registered one, %d at %q", node.Generation, node.ID, latest.Generation, latest.RPCAddress)
+	}
+	return nil
+}

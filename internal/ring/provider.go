@@ -16,6 +16,8 @@ type Provider interface {
 	WaitForVersion(ctx context.Context, version uint64) (*Ring, error)
 	// Refresh returns once Current is at least as new as the bucket's ring was at the time of the call.
 	Refresh(ctx context.Context) error
+	// CheckLatestStart is the function of that name on the node's bucket.
+	CheckLatestStart(ctx context.Context, node Node) error
 	// Observe reports that version exists. It starts a refresh if necessary and never blocks.
 	Observe(version uint64)
 	// Subscribe calls notify with the current ring, if there is one, and then with each newer ring, in order and
@@ -79,6 +81,9 @@ func (p *StaticProvider) WaitForVersion(ctx context.Context, version uint64) (*R
 
 // Refresh implements Provider. A static provider is always current.
 func (p *StaticProvider) Refresh(context.Context) error { return nil }
+
+// CheckLatestStart implements Provider. No node of a static provider restarts.
+func (p *StaticProvider) CheckLatestStart(context.Context, Node) error { return nil }
 
 // Observe implements Provider. A static provider has no source to refresh from.
 func (p *StaticProvider) Observe(uint64) {}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"ringlog/internal/model"
+	"ringlog/internal/replica"
 )
 
 // ReplicaStatus is one replica's report to the controller. Its arrays are indexed by rank.
@@ -27,4 +28,8 @@ type ReplicaStatus struct {
 	BacklogBytes int64 `json:"backlog_bytes" cbor:"9,keyasint"`
 	// FuturePublishedThrough replaces PublishedThrough for the tenants that have published future timestamps.
 	FuturePublishedThrough map[string]int64 `json:"future_published_through,omitempty" cbor:"10,keyasint,omitempty"`
+	// Required, IsInSync and IsAwaitingRelease are as in replica.Status.
+	Required          replica.RankSet `json:"required,omitzero" cbor:"11,keyasint,omitzero"`
+	IsInSync          bool            `json:"in_sync,omitzero" cbor:"12,keyasint,omitzero"`
+	IsAwaitingRelease bool            `json:"awaiting_release,omitzero" cbor:"13,keyasint,omitzero"`
 }

@@ -35,6 +35,7 @@ func (f *faultInjector) getFaults() []fault {
 		{"pause a node", f.pauseNode},
 		{"isolate a host", f.isolateHost},
 		{"split the network", f.splitNetwork},
+		{"cut off two replicas in turn", f.failReplicasInTurn},
 		{"cut a link", f.cutLink},
 		{"cut off the bucket", f.cutBucket},
 		{"empty a disk", f.emptyDisk},

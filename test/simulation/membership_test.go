@@ -57,6 +57,11 @@ func (f *ringFollower) Current() *ring.Ring { return f.stored.Ring }
 
 func (f *ringFollower) Refresh(context.Context) error { return f.refreshRing() }
 
+func (f *ringFollower) CheckLatestStart(ctx context.Context, member ring.Node) error {
+	f.world.countEvent("a replica that is in sync acts alone")
+	return ring.CheckLatestStart(ctx, f.world.bucket, member)
+}
+
 func (f *ringFollower) Subscribe(notify func(*ring.Ring)) { f.subscriber = notify }
 
 func (f *ringFollower) Observe(version uint64) {
@@ -181,6 +186,9 @@ func (t *term) runRound() error {
 		}
 		return nil
 	})
+	for _, status := range controller.SelectSurvivors(stored.Ring, statuses) {
+		status.IsLatestStart = t.CheckLatestStart(ctx, status.Node) == nil
+	}
 	next, err := t.controller.Decide(w.getTime(), stored.Ring, statuses, w.baselines)
 	w.checkError(err)
 	t.startPublications()

@@ -48,7 +48,8 @@ var expectedEvents = []string{
 	"a part of a round runs on a peer", "a manifest has several checked objects", "a round's object is unchecked",
 	"the controller restores the ring", "an operator rebuilds the ring", "an operator declares a quorum lost",
 	"a round publishes records", "an offer of records fails",
-	"an upgrade is finalized", "a manifest or ledger is rolled back", "an operator rebuilds a manifest or ledger",
+	"a replica that is in sync acts alone", "an upgrade is finalized",
+	"a manifest or ledger is rolled back", "an operator rebuilds a manifest or ledger",
 }
 
 const faultPeriod = 40 * time.Second

@@ -343,6 +343,7 @@ func TestT6RollbackWhilePeerIsUnreachable(t *testing.T) {
 	for _, evidence := range []string{"files", "start token", "position", "none"} {
 		t.Run(evidence, func(t *testing.T) {
 			s := newTrap(t, 3)
+			s.stopController() // It would replace the partition, since the restarted A requires C.
 			older := s.getDisk(s.a).takeImage()
 			switch evidence {
 			case "files":

@@ -69,6 +69,8 @@ type NodeStatus struct {
 	HasRetiredData bool `cbor:"5,keyasint"`
 	// ClusterVersion is the latest one that the node knows. It exceeds that of a ring that was rebuilt without any record of it.
 	ClusterVersion version.Cluster `cbor:"6,keyasint,omitzero"`
+	// IsLatestStart is set by the receiver; see SelectSurvivors.
+	IsLatestStart bool `cbor:"-"`
 }
 
 // Controller holds what the lease holder remembers between rounds. It is not safe for concurrent use.
@@ -92,6 +94,8 @@ type Controller struct {
 	// previousReplies holds the replies and stop markers of the previous full round.
 	previousReplies  replySet
 	unreachableSince map[model.NodeID]time.Time
+	// survivorSince holds the partitions that have a survivor.
+	survivorSince map[model.PartitionID]time.Time
 	// isolatedSince is zero while the controller reaches most nodes.
 	isolatedSince time.Time
 	pendingTimer  placementTimer
@@ -175,7 +179,8 @@ func (c *Controller) Decide(now time.Time, r *ring.Ring, statuses []NodeStatus, 
 	c.stableVersion = 0
 	if next != nil {
 		c.lastChange = now
-	} else if r != nil && len(r.Placements) == 1 && len(c.duePublications) == 0 && len(c.candidates) == 0 && c.haveAllAcknowledged(r, replies) {
+	} else if r != nil && len(r.Placements) == 1 && len(c.duePublications) == 0 && len(c.candidates)+len(c.survivorSince) == 0 &&
+		c.haveAllAcknowledged(r, replies) {
 		c.stableVersion = r.Version
 	}
 	return next, err
@@ -212,6 +217,7 @@ type decision struct {
 	// repliesAndMarkers is replies, and a status for each node that has recorded its stop.
 	replies, repliesAndMarkers replySet
 	baselines                  Baselines
+	unwritablePartitions       []ring.Partition
 	// next is the ring being edited. It already has its new version.
 	next *ring.State
 }
@@ -239,6 +245,7 @@ func (d *decision) editRing(next *ring.State) error {
 	}
 	d.updateNodes()
 	d.admitNodes()
+	d.findUnwritablePartitions()
 	d.replaceDeadNodes()
 	d.recoverLostPartitions()
 	// The steps run in reverse order of a placement's life, so that each takes one step per version.

@@ -84,6 +84,7 @@ func (d *decision) replaceDeadNodes() {
 		}
 		isDead := silence >= d.config.DeadTimeout && unreachableFor >= d.config.DeadTimeout/2
 		isDead = isDead || lacksRunningQuorum[node.ID] && d.isStopped(node.ID) && min(unreachableFor, d.now.Sub(d.lastChange)) >= stoppedQuorumTimeout
+		isDead = isDead || d.hasLeftSurvivor(node.ID) && silence >= unwritableTimeout
 		if isDead && (!isIngester || reachableCount >= model.ReplicaCount) {
 			d.next.SetNodeState(i, ring.StateDown)
 		}

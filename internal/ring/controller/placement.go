@@ -38,7 +38,7 @@ func (d *decision) addPlacement() {
 		return
 	}
 	current := d.next.GetPlacementPartitions(newest)
-	partitions := ring.PlanPartitions(d.next.Nodes, current, d.replies.has)
+	partitions := ring.PlanPartitions(d.next.Nodes, d.markUnwritablePartitions(current), d.replies.has)
 	if partitions == nil {
 		partitions = current
 	}
@@ -67,11 +67,11 @@ func (d *decision) resolvePendingPlacement() {
 	}
 }
 
-// countLaggingPartitions counts the live partitions, except lost ones, in which no quorum reports version.
+// countLaggingPartitions counts the live partitions, except lost ones, in which no quorum or survivor reports version.
 func (d *decision) countLaggingPartitions(version uint64) (count int) {
 	hasVersion := func(status *ring.ReplicaStatus) bool { return status.RingVersion >= version }
 	for _, partition := range d.next.Partitions {
-		if !partition.IsLost() && !d.repliesAndMarkers.hasQuorum(partition, hasVersion) {
+		if !partition.IsLost() && !d.repliesAndMarkers.hasQuorum(partition, hasVersion) && d.replies.findSurvivor(partition, hasVersion) == "" {
 			count++
 		}
 	}

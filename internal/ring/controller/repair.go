@@ -22,14 +22,15 @@ var ErrStaleRing = errors.New("another node has a newer ring than this one")
 // The bucket may have held later versions that no replying node has read. If r has one placement, they cannot have made
 // another one writable, which needs a quorum of one of r's partitions to know it (I2). So r still names every partition
 // that holds acknowledged data. During a change, a single later version can make a placement writable or retire it, so
-// every serving node must reply.
+// every serving node must reply. So must each replica that may be in sync, since it stands for a quorum.
 func ConfirmRing(r *ring.Ring, statuses []NodeStatus) error {
 	replies := newReplySet(r, statuses)
 	if replies.hasNewerRing(r) {
 		return ErrStaleRing
 	}
 	hasSilentNode := slices.ContainsFunc(r.GetServingNodes(), func(node ring.Node) bool { return !replies.has(node.ID) })
-	if !replies.hasQuorumOfEvery(r.Partitions) || len(r.Placements) > 1 && hasSilentNode {
+	lacksSurvivor := slices.ContainsFunc(r.Partitions, func(partition ring.Partition) bool { return replies.requiresAbsentReplica(partition, 0) })
+	if lacksSurvivor || !replies.hasQuorumOfEvery(r.Partitions) || len(r.Placements) > 1 && hasSilentNode {
 		return fmt.Errorf("too few nodes answer to repair it; %s", ring.RepairAdvice)
 	}
 	return nil

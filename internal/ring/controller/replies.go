@@ -1,6 +1,8 @@
 package controller
 
 import (
+	"slices"
+
 	"ringlog/internal/model"
 	"ringlog/internal/ring"
 )
@@ -58,7 +60,7 @@ func (s replySet) hasQuorum(partition ring.Partition, accept func(*ring.ReplicaS
 func (s replySet) hasNewerRing(r *ring.Ring) bool {
 	version := ring.Stored{Ring: r}.GetVersion()
 	for _, reply := range s {
-		if reply.RingVersion > version {
+		if reply.RingVersion > version || slices.ContainsFunc(reply.Replicas, func(status ring.ReplicaStatus) bool { return status.RingVersion > version }) {
 			return true
 		}
 	}

@@ -61,8 +61,11 @@ func hasDrained(status *ring.ReplicaStatus, placement ring.Placement) bool {
 }
 
 // hasQuorumDrained is a quorum read, so it follows the rules of one: neither replica is superseded (T1), and both
-// had caught up before the first of the two statuses was taken (T4).
+// had caught up before the first of the two statuses was taken (T4). A survivor needs no second replica (T28).
 func (d *decision) hasQuorumDrained(placement ring.Placement, partition ring.Partition) bool {
+	if d.replies.findSurvivor(partition, func(status *ring.ReplicaStatus) bool { return hasDrained(status, placement) }) != "" {
+		return true
+	}
 	var drainedRanks []int
 	for rank := range partition.Replicas {
 		status, previous := d.repliesAndMarkers.getReplica(partition, rank), d.previousReplies.getReplica(partition, rank)

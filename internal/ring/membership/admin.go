@@ -52,7 +52,8 @@ type NodeStatus struct {
 // PartitionStatus is a partition's ring entry, and what its replicas reported.
 type PartitionStatus struct {
 	ring.Partition
-	// Ready is indexed by rank.
+	// Ready and InSync are indexed by rank.
+	InSync    [model.ReplicaCount]bool `json:"in_sync"`
 	Ready     [model.ReplicaCount]bool `json:"ready"`
 	HasQuorum bool                     `json:"has_quorum"`
 	// Draining means that the partition is not in the newest placement.
@@ -125,6 +126,7 @@ func (s *Service) pollCluster(ctx context.Context, r *ring.Ring) ([]NodeStatus, 
 			}
 			if rank := partitions[index].GetRank(node.ID); rank >= 0 && !partitions[index].Lost[rank] {
 				readyCounts[index]++
+				partitions[index].InSync[rank] = replica.IsInSync
 				partitions[index].Ready[rank], partitions[index].HasQuorum = true, readyCounts[index] >= model.QuorumSize
 			}
 		}

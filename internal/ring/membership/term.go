@@ -134,6 +134,7 @@ func (t *term) runRound(ctx context.Context) error {
 
 	statuses := s.pollNodes(ctx, targets, stored.GetVersion())
 	t.readRegistrations(ctx, statuses)
+	s.confirmSurvivors(ctx, stored.Ring, statuses)
 	baselines := s.config.GetBaselines()
 	if ctx.Err() != nil {
 		return ctx.Err() // Canceled polls are no evidence of failed nodes.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -14,6 +15,9 @@ import (
 
 // announcementTimeout outlasts the restart of a node and the reconnection after a network fault.
 const announcementTimeout = 10 * time.Second
+
+// survivorCheckInterval is how long an announcement waits for second replicas before it looks for those that are in sync.
+const survivorCheckInterval = time.Second
 
 // announcement asks a node to obtain Version of the settings, which the source holds.
 type announcement struct {
@@ -45,7 +49,7 @@ func (s *Service) announceVersion() error {
 	return nil
 }
 
-// announceToQuorums calls all replicas of r, and returns once a quorum of each partition has answered or ctx has ended.
+// announceToQuorums calls all replicas of r, and returns once a quorum or the survivor of each partition has answered, or ctx has ended.
 func (s *Service) announceToQuorums(ctx context.Context, r *ring.Ring, message announcement) error {
 	type result struct {
 		id  model.NodeID
@@ -67,8 +71,19 @@ func (s *Service) announceToQuorums(ctx context.Context, r *ring.Ring, message a
 		}
 	}
 	var failures []string
-	for ; pendingCount > 0 && len(missingCounts) > 0; pendingCount-- {
-		received := <-results
+	hasAnswered := map[model.NodeID]bool{}
+	for pendingCount > 0 && len(missingCounts) > 0 {
+		var received result
+		select {
+		case received = <-results:
+		case <-time.After(survivorCheckInterval):
+			if s.config.FenceBySurvivors(ctx, slices.Collect(maps.Keys(missingCounts)), func(id model.NodeID) bool { return hasAnswered[id] }) == nil {
+				return nil
+			}
+			continue
+		}
+		pendingCount--
+		hasAnswered[received.id] = received.err == nil
 		for _, partition := range r.GetNodePartitions(received.id) {
 			switch count := missingCounts[partition.ID]; {
 			case count == 0 || partition.Lost[partition.GetRank(received.id)]:

@@ -34,6 +34,9 @@ type testCluster struct {
 	faults     map[model.NodeID]fault
 	// confirmedVersion is the highest version for which ConfirmChanges has succeeded.
 	confirmedVersion uint64
+	// survivorID, unless it is empty, is in sync in all its partitions. Its peers have released it if releaseVersion is not 0.
+	survivorID     model.NodeID
+	releaseVersion uint64
 }
 
 // fault describes what a node cannot reach.
@@ -91,7 +94,7 @@ func (c *testCluster) startProcess(peer model.Peer, generation uint64) *testProc
 	p := &testProcess{Bucket: c.objects, StaticProvider: ring.NewStaticProvider(nil), cluster: c, peer: peer}
 	p.lifetime, p.kill = context.WithCancel(c.t.Context())
 	p.settings = tenant.NewRegistry(p)
-	p.service = newService(Config{Self: peer, Generation: generation, Settings: p.settings, Rings: p}, p)
+	p.service = newService(Config{Self: peer, Generation: generation, Settings: p.settings, Rings: p, GetRequired: p.getRequired, FenceBySurvivors: p.fenceBySurvivors}, p)
 	requireNoError(c.t, errors.Join(p.settings.Refresh(p.lifetime), p.Refresh(p.lifetime)))
 	go func() { _ = p.service.Run(p.lifetime) }()
 	c.withLock(func() { c.processes[peer] = p })

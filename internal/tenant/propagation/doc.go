@@ -3,7 +3,7 @@
 //
 // The bucket orders and stores the changes, but requests must not depend on it. So the rule is an intersection of quorums:
 //
-//	announce.go  A change is confirmed once two replicas of EVERY partition hold it.
+//	announce.go  A change is confirmed once two replicas of EVERY partition hold it, or one that is in sync.
 //	catch_up.go  Before a node authorizes a request, it obtains the newest version among two replicas of ANY partition.
 //	collect.go   It asks the replicas that answered first last time, and hedges, so that a slow one does not delay it.
 //	vote.go      A node votes for a partition only while it cannot have missed the announcements to that partition.

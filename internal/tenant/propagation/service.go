@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"ringlog/internal/model"
+	"ringlog/internal/replica"
 	"ringlog/internal/ring"
 	"ringlog/internal/tenant"
 	"ringlog/internal/transport"
@@ -24,6 +25,9 @@ type Config struct {
 	Generation uint64
 	Settings   *tenant.Registry
 	Rings      ring.Provider
+	// GetRequired is that of ingester.Ingester, and FenceBySurvivors that of membership.Service.
+	GetRequired      func(id model.PartitionID, ringVersion uint64) replica.RankSet
+	FenceBySurvivors func(ctx context.Context, ids []model.PartitionID, isAccepted func(model.NodeID) bool) error
 }
 
 // network is the I/O between the services of different nodes.

@@ -21,6 +21,10 @@ import (
 //   - An earlier partition was retired, for which a quorum of it had to know its fence (I2). So a node does not vote for a
 //     partition that is fenced in all placements.
 //
+// A replica that is in sync can stand for a quorum in the announcement and in the retirement. Votes must therefore form a write
+// quorum, which includes it. Its withdrawal names a ring from after the commit, so a node goes on requiring it until it has read
+// the settings under that ring.
+//
 // Votes have the generations that the voter's ring lists, so a process that was replaced but still runs forms no quorum
 // with a peer that knows of its successor.
 
@@ -37,12 +41,13 @@ type vote struct {
 type partitionView struct {
 	Rank        int                        `cbor:"1,keyasint"`
 	Generations [model.ReplicaCount]uint64 `cbor:"2,keyasint"`
+	Required    replica.RankSet            `cbor:"3,keyasint,omitzero"`
 }
 
 // getReplicaVote returns a vote that is not ready unless v counts for the partition id.
 func (v vote) getReplicaVote(id model.PartitionID) replica.Vote {
 	view, isCounted := v.Partitions[id]
-	return replica.Vote{Rank: view.Rank, IsReady: isCounted, Generation: v.Generation, Seen: view.Generations}
+	return replica.Vote{Rank: view.Rank, Required: view.Required, IsReady: isCounted, Generation: v.Generation, Seen: view.Generations}
 }
 
 func (s *Service) getRings() (latest, verified *ring.Ring) {
@@ -66,9 +71,10 @@ type ownVote struct {
 func (s *Service) getVote() vote { return s.getOwnVote().vote }
 
 func (s *Service) getOwnVote() *ownVote {
+	// A requirement that ends after this read names a later ring than verified, so it still counts (T30).
 	latest, verified := s.getRings()
 	version, own := s.config.Settings.GetVersion(), s.lastOwnVote.Load()
-	if own == nil || own.latest != latest || own.verified != verified || own.Version != version {
+	if own == nil || own.latest != latest || own.verified != verified || own.Version != version || s.haveRequirementsChanged(own) {
 		own = &ownVote{latest: latest, verified: verified}
 		own.vote = s.computeVote(latest, verified, version)
 		own.message, _ = transport.Marshal(own.vote) // Integers always have an encoding.
@@ -77,12 +83,21 @@ func (s *Service) getOwnVote() *ownVote {
 	return own
 }
 
+func (s *Service) haveRequirementsChanged(own *ownVote) bool {
+	for id, view := range own.Partitions {
+		if view.Required != s.config.GetRequired(id, own.verified.Version) {
+			return true
+		}
+	}
+	return false
+}
+
 func (s *Service) computeVote(latest, verified *ring.Ring, version uint64) vote {
 	result := vote{Version: version, Partitions: map[model.PartitionID]partitionView{}, Generation: s.config.Generation}
 	for _, partition := range s.listOwnPartitions(latest) {
 		rank := partition.GetRank(s.config.Self.ID)
 		if s.hasPartition(verified, partition.ID) && !isFenced(latest, partition.ID) && !partition.Lost[rank] && !partition.IsLost() {
-			result.Partitions[partition.ID] = partitionView{rank, latest.GetGenerations(partition)}
+			result.Partitions[partition.ID] = partitionView{rank, latest.GetGenerations(partition), s.config.GetRequired(partition.ID, verified.Version)}
 		}
 	}
 	return result
@@ -126,11 +141,11 @@ func (s *Service) CheckReadiness() error {
 	return nil
 }
 
-// Run reads the settings in the bucket whenever this node gets a new partition, until ctx ends.
+// Run reads the settings in the bucket whenever this node gets a new ring, until ctx ends.
 func (s *Service) Run(ctx context.Context) error {
 	backoff := wait.Backoff{Min: 50 * time.Millisecond, Max: 2 * time.Second}
 	for ctx.Err() == nil {
-		if s.CheckReadiness() == nil {
+		if latest, verified := s.getRings(); latest == verified || len(s.listOwnPartitions(latest)) == 0 {
 			backoff.Reset()
 			select {
 			case <-s.ringChanges:

@@ -57,11 +57,22 @@ func (i *Ingester) ReportNotices(id model.PartitionID) (report *replica.NoticeRe
 	return report
 }
 
+// GetRequired calls replica.Replica.GetRequired. Without a replica of partition id, it returns all ranks. i may be nil.
+func (i *Ingester) GetRequired(id model.PartitionID, ringVersion uint64) replica.RankSet {
+	if i != nil {
+		if p, _ := i.findPartition(id); p != nil {
+			return p.replica.GetRequired(ringVersion)
+		}
+	}
+	return 1<<model.ReplicaCount - 1
+}
+
 // NewReplicaStatus returns the controller's form of a status that was taken under the fence of ringVersion.
 func NewReplicaStatus(partition model.PartitionID, ringVersion uint64, status replica.Status) ring.ReplicaStatus {
 	return ring.ReplicaStatus{
 		Partition: partition, Ready: status.IsReady, Generation: status.Generation, SeenGenerations: status.Seen,
-		RingVersion: ringVersion, OldestPlacement: status.OldestPlacement, PublishedThrough: status.PublishedThrough,
+		Required: status.Required, IsInSync: status.IsInSync, IsAwaitingRelease: status.IsAwaitingRelease,
+		RingVersion: max(ringVersion, status.RingVersion), OldestPlacement: status.OldestPlacement, PublishedThrough: status.PublishedThrough,
 		FuturePublishedThrough: status.FuturePublishedThrough, PeerSilence: status.PeerSilence, BacklogBytes: status.RecordBytes,
 	}
 }
