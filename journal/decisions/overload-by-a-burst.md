@@ -14,6 +14,7 @@ shared machine. Eight searches a second were offered. **No version meets that sc
 | With early refusals | 5.4, 3.3 | 52,800, 48,300 | Under 250 ms | Not in 40 s |
 | And backpressure | 5.5, 4.6 | 48,700, 30,200 | Under 250 ms | 10 s |
 | And its hysteresis, and demotion after 2 s | 5.6, 5.9 | 50,900, 34,300 | Under 250 ms | 10 s at the median; p99 2 s later on |
+| Final: demotion after 0.5 s, cached records, a burst smaller by a ninth, and a busier machine | 5.7, 4.7 | 43,900, 27,800 | Under 250 ms | 10 s at the median; p99 2 s later on |
 
 - **Weights and priorities.** Searches precede flushes and rounds for 330 ms, and a task loses priority as it computes, so a short one needs no
   estimate to overtake. Flushes and rounds lend each other their weights, so searches never have a larger share than they.

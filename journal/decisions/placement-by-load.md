@@ -32,6 +32,10 @@ pushes and of incident searches. "After" is the worst 10 s from 10 s after the f
 A run of the pause at 73,000 lines/s collapsed with the new code, with 15,000 refused pushes. A compiler shared its CPUs, and it was not repeated.
 The third row, and that run, had an earlier margin of 0.2.
 
+After large tenants began to skip level 0, with a load average of about 50, the runs with 10% (38,000 lines/s), a pause (38,000) and a kill (48,000)
+met the targets. The run with 55% did not. Its searches took 1.6 s at a load average of 46 to 76, and 20 s, with 6,700 refused pushes, at 69 to 111.
+Whether the other processes or the change caused that is not known.
+
 ## What failed
 
 - **Measuring the speed in a CPU slot.** On the slow node, one measurement waited up to 36 s for its slots, and the monitor with it.
