@@ -51,3 +51,18 @@ Percent of the servers' CPU time during the load.
 
 With small pushes no function has over 5%. A further halving needs one event loop for HTTP, RPC and the WAL, without `net/http`. With large
 ones, MinLZ's match search is 11%, and cannot get faster without more bytes between zones.
+
+## Against the targets
+
+CPU-seconds of all processes with a forced compaction, in one short run each. `caf9215` also has rounds without level 0.
+
+| | `ac5f71b` | `caf9215` | VictoriaLogs | Ratio | Target |
+| --- | --- | --- | --- | --- | --- |
+| `varied-mixed`, 750,000 lines | 24.9 | 23.6 | 50.4 | 2.1 | 4 |
+| `varied-long`, 250,000 | 20.1 | 19.6 | 36.3 | 1.9 | 4 |
+| `varied-bulk`, 1,200,000 | 15.6 | 12.1 | 36.9 | 3.0 | 4 |
+| Only the OTLP records of `wide`, 300,000 | | 4.6 | 15.2 | 3.3 | 4 |
+| 5-line pushes, 150,000 lines | 22.3 | 20.4 | 11.3 | 1.8 times the cost | 1.5 |
+
+The OTLP row needed a modified generator, with which the checker refused 14 of the peer's answers and none of Ringlog's. That was not analyzed.
+On `varied-mixed` and `varied-long`, the flush and the compaction after the load alone take all that a ratio of 4 allows.
