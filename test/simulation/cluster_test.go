@@ -111,7 +111,7 @@ func callStorage[Request, Response any](n *node, id model.NodeID, request Reques
 	w.checkError(errors.Join(err, transport.Unmarshal(encoded, &decoded)))
 	isDelivered := false
 	w.await(func(resume func()) {
-		callNode(w, storageMessage, w.current.owner, member.GetPeer(), storageTimeout, func(target *node, reply func(Response, error)) {
+		callNode(w, storageMessage, w.current.owner, member.GetPeer(), storageTimeout+w.extraStorageTimeout, func(target *node, reply func(Response, error)) {
 			// The transport never repeats a request.
 			if !isDelivered {
 				isDelivered = true

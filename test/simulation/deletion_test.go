@@ -121,16 +121,9 @@ func (f *faultInjector) startDeletions() (checkErased func()) {
 	})
 	return func() {
 		n := f.getServingNodes()[0]
-		// A call to a peer may still time out. The service repeats a pass that has failed, and the first success must leave nothing.
-		var lastError error
-		if f.runTask(n.process, recoveryTimeout, func() error {
-			for lastError = erase(n, job); lastError != nil; lastError = erase(n, job) {
-				f.sleep(time.Second)
-			}
-			return nil
-		}) != nil {
-			f.fail("timeout waiting until an erasure succeeds: %v", lastError)
-		}
+		// A round of many small parts can take longer than storageTimeout without any fault.
+		f.extraStorageTimeout = time.Minute
+		f.checkError(f.runTask(n.process, time.Minute, func() error { return erase(n, job) }))
 		f.checkPublished()
 		f.requireNoDeletedEntry(job)
 	}

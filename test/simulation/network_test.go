@@ -44,6 +44,8 @@ type network struct {
 	// cutCounts[from][to] counts the partitions that block one direction of a link.
 	cutCounts                            [hostCount][hostCount]int
 	lossRate, duplicationRate, delayRate float64
+	// extraStorageTimeout is added to storageTimeout, which unlike the transport also ends a long call to a healthy node.
+	extraStorageTimeout time.Duration
 	// getExtraDelay lets a scripted test control single messages.
 	getExtraDelay func(kind messageKind, from, to int) time.Duration
 }
