@@ -179,11 +179,11 @@ func TestDeletedLinesLeaveAnswersAndStorage(t *testing.T) {
 	client := cluster.getClient(t, 2, small.name)
 	cluster.getClient(t, 2, large.name).cancelDeletion(lastID+"&force=true").requireStatus(http.StatusBadRequest, "has begun")
 
-	client.push(resent...)
+	client.sendJSONPush(encodeJSONPush(resent...)).requireStatus(http.StatusBadRequest, "a delete request", "400")
 	requireAnswers(client, small.keptLines)
 	cluster.flush(t)
 	cluster.compact(t, 0)
-	requireEqual(t, 0, len(slices.DeleteFunc(cluster.findStoredText(t, secretText), func(kind string) bool { return kind == "wal" })))
+	requireEqual(t, nil, cluster.findStoredText(t, secretText))
 	for _, tenant := range tenants {
 		requireAnswers(cluster.getClient(t, 1, tenant.name), tenant.keptLines)
 	}

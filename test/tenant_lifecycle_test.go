@@ -51,6 +51,8 @@ func TestTenantIsSuspendedResumedAndDeleted(t *testing.T) {
 	client.get("rules").requireStatus(http.StatusNotFound)
 	other.get("rules").requireStatus(http.StatusOK)
 	client.get("drilldown-limits").requireStatus(http.StatusOK, `"30d"`)
+	// The deletion still applies to earlier timestamps, so an acknowledged backlog would be lost.
+	client.sendJSONPush(encodeJSONPush(newStream(labels{"app": "a"}, baseTime, "backlog"))).requireStatus(http.StatusBadRequest, "a delete request")
 	client.push(newStream(labels{"app": "a"}, time.Now(), "new"))
 	cluster.compact(t, 0)
 	requireEqual(t, []string{"new"}, queryAll())

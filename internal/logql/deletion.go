@@ -1,6 +1,7 @@
 package logql
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -8,6 +9,7 @@ import (
 	"ringlog/internal/logql/pipeline"
 	"ringlog/internal/logql/syntax"
 	"ringlog/internal/model"
+	"ringlog/internal/sched/checkpoint"
 )
 
 // CompileDeletions returns the exclusions of the entries that deletions select.
@@ -47,6 +49,36 @@ func compileExclusion(text string) (block.Exclusion, error) {
 		return block.Exclusion{}, errors.New("the query of a deletion must be a log query, not a metric query")
 	}
 	return pipeline.CompileExclusion(log)
+}
+
+// NewDeletionMatcher returns a function that reports whether the delete requests in deletions select an entry, or nil if there are
+// none. The function compiles only the requests that it needs, belongs to one goroutine, and returns the errors of yield.
+func NewDeletionMatcher(deletions model.Deletions, yield func() error) func(key model.StreamKey, timestamp int64, line []byte) (bool, error) {
+	if len(deletions) == 0 {
+		return nil
+	}
+	timeRange, compiled, checkpoints := deletions.GetTimeRange(), map[int]block.Exclusion{}, checkpoint.NewCounter(yield)
+	return func(key model.StreamKey, timestamp int64, line []byte) (isSelected bool, err error) {
+		if !timeRange.Contains(timestamp) {
+			return false, nil
+		}
+		for index := 0; index < len(deletions) && !isSelected && err == nil; index++ {
+			if !deletions[index].TimeRange.Contains(timestamp) {
+				continue
+			}
+			exclusion, isCompiled := compiled[index]
+			if !isCompiled {
+				exclusion, err = compileExclusion(deletions[index].Query)
+				if err := cmp.Or(err, yield()); err != nil {
+					return false, err
+				}
+				compiled[index] = exclusion
+			}
+			isSelected = exclusion.Selector.Matches(key) && (exclusion.MatchLine == nil || exclusion.MatchLine(line, checkpoints))
+			err = checkpoints.AddWork(len(key) * len(deletions[index].Query))
+		}
+		return isSelected, err
+	}
 }
 
 // RewritesEntries reports whether a stage of the log query q may change the line or the stream labels of an entry.

@@ -61,8 +61,14 @@ func TestScanOmitsExactlyTheDeletedEntries(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
+			matchEntry := logql.NewDeletionMatcher(deletions, func() error { return nil })
 			for _, run := range runs {
 				for _, entry := range run.Entries {
+					if mask > 0 {
+						if isSelected, err := matchEntry(run.Key, entry.Timestamp, entry.Line); err != nil || isSelected != isDeleted[string(entry.Line)] {
+							t.Fatalf("deletions %v: the matcher is wrong for %s; error %v", deletions, entry.Line, err)
+						}
+					}
 					if exclusions.Contains(run.Key, &entry) != isDeleted[string(entry.Line)] {
 						t.Fatalf("deletions %v: Contains is wrong for %s", deletions, entry.Line)
 					} else if !isDeleted[string(entry.Line)] {

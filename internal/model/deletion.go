@@ -32,6 +32,15 @@ func (d Deletions) Overlaps(timeRange TimeRange) bool {
 	return slices.ContainsFunc(d, func(deletion Deletion) bool { return deletion.TimeRange.Overlaps(timeRange) })
 }
 
+// GetTimeRange returns the smallest range that contains those of all elements.
+func (d Deletions) GetTimeRange() TimeRange {
+	timeRange := EmptyTimeRange
+	for _, deletion := range d {
+		timeRange = timeRange.Union(deletion.TimeRange)
+	}
+	return timeRange
+}
+
 // SelectSettled returns the elements whose effect within timeRange no longer changes. A purge records their digest.
 func (d Deletions) SelectSettled(timeRange TimeRange) Deletions {
 	return slices.DeleteFunc(slices.Clone(d), func(deletion Deletion) bool {

@@ -251,7 +251,7 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 	replicas := quorum.NewClient(s.client, s.rings)
 	s.distributor = distributor.New(distributor.Config{
 		NodeID: s.identity.ID, Rings: s.rings, Server: s.server, Client: s.client, Appender: replicas,
-		GetLimits: s.tenants.GetLimits, Settings: s.propagation, CountRefusedBytes: s.usage.CountRefusedBytes,
+		GetLimits: s.tenants.GetLimits, GetLifecycle: s.tenants.GetLifecycle, Settings: s.propagation, CountRefusedBytes: s.usage.CountRefusedBytes,
 		Clock: s.clock, Peers: s.peers, Scheduler: s.scheduler, Memory: s.memory, Registerer: n.registry,
 		PartitionBytesPerSecond: cmp.Or(n.config.Controller.PartitionBytesPerSecond, controller.DefaultPartitionBytesPerSecond),
 	})

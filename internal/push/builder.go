@@ -146,6 +146,9 @@ func (b *builder) addEntry(timestamp int64, line []byte) {
 		metadata = b.takeMetadata()
 	}
 	b.validateEntry(timestamp, line)
+	if b.limits.IsDeleted != nil {
+		b.rejectDeletedEntry(timestamp, line)
+	}
 	rawBytes := int64(len(line) + metadata.rawBytes)
 	level := levelRejected
 	if b.takeProblem(func() string { return b.stream.key.Labels().String() }) || b.stream.isInvalid {
@@ -185,6 +188,16 @@ func (b *builder) validateEntry(timestamp int64, line []byte) {
 	default:
 		b.invalidate("timestamp %s is too new; the newest accepted timestamp is %s",
 			formatTimestamp(timestamp), formatTimestamp(b.validRange.Max))
+	}
+}
+
+func (b *builder) rejectDeletedEntry(timestamp int64, line []byte) {
+	if b.problem != "" || b.stream.isInvalid || timestamp == missingTimestamp {
+		return
+	}
+	isDeleted, err := b.limits.IsDeleted(b.stream.key, timestamp, line)
+	if b.fail(err); isDeleted {
+		b.invalidate("a delete request of the tenant selects the line with timestamp %d", timestamp)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"ringlog/internal/model"
 	"ringlog/internal/status"
 )
 
@@ -40,6 +41,8 @@ type Limits struct {
 	MaxMetadataBytes, MaxMetadataPairs int
 	// EarliestTime and LatestTime, if set, bound the current time. A timestamp is valid by any time between them.
 	EarliestTime, LatestTime time.Time
+	// IsDeleted, if not nil, selects the entries that a delete request would erase after their acknowledgement. Its error ends the decoding.
+	IsDeleted func(key model.StreamKey, timestamp int64, line []byte) (bool, error)
 	// Checkpoint, if not nil, is called at short intervals. It may block, and its error ends the decoding.
 	Checkpoint func() error
 }

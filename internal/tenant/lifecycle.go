@@ -17,7 +17,7 @@ type State string
 const (
 	StateActive    State = ""
 	StateSuspended State = "suspended"
-	// StateDeleted is a suspension with one delete request, which selects every entry.
+	// StateDeleted is a suspension whose first delete request selects every stream.
 	StateDeleted State = "deleted"
 )
 
@@ -88,7 +88,8 @@ func (r *Registry) ResumeTenant(ctx context.Context, tenant string, now time.Tim
 			if !requests[0].IsProcessed {
 				return status.Errorf(status.Conflict, "the lines of the deleted tenant %q are still being removed; resume it afterwards", tenant)
 			}
-			requests[0].End = requests[0].Created.Add(min(max(now.Sub(requests[0].Created), 0), futureTimestampBound)).UnixNano()
+			end := requests[0].Created.Add(min(max(now.Sub(requests[0].Created), 0), futureTimestampBound))
+			requests[0].End = min(requests[0].End, end.UnixNano())
 		}
 		t.setLifecycle(tenant, Lifecycle{StateActive, requests})
 		return nil

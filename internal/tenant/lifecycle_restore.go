@@ -7,6 +7,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"ringlog/internal/model"
 )
 
 // mergeLifecycle returns the requests of both, each in its later stage, and the stricter state.
@@ -52,7 +54,12 @@ func (r *Registry) ReapplyLifecycles(ctx context.Context, later map[string]Lifec
 			t.setLifecycle(tenant, Lifecycle{restored.State, slices.DeleteFunc(slices.Clone(restored.DeleteRequests), isCancelable)})
 		}
 		for tenant, lifecycle := range later {
-			t.setLifecycle(tenant, t.getLifecycle(tenant).mergeLifecycle(lifecycle))
+			restored := t.getLifecycle(tenant)
+			// The tenant was deleted and resumed since, so its restored tokens, overrides and rules are those of the ID's previous owner.
+			if requests := lifecycle.DeleteRequests; len(requests) > 0 && requests[0].Query == model.AllStreamsQuery && restored.findRequest(requests[0].ID) < 0 {
+				lifecycle.State = StateDeleted
+			}
+			t.setLifecycle(tenant, restored.mergeLifecycle(lifecycle))
 			if lifecycle.State == StateDeleted {
 				t.removeTenantSettings(tenant, lifecycle.DeleteRequests[0].Created)
 			}

@@ -128,6 +128,28 @@ func TestRestoredSettingsReapplyLaterDeletionsAndCancellations(t *testing.T) {
 	checkEqual(t, []any{2, processed, later, StateDeleted}, []any{len(requests), requests[0].ID, requests[1].ID, restored.GetLifecycle("other").State})
 }
 
+func TestRestoredSettingsDeleteATenantWhoseIDWasReused(t *testing.T) {
+	objects, copied, ctx := buckettest.NewMemory(), buckettest.NewMemory(), t.Context()
+	original := newTestStore(t, objects, "")
+	_, credential, err := original.CreateToken(ctx, "acme", []Scope{ScopeRead}, "")
+	requireNoError(t, err)
+	restoreObjects(t, copied, "settings/", readObjects(t, objects, "settings/"))
+	requireNoError(t, original.DeleteTenant(ctx, "acme", requestTime, true))
+	requireNoError(t, original.FinishErasure(ctx, startErasure(t, original, 0)))
+	requireNoError(t, original.ResumeTenant(ctx, "acme", requestTime))
+	lifecycles, err := original.ReadLifecycles(ctx)
+	requireNoError(t, err)
+
+	restored := newTestStore(t, copied, "")
+	requireNoError(t, restored.ReapplyLifecycles(ctx, lifecycles))
+	_, err = restored.VerifyToken(ctx, credential)
+	requireError(t, err, status.Unauthenticated, "revoked")
+	checkEqual(t, StateDeleted, restored.GetLifecycle("acme").State)
+	requireNoError(t, restored.ResumeTenant(ctx, "acme", requestTime.Add(time.Hour)))
+	requireNoError(t, restored.ReapplyLifecycles(ctx, lifecycles))
+	checkEqual(t, lifecycles["acme"], restored.GetLifecycle("acme"))
+}
+
 const testRules = `[{selector: '{env="dev"}', period: 2d}, {selector: '{team="audit"}', priority: 1, period: 90d}, {selector: '{env=~"d.*"}', period: 1d}]`
 
 func TestStreamRetentionNeedsAConfirmationAndFencesExpiries(t *testing.T) {

@@ -47,6 +47,13 @@ after a cancel period of a day none has.
 could push in between. Now one commit sets a state that refuses requests, and a request for all time. `resume` cuts that at the
 current time instead of dropping it, since a returning disk could otherwise show the old customer's lines to the new one.
 
+## Pushes into a deleted range
+
+At first such a push got 204, and its lines were hidden and swept. So a corrected import, or the backlog of an ID's new owner, was lost
+without a sign, and a resend put the text back into the WALs after `processed`. Exempting later arrivals would make a resend
+bring deleted lines back. Now the distributor rejects what an irrevocable request selects. During the cancel period it accepts
+them, since an agent drops rejected lines and a cancellation could not restore them.
+
 ## Cost of pending requests
 
 Four nodes on two shared cores, 684,900 compacted lines, requests that each delete one user's lines, two runs each:

@@ -4,8 +4,8 @@
 // follows the direction in which entries move, so that none can pass it: WALs, level-0 objects, tenant objects, disk caches. It
 // keeps no state but the flags of the requests. A request is processed when one pass has succeeded in every step for its tenant.
 //
-// Entries can arrive later: from a client that resends them, a writer that was paused throughout, or the disk of a node that was
-// replaced. The request still hides those, and a periodic sweep removes them.
+// Entries can arrive later: from a writer that was paused throughout, or the disk of a node that was replaced. The request
+// still hides those, and a periodic sweep removes them. A distributor rejects those that a client sends.
 package erasure
 
 import (

@@ -100,12 +100,8 @@ func (p *tenantPurge) listObjects(ctx context.Context) (byCheck map[bool][]catal
 	if err != nil {
 		return nil, false, err
 	}
-	timeRange := model.EmptyTimeRange
-	for _, deletion := range p.Deletions {
-		timeRange = timeRange.Union(deletion.TimeRange)
-	}
 	byCheck = map[bool][]catalog.Object{}
-	err = manifest.VisitObjects(ctx, timeRange, func(object *catalog.Object) bool {
+	err = manifest.VisitObjects(ctx, p.Deletions.GetTimeRange(), func(object *catalog.Object) bool {
 		if !p.isDamaged[object.ID] && !object.IsPurged(p.Deletions) && (p.IsForced || !object.IsPurged(p.Deletions.SelectSettled(object.Section.TimeRange))) {
 			byCheck[object.IsChecked] = append(byCheck[object.IsChecked], *object)
 		}

@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"time"
 
+	"ringlog/internal/logql"
 	"ringlog/internal/memory"
 	"ringlog/internal/memory/bufferpool"
+	"ringlog/internal/model"
 	"ringlog/internal/push"
 	"ringlog/internal/recovery"
 	"ringlog/internal/sched"
@@ -83,12 +85,17 @@ func (d *Distributor) encode(ctx context.Context, j *pushJob, sizeLimit int) (en
 		}
 		return nil
 	}
+	var deletions model.Deletions
+	if d.config.GetLifecycle != nil {
+		deletions = d.config.GetLifecycle(j.state.id).ListIrrevocableDeletions()
+	}
 	decoder := push.AcquireDecoder()
 	defer decoder.Release()
 	batch, err := decoder.Decode(&j.request, push.Limits{
 		Retention: j.limits.Retention, MaxLineBytes: j.limits.MaxLineBytes,
 		MaxMetadataBytes: j.limits.MaxMetadataBytes, MaxMetadataPairs: j.limits.MaxMetadataPairs,
 		EarliestTime: d.config.Clock.GetEarliestTime(), LatestTime: d.config.Clock.GetLatestTime(), Checkpoint: checkpoint,
+		IsDeleted: logql.NewDeletionMatcher(deletions, checkpoint),
 	}, sizeLimit)
 	if err != nil || batch.EntryCount == 0 {
 		return encodedPush{rejection: batch.Rejection}, err
