@@ -20,5 +20,14 @@ whose partition has retired, has no peer to ask.
 - A paused *publication* had merged a source that the root then forgot. I found that one while writing the tests. The commit now reads
   the ledger if the root has a source that the writer has not seen in it.
 
-**What remains.** An attempt of a push that reached only the absent replica has its own ID, so it counts as a late resend. A node that is paused
-within an upload, and killed before the next check, leaves an object that is later published from its footer.
+**What remains** (`TestMissedExpiryOfASecondCopy`, an expected failure). The document stops only a flush of records with published IDs.
+
+- An attempt of a push that reached only the absent replica has its own ID, so it counts as a late resend.
+- A node that is paused within an upload, and killed before the next check, leaves an object that is published from its footer.
+- A flush that ended before the peers' publication passes both checks. Only `admin compact` publishes its object before the expiry.
+- A flush ignores a failed read of the document.
+
+Record IDs in the footer would help only for an object whose records are all published, and not for the first case. One rule would end all
+four: a longer retention stores the cutoff of the last expiry with an arrival time, distributors with those settings assign only later
+arrivals, and scans and merges of unpublished data omit the entries that precede both. A slow clock then deletes no import. It is not built,
+because the scans assume that a deletion selects all copies of an entry or none.

@@ -2,12 +2,14 @@ package simulation
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"strings"
 	"testing"
 	"time"
 
 	"ringlog/internal/bucket"
+	"ringlog/internal/knownbug"
 	"ringlog/internal/model"
 	"ringlog/internal/storage/compactor"
 )
@@ -47,16 +49,33 @@ func (s *trap) flushAndPublish(host int) {
 
 // expireAndLengthen has B publish and expire every entry, and ends the retention.
 func (s *trap) expireAndLengthen() {
-	s.flushAndPublish(s.b)
-	s.runFor(time.Minute)
-	s.retention = time.Second
-	s.startOnNode(s.b, func(storage *compactor.Compactor) error { return storage.CompactAll(context.Background(), time.Hour) })()
-	s.retention = 0
+	s.expireWith(compactAll)
 	s.requireExpiringSources(0)
 }
 
-// requireExpiringSources checks the number of entries that a query of expiringTenant would read.
+func compactAll(storage *compactor.Compactor) error {
+	return storage.CompactAll(context.Background(), time.Hour)
+}
+
+// expireWith has B publish every entry, and run compact under a retention that they exceed.
+func (s *trap) expireWith(compact func(*compactor.Compactor) error) {
+	s.flushAndPublish(s.b)
+	s.runFor(time.Minute)
+	s.retention = time.Second
+	s.startOnNode(s.b, compact)()
+	s.retention = 0
+	manifest, err := s.checkerCatalog.ReadManifest(context.Background(), expiringTenant)
+	s.checkError(err)
+	objects, err := manifest.ListObjects(context.Background(), model.AllTime)
+	s.require("every published entry has expired", err == nil && len(objects) == 0)
+}
+
 func (s *trap) requireExpiringSources(expectedCount int64) {
+	s.checkError(s.compareExpiringSources(expectedCount))
+}
+
+// compareExpiringSources returns an error unless a query of expiringTenant would read expectedCount entries.
+func (s *trap) compareExpiringSources(expectedCount int64) (mismatch error) {
 	s.checkError(s.runTask(s.client.process, time.Minute, func() error {
 		listing, err := s.client.quorum.List(context.Background(), expiringTenant, model.AllTime, math.MaxInt, nil)
 		s.checkError(err)
@@ -70,10 +89,11 @@ func (s *trap) requireExpiringSources(expectedCount int64) {
 			entryCount += object.Section.EntryCount
 		}
 		if entryCount != expectedCount {
-			s.fail("a query would read %d entries, expected %d", entryCount, expectedCount)
+			mismatch = fmt.Errorf("a query would read %d entries, expected %d", entryCount, expectedCount)
 		}
 		return err
 	}))
+	return mismatch
 }
 
 // pauseBeforeUpload runs until host sends a PUT for a key with prefix. The request applies only after resume is called.
@@ -124,12 +144,55 @@ func TestMissedExpiryPausedPublicationIsRefused(t *testing.T) {
 	s.getReplica(s.a).RequestPublish(func() {})
 	resume := s.pauseBeforeUpload(s.a, "tenants/")
 	s.startOnNode(s.b, func(storage *compactor.Compactor) error { return storage.PublishAll(context.Background()) })()
-	s.flushAndPublish(s.b)
-	s.runFor(time.Minute)
-	s.retention = time.Second
-	s.startOnNode(s.b, func(storage *compactor.Compactor) error { return storage.CompactAll(context.Background(), time.Hour) })()
-	s.retention = 0
+	s.expireWith(compactAll)
 	resume()
 	s.flushAndPublish(s.a)
 	s.requireExpiringSources(0)
+}
+
+// In each case, a second copy of the entry is published after the first one has expired.
+func TestMissedExpiryOfASecondCopy(t *testing.T) {
+	for name, publishCopy := range map[string]func(s *trap){
+		"only A has a failed attempt": func(s *trap) {
+			s.setDelaysTo(appendMessage, map[int]time.Duration{s.b: dropped, s.c: dropped})
+			err := s.runTask(s.client.process, time.Minute, func() error { return s.client.writeEntry(s.entries[0], s.partition) })
+			s.require("the attempt has failed", err != nil)
+			s.expireWith(compactAll)
+			s.flushAndPublish(s.a)
+		},
+		"A is killed after a delayed upload": func(s *trap) {
+			s.getReplica(s.a).RequestFlush(func() {})
+			resume := s.pauseBeforeUpload(s.a, "level0/")
+			s.expireAndLengthen()
+			objectCount := len(s.listKeys("level0/"))
+			resume()
+			s.require("the upload has applied", s.runUntil(time.Minute, func() bool { return len(s.listKeys("level0/")) > objectCount }))
+			s.killNodes(s.a)
+			s.startOnNode(s.b, func(storage *compactor.Compactor) error { return storage.PublishAll(context.Background()) })()
+		},
+		"A has flushed before the publication": func(s *trap) {
+			s.getReplica(s.a).RequestFlush(func() {})
+			s.require("A has flushed", s.runUntil(time.Minute, func() bool { return s.getReplica(s.a).GetStatus().NoticeCount == 1 }))
+			s.expireWith(func(storage *compactor.Compactor) error {
+				return storage.RunTask(context.Background(), compactor.Task{Tenants: []string{expiringTenant}, DeletionDelay: time.Hour})
+			})
+			s.flushAndPublish(s.a)
+		},
+		"A cannot read the published records": func(s *trap) {
+			s.expireAndLengthen()
+			s.interceptBucket = func(_ context.Context, _ bucket.Operation, key string, apply func() error) error {
+				if strings.HasPrefix(key, "published-records/") && s.getReplica(s.a).GetStatus().RecordCount > 0 {
+					return errTimeout
+				}
+				return apply()
+			}
+			s.flushAndPublish(s.a)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newExpiryTrap(t)
+			publishCopy(s)
+			knownbug.Expect(t, "A second copy can return expired lines", func() error { return s.compareExpiringSources(0) })
+		})
+	}
 }
