@@ -23,7 +23,7 @@ pushes and of incident searches. "After" is the worst 10 s from 10 s after the f
 | Fault | Nodes; peak lines/s | Before | After | Unready after |
 | --- | --- | --- | --- | --- |
 | 10% of the CPU | 6; 48,000 | 4.9 s; 3.7 to 40 s | 83 ms; 1.2 s | 4 s |
-| 55% of the CPU | 9 with 0.8 cores; 58,000 | Not run | 176 ms; 536 ms | Never |
+| 55% of the CPU | 9 with 0.8 cores; 58,000 | 1.9 s; 23 s (on a busier machine) | 176 ms; 536 ms | Never |
 | The same, while the others are 80% busy | 9 with 0.6 cores; 58,000 | 3.7 s; 24 to 34 s | 3.7 s; 12 s | Never |
 | Round trips of 300 ms | 6; 29,000 | Not run | 26 ms; 150 ms | 3 s |
 | Syncs and reads of 200 ms | 6; 29,000 | 67 ms; 4.5 s (all but the sync probe) | 27 ms; 150 ms | 6 s |
