@@ -146,8 +146,14 @@ func (p *Process) readLogTailFrom(offset int64, lineCount int) string {
 	return strings.Join(lines[max(0, len(lines)-lineCount):], "\n")
 }
 
-// Signal sends a signal, such as SIGSTOP or SIGCONT, to the running process.
-func (p *Process) Signal(signal os.Signal) error { return p.command.Process.Signal(signal) }
+// Signal sends a signal, such as SIGSTOP or SIGCONT, to the running process. After SIGSTOP it waits until all threads have
+// stopped: on a busy machine, they can go on answering requests for milliseconds.
+func (p *Process) Signal(signal os.Signal) error {
+	if err := p.command.Process.Signal(signal); err != nil || signal != syscall.SIGSTOP {
+		return err
+	}
+	return waitUntilStopped(p.command.Process.Pid)
+}
 
 // Kill ends the process with SIGKILL, and waits for it to exit.
 func (p *Process) Kill() { p.terminate(syscall.SIGKILL) }

@@ -46,7 +46,7 @@ func (p *Process) runDutyCycles(ctx context.Context, speed float64) {
 	var owedPauseTime time.Duration
 	for {
 		resumeTime := time.Now()
-		if !wait.Sleep(ctx, time.Duration(speed*float64(throttlePeriod))) || p.Signal(syscall.SIGSTOP) != nil {
+		if !wait.Sleep(ctx, time.Duration(speed*float64(throttlePeriod))) || p.command.Process.Signal(syscall.SIGSTOP) != nil {
 			return
 		}
 		pauseTime := time.Now()
