@@ -13,7 +13,7 @@ import (
 // it does the records of a notice, so it drops nothing that a manifest does not cover (I5).
 //
 // A round needs the tenant's owner and its manifest, and a flush needs neither. So a tenant falls back to level 0 for a while if
-// its rounds fail, lag or store it sparsely. The summaries name such tenants, so that the replicas can take turns at those flushes.
+// its rounds fail, lag or decline its records. The summaries name such tenants, so that the replicas can take turns at those flushes.
 // A replica that disagrees only causes a copy, which the next round omits.
 
 const (
@@ -162,8 +162,7 @@ func (r *Replica) startOffer(tenant string, batch *offerBatch) {
 		r.offeredIDs = r.offeredIDs.Subtract(ids)
 		if prefersLevel0 {
 			r.startFallback(tenant, r.environment.Now().Add(sparseFallbackTime))
-		}
-		if err == nil {
+		} else if err == nil {
 			r.markRecordsPublished(batch.records, ids)
 		} else {
 			r.startFallback(tenant, r.environment.Now().Add(failureFallbackTime))

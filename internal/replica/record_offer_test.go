@@ -105,3 +105,11 @@ func TestStopDoesNotWaitForARound(t *testing.T) {
 		}
 	}
 }
+
+func TestI5DeclinedRecordsAreKept(t *testing.T) {
+	p := newOfferingPartition(t)
+	p.runFor(3 * time.Second)
+	p.offers[0].done(true, nil)
+	p.runEvents()
+	p.requireHoldings(allRanks, 1, 0)
+}

@@ -261,8 +261,8 @@ func (r *nodeReplica) PublishRecords(records []*replica.Record, isUrgent bool, d
 	r.node.world.publicationCount++
 	r.node.startStorageJob(func() {
 		prefersLevel0, err := r.node.storage.PublishRecords(context.Background(), r.members.ID, records, isUrgent)
-		r.node.world.countEvent(map[bool]string{true: "a round publishes records", false: "an offer of records fails"}[err == nil])
-		done(prefersLevel0 && r.node.world.drawChance(0.05), err) // Every simulated round is sparse.
+		r.node.world.countEvent(map[bool]string{true: "a round publishes records", false: "an offer of records fails"}[err == nil && !prefersLevel0])
+		done(prefersLevel0, err)
 	})
 }
 

@@ -27,7 +27,7 @@ func TestOnlySparseRoundsOfSeveralPartsPreferLevel0(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		recordCount, streamCount int
 		expected                 bool
-	}{"busy streams": {2, 3, false}, "quiet streams": {2, 300, true}, "one part": {1, 300, false}} {
+	}{"busy streams": {4, 3, false}, "quiet streams": {4, 300, true}, "one part": {1, 300, false}} {
 		t.Run(name, func(t *testing.T) {
 			runWithFixture(t, func(t *testing.T, f *fixture) {
 				time.Sleep(time.Hour)
@@ -38,14 +38,19 @@ func TestOnlySparseRoundsOfSeveralPartsPreferLevel0(t *testing.T) {
 					time.Sleep(time.Second)
 					payloads = append(payloads, f.newRecord(push{"acme", testCase.streamCount, 600 / testCase.streamCount, time.Second}).data)
 					records = append(records, &replica.Record{Header: replica.Header{
-						ID: model.ID{Sequence: sequence}, Tenant: "acme", TimeRange: model.TimeRange{Min: start, Max: time.Now().UnixNano()},
+						ID: model.ID{Sequence: sequence}, Tenant: "acme", RawBytes: 4 << 10,
+						TimeRange: model.TimeRange{Min: start, Max: time.Now().UnixNano()},
 					}})
 				}
-				actual, err := f.newCompactorWithConfig(Config{Replicas: payloads, RoundPartBytes: 1}).PublishRecords(t.Context(), 1, records, false)
+				actual, err := f.newCompactorWithConfig(Config{Replicas: payloads, RoundPartBytes: 4 << 10}).PublishRecords(t.Context(), 1, records, false)
 				if err != nil || actual != testCase.expected {
 					t.Errorf("prefersLevel0 is %t, with the error %v; expected %t", actual, err, testCase.expected)
 				}
-				f.requireEntries(1)
+				if !actual {
+					f.requireEntries(1)
+				} else if keys := f.listKeys("tenants/"); len(keys) > 0 {
+					t.Errorf("the declined round has left %v", keys)
+				}
 			})
 		})
 	}

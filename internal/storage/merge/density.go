@@ -11,9 +11,12 @@ import (
 // 13% more space, and each search of such a service opens more objects. That outweighs the cost of level 0.
 
 const (
-	// A stream with fewer than minDenseEntries in a part is sparse, and so is a service with fewer than minDenseServiceBytes.
-	minDenseEntries      = 8
-	minDenseServiceBytes = 128 << 10
+	// A stream with fewer than minDenseEntries in a part is sparse, and so is a service with less than
+	// Budget.RoundPartBytes / maxDenseServices.
+	minDenseEntries  = 8
+	maxDenseServices = 16
+	// sparsePartBytesPerEntry lowers minDenseEntries for parts that could not hold as many.
+	sparsePartBytesPerEntry = 256
 	// maxSparseShare is the share of sparse entries that costs about 3% of space.
 	maxSparseShare = 0.2
 )
@@ -41,13 +44,13 @@ func (c *sparseCounter) addEntries(key []byte, entryCount, weight, minWeight int
 type densityMeter struct{ streams, services sparseCounter }
 
 // addRun takes the runs of a merge, and returns the count so far.
-func (m *densityMeter) addRun(run model.Run) int64 {
+func (m *densityMeter) addRun(run model.Run, budget *Budget) int64 {
 	count, lineBytes := int64(len(run.Entries)), int64(0)
 	for index := range run.Entries {
 		lineBytes += int64(len(run.Entries[index].Line))
 	}
-	return max(m.streams.addEntries(run.Key, count, count, minDenseEntries),
-		m.services.addEntries(GetServicePrefix(run.Key), count, lineBytes, minDenseServiceBytes))
+	return max(m.streams.addEntries(run.Key, count, count, min(minDenseEntries, budget.RoundPartBytes/sparsePartBytesPerEntry)),
+		m.services.addEntries(GetServicePrefix(run.Key), count, lineBytes, budget.RoundPartBytes/maxDenseServices))
 }
 
 // IsSparse reports whether parts by key range would have stored the output of a round of records clearly better.

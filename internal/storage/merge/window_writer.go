@@ -106,7 +106,7 @@ func (w *windowWriter) runPass(ctx context.Context, timeRange model.TimeRange, i
 	var density densityMeter
 	for entries.Next() {
 		if w.readsRecords() {
-			w.output.SparseEntryCount = density.addRun(entries.Run())
+			w.output.SparseEntryCount = density.addRun(entries.Run(), w.budget)
 		}
 		for run := w.edges.trimRun(entries.Run()); len(run.Entries) > 0; {
 			window := w.windows.getWindow(run.Entries[0].Timestamp)

@@ -34,9 +34,9 @@ type Offer struct {
 type OfferResult struct {
 	Failed  catalog.Level0Set `cbor:"1,keyasint,omitempty"`
 	Message string            `cbor:"2,keyasint,omitempty"`
-	// PrefersLevel0 means that the round needed several parts of records, and that those were sparse.
+	// PrefersLevel0 means that the round has declined the records, because its parts would be sparse.
 	PrefersLevel0 bool `cbor:"4,keyasint,omitempty"`
-	// RecordFailure is empty if all records are committed.
+	// RecordFailure is empty if all records are committed or declined.
 	RecordFailure string `cbor:"3,keyasint,omitempty"`
 }
 

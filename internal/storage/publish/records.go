@@ -19,7 +19,7 @@ import (
 // maxRootRecordRanges bounds the ID ranges of one partition in a root. Each restart of a distributor adds one.
 const maxRootRecordRanges = 64
 
-// PublishRecords succeeds once a round has committed records, which are of one tenant.
+// PublishRecords succeeds once a round has committed records, which are of one tenant, or has declined them with prefersLevel0.
 func (p *Publisher) PublishRecords(ctx context.Context, partition model.PartitionID, records []*replica.Record, isUrgent bool,
 ) (prefersLevel0 bool, _ error) {
 	offer := Offer{Tenant: records[0].Tenant, Records: make([]merge.Record, len(records)), IsUrgent: isUrgent}
@@ -50,8 +50,28 @@ func listOfferedRecords(offers []*queuedOffer) (records []merge.Record) {
 	return records
 }
 
+// publishRecords commits the records of a round. Unless the tenant is known to be dense, it first tries one part.
+func (p *publication) publishRecords(ctx context.Context, queue *roundQueue, tenant string, records []merge.Record) (prefersLevel0 bool, err error) {
+	commit := func(isTrial bool) error {
+		return catalog.RetryConflicts(func() (err error) {
+			prefersLevel0, err = p.commitRecords(ctx, tenant, slices.Clone(records), isTrial)
+			return err
+		})
+	}
+	isDivided := p.budget.CountRecordParts(records) >= 1
+	if isDivided && !queue.isDense {
+		if err := commit(true); err != nil || prefersLevel0 {
+			return prefersLevel0, err
+		}
+	}
+	err = commit(false)
+	queue.isDense = isDivided && !prefersLevel0
+	return prefersLevel0, err
+}
+
 // commitRecords commits those of records that the tenant's root does not list. It modifies records.
-func (p *publication) commitRecords(ctx context.Context, tenant string, records []merge.Record) (prefersLevel0 bool, _ error) {
+// With isTrial, it takes only their first part. It commits nothing if they need several parts, and the output is sparse.
+func (p *publication) commitRecords(ctx context.Context, tenant string, records []merge.Record, isTrial bool) (prefersLevel0 bool, _ error) {
 	transaction, err := p.store.Begin(ctx, tenant)
 	if err != nil {
 		return false, err
@@ -62,6 +82,11 @@ func (p *publication) commitRecords(ctx context.Context, tenant string, records 
 	if len(records) == 0 {
 		return false, nil
 	}
+	inputs := p.budget.DivideRecords(tenant, records)
+	isDivided := len(inputs) > 1
+	if isTrial {
+		inputs, records = inputs[:1], inputs[0][0].Records
+	}
 	sources := catalog.Level0Set{}
 	for _, record := range records {
 		sources.AddID(record.Partition, record.GetID())
@@ -70,12 +95,18 @@ func (p *publication) commitRecords(ctx context.Context, tenant string, records 
 	if change.Published, err = p.moveRecordIDs(ctx, transaction, change.Sources); err != nil {
 		return false, err
 	}
-	inputs := p.budget.DivideRecords(tenant, records)
 	output, err := p.config.Merger.Run(ctx, newRoundJob(transaction, inputs))
 	if err != nil {
 		return false, err
 	}
-	change.Add, prefersLevel0 = output.Objects, len(inputs) > 1 && output.IsSparse()
+	if isDivided && output.IsSparse() {
+		var keys []string
+		for _, object := range output.Objects {
+			keys = append(keys, object.Key())
+		}
+		return true, p.config.Collector.DeleteAfter(ctx, keys, 0)
+	}
+	change.Add = output.Objects
 	change.CheckPrecondition = func(ctx context.Context) error { return p.checkRecordsUnpublished(ctx, change.Sources) }
 	countOutput := func() { p.config.Metrics.AddOutput(output) }
 	if err := p.config.Collector.CommitChange(ctx, transaction, change, p.config.DeletionDelay, countOutput); err != nil {
@@ -84,7 +115,7 @@ func (p *publication) commitRecords(ctx context.Context, tenant string, records 
 	p.recheckRound(ctx, transaction, slices.DeleteFunc(output.Objects, func(object catalog.Object) bool {
 		return !slices.Contains(output.RepeatingIDs, object.ID)
 	}))
-	return prefersLevel0, nil
+	return false, nil
 }
 
 // moveRecordIDs returns the IDs that the root may forget, after it has added them to their partitions' published records.

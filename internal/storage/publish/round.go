@@ -49,6 +49,8 @@ type queuedOffer struct {
 type roundQueue struct {
 	offers    []*queuedOffer
 	isRunning bool
+	// isDense is set if the last round of records had several parts. Only the running round uses it.
+	isDense bool
 	// lastStart is when the last round started or, before the first one, when the first offer arrived.
 	lastStart time.Time
 }
@@ -90,7 +92,7 @@ func (p *Publisher) HandleOffer(ctx context.Context, offer Offer) (OfferResult, 
 		case result != nil:
 			return *result, nil
 		case offers != nil:
-			p.finishRound(queue, offers, p.runRound(ctx, offers))
+			p.finishRound(queue, offers, p.runRound(ctx, queue, offers))
 		default:
 			p.waitForRound(ctx, queue, own)
 		}
@@ -179,7 +181,7 @@ func (p *Publisher) finishRound(queue *roundQueue, offers []*queuedOffer, result
 }
 
 // runRound commits the records and the sections of offers. It returns nil if ctx ends.
-func (p *Publisher) runRound(ctx context.Context, offers []*queuedOffer) *OfferResult {
+func (p *Publisher) runRound(ctx context.Context, queue *roundQueue, offers []*queuedOffer) *OfferResult {
 	pass := publication{Publisher: p, isRound: true, published: catalog.Level0Set{}, failed: catalog.Level0Set{}}
 	offered := catalog.Level0Set{}
 	var objects []model.Level0Object
@@ -197,10 +199,8 @@ func (p *Publisher) runRound(ctx context.Context, offers []*queuedOffer) *OfferR
 	start := p.environment.Now()
 	var result OfferResult
 	if records := listOfferedRecords(offers); len(records) > 0 {
-		if err := catalog.RetryConflicts(func() (err error) {
-			result.PrefersLevel0, err = pass.commitRecords(ctx, offers[0].Tenant, slices.Clone(records))
-			return err
-		}); err != nil {
+		var err error
+		if result.PrefersLevel0, err = pass.publishRecords(ctx, queue, offers[0].Tenant, records); err != nil {
 			result.RecordFailure = err.Error()
 		}
 	}
