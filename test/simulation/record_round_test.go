@@ -83,16 +83,19 @@ func TestI7PausedBuilderOfRecordsLosesNothing(t *testing.T) {
 
 // e is resent in a batch with another time range, so its copies are in different parts of one round.
 func TestI13PartsOfRecordsShareNoEntry(t *testing.T) {
-	s := newRecordTrap(t)
+	s := newConfiguredTrap(t, 3, func(w *world) {
+		w.policy.OfferAge, w.largeRecordRate, w.roundPartBytes, w.roundInterval = time.Second, 1, 1, 20*time.Second
+	})
+	s.writeEntry(s.client, s.partition) // The first part is committed by itself, as a trial.
 	e := s.addEntry("a")
 	resent := s.newLaterCopy(e)
 	resent.batchSpan = time.Second
 	s.writeTo(s.partition, e)
 	s.writeTo(s.partition, resent)
 	s.waitForRelease()
-	s.requireEntryCounts(1, 1) // The part of the resend is first, so the original is an earlier copy (T11).
+	s.requireEntryCounts(2, 1) // The part of the resend is first, so the original is an earlier copy (T11).
 	s.startCompaction(s.a)()
-	s.requireEntryCounts(1, 0)
+	s.requireEntryCounts(2, 0)
 }
 
 // A publishes a record, and loses its disk before a peer has heard of that.
