@@ -52,6 +52,8 @@ type syncRequest struct {
 	hasGrant, isInSync bool
 	// target holds the IDs that grantor held at the grant, and has not since dropped.
 	target model.IDSet
+	// isAlone is set while the replica is in sync and misses both peers.
+	isAlone bool
 }
 
 // peerGrant is what a replica has, or may have, granted to one peer.
@@ -102,6 +104,7 @@ func (r *Replica) advanceGrants(now time.Time) {
 		}
 	}
 	r.advanceRequest(now)
+	r.flushOnlyCopies(now)
 	if r.peers[0].grantedID != (RequestID{}) && r.peers[1].grantedID != (RequestID{}) {
 		panic(fmt.Sprintf("rank %d has granted requests of both peers: %v and %v", r.config.Rank, r.peers[0].grantedID, r.peers[1].grantedID))
 	}
@@ -177,6 +180,16 @@ func (r *Replica) advanceRequest(now time.Time) {
 		r.request.isInSync, r.request.target = true, nil
 		r.publishCount++ // The grantor may have published records that this replica never held (T25).
 	}
+}
+
+// flushOnlyCopies requests one flush when the replica loses its last peer. Until then, one disk holds the only reachable copy of
+// each record, and tails withhold those that no peer has reported.
+func (r *Replica) flushOnlyCopies(now time.Time) {
+	isAlone := r.request.isInSync && r.isMissing(r.peers[0], now) && r.isMissing(r.peers[1], now)
+	if isAlone && !r.request.isAlone {
+		r.flusher.addRequest(slices.Clone(r.recordIDs), func() {})
+	}
+	r.request.isAlone = isAlone
 }
 
 func (r *Replica) shouldWithdraw(now time.Time) bool {
