@@ -23,8 +23,12 @@ const (
 	stateFiring   = "firing"
 )
 
-// maxTenantAlertBytes limits the memory of the alerts of one tenant.
-const maxTenantAlertBytes = 8 << 20
+const (
+	// maxTenantAlertBytes limits the memory of the alerts of one tenant.
+	maxTenantAlertBytes = 8 << 20
+	// The alerts of all tenants share the node's memory budget divided by alertQuotaDivisor.
+	alertQuotaDivisor = 16
+)
 
 // The memory of an alert, and of one of its labels or annotations, beyond their texts.
 const (
@@ -92,7 +96,7 @@ func buildAlerts(rule Rule, series []logql.Series, maxBytes int, checkpoints *ch
 		alerts[key] = alert
 		maxBytes -= alert.measureBytes()
 		if maxBytes < 0 {
-			return nil, fmt.Errorf("the rule has %d series, and the tenant's alerts would exceed %d bytes", len(series), maxTenantAlertBytes)
+			return nil, fmt.Errorf("the rule has %d series, and the tenant's alerts would exceed %d bytes or its share of the node's memory", len(series), maxTenantAlertBytes)
 		}
 		if err := checkpoints.AddWork(alert.measureBytes()); err != nil {
 			return nil, err

@@ -48,7 +48,7 @@ func getRuleKeys(rules []Rule) (keys []string) {
 }
 
 // alertStore is the object with the alerts of one group. It has no version marker: any evaluator's state is valid, so the
-// last writer wins, and evaluation must continue if the object is lost.
+// latest evaluation wins, and evaluation must continue if the object is lost.
 type alertStore struct {
 	bucket bucket.Bucket
 	key    string
@@ -58,23 +58,29 @@ type alertStore struct {
 	hasFailedRead bool
 	// hasFailedWrite means that the object may differ from stored.
 	hasFailedWrite bool
+	// isSuperseded means that save has found another node's later evaluation.
+	isSuperseded bool
 }
 
 func newAlertStore(store bucket.Bucket, tenant string, id groupID) *alertStore {
 	return &alertStore{bucket: store, key: catalog.FormatTenantKey(alertsPrefix, tenant) + "/" + hashValues(id.namespace, id.name)}
 }
 
+func (s *alertStore) readObject(ctx context.Context) (decoded storedAlerts, _ bucket.ETag, _ error) {
+	data, etag, err := s.bucket.Get(ctx, s.key, "")
+	if err == nil {
+		decoded, _, err = alertsCodec.Decode(data)
+	}
+	return decoded, etag, err
+}
+
 // load returns the stored alerts if another node has changed them, and otherwise current.
 func (s *alertStore) load(ctx context.Context, current groupAlerts) (groupAlerts, error) {
 	ctx, cancel := context.WithTimeout(ctx, alertStoreTimeout)
 	defer cancel()
-	var decoded storedAlerts
-	data, _, err := s.bucket.Get(ctx, s.key, "")
-	if err == nil {
-		decoded, _, err = alertsCodec.Decode(data)
-	}
+	decoded, _, err := s.readObject(ctx)
 	hasUnstoredAlerts := s.hasFailedRead
-	s.hasFailedRead = false
+	s.hasFailedRead, s.isSuperseded = false, false
 	switch {
 	case errors.Is(err, bucket.ErrNotFound):
 		s.stored = storedAlerts{}
@@ -86,6 +92,7 @@ func (s *alertStore) load(ctx context.Context, current groupAlerts) (groupAlerts
 		s.hasFailedRead = true
 		return current, err
 	case s.holdsStates(decoded.Rules):
+		s.stored.Time = decoded.Time
 		return current, nil
 	}
 	s.stored = decoded
@@ -117,19 +124,34 @@ func (s *alertStore) holdsStates(alerts groupAlerts) bool {
 	return maps.EqualFunc(s.stored.Rules, alerts, alertSet.hasEqualStates)
 }
 
-// save writes next unless its states are stored.
+// save writes next unless its states are stored, or another node has stored a later evaluation while this one was paused.
 func (s *alertStore) save(ctx context.Context, next storedAlerts) error {
 	if s.hasFailedRead || !s.hasFailedWrite && s.holdsStates(next.Rules) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, alertStoreTimeout)
 	defer cancel()
-	data, err := alertsCodec.Encode(next, 1)
-	if err == nil {
-		err = s.bucket.Put(ctx, s.key, data)
-	}
+	err := s.replaceObject(ctx, next)
+	s.isSuperseded = errors.Is(err, document.ErrSuperseded)
 	if s.hasFailedWrite = err != nil; err == nil {
 		s.stored = next
+	}
+	return err
+}
+
+// replaceObject leaves the outcome of a failed PUT to the next evaluation.
+func (s *alertStore) replaceObject(ctx context.Context, next storedAlerts) error {
+	current, etag, err := s.readObject(ctx)
+	switch {
+	case errors.Is(err, bucket.ErrNotFound), errors.Is(err, document.ErrCorrupt):
+	case err != nil:
+		return err
+	case current.Time.After(next.Time) && !current.Time.Equal(s.stored.Time):
+		return document.ErrSuperseded
+	}
+	data, err := alertsCodec.Encode(next, 1)
+	if err == nil {
+		_, err = s.bucket.PutIf(ctx, s.key, data, etag)
 	}
 	return err
 }

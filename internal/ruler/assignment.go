@@ -79,7 +79,7 @@ func (r *Ruler) findAssignments(ctx context.Context) map[string]bool {
 	peers := slices.Collect(maps.Keys(answers))
 	// A ping that fails leaves the answer false.
 	_ = parallel.Runner{}.RunTasks(len(peers), maxParallelRequests, func(index int) (err error) {
-		*answers[peers[index]], err = callPeer[bool](ctx, r, peers[index], transport.MethodCanEvaluateRules, struct{}{})
+		*answers[peers[index]], err = callPeer[bool](ctx, r, peers[index], transport.MethodCanEvaluateRules, r.config.CanReadBucket())
 		return err
 	})
 	isAssigned := map[string]bool{}

@@ -7,5 +7,6 @@
 //
 // The alerts of a group are written to the bucket when one begins, fires or ends. A node reads them unless it has completed
 // the previous evaluation itself. The node that takes over, or takes back, therefore continues each alert's `for`, and a group
-// whose alerts do not change costs no request. Without the bucket, a node continues from memory.
+// whose alerts do not change costs no request. Without the bucket, a node continues from memory, and a candidate that has the
+// bucket takes over.
 package ruler

@@ -37,8 +37,12 @@ func TestFailedReadAtATakeoverDoesNotResetFor(t *testing.T) {
 	requireEqual(t, "ok pending", e.evaluate(e.newRunner(), 0, "a"))
 	successor := e.newRunner()
 	successor.store.bucket = unreadableBucket{e.ruler.config.Bucket}
+	runQuery := e.ruler.config.Query
+	e.ruler.config.Query = func(ctx context.Context, tenant, expression string, instant time.Time) (logql.Result, error) {
+		successor.store.bucket = e.ruler.config.Bucket // Only the read before the evaluation fails.
+		return runQuery(ctx, tenant, expression, instant)
+	}
 	requireEqual(t, "ok pending", e.evaluate(successor, 1, "a", "b"))
-	successor.store.bucket = e.ruler.config.Bucket
 	requireEqual(t, "ok firing 6", e.evaluate(successor, 2, "a", "b"))
 	requireEqual(t, "ok firing 7 7", e.evaluate(successor, 3, "a", "b"))
 }
@@ -47,7 +51,7 @@ func TestUnchangedAlertsCostNoBucketRequest(t *testing.T) {
 	e := newTestEvaluator(t)
 	runner := e.newRunner()
 	e.evaluate(runner, 0, "a")
-	runner.store.bucket = unreachableBucket{}
+	runner.store.bucket = unreadableBucket{}
 	requireEqual(t, "ok pending", e.evaluate(runner, 1, "a"))
 	requireEqual(t, false, runner.store.hasFailedRead || runner.store.hasFailedWrite)
 }
@@ -73,4 +77,45 @@ func TestReceiverOfATenantReplacesTheNodesAndIsNotFollowedToAnother(t *testing.T
 	e.evaluate(runner, 0, "a")
 	requireEqual(t, "ok firing", e.evaluate(runner, 2, "a"))
 	requireEqual(t, 1, requestCount.Load())
+}
+
+func TestPausedEvaluationDoesNotResetFor(t *testing.T) {
+	e := newTestEvaluator(t)
+	paused := e.newRunner()
+	e.evaluate(paused, 0)
+	e.evaluate(e.newRunner(), 2, "b")
+	e.evaluate(paused, 1, "a")
+	requireEqual(t, "ok firing 8", e.evaluate(e.newRunner(), 4, "b"))
+	requireEqual(t, "ok firing 6", e.evaluate(paused, 2, "b"))
+}
+
+func TestEvaluatorWithOutdatedRulesDoesNotResetFor(t *testing.T) {
+	e := newTestEvaluator(t)
+	outdated, successor := e.newRunner(), e.newRunner()
+	outdated.group.Rules[0].Alert = "Previous"
+	requireEqual(t, nil, e.ruler.setGroup(t.Context(), "acme", "shop", successor.group))
+	e.evaluate(successor, 0, "a")
+	outdated.evaluateGroup(t.Context(), startTime.Add(time.Minute))
+	requireEqual(t, 1, len(outdated.reloadSignal))
+	requireEqual(t, "ok firing 6", e.evaluate(e.newRunner(), 2, "a"))
+
+	requireEqual(t, nil, e.ruler.setGroup(t.Context(), "acme", "shop", outdated.group))
+	requireEqual(t, "ok pending", e.evaluate(outdated, 3, "a"))
+}
+
+func TestNodeWithoutTheBucketHandsOverToOneWithIt(t *testing.T) {
+	e := newTestEvaluator(t)
+	e.ruler.config.CheckReadiness, e.ruler.config.CanReadBucket = func() error { return nil }, func() bool { return false }
+	e.ruler.tenants.Store(&[]string{"acme"})
+	e.ruler.hasAssignments.Store(true)
+	runner := e.newRunner()
+	e.evaluate(runner, 0, "a")
+	e.evaluate(runner, 2, "a")
+	e.queryErr = context.DeadlineExceeded
+	for index, expected := range []string{"err firing 7", "err firing"} {
+		canCallerReadBucket := index == 1
+		canEvaluate, err := e.ruler.serveCanEvaluate(t.Context(), canCallerReadBucket)
+		requireEqual(t, []any{!canCallerReadBucket, nil}, []any{canEvaluate, err})
+		requireEqual(t, expected, e.evaluate(runner, 3+index))
+	}
 }

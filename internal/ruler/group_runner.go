@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"reflect"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -101,9 +102,13 @@ func (g *groupRunner) loadAlerts(ctx context.Context) groupAlerts {
 func (g *groupRunner) evaluateGroup(ctx context.Context, evaluationTime time.Time) {
 	g.startTime = time.Now()
 	previous := *g.last.Load()
-	if !previous.hasCurrentAlerts || evaluationTime.Sub(previous.time) != g.group.getInterval() || g.store.hasFailedRead {
+	if !previous.hasCurrentAlerts || evaluationTime.Sub(previous.time) != g.group.getInterval() || g.store.hasFailedRead || g.store.isSuperseded {
 		previous.alerts = g.loadAlerts(ctx)
 		g.last.Store(&previous)
+		if g.hasOutdatedRules(ctx, previous.alerts) {
+			g.reloadSignal.Notify()
+			return
+		}
 	}
 	next := &evaluation{time: evaluationTime, alerts: groupAlerts{}, outcomes: make([]ruleOutcome, len(g.group.Rules)), hasCurrentAlerts: true}
 	resolved := g.evaluateAlertingRules(ctx, previous.alerts, next)
@@ -117,6 +122,22 @@ func (g *groupRunner) evaluateGroup(ctx context.Context, evaluationTime time.Tim
 	g.evaluateRecordingRules(ctx, next)
 	g.last.Store(next)
 	deliveries.Wait()
+}
+
+// hasOutdatedRules reports whether alerts has a rule of an edit that this node has missed. An evaluation would drop its alerts.
+func (g *groupRunner) hasOutdatedRules(ctx context.Context, alerts groupAlerts) bool {
+	unknown := maps.Clone(alerts)
+	for _, key := range getRuleKeys(g.group.Rules) {
+		delete(unknown, key)
+	}
+	if len(unknown) == 0 || g.store.hasFailedRead {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, alertStoreTimeout)
+	defer cancel()
+	namespaces, err := g.readRules(ctx, g.tenant)
+	stored, _ := namespaces.findGroup(g.id.namespace, g.id.name) // A deleted group differs too.
+	return err == nil && !reflect.DeepEqual(stored, g.group)
 }
 
 // evaluateAlertingRules fills next, and returns the firing alerts that have ended.
@@ -175,7 +196,11 @@ func (g *groupRunner) evaluateRule(ctx context.Context, rule Rule, evaluationTim
 }
 
 func (g *groupRunner) setAlertBytes(size int) {
-	g.tenantAlertBytes.Add(int64(size - g.groupAlertBytes))
+	if growth := int64(size - g.groupAlertBytes); growth != 0 {
+		g.tenantAlertBytes.Add(growth)
+		g.nodeAlertBytes.Add(growth)
+		g.config.Memory.AddUnreservedBytes(growth)
+	}
 	g.groupAlertBytes = size
 }
 
@@ -188,7 +213,7 @@ func (g *groupRunner) advanceRule(ctx context.Context, rule Rule, previous alert
 	defer g.alertLock.Release(1)
 	err = g.config.Scheduler.Run(ctx, getSlotRequest(g.tenant), func(yield func() error) error {
 		previousBytes := previous.measureBytes()
-		maxBytes := previousBytes + max(maxTenantAlertBytes-int(g.tenantAlertBytes.Load()), 0)
+		maxBytes := previousBytes + g.getFreeAlertBytes()
 		present, err := buildAlerts(rule, series, maxBytes, checkpoint.NewCounter(yield))
 		if err != nil {
 			return err
@@ -215,7 +240,7 @@ func (g *groupRunner) querySeries(ctx context.Context, rule Rule, evaluationTime
 
 func (g *groupRunner) notify(ctx context.Context, current *evaluation, resolved []Alert) {
 	isUnchanged := maps.EqualFunc(g.sent, current.alerts, alertSet.hasEqualStates) && len(resolved) == 0
-	if isUnchanged && current.time.Sub(g.sendTime).Abs() < resendInterval {
+	if isUnchanged && current.time.Sub(g.sendTime).Abs() < resendInterval || !current.hasCurrentAlerts && g.hasHandedOver() {
 		return
 	}
 	var notifications []notification

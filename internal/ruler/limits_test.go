@@ -15,6 +15,7 @@ import (
 	prometheusmodel "github.com/prometheus/common/model"
 
 	"ringlog/internal/logql"
+	"ringlog/internal/memory"
 	"ringlog/internal/model"
 	"ringlog/internal/tenant"
 )
@@ -67,6 +68,23 @@ func TestAlertsOfATenantStayWithinTheLimit(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAlertsOfAllTenantsShareAQuota(t *testing.T) {
+	e := newTestEvaluator(t)
+	e.ruler.config.Memory = memory.NewManager(256 << 20)
+	runners := map[string]*tenantRunner{}
+	for index := range 1000 {
+		runners[strconv.Itoa(index)] = nil
+	}
+	e.ruler.runners.Store(&runners)
+	largePod := strings.Repeat("x", 64<<10)
+	requireEqual(t, "ok pending", e.evaluate(e.newRunner(), 0, largePod))
+	requireEqual(t, true, e.ruler.nodeAlertBytes.Swap(16<<20) > int64(len(largePod)))
+	runner := e.newRunner()
+	requireEqual(t, "ok inactive", e.evaluate(runner, 1))
+	requireEqual(t, "err inactive", e.evaluate(runner, 2, largePod))
+	requireEqual(t, "ok pending", e.evaluate(runner, 3, "small"))
 }
 
 func TestWriteRequestsAreBoundedByBytes(t *testing.T) {

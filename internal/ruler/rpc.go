@@ -18,17 +18,31 @@ var errNotEvaluating = status.Errorf(status.Unavailable, "the tenant's rules are
 
 // RegisterMethods registers the RPC methods.
 func (r *Ruler) RegisterMethods(server *transport.Server) {
-	transport.HandleTyped(server, transport.MethodCanEvaluateRules, func(context.Context, struct{}) (bool, error) {
-		canEvaluate := r.canEvaluate()
-		if canEvaluate && !r.hasAssignments.Load() {
-			// The caller continues until this node has taken its tenants back.
-			r.assignmentSignal.Notify()
-			return false, nil
-		}
-		return canEvaluate, nil
-	})
+	transport.HandleTyped(server, transport.MethodCanEvaluateRules, r.serveCanEvaluate)
 	transport.HandleTyped(server, transport.MethodReloadRules, r.serveReload)
 	transport.HandleTyped(server, transport.MethodGetRuleStatuses, r.serveStatus)
+}
+
+// serveCanEvaluate answers a later candidate, which takes over unless the result is true. A node without the bucket is ready, but
+// most of its queries fail. It keeps its runners, because the caller may be about to lose the bucket too.
+func (r *Ruler) serveCanEvaluate(_ context.Context, canCallerReadBucket bool) (bool, error) {
+	switch {
+	case !r.canEvaluate():
+	case canCallerReadBucket && !r.config.CanReadBucket():
+		r.handoverTime.Store(new(time.Now()))
+	case !r.hasAssignments.Load():
+		// The caller continues until this node has taken its tenants back.
+		r.assignmentSignal.Notify()
+	default:
+		return true, nil
+	}
+	return false, nil
+}
+
+// hasHandedOver reports whether another node probably has newer alerts, which this one cannot read.
+func (r *Ruler) hasHandedOver() bool {
+	handoverTime := r.handoverTime.Load()
+	return handoverTime != nil && time.Since(*handoverTime) < 2*assignmentInterval+callTimeout && !r.config.CanReadBucket()
 }
 
 func callPeer[Response, Request any](ctx context.Context, r *Ruler, peer model.Peer, method transport.Method, request Request) (Response, error) {
@@ -78,7 +92,7 @@ func (r *Ruler) getStatuses(ctx context.Context, tenant string) ([]GroupStatus, 
 
 func (r *Ruler) serveStatus(_ context.Context, tenant string) (statuses []GroupStatus, _ error) {
 	runner := (*r.runners.Load())[tenant]
-	if runner == nil || runner.getGroups() == nil {
+	if runner == nil || runner.getGroups() == nil || r.hasHandedOver() {
 		return nil, errNotEvaluating
 	}
 	for id, group := range runner.getGroups() {

@@ -49,6 +49,8 @@ type Config struct {
 	Scheduler *sched.Scheduler
 	// CheckReadiness returns an error while the node cannot answer queries.
 	CheckReadiness func() error
+	// CanReadBucket is that of tenant.Store.
+	CanReadBucket func() bool
 	// CheckActive returns an error for a suspended or deleted tenant, whose rules do not run.
 	CheckActive func(tenant string) error
 	// Query runs an instant query as a request of tenant.
@@ -69,6 +71,10 @@ type Ruler struct {
 	indexSignal, assignmentSignal wait.Signal
 	// hasAssignments is set while runners reflects the ring and the index.
 	hasAssignments atomic.Bool
+	// handoverTime is when this node last left its tenants to a candidate that can read the bucket.
+	handoverTime atomic.Pointer[time.Time]
+	// nodeAlertBytes is the sum of tenantRunner.tenantAlertBytes.
+	nodeAlertBytes atomic.Int64
 	// candidacy belongs to the goroutine of Run.
 	candidacy candidacy
 	// runners points to an immutable map of the tenants that this node evaluates.
@@ -86,6 +92,7 @@ func New(config Config) *Ruler {
 	r.operations = factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "ringlog_ruler_operations_total", Help: "Evaluations of rules, and requests with alerts or samples.",
 	}, []string{"operation", "outcome"})
+	r.operations.WithLabelValues("evaluate", "failed")
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "ringlog_ruler_tenants", Help: "Tenants whose rules this node evaluates."},
 		func() float64 { return float64(len(*r.runners.Load())) })
 	return r

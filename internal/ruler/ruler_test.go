@@ -158,20 +158,15 @@ func TestAlertLifeCycleContinuesOnAnyNode(t *testing.T) {
 	}
 }
 
-type (
-	unreadableBucket  struct{ bucket.Bucket }
-	unreachableBucket struct{ unreadableBucket }
-)
+type unreadableBucket struct{ bucket.Bucket }
 
 func (unreadableBucket) Get(context.Context, string, bucket.ETag) ([]byte, bucket.ETag, error) {
 	return nil, "", context.DeadlineExceeded
 }
 
-func (unreachableBucket) Put(context.Context, string, []byte) error { return context.DeadlineExceeded }
-
 func TestAlertFiresWithoutTheBucketAndSurvivesFailedQueries(t *testing.T) {
 	e := newTestEvaluator(t)
-	e.ruler.config.Bucket = unreachableBucket{}
+	e.ruler.config.Bucket = unreadableBucket{}
 	runner := e.newRunner()
 	requireEqual(t, "ok pending", e.evaluate(runner, 0, "a"))
 	requireEqual(t, "ok firing 6", e.evaluate(runner, 2, "a"))

@@ -50,12 +50,21 @@ func (t *tenantRunner) getGroups() map[groupID]*groupRunner {
 	return nil
 }
 
+// getFreeAlertBytes returns by how much the tenant's alerts may grow: within the node's quota or, so that others cannot silence
+// it (I9), within its equal share of that.
+func (t *tenantRunner) getFreeAlertBytes() int {
+	quota, usedBytes := max(t.config.Memory.GetBudgetBytes()/alertQuotaDivisor, maxTenantAlertBytes), t.tenantAlertBytes.Load()
+	share := quota / int64(max(len(*t.runners.Load()), 1))
+	return int(max(min(max(quota-t.nodeAlertBytes.Load(), share-usedBytes), maxTenantAlertBytes-usedBytes), 0))
+}
+
 func (t *tenantRunner) run(ctx context.Context) {
 	followDocument(ctx, t.config.Logger, t.getRulesDocument(t.tenant).ReadAndMark, t.reloadSignal, func(namespaces Namespaces) {
 		t.applyRules(ctx, namespaces)
 	})
 	for _, runner := range t.getGroups() {
 		runner.stop()
+		runner.setAlertBytes(0)
 	}
 }
 

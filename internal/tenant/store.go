@@ -73,6 +73,8 @@ type Store struct {
 	// nextRefresh is the refresh that has not started yet.
 	nextRefresh     atomic.Pointer[refresh]
 	refreshRequests wait.Signal
+	// lastPollTime is the end of the last poll of the bucket that succeeded.
+	lastPollTime atomic.Pointer[time.Time]
 }
 
 // refresh is one read of the registry. err is set before done is closed.
@@ -203,6 +205,9 @@ func (s *Store) pollBucket(ctx context.Context) {
 		current := s.nextRefresh.Swap(&refresh{done: make(chan struct{})})
 		refreshCtx, cancel := context.WithTimeout(ctx, refreshTimeout)
 		current.err = s.Load(refreshCtx)
+		if current.err == nil {
+			s.lastPollTime.Store(new(time.Now()))
+		}
 		close(current.done)
 		cancel()
 		if current.err != nil && ctx.Err() == nil {
@@ -210,6 +215,12 @@ func (s *Store) pollBucket(ctx context.Context) {
 		}
 		wait.Sleep(ctx, minRefreshGap)
 	}
+}
+
+// CanReadBucket reports whether one of the last polls of the settings has succeeded.
+func (s *Store) CanReadBucket() bool {
+	pollTime := s.lastPollTime.Load()
+	return pollTime != nil && time.Since(*pollTime) < 2*PropagationTime
 }
 
 func (s *Store) reportReloadError(source string, err error) {

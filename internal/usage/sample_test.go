@@ -14,6 +14,7 @@ import (
 	"ringlog/internal/bucket/document"
 	"ringlog/internal/catalog"
 	"ringlog/internal/goldentest"
+	"ringlog/internal/knownbug"
 	"ringlog/internal/memory"
 	"ringlog/internal/sched"
 )
@@ -205,4 +206,33 @@ func TestRestoreOfACopyWithOnlyTheMarkerOfTheOpenDayLeavesNoDamage(t *testing.T)
 	requireEqual(t, nil, c.store.Bucket().Delete(t.Context(), key))
 	requireEqual(t, nil, FinishRestore(t.Context(), c.store.Bucket()))
 	requireEqual(t, nil, VerifyDay(t.Context(), c.store.Bucket(), key))
+}
+
+func TestRebuiltManifestKeepsTheIngestionOfItsDay(t *testing.T) {
+	c := newFakeCluster(t)
+	c.measurement = &Measurement{}
+	c.advanceDays(0)
+	// The counter of a rebuilt manifest starts at 0, so at least these bytes are new.
+	c.measurement = &Measurement{TotalBytes: 30, ResetVersion: 1}
+	c.advanceDays(1)
+	knownbug.Expect(t, "A rebuilt manifest loses up to a day of usage", func() error {
+		if len(c.readAllRows()) == 0 {
+			return errors.New("no day has any usage")
+		}
+		return nil
+	})
+}
+
+func TestCountersSurviveACrash(t *testing.T) {
+	c := newFakeCluster(t)
+	c.measurement = &Measurement{}
+	c.advanceDays(0)
+	c.startService().CountScannedBytes("acme", 10)
+	c.advanceDays(1)
+	knownbug.Expect(t, "A crash loses scanned and refused bytes", func() error {
+		if len(c.readAllRows()) == 0 {
+			return errors.New("no day has the unsaved bytes")
+		}
+		return nil
+	})
 }
