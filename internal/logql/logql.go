@@ -131,6 +131,11 @@ func (q *Query) GetCanonical(currentTime int64) Canonical {
 	return Canonical{Text: q.String(), CurrentTime: currentTime}
 }
 
+// NewSelectorQuery returns the log query that keeps all entries of selector.
+func NewSelectorQuery(selector model.Selector) Canonical {
+	return Canonical{Text: syntax.Format(&syntax.LogQuery{Selector: selector})}
+}
+
 // String returns the canonical text of q.
 func (q *Query) String() string { return syntax.Format(q.tree) }
 

@@ -29,6 +29,27 @@ func getLevelOrigin(stream *currentStream, metadata *metadataSummary, line []byt
 	return 1 + uint64(metadata.clientLevel)
 }
 
+// HasChangedLevel reports whether the release that had the rules of this file may have stored a copy of entry with another level.
+func HasChangedLevel(key model.StreamKey, entry *model.Entry) bool {
+	if entry.Origin == 1+uint64(entry.Level) {
+		return false // The client has set the level.
+	}
+	var pairs []metadataPair
+	for name, value := range entry.Metadata.All() {
+		if string(name) == truncationMarker {
+			return true // A level field may have been dropped.
+		}
+		pairs = append(pairs, metadataPair{name: name, value: value})
+	}
+	labels := key.Labels()
+	clientLevel, _ := findLabelLevels(labels)
+	implied := selectFirstLevel(clientLevel, getImpliedLabelLevel(labels), getImpliedMetadataLevel(pairs))
+	if implied == noLevel {
+		implied = getImpliedLineLevel(viewString(entry.Line))
+	}
+	return implied != entry.Level
+}
+
 // getImpliedLabelLevel returns the level of the first level field among labels, or noLevel.
 func getImpliedLabelLevel(labels model.Labels) model.Level {
 	for _, label := range labels {

@@ -81,3 +81,30 @@ func TestI1OriginsDoNotFollowLevelDetection(t *testing.T) {
 	goldentest.RequireBytes(t, "level-origins.txt",
 		fmt.Appendf(nil, "origins %016x\nlevel names %016x\n", digest.Sum64(), xxh3.HashString(fmt.Sprint(levelNames))))
 }
+
+// The released rules give the level that a client can set without changing the origin, which the test above pins.
+func TestI1ChangedLevelFollowsFromTheStoredEntry(t *testing.T) {
+	corpus, changedCount := levelCorpus{rand.New(rand.NewPCG(2, 1))}, 0
+	for range 1000 {
+		labels, line, metadata := corpus.generatePairs("app", "a"), corpus.generateLine(0), corpus.generatePairs("user", "b")
+		decodeEntry := func() (model.StreamKey, *model.Entry) {
+			request := newProtobufRequest(inputStream{Labels: labels, Entries: []inputEntry{{testTime + 1, line, metadata}}})
+			batch, err := decodeBatch(new(Decoder), request)
+			if err != nil {
+				t.Fatal(err)
+			}
+			return batch.Runs[0].Key, &batch.Runs[0].Entries[0]
+		}
+		key, entry := decodeEntry()
+		metadata[model.DetectedLevelLabel] = entry.Level.String()
+		_, labeled := decodeEntry()
+		if actual := HasChangedLevel(key, entry); actual != (labeled.Origin != 0) {
+			t.Fatalf("HasChangedLevel is %t for labels %v, metadata %v and line %q", actual, labels, metadata, line)
+		} else if actual {
+			changedCount++
+		}
+	}
+	if changedCount == 0 {
+		t.Error("no level of the corpus has changed")
+	}
+}

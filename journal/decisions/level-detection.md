@@ -33,12 +33,26 @@ code wrote the golden digest of 80,000 origins.
 
 **A wrong guess** was that equal identities suffice. Two copies can now have different levels, and a metric query subtracted an arbitrary
 one: a count filtered by the stored level fell to 0 after the resend. It now keeps the earliest copy, as a merge does. A log query filters
-before it merges, so until compaction a filter on either level returns the line, once.
+before it merges, so until compaction a filter on either level returned the line, and paging through it could get 409.
 
-That stays a limit. A node that accepts a push cannot tell a resend from a late first attempt, since the bytes are equal. Giving the old level
+The push cannot fix that. A node that accepts a push cannot tell a resend from a late first attempt, since the bytes are equal. Giving the old level
 to every entry with a timestamp before the upgrade would make wrong levels permanent in each backfill. Keeping the later copy only moves the
-change to the other filter. A query could find the first copy, but only by reading the rows that its level filter rejects, in every source
-that overlaps an uncompacted one. That was not built.
+change to the other filter. So the query finds the first copy, and the question is when it must look.
+
+| Look if | Outcome |
+| --- | --- |
+| A source is from the earlier release | Wrong: a merge by this release keeps the old levels, in an object that looks new |
+| The timestamp precedes the upgrade | Needs a stored time that outlasts a rebuilt ring and a restore |
+| The frozen rules give a returned line another level, and an unchecked source has its timestamp | Chosen. It needs no state |
+
+A log query with a filter on the level then looks up the earliest copies of those lines, and searches again without the ones that differ. The
+check took 2.3 to 4.6 µs for each returned line on a busy machine, and selected none of 85,000 lines of `varied-mixed`, `test-scale` and `wide`. A
+tenant whose lines the old rules misjudged, such as Windows events, pays one more round trip for each such search of uncompacted data.
+
+The stricter test also found three faults of counts. A filter with a parser deselected the first copy before its fingerprint was listed. The
+base won although it had the later copy, so its level is now the one that is subtracted. And whole attempts counted as equal despite their levels.
+
+A live tail follows arrivals, so one that is open during the resend shows the line once, with the resend's level.
 
 ## Colons
 

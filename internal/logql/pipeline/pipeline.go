@@ -180,6 +180,12 @@ func (p *Pipeline) Columns() Columns {
 	return columns
 }
 
+// FiltersByLevel reports whether the level of an entry can decide whether the pipeline keeps it.
+func (p *Pipeline) FiltersByLevel() bool {
+	input := p.plan(demand{}, func(compiledStage, *demand) {})
+	return new(input.getProjection()).includes(levelName)
+}
+
 // getColumns returns the parts of an entry that output depends on, apart from p.lineFilters.
 func (p *Pipeline) getColumns(output demand) Columns {
 	input := p.plan(output, func(compiledStage, *demand) {})

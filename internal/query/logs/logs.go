@@ -157,9 +157,13 @@ func (s *Service) runQuery(
 		if err != nil {
 			return err
 		}
+		var unfiltered *logql.Canonical
+		if request.Query.Log.FiltersByLevel() && request.Arrivals == nil {
+			unfiltered = new(logql.NewSelectorQuery(request.Query.Log.Selector()))
+		}
 		return execute(ctx, &logQuery{
 			service: s, query: query, scope: scope, canonical: s.getCanonical(request), direction: request.Direction,
-			arrivals: request.Arrivals, keepsAllEntries: request.Query.Log.KeepsAllEntries() && request.Arrivals == nil,
+			arrivals: request.Arrivals, keepsAllEntries: request.Query.Log.KeepsAllEntries() && request.Arrivals == nil, unfiltered: unfiltered,
 		})
 	})
 }

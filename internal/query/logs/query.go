@@ -21,6 +21,8 @@ const (
 	minPageDivisor = 8
 	// windowObjectCount is the number of a manifest's objects that a query lists at a time.
 	windowObjectCount = 16 << 10
+	// excludedEntryBytes allows for the copies of an identity in requests.
+	excludedEntryBytes = 32
 )
 
 // logQuery finds the entries of one log query. Its methods return them in direction.
@@ -31,6 +33,9 @@ type logQuery struct {
 	direction       Direction
 	keepsAllEntries bool
 	arrivals        *model.TimeRange
+	// unfiltered is the selector alone if the filter depends on the level, and otherwise nil. See levels.go, also for excluded.
+	unfiltered *logql.Canonical
+	excluded   []uint64
 	// scope holds the unexpired entries of all pages.
 	scope wire.Cell
 	// tracker covers the part of the time range that is being searched.
@@ -43,7 +48,7 @@ type logQuery struct {
 }
 
 func (l *logQuery) newScanParameters(bounds wire.Cell, limit int) scanParameters {
-	return scanParameters{Query: l.canonical, Cell: bounds, Direction: l.direction, Limit: limit, Arrivals: l.arrivals}
+	return scanParameters{Query: l.canonical, Cell: bounds, Direction: l.direction, Limit: limit, Arrivals: l.arrivals, Excluded: l.excluded}
 }
 
 // pageVisitor takes the next entries of the result, and adds what it keeps of them to retainedBytes. It alone refuses a result
@@ -115,14 +120,16 @@ func (l *logQuery) trackWindow(ctx context.Context, timestamp int64) (err error)
 func (l *logQuery) findFirst(ctx context.Context, bounds wire.Cell, limit int) (found []*candidate, isTruncated bool, _ error) {
 	maxBytes := l.query.GetMaxResultBytes()
 	maxBytes = max(maxBytes+1, l.retainedBytes+maxBytes/minPageDivisor)
-	retainedBytes := l.retainedBytes
+	retainedBytes, excludedCount := l.retainedBytes, len(l.excluded)
 	defer func() { l.retainedBytes = retainedBytes }()
 	for len(found) < limit && !isTruncated && !bounds.TimeRange.IsEmpty() {
 		if err := l.trackWindow(ctx, l.direction.getFirstTimestamp(bounds.TimeRange)); err != nil {
 			return nil, false, err
 		}
-		l.retainedBytes = retainedBytes + sumSizes(found...)
-		s := l.newSearch(l.newScanParameters(bounds, limit-len(found)))
+		l.retainedBytes = retainedBytes + sumSizes(found...) + int64(excludedEntryBytes*len(l.excluded))
+		// A limit that grows with the exclusions finds all of them in few searches.
+		missingCount := limit - len(found)
+		s := l.newSearch(l.newScanParameters(bounds, max(missingCount, min(2*(len(l.excluded)-excludedCount), MaxLimit))))
 		s.collector.maxBytes = max(maxBytes-l.retainedBytes, 1)
 		window := &s.parameters.Cell
 		window.TimeRange = window.TimeRange.Intersect(l.tracker.GetSnapshot().TimeRange)
@@ -134,7 +141,12 @@ func (l *logQuery) findFirst(ctx context.Context, bounds wire.Cell, limit int) (
 		if err != nil {
 			return nil, false, err
 		}
-		found, isTruncated = append(found, added...), s.collector.Limit < s.parameters.Limit
+		if hasExcluded, err := l.excludeResentLevels(ctx, added); err != nil {
+			return nil, false, err
+		} else if hasExcluded {
+			continue
+		}
+		found, isTruncated = append(found, added[:min(len(added), missingCount)]...), s.collector.Limit < missingCount
 		bounds = l.advance(bounds, l.direction.reverse().getFirstTimestamp(window.TimeRange), 1)
 	}
 	return found, isTruncated, nil

@@ -38,6 +38,10 @@ type scanParameters struct {
 	Arrivals *model.TimeRange `cbor:"7,keyasint,omitempty"`
 	// After, if not nil, selects only the copies that follow it.
 	After *candidate `cbor:"8,keyasint,omitempty"`
+	// Timestamps, unless it is empty, is sorted and holds those of Identities, which spares reading other lines.
+	Timestamps []int64 `cbor:"9,keyasint,omitempty"`
+	// Excluded is sorted, and omits the entries whose StoredEntry.HashIdentity it has.
+	Excluded []uint64 `cbor:"10,keyasint,omitempty"`
 }
 
 // entryScan scans the sources of one task into a collector, which removes the duplicates.
@@ -50,6 +54,8 @@ type entryScan struct {
 	processor       *logql.Processor
 	collector       collector
 	identities      []uint64
+	timestamps      []int64
+	excluded        []uint64
 	arrivals        *model.TimeRange
 	after           *candidate
 	// visitRows is collectRows, unless the scan needs only timestamps.
@@ -75,6 +81,7 @@ func newEntryScan(ctx context.Context, task *worker.Task, parameters *scanParame
 	s := &entryScan{
 		task: task, options: query.Log.NewScanOptions(parameters.Cell.Keys, parameters.Cell.TimeRange), processor: query.Log.NewProcessor(),
 		identities: parameters.Identities, arrivals: parameters.Arrivals, after: parameters.After, collector: newCollector(parameters),
+		timestamps: parameters.Timestamps, excluded: parameters.Excluded,
 	}
 	s.visitRows = s.collectRows
 	s.keepsAllEntries = query.Log.KeepsAllEntries() && s.listsAllEntries()
@@ -210,6 +217,9 @@ func (s *entryScan) scanUnits(ctx context.Context, units []scanUnit) error {
 
 func (s *entryScan) collectRows(ctx context.Context, rows *block.Rows) error {
 	keepTimeRange(rows, s.collector.narrow(s.options.TimeRange))
+	if len(s.timestamps) > 0 {
+		keepTimestamps(rows, s.timestamps)
+	}
 	if err := s.processor.FilterRows(rows); err != nil || len(rows.Spans) == 0 {
 		return err
 	}
@@ -282,7 +292,7 @@ func (s *entryScan) collectSpan(ctx context.Context, rows *block.Rows, span bloc
 }
 
 func (s *entryScan) listsAllEntries() bool {
-	return len(s.identities) == 0 && s.arrivals == nil && s.after == nil
+	return len(s.identities)+len(s.excluded) == 0 && s.arrivals == nil && s.after == nil
 }
 
 func (s *entryScan) isListed(key model.StreamKey, entry *model.Entry) bool {
@@ -292,9 +302,11 @@ func (s *entryScan) isListed(key model.StreamKey, entry *model.Entry) bool {
 	if s.after != nil && s.collector.direction.compareCopies(StoredEntry{key, entry}, s.after.getStored()) <= 0 {
 		return false
 	}
-	if len(s.identities) == 0 {
+	if len(s.identities)+len(s.excluded) == 0 {
 		return true
 	}
-	_, isListed := slices.BinarySearch(s.identities, StoredEntry{key, entry}.HashIdentity())
-	return isListed
+	identity := StoredEntry{key, entry}.HashIdentity()
+	_, isListed := slices.BinarySearch(s.identities, identity)
+	_, isExcluded := slices.BinarySearch(s.excluded, identity)
+	return (isListed || len(s.identities) == 0) && !isExcluded
 }

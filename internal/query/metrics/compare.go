@@ -158,7 +158,8 @@ func (m *comparison) addBaseCopies(duplicates [][]entryCopy) {
 				matched = &match{}
 				matches[found.getFingerprint()] = matched
 			}
-			matched.copies = append(matched.copies, found.withoutOrder())
+			found.Source = baseSource
+			matched.copies = append(matched.copies, found)
 		}
 	}
 	if len(matches) == 0 {

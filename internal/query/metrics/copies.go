@@ -7,6 +7,7 @@ import (
 
 	"ringlog/internal/block"
 	"ringlog/internal/block/frame"
+	"ringlog/internal/model"
 	"ringlog/internal/storage/probe"
 )
 
@@ -24,7 +25,8 @@ type entryCopy struct {
 	// depends on it, and so does the level, if two releases have detected different ones.
 	Arrival  int64
 	Position uint32
-	// Source is the index of the copy's source among those that the task has read.
+	Level    model.Level
+	// Source is the index of the copy's source among those that the task has read. A duplicate has baseSource if the base has it.
 	Source int
 }
 
@@ -69,7 +71,7 @@ func describeRow(rows *block.Rows, key *hashedKey, row uint32, contentDigest pro
 	identity = binary.LittleEndian.AppendUint32(identity, entry.Occurrence)
 	return entryCopy{
 		Timestamp: entry.Timestamp, Hash: probe.HashRow(rows, row, key.hash), Digest: sha256.Sum256(append(identity, key.digest[:]...)),
-		Arrival: entry.Arrival, Position: entry.Position,
+		Arrival: entry.Arrival, Position: entry.Position, Level: entry.Level,
 	}
 }
 
@@ -90,7 +92,7 @@ func describeMarkedRows(rows *block.Rows, marks []bool, visit func(row uint32, d
 }
 
 // copyFields is the number of the integer fields of an entryCopy.
-const copyFields = 5
+const copyFields = 6
 
 // encodeCopies returns a frame with a column for each field, or nil if there is no copy.
 func encodeCopies(copies []entryCopy) []byte {
@@ -100,7 +102,9 @@ func encodeCopies(copies []entryCopy) []byte {
 	columns := make([]int64, copyFields*len(copies))
 	digests := make([]byte, 0, sha256.Size*len(copies))
 	for index, listed := range copies {
-		for field, value := range [copyFields]int64{listed.Timestamp, int64(listed.Hash), listed.Arrival, int64(listed.Position), int64(listed.Source)} {
+		for field, value := range [copyFields]int64{
+			listed.Timestamp, int64(listed.Hash), listed.Arrival, int64(listed.Position), int64(listed.Source), int64(listed.Level),
+		} {
 			columns[field*len(copies)+index] = value
 		}
 		digests = append(digests, listed.Digest[:]...)
@@ -131,7 +135,7 @@ func decodeCopies(data []byte) ([]entryCopy, error) {
 	for index := range copies {
 		copies[index] = entryCopy{
 			Timestamp: columns[0][index], Hash: uint32(columns[1][index]), Digest: probe.Digest(digests[index*sha256.Size:]),
-			Arrival: columns[2][index], Position: uint32(columns[3][index]), Source: int(columns[4][index]),
+			Arrival: columns[2][index], Position: uint32(columns[3][index]), Source: int(columns[4][index]), Level: model.Level(columns[5][index]),
 		}
 	}
 	return copies, decoder.End()

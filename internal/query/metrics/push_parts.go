@@ -60,7 +60,10 @@ func (b *resultBuilder) addParts(rows *block.Rows) error {
 			part := &b.parts[len(b.parts)-1]
 			part.MinPosition, part.MaxPosition = min(part.MinPosition, entry.Position), max(part.MaxPosition, entry.Position)
 			if needsSum {
-				part.Sum.Add(hasher.HashEntry(&entry))
+				// Attempts with different levels are unequal, since only the earliest may count.
+				hash := hasher.HashEntry(&entry)
+				hash.Low += hash.High * uint64(entry.Level)
+				part.Sum.Add(hash)
 			}
 		}
 	}

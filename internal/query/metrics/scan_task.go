@@ -19,7 +19,7 @@ import (
 // scanTask is a run of scanProcedure.
 type scanTask struct {
 	resultBuilder
-	dependsOnOrder bool
+	dependsOnOrder, filtersByLevel bool
 	// leafPartial is partial if the task has a leaf. Only such a task has summaries or cached matches.
 	leafPartial *logql.Partial
 	summaries   *memory.Cache[string, *summary.Summary]
@@ -31,7 +31,9 @@ type scanTask struct {
 	candidates []probe.Fingerprint
 	// duplicateCounts holds the elements of Duplicates that have not been found yet.
 	duplicateCounts map[entryCopy]int
-	marks           []bool
+	// baseCopies holds those of them that the base has.
+	baseCopies map[probe.Digest]*entryCopy
+	marks      []bool
 	// countedParts holds the elements of Parts. Each Source is that of the rows that the task has kept for it.
 	countedParts map[attemptKey][]pushPart
 }
@@ -75,7 +77,7 @@ func (s *scanTask) prepareScan(ctx context.Context, config Config) (options bloc
 	if len(parameters.Sum) > 0 {
 		s.partial, options, err = config.NewSum(ctx, s.task, parameters.Sum, cell)
 	} else if leaf, err = parameters.Leaf.parseLeaf(); err == nil {
-		s.dependsOnOrder = leaf.DependsOnOrder()
+		s.dependsOnOrder, s.filtersByLevel = leaf.DependsOnOrder(), leaf.Pipeline.FiltersByLevel()
 		s.leafPartial = s.newPartial(leaf, config, checkpoint)
 		s.partial, options = s.leafPartial, leaf.NewScanOptions(cell.Keys, cell.TimeRange)
 	}
@@ -127,7 +129,11 @@ func (s *scanTask) decodeCandidates() error {
 		return err
 	}
 	s.duplicateCounts = make(map[entryCopy]int, len(copies))
-	for _, duplicate := range copies {
+	s.baseCopies = map[probe.Digest]*entryCopy{}
+	for index, duplicate := range copies {
+		if duplicate.Source == baseSource {
+			s.baseCopies[duplicate.Digest], duplicate = &copies[index], duplicate.withoutOrder()
+		}
 		duplicate.Source = 0
 		s.duplicateCounts[duplicate]++
 		s.candidates = append(s.candidates, duplicate.getFingerprint())
@@ -201,11 +207,15 @@ func (s *scanTask) visitRows(ctx context.Context, rows *block.Rows) error {
 	if err == nil && len(rows.Spans) > 0 && s.listsParts() {
 		err = s.addParts(rows)
 	}
+	if err == nil && len(rows.Spans) > 0 && s.fingerprints != nil && s.filtersByLevel {
+		// A copy that the filter rejects still makes a later one with another level a duplicate.
+		err = s.addFingerprints(rows)
+	}
 	if err == nil && len(rows.Spans) > 0 && s.partial != nil {
 		s.recordMatches(rows)
 		err = s.aggregateRows(rows)
 	}
-	if err == nil && len(rows.Spans) > 0 && s.fingerprints != nil {
+	if err == nil && len(rows.Spans) > 0 && s.fingerprints != nil && !s.filtersByLevel {
 		err = s.addFingerprints(rows)
 	}
 	if err == nil && (s.fingerprints != nil || s.parameters.Step == stepIdentify || s.listsParts()) {
@@ -237,7 +247,11 @@ func (s *scanTask) selectRows(rows *block.Rows) error {
 	}
 	err := describeMarkedRows(rows, s.marks, func(row uint32, described entryCopy) {
 		if s.duplicateCounts[described] == 0 {
-			described = described.withoutOrder() // The base may have the entry.
+			// If the base has the later copy, this one counts, so the level of that one is subtracted.
+			if base := s.baseCopies[described.Digest]; base != nil && described.Arrival < base.Arrival {
+				rows.Levels[row] = int64(base.Level)
+			}
+			described = described.withoutOrder()
 		}
 		s.marks[row] = s.duplicateCounts[described] > 0
 		if s.marks[row] {
