@@ -112,3 +112,17 @@ groups:
         labels: {severity: info}
         annotations:
           summary: "Pushes of tenant {{ $labels.tenant }} are refused at {{ $value | humanize1024 }}B/s."
+
+      - alert: RinglogRulesFailing
+        expr: sum by (operation) (rate(ringlog_ruler_operations_total{outcome!="ok"}[5m])) / sum by (operation) (rate(ringlog_ruler_operations_total[5m])) > 0.1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the rules' {{ $labels.operation }} operations fail or are missed, so tenants may miss alerts."
+
+      - alert: RinglogErasureBlocked
+        expr: max(ringlog_erasure_due_requests) > 0 and sum(increase(ringlog_erasure_failures_total[1h])) > 0
+        for: 3h
+        labels: {severity: warning}
+        annotations:
+          summary: "Deleted lines are hidden, but still stored. A node logs the cause with 'their removal is incomplete'."
