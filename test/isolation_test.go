@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -22,6 +23,8 @@ const (
 	ownLine     = "ownfield=ownvalue"
 	allStreams  = `query={service_name=~".+"}`
 	lokiAPIPath = "/loki/api/v1/"
+
+	grpcExportPath = "/opentelemetry.proto.collector.logs.v1.LogsService/Export"
 )
 
 // isolationCase is a request of the tenant "own", and its expected response.
@@ -41,6 +44,8 @@ func newReadCase(parameter string, expectedTexts ...string) isolationCase {
 var isolationCases = map[string]isolationCase{
 	"push":                             {scope: "write", body: `{"streams":[]}`, expectedCode: http.StatusBadRequest, expectedTexts: []string{"streams"}},
 	"/otlp/v1/logs":                    {scope: "write", body: `{"resourceLogs":[]}`, expectedCode: http.StatusOK, expectedTexts: []string{"{}"}},
+	"/v1/logs":                         {scope: "write", body: `{"resourceLogs":[]}`, expectedCode: http.StatusOK, expectedTexts: []string{"{}"}},
+	grpcExportPath:                     {scope: "write", expectedCode: http.StatusUnsupportedMediaType},
 	"delete":                           {scope: "delete", parameter: `query={app="none"}`, expectedCode: http.StatusNoContent},
 	"GET delete":                       {scope: "delete", expectedCode: http.StatusOK, expectedTexts: []string{"ownRequest"}},
 	"DELETE delete":                    {scope: "delete", parameter: "request_id=unknown", expectedCode: http.StatusNotFound},
@@ -70,6 +75,9 @@ var isolationCases = map[string]isolationCase{
 	"usage":                            newReadCase("", `"tenant":"own"`, `"retention":"30d"`),
 	"tail":                             {scope: "read", parameter: allStreams, expectedCode: http.StatusSwitchingProtocols, expectedTexts: []string{ownLine}},
 }
+
+// tenantlessRoutes matches the routes of operators and the public ones.
+var tenantlessRoutes = regexp.MustCompile(` /(admin|debug)/|^GET /(metrics|ready|\{\$\}|static/.*|loki/api/v1/status/buildinfo)$`)
 
 type testToken struct{ ID, Credential string }
 
@@ -161,7 +169,7 @@ func TestTenantsAreIsolatedOnEveryEndpoint(t *testing.T) {
 		for _, route := range node.ListRoutes() {
 			method, path, _ := strings.Cut(route, " ")
 			caseName := strings.TrimPrefix(strings.TrimPrefix(path, lokiAPIPath), "/api/prom/")
-			if caseName == path && !strings.HasPrefix(path, "/prometheus/") && !strings.HasPrefix(path, "/otlp/") || path == lokiAPIPath+"status/buildinfo" {
+			if tenantlessRoutes.MatchString(route) {
 				continue
 			}
 			testCase, isCovered := isolationCases[method+" "+caseName]

@@ -115,14 +115,14 @@ func TestEveryRouteChecksAccess(t *testing.T) {
 		method, path, _ := strings.Cut(route, " ")
 		expectedCodes := map[string]int{"": http.StatusUnauthorized, "unknown": http.StatusUnauthorized}
 		switch {
-		case path == lokiPrefix+"/push" || path == "/otlp/v1/logs" || path == "/api/prom/push":
-			expectedCodes["acme-reader"], expectedCodes["operator"] = http.StatusForbidden, http.StatusForbidden
+		case strings.HasPrefix(path, "/admin/") || path == "/metrics":
+			expectedCodes["acme-reader"], expectedCodes["acme-writer"] = http.StatusForbidden, http.StatusForbidden
 		case path == lokiPrefix+"/delete":
 			expectedCodes["acme-reader"], expectedCodes["acme-writer"], expectedCodes["operator"] = http.StatusForbidden, http.StatusForbidden, http.StatusForbidden
-		case strings.HasPrefix(path, lokiPrefix):
+		case strings.HasPrefix(path, lokiPrefix) && path != lokiPrefix+"/push":
 			expectedCodes["acme-writer"], expectedCodes["operator"] = http.StatusForbidden, http.StatusForbidden
 		default:
-			expectedCodes["acme-reader"], expectedCodes["acme-writer"] = http.StatusForbidden, http.StatusForbidden
+			expectedCodes["acme-reader"], expectedCodes["operator"] = http.StatusForbidden, http.StatusForbidden
 		}
 		for token, expected := range expectedCodes {
 			request, recorder := httptest.NewRequest(method, path, nil), httptest.NewRecorder()

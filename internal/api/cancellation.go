@@ -19,18 +19,22 @@ func classifyCancellation(request *http.Request, err error) error {
 // looks like one that has left, but reads the response, and agents do not retry a 499.
 func hideCanceledStatus(handler http.Handler) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
-		handler.ServeHTTP(canceledStatusWriter{writer}, request)
+		handler.ServeHTTP(clientStatusWriter{writer}, request)
 	}
 }
 
-type canceledStatusWriter struct{ http.ResponseWriter }
+// clientStatusWriter replaces the status that the metrics record by the one that the client needs.
+type clientStatusWriter struct{ http.ResponseWriter }
 
 // Unwrap serves http.ResponseController.
-func (w canceledStatusWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+func (w clientStatusWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
-func (w canceledStatusWriter) WriteHeader(code int) {
+func (w clientStatusWriter) WriteHeader(code int) {
 	if code == int(status.Canceled) {
 		code = prepareErrorResponse(w.Header(), &status.Error{Code: status.Unavailable})
+	}
+	if code >= http.StatusBadRequest && w.Header().Get(grpcStatusHeader) != "" {
+		code = http.StatusOK // gRPC has no other HTTP status.
 	}
 	w.ResponseWriter.WriteHeader(code)
 }

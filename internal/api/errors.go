@@ -32,7 +32,7 @@ func prepareErrorResponse(header http.Header, err error) int {
 
 // errorWritersByPath holds the endpoints whose protocol defines the body of an error.
 var errorWritersByPath = map[string]func(http.ResponseWriter, *http.Request, error){
-	otlpPath: writeOTLPError,
+	otlpPath: writeOTLPError, defaultOTLPPath: writeOTLPError, grpcExportPath: writeGRPCError,
 }
 
 // WriteError writes err as the response to request, in the format of the endpoint's protocol. It needs no route, so that a
@@ -42,6 +42,10 @@ func WriteError(writer http.ResponseWriter, request *http.Request, err error) {
 		writeError(writer, request, err)
 		return
 	}
+	writeTextError(writer, request, err)
+}
+
+func writeTextError(writer http.ResponseWriter, _ *http.Request, err error) {
 	http.Error(writer, strings.ToValidUTF8(err.Error(), "\uFFFD"), prepareErrorResponse(writer.Header(), err))
 }
 

@@ -19,13 +19,24 @@ func (s *server) serveOTLPPush(writer http.ResponseWriter, request *http.Request
 	if err != nil {
 		return err
 	}
-	jsonBody, protobufBody := map[string]any{}, []byte(nil)
+	jsonBody := map[string]any{}
 	if message := strings.ToValidUTF8(rejection.Message, "\uFFFD"); message != "" {
 		jsonBody["partialSuccess"] = map[string]string{"rejectedLogRecords": strconv.Itoa(rejection.EntryCount), "errorMessage": message}
-		protobufBody = protowire.AppendBytes(protowire.AppendTag(nil, 1, protowire.BytesType), encodeNumberAndText(rejection.EntryCount, message))
 	}
-	writeOTLPResponse(writer, request, http.StatusOK, jsonBody, protobufBody)
+	writeOTLPResponse(writer, request, http.StatusOK, jsonBody, encodeExportResponse(rejection))
 	return nil
+}
+
+// encodeExportResponse returns the protobuf form of an ExportLogsServiceResponse.
+func encodeExportResponse(rejection push.Rejection) []byte {
+	if rejection.Message == "" {
+		return nil
+	}
+	return appendBytesField(nil, 1, encodeNumberAndText(rejection.EntryCount, strings.ToValidUTF8(rejection.Message, "\uFFFD")))
+}
+
+func appendBytesField(message []byte, number protowire.Number, content []byte) []byte {
+	return protowire.AppendBytes(protowire.AppendTag(message, number, protowire.BytesType), content)
 }
 
 // The codes of google.rpc.Status.
@@ -35,6 +46,7 @@ const (
 	grpcDeadlineExceeded  = 4
 	grpcPermissionDenied  = 7
 	grpcResourceExhausted = 8
+	grpcUnimplemented     = 12
 	grpcInternal          = 13
 	grpcUnavailable       = 14
 	grpcUnauthenticated   = 16

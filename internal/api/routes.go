@@ -9,7 +9,8 @@ import (
 	"ringlog/internal/ui"
 )
 
-const otlpPath = "/otlp/v1/logs"
+// otlpPath is the path that Loki has, and defaultOTLPPath the one that exporters use unless they are told otherwise.
+const otlpPath, defaultOTLPPath = "/otlp/v1/logs", "/v1/logs"
 
 func (s *server) registerRoutes() {
 	s.handlePublic(ui.PagePattern, adaptHandler(ui.ServeFile))
@@ -20,6 +21,8 @@ func (s *server) registerRoutes() {
 	s.handlePush("POST "+lokiPrefix+"/push", push.ParseLokiHeaders, s.serveLokiPush)
 	s.handlePush("POST /api/prom/push", push.ParseLokiHeaders, s.serveLokiPush)
 	s.handlePush("POST "+otlpPath, push.ParseOTLPHeaders, s.serveOTLPPush)
+	s.handlePush("POST "+defaultOTLPPath, push.ParseOTLPHeaders, s.serveOTLPPush)
+	s.handlePush("POST "+grpcExportPath, parseGRPCHeaders, s.serveGRPCPush)
 	s.registerDeletionRoutes()
 
 	s.handleRead("/query_range", s.serveQueryRange)
