@@ -40,12 +40,34 @@ func newReadCase(parameter string, expectedTexts ...string) isolationCase {
 	return isolationCase{scope: "read", parameter: parameter, expectedCode: http.StatusOK, expectedTexts: expectedTexts}
 }
 
+var (
+	emptyNDJSONCase   = isolationCase{scope: "write", expectedCode: http.StatusNoContent}
+	emptyDocumentCase = isolationCase{scope: "write", expectedCode: http.StatusBadRequest, expectedTexts: []string{`"status":400`}}
+	emptySplunkCase   = isolationCase{scope: "write", expectedCode: http.StatusBadRequest, expectedTexts: []string{`"code":5`}}
+	clusterInfoCase   = isolationCase{scope: "write", expectedCode: http.StatusOK}
+)
+
 // isolationCases must have a case for the path, or the method and path, of every tenant route. The pushes store nothing.
 var isolationCases = map[string]isolationCase{
 	"push":                             {scope: "write", body: `{"streams":[]}`, expectedCode: http.StatusBadRequest, expectedTexts: []string{"streams"}},
 	"/otlp/v1/logs":                    {scope: "write", body: `{"resourceLogs":[]}`, expectedCode: http.StatusOK, expectedTexts: []string{"{}"}},
 	"/v1/logs":                         {scope: "write", body: `{"resourceLogs":[]}`, expectedCode: http.StatusOK, expectedTexts: []string{"{}"}},
 	grpcExportPath:                     {scope: "write", expectedCode: http.StatusUnsupportedMediaType},
+	"/ndjson":                          emptyNDJSONCase,
+	"/{$}":                             emptyNDJSONCase,
+	"/_bulk":                           emptyDocumentCase,
+	"/{index}/_bulk":                   emptyDocumentCase,
+	"/{index}/_doc":                    emptyDocumentCase,
+	"/system/events":                   emptyDocumentCase,
+	"/_cluster/health":                 clusterInfoCase,
+	"/_template/{name}":                clusterInfoCase,
+	"/_template/telegraf":              clusterInfoCase,
+	"/_index_template/{name}":          clusterInfoCase,
+	"/services/collector":              emptySplunkCase,
+	"/services/collector/event":        emptySplunkCase,
+	"/services/collector/event/1.0":    emptySplunkCase,
+	"/services/collector/raw":          emptySplunkCase,
+	"/services/collector/raw/1.0":      emptySplunkCase,
 	"delete":                           {scope: "delete", parameter: `query={app="none"}`, expectedCode: http.StatusNoContent},
 	"GET delete":                       {scope: "delete", expectedCode: http.StatusOK, expectedTexts: []string{"ownRequest"}},
 	"DELETE delete":                    {scope: "delete", parameter: "request_id=unknown", expectedCode: http.StatusNotFound},
@@ -77,7 +99,7 @@ var isolationCases = map[string]isolationCase{
 }
 
 // tenantlessRoutes matches the routes of operators and the public ones.
-var tenantlessRoutes = regexp.MustCompile(` /(admin|debug)/|^GET /(metrics|ready|\{\$\}|static/.*|loki/api/v1/status/buildinfo)$`)
+var tenantlessRoutes = regexp.MustCompile(` /(admin|debug)/|^GET /(metrics|ready|\{\$\}|static/.*|services/collector/health.*|loki/api/v1/status/buildinfo)$`)
 
 type testToken struct{ ID, Credential string }
 
@@ -115,7 +137,7 @@ func (c apiClient) sendCase(method, path string, testCase isolationCase) respons
 		c.send(http.MethodPost, lokiAPIPath+"rules/"+ruleGroup, []byte(formatRuleGroup(ruleGroup)))
 	}
 	path = strings.NewReplacer("{namespace}", ruleGroup, "{group}", ruleGroup).Replace(path)
-	path = strings.NewReplacer("label/{name}", "label/app", "field/{name}", "field/ownfield").Replace(path)
+	path = strings.NewReplacer("label/{name}", "label/app", "field/{name}", "field/ownfield", "{$}", "").Replace(path)
 	if testCase.scope == "delete" && testCase.expectedCode == http.StatusNoContent {
 		return c.send(method, path+"?"+encodeParameters(testCase.parameter, "start=0", "end=1"), nil)
 	}

@@ -11,8 +11,8 @@ groups:
 
       - alert: RinglogPushErrors
         expr: |
-          sum(rate(ringlog_http_request_duration_seconds_count{route=~".*(/push|/logs|/Export)", code=~"5.."}[5m]))
-            / sum(rate(ringlog_http_request_duration_seconds_count{route=~".*(/push|/logs|/Export)"}[5m])) > 0.01
+          sum(rate(ringlog_http_request_duration_seconds_count{route=~"(POST|PUT) .*(/push|/logs|/Export|/ndjson|/_bulk|/_doc|/events|/collector.*|/.[$].)", code=~"5.."}[5m]))
+            / sum(rate(ringlog_http_request_duration_seconds_count{route=~"(POST|PUT) .*(/push|/logs|/Export|/ndjson|/_bulk|/_doc|/events|/collector.*|/.[$].)"}[5m])) > 0.01
         for: 5m
         labels: {severity: critical}
         annotations:
@@ -30,7 +30,7 @@ groups:
       - alert: RinglogSlowPushes
         expr: |
           histogram_quantile(0.99,
-            sum by (le) (rate(ringlog_http_request_duration_seconds_bucket{route=~".*(/push|/logs|/Export)"}[5m]))) > 1
+            sum by (le) (rate(ringlog_http_request_duration_seconds_bucket{route=~"(POST|PUT) .*(/push|/logs|/Export|/ndjson|/_bulk|/_doc|/events|/collector.*|/.[$].)"}[5m]))) > 1
         for: 15m
         labels: {severity: warning}
         annotations:

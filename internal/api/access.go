@@ -194,7 +194,7 @@ func getHeaderTenant(request *http.Request) (string, error) {
 // name of the Basic scheme. A header in another form is an error, since ignoring it could select another tenant.
 func getCredential(request *http.Request) (username, credential string, err error) {
 	scheme, value, _ := strings.Cut(request.Header.Get("Authorization"), " ")
-	if scheme == "" || strings.EqualFold(scheme, "Bearer") {
+	if scheme == "" || strings.EqualFold(scheme, "Bearer") || strings.EqualFold(scheme, "Splunk") {
 		return "", strings.TrimSpace(value), nil
 	}
 	username, credential, isBasic := request.BasicAuth()

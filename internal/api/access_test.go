@@ -106,7 +106,10 @@ func TestAccess(t *testing.T) {
 
 // A request that passed the access check would reach a service that this handler does not have.
 func TestEveryRouteChecksAccess(t *testing.T) {
-	publicRoutes := []string{"GET /ready", "GET " + lokiPrefix + "/status/buildinfo", ui.PagePattern, ui.AssetPattern}
+	publicRoutes := []string{
+		"GET /ready", "GET " + lokiPrefix + "/status/buildinfo", ui.PagePattern, ui.AssetPattern,
+		"GET " + splunkPrefix + "/health", "GET " + splunkPrefix + "/health/1.0",
+	}
 	handler := NewHandler(Config{Access: Access{IsLoopback: true, VerifyToken: verifyTestToken}, Registry: prometheus.NewRegistry()})
 	for _, route := range ListRoutes() {
 		if slices.Contains(publicRoutes, route) {
@@ -125,7 +128,7 @@ func TestEveryRouteChecksAccess(t *testing.T) {
 			expectedCodes["acme-reader"], expectedCodes["operator"] = http.StatusForbidden, http.StatusForbidden
 		}
 		for token, expected := range expectedCodes {
-			request, recorder := httptest.NewRequest(method, path, nil), httptest.NewRecorder()
+			request, recorder := httptest.NewRequest(method, strings.TrimSuffix(path, "{$}"), nil), httptest.NewRecorder()
 			request.Header.Set("Authorization", "Bearer "+token)
 			if handler.ServeHTTP(recorder, request); recorder.Code != expected {
 				t.Errorf("%s with the token %q: expected %d, actual %d", route, token, expected, recorder.Code)

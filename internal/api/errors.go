@@ -30,19 +30,21 @@ func prepareErrorResponse(header http.Header, err error) int {
 	return int(code)
 }
 
-// errorWritersByPath holds the endpoints whose protocol defines the body of an error.
-var errorWritersByPath = map[string]func(http.ResponseWriter, *http.Request, error){
-	otlpPath: writeOTLPError, defaultOTLPPath: writeOTLPError, grpcExportPath: writeGRPCError,
-}
-
 // WriteError writes err as the response to request, in the format of the endpoint's protocol. It needs no route, so that a
 // request that is refused before it reaches one gets the same format.
 func WriteError(writer http.ResponseWriter, request *http.Request, err error) {
-	if writeError, hasFormat := errorWritersByPath[request.URL.Path]; hasFormat {
-		writeError(writer, request, err)
-		return
+	switch path := request.URL.Path; {
+	case path == otlpPath, path == defaultOTLPPath:
+		writeOTLPError(writer, request, err)
+	case path == grpcExportPath:
+		writeGRPCError(writer, request, err)
+	case isElasticsearchPath(path):
+		writeElasticsearchError(writer, request, err)
+	case strings.HasPrefix(path, splunkPrefix):
+		writeSplunkError(writer, request, err)
+	default:
+		writeTextError(writer, request, err)
 	}
-	writeTextError(writer, request, err)
 }
 
 func writeTextError(writer http.ResponseWriter, _ *http.Request, err error) {

@@ -13,30 +13,41 @@ import (
 // maxDiscardedBytes bounds how much of a refused body is read and discarded.
 const maxDiscardedBytes = 256 << 20
 
-func (s *server) serveLokiPush(writer http.ResponseWriter, request *http.Request, tenantID string) error {
-	rejection, err := s.pushBody(writer, request, tenantID, push.ParseLokiHeaders)
-	if err != nil {
-		return err
-	}
-	if rejection.Message != "" {
-		return status.Errorf(status.InvalidArgument, "%s", rejection.Message)
-	}
-	writer.WriteHeader(http.StatusNoContent)
-	return nil
+// handlePlainPush registers a push that is answered as Loki does: with 204, or with an error in text.
+func (s *server) handlePlainPush(pattern string, parseHeaders headerParser) {
+	s.handlePush(pattern, parseHeaders, func(writer http.ResponseWriter, request *http.Request, tenantID string) error {
+		if err := requireAllAccepted(s.pushBody(writer, request, tenantID, parseHeaders)); err != nil {
+			return err
+		}
+		writer.WriteHeader(http.StatusNoContent)
+		return nil
+	})
 }
 
-// headerParser is push.ParseLokiHeaders or push.ParseOTLPHeaders.
+// requireAllAccepted turns the rejection of some entries into an error.
+func requireAllAccepted(rejection push.Rejection, err error) error {
+	if err == nil && rejection.Message != "" {
+		return status.Errorf(status.InvalidArgument, "%s", rejection.Message)
+	}
+	return err
+}
+
+// headerParser is a function such as push.ParseLokiHeaders.
 type headerParser func(contentType, contentEncoding string) (push.Format, push.Encoding, error)
 
 // pushBody passes the body of request to the distributor, in the format that parseHeaders selects.
 func (s *server) pushBody(writer http.ResponseWriter, request *http.Request, tenantID string, parseHeaders headerParser) (push.Rejection, error) {
 	var rejection push.Rejection
 	format, encoding, err := parseHeaders(request.Header.Get("Content-Type"), request.Header.Get("Content-Encoding"))
+	var mapping *push.Mapping
+	if err == nil {
+		mapping, err = push.ParseMapping(format, request.PathValue("index"), request.URL.RawQuery)
+	}
 	if err == nil {
 		batching, _ := request.Context().Value(batchingKey{}).(quorum.Batching)
 		rejection, err = s.Distributor.Push(request.Context(), distributor.Request{Tenant: tenantID, Format: format, Encoding: encoding,
 			IdempotencyKey: request.Header.Get("Idempotency-Key"), ContentLength: request.ContentLength,
-			Body: s.newUploadReader(writer, request.Body), Batching: batching})
+			Body: s.newUploadReader(writer, request.Body), Batching: batching, Mapping: mapping})
 	}
 	if err != nil && request.Header.Get("Expect") == "" {
 		// Unless the body is read, a client that is still sending sees a reset connection instead of the status.

@@ -2,6 +2,7 @@ package api
 
 import (
 	"encoding/json"
+	"io"
 	"net/http"
 	"strconv"
 	"strings"
@@ -58,6 +59,13 @@ func writeJSON(writer http.ResponseWriter, request *http.Request, value any) err
 	}
 	streamJSON(writer, request, func(stream *jsonStream) { stream.buffer = append(stream.buffer, encoded...) })
 	return nil
+}
+
+// writeJSONText sends a short response that is encoded already.
+func writeJSONText(writer http.ResponseWriter, httpStatus int, body string) {
+	setJSONHeaders(writer.Header())
+	writer.WriteHeader(httpStatus)
+	_, _ = io.WriteString(writer, body) // An error means that the client is gone.
 }
 
 func acceptsGzip(request *http.Request) bool {

@@ -13,16 +13,20 @@ import (
 const otlpPath, defaultOTLPPath = "/otlp/v1/logs", "/v1/logs"
 
 func (s *server) registerRoutes() {
-	s.handlePublic(ui.PagePattern, adaptHandler(ui.ServeFile))
+	s.handlePublic(ui.PagePattern, serveRoot)
 	s.handlePublic(ui.AssetPattern, adaptHandler(ui.ServeFile))
 	s.handlePublic("GET /ready", s.serveReadiness)
 	s.handlePublic("GET "+lokiPrefix+"/status/buildinfo", serveBuildInfo)
 
-	s.handlePush("POST "+lokiPrefix+"/push", push.ParseLokiHeaders, s.serveLokiPush)
-	s.handlePush("POST /api/prom/push", push.ParseLokiHeaders, s.serveLokiPush)
+	s.handlePlainPush("POST "+lokiPrefix+"/push", push.ParseLokiHeaders)
+	s.handlePlainPush("POST /api/prom/push", push.ParseLokiHeaders)
+	s.handlePlainPush("POST /ndjson", push.ParseJSONLinesHeaders)
+	s.handlePlainPush("POST /{$}", push.ParseJSONLinesHeaders) // The default path of Fluent Bit's HTTP output.
 	s.handlePush("POST "+otlpPath, push.ParseOTLPHeaders, s.serveOTLPPush)
 	s.handlePush("POST "+defaultOTLPPath, push.ParseOTLPHeaders, s.serveOTLPPush)
 	s.handlePush("POST "+grpcExportPath, parseGRPCHeaders, s.serveGRPCPush)
+	s.registerElasticsearchRoutes()
+	s.registerSplunkRoutes()
 	s.registerDeletionRoutes()
 
 	s.handleRead("/query_range", s.serveQueryRange)

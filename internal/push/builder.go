@@ -26,6 +26,8 @@ type builder struct {
 	validRange   model.TimeRange
 	// acceptsMissingTimestamp is set by a format whose entries need no timestamp.
 	acceptsMissingTimestamp bool
+	// hasEntryIDs is set if the metadata of every entry has an ID that the client chose.
+	hasEntryIDs bool
 
 	// err rejects the whole push. Decoders stop once it is set.
 	err error

@@ -22,20 +22,26 @@ type Batch struct {
 	Rejection  Rejection
 }
 
-// Rejection describes the invalid part of a push. It is the zero value if the whole push is valid.
+// Rejection describes the invalid part of a push. If the whole push is valid, it has at most Items.
 type Rejection struct {
 	EntryCount int
 	RawBytes   int64
 	// Message has the counts of rejected and valid entries, the first cause, and its stream.
 	Message string
+	// Items has one byte for each event of a format whose response refers to events: ItemRejected, and a code of the format.
+	Items string
 }
+
+// ItemRejected is set in the byte of Rejection.Items of each rejected event.
+const ItemRejected = 0x80
 
 // Decoder holds the buffers for decoding one push at a time.
 type Decoder struct {
 	decompressor
 	builder
-	json jsonScanner
-	otlp otlpDecoder
+	json   jsonScanner
+	otlp   otlpDecoder
+	events eventDecoder
 }
 
 var decoderPool = sync.Pool{New: func() any { return new(Decoder) }}
@@ -57,9 +63,9 @@ func (d *Decoder) Release() {
 const entryBytes = int(unsafe.Sizeof(model.Entry{}))
 
 // EstimateMemory returns a bound on the memory that Decode uses for a push of at most sizeLimit bytes, in which an
-// entry takes at least 16 bytes, as one with a recent timestamp and a line does.
+// entry takes at least minEntryBytes, as one with a recent timestamp and a line does.
 func EstimateMemory(sizeLimit int) int64 {
-	return 2*int64(sizeLimit) + int64(min(sizeLimit/16, MaxEntries)*entryBytes)
+	return 2*int64(sizeLimit) + int64(min(sizeLimit/minEntryBytes, MaxEntries)*entryBytes)
 }
 
 // Decode decodes request, which it does not modify. An error rejects the whole push. sizeLimit, at most MaxBodyBytes,
@@ -78,6 +84,16 @@ func (d *Decoder) Decode(request *Request, limits Limits, sizeLimit int) (Batch,
 		d.decodeLokiJSON(message)
 	case OTLPProtobuf, OTLPJSON:
 		d.decodeOTLP(request, message)
+	case JSONLines:
+		d.decodeJSONLines(request, message)
+	case ElasticsearchBulk:
+		d.decodeBulk(request, message)
+	case ElasticsearchDocument:
+		d.decodeDocument(request, message)
+	case SplunkEvents:
+		d.decodeSplunkEvents(request, message)
+	case SplunkRaw:
+		d.decodeSplunkRaw(request, message)
 	default:
 		return Batch{}, status.Errorf(status.Unimplemented, "unknown push format %d", request.Format)
 	}

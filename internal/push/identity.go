@@ -42,8 +42,11 @@ func (b *builder) buildRuns(request *Request) []model.Run {
 //
 // The origin 0 makes equal entries of different pushes one entry. That is safe only if the client's clock tells its
 // events apart: it has sub-millisecond digits, and has not given this timestamp to another entry of the run. A key never
-// replaces the content, since some clients send the same key with every push.
+// replaces the content, since some clients send the same key with every push. IDs distinguish events with any clock.
 func (b *builder) assignOrigins(keyHash uint64) {
+	if b.hasEntryIDs {
+		return
+	}
 	var origin uint64
 	for _, run := range b.runs {
 		entries := run.Entries

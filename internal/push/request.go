@@ -1,4 +1,4 @@
-// Package push decodes the body of a Loki or OTLP push into validated, sorted runs of entries, each with its identity
+// Package push decodes the body of a push, in any Format, into validated, sorted runs of entries, each with its identity
 // and its derived labels. It performs no I/O.
 package push
 
@@ -63,12 +63,17 @@ func (l *Limits) callCheckpoint() error {
 // Format is the message format of a body. The numbers are sent between nodes.
 type Format uint8
 
-// The formats. LokiProtobuf includes its snappy layer.
+// The formats. LokiProtobuf includes its snappy layer. JSONLines and the later ones have a Mapping.
 const (
 	LokiProtobuf Format = iota
 	LokiJSON
 	OTLPProtobuf
 	OTLPJSON
+	JSONLines
+	ElasticsearchBulk
+	ElasticsearchDocument
+	SplunkEvents
+	SplunkRaw
 )
 
 // Encoding is the outer compression of a body. The numbers are sent between nodes.
@@ -94,6 +99,8 @@ type Request struct {
 	// Arrival is the result of NextArrival on the node that received the push from the client.
 	Arrival int64
 	Body    []byte
+	// Mapping may be nil.
+	Mapping *Mapping
 }
 
 // ParseLokiHeaders returns the format and encoding that a Loki push declares.

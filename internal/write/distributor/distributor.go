@@ -141,6 +141,7 @@ type Request struct {
 	Format         push.Format
 	Encoding       push.Encoding
 	IdempotencyKey string
+	Mapping        *push.Mapping
 	// ContentLength is the length of Body, or -1 if it is unknown.
 	ContentLength int64
 	Body          io.Reader
@@ -158,7 +159,7 @@ func (d *Distributor) Push(ctx context.Context, request Request) (push.Rejection
 	}
 	state := d.getTenant(request.Tenant)
 	j := &pushJob{state: state, limits: d.config.GetLimits(request.Tenant), bodyBytes: max(request.ContentLength, 0), request: push.Request{
-		Format: request.Format, Encoding: request.Encoding, KeyHash: push.HashIdempotencyKey(request.IdempotencyKey),
+		Format: request.Format, Encoding: request.Encoding, KeyHash: push.HashIdempotencyKey(request.IdempotencyKey), Mapping: request.Mapping,
 	}, batching: request.Batching}
 	burst, err := d.checkRate(j)
 	if err != nil {

@@ -75,7 +75,7 @@ func isFinal(code status.Code) bool { return code == status.RateLimited || isPer
 func (d *Distributor) callDistributor(ctx context.Context, target model.Peer, j *pushJob) (response forwardResponse) {
 	header, err := transport.Marshal(forwardHeader{
 		Tenant: j.state.id, Format: j.request.Format, Encoding: j.request.Encoding, KeyHash: j.request.KeyHash, Arrival: j.request.Arrival,
-		SettingsVersion: d.getSettingsVersion(), Batching: j.batching,
+		SettingsVersion: d.getSettingsVersion(), Batching: j.batching, Mapping: j.request.Mapping,
 	})
 	var payload []byte
 	if err == nil {
@@ -113,7 +113,7 @@ func (d *Distributor) serveForward(ctx context.Context, message []byte) ([]byte,
 		return transport.Marshal(forwardResponse{IsDeclined: true, Code: status.Unavailable, Message: "the distributor has no memory, no ring or outdated settings"})
 	}
 	j := &pushJob{state: d.getTenant(header.Tenant), limits: d.config.GetLimits(header.Tenant), bodyBytes: int64(len(body)), request: push.Request{
-		Format: header.Format, Encoding: header.Encoding, KeyHash: header.KeyHash, Arrival: header.Arrival, Body: body,
+		Format: header.Format, Encoding: header.Encoding, KeyHash: header.KeyHash, Arrival: header.Arrival, Body: body, Mapping: header.Mapping,
 	}, batching: header.Batching}
 	var rejection push.Rejection
 	if _, err = d.checkRate(j); err == nil {
@@ -121,7 +121,7 @@ func (d *Distributor) serveForward(ctx context.Context, message []byte) ([]byte,
 	}
 	response := forwardResponse{
 		Message: rejection.Message, RejectedCount: rejection.EntryCount, RejectedBytes: rejection.RawBytes, AdmittedBytes: j.admittedBytes,
-		IsTenantWaiting: j.state.isWaiting.Load(),
+		IsTenantWaiting: j.state.isWaiting.Load(), Items: []byte(rejection.Items),
 	}
 	d.withLimiter(j.state, time.Now(), func(limiter *admission.Limiter) { response.Limiter = new(limiter.GetState()) })
 	if err != nil {

@@ -23,6 +23,7 @@ type forwardHeader struct {
 	// SettingsVersion is that of the sender, which has authorized the push.
 	SettingsVersion uint64          `cbor:"7,keyasint,omitempty"`
 	Batching        quorum.Batching `cbor:"8,keyasint,omitempty"`
+	Mapping         *push.Mapping   `cbor:"9,keyasint,omitempty"`
 }
 
 // forwardResponse carries errors itself, which separates them from the transport's.
@@ -40,13 +41,15 @@ type forwardResponse struct {
 	Limiter *admission.State `cbor:"9,keyasint,omitempty"`
 	// IsTenantWaiting is the distributor's tenantState.isWaiting.
 	IsTenantWaiting bool `cbor:"10,keyasint,omitempty"`
+	// Items is that of the rejection.
+	Items []byte `cbor:"11,keyasint,omitempty"`
 }
 
 func (r *forwardResponse) getResult() (push.Rejection, error) {
 	if r.Code != 0 {
 		return push.Rejection{}, &status.Error{Code: r.Code, RetryAfter: r.RetryAfter, Cause: errors.New(r.Message)}
 	}
-	return push.Rejection{EntryCount: r.RejectedCount, RawBytes: r.RejectedBytes, Message: r.Message}, nil
+	return push.Rejection{EntryCount: r.RejectedCount, RawBytes: r.RejectedBytes, Message: r.Message, Items: string(r.Items)}, nil
 }
 
 func decodeForward(message []byte) (header forwardHeader, body []byte, err error) {

@@ -1,0 +1,61 @@
+package api
+
+import (
+	"encoding/json"
+	"net/http"
+	"strings"
+	"testing"
+)
+
+func TestEventInputResponses(t *testing.T) {
+	fixture := newInputFixture(t)
+	const bulkItem, splunkTarget, splunkEvent = "{\"create\":{}}\n{\"log\":\"a\"}\n", "POST /services/collector/event", `{"event":"a"}`
+	for _, test := range []struct {
+		target, body       string
+		headers            []string
+		expectedStatus     int
+		expectedText       string
+		expectedEntryCount int64
+	}{
+		{"POST /ndjson", "{}\n{}", nil, 204, "", 2},
+		{"POST /", "[{},{}]", nil, 204, "", 2},
+		{"POST /ndjson", "{}\ntext", nil, 400, "1 entries rejected, 1 accepted", 1},
+		{"POST /ndjson?label=a", "{}", nil, 400, "NAME=VALUE", 0},
+		{"POST /", "\x92", []string{"Content-Type", "application/msgpack"}, 415, "expected JSON", 0},
+
+		{"POST /_bulk", bulkItem, nil, 200, `{"took":0,"errors":false,"items":[{"create":{"status":201}}]}`, 1},
+		{"PUT /logs/_bulk?refresh=true", bulkItem + `{"delete":{}}`, nil, 200,
+			`"errors":true,"items":[{"create":{"status":201}},{"delete":{"status":400,"error":{"type":"illegal_argument_exception"`, 1},
+		{"POST /logs/_bulk", bulkItem + "\"\xff", nil, 400, `{"error":{"type":"illegal_argument_exception","reason":"invalid JSON at byte 26`, 0},
+		{"POST /_bulk", bulkItem, []string{"Content-Encoding", "br"}, 415, `"status":415`, 0},
+		{"POST /_bulk", bulkItem, []string{tenantHeader, "limited"}, 429, "es_rejected_execution_exception", 0},
+		{"POST /_bulk", bulkItem, []string{tenantHeader, "suspended"}, 403, "security_exception", 0},
+		{"POST /logs/_doc", "{\n}", nil, 201, `"created"`, 1},
+		{"POST /system/events", `{"@timestamp":1}`, nil, 400, `in stream {index=\"system\"`, 0},
+		{"GET /", "", []string{"Accept", "application/json"}, 200, `"number":"8.0.0"`, 0},
+		{"GET /", "", []string{"Accept", "text/html,application/json"}, 200, "<html", 0},
+		{"GET /_cluster/health", "", nil, 200, `"green"`, 0},
+
+		{splunkTarget, splunkEvent + splunkEvent, []string{"Authorization", "Splunk acme-writer"}, 200, `{"text":"Success","code":0}`, 2},
+		{"POST /services/collector/raw?sourcetype=a", "a\nb\n", nil, 200, `"code":0`, 2},
+		{splunkTarget, " ", nil, 400, `"code":5}`, 0},
+		{splunkTarget, splunkEvent + "{", nil, 400, `"code":6}`, 0},
+		{splunkTarget, splunkEvent + "{}" + splunkEvent, nil, 400, `"code":12,"invalid-event-number":1}`, 2},
+		{splunkTarget, splunkEvent, []string{"Authorization", "Splunk unknown"}, 401, `"code":4}`, 0},
+		{splunkTarget, splunkEvent, []string{"Authorization", "Other token"}, 401, `"code":2}`, 0},
+		{splunkTarget, splunkEvent, []string{"Authorization", "Splunk acme-reader"}, 403, `"code":1}`, 0},
+		{splunkTarget, splunkEvent, []string{tenantHeader, "unavailable"}, 503, `"code":9}`, 0},
+	} {
+		response, entryCount := fixture.sendRequest(test.target, test.body, test.headers...)
+		if response.Code != test.expectedStatus || !strings.Contains(response.Body.String(), test.expectedText) || entryCount != test.expectedEntryCount {
+			t.Errorf("%s %q: expected %d %q and %d entries, actual %d %.300q and %d", test.target, test.body,
+				test.expectedStatus, test.expectedText, test.expectedEntryCount, response.Code, response.Body, entryCount)
+		}
+		if response.Header().Get("Content-Type") == "application/json" && !json.Valid(response.Body.Bytes()) {
+			t.Errorf("%s %q: invalid JSON %q", test.target, test.body, response.Body)
+		}
+		if isRetryable := response.Code >= http.StatusTooManyRequests; isRetryable != (response.Header().Get("Retry-After") != "") {
+			t.Errorf("%s: status %d has Retry-After %q", test.target, response.Code, response.Header().Get("Retry-After"))
+		}
+	}
+}

@@ -1,0 +1,96 @@
+package push
+
+import (
+	"bytes"
+	"slices"
+)
+
+// splunkLabelNames are the members of an event that become labels, in their order of precedence for service_name.
+var splunkLabelNames = []string{"sourcetype", "source", indexLabel, "host"}
+
+// The codes of the HTTP Event Collector that an item of Rejection.Items can have.
+const (
+	SplunkSuccess       = 0
+	SplunkInvalidFormat = 6
+	SplunkMissingEvent  = 12
+	SplunkBlankEvent    = 13
+)
+
+// decodeSplunkEvents reads a sequence of objects such as {"time": 1.5, "host": "a", "event": "text", "fields": {…}}.
+func (d *Decoder) decodeSplunkEvents(request *Request, message []byte) {
+	e := d.beginEvents(request, message, splunkLabelNames, nil)
+	var items []byte
+	e.json.readSequence(func() { items = append(items, e.decodeSplunkEvent()) })
+	d.batch.Rejection.Items = viewString(items)
+}
+
+// decodeSplunkEvent returns the item of Rejection.Items.
+func (e *eventDecoder) decodeSplunkEvent() byte {
+	s := e.json
+	var line, timeText []byte
+	for key := range s.readMembers() {
+		switch labelIndex := slices.Index(splunkLabelNames, viewString(key)); {
+		case string(key) == "event" && s.peek() == '{':
+			line = e.readObject()
+		case string(key) == "event":
+			line = s.readText()
+		case string(key) == "time":
+			timeText = s.readText()
+		case string(key) == "fields":
+			e.decodeSplunkFields()
+		case labelIndex >= 0:
+			e.eventLabels[serviceNameIndex+1+labelIndex].value = s.readText()
+		default:
+			s.skipValue(1)
+		}
+	}
+	e.selectStream()
+	var timestamp int64
+	if len(timeText) > 0 {
+		timestamp = e.requireEventTime("time", timeText)
+	} else {
+		timestamp = e.selectTimestamp()
+	}
+	code := byte(SplunkInvalidFormat)
+	if line == nil {
+		code = SplunkMissingEvent
+		e.invalidate(`the member "event" is missing`)
+	} else if len(line) == 0 {
+		code = SplunkBlankEvent
+		e.invalidate(`the member "event" is empty`)
+	}
+	return getSplunkItem(e.addEvent(timestamp, line), code)
+}
+
+func getSplunkItem(isAccepted bool, rejectionCode byte) byte {
+	if isAccepted {
+		return SplunkSuccess
+	}
+	return ItemRejected | rejectionCode
+}
+
+func (e *eventDecoder) decodeSplunkFields() {
+	for name := range e.json.readMembers() {
+		if value := e.json.readText(); string(name) == "service.name" || string(name) == "service_name" {
+			e.eventLabels[serviceNameIndex].value = value
+		} else {
+			e.addMetadata(name, value, rankRecord)
+		}
+	}
+}
+
+// decodeSplunkRaw reads lines of text, which have no timestamps.
+func (d *Decoder) decodeSplunkRaw(request *Request, message []byte) {
+	e := d.beginEvents(request, message, splunkLabelNames, nil)
+	var items []byte
+	for line := range bytes.Lines(e.json.data) {
+		if line = bytes.TrimSuffix(bytes.TrimSuffix(line, []byte("\n")), []byte("\r")); len(line) > 0 {
+			e.selectStream()
+			items = append(items, getSplunkItem(e.addEvent(missingTimestamp, line), SplunkInvalidFormat))
+		}
+		if e.err != nil {
+			return
+		}
+	}
+	d.batch.Rejection.Items = viewString(items)
+}

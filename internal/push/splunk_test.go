@@ -1,0 +1,46 @@
+package push
+
+import (
+	"strings"
+	"testing"
+)
+
+var longFieldName = strings.Repeat("a.", maxLayoutKeyBytes)
+
+var splunkExample = []string{
+	`{"fields":{"` + longFieldName + `":"b","c.d":[1]},"time":1799999940.001,"host":"h","source":"s","sourcetype":"a","index":"i","event":"a\tb"}`,
+	`{"host":"missing"}{"event":""} {"event":"old","time":1} {"event":"invalid","time":"now"}`,
+	`[{"event":{"ts":1799999940},"fields":{"service.name":"b"},"source":"s"},`,
+	` {"event":{"@timestamp":"ignored"},"time":"1799999940","unknown":{}}, {"event":7}]`,
+}
+
+func TestSplunkEvents(t *testing.T) {
+	entries, rejection, err := decodeEntries(newEventRequest(t, SplunkEvents, "source=url&channel=1", splunkExample...))
+	checkEqual(t, nil, err)
+	const urlLabels = `{service_name="url", source="url"}`
+	checkEqual(t, []outputEntry{
+		{Labels: `{host="h", index="i", service_name="a", source="s", sourcetype="a"}`, Timestamp: eventTime + 1e6, Line: "a\tb",
+			Metadata: pairs{strings.ReplaceAll(longFieldName, ".", "_"): "b", "c_d": "[1]"}},
+		{Labels: `{service_name="b", source="s"}`, Timestamp: eventTime, Line: `{"ts":1799999940}`},
+		{Labels: urlLabels, Timestamp: eventTime, Line: `{"@timestamp":"ignored"}`},
+		{Labels: urlLabels, Timestamp: testTime, Line: "7"},
+	}, entries, ignoreDerivedFields)
+	checkEqual(t, []byte{
+		SplunkSuccess, ItemRejected | SplunkMissingEvent, ItemRejected | SplunkBlankEvent, ItemRejected | SplunkInvalidFormat,
+		ItemRejected | SplunkInvalidFormat, SplunkSuccess, SplunkSuccess, SplunkSuccess,
+	}, []byte(rejection.Items))
+
+	for _, body := range []string{`{"event":"a"}{"event":`, `{"event":"a"},{"event":"b"}`, `text`, `{"event":"a","fields":1}`} {
+		requireInvalidPush(t, newRequest(SplunkEvents, []byte(body)), "invalid JSON")
+	}
+}
+
+func TestSplunkRawLines(t *testing.T) {
+	const labels = `{host="h", service_name="web"}`
+	checkEqual(t, []outputEntry{{Labels: labels, Timestamp: testTime, Line: " a {"}, {Labels: labels, Timestamp: testTime, Line: "b"}},
+		mustDecode(t, newEventRequest(t, SplunkRaw, "host=h&label=service_name=web", " a {\r", "", "b")), ignoreDerivedFields)
+}
+
+func FuzzSplunkEvents(f *testing.F) { fuzzEvents(f, SplunkEvents, strings.Join(splunkExample, "\n")) }
+
+func FuzzSplunkRaw(f *testing.F) { fuzzEvents(f, SplunkRaw, "a\r\n\na") }
