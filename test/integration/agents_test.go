@@ -1,0 +1,166 @@
+//go:build integration
+
+package integration
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"ringlog/internal/client"
+	"ringlog/internal/localcluster"
+	"ringlog/internal/localcluster/clustertest"
+	"ringlog/internal/wait/waittest"
+)
+
+// agentProgram is an agent that follows the file input.log. In a configuration, $ADDRESS is the address of a node, $DIRECTORY
+// holds input.log, and $TENANT and $TOKEN are the credentials.
+type agentProgram struct {
+	name      string
+	arguments []string
+	// inputConfig is the configuration without an output.
+	inputConfig string
+}
+
+var collector = agentProgram{"otelcol", []string{"--config=config"}, `
+receivers: {file_log: {include: [$DIRECTORY/input.log], start_at: beginning}}
+`}
+
+func formatCollectorOutput(exporter, settings string) string {
+	return fmt.Sprintf(`
+exporters: {%[1]s: {%[2]s, headers: {Authorization: Bearer $TOKEN}}}
+service:
+  telemetry: {metrics: {level: none}}
+  pipelines: {logs: {receivers: [file_log], exporters: [%[1]s]}}
+`, exporter, settings)
+}
+
+var telegraf = agentProgram{"telegraf", []string{"--config=config"}, `
+[agent]
+flush_interval = "1s"
+[[inputs.tail]]
+files = ["$DIRECTORY/input.log"]
+initial_read_offset = "beginning"
+watch_method = "poll"
+data_format = "value"
+data_type = "string"
+`}
+
+const telegrafBulkOutput = `
+[[outputs.elasticsearch]]
+urls = ["http://$ADDRESS"]
+index_name = "telegraf"
+auth_bearer_token = "$TOKEN"
+manage_template = true
+template_name = "telegraf"
+`
+
+// formatTelegrafOutput sends the array that the JSONata expression transformation makes of each batch.
+func formatTelegrafOutput(path, scheme, transformation string) string {
+	return fmt.Sprintf(`
+[[outputs.http]]
+url = "http://$ADDRESS%s"
+headers = {Authorization = "%s $TOKEN"}
+content_encoding = "gzip"
+data_format = "json"
+json_transformation = '%s'
+`, path, scheme, transformation)
+}
+
+var rsyslog = agentProgram{"rsyslogd", []string{"-n", "-f", "config", "-iNONE"}, `
+global(workDirectory="$DIRECTORY" processInternalMessages="on")
+module(load="imfile" mode="polling")
+module(load="omelasticsearch")
+input(type="imfile" file="$DIRECTORY/input.log" tag="app")
+if $inputname != "imfile" then stop
+`}
+
+func formatRsyslogOutput(settings string) string {
+	return `action(type="omelasticsearch" server="$ADDRESS" uid="$TENANT" pwd="$TOKEN" action.resumeRetryCount="-1" ` + settings + ")\n"
+}
+
+var agentCases = []struct {
+	// tenant also names the case.
+	tenant       string
+	program      agentProgram
+	outputConfig string
+	// query returns the lines of input.log.
+	query     string
+	lineCount int
+}{
+	{"collector-grpc", collector, formatCollectorOutput("otlp_grpc", `endpoint: "$ADDRESS", tls: {insecure: true}`),
+		`{service_name="unknown_service"}`, 20_000},
+	{"collector-http", collector, formatCollectorOutput("otlp_http", `endpoint: "http://$ADDRESS"`),
+		`{service_name="unknown_service"}`, 20_000},
+	{"telegraf-bulk", telegraf, telegrafBulkOutput, `{index="telegraf"} | json | line_format "{{.tail_value}}"`, 20_000},
+	{"telegraf-ndjson", telegraf, formatTelegrafOutput("/ndjson?label_fields=name", "Bearer", "metrics"),
+		`{name="tail"} | json | line_format "{{.fields_value}}"`, 20_000},
+	{"telegraf-splunk", telegraf,
+		formatTelegrafOutput("/services/collector", "Splunk", `metrics.{"time": timestamp, "source": name, "event": fields.value}`),
+		`{source="tail"}`, 20_000},
+	{"rsyslog-bulk", rsyslog, formatRsyslogOutput(`bulkmode="on"`), `{index="system"} | json | line_format "{{.message}}"`, 20_000},
+	{"rsyslog-documents", rsyslog, formatRsyslogOutput(""), `{index="system"} | json | line_format "{{.message}}"`, 100},
+}
+
+func createToken(t *testing.T, operator *client.Client, tenant string) string {
+	t.Helper()
+	body, err := operator.Do(t.Context(), client.Request{
+		Method: http.MethodPost, Path: "/admin/tokens", Body: fmt.Appendf(nil, `{"tenant":%q,"scopes":["read","write"]}`, tenant),
+	})
+	requireNoError(t, err)
+	var token struct{ Credential string }
+	requireNoError(t, json.Unmarshal(body, &token))
+	return token.Credential
+}
+
+func TestRealAgentsDeliverEveryLine(t *testing.T) {
+	t.Parallel()
+	const operatorToken = "operator-token-from-file"
+	tokenPath := filepath.Join(t.TempDir(), "operator-token")
+	requireNoError(t, os.WriteFile(tokenPath, []byte(operatorToken), 0o600))
+	cluster := clustertest.Start(t, localcluster.Config{NodeCount: 3, ServeArguments: []string{"--auth=token", "--operator-token-file", tokenPath}})
+	nodeURL := cluster.Nodes[0].HTTPURL
+	newClient := func(t *testing.T, token string) *client.Client {
+		created, err := client.New(client.Config{URL: nodeURL, Token: token, Retry: client.RetryPolicy{Timeout: clustertest.StartTimeout}})
+		requireNoError(t, err)
+		return created
+	}
+	for _, testCase := range agentCases {
+		t.Run(testCase.tenant, func(t *testing.T) {
+			token, directory := createToken(t, newClient(t, operatorToken), testCase.tenant), t.TempDir()
+			t.Parallel()
+			// The lines differ, since equal ones with one timestamp in two pushes would be a resend.
+			var expected []string
+			for index := range testCase.lineCount {
+				expected = append(expected, fmt.Sprintf(`%05d größe "quoted" C:\path`, index))
+			}
+			requireNoError(t, os.WriteFile(filepath.Join(directory, "input.log"), []byte(strings.Join(expected, "\n")+"\n"), 0o600))
+			config := strings.NewReplacer("$ADDRESS", strings.TrimPrefix(nodeURL, "http://"), "$DIRECTORY", directory,
+				"$TENANT", testCase.tenant, "$TOKEN", token).Replace(testCase.program.inputConfig + testCase.outputConfig)
+			startTime := time.Now().Add(-time.Minute)
+			startServer(t, testCase.program.name, map[string]string{"config": config}, testCase.program.arguments...)
+
+			reader := newClient(t, token)
+			var actual []string
+			waittest.WaitUntil(t, 2*time.Minute, "all lines have arrived", func() bool {
+				result, err := reader.QueryRange(t.Context(), client.Query{
+					Expression: testCase.query, Start: startTime.UnixNano(), End: time.Now().UnixNano(), Limit: client.MaxPageSize,
+				})
+				requireNoError(t, err)
+				actual = actual[:0]
+				for _, entry := range result.Entries {
+					actual = append(actual, entry.Line)
+				}
+				return len(actual) >= len(expected)
+			})
+			slices.Sort(actual)
+			requireEqual(t, expected, actual)
+		})
+	}
+}
