@@ -27,10 +27,11 @@ func TestTailResumesAfterTheTimeIsCorrectedBackward(t *testing.T) {
 			setBucketOffset := func(offset time.Duration) {
 				requireNoError(t, objstore.SetFaults(t.Context(), cluster.Objstore.HTTPURL, keyPair, objstore.Faults{ClockOffset: offset}))
 			}
+			// A running node would keep its earlier reading of the bucket's clock, and could have the right time for a while.
+			stopTogether(cluster.Nodes...)
 			setBucketOffset(time.Hour)
-			cluster.Nodes[2].Stop()
 			cluster.Nodes[2].Argv = append(cluster.Nodes[2].Argv, "--wall-clock-error=0s")
-			restartProcesses(t, cluster.Nodes[2])
+			restartProcesses(t, cluster.Nodes...)
 			store := cluster.openBucket(t)
 			waitUntil(t, "the lease has the wrong time", func() bool {
 				lease, err := ring.ReadLease(t.Context(), store)
