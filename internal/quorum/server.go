@@ -58,7 +58,8 @@ func (s *Server) HandleAppend(request []byte, reply func([]byte, error)) {
 	}
 	response := appendResponse{RingVersion: ringVersion, IsTenantWaiting: s.waitingTenants.ObserveRecord(time.Now(), header.Tenant, batching)}
 	finish := func(vote replica.Vote, err error) {
-		if response.Vote = vote; errors.Is(err, replica.ErrFenced) {
+		response.Vote = vote
+		if errors.Is(err, replica.ErrFenced) {
 			// A ring's fence is applied before FindReplica returns its version, so the fence may be newer than ringVersion.
 			response.RingVersion, response.IsFenced, err = max(ringVersion, writerVersion+1), true, nil
 		}
