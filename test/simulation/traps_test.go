@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -340,10 +341,12 @@ func TestT5RestartedReplicaReportsTheBucketsRing(t *testing.T) {
 // a copy, if the state precedes A's last start, or if B has seen A's later WAL position. Otherwise nothing can detect
 // the rollback, and r is hidden until C returns.
 func TestT6RollbackWhilePeerIsUnreachable(t *testing.T) {
-	for _, evidence := range []string{"files", "start token", "position", "none"} {
+	for _, evidence := range []string{"files", "start token", "position", "none", "none, without a controller"} {
 		t.Run(evidence, func(t *testing.T) {
 			s := newTrap(t, 3)
-			s.stopController() // It would replace the partition, since the restarted A requires C.
+			if evidence == "none, without a controller" {
+				s.stopController()
+			}
 			older := s.getDisk(s.a).takeImage()
 			switch evidence {
 			case "files":
@@ -363,14 +366,17 @@ func TestT6RollbackWhilePeerIsUnreachable(t *testing.T) {
 			s.entries[0].isAcknowledged = false // The rollback leaves one copy, which the checker would report.
 			s.restartOn(s.a, older)
 			s.getExtraDelay = nil
-			s.runFor(30 * time.Second)
-			if isExpected := evidence == "none"; s.isReady(s.a) != isExpected {
-				t.Errorf("without C, A is ready = %v, expected %v", s.isReady(s.a), isExpected)
+			isReady := s.runUntil(30*time.Second, func() bool { return s.isReady(s.a) })
+			if isExpected := strings.HasPrefix(evidence, "none"); isReady != isExpected {
+				t.Errorf("without C, A is ready = %v, expected %v", isReady, isExpected)
 			}
+			s.runFor(20 * time.Second)
 
-			s.restartOn(s.c, s.getDisk(s.c))
-			s.waitUntilReady(s.c)
-			s.waitUntilReady(s.a)
+			// With a controller, a ready A that requires C has had the partition replaced. C then publishes r as a retired replica.
+			if s.restartOn(s.c, s.getDisk(s.c)); evidence != "none" {
+				s.waitUntilReady(s.c)
+				s.waitUntilReady(s.a)
+			}
 			s.runFor(5 * time.Second)
 			s.entries[0].isAcknowledged = true
 			s.setDelaysTo(listMessage, map[int]time.Duration{s.c: dropped})

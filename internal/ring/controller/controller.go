@@ -94,8 +94,8 @@ type Controller struct {
 	// previousReplies holds the replies and stop markers of the previous full round.
 	previousReplies  replySet
 	unreachableSince map[model.NodeID]time.Time
-	// survivorSince holds the partitions that have a survivor.
-	survivorSince map[model.PartitionID]time.Time
+	// survivorSince holds the partitions that have a survivor, and unreleasedSince those for which hasUnreleasedReplica is true.
+	survivorSince, unreleasedSince map[model.PartitionID]time.Time
 	// isolatedSince is zero while the controller reaches most nodes.
 	isolatedSince time.Time
 	pendingTimer  placementTimer
@@ -156,7 +156,7 @@ func (c *Controller) Decide(now time.Time, r *ring.Ring, statuses []NodeStatus, 
 	if !c.isFullRound {
 		written := r.GetWritePlacement()
 		needsResizing := !haveEqualShardSizes(written, c.sizeShards(baselines, len(written.Partitions)))
-		if !c.haveAllAcknowledged(r, replies) || needsResizing || c.hasDamagedRegistration(&r.State) {
+		if !c.haveAllAcknowledged(r, replies) || replies.hasRequirement(r) || needsResizing || c.hasDamagedRegistration(&r.State) {
 			c.stableVersion, c.lastChange = 0, now
 		}
 		return nil, nil
@@ -179,8 +179,8 @@ func (c *Controller) Decide(now time.Time, r *ring.Ring, statuses []NodeStatus, 
 	c.stableVersion = 0
 	if next != nil {
 		c.lastChange = now
-	} else if r != nil && len(r.Placements) == 1 && len(c.duePublications) == 0 && len(c.candidates)+len(c.survivorSince) == 0 &&
-		c.haveAllAcknowledged(r, replies) {
+	} else if r != nil && len(r.Placements) == 1 && len(c.duePublications) == 0 && len(c.candidates) == 0 &&
+		len(c.survivorSince) == 0 && c.haveAllAcknowledged(r, replies) && !replies.hasRequirement(r) {
 		c.stableVersion = r.Version
 	}
 	return next, err

@@ -154,7 +154,7 @@ func (d *decision) boundLostTimestamps(placement ring.Placement, partitions []ri
 }
 
 // raisePublishedThrough keeps queries reading the manifests for what partitions published, after they leave the read
-// sets (T3).
+// sets (T3). An absent replica publishes its records when it returns, including those that a rollback has taken from a peer (T6).
 func (d *decision) raisePublishedThrough(partitions []ring.Partition) {
 	futureBounds := map[string]int64{}
 	maps.Copy(futureBounds, d.next.FuturePublishedThrough)
@@ -165,6 +165,8 @@ func (d *decision) raisePublishedThrough(partitions []ring.Partition) {
 				for tenant, timestamp := range status.FuturePublishedThrough {
 					futureBounds[tenant] = max(futureBounds[tenant], timestamp)
 				}
+			} else if timeOfDay, err := d.getTimeOfDay(); err == nil {
+				d.next.PublishedThrough = max(d.next.PublishedThrough, timeOfDay.UnixNano())
 			}
 		}
 	}

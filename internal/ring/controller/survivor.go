@@ -12,12 +12,12 @@ import (
 // A survivor is a replica that is in sync (replica/in_sync.go) and has no ready peer. Every write quorum includes it, so its
 // status stands for that of a quorum: it reports a ring version, and drains the partition, alone.
 //
-// Such a partition takes no writes. Neither does one whose two ready replicas require the absent third. The controller replaces
-// both kinds long before the dead timeout: it marks their unreachable nodes as down, except in a failed zone, or else gives
-// the same nodes a new partition.
+// Such a partition takes no writes. Neither does one whose two ready replicas require a third that cannot vote. The controller
+// replaces both kinds long before the dead timeout: it marks their unreachable nodes as down, except in a failed zone, or else
+// gives the same nodes a new partition.
 
 const (
-	// unwritableTimeout is how long such a partition waits for an unreachable replica.
+	// unwritableTimeout is how long such a partition waits for an unreachable replica, or for its release.
 	unwritableTimeout = 5 * time.Second
 	// catchUpTimeout is how long a survivor waits for a running peer. With its own disk, that peer is ready after 10 s.
 	catchUpTimeout = 15 * time.Second
@@ -70,16 +70,48 @@ func (s replySet) requiresAbsentReplica(partition ring.Partition, minSilence tim
 	return false
 }
 
+// hasRequirement reports whether a replica of a partition of r requires a peer. Only a full round shows whether that blocks writes.
+func (s replySet) hasRequirement(r *ring.Ring) bool {
+	for _, reply := range s {
+		for _, status := range reply.Replicas {
+			if _, isListed := r.GetPartition(status.Partition); isListed && status.Required != 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// hasUnreleasedReplica reports whether a replica of partition is connected to a ready peer, but requires the third. That normally
+// ends with the next summaries. It lasts if the third has a full disk or a cut link, although it may answer the controller.
+func (s replySet) hasUnreleasedReplica(partition ring.Partition) bool {
+	for rank := range partition.Replicas {
+		firstRank, secondRank := (rank+1)%model.ReplicaCount, (rank+2)%model.ReplicaCount
+		first, second := s.getReplica(partition, firstRank), s.getReplica(partition, secondRank)
+		if first == nil || second == nil || max(first.PeerSilence[secondRank], second.PeerSilence[firstRank]) >= unwritableTimeout/2 {
+			continue
+		}
+		if first.Ready && second.Required.Contains(rank) || second.Ready && first.Required.Contains(rank) {
+			return true
+		}
+	}
+	return false
+}
+
 // findUnwritablePartitions sets d.unwritablePartitions to those of the newest placement that are due for replacement.
 func (d *decision) findUnwritablePartitions() {
-	previous := d.survivorSince
-	d.survivorSince = map[model.PartitionID]time.Time{}
+	survivorSince, unreleasedSince := d.survivorSince, d.unreleasedSince
+	d.survivorSince, d.unreleasedSince = map[model.PartitionID]time.Time{}, map[model.PartitionID]time.Time{}
 	for _, partition := range d.next.GetPlacementPartitions(&d.next.Placements[len(d.next.Placements)-1]) {
-		isDue := false
+		isDue, isReleaseOverdue := false, false
+		if d.replies.hasUnreleasedReplica(partition) {
+			d.unreleasedSince[partition.ID] = cmp.Or(unreleasedSince[partition.ID], d.now)
+			isReleaseOverdue = d.now.Sub(d.unreleasedSince[partition.ID]) >= unwritableTimeout
+		}
 		if d.replies.hasQuorum(partition, isReady) {
-			isDue = d.replies.requiresAbsentReplica(partition, unwritableTimeout)
+			isDue = isReleaseOverdue || d.replies.requiresAbsentReplica(partition, unwritableTimeout)
 		} else if d.replies.findSurvivor(partition, isReady) != "" {
-			d.survivorSince[partition.ID] = cmp.Or(previous[partition.ID], d.now)
+			d.survivorSince[partition.ID] = cmp.Or(survivorSince[partition.ID], d.now)
 			isDue = d.now.Sub(d.survivorSince[partition.ID]) >= catchUpTimeout
 		}
 		if isDue {
