@@ -35,6 +35,8 @@ type fakeStorage struct {
 	payloads    map[model.ID][]string
 	published   model.IDSet
 	uploadCount int
+	// hasPublishedAll makes each flush find that another replica has published its records.
+	hasPublishedAll atomic.Bool
 }
 
 func (s *fakeStorage) setDown(isDown bool) {
@@ -45,6 +47,13 @@ func (s *fakeStorage) setDown(isDown bool) {
 
 func (s *fakeStorage) Flush(_ context.Context, partition model.PartitionID, id model.ID, tenants []flush.TenantRecords) (model.Level0Object, error) {
 	object := model.Level0Object{Partition: partition, ID: id}
+	if s.hasPublishedAll.Load() {
+		published := &replica.PublishedRecordsError{}
+		for _, record := range tenants[0].Records {
+			published.IDs.Add(record.ID)
+		}
+		return object, published
+	}
 	var uploaded []string
 	for _, tenant := range tenants {
 		payloads, err := tenant.Read()

@@ -207,7 +207,8 @@ func runOperation[Result any](p *partition, name string, timeout time.Duration, 
 		ctx, cancel := context.WithTimeout(i.background, timeout)
 		defer cancel()
 		result, err := operation(ctx)
-		if err != nil && i.background.Err() == nil && !errors.Is(err, replica.ErrBatchTooLarge) {
+		_, isPublished := errors.AsType[*replica.PublishedRecordsError](err)
+		if err != nil && i.background.Err() == nil && !isPublished && !errors.Is(err, replica.ErrBatchTooLarge) {
 			i.config.Logger.Warn("replica operation failed and will be retried", "operation", name, "partition", p.members.ID, "error", err)
 			i.metrics.failures.WithLabelValues(name).Inc()
 		}
