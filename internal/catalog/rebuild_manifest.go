@@ -62,7 +62,8 @@ func (s *Store) RebuildManifest(ctx context.Context, tenant string, copyObject O
 		return err
 	}
 	if !state.Document.Exists() && !state.Marker.Exists() && len(stored)+len(deferred) == 0 && base != nil {
-		return status.Errorf(status.NotFound, "the bucket has no manifest and no object of tenant %q", tenant)
+		return status.Errorf(status.NotFound,
+			"the bucket has no manifest and no object of tenant %q; if a node reports the manifest as missing, use that node's --url", tenant)
 	}
 	objects, err := r.collectObjects(ctx, stored, live, copyObject)
 	if err != nil {
