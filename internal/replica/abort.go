@@ -13,7 +13,8 @@ import (
 // The promise guards against the votes of the peers' generations in State.AbortedSeen. Once both peers have restarted,
 // every vote of this replica shows those votes to be superseded (T1), and the promise is forgotten.
 //
-// A peer may lose its promise with its disk. The holder therefore repeats the records that it has dropped to a peer that catches up.
+// A peer may lose its promise with its disk. The holder therefore repeats the records that it has dropped to a peer that
+// catches up, and in its stop marker.
 
 // abortUnknown promises never to vote for those of a peer's damaged records that this replica has not voted for.
 func (r *Replica) abortUnknown(damagedIDs model.IDSet) {

@@ -32,7 +32,7 @@ var ErrStopping = errors.New("the node is stopping")
 const stopCooperationTime = 2 * time.Second
 
 // StopMarker states that an incarnation of a replica had caught up, will never vote again, and held no record: all
-// that it has voted for is in the level-0 objects Notices, or in manifests.
+// that it has voted for is in the level-0 objects Notices, in manifests, or in Dropped.
 type StopMarker struct {
 	Generation uint64                     `json:"generation"`
 	Seen       [model.ReplicaCount]uint64 `json:"seen"`
@@ -45,6 +45,8 @@ type StopMarker struct {
 	FuturePublishedThrough map[string]int64 `json:"future_published_through,omitempty"`
 	// WithdrawalVersion is as in GrantSummary. A marker withdraws every request of its node.
 	WithdrawalVersion uint64 `json:"withdrawal_version,omitzero"`
+	// Dropped holds the records that the incarnation may have voted for, but has dropped; see abort.go.
+	Dropped model.IDSet `json:"dropped,omitempty"`
 }
 
 func (m *StopMarker) getWatermark() Watermark {
@@ -126,7 +128,7 @@ func (r *Replica) Seal() *StopMarker {
 		return nil
 	}
 	marker := &StopMarker{Generation: r.config.Generation, Seen: r.state.Seen, Notices: slices.Clone(r.noticeIDs), PeerPositions: r.getPeerPositions()}
-	marker.WithdrawalVersion = r.withdrawalVersion
+	marker.WithdrawalVersion, marker.Dropped = r.withdrawalVersion, r.droppedIDs
 	watermark := r.state.Watermark
 	if !r.isReady {
 		marker.Notices = marker.Notices.Union(r.state.selectUnpublished(previous.Notices))
@@ -171,6 +173,7 @@ func (r *Replica) readStopMarker(p *peer, now time.Time) {
 		r.releasePeer(p, marker.WithdrawalVersion)
 		r.detectRollback(marker.PeerPositions[r.config.Rank])
 		r.mergeSeen(marker.Seen)
+		r.restoreAborts(marker.Dropped)
 		r.markPublished(nil, marker.getWatermark())
 		if len(r.selectUnknown(marker.Notices)) > 0 {
 			r.requiredScanNumber++

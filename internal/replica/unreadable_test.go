@@ -193,15 +193,21 @@ func TestReplicaReportsNoAbortOfARecordThatAnotherReplicaMayHold(t *testing.T) {
 
 // The holder's earlier vote and this one would acknowledge a record with one copy.
 func TestAbortOutlastsTheDiskOfAPeer(t *testing.T) {
-	p := newTestPartition(t)
-	header := p.appendRecord(0)
-	p.nodes[0].failReads(header.ID, errInjected)
-	p.runFor(2 * repairTime)
-	p.requireHoldings(allRanks, 0, 0)
-	p.nodes[1].restart(false)
-	p.runFor(repairTime)
-	p.requireReady(1, true)
-	if err := p.appendHeader(1, header); !errors.Is(err, errAborted) {
-		t.Errorf("the late append returns %v, expected %v", err, errAborted)
+	for name, stoppedRanks := range map[string][]int{"the holder runs": nil, "the holder has stopped": {0}} {
+		t.Run(name, func(t *testing.T) {
+			p := newTestPartition(t)
+			header := p.appendRecord(0)
+			p.nodes[0].failReads(header.ID, errInjected)
+			p.runFor(2 * repairTime)
+			p.requireHoldings(allRanks, 0, 0)
+			p.stopGracefully(stoppedRanks...)
+			p.nodes[1].restart(false)
+			p.listGenerations()
+			p.runFor(repairTime)
+			p.requireReady(1, true)
+			if err := p.appendHeader(1, header); !errors.Is(err, errAborted) {
+				t.Errorf("the late append returns %v, expected %v", err, errAborted)
+			}
+		})
 	}
 }

@@ -8,6 +8,6 @@ to vote for it. B then returned with an empty disk, got the append 8 s late, and
 **Fix.** A repeats the records that it has dropped to a peer that catches up. Copying the other peer's promises would be wrong: B may have
 voted for such a record before it lost its disk.
 
-**What remains.** B learns nothing from A's stop marker. That needs A's stop too, within the 10 s of the append.
+A's stop marker replaces its summaries in a catch-up, so it lists those records too. If A has restarted instead, B's vote supersedes A's (T1).
 
 **Test.** `TestAbortOutlastsTheDiskOfAPeer`.
