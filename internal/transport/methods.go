@@ -2,7 +2,6 @@ package transport
 
 // This file is the table of all RPC methods, in the order of their IDs. A comment gives the request and the response, as
 // types of the package that handles the method. Server.Handle panics if two methods of one node have the same ID.
-// Reserved for planned features: 400, and 800 to 821.
 
 // Methods of ring/membership.
 var (
@@ -91,7 +90,7 @@ var MethodProbeLoad = Method{ID: 710, Class: ClassControl}
 
 // Methods of ruler.
 var (
-	MethodCanEvaluateRules = Method{ID: 800, Class: ClassControl} // none, whether the node can evaluate rules
+	MethodCanEvaluateRules = Method{ID: 800, Class: ClassControl} // whether the caller can read the bucket, whether the node evaluates rules
 	MethodReloadRules      = Method{ID: 801, Class: ClassControl} // a tenant whose rules have changed, none
 	MethodGetRuleStatuses  = Method{ID: 802, Class: ClassBulk}    // a tenant, []GroupStatus
 )

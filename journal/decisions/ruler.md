@@ -22,6 +22,17 @@ The CBOR codec of `document` writes maps in random order, and a version marker c
 Debian's Alertmanager needs its templates under `/usr/share`, and its package has a service. CI therefore compiles 0.28.1 (67 CPU-seconds), and
 takes Prometheus from conda-forge (6 s).
 
+## Failures other than a crash
+
+| Fault on three nodes | Result | Change |
+| --- | --- | --- |
+| Only the evaluator loses the bucket | It stayed ready, its queries failed, and no alert began until the fault ended after 45 s. | The ping says whether the caller's poll of the settings works. The evaluator keeps its runners, since it could not read them again if all nodes lost the bucket. |
+| A rule is added while the evaluator is cut off | It dropped that rule's stored alerts on its return. | An unknown rule in the stored alerts makes it read the rules first. A repeated announcement would race with the evaluation. |
+| An evaluation is paused (unit test) | Its late PUT replaced the successor's alerts. | A conditional PUT that yields to a later evaluation. It costs a GET for each change. |
+| 120 tenants with 450 large alerts each | Nodes of 256 MiB reached 560 MiB. | A quota for each node. The peak is now 99 MiB, and the rules beyond the quota fail. |
+
+The fuzzer does not stall with `-fuzzminimizetime 0`: 92,000 executions in 30 s.
+
 ## Measurements
 
 Single runs of `ringlog-bench --workload small --nodes 6 --rate 3000 --duration 60s`, with all processes on 2 shared cores. That is a tenth of the workload's line rate.

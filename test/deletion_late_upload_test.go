@@ -1,0 +1,47 @@
+package test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"ringlog/internal/catalog"
+	"ringlog/internal/knownbug"
+	"ringlog/internal/localcluster"
+)
+
+// The PUT of a paused writer arrives after the removal, and a rebuild then lists its object.
+func TestLateUploadOfDeletedLinesIsHiddenAndSwept(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{NodeCount: 3, ServeArguments: []string{"--compaction-interval=1h"}})
+	client, store := cluster.getClient(t, 0, "acme"), cluster.openBucket(t)
+	cluster.runAdmin(t, "tenant", "set", "acme", "delete_request_cancel_period=1ms").requireExit(0)
+	client.push(newStream(labels{"app": "shop"}, baseTime, secretText, "kept"))
+	cluster.flush(t)
+	cluster.compact(t, 0)
+	uploads := map[string][]byte{}
+	for _, key := range listKeys(t, store, "tenants/") {
+		data, _, err := store.Get(t.Context(), key, "")
+		requireNoError(t, err)
+		uploads[key] = data
+	}
+	client.requestDeletion(secretLineQuery)
+	cluster.waitUntilProcessed(t, "acme")
+	for key, data := range uploads {
+		requireNoError(t, store.Put(t.Context(), key, data))
+	}
+	knownbug.Expect(t, "A late upload outlasts a deletion", func() error {
+		if kinds := cluster.findStoredText(t, secretText); kinds != nil && strings.Contains(string(client.get("delete").body), "processed") {
+			return fmt.Errorf("the request is processed, but the text is in %q", kinds)
+		}
+		return nil
+	})
+
+	requireNoError(t, store.Delete(t.Context(), catalog.ManifestKey("acme")))
+	cluster.runAdmin(t, "rebuild", catalog.ManifestKey("acme"), "--confirm").requireExit(0)
+	for range 2 {
+		requireEqual(t, []string{"kept"}, client.queryLines(`{app="shop"}`))
+		cluster.compact(t, 0)
+	}
+	requireEqual(t, nil, cluster.findStoredText(t, secretText))
+}
