@@ -73,7 +73,8 @@ func TestGrafanaRequests(t *testing.T) {
 		{"service-levels", "query_range", []string{`query=sum by (detected_level) (count_over_time({service_name="api"} | drop __error__ [2s]))`, "step=2s"}, levelHistogram},
 		{"detected-labels", "detected_labels", []string{pipeline, rfc3339Start, rfc3339End},
 			`{"detectedLabels":[{"label":"app","cardinality":1},{"label":"pod","cardinality":2},{"label":"service_name","cardinality":1}]}`},
-		{"patterns", "patterns", []string{pipeline, "step=10s"}, `{"status":"success","data":[]}`},
+		{"patterns", "patterns", []string{pipeline, "step=10s"},
+			fmt.Sprintf(`"data":[{"pattern":"level=info took=<_> size=<_> ratio=<_> ok=<_>","level":"info","samples":[[%d,2]]},{`, baseTime.Unix())},
 		{"detected-fields", "detected_fields", []string{pipeline, rfc3339Start, rfc3339End}, `{"fields":[` +
 			`{"label":"app_extracted","type":"string","cardinality":1,"parsers":["json"],"jsonPath":["app"]},` +
 			`{"label":"detected_level","type":"string","cardinality":2,"parsers":null},` +
@@ -86,7 +87,7 @@ func TestGrafanaRequests(t *testing.T) {
 		{"no-detected-fields", "detected_fields", []string{`query={app="none"}`, "field_limit=5"}, `{"fields":[],"limit":5}`},
 		{"field-values", "detected_field/took/values", []string{pipeline}, `{"limit":1000,"values":["15ms","2s"]}`},
 		{"sampled-field-values", "detected_field/took/values", []string{pipeline, "line_limit=1"}, `"values":["2s"]`},
-		{"limits", "drilldown-limits", nil, `"volume_enabled":true},"pattern_ingester_enabled":false`},
+		{"limits", "drilldown-limits", nil, `"volume_enabled":true},"pattern_ingester_enabled":true`},
 		{"build", "status/buildinfo", nil, `"goVersion":"go`},
 	}
 	checkRequests := func(phase string) {

@@ -83,7 +83,7 @@ var isolationCases = map[string]isolationCase{
 	"detected_labels":                  newReadCase("", `{"label":"app","cardinality":1}`),
 	"detected_fields":                  newReadCase(allStreams, "ownfield"),
 	"detected_field/{name}/values":     newReadCase(allStreams, `["ownvalue"]`),
-	"patterns":                         newReadCase(allStreams, "[]"),
+	"patterns":                         newReadCase(allStreams, ownLine, ",1]]}]"),
 	"format_query":                     newReadCase(allStreams, "service_name"),
 	"drilldown-limits":                 newReadCase("", `"retention_period":"30d"`),
 	"rules":                            newReadCase("", "ownAlert"),

@@ -29,15 +29,9 @@ func (s *server) serveDrilldownLimits(writer http.ResponseWriter, request *http.
 			"max_entries_limit_per_query": logs.MaxLimit,
 			"retention_period":            prometheusmodel.Duration(s.Tenants.GetLimits(tenantID).Retention).String(),
 		},
-		"pattern_ingester_enabled": false,
+		"pattern_ingester_enabled": true,
 		"version":                  version.GetInfo().Version,
 	})
-}
-
-// servePatterns answers as a Loki does that has detected no patterns, since Logs Drilldown shows any error to the user.
-func servePatterns(writer http.ResponseWriter, request *http.Request, _ string) error {
-	writeList(writer, request, nil, (*jsonStream).writeString)
-	return nil
 }
 
 func (s *server) serveFormatQuery(writer http.ResponseWriter, request *http.Request, _ string) error {

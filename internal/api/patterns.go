@@ -1,0 +1,132 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"net/http"
+	"time"
+
+	"ringlog/internal/logql"
+	"ringlog/internal/logql/patterns"
+	"ringlog/internal/memory"
+	"ringlog/internal/model"
+	"ringlog/internal/query/admission"
+	"ringlog/internal/query/logs"
+	"ringlog/internal/query/metrics"
+	"ringlog/internal/status"
+)
+
+const (
+	// The newest patternLinesPerSlice lines of up to patternSliceCount slices of a range are the sample.
+	patternSliceCount       = 10
+	patternLinesPerSlice    = 500
+	defaultPatternStepCount = 60
+	maxPatternCount         = 300
+)
+
+func (s *server) servePatterns(writer http.ResponseWriter, request *http.Request, tenantID string) error {
+	parameters := s.parseParameters(writer, request)
+	query := parameters.getQuery()
+	start, end := parameters.getRange(defaultQueryRange)
+	// No line is outside these bounds, within which the arithmetic below cannot overflow.
+	start, end = min(max(start, 0), math.MaxInt64/2), min(max(end, 0), math.MaxInt64/2)
+	stepDuration := parameters.getDuration("step", time.Duration(end-start)/defaultPatternStepCount).Truncate(time.Second)
+	step := max(min(int64(stepDuration), end-start), int64(time.Second))
+	if query != nil && query.Log == nil {
+		parameters.fail("the parameter query must be a selector or a log query")
+	}
+	if parameters.err != nil {
+		return parameters.err
+	}
+
+	ctx := request.Context()
+	sliceLength := (max(end-start-1, 0)/step/patternSliceCount + 1) * step
+	estimator := patterns.NewEstimator(start, sliceLength)
+	fullStepsEnd := end - (end-start)%step
+	for _, steps := range []logql.Steps{{Start: start, End: fullStepsEnd, Step: step}, {Start: fullStepsEnd, End: end, Step: end - fullStepsEnd}} {
+		if err := s.countLevels(parameters, metrics.Request{Tenant: tenantID, Query: query, Steps: steps}, estimator); err != nil {
+			return err
+		}
+	}
+	reservation := s.Memory.NewReservation(memory.Query, tenantID)
+	reservation.ReleaseAfterResponse(ctx)
+	for _, timeRange := range estimator.ListSlices() {
+		timeRange.Max = min(timeRange.Max, end-1)
+		logRequest := logs.Request{Tenant: tenantID, Query: query, TimeRange: timeRange, Direction: logs.Backward, Limit: patternLinesPerSlice}
+		if err := s.samplePatterns(ctx, logRequest, estimator, reservation); err != nil {
+			return err
+		}
+	}
+	writeList(writer, request, estimator.ListEstimates(maxPatternCount), (*jsonStream).writePattern)
+	return nil
+}
+
+// countLevels counts the lines of the log query of request in each step from Steps.Start to before Steps.End.
+func (s *server) countLevels(parameters *parameters, request metrics.Request, estimator *patterns.Estimator) error {
+	if request.Steps.Start == request.Steps.End {
+		return nil
+	}
+	step := request.Steps.Step
+	parameters.runInSlot(func() (err error) {
+		request.Query, err = logql.Parse(fmt.Sprintf("sum by (detected_level) (count_over_time(%s | drop __error__ [%dns]))", request.Query, step))
+		return err
+	})
+	if parameters.err != nil {
+		return parameters.err
+	}
+	if isHeavyPlan(request.Query.Metric) {
+		admission.MarkHeavy(parameters.ctx)
+	}
+	// A window excludes its start and includes its end.
+	request.Steps.Start, request.Steps.End = request.Steps.Start+step-1, request.Steps.End-1
+	// The next query could wait for the memory of this result.
+	ctx, releaseMemory := memory.WithResponseScope(parameters.ctx)
+	defer releaseMemory()
+	result, err := s.Querier.Metrics.QueryMetric(ctx, request)
+	for _, series := range result.Series {
+		for _, point := range series.Points {
+			estimator.AddCount(series.Labels.Get(model.DetectedLevelLabel), point.Timestamp+1-step, point.Value)
+		}
+	}
+	return err
+}
+
+// samplePatterns adds the lines of request to estimator, whose memory reservation covers. It holds no result memory afterwards.
+func (s *server) samplePatterns(ctx context.Context, request logs.Request, estimator *patterns.Estimator, reservation *memory.Reservation) error {
+	ctx, releaseMemory := memory.WithResponseScope(ctx)
+	defer releaseMemory()
+	result, err := s.Querier.Logs.QueryLogs(ctx, request)
+	if err != nil {
+		return err
+	}
+	slotRequest := getSlotRequest(ctx)
+	slotRequest.Priority = 0
+	return s.Scheduler.Run(ctx, slotRequest, func(checkpoint func() error) error {
+		for index := range result.Entries {
+			const name = model.DetectedLevelLabel
+			entry := &result.Entries[index]
+			estimator.AddLine(cmp.Or(entry.Parsed.Get(name), entry.Metadata.Get(name), entry.Stream.Get(name)), entry.Timestamp, entry.Line)
+			if size := estimator.GetMemoryBytes(); !reservation.TryGrow(size - baseQueryBytes) {
+				return status.Errorf(status.RateLimited, "no memory is free for %d bytes of patterns; retry, or narrow the query", size)
+			}
+			if err := checkpoint(); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (s *jsonStream) writePattern(estimate patterns.Estimate) {
+	s.writeRaw(`{"pattern":`)
+	s.writeString(estimate.Text)
+	s.writeRaw(`,"level":`)
+	s.writeString(estimate.Level)
+	s.writeRaw(`,"samples":`)
+	writeArray(s, estimate.ListPoints(), func(point logql.Point) {
+		s.buffer = fmt.Appendf(s.buffer, "[%d,%d]", point.Timestamp/int64(time.Second), int64(point.Value))
+	})
+	s.writeRaw("}")
+}

@@ -1,0 +1,49 @@
+package patterns
+
+import (
+	"fmt"
+	"runtime"
+	"strings"
+	"testing"
+	"unicode/utf8"
+	"unsafe"
+	"weak"
+
+	"ringlog/internal/logql"
+	"ringlog/internal/model"
+)
+
+// FuzzPatternMatchesItsLines checks that a pattern, as the operand of |>, selects each line that was added to it.
+func FuzzPatternMatchesItsLines(f *testing.F) {
+	f.Add(`{"user":"alice","a":"<b>"}`+"\r\n", `{"user":"bob","a":"\xff"}`+"\r\n")
+	f.Add("a b c d e\nf", "a b c d e")
+	f.Add(strings.Repeat("a ", maxWordCount+1), "a "+strings.Repeat("日", maxPrefixBytes))
+	f.Add("", "\n a")
+	f.Fuzz(func(t *testing.T, first, second string) {
+		set := Set{}
+		for line, pattern := range map[string]*Pattern{first: set.AddLine(first), second: set.AddLine(second)} {
+			query, err := logql.Parse(fmt.Sprintf(`{app="a"} |> %q`, pattern))
+			if err != nil || !utf8.ValidString(pattern.String()) {
+				t.Fatalf("the pattern %q of %q is invalid: %v", pattern, line, err)
+			}
+			processor := query.Log.NewProcessor()
+			processor.SetStream(model.AppendStreamKey(nil, model.Labels{{Name: "app", Value: "a"}}))
+			if !processor.Matches(&model.Entry{Line: []byte(line)}) {
+				t.Errorf("the pattern %q does not match %q", pattern, line)
+			}
+		}
+	})
+}
+
+func TestPatternDoesNotRetainItsLine(t *testing.T) {
+	line := "long line " + strings.Repeat("x", 1<<20)
+	reference := weak.Make(unsafe.StringData(line))
+	pattern := Set{}.AddLine(line)
+	runtime.GC()
+	if reference.Value() != nil {
+		t.Error("the line is still reachable")
+	}
+	if expected := "long line <_>"; pattern.String() != expected {
+		t.Errorf("expected %q, actual %q", expected, pattern)
+	}
+}

@@ -1,0 +1,55 @@
+# Inputs at the agents' defaults
+
+Four of Fluent Bit's five outputs got 404 or 405 in an operator's trial. Ringlog now accepts OTLP at `/v1/logs` and over gRPC,
+Elasticsearch bulk, Splunk HEC and NDJSON. Each is a `push.Format`, so admission, forwarding, memory and limits are those of a Loki push.
+
+## gRPC
+
+grpc-go would read and decompress a message before any handler runs, outside the memory budget. One unary method is a prefix of five
+bytes and a trailer, so it is an HTTP/2 handler. An earlier prototype acknowledged a call with two messages and dropped the second,
+and its errors appeared as 200 in the metrics, which the push alert reads. Both are fixed. A gRPC call has no `Content-Length`, so it is never held
+for a batch of small pushes.
+
+## What an event becomes
+
+Splitting an event into a message and metadata needs each agent's name for the message, and puts every field into the series of
+a metric query. The source text as the line needs no configuration or copy, and loses nothing. Labels are opt-in through the URL.
+
+Fields such as `time` and `date` are often durations or business data. Rejecting such events would lose them, so only
+`@timestamp` and a named field are strict. For rsyslog, `timegenerated` was preferred to `timereported`, which often has whole seconds:
+with one document in each request, equal messages within a second would be taken for a resend.
+
+Resuming after a syntax error at the next line is quadratic if the scanner may run past line ends (each line opens an object). So the
+scanner is confined to one line, unless the body starts as an array or an indented object.
+
+## `_id`
+
+| Option | Result |
+| --- | --- |
+| Ignore it | Agents resend only the failed items, or rebatch. With millisecond timestamps, those are stored twice |
+| Its hash as the origin | No visible metadata, but entries are ordered by origin, so lines within a millisecond are shuffled |
+| Metadata, and origin 0 (chosen) | Keeps the order, is searchable, and changes no stored format. It costs the ID's bytes |
+
+Origins must agree among equal timestamps to keep their order, so IDs count only if the whole push has them.
+
+An ID without a timestamp is not deduplicated. Identity includes the timestamp in every merge and query, so that would need a
+replicated index of IDs on the write path. Rounding the arrival time would falsify times and still miss some resends.
+
+## Real agents
+
+Telegraf installs its template even if it exists, and asks for the
+version at `/`, where the web page is. rsyslog uses libcurl's negotiation, so a 401 offers Basic. The Collector's Splunk exporter could not be
+built, because the module proxy refused three of its dependencies; Telegraf's HTTP output sends the HEC events in CI. Fluent Bit, Filebeat, Logstash and Vector were not run.
+
+## Cost
+
+CPU microseconds per line of three nodes, in three alternating runs on six shared cores, with data on tmpfs. Lines are 270 bytes of JSON.
+
+| Format | 10 lines a push | 4,000 lines a push |
+| --- | --- | --- |
+| Loki JSON | 27.3–28.7 | 2.19–2.69 |
+| NDJSON | 31.3 | 3.37–3.69 |
+| Bulk | 33.3–35.3 | 3.38–3.56 |
+| HEC | 30.7–34.0 | 3.62–3.88 |
+| OTLP protobuf | 28.0–32.0 | 1.62–2.00 |
+| gRPC | 38.7–48.7 | 2.12–2.25 |
