@@ -1,6 +1,8 @@
 package test
 
 import (
+	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -34,4 +36,48 @@ func TestLinesThatHadExpiredAtACompactionNeverReturn(t *testing.T) {
 		requireEqual(t, 0, countLines(nodeIndex))
 	}
 	requireEqual(t, []string{"kept"}, otherClient.queryLines(`{app="a"}`))
+}
+
+// The test stands for a paused writer: it stores the expired objects again, and a rebuild lists them.
+func TestLateCopyOfExpiredLinesStaysHiddenBesideTheirImport(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{NodeCount: 3})
+	store := cluster.openBucket(t)
+	for tenant, setting := range map[string][2]string{"whole": {"retention", "2d"}, "stream": {"retention_stream", `[{selector: '{app="a"}', period: 2d}]`}} {
+		client, oldTime := cluster.getClient(t, 0, tenant), baseTime.Add(-10*24*time.Hour)
+		requireLines := func(expected ...string) {
+			t.Helper()
+			for nodeIndex := range cluster.Nodes {
+				reader := cluster.getClient(t, nodeIndex, tenant)
+				requireEqual(t, expected, slices.Sorted(slices.Values(reader.queryLines(`{app="a"}`, "since=20d"))))
+				requireEqual(t, strconv.Itoa(len(expected)), reader.queryValue(`sum(count_over_time({app="a"}[20d]))`, time.Now()))
+			}
+		}
+		imported := newStream(labels{"app": "a"}, oldTime, "imported")
+		client.push(imported)
+		client.push(newStream(labels{"app": "a"}, oldTime, "expired"), newStream(labels{"app": "a"}, baseTime, "recent"))
+		cluster.runAdmin(t, "compact").requireExit(0)
+		objects := map[string][]byte{}
+		for _, key := range listKeys(t, store, "tenants/"+tenant+"/") {
+			data, _, err := store.Get(t.Context(), key, "")
+			requireNoError(t, err)
+			objects[key] = data
+		}
+		cluster.runAdmin(t, "tenant", "set", tenant, setting[0]+"="+setting[1], "--confirm").requireExit(0)
+		cluster.compact(t, 0)
+		cluster.runAdmin(t, "tenant", "unset", tenant, setting[0], "--confirm").requireExit(0)
+		for key, data := range objects {
+			requireNoError(t, store.Put(t.Context(), key, data))
+		}
+		cluster.runAdmin(t, "rebuild", "manifests/"+tenant, "--confirm").requireExit(0)
+		requireLines("recent")
+		for range 2 {
+			client.push(imported)
+			requireLines("imported", "recent")
+			cluster.runAdmin(t, "compact").requireExit(0)
+			requireLines("imported", "recent")
+			cluster.runAdmin(t, "tenant", "set", tenant, "retention=40d").requireExit(0)
+		}
+	}
+	requireEqual(t, int64(4), cluster.verifyBucket(t).StoredEntries)
 }

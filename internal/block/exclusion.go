@@ -2,6 +2,7 @@ package block
 
 import (
 	"slices"
+	"sort"
 
 	"ringlog/internal/block/frame"
 	"ringlog/internal/model"
@@ -18,6 +19,12 @@ type Exclusion struct {
 	// MatchLine is nil if all lines are excluded. Requirement, unless it is empty, holds for every line that it matches.
 	MatchLine   func(line []byte, checkpoints *checkpoint.Counter) bool
 	Requirement textsearch.Requirement
+	// ArrivalEnd is that of model.Deletion.
+	ArrivalEnd int64
+}
+
+func (e *Exclusion) matchesStream(key model.StreamKey) bool {
+	return e.Selector.Matches(key) && !slices.ContainsFunc(e.ExemptSelectors, func(exempt model.Selector) bool { return exempt.Matches(key) })
 }
 
 // Exclusions excludes the entries that any element excludes.
@@ -31,17 +38,33 @@ func (e Exclusions) Overlaps(timeRange model.TimeRange) bool {
 // ContainsRange reports whether one element excludes every entry with a timestamp in timeRange.
 func (e Exclusions) ContainsRange(timeRange model.TimeRange) bool {
 	return slices.ContainsFunc(e, func(exclusion Exclusion) bool {
-		return len(exclusion.Selector)+len(exclusion.ExemptSelectors) == 0 && exclusion.MatchLine == nil && exclusion.TimeRange.ContainsRange(timeRange)
+		return len(exclusion.Selector)+len(exclusion.ExemptSelectors) == 0 && exclusion.MatchLine == nil &&
+			exclusion.ArrivalEnd == 0 && exclusion.TimeRange.ContainsRange(timeRange)
 	})
 }
 
 // Contains reports whether e excludes entry of the stream key.
 func (e Exclusions) Contains(key model.StreamKey, entry *model.Entry) bool {
 	return slices.ContainsFunc(e, func(exclusion Exclusion) bool {
-		return exclusion.TimeRange.Contains(entry.Timestamp) && exclusion.Selector.Matches(key) &&
-			!slices.ContainsFunc(exclusion.ExemptSelectors, func(exempt model.Selector) bool { return exempt.Matches(key) }) &&
+		return exclusion.TimeRange.Contains(entry.Timestamp) && exclusion.matchesStream(key) &&
+			(exclusion.ArrivalEnd == 0 || entry.GetLastArrival() < exclusion.ArrivalEnd) &&
 			(exclusion.MatchLine == nil || exclusion.MatchLine(entry.Line, nil))
 	})
+}
+
+// ExemptEntries makes e, which holds expiries in ascending order of ArrivalEnd, spare the newly pushed entries of run.
+func (e Exclusions) ExemptEntries(run model.Run) {
+	// Each time range is unbounded below, so an expiry contains a prefix of the entries.
+	entries := run.Entries
+	for index := len(e) - 1; index >= 0; index-- {
+		count := sort.Search(len(entries), func(i int) bool { return entries[i].Timestamp > e[index].TimeRange.Max })
+		if count > 0 && e[index].matchesStream(run.Key) {
+			for i := range count {
+				entries[i].ExemptFromExpiry(e[index].ArrivalEnd)
+			}
+			entries = entries[count:]
+		}
+	}
 }
 
 // applyExclusions deselects the rows that s.options.Exclusions excludes.
@@ -85,6 +108,9 @@ func (s *Scanner) keepExcludedRows(r *Rows, exclusion *Exclusion) error {
 		s.keepStreams(r, exempt, false)
 	}
 	err := s.keepRowsIf(r, PartTimestamps, func(row uint32) bool { return exclusion.TimeRange.Contains(r.Timestamps[row]) })
+	if err == nil && exclusion.ArrivalEnd != 0 {
+		err = s.keepRowsIf(r, PartIdentity, func(row uint32) bool { return r.GetLastArrival(row) < exclusion.ArrivalEnd })
+	}
 	if err != nil || exclusion.MatchLine == nil || len(r.Spans) == 0 {
 		return err
 	}

@@ -227,7 +227,7 @@ func (m *Manifest) CheckCompleteness() error {
 func (m *Manifest) CoverDeferrals(ctx context.Context, commitSections func([]Level0Info) (isComplete bool, err error)) error {
 	if m.Version() > 0 && m.snapshot.Value.DeferralVersion == m.Version() {
 		// Until the root changes, its deferral also stands for sections that are uploaded later. The listing must follow that.
-		if err := m.advanceVersion(ctx); err != nil {
+		if _, err := m.advanceVersion(ctx); err != nil {
 			return err
 		}
 	}

@@ -38,7 +38,7 @@ type rootVersion2 struct {
 	RemovalCount    uint64
 }
 
-// rootVersion3 is a root without Ingestion, and with a list of expiries that nothing reads.
+// rootVersion3 is a root without Ingestion, and with another form of Expiries that nothing reads.
 type rootVersion3 struct {
 	_                                          struct{} `cbor:",toarray"`
 	Epoch, MinEpoch                            uint64

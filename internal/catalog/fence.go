@@ -23,12 +23,11 @@ func (s *Store) FenceCommits(ctx context.Context, tenants []string) error {
 }
 
 // advanceVersion gives the root a new version with the same content, unless it is already newer than m.
-func (m *Manifest) advanceVersion(ctx context.Context) error {
-	_, err := m.update(ctx, func(current *Manifest, _ bool) (*root, error) {
+func (m *Manifest) advanceVersion(ctx context.Context) (*Manifest, error) {
+	return m.update(ctx, func(current *Manifest, _ bool) (*root, error) {
 		if current.Version() > m.Version() {
 			return nil, nil
 		}
 		return &current.snapshot.Value, nil
 	})
-	return err
 }

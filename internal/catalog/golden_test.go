@@ -88,6 +88,9 @@ func TestRootFormats(t *testing.T) {
 		t.Errorf("v3.root is %+v at version %d, with the error %v; expected %+v at version 6", actual, version, err, expected)
 	}
 	expected.Ingestion = IngestionCounter{RawBytes: 3700, ResetVersion: 9}
+	expected.Expiries = []model.Expiry{{
+		Deletion: model.Deletion{Query: "{}", TimeRange: model.TimeRange{Min: -1, Max: 70}, ExemptSelectors: []string{`{a="b"}`}, ArrivalEnd: 90}, SettingsVersion: 3,
+	}}
 	goldentest.RequireCodec(t, "v4.root", expected, func(value root) ([]byte, error) { return rootCodec.Encode(value, 6) },
 		func(data []byte) (root, error) {
 			value, _, err := rootCodec.Decode(data)

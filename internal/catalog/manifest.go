@@ -30,6 +30,8 @@ type root struct {
 	// counts that deferral when it reaches this version.
 	DeferralVersion uint64
 	Ingestion       IngestionCounter
+	// Expiries is least recent first.
+	Expiries []model.Expiry
 }
 
 // emptyRootVersion is the version that Begin creates. Its content is always the same, so it needs no mark.
@@ -46,7 +48,8 @@ type Source struct {
 
 func (r *root) estimateMemory() int {
 	const idRangeBytes = 32
-	size := r.Tree.estimateMemory()
+	const expiryBytes = 128
+	size := r.Tree.estimateMemory() + len(r.Expiries)*expiryBytes
 	for _, source := range r.Sources {
 		size += (1 + len(source.IDs)) * idRangeBytes
 	}

@@ -68,7 +68,10 @@ func (f *messageFiller) fillStruct(value reflect.Value) {
 	}
 	options, _ := value.Type().FieldByName("_")
 	for field, fieldValue := range value.Fields() {
-		key := field.Tag.Get("cbor") + field.Tag.Get("json")
+		key := field.Tag.Get("cbor")
+		if key == "" {
+			key = field.Tag.Get("json")
+		}
 		if !field.IsExported() || key == "-" {
 			continue
 		}

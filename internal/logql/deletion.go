@@ -29,7 +29,7 @@ func CompileDeletions(deletions model.Deletions) (exclusions block.Exclusions, e
 			}
 			exclusion.ExemptSelectors = append(exclusion.ExemptSelectors, selectors[text])
 		}
-		exclusion.TimeRange = deletion.TimeRange
+		exclusion.TimeRange, exclusion.ArrivalEnd = deletion.TimeRange, deletion.ArrivalEnd
 		exclusions = append(exclusions, exclusion)
 	}
 	return exclusions, nil

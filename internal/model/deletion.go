@@ -7,19 +7,38 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-// Deletion selects the entries of a tenant that a delete request or a stream retention hides. It depends only on an entry's
-// stream, timestamp and line, so it selects all copies of an entry or none.
+// Deletion selects the entries of a tenant that a delete request, a stream retention or an Expiry hides. It selects all copies of an
+// entry or none. The settings store those of expiries as JSON.
 type Deletion struct {
 	// Query is a selector with optional line filters.
-	Query     string    `cbor:"1,keyasint"`
-	TimeRange TimeRange `cbor:"2,keyasint"`
+	Query     string    `cbor:"1,keyasint" json:"query"`
+	TimeRange TimeRange `cbor:"2,keyasint" json:"time_range"`
 	// ExemptSelectors selects streams to which the deletion does not apply.
-	ExemptSelectors []string `cbor:"3,keyasint,omitempty"`
+	ExemptSelectors []string `cbor:"3,keyasint,omitempty" json:"exempt_selectors,omitempty"`
 	// IsRetention is set if the end of TimeRange advances with the clock.
-	IsRetention bool `cbor:"4,keyasint,omitempty"`
+	IsRetention bool `cbor:"4,keyasint,omitempty" json:"-"`
 	// IsCancelable is set if no purge applies the deletion yet.
-	IsCancelable bool `cbor:"-"`
+	IsCancelable bool `cbor:"-" json:"-"`
+	// ArrivalEnd, unless it is 0, spares the entries whose Entry.GetLastArrival is not less.
+	ArrivalEnd int64 `cbor:"5,keyasint,omitempty" json:"arrival_end,string"`
 }
+
+// HasSameSelectors reports whether d and other have the same Query and ExemptSelectors.
+func (d Deletion) HasSameSelectors(other Deletion) bool {
+	return d.Query == other.Query && slices.Equal(d.ExemptSelectors, other.ExemptSelectors)
+}
+
+// Expiry is a manifest's record of the last commit that has removed entries by one retention.
+type Expiry struct {
+	_ struct{} `cbor:",toarray"`
+	// Deletion selects every copy of the removed entries, and only entries that had passed the retention.
+	Deletion Deletion
+	// SettingsVersion is at most the version of the settings in which the commit has confirmed the retention.
+	SettingsVersion uint64
+}
+
+// MaxExpiries bounds the expiries that are kept for a tenant. It exceeds the number of its retentions.
+const MaxExpiries = 64
 
 // AllStreamsQuery is the Deletion.Query that selects every entry.
 const AllStreamsQuery = "{}"
@@ -39,6 +58,14 @@ func (d Deletions) GetTimeRange() TimeRange {
 		timeRange = timeRange.Union(deletion.TimeRange)
 	}
 	return timeRange
+}
+
+// GetLastArrivalEnd returns the highest ArrivalEnd of the elements, or 0. Each deletion of an expiry raises it.
+func (d Deletions) GetLastArrivalEnd() (arrivalEnd int64) {
+	for index := range d {
+		arrivalEnd = max(arrivalEnd, d[index].ArrivalEnd)
+	}
+	return arrivalEnd
 }
 
 // SelectSettled returns the elements whose effect within timeRange no longer changes. A purge records their digest.
@@ -64,7 +91,7 @@ func (d Deletions) ComputeDigest(timeRange TimeRange) (digest uint64) {
 		for _, selector := range deletion.ExemptSelectors {
 			hash = xxh3.HashStringSeed(selector, hash)
 		}
-		digest += hash
+		digest += hash ^ uint64(deletion.ArrivalEnd)
 	}
 	return digest
 }

@@ -17,11 +17,12 @@ type Entry struct {
 	Line      []byte
 	Metadata  Metadata
 	// Origin is 0 if the push has no Idempotency-Key, some timestamp of the run has sub-millisecond digits, and no other
-	// entry of the run has this Timestamp. Otherwise it is the hash of the push's content and key.
+	// entry of the run has this Timestamp. Otherwise it is the hash of the push's content and key. ExemptFromExpiry changes it.
 	Origin uint64
 	// Arrival is when a distributor received the push, in Unix microseconds. All entries of a push share it.
 	Arrival int64
 	// ResendDelay is the time in microseconds from Arrival to that of the latest copy that a merge has removed, or 0.
+	// ExemptFromExpiry may raise it.
 	ResendDelay int64
 	// Position is the index of the entry among the entries of its run that have the same Timestamp.
 	Position uint32
@@ -55,6 +56,15 @@ func (e *Entry) GetLastArrival() int64 { return e.Arrival + e.ResendDelay }
 // MergeCopy records in e that it replaces removed, which has the same identity and no earlier Arrival.
 func (e *Entry) MergeCopy(removed *Entry) {
 	e.ResendDelay = max(e.ResendDelay, removed.GetLastArrival()-e.Arrival)
+}
+
+// ExemptFromExpiry makes a Deletion with arrivalEnd, or a lower one, spare the newly pushed e, whatever the clock said. It also gives e
+// another identity: deduplication would otherwise drop e for an expired copy, which the deletion hides. Resends must get the same
+// Origin in every release (I1).
+func (e *Entry) ExemptFromExpiry(arrivalEnd int64) {
+	const mixMultiplier = 0x9E3779B97F4A7C15
+	e.Origin ^= uint64(arrivalEnd) * mixMultiplier
+	e.ResendDelay = max(e.ResendDelay, arrivalEnd-e.Arrival)
 }
 
 // Run is a sequence of entries of one stream, sorted by CompareEntries.

@@ -179,6 +179,8 @@ func (n *node) openResources(ctx context.Context, s *services) (err error) {
 	if s.tenants, err = tenant.NewStore(tenant.Config{
 		NodeID: s.identity.ID, ReadRingVersion: s.readRingVersion,
 		FilePath: config.LimitsFile, Bucket: s.bucket, Logger: s.logger, Registerer: n.registry, AddUnreservedBytes: s.memory.AddUnreservedBytes,
+		// Store.Start precedes s.catalog.
+		ReadExpiries: catalog.NewStore(catalog.Config{Bucket: s.bucket, CacheBytes: 1 << 10}).ReadExpiries, GetTime: s.clock.Now,
 		// Only requests and Store.Run call it, when s.compactor exists.
 		FenceExpiries: func(ctx context.Context, isSelected func(string) bool) ([]string, error) {
 			return s.compactor.FenceExpiries(ctx, isSelected)
@@ -251,7 +253,8 @@ func (n *node) buildServices(s *services, registration ring.Registration) (err e
 	replicas := quorum.NewClient(s.client, s.rings)
 	s.distributor = distributor.New(distributor.Config{
 		NodeID: s.identity.ID, Rings: s.rings, Server: s.server, Client: s.client, Appender: replicas,
-		GetLimits: s.tenants.GetLimits, GetLifecycle: s.tenants.GetLifecycle, Settings: s.propagation, CountRefusedBytes: s.usage.CountRefusedBytes,
+		GetLimits: s.tenants.GetLimits, GetLifecycle: s.tenants.GetLifecycle, GetExpiryDeletions: s.tenants.GetExpiryDeletions,
+		Settings: s.propagation, CountRefusedBytes: s.usage.CountRefusedBytes,
 		Clock: s.clock, Peers: s.peers, Scheduler: s.scheduler, Memory: s.memory, Registerer: n.registry,
 		PartitionBytesPerSecond: cmp.Or(n.config.Controller.PartitionBytesPerSecond, controller.DefaultPartitionBytesPerSecond),
 	})

@@ -3,6 +3,7 @@ package query_test
 import (
 	"context"
 	"errors"
+	"math"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -68,6 +69,18 @@ func TestOutdatedRetentionHidesNoEntry(t *testing.T) {
 			settings.isReachable.Store(true)
 			if count, err := countResults(t.Context(), c.queriers[0]); count != 1 || err != nil {
 				t.Errorf("with the settings: %d results and error %v, expected 1 result", count, err)
+			}
+		})
+		t.Run(name+" of an expired entry", func(t *testing.T) {
+			settings := new(outdatedSettings)
+			settings.isReachable.Store(true)
+			expired := map[bool]model.Deletions{true: {{Query: model.AllStreamsQuery, TimeRange: model.AllTime, ArrivalEnd: math.MaxInt64}}}
+			c := newTestCluster(t, 3, settings.configure, func(config *query.Config) {
+				config.GetDeletions = func(string) model.Deletions { return expired[settings.isCurrent.Load()] }
+			})
+			c.pushLineAt(testStart + 1)
+			if count, err := countResults(t.Context(), c.queriers[0]); count != 0 || err != nil {
+				t.Errorf("%d results and error %v, expected none", count, err)
 			}
 		})
 	}

@@ -76,14 +76,14 @@ func (l Lifecycle) findRequest(id string) int {
 	return slices.IndexFunc(l.DeleteRequests, func(request DeleteRequest) bool { return request.ID == id })
 }
 
-// GetDeletions returns what the queries of tenant omit: its delete requests and its stream retentions, as last read.
+// GetDeletions returns what the queries of tenant omit: its delete requests, stream retentions and expired entries, as last read.
 func (r *Registry) GetDeletions(tenant string, getTime func() time.Time) model.Deletions {
 	content := r.content.Load()
 	deletions := content.getLifecycle(tenant).listDeletions(func(DeleteRequest) bool { return true })
 	if policy := content.getRetentionPolicy(tenant); policy.streams != (StreamRetention{}) {
 		deletions = append(deletions, policy.ListDeletions(getTime())...)
 	}
-	return deletions
+	return append(deletions, content.getExpiredEntries(tenant).Deletions...)
 }
 
 // AddDeleteRequest stores deletion, which must compile, and returns the ID of its request. If an equal one is not processed

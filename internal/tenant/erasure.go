@@ -103,7 +103,7 @@ func (r *Registry) FinishErasure(ctx context.Context, finished Erasure) error {
 // GetErasedVersion returns the highest Erasure.Version that has finished, or 0.
 func (r *Registry) GetErasedVersion() uint64 { return r.content.Load().root.Value.ErasedVersion }
 
-// ListSweptTenants returns the sorted tenants that have a processed request or a stream retention.
+// ListSweptTenants returns the sorted tenants that have a processed request, a stream retention or the deletion of an expiry.
 func (r *Registry) ListSweptTenants() (tenants []string) {
 	content := r.content.Load()
 	if content.root.Value.Suspension == suspendedByRepair {
@@ -113,6 +113,11 @@ func (r *Registry) ListSweptTenants() (tenants []string) {
 		tenants = append(tenants, tenant)
 	}
 	for index := range content.pages {
+		for tenant, expired := range content.pages[index].Expired {
+			if len(expired.Deletions) > 0 {
+				tenants = append(tenants, tenant)
+			}
+		}
 		for tenant, overrides := range content.pages[index].Overrides {
 			if overrides.StreamRetention != (StreamRetention{}) {
 				tenants = append(tenants, tenant)
@@ -148,7 +153,8 @@ func (s *Store) ReadRemovableDeletions(ctx context.Context, tenant string, now t
 	if err != nil {
 		return nil, nil, err
 	}
-	return append(lifecycle.ListIrrevocableDeletions(), initial.policy.ListDeletions(now)...), func(ctx context.Context) error {
+	deletions = append(lifecycle.ListIrrevocableDeletions(), initial.policy.ListDeletions(now)...)
+	return append(deletions, s.GetExpiryDeletions(tenant)...), func(ctx context.Context) error {
 		_, current, err := read(ctx)
 		if err == nil && current != initial {
 			return errors.New("refusing to drop entries: the tenant was resumed, or its retention has changed")

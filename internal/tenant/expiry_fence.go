@@ -35,21 +35,18 @@ func (r *Registry) GetVersion() uint64 { return r.content.Load().root.Version }
 
 func (r *Registry) getPendingFence() pendingFence { return r.content.Load().root.Value.PendingFence }
 
-// addPendingFence extends the pending fence to each tenant whose retention is longer in t than in previous. It reports
-// whether there is one.
-func (t *transaction) addPendingFence(previous *registryContent) (isLengthened bool) {
-	fence := &t.root.Value.PendingFence
-	for _, tenant := range slices.Concat(previous.listRetentionKeys(), t.listRetentionKeys()) {
-		// Any change of the rules may lengthen the retention of some stream.
-		if t.getRetention(tenant) <= previous.getRetention(tenant) && t.getRetentionPolicy(tenant).streams == previous.getRetentionPolicy(tenant).streams {
+// addTenants returns the fence of version that covers tenants, which is not empty, and those of f.
+func (f pendingFence) addTenants(tenants tenantSet, version uint64) pendingFence {
+	for tenant, isMember := range tenants {
+		if !isMember {
 			continue
 		}
-		if fence.Version > 0 && fence.Tenant != tenant {
+		if f.Version > 0 && f.Tenant != tenant {
 			tenant = defaultTenantKey
 		}
-		*fence, isLengthened = pendingFence{Version: t.root.Version + 1, Tenant: tenant}, true
+		f = pendingFence{Version: version, Tenant: tenant}
 	}
-	return isLengthened
+	return f
 }
 
 // listRetentionKeys returns defaultTenantKey, and the tenants with an override or a recorded retention.

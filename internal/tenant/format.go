@@ -46,6 +46,9 @@ type root struct {
 	HasUnconfirmedTokens bool `json:"tokens_unconfirmed,omitzero"`
 	// ErasedVersion is the result of GetErasedVersion.
 	ErasedVersion uint64 `json:"erased_version,omitzero"`
+	// ExpiryHold is explained in expired.go. MinExpiryVersion is expiredEntries.MinVersion for all tenants.
+	ExpiryHold       pendingFence `json:"expiry_hold,omitzero"`
+	MinExpiryVersion uint64       `json:"min_expiry_version,omitzero"`
 	// UpgradeRingVersion is the version of the ring when suspendedByUpgrade began.
 	UpgradeRingVersion uint64                   `json:"upgrade_ring_version,omitzero"`
 	PendingFence       pendingFence             `json:"pending_fence,omitzero"`
@@ -61,13 +64,14 @@ type pageReference struct {
 	Version uint64 `json:"version,omitzero"`
 }
 
-// page is immutable. It holds the overrides, lifecycles and tokens whose ID hashes to its index, or the recorded retentions.
+// page is immutable. It holds the overrides, lifecycles, expiries and tokens whose ID hashes to its index, or the recorded retentions.
 type page struct {
 	header
-	Overrides  map[string]Overrides   `json:"overrides,omitempty"`
-	Tokens     map[string]storedToken `json:"tokens,omitempty"`
-	Lifecycles map[string]Lifecycle   `json:"lifecycles,omitempty"`
-	Retentions retentionTable         `json:"retentions,omitempty"`
+	Overrides  map[string]Overrides      `json:"overrides,omitempty"`
+	Tokens     map[string]storedToken    `json:"tokens,omitempty"`
+	Lifecycles map[string]Lifecycle      `json:"lifecycles,omitempty"`
+	Expired    map[string]expiredEntries `json:"expired,omitempty"`
+	Retentions retentionTable            `json:"retentions,omitempty"`
 	// ProposedRetentions holds the tenants that a file names, but Retentions does not yet.
 	ProposedRetentions map[string]proposal `json:"proposed_retentions,omitempty"`
 }

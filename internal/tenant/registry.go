@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -39,7 +40,11 @@ type Registry struct {
 	content atomic.Pointer[registryContent]
 	// updateLock keeps the updates of one process from conflicting with each other.
 	updateLock *semaphore.Weighted
-	// fenceExpiries may be nil.
+	// lengtheningLock keeps them from reading the same manifests. It precedes updateLock.
+	lengtheningLock *semaphore.Weighted
+	getTime         func() time.Time
+	// readExpiries and fenceExpiries may be nil.
+	readExpiries  ExpiryReader
 	fenceExpiries ExpiryFencer
 	// lengthenedVersion is the version of the last pendingFence that this Registry has tried to commit.
 	lengthenedVersion atomic.Uint64
@@ -54,9 +59,10 @@ type registryContent struct {
 // NewRegistry returns the registry in store.
 func NewRegistry(store bucket.Bucket) *Registry {
 	r := &Registry{
-		bucket:     store,
-		root:       newRootDocument(store),
-		updateLock: semaphore.NewWeighted(1),
+		bucket:          store,
+		root:            newRootDocument(store),
+		updateLock:      semaphore.NewWeighted(1),
+		lengtheningLock: semaphore.NewWeighted(1),
 	}
 	r.content.Store(&registryContent{})
 	return r

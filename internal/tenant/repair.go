@@ -43,6 +43,7 @@ func (r *Registry) RepairSettings(ctx context.Context, isConfirmed bool) error {
 		t.root.Value.Suspension, t.root.Value.AuthMode = suspendedByRepair, AuthToken
 		// The suspension lengthens every retention.
 		t.root.Value.PendingFence = pendingFence{Version: version + 1}
+		t.root.Value.MinExpiryVersion = version + 1
 		if stored.Version == version && r.root.CheckHash(marker, stored) == nil && stored.Value.AuthMode == AuthHeader {
 			t.root.Value.AuthMode = AuthHeader
 		}

@@ -240,5 +240,8 @@ func (s *Store) ReadRetention(ctx context.Context, tenant string) (time.Duration
 	if err := s.Refresh(ctx); err != nil {
 		return 0, err
 	}
+	if err := s.waitUntilExpiryIsAllowed(ctx, tenant); err != nil {
+		return 0, err
+	}
 	return s.GetRetentionPolicy(tenant).getLongestPeriod(), nil
 }

@@ -47,6 +47,9 @@ type Config struct {
 	Bucket     bucket.Bucket
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
+	// ReadExpiries, if not nil, is called before each change that lengthens a retention. It requires GetTime.
+	ReadExpiries ExpiryReader
+	GetTime      func() time.Time
 	// FenceExpiries, if not nil, is called after each change that lengthens a retention.
 	FenceExpiries ExpiryFencer
 	// AddUnreservedBytes, if not nil, is that of memory.Manager.
@@ -88,6 +91,7 @@ func NewStore(config Config) (*Store, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	s := &Store{Registry: NewRegistry(config.Bucket), config: config, refreshRequests: wait.NewSignal()}
 	s.fenceExpiries = config.FenceExpiries
+	s.readExpiries, s.getTime = config.ReadExpiries, config.GetTime
 	s.reloadErrors = promauto.With(config.Registerer).NewCounterVec(prometheus.CounterOpts{
 		Name: "ringlog_settings_reload_errors_total",
 		Help: "Failed reloads of tenant settings, by source (file, bucket). The previous settings stay in effect.",
@@ -139,6 +143,7 @@ func (s *Store) Run(ctx context.Context, cluster Cluster) error {
 	defer group.Wait()
 	group.Go(func() { s.runRecorder(ctx, cluster) })
 	group.Go(func() { s.runFencer(ctx, cluster) })
+	group.Go(func() { s.removeAbandonedHolds(ctx, cluster) })
 	if s.config.FilePath != "" {
 		group.Go(func() { s.pollFile(ctx) })
 	}

@@ -24,7 +24,7 @@ func (t *transaction) editPage(index int) *page {
 		t.isEdited[index] = true
 		*edited = page{
 			Overrides: copyMap(edited.Overrides), Tokens: copyMap(edited.Tokens), Lifecycles: copyMap(edited.Lifecycles),
-			Retentions: copyMap(edited.Retentions), ProposedRetentions: copyMap(edited.ProposedRetentions),
+			Retentions: copyMap(edited.Retentions), ProposedRetentions: copyMap(edited.ProposedRetentions), Expired: copyMap(edited.Expired),
 		}
 	}
 	return edited
@@ -34,7 +34,7 @@ func (t *transaction) editPage(index int) *page {
 func (t *transaction) rewritePages() {
 	clear(t.root.Value.Pages[:])
 	for index, current := range t.pages {
-		if len(current.Overrides)+len(current.Tokens)+len(current.Lifecycles)+len(current.Retentions) > 0 {
+		if len(current.Overrides)+len(current.Tokens)+len(current.Lifecycles)+len(current.Expired)+len(current.Retentions) > 0 {
 			t.editPage(index)
 		}
 	}
@@ -48,8 +48,17 @@ func copyMap[Value any](source map[string]Value) map[string]Value {
 // update applies modify to the current settings and commits the result. modify may be called several times, and must
 // be idempotent. After an error, the change may have applied.
 func (r *Registry) update(ctx context.Context, modify func(*transaction) error) error {
-	if err := r.updateLock.Acquire(ctx, 1); err != nil {
+	if required, err := r.commitChange(ctx, modify, nil); err != nil || required == nil {
 		return err
+	}
+	return r.updateWithExpiries(ctx, modify)
+}
+
+// commitChange is update, unless the change requires a reading other than finished. Then it commits only the hold for that.
+func (r *Registry) commitChange(ctx context.Context, modify func(*transaction) error, finished *expiryReading,
+) (required *expiryReading, _ error) {
+	if err := r.updateLock.Acquire(ctx, 1); err != nil {
+		return nil, err
 	}
 	defer r.updateLock.Release(1)
 	var uploadedKeys []string
@@ -60,9 +69,15 @@ func (r *Registry) update(ctx context.Context, modify func(*transaction) error) 
 			return nil, err
 		}
 		r.advanceContent(content)
-		last = &transaction{registryContent: *content}
+		last, required = &transaction{registryContent: *content}, nil
 		if err := modify(last); err != nil {
 			return nil, err
+		}
+		if tenants := last.findLengthenedTenants(content); tenants != nil {
+			if required = r.prepareLengthening(last, tenants, finished); required != nil {
+				last = &transaction{registryContent: *content}
+				last.root.Value.ExpiryHold = required.hold
+			}
 		}
 		if current.Exists() && current.Value.Format < formatVersion {
 			last.rewritePages()
@@ -71,19 +86,16 @@ func (r *Registry) update(ctx context.Context, modify func(*transaction) error) 
 			last = nil
 			return nil, nil
 		}
-		if last.addPendingFence(content) {
-			r.lengthenedVersion.Store(last.root.Value.PendingFence.Version)
-		}
 		keys, err := r.uploadPages(ctx, last)
 		uploadedKeys = append(uploadedKeys, keys...)
 		return &last.root.Value, err
 	}
 	for {
 		if err := r.Refresh(ctx); err != nil {
-			return err
+			return nil, err
 		}
 		if err := r.checkConversion(r.content.Load().root.Value.Format); err != nil {
-			return err
+			return nil, err
 		}
 		committed, err := r.root.Update(ctx, r.content.Load().root, runAttempt)
 		switch {
@@ -94,7 +106,7 @@ func (r *Registry) update(ctx context.Context, modify func(*transaction) error) 
 		default:
 			r.deleteUnreferencedPages(ctx, uploadedKeys)
 		}
-		return err
+		return required, err
 	}
 }
 

@@ -67,8 +67,12 @@ type history struct {
 	// eventCounts shows which paths the run has taken.
 	eventCounts map[string]int
 	violation   error
+	// lastResultCount is the number of the entries in the last call of checkResult.
+	lastResultCount int
 	// isDeleted is nil in a run without deletions.
 	isDeleted func(*entry) bool
+	// expiries is empty until the retention of expiringTenant is lengthened.
+	expiries block.Exclusions
 }
 
 func (h *history) countEvent(name string) { h.eventCounts[name]++ }
@@ -112,7 +116,9 @@ func (w *world) newLaterCopy(e *entry) *entry {
 
 func (w *world) encodeEntry(e *entry, arrival int64) {
 	line := binary.LittleEndian.AppendUint32(nil, uint32(e.index))
-	e.payload = block.AppendRecord(nil, []model.Run{{Key: e.key, Entries: []model.Entry{{Timestamp: e.timestamp, Line: line, Arrival: arrival}}}})
+	run := model.Run{Key: e.key, Entries: []model.Entry{{Timestamp: e.timestamp, Line: line, Arrival: arrival}}}
+	w.getExpiries(e.tenant).ExemptEntries(run)
+	e.payload = block.AppendRecord(nil, []model.Run{run})
 	w.entriesByPayload[string(e.payload)] = e
 }
 
@@ -159,9 +165,10 @@ func (w *world) openSection(key string, section model.Section) (block.Source, er
 // checkResult checks I1, I3 and I8: the merge of sources has each unexpired entry of expected, no entry twice, and
 // none of another tenant. It returns the number of copies that the merge has dropped.
 func (w *world) checkResult(name, tenant string, timeRange model.TimeRange, expected []*entry, sources []block.Source) (copyCount int64) {
-	merged := block.Merge(sources, block.ScanOptions{TimeRange: timeRange})
+	merged := block.Merge(sources, block.ScanOptions{TimeRange: timeRange, Exclusions: w.getExpiries(tenant)})
 	defer merged.Close()
 	isReturned := make([]bool, len(w.entries))
+	w.lastResultCount = 0
 	for merged.Next() {
 		for _, actual := range merged.Run().Entries {
 			e := w.entries[binary.LittleEndian.Uint32(actual.Line)]
@@ -169,6 +176,7 @@ func (w *world) checkResult(name, tenant string, timeRange model.TimeRange, expe
 				w.fail("%s of tenant %s repeats or alters entry %d of tenant %s", name, tenant, e.index, e.tenant)
 			}
 			isReturned[e.index] = true
+			w.lastResultCount++
 			if actual.Arrival != 0 && slices.Contains(expected, e) && !w.isExpired(e) && e.lossCount == 0 {
 				w.fail("%s of tenant %s orders entry %d by the arrival of its later copy", name, tenant, e.index)
 			}

@@ -3,13 +3,11 @@ package simulation
 import (
 	"context"
 	"fmt"
-	"math"
 	"strings"
 	"testing"
 	"time"
 
 	"ringlog/internal/bucket"
-	"ringlog/internal/knownbug"
 	"ringlog/internal/model"
 	"ringlog/internal/storage/compactor"
 )
@@ -50,57 +48,48 @@ func (s *trap) flushAndPublish(host int) {
 // expireAndLengthen has B publish and expire every entry, and ends the retention.
 func (s *trap) expireAndLengthen() {
 	s.expireWith(compactAll)
-	s.requireExpiringSources(0)
+	s.requireVisibleCount(0)
 }
 
 func compactAll(storage *compactor.Compactor) error {
 	return storage.CompactAll(context.Background(), time.Hour)
 }
 
-// expireWith has B publish every entry, and run compact under a retention that they exceed.
+// expireWith has B publish every entry, run compact under a retention that they exceed, and end that retention.
 func (s *trap) expireWith(compact func(*compactor.Compactor) error) {
 	s.flushAndPublish(s.b)
 	s.runFor(time.Minute)
 	s.retention = time.Second
+	expiredCount := len(s.entries)
+	s.isDeleted = func(e *entry) bool { return e.index < expiredCount }
 	s.startOnNode(s.b, compact)()
-	s.retention = 0
+	s.startOnNode(s.b, func(*compactor.Compactor) error { return s.nodes[s.b].endRetention() })()
 	manifest, err := s.checkerCatalog.ReadManifest(context.Background(), expiringTenant)
 	s.checkError(err)
 	objects, err := manifest.ListObjects(context.Background(), model.AllTime)
 	s.require("every published entry has expired", err == nil && len(objects) == 0)
 }
 
-func (s *trap) requireExpiringSources(expectedCount int64) {
-	s.checkError(s.compareExpiringSources(expectedCount))
-}
-
-// compareExpiringSources returns an error unless a query of expiringTenant would read expectedCount entries.
-func (s *trap) compareExpiringSources(expectedCount int64) (mismatch error) {
+// requireVisibleCount checks the number of the entries that a query of expiringTenant returns.
+func (s *trap) requireVisibleCount(expectedCount int) {
 	s.checkError(s.runTask(s.client.process, time.Minute, func() error {
-		listing, err := s.client.quorum.List(context.Background(), expiringTenant, model.AllTime, math.MaxInt, nil)
-		s.checkError(err)
-		manifest, err := s.checkerCatalog.ReadManifest(context.Background(), expiringTenant)
-		if err != nil {
+		if err := s.client.runQuery(expiringTenant, model.AllTime); err != nil || s.lastResultCount == expectedCount {
 			return err
 		}
-		objects, err := manifest.ListObjects(context.Background(), model.AllTime)
-		entryCount := int64(len(listing.Records) + len(listing.Objects))
-		for _, object := range objects {
-			entryCount += object.Section.EntryCount
-		}
-		if entryCount != expectedCount {
-			mismatch = fmt.Errorf("a query would read %d entries, expected %d", entryCount, expectedCount)
-		}
-		return err
+		return fmt.Errorf("a query has returned %d entries, expected %d", s.lastResultCount, expectedCount)
 	}))
-	return mismatch
+	// The client's copy of the manifest may predate a late commit.
+	if actual := len(s.findEarlierEntries(s.expiries)); actual > expectedCount {
+		s.fail("the manifest has %d visible entries, expected at most %d", actual, expectedCount)
+	}
 }
 
 // pauseBeforeUpload runs until host sends a PUT for a key with prefix. The request applies only after resume is called.
 func (s *trap) pauseBeforeUpload(host int, prefix string) (resume func()) {
 	isResumed := false
 	s.interceptBucket = func(_ context.Context, operation bucket.Operation, key string, apply func() error) error {
-		if s.current.owner.host == host && operation == bucket.OperationPut && strings.HasPrefix(key, prefix) {
+		isPut := operation == bucket.OperationPut || operation == bucket.OperationPutIf
+		if s.current.owner.host == host && isPut && strings.HasPrefix(key, prefix) {
 			for s.interceptBucket = nil; !isResumed; {
 				s.sleep(100 * time.Millisecond)
 			}
@@ -122,7 +111,7 @@ func TestMissedExpiryIsolatedReplicaFlushesOnlyUnpublishedRecords(t *testing.T) 
 	s.expireAndLengthen()
 	s.writeExpiringEntry()
 	s.flushAndPublish(s.a)
-	s.requireExpiringSources(1)
+	s.requireVisibleCount(1)
 }
 
 func TestMissedExpiryPausedFlushIsDiscarded(t *testing.T) {
@@ -133,7 +122,7 @@ func TestMissedExpiryPausedFlushIsDiscarded(t *testing.T) {
 	resume()
 	s.flushAndPublish(s.a)
 	s.startOnNode(s.b, func(storage *compactor.Compactor) error { return storage.PublishAll(context.Background()) })()
-	s.requireExpiringSources(0)
+	s.requireVisibleCount(0)
 }
 
 // The second publication on B makes the root forget the source that A has merged.
@@ -147,7 +136,7 @@ func TestMissedExpiryPausedPublicationIsRefused(t *testing.T) {
 	s.expireWith(compactAll)
 	resume()
 	s.flushAndPublish(s.a)
-	s.requireExpiringSources(0)
+	s.requireVisibleCount(0)
 }
 
 // In each case, a second copy of the entry is published after the first one has expired.
@@ -157,6 +146,7 @@ func TestMissedExpiryOfASecondCopy(t *testing.T) {
 			s.setDelaysTo(appendMessage, map[int]time.Duration{s.b: dropped, s.c: dropped})
 			err := s.runTask(s.client.process, time.Minute, func() error { return s.client.writeEntry(s.entries[0], s.partition) })
 			s.require("the attempt has failed", err != nil)
+			s.setDelaysTo(appendMessage, nil)
 			s.expireWith(compactAll)
 			s.flushAndPublish(s.a)
 		},
@@ -166,6 +156,12 @@ func TestMissedExpiryOfASecondCopy(t *testing.T) {
 			s.expireAndLengthen()
 			objectCount := len(s.listKeys("level0/"))
 			resume()
+			s.interceptBucket = func(_ context.Context, _ bucket.Operation, _ string, apply func() error) error {
+				if s.current.owner.host == s.a {
+					s.sleep(time.Minute)
+				}
+				return apply()
+			}
 			s.require("the upload has applied", s.runUntil(time.Minute, func() bool { return len(s.listKeys("level0/")) > objectCount }))
 			s.killNodes(s.a)
 			s.startOnNode(s.b, func(storage *compactor.Compactor) error { return storage.PublishAll(context.Background()) })()
@@ -192,7 +188,31 @@ func TestMissedExpiryOfASecondCopy(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newExpiryTrap(t)
 			publishCopy(s)
-			knownbug.Expect(t, "A second copy can return expired lines", func() error { return s.compareExpiringSources(0) })
+			s.interceptBucket = nil
+			s.require("the manifest has the second copy", len(s.openManifest(expiringTenant)) == 1)
+			s.requireVisibleCount(0)
+			// The client sends the expired entry again, and another one of its age.
+			for _, imported := range []*entry{s.newLaterCopy(s.entries[0]), s.addImportedEntry(s.entries[0])} {
+				s.checkError(s.runTask(s.client.process, time.Minute, func() error { return s.client.writeEntry(imported, s.partition) }))
+			}
+			s.requireVisibleCount(2)
+			s.flushAndPublish(s.b)
+			s.startOnNode(s.b, compactAll)()
+			s.requireVisibleCount(2)
 		})
 	}
+}
+
+// B's conditional PUT of an expiry is in flight while C reads the cutoff.
+func TestMissedExpiryCommitInFlightIsRefused(t *testing.T) {
+	s := newExpiryTrap(t)
+	s.flushAndPublish(s.b)
+	s.runFor(time.Minute)
+	s.retention = time.Second
+	waitForExpiry := s.startOnNode(s.b, compactAll)
+	resume := s.pauseBeforeUpload(s.b, "manifests/")
+	s.startOnNode(s.c, func(*compactor.Compactor) error { return s.nodes[s.c].endRetention() })()
+	resume()
+	waitForExpiry()
+	s.requireVisibleCount(1)
 }

@@ -134,5 +134,5 @@ func TestMissedExpiryPausedRoundIsRefused(t *testing.T) {
 	s.expireAndLengthen()
 	resume()
 	s.flushAndPublish(s.a)
-	s.requireExpiringSources(0)
+	s.requireVisibleCount(0)
 }

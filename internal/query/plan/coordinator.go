@@ -127,11 +127,15 @@ type Request struct {
 func (c *Coordinator) Run(ctx context.Context, request Request, execute func(context.Context, *Query) error) (wire.Statistics, error) {
 	ctx, cancel := WithQueryDeadline(ctx, c.config.Timeout)
 	defer cancel()
-	query := &Query{
-		coordinator: c, tenant: request.Tenant, isHeavy: admission.IsHeavy(ctx), compiledBytes: syntax.EstimateMemory(request.Text), startTime: time.Now(),
-		deletions: c.GetDeletions(request.Tenant),
+	var query *Query
+	err := errOutdatedDeletions
+	for errors.Is(err, errOutdatedDeletions) {
+		query = &Query{
+			coordinator: c, tenant: request.Tenant, isHeavy: admission.IsHeavy(ctx), compiledBytes: syntax.EstimateMemory(request.Text), startTime: time.Now(),
+			deletions: c.GetDeletions(request.Tenant),
+		}
+		err = query.runWithRestarts(ctx, request.ResultClass, execute)
 	}
-	err := query.runWithRestarts(ctx, request.ResultClass, execute)
 	code := http.StatusOK
 	if err != nil {
 		err = cmp.Or(context.Cause(ctx), err)

@@ -2,9 +2,12 @@ package plan
 
 import (
 	"cmp"
+	"context"
+	"errors"
 
 	"ringlog/internal/logql/syntax"
 	"ringlog/internal/model"
+	"ringlog/internal/query/snapshot"
 	"ringlog/internal/query/wire"
 )
 
@@ -27,6 +30,17 @@ func (c *Coordinator) GetDeletions(tenant string) model.Deletions {
 // GetDeletions returns the deletions that the query applies. An answer that covers many objects, such as a roll-up of a page of
 // the manifest, is valid only for a time range that they do not overlap.
 func (q *Query) GetDeletions() model.Deletions { return q.deletions }
+
+// errOutdatedDeletions makes Coordinator.Run start the query again.
+var errOutdatedDeletions = errors.New("the retention was lengthened during the query")
+
+// trackWithCurrentDeletions refuses a request whose time range may come from a longer retention than the query's deletions.
+func (q *Query) trackWithCurrentDeletions(ctx context.Context, request snapshot.Request) (*snapshot.Tracker, error) {
+	if q.coordinator.GetDeletions(q.tenant).GetLastArrivalEnd() != q.deletions.GetLastArrivalEnd() {
+		return nil, errOutdatedDeletions
+	}
+	return q.coordinator.snapshots.TrackSources(ctx, request)
+}
 
 // HasDeletions reports whether source may hold a deleted entry.
 func (q *Query) HasDeletions(source Source) bool { return maySelectEntry(q.deletions, source) }

@@ -141,14 +141,14 @@ func (q *Query) TrackLeadingSources(ctx context.Context, scope wire.Cell, limit 
 	if request.Limit = limit; limit.ObjectCount == 0 {
 		request.Budget = q.newObjectBudget()
 	}
-	return q.coordinator.snapshots.TrackSources(ctx, request)
+	return q.trackWithCurrentDeletions(ctx, request)
 }
 
 // TrackUnresolvedSources is TrackSources without the objects for which resolve, which may be nil, returns true.
 func (q *Query) TrackUnresolvedSources(ctx context.Context, scope wire.Cell, resolve catalog.RollupResolver) (*snapshot.Tracker, error) {
 	request := q.newSnapshotRequest(scope)
 	request.Resolve, request.Budget = resolve, q.newObjectBudget()
-	return q.coordinator.snapshots.TrackSources(ctx, request)
+	return q.trackWithCurrentDeletions(ctx, request)
 }
 
 // TrackTailSources is TrackSources for a live tail, with only the manifest's objects that isNeeded selects. A tail has no range

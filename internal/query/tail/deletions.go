@@ -25,7 +25,7 @@ func (s *Service) getDeletions(tenant string) model.Deletions {
 func (t *Tail) OmitDeleted(message Message) (Message, error) {
 	for _, deletion := range t.service.getDeletions(t.tenant) {
 		mayApply := func(index int) bool {
-			return !deletion.IsRetention && deletion.TimeRange.Contains(message.Entries[index].Timestamp) &&
+			return !deletion.IsRetention && deletion.ArrivalEnd == 0 && deletion.TimeRange.Contains(message.Entries[index].Timestamp) &&
 				!slices.ContainsFunc(message.Copies[index].appliedDeletions, func(applied model.Deletion) bool {
 					return applied.TimeRange == deletion.TimeRange && applied.Query == deletion.Query
 				})

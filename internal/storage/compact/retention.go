@@ -34,6 +34,7 @@ func (p *tenantCompaction) loadRetention(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("confirm the time: %w", err)
 		}
+		p.confirmedTime = now
 		p.retained.Min = now.UnixNano() - int64(retention)
 		if !now.Before(p.requestTime) {
 			return nil
@@ -77,6 +78,7 @@ func (p *tenantCompaction) commitChange(ctx context.Context, transaction *catalo
 	expiredEntryCount := sumEntryCounts(removed) - sumEntryCounts(output.Objects) - output.DuplicateCount
 	change := catalog.Change{Add: output.Objects, Remove: removed, DuplicateCount: output.DuplicateCount}
 	if expiredEntryCount > 0 {
+		change.Expired, change.ExpiryTime = model.Deletions{{Query: model.AllStreamsQuery, TimeRange: p.getExpiredRange()}}, p.confirmedTime
 		change.CheckPrecondition = func(ctx context.Context) error { return p.confirmRetention(ctx, expiredEntryCount) }
 	}
 	return p.config.Collector.CommitChange(ctx, transaction, change, p.deletionDelay, func() {
@@ -105,6 +107,10 @@ func (p *tenantCompaction) confirmRetention(ctx context.Context, expiredEntryCou
 	return nil
 }
 
+func (p *tenantCompaction) getExpiredRange() model.TimeRange {
+	return model.TimeRange{Min: math.MinInt64, Max: p.retained.Min - 1}
+}
+
 func sumEntryCounts(objects []catalog.Object) (count int64) {
 	for index := range objects {
 		count += objects[index].Section.EntryCount
@@ -117,7 +123,7 @@ func (p *tenantCompaction) listExpiredObjects(ctx context.Context, manifest *cat
 		return nil, nil
 	}
 	var expired []catalog.Object
-	filter := catalog.Filter{TimeRange: model.TimeRange{Min: math.MinInt64, Max: p.retained.Min - 1}, IsContained: true}
+	filter := catalog.Filter{TimeRange: p.getExpiredRange(), IsContained: true}
 	for object, err := range manifest.ScanObjects(ctx, filter) {
 		if err != nil {
 			return nil, err

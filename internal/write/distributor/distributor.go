@@ -61,8 +61,9 @@ type Config struct {
 	GetLimits func(tenant string) tenant.Limits
 	// Settings is the source of GetLimits. It is nil if the limits never change.
 	Settings Settings
-	// GetLifecycle, unless it is nil, is that of tenant.Registry.
-	GetLifecycle func(tenant string) tenant.Lifecycle
+	// GetLifecycle and GetExpiryDeletions, unless they are nil, are those of tenant.Registry.
+	GetExpiryDeletions func(tenant string) model.Deletions
+	GetLifecycle       func(tenant string) tenant.Lifecycle
 	// Clock defaults to clock.System.
 	Clock clock.Source
 	// PartitionBytesPerSecond is the raw rate of one tenant for which one partition of its shard is used.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"ringlog/internal/logql"
@@ -100,6 +101,9 @@ func (d *Distributor) encode(ctx context.Context, j *pushJob, sizeLimit int) (en
 	if err != nil || batch.EntryCount == 0 {
 		return encodedPush{rejection: batch.Rejection}, err
 	}
+	if err := d.exemptFromExpiries(j.state.id, batch.Runs, checkpoint); err != nil {
+		return encodedPush{}, err
+	}
 	isAboveBaseline, err := d.admit(j, batch.RawBytes)
 	if err != nil {
 		return encodedPush{}, err
@@ -117,6 +121,25 @@ func (d *Distributor) encode(ctx context.Context, j *pushJob, sizeLimit int) (en
 		recordBytes += int64(cap(records[index].Payload))
 	}
 	return encodedPush{records: records, rejection: batch.Rejection, entryCount: batch.EntryCount, reservation: reservation}, nil
+}
+
+// exemptFromExpiries keeps the expiries under an earlier retention from hiding runs. It must follow the read of the push's limits,
+// so that it has the deletions that were committed with their retention.
+func (d *Distributor) exemptFromExpiries(tenant string, runs []model.Run, checkpoint func() error) error {
+	if d.config.GetExpiryDeletions == nil {
+		return nil
+	}
+	deletions := d.config.GetExpiryDeletions(tenant)
+	timeRange := deletions.GetTimeRange()
+	if len(deletions) == 0 || !slices.ContainsFunc(runs, func(run model.Run) bool { return timeRange.Contains(run.Entries[0].Timestamp) }) {
+		return nil
+	}
+	exclusions, err := logql.CompileDeletions(deletions)
+	for index := 0; index < len(runs) && err == nil; index++ {
+		exclusions.ExemptEntries(runs[index])
+		err = checkpoint()
+	}
+	return err
 }
 
 // reserveDecodeMemory waits for the memory to decode a push of at most sizeLimit bytes. The holder of a body may wait

@@ -1,0 +1,189 @@
+package tenant
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"ringlog/internal/model"
+	"ringlog/internal/status"
+	"ringlog/internal/wait"
+)
+
+// A replica or a writer that has missed an expiry can publish a copy of the expired entries at any later time. The retention hides
+// that copy, but a longer one would return it. So the commit that lengthens a retention also stores a deletion for each expiry: it
+// selects the entries up to the expiry's cutoff that were pushed before this commit.
+//
+// No clock decides "before". A distributor that has the longer retention has the deletion too, and gives each entry in its range
+// a last arrival that the deletion spares (block.Exclusions.ExemptEntries). Any ArrivalEnd is therefore safe.
+//
+// The cutoffs are in the manifests, so the change takes three steps: commit root.ExpiryHold, under which no expiry commits; read
+// the manifests; and commit the change, if that hold is still in place.
+
+const (
+	// expiryHoldTimeout is the time after which a hold counts as abandoned. Removing one early only makes its change start again.
+	expiryHoldTimeout = 10 * time.Minute
+	// An expiry reads the settings up to holdPollCount more times for the end of a hold, with delays within these bounds.
+	holdPollCount                      = 6
+	minHoldPollDelay, maxHoldPollDelay = 50 * time.Millisecond, time.Second
+)
+
+// ExpiryReader returns the expiries of those selected tenants that have any, and an empty element for each whose manifest is
+// damaged. No other expiry can then commit without reading the retention again.
+type ExpiryReader func(ctx context.Context, isSelected func(tenant string) bool) (map[string][]model.Expiry, error)
+
+// expiredEntries describes what had expired of a tenant when its retention was lengthened.
+type expiredEntries struct {
+	// Deletions is in ascending order of ArrivalEnd.
+	Deletions model.Deletions `json:"deletions,omitempty"`
+	// MinVersion is the least model.Expiry.SettingsVersion that may still become a deletion. A longer retention has followed each
+	// earlier expiry, so its range may have unexpired entries.
+	MinVersion uint64 `json:"min_version"`
+}
+
+func (c *registryContent) getExpiredEntries(tenant string) expiredEntries {
+	return c.pages[getPageIndex(tenant)].Expired[tenant]
+}
+
+// GetExpiryDeletions returns, as last read, the deletions from which a push must exempt its entries. The caller gets the
+// retention first.
+func (r *Registry) GetExpiryDeletions(tenant string) model.Deletions {
+	return r.content.Load().getExpiredEntries(tenant).Deletions
+}
+
+// tenantSet has an element for defaultTenantKey, and one for each tenant whose membership differs from that.
+type tenantSet map[string]bool
+
+func (s tenantSet) containsTenant(tenant string) bool {
+	if isMember, isNamed := s[tenant]; isNamed {
+		return isMember
+	}
+	return s[defaultTenantKey]
+}
+
+// findLengthenedTenants returns the tenants whose retention is longer in t than in previous, or nil if there is none.
+func (t *transaction) findLengthenedTenants(previous *registryContent) tenantSet {
+	isLengthened := func(tenant string) bool {
+		before, after := previous.getRetentionPolicy(tenant), t.getRetentionPolicy(tenant)
+		// Any change of the rules may lengthen the retention of some stream.
+		return after.defaultPeriod > before.defaultPeriod || after.streams != before.streams
+	}
+	tenants := tenantSet{defaultTenantKey: isLengthened(defaultTenantKey)}
+	for _, tenant := range slices.Concat(previous.listRetentionKeys(), t.listRetentionKeys()) {
+		if isMember := isLengthened(tenant); isMember != tenants[defaultTenantKey] {
+			tenants[tenant] = isMember
+		}
+	}
+	if len(tenants) == 1 && !tenants[defaultTenantKey] {
+		return nil
+	}
+	return tenants
+}
+
+// expiryReading is the call of the ExpiryReader for tenants, which begins after the commit of hold.
+type expiryReading struct {
+	hold     pendingFence
+	tenants  tenantSet
+	expiries map[string][]model.Expiry
+}
+
+// prepareLengthening completes t, which lengthens the retentions of tenants. If that needs a reading other than finished, which
+// may be nil, it returns that instead.
+func (r *Registry) prepareLengthening(t *transaction, tenants tenantSet, finished *expiryReading) (required *expiryReading) {
+	switch next := &t.root.Value; {
+	case r.readExpiries == nil || next.Format < formatVersion:
+		next.MinExpiryVersion = t.root.Version + 1
+	case finished == nil || finished.hold != next.ExpiryHold || !maps.Equal(finished.tenants, tenants):
+		hold := next.ExpiryHold.addTenants(tenants, t.root.Version+1)
+		if next.ExpiryHold.coversTenant(hold.Tenant) {
+			hold = next.ExpiryHold
+		}
+		return &expiryReading{hold: hold, tenants: tenants}
+	default:
+		next.ExpiryHold = pendingFence{}
+		for tenant, expiries := range finished.expiries {
+			t.addExpiryDeletions(tenant, expiries, r.getTime())
+		}
+	}
+	t.root.Value.PendingFence = t.root.Value.PendingFence.addTenants(tenants, t.root.Version+1)
+	r.lengthenedVersion.Store(t.root.Version + 1)
+	return nil
+}
+
+// updateWithExpiries is update for a change that lengthens a retention. Other changes proceed while it reads the manifests.
+func (r *Registry) updateWithExpiries(ctx context.Context, modify func(*transaction) error) error {
+	if err := r.lengtheningLock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer r.lengtheningLock.Release(1)
+	reading, err := r.commitChange(ctx, modify, nil)
+	for ; err == nil && reading != nil; reading, err = r.commitChange(ctx, modify, reading) {
+		if reading.expiries, err = r.readExpiries(ctx, reading.tenants.containsTenant); err != nil {
+			return status.Errorf(status.Unavailable, "the longer retention is not stored; repeat the change: %w", err)
+		}
+	}
+	return err
+}
+
+func (t *transaction) addExpiryDeletions(tenant string, expiries []model.Expiry, now time.Time) {
+	previous := t.getExpiredEntries(tenant)
+	next := expiredEntries{Deletions: slices.Clone(previous.Deletions), MinVersion: max(previous.MinVersion, t.root.Version+1)}
+	for _, expiry := range expiries {
+		// A restored manifest may be newer than the settings.
+		next.MinVersion = max(next.MinVersion, expiry.SettingsVersion+1)
+		if expiry.SettingsVersion < max(previous.MinVersion, t.root.Value.MinExpiryVersion) {
+			continue
+		}
+		added := expiry.Deletion
+		if !added.HasSameSelectors(model.Deletion{Query: model.AllStreamsQuery}) {
+			// A stream retention refuses no push, so entries before its cutoff have arrived until now.
+			added.ArrivalEnd = max(added.ArrivalEnd, now.UnixMicro())
+		}
+		if count := len(next.Deletions); count > 0 {
+			added.ArrivalEnd = max(added.ArrivalEnd, next.Deletions[count-1].ArrivalEnd+1)
+		}
+		next.Deletions = append(slices.DeleteFunc(next.Deletions, func(earlier model.Deletion) bool {
+			return earlier.HasSameSelectors(added) && added.TimeRange.ContainsRange(earlier.TimeRange)
+		}), added)
+	}
+	next.Deletions = next.Deletions[max(0, len(next.Deletions)-model.MaxExpiries):]
+	t.editPage(getPageIndex(tenant)).Expired[tenant] = next
+}
+
+// waitUntilExpiryIsAllowed returns nil once the settings, which the caller has just read, have no hold for tenant.
+func (r *Registry) waitUntilExpiryIsAllowed(ctx context.Context, tenant string) error {
+	backoff := wait.Backoff{Min: minHoldPollDelay, Max: maxHoldPollDelay}
+	for pollCount := 0; r.content.Load().root.Value.ExpiryHold.coversTenant(tenant); pollCount++ {
+		if pollCount == holdPollCount || !wait.Sleep(ctx, backoff.Next()) {
+			return status.Errorf(status.Unavailable, "a change that lengthens the retention is unfinished; "+
+				"no line expires until it is finished or repeated, or for %s", expiryHoldTimeout)
+		}
+		if err := r.Refresh(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// removeAbandonedHolds removes, on the settings' owner, each hold that lasts for expiryHoldTimeout.
+func (s *Store) removeAbandonedHolds(ctx context.Context, cluster Cluster) {
+	var hold pendingFence
+	var firstSeen time.Time
+	for wait.Sleep(ctx, expiryHoldTimeout/100) {
+		if current := s.content.Load().root.Value.ExpiryHold; current != hold {
+			hold, firstSeen = current, time.Now()
+		}
+		if hold.Version == 0 || time.Since(firstSeen) < expiryHoldTimeout || !cluster.IsSettingsOwner() {
+			continue
+		}
+		if err := s.update(ctx, func(t *transaction) error {
+			if t.root.Value.ExpiryHold == hold {
+				t.root.Value.ExpiryHold = pendingFence{}
+			}
+			return nil
+		}); err != nil && ctx.Err() == nil {
+			s.reportReloadError("bucket", err)
+		}
+	}
+}

@@ -1,0 +1,126 @@
+package tenant
+
+import (
+	"context"
+	"errors"
+	"math"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"ringlog/internal/bucket/buckettest"
+	"ringlog/internal/model"
+)
+
+// expiryStore is a Store whose tenant "acme" has a retention of one hour, and a manifest with expiries.
+type expiryStore struct {
+	*Store
+	expiries []model.Expiry
+	// interceptRead runs after the read of expiries, and gives the ExpiryReader its error.
+	interceptRead func() error
+}
+
+const lengtheningTime = 5000
+
+func newExpiryStore(t *testing.T) *expiryStore {
+	s := &expiryStore{Store: newTestStore(t, buckettest.NewMemory(), ""), interceptRead: func() error { return nil }}
+	s.getTime = func() time.Time { return time.UnixMicro(lengtheningTime) }
+	s.readExpiries = func(_ context.Context, isSelected func(string) bool) (map[string][]model.Expiry, error) {
+		checkEqual(t, []bool{true, false}, []bool{isSelected("acme"), isSelected("other")})
+		expiries := map[string][]model.Expiry{"acme": s.expiries}
+		return expiries, s.interceptRead()
+	}
+	requireNoError(t, s.Start(t.Context(), AuthToken))
+	requireNoError(t, setAcmeRetention(s.Store, time.Hour))
+	return s
+}
+
+func newExpiryDeletion(cutoff, arrivalEnd int64) model.Deletion {
+	return model.Deletion{Query: model.AllStreamsQuery, TimeRange: model.TimeRange{Min: math.MinInt64, Max: cutoff}, ArrivalEnd: arrivalEnd}
+}
+
+func (s *expiryStore) recordExpiry(deletion model.Deletion) {
+	s.expiries = []model.Expiry{{Deletion: deletion, SettingsVersion: s.GetVersion()}}
+}
+
+// lengthenAndCheck adds an hour to the retention, and checks the deletions that another node then reads.
+func (s *expiryStore) lengthenAndCheck(t *testing.T, expected ...model.Deletion) {
+	t.Helper()
+	requireNoError(t, setAcmeRetention(s.Store, s.GetLimits("acme").Retention+time.Hour))
+	reader := NewRegistry(s.bucket)
+	requireNoError(t, reader.Refresh(t.Context()))
+	checkEqual(t, model.Deletions(expected), reader.GetDeletions("acme", time.Now))
+}
+
+func TestExpiryBecomesADeletionOnlyOnce(t *testing.T) {
+	s := newExpiryStore(t)
+	s.lengthenAndCheck(t)
+	first := newExpiryDeletion(100, 1000)
+	s.recordExpiry(first)
+	s.lengthenAndCheck(t, first)
+	s.lengthenAndCheck(t, first)
+	s.recordExpiry(newExpiryDeletion(50, 900)) // The clocks have gone back.
+	s.lengthenAndCheck(t, first, newExpiryDeletion(50, 1001))
+	last := newExpiryDeletion(100, 2000)
+	s.recordExpiry(last)
+	s.lengthenAndCheck(t, last)
+	stream := newExpiryDeletion(200, 3000)
+	stream.Query = `{app="a"}`
+	s.recordExpiry(stream)
+	stream.ArrivalEnd = lengtheningTime
+	s.lengthenAndCheck(t, last, stream)
+	checkEqual(t, []string{"acme"}, s.ListSweptTenants())
+}
+
+// Lines that were imported after a longer retention which missed the expiry are not exempt from it.
+func TestExpiryThatALongerRetentionMissedIsIgnored(t *testing.T) {
+	for name, miss := range map[string]func(*expiryStore){
+		"the manifest is damaged": func(s *expiryStore) { s.expiries = nil },
+		"no manifest is read":     func(s *expiryStore) { s.readExpiries = nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newExpiryStore(t)
+			s.recordExpiry(newExpiryDeletion(100, 1000))
+			expiries, readExpiries := s.expiries, s.readExpiries
+			miss(s)
+			s.lengthenAndCheck(t)
+			s.expiries, s.readExpiries = expiries, readExpiries
+			s.lengthenAndCheck(t)
+		})
+	}
+}
+
+func TestExpiryHoldStopsExpiriesUntilItIsAbandoned(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, injected := newExpiryStore(t), errors.New("injected fault")
+		other := startStore(t, s.bucket, "")
+		isAllowed := func(tenant string) bool {
+			_, err := other.ReadRetention(t.Context(), tenant)
+			return err == nil
+		}
+		s.interceptRead = func() error {
+			checkEqual(t, []bool{false, true}, []bool{isAllowed("acme"), isAllowed("other")})
+			return injected
+		}
+		checkEqual(t, true, errors.Is(setAcmeRetention(s.Store, 2*time.Hour), injected))
+		checkEqual(t, time.Hour, s.GetLimits("acme").Retention)
+		time.Sleep(expiryHoldTimeout + time.Minute)
+		checkEqual(t, true, isAllowed("acme"))
+	})
+}
+
+func TestExpiryAfterTheRemovalOfAHoldIsRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, late := newExpiryStore(t), newExpiryDeletion(100, 1000)
+		startStore(t, s.bucket, "")
+		s.interceptRead = func() error {
+			if s.expiries == nil {
+				time.Sleep(expiryHoldTimeout + time.Minute)
+				requireNoError(t, s.Refresh(t.Context()))
+				s.recordExpiry(late)
+			}
+			return nil
+		}
+		s.lengthenAndCheck(t, late)
+	})
+}

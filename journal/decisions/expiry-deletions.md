@@ -1,0 +1,37 @@
+# A longer retention stores a deletion for each expiry
+
+**Problem.** A replica that missed an expiry could publish a second copy of its lines, which a longer retention then returned. The
+[list of published records](published-records.md) closed some paths, and four tests showed others. Each fix by record ID misses a path, because
+a copy need not have the ID of the original. The rule had to be about entries.
+
+| Option | Outcome |
+| --- | --- |
+| A permanent cutoff | It hides every later import |
+| No expiry while a replica may have a copy | One absent node would stop all retention |
+| Each expiry writes its cutoff to the settings | No race, but every tenant pays a change of the settings for each expiry |
+| The lengthening takes `now - old retention` as the cutoff | A mistaken shortening would be final even without a compaction |
+| The fence after the lengthening reads the cutoffs | Until it ends, a distributor cannot tell which entries to exempt, and would have to refuse imports |
+| Filter only unpublished data | The copy may be published between the expiry and the lengthening |
+| The root records the cutoff; the lengthening holds expiries, reads the roots, and commits deletions with the retention | Chosen. Erasure's filter, digests and sweep apply them unchanged |
+
+**The first design would have lost lines.** It spared imports by a later arrival alone. An import of the *same* push has the identity of the hidden
+copy, so a round's probe drops it as a duplicate. The distributor therefore also changes the origin of each entry in the range. All copies of an
+entry are again selected or spared together, as counts assume. That is why the cutoff must be exact when the longer retention is committed: a changed
+origin beyond it would repeat the resends of visible lines.
+
+**Clocks.** The distributor raises the entry's resend delay, not its arrival, so the order of ties and the checks of timestamps stay as they were.
+The bound is the confirmed time of the expiry plus 5 s. A bound that is too low only permits the old bug. One that is too high gives imports a last
+arrival in the future, which only a live tail reads.
+
+**Each record is used once.** A second lengthening must not apply the first one's cutoff to the imports between them. Nor may it apply a cutoff that the
+first one missed, as with a damaged manifest or a repair of the settings. So the record has a settings version, and each lengthening raises a minimum.
+
+**What it costs.**
+
+- A line before the cutoff that no compaction had reached, in an object that straddles it or in a WAL, used to return and is now deleted. It had
+  passed the retention. The cutoff is at most the newest timestamp of a removed object, which keeps that set small.
+- A stream retention accepts lines that it hides. If they were spared, a client that sent them again after the change would get each twice. So its
+  deletion covers all arrivals until the change.
+- A lengthening writes the settings once more, and each affected root once more, before it applies. A node that starts with a longer default waits for
+  that; I have not measured it with many tenants.
+- A tenant with such a deletion is swept in each compaction interval.
