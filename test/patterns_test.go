@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -48,4 +49,19 @@ func TestPatterns(t *testing.T) {
 	client.get("patterns", `query={app="a"}`, start, "end="+formatTime(baseTime)).requireStatus(http.StatusOK, `"data":[]`)
 	client.get("patterns", `query=rate({app="a"}[1m])`).requireStatus(http.StatusBadRequest, "log query")
 	client.get("patterns").requireStatus(http.StatusBadRequest, "query is required")
+}
+
+func TestPatternSampleShrinksToTheMemoryOfASmallNode(t *testing.T) {
+	t.Parallel()
+	client := startCluster(t, localcluster.Config{NodeCount: 3, MemoryLimit: "256MiB"}).getClient(t, 0, "acme")
+	// Each line is its own pattern.
+	pushed := newStream(labels{"app": "a"}, baseTime, make([]string, 5000)...)
+	for index := range pushed.Values {
+		word := strings.Map(func(digit rune) rune { return digit - '0' + 'a' }, fmt.Sprintf("%018d", index))
+		pushed.Values[index][0] = formatTime(baseTime.Add(time.Duration(index) * 20 * time.Millisecond))
+		pushed.Values[index][1] = strings.Repeat(word+" ", 48)
+	}
+	client.push(pushed)
+	received := client.get("patterns", `query={app="a"}`, "start="+formatTime(baseTime), "end="+formatTime(baseTime.Add(100*time.Second)))
+	requireEqual(t, 300, len(decodeData[[]any](received)))
 }

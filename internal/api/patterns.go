@@ -52,10 +52,13 @@ func (s *server) servePatterns(writer http.ResponseWriter, request *http.Request
 	}
 	reservation := s.Memory.NewReservation(memory.Query, tenantID)
 	reservation.ReleaseAfterResponse(ctx)
-	for _, timeRange := range estimator.ListSlices() {
+	timeRanges := estimator.ListSlices()
+	for _, timeRange := range timeRanges {
+		// A small node samples fewer lines if they are all different. The other half of the class is for other queries.
+		sliceBytes := s.Memory.GetMaxBytes(memory.Query) / 2 / int64(len(timeRanges))
 		timeRange.Max = min(timeRange.Max, end-1)
 		logRequest := logs.Request{Tenant: tenantID, Query: query, TimeRange: timeRange, Direction: logs.Backward, Limit: patternLinesPerSlice}
-		if err := s.samplePatterns(ctx, logRequest, estimator, reservation); err != nil {
+		if err := s.samplePatterns(ctx, logRequest, estimator, reservation, sliceBytes); err != nil {
 			return err
 		}
 	}
@@ -93,8 +96,11 @@ func (s *server) countLevels(parameters *parameters, request metrics.Request, es
 	return err
 }
 
-// samplePatterns adds the lines of request to estimator, whose memory reservation covers. It holds no result memory afterwards.
-func (s *server) samplePatterns(ctx context.Context, request logs.Request, estimator *patterns.Estimator, reservation *memory.Reservation) error {
+// samplePatterns adds the lines of request to estimator, until that has grown by maxBytes. reservation covers the estimator. The
+// function holds no result memory afterwards.
+func (s *server) samplePatterns(
+	ctx context.Context, request logs.Request, estimator *patterns.Estimator, reservation *memory.Reservation, maxBytes int64,
+) error {
 	ctx, releaseMemory := memory.WithResponseScope(ctx)
 	defer releaseMemory()
 	result, err := s.Querier.Logs.QueryLogs(ctx, request)
@@ -104,7 +110,8 @@ func (s *server) samplePatterns(ctx context.Context, request logs.Request, estim
 	slotRequest := getSlotRequest(ctx)
 	slotRequest.Priority = 0
 	return s.Scheduler.Run(ctx, slotRequest, func(checkpoint func() error) error {
-		for index := range result.Entries {
+		initialBytes := estimator.GetMemoryBytes()
+		for index := 0; index < len(result.Entries) && estimator.GetMemoryBytes()-initialBytes < maxBytes; index++ {
 			const name = model.DetectedLevelLabel
 			entry := &result.Entries[index]
 			estimator.AddLine(cmp.Or(entry.Parsed.Get(name), entry.Metadata.Get(name), entry.Stream.Get(name)), entry.Timestamp, entry.Line)

@@ -46,7 +46,7 @@ func TestInvalidBulkActionRejectsTheRequest(t *testing.T) {
 		validItem + `{"log":"a"}`:      `expected the action "index" or "create"`,
 		validItem + `{"index":1}`:      `expected '{'`,
 		validItem + `{"index":{}}{}`:   "expected the end of the line",
-		validItem + "{\"index\":\n{}}": `expected '{'`,
+		validItem + "{\"index\":\n{}}": "found the end of the line",
 	} {
 		requireInvalidPush(t, newRequest(ElasticsearchBulk, []byte(body)), expectedText)
 	}

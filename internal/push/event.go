@@ -130,7 +130,8 @@ func (e *eventDecoder) readLines() iter.Seq[struct{}] {
 		s, message := e.json, e.json.data
 		for start := 0; start < len(message) && e.err == nil; start = len(s.data) + 1 {
 			s.data, s.offset = message, start
-			if length := bytes.IndexByte(message[start:], '\n'); length >= 0 {
+			length := bytes.IndexByte(message[start:], '\n')
+			if s.endsAtLineBreak = length >= 0; s.endsAtLineBreak {
 				s.data = message[:start+length]
 			}
 			if s.hasContent() && !yield(struct{}{}) {

@@ -21,6 +21,8 @@ type jsonScanner struct {
 	builder *builder
 	data    []byte
 	offset  int
+	// endsAtLineBreak is set if data ends before the body does.
+	endsAtLineBreak bool
 	// unescaped holds the strings that had escapes. They stay valid until the next reset.
 	unescaped []byte
 }
@@ -36,6 +38,8 @@ func (s *jsonScanner) failExpecting(expected string) {
 	actual := "the end of the body"
 	if s.offset < len(s.data) {
 		actual = fmt.Sprintf("%.20q", s.data[s.offset:])
+	} else if s.endsAtLineBreak {
+		actual = "the end of the line"
 	}
 	s.builder.fail(status.Errorf(status.InvalidArgument, "invalid JSON at byte %d: expected %s, found %s", s.offset, expected, actual))
 }
