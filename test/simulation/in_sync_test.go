@@ -54,10 +54,15 @@ func newQuietTrap(t *testing.T) *trap {
 	return s
 }
 
-// formPair makes A and B in sync. C still takes requests.
+// formPair makes A and B in sync, in each partition that they share with C. C still takes requests.
 func (s *trap) formPair() {
 	s.isolateSummaries(s.c)
-	s.require("A and B are in sync", s.runUntil(10*time.Second, func() bool { return s.isInSync(s.a) && s.isInSync(s.b) }))
+	s.require("A and B are in sync", s.runUntil(10*time.Second, func() bool {
+		return !slices.ContainsFunc(s.client.stored.Ring.GetNodePartitions(s.deployments[s.c].id), func(partition ring.Partition) bool {
+			a, b := s.nodes[s.a].getReplica(partition.ID), s.nodes[s.b].getReplica(partition.ID)
+			return a != nil && b != nil && (!a.GetVote().IsInSync || !b.GetVote().IsInSync)
+		})
+	}))
 }
 
 // tryQueryOn runs a query that reaches only hosts. The checker examines its result.

@@ -208,6 +208,8 @@ func TestI8EarlierPublicationDoesNotRetireALostPartition(t *testing.T) {
 // An entry is flushed during the first recovery. Its replicas are lost, and the same controller sees the second rebuild.
 func TestI8SecondRebuildNeedsItsOwnPublication(t *testing.T) {
 	s := newTrap(t, 4)
+	s.stopController()
+	s.startTerm(0, s.nodes[0]) // Only a node that shares its zone is absent from some partition.
 	s.rebuildRing()
 	s.require("the rebuilt ring has new partitions", s.runUntil(time.Minute, func() bool {
 		r := s.readRing().Ring

@@ -57,12 +57,14 @@ func (w *world) restartWithRelease(d *deployment, release version.Range) {
 }
 
 // stopIfOutdated ends a process that r has fenced, and upgrades its deployment. That must never be necessary for a member
-// whose start was confirmed, unless a fault has damaged the evidence of its membership.
+// whose start was confirmed and has no successor, unless a fault has damaged the evidence of its membership.
 func (n *node) stopIfOutdated(r *ring.Ring) (isStopped bool) {
 	if n.member.Versions.CheckVersion(r.GetClusterVersion()) == nil {
 		return false
 	}
-	if listed, _ := r.GetNode(n.member.ID); n.isServing && listed.Generation == n.member.Generation && listed.StateVersion == 1 && !n.world.hasDamagedRing {
+	listed, _ := r.GetNode(n.member.ID)
+	isLatestStart := listed.Generation == n.member.Generation && n.deployment.generation == n.member.Generation
+	if n.isServing && isLatestStart && listed.StateVersion == 1 && !n.world.hasDamagedRing {
 		n.world.fail("cluster version %d was finalized while member %s served with %s", r.ClusterVersion, n.member.ID, n.member.Versions)
 	}
 	n.deployment.release = laterRelease
