@@ -95,7 +95,12 @@ func (e *endpoint) RoundTrip(unsigned *http.Request) (*http.Response, error) {
 	}
 	if err != nil {
 		response.Body.Close()
-		return nil, err
+		isObjectRead := request.Method == http.MethodGet && request.URL.RawQuery == ""
+		if !isObjectRead || response.StatusCode != http.StatusNotFound || getErrorCode(err) != "NoSuchKey" {
+			return nil, err
+		}
+		// The library sleeps for up to 200 ms after each error of its transport, even if no attempt follows.
+		response.Body = http.NoBody
 	}
 	reportProgress(request.Context())
 	return response, nil

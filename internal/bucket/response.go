@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/minio/minio-go/v7"
+
 	"ringlog/internal/status"
 )
 
@@ -125,6 +127,9 @@ func isListingPage(body []byte) bool {
 func classifyError(operation Operation, err error) error {
 	if err == nil || errors.Is(err, ErrNotModified) || errors.Is(err, ErrRejected) {
 		return err
+	}
+	if minio.ToErrorResponse(err).StatusCode == http.StatusNotFound {
+		return ErrNotFound // The library sees only the 404 that endpoint.RoundTrip has accepted.
 	}
 	response, isResponse := errors.AsType[*responseError](err)
 	if !isResponse {
