@@ -33,7 +33,7 @@ func (w clientStatusWriter) WriteHeader(code int) {
 	if code == int(status.Canceled) {
 		code = prepareErrorResponse(w.Header(), &status.Error{Code: status.Unavailable})
 	}
-	if code >= http.StatusBadRequest && w.Header().Get(grpcStatusHeader) != "" {
+	if code >= http.StatusBadRequest && w.Header().Get(grpcStatusTrailer) != "" {
 		code = http.StatusOK // gRPC has no other HTTP status.
 	}
 	w.ResponseWriter.WriteHeader(code)

@@ -21,12 +21,12 @@ import (
 // admitted, and outside the memory budget.
 
 const (
-	grpcExportPath   = "/opentelemetry.proto.collector.logs.v1.LogsService/Export"
-	grpcContentType  = "application/grpc"
-	grpcStatusHeader = "Grpc-Status"
+	grpcExportPath    = "/opentelemetry.proto.collector.logs.v1.LogsService/Export"
+	grpcContentType   = "application/grpc"
+	grpcStatusTrailer = http.TrailerPrefix + "Grpc-Status"
 	// A message follows a byte that says whether it is compressed, and four bytes with its length.
 	grpcPrefixBytes = 5
-	// maxGRPCMessageBytes keeps the headers of an error within the 8 KiB that most clients accept.
+	// maxGRPCMessageBytes keeps the trailers of an error within the 8 KiB that most clients accept.
 	maxGRPCMessageBytes = 1 << 10
 )
 
@@ -73,7 +73,7 @@ func (s *server) serveGRPCPush(writer http.ResponseWriter, request *http.Request
 	}
 	response := encodeExportResponse(rejection)
 	writer.Header().Set("Content-Type", grpcContentType)
-	writer.Header().Set(http.TrailerPrefix+grpcStatusHeader, "0")
+	writer.Header().Set(grpcStatusTrailer, "0")
 	// An error means that the client is gone.
 	_, _ = writer.Write(append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(response))), response...))
 	return nil
@@ -127,7 +127,7 @@ func (r *grpcMessageReader) checkEnd() error {
 	}
 }
 
-// writeGRPCError writes err as a response that has only headers.
+// writeGRPCError writes err as trailers. A status in the headers is valid only if they end the stream, which a flush prevents.
 func writeGRPCError(writer http.ResponseWriter, request *http.Request, err error) {
 	if !strings.HasPrefix(request.Header.Get("Content-Type"), grpcContentType) {
 		// Another client would take the status 200 for a success.
@@ -144,12 +144,12 @@ func writeGRPCError(writer http.ResponseWriter, request *http.Request, err error
 	message := err.Error()
 	message = strings.ToValidUTF8(message[:min(len(message), maxGRPCMessageBytes)], "?")
 	header.Set("Content-Type", grpcContentType)
-	header.Set(grpcStatusHeader, strconv.Itoa(code))
-	header.Set("Grpc-Message", url.PathEscape(message))
+	header.Set(grpcStatusTrailer, strconv.Itoa(code))
+	header.Set(http.TrailerPrefix+"Grpc-Message", url.PathEscape(message))
 	// Exporters discard a batch after RESOURCE_EXHAUSTED, unless the status has a RetryInfo.
 	if seconds, err := strconv.Atoi(header.Get("Retry-After")); err == nil {
 		details := appendBytesField(encodeNumberAndText(code, message), 3, encodeRetryInfo(seconds))
-		header.Set("Grpc-Status-Details-Bin", base64.RawStdEncoding.EncodeToString(details))
+		header.Set(http.TrailerPrefix+"Grpc-Status-Details-Bin", base64.RawStdEncoding.EncodeToString(details))
 	}
 	if request.Pattern == "" {
 		writer = clientStatusWriter{writer} // A route has one already.

@@ -4,7 +4,10 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"fmt"
+	"io"
+	"log/slog"
 	"net/http"
+	"net/http/httptest"
 	"net/url"
 	"strconv"
 	"strings"
@@ -13,6 +16,8 @@ import (
 	"github.com/klauspost/compress/zstd"
 	logs "go.opentelemetry.io/proto/otlp/logs/v1"
 	"google.golang.org/protobuf/proto"
+
+	"ringlog/internal/httpserver"
 )
 
 func formatGRPCFrame(compressionFlag byte, message []byte) string {
@@ -60,9 +65,9 @@ func TestI3GRPCResponses(t *testing.T) {
 	} {
 		response, entryCount := fixture.sendRequest("POST "+grpcExportPath, test.body, append([]string{"Content-Type", grpcContentType}, test.headers...)...)
 		header := response.Header()
-		code := header.Get(grpcStatusHeader) + header.Get(http.TrailerPrefix+grpcStatusHeader)
-		message, _ := url.PathUnescape(header.Get("Grpc-Message"))
-		details, _ := base64.RawStdEncoding.DecodeString(header.Get("Grpc-Status-Details-Bin"))
+		code := header.Get(grpcStatusTrailer)
+		message, _ := url.PathUnescape(header.Get(http.TrailerPrefix + "Grpc-Message"))
+		details, _ := base64.RawStdEncoding.DecodeString(header.Get(http.TrailerPrefix + "Grpc-Status-Details-Bin"))
 		text := response.Body.String() + message + string(details)
 		if response.Code != http.StatusOK || code != strconv.Itoa(test.expectedCode) || !strings.Contains(text, test.expectedText) ||
 			entryCount != test.expectedEntryCount {
@@ -76,10 +81,29 @@ func TestI3GRPCResponses(t *testing.T) {
 	if response, _ := fixture.sendRequest("POST "+grpcExportPath, frame); response.Code != http.StatusUnsupportedMediaType {
 		t.Errorf("without a Content-Type: expected 415, actual %d", response.Code)
 	}
+}
 
-	fixture.handler = NewUnavailableHandler("starting")
-	response, _ := fixture.sendRequest("POST "+grpcExportPath, frame, "Content-Type", grpcContentType)
-	if response.Code != http.StatusOK || response.Header().Get(grpcStatusHeader) != strconv.Itoa(grpcUnavailable) {
-		t.Errorf("a starting node: expected 200 with UNAVAILABLE, actual %d with %v", response.Code, response.Header())
+// The server flushes the headers of a response that has no tenant. A gRPC client then requires trailers, and otherwise reports
+// INTERNAL, after which exporters discard the batch.
+func TestGRPCErrorOfAStartingNodeHasTrailers(t *testing.T) {
+	logger := slog.New(slog.DiscardHandler)
+	listener, err := httpserver.Listen(httpserver.ListenConfig{Address: "127.0.0.1:0", MemoryLimit: 64 << 20, WriteError: WriteError, Logger: logger})
+	if err != nil {
+		t.Fatal(err)
+	}
+	go func() { _ = httpserver.Serve(t.Context(), listener, NewUnavailableHandler("starting"), logger) }()
+	transport := &http.Transport{Protocols: new(http.Protocols)}
+	transport.Protocols.SetUnencryptedHTTP2(true)
+	defer transport.CloseIdleConnections()
+	request := httptest.NewRequest(http.MethodPost, "http://"+listener.Addr().String()+grpcExportPath, nil)
+	request.Header.Set("Content-Type", grpcContentType)
+	response, err := transport.RoundTrip(request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	_, err = io.ReadAll(response.Body)
+	if err != nil || response.StatusCode != http.StatusOK || response.Trailer.Get("Grpc-Status") != strconv.Itoa(grpcUnavailable) {
+		t.Errorf("expected 200 with the trailer UNAVAILABLE, actual %d with %v and error %v", response.StatusCode, response.Trailer, err)
 	}
 }

@@ -10,6 +10,10 @@ bytes and a trailer, so it is an HTTP/2 handler. An earlier prototype acknowledg
 and its errors appeared as 200 in the metrics, which the push alert reads. Both are fixed. A gRPC call has no `Content-Length`, so it is never held
 for a batch of small pushes.
 
+Errors were first sent in gRPC's headers-only form, and passed tests with a response recorder. With a node killed and restarted, the real
+Collector then delivered 60,900 of 150,000 lines: the server flushes each response without a tenant, so the starting node's headers did not
+end the stream, and the client reported `INTERNAL`, which it never retries. Errors are now trailers.
+
 ## What an event becomes
 
 Splitting an event into a message and metadata needs each agent's name for the message, and puts every field into the series of
