@@ -243,5 +243,10 @@ func (s *Store) ReadRetention(ctx context.Context, tenant string) (time.Duration
 	if err := s.waitUntilExpiryIsAllowed(ctx, tenant); err != nil {
 		return 0, err
 	}
-	return s.GetRetentionPolicy(tenant).getLongestPeriod(), nil
+	return s.GetCachedRetention(tenant), nil
+}
+
+// GetCachedRetention is ReadRetention from the node's copy, on which no expiry may rest.
+func (s *Store) GetCachedRetention(tenant string) time.Duration {
+	return s.GetRetentionPolicy(tenant).getLongestPeriod()
 }

@@ -25,7 +25,7 @@ const maxPlannedObjects = 1 << 14
 // maxExtraPasses bounds the passes with which a forced compaction checks the objects that its first one has left unchecked.
 const maxExtraPasses = 3
 
-// Config configures a Compactor. All fields are required.
+// Config configures a Compactor. All fields but GetCachedRetention are required.
 type Config struct {
 	Store     *catalog.Store
 	Merger    *merge.Merger
@@ -35,6 +35,8 @@ type Config struct {
 	Interval time.Duration
 	// ReadRetention reads from the bucket how long a tenant's entries are kept after their timestamps. 0 means forever.
 	ReadRetention func(ctx context.Context, tenant string) (time.Duration, error)
+	// GetCachedRetention, if not nil, is ReadRetention from the node's copy. It only decides whether a background pass has work.
+	GetCachedRetention func(tenant string) time.Duration
 	// ReadConfirmedTime returns a time that the bucket's clock has reached.
 	ReadConfirmedTime func(ctx context.Context) (time.Time, error)
 	Logger            *slog.Logger
@@ -126,6 +128,9 @@ func (c *Compactor) CompactTenantAsOf(ctx context.Context, tenant string, mode M
 
 func (p *tenantCompaction) run(ctx context.Context) error {
 	p.startTime = p.environment.Now()
+	if !p.isForced && p.config.GetCachedRetention != nil && !p.mayHaveWork(ctx) {
+		return nil
+	}
 	// Neither an unknown retention nor a day with a corrupt object stops the other work.
 	var failures parallel.ErrorSummary
 	failures.Add(p.loadRetention(ctx))
@@ -142,6 +147,16 @@ func (p *tenantCompaction) run(ctx context.Context) error {
 		}
 	}
 	return failures.Err()
+}
+
+// mayHaveWork needs one request for a small tenant. A stale retention only delays an expiry until the next pass.
+func (p *tenantCompaction) mayHaveWork(ctx context.Context) bool {
+	estimate := *p
+	if estimate.setRetention(ctx, p.config.GetCachedRetention(p.tenant)) != nil {
+		return true
+	}
+	hasExpiredObjects, days, err := estimate.findWork(ctx)
+	return err != nil || hasExpiredObjects || len(days) > 0 || estimate.hasEarlierCopies
 }
 
 func (p *tenantCompaction) expireAndMerge(ctx context.Context) error {
@@ -164,8 +179,7 @@ func (p *tenantCompaction) expireAndMerge(ctx context.Context) error {
 	return failures.Err()
 }
 
-// findWork reports whether objects have expired, and which days need a merge. For a small tenant with nothing to do,
-// its one request and the read of the retention are the whole pass.
+// findWork reports whether objects have expired, and which days need a merge.
 func (p *tenantCompaction) findWork(ctx context.Context) (hasExpiredObjects bool, days []int64, err error) {
 	readManifest := p.store.ReadUnverifiedManifest
 	if p.isForced {

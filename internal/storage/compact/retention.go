@@ -24,6 +24,10 @@ func (p *tenantCompaction) loadRetention(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("read the retention: %w", err)
 	}
+	return p.setRetention(ctx, retention)
+}
+
+func (p *tenantCompaction) setRetention(ctx context.Context, retention time.Duration) error {
 	if retention <= 0 {
 		return nil
 	}

@@ -49,6 +49,8 @@ type Config struct {
 	// maintenance require ReadConfirmedTime.
 	ReadRetention     func(ctx context.Context, tenant string) (time.Duration, error)
 	ReadConfirmedTime func(ctx context.Context) (time.Time, error)
+	// GetCachedRetention is as in compact.Config.
+	GetCachedRetention func(tenant string) time.Duration
 	// GetEarliestTime, if not nil, returns the time by which queries hide expired entries.
 	GetEarliestTime func() time.Time
 	// ListNotices, if not nil, returns the level-0 objects for which reachable replicas have notices.
@@ -94,6 +96,7 @@ type Compactor struct {
 	budget      *merge.Budget
 	metrics     metrics
 	tenantIndex tenantIndex
+	lastListing atomic.Pointer[publish.PublishedListing]
 	// lastBucketProbe is the start of the last successful probeBucket.
 	lastBucketProbe atomic.Pointer[time.Time]
 }
@@ -142,6 +145,7 @@ func New(config Config) *Compactor {
 		Store: c.store, Merger: c.merger, Budget: c.budget, Collector: c.collector, Interval: config.CompactionInterval,
 		ReadRetention: config.ReadRetention, ReadConfirmedTime: config.ReadConfirmedTime, Logger: config.Logger,
 		Metrics: c.metrics.compacted, ExpiredObjectCounter: c.metrics.expiredObjects, ExpiredEntryCounter: c.metrics.expiredEntries,
+		GetCachedRetention: config.GetCachedRetention,
 	})
 	c.Repairer = repair.New(repair.Config{
 		Store: c.store, Memory: config.Memory, Publisher: c.Publisher, Collector: c.collector,

@@ -103,7 +103,7 @@ func (c *Compactor) Maintain(ctx context.Context) error {
 	var failures parallel.ErrorSummary
 	if c.newOwnerSelector().shouldRunJob(ctx, level0Job) {
 		failures.Add(c.adoptOrphans(ctx))
-		failures.Add(c.DeletePublishedLevel0(ctx, c.config.DeletionDelay))
+		failures.Add(c.DeleteOverdueLevel0(ctx, &c.lastListing))
 	}
 	failures.Add(c.visitOwnedTenants(ctx, func(tenant string) error {
 		return c.tenants.CompactTenant(ctx, tenant, compact.Background, c.config.DeletionDelay)

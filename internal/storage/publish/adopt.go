@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"ringlog/internal/bucket"
@@ -26,6 +27,40 @@ func (p *Publisher) PublishAll(ctx context.Context) error { return p.AdoptLevel0
 // DeletePublishedLevel0 deletes, after deletionDelay, every stored level-0 object that a ledger lists, except those with a
 // missing or corrupt deferred section, which it repairs if it can.
 func (p *Publisher) DeletePublishedLevel0(ctx context.Context, deletionDelay time.Duration) error {
+	return p.deleteSelectedLevel0(ctx, deletionDelay, func(listed catalog.Level0Set) catalog.Level0Set { return listed })
+}
+
+// PublishedListing holds the published level-0 objects that were stored at a monotonic time.
+type PublishedListing struct {
+	objects  catalog.Level0Set
+	listedAt time.Time
+}
+
+// DeleteOverdueLevel0 is DeletePublishedLevel0 for the objects that an earlier call has listed over a deletion delay ago. The others
+// are usually in the queue of their publisher, and each deletion costs a read of the version markers of all tenants.
+func (p *Publisher) DeleteOverdueLevel0(ctx context.Context, lastListing *atomic.Pointer[PublishedListing]) error {
+	return p.deleteSelectedLevel0(ctx, p.config.DeletionDelay, func(listed catalog.Level0Set) catalog.Level0Set {
+		previous, now := lastListing.Load(), p.environment.MonotonicNow()
+		if previous != nil && now.Sub(previous.listedAt) <= p.config.DeletionDelay {
+			return nil
+		}
+		lastListing.Store(&PublishedListing{listed, now})
+		if previous == nil {
+			return listed // A restart has emptied the queue.
+		}
+		overdue := catalog.Level0Set{}
+		for partition, ids := range listed {
+			if ids = ids.Intersect(previous.objects[partition]); len(ids) > 0 {
+				overdue[partition] = ids
+			}
+		}
+		return overdue
+	})
+}
+
+func (p *Publisher) deleteSelectedLevel0(ctx context.Context, deletionDelay time.Duration,
+	selectObjects func(listed catalog.Level0Set) catalog.Level0Set,
+) error {
 	var failures parallel.ErrorSummary
 	listed := catalog.Level0Set{}
 	failures.Add(p.store.VisitLevel0(ctx, func(published, _ []catalog.Level0Info) error {
@@ -34,7 +69,7 @@ func (p *Publisher) DeletePublishedLevel0(ctx context.Context, deletionDelay tim
 		}
 		return nil
 	}))
-	if len(listed) == 0 {
+	if listed = selectObjects(listed); len(listed) == 0 {
 		return failures.Err()
 	}
 	// A section is deferred before the ledger lists its object, so this follows the reads of the ledgers.
