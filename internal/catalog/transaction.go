@@ -232,8 +232,9 @@ func (m *Manifest) applyChange(ctx context.Context, change Change) (*root, []str
 	if len(change.Sources) > 0 && !next.addSources(change.Sources, change.Published) {
 		return nil, nil, fmt.Errorf("%w: the level-0 objects are already committed", ErrSuperseded)
 	}
-	if err := m.checkSourcesUnpublished(ctx, change); err != nil {
-		return nil, nil, err
+	isListed := func(source Source) bool { return len(source.IDs.Intersect(m.GetSourceIDs(source.Partition))) > 0 }
+	if change.HasOnlyNewSources && slices.ContainsFunc(change.Sources, isListed) {
+		return nil, nil, fmt.Errorf("%w: some of the sources are already committed", ErrSuperseded)
 	}
 	if len(change.Remove) > 0 {
 		next.RemovalCount++

@@ -238,7 +238,7 @@ func (c *Client) readPartition(ctx context.Context, r *ring.Ring, p *ring.Partit
 			outage.isUnhealthy[rank] = !c.environment.IsHealthy(getPeer(r, p, rank))
 			return !outage.isUnhealthy[rank]
 		})
-		machine.survivorError, machine.isFollowUp = survivorError, len(request.SuspectIDs) > 0
+		machine.survivorError = survivorError
 		getTimeout := func(rank int) time.Duration { return outage.getTimeout(rank, timeout) }
 		roundStart := c.environment.Now()
 		if err := c.runReadRound(ctx, r, &machine, encoded, getTimeout); err != nil {

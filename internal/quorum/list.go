@@ -117,7 +117,7 @@ func (c *Client) listReadSet(ctx context.Context, r *ring.Ring, tenant string, t
 			MaxRecords: maxRecords / len(readSet), IsIncremental: cursor != nil, KnownIDs: cursor[readSet[index].ID],
 			IsLost: readSet[index].IsLost(),
 		}
-		responses[index], err = c.readCurrentPartition(ctx, r, &readSet[index], request)
+		responses[index], err = c.readPartition(ctx, r, &readSet[index], request)
 		return err
 	})
 	if err == nil {
@@ -188,21 +188,15 @@ func (l *Listing) addPartition(p *ring.Partition, responses []listResponse) erro
 	if p.IsLost() {
 		l.PublishedThrough = math.MaxInt64 // The lost replicas may have published anything.
 	}
-	var recordIDs, coveredIDs, objectIDs, publishedIDs model.IDSet
-	for _, response := range responses {
-		for _, latest := range append([]listResponse{response}, response.confirmations...) {
-			l.PublishedThrough = max(l.PublishedThrough, latest.Listing.PublishedThrough)
-			sender := fmt.Sprint(p.ID, "/", latest.Listing.Vote.Rank)
-			l.Marks[sender] = max(l.Marks[sender], latest.Listing.PublishMark)
-			publishedIDs = publishedIDs.Union(latest.PublishedIDs)
-		}
-	}
+	var recordIDs, coveredIDs, objectIDs model.IDSet
 	for _, response := range responses {
 		held := &response.Listing
+		l.PublishedThrough = max(l.PublishedThrough, held.PublishedThrough)
+		l.Marks[fmt.Sprint(p.ID, "/", held.Vote.Rank)] = held.PublishMark
 		recordIDs = recordIDs.Union(response.RecordIDs)
 		coveredIDs = coveredIDs.Union(held.Covered)
 		for _, object := range held.Objects {
-			if !objectIDs.Contains(object.ID) && !publishedIDs.Contains(object.ID) {
+			if !objectIDs.Contains(object.ID) {
 				objectIDs.Add(object.ID)
 				l.Objects = append(l.Objects, ListedObject{p.ID, object.ID, object.Section, findFlusher(p, responses, object.ID), held.Covered})
 			}
@@ -224,7 +218,7 @@ func (l *Listing) addPartition(p *ring.Partition, responses []listResponse) erro
 		for _, record := range records {
 			if index, isListed := recordIndexes[record.ID]; isListed {
 				holderMasks[index] |= 1 << responseIndex
-			} else if !coveredIDs.Contains(record.ID) && !publishedIDs.Contains(record.ID) {
+			} else if !coveredIDs.Contains(record.ID) {
 				recordIndexes[record.ID] = len(holderMasks)
 				holderMasks = append(holderMasks, 1<<responseIndex)
 				record.NeedsNoCopy = p.IsLost() || response.PeerRecordIDs.Contains(record.ID)

@@ -80,8 +80,6 @@ type listRequest struct {
 	KnownIDs      model.IDSet `cbor:"7,keyasint,omitempty"`
 	// IsLost means that the partition is lost, so the reader asks no other replica.
 	IsLost bool `cbor:"8,keyasint,omitempty"`
-	// SuspectIDs, unless it is empty, asks for PublishedIDs instead of the records.
-	SuspectIDs model.IDSet `cbor:"10,keyasint,omitempty"`
 }
 
 type listResponse struct {
@@ -96,12 +94,6 @@ type listResponse struct {
 	RecordIDs model.IDSet `cbor:"5,keyasint,omitempty"`
 	// PeerRecordIDs is the result of replica.Replica.GetPeerRecordIDs. It comes with RecordIDs.
 	PeerRecordIDs model.IDSet `cbor:"9,keyasint,omitempty"`
-	// PublishedIDs holds those of the request's SuspectIDs that a manifest as fresh as Listing.PublishMark covers.
-	PublishedIDs model.IDSet `cbor:"10,keyasint,omitempty"`
-	// MinRecordEnd is at most the TimeRange.Max of each record in RecordList.
-	MinRecordEnd int64 `cbor:"11,keyasint,omitempty"`
-	// confirmations holds the responses to a later request with SuspectIDs.
-	confirmations []listResponse
 }
 
 // AppendRecordKey appends the partition and header of a record: its WAL key, and the prefix of an append request.

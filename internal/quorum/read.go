@@ -36,8 +36,6 @@ type readQuorum struct {
 	outcomes  outcomes
 	// The first healthyCount of ranks are expected to answer.
 	healthyCount int
-	// isFollowUp is set if an earlier attempt of the same listing has votes with which to confirm the ring.
-	isFollowUp bool
 	// survivorError, unless it is nil, is why the reply of a replica that is in sync does not suffice.
 	survivorError error
 }
@@ -78,7 +76,7 @@ func (q *readQuorum) hedge() { q.dueCount = len(q.ranks) }
 // isDone reports whether a write quorum has voted, or every replica has answered or timed out. Other votes that suffice for a
 // read need the bucket (confirm.go), so they wait for the healthy replicas.
 func (q *readQuorum) isDone() bool {
-	if replica.HasQuorum(q.votes) || q.isFollowUp && replica.HasTwoValidVotes(q.votes) || q.outcomes.answerCount == model.ReplicaCount {
+	if replica.HasQuorum(q.votes) || q.outcomes.answerCount == model.ReplicaCount {
 		return true
 	}
 	isPending := func(rank int) bool { return !q.outcomes.hasAnswered[rank] }

@@ -142,14 +142,11 @@ func (s *Server) listReplica(ctx context.Context, request listRequest) (listResp
 	records := slices.DeleteFunc(response.Listing.Records, func(record *replica.Record) bool { return request.KnownIDs.Contains(record.ID) })
 	response.Listing.Records = nil
 	response.RecordCount = len(records)
-	if len(records) > request.MaxRecords || len(request.SuspectIDs) > 0 {
+	if len(records) > request.MaxRecords {
 		return response, nil
 	}
 	var writer RecordListWriter
-	for index, record := range records {
-		if index == 0 || record.TimeRange.Max < response.MinRecordEnd {
-			response.MinRecordEnd = record.TimeRange.Max
-		}
+	for _, record := range records {
 		writer.Add(&ListedRecord{
 			ID: record.ID, TimeRange: record.TimeRange, EntryCount: int64(record.EntryCount), RawBytes: int64(record.RawBytes), Size: int64(record.Size),
 		})
@@ -173,7 +170,6 @@ func (s *Server) prepareListing(target *replica.Replica, lock sync.Locker, reque
 		response.RecordIDs, response.PeerRecordIDs = target.GetRecordIDs(), target.GetPeerRecordIDs()
 		target.ObserveTail(request.Tenant, request.KnownIDs)
 	}
-	response.PublishedIDs = target.SelectPublished(request.SuspectIDs)
 	return target.PrepareListing(request.Tenant, request.TimeRange), nil
 }
 

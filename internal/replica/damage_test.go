@@ -29,12 +29,12 @@ func (e damagedEnvironment) Flush(id model.ID, records []*Record, done func(mode
 	e.testNode.Flush(id, records, done)
 }
 
-func (e damagedEnvironment) Publish(notices []*Notice, done func(error)) {
+func (e damagedEnvironment) Publish(objects []model.Level0Object, done func(error)) {
 	var ids model.IDSet
-	for _, notice := range notices {
-		ids.Add(notice.Object.ID)
+	for _, object := range objects {
+		ids.Add(object.ID)
 	}
-	publishedIDs := map[model.PartitionID]model.IDSet{notices[0].Object.Partition: ids.Subtract(*e.damagedIDs)}
+	publishedIDs := map[model.PartitionID]model.IDSet{objects[0].Partition: ids.Subtract(*e.damagedIDs)}
 	e.schedule(func() { done(&PartialPublishError{PublishedIDs: publishedIDs, Cause: errInjected}) })
 }
 

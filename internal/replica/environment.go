@@ -31,8 +31,8 @@ type Environment interface {
 
 	// Flush uploads records as the level-0 object with the given ID.
 	Flush(id model.ID, records []*Record, done func(model.Level0Object, error))
-	// Publish adds the objects of notices to their tenants' manifests.
-	Publish(notices []*Notice, done func(error))
+	// Publish adds objects to their tenants' manifests.
+	Publish(objects []model.Level0Object, done func(error))
 	// PublishRecords adds records of one tenant to its manifest in the next round, which isUrgent starts early.
 	// With prefersLevel0, the round has declined them.
 	PublishRecords(records []*Record, isUrgent bool, done func(prefersLevel0 bool, _ error))

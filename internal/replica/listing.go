@@ -62,6 +62,3 @@ func completeListing(listing Listing, records []*Record, notices []storedNotice,
 	}
 	return listing
 }
-
-// SelectPublished returns those of the records and notices ids that a manifest as fresh as the current PublishMark covers.
-func (r *Replica) SelectPublished(ids model.IDSet) model.IDSet { return r.state.selectPublished(ids) }

@@ -32,14 +32,6 @@ type PartialPublishError struct {
 func (e *PartialPublishError) Error() string { return e.Cause.Error() }
 func (e *PartialPublishError) Unwrap() error { return e.Cause }
 
-// SelectPublishedNotices returns those of notices that a publication with the result err has published.
-func SelectPublishedNotices(notices []*Notice, err error) []*Notice {
-	partial, isPartial := errors.AsType[*PartialPublishError](err)
-	return slices.DeleteFunc(slices.Clone(notices), func(notice *Notice) bool {
-		return err != nil && (!isPartial || !partial.PublishedIDs[notice.Object.Partition].Contains(notice.Object.ID))
-	})
-}
-
 // RequestPublish calls done once the object of every notice that the replica holds now is published.
 // cancel is as for RequestFlush.
 func (r *Replica) RequestPublish(done func()) (cancel func()) {
@@ -109,24 +101,29 @@ func (r *Replica) selectPublishBatch(now time.Time, requested model.IDSet) []*No
 
 func (r *Replica) startPublish(publisher *job, now time.Time, batch []*Notice) {
 	var noticeIDs model.IDSet
-	for _, notice := range batch {
+	objects := make([]model.Level0Object, len(batch))
+	for i, notice := range batch {
+		objects[i] = notice.Object
 		noticeIDs.Add(notice.Object.ID)
 	}
 	started := publisher.start(noticeIDs, now.Add(publishTimeout))
 	r.isSummaryDue = true
-	r.environment.Publish(batch, func(err error) { r.finishPublish(publisher, started, batch, err) })
+	r.environment.Publish(objects, func(err error) { r.finishPublish(publisher, started, batch, err) })
 }
 
 // finishPublish drops the notices of the published objects of batch. The attempt counts as failed if there are none.
 func (r *Replica) finishPublish(publisher *job, started *attempt, batch []*Notice, err error) {
 	now := r.environment.Now()
+	partial, isPartial := errors.AsType[*PartialPublishError](err)
 	var publishedIDs model.IDSet
 	var publishedObjects []model.Level0Object
-	for _, notice := range SelectPublishedNotices(batch, err) {
-		publishedIDs = publishedIDs.Union(notice.Covers).Union(model.NewIDSet(notice.Object.ID))
-		publishedObjects = append(publishedObjects, notice.Object)
+	for _, notice := range batch {
+		if err == nil || isPartial && partial.PublishedIDs[notice.Object.Partition].Contains(notice.Object.ID) {
+			publishedIDs = publishedIDs.Union(notice.Covers).Union(model.NewIDSet(notice.Object.ID))
+			publishedObjects = append(publishedObjects, notice.Object)
+		}
 	}
-	if _, isPartial := errors.AsType[*PartialPublishError](err); isPartial {
+	if isPartial {
 		r.deferNotices(started.ids.Subtract(publishedIDs), now)
 	}
 	publisher.finish(started, now, len(publishedObjects) > 0)

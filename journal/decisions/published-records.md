@@ -31,3 +31,6 @@ Record IDs in the footer would help only for an object whose records are all pub
 four: a longer retention stores the cutoff of the last expiry with an arrival time, distributors with those settings assign only later
 arrivals, and scans and merges of unpublished data omit the entries that precede both. A slow clock then deletes no import. It is not built,
 because the scans assume that a deletion selects all copies of an entry or none.
+
+**Removed.** That rule was [built](expiry-deletions.md) afterwards. It made the document, the second listing of a query and the checks of commits
+unnecessary, and none of them was released. Only a flush's read of a large tenant's root remains, which avoids a copy after a lost reply.

@@ -106,7 +106,7 @@ func TestMissedExpiryQueryOmitsARecordThatAPeerHasPublished(t *testing.T) {
 	s.require("A still holds the record", s.getReplica(s.a).GetStatus().RecordCount == 1)
 }
 
-func TestMissedExpiryIsolatedReplicaFlushesOnlyUnpublishedRecords(t *testing.T) {
+func TestMissedExpiryIsolatedReplicaAddsOnlyItsNewEntry(t *testing.T) {
 	s := newExpiryTrap(t)
 	s.expireAndLengthen()
 	s.writeExpiringEntry()
@@ -114,7 +114,7 @@ func TestMissedExpiryIsolatedReplicaFlushesOnlyUnpublishedRecords(t *testing.T) 
 	s.requireVisibleCount(1)
 }
 
-func TestMissedExpiryPausedFlushIsDiscarded(t *testing.T) {
+func TestMissedExpiryPausedFlushIsHidden(t *testing.T) {
 	s := newExpiryTrap(t)
 	s.getReplica(s.a).RequestFlush(func() {})
 	resume := s.pauseBeforeUpload(s.a, "level0/")
@@ -126,7 +126,7 @@ func TestMissedExpiryPausedFlushIsDiscarded(t *testing.T) {
 }
 
 // The second publication on B makes the root forget the source that A has merged.
-func TestMissedExpiryPausedPublicationIsRefused(t *testing.T) {
+func TestMissedExpiryPausedPublicationIsHidden(t *testing.T) {
 	s := newExpiryTrap(t)
 	s.getReplica(s.a).RequestFlush(func() {})
 	s.require("A has flushed", s.runUntil(time.Minute, func() bool { return s.getReplica(s.a).GetStatus().NoticeCount == 1 }))
@@ -156,12 +156,6 @@ func TestMissedExpiryOfASecondCopy(t *testing.T) {
 			s.expireAndLengthen()
 			objectCount := len(s.listKeys("level0/"))
 			resume()
-			s.interceptBucket = func(_ context.Context, _ bucket.Operation, _ string, apply func() error) error {
-				if s.current.owner.host == s.a {
-					s.sleep(time.Minute)
-				}
-				return apply()
-			}
 			s.require("the upload has applied", s.runUntil(time.Minute, func() bool { return len(s.listKeys("level0/")) > objectCount }))
 			s.killNodes(s.a)
 			s.startOnNode(s.b, func(storage *compactor.Compactor) error { return storage.PublishAll(context.Background()) })()
@@ -174,21 +168,14 @@ func TestMissedExpiryOfASecondCopy(t *testing.T) {
 			})
 			s.flushAndPublish(s.a)
 		},
-		"A cannot read the published records": func(s *trap) {
+		"A flushes after the expiry": func(s *trap) {
 			s.expireAndLengthen()
-			s.interceptBucket = func(_ context.Context, _ bucket.Operation, key string, apply func() error) error {
-				if strings.HasPrefix(key, "published-records/") && s.getReplica(s.a).GetStatus().RecordCount > 0 {
-					return errTimeout
-				}
-				return apply()
-			}
 			s.flushAndPublish(s.a)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newExpiryTrap(t)
 			publishCopy(s)
-			s.interceptBucket = nil
 			s.require("the manifest has the second copy", len(s.openManifest(expiringTenant)) == 1)
 			s.requireVisibleCount(0)
 			// The client sends the expired entry again, and another one of its age.

@@ -124,7 +124,7 @@ func TestMissedExpiryOfARecordThatARoundHasRead(t *testing.T) {
 }
 
 // B flushes the record that A's paused round has read.
-func TestMissedExpiryPausedRoundIsRefused(t *testing.T) {
+func TestMissedExpiryPausedRoundIsHidden(t *testing.T) {
 	s := newRecordTrap(t)
 	s.unhealthyRate = 1
 	s.writeExpiringEntry()

@@ -252,9 +252,9 @@ func (r *nodeReplica) flushRecords(id model.ID, records []*replica.Record) (mode
 	return object, err
 }
 
-func (r *nodeReplica) Publish(notices []*replica.Notice, done func(error)) {
+func (r *nodeReplica) Publish(objects []model.Level0Object, done func(error)) {
 	r.node.world.publicationCount++
-	r.node.startStorageJob(func() { done(r.node.storage.PublishNotices(context.Background(), notices)) })
+	r.node.startStorageJob(func() { done(r.node.storage.Publish(context.Background(), objects)) })
 }
 
 func (r *nodeReplica) PublishRecords(records []*replica.Record, isUrgent bool, done func(bool, error)) {

@@ -52,10 +52,6 @@ func (c *Compactor) CompactAll(ctx context.Context, deletionDelay time.Duration)
 	failures.Add(c.publishAndCheckNotices(ctx))
 	if c.config.Cluster != nil {
 		c.dropNotices(ctx, failures.Err() != nil)
-		if failures.Err() == nil {
-			// A second flush of the same records is refused from now on, but may have finished since the first listing.
-			failures.Add(c.PublishAll(ctx))
-		}
 	}
 	failures.Add(c.PublishDeferred(ctx))
 	failures.Add(c.DeletePublishedLevel0(ctx, deletionDelay))

@@ -56,7 +56,7 @@ func TestOnlySparseRoundsOfSeveralPartsPreferLevel0(t *testing.T) {
 	}
 }
 
-func TestRecordIDsMoveFromAFullRootToThePartition(t *testing.T) {
+func TestRecordsThatAFullRootHasForgottenAreStoredOnce(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		node := f.newCompactorWithConfig(Config{Replicas: partialReplicas{f.newRecord(push{"acme", 1, 1, time.Second}).data}})
 		var records []*replica.Record
@@ -73,6 +73,8 @@ func TestRecordIDsMoveFromAFullRootToThePartition(t *testing.T) {
 			t.Errorf("the root lists %d records, expected only that of the last round", count)
 		}
 		_, err = node.PublishRecords(t.Context(), 1, records[1:], true)
-		requireErrorNaming(t, err, "already published")
+		requireNoError(t, err)
+		requireNoError(t, node.CompactAll(t.Context(), 0))
+		f.requireEntries(1)
 	})
 }

@@ -84,20 +84,6 @@ func (p *Publisher) Publish(ctx context.Context, objects []model.Level0Object) e
 	return p.publishAndRecord(ctx, objects, false, false)
 }
 
-// PublishNotices is Publish for the notices of one partition, and also marks the records of the published objects in the bucket.
-func (p *Publisher) PublishNotices(ctx context.Context, notices []*replica.Notice) error {
-	objects := make([]model.Level0Object, len(notices))
-	for index, notice := range notices {
-		objects[index] = notice.Object
-	}
-	failure := p.Publish(ctx, objects)
-	var recordIDs model.IDSet
-	for _, notice := range replica.SelectPublishedNotices(notices, failure) {
-		recordIDs = recordIDs.Union(notice.Covers)
-	}
-	return cmp.Or(p.store.MarkRecordsPublished(ctx, objects[0].Partition, recordIDs), failure)
-}
-
 func (p *Publisher) publishAndRecord(ctx context.Context, objects []model.Level0Object, isForced, isFinal bool) error {
 	pass := publication{Publisher: p, isForced: isForced, isFinal: isFinal, failed: catalog.Level0Set{}}
 	pending, _, err := pass.divideByLedgers(ctx, objects)

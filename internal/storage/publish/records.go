@@ -3,7 +3,6 @@ package publish
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"ringlog/internal/catalog"
@@ -92,9 +91,7 @@ func (p *publication) commitRecords(ctx context.Context, tenant string, records 
 		sources.AddID(record.Partition, record.GetID())
 	}
 	change := catalog.Change{Sources: sources.ListSources(), HasOnlyNewSources: true}
-	if change.Published, err = p.moveRecordIDs(ctx, transaction, change.Sources); err != nil {
-		return false, err
-	}
+	change.Published = selectForgottenIDs(transaction, change.Sources)
 	output, err := p.config.Merger.Run(ctx, newRoundJob(transaction, inputs))
 	if err != nil {
 		return false, err
@@ -107,7 +104,6 @@ func (p *publication) commitRecords(ctx context.Context, tenant string, records 
 		return true, p.config.Collector.DeleteAfter(ctx, keys, 0)
 	}
 	change.Add = output.Objects
-	change.CheckPrecondition = func(ctx context.Context) error { return p.checkRecordsUnpublished(ctx, change.Sources) }
 	countOutput := func() { p.config.Metrics.AddOutput(output) }
 	if err := p.config.Collector.CommitChange(ctx, transaction, change, p.config.DeletionDelay, countOutput); err != nil {
 		return false, err
@@ -118,27 +114,13 @@ func (p *publication) commitRecords(ctx context.Context, tenant string, records 
 	return false, nil
 }
 
-// moveRecordIDs returns the IDs that the root may forget, after it has added them to their partitions' published records.
-func (p *publication) moveRecordIDs(ctx context.Context, transaction *catalog.Transaction, sources []catalog.Source) (catalog.Level0Set, error) {
-	moved := catalog.Level0Set{}
+// selectForgottenIDs returns the IDs that the root should forget. That only permits a second copy of their records.
+func selectForgottenIDs(transaction *catalog.Transaction, sources []catalog.Source) catalog.Level0Set {
+	forgotten := catalog.Level0Set{}
 	for _, source := range sources {
 		if ids := transaction.GetSourceIDs(source.Partition); len(ids) > maxRootRecordRanges {
-			if err := p.store.MarkRecordsPublished(ctx, source.Partition, ids); err != nil {
-				return nil, err
-			}
-			moved[source.Partition] = ids
+			forgotten[source.Partition] = ids
 		}
 	}
-	return moved, nil
-}
-
-// checkRecordsUnpublished fails if records were published from level 0 while the round was paused. They may have expired since.
-func (p *publication) checkRecordsUnpublished(ctx context.Context, sources []catalog.Source) error {
-	return p.environment.RunUntilError(ctx, len(sources), merge.MaxParallelReads, func(ctx context.Context, index int) error {
-		published, err := p.store.SelectPublishedRecords(ctx, sources[index].Partition, sources[index].IDs)
-		if len(published) > 0 {
-			return fmt.Errorf("%d records of partition %d are already published", published.Len(), sources[index].Partition)
-		}
-		return err
-	})
+	return forgotten
 }

@@ -40,12 +40,6 @@ func (p *publication) publishTenant(ctx context.Context, sections []*level0Secti
 		if err == nil {
 			continue
 		}
-		if published, isPublished := errors.AsType[*catalog.PublishedSourcesError](err); isPublished {
-			pending = slices.DeleteFunc(pending, func(source *level0Section) bool {
-				return source.partition == published.Partition && published.IDs.Contains(source.id)
-			})
-			continue
-		}
 		if errors.Is(err, catalog.ErrUploadAgain) {
 			refused = transaction
 		}

@@ -74,11 +74,11 @@ func (s *fakeStorage) Flush(_ context.Context, partition model.PartitionID, id m
 	return object, nil
 }
 
-func (s *fakeStorage) PublishNotices(_ context.Context, notices []*replica.Notice) error {
+func (s *fakeStorage) Publish(_ context.Context, objects []model.Level0Object) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, notice := range notices {
-		s.published.Add(notice.Object.ID)
+	for _, object := range objects {
+		s.published.Add(object.ID)
 	}
 	return nil
 }

@@ -23,7 +23,7 @@ type Storage interface {
 	// CheckRecord verifies the checksums of a payload.
 	CheckRecord(payload []byte) error
 	Flush(ctx context.Context, partition model.PartitionID, id model.ID, tenants []flush.TenantRecords) (model.Level0Object, error)
-	PublishNotices(ctx context.Context, notices []*replica.Notice) error
+	Publish(ctx context.Context, objects []model.Level0Object) error
 	PublishRecords(ctx context.Context, partition model.PartitionID, records []*replica.Record, isUrgent bool) (prefersLevel0 bool, _ error)
 	ListUnpublished(ctx context.Context, partition model.PartitionID) ([]model.Level0Object, error)
 	FindLatestTimestamp(ctx context.Context, partition model.PartitionID) (int64, error)

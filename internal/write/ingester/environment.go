@@ -172,9 +172,9 @@ func (p *partition) readPayloads(records []*replica.Record, buffer []byte) ([][]
 	return payloads, nil
 }
 
-func (p *partition) Publish(notices []*replica.Notice, done func(error)) {
+func (p *partition) Publish(objects []model.Level0Object, done func(error)) {
 	runAction(p, "publish", publishTimeout, func(ctx context.Context) error {
-		return p.ingester.config.Storage.PublishNotices(ctx, notices)
+		return p.ingester.config.Storage.Publish(ctx, objects)
 	}, done)
 }
 
