@@ -88,7 +88,7 @@ func TestShares(t *testing.T) {
 		runWithScheduler(t, test.slotCount, func(t *testing.T, scheduler *Scheduler) {
 			scheduler.pollNetwork = func() { time.Sleep(test.pollTime) }
 			// Time without competition must not count later.
-			measureShares(t.Context(), scheduler, 400*time.Millisecond, test.requests[0])
+			measureShares(t.Context(), scheduler, 5*time.Second, test.requests[0])
 			for index, actual := range measureShares(t.Context(), scheduler, time.Minute, test.requests...) {
 				if math.Abs(actual-test.expected[index]) > 0.008 {
 					t.Errorf("%s: task %d: expected a share of %.2f, actual %.2f", name, index, test.expected[index], actual)
