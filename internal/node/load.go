@@ -30,6 +30,7 @@ func (n *node) newLoadMonitor(s *services) *peer.Monitor {
 			}
 			return s.ingester.GetMinSyncTime()
 		},
+		IsReady:       func() bool { return s.checkReadinessIgnoringSpeed() == nil },
 		ListNeighbors: func() []model.Peer { return listNeighbors(s.rings.Current(), self.ID) },
 		SendProbe: func(target model.Peer, done func(error)) {
 			s.client.Send(target, transport.MethodProbeLoad, loadProbeTimeout, func(_ []byte, err error) { done(err) })

@@ -34,8 +34,12 @@ type readiness struct {
 
 // CheckReadiness implements api.Node.
 func (s *services) CheckReadiness() error {
+	return cmp.Or(s.checkReadinessIgnoringSpeed(), s.loadMonitor.CheckOutlier())
+}
+
+func (s *services) checkReadinessIgnoringSpeed() error {
 	// A wrong clock does not isolate the node: its replicas do not depend on it, and it needs its peers to recover.
-	if err := cmp.Or(s.checkRingFault(), s.rings.CheckVersions(), s.clock.Check(), s.loadMonitor.CheckOutlier()); err != nil {
+	if err := cmp.Or(s.checkRingFault(), s.rings.CheckVersions(), s.clock.Check()); err != nil {
 		return err
 	}
 	if err := s.readiness.startError.Load(); err != nil {

@@ -35,7 +35,7 @@ const (
 	minProbedSaturation = 0.75
 	// outlierCheckCount consecutive checks must agree before a node becomes an outlier, or stops being one.
 	outlierCheckCount = 4
-	// warmUpTime lets a starting node connect and catch up, and become ready, so that a rolling update passes a slow machine.
+	// A node does not become an outlier until it has been ready for warmUpTime, so that a rolling update passes a slow machine.
 	warmUpTime = 15 * time.Second
 	// A node stays an outlier for at least minOutlierTime. That doubles, up to maxOutlierTime, unless it has been none for that long.
 	minOutlierTime = 10 * time.Second
@@ -51,6 +51,8 @@ type MonitorConfig struct {
 	MeasureSpeed func() float64
 	// GetSyncTime is wal.Log.GetMinSyncTime, or returns 0 on a node without a WAL.
 	GetSyncTime func() time.Duration
+	// IsReady reports whether the node would be ready if it were no outlier.
+	IsReady func() bool
 	// ListNeighbors returns a few nodes with which this one exchanges messages anyway.
 	ListNeighbors func() []model.Peer
 	// SendProbe sends a request that is answered at once. It does not block, and calls done exactly once.
@@ -131,6 +133,10 @@ func (m *Monitor) Run(ctx context.Context) error {
 		m.meanSaturation.Store(math.Float64bits(addToAverage(m.GetMeanSaturation(), saturation, elapsed, meanSmoothingTime)))
 		previousTime, previousBusyTime = previousTime.Add(elapsed), busyTime
 
+		isReady := m.config.IsReady()
+		if !isReady && !m.load.IsOutlier {
+			m.holdEnd = time.Now().Add(warmUpTime)
+		}
 		peers := m.summarizePeers()
 		m.load.IsBusy = peers.normalCount > 0 && m.load.Saturation >= minBusySaturation &&
 			(m.load.Saturation > peers.median.Saturation+saturationMargin || isFarAbove(m.load.QueueDelay, peers.median.QueueDelay))
@@ -142,6 +148,9 @@ func (m *Monitor) Run(ctx context.Context) error {
 		m.load.IsBusy = m.load.IsBusy || m.load.IsOutlier
 		report := m.load.encodeReport(sequence)
 		m.config.Table.RecordLoad(m.config.Self, report)
+		if !isReady && !m.load.IsOutlier {
+			report = 0 // A slow peer must not count this node among those that can take its clients.
+		}
 		m.config.PublishReport(report)
 	}
 	return nil
@@ -178,7 +187,11 @@ func (m *Monitor) summarizePeers() (summary peerSummary) {
 		}
 	}
 	summary.normalCount = len(saturations)
-	summary.median = Load{Saturation: getLowerMedian(saturations), QueueDelay: getLowerMedian(queueDelays), IODelay: getLowerMedian(ioDelays)}
+	summary.median = Load{Saturation: getLowerMedian(saturations), QueueDelay: getLowerMedian(queueDelays)}
+	// This is the upper median. The lower one of two peers would be that of an idle WAL, which has no sync time.
+	if slices.Sort(ioDelays); len(ioDelays) > 0 {
+		summary.median.IODelay = ioDelays[len(ioDelays)/2]
+	}
 	return summary
 }
 

@@ -17,6 +17,7 @@ import (
 type machine struct {
 	saturation, speed           float64
 	queueDelay, syncTime, delay time.Duration
+	isUnready                   bool
 }
 
 var (
@@ -82,12 +83,18 @@ func (c *monitorCluster) newMonitor(index int) *Monitor {
 			self, _ := c.getState(index)
 			return self.syncTime
 		},
+		IsReady: func() bool {
+			self, _ := c.getState(index)
+			return !self.isUnready
+		},
 		ListNeighbors: func() []model.Peer { return slices.Concat(c.peers[:index], c.peers[index+1:]) },
 		SendProbe: func(target model.Peer, done func(error)) {
 			self, _ := c.getState(index)
 			other, report := c.getState(slices.Index(c.peers, target))
 			time.AfterFunc(self.delay+other.delay, func() {
-				table.RecordLoad(target, report)
+				if report != 0 {
+					table.RecordLoad(target, report)
+				}
 				done(nil)
 			})
 		},
@@ -169,6 +176,39 @@ func TestOutliersAreBounded(t *testing.T) {
 	runMonitors(t, 2, func(_ *testing.T, c *monitorCluster) {
 		c.setMachines(starvedMachine, 0)
 		c.requireOutliersAfter(minOutlierTime)
+	})
+}
+
+// The WAL of an idle or restarted node has no sync time.
+func TestEquallySlowDisksBesideAnIdleOneMakeNoOutlier(t *testing.T) {
+	runMonitors(t, 3, func(_ *testing.T, c *monitorCluster) {
+		c.setMachines(machine{speed: 1, syncTime: 150 * time.Millisecond}, 0, 1)
+		for range 4 * outlierCheckCount {
+			c.requireOutliersAfter(checkInterval)
+		}
+	})
+}
+
+func TestOutlierNeedsTwoReadyPeers(t *testing.T) {
+	runMonitors(t, 3, func(_ *testing.T, c *monitorCluster) {
+		c.setMachines(starvedMachine, 0)
+		c.requireOutliersAfter(5*time.Second, 0)
+		c.setMachines(machine{speed: 1, isUnready: true}, 1)
+		c.requireOutliersAfter(loadLifetime + 4*checkInterval)
+		c.requireOutliersAfter(2 * minOutlierTime)
+	})
+}
+
+// A catch-up loads the disk and the link, and a rolling update waits for the readiness that follows it.
+func TestWarmUpBeginsWhenTheNodeIsReady(t *testing.T) {
+	runMonitors(t, 3, func(_ *testing.T, c *monitorCluster) {
+		slow := machine{speed: 1, syncTime: 150 * time.Millisecond, isUnready: true}
+		c.setMachines(slow, 0)
+		c.requireOutliersAfter(2 * warmUpTime)
+		slow.isUnready = false
+		c.setMachines(slow, 0)
+		c.requireOutliersAfter(warmUpTime)
+		c.requireOutliersAfter(5*time.Second, 0)
 	})
 }
 
