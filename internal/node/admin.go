@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"syscall"
 	"time"
 
 	"ringlog/internal/admin"
@@ -56,15 +55,9 @@ func (s *services) registerIngesterMethods(server *transport.Server) {
 
 // measureCPULoad returns the utilization of the cores during loadSampleDuration, from 0 to 1. It is only for display.
 func measureCPULoad() float64 {
-	start, startCPUTime := time.Now(), getCPUTime()
+	start, startCPUTime := time.Now(), sched.GetCPUTime()
 	time.Sleep(loadSampleDuration)
-	return min((getCPUTime()-startCPUTime).Seconds()/time.Since(start).Seconds()/float64(sched.GetCoreCount()), 1)
-}
-
-func getCPUTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	return min((sched.GetCPUTime()-startCPUTime).Seconds()/time.Since(start).Seconds()/float64(sched.GetCoreCount()), 1)
 }
 
 func (s *services) measureHealth() membership.NodeHealth {

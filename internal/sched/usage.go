@@ -2,6 +2,7 @@ package sched
 
 import (
 	"runtime"
+	"syscall"
 	"time"
 )
 
@@ -32,16 +33,30 @@ func (s *Slot) setUrgent(isUrgent bool) {
 	}
 }
 
-// MeasureSpeed computes for speedRunningTime, and returns the fraction of the elapsed time in which it ran. The rest went to other
-// processes, the hypervisor or a CPU quota. It holds no slot: on the nodes that it must identify, the wait for one takes seconds.
+// GetCPUTime returns the CPU time of the process.
+func GetCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// MeasureSpeed computes for speedRunningTime, and returns the fraction of the elapsed time in which this process ran. The rest went to
+// other processes, the hypervisor or a CPU quota. It holds no slot: on the nodes that it must identify, the wait for one takes seconds.
 func MeasureSpeed() float64 {
 	runtime.Gosched() // This starts a new time slice.
+	return measureSpeed(time.Now, GetCPUTime, getProcessorCount())
+}
+
+func measureSpeed(getTime func() time.Time, getCPUTime func() time.Duration, processorCount int) float64 {
 	var runningTime, elapsed time.Duration
-	for start := time.Now(); runningTime < speedRunningTime && elapsed < speedTimeout; {
-		gap := time.Since(start) - elapsed
+	start, startCPUTime := getTime(), getCPUTime()
+	for runningTime < speedRunningTime && elapsed < speedTimeout {
+		gap := getTime().Sub(start) - elapsed
 		if elapsed += gap; gap <= maxRunningGap {
 			runningTime += gap
 		}
 	}
-	return runningTime.Seconds() / elapsed.Seconds()
+	// The runtime's time slice is wall time, so it expires on a shared core. The node's own goroutines then cause a long gap.
+	runningTime = max(runningTime, (getCPUTime()-startCPUTime)/time.Duration(processorCount))
+	return min(runningTime.Seconds()/elapsed.Seconds(), 1)
 }
