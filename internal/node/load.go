@@ -48,9 +48,15 @@ func (s *services) runLoadMonitor(ctx context.Context) error {
 	return s.loadMonitor.Run(ctx)
 }
 
+// isBackpressureEnabled turns on admission.Backpressure. After a burst to twice the capacity, that lets searches recover in 10 s
+// instead of over 40 s. It is off because searches also saturate the nodes, and a slow bucket also delays publication: it then
+// refuses a burst that fits, and no search gains. Turn it on once it reacts only to the CPU time that publication lacks. See
+// journal/decisions/overload-by-a-burst.md.
+const isBackpressureEnabled = false
+
 // updateBackpressure tells the distributor how far this node's replicas are behind, until ctx ends.
 func (s *services) updateBackpressure(ctx context.Context) error {
-	for s.ingester != nil && wait.Sleep(ctx, time.Second) {
+	for isBackpressureEnabled && s.ingester != nil && wait.Sleep(ctx, time.Second) {
 		lags, isFailing := s.ingester.GetPublicationLags()
 		s.distributor.Backpressure.Update(lags, isFailing, s.loadMonitor.GetPeerSaturation())
 	}
