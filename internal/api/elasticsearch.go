@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"net/http"
+	"strconv"
 	"strings"
 
 	"ringlog/internal/push"
@@ -111,12 +112,22 @@ var elasticsearchErrorTypes = map[status.Code]string{
 	status.Unavailable:          "unavailable_shards_exception",
 }
 
-func writeElasticsearchError(writer http.ResponseWriter, _ *http.Request, err error) {
+func writeElasticsearchError(writer http.ResponseWriter, request *http.Request, err error) {
 	httpStatus := prepareErrorResponse(writer.Header(), err)
 	if httpStatus == http.StatusUnauthorized {
 		// rsyslog sends its password only after this challenge.
 		writer.Header().Add("WWW-Authenticate", `Basic realm="ringlog"`)
 	}
-	writeElasticsearchResponse(writer, httpStatus, fmt.Sprintf(`{"error":{"type":"%s","reason":"%s"},"status":%d}`,
-		cmp.Or(elasticsearchErrorTypes[status.GetCode(err)], "exception"), appendEscapedText(nil, err.Error()), httpStatus))
+	body := fmt.Sprintf(`{"error":{"type":"%s","reason":"%s"},"status":%d}`,
+		cmp.Or(elasticsearchErrorTypes[status.GetCode(err)], "exception"), appendEscapedText(nil, err.Error()), httpStatus)
+	if writer.Header().Get("Retry-After") != "" && isRsyslog(request) {
+		// rsyslog ignores the status, and discards its batch after any complete response. It resends it after an incomplete one.
+		writer.Header().Set("Content-Length", strconv.Itoa(len(body)+1))
+	}
+	writeElasticsearchResponse(writer, httpStatus, body)
+}
+
+// isRsyslog recognizes the headers of omelasticsearch, which does not name itself.
+func isRsyslog(request *http.Request) bool {
+	return request.UserAgent() == "" && request.Header.Get("Accept") == "*/*" && request.Header.Get("Content-Type") == "application/json; charset=utf-8"
 }

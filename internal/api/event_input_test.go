@@ -3,6 +3,7 @@ package api
 import (
 	"encoding/json"
 	"net/http"
+	"strconv"
 	"strings"
 	"testing"
 )
@@ -56,6 +57,20 @@ func TestEventInputResponses(t *testing.T) {
 		}
 		if isRetryable := response.Code >= http.StatusTooManyRequests; isRetryable != (response.Header().Get("Retry-After") != "") {
 			t.Errorf("%s: status %d has Retry-After %q", test.target, response.Code, response.Header().Get("Retry-After"))
+		}
+	}
+}
+
+func TestOnlyRsyslogGetsAnIncompleteRetryableError(t *testing.T) {
+	fixture := newInputFixture(t)
+	for _, tenantID := range []string{"limited", "unavailable", "suspended"} {
+		for _, userAgent := range []string{"", "curl"} {
+			response, _ := fixture.sendRequest("POST /_bulk", "", tenantHeader, tenantID, "User-Agent", userAgent,
+				"Accept", "*/*", "Content-Type", "application/json; charset=utf-8")
+			declaredBytes, _ := strconv.Atoi(response.Header().Get("Content-Length"))
+			if expected := userAgent == "" && tenantID != "suspended"; expected != (declaredBytes > response.Body.Len()) {
+				t.Errorf("tenant %s, User-Agent %q: the response has %d of %d bytes", tenantID, userAgent, response.Body.Len(), declaredBytes)
+			}
 		}
 	}
 }

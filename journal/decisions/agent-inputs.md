@@ -45,6 +45,10 @@ Telegraf installs its template even if it exists, and asks for the
 version at `/`, where the web page is. rsyslog uses libcurl's negotiation, so a 401 offers Basic. The Collector's Splunk exporter could not be
 built, because the module proxy refused three of its dependencies; Telegraf's HTTP output sends the HEC events in CI. Fluent Bit, Filebeat, Logstash and Vector were not run.
 
+Under a rate limit, rsyslog 8.2302 delivered 28,927 of 100,000 lines, since it treats every complete response as final. Items with status 429
+would need its option `retryfailures`, and a decoded push. It does retry a transport error, so a retryable error to a request with its headers declares one byte more
+than it sends. That keeps the status for the metrics, unlike a reset. All 100,000 lines then arrived once.
+
 ## Cost
 
 CPU microseconds per line of three nodes, in three alternating runs on six shared cores, with data on tmpfs. Lines are 270 bytes of JSON.
@@ -57,3 +61,6 @@ CPU microseconds per line of three nodes, in three alternating runs on six share
 | HEC | 30.7–34.0 | 3.62–3.88 |
 | OTLP protobuf | 28.0–32.0 | 1.62–2.00 |
 | gRPC | 38.7–48.7 | 2.12–2.25 |
+
+The gap of the JSON events is open and not profiled. The likely cause is that `jsonScanner.skipValue` unescapes every string and calls
+`json.Valid` for every number, where Loki JSON reads one string for each line.
