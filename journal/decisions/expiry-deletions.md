@@ -35,3 +35,6 @@ first one missed, as with a damaged manifest or a repair of the settings. So the
 - A lengthening writes the settings once more, and each affected root once more, before it applies. A node that starts with a longer default waits for
   that; I have not measured it with many tenants.
 - A tenant with such a deletion is swept in each compaction interval.
+
+**Simulation.** `TestRandomFaultsWithALongerRetention` passed 700 seeds. In 172 a lengthening followed an expiry, and 210 expired entries were stored
+again and stayed hidden. Every entry there has the arrival 0 or near it, so only the exemption keeps an import visible.

@@ -95,6 +95,9 @@ func (f *faultInjector) startLengthening() (checkNoReturn func()) {
 		}
 		wasDamaged = wasDamaged || f.damagedDocuments[catalog.ManifestKey(expiringTenant)]
 		removed = f.listRemovedEntries()
+		if n := f.nodes[f.drawHost()]; n != nil && n.isServing && f.drawChance(0.2) {
+			n.startStorageJob(func() { _ = compactAll(n.storage) }) // Its errors are those of the injected faults.
+		}
 		if f.now >= startTime && f.retention > 0 {
 			cutoff, f.retention = f.getTime().Add(-f.retention).UnixNano(), 0
 		}
