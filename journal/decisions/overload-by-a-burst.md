@@ -28,3 +28,20 @@ shared machine. Eight searches a second were offered. **No version meets that sc
   recovery, and costs accepted lines. It oscillates, because an age reacts late; a control by bytes would not, but needs a capacity to compare them with.
 - **Demotion after 2 s instead of 0.5 s** was a wrong guess, and was dropped. Searches still took 19 s at the median in the second 10 s of the burst. Probably
   each then reads over a gigabyte of records, with a third of three cores for all of them. Cheaper scans of records, or one pass for concurrent searches, would help.
+
+## Why backpressure is off
+
+An independent test found that its two signals do not show that a burst exceeds the capacity. Searches, also another tenant's, saturate the nodes,
+and a slow bucket raises the age of unpublished data without a failed upload. The load was 14,500 lines/s with a 10x burst on three nodes of half
+a core, eight heavy queries of another tenant, and a bucket that took 1.5 s. Data was in memory, and two clusters at a time shared four busy CPUs.
+
+| Version | Length | 429s for pushes | Pushes not accepted in 15 s | Failed incident searches |
+| --- | --- | --- | --- | --- |
+| ac5f71b | 70 s | 0 | 0 | 29% |
+| Backpressure | 70 s | 8,705 | 194 | 37% |
+| Backpressure | 60 s | 12,717 | 481 | 34% |
+| The same code without it | 60 s | 31 | 0 | 34% |
+
+The run without it had a [false outlier](placement-by-load.md#false-outliers) in the 10 s with its refusals. Backpressure broke P4, and no search gained.
+Even in a real overload it cost a third of the accepted lines, which agents drop in the end, whereas a search can be repeated. It is therefore
+behind `isBackpressureEnabled`. A better signal might be the time for which flushes and rounds wait for a CPU slot; that was not tried.

@@ -43,6 +43,17 @@ Whether the other processes or the change caused that is not known.
   saturation than its peers. With 0.1, and with busy nodes last among the builders, they took 0.5 s. The two changes were not measured apart.
 - **Leaving a slow disk to hedges.** Pushes did not notice it, but a scan reads each record by itself, and each coordinator had to lose a task to learn that.
 
+## False outliers
+
+An independent test found these, and each now has a test.
+
+- **Own work counted as stolen time.** In three of five runs on equal, saturated nodes, one was unready for 12 to 14 s. With half of a core, the spin of 8 ms
+  outlasts the runtime's time slice, and then waits for the node's other goroutines: five of ten measurements were 3 to 7%. The CPU time of the process now
+  counts too, which gave 44 to 67%. Four spins of 2 ms gave 86 to 100%, and were dropped. A kernel that books stolen time to its processes now hides it.
+- **An unready peer counted among the two that must remain**, so a restart beside a slow node left one of three ready. Such a peer now sends no report.
+- **The warm-up began with the process**, so a long catch-up used it up. It now begins with readiness.
+- **An idle WAL has no sync time**, and the lower median of two peers is the minimum, so equally slow disks were outliers. I/O delays now use the upper median.
+
 ## Costs and limits
 
 An idle node samples itself ten times a second, and probes four peers twice a second. Saturation counts only work in slots: a node with 10% was
